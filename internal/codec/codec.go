@@ -1,0 +1,59 @@
+// Package codec holds what every binary format shares: a versioned, checksummed
+// wrapper, and a reader of varints and strings that keeps its first error.
+// Writers use encoding/binary's Append functions.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+)
+
+// ErrCorrupt marks every error that comes from damaged bytes.
+var ErrCorrupt = errors.New("corrupt data")
+
+// ErrVersion marks bytes of a format version that this build does not know.
+var ErrVersion = errors.New("unknown format version")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Checksum is the CRC-32C of b.
+func Checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
+
+// Format names one version of one format.
+type Format struct {
+	Name    string // for messages
+	Magic   string // 4 bytes
+	Version byte
+}
+
+// Overhead is how many bytes Wrap adds.
+const Overhead = 9
+
+// Wrap appends the magic, the version, body and a checksum of those to dst.
+func (f Format) Wrap(dst, body []byte) []byte {
+	start := len(dst)
+	dst = append(append(append(dst, f.Magic...), f.Version), body...)
+	return binary.LittleEndian.AppendUint32(dst, Checksum(dst[start:]))
+}
+
+// Unwrap checks what Wrap made and returns the body, which aliases b.
+func (f Format) Unwrap(b []byte) ([]byte, error) {
+	if len(b) < Overhead || string(b[:4]) != f.Magic {
+		return nil, fmt.Errorf("%w: not a tracefold %s", ErrCorrupt, f.Name)
+	}
+	end := len(b) - 4
+	if Checksum(b[:end]) != binary.LittleEndian.Uint32(b[end:]) {
+		return nil, fmt.Errorf("%w: the %s's checksum does not match", ErrCorrupt, f.Name)
+	}
+	if b[4] != f.Version {
+		return nil, fmt.Errorf("%w: the %s has version %d and this build reads version %d", ErrVersion, f.Name, b[4], f.Version)
+	}
+	return b[5:end], nil
+}
+
+// AppendBytes appends b's length as a varint, then b.
+func AppendBytes[T string | []byte](dst []byte, b T) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(b))), b...)
+}

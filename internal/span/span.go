@@ -1,0 +1,96 @@
+// Package span is the vocabulary that intake, shards and models share: a span
+// as the model sees it, and the interned things it points to.
+//
+// Op, Resource and Pair values are immutable and may be kept. Equal content has
+// an equal Hash in every process, but not always an equal pointer.
+package span
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+
+	"github.com/zeebo/xxh3"
+)
+
+// TraceID is an OTLP trace id.
+type TraceID [16]byte
+
+// String returns the id as 32 lower-case hex digits.
+func (id TraceID) String() string { return hex.EncodeToString(id[:]) }
+
+// Kind is OTLP's span kind.
+type Kind uint8
+
+// The kinds, numbered as in OTLP.
+const (
+	KindUnspecified Kind = iota
+	KindInternal
+	KindServer
+	KindClient
+	KindProducer
+	KindConsumer
+)
+
+// Status is OTLP's status code.
+type Status uint8
+
+// The status codes, numbered as in OTLP.
+const (
+	StatusUnset Status = iota
+	StatusOK
+	StatusError
+)
+
+// Flags are facts about one span.
+type Flags uint8
+
+const (
+	// RemoteParent means the sender said that the parent is in another process.
+	RemoteParent Flags = 1 << iota
+	// LocalParent means the sender said that the parent is in the same process.
+	LocalParent
+	// BadClock means Start and End were moved so that End is the time of arrival.
+	BadClock
+)
+
+// Span is one span of a trace. Times are Unix nanoseconds.
+type Span struct {
+	ID, Parent uint64 // Parent is 0 for a root
+	Start, End int64  // End may precede Start
+	Op         *Op
+	Resource   *Resource
+	Attrs      []Attr // the span's own attributes, then those made from its scope, status and events
+	Status     Status
+	Flags      Flags
+}
+
+// Duration is the span's length in nanoseconds. A negative one counts as zero.
+func (s *Span) Duration() int64 { return max(s.End-s.Start, 0) }
+
+// Fingerprint is equal for a span and its duplicates. It is stored, so it must
+// never change, and it must be taken before a bad clock is corrected.
+func (s *Span) Fingerprint(trace TraceID) uint64 {
+	var b [49]byte
+	copy(b[:], trace[:])
+	binary.LittleEndian.PutUint64(b[16:], s.ID)
+	binary.LittleEndian.PutUint64(b[24:], uint64(s.Start))
+	binary.LittleEndian.PutUint64(b[32:], uint64(s.End))
+	binary.LittleEndian.PutUint64(b[40:], s.Op.ServiceHash)
+	b[48] = byte(s.Op.Kind)
+	return xxh3.Hash(b[:])
+}
+
+// Op is what a span does: a named operation of one kind in one service.
+type Op struct {
+	Hash        uint64 // of Service, Name and Kind
+	ServiceHash uint64
+	Service     string
+	Name        string
+	Kind        Kind
+}
+
+// NewOp returns the operation with its hashes set.
+func NewOp(service, name string, kind Kind) *Op {
+	sh := xxh3.HashString(service)
+	return &Op{xxh3.HashStringSeed(name, sh+uint64(kind)), sh, service, name, kind}
+}
