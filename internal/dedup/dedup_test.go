@@ -1,0 +1,103 @@
+package dedup
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+type disk map[string][]byte
+
+func (d disk) read(name string, offset int64, size int) ([]byte, error) {
+	if d[name] == nil {
+		return nil, errors.New("gone")
+	}
+	return d[name][offset:][:size], nil
+}
+
+func (d disk) save(s *Sealed) File {
+	data, f := s.Encode(fmt.Sprint(s.window))
+	d[f.Name] = data
+	return f
+}
+
+func TestAgreesWithMapAcrossSealsAndRestarts(t *testing.T) {
+	type key struct {
+		g  Group
+		fp uint64
+	}
+	rng, d := rand.New(rand.NewPCG(1, 2)), disk{}
+	x, seen := NewIndex(d.read), map[key]bool{}
+	var sent []key
+	var files []File
+	for w := range int64(9) {
+		for range 30000 {
+			k := key{Group(w) + Group(rng.IntN(3)), rng.Uint64()>>(rng.IntN(50)/49*rng.IntN(64)) | 1}
+			if len(sent) > 0 && rng.IntN(4) == 0 {
+				k = sent[rng.IntN(len(sent))]
+			}
+			if got := x.Add(k.g, k.fp); got == seen[k] {
+				t.Fatalf("window %d: Add(%v) = %v", w, k, got)
+			}
+			seen[k], sent = true, append(sent, k)
+		}
+		files = append(files, d.save(x.Seal(w)))
+		switch w % 3 {
+		case 1:
+			x.SetFiles(w+1, files)
+		case 2:
+			x = NewIndex(d.read)
+			x.SetFiles(w+1, files)
+		}
+	}
+}
+
+func TestFreshGroupsReadNothing(t *testing.T) {
+	d, reads := disk{}, 0
+	x := NewIndex(func(name string, offset int64, size int) ([]byte, error) {
+		reads++
+		return d.read(name, offset, size)
+	})
+	x.Add(GroupOf(0), 7)
+	x.SetFiles(1, []File{d.save(x.Seal(0))})
+	reads = 0
+	if !x.Add(GroupOf(60e9), 8) || reads != 0 {
+		t.Fatalf("a span of a later minute cost %d reads", reads)
+	}
+}
+
+func TestUnreadableFileIsReported(t *testing.T) {
+	for name, damage := range map[string]func(disk){
+		"missing":   func(d disk) { delete(d, "0") },
+		"block":     func(d disk) { d["0"][6] ^= 1 },
+		"directory": func(d disk) { d["0"][len(d["0"])-6] ^= 1 },
+	} {
+		d := disk{}
+		x := NewIndex(d.read)
+		x.Add(1, 7)
+		f := d.save(x.Seal(0))
+		damage(d)
+		x.SetFiles(1, []File{f})
+		x.Add(1, 7)
+		if x.Seal(1).Failure == nil {
+			t.Errorf("%s: no failure reported", name)
+		}
+	}
+}
+
+func FuzzFile(f *testing.F) {
+	f.Add(appendBlock(nil, []uint64{1, 5, 1<<64 - 1}))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		_, _ = decodeDirectory(directoryFormat.Wrap(nil, body))
+		fps, err := decodeBlock(blockFormat.Wrap(nil, body), 1)
+		if err != nil {
+			return
+		}
+		again, err := decodeBlock(blockFormat.Wrap(nil, appendBlock(nil, fps)), 1)
+		if err != nil || !slices.Equal(fps, again) {
+			t.Fatalf("round trip changed the block: %v", err)
+		}
+	})
+}

@@ -1,0 +1,174 @@
+package dedup
+
+import (
+	"maps"
+	"math/bits"
+	"slices"
+	"sort"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+)
+
+const cachedBlocks = 2048 // 32 MiB
+
+// ReadFunc reads part of a stored file. An error is taken as final.
+type ReadFunc func(name string, offset int64, size int) ([]byte, error)
+
+// Index answers whether a fingerprint was counted before. It is for one goroutine.
+type Index struct {
+	read    ReadFunc
+	open    *set
+	sealed  []*Sealed
+	files   map[string]*file
+	byGroup [groups][]section
+	cache   *simplelru.LRU[*block, []uint64]
+	failure error
+}
+
+type file struct {
+	name   string
+	dir    directory
+	broken error
+}
+
+// section is one group of one file.
+type section struct {
+	file   *file
+	blocks []block
+}
+
+// NewIndex returns an empty index that reads files through read.
+func NewIndex(read ReadFunc) *Index {
+	cache, _ := simplelru.NewLRU[*block, []uint64](cachedBlocks, nil) // fails only for a size of zero
+	return &Index{read: read, open: new(set), cache: cache}
+}
+
+// Add records a fingerprint in the open window, unless it is known already. It
+// reports whether it was new.
+func (x *Index) Add(g Group, fp uint64) bool {
+	fp = max(fp, 1) // zero marks an empty slot
+	for _, s := range x.sealed {
+		if s.set.tables[g].has(fp) {
+			return false
+		}
+	}
+	for _, s := range x.byGroup[g] {
+		if x.has(s, fp) {
+			return false
+		}
+	}
+	if !x.open.tables[g].add(fp) {
+		return false
+	}
+	x.open.n++
+	return true
+}
+
+func (x *Index) has(s section, fp uint64) bool {
+	i := sort.Search(len(s.blocks), func(i int) bool { return s.blocks[i].first > fp })
+	if i == 0 {
+		return false
+	}
+	b := &s.blocks[i-1]
+	fps, ok := x.cache.Get(b)
+	if !ok {
+		if s.file.broken == nil {
+			fps, s.file.broken = x.load(s.file.name, b)
+		}
+		if s.file.broken != nil {
+			x.failure = s.file.broken
+			return false
+		}
+		x.cache.Add(b, fps)
+	}
+	return contains(fps, fp)
+}
+
+// contains searches sorted values that are spread evenly, from a guess.
+func contains(fps []uint64, fp uint64) bool {
+	first, last := fps[0], fps[len(fps)-1]
+	if fp <= first || fp >= last {
+		return fp == first || fp == last
+	}
+	hi, lo := bits.Mul64(fp-first, uint64(len(fps)-1))
+	i, _ := bits.Div64(hi, lo, last-first)
+	for fps[i] > fp {
+		i--
+	}
+	for fps[i] < fp {
+		i++
+	}
+	return fps[i] == fp
+}
+
+func (x *Index) load(name string, b *block) ([]uint64, error) {
+	data, err := x.read(name, b.offset, b.size)
+	if err != nil {
+		return nil, err
+	}
+	return decodeBlock(data, b.first)
+}
+
+// Sealed is the fingerprints of one window that takes no more.
+type Sealed struct {
+	// Failure is set if a file could not be read during the window, so that Add
+	// may have taken a duplicate as new.
+	Failure error
+
+	window int64
+	set    *set
+}
+
+// Len is the number of fingerprints.
+func (s *Sealed) Len() int { return s.set.n }
+
+// Encode returns the file's content, and a File that names it. It may be called
+// from any goroutine.
+func (s *Sealed) Encode(name string) ([]byte, File) {
+	data, at := s.set.encode()
+	return data, File{name, at, int64(len(data))}
+}
+
+// Seal closes the open window, and keeps answering for it from memory until
+// SetFiles says that it is committed.
+func (x *Index) Seal(window int64) *Sealed {
+	s := &Sealed{x.failure, window, x.open}
+	x.sealed = append(x.sealed, s)
+	x.open, x.failure = new(set), nil
+	return s
+}
+
+// SetFiles says that files hold all that must be remembered of the windows
+// before next. Files that could not be read are tried again.
+func (x *Index) SetFiles(next int64, files []File) {
+	x.sealed = slices.DeleteFunc(x.sealed, func(s *Sealed) bool { return s.window < next })
+	old := x.files
+	x.files, x.byGroup = make(map[string]*file, len(files)), [groups][]section{}
+	maps.DeleteFunc(old, func(_ string, f *file) bool { return f.broken != nil })
+	for _, loc := range files {
+		f := old[loc.Name]
+		if f == nil {
+			f = x.openFile(loc)
+		}
+		x.files[loc.Name] = f
+		for g, blocks := range f.dir {
+			x.byGroup[g] = append(x.byGroup[g], section{f, blocks})
+		}
+	}
+}
+
+// openFile returns a file that covers every group if its directory is unreadable.
+func (x *Index) openFile(loc File) *file {
+	f := &file{name: loc.Name}
+	data, err := x.read(loc.Name, loc.Directory, int(loc.Size-loc.Directory))
+	if err == nil {
+		f.dir, err = decodeDirectory(data)
+	}
+	if err != nil {
+		f.broken, f.dir = err, directory{}
+		for g := range Group(groups) {
+			f.dir[g] = []block{{}}
+		}
+	}
+	return f
+}
