@@ -1,0 +1,104 @@
+package otlpfile
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"go.opentelemetry.io/collector/pdata/ptrace"
+)
+
+// MaxRequestBytes is the size of the largest request that a file may hold.
+const MaxRequestBytes = 512 << 20
+
+// maxDepth limits the nesting of objects and arrays. It leaves room for the
+// deepest attribute value that intake takes.
+const maxDepth = 200
+
+// splitter finds the top-level JSON objects of a text. What joins them into an
+// array is skipped, so that the output of `jq -s` reads as well.
+type splitter struct {
+	line  int // of the next byte that has not been consumed
+	start int // the line on which the last object began
+
+	// How far the present object has been scanned.
+	pos, depth int
+	inString   bool
+}
+
+func newSplitter() *splitter { return &splitter{line: 1} }
+
+// split is a bufio.SplitFunc.
+func (s *splitter) split(data []byte, atEOF bool) (int, []byte, error) {
+	object := bytes.TrimLeft(data, " \t\r\n[],\ufeff\x1a\x1e")
+	skipped := len(data) - len(object)
+	s.line += bytes.Count(data[:skipped], []byte("\n"))
+	if len(object) == 0 {
+		return skipped, nil, nil
+	}
+	if object[0] != '{' && (atEOF || len(object) >= 16) {
+		return 0, nil, fmt.Errorf("line %d: expected an OTLP/JSON object, found %.16q", s.line, object)
+	}
+	switch complete := object[0] == '{' && s.scan(object); {
+	case s.depth > maxDepth:
+		return 0, nil, fmt.Errorf("line %d: the request is nested more than %d deep", s.line, maxDepth)
+	case complete:
+		object, s.pos, s.start = object[:s.pos], 0, s.line
+		s.line += bytes.Count(object, []byte("\n"))
+		return skipped + len(object), object, nil
+	case atEOF:
+		return 0, nil, fmt.Errorf("line %d: the request that starts here is cut short", s.line)
+	}
+	return skipped, nil, nil
+}
+
+// scan goes on through an object, and reports whether it reached the end.
+func (s *splitter) scan(object []byte) bool {
+	for s.pos < len(object) && s.depth <= maxDepth {
+		c := object[s.pos]
+		s.pos++
+		switch {
+		case c == '"':
+			s.inString = !s.inString
+		case s.inString:
+			if c == '\\' {
+				s.pos++
+			}
+		case c == '{' || c == '[':
+			s.depth++
+		case c == '}' || c == ']':
+			if s.depth--; s.depth == 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// unmarshal decodes the object that split last returned.
+func (s *splitter) unmarshal(object []byte) (ptrace.Traces, error) {
+	td, err := new(ptrace.JSONUnmarshaler).UnmarshalTraces(object)
+	if err == nil && td.ResourceSpans().Len() == 0 {
+		err = checkEmpty(object)
+	}
+	if err != nil {
+		return ptrace.Traces{}, fmt.Errorf("line %d: not an OTLP/JSON trace request: %.300s", s.start, strings.ToValidUTF8(err.Error(), "?"))
+	}
+	return td, nil
+}
+
+// checkEmpty tells an empty request from JSON of another kind, which would
+// otherwise pass for one because unknown fields are ignored.
+func checkEmpty(object []byte) error {
+	var fields map[string]json.RawMessage
+	if err := json.Unmarshal(object, &fields); err != nil {
+		return err
+	}
+	if len(fields) == 0 || fields["resourceSpans"] != nil || fields["resource_spans"] != nil {
+		return nil
+	}
+	return fmt.Errorf("it has %q and no \"resourceSpans\"", slices.Min(slices.Collect(maps.Keys(fields))))
+}

@@ -1,0 +1,36 @@
+package record
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/span"
+)
+
+// Partitions is how many parts the traces and profiles of a region are hashed into.
+const Partitions = 256
+
+// PartitionOf returns the partition of a trace. It hashes the whole id, as
+// either half may be constant or skewed. It must never change.
+func PartitionOf(id span.TraceID) int { return partitionOf(id[:]) }
+
+func partitionOf(id []byte) int { return int(xxh3.Hash(id) >> 56) }
+
+// PartitionSet is a set of partitions.
+type PartitionSet [Partitions / 64]uint64
+
+// AllPartitions returns the full set.
+func AllPartitions() PartitionSet {
+	return PartitionSet{^uint64(0), ^uint64(0), ^uint64(0), ^uint64(0)}
+}
+
+// Has reports whether p is in the set.
+func (s PartitionSet) Has(p int) bool { return s[p/64]&(1<<(p%64)) != 0 }
+
+// Add puts p in the set.
+func (s *PartitionSet) Add(p int) { s[p/64] |= 1 << (p % 64) }
+
+// Remove takes p out of the set.
+func (s *PartitionSet) Remove(p int) { s[p/64] &^= 1 << (p % 64) }
+
+// Empty reports whether the set has no partitions.
+func (s PartitionSet) Empty() bool { return s == PartitionSet{} }
