@@ -1,0 +1,108 @@
+package hist
+
+import (
+	"encoding/binary"
+	"math"
+
+	"tracefold/internal/codec"
+)
+
+// Bucket counts the durations of one bucket.
+type Bucket struct {
+	Index uint16
+	Count uint64
+}
+
+// Histogram is the buckets at Scale that are not empty, in rising order. Nil is an empty histogram.
+type Histogram []Bucket
+
+// Count is the number of durations.
+func (h Histogram) Count() (n uint64) {
+	for _, b := range h {
+		n += b.Count
+	}
+	return n
+}
+
+// Sum estimates the total of the durations, in nanoseconds.
+func (h Histogram) Sum() (ns float64) {
+	for _, b := range h {
+		ns += float64(Value(b.Index, Scale)) * float64(b.Count)
+	}
+	return ns
+}
+
+// Quantile returns the nearest-rank quantile in nanoseconds, or 0 if h is empty.
+func (h Histogram) Quantile(q float64) int64 {
+	// The allowance keeps a product such as 0.07 * 100 from rounding up to the next rank.
+	rank := uint64(math.Ceil(max(q, 0) * float64(h.Count()) * (1 - 1e-15)))
+	var seen uint64
+	for i, b := range h {
+		if seen += b.Count; seen >= rank || i == len(h)-1 {
+			return Value(b.Index, Scale)
+		}
+	}
+	return 0
+}
+
+// Merge returns h plus other. Like append, it may reuse the memory of h. It does not keep other.
+func (h Histogram) Merge(other Histogram) Histogram {
+	i, added := 0, 0
+	for _, b := range other {
+		for i < len(h) && h[i].Index < b.Index {
+			i++
+		}
+		if i == len(h) || h[i].Index != b.Index {
+			added++
+		}
+	}
+	i = len(h) - 1
+	h = append(h, make(Histogram, added)...)
+	for to, j := len(h)-1, len(other)-1; j >= 0; to-- {
+		switch {
+		case i >= 0 && h[i].Index > other[j].Index:
+			h[to] = h[i]
+			i--
+		case i >= 0 && h[i].Index == other[j].Index:
+			h[to] = Bucket{h[i].Index, h[i].Count + other[j].Count}
+			i, j = i-1, j-1
+		default:
+			h[to] = other[j]
+			j--
+		}
+	}
+	return h
+}
+
+// Append appends h to dst as varints.
+func (h Histogram) Append(dst []byte) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(h)))
+	next := uint16(0)
+	for _, b := range h {
+		// One byte holds a gap under 16 with a count under 8.
+		dst = binary.AppendUvarint(dst, uint64(b.Index-next)<<3|(min(b.Count, 8)&7))
+		if b.Count >= 8 {
+			dst = binary.AppendUvarint(dst, b.Count-8)
+		}
+		next = b.Index + 1
+	}
+	return dst
+}
+
+// Read reads what Append wrote, into the memory of buf.
+func Read(r *codec.Reader, buf Histogram) Histogram {
+	h, next := buf[:0], uint64(0)
+	for range r.Count() {
+		v := r.Uvarint()
+		index, count := next+v>>3, v&7
+		if count == 0 {
+			count = 8 + r.Uvarint()
+		}
+		if index >= FineBuckets || count == 0 {
+			r.Fail("bad histogram bucket")
+			return h[:0]
+		}
+		h, next = append(h, Bucket{uint16(index), count}), index+1
+	}
+	return h
+}
