@@ -1,0 +1,235 @@
+package coord
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	ownPrefix   = "coord/"
+	knownPrefix = ownPrefix + "known/" // by name: the Member, without its session
+	livePrefix  = ownPrefix + "live/"  // by name: a presence, under the node's lease
+	rolePrefix  = ownPrefix + "role/"  // by role: the holder's presence, under its lease
+
+	retryEvery = 200 * time.Millisecond
+)
+
+// ErrRejoin ends a Cluster whose view of the group no longer holds: the group was
+// rebuilt, this node was forgotten, or its etcd failed. Stop everything that used
+// the Cluster, and call Start again.
+var ErrRejoin = errors.New("the node must join its group again")
+
+// Member is one node of the group.
+type Member struct {
+	Name     string
+	ID       string // the name and the disk's identity; new after an empty or old disk
+	Session  string // new at each start and each lost lease; empty while away
+	Addr     string // of its peer port
+	Zone     string
+	Voter    bool
+	Draining bool // it should be given no new work or copies
+}
+
+// Cluster is one node's membership of its group. It is safe for concurrent use.
+type Cluster struct {
+	backend backend
+	voters  int
+	life    context.Context
+	end     context.CancelCauseFunc
+	tasks   sync.WaitGroup
+
+	mu      sync.Mutex
+	self    Member
+	session *session
+	entries map[string]Entry // everything under ownPrefix
+	known   []Member
+	changed chan struct{}
+}
+
+var _ KV = (*Cluster)(nil)
+
+func newCluster(ctx context.Context, b backend, self Member, voters int) *Cluster {
+	c := &Cluster{backend: b, voters: voters, self: self, entries: map[string]Entry{}, changed: make(chan struct{})}
+	c.life, c.end = context.WithCancelCause(ctx)
+	return c
+}
+
+// Context ends when the node leaves the group. Run what uses the Cluster under it.
+func (c *Cluster) Context() context.Context { return c.life }
+
+// Wait returns once the node has left the group and freed its ports and files. The
+// error wraps ErrRejoin, or is nil if the context given to Start or Join ended.
+func (c *Cluster) Wait() error {
+	<-c.life.Done()
+	c.tasks.Wait()
+	if err := context.Cause(c.life); errors.Is(err, ErrRejoin) {
+		return err
+	}
+	return nil
+}
+
+// Self returns this node. Only Session and Draining ever change.
+func (c *Cluster) Self() Member {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.self
+}
+
+// Live returns the members that hold a lease, sorted by name, from a cache. A dead
+// node drops out in 4 to 5 s, or about 7 s if it led etcd.
+func (c *Cluster) Live() []Member {
+	return slices.DeleteFunc(c.Known(), func(m Member) bool { return m.Session == "" })
+}
+
+// Known is Live plus the members that are away. An ID that was replaced or forgotten
+// never returns. The cache may lag: it can lack a member that has only just joined,
+// so confirm with Members before treating an ID as gone for good.
+func (c *Cluster) Known() []Member {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.known)
+}
+
+// Members is Known, read linearizably.
+func (c *Cluster) Members(ctx context.Context) ([]Member, error) {
+	list, err := c.List(ctx, ownPrefix)
+	entries := map[string]Entry{}
+	for _, e := range list {
+		entries[e.Key] = e
+	}
+	return members(entries), err
+}
+
+// Size is the number of nodes that the group is meant to have: those known, and at
+// least its voters.
+func (c *Cluster) Size() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return max(c.voters, len(c.known))
+}
+
+// Changed returns a channel that closes at the next change of members, sessions or
+// roles. Take it before reading them.
+func (c *Cluster) Changed() <-chan struct{} {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.changed
+}
+
+func (c *Cluster) notify() {
+	close(c.changed)
+	c.changed = make(chan struct{})
+}
+
+// observe follows the keys under ownPrefix.
+func (c *Cluster) observe(all bool, changed []Entry) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if all {
+		clear(c.entries)
+	}
+	for _, e := range changed {
+		if c.entries[e.Key] = e; e.Value == nil {
+			delete(c.entries, e.Key)
+		}
+	}
+	c.known = members(c.entries)
+	if i := slices.IndexFunc(c.known, func(m Member) bool { return m.ID == c.self.ID }); i >= 0 {
+		c.self.Draining = c.known[i].Draining
+	}
+	c.notify()
+}
+
+func members(entries map[string]Entry) []Member {
+	var known []Member
+	for _, key := range slices.Sorted(maps.Keys(entries)) {
+		if name, ok := strings.CutPrefix(key, knownPrefix); ok {
+			m := decode[Member](entries[key])
+			m.Session = decode[presence](entries[livePrefix+name]).Session
+			known = append(known, m)
+		}
+	}
+	return known
+}
+
+// SetDraining marks or unmarks the member called name. The mark outlives restarts.
+func (c *Cluster) SetDraining(ctx context.Context, name string, draining bool) error {
+	for {
+		e, err := c.record(ctx, name)
+		if err != nil {
+			return err
+		}
+		m := decode[Member](e)
+		m.Draining = draining
+		if ok, err := c.Txn(ctx, []Cond{Unchanged(e.Key, e.Rev)}, Put(e.Key, encode(m))); ok || err != nil {
+			return err
+		}
+	}
+}
+
+// Forget declares that the member called name is gone with its disk. It must be away.
+// If it does return, it takes a new ID.
+func (c *Cluster) Forget(ctx context.Context, name string) error {
+	e, err := c.record(ctx, name)
+	if err != nil {
+		return err
+	}
+	ok, err := c.Txn(ctx, []Cond{Unchanged(e.Key, e.Rev), Unchanged(livePrefix+name, 0)}, Delete(e.Key))
+	if err == nil && !ok {
+		err = fmt.Errorf("node %q is running; drain it and stop it first", name)
+	}
+	return err
+}
+
+func (c *Cluster) record(ctx context.Context, name string) (Entry, error) {
+	e, err := c.Get(ctx, knownPrefix+name)
+	if err == nil && e.Rev == 0 {
+		err = fmt.Errorf("the group has no node %q", name)
+	}
+	return e, err
+}
+
+func encode(v any) []byte {
+	b, err := json.Marshal(v)
+	if err != nil {
+		panic(err) // only this package's plain structs come here
+	}
+	return b
+}
+
+// decode returns the zero value for an absent entry.
+func decode[T any](e Entry) (v T) {
+	if e.Value != nil {
+		if err := json.Unmarshal(e.Value, &v); err != nil {
+			slog.Error("unreadable membership record", "key", e.Key, "err", err)
+		}
+	}
+	return v
+}
+
+// within returns a child of ctx that also ends with outer.
+func within(ctx, outer context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(outer, cancel)
+	if outer.Err() != nil {
+		cancel()
+	}
+	return ctx, func() { stop(); cancel() }
+}
+
+// sleep reports whether ctx is still alive after d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}

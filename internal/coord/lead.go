@@ -1,0 +1,56 @@
+package coord
+
+import "context"
+
+// Lead runs fn whenever this node holds role, until ctx ends. fn's context ends when
+// the role may be lost, but a paused node learns that late: only transactions
+// conditioned on fence are safe. Every run of fn has a fence of its own. If fn
+// returns, the role is given up and any node may take it.
+func (c *Cluster) Lead(ctx context.Context, role string, fn func(ctx context.Context, fence Cond)) {
+	ctx, cancel := within(ctx, c.life)
+	defer cancel()
+	key := rolePrefix + role
+	var (
+		me   presence
+		sure context.Context
+		seen Entry
+	)
+	free := func() bool {
+		me, sure, seen = c.session.presence, c.session.sure, c.entries[key]
+		return sure.Err() == nil && (seen.Rev == 0 || decode[presence](seen) == me)
+	}
+	for c.await(ctx, free) {
+		if rev, _ := c.backend.txn(ctx, []Cond{Unchanged(key, seen.Rev)}, []Op{me.put(key)}); rev != 0 {
+			term, end := within(ctx, sure)
+			fn(term, Unchanged(key, rev))
+			end()
+			c.resign(key, rev, sure)
+		}
+		sleep(ctx, retryEvery)
+	}
+}
+
+// resign frees a role, trying for as long as the lease that holds it is sure.
+func (c *Cluster) resign(key string, rev int64, sure context.Context) {
+	ctx, cancel := within(c.life, sure)
+	defer cancel()
+	for ctx.Err() == nil {
+		if _, err := c.Txn(ctx, []Cond{Unchanged(key, rev)}, Delete(key)); err == nil {
+			return
+		}
+		sleep(ctx, retryEvery)
+	}
+}
+
+// Holder returns the member that holds role, from a cache.
+func (c *Cluster) Holder(role string) (Member, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	holder := decode[presence](c.entries[rolePrefix+role])
+	for _, m := range c.known {
+		if m.Name == holder.Name {
+			return m, true
+		}
+	}
+	return Member{}, false
+}

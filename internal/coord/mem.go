@@ -1,0 +1,276 @@
+package coord
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// memTimeout is how long a call of a node that is cut off waits.
+const memTimeout = 3 * time.Second
+
+var errUnavailable = errors.New("no quorum is reachable")
+
+// Mem stands in for a group's etcd in tests. It uses no sockets, and starts no
+// goroutine that outlives the members' contexts.
+type Mem struct {
+	voters int
+
+	mu       sync.Mutex
+	rev      int64
+	entries  map[string]memEntry
+	leases   map[leaseID]*time.Timer
+	granted  leaseID
+	watchers map[*memWatcher]bool
+	cut      map[string]chan struct{} // by name; closed when it heals
+	fault    func(name string, applied bool) error
+}
+
+type memEntry struct {
+	Entry
+	lease leaseID
+}
+
+type memWatcher struct {
+	prefix string
+	queue  [][]Entry
+	wake   chan struct{}
+}
+
+// NewMem returns an empty group that is meant to have at least size nodes.
+func NewMem(size int) *Mem {
+	return &Mem{voters: size, rev: 1, entries: map[string]memEntry{}, leases: map[leaseID]*time.Timer{},
+		watchers: map[*memWatcher]bool{}, cut: map[string]chan struct{}{}}
+}
+
+// Join adds a node, and returns once it is live. ID and Addr default to the name; a
+// different ID stands for a new disk. Ending ctx is a crash: the lease runs out 4 s later.
+func (m *Mem) Join(ctx context.Context, self Member) *Cluster {
+	self.ID, self.Addr = cmp.Or(self.ID, self.Name), cmp.Or(self.Addr, self.Name)
+	client := &memClient{Mem: m, name: self.Name}
+	c := newCluster(ctx, client, self, m.voters)
+	client.life = c.life
+	c.join()
+	return c
+}
+
+// Cut separates a node from the group until Heal: its calls fail, its watches
+// stall and its lease runs out.
+func (m *Mem) Cut(name string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.cut[name] == nil {
+		m.cut[name] = make(chan struct{})
+	}
+}
+
+// Heal undoes Cut.
+func (m *Mem) Heal(name string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if healed := m.cut[name]; healed != nil {
+		close(healed)
+		delete(m.cut, name)
+	}
+}
+
+// SetFault makes each transaction of the named node call fault twice, before and
+// after it is applied, and fail with its error. Nil removes the fault.
+func (m *Mem) SetFault(fault func(name string, applied bool) error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.fault = fault
+}
+
+func (m *Mem) find(op Op) (found []Entry) {
+	if e, ok := m.entries[op.key]; ok && !op.prefix {
+		return []Entry{e.Entry}
+	}
+	if op.prefix {
+		for key, e := range m.entries {
+			if op.covers(key) {
+				found = append(found, e.Entry)
+			}
+		}
+		slices.SortFunc(found, func(a, b Entry) int { return strings.Compare(a.Key, b.Key) })
+	}
+	return found
+}
+
+func (m *Mem) apply(ops []Op) {
+	var changed []Entry
+	for _, op := range ops {
+		if op.value != nil {
+			e := Entry{op.key, op.value, m.rev + 1}
+			m.entries[op.key], changed = memEntry{e, op.lease}, append(changed, e)
+			continue
+		}
+		for _, e := range m.find(op) {
+			delete(m.entries, e.Key)
+			changed = append(changed, Entry{Key: e.Key, Rev: m.rev + 1})
+		}
+	}
+	if len(changed) > 0 {
+		m.rev++
+	}
+	for w := range m.watchers {
+		batch := slices.DeleteFunc(slices.Clone(changed), func(e Entry) bool { return !strings.HasPrefix(e.Key, w.prefix) })
+		if len(batch) > 0 {
+			w.queue = append(w.queue, batch)
+			select {
+			case w.wake <- struct{}{}:
+			default:
+			}
+		}
+	}
+}
+
+func (m *Mem) expire(lease leaseID) {
+	if m.leases[lease] == nil {
+		return
+	}
+	m.leases[lease].Stop()
+	delete(m.leases, lease)
+	var ops []Op
+	for _, e := range m.find(DeletePrefix(ownPrefix)) {
+		if m.entries[e.Key].lease == lease {
+			ops = append(ops, Delete(e.Key))
+		}
+	}
+	m.apply(ops)
+}
+
+// memClient is one node's backend.
+type memClient struct {
+	*Mem
+	name string
+	life context.Context
+}
+
+// do runs call under the lock, once the node is connected.
+func (c *memClient) do(ctx context.Context, call func() error) error {
+	c.mu.Lock()
+	healed := c.cut[c.name]
+	c.mu.Unlock()
+	if healed != nil {
+		select {
+		case <-healed:
+		case <-ctx.Done():
+		case <-c.life.Done():
+		case <-time.After(memTimeout):
+			return errUnavailable
+		}
+	}
+	if err := cmp.Or(ctx.Err(), c.life.Err()); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return call()
+}
+
+func (c *memClient) read(ctx context.Context, key string, prefix bool) (entries []Entry, err error) {
+	err = c.do(ctx, func() error {
+		entries = c.find(Op{key: key, prefix: prefix})
+		return nil
+	})
+	return entries, err
+}
+
+func (c *memClient) injected(applied bool) error {
+	c.mu.Lock()
+	fault := c.fault
+	c.mu.Unlock()
+	if fault == nil {
+		return nil
+	}
+	return fault(c.name, applied)
+}
+
+func (c *memClient) txn(ctx context.Context, conds []Cond, ops []Op) (rev int64, err error) {
+	if err := c.injected(false); err != nil {
+		return 0, err
+	}
+	err = c.do(ctx, func() error {
+		if slices.ContainsFunc(ops, func(op Op) bool { return op.lease != 0 && c.leases[op.lease] == nil }) {
+			return errLeaseLost
+		}
+		if !slices.ContainsFunc(conds, func(cond Cond) bool { return c.entries[cond.key].Rev != cond.rev }) {
+			c.apply(ops)
+			rev = c.rev
+		}
+		return nil
+	})
+	if rev != 0 {
+		if err := c.injected(true); err != nil {
+			return 0, err
+		}
+	}
+	return rev, err
+}
+
+func (c *memClient) watch(ctx context.Context, prefix string, fn func(bool, []Entry)) {
+	w := &memWatcher{prefix: prefix, wake: make(chan struct{}, 1)}
+	defer func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.watchers, w)
+	}()
+	for all := true; ctx.Err() == nil && c.life.Err() == nil; {
+		var batches [][]Entry
+		err := c.do(ctx, func() error {
+			if all {
+				c.watchers[w], w.queue = true, [][]Entry{c.find(DeletePrefix(prefix))}
+			}
+			batches, w.queue = w.queue, nil
+			return nil
+		})
+		if err != nil {
+			continue
+		}
+		for _, batch := range batches {
+			fn(all, batch)
+			all = false
+		}
+		select {
+		case <-w.wake:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (c *memClient) grant(ctx context.Context) (lease leaseID, err error) {
+	err = c.do(ctx, func() error {
+		c.granted++
+		id := c.granted
+		c.leases[id] = time.AfterFunc(leaseLife, func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.expire(id)
+		})
+		lease = id
+		return nil
+	})
+	return lease, err
+}
+
+func (c *memClient) renew(ctx context.Context, lease leaseID) error {
+	return c.do(ctx, func() error {
+		if t := c.leases[lease]; t == nil || !t.Stop() {
+			return errLeaseLost
+		}
+		c.leases[lease].Reset(leaseLife)
+		return nil
+	})
+}
+
+func (c *memClient) revoke(ctx context.Context, lease leaseID) error {
+	return c.do(ctx, func() error {
+		c.expire(lease)
+		return nil
+	})
+}

@@ -1,0 +1,96 @@
+package peer
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+)
+
+// HandleStream serves DialStream at path. The connection is closed when fn returns
+// or the node stops; the latter also ends fn's context.
+func (n *Node) HandleStream(path string, fn func(context.Context, net.Conn)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.streams[path] = fn
+}
+
+// DialStream opens a connection of its own to a handler. ctx bounds only the opening.
+// Close never waits for the other node.
+func (n *Node) DialStream(ctx context.Context, addr, path string) (net.Conn, error) {
+	if _, handler := n.handlers(path); handler != nil && addr == n.Addr() {
+		near, far := newPipe(addr, addr)
+		go n.runStream(far, handler)
+		return near, nil
+	}
+	conn, err := n.dial(ctx, addr)
+	if err != nil {
+		return nil, fmt.Errorf("%s%s: %w", addr, path, err)
+	}
+	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	stream, err := upgrade(ctx, conn, addr, path)
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		_ = conn.Close()
+		return nil, fmt.Errorf("%s%s: %w", addr, path, err)
+	}
+	return stream, nil
+}
+
+func upgrade(ctx context.Context, conn net.Conn, addr, path string) (net.Conn, error) {
+	req, err := newRequest(ctx, addr, path, nil)
+	if err != nil {
+		return nil, err
+	}
+	if err := req.Write(conn); err != nil {
+		return nil, err
+	}
+	r := bufio.NewReader(conn)
+	resp, err := http.ReadResponse(r, req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusSwitchingProtocols {
+		return nil, readError(resp)
+	}
+	return bufferedConn{conn, r}, nil
+}
+
+// bufferedConn keeps the bytes that were read together with the HTTP answer.
+type bufferedConn struct {
+	net.Conn
+	r *bufio.Reader
+}
+
+func (c bufferedConn) Read(b []byte) (int, error) { return c.r.Read(b) }
+
+func (n *Node) serveStream(w http.ResponseWriter, handler func(context.Context, net.Conn)) {
+	// The caller sends nothing before our answer, so nothing is buffered.
+	conn, _, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return
+	}
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = abruptTLS{secure}
+	}
+	_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\n\r\n")
+	if errors.Join(err, conn.SetDeadline(time.Time{})) != nil {
+		_ = conn.Close()
+		return
+	}
+	n.runStream(conn, handler)
+}
+
+func (n *Node) runStream(conn net.Conn, handler func(context.Context, net.Conn)) {
+	conn = n.own(conn)
+	defer conn.Close()
+	handler(n.life, conn)
+}

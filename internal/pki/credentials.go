@@ -1,0 +1,162 @@
+package pki
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"time"
+)
+
+// reloadEvery bounds how often the files are read again.
+const reloadEvery = 5 * time.Second
+
+// Files are the paths of a Bundle.
+type Files struct{ CA, Cert, Key string }
+
+// Credentials are one node's certificate and the authorities it trusts. New
+// connections use renewed files without a restart.
+type Credentials struct {
+	files Files
+
+	mu     sync.Mutex
+	keys   *keys
+	loaded time.Time
+}
+
+type keys struct {
+	pair  tls.Certificate
+	roots *x509.CertPool
+}
+
+// Load reads PEM files. ca may hold several authorities.
+func Load(ca, cert, key string) (*Credentials, error) {
+	files := Files{CA: ca, Cert: cert, Key: key}
+	k, err := files.load()
+	if err != nil {
+		return nil, err
+	}
+	return &Credentials{files: files, keys: k, loaded: time.Now()}, nil
+}
+
+func (f Files) load() (*keys, error) {
+	ca, caErr := readPEM(f.CA)
+	cert, certErr := readPEM(f.Cert)
+	key, keyErr := readPEM(f.Key)
+	if err := errors.Join(caErr, certErr, keyErr); err != nil {
+		return nil, err
+	}
+	k, err := Bundle{ca, cert, key}.parse()
+	if err != nil {
+		return nil, fmt.Errorf("certificate %s with key %s and authority %s: %w", f.Cert, f.Key, f.CA, err)
+	}
+	return k, nil
+}
+
+// readPEM refuses a byte order mark by name: etcd reads the same files, and would
+// find nothing in them.
+func readPEM(path string) ([]byte, error) {
+	b, err := os.ReadFile(path)
+	if bytes.HasPrefix(b, []byte("\xef\xbb\xbf")) {
+		return nil, fmt.Errorf("%s starts with a byte order mark; save it without one", path)
+	}
+	return b, err
+}
+
+func (b Bundle) parse() (*keys, error) {
+	pair, err := tls.X509KeyPair(b.Cert, b.Key)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(b.CA) {
+		return nil, errors.New("the authority's file holds no certificate")
+	}
+	if _, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: roots}); err != nil {
+		return nil, err
+	}
+	return &keys{pair, roots}, identityOf(pair.Leaf).validate()
+}
+
+func (c *Credentials) current() *keys {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.files == (Files{}) || time.Since(c.loaded) < reloadEvery {
+		return c.keys
+	}
+	c.loaded = time.Now()
+	k, err := c.files.load()
+	if err == nil && !identityOf(k.pair.Leaf).SameGroup(identityOf(c.keys.pair.Leaf)) {
+		err = fmt.Errorf("%s is now for the %v", c.files.Cert, identityOf(k.pair.Leaf))
+	}
+	if err != nil {
+		slog.Warn("keeping the certificate loaded earlier", "err", err)
+		return c.keys
+	}
+	c.keys = k
+	return k
+}
+
+// Identity returns whom the certificate speaks for.
+func (c *Credentials) Identity() Identity { return identityOf(c.current().pair.Leaf) }
+
+// Expires returns the end of the certificate's life.
+func (c *Credentials) Expires() time.Time { return c.current().pair.Leaf.NotAfter }
+
+// Files returns what Load was given. It is zero for credentials in memory.
+func (c *Credentials) Files() Files { return c.files }
+
+// ServerTLS demands a client certificate of this installation whose identity
+// accept allows. If accept is nil, a client may also come without one, and handlers
+// decide with Peer. protocols are offered through ALPN.
+func (c *Credentials) ServerTLS(accept func(Identity) bool, protocols ...string) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		NextProtos: protocols,
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			config := c.config()
+			config.NextProtos = protocols
+			config.ClientAuth = tls.VerifyClientCertIfGiven
+			if accept == nil {
+				config.MinVersion = tls.VersionTLS12 // other people's clients
+				return config, nil
+			}
+			config.ClientAuth = tls.RequireAndVerifyClientCert
+			config.VerifyConnection = func(state tls.ConnectionState) error {
+				if id, ok := Peer(&state); !ok || !accept(id) {
+					return fmt.Errorf("the %v may not connect here", id)
+				}
+				return nil
+			}
+			return config, nil
+		},
+	}
+}
+
+// ClientTLS accepts any server in the group of server, whatever its address. Call it
+// for each connection, to follow a change of authority.
+func (c *Credentials) ClientTLS(server Identity) *tls.Config {
+	config := c.config()
+	config.ServerName = server.GroupName()
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return &c.current().pair, nil
+	}
+	return config
+}
+
+func (c *Credentials) config() *tls.Config {
+	k := c.current()
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{k.pair},
+		RootCAs:                k.roots,
+		ClientCAs:              k.roots,
+		SessionTicketsDisabled: true,
+		// Connections are long and carry bulk, so small first records only cost system calls.
+		DynamicRecordSizingDisabled: true,
+	}
+}
