@@ -1,0 +1,127 @@
+package workload
+
+import (
+	"iter"
+	"time"
+)
+
+const (
+	maxBatch   = 512
+	smallBatch = 50
+	flushTicks = 5 * ticksPerSecond
+)
+
+// Batch is one export request of one service. The receiver owns it.
+type Batch struct {
+	Due time.Time // when its sender sends it
+	// Resend means that its sender will miss the answer, and send it once more.
+	Resend bool
+
+	g       *Generator
+	service *service
+	events  []event
+}
+
+// Service names the batch's sender.
+func (b *Batch) Service() string { return b.service.name }
+
+// Len is the number of spans.
+func (b *Batch) Len() int { return len(b.events) }
+
+// Span returns the facts of the i-th span that counts and percentiles depend on.
+func (b *Batch) Span(i int) (name string, start, end int64, failed bool) {
+	e := &b.events[i]
+	return b.g.ops[e.op].spanName(e), e.start, e.end, e.failed
+}
+
+// Batches yields, in the order in which they are due, the batches that a region's
+// services send for the traces that start in [from, to). A service sends when it
+// has a full batch, or 5 s after it last sent. After to, it sends every second.
+func (g *Generator) Batches(region int, from, to time.Time) iter.Seq[*Batch] {
+	return func(yield func(*Batch) bool) {
+		q := g.newBatcher(tickOf(from))
+		sim, last := newSimulator(g), tickOf(to)
+		for ; q.now < last || q.waiting > 0; q.now++ {
+			if q.now < last {
+				g.plans(region, q.now, func(p plan) { q.schedule(sim.run(p), region) })
+			}
+			q.advance(q.now >= last)
+			for _, b := range q.due {
+				if !yield(b) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// batcher holds spans until they end, and then until their service sends them.
+type batcher struct {
+	g        *Generator
+	limit    int
+	now      int64             // the tick
+	calendar map[int64][]event // by the tick in which they become ready
+	spare    [][]event
+	queues   [][]event // by service
+	flushAt  []int64   // by service
+	waiting  int       // spans in calendar and queues
+	due      []*Batch  // at the end of this tick
+}
+
+func (g *Generator) newBatcher(now int64) *batcher {
+	q := &batcher{g: g, limit: maxBatch, now: now, calendar: map[int64][]event{},
+		queues: make([][]event, len(g.services)), flushAt: make([]int64, len(g.services))}
+	if g.cfg.Variant == SmallBatches {
+		q.limit = smallBatch
+	}
+	for i := range q.flushAt {
+		q.flushAt[i] = now + int64(hash(g.salt, uint64(i), uint64(g.cfg.Part))%uint64(flushTicks))
+	}
+	return q
+}
+
+func (q *batcher) schedule(events []event, region int) {
+	for i := range events {
+		if e := &events[i]; int(e.region) == region {
+			at := e.ready / tick
+			list := q.calendar[at]
+			if n := len(q.spare) - 1; list == nil && n >= 0 && at < q.now+10 { // far ticks get few spans, and would pin large buffers
+				list, q.spare = q.spare[n], q.spare[:n]
+			}
+			q.calendar[at] = append(list, *e)
+			q.waiting++
+		}
+	}
+}
+
+// advance sets q.due to the batches of this tick.
+func (q *batcher) advance(draining bool) {
+	q.due = q.due[:0]
+	ready := q.calendar[q.now]
+	delete(q.calendar, q.now)
+	for i := range ready {
+		s := q.g.ops[ready[i].op].service.index
+		if q.queues[s] = append(q.queues[s], ready[i]); len(q.queues[s]) == q.limit {
+			q.flush(s)
+		}
+	}
+	if ready != nil && len(q.spare) < 16 {
+		q.spare = append(q.spare, ready[:0])
+	}
+	for s, at := range q.flushAt {
+		if at <= q.now || draining && (at-q.now)%ticksPerSecond == 0 {
+			q.flush(s)
+		}
+	}
+}
+
+func (q *batcher) flush(s int) {
+	q.flushAt[s] = q.now + flushTicks
+	events := q.queues[s]
+	if len(events) == 0 {
+		return
+	}
+	q.queues[s], q.waiting = make([]event, 0, min(len(events)*5/4, q.limit)), q.waiting-len(events)
+	q.due = append(q.due, &Batch{Due: time.Unix(0, (q.now+1)*tick), g: q.g, service: q.g.services[s], events: events,
+		Resend: q.g.cfg.Variant == Messy && events[0].noise(6) < 0.01})
+}
