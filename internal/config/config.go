@@ -1,0 +1,143 @@
+// Package config is one node's configuration file; docs/configuration.md
+// describes it for users.
+package config
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// Node configures an edge or a center. Load makes its paths absolute.
+type Node struct {
+	Role    string  `yaml:"role"` // pki.Edge or pki.Center
+	Name    string  `yaml:"name"`
+	Region  string  `yaml:"region,omitempty"`
+	Zone    string  `yaml:"zone,omitempty"`
+	DataDir string  `yaml:"data_dir"`
+	Peer    string  `yaml:"peer"` // where the other nodes of the group reach this one
+	Voters  []Voter `yaml:"voters"`
+	TLS     TLS     `yaml:"tls"`
+
+	HTTP      string `yaml:"http"`                 // an edge's ingest, or a center's UI and queries
+	TokenFile string `yaml:"token_file,omitempty"` // holds the bearer token of HTTP and OTLPGRPC
+	Token     string `yaml:"-"`                    // read by Load
+
+	DiskBytes   Bytes `yaml:"disk_bytes,omitempty"`   // 0 means the size of the disk
+	MemoryBytes Bytes `yaml:"memory_bytes,omitempty"` // 0 means by the size of the machine
+
+	Window time.Duration `yaml:"window"`
+	Grace  time.Duration `yaml:"grace"`
+
+	// For edges.
+	OTLPGRPC    string   `yaml:"otlp_grpc,omitempty"`
+	Centers     []string `yaml:"centers,omitempty"` // their link addresses
+	LinkRate    Rate     `yaml:"link_rate,omitempty"`
+	SpoolBytes  Bytes    `yaml:"spool_bytes,omitempty"` // for the whole region; 0 means by DiskBytes
+	DropKeys    []string `yaml:"drop_keys,omitempty"`
+	MaxError    float64  `yaml:"max_error,omitempty"`
+	CrossRegion bool     `yaml:"cross_region,omitempty"` // traces may continue in other regions
+
+	// For centers.
+	Link         string        `yaml:"link,omitempty"`    // where regions deliver
+	Regions      []string      `yaml:"regions,omitempty"` // shown even before they report
+	RetainModels time.Duration `yaml:"retain_models,omitempty"`
+	RetainSums   time.Duration `yaml:"retain_sums,omitempty"`
+}
+
+// Voter is a node that embeds etcd.
+type Voter struct {
+	Name string `yaml:"name"`
+	Peer string `yaml:"peer"`
+	Raft string `yaml:"raft"`
+}
+
+// TLS names the node's PEM files.
+type TLS struct {
+	CA   string `yaml:"ca"`
+	Cert string `yaml:"cert"`
+	Key  string `yaml:"key"`
+	// Serve puts HTTP and OTLPGRPC behind TLS too, where a client certificate
+	// can stand in for the token.
+	Serve bool `yaml:"serve,omitempty"`
+}
+
+// The defaults that have one value everywhere.
+const (
+	DefaultWindow   = time.Minute
+	DefaultGrace    = 20 * time.Second
+	DefaultLinkRate = Rate(20e6)
+)
+
+// Load reads and checks the file of a node of the given role.
+func Load(path, role string) (Node, error) {
+	n, err := load(path)
+	if err == nil && n.Role != role {
+		err = fmt.Errorf("it is for the role %q, not %q", n.Role, role)
+	}
+	if err != nil {
+		return Node{}, fmt.Errorf("configuration %s: %w", path, err)
+	}
+	return n, nil
+}
+
+func load(path string) (Node, error) {
+	n := Node{Window: DefaultWindow, Grace: DefaultGrace}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return n, err
+	}
+	dec := yaml.NewDecoder(bytes.NewReader(text))
+	dec.KnownFields(true)
+	if err := dec.Decode(&n); errors.Is(err, io.EOF) {
+		return n, errors.New("the file is empty")
+	} else if err != nil {
+		return n, err
+	}
+	n.LinkRate = cmp.Or(n.LinkRate, DefaultLinkRate)
+	dir, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return n, err
+	}
+	for _, p := range []*string{&n.DataDir, &n.TLS.CA, &n.TLS.Cert, &n.TLS.Key, &n.TokenFile} {
+		if *p != "" && !filepath.IsAbs(*p) {
+			*p = filepath.Join(dir, *p)
+		}
+	}
+	if n.TokenFile != "" {
+		if n.Token, err = ReadToken(n.TokenFile); err != nil {
+			return n, err
+		}
+	}
+	return n, n.Check()
+}
+
+// ReadToken returns the bearer token in a file.
+func ReadToken(path string) (string, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	token := strings.Trim(string(text), "\ufeff \t\r\n")
+	if token == "" || strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		return "", fmt.Errorf("%s must hold one token of printable ASCII", path)
+	}
+	return token, nil
+}
+
+// Save writes n to a file.
+func (n Node) Save(path string) error {
+	text, err := yaml.Marshal(n)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, text, 0o644)
+}
