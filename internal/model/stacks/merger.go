@@ -1,0 +1,176 @@
+package stacks
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/google/pprof/profile"
+)
+
+// Merger adds up series from any models, windows and services. Give it series
+// of one Type only. It is not safe for concurrent use.
+type Merger struct {
+	groups map[group][]*Series
+	typ    string
+}
+
+// group is series whose stacks may be mixed. Keeping periods apart keeps each
+// stack's count of samples exact.
+type group struct {
+	service, version string
+	period           uint64 // 0 if samples differ in length
+}
+
+// NewMerger returns an empty merger.
+func NewMerger() *Merger { return &Merger{groups: map[group][]*Series{}, typ: CPU} }
+
+// Add adds a series of a service. It does not change s.
+func (m *Merger) Add(service string, s *Series) {
+	g := group{service: service, version: s.Version}
+	if s.Samples > 0 && s.Nanos%s.Samples == 0 {
+		g.period = s.Nanos / s.Samples
+	}
+	all := append(m.groups[g], s)
+	if len(all) == 8 {
+		all = []*Series{sum(all)}
+	}
+	m.groups[g], m.typ = all, s.Type
+}
+
+func (m *Merger) each(fn func(group, *Series)) {
+	for _, g := range slices.SortedFunc(maps.Keys(m.groups), func(a, b group) int {
+		return cmp.Or(cmp.Compare(a.service, b.service), cmp.Compare(a.version, b.version), cmp.Compare(a.period, b.period))
+	}) {
+		s := sum(m.groups[g])
+		m.groups[g] = []*Series{s}
+		fn(g, s)
+	}
+}
+
+// Stack is one stack of a merged profile.
+type Stack struct {
+	Service, Version string
+	Frames           []string // from the root; see Pruned
+	Samples, Nanos   uint64
+}
+
+// Stacks calls fn for each stack. Frames is valid only during the call, and may
+// repeat in a later one.
+func (m *Merger) Stacks(fn func(Stack)) {
+	var frames []string
+	m.each(func(g group, s *Series) {
+		var nanos, samples uint64 // given out so far
+		emit := func(n uint64) {
+			nanos += n
+			upTo := s.Samples
+			if nanos < s.Nanos {
+				hi, lo := bits.Mul64(nanos, s.Samples)
+				upTo, _ = bits.Div64(hi, lo, s.Nanos)
+			}
+			fn(Stack{g.service, g.version, frames, upTo - samples, n})
+			samples = upTo
+		}
+		pieces := s.deal()
+		slices.SortStableFunc(pieces, func(a, b piece) int { return cmp.Compare(a.node, b.node) })
+		for i, n := range s.nodes {
+			if frames = frames[:max(n.depth, 1)-1]; i > 0 {
+				frames = append(frames, s.names[n.fn])
+			}
+			if n.self > 0 || s.Nanos == 0 && samples < s.Samples {
+				emit(n.self)
+			}
+			for ; len(pieces) > 0 && int(pieces[0].node) == i; pieces = pieces[1:] {
+				frames = pieces[0].appendFrames(frames[:n.depth], s.names)
+				emit(pieces[0].nanos)
+			}
+		}
+	})
+}
+
+func (p piece) appendFrames(frames, names []string) []string {
+	frames = append(frames, Pruned)
+	for _, fn := range p.middle {
+		frames = append(frames, names[fn])
+	}
+	if p.leaf < 0 {
+		if len(p.middle) == 0 {
+			return frames
+		}
+		return append(frames, Pruned) // a forgotten function was the leaf
+	}
+	return append(frames, names[p.leaf])
+}
+
+// Function is one function's time, in nanoseconds.
+type Function struct {
+	Name        string
+	Self, Total uint64
+}
+
+// Functions returns every function that was kept, most self time first.
+func (m *Merger) Functions() []Function {
+	byName := map[string]Function{}
+	m.each(func(_ group, s *Series) {
+		for fn, t := range s.weigh().timesUnder(math.MaxUint64) {
+			f := byName[s.names[fn]]
+			byName[s.names[fn]] = Function{s.names[fn], f.Self + t.self, f.Total + t.total}
+		}
+	})
+	return slices.SortedFunc(maps.Values(byName), func(a, b Function) int {
+		return cmp.Or(cmp.Compare(b.Self, a.Self), cmp.Compare(b.Total, a.Total), cmp.Compare(a.Name, b.Name))
+	})
+}
+
+// Pprof returns the stacks as a profile with the sample types samples/count and
+// cpu/nanoseconds (or wall), and the labels service_name and version. The
+// caller sets its time and duration.
+func (m *Merger) Pprof() (*profile.Profile, error) {
+	p := &profile.Profile{
+		SampleType:        []*profile.ValueType{{Type: "samples", Unit: "count"}, {Type: m.typ, Unit: "nanoseconds"}},
+		DefaultSampleType: m.typ,
+		PeriodType:        &profile.ValueType{Type: m.typ, Unit: "nanoseconds"},
+		Mapping:           []*profile.Mapping{{ID: 1, HasFunctions: true}},
+	}
+	locations, labels := map[string]*profile.Location{}, map[group]map[string][]string{}
+	var nanos, samples uint64
+	overflow := false
+	m.Stacks(func(s Stack) {
+		nanos, samples = nanos+s.Nanos, samples+s.Samples
+		overflow = overflow || max(nanos, s.Nanos, samples, s.Samples) > math.MaxInt64
+		g := group{service: s.Service, version: s.Version}
+		if labels[g] == nil {
+			labels[g] = map[string][]string{"service_name": {s.Service}}
+			if s.Version != "" {
+				labels[g]["version"] = []string{s.Version}
+			}
+		}
+		sample := &profile.Sample{Value: []int64{int64(s.Samples), int64(s.Nanos)}, Label: labels[g]}
+		sample.Location = make([]*profile.Location, len(s.Frames))
+		for i, name := range s.Frames {
+			l := locations[name]
+			if l == nil {
+				l = addLocation(p, name)
+				locations[name] = l
+			}
+			sample.Location[len(s.Frames)-1-i] = l
+		}
+		p.Sample = append(p.Sample, sample)
+	})
+	if overflow {
+		return nil, errors.New("the profiles add up to more time than pprof can hold: ask for a shorter range")
+	}
+	p.Period = int64(nanos / max(samples, 1))
+	return p, nil
+}
+
+func addLocation(p *profile.Profile, name string) *profile.Location {
+	id := uint64(len(p.Location) + 1)
+	f := &profile.Function{ID: id, Name: name}
+	l := &profile.Location{ID: id, Mapping: p.Mapping[0], Line: []profile.Line{{Function: f}}}
+	p.Function, p.Location = append(p.Function, f), append(p.Location, l)
+	return l
+}

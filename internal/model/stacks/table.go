@@ -1,0 +1,217 @@
+package stacks
+
+import (
+	"bytes"
+	"fmt"
+	"iter"
+	"maps"
+	"math"
+	"slices"
+
+	"tracefold/internal/codec"
+)
+
+// MaxVersions is how many versions a service keeps apart in one window. The
+// rest are merged as OtherVersions, and the service is flagged as coarsened.
+const (
+	MaxVersions   = 32
+	OtherVersions = "(other)"
+)
+
+// Table holds the profiles of one model while it is fitted or merged. It is not
+// safe for concurrent use.
+type Table struct {
+	services     map[string]*service
+	bytes, limit int64
+}
+
+type service struct {
+	piles    map[Key]*pile
+	versions map[Key]int // how many piles each window and type has
+}
+
+// pile is one series as parts that are not merged yet. Packed bytes take a
+// tenth of a tree's memory, and the collector need not scan them.
+type pile struct {
+	parts [][]byte
+	bytes int64
+}
+
+// pileOverhead is about the memory that a pile takes beside its parts.
+const pileOverhead = 256
+
+// NewTable returns an empty table that stays near memoryBytes. Past that it
+// prunes its largest series. Totals stay exact, and Encode reports any harm.
+func NewTable(memoryBytes int64) *Table {
+	return &Table{services: map[string]*service{}, limit: memoryBytes}
+}
+
+// Bytes is about the memory in use.
+func (t *Table) Bytes() int64 { return t.bytes }
+
+// Services returns the services that have profiles, sorted.
+func (t *Table) Services() []string { return slices.Sorted(maps.Keys(t.services)) }
+
+// Add counts a Compacted's Body under a service and window. It does not keep body.
+func (t *Table) Add(service string, window int64, body []byte) error {
+	b, err := bodyFormat.Unwrap(body)
+	if err != nil {
+		return err
+	}
+	r := codec.NewReader(b)
+	r.Bytes()
+	return t.addEntries(service, r, window)
+}
+
+var partialFormat = codec.Format{Name: "partial profile table", Magic: "TFpt", Version: 1}
+
+// AppendPartial appends all that the table has of a service, for another
+// table's Merge. It appends nothing if there is nothing.
+func (t *Table) AppendPartial(dst []byte, service string) []byte {
+	var entries []byte
+	for key, p := range t.piles(service) {
+		if len(p.parts) > 1 {
+			t.replace(p, p.sum(key))
+		}
+		entries = appendEntry(entries, key, p.parts[0])
+	}
+	if entries == nil {
+		return dst
+	}
+	return partialFormat.Wrap(dst, entries)
+}
+
+// Merge adds what AppendPartial made. Unless the table runs short of memory or
+// a service passes MaxVersions, the order of Add and Merge calls does not matter.
+func (t *Table) Merge(service string, partial []byte) error {
+	if len(partial) == 0 {
+		return nil
+	}
+	entries, err := partialFormat.Unwrap(partial)
+	if err != nil {
+		return err
+	}
+	return t.addEntries(service, codec.NewReader(entries), 0)
+}
+
+func appendEntry(dst []byte, key Key, part []byte) []byte {
+	return codec.AppendBytes(appendKey(dst, key), part)
+}
+
+func (t *Table) addEntries(service string, r *codec.Reader, window int64) error {
+	for r.Len() > 0 {
+		key, part := readKey(r), r.Bytes()
+		if r.Err() != nil {
+			break
+		}
+		key.Window += window
+		p := t.pile(service, key)
+		p.parts = append(p.parts, bytes.Clone(part))
+		p.bytes += int64(len(part))
+		t.bytes += int64(len(part))
+		// Merging only once the pile has grown by a factor keeps the work linear.
+		if len(p.parts) >= 6 && p.bytes > 2*int64(len(p.parts[0])) {
+			t.replace(p, p.sum(key))
+		}
+	}
+	if t.bytes > t.limit {
+		t.shrink()
+	}
+	return r.Err()
+}
+
+// pile returns the pile that counts a key, making it if need be.
+func (t *Table) pile(name string, key Key) *pile {
+	s := t.services[name]
+	if s == nil {
+		s = &service{map[Key]*pile{}, map[Key]int{}}
+		t.services[name] = s
+	}
+	unversioned := Key{Window: key.Window, Type: key.Type}
+	if s.piles[key] == nil && s.versions[unversioned] >= MaxVersions {
+		key.Version = OtherVersions
+	}
+	if s.piles[key] == nil {
+		s.piles[key] = &pile{}
+		s.versions[unversioned]++
+		t.bytes += pileOverhead
+	}
+	return s.piles[key]
+}
+
+// piles yields a service's piles in the order of their keys.
+func (t *Table) piles(name string) iter.Seq2[Key, *pile] {
+	return func(yield func(Key, *pile) bool) {
+		s := t.services[name]
+		if s == nil {
+			return
+		}
+		for _, key := range slices.SortedFunc(maps.Keys(s.piles), Key.compare) {
+			if !yield(key, s.piles[key]) {
+				return
+			}
+		}
+	}
+}
+
+// sum merges the parts, a few at a time to bound the memory that trees take.
+func (p *pile) sum(key Key) *Series {
+	var all []*Series
+	for _, part := range p.parts {
+		s, err := unpack(key, part)
+		if err != nil {
+			panic(fmt.Sprintf("BUG: a profile that passed its checksum does not decode: %v", err))
+		}
+		if all = append(all, s); len(all) == 16 {
+			all = append(all[:0], sum(all).fit(maxNodes, maxNames))
+		}
+	}
+	return sum(all).fit(maxNodes, maxNames)
+}
+
+func (t *Table) replace(p *pile, s *Series) {
+	part := bytes.Clone(pack(s))
+	t.bytes += int64(len(part)) - p.bytes
+	p.parts, p.bytes = [][]byte{part}, int64(len(part))
+}
+
+// shrink frees a quarter of the table. Services share it fairly: only those
+// above a common level are touched.
+func (t *Table) shrink() {
+	sizes := map[string]int64{}
+	for name, s := range t.services {
+		for _, p := range s.piles {
+			sizes[name] += p.bytes + pileOverhead
+		}
+	}
+	level := fairLevel(slices.Collect(maps.Values(sizes)), t.limit*3/4)
+	for name, size := range sizes {
+		if size <= level {
+			continue
+		}
+		share := level/int64(len(t.services[name].piles)) - pileOverhead
+		for key, p := range t.piles(name) {
+			if p.bytes <= max(share, pileOverhead) {
+				continue
+			}
+			s := p.sum(key)
+			for t.replace(p, s); p.bytes > share && len(s.names) > 0; t.replace(p, s) {
+				s = s.fit(len(s.nodes)*2/3+1, len(s.names)*9/10)
+			}
+		}
+	}
+	// Bare totals cannot shrink. Do not try again at each profile.
+	t.limit = max(t.limit, t.bytes*5/4)
+}
+
+// fairLevel returns the highest level to which sizes can be cut so that they add up to budget.
+func fairLevel(sizes []int64, budget int64) int64 {
+	slices.Sort(sizes)
+	for i, size := range sizes {
+		if level := budget / int64(len(sizes)-i); size > level {
+			return level
+		}
+		budget -= size
+	}
+	return math.MaxInt64
+}
