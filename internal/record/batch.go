@@ -1,0 +1,154 @@
+// Package record turns OTLP requests into compact frames, and frames into spans.
+//
+// A Parser validates a request and indexes it as a Batch. An Encoder writes the
+// batch as one frame of a segment, with codes in place of repeated strings.
+// Split sorts a segment's frames by partition, so that each shard can be sent
+// its slice, and a Decoder turns slices back into spans. The formats are in
+// docs/formats/record.md.
+package record
+
+import (
+	"sync"
+	"unsafe"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"tracefold/internal/span"
+)
+
+// Batch is the spans of one request, or some profiles. It points into the
+// request, which must stay unchanged until Release.
+type Batch struct {
+	buf      []byte
+	groups   []group
+	spans    []parsedSpan
+	attrs    []attr
+	dropped  []extent // the fields that hold dropped keys
+	profiles []Profile
+}
+
+// Profile is one profile to store.
+type Profile struct {
+	Service  string // picks the partition
+	Identity uint64 // equal for a profile and its duplicates
+	End      int64  // Unix nanoseconds
+	Body     []byte
+}
+
+// extent is a range of a request's bytes, or of a batch's spans or attributes.
+type extent struct{ from, to uint32 }
+
+func (x extent) len() int { return int(x.to - x.from) }
+
+func between(from, to int) extent { return extent{uint32(from), uint32(to)} }
+
+// group is the spans of one resource.
+type group struct {
+	serviceHash  uint64
+	service      extent
+	attrs, spans extent
+}
+
+type parsedSpan struct {
+	trace       span.TraceID
+	id, parent  uint64
+	start, end  uint64
+	opHash      uint64
+	name, attrs extent
+	kind        span.Kind
+	status      span.Status
+	flags       span.Flags
+}
+
+// attr is an attribute, not yet checked for valid UTF-8.
+type attr struct {
+	hash   uint64 // of the key, the type and the value
+	value  extent // the payload of the AnyValue's field, or for span.TypeOther the whole field
+	key    uint32
+	keyLen uint16
+	typ    span.Type
+	note   note
+}
+
+// note is what else is known of an attribute.
+type note uint8
+
+const (
+	plain      note = iota
+	unkeepable      // the value nests a dropped key or a bad string
+
+	// The attribute was made from another part of the span.
+	madeScope
+	madeStatus
+	madeEvent
+	madeException
+)
+
+var madeKeys = [...][]byte{
+	madeScope:     []byte(span.KeyScopeName),
+	madeStatus:    []byte(span.KeyStatusMessage),
+	madeEvent:     []byte(span.KeyEventName),
+	madeException: []byte(span.KeyExceptionType),
+}
+
+func (b *Batch) bytes(x extent) []byte { return b.buf[x.from:x.to] }
+
+func (b *Batch) key(a *attr) []byte {
+	if a.note >= madeScope {
+		return madeKeys[a.note]
+	}
+	return b.buf[a.key : a.key+uint32(a.keyLen)]
+}
+
+var batches = sync.Pool{New: func() any { return new(Batch) }}
+
+// ProfileBatch returns a batch of profiles.
+func ProfileBatch(profiles ...Profile) *Batch { return &Batch{profiles: profiles} }
+
+// Spans returns the number of spans.
+func (b *Batch) Spans() int { return len(b.spans) }
+
+// Profiles returns the profiles.
+func (b *Batch) Profiles() []Profile { return b.profiles }
+
+// Size is the memory that the batch holds besides the request.
+func (b *Batch) Size() int {
+	n := sizeOf(b.groups) + sizeOf(b.spans) + sizeOf(b.attrs) + sizeOf(b.dropped)
+	for _, p := range b.profiles {
+		n += len(p.Body)
+	}
+	return n
+}
+
+func sizeOf[T any](s []T) int { return cap(s) * int(unsafe.Sizeof(s[0])) }
+
+// Release ends the use of the batch.
+func (b *Batch) Release() {
+	const maxPooled = 8 << 20
+	if b.profiles == nil && b.Size() <= maxPooled {
+		*b = Batch{groups: b.groups[:0], spans: b.spans[:0], attrs: b.attrs[:0], dropped: b.dropped[:0]}
+		batches.Put(b)
+	}
+}
+
+// Scrub blanks the dropped attributes in the request itself, which stays valid
+// OTLP, and reports whether there were any. Call it after the batch is encoded.
+func (b *Batch) Scrub() bool {
+	for _, x := range b.dropped {
+		blank(b.bytes(x))
+	}
+	return len(b.dropped) > 0
+}
+
+// blank overwrites a field of at least 5 bytes with an unknown one of equal size.
+func blank(field []byte) {
+	const unknownField = 100
+	clear(field)
+	head := protowire.AppendTag(field[:0], unknownField, protowire.BytesType)
+	width := protowire.SizeVarint(uint64(len(field)))
+	size := len(field) - len(head) - width
+	for i := range width { // padded to the width that was set aside
+		field[len(head)+i] = byte(size>>(7*i)) | 0x80
+	}
+	field[len(head)+width-1] &^= 0x80
+}

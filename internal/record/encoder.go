@@ -1,0 +1,223 @@
+package record
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/codec"
+)
+
+const (
+	frameVersion = 1
+
+	// A dictionary stops growing at dictionaryBytes, counted as each entry's
+	// content plus entryOverhead. That keeps every code below maxCodes.
+	dictionaryBytes = 96 << 20
+	entryOverhead   = 96
+	maxCodes        = dictionaryBytes / entryOverhead
+
+	// A generation is the life of one dictionary.
+	generationAge     = time.Hour // and up to as much again, so that writers do not start anew together
+	fullGenerationAge = 5 * time.Minute
+
+	// inlineResourceBytes bounds what resources without a code add to a frame.
+	inlineResourceBytes = 16 << 20
+)
+
+// Encoder writes batches as frames. It is not safe for concurrent use.
+type Encoder struct {
+	generation    uint64
+	started, ends time.Time
+	frame         uint32 // the number of the present frame in its generation, from 1
+	base          uint32 // the first such frame in the present segment
+
+	table  table
+	codes  [entryKinds]uint32 // the last of each kind
+	free   int                // dictionary bytes left
+	policy *policy
+
+	// Of the present frame.
+	batch       *Batch
+	definitions []byte
+	content     []byte // of one entry
+	resource    []byte // the reference to the present group's resource
+}
+
+// NewEncoder returns an encoder with an empty dictionary.
+func NewEncoder() *Encoder {
+	e := new(Encoder)
+	e.newGeneration(time.Now())
+	return e
+}
+
+func (e *Encoder) newGeneration(now time.Time) {
+	*e = Encoder{
+		generation: rand.Uint64(), started: now, ends: now.Add(generationAge + rand.N(generationAge)),
+		base: 1, table: newTable(), free: dictionaryBytes, policy: newPolicy(),
+	}
+}
+
+// Append appends b's frame to dst. Every frame must go into the segment, in
+// order; fresh says that this one starts a new segment. A segment can be
+// decoded without any other. A batch may be appended again.
+func (e *Encoder) Append(dst []byte, b *Batch, fresh bool) []byte {
+	if now := time.Now(); now.After(e.ends) || e.free < serviceQuota && now.Sub(e.started) > fullGenerationAge {
+		e.newGeneration(now)
+	}
+	if e.frame++; fresh {
+		e.base = e.frame
+	}
+	dst = binary.LittleEndian.AppendUint64(append(dst, frameVersion), e.generation)
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(e.base)), uint64(e.frame))
+
+	dst = append(dst, 0, 0, 0, 0)
+	start := len(dst)
+	e.batch, e.definitions = b, e.definitions[:0]
+	for i := range b.groups {
+		dst = e.appendGroup(dst, &b.groups[i])
+	}
+	e.batch = nil
+	binary.LittleEndian.PutUint32(dst[start-4:], uint32(len(dst)-start))
+
+	dst = codec.AppendBytes(dst, e.definitions)
+	for _, p := range b.profiles {
+		dst = appendProfile(dst, p)
+	}
+	return dst
+}
+
+// appendProfile writes an item like a span's, with a key in place of the trace id.
+func appendProfile(dst []byte, p Profile) []byte {
+	dst = binary.LittleEndian.AppendUint64(dst, xxh3.HashString(p.Service))
+	dst = binary.LittleEndian.AppendUint64(dst, p.Identity)
+	dst = binary.AppendUvarint(dst, uint64(8+len(p.Body)))
+	return append(binary.LittleEndian.AppendUint64(dst, uint64(p.End)), p.Body...)
+}
+
+// The bits of a record's head.
+const (
+	headStatus    = 0b11
+	headFlagShift = 2
+	headFlags     = 0b11
+	headHasParent = 1 << 4
+)
+
+func (e *Encoder) appendGroup(dst []byte, g *group) []byte {
+	b := e.batch
+	e.policy.use(g.serviceHash)
+	e.resource = e.appendResource(e.resource[:0], b.attrs[g.attrs.from:g.attrs.to])
+	for i := g.spans.from; i < g.spans.to; i++ {
+		s := &b.spans[i]
+		dst = beginSized(append(dst, s.trace[:]...))
+		start := len(dst)
+		dst = binary.LittleEndian.AppendUint64(dst, s.end)
+		dst = binary.LittleEndian.AppendUint64(dst, s.id)
+		head := byte(s.status) | byte(s.flags)<<headFlagShift
+		if s.parent == 0 {
+			dst = append(dst, head)
+		} else {
+			dst = binary.LittleEndian.AppendUint64(append(dst, head|headHasParent), s.parent)
+		}
+		dst = binary.AppendVarint(dst, int64(s.end-s.start))
+		dst = append(e.appendOp(dst, g, s), e.resource...)
+		for j := s.attrs.from; j < s.attrs.to; j++ {
+			a := &b.attrs[j]
+			if known := e.table.find(a.hash); known.frame >= e.base {
+				dst = binary.AppendUvarint(dst, uint64(known.code)<<1)
+			} else {
+				dst = e.appendAttr(dst, a, known, s.traceTag())
+			}
+		}
+		dst = endSized(dst, start)
+	}
+	return dst
+}
+
+// traceTag tells most traces apart, whichever bytes of their ids vary.
+func (s *parsedSpan) traceTag() uint8 {
+	return uint8(combine(binary.BigEndian.Uint64(s.trace[:])^binary.BigEndian.Uint64(s.trace[8:]), 0) >> 56)
+}
+
+func (e *Encoder) appendOp(dst []byte, g *group, s *parsedSpan) []byte {
+	known := e.table.find(s.opHash)
+	if known.frame >= e.base {
+		return binary.AppendUvarint(dst, uint64(known.code))
+	}
+	e.content = e.batch.appendOp(e.content[:0], g, s)
+	if known.code != 0 || e.policy.judge(&e.policy.current.ops, s.opHash, 0, s.traceTag()) == admit {
+		if code := e.define(kindOp, s.opHash, known); code != 0 {
+			return binary.AppendUvarint(dst, code)
+		}
+	}
+	return e.appendInline(dst)
+}
+
+// appendAttr writes an attribute that the present segment has not defined.
+func (e *Encoder) appendAttr(dst []byte, a *attr, known *slot, trace uint8) []byte {
+	v := admit
+	if known.code == 0 {
+		keyHash := xxh3.Hash(e.batch.key(a))
+		if v = omit; a.keepable() {
+			v = e.policy.judge(e.policy.key(keyHash), a.hash, a.value.len(), trace)
+		}
+		if v == omit && a.note != madeScope {
+			return binary.LittleEndian.AppendUint32(e.appendOpaque(dst, a, keyHash, trace), uint32(a.hash>>8))
+		}
+	}
+	e.content = e.batch.appendPair(e.content[:0], a, false)
+	if v == admit {
+		if code := e.define(kindPair, a.hash, known); code != 0 {
+			return binary.AppendUvarint(dst, code<<1)
+		}
+	}
+	return e.appendInline(dst)
+}
+
+func opaqueHash(a *attr, keyHash uint64) uint64 { return combine(keyHash, uint64(a.typ)) }
+
+func (e *Encoder) appendOpaque(dst []byte, a *attr, keyHash uint64, trace uint8) []byte {
+	hash := opaqueHash(a, keyHash)
+	known := e.table.find(hash)
+	if known.frame >= e.base {
+		return binary.AppendUvarint(dst, uint64(known.code)<<1|1)
+	}
+	e.content = e.batch.appendPair(e.content[:0], a, true)
+	// Keys past the cap may each be used once, so they must earn their codes.
+	k := e.policy.key(keyHash)
+	if known.code != 0 || k != &e.policy.current.rest || e.policy.judge(k, hash, 0, trace) == admit {
+		if code := e.define(kindOpaque, hash, known); code != 0 {
+			return binary.AppendUvarint(dst, code<<1|1)
+		}
+	}
+	return e.appendInline(dst)
+}
+
+// appendInline writes e.content where a code would be.
+func (e *Encoder) appendInline(dst []byte) []byte {
+	return codec.AppendBytes(append(dst, 0), e.content)
+}
+
+// define puts e.content in the present frame's definitions and returns its
+// code, or 0 if the entry is new and there is no room for it.
+func (e *Encoder) define(kind entryKind, hash uint64, known *slot) uint64 {
+	code, earlier := known.code, known.frame
+	if code != 0 {
+		known.frame = e.frame
+	} else {
+		cost, s := len(e.content)+entryOverhead, e.policy.current
+		if cost > min(e.free, s.quota) {
+			return 0
+		}
+		e.free, s.quota = e.free-cost, s.quota-cost
+		e.codes[kind]++
+		code = e.codes[kind]
+		e.table.add(slot{hash, code, e.frame})
+	}
+	e.definitions = binary.AppendUvarint(e.definitions, uint64(earlier))
+	e.definitions = binary.AppendUvarint(e.definitions, uint64(code)*uint64(entryKinds)+uint64(kind))
+	e.definitions = codec.AppendBytes(e.definitions, e.content)
+	return uint64(code)
+}

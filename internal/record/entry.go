@@ -1,0 +1,99 @@
+package record
+
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"tracefold/internal/codec"
+	"tracefold/internal/span"
+)
+
+// The content of a dictionary entry is written the same way in a definition
+// and inline in a record.
+
+// entryKind says what an entry is. Each kind has its own codes, from 1.
+type entryKind uint8
+
+const (
+	kindPair entryKind = iota
+	kindOpaque
+	kindOp
+	kindResource
+	entryKinds
+)
+
+const opaqueBit = 0x80
+
+func (b *Batch) appendOp(dst []byte, g *group, s *parsedSpan) []byte {
+	dst = appendName(append(dst, byte(s.kind)), b.bytes(g.service), MaxKeyBytes, UnknownService)
+	return appendName(dst, b.bytes(s.name), MaxNameBytes, UnnamedSpan)
+}
+
+func readOp(content []byte) *span.Op {
+	r := codec.NewReader(content)
+	kind := enum(uint64(r.Byte()), span.KindConsumer)
+	service := r.Text()
+	return span.NewOp(service, r.Text(), kind)
+}
+
+// keepable reports whether a's value may be stored at all.
+func (a *attr) keepable() bool {
+	return a.note != unkeepable && (a.value.len() <= MaxValueBytes || a.note == madeScope)
+}
+
+func (b *Batch) appendPair(dst []byte, a *attr, opaque bool) []byte {
+	if opaque {
+		return appendText(append(dst, byte(a.typ)|opaqueBit), b.key(a), MaxKeyBytes)
+	}
+	dst = appendText(append(dst, byte(a.typ)), b.key(a), MaxKeyBytes)
+	value := b.bytes(a.value)
+	switch {
+	case a.note == madeScope:
+		return appendText(dst, value, MaxKeyBytes)
+	case a.typ == span.TypeString:
+		return appendText(dst, value, MaxValueBytes)
+	case a.typ == span.TypeInt:
+		v, _ := binary.Uvarint(value)
+		return binary.LittleEndian.AppendUint64(append(dst, 8), v)
+	case a.typ == span.TypeBool:
+		v, _ := binary.Uvarint(value)
+		return append(dst, 1, byte(min(v, 1)))
+	}
+	return codec.AppendBytes(dst, value)
+}
+
+func readPair(content []byte) *span.Pair {
+	r := codec.NewReader(content)
+	head := r.Byte()
+	typ := span.Type(head &^ opaqueBit)
+	key := r.Text()
+	if head&opaqueBit != 0 {
+		return span.NewOpaquePair(key, typ)
+	}
+	return span.NewPair(key, typ, r.Text())
+}
+
+// readResource reads pairs, each with its length. Of those with one key, the first counts.
+func readResource(content []byte) *span.Resource {
+	var attrs []*span.Pair
+	for r := codec.NewReader(content); r.Len() > 0 && r.Err() == nil; {
+		attrs = append(attrs, readPair(r.Bytes()))
+	}
+	slices.SortStableFunc(attrs, func(a, b *span.Pair) int { return strings.Compare(a.Key, b.Key) })
+	return span.NewResource(slices.CompactFunc(attrs, func(a, b *span.Pair) bool { return a.Key == b.Key }))
+}
+
+// beginSized starts bytes whose length is not yet known, and endSized, given
+// len(dst) after beginSized, puts the length before them.
+func beginSized(dst []byte) []byte { return append(dst, 0) }
+
+func endSized(dst []byte, start int) []byte {
+	size := len(dst) - start
+	if size < 0x80 {
+		dst[start-1] = byte(size)
+		return dst
+	}
+	var buf [binary.MaxVarintLen64]byte
+	return slices.Replace(dst, start-1, start, binary.AppendUvarint(buf[:0], uint64(size))...)
+}

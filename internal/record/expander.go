@@ -1,0 +1,40 @@
+package record
+
+import "tracefold/internal/span"
+
+// Expander takes requests through the whole path of this package in memory, so
+// that a model fitted to files sees what a shard would. It is not safe for
+// concurrent use.
+type Expander struct {
+	parser       *Parser
+	encoder      *Encoder
+	decoder      *Decoder
+	frame, slice []byte
+}
+
+// NewExpander returns an expander that drops the attributes with these keys.
+func NewExpander(dropKeys []string) *Expander {
+	return &Expander{parser: NewParser(dropKeys), encoder: NewEncoder(), decoder: NewDecoder()}
+}
+
+// Spans passes on each span of a protobuf request: those of one trace in their
+// order, the traces in any. fn may keep a copy of the span, with its Attrs.
+func (x *Expander) Spans(request []byte, fn func(span.TraceID, *span.Span)) error {
+	b, err := x.parser.Traces(request)
+	if err != nil {
+		return err
+	}
+	attrs := make([]span.Attr, 0, len(b.attrs))
+	x.frame = x.encoder.Append(x.frame[:0], b, false)
+	b.Release()
+	r, err := Split(func(yield func([]byte, error) bool) { yield(x.frame, nil) })
+	if err != nil {
+		return err
+	}
+	x.slice = r.Append(x.slice[:0], AllPartitions(), nil)
+	var s span.Span
+	return x.decoder.Decode(x.slice, func(trace span.TraceID, _ int64, dict *Dict, rec []byte) {
+		attrs = dict.Span(rec, &s, attrs)
+		fn(trace, &s)
+	}, nil)
+}

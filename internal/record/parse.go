@@ -1,0 +1,308 @@
+package record
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/span"
+)
+
+// Parser validates requests. It is safe for concurrent use.
+type Parser struct {
+	dropKeys    map[string]bool
+	dropLengths uint64 // bit n%64 is set if a dropped key has n bytes
+}
+
+// NewParser returns a parser that leaves out the attributes with these keys,
+// wherever they are. The service's name cannot be dropped.
+func NewParser(dropKeys []string) *Parser {
+	p := &Parser{dropKeys: map[string]bool{}}
+	for _, key := range dropKeys {
+		if key != "" && key != keyServiceName {
+			p.dropKeys[key] = true
+			p.dropLengths |= 1 << (len(key) % 64)
+		}
+	}
+	return p
+}
+
+func (p *Parser) drops(key []byte) bool {
+	return p.dropLengths&(1<<(len(key)&63)) != 0 && p.dropKeys[string(key)]
+}
+
+const keyServiceName = "service.name"
+
+// Traces walks an ExportTraceServiceRequest. It fails only on a request that
+// is malformed or past a limit, and would fail again.
+func (p *Parser) Traces(request []byte) (*Batch, error) {
+	if len(request) > math.MaxInt32 {
+		return nil, fmt.Errorf("%w: the request is over 2 GiB", ErrLimit)
+	}
+	w := walk{Batch: batches.Get().(*Batch), Parser: p}
+	w.buf = request
+	for pos, end := 0, len(request); pos < end && w.err == nil; {
+		var num, from int
+		if num, from, pos = w.next(msgRequest, pos, end); num == 1 {
+			w.resourceSpans(from, pos)
+		}
+	}
+	if w.err != nil {
+		w.Release()
+		return nil, w.err
+	}
+	return w.Batch, nil
+}
+
+// walk is the state of one parse. Its methods take the range of one message.
+// Fields may come in any order: the Collector writes them last to first.
+type walk struct {
+	*Batch
+	*Parser
+	err error
+
+	// Of the present span.
+	keys       keySet
+	eventNames [MaxEventNames]attr
+	events     int
+	exception  attr
+}
+
+func (w *walk) resourceSpans(start, end int) {
+	g := group{attrs: between(len(w.attrs), 0), spans: between(len(w.spans), 0)}
+	scopes := fieldOldScopeSpans
+	w.keys.reset()
+	for pos := start; pos < end && w.err == nil; {
+		var num, from int
+		switch num, from, pos = w.next(msgResourceSpans, pos, end); num {
+		case 1:
+			w.resource(&g, from, pos)
+		case 2:
+			scopes = num
+		}
+	}
+	g.serviceHash = xxh3.Hash(w.bytes(g.service))
+	g.attrs.to = uint32(len(w.attrs))
+	for pos := start; pos < end && w.err == nil; {
+		var num, from int
+		if num, from, pos = w.next(msgResourceSpans, pos, end); num == scopes {
+			w.scopeSpans(g.serviceHash, from, pos)
+		} else if num == fieldOldScopeSpans { // a second copy, for old receivers
+			spans, attrs := len(w.spans), len(w.attrs)
+			w.scopeSpans(0, from, pos)
+			w.spans, w.attrs = w.spans[:spans], w.attrs[:attrs]
+		}
+	}
+	if g.spans.to = uint32(len(w.spans)); g.spans.len() > 0 {
+		w.groups = append(w.groups, g)
+	} else {
+		w.attrs = w.attrs[:g.attrs.from]
+	}
+}
+
+func (w *walk) resource(g *group, pos, end int) {
+	for pos < end && w.err == nil {
+		var num, from int
+		field := pos
+		switch num, from, pos = w.next(msgResource, pos, end); num {
+		case 1:
+			var a attr
+			if !w.keyValue(&a, field, from, pos, 0) {
+				break
+			}
+			if string(w.key(&a)) != keyServiceName {
+				w.keep(&a)
+			} else if a.typ == span.TypeString && g.service.len() == 0 {
+				g.service = a.value
+			}
+		case 3:
+			w.check(msgEntityRef, 0, from, pos)
+		}
+	}
+}
+
+func (w *walk) scopeSpans(serviceHash uint64, start, end int) {
+	var name extent
+	for pos := start; pos < end && w.err == nil; {
+		var num, from int
+		if num, from, pos = w.next(msgScopeSpans, pos, end); num == 1 {
+			w.scope(&name, from, pos)
+		}
+	}
+	scope := w.made(madeScope, name)
+	for pos := start; pos < end && w.err == nil; {
+		var num, from int
+		if num, from, pos = w.next(msgScopeSpans, pos, end); num == 2 {
+			w.span(serviceHash, &scope, from, pos)
+		}
+	}
+}
+
+func (w *walk) scope(name *extent, pos, end int) {
+	w.check(msgScope, 3, pos, end)
+	for pos < end && w.err == nil {
+		var num, from int
+		if num, from, pos = w.next(msgScope, pos, end); num == 1 {
+			*name = between(from, pos)
+		}
+	}
+}
+
+func (w *walk) span(serviceHash uint64, scope *attr, pos, end int) {
+	if len(w.spans) == MaxSpans {
+		w.fail("%w: the request has over %d spans; send smaller batches", ErrLimit, MaxSpans)
+		return
+	}
+	w.spans = append(w.spans, parsedSpan{})
+	s, first := &w.spans[len(w.spans)-1], len(w.attrs)
+	w.events, w.exception.note = 0, plain
+	w.keys.reset()
+	var message extent
+	for pos < end && w.err == nil {
+		var num, from int
+		field := pos
+		switch num, from, pos = w.next(msgSpan, pos, end); num {
+		case 1:
+			s.trace = w.traceID(from, pos)
+		case 2:
+			s.id = w.spanID(from, pos)
+		case 4:
+			s.parent = w.spanID(from, pos)
+		case 5:
+			s.name = between(from, pos)
+		case 6:
+			s.kind = enum(w.uvarint(from), span.KindConsumer)
+		case 7:
+			s.start = binary.LittleEndian.Uint64(w.buf[from:])
+		case 8:
+			s.end = binary.LittleEndian.Uint64(w.buf[from:])
+		case 9:
+			var a attr
+			if w.keyValue(&a, field, from, pos, 0) {
+				w.keep(&a)
+			}
+		case 11:
+			w.event(from, pos)
+		case 13:
+			w.check(msgLink, 4, from, pos)
+		case 15:
+			w.status(s, &message, from, pos)
+		case 16:
+			s.flags = parentFlags(binary.LittleEndian.Uint32(w.buf[from:]))
+		}
+	}
+	w.addMade(*scope)
+	w.addMade(w.made(madeStatus, message))
+	w.addMade(w.eventNames[:w.events]...)
+	w.addMade(w.exception)
+	s.attrs = between(first, len(w.attrs))
+	s.opHash = combine(serviceHash+uint64(s.kind), xxh3.Hash(w.bytes(s.name)))
+	if len(w.attrs) > MaxAttributes {
+		w.tooManyAttributes()
+	}
+}
+
+func (w *walk) tooManyAttributes() {
+	w.fail("%w: the request has over %d attributes; send smaller batches", ErrLimit, MaxAttributes)
+}
+
+func (w *walk) status(s *parsedSpan, message *extent, pos, end int) {
+	for pos < end {
+		var num, from int
+		switch num, from, pos = w.next(msgStatus, pos, end); num {
+		case 2:
+			*message = between(from, pos)
+		case 3:
+			s.status = enum(w.uvarint(from), span.StatusError)
+		}
+	}
+}
+
+func (w *walk) event(pos, end int) {
+	var name, exception extent
+	for pos < end && w.err == nil {
+		var num, from int
+		field := pos
+		switch num, from, pos = w.next(msgEvent, pos, end); num {
+		case 2:
+			name = between(from, pos)
+		case 3:
+			var a attr
+			if w.keyValue(&a, field, from, pos, 0) && exception.len() == 0 && a.typ == span.TypeString && string(w.key(&a)) == span.KeyExceptionType {
+				exception = a.value
+			}
+		}
+	}
+	if w.exception.note == plain && string(w.bytes(name)) == "exception" {
+		w.exception = w.made(madeException, exception)
+	}
+	a := w.made(madeEvent, name)
+	same := func(b attr) bool { return a.hash == b.hash }
+	if a.note != plain && w.events < MaxEventNames && !slices.ContainsFunc(w.eventNames[:w.events], same) {
+		w.eventNames[w.events] = a
+		w.events++
+	}
+}
+
+// check validates a message of which nothing is kept. Its attributes, if it
+// has any, are in field attrs.
+func (w *walk) check(m *message, attrs, pos, end int) {
+	for pos < end && w.err == nil {
+		var num, from int
+		field := pos
+		switch num, from, pos = w.next(m, pos, end); {
+		case w.err != nil:
+		case num == attrs:
+			w.keyValue(new(attr), field, from, pos, 0)
+		case m == msgLink && num == 1:
+			w.traceID(from, pos)
+		case m == msgLink && num == 2:
+			w.spanID(from, pos)
+		}
+	}
+}
+
+func (w *walk) traceID(from, to int) (id span.TraceID) {
+	if to-from == len(id) {
+		return span.TraceID(w.buf[from:to])
+	}
+	if to != from {
+		w.fail("at byte %d, a trace id has %d bytes and must have 16", from, to-from)
+	}
+	return id
+}
+
+func (w *walk) spanID(from, to int) uint64 {
+	if to-from == 8 {
+		return binary.BigEndian.Uint64(w.buf[from:])
+	}
+	if to != from {
+		w.fail("at byte %d, a span id has %d bytes and must have 8", from, to-from)
+	}
+	return 0
+}
+
+// enum reads a 32-bit enumeration. A value that OTLP does not define is zero.
+func enum[T ~uint8](v uint64, last T) T {
+	if uint32(v) > uint32(last) {
+		return 0
+	}
+	return T(v)
+}
+
+func parentFlags(otlp uint32) span.Flags {
+	const known, remote = 0x100, 0x200
+	switch otlp & (known | remote) {
+	case known | remote:
+		return span.RemoteParent
+	case known:
+		return span.LocalParent
+	}
+	return 0
+}
+
+// combine joins two hashes, in order.
+func combine(a, b uint64) uint64 { return (a^a>>32)*0x9e3779b97f4a7c15 + b }

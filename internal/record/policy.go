@@ -1,0 +1,161 @@
+package record
+
+import (
+	"math"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+)
+
+// The policy decides what becomes of a value that the dictionary lacks.
+// journal/record-values.md has the reasons.
+const (
+	// MaxValuesPerKey is how many distinct values of one key of one service are
+	// all kept. Past it, only frequent ones are.
+	MaxValuesPerKey = 512
+	// MaxKeysPerService is how many keys of a service are judged one by one.
+	// The rest share one allowance of values.
+	MaxKeysPerService = 512
+
+	// unrepeatedBytes is how much of a key's values is kept while none has been seen twice.
+	unrepeatedBytes = 256 << 10
+
+	frequentSlots = 256
+	frequentCount = 3
+
+	serviceQuota = 2 << 20  // the share of a dictionary that one service may fill
+	policyBytes  = 96 << 20 // of state, over all services
+)
+
+// verdict is what to do with a value.
+type verdict uint8
+
+const (
+	omit   verdict = iota // keep only its digest
+	inline                // write it out in this record
+	admit                 // give it a code
+)
+
+// keyState follows the values of one key. While the key is open it remembers
+// each value, and admits one when a second trace has it. Once it is closed it
+// admits only the frequent ones.
+type keyState struct {
+	seen     []uint32 // while open: a value's fingerprint in the top 24 bits, and a trace's tag
+	bytes    int      // of those values
+	repeated bool
+	frequent *[frequentSlots]candidate // once closed
+}
+
+// candidate counts how far a value leads the others that share its slot.
+type candidate struct {
+	fingerprint uint16
+	trace       uint8
+	count       uint8
+}
+
+// service is the state of one service.
+type service struct {
+	keys      map[uint64]*keyState
+	ops, rest keyState // of the operations' names, and of keys past MaxKeysPerService
+
+	quota         int // dictionary bytes left
+	resourceQuota int // of them, for whole resources
+	size          int // of this state
+}
+
+// policy holds the services that were seen lately. To forget one is harmless:
+// its keys open again.
+type policy struct {
+	services *simplelru.LRU[uint64, *service]
+	size     int
+	current  *service
+}
+
+func newPolicy() *policy {
+	services, _ := simplelru.NewLRU[uint64, *service](math.MaxInt, nil) // fails only on a size of zero
+	return &policy{services: services}
+}
+
+// use makes a service the current one.
+func (p *policy) use(serviceHash uint64) {
+	for p.size > policyBytes {
+		_, old, _ := p.services.RemoveOldest()
+		p.size -= old.size
+	}
+	var ok bool
+	if p.current, ok = p.services.Get(serviceHash); !ok {
+		p.current = &service{keys: map[uint64]*keyState{}, quota: serviceQuota, resourceQuota: serviceQuota / 2}
+		p.services.Add(serviceHash, p.current)
+		p.grew(512)
+	}
+}
+
+func (p *policy) grew(bytes int) {
+	p.size += bytes
+	p.current.size += bytes
+}
+
+// key returns the state of a key of the current service.
+func (p *policy) key(keyHash uint64) *keyState {
+	s := p.current
+	if k := s.keys[keyHash]; k != nil {
+		return k
+	}
+	if len(s.keys) == MaxKeysPerService {
+		return &s.rest
+	}
+	k := new(keyState)
+	s.keys[keyHash] = k
+	p.grew(96)
+	return k
+}
+
+// judge records that a trace has a value of size bytes. A value that repeats
+// only within one trace, like a request's id, is not worth a code.
+func (p *policy) judge(k *keyState, hash uint64, size int, trace uint8) verdict {
+	if k.frequent != nil {
+		return k.frequent[hash%frequentSlots].vote(uint16(hash>>48), trace)
+	}
+	sighting := uint32(hash>>40)<<8 | uint32(trace)
+	for _, earlier := range k.seen {
+		if difference := earlier ^ sighting; difference == 0 {
+			return k.firstSight()
+		} else if difference < 1<<8 {
+			k.repeated = true
+			return admit
+		}
+	}
+	before := cap(k.seen)
+	if len(k.seen) == MaxValuesPerKey {
+		k.seen, k.frequent = nil, new([frequentSlots]candidate)
+		p.grew(4 * (frequentSlots - before))
+		return omit
+	}
+	k.seen, k.bytes = append(k.seen, sighting), k.bytes+size
+	p.grew(4 * (cap(k.seen) - before))
+	return k.firstSight()
+}
+
+func (k *keyState) firstSight() verdict {
+	if k.repeated || k.bytes <= unrepeatedBytes {
+		return inline
+	}
+	return omit
+}
+
+// vote is the majority vote of Boyer and Moore, in one slot.
+func (c *candidate) vote(fingerprint uint16, trace uint8) verdict {
+	switch {
+	case c.fingerprint == fingerprint && c.count > 0:
+		if c.trace != trace && c.count < 2*frequentCount {
+			c.trace, c.count = trace, c.count+1
+		}
+		if c.count >= frequentCount {
+			return admit
+		}
+	case c.count > 1:
+		c.count--
+	default:
+		*c = candidate{fingerprint, trace, 1}
+	}
+	return omit
+}

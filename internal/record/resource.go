@@ -1,0 +1,57 @@
+package record
+
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+)
+
+// appendResource writes the reference to a resource. A service's resources are
+// kept whole until they fill its quota for them. After that, the keys that
+// have too many values become opaque, which makes most of them equal again.
+func (e *Encoder) appendResource(dst []byte, attrs []attr) []byte {
+	hash := uint64(kindResource)
+	for i := range attrs {
+		hash = combine(hash, attrs[i].hash)
+	}
+	known := e.table.find(hash)
+	if known.frame >= e.base {
+		return binary.AppendUvarint(dst, uint64(known.code))
+	}
+	s := e.policy.current
+	whole := known.code != 0 || s.resourceQuota > 0
+	if known.code == 0 {
+		for i := range attrs {
+			a := &attrs[i]
+			e.policy.judge(e.policy.key(xxh3.Hash(e.batch.key(a))), a.hash, 0, 0)
+		}
+	}
+	e.setResource(attrs, whole, MaxResourceBytes)
+	if !whole {
+		hash = xxh3.Hash(e.content)
+		if known = e.table.find(hash); known.frame >= e.base {
+			return binary.AppendUvarint(dst, uint64(known.code))
+		}
+	} else if known.code == 0 {
+		s.resourceQuota -= len(e.content) + entryOverhead
+	}
+	if code := e.define(kindResource, hash, known); code != 0 {
+		return binary.AppendUvarint(dst, code)
+	}
+	e.setResource(attrs, whole, min(maxInlineResourceSize, inlineResourceBytes/len(e.batch.spans)))
+	return e.appendInline(dst)
+}
+
+// setResource puts in e.content the attributes that fit in limit bytes.
+func (e *Encoder) setResource(attrs []attr, whole bool, limit int) {
+	e.content = e.content[:0]
+	for i := range attrs {
+		a := &attrs[i]
+		opaque := !a.keepable() || !whole && e.policy.key(xxh3.Hash(e.batch.key(a))).frequent != nil
+		start := len(e.content)
+		e.content = endSized(e.batch.appendPair(beginSized(e.content), a, opaque), start+1)
+		if len(e.content) > limit {
+			e.content = e.content[:start]
+		}
+	}
+}

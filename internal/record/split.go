@@ -1,0 +1,276 @@
+package record
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"math"
+	"slices"
+	"sync"
+
+	"tracefold/internal/codec"
+)
+
+var sliceFormat = codec.Format{Name: "record slice", Magic: "TFRS", Version: 1}
+
+// Range is some frames of one segment, sorted by partition. It is immutable.
+type Range struct{ runs []*run }
+
+// run is consecutive frames of one generation. It becomes one block of a slice.
+type run struct {
+	Frames
+	base            uint32
+	fresh, repeated []byte // definitions of new entries, and of those that an earlier segment had
+	earlier         Frames // the frames that last defined the repeated ones
+	spans, profiles items
+}
+
+// items is spans or profiles. Each is a key of 16 bytes, a length and a record.
+type items struct {
+	data  []byte
+	ends  [Partitions + 1]int // partition p is data[ends[p]:ends[p+1]]
+	stage *stage              // until they are sorted
+}
+
+// stage holds items in the order they came.
+type stage struct {
+	data   []byte
+	places []place
+}
+
+type place struct{ partition, size uint32 }
+
+var stages = sync.Pool{New: func() any { return new(stage) }}
+
+const keyBytes = 16
+
+// nextItem splits off the first item of data. The record is nil if it is damaged.
+func nextItem(data []byte) (rec, rest []byte) {
+	if len(data) <= keyBytes {
+		return nil, nil
+	}
+	size, n := binary.Uvarint(data[keyBytes:])
+	if n <= 0 || size < 8 || size > uint64(len(data)-keyBytes-n) {
+		return nil, nil
+	}
+	end := keyBytes + n + int(size)
+	return data[keyBytes+n : end : end], data[end:]
+}
+
+var errBadItem = fmt.Errorf("%w: a record is cut short", codec.ErrCorrupt)
+
+// add stages items, whose partitions come from the first hashed bytes of their keys.
+func (it *items) add(data []byte, hashed int) error {
+	if it.stage == nil {
+		it.stage = stages.Get().(*stage)
+	}
+	s := it.stage
+	s.data = append(s.data, data...)
+	for len(data) > 0 {
+		rec, rest := nextItem(data)
+		if rec == nil {
+			return errBadItem
+		}
+		p, size := partitionOf(data[:hashed]), len(data)-len(rest)
+		s.places = append(s.places, place{uint32(p), uint32(size)})
+		it.ends[p+1] += size
+		data = rest
+	}
+	return nil
+}
+
+// sort orders the staged items by partition, and otherwise as they came.
+func (it *items) sort() {
+	s := it.stage
+	if s == nil {
+		return
+	}
+	for p := range Partitions {
+		it.ends[p+1] += it.ends[p]
+	}
+	it.data, it.stage = make([]byte, len(s.data)), nil
+	next, data := it.ends, s.data
+	for _, at := range s.places {
+		next[at.partition] += copy(it.data[next[at.partition]:], data[:at.size])
+		data = data[at.size:]
+	}
+	s.data, s.places = s.data[:0], s.places[:0]
+	stages.Put(s)
+}
+
+func (it *items) size(parts PartitionSet) (n int) {
+	for p := range Partitions {
+		if parts.Has(p) {
+			n += it.ends[p+1] - it.ends[p]
+		}
+	}
+	return n
+}
+
+func (it *items) append(dst []byte, parts PartitionSet) []byte {
+	dst = binary.AppendUvarint(dst, uint64(it.size(parts)))
+	for p := range Partitions {
+		if parts.Has(p) {
+			dst = append(dst, it.data[it.ends[p]:it.ends[p+1]]...)
+		}
+	}
+	return dst
+}
+
+// Split sorts consecutive frames of one segment. It does not keep their bytes.
+func Split(frames iter.Seq2[[]byte, error]) (*Range, error) { return split(frames, true) }
+
+func split(frames iter.Seq2[[]byte, error], withItems bool) (*Range, error) {
+	r := new(Range)
+	for frame, err := range frames {
+		if err == nil {
+			err = r.add(frame, withItems)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, run := range r.runs {
+		run.spans.sort()
+		run.profiles.sort()
+	}
+	return r, nil
+}
+
+func (r *Range) add(frame []byte, withItems bool) error {
+	in := codec.NewReader(frame)
+	if version := in.Byte(); in.Err() == nil && version != frameVersion {
+		return fmt.Errorf("%w: a frame has version %d and this build reads version %d", codec.ErrVersion, version, frameVersion)
+	}
+	generation, base, number := in.Uint64(), frameNumber(in), frameNumber(in)
+	spans := in.Take(int(in.Uint32()))
+	definitions := in.Bytes()
+	profiles := in.Take(in.Len())
+	if in.Err() != nil {
+		return in.Err()
+	}
+	var last *run
+	if n := len(r.runs); n > 0 {
+		last = r.runs[n-1]
+	}
+	if last == nil || last.Generation != generation || last.To != number || last.base != base {
+		last = &run{Frames: Frames{generation, number, number}, base: base, earlier: Frames{generation, math.MaxUint32, 0}}
+		r.runs = append(r.runs, last)
+	}
+	last.To++
+	if err := last.addDefinitions(definitions); err != nil || !withItems {
+		return err
+	}
+	if err := last.spans.add(spans, keyBytes); err != nil || len(profiles) == 0 {
+		return err
+	}
+	return last.profiles.add(profiles, 8) // by service alone
+}
+
+func frameNumber(in *codec.Reader) uint32 { return uint32(in.Uvarint()) }
+
+// definition is one entry of a dictionary, as a frame or a slice holds it.
+type definition struct {
+	earlier uint32 // the frame that last defined it, or 0
+	kind    entryKind
+	code    uint64
+	content []byte
+	raw     []byte // all of it
+}
+
+func eachDefinition(data []byte, fn func(*definition)) error {
+	in := codec.NewReader(data)
+	var d definition
+	for in.Len() > 0 {
+		start := len(data) - in.Len()
+		d.earlier = frameNumber(in)
+		id := in.Uvarint()
+		d.kind, d.code, d.content = entryKind(id%uint64(entryKinds)), id/uint64(entryKinds), in.Bytes()
+		if in.Err() != nil {
+			return in.Err()
+		}
+		if d.code > maxCodes {
+			return fmt.Errorf("%w: a definition has code %d", codec.ErrCorrupt, d.code)
+		}
+		d.raw = data[start : len(data)-in.Len()]
+		fn(&d)
+	}
+	return nil
+}
+
+func (r *run) addDefinitions(data []byte) error {
+	if len(data) == 0 {
+		return nil
+	}
+	return eachDefinition(data, func(d *definition) {
+		if d.earlier == 0 {
+			r.fresh = append(r.fresh, d.raw...)
+			return
+		}
+		r.repeated = append(r.repeated, d.raw...)
+		r.earlier.From, r.earlier.To = min(r.earlier.From, d.earlier), max(r.earlier.To, d.earlier+1)
+	})
+}
+
+// Size is the memory that the range holds.
+func (r *Range) Size() int {
+	n := 0
+	for _, run := range r.runs {
+		n += cap(run.fresh) + cap(run.repeated) + len(run.spans.data) + len(run.profiles.data) + 16*Partitions
+	}
+	return n
+}
+
+// Append appends the slice for a decoder that owns parts and holds have.
+// Slices may be joined end to end. It is safe for concurrent use.
+func (r *Range) Append(dst []byte, parts PartitionSet, have Have) []byte {
+	for _, run := range r.runs {
+		dst = run.append(dst, parts, have)
+	}
+	return dst
+}
+
+func (r *run) append(dst []byte, parts PartitionSet, have Have) []byte {
+	have = slices.DeleteFunc(slices.Clone(have), func(f Frames) bool { return f.Generation != r.Generation })
+	dst = slices.Grow(dst, 256+len(r.fresh)+r.spans.size(parts)+r.profiles.size(parts))
+	start := len(dst) + 4
+	dst = append(dst, make([]byte, 4+codec.Overhead-4)...) // the block's length, then Wrap's magic and version
+	body := len(dst)
+
+	dst = binary.LittleEndian.AppendUint64(dst, r.Generation)
+	dst = binary.AppendUvarint(dst, uint64(len(have)))
+	for _, f := range append(have, Frames{From: r.base, To: r.From}, r.Frames) {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(f.From)), uint64(f.To))
+	}
+	dst = r.spans.append(dst, parts)
+	dst = r.profiles.append(dst, parts)
+	if !have.covers(r.Frames) {
+		dst = r.appendDefinitions(dst, have)
+	}
+
+	dst = sliceFormat.Wrap(dst[:start], dst[body:]) // in place
+	binary.LittleEndian.PutUint32(dst[start-4:], uint32(len(dst)-start))
+	return dst
+}
+
+func (r *run) appendDefinitions(dst []byte, have Have) []byte {
+	dst = append(dst, r.fresh...)
+	if !have.covers(r.earlier) {
+		_ = eachDefinition(r.repeated, func(d *definition) { // checked when it was added
+			if !have.covers(Frames{r.Generation, d.earlier, d.earlier + 1}) {
+				dst = append(dst, d.raw...)
+			}
+		})
+	}
+	return dst
+}
+
+// AppendDefinitions appends a slice of only the definitions in frames. A decoder
+// that starts in the middle of a segment needs that of the frames before.
+func AppendDefinitions(dst []byte, frames iter.Seq2[[]byte, error], have Have) ([]byte, error) {
+	r, err := split(frames, false)
+	if err != nil {
+		return dst, err
+	}
+	return r.Append(dst, PartitionSet{}, have), nil
+}

@@ -1,0 +1,107 @@
+package record
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// wire is a protobuf wire type plus one, so that zero means an unknown field.
+type wire uint8
+
+const (
+	varint  = wire(protowire.VarintType + 1)
+	fixed64 = wire(protowire.Fixed64Type + 1)
+	sized   = wire(protowire.BytesType + 1)
+	fixed32 = wire(protowire.Fixed32Type + 1)
+)
+
+// message lists the wire type of each field of an OTLP message, by number.
+type message struct {
+	name   string
+	fields [17]wire
+}
+
+var (
+	msgRequest       = &message{"request", [17]wire{1: sized}}
+	msgResourceSpans = &message{"ResourceSpans", [17]wire{1: sized, sized, sized}}
+	msgResource      = &message{"Resource", [17]wire{1: sized, varint, sized}}
+	msgEntityRef     = &message{"EntityRef", [17]wire{1: sized, sized, sized, sized}}
+	msgScopeSpans    = &message{"ScopeSpans", [17]wire{1: sized, sized, sized}}
+	msgScope         = &message{"InstrumentationScope", [17]wire{1: sized, sized, sized, varint}}
+	msgSpan          = &message{"Span", [17]wire{
+		1: sized, sized, sized, sized, sized, varint, fixed64, fixed64,
+		9: sized, varint, sized, varint, sized, varint, sized, fixed32,
+	}}
+	msgEvent    = &message{"Event", [17]wire{1: fixed64, sized, sized, varint}}
+	msgLink     = &message{"Link", [17]wire{1: sized, sized, sized, sized, varint, fixed32}}
+	msgStatus   = &message{"Status", [17]wire{2: sized, varint}}
+	msgKeyValue = &message{"KeyValue", [17]wire{1: sized, sized, varint}}
+	msgAnyValue = &message{"AnyValue", [17]wire{1: sized, varint, varint, fixed64, sized, sized, sized, varint}}
+	msgList     = &message{"list value", [17]wire{1: sized}}
+)
+
+// fieldOldScopeSpans is where OTLP before 0.19 put what is now ScopeSpans.
+const fieldOldScopeSpans = 1000
+
+// next reads the field of m that starts at pos, and returns its number and its
+// payload, which ends where the next field starts. After an error it returns
+// number 0 and skips to end.
+func (w *walk) next(m *message, pos, end int) (num, from, to int) {
+	if buf := w.buf[pos:end]; len(buf) >= 2 && buf[0] < 0x80 {
+		num, from = int(buf[0]>>3), pos+1
+		switch typ := wire(buf[0]&7) + 1; {
+		case typ != m.fields[num]:
+		case typ == sized && buf[1] < 0x80 && int(buf[1])+2 <= len(buf):
+			return num, from + 1, from + 1 + int(buf[1])
+		case typ == varint && buf[1] < 0x80:
+			return num, from, from + 1
+		case typ == fixed64 && len(buf) >= 9:
+			return num, from, from + 8
+		}
+	}
+	return w.nextLong(m, pos, end)
+}
+
+// nextLong is next for any field.
+func (w *walk) nextLong(m *message, pos, end int) (num, from, to int) {
+	number, typ, n := protowire.ConsumeTag(w.buf[pos:end])
+	if n < 0 {
+		return w.malformed(m, pos, end, "has a bad field tag")
+	}
+	var want wire
+	if num, from = int(number), pos+n; num < len(m.fields) {
+		want = m.fields[num]
+	} else if m == msgResourceSpans && num == fieldOldScopeSpans {
+		want = sized
+	}
+	if want != 0 && want != wire(typ)+1 {
+		return w.malformed(m, pos, end, fmt.Sprintf("has field %d with the wrong wire type", num))
+	}
+	if typ == protowire.BytesType {
+		if payload, n := protowire.ConsumeBytes(w.buf[from:end]); n >= 0 {
+			return num, from + n - len(payload), from + n
+		}
+	} else if n := protowire.ConsumeFieldValue(number, typ, w.buf[from:end]); n >= 0 {
+		return num, from, from + n
+	}
+	return w.malformed(m, pos, end, fmt.Sprintf("has field %d cut short", num))
+}
+
+func (w *walk) malformed(m *message, pos, end int, problem string) (num, from, to int) {
+	w.fail("not OTLP protobuf: at byte %d, the %s %s", pos, m.name, problem)
+	return 0, end, end
+}
+
+// fail keeps the first error.
+func (w *walk) fail(format string, args ...any) {
+	if w.err == nil {
+		w.err = fmt.Errorf(format, args...)
+	}
+}
+
+func (w *walk) uvarint(from int) uint64 {
+	v, _ := binary.Uvarint(w.buf[from:])
+	return v
+}
