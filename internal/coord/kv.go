@@ -51,6 +51,13 @@ type Op struct {
 	value  []byte // nil deletes
 	prefix bool
 	lease  leaseID
+	guard  []Cond
+}
+
+// If returns op with one more condition, which its whole transaction takes on.
+func (op Op) If(cond Cond) Op {
+	op.guard = append(slices.Clip(op.guard), cond)
+	return op
 }
 
 // Put sets a key.
@@ -140,6 +147,13 @@ func (c *Cluster) List(ctx context.Context, prefix string) ([]Entry, error) {
 
 // Txn implements KV.
 func (c *Cluster) Txn(ctx context.Context, conds []Cond, ops ...Op) (bool, error) {
+	for _, op := range ops {
+		for _, cond := range op.guard {
+			if !slices.Contains(conds, cond) {
+				conds = append(slices.Clip(conds), cond)
+			}
+		}
+	}
 	if err := validate(conds, ops); err != nil {
 		return false, err
 	}

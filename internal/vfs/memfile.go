@@ -35,12 +35,19 @@ func (c change) apply(b []byte) []byte {
 	return b
 }
 
+// sector is the unit that a disk overwrites atomically.
+const sector = 512
+
 // crash keeps some of the first unsynced changes, each whole or torn. keep(n) picks
 // from [0, n).
 func (n *inode) crash(keep func(int) int) {
 	for _, c := range n.unsynced[:keep(len(n.unsynced)+1)] {
 		if keep(3) == 0 {
-			c.data = c.data[:keep(len(c.data)+1)]
+			end := c.offset + int64(keep(len(c.data)+1))
+			if end < int64(len(n.durable)) {
+				end = max(c.offset, end-end%sector)
+			}
+			c.data = c.data[:end-c.offset]
 		}
 		n.durable = c.apply(n.durable)
 	}

@@ -1,0 +1,55 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+)
+
+const (
+	scrubFirst   = 20 * time.Second // after a start
+	scrubRest    = 5 * time.Minute  // between passes
+	scrubChunk   = 1 << 20
+	scrubPerByte = 500 * time.Nanosecond // 2 MB/s
+	scrubPerRead = 20 * time.Millisecond
+)
+
+// scrub reads every local copy, slowly and for ever. Reading is what finds damage.
+func (s *Store) scrub(ctx context.Context) {
+	for rest := scrubFirst; sleep(ctx, rest); rest = scrubRest {
+		for name, o := range s.localFiles() {
+			if err := s.scrubFile(ctx, name, o); err != nil && !errors.Is(err, errNoCopy) {
+				if ctx.Err() != nil {
+					return
+				}
+				slog.Warn("cannot read a stored copy", "name", name, "err", err)
+			}
+		}
+	}
+}
+
+func (s *Store) localFiles() map[string]Object {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	files := map[string]Object{}
+	for name, r := range s.records {
+		if s.copies.has(r.ID) {
+			files[name] = r.Object
+		}
+	}
+	return files
+}
+
+func (s *Store) scrubFile(ctx context.Context, name string, o Object) error {
+	for offset := int64(0); offset == 0 || offset < o.Size; offset += scrubChunk {
+		b, err := s.serveRead(ctx, newReadRequest(name, o, offset, scrubChunk))
+		if err != nil {
+			return err
+		}
+		if !sleep(ctx, scrubPerRead+time.Duration(len(b))*scrubPerByte) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
