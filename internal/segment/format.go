@@ -1,0 +1,116 @@
+package segment
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"math"
+
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/codec"
+)
+
+// MaxFrame is the most bytes that one Append may add.
+const MaxFrame = 256 << 20
+
+const (
+	frameHeader = 8                  // length and checksum
+	markSize    = codec.Overhead + 8 // a wrapped offset
+	readAhead   = 1 << 20
+	unbounded   = math.MaxInt64
+)
+
+var (
+	fileFormat   = codec.Format{Name: "segment file", Magic: "TFSG", Version: 1}
+	streamFormat = codec.Format{Name: "segment stream", Magic: "TFSS", Version: 1}
+	recordFormat = codec.Format{Name: "segment record", Magic: "TFSR", Version: 1}
+)
+
+// appendMark appends an offset: a file's header, or a message on a stream.
+func appendMark(dst []byte, f codec.Format, offset int64) []byte {
+	return f.Wrap(dst, binary.LittleEndian.AppendUint64(nil, uint64(offset)))
+}
+
+func readMark(r io.Reader, f codec.Format) (int64, error) {
+	var b [markSize]byte
+	if _, err := io.ReadFull(r, b[:]); err != nil {
+		return 0, err
+	}
+	body, err := f.Unwrap(b[:])
+	if err != nil {
+		return 0, err
+	}
+	offset := int64(binary.LittleEndian.Uint64(body))
+	if offset < 0 {
+		return 0, fmt.Errorf("%w: negative offset in a %s", codec.ErrCorrupt, f.Name)
+	}
+	return offset, nil
+}
+
+// frameSum ties a payload to its place, so that neither zeros nor a block left
+// by another file can pass for a frame.
+func frameSum(id ID, offset int64, payload []byte) uint32 {
+	return codec.Checksum(payload) ^ uint32(xxh3.HashStringSeed(string(id), uint64(offset)))
+}
+
+// sealFrame fills in the header that frame starts with.
+func sealFrame(id ID, offset int64, frame []byte) {
+	payload := frame[frameHeader:]
+	binary.LittleEndian.PutUint32(frame, uint32(len(payload)))
+	binary.LittleEndian.PutUint32(frame[4:], frameSum(id, offset, payload))
+}
+
+// frameSize is the size, with its header, of the frame that b starts with, as
+// far as b tells.
+func frameSize(b []byte) int64 {
+	if len(b) < frameHeader {
+		return frameHeader
+	}
+	return frameHeader + int64(binary.LittleEndian.Uint32(b))
+}
+
+// intactPrefix is how many bytes of b, which starts at offset, are whole frames
+// with the right checksum.
+func intactPrefix(id ID, offset int64, b []byte) int {
+	n := 0
+	for {
+		rest := b[n:]
+		size := frameSize(rest)
+		if size > int64(len(rest)) || binary.LittleEndian.Uint32(rest[4:]) != frameSum(id, offset+int64(n), rest[frameHeader:size]) {
+			return n
+		}
+		n += int(size)
+	}
+}
+
+// readRuns yields the bytes [from, to) of a copy's file as runs of whole,
+// verified frames, which the caller may keep. A bad frame, or the end of the
+// file, gives an error that wraps codec.ErrCorrupt.
+func readRuns(file io.ReaderAt, id ID, from, to int64) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for size := int64(readAhead); from < to; {
+			b := make([]byte, min(size, to-from))
+			got, err := file.ReadAt(b, markSize+from)
+			if err != nil && !errors.Is(err, io.EOF) {
+				yield(nil, err)
+				return
+			}
+			n, first := intactPrefix(id, from, b[:got]), frameSize(b)
+			switch {
+			case n > 0:
+				if !yield(b[:n:n], nil) {
+					return
+				}
+				from, size = from+int64(n), readAhead
+			case got == len(b) && first > int64(got) && first <= min(to-from, frameHeader+MaxFrame):
+				size = first
+			default:
+				yield(nil, fmt.Errorf("%w: segment %s has no intact frame at offset %d", codec.ErrCorrupt, id, from))
+				return
+			}
+		}
+	}
+}

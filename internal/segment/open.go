@@ -1,0 +1,190 @@
+package segment
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+)
+
+const (
+	hedgeAfter = 20 * time.Millisecond  // a group this slow goes to every holder
+	lazyAfter  = 200 * time.Millisecond // otherwise the third holder follows this much later,
+	lazyBytes  = 1 << 20                // or this much
+	maxUnacked = 64 << 20               // past it, Append waits
+	maxLag     = 32 << 20               // a holder this far behind the others is given up
+	bufferStep = 256 << 10
+)
+
+var errRetry = errors.New("the segment failed")
+
+// group is the frames of one commit.
+type group struct {
+	end  int64
+	sent time.Time
+	done chan struct{} // closed once err is set
+	err  error
+}
+
+// openSegment is a segment that this node writes: a spare, the active one, or a
+// retired one whose last frames are on their way. The writer's lock guards it.
+//
+// base <= every live replica's confirmed <= released <= end(), and acked <= released.
+type openSegment struct {
+	w        *writer
+	id       ID
+	quorum   int
+	replicas []*replica // in order of preference
+	first    time.Time  // of the first frame
+	retired  bool
+
+	buf      []byte // the segment from base on; bytes in it never change
+	base     int64
+	released int64 // offered to holders
+	acked    int64
+
+	forming  *group
+	inFlight []*group
+	lastBeat time.Time
+	beat     *time.Timer
+	hedge    *time.Timer
+}
+
+func (s *openSegment) end() int64 { return s.base + int64(len(s.buf)) }
+
+// alive counts the replicas that have not ended, and ready those of them whose
+// holder has started its copy.
+func (s *openSegment) alive() int {
+	return count(s.replicas, func(r *replica) bool { return !r.ended })
+}
+func (s *openSegment) ready() int { return count(s.replicas, (*replica).ready) }
+
+// add encodes one frame and returns the group that will commit it.
+func (s *openSegment) add(encode func(dst []byte, fresh bool) []byte) (*group, error) {
+	if cap(s.buf)-len(s.buf) < bufferStep/4 {
+		s.buf = append(make([]byte, 0, 2*len(s.buf)+bufferStep), s.buf...)
+	}
+	start, offset := len(s.buf), s.end()
+	defer func() {
+		// Later frames may rely on this one, so if it is refused or encode
+		// panics, the segment ends.
+		if s.end() == offset {
+			s.w.retire(s)
+		}
+	}()
+	buf := encode(append(s.buf, make([]byte, frameHeader)...), offset == 0)
+	if len(buf)-start-frameHeader > MaxFrame {
+		return nil, errors.New("a frame may have at most 256 MiB")
+	}
+	sealFrame(s.id, offset, buf[start:])
+	s.buf = buf
+	if offset == 0 {
+		s.first = time.Now()
+	}
+	g := s.forming
+	if g == nil {
+		g = &group{done: make(chan struct{})}
+		s.forming = g
+		if wait := s.w.opts.Beat - time.Since(s.lastBeat); wait > 0 {
+			s.after(&s.beat, wait, s.release)
+		} else {
+			s.release()
+		}
+	}
+	return g, nil
+}
+
+// after runs fn under the writer's lock after d. *timer always has the same fn.
+func (s *openSegment) after(timer **time.Timer, d time.Duration, fn func()) {
+	if *timer != nil {
+		(*timer).Reset(d)
+		return
+	}
+	*timer = time.AfterFunc(d, func() {
+		s.w.mu.Lock()
+		defer s.w.mu.Unlock()
+		fn()
+	})
+}
+
+// release commits the forming group on the two holders that are furthest
+// ahead. So a holder that is slow once stays the lazy one until it has caught up.
+func (s *openSegment) release() {
+	g := s.forming
+	if g == nil {
+		return
+	}
+	groupCommits.Inc()
+	s.forming, s.lastBeat, s.released = nil, time.Now(), s.end()
+	g.end, g.sent = s.released, s.lastBeat
+	if s.inFlight = append(s.inFlight, g); len(s.inFlight) == 1 {
+		s.after(&s.hedge, hedgeAfter, s.hedgeSlowGroups)
+	}
+	ranked := slices.Clone(s.replicas)
+	slices.SortStableFunc(ranked, func(a, b *replica) int { return cmp.Compare(b.progress(), a.progress()) })
+	for i, r := range ranked {
+		if i < s.quorum || s.released-r.goal >= lazyBytes {
+			r.offer()
+		}
+	}
+}
+
+func (s *openSegment) offerToAll() {
+	for _, r := range s.replicas {
+		r.offer()
+	}
+}
+
+func (s *openSegment) hedgeSlowGroups() {
+	if len(s.inFlight) > 0 {
+		hedges.Inc()
+		s.offerToAll()
+		s.hedge.Reset(hedgeAfter)
+	}
+}
+
+// advance acknowledges the groups that a quorum has confirmed, and frees the
+// bytes that no holder still needs.
+func (s *openSegment) advance() {
+	confirmed := make([]int64, 0, copies)
+	needed := s.released
+	for _, r := range s.replicas {
+		confirmed = append(confirmed, r.confirmed)
+		if !r.ended {
+			needed = min(needed, r.confirmed)
+		}
+	}
+	s.buf, s.base = s.buf[needed-s.base:], needed
+	acked := largest(confirmed, s.quorum)
+	if acked == s.acked {
+		return
+	}
+	ackedBytes.Add(float64(acked - s.acked))
+	s.acked = acked
+	for len(s.inFlight) > 0 && s.inFlight[0].end <= acked {
+		s.w.noteLatency(time.Since(s.inFlight[0].sent))
+		close(s.inFlight[0].done)
+		s.inFlight = slices.Delete(s.inFlight, 0, 1)
+	}
+	if len(s.inFlight) == 0 {
+		s.hedge.Stop()
+	} else {
+		s.hedge.Reset(hedgeAfter - time.Since(s.inFlight[0].sent))
+	}
+	s.w.announce()
+	for _, r := range s.replicas {
+		if acked-max(r.confirmed, r.sent) > maxLag {
+			r.end(errors.New("it is too far behind"))
+		}
+	}
+}
+
+// giveUp sends every waiting Append to another segment.
+func (s *openSegment) giveUp() {
+	s.w.retire(s)
+	for _, g := range s.inFlight {
+		g.err = errRetry
+		close(g.done)
+	}
+	s.inFlight = nil
+}
