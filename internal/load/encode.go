@@ -1,0 +1,144 @@
+package load
+
+import (
+	"bytes"
+	"fmt"
+	"iter"
+	"maps"
+	"mime/multipart"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/google/pprof/profile"
+	"github.com/klauspost/compress/gzip"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"tracefold/internal/load/sent"
+	"tracefold/internal/workload"
+)
+
+// gzipLevel gives about the sizes of the standard library's default, which real senders use, in a third of the time.
+const gzipLevel = 5
+
+// request is ready to send, and collects what is recorded of it.
+type request struct {
+	sent.Request
+	body        []byte
+	gzipped     bool   // as a transfer encoding
+	path        string // over HTTP; empty for gRPC
+	contentType string
+}
+
+// encoder holds the buffers of one core.
+type encoder struct {
+	*Config
+	otlp   workload.Encoder
+	raw    []byte
+	buffer bytes.Buffer
+	zipped bytes.Buffer
+	gzip   *gzip.Writer
+}
+
+func newEncoder(cfg *Config) *encoder {
+	w, _ := gzip.NewWriterLevel(nil, gzipLevel) // the level is valid
+	return &encoder{Config: cfg, gzip: w}
+}
+
+// compress returns bytes that are valid until the next call.
+func (e *encoder) compress(b []byte) ([]byte, error) {
+	e.zipped.Reset()
+	e.gzip.Reset(&e.zipped)
+	if _, err := e.gzip.Write(b); err != nil {
+		return nil, err
+	}
+	err := e.gzip.Close()
+	return e.zipped.Bytes(), err
+}
+
+// spans makes a request from an OTLP protobuf.
+func (e *encoder) spans(body []byte, spans []sent.Span) (req *request, err error) {
+	req = &request{Request: sent.Request{Spans: spans}, gzipped: !e.NoGzip}
+	switch e.Protocol {
+	case HTTP:
+		req.path, req.contentType = "/v1/traces", "application/x-protobuf"
+	case JSON:
+		req.path, req.contentType = "/v1/traces", "application/json"
+		td, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(body)
+		if err != nil {
+			return nil, err
+		}
+		if body, err = new(ptrace.JSONMarshaler).MarshalTraces(td); err != nil {
+			return nil, err
+		}
+	}
+	if req.gzipped {
+		body, err = e.compress(body)
+	}
+	req.body = bytes.Clone(body)
+	return req, err
+}
+
+// profile makes the request that Pyroscope's Go SDK makes.
+func (e *encoder) profile(p *profile.Profile, service string, labels map[string]string) (*request, error) {
+	e.buffer.Reset()
+	if err := p.WriteUncompressed(&e.buffer); err != nil {
+		return nil, err
+	}
+	zipped, err := e.compress(e.buffer.Bytes())
+	if err != nil {
+		return nil, err
+	}
+	body := bytes.NewBuffer(make([]byte, 0, len(zipped)+512))
+	form := multipart.NewWriter(body)
+	if part, err := form.CreateFormFile("profile", "profile.pprof"); err != nil {
+		return nil, err
+	} else if _, err := part.Write(zipped); err != nil {
+		return nil, err
+	}
+	if err := form.Close(); err != nil {
+		return nil, err
+	}
+	var pairs []string
+	for _, key := range slices.Sorted(maps.Keys(labels)) {
+		pairs = append(pairs, key+"="+labels[key])
+	}
+	end := p.TimeNanos + p.DurationNanos
+	query := url.Values{"name": {fmt.Sprintf("%s{%s}", service, strings.Join(pairs, ","))},
+		"from": {strconv.FormatInt(p.TimeNanos, 10)}, "until": {strconv.FormatInt(end, 10)}}
+	samples, nanos := sent.Totals(p)
+	return &request{body: body.Bytes(), path: "/ingest?" + query.Encode(), contentType: form.FormDataContentType(),
+		Request: sent.Request{Profiles: []sent.Profile{{Service: service, End: end / int64(time.Second), Samples: samples, Nanos: nanos}}}}, nil
+}
+
+func batchJobs(batches iter.Seq[*workload.Batch]) iter.Seq[job] {
+	return func(yield func(job) bool) {
+		for b := range batches {
+			if !yield(job{b.Due, b.Resend, func(e *encoder) (*request, error) { return e.batch(b) }}) {
+				return
+			}
+		}
+	}
+}
+
+func (e *encoder) batch(b *workload.Batch) (*request, error) {
+	spans := make([]sent.Span, b.Len())
+	for i := range spans {
+		name, start, end, failed := b.Span(i)
+		spans[i] = sent.Span{Service: b.Service(), Name: name, End: end / int64(time.Second), Duration: sent.DurationOf(end - start), Error: failed}
+	}
+	e.raw = e.otlp.Append(e.raw[:0], b)
+	return e.spans(e.raw, spans)
+}
+
+func profileJobs(profiles iter.Seq[*workload.Profile]) iter.Seq[job] {
+	return func(yield func(job) bool) {
+		for p := range profiles {
+			if !yield(job{due: p.End, encode: func(e *encoder) (*request, error) { return e.profile(p.Build(), p.Service, p.Labels) }}) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,194 @@
+package load
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"go.opentelemetry.io/collector/pdata/ptrace/ptraceotlp"
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+)
+
+// connections is how many gRPC connections go to each node. Real senders do not share one.
+const connections = 8
+
+// Security is what a node that does not listen on loopback asks for.
+type Security struct {
+	Token string
+	TLS   *tls.Config // nil for plain text
+}
+
+// refusal is a node's answer other than success. Any other error from send means that there was no answer.
+type refusal struct {
+	final   bool // it must not be retried
+	after   time.Duration
+	message string
+}
+
+func (r *refusal) Error() string { return r.message }
+
+// node holds the connections to one edge.
+type node struct {
+	token        string
+	url          string
+	http         *http.Client
+	conns        []*grpc.ClientConn
+	turn         atomic.Uint64
+	shunnedUntil atomic.Int64
+}
+
+func dial(cfg *Config, addresses Node) (*node, error) {
+	n := &node{token: cfg.Security.Token, url: "http://" + addresses.HTTP,
+		http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256, TLSClientConfig: cfg.Security.TLS}}}
+	creds := insecure.NewCredentials()
+	if cfg.Security.TLS != nil {
+		n.url, creds = "https://"+addresses.HTTP, credentials.NewTLS(cfg.Security.TLS)
+	}
+	if cfg.Protocol != GRPC {
+		return n, nil
+	}
+	options := []grpc.DialOption{grpc.WithTransportCredentials(creds), grpc.WithNoProxy(), grpc.WithDefaultCallOptions(grpc.ForceCodecV2(rawCodec{})),
+		grpc.WithConnectParams(grpc.ConnectParams{MinConnectTimeout: attemptTimeout,
+			Backoff: backoff.Config{BaseDelay: 200 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second}})}
+	if !cfg.NoGzip {
+		options = append(options, grpc.WithCompressor(alreadyGzipped{})) //nolint:staticcheck // its replacement is global, and would reach an edge in the same binary
+	}
+	for range connections {
+		conn, err := grpc.NewClient("passthrough:///"+addresses.GRPC, options...)
+		if err != nil {
+			n.close()
+			return nil, fmt.Errorf("gRPC address %s: %w", addresses.GRPC, err)
+		}
+		conn.Connect()
+		n.conns = append(n.conns, conn)
+	}
+	return n, nil
+}
+
+func (n *node) close() {
+	n.http.CloseIdleConnections()
+	for _, conn := range n.conns {
+		conn.Close()
+	}
+}
+
+// send makes one attempt.
+func (n *node) send(ctx context.Context, req *request) error {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	if req.path == "" {
+		return n.sendGRPC(ctx, req)
+	}
+	return n.sendHTTP(ctx, req)
+}
+
+func (n *node) sendGRPC(ctx context.Context, req *request) error {
+	if n.token != "" {
+		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+n.token)
+	}
+	var answer []byte
+	conn := n.conns[n.turn.Add(1)%connections]
+	err := conn.Invoke(ctx, "/opentelemetry.proto.collector.trace.v1.TraceService/Export", req.body, &answer)
+	if err == nil {
+		return partialSuccess(answer, ptraceotlp.ExportResponse.UnmarshalProto)
+	}
+	s := status.Convert(err)
+	for _, detail := range s.Details() {
+		if info, ok := detail.(*errdetails.RetryInfo); ok && (s.Code() == codes.ResourceExhausted || slices.Contains(retryableCodes, s.Code())) {
+			return &refusal{after: info.GetRetryDelay().AsDuration(), message: err.Error()}
+		}
+	}
+	if slices.Contains(retryableCodes, s.Code()) {
+		return err
+	}
+	return &refusal{final: true, message: err.Error()}
+}
+
+// What the OTLP specification lets a sender retry.
+var (
+	retryableCodes    = []codes.Code{codes.Canceled, codes.DeadlineExceeded, codes.Aborted, codes.OutOfRange, codes.Unavailable, codes.DataLoss}
+	retryableStatuses = []int{http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout}
+)
+
+func (n *node) sendHTTP(ctx context.Context, req *request) error {
+	post, err := http.NewRequestWithContext(ctx, http.MethodPost, n.url+req.path, bytes.NewReader(req.body))
+	if err != nil {
+		return &refusal{final: true, message: err.Error()}
+	}
+	post.Header.Set("Content-Type", req.contentType)
+	if req.gzipped {
+		post.Header.Set("Content-Encoding", "gzip")
+	}
+	if n.token != "" {
+		post.Header.Set("Authorization", "Bearer "+n.token)
+	}
+	resp, err := n.http.Do(post)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	answer, err := io.ReadAll(io.LimitReader(resp.Body, 4096))
+	switch {
+	case resp.StatusCode != http.StatusOK:
+		seconds, _ := strconv.Atoi(resp.Header.Get("Retry-After")) // no hint is a hint of 0
+		return &refusal{final: !slices.Contains(retryableStatuses, resp.StatusCode), after: time.Duration(seconds) * time.Second,
+			message: fmt.Sprintf("%s: %q", resp.Status, answer)}
+	case err != nil || len(req.Profiles) > 0:
+		return err
+	case req.contentType == "application/json":
+		return partialSuccess(answer, ptraceotlp.ExportResponse.UnmarshalJSON)
+	}
+	return partialSuccess(answer, ptraceotlp.ExportResponse.UnmarshalProto)
+}
+
+// partialSuccess treats an answer that rejects any span as a rejection, since it does not say which.
+func partialSuccess(answer []byte, unmarshal func(ptraceotlp.ExportResponse, []byte) error) error {
+	if len(answer) == 0 {
+		return nil
+	}
+	resp := ptraceotlp.NewExportResponse()
+	if err := unmarshal(resp, answer); err != nil {
+		return &refusal{final: true, message: fmt.Sprintf("the answer is not OTLP: %v", err)}
+	}
+	if p := resp.PartialSuccess(); p.RejectedSpans() > 0 {
+		return &refusal{final: true, message: fmt.Sprintf("%d spans rejected: %s", p.RejectedSpans(), p.ErrorMessage())}
+	}
+	return nil
+}
+
+// rawCodec passes encoded messages through gRPC.
+type rawCodec struct{}
+
+func (rawCodec) Name() string { return "proto" }
+func (rawCodec) Marshal(v any) (mem.BufferSlice, error) {
+	return mem.BufferSlice{mem.SliceBuffer(v.([]byte))}, nil
+}
+
+func (rawCodec) Unmarshal(data mem.BufferSlice, v any) error {
+	*v.(*[]byte) = data.Materialize()
+	return nil
+}
+
+// alreadyGzipped labels a message as gzip. Compressing beforehand keeps that time out of the acknowledgement's.
+type alreadyGzipped struct{}
+
+func (alreadyGzipped) Type() string { return "gzip" }
+func (alreadyGzipped) Do(w io.Writer, p []byte) error {
+	_, err := w.Write(p)
+	return err
+}
