@@ -1,0 +1,206 @@
+package ledger
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"tracefold/internal/codec"
+	"tracefold/internal/coord"
+	"tracefold/internal/link"
+	"tracefold/internal/model"
+	"tracefold/internal/sums"
+)
+
+const (
+	// A model can hold spans of windows from maxLate before its own to maxEarly
+	// after it. Any further off, they count at their time of arrival.
+	maxLate  = 24 * time.Hour
+	maxEarly = 10 * time.Minute
+
+	// maxBadClocks is the most services with a bad clock that a record names.
+	maxBadClocks = 100
+	// staging is the most windows of one delivery that are stored at once.
+	staging = 16
+)
+
+var (
+	deliveries = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "tracefold_center_deliveries_total", Help: "Windows that this node took, by outcome: applied, lost, conflict or repeat.",
+	}, []string{"region", "outcome"})
+	applySeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name: "tracefold_center_apply_seconds", Help: "Time from a whole delivery to its confirmation."})
+)
+
+// Deliver applies consecutive windows of a region. Some center must have
+// confirmed all that the region sealed before them, so a gap is a loss. A repeat
+// is ignored. A nil error means that the outcome is durable.
+func (l *Ledger) Deliver(ctx context.Context, region string, parcels []link.Parcel) error {
+	defer prometheus.NewTimer(applySeconds).ObserveDuration()
+	for len(parcels) > 0 {
+		r, err := l.region(ctx, region)
+		if err != nil {
+			return err
+		}
+		n := transactionLength(parcels)
+		done, err := l.apply(ctx, r, parcels[:n])
+		if err != nil {
+			return err
+		}
+		if done {
+			parcels = parcels[n:]
+		}
+	}
+	return nil
+}
+
+// transactionLength returns how many parcels surely fit one transaction.
+func transactionLength(parcels []link.Parcel) int {
+	ops, bytes := 0, 0
+	for i, p := range parcels {
+		ops += 6 + len(p.Notes) + len(p.Resolved)
+		bytes += 4096*(2+len(p.Notes)) + 8*int(p.Newest.Sub(p.Oldest)/p.Length)
+		if i > 0 && (ops > coord.MaxOps-2 || bytes > coord.MaxTxnBytes/2) {
+			return i
+		}
+	}
+	return len(parcels)
+}
+
+// arrival is a parcel that is not a repeat.
+type arrival struct {
+	link.Parcel
+	conflict bool // its window was decided without it
+	record   *Record
+	files    []coord.Op
+}
+
+// apply commits parcels on top of r. It reports false if r is no longer the latest.
+func (l *Ledger) apply(ctx context.Context, r *Region, parcels []link.Parcel) (bool, error) {
+	var arrivals []*arrival
+	next := r.Next
+	for _, p := range parcels {
+		a := &arrival{Parcel: p, conflict: p.Start.Before(next)}
+		if a.conflict && r.settled(p) {
+			deliveries.WithLabelValues(r.Name, "repeat").Inc()
+			continue
+		}
+		if arrivals = append(arrivals, a); !a.conflict {
+			next = p.End()
+		}
+	}
+	if len(arrivals) == 0 {
+		return true, nil
+	}
+	g, stageCtx := errgroup.WithContext(ctx)
+	g.SetLimit(staging)
+	for _, a := range arrivals {
+		g.Go(func() error { return l.stage(stageCtx, r.Name, a) })
+	}
+	if err := g.Wait(); err != nil {
+		return false, err
+	}
+
+	b := &booking{change: change{region: r.Name}, before: r, head: r.Head, notes: map[string]notes{}}
+	for _, a := range arrivals {
+		b.add(a)
+	}
+	b.finish()
+	done, err := l.commit(ctx, &b.change, r.sameHead())
+	if done {
+		report(r, b.head, arrivals)
+	}
+	return done, err
+}
+
+// settled reports whether nothing is to be done with a parcel for a decided
+// window: it came before, or holds nothing that could be shown.
+func (r *Region) settled(p link.Parcel) bool {
+	hash := p.Hash()
+	rec := r.Record(p.Start)
+	return rec != nil && rec.Hash == hash || p.Oldest.IsZero() || p.Start.Before(r.Horizon.Sums) ||
+		slices.ContainsFunc(r.Conflicts, func(c *Record) bool { return c.Hash == hash })
+}
+
+// stage makes an arrival's record and stores its files.
+func (l *Ledger) stage(ctx context.Context, region string, a *arrival) error {
+	rec := &Record{Start: a.Start.UTC(), End: a.End().UTC(), Length: a.Length, Hash: a.Hash(), LinkBytes: a.LinkBytes}
+	a.record = rec
+	if a.Model == nil {
+		rec.Lost = "the region lost every copy of its model"
+		return nil
+	}
+	m, file, err := summarize(a.Model, rec)
+	if errors.Is(err, codec.ErrVersion) {
+		return fmt.Errorf("upgrade the center: %w", err)
+	}
+	if err != nil { // it arrived as it was sealed, so a retry would not help
+		rec.Lost = fmt.Sprintf("its model cannot be read: %v", err)
+	}
+	if err == nil && len(m.Summary().Windows) == 0 {
+		return nil
+	}
+	rec.ModelHash = a.ModelHash
+	a.files = make([]coord.Op, 1, 2)
+	if rec.Model, a.files[0], err = l.stageFile(ctx, "model", region, rec.Start, sums.File{Data: a.Model}); err != nil {
+		return err
+	}
+	if rec.Lost != "" || a.conflict {
+		return nil
+	}
+	rec.setShares(m.Summary().Windows)
+	rec.BadClocks = m.Summary().BadClocks[:min(len(m.Summary().BadClocks), maxBadClocks)]
+	a.files = a.files[:2]
+	rec.Sums, a.files[1], err = l.stageFile(ctx, "sums", region, rec.Start, file)
+	return err
+}
+
+// summarize opens the model of rec's window and makes its sums.
+func summarize(data []byte, rec *Record) (*model.Model, sums.File, error) {
+	m, err := model.Open(data)
+	if err != nil {
+		return nil, sums.File{}, err
+	}
+	if got := m.Summary().Window; got != rec.Length && len(m.Summary().Windows) > 0 {
+		return nil, sums.File{}, fmt.Errorf("it has windows of %s, not %s", got, rec.Length)
+	}
+	file, err := sums.FromModel(m, rec.Start)
+	return m, file, err
+}
+
+// stageFile stores a file under a name that no other try has, and returns the
+// operation that names it.
+func (l *Ledger) stageFile(ctx context.Context, kind, region string, start time.Time, f sums.File) (File, coord.Op, error) {
+	name := fmt.Sprintf("%s/%s-%d-%s", kind, region, start.Unix(), rand.Text()[:12])
+	ref, err := l.files.Stage(ctx, name, f.Data)
+	if err != nil {
+		return File{}, coord.Op{}, fmt.Errorf("store %s: %w", name, err)
+	}
+	return File{name, int64(len(f.Data)), f.IndexBytes}, ref.Op(), nil
+}
+
+func report(r *Region, head Head, arrivals []*arrival) {
+	if head.Epoch > max(r.Epoch, 1) {
+		slog.Warn("a region's chain of windows broke, so it began a new epoch", "region", r.Name, "epoch", head.Epoch)
+	}
+	for _, a := range arrivals {
+		outcome := "applied"
+		switch {
+		case a.conflict:
+			outcome = "conflict"
+			slog.Warn("a model came for a window that was already decided; it is kept but not applied", "region", r.Name, "window", a.Start)
+		case a.record.Lost != "":
+			outcome = "lost"
+			slog.Error("a window is lost", "region", r.Name, "window", a.Start, "why", a.record.Lost)
+		}
+		deliveries.WithLabelValues(r.Name, outcome).Inc()
+	}
+}

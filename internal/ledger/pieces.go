@@ -1,0 +1,83 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+)
+
+// rollupLengths are the lengths of roll-ups, the longest first.
+var rollupLengths = []time.Duration{time.Hour, 10 * time.Minute}
+
+// Piece is the part of a sums file that belongs in an answer.
+type Piece struct {
+	Sums   File
+	Record *Record // nil for a roll-up
+
+	windows []time.Time // sorted; nil for a roll-up
+}
+
+// Keep reports whether the file's rows of a window belong in the answer.
+func (p *Piece) Keep(window time.Time) bool {
+	_, ok := slices.BinarySearchFunc(p.windows, window, time.Time.Compare)
+	return ok || p.Record == nil
+}
+
+// Windows returns the windows to keep of a model's piece, in order.
+func (p *Piece) Windows() []time.Time { return p.windows }
+
+// Pieces returns the sums that add up to the windows shown in an aligned range,
+// with every span in exactly one. It uses the roll-ups whose length divides
+// step: all of them if step is 0, and none if it is 1.
+func (r *Region) Pieces(from, to time.Time, step time.Duration) []Piece {
+	rollups := r.cover(later(from, r.Horizon.Sums), earlier(to, r.Next), step)
+	var pieces []Piece
+	for _, u := range rollups {
+		pieces = append(pieces, Piece{Sums: u.Sums})
+	}
+	for _, rec := range r.Records {
+		var windows []time.Time
+		for share := range rec.Shares(from, to) {
+			i, found := slices.BinarySearchFunc(rollups, share.Window, (*Rollup).compare)
+			if rolledUp := found && rec.Start.Before(rollups[i].Through); !rolledUp && r.Shows(share.Window) {
+				windows = append(windows, share.Window)
+			}
+		}
+		if len(windows) > 0 {
+			pieces = append(pieces, Piece{rec.Sums, rec, windows})
+		}
+	}
+	return pieces
+}
+
+// cover returns, in order, the fewest roll-ups that cover the most of a range.
+func (r *Region) cover(from, to time.Time, step time.Duration) []*Rollup {
+	var all, chosen []*Rollup
+	for _, u := range r.rollups {
+		if step%u.Length == 0 && !u.Start.Before(from) && !u.end().After(to) {
+			all = append(all, u)
+		}
+	}
+	slices.SortFunc(all, func(a, b *Rollup) int {
+		if a.Start.Equal(b.Start) {
+			return int(b.Length/time.Second - a.Length/time.Second)
+		}
+		return a.Start.Compare(b.Start)
+	})
+	for _, u := range all {
+		if !u.Start.Before(from) {
+			chosen, from = append(chosen, u), u.end()
+		}
+	}
+	return chosen
+}
+
+// compare is 0 if u covers t.
+func (u *Rollup) compare(t time.Time) int {
+	switch {
+	case u.Start.After(t):
+		return 1
+	case u.end().After(t):
+		return 0
+	}
+	return -1
+}

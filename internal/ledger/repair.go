@@ -1,0 +1,93 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"tracefold/internal/coord"
+	"tracefold/internal/store"
+)
+
+// Repair deals with a region's file of which the store has no copy left. A
+// roll-up is dropped, and sums are made again from their model. Without the
+// model a window has sums only, and without either it is lost.
+func (l *Ledger) Repair(ctx context.Context, region, file string) error {
+	for {
+		r, err := l.region(ctx, region)
+		if err != nil {
+			return err
+		}
+		c, err := l.mend(ctx, r, file)
+		if err != nil || len(c.ops) == 0 {
+			return err
+		}
+		h := r.Horizon
+		h.Repairs++
+		if done, err := l.edit(ctx, r, c, h); done || err != nil {
+			slog.Error("every copy of a file was lost", "region", region, "file", file, "err", err)
+			return err
+		}
+	}
+}
+
+func (l *Ledger) mend(ctx context.Context, r *Region, file string) (*change, error) {
+	c := &change{region: r.Name}
+	for _, u := range r.rollups {
+		if u.Sums.Name == file {
+			c.deleteRollup(u)
+		}
+	}
+	for _, old := range r.Records {
+		rec := *old
+		switch file {
+		case rec.Model.Name:
+			c.deleteFile(rec.Model)
+			rec.Model, rec.ModelLost = File{}, true
+		case rec.Sums.Name:
+			c.deleteFile(rec.Sums)
+			if err := l.remakeSums(ctx, c, &rec); errors.Is(err, store.ErrLost) {
+				rec = r.lose(c, old)
+			} else if err != nil {
+				return nil, err
+			}
+		default:
+			continue
+		}
+		c.put(kindWindow, rec.name, &rec)
+	}
+	return c, nil
+}
+
+func (l *Ledger) remakeSums(ctx context.Context, c *change, rec *Record) error {
+	if rec.Model.Name == "" {
+		return store.ErrLost
+	}
+	data, err := l.files.Get(ctx, rec.Model.Name)
+	if err != nil {
+		return err
+	}
+	_, file, err := summarize(data, rec)
+	if err != nil {
+		return err
+	}
+	var op coord.Op
+	rec.Sums, op, err = l.stageFile(ctx, "sums", c.region, rec.Start, file)
+	c.ops = append(c.ops, op)
+	return err
+}
+
+// lose returns rec as a lost window, and removes its data from every view.
+func (r *Region) lose(c *change, rec *Record) Record {
+	c.deleteFile(rec.Model)
+	for _, u := range r.rollups {
+		if u.Start.Before(rec.lastUse()) && u.end().After(earlier(rec.Start, rec.Oldest)) {
+			c.deleteRollup(u)
+		}
+	}
+	c.put(kindNotes, "lost-"+rec.Hash, notes{reachNote(lostModel, rec, rec.Oldest, rec.Newest)})
+	return Record{
+		name: rec.name, Start: rec.Start, End: rec.End, Length: rec.Length, Epoch: rec.Epoch, Hash: rec.Hash,
+		Lost: "the center lost every copy of its model and of its sums",
+	}
+}

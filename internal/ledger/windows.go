@@ -1,0 +1,185 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+)
+
+// State is what became of a window.
+type State string
+
+// The states. Only an applied window shows any data.
+const (
+	Applied State = "applied"
+	Pending State = "pending"
+	Lost    State = "lost"
+	Expired State = "expired"
+)
+
+// Window is one window of one region.
+type Window struct {
+	Region     string    `json:"region"`
+	Start      time.Time `json:"start"`
+	End        time.Time `json:"end"`
+	State      State     `json:"state"`
+	Coarsened  bool      `json:"coarsened"`
+	Incomplete []string  `json:"incomplete"` // the reasons; never nil
+	// Spans is those that ended in the window, whichever model delivered them.
+	Spans uint64 `json:"spans"`
+	// ModelBytes is what the window's model took on the link.
+	ModelBytes int64      `json:"model_bytes"`
+	AppliedAt  *time.Time `json:"applied_at"`
+	Epoch      int        `json:"epoch,omitempty"`
+	Reason     string     `json:"reason,omitempty"`     // why it is lost
+	SumsOnly   bool       `json:"sums_only,omitempty"`  // its traces and profiles are gone
+	BadClocks  []string   `json:"bad_clocks,omitempty"` // services
+}
+
+// Range is a run of windows of one region that need a warning.
+type Range struct {
+	Region string    `json:"region"`
+	Start  time.Time `json:"start"`
+	End    time.Time `json:"end"`
+	State  State     `json:"state"`
+	Reason string    `json:"reason,omitempty"`
+}
+
+// Align widens a range to whole windows.
+func (r *Region) Align(from, to time.Time) (time.Time, time.Time) {
+	return Floor(from, r.Length), Ceil(to, r.Length)
+}
+
+// Record returns the record of the window that holds t, or nil.
+func (r *Region) Record(t time.Time) *Record { return recordAt(r.Records, t) }
+
+func recordAt(records []*Record, t time.Time) *Record {
+	if i := firstAfter(records, t); i < len(records) && !records[i].Start.After(t) {
+		return records[i]
+	}
+	return nil
+}
+
+// firstAfter returns the index of the first record that ends after t.
+func firstAfter(records []*Record, t time.Time) int {
+	return sort.Search(len(records), func(i int) bool { return records[i].End.After(t) })
+}
+
+// Shows reports whether data at time t may be shown. That is so in an applied
+// window, and before the region's first, where late spans can fall.
+func (r *Region) Shows(t time.Time) bool {
+	return t.Before(r.Next) && !t.Before(r.Horizon.Sums) && recordAt(r.lost, t) == nil
+}
+
+// Windows lists the region's windows in an aligned range, from its first to the
+// one that is open at the time now. A region that never delivered has only that one.
+func (r *Region) Windows(from, to, now time.Time) []Window {
+	first, next := r.First, r.Next
+	if r.Epoch == 0 {
+		first = Floor(now, r.Length)
+		next = first
+	}
+	var list []Window
+	for t := later(from, first); t.Before(earlier(to, later(next, now.Add(1)))); t = list[len(list)-1].End {
+		list = append(list, r.window(t, next))
+	}
+	if len(list) == 0 {
+		return nil
+	}
+	from, to = list[0].Start, list[len(list)-1].End
+	at := func(t time.Time) int { return sort.Search(len(list), func(i int) bool { return list[i].End.After(t) }) }
+	for _, rec := range r.Records {
+		for share := range rec.Shares(from, to) {
+			if w := &list[at(share.Window)]; w.State == Applied {
+				w.Spans += share.Spans
+				w.Coarsened = w.Coarsened || share.Coarsened
+			}
+		}
+	}
+	for _, n := range r.Incomplete(from, to) {
+		for i := at(n.Start); i < len(list) && list[i].Start.Before(n.End); i++ {
+			if w := &list[i]; w.State == Applied && !slices.Contains(w.Incomplete, n.Reason) {
+				w.Incomplete = append(w.Incomplete, n.Reason)
+			}
+		}
+	}
+	return list
+}
+
+func (r *Region) window(start, next time.Time) Window {
+	w := Window{Region: r.Name, Start: start, End: start.Add(r.Length), Incomplete: []string{}}
+	rec := r.Record(start)
+	switch {
+	case !start.Before(next):
+		w.State = Pending
+	case rec == nil || start.Before(r.Horizon.Sums):
+		w.State = Expired
+		if start.Before(r.Horizon.Sums) { // windows may have had another length then
+			w.End = earlier(w.End, r.Horizon.Sums)
+		}
+	case rec.Lost != "":
+		w.State, w.End, w.Reason, w.Epoch = Lost, earlier(start.Add(rec.Length), rec.End), rec.Lost, rec.Epoch
+	default:
+		w.State, w.Start, w.End, w.Epoch = Applied, rec.Start, rec.End, rec.Epoch
+		w.ModelBytes, w.AppliedAt, w.BadClocks = rec.LinkBytes, &rec.AppliedAt, rec.BadClocks
+		w.SumsOnly = rec.ModelLost || start.Before(r.Horizon.Models)
+	}
+	return w
+}
+
+// Gaps returns the runs of windows in an aligned range that are not applied.
+// With models, it is for answers that need the models and not only their sums.
+func (r *Region) Gaps(from, to time.Time, models bool) []Range {
+	var gaps []Range
+	add := func(start, end time.Time, state State, reason string) {
+		if start, end = later(start, from), earlier(end, to); start.Before(end) {
+			gaps = append(gaps, Range{r.Name, start, end, state, reason})
+		}
+	}
+	if r.Epoch == 0 {
+		add(from, to, Pending, "the region has never delivered a window")
+		return gaps
+	}
+	horizon := r.Horizon.Sums
+	if models {
+		horizon = later(horizon, r.Horizon.Models)
+	}
+	if !horizon.IsZero() {
+		add(r.First.Add(-maxLate), earlier(horizon, r.Next), Expired, "")
+	}
+	for _, rec := range r.lost[firstAfter(r.lost, from):] {
+		add(later(rec.Start, horizon), rec.End, Lost, rec.Lost)
+	}
+	for _, rec := range r.Records {
+		if models && rec.ModelLost {
+			add(later(rec.Oldest, horizon), earlier(rec.Newest.Add(rec.Length), r.Next), Lost, "the center lost a model, and has only its sums")
+		}
+	}
+	add(r.Next, to, Pending, "")
+	slices.SortStableFunc(gaps, compareRanges)
+	return gaps
+}
+
+// Incomplete returns the runs of decided windows in an aligned range that may
+// lack data. Runs for different reasons may overlap each other, and lost windows.
+func (r *Region) Incomplete(from, to time.Time) []Range {
+	from, to = later(from, later(r.First, r.Horizon.Sums)), earlier(to, r.Next)
+	var runs []Range
+	for _, ns := range r.notes {
+		for _, n := range ns {
+			if !n.To.After(from) || !n.From.Before(to) {
+				continue
+			}
+			if start, end := r.Align(later(n.From, from), earlier(n.To, to)); start.Before(end) {
+				runs = append(runs, Range{r.Name, start.UTC(), end.UTC(), Applied, n.Reason})
+			}
+		}
+	}
+	slices.SortFunc(runs, compareRanges)
+	return runs
+}
+
+func compareRanges(a, b Range) int {
+	return cmp.Or(a.Start.Compare(b.Start), cmp.Compare(a.Reason, b.Reason))
+}

@@ -1,0 +1,206 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tracefold/internal/model"
+	"tracefold/internal/spool"
+	"tracefold/internal/store"
+)
+
+// A model of at most minBase bytes is no use as a base: an idle window would
+// make the link forget every name.
+const minBase = 2048
+
+// batch is consecutive windows that are delivered and confirmed together.
+type batch struct {
+	message
+	items []*spool.Item
+}
+
+// queue is the part of the spool that is on its way. It outlives a session, so
+// that the next one sends the same bytes and can resume their upload.
+type queue struct {
+	mu      sync.Mutex
+	batches []*batch // packed and not yet confirmed, oldest first
+
+	cursor   time.Time // the start of the last window packed
+	base     []byte    // the last model packed that is worth referring to
+	baseHash string
+
+	uploading atomic.Bool // a batch is waiting for the link
+}
+
+func (q *queue) list() []*batch {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return slices.Clone(q.batches)
+}
+
+func (q *queue) push(b *batch) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.batches = append(q.batches, b)
+}
+
+// drop forgets the batches that end with the window at start, or before it.
+func (q *queue) drop(start time.Time) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.batches = slices.DeleteFunc(q.batches, func(b *batch) bool { return !b.items[len(b.items)-1].Start.After(start) })
+}
+
+// begun reports whether some center may hold part of an upload.
+func (q *queue) begun() bool {
+	return slices.ContainsFunc(q.list(), func(b *batch) bool { return b.hash != "" })
+}
+
+// ship delivers the spool until the session ends. Packing, uploading and the
+// center's work overlap, but a batch is handed over only after the one before
+// it is confirmed. So the center may take a gap before a batch as a loss.
+func (s *session) ship() {
+	if err := s.skipTo(s.tip); err != nil {
+		s.end(err)
+		return
+	}
+	type uploaded struct {
+		*batch
+		call func() ([]byte, error)
+	}
+	packed, ready := make(chan *batch), make(chan uploaded, 1)
+	var stages sync.WaitGroup
+	defer stages.Wait()
+	stages.Go(func() {
+		defer close(packed)
+		s.packAll(packed)
+	})
+	stages.Go(func() {
+		defer close(ready)
+		for b := range packed {
+			s.queue.uploading.Store(true)
+			call, err := s.upload(&b.message, nil)
+			s.queue.uploading.Store(false)
+			if err != nil {
+				s.end(err)
+				return
+			}
+			ready <- uploaded{b, call}
+		}
+	})
+	for u := range ready {
+		if s.ctx.Err() != nil {
+			continue
+		}
+		_, err := u.call()
+		if err == nil {
+			err = s.confirm(u.items)
+		}
+		if err != nil {
+			s.end(err)
+		}
+	}
+}
+
+// skipTo confirms the windows up to the one whose hash is tip. The center has
+// them, but its confirmation was lost.
+func (s *session) skipTo(tip string) error {
+	items := s.spool.Oldest(2 * maxBatch)
+	i := slices.IndexFunc(items, func(it *spool.Item) bool { return it.Hash() == tip })
+	if i < 0 {
+		return nil
+	}
+	if items[i].Start.After(s.queue.cursor) {
+		s.queue.cursor = items[i].Start
+	}
+	return s.confirm(items[:i+1])
+}
+
+func (s *session) confirm(items []*spool.Item) error {
+	for {
+		ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
+		err := s.spool.Confirm(ctx, items)
+		cancel()
+		if err == nil {
+			break
+		}
+		if sleep(s.ctx, leaseCheck) != nil {
+			return err
+		}
+	}
+	s.queue.drop(items[len(items)-1].Start)
+	s.patience.Store(int64(minPatience))
+	shippedWindows.Add(float64(len(items)))
+	return nil
+}
+
+// packAll offers the batches left by the last session, then new ones, until the session ends.
+func (s *session) packAll(out chan<- *batch) {
+	for left := s.queue.list(); s.ctx.Err() == nil; {
+		if len(left) == 0 {
+			b, err := s.pack()
+			if err != nil {
+				if sleep(s.ctx, time.Second) == nil {
+					slog.Warn("cannot read the spool; trying again", "err", err)
+				}
+				continue
+			}
+			s.queue.push(b)
+			left = append(left, b)
+		}
+		select {
+		case out <- left[0]:
+			left = left[1:]
+		case <-s.ctx.Done():
+		}
+	}
+}
+
+// pack waits for windows past the cursor, and makes a batch of about a second
+// of the link, or of one window.
+func (s *session) pack() (*batch, error) {
+	q := &s.queue
+	items, err := s.spool.After(s.ctx, q.cursor, maxBatch)
+	if err != nil {
+		return nil, err
+	}
+	var headings []heading
+	var payloads [][]byte
+	base, baseHash := q.base, q.baseHash
+	room := min(s.cfg.BitsPerSecond/8, 8<<20)
+	for i, it := range items {
+		if room -= it.ModelBytes; room < 0 && i > 0 {
+			break
+		}
+		file, err := s.spool.Model(s.ctx, it)
+		if errors.Is(err, store.ErrLost) {
+			slog.Error("every copy of a spooled model is lost; the center will show the window as lost", "window", it.Start)
+			headings, payloads = append(headings, heading{Entry: it.Entry, Lost: true}), append(payloads, nil)
+			continue
+		}
+		if err != nil && i == 0 {
+			return nil, err
+		}
+		if err != nil {
+			break
+		}
+		if len(file) <= minBase {
+			headings, payloads = append(headings, heading{Entry: it.Entry}), append(payloads, model.Diff(nil, file))
+			continue
+		}
+		headings, payloads = append(headings, heading{Entry: it.Entry, Base: baseHash}), append(payloads, model.Diff(base, file))
+		base, baseHash = file, it.ModelHash
+	}
+	body, err := packDelivery(headings, payloads)
+	if err != nil {
+		return nil, err
+	}
+	items = items[:len(headings)]
+	q.cursor, q.base, q.baseHash = items[len(items)-1].Start, base, baseHash
+	return &batch{message{route: routeDeliver, body: body}, items}, nil
+}

@@ -1,0 +1,85 @@
+package link
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tracefold/internal/coord"
+)
+
+const (
+	heartbeatInterval = 2 * time.Second
+
+	// A cut link sends no error, so silence ends a session. Patience grows while
+	// sessions keep ending that way without delivering, as on a very slow link.
+	minPatience, maxPatience = 6 * time.Second, 48 * time.Second
+)
+
+var errSilent = errors.New("the center does not answer")
+
+// chunkLimit is how long one connection may stall while others work.
+func (t *term) chunkLimit() time.Duration { return 3 * time.Duration(t.patience.Load()) }
+
+// heartbeat sends the region's status. The center answers, if it is in touch
+// with its peers, with the hash of the last entry it has from the region.
+func (s *session) heartbeat() (tip string, err error) {
+	body, err := packJSON(s.status())
+	if err != nil {
+		return "", err
+	}
+	call, err := s.upload(&message{route: routeStatus, body: body}, nil)
+	if err != nil {
+		return "", err
+	}
+	body, err = call()
+	return string(body), err
+}
+
+func (s *session) heartbeats() error {
+	for {
+		if err := sleep(s.ctx, heartbeatInterval); err != nil {
+			return err
+		}
+		if _, err := s.heartbeat(); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *session) watchSilence() error {
+	for {
+		patience := time.Duration(s.patience.Load())
+		left := patience - s.silence()
+		if left <= 0 {
+			s.patience.Store(int64(min(2*patience, maxPatience)))
+			return errSilent
+		}
+		if err := sleep(s.ctx, min(left, minPatience)); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Shipper) status() Status {
+	st := Status{
+		Shipper: s.cluster.Self().Name, SpoolLimit: s.cfg.SpoolLimit, Size: s.cluster.Size(),
+		BitsPerSecond: s.cfg.BitsPerSecond, UsedBitsPerSecond: s.pacer.bitsPerSecond(), Nodes: Nodes(s.cluster),
+	}
+	st.SpoolBytes, st.SpoolWindows = s.spool.Usage()
+	if s.cfg.Detail != nil {
+		st.Detail = s.cfg.Detail()
+	}
+	return st
+}
+
+// Nodes describes the members of a cluster.
+func Nodes(cluster *coord.Cluster) []Node {
+	var nodes []Node
+	live := cluster.Live()
+	for _, m := range cluster.Known() {
+		up := slices.ContainsFunc(live, func(l coord.Member) bool { return l.ID == m.ID })
+		nodes = append(nodes, Node{Name: m.Name, Zone: m.Zone, Up: up, Voter: m.Voter, Draining: m.Draining})
+	}
+	return nodes
+}

@@ -1,0 +1,128 @@
+package link
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"tracefold/internal/codec"
+	"tracefold/internal/model"
+	"tracefold/internal/spool"
+)
+
+// Status is a region's heartbeat.
+type Status struct {
+	Shipper      string `json:"shipper"`
+	SpoolBytes   int64  `json:"spool_bytes"`
+	SpoolLimit   int64  `json:"spool_limit_bytes"`
+	SpoolWindows int    `json:"spool_windows"`
+	// BitsPerSecond is the link's rate, and UsedBitsPerSecond what the last 10 s took of it.
+	BitsPerSecond     int64 `json:"link_bits_per_second"`
+	UsedBitsPerSecond int64 `json:"link_used_bits_per_second"`
+
+	Size   int             `json:"size"` // how many nodes the region is meant to have
+	Nodes  []Node          `json:"nodes"`
+	Detail json.RawMessage `json:"detail,omitempty"` // from Config.Detail
+}
+
+// Node is one edge node in a Status.
+type Node struct {
+	Name     string `json:"name"`
+	Zone     string `json:"zone,omitempty"`
+	Up       bool   `json:"up"`
+	Voter    bool   `json:"voter,omitempty"`
+	Draining bool   `json:"draining,omitempty"`
+}
+
+// Parcel is a window as the center gets it.
+type Parcel struct {
+	spool.Entry
+	Model     []byte // matches Entry.ModelHash; nil if the region lost every copy
+	LinkBytes int64  // what the model took on the link
+}
+
+// A delivery is a list of headings, then each one's payload.
+type heading struct {
+	spool.Entry
+	Base string `json:",omitempty"` // the hash of the model that the payload is a difference from
+	Lost bool   `json:",omitempty"`
+}
+
+// maxBatch is the most windows in one delivery.
+const maxBatch = 256
+
+var (
+	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<18))
+	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(16<<20))
+)
+
+func packJSON(v any) ([]byte, error) {
+	b, err := json.Marshal(v)
+	return compressor.EncodeAll(b, nil), err
+}
+
+func unpackJSON(b []byte, v any) error {
+	b, err := decompressor.DecodeAll(b, nil)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(b, v)
+}
+
+func packDelivery(headings []heading, payloads [][]byte) ([]byte, error) {
+	b, err := packJSON(headings)
+	b = codec.AppendBytes(nil, b)
+	for _, p := range payloads {
+		b = codec.AppendBytes(b, p)
+	}
+	return b, err
+}
+
+// unpackDelivery rebuilds a delivery's models. It asks stored for a base that
+// is not in the delivery itself.
+func unpackDelivery(message []byte, stored func(hash string) ([]byte, error)) ([]Parcel, error) {
+	in := codec.NewReader(message)
+	var headings []heading
+	if err := unpackJSON(in.Bytes(), &headings); err != nil {
+		return nil, fmt.Errorf("%w: a delivery's headings: %w", codec.ErrCorrupt, err)
+	}
+	if len(headings) > maxBatch {
+		return nil, fmt.Errorf("a delivery of %d windows is past the limit of %d", len(headings), maxBatch)
+	}
+	models := map[string][]byte{"": nil}
+	parcels := make([]Parcel, len(headings))
+	for i, h := range headings {
+		payload := in.Bytes()
+		if in.Err() != nil {
+			return nil, in.Err()
+		}
+		if h.Length < time.Millisecond {
+			return nil, fmt.Errorf("%w: a window of length %s", codec.ErrCorrupt, h.Length)
+		}
+		parcels[i] = Parcel{Entry: h.Entry, LinkBytes: int64(len(payload))}
+		if h.Lost {
+			continue
+		}
+		base, ok := models[h.Base]
+		if !ok {
+			var err error
+			if base, err = stored(h.Base); err != nil {
+				return nil, fmt.Errorf("%w: %w", errNoBase, err)
+			}
+		}
+		file, err := model.Patch(base, payload)
+		switch {
+		case err == nil && spool.Hash(file) == h.ModelHash:
+			parcels[i].Model, models[h.ModelHash] = file, file
+		case h.Base != "":
+			return nil, errNoBase
+		case err != nil:
+			return nil, fmt.Errorf("the model of %s: %w", h.Start, err)
+		default:
+			return nil, fmt.Errorf("%w: the model of %s does not match its hash", codec.ErrCorrupt, h.Start)
+		}
+	}
+	return parcels, nil
+}

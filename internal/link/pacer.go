@@ -1,0 +1,134 @@
+package link
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// period is the span of time over which the link's rate must hold.
+	period = 10 * time.Second
+
+	// A full packet, as the pacer counts it: payload, and Ethernet, IP and TCP headers.
+	packetPayload, packetHeaders = 1440, 80
+	// A TLS record's largest payload, and its overhead. Go starts a connection
+	// with records of one packet each, which recordSlack covers.
+	recordPayload, recordHeaders, recordSlack = 16384, 22, 1
+	// handshakeBytes bounds opening and closing a connection, in either direction.
+	handshakeBytes = 7000
+)
+
+// wireBytes bounds what an exchange with n bytes of payload puts on the link in
+// one direction, if no packet is lost. It includes acknowledging the reply.
+func wireBytes(n int) int {
+	n += (n/recordPayload + 1 + recordSlack) * recordHeaders
+	return n + (n/packetPayload+3)*packetHeaders
+}
+
+// pacer keeps the bytes on the link in any period under the link's rate.
+//
+// Spacing out writes is not enough: what is written into a stalled link waits
+// in the kernel and comes out at once when the link heals. So bytes count from
+// when they are written until a whole period after they are known to have
+// arrived. Whichever period they really crossed in, they counted at its end.
+type pacer struct {
+	smooth *rate.Limiter
+	budget int
+	turn   chan struct{} // held by the one caller that waits for the budget
+
+	mu      sync.Mutex
+	counted int
+	settled []settlement // oldest first
+}
+
+type settlement struct {
+	at    time.Time
+	bytes int
+}
+
+// newPacer returns a pacer that can be asked for at most burst bytes at once.
+func newPacer(bytesPerSecond int64, burst int) *pacer {
+	return &pacer{
+		smooth: rate.NewLimiter(0.975*rate.Limit(bytesPerSecond), burst),
+		budget: int(0.99 * period.Seconds() * float64(bytesPerSecond)),
+		turn:   make(chan struct{}, 1),
+	}
+}
+
+// take waits until n more bytes may be written. The caller must settle them.
+func (p *pacer) take(ctx context.Context, n int) error {
+	select {
+	case p.turn <- struct{}{}:
+		defer func() { <-p.turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if err := p.smooth.WaitN(ctx, n); err != nil {
+		return err
+	}
+	for !p.admit(n) {
+		if err := sleep(ctx, 5*time.Millisecond); err != nil {
+			return err
+		}
+	}
+	sentBytes.Add(float64(n))
+	return nil
+}
+
+func (p *pacer) admit(n int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.forget()
+	if p.counted+n > p.budget {
+		return false
+	}
+	p.counted += n
+	return true
+}
+
+// settle says that n bytes have arrived, or never will.
+func (p *pacer) settle(n int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.settled = append(p.settled, settlement{time.Now(), n})
+}
+
+// charge counts n bytes that crossed without being taken: retransmissions.
+func (p *pacer) charge(n int) {
+	if n == 0 {
+		return
+	}
+	p.smooth.ReserveN(time.Now(), min(n, p.smooth.Burst()))
+	sentBytes.Add(float64(n))
+	p.mu.Lock()
+	p.counted += n
+	p.mu.Unlock()
+	p.settle(n)
+}
+
+// bitsPerSecond is the rate over the last period.
+func (p *pacer) bitsPerSecond() int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.forget()
+	return int64(float64(p.counted) * 8 / period.Seconds())
+}
+
+func (p *pacer) forget() {
+	for len(p.settled) > 0 && time.Since(p.settled[0].at) > period {
+		p.counted -= p.settled[0].bytes
+		p.settled = p.settled[1:]
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,186 @@
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"tracefold/internal/pki"
+)
+
+// statusLimit is how long a center may take over a heartbeat. It is shorter
+// than minPatience, so that a center cut off from its peers says so.
+const statusLimit = 3 * time.Second
+
+var receivedBytes = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "tracefold_link_received_bytes_total", Help: "Payload received from a region."}, []string{"region"})
+
+// Receiver is the center behind a Server. The region is always the one in the
+// sender's certificate.
+type Receiver interface {
+	// Deliver takes consecutive windows, all before which some center has
+	// confirmed. A nil error confirms that they are durable.
+	Deliver(ctx context.Context, region string, parcels []Parcel) error
+	// Model returns a delivered model by its hash. After any error the region
+	// sends its next model whole.
+	Model(ctx context.Context, region, hash string) ([]byte, error)
+	// Heard takes a heartbeat, and returns the Hash of the region's last entry.
+	Heard(ctx context.Context, region string, status Status) (tip string, err error)
+}
+
+// Server is a center node's end of every region's link.
+type Server struct {
+	tls      *tls.Config
+	receiver Receiver
+	lanes    map[string]LaneHandler
+	uploads  uploads
+	complain rate.Sometimes
+}
+
+// NewServer returns a server that hands what arrives to receiver.
+func NewServer(creds *pki.Credentials, receiver Receiver) *Server {
+	return &Server{
+		tls:      creds.ServerTLS(func(id pki.Identity) bool { return id.Role == pki.Edge }),
+		receiver: receiver, lanes: map[string]LaneHandler{},
+		complain: rate.Sometimes{Interval: 10 * time.Second},
+	}
+}
+
+// HandleLane registers the handler of Lane calls to name. Call it before Serve.
+func (s *Server) HandleLane(name string, h LaneHandler) { s.lanes[name] = h }
+
+// Serve answers regions on l until ctx ends, and closes it.
+func (s *Server) Serve(ctx context.Context, l net.Listener) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasks.Go(func() {
+		for sleep(ctx, time.Minute) == nil {
+			s.uploads.sweep()
+		}
+		l.Close()
+	})
+	for {
+		c, err := l.Accept()
+		switch {
+		case err == nil:
+			tasks.Go(func() { s.serveConn(ctx, c) })
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default: // out of file descriptors, most likely
+			slog.Warn("cannot accept a link connection", "err", err)
+			_ = sleep(ctx, time.Second)
+		}
+	}
+}
+
+func (s *Server) serveConn(ctx context.Context, raw net.Conn) {
+	defer raw.Close()
+	defer context.AfterFunc(ctx, func() { raw.Close() })()
+	if tcp, ok := raw.(*net.TCPConn); ok {
+		_ = tcp.SetKeepAlive(false) // the shipper could not count its replies
+	}
+	c := tls.Server(raw, s.tls)
+	_ = c.SetDeadline(time.Now().Add(maxPatience))
+	if err := c.HandshakeContext(ctx); err != nil {
+		s.complain.Do(func() { slog.Warn("link handshake failed", "from", raw.RemoteAddr(), "err", err) })
+		return
+	}
+	state := c.ConnectionState()
+	sender, ok := pki.Peer(&state)
+	if !ok {
+		return
+	}
+	region := sender.Region
+	for {
+		_ = c.SetDeadline(time.Now().Add(2 * idleLimit))
+		req, err := readFrame(c)
+		if err != nil {
+			return
+		}
+		receivedBytes.WithLabelValues(region).Add(float64(len(req.body)))
+		reply := replyOf(s.answer(ctx, region, req))
+		_ = c.SetDeadline(time.Now().Add(maxPatience))
+		if _, err := c.Write(reply.encode()); err != nil {
+			return
+		}
+	}
+}
+
+func (s *Server) answer(ctx context.Context, region string, req frame) ([]byte, error) {
+	switch req.kind {
+	case kindCall:
+		return s.route(ctx, region, req.name, req.body)
+	case kindChunk:
+		return nil, s.uploads.add(region, req.name, req.n, req.body)
+	case kindHave:
+		return s.uploads.held(region, req.name), nil
+	case kindUploaded:
+		hash := string(req.body)
+		body, err := s.uploads.assemble(region, hash, req.n)
+		if err != nil {
+			return nil, err
+		}
+		reply, err := s.route(ctx, region, req.name, body)
+		if err == nil || errors.Is(err, errNoBase) || req.name != routeDeliver {
+			s.uploads.remove(region, hash)
+		}
+		return reply, err
+	}
+	return nil, fmt.Errorf("unknown kind of request %d", req.kind)
+}
+
+func (s *Server) route(ctx context.Context, region, route string, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	switch route {
+	case routeStatus:
+		return s.status(ctx, region, body)
+	case routeDeliver:
+		return nil, s.deliver(ctx, region, body)
+	}
+	h := s.lanes[strings.TrimPrefix(route, lanePrefix)]
+	if h == nil {
+		return nil, fmt.Errorf("unknown route %q", route)
+	}
+	reply, err := h(ctx, region, body)
+	if len(reply) > MaxLaneReply {
+		return nil, fmt.Errorf("a reply of %d bytes is past the lane's limit of %d", len(reply), MaxLaneReply)
+	}
+	return reply, err
+}
+
+func (s *Server) status(ctx context.Context, region string, body []byte) ([]byte, error) {
+	var status Status
+	if err := unpackJSON(body, &status); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusLimit)
+	defer cancel()
+	tip, err := s.receiver.Heard(ctx, region, status)
+	return []byte(tip), err
+}
+
+func (s *Server) deliver(ctx context.Context, region string, body []byte) error {
+	parcels, err := unpackDelivery(body, func(hash string) ([]byte, error) { return s.receiver.Model(ctx, region, hash) })
+	if err == nil {
+		err = s.receiver.Deliver(ctx, region, parcels)
+	}
+	if err != nil && !errors.Is(err, errNoBase) {
+		s.complain.Do(func() { slog.Warn("cannot confirm a delivery", "region", region, "err", err) })
+	}
+	return err
+}

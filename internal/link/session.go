@@ -1,0 +1,162 @@
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"tracefold/internal/pki"
+)
+
+const (
+	// idleLimit is how long the shipper keeps a connection that it does not use.
+	// It spans the pause between two windows. The center waits twice as long.
+	idleLimit = 75 * time.Second
+	// callLimit is how long the center may work on one message.
+	callLimit = time.Minute
+)
+
+// session is the shipper's connections to one center. When its context ends
+// they are all closed, and what they have not sent is discarded.
+type session struct {
+	*term
+	addr string
+	tip  string // the hash of the center's last entry when the session began
+	ctx  context.Context
+	end  context.CancelCauseFunc
+
+	slots chan struct{} // one for each further chunk that may be in flight
+
+	mu        sync.Mutex
+	idle      []*conn // the most recently used last
+	width     int     // the number of slots
+	lastReply time.Time
+}
+
+type conn struct {
+	tls     *tls.Conn
+	raw     net.Conn
+	close   func()
+	used    time.Time
+	resends int
+}
+
+func (t *term) newSession(ctx context.Context, addr string) *session {
+	s := &session{term: t, addr: addr, slots: make(chan struct{}, t.maxWidth), width: min(4, t.maxWidth)}
+	s.ctx, s.end = context.WithCancelCause(ctx)
+	for range s.width {
+		s.slots <- struct{}{}
+	}
+	return s
+}
+
+// exchange sends a request when the pacer allows, and returns the result.
+// reserve is the largest reply expected.
+func (s *session) exchange(req frame, reserve int, limit time.Duration) ([]byte, error) {
+	b := req.encode()
+	cost := wireBytes(max(len(b), reserve))
+	if err := s.pacer.take(s.ctx, cost); err != nil {
+		return nil, err
+	}
+	body, _, err := s.send(b, cost, limit)
+	return body, err
+}
+
+// send is exchange for an encoded request whose cost has been taken. It also
+// returns how long the reply took. A broken connection ends the session.
+func (s *session) send(req []byte, cost int, limit time.Duration) ([]byte, time.Duration, error) {
+	defer s.pacer.settle(cost)
+	c, err := s.connection()
+	if err == nil {
+		err = s.awaitLease(s.ctx)
+	}
+	began := time.Now()
+	var reply frame
+	if err == nil {
+		reply, err = c.roundTrip(req, began.Add(limit))
+		s.chargeResends(c)
+	}
+	if err != nil {
+		s.end(err)
+		return nil, 0, context.Cause(s.ctx)
+	}
+	s.mu.Lock()
+	c.used, s.lastReply = time.Now(), time.Now()
+	s.idle = append(s.idle, c)
+	s.mu.Unlock()
+	body, err := reply.result()
+	return body, time.Since(began), err
+}
+
+func (c *conn) roundTrip(req []byte, deadline time.Time) (frame, error) {
+	if err := c.tls.SetDeadline(deadline); err != nil {
+		return frame{}, err
+	}
+	if _, err := c.tls.Write(req); err != nil {
+		return frame{}, err
+	}
+	return readFrame(c.tls)
+}
+
+func (s *session) chargeResends(c *conn) {
+	if n := retransmitted(c.raw); n > c.resends {
+		s.pacer.charge((n - c.resends) * (packetPayload + packetHeaders))
+		c.resends = n
+	}
+}
+
+// connection returns an idle connection, or else a new one.
+func (s *session) connection() (*conn, error) {
+	s.mu.Lock()
+	for len(s.idle) > 0 && time.Since(s.idle[0].used) > idleLimit {
+		s.idle[0].close()
+		s.idle = s.idle[1:]
+	}
+	if n := len(s.idle); n > 0 {
+		c := s.idle[n-1]
+		s.idle = s.idle[:n-1]
+		s.mu.Unlock()
+		return c, nil
+	}
+	s.mu.Unlock()
+	return s.dial()
+}
+
+func (s *session) dial() (*conn, error) {
+	if err := s.pacer.take(s.ctx, handshakeBytes); err != nil {
+		return nil, err
+	}
+	defer s.pacer.settle(handshakeBytes)
+	if err := s.awaitLease(s.ctx); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, s.chunkLimit())
+	defer cancel()
+	raw, err := s.network.Dial(ctx, s.addr)
+	if err != nil {
+		return nil, err
+	}
+	if tcp, ok := raw.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0) // or the kernel would go on sending after a close, unpaced
+		_ = tcp.SetKeepAlive(false)
+	}
+	limitStall(raw)
+	c := &conn{tls: tls.Client(raw, s.creds.ClientTLS(pki.Identity{Role: pki.Center})), raw: raw}
+	stop := context.AfterFunc(s.ctx, func() { raw.Close() })
+	c.close = func() { stop(); raw.Close() }
+	if err := c.tls.HandshakeContext(ctx); err != nil {
+		c.close()
+		return nil, fmt.Errorf("TLS handshake: %w", err)
+	}
+	return c, nil
+}
+
+// silence is how long ago the center last answered anything.
+func (s *session) silence() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Since(s.lastReply)
+}

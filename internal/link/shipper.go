@@ -1,0 +1,191 @@
+package link
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/coord"
+	"tracefold/internal/peer"
+	"tracefold/internal/pki"
+	"tracefold/internal/spool"
+)
+
+// MinBitsPerSecond is the slowest link that works: it must have room for TLS
+// handshakes and heartbeats. A lower rate is raised to it.
+const MinBitsPerSecond = 64_000
+
+const (
+	// A shipper writes only within leaseTrust of having checked that it holds
+	// the role, and a new one first waits for handOver. So the two never write
+	// together, and the pause makes up for what the old one left in flight.
+	leaseCheck = 500 * time.Millisecond
+	leaseTrust = 2 * time.Second
+	handOver   = leaseTrust + time.Second
+)
+
+var (
+	sentBytes = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "tracefold_link_sent_bytes_total", Help: "Bytes put on the link, with TCP and TLS overhead."})
+	shippedWindows = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "tracefold_link_shipped_windows_total", Help: "Windows that the center confirmed to this node."})
+	connected = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "tracefold_link_connected", Help: "1 while this node is the shipper and a center answers it."})
+)
+
+// Config is a region's side of the link.
+type Config struct {
+	// Centers are the link addresses of the center's nodes. Each must lead to one node.
+	Centers       []string
+	BitsPerSecond int64
+
+	// SpoolLimit, and what Detail returns, are passed on in the heartbeat.
+	// Detail is optional, is called every two seconds, and must be quick and small.
+	SpoolLimit int64
+	Detail     func() json.RawMessage
+
+	// Lane, if set, runs while this node is the shipper and a center answers.
+	// It must return when ctx ends.
+	Lane func(ctx context.Context, lane *Lane)
+}
+
+// Shipper moves a spool to the center. Every edge node runs one, and one of
+// them at a time holds the role.
+type Shipper struct {
+	cfg     Config
+	spool   *spool.Spool
+	cluster *coord.Cluster
+	network peer.Network
+	creds   *pki.Credentials
+	pacer   *pacer
+
+	chunk    int // bytes
+	maxWidth int // chunks in flight
+	active   atomic.Pointer[session]
+}
+
+// NewShipper returns a shipper of sp, whose Run the caller runs too.
+func NewShipper(sp *spool.Spool, cluster *coord.Cluster, network peer.Network, creds *pki.Credentials, cfg Config) *Shipper {
+	cfg.BitsPerSecond = max(cfg.BitsPerSecond, MinBitsPerSecond)
+	bytesPerSecond := cfg.BitsPerSecond / 8
+	s := &Shipper{
+		cfg: cfg, spool: sp, cluster: cluster, network: network, creds: creds,
+		chunk: int(min(max(bytesPerSecond/50, 4096), maxChunk)),
+		// At 150 ms and 0.5% loss, one connection carries about 100 kB/s.
+		maxWidth: int(min(max(bytesPerSecond/60_000, 2), 64)),
+	}
+	s.pacer = newPacer(bytesPerSecond, wireBytes(max(s.chunk, MaxLaneReply)+512))
+	return s
+}
+
+// Use returns the center that this node is shipping to, or "" if there is none,
+// and what the node put on the link in the last 10 s.
+func (s *Shipper) Use() (center string, bitsPerSecond int64) {
+	if active := s.active.Load(); active != nil {
+		center = active.addr
+	}
+	return center, s.pacer.bitsPerSecond()
+}
+
+// Run ships whenever this node holds the role, until ctx ends.
+func (s *Shipper) Run(ctx context.Context) {
+	s.cluster.Lead(ctx, "shipper", func(ctx context.Context, fence coord.Cond) {
+		t := &term{Shipper: s}
+		t.patience.Store(int64(minPatience))
+		var checks sync.WaitGroup
+		defer checks.Wait()
+		checks.Go(func() { t.checkLease(ctx, fence) })
+		if sleep(ctx, handOver) == nil {
+			t.run(ctx)
+		}
+	})
+}
+
+// term is one spell as the shipper.
+type term struct {
+	*Shipper
+	queue    queue
+	trusted  atomic.Pointer[time.Time] // until when the role is surely ours
+	patience atomic.Int64              // how long a center may be silent
+}
+
+func (t *term) checkLease(ctx context.Context, fence coord.Cond) {
+	for {
+		until := time.Now().Add(leaseTrust)
+		check, cancel := context.WithDeadline(ctx, until)
+		if held, err := t.cluster.Txn(check, []coord.Cond{fence}); held && err == nil {
+			t.trusted.Store(&until)
+		}
+		cancel()
+		if sleep(ctx, leaseCheck) != nil {
+			return
+		}
+	}
+}
+
+func (t *term) awaitLease(ctx context.Context) error {
+	for {
+		if until := t.trusted.Load(); until != nil && time.Now().Before(*until) {
+			return nil
+		}
+		if err := sleep(ctx, leaseCheck/10); err != nil {
+			return err
+		}
+	}
+}
+
+// run holds one session after another. Regions start at different centers.
+func (t *term) run(ctx context.Context) {
+	if len(t.cfg.Centers) == 0 {
+		slog.Error("no center is configured, so windows stay in the spool")
+		<-ctx.Done()
+		return
+	}
+	next := int(xxh3.HashString(t.creds.Identity().Region) % uint64(len(t.cfg.Centers)))
+	for ctx.Err() == nil {
+		s := t.reach(ctx, next)
+		if s == nil {
+			return
+		}
+		err := s.serve()
+		next = slices.Index(t.cfg.Centers, s.addr)
+		switch {
+		case ctx.Err() != nil:
+			return
+		case errors.Is(err, errNoBase):
+			t.queue = queue{}
+		case errors.As(err, new(refusal)):
+			next++
+			_ = sleep(ctx, time.Second)
+		}
+		slog.Warn("link session ended", "center", s.addr, "err", err)
+	}
+}
+
+// serve uses a session until something fails, and returns the cause.
+func (s *session) serve() error {
+	slog.Info("link session began", "center", s.addr)
+	s.active.Store(s)
+	connected.Set(1)
+	defer connected.Set(0)
+	defer s.active.Store(nil)
+
+	var tasks sync.WaitGroup
+	tasks.Go(func() { s.end(s.heartbeats()) })
+	tasks.Go(func() { s.end(s.watchSilence()) })
+	if s.cfg.Lane != nil {
+		tasks.Go(func() { s.cfg.Lane(s.ctx, newLane(s)) })
+	}
+	s.ship()
+	tasks.Wait()
+	return context.Cause(s.ctx)
+}

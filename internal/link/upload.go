@@ -1,0 +1,111 @@
+package link
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"tracefold/internal/codec"
+	"tracefold/internal/spool"
+)
+
+// A chunk that takes longer than slowChunk means that the link is slower than
+// its configured rate, and that more connections would only queue.
+const slowChunk = 2 * time.Second
+
+// message is a request of any size. One larger than a chunk is uploaded first.
+type message struct {
+	route   string
+	body    []byte
+	reserve int    // the largest reply expected
+	hash    string // of body; set once an upload has begun
+}
+
+// upload sends the chunks of m that the center does not hold. It calls admit,
+// if given, before each one, and returns as soon as the last is on its way. The
+// result then waits for them all and has the center act on the message.
+func (s *session) upload(m *message, admit func(bytes int) error) (call func() ([]byte, error), err error) {
+	if admit == nil {
+		admit = func(int) error { return nil }
+	}
+	if len(m.body) <= s.chunk {
+		return func() ([]byte, error) {
+			return s.exchange(frame{kind: kindCall, name: m.route, body: m.body}, m.reserve, s.chunkLimit()+callLimit)
+		}, admit(len(m.body))
+	}
+	chunks := (len(m.body) + s.chunk - 1) / s.chunk
+	held, err := s.resume(m, chunks)
+	if err != nil {
+		return nil, err
+	}
+	var sending sync.WaitGroup
+	for i := range chunks {
+		if held[uint64(i)] {
+			continue
+		}
+		chunk := m.body[i*s.chunk : min((i+1)*s.chunk, len(m.body))]
+		if err := admit(len(chunk)); err != nil {
+			return nil, err
+		}
+		if err := s.sendChunk(&sending, frame{kindChunk, m.hash, uint64(i), chunk}); err != nil {
+			return nil, err
+		}
+	}
+	return func() ([]byte, error) {
+		sending.Wait()
+		if s.ctx.Err() != nil {
+			return nil, context.Cause(s.ctx)
+		}
+		return s.exchange(frame{kindUploaded, m.route, uint64(chunks), []byte(m.hash)}, m.reserve, s.chunkLimit()+callLimit)
+	}, nil
+}
+
+// resume returns the chunks of m that an earlier session got to this center.
+func (s *session) resume(m *message, chunks int) (map[uint64]bool, error) {
+	if m.hash == "" {
+		m.hash = spool.Hash(m.body)
+		return nil, nil
+	}
+	body, err := s.exchange(frame{kind: kindHave, name: m.hash}, min(3*chunks, s.chunk), s.chunkLimit())
+	held := map[uint64]bool{}
+	for in := codec.NewReader(body); in.Len() > 0; {
+		held[in.Uvarint()] = true
+	}
+	return held, err
+}
+
+// sendChunk waits for a slot and for the pacer, and sends in the background.
+func (s *session) sendChunk(sending *sync.WaitGroup, f frame) error {
+	select {
+	case <-s.slots:
+	case <-s.ctx.Done():
+		return context.Cause(s.ctx)
+	}
+	req := f.encode()
+	cost := wireBytes(len(req))
+	if err := s.pacer.take(s.ctx, cost); err != nil {
+		return err
+	}
+	sending.Go(func() {
+		_, took, err := s.send(req, cost, s.chunkLimit())
+		if err != nil {
+			s.end(err)
+		}
+		s.freeSlot(took)
+	})
+	return nil
+}
+
+// freeSlot widens the session after a quick chunk and narrows it after a slow one.
+func (s *session) freeSlot(took time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	width := min(s.width+2, s.maxWidth)
+	if took > slowChunk {
+		width = max(s.width-1, 1)
+	}
+	for range width - s.width + 1 {
+		s.slots <- struct{}{}
+	}
+	s.width = width
+}

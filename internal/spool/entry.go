@@ -1,0 +1,61 @@
+package spool
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"time"
+)
+
+// Note marks the windows that overlap [From, To) as incomplete. It holds until
+// a later window lists its ID as resolved, and for good if the ID is empty.
+// Notes that share an ID add up, and are resolved together.
+type Note struct {
+	ID       string `json:",omitempty"`
+	Reason   string
+	From, To time.Time
+}
+
+// Window is what one seal delivers.
+type Window struct {
+	Start    time.Time
+	Model    []byte // a whole model file, also for an idle window
+	Notes    []Note
+	Resolved []string // IDs of earlier notes that no longer hold
+}
+
+// Entry describes a sealed window. The entries of a region form a hash chain.
+type Entry struct {
+	Start  time.Time
+	Length time.Duration
+	First  time.Time // the start of the chain's first window
+	Prev   string    // the Hash of the entry before, or a random value for the first
+
+	ModelHash  string
+	ModelBytes int64
+	// Oldest and Newest are the starts of the outermost windows that the model
+	// has data for. They are zero for an empty model.
+	Oldest time.Time `json:",omitzero"`
+	Newest time.Time `json:",omitzero"`
+
+	Notes    []Note   `json:",omitempty"`
+	Resolved []string `json:",omitempty"`
+}
+
+// End is the start of the next window.
+func (e *Entry) End() time.Time { return e.Start.Add(e.Length) }
+
+// Hash names the entry and, through Prev, all entries before it.
+func (e *Entry) Hash() string {
+	b := fmt.Appendf(nil, "%d %d %q %q %q", e.Start.UnixNano(), e.Length, e.Prev, e.ModelHash, e.Resolved)
+	for _, n := range e.Notes {
+		b = fmt.Appendf(b, " %q %q %d %d", n.ID, n.Reason, n.From.UnixNano(), n.To.UnixNano())
+	}
+	return Hash(b)
+}
+
+// Hash is the first 128 bits of b's SHA-256, in hex.
+func Hash(b []byte) string {
+	sum := sha256.Sum256(b)
+	return hex.EncodeToString(sum[:16])
+}

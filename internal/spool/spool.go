@@ -1,0 +1,197 @@
+// Package spool keeps a region's sealed windows, in order, until the center
+// confirms them. Entries are in the region's etcd and models in its store, so
+// any node can ship them. See docs/formats/spool.md.
+package spool
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tracefold/internal/codec"
+	"tracefold/internal/coord"
+	"tracefold/internal/model"
+	"tracefold/internal/store"
+)
+
+const (
+	headKey     = "spool/head"
+	entryPrefix = "spool/entry/"
+
+	// A model up to inlineBytes, such as an idle window's, is kept in its entry.
+	inlineBytes = 512
+	// entryCost is what an entry counts for in Usage besides its model, so that
+	// the spool's bound also bounds etcd.
+	entryCost = 4096
+)
+
+var format = codec.Format{Name: "spool entry", Magic: "TFSP", Version: 1}
+
+// Item is a spooled window.
+type Item struct {
+	Entry
+	File   string `json:",omitempty"` // the model's name in the store
+	Inline []byte `json:",omitempty"` // or the model itself
+}
+
+func (it *Item) key() string { return fmt.Sprintf("%s%020d", entryPrefix, it.Start.UnixNano()) }
+
+// head is the end of the chain. It outlives the entries.
+type head struct {
+	First, Next time.Time
+	Hash        string
+}
+
+// Spool is one node's handle on its region's spool.
+type Spool struct {
+	kv     coord.KV
+	files  *store.Store
+	region string
+	window time.Duration
+
+	mu      sync.Mutex
+	items   []*Item // by Start
+	bytes   int64
+	changed chan struct{} // closed when items changes
+}
+
+// New returns the spool of a region whose windows have the given length.
+func New(kv coord.KV, files *store.Store, region string, window time.Duration) *Spool {
+	return &Spool{kv: kv, files: files, region: region, window: window, changed: make(chan struct{})}
+}
+
+// Stage stores the windows' models and returns the operations that append the
+// windows to the spool, at most 2*len(windows)+1. Windows must follow each
+// other, and the last one committed, without a gap. The caller commits the
+// operations in one transaction, which must fail if another append has been
+// committed since Stage was called.
+func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error) {
+	if len(windows) == 0 {
+		return nil, nil
+	}
+	h, err := s.head(ctx, windows[0].Start.UTC())
+	if err != nil {
+		return nil, err
+	}
+	var ops []coord.Op
+	for _, w := range windows {
+		if !w.Start.Equal(h.Next) {
+			return nil, fmt.Errorf("cannot spool window %s: the next one is %s", w.Start.UTC(), h.Next)
+		}
+		it, err := s.describe(w, h)
+		if err != nil {
+			return nil, err
+		}
+		if it.File != "" {
+			ref, err := s.files.Stage(ctx, it.File, w.Model)
+			if err != nil {
+				return nil, fmt.Errorf("spool window %s: %w", it.Start, err)
+			}
+			ops = append(ops, ref.Op())
+		}
+		ops = append(ops, coord.Put(it.key(), format.WrapJSON(it)))
+		h.Next, h.Hash = it.End(), it.Hash()
+	}
+	return append(ops, coord.Put(headKey, format.WrapJSON(h))), nil
+}
+
+// head reads the end of the chain. If there is none, a chain begins at start.
+func (s *Spool) head(ctx context.Context, start time.Time) (h head, err error) {
+	e, err := s.kv.Get(ctx, headKey)
+	if err != nil {
+		return h, err
+	}
+	if e.Rev == 0 {
+		return head{First: start, Next: start, Hash: rand.Text()}, nil
+	}
+	err = format.UnwrapJSON(e.Value, &h)
+	return h, err
+}
+
+func (s *Spool) describe(w Window, h head) (*Item, error) {
+	m, err := model.Open(w.Model)
+	if err != nil {
+		return nil, fmt.Errorf("spool window %s: %w", h.Next, err)
+	}
+	it := &Item{Entry: Entry{
+		Start: h.Next, Length: s.window, First: h.First, Prev: h.Hash,
+		ModelHash: Hash(w.Model), ModelBytes: int64(len(w.Model)),
+		Notes: slices.Clone(w.Notes), Resolved: w.Resolved,
+	}}
+	if held := m.Summary().Windows; len(held) > 0 {
+		it.Oldest, it.Newest = held[0].Start.UTC(), held[len(held)-1].Start.UTC()
+	}
+	for i, n := range it.Notes { // as JSON would, so that the hash is the same after decoding
+		it.Notes[i].Reason = string([]rune(n.Reason))
+	}
+	if len(w.Model) <= inlineBytes {
+		it.Inline = w.Model
+	} else {
+		it.File = fmt.Sprintf("spool/%s-%d-%s", s.region, it.Start.Unix(), rand.Text())
+	}
+	return it, nil
+}
+
+// Model reads an item's model. The error is store.ErrLost if no copy is left.
+func (s *Spool) Model(ctx context.Context, it *Item) ([]byte, error) {
+	if it.File == "" {
+		return it.Inline, nil
+	}
+	return s.files.Get(ctx, it.File)
+}
+
+// Confirm removes up to 1,000 items that the center has made durable.
+// Removing one twice is harmless.
+func (s *Spool) Confirm(ctx context.Context, items []*Item) error {
+	var ops []coord.Op
+	for _, it := range items {
+		ops = append(ops, coord.Delete(it.key()))
+		if it.File != "" {
+			ops = append(ops, store.DeleteOp(it.File))
+		}
+	}
+	_, err := s.kv.Txn(ctx, nil, ops...)
+	return err
+}
+
+// Usage returns the size of one copy of the spool and the number of windows in
+// it, as Run last saw them.
+func (s *Spool) Usage() (bytes int64, windows int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.bytes, len(s.items)
+}
+
+// After waits until the spool has items that start after t, and returns the
+// oldest of them, at most limit.
+func (s *Spool) After(ctx context.Context, t time.Time, limit int) ([]*Item, error) {
+	for {
+		s.mu.Lock()
+		i, found := slices.BinarySearchFunc(s.items, t, compareStart)
+		if found {
+			i++
+		}
+		items, changed := slices.Clone(s.items[i:min(i+limit, len(s.items))]), s.changed
+		s.mu.Unlock()
+		if len(items) > 0 {
+			return items, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func compareStart(it *Item, t time.Time) int { return it.Start.Compare(t) }
+
+// Oldest returns the first items, at most limit, without waiting.
+func (s *Spool) Oldest(limit int) []*Item {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.items[:min(limit, len(s.items))])
+}

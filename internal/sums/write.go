@@ -1,0 +1,183 @@
+package sums
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"tracefold/internal/codec"
+	"tracefold/internal/model"
+	"tracefold/internal/span"
+)
+
+// File is a whole sums file.
+type File struct {
+	Data       []byte
+	IndexBytes int // how much of Data ReadIndex needs
+}
+
+// Only blocks of operations past this size are worth compressing.
+const compressFrom = 256
+
+// writer gathers the encoded rows of each service.
+type writer struct {
+	base     time.Time
+	services map[string]*[tables][]byte
+}
+
+func newWriter(base time.Time) *writer {
+	return &writer{base: base.Truncate(time.Millisecond), services: map[string]*[tables][]byte{}}
+}
+
+func (w *writer) add(t Table, service string, window time.Time, k Key, v *Value) {
+	rows := w.services[service]
+	if rows == nil {
+		rows = new([tables][]byte)
+		w.services[service] = rows
+	}
+	rows[t] = appendRow(rows[t], window.Sub(w.base), k, v)
+}
+
+func (w *writer) finish() File {
+	names := slices.Sorted(maps.Keys(w.services))
+	index := binary.AppendUvarint(binary.AppendVarint(nil, w.base.UnixMilli()), uint64(len(names)))
+	for _, name := range names {
+		index = codec.AppendBytes(index, name)
+	}
+	var blocks []byte
+	for t := range tables {
+		for _, name := range names {
+			start := len(blocks)
+			switch rows := w.services[name][t]; {
+			case t == Operations && len(rows) > compressFrom:
+				blocks = compressor.EncodeAll(rows, append(blocks, blockZstd))
+			case len(rows) > 0:
+				blocks = append(append(blocks, blockPlain), rows...)
+			}
+			index = binary.AppendUvarint(index, uint64(len(blocks)-start))
+		}
+	}
+	index = format.Wrap(nil, index)
+	return File{append(index, blocks...), len(index)}
+}
+
+// group adds up the rows of one table, service and window.
+type group map[Key]*Value
+
+func (g group) add(name []byte, kind span.Kind, status span.Status, v *Value) {
+	sum := g[Key{string(name), kind, status}]
+	if sum == nil {
+		sum = new(Value)
+		g[Key{string(name), kind, status}] = sum
+	}
+	sum.Add(v)
+}
+
+// flush writes the group's rows and empties it.
+func (g group) flush(w *writer, t Table, service string, window time.Time) {
+	for _, k := range slices.SortedFunc(maps.Keys(g), compareKeys) {
+		w.add(t, service, window, k, g[k])
+	}
+	clear(g)
+}
+
+func compareKeys(a, b Key) int {
+	return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Status, b.Status))
+}
+
+// FromModel makes the sums of the model of the window at start.
+func FromModel(m *model.Model, start time.Time) (File, error) {
+	w, totals := newWriter(start), group{}
+	var service string
+	var window time.Time
+	err := m.Sums(func(s model.Sum) {
+		if s.Op.Service != service || !s.Window.Equal(window) {
+			totals.flush(w, Totals, service, window)
+			service, window = s.Op.Service, s.Window
+		}
+		v := Value{Count: s.Count, Durations: s.Durations, Error: s.Error, Coarsened: s.Coarsened, MayBeLow: s.MayBeLow}
+		if s.Status == span.StatusError {
+			v.Errors = s.Count
+		}
+		w.add(Operations, service, window, Key{s.Op.Name, s.Op.Kind, s.Status}, &v)
+		v.MayBeLow = false // folding keeps a service's totals exact
+		totals.add(nil, s.Op.Kind, s.Status, &v)
+	})
+	if err != nil {
+		return File{}, err
+	}
+	totals.flush(w, Totals, service, window)
+	err = m.Edges(func(e model.Edge) {
+		v := Value{Count: e.Count, Errors: e.Errors, Durations: e.Durations}
+		w.add(Calls, e.Caller, e.Window, Key{Name: e.Callee}, &v)
+		w.add(Callers, e.Callee, e.Window, Key{Name: e.Caller}, &v)
+	})
+	if err != nil {
+		return File{}, err
+	}
+	for _, held := range m.Summary().Windows {
+		for _, c := range held.Coarsened {
+			for _, what := range c.GaveUp {
+				w.add(GaveUp, c.Service, held.Start, Key{Name: what}, &Value{Error: c.Error, Coarsened: true})
+			}
+		}
+	}
+	return w.finish(), nil
+}
+
+// Source is the part of a file that goes into a roll-up.
+type Source struct {
+	File
+	Keep func(window time.Time) bool
+}
+
+// RollUp adds up sources into a file whose rows all have the window start.
+func RollUp(sources []Source, start time.Time) (File, error) {
+	indexes := make([]*Index, len(sources))
+	services := map[string]bool{}
+	for i, s := range sources {
+		x, err := s.index()
+		if err != nil {
+			return File{}, err
+		}
+		for j := range x.Len() {
+			services[x.Service(j)] = true
+		}
+		indexes[i] = x
+	}
+	w, g, row := newWriter(start), group{}, new(Row)
+	for service := range services {
+		for t := range tables {
+			for i, x := range indexes {
+				j, ok := x.Find(service)
+				if !ok {
+					continue
+				}
+				rows, err := Rows(sources[i].Data[x.Offset(t, j):x.Offset(t, j+1)])
+				if err == nil {
+					err = x.Scan(rows, row, func(r *Row) {
+						if sources[i].Keep(r.Window) {
+							g.add(r.Name, r.Kind, r.Status, r.Value())
+						}
+					})
+				}
+				if err != nil {
+					return File{}, err
+				}
+			}
+			g.flush(w, t, service, start)
+		}
+	}
+	return w.finish(), nil
+}
+
+func (f File) index() (*Index, error) {
+	x, err := ReadIndex(f.Data[:min(f.IndexBytes, len(f.Data))])
+	if err == nil && x.Offset(tables-1, x.Len()) != int64(len(f.Data)) {
+		err = fmt.Errorf("%w: a sums file's length does not match its index", codec.ErrCorrupt)
+	}
+	return x, err
+}
