@@ -1,0 +1,130 @@
+// Package check holds the records of load generators against what a center's
+// public routes return, promise by promise.
+//
+// It shares no counting, histogram or windowing code with the product, so that a
+// fault there cannot hide itself.
+package check
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+)
+
+// Config says what to check. Records and Center are required.
+type Config struct {
+	Records []string // files; they must hold everything sent to their regions during their windows
+	Center  string   // a URL
+	Client  *http.Client
+	Token   string
+	Regions []string // if not empty, other regions are left out
+	// OtherSenders means that services which the records never mention are somebody else's.
+	OtherSenders bool
+
+	Window time.Duration // by default, what the center's list of windows shows
+	Grace  time.Duration // 20 s by default
+	Wait   time.Duration // for pending windows; 5 minutes by default
+
+	MaxError      float64       // of p50 and p99; 0.05 by default
+	MaxAge        time.Duration // 110 s by default
+	DenyCoarsened bool          // a coarsened window fails
+
+	// Export returns, as OTLP/JSON lines, regenerated traces that include every span
+	// of the region and service ("" for all) that ends in the range. If nil, they are not checked.
+	Export func(ctx context.Context, region, service string, from, to time.Time) (io.ReadCloser, error)
+	// ExportSpans is the largest window that is exported whole; of a larger one,
+	// a few services are. It is a million by default.
+	ExportSpans int
+
+	Progress func(string) // may be nil
+}
+
+// Run checks the records. An error means that it could not tell; what failed is in the Result.
+func Run(ctx context.Context, cfg Config) (*Result, error) {
+	cfg.Client, cfg.Grace, cfg.Wait = cmp.Or(cfg.Client, http.DefaultClient), cmp.Or(cfg.Grace, 20*time.Second), cmp.Or(cfg.Wait, 5*time.Minute)
+	cfg.MaxError, cfg.MaxAge, cfg.ExportSpans = cmp.Or(cfg.MaxError, 0.05), cmp.Or(cfg.MaxAge, 110*time.Second), cmp.Or(cfg.ExportSpans, 1_000_000)
+	if cfg.Window < 0 || cfg.Window%time.Second != 0 {
+		return nil, fmt.Errorf("the window must be whole seconds, not %v", cfg.Window)
+	}
+	if cfg.Progress == nil {
+		cfg.Progress = func(string) {}
+	}
+	regions, err := recordedRegions(cfg.Records)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range cfg.Regions {
+		if !slices.Contains(regions, name) {
+			return nil, fmt.Errorf("the records hold nothing for region %q, only for %q", name, regions)
+		}
+	}
+	if len(cfg.Regions) > 0 {
+		regions = cfg.Regions
+	}
+	if len(regions) == 0 {
+		return nil, errors.New("the records hold no request")
+	}
+	result := newResult()
+	for _, name := range regions { // one at a time, to bound memory
+		c := &checker{Config: &cfg, Result: result, region: name, deadline: time.Now().Add(cfg.Wait)}
+		if err := c.run(ctx); err != nil {
+			return nil, fmt.Errorf("region %s: %w", name, err)
+		}
+	}
+	result.conclude()
+	return result, nil
+}
+
+// checker checks one region. Windows are named by their start, in Unix seconds.
+type checker struct {
+	*Config
+	*Result
+	region   string
+	deadline time.Time
+	want     *expected
+	listed   []window // as the center last gave them
+}
+
+func (c *checker) run(ctx context.Context) error {
+	length, err := c.windowLength(ctx)
+	if err != nil {
+		return err
+	}
+	c.Progress("reading the records of " + c.region)
+	if c.want, err = expect(c.Records, c.region, length, int64(c.Grace/time.Second)); err != nil {
+		return err
+	}
+	if err := c.await(ctx); err != nil {
+		return err
+	}
+	c.checkRequests()
+	c.checkOrder()
+	c.checkAge()
+	complete := true
+	for _, start := range c.want.starts() {
+		if !c.checkState(start) {
+			complete = false
+			continue
+		}
+		c.Progress("checking " + c.place(start))
+		for _, step := range []func(context.Context, int64) error{c.checkOperations, c.checkProfiles, c.checkExport} {
+			if err := step(ctx, start); err != nil {
+				return err
+			}
+		}
+	}
+	if complete {
+		c.checkDrifting()
+	}
+	return nil
+}
+
+// place names a window in a message.
+func (c *checker) place(start int64) string {
+	return c.region + " " + time.Unix(start, 0).UTC().Format(time.RFC3339)
+}
