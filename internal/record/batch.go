@@ -8,6 +8,7 @@
 package record
 
 import (
+	"iter"
 	"sync"
 	"unsafe"
 
@@ -151,4 +152,15 @@ func blank(field []byte) {
 		field[len(head)+i] = byte(size>>(7*i)) | 0x80
 	}
 	field[len(head)+width-1] &^= 0x80
+}
+
+// Traces yields the trace id of each span.
+func (b *Batch) Traces() iter.Seq[span.TraceID] {
+	return func(yield func(span.TraceID) bool) {
+		for i := range b.spans {
+			if !yield(b.spans[i].trace) {
+				return
+			}
+		}
+	}
 }

@@ -1,0 +1,148 @@
+package intake
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"math"
+	"strings"
+	"sync"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+)
+
+// Encoding is how a body is compressed. The numbers may be stored.
+type Encoding uint8
+
+// The encodings.
+const (
+	Identity Encoding = iota
+	Gzip
+	Zstd
+)
+
+var encodingNames = [...]string{Identity: "identity", Gzip: "gzip", Zstd: "zstd"}
+
+func (e Encoding) String() string { return encodingNames[e] }
+
+func parseEncoding(name string) (Encoding, error) {
+	switch strings.ToLower(name) {
+	case "", "identity", "none":
+		return Identity, nil
+	case "gzip", "x-gzip":
+		return Gzip, nil
+	case "zstd":
+		return Zstd, nil
+	}
+	return 0, unsupported.errorf("the encoding %.40q is not supported: use gzip, zstd or none", name)
+}
+
+// Protobuf returns the request decompressed. The result may be r.Body itself.
+func (r Request) Protobuf() ([]byte, error) {
+	if int(r.Encoding) >= len(encodingNames) {
+		return nil, unsupported.errorf("encoding %d is unknown", r.Encoding)
+	}
+	l := lease{budget: &budget{limit: math.MaxInt64}}
+	defer l.release()
+	body, err := l.decompress(r.Encoding, r.Body, MaxRequestBytes)
+	if r.Encoding != Identity {
+		body = bytes.Clone(body)
+	}
+	return body, err
+}
+
+// decompress returns src decompressed into memory of the lease's, or src itself.
+// It starts with the size that src declares, which is only a hint.
+func (l *lease) decompress(e Encoding, src []byte, limit int) ([]byte, error) {
+	if e == Identity || len(src) == 0 {
+		return src, nil
+	}
+	into, size := gunzip, gzipSize(src)
+	if e == Zstd {
+		into, size = unzstd, zstdSize(src)
+	}
+	if size == 0 || size > uint64(limit) {
+		size = 16 * uint64(len(src))
+	}
+	for room := int(min(size, uint64(limit))); ; {
+		buf, err := l.buffer(room)
+		if err != nil {
+			return nil, err
+		}
+		room = min(len(buf), limit)
+		n, err := into(buf[:room:room], src)
+		switch {
+		case err == nil:
+			return buf[:n], nil
+		case !errors.Is(err, io.ErrShortBuffer):
+			return nil, malformed.errorf("the body is not valid %v: %v", e, err)
+		case room == limit:
+			return nil, tooLarge.errorf("the body is over %d MiB after decompression; send smaller batches", (limit+1<<20-1)>>20)
+		}
+		l.free(buf)
+		room = min(4*room, limit)
+	}
+}
+
+func isGzip(b []byte) bool { return bytes.HasPrefix(b, []byte{0x1f, 0x8b}) }
+
+func gzipSize(src []byte) uint64 {
+	const bestRatio = 1032
+	if len(src) < 4 {
+		return 0
+	}
+	return min(uint64(binary.LittleEndian.Uint32(src[len(src)-4:])), bestRatio*uint64(len(src)))
+}
+
+var gzipReaders = sync.Pool{New: func() any { return new(gzip.Reader) }}
+
+// gunzip fills dst, and returns io.ErrShortBuffer if that is not enough.
+func gunzip(dst, src []byte) (int, error) {
+	r := gzipReaders.Get().(*gzip.Reader)
+	defer gzipReaders.Put(r)
+	err := r.Reset(bytes.NewReader(src))
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	var have, n int
+	for err == nil && have < len(dst) {
+		n, err = r.Read(dst[have:])
+		have += n
+	}
+	if err == nil {
+		if n, err = r.Read(make([]byte, 1)); n > 0 {
+			return 0, io.ErrShortBuffer
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return have, nil
+	}
+	return 0, err
+}
+
+func zstdSize(src []byte) uint64 {
+	var h zstd.Header
+	if h.Decode(src) != nil {
+		return 0
+	}
+	return h.FrameContentSize
+}
+
+var zstdDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
+	return zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
+})
+
+// unzstd is gunzip for zstd.
+func unzstd(dst, src []byte) (int, error) {
+	d, err := zstdDecoder()
+	if err != nil {
+		return 0, err
+	}
+	out, err := d.DecodeAll(src, dst[:0])
+	if errors.Is(err, zstd.ErrDecoderSizeExceeded) || len(out) > len(dst) {
+		return 0, io.ErrShortBuffer
+	}
+	return copy(dst, out), err
+}

@@ -1,0 +1,140 @@
+package intake
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	typeProtobuf = "application/x-protobuf"
+	typeJSON     = "application/json"
+	typeConnect  = "application/proto"
+)
+
+// Handler serves POST /v1/traces, /ingest and /push.v1.PusherService/Push.
+func (s *Server) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("POST /v1/traces", s.serveTraces)
+	mux.HandleFunc("POST /ingest", s.serveIngest)
+	mux.HandleFunc("POST /push.v1.PusherService/Push", s.servePush)
+	for path, err := range map[string]error{"/v1development/profiles": errOTLPProfiles, "/v1/profiles": errOTLPProfiles, "/v1/metrics": errOtherSignal, "/v1/logs": errOtherSignal} {
+		mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) { answerOTLP(w, r, err) })
+	}
+	return mux
+}
+
+func mediaType(r *http.Request) string {
+	name, _, _ := strings.Cut(r.Header.Get("Content-Type"), ";")
+	return strings.ToLower(strings.TrimSpace(name))
+}
+
+// takeHTTP runs a request with the decoder that choose returns for it.
+func (s *Server) takeHTTP(w http.ResponseWriter, r *http.Request, choose func(*http.Request) (decoder, error)) (ignored int, err error) {
+	if err := s.allowed(r.Header.Get("Authorization"), r.TLS); err != nil {
+		return 0, err
+	}
+	decode, err := choose(r)
+	if err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
+	defer cancel()
+	limitReading(w)
+	return s.take(ctx, r.Header.Get("Content-Encoding"), func(c *call) error { return c.readAll(r.Body, r.ContentLength) }, decode)
+}
+
+func limitReading(w http.ResponseWriter) {
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(requestTimeout)) // fails only without a connection
+}
+
+// refuseHTTP sends a refusal, in the form that format gives it.
+func refuseHTTP(w http.ResponseWriter, r *http.Request, err error, contentType string, format func(*refusal) []byte) {
+	ref := refuse(err, r.RemoteAddr)
+	// A sender that is still writing would see a broken connection and not the answer.
+	if r.Header.Get("Expect") == "" && r.ContentLength <= 2*MaxRequestBytes {
+		most := int64(2 * MaxRequestBytes)
+		if ref.reason == unauthenticated {
+			most = 1 << 20
+		}
+		if ref.reason != unavailable {
+			limitReading(w)
+		}
+		_, _ = io.CopyN(io.Discard, r.Body, most)
+	}
+	switch ref.reason {
+	case unavailable:
+		w.Header().Set("Retry-After", strconv.Itoa(int(retryAfter.Seconds())))
+	case unauthenticated:
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	w.Header().Set("Content-Type", contentType)
+	w.WriteHeader(ref.http)
+	_, _ = w.Write(format(ref))
+}
+
+func (s *Server) serveTraces(w http.ResponseWriter, r *http.Request) {
+	_, err := s.takeHTTP(w, r, func(r *http.Request) (decoder, error) {
+		switch t := mediaType(r); t {
+		case typeProtobuf, "application/protobuf":
+			return s.protobufTraces, nil
+		case typeJSON:
+			return s.jsonTraces, nil
+		default:
+			return nil, unsupported.errorf("Content-Type is %.60q: use %s or %s", t, typeProtobuf, typeJSON)
+		}
+	})
+	answerOTLP(w, r, err)
+}
+
+// answerOTLP answers in protobuf if the request was that, and otherwise in JSON.
+func answerOTLP(w http.ResponseWriter, r *http.Request, err error) {
+	contentType, marshal, success := typeJSON, protojson.Marshal, "{}"
+	if strings.HasSuffix(mediaType(r), "protobuf") {
+		contentType, marshal, success = typeProtobuf, proto.Marshal, ""
+	}
+	if err != nil {
+		refuseHTTP(w, r, err, contentType, func(ref *refusal) []byte {
+			body, _ := marshal(ref.status().Proto()) // the message is valid UTF-8
+			return body
+		})
+		return
+	}
+	w.Header().Set("Content-Type", contentType)
+	_, _ = io.WriteString(w, success)
+}
+
+func (s *Server) serveIngest(w http.ResponseWriter, r *http.Request) {
+	ignored, err := s.takeHTTP(w, r, ingestDecoder)
+	if err != nil {
+		refuseHTTP(w, r, err, "text/plain; charset=utf-8", func(ref *refusal) []byte { return []byte(ref.message + "\n") })
+	} else if ignored > 0 {
+		fmt.Fprintln(w, "not stored: tracefold keeps profiles of CPU and wall time only")
+	}
+}
+
+// servePush speaks the unary form of the Connect protocol.
+func (s *Server) servePush(w http.ResponseWriter, r *http.Request) {
+	_, err := s.takeHTTP(w, r, func(r *http.Request) (decoder, error) {
+		if t := mediaType(r); t != typeConnect && t != typeProtobuf {
+			return nil, unsupported.errorf("Content-Type is %.60q: use %s, or gRPC on the gRPC port", t, typeConnect)
+		}
+		return pushedProfiles, nil
+	})
+	if err != nil {
+		refuseHTTP(w, r, err, typeJSON, func(ref *refusal) []byte {
+			body, _ := json.Marshal(map[string]string{"code": ref.connect, "message": ref.message})
+			return body
+		})
+		return
+	}
+	w.Header().Set("Content-Type", typeConnect)
+}

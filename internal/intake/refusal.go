@@ -1,0 +1,98 @@
+package intake
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/durationpb"
+)
+
+var (
+	acceptedSpans    = promauto.NewCounter(prometheus.CounterOpts{Name: "tracefold_intake_spans_total", Help: "Spans acknowledged, duplicates included."})
+	acceptedProfiles = promauto.NewCounter(prometheus.CounterOpts{Name: "tracefold_intake_profiles_total", Help: "CPU profiles acknowledged, duplicates included."})
+	ignoredProfiles  = promauto.NewCounter(prometheus.CounterOpts{Name: "tracefold_intake_ignored_profiles_total", Help: "Profiles of other things than CPU or wall time."})
+	acceptedBytes    = promauto.NewCounter(prometheus.CounterOpts{Name: "tracefold_intake_bytes_total", Help: "Bytes of acknowledged requests, as they came."})
+	refusedRequests  = promauto.NewCounterVec(prometheus.CounterOpts{Name: "tracefold_intake_refused_total", Help: "Requests refused."}, []string{"reason"})
+	inFlightBytes    = promauto.NewGauge(prometheus.GaugeOpts{Name: "tracefold_intake_in_flight_bytes", Help: "Memory held by requests in progress."})
+)
+
+// reason is why a request is refused, and how each protocol says so.
+type reason struct {
+	name    string
+	grpc    codes.Code
+	http    int
+	connect string
+	log     rate.Sometimes
+}
+
+func newReason(name string, grpc codes.Code, http int, connect string) *reason {
+	return &reason{name, grpc, http, connect, rate.Sometimes{Interval: 10 * time.Second}}
+}
+
+// Only unavailable makes a sender try again. It is 503 and not 429, which the
+// released Python SDK takes as final.
+var (
+	unavailable     = newReason("unavailable", codes.Unavailable, http.StatusServiceUnavailable, "unavailable")
+	malformed       = newReason("malformed", codes.InvalidArgument, http.StatusBadRequest, "invalid_argument")
+	tooLarge        = newReason("too_large", codes.ResourceExhausted, http.StatusRequestEntityTooLarge, "resource_exhausted")
+	unsupported     = newReason("unsupported", codes.Unimplemented, http.StatusUnsupportedMediaType, "unimplemented")
+	unknownSignal   = newReason("unknown_signal", codes.Unimplemented, http.StatusNotFound, "unimplemented")
+	unauthenticated = newReason("unauthenticated", codes.Unauthenticated, http.StatusUnauthorized, "unauthenticated")
+)
+
+// refusal is the answer to a request that was not acknowledged.
+type refusal struct {
+	*reason
+	message string
+}
+
+func (r *reason) errorf(format string, args ...any) error {
+	return &refusal{r, strings.ToValidUTF8(fmt.Sprintf(format, args...), "?")}
+}
+
+func (r *refusal) Error() string { return r.message }
+
+var (
+	errBusy         = unavailable.errorf("the edge has too many requests in progress")
+	errTooLarge     = tooLarge.errorf("the request is over %d MiB; send smaller batches", MaxRequestBytes>>20)
+	errOTLPProfiles = unknownSignal.errorf("OTLP profiles are not supported yet: send pprof to /ingest or to /push.v1.PusherService/Push")
+	errOtherSignal  = unknownSignal.errorf("tracefold takes traces and CPU profiles only")
+)
+
+// errCutOff is retryable, because it is the network that failed and not the request.
+func errCutOff(err error) error {
+	return unavailable.errorf("the request did not arrive whole: %v", err)
+}
+
+// refuse counts and logs a refusal. Any other error is taken as retryable, so
+// that no fault of ours makes a sender drop data.
+func refuse(err error, from string) *refusal {
+	r, ok := errors.AsType[*refusal](err)
+	if !ok {
+		r = &refusal{unavailable, err.Error()}
+	}
+	refusedRequests.WithLabelValues(r.name).Inc()
+	r.log.Do(func() { slog.Warn("refused a request", "reason", r.name, "from", from, "message", r.message) })
+	return r
+}
+
+var retryInfo = &errdetails.RetryInfo{RetryDelay: durationpb.New(retryAfter)}
+
+// status is the refusal as a google.rpc.Status.
+func (r *refusal) status() *status.Status {
+	s := status.New(r.grpc, r.message)
+	if r.reason == unavailable {
+		s, _ = s.WithDetails(retryInfo) // fails only for code OK
+	}
+	return s
+}
