@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"time"
@@ -34,9 +33,7 @@ type Config struct {
 	MaxAge        time.Duration // 110 s by default
 	DenyCoarsened bool          // a coarsened window fails
 
-	// Export returns, as OTLP/JSON lines, regenerated traces that include every span
-	// of the region and service ("" for all) that ends in the range. If nil, they are not checked.
-	Export func(ctx context.Context, region, service string, from, to time.Time) (io.ReadCloser, error)
+	Export Exporter // if nil, regenerated traces are not checked
 	// ExportSpans is the largest window that is exported whole; of a larger one,
 	// a few services are. It is a million by default.
 	ExportSpans int

@@ -1,11 +1,15 @@
 package check
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"os"
+	"os/exec"
 	"slices"
 	"time"
 
@@ -21,6 +25,40 @@ const (
 	// spansPerSampled is about how many spans come with each one of a sampled service, since whole traces are exported.
 	spansPerSampled = 100
 )
+
+// Exporter returns, as OTLP/JSON lines, regenerated traces that include every span
+// of the region and service ("" for all) that ends in the range.
+type Exporter func(ctx context.Context, region, service string, from, to time.Time) (io.ReadCloser, error)
+
+// ExportCommand returns an Exporter that runs a binary's export command. args must name the center.
+func ExportCommand(binary, token string, args ...string) Exporter {
+	return func(ctx context.Context, region, service string, from, to time.Time) (io.ReadCloser, error) {
+		cmd := exec.CommandContext(ctx, binary, slices.Concat([]string{"export", "--region=" + region, "--service=" + service,
+			"--from", from.UTC().Format(time.RFC3339), "--to", to.UTC().Format(time.RFC3339)}, args)...)
+		out := &output{cmd: cmd}
+		cmd.Env, cmd.Stderr = append(os.Environ(), "TRACEFOLD_TOKEN="+token), &out.stderr
+		var err error
+		if out.ReadCloser, err = cmd.StdoutPipe(); err != nil {
+			return nil, err
+		}
+		return out, cmd.Start()
+	}
+}
+
+// output is a command's standard output. Close reports the command's failure.
+type output struct {
+	io.ReadCloser
+	cmd    *exec.Cmd
+	stderr bytes.Buffer
+}
+
+func (o *output) Close() error {
+	o.ReadCloser.Close()
+	if err := o.cmd.Wait(); err != nil {
+		return fmt.Errorf("%w: %s", err, bytes.TrimSpace(o.stderr.Bytes()))
+	}
+	return nil
+}
 
 // checkExport measures counts and percentiles on a window's regenerated traces.
 func (c *checker) checkExport(ctx context.Context, start int64) error {

@@ -1,0 +1,50 @@
+package main
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net/http"
+	"os"
+)
+
+// clientFlags are the credentials of a command that talks to an edge's intake or a center's queries.
+type clientFlags struct {
+	Token string `env:"TRACEFOLD_TOKEN" help:"Token for nodes that do not listen on loopback."`
+	CA    string `name:"ca" type:"existingfile" placeholder:"FILE" help:"Use TLS, and trust this authority."`
+	Cert  string `type:"existingfile" placeholder:"FILE" and:"certificate" help:"Client certificate."`
+	Key   string `type:"existingfile" placeholder:"FILE" and:"certificate" help:"Its key."`
+}
+
+// tlsConfig returns nil if no file was given.
+func (f clientFlags) tlsConfig() (*tls.Config, error) {
+	if f.CA == "" && f.Cert == "" {
+		return nil, nil
+	}
+	config := &tls.Config{}
+	if f.CA != "" {
+		pem, err := os.ReadFile(f.CA)
+		if err != nil {
+			return nil, err
+		}
+		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(pem) {
+			return nil, fmt.Errorf("%s holds no PEM certificate", f.CA)
+		}
+	}
+	if f.Cert != "" {
+		pair, err := tls.LoadX509KeyPair(f.Cert, f.Key)
+		if err != nil {
+			return nil, err
+		}
+		config.Certificates = []tls.Certificate{pair}
+	}
+	return config, nil
+}
+
+// httpClient uses the certificates. The caller sends the token.
+func (f clientFlags) httpClient() (*http.Client, error) {
+	config, err := f.tlsConfig()
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.TLSClientConfig, transport.MaxIdleConnsPerHost = config, 8
+	return &http.Client{Transport: transport}, err
+}

@@ -1,0 +1,81 @@
+package load
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// ReadCluster returns the regions, and the URLs of the centers, that a cluster.json lists.
+func ReadCluster(path string) (regions []Region, centers []string, err error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	var file struct {
+		Nodes []struct {
+			Role, Region, HTTP string
+			GRPC               string `json:"otlp_grpc"`
+		}
+	}
+	if err := json.Unmarshal(data, &file); err != nil {
+		return nil, nil, fmt.Errorf("%s is not a cluster.json: %w", path, err)
+	}
+	for _, n := range file.Nodes {
+		switch n.Role {
+		case "edge":
+			regions = addNode(regions, n.Region, Node{n.GRPC, n.HTTP})
+		case "center":
+			centers = append(centers, "http://"+n.HTTP)
+		}
+	}
+	return numbered(regions), centers, nil
+}
+
+// ParseEdges groups edges by region. Each is REGION=HOST, for the standard OTLP
+// ports, or REGION=GRPC_ADDRESS,HTTP_ADDRESS, where either may be empty.
+func ParseEdges(edges []string) (regions []Region, err error) {
+	for _, edge := range edges {
+		region, addresses, _ := strings.Cut(edge, "=")
+		var n Node
+		var both bool
+		n.GRPC, n.HTTP, both = strings.Cut(addresses, ",")
+		if _, _, err := net.SplitHostPort(addresses); region == "" || addresses == "" || !both && err == nil {
+			return nil, fmt.Errorf("edge %q is neither REGION=HOST nor REGION=HOST:GRPC_PORT,HOST:HTTP_PORT", edge)
+		}
+		if !both {
+			n = Node{net.JoinHostPort(addresses, "4317"), net.JoinHostPort(addresses, "4318")}
+		}
+		regions = addNode(regions, region, n)
+	}
+	return numbered(regions), nil
+}
+
+func addNode(regions []Region, name string, n Node) []Region {
+	i := slices.IndexFunc(regions, func(r Region) bool { return r.Name == name })
+	if i < 0 {
+		i, regions = len(regions), append(regions, Region{Name: name})
+	}
+	regions[i].Nodes = append(regions[i].Nodes, n)
+	return regions
+}
+
+// numbered gives regions named r1, r2... those numbers, so that processes which
+// know different regions agree. Otherwise it numbers them in order.
+func numbered(regions []Region) []Region {
+	numbers, named := make([]int, len(regions)), true
+	for i, r := range regions {
+		numbers[i], _ = strconv.Atoi(strings.TrimPrefix(r.Name, "r"))
+		named = named && numbers[i] > 0 && r.Name == "r"+strconv.Itoa(numbers[i])
+	}
+	for i := range regions {
+		if regions[i].Number = i + 1; named {
+			regions[i].Number = numbers[i]
+		}
+	}
+	return regions
+}
