@@ -4,7 +4,10 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"strings"
 	"time"
+
+	"tracefold/internal/model"
 )
 
 // Note marks the windows that overlap [From, To) as incomplete. It holds until
@@ -40,6 +43,26 @@ type Entry struct {
 
 	Notes    []Note   `json:",omitempty"`
 	Resolved []string `json:",omitempty"`
+}
+
+// Describe returns the entry of w in the chain that began at first, after the
+// entry whose hash is prev.
+func Describe(w Window, length time.Duration, first time.Time, prev string) (Entry, error) {
+	m, err := model.Open(w.Model)
+	if err != nil {
+		return Entry{}, fmt.Errorf("the model of %s: %w", w.Start.UTC(), err)
+	}
+	e := Entry{
+		Start: w.Start.UTC(), Length: length, First: first.UTC(), Prev: prev,
+		ModelHash: Hash(w.Model), ModelBytes: int64(len(w.Model)), Resolved: w.Resolved,
+	}
+	if held := m.Summary().Windows; len(held) > 0 {
+		e.Oldest, e.Newest = held[0].Start.UTC(), held[len(held)-1].Start.UTC()
+	}
+	for _, n := range w.Notes { // JSON must not change them, or the hash would change
+		e.Notes = append(e.Notes, Note{n.ID, strings.ToValidUTF8(n.Reason, "?"), n.From.UTC(), n.To.UTC()})
+	}
+	return e, nil
 }
 
 // End is the start of the next window.

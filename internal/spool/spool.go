@@ -13,7 +13,6 @@ import (
 
 	"tracefold/internal/codec"
 	"tracefold/internal/coord"
-	"tracefold/internal/model"
 	"tracefold/internal/store"
 )
 
@@ -81,11 +80,12 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 		if !w.Start.Equal(h.Next) {
 			return nil, fmt.Errorf("cannot spool window %s: the next one is %s", w.Start.UTC(), h.Next)
 		}
-		it, err := s.describe(w, h)
-		if err != nil {
+		it := &Item{Inline: w.Model}
+		if it.Entry, err = Describe(w, s.window, h.First, h.Hash); err != nil {
 			return nil, err
 		}
-		if it.File != "" {
+		if len(w.Model) > inlineBytes {
+			it.Inline, it.File = nil, fmt.Sprintf("spool/%s-%d-%s", s.region, it.Start.Unix(), rand.Text())
 			ref, err := s.files.Stage(ctx, it.File, w.Model)
 			if err != nil {
 				return nil, fmt.Errorf("spool window %s: %w", it.Start, err)
@@ -109,30 +109,6 @@ func (s *Spool) head(ctx context.Context, start time.Time) (h head, err error) {
 	}
 	err = format.UnwrapJSON(e.Value, &h)
 	return h, err
-}
-
-func (s *Spool) describe(w Window, h head) (*Item, error) {
-	m, err := model.Open(w.Model)
-	if err != nil {
-		return nil, fmt.Errorf("spool window %s: %w", h.Next, err)
-	}
-	it := &Item{Entry: Entry{
-		Start: h.Next, Length: s.window, First: h.First, Prev: h.Hash,
-		ModelHash: Hash(w.Model), ModelBytes: int64(len(w.Model)),
-		Notes: slices.Clone(w.Notes), Resolved: w.Resolved,
-	}}
-	if held := m.Summary().Windows; len(held) > 0 {
-		it.Oldest, it.Newest = held[0].Start.UTC(), held[len(held)-1].Start.UTC()
-	}
-	for i, n := range it.Notes { // as JSON would, so that the hash is the same after decoding
-		it.Notes[i].Reason = string([]rune(n.Reason))
-	}
-	if len(w.Model) <= inlineBytes {
-		it.Inline = w.Model
-	} else {
-		it.File = fmt.Sprintf("spool/%s-%d-%s", s.region, it.Start.Unix(), rand.Text())
-	}
-	return it, nil
 }
 
 // Model reads an item's model. The error is store.ErrLost if no copy is left.

@@ -96,14 +96,18 @@ type Row struct {
 	err     error
 }
 
-// Value decodes the row's spans, into memory that the next row reuses.
-func (r *Row) Value() *Value {
+// Value decodes the row's spans, into memory that the next row reuses. It
+// leaves the histogram empty unless durations is set.
+func (r *Row) Value(durations bool) *Value {
 	in := codec.NewReader(r.encoded)
 	flags := in.Byte()
 	r.value = Value{
 		Coarsened: flags&flagCoarsened != 0, MayBeLow: flags&flagMayBeLow != 0,
 		Count: in.Uvarint(), Errors: in.Uvarint(), Error: float64(in.Uvarint()) / errorUnit,
-		Durations: hist.Read(in, r.value.Durations),
+		Durations: r.value.Durations[:0],
+	}
+	if durations {
+		r.value.Durations = hist.Read(in, r.value.Durations)
 	}
 	if in.Err() != nil {
 		r.err = in.Err()

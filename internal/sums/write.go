@@ -160,7 +160,7 @@ func RollUp(sources []Source, start time.Time) (File, error) {
 				if err == nil {
 					err = x.Scan(rows, row, func(r *Row) {
 						if sources[i].Keep(r.Window) {
-							g.add(r.Name, r.Kind, r.Status, r.Value())
+							g.add(r.Name, r.Kind, r.Status, r.Value(true))
 						}
 					})
 				}

@@ -1,0 +1,57 @@
+package query
+
+import (
+	"context"
+	"slices"
+
+	"tracefold/internal/regen"
+)
+
+// Export calls fn with every trace that q selects, however long that takes. It
+// leaves out the spans outside q's windows and regions, so that adjoining exports
+// give each span once. The trace is reused after fn returns.
+//
+// Before the first trace it tells begin what the answer will lack.
+func (e *Engine) Export(ctx context.Context, q TraceQuery, begin func(Coverage), fn func(*regen.Trace) error) error {
+	s, err := e.selection(ctx, q.Filter)
+	if err != nil {
+		return err
+	}
+	select {
+	case e.exports <- struct{}{}:
+		defer func() { <-e.exports }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	begin(s.coverage(true))
+	for windows := s.windows(); len(windows) > 0; {
+		n, bytes := 1, windows[0].bytes
+		for ; n < len(windows) && bytes+windows[n].bytes < e.limits.MemoryBytes/8; n++ {
+			bytes += windows[n].bytes
+		}
+		if err := e.export(ctx, s, q, windows[:n], fn); err != nil {
+			_, err = e.recover(ctx, err)
+			return err
+		}
+		windows = windows[n:]
+	}
+	return nil
+}
+
+func (e *Engine) export(ctx context.Context, s *selection, q TraceQuery, windows []*held, fn func(*regen.Trace) error) error {
+	rq := q.regen(windows[0].from, windows[len(windows)-1].to)
+	rq.Clip = true
+	sources, err := e.sources(ctx, s.view, rq.From, rq.To)
+	if err != nil {
+		return err
+	}
+	var shown regen.Trace
+	return regen.Traces(ctx, sources, rq, func(t *regen.Trace) error {
+		spans := append(shown.Spans[:0], t.Spans...)
+		shown = *t
+		if shown.Spans = slices.DeleteFunc(spans, func(sp regen.Span) bool { return !s.shows(&sp) }); len(shown.Spans) == 0 {
+			return nil
+		}
+		return fn(&shown)
+	})
+}

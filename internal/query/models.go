@@ -1,0 +1,86 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tracefold/internal/ledger"
+	"tracefold/internal/model"
+)
+
+// Model is an applied model, and which of its windows belong in an answer.
+type Model struct {
+	*model.Model
+	Region string
+	Start  time.Time // of the window that it was sealed for
+
+	windows []time.Time
+}
+
+// Keep reports whether the model's data for a window belongs in the answer.
+// The rest is outside the range, or in windows that are not applied.
+func (m Model) Keep(window time.Time) bool {
+	_, ok := slices.BinarySearchFunc(m.windows, window, time.Time.Compare)
+	return ok
+}
+
+// Models calls add with each model that has data for the filter's windows, by
+// region and in order, whatever the filter's Service. The answer may start
+// again from nothing, so add's state comes from begin.
+func Models[T any](ctx context.Context, e *Engine, f Filter, begin func() T, add func(T, Model) error) (T, Coverage, error) {
+	var coverage Coverage
+	result, err := run(ctx, e, f, func(ctx context.Context, s *selection) (T, error) {
+		state := begin()
+		release, err := e.admit(ctx)
+		if err != nil {
+			return state, err
+		}
+		defer release()
+		for _, sc := range s.scopes {
+			for _, p := range sc.modelPieces() {
+				m, err := e.open(ctx, sc.Name, p.Record)
+				if err == nil {
+					err = add(state, Model{m, sc.Name, p.Record.Start, p.Windows()})
+				}
+				if err != nil {
+					return state, err
+				}
+			}
+		}
+		coverage = s.coverage(true)
+		return state, nil
+	})
+	return result, coverage, err
+}
+
+// modelPieces returns the models that have data to show in the scope.
+func (sc scope) modelPieces() []ledger.Piece {
+	pieces := sc.Pieces(latest(sc.from, sc.Horizon.Models), sc.to, PerWindow)
+	return slices.DeleteFunc(pieces, func(p ledger.Piece) bool { return p.Record.Model.Name == "" })
+}
+
+// admit waits for a turn to read models, so that memory does not grow with the
+// number of operators.
+func (e *Engine) admit(ctx context.Context) (release func(), err error) {
+	select {
+	case e.heavy <- struct{}{}:
+		return func() { <-e.heavy }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (e *Engine) open(ctx context.Context, region string, rec *ledger.Record) (*model.Model, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return cached(ctx, e.models, part{file: rec.Model.Name}, func(ctx context.Context) (*model.Model, int64, error) {
+		file, err := e.read(ctx, region, rec.Model, 0, rec.Model.Bytes)
+		if err != nil {
+			return nil, 0, err
+		}
+		m, err := model.Open(file)
+		return m, 2 * rec.Model.Bytes, err
+	})
+}
