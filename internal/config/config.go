@@ -77,10 +77,10 @@ const (
 	DefaultLinkRate = Rate(20e6)
 )
 
-// Load reads and checks the file of a node of the given role.
+// Load reads and checks the file of a node of the given role, or of any if role is "".
 func Load(path, role string) (Node, error) {
 	n, err := load(path)
-	if err == nil && n.Role != role {
+	if err == nil && role != "" && n.Role != role {
 		err = fmt.Errorf("it is for the role %q, not %q", n.Role, role)
 	}
 	if err != nil {

@@ -24,6 +24,7 @@ func (l *Link) Handler() http.Handler {
 		})
 	}
 	route("GET /{$}", func(*Conditions) {})
+	route("GET /readyz", func(*Conditions) {})
 	route("POST /cut", func(c *Conditions) { c.Cut = true })
 	route("POST /heal", func(c *Conditions) { c.Cut = false })
 	return http.NewCrossOriginProtection().Handler(mux)

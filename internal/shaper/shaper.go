@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
+
+	"tracefold/internal/peer"
 )
 
 // Traffic is charged as Ethernet-sized TCP packets, headers included.
@@ -31,6 +33,7 @@ type Conditions struct {
 
 // Link shapes the connections of any number of listeners.
 type Link struct {
+	network  peer.Network
 	up, down direction
 
 	mu     sync.Mutex
@@ -44,8 +47,8 @@ type direction struct {
 }
 
 // New returns a link with the given conditions.
-func New(c Conditions) *Link {
-	l := &Link{healed: make(chan struct{})}
+func New(network peer.Network, c Conditions) *Link {
+	l := &Link{network: network, healed: make(chan struct{})}
 	close(l.healed)
 	const burst = 2 * (chunkBytes + 4*packetHeaders)
 	l.up.limit, l.down.limit = rate.NewLimiter(1, burst), rate.NewLimiter(1, burst)
@@ -107,7 +110,7 @@ func (l *Link) join(ctx context.Context, near net.Conn, target string) {
 	if l.awaitHealed(ctx) != nil {
 		return
 	}
-	far, err := new(net.Dialer).DialContext(ctx, "tcp", target)
+	far, err := l.network.Dial(ctx, target)
 	if err != nil {
 		return
 	}

@@ -1,0 +1,69 @@
+package config
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+	"unicode/utf16"
+)
+
+const edgeFile = `role: edge
+name: e1
+region: r1
+data_dir: data
+peer: 127.0.0.1:7401
+voters:
+  - {name: e1, peer: "127.0.0.1:7401", raft: "127.0.0.1:7402"}
+tls: {ca: ca.crt, cert: node.crt, key: node.key}
+http: 127.0.0.1:4318
+otlp_grpc: 127.0.0.1:4317
+centers: [c1:7403]
+link_rate: 2.5 Mbit/s
+spool_bytes: 2GiB
+`
+
+func TestFilesAsPeopleSaveThem(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "node.yaml")
+	read := func(text string) (Node, error) {
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return Load(path, "edge")
+	}
+	clean, err := read(edgeFile)
+	if err != nil || clean.LinkRate != 2.5e6 || clean.SpoolBytes != 2<<30 || clean.Window != time.Minute ||
+		clean.DataDir != filepath.Join(filepath.Dir(path), "data") {
+		t.Fatalf("got %+v, %v", clean, err)
+	}
+	if err := clean.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	saved, _ := os.ReadFile(path)
+	wide := "\xff\xfe"
+	for _, unit := range utf16.Encode([]rune(edgeFile)) {
+		wide += string([]byte{byte(unit), byte(unit >> 8)})
+	}
+	for _, text := range []string{string(saved), wide, "\ufeff" + edgeFile, strings.ReplaceAll(edgeFile, "\n", " \r\n\r\n")} {
+		if got, err := read(text); err != nil || !reflect.DeepEqual(got, clean) {
+			t.Errorf("%q: got %+v, %v", text, got, err)
+		}
+	}
+	for _, c := range [][3]string{
+		{"spool_bytes", "spool_byte", "spool_byte not found"},
+		{"2GiB", "1,5GB", "not a size"},
+		{"2.5 Mbit/s", "20", "not a rate"},
+		{"2.5 Mbit/s", "20MB/s", "not a rate"},
+		{"name: e1\n", "name: e1\nwindow: 60\n", "line 3"},
+		{"http: 127.0.0.1", "http: 0.0.0.0", "beyond loopback"},
+		{"otlp_grpc: 127.0.0.1", "otlp_grpc: ", "beyond loopback"},
+		{"c1:7403", "c1", "host:port"},
+		{edgeFile, "", "empty"},
+	} {
+		if _, err := read(strings.Replace(edgeFile, c[0], c[1], 1)); err == nil || !strings.Contains(err.Error(), c[2]) {
+			t.Errorf("%q: got %v, want %q", c[1], err, c[2])
+		}
+	}
+}

@@ -1,0 +1,65 @@
+// Package cut is what the nodes of a region agree on through etcd: the numbered
+// cuts that order its data, who owns which partitions, and how far it is
+// committed. The leader writes these records, and every node follows them.
+//
+// Times are the region's, in Unix nanoseconds. A window is named by its start.
+package cut
+
+import (
+	"time"
+
+	"tracefold/internal/segment"
+)
+
+// Cut makes a further stretch of each segment visible to the shards.
+type Cut struct {
+	Seq   uint64 `json:"seq"`
+	Since int64  `json:"since"` // the time of the cut before
+	Time  int64  `json:"time"`  // above Since; the time of arrival of all that the cut holds
+	// Accepting is how long the region has accepted data since its first cut.
+	// The duplicate horizon runs on this clock.
+	Accepting time.Duration `json:"accepting"`
+
+	Ranges []Range      `json:"ranges,omitempty"` // each writer's in the order written
+	Gone   []segment.ID `json:"gone,omitempty"`   // deleted since the cut before
+	Unsure []Unsure     `json:"unsure,omitempty"`
+
+	Pushback string        `json:"pushback,omitempty"` // why intake must refuse data until the next cut
+	Refused  int64         `json:"refused,omitempty"`  // requests, since the cut before
+	Down     time.Duration `json:"down,omitempty"`     // how long after Since no node accepted data
+}
+
+// Range is bytes of a segment that are synced on two nodes.
+type Range struct {
+	Segment segment.ID `json:"segment"`
+	Writer  string     `json:"writer"`
+	Holders []string   `json:"holders"` // member ids, best first
+	From    int64      `json:"from"`
+	To      int64      `json:"to"`
+	Again   bool       `json:"again,omitempty"` // cut before, when some shard could not read it
+}
+
+// Unsure is a segment that may hold acknowledged data that no cut can show.
+type Unsure struct {
+	Segment segment.ID `json:"segment"`
+	Since   int64      `json:"since"` // what was acknowledged before this is accounted for
+	Lost    bool       `json:"lost,omitempty"`
+}
+
+// Schedule fixes when windows end and are sealed.
+type Schedule struct {
+	Window, Grace time.Duration
+}
+
+// Of returns the window that holds t, which is not negative.
+func (s Schedule) Of(t int64) int64 { return t - t%int64(s.Window) }
+
+// End returns the end of a window, which is also the next window.
+func (s Schedule) End(window int64) int64 { return window + int64(s.Window) }
+
+// Deadline is the last time at which a trace can first be seen and still go in
+// the window's model.
+func (s Schedule) Deadline(window int64) int64 { return s.End(window) + int64(s.Grace/2) }
+
+// Seals reports whether a cut at time t, or an earlier one, seals the window.
+func (s Schedule) Seals(t, window int64) bool { return t >= s.End(window)+int64(s.Grace) }

@@ -1,0 +1,140 @@
+package leader
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"tracefold/internal/cut"
+	"tracefold/internal/segment"
+)
+
+const (
+	cutEvery = time.Second
+	// Silence is how long a node goes on accepting data without seeing a cut.
+	Silence = 15 * time.Second
+	// closeWait is how long a seal waits for a dead writer's segment to be
+	// closed, before the window goes out as incomplete.
+	closeWait = 10 * time.Second
+)
+
+// observation is what the leader learned of the region for one cut.
+type observation struct {
+	time     int64     // the region's
+	local    time.Time // the same moment on the leader's clock
+	segments []segment.State
+	uptime   time.Duration // of the node that has accepted data the longest
+	refused  int64
+	pushback string
+}
+
+// nextCut returns the cut that follows those of snap.
+func nextCut(snap *cut.Snapshot, obs observation) *cut.Cut {
+	last := cmp.Or(snap.Last(), &cut.Cut{Time: obs.time - 1})
+	c := &cut.Cut{
+		Seq: last.Seq + 1, Since: last.Time, Time: max(obs.time, last.Time+1),
+		Accepting: last.Accepting, Pushback: obs.pushback, Refused: obs.refused,
+	}
+	offsets := snap.Offsets(len(snap.Cuts))
+	slices.SortFunc(obs.segments, func(a, b segment.State) int {
+		return cmp.Or(cmp.Compare(a.Writer, b.Writer), cmp.Compare(a.Seq, b.Seq))
+	})
+	for _, s := range obs.segments {
+		r := cut.Range{Segment: s.ID, Writer: s.Writer, Holders: s.Holders, From: offsets[s.ID], To: max(s.Length, offsets[s.ID])}
+		delete(offsets, s.ID)
+		if from, ok := owed(snap, s.ID); ok && s.Readable >= r.To {
+			r.From, r.Again = from, true
+		}
+		if r.To > r.From {
+			c.Ranges = append(c.Ranges, r)
+		}
+		if s.Lost || s.Away || !s.Closed && !s.Current {
+			c.Unsure = append(c.Unsure, cut.Unsure{Segment: s.ID, Since: accountedUntil(last, s, obs), Lost: s.Lost})
+		}
+	}
+	c.Gone = slices.Sorted(maps.Keys(offsets))
+
+	switch gap := time.Duration(c.Time - c.Since); {
+	case gap > Silence:
+		c.Down = gap
+	case gap > obs.uptime+2*cutEvery:
+		c.Down = gap - obs.uptime
+	case last.Pushback == "" && (c.Refused == 0 || len(c.Ranges) > 0):
+		c.Accepting += min(gap, 2*cutEvery)
+	}
+	return c
+}
+
+// owed returns the offset from which a segment must be cut again, if it must.
+func owed(snap *cut.Snapshot, id segment.ID) (int64, bool) {
+	if snap.State == nil {
+		return 0, false
+	}
+	d := snap.State.Doubts[id]
+	if d.Unread == nil || cutAgain(snap.Cuts, id, d.After) {
+		return 0, false
+	}
+	return *d.Unread, true
+}
+
+// cutAgain reports whether one of cuts, later than after, cuts the segment again.
+func cutAgain(cuts []*cut.Cut, id segment.ID, after uint64) bool {
+	return slices.ContainsFunc(cuts, func(c *cut.Cut) bool {
+		return c.Seq > after && slices.ContainsFunc(c.Ranges, func(r cut.Range) bool { return r.Again && r.Segment == id })
+	})
+}
+
+func unsure(c *cut.Cut, id segment.ID) (cut.Unsure, bool) {
+	i := slices.IndexFunc(c.Unsure, func(u cut.Unsure) bool { return u.Segment == id })
+	if i < 0 {
+		return cut.Unsure{}, false
+	}
+	return c.Unsure[i], true
+}
+
+// accountedUntil returns the time before which all that s acknowledged is cut.
+func accountedUntil(last *cut.Cut, s segment.State, obs observation) int64 {
+	since := last.Time - int64(cutEvery) // the last poll came a little before its cut
+	if u, ok := unsure(last, s.ID); ok {
+		since = u.Since
+	}
+	if !s.Covers.IsZero() && !s.Away && !s.Lost {
+		since = max(since, obs.time-int64(obs.local.Sub(s.Covers)))
+	}
+	return since
+}
+
+// sealsInDoubt reports whether c would seal a window as incomplete for a
+// segment that was not yet in doubt.
+func sealsInDoubt(st *cut.State, schedule cut.Schedule, c *cut.Cut) bool {
+	window := schedule.Of(c.Time-int64(schedule.Grace)) - int64(schedule.Window) // the latest that c can seal
+	if st == nil || window < st.Next || schedule.Seals(c.Since, window) {
+		return false
+	}
+	return slices.ContainsFunc(c.Unsure, func(u cut.Unsure) bool {
+		_, known := st.Doubts[u.Segment]
+		return !known && u.Since < schedule.Deadline(window)
+	})
+}
+
+// spent returns the segments that nothing can need any more.
+func spent(snap *cut.Snapshot, segments []segment.State) (ids []segment.ID) {
+	if snap.State == nil {
+		return nil
+	}
+	replayed := map[segment.ID]bool{}
+	for _, c := range snap.Cuts {
+		for _, r := range c.Ranges {
+			replayed[r.Segment] = true
+		}
+	}
+	for _, s := range segments {
+		d := snap.State.Doubts[s.ID]
+		committed := s.Closed && snap.State.Base[s.ID] >= s.Length && !replayed[s.ID]
+		if s.Lost && d.Lost && (s.Away || committed) || !s.Lost && committed && d.Unread == nil {
+			ids = append(ids, s.ID)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,98 @@
+package shard
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"sync"
+	"time"
+
+	"tracefold/internal/codec"
+	"tracefold/internal/dedup"
+	"tracefold/internal/model"
+	"tracefold/internal/peer"
+	"tracefold/internal/store"
+)
+
+const (
+	resultPath = "/shard/result"
+	partsPath  = "/shard/parts"
+	// restage is well inside the time for which the store keeps an unnamed file.
+	restage = 2 * time.Minute
+)
+
+// partial is one tenure's share of a sealed window.
+type partial struct {
+	window       int64
+	parts        [model.Ranges][]byte
+	fingerprints *dedup.Sealed
+	skips        []Skip
+
+	mu     sync.Mutex
+	result Result
+	staged time.Time
+}
+
+// Ref names one tenure's partial model of one window.
+type Ref struct {
+	Addr   string `json:"addr"` // of the owner
+	Tenure uint64 `json:"tenure"`
+	Window int64  `json:"window"`
+}
+
+// Result is what must be committed along with a partial model.
+type Result struct {
+	Fingerprints *dedup.File `json:"fingerprints"` // nil if there are none
+	Stored       store.Ref   `json:"stored"`       // that file, staged
+	Skipped      []Skip      `json:"skipped"`
+	Blind        bool        `json:"blind"` // duplicates may have been counted
+}
+
+// AwaitResult returns once the partial model exists and its fingerprints are durable.
+func (r Ref) AwaitResult(ctx context.Context, n *peer.Node) (Result, error) {
+	return peer.CallJSON[Ref, Result](ctx, n, r.Addr, resultPath, r)
+}
+
+type partsRequest struct {
+	Ref    Ref   `json:"ref"`
+	Ranges []int `json:"ranges"`
+}
+
+// AwaitParts returns some key ranges of the partial model, once it exists.
+func (r Ref) AwaitParts(ctx context.Context, n *peer.Node, ranges []int) ([][]byte, error) {
+	answer, err := peer.CallBytes(ctx, n, r.Addr, partsPath, partsRequest{r, ranges})
+	if err != nil {
+		return nil, err
+	}
+	return codec.ReadList(answer, len(ranges))
+}
+
+func (n *Node) serveParts(ctx context.Context, req partsRequest) ([]byte, error) {
+	p, err := n.partial(ctx, req.Ref)
+	if err != nil {
+		return nil, err
+	}
+	parts := make([][]byte, len(req.Ranges))
+	for i, r := range req.Ranges {
+		parts[i] = p.parts[r]
+	}
+	return codec.AppendList(nil, parts), nil
+}
+
+func (n *Node) serveResult(ctx context.Context, ref Ref) (Result, error) {
+	p, err := n.partial(ctx, ref)
+	if err != nil {
+		return Result{}, err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.result.Skipped, p.result.Blind = p.skips, p.fingerprints.Failure != nil
+	if p.fingerprints.Len() > 0 && time.Since(p.staged) > restage {
+		data, file := p.fingerprints.Encode(fmt.Sprintf("fingerprints/%d-%d-%s", ref.Window/1e9, ref.Tenure, rand.Text()[:8]))
+		if p.result.Stored, err = n.store.Stage(ctx, file.Name, data); err != nil {
+			return Result{}, err
+		}
+		p.result.Fingerprints, p.staged = &file, time.Now()
+	}
+	return p.result, nil
+}

@@ -1,0 +1,196 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tracefold/internal/coord"
+	"tracefold/internal/cut"
+	"tracefold/internal/peer"
+	"tracefold/internal/record"
+	"tracefold/internal/segment"
+)
+
+const (
+	// patience is how long a range may be unreadable before a worker carries on
+	// without it. The window then goes out as incomplete, and the range is cut again.
+	patience     = 25 * time.Second
+	firstTimeout = 2 * time.Second // of one request; it doubles with each round of the holders
+	retryEvery   = 200 * time.Millisecond
+	keepDecoder  = 120 // cuts in which its writer has nothing
+	mostPulls    = 16
+)
+
+// Skip is a stretch of a segment that a worker could not read.
+type Skip struct {
+	Segment segment.ID `json:"segment"`
+	From    int64      `json:"from"`
+	Since   int64      `json:"since"` // it was acknowledged between these times
+	Until   int64      `json:"until"`
+}
+
+// puller reads one tenure's slices of cuts.
+type puller struct {
+	node       *Node
+	partitions record.PartitionSet
+	writers    map[string]*writer
+	// unreadable segments get one try, without patience, until one succeeds.
+	unreadable map[segment.ID]bool
+}
+
+// writer is the reading of one writer's segments, which share a dictionary.
+type writer struct {
+	decoder *record.Decoder
+	used    uint64 // the last cut
+	segment segment.ID
+	offset  int64 // how far segment is read
+}
+
+// pull is one range being read.
+type pull struct {
+	cut.Range
+	writer *writer
+	slice  []byte
+	err    error
+}
+
+// read feeds a cut to the assembler, and returns what it had to leave out.
+func (p *puller) read(ctx context.Context, c *cut.Cut, a *assembler) ([]Skip, error) {
+	maps.DeleteFunc(p.writers, func(_ string, w *writer) bool { return c.Seq > w.used+keepDecoder })
+	for _, id := range c.Gone {
+		delete(p.unreadable, id)
+	}
+	var skips []Skip
+	for _, round := range rounds(c.Ranges) {
+		var g errgroup.Group
+		g.SetLimit(mostPulls)
+		for _, r := range round {
+			r.writer = p.writerOf(r.Range, c.Seq)
+			g.Go(func() error {
+				p.fetch(ctx, r, r.From > 0 && (r.writer.segment != r.Segment || r.writer.offset != r.From))
+				return nil
+			})
+		}
+		_ = g.Wait() // each pull holds its own error
+		for _, r := range round {
+			if p.decode(ctx, r, a); ctx.Err() != nil {
+				return nil, ctx.Err()
+			}
+			if r.err == nil {
+				delete(p.unreadable, r.Segment)
+				continue
+			}
+			slog.Warn("Carrying on without part of a segment", "segment", r.Segment, "from", r.From, "error", r.err)
+			p.unreadable[r.Segment] = true
+			delete(p.writers, r.Writer)
+			skip := Skip{r.Segment, r.From, c.Since, c.Time}
+			if r.Again {
+				skip.Since = c.Time // its own windows are marked already
+			}
+			skips = append(skips, skip)
+		}
+	}
+	return skips, nil
+}
+
+// rounds groups ranges so that each group has at most one of any writer, and
+// each writer's stay in order.
+func rounds(ranges []cut.Range) (groups [][]*pull) {
+	seen := map[string]int{}
+	for _, r := range ranges {
+		i := seen[r.Writer]
+		seen[r.Writer]++
+		if i == len(groups) {
+			groups = append(groups, nil)
+		}
+		groups[i] = append(groups[i], &pull{Range: r})
+	}
+	return groups
+}
+
+func (p *puller) writerOf(r cut.Range, seq uint64) *writer {
+	if r.Again { // out of order, so it cannot share a decoder
+		return &writer{decoder: record.NewDecoder()}
+	}
+	w := p.writers[r.Writer]
+	if w == nil {
+		w = &writer{decoder: record.NewDecoder()}
+		p.writers[r.Writer] = w
+	}
+	w.used = seq
+	return w
+}
+
+func (p *puller) decode(ctx context.Context, r *pull, a *assembler) {
+	if r.err != nil {
+		return
+	}
+	w := r.writer
+	if r.err = w.decoder.Decode(r.slice, a.addSpan, a.addProfile); errors.Is(r.err, record.ErrNeedDefinitions) {
+		w.decoder = record.NewDecoder()
+		if p.fetch(ctx, r, true); r.err == nil {
+			r.err = w.decoder.Decode(r.slice, a.addSpan, a.addProfile)
+		}
+	}
+	w.segment, w.offset, r.slice = r.Segment, r.To, nil
+	a.shed()
+}
+
+// fetch sets r.slice from any holder, or r.err once its patience is out.
+func (p *puller) fetch(ctx context.Context, r *pull, definitions bool) {
+	req := sliceRequest{rangeKey{r.Segment, r.From, r.To}, p.partitions, r.writer.decoder.Have(), definitions}
+	giveUp := time.Now().Add(patience)
+	for timeout := firstTimeout; ; timeout = min(2*timeout, patience) {
+		r.err = errors.New("no holder is up")
+		for _, m := range p.node.sources(r.Holders) {
+			if r.slice, r.err = p.fetchFrom(ctx, m, req, timeout); r.err == nil {
+				return
+			}
+		}
+		if p.unreadable[r.Segment] || time.Now().After(giveUp) || !sleep(ctx, retryEvery) {
+			return
+		}
+	}
+}
+
+func (p *puller) fetchFrom(ctx context.Context, m coord.Member, req sliceRequest, timeout time.Duration) ([]byte, error) {
+	if m.ID == p.node.cluster.Self().ID {
+		return p.node.slicer.appendSlice(nil, req)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return peer.CallBytes(ctx, p.node.peer, m.Addr, slicePath, req)
+}
+
+// sources returns the live nodes to ask for a segment: this one if it has a
+// copy, then the holders.
+func (n *Node) sources(holders []string) []coord.Member {
+	self := n.cluster.Self()
+	var list []coord.Member
+	if slices.Contains(holders, self.ID) {
+		list = append(list, self)
+	}
+	live := n.cluster.Live()
+	for _, id := range holders {
+		if i := slices.IndexFunc(live, func(m coord.Member) bool { return m.ID == id }); i >= 0 && id != self.ID {
+			list = append(list, live[i])
+		}
+	}
+	return list
+}
+
+// sleep reports whether ctx lasted for d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,92 @@
+package shard
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"tracefold/internal/record"
+	"tracefold/internal/segment"
+)
+
+const (
+	slicePath = "/shard/slice"
+	// A split range is kept for the owners that ask for it at about the same time.
+	keepSplit      = 3 * time.Second
+	mostSplitBytes = 64 << 20
+)
+
+type rangeKey struct {
+	Segment  segment.ID `json:"segment"`
+	From, To int64
+}
+
+// sliceRequest asks a holder for some partitions' records in one range.
+type sliceRequest struct {
+	Range      rangeKey            `json:"range"`
+	Partitions record.PartitionSet `json:"partitions"`
+	Have       record.Have         `json:"have"`
+	// Definitions asks for those of the segment before the range too.
+	Definitions bool `json:"definitions"`
+}
+
+// slicer serves slices of this node's copies of segments.
+type slicer struct {
+	segments *segment.Node
+
+	mu     sync.Mutex
+	splits map[rangeKey]*split
+	bytes  int64
+}
+
+type split struct {
+	get  func() (*record.Range, error)
+	made time.Time
+}
+
+// appendSlice appends the answer to req.
+func (s *slicer) appendSlice(dst []byte, req sliceRequest) ([]byte, error) {
+	sp := s.split(req.Range)
+	r, err := sp.get()
+	if err != nil {
+		s.forget(func(other *split) bool { return other == sp }) // the copy may catch up
+		return nil, err
+	}
+	if req.Definitions {
+		if dst, err = record.AppendDefinitions(dst, s.segments.Frames(req.Range.Segment, 0, req.Range.From), req.Have); err != nil {
+			return nil, err
+		}
+	}
+	return r.Append(dst, req.Partitions, req.Have), nil
+}
+
+func (s *slicer) serve(_ context.Context, req sliceRequest) ([]byte, error) {
+	return s.appendSlice(nil, req)
+}
+
+func (s *slicer) split(key rangeKey) *split {
+	s.forget(func(sp *split) bool { return time.Since(sp.made) > keepSplit })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	sp := s.splits[key]
+	if sp == nil {
+		sp = &split{made: time.Now(), get: sync.OnceValues(func() (*record.Range, error) {
+			return record.Split(s.segments.Frames(key.Segment, key.From, key.To))
+		})}
+		if s.bytes+key.To-key.From <= mostSplitBytes {
+			s.splits[key], s.bytes = sp, s.bytes+key.To-key.From
+		}
+	}
+	return sp
+}
+
+func (s *slicer) forget(stale func(*split) bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for key, sp := range s.splits {
+		if stale(sp) {
+			delete(s.splits, key)
+			s.bytes -= key.To - key.From
+		}
+	}
+}

@@ -1,0 +1,197 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tracefold/internal/cut"
+	"tracefold/internal/dedup"
+	"tracefold/internal/model"
+	"tracefold/internal/segment"
+	"tracefold/internal/span"
+	"tracefold/internal/store"
+)
+
+// fingerprintPatience is how long a worker waits for the holders of a
+// fingerprint file, before it counts without it and marks the window.
+const fingerprintPatience = time.Minute
+
+// worker fits one tenure's partitions. Its state is not replicated: another
+// tenure can recompute it from the cuts.
+type worker struct {
+	node   *Node
+	tenure cut.Tenure
+	stop   context.CancelFunc
+
+	// For the goroutine of run.
+	assembler assembler
+	fitter    *model.Fitter
+	skips     []Skip
+	filesAt   int64 // the State.Next that the index's files are from
+	busy      time.Duration
+
+	reached atomic.Int64 // the time of the last cut read, once it has caught up
+	load    atomic.Int64 // time busy in the last window
+
+	mu       sync.Mutex
+	partials []*partial    // sealed, but not yet committed
+	sealed   chan struct{} // closed and replaced at each seal
+}
+
+func newWorker(ctx context.Context, n *Node, t cut.Tenure, st *cut.State) *worker {
+	w := &worker{node: n, tenure: t, fitter: model.NewFitter(n.cfg.Model), sealed: make(chan struct{})}
+	w.assembler = assembler{
+		schedule: n.cfg.Schedule, budget: n.cfg.PendingBytes, window: st.Next,
+		index: dedup.NewIndex(n.fingerprintReader(ctx)), pending: newPending(), out: w,
+	}
+	return w
+}
+
+// run reads the cuts from seq on, until ctx ends.
+func (w *worker) run(ctx context.Context, seq uint64) {
+	p := &puller{w.node, w.tenure.Partitions, map[string]*writer{}, map[segment.ID]bool{}}
+	a := &w.assembler
+	for ; ; seq++ {
+		snap, err := w.await(ctx, seq)
+		if err != nil {
+			return
+		}
+		c, began := snap.Cut(seq), time.Now()
+		a.begin(c.Time)
+		skips, err := p.read(ctx, c, a)
+		if err != nil {
+			return
+		}
+		w.skips = append(w.skips, skips...)
+		a.passIdle()
+		w.busy += time.Since(began)
+		for a.schedule.Seals(c.Time, a.window) {
+			if _, err := w.await(ctx, seq); err != nil {
+				return
+			}
+			w.seal()
+		}
+		duplicateSpans.Add(float64(a.duplicates))
+		a.duplicates = 0
+		if c == snap.Last() || w.reached.Load() != 0 {
+			w.reached.Store(c.Time)
+		}
+	}
+}
+
+// await returns once the cut exists and at most one sealed window is waiting
+// for its commit. It lets go of the windows that are committed.
+func (w *worker) await(ctx context.Context, seq uint64) (*cut.Snapshot, error) {
+	a := &w.assembler
+	snap, err := w.node.view.Await(ctx, func(s *cut.Snapshot) bool {
+		return s.Cut(seq) != nil && a.window <= a.schedule.End(s.State.Next) && w.owns(s)
+	})
+	if err != nil || snap.State.Next == w.filesAt {
+		return snap, err
+	}
+	w.filesAt = snap.State.Next
+	w.mu.Lock()
+	w.partials = slices.DeleteFunc(w.partials, func(p *partial) bool { return p.window < snap.State.Next })
+	w.mu.Unlock()
+
+	var files []dedup.File
+	for _, window := range snap.Fingerprints {
+		for _, f := range window.Files {
+			if overlap(f, w.tenure) {
+				files = append(files, f.File)
+			}
+		}
+	}
+	a.index.SetFiles(snap.State.Next, files)
+	return snap, ctx.Err()
+}
+
+func (w *worker) owns(s *cut.Snapshot) bool { return slices.Contains(s.State.Tenures, w.tenure) }
+
+func overlap(f cut.FingerprintFile, t cut.Tenure) bool {
+	for i := range f.Partitions {
+		if f.Partitions[i]&t.Partitions[i] != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *worker) seal() {
+	a, began := &w.assembler, time.Now()
+	a.finish()
+	full := w.fitter
+	w.fitter = full.Next()
+	p := &partial{window: a.window, fingerprints: a.index.Seal(a.window), parts: full.Seal(), skips: w.skips}
+	w.skips = nil
+
+	w.mu.Lock()
+	w.partials = append(w.partials, p)
+	close(w.sealed)
+	w.sealed = make(chan struct{})
+	w.mu.Unlock()
+
+	a.open()
+	w.load.Store(int64(w.busy + time.Since(began)))
+	w.busy = 0
+}
+
+// partial waits for the worker to seal a window.
+func (w *worker) partial(ctx context.Context, window int64) (*partial, error) {
+	for {
+		w.mu.Lock()
+		partials, sealed := slices.Clone(w.partials), w.sealed
+		w.mu.Unlock()
+		for _, p := range partials {
+			if p.window == window {
+				return p, nil
+			}
+		}
+		select {
+		case <-sealed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (w *worker) trace(id span.TraceID, spans []span.Span, piece bool) {
+	add := w.fitter.AddTrace
+	if piece {
+		add = w.fitter.AddPiece
+	}
+	if why := add(id, spans); why != 0 && w.node.cfg.OnNotable != nil {
+		w.node.cfg.OnNotable(id, spans, why)
+	}
+}
+
+func (w *worker) profile(body []byte, end int64) {
+	if err := w.fitter.AddProfile(body, end); err != nil {
+		slog.Error("A stored profile cannot be read", "error", err) // intake made it, so this is a bug
+	}
+}
+
+// fingerprintReader reads from the store, and waits a while for absent holders.
+func (n *Node) fingerprintReader(ctx context.Context) dedup.ReadFunc {
+	var giveUp time.Time // shared, so that many absent files cost one wait
+	return func(name string, offset int64, size int) ([]byte, error) {
+		for {
+			data, err := n.store.ReadAt(ctx, name, offset, int64(size))
+			if err == nil || errors.Is(err, store.ErrLost) {
+				return data, err
+			}
+			if time.Since(giveUp) > 5*fingerprintPatience {
+				giveUp = time.Now().Add(fingerprintPatience)
+			}
+			if time.Now().After(giveUp) || !sleep(ctx, retryEvery) {
+				slog.Warn("A fingerprint file cannot be read", "file", name, "error", err)
+				return nil, err
+			}
+		}
+	}
+}
