@@ -1,0 +1,159 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	readyWithin = 3 * time.Minute
+	stopWithin  = 8 * time.Second // after SIGTERM; then comes SIGKILL
+)
+
+// Running is a local cluster whose processes were started here.
+type Running struct {
+	Manifest
+
+	mu       sync.Mutex
+	children map[string]*child // the latest of each name
+}
+
+type child struct {
+	process *os.Process
+	exited  chan struct{}
+}
+
+// Up starts every node, and writes ManifestFile once all are ready.
+func (l Local) Up(ctx context.Context) (_ *Running, err error) {
+	if l.Dir, err = filepath.Abs(l.Dir); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(l.Dir, 0o755); err != nil {
+		return nil, err
+	}
+	r := &Running{children: map[string]*child{}}
+	if r.Nodes, err = l.prepare(); err != nil {
+		return nil, err
+	}
+	for _, p := range r.Nodes {
+		if ready(ctx, p) {
+			return nil, fmt.Errorf("%s of the cluster in %s is still running", p.Name, l.Dir)
+		}
+	}
+	if err := os.Remove(filepath.Join(l.Dir, ManifestFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			r.Stop()
+		}
+	}()
+	for i, p := range r.Nodes {
+		if r.Nodes[i].PID, err = r.Start(p); err != nil {
+			return nil, err
+		}
+	}
+	for _, p := range r.Nodes {
+		if err := r.AwaitReady(ctx, p); err != nil {
+			return nil, err
+		}
+	}
+	return r, r.save(l.Dir)
+}
+
+// Start runs a node that is not running, and returns its process id.
+func (r *Running) Start(p Process) (int, error) {
+	log, err := os.OpenFile(p.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return 0, err
+	}
+	defer log.Close()
+	cmd := exec.Command(p.Command[0], p.Command[1:]...)
+	cmd.Stdout, cmd.Stderr = log, log
+	if err := cmd.Start(); err != nil {
+		return 0, err
+	}
+	c := &child{cmd.Process, make(chan struct{})}
+	go func() {
+		_ = cmd.Wait() // nodes are killed on purpose; the log says why one failed
+		close(c.exited)
+	}()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.children[p.Name] = c
+	return c.process.Pid, nil
+}
+
+func (r *Running) child(p Process) *child {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.children[p.Name]
+}
+
+// Signal signals a node. After SIGKILL it waits for the process to end.
+func (r *Running) Signal(p Process, sig syscall.Signal) error {
+	c := r.child(p)
+	err := c.process.Signal(sig)
+	if err == nil && sig == syscall.SIGKILL {
+		<-c.exited
+	}
+	return err
+}
+
+// AwaitReady returns once a started node can serve.
+func (r *Running) AwaitReady(ctx context.Context, p Process) error {
+	ctx, cancel := context.WithTimeout(ctx, readyWithin)
+	defer cancel()
+	for !ready(ctx, p) {
+		select {
+		case <-r.child(p).exited:
+			log, _ := os.ReadFile(p.Log)
+			return fmt.Errorf("%s stopped; its log %s ends:\n%s", p.Name, p.Log, log[max(len(log)-1000, 0):])
+		case <-ctx.Done():
+			return fmt.Errorf("%s did not become ready (see %s): %w", p.Name, p.Log, ctx.Err())
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
+	return nil
+}
+
+func ready(ctx context.Context, p Process) bool {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.HTTP+"/readyz", nil)
+	if err != nil {
+		return false
+	}
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return false
+	}
+	resp.Body.Close()
+	return resp.StatusCode == http.StatusOK
+}
+
+// Stop ends the processes that r started, and waits for them.
+func (r *Running) Stop() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var wg sync.WaitGroup
+	for _, c := range r.children {
+		wg.Go(func() {
+			// These fail only for a process that has ended.
+			_ = c.process.Signal(syscall.SIGTERM)
+			_ = c.process.Signal(syscall.SIGCONT)
+			defer time.AfterFunc(stopWithin, func() { _ = c.process.Kill() }).Stop()
+			<-c.exited
+		})
+	}
+	wg.Wait()
+}
