@@ -45,6 +45,8 @@ type Cluster struct {
 	life    context.Context
 	end     context.CancelCauseFunc
 	tasks   sync.WaitGroup
+	release func() // if set, frees the backend after the tasks
+	freed   sync.Once
 
 	mu      sync.Mutex
 	self    Member
@@ -70,6 +72,9 @@ func (c *Cluster) Context() context.Context { return c.life }
 func (c *Cluster) Wait() error {
 	<-c.life.Done()
 	c.tasks.Wait()
+	if c.release != nil {
+		c.freed.Do(c.release)
+	}
 	if err := context.Cause(c.life); errors.Is(err, ErrRejoin) {
 		return err
 	}

@@ -54,7 +54,7 @@ func (m *Mem) Join(ctx context.Context, self Member) *Cluster {
 	client := &memClient{Mem: m, name: self.Name}
 	c := newCluster(ctx, client, self, m.voters)
 	client.life = c.life
-	c.join()
+	c.join(true)
 	return c
 }
 

@@ -52,12 +52,13 @@ func (s *session) close() {
 // newID returns name with a random suffix.
 func newID(name string) string { return name + "-" + strings.ToLower(rand.Text()[:10]) }
 
-// join registers the node, replacing any other identity of its name, and keeps it
-// registered. It returns once the cache shows the node, or the Cluster has ended.
-func (c *Cluster) join() {
+// join registers the node and keeps it registered. An ID that joins for the first time
+// replaces any other of its name. It returns once the cache shows the node, or the
+// Cluster has ended.
+func (c *Cluster) join(first bool) {
 	c.tasks.Go(func() { c.backend.watch(c.life, ownPrefix, c.observe) })
 	c.tasks.Go(func() {
-		for first := true; c.life.Err() == nil; {
+		for c.life.Err() == nil {
 			s, err := c.register(first)
 			switch {
 			case err == nil:

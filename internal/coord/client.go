@@ -1,0 +1,207 @@
+package coord
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+)
+
+const (
+	callTimeout     = 5 * time.Second
+	hedgeAfter      = 250 * time.Millisecond
+	farewellTimeout = 300 * time.Millisecond
+	window          = 4 << 20 // fixed, which spares gRPC a ping after each message
+)
+
+var (
+	hedgedTotal = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "tracefold_coord_hedged_total", Help: "Calls to etcd sent again because a voter was slow or failed."})
+	failedTotal = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "tracefold_coord_failed_total", Help: "Calls to etcd that no voter answered in time."})
+)
+
+// client is the backend on real etcd. Every call can safely be repeated, so when a
+// voter is slow, the call goes to the next one as well.
+type client struct {
+	name  string
+	life  context.Context
+	conns []*grpc.ClientConn // by voter
+
+	mu        sync.Mutex
+	preferred int
+	tenure    context.Context // ends when preferred changes
+	endTenure context.CancelFunc
+	slots     slots
+}
+
+func newClient(n *node) (*client, error) {
+	c := &client{name: n.Name, life: n.cluster.life, preferred: n.index}
+	if n.index < 0 {
+		c.preferred = rand.IntN(len(n.Voters))
+	}
+	c.tenure, c.endTenure = context.WithCancel(c.life)
+	for _, v := range n.Voters {
+		conn, err := grpc.NewClient("passthrough:///etcd",
+			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return n.dialEtcd(ctx, v) }),
+			grpc.WithTransportCredentials(insecure.NewCredentials()), // the peer stream has the TLS
+			grpc.WithConnectParams(grpc.ConnectParams{MinConnectTimeout: 2 * time.Second,
+				Backoff: backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, MaxDelay: 500 * time.Millisecond}}),
+			grpc.WithStaticStreamWindowSize(window), grpc.WithStaticConnWindowSize(window),
+			grpc.WithIdleTimeout(0), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+		if err != nil {
+			c.close(nil)
+			return nil, err
+		}
+		conn.Connect()
+		c.conns = append(c.conns, conn)
+	}
+	return c, nil
+}
+
+// dialEtcd connects only to an etcd that continues the history this node knows.
+func (n *node) dialEtcd(ctx context.Context, v Voter) (net.Conn, error) {
+	r, err := n.ask(ctx, v)
+	if err != nil {
+		return nil, err
+	}
+	if !r.Serving {
+		return nil, fmt.Errorf("voter %s has no quorum", v.Name)
+	}
+	return n.Peer.DialStream(ctx, n.addrOf(v), etcdPath)
+}
+
+// close gives up the lease of s, if that is quick, so that the others need not wait for it.
+func (c *client) close(s *session) {
+	if s != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), farewellTimeout)
+		defer cancel()
+		first, _ := c.first()
+		_, _ = pb.NewLeaseClient(c.conns[first]).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: int64(s.Lease)})
+	}
+	for _, conn := range c.conns {
+		_ = conn.Close()
+	}
+}
+
+// first returns the voter to try first, and a context that ends when that changes.
+func (c *client) first() (int, context.Context) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.preferred, c.tenure
+}
+
+// prefer switches to the voter that answered in the place of another.
+func (c *client) prefer(voter, instead int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.preferred == instead && voter != instead {
+		c.endTenure()
+		c.preferred = voter
+		c.tenure, c.endTenure = context.WithCancel(c.life)
+	}
+}
+
+// final tells an answer from a voter's failure to give one.
+func final(err error) bool {
+	return err == nil || errors.Is(err, errLeaseLost) || errors.Is(rpctypes.Error(err), rpctypes.ErrCompacted)
+}
+
+// call tries one voter after another, without giving up on the earlier ones, and
+// returns the first answer. It goes round again, since a proposal that was forwarded
+// to a dying leader is never answered.
+func call[T any](ctx context.Context, c *client, try func(context.Context, *grpc.ClientConn) (T, error)) (value T, err error) {
+	tries, cancel := within(ctx, c.life)
+	defer cancel()
+	type result struct {
+		value T
+		err   error
+		voter int
+	}
+	results := make(chan result)
+	first, _ := c.first()
+	next, giveUp := time.NewTimer(0), time.After(callTimeout)
+	for started, failed := 0, 0; tries.Err() == nil; {
+		select {
+		case <-next.C:
+			if started > 0 {
+				hedgedTotal.Inc()
+			}
+			go func(voter int) {
+				value, err := try(tries, c.conns[voter])
+				select {
+				case results <- result{value, err, voter}:
+				case <-tries.Done():
+				}
+			}((first + started) % len(c.conns))
+			started++
+			next.Reset(hedgeAfter * time.Duration(started-failed+1) / 2)
+		case r := <-results:
+			if final(r.err) {
+				c.prefer(r.voter, first)
+				return r.value, r.err
+			}
+			err, failed = r.err, failed+1
+			next.Reset(hedgeAfter / 4 * time.Duration(min(failed/len(c.conns), 1)))
+		case <-giveUp:
+			failedTotal.Inc()
+			return value, fmt.Errorf("%w: %s", errUnavailable, cmp.Or(err, context.DeadlineExceeded).Error())
+		case <-tries.Done():
+		}
+	}
+	return value, cmp.Or(ctx.Err(), tries.Err())
+}
+
+func (c *client) grant(ctx context.Context) (leaseID, error) {
+	return call(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (leaseID, error) {
+		resp, err := pb.NewLeaseClient(conn).LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: int64(leaseLife / time.Second)})
+		return leaseID(resp.GetID()), err
+	})
+}
+
+func (c *client) renew(ctx context.Context, lease leaseID) error {
+	_, err := call(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (any, error) {
+		stream, err := pb.NewLeaseClient(conn).LeaseKeepAlive(ctx)
+		if err != nil {
+			return nil, err
+		}
+		_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(lease)}) // Recv has the error
+		resp, err := stream.Recv()
+		if err == nil && resp.TTL <= 0 {
+			err = errLeaseLost
+		}
+		return nil, err
+	})
+	return err
+}
+
+func (c *client) revoke(ctx context.Context, lease leaseID) error {
+	_, err := call(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (any, error) {
+		_, err := pb.NewLeaseClient(conn).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: int64(lease)})
+		return nil, leaseError(err)
+	})
+	if errors.Is(err, errLeaseLost) {
+		return nil
+	}
+	return err
+}
+
+func leaseError(err error) error {
+	if errors.Is(rpctypes.Error(err), rpctypes.ErrLeaseNotFound) {
+		return errLeaseLost
+	}
+	return err
+}

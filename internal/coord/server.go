@@ -1,0 +1,257 @@
+package coord
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+	"google.golang.org/grpc"
+
+	"tracefold/internal/peer"
+)
+
+const (
+	etcdPath  = "/coord/etcd"
+	admitPath = "/coord/admit"
+
+	catchUpTimeout = time.Minute
+)
+
+// history is how long etcd keeps old revisions. Tests shorten it.
+var history = 2 * time.Minute
+
+func init() {
+	wal.SegmentSizeBytes = 8 << 20 // etcd preallocates two, and keeps a few more
+}
+
+// server is a voter's embedded etcd.
+type server struct {
+	etcd *embed.Etcd
+	grpc *grpc.Server
+
+	admitting sync.Mutex
+	admitted  time.Time
+}
+
+// digest is etcd's hash of the revisions that its last compaction went through.
+type digest struct {
+	From, To int64
+	Hash     uint32
+}
+
+func raftURL(addr string) url.URL { return url.URL{Scheme: "https", Host: addr} }
+
+// bindAddr is addr, unless that has a host name, which etcd does not listen on.
+func bindAddr(addr string) string {
+	if host, port, err := net.SplitHostPort(addr); err == nil && host != "localhost" && net.ParseIP(host) == nil {
+		return net.JoinHostPort("0.0.0.0", port)
+	}
+	return addr
+}
+
+func (n *node) etcdConfig() *embed.Config {
+	addr, creds := n.Voters[n.index].RaftAddr, n.Peer.Credentials()
+	cfg := embed.NewConfig()
+	cfg.Name, cfg.Dir = n.Name, n.disk.etcdDir()
+	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = []url.URL{raftURL(bindAddr(addr))}, []url.URL{raftURL(addr)}
+	cfg.ListenClientUrls, cfg.AdvertiseClientUrls = nil, nil
+	cfg.InitialCluster = cfg.InitialClusterFromName(n.Name)
+	group := creds.Identity().GroupName()
+	cfg.PeerTLSInfo = transport.TLSInfo{
+		CertFile: creds.Files().Cert, KeyFile: creds.Files().Key, TrustedCAFile: creds.Files().CA,
+		ClientCertAuth: true, ServerName: group, AllowedHostnames: []string{group}, SkipClientSANVerify: true,
+	}
+	cfg.TlsMinVersion = "TLS1.3"
+	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(etcdLogger())
+
+	cfg.TickMs, cfg.ElectionMs = 100, 1000
+	cfg.BackendBatchInterval = time.Second // the log makes writes durable, not this
+	cfg.AutoCompactionMode, cfg.AutoCompactionRetention = embed.CompactorModePeriodic, history.String()
+	cfg.SnapshotCount, cfg.SnapshotCatchUpEntries, cfg.MaxSnapFiles, cfg.MaxWalFiles = 1000, 500, 1, 2
+	cfg.BootstrapDefragThresholdMegabytes = 64
+	cfg.WatchProgressNotifyInterval = 20 * time.Second // so that a quiet watch can resume within history
+	cfg.MaxTxnOps, cfg.MaxRequestBytes = MaxOps+8, 2*MaxTxnBytes
+	// etcd's check refuses changes for 5 s after any reconnection. serveAdmit makes its own.
+	cfg.StrictReconfigCheck, cfg.MaxLearners = false, len(n.Voters)
+	return cfg
+}
+
+// etcdLogger passes on only what stops etcd, unless debug logging is on. This package
+// reports the rest in its own terms.
+func etcdLogger() *zap.Logger {
+	from, to := zapcore.DPanicLevel, slog.LevelError
+	if slog.Default().Enabled(context.Background(), slog.LevelDebug) {
+		from, to = zapcore.WarnLevel, slog.LevelDebug
+	}
+	out := zapcore.AddSync(slog.NewLogLogger(slog.Default().Handler(), to).Writer())
+	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "msg", NameKey: "name", ConsoleSeparator: " ",
+		EncodeDuration: zapcore.StringDurationEncoder, EncodeTime: zapcore.RFC3339TimeEncoder})
+	return zap.New(zapcore.NewCore(encoder, out, from)).Named("etcd")
+}
+
+func (n *node) startServer(cfg *embed.Config) error {
+	e, err := embed.StartEtcd(cfg)
+	if errors.Is(err, syscall.EADDRINUSE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
+		return fmt.Errorf("%w etcd: %w", errFatal, err)
+	}
+	if err != nil {
+		return fmt.Errorf("starting etcd: %w", err)
+	}
+	s := &server{etcd: e, grpc: v3rpc.Server(e.Server, nil, nil, grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(window))}
+	queue := peer.NewQueue(n.Addr)
+	go func() { _ = s.grpc.Serve(queue) }() // ends with stopServer
+	n.Peer.HandleStream(etcdPath, func(ctx context.Context, conn net.Conn) {
+		ctx, closed := context.WithCancel(ctx)
+		defer closed()
+		if queue.Offer(ctx, notifyingConn{conn, closed}) == nil {
+			<-ctx.Done()
+		}
+	})
+	n.mu.Lock()
+	n.server, n.self.Running = s, true
+	n.mu.Unlock()
+	go func() {
+		<-e.Server.StopNotify()
+		if n.running() == s {
+			n.discard("its etcd member was removed")
+		}
+	}()
+	return nil
+}
+
+type notifyingConn struct {
+	net.Conn
+	closed func()
+}
+
+func (c notifyingConn) Close() error {
+	c.closed()
+	return c.Conn.Close()
+}
+
+func (n *node) running() *server {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.server
+}
+
+func (n *node) stopServer() {
+	n.mu.Lock()
+	s := n.server
+	n.server = nil
+	n.mu.Unlock()
+	if s == nil {
+		return
+	}
+	s.grpc.Stop()
+	// Handing over the lead saves an election, but etcd would wait 7 s for a dead successor.
+	handedOver := make(chan error, 1)
+	go func() { handedOver <- s.etcd.Server.TryTransferLeadershipOnShutdown() }()
+	select {
+	case <-handedOver:
+	case <-time.After(farewellTimeout):
+	}
+	s.etcd.Server.HardStop()
+	s.etcd.Close()
+}
+
+func (s *server) describe(r *report, majority int) {
+	etcd := s.etcd.Server
+	voting, member := 0, false
+	for _, m := range etcd.Cluster().Members() {
+		if !m.IsLearner {
+			voting++
+			member = member || m.ID == etcd.MemberID()
+		}
+	}
+	r.Leading = etcd.Leader() == etcd.MemberID()
+	r.Serving = member && etcd.Lead() != 0 && voting >= majority
+	if hashes := etcd.KV().HashStorage().Hashes(); len(hashes) > 0 {
+		h := hashes[len(hashes)-1]
+		r.Digest = digest{h.CompactRevision, h.Revision, h.Hash}
+	}
+}
+
+// admission is what a voter needs to start as a learner.
+type admission struct {
+	Epoch   int64
+	Members string // as etcd's --initial-cluster
+}
+
+// serveAdmit replaces the member of v, whose etcd is stopped, with a new learner.
+func (n *node) serveAdmit(ctx context.Context, v Voter) (admission, error) {
+	s := n.running()
+	if s == nil {
+		return admission{}, errors.New("etcd is not running here")
+	}
+	s.admitting.Lock()
+	defer s.admitting.Unlock()
+	etcd, u := s.etcd.Server, raftURL(v.RaftAddr)
+	// A linearizable read proves that there is a quorum without v.
+	readCtx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	if _, err := etcd.Range(readCtx, &pb.RangeRequest{Key: []byte(ownPrefix)}); err != nil {
+		return admission{}, fmt.Errorf("no quorum: %w", err)
+	}
+	members := etcd.Cluster().Members()
+	// Two learners that start together wait for each other's version until a timeout.
+	if time.Since(s.admitted) < 3*time.Second && slices.ContainsFunc(members, func(m *membership.Member) bool { return m.IsLearner }) {
+		return admission{}, errors.New("another voter is joining")
+	}
+	list := []string{v.Name + "=" + u.String()}
+	for _, m := range members {
+		if m.Name != v.Name && m.PeerURLs[0] != u.String() {
+			list = append(list, m.ID.String()+"="+m.PeerURLs[0])
+		} else if _, err := etcd.RemoveMember(ctx, uint64(m.ID)); err != nil {
+			return admission{}, err
+		}
+	}
+	// The ID is a hash of the URL and of this name.
+	learner := membership.NewMemberAsLearner("", types.URLs{u}, newID(v.Name), nil)
+	_, err := etcd.AddMember(ctx, *learner)
+	s.admitted = time.Now()
+	return admission{n.disk.get().Epoch, strings.Join(list, ",")}, err
+}
+
+// catchUp waits until this member has a leader and has applied the log. It has a learner promoted.
+func (s *server) catchUp(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	etcd := s.etcd.Server
+	for heard := time.Now(); sleep(ctx, 20*time.Millisecond); {
+		if etcd.Lead() != 0 {
+			heard = time.Now()
+		} else if time.Since(heard) > electionWait {
+			return errors.New("the leader went away while this voter caught up")
+		}
+		select {
+		case <-etcd.ReadyNotify():
+		default:
+			continue
+		}
+		if m := etcd.Cluster().Member(etcd.MemberID()); m != nil && !m.IsLearner {
+			return nil
+		}
+		try, cancel := context.WithTimeout(ctx, surveyTimeout)
+		_, _ = etcd.PromoteMember(try, uint64(etcd.MemberID())) // the outcome shows above
+		cancel()
+	}
+	return fmt.Errorf("catching up with etcd: %w", ctx.Err())
+}

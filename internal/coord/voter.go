@@ -1,0 +1,252 @@
+package coord
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"tracefold/internal/peer"
+	"tracefold/internal/pki"
+)
+
+// electionWait is how long a starting voter lets the others try to elect a leader
+// without it.
+const electionWait = 5 * time.Second
+
+// entrance is a way for a voter to start its etcd.
+type entrance int
+
+const (
+	wait    entrance = iota
+	replace          // the others have a quorum: drop the data, and join as a new member
+	resume           // they have none: start from the data
+	found            // they can never have one: start a new epoch from the best log
+)
+
+// choose decides how the voter called name starts. waited is how long it has tried.
+//
+// Own data is used only when the group cannot do without it. That is what makes any
+// old or damaged disk harmless while the others are healthy.
+func (s survey) choose(name string, voters int, waited time.Duration) entrance {
+	majority := voters/2 + 1
+	sound := s.sound()
+	running := slices.DeleteFunc(slices.Clone(sound), func(r report) bool { return !r.Running })
+	switch {
+	case s.leader() != "":
+		return replace
+	case s.hopeless(voters):
+		ready := !slices.ContainsFunc(s, func(r report) bool { return r.Running || !r.Checked })
+		if ready && slices.MaxFunc(s, compareLogs).Name == name {
+			return found
+		}
+	case len(running) >= majority && waited < electionWait:
+	case len(s) >= majority && slices.ContainsFunc(sound, func(r report) bool { return r.Name == name }):
+		return resume
+	}
+	return wait
+}
+
+func (s survey) leader() string {
+	if i := slices.IndexFunc(s, func(r report) bool { return r.Leading }); i >= 0 {
+		return s[i].Name
+	}
+	return ""
+}
+
+func (s survey) newestEpoch() (epoch int64) {
+	for _, r := range s {
+		epoch = max(epoch, r.Epoch)
+	}
+	return epoch
+}
+
+// sound returns the voters that may vote.
+func (s survey) sound() survey {
+	return slices.DeleteFunc(slices.Clone(s), func(r report) bool { return r.Trust != sound || r.Epoch != s.newestEpoch() })
+}
+
+// hopeless reports whether every voter answered, and too few may vote ever to elect a leader.
+func (s survey) hopeless(voters int) bool {
+	return len(s) == voters && s.leader() == "" && len(s.sound()) <= voters/2
+}
+
+func compareLogs(a, b report) int {
+	if a.Trust == useless || b.Trust == useless {
+		return cmp.Or(cmp.Compare(a.Trust, b.Trust), cmp.Compare(b.Name, a.Name))
+	}
+	return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Log.Term, b.Log.Term), cmp.Compare(a.Log.Index, b.Log.Index),
+		cmp.Compare(a.Trust, b.Trust), cmp.Compare(b.Name, a.Name))
+}
+
+// startVoter returns once this node's etcd runs as a voting member.
+func (n *node) startVoter(ctx context.Context) error {
+	if creds := n.Peer.Credentials(); creds == nil || creds.Files() == (pki.Files{}) {
+		return errors.New("a voter needs its certificates in files")
+	}
+	n.self.Seen = map[string]int64{}
+	maps.Copy(n.self.Seen, n.disk.get().Seen)
+	n.inspect()
+	peer.HandleJSON(n.Peer, reportPath, n.serveReport)
+	peer.HandleJSON(n.Peer, admitPath, n.serveAdmit)
+	began := time.Now()
+	return n.patiently(ctx, func() error { return n.enter(ctx, time.Since(began)) })
+}
+
+// inspect notes how far the etcd data can be trusted, apart from its age.
+func (n *node) inspect() {
+	s, trust := n.disk.get(), sound
+	end, err := inspect(n.disk.etcdDir())
+	switch {
+	case err != nil:
+		trust = useless
+		if !errors.Is(err, errNoData) {
+			slog.Warn("the etcd data is damaged, and will not be used", "node", n.Name, "err", err)
+		}
+	case s.RaftAddr != n.Voters[n.index].RaftAddr:
+		trust = salvage
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.self.Log, n.self.Trust, n.self.Running = end, trust, false
+}
+
+func (n *node) enter(ctx context.Context, waited time.Duration) error {
+	s, id := n.survey(ctx), n.disk.get().ID
+	if err := n.checkDisk(s); err != nil {
+		return err
+	}
+	if id != n.disk.get().ID {
+		return errors.New("the disk has just been found old") // so s is out of date
+	}
+	n.mu.Lock()
+	n.self.Checked = n.self.Checked || len(s) == len(n.Voters)
+	n.mu.Unlock()
+	var err error
+	switch s.choose(n.Name, len(n.Voters), waited) {
+	case replace:
+		err = n.replace(ctx, s.leader())
+	case resume:
+		err = n.startServer(n.etcdConfig())
+	case found:
+		err = n.found(ctx, max(s.newestEpoch()+1, time.Now().UnixMilli()))
+	default:
+		return fmt.Errorf("no quorum: %d of %d voters answer, and %d of those may vote", len(s), len(n.Voters), len(s.sound()))
+	}
+	if err != nil {
+		n.stopServer()
+		n.inspect()
+		return err
+	}
+	n.setEpoch(n.disk.get().Epoch)
+	return nil
+}
+
+// setTrust records what the etcd data is from now on.
+func (n *node) setTrust(t trust, epoch int64) error {
+	err := n.disk.update(func(s *state) { s.Trust, s.Epoch, s.RaftAddr = t, epoch, n.Voters[n.index].RaftAddr })
+	if err == nil {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.self.Trust = t
+	}
+	return err
+}
+
+// replace has the leader swap this voter's member for a learner, which votes only
+// once it has caught up.
+func (n *node) replace(ctx context.Context, leader string) error {
+	v := n.Voters[slices.IndexFunc(n.Voters, func(v Voter) bool { return v.Name == leader })]
+	callCtx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	a, err := peer.CallJSON[Voter, admission](callCtx, n.Peer, v.Addr, admitPath, n.Voters[n.index])
+	if err != nil {
+		return err
+	}
+	if err := n.setTrust(useless, a.Epoch); err != nil {
+		return err
+	}
+	if err := os.RemoveAll(n.disk.etcdDir()); err != nil {
+		return err
+	}
+	cfg := n.etcdConfig()
+	cfg.ClusterState, cfg.InitialCluster = "existing", a.Members
+	if err := n.startServer(cfg); err != nil {
+		return err
+	}
+	if err := n.server.catchUp(ctx); err != nil {
+		return err
+	}
+	return n.setTrust(sound, a.Epoch)
+}
+
+// found starts a new epoch with this voter as its only member. The others then join.
+func (n *node) found(ctx context.Context, epoch int64) error {
+	cfg, dir := n.etcdConfig(), n.disk.etcdDir()
+	cfg.InitialClusterToken = fmt.Sprint(epoch)
+	n.mu.Lock()
+	cfg.ForceNewCluster = min(n.self.Trust, n.disk.get().Trust) != useless
+	n.mu.Unlock()
+	prepare := setAside
+	if cfg.ForceNewCluster {
+		slog.Warn("too few voters have sound data, so the group starts again from the longest log, which is this node's", "node", n.Name)
+		prepare = commitAll
+	}
+	if err := prepare(dir); err != nil {
+		return err
+	}
+	if err := n.setTrust(sound, epoch); err != nil {
+		return err
+	}
+	if err := n.startServer(cfg); err != nil {
+		return err
+	}
+	return n.server.catchUp(ctx)
+}
+
+// setAside keeps data that cannot be used, as it may be the group's last copy.
+func setAside(dir string) error {
+	if _, err := os.Stat(dir); err != nil {
+		return nil
+	}
+	aside := dir + ".damaged"
+	slog.Error("no voter has usable etcd data, so the group starts empty", "damaged_data", aside)
+	return errors.Join(os.RemoveAll(aside), os.Rename(dir, aside))
+}
+
+// supervise ends the membership of a running voter whose etcd is of no more use.
+func (n *node) supervise(s survey) {
+	switch {
+	case s.hopeless(len(n.Voters)):
+		n.cluster.end(fmt.Errorf("%w: too few voters have sound data", ErrRejoin))
+	case s.outvoted(n.Name, n.majority()):
+		n.discard("its etcd data differs from the other voters'")
+	}
+}
+
+// outvoted reports whether a majority computed another digest than name did, for the same revisions.
+func (s survey) outvoted(name string, majority int) bool {
+	var own digest
+	counts := map[digest]int{}
+	for _, r := range s {
+		if counts[r.Digest]++; r.Name == name {
+			own = r.Digest
+		}
+	}
+	for d, count := range counts {
+		if count >= majority && d != own && d.From == own.From && d.To == own.To {
+			return true
+		}
+	}
+	return false
+}
+
+func (n *node) discard(reason string) {
+	err := n.setTrust(useless, n.disk.get().Epoch)
+	n.cluster.end(errors.Join(fmt.Errorf("%w: %s", ErrRejoin, reason), err))
+}
