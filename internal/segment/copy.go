@@ -30,7 +30,8 @@ type copyState struct {
 
 // localCopy is one segment's file on this node. Its header holds the synced
 // length, written after each sync and so never too high: a bad frame below it
-// is damage, and one above it is a torn tail.
+// is damage. A power loss can leave it one sync behind, so one above it is a
+// torn tail only if it looks like one.
 type localCopy struct {
 	id    ID
 	fs    vfs.FS
@@ -39,7 +40,6 @@ type localCopy struct {
 	turn      chan struct{} // held while the file changes; unlike mu, across I/O
 	size      int64         // of the file
 	recovered bool          // found at start-up, and not yet scanned
-	headless  bool          // found with a bad header
 	removed   bool
 
 	mu       sync.Mutex
@@ -104,7 +104,7 @@ func (c *localCopy) load() error {
 	if errors.Is(err, codec.ErrVersion) {
 		return err
 	}
-	c.recovered, c.headless = true, err != nil
+	c.recovered = true // with a bad header, synced is 0 and the frames decide
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.synced, c.verified = synced, time.Time{}
@@ -221,13 +221,25 @@ func (c *localCopy) verify() error {
 			return err
 		}
 	}
+	torn := c.recovered && intact >= synced && c.tornAt(intact, end)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.recovered && !c.headless {
-		c.state.Claim = c.synced
+	if torn {
+		c.state.Claim = intact
 	}
 	c.recovered, c.state.Intact, c.verified = false, intact, time.Now()
 	return nil
+}
+
+// tornAt reports whether what follows the intact frames was certainly never synced.
+func (c *localCopy) tornAt(intact, end int64) bool {
+	f, err := c.fs.Open(c.path())
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	torn, err := isTorn(f, c.id, intact, end)
+	return torn && err == nil
 }
 
 // extend writes runs of frames from an offset up to which the copy is intact,

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -17,7 +18,8 @@ import (
 const MaxFrame = 256 << 20
 
 const (
-	frameHeader = 8                  // length and checksum
+	frameHeader = 12 // length and two checksums
+	sector      = 512
 	markSize    = codec.Overhead + 8 // a wrapped offset
 	readAhead   = 1 << 20
 	unbounded   = math.MaxInt64
@@ -50,41 +52,72 @@ func readMark(r io.Reader, f codec.Format) (int64, error) {
 	return offset, nil
 }
 
-// frameSum ties a payload to its place, so that neither zeros nor a block left
-// by another file can pass for a frame.
-func frameSum(id ID, offset int64, payload []byte) uint32 {
-	return codec.Checksum(payload) ^ uint32(xxh3.HashStringSeed(string(id), uint64(offset)))
+// headerSum ties a frame's length and checksum to its place, so that neither
+// zeros nor a block left by another file can pass for a frame.
+func headerSum(id ID, offset int64, header []byte) uint32 {
+	return codec.Checksum(header[:8]) ^ uint32(xxh3.HashStringSeed(string(id), uint64(offset)))
 }
 
 // sealFrame fills in the header that frame starts with.
 func sealFrame(id ID, offset int64, frame []byte) {
 	payload := frame[frameHeader:]
 	binary.LittleEndian.PutUint32(frame, uint32(len(payload)))
-	binary.LittleEndian.PutUint32(frame[4:], frameSum(id, offset, payload))
+	binary.LittleEndian.PutUint32(frame[4:], codec.Checksum(payload))
+	binary.LittleEndian.PutUint32(frame[8:], headerSum(id, offset, frame))
 }
 
-// frameSize is the size, with its header, of the frame that b starts with, as
-// far as b tells.
-func frameSize(b []byte) int64 {
-	if len(b) < frameHeader {
-		return frameHeader
-	}
-	return frameHeader + int64(binary.LittleEndian.Uint32(b))
+// frameSize is the size of the frame whose header b starts with.
+func frameSize(b []byte) int64 { return frameHeader + int64(binary.LittleEndian.Uint32(b)) }
+
+func hasHeader(id ID, offset int64, b []byte) bool {
+	return len(b) >= frameHeader && binary.LittleEndian.Uint32(b[8:]) == headerSum(id, offset, b) &&
+		frameSize(b) <= frameHeader+MaxFrame
 }
 
 // intactPrefix is how many bytes of b, which starts at offset, are whole frames
-// with the right checksum.
+// with the right checksums.
 func intactPrefix(id ID, offset int64, b []byte) int {
 	n := 0
-	for {
-		rest := b[n:]
+	for rest := b; hasHeader(id, offset+int64(n), rest); rest = b[n:] {
 		size := frameSize(rest)
-		if size > int64(len(rest)) || binary.LittleEndian.Uint32(rest[4:]) != frameSum(id, offset+int64(n), rest[frameHeader:size]) {
-			return n
+		if size > int64(len(rest)) || binary.LittleEndian.Uint32(rest[4:]) != codec.Checksum(rest[frameHeader:size]) {
+			break
 		}
 		n += int(size)
 	}
+	return n
 }
+
+// isTorn reports whether the bad frame at offset, in a copy that ends at end,
+// never reached the disk whole: it is cut short, or a sector of it is blank.
+// Any other bad frame may have been synced, confirmed and then damaged.
+func isTorn(file io.ReaderAt, id ID, offset, end int64) (bool, error) {
+	if end-offset < frameHeader {
+		return true, nil
+	}
+	b := make([]byte, frameHeader)
+	if _, err := file.ReadAt(b, markSize+offset); err != nil {
+		return false, err
+	}
+	if !hasHeader(id, offset, b) {
+		return isBlank(b), nil
+	}
+	if frameSize(b) > end-offset {
+		return true, nil
+	}
+	b = make([]byte, frameSize(b))
+	if _, err := file.ReadAt(b, markSize+offset); err != nil {
+		return false, err
+	}
+	for at := int(-(markSize + offset) & (sector - 1)); at+sector <= len(b); at += sector {
+		if isBlank(b[at : at+sector]) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+func isBlank(b []byte) bool { return bytes.Count(b, []byte{0}) == len(b) }
 
 // readRuns yields the bytes [from, to) of a copy's file as runs of whole,
 // verified frames, which the caller may keep. A bad frame, or the end of the
@@ -98,15 +131,14 @@ func readRuns(file io.ReaderAt, id ID, from, to int64) iter.Seq2[[]byte, error] 
 				yield(nil, err)
 				return
 			}
-			n, first := intactPrefix(id, from, b[:got]), frameSize(b)
-			switch {
+			switch n := intactPrefix(id, from, b[:got]); {
 			case n > 0:
 				if !yield(b[:n:n], nil) {
 					return
 				}
 				from, size = from+int64(n), readAhead
-			case got == len(b) && first > int64(got) && first <= min(to-from, frameHeader+MaxFrame):
-				size = first
+			case got == len(b) && hasHeader(id, from, b) && frameSize(b) > int64(got) && frameSize(b) <= to-from:
+				size = frameSize(b)
 			default:
 				yield(nil, fmt.Errorf("%w: segment %s has no intact frame at offset %d", codec.ErrCorrupt, id, from))
 				return

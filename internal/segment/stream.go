@@ -136,7 +136,7 @@ func (n *Node) startCopy(ctx context.Context, c *localCopy, conn net.Conn) (f vf
 // returns nil when the connection ends.
 func (n *Node) receive(ctx context.Context, c *localCopy, f vfs.File, conn net.Conn) error {
 	var frames, reply []byte
-	for length, checked := int64(0), int64(0); ; length += int64(len(frames)) {
+	for length := int64(0); ; length += int64(len(frames)) {
 		reply = appendMark(reply[:0], streamFormat, length)
 		_, err := conn.Write(reply)
 		if err == nil {
@@ -148,11 +148,8 @@ func (n *Node) receive(ctx context.Context, c *localCopy, f vfs.File, conn net.C
 		if err != nil {
 			return nil
 		}
-		if length-checked >= min(1<<20, n.opts.MaxBytes/64) {
-			if err := n.holder.room(); err != nil {
-				return err
-			}
-			checked = length
+		if err := n.holder.room(); err != nil {
+			return err
 		}
 		if err := c.exclusive(ctx, func() error { return c.append(f, frames) }); err != nil {
 			return err
