@@ -80,7 +80,10 @@ func FuzzFile(f *testing.F) {
 		body := file[min(len(file), markSize):]
 		_, _ = isTorn(bytes.NewReader(file), sampleID, 0, int64(len(body)))
 		var got []byte
-		for run := range readRuns(bytes.NewReader(file), sampleID, 0, int64(len(body))) {
+		for run, err := range readRuns(bytes.NewReader(file), sampleID, 0, int64(len(body))) {
+			if err != nil && !isDamage(err) {
+				t.Error(err)
+			}
 			got = append(got, run...)
 		}
 		if !bytes.Equal(got, body[:intactPrefix(sampleID, 0, body)]) {

@@ -74,8 +74,6 @@ func (o *oracle) find(match func(State) bool) (State, bool) {
 	return State{}, false
 }
 
-func (o *oracle) any(match func(State) bool) bool { return slices.ContainsFunc(o.latest(), match) }
-
 // send appends a frame: its number, that of the frame before it, and padding.
 func (o *oracle) send(p *process, padding int) error {
 	number := locked(o, func() uint64 { o.frames++; return o.frames })

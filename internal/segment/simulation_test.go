@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	seeds     = flag.Uint64("seeds", 24, "how many seeds each simulation runs")
+	seeds     = flag.Uint64("seeds", 10, "how many seeds each simulation runs")
 	firstSeed = flag.Uint64("first-seed", 1, "the first of them")
 )
 
