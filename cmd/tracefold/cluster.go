@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"tracefold/internal/cluster"
+	"tracefold/internal/config"
+	"tracefold/internal/pki"
+)
+
+func init() {
+	register("Run", "cluster", "Run a whole cluster on this machine.", &struct {
+		Up clusterUpCmd `cmd:"" help:"Start every node as its own process, and stop them on SIGTERM."`
+	}{})
+}
+
+// settingsFlags are the settings that `cluster up` and `init` give to every node.
+type settingsFlags struct {
+	Window      time.Duration `default:"60s" help:"Length of a window."`
+	Grace       time.Duration `default:"20s" help:"How long after its end a window is sealed."`
+	Link        config.Rate   `default:"20mbit" help:"Rate of each region's link."`
+	SpoolBytes  config.Bytes  `help:"Bound on each region's undelivered models (default: 15% of each disk)."`
+	DiskBytes   config.Bytes  `help:"Disk budget of each node (default: its whole disk)."`
+	MemoryBytes config.Bytes  `help:"Memory budget of each node (default: half the machine's, at most 2 GiB a core)."`
+	DropKeys    []string      `help:"Attribute keys to drop at intake."`
+}
+
+func (f settingsFlags) settings() config.Node {
+	return config.Node{
+		Window: f.Window, Grace: f.Grace, LinkRate: f.Link, SpoolBytes: f.SpoolBytes,
+		DiskBytes: f.DiskBytes, MemoryBytes: f.MemoryBytes, DropKeys: f.DropKeys,
+	}
+}
+
+type clusterUpCmd struct {
+	Dir      string        `required:"" help:"Directory for data, logs and cluster.json. A cluster that ran there before carries on."`
+	Regions  int           `default:"1" help:"Number of regions, named r1, r2..."`
+	Edges    int           `default:"3" help:"Edge nodes in each region."`
+	Centers  int           `default:"1" help:"Center nodes."`
+	Delay    time.Duration `help:"Delay of each link, each way."`
+	Settings settingsFlags `embed:""`
+}
+
+func (c *clusterUpCmd) up(ctx context.Context) (*cluster.Running, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	return cluster.Local{
+		Dir: c.Dir, Binary: self, Regions: c.Regions, Edges: c.Edges, Centers: c.Centers,
+		Delay: c.Delay, Settings: c.Settings.settings(),
+	}.Up(ctx)
+}
+
+func (c *clusterUpCmd) Run(ctx context.Context) error {
+	r, err := c.up(ctx)
+	if err != nil {
+		return err
+	}
+	defer r.Stop()
+	fmt.Printf("%d nodes are ready; see %s\nUI: http://%s/\n",
+		len(r.Nodes), filepath.Join(c.Dir, cluster.ManifestFile), r.Select(pki.Center, "")[0].HTTP)
+	<-ctx.Done()
+	return nil
+}

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"tracefold/internal/cluster"
+	"tracefold/internal/config"
+	"tracefold/internal/load"
+	"tracefold/internal/workload"
+)
+
+func init() {
+	register("Run", "demo", "Start a small cluster and a load, and print the URL of the UI.", &demoCmd{})
+}
+
+type demoCmd struct {
+	Rate     float64       `default:"2000" help:"Spans a second in each region."`
+	Incident time.Duration `default:"1m" help:"How long after the start an incident begins."`
+}
+
+func (c *demoCmd) Run(ctx context.Context) error {
+	dir, err := os.MkdirTemp("", "tracefold-demo-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	// Short windows put data on the page within seconds.
+	up := clusterUpCmd{Dir: dir, Regions: 2, Edges: 3, Centers: 1, Settings: settingsFlags{
+		Window: 5 * time.Second, Grace: 10 * time.Second, Link: config.DefaultLinkRate,
+	}}
+	running, err := up.up(ctx)
+	if err != nil {
+		return err
+	}
+	defer running.Stop()
+	manifest := filepath.Join(dir, cluster.ManifestFile)
+	regions, centers, err := load.ReadCluster(manifest)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("UI: %s/\nData shows in about 15 s, and an incident begins after %s. The nodes are in %s. Ctrl-C stops and deletes it all.\n",
+		centers[0], c.Incident, manifest)
+	_, err = load.Run(ctx, load.Config{Regions: regions, Workload: workload.Config{
+		Seed: 1, Variant: workload.Incident, Onset: time.Now().Add(c.Incident),
+		SpansPerSecond: c.Rate, Regions: up.Regions, Services: workload.SmallServices,
+	}})
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,24 @@
+package main
+
+import (
+	"context"
+
+	"tracefold/internal/config"
+	"tracefold/internal/edge"
+	"tracefold/internal/node"
+	"tracefold/internal/pki"
+)
+
+func init() { register("Run", "edge", "Run one edge node.", &edgeCmd{}) }
+
+type edgeCmd struct {
+	Config string `required:"" help:"The node's configuration file."`
+}
+
+func (c *edgeCmd) Run(ctx context.Context) error {
+	cfg, err := config.Load(c.Config, pki.Edge)
+	if err != nil {
+		return err
+	}
+	return node.Run(ctx, cfg, edge.Serve)
+}

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"tracefold/internal/config"
+	"tracefold/internal/leader"
+	"tracefold/internal/node"
+	"tracefold/internal/pki"
+)
+
+func init() {
+	register("Operate", "drain", "Move work and copies off a node, so that it can be stopped for good.", &drainCmd{})
+	register("Operate", "forget", "Declare that a node which is away is gone with its disk.", &forgetCmd{})
+	register("Operate", "declare-lost", "Stop waiting for data on nodes that are away. Its windows stay incomplete.", &declareLostCmd{})
+}
+
+type remoteFlags struct {
+	Config string `required:"" help:"The configuration file of any running node of the region or center."`
+}
+
+// with runs fn on the group of a node of the given role, or of any if it is "".
+func (f remoteFlags) with(ctx context.Context, role string, fn func(context.Context, node.Remote) error) error {
+	cfg, err := config.Load(f.Config, role)
+	if err != nil {
+		return err
+	}
+	remote, err := node.Dial(cfg)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	return fn(ctx, remote)
+}
+
+type drainCmd struct {
+	Remote remoteFlags `embed:""`
+	Node   string      `arg:"" help:"The node's name."`
+	Undo   bool        `help:"Let the node take work again."`
+}
+
+func (c *drainCmd) Run(ctx context.Context) error {
+	return c.Remote.with(ctx, "", func(ctx context.Context, r node.Remote) error { return r.Drain(ctx, c.Node, !c.Undo) })
+}
+
+type forgetCmd struct {
+	Remote remoteFlags `embed:""`
+	Node   string      `arg:"" help:"The node's name."`
+}
+
+func (c *forgetCmd) Run(ctx context.Context) error {
+	return c.Remote.with(ctx, "", func(ctx context.Context, r node.Remote) error { return r.Forget(ctx, c.Node) })
+}
+
+type declareLostCmd struct {
+	Remote remoteFlags `embed:""`
+}
+
+func (c *declareLostCmd) Run(ctx context.Context) error {
+	return c.Remote.with(ctx, pki.Edge, func(ctx context.Context, r node.Remote) error {
+		addr, err := r.Holder(ctx, leader.Role)
+		if err != nil {
+			return err
+		}
+		ids, err := leader.DeclareLost(ctx, r.Peer, addr)
+		fmt.Printf("Gave up on %d segments %v\n", len(ids), ids)
+		return err
+	})
+}

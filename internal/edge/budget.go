@@ -1,0 +1,44 @@
+package edge
+
+import (
+	"runtime"
+
+	"tracefold/internal/config"
+	"tracefold/internal/model"
+)
+
+// Shares of a node's disk, in percent. Segments and fingerprints have the rest.
+const (
+	spoolShare   = 15
+	recallShare  = 10
+	reserveShare = 10 // for etcd, and for committing what is already acknowledged
+)
+
+// budget is how a node divides its disk, its memory and the link.
+type budget struct {
+	spool   int64 // this node's copies
+	data    int64 // segments, fingerprints and spool together; intake pushes back past it
+	reserve int64 // intake also pushes back when the disk has less free
+
+	inFlight int64 // requests being decoded
+	pending  int64 // for each lane: traces being gathered
+	fitter   int64 // for each lane: the partial model
+	lanes    int
+
+	link model.Budget
+}
+
+func newBudget(cfg config.Node) budget {
+	disk, memory := int64(cfg.DiskBytes), int64(cfg.MemoryBytes)
+	const laneMemory = 2 << 30
+	lanes := max(min(runtime.GOMAXPROCS(0)/2, int(memory/laneMemory/2)), 1)
+	share := memory / int64(lanes) / 16
+	window := int64(float64(cfg.LinkRate) / 8 * cfg.Window.Seconds())
+	return budget{
+		spool:    disk / 100 * spoolShare,
+		data:     disk / 100 * (100 - recallShare - reserveShare),
+		reserve:  min(disk/100*reserveShare, 2<<30),
+		inFlight: memory / 8, pending: 3 * share, fitter: 3 * share, lanes: lanes,
+		link: model.Budget{Soft: window / 4, Hard: window / 2},
+	}
+}

@@ -1,0 +1,95 @@
+// Package edge wires one edge node together: intake into segments, the shard
+// workers, the merge, and its turns as the region's leader and shipper.
+package edge
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tracefold/internal/cut"
+	"tracefold/internal/leader"
+	"tracefold/internal/link"
+	"tracefold/internal/merge"
+	"tracefold/internal/model"
+	"tracefold/internal/node"
+	"tracefold/internal/record"
+	"tracefold/internal/segment"
+	"tracefold/internal/shard"
+	"tracefold/internal/spool"
+)
+
+// Edge is one edge node, without its public listeners.
+type Edge struct {
+	env      node.Env
+	budget   budget
+	schedule cut.Schedule
+	started  time.Time
+
+	encoder  *record.Encoder // under the segment writer's lock
+	segments *segment.Node
+	view     *cut.View
+	shards   *shard.Node
+	merge    *merge.Node
+	spool    *spool.Spool
+	shipper  *link.Shipper
+
+	admission admission
+	refused   atomic.Int64
+}
+
+// New returns a node that answers its peers, and does the rest once it is Run.
+func New(env node.Env) *Edge {
+	cfg := env.Config
+	e := &Edge{
+		env: env, budget: newBudget(cfg), schedule: cut.Schedule{Window: cfg.Window, Grace: cfg.Grace},
+		started: time.Now(), encoder: record.NewEncoder(), view: cut.NewView(),
+	}
+	// Copies from other writers go on a little past the point at which this node pushes back.
+	e.segments = segment.New(env.FS, env.Cluster, env.Peer, segment.Options{MaxBytes: e.budget.data, Reserve: e.budget.reserve / 4 * 3})
+	models := model.Config{Window: cfg.Window, MaxError: cfg.MaxError, MemoryBytes: e.budget.fitter, CrossRegion: cfg.CrossRegion}
+	e.shards = shard.New(shard.Config{
+		Schedule: e.schedule, Model: models, PendingBytes: int(e.budget.pending), MostLanes: e.budget.lanes,
+	}, env.Cluster, env.Peer, env.Store, e.segments, e.view)
+	e.merge = merge.New(models, env.Peer)
+	e.spool = spool.New(env.Cluster, env.Store, cfg.Region, cfg.Window)
+	e.shipper = link.NewShipper(e.spool, env.Cluster, env.Network, env.Peer.Credentials(), link.Config{
+		Centers: cfg.Centers, BitsPerSecond: int64(cfg.LinkRate), SpoolLimit: e.spoolLimit(), Detail: e.detail,
+	})
+	leader.ServeReports(env.Peer, func() leader.Report {
+		return leader.Report{
+			Progress: e.shards.Progress(), Clock: env.Now().UnixNano(), Uptime: time.Since(e.started), Refused: e.refused.Load(),
+		}
+	})
+	return e
+}
+
+// Run works until ctx ends, or until something fails that trying again cannot mend.
+func (e *Edge) Run(ctx context.Context) error {
+	g, ctx := errgroup.WithContext(ctx)
+	run := func(fn func(context.Context)) { g.Go(func() error { fn(ctx); return nil }) }
+	g.Go(func() error { return e.view.Follow(ctx, e.env.Cluster) })
+	g.Go(func() error { return e.segments.Run(ctx) })
+	run(e.spool.Run)
+	g.Go(func() error {
+		snap, err := e.view.Await(ctx, func(*cut.Snapshot) bool { return true })
+		if err != nil {
+			return nil // ctx ended
+		}
+		if st := snap.State; st != nil && st.Window != e.schedule.Window {
+			return fmt.Errorf("window is %s, but this region's data is in windows of %s", e.schedule.Window, st.Window)
+		}
+		run(e.shards.Run)
+		run(e.shipper.Run)
+		run(e.watchDisk)
+		leader.Run(ctx, leader.Region{
+			Schedule: e.schedule, Budget: e.budget.link, Voters: len(e.env.Config.Voters), SpoolFull: e.spoolFull,
+			Cluster: e.env.Cluster, Peer: e.env.Peer, View: e.view, Segments: e.segments, Merge: e.merge, Spool: e.spool,
+		})
+		return nil
+	})
+	return g.Wait()
+}

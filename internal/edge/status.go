@@ -1,0 +1,93 @@
+package edge
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"tracefold/internal/leader"
+	"tracefold/internal/link"
+)
+
+// Progress is how a region is doing. It rides in the heartbeat to the center.
+type Progress struct {
+	Leader     string    `json:"leader"`
+	Time       time.Time `json:"time"`        // of the last cut
+	NextWindow time.Time `json:"next_window"` // the first that is not committed
+	Copies     int       `json:"copies"`      // that an acknowledgement waits for
+	Pushback   string    `json:"pushback,omitempty"`
+	Doubts     int       `json:"segments_in_doubt,omitempty"`
+	// SpoolSeconds is how long the spool could go on filling. It is absent until
+	// there is a model to judge by.
+	SpoolSeconds *int64 `json:"spool_seconds_left,omitempty"`
+}
+
+// Status is the answer of an edge's GET /tracefold/v1/status.
+type Status struct {
+	Node         string      `json:"node"`
+	Region       string      `json:"region"`
+	Nodes        []link.Node `json:"nodes"`
+	SpoolBytes   int64       `json:"spool_bytes"`
+	SpoolLimit   int64       `json:"spool_limit_bytes"`
+	SpoolWindows int         `json:"spool_windows"`
+	DiskBytes    int64       `json:"disk_bytes"`
+	DiskBudget   int64       `json:"disk_budget_bytes"`
+	Progress
+}
+
+func (e *Edge) progress() Progress {
+	p := Progress{Copies: min(e.env.Cluster.Size(), 2)}
+	if m, ok := e.env.Cluster.Holder(leader.Role); ok {
+		p.Leader = m.Name
+	}
+	if snap := e.view.Current(); snap.State != nil {
+		p.Time, p.NextWindow = time.Unix(0, snap.Last().Time).UTC(), time.Unix(0, snap.State.Next).UTC()
+		p.Pushback, p.Doubts = snap.Last().Pushback, len(snap.State.Doubts)
+	}
+	if room, perWindow := e.spoolRoom(); perWindow > 0 {
+		p.SpoolSeconds = new(max(room, 0) / perWindow * int64(e.schedule.Window.Seconds()))
+	}
+	return p
+}
+
+func (e *Edge) detail() json.RawMessage {
+	text, _ := json.Marshal(e.progress()) // plain fields
+	return text
+}
+
+// Status returns this node's view of its region.
+func (e *Edge) Status() Status {
+	s := Status{
+		Node: e.env.Config.Name, Region: e.env.Config.Region, Nodes: link.Nodes(e.env.Cluster),
+		SpoolLimit: e.spoolLimit(), DiskBytes: e.diskUsed(), DiskBudget: e.budget.data, Progress: e.progress(),
+	}
+	s.SpoolBytes, s.SpoolWindows = e.spool.Usage()
+	return s
+}
+
+func gauge(name, help string) prometheus.Gauge {
+	return promauto.NewGauge(prometheus.GaugeOpts{Name: "tracefold_" + name, Help: help})
+}
+
+var (
+	pushbackGauge   = gauge("edge_pushback", "1 while the region pushes back.")
+	doubtsGauge     = gauge("edge_segments_in_doubt", "Segments that keep windows incomplete.")
+	lagGauge        = gauge("edge_shard_lag_seconds", "How far this node's shards are behind the cuts.")
+	nextWindowGauge = gauge("edge_next_window_timestamp_seconds", "Start of the first window that is not committed.")
+	diskGauge       = gauge("edge_disk_used_ratio", "Share of this node's disk budget that is in use.")
+	spoolGauge      = gauge("edge_spool_used_ratio", "Share of the region's spool that is in use.")
+	nodesAwayGauge  = gauge("edge_nodes_away", "Members of the region that hold no lease.")
+)
+
+func (e *Edge) publishMetrics() {
+	s := e.Status()
+	pushbackGauge.Set(float64(min(len(s.Pushback), 1)))
+	doubtsGauge.Set(float64(s.Doubts))
+	lagGauge.Set(e.shards.Progress().Lag.Seconds())
+	nextWindowGauge.Set(float64(max(s.NextWindow.Unix(), 0)))
+	diskGauge.Set(float64(s.DiskBytes) / float64(s.DiskBudget))
+	spoolGauge.Set(float64(s.SpoolBytes) / float64(s.SpoolLimit))
+	nodesAwayGauge.Set(float64(e.env.Cluster.Size() - len(e.env.Cluster.Live())))
+}

@@ -1,0 +1,54 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+// StopWithin is how long a stopping node lets open requests finish.
+const StopWithin = 2 * time.Second
+
+// ServeHTTP serves h until ctx ends and open requests have finished.
+func ServeHTTP(ctx context.Context, ln net.Listener, h http.Handler) error {
+	server := &http.Server{Handler: h, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
+	stopped := make(chan struct{})
+	defer context.AfterFunc(ctx, func() {
+		defer close(stopped)
+		ctx, cancel := context.WithTimeout(context.Background(), StopWithin)
+		defer cancel()
+		_ = server.Shutdown(ctx) // Close ends what is left
+		server.Close()
+	})()
+	if err := server.Serve(ln); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	<-stopped
+	return nil
+}
+
+// Routes returns what every node serves about itself: /healthz and /readyz to
+// anyone, and /metrics and /debug/pprof/ to those whom the guard admits. ready
+// says why the node cannot serve, or returns nil.
+func (e Env) Routes(ready func(context.Context) error) *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
+		if err := ready(r.Context()); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = io.WriteString(w, "ok\n")
+	})
+	guard := e.Guard()
+	mux.Handle("GET /metrics", guard.Handler(promhttp.Handler()))
+	mux.Handle("GET /debug/pprof/", guard.Handler(http.HandlerFunc(pprof.Index)))
+	mux.Handle("GET /debug/pprof/profile", guard.Handler(http.HandlerFunc(pprof.Profile)))
+	return mux
+}

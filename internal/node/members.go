@@ -1,0 +1,66 @@
+package node
+
+import (
+	"context"
+	"errors"
+
+	"tracefold/internal/config"
+	"tracefold/internal/peer"
+)
+
+const (
+	drainPath  = "/node/drain"
+	forgetPath = "/node/forget"
+	holderPath = "/node/holder"
+)
+
+type drainRequest struct {
+	Name     string `json:"name"`
+	Draining bool   `json:"draining"`
+}
+
+func (e Env) serveMembers() {
+	peer.HandleJSON(e.Peer, drainPath, func(ctx context.Context, r drainRequest) (struct{}, error) {
+		return struct{}{}, e.Cluster.SetDraining(ctx, r.Name, r.Draining)
+	})
+	peer.HandleJSON(e.Peer, forgetPath, func(ctx context.Context, name string) (struct{}, error) {
+		return struct{}{}, e.Cluster.Forget(ctx, name)
+	})
+	peer.HandleJSON(e.Peer, holderPath, func(_ context.Context, role string) (string, error) {
+		m, ok := e.Cluster.Holder(role)
+		if !ok {
+			return "", errors.New("no node is the " + role + " at the moment")
+		}
+		return m.Addr, nil
+	})
+}
+
+// Remote gives commands to a group through one of its running nodes, with that
+// node's own certificate. So only who can read a node's key can give them.
+type Remote struct {
+	Peer *peer.Node
+	addr string
+}
+
+// Dial returns the remote of the node that cfg configures.
+func Dial(cfg config.Node) (Remote, error) {
+	creds, err := credentials(cfg)
+	return Remote{peer.New(peer.TCP, creds), cfg.Peer}, err
+}
+
+// Drain moves partitions and copies off a member, or lets them return.
+func (r Remote) Drain(ctx context.Context, name string, draining bool) error {
+	_, err := peer.CallJSON[drainRequest, struct{}](ctx, r.Peer, r.addr, drainPath, drainRequest{name, draining})
+	return err
+}
+
+// Forget declares a member that is away to be gone with its disk.
+func (r Remote) Forget(ctx context.Context, name string) error {
+	_, err := peer.CallJSON[string, struct{}](ctx, r.Peer, r.addr, forgetPath, name)
+	return err
+}
+
+// Holder returns the peer address of the node that has a role.
+func (r Remote) Holder(ctx context.Context, role string) (string, error) {
+	return peer.CallJSON[string, string](ctx, r.Peer, r.addr, holderPath, role)
+}

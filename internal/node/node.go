@@ -1,0 +1,166 @@
+// Package node is what an edge and a center have in common: joining their group,
+// its store, their public listeners, and the operator's commands on members.
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"golang.org/x/sync/errgroup"
+
+	"tracefold/internal/access"
+	"tracefold/internal/config"
+	"tracefold/internal/coord"
+	"tracefold/internal/peer"
+	"tracefold/internal/pki"
+	"tracefold/internal/store"
+	"tracefold/internal/vfs"
+)
+
+// Env is a node that has joined its group. A simulation can fill it with fakes.
+type Env struct {
+	Config  config.Node // with DiskBytes and MemoryBytes set
+	FS      vfs.FS
+	Network peer.Network
+	Peer    *peer.Node
+	Cluster *coord.Cluster
+	Store   *store.Store     // running
+	Now     func() time.Time // the machine's clock, which may be wrong
+}
+
+// Run joins the group of cfg and runs serve until ctx ends or serve fails. If
+// the node has to join again, serve is stopped and run anew.
+func Run(ctx context.Context, cfg config.Node, serve func(context.Context, Env) error) error {
+	creds, err := credentials(cfg)
+	if err != nil {
+		return err
+	}
+	env := Env{Config: cfg, FS: vfs.OS(cfg.DataDir), Network: peer.TCP, Now: time.Now}
+	if err := env.size(); err != nil {
+		return err
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(int64(env.Config.MemoryBytes) / 8 * 7) // the rest is for what Go does not count
+	}
+	for {
+		env.Peer = peer.New(env.Network, creds)
+		err := env.join(ctx, serve)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if !errors.Is(err, coord.ErrRejoin) {
+			return err
+		}
+		slog.Warn("Joining the group again", "reason", err)
+		time.Sleep(time.Second) // for the ports to close
+	}
+}
+
+func credentials(cfg config.Node) (*pki.Credentials, error) {
+	creds, err := pki.Load(cfg.TLS.CA, cfg.TLS.Cert, cfg.TLS.Key)
+	if err != nil {
+		return nil, err
+	}
+	if id := creds.Identity(); !id.SameGroup(pki.Identity{Role: cfg.Role, Region: cfg.Region}) {
+		return nil, fmt.Errorf("%s is the certificate of %s, which does not match this node's role and region", cfg.TLS.Cert, id)
+	}
+	return creds, nil
+}
+
+// size fills in the budgets that the configuration leaves to the machine.
+func (e *Env) size() error {
+	if err := e.FS.MkdirAll("."); err != nil {
+		return err
+	}
+	_, disk, err := e.FS.Space()
+	if err != nil {
+		return err
+	}
+	memory, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	if err != nil {
+		return err
+	}
+	const perCore, most = 2 << 30, 16 << 30
+	c := &e.Config
+	c.DiskBytes = cmp.Or(c.DiskBytes, config.Bytes(disk))
+	c.MemoryBytes = cmp.Or(c.MemoryBytes, min(config.Bytes(memory/2), config.Bytes(runtime.GOMAXPROCS(0))*perCore, most))
+	return nil
+}
+
+func (e Env) join(ctx context.Context, serve func(context.Context, Env) error) error {
+	// The peer port outlives the membership, so that a stopping node can give up its lease.
+	serving, hangUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer hangUp()
+	cfg := e.Config
+	if err := e.Peer.Start(serving, cfg.Peer); err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	group := coord.Config{Name: cfg.Name, Zone: cfg.Zone, Dir: cfg.DataDir, Addr: cfg.Peer, Peer: e.Peer}
+	for _, v := range cfg.Voters {
+		group.Voters = append(group.Voters, coord.Voter{Name: v.Name, Addr: v.Peer, RaftAddr: v.Raft})
+	}
+	var err error
+	if e.Cluster, err = coord.Start(ctx, group); err != nil {
+		return err
+	}
+	slog.Info("Joined the group", "id", e.Cluster.Self().ID)
+	err = e.Serve(serve)
+	stop()
+	return errors.Join(e.Cluster.Wait(), err)
+}
+
+// Serve starts the store of an Env that has everything else, and runs serve
+// until it fails or the node leaves its group.
+func (e Env) Serve(serve func(context.Context, Env) error) error {
+	e.Store = store.New(e.FS, e.Cluster, e.Peer)
+	e.serveMembers()
+	g, ctx := errgroup.WithContext(e.Cluster.Context())
+	g.Go(func() error { return e.Store.Run(ctx) })
+	g.Go(func() error { return serve(ctx, e) })
+	if err := g.Wait(); e.Cluster.Context().Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// TLS returns the settings of the public listeners, or nil if they are plain.
+func (e Env) TLS(protocols ...string) *tls.Config {
+	if !e.Config.TLS.Serve {
+		return nil
+	}
+	return e.Peer.Credentials().ServerTLS(nil, protocols...)
+}
+
+// Listen opens a public HTTP listener.
+func (e Env) Listen(addr string) (net.Listener, error) {
+	ln, err := e.Network.Listen(addr)
+	if settings := e.TLS("http/1.1"); err == nil && settings != nil {
+		ln = tls.NewListener(ln, settings)
+	}
+	return ln, err
+}
+
+// Guard returns who may use the public listeners. config.Node.Check has made
+// sure that it admits everyone only on loopback.
+func (e Env) Guard() access.Guard {
+	g := access.Guard{Token: e.Config.Token}
+	if e.Config.TLS.Serve {
+		g.Roles = []string{pki.Operator}
+		if e.Config.Role == pki.Edge {
+			g.Roles = append(g.Roles, access.Sender)
+		}
+	}
+	return g
+}
