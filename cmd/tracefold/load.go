@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -72,6 +73,7 @@ func (c *loadCmd) Run(ctx context.Context) error {
 		defer f.Close()
 		cfg.Record = f
 	}
+	debug.SetGCPercent(200) // a load generator is short of CPU before it is short of memory
 	report, err := load.Run(ctx, cfg)
 	if err != nil {
 		return err

@@ -20,8 +20,8 @@ import (
 	"tracefold/internal/workload"
 )
 
-// gzipLevel gives about the sizes of the standard library's default, which real senders use, in a third of the time.
-const gzipLevel = 5
+// gzipLevel gives 7% more bytes than the standard library's default, which real senders use, in a third of the time.
+const gzipLevel = 3
 
 // request is ready to send, and collects what is recorded of it.
 type request struct {

@@ -66,7 +66,8 @@ func dial(cfg *Config, addresses Node) (*node, error) {
 		grpc.WithConnectParams(grpc.ConnectParams{MinConnectTimeout: attemptTimeout,
 			Backoff: backoff.Config{BaseDelay: 200 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second}})}
 	if !cfg.NoGzip {
-		options = append(options, grpc.WithCompressor(alreadyGzipped{})) //nolint:staticcheck // its replacement is global, and would reach an edge in the same binary
+		//nolint:staticcheck // their replacement is global, and would reach an edge in the same binary
+		options = append(options, grpc.WithCompressor(alreadyGzipped{}), grpc.WithDecompressor(grpc.NewGZIPDecompressor()))
 	}
 	for range connections {
 		conn, err := grpc.NewClient("passthrough:///"+addresses.GRPC, options...)
