@@ -19,7 +19,9 @@ type (
 		Region     string    `json:"region"`
 		Start      time.Time `json:"start"`
 		State      string    `json:"state"`
-		Coarsened  []flagged `json:"coarsened"`
+		Spans      int64     `json:"spans"`
+		Coarsened  bool      `json:"coarsened"`
+		Flagged    []flagged `json:"coarsened_services"`
 		Incomplete []string  `json:"incomplete"`
 		AppliedAt  time.Time `json:"applied_at"`
 	}

@@ -29,16 +29,20 @@ func (c *checker) checkOperations(ctx context.Context, start int64) error {
 	if err := c.getJSON(ctx, "operations", between(start, start+c.want.length), &answer); err != nil {
 		return err
 	}
-	rows := make(map[key]row, len(answer.Operations))
+	rows, total := make(map[key]row, len(answer.Operations)), int64(0)
 	for _, o := range answer.Operations {
 		k := key{o.Service, o.Name}
 		if _, twice := rows[k]; twice || o.Region != c.region {
 			c.judge(Counts, false, "%s: %v is listed twice, or for region %q", c.place(start), k, o.Region)
 		}
-		rows[k] = row{o.Count, o.Errors, o.P50, o.P99}
+		rows[k], total = row{o.Count, o.Errors, o.P50, o.P99}, total+o.Count
 		if d := c.want.drifts[o.Service]; d != nil {
 			d.counted += o.Count
 		}
+	}
+	// The list is older than this answer, and other senders' late spans may have come since.
+	if w := c.find(start); w != nil && !c.OtherSenders {
+		c.judge(Counts, w.Spans == total, "%s: the list of windows says %d spans, and its operations add up to %d", c.place(start), w.Spans, total)
 	}
 	c.compare(start, view{Counts, Percentiles, &c.QueryError, rows, ""})
 	return nil

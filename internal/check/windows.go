@@ -111,9 +111,9 @@ func (c *checker) checkState(start int64) bool {
 	if len(w.Incomplete) > 0 {
 		c.note("%s is marked incomplete: %s", place, strings.Join(w.Incomplete, "; "))
 	}
-	if len(w.Coarsened) > 0 {
+	if w.Coarsened && c.judge(Percentiles, len(w.Flagged) > 0, "%s is coarsened, but does not say for which services", place) {
 		c.Coarsened++
-		what := fmt.Sprintf("%s is coarsened for %d services, such as %s", place, len(w.Coarsened), w.Coarsened[0].Service)
+		what := fmt.Sprintf("%s is coarsened for %d services, such as %s", place, len(w.Flagged), w.Flagged[0].Service)
 		if c.judge(Percentiles, !c.DenyCoarsened, "%s", what) {
 			c.note("%s", what)
 		}
@@ -159,8 +159,8 @@ func (c *checker) checkAge() {
 // coarsened returns the services that a window flags, with the error that it declares for each.
 func (c *checker) coarsened(start int64) map[string]float64 {
 	services := map[string]float64{}
-	if w := c.find(start); w != nil {
-		for _, f := range w.Coarsened {
+	if w := c.find(start); w != nil && w.Coarsened {
+		for _, f := range w.Flagged {
 			services[f.Service] = max(services[f.Service], f.Error)
 		}
 	}

@@ -274,16 +274,22 @@ func (b *builder) call(s *service) call {
 		b.publish(s, &c)
 	case b.chance(0.5):
 		c.op = b.query(s)
-	case b.chance(0.5):
-		c.op = b.op(s, b.word([]string{"GET", "MGET", "HGETALL"})+" "+s.noun+"-cache", classCache, s.noun)
-		if b.chance(0.4) {
-			c.onMiss = &call{op: b.query(s), chance: 1, repeat: 1, fatal: true}
-		}
 	default:
-		c.op, c.retry = b.internal(s), false
+		b.cacheOrStep(s, &c)
 	}
 	b.vary(&c)
 	return c
+}
+
+func (b *builder) cacheOrStep(s *service, c *call) {
+	if !b.chance(0.5) {
+		c.op, c.retry = b.internal(s), false
+		return
+	}
+	c.op = b.op(s, b.word([]string{"GET", "MGET", "HGETALL"})+" "+s.noun+"-cache", classCache, s.noun)
+	if b.chance(0.4) {
+		c.onMiss = &call{op: b.query(s), chance: 1, repeat: 1, fatal: true}
+	}
 }
 
 // vary makes some calls optional or repeated, which is where new shapes come from.

@@ -1,0 +1,149 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+)
+
+type regionCmd struct {
+	Edges          int           `default:"3" help:"Edge nodes in the region."`
+	Protocol       string        `default:"grpc" enum:"grpc,http,json" help:"grpc, http or json."`
+	Grace          time.Duration `default:"20s" help:"How long after its end a window is sealed."`
+	Link           string        `default:"20mbit" help:"The link's rate."`
+	AllowCoarsened bool          `help:"Count a run with coarsened windows, as the blow-up variants and slow links need."`
+}
+
+// warmUp is the least time between the start of the load and the first measured window.
+const warmUp = 12 * time.Second
+
+func (c *regionCmd) Run(ctx context.Context, o *options) error {
+	var edges []int
+	var center string
+	manifest := o.path("cluster/cluster.json")
+	cluster, err := start(ctx, command(ctx, o.Binary, "cluster", "up", "--dir", o.path("cluster"), "--regions", 1, "--edges", c.Edges, "--centers", 1,
+		"--window", o.Window, "--grace", c.Grace, "--link", c.Link), func() bool {
+		edges, center = readCluster(manifest)
+		return center != ""
+	})
+	if err != nil {
+		return err
+	}
+	defer cluster.stop()
+
+	// The measured time starts between two seals, so it holds one seal of a full window for each window's worth of spans.
+	length := int64(o.Window / time.Second)
+	firstWindow := time.Unix((time.Now().Add(warmUp).Unix()/length+1)*length, 0)
+	from := firstWindow.Add(c.Grace + o.Window/2).Truncate(time.Second)
+	record := o.path("load.record")
+	m, err := o.drive(ctx, edges, from, from.Add(o.measured()), "--cluster", manifest, "--protocol", c.Protocol, "--record", record)
+	if err != nil {
+		return err
+	}
+	result, err := c.check(ctx, o, center, record)
+	if err != nil {
+		return err
+	}
+	mean, largest, err := modelBytes(ctx, center, firstWindow, firstWindow.Add(o.measured()))
+	if err != nil {
+		return err
+	}
+	used, err := usageOf(edges)
+	if err != nil {
+		return err
+	}
+	fmt.Print(result)
+	fmt.Printf("region: %d edges, %s\n", c.Edges, c.Protocol)
+	fmt.Printf("model bytes per window: %d (largest %d)\n", mean, largest)
+	fmt.Printf("worst data age: %.1f s\n", result.WorstAge.Seconds())
+	if err = o.report(m, "edge", used.peakMemory); !result.Passed {
+		err = errors.Join(errors.New("the check failed, so this run does not count"), err)
+	}
+	return err
+}
+
+// readCluster returns the edges' process ids and a center's URL, or nothing if the file is not there yet.
+func readCluster(path string) (edges []int, center string) {
+	var file struct {
+		Nodes []struct {
+			Role, HTTP string
+			PID        int
+		}
+	}
+	if data, err := os.ReadFile(path); err != nil || json.Unmarshal(data, &file) != nil {
+		return nil, ""
+	}
+	for _, n := range file.Nodes {
+		switch n.Role {
+		case "edge":
+			edges = append(edges, n.PID)
+		case "center":
+			center = "http://" + n.HTTP
+		}
+	}
+	return edges, center
+}
+
+// checked is the output of `tracefold check --json`.
+type checked struct {
+	Passed   bool
+	WorstAge time.Duration `json:"worst_age_ns"`
+	Verdicts []struct {
+		Name             string
+		Compared, Failed int64
+		Examples         []string
+	}
+}
+
+func (c checked) String() string {
+	var w strings.Builder
+	for _, v := range c.Verdicts {
+		fmt.Fprintf(&w, "check: %s: %d wrong of %d\n", v.Name, v.Failed, v.Compared)
+		for _, example := range v.Examples {
+			fmt.Fprintf(&w, "    %s\n", example)
+		}
+	}
+	return w.String()
+}
+
+// check holds the answers to the fidelity gate of 1.1%. Data age is a figure here, and fails only at 180 s.
+func (c *regionCmd) check(ctx context.Context, o *options, center, record string) (result checked, err error) {
+	cmd := command(ctx, o.Binary, "check", "--center", center, "--window", o.Window, "--grace", c.Grace, "--max-error", 0.011, "--max-age", "180s",
+		fmt.Sprint("--deny-coarsened=", !c.AllowCoarsened), "--json", record)
+	cmd.Stdout = nil
+	out, failure := cmd.Output()
+	if err := json.Unmarshal(out, &result); err != nil {
+		return result, fmt.Errorf("the check gave no result: %w", errors.Join(failure, err))
+	}
+	return result, nil
+}
+
+func modelBytes(ctx context.Context, center string, from, to time.Time) (mean, largest int64, err error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s/tracefold/v1/windows?from=%d&to=%d", center, from.Unix(), to.Unix()), nil)
+	if err != nil {
+		return 0, 0, err
+	}
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return 0, 0, err
+	}
+	defer resp.Body.Close()
+	var answer struct {
+		Windows []struct {
+			Bytes int64 `json:"model_bytes"`
+		}
+	}
+	if err := json.NewDecoder(resp.Body).Decode(&answer); err != nil || len(answer.Windows) == 0 {
+		return 0, 0, errors.Join(fmt.Errorf("the center lists no window (%s)", resp.Status), err)
+	}
+	var sum int64
+	for _, w := range answer.Windows {
+		sum, largest = sum+w.Bytes, max(largest, w.Bytes)
+	}
+	return sum / int64(len(answer.Windows)), largest, nil
+}
