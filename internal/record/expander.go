@@ -20,11 +20,23 @@ func NewExpander(dropKeys []string) *Expander {
 // Spans passes on each span of a protobuf request: those of one trace in their
 // order, the traces in any. fn may keep a copy of the span, with its Attrs.
 func (x *Expander) Spans(request []byte, fn func(span.TraceID, *span.Span)) error {
+	var s span.Span
+	var attrs []span.Attr
+	return x.Records(request, func(trace span.TraceID, _ int64, dict *Dict, rec []byte) {
+		if cap(attrs)-len(attrs) < 64 {
+			attrs = make([]span.Attr, 0, 1024)
+		}
+		attrs = dict.Span(rec, &s, attrs)
+		fn(trace, &s)
+	})
+}
+
+// Records is Spans with each span left compact, as Decoder.Decode passes it on.
+func (x *Expander) Records(request []byte, fn func(trace span.TraceID, end int64, dict *Dict, rec []byte)) error {
 	b, err := x.parser.Traces(request)
 	if err != nil {
 		return err
 	}
-	attrs := make([]span.Attr, 0, len(b.attrs))
 	x.frame = x.encoder.Append(x.frame[:0], b, false)
 	b.Release()
 	r, err := Split(func(yield func([]byte, error) bool) { yield(x.frame, nil) })
@@ -32,9 +44,5 @@ func (x *Expander) Spans(request []byte, fn func(span.TraceID, *span.Span)) erro
 		return err
 	}
 	x.slice = r.Append(x.slice[:0], AllPartitions(), nil)
-	var s span.Span
-	return x.decoder.Decode(x.slice, func(trace span.TraceID, _ int64, dict *Dict, rec []byte) {
-		attrs = dict.Span(rec, &s, attrs)
-		fn(trace, &s)
-	}, nil)
+	return x.decoder.Decode(x.slice, fn, nil)
 }

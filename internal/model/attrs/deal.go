@@ -1,0 +1,339 @@
+package attrs
+
+import (
+	"slices"
+
+	"tracefold/internal/span"
+)
+
+// Target is one regenerated span that needs attributes.
+type Target struct {
+	Span   *span.Span // with its operation, status and times; Deal sets Attrs and Resource
+	Table  *Table     // of the span's service, in the model that it comes from
+	Parent int32      // the parent's place among the targets, before this one; or -1
+	Op     int32      // the number that Merger.Add's index gave its operation
+}
+
+// Dealer deals values to regenerated spans. It holds on to every Table that it
+// sees. It is not safe for concurrent use.
+type Dealer struct {
+	exact  bool
+	tables map[*Table]*tableState
+	rng    rng
+	groups uint64 // dealt so far
+
+	spans []dealtSpan
+	slots []slot
+	attrs []span.Attr
+}
+
+// NewDealer returns a Dealer. An exact one uses values up, so that once it has
+// dealt to each span of a model, each value came as often as it was counted. Any
+// other draws in proportion, so a trace's values depend on nothing but the trace
+// and its seed.
+func NewDealer(exact bool) *Dealer { return &Dealer{exact: exact, tables: map[*Table]*tableState{}} }
+
+// tableState is what is left of a table.
+type tableState struct {
+	*Table
+	keys      []*keyState
+	plans     []*plan // by class; the last is for spans of no class
+	resources []*span.Resource
+}
+
+// plan is how to deal to a class.
+type plan struct {
+	fixed []span.Attr // that all its spans have, and nothing follows or has rules for
+	steps []step      // the other keys that it may have
+}
+
+type step struct {
+	*hand
+	hash  uint64 // of the key's name
+	given int    // the step whose value the rules lead from; or -1, and it is:
+	from  uint32
+}
+
+type dealtSpan struct {
+	table *tableState
+	plan  *plan
+	slots int32 // the slot of its first step
+	cell  uint16
+}
+
+// slot is one step of one span. Slots that are to have one value form a group,
+// which is listed from its top slot through next.
+type slot struct {
+	step          *step
+	up, top, next int32 // the slot that it follows, or -1; its group's top; the next of the group, or 0
+	value         uint32
+	wish          uint64 // at a top: the hash of the group's value
+	cell          uint16
+	wishes        bool
+}
+
+var noResource = span.NewResource(nil)
+
+func newTableState(t *Table) *tableState {
+	s := &tableState{Table: t, plans: make([]*plan, len(t.classes)+1), resources: make([]*span.Resource, len(t.resources))}
+	for number := range t.keys {
+		k := &keyState{key: &t.keys[number], hashes: make([]uint64, t.keys[number].size)}
+		for v := range k.hashes {
+			if number == resourceKey {
+				s.resources[v] = t.resource(v)
+				k.hashes[v] = s.resources[v].Hash
+			} else if v != absent {
+				k.hash, k.hashes[v] = k.pairs[v].KeyHash, k.pairs[v].Hash
+			}
+		}
+		if len(k.causes) > 0 {
+			k.setCauses(t, number)
+		}
+		s.keys = append(s.keys, k)
+	}
+	return s
+}
+
+func (t *Table) resource(v int) *span.Resource {
+	var pairs []*span.Pair
+	for m, value := range t.resources[v] {
+		if value != absent {
+			pairs = append(pairs, t.members[m].pairs[value])
+		}
+	}
+	return span.NewResource(pairs)
+}
+
+// plan returns the plan of a class. A class that the table lacks, as it may in
+// a flagged service, gets a resource alone.
+func (s *tableState) plan(id classID) *plan {
+	c, found := slices.BinarySearchFunc(s.classes, id, func(c class, id classID) int { return c.compare(id) })
+	if !found {
+		c = len(s.classes)
+	}
+	if s.plans[c] != nil {
+		return s.plans[c]
+	}
+	p := &plan{}
+	s.plans[c] = p
+	if !found {
+		if len(s.keys) > 0 && len(s.classes) > 0 {
+			p.steps = []step{{hand: s.keys[resourceKey].newHand(s.pile(&s.Table.keys[resourceKey], 0)), given: -1}}
+		}
+		return p
+	}
+	stepOf := make([]int, len(s.keys))
+	for number, k := range s.keys {
+		stepOf[number] = -1
+		pile := s.pile(k.key, c)
+		switch {
+		case number != resourceKey && pile.lacksKey():
+		case number != resourceKey && len(pile) == 1 && !k.follows():
+			p.fixed = append(p.fixed, span.Attr{Pair: k.pairs[pile[0].value]})
+		default:
+			st := step{hand: k.hand(c, id.status), hash: k.hash, given: -1}
+			if k.rules != nil {
+				st.given, st.from = stepOf[k.given], s.pile(s.keys[k.given].key, c)[0].value
+			}
+			stepOf[number], p.steps = len(p.steps), append(p.steps, st)
+		}
+	}
+	return p
+}
+
+// Deal deals to one trace. Attrs is valid until the next call; what it points
+// to, and Resource, may be kept. A placeholder is an Opaque pair.
+func (d *Dealer) Deal(trace []Target, seed uint64) {
+	d.rng, d.spans, d.slots = rng(mix(seed)), d.spans[:0], d.slots[:0]
+	size := 0
+	var table *tableState
+	for i, t := range trace {
+		if i == 0 || t.Table != trace[i-1].Table {
+			table = d.state(t.Table)
+		}
+		cell := cellOf(t.Span)
+		s := dealtSpan{table, table.plan(classID{t.Op, int32(cell & failedBit)}), int32(len(d.slots)), cell}
+		d.spans = append(d.spans, s)
+		for j := range s.plan.steps {
+			d.addSlot(trace, i, &s.plan.steps[j])
+		}
+		size += len(s.plan.fixed) + len(s.plan.steps)
+	}
+	attrs := slices.Grow(d.attrs[:0], size)
+	for i, s := range d.spans {
+		first := len(attrs)
+		attrs = append(attrs, s.plan.fixed...)
+		trace[i].Span.Resource = noResource
+		for j := range s.plan.steps {
+			switch value := d.fill(s.slots+int32(j), s.slots); {
+			case j == resourceKey:
+				trace[i].Span.Resource = s.table.resources[value]
+			case value != absent:
+				attrs = append(attrs, span.Attr{Pair: s.plan.steps[j].key.pairs[value]})
+			}
+		}
+		trace[i].Span.Attrs = attrs[first:len(attrs):len(attrs)]
+	}
+	d.attrs = attrs
+}
+
+var noTable = &Table{}
+
+func (d *Dealer) state(t *Table) *tableState {
+	if t == nil {
+		t = noTable
+	}
+	s := d.tables[t]
+	if s == nil {
+		s = newTableState(t)
+		d.tables[t] = s
+	}
+	return s
+}
+
+// addSlot adds a slot for a step of span i, and joins it to the group of the ancestor that it follows.
+func (d *Dealer) addSlot(trace []Target, i int, st *step) {
+	at := int32(len(d.slots))
+	d.slots = append(d.slots, slot{step: st, up: -1, top: at, cell: d.spans[i].cell})
+	if !st.key.follows() {
+		return
+	}
+	s := &d.slots[at]
+	for up, n := trace[i].Parent, 0; up >= 0 && n < maxAncestors; up, n = trace[up].Parent, n+1 {
+		theirs := &d.spans[up]
+		j := slices.IndexFunc(theirs.plan.steps, func(other step) bool { return other.hash == st.hash })
+		fixed := -1
+		if j < 0 {
+			if fixed = slices.IndexFunc(theirs.plan.fixed, func(a span.Attr) bool { return a.KeyHash == st.hash }); fixed < 0 {
+				continue
+			}
+		}
+		level := st.key.follow[otherService]
+		if sameOwner(&trace[up], &trace[i]) {
+			level = st.key.follow[sameService]
+		}
+		switch {
+		case level < always && d.rng.below(always) >= uint32(level):
+		case j < 0:
+			s.wish, s.wishes = theirs.plan.fixed[fixed].Hash, true
+		default:
+			s.up = theirs.slots + int32(j)
+			s.top = d.slots[s.up].top
+			s.next, d.slots[s.top].next = d.slots[s.top].next, at
+		}
+		return
+	}
+}
+
+// sameOwner reports whether two spans are of one service, though maybe of two models.
+func sameOwner(a, b *Target) bool {
+	return a.Table == b.Table || a.Span.Op.ServiceHash == b.Span.Op.ServiceHash
+}
+
+// fill deals to a slot, whose span's slots start at first.
+func (d *Dealer) fill(at, first int32) uint32 {
+	s := &d.slots[at]
+	h := s.step.hand
+	if s.top == at && s.next != 0 && !s.wishes && h.key.rules == nil {
+		d.chooseWish(s)
+	}
+	var p pick
+	var room uint32
+	if len(h.pile) == 1 {
+		s.value = h.pile[0].value
+	} else {
+		if top := &d.slots[s.top]; top.wishes {
+			p, room = s.seek(top.wish)
+		}
+		if room == 0 && s.up >= 0 {
+			p, room = s.seek(d.slots[s.up].hash())
+		}
+		if room == 0 && h.key.rules != nil {
+			p, room = d.byRule(s, first)
+		}
+		if room == 0 {
+			p = h.peek(s.cell, &d.rng)
+		}
+		if s.value = p.value; d.exact {
+			h.take(p, s.cell)
+		}
+	}
+	return s.value
+}
+
+func (s *slot) hash() uint64 { return s.step.key.hashes[s.value] }
+
+func (s *slot) seek(hash uint64) (pick, uint32) {
+	value, ok := s.step.key.valueOf(hash)
+	if !ok {
+		return pick{}, 0
+	}
+	return s.step.seek(value, s.cell)
+}
+
+func (d *Dealer) byRule(s *slot, first int32) (p pick, room uint32) {
+	from := s.step.from
+	if s.step.given >= 0 {
+		from = d.slots[first+int32(s.step.given)].value
+	}
+	rule := s.step.key.rules[from]
+	for try := 0; try < min(len(rule), 4) && room == 0; try++ {
+		p, room = s.step.seek(rule.draw(&d.rng), s.cell)
+	}
+	return p, room
+}
+
+const (
+	// plenty is a number of spans among which any value of a trace is likely to be left.
+	plenty = 4096
+	// wishTries is how many values a group tries, when its spans have few left.
+	wishTries = 8
+)
+
+// chooseWish chooses the value of a group. The span with the fewest cards left
+// draws it, because the others are the likelier to have the same value.
+func (d *Dealer) chooseWish(top *slot) {
+	d.groups++
+	leader, least, size := top, ^uint32(0), uint32(0)
+	for s := top; ; s = &d.slots[s.next] {
+		h := s.step.hand
+		if n := h.scarcity(s.cell); n < least {
+			leader, least = s, n
+		}
+		if h.group != d.groups {
+			h.group, h.needed = d.groups, 0
+		}
+		h.needed++
+		if size++; s.next == 0 {
+			break
+		}
+	}
+	var best float32 = -1
+	for range wishTries {
+		wish := leader.step.key.hashes[leader.step.peek(leader.cell, &d.rng).value]
+		served := float32(size)
+		if d.exact && least < plenty {
+			served = d.served(top, wish)
+		}
+		if served > best {
+			top.wish, top.wishes, best = wish, true, served
+		}
+		if served == float32(size) {
+			return
+		}
+	}
+}
+
+// served is about how many spans of a group can have a value.
+func (d *Dealer) served(top *slot, wish uint64) (n float32) {
+	for s := top; ; s = &d.slots[s.next] {
+		if h := s.step.hand; h.left >= plenty && len(h.stakes) == 0 {
+			n++
+		} else if _, room := s.seek(wish); room > 0 {
+			n += float32(min(h.needed, room)) / float32(h.needed)
+		}
+		if s.next == 0 {
+			return n
+		}
+	}
+}

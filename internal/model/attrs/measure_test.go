@@ -1,0 +1,164 @@
+package attrs
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"tracefold/internal/span"
+	"tracefold/internal/workload"
+)
+
+var (
+	rateFlag = flag.Float64("rate", 20_000, "spans a second in the benchmarks' minute")
+	seedFlag = flag.Uint64("seed", 1, "of the benchmarks' workload")
+)
+
+var minute = time.Date(2026, 3, 1, 12, 0, 0, 0, time.UTC)
+
+func generate(cfg workload.Config) (*workload.Generator, []trace) {
+	g := workload.New(cfg)
+	var traces []trace
+	for t := range g.Traces(0, minute, minute.Add(time.Minute)) {
+		traces = append(traces, t.Clone().Spans)
+	}
+	return g, traces
+}
+
+// BenchmarkFidelity deals to the real trees of the incident workload, and prints how well that went.
+func BenchmarkFidelity(b *testing.B) {
+	g, real := generate(workload.Config{Seed: *seedFlag, SpansPerSecond: *rateFlag, Variant: workload.Incident})
+	for b.Loop() {
+		f := fit(b, real, fitOptions{shards: 3})
+		dealt := f.deal(real, true)
+		fmt.Println("bytes", f.bytes(), "worst distance", slices.Max(slices.Collect(maps.Values(countValues(real).distances(countValues(dealt))))))
+		for _, key := range []string{"tenant.id", "client.platform", "thread.name", "k8s.pod.name"} {
+			local := key == "thread.name" || key == "k8s.pod.name"
+			fmt.Printf("%s is the parent's: %.3f, really %.3f\n", key, agreement(dealt, key, local), agreement(real, key, local))
+		}
+		for _, keys := range [][2]string{{"tenant.id", "tenant.plan"}, {"client.platform", "user_agent.original"}, {"otel.status_description", "exception.type"}} {
+			fmt.Printf("possible pairs of %v: %.3f\n", keys, possible(real, dealt, pairOf(keys[0], keys[1])))
+		}
+		for _, key := range []string{"http.route", "server.address", "db.query.text"} {
+			fmt.Printf("possible pairs of the operation and %s: %.3f\n", key, possible(real, dealt, func(s *span.Span) [2]string {
+				return [2]string{s.Op.Service + s.Op.Name, valueOf(s, key)}
+			}))
+		}
+		for _, c := range g.Causes() {
+			for _, q := range []float64{0.5, 0.99} {
+				has := func(s *span.Span) bool { return s.Op.Service == c.Service && valueOf(s, c.Key) == c.Value }
+				wantRate, want := outcome(real, q, has)
+				gotRate, got := outcome(dealt, q, has)
+				fmt.Printf("%v: errors %.4f, really %.4f; quantile %v off by %.3f\n", c, gotRate, wantRate, q, got/want-1)
+			}
+			compared := NewComparison()
+			compared.Add(f.tables[c.Service], nil)
+			for _, findings := range [][]Finding{compared.Failing(), compared.Slow()} {
+				for _, f := range findings[:min(len(findings), 4)] {
+					fmt.Printf("    %+v\n", f)
+				}
+				fmt.Println()
+			}
+		}
+	}
+}
+
+// BenchmarkMinute takes a minute of the reference workload through each step on one shard.
+func BenchmarkMinute(b *testing.B) {
+	g := workload.New(workload.Config{Seed: *seedFlag, SpansPerSecond: *rateFlag})
+	var spans float64
+	// each times fn on every trace, leaving out the time to make it.
+	each := func(prepare func(trace) func()) (spent time.Duration) {
+		spans = 0
+		for t := range g.Traces(0, minute, minute.Add(time.Minute)) {
+			fn := prepare(t.Spans)
+			start := time.Now()
+			fn()
+			spent += time.Since(start)
+			spans += float64(len(t.Spans))
+		}
+		return spent
+	}
+	report := func(step string, d time.Duration) { b.ReportMetric(float64(d)/spans, step+"-ns/span") }
+	for b.Loop() {
+		fitter, f := NewFitter(1<<30), &fitted{tables: map[string]*Table{}, ops: map[uint64]int{}, usage: map[string]float64{}}
+		ops := map[uint64]*span.Op{}
+		report("fit", each(func(t trace) func() {
+			for _, s := range t {
+				ops[s.Op.Hash] = s.Op
+			}
+			n := nodes(t)
+			return func() { fitter.Add(n) }
+		}))
+		b.ReportMetric(float64(fitter.Bytes())/1e6, "fit-MB")
+		var services []*span.Op
+		for _, op := range slices.SortedFunc(maps.Values(ops), compareOps) {
+			if len(services) == 0 || services[len(services)-1].Service != op.Service {
+				services = append(services, op)
+			}
+		}
+		numberOps(ops, f.ops)
+		start, partial := time.Now(), 0
+		parts := make([][]byte, len(services))
+		for i, s := range services {
+			parts[i] = fitter.AppendPartial(nil, s.ServiceHash)
+			partial += len(parts[i])
+		}
+		report("seal", time.Since(start))
+		b.ReportMetric(float64(partial)/1e6, "partial-MB")
+		var sizes [Rungs]int
+		var words, blocks int
+		var merge, decode time.Duration
+		for r := range 64 {
+			start = time.Now()
+			var m Merger
+			for i := r; i < len(services); i += 64 {
+				if err := m.Add(parts[i:i+1], func(op uint64) int { return f.ops[op] }); err != nil {
+					b.Fatal(err)
+				}
+			}
+			for _, reports := range m.Reports() {
+				for rung, report := range reports {
+					sizes[rung] += report.Bytes
+				}
+			}
+			f.words, f.blocks = m.Encode(make([]int, len(m.tables)))
+			merge += time.Since(start)
+			start = time.Now()
+			w := NewWords(f.words)
+			words += f.bytes()
+			for i, block := range f.blocks {
+				words, blocks = words-len(block), blocks+len(block)
+				f.tables[services[r+64*i].Service], _ = Decode(block, w, f.usage)
+			}
+			decode += time.Since(start)
+		}
+		report("merge", merge)
+		d := NewDealer(true)
+		report("deal", each(func(t trace) func() {
+			targets := f.targets(t)
+			return func() { d.Deal(targets, t[0].ID) }
+		}))
+		fmt.Printf("%.0f spans: %d bytes of blocks and %d of words; estimates by rung %v\n", spans, blocks, words, sizes)
+		for _, name := range slices.Sorted(maps.Keys(f.usage)) {
+			fmt.Printf("%10.0f %s\n", f.usage[name], name)
+		}
+	}
+}
+
+func compareOps(a, b *span.Op) int {
+	return cmp.Or(cmp.Compare(a.Service, b.Service), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Kind, b.Kind))
+}
+
+// numberOps numbers each service's operations in order.
+func numberOps(ops map[uint64]*span.Op, numbers map[uint64]int) {
+	next := map[string]int{}
+	for _, op := range slices.SortedFunc(maps.Values(ops), compareOps) {
+		numbers[op.Hash] = next[op.Service]
+		next[op.Service]++
+	}
+}
