@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"strconv"
+	"time"
+
+	"tracefold/internal/export"
+)
+
+func init() {
+	register("Operate", "export", "Write the regenerated traces of a range as OTLP/JSON lines, or send them to an OTLP endpoint.", &exportCmd{})
+}
+
+type exportCmd struct {
+	Center string `required:"" placeholder:"URL" help:"The center to ask."`
+	From   string `required:"" placeholder:"T" help:"The range's start, in RFC 3339 or Unix seconds. It is widened to whole windows."`
+	To     string `required:"" placeholder:"T" help:"The range's end, which is not part of it."`
+
+	Region      []string      `placeholder:"NAME" help:"Only the spans of these regions."`
+	Service     string        `help:"Only traces with a span of this service."`
+	Operation   string        `help:"Only traces with a span of this name."`
+	Errors      bool          `help:"Only traces in which such a span failed."`
+	MinDuration time.Duration `help:"Only traces in which such a span took at least this long."`
+
+	Endpoint string            `placeholder:"URL" help:"Send to this endpoint instead: http[s]://host:port for OTLP/HTTP, grpc[s]://host:port for OTLP/gRPC."`
+	Header   map[string]string `placeholder:"NAME=VALUE" help:"A header for the endpoint."`
+	Client   clientFlags       `embed:""`
+}
+
+func (c *exportCmd) Run(ctx context.Context) error {
+	client, err := c.Client.httpClient()
+	if err != nil {
+		return err
+	}
+	stream, err := export.Source{URL: c.Center, Client: client, Token: c.Client.Token}.Open(ctx, url.Values{
+		"from": {c.From}, "to": {c.To}, "region": c.Region, "service": {c.Service}, "operation": {c.Operation},
+		"errors": {strconv.FormatBool(c.Errors)}, "min_duration": {c.MinDuration.String()},
+	})
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for _, warning := range stream.Warnings {
+		fmt.Fprintln(os.Stderr, "warning:", warning)
+	}
+	if c.Endpoint == "" {
+		_, err := io.Copy(os.Stdout, stream)
+		return err
+	}
+	spans, err := export.Endpoint{URL: c.Endpoint, Headers: c.Header}.Send(ctx, stream)
+	if err == nil {
+		fmt.Fprintf(os.Stderr, "sent %d spans to %s\n", spans, c.Endpoint)
+	}
+	return err
+}

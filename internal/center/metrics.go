@@ -1,0 +1,88 @@
+package center
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"tracefold/internal/ledger"
+)
+
+const publishInterval = 5 * time.Second
+
+var (
+	requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "tracefold_center_request_seconds", Help: "Time to answer a query."}, []string{"route", "code"})
+	storedBytes = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "tracefold_center_stored_bytes", Help: "Size of one copy of the models, or of the sums."}, []string{"kind"})
+
+	appliedThrough = regionGauge("applied_through_seconds", "End of the region's last decided window, in Unix time; 0 if it never delivered.")
+	heard          = regionGauge("heard_seconds", "The region's last heartbeat, in Unix time; 0 if there was none.")
+	epoch          = regionGauge("epoch", "1, and one more for each break in the region's chain of windows.")
+	lostWindows    = regionGauge("lost_windows", "Lost windows that have not expired.")
+	spoolBytes     = regionGauge("spool_bytes", "Size of the region's spool at its last heartbeat.")
+	spoolLimit     = regionGauge("spool_limit_bytes", "Size of the spool at which the region pushes back.")
+	linkUse        = regionGauge("link_bits_per_second", "What the region put on its link in the 10 s before its last heartbeat.")
+	nodesDown      = regionGauge("nodes_down", "The region's nodes that were away at its last heartbeat.")
+)
+
+func regionGauge(name, help string) *prometheus.GaugeVec {
+	return promauto.NewGaugeVec(prometheus.GaugeOpts{Name: "tracefold_region_" + name, Help: help}, []string{"region"})
+}
+
+func (c *Center) publishMetrics(ctx context.Context) {
+	for wait := time.Second; ; wait = publishInterval {
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+			return
+		}
+		v := c.Ledger.Cached()
+		models, sums := v.Bytes()
+		storedBytes.WithLabelValues("models").Set(float64(models))
+		storedBytes.WithLabelValues("sums").Set(float64(sums))
+		for _, r := range v.Regions {
+			publishRegion(r)
+		}
+	}
+}
+
+func publishRegion(r *ledger.Region) {
+	set := func(g *prometheus.GaugeVec, v int64) { g.WithLabelValues(r.Name).Set(float64(max(v, 0))) }
+	var lost time.Duration
+	for _, gap := range r.Gaps(r.First, r.Next, false) {
+		if gap.State == ledger.Lost {
+			lost += gap.End.Sub(gap.Start)
+		}
+	}
+	var pulse ledger.Pulse
+	if r.Pulse != nil {
+		pulse = *r.Pulse
+	}
+	down := pulse.Status.Size
+	for _, n := range pulse.Status.Nodes {
+		if n.Up {
+			down--
+		}
+	}
+	set(appliedThrough, r.Next.Unix())
+	set(epoch, int64(r.Epoch))
+	set(lostWindows, int64(lost/r.Length))
+	set(heard, pulse.At.Unix())
+	set(spoolBytes, pulse.Status.SpoolBytes)
+	set(spoolLimit, pulse.Status.SpoolLimit)
+	set(linkUse, pulse.Status.UsedBitsPerSecond)
+	set(nodesDown, int64(down))
+}
+
+// measured times the requests to mux by their pattern.
+func measured(mux *http.ServeMux) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, route := mux.Handler(r)
+		promhttp.InstrumentHandlerDuration(requestSeconds.MustCurryWith(prometheus.Labels{"route": route}), mux).ServeHTTP(w, r)
+	})
+}

@@ -1,0 +1,64 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"tracefold/internal/model/stacks"
+)
+
+// ProfileQuery selects profiles. A zero field does not filter.
+type ProfileQuery struct {
+	Filter
+	// Type is stacks.CPU or stacks.Wall. The default is CPU, or wall time if
+	// nothing that is selected measures CPU.
+	Type    string
+	Version string
+}
+
+// Profile is the sum of some profiles.
+type Profile struct {
+	*stacks.Merger
+	Type     string
+	From, To time.Time // the outermost windows with profiles; zero if there are none
+	Coverage
+}
+
+// Profile merges the profiles that q selects.
+func (e *Engine) Profile(ctx context.Context, q ProfileQuery) (*Profile, error) {
+	if q.Type != "" && q.Type != stacks.CPU && q.Type != stacks.Wall {
+		return nil, fmt.Errorf("%w: the type must be %s or %s", ErrInvalid, stacks.CPU, stacks.Wall)
+	}
+	type byType map[string]*Profile
+	begin := func() byType {
+		return byType{stacks.CPU: {Merger: stacks.NewMerger(), Type: stacks.CPU}, stacks.Wall: {Merger: stacks.NewMerger(), Type: stacks.Wall}}
+	}
+	merged, coverage, err := Models(ctx, e, q.Filter, begin, func(merged byType, m Model) error {
+		source, ok := any(m.Model).(interface {
+			Profiles(string, func(string, time.Time, *stacks.Series)) error
+		})
+		if !ok {
+			return fmt.Errorf("this build's models hold no profiles")
+		}
+		return source.Profiles(q.Service, func(service string, window time.Time, s *stacks.Series) {
+			p := merged[s.Type]
+			if p == nil || !m.Keep(window) || q.Type != "" && s.Type != q.Type || q.Version != "" && s.Version != q.Version {
+				return
+			}
+			if p.Add(service, s); p.From.IsZero() {
+				p.From = window
+			}
+			p.From, p.To = earliest(p.From, window), latest(p.To, window.Add(m.Summary().Window))
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	p := merged[stacks.CPU]
+	if q.Type == stacks.Wall || p.From.IsZero() && !merged[stacks.Wall].From.IsZero() {
+		p = merged[stacks.Wall]
+	}
+	p.Coverage = coverage
+	return p, nil
+}
