@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"tracefold/internal/codec"
@@ -86,8 +84,9 @@ type builder struct {
 	frames []uint32 // of every stack, root first; indexes into names
 	stacks []stack
 	// Scratch space.
-	order  []named
+	order  []keyed
 	rank   []uint32
+	nodes  [2][]node
 	sorted []string // the names that are used, normalised
 }
 
@@ -97,14 +96,8 @@ type stack struct {
 	nanos    [2]uint64 // by typeIndex
 }
 
-type named struct {
-	name  string
-	index uint32
-}
-
 func (b *builder) reset() {
 	clear(b.names) // they alias the request
-	clear(b.order)
 	clear(b.sorted)
 	b.names, b.frames, b.stacks = b.names[:0], b.frames[:0], b.stacks[:0]
 }
@@ -118,37 +111,43 @@ func (b *builder) add(from int, samples uint64, nanos [2]uint64) error {
 	return nil
 }
 
-// sort puts the names that are used in b.sorted, and the stacks in their order.
+// sort puts the names that are used in b.sorted, and the stacks' order in b.order.
 func (b *builder) sort() {
 	b.rank = append(b.rank[:0], make([]uint32, len(b.names))...)
-	b.order = b.order[:0]
 	for _, f := range b.frames {
-		if b.rank[f] == 0 {
-			b.rank[f] = 1
-			b.order = append(b.order, named{Normalize(b.names[f]), f})
+		b.rank[f] = 1
+	}
+	b.order = b.order[:0]
+	for f, used := range b.rank {
+		if used == 1 {
+			b.names[f], b.order = Normalize(b.names[f]), append(b.order, keyed{item: int32(f)})
 		}
 	}
-	slices.SortFunc(b.order, func(x, y named) int { return strings.Compare(x.name, y.name) })
-	names := b.sorted[:0]
-	for i, n := range b.order {
-		if i == 0 || n.name != names[len(names)-1] {
-			names = append(names, n.name)
+	sortSequences(b.order, func(f int32, at int) uint64 { return nameWord(b.names[f], at) })
+	b.sorted = b.sorted[:0]
+	for i, k := range b.order {
+		if name := b.names[k.item]; i == 0 || name != b.sorted[len(b.sorted)-1] {
+			b.sorted = append(b.sorted, name)
 		}
-		b.rank[n.index] = uint32(len(names) - 1)
+		b.rank[k.item] = uint32(len(b.sorted) - 1)
 	}
-	b.sorted = names
 	for i, f := range b.frames {
 		b.frames[i] = b.rank[f]
 	}
-	slices.SortFunc(b.stacks, func(x, y stack) int { return slices.Compare(b.frames[x.from:x.to], b.frames[y.from:y.to]) })
+	b.order = b.order[:0]
+	for i := range b.stacks {
+		b.order = append(b.order, keyed{item: int32(i)})
+	}
+	sortSequences(b.order, func(i int32, at int) uint64 { return stackWord(b.frames[b.stacks[i].from:b.stacks[i].to], at) })
 }
 
-// series returns the sorted stacks as a series of one type.
+// series returns the sorted stacks as a series of one type, which is valid until reset.
 func (b *builder) series(typ string) (*Series, error) {
 	s := &Series{Key: Key{Type: typ}, Profiles: 1}
-	nodes := append(make([]node, 0, len(b.frames)/3+1), node{})
+	nodes := append(b.nodes[typeIndex(typ)][:0], node{})
 	var last []uint32
-	for _, st := range b.stacks {
+	for _, k := range b.order {
+		st := &b.stacks[k.item]
 		nanos := st.nanos[typeIndex(typ)]
 		s.Samples, s.Nanos = s.Samples+st.samples, s.Nanos+nanos
 		if max(st.samples, s.Samples, nanos, s.Nanos) > MaxTime {
@@ -167,7 +166,7 @@ func (b *builder) series(typ string) (*Series, error) {
 		nodes[len(nodes)-1].self += nanos // a stack sorts before those that extend it
 		last = frames
 	}
-	s.tree = tree{names: b.sorted, nodes: nodes}
+	s.tree, b.nodes[typeIndex(typ)] = tree{names: b.sorted, nodes: nodes}, nodes
 	return s, nil
 }
 

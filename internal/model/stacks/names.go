@@ -1,6 +1,7 @@
 package stacks
 
 import (
+	"encoding/binary"
 	"fmt"
 	"path"
 	"regexp"
@@ -33,18 +34,33 @@ var generated = []struct {
 // at most 1,024 bytes, without the numbers that differ from process to process.
 func Normalize(name string) string {
 	name = clean(name, maxName)
-	if strings.IndexByte(name, '$') < 0 && strings.IndexByte(name, 'G') < 0 && !strings.Contains(name, "lib") {
+	if !hasDigit(name) {
 		return name
 	}
 	for _, g := range generated {
-		if strings.Contains(name, g.hint) && hasDigit(name) {
+		if strings.Contains(name, g.hint) {
 			name = g.pattern.ReplaceAllString(name, "${1}_")
 		}
 	}
 	return name
 }
 
-func hasDigit(s string) bool { return strings.ContainsAny(s, "0123456789") }
+// hasDigit looks at eight bytes at a time, since it runs on every name of every profile.
+func hasDigit(s string) bool {
+	const ones = 0x0101010101010101
+	for ; len(s) >= 8; s = s[8:] {
+		// After the XOR a digit is under 10, and subtracting 10 sets its top bit.
+		if x := binary.LittleEndian.Uint64([]byte(s[:8])) ^ ones*'0'; (x-ones*10)&^x&(ones*0x80) != 0 {
+			return true
+		}
+	}
+	for _, c := range []byte(s) {
+		if c-'0' < 10 {
+			return true
+		}
+	}
+	return false
+}
 
 // AddressName names a frame that has no symbol. Within a mapped file it uses
 // the offset, which unlike the address is the same in every process.

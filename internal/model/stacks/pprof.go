@@ -46,8 +46,8 @@ const (
 	fieldPeriod
 )
 
-// parser walks a pprof's bytes. It is several times quicker than building
-// google/pprof's object graph. After the first failure it reads nothing more.
+// parser walks a pprof's bytes. It is quicker than building google/pprof's
+// object graph, and allocates nothing once it is warm. After the first failure it reads nothing more.
 type parser struct {
 	builder
 	tables                  [fieldString + 1][][]byte // the repeated fields, undecoded
@@ -95,14 +95,14 @@ func (p *parser) next(f *easyproto.FieldContext, message *[]byte) bool {
 	return err == nil
 }
 
-// numbers returns the varint fields of a message that are numbered under 6.
-func (p *parser) numbers(message []byte) (n [6]uint64) {
-	for f := (easyproto.FieldContext{}); p.next(&f, &message); {
-		if f.FieldNum < uint32(len(n)) {
-			n[f.FieldNum], _ = f.Uint64()
-		}
+// number returns a varint field of a message, or 0. The fields that matter come
+// first, so this is quicker than reading them all.
+func (p *parser) number(message []byte, field uint32) uint64 {
+	v, _, err := easyproto.GetUint64(message, field)
+	if err != nil {
+		p.malformed(err.Error())
 	}
-	return n
+	return v
 }
 
 func (p *parser) text(index uint64) string {
@@ -141,7 +141,8 @@ func (p *parser) parse(pprof []byte, meta Meta) ([]*Series, error) {
 
 // split reads the top level. Nothing can be resolved yet: the strings may come last.
 func (p *parser) split(pprof []byte) {
-	for f := (easyproto.FieldContext{}); p.next(&f, &pprof); {
+	var f easyproto.FieldContext
+	for p.next(&f, &pprof) {
 		ok := true
 		switch n := f.FieldNum; {
 		case n >= fieldSampleType && n <= fieldString:
@@ -190,8 +191,7 @@ func timeType(name string) int {
 }
 
 func (p *parser) valueType(message []byte) (name, unit string) {
-	n := p.numbers(message)
-	return strings.ToLower(p.text(n[1])), strings.ToLower(p.text(n[2]))
+	return strings.ToLower(p.text(p.number(message, 1))), strings.ToLower(p.text(p.number(message, 2)))
 }
 
 func (p *parser) columns(meta Meta) columns {
@@ -232,14 +232,13 @@ func (p *parser) columns(meta Meta) columns {
 // readLocations resolves each location to the names of its frames.
 func (p *parser) readLocations() {
 	for _, message := range p.tables[fieldMapping] {
-		p.mappings.add(p.numbers(message)[1])
+		p.mappings.add(p.number(message, 1))
 	}
 	for _, message := range p.tables[fieldFunction] {
-		n := p.numbers(message)
-		p.functions.add(n[1])
-		name := p.text(n[2])
+		p.functions.add(p.number(message, 1))
+		name := p.text(p.number(message, 2))
 		if name == "" {
-			name = p.text(n[3]) // the system name
+			name = p.text(p.number(message, 3)) // the system name
 		}
 		p.names = append(p.names, name)
 	}
@@ -253,7 +252,8 @@ func (p *parser) readLocations() {
 func (p *parser) readLocation(message []byte) {
 	var id, mapping, address uint64
 	from := len(p.lines)
-	for f := (easyproto.FieldContext{}); p.next(&f, &message); {
+	var f easyproto.FieldContext
+	for p.next(&f, &message) {
 		switch f.FieldNum {
 		case 1:
 			id, _ = f.Uint64()
@@ -263,7 +263,7 @@ func (p *parser) readLocation(message []byte) {
 			address, _ = f.Uint64()
 		case 4:
 			line, _ := f.MessageData()
-			function := p.numbers(line)[1]
+			function := p.number(line, 1)
 			if fn, ok := p.functions.find(function); ok && p.names[fn] != "" {
 				p.lines = append(p.lines, uint32(fn))
 			} else if !ok && function != 0 {
@@ -273,18 +273,19 @@ func (p *parser) readLocation(message []byte) {
 	}
 	p.locations.add(id)
 	if len(p.lines) == from && p.err == nil {
-		var m [6]uint64
+		var m []byte
 		if i, ok := p.mappings.find(mapping); ok {
-			m = p.numbers(p.tables[fieldMapping][i])
+			m = p.tables[fieldMapping][i]
 		}
 		p.lines = append(p.lines, uint32(len(p.names)))
-		p.names = append(p.names, AddressName(address, p.text(m[5]), m[2], m[4]))
+		p.names = append(p.names, AddressName(address, p.text(p.number(m, 5)), p.number(m, 2), p.number(m, 4)))
 	}
 }
 
 func (p *parser) readSample(message []byte, c columns) {
 	p.locationIDs, p.values = p.locationIDs[:0], p.values[:0]
-	for f := (easyproto.FieldContext{}); p.next(&f, &message); {
+	var f easyproto.FieldContext
+	for p.next(&f, &message) {
 		ok := true
 		switch data, _ := f.MessageData(); {
 		case len(data) > MaxFrames:

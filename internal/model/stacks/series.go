@@ -10,10 +10,14 @@
 package stacks
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
 
-	"github.com/klauspost/compress/zstd"
+	"github.com/klauspost/compress/s2"
 
 	"tracefold/internal/codec"
 	"tracefold/internal/model/text"
@@ -84,24 +88,29 @@ const (
 // maxPart is the most bytes that a series of maxNodes and maxNames can take.
 const maxPart = 96 << 20
 
-// The options are constant and valid, so these cannot fail.
-var (
-	packer, _   = zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<17))
-	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxPart), zstd.WithDecoderConcurrency(0))
-)
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // pack returns s without its key, in the form that segments, tables and partial
 // models hold. It is made for speed; Encode's form is made for size.
 func pack(s *Series) []byte {
-	part := appendPart(make([]byte, 0, 32*len(s.names)+4*len(s.nodes)+64), s)
-	return packer.EncodeAll(part, make([]byte, 0, len(part)*2/3))
+	buf := buffers.Get().(*[]byte)
+	defer buffers.Put(buf)
+	part := appendPart((*buf)[:0], s)
+	*buf = slices.Grow(part, s2.MaxEncodedLen(len(part)))
+	return bytes.Clone(s2.Encode((*buf)[len(part):cap(*buf)], part))
 }
 
 func unpack(key Key, packed []byte) (*Series, error) {
-	part, err := unpacker.DecodeAll(packed, nil)
+	if n, err := s2.DecodedLen(packed); err != nil || n > maxPart {
+		return nil, fmt.Errorf("%w: a profile's length", codec.ErrCorrupt)
+	}
+	buf := buffers.Get().(*[]byte)
+	defer buffers.Put(buf)
+	part, err := s2.Decode((*buf)[:cap(*buf)], packed)
 	if err != nil {
 		return nil, err
 	}
+	*buf = part
 	return readPart(key, part)
 }
 

@@ -213,30 +213,3 @@ func TestPruningKeepsFunctionTimesUnderRecursion(t *testing.T) {
 		}
 	}
 }
-
-func BenchmarkCompact(b *testing.B) {
-	for _, name := range []string{"go-profefe-1", "java-kafka-2"} {
-		raw, _ := realProfiles(b, name)
-		b.Run(name, func(b *testing.B) {
-			var c Compacted
-			for b.Loop() {
-				c = must(Compact(raw[0], Meta{}))
-			}
-			b.ReportMetric(float64(len(c.Body)), "body-bytes")
-		})
-	}
-}
-
-// BenchmarkWindow is one service's minute, six profiles, from the shard to the model.
-func BenchmarkWindow(b *testing.B) {
-	raw, _ := realProfiles(b, "java-kafka-*")
-	bodies := compactAll(append(raw, raw[:2]...))
-	for b.Loop() {
-		merged := NewTable(1 << 30)
-		if err := merged.Merge("s", tableOf(b, 1<<30, bodies...).AppendPartial(nil, "s")); err != nil {
-			b.Fatal(err)
-		}
-		merged.Cost("s")
-		merged.Encode("s", 0, light)
-	}
-}

@@ -28,6 +28,9 @@ type Table struct {
 type service struct {
 	piles    map[Key]*pile
 	versions map[Key]int // how many piles each window and type has
+	// Set by Cost, until the service changes: its Block at rung 0 if it is light, and its Weight.
+	usual  *Block
+	weight Weight
 }
 
 // pile is one series as parts that are not merged yet. Packed bytes take a
@@ -124,9 +127,10 @@ func (t *Table) addEntries(service string, r *codec.Reader, window int64) error 
 func (t *Table) pile(name string, key Key) *pile {
 	s := t.services[name]
 	if s == nil {
-		s = &service{map[Key]*pile{}, map[Key]int{}}
+		s = &service{piles: map[Key]*pile{}, versions: map[Key]int{}}
 		t.services[name] = s
 	}
+	s.usual = nil
 	unversioned := Key{Window: key.Window, Type: key.Type}
 	if s.piles[key] == nil && s.versions[unversioned] >= MaxVersions {
 		key.Version = OtherVersions
@@ -170,7 +174,7 @@ func (p *pile) sum(key Key) *Series {
 }
 
 func (t *Table) replace(p *pile, s *Series) {
-	part := bytes.Clone(pack(s))
+	part := pack(s)
 	t.bytes += int64(len(part)) - p.bytes
 	p.parts, p.bytes = [][]byte{part}, int64(len(part))
 }

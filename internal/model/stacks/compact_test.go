@@ -1,0 +1,206 @@
+package stacks
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/pprof/profile"
+)
+
+// seriesOf returns what a model holds after one profile.
+func seriesOf(t testing.TB, c Compacted) []*Series {
+	b := tableOf(t, 1<<30, c.Body).Encode("s", 0, heavy)
+	return must(Decode(b.Symbols, b.Data, nil))
+}
+
+func stacksOf(all ...*Series) map[string]uint64 {
+	m, out := NewMerger(), map[string]uint64{}
+	for _, s := range all {
+		m.Add("s", s)
+	}
+	m.Stacks(func(s Stack) { out[strings.Join(s.Frames, ";")] += s.Samples })
+	return out
+}
+
+// oneSample is a profile whose types, the last being the period's, are written as "type/unit".
+func oneSample(period int64, values []int64, types ...string) *profile.Profile {
+	p := &profile.Profile{Period: period, Mapping: []*profile.Mapping{{ID: 1}}}
+	for _, t := range types {
+		name, unit, _ := strings.Cut(t, "/")
+		p.SampleType = append(p.SampleType, &profile.ValueType{Type: name, Unit: unit})
+	}
+	p.SampleType, p.PeriodType = p.SampleType[:len(values)], p.SampleType[len(values)]
+	p.Sample = []*profile.Sample{{Location: []*profile.Location{addLocation(p, "f")}, Value: values}}
+	return p
+}
+
+func TestSampleTypes(t *testing.T) {
+	type total struct {
+		typ            string
+		samples, nanos uint64
+	}
+	for name, c := range map[string]struct {
+		p    *profile.Profile
+		want []total
+	}{
+		"Go": {oneSample(10, []int64{3, 30}, "samples/count", "cpu/nanoseconds", "cpu/nanoseconds"), []total{{CPU, 3, 30}}},
+		"Node, wall and CPU": {oneSample(10, []int64{3, 31, 7}, "samples/count", "wall/nanoseconds", "cpu/nanoseconds", "wall/nanoseconds"),
+			[]total{{CPU, 3, 7}, {Wall, 3, 31}}},
+		"microseconds":          {oneSample(10, []int64{3, 30}, "sample/count", "wall/microseconds", "wall/microseconds"), []total{{Wall, 3, 30_000}}},
+		"counts and a period":   {oneSample(5, []int64{3}, "samples/count", "wall/milliseconds"), []total{{Wall, 3, 15e6}}},
+		"counts alone":          {oneSample(0, []int64{3}, "samples/count", "/"), []total{{CPU, 3, 3e6}}},
+		"time alone":            {oneSample(10, []int64{30}, "cpu/nanoseconds", "cpu/nanoseconds"), []total{{CPU, 3, 30}}},
+		"allocations first":     {oneSample(10, []int64{99, 30, 3}, "alloc-samples/count", "cpu-time/nanoseconds", "cpu-samples/count", "cpu-time/nanoseconds"), []total{{CPU, 3, 30}}},
+		"samples that took 0 s": {oneSample(10, []int64{3, 0}, "samples/count", "cpu/nanoseconds", "cpu/nanoseconds"), []total{{CPU, 3, 0}}},
+		"heap":                  {oneSample(1, []int64{1, 8}, "alloc_objects/count", "alloc_space/bytes", "space/bytes"), nil},
+		"mutex":                 {oneSample(1, []int64{1, 8}, "contentions/count", "delay/nanoseconds", "contentions/count"), nil},
+		"samples of the heap":   {oneSample(1, []int64{1}, "samples/count", "space/bytes"), nil},
+	} {
+		compact, err := Compact(marshal(c.p), Meta{Period: time.Millisecond})
+		if errors.Is(err, ErrNotCPU) != (c.want == nil) {
+			t.Errorf("%s: %v", name, err)
+		}
+		if err != nil {
+			continue
+		}
+		var got []total
+		for _, s := range seriesOf(t, compact) {
+			var samples uint64
+			for _, n := range stacksOf(s) {
+				samples += n
+			}
+			got = append(got, total{s.Type, samples, s.Nanos})
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestLabelsAndEnd(t *testing.T) {
+	p := oneSample(10, []int64{3, 30}, "samples/count", "cpu/nanoseconds", "cpu/nanoseconds")
+	p.TimeNanos, p.DurationNanos = 100, 10
+	c := must(Compact(marshal(p), Meta{Labels: map[string]string{"service.name": "a\xffb", "version": "1.2"}}))
+	if c.Service != "a\uFFFDb" || must(ServiceOf(c.Body)) != c.Service || c.End != 110 || seriesOf(t, c)[0].Version != "1.2" {
+		t.Errorf("got service %q, end %d, %+v", c.Service, c.End, seriesOf(t, c)[0].Key)
+	}
+}
+
+func TestAddressesDoNotDependOnWhereAFileIsMapped(t *testing.T) {
+	var all []*Series
+	for _, start := range []uint64{0x7f0000000000, 0x7e1230000000} {
+		p := oneSample(10, []int64{1, 10}, "samples/count", "cpu/nanoseconds", "cpu/nanoseconds")
+		*p.Mapping[0] = profile.Mapping{ID: 7, Start: start, Offset: 0x1000, File: "/usr/lib/libc.so.6"}
+		*p.Location[0] = profile.Location{ID: 1 << 40, Mapping: p.Mapping[0], Address: start + 0x42}
+		all = append(all, seriesOf(t, must(Compact(marshal(p), Meta{})))...)
+	}
+	if got, want := stacksOf(all...), (map[string]uint64{"libc.so.6+0x1042": 2}); !maps.Equal(got, want) {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestBadProfilesAreRefused(t *testing.T) {
+	change := func(fn func(p *profile.Profile)) []byte {
+		p := oneSample(10, []int64{3, 30}, "samples/count", "cpu/nanoseconds", "cpu/nanoseconds")
+		fn(p)
+		return marshal(p)
+	}
+	good := change(func(*profile.Profile) {})
+	for want, pprof := range map[string][]byte{
+		"no sample type":           {},
+		"not a valid pprof":        good[:len(good)/2],
+		"negative":                 change(func(p *profile.Profile) { p.Sample[0].Value[1] = -1 }),
+		"more than 78 hours":       change(func(p *profile.Profile) { p.Sample[0].Value[1] = 1 << 60 }),
+		"one value for each":       change(func(p *profile.Profile) { p.Sample[0].Value = []int64{1} }),
+		"location that is missing": change(func(p *profile.Profile) { p.Location = nil }),
+		"function that is missing": change(func(p *profile.Profile) { p.Function = nil }),
+		"frames in all": change(func(p *profile.Profile) {
+			p.Location[0].Line = slices.Repeat(p.Location[0].Line, 3000)
+			p.Sample[0].Location = slices.Repeat(p.Location, 3000)
+		}),
+	} {
+		if _, err := Compact(pprof, Meta{}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestFoldedTextAsUsersSaveIt(t *testing.T) {
+	want := map[string]uint64{"main;do work (a.py:1)": 5, "main": 1}
+	for _, text := range []string{
+		"main;do work (a.py:1) 2\nmain 1\nmain;do work (a.py:1) 3",
+		"\uFEFFmain;do work (a.py:1)\t5 \r\n\r\nmain;  1\r\nidle 0\r\n",
+	} {
+		if got := stacksOf(seriesOf(t, must(ParseFolded([]byte(text), Meta{})))...); !maps.Equal(got, want) {
+			t.Errorf("%q gives %v", text, got)
+		}
+	}
+	for text, want := range map[string]string{"a 1\n\na;b\n": "line 3", "a -1": "line 1", "\xff\xfea\x00": "UTF-16", "a 99999999999999": "78 hours"} {
+		if _, err := ParseFolded([]byte(text), Meta{}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q gives %v, want %q", text, err, want)
+		}
+	}
+}
+
+func TestNormalize(t *testing.T) {
+	for name, want := range map[string]string{
+		"a/B$$Lambda$123/0x0000000801578c00.apply":            "a/B$$Lambda_.apply",
+		"a/B$$Lambda$7.1834188994.run":                        "a/B$$Lambda_.run",
+		"a/B$$Lambda/0x00007f1c.run":                          "a/B$$Lambda_.run",
+		"a/B$$Lambda$41.accept":                               "a/B$$Lambda_.accept",
+		"java/lang/invoke/LambdaForm$MH.0x000000080157a000.f": "java/lang/invoke/LambdaForm$MH_.f",
+		"jdk/internal/reflect/GeneratedMethodAccessor9.go":    "jdk/internal/reflect/GeneratedMethodAccessor_.go",
+		"com/sun/proxy/$Proxy88.get":                          "com/sun/proxy/$Proxy_.get",
+		"a/B$$EnhancerBySpringCGLIB$$9f3ac1.save":             "a/B$$EnhancerBySpringCGLIB$$_.save",
+		"/tmp/libzstd-jni-1.5.1-16931311898282279136.so":      "/tmp/libzstd-jni-1.5.1-_.so",
+		"kafka/log/Log.$anonfun$append$2":                     "",
+		"a/B.lambda$run$0":                                    "",
+		"main.handler.func1":                                  "",
+		"libc-2.31.so.read":                                   "",
+		strings.Repeat("x", maxName-1) + "é":                  strings.Repeat("x", maxName-1),
+	} {
+		if want == "" {
+			want = name
+		}
+		if got := Normalize(name); got != want || Normalize(got) != got {
+			t.Errorf("%.60q becomes %.60q, want %.60q", name, got, want)
+		}
+	}
+}
+
+func TestNamesSortAsStrings(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 1))
+	for range 200 {
+		var names []string
+		var order []keyed
+		for i := range int32(r.IntN(300)) {
+			name := bytes.Repeat([]byte{'a'}, r.IntN(16))
+			for range r.IntN(10) {
+				name = append(name, "\x00a\xff"[r.IntN(3)])
+			}
+			names, order = append(names, string(name)), append(order, keyed{item: i})
+		}
+		sortSequences(order, func(i int32, at int) uint64 { return nameWord(names[i], at) })
+		if !slices.IsSortedFunc(order, func(a, b keyed) int { return strings.Compare(names[a.item], names[b.item]) }) {
+			t.Fatalf("not sorted: %q", names)
+		}
+	}
+}
+
+func FuzzCompact(f *testing.F) {
+	f.Add(marshal(oneSample(10, []int64{3, 30}, "samples/count", "cpu/nanoseconds", "cpu/nanoseconds")))
+	f.Add([]byte("a;b 1\na 2\n"))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		for _, parse := range []func([]byte, Meta) (Compacted, error){Compact, ParseFolded} {
+			if c, err := parse(input, Meta{}); err == nil && len(seriesOf(t, c)) == 0 {
+				t.Error("an accepted profile left no series")
+			}
+		}
+	})
+}

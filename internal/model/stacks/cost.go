@@ -1,0 +1,127 @@
+package stacks
+
+import (
+	"encoding/binary"
+	"math"
+
+	"tracefold/internal/codec"
+	"tracefold/internal/model/text"
+)
+
+// Cost is what a service's profiles would take at each rung.
+type Cost struct {
+	Weight Weight
+	bytes  [Rungs][2]uint64
+}
+
+// Bytes estimates the size of the service's Block, symbols included. region is
+// the sum of every service's Weight.
+func (c Cost) Bytes(rung int, region Weight) int { return int(c.bytes[rung][c.Weight.class(region)]) }
+
+// Append appends c for ReadCost.
+func (c Cost) Append(dst []byte) []byte {
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, c.Weight[0]), c.Weight[1])
+	for _, b := range c.bytes {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, b[0]), b[1])
+	}
+	return dst
+}
+
+// ReadCost reads what Cost.Append wrote.
+func ReadCost(r *codec.Reader) Cost {
+	c := Cost{Weight: Weight{r.Uvarint(), r.Uvarint()}}
+	for i := range c.bytes {
+		c.bytes[i] = [2]uint64{r.Uvarint(), r.Uvarint()}
+	}
+	return c
+}
+
+// Bytes that each thing takes in a Block, fitted to the real profiles.
+const (
+	seriesCost   = 24
+	nodeCost     = 1.3
+	functionCost = 1.6
+	nameCost     = 1.5
+	letterCost   = 0.5 // for each byte that a name does not share with the one before
+)
+
+// Cost returns what a service would take. It is zero if there are no profiles.
+func (t *Table) Cost(service string) Cost {
+	all, weight := t.weighed(service)
+	if all == nil {
+		return Cost{}
+	}
+	c := Cost{Weight: weight}
+	var names []string
+	var used []uint16 // for each of names, a bit for each level that keeps it
+	for _, s := range all {
+		kept := c.addTree(s)
+		var fromOld, fromNew []uint32
+		names, fromOld, fromNew = mergeNames(names, s.weighed.names)
+		merged := make([]uint16, len(names))
+		for i, to := range fromOld {
+			merged[to] = used[i]
+		}
+		for i, to := range fromNew {
+			merged[to] |= kept[i]
+		}
+		used = merged
+	}
+	c.addNames(names, used)
+	// Most services end up light and at rung 0. So encode that now, keep it, and
+	// correct the estimates by how well this service's names compress.
+	usual := encode(all, 0, 0)
+	t.services[service].usual, t.services[service].weight = &usual, weight
+	actual, estimate := uint64(len(usual.Symbols)+len(usual.Data)), c.bytes[0][0]
+	for i := range 2 * Rungs {
+		// A shorter list of names compresses less well.
+		b := &c.bytes[i/2][i%2]
+		*b = uint64(float64(*b) * math.Pow(float64(actual)/float64(estimate), math.Sqrt(min(float64(*b)/float64(estimate), 1))))
+	}
+	c.bytes[0][0] = actual
+	return c
+}
+
+// addTree adds the cost of s without its names, and returns the levels that keep each name.
+func (c *Cost) addTree(s weighedSeries) []uint16 {
+	w := s.weighed
+	functions, kept := w.timesUnder(math.MaxUint64), make([]uint16, len(w.names))
+	// Times that are no multiple of a period take more bytes each.
+	noise := math.Log2(max(float64(s.Nanos/w.unit())/float64(max(s.Samples, 1)), 1)) / 8
+	for i := range 2 * Rungs {
+		minNode, minFunction := w.limits(ladder[i/2][i%2])
+		nodes, names := 0, 0
+		for n := 1; n < len(w.nodes); n++ {
+			if w.total[n] >= minNode {
+				kept[w.nodes[n].fn] |= 1 << i
+				nodes++
+			}
+		}
+		for fn, f := range functions {
+			if f.total >= max(minFunction, 1) {
+				kept[fn] |= 1 << i
+			}
+			names += int(kept[fn] >> i & 1)
+		}
+		c.bytes[i/2][i%2] += seriesCost + uint64(len(s.Version)) + uint64(float64(nodes)*(nodeCost+noise/2)+float64(names)*(functionCost+noise))
+	}
+	return kept
+}
+
+func (c *Cost) addNames(names []string, used []uint16) {
+	var shared [2 * Rungs]int // by each level's last name with the current one
+	var cost [2 * Rungs]float64
+	for n, name := range names {
+		common := text.Shared(names[max(n-1, 0)], name)
+		for i := range shared {
+			shared[i] = min(shared[i], common)
+			if used[n]>>i&1 != 0 {
+				cost[i] += nameCost + letterCost*float64(len(name)-shared[i])
+				shared[i] = len(name)
+			}
+		}
+	}
+	for i, bytes := range cost {
+		c.bytes[i/2][i%2] += uint64(bytes)
+	}
+}

@@ -1,0 +1,161 @@
+package stacks
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"tracefold/internal/codec"
+)
+
+func add(t *testing.T, table *Table, service string, window int64, folded, version string) {
+	t.Helper()
+	c := must(ParseFolded([]byte(folded), Meta{Labels: map[string]string{"version": version}}))
+	if err := table.Add(service, window, c.Body); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestShardsAndOrderDoNotChangeTheModel(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	var bodies [][]byte
+	for range 40 {
+		bodies = append(bodies, randomFolded(r, 50, 100, newTally()))
+	}
+	want := tableOf(t, 1<<30, bodies...).Encode("s", 0, light)
+	for _, shards := range []int{1, 3, 40} {
+		r.Shuffle(len(bodies), func(i, j int) { bodies[i], bodies[j] = bodies[j], bodies[i] })
+		merged := NewTable(1 << 30)
+		for i := range shards {
+			shard := tableOf(t, 1<<30, bodies[i*len(bodies)/shards:(i+1)*len(bodies)/shards]...)
+			if err := merged.Merge("s", shard.AppendPartial(nil, "s")); err != nil {
+				t.Fatal(err)
+			}
+			merged.Cost("s") // must not leave a stale block behind
+		}
+		if got := merged.Encode("s", 0, light); !bytes.Equal(got.Data, want.Data) || !bytes.Equal(got.Symbols, want.Symbols) {
+			t.Errorf("%d shards give another model", shards)
+		}
+	}
+}
+
+// Pruning must not hide a hot leaf, and per-process names must not split it.
+func TestHotFunctionUnderThinStacks(t *testing.T) {
+	table := NewTable(1 << 30)
+	for pod := range 50 {
+		folded := "main;idle 400\n"
+		for i := range 100 {
+			folded += fmt.Sprintf("main;caller%d;App$$Lambda$%d/0x%x.run;hot 1\n", pod*100+i, pod, pod*4096)
+		}
+		add(t, table, "s", 0, folded, "")
+	}
+	b := table.Encode("s", 0, light)
+	got := served(b)
+	if got.self["hot"]*5 != got.nanos || got.total["App$$Lambda_.run"]*5 != got.nanos || b.Report.Coarsened {
+		t.Errorf("of %d ns, hot has %d and the lambda %d; %+v", got.nanos, got.self["hot"], got.total["App$$Lambda_.run"], b.Report)
+	}
+	if size := len(b.Symbols) + len(b.Data); size > 100 {
+		t.Errorf("%d bytes", size)
+	}
+	m := NewMerger()
+	m.Add("s", must(Decode(b.Symbols, b.Data, nil))[0])
+	if top := m.Functions()[1]; top != (Function{"hot", 50e9, 50e9}) {
+		t.Errorf("the second function is %v", top)
+	}
+}
+
+func TestWindowsAndVersionsStayApart(t *testing.T) {
+	table := NewTable(1 << 30)
+	add(t, table, "s", 2, "late 1", "v1")
+	add(t, table, "s", -1, "old 2", "v1")
+	add(t, table, "s", -1, "new 3", "v2")
+	b := table.Encode("s", 0, light)
+	var got, totals string
+	for i, s := range must(Decode(b.Symbols, b.Data, nil)) {
+		got += fmt.Sprint(s.Key, stacksOf(s))
+		totals += fmt.Sprint(stacksOf(must(Totals(b.Data))[i]))
+	}
+	if got != "{-1 cpu v1} map[old:2]{-1 cpu v2} map[new:3]{2 cpu v1} map[late:1]" || totals != "map[[pruned]:2]map[[pruned]:3]map[[pruned]:1]" {
+		t.Error(got, totals)
+	}
+}
+
+func TestTooManyVersionsAreMergedAndFlagged(t *testing.T) {
+	table := NewTable(1 << 30)
+	for i := range 1000 {
+		add(t, table, "s", 0, "f 1", fmt.Sprint(i))
+	}
+	b := table.Encode("s", 0, light)
+	if n := len(must(Totals(b.Data))); n != MaxVersions+1 || served(b).samples != 1000 || !b.Report.Coarsened {
+		t.Errorf("%d series, %d samples, %+v", n, served(b).samples, b.Report)
+	}
+}
+
+func TestOneServiceCannotExhaustMemoryOrBlurAnother(t *testing.T) {
+	const limit = 200 << 10
+	r, table, want := rand.New(rand.NewPCG(1, 3)), NewTable(limit), newTally()
+	for range 200 {
+		var folded bytes.Buffer
+		for range 500 {
+			fmt.Fprintf(&folded, "main;%x;%x 1\n", r.Uint64(), r.Uint64())
+		}
+		add(t, table, "offender", 0, folded.String(), "")
+		if err := table.Add("quiet", 0, randomFolded(r, 10, 20, want)); err != nil || table.Bytes() > limit {
+			t.Fatalf("%d bytes, %v", table.Bytes(), err)
+		}
+	}
+	quiet := table.Encode("quiet", 0, heavy)
+	checkBlock(t, want, quiet, true)
+	offender := table.Encode("offender", 0, heavy)
+	if got := served(offender); quiet.Report != (Report{}) || !offender.Report.Coarsened || got.samples != 100_000 || got.total["main"] != got.nanos {
+		t.Errorf("quiet: %+v; offender: %+v with %d samples", quiet.Report, offender.Report, got.samples)
+	}
+}
+
+func TestDamageIsNoticed(t *testing.T) {
+	body := must(ParseFolded([]byte("a;b 1"), Meta{})).Body
+	partial := tableOf(t, 1<<20, body).AppendPartial(nil, "s")
+	body[len(body)/2]++
+	partial[len(partial)/2]++
+	for _, err := range []error{NewTable(1<<20).Add("s", 0, body), NewTable(1<<20).Merge("s", partial)} {
+		if !errors.Is(err, codec.ErrCorrupt) {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
+// exercise runs a series that came from any bytes through all that reads one.
+func exercise(t *testing.T, s *Series) {
+	m := NewMerger()
+	m.Add("s", s)
+	m.Add("s", s)
+	m.Functions()
+	var nanos uint64
+	m.Stacks(func(s Stack) { nanos += s.Nanos })
+	if nanos != 2*s.Nanos {
+		t.Errorf("stacks add up to %d of %d", nanos, 2*s.Nanos)
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	b := tableOf(f, 1<<20, randomFolded(rand.New(rand.NewPCG(1, 4)), 6, 40, newTally())).Encode("s", 3, light)
+	f.Add(b.Symbols, b.Data)
+	f.Fuzz(func(t *testing.T, symbols, data []byte) {
+		all, _ := Decode(symbols, data, nil)
+		for _, s := range all {
+			exercise(t, s)
+		}
+	})
+}
+
+func FuzzReadPart(f *testing.F) {
+	all, _ := tableOf(f, 1<<20, randomFolded(rand.New(rand.NewPCG(1, 5)), 6, 40, newTally())).weighed("s")
+	f.Add(appendPart(nil, all[0].fit(20, 5)))
+	f.Fuzz(func(t *testing.T, part []byte) {
+		if s, err := readPart(Key{}, part); err == nil {
+			exercise(t, s)
+		}
+	})
+}
