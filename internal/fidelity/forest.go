@@ -1,0 +1,154 @@
+package fidelity
+
+import (
+	"cmp"
+	"slices"
+
+	"tracefold/internal/span"
+)
+
+// forest is the trees of one trace. A span whose parent is missing starts a
+// tree of its own.
+type forest struct {
+	spans    []Span
+	parent   []int32 // -1 at the top of a tree
+	first    []int32 // span i's children are children[first[i]:first[i+1]]
+	children []int32 // each span's, by start
+	order    []int32 // tree after tree; a parent before its children
+	starts   []int   // where each tree starts in order, and a last entry for the end
+	byID     []int32
+	seen     []bool
+}
+
+func (f *forest) childrenOf(i int32) []int32 { return f.children[f.first[i]:f.first[i+1]] }
+
+func resize[T any](s []T, n int) []T { return append(s[:0], make([]T, n)...) }
+
+func (f *forest) build(spans []Span) {
+	f.spans = spans
+	f.findParents()
+	f.cutCycles()
+	n := len(spans)
+	f.first, f.children = resize(f.first, n+2), resize(f.children, n)
+	for _, p := range f.parent {
+		if p >= 0 {
+			f.first[p+2]++
+		}
+	}
+	for i := range n {
+		f.first[i+2] += f.first[i+1]
+	}
+	for i, p := range f.parent {
+		if p >= 0 {
+			f.children[f.first[p+1]] = int32(i)
+			f.first[p+1]++
+		}
+	}
+	f.order, f.starts = f.order[:0], f.starts[:0]
+	for top, p := range f.parent {
+		if p >= 0 {
+			continue
+		}
+		f.starts = append(f.starts, len(f.order))
+		f.order = append(f.order, int32(top))
+		for at := len(f.order) - 1; at < len(f.order); at++ {
+			children := f.childrenOf(f.order[at])
+			slices.SortFunc(children, func(a, b int32) int { return cmp.Compare(spans[a].Start, spans[b].Start) })
+			f.order = append(f.order, children...)
+		}
+	}
+	f.starts = append(f.starts, len(f.order))
+}
+
+// findParents follows parent ids. Where a client and a server share an id, as
+// in Zipkin, the server goes under the client, and children under the server.
+func (f *forest) findParents() {
+	spans := f.spans
+	f.byID, f.parent = resize(f.byID, len(spans)), resize(f.parent, len(spans))
+	for i := range f.byID {
+		f.byID[i] = int32(i)
+	}
+	slices.SortFunc(f.byID, func(a, b int32) int {
+		x, y := &spans[a], &spans[b]
+		if x.ID != y.ID {
+			return cmp.Compare(x.ID, y.ID)
+		}
+		return cmp.Or(cmp.Compare(claim(x), claim(y)), cmp.Compare(x.Start, y.Start), cmp.Compare(x.End, y.End))
+	})
+	for i := range spans {
+		s := &spans[i]
+		at, found := slices.BinarySearchFunc(f.byID, s.Parent, func(j int32, id uint64) int { return cmp.Compare(spans[j].ID, id) })
+		if f.parent[i] = -1; found && s.Parent != 0 {
+			f.parent[i] = f.byID[at]
+		}
+	}
+	client := int32(-1)
+	for _, i := range slices.Backward(f.byID) {
+		switch s := &spans[i]; {
+		case s.Op.Kind == span.KindClient:
+			client = i
+		case s.Op.Kind == span.KindServer && client >= 0 && spans[client].ID == s.ID:
+			f.parent[i] = client
+		}
+	}
+}
+
+// claim orders spans that share an id: the first gets the children.
+func claim(s *Span) int {
+	if s.Op.Kind == span.KindServer {
+		return 0
+	}
+	return 1
+}
+
+// cutCycles makes the earliest span of each cycle the top of a tree.
+func (f *forest) cutCycles() {
+	f.seen = resize(f.seen, len(f.spans))
+	for i := range int32(len(f.spans)) {
+		path, at := f.order[:0], i
+		for ; at >= 0 && !f.seen[at]; at = f.parent[at] {
+			f.seen[at], path = true, append(path, at)
+		}
+		if k := slices.Index(path, at); k >= 0 {
+			f.parent[slices.MinFunc(path[k:], func(a, b int32) int {
+				return cmp.Or(cmp.Compare(f.spans[a].Start, f.spans[b].Start), cmp.Compare(f.spans[a].ID, f.spans[b].ID))
+			})] = -1
+		}
+		f.order = path
+	}
+}
+
+// interval is the part of a span that lies on the critical path's way.
+type interval struct {
+	span       int32
+	start, end int64
+}
+
+// criticalPath calls blame with the time that each span of a tree spends on its
+// critical path. From a span's end the path goes into the child that ended
+// last, then from that child's start into the last that ended before it, and so
+// on. Children are cut to their parent's extent. todo is scratch space.
+func (f *forest) criticalPath(top int32, todo []interval, blame func(i int32, nanos int64)) []interval {
+	todo = append(todo[:0], interval{top, f.spans[top].Start, f.spans[top].Start + f.spans[top].Duration()})
+	for len(todo) > 0 {
+		p := todo[len(todo)-1]
+		todo = todo[:len(todo)-1]
+		base := len(todo)
+		for _, i := range f.childrenOf(p.span) {
+			if c := (interval{i, max(f.spans[i].Start, p.start), min(f.spans[i].End, p.end)}); c.start < c.end {
+				todo = append(todo, c)
+			}
+		}
+		slices.SortFunc(todo[base:], func(a, b interval) int { return cmp.Or(cmp.Compare(b.end, a.end), cmp.Compare(a.start, b.start)) })
+		kept, cursor, own := todo[:base], p.end, p.end-p.start
+		for _, c := range todo[base:] {
+			if c.end <= cursor {
+				kept, cursor, own = append(kept, c), c.start, own-(c.end-c.start)
+			}
+		}
+		if todo = kept; own > 0 {
+			blame(p.span, own)
+		}
+	}
+	return todo
+}
