@@ -98,7 +98,7 @@ func (s server) export(w http.ResponseWriter, r *http.Request, f query.Filter) e
 	if err != nil {
 		return err
 	}
-	out := &lines{w: w, batch: ptrace.NewTraces()}
+	out := regen.NewBatcher(lineSpans, func(batch ptrace.Traces) error { return writeLine(w, batch) })
 	begun := false
 	err = s.Export(r.Context(), q, func(c query.Coverage) {
 		begun = true
@@ -106,12 +106,12 @@ func (s server) export(w http.ResponseWriter, r *http.Request, f query.Filter) e
 		w.Header().Set("Content-Type", "application/x-ndjson")
 		w.Header().Set("Trailer", ResultTrailer)
 		w.WriteHeader(http.StatusOK)
-	}, out.add)
+	}, out.Add)
 	if !begun {
 		return err
 	}
 	if err == nil {
-		err = out.flush()
+		err = out.Flush()
 	}
 	if err != nil && r.Header.Get("TE") != "trailers" {
 		panic(http.ErrAbortHandler) // the only way to tell a client that reads no trailers
@@ -122,39 +122,10 @@ func (s server) export(w http.ResponseWriter, r *http.Request, f query.Filter) e
 	return nil
 }
 
-// lines writes traces as OTLP/JSON lines.
-type lines struct {
-	w     http.ResponseWriter
-	batch ptrace.Traces
-	spans int
-}
-
-func (l *lines) add(t *regen.Trace) error {
-	if t != nil {
-		return fmt.Errorf("this build cannot write OTLP")
-	}
-	for spans := range slices.Chunk(t.Spans, lineSpans) {
-		if l.spans+len(spans) > lineSpans {
-			if err := l.flush(); err != nil {
-				return err
-			}
-		}
-		part := *t
-		part.Spans = spans
-		_ = part
-		l.spans += len(spans)
-	}
-	return nil
-}
-
-func (l *lines) flush() error {
-	if l.spans == 0 {
-		return nil
-	}
-	batch := l.batch
-	l.batch, l.spans = ptrace.NewTraces(), 0
-	control := http.NewResponseController(l.w)
+// writeLine writes one line of an export.
+func writeLine(w http.ResponseWriter, batch ptrace.Traces) error {
+	control := http.NewResponseController(w)
 	_ = control.SetWriteDeadline(time.Now().Add(stallLimit))
 	defer control.SetWriteDeadline(time.Time{}) //nolint:errcheck // not every writer has deadlines
-	return otlpfile.Write(l.w, batch)
+	return otlpfile.Write(w, batch)
 }
