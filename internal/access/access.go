@@ -12,9 +12,6 @@ import (
 	"tracefold/internal/pki"
 )
 
-// Sender is the role of a client certificate that may only send data.
-const Sender = "sender"
-
 // Guard admits a client that has the token, or a certificate of one of the
 // roles. The zero Guard admits everyone, and is for loopback listeners.
 type Guard struct {

@@ -3,7 +3,7 @@ package access
 import "testing"
 
 func TestAllow(t *testing.T) {
-	token, certificates := Guard{Token: "secret"}, Guard{Roles: []string{Sender}}
+	token, certificates := Guard{Token: "secret"}, Guard{Roles: []string{"sender"}}
 	for _, c := range []struct {
 		guard  Guard
 		header string

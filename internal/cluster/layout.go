@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"tracefold/internal/access"
 	"tracefold/internal/config"
 	"tracefold/internal/pki"
 )
@@ -178,7 +177,7 @@ func certify(ca *pki.Authority, n config.Node, home string) error {
 }
 
 func certifyClients(ca *pki.Authority, dir string) error {
-	for _, role := range []string{pki.Operator, access.Sender} {
+	for _, role := range []string{pki.Operator, pki.Sender} {
 		if err := issue(ca, pki.Identity{Role: role, Name: role}, nil, filepath.Join(dir, "clients"), role); err != nil {
 			return err
 		}

@@ -128,12 +128,7 @@ const (
 // maxText is the most text in a block that a Reader decompresses.
 const maxText = 256 << 20
 
-// The options are constant and valid, so these cannot fail.
-var (
-	compressor, _ = zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(2),
-		zstd.WithEncoderLevel(zstd.SpeedBetterCompression), zstd.WithWindowSize(1<<20))
-	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxText), zstd.WithDecoderConcurrency(0))
-)
+var compressor, decompressor = codec.Zstd(zstd.SpeedBetterCompression, 1<<20, maxText)
 
 // Finish appends the block to dst and resets the writer. A block does not
 // record its own length.

@@ -117,7 +117,7 @@ func (s *Stacks) framesOf(l *profile.Location) (frames []*function) {
 // ProfileScore gathers the profile gates over services and windows. The zero
 // value is empty. Add is safe for concurrent use.
 type ProfileScore struct {
-	mu sync.Mutex
+	mu     sync.Mutex
 	series []profileSeries
 }
 
@@ -155,7 +155,6 @@ func (ps *ProfileScore) Add(group, service string, want, got *Stacks, scale floa
 	defer ps.mu.Unlock()
 	ps.series = append(ps.series, r)
 }
-
 
 func (out figures) profiles(ps *ProfileScore, flagged map[string]float64) {
 	if ps == nil || len(ps.series) == 0 {

@@ -53,10 +53,7 @@ type heading struct {
 // maxBatch is the most windows in one delivery.
 const maxBatch = 256
 
-var (
-	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<18))
-	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(16<<20))
-)
+var compressor, decompressor = codec.Zstd(zstd.SpeedDefault, 1<<18, 16<<20)
 
 func packJSON(v any) ([]byte, error) {
 	b, err := json.Marshal(v)

@@ -159,7 +159,7 @@ func (e Env) Guard() access.Guard {
 	if e.Config.TLS.Serve {
 		g.Roles = []string{pki.Operator}
 		if e.Config.Role == pki.Edge {
-			g.Roles = append(g.Roles, access.Sender)
+			g.Roles = append(g.Roles, pki.Sender)
 		}
 	}
 	return g

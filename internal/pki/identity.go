@@ -13,12 +13,13 @@ import (
 const (
 	Edge     = "edge"
 	Center   = "center"
-	Operator = "operator"
+	Operator = "operator" // may query and send
+	Sender   = "sender"   // may only send
 )
 
 // Identity is whom a certificate speaks for.
 type Identity struct {
-	Role   string // Edge, Center or Operator
+	Role   string // one of the roles
 	Region string // matters for edges only
 	Name   string
 }
@@ -49,8 +50,8 @@ func (id Identity) String() string {
 
 func (id Identity) validate() error {
 	switch {
-	case id.Role != Edge && id.Role != Center && id.Role != Operator:
-		return fmt.Errorf("a certificate's role must be edge, center or operator, not %q", id.Role)
+	case id.Role != Edge && id.Role != Center && id.Role != Operator && id.Role != Sender:
+		return fmt.Errorf("a certificate's role must be edge, center, operator or sender, not %q", id.Role)
 	case id.Name == "":
 		return errors.New("a certificate needs a name")
 	case id.Role == Edge && id.Region == "":

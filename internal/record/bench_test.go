@@ -61,7 +61,9 @@ type path struct {
 	decoder *Decoder
 }
 
-func newPath() *path { return &path{parser: NewParser(nil), encoder: NewEncoder(), decoder: NewDecoder()} }
+func newPath() *path {
+	return &path{parser: NewParser(nil), encoder: NewEncoder(), decoder: NewDecoder()}
+}
 
 // run writes the requests as one segment, with a cut every 8 MiB.
 func (p *path) run(requests [][]byte) {

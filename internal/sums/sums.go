@@ -178,10 +178,7 @@ const (
 	blockZstd
 )
 
-var (
-	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<18))
-	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(1<<30))
-)
+var compressor, decompressor = codec.Zstd(zstd.SpeedFastest, 1<<18, 1<<30)
 
 // Rows returns the rows of a block, for Scan.
 func Rows(block []byte) ([]byte, error) {

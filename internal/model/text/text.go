@@ -26,11 +26,7 @@ const (
 	zstdForm
 )
 
-// The options are constant and valid, so these cannot fail.
-var (
-	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(4), zstd.WithWindowSize(1<<20))
-	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxBytes), zstd.WithDecoderConcurrency(0))
-)
+var compressor, decompressor = codec.Zstd(zstd.SpeedDefault, 1<<20, maxBytes)
 
 // Append appends the blob of names to dst. Any list comes back as it was, but
 // sorted ones are smallest, here and on the link. An empty list takes no bytes.

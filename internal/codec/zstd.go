@@ -1,0 +1,25 @@
+package codec
+
+import (
+	"runtime"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// Zstd returns an encoder and a decoder for EncodeAll and DecodeAll, to be kept
+// in package variables. The frames have no checksum of their own, and the
+// decoder refuses one that holds more than most bytes.
+func Zstd(level zstd.EncoderLevel, window int, most uint64) (*zstd.Encoder, *zstd.Decoder) {
+	e, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithWindowSize(window),
+		zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(min(runtime.GOMAXPROCS(0), 4)))
+	if err != nil {
+		panic(err)
+	}
+	// The first use makes a channel, which must not belong to one test's synctest bubble.
+	e.EncodeAll([]byte{0}, nil)
+	d, err := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(most), zstd.WithDecoderConcurrency(0))
+	if err != nil {
+		panic(err)
+	}
+	return e, d
+}
