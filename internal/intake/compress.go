@@ -2,15 +2,15 @@ package intake
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"io"
 	"math"
 	"strings"
 	"sync"
 
-	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
+
+	"tracefold/internal/intake/gunzip"
 )
 
 // Encoding is how a body is compressed. The numbers may be stored.
@@ -59,7 +59,7 @@ func (l *lease) decompress(e Encoding, src []byte, limit int) ([]byte, error) {
 	if e == Identity || len(src) == 0 {
 		return src, nil
 	}
-	into, size := gunzip, gzipSize(src)
+	into, size := gunzip.Into, gunzip.SizeHint(src)
 	if e == Zstd {
 		into, size = unzstd, zstdSize(src)
 	}
@@ -86,42 +86,6 @@ func (l *lease) decompress(e Encoding, src []byte, limit int) ([]byte, error) {
 	}
 }
 
-func isGzip(b []byte) bool { return bytes.HasPrefix(b, []byte{0x1f, 0x8b}) }
-
-func gzipSize(src []byte) uint64 {
-	const bestRatio = 1032
-	if len(src) < 4 {
-		return 0
-	}
-	return min(uint64(binary.LittleEndian.Uint32(src[len(src)-4:])), bestRatio*uint64(len(src)))
-}
-
-var gzipReaders = sync.Pool{New: func() any { return new(gzip.Reader) }}
-
-// gunzip fills dst, and returns io.ErrShortBuffer if that is not enough.
-func gunzip(dst, src []byte) (int, error) {
-	r := gzipReaders.Get().(*gzip.Reader)
-	defer gzipReaders.Put(r)
-	err := r.Reset(bytes.NewReader(src))
-	if errors.Is(err, io.EOF) {
-		err = io.ErrUnexpectedEOF
-	}
-	var have, n int
-	for err == nil && have < len(dst) {
-		n, err = r.Read(dst[have:])
-		have += n
-	}
-	if err == nil {
-		if n, err = r.Read(make([]byte, 1)); n > 0 {
-			return 0, io.ErrShortBuffer
-		}
-	}
-	if errors.Is(err, io.EOF) {
-		return have, nil
-	}
-	return 0, err
-}
-
 func zstdSize(src []byte) uint64 {
 	var h zstd.Header
 	if h.Decode(src) != nil {
@@ -134,7 +98,7 @@ var zstdDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
 	return zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
 })
 
-// unzstd is gunzip for zstd.
+// unzstd fills dst, and returns io.ErrShortBuffer if that is not enough.
 func unzstd(dst, src []byte) (int, error) {
 	d, err := zstdDecoder()
 	if err != nil {
