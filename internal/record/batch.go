@@ -101,6 +101,9 @@ func (b *Batch) key(a *attr) []byte {
 	return b.buf[a.key : a.key+uint32(a.keyLen)]
 }
 
+// maxPooled is the size past which a buffer is not kept for its next use.
+const maxPooled = 8 << 20
+
 var batches = sync.Pool{New: func() any { return new(Batch) }}
 
 // ProfileBatch returns a batch of profiles.
@@ -125,7 +128,6 @@ func sizeOf[T any](s []T) int { return cap(s) * int(unsafe.Sizeof(s[0])) }
 
 // Release ends the use of the batch.
 func (b *Batch) Release() {
-	const maxPooled = 8 << 20
 	if b.profiles == nil && b.Size() <= maxPooled {
 		*b = Batch{groups: b.groups[:0], spans: b.spans[:0], attrs: b.attrs[:0], dropped: b.dropped[:0]}
 		batches.Put(b)

@@ -3,8 +3,10 @@ package record
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/codec"
@@ -40,10 +42,11 @@ type Encoder struct {
 	policy *policy
 
 	// Of the present frame.
-	batch       *Batch
-	definitions []byte
-	content     []byte // of one entry
-	resource    []byte // the reference to the present group's resource
+	batch              *Batch
+	warmed, loaded     uint32 // how many spans warm has covered, and what keeps its loads from being optimised away
+	plain, definitions []byte
+	content            []byte // of one entry
+	resource           []byte // the reference to the present group's resource
 }
 
 // NewEncoder returns an encoder with an empty dictionary.
@@ -70,12 +73,24 @@ func (e *Encoder) Append(dst []byte, b *Batch, fresh bool) []byte {
 	if e.frame++; fresh {
 		e.base = e.frame
 	}
-	dst = binary.LittleEndian.AppendUint64(append(dst, frameVersion), e.generation)
+	e.plain = e.appendPlain(e.plain[:0], b)
+	dst = slices.Grow(append(dst, frameVersion), s2.MaxEncodedLen(len(e.plain)))
+	dst = dst[:len(dst)+len(s2.Encode(dst[len(dst):cap(dst)], e.plain))]
+	if cap(e.plain) > maxPooled {
+		e.plain, e.definitions = nil, nil
+	}
+	return dst
+}
+
+// appendPlain writes the frame before compression. Spans of one trace or of one
+// operation share long runs of bytes, which halves it.
+func (e *Encoder) appendPlain(dst []byte, b *Batch) []byte {
+	dst = binary.LittleEndian.AppendUint64(dst, e.generation)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(e.base)), uint64(e.frame))
 
 	dst = append(dst, 0, 0, 0, 0)
 	start := len(dst)
-	e.batch, e.definitions = b, e.definitions[:0]
+	e.batch, e.definitions, e.warmed = b, e.definitions[:0], 0
 	for i := range b.groups {
 		dst = e.appendGroup(dst, &b.groups[i])
 	}
@@ -87,6 +102,22 @@ func (e *Encoder) Append(dst []byte, b *Batch, fresh bool) []byte {
 		dst = appendProfile(dst, p)
 	}
 	return dst
+}
+
+// warm loads the slots that the next spans will look up. Here their cache
+// misses overlap; among the look-ups they would come one after another.
+func (e *Encoder) warm() {
+	b, t := e.batch, &e.table
+	spans := b.spans[e.warmed:min(int(e.warmed)+64, len(b.spans))]
+	var sum uint32
+	for i := range spans {
+		sum += t.slots[t.home(spans[i].opHash)].code
+	}
+	attrs := b.attrs[spans[0].attrs.from:spans[len(spans)-1].attrs.to]
+	for i := range attrs {
+		sum += t.slots[t.home(attrs[i].hash)].code
+	}
+	e.warmed, e.loaded = e.warmed+uint32(len(spans)), sum
 }
 
 // appendProfile writes an item like a span's, with a key in place of the trace id.
@@ -110,6 +141,9 @@ func (e *Encoder) appendGroup(dst []byte, g *group) []byte {
 	e.policy.use(g.serviceHash)
 	e.resource = e.appendResource(e.resource[:0], b.attrs[g.attrs.from:g.attrs.to])
 	for i := g.spans.from; i < g.spans.to; i++ {
+		if i == e.warmed {
+			e.warm()
+		}
 		s := &b.spans[i]
 		dst = beginSized(append(dst, s.trace[:]...))
 		start := len(dst)

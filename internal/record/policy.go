@@ -39,10 +39,10 @@ const (
 // each value, and admits one when a second trace has it. Once it is closed it
 // admits only the frequent ones.
 type keyState struct {
-	seen     []uint32 // while open: a value's fingerprint in the top 24 bits, and a trace's tag
-	bytes    int      // of those values
-	repeated bool
-	frequent *[frequentSlots]candidate // once closed
+	seen          []uint32 // while open, a hash table: a value's fingerprint in the top 24 bits, and a trace's tag
+	values, bytes int      // in seen
+	repeated      bool
+	frequent      *[frequentSlots]candidate // once closed
 }
 
 // candidate counts how far a value leads the others that share its slot.
@@ -115,31 +115,47 @@ func (p *policy) judge(k *keyState, hash uint64, size int, trace uint8) verdict 
 	if k.frequent != nil {
 		return k.frequent[hash%frequentSlots].vote(uint16(hash>>48), trace)
 	}
-	sighting := uint32(hash>>40)<<8 | uint32(trace)
-	for _, earlier := range k.seen {
-		if difference := earlier ^ sighting; difference == 0 {
-			return k.firstSight()
-		} else if difference < 1<<8 {
-			k.repeated = true
-			return admit
-		}
+	if 2*k.values >= len(k.seen) && k.values < MaxValuesPerKey {
+		p.grew(4 * k.grow())
 	}
-	before := cap(k.seen)
-	if len(k.seen) == MaxValuesPerKey {
+	sighting := uint32(hash>>32|1<<31)&^0xff | uint32(trace)
+	switch earlier := k.find(sighting); {
+	case *earlier == sighting:
+	case *earlier != 0:
+		k.repeated = true
+		return admit
+	case k.values == MaxValuesPerKey:
+		p.grew(4 * (frequentSlots - len(k.seen)))
 		k.seen, k.frequent = nil, new([frequentSlots]candidate)
-		p.grew(4 * (frequentSlots - before))
 		return omit
+	default:
+		*earlier, k.values, k.bytes = sighting, k.values+1, k.bytes+size
 	}
-	k.seen, k.bytes = append(k.seen, sighting), k.bytes+size
-	p.grew(4 * (cap(k.seen) - before))
-	return k.firstSight()
-}
-
-func (k *keyState) firstSight() verdict {
 	if k.repeated || k.bytes <= unrepeatedBytes {
 		return inline
 	}
 	return omit
+}
+
+// find returns the sighting of the same value, or the empty place for it.
+func (k *keyState) find(sighting uint32) *uint32 {
+	for i := int(sighting >> 8); ; i++ {
+		if s := &k.seen[i&(len(k.seen)-1)]; *s == 0 || *s>>8 == sighting>>8 {
+			return s
+		}
+	}
+}
+
+// grow enlarges seen, and returns by how many places.
+func (k *keyState) grow() int {
+	old := k.seen
+	k.seen = make([]uint32, max(4*len(old), 16))
+	for _, s := range old {
+		if s != 0 {
+			*k.find(s) = s
+		}
+	}
+	return len(k.seen) - len(old)
 }
 
 // vote is the majority vote of Boyer and Moore, in one slot.

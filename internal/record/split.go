@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/klauspost/compress/s2"
+
 	"tracefold/internal/codec"
 )
 
@@ -122,9 +124,14 @@ func Split(frames iter.Seq2[[]byte, error]) (*Range, error) { return split(frame
 
 func split(frames iter.Seq2[[]byte, error], withItems bool) (*Range, error) {
 	r := new(Range)
+	plain := plainFrames.Get().(*[]byte)
+	defer plainFrames.Put(plain)
 	for frame, err := range frames {
 		if err == nil {
-			err = r.add(frame, withItems)
+			*plain, err = decompress(*plain, frame)
+		}
+		if err == nil {
+			err = r.add(*plain, withItems)
 		}
 		if err != nil {
 			return nil, err
@@ -137,11 +144,30 @@ func split(frames iter.Seq2[[]byte, error], withItems bool) (*Range, error) {
 	return r, nil
 }
 
+var plainFrames = sync.Pool{New: func() any { return new([]byte) }}
+
+// maxPlainFrame is above what the limits on a request allow.
+const maxPlainFrame = 512 << 20
+
+// decompress returns a frame's content, in buf if that is large enough.
+func decompress(buf, frame []byte) ([]byte, error) {
+	if len(frame) == 0 {
+		return nil, fmt.Errorf("%w: a frame is empty", codec.ErrCorrupt)
+	}
+	if frame[0] != frameVersion {
+		return nil, fmt.Errorf("%w: a frame has version %d and this build reads version %d", codec.ErrVersion, frame[0], frameVersion)
+	}
+	size, err := s2.DecodedLen(frame[1:])
+	if err == nil && size <= maxPlainFrame {
+		if buf, err = s2.Decode(buf[:cap(buf)], frame[1:]); err == nil {
+			return buf, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: a frame does not decompress", codec.ErrCorrupt)
+}
+
 func (r *Range) add(frame []byte, withItems bool) error {
 	in := codec.NewReader(frame)
-	if version := in.Byte(); in.Err() == nil && version != frameVersion {
-		return fmt.Errorf("%w: a frame has version %d and this build reads version %d", codec.ErrVersion, version, frameVersion)
-	}
 	generation, base, number := in.Uint64(), frameNumber(in), frameNumber(in)
 	spans := in.Take(int(in.Uint32()))
 	definitions := in.Bytes()

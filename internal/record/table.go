@@ -23,9 +23,12 @@ func newTable() table {
 	return table{slots: make([]slot, 1<<bits), shift: 64 - bits, multiplier: rand.Uint64() | 1}
 }
 
+// home is the first slot that may hold hash.
+func (t *table) home(hash uint64) uint64 { return hash * t.multiplier >> (t.shift & 63) }
+
 // find returns the slot of hash, or the empty one where it belongs.
 func (t *table) find(hash uint64) *slot {
-	for i := hash * t.multiplier >> (t.shift & 63); ; i++ {
+	for i := t.home(hash); ; i++ {
 		if s := &t.slots[i&uint64(len(t.slots)-1)]; s.hash == hash || s.code == 0 {
 			return s
 		}
@@ -34,7 +37,7 @@ func (t *table) find(hash uint64) *slot {
 
 // add stores a new slot. It invalidates the pointers that find has returned.
 func (t *table) add(s slot) {
-	if t.used++; 2*t.used > len(t.slots) {
+	if t.used++; 3*t.used > len(t.slots) {
 		old := t.slots
 		t.slots, t.shift = make([]slot, 2*len(old)), t.shift-1
 		for _, s := range old {
