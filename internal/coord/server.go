@@ -255,3 +255,13 @@ func (s *server) catchUp(ctx context.Context) error {
 	}
 	return fmt.Errorf("catching up with etcd: %w", ctx.Err())
 }
+
+// readdress tells etcd this member's address, which differs if the data comes from another host.
+func (s *server) readdress(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	etcd := s.etcd.Server
+	self := membership.Member{ID: etcd.MemberID(), RaftAttributes: membership.RaftAttributes{PeerURLs: etcd.Cfg.PeerURLs.StringSlice()}}
+	_, err := etcd.UpdateMember(ctx, self)
+	return err
+}

@@ -206,7 +206,10 @@ func (n *node) found(ctx context.Context, epoch int64) error {
 	if err := n.startServer(cfg); err != nil {
 		return err
 	}
-	return n.server.catchUp(ctx)
+	if err := n.server.catchUp(ctx); err != nil {
+		return err
+	}
+	return n.server.readdress(ctx)
 }
 
 // setAside keeps data that cannot be used, as it may be the group's last copy.
