@@ -19,7 +19,7 @@ type checkCmd struct {
 	Records []string `arg:"" type:"existingfile" help:"The records of everything that was sent during their windows."`
 
 	Center       string   `xor:"center" required:"" placeholder:"URL" help:"The center to ask."`
-	Cluster      string   `xor:"center" required:"" type:"existingfile" placeholder:"FILE" help:"Ask the first center of this cluster.json."`
+	Cluster      string   `xor:"center" required:"" type:"path" placeholder:"FILE" help:"Ask the first center of this cluster.json."`
 	Region       []string `placeholder:"NAME" help:"Check only these regions."`
 	OtherSenders bool     `help:"Ignore services that the records do not mention."`
 

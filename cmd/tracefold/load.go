@@ -23,7 +23,7 @@ func init() {
 type loadCmd struct {
 	Files []string `arg:"" optional:"" type:"existingfile" help:"Files to replay instead of the workload, moved to the present: OTLP/JSON lines, or pprof (.pb, .pprof, .prof), plain or gzip."`
 
-	Cluster string   `xor:"target" type:"existingfile" placeholder:"FILE" help:"Send to the edges of this cluster.json."`
+	Cluster string   `xor:"target" type:"path" placeholder:"FILE" help:"Send to the edges of this cluster.json."`
 	Edge    []string `xor:"target" sep:"none" placeholder:"REGION=HOST" help:"Send to this edge, on ports 4317 and 4318; or REGION=HOST:GRPC_PORT,HOST:HTTP_PORT. Repeat it for each edge."`
 	Stats   bool     `xor:"target" help:"Send nothing, and describe --duration of the workload instead."`
 	Region  []string `placeholder:"NAME" help:"Send only these regions' traffic."`

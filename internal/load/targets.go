@@ -1,37 +1,27 @@
 package load
 
 import (
-	"encoding/json"
 	"fmt"
 	"net"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
+
+	"tracefold/internal/cluster"
+	"tracefold/internal/pki"
 )
 
 // ReadCluster returns the regions, and the URLs of the centers, that a cluster.json lists.
 func ReadCluster(path string) (regions []Region, centers []string, err error) {
-	data, err := os.ReadFile(path)
+	manifest, err := cluster.ReadManifest(path)
 	if err != nil {
 		return nil, nil, err
 	}
-	var file struct {
-		Nodes []struct {
-			Role, Region, HTTP string
-			GRPC               string `json:"otlp_grpc"`
-		}
+	for _, n := range manifest.Select(pki.Edge, "") {
+		regions = addNode(regions, n.Region, Node{n.OTLPGRPC, n.HTTP})
 	}
-	if err := json.Unmarshal(data, &file); err != nil {
-		return nil, nil, fmt.Errorf("%s is not a cluster.json: %w", path, err)
-	}
-	for _, n := range file.Nodes {
-		switch n.Role {
-		case "edge":
-			regions = addNode(regions, n.Region, Node{n.GRPC, n.HTTP})
-		case "center":
-			centers = append(centers, "http://"+n.HTTP)
-		}
+	for _, n := range manifest.Select(pki.Center, "") {
+		centers = append(centers, "http://"+n.HTTP)
 	}
 	return numbered(regions), centers, nil
 }
