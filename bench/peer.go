@@ -21,7 +21,8 @@ const (
 )
 
 type peerCmd struct {
-	Otelcol string `type:"existingfile" placeholder:"FILE" help:"A Collector built from bench/peer/builder.yaml. By default it is built now, which takes minutes the first time."`
+	Otelcol    string `type:"existingfile" placeholder:"FILE" help:"A Collector built from bench/peer/builder.yaml. By default it is built now, which takes minutes the first time."`
+	SampleOnly bool   `help:"Keep 1% of traces and not also those with errors, which would overfill the link."`
 }
 
 func (c *peerCmd) Run(ctx context.Context, o *options) error {
@@ -43,6 +44,9 @@ func (c *peerCmd) Run(ctx context.Context, o *options) error {
 			return err
 		}
 		cmd := command(ctx, c.Otelcol, "--config", o.path("peer/"+tier.config+".yaml"))
+		if c.SampleOnly && tier.config == "backend" {
+			cmd.Args = append(cmd.Args, "--config", o.path("peer/sample-only.yaml"))
+		}
 		cmd.Env = append(append(os.Environ(), env...), "LISTEN="+address, "GOMEMLIMIT="+tier.memory)
 		collector, err := start(ctx, cmd, func() bool { return listening(address) })
 		if err != nil {
