@@ -3,6 +3,7 @@ package hist
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"tracefold/internal/codec"
 )
@@ -43,6 +44,23 @@ func (h Histogram) Quantile(q float64) int64 {
 		}
 	}
 	return 0
+}
+
+// Add returns h with count more in a bucket. Like append, it may reuse the memory of h.
+func (h Histogram) Add(index uint16, count uint64) Histogram {
+	lo, hi := 0, len(h)
+	for lo < hi {
+		if mid := (lo + hi) / 2; h[mid].Index < index {
+			lo = mid + 1
+		} else {
+			hi = mid
+		}
+	}
+	if lo < len(h) && h[lo].Index == index {
+		h[lo].Count += count
+		return h
+	}
+	return slices.Insert(h, lo, Bucket{index, count})
 }
 
 // Merge returns h plus other. Like append, it may reuse the memory of h. It does not keep other.

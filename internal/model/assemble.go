@@ -1,0 +1,248 @@
+package model
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/codec"
+	"tracefold/internal/entropy"
+	"tracefold/internal/model/flat"
+	"tracefold/internal/model/group"
+	"tracefold/internal/model/hist"
+	"tracefold/internal/model/names"
+	"tracefold/internal/model/stitch"
+)
+
+// assembler joins the ranges' bodies. Operations get their final numbers here:
+// range by range, service by service, in order of name and kind.
+type assembler struct {
+	cfg     Config
+	limit   uint64
+	numbers map[uint64]uint32 // by operation hash: its number plus one
+	owners  []*account        // by operation
+	byHash  map[uint64]*account
+	refused names.Filter
+
+	shelves  [Ranges]shelf
+	shelfOps [Ranges]int
+	bytes    [2]uint64 // of attributes and of stacks
+	chunks   []chunkBody
+	outlines []*group.Outline
+	pieces   uint32
+	links    stitch.Links
+	flat     flat.Table
+	spans    map[int64]uint64
+}
+
+type chunkBody struct {
+	groups int
+	block  []byte
+}
+
+// Assemble makes the model's file from the bodies of all ranges, in any order.
+func Assemble(cfg Config, bodies [][]byte) ([]byte, error) {
+	a := &assembler{cfg: cfg.withDefaults(), numbers: map[uint64]uint32{}, byHash: map[uint64]*account{}, spans: map[int64]uint64{}}
+	if err := a.read(bodies); err != nil {
+		return nil, fmt.Errorf("assemble a model: %w", err)
+	}
+	for _, row := range a.flat.Rows {
+		a.spans[row.Window] += row.Durations.Count()
+	}
+	var outlines, links []byte
+	if w := entropy.NewWriter(); len(a.outlines) > 0 {
+		group.EncodeOutlines(w, a.outlines, len(a.owners))
+		outlines, links = w.Finish(nil), a.links.Encode(nil)
+	}
+	for scale := a.cfg.declaredScale() - 1; ; scale-- {
+		file := a.file(outlines, links)
+		if a.limit == 0 || uint64(len(file)) <= a.limit || scale < 0 || len(a.flat.Rows) == 0 {
+			return file, nil
+		}
+		for _, s := range a.byHash {
+			s.scale = min(s.scale, scale)
+		}
+	}
+}
+
+// body is a range's body, read up to its trees.
+type body struct {
+	*codec.Reader
+	ops      []uint64
+	accounts []*account
+}
+
+func (a *assembler) read(encoded [][]byte) error {
+	var bodies []*body
+	var accounts [Ranges][]*account
+	for _, b := range encoded {
+		content, err := bodyFormat.Unwrap(b)
+		if err != nil {
+			return err
+		}
+		body := a.readServices(codec.NewReader(content))
+		if bodies = append(bodies, body); len(body.accounts) > 0 {
+			accounts[rangeOf(xxh3.HashString(body.accounts[0].name))] = body.accounts
+		}
+	}
+	for r := range accounts {
+		for _, s := range accounts[r] {
+			a.byHash[xxh3.HashString(s.name)], a.shelfOps[r] = s, a.shelfOps[r]+len(s.ops)
+			for _, hash := range s.ops {
+				a.owners = append(a.owners, s)
+				a.numbers[hash] = uint32(len(a.owners))
+			}
+		}
+	}
+	for _, b := range bodies {
+		if a.readTrees(b); b.Err() != nil {
+			return b.Err()
+		}
+	}
+	return nil
+}
+
+func (a *assembler) readServices(r *codec.Reader) *body {
+	a.limit = r.Uvarint()
+	b := &body{Reader: r, ops: make([]uint64, r.Count())}
+	for i := range b.ops {
+		b.ops[i] = r.Uint64()
+	}
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		s := readAccount(r)
+		s.scale, b.accounts = min(s.scale, hist.FineScale), append(b.accounts, s)
+	}
+	a.bytes[0], a.bytes[1] = a.bytes[0]+r.Uvarint(), a.bytes[1]+r.Uvarint()
+	if sh := (shelf{r.Bytes(), r.Bytes()}); len(b.accounts) > 0 {
+		a.shelves[rangeOf(xxh3.HashString(b.accounts[0].name))] = sh
+	}
+	a.refused.Merge(r)
+	return b
+}
+
+func (a *assembler) readTrees(b *body) {
+	ops, first := make([]uint32, len(b.ops)), a.pieces
+	for i, hash := range b.ops {
+		ops[i] = a.numbers[hash]
+	}
+	for range b.Count() {
+		groups := b.Count()
+		for range groups {
+			o := group.ReadOutline(b.Reader, ops)
+			if o == nil {
+				return
+			}
+			a.outlines, a.pieces = append(a.outlines, o), a.pieces+o.Pieces
+		}
+		a.chunks = append(a.chunks, chunkBody{groups, b.Bytes()})
+	}
+	a.links.Merge(b.Reader, first)
+	a.flat.Merge(b.Reader, ops)
+	for range b.Count() {
+		window := b.Varint()
+		a.spans[window] += b.Uvarint()
+	}
+	for range b.Count() {
+		s, losses := a.byHash[b.Uint64()], b.Byte()
+		for i, what := range treeLosses {
+			if s != nil && losses>>i&1 == 1 && !slices.Contains(s.gaveUp, what) {
+				s.gaveUp = append(s.gaveUp, what)
+			}
+		}
+	}
+}
+
+// file lays out the header, the index, and the blobs in the order in which the index names them.
+func (a *assembler) file(outlines, links []byte) []byte {
+	w := entropy.NewWriter()
+	var rows, blobs []byte
+	if len(a.flat.Rows) > 0 {
+		a.flat.Encode(w, func(op uint32) int { return a.owners[op].scale })
+		rows = w.Finish(nil)
+	}
+	a.digest().write(w)
+	index := codec.AppendBytes(binary.AppendUvarint(nil, uint64(a.cfg.Window)), w.Finish(nil))
+	index = binary.AppendUvarint(binary.AppendUvarint(index, a.bytes[0]), a.bytes[1])
+	for _, blob := range [][]byte{outlines, links, rows} {
+		index = put(index, &blobs, blob)
+	}
+	index = binary.AppendUvarint(index, uint64(len(a.chunks)))
+	for _, c := range a.chunks {
+		index = put(binary.AppendUvarint(index, uint64(c.groups)), &blobs, c.block)
+	}
+	for r, sh := range a.shelves {
+		if index = put(index, &blobs, sh.directory); len(sh.directory) > 0 {
+			index = binary.AppendUvarint(binary.AppendUvarint(index, uint64(a.shelfOps[r])), uint64(len(sh.blobs)))
+			blobs = append(blobs, sh.blobs...)
+		}
+	}
+	header := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, uint32(len(index))), codec.Checksum(index))
+	return slices.Concat(fileFormat.Wrap(nil, header), index, blobs)
+}
+
+// digest gathers what the summary says.
+func (a *assembler) digest() *digest {
+	d, flagged := &digest{spans: maps.Clone(a.spans)}, map[*account]*flag{}
+	for hash, s := range a.byHash {
+		for i := range s.totals {
+			d.totals[i], d.trimmed[i] = d.totals[i]+s.totals[i], d.trimmed[i]+s.trimmed[i]
+		}
+		for _, window := range s.profileWindows {
+			d.spans[window] += 0
+		}
+		if s.marks&markBadClock != 0 {
+			d.badClocks = append(d.badClocks, s.name)
+		}
+		if f := s.flag(a.refused.MayHave(hash) || a.refused != nil && s.name == names.OtherServices); len(f.gaveUp) > 0 {
+			flagged[s], d.flags = f, append(d.flags, f)
+		}
+	}
+	if len(flagged) > 0 {
+		a.findWindows(flagged)
+	}
+	slices.Sort(d.badClocks)
+	slices.SortFunc(d.flags, func(x, y *flag) int { return strings.Compare(x.service, y.service) })
+	return d
+}
+
+func (s *account) flag(refused bool) *flag {
+	f := &flag{service: s.name, gaveUp: slices.Clone(s.gaveUp), scale: s.scale, windows: map[int64]bool{}}
+	if len(s.ops) == 0 {
+		f.scale = hist.FineScale
+	}
+	for what, lost := range map[string]bool{GaveUpPrecision: f.scale < hist.FineScale, GaveUpServices: refused,
+		GaveUpLargeTraces: s.marks&markCut != 0, GaveUpShapes: s.marks&markFlat != 0} {
+		if lost {
+			f.gaveUp = append(f.gaveUp, what)
+		}
+	}
+	slices.Sort(f.gaveUp)
+	f.gaveUp = slices.Compact(f.gaveUp)
+	for _, window := range s.profileWindows {
+		f.windows[window] = true
+	}
+	return f
+}
+
+// findWindows flags each flagged service in the windows in which it has spans.
+func (a *assembler) findWindows(flagged map[*account]*flag) {
+	note := func(op uint32, window int64) {
+		if f := flagged[a.owners[op]]; f != nil {
+			f.windows[window] = true
+		}
+	}
+	var windows []int64
+	for _, o := range a.outlines {
+		windows = o.Windows(windows)
+		for i, p := range o.Paths {
+			note(p.Op, windows[i])
+		}
+	}
+	for _, row := range a.flat.Rows {
+		note(row.Op, row.Window)
+	}
+}

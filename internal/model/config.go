@@ -1,0 +1,101 @@
+// Package model turns a region's spans and profiles into one small file per
+// window, and reads it back.
+//
+//	shard      Fitter.AddTrace, AddProfile, Seal   a partial model, split by key range
+//	each range Merger.Add, Offer                   what each service costs at each step
+//	leader     Plan                                each service's step
+//	each range Merger.Encode                       a body
+//	leader     Assemble                            the file
+//
+// Trees go to the range of their entry operation. Names, attributes and
+// profiles go to the range of their service. docs/model.md explains the model,
+// and docs/formats/model.md its bytes.
+package model
+
+import (
+	"cmp"
+	"time"
+
+	"tracefold/internal/codec"
+	"tracefold/internal/model/hist"
+)
+
+// Ranges is the number of key ranges that a partial model is split into.
+const Ranges = 64
+
+func rangeOf(hash uint64) int { return int(hash % Ranges) }
+
+// MinError is the bound on percentiles when nothing is coarsened. No smaller error can be declared.
+const MinError = 0.011
+
+// Config must be the same on all nodes of a region. A zero field means its default.
+type Config struct {
+	Window   time.Duration // 60 s
+	MaxError float64       // the declared error of percentiles; 0.05
+	// MemoryBytes bounds one Fitter; 384 MiB, which holds 20 million spans.
+	// Successive Fitters share a quarter as much again, for joining late spans.
+	MemoryBytes   int64
+	MaxOperations int // exact names per service; 16,384
+	MaxServices   int // 16,384
+	// CrossRegion ships the keys that let the center join calls to other regions.
+	CrossRegion bool
+}
+
+func (c Config) withDefaults() Config {
+	c.Window, c.MaxError = cmp.Or(c.Window, time.Minute), cmp.Or(c.MaxError, 0.05)
+	c.MemoryBytes = cmp.Or(c.MemoryBytes, 384<<20)
+	c.MaxOperations, c.MaxServices = cmp.Or(c.MaxOperations, 1<<14), cmp.Or(c.MaxServices, 1<<14)
+	return c
+}
+
+// declaredScale is the lowest scale that keeps the declared error.
+func (c Config) declaredScale() (scale int) {
+	for scale < hist.FineScale && hist.Width(scale) > c.MaxError {
+		scale++
+	}
+	return scale
+}
+
+func errorAt(scale int) float64 { return max(hist.Width(scale), MinError) }
+
+// Budget is the bytes that a model may take. Zero means no limit.
+type Budget struct {
+	Soft int64 // past it, tails of attributes and stacks are trimmed, unflagged
+	Hard int64 // past it, services are coarsened and flagged
+}
+
+var (
+	partFormat  = codec.Format{Name: "partial model", Magic: "TFMP", Version: 1}
+	offerFormat = codec.Format{Name: "model offer", Magic: "TFMO", Version: 1}
+	planFormat  = codec.Format{Name: "model plan", Magic: "TFML", Version: 1}
+	bodyFormat  = codec.Format{Name: "model body", Magic: "TFMB", Version: 1}
+	fileFormat  = codec.Format{Name: "model", Magic: "TFMD", Version: 1}
+)
+
+// read unwraps b and reads all of it with fn.
+func read(format codec.Format, b []byte, fn func(*codec.Reader)) error {
+	body, err := format.Unwrap(b)
+	if err != nil {
+		return err
+	}
+	r := codec.NewReader(body)
+	if fn(r); r.Len() > 0 {
+		r.Fail("bytes past the end of a " + format.Name)
+	}
+	return r.Err()
+}
+
+// windowOf returns the number of the window that holds a time.
+func windowOf(ns int64, window time.Duration) int64 {
+	if ns < 0 {
+		return (ns+1)/int64(window) - 1
+	}
+	return ns / int64(window)
+}
+
+func bit(set bool) byte {
+	if set {
+		return 1
+	}
+	return 0
+}

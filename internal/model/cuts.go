@@ -1,0 +1,87 @@
+package model
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"tracefold/internal/model/stitch"
+	"tracefold/internal/model/tree"
+	"tracefold/internal/span"
+)
+
+// anchor marks the spans whose children may be in another piece: those that a
+// fragment waits for, and those that may have called another region.
+func (f *Fitter) anchor(trace uint64, spans []span.Span) {
+	wanted := f.memory.Wanted(trace)
+	for i := range spans {
+		s, r := &spans[i], &f.records[i]
+		if calls := f.cfg.CrossRegion && r.Size == 1 && callsOut(s); calls || wanted {
+			r.Key = stitch.KeyOf(trace, s.ID)
+			r.Anchored = calls || f.memory.Wanted(uint64(r.Key))
+		}
+	}
+}
+
+// callsOut reports whether a span reaches something that may send spans of its own. A database does not.
+func callsOut(s *span.Span) bool {
+	if s.Op.Kind != span.KindClient && s.Op.Kind != span.KindProducer {
+		return false
+	}
+	for i := len(s.Attrs) - 1; i >= 0; i-- {
+		if strings.HasPrefix(s.Attrs[i].Key, "db.") {
+			return false
+		}
+	}
+	return true
+}
+
+// recall returns the claims of the trace's fragments on earlier pieces, by the parent's stitch.Word.
+func (f *Fitter) recall(trace uint64, spans []span.Span) map[uint32]*stitch.Claim {
+	var claims map[uint32]*stitch.Claim
+	f.memory.Recall(trace, 1<<15+64*len(spans), func(word uint32, claim stitch.Claim) {
+		if claims == nil {
+			claims = map[uint32]*stitch.Claim{}
+			for _, top := range f.linker.Children(-1) {
+				claims[stitch.Word(spans[top].Parent, false)] = nil
+			}
+		}
+		if found, wanted := claims[word]; wanted && found == nil {
+			claims[word] = new(claim)
+		}
+	})
+	return claims
+}
+
+func (f *Fitter) head(trace uint64, s *span.Span, i int32, claims map[uint32]*stitch.Claim) tree.Head {
+	h := tree.Head{Window: f.windows[i], Fragment: s.Parent != 0}
+	if !h.Fragment {
+		return h
+	}
+	if claim := claims[stitch.Word(s.Parent, false)]; claim != nil {
+		h.Claimed, h.Claim = true, *claim
+	} else {
+		h.Key = stitch.KeyOf(trace, s.Parent)
+		f.memory.Want(trace, h.Key)
+	}
+	return h
+}
+
+// remember keeps a piece's span ids, for children that come late.
+func (f *Fitter) remember(trace uint64, spans []span.Span, piece []int32) {
+	top := piece[0]
+	f.words, f.places[top] = tree.Resize(f.words, len(piece)), 0
+	for _, i := range piece {
+		f.words[f.places[i]] = stitch.Word(spans[i].ID, f.records[i].Anchored)
+		children, next := f.linker.Children(i), f.places[i]+1
+		if len(children) > 1 {
+			slices.SortFunc(children, func(a, b int32) int { return cmp.Compare(f.hashes[a], f.hashes[b]) })
+		}
+		for _, c := range children {
+			f.places[c], next = next, next+int32(f.records[c].Size)
+		}
+	}
+	r := &f.records[top]
+	f.memory.Remember(trace, stitch.Claim{Window: f.windows[top], Entry: stitch.Entry(f.ops[r.Op].hash),
+		Shape: uint32(f.hashes[top]), Bucket: r.Bucket}, f.words)
+}

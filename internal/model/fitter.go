@@ -1,0 +1,262 @@
+package model
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/codec"
+	"tracefold/internal/model/attrs"
+	"tracefold/internal/model/flat"
+	"tracefold/internal/model/hist"
+	"tracefold/internal/model/names"
+	"tracefold/internal/model/stacks"
+	"tracefold/internal/model/stitch"
+	"tracefold/internal/model/tree"
+	"tracefold/internal/span"
+)
+
+// What a shard notes about a service.
+const (
+	markBadClock = 1 << iota
+	markCut      // a trace that it starts passed the byte cap
+	markFlat     // a trace that it starts came when memory was full
+)
+
+// maxTrace is the most spans that are linked at once.
+const maxTrace = 1 << 22
+
+// Fitter builds one shard's partial model of one window. It is not safe for concurrent use.
+type Fitter struct {
+	cfg    Config
+	names  *names.Table
+	ops    []opState // by number in names
+	logs   [Ranges]tree.Log
+	logged int64 // bytes
+	spans  uint64
+	flat   flat.Table // what came after the logs were full
+	attrs  *attrs.Fitter
+	stacks *stacks.Table
+	memory *stitch.Memory
+	novel  novelty
+
+	// Of the trace at hand, by span.
+	linker  tree.Linker
+	records []tree.Record
+	timings []tree.Timing
+	windows []int64
+	hashes  []uint64
+	places  []int32
+	words   []uint32
+	nodes   []attrs.Node
+}
+
+// opState is what a Fitter keeps for each operation.
+type opState struct {
+	ranges        uint64 // a bit for each range whose log names it
+	hash, service uint64
+	entry         *entryState // nil unless it has been the top of a piece
+}
+
+// NewFitter returns an empty Fitter.
+func NewFitter(cfg Config) *Fitter {
+	cfg = cfg.withDefaults()
+	table := names.NewTable(names.Limits{Services: cfg.MaxServices, Operations: cfg.MaxOperations, Bytes: cfg.MemoryBytes / 8})
+	return newFitter(cfg, table, stitch.NewMemory(cfg.MemoryBytes/4))
+}
+
+func newFitter(cfg Config, table *names.Table, memory *stitch.Memory) *Fitter {
+	return &Fitter{cfg: cfg, names: table, memory: memory,
+		attrs: attrs.NewFitter(cfg.MemoryBytes * 3 / 8), stacks: stacks.NewTable(cfg.MemoryBytes / 8)}
+}
+
+// Next returns an empty Fitter for the next window, which remembers what helps
+// to join late spans. After it, f only takes Seal, which may run beside the new Fitter.
+func (f *Fitter) Next() *Fitter {
+	next := newFitter(f.cfg, f.names.Next(), f.memory)
+	next.novel.before = f.novel.now
+	return next
+}
+
+// AddTrace adds the spans of one trace, in any order and with any flaws, once
+// duplicates are removed and bad clocks corrected. It keeps no slice. More
+// spans of the same trace may come in a later call.
+func (f *Fitter) AddTrace(id span.TraceID, spans []span.Span) Notable { return f.add(id, spans, 0) }
+
+// AddPiece is AddTrace for a trace that passed the shard's byte cap. It flags the piece's entry services.
+func (f *Fitter) AddPiece(id span.TraceID, spans []span.Span) Notable {
+	return f.add(id, spans, markCut)
+}
+
+func (f *Fitter) add(id span.TraceID, spans []span.Span, marks uint8) (notable Notable) {
+	if len(spans) > maxTrace {
+		return f.add(id, spans[:maxTrace], markCut) | f.add(id, spans[maxTrace:], markCut)
+	}
+	trace := xxh3.Hash(id[:])
+	f.linker.Link(spans)
+	f.describe(spans)
+	f.measure(spans)
+	f.attrs.Add(f.nodes)
+	f.anchor(trace, spans)
+	claims := f.recall(trace, spans)
+	for rest := f.linker.Order; len(rest) > 0; {
+		top := rest[0]
+		piece := rest[:f.records[top].Size]
+		rest = rest[len(piece):]
+		head := f.head(trace, &spans[top], top, claims)
+		reasons := f.judge(piece)
+		head.Keep, notable = reasons&NotableShape != 0, notable|reasons
+		if f.logged < f.cfg.MemoryBytes*3/8 {
+			f.log(&head, piece)
+			f.remember(trace, spans, piece)
+		} else {
+			f.flatten(&head, piece)
+			marks |= markFlat
+		}
+		if marks != 0 {
+			f.names.Entries[f.records[top].Op].Service.Marks |= marks
+		}
+	}
+	clear(f.nodes)
+	return notable
+}
+
+// describe fills in what each span says by itself.
+func (f *Fitter) describe(spans []span.Span) {
+	n := len(spans)
+	f.records, f.timings, f.nodes = tree.Resize(f.records, n), tree.Resize(f.timings, n), tree.Resize(f.nodes, n)
+	f.windows, f.hashes, f.places = tree.Resize(f.windows, n), tree.Resize(f.hashes, n), tree.Resize(f.places, n)
+	for i := range spans {
+		s := &spans[i]
+		op := f.names.Count(s.Op)
+		for int(op) >= len(f.ops) {
+			e := f.names.Entries[len(f.ops)].Op
+			f.ops = append(f.ops, opState{hash: e.Hash, service: e.ServiceHash})
+		}
+		if s.Flags&span.BadClock != 0 {
+			f.names.Entries[op].Service.Marks |= markBadClock
+		}
+		f.records[i] = tree.Record{Op: op, Bucket: hist.Fine(s.Duration()), Size: 1}
+		if s.Status <= span.StatusError {
+			f.records[i].Status = s.Status
+		}
+		f.windows[i], f.hashes[i], f.timings[i] = windowOf(s.End, f.cfg.Window), 0, tree.Timing{}
+		f.nodes[i] = attrs.Node{Span: s, Parent: f.linker.Parent[i], Service: f.ops[op].service, Op: f.ops[op].hash}
+	}
+}
+
+// measure fills in what depends on a span's parent and children.
+func (f *Fitter) measure(spans []span.Span) {
+	for at := len(spans) - 1; at >= 0; at-- {
+		i := f.linker.Order[at]
+		r, parent := &f.records[i], f.linker.Parent[i]
+		if r.Size > 1 {
+			tree.Time(spans, &spans[i], f.linker.Children(i), f.timings)
+		}
+		if parent >= 0 {
+			r.Shift = f.windows[i] - f.windows[parent]
+		}
+		f.hashes[i] = stitch.Mix(f.hashes[i] + stitch.Label(f.ops[r.Op].hash, r.Status, r.Shift))
+		if parent >= 0 {
+			f.records[parent].Size += r.Size
+			f.hashes[parent] += f.hashes[i]
+		}
+	}
+}
+
+func (f *Fitter) log(head *tree.Head, piece []int32) {
+	to := f.route(&f.records[piece[0]])
+	f.logs[to].Begin(head)
+	f.logged += 4
+	for _, i := range piece {
+		r := &f.records[i]
+		r.Timing = f.timings[i]
+		f.logged += int64(f.logs[to].Add(r))
+		f.ops[r.Op].ranges |= 1 << to
+	}
+}
+
+// route returns the range of a piece. An entry with much of the traffic is spread
+// over ranges by duration, which costs few bytes, since blocks are split by duration too.
+func (f *Fitter) route(top *tree.Record) int {
+	const settled = 20_000
+	e := f.ops[top.Op].entry
+	f.spans, e.spans = f.spans+uint64(top.Size), e.spans+uint64(top.Size)
+	switch {
+	case f.spans < settled || e.spans < f.spans/32:
+		return rangeOf(e.template)
+	case e.spans < f.spans/4:
+		return rangeOf(e.template + uint64(top.Bucket>>(hist.FineScale-1)))
+	}
+	return rangeOf(e.template + uint64(top.Bucket>>(hist.FineScale-3)))
+}
+
+// flatRange is the range that takes what shards could not log.
+const flatRange = 0
+
+func (f *Fitter) flatten(head *tree.Head, piece []int32) {
+	for _, i := range piece {
+		r, parent := &f.records[i], flat.Top(head.Fragment)
+		if p := f.linker.Parent[i]; p >= 0 {
+			parent = f.places[p]
+		}
+		f.places[i] = f.flat.Add(flat.Key{Window: f.windows[i], Op: r.Op, Status: r.Status}, r.Bucket, parent)
+		f.ops[r.Op].ranges |= 1 << flatRange
+	}
+}
+
+// AddProfile adds a body made by stacks.Compact, in the window of end (Unix nanoseconds).
+func (f *Fitter) AddProfile(body []byte, end int64) error {
+	service, err := stacks.ServiceOf(body)
+	if err == nil {
+		err = f.stacks.Add(f.names.Owner(span.NewOp(service, "", 0)).Name, windowOf(end, f.cfg.Window), body)
+	}
+	if err != nil {
+		return fmt.Errorf("add a profile: %w", err)
+	}
+	return nil
+}
+
+// Seal returns the partial model, by key range, and uses the Fitter up. A range with nothing in it is nil.
+func (f *Fitter) Seal() (parts [Ranges][]byte) {
+	var services [Ranges][]*names.Owner
+	for _, s := range f.names.Services {
+		services[rangeOf(s.Hash)] = append(services[rangeOf(s.Hash)], s)
+	}
+	var b, table []byte
+	for r := range parts {
+		var ops int
+		if b, ops = f.appendRefs(b[:0], r); ops == 0 && len(services[r]) == 0 {
+			continue
+		}
+		b, table = f.logs[r].Drain(b), table[:0]
+		if r == flatRange && len(f.flat.Rows) > 0 {
+			table = f.flat.Append(table)
+		}
+		b = binary.AppendUvarint(codec.AppendBytes(b, table), uint64(len(services[r])))
+		for _, s := range services[r] {
+			b = f.names.AppendService(append(codec.AppendBytes(b, s.Name), s.Marks), s)
+			table = f.attrs.AppendPartial(table[:0], s.Hash)
+			b = codec.AppendBytes(b, table)
+			table = f.stacks.AppendPartial(table[:0], s.Name)
+			if b = codec.AppendBytes(b, table); s.Name == names.OtherServices {
+				b = codec.AppendBytes(b, []byte(f.names.Refused))
+			}
+		}
+		parts[r] = partFormat.Wrap(make([]byte, 0, len(b)+codec.Overhead), b)
+	}
+	return parts
+}
+
+// appendRefs appends the operations that a range's log names, each after the step from the one before, and a step of 0.
+func (f *Fitter) appendRefs(dst []byte, r int) (_ []byte, count int) {
+	last := -1
+	for n := range f.ops {
+		if f.ops[n].ranges&(1<<r) != 0 {
+			dst = f.names.Entries[n].Ref().Append(binary.AppendUvarint(dst, uint64(n-last)))
+			last, count = n, count+1
+		}
+	}
+	return append(dst, 0), count
+}

@@ -1,0 +1,199 @@
+package group
+
+import (
+	"cmp"
+	"slices"
+
+	"tracefold/internal/model/stitch"
+	"tracefold/internal/model/tree"
+	"tracefold/internal/span"
+)
+
+// Builder makes groups, and reuses its memory from one to the next.
+type Builder struct {
+	labels  []tree.Label
+	members []member
+	paths   []uint32 // of all members' spans
+
+	drafts    []draft
+	draftOf   map[uint64]uint32
+	families  []family
+	junctions map[uint64][2]uint32 // how often they shared a stage, and met
+	shapeOf   map[uint64]uint32
+
+	parents  []int32
+	siblings []sibling
+	hashes   []uint64
+	shapes   []uint32
+	children []uint64
+	slots    []slot
+	touched  []int32
+	buckets  []uint16
+	tally    []uint32
+}
+
+// member is a piece of the group that is being built.
+type member struct {
+	*tree.Piece
+	paths []uint32 // by span
+	shape uint32
+	key   uint64 // pieces with one key may share a block
+}
+
+// Options say how finely a group is kept.
+type Options struct {
+	Bands bool                  // split the trees by duration
+	Scale func(op uint32) uint8 // of an operation's buckets
+	// Links takes the cut edges with keys under KeyLimit, with pieces numbered from FirstPiece.
+	Links      *stitch.Links
+	KeyLimit   stitch.Key
+	FirstPiece uint32
+}
+
+// NewBuilder returns a builder of groups from a forest with those labels.
+func NewBuilder(labels []tree.Label) *Builder {
+	return &Builder{labels: labels, draftOf: map[uint64]uint32{}, junctions: map[uint64][2]uint32{}, shapeOf: map[uint64]uint32{}}
+}
+
+func statusOf(key uint64) span.Status { return span.Status(key & 3) }
+
+// Build counts pieces that agree in window, in being fragments, and in their top span's label and status.
+func (b *Builder) Build(pieces []*tree.Piece, o Options) *Group {
+	spans := 0
+	for _, p := range pieces {
+		spans += len(p.Nodes)
+	}
+	b.members, b.paths = b.members[:0], tree.Resize(b.paths, spans)
+	for free := b.paths; len(b.members) < len(pieces); {
+		p := pieces[len(b.members)]
+		b.members, free = append(b.members, member{Piece: p, paths: free[:len(p.Nodes)]}), free[len(p.Nodes):]
+	}
+	g := &Group{Outline: &Outline{Window: pieces[0].Window, Fragment: pieces[0].Fragment, Pieces: uint32(len(pieces))}}
+	b.findPaths()
+	b.findOrder()
+	b.numberPaths(g, o.Scale)
+	b.findJunctions(g)
+	b.findShapes(g)
+	b.makeBlocks(g, o.Bands)
+	for i := range b.members {
+		if b.members[i].Cuts != nil {
+			b.link(g, &b.members[i], o.FirstPiece+uint32(i), o)
+		}
+	}
+	b.shrink()
+	return g
+}
+
+// shrink drops maps that have grown, since clearing one costs by its largest size.
+func (b *Builder) shrink() {
+	const large = 1024
+	if len(b.draftOf) > large {
+		b.draftOf, b.junctions = map[uint64]uint32{}, map[uint64][2]uint32{}
+	}
+	if len(b.shapeOf) > large {
+		b.shapeOf = map[uint64]uint32{}
+	}
+}
+
+// Hash returns a hash of a piece's shape.
+func (b *Builder) Hash(p *tree.Piece) uint64 {
+	b.hashes = tree.Resize(b.hashes, len(p.Nodes))
+	for i := len(p.Nodes) - 1; i >= 0; i-- {
+		n := &p.Nodes[i]
+		sum := uint64(n.Label)<<2 | uint64(n.Status())
+		for c := i + 1; c < i+int(n.Size); c += int(p.Nodes[c].Size) {
+			sum += b.hashes[c]
+		}
+		b.hashes[i] = stitch.Mix(sum)
+	}
+	return b.hashes[0]
+}
+
+func (b *Builder) findShapes(g *Group) {
+	clear(b.shapeOf)
+	for i := range b.members {
+		m := &b.members[i]
+		shape, ok := b.shapeOf[b.Hash(m.Piece)]
+		if !ok {
+			shape = b.intern(g, m)[0]
+		}
+		m.shape = shape
+	}
+}
+
+// intern returns the shape of each span of the member that was hashed last.
+func (b *Builder) intern(g *Group, m *member) []uint32 {
+	b.shapes = tree.Resize(b.shapes, len(m.Nodes))
+	for i := len(m.Nodes) - 1; i >= 0; i-- {
+		key := b.hashes[i] + uint64(m.paths[i])
+		shape, ok := b.shapeOf[key]
+		if !ok {
+			shape = uint32(len(g.Shapes))
+			b.shapeOf[key], g.Shapes = shape, append(g.Shapes, b.newShape(m, i))
+		}
+		b.shapes[i] = shape
+	}
+	return b.shapes
+}
+
+func (b *Builder) newShape(m *member, i int) Shape {
+	s := Shape{Path: int32(m.paths[i]), Size: m.Nodes[i].Size}
+	b.children = b.children[:0]
+	for c := i + 1; c < i+int(s.Size); c += int(m.Nodes[c].Size) {
+		b.children = append(b.children, uint64(m.paths[c])<<32|uint64(b.shapes[c]))
+	}
+	slices.Sort(b.children)
+	s.Children = make([]Run, 0, min(len(b.children), 16))
+	for _, c := range b.children {
+		s.Children = appendRun(s.Children, uint32(c))
+	}
+	return s
+}
+
+func appendRun(runs []Run, shape uint32) []Run {
+	if n := len(runs); n > 0 && runs[n-1].Shape == shape {
+		runs[n-1].Count++
+		return runs
+	}
+	return append(runs, Run{shape, 1})
+}
+
+// link records a member's cut edges.
+func (b *Builder) link(g *Group, m *member, piece uint32, o Options) {
+	switch c := m.Cuts; {
+	case c.Claim != nil && stitch.Key(c.Claim.Tag)<<(stitch.KeyBits-8) < o.KeyLimit:
+		o.Links.Claims = append(o.Links.Claims, stitch.Claimed{Claim: *c.Claim, Piece: piece})
+	case c.Claim == nil && m.Fragment && c.Key < o.KeyLimit:
+		o.Links.Fragments = append(o.Links.Fragments, stitch.End{Key: c.Key, Piece: piece})
+	}
+	if len(m.Cuts.Anchors) == 0 {
+		return
+	}
+	b.Hash(m.Piece)
+	places := b.places(m, b.intern(g, m))
+	for _, a := range m.Cuts.Anchors {
+		if a.Key < o.KeyLimit {
+			o.Links.Anchors = append(o.Links.Anchors, stitch.End{Key: a.Key, Piece: piece, Node: uint32(places[a.Node])})
+		}
+	}
+}
+
+// places returns where each of a member's spans comes in the preorder of its shape.
+func (b *Builder) places(m *member, shapes []uint32) []int32 {
+	places := tree.Resize(b.parents, len(m.Nodes))
+	places[0] = 0
+	for i := range m.Nodes {
+		b.children = b.children[:0]
+		for c := i + 1; c < i+int(m.Nodes[i].Size); c += int(m.Nodes[c].Size) {
+			b.children = append(b.children, uint64(c))
+		}
+		slices.SortStableFunc(b.children, func(x, y uint64) int {
+			return cmp.Or(cmp.Compare(m.paths[x], m.paths[y]), cmp.Compare(shapes[x], shapes[y]))
+		})
+		next := places[i] + 1
+		for _, c := range b.children {
+			places[c], next = next, next+int32(m.Nodes[c].Size)
+		}
+	}
+	return places
+}

@@ -1,0 +1,213 @@
+package group
+
+import (
+	"slices"
+
+	"tracefold/internal/entropy"
+	"tracefold/internal/model/hist"
+	"tracefold/internal/model/tree"
+)
+
+const (
+	densities = 28
+	stages    = 4
+)
+
+var (
+	colPlaces = entropy.NewColumn("timing/places", 16*3)
+	colCentre = entropy.NewColumn("cells/centre", 4*8*3)
+	colStride = entropy.NewColumn("cells/strides", densities*stages)
+	colCount  = entropy.NewColumn("cells/counts", densities+16)
+)
+
+// cellState is what a path's last cell was like, in fine buckets.
+type cellState struct {
+	places      [tree.Places]uint32
+	count       uint32
+	centre      int32 // its median
+	belowParent int32 // the parent's centre less its own
+	spread      int32 // between its quartiles, or 0 if that is unknown
+}
+
+func (c *Coder) cells(b *Block) {
+	for i := range b.Cells {
+		cell := &b.Cells[i]
+		state := &c.states[cell.Path]
+		last, source := state.cell, 0
+		if last.count == 0 {
+			last, source = state.precedent.cell, 1+boolInt(state.precedent.cell.count == 0)
+		}
+		c.places(cell, &last)
+		var parent int32
+		if p := c.g.Paths[cell.Path].Parent; p >= 0 {
+			parent = c.states[p].cell.centre
+		}
+		expected, context := expect(&last, parent, source, cell.Count)
+		if c.reading() {
+			c.free = reserveBins(c.free, cell.Count, b.Spans)
+		}
+		now := c.bins(cell, c.g.Habits[cell.Path].Scale, expected, context, last.spread)
+		now.belowParent = parent - now.centre
+		state.cell, state.precedent.cell = now, now
+	}
+}
+
+// expect predicts a cell's centre, and says how sure that is. A span that took
+// most of its parent's time will do so again; any other keeps its own pace.
+func expect(last *cellState, parent int32, source int, count uint32) (centre int32, context int) {
+	size := min(log2(count)-1, 4) / 2
+	switch near := log2(uint32(max(last.belowParent, -last.belowParent))); {
+	case source == 2:
+		return parent, 3*31 + size
+	case parent > 0 && near <= 6:
+		return parent - last.belowParent, 3*(8*source+near) + size
+	case parent > 0 && parent < last.centre:
+		return parent, 3*(8*source+7) + size
+	}
+	return last.centre, 3*(16+4*source+min(log2(uint32(last.spread))/2, 3)) + size
+}
+
+func (c *Coder) places(cell *Cell, last *cellState) {
+	left := cell.Count
+	for place := tree.Early; place < tree.Places; place++ {
+		if c.g.Habits[cell.Path].Distance[place] > 0 {
+			// Of the spans in this place and those not in it, the fewer are coded.
+			n, total := uint64(last.places[place]), uint64(max(last.count, 1))
+			most := 2*n > total
+			v := cell.Places[place]
+			if most {
+				v, n = left-v, total-n
+			}
+			context := min(halfLog2(uint32(4*n*uint64(left)/total)), 31)
+			if n == 0 {
+				context = 32 + log2(left)
+			}
+			if v = uint32(c.below(colPlaces.In(context), int(v), int(left)+1)); most {
+				v = left - v
+			}
+			cell.Places[place], left = v, left-v
+		}
+	}
+	cell.Places[tree.Inside] = left
+}
+
+// bins codes a cell's median bin, then the bins from there downwards and upwards.
+func (c *Coder) bins(cell *Cell, scale uint8, expected int32, context int, spread int32) cellState {
+	shift, middle, lower := hist.FineScale-scale, 0, uint32(0)
+	var centre Bin
+	if !c.reading() {
+		for ; lower+cell.Bins[middle].Count < (cell.Count+1)/2; middle++ {
+			lower += cell.Bins[middle].Count
+		}
+		centre = cell.Bins[middle]
+	}
+	bucket := int64(expected>>shift) + c.int(colCentre.In(context), int64(centre.Bucket)-int64(expected>>shift))
+	if !c.check(bucket >= 0 && bucket < hist.FineBuckets>>shift, "a bad bucket") {
+		return cellState{}
+	}
+	// Each half has its own count in the median's bin, so the halves' sizes are known.
+	lowHalf := (cell.Count + 1) / 2
+	w := walk{Coder: c, limit: hist.FineBuckets >> shift}
+	if spread == 0 {
+		w.stride = float32(int(octave)>>shift) * 2 / float32(cell.Count)
+	} else {
+		w.stride = float32(max(spread>>shift, 1)) * 2 / float32(cell.Count)
+	}
+	if c.reading() {
+		w.bins = c.free
+	} else {
+		w.bins = cell.Bins
+	}
+	low, high := w.both(int(bucket), middle, lowHalf, cell.Count-lowHalf, lowHalf-lower)
+	if c.reading() {
+		cell.Bins, c.free = slices.Clip(w.bins), w.bins[len(w.bins):]
+	}
+	now := cellState{places: cell.Places, count: cell.Count, centre: int32(bucket) << shift, spread: spread}
+	if cell.Count >= 4 {
+		now.spread = max(int32(high-low)<<shift, 1)
+	}
+	return now
+}
+
+// Bins codes one histogram of count spans by itself, predicting it from the last.
+func (c *Coder) Bins(bins []Bin, count uint32, scale int) ([]Bin, int) {
+	scale = hist.FineScale - c.below(colScale.In(boolInt(c.loneScale < hist.FineScale)), hist.FineScale-scale, hist.FineScale+1)
+	cell := Cell{Bins: bins, Count: count}
+	if c.reading() {
+		c.free = reserveBins(c.free, count, hist.FineBuckets)
+	}
+	c.lone, c.loneScale = c.bins(&cell, uint8(scale), c.lone.centre, 3*30, 0), scale
+	return cell.Bins, scale
+}
+
+// walk codes bins outwards from the median, predicting each from those before.
+type walk struct {
+	*Coder
+	bins   []Bin
+	limit  int
+	stride float32 // the expected buckets from one span to the next
+}
+
+// both codes the two halves, and returns the buckets of the quartiles.
+func (w *walk) both(bucket, middle int, lowHalf, highHalf, lowShare uint32) (low, high int) {
+	var highShare uint32
+	if w.reading() {
+		w.bins = append(w.bins, Bin{Bucket: uint16(bucket)})
+	} else {
+		highShare = w.bins[middle].Count - lowShare
+	}
+	lowShare = 1 + uint32(w.below(w.countColumn(), int(lowShare)-1, int(lowHalf)))
+	before := w.stride
+	low, near := w.half(bucket, middle, -1, lowHalf, lowHalf-lowShare)
+	if w.stride = before; lowHalf > 2 {
+		w.stride = near
+	}
+	highShare = uint32(w.below(w.countColumn(), int(highShare), int(highHalf)+1))
+	if w.reading() {
+		slices.Reverse(w.bins)
+		w.bins[len(w.bins)-1].Count = lowShare + highShare
+	}
+	high, _ = w.half(bucket, middle, 1, highHalf, highHalf-highShare)
+	return low, high
+}
+
+// half codes the bins on one side. It returns the quartile's bucket, and the mean stride up to there.
+func (w *walk) half(from, at, direction int, total, left uint32) (quartile int, near float32) {
+	bucket, weight := from, float32(1)
+	quartile, near = from, 0.5/float32(max(total-left, 1))
+	for left > 0 && !w.failed() {
+		var bin Bin
+		if at += direction; !w.reading() {
+			bin = w.bins[at]
+		}
+		room := bucket
+		if direction > 0 {
+			room = w.limit - 1 - bucket
+		}
+		// The last few spans of a side lie ever further apart.
+		stage := 0
+		if left <= 4 && total > 2*left {
+			stage = stages - log2(left)
+		}
+		step := 1 + w.below(colStride.In(stage*densities+w.density()), direction*(int(bin.Bucket)-bucket)-1, room)
+		count := 1 + uint32(w.below(w.countColumn(), int(bin.Count)-1, int(left)))
+		if bucket += direction * step; w.reading() && !w.failed() {
+			w.bins = append(w.bins, Bin{uint16(bucket), count})
+		}
+		if 2*left > total {
+			quartile, near = bucket, float32(direction*(bucket-from))/float32(total-left+count)
+		}
+		// A running mean over spans, which forgets after a few bins.
+		weight = float32(weight*0.7) + float32(count)
+		w.stride += (float32(step) - float32(w.stride*float32(count))) / weight
+		left -= count
+	}
+	return quartile, near
+}
+
+// density is a context for the expected stride, from 1/64 of a bucket up.
+func (w *walk) density() int { return min(halfLog2(uint32(min(w.stride, 1e6)*16)), densities-1) }
+
+func (w *walk) countColumn() entropy.Column {
+	return colCount.In(halfLog2(uint32(min(8/w.stride, 1e9))))
+}

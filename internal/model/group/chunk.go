@@ -1,0 +1,145 @@
+package group
+
+import (
+	"tracefold/internal/entropy"
+	"tracefold/internal/model/hist"
+	"tracefold/internal/model/tree"
+)
+
+var (
+	colScale     = entropy.NewColumn("cells/scale", 2)
+	colGap       = entropy.NewColumn("timing/gap", 2*(len(Shares)+4))
+	colDistance  = entropy.NewColumn("timing/distance", 3*tree.Places)
+	colOutside   = entropy.NewColumn("timing/outside", 3*4*tree.Places)
+	colJunctions = entropy.NewColumn("timing/stages", 8)
+	colJunction  = entropy.NewColumn("timing/stages", 3)
+)
+
+// Coder writes or reads a chunk: groups whose outlines are known, one after another.
+type Coder struct {
+	stream
+	ops map[uint32]*precedent
+
+	// Of the group at hand.
+	g      *Group
+	states []pathState
+	shapes shapeCoder
+	free   []Bin
+
+	// Of the last histogram that was coded by itself.
+	lone      cellState
+	loneScale int
+}
+
+// precedent is what an operation's last path in the chunk was like.
+type precedent struct {
+	habit Habit
+	cell  cellState
+	known bool
+}
+
+type pathState struct {
+	*precedent
+	cell cellState
+}
+
+// NewEncoder returns a Coder that writes a chunk to w.
+func NewEncoder(w *entropy.Writer) *Coder {
+	return &Coder{stream: stream{w: w}, ops: map[uint32]*precedent{}}
+}
+
+// NewDecoder returns a Coder that reads a chunk from r.
+func NewDecoder(r *entropy.Reader) *Coder {
+	return &Coder{stream: stream{r: r}, ops: map[uint32]*precedent{}}
+}
+
+// Encode writes a group, but for its outline.
+func (c *Coder) Encode(g *Group) { c.group(g) }
+
+// Decode reads the next group.
+func (c *Coder) Decode(o *Outline) (*Group, error) {
+	g := &Group{Outline: o, Habits: make([]Habit, len(o.Paths))}
+	c.group(g)
+	return g, c.r.Err()
+}
+
+func (c *Coder) group(g *Group) {
+	c.g, c.states = g, c.states[:0]
+	for p := range g.Paths {
+		key := g.Paths[p].Op<<2 | uint32(g.Paths[p].Status)
+		op := c.ops[key]
+		if op == nil {
+			op = &precedent{}
+			c.ops[key] = op
+		}
+		c.states = append(c.states, pathState{precedent: op})
+		c.habit(int32(p), op)
+	}
+	c.shapes.reset(c.stream, g)
+	for i, left := 0, g.Pieces; left > 0 && !c.failed(); i++ {
+		if c.reading() {
+			g.Blocks = append(g.Blocks, Block{})
+		}
+		b := &g.Blocks[i]
+		c.shapes.roots(b, left)
+		c.cells(b)
+		left -= b.Pieces
+	}
+}
+
+func (c *Coder) habit(p int32, op *precedent) {
+	h, path := &c.g.Habits[p], &c.g.Paths[p]
+	coarser := c.below(colScale.In(boolInt(op.known && op.habit.Scale < hist.FineScale)), hist.FineScale-int(h.Scale), hist.FineScale+1)
+	h.Scale = uint8(hist.FineScale - coarser)
+	if path.Parent < 0 {
+		return
+	}
+	parent := &c.g.Paths[path.Parent]
+	family := min(log2(uint32(parent.End-parent.First))-1, 3)
+	c.junctions(h, p, parent.First, op)
+	gapContext, offsetContext := len(Shares)+family, 2*len(Shares)+4+family
+	if op.known {
+		gapContext, offsetContext = int(op.habit.Gap), len(Shares)+4+int(op.habit.Offset)
+	}
+	h.Gap = uint8(c.below(colGap.In(gapContext), int(h.Gap), len(Shares)))
+	if len(h.With) > 0 {
+		h.Offset = uint8(c.below(colGap.In(offsetContext), int(h.Offset), len(Shares)))
+	}
+	for place := tree.Early; place < tree.Places; place++ {
+		before, seen := op.habit.Distance[place], 0
+		if op.known {
+			seen = 1 + boolInt(before > 0)
+		}
+		context := 4*(3*int(place)+seen) + 2*boolInt(family > 0) + boolInt(h.Distance[place-1] > 0)
+		if c.bool(colOutside.In(context), h.Distance[place] > 0) {
+			d := int64(before) + c.int(colDistance.In(3*int(place)+seen), int64(h.Distance[place])-int64(before))
+			c.check(d > 0 && d < 64, "a bad distance")
+			h.Distance[place] = uint8(d)
+		}
+	}
+	op.habit, op.known = *h, true
+}
+
+func (c *Coder) junctions(h *Habit, p, first int32, op *precedent) {
+	context := boolInt(p > first)
+	if op.known {
+		context += 2 + 2*min(len(op.habit.With), 2)
+	}
+	n := c.count(colJunctions.In(context), len(h.With))
+	if c.reading() && n > 0 {
+		h.With = make([]Junction, n)
+	}
+	for i, from := n-1, p; i >= 0 && c.check(from >= first, "too many junctions"); i-- {
+		j := &h.With[i]
+		j.After = from - int32(c.below(colJunction.In(boolInt(from == p)), int(from-j.After), int(from-first)+1))
+		j.Chance = Certain - uint8(c.below(colJunction.In(2), Certain-int(j.Chance), Certain))
+		from = j.After - 1
+	}
+}
+
+func boolInt(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

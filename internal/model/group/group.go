@@ -1,0 +1,121 @@
+// Package group counts the trees of one entry operation and window: their call
+// paths, their shapes, and the durations in each cell.
+//
+// A group's trees are split into blocks of like duration. A block says how many
+// trees have each shape, and has a cell of durations for each path. Which
+// duration belongs to which tree is not kept: package regen deals them out.
+package group
+
+import (
+	"tracefold/internal/model/tree"
+	"tracefold/internal/span"
+)
+
+// Path is a span's operation and status, under those of all its ancestors.
+type Path struct {
+	Shift  int64 // the windows by which it ends after its parent
+	Op     uint32
+	Parent int32 // -1 for the top
+	// Its children are the paths from First up to End, in the order in which they usually start.
+	First, End int32
+	Status     span.Status
+}
+
+// Outline is what can be known of a group without decoding it.
+type Outline struct {
+	Window   int64 // of the top spans, as a number of windows since 1970
+	Pieces   uint32
+	Fragment bool   // the top spans lack their parents
+	Paths    []Path // breadth first
+}
+
+// Windows returns the window of each path, in the memory of buf.
+func (o *Outline) Windows(buf []int64) []int64 {
+	buf = append(buf[:0], o.Window)
+	for _, p := range o.Paths[1:] {
+		buf = append(buf, buf[p.Parent]+p.Shift)
+	}
+	return buf
+}
+
+// Shares are the values that a Habit's Gap and Offset stand for.
+var Shares = [...]float64{0.004, 0.02, 0.06, 0.15, 0.3, 0.5, 0.75, 0.95}
+
+// Certain is the Chance of what always happens.
+const Certain = 32
+
+// Junction is the chance that a span is in the same stage as the sibling before it.
+type Junction struct {
+	After  int32 // that sibling's path
+	Chance uint8
+}
+
+// Habit is where a path's spans usually start. See tree.Timing.
+type Habit struct {
+	With        []Junction         // by After; those with no chance are left out
+	Distance    [tree.Places]uint8 // for each place outside the parent; 0 if it never is there
+	Gap, Offset uint8              // indexes into Shares: when it opens a stage, and when it joins one
+	Scale       uint8              // of its cells' buckets
+}
+
+// Run is a shape, repeated.
+type Run struct{ Shape, Count uint32 }
+
+// Shape is a distinct subtree. Its children's shapes have lower numbers.
+type Shape struct {
+	Children []Run // in order of path
+	Path     int32
+	Size     uint32 // in spans
+}
+
+// Bin counts the durations in one bucket.
+type Bin struct {
+	Bucket uint16
+	Count  uint32
+}
+
+// Cell is the spans of one path in one block.
+type Cell struct {
+	Bins   []Bin // rising
+	Path   int32
+	Count  uint32
+	Places [tree.Places]uint32
+}
+
+// Block is trees that are dealt together. They are numbered run by run, and by duration within a run.
+type Block struct {
+	Roots  []Run
+	Cells  []Cell // by path
+	Pieces uint32
+	Spans  uint32
+}
+
+// MaxSpans bounds one block, and so one piece.
+const MaxSpans = 1 << 24
+
+// Group is the trees of one entry operation, status and window, or some of them.
+type Group struct {
+	*Outline
+	Habits []Habit // by path
+	Shapes []Shape
+	Blocks []Block
+}
+
+// Census calls fn for each whole shape, with its number of trees and whether any of its spans failed.
+func (g *Group) Census(fn func(shape, trees uint32, failed bool)) {
+	trees, failed := make([]uint32, len(g.Shapes)), make([]bool, len(g.Shapes))
+	for _, b := range g.Blocks {
+		for _, run := range b.Roots {
+			trees[run.Shape] += run.Count
+		}
+	}
+	for i, s := range g.Shapes {
+		failed[i] = g.Paths[s.Path].Status == span.StatusError
+		for _, run := range s.Children {
+			failed[i] = failed[i] || failed[run.Shape]
+		}
+		if trees[i] > 0 {
+			fn(uint32(i), trees[i], failed[i])
+		}
+	}
+}

@@ -1,0 +1,199 @@
+package group
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"tracefold/internal/codec"
+	"tracefold/internal/entropy"
+	"tracefold/internal/span"
+)
+
+// Append appends the outline for ReadOutline.
+func (o *Outline) Append(dst []byte) []byte {
+	dst = binary.AppendVarint(dst, o.Window)
+	dst = binary.AppendUvarint(dst, uint64(o.Pieces)<<1|uint64(boolInt(o.Fragment)))
+	dst = binary.AppendUvarint(dst, uint64(len(o.Paths)))
+	for _, p := range o.Paths {
+		dst = binary.AppendUvarint(dst, uint64(p.Op)<<2|uint64(p.Status))
+		dst = binary.AppendUvarint(binary.AppendVarint(dst, p.Shift), uint64(p.End-p.First))
+	}
+	return dst
+}
+
+// ReadOutline reads what Outline.Append wrote. ops maps its operation numbers to new ones plus one, or to 0.
+func ReadOutline(r *codec.Reader, ops []uint32) *Outline {
+	o := &Outline{Window: r.Varint()}
+	v := r.Uvarint()
+	o.Pieces, o.Fragment, o.Paths = uint32(v>>1), v&1 == 1, make([]Path, r.Count())
+	next := int32(1)
+	for i := range o.Paths {
+		p := &o.Paths[i]
+		label, shift, children := r.Uvarint(), r.Varint(), r.Uvarint()
+		if label>>2 >= uint64(len(ops)) || ops[label>>2] == 0 || label&3 == 3 || int32(i) >= next || children > uint64(len(o.Paths))-uint64(next) {
+			break
+		}
+		p.Op, p.Status, p.Shift, p.First, p.End = ops[label>>2]-1, statusOf(label), shift, next, next+int32(children)
+		for ; next < p.End; next++ {
+			o.Paths[next].Parent = int32(i)
+		}
+		if i == len(o.Paths)-1 && o.Pieces > 0 {
+			o.Paths[0].Parent = -1
+			return o
+		}
+	}
+	r.Fail("a bad outline")
+	return nil
+}
+
+var (
+	colGroup  = entropy.NewColumn("paths/groups", 6)
+	colSame   = entropy.NewColumn("paths/calls", 2*3*4)
+	colCallee = entropy.NewColumn("paths/calls", 8)
+	colOp     = entropy.NewColumn("paths/operations", 4)
+	colStatus = entropy.NewColumn("paths/status", 3*4*2)
+	colShift  = entropy.NewColumn("paths/window", 4)
+)
+
+// outlineCoder learns which operations each one calls, so that a call costs
+// bits only when it differs from the last time.
+type outlineCoder struct {
+	stream
+	ops  []opState
+	last Outline
+	root uint32
+}
+
+type opState struct {
+	callees []callee
+	first   int32 // the callee that came first last time, plus one; 0 for none
+	status  uint8 // its last status other than an error
+	seen    bool
+}
+
+type callee struct {
+	op   uint32
+	next int32 // the callee that followed it last time, plus one; 0 for none
+}
+
+// maxSearch bounds the search for a callee. One that is not found is added again.
+const maxSearch = 256
+
+// EncodeOutlines writes outlines whose operations are numbered below ops.
+func EncodeOutlines(w *entropy.Writer, outlines []*Outline, ops int) {
+	c := outlineCoder{stream: stream{w: w}, ops: make([]opState, ops)}
+	w.Count(colGroup, len(outlines))
+	for _, o := range outlines {
+		c.outline(o)
+	}
+}
+
+// DecodeOutlines reads what EncodeOutlines wrote.
+func DecodeOutlines(r *entropy.Reader, ops int) ([]*Outline, error) {
+	c := outlineCoder{stream: stream{r: r}, ops: make([]opState, ops)}
+	var outlines []*Outline
+	scratch := make([]Path, 1)
+	for n := r.Count(colGroup); len(outlines) < n && c.check(ops > 0, "paths without operations"); {
+		o := &Outline{Paths: append(scratch[:0], Path{Parent: -1})}
+		c.outline(o)
+		scratch, o.Paths = o.Paths, slices.Clone(o.Paths)
+		outlines = append(outlines, o)
+	}
+	return outlines, r.Err()
+}
+
+func (c *outlineCoder) outline(o *Outline) {
+	top := &o.Paths[0]
+	o.Window = c.last.Window + c.int(colGroup.In(1), o.Window-c.last.Window)
+	o.Fragment = c.bool(colGroup.In(2+boolInt(c.last.Fragment)), o.Fragment)
+	o.Pieces = 1 + uint32(c.below(colGroup.In(4), int(o.Pieces)-1, math.MaxInt32))
+	top.Op = c.near(colGroup.In(5), top.Op, c.root)
+	top.Status = span.Status(c.below(colStatus.In(3*4*2-1), int(top.Status), 3))
+	c.last, c.root = *o, top.Op
+	for p, next := int32(0), int32(1); int(p) < len(o.Paths) && !c.failed(); p++ {
+		c.children(o, p, next)
+		next = o.Paths[p].End
+	}
+}
+
+// near codes an operation by its distance from another. Operations are numbered service by service.
+func (c *outlineCoder) near(col entropy.Column, op, from uint32) uint32 {
+	v := int64(from) + c.int(col, int64(op)-int64(from))
+	if !c.check(v >= 0 && v < int64(len(c.ops)), "an unknown operation") {
+		return 0
+	}
+	return uint32(v)
+}
+
+func (c *outlineCoder) children(o *Outline, p, first int32) {
+	parent := o.Paths[p]
+	state, previous := &c.ops[parent.Op], int32(-1)
+	context := 4 * (2*int(parent.Status) + boolInt(state.seen))
+	for at := first; !c.failed(); at++ {
+		var child Path
+		chosen := int32(0) // plus one; 0 ends the list
+		if !c.reading() && at < parent.End {
+			child = o.Paths[at]
+			chosen = state.find(child.Op, previous) + 1
+		}
+		expected := &state.first
+		if previous >= 0 {
+			expected = &state.callees[previous].next
+		}
+		if chosen = c.choose(context+2*boolInt(previous < 0), expected, chosen, previous, len(state.callees)); chosen == 0 {
+			o.Paths[p].First, o.Paths[p].End, state.seen = first, at, true
+			return
+		}
+		if int(chosen) > len(state.callees) {
+			child.Op = c.near(colOp.In(boolInt(previous >= 0)), child.Op, parent.Op)
+			state.callees = append(state.callees, callee{op: child.Op})
+		}
+		child.Op, child.Parent = state.callees[chosen-1].op, p
+		c.variant(&child, &parent, chosen-1 == previous)
+		if previous = chosen - 1; c.reading() {
+			o.Paths = append(o.Paths, child)
+		}
+	}
+}
+
+// find returns the place of an operation among the callees, or their number.
+func (s *opState) find(op uint32, from int32) int32 {
+	n := int32(len(s.callees))
+	for i := range min(n, maxSearch) {
+		if at := (max(from, 0) + i) % n; s.callees[at].op == op {
+			return at
+		}
+	}
+	return n
+}
+
+// choose codes the next callee plus one: the expected one, none, a new one, the same again, or another.
+func (c *outlineCoder) choose(context int, expected *int32, chosen, previous int32, known int) int32 {
+	if c.bool(colSame.In(context+boolInt(*expected == 0)), chosen == *expected) {
+		return *expected
+	}
+	special := [...]int32{int32(known) + 1, previous + 1, 0}
+	symbol := slices.Index(special[:], chosen)
+	if symbol < 0 {
+		symbol = len(special) + int(chosen) - 1
+	}
+	symbol = c.below(colCallee.In(2*min(known, 3)+boolInt(*expected == 0)), symbol, len(special)+known)
+	if chosen = int32(symbol - len(special) + 1); symbol < len(special) {
+		chosen = special[symbol]
+	}
+	if chosen != 0 && chosen != previous+1 {
+		*expected = chosen
+	}
+	return chosen
+}
+
+// variant codes a path's status and window. again means that the sibling before has the same operation.
+func (c *outlineCoder) variant(child, parent *Path, again bool) {
+	op := &c.ops[child.Op]
+	context := 4*int(parent.Status) + 2*int(op.status) + boolInt(again)
+	if child.Status = span.Status(c.below(colStatus.In(context), int(child.Status), 3)); child.Status != span.StatusError {
+		op.status = uint8(child.Status)
+	}
+	child.Shift = c.int(colShift.In(2*boolInt(parent.Shift != 0)+boolInt(again && child.Status != span.StatusError)), child.Shift)
+}

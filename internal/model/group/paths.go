@@ -1,0 +1,241 @@
+package group
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"tracefold/internal/model/tree"
+)
+
+// draft is a path while its group is being built.
+type draft struct {
+	key      uint64 // parent, label and status
+	next     uint32 // the path of the span that last followed it in preorder
+	parent   int32
+	sampled  uint32
+	position float32 // among its siblings, from 0 to 1
+	moved    mean
+	gap      [2]mean           // when it opens a stage, and when it joins one
+	distance [tree.Places]mean // when it is outside
+}
+
+type mean struct {
+	sum float32
+	n   uint32
+}
+
+func (m *mean) add(v float32) {
+	if m.n < 1<<16 { // the sum stays precise
+		m.sum, m.n = m.sum+v, m.n+1
+	}
+}
+
+func (m *mean) or(otherwise float32) float32 {
+	if m.n == 0 {
+		return otherwise
+	}
+	return m.sum / float32(m.n)
+}
+
+// samples is how many of a path's spans show its order among its siblings.
+const samples = 96
+
+// family is a span with several children.
+type family struct{ member, node uint32 }
+
+// findPaths gives every span a draft path, and samples families.
+func (b *Builder) findPaths() {
+	clear(b.draftOf)
+	b.drafts, b.families = b.drafts[:0], b.families[:0]
+	for m := range b.members {
+		nodes, paths := b.members[m].Nodes, b.members[m].paths
+		b.parents = tree.Resize(b.parents, len(nodes))
+		b.parents[0] = -1
+		previous := uint32(0)
+		for i := range nodes {
+			paths[i] = b.path(&nodes[i], b.parents[i], previous)
+			previous = paths[i]
+			for c := i + 1; c < i+int(nodes[i].Size); c += int(nodes[c].Size) {
+				b.parents[c] = int32(previous)
+			}
+		}
+		for i := range nodes {
+			if nodes[i].Size > 2 && nodes[i+1].Size < nodes[i].Size-1 && b.sample(nodes, paths, i) {
+				b.families = append(b.families, family{uint32(m), uint32(i)})
+			}
+		}
+	}
+}
+
+func (b *Builder) path(n *tree.Node, parent int32, previous uint32) uint32 {
+	key := uint64(parent+1)<<34 | uint64(n.Label)<<2 | uint64(n.Status())
+	var p uint32
+	if parent >= 0 {
+		p = b.drafts[previous].next
+	}
+	if len(b.drafts) == 0 || b.drafts[p].key != key {
+		var ok bool
+		if p, ok = b.draftOf[key]; !ok {
+			p = uint32(len(b.drafts))
+			b.draftOf[key], b.drafts = p, append(b.drafts, draft{key: key, parent: parent, position: 0.5})
+		}
+		b.drafts[previous].next = p
+	}
+	switch d := &b.drafts[p]; {
+	case n.Place() != tree.Inside:
+		d.distance[n.Place()].add(float32(n.Gap))
+	case n.With():
+		d.gap[1].add(float32(n.Gap))
+	default:
+		d.gap[0].add(float32(n.Gap))
+	}
+	return p
+}
+
+// sample reports whether a family has a path that needs more samples.
+func (b *Builder) sample(nodes []tree.Node, paths []uint32, i int) (needed bool) {
+	last := uint32(0)
+	for c := i + 1; c < i+int(nodes[i].Size); c += int(nodes[c].Size) {
+		if d := &b.drafts[paths[c]]; d.sampled < samples && paths[c] != last {
+			d.sampled, needed = d.sampled+1, true
+		}
+		last = paths[c]
+	}
+	return needed
+}
+
+// sibling is one child in a family.
+type sibling struct {
+	path, stage uint32
+}
+
+func (b *Builder) siblingsOf(f family) []sibling {
+	m, stage := &b.members[f.member], uint32(0)
+	b.siblings = b.siblings[:0]
+	for c := f.node + 1; c < f.node+m.Nodes[f.node].Size; c += m.Nodes[c].Size {
+		if !m.Nodes[c].With() {
+			stage++
+		}
+		b.siblings = append(b.siblings, sibling{m.paths[c], stage})
+	}
+	return b.siblings
+}
+
+// findOrder gives each draft a position among its siblings. The mean rank is a
+// start, but depends on which siblings were there. So each family then hands its
+// members' positions out again in the order that it really had.
+func (b *Builder) findOrder() {
+	var positions []float32
+	for round := range 3 {
+		for _, f := range b.families {
+			siblings := b.siblingsOf(f)
+			positions = positions[:0]
+			for i, s := range siblings {
+				if round == 0 {
+					positions = append(positions, (float32(i)+0.5)/float32(len(siblings)))
+				} else {
+					positions = append(positions, b.drafts[s.path].position)
+				}
+			}
+			slices.Sort(positions)
+			for i, s := range siblings {
+				b.drafts[s.path].moved.add(positions[i])
+			}
+		}
+		for i := range b.drafts {
+			d := &b.drafts[i]
+			if round == 0 {
+				d.position = d.moved.or(d.position)
+			} else {
+				d.position += 0.7 * (d.moved.or(d.position) - d.position)
+			}
+			d.moved = mean{}
+		}
+	}
+}
+
+// numberPaths numbers the drafts breadth first, and renumbers every span's path.
+func (b *Builder) numberPaths(g *Group, scale func(op uint32) uint8) {
+	sorted := make([]uint32, len(b.drafts))
+	for i := range sorted {
+		sorted[i] = uint32(i)
+	}
+	slices.SortFunc(sorted, func(i, j uint32) int {
+		x, y := &b.drafts[i], &b.drafts[j]
+		return cmp.Or(cmp.Compare(x.parent, y.parent), cmp.Compare(x.position, y.position), cmp.Compare(i, j))
+	})
+	first := make([]int, len(sorted)) // where each draft's children start in sorted, or 0
+	for at := len(sorted) - 1; at > 0; at-- {
+		first[b.drafts[sorted[at]].parent] = at
+	}
+	queue, number := append(make([]uint32, 0, len(sorted)), 0), make([]uint32, len(sorted))
+	g.Paths, g.Habits = make([]Path, len(sorted)), make([]Habit, len(sorted))
+	for p := range g.Paths {
+		d, path := queue[p], &g.Paths[p]
+		number[d], *path = uint32(p), b.drafts[d].path(b.labels, number)
+		path.First = int32(len(queue))
+		for at := first[d]; at > 0 && at < len(sorted) && b.drafts[sorted[at]].parent == int32(d); at++ {
+			queue = append(queue, sorted[at])
+		}
+		path.End, g.Habits[p] = int32(len(queue)), b.drafts[d].habit(scale(path.Op))
+	}
+	for i, d := range b.paths {
+		b.paths[i] = number[d]
+	}
+}
+
+func (d *draft) path(labels []tree.Label, number []uint32) Path {
+	l := labels[uint32(d.key>>2)]
+	p := Path{Op: l.Op, Shift: l.Shift, Status: statusOf(d.key), Parent: -1}
+	if d.parent >= 0 {
+		p.Parent = int32(number[d.parent])
+	}
+	return p
+}
+
+func (d *draft) habit(scale uint8) Habit {
+	h := Habit{Gap: level(d.gap[0].or(d.gap[1].or(64))), Offset: level(d.gap[1].or(0)), Scale: scale}
+	for place := range h.Distance {
+		h.Distance[place] = uint8(min(d.distance[place].or(0)+0.5, 63))
+	}
+	return h
+}
+
+// level returns the index of the nearest of Shares to a number of 255ths.
+func level(gap float32) (i uint8) {
+	for int(i) < len(Shares)-1 && float64(gap)/255 > math.Sqrt(Shares[i]*Shares[i+1]) {
+		i++
+	}
+	return i
+}
+
+// findJunctions measures how often neighbours in the order of paths share a stage.
+func (b *Builder) findJunctions(g *Group) {
+	clear(b.junctions)
+	for _, f := range b.families {
+		siblings := b.siblingsOf(f)
+		slices.SortStableFunc(siblings, func(x, y sibling) int { return cmp.Compare(x.path, y.path) })
+		for i, s := range siblings[1:] {
+			key := uint64(s.path)<<32 | uint64(siblings[i].path)
+			counts := b.junctions[key]
+			if counts[1]++; s.stage == siblings[i].stage {
+				counts[0]++
+			}
+			b.junctions[key] = counts
+		}
+	}
+	for key, counts := range b.junctions {
+		if chance := math.Round(Certain * float64(counts[0]) / float64(counts[1])); chance > 0 {
+			h := &g.Habits[key>>32]
+			h.With = append(h.With, Junction{int32(key), uint8(chance)})
+		}
+	}
+	for i := range g.Habits {
+		h := &g.Habits[i]
+		slices.SortFunc(h.With, func(x, y Junction) int { return cmp.Compare(x.After, y.After) })
+		if len(h.With) == 0 {
+			h.Offset = 0
+		}
+	}
+}

@@ -1,0 +1,173 @@
+package group
+
+import (
+	"slices"
+
+	"tracefold/internal/entropy"
+	"tracefold/internal/model/tree"
+)
+
+var (
+	colRootRuns  = entropy.NewColumn("shapes/roots", 2*12)
+	colRootStep  = entropy.NewColumn("shapes/roots", 12)
+	colRootCount = entropy.NewColumn("shapes/counts", 2*24)
+	colStepRight = entropy.NewColumn("shapes/children", histories)
+	colStep      = entropy.NewColumn("shapes/children", 6)
+	colSubRight  = entropy.NewColumn("shapes/subtrees", histories)
+	colSub       = entropy.NewColumn("shapes/subtrees", 16)
+	colRepsRight = entropy.NewColumn("shapes/repeats", histories)
+	colReps      = entropy.NewColumn("shapes/repeats", 4)
+)
+
+// shapeCoder codes each shape where it is first used, and later by its number within its path.
+type shapeCoder struct {
+	stream
+	g       *Group
+	paths   []pathShapes
+	numbers []uint32 // when writing, by shape: its number plus one
+	counts  []uint32 // by root number: its count in the last block that had it
+
+	// For finding a block's cells.
+	uses    []uint64
+	reached []uint32
+	cellOf  []uint32
+}
+
+type pathShapes struct {
+	shapes                    []uint32
+	first, next, sub, repeats guess
+}
+
+func (c *shapeCoder) reset(s stream, g *Group) {
+	c.stream, c.g, c.counts = s, g, c.counts[:0]
+	c.paths, c.numbers = tree.Resize(c.paths, len(g.Paths)), tree.Resize(c.numbers, len(g.Shapes))
+	clear(c.numbers)
+	for p := range c.paths {
+		path := &g.Paths[p]
+		more := path.Parent >= 0 && int32(p)+1 < g.Paths[path.Parent].End
+		c.paths[p] = pathShapes{shapes: c.paths[p].shapes[:0], first: guess{value: 1}, next: guess{value: int32(2 * boolInt(more))}, sub: guess{value: 1}}
+	}
+}
+
+// roots codes a block's runs of whole shapes: those used before, then the new ones.
+func (c *shapeCoder) roots(b *Block, left uint32) {
+	top, known := &c.paths[0], 0
+	for known < len(b.Roots) && c.numbers[b.Roots[known].Shape] > 0 {
+		known++
+	}
+	known = c.below(colRootRuns.In(min(log2(uint32(len(top.shapes))), 11)), known, len(top.shapes)+1)
+	fresh := c.count(colRootRuns.In(12+log2(uint32(known))), len(b.Roots)-known)
+	if c.reading() {
+		b.Roots = make([]Run, known+fresh)
+	}
+	var pieces, spans uint64
+	number, step, previous := -1, 0, left
+	for i := 0; i < len(b.Roots) && c.check(pieces < uint64(left), "too many pieces"); i++ {
+		run, context := &b.Roots[i], 24+min(halfLog2(previous), 23)
+		if i < known {
+			if !c.reading() {
+				step = int(c.numbers[run.Shape]) - 2 - number
+			}
+			room := len(top.shapes) - 1 - number
+			step = c.below(colRootStep.In(log2(uint32(room/(known-i)))), step, room-(known-i-1))
+			number += 1 + step
+			run.Shape, context = top.shapes[number], min(halfLog2(min(c.counts[number], 2*previous)), 23)
+		} else {
+			run.Shape, number = c.define(0, run.Shape), len(c.counts)
+			c.counts = append(c.counts, 0)
+		}
+		run.Count = 1 + uint32(c.below(colRootCount.In(context), int(run.Count)-1, int(uint64(left)-pieces)))
+		c.counts[number], previous = run.Count, run.Count
+		pieces, spans = pieces+uint64(run.Count), spans+uint64(run.Count)*uint64(c.g.Shapes[run.Shape].Size)
+		c.check(spans <= MaxSpans, "too large a block")
+	}
+	if c.reading() && c.check(pieces > 0, "an empty block") {
+		b.Pieces, b.Spans = uint32(pieces), uint32(spans)
+		c.findCells(b)
+	}
+}
+
+// use codes which of a path's shapes a run has.
+func (c *shapeCoder) use(p int32, shape uint32) uint32 {
+	state, number := &c.paths[p], 0
+	if leaf := c.g.Paths[p].First == c.g.Paths[p].End; leaf && len(state.shapes) > 0 {
+		return state.shapes[0]
+	}
+	if n := len(state.shapes); n > 0 {
+		if !c.reading() {
+			number = int(c.numbers[shape])
+		}
+		number = c.guessed(colSubRight, colSub.In(log2(uint32(n))), &state.sub, number, n+1)
+	}
+	if number > 0 {
+		return state.shapes[number-1]
+	}
+	return c.define(p, shape)
+}
+
+// define codes a new shape of a path. Each run gives its path as a step from the
+// run before, plus one; a step of 0 ends the list.
+func (c *shapeCoder) define(p int32, shape uint32) uint32 {
+	path, size := &c.g.Paths[p], uint64(1)
+	var runs []Run
+	if !c.reading() {
+		runs = c.g.Shapes[shape].Children
+	}
+	for i, child, next := 0, path.First, &c.paths[p].first; path.First < path.End && !c.failed(); i++ {
+		step := 0
+		if !c.reading() && i < len(runs) {
+			step = int(c.g.Shapes[runs[i].Shape].Path-child) + 1
+		}
+		room := int(path.End-child) + 1
+		if step = c.guessed(colStepRight, colStep.In(room-2), next, step, room); step == 0 {
+			break
+		}
+		if c.reading() {
+			runs = append(runs, Run{})
+		}
+		child += int32(step) - 1
+		run, state := &runs[i], &c.paths[child]
+		run.Shape = c.use(child, run.Shape)
+		run.Count = 1 + uint32(c.guessed(colRepsRight, colReps.In(int(state.repeats.value)), &state.repeats, int(run.Count)-1, MaxSpans))
+		size, next = size+uint64(run.Count)*uint64(c.g.Shapes[run.Shape].Size), &state.next
+		c.check(size <= MaxSpans, "too large a shape")
+	}
+	if c.reading() {
+		shape, c.g.Shapes = uint32(len(c.g.Shapes)), append(c.g.Shapes, Shape{runs, p, uint32(size)})
+	} else {
+		c.numbers[shape] = uint32(len(c.paths[p].shapes)) + 1
+	}
+	c.paths[p].shapes = append(c.paths[p].shapes, shape)
+	return shape
+}
+
+// findCells gives a block an empty cell for each path that its shapes use.
+func (c *shapeCoder) findCells(b *Block) {
+	c.uses = append(c.uses, make([]uint64, max(len(c.g.Shapes)-len(c.uses), 0))...)
+	c.cellOf = append(c.cellOf, make([]uint32, max(len(c.g.Paths)-len(c.cellOf), 0))...)
+	c.reached = c.reached[:0]
+	// Breadth first, so a shape's uses are all known before it passes them on.
+	reach := func(runs []Run, times uint64) {
+		for _, run := range runs {
+			if c.uses[run.Shape] == 0 {
+				c.reached = append(c.reached, run.Shape)
+			}
+			c.uses[run.Shape] += times * uint64(run.Count)
+		}
+	}
+	reach(b.Roots, 1)
+	var paths []int32
+	for i := 0; i < len(c.reached); i++ {
+		shape, uses := &c.g.Shapes[c.reached[i]], c.uses[c.reached[i]]
+		if reach(shape.Children, uses); c.cellOf[shape.Path] == 0 {
+			paths = append(paths, shape.Path)
+		}
+		c.cellOf[shape.Path] += uint32(uses)
+		c.uses[c.reached[i]] = 0
+	}
+	slices.Sort(paths)
+	b.Cells = make([]Cell, len(paths))
+	for i, p := range paths {
+		b.Cells[i], c.cellOf[p] = Cell{Path: p, Count: c.cellOf[p]}, 0
+	}
+}

@@ -1,0 +1,77 @@
+package model
+
+import (
+	"tracefold/internal/model/attrs"
+	"tracefold/internal/model/stacks"
+)
+
+// treeRung is how much is kept of the trees that a service starts.
+type treeRung int
+
+// From treesRepeated on, the spans of rare shapes are counted flat.
+const (
+	treesBanded treeRung = iota // everything
+	treesWhole                  // every shape, but no bands
+	treesRepeated
+	treesCommon // and only an eighth of the keys of cut edges
+	treesTypical
+	treesNone
+	treeRungs
+)
+
+// keeps reports whether a shape that came count times stays a tree. Failures go later than the rest.
+func (r treeRung) keeps(count uint32, failed bool) bool {
+	least := [treeRungs][2]uint32{treesRepeated: {2, 1}, treesCommon: {16, 2}, treesTypical: {256, 16}}
+	return r < treesNone && count >= least[r][bit(failed)]
+}
+
+// step is one step of the ladder that a service goes down when bytes are short.
+type step struct {
+	attrs, stacks int
+	trees         treeRung
+	declared      bool // buckets are as wide as the declared error allows
+	folded        bool // only the busiest few operations keep their names
+}
+
+const (
+	lastAttrs  = attrs.Rungs - 1
+	lastStacks = stacks.Rungs - 1
+)
+
+var ladder = [...]step{
+	{},
+	{attrs: attrs.FirstFlagged - 1, stacks: stacks.FirstFlagged - 1},
+	{attrs: attrs.FirstFlagged, stacks: stacks.FirstFlagged},
+	{attrs: attrs.FirstFlagged, stacks: lastStacks - 2},
+	{attrs: lastAttrs - 1, stacks: lastStacks - 2},
+	{attrs: lastAttrs - 1, stacks: lastStacks - 2, trees: treesWhole},
+	{attrs: lastAttrs - 1, stacks: lastStacks - 2, trees: treesWhole, declared: true},
+	{attrs: lastAttrs - 1, stacks: lastStacks - 1, trees: treesRepeated, declared: true},
+	{attrs: lastAttrs - 1, stacks: lastStacks - 1, trees: treesCommon, declared: true},
+	{attrs: lastAttrs - 1, stacks: lastStacks - 1, trees: treesTypical, declared: true},
+	{attrs: lastAttrs, stacks: lastStacks, trees: treesNone, declared: true},
+	{attrs: lastAttrs, stacks: lastStacks, trees: treesNone, declared: true, folded: true},
+}
+
+// The last step of each stretch of the ladder. Every service reaches the end of one before any enters the next.
+const (
+	lastUnflagged = 1
+	lastNamed     = len(ladder) - 2
+	lastStep      = len(ladder) - 1
+)
+
+// foldedNames is how many names a service keeps at the last step.
+const foldedNames = 4
+
+// What a service may give up, as Coarsened.GaveUp says it. Package attrs adds its own.
+const (
+	GaveUpStacks      = "stacks"
+	GaveUpBands       = "duration bands"
+	GaveUpPrecision   = "duration precision"
+	GaveUpShapes      = "rare shapes"
+	GaveUpJoins       = "joins of cut trees"
+	GaveUpLargeTraces = "very large traces"
+	GaveUpIDs         = "ids in operation names"
+	GaveUpNames       = "rare operation names"
+	GaveUpServices    = "service names"
+)

@@ -1,0 +1,271 @@
+package model
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/codec"
+	"tracefold/internal/model/attrs"
+	"tracefold/internal/model/flat"
+	"tracefold/internal/model/hist"
+	"tracefold/internal/model/names"
+	"tracefold/internal/model/stacks"
+	"tracefold/internal/model/text"
+	"tracefold/internal/model/tree"
+)
+
+// Merger merges one key range of all shards' partial models. It is not safe for concurrent use.
+type Merger struct {
+	cfg Config
+	err error // of a part that was half added
+
+	// The trees of the range's entries, which may have spans of any service.
+	refs    []names.Ref // by the range's own operation numbers
+	numbers map[uint64]uint32
+	forest  tree.Forest
+	flat    flat.Table
+
+	// The range's own services.
+	services map[string]*owned
+	attrs    attrs.Merger
+	stacks   *stacks.Table
+	refused  names.Filter
+
+	// Made by Offer.
+	offer  []byte
+	offers map[uint64]*offer
+	order  []*owned
+	finest *trees
+}
+
+// owned is a service of the range.
+type owned struct {
+	names.Service
+	hash  uint64
+	marks uint8
+	attrs [][]byte // from each shard
+}
+
+// NewMerger returns an empty Merger.
+func NewMerger(cfg Config) *Merger {
+	cfg = cfg.withDefaults()
+	return &Merger{cfg: cfg, numbers: map[uint64]uint32{}, services: map[string]*owned{}, stacks: stacks.NewTable(cfg.MemoryBytes / 8)}
+}
+
+// maxOps is more than a shard's table of names ever holds.
+const maxOps = 1 << 24
+
+// Add adds one shard's part of the range, which may be empty. It keeps part.
+// After an error, Encode fails too.
+func (m *Merger) Add(part []byte) error {
+	if len(part) == 0 || m.err != nil {
+		return m.err
+	}
+	err := read(partFormat, part, func(r *codec.Reader) {
+		var ops []uint32
+		for step := r.Uvarint(); step > 0 && step < maxOps-uint64(len(ops)); step = r.Uvarint() {
+			ops = append(append(ops, make([]uint32, step-1)...), m.number(names.ReadRef(r))+1)
+		}
+		m.forest.Read(r, ops)
+		if table := codec.NewReader(r.Bytes()); table.Len() > 0 {
+			if m.flat.Merge(table, ops); table.Err() != nil {
+				r.Fail("bad flat rows")
+			}
+		}
+		for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+			m.addService(r)
+		}
+	})
+	if err != nil {
+		m.err = fmt.Errorf("merge a partial model: %w", err)
+	}
+	return m.err
+}
+
+func (m *Merger) number(ref names.Ref) uint32 {
+	n, ok := m.numbers[ref.Hash]
+	if !ok {
+		n = uint32(len(m.refs))
+		m.numbers[ref.Hash], m.refs = n, append(m.refs, ref)
+	}
+	return n
+}
+
+func (m *Merger) addService(r *codec.Reader) {
+	name := r.Text()
+	s := m.services[name]
+	if s == nil {
+		s = &owned{Service: names.Service{Name: name}, hash: xxh3.HashString(name)}
+		m.services[name] = s
+	}
+	s.marks |= r.Byte()
+	s.Merge(r)
+	if part := r.Bytes(); len(part) > 0 {
+		s.attrs = append(s.attrs, part)
+	}
+	if part := r.Bytes(); len(part) > 0 {
+		if err := m.stacks.Merge(name, part); err != nil {
+			r.Fail(err.Error())
+		}
+	}
+	if name == names.OtherServices {
+		m.refused.Merge(r)
+	}
+}
+
+// Offer does most of the work, and says what each service costs at each step. No Add may follow it.
+func (m *Merger) Offer() []byte {
+	if m.offer != nil {
+		return m.offer
+	}
+	m.offers = map[uint64]*offer{}
+	mine := map[uint64]bool{}
+	if m.err == nil {
+		m.finest = m.countTrees(&plan{}, nil, m.offers)
+		for _, name := range slices.Sorted(maps.Keys(m.services)) {
+			s := m.services[name]
+			m.order, mine[s.hash] = append(m.order, s), true
+			m.offerService(s, offerOf(m.offers, s.hash))
+		}
+	}
+	if m.err == nil {
+		for i, reports := range m.attrs.Reports() {
+			for rung, report := range reports {
+				m.offers[m.order[i].hash].attrs[rung] = uint64(report.Bytes)
+			}
+		}
+	}
+	m.offer = appendOffers(m.offers, func(service uint64) bool { return mine[service] })
+	return m.offer
+}
+
+func (m *Merger) offerService(s *owned, o *offer) {
+	o.stacks, o.folds = m.stacks.Cost(s.Name), [2]names.Fold{s.Fold(m.cfg.MaxOperations), s.Fold(min(foldedNames, m.cfg.MaxOperations))}
+	ops, places := s.Apply(&o.folds[0])
+	few, _ := s.Apply(&o.folds[1])
+	for i, ops := range [][]names.Counted{ops, few} {
+		const directoryEntry = 30
+		o.names[i] = uint64(directoryEntry + len(s.Name) + len(nameBlob(ops)) + len(ops)/2)
+		for _, op := range ops {
+			o.flat[i] += flatBytes(op.Count)
+		}
+	}
+	for _, op := range ops {
+		o.spans += op.Count
+	}
+	err := m.attrs.Add(s.attrs, func(op uint64) int {
+		if place, ok := places[op]; ok {
+			return place
+		}
+		return -1
+	})
+	if s.attrs = nil; err != nil {
+		m.err = fmt.Errorf("merge the attributes of %q: %w", s.Name, err)
+	}
+}
+
+// flatBytes estimates the flat rows of an operation with that many spans, at scale 4.
+func flatBytes(spans uint64) uint64 {
+	l := math.Log2(float64(spans) + 1)
+	return uint64(6 + 0.45*l*l)
+}
+
+func nameBlob(ops []names.Counted) []byte {
+	list := make([]string, len(ops))
+	for i, op := range ops {
+		list[i] = op.Name
+	}
+	return text.Append(nil, slices.Compact(list))
+}
+
+// Encode returns the range's body under a plan. It may be called again with the plan for a smaller budget.
+func (m *Merger) Encode(planned []byte) ([]byte, error) {
+	if m.Offer(); m.err != nil {
+		return nil, m.err
+	}
+	p, err := decodePlan(planned)
+	if err != nil {
+		return nil, fmt.Errorf("encode a model: %w", err)
+	}
+	t := m.finest
+	if m.fold(p) || slices.ContainsFunc(m.refs, func(ref names.Ref) bool { return ladder[p.of(ref.Service).step].trees > treesBanded }) {
+		t, m.finest = m.coarsenTrees(p), nil
+	} else if t == nil {
+		t = m.countTrees(p, nil, nil)
+	}
+	b := binary.AppendUvarint(binary.AppendUvarint(nil, p.limit), uint64(len(m.refs)))
+	for _, ref := range m.refs {
+		b = binary.LittleEndian.AppendUint64(b, ref.Hash)
+	}
+	b = codec.AppendBytes(m.appendServices(b, p), []byte(m.refused))
+	return bodyFormat.Wrap(nil, t.append(b)), nil
+}
+
+// fold renames operations as planned, and reports whether any changed.
+func (m *Merger) fold(p *plan) (changed bool) {
+	renamed := make([]uint32, len(m.refs))
+	for n := range renamed {
+		ref := m.refs[n]
+		ref.Hash = p.of(ref.Service).fold.Apply(ref)
+		ref.Template = ref.Hash
+		renamed[n] = m.number(ref)
+		changed = changed || renamed[n] != uint32(n)
+	}
+	if changed {
+		rename := func(op uint32) uint32 {
+			if int(op) < len(renamed) {
+				return renamed[op]
+			}
+			return op
+		}
+		m.forest.Relabel(rename)
+		m.flat = *m.flat.Renamed(rename)
+	}
+	return changed
+}
+
+func (m *Merger) scale(p *plan, service uint64) int {
+	if ladder[p.of(service).step].declared {
+		return m.cfg.declaredScale()
+	}
+	return hist.FineScale
+}
+
+// Finish merges, plans, encodes and assembles in one process. It keeps within
+// the hard budget unless the counts alone take more.
+func Finish(cfg Config, budget Budget, parts ...[Ranges][]byte) ([]byte, error) {
+	mergers, offers := make([]*Merger, Ranges), make([][]byte, Ranges)
+	for r := range mergers {
+		mergers[r] = NewMerger(cfg)
+		for _, p := range parts {
+			if err := mergers[r].Add(p[r]); err != nil {
+				return nil, err
+			}
+		}
+		offers[r] = mergers[r].Offer()
+	}
+	for try, limit := 1, budget.Hard; ; try++ {
+		file, err := finish(cfg, budget, mergers, offers)
+		if err != nil || limit == 0 || int64(len(file)) <= limit || try == 5 {
+			return file, err
+		}
+		budget.Hard = max(int64(0.98*float64(budget.Hard)*float64(limit)/float64(len(file))), 1)
+	}
+}
+
+func finish(cfg Config, budget Budget, mergers []*Merger, offers [][]byte) ([]byte, error) {
+	plan, err := Plan(offers, budget)
+	bodies := make([][]byte, len(mergers))
+	for r := 0; r < len(mergers) && err == nil; r++ {
+		bodies[r], err = mergers[r].Encode(plan)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return Assemble(cfg, bodies)
+}

@@ -1,0 +1,113 @@
+package model_test
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"tracefold/internal/model"
+	"tracefold/internal/model/hist"
+	"tracefold/internal/span"
+	"tracefold/internal/workload"
+)
+
+var epoch = time.Unix(1_800_000_000, 0)
+
+type key struct {
+	window int64
+	op     span.Op
+	status span.Status
+}
+
+// truth is what was sent.
+type truth map[key]hist.Histogram
+
+func (t truth) add(spans []span.Span) {
+	for _, s := range spans {
+		k := key{time.Unix(0, s.End).Truncate(time.Minute).Unix(), *s.Op, s.Status}
+		t[k] = t[k].Add(hist.Index(s.Duration()), 1)
+	}
+}
+
+// shards fits 10 s of a workload, across a window's end, on n shards.
+func shards(cfg model.Config, w workload.Config, n int) ([][model.Ranges][]byte, truth) {
+	fitters, sent := make([]*model.Fitter, n), truth{}
+	for i := range fitters {
+		fitters[i] = model.NewFitter(cfg)
+	}
+	for t := range workload.New(w).Traces(0, epoch.Add(-3*time.Second), epoch.Add(7*time.Second)) {
+		fitters[int(t.ID[0])%n].AddTrace(t.ID, t.Spans)
+		sent.add(t.Spans)
+	}
+	var parts [][model.Ranges][]byte
+	for _, f := range fitters {
+		parts = append(parts, f.Seal())
+	}
+	return parts, sent
+}
+
+func small(v workload.Variant) workload.Config {
+	return workload.Config{Seed: 7, Variant: v, Services: workload.SmallServices, SpansPerSecond: 10_000}
+}
+
+func finish(t testing.TB, cfg model.Config, budget model.Budget, parts ...[model.Ranges][]byte) (*model.Model, []byte) {
+	t.Helper()
+	file, err := model.Finish(cfg, budget, parts...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	m, err := model.Open(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m, file
+}
+
+func sums(t testing.TB, m *model.Model) map[key]model.Sum {
+	t.Helper()
+	got := map[key]model.Sum{}
+	if err := m.Sums(func(s model.Sum) { got[key{s.Window.Unix(), *s.Op, s.Status}] = s }); err != nil {
+		t.Fatal(err)
+	}
+	return got
+}
+
+func flagged(m *model.Model) map[string][]string {
+	flags := map[string][]string{}
+	for _, w := range m.Summary().Windows {
+		for _, c := range w.Coarsened {
+			flags[c.Service] = c.GaveUp
+		}
+	}
+	return flags
+}
+
+func TestSumsAreExactOnAnyNumberOfShards(t *testing.T) {
+	for _, variant := range []workload.Variant{workload.Reference, workload.Messy, workload.Hot} {
+		for _, n := range []int{1, 7} {
+			cfg := model.Config{CrossRegion: true}
+			parts, sent := shards(cfg, small(variant), n)
+			m, _ := finish(t, cfg, model.Budget{}, parts...)
+			got := sums(t, m)
+			if !maps.EqualFunc(sent, got, func(h hist.Histogram, s model.Sum) bool {
+				return slices.Equal(h, s.Durations) && s.Count == h.Count() && s.Error == model.MinError
+			}) {
+				t.Errorf("%s on %d shards: the %d sums differ from the %d sent", variant, n, len(got), len(sent))
+			}
+			if flags := flagged(m); len(flags) > 0 {
+				t.Errorf("%s on %d shards: flagged %v", variant, n, flags)
+			}
+		}
+	}
+}
+
+func TestEmptyModel(t *testing.T) {
+	m, file := finish(t, model.Config{}, model.Budget{Hard: 1 << 20}, model.NewFitter(model.Config{}).Seal())
+	if len(sums(t, m)) > 0 || len(m.Summary().Windows) > 0 || len(file) > 200 {
+		t.Errorf("%d bytes with summary %+v", len(file), m.Summary())
+	}
+	if _, err := m.Usage(); err != nil {
+		t.Error(err)
+	}
+}

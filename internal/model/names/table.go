@@ -1,0 +1,219 @@
+// Package names keeps a model's services and operations within their caps.
+//
+// A shard numbers the operations that it meets in a Table, and folds new names
+// once a service is past its cap. The range that owns a service merges all
+// shards' names into a Service, and decides the Fold that every range applies.
+package names
+
+import (
+	"encoding/binary"
+
+	"tracefold/internal/codec"
+	"tracefold/internal/span"
+)
+
+// The rows that take what is past a cap.
+const (
+	OtherOperations = "(other operations)"
+	OtherServices   = "(other services)"
+)
+
+// Kinds is the number of span kinds. Any other counts as unspecified.
+const Kinds = int(span.KindConsumer) + 1
+
+// Level is how far a service's names are folded.
+type Level uint8
+
+// The levels.
+const (
+	Exact     Level = iota
+	Templates       // id-like words are replaced
+	Overflow        // and rare names share one row for each kind
+)
+
+// Limits bound a Table.
+type Limits struct {
+	Services, Operations int   // Operations is per service
+	Bytes                int64 // past it, a service with more than a few names is folded
+}
+
+const (
+	entryBytes = 200 // the memory that an operation takes, besides its name
+	fewNames   = 16
+	// A service with this many spans keeps its place in the next window, whatever else is sent.
+	establishedSpans = 8
+)
+
+// Entry is one operation of a Table.
+type Entry struct {
+	Op       *span.Op
+	Count    uint64
+	template uint64
+	Service  *Owner
+}
+
+// Owner is one service of a Table.
+type Owner struct {
+	Name   string
+	Hash   uint64
+	Marks  uint8 // for the caller
+	ops    []uint32
+	level  Level
+	folded int // how many of ops were added by folding
+}
+
+// Table numbers one shard's operations for one window.
+type Table struct {
+	Entries  []Entry
+	Services []*Owner
+	Refused  Filter // the services that were counted as OtherServices
+
+	limits      Limits
+	index       map[uint64]uint32
+	owners      map[uint64]*Owner
+	established map[uint64]bool
+	bytes       int64
+}
+
+// NewTable returns an empty table.
+func NewTable(limits Limits) *Table {
+	return &Table{limits: limits, index: map[uint64]uint32{}, owners: map[uint64]*Owner{}}
+}
+
+// Next returns an empty table in which a flood of new services cannot displace those that are busy now.
+func (t *Table) Next() *Table {
+	next := NewTable(t.limits)
+	next.index, next.established = make(map[uint64]uint32, len(t.index)), map[uint64]bool{}
+	for _, s := range t.Services {
+		var spans uint64
+		for _, op := range s.ops {
+			spans += t.Entries[op].Count
+		}
+		if spans >= establishedSpans && len(next.established) < t.limits.Services/2 {
+			next.established[s.Hash] = true
+		}
+	}
+	return next
+}
+
+// Count counts a span of op, and returns the number of the operation that it is counted under.
+func (t *Table) Count(op *span.Op) uint32 {
+	n, ok := t.index[op.Hash]
+	if !ok {
+		n = t.admit(op)
+	}
+	t.Entries[n].Count++
+	return n
+}
+
+// Owner returns the service that op's service is counted under.
+func (t *Table) Owner(op *span.Op) *Owner {
+	if s := t.owners[op.ServiceHash]; s != nil {
+		return s
+	}
+	if len(t.Services) >= t.limits.Services && !t.established[op.ServiceHash] && op.Service != OtherServices {
+		t.Refused.Add(op.ServiceHash)
+		return t.Owner(otherServices)
+	}
+	s := &Owner{Name: op.Service, Hash: op.ServiceHash}
+	t.owners[s.Hash], t.Services = s, append(t.Services, s)
+	return s
+}
+
+var otherServices = span.NewOp(OtherServices, OtherOperations, span.KindUnspecified)
+
+func (t *Table) admit(op *span.Op) uint32 {
+	s, name, kind := t.Owner(op), op.Name, op.Kind
+	if int(kind) >= Kinds {
+		kind = span.KindUnspecified
+	}
+	if s.Hash != op.ServiceHash {
+		return t.number(s, span.NewOp(s.Name, OtherOperations, kind))
+	}
+	short := t.bytes > t.limits.Bytes
+	if len(s.ops) >= t.limits.Operations || short && len(s.ops) >= fewNames {
+		s.level, name = max(s.level, Templates), Template(name)
+	}
+	if name != op.Name || kind != op.Kind {
+		op = span.NewOp(s.Name, name, kind)
+	}
+	if _, known := t.index[op.Hash]; !known && s.level > Exact {
+		if s.folded >= t.limits.Operations || short && s.folded >= fewNames {
+			s.level, op = Overflow, span.NewOp(s.Name, OtherOperations, kind)
+		} else {
+			s.folded++
+		}
+	}
+	return t.number(s, op)
+}
+
+func (t *Table) number(s *Owner, op *span.Op) uint32 {
+	n, ok := t.index[op.Hash]
+	if !ok {
+		n = uint32(len(t.Entries))
+		t.index[op.Hash], s.ops = n, append(s.ops, n)
+		t.Entries = append(t.Entries, Entry{Op: op, template: templateOf(op).Hash, Service: s})
+		t.bytes += entryBytes + int64(len(op.Name))
+	}
+	return n
+}
+
+func templateOf(op *span.Op) *span.Op {
+	if name := Template(op.Name); name != op.Name {
+		return span.NewOp(op.Service, name, op.Kind)
+	}
+	return op
+}
+
+// Ref returns what a range needs to know of an operation.
+func (e *Entry) Ref() Ref { return Ref{e.Op.Hash, e.template, e.Op.ServiceHash, e.Op.Kind} }
+
+// AppendService appends a service's names and counts, for Service.Merge.
+func (t *Table) AppendService(dst []byte, s *Owner) []byte {
+	dst = binary.AppendUvarint(append(dst, byte(s.level)), uint64(len(s.ops)))
+	for _, n := range s.ops {
+		e := &t.Entries[n]
+		dst = binary.AppendUvarint(append(codec.AppendBytes(dst, e.Op.Name), byte(e.Op.Kind)), e.Count)
+	}
+	return dst
+}
+
+// Filter is a Bloom filter of service hashes. Nil is empty.
+type Filter []byte
+
+const filterBytes = 128 << 10
+
+// Add adds a service.
+func (f *Filter) Add(hash uint64) {
+	if *f == nil {
+		*f = make(Filter, filterBytes)
+	}
+	for ; hash > 0xf; hash >>= 20 {
+		(*f)[hash>>3%filterBytes] |= 1 << (hash & 7)
+	}
+}
+
+// MayHave reports whether the service may have been added.
+func (f Filter) MayHave(hash uint64) bool {
+	for ; f != nil && hash > 0xf; hash >>= 20 {
+		if f[hash>>3%filterBytes]&(1<<(hash&7)) == 0 {
+			return false
+		}
+	}
+	return f != nil
+}
+
+// Merge adds the filter that codec.AppendBytes wrote.
+func (f *Filter) Merge(r *codec.Reader) {
+	other := r.Bytes()
+	if len(other) != 0 && len(other) != filterBytes {
+		r.Fail("a filter of the wrong size")
+		return
+	}
+	if *f == nil && len(other) > 0 {
+		*f = make(Filter, filterBytes)
+	}
+	for i, b := range other {
+		(*f)[i] |= b
+	}
+}

@@ -1,0 +1,68 @@
+package model
+
+import "tracefold/internal/span"
+
+// Notable says why a trace would make a good exemplar. Zero means that it would not.
+type Notable uint8
+
+// The reasons. Each is given a few times per entry operation and window at most.
+const (
+	NotableError Notable = 1 << iota // a span failed
+	NotableSlow                      // it is the slowest so far of a busy entry
+	NotableShape                     // its entry was busy in the last window, and did not have this shape
+)
+
+const (
+	notables   = 3  // of each reason, per entry and window
+	busyPieces = 32 // make an entry busy
+)
+
+// entryState is what a Fitter keeps for an operation at the top of pieces.
+type entryState struct {
+	template, spans      uint64
+	pieces               uint32
+	slowest              uint16
+	errors, slow, shapes uint8
+}
+
+// novelty is the busy entries and the shapes of this window and the last, as sets of hashes.
+type novelty struct{ now, before *bitSet }
+
+type bitSet [1 << 15]uint64
+
+func (s *bitSet) has(hash uint64) bool {
+	return s != nil && s[hash>>6%uint64(len(s))]&(1<<(hash&63)) != 0
+}
+
+func (s *bitSet) add(hash uint64) { s[hash>>6%uint64(len(s))] |= 1 << (hash & 63) }
+
+// judge counts a piece under its entry, and says what is notable about it.
+func (f *Fitter) judge(piece []int32) (n Notable) {
+	top, shape := &f.records[piece[0]], f.hashes[piece[0]]
+	op := &f.ops[top.Op]
+	if op.entry == nil {
+		op.entry = &entryState{template: f.names.Entries[top.Op].Ref().Template}
+	}
+	if f.novel.now == nil {
+		f.novel.now = new(bitSet)
+	}
+	e := op.entry
+	if e.pieces++; e.pieces == busyPieces {
+		f.novel.now.add(op.hash)
+	}
+	if e.pieces > busyPieces && top.Bucket > e.slowest && e.slow < notables {
+		n, e.slow = n|NotableSlow, e.slow+1
+	}
+	if e.shapes < notables && f.novel.before.has(op.hash) && !f.novel.before.has(shape) && !f.novel.now.has(shape) {
+		n, e.shapes = n|NotableShape, e.shapes+1
+	}
+	e.slowest = max(e.slowest, top.Bucket)
+	f.novel.now.add(shape)
+	for i := 0; i < len(piece) && e.errors < notables; i++ {
+		if f.records[piece[i]].Status == span.StatusError {
+			e.errors++
+			return n | NotableError
+		}
+	}
+	return n
+}

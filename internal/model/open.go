@@ -1,0 +1,215 @@
+package model
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/codec"
+	"tracefold/internal/entropy"
+	"tracefold/internal/model/flat"
+	"tracefold/internal/model/stitch"
+)
+
+// Model is an opened file. It reads and decodes a table when it is first needed. It is safe for concurrent use.
+type Model struct {
+	read    func(offset, n int64) ([]byte, error)
+	id      uint64
+	summary Summary
+	flags   map[string][]string // what each flagged service gave up
+	held    atomic.Int64
+	usage   entropy.Usage // nil unless Usage made this Model
+
+	outlineBlob, linkBlob, flatBlob blob
+	chunks                          []chunk
+	shelves                         [Ranges]shelfRef
+	ops, groups                     int
+
+	outlines lazy[*Outlines]
+	links    lazy[*stitch.Table]
+	byPiece  lazy[*stitch.Links]
+	flat     lazy[*flat.Table]
+}
+
+// blob is a checksummed stretch of the file.
+type blob struct {
+	offset, size int64
+	checksum     uint32
+}
+
+// cursor reads the references that put wrote, to blobs that lie one after another up to end.
+type cursor struct {
+	*codec.Reader
+	at, end int64
+}
+
+func (c *cursor) skip() (size int64) {
+	n := c.Uvarint()
+	if n > uint64(c.end-c.at) {
+		c.Fail("the model is cut short")
+		return 0
+	}
+	c.at += int64(n)
+	return int64(n)
+}
+
+func (c *cursor) blob() blob {
+	b := blob{offset: c.at}
+	if b.size = c.skip(); b.size > 0 {
+		b.checksum = c.Uint32()
+	}
+	return b
+}
+
+// number reads a count of things, of which a byte of the file cannot hold more than a few thousand.
+func (c *cursor) number() int {
+	n := c.Uvarint()
+	if n > uint64(min(c.end*2, math.MaxInt32/Ranges))+1<<16 {
+		c.Fail("a count that is too large")
+		return 0
+	}
+	return int(n)
+}
+
+// lazy is a value that is made on first use. A failure is not kept, since reading may work the next time.
+type lazy[T any] struct {
+	mu    sync.Mutex
+	made  atomic.Bool
+	value T
+}
+
+func (l *lazy[T]) get(build func() (T, error)) (T, error) {
+	if l.made.Load() {
+		return l.value, nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.made.Load() {
+		v, err := build()
+		if err != nil {
+			return v, err
+		}
+		l.value = v
+		l.made.Store(true)
+	}
+	return l.value, nil
+}
+
+func corrupt(what string) error { return fmt.Errorf("%w: %s in a model", codec.ErrCorrupt, what) }
+
+// Open checks a whole file and reads its summary. It keeps file.
+func Open(file []byte) (*Model, error) {
+	m, err := OpenAt(int64(len(file)), func(offset, n int64) ([]byte, error) { return file[offset : offset+n : offset+n], nil })
+	if err != nil {
+		return nil, err
+	}
+	return m, m.verify()
+}
+
+const headerBytes = codec.Overhead + 8
+
+// OpenAt reads the index of a file of that size. Other parts are read, and checked, as they are needed.
+func OpenAt(size int64, read func(offset, n int64) ([]byte, error)) (*Model, error) {
+	m := &Model{read: read, flags: map[string][]string{}}
+	header, err := read(0, min(size, headerBytes))
+	if err == nil {
+		header, err = fileFormat.Unwrap(header)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open a model: %w", err)
+	}
+	if len(header) != 8 || headerBytes+int64(binary.LittleEndian.Uint32(header)) > size {
+		return nil, corrupt("an index that is cut short")
+	}
+	index, err := m.load(blob{headerBytes, int64(binary.LittleEndian.Uint32(header)), binary.LittleEndian.Uint32(header[4:])})
+	if err == nil {
+		m.id = xxh3.Hash(index)
+		m.held.Add(int64(8<<10 + 16*len(index)))
+		err = m.readIndex(&cursor{codec.NewReader(index), headerBytes + int64(len(index)), size})
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open a model: %w", err)
+	}
+	return m, nil
+}
+
+func (m *Model) readIndex(c *cursor) error {
+	bytes := map[string]int{"index": int(c.at)}
+	m.summary = Summary{Window: time.Duration(c.Uvarint()), Bytes: bytes}
+	summary := entropy.NewReader(c.Bytes())
+	if m.readSummary(summary); summary.Err() != nil || m.summary.Window <= 0 {
+		c.Fail("a bad summary")
+	}
+	bytes["attributes"], bytes["profiles"] = int(c.Uvarint()), int(c.Uvarint())
+	m.outlineBlob, m.linkBlob, m.flatBlob = c.blob(), c.blob(), c.blob()
+	bytes["paths"], bytes["links"], bytes["flat"] = int(m.outlineBlob.size), int(m.linkBlob.size), int(m.flatBlob.size)
+	for range c.Count() {
+		ch := chunk{first: m.groups, groups: c.number(), blob: c.blob()}
+		m.chunks, m.groups, bytes["trees"] = append(m.chunks, ch), m.groups+ch.groups, bytes["trees"]+int(ch.size)
+	}
+	for r := range m.shelves {
+		sh := &m.shelves[r]
+		if sh.firstOp, sh.directory = m.ops, c.blob(); sh.directory.size > 0 {
+			sh.ops, sh.size = c.number(), c.skip()
+		}
+		m.ops, bytes["names"] = m.ops+sh.ops, bytes["names"]+int(sh.directory.size)
+	}
+	if c.Len() > 0 || c.at != c.end {
+		c.Fail("bytes past the end of a model")
+	}
+	return c.Err()
+}
+
+func (m *Model) load(b blob) ([]byte, error) {
+	if b.size == 0 {
+		return nil, nil
+	}
+	data, err := m.read(b.offset, b.size)
+	if err != nil {
+		return nil, fmt.Errorf("read a model: %w", err)
+	}
+	if int64(len(data)) != b.size || codec.Checksum(data) != b.checksum {
+		return nil, corrupt("a checksum that does not match")
+	}
+	return data, nil
+}
+
+// block returns a reader of a blob.
+func (m *Model) block(b blob) (*entropy.Reader, error) {
+	data, err := m.load(b)
+	r := entropy.NewReader(data)
+	r.Measure(m.usage)
+	return r, err
+}
+
+func (m *Model) verify() error {
+	blobs := []blob{m.outlineBlob, m.linkBlob, m.flatBlob}
+	for _, c := range m.chunks {
+		blobs = append(blobs, c.blob)
+	}
+	for s, err := range m.services("") {
+		if err != nil {
+			return err
+		}
+		if blobs = append(blobs, s.attrBlob, s.symbolBlob, s.stackBlob); s == s.shelf.services[0] {
+			blobs = append(blobs, s.shelf.wordBlob)
+		}
+	}
+	for _, b := range blobs {
+		if _, err := m.load(b); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ID is a hash of the file.
+func (m *Model) ID() uint64 { return m.id }
+
+// Bytes is about the memory that the model holds in decoded tables. It grows as they are used.
+func (m *Model) Bytes() int64 { return m.held.Load() }

@@ -1,0 +1,185 @@
+package model
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sort"
+
+	"tracefold/internal/codec"
+	"tracefold/internal/model/attrs"
+	"tracefold/internal/model/names"
+	"tracefold/internal/model/stacks"
+)
+
+// offer is what one service would cost, in bytes. A range knows the trees of its
+// own entries, and the rest for its own services, so offers add up.
+type offer struct {
+	trees, flattened [treeRungs]uint64 // flattened is in spans
+	spans            uint64            // of the service's own
+	names, flat      [2]uint64         // without and with the last step's fold; flat is if all its spans were
+	attrs            [attrs.Rungs]uint64
+	stacks           stacks.Cost
+	folds            [2]names.Fold // what the caps ask for, and the last step's
+}
+
+func (o *offer) numbers() [][]uint64 {
+	return [][]uint64{o.trees[:], o.flattened[:], o.names[:], o.flat[:], o.attrs[:]}
+}
+
+func appendOffers(offers map[uint64]*offer, owned func(service uint64) bool) []byte {
+	b := binary.AppendUvarint(nil, uint64(len(offers)))
+	for service, o := range offers {
+		b = binary.AppendUvarint(binary.LittleEndian.AppendUint64(b, service), o.spans)
+		for _, n := range slices.Concat(o.numbers()...) {
+			b = binary.AppendUvarint(b, n)
+		}
+		if b = append(b, bit(owned(service))); owned(service) {
+			b = o.folds[1].Append(o.folds[0].Append(o.stacks.Append(b)))
+		}
+	}
+	return offerFormat.Wrap(nil, b)
+}
+
+func addOffers(r *codec.Reader, offers map[uint64]*offer) {
+	for range r.Count() {
+		o := offerOf(offers, r.Uint64())
+		o.spans += r.Uvarint()
+		for _, numbers := range o.numbers() {
+			for i := range numbers {
+				numbers[i] += r.Uvarint()
+			}
+		}
+		if r.Byte() == 1 {
+			o.stacks, o.folds = stacks.ReadCost(r), [2]names.Fold{names.ReadFold(r), names.ReadFold(r)}
+		}
+	}
+}
+
+func offerOf(offers map[uint64]*offer, service uint64) *offer {
+	if offers[service] == nil {
+		offers[service] = &offer{}
+	}
+	return offers[service]
+}
+
+// plan is the leader's decision. A service that it does not name is at step 0, unfolded.
+type plan struct {
+	// limit is set when every service is at the last step. Assemble then widens buckets until the file fits.
+	limit    uint64
+	weight   stacks.Weight
+	services map[uint64]*decision
+}
+
+type decision struct {
+	step int
+	fold names.Fold
+}
+
+func (p *plan) of(service uint64) *decision { return cmp.Or(p.services[service], &decision{}) }
+
+func (p *plan) encode() []byte {
+	var b []byte
+	for _, n := range []uint64{p.limit, p.weight[0], p.weight[1], uint64(len(p.services))} {
+		b = binary.AppendUvarint(b, n)
+	}
+	for _, service := range slices.Sorted(maps.Keys(p.services)) {
+		d := p.services[service]
+		b = d.fold.Append(append(binary.LittleEndian.AppendUint64(b, service), byte(d.step)))
+	}
+	return planFormat.Wrap(nil, b)
+}
+
+func decodePlan(b []byte) (*plan, error) {
+	p := &plan{services: map[uint64]*decision{}}
+	return p, read(planFormat, b, func(r *codec.Reader) {
+		p.limit, p.weight = r.Uvarint(), stacks.Weight{r.Uvarint(), r.Uvarint()}
+		for range r.Count() {
+			service := r.Uint64()
+			p.services[service] = &decision{min(int(r.Byte()), lastStep), names.ReadFold(r)}
+		}
+	})
+}
+
+// Plan shares the budget among services, given the offers of all ranges. It
+// finds the most bytes that any one service may take, and moves each service
+// down the ladder until it is within that.
+func Plan(offers [][]byte, budget Budget) ([]byte, error) {
+	all := map[uint64]*offer{}
+	for _, b := range offers {
+		if err := read(offerFormat, b, func(r *codec.Reader) { addOffers(r, all) }); err != nil {
+			return nil, fmt.Errorf("plan a model: %w", err)
+		}
+	}
+	p := &plan{services: map[uint64]*decision{}}
+	for _, o := range all {
+		p.weight.Add(o.stacks.Weight)
+	}
+	var bids bids
+	for _, service := range slices.Sorted(maps.Keys(all)) {
+		bids = append(bids, newBid(service, all[service], p.weight))
+	}
+	// Costs are estimates, so the plan leaves a margin.
+	hard := float64(cmp.Or(budget.Hard, math.MaxInt64)) * 0.97
+	soft := min(float64(cmp.Or(budget.Soft, math.MaxInt64)), hard)
+	if !bids.share(0, lastUnflagged, soft) && bids.total() > hard &&
+		!bids.share(lastUnflagged, lastNamed, hard) && !bids.share(lastNamed, lastStep, hard) {
+		p.limit = uint64(budget.Hard)
+	}
+	for _, b := range bids {
+		if d := (decision{b.step, b.folds[bit(ladder[b.step].folded)]}); d.step > 0 || d.fold.Level > names.Exact {
+			p.services[b.service] = &d
+		}
+	}
+	return p.encode(), nil
+}
+
+// bid is a service's cost at each step, and the step that it is at.
+type bid struct {
+	*offer
+	service    uint64
+	own, whole [len(ladder)]float64 // without its flat rows, and its flat rows if all its spans were in them
+	step       int
+}
+
+func newBid(service uint64, o *offer, weight stacks.Weight) *bid {
+	b := &bid{offer: o, service: service}
+	for i, s := range ladder {
+		b.own[i] = float64(o.trees[s.trees] + o.names[bit(s.folded)] + o.attrs[s.attrs] + uint64(o.stacks.Bytes(s.stacks, weight)))
+		if b.whole[i] = float64(o.flat[bit(s.folded)]); !s.declared {
+			b.whole[i] *= 1.8
+		}
+	}
+	return b
+}
+
+type bids []*bid
+
+// share puts each service at a step from first to last, and reports whether they then fit the budget.
+func (bs bids) share(first, last int, budget float64) bool {
+	fits := func(level int) bool {
+		for _, b := range bs {
+			for b.step = first; b.step < last && b.own[b.step]+b.whole[b.step] > float64(level); {
+				b.step++
+			}
+		}
+		return bs.total() <= budget
+	}
+	const most = 1 << 40
+	return fits(most) || fits(sort.Search(most, func(level int) bool { return !fits(level) })-1)
+}
+
+// total estimates the size of the file.
+func (bs bids) total() float64 {
+	const emptyFile = 1000
+	var own, whole, spans, flattened float64
+	for _, b := range bs {
+		own, whole = own+b.own[b.step], whole+b.whole[b.step]
+		spans, flattened = spans+float64(b.spans), flattened+float64(b.flattened[ladder[b.step].trees])
+	}
+	// Flat rows grow slowly with the spans in them.
+	return emptyFile + own + whole*math.Pow(flattened/max(spans, 1), 0.35)
+}

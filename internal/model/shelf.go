@@ -1,0 +1,228 @@
+package model
+
+import (
+	"iter"
+	"slices"
+	"sort"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/codec"
+	"tracefold/internal/model/attrs"
+	"tracefold/internal/model/stacks"
+	"tracefold/internal/model/text"
+	"tracefold/internal/span"
+)
+
+// shelfRef is what the index says of a range's services.
+type shelfRef struct {
+	directory    blob
+	size         int64 // of the blobs after the directory
+	firstOp, ops int
+	opened       lazy[*openShelf]
+}
+
+type openShelf struct {
+	services []*Service // by name
+	nameBlob []byte
+	wordBlob blob
+	words    lazy[*attrs.Words]
+}
+
+// Service is one service of a model.
+type Service struct {
+	Name string
+	// Its operations have the model's numbers from FirstOp up to EndOp.
+	FirstOp, EndOp uint32
+	GaveUp         []string // not empty if it is flagged
+
+	model                           *Model
+	shelf                           *openShelf
+	nameBlob, kinds                 []byte
+	attrBlob, symbolBlob, stackBlob blob
+	ops                             lazy[[]*span.Op]
+	attrs                           lazy[*attrs.Table]
+}
+
+func (m *Model) shelf(r int) (*openShelf, error) {
+	ref := &m.shelves[r]
+	return ref.opened.get(func() (*openShelf, error) {
+		directory, err := m.load(ref.directory)
+		if err != nil || directory == nil {
+			return &openShelf{}, err
+		}
+		start := ref.directory.offset + ref.directory.size
+		c := &cursor{codec.NewReader(directory), start, start + ref.size}
+		sh := &openShelf{nameBlob: c.Bytes(), wordBlob: c.blob()}
+		list, err := text.Decode(sh.nameBlob)
+		if err != nil {
+			return nil, err
+		}
+		op := uint64(ref.firstOp)
+		for _, name := range list {
+			s := &Service{Name: name, FirstOp: uint32(op), GaveUp: m.flags[name], model: m, shelf: sh, nameBlob: c.Bytes()}
+			n := min(c.Uvarint(), uint64(2*len(directory)))
+			s.kinds, s.attrBlob, s.symbolBlob, s.stackBlob = c.Take(int(n+1)/2), c.blob(), c.blob(), c.blob()
+			op += n
+			s.EndOp, sh.services = uint32(op), append(sh.services, s)
+		}
+		if op != uint64(ref.firstOp+ref.ops) || c.at != c.end {
+			c.Fail("a directory that does not match the index")
+		}
+		m.held.Add(int64(len(directory) + 400*len(list)))
+		return sh, c.Err()
+	})
+}
+
+// Service returns a service, or nil if the model has nothing of it.
+func (m *Model) Service(name string) (*Service, error) {
+	sh, err := m.shelf(rangeOf(xxh3.HashString(name)))
+	if err != nil {
+		return nil, err
+	}
+	if i, ok := slices.BinarySearchFunc(sh.services, name, func(s *Service, name string) int { return strings.Compare(s.Name, name) }); ok {
+		return sh.services[i], nil
+	}
+	return nil, nil
+}
+
+// services yields the service of that name, or all if it is empty. It stops at an error.
+func (m *Model) services(name string) iter.Seq2[*Service, error] {
+	return func(yield func(*Service, error) bool) {
+		if name != "" {
+			if s, err := m.Service(name); s != nil || err != nil {
+				yield(s, err)
+			}
+			return
+		}
+		for r := range m.shelves {
+			sh, err := m.shelf(r)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, s := range sh.services {
+				if !yield(s, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Op returns the operation that a path or flat row names, and its service.
+func (m *Model) Op(number uint32) (*span.Op, *Service, error) {
+	r := sort.Search(Ranges-1, func(r int) bool { return m.shelves[r+1].firstOp > int(number) })
+	sh, err := m.shelf(r)
+	if err != nil {
+		return nil, nil, err
+	}
+	s := sh.services[sort.Search(len(sh.services), func(i int) bool { return sh.services[i].EndOp > number })]
+	ops, err := s.Ops()
+	if err != nil {
+		return nil, nil, err
+	}
+	return ops[number-s.FirstOp], s, nil
+}
+
+// Ops returns the service's operations, in order of name and kind.
+func (s *Service) Ops() ([]*span.Op, error) {
+	return s.ops.get(func() ([]*span.Op, error) {
+		s.model.held.Add(128 * int64(s.EndOp-s.FirstOp))
+		return decodeOps(s.Name, s.nameBlob, s.kinds, int(s.EndOp-s.FirstOp))
+	})
+}
+
+// Attributes returns the service's attributes. The table numbers operations as Ops does.
+func (s *Service) Attributes() (*attrs.Table, error) {
+	const expansion = 40 // from encoded bytes to memory
+	m := s.model
+	return s.attrs.get(func() (*attrs.Table, error) {
+		words, err := s.shelf.words.get(func() (*attrs.Words, error) {
+			b, err := m.load(s.shelf.wordBlob)
+			if err != nil {
+				return nil, err
+			}
+			list, err := text.Decode(b)
+			m.held.Add(expansion * int64(len(b)))
+			return attrs.NewWords(list), err
+		})
+		if err != nil {
+			return nil, err
+		}
+		b, err := m.load(s.attrBlob)
+		if err != nil {
+			return nil, err
+		}
+		m.held.Add(expansion * int64(len(b)))
+		return attrs.Decode(b, words, m.usage)
+	})
+}
+
+// Attributes returns a service's attributes, and its operations by the table's
+// numbers. Both are nil if the model has nothing of the service.
+func (m *Model) Attributes(service string) (*attrs.Table, []*span.Op, error) {
+	s, err := m.Service(service)
+	if s == nil {
+		return nil, nil, err
+	}
+	ops, err := s.Ops()
+	if err != nil {
+		return nil, nil, err
+	}
+	table, err := s.Attributes()
+	return table, ops, err
+}
+
+// Profiles calls fn for each series of profiles of a service, or of all services if it is empty. fn may keep it.
+func (m *Model) Profiles(service string, fn func(service string, window time.Time, series *stacks.Series)) error {
+	for s, err := range m.services(service) {
+		var series []*stacks.Series
+		if err == nil && s.stackBlob.size > 0 {
+			series, err = s.profiles()
+		}
+		if err != nil {
+			return err
+		}
+		for _, one := range series {
+			fn(s.Name, m.Start(one.Window), one)
+		}
+	}
+	return nil
+}
+
+func (s *Service) profiles() ([]*stacks.Series, error) {
+	symbols, err := s.model.load(s.symbolBlob)
+	if err != nil {
+		return nil, err
+	}
+	data, err := s.model.load(s.stackBlob)
+	if err != nil {
+		return nil, err
+	}
+	return stacks.Decode(symbols, data, s.model.usage)
+}
+
+// texts yields each blob of package text, in the order of the file, under a key
+// that is the same from window to window. Open must have made m, and the blobs alias its file.
+func (m *Model) texts(yield func(key string, blob []byte)) {
+	for r := range m.shelves {
+		sh, _ := m.shelf(r) // Open has read it
+		if len(sh.services) == 0 {
+			continue
+		}
+		yield("services/"+strconv.Itoa(r), sh.nameBlob)
+		for _, s := range sh.services {
+			yield("operations/"+s.Name, s.nameBlob)
+		}
+		words, _ := m.load(sh.wordBlob)
+		yield("words/"+strconv.Itoa(r), words)
+		for _, s := range sh.services {
+			symbols, _ := m.load(s.symbolBlob)
+			yield("symbols/"+s.Name, symbols)
+		}
+	}
+}

@@ -1,0 +1,126 @@
+// Package stitch holds what joins the pieces of a tree that was cut by a seal,
+// by late spans or by a region's border.
+//
+// A piece whose top span lacks its parent is a fragment. It names the parent by
+// a Key, and the model that holds the parent has an anchor with the same Key.
+// If the parent was fitted before anyone knew that it was wanted, it has no
+// anchor, and the fragment describes it with a Claim instead.
+package stitch
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"tracefold/internal/codec"
+	"tracefold/internal/span"
+)
+
+// KeyBits is the length of a Key. A fragment is compared with a few million
+// anchors, so one in 100,000 or fewer meets a stranger's.
+const KeyBits = 40
+
+// Key is a hash of a trace id and a span id.
+type Key uint64
+
+// KeyOf returns the key of a span, given the hash of its trace's id.
+func KeyOf(trace, id uint64) Key { return Key(Mix(Mix(id)^trace) >> (64 - KeyBits)) }
+
+// Append appends the key for ReadKey.
+func (k Key) Append(dst []byte) []byte {
+	return append(binary.LittleEndian.AppendUint32(dst, uint32(k)), byte(k>>32))
+}
+
+// ReadKey reads what Key.Append wrote.
+func ReadKey(r *codec.Reader) Key { return Key(r.Uint32()) | Key(r.Byte())<<32 }
+
+// Mix scrambles a word. Stored hashes depend on it, so it must never change.
+func Mix(v uint64) uint64 {
+	hi, lo := bits.Mul64(v^0x9e3779b97f4a7c15, 0xd1342543de82ef95)
+	hi, lo = bits.Mul64(hi^lo, 0xaf251af3b0f025b5)
+	return hi ^ lo
+}
+
+// Label is the hash of one span. The hash of a subtree is the Mix of its top's
+// Label plus the hashes of its children's subtrees. shift is the number of
+// windows by which the span ends after its parent.
+func Label(op uint64, status span.Status, shift int64) uint64 {
+	return op + uint64(status) + uint64(shift)<<2
+}
+
+const entryBits = 24
+
+// Entry returns what a Claim keeps of an operation's hash.
+func Entry(op uint64) uint32 { return uint32(op >> (64 - entryBits)) }
+
+// Claim describes a span of an earlier piece in the same region. Any piece
+// that fits the description is as good as the real one.
+type Claim struct {
+	Window int64  // of the piece's top span, as a number of windows since 1970
+	Entry  uint32 // of the top span's operation
+	Shape  uint32 // the low bits of the piece's hash
+	Node   uint32 // the span's place in preorder, with children in order of their hashes
+	Bucket uint16 // the top span's fine bucket
+	Tag    uint8  // the same for one trace's claims, so that they choose alike among equal pieces
+}
+
+// Append appends the claim for ReadClaim.
+func (c Claim) Append(dst []byte) []byte {
+	dst = binary.LittleEndian.AppendUint32(binary.AppendVarint(dst, c.Window), c.Entry<<8|uint32(c.Tag))
+	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint32(dst, c.Shape), uint64(c.Node))
+	return binary.AppendUvarint(dst, uint64(c.Bucket))
+}
+
+// ReadClaim reads what Claim.Append wrote.
+func ReadClaim(r *codec.Reader) Claim {
+	window, word := r.Varint(), r.Uint32()
+	return Claim{window, word >> 8, r.Uint32(), uint32(r.Uvarint()), uint16(r.Uvarint()), uint8(word)}
+}
+
+// End is one end of a cut edge. Pieces are numbered through the whole model.
+type End struct {
+	Key   Key
+	Piece uint32
+	Node  uint32 // an anchor's place in its piece, in the preorder of its shape
+}
+
+// Claimed is a fragment with a claim.
+type Claimed struct {
+	Claim
+	Piece uint32
+}
+
+// Links are the ends of all cut edges in a model, or in one range of it.
+type Links struct {
+	Fragments, Anchors []End
+	Claims             []Claimed
+}
+
+// Bytes estimates what the links take in a file.
+func (l *Links) Bytes() int { return 6*len(l.Fragments) + 7*len(l.Anchors) + 11*len(l.Claims) }
+
+// Append appends the links for Merge.
+func (l *Links) Append(dst []byte) []byte {
+	for _, ends := range [][]End{l.Fragments, l.Anchors} {
+		dst = binary.AppendUvarint(dst, uint64(len(ends)))
+		for _, e := range ends {
+			dst = binary.AppendUvarint(binary.AppendUvarint(e.Key.Append(dst), uint64(e.Piece)), uint64(e.Node))
+		}
+	}
+	dst = binary.AppendUvarint(dst, uint64(len(l.Claims)))
+	for _, c := range l.Claims {
+		dst = binary.AppendUvarint(c.Claim.Append(dst), uint64(c.Piece))
+	}
+	return dst
+}
+
+// Merge adds what Append wrote, with its pieces numbered from first.
+func (l *Links) Merge(r *codec.Reader, first uint32) {
+	for _, ends := range []*[]End{&l.Fragments, &l.Anchors} {
+		for range r.Count() {
+			*ends = append(*ends, End{ReadKey(r), first + uint32(r.Uvarint()), uint32(r.Uvarint())})
+		}
+	}
+	for range r.Count() {
+		l.Claims = append(l.Claims, Claimed{ReadClaim(r), first + uint32(r.Uvarint())})
+	}
+}

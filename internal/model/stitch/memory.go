@@ -1,0 +1,111 @@
+package stitch
+
+import "math/bits"
+
+// Memory is what a shard remembers from window to window: the parents that
+// fragments wait for, and the latest pieces, for children that come late. It
+// forgets the oldest to stay in its bytes; a tree is then left in fragments.
+type Memory struct {
+	wanted, wantedBefore map[uint64]struct{} // keys, and the hashes of their traces
+	maxWanted            int
+
+	ring  []uint32 // pieces: a header, then a word for each span
+	size  uint64   // what ring grows to; a power of two
+	end   uint64   // words ever written
+	heads []uint64 // by trace: where the last piece starts, plus one
+}
+
+// The words of a piece's header.
+const (
+	wordBack = iota // the distance to the piece before it under the same head, or 0
+	wordTrace
+	wordSpans
+	wordWindowHigh
+	wordWindowLow
+	wordEntry
+	wordShape
+	wordBucket
+	headerWords
+)
+
+// NewMemory returns an empty memory of at most that many bytes.
+func NewMemory(bytes int64) *Memory {
+	size := uint64(1) << (bits.Len64(uint64(max(bytes*3/4/4, 1024))) - 1)
+	return &Memory{wanted: map[uint64]struct{}{}, maxWanted: int(size / 32), size: size, heads: make([]uint64, size/64)}
+}
+
+// Want notes that a fragment waits for the span with that key.
+func (m *Memory) Want(trace uint64, key Key) {
+	if len(m.wanted) >= m.maxWanted {
+		m.wanted, m.wantedBefore = map[uint64]struct{}{}, m.wanted
+	}
+	m.wanted[trace], m.wanted[uint64(key)] = struct{}{}, struct{}{}
+}
+
+// Wanted reports whether a fragment waits for a key, or for any span of the trace with that hash.
+func (m *Memory) Wanted(keyOrTrace uint64) bool {
+	_, ok := m.wanted[keyOrTrace]
+	if !ok {
+		_, ok = m.wantedBefore[keyOrTrace]
+	}
+	return ok
+}
+
+// Word is what Memory keeps of a span's id. Its lowest bit says that the span has an anchor.
+func Word(id uint64, anchored bool) uint32 {
+	w := uint32(Mix(id)) &^ 1
+	if anchored {
+		w++
+	}
+	return w
+}
+
+// Remember keeps a piece: what a claim on it would say, and each span's Word, in the order of Claim.Node.
+func (m *Memory) Remember(trace uint64, piece Claim, words []uint32) {
+	if uint64(len(words)) > m.size/4 {
+		return
+	}
+	head, back := &m.heads[trace%uint64(len(m.heads))], uint64(0)
+	if *head > 0 && m.end-(*head-1) < m.size {
+		back = m.end - (*head - 1)
+	}
+	*head = m.end + 1
+	m.write([]uint32{uint32(back), uint32(trace >> 32), uint32(len(words)), uint32(piece.Window >> 32),
+		uint32(piece.Window), piece.Entry, piece.Shape, uint32(piece.Bucket)})
+	m.write(words)
+}
+
+func (m *Memory) write(words []uint32) {
+	for len(words) > 0 {
+		at := m.end & (m.size - 1)
+		if m.end < m.size && at == uint64(len(m.ring)) {
+			m.ring = append(make([]uint32, 0, min(max(4*at, 1024), m.size)), m.ring...)
+			m.ring = m.ring[:cap(m.ring)]
+		}
+		n := copy(m.ring[at:], words)
+		words, m.end = words[n:], m.end+uint64(n)
+	}
+}
+
+// Recall calls fn for each remembered span of a trace that has no anchor, newest
+// first, and gives up after about that many words.
+func (m *Memory) Recall(trace uint64, words int, fn func(word uint32, claim Claim)) {
+	next := m.heads[trace%uint64(len(m.heads))]
+	for ; next > 0 && m.end-(next-1) <= m.size && words > 0; words -= headerWords {
+		at := func(i uint32) uint32 { return m.ring[(next-1+uint64(i))&(m.size-1)] }
+		if at(wordTrace) == uint32(trace>>32) {
+			c := Claim{Window: int64(at(wordWindowHigh))<<32 | int64(at(wordWindowLow)), Entry: at(wordEntry),
+				Shape: at(wordShape), Bucket: uint16(at(wordBucket)), Tag: uint8(trace >> 24)}
+			for ; c.Node < at(wordSpans); c.Node++ {
+				if w := at(headerWords + c.Node); w&1 == 0 {
+					fn(w, c)
+				}
+			}
+			words -= int(c.Node)
+		}
+		if at(wordBack) == 0 {
+			return
+		}
+		next -= uint64(at(wordBack))
+	}
+}

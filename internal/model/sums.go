@@ -1,0 +1,179 @@
+package model
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"tracefold/internal/model/flat"
+	"tracefold/internal/model/group"
+	"tracefold/internal/model/hist"
+	"tracefold/internal/span"
+)
+
+// Sum is the spans of one operation and status in one window.
+type Sum struct {
+	Window    time.Time
+	Op        *span.Op
+	Status    span.Status
+	Count     uint64
+	Durations hist.Histogram
+	Error     float64 // the bound on percentiles
+	Coarsened bool    // the service is flagged
+	MayBeLow  bool    // some of the operation's spans may be counted under a folded name
+}
+
+// tally adds up cells.
+type tally struct {
+	durations     hist.Histogram
+	count, errors uint64
+	error         float64
+}
+
+func (t *tally) add(bucket uint16, scale int, count uint64) {
+	if scale >= hist.Scale {
+		bucket >>= scale - hist.Scale
+	} else {
+		bucket = hist.Index(hist.Value(bucket, scale))
+	}
+	t.durations = t.durations.Add(bucket, count)
+}
+
+func (t *tally) addCell(c *group.Cell, scale int, status span.Status) {
+	for _, b := range c.Bins {
+		t.add(b.Bucket, scale, uint64(b.Count))
+	}
+	t.note(uint64(c.Count), scale, status)
+}
+
+func (t *tally) note(count uint64, scale int, status span.Status) {
+	t.count, t.errors = t.count+count, t.errors+count*uint64(bit(status == span.StatusError))
+	if t.error = max(t.error, MinError); scale < hist.FineScale {
+		t.error = max(t.error, errorAt(scale))
+	}
+}
+
+func tallyOf[K comparable](tallies map[K]*tally, key K) *tally {
+	t := tallies[key]
+	if t == nil {
+		t = &tally{}
+		tallies[key] = t
+	}
+	return t
+}
+
+// tallyCells adds each cell to the tally that choose gives for its path, if that is not nil.
+func (m *Model) tallyCells(choose func(g *group.Group, path *group.Path, window int64) *tally) error {
+	var windows []int64
+	var tallies []*tally
+	return m.eachGroup(nil, func(g *group.Group) error {
+		windows, tallies = g.Windows(windows), tallies[:0]
+		for p := range g.Paths {
+			tallies = append(tallies, choose(g, &g.Paths[p], windows[p]))
+		}
+		for _, b := range g.Blocks {
+			for i := range b.Cells {
+				if c := &b.Cells[i]; tallies[c.Path] != nil {
+					tallies[c.Path].addCell(c, int(g.Habits[c.Path].Scale), g.Paths[c.Path].Status)
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// Sums calls fn once for each sum, in order of window, service, name, kind and status. fn may keep it.
+func (m *Model) Sums(fn func(Sum)) error {
+	tallies := map[flat.Key]*tally{}
+	rows, err := m.Flat()
+	if err != nil {
+		return err
+	}
+	for _, row := range rows.Rows {
+		t := tallyOf(tallies, row.Key)
+		for _, b := range row.Durations {
+			t.add(b.Index, row.Scale, b.Count)
+		}
+		t.note(row.Durations.Count(), row.Scale, row.Status)
+	}
+	err = m.tallyCells(func(_ *group.Group, p *group.Path, window int64) *tally {
+		return tallyOf(tallies, flat.Key{Window: window, Op: p.Op, Status: p.Status})
+	})
+	if err != nil {
+		return err
+	}
+	sums := make([]Sum, 0, len(tallies))
+	for key, t := range tallies {
+		op, s, err := m.Op(key.Op)
+		if err != nil {
+			return err
+		}
+		sums = append(sums, Sum{m.Start(key.Window), op, key.Status, t.count, t.durations, t.error, len(s.GaveUp) > 0,
+			slices.Contains(s.GaveUp, GaveUpNames) || slices.Contains(s.GaveUp, GaveUpServices)})
+	}
+	slices.SortFunc(sums, func(a, b Sum) int {
+		if c := cmp.Or(a.Window.Compare(b.Window), strings.Compare(a.Op.Service, b.Op.Service)); c != 0 {
+			return c
+		}
+		return cmp.Or(strings.Compare(a.Op.Name, b.Op.Name), cmp.Compare(a.Op.Kind, b.Op.Kind), cmp.Compare(a.Status, b.Status))
+	})
+	for _, s := range sums {
+		fn(s)
+	}
+	return nil
+}
+
+// Edge is the calls from one service to another in one window, which is the callee's.
+type Edge struct {
+	Window         time.Time
+	Caller, Callee string
+	Count, Errors  uint64
+	Durations      hist.Histogram // of the callee's spans, but for those whose shapes were given up
+}
+
+type edgeKey struct {
+	window         int64
+	caller, callee *Service
+}
+
+// Edges calls fn once for each pair of different services that have a parent
+// and a child in one piece of this model, in order of window, caller and callee. fn may keep it.
+func (m *Model) Edges(fn func(Edge)) error {
+	owners, tallies := make([]*Service, 0, min(m.ops, 1<<20)), map[edgeKey]*tally{}
+	for s, err := range m.services("") {
+		if err != nil {
+			return err
+		}
+		owners = append(owners, slices.Repeat([]*Service{s}, int(s.EndOp-s.FirstOp))...)
+	}
+	rows, err := m.Flat()
+	if err != nil {
+		return err
+	}
+	for call, n := range rows.Calls {
+		if parent, child := &rows.Rows[call.Parent], &rows.Rows[call.Child]; owners[parent.Op] != owners[child.Op] {
+			tallyOf(tallies, edgeKey{child.Window, owners[parent.Op], owners[child.Op]}).note(n, child.Scale, child.Status)
+		}
+	}
+	err = m.tallyCells(func(g *group.Group, p *group.Path, window int64) *tally {
+		if p.Parent < 0 || owners[g.Paths[p.Parent].Op] == owners[p.Op] {
+			return nil
+		}
+		return tallyOf(tallies, edgeKey{window, owners[g.Paths[p.Parent].Op], owners[p.Op]})
+	})
+	if err != nil {
+		return err
+	}
+	edges := make([]Edge, 0, len(tallies))
+	for key, t := range tallies {
+		edges = append(edges, Edge{m.Start(key.window), key.caller.Name, key.callee.Name, t.count, t.errors, t.durations})
+	}
+	slices.SortFunc(edges, func(a, b Edge) int {
+		return cmp.Or(a.Window.Compare(b.Window), strings.Compare(a.Caller, b.Caller), strings.Compare(a.Callee, b.Callee))
+	})
+	for _, e := range edges {
+		fn(e)
+	}
+	return nil
+}

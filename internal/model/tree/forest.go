@@ -1,0 +1,157 @@
+package tree
+
+import (
+	"tracefold/internal/codec"
+	"tracefold/internal/model/hist"
+	"tracefold/internal/model/stitch"
+	"tracefold/internal/span"
+)
+
+// Label is a span's operation, and the windows by which it ends after its parent.
+type Label struct {
+	Op    uint32
+	Shift int64
+}
+
+// Node is one span of a Piece.
+type Node struct {
+	Label  uint32 // an index into Forest.Labels
+	Size   uint32 // of its subtree
+	Bucket uint16
+	flags  uint8
+	Gap    uint8 // see Timing
+}
+
+// Status returns the span's status.
+func (n *Node) Status() span.Status { return span.Status(n.flags & 3) }
+
+// Place returns where the span lies against its parent.
+func (n *Node) Place() Place { return Place(n.flags >> 2 & 3) }
+
+// With reports whether the span is in the same stage as the sibling before it.
+func (n *Node) With() bool { return n.flags&flagWith != 0 }
+
+// Piece is a tree, or a fragment of one.
+type Piece struct {
+	Nodes          []Node // in preorder, with children by start
+	Window         int64
+	Cuts           *Cuts // nil if it has no cut edge
+	Fragment, Keep bool
+}
+
+// Cuts are the ends of a piece's cut edges.
+type Cuts struct {
+	Key     stitch.Key    // of a fragment's parent, unless it has a claim
+	Claim   *stitch.Claim // may be nil
+	Anchors []stitch.End  // Node is an index into Nodes
+}
+
+// Forest is the pieces of one key range, from all shards.
+type Forest struct {
+	Pieces []Piece
+	Labels []Label
+	plain  []uint32 // by operation: its label without a shift, plus one
+	others map[Label]uint32
+}
+
+func (f *Forest) label(op uint32, shift int64) uint32 {
+	if shift == 0 && int(op) < len(f.plain) && f.plain[op] > 0 {
+		return f.plain[op] - 1
+	}
+	return f.newLabel(Label{op, shift})
+}
+
+func (f *Forest) newLabel(l Label) uint32 {
+	if n, ok := f.others[l]; ok {
+		return n
+	}
+	n := uint32(len(f.Labels))
+	f.Labels = append(f.Labels, l)
+	if l.Shift == 0 {
+		f.plain = append(f.plain, make([]uint32, max(int(l.Op)+1-len(f.plain), 0))...)
+		f.plain[l.Op] = n + 1
+		return n
+	}
+	if f.others == nil {
+		f.others = map[Label]uint32{}
+	}
+	f.others[l] = n
+	return n
+}
+
+// Relabel replaces each operation.
+func (f *Forest) Relabel(replace func(op uint32) uint32) {
+	labels := make([]uint32, len(f.Labels))
+	for i := range labels {
+		labels[i] = f.label(replace(f.Labels[i].Op), f.Labels[i].Shift)
+	}
+	for _, p := range f.Pieces {
+		for i := range p.Nodes {
+			p.Nodes[i].Label = labels[p.Nodes[i].Label]
+		}
+	}
+}
+
+// Read adds a shard's log. ops maps the shard's operation numbers to the forest's plus one, or to 0.
+func (f *Forest) Read(r *codec.Reader, ops []uint32) {
+	pieces := r.Count()
+	free := make([]Node, r.Count())
+	var window int64
+	var ends []uint32 // of the subtrees that are open
+	for range pieces {
+		p := readHead(r, &window)
+		n := uint32(0)
+		for ends = append(ends[:0], uint32(len(free))); n == 0 || n < free[0].Size; n++ {
+			for len(ends) > 1 && ends[len(ends)-1] == n {
+				ends = ends[:len(ends)-1]
+			}
+			node, ok := f.readNode(r, ops, &p, n)
+			if !ok || uint64(n)+uint64(node.Size) > uint64(ends[len(ends)-1]) {
+				r.Fail("a bad span in a log")
+				return
+			}
+			if free[n] = node; node.Size > 1 {
+				ends = append(ends, n+node.Size)
+			}
+		}
+		p.Nodes, free = free[:n:n], free[n:]
+		f.Pieces = append(f.Pieces, p)
+	}
+}
+
+func readHead(r *codec.Reader, window *int64) Piece {
+	flags := r.Byte()
+	*window += r.Varint()
+	p := Piece{Window: *window, Fragment: flags&headFragment != 0, Keep: flags&headKeep != 0}
+	if flags&headClaimed != 0 {
+		claim := stitch.ReadClaim(r)
+		p.Cuts = &Cuts{Claim: &claim}
+	} else if p.Fragment {
+		p.Cuts = &Cuts{Key: stitch.ReadKey(r)}
+	}
+	return p
+}
+
+func (f *Forest) readNode(r *codec.Reader, ops []uint32, p *Piece, at uint32) (Node, bool) {
+	word, op := r.Uint32(), r.Uvarint()
+	n := Node{Size: 1, flags: uint8(word), Gap: uint8(word >> 8), Bucket: uint16(word >> 16)}
+	if n.flags&flagChildren != 0 {
+		n.Size = uint32(r.Uvarint())
+	}
+	var shift int64
+	if n.flags&flagShift != 0 {
+		shift = r.Varint()
+	}
+	if n.flags&flagAnchor != 0 {
+		if p.Cuts == nil {
+			p.Cuts = &Cuts{}
+		}
+		p.Cuts.Anchors = append(p.Cuts.Anchors, stitch.End{Key: stitch.ReadKey(r), Node: at})
+	}
+	if op >= uint64(len(ops)) || ops[op] == 0 || n.Size == 0 || n.Bucket >= hist.FineBuckets ||
+		n.Status() > span.StatusError || at == 0 && shift != 0 {
+		return n, false
+	}
+	n.Label = f.label(ops[op]-1, shift)
+	return n, r.Err() == nil
+}

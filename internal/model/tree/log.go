@@ -1,0 +1,126 @@
+package tree
+
+import (
+	"encoding/binary"
+
+	"tracefold/internal/model/stitch"
+	"tracefold/internal/span"
+)
+
+// Head is what the log says about a whole piece.
+type Head struct {
+	Window   int64 // of the top span, as a number of windows since 1970
+	Fragment bool  // the top span lacks its parent
+	Claimed  bool  // and names it by Claim rather than Key
+	Keep     bool  // its shape is new, so it is among the last to be coarsened
+	Key      stitch.Key
+	Claim    stitch.Claim
+}
+
+// The bits of a piece's first byte.
+const (
+	headFragment = 1 << iota
+	headClaimed
+	headKeep
+)
+
+// The bits of a span's flags. The lowest two are its status, and the next two its place.
+const (
+	flagWith = 1 << (iota + 4)
+	flagChildren
+	flagShift
+	flagAnchor
+)
+
+// Record is what the log says about one span.
+type Record struct {
+	Timing
+	Status   span.Status
+	Anchored bool
+	Bucket   uint16 // fine
+	Op       uint32
+	Size     uint32 // of its subtree
+	Shift    int64  // the windows by which it ends after its parent
+	Key      stitch.Key
+}
+
+// Log is the pieces that one shard has for one key range.
+type Log struct {
+	chunks        [][]byte // full ones are never copied
+	last          []byte
+	pieces, spans int
+	window        int64
+}
+
+const (
+	maxChunk  = 64 << 10
+	maxRecord = 64 // also of a head
+)
+
+func (l *Log) reserve() {
+	if cap(l.last)-len(l.last) < maxRecord {
+		l.chunks = append(l.chunks, l.last)
+		l.last = make([]byte, 0, min(2*cap(l.last)+4*maxRecord, maxChunk))
+	}
+}
+
+// Begin starts a piece. Add must follow for each of its spans, in preorder, with children by start.
+func (l *Log) Begin(h *Head) {
+	l.reserve()
+	flags := bit(h.Fragment, headFragment) | bit(h.Claimed, headClaimed) | bit(h.Keep, headKeep)
+	b := binary.AppendVarint(append(l.last, flags), h.Window-l.window)
+	if h.Claimed {
+		b = h.Claim.Append(b)
+	} else if h.Fragment {
+		b = h.Key.Append(b)
+	}
+	l.last, l.window = b, h.Window
+	l.pieces++
+}
+
+// Add appends a span, and returns the bytes that it took.
+func (l *Log) Add(r *Record) int {
+	l.reserve()
+	flags := byte(r.Status) | byte(r.Place)<<2 | bit(r.With, flagWith) | bit(r.Size > 1, flagChildren) |
+		bit(r.Shift != 0, flagShift) | bit(r.Anchored, flagAnchor)
+	before := len(l.last)
+	b := binary.AppendUvarint(append(l.last, flags, r.Gap, byte(r.Bucket), byte(r.Bucket>>8)), uint64(r.Op))
+	if r.Size > 1 {
+		b = binary.AppendUvarint(b, uint64(r.Size))
+	}
+	if r.Shift != 0 {
+		b = binary.AppendVarint(b, r.Shift)
+	}
+	if r.Anchored {
+		b = r.Key.Append(b)
+	}
+	l.last = b
+	l.spans++
+	return len(b) - before
+}
+
+func bit(set bool, b byte) byte {
+	if set {
+		return b
+	}
+	return 0
+}
+
+// Len is about the bytes that Drain appends.
+func (l *Log) Len() int {
+	n := len(l.last)
+	for _, c := range l.chunks {
+		n += len(c)
+	}
+	return n
+}
+
+// Drain appends the log for Forest.Read, and empties it.
+func (l *Log) Drain(dst []byte) []byte {
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(l.pieces)), uint64(l.spans))
+	for _, c := range l.chunks {
+		dst = append(dst, c...)
+	}
+	dst, *l = append(dst, l.last...), Log{}
+	return dst
+}

@@ -1,0 +1,251 @@
+package model
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"math"
+	"slices"
+
+	"tracefold/internal/codec"
+	"tracefold/internal/entropy"
+	"tracefold/internal/model/flat"
+	"tracefold/internal/model/group"
+	"tracefold/internal/model/names"
+	"tracefold/internal/model/stitch"
+	"tracefold/internal/model/tree"
+	"tracefold/internal/span"
+)
+
+// chunkBytes is the size at which a chunk ends. A query decodes a whole chunk to reach one group.
+const chunkBytes = 96 << 10
+
+// trees is one range's trees, counted and encoded.
+type trees struct {
+	chunks   []byte // each: its number of groups, their outlines, and its block
+	nChunks  int
+	pieces   uint32
+	links    stitch.Links
+	flat     *flat.Table
+	spans    map[int64]uint64     // by window, but for those in flat
+	services map[uint64]*treeCost // by entry service
+}
+
+type treeCost struct {
+	bytes  uint64
+	gaveUp uint8 // a bit for each of treeLosses
+}
+
+var treeLosses = [...]string{GaveUpBands, GaveUpShapes, GaveUpJoins}
+
+const (
+	lostBands = 1 << iota
+	lostShapes
+	lostJoins
+)
+
+// entry is what the pieces of one group agree in.
+type entry struct {
+	window   int64
+	label    uint32
+	status   span.Status
+	fragment bool
+}
+
+// counter makes a range's trees.
+type counter struct {
+	*Merger
+	*trees
+	builder  *group.Builder
+	scales   []uint8 // by operation
+	writer   *entropy.Writer
+	coder    *group.Coder
+	outlines []byte
+	groups   int
+	windows  []int64
+}
+
+// countTrees counts the forest with each entry service at its planned rung plus
+// any extra. If offers is not nil, it adds what each rung would cost.
+func (m *Merger) countTrees(p *plan, extra map[uint64]treeRung, offers map[uint64]*offer) *trees {
+	t := &trees{flat: m.flat.Renamed(func(op uint32) uint32 { return op }), spans: map[int64]uint64{}, services: map[uint64]*treeCost{}}
+	c := &counter{Merger: m, trees: t, builder: group.NewBuilder(m.forest.Labels), writer: entropy.NewWriter()}
+	c.coder = group.NewEncoder(c.writer)
+	for _, ref := range m.refs {
+		c.scales = append(c.scales, uint8(m.scale(p, ref.Service)))
+	}
+	entries := map[entry][]*tree.Piece{}
+	for i := range m.forest.Pieces {
+		piece := &m.forest.Pieces[i]
+		e := entry{piece.Window, piece.Nodes[0].Label, piece.Nodes[0].Status(), piece.Fragment}
+		entries[e] = append(entries[e], piece)
+	}
+	for _, e := range slices.SortedFunc(maps.Keys(entries), c.compare) {
+		service := c.ref(e).Service
+		if t.services[service] == nil {
+			t.services[service] = &treeCost{}
+		}
+		g, bytes := c.count(entries[e], ladder[p.of(service).step].trees+extra[service], t.services[service])
+		if offers != nil {
+			estimate(offerOf(offers, service), g, bytes)
+		}
+	}
+	c.endChunk()
+	return t
+}
+
+func (c *counter) ref(e entry) *names.Ref { return &c.refs[c.forest.Labels[e.label].Op] }
+
+// compare puts groups that are alike side by side.
+func (c *counter) compare(a, b entry) int {
+	return cmp.Or(cmp.Compare(bit(a.fragment), bit(b.fragment)), cmp.Compare(c.ref(a).Service, c.ref(b).Service),
+		cmp.Compare(c.ref(a).Hash, c.ref(b).Hash), cmp.Compare(a.window, b.window), cmp.Compare(a.status, b.status))
+}
+
+// count encodes one entry's pieces, and returns the group, if any is left, and its bytes.
+func (c *counter) count(pieces []*tree.Piece, rung treeRung, cost *treeCost) (*group.Group, uint64) {
+	o := group.Options{Bands: rung == treesBanded, Scale: func(op uint32) uint8 { return c.scales[op] },
+		Links: &c.links, KeyLimit: 1 << stitch.KeyBits, FirstPiece: c.pieces}
+	if rung >= treesCommon {
+		o.KeyLimit /= 8
+		if slices.ContainsFunc(pieces, func(p *tree.Piece) bool { return p.Cuts != nil }) {
+			cost.gaveUp |= lostJoins
+		}
+	}
+	if rung >= treesRepeated {
+		pieces = c.flattenRare(pieces, rung, cost)
+	}
+	if len(pieces) == 0 {
+		return nil, 0
+	}
+	if !o.Bands && len(pieces) > 1 {
+		cost.gaveUp |= lostBands
+	}
+	before := c.writer.Len() + c.links.Bytes()
+	g := c.builder.Build(pieces, o)
+	c.coder.Encode(g)
+	// An outline is encoded by Assemble, which takes about this much.
+	bytes := uint64(c.writer.Len() + c.links.Bytes() - before + 5 + len(g.Paths)*3/4)
+	c.outlines, c.groups, c.pieces, cost.bytes = g.Append(c.outlines), c.groups+1, c.pieces+g.Pieces, cost.bytes+bytes
+	c.countSpans(g)
+	if c.writer.Len() >= chunkBytes {
+		c.endChunk()
+	}
+	return g, bytes
+}
+
+func (c *counter) countSpans(g *group.Group) {
+	c.windows = g.Windows(c.windows)
+	var usual uint64
+	for _, b := range g.Blocks {
+		for i := range b.Cells {
+			if window := c.windows[b.Cells[i].Path]; window == g.Window {
+				usual += uint64(b.Cells[i].Count)
+			} else {
+				c.spans[window] += uint64(b.Cells[i].Count)
+			}
+		}
+	}
+	c.spans[g.Window] += usual
+}
+
+func (c *counter) endChunk() {
+	if c.groups > 0 {
+		c.chunks = codec.AppendBytes(append(binary.AppendUvarint(c.chunks, uint64(c.groups)), c.outlines...), c.writer.Finish(nil))
+		c.nChunks, c.groups, c.outlines, c.coder = c.nChunks+1, 0, c.outlines[:0], group.NewEncoder(c.writer)
+	}
+}
+
+// flattenRare counts flat the pieces whose shapes the rung does not keep, and returns the others.
+func (c *counter) flattenRare(pieces []*tree.Piece, rung treeRung, cost *treeCost) (kept []*tree.Piece) {
+	hashes, counts := make([]uint64, len(pieces)), map[uint64]uint32{}
+	for i, p := range pieces {
+		hashes[i] = c.builder.Hash(p)
+		counts[hashes[i]]++
+	}
+	var parents []int32
+	for i, p := range pieces {
+		failed := slices.ContainsFunc(p.Nodes, func(n tree.Node) bool { return n.Status() == span.StatusError })
+		if rung.keeps(counts[hashes[i]], failed) || p.Keep && rung < treesNone {
+			kept = append(kept, p)
+			continue
+		}
+		cost.gaveUp, parents = cost.gaveUp|lostShapes, tree.Resize(parents, len(p.Nodes))
+		c.flatten(p, parents)
+	}
+	return kept
+}
+
+func (c *counter) flatten(p *tree.Piece, parents []int32) {
+	table := c.trees.flat
+	parents[0] = flat.Top(p.Fragment)
+	for i := range p.Nodes {
+		n, window := &p.Nodes[i], p.Window
+		if i > 0 {
+			window = table.Rows[parents[i]].Window
+		}
+		label := c.forest.Labels[n.Label]
+		row := table.Add(flat.Key{Window: window + label.Shift, Op: label.Op, Status: n.Status()}, n.Bucket, parents[i])
+		for child := i + 1; child < i+int(n.Size); child += int(p.Nodes[child].Size) {
+			parents[child] = row
+		}
+	}
+}
+
+// estimate adds what a group would take at each rung, given its bytes at the first.
+func estimate(o *offer, g *group.Group, bytes uint64) {
+	var weights [treeRungs]float64
+	g.Census(func(shape, trees uint32, failed bool) {
+		size := g.Shapes[shape].Size
+		for rung := range treeRungs {
+			if rung.keeps(trees, failed) {
+				weights[rung] += float64(size) * math.Sqrt(float64(trees))
+			} else {
+				o.flattened[rung] += uint64(size) * uint64(trees)
+			}
+		}
+	})
+	// Cells grow with about the square root of their spans.
+	unbanded := float64(bytes) * (0.3 + 0.7/math.Sqrt(float64(len(g.Blocks))))
+	o.trees[treesBanded] += bytes
+	for rung := treesWhole; rung < treeRungs; rung++ {
+		o.trees[rung] += uint64(unbanded * math.Pow(weights[rung]/weights[treesBanded], 0.7))
+	}
+}
+
+// coarsenTrees counts the forest as planned. While the range takes well over what
+// it offered, each coarsened service that is over its own offer goes a rung further.
+func (m *Merger) coarsenTrees(p *plan) *trees {
+	extra := map[uint64]treeRung{}
+	for {
+		t := m.countTrees(p, extra, nil)
+		var offered, taken uint64
+		var over []uint64
+		for service, cost := range t.services {
+			rung := ladder[p.of(service).step].trees
+			allowed := offerOf(m.offers, service).trees[rung]
+			if offered, taken = offered+allowed, taken+cost.bytes; rung > treesBanded && cost.bytes > allowed+allowed/4 {
+				over = append(over, service)
+			}
+		}
+		if taken <= offered+offered/4+1024 || len(over) == 0 {
+			return t
+		}
+		for _, service := range over {
+			extra[service]++
+		}
+	}
+}
+
+func (t *trees) append(dst []byte) []byte {
+	dst = append(binary.AppendUvarint(dst, uint64(t.nChunks)), t.chunks...)
+	dst = binary.AppendUvarint(t.flat.Append(t.links.Append(dst)), uint64(len(t.spans)))
+	for window, spans := range t.spans {
+		dst = binary.AppendUvarint(binary.AppendVarint(dst, window), spans)
+	}
+	dst = binary.AppendUvarint(dst, uint64(len(t.services)))
+	for service, cost := range t.services {
+		dst = append(binary.LittleEndian.AppendUint64(dst, service), cost.gaveUp)
+	}
+	return dst
+}
