@@ -49,7 +49,12 @@ var madeKeyHashes = func() (hashes [len(madeKeys)]uint64) {
 // made returns the string attribute that stands for another part of a span. Its
 // note is plain if there is none, as the value is empty or the key is dropped.
 func (w *walk) made(n note, value extent) attr {
-	if value.len() == 0 || w.drops(madeKeys[n]) {
+	if value.len() == 0 {
+		return attr{}
+	}
+	if w.drops(madeKeys[n]) {
+		w.masked = append(w.masked, value)
+		w.checkDropped()
 		return attr{}
 	}
 	return attr{hash: combine(madeKeyHashes[n], xxh3.Hash(w.bytes(value))), value: value, note: n}
@@ -90,7 +95,12 @@ func (w *walk) drop(field extent) {
 	for n := len(w.dropped); n > 0 && w.dropped[n-1].from >= field.from && w.dropped[n-1].to <= field.to; n-- {
 		w.dropped = w.dropped[:n-1]
 	}
-	if w.dropped = append(w.dropped, field); len(w.dropped) > MaxAttributes {
+	w.dropped = append(w.dropped, field)
+	w.checkDropped()
+}
+
+func (w *walk) checkDropped() {
+	if len(w.dropped)+len(w.masked) > MaxAttributes {
 		w.tooManyAttributes()
 	}
 }

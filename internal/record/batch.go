@@ -25,6 +25,7 @@ type Batch struct {
 	spans    []parsedSpan
 	attrs    []attr
 	dropped  []extent // the fields that hold dropped keys
+	masked   []extent // the texts that would have become attributes with dropped keys
 	profiles []Profile
 }
 
@@ -117,7 +118,7 @@ func (b *Batch) Profiles() []Profile { return b.profiles }
 
 // Size is the memory that the batch holds besides the request.
 func (b *Batch) Size() int {
-	n := sizeOf(b.groups) + sizeOf(b.spans) + sizeOf(b.attrs) + sizeOf(b.dropped)
+	n := sizeOf(b.groups) + sizeOf(b.spans) + sizeOf(b.attrs) + sizeOf(b.dropped) + sizeOf(b.masked)
 	for _, p := range b.profiles {
 		n += len(p.Body)
 	}
@@ -137,10 +138,15 @@ func (b *Batch) Release() {
 // Scrub blanks the dropped attributes in the request itself, which stays valid
 // OTLP, and reports whether there were any. Call it after the batch is encoded.
 func (b *Batch) Scrub() bool {
+	for _, x := range b.masked {
+		for i := x.from; i < x.to; i++ {
+			b.buf[i] = '*'
+		}
+	}
 	for _, x := range b.dropped {
 		blank(b.bytes(x))
 	}
-	return len(b.dropped) > 0
+	return len(b.dropped)+len(b.masked) > 0
 }
 
 // blank overwrites a field of at least 5 bytes with an unknown one of equal size.

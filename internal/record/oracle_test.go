@@ -147,11 +147,10 @@ func oracleSpanAttrs(scope string, s ptrace.Span) []plainAttr {
 	return attrs
 }
 
-// sameAttrs lets an opaque attribute stand for any value, and a shortened text for any text.
+// sameAttrs lets an opaque attribute stand for any value.
 func sameAttrs(got, want []plainAttr) bool {
-	same := func(g, w string) bool { return g == w || len(w) > MaxKeyBytes && strings.Contains(g, "…") }
 	return slices.EqualFunc(got, want, func(g, w plainAttr) bool {
-		return same(g.key, w.key) && g.typ == w.typ && (g.opaque || same(g.value, w.value))
+		return g.key == w.key && g.typ == w.typ && (g.opaque || g.value == w.value)
 	})
 }
 
