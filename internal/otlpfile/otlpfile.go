@@ -89,6 +89,8 @@ func Read(r io.Reader) iter.Seq2[ptrace.Traces, error] {
 		switch err := lines.Err(); {
 		case errors.Is(err, bufio.ErrTooLong):
 			yield(ptrace.Traces{}, fmt.Errorf("line %d: a request is over %d MiB", s.line, MaxRequestBytes>>20))
+		case errors.Is(err, io.ErrUnexpectedEOF):
+			yield(ptrace.Traces{}, fmt.Errorf("line %d: the gzip data is cut short", s.line))
 		case err != nil:
 			yield(ptrace.Traces{}, err)
 		}
