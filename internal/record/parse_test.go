@@ -260,8 +260,8 @@ func TestAKnownBatchAllocatesNothing(t *testing.T) {
 	}
 }
 
-// FuzzTraces holds the walk against pdata, which is lax about groups and overlong
-// varints: the walk may refuse more only where the reference library does too.
+// FuzzTraces holds the walk against pdata, which is lax about tags and overlong
+// varints: the walk may refuse more only for a tag, or where the reference library does too.
 func FuzzTraces(f *testing.F) {
 	f.Add(marshal(everything()))
 	f.Add(inFieldOrder(marshal(everything())))
@@ -274,7 +274,7 @@ func FuzzTraces(f *testing.F) {
 		switch {
 		case err == nil && pdataErr != nil:
 			t.Fatalf("accepted what pdata refuses: %v", pdataErr)
-		case err != nil && pdataErr == nil && !errors.Is(err, ErrLimit) && proto.Unmarshal(request, new(tracepb.TracesData)) == nil:
+		case err != nil && pdataErr == nil && !errors.Is(err, ErrLimit) && !strings.Contains(err.Error(), "bad field tag") && proto.Unmarshal(request, new(tracepb.TracesData)) == nil:
 			t.Fatalf("refused what pdata accepts: %v", err)
 		case err != nil:
 			return

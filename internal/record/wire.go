@@ -67,7 +67,7 @@ func (w *walk) next(m *message, pos, end int) (num, from, to int) {
 // nextLong is next for any field.
 func (w *walk) nextLong(m *message, pos, end int) (num, from, to int) {
 	number, typ, n := protowire.ConsumeTag(w.buf[pos:end])
-	if n < 0 {
+	if n < 0 || typ == protowire.StartGroupType { // proto3 has no groups
 		return w.malformed(m, pos, end, "has a bad field tag")
 	}
 	var want wire
