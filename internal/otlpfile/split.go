@@ -85,7 +85,8 @@ func (s *splitter) unmarshal(object []byte) (ptrace.Traces, error) {
 		err = checkEmpty(object)
 	}
 	if err != nil {
-		return ptrace.Traces{}, fmt.Errorf("line %d: not an OTLP/JSON trace request: %.300s", s.start, strings.ToValidUTF8(err.Error(), "?"))
+		cause := strings.Join(strings.Fields(fmt.Sprintf("%.400s", strings.ToValidUTF8(err.Error(), "?"))), " ") // it quotes the input
+		return ptrace.Traces{}, fmt.Errorf("line %d: not an OTLP/JSON trace request: %s", s.start, cause)
 	}
 	return td, nil
 }

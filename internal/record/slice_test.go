@@ -34,7 +34,7 @@ func newWriter(seed uint64) *writer {
 }
 
 func (w *writer) write(fresh bool) written {
-	td := w.traces(fmt.Sprint("service", w.random.IntN(3)), 12, func(i int, s ptrace.Span) {
+	td := w.traces(fmt.Sprint("service", w.random.IntN(3)), 12, func(_ int, s ptrace.Span) {
 		s.SetName(fmt.Sprint("op", w.random.IntN(20)))
 		s.Attributes().PutStr("route", fmt.Sprint("/a/long/route/that/costs/bytes/", w.random.IntN(60)))
 	})
