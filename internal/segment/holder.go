@@ -98,16 +98,17 @@ func (h *holder) all() map[ID]*localCopy {
 	return maps.Clone(h.copies)
 }
 
-// room fails if the copies are over their budget, or the disk is into its reserve.
-func (h *holder) room() error {
-	if h.bytes.Load() >= h.opts.MaxBytes {
+// room fails if more bytes would take the copies over their budget, or the disk
+// into its reserve.
+func (h *holder) room(more int64) error {
+	if h.bytes.Load()+more > h.opts.MaxBytes {
 		return errFull
 	}
 	if h.opts.Reserve == 0 {
 		return nil
 	}
 	free, _, err := h.fs.Space()
-	if err == nil && free < h.opts.Reserve {
+	if err == nil && free-more < h.opts.Reserve {
 		return errFull
 	}
 	return err
@@ -155,20 +156,21 @@ func (h *holder) fence(ctx context.Context, id ID) (copyState, error) {
 	return state, err
 }
 
-// fill extends id's copy toward length with what fetch yields from an offset on.
-func (h *holder) fill(ctx context.Context, id ID, length int64, fetch func(from int64) iter.Seq2[[]byte, error]) (copyState, error) {
-	if h.get(id) == nil {
-		if err := h.room(); err != nil {
-			return copyState{}, err
-		}
-	}
-	c, _ := h.add(id)
+// fill extends a copy toward req.Length with what fetch yields from an offset on.
+// Only closing may overdraw the disk's budget: no room is freed without it.
+func (h *holder) fill(ctx context.Context, req fillRequest, fetch func(from int64) iter.Seq2[[]byte, error]) (copyState, error) {
+	c, _ := h.add(req.ID)
 	err := c.exclusive(ctx, func() error {
 		c.finish()
+		if more := markSize + req.Length - c.size; more > 0 && !req.Closing {
+			if err := h.room(more); err != nil {
+				return err
+			}
+		}
 		if err := c.verify(); err != nil {
 			return err
 		}
-		if state, _ := c.snapshot(); state.Intact < length {
+		if state, _ := c.snapshot(); state.Intact < req.Length {
 			return c.extend(state.Intact, fetch(state.Intact))
 		}
 		return nil

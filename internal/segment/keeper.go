@@ -27,7 +27,7 @@ const (
 // that still runs does no harm. Its methods are safe for concurrent use, but
 // Poll must not overlap itself.
 type Keeper struct {
-	*Node
+	*env
 	fence coord.Cond
 
 	mu sync.Mutex
@@ -65,12 +65,13 @@ type tracked struct {
 	readable time.Duration // when it last could be read
 	busy     bool          // being closed or repaired
 	retry    time.Duration // when that may be tried again
+	warned   bool
 }
 
 // Keeper returns a Keeper whose writes to etcd are conditioned on fence. It
 // works only while it is polled and n runs, so it needs no stopping.
 func (n *Node) Keeper(fence coord.Cond) *Keeper {
-	return &Keeper{Node: n, fence: fence, nodes: map[string]*watched{}, segments: map[ID]*tracked{}}
+	return &Keeper{env: n.env, fence: fence, nodes: map[string]*watched{}, segments: map[ID]*tracked{}}
 }
 
 // Poll returns every registered segment that may hold data, by writer and then
@@ -206,8 +207,11 @@ func (k *Keeper) silent(n *watched) bool { return k.clock-n.heard >= silentFor }
 // reachable reports whether n has answered lately, and since t was listed.
 func (k *Keeper) reachable(n *watched, t *tracked) bool { return n.round >= t.round && !k.silent(n) }
 
-// gone reports whether an identity has been removed or replaced for good.
-func (k *Keeper) gone(n *watched) bool { return k.clock-n.known >= k.opts.Patience }
+// gone reports whether a holder of t has been removed or replaced, or given up
+// by the operator.
+func (k *Keeper) gone(n *watched, t *tracked) bool {
+	return k.clock-n.known >= k.opts.Patience || t.Abandoned && k.silent(n)
+}
 
 // assess updates t from the latest answers.
 func (k *Keeper) assess(t *tracked, began time.Time) State {

@@ -336,6 +336,21 @@ func TestFailedSyncIsNeverTakenForSuccess(t *testing.T) {
 	})
 }
 
+func TestAbandoningASoundSegmentLosesNothing(t *testing.T) {
+	simulate(t, 7, Options{}, func(r *region) {
+		s, holders := closedSegment(r)
+		if err := r.oracle.keeper().Abandon(r.Context(), s.ID); err != nil {
+			r.Fatal(err)
+		}
+		time.Sleep(3 * time.Second)
+		for _, m := range holders {
+			m.kill()
+		}
+		time.Sleep(15 * time.Second)
+		r.drain()
+	})
+}
+
 func TestDeposedKeeperChangesNothing(t *testing.T) {
 	simulate(t, 3, Options{}, func(r *region) {
 		s, _ := closedSegment(r)

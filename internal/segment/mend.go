@@ -25,7 +25,7 @@ var errAwaited = errors.New("too few of its holders answer")
 // mend is one attempt to close or repair a segment. It works on a snapshot,
 // outside the Keeper's lock.
 type mend struct {
-	*Node
+	*env
 	fence coord.Cond
 	record
 	id       ID
@@ -70,7 +70,7 @@ func (k *Keeper) needsRepair(t *tracked) bool {
 			return true
 		case k.reachable(n, t):
 			good++
-		case !k.gone(n) && !t.Abandoned:
+		case !k.gone(n, t):
 			awaited++
 			if k.clock-n.heard < k.opts.Patience/4 {
 				briefly++
@@ -80,7 +80,7 @@ func (k *Keeper) needsRepair(t *tracked) bool {
 	if good == 0 {
 		return awaited == 0 && t.Length > 0
 	}
-	return good+briefly < copies && len(k.candidates(t)) > 0
+	return t.Abandoned || good+briefly < copies && len(k.candidates(t)) > 0
 }
 
 // candidates returns the nodes that could take a new copy of t.
@@ -96,14 +96,14 @@ func (k *Keeper) candidates(t *tracked) []coord.Member {
 
 func (k *Keeper) start(t *tracked, work func(*mend, context.Context) error) {
 	m := &mend{
-		Node: k.Node, fence: k.fence, record: t.record, id: t.id, reported: t.length,
+		env: k.env, fence: k.fence, record: t.record, id: t.id, reported: t.length,
 		copies: map[string]copyState{}, others: k.candidates(t), least: min(t.quorum(), k.cluster.Size()),
 	}
 	for _, id := range t.Holders {
 		switch n := k.node(id); {
 		case k.reachable(n, t):
 			m.present, m.copies[id] = append(m.present, n.Member), n.Copies[t.id]
-		case k.gone(n) || t.Abandoned:
+		case k.gone(n, t):
 			m.gone = append(m.gone, id)
 		}
 	}
@@ -124,7 +124,8 @@ func (k *Keeper) start(t *tracked, work func(*mend, context.Context) error) {
 		if repair || !errors.Is(err, errAwaited) {
 			t.retry = k.clock + retryAfter
 		}
-		if !errors.Is(err, errAwaited) {
+		if !errors.Is(err, errAwaited) && !t.warned {
+			t.warned = true
 			slog.Warn("cannot close or repair a segment yet", "segment", t.id, "error", err)
 		}
 	})
@@ -282,7 +283,7 @@ func (m *mend) spread(ctx context.Context, length int64, enough int) error {
 func (m *mend) fill(ctx context.Context, h coord.Member, length int64) error {
 	ctx, cancel := context.WithTimeout(ctx, fillTimeout)
 	defer cancel()
-	req := fillRequest{target: target{m.id, h.ID}, Length: length}
+	req := fillRequest{target: target{m.id, h.ID}, Length: length, Closing: !m.Closed}
 	for _, s := range m.present {
 		req.Sources = append(req.Sources, source{s.ID, s.Addr})
 	}
@@ -319,7 +320,7 @@ func (m *mend) repair(ctx context.Context) error {
 		}
 		slog.Error("acknowledged data is lost", "segment", m.id, "kept", m.longest(), "of", m.Length, "holders gone", m.gone)
 		m.Lost, m.Ruined = true, true
-	} else if len(m.Holders) == before {
+	} else if len(m.Holders) == before && !m.Abandoned {
 		return err
 	}
 	return errors.Join(err, m.closeAt(ctx, m.Length))

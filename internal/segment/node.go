@@ -37,14 +37,11 @@ func (o Options) withDefaults() Options {
 	return o
 }
 
-// Node is one node's segment writer and holder of copies. Its methods are safe
-// for concurrent use.
-type Node struct {
+// env is what the parts of a Node share.
+type env struct {
 	cluster *coord.Cluster
 	peers   *peer.Node
 	opts    Options
-	writer  *writer
-	holder  *holder
 
 	life   context.Context // ends with Run
 	stop   context.CancelFunc
@@ -52,13 +49,21 @@ type Node struct {
 	tasks  sync.WaitGroup
 }
 
+// Node is one node's segment writer and holder of copies. Its methods are safe
+// for concurrent use.
+type Node struct {
+	*env
+	writer *writer
+	holder *holder
+}
+
 // New returns a Node that keeps its copies in the directory "segments" of fs,
 // and adds its handlers to peers. It does nothing until Run.
 func New(fs vfs.FS, cluster *coord.Cluster, peers *peer.Node, opts Options) *Node {
-	n := &Node{cluster: cluster, peers: peers, opts: opts.withDefaults()}
+	n := &Node{env: &env{cluster: cluster, peers: peers, opts: opts.withDefaults()}}
 	n.life, n.stop = context.WithCancel(context.Background())
 	n.holder = newHolder(fs, n.opts)
-	n.writer = newWriter(n)
+	n.writer = newWriter(n.env)
 	n.handle()
 	return n
 }
@@ -77,19 +82,19 @@ func (n *Node) Run(ctx context.Context) error {
 	return nil
 }
 
-func (n *Node) shutDown() {
-	n.taskMu.Lock()
-	n.stop()
-	n.taskMu.Unlock()
-	n.tasks.Wait()
+func (e *env) shutDown() {
+	e.taskMu.Lock()
+	e.stop()
+	e.taskMu.Unlock()
+	e.tasks.Wait()
 }
 
 // spawn runs task in the background, unless Run has ended. Run waits for it.
-func (n *Node) spawn(task func(context.Context)) {
-	n.taskMu.Lock()
-	defer n.taskMu.Unlock()
-	if n.life.Err() == nil {
-		n.tasks.Go(func() { task(n.life) })
+func (e *env) spawn(task func(context.Context)) {
+	e.taskMu.Lock()
+	defer e.taskMu.Unlock()
+	if e.life.Err() == nil {
+		e.tasks.Go(func() { task(e.life) })
 	}
 }
 

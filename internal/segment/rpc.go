@@ -41,6 +41,7 @@ type fillRequest struct {
 	target
 	Length  int64    `json:"length"`
 	Sources []source `json:"sources"`
+	Closing bool     `json:"closing,omitempty"`
 }
 
 // readRequest asks for one run of frames. The answer is empty if the node has
@@ -128,7 +129,7 @@ func (n *Node) serveFill(ctx context.Context, req fillRequest) (copyState, error
 	if err := n.admit(ctx, req.target); err != nil {
 		return copyState{}, err
 	}
-	return n.holder.fill(ctx, req.ID, req.Length, func(from int64) iter.Seq2[[]byte, error] {
+	return n.holder.fill(ctx, req, func(from int64) iter.Seq2[[]byte, error] {
 		return func(yield func([]byte, error) bool) {
 			for from < req.Length {
 				run, err := n.fetch(ctx, req, from)

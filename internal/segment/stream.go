@@ -16,6 +16,7 @@ import (
 
 const (
 	streamPath = "/segment/v1/stream"
+	startRoom  = 8 << 10 // a node with less declines a copy at once, not at its first frame
 	// maxMessage bounds one append on a stream: all that a writer may buffer.
 	maxMessage = maxUnacked + maxLag + 2*(frameHeader+MaxFrame)
 )
@@ -108,7 +109,7 @@ func (n *Node) serveStream(ctx context.Context, conn net.Conn) {
 func (n *Node) startCopy(ctx context.Context, c *localCopy, conn net.Conn) (f vfs.File, err error) {
 	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
 	defer cancel()
-	if err := n.holder.room(); err != nil {
+	if err := n.holder.room(startRoom); err != nil {
 		return nil, err
 	}
 	r, err := getRecord(ctx, n.cluster, c.id)
@@ -148,7 +149,7 @@ func (n *Node) receive(ctx context.Context, c *localCopy, f vfs.File, conn net.C
 		if err != nil {
 			return nil
 		}
-		if err := n.holder.room(); err != nil {
+		if err := n.holder.room(int64(len(frames))); err != nil {
 			return err
 		}
 		if err := c.exclusive(ctx, func() error { return c.append(f, frames) }); err != nil {

@@ -23,7 +23,7 @@ const (
 // writer appends to one segment at a time, and moves to a spare when that one
 // is old, large or worse placed.
 type writer struct {
-	*Node
+	*env
 	name    string
 	restock chan struct{}
 
@@ -38,9 +38,9 @@ type writer struct {
 	stall    time.Duration // how long a group may wait before it tries other holders
 }
 
-func newWriter(n *Node) *writer {
+func newWriter(e *env) *writer {
 	return &writer{
-		Node: n, name: strings.ToLower(rand.Text()[:16]), restock: make(chan struct{}, 1),
+		env: e, name: strings.ToLower(rand.Text()[:16]), restock: make(chan struct{}, 1),
 		open: map[ID]*openSegment{}, suspects: map[string]time.Time{}, stall: minStall,
 	}
 }

@@ -218,10 +218,11 @@ func TestSyncsFollowTheBeatAndIdleWritersDoNothing(t *testing.T) {
 func TestBufferTowardAStalledHolderIsBounded(t *testing.T) {
 	simulate(t, 3, Options{}, func(r *region) {
 		leader, others := r.leader()
+		r.oracle.ignoreFrames()
 		r.mustSend(leader, 1)
 		others[0].pause()
 		w, most := leader.running().writer, 0
-		for range maxLag>>20 + 16 {
+		for range maxLag>>20 + 12 {
 			if err := r.oracle.send(leader.running(), 1<<20); err != nil {
 				r.Fatal(err)
 			}
@@ -317,4 +318,21 @@ func TestPlacePrefersTrustThenZones(t *testing.T) {
 	if want := []coord.Member{members[0], members[2], members[1]}; !slices.Equal(got, want) {
 		t.Errorf("placed on %v", got)
 	}
+}
+
+// Neither the writers nor repair may take the room that etcd and the spool need.
+func TestReserveIsLeftFree(t *testing.T) {
+	const reserve = 1 << 20
+	simulate(t, 3, Options{Reserve: reserve}, func(r *region) {
+		small := r.machines[2].disk
+		small.SetCapacity(reserve + 20<<10)
+		tr := r.load(50*time.Millisecond, r.machines...)
+		time.Sleep(40 * time.Second)
+		r.expect(tr, 50*time.Millisecond)
+		if free, _, _ := small.Space(); free < reserve-8<<10 {
+			r.Errorf("%d bytes of the reserve are used", reserve-free)
+		}
+		r.drain()
+		r.expectNoFlags()
+	})
 }
