@@ -126,14 +126,16 @@ func (n *natsPath) append(ctx context.Context, frame []byte) error {
 
 // publish tries again until the stream has a leader that answers.
 func (n *natsPath) publish(ctx context.Context, data []byte) (err error) {
-	for ctx.Err() == nil {
-		attempt, cancel := context.WithTimeout(ctx, time.Second)
+	for timeout := time.Second; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		attempt, cancel := context.WithTimeout(ctx, timeout)
 		_, err = n.js.Publish(attempt, n.stream, data)
 		cancel()
 		if err == nil {
 			return nil
 		}
-		time.Sleep(20 * time.Millisecond)
+		if errors.Is(err, context.DeadlineExceeded) {
+			timeout *= 4 // or the resends of a backlog would swamp the server
+		}
 	}
 	return ctx.Err()
 }
