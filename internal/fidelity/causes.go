@@ -132,14 +132,14 @@ func (out figures) causes(want, got *Tally) {
 	var rate, p99, place figure
 	for _, c := range want.Causes {
 		w, g := want.service(c.Service).suspects, got.service(c.Service).suspects
-		for i, real := range w.planted[c.hash()] {
-			if real.count == 0 {
+		for i, sent := range w.planted[c.hash()] {
+			if sent.count == 0 {
 				continue
 			}
 			dealt := g.planted[c.hash()][i]
 			where := func() string { return c.String() + [2]string{"", ", server spans"}[i] }
-			rate.raise(math.Abs(float64(real.errors)/float64(real.count)-float64(dealt.errors)/float64(max(dealt.count, 1))), where)
-			p99.raise(percentileError(real.durations, dealt.durations, 99), where)
+			rate.raise(math.Abs(float64(sent.errors)/float64(sent.count)-float64(dealt.errors)/float64(max(dealt.count, 1))), where)
+			p99.raise(percentileError(sent.durations, dealt.durations, 99), where)
 			out[causeErrorRate], out[causeP99] = rate, p99
 		}
 		for way, name := range [2]string{", failing", ", slow"} {

@@ -105,8 +105,8 @@ func (out figures) classify(want, got *Tally) {
 	out[classifier] = figure{areaUnderCurve(test), fmt.Sprintf("mostly by %s", featureNames[best])}
 }
 
-// bin replaces each feature by its quantile. The first real examples are real.
-func bin(all []example, real int) (train, test []*binned) {
+// bin replaces each feature by its quantile. The first n examples are the real ones.
+func bin(all []example, n int) (train, test []*binned) {
 	rows, values := make([]binned, len(all)), make([]float32, len(all))
 	for f := range features {
 		for i := range all {
@@ -123,7 +123,7 @@ func bin(all []example, real int) (train, test []*binned) {
 		}
 	}
 	for i := range rows {
-		if i >= real {
+		if i >= n {
 			rows[i].label = 1
 		}
 		if all[i].test {
@@ -186,17 +186,17 @@ func grow(train, test []*binned, depth int, gains *[features]float64) {
 // areaUnderCurve is the chance that a regenerated example outscores a real one.
 func areaUnderCurve(rows []*binned) float64 {
 	slices.SortFunc(rows, func(a, b *binned) int { return cmp.Compare(a.score, b.score) })
-	var wins, real, regenerated float64
+	var wins, genuine, regenerated float64
 	for len(rows) > 0 {
 		var tied [2]float64
 		for score := rows[0].score; len(rows) > 0 && rows[0].score == score; rows = rows[1:] {
 			tied[int(rows[0].label)]++
 		}
-		wins += tied[1] * (real + tied[0]/2)
-		real, regenerated = real+tied[0], regenerated+tied[1]
+		wins += tied[1] * (genuine + tied[0]/2)
+		genuine, regenerated = genuine+tied[0], regenerated+tied[1]
 	}
-	if real*regenerated == 0 {
+	if genuine*regenerated == 0 {
 		return 0.5
 	}
-	return wins / (real * regenerated)
+	return wins / (genuine * regenerated)
 }

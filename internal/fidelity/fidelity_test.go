@@ -1,7 +1,6 @@
 package fidelity
 
 import (
-	"bytes"
 	"cmp"
 	"maps"
 	"math"
@@ -128,9 +127,8 @@ func TestAnExactCopyPassesEveryGate(t *testing.T) {
 		slices.Reverse(spans)
 		return spans
 	})
-	var table bytes.Buffer
-	if err := r.WriteTable(&table); err != nil || !r.Pass || strings.Contains(table.String(), "FAIL") {
-		t.Fatalf("%v\n%s", err, &table)
+	if !r.Pass || strings.Contains(r.Table(), "FAIL") {
+		t.Fatal(r.Table())
 	}
 	for _, id := range []string{"counts", "errors", "edges", "shapes", "cut_edges", "percentiles", "outside", "overlapping",
 		"critical_path", "critical_path_slow", "attributes", "cause_errors", "cause_p99"} {
@@ -200,7 +198,7 @@ func TestEachMeasureCatchesItsDamage(t *testing.T) {
 				moveTo(s, parent.Start)
 			}
 		}), "overlapping critical_path", "percentiles shapes"},
-		"slow traces blame their root": {func(n int, s []Span) []Span {
+		"slow traces blame their root": {func(_ int, s []Span) []Span {
 			for i := 1; i < len(s) && s[0].Duration() >= veryLong; i++ {
 				moveTo(&s[i], s[0].End)
 			}
@@ -337,14 +335,14 @@ func TestProfileMeasuresCatchTheirDamage(t *testing.T) {
 			}
 		},
 	} {
-		var real, damaged Stacks
+		var whole, damaged Stacks
 		p := sent.Build()
 		change(p)
-		if err := cmp.Or(real.Add(sent.Build()), damaged.Add(p)); err != nil {
+		if err := cmp.Or(whole.Add(sent.Build()), damaged.Add(p)); err != nil {
 			t.Fatal(err)
 		}
 		var score ProfileScore
-		score.Add("window", "service", &real, &damaged, 1)
+		score.Add("window", "service", &whole, &damaged, 1)
 		if got := strings.Join(Compare(Evidence{Profiles: &score}).Failed(), " "); got != want {
 			t.Errorf("failed %q, want %q", got, want)
 		}

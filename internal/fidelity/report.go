@@ -2,7 +2,6 @@ package fidelity
 
 import (
 	"fmt"
-	"io"
 	"strings"
 	"text/tabwriter"
 )
@@ -161,9 +160,10 @@ func (m *measure) show(v *float64) string {
 	return fmt.Sprintf(m.format, *v)
 }
 
-// WriteTable writes the report for a terminal.
-func (r Report) WriteTable(w io.Writer) error {
-	tw := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+// Table lays the report out for a terminal.
+func (r Report) Table() string {
+	var table strings.Builder
+	tw := tabwriter.NewWriter(&table, 0, 0, 2, ' ', 0)
 	model := "MODEL"
 	if r.FlaggedServices > 0 {
 		model = "UNFLAGGED\tWITH FLAGGED"
@@ -182,5 +182,6 @@ func (r Report) WriteTable(w io.Writer) error {
 		}
 		fmt.Fprintf(tw, "%s\t%s\t%s\t%s\t%s\t%s\n", m.name, m.show(row.Gate), verdict, value, m.show(row.Sampling), row.Worst)
 	}
-	return tw.Flush()
+	_ = tw.Flush() // a Builder cannot fail
+	return table.String()
 }

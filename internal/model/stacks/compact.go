@@ -144,7 +144,8 @@ func (b *builder) sort() {
 // series returns the sorted stacks as a series of one type, which is valid until reset.
 func (b *builder) series(typ string) (*Series, error) {
 	s := &Series{Key: Key{Type: typ}, Profiles: 1}
-	nodes := append(b.nodes[typeIndex(typ)][:0], node{})
+	nodes := b.nodes[typeIndex(typ)][:0]
+	nodes = append(nodes, node{})
 	var last []uint32
 	for _, k := range b.order {
 		st := &b.stacks[k.item]

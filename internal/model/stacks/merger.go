@@ -34,11 +34,10 @@ func (m *Merger) Add(service string, s *Series) {
 	if s.Samples > 0 && s.Nanos%s.Samples == 0 {
 		g.period = s.Nanos / s.Samples
 	}
-	all := append(m.groups[g], s)
-	if len(all) == 8 {
-		all = []*Series{sum(all)}
+	m.groups[g], m.typ = append(m.groups[g], s), s.Type
+	if all := m.groups[g]; len(all) == 8 {
+		m.groups[g] = []*Series{sum(all)}
 	}
-	m.groups[g], m.typ = all, s.Type
 }
 
 func (m *Merger) each(fn func(group, *Series)) {
