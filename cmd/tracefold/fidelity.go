@@ -85,10 +85,9 @@ func (c *fidelityCmd) runWorkload(ctx context.Context) (*trial.Result, error) {
 	if len(c.Cause)+len(c.Regenerated) > 0 || c.Budget+c.ModelBytes > 0 {
 		return nil, errors.New("--budget, --cause, --regenerated and --model-bytes go with files, not with --workload")
 	}
-	perWindow := int64(float64(c.Link) / 8 * c.Window.Seconds())
 	return trial.Workload{
 		Traffic: workload.Config{Seed: c.Seed, Variant: workload.Variant(c.Workload), SpansPerSecond: c.Rate, Regions: c.Regions, Services: c.Services},
-		Model:   model.Config{Window: c.Window}, Budget: model.Budget{Soft: perWindow / 4, Hard: perWindow / 2},
+		Model:   model.Config{Window: c.Window}, LinkRate: int64(c.Link),
 		Windows: c.Windows, Shards: c.Shards, NoTraces: c.NoTraces, NoProfiles: c.NoProfiles, SizeOnly: c.SizeOnly,
 	}.Run(ctx)
 }

@@ -45,7 +45,7 @@ func (f Files) Run(ctx context.Context) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := &Result{Profiles: int64(len(in.Profiles))}
+	result := &Result{Window: f.Model.Window, Profiles: int64(len(in.Profiles))}
 	judge := f.judgeModel
 	if f.Regenerated != nil {
 		judge = f.judgeFiles

@@ -25,9 +25,11 @@ import (
 // Result is the outcome of one trial.
 type Result struct {
 	fidelity.Report
-	Spans    int64   `json:"spans"`
-	Profiles int64   `json:"profiles"`
-	Models   []Model `json:"models"`
+	Window   time.Duration `json:"window_ns"`
+	LinkRate int64         `json:"link_bits_per_second,omitempty"`
+	Spans    int64         `json:"spans"`
+	Profiles int64         `json:"profiles"`
+	Models   []Model       `json:"models"`
 	// SampleRate is the share of traces and profiles that, as gzipped OTLP and
 	// pprof, takes as many bytes as the models.
 	SampleRate float64 `json:"sample_rate"`

@@ -23,11 +23,11 @@ import (
 
 // Workload is a trial on generated traffic.
 type Workload struct {
-	Traffic workload.Config
-	Model   model.Config // Window must be set
-	Budget  model.Budget
-	Windows int // of traffic; late spans may add models after them
-	Shards  int // in each region
+	Traffic  workload.Config
+	Model    model.Config // Window must be set
+	LinkRate int64        // in bits a second
+	Windows  int          // of traffic; late spans may add models after them
+	Shards   int          // in each region
 
 	NoTraces, NoProfiles bool
 	SizeOnly             bool // fit, but do not regenerate or compare
@@ -55,7 +55,7 @@ func (w Workload) Run(ctx context.Context) (*Result, error) {
 	}
 	r := &run{w, workload.New(w.Traffic), start.UnixNano() / int64(w.Model.Window)}
 	r.Model.CrossRegion = true // as on an edge, which cannot know that its region is alone
-	result, flagged := &Result{}, map[string]float64{}
+	result, flagged := &Result{Window: w.Model.Window, LinkRate: w.LinkRate}, map[string]float64{}
 	regions, err := r.fitAll(ctx, result)
 	if err != nil {
 		return nil, err
@@ -153,7 +153,7 @@ func (f *regionFit) fit(ctx context.Context) error {
 			f.shards[i] = shard.Next()
 			parts = append(parts, shard.Seal())
 		}
-		file, err := model.Finish(f.Model, f.Budget, parts...)
+		file, err := model.Finish(f.Model, model.LinkBudget(f.LinkRate, f.Model.Window), parts...)
 		if err != nil {
 			return err
 		}

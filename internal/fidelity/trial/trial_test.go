@@ -1,0 +1,57 @@
+package trial
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"tracefold/internal/model"
+	"tracefold/internal/span"
+	"tracefold/internal/workload"
+)
+
+func TestCutter(t *testing.T) {
+	const second = int64(time.Second)
+	type sent struct{ parent, region, end, ready int64 } // in seconds; ids count from 1
+	for name, c := range map[string]struct {
+		spans []sent
+		want  [][3]int64 // region, model, spans
+	}{
+		"straddles the window's end":  {[]sent{{0, 0, 70, 70}, {1, 0, 58, 58}}, [][3]int64{{0, 0, 2}}},
+		"wholly after it":             {[]sent{{0, 0, 62, 62}, {1, 0, 61, 61}}, [][3]int64{{0, 1, 2}}},
+		"outlasts the grace":          {[]sent{{0, 0, 200, 200}, {1, 0, 6, 6}}, [][3]int64{{0, 0, 1}, {0, 3, 1}}},
+		"waits for a missing parent":  {[]sent{{0, 0, 40, 40}, {1, 0, 6, 6}}, [][3]int64{{0, 0, 2}}},
+		"looks complete, and goes on": {[]sent{{0, 0, 6, 6}, {1, 0, 5, 40}}, [][3]int64{{0, 0, 1}, {0, 0, 1}}},
+		"crosses a border":            {[]sent{{0, 1, 6, 6}, {1, 0, 5, 5}}, [][3]int64{{0, 0, 1}, {1, 0, 1}}},
+	} {
+		var trace workload.Trace
+		for i, s := range c.spans {
+			trace.Spans = append(trace.Spans, span.Span{ID: uint64(i + 1), Parent: uint64(s.parent), End: s.end * second, Op: &span.Op{}})
+			trace.Regions, trace.Ready = append(trace.Regions, int(s.region)), append(trace.Ready, s.ready*second)
+		}
+		var got [][3]int64
+		for _, p := range (&cutter{window: 60 * second}).cut(&trace, 0) {
+			got = append(got, [3]int64{int64(p.region), p.model, int64(len(p.spans))})
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("a trace that %s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestRealCapturesPassEveryGate(t *testing.T) {
+	for _, pattern := range []string{"traces/astronomy*", "traces/hotel*", "traces/zipkin*", "traces/trainticket*", "profiles/*"} {
+		t.Run(pattern, func(t *testing.T) {
+			t.Parallel()
+			paths, _ := filepath.Glob("../../../../shared/data/" + pattern)
+			if paths == nil {
+				t.Skip("../shared/data is absent")
+			}
+			r, err := Files{Paths: paths, Model: model.Config{Window: time.Minute}}.Run(t.Context())
+			if err != nil || !r.Pass || r.FlaggedServices > 0 || len(r.Rows) < 3 {
+				t.Errorf("%v\n%v", err, r)
+			}
+		})
+	}
+}
