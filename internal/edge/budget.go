@@ -33,12 +33,11 @@ func newBudget(cfg config.Node) budget {
 	const laneMemory = 2 << 30
 	lanes := max(min(runtime.GOMAXPROCS(0)/2, int(memory/laneMemory/2)), 1)
 	share := memory / int64(lanes) / 16
-	window := int64(float64(cfg.LinkRate) / 8 * cfg.Window.Seconds())
 	return budget{
 		spool:    disk / 100 * spoolShare,
 		data:     disk / 100 * (100 - recallShare - reserveShare),
 		reserve:  min(disk/100*reserveShare, 2<<30),
 		inFlight: memory / 8, pending: 3 * share, fitter: 3 * share, lanes: lanes,
-		link: model.Budget{Soft: window / 4, Hard: window / 2},
+		link: model.LinkBudget(int64(cfg.LinkRate), cfg.Window),
 	}
 }

@@ -64,6 +64,12 @@ type Budget struct {
 	Hard int64 // past it, services are coarsened and flagged
 }
 
+// LinkBudget is a quarter and a half of what a link carries in a window. At half, a backlog always drains.
+func LinkBudget(bitsPerSecond int64, window time.Duration) Budget {
+	bytes := int64(float64(bitsPerSecond) / 8 * window.Seconds())
+	return Budget{Soft: max(bytes/4, 1), Hard: max(bytes/2, 1)}
+}
+
 var (
 	partFormat  = codec.Format{Name: "partial model", Magic: "TFMP", Version: 1}
 	offerFormat = codec.Format{Name: "model offer", Magic: "TFMO", Version: 1}

@@ -82,10 +82,8 @@ type decision struct {
 func (p *plan) of(service uint64) *decision { return cmp.Or(p.services[service], &decision{}) }
 
 func (p *plan) encode() []byte {
-	var b []byte
-	for _, n := range []uint64{p.limit, p.weight[0], p.weight[1], uint64(len(p.services))} {
-		b = binary.AppendUvarint(b, n)
-	}
+	b := p.weight.Append(binary.AppendUvarint(nil, p.limit))
+	b = binary.AppendUvarint(b, uint64(len(p.services)))
 	for _, service := range slices.Sorted(maps.Keys(p.services)) {
 		d := p.services[service]
 		b = d.fold.Append(append(binary.LittleEndian.AppendUint64(b, service), byte(d.step)))
@@ -96,7 +94,7 @@ func (p *plan) encode() []byte {
 func decodePlan(b []byte) (*plan, error) {
 	p := &plan{services: map[uint64]*decision{}}
 	return p, read(planFormat, b, func(r *codec.Reader) {
-		p.limit, p.weight = r.Uvarint(), stacks.Weight{r.Uvarint(), r.Uvarint()}
+		p.limit, p.weight = r.Uvarint(), stacks.ReadWeight(r)
 		for range r.Count() {
 			service := r.Uint64()
 			p.services[service] = &decision{min(int(r.Byte()), lastStep), names.ReadFold(r)}

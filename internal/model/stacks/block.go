@@ -36,11 +36,11 @@ func (t *Table) Encode(service string, rung int, region Weight) Block {
 	if s == nil {
 		return Block{}
 	}
-	if s.usual != nil && rung == 0 && s.weight.class(region) == 0 {
+	if s.usual != nil && rung == 0 && s.weight.class(rung, region) == 0 {
 		return *s.usual
 	}
 	all, weight := t.weighed(service)
-	return encode(all, rung, weight.class(region))
+	return encode(all, rung, weight.class(rung, region))
 }
 
 type weighedSeries struct {
@@ -52,7 +52,7 @@ type weighedSeries struct {
 func (t *Table) weighed(service string) (all []weighedSeries, weight Weight) {
 	for key, p := range t.piles(service) {
 		s := p.sum(key)
-		weight[typeIndex(key.Type)] += s.Nanos
+		weight.nanos[typeIndex(key.Type)] += s.Nanos
 		all = append(all, weighedSeries{s, s.weigh()})
 	}
 	return all, weight

@@ -16,11 +16,13 @@ type Cost struct {
 
 // Bytes estimates the size of the service's Block, symbols included. region is
 // the sum of every service's Weight.
-func (c Cost) Bytes(rung int, region Weight) int { return int(c.bytes[rung][c.Weight.class(region)]) }
+func (c Cost) Bytes(rung int, region Weight) int {
+	return int(c.bytes[rung][c.Weight.class(rung, region)])
+}
 
 // Append appends c for ReadCost.
 func (c Cost) Append(dst []byte) []byte {
-	dst = binary.AppendUvarint(binary.AppendUvarint(dst, c.Weight[0]), c.Weight[1])
+	dst = c.Weight.Append(dst)
 	for _, b := range c.bytes {
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, b[0]), b[1])
 	}
@@ -29,7 +31,7 @@ func (c Cost) Append(dst []byte) []byte {
 
 // ReadCost reads what Cost.Append wrote.
 func ReadCost(r *codec.Reader) Cost {
-	c := Cost{Weight: Weight{r.Uvarint(), r.Uvarint()}}
+	c := Cost{Weight: ReadWeight(r)}
 	for i := range c.bytes {
 		c.bytes[i] = [2]uint64{r.Uvarint(), r.Uvarint()}
 	}
@@ -78,7 +80,7 @@ func (t *Table) Cost(service string) Cost {
 		b := &c.bytes[i/2][i%2]
 		*b = uint64(float64(*b) * math.Pow(float64(actual)/float64(estimate), math.Sqrt(min(float64(*b)/float64(estimate), 1))))
 	}
-	c.bytes[0][0] = actual
+	c.bytes[0][0], c.Weight.bytes = actual, c.bytes[0][1]
 	return c
 }
 

@@ -111,7 +111,7 @@ func marshal(p *profile.Profile) []byte {
 }
 
 // Regions in which any service is light, or heavy.
-var light, heavy = Weight{1 << 62, 1 << 62}, Weight{}
+var light, heavy = Weight{[2]uint64{1 << 62, 1 << 62}, 1 << 40}, Weight{}
 
 func tableOf(t testing.TB, memory int64, bodies ...[]byte) *Table {
 	table := NewTable(memory)
