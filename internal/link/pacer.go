@@ -25,7 +25,7 @@ const (
 // one direction, if no packet is lost. It includes acknowledging the reply.
 func wireBytes(n int) int {
 	n += (n/recordPayload + 1 + recordSlack) * recordHeaders
-	return n + (n/packetPayload+3)*packetHeaders
+	return n + (n/packetPayload+2)*packetHeaders
 }
 
 // pacer keeps the bytes on the link in any period under the link's rate.

@@ -79,9 +79,10 @@ func NewShipper(sp *spool.Spool, cluster *coord.Cluster, network peer.Network, c
 	bytesPerSecond := cfg.BitsPerSecond / 8
 	s := &Shipper{
 		cfg: cfg, spool: sp, cluster: cluster, network: network, creds: creds,
-		chunk: int(min(max(bytesPerSecond/50, 4096), maxChunk)),
-		// At 150 ms and 0.5% loss, one connection carries about 100 kB/s.
-		maxWidth: int(min(max(bytesPerSecond/60_000, 2), 64)),
+		// Larger chunks stay longer in flight, which the pacer charges for. Smaller ones have more overhead.
+		chunk: int(min(max(min(bytesPerSecond/5, 32_000), bytesPerSecond/80, 4096), maxChunk)),
+		// At 150 ms and 0.5% loss, one connection carries about 70 kB/s in such chunks.
+		maxWidth: int(min(max(bytesPerSecond/40_000, 12), 64)),
 	}
 	s.pacer = newPacer(bytesPerSecond, wireBytes(max(s.chunk, MaxLaneReply)+512))
 	return s

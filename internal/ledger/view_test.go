@@ -1,0 +1,25 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"tracefold/internal/coord"
+)
+
+func FuzzRecord(f *testing.F) {
+	f.Add(kindWindow, []byte(`{"Start":"2000-01-01T00:00:00Z","End":"2000-01-01T00:01:00Z","Length":60000000000,"Packed":"AAQ="}`))
+	f.Add(kindNotes, []byte(`[{"Reason":"r"}]`))
+	f.Add(kindHead, []byte(`{"Epoch":1}`))
+	f.Fuzz(func(t *testing.T, kind string, body []byte) {
+		damaged := emptyView(Config{}).with([]coord.Entry{{Key: key("r", kind, "1-1"), Value: body[:min(len(body), 8)]}}, Config{})
+		if damaged.err == nil && body != nil {
+			t.Error("a record without a checksum was taken")
+		}
+		v := emptyView(Config{}).with([]coord.Entry{{Key: key("r", kind, "1-1"), Value: format.Wrap(nil, body)}}, Config{})
+		for _, rec := range v.Regions[0].Records {
+			for range rec.Shares(time.Time{}, time.Now()) { //nolint:revive // it must only end
+			}
+		}
+	})
+}

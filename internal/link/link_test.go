@@ -1,0 +1,425 @@
+package link_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tracefold/internal/link"
+	"tracefold/internal/link/linktest"
+	"tracefold/internal/pki"
+	"tracefold/internal/query/querytest"
+	"tracefold/internal/span"
+	"tracefold/internal/spool"
+)
+
+func TestMain(m *testing.M) {
+	if os.Getenv("TRACEFOLD_TEST_LOG") == "" {
+		slog.SetDefault(slog.New(slog.DiscardHandler))
+	}
+	os.Exit(m.Run())
+}
+
+// receiver stands in for the ledger, behind any number of center nodes.
+type receiver struct {
+	t *testing.T
+
+	mu      sync.Mutex
+	got     map[string][]link.Parcel
+	status  link.Status
+	forgets bool                // it has no model to give as a base
+	after   func([]link.Parcel) // runs once a delivery is durable
+	busy    time.Duration       // what a delivery takes
+}
+
+func (r *receiver) Deliver(_ context.Context, region string, parcels []link.Parcel) error {
+	time.Sleep(r.busy)
+	r.mu.Lock()
+	for _, p := range parcels {
+		got := r.got[region]
+		if n := len(got); n > 0 && p.Start.Before(got[n-1].End()) {
+			continue
+		} else if n > 0 && (p.Prev != got[n-1].Hash() || !p.Start.Equal(got[n-1].End())) {
+			r.t.Errorf("window %s came after %s", p.Start, got[n-1].Start)
+		}
+		r.got[region] = append(got, p)
+	}
+	after := r.after
+	r.mu.Unlock()
+	if after != nil {
+		after(parcels)
+	}
+	return nil
+}
+
+func (r *receiver) Model(_ context.Context, region, hash string) ([]byte, error) {
+	for _, p := range r.parcels(region) {
+		if p.ModelHash == hash && !r.forgets {
+			return p.Model, nil
+		}
+	}
+	return nil, errors.New("no such model")
+}
+
+func (r *receiver) Heard(_ context.Context, region string, status link.Status) (string, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.status = status
+	if got := r.got[region]; len(got) > 0 {
+		return got[len(got)-1].Hash(), nil
+	}
+	return "", nil
+}
+
+func (r *receiver) parcels(region string) []link.Parcel {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.got[region])
+}
+
+// rig is one region and three centers.
+type rig struct {
+	linktest.Region
+	*receiver
+	wan     *linktest.WAN
+	centers *linktest.Group
+	cfg     link.Config
+	sealed  []spool.Window
+	laned   atomic.Int64 // bytes that the lane delivered
+}
+
+var epoch = time.Unix(1_700_000_040, 0).UTC()
+
+func run(t *testing.T, wan *linktest.WAN, cfg link.Config, test func(*testing.T, *rig)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w := linktest.NewWorld(t)
+		r := &rig{receiver: &receiver{t: t, got: map[string][]link.Parcel{}}, wan: wan}
+		r.centers = w.NewGroup(pki.Identity{Role: pki.Center, Name: "center"}, 3, func(n *linktest.Node) {
+			l, err := w.Net.Host(n.Name).Listen(n.Name + ":link")
+			if err != nil {
+				t.Fatal(err)
+			}
+			s := link.NewServer(n.Creds, r.receiver)
+			s.HandleLane("echo", func(_ context.Context, region string, body []byte) ([]byte, error) {
+				r.laned.Add(int64(len(body)))
+				return append([]byte(region), body[:min(len(body), link.MaxLaneReply-len(region))]...), nil
+			})
+			n.Tasks.Go(func() { _ = s.Serve(n.Ctx, l) })
+		})
+		for _, name := range r.centers.Names {
+			cfg.Centers = append(cfg.Centers, name+":link")
+		}
+		r.cfg, r.Region = cfg, w.NewRegion("r1", 3, time.Minute, wan, cfg)
+		time.Sleep(6 * time.Second)
+		test(t, r)
+		if peak := wan.Peak(); peak > cfg.BitsPerSecond {
+			t.Errorf("%d bit/s crossed a link of %d bit/s", peak, cfg.BitsPerSecond)
+		}
+		r.check()
+	})
+}
+
+func (r *rig) seal(models ...[]byte) {
+	r.T.Helper()
+	for batch := range slices.Chunk(models, 500) {
+		first := len(r.sealed)
+		for _, m := range batch {
+			r.sealed = append(r.sealed, spool.Window{Start: epoch.Add(time.Duration(len(r.sealed)) * time.Minute), Model: m})
+		}
+		if !r.Seal(r.sealed[first:]...) {
+			r.T.Fatal("cannot seal")
+		}
+	}
+}
+
+// check requires every sealed window, in order, with its bytes.
+func (r *rig) check() {
+	got := r.parcels("r1")
+	if len(got) != len(r.sealed) {
+		r.T.Fatalf("the center has %d windows of %d", len(got), len(r.sealed))
+	}
+	for i, w := range r.sealed {
+		if !got[i].Start.Equal(w.Start) || !bytes.Equal(got[i].Model, w.Model) {
+			r.T.Errorf("window %d is %s with %d bytes, not %s with %d", i, got[i].Start, len(got[i].Model), w.Start, len(w.Model))
+		}
+	}
+}
+
+func (r *rig) linkBytes() (n int64) {
+	for _, p := range r.parcels("r1") {
+		n += p.LinkBytes
+	}
+	return n
+}
+
+// noise returns a model of about size bytes, nearly all of them names that
+// depend on the seed and do not compress.
+func noise(t *testing.T, seed byte, size int) []byte {
+	random := rand.NewChaCha8([32]byte{seed})
+	var traces []querytest.Trace
+	for name := make([]byte, 150); len(traces)*len(name) < size; {
+		_, _ = random.Read(name)
+		text := base64.StdEncoding.EncodeToString(name)
+		traces = append(traces, querytest.Trace{ID: span.TraceID(name), Spans: []span.Span{{
+			ID: 1, Start: epoch.UnixNano(), End: epoch.UnixNano() + 1e6,
+			Op: span.NewOp(text[:1], text, span.KindServer), Resource: span.NewResource(nil),
+		}}})
+	}
+	return querytest.Fit(t, time.Minute, traces...)
+}
+
+func farWAN() *linktest.WAN { return &linktest.WAN{Delay: 75 * time.Millisecond, StreamBytes: 120_000} }
+
+var slow = link.Config{BitsPerSecond: 400_000}
+
+func TestCatchUpTakesUnderFourTenthsOfTheCut(t *testing.T) {
+	const quarter, cut = 400_000 / 8 * 60 / 4, 4 * time.Minute
+	run(t, farWAN(), slow, func(t *testing.T, r *rig) {
+		r.busy = 2 * time.Second
+		r.wan.Cut()
+		for i := range 4 {
+			r.seal(noise(t, byte(i), quarter*9/10))
+			time.Sleep(time.Minute)
+		}
+		r.wan.Heal()
+		took := r.Drain(cut)
+		// Windows go on being sealed at a quarter of the link while the backlog drains.
+		speed, inflow := float64(r.linkBytes())/took.Seconds(), float64(quarter)/60
+		if share := inflow / (speed - inflow); share > 0.4 {
+			t.Errorf("at %.0f bytes a second, a cut of T takes %.2f T", speed, share)
+		}
+	})
+}
+
+const floodCalls, floodBytes = 4, 1 << 20
+
+func flood(ctx context.Context, lane *link.Lane) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for i := range floodCalls {
+		calls.Go(func() {
+			for body := bytes.Repeat([]byte{byte(i)}, floodBytes); ctx.Err() == nil; {
+				_, _ = lane.Call("echo", body)
+			}
+		})
+	}
+}
+
+func TestFillsAFarLinkButNeverPassesItsRate(t *testing.T) {
+	run(t, farWAN(), link.Config{BitsPerSecond: 20e6, Lane: flood}, func(t *testing.T, r *rig) {
+		time.Sleep(12 * time.Second)
+		if peak := r.wan.Peak(); peak < 18.5e6 {
+			t.Errorf("the link peaked at %d bit/s", peak)
+		}
+		// What waits in buffers during a stall crosses at once afterwards.
+		r.wan.Cut()
+		time.Sleep(4 * time.Second)
+		r.wan.Heal()
+		time.Sleep(12 * time.Second)
+	})
+}
+
+func TestTwoShippersStayUnderTheRate(t *testing.T) {
+	run(t, farWAN(), link.Config{BitsPerSecond: 2e6, Lane: flood}, func(t *testing.T, r *rig) {
+		for range 3 {
+			time.Sleep(11 * time.Second)
+			old := r.Shipper()
+			r.Coord.Cut(old) // it can still reach the center
+			time.Sleep(10 * time.Second)
+			before := r.wan.Sent()
+			if time.Sleep(5 * time.Second); r.wan.Sent()-before < 1e6 {
+				t.Error("no other node took over")
+			}
+			r.Coord.Heal(old)
+		}
+	})
+}
+
+func TestResumesAfterACut(t *testing.T) {
+	run(t, farWAN(), slow, func(t *testing.T, r *rig) {
+		r.seal(noise(t, 0, 1_000_000))
+		for range 2 {
+			time.Sleep(9 * time.Second)
+			r.wan.Cut()
+			time.Sleep(41 * time.Second)
+			r.wan.Heal()
+		}
+		r.Drain(time.Minute)
+		if sent := r.wan.Sent(); sent > r.linkBytes()*5/4 {
+			t.Errorf("a model of %d bytes took %d on the link", r.linkBytes(), sent)
+		}
+	})
+}
+
+func TestThousandsOfTinyWindows(t *testing.T) {
+	run(t, farWAN(), link.Config{BitsPerSecond: 20e6}, func(t *testing.T, r *rig) {
+		r.wan.Cut()
+		r.seal(slices.Repeat([][]byte{querytest.Fit(t, time.Minute), noise(t, 0, 100)}, 2500)...)
+		time.Sleep(time.Minute)
+		r.wan.Heal()
+		r.Drain(10 * time.Second)
+	})
+}
+
+func TestFailsOverBetweenCenters(t *testing.T) {
+	run(t, farWAN(), slow, func(t *testing.T, r *rig) {
+		for i, alive := range r.centers.Names {
+			r.Net.Heal()
+			r.centers.Start(alive)
+			r.centers.Crash(r.centers.Names[(i+1)%3], 0)
+			r.Net.Isolate(r.centers.Names[(i+2)%3])
+			r.seal(noise(t, byte(i), 50_000))
+			r.Drain(15 * time.Second)
+		}
+	})
+}
+
+func TestALostConfirmationCostsNoSecondUpload(t *testing.T) {
+	run(t, farWAN(), slow, func(t *testing.T, r *rig) {
+		r.after = func([]link.Parcel) {
+			r.wan.Cut()
+			time.AfterFunc(20*time.Second, r.wan.Heal)
+		}
+		r.seal(noise(t, 0, 400_000))
+		r.Drain(time.Minute)
+		if sent := r.wan.Sent(); sent > r.linkBytes()*3/2 {
+			t.Errorf("a model of %d bytes took %d on the link", r.linkBytes(), sent)
+		}
+	})
+}
+
+func TestNamesCrossOnceAndEitherEndMayForget(t *testing.T) {
+	run(t, farWAN(), slow, func(t *testing.T, r *rig) {
+		file := noise(t, 0, 100_000)
+		deliver := func() int64 {
+			before := r.linkBytes()
+			r.seal(file, querytest.Fit(t, time.Minute))
+			r.Drain(time.Minute)
+			return r.linkBytes() - before
+		}
+		whole := deliver()
+		if again := deliver(); again > whole/4 {
+			t.Errorf("the same names took %d bytes, then %d", whole, again)
+		}
+		r.forgets = true
+		deliver()
+		r.forgets = false
+		r.Crash(r.Shipper(), 0)
+		deliver()
+	})
+}
+
+func TestALinkFarSlowerThanConfigured(t *testing.T) {
+	wan := farWAN()
+	wan.LinkBytes = 20_000
+	run(t, wan, link.Config{BitsPerSecond: 20e6}, func(t *testing.T, r *rig) {
+		r.seal(noise(t, 0, 1_000_000))
+		r.Drain(2 * time.Minute)
+	})
+}
+
+func TestTheSlowestLink(t *testing.T) {
+	run(t, farWAN(), link.Config{BitsPerSecond: link.MinBitsPerSecond}, func(t *testing.T, r *rig) {
+		r.seal(noise(t, 0, 100_000), noise(t, 1, 100_000))
+		r.Drain(time.Minute)
+	})
+}
+
+func TestALostModelDoesNotBlockTheSpool(t *testing.T) {
+	run(t, farWAN(), slow, func(t *testing.T, r *rig) {
+		r.wan.Cut()
+		r.Stop()
+		for _, name := range r.Names {
+			r.Start(name)
+		}
+		r.seal(noise(t, 0, 5000))
+		r.Stop()
+		for _, name := range r.Names {
+			r.Wipe(name)
+			r.Start(name)
+		}
+		r.sealed[0].Model = nil
+		r.seal(noise(t, 1, 5000))
+		r.wan.Heal()
+		r.Drain(time.Minute)
+	})
+}
+
+func TestModelsGoBeforeTheLane(t *testing.T) {
+	run(t, farWAN(), link.Config{BitsPerSecond: 2e6, Lane: flood}, func(t *testing.T, r *rig) {
+		r.seal(noise(t, 0, 2_000_000))
+		took := r.Drain(time.Minute)
+		if share := float64(r.linkBytes()*8) / took.Seconds() / 2e6; share < 0.8 {
+			t.Errorf("the model had %.2f of the link", share)
+		}
+	})
+}
+
+func TestTheCertificateNamesTheRegion(t *testing.T) {
+	replies := make(chan string, 1)
+	cfg := slow
+	cfg.Lane = func(_ context.Context, lane *link.Lane) {
+		reply, _ := lane.Call("echo", []byte(" asks"))
+		if _, err := lane.Call("absent", nil); err != nil && strings.Contains(err.Error(), "unknown route") {
+			replies <- string(reply)
+		}
+	}
+	run(t, farWAN(), cfg, func(t *testing.T, r *rig) {
+		if len(replies) != 1 || <-replies != "r1 asks" {
+			t.Error("the lane did not carry a call from r1")
+		}
+		// These nodes call their spool r1, whatever their certificates say.
+		stranger := linktest.NewWorld(t)
+		stranger.Net = r.Net
+		impostor := func(w *linktest.World, id pki.Identity) {
+			g := w.NewGroup(id, 1, func(n *linktest.Node) {
+				sp := spool.New(n.Cluster, n.Store, "r1", time.Minute)
+				n.Value = sp
+				n.Tasks.Go(func() { sp.Run(n.Ctx) })
+				n.Tasks.Go(func() {
+					link.NewShipper(sp, n.Cluster, w.Net.Host(n.Name), n.Creds, link.Config{Centers: r.cfg.Centers}).Run(n.Ctx)
+				})
+			})
+			linktest.Region{Group: g}.Seal(spool.Window{Start: epoch, Model: noise(t, 0, 100)})
+		}
+		impostor(r.World, pki.Identity{Role: pki.Edge, Region: "r2", Name: "other"})
+		impostor(r.World, pki.Identity{Role: pki.Operator, Region: "r1", Name: "operator"})
+		impostor(stranger, pki.Identity{Role: pki.Edge, Region: "r1", Name: "stranger"})
+		time.Sleep(time.Minute)
+		if len(r.parcels("r2")) != 1 || len(r.parcels("")) != 0 {
+			t.Error("the window of r2's certificate, and only that, must go to r2")
+		}
+	})
+}
+
+func TestHeartbeatShowsTheRegion(t *testing.T) {
+	cfg := slow
+	cfg.SpoolLimit = 1 << 30
+	run(t, farWAN(), cfg, func(t *testing.T, r *rig) {
+		down := r.Names[(slices.Index(r.Names, r.Shipper())+1)%3]
+		r.seal(noise(t, 0, 1_000_000))
+		r.Crash(down, 0)
+		time.Sleep(14 * time.Second)
+		r.mu.Lock()
+		s := r.status
+		r.mu.Unlock()
+		away := slices.DeleteFunc(s.Nodes, func(n link.Node) bool { return n.Up })
+		if s.SpoolWindows != 1 || s.SpoolBytes < 1e6 || s.SpoolLimit != 1<<30 || s.Size != 3 || s.Shipper != r.Shipper() ||
+			s.UsedBitsPerSecond < 360_000 || s.UsedBitsPerSecond > 400_000 || len(away) != 1 || away[0].Name != down {
+			t.Errorf("status %+v", s)
+		}
+		r.Drain(time.Minute)
+	})
+}
