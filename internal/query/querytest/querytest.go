@@ -24,6 +24,7 @@ import (
 type Center struct {
 	*query.Engine
 	Ledger *ledger.Ledger
+	Store  *store.Store
 	Disk   *vfs.Mem
 
 	t    testing.TB
@@ -43,10 +44,10 @@ func New(t testing.TB, cfg ledger.Config) *Center {
 	}
 	cluster := coord.NewMem(1).Join(ctx, coord.Member{Name: "center"})
 	c := &Center{Disk: vfs.NewMem(), t: t, last: map[string]spool.Entry{}}
-	files := store.New(c.Disk, cluster, node)
-	c.Ledger = ledger.New(cluster, files, cfg)
-	c.Engine = query.New(c.Ledger, files, query.Limits{})
-	running.Go(func() { _ = files.Run(ctx) })
+	c.Store = store.New(c.Disk, cluster, node)
+	c.Ledger = ledger.New(cluster, c.Store, cfg)
+	c.Engine = query.New(c.Ledger, c.Store, query.Limits{})
+	running.Go(func() { _ = c.Store.Run(ctx) })
 	running.Go(func() { c.Ledger.Run(ctx) })
 	return c
 }

@@ -1,0 +1,213 @@
+package query_test
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"net/url"
+	"slices"
+	"testing"
+	"time"
+
+	"tracefold/internal/ledger"
+	"tracefold/internal/query"
+	"tracefold/internal/query/querytest"
+	"tracefold/internal/regen"
+	"tracefold/internal/span"
+	"tracefold/internal/spool"
+	"tracefold/internal/sums"
+)
+
+func at(i int) time.Time { return time.Date(2026, 3, 2, 10, i, 0, 0, time.UTC) }
+
+// twoRegions has 8 windows of r1 and 5 of r2.
+func twoRegions(t *testing.T) (*querytest.Center, map[string]*querytest.Traffic) {
+	c := querytest.New(t, ledger.Config{})
+	traffic := map[string]*querytest.Traffic{
+		"r1": querytest.NewTraffic(t, 1, at(0), time.Minute, 8, 4),
+		"r2": querytest.NewTraffic(t, 2, at(0), time.Minute, 5, 4),
+	}
+	for region, tr := range traffic {
+		for _, w := range tr.Windows {
+			c.Deliver(region, w)
+		}
+	}
+	return c, traffic
+}
+
+// sent returns the spans of the delivered windows in [from, to).
+func sent(traffic map[string]*querytest.Traffic, from, to time.Time) (spans []regen.Span) {
+	for region, tr := range traffic {
+		for _, trace := range slices.Concat(tr.Traces...) {
+			for _, s := range trace.Spans {
+				if s.End >= from.UnixNano() && s.End < min(to.UnixNano(), at(len(tr.Windows)).UnixNano()) {
+					spans = append(spans, regen.Span{Span: s, Region: region})
+				}
+			}
+		}
+	}
+	return spans
+}
+
+func TestSumsByEveryChoiceOfLabels(t *testing.T) {
+	c, traffic := twoRegions(t)
+	for by := range query.By(32) {
+		want := map[query.Labels][]int64{}
+		for _, s := range sent(traffic, at(1), at(7)) {
+			var l query.Labels
+			for label, set := range map[query.By]func(){
+				query.ByRegion: func() { l.Region = s.Region }, query.ByService: func() { l.Service = s.Op.Service },
+				query.ByName: func() { l.Name = s.Op.Name }, query.ByKind: func() { l.Kind = s.Op.Kind }, query.ByStatus: func() { l.Status = s.Status },
+			} {
+				if by&label != 0 {
+					set()
+				}
+			}
+			want[l] = append(want[l], s.Duration())
+		}
+		// The range is widened to whole windows.
+		answer, err := c.Sums(t.Context(), query.SumsQuery{Filter: query.Filter{From: at(1).Add(time.Second), To: at(6).Add(1)}, By: by})
+		if err != nil || len(answer.Series) != len(want) {
+			t.Fatalf("by %b: %+v, %v", by, answer, err)
+		}
+		for _, s := range answer.Series {
+			durations, p := slices.Sorted(slices.Values(want[s.Labels])), s.Points[0]
+			p99 := float64(durations[int(math.Ceil(0.99*float64(len(durations))))-1])
+			if p.Count != uint64(len(durations)) || math.Abs(float64(p.Durations.Quantile(0.99))-p99) > 0.011*p99 {
+				t.Errorf("%+v has %d spans and p99 %d, not %d and %v", s.Labels, p.Count, p.Durations.Quantile(0.99), len(durations), p99)
+			}
+		}
+		if gaps := answer.Gaps; len(gaps) != 1 || gaps[0] != (ledger.Range{Region: "r2", Start: at(5), End: at(7), State: ledger.Pending}) {
+			t.Errorf("gaps %+v", gaps)
+		}
+	}
+}
+
+func TestFiltersAndEdges(t *testing.T) {
+	c, traffic := twoRegions(t)
+	count := func(keep func(regen.Span) bool) (n uint64) {
+		for _, s := range sent(traffic, at(-60), at(60)) {
+			if keep(s) {
+				n++
+			}
+		}
+		return n
+	}
+	back := func(s regen.Span) bool { return s.Op.Service == "back" }
+	for name, test := range map[string]struct {
+		q    query.SumsQuery
+		keep func(regen.Span) bool
+	}{
+		"region":  {query.SumsQuery{Filter: query.Filter{Regions: []string{"r2"}}}, func(s regen.Span) bool { return s.Region == "r2" }},
+		"service": {query.SumsQuery{Filter: query.Filter{Service: "back"}}, back},
+		"matcher": {query.SumsQuery{MatchService: func(s string) bool { return s != "front" }}, back},
+		"name":    {query.SumsQuery{MatchName: func(s string) bool { return s == "op1" }}, func(s regen.Span) bool { return s.Op.Name == "op1" }},
+		"status": {query.SumsQuery{MatchSpan: func(_ span.Kind, s span.Status) bool { return s == span.StatusOK }},
+			func(s regen.Span) bool { return s.Status == span.StatusOK }},
+		"calls":   {query.SumsQuery{Filter: query.Filter{Service: "front"}, Table: sums.Calls}, back},
+		"callers": {query.SumsQuery{Filter: query.Filter{Service: "back"}, Table: sums.Callers}, back},
+	} {
+		answer, err := c.Sums(t.Context(), test.q)
+		if err != nil {
+			t.Fatal(err)
+		}
+		failed := count(func(s regen.Span) bool { return test.keep(s) && s.Status == span.StatusError })
+		if p := answer.Series[0].Points[0]; p.Count != count(test.keep) || p.Errors != failed {
+			t.Errorf("%s: %d spans and %d errors, not %d and %d", name, p.Count, p.Errors, count(test.keep), failed)
+		}
+	}
+	coverage, err := c.Coverage(t.Context(), query.Filter{From: at(0), To: at(1), Regions: []string{"r1", "typo"}})
+	if err != nil || len(coverage.Gaps) != 1 || coverage.Gaps[0].Region != "typo" {
+		t.Errorf("an unknown region must not read as an idle one: %+v, %v", coverage, err)
+	}
+}
+
+func TestAdjoiningExportsGiveEachSpanOnce(t *testing.T) {
+	c, traffic := twoRegions(t)
+	key := func(s regen.Span) string {
+		return fmt.Sprint(s.Region, s.End/int64(time.Minute), s.Op.Service, s.Op.Name, s.Status)
+	}
+	want := map[string]int{}
+	for _, s := range sent(traffic, at(-10), at(10)) {
+		want[key(s)]++
+	}
+	for _, width := range []int{1, 20} {
+		got := map[string]int{}
+		for i := -10; i < 10; i += width {
+			q := query.TraceQuery{Filter: query.Filter{From: at(i), To: at(i + width)}}
+			err := c.Export(t.Context(), q, func(query.Coverage) {}, func(trace *regen.Trace) error {
+				for _, s := range trace.Spans {
+					got[key(s)]++
+				}
+				return nil
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		if !maps.Equal(got, want) {
+			t.Errorf("by %d windows:\n got %v\nwant %v", width, got, want)
+		}
+	}
+}
+
+func TestSearchThenLookup(t *testing.T) {
+	c, traffic := twoRegions(t)
+	q := query.TraceQuery{Filter: query.Filter{Service: "back"}, Operation: "op2", Errors: true, Limit: 1000}
+	matches := func(s regen.Span) bool { return s.Op.Name == "op2" && s.Status == span.StatusError }
+	want := slices.DeleteFunc(sent(traffic, at(-60), at(60)), func(s regen.Span) bool { return !matches(s) })
+	found, err := c.Search(t.Context(), q)
+	if err != nil || len(found.Traces) != len(want) || len(want) < 5 {
+		t.Fatalf("found %+v, not %d traces: %v", found, len(want), err)
+	}
+	for _, trace := range found.Traces {
+		again, err := c.Lookup(t.Context(), trace.ID)
+		same := func(a, b regen.Span) bool {
+			return a.ID == b.ID && a.Start == b.Start && a.End == b.End && a.Op.Hash == b.Op.Hash
+		}
+		if err != nil || !slices.ContainsFunc(trace.Spans, matches) || !slices.EqualFunc(again.Spans, trace.Spans, same) {
+			t.Errorf("%+v came back as %+v, %v", trace, again, err)
+		}
+	}
+	q.Limit = 2
+	if newest, err := c.Search(t.Context(), q); err != nil || len(newest.Traces) != 2 || newest.Traces[0].Spans[0].End/6e10 != found.Traces[0].Spans[0].End/6e10 {
+		t.Errorf("%+v, %v", newest, err)
+	}
+	if _, err := c.Lookup(t.Context(), span.TraceID{1}); !errors.Is(err, query.ErrNotFound) {
+		t.Error(err)
+	}
+}
+
+func TestLimits(t *testing.T) {
+	c := querytest.New(t, ledger.Config{})
+	var traces []querytest.Trace
+	for i := range 2000 {
+		traces = append(traces, querytest.Call(uint64(i), fmt.Sprint("op", i), at(0), time.Second, 0))
+	}
+	c.Deliver("r1", spool.Window{Start: at(0), Model: querytest.Fit(t, time.Minute, traces...)})
+	for _, limits := range []query.Limits{{MemoryBytes: 100_000}, {Time: 1}} {
+		_, err := query.New(c.Ledger, c.Store, limits).Sums(t.Context(), query.SumsQuery{By: query.ByName})
+		if !errors.Is(err, query.ErrLimit) {
+			t.Errorf("with %+v: %v", limits, err)
+		}
+	}
+	if _, err := c.Windows(t.Context(), query.Filter{From: at(1), To: at(0)}); !errors.Is(err, query.ErrInvalid) {
+		t.Error(err)
+	}
+}
+
+func TestParseFilter(t *testing.T) {
+	for _, from := range []string{"1772445600", "1772445600.0", "2026-03-02T10:00:00Z", "2026-03-02t10:00:00.000z",
+		"2026-03-02T12:00:00%2B02:00", "2026-03-02T12:00:00+02:00", "2026-03-02%2005:00:00-05:00"} {
+		values, _ := url.ParseQuery("region=a,b&region=c&from=" + from)
+		if f, err := query.ParseFilter(values); err != nil || !f.From.Equal(at(0)) || len(f.Regions) != 3 {
+			t.Errorf("%s: %+v, %v", from, f, err)
+		}
+	}
+	for _, to := range []string{"yesterday", "NaN", "1772445600000", "2026-03-02"} {
+		if _, err := query.ParseFilter(url.Values{"to": {to}}); !errors.Is(err, query.ErrInvalid) {
+			t.Errorf("%s: %v", to, err)
+		}
+	}
+}
