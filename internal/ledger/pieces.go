@@ -49,6 +49,20 @@ func (r *Region) Pieces(from, to time.Time, step time.Duration) []Piece {
 	return pieces
 }
 
+// Holding returns the records whose models are kept and have data for a window
+// in [from, to), whether or not that window is shown.
+func (r *Region) Holding(from, to time.Time) (records []*Record) {
+	for _, rec := range r.Records {
+		for range rec.Shares(from, to) {
+			if rec.Model.Name != "" {
+				records = append(records, rec)
+			}
+			break
+		}
+	}
+	return records
+}
+
 // cover returns, in order, the fewest roll-ups that cover the most of a range.
 func (r *Region) cover(from, to time.Time, step time.Duration) []*Rollup {
 	var all, chosen []*Rollup

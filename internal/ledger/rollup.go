@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	keepInterval = 5 * time.Second
+	keepInterval = 10 * time.Second
 	// rollupInput is the most bytes that one step of a roll-up reads.
 	rollupInput = 128 << 20
 )
@@ -27,18 +27,32 @@ func (l *Ledger) keep(ctx context.Context, fence coord.Cond) {
 	for name, step := range map[string]func(context.Context, coord.Cond) (bool, error){"roll up sums": l.rollUp, "expire windows": l.expire} {
 		jobs.Go(func() {
 			for ctx.Err() == nil {
+				rev := l.Cached().rev
 				more, err := step(ctx, fence)
 				if err != nil && ctx.Err() == nil {
 					slog.Warn("cannot "+name, "err", err)
 				}
 				if err != nil || !more {
-					select {
-					case <-time.After(keepInterval):
-					case <-ctx.Done():
-					}
+					l.rest(ctx, rev)
 				}
 			}
 		})
+	}
+}
+
+// rest waits a moment, and then until the ledger has moved past rev, up to keepInterval.
+func (l *Ledger) rest(ctx context.Context, rev int64) {
+	ctx, cancel := context.WithTimeout(ctx, keepInterval)
+	defer cancel()
+	select {
+	case <-time.After(keepInterval / 10):
+	case <-ctx.Done():
+	}
+	for v := l.Cached(); v.rev == rev && ctx.Err() == nil; v = l.Cached() {
+		select {
+		case <-v.replaced:
+		case <-ctx.Done():
+		}
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tracefold/internal/model"
@@ -33,8 +32,6 @@ type queue struct {
 	cursor   time.Time // the start of the last window packed
 	base     []byte    // the last model packed that is worth referring to
 	baseHash string
-
-	uploading atomic.Bool // a batch is waiting for the link
 }
 
 func (q *queue) list() []*batch {
@@ -83,9 +80,7 @@ func (s *session) ship() {
 	stages.Go(func() {
 		defer close(ready)
 		for b := range packed {
-			s.queue.uploading.Store(true)
 			call, err := s.upload(&b.message, nil)
-			s.queue.uploading.Store(false)
 			if err != nil {
 				s.end(err)
 				return

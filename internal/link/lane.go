@@ -58,7 +58,7 @@ func (l *Lane) Call(name string, body []byte) ([]byte, error) {
 }
 
 func (l *Lane) admit(bytes int) error {
-	for l.s.queue.uploading.Load() && !l.share.AllowN(time.Now(), max(bytes, MaxLaneReply)) {
+	for len(l.s.queue.list()) > 0 && !l.share.AllowN(time.Now(), max(bytes, MaxLaneReply)) {
 		if err := sleep(l.s.ctx, 20*time.Millisecond); err != nil {
 			return err
 		}

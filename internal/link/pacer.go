@@ -17,7 +17,7 @@ const (
 	// A TLS record's largest payload, and its overhead. Go starts a connection
 	// with records of one packet each, which recordSlack covers.
 	recordPayload, recordHeaders, recordSlack = 16384, 22, 1
-	// handshakeBytes bounds opening and closing a connection, in either direction.
+	// handshakeBytes is set aside for opening and closing a connection.
 	handshakeBytes = 7000
 )
 
@@ -74,7 +74,6 @@ func (p *pacer) take(ctx context.Context, n int) error {
 			return err
 		}
 	}
-	sentBytes.Add(float64(n))
 	return nil
 }
 
@@ -89,24 +88,15 @@ func (p *pacer) admit(n int) bool {
 	return true
 }
 
-// settle says that n bytes have arrived, or never will.
-func (p *pacer) settle(n int) {
+// settle says that the bytes taken have arrived, or never will, and that they
+// came to used. Retransmissions are used without being taken.
+func (p *pacer) settle(taken, used int) {
+	sentBytes.Add(float64(used))
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.settled = append(p.settled, settlement{time.Now(), n})
-}
-
-// charge counts n bytes that crossed without being taken: retransmissions.
-func (p *pacer) charge(n int) {
-	if n == 0 {
-		return
-	}
-	p.smooth.ReserveN(time.Now(), min(n, p.smooth.Burst()))
-	sentBytes.Add(float64(n))
-	p.mu.Lock()
-	p.counted += n
-	p.mu.Unlock()
-	p.settle(n)
+	p.counted += used - taken
+	p.settled = append(p.settled, settlement{time.Now(), used})
+	p.smooth.ReserveN(time.Now(), min(used-taken, p.smooth.Burst())) // a negative number is given back
 }
 
 // bitsPerSecond is the rate over the last period.

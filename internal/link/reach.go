@@ -8,7 +8,11 @@ import (
 	"golang.org/x/time/rate"
 )
 
-const probeInterval = 500 * time.Millisecond
+const (
+	probeInterval = 500 * time.Millisecond
+	// preferWait is how much longer the preferred center may take than another.
+	preferWait = 1500 * time.Millisecond
+)
 
 // search looks for a center that answers.
 type search struct {
@@ -29,14 +33,14 @@ func (t *term) reach(ctx context.Context, start int) *session {
 	// Handshakes may take a tenth of the link.
 	interval := max(probeInterval, time.Duration(10*handshakeBytes*8*int64(time.Second)/t.cfg.BitsPerSecond))
 
-	s := f.try(ctx, preferred, 3*interval, "")
+	s := f.try(ctx, preferred, interval, "")
 	for i := start + 1; s == nil && ctx.Err() == nil; i++ {
 		s = f.try(ctx, centers[i%len(centers)], interval, "")
 	}
 	if s == nil || s.addr == preferred || !t.queue.begun() {
 		return s
 	}
-	if better := f.try(ctx, preferred, 3*interval, preferred); better != nil {
+	if better := f.try(ctx, preferred, preferWait, preferred); better != nil {
 		s.end(nil)
 		return better
 	}

@@ -68,7 +68,7 @@ func (s *session) exchange(req frame, reserve int, limit time.Duration) ([]byte,
 // send is exchange for an encoded request whose cost has been taken. It also
 // returns how long the reply took. A broken connection ends the session.
 func (s *session) send(req []byte, cost int, limit time.Duration) ([]byte, time.Duration, error) {
-	defer s.pacer.settle(cost)
+	defer s.pacer.settle(cost, cost)
 	c, err := s.connection()
 	if err == nil {
 		err = s.awaitLease(s.ctx)
@@ -103,7 +103,7 @@ func (c *conn) roundTrip(req []byte, deadline time.Time) (frame, error) {
 
 func (s *session) chargeResends(c *conn) {
 	if n := retransmitted(c.raw); n > c.resends {
-		s.pacer.charge((n - c.resends) * (packetPayload + packetHeaders))
+		s.pacer.settle(0, (n-c.resends)*(packetPayload+packetHeaders))
 		c.resends = n
 	}
 }
@@ -129,7 +129,11 @@ func (s *session) dial() (*conn, error) {
 	if err := s.pacer.take(s.ctx, handshakeBytes); err != nil {
 		return nil, err
 	}
-	defer s.pacer.settle(handshakeBytes)
+	counted := new(countingConn)
+	defer func() {
+		used := wireBytes(max(counted.read, counted.written)) + 4*packetHeaders // SYN, RST and their replies
+		s.pacer.settle(handshakeBytes, used)
+	}()
 	if err := s.awaitLease(s.ctx); err != nil {
 		return nil, err
 	}
@@ -144,7 +148,8 @@ func (s *session) dial() (*conn, error) {
 		_ = tcp.SetKeepAlive(false)
 	}
 	limitStall(raw)
-	c := &conn{tls: tls.Client(raw, s.creds.ClientTLS(pki.Identity{Role: pki.Center})), raw: raw}
+	counted.Conn = raw
+	c := &conn{tls: tls.Client(counted, s.creds.ClientTLS(pki.Identity{Role: pki.Center})), raw: raw}
 	stop := context.AfterFunc(s.ctx, func() { raw.Close() })
 	c.close = func() { stop(); raw.Close() }
 	if err := c.tls.HandshakeContext(ctx); err != nil {
@@ -152,6 +157,23 @@ func (s *session) dial() (*conn, error) {
 		return nil, fmt.Errorf("TLS handshake: %w", err)
 	}
 	return c, nil
+}
+
+// countingConn is used by one goroutine at a time.
+type countingConn struct {
+	net.Conn
+	read, written int
+}
+
+func (c *countingConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	c.read += n
+	return n, err
+}
+
+func (c *countingConn) Write(b []byte) (int, error) {
+	c.written += len(b)
+	return c.Conn.Write(b)
 }
 
 // silence is how long ago the center last answered anything.

@@ -41,17 +41,14 @@ func (e *Engine) Export(ctx context.Context, q TraceQuery, begin func(Coverage),
 func (e *Engine) export(ctx context.Context, s *selection, q TraceQuery, windows []*held, fn func(*regen.Trace) error) error {
 	rq := q.regen(windows[0].from, windows[len(windows)-1].to)
 	rq.Clip = true
-	sources, err := e.sources(ctx, s.view, rq.From, rq.To)
-	if err != nil {
-		return err
-	}
 	var shown regen.Trace
-	return regen.Traces(ctx, sources, rq, func(t *regen.Trace) error {
+	clip := func(t *regen.Trace) error {
 		spans := append(shown.Spans[:0], t.Spans...)
 		shown = *t
 		if shown.Spans = slices.DeleteFunc(spans, func(sp regen.Span) bool { return !s.shows(&sp) }); len(shown.Spans) == 0 {
 			return nil
 		}
 		return fn(&shown)
-	})
+	}
+	return e.withSources(ctx, s.view, rq.From, rq.To, func(sources []regen.Source) error { return regen.Traces(ctx, sources, rq, clip) })
 }

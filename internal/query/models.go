@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -39,9 +40,10 @@ func Models[T any](ctx context.Context, e *Engine, f Filter, begin func() T, add
 		defer release()
 		for _, sc := range s.scopes {
 			for _, p := range sc.modelPieces() {
-				m, err := e.open(ctx, sc.Name, p.Record)
+				m, done, err := e.open(ctx, sc.Name, p.Record)
 				if err == nil {
 					err = add(state, Model{m, sc.Name, p.Record.Start, p.Windows()})
+					done()
 				}
 				if err != nil {
 					return state, err
@@ -71,16 +73,24 @@ func (e *Engine) admit(ctx context.Context) (release func(), err error) {
 	}
 }
 
-func (e *Engine) open(ctx context.Context, region string, rec *ledger.Record) (*model.Model, error) {
+// open returns a model, which reads its parts as they are needed and keeps what
+// it decodes. Call done after using it, so that the cache sees how it has grown.
+func (e *Engine) open(ctx context.Context, region string, rec *ledger.Record) (m *model.Model, done func(), err error) {
 	if err := ctx.Err(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return cached(ctx, e.models, part{file: rec.Model.Name}, func(ctx context.Context) (*model.Model, int64, error) {
-		file, err := e.read(ctx, region, rec.Model, 0, rec.Model.Bytes)
+	file := rec.Model
+	m, err = cached(ctx, e.models, part{file: file.Name}, func(context.Context) (*model.Model, int64, error) {
+		m, err := model.OpenAt(file.Bytes, func(offset, n int64) ([]byte, error) {
+			ctx, cancel := context.WithTimeout(context.Background(), loadLimit)
+			defer cancel()
+			b, err := e.read(ctx, region, file, offset, n)
+			return bytes.Clone(b), err // the store's buffer may be far larger
+		})
 		if err != nil {
 			return nil, 0, err
 		}
-		m, err := model.Open(file)
-		return m, 2 * rec.Model.Bytes, err
+		return m, m.Bytes(), nil
 	})
+	return m, func() { e.models.put(part{file: file.Name}, m, m.Bytes()) }, err
 }

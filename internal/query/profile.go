@@ -35,13 +35,7 @@ func (e *Engine) Profile(ctx context.Context, q ProfileQuery) (*Profile, error) 
 		return byType{stacks.CPU: {Merger: stacks.NewMerger(), Type: stacks.CPU}, stacks.Wall: {Merger: stacks.NewMerger(), Type: stacks.Wall}}
 	}
 	merged, coverage, err := Models(ctx, e, q.Filter, begin, func(merged byType, m Model) error {
-		source, ok := any(m.Model).(interface {
-			Profiles(string, func(string, time.Time, *stacks.Series)) error
-		})
-		if !ok {
-			return fmt.Errorf("this build's models hold no profiles")
-		}
-		return source.Profiles(q.Service, func(service string, window time.Time, s *stacks.Series) {
+		return m.Profiles(q.Service, func(service string, window time.Time, s *stacks.Series) {
 			p := merged[s.Type]
 			if p == nil || !m.Keep(window) || q.Type != "" && s.Type != q.Type || q.Version != "" && s.Version != q.Version {
 				return

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"slices"
 	"time"
-	"unsafe"
 
 	"tracefold/internal/ledger"
 	"tracefold/internal/model/hist"
@@ -102,25 +101,21 @@ func (s *selection) windows() []*held {
 	return slices.SortedFunc(maps.Values(byStart), func(a, b *held) int { return a.from.Compare(b.from) })
 }
 
-// sources opens the models of all regions that have data in a range or next to
-// it, since a trace may go on there.
-func (e *Engine) sources(ctx context.Context, v *ledger.View, from, to time.Time) ([]regen.Source, error) {
+// withSources calls fn with the models of all regions that have data in a range
+// or next to it, since a trace may go on there.
+func (e *Engine) withSources(ctx context.Context, v *ledger.View, from, to time.Time, fn func([]regen.Source) error) error {
 	var sources []regen.Source
 	for _, r := range v.Regions {
-		for _, rec := range r.Records {
-			for range rec.Shares(ledger.Floor(from, r.Length).Add(-r.Length), to.Add(r.Length)) {
-				if rec.Model.Name != "" {
-					m, err := e.open(ctx, r.Name, rec)
-					if err != nil {
-						return nil, err
-					}
-					sources = append(sources, regen.Source{Region: r.Name, Model: m})
-				}
-				break
+		for _, rec := range r.Holding(ledger.Floor(from, r.Length).Add(-r.Length), to.Add(r.Length)) {
+			m, done, err := e.open(ctx, r.Name, rec)
+			if err != nil {
+				return err
 			}
+			defer done()
+			sources = append(sources, regen.Source{Region: r.Name, Model: m})
 		}
 	}
-	return sources, nil
+	return fn(sources)
 }
 
 // regen returns the query for part of its range.
@@ -158,17 +153,15 @@ func (f *search) window(ctx context.Context, w *held) error {
 	if ok, err := f.promising(ctx, w); !ok || err != nil {
 		return err
 	}
-	sources, err := f.sources(ctx, f.view, w.from, w.to)
-	if err != nil {
-		return err
-	}
 	rq := f.q.regen(w.from, w.to)
 	rq.Limit, rq.Match = f.q.Limit-len(f.found), f.wanted
-	return regen.Traces(ctx, sources, rq, func(t *regen.Trace) error {
-		f.seen[t.ID], f.found = true, append(f.found, t.Clone())
-		const attrBytes = 400 // of a usual span
-		return f.memory.take(int64(len(t.Spans)) * int64(unsafe.Sizeof(t.Spans[0])+attrBytes))
-	})
+	return f.withSources(ctx, f.view, w.from, w.to, func(sources []regen.Source) error { return regen.Traces(ctx, sources, rq, f.keep) })
+}
+
+func (f *search) keep(t *regen.Trace) error {
+	const spanBytes = 500 // with the usual attributes
+	f.seen[t.ID], f.found = true, append(f.found, t.Clone())
+	return f.memory.take(int64(len(t.Spans)) * spanBytes)
 }
 
 func (f *search) wanted(t *regen.Trace) bool {
@@ -225,11 +218,12 @@ func (e *Engine) Lookup(ctx context.Context, id span.TraceID) (*regen.Trace, err
 		}
 		defer release()
 		if windows := s.windows(); len(windows) > 0 {
-			sources, err := e.sources(ctx, s.view, windows[0].from, windows[0].to)
-			if err != nil {
-				return nil, err
-			}
-			if t, err := regen.Lookup(ctx, sources, id, 0); !errors.Is(err, regen.ErrNotFound) {
+			var t *regen.Trace
+			err := e.withSources(ctx, s.view, windows[0].from, windows[0].to, func(sources []regen.Source) (err error) {
+				t, err = regen.Lookup(ctx, sources, id, 0)
+				return err
+			})
+			if !errors.Is(err, regen.ErrNotFound) {
 				return t, err
 			}
 		}

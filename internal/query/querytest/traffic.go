@@ -50,6 +50,9 @@ func NewTraffic(t testing.TB, seed uint64, first time.Time, length time.Duration
 			traces = append(traces, Call(random.Uint64(), fmt.Sprint("op", random.IntN(4)), end,
 				time.Duration(1+random.IntN(1e7)), span.Status(random.IntN(3))))
 		}
+		for range i % 2 * 4 { // too large a model to stay inside its spool entry
+			traces = append(traces, Call(random.Uint64(), fmt.Sprintf("%x", random.Perm(80)), start, time.Second, span.StatusOK))
+		}
 		traffic.Windows = append(traffic.Windows, spool.Window{Start: start, Model: Fit(t, length, traces...)})
 		traffic.Traces = append(traffic.Traces, traces)
 	}
