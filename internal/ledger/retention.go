@@ -149,6 +149,7 @@ func (r *Region) expiry(target Horizon) (*change, Horizon) {
 	for _, u := range r.rollups {
 		if u.Start.Before(later(h.Sums, target.Sums)) && len(c.ops) < coord.MaxOps-2*expireBatch {
 			c.deleteRollup(u)
+			h.Sums = later(h.Sums, u.Start.Add(r.Length)) // or it would be made again
 		}
 	}
 	for name, ns := range r.notes {

@@ -23,6 +23,7 @@ type Lane struct {
 	s     *session
 	share *rate.Limiter
 	calls chan struct{}
+	turn  chan struct{} // held by the one call whose chunk may wait for the pacer
 }
 
 // LaneHandler answers a Lane call from a region, within a minute. It may wait
@@ -34,6 +35,7 @@ func newLane(s *session) *Lane {
 		s:     s,
 		share: rate.NewLimiter(rate.Limit(laneShare*float64(s.cfg.BitsPerSecond/8)), max(s.chunk, MaxLaneReply)),
 		calls: make(chan struct{}, laneCalls),
+		turn:  make(chan struct{}, 1),
 	}
 }
 
@@ -57,11 +59,14 @@ func (l *Lane) Call(name string, body []byte) ([]byte, error) {
 	return call()
 }
 
-func (l *Lane) admit(bytes int) error {
+// admit runs send when the lane may have the link for so many bytes.
+func (l *Lane) admit(bytes int, send func() error) error {
+	l.turn <- struct{}{}
+	defer func() { <-l.turn }()
 	for len(l.s.queue.list()) > 0 && !l.share.AllowN(time.Now(), max(bytes, MaxLaneReply)) {
 		if err := sleep(l.s.ctx, 20*time.Millisecond); err != nil {
 			return err
 		}
 	}
-	return nil
+	return send()
 }

@@ -12,8 +12,9 @@ const (
 	// period is the span of time over which the link's rate must hold.
 	period = 10 * time.Second
 
-	// A full packet, as the pacer counts it: payload, and Ethernet, IP and TCP headers.
-	packetPayload, packetHeaders = 1440, 80
+	// A full packet, as the pacer counts it: payload, and Ethernet, IP and TCP
+	// headers. That is a little over IPv4; the margin in newPacer covers IPv6.
+	packetPayload, packetHeaders = 1440, 72
 	// A TLS record's largest payload, and its overhead. Go starts a connection
 	// with records of one packet each, which recordSlack covers.
 	recordPayload, recordHeaders, recordSlack = 16384, 22, 1
@@ -52,8 +53,8 @@ type settlement struct {
 // newPacer returns a pacer that can be asked for at most burst bytes at once.
 func newPacer(bytesPerSecond int64, burst int) *pacer {
 	return &pacer{
-		smooth: rate.NewLimiter(0.975*rate.Limit(bytesPerSecond), burst),
-		budget: int(0.99 * period.Seconds() * float64(bytesPerSecond)),
+		smooth: rate.NewLimiter(0.985*rate.Limit(bytesPerSecond), burst),
+		budget: int(0.995 * period.Seconds() * float64(bytesPerSecond)),
 		turn:   make(chan struct{}, 1),
 	}
 }

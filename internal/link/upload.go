@@ -21,17 +21,17 @@ type message struct {
 	hash    string // of body; set once an upload has begun
 }
 
-// upload sends the chunks of m that the center does not hold. It calls admit,
-// if given, before each one, and returns as soon as the last is on its way. The
+// upload sends the chunks of m that the center does not hold. It sends each
+// through admit, if given, and returns as soon as the last is on its way. The
 // result then waits for them all and has the center act on the message.
-func (s *session) upload(m *message, admit func(bytes int) error) (call func() ([]byte, error), err error) {
+func (s *session) upload(m *message, admit func(bytes int, send func() error) error) (call func() ([]byte, error), err error) {
 	if admit == nil {
-		admit = func(int) error { return nil }
+		admit = func(_ int, send func() error) error { return send() }
 	}
 	if len(m.body) <= s.chunk {
 		return func() ([]byte, error) {
 			return s.exchange(frame{kind: kindCall, name: m.route, body: m.body}, m.reserve, s.chunkLimit()+callLimit)
-		}, admit(len(m.body))
+		}, admit(len(m.body), s.ctx.Err)
 	}
 	chunks := (len(m.body) + s.chunk - 1) / s.chunk
 	held, err := s.resume(m, chunks)
@@ -44,10 +44,7 @@ func (s *session) upload(m *message, admit func(bytes int) error) (call func() (
 			continue
 		}
 		chunk := m.body[i*s.chunk : min((i+1)*s.chunk, len(m.body))]
-		if err := admit(len(chunk)); err != nil {
-			return nil, err
-		}
-		if err := s.sendChunk(&sending, frame{kindChunk, m.hash, uint64(i), chunk}); err != nil {
+		if err := admit(len(chunk), func() error { return s.sendChunk(&sending, frame{kindChunk, m.hash, uint64(i), chunk}) }); err != nil {
 			return nil, err
 		}
 	}
