@@ -45,7 +45,7 @@ type Cluster struct {
 	life    context.Context
 	end     context.CancelCauseFunc
 	tasks   sync.WaitGroup
-	release func() // if set, frees the backend after the tasks
+	node    *node // nil on Mem
 	freed   sync.Once
 
 	mu      sync.Mutex
@@ -72,8 +72,8 @@ func (c *Cluster) Context() context.Context { return c.life }
 func (c *Cluster) Wait() error {
 	<-c.life.Done()
 	c.tasks.Wait()
-	if c.release != nil {
-		c.freed.Do(c.release)
+	if c.node != nil {
+		c.freed.Do(c.node.release)
 	}
 	if err := context.Cause(c.life); errors.Is(err, ErrRejoin) {
 		return err

@@ -143,6 +143,8 @@ func (g *group) node(name string) (c *Cluster) {
 	return c
 }
 
+func (g *group) server(name string) *server { return g.node(name).node.running() }
+
 func (g *group) stop(names ...string) {
 	var stops sync.WaitGroup
 	g.mu.Lock()

@@ -24,14 +24,14 @@ func (c *Cluster) Lead(ctx context.Context, role string, fn func(ctx context.Con
 			term, end := within(ctx, sure)
 			fn(term, Unchanged(key, rev))
 			end()
-			c.resign(key, rev, sure)
+			c.resign(sure, key, rev)
 		}
 		sleep(ctx, retryEvery)
 	}
 }
 
 // resign frees a role, trying for as long as the lease that holds it is sure.
-func (c *Cluster) resign(key string, rev int64, sure context.Context) {
+func (c *Cluster) resign(sure context.Context, key string, rev int64) {
 	ctx, cancel := within(c.life, sure)
 	defer cancel()
 	for ctx.Err() == nil {

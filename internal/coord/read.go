@@ -79,7 +79,15 @@ func readPage(ctx context.Context, conn *grpc.ClientConn, req *pb.RangeRequest) 
 	return p, nil
 }
 
-// watch follows the preferred voter. Lease renewals keep that one that answers.
+// probe moves the client, and so its watches, off a voter that falls behind. Such a
+// voter still passes on lease renewals, but is slow to answer a linearizable read.
+func (c *client) probe(ctx context.Context) {
+	for sleep(ctx, beatEvery) {
+		_, _ = c.read(ctx, ownPrefix, false) // only who answers matters
+	}
+}
+
+// watch follows the preferred voter.
 func (c *client) watch(ctx context.Context, prefix string, fn func(bool, []Entry)) {
 	var rev int64 // up to which fn is told; 0 if it needs the whole state
 	for ctx.Err() == nil {

@@ -197,7 +197,7 @@ func TestInspectFindsDamage(t *testing.T) {
 		"flipped": flipValue,
 		"empty":   func([]byte) []byte { return nil },
 		"garbage": func(b []byte) []byte { return bytes.Repeat([]byte{0x5a}, len(b)) },
-		"cut":     func(b []byte) []byte { return b[:bytes.Index(b, []byte("first"))] },
+		"cut":     func(b []byte) []byte { before, _, _ := bytes.Cut(b, []byte("first")); return before },
 		"zeroed":  func(b []byte) []byte { clear(b[bytes.Index(b, []byte("first"))&^511:]); return b },
 	}
 	for _, pattern := range []string{logFiles, database} {
@@ -229,7 +229,7 @@ func TestDamagedVotersAfterPowerLoss(t *testing.T) {
 	}
 }
 
-func TestVotersMoveToOtherPorts(t *testing.T) {
+func TestVotersChangeWhileAllAreStopped(t *testing.T) {
 	g := three(t)
 	g.stop("a", "b", "c", "d")
 	for i := range g.voters {
@@ -237,6 +237,11 @@ func TestVotersMoveToOtherPorts(t *testing.T) {
 	}
 	g.start("a", "b", "c")
 	g.expect("b", "k", "first")
+	g.stop("a", "b", "c")
+	g.voters[0].Name, g.voters[0].Addr = "d", "d:1"
+	g.start("b", "c", "d")
+	g.stop("b")
+	g.expect("d", "k", "first")
 }
 
 func TestLostLeaseAndForgottenNode(t *testing.T) {

@@ -23,7 +23,7 @@ const (
 // hello asks a voter for its report, and tells it the asker's beat.
 type hello struct {
 	Name string
-	Beat int64 // 0 until the asker has checked its disk
+	Beat int64 // 0 while the asker is starting
 }
 
 // report is a voter's account of itself. It comes from outside etcd, so it is
@@ -34,15 +34,15 @@ type report struct {
 	Run       string // new at each start
 	FirstBeat int64  // on its disk when this run began
 	Beat      int64
-	Seen      map[string]int64 // to a checked asker, nothing
+	Seen      map[string]int64 // only if the asker is starting
 
 	Epoch   int64
 	Trust   trust
 	Checked bool     // it has compared its disk with every voter's memory
 	Log     position // the end of its log when this run began
 	Running bool     // its etcd has been started
-	Leading bool
-	Serving bool // it has a leader, and a majority of the voters are members
+	Leading bool     // proven, if the asker is starting
+	Serving bool     // it has a leader, and a majority of the voters are members
 	Digest  digest
 	Gone    bool `json:"-"`
 }
@@ -50,7 +50,7 @@ type report struct {
 // survey is the reports of the voters that answered.
 type survey []report
 
-func (n *node) serveReport(_ context.Context, h hello) (report, error) {
+func (n *node) serveReport(ctx context.Context, h hello) (report, error) {
 	s := n.disk.get()
 	n.mu.Lock()
 	n.self.Seen[h.Name] = max(n.self.Seen[h.Name], h.Beat)
@@ -65,6 +65,7 @@ func (n *node) serveReport(_ context.Context, h hello) (report, error) {
 	r.ID, r.Beat, r.Epoch, r.Trust = s.ID, s.Beat, s.Epoch, min(r.Trust, s.Trust)
 	if server != nil {
 		server.describe(&r, n.majority())
+		r.Leading = r.Leading && (h.Beat != 0 || server.hasQuorum(ctx))
 	}
 	return r, nil
 }

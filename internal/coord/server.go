@@ -32,10 +32,11 @@ const (
 	admitPath = "/coord/admit"
 
 	catchUpTimeout = time.Minute
+	defaultHistory = 2 * time.Minute
 )
 
 // history is how long etcd keeps old revisions. Tests shorten it.
-var history = 2 * time.Minute
+var history = defaultHistory
 
 func init() {
 	wal.SegmentSizeBytes = 8 << 20 // etcd preallocates two, and keeps a few more
@@ -162,8 +163,11 @@ func (n *node) stopServer() {
 	}
 	s.grpc.Stop()
 	// Handing over the lead saves an election, but etcd would wait 7 s for a dead successor.
-	handedOver := make(chan error, 1)
-	go func() { handedOver <- s.etcd.Server.TryTransferLeadershipOnShutdown() }()
+	handedOver := make(chan struct{})
+	go func() {
+		defer close(handedOver)
+		_ = s.etcd.Server.TryTransferLeadershipOnShutdown()
+	}()
 	select {
 	case <-handedOver:
 	case <-time.After(farewellTimeout):
@@ -189,6 +193,15 @@ func (s *server) describe(r *report, majority int) {
 	}
 }
 
+// hasQuorum proves a quorum with a linearizable read. A leader's own opinion can be
+// a second old, or much older if its disk is stuck.
+func (s *server) hasQuorum(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout/2)
+	defer cancel()
+	_, err := s.etcd.Server.Range(ctx, &pb.RangeRequest{Key: []byte(ownPrefix)})
+	return err == nil
+}
+
 // admission is what a voter needs to start as a learner.
 type admission struct {
 	Epoch   int64
@@ -204,11 +217,8 @@ func (n *node) serveAdmit(ctx context.Context, v Voter) (admission, error) {
 	s.admitting.Lock()
 	defer s.admitting.Unlock()
 	etcd, u := s.etcd.Server, raftURL(v.RaftAddr)
-	// A linearizable read proves that there is a quorum without v.
-	readCtx, cancel := context.WithTimeout(ctx, surveyTimeout)
-	defer cancel()
-	if _, err := etcd.Range(readCtx, &pb.RangeRequest{Key: []byte(ownPrefix)}); err != nil {
-		return admission{}, fmt.Errorf("no quorum: %w", err)
+	if !s.hasQuorum(ctx) { // and so one without v
+		return admission{}, errUnavailable
 	}
 	members := etcd.Cluster().Members()
 	// Two learners that start together wait for each other's version until a timeout.

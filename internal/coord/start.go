@@ -75,13 +75,12 @@ func start(ctx context.Context, cfg Config) (*Cluster, error) {
 	n.index = slices.IndexFunc(cfg.Voters, func(v Voter) bool { return v.Name == cfg.Name })
 	n.self = report{Name: cfg.Name, Run: newID(cfg.Name), FirstBeat: d.get().Beat}
 	c := newCluster(ctx, nil, Member{Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone, Voter: n.index >= 0}, len(cfg.Voters))
-	n.cluster = c
+	n.cluster, c.node = c, n
 
 	err = n.join(c.life)
 	if c.life.Err() != nil {
 		err = context.Cause(c.life)
 	}
-	c.release = n.release
 	context.AfterFunc(c.life, func() { _ = c.Wait() })
 	if err != nil {
 		c.end(err)
@@ -106,6 +105,7 @@ func (n *node) join(ctx context.Context) error {
 		return err
 	}
 	c.backend = client
+	c.tasks.Go(func() { client.probe(ctx) })
 	if err := n.patiently(ctx, func() error { return client.begin(ctx) }); err != nil {
 		return err
 	}

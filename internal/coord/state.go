@@ -32,10 +32,10 @@ type state struct {
 	Beat int64
 
 	// The rest is for voters.
-	Seen     map[string]int64 // the highest Beat of each node
-	Epoch    int64            // which founding of the group the etcd data belongs to
-	Trust    trust
-	RaftAddr string // under which etcd knows this voter
+	Seen  map[string]int64 // the highest Beat of each node
+	Epoch int64            // which founding of the group the etcd data belongs to
+	Trust trust
+	Seat  string // its raft address and the voters' names, when it joined
 }
 
 // trust says what a voter's etcd data is good for.

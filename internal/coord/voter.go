@@ -15,8 +15,8 @@ import (
 	"tracefold/internal/pki"
 )
 
-// electionWait is how long a starting voter lets the others try to elect a leader
-// without it.
+// electionWait is how long a starting voter waits for the others to turn up, or to
+// elect a leader without it.
 const electionWait = 5 * time.Second
 
 // entrance is a way for a voter to start its etcd.
@@ -29,24 +29,36 @@ const (
 	found            // they can never have one: start a new epoch from the best log
 )
 
-// choose decides how the voter called name starts. waited is how long it has tried.
+// choose decides how the voter called name starts. waited is the time since another
+// voter last turned up.
 //
 // Own data is used only when the group cannot do without it. That is what makes any
 // old or damaged disk harmless while the others are healthy.
 func (s survey) choose(name string, voters int, waited time.Duration) entrance {
-	majority := voters/2 + 1
-	sound := s.sound()
-	running := slices.DeleteFunc(slices.Clone(sound), func(r report) bool { return !r.Running })
-	switch {
-	case s.leader() != "":
+	if s.leader() != "" {
 		return replace
-	case s.hopeless(voters):
+	}
+	if s.hopeless(voters) {
 		ready := !slices.ContainsFunc(s, func(r report) bool { return r.Running || !r.Checked })
 		if ready && slices.MaxFunc(s, compareLogs).Name == name {
 			return found
 		}
-	case len(running) >= majority && waited < electionWait:
-	case len(s) >= majority && slices.ContainsFunc(sound, func(r report) bool { return r.Name == name }):
+		return wait
+	}
+	// At first only the smallest majority starts, with the longest logs. Then the
+	// longest wins the election, even if a disk went back by less than one beat.
+	order := s.sound()
+	slices.SortFunc(order, func(a, b report) int { return compareLogs(b, a) })
+	ahead := slices.IndexFunc(order, func(r report) bool { return r.Name == name })
+	if ahead < 0 || len(s) <= voters/2 {
+		return wait
+	}
+	for _, r := range order[ahead+1:] {
+		if r.Running {
+			ahead++
+		}
+	}
+	if len(s) == voters && ahead <= voters/2 || waited >= electionWait {
 		return resume
 	}
 	return wait
@@ -94,8 +106,14 @@ func (n *node) startVoter(ctx context.Context) error {
 	n.inspect()
 	peer.HandleJSON(n.Peer, reportPath, n.serveReport)
 	peer.HandleJSON(n.Peer, admitPath, n.serveAdmit)
-	began := time.Now()
-	return n.patiently(ctx, func() error { return n.enter(ctx, time.Since(began)) })
+	since, most := time.Now(), 0
+	return n.patiently(ctx, func() error {
+		s := n.survey(ctx)
+		if len(s) > most {
+			since, most = time.Now(), len(s)
+		}
+		return n.enter(ctx, s, time.Since(since))
+	})
 }
 
 // inspect notes how far the etcd data can be trusted, apart from its age.
@@ -108,7 +126,7 @@ func (n *node) inspect() {
 		if !errors.Is(err, errNoData) {
 			slog.Warn("the etcd data is damaged, and will not be used", "node", n.Name, "err", err)
 		}
-	case s.RaftAddr != n.Voters[n.index].RaftAddr:
+	case s.Seat != n.seat():
 		trust = salvage
 	}
 	n.mu.Lock()
@@ -116,8 +134,8 @@ func (n *node) inspect() {
 	n.self.Log, n.self.Trust, n.self.Running = end, trust, false
 }
 
-func (n *node) enter(ctx context.Context, waited time.Duration) error {
-	s, id := n.survey(ctx), n.disk.get().ID
+func (n *node) enter(ctx context.Context, s survey, waited time.Duration) error {
+	id := n.disk.get().ID
 	if err := n.checkDisk(s); err != nil {
 		return err
 	}
@@ -147,9 +165,19 @@ func (n *node) enter(ctx context.Context, waited time.Duration) error {
 	return nil
 }
 
+// seat is what etcd's membership, inside the data, assumes of the configuration.
+func (n *node) seat() string {
+	var names []string
+	for _, v := range n.Voters {
+		names = append(names, v.Name)
+	}
+	slices.Sort(names)
+	return fmt.Sprint(n.Voters[n.index].RaftAddr, names)
+}
+
 // setTrust records what the etcd data is from now on.
 func (n *node) setTrust(t trust, epoch int64) error {
-	err := n.disk.update(func(s *state) { s.Trust, s.Epoch, s.RaftAddr = t, epoch, n.Voters[n.index].RaftAddr })
+	err := n.disk.update(func(s *state) { s.Trust, s.Epoch, s.Seat = t, epoch, n.seat() })
 	if err == nil {
 		n.mu.Lock()
 		defer n.mu.Unlock()

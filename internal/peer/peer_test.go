@@ -60,7 +60,10 @@ func exercise(t *testing.T, from *Node, addr string) {
 	if got := must(CallData(ctx, from, addr, "/repeat", 2, big)); !bytes.Equal(got, bytes.Repeat(big, 2)) {
 		t.Error("bulk bytes changed")
 	}
-	resp := must(from.Client().Get("http://" + addr + "/plain"))
+	resp, err := from.Client().Get("http://" + addr + "/plain")
+	if err != nil {
+		t.Fatal(err)
+	}
 	if resp.Body.Close(); resp.StatusCode != http.StatusTeapot {
 		t.Errorf("plain HTTP gave %d", resp.StatusCode)
 	}

@@ -171,12 +171,16 @@ func (s *Store) serveRead(ctx context.Context, req readRequest) ([]byte, error) 
 	if !ruined(err) {
 		return b, err
 	}
-	if s.copies.remove(req.ID) {
-		slog.Warn("a stored copy is damaged, and will be replaced", "name", req.Name, "err", err)
+	s.condemn(req.Name, req.ID, err)
+	return nil, errNoCopy
+}
+
+func (s *Store) condemn(name string, object uint64, why error) {
+	if s.copies.remove(object) {
+		slog.Warn("a stored copy is damaged, and will be replaced", "name", name, "err", why)
 		damagedTotal.Inc()
 		s.mu.Lock()
-		s.dirty[req.Name] = time.Now()
-		s.mu.Unlock()
+		defer s.mu.Unlock()
+		s.dirty[name] = time.Now()
 	}
-	return nil, errNoCopy
 }

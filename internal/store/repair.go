@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -62,7 +63,8 @@ func (g group) decide(r record, have bool) (action, time.Duration) {
 	if rank < 0 || c.known == 0 {
 		return nothing, 0
 	}
-	missing := max(g.want-c.counted, 1)
+	// If the holders are only just away, as when a whole group starts, even the first waits a turn.
+	missing := max(g.want-c.counted, 0)
 	return join, settle + time.Duration(max(rank+1-missing, 0))*turnEvery
 }
 
@@ -91,7 +93,7 @@ func (r *repairer) review() (tasks []task) {
 	r.mu.Lock()
 	if !maps.Equal(g.members, r.members.members) {
 		for name := range r.records {
-			r.dirty[name] = now
+			r.waiting[name] = wait{since: cmp.Or(r.waiting[name].since, now)}
 		}
 	}
 	dirty := r.dirty

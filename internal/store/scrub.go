@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"syscall"
 	"time"
 )
 
@@ -19,14 +20,22 @@ const (
 func (s *Store) scrub(ctx context.Context) {
 	for rest := scrubFirst; sleep(ctx, rest); rest = scrubRest {
 		for name, o := range s.localFiles() {
-			if err := s.scrubFile(ctx, name, o); err != nil && !errors.Is(err, errNoCopy) {
-				if ctx.Err() != nil {
-					return
-				}
+			switch err := s.scrubFile(ctx, name, o); {
+			case ctx.Err() != nil:
+				return
+			case errors.Is(err, syscall.EIO) && s.readable(ctx, name):
+				s.condemn(name, o.ID, err)
+			case err != nil && !errors.Is(err, errNoCopy):
 				slog.Warn("cannot read a stored copy", "name", name, "err", err)
 			}
 		}
 	}
+}
+
+// readable reports whether some node can deliver the whole file.
+func (s *Store) readable(ctx context.Context, name string) bool {
+	_, err := s.Get(ctx, name)
+	return err == nil
 }
 
 func (s *Store) localFiles() map[string]Object {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -99,6 +100,28 @@ func TestScrubReplacesDamagedCopies(t *testing.T) {
 			_ = g.nodes[1].disk.Remove(path(ref.ID))
 		}
 		time.Sleep(time.Minute)
+		g.verify(3)
+	})
+}
+
+func TestUnreadableCopyIsReplacedUnlessItIsTheLast(t *testing.T) {
+	simulate(t, "abc", func(g *sim) {
+		ref := g.put(0, "f", 100)
+		time.Sleep(time.Second)
+		var rewritten atomic.Bool
+		g.nodes[0].disk.SetFault(func(op vfs.Op, _ string) error {
+			if rewritten.CompareAndSwap(false, op == vfs.OpCreate); op == vfs.OpRead && !rewritten.Load() {
+				return syscall.EIO
+			}
+			return nil
+		})
+		g.network.Isolate("n0")
+		time.Sleep(scrubRest)
+		if !g.nodes[0].copies.has(ref.ID) {
+			g.t.Fatal("the copy was deleted while no other could be read")
+		}
+		g.network.Heal()
+		time.Sleep(2 * scrubRest)
 		g.verify(3)
 	})
 }
