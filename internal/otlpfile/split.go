@@ -57,26 +57,29 @@ func (s *splitter) split(data []byte, atEOF bool) (int, []byte, error) {
 
 // scan goes on through an object, and reports whether it reached the end.
 func (s *splitter) scan(object []byte) bool {
-	for s.pos < len(object) && s.depth <= maxDepth {
-		c := object[s.pos]
-		s.pos++
-		switch {
+	pos, inString := s.pos, s.inString
+	for done := false; pos < len(object) && !done; pos++ {
+		switch c := object[pos]; {
+		case !structural[c]:
 		case c == '"':
-			s.inString = !s.inString
-		case s.inString:
+			inString = !inString
+		case inString:
 			if c == '\\' {
-				s.pos++
+				pos++
 			}
 		case c == '{' || c == '[':
 			s.depth++
+			done = s.depth > maxDepth
 		case c == '}' || c == ']':
-			if s.depth--; s.depth == 0 {
-				return true
-			}
+			s.depth--
+			done = s.depth == 0
 		}
 	}
-	return false
+	s.pos, s.inString = pos, inString
+	return s.depth == 0
 }
+
+var structural = [256]bool{'"': true, '\\': true, '{': true, '}': true, '[': true, ']': true}
 
 // unmarshal decodes the object that split last returned.
 func (s *splitter) unmarshal(object []byte) (ptrace.Traces, error) {

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 	"unicode/utf8"
@@ -32,11 +33,65 @@ func (s *keySet) add(hash uint64) bool {
 }
 
 // keep adds an attribute to the batch, unless its key is there already.
-func (w *walk) keep(a *attr) {
-	if keyHash := xxh3.Hash(w.buf[a.key : a.key+uint32(a.keyLen)]); w.keys.add(keyHash) {
-		hash := combine(keyHash+uint64(a.typ), xxh3.Hash(w.bytes(a.value)))
-		w.attrs = append(w.attrs, attr{hash, a.value, a.key, a.keyLen, a.typ, a.note})
+func (w *walk) keep(key, value extent, typ span.Type, n note) {
+	keyHash := xxh3.Hash(w.bytes(key))
+	if !w.keys.add(keyHash) {
+		return
 	}
+	hash := combine(keyHash+uint64(typ), xxh3.Hash(w.bytes(value)))
+	w.attrs = append(w.attrs, attr{})
+	a := &w.attrs[len(w.attrs)-1]
+	a.hash, a.value, a.key, a.keyLen, a.typ, a.note = hash, value, key.from, uint16(key.len()), typ, n
+}
+
+// keepAny is keep for what keyValue has read.
+func (w *walk) keepAny(a *attr) {
+	w.keep(extent{a.key, a.key + uint32(a.keyLen)}, a.value, a.typ, a.note)
+}
+
+// usualAttributes reads the span's attributes from pos on, for as long as they
+// are of the usual form, and returns where it stopped. The usual form is just a
+// key and a scalar, in either order, so short that every length is one byte.
+func (w *walk) usualAttributes(pos, end int) int {
+	const attributeTag, keyTag, valueTag = 9<<3 | 2, 1<<3 | 2, 2<<3 | 2
+	buf := w.buf[:end]
+	for pos+4 <= len(buf) && buf[pos] == attributeTag && buf[pos+1] < 0x80 {
+		to, mid := pos+2+int(buf[pos+1]), pos+4+int(buf[pos+3])
+		if to > len(buf) || mid+2 > to || mid+2+int(buf[mid+1]) != to {
+			break
+		}
+		key, value := between(pos+4, mid), between(mid+2, to)
+		if first, second := buf[pos+2], buf[mid]; first == valueTag && second == keyTag {
+			key, value = value, key
+		} else if first != keyTag || second != valueTag {
+			break
+		}
+		typ, head := usualScalar(buf[value.from:value.to])
+		if head == 0 || w.drops(buf[key.from:key.to]) {
+			break
+		}
+		w.keep(key, extent{value.from + head, value.to}, typ, plain)
+		pos = to
+	}
+	return pos
+}
+
+// usualScalar returns the type of a short AnyValue and how many bytes come
+// before its payload, or 0 if it is not one scalar.
+func usualScalar(v []byte) (typ span.Type, head uint32) {
+	const stringTag, boolTag, intTag, doubleTag = 1<<3 | 2, 2 << 3, 3 << 3, 4<<3 | 1
+	switch {
+	case len(v) < 2:
+	case v[0] == stringTag && int(v[1]) == len(v)-2:
+		return span.TypeString, 2
+	case v[0] == intTag || v[0] == boolTag:
+		if _, n := binary.Uvarint(v[1:]); n == len(v)-1 {
+			return scalarTypes[v[0]>>3], 1
+		}
+	case v[0] == doubleTag && len(v) == 9:
+		return span.TypeDouble, 1
+	}
+	return 0, 0
 }
 
 var madeKeyHashes = func() (hashes [len(madeKeys)]uint64) {
@@ -70,17 +125,16 @@ func (w *walk) addMade(attrs ...attr) {
 // keyValue reads the KeyValue in [from, to) of the field that starts at field,
 // and reports whether its key is wanted.
 func (w *walk) keyValue(a *attr, field, from, to, depth int) bool {
-	key, value, ok := splitShort(w.buf[from:to])
-	if ok {
-		key, value = key.plus(from), value.plus(from)
-		if v := w.bytes(value); len(v) >= 2 && v[0] == 1<<3|2 && int(v[1]) == len(v)-2 {
-			a.value = extent{value.from + 2, value.to} // a string, as most are
-		} else {
-			a.typ = span.TypeOther
-			w.anyValue(a, int(value.from), int(value.to), depth)
+	var key extent
+	a.typ = span.TypeOther
+	for pos := from; pos < to && w.err == nil; {
+		var num int
+		switch num, from, pos = w.next(msgKeyValue, pos, to); num {
+		case 1:
+			key = between(from, pos)
+		case 2:
+			w.anyValue(a, from, pos, depth)
 		}
-	} else {
-		key = w.longKeyValue(a, from, to, depth)
 	}
 	a.key, a.keyLen = key.from, uint16(min(key.len(), math.MaxUint16))
 	if w.drops(w.bytes(key)) {
@@ -103,40 +157,6 @@ func (w *walk) checkDropped() {
 	if len(w.dropped)+len(w.masked) > MaxAttributes {
 		w.tooManyAttributes()
 	}
-}
-
-func (x extent) plus(n int) extent { return extent{x.from + uint32(n), x.to + uint32(n)} }
-
-// splitShort reads a KeyValue that is just a key and a value, in either order,
-// and so short that every length is one byte.
-func splitShort(kv []byte) (key, value extent, ok bool) {
-	const keyTag, valueTag = 1<<3 | 2, 2<<3 | 2
-	if len(kv) < 4 || len(kv) >= 0x80 {
-		return key, value, false
-	}
-	mid := 2 + int(kv[1])
-	if mid+2 > len(kv) || mid+2+int(kv[mid+1]) != len(kv) {
-		return key, value, false
-	}
-	first, second := between(2, mid), between(mid+2, len(kv))
-	if kv[0] == keyTag {
-		return first, second, kv[mid] == valueTag
-	}
-	return second, first, kv[0] == valueTag && kv[mid] == keyTag
-}
-
-func (w *walk) longKeyValue(a *attr, pos, end, depth int) (key extent) {
-	a.typ = span.TypeOther
-	for pos < end && w.err == nil {
-		var num, from int
-		switch num, from, pos = w.next(msgKeyValue, pos, end); num {
-		case 1:
-			key = between(from, pos)
-		case 2:
-			w.anyValue(a, from, pos, depth)
-		}
-	}
-	return key
 }
 
 // anyValue sets a's type and value, unless the AnyValue is empty.

@@ -114,7 +114,7 @@ func (w *walk) resource(g *group, pos, end int) {
 				break
 			}
 			if string(w.key(&a)) != keyServiceName {
-				w.keep(&a)
+				w.keepAny(&a)
 			} else if a.typ == span.TypeString && g.service.len() == 0 {
 				g.service = a.value
 			}
@@ -162,6 +162,11 @@ func (w *walk) span(serviceHash uint64, scope *attr, pos, end int) {
 	w.keys.reset()
 	var message extent
 	for pos < end && w.err == nil {
+		if w.buf[pos]>>3 == 9 {
+			if pos = w.usualAttributes(pos, end); pos == end {
+				break
+			}
+		}
 		var num, from int
 		field := pos
 		switch num, from, pos = w.next(msgSpan, pos, end); num {
@@ -182,7 +187,7 @@ func (w *walk) span(serviceHash uint64, scope *attr, pos, end int) {
 		case 9:
 			var a attr
 			if w.keyValue(&a, field, from, pos, 0) {
-				w.keep(&a)
+				w.keepAny(&a)
 			}
 		case 11:
 			w.event(from, pos)
@@ -195,9 +200,11 @@ func (w *walk) span(serviceHash uint64, scope *attr, pos, end int) {
 		}
 	}
 	w.addMade(*scope)
-	w.addMade(w.made(madeStatus, message))
-	w.addMade(w.eventNames[:w.events]...)
-	w.addMade(w.exception)
+	if message.len() > 0 || w.events > 0 || w.exception.note != plain {
+		w.addMade(w.made(madeStatus, message))
+		w.addMade(w.eventNames[:w.events]...)
+		w.addMade(w.exception)
+	}
 	s.attrs = between(first, len(w.attrs))
 	s.opHash = combine(serviceHash+uint64(s.kind), xxh3.Hash(w.bytes(s.name)))
 	if len(w.attrs) > MaxAttributes {

@@ -61,6 +61,9 @@ func (w *walk) next(m *message, pos, end int) (num, from, to int) {
 			return num, from, from + 8
 		}
 	}
+	if m == msgSpan && end-pos >= 6 && w.buf[pos] == 0x85 && w.buf[pos+1] == 1 { // flags, the one field with a long tag
+		return 16, pos + 2, pos + 6
+	}
 	return w.nextLong(m, pos, end)
 }
 
