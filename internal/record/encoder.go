@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/codec"
+	"tracefold/internal/span"
 )
 
 const (
@@ -41,6 +42,11 @@ type Encoder struct {
 	free   int                // dictionary bytes left
 	policy *policy
 
+	// Of the present span.
+	trace span.TraceID
+	run   int // spans of that trace just before it
+	tag   uint8
+
 	// Of the present frame.
 	batch              *Batch
 	warmed, loaded     uint32 // how many spans warm has covered, and what keeps its loads from being optimised away
@@ -67,9 +73,16 @@ func (e *Encoder) newGeneration(now time.Time) {
 // order; fresh says that this one starts a new segment. A segment can be
 // decoded without any other. A batch may be appended again.
 func (e *Encoder) Append(dst []byte, b *Batch, fresh bool) []byte {
-	if now := time.Now(); now.After(e.ends) || e.free < serviceQuota && now.Sub(e.started) > fullGenerationAge {
+	now := time.Now()
+	if now.After(e.ends) || e.free < serviceQuota && now.Sub(e.started) > fullGenerationAge {
 		e.newGeneration(now)
 	}
+	return e.appendAt(dst, b, fresh, e.started.Unix()+int64(now.Sub(e.started)/time.Second)) // monotonic
+}
+
+// appendAt is Append at a time in Unix seconds, which must not run backwards.
+func (e *Encoder) appendAt(dst []byte, b *Batch, fresh bool, now int64) []byte {
+	e.policy.now = now
 	if e.frame++; fresh {
 		e.base = e.frame
 	}
@@ -145,6 +158,7 @@ func (e *Encoder) appendGroup(dst []byte, g *group) []byte {
 			e.warm()
 		}
 		s := &b.spans[i]
+		e.follow(s.trace)
 		dst = beginSized(append(dst, s.trace[:]...))
 		start := len(dst)
 		dst = binary.LittleEndian.AppendUint64(dst, s.end)
@@ -162,7 +176,7 @@ func (e *Encoder) appendGroup(dst []byte, g *group) []byte {
 			if known := e.table.find(a.hash); known.frame >= e.base {
 				dst = binary.AppendUvarint(dst, uint64(known.code)<<1)
 			} else {
-				dst = e.appendAttr(dst, a, known, s.traceTag())
+				dst = e.appendAttr(dst, a, known)
 			}
 		}
 		dst = endSized(dst, start)
@@ -170,9 +184,14 @@ func (e *Encoder) appendGroup(dst []byte, g *group) []byte {
 	return dst
 }
 
-// traceTag tells most traces apart, whichever bytes of their ids vary.
-func (s *parsedSpan) traceTag() uint8 {
-	return uint8(combine(binary.BigEndian.Uint64(s.trace[:])^binary.BigEndian.Uint64(s.trace[8:]), 0) >> 56)
+// follow sets the tag that tells most traces apart, whichever bytes of their ids
+// vary. A long trace changes its tag as it goes, so that its own values get codes.
+func (e *Encoder) follow(trace span.TraceID) {
+	const spansPerTag = 64
+	if e.run++; trace != e.trace {
+		e.trace, e.run = trace, 0
+	}
+	e.tag = uint8(combine(binary.BigEndian.Uint64(trace[:])^binary.BigEndian.Uint64(trace[8:]), 0)>>56) + uint8(e.run/spansPerTag)
 }
 
 func (e *Encoder) appendOp(dst []byte, g *group, s *parsedSpan) []byte {
@@ -181,7 +200,7 @@ func (e *Encoder) appendOp(dst []byte, g *group, s *parsedSpan) []byte {
 		return binary.AppendUvarint(dst, uint64(known.code))
 	}
 	e.content = e.batch.appendOp(e.content[:0], g, s)
-	if known.code != 0 || e.policy.judge(&e.policy.current.ops, s.opHash, 0, s.traceTag()) == admit {
+	if known.code != 0 || e.policy.judge(&e.policy.current.ops, s.opHash, 0, e.tag) == admit {
 		if code := e.define(kindOp, s.opHash, known); code != 0 {
 			return binary.AppendUvarint(dst, code)
 		}
@@ -190,15 +209,15 @@ func (e *Encoder) appendOp(dst []byte, g *group, s *parsedSpan) []byte {
 }
 
 // appendAttr writes an attribute that the present segment has not defined.
-func (e *Encoder) appendAttr(dst []byte, a *attr, known *slot, trace uint8) []byte {
+func (e *Encoder) appendAttr(dst []byte, a *attr, known *slot) []byte {
 	v := admit
 	if known.code == 0 {
 		keyHash := xxh3.Hash(e.batch.key(a))
 		if v = omit; a.keepable() {
-			v = e.policy.judge(e.policy.key(keyHash), a.hash, a.value.len(), trace)
+			v = e.policy.judge(e.policy.key(keyHash), a.hash, a.value.len(), e.tag)
 		}
 		if v == omit && a.note != madeScope {
-			return binary.LittleEndian.AppendUint32(e.appendOpaque(dst, a, keyHash, trace), uint32(a.hash>>8))
+			return binary.LittleEndian.AppendUint32(e.appendOpaque(dst, a, keyHash), uint32(a.hash>>8))
 		}
 	}
 	e.content = e.batch.appendPair(e.content[:0], a, false)
@@ -212,7 +231,7 @@ func (e *Encoder) appendAttr(dst []byte, a *attr, known *slot, trace uint8) []by
 
 func opaqueHash(a *attr, keyHash uint64) uint64 { return combine(keyHash, uint64(a.typ)) }
 
-func (e *Encoder) appendOpaque(dst []byte, a *attr, keyHash uint64, trace uint8) []byte {
+func (e *Encoder) appendOpaque(dst []byte, a *attr, keyHash uint64) []byte {
 	hash := opaqueHash(a, keyHash)
 	known := e.table.find(hash)
 	if known.frame >= e.base {
@@ -221,7 +240,7 @@ func (e *Encoder) appendOpaque(dst []byte, a *attr, keyHash uint64, trace uint8)
 	e.content = e.batch.appendPair(e.content[:0], a, true)
 	// Keys past the cap may each be used once, so they must earn their codes.
 	k := e.policy.key(keyHash)
-	if known.code != 0 || k != &e.policy.current.rest || e.policy.judge(k, hash, 0, trace) == admit {
+	if known.code != 0 || k != &e.policy.current.rest || e.policy.judge(k, hash, 0, e.tag) == admit {
 		if code := e.define(kindOpaque, hash, known); code != 0 {
 			return binary.AppendUvarint(dst, code<<1|1)
 		}

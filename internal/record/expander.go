@@ -10,6 +10,7 @@ type Expander struct {
 	encoder      *Encoder
 	decoder      *Decoder
 	frame, slice []byte
+	now          int64 // by the spans, so that the result does not depend on the speed of reading
 }
 
 // NewExpander returns an expander that drops the attributes with these keys.
@@ -37,7 +38,10 @@ func (x *Expander) Records(request []byte, fn func(trace span.TraceID, end int64
 	if err != nil {
 		return err
 	}
-	x.frame = x.encoder.Append(x.frame[:0], b, false)
+	if b.Spans() > 0 {
+		x.now = max(x.now, int64(b.spans[0].end/1e9))
+	}
+	x.frame = x.encoder.appendAt(x.frame[:0], b, false, x.now)
 	b.Release()
 	r, err := Split(func(yield func([]byte, error) bool) { yield(x.frame, nil) })
 	if err != nil {

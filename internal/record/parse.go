@@ -206,7 +206,7 @@ func (w *walk) span(serviceHash uint64, scope *attr, pos, end int) {
 		w.addMade(w.exception)
 	}
 	s.attrs = between(first, len(w.attrs))
-	s.opHash = combine(serviceHash+uint64(s.kind), xxh3.Hash(w.bytes(s.name)))
+	s.opHash = combine(^serviceHash+uint64(s.kind), xxh3.Hash(w.bytes(s.name))) // inverted, so that no attribute has it
 	if len(w.attrs) > MaxAttributes {
 		w.tooManyAttributes()
 	}

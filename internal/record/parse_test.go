@@ -288,3 +288,11 @@ func FuzzTraces(f *testing.F) {
 		}
 	})
 }
+
+func TestAnOperationAndAnAttributeWithTheSameWordsStayApart(t *testing.T) {
+	td := new(builder).traces("db", 6, func(_ int, s ptrace.Span) {
+		s.Attributes().PutStr("other", "x")
+		s.Attributes().PutStr("db", s.Name())
+	})
+	compare(t, expand(t, NewExpander(nil), marshal(td)), oracle(td))
+}

@@ -9,9 +9,10 @@ import (
 // The policy decides what becomes of a value that the dictionary lacks.
 // journal/record-values.md has the reasons.
 const (
-	// MaxValuesPerKey is how many distinct values of one key of one service are
-	// all kept. Past it, only frequent ones are.
+	// MaxValuesPerKey is how many new values of one key of one service are all
+	// kept in a period. Past it, only frequent ones are, until a period has fewer.
 	MaxValuesPerKey = 512
+	periodSeconds   = 240
 	// MaxKeysPerService is how many keys of a service are judged one by one.
 	// The rest share one allowance of values.
 	MaxKeysPerService = 512
@@ -40,7 +41,8 @@ const (
 // admits only the frequent ones.
 type keyState struct {
 	seen          []uint32 // while open, a hash table: a value's fingerprint in the top 24 bits, and a trace's tag
-	values, bytes int      // in seen
+	since         int64    // when its period began
+	values, bytes int      // new in this period
 	repeated      bool
 	frequent      *[frequentSlots]candidate // once closed
 }
@@ -68,6 +70,7 @@ type policy struct {
 	services *simplelru.LRU[uint64, *service]
 	size     int
 	current  *service
+	now      int64 // Unix seconds
 }
 
 func newPolicy() *policy {
@@ -112,8 +115,15 @@ func (p *policy) key(keyHash uint64) *keyState {
 // judge records that a trace has a value of size bytes. A value that repeats
 // only within one trace, like a request's id, is not worth a code.
 func (p *policy) judge(k *keyState, hash uint64, size int, trace uint8) verdict {
+	if p.now-k.since >= periodSeconds {
+		p.newPeriod(k)
+	}
 	if k.frequent != nil {
-		return k.frequent[hash%frequentSlots].vote(uint16(hash>>48), trace)
+		c, fingerprint := &k.frequent[hash%frequentSlots], uint16(hash>>48)
+		if c.fingerprint != fingerprint {
+			k.values++
+		}
+		return c.vote(fingerprint, trace)
 	}
 	if 2*k.values >= len(k.seen) && k.values < MaxValuesPerKey {
 		p.grew(4 * k.grow())
@@ -126,7 +136,7 @@ func (p *policy) judge(k *keyState, hash uint64, size int, trace uint8) verdict 
 		return admit
 	case k.values == MaxValuesPerKey:
 		p.grew(4 * (frequentSlots - len(k.seen)))
-		k.seen, k.frequent = nil, new([frequentSlots]candidate)
+		k.seen, k.frequent, k.values = nil, new([frequentSlots]candidate), k.values+1
 		return omit
 	default:
 		*earlier, k.values, k.bytes = sighting, k.values+1, k.bytes+size
@@ -135,6 +145,19 @@ func (p *policy) judge(k *keyState, hash uint64, size int, trace uint8) verdict 
 		return inline
 	}
 	return omit
+}
+
+// newPeriod opens a key whose values come slowly, so that one with a few at a
+// time, like a job's id, is not closed by its past.
+func (p *policy) newPeriod(k *keyState) {
+	if k.frequent != nil && int64(k.values)*periodSeconds > MaxValuesPerKey*(p.now-k.since) {
+		k.since, k.values = p.now, 0
+		return
+	}
+	if p.grew(-4 * len(k.seen)); k.frequent != nil {
+		p.grew(-4 * frequentSlots)
+	}
+	*k = keyState{since: p.now}
 }
 
 // find returns the sighting of the same value, or the empty place for it.

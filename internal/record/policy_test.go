@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"tracefold/internal/span"
@@ -82,6 +83,34 @@ func TestAValueThatRepeatsOnlyInItsTraceGetsNoCode(t *testing.T) {
 	})
 	if n := x.encoder.codes[kindPair]; n > 2 {
 		t.Errorf("%d codes", n)
+	}
+}
+
+func TestALongTraceGetsCodes(t *testing.T) {
+	x := NewExpander(nil)
+	send(t, x, new(builder), "s", 2000, func(i int, s ptrace.Span) {
+		s.SetTraceID([16]byte{1})
+		s.Attributes().PutInt("k", int64(i%10))
+	})
+	if codes := x.encoder.codes; codes[kindPair] != 10 || codes[kindOp] != 1 {
+		t.Errorf("codes: %v", codes)
+	}
+}
+
+func TestAKeyWithAFewValuesAtATimeIsNotClosedByItsPast(t *testing.T) {
+	x, b := NewExpander(nil), new(builder)
+	for minute := range 40 {
+		burst, n := minute >= 10 && minute < 20, 100
+		if burst {
+			n = 1000
+		}
+		opaque := values(send(t, x, b, "jobs", n, func(i int, s ptrace.Span) {
+			s.SetEndTimestamp(pcommon.Timestamp(1e18 + minute*60e9))
+			s.Attributes().PutStr("k", fmt.Sprint("job", i))
+		}))[""]
+		if burst && minute > 10 && opaque != n || (minute < 10 || minute >= 28) && opaque > 0 {
+			t.Errorf("minute %d: %d of %d values were opaque", minute, opaque, n)
+		}
 	}
 }
 
@@ -165,7 +194,7 @@ func TestAFullDictionaryCostsOnlyBytesAndIsReplaced(t *testing.T) {
 		t.Errorf("%d entries", x.encoder.table.used)
 	}
 	x.encoder.started = x.encoder.started.Add(-2 * fullGenerationAge)
-	if compare(t, expand(t, x, marshal(td)), oracle(td)); x.encoder.table.used == 0 {
+	if x.encoder.Append(nil, must(x.parser.Traces(marshal(td))), false); x.encoder.table.used == 0 {
 		t.Error("no new dictionary was started")
 	}
 }
