@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"strings"
 	"time"
@@ -40,7 +39,8 @@ func (c *regionCmd) Run(ctx context.Context, o *options) error {
 	length := int64(o.Window / time.Second)
 	firstWindow := time.Unix((time.Now().Add(warmUp).Unix()/length+1)*length, 0)
 	from := firstWindow.Add(c.Grace + o.Window/2).Truncate(time.Second)
-	record := o.path("load.record")
+	record, watcher := o.path("load.record"), watchWindows(ctx, center)
+	defer watcher.stop()
 	m, err := o.drive(ctx, edges, from, from.Add(o.measured()), "--cluster", manifest, "--protocol", c.Protocol, "--record", record)
 	if err != nil {
 		return err
@@ -49,9 +49,10 @@ func (c *regionCmd) Run(ctx context.Context, o *options) error {
 	if err != nil {
 		return err
 	}
-	mean, largest, err := modelBytes(ctx, center, firstWindow, firstWindow.Add(o.measured()))
-	if err != nil {
-		return err
+	watcher.stop()
+	mean, largest := watcher.modelBytes(firstWindow, firstWindow.Add(o.measured()))
+	if o.Variant != "messy" { // the others send no span late, so all are due with their own window
+		result.WorstAge = max(result.WorstAge, watcher.lateAge)
 	}
 	used, err := usageOf(edges)
 	if err != nil {
@@ -60,6 +61,7 @@ func (c *regionCmd) Run(ctx context.Context, o *options) error {
 	fmt.Print(result)
 	fmt.Printf("region: %d edges, %s\n", c.Edges, c.Protocol)
 	fmt.Printf("model bytes per window: %d (largest %d)\n", mean, largest)
+	fmt.Printf("spans that showed after their window: %d\n", watcher.lateSpans)
 	fmt.Printf("worst data age: %.1f s\n", result.WorstAge.Seconds())
 	if err = o.report(m, "edge", used.peakMemory); !result.Passed {
 		err = errors.Join(errors.New("the check failed, so this run does not count"), err)
@@ -121,29 +123,4 @@ func (c *regionCmd) check(ctx context.Context, o *options, center, record string
 		return result, fmt.Errorf("the check gave no result: %w", errors.Join(failure, err))
 	}
 	return result, nil
-}
-
-func modelBytes(ctx context.Context, center string, from, to time.Time) (mean, largest int64, err error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s/tracefold/v1/windows?from=%d&to=%d", center, from.Unix(), to.Unix()), nil)
-	if err != nil {
-		return 0, 0, err
-	}
-	resp, err := http.DefaultClient.Do(req)
-	if err != nil {
-		return 0, 0, err
-	}
-	defer resp.Body.Close()
-	var answer struct {
-		Windows []struct {
-			Bytes int64 `json:"model_bytes"`
-		}
-	}
-	if err := json.NewDecoder(resp.Body).Decode(&answer); err != nil || len(answer.Windows) == 0 {
-		return 0, 0, errors.Join(fmt.Errorf("the center lists no window (%s)", resp.Status), err)
-	}
-	var sum int64
-	for _, w := range answer.Windows {
-		sum, largest = sum+w.Bytes, max(largest, w.Bytes)
-	}
-	return sum / int64(len(answer.Windows)), largest, nil
 }
