@@ -11,14 +11,17 @@ import (
 // builder turns a sum into the table of rung 0.
 type builder struct {
 	*sum
-	t       *Table
-	classOf []int32   // by the sum's class: the table's
-	order   []int32   // by the table's class: the sum's
-	count   []uint64  // by the sum's value
-	places  []place   // by the sum's value
-	sources [][]int32 // by key and untrimmed value: the sum's value
-	sumKeys []int32   // by key: the sum's
-	joint   []uint16  // zeros, for column.gain
+	t           *Table
+	classOf     []int32   // by the sum's class: the table's
+	order       []int32   // by the table's class: the sum's
+	count       []uint64  // by the sum's value
+	places      []place   // by the sum's value
+	sources     [][]int32 // by key and untrimmed value: the sum's value
+	sumKeys     []int32   // by key: the sum's
+	joint       []uint16  // zeros, for column.gain
+	numbers     []uint32  // 0, 1, 2...
+	allSuspects []suspect
+	tail        uint64 // the first bucket of the slowest 5%
 }
 
 // place is where one of the sum's values is in the table, before trimming. A
@@ -45,7 +48,10 @@ func build(s *sum) (*Table, loss) {
 	trimmed, renumbered, lost := untrimmed.trim(&policies[0])
 	b.t = trimmed
 	for k := range b.t.keys {
-		b.t.pool(&b.t.keys[k], (*key).paysForOwnPile)
+		bound := b.t.boundValues(&b.t.keys[k])
+		b.t.pool(&b.t.keys[k], func(k *key, p pile, all []uint32, total uint32) bool {
+			return bound[p[0].value] || k.paysForOwnPile(p, all, total)
+		})
 		b.setQuotas(k, untrimmed)
 	}
 	b.findRules(renumbered)

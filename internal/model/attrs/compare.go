@@ -139,10 +139,10 @@ func (c *Comparison) value(d *domain, value uint32, resource bool) *compared {
 }
 
 func (c *Comparison) addCause(t *Table, k int, cause *cause) {
-	if cause.evidence == 0 {
+	if cause.evidence == 0 || len(cause.values) > 1 {
 		return
 	}
-	v := c.value(t.domainOf(k, cause), cause.value, k == resourceKey)
+	v := c.value(t.domainOf(k, cause), cause.values[0], k == resourceKey)
 	if v.durations == nil {
 		v.durations = map[uint16]uint64{}
 	}

@@ -195,8 +195,13 @@ func (d *decoder) cause(key *key, k int) (c cause) {
 		}
 		size = len(d.t.members[c.member].pairs)
 	}
-	c.value, c.slowdown, c.evidence = uint32(d.Below(colCauses, size)), d.Int(colCauses), d.Uint(colCauses)
-	if c.value == absent || c.slowdown < -2000 || c.slowdown > 2000 {
+	var value uint32
+	for range d.Count(colCauses) {
+		value += uint32(d.Below(colCauses.In(34), size-int(value)-1)) + 1
+		c.values = append(c.values, value)
+	}
+	c.slowdown, c.evidence = d.Int(colCauses), d.Uint(colCauses)
+	if len(c.values) == 0 || c.slowdown < -2000 || c.slowdown > 2000 {
 		d.Fail("a cause")
 	}
 	var next uint16

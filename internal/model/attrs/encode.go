@@ -19,7 +19,7 @@ var (
 	colValues    = entropy.NewColumn("attributes/pile values", 10)
 	colCounts    = entropy.NewColumn("attributes/pile counts", 16)
 	colRules     = entropy.NewColumn("attributes/rules", 3)
-	colCauses    = entropy.NewColumn("attributes/causes", 34)
+	colCauses    = entropy.NewColumn("attributes/causes", 35)
 )
 
 // The forms of a class's pile.
@@ -210,7 +210,12 @@ func (e *encoder) dependencies(key *key, k int) {
 		if k == resourceKey {
 			w.Uint(colCauses, uint64(c.member))
 		}
-		w.Uint(colCauses, uint64(c.value))
+		w.Count(colCauses, len(c.values))
+		var value uint32
+		for _, v := range c.values {
+			w.Uint(colCauses.In(34), uint64(v-value-1))
+			value = v
+		}
 		w.Int(colCauses, c.slowdown)
 		w.Uint(colCauses, c.evidence)
 		w.Count(colCauses, len(c.quotas))
@@ -228,5 +233,5 @@ func (e *encoder) dependencies(key *key, k int) {
 
 // quotaColumns returns the columns of a quota's two counts, given the last quota with the same two bits.
 func quotaColumns(last quota) (n, rest entropy.Column) {
-	return colCauses.In(2 + min(bits.Len32(last.n), 15)), colCauses.In(18 + bits.Len32(last.of-last.n))
+	return colCauses.In(2 + min(bits.Len32(last.n), 15)), colCauses.In(18 + min(bits.Len32(last.of-last.n), 15))
 }

@@ -2,10 +2,9 @@ package attrs
 
 import (
 	"cmp"
-	"maps"
+	"math/bits"
 	"slices"
 
-	"tracefold/internal/codec"
 	"tracefold/internal/span"
 )
 
@@ -19,133 +18,225 @@ type Node struct {
 }
 
 // Fitter counts one shard's attributes for one window. It is not safe for concurrent use.
+//
+// To count a span at once would miss the CPU's cache some forty times. So a span
+// becomes a short row in its service's log, and a log is counted when it is long.
 type Fitter struct {
-	limit, bytes int64
-	services     map[uint64]*service
-	scratch      scratch
+	limit    int64
+	bytes    int64 // of all logs and counts
+	codes    codes
+	services []service
+	byID     map[uint64]uint32
+	counter  counter
+	touched  uint64 // a sum of loads that are made only to fill the cache
 }
 
 // service is what a Fitter holds of one service.
 type service struct {
-	live      *counts  // nil after a spill
-	liveBytes int64    // as last measured
-	pieces    [][]byte // earlier counts, in the form of a partial
-	unique    []uint64 // the hashes of keys whose values did not repeat
-	// Once pieces were dropped for lack of memory, one span in 2^thinned is counted.
+	// A row of the log is a bundle and a cell in two words, its number of further
+	// words, and the codes of the resource and of the values that are not steady.
+	tail     []uint16
+	chunks   [][]uint16 // before the tail
+	logBytes int64
+	spans    uint64
+	counts   *counts
+	// Once counts were dropped for lack of memory, one span in 2^thinned is counted.
 	thinned uint8
-	spans   uint64
 }
+
+const (
+	// longCode starts a code that takes two words.
+	longCode = 1 << 15
+	// digestCode is followed by 32 bits each of a key's hash and an opaque value's digest.
+	digestCode = 1<<16 - 1
+	// A log is counted at twice the size of its counts, within these bounds.
+	leastLog, mostLog = 256 << 10, 2 << 20
+	// chunkWords is the size that a log's chunks grow to.
+	chunkWords = 4096
+)
 
 // NewFitter returns a Fitter that stays within memoryBytes. When they run out it
-// packs the largest services' counts, and if that is not enough, it counts only a
-// sample of the largest service's spans and has it flagged.
+// counts the longest logs, and if that is not enough, it counts only a sample of
+// the largest service's spans and has it flagged.
 func NewFitter(memoryBytes int64) *Fitter {
-	return &Fitter{limit: memoryBytes, services: map[uint64]*service{}}
+	return &Fitter{limit: max(memoryBytes, 64<<10), codes: newCodes(), byID: map[uint64]uint32{}}
 }
 
-// Add counts the spans of a tree or forest, in any order. It keeps nothing of nodes.
+// Bytes is about the memory in use.
+func (f *Fitter) Bytes() int64 { return f.bytes + f.codes.bytes() }
+
+func classHash(n *Node) uint64 {
+	if n.Span.Status == span.StatusError {
+		return mix(n.Op + 3*n.Service + 1)
+	}
+	return mix(n.Op + 3*n.Service)
+}
+
+// Add counts the spans of a tree or forest, in any order. It keeps nothing of
+// nodes but what their spans point to.
 func (f *Fitter) Add(nodes []Node) {
-	var s *service
-	for i := range nodes {
-		if i == 0 || nodes[i].Service != nodes[i-1].Service {
-			if s = f.services[nodes[i].Service]; s == nil {
-				s = &service{}
-				f.services[nodes[i].Service] = s
-			}
+	const batch = 32
+	for from := 0; from < len(nodes); from += batch {
+		to := min(from+batch, len(nodes))
+		f.touch(nodes[from:to])
+		for i := from; i < to; i++ {
+			f.add(nodes, i)
 		}
-		if s.spans++; s.thinned > 0 && mix(s.spans)&(1<<s.thinned-1) != 0 {
-			continue
-		}
-		if s.live == nil {
-			s.live = newCounts(s.unique)
-		}
-		s.live.add(nodes, i, &f.scratch)
-		size := s.live.bytes()
-		f.bytes += size - s.liveBytes
-		s.liveBytes = size
-		if s.live.full() {
-			f.spill(s, true)
-		}
-		if f.bytes > f.limit {
+		if f.Bytes() > f.limit || len(f.codes.bundles) > maxBundles-2*batch {
 			f.shed()
 		}
 	}
 }
 
-// Bytes is about the memory in use.
-func (f *Fitter) Bytes() int64 { return f.bytes }
-
-// spill packs a service's live counts into a piece, which merges like another shard's.
-func (f *Fitter) spill(s *service, pressed bool) {
-	if s.live == nil {
-		return
-	}
-	f.scratch.piece = s.live.appendPiece(f.scratch.piece[:0], pressed)
-	piece := slices.Clone(f.scratch.piece)
-	f.bytes += int64(len(piece)) - s.liveBytes
-	s.pieces, s.unique, s.live, s.liveBytes = append(s.pieces, piece), s.live.unique, nil, 0
-}
-
-func (s *service) pieceBytes() (n int64) {
-	for _, p := range s.pieces {
-		n += int64(len(p))
-	}
-	return n
-}
-
-// shed frees an eighth of the memory, at the cost of the services that use most.
-func (f *Fitter) shed() {
-	goal := f.limit - f.limit/8
-	for _, s := range f.largest(func(s *service) int64 { return s.liveBytes }) {
-		if f.bytes > goal {
-			f.spill(s, true)
+// touch loads what add will need, in loops whose cache misses overlap.
+func (f *Fitter) touch(nodes []Node) {
+	var sum uint64
+	for i := range nodes {
+		sum += f.codes.layouts.home(classHash(&nodes[i])).hash
+		if r := nodes[i].Span.Resource; r != nil {
+			sum += f.codes.byHash.home(r.Hash).hash
 		}
 	}
-	for f.bytes > goal {
-		all := f.largest((*service).pieceBytes)
-		floor := all[0].pieceBytes() / 2
-		for _, s := range all {
-			if f.bytes > goal && s.pieceBytes() > floor {
-				f.thin(s)
-			}
+	for i := range nodes {
+		for _, a := range nodes[i].Span.Attrs {
+			sum += a.Hash
+		}
+	}
+	f.touched = sum
+}
+
+// layout returns the layout of a span's class, with a bundle that the span fits.
+func (f *Fitter) layout(n *Node, status uint8) *layout {
+	hash := classHash(n)
+	if e := f.codes.layouts.find(hash); e.hash != 0 {
+		if l := &e.value; !l.matches(n.Span.Attrs) {
+			f.codes.rebundle(l, n, status, f.codes.keptPlaces(l, n.Span.Attrs))
+		}
+		return &e.value
+	}
+	l := f.codes.layouts.insert(hash)
+	var known bool
+	if l.service, known = f.byID[n.Service]; !known {
+		l.service = uint32(len(f.services))
+		f.byID[n.Service], f.services = l.service, append(f.services, service{counts: newCounts()})
+	}
+	f.codes.rebundle(l, n, status, f.codes.firstPlaces(n.Span.Attrs))
+	return l
+}
+
+func (f *Fitter) add(nodes []Node, at int) {
+	sp := nodes[at].Span
+	cell := cellOf(sp)
+	l := f.layout(&nodes[at], uint8(cell&failedBit))
+	s := &f.services[l.service]
+	if s.spans++; s.thinned > 0 && mix(s.spans)&(1<<s.thinned-1) != 0 {
+		return
+	}
+	attrs := sp.Attrs
+	if len(attrs) > maxAttrs {
+		attrs, s.counts.lostKeys = attrs[:maxAttrs], true
+	}
+	if need := 5 + 7*len(attrs); cap(s.tail)-len(s.tail) < need {
+		f.extend(s, need)
+	}
+	head := l.bundle<<cellWidth | uint32(cell)
+	row := append(s.tail, uint16(head), uint16(head>>16), 0)
+	if sp.Resource != nil {
+		row = f.appendCode(row, sp.Resource.Hash, item{resource: sp.Resource})
+	}
+	// A digest of a rank that earlier spans have surely reached cannot change a sketch.
+	reached := bits.Len64(s.spans >> 9)
+	for i, a := range attrs {
+		if l.places>>i&1 == 0 {
+			row = f.appendCode(row, a.Hash, item{pair: a.Pair})
+		}
+		if a.Opaque && rank(a.Digest) > reached {
+			row = append(row, digestCode, uint16(a.KeyHash), uint16(a.KeyHash>>16), uint16(a.Digest), uint16(a.Digest>>16))
+		}
+	}
+	row[len(s.tail)+2] = uint16(len(row) - len(s.tail) - 3)
+	s.tail = row
+	if s.spans <= 16 || mix(s.spans)&(4<<min(bits.Len64(s.spans>>7), 20)-1) == 0 {
+		f.bytes += s.counts.askAncestors(nodes, at)
+	}
+}
+
+func (f *Fitter) appendCode(row []uint16, hash uint64, it item) []uint16 {
+	e := f.codes.byHash.find(hash)
+	code := e.value
+	if e.hash == 0 {
+		code = f.codes.add(hash, it)
+	}
+	if code < longCode {
+		return append(row, uint16(code))
+	}
+	return append(row, longCode|uint16(code>>16), uint16(code))
+}
+
+// extend gives a log a new tail with room for a row, after counting it if it is long.
+func (f *Fitter) extend(s *service, words int) {
+	if s.logBytes >= min(max(leastLog, 2*s.counts.size), mostLog, f.limit/16) {
+		f.count(s, firstValues)
+	}
+	if len(s.tail) > 0 {
+		s.chunks = append(s.chunks, s.tail)
+	}
+	s.tail = slices.Grow([]uint16(nil), max(words, min(64+int(s.logBytes/4), chunkWords)))
+	s.logBytes += int64(2 * cap(s.tail))
+	f.bytes += int64(2 * cap(s.tail))
+}
+
+// count empties a service's log into its counts. room is for counter.count.
+func (f *Fitter) count(s *service, room int) {
+	if s.logBytes == 0 {
+		return
+	}
+	f.counter.count(s.counts, append(s.chunks, s.tail), &f.codes, room)
+	f.bytes += s.counts.measure() - s.logBytes
+	s.tail, s.chunks, s.logBytes = nil, nil, 0
+}
+
+// shed frees a quarter of the memory, at the cost of the services that use most.
+func (f *Fitter) shed() {
+	goal := f.limit - f.limit/4
+	for _, s := range f.largest(func(s *service) int64 { return s.logBytes }) {
+		if f.Bytes() > goal {
+			f.count(s, gatedValues)
+		}
+	}
+	if f.Bytes() > goal || len(f.codes.bundles) > maxBundles/2 {
+		for i := range f.services {
+			f.count(&f.services[i], gatedValues)
+		}
+		f.codes = newCodes()
+	}
+	for _, s := range f.largest(func(s *service) int64 { return s.counts.size }) {
+		if f.Bytes() > goal {
+			f.bytes -= s.counts.size
+			s.counts, s.thinned = newCounts(), min(s.thinned+1, 32)
 		}
 	}
 }
 
 func (f *Fitter) largest(size func(*service) int64) []*service {
-	all := make([]*service, 0, len(f.services))
-	for _, id := range slices.Sorted(maps.Keys(f.services)) {
-		all = append(all, f.services[id])
+	all := make([]*service, len(f.services))
+	for i := range all {
+		all[i] = &f.services[i]
 	}
 	slices.SortStableFunc(all, func(a, b *service) int { return cmp.Compare(size(b), size(a)) })
 	return all
 }
 
-// thin drops every other piece of a service, and halves the share of its spans that is counted.
-func (f *Fitter) thin(s *service) {
-	var kept [][]byte
-	for i, p := range s.pieces {
-		if i%2 == 1 {
-			kept = append(kept, p)
-		} else {
-			f.bytes -= int64(len(p))
-		}
-	}
-	s.pieces, s.thinned = kept, min(s.thinned+1, 32)
-}
-
 // AppendPartial appends all that was counted for a service, and frees it.
-func (f *Fitter) AppendPartial(dst []byte, service uint64) []byte {
-	s := f.services[service]
-	if s == nil {
+func (f *Fitter) AppendPartial(dst []byte, id uint64) []byte {
+	at, ok := f.byID[id]
+	if !ok {
 		return dst
 	}
-	f.spill(s, false)
-	dst = append(dst, s.thinned)
-	for _, p := range s.pieces {
-		dst = codec.AppendBytes(dst, p)
-	}
-	f.bytes -= s.pieceBytes()
-	delete(f.services, service)
+	s := &f.services[at]
+	f.count(s, firstValues)
+	dst = s.counts.appendPartial(append(dst, s.thinned))
+	f.bytes -= s.counts.size
+	*s = service{counts: newCounts()}
 	return dst
 }

@@ -85,7 +85,7 @@ func BenchmarkMinute(b *testing.B) {
 	}
 	report := func(step string, d time.Duration) { b.ReportMetric(float64(d)/spans, step+"-ns/span") }
 	for b.Loop() {
-		fitter, f := NewFitter(1<<30), &fitted{tables: map[string]*Table{}, ops: map[uint64]int{}, usage: map[string]float64{}}
+		fitter, f := NewFitter(192<<20), &fitted{tables: map[string]*Table{}, ops: map[uint64]int{}, usage: map[string]float64{}}
 		ops := map[uint64]*span.Op{}
 		report("fit", each(func(t trace) func() {
 			for _, s := range t {
@@ -138,11 +138,6 @@ func BenchmarkMinute(b *testing.B) {
 			decode += time.Since(start)
 		}
 		report("merge", merge)
-		d := NewDealer(true)
-		report("deal", each(func(t trace) func() {
-			targets := f.targets(t)
-			return func() { d.Deal(targets, t[0].ID) }
-		}))
 		fmt.Printf("%.0f spans: %d bytes of blocks and %d of words; estimates by rung %v\n", spans, blocks, words, sizes)
 		for _, name := range slices.Sorted(maps.Keys(f.usage)) {
 			fmt.Printf("%10.0f %s\n", f.usage[name], name)

@@ -26,6 +26,9 @@ type Merger struct {
 	tables []*Table // at rung 0
 	losses []loss
 	sum    sum
+	// What Encode returns if all are at rung 0, once Reports has made it.
+	words  []string
+	blocks [][]byte
 }
 
 // Add merges every shard's partial of the next service. index maps a Node.Op
@@ -73,6 +76,7 @@ func (m *Merger) Reports() [][Rungs]Report {
 	m.sum = sum{}
 	words, places := dictionary(m.tables)
 	prices := m.prices(words, places)
+	m.words, m.blocks = words, nil
 	reports := make([][Rungs]Report, len(m.tables))
 	e := encoder{w: entropy.NewWriter(), places: places}
 	var block []byte
@@ -88,8 +92,14 @@ func (m *Merger) Reports() [][Rungs]Report {
 					price += 4
 				}
 			})
-			block = e.encode(block[:0], t)
 			_, named := t.census()
+			// An unflagged rung that trims next to nothing more costs what the one before does.
+			if rung == 0 || rung >= FirstFlagged || 200*(values-named-reports[i][rung-1].Trimmed) > values {
+				block = e.encode(nil, t)
+			}
+			if rung == 0 {
+				m.blocks = append(m.blocks, block)
+			}
 			reports[i][rung] = Report{len(block) + int(price), lost.names(), values, values - named}
 		}
 	}
@@ -144,6 +154,9 @@ func (t *Table) census() (values, named uint64) {
 // Encode returns each service's block at its rung, and the sorted keys and
 // values that the blocks refer to. A block may be empty.
 func (m *Merger) Encode(rungs []int) (words []string, blocks [][]byte) {
+	if len(m.blocks) == len(rungs) && !slices.ContainsFunc(rungs, func(rung int) bool { return rung > 0 }) {
+		return m.words, m.blocks
+	}
 	tables := make([]*Table, len(m.tables))
 	for i, t := range m.tables {
 		tables[i], _ = t.atRung(rungs[i], loss{})

@@ -64,6 +64,21 @@ func (k *key) judge(classes []class, sk *sumKey) {
 
 func (k *key) follows() bool { return k.follow != [2]uint8{} }
 
+// boundValues returns the values that no class has beside another value. In a key
+// that mixes such values with varying ones, they belong to their operations.
+func (t *Table) boundValues(k *key) []bool {
+	bound := slices.Repeat([]bool{!k.follows()}, k.size)
+	bound[k.other()] = false
+	for c := range t.classes {
+		if p := k.own(c); len(p) > 1 {
+			for _, card := range p {
+				bound[card.value] = false
+			}
+		}
+	}
+	return bound
+}
+
 // paysForOwnPile reports whether a class's pile differs from all of its status
 // by more than it costs to store.
 func (k *key) paysForOwnPile(p pile, all []uint32, total uint32) bool {

@@ -36,25 +36,25 @@ type column struct {
 // findRules sorts the keys into the order of dealing, and gives each the earlier
 // key that best predicts it, if one is worth its bytes.
 func (b *builder) findRules(numbers [][]uint32) {
-	rank := make([]int, len(b.t.keys))
+	priority := make([]int, len(b.t.keys))
 	order := make([]int, len(b.t.keys))
 	for k := range b.t.keys {
 		order[k] = k
 		if key := &b.t.keys[k]; key.varies() {
 			// Rules lead best from many values to few, and a key that the trace decides cannot wait for one that it does not.
-			rank[k] = key.size
+			priority[k] = key.size
 			if key.follows() {
-				rank[k] += 1 << 24
+				priority[k] += 1 << 24
 			}
 		}
 	}
-	slices.SortStableFunc(order[resourceKey+1:], func(x, y int) int { return cmp.Compare(rank[y], rank[x]) })
+	slices.SortStableFunc(order[resourceKey+1:], func(x, y int) int { return cmp.Compare(priority[y], priority[x]) })
 	keys := make([]key, len(order))
 	columns := make([]*column, len(order)) // by the keys' former places
 	var tried []*column
 	for at, k := range order {
 		keys[at] = b.t.keys[k]
-		if (k == resourceKey || rank[k] > 0) && at < maxRuleKeys {
+		if (k == resourceKey || priority[k] > 0) && at < maxRuleKeys {
 			columns[k] = &column{key: &keys[at], values: make([]uint32, b.nRows)}
 			tried = append(tried, columns[k])
 		}

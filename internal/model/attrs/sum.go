@@ -1,6 +1,7 @@
 package attrs
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -23,13 +24,14 @@ type sum struct {
 	classIDs map[classID]int32
 	entries  []entry
 	cells    []cellList
-	rows     []int32 // as in counts.sample
+	rows     []int32 // of each sampled span: its class, its number of values, and those
 	nRows    int
 	spans    uint64
 
 	lostKeys, thinned bool
 
-	pieceKeys, pieceValues, pieceClasses []int32 // what the ids of the current piece stand for
+	partKeys, partValues, partClasses []int32  // what the ids of the current part stand for
+	partSteady                        [][2]int // by the part's class: where its steady values are in entries
 }
 
 type keyName struct {
@@ -68,7 +70,7 @@ type entry struct {
 	n            uint32
 }
 
-// cellList is one piece's tallies of cells, and the next list of the same class or value.
+// cellList is one part's tallies of cells, and the next list of the same class or value.
 type cellList struct {
 	tallies []byte
 	next    int32
@@ -83,35 +85,23 @@ func (s *sum) reset() {
 		values: s.values[:0], valueIDs: make(map[valueName]int32, 256),
 		classes: s.classes[:0], classIDs: map[classID]int32{},
 		entries: s.entries[:0], cells: append(s.cells[:0], cellList{}), rows: s.rows[:0],
-		pieceKeys: s.pieceKeys, pieceValues: s.pieceValues, pieceClasses: s.pieceClasses,
+		partKeys: s.partKeys, partValues: s.partValues, partClasses: s.partClasses,
 	}
 	s.value(valueName{key: resourceKey, typ: span.TypeOther})
 }
 
 // add reads the partials of one service.
 func (s *sum) add(parts [][]byte, index func(op uint64) int) error {
-	var pieces [][]byte
-	for _, part := range parts {
-		if len(part) == 0 {
-			continue
-		}
+	parts = slices.DeleteFunc(slices.Clone(parts), func(part []byte) bool { return len(part) == 0 })
+	slices.SortFunc(parts, bytes.Compare) // so that their order changes nothing
+	for i, part := range parts {
 		r := codec.NewReader(part)
 		s.thinned = r.Byte() > 0 || s.thinned
-		for r.Len() > 0 {
-			pieces = append(pieces, r.Bytes())
-		}
-		if r.Err() != nil {
-			return r.Err()
-		}
-	}
-	slices.SortFunc(pieces, slices.Compare) // so that the order of parts changes nothing
-	for i, piece := range pieces {
-		r := codec.NewReader(piece)
 		s.lostKeys = r.Byte() > 0 || s.lostKeys
 		s.addKeys(r)
 		s.addValues(r)
 		s.addClasses(r, index)
-		s.addRows(r, (maxRows-s.nRows)/(len(pieces)-i))
+		s.addRows(r, (maxRows-s.nRows)/(len(parts)-i))
 		if r.Err() != nil {
 			return r.Err()
 		}
@@ -139,16 +129,12 @@ func (s *sum) link(first *int32, tallies []byte) {
 // eachCell calls fn with the tallies of all lists from first on.
 func (s *sum) eachCell(first int32, fn func(cell uint16, n uint32)) {
 	for at := first; at != 0; at = s.cells[at].next {
-		for b := s.cells[at].tallies; len(b) > 0; {
-			var t tally
-			t, b = nextTally(b)
-			fn(min(t.column, numCells-1), t.n)
-		}
+		eachTally(s.cells[at].tallies, func(cell, n uint32) { fn(uint16(min(cell, numCells-1)), n) })
 	}
 }
 
 func (s *sum) addKeys(r *codec.Reader) {
-	s.pieceKeys, s.pieceValues = s.pieceKeys[:0], s.pieceValues[:0]
+	s.partKeys, s.partValues = s.partKeys[:0], s.partValues[:0]
 	n := r.Count() + 1
 	if n > maxKeys {
 		r.Fail("too many attribute keys")
@@ -168,10 +154,10 @@ func (s *sum) addKeys(r *codec.Reader) {
 			key.asked[place] += r.Uvarint()
 			key.followed[place] += r.Uvarint()
 		}
-		s.pieceKeys, s.pieceValues = append(s.pieceKeys, id), append(s.pieceValues, key.other)
+		s.partKeys, s.partValues = append(s.partKeys, id), append(s.partValues, key.other)
 	}
-	for len(s.pieceValues) < maxKeys {
-		s.pieceValues = append(s.pieceValues, -1)
+	for len(s.partValues) < maxKeys {
+		s.partValues = append(s.partValues, -1)
 	}
 }
 
@@ -185,9 +171,9 @@ func (s *sum) key(name keyName, typ span.Type) int32 {
 	return id
 }
 
-// lookUp returns what a piece's id stands for.
-func lookUp(r *codec.Reader, ids []int32, id uint16) int32 {
-	if int(id) >= len(ids) || ids[id] < 0 {
+// lookUp returns what a part's id stands for.
+func lookUp(r *codec.Reader, ids []int32, id uint64) int32 {
+	if id >= uint64(len(ids)) || ids[id] < 0 {
 		r.Fail("an attribute's id")
 		return 0
 	}
@@ -196,27 +182,23 @@ func lookUp(r *codec.Reader, ids []int32, id uint16) int32 {
 
 func (s *sum) addValues(r *codec.Reader) {
 	for range r.Count() {
-		key, typ := lookUp(r, s.pieceKeys, uint16(r.Byte())), r.Byte()
-		id := s.keys[key].other
-		if typ != droppedType {
-			name := valueName{key: key, typ: span.Type(typ), text: alias(r.Bytes())}
-			if key == resourceKey {
-				name.text = s.members(r, name.text)
-			} else if !validValue(name.typ, name.text) {
-				r.Fail("an attribute's type")
-			}
-			id = s.value(name)
-			s.link(&s.values[id].cells, r.Bytes())
+		name := valueName{key: lookUp(r, s.partKeys, uint64(r.Byte())), typ: span.Type(r.Byte()), text: alias(r.Bytes())}
+		if name.key == resourceKey {
+			name.text = s.members(r, name.text)
+		} else if !validValue(name.typ, name.text) {
+			r.Fail("an attribute's type")
 		}
-		s.pieceValues = append(s.pieceValues, id)
+		id := s.value(name)
+		s.link(&s.values[id].cells, r.Bytes())
+		s.partValues = append(s.partValues, id)
 	}
 }
 
-// members turns a piece's text of a resource into the sum's.
+// members turns a part's text of a resource into the sum's.
 func (s *sum) members(r *codec.Reader, text string) string {
 	ids := make([]int32, 0, 16)
-	for ; len(text) >= 2; text = text[2:] {
-		id := lookUp(r, s.pieceValues, uint16(text[0])|uint16(text[1])<<8)
+	for list := codec.NewReader([]byte(text)); list.Len() > 0; {
+		id := lookUp(r, s.partValues, list.Uvarint())
 		if !s.keys[s.values[id].key].member {
 			r.Fail("a resource's member")
 		}
@@ -231,7 +213,7 @@ func (s *sum) members(r *codec.Reader, text string) string {
 }
 
 func (s *sum) addClasses(r *codec.Reader, index func(op uint64) int) {
-	s.pieceClasses = s.pieceClasses[:0]
+	s.partClasses, s.partSteady = s.partClasses[:0], s.partSteady[:0]
 	for range r.Count() {
 		name := classID{int32(index(r.Uint64())), int32(r.Byte() & 1)}
 		id, ok := s.classIDs[name]
@@ -240,7 +222,7 @@ func (s *sum) addClasses(r *codec.Reader, index func(op uint64) int) {
 			s.classIDs[name] = id
 			s.classes = append(s.classes, sumClass{class: class{classID: name}})
 		}
-		s.pieceClasses = append(s.pieceClasses, id)
+		s.partClasses = append(s.partClasses, id)
 		count, cells := r.Uvarint(), r.Bytes()
 		if s.spans += count; count == 0 || max(count, s.spans) > math.MaxInt32 {
 			r.Fail("a service's number of spans")
@@ -248,27 +230,34 @@ func (s *sum) addClasses(r *codec.Reader, index func(op uint64) int) {
 		}
 		s.classes[id].count += uint32(count)
 		s.link(&s.classes[id].cells, cells)
-		for b := r.Take(2 * r.Count()); len(b) > 0; b = b[2:] {
-			value := lookUp(r, s.pieceValues, binary.LittleEndian.Uint16(b))
+		from := len(s.entries)
+		for range r.Count() {
+			value := lookUp(r, s.partValues, r.Uvarint())
 			s.entries = append(s.entries, entry{id, value, uint32(count)})
 			s.link(&s.values[value].cells, cells)
 		}
-		for b := r.Bytes(); len(b) > 0; {
-			var t tally
-			t, b = nextTally(b)
-			s.entries = append(s.entries, entry{id, lookUp(r, s.pieceValues, t.column), t.n})
-		}
+		s.partSteady = append(s.partSteady, [2]int{from, len(s.entries)})
+		eachTally(r.Bytes(), func(value, n uint32) {
+			s.entries = append(s.entries, entry{id, lookUp(r, s.partValues, uint64(value)), n})
+		})
 	}
 }
 
-// addRows reads at most limit of a piece's sampled spans.
+// addRows reads at most limit of a part's sampled spans.
 func (s *sum) addRows(r *codec.Reader, limit int) {
 	for ; limit > 0 && r.Len() > 0; limit-- {
-		head := r.Uint32()
-		b := r.Take(2 * int(head>>16))
-		s.rows = append(s.rows, lookUp(r, s.pieceClasses, uint16(head)), int32(len(b)/2))
-		for ; len(b) > 0; b = b[2:] {
-			s.rows = append(s.rows, lookUp(r, s.pieceValues, binary.LittleEndian.Uint16(b)))
+		class := r.Uvarint()
+		id, n := lookUp(r, s.partClasses, class), r.Count()
+		if r.Err() != nil {
+			return
+		}
+		steady := s.entries[s.partSteady[class][0]:s.partSteady[class][1]]
+		s.rows = append(s.rows, id, int32(len(steady)+n))
+		for _, e := range steady {
+			s.rows = append(s.rows, e.value)
+		}
+		for range n {
+			s.rows = append(s.rows, lookUp(r, s.partValues, r.Uvarint()))
 		}
 		s.nRows++
 	}

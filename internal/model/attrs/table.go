@@ -144,8 +144,8 @@ func (t *Table) memberCounts(member, size int, resources []uint32) []uint32 {
 
 // cause is a value whose spans are slower, or fail more, than others of their operations.
 type cause struct {
-	member int // for the resource key: whose value it is
-	value  uint32
+	member int      // for the resource key: whose value it is
+	values []uint32 // rising; several if all those are slow alike
 	// slowdown is how much longer its spans take, in sixteenths of an octave, and
 	// evidence how sure it is that they are slow, in nats.
 	slowdown int64
@@ -165,7 +165,8 @@ func (t *Table) has(k int, value uint32, c *cause) bool {
 	if k == resourceKey {
 		value = t.resources[value][c.member]
 	}
-	return value == c.value
+	_, found := slices.BinarySearch(c.values, value)
+	return found
 }
 
 // causeOf returns, for each value of key k, the first cause that it has, or -1.

@@ -17,7 +17,7 @@ type policy struct {
 var policies = [Rungs - 1]policy{
 	{share: 0.0025, tail: 0, specific: true, resources: 4096},
 	{share: 0.01, tail: 0.01, specific: true, resources: 4096},
-	{share: 0.02, tail: 1, specific: true, resources: 256},
+	{share: 0.02, tail: 1, resources: 256},
 	{share: 0.1, tail: 1, resources: 16},
 }
 
@@ -117,7 +117,7 @@ func (t *Table) trim(p *policy) (*Table, [][]uint32, loss) {
 			key.domain, numbers[k], missed = key.trim(key.counts(), t.spared(key, p), p)
 			key.size = len(key.words)
 			for i := range key.causes {
-				key.causes[i].value = numbers[k][key.causes[i].value]
+				key.causes[i].renumber(numbers[k])
 			}
 		}
 		lost.values = lost.values || missed
@@ -126,10 +126,23 @@ func (t *Table) trim(p *policy) (*Table, [][]uint32, loss) {
 	return out, numbers, lost
 }
 
+func (c *cause) spare(spared []bool) {
+	for _, v := range c.values {
+		spared[v] = true
+	}
+}
+
+func (c *cause) renumber(number []uint32) {
+	c.values = slices.Clone(c.values)
+	for i, v := range c.values {
+		c.values[i] = number[v]
+	}
+}
+
 func (t *Table) spared(k *key, p *policy) []bool {
 	spared := make([]bool, k.size)
 	for _, c := range k.causes {
-		spared[c.value] = true
+		c.spare(spared)
 	}
 	if k.specific && p.specific {
 		for c, class := range t.classes {
@@ -152,7 +165,7 @@ func (t *Table) trimResources(old *Table, p *policy) (number []uint32, missed bo
 		spared := make([]bool, len(d.words))
 		for _, c := range causes {
 			if c.member == m {
-				spared[c.value] = true
+				c.spare(spared)
 			}
 		}
 		var lost bool
@@ -174,7 +187,7 @@ func (t *Table) trimResources(old *Table, p *policy) (number []uint32, missed bo
 		t.resources, number = collapse(old.resources, numbers)
 	}
 	for i := range causes {
-		causes[i].value = numbers[causes[i].member][causes[i].value]
+		causes[i].renumber(numbers[causes[i].member])
 	}
 	return number, missed
 }
@@ -252,7 +265,7 @@ func (t *Table) atRung(rung int, lost loss) (*Table, loss) {
 		lost.all = len(t.keys) > 1 || len(t.members) > 0
 		return &Table{}, lost
 	}
-	if !policies[rung].specific {
+	if rung > FirstFlagged {
 		t = &Table{t.classes, t.members, t.resources, slices.Clone(t.keys)}
 		for k := range t.keys {
 			key := &t.keys[k]
@@ -266,7 +279,7 @@ func (t *Table) atRung(rung int, lost loss) (*Table, loss) {
 		// Quotas hold only for the piles that they were counted on.
 		if rung >= FirstFlagged && len(t.keys[k].causes) == 0 {
 			t.pool(&t.keys[k], func(k *key, p pile, _ []uint32, _ uint32) bool {
-				return policies[rung].specific && k.specific && len(p) == 1
+				return rung == FirstFlagged && k.specific && len(p) == 1
 			})
 		}
 	}
