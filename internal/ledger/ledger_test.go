@@ -30,12 +30,16 @@ func at(i int) time.Time { return time.Date(2000, 1, 1, 0, i, 0, 0, time.UTC) }
 
 type center struct {
 	*querytest.Center
-	t *testing.T
+	Disk *vfs.Mem
+	t    *testing.T
 }
 
 func run(t *testing.T, cfg ledger.Config, test func(*testing.T, center)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) { test(t, center{querytest.New(t, cfg), t}) })
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMem()
+		test(t, center{querytest.OnDisk(t, disk, cfg), disk, t})
+	})
 }
 
 // window returns window i, with a call that ends in each of the windows given.

@@ -25,7 +25,6 @@ type Center struct {
 	*query.Engine
 	Ledger *ledger.Ledger
 	Store  *store.Store
-	Disk   *vfs.Mem
 
 	t    testing.TB
 	last map[string]spool.Entry // by region
@@ -33,6 +32,12 @@ type Center struct {
 
 // New starts an empty center. The zero configuration keeps everything for good.
 func New(t testing.TB, cfg ledger.Config) *Center {
+	t.Helper()
+	return OnDisk(t, vfs.NewMem(), cfg)
+}
+
+// OnDisk is New with the center's files on disk.
+func OnDisk(t testing.TB, disk vfs.FS, cfg ledger.Config) *Center {
 	t.Helper()
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -43,8 +48,8 @@ func New(t testing.TB, cfg ledger.Config) *Center {
 		t.Fatal(err)
 	}
 	cluster := coord.NewMem(1).Join(ctx, coord.Member{Name: "center"})
-	c := &Center{Disk: vfs.NewMem(), t: t, last: map[string]spool.Entry{}}
-	c.Store = store.New(c.Disk, cluster, node)
+	c := &Center{t: t, last: map[string]spool.Entry{}}
+	c.Store = store.New(disk, cluster, node)
 	c.Ledger = ledger.New(cluster, c.Store, cfg)
 	c.Engine = query.New(c.Ledger, c.Store, query.Limits{})
 	running.Go(func() { _ = c.Store.Run(ctx) })
