@@ -18,6 +18,7 @@ import (
 
 	"tracefold/internal/link"
 	"tracefold/internal/link/linktest"
+	"tracefold/internal/model"
 	"tracefold/internal/pki"
 	"tracefold/internal/query/querytest"
 	"tracefold/internal/span"
@@ -37,6 +38,7 @@ type receiver struct {
 
 	mu      sync.Mutex
 	got     map[string][]link.Parcel
+	arrived []time.Time
 	status  link.Status
 	forgets bool                // it has no model to give as a base
 	after   func([]link.Parcel) // runs once a delivery is durable
@@ -53,7 +55,7 @@ func (r *receiver) Deliver(_ context.Context, region string, parcels []link.Parc
 		} else if n > 0 && (p.Prev != got[n-1].Hash() || !p.Start.Equal(got[n-1].End())) {
 			r.t.Errorf("window %s came after %s", p.Start, got[n-1].Start)
 		}
-		r.got[region] = append(got, p)
+		r.got[region], r.arrived = append(got, p), append(r.arrived, time.Now())
 	}
 	after := r.after
 	r.mu.Unlock()
@@ -102,6 +104,10 @@ type rig struct {
 var epoch = time.Unix(1_700_000_040, 0).UTC()
 
 func run(t *testing.T, wan *linktest.WAN, cfg link.Config, test func(*testing.T, *rig)) {
+	runEdges(t, 3, wan, cfg, test)
+}
+
+func runEdges(t *testing.T, edges int, wan *linktest.WAN, cfg link.Config, test func(*testing.T, *rig)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		w := linktest.NewWorld(t)
@@ -121,7 +127,7 @@ func run(t *testing.T, wan *linktest.WAN, cfg link.Config, test func(*testing.T,
 		for _, name := range r.centers.Names {
 			cfg.Centers = append(cfg.Centers, name+":link")
 		}
-		r.cfg, r.Region = cfg, w.NewRegion("r1", 3, time.Minute, wan, cfg)
+		r.cfg, r.Region = cfg, w.NewRegion("r1", edges, time.Minute, wan, cfg)
 		time.Sleep(6 * time.Second)
 		test(t, r)
 		if peak := wan.Peak(); peak > cfg.BitsPerSecond {
@@ -184,22 +190,35 @@ func farWAN() *linktest.WAN { return &linktest.WAN{Delay: 75 * time.Millisecond,
 
 var slow = link.Config{BitsPerSecond: 400_000}
 
+// The design's worst case: models take a quarter of the link, none of it is
+// saved by the link's cache, and they go on coming while the backlog drains.
 func TestCatchUpTakesUnderFourTenthsOfTheCut(t *testing.T) {
-	const quarter, cut = 400_000 / 8 * 60 / 4, 4 * time.Minute
-	run(t, farWAN(), slow, func(t *testing.T, r *rig) {
+	const rate, cut, longest = 20_000_000, 4 * time.Minute, 96 * time.Second
+	runEdges(t, 1, farWAN(), link.Config{BitsPerSecond: rate}, func(t *testing.T, r *rig) {
 		r.busy = 2 * time.Second
+		models := [][]byte{noise(t, 0, 5<<20), noise(t, 1, 5<<20)}
+		onLink := len(model.Diff(models[0], models[1]))
+		interval := time.Duration(onLink*8*4) * time.Second / rate
 		r.wan.Cut()
-		for i := range 4 {
-			r.seal(noise(t, byte(i), quarter*9/10))
-			time.Sleep(time.Minute)
+		healed := time.Now().Add(cut)
+		time.AfterFunc(cut, r.wan.Heal)
+		for i := 0; time.Since(healed) < longest; i++ {
+			time.Sleep(interval)
+			r.seal(models[i%2])
 		}
-		r.wan.Heal()
-		took := r.Drain(cut)
-		// Windows go on being sealed at a quarter of the link while the backlog drains.
-		speed, inflow := float64(r.linkBytes())/took.Seconds(), float64(quarter)/60
-		if share := inflow / (speed - inflow); share > 0.4 {
-			t.Errorf("at %.0f bytes a second, a cut of T takes %.2f T", speed, share)
+		r.Drain(time.Minute)
+		// The backlog is gone at the first window that did not wait for another.
+		parcels := r.parcels("r1")
+		for i := int(cut / interval); i+1 < len(parcels); i++ {
+			if sealedNext := healed.Add(-cut + time.Duration(i+2)*interval); r.arrived[i].Add(-r.busy).Before(sealedNext) {
+				if took := r.arrived[i].Sub(healed); took > longest {
+					t.Errorf("a cut of %s took %s to catch up", cut, took)
+				}
+				t.Logf("%d windows of %d bytes took %s", i+1, onLink, r.arrived[i].Sub(healed))
+				return
+			}
 		}
+		t.Errorf("a cut of %s was not made up in %s", cut, longest)
 	})
 }
 
