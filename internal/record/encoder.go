@@ -213,10 +213,7 @@ func (e *Encoder) appendAttr(dst []byte, a *attr, known *slot) []byte {
 	v := admit
 	if known.code == 0 {
 		keyHash := xxh3.Hash(e.batch.key(a))
-		if v = omit; a.keepable() {
-			v = e.policy.judge(e.policy.key(keyHash), a.hash, a.value.len(), e.tag)
-		}
-		if v == omit && a.note != madeScope {
+		if v = e.judge(a, keyHash); v == omit {
 			return binary.LittleEndian.AppendUint32(e.appendOpaque(dst, a, keyHash), uint32(a.hash>>8))
 		}
 	}
@@ -229,10 +226,23 @@ func (e *Encoder) appendAttr(dst []byte, a *attr, known *slot) []byte {
 	return e.appendInline(dst)
 }
 
-func opaqueHash(a *attr, keyHash uint64) uint64 { return combine(keyHash, uint64(a.typ)) }
+// judge is the policy's verdict on a value, except that a long one that is merely
+// frequent is kept only if it can have a code.
+func (e *Encoder) judge(a *attr, keyHash uint64) verdict {
+	const short = 128
+	if !a.keepable() {
+		return omit
+	}
+	k, size := e.policy.key(keyHash), a.value.len()
+	v := e.policy.judge(k, a.hash, size, e.tag)
+	if k.frequent != nil && size > short && size+MaxKeyBytes+entryOverhead > min(e.free, e.policy.current.quota) {
+		return omit
+	}
+	return v
+}
 
 func (e *Encoder) appendOpaque(dst []byte, a *attr, keyHash uint64) []byte {
-	hash := opaqueHash(a, keyHash)
+	hash := combine(keyHash, uint64(a.typ))
 	known := e.table.find(hash)
 	if known.frame >= e.base {
 		return binary.AppendUvarint(dst, uint64(known.code)<<1|1)

@@ -183,6 +183,15 @@ func TestAnOffenderIsBoundedAndHarmsNoOtherService(t *testing.T) {
 	}
 }
 
+func TestLongFrequentValuesPastTheQuotaAreOpaque(t *testing.T) {
+	x, b := NewExpander(nil), new(builder)
+	fill := withValue(func(i int) string { return fmt.Sprintf("%03000d", i/5) })
+	send(t, x, b, "s", 5000, fill)
+	if got := values(send(t, x, b, "s", 500, fill)); got[""] != 500 {
+		t.Errorf("%d of 500 were opaque", got[""])
+	}
+}
+
 func TestAFullDictionaryCostsOnlyBytesAndIsReplaced(t *testing.T) {
 	x := NewExpander(nil)
 	x.encoder.free = 0
