@@ -105,9 +105,9 @@ func (c *counter) compare(a, b entry) int {
 // count encodes one entry's pieces, and returns the group, if any is left, and its bytes.
 func (c *counter) count(pieces []*tree.Piece, rung treeRung, cost *treeCost) (*group.Group, uint64) {
 	o := group.Options{Bands: rung == treesBanded, Scale: func(op uint32) uint8 { return c.scales[op] },
-		Links: &c.links, KeyLimit: 1 << stitch.KeyBits, FirstPiece: c.pieces}
+		Links: &c.links, MaxTag: math.MaxUint16, FirstPiece: c.pieces}
 	if rung >= treesCommon {
-		o.KeyLimit /= 8
+		o.MaxTag /= 8
 		if slices.ContainsFunc(pieces, func(p *tree.Piece) bool { return p.Cuts != nil }) {
 			cost.gaveUp |= lostJoins
 		}

@@ -44,9 +44,9 @@ type member struct {
 type Options struct {
 	Bands bool                  // split the trees by duration
 	Scale func(op uint32) uint8 // of an operation's buckets
-	// Links takes the cut edges with keys under KeyLimit, with pieces numbered from FirstPiece.
+	// Links takes the cut edges of traces up to MaxTag, with pieces numbered from FirstPiece.
 	Links      *stitch.Links
-	KeyLimit   stitch.Key
+	MaxTag     stitch.Tag
 	FirstPiece uint32
 }
 
@@ -161,9 +161,9 @@ func appendRun(runs []Run, shape uint32) []Run {
 // link records a member's cut edges.
 func (b *Builder) link(g *Group, m *member, piece uint32, o Options) {
 	switch c := m.Cuts; {
-	case c.Claim != nil && stitch.Key(c.Claim.Tag)<<(stitch.KeyBits-8) < o.KeyLimit:
+	case c.Claim != nil && c.Claim.Tag <= o.MaxTag:
 		o.Links.Claims = append(o.Links.Claims, stitch.Claimed{Claim: *c.Claim, Piece: piece})
-	case c.Claim == nil && m.Fragment && c.Key < o.KeyLimit:
+	case c.Claim == nil && m.Fragment && c.Key.Tag() <= o.MaxTag:
 		o.Links.Fragments = append(o.Links.Fragments, stitch.End{Key: c.Key, Piece: piece})
 	}
 	if len(m.Cuts.Anchors) == 0 {
@@ -172,7 +172,7 @@ func (b *Builder) link(g *Group, m *member, piece uint32, o Options) {
 	b.Hash(m.Piece)
 	places := b.places(m, b.intern(g, m))
 	for _, a := range m.Cuts.Anchors {
-		if a.Key < o.KeyLimit {
+		if a.Key.Tag() <= o.MaxTag {
 			o.Links.Anchors = append(o.Links.Anchors, stitch.End{Key: a.Key, Piece: piece, Node: uint32(places[a.Node])})
 		}
 	}

@@ -19,11 +19,21 @@ import (
 // anchors, so one in 100,000 or fewer meets a stranger's.
 const KeyBits = 40
 
-// Key is a hash of a trace id and a span id.
+// Key is a hash of a trace id and a span id. Its low bits are the trace's Tag.
 type Key uint64
 
 // KeyOf returns the key of a span, given the hash of its trace's id.
-func KeyOf(trace, id uint64) Key { return Key(Mix(Mix(id)^trace) >> (64 - KeyBits)) }
+func KeyOf(trace, id uint64) Key {
+	return Key(Mix(Mix(id)^trace)>>(64-KeyBits))&^0xffff | Key(tagOf(trace))
+}
+
+// Tag is a short hash of a trace id. It tells apart pieces that look alike.
+type Tag uint16
+
+func tagOf(trace uint64) Tag { return Tag(trace >> 24) }
+
+// Tag returns the tag of the key's trace.
+func (k Key) Tag() Tag { return Tag(k) }
 
 // Append appends the key for ReadKey.
 func (k Key) Append(dst []byte) []byte {
@@ -60,20 +70,22 @@ type Claim struct {
 	Shape  uint32 // the low bits of the piece's hash
 	Node   uint32 // the span's place in preorder, with children in order of their hashes
 	Bucket uint16 // the top span's fine bucket
-	Tag    uint8  // the same for one trace's claims, so that they choose alike among equal pieces
+	Tag    Tag
 }
 
 // Append appends the claim for ReadClaim.
 func (c Claim) Append(dst []byte) []byte {
-	dst = binary.LittleEndian.AppendUint32(binary.AppendVarint(dst, c.Window), c.Entry<<8|uint32(c.Tag))
+	dst = binary.LittleEndian.AppendUint32(binary.AppendVarint(dst, c.Window), c.Entry)
 	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint32(dst, c.Shape), uint64(c.Node))
-	return binary.AppendUvarint(dst, uint64(c.Bucket))
+	return binary.LittleEndian.AppendUint32(dst, uint32(c.Bucket)<<16|uint32(c.Tag))
 }
 
 // ReadClaim reads what Claim.Append wrote.
 func ReadClaim(r *codec.Reader) Claim {
-	window, word := r.Varint(), r.Uint32()
-	return Claim{window, word >> 8, r.Uint32(), uint32(r.Uvarint()), uint16(r.Uvarint()), uint8(word)}
+	c := Claim{Window: r.Varint(), Entry: r.Uint32(), Shape: r.Uint32(), Node: uint32(r.Uvarint())}
+	word := r.Uint32()
+	c.Bucket, c.Tag = uint16(word>>16), Tag(word)
+	return c
 }
 
 // End is one end of a cut edge. Pieces are numbered through the whole model.

@@ -95,7 +95,7 @@ func (m *Memory) Recall(trace uint64, words int, fn func(word uint32, claim Clai
 		at := func(i uint32) uint32 { return m.ring[(next-1+uint64(i))&(m.size-1)] }
 		if at(wordTrace) == uint32(trace>>32) {
 			c := Claim{Window: int64(at(wordWindowHigh))<<32 | int64(at(wordWindowLow)), Entry: at(wordEntry),
-				Shape: at(wordShape), Bucket: uint16(at(wordBucket)), Tag: uint8(trace >> 24)}
+				Shape: at(wordShape), Bucket: uint16(at(wordBucket)), Tag: tagOf(trace)}
 			for ; c.Node < at(wordSpans); c.Node++ {
 				if w := at(headerWords + c.Node); w&1 == 0 {
 					fn(w, c)

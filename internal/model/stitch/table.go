@@ -95,7 +95,7 @@ func writeClaims(w *entropy.Writer, claims []Claimed) {
 			w.Bits(colClaim, uint64(c.Shape), 32)
 		}
 		if w.Bool(colClaim.In(2), c.Tag == last.Tag); c.Tag != last.Tag {
-			w.Bits(colClaim, uint64(c.Tag), 8)
+			w.Bits(colClaim, uint64(c.Tag), 16)
 		}
 		w.Int(colClaim.In(3), int64(c.Bucket)-int64(last.Bucket))
 		w.Int(colNode.In(2), int64(c.Node)-int64(last.Node))
@@ -112,7 +112,7 @@ func readClaims(r *entropy.Reader, window int64) []Claimed {
 			c.Shape = uint32(r.Bits(colClaim, 32))
 		}
 		if !r.Bool(colClaim.In(2)) {
-			c.Tag = uint8(r.Bits(colClaim, 8))
+			c.Tag = Tag(r.Bits(colClaim, 16))
 		}
 		c.Bucket += uint16(r.Int(colClaim.In(3)))
 		c.Node += uint32(r.Int(colNode.In(2)))

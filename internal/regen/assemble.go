@@ -1,0 +1,151 @@
+package regen
+
+import (
+	"math"
+
+	"tracefold/internal/model/attrs"
+	"tracefold/internal/model/stitch"
+	"tracefold/internal/model/tree"
+	"tracefold/internal/span"
+)
+
+// assembly is the trace at hand.
+type assembly struct {
+	trace   Trace
+	seed    uint64
+	facts   []fact // by span
+	joints  []joint
+	bases   []int32 // by joint: where its parent's piece starts among the spans
+	targets []attrs.Target
+}
+
+// fact is what a span's placing and attributes depend on.
+type fact struct {
+	op       *opView
+	from, to int64 // its window
+	parent   int32
+	size     int32 // of its subtree within its piece
+}
+
+// assemble makes the trace under a top piece, without attributes. It is valid until the next call.
+func (e *engine) assemble(top piece) *Trace {
+	e.trace.Spans, e.facts, e.joints, e.bases = e.trace.Spans[:0], e.facts[:0], e.joints[:0], e.bases[:0]
+	e.seed = top.seed()
+	if top.number >= flatPiece {
+		e.trace.Fragment = top.source.flatForest().deal(e, top)
+	} else {
+		e.trace.Fragment = e.addPiece(top, -1)
+	}
+	for k := 0; k < len(e.joints); k++ {
+		// A cycle leads back to the top. In a damaged model, a piece could come again in other ways.
+		if j := e.joints[k]; j.child != top && len(e.facts) < maxTraceSpans {
+			parent := e.bases[k]
+			e.addPiece(j.child, parent+int32(min(j.node, uint32(e.facts[parent].size-1))))
+		}
+	}
+	if e.trace.Fragment {
+		e.trace.Spans[0].Parent = stitch.Mix(e.seed-1) | 1
+	}
+	e.trace.ID = traceID(top, top.source.Model.Start(e.facts[0].from/top.source.length))
+	e.placeInWindows()
+	return &e.trace
+}
+
+const maxTraceSpans = 1 << 25
+
+func (p piece) seed() uint64 { return stitch.Mix(p.source.seed ^ uint64(p.number)) }
+
+// addPiece appends a piece's spans under a parent, and queues its joints. It reports whether the piece is a fragment.
+func (e *engine) addPiece(p piece, parent int32) bool {
+	g, spans := e.tree(p)
+	base, seed, offset := int32(len(e.facts)), p.seed(), int64(0)
+	if parent >= 0 {
+		offset = e.room(parent, spans[0].duration, g.ops[0].Kind)
+	}
+	for i := range spans {
+		s := &spans[i]
+		if i > 0 {
+			for parent, offset = base+int32(i)-1, s.offset; parent+e.facts[parent].size <= base+int32(i); {
+				parent = e.facts[parent].parent
+			}
+		}
+		e.addSpan(p.source, fact{op: g.ops[s.path], from: g.windows[s.path], parent: parent, size: s.size},
+			span.Span{ID: seed + uint64(i), Start: offset, End: s.duration, Status: g.Paths[s.path].Status})
+	}
+	for e.joints = e.children(e.joints, p, g); len(e.bases) < len(e.joints); {
+		e.bases = append(e.bases, base)
+	}
+	return g.Fragment
+}
+
+// addSpan appends a span. f.from is its window's number, s.ID a seed, s.Start its offset and s.End its duration.
+func (e *engine) addSpan(src *source, f fact, s span.Span) {
+	f.from, f.to = f.from*src.length, (f.from+1)*src.length
+	s.ID, s.Op = stitch.Mix(s.ID)|1, f.op.Op
+	if f.parent >= 0 {
+		p := &e.trace.Spans[f.parent]
+		s.Parent, s.Start, s.Flags = p.ID, s.Start+p.Start, span.LocalParent
+		if p.Op.ServiceHash != s.Op.ServiceHash || p.Region != src.Region {
+			s.Flags = span.RemoteParent
+		}
+	}
+	s.End += s.Start
+	e.trace.Spans, e.facts = append(e.trace.Spans, Span{s, src.Region, len(f.op.service.GaveUp) > 0}), append(e.facts, f)
+}
+
+// room returns the offset at which a fragment goes under its parent: after it
+// for a consumer, and otherwise in the middle of its longest idle stretch.
+func (e *engine) room(parent int32, duration int64, kind span.Kind) int64 {
+	p := &e.trace.Spans[parent]
+	if kind == span.KindConsumer && p.Op.Kind == span.KindProducer {
+		return p.Duration() + 1
+	}
+	const mostChildren = 64
+	frontier, from, longest := p.Start, p.Start, int64(-1)
+	for c, n := parent+1, 0; c < parent+e.facts[parent].size && n < mostChildren; c, n = c+e.facts[c].size, n+1 {
+		if s := &e.trace.Spans[c]; s.End <= p.End {
+			if s.Start-frontier > longest {
+				from, longest = frontier, s.Start-frontier
+			}
+			frontier = max(frontier, s.End)
+		}
+	}
+	if p.End-frontier > longest {
+		from, longest = frontier, p.End-frontier
+	}
+	return max(min(from-p.Start+(longest-duration)/2, p.Duration()-duration), 0)
+}
+
+// placeInWindows moves the trace to a time at which each span ends in its own
+// window. If there is none, the spans that do not fit move further, with their subtrees.
+func (e *engine) placeInWindows() {
+	spans := e.trace.Spans
+	lo, hi := int64(math.MinInt64), int64(math.MaxInt64)
+	for i := range spans {
+		if from, to := max(lo, e.facts[i].from-spans[i].End), min(hi, e.facts[i].to-spans[i].End); from < to {
+			lo, hi = from, to
+		}
+	}
+	shift := lo + int64(stitch.Mix(e.seed)%max(uint64(hi-lo), 1))
+	for i := range spans {
+		s, f, by := &spans[i], &e.facts[i], shift
+		if f.parent >= 0 {
+			by = e.facts[f.parent].from
+		}
+		end := max(min(s.End+by, f.to-1), f.from)
+		// From here on, from holds the span's shift.
+		f.from = end - s.End
+		s.Start, s.End = s.Start+f.from, end
+		if s.Start < 0 && s.End >= 0 { // OTLP has no earlier time
+			s.Start = 0
+		}
+	}
+}
+
+func (e *engine) dealAttributes() {
+	e.targets = tree.Resize(e.targets, len(e.facts))
+	for i, f := range e.facts {
+		e.targets[i] = attrs.Target{Span: &e.trace.Spans[i].Span, Table: must(f.op.service.Attributes()), Parent: f.parent, Op: f.op.number}
+	}
+	e.attrs.Deal(e.targets, e.seed)
+}

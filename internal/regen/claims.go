@@ -1,0 +1,225 @@
+package regen
+
+import (
+	"cmp"
+	"slices"
+
+	"tracefold/internal/model/group"
+	"tracefold/internal/model/hist"
+	"tracefold/internal/model/stitch"
+)
+
+// entryKey is the pieces that a claim may mean.
+type entryKey struct {
+	region string
+	window int64
+	entry  uint32
+}
+
+// resolved is the joints that the claims on one entry make.
+type resolved struct {
+	parents  map[piece]piece
+	children map[piece][]joint
+}
+
+var noClaims = &resolved{}
+
+// candidate is a run of pieces of one shape.
+type candidate struct {
+	g     *groupView
+	block *group.Block
+	shape uint32
+	first uint32 // piece
+	count uint32
+}
+
+// claimant is what the claims of one trace on one piece agree in.
+type claimant struct {
+	shape uint32
+	tag   stitch.Tag
+}
+
+// resolver gives each claim on one entry a piece that fits it.
+type resolver struct {
+	candidates map[uint32][]candidate // by the hash of their shape
+	hashes     map[*groupView][]uint64
+	chosen     map[claimant]choice
+	taken      map[piece]bool // pieces that are known to belong to some trace
+}
+
+type choice struct {
+	*candidate
+	number uint32
+}
+
+func (e *engine) resolve(key entryKey) *resolved {
+	if r := e.claims[key]; r != nil {
+		return r
+	}
+	var r *resolver
+	out := noClaims
+	for _, s := range e.sources {
+		if s.Region != key.region {
+			continue
+		}
+		table := must(s.Model.Links())
+		if table == nil {
+			continue
+		}
+		for _, c := range must(table.Claims(key.window, key.entry)) {
+			if r == nil {
+				r, out = e.newResolver(key), &resolved{map[piece]piece{}, map[piece][]joint{}}
+			}
+			child := piece{s, c.Piece}
+			if j, ok := r.join(c.Claim, child); ok && e.isTree(child) {
+				out.parents[child], out.children[j.parent] = j.parent, append(out.children[j.parent], j)
+			}
+		}
+	}
+	if out != noClaims {
+		e.claims[key] = out
+	}
+	return out
+}
+
+// groupsOf returns a source's groups of a window and entry.
+func (s *source) groupsOf(key entryKey) []int {
+	if s.Region != key.region || !s.holds(key.window) {
+		return nil
+	}
+	if s.entries == nil {
+		s.entries = map[[2]int64][]int{}
+		for g, o := range s.outlines().Groups {
+			at := [2]int64{o.Window, int64(stitch.Entry(s.op(o.Paths[0].Op).Hash))}
+			s.entries[at] = append(s.entries[at], g)
+		}
+	}
+	return s.entries[[2]int64{key.window, int64(key.entry)}]
+}
+
+func (s *source) holds(window int64) bool {
+	for _, w := range s.Model.Summary().Windows {
+		if w.Start.UnixNano() == window*s.length {
+			return true
+		}
+	}
+	return false
+}
+
+func (e *engine) newResolver(key entryKey) *resolver {
+	r := &resolver{map[uint32][]candidate{}, map[*groupView][]uint64{}, map[claimant]choice{}, map[piece]bool{}}
+	for _, s := range e.sources {
+		for _, g := range s.groupsOf(key) {
+			r.add(e.group(s, g))
+		}
+	}
+	return r
+}
+
+// add makes a group's pieces candidates. Those with a link of their own already have a trace.
+func (r *resolver) add(g *groupView) {
+	hashes := make([]uint64, len(g.Shapes))
+	for i, s := range g.Shapes {
+		sum := stitch.Label(g.ops[s.Path].Hash, g.Paths[s.Path].Status, g.Paths[s.Path].Shift)
+		for _, run := range s.Children {
+			sum += hashes[run.Shape] * uint64(run.Count)
+		}
+		hashes[i] = stitch.Mix(sum)
+	}
+	r.hashes[g] = hashes
+	links, number := must(g.source.Model.LinksByPiece()), g.first[0]
+	for b := range g.Blocks {
+		for _, run := range g.Blocks[b].Roots {
+			c, shape := candidate{g, &g.Blocks[b], run.Shape, number, run.Count}, uint32(hashes[run.Shape])
+			r.candidates[shape], number = append(r.candidates[shape], c), number+run.Count
+			own := func(piece uint32, tag stitch.Tag) { r.take(claimant{shape, tag}, choice{&c, piece}) }
+			for _, ends := range [][]stitch.End{links.Fragments, links.Anchors} {
+				for _, end := range within(ends, c.first, number, endPiece) {
+					own(end.Piece, end.Key.Tag())
+				}
+			}
+			for _, claim := range within(links.Claims, c.first, number, claimPiece) {
+				own(claim.Piece, claim.Tag)
+			}
+		}
+	}
+}
+
+func (r *resolver) take(who claimant, c choice) {
+	r.chosen[who], r.taken[piece{c.g.source, c.number}] = c, true
+}
+
+func (r *resolver) join(c stitch.Claim, child piece) (joint, bool) {
+	who := claimant{c.Shape, c.Tag}
+	chosen, ok := r.chosen[who]
+	if !ok {
+		if chosen, ok = r.choose(c); !ok {
+			return joint{}, false
+		}
+		r.take(who, chosen)
+	}
+	node, ok := nodeOf(chosen.g.Group, r.hashes[chosen.g], chosen.shape, c.Node)
+	return joint{piece{chosen.g.source, chosen.number}, node, child}, ok
+}
+
+// choose returns a free piece of the claim's shape, as near as it can to its duration.
+func (r *resolver) choose(claim stitch.Claim) (choice, bool) {
+	candidates := r.candidates[claim.Shape]
+	for _, exact := range []bool{true, false} {
+		for i := range candidates {
+			c := &candidates[i]
+			rank, found := rankOf(&c.block.Cells[0], c.g.Habits[0].Scale, claim.Bucket)
+			at := uint32(uint64(rank) * uint64(c.count) / uint64(c.block.Cells[0].Count+1))
+			for k := uint32(0); k < c.count && found == exact; k++ {
+				// Steps of 0, -1, +1, -2 and so on.
+				number := c.first + (at+c.count+(k+1)/2*(1-k%2*2))%c.count
+				if !r.taken[piece{c.g.source, number}] {
+					return choice{c, number}, true
+				}
+			}
+		}
+	}
+	return choice{}, false
+}
+
+// rankOf returns about how many of a cell's spans are shorter than a fine bucket, and whether any is in it.
+func rankOf(c *group.Cell, scale uint8, fine uint16) (rank uint32, found bool) {
+	bucket := fine >> (hist.FineScale - scale)
+	for _, b := range c.Bins {
+		if b.Bucket >= bucket {
+			return rank + b.Count/2, b.Bucket == bucket
+		}
+		rank += b.Count
+	}
+	return rank, false
+}
+
+// nodeOf converts a place in a shape's preorder by hash, as a claim has it, to one in its own preorder.
+func nodeOf(g *group.Group, hashes []uint64, shape, place uint32) (node uint32, ok bool) {
+	if place >= g.Shapes[shape].Size {
+		return 0, false
+	}
+	type child struct {
+		group.Run
+		offset uint32
+	}
+	var children []child
+	for place > 0 {
+		children = children[:0]
+		offset := uint32(1)
+		for _, run := range g.Shapes[shape].Children {
+			children, offset = append(children, child{run, offset}), offset+run.Count*g.Shapes[run.Shape].Size
+		}
+		slices.SortFunc(children, func(a, b child) int { return cmp.Compare(hashes[a.Shape], hashes[b.Shape]) })
+		place--
+		for _, c := range children {
+			size := g.Shapes[c.Shape].Size
+			if place < c.Count*size {
+				shape, node, place = c.Shape, node+c.offset+place/size*size, place%size
+				break
+			}
+			place -= c.Count * size
+		}
+	}
+	return node, true
+}

@@ -1,0 +1,233 @@
+package regen
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"tracefold/internal/model/group"
+	"tracefold/internal/model/hist"
+	"tracefold/internal/model/stitch"
+	"tracefold/internal/model/tree"
+)
+
+// dealt is the trees of one block.
+type dealt struct {
+	spans []dealtSpan // each tree in preorder
+	tops  []int32     // in the order in which the model numbers them
+}
+
+type dealtSpan struct {
+	offset, duration int64 // offset is from the parent's start
+	path, size       int32
+}
+
+// node is a span while it is being dealt. Its first child follows it, and its next sibling is size further on.
+type node struct {
+	card
+	path, size int32
+	shape      uint32
+	up         int32 // how far back its parent is
+	with       bool  // it is in the same stage as the sibling before it
+}
+
+// card is what a cell deals to one span.
+type card struct {
+	lo     float32 // the least duration of its bucket
+	at     int32   // the card's place in the deck
+	bucket uint16
+	place  tree.Place
+}
+
+// dealer deals blocks, and reuses its memory from one to the next.
+type dealer struct {
+	random
+	g     *group.Group
+	nodes []node
+	deck  []int32 // cell by cell, and by duration within a cell: the span that holds each card
+	hands []hand  // by path
+
+	keys, spare []uint64
+	needs       []float64
+}
+
+// hand is a cell's part of the deck.
+type hand struct {
+	from, to int32
+	width    float32 // a bucket's greatest duration over its least
+	longest  float32
+}
+
+// Repair is a knob for experiments.
+var Repair = 24
+
+// deal gives every span of a block one of its cell's durations, so that all are
+// used exactly once, and children fit their parents as well as it can find.
+func (d *dealer) deal(g *group.Group, b *group.Block, seed uint64) *dealt {
+	d.g, d.random = g, random(stitch.Mix(seed))
+	d.expand(b)
+	for i := len(b.Cells) - 1; i >= 0; i-- {
+		d.dealCell(&b.Cells[i])
+	}
+	for i := range b.Cells {
+		d.repair(b.Cells[i].Path)
+	}
+	out := &dealt{spans: d.layout(), tops: make([]int32, 0, b.Pieces)}
+	next := int32(0)
+	for _, run := range b.Roots {
+		for range run.Count {
+			out.tops, next = append(out.tops, next), next+d.nodes[next].size
+		}
+		slices.SortFunc(out.tops[len(out.tops)-int(run.Count):], func(x, y int32) int {
+			return cmp.Compare(out.spans[x].duration, out.spans[y].duration)
+		})
+	}
+	return out
+}
+
+// expand makes a node for each span, and draws the stages.
+func (d *dealer) expand(b *group.Block) {
+	d.nodes, d.deck = slices.Grow(d.nodes[:0], int(b.Spans)), tree.Resize(d.deck, int(b.Spans))
+	d.hands = tree.Resize(d.hands, len(d.g.Paths))
+	d.expandRuns(b.Roots)
+	at := int32(0)
+	for _, c := range b.Cells {
+		lo, hi := hist.Bounds(c.Bins[len(c.Bins)-1].Bucket, int(d.g.Habits[c.Path].Scale))
+		d.hands[c.Path] = hand{from: at, to: at, width: widths[d.g.Habits[c.Path].Scale], longest: float32(max(lo, hi))}
+		at += int32(c.Count)
+	}
+	for i := range int32(len(d.nodes)) {
+		h := &d.hands[d.nodes[i].path]
+		d.deck[h.to] = i
+		h.to++
+		previous := int32(-1)
+		for c, end := i+1, i+d.nodes[i].size; c < end; c += d.nodes[c].size {
+			n := &d.nodes[c]
+			n.up, n.with, previous = c-i, d.joins(n.path, previous), n.path
+		}
+	}
+}
+
+var widths = func() (w [hist.FineScale + 1]float32) {
+	for scale := range w {
+		w[scale] = float32(1 + hist.Width(scale))
+	}
+	return w
+}()
+
+func (d *dealer) expandRuns(runs []group.Run) {
+	for _, run := range runs {
+		s, from := &d.g.Shapes[run.Shape], len(d.nodes)
+		d.nodes = append(d.nodes, node{path: s.Path, size: int32(s.Size), shape: run.Shape})
+		d.expandRuns(s.Children)
+		for range run.Count - 1 {
+			d.nodes = append(d.nodes, d.nodes[from:from+int(s.Size)]...)
+		}
+	}
+}
+
+// joins draws whether a span shares the stage of the sibling before it.
+func (d *dealer) joins(path, after int32) bool {
+	junctions := d.g.Habits[path].With
+	if len(junctions) == 0 {
+		return false
+	}
+	i, ok := slices.BinarySearchFunc(junctions, after, func(j group.Junction, after int32) int { return cmp.Compare(j.After, after) })
+	return ok && d.below(group.Certain) < int(junctions[i].Chance)
+}
+
+// dealCell deals a cell whose children are dealt. The longer a span's children take, the longer its card.
+func (d *dealer) dealCell(c *group.Cell) {
+	h, path, habit := &d.hands[c.Path], &d.g.Paths[c.Path], &d.g.Habits[c.Path]
+	holders := d.deck[h.from:h.to]
+	if path.First == path.End {
+		shuffle(&d.random, holders)
+	} else if len(holders) > 1 {
+		d.keys = d.keys[:0]
+		for _, i := range holders {
+			proposal := (d.proposal(i, h.longest) + 1) * (1 + 0.01*float32(d.unit()))
+			d.keys = append(d.keys, uint64(math.Float32bits(proposal))<<32|uint64(i))
+		}
+		for at, key := range d.sortKeys() {
+			holders[at] = int32(key)
+		}
+	}
+	at := h.from
+	for _, bin := range c.Bins {
+		lo, _ := hist.Bounds(bin.Bucket, int(habit.Scale))
+		for end := at + int32(bin.Count); at < end; at++ {
+			d.nodes[d.deck[at]].card = card{lo: float32(lo), at: at, bucket: bin.Bucket}
+		}
+	}
+	if c.Places[tree.Inside] < c.Count {
+		d.dealPlaces(c, holders)
+	}
+}
+
+// dealPlaces says which spans lie outside their parents. A small overhang comes
+// from clocks, and any span may have it. A large one goes to the longest.
+func (d *dealer) dealPlaces(c *group.Cell, holders []int32) {
+	left := c.Places
+	if overhang := distance(d.g.Habits[c.Path].Distance[tree.Late]); overhang > 0.25*float64(d.nodes[holders[len(holders)/2]].lo) {
+		for _, i := range holders[len(holders)-int(left[tree.Late]):] {
+			d.nodes[i].place = tree.Late
+		}
+		holders, left[tree.Late] = holders[:len(holders)-int(left[tree.Late])], 0
+	}
+	for n, i := range holders {
+		place, draw := tree.Inside, uint32(d.below(len(holders)-n))
+		for ; draw >= left[place]; place++ {
+			draw -= left[place]
+		}
+		d.nodes[i].place = place
+		left[place]--
+	}
+}
+
+// distance is the nanoseconds that a Habit's Distance stands for.
+func distance(bits uint8) float64 { return float64(uint64(1)<<bits) * 0.7 }
+
+// proposal is how long a span's children take, leaving out those that it cannot have waited for.
+func (d *dealer) proposal(i int32, longest float32) (extent float32) {
+	var frontier, start float32
+	for c, end := i+1, i+d.nodes[i].size; c < end; c += d.nodes[c].size {
+		n := &d.nodes[c]
+		if n.with {
+			start += float32(group.Shares[d.g.Habits[n.path].Offset]) * max(frontier-start, 0)
+		} else {
+			start = frontier
+		}
+		if n.place == tree.Inside {
+			frontier = max(frontier, start+n.lo)
+		} else if n.lo <= longest {
+			extent = max(extent, start+n.lo)
+		}
+	}
+	return max(extent, frontier)
+}
+
+// sortKeys sorts d.keys by their top 22 bits at least.
+func (d *dealer) sortKeys() []uint64 {
+	if len(d.keys) < 300 {
+		slices.Sort(d.keys)
+		return d.keys
+	}
+	d.spare = tree.Resize(d.spare, len(d.keys))
+	const digit = 11
+	for _, shift := range []int{63 - 2*digit, 63 - digit} {
+		var starts [1<<digit + 1]int32
+		for _, key := range d.keys {
+			starts[key>>shift&(1<<digit-1)+1]++
+		}
+		for i := 1; i < len(starts); i++ {
+			starts[i] += starts[i-1]
+		}
+		for _, key := range d.keys {
+			at := &starts[key>>shift&(1<<digit-1)]
+			d.spare[*at] = key
+			*at++
+		}
+		d.keys, d.spare = d.spare, d.keys
+	}
+	return d.keys
+}

@@ -1,0 +1,260 @@
+package regen
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/model"
+	"tracefold/internal/model/attrs"
+	"tracefold/internal/model/group"
+	"tracefold/internal/model/stitch"
+	"tracefold/internal/span"
+)
+
+// engine is the state of one call.
+type engine struct {
+	ctx     context.Context
+	sources []*source
+	dealer  dealer
+	attrs   *attrs.Dealer
+
+	// Whole trees are mostly read in order, and fragments at random.
+	groups [2]*cache[groupKey, []*groupView]
+	blocks [2]*cache[blockKey, *dealt]
+	last   *groupView
+
+	claims map[entryKey]*resolved
+	assembly
+}
+
+// source is a Source with what has been worked out about it.
+type source struct {
+	Source
+	id     uint32
+	seed   uint64
+	home   time.Time // its busiest window
+	length int64     // of a window
+	near   []*source // those that its pieces may join
+	chunks []int32   // by group: the first group of its chunk plus one, once known
+	ops    map[uint32]*opView
+	flat   *flatForest
+	// The groups of each window and stitch.Entry, once a claim needs them.
+	entries map[[2]int64][]int
+}
+
+// piece is a tree or fragment of a source.
+type piece struct {
+	source *source
+	number uint32
+}
+
+// flatPiece marks the number of a tree that is dealt from flat rows.
+const flatPiece = 1 << 31
+
+// opView is what each span of an operation needs.
+type opView struct {
+	*span.Op
+	service *model.Service
+	number  int32 // within the service
+}
+
+type groupKey struct {
+	source *source
+	group  int
+}
+
+type blockKey struct {
+	groupKey
+	block int
+}
+
+// groupView is a decoded group.
+type groupView struct {
+	*group.Group
+	groupKey
+	first   []uint32 // the number of each block's first piece, and of the piece after the last
+	ops     []*opView
+	windows []int64
+	claims  *resolved
+}
+
+// The spans and bins that the caches hold, for whole trees and for fragments.
+var cacheLimits = [2]int{2 << 20, 12 << 20}
+
+// How far apart in time two models may be and still have their pieces joined.
+const (
+	reachInRegion     = 15 * time.Minute
+	reachAcrossRegion = 5 * time.Minute
+)
+
+func newEngine(ctx context.Context, sources []Source, seed uint64, exact bool) *engine {
+	e := &engine{ctx: ctx, attrs: attrs.NewDealer(exact), claims: map[entryKey]*resolved{}}
+	for i, limit := range cacheLimits {
+		e.groups[i], e.blocks[i] = newCache[groupKey, []*groupView](limit), newCache[blockKey, *dealt](limit)
+	}
+	for _, src := range sources {
+		summary := src.Model.Summary()
+		if len(summary.Windows) == 0 {
+			continue
+		}
+		s := &source{Source: src, seed: xxh3.HashStringSeed(src.Region, src.Model.ID()+stitch.Mix(seed)), ops: map[uint32]*opView{}, length: int64(summary.Window)}
+		s.id, s.home = uint32(s.seed), slices.MaxFunc(summary.Windows, func(a, b model.WindowSummary) int { return cmp.Compare(a.Spans, b.Spans) }).Start
+		e.sources = append(e.sources, s)
+	}
+	slices.SortFunc(e.sources, compareSources)
+	return e
+}
+
+func compareSources(a, b *source) int {
+	return cmp.Or(a.home.Compare(b.home), cmp.Compare(a.Region, b.Region), cmp.Compare(a.Model.ID(), b.Model.ID()))
+}
+
+// near returns the sources whose pieces may join those of s, itself included.
+func (e *engine) near(s *source) []*source {
+	if s.near == nil {
+		for _, other := range e.sources {
+			apart := other.home.Sub(s.home).Abs() - time.Duration(max(s.length, other.length))
+			if apart <= reachAcrossRegion || apart <= reachInRegion && other.Region == s.Region {
+				s.near = append(s.near, other)
+			}
+		}
+	}
+	return s.near
+}
+
+func (s *source) outlines() *model.Outlines { return must(s.Model.Outlines()) }
+
+func (s *source) op(number uint32) *opView {
+	v := s.ops[number]
+	if v == nil {
+		op, service, err := s.Model.Op(number)
+		check(err)
+		v = &opView{op, service, int32(number - service.FirstOp)}
+		s.ops[number] = v
+	}
+	return v
+}
+
+// has reports whether a source has a piece of that number.
+func (e *engine) has(p piece) bool {
+	if p.number >= flatPiece {
+		return uint64(p.number-flatPiece) < p.source.flatForest().trees()
+	}
+	return p.source.outlines().GroupOf(p.number) >= 0
+}
+
+func (e *engine) group(s *source, g int) *groupView {
+	if e.last != nil && e.last.groupKey == (groupKey{s, g}) {
+		return e.last
+	}
+	outlines := s.outlines()
+	if s.chunks == nil {
+		s.chunks = make([]int32, len(outlines.Groups))
+	}
+	groups, first := e.groups[bit(outlines.Groups[g].Fragment)], int(s.chunks[g]-1)
+	views, ok := groups.get(groupKey{s, first})
+	if !ok {
+		check(e.ctx.Err())
+		var decoded []*group.Group
+		var err error
+		first, decoded, err = s.Model.Chunk(g)
+		check(err)
+		weight := 0
+		for i, one := range decoded {
+			v := &groupView{Group: one, groupKey: groupKey{s, first + i}, first: []uint32{outlines.FirstPiece[first+i]}}
+			for b, block := range one.Blocks {
+				v.first, weight = append(v.first, v.first[b]+block.Pieces), weight+4*len(block.Cells)
+			}
+			views, s.chunks[first+i] = append(views, v), int32(first+1)
+		}
+		groups.add(groupKey{s, first}, views, weight)
+	}
+	e.last = views[g-first]
+	if e.last.ops == nil {
+		e.last.windows = e.last.Windows(nil)
+		for _, p := range e.last.Paths {
+			e.last.ops = append(e.last.ops, s.op(p.Op))
+		}
+	}
+	return e.last
+}
+
+// tree returns the group and the dealt spans of a piece.
+func (e *engine) tree(p piece) (*groupView, []dealtSpan) {
+	g := e.last
+	if g == nil || g.source != p.source || p.number < g.first[0] || p.number >= g.first[len(g.Blocks)] {
+		g = e.group(p.source, p.source.outlines().GroupOf(p.number))
+	}
+	b := sort.Search(len(g.Blocks), func(b int) bool { return g.first[b+1] > p.number })
+	key, blocks := blockKey{g.groupKey, b}, e.blocks[bit(g.Fragment)]
+	d, ok := blocks.get(key)
+	if !ok {
+		check(e.ctx.Err())
+		d = e.dealer.deal(g.Group, &g.Blocks[b], p.source.seed+uint64(g.first[b]))
+		blocks.add(key, d, len(d.spans)+8)
+	}
+	top := d.tops[p.number-g.first[b]]
+	return g, d.spans[top : top+d.spans[top].size]
+}
+
+// cache keeps the values that were used last, up to a total weight.
+type cache[K comparable, V any] struct {
+	lru           *simplelru.LRU[K, weighted[V]]
+	weight, limit int
+}
+
+type weighted[V any] struct {
+	value  V
+	weight int
+}
+
+func newCache[K comparable, V any](limit int) *cache[K, V] {
+	return &cache[K, V]{lru: must(simplelru.NewLRU[K, weighted[V]](math.MaxInt, nil)), limit: limit}
+}
+
+func (c *cache[K, V]) get(key K) (V, bool) {
+	w, ok := c.lru.Get(key)
+	return w.value, ok
+}
+
+func (c *cache[K, V]) add(key K, value V, weight int) {
+	c.lru.Add(key, weighted[V]{value, weight})
+	for c.weight += weight; c.weight > c.limit && c.lru.Len() > 1; {
+		_, old, _ := c.lru.RemoveOldest()
+		c.weight -= old.weight
+	}
+}
+
+func bit(set bool) int {
+	if set {
+		return 1
+	}
+	return 0
+}
+
+// random is a small generator whose sequence never changes.
+type random uint64
+
+func (r *random) next() uint64 {
+	*r++
+	return stitch.Mix(uint64(*r))
+}
+
+// unit returns a number in [0, 1).
+func (r *random) unit() float64 { return float64(r.next()>>11) / (1 << 53) }
+
+func (r *random) below(n int) int { return int(r.next() >> 32 * uint64(n) >> 32) }
+
+func shuffle[T any](r *random, s []T) {
+	for i := len(s) - 1; i > 0; i-- {
+		j := r.below(i + 1)
+		s[i], s[j] = s[j], s[i]
+	}
+}

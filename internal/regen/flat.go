@@ -1,0 +1,174 @@
+package regen
+
+import (
+	"cmp"
+	"maps"
+	"math/bits"
+	"slices"
+	"sort"
+
+	"tracefold/internal/model/flat"
+	"tracefold/internal/model/hist"
+	"tracefold/internal/model/stitch"
+	"tracefold/internal/span"
+)
+
+// flatForest deals trees from flat rows by arithmetic alone. A row's spans are
+// ranked by duration. Each call is shared evenly among the parent row's spans,
+// and each caller's spans are spread evenly through the child row's ranks, so
+// slow parents get slow children. A call that closes a cycle is left out, and
+// its children become fragments.
+type flatForest struct {
+	rows  []flatRow
+	order []uint32 // children before their parents
+	tops  []flatTop
+}
+
+type flatRow struct {
+	*flat.Row
+	below   []uint64 // by bucket: the spans in it and in those before
+	inputs  []uint64 // for roots, fragments and each caller: the spans before its own; then all
+	outputs []flatCall
+}
+
+type flatCall struct {
+	child, input uint32
+}
+
+// flatTop is the roots or the fragments of one row.
+type flatTop struct {
+	flatCall
+	end uint64 // the number of the tree after its last
+}
+
+func (s *source) flatForest() *flatForest {
+	if s.flat == nil {
+		s.flat = newFlatForest(must(s.Model.Flat()))
+	}
+	return s.flat
+}
+
+func newFlatForest(t *flat.Table) *flatForest {
+	f := &flatForest{rows: make([]flatRow, len(t.Rows))}
+	calls := slices.SortedFunc(maps.Keys(t.Calls), func(a, b flat.Call) int {
+		return cmp.Or(cmp.Compare(a.Parent, b.Parent), cmp.Compare(a.Child, b.Child))
+	})
+	finished := f.sort(t, calls)
+	fragments := make([]uint64, len(t.Rows))
+	for _, c := range calls {
+		if finished[c.Child] >= finished[c.Parent] {
+			fragments[c.Child] += t.Calls[c]
+		}
+	}
+	for i := range f.rows {
+		row, total := &f.rows[i], uint64(0)
+		row.Row = &t.Rows[i]
+		for _, b := range row.Durations {
+			total += b.Count
+			row.below = append(row.below, total)
+		}
+		row.inputs = []uint64{0, row.Roots, row.Roots + row.Fragments + fragments[i]}
+		for input := range uint32(2) {
+			if n := row.count(input); n > 0 {
+				f.tops = append(f.tops, flatTop{flatCall{uint32(i), input}, f.trees() + n})
+			}
+		}
+	}
+	for _, c := range calls {
+		if parent, child := &f.rows[c.Parent], &f.rows[c.Child]; finished[c.Child] < finished[c.Parent] {
+			parent.outputs = append(parent.outputs, flatCall{c.Child, uint32(len(child.inputs) - 1)})
+			child.inputs = append(child.inputs, child.inputs[len(child.inputs)-1]+t.Calls[c])
+		}
+	}
+	return f
+}
+
+// sort walks depth first from the rows with roots, then from the rest. It returns each row's place in f.order.
+func (f *flatForest) sort(t *flat.Table, calls []flat.Call) []int {
+	finished, seen := make([]int, len(t.Rows)), make([]bool, len(t.Rows))
+	var visit func(row uint32)
+	visit = func(row uint32) {
+		if seen[row] {
+			return
+		}
+		seen[row] = true
+		for i := sort.Search(len(calls), func(i int) bool { return calls[i].Parent >= row }); i < len(calls) && calls[i].Parent == row; i++ {
+			visit(calls[i].Child)
+		}
+		finished[row], f.order = len(f.order), append(f.order, row)
+	}
+	for _, rootsOnly := range []bool{true, false} {
+		for i, row := range t.Rows {
+			if row.Roots > 0 || !rootsOnly {
+				visit(uint32(i))
+			}
+		}
+	}
+	return finished
+}
+
+func (r *flatRow) count(input uint32) uint64 { return r.inputs[input+1] - r.inputs[input] }
+
+// rank returns the rank in the row of one input's j-th span. It interleaves the
+// two halves of the inputs evenly, and each half in the same way.
+func (r *flatRow) rank(input uint32, j uint64) uint64 {
+	n := uint32(len(r.inputs) - 1)
+	for size := uint32(1); size < n; size *= 2 {
+		from := input &^ (2*size - 1)
+		middle, to := min(from+size, n), min(from+2*size, n)
+		left, right := r.inputs[middle]-r.inputs[from], r.inputs[to]-r.inputs[middle]
+		// The k-th of a half lies at (2k+1) / its count, and the left wins ties.
+		if input < middle {
+			j += (((2*j+1)*right + left - 1) / left) / 2
+		} else {
+			j += ((2*j+1)*left/right + 1) / 2
+		}
+	}
+	return j
+}
+
+func (f *flatForest) trees() uint64 {
+	if len(f.tops) == 0 {
+		return 0
+	}
+	return f.tops[len(f.tops)-1].end
+}
+
+// deal adds a tree's spans to the engine's trace, and reports whether it is a fragment.
+func (f *flatForest) deal(e *engine, p piece) bool {
+	number := uint64(p.number - flatPiece)
+	top := f.tops[sort.Search(len(f.tops), func(i int) bool { return f.tops[i].end > number })]
+	row := &f.rows[top.child]
+	f.add(e, p, row, row.rank(top.input, number+row.count(top.input)-top.end), -1)
+	// Children run one after another, and overlap as far as they must to fit.
+	spans := e.trace.Spans
+	for i := range int32(len(spans)) {
+		var total, before float64
+		for c := i + 1; c < i+e.facts[i].size; c += e.facts[c].size {
+			total += float64(spans[c].Duration())
+		}
+		for c := i + 1; c < i+e.facts[i].size; c += e.facts[c].size {
+			duration := spans[c].Duration()
+			share := (before + 1) / (total - float64(duration) + 2)
+			spans[c].Start = spans[i].Start + toInt(share*float64(max(spans[i].Duration()-duration, 0)))
+			spans[c].End, before = spans[c].Start+duration, before+float64(duration)
+		}
+	}
+	return top.input == 1
+}
+
+func (f *flatForest) add(e *engine, p piece, row *flatRow, rank uint64, parent int32) {
+	at, count := int32(len(e.facts)), row.below[len(row.below)-1]
+	bucket, _ := slices.BinarySearch(row.below, rank+1)
+	e.addSpan(p.source, fact{op: p.source.op(row.Op), from: row.Window, parent: parent},
+		span.Span{ID: e.seed + uint64(at), End: hist.Value(row.Durations[bucket].Index, row.Scale), Status: row.Status})
+	for _, out := range row.outputs {
+		child := &f.rows[out.child]
+		calls := child.count(out.input)
+		phase, _ := bits.Mul64(stitch.Mix(uint64(out.child)), count)
+		for j := (rank*calls + phase) / count; j < ((rank+1)*calls+phase)/count && len(e.facts) < maxTraceSpans; j++ {
+			f.add(e, p, child, child.rank(out.input, j), at)
+		}
+	}
+	e.facts[at].size = int32(len(e.facts)) - at
+}

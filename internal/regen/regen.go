@@ -1,0 +1,147 @@
+// Package regen deals traces out of models.
+//
+// A block of trees is dealt at once (deal.go, repair.go, layout.go). Pieces are
+// then joined across models (join.go), placed in their windows and given
+// attributes (assemble.go). search.go decides which blocks a query needs.
+package regen
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/model"
+	"tracefold/internal/span"
+)
+
+// Source is one model of one region. To join cut trees, pass every region's
+// models that hold spans of the range, and those just before and after.
+type Source struct {
+	Region string
+	Model  *model.Model
+}
+
+// Query selects the traces that have a span which passes every filter. A zero field does not filter.
+type Query struct {
+	From, To                 time.Time // the span's end is in [From, To)
+	Region                   string
+	Service, Operation       string
+	MinDuration, MaxDuration time.Duration
+	Errors                   bool              // the span failed
+	Match                    func(*Trace) bool // a last filter, such as on attributes
+	// Clip leaves out the spans that fail From, To or Region, so that adjoining queries give each span once.
+	Clip  bool
+	Limit int    // the most traces; they are then spread over entry operations and durations
+	Seed  uint64 // the same sources and seed give the same traces
+}
+
+// Span is a regenerated span.
+type Span struct {
+	span.Span
+	Region    string
+	Coarsened bool // its service is flagged
+}
+
+// Trace is a regenerated tree. A parent comes before its children.
+type Trace struct {
+	ID    span.TraceID
+	Spans []Span
+	// Fragment means that the top span had a parent which no source holds. Its Parent is then not 0.
+	Fragment bool
+}
+
+// Clone returns a copy that shares no slice with t.
+func (t *Trace) Clone() *Trace {
+	c := &Trace{t.ID, slices.Clone(t.Spans), t.Fragment}
+	for i := range c.Spans {
+		c.Spans[i].Attrs = slices.Clone(c.Spans[i].Attrs)
+	}
+	return c
+}
+
+// ErrNotFound means that no source regenerates a trace with that id.
+var ErrNotFound = errors.New("no such regenerated trace")
+
+// Traces calls fn with each trace that q selects, and stops at its first error.
+// The trace and its slices are reused after fn returns: Clone keeps one.
+func Traces(ctx context.Context, sources []Source, q Query, fn func(*Trace) error) (err error) {
+	defer catch(&err)
+	s := newSearch(newEngine(ctx, sources, q.Seed, q.Limit == 0), q, fn)
+	if q.Limit == 0 {
+		s.all()
+	} else {
+		s.sample()
+	}
+	return nil
+}
+
+// Lookup regenerates the trace that Traces gave that id under that seed.
+func Lookup(ctx context.Context, sources []Source, id span.TraceID, seed uint64) (t *Trace, err error) {
+	defer catch(&err)
+	if _, ok := Locate(id); !ok {
+		return nil, ErrNotFound
+	}
+	e := newEngine(ctx, sources, seed, false)
+	for _, s := range e.sources {
+		if s.id != binary.BigEndian.Uint32(id[7:]) {
+			continue
+		}
+		number := (binary.BigEndian.Uint32(id[11:]) - s.id) * unscatter
+		if top := (piece{s, number}); e.has(top) && e.assemble(top).ID == id {
+			e.dealAttributes()
+			return e.trace.Clone(), nil
+		}
+	}
+	return nil, ErrNotFound
+}
+
+// A trace id is a mark, the start of the top span's window in milliseconds (6
+// bytes), the source (4), the scattered number of the top piece (4) and a check.
+const (
+	idMark    = 0xf0
+	scatter   = 0x9e3779b1
+	unscatter = 0x0e8b2f51 // the product of the two is 1 in 32 bits
+)
+
+func traceID(top piece, window time.Time) (id span.TraceID) {
+	binary.BigEndian.PutUint64(id[:], uint64(window.UnixMilli())<<8)
+	binary.BigEndian.PutUint32(id[7:], top.source.id)
+	binary.BigEndian.PutUint32(id[11:], top.number*scatter+top.source.id)
+	id[0] = idMark
+	id[15] = byte(xxh3.Hash(id[:15]))
+	return id
+}
+
+// Locate returns the start of the window of a regenerated trace's top span, and false for any other id.
+func Locate(id span.TraceID) (time.Time, bool) {
+	return time.UnixMilli(int64(binary.BigEndian.Uint64(id[:])<<8) >> 16).UTC(), id[0] == idMark && id[15] == byte(xxh3.Hash(id[:15]))
+}
+
+// abort carries an error from deep in a walk up to Traces or Lookup, as
+// encoding/json does: nearly every step can read a model, and any failure ends the call.
+type abort struct{ err error }
+
+func check(err error) {
+	if err != nil {
+		panic(abort{err})
+	}
+}
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func catch(err *error) {
+	switch r := recover().(type) {
+	case nil:
+	case abort:
+		*err = r.err
+	default:
+		panic(r)
+	}
+}

@@ -1,0 +1,320 @@
+package regen
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"tracefold/internal/model/group"
+	"tracefold/internal/model/hist"
+	"tracefold/internal/span"
+)
+
+// search finds the traces of one query.
+type search struct {
+	*engine
+	Query
+	fn          func(*Trace) error
+	from, to    int64
+	least, most int64 // duration
+	seen        map[piece]bool
+	found       int
+}
+
+func newSearch(e *engine, q Query, fn func(*Trace) error) *search {
+	s := &search{engine: e, Query: q, fn: fn, from: math.MinInt64, to: math.MaxInt64, seen: map[piece]bool{},
+		least: int64(q.MinDuration), most: int64(cmp.Or(q.MaxDuration, math.MaxInt64))}
+	if !q.From.IsZero() {
+		s.from = q.From.UnixNano()
+	}
+	if !q.To.IsZero() {
+		s.to = q.To.UnixNano()
+	}
+	return s
+}
+
+// scope is a query's filters as they apply to one source.
+type scope struct {
+	*search
+	src            *source
+	spans          uint64 // in the query's windows
+	firstOp, endOp uint32
+	windows        []int64
+}
+
+// scopes returns the sources that may have a span that the query wants.
+func (s *search) scopes() (scopes []*scope) {
+	for _, src := range s.sources {
+		sc := &scope{search: s, src: src, endOp: math.MaxUint32}
+		for _, w := range src.Model.Summary().Windows {
+			if sc.inRange(w.Start.UnixNano() / src.length) {
+				sc.spans += w.Spans
+			}
+		}
+		if sc.spans > 0 && (s.Region == "" || s.Region == src.Region) {
+			scopes = append(scopes, sc)
+		}
+	}
+	return scopes
+}
+
+// open finds the query's service in the source, and reports whether it is there.
+func (sc *scope) open() bool {
+	if sc.Service == "" {
+		return true
+	}
+	service := must(sc.src.Model.Service(sc.Service))
+	if service != nil {
+		sc.firstOp, sc.endOp = service.FirstOp, service.EndOp
+	}
+	return service != nil
+}
+
+func (sc *scope) inRange(window int64) bool {
+	return window*sc.src.length < sc.to && (window+1)*sc.src.length > sc.from
+}
+
+func (sc *scope) wantsOp(op uint32, status span.Status, window int64) bool {
+	return op >= sc.firstOp && op < sc.endOp && (!sc.Errors || status == span.StatusError) && sc.inRange(window) &&
+		(sc.Operation == "" || sc.src.op(op).Name == sc.Operation)
+}
+
+func (sc *scope) wantsBucket(bucket uint16, scale int) bool {
+	lo, hi := hist.Bounds(bucket, scale)
+	return hi >= sc.least && lo <= sc.most
+}
+
+func (sc *scope) wantsGroup(o *group.Outline) bool {
+	sc.windows = o.Windows(sc.windows)
+	for i, p := range o.Paths {
+		if sc.wantsOp(p.Op, p.Status, sc.windows[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+func (sc *scope) wantsBlock(g *groupView, b int) bool {
+	return slices.ContainsFunc(g.Blocks[b].Cells, func(c group.Cell) bool {
+		return sc.wantsOp(g.Paths[c.Path].Op, g.Paths[c.Path].Status, g.windows[c.Path]) &&
+			slices.ContainsFunc(c.Bins, func(bin group.Bin) bool { return sc.wantsBucket(bin.Bucket, int(g.Habits[c.Path].Scale)) })
+	})
+}
+
+// stretch is pieces of one source, from one number up to another.
+type stretch struct {
+	source   *source
+	from, to uint32
+}
+
+// blocks returns the blocks of a group that may have a span that the query wants.
+func (sc *scope) blocks(group int) (blocks []stretch) {
+	g := sc.group(sc.src, group)
+	for b := range g.Blocks {
+		if sc.wantsBlock(g, b) {
+			blocks = append(blocks, stretch{sc.src, g.first[b], g.first[b+1]})
+		}
+	}
+	return blocks
+}
+
+// flatTops returns the flat trees that may have a span that the query wants.
+func (sc *scope) flatTops() (tops []stretch) {
+	f := sc.src.flatForest()
+	wanted := make([]bool, len(f.rows))
+	for _, i := range f.order {
+		row := &f.rows[i]
+		wanted[i] = slices.ContainsFunc(row.outputs, func(c flatCall) bool { return wanted[c.child] }) ||
+			sc.wantsOp(row.Op, row.Status, row.Window) &&
+				slices.ContainsFunc(row.Durations, func(b hist.Bucket) bool { return sc.wantsBucket(b.Index, row.Scale) })
+	}
+	for _, top := range f.tops {
+		if wanted[top.child] && top.end < flatPiece {
+			tops = append(tops, stretch{sc.src, flatPiece + uint32(top.end-f.rows[top.child].count(top.input)), flatPiece + uint32(top.end)})
+		}
+	}
+	return tops
+}
+
+// all emits every trace. It first finds the tops above the wanted fragments, so
+// that it can then deal each block of whole trees once, in order.
+func (s *search) all() {
+	scopes := slices.DeleteFunc(s.scopes(), func(sc *scope) bool { return !sc.open() })
+	above := map[*source][]uint32{}
+	for _, sc := range scopes {
+		outlines := sc.src.outlines()
+		for g, o := range outlines.Groups {
+			if !o.Fragment || !sc.wantsGroup(o) {
+				continue
+			}
+			check(s.ctx.Err())
+			for number := outlines.FirstPiece[g]; number < outlines.FirstPiece[g+1]; number++ {
+				top := s.top(piece{sc.src, number})
+				above[top.source] = append(above[top.source], top.number)
+			}
+		}
+	}
+	for _, src := range s.sources {
+		slices.Sort(above[src])
+		tops := slices.Compact(above[src])
+		if i := slices.IndexFunc(scopes, func(sc *scope) bool { return sc.src == src }); i >= 0 {
+			tops = scopes[i].emitAll(tops)
+		}
+		for _, number := range tops {
+			s.emit(piece{src, number})
+		}
+	}
+}
+
+// emitAll emits the source's wanted blocks of whole trees, with the tops that lie among them. It returns the other tops.
+func (sc *scope) emitAll(tops []uint32) []uint32 {
+	emit := func(stretches []stretch) {
+		for _, st := range stretches {
+			for ; len(tops) > 0 && tops[0] < st.to; tops = tops[1:] {
+				if tops[0] < st.from {
+					sc.emit(piece{sc.src, tops[0]})
+				}
+			}
+			for number := st.from; number < st.to; number++ {
+				sc.emit(piece{sc.src, number})
+			}
+		}
+	}
+	for g, o := range sc.src.outlines().Groups {
+		if !o.Fragment && sc.wantsGroup(o) {
+			emit(sc.blocks(g))
+		}
+	}
+	emit(sc.flatTops())
+	return tops
+}
+
+// sample emits up to Limit traces. It takes a few from each of several groups,
+// since each costs the dealing of a block. If that is not enough, it goes through everything.
+func (s *search) sample() {
+	r, scopes := random(s.Seed), s.scopes()
+	drawOrder(&r, scopes, func(sc *scope) float64 { return float64(sc.spans) })
+	var total uint64
+	for _, sc := range scopes {
+		total += sc.spans
+	}
+	for _, sc := range scopes {
+		if share := max(float64(sc.spans)/float64(total), 0.25); s.found < s.Limit && sc.open() {
+			sc.sample(&r, min(s.found+int(math.Ceil(share*float64(s.Limit))), s.Limit), (s.Limit+9)/10)
+		}
+	}
+	for _, sc := range scopes {
+		if s.found < s.Limit && sc.open() {
+			sc.sample(&r, s.Limit, math.MaxInt)
+		}
+	}
+}
+
+// sample emits traces until goal are found, at most each from one group.
+func (sc *scope) sample(r *random, goal, each int) {
+	// A choice is a group, or a stretch of flat trees.
+	type choice struct {
+		stretch
+		group int
+	}
+	var choices []choice
+	outlines := sc.src.outlines()
+	for g, o := range outlines.Groups {
+		if sc.wantsGroup(o) {
+			choices = append(choices, choice{stretch{sc.src, outlines.FirstPiece[g], outlines.FirstPiece[g+1]}, g})
+		}
+	}
+	for _, st := range sc.flatTops() {
+		choices = append(choices, choice{st, -1})
+	}
+	drawOrder(r, choices, func(c choice) float64 { return c.weight() })
+	for _, c := range choices {
+		if sc.found >= goal {
+			return
+		}
+		stretches, enough := []stretch{c.stretch}, sc.found+min(each, goal-sc.found)
+		if c.group >= 0 {
+			stretches = sc.blocks(c.group)
+			drawOrder(r, stretches, stretch.weight)
+		}
+		for _, st := range stretches {
+			sc.emitSome(r, st, enough)
+		}
+	}
+}
+
+// weight favours busy entries, but not so much that they are all that a search shows.
+func (st stretch) weight() float64 { return math.Sqrt(float64(st.to - st.from)) }
+
+// emitSome goes through a stretch in a scattered order, until enough traces are found.
+func (s *search) emitSome(r *random, st stretch, enough int) {
+	const stride = 1<<31 - 1 // a prime
+	n := uint64(st.to - st.from)
+	for k, start := uint64(0), r.next()%n; k < n && s.found < enough; k++ {
+		p := piece{st.source, st.from + uint32((start+k*stride)%n)}
+		if !s.mayPass(p) {
+			continue
+		}
+		if top := s.top(p); !s.seen[top] && s.emit(top) {
+			s.seen[top] = true
+		}
+	}
+}
+
+// mayPass reports whether a piece has a span that passes the filters that do not depend on its trace.
+func (s *search) mayPass(p piece) bool {
+	if p.number >= flatPiece {
+		return true
+	}
+	g, spans := s.tree(p)
+	return slices.ContainsFunc(spans, func(d dealtSpan) bool { return s.passes(g.ops[d.path].Op, g.Paths[d.path].Status, d.duration) })
+}
+
+// drawOrder shuffles items so that the heavier tend to come first.
+func drawOrder[T any](r *random, items []T, weight func(T) float64) {
+	type draw struct {
+		item T
+		key  float64
+	}
+	drawn := make([]draw, len(items))
+	for i, item := range items {
+		drawn[i].item, drawn[i].key = item, -math.Log(1-r.unit())/weight(item)
+	}
+	slices.SortFunc(drawn, func(a, b draw) int { return cmp.Compare(a.key, b.key) })
+	for i := range drawn {
+		items[i] = drawn[i].item
+	}
+}
+
+func (s *search) passes(op *span.Op, status span.Status, duration int64) bool {
+	return (s.Service == "" || op.Service == s.Service) && (s.Operation == "" || op.Name == s.Operation) &&
+		(!s.Errors || status == span.StatusError) && duration >= s.least && duration <= s.most
+}
+
+func (s *search) shows(sp *Span) bool {
+	return sp.End >= s.from && sp.End < s.to && (s.Region == "" || sp.Region == s.Region)
+}
+
+// emit passes on the trace under a top, if the query selects it.
+func (s *search) emit(top piece) bool {
+	if top.number%1024 == 0 {
+		check(s.ctx.Err())
+	}
+	t, wanted := s.assemble(top), false
+	for i := 0; i < len(t.Spans) && !wanted; i++ {
+		sp := &t.Spans[i]
+		wanted = s.shows(sp) && s.passes(sp.Op, sp.Status, sp.Duration())
+	}
+	if !wanted {
+		return false
+	}
+	if s.dealAttributes(); s.Match != nil && !s.Match(t) {
+		return false
+	}
+	if s.Clip {
+		t.Spans = slices.DeleteFunc(t.Spans, func(sp Span) bool { return !s.shows(&sp) })
+	}
+	s.found++
+	check(s.fn(t))
+	return true
+}
