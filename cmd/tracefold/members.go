@@ -14,7 +14,7 @@ import (
 func init() {
 	register("Operate", "drain", "Move work and copies off a node, so that it can be stopped for good.", &drainCmd{})
 	register("Operate", "forget", "Declare that a node which is away is gone with its disk.", &forgetCmd{})
-	register("Operate", "declare-lost", "Stop waiting for data on nodes that are away. Its windows stay incomplete.", &declareLostCmd{})
+	register("Operate", "declare-lost", "Forget all of a region's nodes that are away, and stop waiting for their data.", &declareLostCmd{})
 }
 
 type remoteFlags struct {
@@ -65,8 +65,10 @@ func (c *declareLostCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		ids, err := leader.DeclareLost(ctx, r.Peer, addr)
-		fmt.Printf("Gave up on %d segments %v\n", len(ids), ids)
+		lost, err := leader.DeclareLost(ctx, r.Peer, addr)
+		if err == nil {
+			fmt.Printf("Forgot the nodes %v, and gave up %d segments.\n", lost.Nodes, len(lost.Segments))
+		}
 		return err
 	})
 }

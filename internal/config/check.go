@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"time"
 
+	"tracefold/internal/model"
 	"tracefold/internal/pki"
 )
 
@@ -56,7 +57,7 @@ func (n Node) Check() error {
 		for _, addr := range n.Centers {
 			p.address("an entry of centers", addr)
 		}
-		p.need(n.MaxError == 0 || n.MaxError >= 0.011 && n.MaxError < 1, "max_error is %v: use a share from 0.011, such as 0.05", n.MaxError)
+		p.need(n.MaxError == 0 || n.MaxError >= model.MinError && n.MaxError < 1, "max_error is %v: use a share from %v, such as 0.05", n.MaxError, model.MinError)
 	case pki.Center:
 		p.address("link", n.Link)
 	default:

@@ -36,7 +36,10 @@ type Range struct {
 	Holders []string   `json:"holders"` // member ids, best first
 	From    int64      `json:"from"`
 	To      int64      `json:"to"`
-	Again   bool       `json:"again,omitempty"` // cut before, when some shard could not read it
+	// Since is the earliest time at which the bytes can have been acknowledged,
+	// if that is before the cut's Since.
+	Since int64 `json:"since,omitempty"`
+	Again bool  `json:"again,omitempty"` // cut before, when some shard could not read it
 }
 
 // Unsure is a segment that may hold acknowledged data that no cut can show.
@@ -57,8 +60,8 @@ func (s Schedule) Of(t int64) int64 { return t - t%int64(s.Window) }
 // End returns the end of a window, which is also the next window.
 func (s Schedule) End(window int64) int64 { return window + int64(s.Window) }
 
-// Deadline is the last time at which a trace can first be seen and still go in
-// the window's model.
+// Deadline is the time before which a trace must first be acknowledged, to be
+// sure of going in the window's model.
 func (s Schedule) Deadline(window int64) int64 { return s.End(window) + int64(s.Grace/2) }
 
 // Seals reports whether a cut at time t, or an earlier one, seals the window.

@@ -45,7 +45,9 @@ type Doubt struct {
 	After     uint64        `json:"after"`     // only a later cut can end it
 	// Unread, if set, is the offset from which some shard skipped the segment.
 	Unread *int64 `json:"unread,omitempty"`
-	Lost   bool   `json:"lost,omitempty"` // the windows are marked for good
+	// Deferred means that reading it again is of little use until nodes return.
+	Deferred bool `json:"deferred,omitempty"`
+	Lost     bool `json:"lost,omitempty"` // the windows are marked for good
 }
 
 // Fingerprints lists the files of the duplicate index for one committed window.

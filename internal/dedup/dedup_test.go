@@ -38,7 +38,7 @@ func TestAgreesWithMapAcrossSealsAndRestarts(t *testing.T) {
 			if len(sent) > 0 && rng.IntN(4) == 0 {
 				k = sent[rng.IntN(len(sent))]
 			}
-			if got := x.Add(k.g, k.fp); got == seen[k] {
+			if got := x.Add(k.g, k.fp); (got == Duplicate) != seen[k] {
 				t.Fatalf("window %d: Add(%v) = %v", w, k, got)
 			}
 			seen[k], sent = true, append(sent, k)
@@ -63,7 +63,7 @@ func TestFreshGroupsReadNothing(t *testing.T) {
 	x.Add(GroupOf(0), 7)
 	x.SetFiles(1, []File{d.save(x.Seal(0))})
 	reads = 0
-	if !x.Add(GroupOf(60e9), 8) || reads != 0 {
+	if x.Add(GroupOf(60e9), 8) != New || reads != 0 {
 		t.Fatalf("a span of a later minute cost %d reads", reads)
 	}
 }
@@ -84,6 +84,26 @@ func TestUnreadableFileIsReported(t *testing.T) {
 		if x.Seal(1).Failure == nil {
 			t.Errorf("%s: no failure reported", name)
 		}
+	}
+}
+
+func TestAbsentFileLeavesOnlyItsGroupsUnknown(t *testing.T) {
+	d, away := disk{}, true
+	x := NewIndex(func(name string, offset int64, size int) ([]byte, error) {
+		if away {
+			return nil, ErrLater
+		}
+		return d.read(name, offset, size)
+	})
+	x.Add(1, 7)
+	files := []File{d.save(x.Seal(0))}
+	x.SetFiles(1, files)
+	got := []Verdict{x.Add(1, 7), x.Add(1, 8), x.Add(2, 9)}
+	away = false
+	x.SetFiles(1, files)
+	got = append(got, x.Add(1, 7), x.Add(1, 8))
+	if !slices.Equal(got, []Verdict{Unknown, Unknown, New, Duplicate, New}) || x.Seal(1).Failure != nil {
+		t.Fatal(got)
 	}
 }
 

@@ -21,6 +21,8 @@ type File struct {
 	Name      string `json:"name"`
 	Directory int64  `json:"directory"` // offset
 	Size      int64  `json:"size"`
+	// Groups has a bit for each group in the file, for when it cannot be read.
+	Groups []byte `json:"groups"`
 }
 
 // block locates the fingerprints of one group from first up to the next block's.

@@ -1,6 +1,7 @@
 package dedup
 
 import (
+	"errors"
 	"maps"
 	"math/bits"
 	"slices"
@@ -11,7 +12,22 @@ import (
 
 const cachedBlocks = 2048 // 32 MiB
 
-// ReadFunc reads part of a stored file. An error is taken as final.
+// ErrLater, from a ReadFunc, says that the file may become readable again.
+var ErrLater = errors.New("the fingerprint file cannot be read for now")
+
+// Verdict is what an Index knows of a fingerprint.
+type Verdict uint8
+
+// The verdicts.
+const (
+	New Verdict = iota
+	Duplicate
+	// Unknown means that a file which could hold it gave ErrLater.
+	Unknown
+)
+
+// ReadFunc reads part of a stored file. After an error, the file is not read
+// again until the next SetFiles.
 type ReadFunc func(name string, offset int64, size int) ([]byte, error)
 
 // Index answers whether a fingerprint was counted before. It is for one goroutine.
@@ -43,31 +59,42 @@ func NewIndex(read ReadFunc) *Index {
 	return &Index{read: read, open: new(set), cache: cache}
 }
 
-// Add records a fingerprint in the open window, unless it is known already. It
-// reports whether it was new.
-func (x *Index) Add(g Group, fp uint64) bool {
+// Add records a fingerprint in the open window, if it is New. A file that is
+// gone for good is taken not to hold it, and Sealed.Failure says so.
+func (x *Index) Add(g Group, fp uint64) Verdict {
 	fp = max(fp, 1) // zero marks an empty slot
 	for _, s := range x.sealed {
 		if s.set.tables[g].has(fp) {
-			return false
+			return Duplicate
 		}
 	}
+	var unread error
 	for _, s := range x.byGroup[g] {
-		if x.has(s, fp) {
-			return false
+		found, err := x.has(s, fp)
+		if found {
+			return Duplicate
 		}
+		if err != nil && !errors.Is(unread, ErrLater) {
+			unread = err
+		}
+	}
+	if unread != nil {
+		if errors.Is(unread, ErrLater) {
+			return Unknown
+		}
+		x.failure = unread
 	}
 	if !x.open.tables[g].add(fp) {
-		return false
+		return Duplicate
 	}
 	x.open.n++
-	return true
+	return New
 }
 
-func (x *Index) has(s section, fp uint64) bool {
+func (x *Index) has(s section, fp uint64) (bool, error) {
 	i := sort.Search(len(s.blocks), func(i int) bool { return s.blocks[i].first > fp })
 	if i == 0 {
-		return false
+		return false, nil
 	}
 	b := &s.blocks[i-1]
 	fps, ok := x.cache.Get(b)
@@ -76,12 +103,11 @@ func (x *Index) has(s section, fp uint64) bool {
 			fps, s.file.broken = x.load(s.file.name, b)
 		}
 		if s.file.broken != nil {
-			x.failure = s.file.broken
-			return false
+			return false, s.file.broken
 		}
 		x.cache.Add(b, fps)
 	}
-	return contains(fps, fp)
+	return contains(fps, fp), nil
 }
 
 // contains searches sorted values that are spread evenly, from a guess.
@@ -111,7 +137,7 @@ func (x *Index) load(name string, b *block) ([]uint64, error) {
 
 // Sealed is the fingerprints of one window that takes no more.
 type Sealed struct {
-	// Failure is set if a file could not be read during the window, so that Add
+	// Failure is set if a file was lost or damaged during the window, so that Add
 	// may have taken a duplicate as new.
 	Failure error
 
@@ -126,7 +152,13 @@ func (s *Sealed) Len() int { return s.set.n }
 // from any goroutine.
 func (s *Sealed) Encode(name string) ([]byte, File) {
 	data, at := s.set.encode()
-	return data, File{name, at, int64(len(data))}
+	f := File{name, at, int64(len(data)), make([]byte, groups/8+1)}
+	for g := range s.set.tables {
+		if s.set.tables[g].n > 0 {
+			f.Groups[g/8] |= 1 << (g % 8)
+		}
+	}
+	return data, f
 }
 
 // Seal closes the open window, and keeps answering for it from memory until
@@ -157,7 +189,7 @@ func (x *Index) SetFiles(next int64, files []File) {
 	}
 }
 
-// openFile returns a file that covers every group if its directory is unreadable.
+// openFile returns a broken file if the directory cannot be read.
 func (x *Index) openFile(loc File) *file {
 	f := &file{name: loc.Name}
 	data, err := x.read(loc.Name, loc.Directory, int(loc.Size-loc.Directory))
@@ -166,8 +198,10 @@ func (x *Index) openFile(loc File) *file {
 	}
 	if err != nil {
 		f.broken, f.dir = err, directory{}
-		for g := range Group(groups) {
-			f.dir[g] = []block{{}}
+		for g := range min(groups, 8*len(loc.Groups)) {
+			if loc.Groups[g/8]>>(g%8)&1 != 0 {
+				f.dir[Group(g)] = []block{{}}
+			}
 		}
 	}
 	return f

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -81,9 +82,10 @@ func (c *commit) noteOutages() {
 	for _, k := range c.snap.Cuts {
 		down += overlap(k.Since, k.Since+int64(k.Down))
 		up := k.Since + int64(k.Down)
-		if c.schedule.Of(up+(k.Time-up)/2) == c.window && (k.Pushback != "" || k.Refused > 0) {
-			refusing, refused = refusing+time.Duration(k.Time-up), refused+k.Refused
-			why = cmp.Or(why, k.Pushback)
+		// A cut comes just past each window's end, so a sliver of one does not count.
+		if part := overlap(up, k.Time); (k.Pushback != "" || k.Refused > 0) && part > min(cutEvery, time.Duration(k.Time-up))/3 {
+			refusing, why = refusing+part, cmp.Or(why, k.Pushback)
+			refused += int64(math.Round(float64(k.Refused) * float64(part) / float64(k.Time-up)))
 		}
 	}
 	if down > cutEvery/10 {
@@ -107,7 +109,7 @@ func (c *commit) noteResult(r shard.Result) {
 		if d.Unread != nil {
 			from = min(from, *d.Unread)
 		}
-		d.Unread = &from
+		d.Unread, d.Deferred = &from, s.Deferred
 		c.state.Doubts[s.Segment] = d
 	}
 }

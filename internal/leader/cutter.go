@@ -17,6 +17,8 @@ const (
 	// closeWait is how long a seal waits for a dead writer's segment to be
 	// closed, before the window goes out as incomplete.
 	closeWait = 10 * time.Second
+	// retryDeferred is how many cuts pass between tries while nodes are away.
+	retryDeferred = 180
 )
 
 // observation is what the leader learned of the region for one cut.
@@ -25,6 +27,7 @@ type observation struct {
 	local    time.Time // the same moment on the leader's clock
 	segments []segment.State
 	uptime   time.Duration // of the node that has accepted data the longest
+	allLive  bool
 	refused  int64
 	pushback string
 }
@@ -43,8 +46,11 @@ func nextCut(snap *cut.Snapshot, obs observation) *cut.Cut {
 	for _, s := range obs.segments {
 		r := cut.Range{Segment: s.ID, Writer: s.Writer, Holders: s.Holders, From: offsets[s.ID], To: max(s.Length, offsets[s.ID])}
 		delete(offsets, s.ID)
-		if from, ok := owed(snap, s.ID); ok && s.Readable >= r.To {
+		if from, ok := owed(snap, s.ID, obs.allLive); ok && s.Readable >= r.To {
 			r.From, r.Again = from, true
+		}
+		if u, ok := unsure(last, s.ID); ok {
+			r.Since = u.Since
 		}
 		if r.To > r.From {
 			c.Ranges = append(c.Ranges, r)
@@ -67,12 +73,12 @@ func nextCut(snap *cut.Snapshot, obs observation) *cut.Cut {
 }
 
 // owed returns the offset from which a segment must be cut again, if it must.
-func owed(snap *cut.Snapshot, id segment.ID) (int64, bool) {
+func owed(snap *cut.Snapshot, id segment.ID, allLive bool) (int64, bool) {
 	if snap.State == nil {
 		return 0, false
 	}
 	d := snap.State.Doubts[id]
-	if d.Unread == nil || cutAgain(snap.Cuts, id, d.After) {
+	if d.Unread == nil || cutAgain(snap.Cuts, id, d.After) || d.Deferred && !allLive && snap.Last().Seq < d.After+retryDeferred {
 		return 0, false
 	}
 	return *d.Unread, true
@@ -95,7 +101,7 @@ func unsure(c *cut.Cut, id segment.ID) (cut.Unsure, bool) {
 
 // accountedUntil returns the time before which all that s acknowledged is cut.
 func accountedUntil(last *cut.Cut, s segment.State, obs observation) int64 {
-	since := last.Time - int64(cutEvery) // the last poll came a little before its cut
+	since := last.Time
 	if u, ok := unsure(last, s.ID); ok {
 		since = u.Since
 	}
@@ -106,15 +112,14 @@ func accountedUntil(last *cut.Cut, s segment.State, obs observation) int64 {
 }
 
 // sealsInDoubt reports whether c would seal a window as incomplete for a
-// segment that was not yet in doubt.
+// segment that may be closed in a moment.
 func sealsInDoubt(st *cut.State, schedule cut.Schedule, c *cut.Cut) bool {
 	window := schedule.Of(c.Time-int64(schedule.Grace)) - int64(schedule.Window) // the latest that c can seal
 	if st == nil || window < st.Next || schedule.Seals(c.Since, window) {
 		return false
 	}
 	return slices.ContainsFunc(c.Unsure, func(u cut.Unsure) bool {
-		_, known := st.Doubts[u.Segment]
-		return !known && u.Since < schedule.Deadline(window)
+		return u.Since < schedule.Deadline(window) && (c.Down > 0 || time.Duration(c.Time-u.Since) < Silence)
 	})
 }
 

@@ -26,7 +26,6 @@ import (
 const Role = "leader"
 
 const (
-	abandonPath = "/leader/abandon"
 	// mostLag is how far a shard may trail the cuts before intake pushes back.
 	mostLag = 20 * time.Second
 	// mostOverdue is the same for a commit, which also waits for replays.
@@ -84,7 +83,7 @@ func Run(ctx context.Context, r Region) {
 func (l *leader) run(ctx context.Context) {
 	slog.Info("Leading the region")
 	ctx, stop := context.WithCancel(ctx)
-	peer.HandleJSON(l.Peer, abandonPath, l.abandon)
+	peer.HandleJSON(l.Peer, declareLostPath, l.declareLost)
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	defer stop()
@@ -175,7 +174,7 @@ func (l *leader) observe(ctx context.Context, snap *cut.Snapshot) (observation, 
 		return obs, fmt.Errorf("only %d of %d voters told the time", len(census.clocks), l.Voters)
 	}
 	obs.local, obs.uptime, obs.refused = census.at, census.uptime, l.refused
-	obs.pushback = l.pushback(snap, census.lag)
+	obs.pushback, obs.allLive = l.pushback(snap, census.lag), len(l.Cluster.Live()) == l.Cluster.Size()
 	return obs, nil
 }
 
@@ -251,28 +250,6 @@ func (l *leader) write(ctx context.Context, snap *cut.Snapshot, conds []coord.Co
 	}
 	_, err = l.View.Await(ctx, func(s *cut.Snapshot) bool { return s != snap })
 	return err
-}
-
-// DeclareLost asks the leader, at addr, to stop waiting for the segments that
-// keep windows incomplete. It returns their ids.
-func DeclareLost(ctx context.Context, n *peer.Node, addr string) ([]segment.ID, error) {
-	return peer.CallJSON[struct{}, []segment.ID](ctx, n, addr, abandonPath, struct{}{})
-}
-
-func (l *leader) abandon(ctx context.Context, _ struct{}) (ids []segment.ID, err error) {
-	snap := l.View.Current()
-	if snap.State == nil {
-		return nil, nil
-	}
-	for id, d := range snap.State.Doubts {
-		if _, still := unsure(snap.Last(), id); (still || d.Unread != nil) && !d.Lost {
-			if err := l.keeper.Abandon(ctx, id); err != nil {
-				return ids, err
-			}
-			ids = append(ids, id)
-		}
-	}
-	return ids, nil
 }
 
 // sleep reports whether ctx lasted for d.

@@ -40,6 +40,7 @@ type assembler struct {
 
 	window int64 // the open one
 	now    int64 // the time of the cut being read
+	since  int64 // what is being read was acknowledged between this and now
 
 	pending *pending
 	// Each pending trace is in one of these queues, under the time of its last
@@ -50,6 +51,10 @@ type assembler struct {
 
 	profiles     []heldProfile
 	profileBytes int
+
+	// deferred has the times (since, until] of the cuts with data that the index
+	// could not judge. That data is left out, to be cut again.
+	deferred map[[2]int64]bool
 
 	ids        []uint64 // scratch
 	duplicates int
@@ -63,16 +68,17 @@ type arrivals struct {
 
 type heldProfile struct {
 	identity     uint64
-	end, arrival int64
+	end          int64
+	arrival, cut int64 // the earliest that it can have arrived, and the latest
 	body         []byte
 }
 
 func (a *assembler) badClock(end int64) bool { return end > a.now+maxAhead || end < a.now-maxBehind }
 
-// forLater reports whether data that arrived and ended at these times belongs
-// after the open window.
+// forLater reports whether data belongs after the open window, given its end
+// and the earliest time at which it can have arrived.
 func (a *assembler) forLater(arrival, end int64) bool {
-	return arrival > a.schedule.Deadline(a.window) || min(arrival, end) >= a.schedule.End(a.window)
+	return arrival >= a.schedule.Deadline(a.window) || min(arrival, end) >= a.schedule.End(a.window)
 }
 
 // begin starts a cut.
@@ -89,14 +95,14 @@ func (a *assembler) addSpan(id span.TraceID, end int64, dict *record.Dict, rec [
 	slot := a.pending.slot(id)
 	t := &a.pending.traces[slot]
 	if t.last == 0 {
-		t.first, t.firstEnd = a.now, end
+		t.first, t.firstEnd = a.since, end
 	}
 	if t.last != a.now {
 		t.last = a.now
 		q := &a.active[len(a.active)-1]
 		q.slots = append(q.slots, slot)
 	}
-	t.firstEnd = min(t.firstEnd, end)
+	t.first, t.firstEnd = min(t.first, a.since), min(t.firstEnd, end)
 	a.pending.add(t, dict, rec, moved)
 	if t.records.size > maxTraceBytes {
 		a.pass(slot, false)
@@ -107,7 +113,7 @@ func (a *assembler) addProfile(identity uint64, end int64, body []byte) {
 	if a.badClock(end) { // or no time at all
 		end = a.now
 	}
-	p := heldProfile{identity, end, a.now, body}
+	p := heldProfile{identity, end, a.since, a.now, body}
 	if a.forLater(p.arrival, p.end) && a.profileBytes < a.budget/2 {
 		p.body = slices.Clone(body)
 		a.profiles, a.profileBytes = append(a.profiles, p), a.profileBytes+len(body)
@@ -117,9 +123,18 @@ func (a *assembler) addProfile(identity uint64, end int64, body []byte) {
 }
 
 func (a *assembler) passProfile(p heldProfile) {
-	if a.index.Add(dedup.Profiles, p.identity) {
+	if a.isNew(dedup.Profiles, p.identity, p.arrival, p.cut) {
 		a.out.profile(p.body, p.end)
 	}
+}
+
+// isNew reports whether to count something that came in a cut in (since, until].
+func (a *assembler) isNew(g dedup.Group, fingerprint uint64, since, until int64) bool {
+	verdict := a.index.Add(g, fingerprint)
+	if verdict == dedup.Unknown {
+		a.deferred[[2]int64{since, until}] = true
+	}
+	return verdict == dedup.New
 }
 
 // each calls fn with the traces for which q is not stale.
@@ -209,7 +224,7 @@ func (a *assembler) pass(slot int32, onlyWhole bool) bool {
 	fresh := spans[:0]
 	for i := range spans {
 		s := &spans[i]
-		if !a.index.Add(dedup.GroupOf(s.End), s.Fingerprint(t.id)) {
+		if !a.isNew(dedup.GroupOf(s.End), s.Fingerprint(t.id), t.first, t.last) {
 			continue
 		}
 		if end := movedEnds[i]; end != 0 {

@@ -12,10 +12,11 @@ const traceOverhead = 128
 
 // pendingTrace is a trace whose spans are still being gathered.
 type pendingTrace struct {
-	id          span.TraceID
-	first, last int64 // arrivals; last is 0 in a free slot
-	firstEnd    int64 // the earliest end of a span
-	records     chain // of: dictionary slot, corrected end or 0, length, record
+	id       span.TraceID
+	first    int64 // the earliest that a span can have arrived
+	last     int64 // the cut of the latest span; 0 in a free slot
+	firstEnd int64 // the earliest end of a span
+	records  chain // of: dictionary slot, corrected end or 0, length, record
 }
 
 // pending holds traces in their compact form until they are fitted.

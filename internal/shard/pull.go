@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -27,12 +28,18 @@ const (
 	mostPulls    = 16
 )
 
-// Skip is a stretch of a segment that a worker could not read.
+// Skip is a stretch of a segment that a worker left out.
 type Skip struct {
 	Segment segment.ID `json:"segment"`
 	From    int64      `json:"from"`
 	Since   int64      `json:"since"` // it was acknowledged between these times
 	Until   int64      `json:"until"`
+	// Deferred means that it was read, but could not be checked for duplicates.
+	Deferred bool `json:"deferred,omitempty"`
+}
+
+func skipOf(c *cut.Cut, r cut.Range, deferred bool) Skip {
+	return Skip{r.Segment, r.From, cmp.Or(r.Since, c.Since), c.Time, deferred}
 }
 
 // puller reads one tenure's slices of cuts.
@@ -79,6 +86,7 @@ func (p *puller) read(ctx context.Context, c *cut.Cut, a *assembler) ([]Skip, er
 		}
 		_ = g.Wait() // each pull holds its own error
 		for _, r := range round {
+			a.since = cmp.Or(r.Since, c.Since)
 			if p.decode(ctx, r, a); ctx.Err() != nil {
 				return nil, ctx.Err()
 			}
@@ -89,11 +97,7 @@ func (p *puller) read(ctx context.Context, c *cut.Cut, a *assembler) ([]Skip, er
 			slog.Warn("Carrying on without part of a segment", "segment", r.Segment, "from", r.From, "error", r.err)
 			p.unreadable[r.Segment] = true
 			delete(p.writers, r.Writer)
-			skip := Skip{r.Segment, r.From, c.Since, c.Time}
-			if r.Again {
-				skip.Since = c.Time // its own windows are marked already
-			}
-			skips = append(skips, skip)
+			skips = append(skips, skipOf(c, r.Range, false))
 		}
 	}
 	return skips, nil

@@ -17,9 +17,14 @@ import (
 	"tracefold/internal/store"
 )
 
-// fingerprintPatience is how long a worker waits for the holders of a
-// fingerprint file, before it counts without it and marks the window.
-const fingerprintPatience = time.Minute
+// When all holders of a fingerprint file are away, a worker waits for
+// fingerprintPatience. Then it leaves out the data that the file might hold, to
+// be cut again. That keeps segments on disk, so after deferFor it counts without
+// the file, and the windows are marked for good.
+const (
+	fingerprintPatience = 10 * time.Second
+	deferFor            = 10 * time.Minute
+)
 
 // worker fits one tenure's partitions. Its state is not replicated: another
 // tenure can recompute it from the cuts.
@@ -47,7 +52,7 @@ func newWorker(ctx context.Context, n *Node, t cut.Tenure, st *cut.State) *worke
 	w := &worker{node: n, tenure: t, fitter: model.NewFitter(n.cfg.Model), sealed: make(chan struct{})}
 	w.assembler = assembler{
 		schedule: n.cfg.Schedule, budget: n.cfg.PendingBytes, window: st.Next,
-		index: dedup.NewIndex(n.fingerprintReader(ctx)), pending: newPending(), out: w,
+		index: dedup.NewIndex(n.fingerprintReader(ctx)), pending: newPending(), deferred: map[[2]int64]bool{}, out: w,
 	}
 	return w
 }
@@ -127,7 +132,7 @@ func (w *worker) seal() {
 	a.finish()
 	full := w.fitter
 	w.fitter = full.Next()
-	p := &partial{window: a.window, fingerprints: a.index.Seal(a.window), parts: full.Seal(), skips: w.skips}
+	p := &partial{window: a.window, fingerprints: a.index.Seal(a.window), parts: full.Seal(), skips: append(w.skips, w.deferredSkips()...)}
 	w.skips = nil
 
 	w.mu.Lock()
@@ -176,22 +181,45 @@ func (w *worker) profile(body []byte, end int64) {
 	}
 }
 
-// fingerprintReader reads from the store, and waits a while for absent holders.
+// deferredSkips returns the ranges of the cuts whose data the assembler left out.
+func (w *worker) deferredSkips() (skips []Skip) {
+	for _, c := range w.node.view.Current().Cuts {
+		for times := range w.assembler.deferred {
+			if c.Time > times[0] && c.Time <= times[1] {
+				for _, r := range c.Ranges {
+					skips = append(skips, skipOf(c, r, true))
+				}
+				break
+			}
+		}
+	}
+	clear(w.assembler.deferred)
+	return skips
+}
+
+// fingerprintReader reads from the store. While a file's holders are away it
+// gives dedup.ErrLater, up to deferFor.
 func (n *Node) fingerprintReader(ctx context.Context) dedup.ReadFunc {
-	var giveUp time.Time // shared, so that many absent files cost one wait
+	var since, latest time.Time // of the present run of failures, in any files
 	return func(name string, offset int64, size int) ([]byte, error) {
 		for {
-			data, err := n.store.ReadAt(ctx, name, offset, int64(size))
+			attempt, cancel := context.WithTimeout(ctx, fingerprintPatience)
+			data, err := n.store.ReadAt(attempt, name, offset, int64(size))
+			cancel()
 			if err == nil || errors.Is(err, store.ErrLost) {
 				return data, err
 			}
-			if time.Since(giveUp) > 5*fingerprintPatience {
-				giveUp = time.Now().Add(fingerprintPatience)
+			if time.Since(latest) > deferFor+n.cfg.Schedule.Window {
+				since = time.Now()
 			}
-			if time.Now().After(giveUp) || !sleep(ctx, retryEvery) {
-				slog.Warn("A fingerprint file cannot be read", "file", name, "error", err)
-				return nil, err
+			if latest = time.Now(); latest.Sub(since) < fingerprintPatience && sleep(ctx, retryEvery) {
+				continue
 			}
+			slog.Warn("A fingerprint file cannot be read", "file", name, "error", err)
+			if latest.Sub(since) < deferFor {
+				err = dedup.ErrLater
+			}
+			return nil, err
 		}
 	}
 }
