@@ -26,34 +26,86 @@ func (m Model) Keep(window time.Time) bool {
 	return ok
 }
 
+// Mostly reports whether most of the model's spans belong in the answer.
+func (m Model) Mostly() bool {
+	var balance int64
+	for _, w := range m.Summary().Windows {
+		if m.Keep(w.Start) {
+			balance += int64(w.Spans)
+		} else {
+			balance -= int64(w.Spans)
+		}
+	}
+	return balance >= 0
+}
+
 // Models calls add with each model that has data for the filter's windows, by
 // region and in order, whatever the filter's Service. The answer may start
 // again from nothing, so add's state comes from begin.
 func Models[T any](ctx context.Context, e *Engine, f Filter, begin func() T, add func(T, Model) error) (T, Coverage, error) {
-	var coverage Coverage
-	result, err := run(ctx, e, f, func(ctx context.Context, s *selection) (T, error) {
+	state, seen, err := sample(ctx, e, f, 0, begin, add)
+	return state, seen.Coverage, err
+}
+
+type sampled struct {
+	read, models int
+	Coverage
+}
+
+// sample is Models for at most so many of them, unless that is 0.
+func sample[T any](ctx context.Context, e *Engine, f Filter, most int, begin func() T, add func(T, Model) error) (T, sampled, error) {
+	var seen sampled
+	state, err := run(ctx, e, f, func(ctx context.Context, s *selection) (T, error) {
 		state := begin()
 		release, err := e.admit(ctx)
 		if err != nil {
 			return state, err
 		}
 		defer release()
+		var all []heldBy
 		for _, sc := range s.scopes {
 			for _, p := range sc.modelPieces() {
-				m, done, err := e.open(ctx, sc.Name, p.Record)
-				if err == nil {
-					err = add(state, Model{m, sc.Name, p.Record.Start, p.Windows()})
-					done()
-				}
-				if err != nil {
-					return state, err
-				}
+				all = append(all, heldBy{sc.Name, &p})
 			}
 		}
-		coverage = s.coverage(true)
+		chosen := spread(all, most)
+		for _, h := range chosen {
+			m, done, err := e.open(ctx, h.region, h.piece.Record)
+			if err == nil {
+				err = add(state, Model{m, h.region, h.piece.Record.Start, h.piece.Windows()})
+				done()
+			}
+			if err != nil {
+				return state, err
+			}
+		}
+		seen = sampled{len(chosen), len(all), s.coverage(true)}
 		return state, nil
 	})
-	return result, coverage, err
+	return state, seen, err
+}
+
+// spread picks at most so many models, evenly by their spans in the answer.
+func spread(all []heldBy, most int) (chosen []heldBy) {
+	if most <= 0 || len(all) <= most {
+		return all
+	}
+	spans := make([]uint64, len(all))
+	var total uint64
+	for i, h := range all {
+		windows := h.piece.Windows()
+		for share := range h.piece.Record.Shares(windows[0], windows[len(windows)-1].Add(1)) {
+			spans[i] += share.Spans
+		}
+		total += spans[i]
+	}
+	stride := total/uint64(most) + 1
+	for i, sum := 0, stride/2; i < len(all); i++ {
+		if sum += spans[i]; sum >= stride {
+			chosen, sum = append(chosen, all[i]), sum%stride
+		}
+	}
+	return chosen
 }
 
 // modelPieces returns the models that have data to show in the scope.

@@ -179,6 +179,58 @@ func TestSearchThenLookup(t *testing.T) {
 	}
 }
 
+func TestShapesAreCountedAcrossModels(t *testing.T) {
+	c, traffic := twoRegions(t)
+	want := map[string]uint64{}
+	for _, s := range sent(traffic, at(1), at(7)) {
+		if s.Op.Service == "back" {
+			want[fmt.Sprint(s.Op.Name, s.Status)]++
+		}
+	}
+	for _, service := range []string{"front", "back"} {
+		q := query.ShapeQuery{Filter: query.Filter{From: at(1), To: at(7), Service: service}, Models: 100}
+		answer, err := c.Shapes(t.Context(), q)
+		if err != nil {
+			t.Fatal(err)
+		}
+		got := map[string]uint64{}
+		for _, s := range answer.Shapes {
+			leaf := s.Shape
+			if service == "front" {
+				leaf = s.Children[0].Shape
+			}
+			got[fmt.Sprint(leaf.Op.Name, leaf.Status)] = s.Trees
+		}
+		if !maps.Equal(got, want) || answer.Read != answer.Models {
+			t.Errorf("under %s:\n got %v\nwant %v", service, got, want)
+		}
+		q.Models, q.Limit = 3, 2
+		if part, err := c.Shapes(t.Context(), q); err != nil || part.Read != 3 || len(part.Shapes) != 2 || part.Trees >= answer.Trees {
+			t.Errorf("a sample: %+v, %v", part, err)
+		}
+	}
+}
+
+func TestCausesNameTheFailingValue(t *testing.T) {
+	c := querytest.New(t, ledger.Config{})
+	for window, failing := range []int{1, 2} {
+		var traces []querytest.Trace
+		for i := range 2000 {
+			trace := querytest.Call(uint64(i), "pay", at(window), time.Millisecond, span.StatusOK)
+			call := &trace.Spans[1]
+			if call.Resource = span.NewResource([]*span.Pair{span.NewPair("version", span.TypeString, fmt.Sprint(i%5))}); i%5 == failing {
+				call.Status = span.StatusError
+			}
+			traces = append(traces, trace)
+		}
+		c.Deliver("r1", spool.Window{Start: at(window), Model: querytest.Fit(t, time.Minute, traces...)})
+		causes, err := c.Causes(t.Context(), query.Filter{From: at(window), To: at(window + 1), Service: "back"}, "pay")
+		if err != nil || len(causes.Failing) != 1 || causes.Failing[0].Value != fmt.Sprint(failing) {
+			t.Errorf("%+v, %v", causes, err)
+		}
+	}
+}
+
 func TestLimits(t *testing.T) {
 	c := querytest.New(t, ledger.Config{})
 	var traces []querytest.Trace

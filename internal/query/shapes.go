@@ -1,0 +1,208 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/model/group"
+	"tracefold/internal/span"
+)
+
+// DefaultShapeModels is how many models a ShapeQuery reads unless it says otherwise.
+const DefaultShapeModels = 8
+
+// ShapeQuery asks for the call trees under a service: those whose top span is the
+// service's, and has no parent in it. A tree ends at a region's border or a seal.
+type ShapeQuery struct {
+	Filter
+	Operation string // of the top span, if set
+	Limit     int    // the most shapes; 0 is all
+	// Models is the most models to read. Past it they are a sample, spread evenly.
+	Models int
+}
+
+// Shape is a call tree, whatever the order of its children.
+type Shape struct {
+	ID       uint64 // the same in every answer
+	Op       *span.Op
+	Status   span.Status
+	Spans    uint64
+	Children []Child // shapes are shared, so do not change them
+
+	trees uint64
+}
+
+// Child is a subtree, repeated.
+type Child struct {
+	*Shape
+	Repeats uint32
+}
+
+// Counted is a shape, and the trees that have it in the models read.
+type Counted struct {
+	*Shape
+	Trees uint64
+}
+
+// Shapes is the answer to a ShapeQuery.
+type Shapes struct {
+	Shapes   []Counted // the most frequent first
+	Trees    uint64    // of all shapes, also those past the limit
+	Distinct int
+	// Read is how many of the range's Models were read. If it is all, counts are exact.
+	Read, Models int
+	Coverage
+}
+
+// Shapes counts call trees by shape.
+func (e *Engine) Shapes(ctx context.Context, q ShapeQuery) (*Shapes, error) {
+	if q.Service == "" {
+		return nil, fmt.Errorf("%w: name a service", ErrInvalid)
+	}
+	begin := func() *census {
+		return &census{ShapeQuery: q, memory: memory{limit: e.limits.MemoryBytes}, shapes: map[uint64]*Shape{}}
+	}
+	c, seen, err := sample(ctx, e, q.Filter, cmp.Or(q.Models, DefaultShapeModels), begin, func(c *census, m Model) error { return c.addModel(ctx, m) })
+	if err != nil {
+		return nil, err
+	}
+	result := &Shapes{Read: seen.read, Models: seen.models, Coverage: seen.Coverage}
+	for s := range maps.Values(c.shapes) {
+		if s.trees > 0 {
+			result.Shapes, result.Trees = append(result.Shapes, Counted{s, s.trees}), result.Trees+s.trees
+		}
+	}
+	slices.SortFunc(result.Shapes, func(a, b Counted) int { return cmp.Or(cmp.Compare(b.Trees, a.Trees), cmp.Compare(a.ID, b.ID)) })
+	if result.Distinct = len(result.Shapes); q.Limit > 0 {
+		result.Shapes = result.Shapes[:min(q.Limit, result.Distinct)]
+	}
+	return result, nil
+}
+
+type census struct {
+	ShapeQuery
+	memory memory
+	shapes map[uint64]*Shape
+}
+
+// What a path is to a census.
+type role uint8
+
+const (
+	outside role = iota
+	below        // under a top
+	top
+)
+
+func (c *census) addModel(ctx context.Context, m Model) error {
+	service, err := m.Service(c.Service)
+	if service == nil {
+		return err
+	}
+	ops, err := service.Ops()
+	if err != nil {
+		return err
+	}
+	outlines, err := m.Outlines()
+	if err != nil {
+		return err
+	}
+	own := func(p *group.Path) bool { return service.FirstOp <= p.Op && p.Op < service.EndOp }
+	var first int
+	var chunk []*group.Group
+	var roles []role
+	var windows []int64
+	for g, o := range outlines.Groups {
+		roles, windows = roles[:0], o.Windows(windows)
+		for i := range o.Paths {
+			r, p := outside, &o.Paths[i]
+			if own(p) && (p.Parent < 0 || !own(&o.Paths[p.Parent])) && m.Keep(m.Model.Start(windows[i])) &&
+				(c.Operation == "" || ops[p.Op-service.FirstOp].Name == c.Operation) {
+				r = top
+			} else if p.Parent >= 0 && roles[p.Parent] != outside {
+				r = below
+			}
+			roles = append(roles, r)
+		}
+		if !slices.Contains(roles, top) {
+			continue
+		}
+		if g >= first+len(chunk) {
+			if first, chunk, err = m.Chunk(g); err != nil {
+				return err
+			}
+		}
+		if err := cmp.Or(ctx.Err(), c.addGroup(m, chunk[g-first], roles)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *census) addGroup(m Model, g *group.Group, roles []role) error {
+	trees := make([]uint64, len(g.Shapes))
+	g.Census(func(shape, n uint32, _ bool) { trees[shape] = uint64(n) })
+	for i, s := range slices.Backward(g.Shapes) {
+		for _, run := range s.Children {
+			trees[run.Shape] += trees[i] * uint64(run.Count)
+		}
+	}
+	made := make([]*Shape, len(g.Shapes))
+	var children []Child
+	for i, s := range g.Shapes {
+		if roles[s.Path] == outside {
+			continue
+		}
+		op, _, err := m.Op(g.Paths[s.Path].Op)
+		if err != nil {
+			return err
+		}
+		children = children[:0]
+		for _, run := range s.Children {
+			children = append(children, Child{made[run.Shape], run.Count})
+		}
+		if made[i], err = c.intern(op, g.Paths[s.Path].Status, children); err != nil {
+			return err
+		}
+		if roles[s.Path] == top {
+			made[i].trees += trees[i]
+		}
+	}
+	return nil
+}
+
+// intern returns the one Shape with these parts. Its children keep the order
+// of the first model that had it, which is the order they usually start in.
+func (c *census) intern(op *span.Op, status span.Status, children []Child) (*Shape, error) {
+	mix := func(a, b uint64) uint64 {
+		var bytes [8]byte
+		binary.LittleEndian.PutUint64(bytes[:], a)
+		return xxh3.HashSeed(bytes[:], b)
+	}
+	sum, spans := mix(op.Hash, uint64(status)), uint64(1)
+	for _, child := range children {
+		sum += child.ID * uint64(child.Repeats)
+		spans += child.Spans * uint64(child.Repeats)
+	}
+	id := mix(sum, op.Hash)
+	if s := c.shapes[id]; s != nil {
+		return s, nil
+	}
+	s := &Shape{ID: id, Op: op, Status: status, Spans: spans}
+	for _, child := range children { // children that ended in different windows come apart
+		if n := len(s.Children); n > 0 && s.Children[n-1].Shape == child.Shape {
+			s.Children[n-1].Repeats += child.Repeats
+		} else {
+			s.Children = append(s.Children, child)
+		}
+	}
+	c.shapes[id] = s
+	const shapeBytes, childBytes = 120, 24
+	return s, c.memory.take(shapeBytes + childBytes*int64(len(children)))
+}
