@@ -174,7 +174,7 @@ func (l *leader) observe(ctx context.Context, snap *cut.Snapshot) (observation, 
 		return obs, fmt.Errorf("only %d of %d voters told the time", len(census.clocks), l.Voters)
 	}
 	obs.local, obs.uptime, obs.refused = census.at, census.uptime, l.refused
-	obs.pushback, obs.allLive = l.pushback(snap, census.lag), len(l.Cluster.Live()) == l.Cluster.Size()
+	obs.pushback, obs.allLive = l.pushback(snap, census.lag), len(l.Cluster.Live()) == len(l.Cluster.Known())
 	return obs, nil
 }
 
