@@ -65,3 +65,26 @@ func BenchmarkDiskUse(b *testing.B) {
 		b.ReportMetric(float64(peak)/(1<<20), fmt.Sprintf("q%d-MiB", i+1))
 	}
 }
+
+// BenchmarkRejoin times a voter's restart in a group that names 100,000 files.
+func BenchmarkRejoin(b *testing.B) {
+	g := newGroup(b, "a", "b", "c")
+	g.start("a", "b", "c")
+	for i := range 1000 {
+		ops := make([]Op, 100)
+		for j := range ops {
+			ops[j] = Put(fmt.Sprintf("store/file/models/region-%d-%d-ABCDEFGHIJKL", i, j), make([]byte, 90))
+		}
+		must(g.node("a").Txn(b.Context(), nil, ops...))
+	}
+	for b.Loop() {
+		b.StopTimer()
+		g.stop("c")
+		b.StartTimer()
+		g.start("c")
+	}
+	began := time.Now()
+	must(g.node("c").List(b.Context(), "store/"))
+	b.ReportMetric(time.Since(began).Seconds(), "list-s")
+	b.ReportMetric(float64(g.server("c").etcd.Server.Backend().Size())/(1<<20), "db-MiB")
+}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -51,7 +50,7 @@ type Cluster struct {
 	mu      sync.Mutex
 	self    Member
 	session *session
-	entries map[string]Entry // everything under ownPrefix
+	view    view
 	known   []Member
 	changed chan struct{}
 }
@@ -59,7 +58,7 @@ type Cluster struct {
 var _ KV = (*Cluster)(nil)
 
 func newCluster(ctx context.Context, b backend, self Member, voters int) *Cluster {
-	c := &Cluster{backend: b, voters: voters, self: self, entries: map[string]Entry{}, changed: make(chan struct{})}
+	c := &Cluster{backend: b, voters: voters, self: self, view: view{}, changed: make(chan struct{})}
 	c.life, c.end = context.WithCancelCause(ctx)
 	return c
 }
@@ -106,11 +105,9 @@ func (c *Cluster) Known() []Member {
 // Members is Known, read linearizably.
 func (c *Cluster) Members(ctx context.Context) ([]Member, error) {
 	list, err := c.List(ctx, ownPrefix)
-	entries := map[string]Entry{}
-	for _, e := range list {
-		entries[e.Key] = e
-	}
-	return members(entries), err
+	v := view{}
+	v.update(list)
+	return v.members(), err
 }
 
 // Size is the number of nodes that the group is meant to have: those known, and at
@@ -139,29 +136,46 @@ func (c *Cluster) observe(all bool, changed []Entry) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if all {
-		clear(c.entries)
+		clear(c.view)
 	}
-	for _, e := range changed {
-		if c.entries[e.Key] = e; e.Value == nil {
-			delete(c.entries, e.Key)
-		}
-	}
-	c.known = members(c.entries)
+	c.view.update(changed)
+	c.known = c.view.members()
 	if i := slices.IndexFunc(c.known, func(m Member) bool { return m.ID == c.self.ID }); i >= 0 {
 		c.self.Draining = c.known[i].Draining
 	}
 	c.notify()
 }
 
-func members(entries map[string]Entry) []Member {
-	var known []Member
-	for _, key := range slices.Sorted(maps.Keys(entries)) {
-		if name, ok := strings.CutPrefix(key, knownPrefix); ok {
-			m := decode[Member](entries[key])
-			m.Session = decode[presence](entries[livePrefix+name]).Session
+// view is the keys under ownPrefix, decoded.
+type view map[string]viewEntry
+
+type viewEntry struct {
+	rev    int64
+	member Member   // under knownPrefix
+	holder presence // elsewhere
+}
+
+func (v view) update(changed []Entry) {
+	for _, e := range changed {
+		switch {
+		case e.Value == nil:
+			delete(v, e.Key)
+		case strings.HasPrefix(e.Key, knownPrefix):
+			v[e.Key] = viewEntry{rev: e.Rev, member: decode[Member](e)}
+		default:
+			v[e.Key] = viewEntry{rev: e.Rev, holder: decode[presence](e)}
+		}
+	}
+}
+
+func (v view) members() (known []Member) {
+	for _, e := range v {
+		if m := e.member; m.Name != "" {
+			m.Session = v[livePrefix+m.Name].holder.Session
 			known = append(known, m)
 		}
 	}
+	slices.SortFunc(known, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
 	return known
 }
 

@@ -2,6 +2,7 @@ package coord
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"net"
 	"os"
@@ -14,6 +15,12 @@ import (
 	"tracefold/internal/peer"
 	"tracefold/internal/pki"
 )
+
+func TestMain(m *testing.M) {
+	history = 2 * time.Second          // every test runs under constant compaction
+	_ = flag.Set("test.parallel", "8") // the tests mostly wait, however few cores there are
+	os.Exit(m.Run())
+}
 
 // group is a set of nodes with real etcd. Their peer ports are on a Mem network.
 type group struct {

@@ -6,13 +6,9 @@ import (
 	"maps"
 	"sync"
 	"testing"
-	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/schema"
 )
-
-// Every test runs with constant compaction.
-func init() { history = 2 * time.Second }
 
 func TestWatchSurvivesLostVoterAndCompaction(t *testing.T) {
 	g := three(t)

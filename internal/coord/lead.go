@@ -13,14 +13,14 @@ func (c *Cluster) Lead(ctx context.Context, role string, fn func(ctx context.Con
 	var (
 		me   presence
 		sure context.Context
-		seen Entry
+		seen viewEntry
 	)
 	free := func() bool {
-		me, sure, seen = c.session.presence, c.session.sure, c.entries[key]
-		return sure.Err() == nil && (seen.Rev == 0 || decode[presence](seen) == me)
+		me, sure, seen = c.session.presence, c.session.sure, c.view[key]
+		return sure.Err() == nil && (seen.rev == 0 || seen.holder == me)
 	}
 	for c.await(ctx, free) {
-		if rev, _ := c.backend.txn(ctx, []Cond{Unchanged(key, seen.Rev)}, []Op{me.put(key)}); rev != 0 {
+		if rev, _ := c.backend.txn(ctx, []Cond{Unchanged(key, seen.rev)}, []Op{me.put(key)}); rev != 0 {
 			term, end := within(ctx, sure)
 			fn(term, Unchanged(key, rev))
 			end()
@@ -46,7 +46,7 @@ func (c *Cluster) resign(sure context.Context, key string, rev int64) {
 func (c *Cluster) Holder(role string) (Member, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	holder := decode[presence](c.entries[rolePrefix+role])
+	holder := c.view[rolePrefix+role].holder
 	for _, m := range c.known {
 		if m.Name == holder.Name {
 			return m, true

@@ -73,7 +73,7 @@ func (c *Cluster) join(first bool) {
 		}
 	})
 	c.await(c.life, func() bool {
-		return c.session != nil && decode[presence](c.entries[livePrefix+c.self.Name]) == c.session.presence
+		return c.session != nil && c.view[livePrefix+c.self.Name].holder == c.session.presence
 	})
 }
 
