@@ -18,7 +18,10 @@ func FuzzRecord(f *testing.F) {
 		}
 		v := emptyView(Config{}).with([]coord.Entry{{Key: key("r", kind, "1-1"), Value: format.Wrap(nil, body)}}, Config{})
 		for _, rec := range v.Regions[0].Records {
-			for range rec.Shares(time.Time{}, time.Now()) { //nolint:revive // it must only end
+			for share := range rec.Shares(time.Time{}, time.Now()) {
+				if share.Window.After(time.Now()) {
+					t.Errorf("a share of %s", share.Window)
+				}
 			}
 		}
 	})

@@ -58,7 +58,8 @@ func (u *uploads) with(region, hash string, fn func(*partial)) {
 		return
 	}
 	p.used = time.Now()
-	list, total := append(u.byRegion[region], p), 0
+	list, total := u.byRegion[region], 0
+	list = append(list, p)
 	for _, p := range list {
 		total += p.bytes
 	}

@@ -41,11 +41,11 @@ func (e *Engine) Export(ctx context.Context, q TraceQuery, begin func(Coverage),
 func (e *Engine) export(ctx context.Context, s *selection, q TraceQuery, windows []*held, fn func(*regen.Trace) error) error {
 	rq := q.regen(windows[0].from, windows[len(windows)-1].to)
 	rq.Clip = true
-	var shown regen.Trace
+	var buffer []regen.Span
 	clip := func(t *regen.Trace) error {
-		spans := append(shown.Spans[:0], t.Spans...)
-		shown = *t
-		if shown.Spans = slices.DeleteFunc(spans, func(sp regen.Span) bool { return !s.shows(&sp) }); len(shown.Spans) == 0 {
+		buffer = append(buffer[:0], t.Spans...)
+		shown := *t
+		if shown.Spans = slices.DeleteFunc(buffer, func(sp regen.Span) bool { return !s.shows(&sp) }); len(shown.Spans) == 0 {
 			return nil
 		}
 		return fn(&shown)

@@ -16,8 +16,14 @@ import (
 	"tracefold/internal/sums"
 )
 
-// DefaultTraces and MaxTraces bound the Limit of a search.
-const DefaultTraces, MaxTraces = 20, 10_000
+// The Limit of a search.
+const (
+	DefaultTraces = 20
+	MaxTraces     = 10_000
+)
+
+// joinReach is how far from a range, at least, the rest of a trace is looked for.
+const joinReach = 30 * time.Second
 
 // TraceQuery selects the traces that have a span which passes every filter.
 // A zero field does not filter.
@@ -106,7 +112,7 @@ func (s *selection) windows() []*held {
 func (e *Engine) withSources(ctx context.Context, v *ledger.View, from, to time.Time, fn func([]regen.Source) error) error {
 	var sources []regen.Source
 	for _, r := range v.Regions {
-		for _, rec := range r.Holding(ledger.Floor(from, r.Length).Add(-r.Length), to.Add(r.Length)) {
+		for _, rec := range r.Holding(r.Align(from.Add(-joinReach), to.Add(joinReach))) {
 			m, done, err := e.open(ctx, r.Name, rec)
 			if err != nil {
 				return err
