@@ -111,12 +111,17 @@ func (f *fitted) targets(t trace) []Target {
 	return out
 }
 
-// deal returns the traces with dealt attributes. Like the model, it goes by entry operation and duration.
-func (f *fitted) deal(traces []trace, exact bool) []trace {
-	out := slices.Clone(traces)
-	slices.SortStableFunc(out, func(a, b trace) int {
+// sortLikeModel sorts traces as a model regenerates them: by entry operation and duration.
+func sortLikeModel(traces []trace) {
+	slices.SortStableFunc(traces, func(a, b trace) int {
 		return cmp.Or(cmp.Compare(a[0].Op.Hash, b[0].Op.Hash), cmp.Compare(cellOf(&a[0])>>5, cellOf(&b[0])>>5))
 	})
+}
+
+// deal returns the traces with dealt attributes.
+func (f *fitted) deal(traces []trace, exact bool) []trace {
+	out := slices.Clone(traces)
+	sortLikeModel(out)
 	d := NewDealer(exact)
 	for i := range out {
 		out[i] = slices.Clone(out[i])

@@ -36,7 +36,7 @@ func (t *hashTable[T]) find(hash uint64) *hashEntry[T] {
 
 // insert adds a hash that is not in the table, and returns its value.
 func (t *hashTable[T]) insert(hash uint64) *T {
-	if t.used++; 2*t.used > len(t.entries) {
+	if t.used++; 8*t.used > 5*len(t.entries) {
 		old := t.entries
 		t.entries = make([]hashEntry[T], 2*len(old))
 		for _, e := range old {
@@ -75,9 +75,8 @@ type item struct {
 // goes on with a smaller bundle.
 type bundle struct {
 	op       uint64
-	hash     uint64 // of all the rest
+	hash     uint64 // of the class and the values; the lowest bit is the status
 	from, to uint32 // in codes.steady
-	status   uint8
 }
 
 // layout is how to recognise a class's current bundle.
@@ -97,12 +96,16 @@ const (
 	maxBundles = 1 << (32 - cellWidth)
 )
 
-func newCodes() codes {
-	return codes{byHash: newHashTable[uint32](), layouts: newHashTable[layout](), keys: map[uint64]steadiness{}}
+// reset forgets all codes, but not which keys vary.
+func (c *codes) reset() {
+	if c.keys == nil || len(c.keys) > 1024 {
+		c.keys = map[uint64]steadiness{}
+	}
+	*c = codes{byHash: newHashTable[uint32](), layouts: newHashTable[layout](), keys: c.keys}
 }
 
 func (c *codes) bytes() int64 {
-	return int64(c.byHash.bytes() + c.layouts.bytes() + 16*cap(c.items) + 32*cap(c.bundles) + 8*cap(c.steady) + 32*len(c.keys) + c.held)
+	return int64(c.byHash.bytes() + c.layouts.bytes() + 16*cap(c.items) + 24*cap(c.bundles) + 8*cap(c.steady) + 32*len(c.keys) + c.held)
 }
 
 func pairBytes(p *span.Pair) int { return 64 + len(p.Value) }
@@ -112,7 +115,7 @@ func (c *codes) add(hash uint64, it item) uint32 {
 		c.held += pairBytes(it.pair)
 	} else {
 		for _, p := range it.resource.Attrs {
-			c.held += pairBytes(p)
+			c.held += pairBytes(p) / 2 // most are in other resources too
 		}
 	}
 	code := uint32(len(c.items))
@@ -137,7 +140,7 @@ func (c *codes) firstPlaces(attrs []span.Attr) (places uint64) {
 	for i, a := range attrs[:min(len(attrs), 64)] {
 		if s := c.keys[a.KeyHash]; s.failed < 16 || 8*s.failed < s.tried {
 			c.keys[a.KeyHash] = steadiness{s.tried + 1, s.failed}
-			c.held += pairBytes(a.Pair) / 4 // most are in other bundles too
+			c.held += pairBytes(a.Pair) / 8 // most are in other bundles too
 			places |= 1 << i
 		}
 	}
@@ -161,12 +164,12 @@ func (c *codes) keptPlaces(l *layout, attrs []span.Attr) (places uint64) {
 
 // rebundle gives a layout a new bundle: the span's attributes at places.
 func (c *codes) rebundle(l *layout, n *Node, status uint8, places uint64) {
-	b := bundle{op: n.Op, from: uint32(len(c.steady)), status: status}
+	b := bundle{op: n.Op, from: uint32(len(c.steady))}
 	l.places, l.sum, l.bundle = places, 0, uint32(len(c.bundles))
 	for ; places != 0; places &= places - 1 {
 		p := n.Span.Attrs[bits.TrailingZeros64(places)].Pair
 		c.steady, l.sum = append(c.steady, p), l.sum+p.Hash
 	}
-	b.to, b.hash = uint32(len(c.steady)), mix(n.Op+uint64(status))+l.sum
+	b.to, b.hash = uint32(len(c.steady)), (mix(n.Op)+l.sum)<<1|uint64(status)
 	c.bundles = append(c.bundles, b)
 }

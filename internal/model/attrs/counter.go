@@ -58,6 +58,7 @@ func (k *counter) count(c *counts, log [][]uint16, codes *codes, room int) {
 	k.translate()
 	k.takeSample()
 	k.addHits()
+	c.tighten()
 	for _, code := range k.seenCodes {
 		k.byCode[code] = 0
 	}
@@ -114,7 +115,7 @@ func (k *counter) identifyBundles() {
 			}
 			id = uint32(len(k.classes))
 			k.classIDs[b.hash] = id
-			k.classes = append(k.classes, fitClass{op: b.op, hash: b.hash, end: uint32(len(k.steady)), status: b.status})
+			k.classes = append(k.classes, fitClass{op: b.op, hash: b.hash, end: uint32(len(k.steady))})
 		}
 		k.classes[id].count += k.byBundle[code]
 		k.byBundle[code] = id
@@ -134,7 +135,7 @@ func (k *counter) identify(p *span.Pair, salt uint64, admit func(*fitKey) bool) 
 	case admit(&k.keys[key]):
 		return k.addValue(p.Hash^salt, key, p.Type, p.Value)
 	default:
-		k.keys[key].remainder.add(uint32(p.Hash))
+		k.keys[key].addDigest(uint32(p.Hash))
 	}
 	return uint32(key)
 }
@@ -199,7 +200,7 @@ func (k *counter) identifyResource(r *span.Resource, room int) uint32 {
 func (k *counter) addDigests() {
 	for _, d := range k.digests {
 		if key := slices.IndexFunc(k.keyHashes, func(hash uint64) bool { return uint32(hash) == d.row }); key >= 0 {
-			k.keys[key].remainder.add(d.column)
+			k.keys[key].addDigest(d.column)
 		}
 	}
 }
@@ -220,10 +221,10 @@ func (k *counter) translate() {
 	k.hits = kept
 }
 
-// takeSample replaces the sample if this log is the longest so far. Beside an even
+// takeSample replaces the sample if this log is longer than a short one before. Beside an even
 // sample it takes the first rows of each class, so that rare keys find rules too.
 func (k *counter) takeSample() {
-	if len(k.heads) <= k.sampledFrom {
+	if len(k.heads) <= k.sampledFrom || k.sampledFrom >= 8*sampleRows {
 		return
 	}
 	k.sampledFrom, k.sample = len(k.heads), k.sample[:0]
@@ -232,7 +233,8 @@ func (k *counter) takeSample() {
 	from := uint32(0)
 	for row, to := range k.ends {
 		class := k.heads[row].row
-		rare := taken[class] < 2+2*k.classes[class].status && extra < sampleRows && (row%4 == 0 || step < 4 || k.classes[class].status > 0)
+		failed := k.heads[row].column&failedBit != 0
+		rare := taken[class] < 2 && extra < sampleRows/2 && (failed || step < 4 || row%4 == 0)
 		if rare {
 			taken[class]++
 			extra++

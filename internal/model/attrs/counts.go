@@ -39,7 +39,7 @@ type counts struct {
 }
 
 type fitKey struct {
-	remainder sketch
+	remainder *sketch // nil while empty
 	name      string
 	typ       span.Type
 	member    bool // of resources
@@ -48,7 +48,14 @@ type fitKey struct {
 	followed, asked [2]uint32
 }
 
-const fitKeyBytes = 120
+const fitKeyBytes = 56
+
+func (k *fitKey) addDigest(digest uint32) {
+	if k.remainder == nil {
+		k.remainder = new(sketch)
+	}
+	k.remainder.add(digest)
+}
 
 type fitValue struct {
 	hash uint64
@@ -58,22 +65,37 @@ type fitValue struct {
 }
 
 type fitClass struct {
-	op, hash uint64
-	count    uint32
-	end      uint32 // of its steady ids
-	status   uint8
+	op    uint64
+	hash  uint64 // of its bundle; the lowest bit is its status
+	count uint32
+	end   uint32 // of its steady ids
 }
 
 func newCounts() *counts {
 	return &counts{keyHashes: []uint64{resourceKey: 0}, keys: []fitKey{resourceKey: {}}}
 }
 
+// tight returns s without much room to spare.
+func tight[T any](s []T) []T {
+	if cap(s) > len(s)+len(s)/8+8 {
+		return slices.Clone(s)
+	}
+	return s
+}
+
+func (c *counts) tighten() {
+	c.keyHashes, c.keys, c.values, c.text = tight(c.keyHashes), tight(c.keys), tight(c.values), tight(c.text)
+	c.classes, c.steady, c.sample = tight(c.classes), tight(c.steady), tight(c.sample)
+}
+
 // measure updates size, and returns by how much it grew.
 func (c *counts) measure() int64 {
-	n := (8+fitKeyBytes)*cap(c.keys) + 16*cap(c.values) + cap(c.text) + 32*cap(c.classes) + 4*cap(c.steady) +
+	n := (8+fitKeyBytes)*cap(c.keys) + 16*cap(c.values) + cap(c.text) + 24*cap(c.classes) + 4*cap(c.steady) +
 		c.byClass.bytes() + c.byCell.bytes() + c.classCells.bytes() + cap(c.sample)
 	for i := range c.keys {
-		n += len(c.keys[i].name)
+		if n += len(c.keys[i].name); c.keys[i].remainder != nil {
+			n += len(sketch{})
+		}
 	}
 	grown := int64(n) - c.size
 	c.size = int64(n)
@@ -158,7 +180,7 @@ func (c *counts) appendPartial(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(c.classes)))
 	start = 0
 	for i, class := range c.classes {
-		dst = append(binary.LittleEndian.AppendUint64(dst, class.op), class.status)
+		dst = append(binary.LittleEndian.AppendUint64(dst, class.op), byte(class.hash&1))
 		dst = codec.AppendBytes(binary.AppendUvarint(dst, uint64(class.count)), c.classCells.row(i))
 		dst = codec.AppendBytes(appendIDs(dst, c.steady[start:class.end]), c.byClass.row(i))
 		start = class.end
@@ -179,7 +201,7 @@ func (k *fitKey) append(dst []byte) []byte {
 	if k.member {
 		flags |= memberFlag
 	}
-	if k.remainder != (sketch{}) {
+	if k.remainder != nil {
 		flags |= sketchFlag
 	}
 	dst = append(codec.AppendBytes(dst, k.name), flags, byte(k.typ))

@@ -37,7 +37,7 @@ func NewDealer(exact bool) *Dealer { return &Dealer{exact: exact, tables: map[*T
 type tableState struct {
 	*Table
 	keys      []*keyState
-	plans     []*plan // by class; the last is for spans of no class
+	plans     []*plan // by operation, from -1, and status
 	resources []*span.Resource
 }
 
@@ -47,11 +47,25 @@ type plan struct {
 	steps []step      // the other keys that it may have
 }
 
+// step returns which step is for a key, or -1.
+func (p *plan) step(key uint64) int {
+	for i := range p.steps {
+		if p.steps[i].hash == key {
+			return i
+		}
+	}
+	return -1
+}
+
 type step struct {
 	*hand
-	hash  uint64 // of the key's name
-	given int    // the step whose value the rules lead from; or -1, and it is:
-	from  uint32
+	hash   uint64 // of the key's name
+	given  int    // the step whose value the rules lead from; or -1, and it is:
+	from   uint32
+	follow [2]uint8
+	// The plan of the last ancestor that was asked, and its step for the key.
+	parent     *plan
+	parentStep int
 }
 
 type dealtSpan struct {
@@ -75,7 +89,11 @@ type slot struct {
 var noResource = span.NewResource(nil)
 
 func newTableState(t *Table) *tableState {
-	s := &tableState{Table: t, plans: make([]*plan, len(t.classes)+1), resources: make([]*span.Resource, len(t.resources))}
+	ops := 1
+	if len(t.classes) > 0 {
+		ops = int(t.classes[len(t.classes)-1].op) + 2
+	}
+	s := &tableState{Table: t, plans: make([]*plan, 2*ops), resources: make([]*span.Resource, len(t.resources))}
 	for number := range t.keys {
 		k := &keyState{key: &t.keys[number], hashes: make([]uint64, t.keys[number].size)}
 		for v := range k.hashes {
@@ -107,15 +125,19 @@ func (t *Table) resource(v int) *span.Resource {
 // plan returns the plan of a class. A class that the table lacks, as it may in
 // a flagged service, gets a resource alone.
 func (s *tableState) plan(id classID) *plan {
-	c, found := slices.BinarySearchFunc(s.classes, id, func(c class, id classID) int { return c.compare(id) })
-	if !found {
-		c = len(s.classes)
+	at := 2*int(id.op+1) + int(id.status)
+	if at < 0 || at >= len(s.plans) {
+		at, id = 0, classID{op: -1}
 	}
-	if s.plans[c] != nil {
-		return s.plans[c]
+	if s.plans[at] == nil {
+		s.plans[at] = s.newPlan(id)
 	}
+	return s.plans[at]
+}
+
+func (s *tableState) newPlan(id classID) *plan {
 	p := &plan{}
-	s.plans[c] = p
+	c, found := slices.BinarySearchFunc(s.classes, id, func(c class, id classID) int { return c.compare(id) })
 	if !found {
 		if len(s.keys) > 0 && len(s.classes) > 0 {
 			p.steps = []step{{hand: s.keys[resourceKey].newHand(s.pile(&s.Table.keys[resourceKey], 0)), given: -1}}
@@ -131,7 +153,7 @@ func (s *tableState) plan(id classID) *plan {
 		case number != resourceKey && len(pile) == 1 && !k.follows():
 			p.fixed = append(p.fixed, span.Attr{Pair: k.pairs[pile[0].value]})
 		default:
-			st := step{hand: k.hand(c, id.status), hash: k.hash, given: -1}
+			st := step{hand: k.hand(c, id.status), hash: k.hash, given: -1, follow: k.follow}
 			if k.rules != nil {
 				st.given, st.from = stepOf[k.given], s.pile(s.keys[k.given].key, c)[0].value
 			}
@@ -195,22 +217,25 @@ func (d *Dealer) state(t *Table) *tableState {
 func (d *Dealer) addSlot(trace []Target, i int, st *step) {
 	at := int32(len(d.slots))
 	d.slots = append(d.slots, slot{step: st, up: -1, top: at, cell: d.spans[i].cell})
-	if !st.key.follows() {
+	if st.follow == [2]uint8{} {
 		return
 	}
 	s := &d.slots[at]
 	for up, n := trace[i].Parent, 0; up >= 0 && n < maxAncestors; up, n = trace[up].Parent, n+1 {
 		theirs := &d.spans[up]
-		j := slices.IndexFunc(theirs.plan.steps, func(other step) bool { return other.hash == st.hash })
+		if theirs.plan != st.parent {
+			st.parent, st.parentStep = theirs.plan, theirs.plan.step(st.hash)
+		}
+		j := st.parentStep
 		fixed := -1
 		if j < 0 {
 			if fixed = slices.IndexFunc(theirs.plan.fixed, func(a span.Attr) bool { return a.KeyHash == st.hash }); fixed < 0 {
 				continue
 			}
 		}
-		level := st.key.follow[otherService]
+		level := st.follow[otherService]
 		if sameOwner(&trace[up], &trace[i]) {
-			level = st.key.follow[sameService]
+			level = st.follow[sameService]
 		}
 		switch {
 		case level < always && d.rng.below(always) >= uint32(level):
@@ -264,11 +289,14 @@ func (d *Dealer) fill(at, first int32) uint32 {
 func (s *slot) hash() uint64 { return s.step.key.hashes[s.value] }
 
 func (s *slot) seek(hash uint64) (pick, uint32) {
-	value, ok := s.step.key.valueOf(hash)
-	if !ok {
+	h := s.step.hand
+	if h.sought != hash || hash == 0 {
+		h.sought, h.value = hash, h.key.valueOf(hash)
+	}
+	if h.value < 0 {
 		return pick{}, 0
 	}
-	return s.step.seek(value, s.cell)
+	return h.seek(uint32(h.value), s.cell)
 }
 
 func (d *Dealer) byRule(s *slot, first int32) (p pick, room uint32) {
@@ -285,7 +313,7 @@ func (d *Dealer) byRule(s *slot, first int32) (p pick, room uint32) {
 
 const (
 	// plenty is a number of spans among which any value of a trace is likely to be left.
-	plenty = 4096
+	plenty = 1024
 	// wishTries is how many values a group tries, when its spans have few left.
 	wishTries = 8
 )

@@ -8,6 +8,9 @@ import (
 	"tracefold/internal/span"
 )
 
+// maxOps is more than any number of an operation within its service.
+const maxOps = 1 << 22
+
 var readers = sync.Pool{New: func() any { return entropy.NewReader(nil) }}
 
 type decoder struct {
@@ -65,12 +68,12 @@ func (d *decoder) step(c entropy.Column, from uint32, limit int) uint32 {
 func (d *decoder) classes() {
 	previous, room := classID{op: -1, status: -1}, uint32(math.MaxInt32)
 	for range d.Count(colClasses) {
-		c := class{classID: classID{op: previous.op + int32(d.number(colClasses.In(1), 1<<24))}}
+		c := class{classID: classID{op: previous.op + int32(d.number(colClasses.In(1), maxOps))}}
 		if d.Bool(colClasses.In(2)) {
 			c.status = 1
 		}
 		c.count = d.number(colClasses.In(3+int(c.status)), room) + 1
-		if c.compare(previous) <= 0 || c.op >= 1<<24 || d.Err() != nil {
+		if c.compare(previous) <= 0 || c.op >= maxOps || d.Err() != nil {
 			d.Fail("the order of operations")
 			return
 		}

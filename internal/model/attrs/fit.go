@@ -59,7 +59,9 @@ const (
 // counts the longest logs, and if that is not enough, it counts only a sample of
 // the largest service's spans and has it flagged.
 func NewFitter(memoryBytes int64) *Fitter {
-	return &Fitter{limit: max(memoryBytes, 64<<10), codes: newCodes(), byID: map[uint64]uint32{}}
+	f := &Fitter{limit: max(memoryBytes, 256<<10), byID: map[uint64]uint32{}}
+	f.codes.reset()
+	return f
 }
 
 // Bytes is about the memory in use.
@@ -196,22 +198,23 @@ func (f *Fitter) count(s *service, room int) {
 	s.tail, s.chunks, s.logBytes = nil, nil, 0
 }
 
-// shed frees a quarter of the memory, at the cost of the services that use most.
+// shed frees memory, at the cost of the services that use most.
 func (f *Fitter) shed() {
-	goal := f.limit - f.limit/4
-	for _, s := range f.largest(func(s *service) int64 { return s.logBytes }) {
-		if f.Bytes() > goal {
+	// Adding a log to counts rewrites them, so those logs go first that are longest beside their counts.
+	for _, s := range f.largest(func(s *service) int64 { return s.logBytes << 10 / (s.counts.size + 4096) }) {
+		if f.Bytes() > f.limit-f.limit/8 {
 			f.count(s, gatedValues)
 		}
 	}
-	if f.Bytes() > goal || len(f.codes.bundles) > maxBundles/2 {
-		for i := range f.services {
-			f.count(&f.services[i], gatedValues)
-		}
-		f.codes = newCodes()
+	if f.Bytes() <= f.limit-f.limit/16 && len(f.codes.bundles) < maxBundles/2 {
+		return
 	}
+	for i := range f.services {
+		f.count(&f.services[i], gatedValues)
+	}
+	f.codes.reset()
 	for _, s := range f.largest(func(s *service) int64 { return s.counts.size }) {
-		if f.Bytes() > goal {
+		if f.Bytes() > f.limit-f.limit/6 {
 			f.bytes -= s.counts.size
 			s.counts, s.thinned = newCounts(), min(s.thinned+1, 32)
 		}

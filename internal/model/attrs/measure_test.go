@@ -85,7 +85,7 @@ func BenchmarkMinute(b *testing.B) {
 	}
 	report := func(step string, d time.Duration) { b.ReportMetric(float64(d)/spans, step+"-ns/span") }
 	for b.Loop() {
-		fitter, f := NewFitter(192<<20), &fitted{tables: map[string]*Table{}, ops: map[uint64]int{}, usage: map[string]float64{}}
+		fitter, f := NewFitter(144<<20), &fitted{tables: map[string]*Table{}, ops: map[uint64]int{}, usage: map[string]float64{}}
 		ops := map[uint64]*span.Op{}
 		report("fit", each(func(t trace) func() {
 			for _, s := range t {
@@ -111,7 +111,7 @@ func BenchmarkMinute(b *testing.B) {
 		report("seal", time.Since(start))
 		b.ReportMetric(float64(partial)/1e6, "partial-MB")
 		var sizes [Rungs]int
-		var words, blocks int
+		var words, blocks, flagged int
 		var merge, decode time.Duration
 		for r := range 64 {
 			start = time.Now()
@@ -125,6 +125,7 @@ func BenchmarkMinute(b *testing.B) {
 				for rung, report := range reports {
 					sizes[rung] += report.Bytes
 				}
+				flagged += min(len(reports[0].GaveUp), 1)
 			}
 			f.words, f.blocks = m.Encode(make([]int, len(m.tables)))
 			merge += time.Since(start)
@@ -138,7 +139,7 @@ func BenchmarkMinute(b *testing.B) {
 			decode += time.Since(start)
 		}
 		report("merge", merge)
-		fmt.Printf("%.0f spans: %d bytes of blocks and %d of words; estimates by rung %v\n", spans, blocks, words, sizes)
+		fmt.Printf("%.0f spans: %d bytes of blocks and %d of words; estimates by rung %v; %d services flagged\n", spans, blocks, words, sizes, flagged)
 		for _, name := range slices.Sorted(maps.Keys(f.usage)) {
 			fmt.Printf("%10.0f %s\n", f.usage[name], name)
 		}
@@ -156,4 +157,25 @@ func numberOps(ops map[uint64]*span.Op, numbers map[uint64]int) {
 		numbers[op.Hash] = next[op.Service]
 		next[op.Service]++
 	}
+}
+
+// BenchmarkDeal deals in the model's order. With a tenth of the services, a tenth
+// of the rate gives each as many spans as the reference workload.
+func BenchmarkDeal(b *testing.B) {
+	_, real := generate(workload.Config{Seed: *seedFlag, SpansPerSecond: *rateFlag, Services: 210})
+	f := fit(b, real, fitOptions{})
+	sortLikeModel(real)
+	var spans, spent float64
+	var t trace
+	for b.Loop() {
+		d := NewDealer(true)
+		for i := range real {
+			t = append(t[:0], real[i]...)
+			targets := f.targets(t)
+			start := time.Now()
+			d.Deal(targets, uint64(i))
+			spans, spent = spans+float64(len(t)), spent+float64(time.Since(start))
+		}
+	}
+	b.ReportMetric(spent/spans, "ns/span")
 }

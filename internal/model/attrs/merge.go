@@ -23,9 +23,10 @@ type Report struct {
 
 // Merger merges and encodes the services of one key range. The zero value is empty.
 type Merger struct {
-	tables []*Table // at rung 0
-	losses []loss
-	sum    sum
+	tables  []*Table // at rung 0
+	losses  []loss
+	sum     sum
+	reports [][Rungs]Report
 	// What Encode returns if all are at rung 0, once Reports has made it.
 	words  []string
 	blocks [][]byte
@@ -73,6 +74,9 @@ func dictionary(tables []*Table) ([]string, map[string]int) {
 
 // Reports returns each service's report at each rung, in the order of Add.
 func (m *Merger) Reports() [][Rungs]Report {
+	if len(m.reports) == len(m.tables) {
+		return m.reports
+	}
 	m.sum = sum{}
 	words, places := dictionary(m.tables)
 	prices := m.prices(words, places)
@@ -103,6 +107,7 @@ func (m *Merger) Reports() [][Rungs]Report {
 			reports[i][rung] = Report{len(block) + int(price), lost.names(), values, values - named}
 		}
 	}
+	m.reports = reports
 	return reports
 }
 

@@ -55,7 +55,14 @@ func (p pile) total() (n uint32) {
 
 // find returns the place of a value, or -1.
 func (p pile) find(value uint32) int {
-	low, high := 0, min(len(p), int(value)+1)
+	if len(p) == 0 || value < p[0].value {
+		return -1
+	}
+	// It is no further on than it would be if the pile lacked no value, as most do not.
+	low, high := 0, min(len(p)-1, int(value-p[0].value))
+	if p[high].value == value {
+		return high
+	}
 	for low < high {
 		if mid := (low + high) / 2; p[mid].value < value {
 			low = mid + 1
@@ -63,7 +70,7 @@ func (p pile) find(value uint32) int {
 			high = mid
 		}
 	}
-	if low < len(p) && p[low].value == value {
+	if p[low].value == value {
 		return low
 	}
 	return -1

@@ -1,0 +1,258 @@
+package attrs
+
+import (
+	"math/bits"
+	"slices"
+)
+
+// hand is what is left of the pile of one class, or of a shared one.
+type hand struct {
+	deck        // without the cards that are dealt by quota
+	pile   pile // as in the table
+	key    *keyState
+	stakes []stake
+	// needed is how many spans of the group with the serial number group draw from it.
+	group  uint64
+	needed uint32
+	// The hash that was last sought in it, and its value.
+	sought uint64
+	value  int32
+}
+
+// stake is a hand's share of a cause.
+type stake struct {
+	cause *causeState
+	left  uint32
+}
+
+// causeState is what is left of a cause, among the spans of one status.
+type causeState struct {
+	deck
+	number int8
+	quotas []quota // by cell/2, from first
+	first  uint16
+	spans  uint32 // that are left in the hands with a stake
+	none   quota
+}
+
+func (c *causeState) quota(cell uint16) *quota {
+	if at := int(cell/2) - int(c.first); at >= 0 && at < len(c.quotas) {
+		return &c.quotas[at]
+	}
+	return &c.none
+}
+
+// keyState is what is left of one key of one table.
+type keyState struct {
+	*key
+	hash    uint64   // of its name; 0 for the resource
+	hashes  []uint64 // by value
+	byHash  []uint32 // an open-addressed table of values plus one
+	causeOf []int8
+	shared  [2]*hand
+	staked  map[int]*hand // by class: the own hands that have a stake
+	// lenders are hands whose cards go to those that quotas left short, by status. The last is asked first.
+	lenders [2][]*hand
+}
+
+// valueOf returns the value with a hash, or -1.
+func (k *keyState) valueOf(hash uint64) int32 {
+	if k.byHash == nil {
+		k.byHash = make([]uint32, 2<<bits.Len(uint(len(k.hashes))))
+		for v, h := range k.hashes {
+			*k.entry(h) = uint32(v + 1)
+		}
+	}
+	return int32(*k.entry(hash)) - 1
+}
+
+func (k *keyState) entry(hash uint64) *uint32 {
+	for i := hash; ; i++ {
+		if e := &k.byHash[i&uint64(len(k.byHash)-1)]; *e == 0 || k.hashes[*e-1] == hash {
+			return e
+		}
+	}
+}
+
+func (k *keyState) newHand(p pile) *hand {
+	return &hand{deck: newDeck(slices.Clone(p)), pile: p, key: k}
+}
+
+// hand returns the hand of a class. It must be asked for once.
+func (k *keyState) hand(class int, status int32) *hand {
+	if h := k.staked[class]; h != nil {
+		return h
+	}
+	if p := k.own(class); len(p) > 0 {
+		return k.newHand(p)
+	}
+	if k.shared[status] == nil {
+		k.shared[status] = k.newHand(k.key.shared[status])
+	}
+	return k.shared[status]
+}
+
+// setCauses moves the causes' cards out of the hands, into decks that are dealt by quota.
+func (k *keyState) setCauses(t *Table, number int) {
+	k.causeOf, k.staked = t.causeOf(number), map[int]*hand{}
+	for status := range int32(2) {
+		states := make([]causeState, len(k.causes))
+		k.shared[status] = k.stake(k.key.shared[status], states, status)
+		for c, class := range t.classes {
+			if p := k.own(c); class.status == status && len(p) > 1 {
+				k.staked[c] = k.stake(p, states, status)
+			}
+		}
+		for i := range states {
+			s := &states[i]
+			s.deck, s.number = newDeck(settle(s.cards)), int8(i)
+			for _, q := range k.causes[i].quotas {
+				if int32(q.cell&failedBit) != status {
+					continue
+				}
+				if s.quotas == nil {
+					s.first = q.cell / 2
+				}
+				s.quotas = append(append(s.quotas, make([]quota, int(q.cell/2-s.first)-len(s.quotas))...), q)
+			}
+		}
+	}
+}
+
+// stake returns the hand of a pile, and adds to causes the cards that it gives up.
+func (k *keyState) stake(p pile, causes []causeState, status int32) *hand {
+	h := &hand{pile: p, key: k}
+	var moved [maxKeyCauses]bool
+	for i := range causes {
+		if with, without := p.share(k.causeOf, i); with > 0 && without > 0 {
+			moved[i] = true
+			h.stakes = append(h.stakes, stake{&causes[i], with})
+			causes[i].spans += with + without
+		}
+	}
+	var rest pile
+	for _, c := range p {
+		if i := k.causeOf[c.value]; i >= 0 && moved[i] {
+			causes[i].cards = append(causes[i].cards, c)
+		} else {
+			rest = append(rest, c)
+		}
+	}
+	h.deck = newDeck(rest)
+	if len(h.stakes) > 0 {
+		k.lenders[status] = append(k.lenders[status], h)
+	}
+	return h
+}
+
+// pick is a card that a span can be dealt.
+type pick struct {
+	from  *deck // nil if all cards are gone, and the value is drawn from the table
+	at    int
+	value uint32
+}
+
+func (d *deck) pick(at int) pick { return pick{d, at, d.cards[at].value} }
+
+// peek draws a card for a span in a cell, and leaves it in its deck.
+func (h *hand) peek(cell uint16, r *rng) pick {
+	if len(h.stakes) == 0 {
+		if h.left > 0 {
+			return h.pick(h.deck.peek(r))
+		}
+		return pick{value: h.pile.draw(r)}
+	}
+	mine := float64(h.left)
+	for _, s := range h.stakes {
+		mine += float64(s.left)
+	}
+	var earlier uint32 // spans of the cell that stronger causes will take
+	for _, s := range h.stakes {
+		c, q := s.cause, s.cause.quota(cell)
+		if q.n > 0 && c.left > 0 {
+			// The cell's odds, tilted by how far this hand is behind or ahead of the others.
+			yes := float64(q.n) * float64(s.left) * float64(max(c.spans, c.left+1)-c.left)
+			no := float64(max(q.of, q.n+earlier)-q.n-earlier) * (mine - float64(s.left)) * float64(c.left)
+			if q.of <= q.n+earlier || r.float()*(yes+no) < yes {
+				return c.pick(c.peek(r))
+			}
+		}
+		earlier += q.n
+	}
+	if h.left > 0 {
+		return h.pick(h.deck.peek(r))
+	}
+	return h.borrow(cell, r)
+}
+
+// borrow finds a card for a span whose hand has only causes left, when its cell has none.
+func (h *hand) borrow(cell uint16, r *rng) pick {
+	for lenders := &h.key.lenders[cell&failedBit]; len(*lenders) > 0; *lenders = (*lenders)[:len(*lenders)-1] {
+		if l := (*lenders)[len(*lenders)-1]; l.left > 0 {
+			return l.pick(l.deck.peek(r))
+		}
+	}
+	for _, s := range h.stakes {
+		if s.cause.left > 0 {
+			return s.cause.pick(s.cause.peek(r))
+		}
+	}
+	return pick{value: h.pile.draw(r)}
+}
+
+// seek returns a card of a value for a span in a cell, and how many such spans can have one.
+func (h *hand) seek(value uint32, cell uint16) (pick, uint32) {
+	from, room := &h.deck, ^uint32(0)
+	var earlier uint32
+	for _, s := range h.stakes {
+		c, q := s.cause, s.cause.quota(cell)
+		if c.number == h.key.causeOf[value] {
+			from, room = &c.deck, min(room, q.n)
+			break
+		}
+		if q.n > 0 && c.left > 0 {
+			earlier += q.n
+			room = min(room, max(q.of, earlier)-earlier)
+		}
+	}
+	at := from.find(value)
+	if at < 0 {
+		return pick{}, 0
+	}
+	return from.pick(at), min(room, from.cards[at].n)
+}
+
+// take uses up a card for a span in a cell.
+func (h *hand) take(p pick, cell uint16) {
+	if p.from != nil {
+		p.from.remove(p.at)
+	}
+	for i := range h.stakes {
+		s := &h.stakes[i]
+		q := s.cause.quota(cell)
+		q.of -= min(q.of, 1)
+		s.cause.spans -= min(s.cause.spans, 1)
+		if p.from != &s.cause.deck {
+			continue
+		}
+		q.n -= min(q.n, 1)
+		if s.left == 0 { // so it will have a card to spare
+			if lenders := &h.key.lenders[cell&failedBit]; len(*lenders) == 0 || (*lenders)[len(*lenders)-1] != h {
+				*lenders = append(*lenders, h)
+			}
+		}
+		s.left -= min(s.left, 1)
+	}
+}
+
+// scarcity is small if a span in a cell has few others to trade values with.
+func (h *hand) scarcity(cell uint16) uint32 {
+	n := h.left
+	for _, s := range h.stakes {
+		if q := s.cause.quota(cell); q.n > 0 {
+			return q.of
+		}
+		n += s.left
+	}
+	return n
+}
