@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -140,7 +141,7 @@ func (n *node) sendHTTP(ctx context.Context, req *request) error {
 	}
 	resp, err := n.http.Do(post)
 	if err != nil {
-		return err
+		return fmt.Errorf("%s: %w", n.url, errors.Unwrap(err)) // without the long query
 	}
 	defer resp.Body.Close()
 	answer, err := io.ReadAll(io.LimitReader(resp.Body, 4096))
