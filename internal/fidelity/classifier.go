@@ -2,9 +2,9 @@ package fidelity
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"tracefold/internal/span"
 )
@@ -93,16 +93,20 @@ type binned struct {
 // classify trains boosted trees to tell the tallies' spans apart, and reports
 // the area under the ROC curve on held-out spans. 0.5 means that it cannot.
 func (out figures) classify(want, got *Tally) {
-	if min(len(want.examples.kept), len(got.examples.kept)) < 200 {
-		return
+	if min(want.examples.trees, got.examples.trees) < 100 {
+		return // it would only learn to know each tree
 	}
 	train, test := bin(slices.Concat(want.examples.kept, got.examples.kept), len(want.examples.kept))
 	var gains [features]float64
 	for range rounds {
 		grow(train, test, treeDepth, &gains)
 	}
-	best := slices.Index(gains[:], slices.Max(gains[:]))
-	out[classifier] = figure{areaUnderCurve(test), fmt.Sprintf("mostly by %s", featureNames[best])}
+	var best []string
+	for range 3 {
+		f := slices.Index(gains[:], slices.Max(gains[:]))
+		best, gains[f] = append(best, featureNames[f]), -1
+	}
+	out[classifier] = figure{areaUnderCurve(test), "by " + strings.Join(best, "; ")}
 }
 
 // bin replaces each feature by its quantile. The first n examples are the real ones.

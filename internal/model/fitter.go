@@ -68,7 +68,7 @@ func NewFitter(cfg Config) *Fitter {
 
 func newFitter(cfg Config, table *names.Table, memory *stitch.Memory) *Fitter {
 	return &Fitter{cfg: cfg, names: table, memory: memory,
-		attrs: attrs.NewFitter(cfg.MemoryBytes * 3 / 8), stacks: stacks.NewTable(cfg.MemoryBytes / 8)}
+		attrs: attrs.NewFitter(cfg.MemoryBytes * 3 / 8), stacks: stacks.NewTable(cfg.MemoryBytes / 4)}
 }
 
 // Next returns an empty Fitter for the next window, which remembers what helps

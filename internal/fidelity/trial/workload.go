@@ -223,7 +223,7 @@ func (f *regionFit) addProfile(p *workload.Profile) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.profiles++
-	return f.shards[xxh3.Hash(c.Body)%uint64(len(f.shards))].AddProfile(c.Body, p.End.UnixNano())
+	return f.shards[xxh3.HashString(c.Service)%uint64(len(f.shards))].AddProfile(c.Body, p.End.UnixNano())
 }
 
 func (r *run) compare(ctx context.Context, result *Result, models [][]*model.Model, flagged map[string]float64) error {

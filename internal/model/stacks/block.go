@@ -39,8 +39,7 @@ func (t *Table) Encode(service string, rung int, region Weight) Block {
 	if s.usual != nil && rung == 0 && s.weight.class(rung, region) == 0 {
 		return *s.usual
 	}
-	all, weight := t.weighed(service)
-	return encode(all, rung, weight.class(rung, region))
+	return encode(t.weighed(service), rung, s.weight.class(rung, region), s.weight.isHeavy(region))
 }
 
 type weighedSeries struct {
@@ -49,16 +48,15 @@ type weighedSeries struct {
 }
 
 // weighed returns a service's series, merged and ready for pruning.
-func (t *Table) weighed(service string) (all []weighedSeries, weight Weight) {
+func (t *Table) weighed(service string) (all []weighedSeries) {
 	for key, p := range t.piles(service) {
 		s := p.sum(key)
-		weight.nanos[typeIndex(key.Type)] += s.Nanos
 		all = append(all, weighedSeries{s, s.weigh()})
 	}
-	return all, weight
+	return all
 }
 
-func encode(whole []weighedSeries, rung, class int) Block {
+func encode(whole []weighedSeries, rung, class int, heavy bool) Block {
 	var all []*Series
 	var names []string
 	for _, w := range whole {
@@ -78,7 +76,7 @@ func encode(whole []weighedSeries, rung, class int) Block {
 		}
 		writeTree(w, &s.tree, unit, names)
 	}
-	return Block{text.Append(nil, names), w.Finish(data), report(all, class == 1)}
+	return Block{text.Append(nil, names), w.Finish(data), report(all, heavy)}
 }
 
 func report(all []*Series, heavy bool) Report {

@@ -63,7 +63,7 @@ func compacted(meta Meta, end int64, series ...*Series) Compacted {
 	body := codec.AppendBytes(nil, service)
 	for _, s := range series {
 		s.Version = version
-		body = appendEntry(body, s.Key, pack(s.fit(maxNodes, maxNames)))
+		body = appendEntry(body, s.Key, s.Nanos, pack(s.fit(maxNodes, maxNames)))
 	}
 	return Compacted{bodyFormat.Wrap(make([]byte, 0, len(body)+codec.Overhead), body), service, end}
 }

@@ -49,11 +49,11 @@ const (
 
 // Cost returns what a service would take. It is zero if there are no profiles.
 func (t *Table) Cost(service string) Cost {
-	all, weight := t.weighed(service)
+	all := t.weighed(service)
 	if all == nil {
 		return Cost{}
 	}
-	c := Cost{Weight: weight}
+	c := Cost{Weight: t.services[service].weight}
 	var names []string
 	var used []uint16 // for each of names, a bit for each level that keeps it
 	for _, s := range all {
@@ -72,8 +72,8 @@ func (t *Table) Cost(service string) Cost {
 	c.addNames(names, used)
 	// Most services end up light and at rung 0. So encode that now, keep it, and
 	// correct the estimates by how well this service's names compress.
-	usual := encode(all, 0, 0)
-	t.services[service].usual, t.services[service].weight = &usual, weight
+	usual := encode(all, 0, 0, false)
+	t.services[service].usual = &usual
 	actual, estimate := uint64(len(usual.Symbols)+len(usual.Data)), c.bytes[0][0]
 	for i := range 2 * Rungs {
 		// A shorter list of names compresses less well.

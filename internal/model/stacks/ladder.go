@@ -134,13 +134,17 @@ const smallRegion = 2 << 20
 
 // class is 1 if a service of weight w counts as heavy in its region, and else 0.
 func (w Weight) class(rung int, region Weight) int {
-	if rung == 0 && region.bytes <= smallRegion {
+	if rung == 0 && region.bytes <= smallRegion || w.isHeavy(region) {
 		return 1
 	}
+	return 0
+}
+
+func (w Weight) isHeavy(region Weight) bool {
 	for t, nanos := range w.nanos {
 		if nanos > 0 && float64(nanos) >= heavyShare*float64(region.nanos[t]) {
-			return 1
+			return true
 		}
 	}
-	return 0
+	return false
 }

@@ -2,10 +2,10 @@ package stacks
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"iter"
 	"maps"
-	"math"
 	"slices"
 
 	"tracefold/internal/codec"
@@ -28,9 +28,8 @@ type Table struct {
 type service struct {
 	piles    map[Key]*pile
 	versions map[Key]int // how many piles each window and type has
-	// Set by Cost, until the service changes: its Block at rung 0 if it is light, and its Weight.
-	usual  *Block
-	weight Weight
+	weight   Weight
+	usual    *Block // at rung 0 if it is light; kept from Cost until the service changes
 }
 
 // pile is one series as parts that are not merged yet. Packed bytes take a
@@ -38,13 +37,15 @@ type service struct {
 type pile struct {
 	parts [][]byte
 	bytes int64
+	nanos uint64
+	nodes int // of the first part, if this table made it
 }
 
 // pileOverhead is about the memory that a pile takes beside its parts.
 const pileOverhead = 256
 
 // NewTable returns an empty table that stays near memoryBytes. Past that it
-// prunes its largest series. Totals stay exact, and Encode reports any harm.
+// prunes. Totals stay exact, and Encode reports any harm.
 func NewTable(memoryBytes int64) *Table {
 	return &Table{services: map[string]*service{}, limit: memoryBytes}
 }
@@ -76,7 +77,7 @@ func (t *Table) AppendPartial(dst []byte, service string) []byte {
 		if len(p.parts) > 1 {
 			t.replace(p, p.sum(key))
 		}
-		entries = appendEntry(entries, key, p.parts[0])
+		entries = appendEntry(entries, key, p.nanos, p.parts[0])
 	}
 	if entries == nil {
 		return dst
@@ -97,20 +98,21 @@ func (t *Table) Merge(service string, partial []byte) error {
 	return t.addEntries(service, codec.NewReader(entries), 0)
 }
 
-func appendEntry(dst []byte, key Key, part []byte) []byte {
-	return codec.AppendBytes(appendKey(dst, key), part)
+func appendEntry(dst []byte, key Key, nanos uint64, part []byte) []byte {
+	return codec.AppendBytes(binary.AppendUvarint(appendKey(dst, key), nanos), part)
 }
 
 func (t *Table) addEntries(service string, r *codec.Reader, window int64) error {
 	for r.Len() > 0 {
-		key, part := readKey(r), r.Bytes()
+		key, nanos, part := readKey(r), r.Uvarint(), r.Bytes()
 		if r.Err() != nil {
 			break
 		}
 		key.Window += window
 		p := t.pile(service, key)
 		p.parts = append(p.parts, bytes.Clone(part))
-		p.bytes += int64(len(part))
+		p.bytes, p.nanos = p.bytes+int64(len(part)), p.nanos+nanos
+		t.services[service].weight.nanos[typeIndex(key.Type)] += nanos
 		t.bytes += int64(len(part))
 		// Merging only once the pile has grown by a factor keeps the work linear.
 		if len(p.parts) >= 6 && p.bytes > 2*int64(len(p.parts[0])) {
@@ -176,46 +178,5 @@ func (p *pile) sum(key Key) *Series {
 func (t *Table) replace(p *pile, s *Series) {
 	part := pack(s)
 	t.bytes += int64(len(part)) - p.bytes
-	p.parts, p.bytes = [][]byte{part}, int64(len(part))
-}
-
-// shrink frees a quarter of the table. Services share it fairly: only those
-// above a common level are touched.
-func (t *Table) shrink() {
-	sizes := map[string]int64{}
-	for name, s := range t.services {
-		for _, p := range s.piles {
-			sizes[name] += p.bytes + pileOverhead
-		}
-	}
-	level := fairLevel(slices.Collect(maps.Values(sizes)), t.limit*3/4)
-	for name, size := range sizes {
-		if size <= level {
-			continue
-		}
-		share := level/int64(len(t.services[name].piles)) - pileOverhead
-		for key, p := range t.piles(name) {
-			if p.bytes <= max(share, pileOverhead) {
-				continue
-			}
-			s := p.sum(key)
-			for t.replace(p, s); p.bytes > share && len(s.names) > 0; t.replace(p, s) {
-				s = s.fit(len(s.nodes)*2/3+1, len(s.names)*9/10)
-			}
-		}
-	}
-	// Bare totals cannot shrink. Do not try again at each profile.
-	t.limit = max(t.limit, t.bytes*5/4)
-}
-
-// fairLevel returns the highest level to which sizes can be cut so that they add up to budget.
-func fairLevel(sizes []int64, budget int64) int64 {
-	slices.Sort(sizes)
-	for i, size := range sizes {
-		if level := budget / int64(len(sizes)-i); size > level {
-			return level
-		}
-		budget -= size
-	}
-	return math.MaxInt64
+	p.parts, p.bytes, p.nodes = [][]byte{part}, int64(len(part)), len(s.nodes)
 }

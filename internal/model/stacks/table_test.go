@@ -114,6 +114,29 @@ func TestOneServiceCannotExhaustMemoryOrBlurAnother(t *testing.T) {
 	}
 }
 
+func TestLightServicesGiveWayToHeavyOnes(t *testing.T) {
+	r, want := rand.New(rand.NewPCG(1, 6)), newTally()
+	small := [][]byte{randomFolded(r, 30, 1000, newTally()), randomFolded(r, 30, 1000, newTally())}
+	whole := tableOf(t, 1<<30, small...).AppendPartial(nil, "s")
+	table := NewTable(int64(40 * len(whole)))
+	add(t, table, "hot", 0, "spin 10000000", "")
+	want.add([]string{"spin"}, 1e7, 1e14)
+	for range 4 { // more stacks than any other service has
+		if err := table.Add("hot", 0, randomFolded(r, 30, 1000, want)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for i := range 100 {
+		if err := table.Add(fmt.Sprint(i/2), 0, small[i%2]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	hot := table.Encode("hot", 0, heavy)
+	if checkBlock(t, want, hot, true); hot.Report != (Report{}) || table.Bytes() > int64(40*len(whole)) {
+		t.Errorf("%+v, in %d bytes", hot.Report, table.Bytes())
+	}
+}
+
 func TestDamageIsNoticed(t *testing.T) {
 	body := must(ParseFolded([]byte("a;b 1"), Meta{})).Body
 	partial := tableOf(t, 1<<20, body).AppendPartial(nil, "s")
@@ -151,7 +174,7 @@ func FuzzDecode(f *testing.F) {
 }
 
 func FuzzReadPart(f *testing.F) {
-	all, _ := tableOf(f, 1<<20, randomFolded(rand.New(rand.NewPCG(1, 5)), 6, 40, newTally())).weighed("s")
+	all := tableOf(f, 1<<20, randomFolded(rand.New(rand.NewPCG(1, 5)), 6, 40, newTally())).weighed("s")
 	f.Add(appendPart(nil, all[0].fit(20, 5)))
 	f.Fuzz(func(t *testing.T, part []byte) {
 		if s, err := readPart(Key{}, part); err == nil {

@@ -1,0 +1,84 @@
+package stacks
+
+import (
+	"maps"
+	"math"
+	"slices"
+)
+
+// lightNodes is what is left of a light service's tree when memory is short.
+// That is still more than rung 0 keeps.
+const lightNodes = 1500
+
+// shrink frees a fifth of the table, by the least harmful means that is enough.
+func (t *Table) shrink() {
+	goal := t.limit * 4 / 5
+	for _, step := range []func(goal int64){t.mergePiles, t.pruneLight, t.pruneLargest} {
+		if step(goal); t.bytes <= goal {
+			return
+		}
+	}
+	// Bare totals cannot shrink. Do not try again at each profile.
+	t.limit = max(t.limit, t.bytes*9/8)
+}
+
+// mergePiles loses nothing.
+func (t *Table) mergePiles(goal int64) {
+	for _, s := range t.services {
+		for key, p := range s.piles {
+			if len(p.parts) > 1 && t.bytes > goal {
+				t.replace(p, p.sum(key))
+			}
+		}
+	}
+}
+
+// pruneLight folds thin branches of the services that have little of this
+// table's time, and so less of the region's. It forgets no function.
+func (t *Table) pruneLight(goal int64) {
+	var all Weight
+	for _, s := range t.services {
+		all.Add(s.weight)
+	}
+	for _, s := range t.services {
+		for key, p := range s.piles {
+			if p.nodes > lightNodes && t.bytes > goal && !s.weight.isHeavy(all) {
+				t.replace(p, p.sum(key).fit(lightNodes, maxNames))
+			}
+		}
+	}
+}
+
+// pruneLargest shares the table fairly: only services above a common level are touched.
+func (t *Table) pruneLargest(goal int64) {
+	sizes := map[*service]int64{}
+	for _, s := range t.services {
+		for _, p := range s.piles {
+			sizes[s] += p.bytes + pileOverhead
+		}
+	}
+	level := fairLevel(slices.Collect(maps.Values(sizes)), goal)
+	for s, size := range sizes {
+		share := level/int64(len(s.piles)) - pileOverhead
+		for key, p := range s.piles {
+			if size <= level || p.bytes <= max(share, pileOverhead) {
+				continue
+			}
+			for series := p.sum(key); p.bytes > share && len(series.names) > 0; t.replace(p, series) {
+				series = series.fit(len(series.nodes)*2/3+1, len(series.names)*9/10)
+			}
+		}
+	}
+}
+
+// fairLevel returns the highest level to which sizes can be cut so that they add up to budget.
+func fairLevel(sizes []int64, budget int64) int64 {
+	slices.Sort(sizes)
+	for i, size := range sizes {
+		if level := budget / int64(len(sizes)-i); size > level {
+			return level
+		}
+		budget -= size
+	}
+	return math.MaxInt64
+}
