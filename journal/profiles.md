@@ -22,8 +22,8 @@ points, and the overlap.
 | Cold frames left out of whole stacks | 1,443 + 2,543; 0.09; 0.93 | 2,024 + 2,840; 0.09; 0.91 | 2,691 + 8,415; 0.09; 0.84 | 2,472 + 1,440; 0.09; 0.97 |
 | Folded, with function times | 842 + 2,537; 0.09; 0.77 | 1,013 + 2,823; 0.09; 0.70 | 1,511 + 7,970; 0.09; 0.51 | 1,200 + 1,428; 0.09; 0.91 |
 
-The two usual methods miss the function gate by a factor of 15 to 300. The last two meet it.
-Symbols cross the link once, so data is what costs, and the last row needs 50 to 58% of the
+The two usual methods miss the function gate by a factor of 16 to 340. The last two meet it.
+Symbols cross the link once, so data is what costs, and the last row needs 49 to 58% of the
 fourth row's. It also has a bound: 400 nodes a level. The fourth row has none, and shows calls
 that never happened without marking them. So light services get the last row, and heavy ones
 the first.
@@ -73,8 +73,8 @@ is that slow links are coarsened sooner than their steady traffic needs.
 
 ## CPU
 
-The first version (e04e2f3) took 26 CPU-seconds for a reference minute; 74b2ddb brought the
-same program to 15, both on a busy machine with the collector's work included. What changed:
+The first version (e04e2f3) took 27 CPU-seconds for a reference minute; 74b2ddb brought the
+same program to 16, both on a busy machine with the collector's work included. What changed:
 
 - Trees are preorder arrays with siblings in name order, from the start. Two merge in one pass
   with no hash table, and a shard keeps them as packed bytes.

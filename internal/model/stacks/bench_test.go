@@ -1,6 +1,7 @@
 package stacks
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -65,4 +66,28 @@ func BenchmarkStages(b *testing.B) {
 		must(Decode(blocks[i].Symbols, blocks[i].Data, nil))
 		return 0
 	})
+}
+
+// BenchmarkHour is a query for one service over an hour and 12 regions.
+func BenchmarkHour(b *testing.B) {
+	var blocks []Block
+	start := time.Unix(1_800_000_000, 0)
+	g := workload.New(workload.Config{Services: workload.SmallServices})
+	var service string
+	for range 60 {
+		var raw [][]byte
+		for p := range g.Profiles(0, start, start.Add(time.Minute)) {
+			if service = cmp.Or(service, p.Service); p.Service == service {
+				raw = append(raw, marshal(p.Build()))
+			}
+		}
+		blocks, start = append(blocks, tableOf(b, 1<<30, compactAll(raw)...).Encode("s", 0, light)), start.Add(time.Minute)
+	}
+	for b.Loop() {
+		m := NewMerger()
+		for i := range 720 {
+			m.Add("s", must(Decode(blocks[i%60].Symbols, blocks[i%60].Data, nil))[0])
+		}
+		must(m.Pprof())
+	}
 }
