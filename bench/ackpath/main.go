@@ -24,7 +24,6 @@ const nodeCount = 3
 
 // plan is what the driver tells a node.
 type plan struct {
-	Path         string
 	Index        int
 	Dir          string
 	Profile      string
@@ -57,24 +56,27 @@ func main() {
 	isNode := flag.Bool("node", false, "run as a node")
 	fault := flag.String("fault", "kill", "kill, stop or none")
 	dir := flag.String("dir", "", "where the data goes; not a tmpfs")
-	flag.StringVar(&p.Path, "path", "segments", "segments, nats-shared, nats-own, or none for the cost of the load itself")
 	flag.StringVar(&p.Profile, "cpuprofile", "", "write the first node's profile of the steady phase to this file")
 	flag.IntVar(&p.Rate, "rate", 70000, "spans a second, on each node")
 	flag.IntVar(&p.Batch, "batch", 512, "spans in a frame, of 70 bytes each")
 	flag.DurationVar(&p.Beat, "beat", 15*time.Millisecond, "least time between group commits")
-	flag.DurationVar(&p.Steady, "steady", 20*time.Second, "length of the steady phase")
+	flag.DurationVar(&p.Steady, "steady", 15*time.Second, "length of the steady phase")
 	flag.DurationVar(&p.Fault, "after", 12*time.Second, "length of the phase after the fault")
 	flag.Parse()
 	if *isNode {
 		must(runNode())
 		return
 	}
+	signal, ok := map[string]syscall.Signal{"kill": syscall.SIGKILL, "stop": syscall.SIGSTOP, "none": 0}[*fault]
+	if !ok || p.Rate <= 0 || p.Batch <= 0 {
+		log.Fatal("-fault is kill, stop or none, and -rate and -batch are positive")
+	}
 	root, err := os.MkdirTemp(*dir, "ackpath")
 	must(err)
-	if *fault == "none" {
+	if signal == 0 {
 		p.Fault = 0
 	}
-	err = drive(p, root, map[string]syscall.Signal{"kill": syscall.SIGKILL, "stop": syscall.SIGSTOP}[*fault])
+	err = drive(p, root, signal)
 	must(os.RemoveAll(root))
 	must(err)
 }
@@ -110,7 +112,7 @@ func drive(p plan, root string, fault syscall.Signal) error {
 		return err
 	}
 	spans := len(steady.Latencies) * p.Batch
-	fmt.Printf("%s batch=%d beat=%v: %d spans, %.2f µs of CPU a span, %s", p.Path, p.Batch, p.Beat, spans,
+	fmt.Printf("batch=%d beat=%v: %d spans, %.2f µs of CPU a span, %s", p.Batch, p.Beat, spans,
 		float64(steady.CPU.Microseconds())/float64(spans), steady.describe())
 	defer fmt.Println()
 	if fault == 0 {

@@ -4,7 +4,6 @@ import (
 	"context"
 	crand "crypto/rand"
 	"encoding/json"
-	"fmt"
 	"math/rand/v2"
 	"os"
 	"runtime/pprof"
@@ -18,19 +17,6 @@ const (
 	warmUp    = 3 * time.Second
 )
 
-// ackPath is a way to make a frame durable on two nodes of three.
-type ackPath interface {
-	append(ctx context.Context, frame []byte) error
-	leads() bool
-}
-
-// nothing measures what making the load costs.
-type nothing struct{}
-
-func openNothing(plan) (ackPath, error)              { return nothing{}, nil }
-func (nothing) append(context.Context, []byte) error { return nil }
-func (nothing) leads() bool                          { return false }
-
 // runNode talks to the driver in JSON: it reads a plan, says that it is ready,
 // reads the start time, and then reports two phases.
 func runNode() error {
@@ -39,11 +25,7 @@ func runNode() error {
 	if err := in.Decode(&p); err != nil {
 		return err
 	}
-	open := map[string]func(plan) (ackPath, error){"segments": openSegments, "nats-shared": openNATS, "nats-own": openNATS, "none": openNothing}[p.Path]
-	if open == nil {
-		return fmt.Errorf("no path %q", p.Path)
-	}
-	path, err := open(p)
+	path, err := openSegments(p)
 	if err != nil {
 		return err
 	}
@@ -83,7 +65,7 @@ func runNode() error {
 
 // send appends frames at random times between from and to, whether or not the
 // earlier ones have been answered.
-func send(p plan, path ackPath, from, to time.Time) (result phase) {
+func send(p plan, path *segments, from, to time.Time) (result phase) {
 	frame := make([]byte, p.Batch*spanBytes)
 	_, _ = crand.Read(frame)
 	gap := float64(time.Second) * float64(p.Batch) / float64(p.Rate)

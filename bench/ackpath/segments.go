@@ -20,7 +20,7 @@ type segments struct {
 	cluster *coord.Cluster
 }
 
-func openSegments(p plan) (ackPath, error) {
+func openSegments(p plan) (*segments, error) {
 	ctx := context.Background()
 	slog.SetLogLoggerLevel(slog.LevelError)
 	creds, err := pki.Load(p.Certificates.CA, p.Certificates.Cert, p.Certificates.Key)
@@ -39,14 +39,14 @@ func openSegments(p plan) (ackPath, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := segments{segment.New(vfs.OS(p.Dir), cluster, peers, segment.Options{Beat: p.Beat}), cluster}
+	s := &segments{segment.New(vfs.OS(p.Dir), cluster, peers, segment.Options{Beat: p.Beat}), cluster}
 	go func() { must(s.node.Run(ctx)) }()
 	go cluster.Lead(ctx, "keeper", s.keep)
 	return s, nil
 }
 
 // keep polls once a second, and drops what is closed.
-func (s segments) keep(ctx context.Context, fence coord.Cond) {
+func (s *segments) keep(ctx context.Context, fence coord.Cond) {
 	for k := s.node.Keeper(fence); ctx.Err() == nil; time.Sleep(time.Second) {
 		states, _ := k.Poll(ctx)
 		for _, state := range states {
@@ -57,11 +57,11 @@ func (s segments) keep(ctx context.Context, fence coord.Cond) {
 	}
 }
 
-func (s segments) append(ctx context.Context, frame []byte) error {
+func (s *segments) append(ctx context.Context, frame []byte) error {
 	return s.node.Append(ctx, func(dst []byte, _ bool) []byte { return append(dst, frame...) })
 }
 
-func (s segments) leads() bool {
+func (s *segments) leads() bool {
 	holder, _ := s.cluster.Holder("keeper")
 	return holder.Name == s.cluster.Self().Name
 }
