@@ -73,8 +73,9 @@ func (out figures) timing(want, got *Tally) {
 	}
 }
 
-// pathShares returns each operation's share of the critical paths of the slowest trees.
-func (t *Tally) pathShares(percent int) map[uint64]float64 {
+// pathShares returns each operation's share of the critical paths of the slowest
+// trees. The keys have no region or window.
+func (t *Tally) pathShares(percent int) map[rowKey]float64 {
 	m := &t.timing
 	slices.SortFunc(m.trees, func(a, b path) int { return cmp.Or(cmp.Compare(b.duration, a.duration), cmp.Compare(a.from, b.from)) })
 	nanos, total := make([]float64, len(t.opList)), 0.0
@@ -84,10 +85,10 @@ func (t *Tally) pathShares(percent int) map[uint64]float64 {
 			total += float64(b.nanos)
 		}
 	}
-	shares := map[uint64]float64{}
+	shares := map[rowKey]float64{}
 	for i, n := range nanos {
 		if n > 0 {
-			shares[t.opList[i].hash] = n / total
+			shares[rowKey{service: t.opList[i].key.service, operation: t.opList[i].key.operation}] += n / total
 		}
 	}
 	return shares
@@ -98,10 +99,12 @@ func pathDistance(want, got *Tally, percent int) figure {
 	w, g := want.pathShares(percent), got.pathShares(percent)
 	var distance float64
 	var worst figure
-	for _, op := range want.opList {
-		short := max(w[op.hash]-g[op.hash], 0)
+	for k := range w {
+		short := max(w[k]-g[k], 0)
 		distance += short
-		worst.raise(short, func() string { return fmt.Sprintf("%v has %.2f%%, real %.2f%%", op, 100*g[op.hash], 100*w[op.hash]) })
+		worst.raise(short, func() string {
+			return fmt.Sprintf("%s %q has %.2f%%, real %.2f%%", k.service, k.operation, 100*g[k], 100*w[k])
+		})
 	}
 	return figure{distance, worst.worst}
 }
