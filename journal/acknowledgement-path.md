@@ -3,7 +3,7 @@
 ## The problem
 
 A span is acknowledged once it is synced on two nodes. The whole edge may spend 10 µs of CPU on it, and the p99 must stay
-within 50 ms, or 250 ms while a node dies. An existing replicated log would spare us about 2,400 lines of fencing and repair, so
+within 50 ms, or 250 ms while a node dies. An existing replicated log would spare us much of our 2,700 lines, so
 we built both.
 
 | Commit | |
@@ -11,6 +11,7 @@ we built both.
 | addbef8 | Replicated segments |
 | 040b842 | The rival, on embedded NATS JetStream 2.14.6, and one driver for both, in `bench/ackpath` |
 | 5644e7a | The rival's resends back off. The last commit that changes it; check this one out to repeat the comparison |
+| cc8687f | The rival is deleted |
 
 The rival has three replicas, file storage, a sync on every write, mutual TLS between nodes, no compression and an in-process
 client. (Newer NATS releases need Go 1.27.) We tried one stream for the region, and one for each node, led by that node. It was
