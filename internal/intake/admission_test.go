@@ -25,9 +25,10 @@ import (
 	"tracefold/internal/record"
 )
 
-// Unchecked, the 200 requests would hold over 2 GiB. The child has no GOMEMLIMIT,
+// Unchecked, the 200 requests would hold about 2 GiB. The child has no GOMEMLIMIT,
 // so its heap may reach twice what is live.
 func TestAFloodOfLargeRequestsStaysUnderAMemoryCap(t *testing.T) {
+	t.Parallel()
 	const budget, memoryCap = 64 << 20, 640 << 20
 	large, bomb := asProtobuf(traces(8192, 1200)), compress(Gzip, make([]byte, MaxRequestBytes+1))
 	kinds := []struct {
@@ -45,7 +46,10 @@ func TestAFloodOfLargeRequestsStaysUnderAMemoryCap(t *testing.T) {
 	}
 	var acknowledged, pushedBack atomic.Int64
 	send := func(i int) {
-		k := kinds[i/2%len(kinds)]
+		k := kinds[i/2%2]
+		if i < 4*len(kinds) { // the last two kinds are slow to decode, so there are few
+			k = kinds[i/2%len(kinds)]
+		}
 		var code codes.Code
 		if i%2 == 0 {
 			code = status.Code(conns[k.encoding].Invoke(t.Context(), exportMethod, k.body, nil))

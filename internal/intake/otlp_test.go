@@ -58,6 +58,7 @@ func ways(t *testing.T, e *edge) map[string]func(ptrace.Traces) error {
 
 // 8,192 spans of 700 bytes, a Collector's largest default batch, are past gRPC's default limit.
 func TestEveryWayTakesEmptySmallAndLargeBatches(t *testing.T) {
+	t.Parallel()
 	sink := newMemorySink()
 	var recalled atomic.Int64
 	e := start(t, Config{OnStored: func(r Request, _ *record.Batch) {
@@ -166,6 +167,7 @@ func TestTheGoSDKResendsAfterPushBack(t *testing.T) {
 }
 
 func TestBadRequestsGetAFinalAnswerAndHarmNothing(t *testing.T) {
+	t.Parallel()
 	sink := newMemorySink()
 	e := start(t, Config{}, sink)
 	good, huge := asProtobuf(traces(50, 20)), make([]byte, MaxRequestBytes+1)

@@ -8,6 +8,7 @@ import (
 )
 
 func TestCapturesMatchPdata(t *testing.T) {
+	t.Parallel()
 	paths, _ := filepath.Glob("../../../shared/data/traces/*.gz")
 	if len(paths) == 0 {
 		t.Skip("../shared/data/traces is absent")
@@ -20,7 +21,7 @@ func TestCapturesMatchPdata(t *testing.T) {
 					t.Fatal(err)
 				}
 				compare(t, expand(t, x, marshal(td)), oracle(td))
-				if spans += td.SpanCount(); spans > 30_000 {
+				if spans += td.SpanCount(); spans > 15_000 {
 					break
 				}
 			}

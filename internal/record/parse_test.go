@@ -67,6 +67,7 @@ func TestEveryFieldInEitherOrder(t *testing.T) {
 }
 
 func TestWorkloadsMatchPdata(t *testing.T) {
+	t.Parallel()
 	from := time.Unix(1_800_000_000, 0)
 	for _, variant := range []workload.Variant{workload.Reference, workload.Fat, workload.Cardinality, workload.Messy} {
 		x, spans := NewExpander(nil), 0
@@ -169,6 +170,7 @@ func TestOldSendersScopeSpansCountOnce(t *testing.T) {
 }
 
 func TestLimitsAndMalformedRequests(t *testing.T) {
+	t.Parallel()
 	nested := func(depth int) []byte {
 		value := textField(1, "x")
 		for range depth {

@@ -115,6 +115,7 @@ func TestAKeyWithAFewValuesAtATimeIsNotClosedByItsPast(t *testing.T) {
 }
 
 func TestAHotTenantAmongTenThousandIsKept(t *testing.T) {
+	t.Parallel()
 	r := rand.New(rand.NewPCG(3, 4))
 	x, b := NewExpander(nil), new(builder)
 	tenant := func(int) string { return fmt.Sprint("tenant", r.IntN(10_000)) }
@@ -135,6 +136,7 @@ func TestAHotTenantAmongTenThousandIsKept(t *testing.T) {
 }
 
 func TestAnOffenderIsBoundedAndHarmsNoOtherService(t *testing.T) {
+	t.Parallel()
 	for name, offend := range map[string]func(b *builder) ptrace.Traces{
 		"unique names": func(b *builder) ptrace.Traces {
 			return b.traces("bad", 500, func(i int, s ptrace.Span) { s.SetName(fmt.Sprint("GET /orders/", i)) })
@@ -209,6 +211,7 @@ func TestAFullDictionaryCostsOnlyBytesAndIsReplaced(t *testing.T) {
 }
 
 func TestAMillionServicesAreBounded(t *testing.T) {
+	t.Parallel()
 	p := newPolicy()
 	for service := range uint64(1_000_000) {
 		p.use(service)

@@ -1,0 +1,41 @@
+# Admitting requests by memory
+
+## The problem
+
+A limiter that watches the heap acts after the memory is spent. To refuse first, the server must know a request's size before it
+reads it, and its decompressed size before it inflates it.
+
+## gRPC
+
+`RecvMsg` buffers a whole message and decompresses it before the handler sees a byte, and it reports bad gzip as `INTERNAL`.
+
+| Option | |
+|---|---|
+| A limit on concurrent calls | Must assume 64 MiB each, or is no bound |
+| A "compressor" that passes bytes through | The registry is global, so it would break every gRPC client in the binary, and the message is still buffered first |
+| gRPC's framing over `net/http` | Public API only, but a protocol of our own to keep right |
+| **The transport's own stream** | Gives the length first, and then the bytes still compressed |
+
+The last is reached by a type assertion on what `ServerTransportStreamFromContext` returns. The methods are exported, but the
+type is internal, so an upgrade of gRPC can break it. Every gRPC test would then fail.
+
+## The budget
+
+A request is charged in steps: its body, its decompressed size, its index. With a plain budget, 200 large requests can each get through
+the first step, all fail at the second, and all come back a second later. So one request at a time may go outside the budget, which also
+lets a small node take a request of 64 MiB. Large requests get three quarters at most, so that a few stalled senders cannot stop the rest.
+
+Nothing waits for room, because a request that waits holds transport buffers that nobody has counted.
+
+In the test, 200 requests at once, mostly of 10 MB, meet a budget of 64 MiB. In one run under the race detector, 190 were pushed back, and the Go runtime's
+memory peaked at 353 MiB with no `GOMEMLIMIT`. That is well above the budget: the request outside it, the decoding of the
+densest requests and the collector's headroom make up the rest.
+
+## Tried with real senders
+
+- A Collector was refused six times, resent, and all 40,960 spans arrived, with gzip and with zstd.
+- The Go profiler sends heap profiles to the same URL by default, and so does Node's. Refusing them would make the SDKs log an error
+  every period, so they get 200 and a counter.
+- Node's SDK 0.6.4 does not send multipart, as we had read, but a raw body with `format=pprof`.
+- The Python and Java exporters were not run. What they need (503 and not 429, a `retryinfo` trailer, no headers before an error) is
+  tested from what their source says.
