@@ -53,6 +53,7 @@ type system struct {
 
 // up starts a cluster that stops when the test ends. It fills in the directory, the binary, the window and the grace.
 func up(t *testing.T, local cluster.Local) *system {
+	t.Parallel()
 	local.Dir, local.Binary = t.TempDir(), binary
 	local.Settings.Window, local.Settings.Grace = window, grace
 	if local.Settings.LinkRate == 0 {

@@ -152,7 +152,7 @@ func (p *puller) fetch(ctx context.Context, r *pull, definitions bool) {
 	giveUp := time.Now().Add(patience)
 	for timeout := firstTimeout; ; timeout = min(2*timeout, patience) {
 		r.err = errors.New("no holder is up")
-		for _, m := range p.node.sources(r.Holders) {
+		for _, m := range p.node.sources(r.Holders, timeout > firstTimeout || p.unreadable[r.Segment]) {
 			if r.slice, r.err = p.fetchFrom(ctx, m, req, timeout); r.err == nil {
 				return
 			}
@@ -173,8 +173,9 @@ func (p *puller) fetchFrom(ctx context.Context, m coord.Member, req sliceRequest
 }
 
 // sources returns the live nodes to ask for a segment: this one if it has a
-// copy, then the holders.
-func (n *Node) sources(holders []string) []coord.Member {
+// copy, then the holders. Repair may have moved it since the cut, so with others
+// set every node follows.
+func (n *Node) sources(holders []string, others bool) []coord.Member {
 	self := n.cluster.Self()
 	var list []coord.Member
 	if slices.Contains(holders, self.ID) {
@@ -184,6 +185,11 @@ func (n *Node) sources(holders []string) []coord.Member {
 	for _, id := range holders {
 		if i := slices.IndexFunc(live, func(m coord.Member) bool { return m.ID == id }); i >= 0 && id != self.ID {
 			list = append(list, live[i])
+		}
+	}
+	for _, m := range live {
+		if others && !slices.Contains(holders, m.ID) {
+			list = append(list, m)
 		}
 	}
 	return list
