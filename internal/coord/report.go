@@ -156,8 +156,11 @@ func (n *node) checkDisk(s survey) error {
 func (n *node) beat(ctx context.Context) {
 	for failing := false; ctx.Err() == nil; sleep(ctx, beatEvery) {
 		n.mu.Lock()
-		seen := maps.Clone(n.self.Seen)
+		seen, server := maps.Clone(n.self.Seen), n.server
 		n.mu.Unlock()
+		if server != nil {
+			n.disk.reserve(server)
+		}
 		// Starting from the time keeps the beats rising even if everybody forgets them.
 		err := n.disk.update(func(s *state) {
 			if s.Seen = seen; s.Beat == 0 {

@@ -193,8 +193,8 @@ func (s *server) describe(r *report, majority int) {
 	}
 }
 
-// hasQuorum proves a quorum with a linearizable read. A leader's own opinion can be
-// a second old, or much older if its disk is stuck.
+// hasQuorum proves, with a linearizable read, that there is a quorum and that this member
+// has applied what it committed. A leader's own opinion can be old, if its disk is stuck.
 func (s *server) hasQuorum(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout/2)
 	defer cancel()
@@ -251,9 +251,8 @@ func (s *server) catchUp(ctx context.Context) error {
 		} else if time.Since(heard) > electionWait {
 			return errors.New("the leader went away while this voter caught up")
 		}
-		select {
-		case <-etcd.ReadyNotify():
-		default:
+		// Not ReadyNotify, which comes 7 s late if the member's announcement arrives inside a snapshot.
+		if etcd.Lead() == 0 || !s.hasQuorum(ctx) {
 			continue
 		}
 		if m := etcd.Cluster().Member(etcd.MemberID()); m != nil && !m.IsLearner {

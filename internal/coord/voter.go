@@ -136,7 +136,7 @@ func (n *node) inspect() {
 
 func (n *node) enter(ctx context.Context, s survey, waited time.Duration) error {
 	id := n.disk.get().ID
-	if err := n.checkDisk(s); err != nil {
+	if err := cmp.Or(n.disk.keepRoom(), n.checkDisk(s)); err != nil {
 		return err
 	}
 	if id != n.disk.get().ID {
