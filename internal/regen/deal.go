@@ -29,26 +29,33 @@ type node struct {
 	shape      uint32
 	up         int32 // how far back its parent is
 	with       bool  // it is in the same stage as the sibling before it
+	place      tree.Place
+	follows    bool // it is a leaf that is tied to a sibling with children
+	queued     bool // for repair
 }
 
 // card is what a cell deals to one span.
 type card struct {
 	lo     float32 // the least duration of its bucket
+	need   float32 // or more, within the bucket, if its children take longer
 	at     int32   // the card's place in the deck
 	bucket uint16
-	place  tree.Place
 }
 
 // dealer deals blocks, and reuses its memory from one to the next.
 type dealer struct {
 	random
+	salt  uint64
 	g     *group.Group
 	nodes []node
 	deck  []int32 // cell by cell, and by duration within a cell: the span that holds each card
 	hands []hand  // by path
 
 	keys, spare []uint64
-	needs       []float64
+	queue       []int32
+	work        int // children visited
+	least       []int64
+	gaps        []float64
 }
 
 // hand is a cell's part of the deck.
@@ -58,19 +65,20 @@ type hand struct {
 	longest  float32
 }
 
-// Repair is a knob for experiments.
-var Repair = 24
-
 // deal gives every span of a block one of its cell's durations, so that all are
 // used exactly once, and children fit their parents as well as it can find.
 func (d *dealer) deal(g *group.Group, b *group.Block, seed uint64) *dealt {
-	d.g, d.random = g, random(stitch.Mix(seed))
+	d.g, d.random, d.salt = g, random(stitch.Mix(seed)), seed
 	d.expand(b)
 	for i := len(b.Cells) - 1; i >= 0; i-- {
-		d.dealCell(&b.Cells[i])
+		if c := &b.Cells[i]; !d.tiedLeaf(c.Path) {
+			d.eachTiedLeaf(b.Cells[i:], d.dealCell)
+			d.dealCell(c)
+		}
 	}
 	for i := range b.Cells {
 		d.repair(b.Cells[i].Path)
+		d.eachTiedLeaf(b.Cells[i:], d.dealCards)
 	}
 	out := &dealt{spans: d.layout(), tops: make([]int32, 0, b.Pieces)}
 	next := int32(0)
@@ -136,16 +144,42 @@ func (d *dealer) joins(path, after int32) bool {
 	return ok && d.below(group.Certain) < int(junctions[i].Chance)
 }
 
-// dealCell deals a cell whose children are dealt. The longer a span's children take, the longer its card.
+func (d *dealer) tiedLeaf(path int32) bool {
+	return d.g.Habits[path].Tie > 0 && d.g.Paths[path].First == d.g.Paths[path].End
+}
+
+// eachTiedLeaf calls fn for the tied leaves among the children of the first of the cells.
+func (d *dealer) eachTiedLeaf(cells []group.Cell, fn func(*group.Cell)) {
+	for path, p := d.g.Paths[cells[0].Path].First, &d.g.Paths[cells[0].Path]; path < p.End; path++ {
+		if d.tiedLeaf(path) {
+			if at, ok := slices.BinarySearchFunc(cells, path, func(c group.Cell, path int32) int { return cmp.Compare(c.Path, path) }); ok {
+				fn(&cells[at])
+			}
+		}
+	}
+}
+
+// dealCell deals a cell whose children are dealt.
 func (d *dealer) dealCell(c *group.Cell) {
-	h, path, habit := &d.hands[c.Path], &d.g.Paths[c.Path], &d.g.Habits[c.Path]
+	if d.dealCards(c); c.Places[tree.Inside] < c.Count {
+		d.dealPlaces(c)
+	}
+}
+
+// dealCards deals a cell's durations. The longer a span's children take, the longer its card.
+func (d *dealer) dealCards(c *group.Cell) {
+	h, leaf := &d.hands[c.Path], d.g.Paths[c.Path].First == d.g.Paths[c.Path].End
 	holders := d.deck[h.from:h.to]
-	if path.First == path.End {
+	if leaf && d.g.Habits[c.Path].Tie == 0 {
 		shuffle(&d.random, holders)
-	} else if len(holders) > 1 {
-		d.keys = d.keys[:0]
+	} else if d.keys = d.keys[:0]; len(holders) > 1 {
 		for _, i := range holders {
-			proposal := (d.proposal(i, h.longest) + 1) * (1 + 0.01*float32(d.unit()))
+			var proposal float32
+			if leaf {
+				proposal = d.leader(i)
+			} else {
+				proposal = (d.proposal(i, h.longest) + 1) * (1 + 0.01*float32(d.unit()))
+			}
 			d.keys = append(d.keys, uint64(math.Float32bits(proposal))<<32|uint64(i))
 		}
 		for at, key := range d.sortKeys() {
@@ -154,25 +188,39 @@ func (d *dealer) dealCell(c *group.Cell) {
 	}
 	at := h.from
 	for _, bin := range c.Bins {
-		lo, _ := hist.Bounds(bin.Bucket, int(habit.Scale))
+		lo, _ := hist.Bounds(bin.Bucket, int(d.g.Habits[c.Path].Scale))
 		for end := at + int32(bin.Count); at < end; at++ {
-			d.nodes[d.deck[at]].card = card{lo: float32(lo), at: at, bucket: bin.Bucket}
+			i := d.deck[at]
+			if d.nodes[i].card = (card{float32(lo), float32(lo), at, bin.Bucket}); !leaf {
+				d.nodes[i].need = min(max(d.wait(i), float32(lo)), d.most(i))
+			}
 		}
-	}
-	if c.Places[tree.Inside] < c.Count {
-		d.dealPlaces(c, holders)
 	}
 }
 
-// dealPlaces says which spans lie outside their parents. A small overhang comes
-// from clocks, and any span may have it. A large one goes to the longest.
-func (d *dealer) dealPlaces(c *group.Cell, holders []int32) {
-	left := c.Places
-	if overhang := distance(d.g.Habits[c.Path].Distance[tree.Late]); overhang > 0.25*float64(d.nodes[holders[len(holders)/2]].lo) {
-		for _, i := range holders[len(holders)-int(left[tree.Late]):] {
-			d.nodes[i].place = tree.Late
+// leader returns the proposal of a tied leaf: the duration of a tied sibling
+// beside it that has children, or else a number that all of its parent's tied leaves share.
+func (d *dealer) leader(i int32) float32 {
+	parent := i - d.nodes[i].up
+	const nearby = 8 // so that a wide family costs little
+	for c, n := parent+1, 0; c < parent+d.nodes[parent].size && n < nearby; c, n = c+d.nodes[c].size, n+1 {
+		if s := &d.nodes[c]; d.g.Habits[s.path].Tie > 0 && !d.tiedLeaf(s.path) {
+			d.nodes[i].follows = true
+			return s.lo + 1
 		}
-		holders, left[tree.Late] = holders[:len(holders)-int(left[tree.Late])], 0
+	}
+	return 1 + float32(stitch.Mix(d.salt+uint64(parent))>>40)
+}
+
+// dealPlaces says which spans lie outside their parents. Those that outlast them
+// are the longest. Clocks cause the rest, so any span may be one.
+func (d *dealer) dealPlaces(c *group.Cell) {
+	h, left := &d.hands[c.Path], c.Places
+	holders := d.deck[h.from:h.to]
+	if parent := &d.hands[d.g.Paths[c.Path].Parent]; h.longest > parent.longest*parent.width {
+		for ; left[tree.Async] > 0; left[tree.Async]-- {
+			d.nodes[holders[len(holders)-1]].place, holders = tree.Async, holders[:len(holders)-1]
+		}
 	}
 	for n, i := range holders {
 		place, draw := tree.Inside, uint32(d.below(len(holders)-n))
@@ -184,20 +232,17 @@ func (d *dealer) dealPlaces(c *group.Cell, holders []int32) {
 	}
 }
 
-// distance is the nanoseconds that a Habit's Distance stands for.
-func distance(bits uint8) float64 { return float64(uint64(1)<<bits) * 0.7 }
-
 // proposal is how long a span's children take, leaving out those that it cannot have waited for.
 func (d *dealer) proposal(i int32, longest float32) (extent float32) {
 	var frontier, start float32
 	for c, end := i+1, i+d.nodes[i].size; c < end; c += d.nodes[c].size {
 		n := &d.nodes[c]
 		if n.with {
-			start += float32(group.Shares[d.g.Habits[n.path].Offset]) * max(frontier-start, 0)
+			start += float32(group.Shares[d.g.Habits[n.path].Offset]) * (frontier - start)
 		} else {
 			start = frontier
 		}
-		if n.place == tree.Inside {
+		if n.place < tree.Async && (n.place != tree.Early || n.lo <= longest) {
 			frontier = max(frontier, start+n.lo)
 		} else if n.lo <= longest {
 			extent = max(extent, start+n.lo)

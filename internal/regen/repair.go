@@ -6,72 +6,84 @@ import (
 	"tracefold/internal/model/tree"
 )
 
+// Knobs for experiments.
+var (
+	Repair         = 60
+	Below  float32 = 0.5
+	Tries          = 4
+)
+
 // repair trades the cards of a cell's children until each span can hold its
-// children, or the tries run out. Cells are repaired from the top down, so a
-// child that got too short a card is dealt with next.
+// children, or its allowance of work runs out. A trade may pass part of an overrun
+// on to another span, or down to a child; cells are repaired from the top down.
 func (d *dealer) repair(path int32) {
-	if p := &d.g.Paths[path]; p.First == p.End || d.hands[path].to-d.hands[path].from < 2 {
+	h := &d.hands[path]
+	if p := &d.g.Paths[path]; p.First == p.End || h.to-h.from < 2 {
 		return
 	}
-	h := &d.hands[path]
-	work := 0
+	d.queue, d.work = d.queue[:0], 0
 	for _, i := range d.deck[h.from:h.to] {
-		work += 4 * Repair * d.width(i)
+		if d.excess(i) > 0 {
+			d.queue, d.nodes[i].queued = append(d.queue, i), true
+		}
 	}
-	for _, i := range d.deck[h.from:h.to] {
+	limit := d.work * Repair
+	for failures := 0; len(d.queue) > 0 && d.work < limit && failures < 16*len(d.queue); {
+		at := d.below(len(d.queue))
+		i := d.queue[at]
 		excess := d.excess(i)
-		for try := 0; excess > 0 && try < Repair && work > 0; try++ {
-			child := d.pickChild(i)
-			partner := d.pickPartner(child, excess)
-			if partner < 0 {
-				continue
+		failures++
+		for try := 0; excess > 0 && try < Tries; try++ {
+			if now := d.try(i, excess); now < excess {
+				excess, failures = now, 0
 			}
-			other := partner - d.nodes[partner].up
-			if other == i {
-				continue
-			}
-			excess, work = d.try(i, other, child, partner, excess), work-d.width(i)-d.width(other)
+		}
+		if excess == 0 {
+			d.queue[at], d.nodes[i].queued = d.queue[len(d.queue)-1], false
+			d.queue = d.queue[:len(d.queue)-1]
 		}
 	}
 }
 
-// width bounds a span's number of children, cheaply.
-func (d *dealer) width(i int32) (n int) {
+// wait is the least time that a span must wait for its children.
+func (d *dealer) wait(i int32) (frontier float32) {
+	var start float32
 	for c, end := i+1, i+d.nodes[i].size; c < end; c += d.nodes[c].size {
-		n++
+		n := &d.nodes[c]
+		if d.work++; !n.with {
+			start = frontier
+		}
+		frontier = max(frontier, start+d.binding(n))
 	}
-	return n
+	return frontier
+}
+
+// binding is how much of a child must lie within its parent.
+func (d *dealer) binding(n *node) float32 {
+	switch {
+	case n.follows:
+		return 0
+	case n.place == tree.Inside:
+		return n.need
+	}
+	return float32(d.awaited(n, float64(n.need)))
 }
 
 // excess is the least by which a span's children overrun it.
-func (d *dealer) excess(i int32) float32 {
-	var frontier, start float32
-	for c, end := i+1, i+d.nodes[i].size; c < end; c += d.nodes[c].size {
-		n := &d.nodes[c]
-		if !n.with {
-			start = frontier
-		}
-		if n.place == tree.Inside {
-			frontier = max(frontier, start+n.lo)
-		}
-	}
-	return max(frontier-d.nodes[i].lo*d.hands[d.nodes[i].path].width, 0)
-}
+func (d *dealer) excess(i int32) float32 { return max(d.wait(i)-d.most(i), 0) }
 
-// pickChild draws one of the children that must fit, in proportion to duration.
+func (d *dealer) most(i int32) float32 { return d.nodes[i].lo * d.hands[d.nodes[i].path].width }
+
+// pickChild draws one of a span's children, in proportion to how much it binds.
 func (d *dealer) pickChild(i int32) (child int32) {
 	var total float32
 	end := i + d.nodes[i].size
 	for c := i + 1; c < end; c += d.nodes[c].size {
-		if d.nodes[c].place == tree.Inside {
-			total += d.nodes[c].lo
-		}
+		total += d.binding(&d.nodes[c])
 	}
 	total *= float32(d.unit())
 	for c := i + 1; c < end && total >= 0; c += d.nodes[c].size {
-		if d.nodes[c].place == tree.Inside {
-			child, total = c, total-d.nodes[c].lo
-		}
+		child, total = c, total-d.binding(&d.nodes[c])
 	}
 	return child
 }
@@ -83,46 +95,50 @@ func (d *dealer) pickPartner(child int32, excess float32) int32 {
 	if len(shorter) == 0 {
 		return -1
 	}
-	target := n.lo - excess*float32(0.5+2*d.unit())
+	target := n.lo - min(excess, n.lo-d.nodes[shorter[0]].lo)*float32(0.2+1.6*d.unit())
 	at := sort.Search(len(shorter), func(k int) bool { return d.nodes[shorter[k]].lo > target })
-	if at < 8 {
+	if at < 4 {
 		return shorter[d.below(len(shorter))]
 	}
-	return shorter[at-1-d.below(min(at, 8+len(shorter)/16))]
+	return shorter[at-1-d.below(min(at, 4+len(shorter)/32))]
 }
 
-// try trades two children's cards, and keeps the trade if it lessens the overruns. It returns the first parent's excess.
-func (d *dealer) try(parent, other, child, partner int32, excess float32) float32 {
-	before := excess + d.excess(other)
-	twins := d.nodes[child].shape == d.nodes[partner].shape
-	if !twins {
-		before += below * (d.excess(child) + d.excess(partner))
-	}
-	d.trade(child, partner)
-	now := d.excess(parent)
-	after := now + d.excess(other)
-	if !twins && after < before {
-		after += below * (d.excess(child) + d.excess(partner))
-	}
-	if after >= before {
-		d.trade(child, partner)
+// try trades the card of one of a span's children, and keeps the trade if it
+// lessens the sum of the squares of the overruns. It returns the span's excess.
+func (d *dealer) try(parent int32, excess float32) float32 {
+	child := d.pickChild(parent)
+	partner := d.pickPartner(child, excess)
+	if partner < 0 || partner-d.nodes[partner].up == parent {
 		return excess
 	}
-	if twins { // they trade whole subtrees, which already fit
-		for k := int32(1); k < d.nodes[child].size; k++ {
-			a, b := &d.nodes[child+k], &d.nodes[partner+k]
-			a.with, b.with = b.with, a.with
-			d.trade(child+k, partner+k)
-		}
+	other, a, b := partner-d.nodes[partner].up, &d.nodes[child], &d.nodes[partner]
+	twins, cardA, cardB := a.shape == b.shape, a.card, b.card
+	before, after := square(excess)+square(d.excess(other)), float32(0)
+	if twins {
+		a.card, b.card = b.card, a.card
+	} else {
+		waitA, waitB := d.wait(child), d.wait(partner)
+		before += Below * (square(max(waitA-d.most(child), 0)) + square(max(waitB-d.most(partner), 0)))
+		a.card, b.card = b.card, a.card
+		after = Below * (square(max(waitA-d.most(child), 0)) + square(max(waitB-d.most(partner), 0)))
+		a.need, b.need = min(max(waitA, a.lo), d.most(child)), min(max(waitB, b.lo), d.most(partner))
+	}
+	now, passed := d.excess(parent), d.excess(other)
+	if after+square(now)+square(passed) >= before {
+		a.card, b.card = cardA, cardB
+		return excess
+	}
+	d.deck[a.at], d.deck[b.at] = child, partner
+	for k := int32(1); twins && k < a.size; k++ { // they trade whole subtrees, which already fit
+		x, y := &d.nodes[child+k], &d.nodes[partner+k]
+		x.card, y.card, x.with, y.with, x.follows, y.follows = y.card, x.card, y.with, x.with, y.follows, x.follows
+		x.place, y.place = y.place, x.place
+		d.deck[x.at], d.deck[y.at] = child+k, partner+k
+	}
+	if passed > 0 && !d.nodes[other].queued {
+		d.queue, d.nodes[other].queued = append(d.queue, other), true
 	}
 	return now
 }
 
-// below weighs an overrun that a later repair may still remove.
-var below float32 = 0.5
-
-func (d *dealer) trade(i, j int32) {
-	a, b := &d.nodes[i], &d.nodes[j]
-	a.card, b.card = b.card, a.card
-	d.deck[a.at], d.deck[b.at] = i, j
-}
+func square(v float32) float32 { return v * v }

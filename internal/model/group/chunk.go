@@ -12,6 +12,7 @@ var (
 	colDistance  = entropy.NewColumn("timing/distance", 3*tree.Places)
 	colOutside   = entropy.NewColumn("timing/outside", 3*4*tree.Places)
 	colJunctions = entropy.NewColumn("timing/stages", 8)
+	colTie       = entropy.NewColumn("timing/ties", 8)
 	colJunction  = entropy.NewColumn("timing/stages", 3)
 )
 
@@ -105,6 +106,8 @@ func (c *Coder) habit(p int32, op *precedent) {
 	if len(h.With) > 0 {
 		h.Offset = uint8(c.below(colGap.In(offsetContext), int(h.Offset), len(Shares)))
 	}
+	tieContext := 2*boolInt(len(h.With) > 0) + boolInt(p > parent.First && c.g.Habits[p-1].Tie > 0)
+	h.Tie = uint8(c.below(colTie.In(4*boolInt(op.habit.Tie > 0)+tieContext), int(h.Tie), 10))
 	for place := tree.Early; place < tree.Places; place++ {
 		before, seen := op.habit.Distance[place], 0
 		if op.known {
@@ -112,7 +115,10 @@ func (c *Coder) habit(p int32, op *precedent) {
 		}
 		context := 4*(3*int(place)+seen) + 2*boolInt(family > 0) + boolInt(h.Distance[place-1] > 0)
 		if c.bool(colOutside.In(context), h.Distance[place] > 0) {
-			d := int64(before) + c.int(colDistance.In(3*int(place)+seen), int64(h.Distance[place])-int64(before))
+			d := int64(1)
+			if place != tree.Late {
+				d = int64(before) + c.int(colDistance.In(3*int(place)+seen), int64(h.Distance[place])-int64(before))
+			}
 			c.check(d > 0 && d < 64, "a bad distance")
 			h.Distance[place] = uint8(d)
 		}

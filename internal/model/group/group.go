@@ -52,10 +52,14 @@ type Junction struct {
 
 // Habit is where a path's spans usually start. See tree.Timing.
 type Habit struct {
-	With        []Junction         // by After; those with no chance are left out
-	Distance    [tree.Places]uint8 // for each place outside the parent; 0 if it never is there
-	Gap, Offset uint8              // indexes into Shares: when it opens a stage, and when it joins one
-	Scale       uint8              // of its cells' buckets
+	With []Junction // by After; those with no chance are left out
+	// Distance is 0 for a place outside the parent where it never is. Otherwise it is
+	// a tree.Timing's Gap for Early and Beyond, 1 for Late, and an index into Shares plus one for Async.
+	Distance [tree.Places]uint8
+	// Tie is 0 unless it usually ends together with its stage. Then it is 1 plus the eighths of the time that it is last.
+	Tie         uint8
+	Gap, Offset uint8 // indexes into Shares: when it opens a stage, and when it joins one
+	Scale       uint8 // of its cells' buckets
 }
 
 // Run is a shape, repeated.

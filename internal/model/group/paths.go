@@ -18,6 +18,7 @@ type draft struct {
 	moved    mean
 	gap      [2]mean           // when it opens a stage, and when it joins one
 	distance [tree.Places]mean // when it is outside
+	finishes [tree.Last + 1]uint32
 }
 
 type mean struct {
@@ -82,13 +83,12 @@ func (b *Builder) path(n *tree.Node, parent int32, previous uint32) uint32 {
 		}
 		b.drafts[previous].next = p
 	}
-	switch d := &b.drafts[p]; {
-	case n.Place() != tree.Inside:
+	d := &b.drafts[p]
+	if d.finishes[n.Finish()]++; n.Place() != tree.Inside {
 		d.distance[n.Place()].add(float32(n.Gap))
-	case n.With():
-		d.gap[1].add(float32(n.Gap))
-	default:
-		d.gap[0].add(float32(n.Gap))
+	}
+	if n.Place() == tree.Inside || n.Place() == tree.Late {
+		d.gap[boolInt(n.With())].add(float32(n.Gap))
 	}
 	return p
 }
@@ -196,8 +196,19 @@ func (d *draft) path(labels []tree.Label, number []uint32) Path {
 
 func (d *draft) habit(scale uint8) Habit {
 	h := Habit{Gap: level(d.gap[0].or(d.gap[1].or(64))), Offset: level(d.gap[1].or(0)), Scale: scale}
-	for place := range h.Distance {
-		h.Distance[place] = uint8(min(d.distance[place].or(0)+0.5, 63))
+	for place, m := range d.distance {
+		switch {
+		case m.n == 0:
+		case tree.Place(place) == tree.Late:
+			h.Distance[place] = 1
+		case tree.Place(place) == tree.Async:
+			h.Distance[place] = 1 + level(m.or(0))
+		default:
+			h.Distance[place] = uint8(min(m.or(0)+0.5, 63))
+		}
+	}
+	if tied := uint64(d.finishes[tree.Close] + d.finishes[tree.Last]); tied > uint64(d.finishes[tree.Behind]) {
+		h.Tie = 1 + uint8((8*uint64(d.finishes[tree.Last])+tied/2)/tied)
 	}
 	return h
 }

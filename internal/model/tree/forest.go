@@ -18,7 +18,7 @@ type Node struct {
 	Label  uint32 // an index into Forest.Labels
 	Size   uint32 // of its subtree
 	Bucket uint16
-	flags  uint8
+	flags  uint8 // as in the log, but with the place in the top three bits
 	Gap    uint8 // see Timing
 }
 
@@ -26,7 +26,10 @@ type Node struct {
 func (n *Node) Status() span.Status { return span.Status(n.flags & 3) }
 
 // Place returns where the span lies against its parent.
-func (n *Node) Place() Place { return Place(n.flags >> 2 & 3) }
+func (n *Node) Place() Place { return Place(n.flags >> 5) }
+
+// Finish returns how the span ends in its stage.
+func (n *Node) Finish() Finish { return Finish(n.flags >> 2 & 3) }
 
 // With reports whether the span is in the same stage as the sibling before it.
 func (n *Node) With() bool { return n.flags&flagWith != 0 }
@@ -134,22 +137,22 @@ func readHead(r *codec.Reader, window *int64) Piece {
 
 func (f *Forest) readNode(r *codec.Reader, ops []uint32, p *Piece, at uint32) (Node, bool) {
 	word, op := r.Uint32(), r.Uvarint()
-	n := Node{Size: 1, flags: uint8(word), Gap: uint8(word >> 8), Bucket: uint16(word >> 16)}
-	if n.flags&flagChildren != 0 {
+	n := Node{Size: 1, flags: uint8(word&31 | word>>29<<5), Gap: uint8(word >> 8), Bucket: uint16(word >> 16 & 0x1fff)}
+	if word&flagChildren != 0 {
 		n.Size = uint32(r.Uvarint())
 	}
 	var shift int64
-	if n.flags&flagShift != 0 {
+	if word&flagShift != 0 {
 		shift = r.Varint()
 	}
-	if n.flags&flagAnchor != 0 {
+	if word&flagAnchor != 0 {
 		if p.Cuts == nil {
 			p.Cuts = &Cuts{}
 		}
 		p.Cuts.Anchors = append(p.Cuts.Anchors, stitch.End{Key: stitch.ReadKey(r), Node: at})
 	}
 	if op >= uint64(len(ops)) || ops[op] == 0 || n.Size == 0 || n.Bucket >= hist.FineBuckets ||
-		n.Status() > span.StatusError || at == 0 && shift != 0 {
+		n.Status() > span.StatusError || n.Place() >= Places || at == 0 && shift != 0 {
 		return n, false
 	}
 	n.Label = f.label(ops[op]-1, shift)
