@@ -77,7 +77,7 @@ func (m *Merger) countTrees(p *plan, extra map[uint64]treeRung, offers map[uint6
 	entries := map[entry][]*tree.Piece{}
 	for i := range m.forest.Pieces {
 		piece := &m.forest.Pieces[i]
-		e := entry{piece.Window, piece.Nodes[0].Label, piece.Nodes[0].Status(), piece.Fragment}
+		e := entry{piece.Window, piece.Nodes[0].Label(), piece.Nodes[0].Status(), piece.Fragment}
 		entries[e] = append(entries[e], piece)
 	}
 	for _, e := range slices.SortedFunc(maps.Keys(entries), c.compare) {
@@ -184,7 +184,7 @@ func (c *counter) flatten(p *tree.Piece, parents []int32) {
 		if i > 0 {
 			window = table.Rows[parents[i]].Window
 		}
-		label := c.forest.Labels[n.Label]
+		label := c.forest.Labels[n.Label()]
 		row := table.Add(flat.Key{Window: window + label.Shift, Op: label.Op, Status: n.Status()}, n.Bucket, parents[i])
 		for child := i + 1; child < i+int(n.Size); child += int(p.Nodes[child].Size) {
 			parents[child] = row

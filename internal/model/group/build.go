@@ -6,7 +6,6 @@ import (
 
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/model/tree"
-	"tracefold/internal/span"
 )
 
 // Builder makes groups, and reuses its memory from one to the next.
@@ -55,8 +54,6 @@ func NewBuilder(labels []tree.Label) *Builder {
 	return &Builder{labels: labels, draftOf: map[uint64]uint32{}, junctions: map[uint64][2]uint32{}, shapeOf: map[uint64]uint32{}}
 }
 
-func statusOf(key uint64) span.Status { return span.Status(key & 3) }
-
 // Build counts pieces that agree in window, in being fragments, and in their top span's label and status.
 func (b *Builder) Build(pieces []*tree.Piece, o Options) *Group {
 	spans := 0
@@ -100,7 +97,7 @@ func (b *Builder) Hash(p *tree.Piece) uint64 {
 	b.hashes = tree.Resize(b.hashes, len(p.Nodes))
 	for i := len(p.Nodes) - 1; i >= 0; i-- {
 		n := &p.Nodes[i]
-		sum := uint64(n.Label)<<2 | uint64(n.Status())
+		sum := uint64(n.Call())
 		for c := i + 1; c < i+int(n.Size); c += int(p.Nodes[c].Size) {
 			sum += b.hashes[c]
 		}

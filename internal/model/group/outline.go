@@ -34,7 +34,7 @@ func ReadOutline(r *codec.Reader, ops []uint32) *Outline {
 		if label>>2 >= uint64(len(ops)) || ops[label>>2] == 0 || label&3 == 3 || int32(i) >= next || children > uint64(len(o.Paths))-uint64(next) {
 			break
 		}
-		p.Op, p.Status, p.Shift, p.First, p.End = ops[label>>2]-1, statusOf(label), shift, next, next+int32(children)
+		p.Op, p.Status, p.Shift, p.First, p.End = ops[label>>2]-1, span.Status(label&3), shift, next, next+int32(children)
 		for ; next < p.End; next++ {
 			o.Paths[next].Parent = int32(i)
 		}

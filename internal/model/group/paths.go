@@ -6,11 +6,14 @@ import (
 	"slices"
 
 	"tracefold/internal/model/tree"
+	"tracefold/internal/span"
 )
 
 // draft is a path while its group is being built.
 type draft struct {
-	key      uint64 // parent, label and status
+	key      uint64 // its parent and tree.Node.Call
+	label    uint32
+	status   span.Status
 	next     uint32 // the path of the span that last followed it in preorder
 	parent   int32
 	sampled  uint32
@@ -70,7 +73,7 @@ func (b *Builder) findPaths() {
 }
 
 func (b *Builder) path(n *tree.Node, parent int32, previous uint32) uint32 {
-	key := uint64(parent+1)<<34 | uint64(n.Label)<<2 | uint64(n.Status())
+	key := uint64(parent+1)<<32 | uint64(n.Call())
 	var p uint32
 	if parent >= 0 {
 		p = b.drafts[previous].next
@@ -79,7 +82,7 @@ func (b *Builder) path(n *tree.Node, parent int32, previous uint32) uint32 {
 		var ok bool
 		if p, ok = b.draftOf[key]; !ok {
 			p = uint32(len(b.drafts))
-			b.draftOf[key], b.drafts = p, append(b.drafts, draft{key: key, parent: parent, position: 0.5})
+			b.draftOf[key], b.drafts = p, append(b.drafts, draft{key: key, label: n.Label(), status: n.Status(), parent: parent, position: 0.5})
 		}
 		b.drafts[previous].next = p
 	}
@@ -186,8 +189,8 @@ func (b *Builder) numberPaths(g *Group, scale func(op uint32) uint8) {
 }
 
 func (d *draft) path(labels []tree.Label, number []uint32) Path {
-	l := labels[uint32(d.key>>2)]
-	p := Path{Op: l.Op, Shift: l.Shift, Status: statusOf(d.key), Parent: -1}
+	l := labels[d.label]
+	p := Path{Op: l.Op, Shift: l.Shift, Status: d.status, Parent: -1}
 	if d.parent >= 0 {
 		p.Parent = int32(number[d.parent])
 	}

@@ -15,12 +15,25 @@ type Label struct {
 
 // Node is one span of a Piece.
 type Node struct {
-	Label  uint32 // an index into Forest.Labels
+	call   uint32 // its label, then its turn
 	Size   uint32 // of its subtree
 	Bucket uint16
 	flags  uint8 // as in the log, but with the place in the top three bits
 	Gap    uint8 // see Timing
 }
+
+const (
+	turnBits = 2
+	maxTurn  = 1<<turnBits - 1
+)
+
+// Label is an index into Forest.Labels.
+func (n *Node) Label() uint32 { return n.call >> turnBits }
+
+// Call is equal for siblings that have one label and status, and that take the
+// same turn. A parent with parallel calls may use an operation at several points,
+// each with other company, and each such point is a turn.
+func (n *Node) Call() uint32 { return n.call<<2 | uint32(n.Status()) }
 
 // Status returns the span's status.
 func (n *Node) Status() span.Status { return span.Status(n.flags & 3) }
@@ -55,6 +68,8 @@ type Forest struct {
 	Labels []Label
 	plain  []uint32 // by operation: its label without a shift, plus one
 	others map[Label]uint32
+	turns  []turn // by operation
+	family uint32
 }
 
 func (f *Forest) label(op uint32, shift int64) uint32 {
@@ -70,8 +85,8 @@ func (f *Forest) newLabel(l Label) uint32 {
 	}
 	n := uint32(len(f.Labels))
 	f.Labels = append(f.Labels, l)
+	f.plain = append(f.plain, make([]uint32, max(int(l.Op)+1-len(f.plain), 0))...)
 	if l.Shift == 0 {
-		f.plain = append(f.plain, make([]uint32, max(int(l.Op)+1-len(f.plain), 0))...)
 		f.plain[l.Op] = n + 1
 		return n
 	}
@@ -90,7 +105,8 @@ func (f *Forest) Relabel(replace func(op uint32) uint32) {
 	}
 	for _, p := range f.Pieces {
 		for i := range p.Nodes {
-			p.Nodes[i].Label = labels[p.Nodes[i].Label]
+			n := &p.Nodes[i]
+			n.call = labels[n.Label()]<<turnBits | n.call&maxTurn
 		}
 	}
 }
@@ -119,6 +135,37 @@ func (f *Forest) Read(r *codec.Reader, ops []uint32) {
 		}
 		p.Nodes, free = free[:n:n], free[n:]
 		f.Pieces = append(f.Pieces, p)
+		f.takeTurns(p.Nodes)
+	}
+}
+
+// turn is where an operation last came among siblings.
+type turn struct{ family, stage, child, number uint32 }
+
+func (f *Forest) takeTurns(nodes []Node) {
+	f.turns = append(f.turns, make([]turn, len(f.plain)-len(f.turns))...)
+	for i := range uint32(len(nodes)) {
+		end, parallel, children := i+nodes[i].Size, false, 0
+		for c := i + 1; c < end; c += nodes[c].Size {
+			parallel, children = parallel || nodes[c].With(), children+1
+		}
+		if !parallel || children < 3 {
+			continue
+		}
+		f.family++
+		now := turn{family: f.family}
+		for c := i + 1; c < end; c += nodes[c].Size {
+			if now.child, now.number = now.child+1, 0; !nodes[c].With() {
+				now.stage++
+			}
+			last := &f.turns[f.Labels[nodes[c].Label()].Op]
+			if last.family == now.family {
+				if now.number = last.number; last.stage != now.stage && last.child+1 != now.child {
+					now.number = min(now.number+1, maxTurn)
+				}
+			}
+			*last, nodes[c].call = now, nodes[c].call|now.number
+		}
 	}
 }
 
@@ -155,6 +202,6 @@ func (f *Forest) readNode(r *codec.Reader, ops []uint32, p *Piece, at uint32) (N
 		n.Status() > span.StatusError || n.Place() >= Places || at == 0 && shift != 0 {
 		return n, false
 	}
-	n.Label = f.label(ops[op]-1, shift)
+	n.call = f.label(ops[op]-1, shift) << turnBits
 	return n, r.Err() == nil
 }
