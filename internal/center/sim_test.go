@@ -53,37 +53,42 @@ var first = time.Date(2000, 1, 1, 0, 7, 0, 0, time.UTC)
 
 func simulate(t *testing.T, traffic *querytest.Traffic, test func(*sim)) {
 	synctest.Test(t, func(t *testing.T) {
-		w := linktest.NewWorld(t)
-		s := &sim{t: t, traffic: traffic, wan: &linktest.WAN{Delay: 20 * time.Millisecond}}
-		s.center = w.NewGroup(pki.Identity{Role: pki.Center, Name: "center"}, 3, func(n *linktest.Node) {
-			l := ledger.New(n.Cluster, n.Store, ledger.Config{})
-			engine := query.New(l, n.Store, query.Limits{CacheBytes: 1})
-			n.Value = engine
-			listener, err := w.Net.Host(n.Name).Listen(n.Name + ":link")
-			if err != nil {
-				t.Fatal(err)
-			}
-			n.Tasks.Go(func() { l.Run(n.Ctx) })
-			n.Tasks.Go(func() { _ = link.NewServer(n.Creds, l).Serve(n.Ctx, listener) })
-			n.Tasks.Go(func() {
-				for n.Ctx.Err() == nil {
-					_, _ = s.ask(n.Ctx, engine)
-					select {
-					case <-time.After(1700 * time.Millisecond):
-					case <-n.Ctx.Done():
-					}
-				}
-			})
-		})
-		cfg := link.Config{BitsPerSecond: 1e6}
-		for _, name := range s.center.Names {
-			cfg.Centers = append(cfg.Centers, name+":link")
-		}
-		s.region = w.NewRegion("r1", 3, traffic.Length, s.wan, cfg)
-		time.Sleep(5 * time.Second)
+		s := newSim(t, traffic, true)
 		test(s)
 		s.finish()
 	})
+}
+
+func newSim(t *testing.T, traffic *querytest.Traffic, asking bool) *sim {
+	w := linktest.NewWorld(t)
+	s := &sim{t: t, traffic: traffic, wan: &linktest.WAN{Delay: 20 * time.Millisecond}}
+	s.center = w.NewGroup(pki.Identity{Role: pki.Center, Name: "center"}, 3, func(n *linktest.Node) {
+		l := ledger.New(n.Cluster, n.Store, ledger.Config{})
+		engine := query.New(l, n.Store, query.Limits{CacheBytes: 1})
+		n.Value = engine
+		listener, err := w.Net.Host(n.Name).Listen(n.Name + ":link")
+		if err != nil {
+			t.Fatal(err)
+		}
+		n.Tasks.Go(func() { l.Run(n.Ctx) })
+		n.Tasks.Go(func() { _ = link.NewServer(n.Creds, l).Serve(n.Ctx, listener) })
+		n.Tasks.Go(func() {
+			for asking && n.Ctx.Err() == nil {
+				_, _ = s.ask(n.Ctx, engine)
+				select {
+				case <-time.After(1700 * time.Millisecond):
+				case <-n.Ctx.Done():
+				}
+			}
+		})
+	})
+	cfg := link.Config{BitsPerSecond: 1e6}
+	for _, name := range s.center.Names {
+		cfg.Centers = append(cfg.Centers, name+":link")
+	}
+	s.region = w.NewRegion("r1", 3, traffic.Length, s.wan, cfg)
+	time.Sleep(5 * time.Second)
+	return s
 }
 
 // ask returns how many windows a node shows. An answer must be exactly the
@@ -309,4 +314,36 @@ func TestConcurrentDeliveriesApplyOnce(t *testing.T) {
 	if n, err := (&sim{t: t, traffic: traffic}).ask(t.Context(), c.Engine); n != len(parcels) {
 		t.Errorf("%d windows show: %v", n, err)
 	}
+}
+
+func TestMoreFailuresThanTheCopiesCover(t *testing.T) {
+	traffic := querytest.NewTraffic(t, 1, first, time.Minute, 4, 0)
+	early := querytest.Call(1, "early", traffic.Windows[2].Start, time.Second, 0)
+	traffic.Windows[1].Model = querytest.Fit(t, time.Minute, append(traffic.Traces[1], early)...)
+	synctest.Test(t, func(t *testing.T) {
+		s := newSim(t, traffic, false)
+		for range 2 {
+			s.seal()
+		}
+		s.region.Drain(time.Minute)
+		s.center.Stop()
+		for _, name := range s.center.Names { // etcd survives, as it can on other nodes
+			s.center.Wipe(name)
+		}
+		s.heal()
+		for range 2 {
+			s.seal()
+		}
+		s.region.Drain(time.Minute)
+		time.Sleep(30 * time.Second)
+		windows, err := s.center.Up(s.center.Names[0]).Value.(*query.Engine).Windows(t.Context(), query.Filter{})
+		var states []ledger.State
+		for _, w := range windows {
+			states = append(states, w.State)
+		}
+		if !slices.Equal(states, []ledger.State{ledger.Lost, ledger.Lost, ledger.Applied, ledger.Applied}) ||
+			len(windows[2].Incomplete) != 1 || len(windows[3].Incomplete) != 0 {
+			t.Errorf("%+v, %v", windows, err)
+		}
+	})
 }

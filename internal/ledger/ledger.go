@@ -14,9 +14,8 @@ import (
 	"tracefold/internal/store"
 )
 
-// ErrUnavailable means that this node cannot be sure that it knows the latest
-// state. Another node may answer.
-var ErrUnavailable = errors.New("this center node is behind or cut off from its peers")
+// ErrUnavailable means that another node, or a later try, may do better.
+var ErrUnavailable = errors.New("this center node cannot answer now")
 
 // syncLimit is how long View waits. It covers an election in etcd.
 const syncLimit = 5 * time.Second
@@ -84,7 +83,11 @@ func (l *Ledger) View(ctx context.Context) (*View, error) {
 			err = wait.Err()
 		}
 	}
-	return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	return nil, behind(err)
+}
+
+func behind(err error) error {
+	return fmt.Errorf("%w: it is behind or cut off from its peers: %w", ErrUnavailable, err)
 }
 
 // Cached returns the last state that this node saw, which may be stale. It is
@@ -95,7 +98,7 @@ func (l *Ledger) Cached() *View { return l.view.Load() }
 func (l *Ledger) Heard(ctx context.Context, region string, status link.Status) (string, error) {
 	pulse := Pulse{At: time.Now().UTC(), Center: l.cluster.Self().Name, Status: status}
 	if _, err := l.cluster.Txn(ctx, nil, coord.Put(key(region, kindPulse, ""), format.WrapJSON(pulse))); err != nil {
-		return "", fmt.Errorf("%w: %w", ErrUnavailable, err)
+		return "", behind(err)
 	}
 	r, err := l.region(ctx, region)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 
 	"tracefold/internal/coord"
 	"tracefold/internal/store"
@@ -31,11 +32,45 @@ func (l *Ledger) Repair(ctx context.Context, region, file string) error {
 	}
 }
 
+// findLosses repairs the files that the store knows to be lost, so that their
+// windows show it before any query needs them.
+func (l *Ledger) findLosses(ctx context.Context, _ coord.Cond) (more bool, err error) {
+	if l.files.Stats().Lost == 0 {
+		return false, nil
+	}
+	for _, r := range l.Cached().Regions {
+		var files []File
+		for _, rec := range slices.Concat(r.Records, r.Conflicts) {
+			files = append(files, rec.Model, rec.Sums)
+		}
+		for _, u := range r.rollups {
+			files = append(files, u.Sums)
+		}
+		for _, f := range files {
+			if f.Name == "" {
+				continue
+			}
+			if _, readErr := l.files.ReadAt(ctx, f.Name, 0, 1); errors.Is(readErr, store.ErrLost) {
+				if repairErr := l.Repair(ctx, r.Name, f.Name); repairErr != nil {
+					err = repairErr
+				}
+			}
+		}
+	}
+	return false, err
+}
+
 func (l *Ledger) mend(ctx context.Context, r *Region, file string) (*change, error) {
 	c := &change{region: r.Name}
 	for _, u := range r.rollups {
 		if u.Sums.Name == file {
 			c.deleteRollup(u)
+		}
+	}
+	for _, conflict := range r.Conflicts {
+		if conflict.Model.Name == file {
+			c.delete(kindConflict, conflict.name)
+			c.deleteFile(conflict.Model)
 		}
 	}
 	for _, old := range r.Records {

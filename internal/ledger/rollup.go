@@ -3,10 +3,8 @@ package ledger
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"tracefold/internal/coord"
@@ -14,47 +12,8 @@ import (
 	"tracefold/internal/sums"
 )
 
-const (
-	keepInterval = 10 * time.Second
-	// rollupInput is the most bytes that one step of a roll-up reads.
-	rollupInput = 128 << 20
-)
-
-// keep runs on the node that holds the keeper's role.
-func (l *Ledger) keep(ctx context.Context, fence coord.Cond) {
-	var jobs sync.WaitGroup
-	defer jobs.Wait()
-	for name, step := range map[string]func(context.Context, coord.Cond) (bool, error){"roll up sums": l.rollUp, "expire windows": l.expire} {
-		jobs.Go(func() {
-			for ctx.Err() == nil {
-				rev := l.Cached().rev
-				more, err := step(ctx, fence)
-				if err != nil && ctx.Err() == nil {
-					slog.Warn("cannot "+name, "err", err)
-				}
-				if err != nil || !more {
-					l.rest(ctx, rev)
-				}
-			}
-		})
-	}
-}
-
-// rest waits a moment, and then until the ledger has moved past rev, up to keepInterval.
-func (l *Ledger) rest(ctx context.Context, rev int64) {
-	ctx, cancel := context.WithTimeout(ctx, keepInterval)
-	defer cancel()
-	select {
-	case <-time.After(keepInterval / 10):
-	case <-ctx.Done():
-	}
-	for v := l.Cached(); v.rev == rev && ctx.Err() == nil; v = l.Cached() {
-		select {
-		case <-v.replaced:
-		case <-ctx.Done():
-		}
-	}
-}
+// rollupInput is the most bytes that one step of a roll-up reads.
+const rollupInput = 128 << 20
 
 // rollUp makes the most urgent roll-up of each region, and reports whether it made any.
 func (l *Ledger) rollUp(ctx context.Context, fence coord.Cond) (made bool, err error) {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tracefold/internal/ledger"
@@ -41,8 +42,9 @@ type Engine struct {
 	limits Limits
 
 	sums, models *cache
-	heavy        chan struct{} // a slot for each query that is reading models
+	heavy        chan struct{} // a slot for each query that usage.admit lets in
 	exports      chan struct{} // and for each export, which may last for hours
+	taken        atomic.Int64  // memory, by all queries
 }
 
 // New returns an engine on a running ledger and its store.
@@ -85,6 +87,7 @@ type selection struct {
 	Filter
 	view   *ledger.View
 	scopes []scope
+	usage
 }
 
 func (e *Engine) selection(ctx context.Context, f Filter) (*selection, error) {
@@ -95,7 +98,7 @@ func (e *Engine) selection(ctx context.Context, f Filter) (*selection, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &selection{Filter: f, view: v}
+	s := &selection{Filter: f, view: v, usage: usage{engine: e}}
 	from, to := clamp(f.From), end
 	if !f.To.IsZero() {
 		to = clamp(f.To)
@@ -172,7 +175,10 @@ func run[T any](ctx context.Context, e *Engine, f Filter, fn func(context.Contex
 		var result T
 		s, err := e.selection(ctx, f)
 		if err == nil {
-			result, err = fn(ctx, s)
+			func() {
+				defer s.release()
+				result, err = fn(ctx, s)
+			}()
 		}
 		if err == nil {
 			return result, nil

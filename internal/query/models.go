@@ -17,6 +17,7 @@ type Model struct {
 	Start  time.Time // of the window that it was sealed for
 
 	windows []time.Time
+	usage   *usage
 }
 
 // Keep reports whether the model's data for a window belongs in the answer.
@@ -25,6 +26,9 @@ func (m Model) Keep(window time.Time) bool {
 	_, ok := slices.BinarySearchFunc(m.windows, window, time.Time.Compare)
 	return ok
 }
+
+// Take counts memory that the answer keeps, and fails past the query's limit.
+func (m Model) Take(bytes int64) error { return m.usage.take(bytes) }
 
 // Mostly reports whether most of the model's spans belong in the answer.
 func (m Model) Mostly() bool {
@@ -57,11 +61,9 @@ func sample[T any](ctx context.Context, e *Engine, f Filter, most int, begin fun
 	var seen sampled
 	state, err := run(ctx, e, f, func(ctx context.Context, s *selection) (T, error) {
 		state := begin()
-		release, err := e.admit(ctx)
-		if err != nil {
+		if err := s.admit(ctx); err != nil {
 			return state, err
 		}
-		defer release()
 		var all []heldBy
 		for _, sc := range s.scopes {
 			for _, p := range sc.modelPieces() {
@@ -72,7 +74,7 @@ func sample[T any](ctx context.Context, e *Engine, f Filter, most int, begin fun
 		for _, h := range chosen {
 			m, done, err := e.open(ctx, h.region, h.piece.Record)
 			if err == nil {
-				err = add(state, Model{m, h.region, h.piece.Record.Start, h.piece.Windows()})
+				err = add(state, Model{m, h.region, h.piece.Record.Start, h.piece.Windows(), &s.usage})
 				done()
 			}
 			if err != nil {
@@ -112,17 +114,6 @@ func spread(all []heldBy, most int) (chosen []heldBy) {
 func (sc scope) modelPieces() []ledger.Piece {
 	pieces := sc.Pieces(latest(sc.from, sc.Horizon.Models), sc.to, PerWindow)
 	return slices.DeleteFunc(pieces, func(p ledger.Piece) bool { return p.Record.Model.Name == "" })
-}
-
-// admit waits for a turn to read models, so that memory does not grow with the
-// number of operators.
-func (e *Engine) admit(ctx context.Context) (release func(), err error) {
-	select {
-	case e.heavy <- struct{}{}:
-		return func() { <-e.heavy }, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
 }
 
 // open returns a model, which reads its parts as they are needed and keeps what

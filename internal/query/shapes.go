@@ -66,7 +66,7 @@ func (e *Engine) Shapes(ctx context.Context, q ShapeQuery) (*Shapes, error) {
 		return nil, fmt.Errorf("%w: name a service", ErrInvalid)
 	}
 	begin := func() *census {
-		return &census{ShapeQuery: q, memory: memory{limit: e.limits.MemoryBytes}, shapes: map[uint64]*Shape{}}
+		return &census{ShapeQuery: q, shapes: map[uint64]*Shape{}}
 	}
 	c, seen, err := sample(ctx, e, q.Filter, cmp.Or(q.Models, DefaultShapeModels), begin, func(c *census, m Model) error { return c.addModel(ctx, m) })
 	if err != nil {
@@ -87,7 +87,6 @@ func (e *Engine) Shapes(ctx context.Context, q ShapeQuery) (*Shapes, error) {
 
 type census struct {
 	ShapeQuery
-	memory memory
 	shapes map[uint64]*Shape
 }
 
@@ -167,7 +166,7 @@ func (c *census) addGroup(m Model, g *group.Group, roles []role) error {
 		for _, run := range s.Children {
 			children = append(children, Child{made[run.Shape], run.Count})
 		}
-		if made[i], err = c.intern(op, g.Paths[s.Path].Status, children); err != nil {
+		if made[i], err = c.intern(m, op, g.Paths[s.Path].Status, children); err != nil {
 			return err
 		}
 		if roles[s.Path] == top {
@@ -179,7 +178,7 @@ func (c *census) addGroup(m Model, g *group.Group, roles []role) error {
 
 // intern returns the one Shape with these parts. Its children keep the order
 // of the first model that had it, which is the order they usually start in.
-func (c *census) intern(op *span.Op, status span.Status, children []Child) (*Shape, error) {
+func (c *census) intern(m Model, op *span.Op, status span.Status, children []Child) (*Shape, error) {
 	mix := func(a, b uint64) uint64 {
 		var bytes [8]byte
 		binary.LittleEndian.PutUint64(bytes[:], a)
@@ -204,5 +203,5 @@ func (c *census) intern(op *span.Op, status span.Status, children []Child) (*Sha
 	}
 	c.shapes[id] = s
 	const shapeBytes, childBytes = 120, 24
-	return s, c.memory.take(shapeBytes + childBytes*int64(len(children)))
+	return s, m.Take(shapeBytes + childBytes*int64(len(children)))
 }

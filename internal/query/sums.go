@@ -7,10 +7,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
 	"tracefold/internal/ledger"
@@ -116,7 +114,11 @@ func (e *Engine) series(ctx context.Context, s *selection, q SumsQuery) ([]*Seri
 	if q.Table == sums.Totals && (q.By&ByName != 0 || q.MatchName != nil) {
 		q.Table = sums.Operations
 	}
-	memory := &memory{limit: e.limits.MemoryBytes}
+	if q.Service == "" {
+		if err := s.admit(ctx); err != nil {
+			return nil, err
+		}
+	}
 	// Regions that are added up share one adder, so memory follows the answer's size.
 	groups := [][]scope{s.scopes}
 	if q.By&ByRegion != 0 {
@@ -126,7 +128,7 @@ func (e *Engine) series(ctx context.Context, s *selection, q SumsQuery) ([]*Seri
 	g, ctx := errgroup.WithContext(ctx)
 	for i, scopes := range groups {
 		g.Go(func() error {
-			a := &adder{SumsQuery: q, memory: memory, series: map[Labels]*Series{}, targets: map[string]targets{}}
+			a := &adder{SumsQuery: q, memory: &s.usage, series: map[Labels]*Series{}, targets: map[string]targets{}}
 			for _, sc := range scopes {
 				if err := a.addRegion(ctx, e, sc); err != nil {
 					return err
@@ -149,20 +151,6 @@ func compareSeries(a, b *Series) int {
 	return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Status, b.Status))
 }
 
-// memory is what one query has taken.
-type memory struct {
-	limit int64
-	used  atomic.Int64
-}
-
-func (m *memory) take(bytes int64) error {
-	if m.used.Add(bytes) > m.limit {
-		return fmt.Errorf("%w: it needs over %s of memory; ask for a shorter range, a longer step, or one service or region",
-			ErrLimit, humanize.IBytes(uint64(m.limit)))
-	}
-	return nil
-}
-
 // About what these take in memory.
 const seriesBytes, targetBytes, pointBytes, bucketBytes = 250, 80, 120, 16
 
@@ -172,7 +160,7 @@ type targets map[sums.Key]*Series
 // adder adds rows into series.
 type adder struct {
 	SumsQuery
-	memory  *memory
+	memory  *usage
 	region  string
 	series  map[Labels]*Series
 	targets map[string]targets // by service

@@ -49,12 +49,10 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 		return nil, fmt.Errorf("%w: the limit is %d; a search returns 1 to %d traces, and export any number", ErrInvalid, q.Limit, MaxTraces)
 	}
 	return run(ctx, e, q.Filter, func(ctx context.Context, s *selection) (*Traces, error) {
-		release, err := e.admit(ctx)
-		if err != nil {
+		if err := s.admit(ctx); err != nil {
 			return nil, err
 		}
-		defer release()
-		f := &search{Engine: e, selection: s, q: q, seen: map[span.TraceID]bool{}, memory: memory{limit: e.limits.MemoryBytes}}
+		f := &search{Engine: e, selection: s, q: q, seen: map[span.TraceID]bool{}}
 		for _, w := range slices.Backward(s.windows()) {
 			if len(f.found) >= q.Limit {
 				break
@@ -149,10 +147,9 @@ func (s *selection) shows(sp *regen.Span) bool {
 type search struct {
 	*Engine
 	*selection
-	q      TraceQuery
-	memory memory
-	seen   map[span.TraceID]bool
-	found  []*regen.Trace
+	q     TraceQuery
+	seen  map[span.TraceID]bool
+	found []*regen.Trace
 }
 
 func (f *search) window(ctx context.Context, w *held) error {
@@ -167,7 +164,7 @@ func (f *search) window(ctx context.Context, w *held) error {
 func (f *search) keep(t *regen.Trace) error {
 	const spanBytes = 500 // with the usual attributes
 	f.seen[t.ID], f.found = true, append(f.found, t.Clone())
-	return f.memory.take(int64(len(t.Spans)) * spanBytes)
+	return f.take(int64(len(t.Spans)) * spanBytes)
 }
 
 func (f *search) wanted(t *regen.Trace) bool {
@@ -218,11 +215,9 @@ func (e *Engine) Lookup(ctx context.Context, id span.TraceID) (*regen.Trace, err
 		return nil, fmt.Errorf("%w: %s is not the id of a regenerated trace", ErrNotFound, id)
 	}
 	return run(ctx, e, Filter{From: start, To: start.Add(1)}, func(ctx context.Context, s *selection) (*regen.Trace, error) {
-		release, err := e.admit(ctx)
-		if err != nil {
+		if err := s.admit(ctx); err != nil {
 			return nil, err
 		}
-		defer release()
 		if windows := s.windows(); len(windows) > 0 {
 			var t *regen.Trace
 			err := e.withSources(ctx, s.view, windows[0].from, windows[0].to, func(sources []regen.Source) (err error) {

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tracefold/internal/codec"
 	"tracefold/internal/model"
 	"tracefold/internal/span"
@@ -90,6 +92,9 @@ func compareKeys(a, b Key) int {
 
 // FromModel makes the sums of the model of the window at start.
 func FromModel(m *model.Model, start time.Time) (File, error) {
+	var edges []model.Edge
+	var reading errgroup.Group // each pass decodes every tree
+	reading.Go(func() error { return m.Edges(func(e model.Edge) { edges = append(edges, e) }) })
 	w, totals := newWriter(start), group{}
 	var service string
 	var window time.Time
@@ -106,17 +111,14 @@ func FromModel(m *model.Model, start time.Time) (File, error) {
 		v.MayBeLow = false // folding keeps a service's totals exact
 		totals.add(nil, s.Op.Kind, s.Status, &v)
 	})
-	if err != nil {
+	if err := cmp.Or(err, reading.Wait()); err != nil {
 		return File{}, err
 	}
 	totals.flush(w, Totals, service, window)
-	err = m.Edges(func(e model.Edge) {
+	for _, e := range edges {
 		v := Value{Count: e.Count, Errors: e.Errors, Durations: e.Durations}
 		w.add(Calls, e.Caller, e.Window, Key{Name: e.Callee}, &v)
 		w.add(Callers, e.Callee, e.Window, Key{Name: e.Caller}, &v)
-	})
-	if err != nil {
-		return File{}, err
 	}
 	for _, held := range m.Summary().Windows {
 		for _, c := range held.Coarsened {
