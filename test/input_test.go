@@ -31,7 +31,6 @@ func TestRealCapturesAndProfiles(t *testing.T) {
 	if len(files) == 0 {
 		t.Skip("the captures in ../shared/data are absent")
 	}
-	t.Parallel()
 	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
 	report := s.send(load.Config{Replay: files, Duration: 2 * window})
 	result := s.check(check.Config{DenyCoarsened: true})
@@ -41,7 +40,6 @@ func TestRealCapturesAndProfiles(t *testing.T) {
 }
 
 func TestEveryProtocolAndMessyTraffic(t *testing.T) {
-	t.Parallel()
 	s := up(t, cluster.Local{Regions: 2, Edges: 3, Centers: 1})
 	for protocol, variant := range map[load.Protocol]workload.Variant{load.GRPC: workload.Reference, load.HTTP: workload.Incident, load.JSON: workload.Fat} {
 		s.send(load.Config{Protocol: protocol, Duration: 2 * time.Second, NoGzip: protocol == load.HTTP,
@@ -52,7 +50,6 @@ func TestEveryProtocolAndMessyTraffic(t *testing.T) {
 }
 
 func TestGoSDK(t *testing.T) {
-	t.Parallel()
 	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
 	nodes, ctx := s.regions[0].Nodes, t.Context()
 	overGRPC, errGRPC := otlptracegrpc.New(ctx, otlptracegrpc.WithEndpoint(nodes[0].GRPC), otlptracegrpc.WithInsecure(), otlptracegrpc.WithCompressor("gzip"))
@@ -107,7 +104,6 @@ func TestTelemetrygen(t *testing.T) {
 	if _, err := exec.LookPath("telemetrygen"); err != nil {
 		t.Skip("needs github.com/open-telemetry/opentelemetry-collector-contrib/cmd/telemetrygen in PATH")
 	}
-	t.Parallel()
 	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
 	nodes, from := s.regions[0].Nodes, time.Now().Add(-time.Minute).Unix()
 	for _, args := range [][]string{
