@@ -262,3 +262,25 @@ func outcome(traces []trace, q float64, filter func(*span.Span) bool) (rate, qua
 	slices.Sort(durations)
 	return rate / float64(len(durations)), float64(durations[int(math.Ceil(q*float64(len(durations))))-1])
 }
+
+// slowdown is by how many octaves the spans that pass a filter exceed the mean of their operations.
+func slowdown(traces []trace, service string, filter func(*span.Span) bool) float64 {
+	type sums struct{ n, octaves, chosen, chosenOctaves float64 }
+	ops := map[uint64]sums{}
+	for _, t := range traces {
+		for i := range t {
+			if t[i].Op.Service == service {
+				op, x := ops[t[i].Op.Hash], math.Log2(float64(t[i].Duration()+1))
+				if op.n, op.octaves = op.n+1, op.octaves+x; filter(&t[i]) {
+					op.chosen, op.chosenOctaves = op.chosen+1, op.chosenOctaves+x
+				}
+				ops[t[i].Op.Hash] = op
+			}
+		}
+	}
+	var excess, n float64
+	for _, op := range ops {
+		excess, n = excess+op.chosenOctaves-op.chosen*op.octaves/op.n, n+op.chosen
+	}
+	return excess / n
+}

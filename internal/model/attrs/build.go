@@ -21,6 +21,8 @@ type builder struct {
 	joint       []uint16  // zeros, for column.gain
 	numbers     []uint32  // 0, 1, 2...
 	allSuspects []suspect
+	classCells  [][]tally // by the table's class, once asked for
+	tallies     []tally
 	tail        uint64 // the first bucket of the slowest 5%
 }
 

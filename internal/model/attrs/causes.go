@@ -154,20 +154,22 @@ func inflation(all []suspect) float64 {
 func (s *suspect) judge(inflation float64) bool {
 	var slow, sure float64
 	for i := range numScores {
-		step, least := 1.0, 0.005*s.weight[i]
+		step, least := 1.0, max(0.5*s.variance[i], 0.005*s.weight[i])
 		switch i % kinds {
 		case octaves:
-			step, least = 0.5, 0.2*s.weight[i]
+			step, least = 0.5, 0.35*s.weight[i]
 		case inTail:
-			least = max(0.5*s.variance[i], 0.01*s.weight[i])
+			least = max(s.variance[i], 0.01*s.weight[i])
 		}
 		if s.excess(i) < least {
 			continue
 		}
 		evidence := surprise(s.excess(i), s.variance[i], step)
 		sure = max(sure, evidence)
-		if i < kinds { // a trace has few server spans in one service, but maybe many others
+		if i < kinds {
 			evidence /= inflation
+		} else { // a trace has fewer server spans in one service than others
+			evidence /= math.Sqrt(inflation)
 		}
 		if s.strength = max(s.strength, evidence); i%kinds != failed {
 			slow = max(slow, evidence)

@@ -63,6 +63,7 @@ type step struct {
 	given  int    // the step whose value the rules lead from; or -1, and it is:
 	from   uint32
 	follow [2]uint8
+	tilts  [maxKeyCauses]float32
 	// The plan of the last ancestor that was asked, and its step for the key.
 	parent     *plan
 	parentStep int
@@ -154,6 +155,9 @@ func (s *tableState) newPlan(id classID) *plan {
 			p.fixed = append(p.fixed, span.Attr{Pair: k.pairs[pile[0].value]})
 		default:
 			st := step{hand: k.hand(c, id.status), hash: k.hash, given: -1, follow: k.follow}
+			for i := range k.causes {
+				st.tilts[i] = fromSteps(tiltSteps * int(k.causes[i].tilts[c]))
+			}
 			if k.rules != nil {
 				st.given, st.from = stepOf[k.given], s.pile(s.keys[k.given].key, c)[0].value
 			}
@@ -277,14 +281,18 @@ func (d *Dealer) fill(at, first int32) uint32 {
 			p, room = d.byRule(s, first)
 		}
 		if room == 0 {
-			p = h.peek(s.cell, &d.rng)
+			p = h.peek(s.seat(), &d.rng)
+		} else if len(h.stakes) > 0 {
+			p = h.review(p, s.seat(), &d.rng)
 		}
 		if s.value = p.value; d.exact {
-			h.take(p, s.cell)
+			h.take(p, s.seat())
 		}
 	}
 	return s.value
 }
+
+func (s *slot) seat() seat { return seat{s.cell, &s.step.tilts} }
 
 func (s *slot) hash() uint64 { return s.step.key.hashes[s.value] }
 
@@ -325,7 +333,7 @@ func (d *Dealer) chooseWish(top *slot) {
 	leader, least, size := top, ^uint32(0), uint32(0)
 	for s := top; ; s = &d.slots[s.next] {
 		h := s.step.hand
-		if n := h.scarcity(s.cell); n < least {
+		if n := h.scarcity(s.seat()); n < least {
 			leader, least = s, n
 		}
 		if h.group != d.groups {
@@ -338,7 +346,7 @@ func (d *Dealer) chooseWish(top *slot) {
 	}
 	var best float32 = -1
 	for range wishTries {
-		wish := leader.step.key.hashes[leader.step.peek(leader.cell, &d.rng).value]
+		wish := leader.step.key.hashes[leader.step.peek(leader.seat(), &d.rng).value]
 		served := float32(size)
 		if d.exact && least < plenty {
 			served = d.served(top, wish)

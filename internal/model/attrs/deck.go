@@ -12,7 +12,7 @@ func (r *rng) next() uint64 {
 
 func (r *rng) below(n uint32) uint32 { return uint32(r.next() >> 32 * uint64(n) >> 32) }
 
-func (r *rng) float() float64 { return float64(r.next()>>11) / (1 << 53) }
+func (r *rng) float() float32 { return float32(r.next()>>40) / (1 << 24) }
 
 // draw returns a value of p in proportion to the counts, or absent if p is empty.
 func (p pile) draw(r *rng) uint32 {

@@ -214,7 +214,14 @@ func (d *decoder) cause(key *key, k int) (c cause) {
 		n, rest := quotaColumns(last[q.cell%4])
 		q.n = d.number(n, math.MaxInt32) + 1
 		q.of = q.n + d.number(rest, math.MaxInt32)
+		q.odds = int8(min(max(d.Int(colOdds)+int64(last[q.cell%4].lean()+q.evenSteps()), -maxOdds), maxOdds))
 		c.quotas, next, last[q.cell%4] = append(c.quotas, q), q.cell+1, q
+	}
+	c.tilts = make([]int8, len(d.t.classes))
+	for i, class := range d.t.classes {
+		if len(d.t.pile(key, i)) > 1 {
+			c.tilts[i] = int8(min(max(d.Int(colOdds.In(1+int(class.status))), -maxTilt), maxTilt))
+		}
 	}
 	return c
 }

@@ -19,6 +19,7 @@ var (
 	colValues    = entropy.NewColumn("attributes/pile values", 10)
 	colCounts    = entropy.NewColumn("attributes/pile counts", 16)
 	colRules     = entropy.NewColumn("attributes/rules", 3)
+	colOdds      = entropy.NewColumn("attributes/cause odds", 3)
 	colCauses    = entropy.NewColumn("attributes/causes", 35)
 )
 
@@ -104,7 +105,7 @@ func (e *encoder) encode(dst []byte, t *Table) []byte {
 			e.domain(&t.keys[k].domain)
 		}
 		e.piles(t, k, &f)
-		e.dependencies(&t.keys[k], k)
+		e.dependencies(t, k)
 	}
 	return w.Finish(dst)
 }
@@ -188,8 +189,8 @@ func (e *encoder) pile(p pile, total uint32, size int) {
 	}
 }
 
-func (e *encoder) dependencies(key *key, k int) {
-	w := e.w
+func (e *encoder) dependencies(t *Table, k int) {
+	w, key := e.w, &t.keys[k]
 	for _, level := range key.follow {
 		w.Uint(colKeys.In(2), uint64(level))
 	}
@@ -226,9 +227,32 @@ func (e *encoder) dependencies(key *key, k int) {
 			n, rest := quotaColumns(last[q.cell%4])
 			w.Uint(n, uint64(q.n-1))
 			w.Uint(rest, uint64(q.of-q.n))
+			w.Int(colOdds, int64(q.lean()-last[q.cell%4].lean()))
 			next, last[q.cell%4] = q.cell+1, q
 		}
+		for class, tilt := range c.tilts {
+			if len(t.pile(key, class)) > 1 {
+				w.Int(colOdds.In(1+int(t.classes[class].status)), int64(tilt))
+			}
+		}
 	}
+}
+
+// evenSteps is about evenOdds in steps. It uses whole numbers, so that every CPU agrees.
+func (q *quota) evenSteps() int {
+	steps := func(n uint64) int {
+		n <<= 2
+		return 4*bits.Len64(n) + int(n>>(bits.Len64(n)-3)&3)
+	}
+	return steps(4*uint64(q.n)) - steps(4*uint64(q.of-q.n)+1)
+}
+
+// lean is how far a quota's odds are from even, which changes little from cell to cell.
+func (q *quota) lean() int {
+	if q.n == 0 {
+		return 0
+	}
+	return int(q.odds) - q.evenSteps()
 }
 
 // quotaColumns returns the columns of a quota's two counts, given the last quota with the same two bits.

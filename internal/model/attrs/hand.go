@@ -29,17 +29,39 @@ type stake struct {
 type causeState struct {
 	deck
 	number int8
-	quotas []quota // by cell/2, from first
+	strong bool
+	share  float32      // of the service's spans that have the key
+	quotas []quotaState // by cell/2, from first
 	first  uint16
-	spans  uint32 // that are left in the hands with a stake
-	none   quota
+	none   quotaState
 }
 
-func (c *causeState) quota(cell uint16) *quota {
+// quotaState is what is left of a quota.
+type quotaState struct {
+	n, of uint32
+	odds  float32
+	due   float32 // the n that the odds of the spans that are left add up to
+}
+
+func (c *causeState) quota(cell uint16) *quotaState {
 	if at := int(cell/2) - int(c.first); at >= 0 && at < len(c.quotas) {
 		return &c.quotas[at]
 	}
 	return &c.none
+}
+
+// chance returns how likely a span with some tilt is to have the cause: by its
+// odds alone, and so that the quota is met.
+func (q *quotaState) chance(tilt float32) (plain, paced float32) {
+	odds := q.odds * tilt
+	plain = odds / (1 + odds)
+	return plain, plain * float32(q.n) / max(q.due, plain, 1e-9)
+}
+
+// seat is where a span stands among the causes of a key.
+type seat struct {
+	cell  uint16
+	tilts *[maxKeyCauses]float32
 }
 
 // keyState is what is left of one key of one table.
@@ -95,6 +117,13 @@ func (k *keyState) hand(class int, status int32) *hand {
 // setCauses moves the causes' cards out of the hands, into decks that are dealt by quota.
 func (k *keyState) setCauses(t *Table, number int) {
 	k.causeOf, k.staked = t.causeOf(number), map[int]*hand{}
+	var shares [maxKeyCauses]float32
+	var present float32
+	for v, n := range k.counts()[1:] {
+		if present += float32(n); k.causeOf[v+1] >= 0 {
+			shares[k.causeOf[v+1]] += float32(n)
+		}
+	}
 	for status := range int32(2) {
 		states := make([]causeState, len(k.causes))
 		k.shared[status] = k.stake(k.key.shared[status], states, status)
@@ -105,7 +134,8 @@ func (k *keyState) setCauses(t *Table, number int) {
 		}
 		for i := range states {
 			s := &states[i]
-			s.deck, s.number = newDeck(settle(s.cards)), int8(i)
+			s.deck, s.number, s.share = newDeck(settle(s.cards)), int8(i), shares[i]/present
+			s.strong = k.causes[i].strong()
 			for _, q := range k.causes[i].quotas {
 				if int32(q.cell&failedBit) != status {
 					continue
@@ -113,7 +143,8 @@ func (k *keyState) setCauses(t *Table, number int) {
 				if s.quotas == nil {
 					s.first = q.cell / 2
 				}
-				s.quotas = append(append(s.quotas, make([]quota, int(q.cell/2-s.first)-len(s.quotas))...), q)
+				s.quotas = append(append(s.quotas, make([]quotaState, int(q.cell/2-s.first)-len(s.quotas))...),
+					quotaState{q.n, q.of, fromSteps(int(q.odds)), float32(q.n)})
 			}
 		}
 	}
@@ -127,7 +158,6 @@ func (k *keyState) stake(p pile, causes []causeState, status int32) *hand {
 		if with, without := p.share(k.causeOf, i); with > 0 && without > 0 {
 			moved[i] = true
 			h.stakes = append(h.stakes, stake{&causes[i], with})
-			causes[i].spans += with + without
 		}
 	}
 	var rest pile
@@ -154,35 +184,59 @@ type pick struct {
 
 func (d *deck) pick(at int) pick { return pick{d, at, d.cards[at].value} }
 
-// peek draws a card for a span in a cell, and leaves it in its deck.
-func (h *hand) peek(cell uint16, r *rng) pick {
+// peek draws a card for a span, and leaves it in its deck.
+func (h *hand) peek(at seat, r *rng) pick {
 	if len(h.stakes) == 0 {
 		if h.left > 0 {
 			return h.pick(h.deck.peek(r))
 		}
 		return pick{value: h.pile.draw(r)}
 	}
-	mine := float64(h.left)
-	for _, s := range h.stakes {
-		mine += float64(s.left)
-	}
 	var earlier uint32 // spans of the cell that stronger causes will take
+	luck := r.float()
 	for _, s := range h.stakes {
-		c, q := s.cause, s.cause.quota(cell)
-		if q.n > 0 && c.left > 0 {
-			// The cell's odds, tilted by how far this hand is behind or ahead of the others.
-			yes := float64(q.n) * float64(s.left) * float64(max(c.spans, c.left+1)-c.left)
-			no := float64(max(q.of, q.n+earlier)-q.n-earlier) * (mine - float64(s.left)) * float64(c.left)
-			if q.of <= q.n+earlier || r.float()*(yes+no) < yes {
-				return c.pick(c.peek(r))
-			}
+		c, q := s.cause, s.cause.quota(at.cell)
+		if q.n == 0 || c.left == 0 {
+			continue
+		}
+		_, chance := q.chance(at.tilts[c.number])
+		if luck -= chance; luck < 0 || q.of <= q.n+earlier || h.left == 0 && s.left > 0 {
+			return c.pick(c.peek(r))
 		}
 		earlier += q.n
 	}
 	if h.left > 0 {
 		return h.pick(h.deck.peek(r))
 	}
-	return h.borrow(cell, r)
+	return h.borrow(at.cell, r)
+}
+
+// review may overrule a card that a span was to get from its trace or by a rule.
+// Left to those, a cause would go to the wrong spans, and what remained of its
+// quotas to whichever spans came last.
+func (h *hand) review(p pick, at seat, r *rng) pick {
+	luck := r.float()
+	for _, s := range h.stakes {
+		c, q := s.cause, s.cause.quota(at.cell)
+		if q.n == 0 || c.left == 0 {
+			continue
+		}
+		plain, paced := q.chance(at.tilts[c.number])
+		lenience, behind := float32(4), 2*(paced-plain)
+		if c.strong { // the least change that turns a chance of c.share into paced
+			lenience, behind = 1, max(behind, paced-c.share)
+		}
+		if p.from == &c.deck {
+			if r.float()*c.share > lenience*paced {
+				return h.peek(at, r)
+			}
+			return p
+		}
+		if luck -= max(behind, 0); luck < 0 {
+			return c.pick(c.peek(r))
+		}
+	}
+	return p
 }
 
 // borrow finds a card for a span whose hand has only causes left, when its cell has none.
@@ -222,22 +276,24 @@ func (h *hand) seek(value uint32, cell uint16) (pick, uint32) {
 	return from.pick(at), min(room, from.cards[at].n)
 }
 
-// take uses up a card for a span in a cell.
-func (h *hand) take(p pick, cell uint16) {
+// take uses up a card for a span.
+func (h *hand) take(p pick, at seat) {
 	if p.from != nil {
 		p.from.remove(p.at)
 	}
 	for i := range h.stakes {
 		s := &h.stakes[i]
-		q := s.cause.quota(cell)
-		q.of -= min(q.of, 1)
-		s.cause.spans -= min(s.cause.spans, 1)
+		q := s.cause.quota(at.cell)
+		if q.n > 0 {
+			plain, _ := q.chance(at.tilts[s.cause.number])
+			q.of, q.due = q.of-min(q.of, 1), q.due-plain
+		}
 		if p.from != &s.cause.deck {
 			continue
 		}
 		q.n -= min(q.n, 1)
 		if s.left == 0 { // so it will have a card to spare
-			if lenders := &h.key.lenders[cell&failedBit]; len(*lenders) == 0 || (*lenders)[len(*lenders)-1] != h {
+			if lenders := &h.key.lenders[at.cell&failedBit]; len(*lenders) == 0 || (*lenders)[len(*lenders)-1] != h {
 				*lenders = append(*lenders, h)
 			}
 		}
@@ -245,14 +301,16 @@ func (h *hand) take(p pick, cell uint16) {
 	}
 }
 
-// scarcity is small if a span in a cell has few others to trade values with.
-func (h *hand) scarcity(cell uint16) uint32 {
-	n := h.left
+// scarcity is small if a span has few others to trade values with, or is far likelier than others to have a cause.
+func (h *hand) scarcity(at seat) uint32 {
+	n, least := h.left, ^uint32(0)
 	for _, s := range h.stakes {
-		if q := s.cause.quota(cell); q.n > 0 {
-			return q.of
-		}
 		n += s.left
+		if q := s.cause.quota(at.cell); q.n > 0 {
+			if _, chance := q.chance(at.tilts[s.cause.number]); chance > 2*s.cause.share {
+				least = min(least, uint32(float32(q.of)*s.cause.share/chance))
+			}
+		}
 	}
-	return n
+	return min(n, least)
 }

@@ -31,7 +31,7 @@ func generate(cfg workload.Config) (*workload.Generator, []trace) {
 
 // BenchmarkFidelity deals to the real trees of the incident workload, and prints how well that went.
 func BenchmarkFidelity(b *testing.B) {
-	g, real := generate(workload.Config{Seed: *seedFlag, SpansPerSecond: *rateFlag, Variant: workload.Incident})
+	g, real := generate(workload.Config{Seed: *seedFlag, SpansPerSecond: *rateFlag, Variant: workload.Incident, Services: 210})
 	for b.Loop() {
 		f := fit(b, real, fitOptions{shards: 3})
 		dealt := f.deal(real, true)
@@ -55,11 +55,13 @@ func BenchmarkFidelity(b *testing.B) {
 				gotRate, got := outcome(dealt, q, has)
 				fmt.Printf("%v: errors %.4f, really %.4f; quantile %v off by %.3f\n", c, gotRate, wantRate, q, got/want-1)
 			}
+			has := func(s *span.Span) bool { return valueOf(s, c.Key) == c.Value }
+			fmt.Printf("%v: %.3f octaves slower than its operations, really %.3f\n", c, slowdown(dealt, c.Service, has), slowdown(real, c.Service, has))
 			compared := NewComparison()
 			compared.Add(f.tables[c.Service], nil)
 			for _, findings := range [][]Finding{compared.Failing(), compared.Slow()} {
-				for _, f := range findings[:min(len(findings), 4)] {
-					fmt.Printf("    %+v\n", f)
+				for _, f := range findings[:min(len(findings), 3)] {
+					fmt.Printf("    %s=%s (%.0f)", f.Key, f.Value, f.Evidence)
 				}
 				fmt.Println()
 			}

@@ -1,5 +1,52 @@
 package attrs
 
+import (
+	"math"
+	"slices"
+)
+
+// A span with a stake in a cause has it with odds 2^((cell's odds + class's tilt)/oddsSteps).
+// Without the tilt, a slow cause would go to ordinary spans of slow operations.
+const (
+	oddsSteps = 4
+	tiltSteps = 2 // a tilt is a multiple of this many steps
+	maxOdds   = 24 * oddsSteps
+	maxTilt   = 12 * oddsSteps / tiltSteps
+)
+
+func fromSteps(steps int) float32 { return float32(math.Exp2(float64(steps) / oddsSteps)) }
+
+func toSteps(odds float32, unit, limit int) int {
+	return int(math.Round(min(max(math.Log2(float64(odds))*oddsSteps/float64(unit), -float64(limit)), float64(limit))))
+}
+
+// tally is the spans of a class in one cell.
+type tally struct {
+	cell uint16
+	n    float32
+}
+
+// cellsOf returns the tallies of a class.
+func (b *builder) cellsOf(class int) []tally {
+	if b.classCells == nil {
+		b.classCells = make([][]tally, len(b.t.classes))
+		var at [numCells]int // in all, plus one
+		var all []tally
+		for c, id := range b.order {
+			from := len(all)
+			b.eachCell(b.classes[id].cells, func(cell uint16, n uint32) {
+				if at[cell] <= from {
+					all = append(all, tally{cell: cell})
+					at[cell] = len(all)
+				}
+				all[at[cell]-1].n += float32(n)
+			})
+			b.classCells[c] = all[from:]
+		}
+	}
+	return b.classCells[class]
+}
+
 // setQuotas counts the causes of key k by cell, once its piles are final.
 func (b *builder) setQuotas(k int, untrimmed *Table) {
 	key := &b.t.keys[k]
@@ -18,6 +65,7 @@ func (b *builder) setQuotas(k int, untrimmed *Table) {
 		for status, p := range key.shared {
 			shared[status][0], shared[status][1] = p.share(causeOf, i)
 		}
+		var holders []holder
 		for c, class := range b.t.classes {
 			with, without := key.own(c).share(causeOf, i)
 			if with+without == 0 {
@@ -27,12 +75,101 @@ func (b *builder) setQuotas(k int, untrimmed *Table) {
 				b.eachCell(cells, func(cell uint16, m uint32) { n[cell] -= int64(m) })
 			} else if with > 0 {
 				b.eachCell(cells, func(cell uint16, m uint32) { of[cell] += int64(m) })
+				had, _ := untrimmed.keys[k].own(c).share(untrimmedCauseOf, i)
+				holders = append(holders, holder{class: c, want: smoothed(had, class.count, with, with+without), tilt: 1})
 			}
 		}
+		cause := &key.causes[i]
 		for cell := range n {
 			if n[cell] > 0 && of[cell] >= n[cell] && of[cell] <= int64(b.spans) {
-				key.causes[i].quotas = append(key.causes[i].quotas, quota{uint16(cell), uint32(n[cell]), uint32(of[cell])})
+				cause.quotas = append(cause.quotas, quota{cell: uint16(cell), n: uint32(n[cell]), of: uint32(of[cell])})
 			}
 		}
+		b.setOdds(cause, holders)
 	}
+}
+
+// strong reports whether a cause is so surely slow that its spans' durations matter more than their traces' values.
+func (c *cause) strong() bool { return c.evidence >= 20 }
+
+// holder is a class with a stake in a cause.
+type holder struct {
+	class      int
+	want, tilt float32 // how many of its spans should have the cause, and the factor on their odds
+	cells      []tally // by quota, not by cell
+}
+
+// smoothed draws a class's count of a cause toward its pile's share, as if two more spans had it.
+func smoothed(had, spans, pileHad, pileSpans uint32) float32 {
+	return float32(spans) * (float32(had) + 1) / (float32(spans) + float32(pileSpans)/float32(pileHad))
+}
+
+// setOdds finds odds and tilts that give each cell and each class its share of
+// a cause, by scaling each in turn (iterative proportional fitting).
+func (b *builder) setOdds(c *cause, holders []holder) {
+	var quotaOf [numCells]uint16 // plus one
+	var quotas, wanted [2]float32
+	odds := make([]float32, len(c.quotas))
+	for i, q := range c.quotas {
+		quotaOf[q.cell], odds[i] = uint16(i+1), q.evenOdds()
+		quotas[q.cell&failedBit] += float32(q.n)
+	}
+	tallies := b.tallies[:0]
+	for i := range holders {
+		h, from := &holders[i], len(tallies)
+		for _, t := range b.cellsOf(h.class) {
+			if at := quotaOf[t.cell]; at > 0 {
+				tallies = append(tallies, tally{at - 1, t.n})
+			}
+		}
+		h.cells = tallies[from:]
+		wanted[b.t.classes[h.class].status] += h.want
+	}
+	b.tallies = tallies
+	holders = slices.DeleteFunc(holders, func(h holder) bool { return len(h.cells) == 0 })
+	c.tilts = make([]int8, len(b.t.classes))
+	got := make([]float32, len(odds))
+	rounds := 6
+	if c.strong() {
+		rounds = 48
+	}
+	for round := 1; round <= rounds+2; round++ {
+		clear(got)
+		for i := range holders {
+			h, status := &holders[i], b.t.classes[holders[i].class].status
+			if round <= rounds {
+				step := h.want * quotas[status] / wanted[status] / h.spread(odds, nil)
+				h.tilt *= step * float32(math.Sqrt(float64(min(max(step, 0.5), 2)))) // overshooting speeds it up
+				h.tilt = min(max(h.tilt, 1.0/4096), 4096)
+			}
+			if round == rounds {
+				c.tilts[h.class] = int8(toSteps(h.tilt, tiltSteps, maxTilt))
+				h.tilt = fromSteps(tiltSteps * int(c.tilts[h.class]))
+			}
+			h.spread(odds, got)
+		}
+		for i, q := range c.quotas {
+			odds[i] *= q.evenOdds() * (max(float32(q.of)-got[i], 0) + 0.25) / (got[i] + 1e-9)
+			odds[i] = min(max(odds[i], 1.0/(1<<24)), 1<<24)
+		}
+	}
+	for i := range c.quotas {
+		c.quotas[i].odds = int8(toSteps(odds[i], 1, maxOdds))
+	}
+}
+
+// evenOdds is a quota's odds if no class had a tilt.
+func (q *quota) evenOdds() float32 { return float32(q.n) / (float32(q.of-q.n) + 0.25) }
+
+// spread returns how many of the holder's spans would have the cause, and adds them to byQuota unless that is nil.
+func (h *holder) spread(odds, byQuota []float32) float32 {
+	sum := float32(1e-9)
+	for _, t := range h.cells {
+		o := odds[t.cell] * h.tilt
+		n := t.n * o / (1 + o)
+		if sum += n; byQuota != nil {
+			byQuota[t.cell] += n
+		}
+	}
+	return sum
 }

@@ -158,12 +158,14 @@ type cause struct {
 	slowdown int64
 	evidence uint64
 	quotas   []quota // by rising cell
+	tilts    []int8  // by class
 }
 
 // quota says that n of the `of` spans in a cell have a cause. It counts the
 // spans of the piles that hold both the cause and something else.
 type quota struct {
 	cell  uint16
+	odds  int8
 	n, of uint32
 }
 
