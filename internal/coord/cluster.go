@@ -243,12 +243,3 @@ func within(ctx, outer context.Context) (context.Context, context.CancelFunc) {
 	}
 	return ctx, func() { stop(); cancel() }
 }
-
-// sleep reports whether ctx is still alive after d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
-}

@@ -1,6 +1,10 @@
 package coord
 
-import "context"
+import (
+	"context"
+
+	"tracefold/internal/clock"
+)
 
 // Lead runs fn whenever this node holds role, until ctx ends. fn's context ends when
 // the role may be lost, but a paused node learns that late: only transactions
@@ -26,7 +30,7 @@ func (c *Cluster) Lead(ctx context.Context, role string, fn func(ctx context.Con
 			end()
 			c.resign(sure, key, rev)
 		}
-		sleep(ctx, retryEvery)
+		clock.Sleep(ctx, retryEvery)
 	}
 }
 
@@ -38,7 +42,7 @@ func (c *Cluster) resign(sure context.Context, key string, rev int64) {
 		if _, err := c.Txn(ctx, []Cond{Unchanged(key, rev)}, Delete(key)); err == nil {
 			return
 		}
-		sleep(ctx, retryEvery)
+		clock.Sleep(ctx, retryEvery)
 	}
 }
 

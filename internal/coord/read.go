@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
+	"tracefold/internal/clock"
 	"tracefold/internal/codec"
 )
 
@@ -82,7 +83,7 @@ func readPage(ctx context.Context, conn *grpc.ClientConn, req *pb.RangeRequest) 
 // probe moves the client, and so its watches, off a voter that falls behind. Such a
 // voter still passes on lease renewals, but is slow to answer a linearizable read.
 func (c *client) probe(ctx context.Context) {
-	for sleep(ctx, beatEvery) {
+	for clock.Sleep(ctx, beatEvery) {
 		_, _ = c.read(ctx, ownPrefix, false) // only who answers matters
 	}
 }
@@ -94,7 +95,7 @@ func (c *client) watch(ctx context.Context, prefix string, fn func(bool, []Entry
 		if rev == 0 {
 			entries, at, err := c.snapshot(ctx, prefix, true)
 			if err != nil {
-				sleep(ctx, retryEvery)
+				clock.Sleep(ctx, retryEvery)
 				continue
 			}
 			rev = at
@@ -108,7 +109,7 @@ func (c *client) watch(ctx context.Context, prefix string, fn func(bool, []Entry
 			rev = 0
 		}
 		slog.Debug("a watch is restarting", "prefix", prefix, "err", err)
-		sleep(tenure, retryEvery/2)
+		clock.Sleep(tenure, retryEvery/2)
 	}
 }
 

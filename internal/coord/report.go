@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"tracefold/internal/clock"
 	"tracefold/internal/peer"
 )
 
@@ -154,7 +155,7 @@ func (n *node) checkDisk(s survey) error {
 
 // beat proves to the voters that the disk moves on, and keeps an eye on them.
 func (n *node) beat(ctx context.Context) {
-	for failing := false; ctx.Err() == nil; sleep(ctx, beatEvery) {
+	for failing := false; ctx.Err() == nil; clock.Sleep(ctx, beatEvery) {
 		n.mu.Lock()
 		seen, server := maps.Clone(n.self.Seen), n.server
 		n.mu.Unlock()

@@ -24,6 +24,7 @@ import (
 	"go.uber.org/zap/zapcore"
 	"google.golang.org/grpc"
 
+	"tracefold/internal/clock"
 	"tracefold/internal/peer"
 )
 
@@ -245,7 +246,7 @@ func (s *server) catchUp(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	etcd := s.etcd.Server
-	for heard := time.Now(); sleep(ctx, 20*time.Millisecond); {
+	for heard := time.Now(); clock.Sleep(ctx, 20*time.Millisecond); {
 		if etcd.Lead() != 0 {
 			heard = time.Now()
 		} else if time.Since(heard) > electionWait {

@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"strings"
 	"time"
+
+	"tracefold/internal/clock"
 )
 
 const (
@@ -68,7 +70,7 @@ func (c *Cluster) join(first bool) {
 				c.end(err)
 			default:
 				slog.Debug("cannot register yet", "err", err)
-				sleep(c.life, retryEvery)
+				clock.Sleep(c.life, retryEvery)
 			}
 		}
 	})
@@ -140,7 +142,7 @@ func (c *Cluster) keepAlive(s *session) {
 		defer c.mu.Unlock()
 		s.close()
 	}()
-	for pause := renewEvery; sleep(c.life, pause); {
+	for pause := renewEvery; clock.Sleep(c.life, pause); {
 		sent := time.Now()
 		err := c.backend.renew(c.life, s.Lease)
 		if errors.Is(err, errLeaseLost) {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"tracefold/internal/clock"
 	"tracefold/internal/peer"
 )
 
@@ -57,7 +58,7 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 			return c, err
 		}
 		slog.Warn("joining again", "reason", err)
-		if !sleep(ctx, retryEvery) {
+		if !clock.Sleep(ctx, retryEvery) {
 			return nil, ctx.Err()
 		}
 	}
@@ -159,7 +160,7 @@ func (n *node) patiently(ctx context.Context, step func() error) error {
 		if err == nil || errors.Is(err, errFatal) {
 			return err
 		}
-		if !sleep(ctx, retryEvery/2) {
+		if !clock.Sleep(ctx, retryEvery/2) {
 			return ctx.Err()
 		}
 		if time.Now().After(quiet) {

@@ -20,6 +20,7 @@ import (
 	"testing"
 	"time"
 
+	"tracefold/internal/clock"
 	"tracefold/internal/coord"
 	"tracefold/internal/peer"
 	"tracefold/internal/pki"
@@ -66,7 +67,7 @@ func runChild(cfg childConfig) {
 		c := must(coord.Start(context.Background(), cfg.Node))
 		s, ctx := New(vfs.OS(cfg.Node.Dir), c, cfg.Node.Peer), c.Context()
 		go func() { _ = s.Run(ctx) }()
-		for sleep(ctx, 20*time.Millisecond) {
+		for clock.Sleep(ctx, 20*time.Millisecond) {
 			if n, size, ok := appendFile(ctx, s); ok {
 				fmt.Println(n, size)
 			}

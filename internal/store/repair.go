@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tracefold/internal/clock"
 	"tracefold/internal/coord"
 )
 
@@ -80,7 +81,7 @@ type wait struct{ since, next time.Time }
 
 func (s *Store) repair(ctx context.Context) {
 	r := repairer{Store: s, away: map[string]time.Time{}, waiting: map[string]wait{}}
-	for sleep(ctx, reviewPeriod) {
+	for clock.Sleep(ctx, reviewPeriod) {
 		for tasks := r.review(); len(tasks) > 0 && ctx.Err() == nil; tasks = r.review() {
 			r.perform(ctx, tasks)
 		}

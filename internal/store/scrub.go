@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"syscall"
 	"time"
+
+	"tracefold/internal/clock"
 )
 
 const (
@@ -18,7 +20,7 @@ const (
 
 // scrub reads every local copy, slowly and for ever. Reading is what finds damage.
 func (s *Store) scrub(ctx context.Context) {
-	for rest := scrubFirst; sleep(ctx, rest); rest = scrubRest {
+	for rest := scrubFirst; clock.Sleep(ctx, rest); rest = scrubRest {
 		for name, o := range s.localFiles() {
 			switch err := s.scrubFile(ctx, name, o); {
 			case ctx.Err() != nil:
@@ -56,7 +58,7 @@ func (s *Store) scrubFile(ctx context.Context, name string, o Object) error {
 		if err != nil {
 			return err
 		}
-		if !sleep(ctx, scrubPerRead+time.Duration(len(b))*scrubPerByte) {
+		if !clock.Sleep(ctx, scrubPerRead+time.Duration(len(b))*scrubPerByte) {
 			return ctx.Err()
 		}
 	}

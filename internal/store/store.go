@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"tracefold/internal/clock"
 	"tracefold/internal/coord"
 	"tracefold/internal/peer"
 	"tracefold/internal/vfs"
@@ -192,7 +193,7 @@ func (s *Store) observeName(name string, e coord.Entry) {
 }
 
 func (s *Store) rotateTickets(ctx context.Context, fence coord.Cond) {
-	for sleep(ctx, ticketEvery) {
+	for clock.Sleep(ctx, ticketEvery) {
 		s.mu.RLock()
 		t := s.tickets.oldest()
 		s.mu.RUnlock()
@@ -205,7 +206,7 @@ func (s *Store) rotateTickets(ctx context.Context, fence coord.Cond) {
 // collect deletes the copies whose names went, and those that can no longer get one.
 func (s *Store) collect(ctx context.Context) {
 	var swept tickets
-	for sleep(ctx, time.Second) {
+	for clock.Sleep(ctx, time.Second) {
 		s.mu.Lock()
 		var unwanted []uint64
 		if len(s.unreadable) == 0 && swept != s.tickets {
@@ -223,13 +224,4 @@ func (s *Store) collect(ctx context.Context) {
 			s.copies.remove(id)
 		}
 	}
-}
-
-// sleep reports whether ctx is still alive after d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
 }
