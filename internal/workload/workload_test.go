@@ -32,6 +32,7 @@ func inRange(t *testing.T, what string, got, lo, hi float64) {
 // A whole minute takes too long here, so operations and shapes are held to what one
 // second must give for a minute to reach the design's; `load --stats` measures the minute.
 func TestReferenceMatchesItsDescription(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("generates half a million spans")
 	}
@@ -63,6 +64,7 @@ func spanIDs(g *Generator, region int, from, to time.Time) map[uint64]bool {
 }
 
 func TestRegionsPartsAndRangesAddUpToTheWhole(t *testing.T) {
+	t.Parallel()
 	cfg, middle, end := small(Reference, 5000), t0.Add(777*time.Millisecond), t0.Add(2*time.Second)
 	whole, pieces, n := spanIDs(New(cfg), AllRegions, t0, end), map[uint64]bool{}, 0
 	for cfg.Parts = 2; cfg.Part < cfg.Parts; cfg.Part++ {
@@ -80,6 +82,7 @@ func TestRegionsPartsAndRangesAddUpToTheWhole(t *testing.T) {
 }
 
 func TestTimingIsCausal(t *testing.T) {
+	t.Parallel()
 	var children, outside, threeRegions int
 	for trace := range New(small(Reference, 20_000)).Traces(AllRegions, t0, t0.Add(time.Second)) {
 		seen := map[uint64]span.Span{}
@@ -117,7 +120,8 @@ func pairText(p *span.Pair) string {
 }
 
 func TestBatchesSayWhatTracesSay(t *testing.T) {
-	for _, variant := range slices.DeleteFunc(slices.Clone(Variants), func(v Variant) bool { return v == Giant }) {
+	t.Parallel()
+	for _, variant := range []Variant{Fat, Incident, Cardinality, Messy} { // between them, every way of encoding a span
 		t.Run(string(variant), func(t *testing.T) {
 			g, end := New(small(variant, 3000)), t0.Add(time.Second)
 			want, bare := map[uint64]string{}, map[string]bool{}
@@ -185,6 +189,7 @@ func decodeBatch(t *testing.T, body []byte, bare map[string]bool, into map[uint6
 }
 
 func TestSendersFlushInTime(t *testing.T) {
+	t.Parallel()
 	for variant, limit := range map[Variant]int{Reference: 512, SmallBatches: 50} {
 		var last time.Time
 		largest := 0
@@ -202,6 +207,7 @@ func TestSendersFlushInTime(t *testing.T) {
 }
 
 func TestPlantedCausesShow(t *testing.T) {
+	t.Parallel()
 	g := New(small(Incident, 100_000))
 	type group struct{ spans, errors, logTime float64 }
 	groups := make([][2]group, len(g.Causes())) // without and with the value
@@ -235,6 +241,7 @@ func TestPlantedCausesShow(t *testing.T) {
 }
 
 func TestBlowUps(t *testing.T) {
+	t.Parallel()
 	total, names, keys, resources := 0, map[string]bool{}, map[string]bool{}, map[uint64]bool{}
 	spans, shapes, shapeTraces := map[string]int{}, map[string]bool{}, 0
 	for trace := range New(small(Cardinality, 100_000)).Traces(0, t0, t0.Add(time.Second)) {
@@ -278,6 +285,7 @@ func TestBlowUps(t *testing.T) {
 }
 
 func TestMessyHasEveryFlaw(t *testing.T) {
+	t.Parallel()
 	flaws := map[string]bool{}
 	for trace := range New(Config{Seed: 3, Variant: Messy, SpansPerSecond: 30_000, Services: 300}).Traces(0, t0, t0.Add(2*time.Second)) {
 		ids := map[uint64]bool{0: true}
@@ -297,6 +305,7 @@ func TestMessyHasEveryFlaw(t *testing.T) {
 }
 
 func TestProfiles(t *testing.T) {
+	t.Parallel()
 	for variant, want := range map[Variant]int{Reference: 6 * SmallServices, ManyProfiles: 60 * SmallServices} {
 		profiles := slices.Collect(New(small(variant, 100)).Profiles(0, t0.Add(time.Second), t0.Add(61*time.Second)))
 		if len(profiles) != want || !slices.IsSortedFunc(profiles, func(a, b *Profile) int { return a.End.Compare(b.End) }) {
@@ -311,6 +320,7 @@ func TestProfiles(t *testing.T) {
 }
 
 func TestEverySeedMeetsTheRate(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		g := New(Config{Seed: seed, SpansPerSecond: 100_000, Services: minServices + 6*int(seed)})
 		size, errors := g.trial(g.flows[0], 9999)
