@@ -132,20 +132,23 @@ func (out figures) edges(want, got *Tally) {
 	}
 	for e := range union(want.edges, got.edges) {
 		w, g := want.edges[e], got.Scale*float64(got.edges[e].whole+got.edges[e].cut)
-		whole, cut = whole+float64(w.whole), cut+float64(w.cut)
 		where := func() string { return fmt.Sprint(names[e.caller], " -> ", names[e.callee]) }
 		short := max(float64(w.whole)-g, 0)
 		off := math.Abs(float64(w.whole+w.cut)-g) - short
 		if w.cut == 0 && w.whole > 0 && got.Scale > 1 {
 			short, off = short+off, 0 // a sample's noise, not a wrong join
 		}
+		if w.cut > 0 && (names[e.caller].service.flagged || names[e.callee].service.flagged) {
+			w.cut, off = 0, max(g-float64(w.whole+w.cut), 0) // a flag excuses missed joins
+		}
+		whole, cut = whole+float64(w.whole), cut+float64(w.cut)
 		wrongWhole, wrongCut = wrongWhole+short, wrongCut+off
 		worstWhole.raise(short, where)
 		worstCut.raise(off, where)
 	}
 	// An edge too many is a wrong join if anything was cut, and else simply wrong.
 	if cut > 0 {
-		out[cutEdges] = figure{wrongCut / cut, worstCut.worst}
+		out[cutEdges] = figure{min(wrongCut/cut, 1), worstCut.worst}
 	} else if wrongWhole += wrongCut; worstCut.value > worstWhole.value {
 		worstWhole = worstCut
 	}

@@ -27,7 +27,7 @@ type Span struct {
 type Options struct {
 	Window time.Duration
 	// Flagged are services that were flagged as coarsened. Only their totals and
-	// edges are counted, and trees that touch them are left out.
+	// uncut edges are counted, and trees that touch them are left out.
 	Flagged map[string]bool
 	Causes  []Cause
 }

@@ -35,7 +35,7 @@ type Result struct {
 	SampleRate float64 `json:"sample_rate"`
 	// Flags lists the flagged services by what they gave up.
 	Flags map[string][]string `json:"flags,omitempty"`
-	// FitHeapBytes is the process's largest live heap while it fitted and merged a workload.
+	// FitHeapBytes is the largest live heap that all shards and mergers of a workload took together.
 	FitHeapBytes uint64 `json:"fit_heap_bytes,omitempty"`
 }
 
@@ -236,7 +236,7 @@ func (r *Result) String() string {
 		fmt.Fprintf(w, "Flagged, gave up %s: %d services, such as %s.\n", what, len(services), strings.Join(services[:min(len(services), 4)], ", "))
 	}
 	if r.FitHeapBytes > 0 {
-		fmt.Fprintf(w, "Largest live heap while fitting: %s.\n", humanize.Bytes(r.FitHeapBytes))
+		fmt.Fprintf(w, "Largest live heap of all shards and mergers together: %s.\n", humanize.Bytes(r.FitHeapBytes))
 	}
 	if r.SampleRate > 0 {
 		fmt.Fprintf(w, "Sampling at the same bytes keeps %.3g%% of traces and profiles.\n", 100*r.SampleRate)

@@ -55,3 +55,34 @@ func TestRealCapturesPassEveryGate(t *testing.T) {
 		})
 	}
 }
+
+func TestWorkloadsKeepWhatMustBeExact(t *testing.T) {
+	for name, c := range map[string]struct {
+		variant workload.Variant
+		rate    float64
+		link    int64
+		flagged bool
+	}{
+		"incident":  {workload.Incident, 10_000, 20e6, false}, // enough for the canary to have hundreds of spans
+		"messy":     {workload.Messy, 2000, 20e6, false},
+		"slow link": {workload.Reference, 2000, 60e3, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, err := Workload{
+				Traffic: workload.Config{Seed: 7, Variant: c.variant, SpansPerSecond: c.rate, Regions: 2, Services: workload.SmallServices},
+				Model:   model.Config{Window: 20 * time.Second}, LinkRate: c.link, Windows: 2, Shards: 2,
+			}.Run(t.Context())
+			if err != nil {
+				t.Fatal(err)
+			}
+			// The gates on timing are distances between samples, and are set for far more traffic than this.
+			failed := slices.DeleteFunc(r.Failed(), func(id string) bool {
+				return slices.Contains([]string{"outside", "overlapping", "critical_path", "critical_path_slow"}, id)
+			})
+			if len(failed) > 0 || (r.FlaggedServices > 0) != c.flagged || r.Spans < 100_000 || r.Profiles == 0 {
+				t.Error(r)
+			}
+		})
+	}
+}

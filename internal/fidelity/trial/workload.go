@@ -1,23 +1,16 @@
 package trial
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"runtime"
-	"runtime/metrics"
-	"slices"
-	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"tracefold/internal/fidelity"
 	"tracefold/internal/model"
-	"tracefold/internal/model/stacks"
 	"tracefold/internal/regen"
-	"tracefold/internal/span"
 	"tracefold/internal/workload"
 )
 
@@ -71,7 +64,7 @@ func (w Workload) Run(ctx context.Context) (*Result, error) {
 			result.describe(regionName(region), m, len(file), len(model.Diff(previous, file)), flagged)
 			models[region], previous = append(models[region], m), file
 		}
-		result.Spans, result.Profiles = result.Spans+f.spans, result.Profiles+f.profiles
+		result.Spans, result.Profiles = result.Spans+f.spans.Load(), result.Profiles+f.profiles.Load()
 	}
 	if w.SizeOnly {
 		result.Pass, result.FlaggedServices = true, len(flagged)
@@ -84,146 +77,6 @@ func (w Workload) Run(ctx context.Context) (*Result, error) {
 	}
 	result.match(linkBytes, sent.GzipBytes*float64(result.Spans)+float64(sent.ProfileBytes)*float64(result.Profiles))
 	return result, r.compare(ctx, result, models, flagged)
-}
-
-func (r *run) fitAll(ctx context.Context, result *Result) ([]*regionFit, error) {
-	stop := watchHeap(&result.FitHeapBytes)
-	defer stop()
-	group, ctx := errgroup.WithContext(ctx)
-	var regions []*regionFit
-	for region := range r.g.Config().Regions {
-		f := &regionFit{run: r, region: region, late: map[int64][]latePiece{}}
-		for range r.Shards {
-			f.shards = append(f.shards, model.NewFitter(r.Model))
-		}
-		regions = append(regions, f)
-		group.Go(func() error { return f.fit(ctx) })
-	}
-	return regions, group.Wait()
-}
-
-// watchHeap keeps the largest live heap in peak, until stop is called.
-func watchHeap(peak *uint64) (stop func()) {
-	done := make(chan struct{})
-	var wg sync.WaitGroup
-	wg.Go(func() {
-		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-		for tick := time.Tick(50 * time.Millisecond); ; {
-			metrics.Read(live)
-			*peak = max(*peak, live[0].Value.Uint64())
-			select {
-			case <-tick:
-			case <-done:
-				return
-			}
-		}
-	})
-	return func() { close(done); wg.Wait() }
-}
-
-// regionFit plays one region's shards and seals.
-type regionFit struct {
-	*run
-	region          int
-	mu              sync.Mutex // guards shards and profiles
-	shards          []*model.Fitter
-	late            map[int64][]latePiece // by the window whose seal takes them
-	files           [][]byte
-	spans, profiles int64
-}
-
-type latePiece struct {
-	id    span.TraceID
-	spans []span.Span
-}
-
-func (f *regionFit) fit(ctx context.Context) error {
-	for window := f.first; window < f.end() || len(f.late) > 0; window++ {
-		for _, p := range f.late[window] {
-			f.addTrace(p.id, p.spans)
-		}
-		delete(f.late, window)
-		if window < f.end() {
-			if err := f.addWindow(ctx, window); err != nil {
-				return err
-			}
-		}
-		var parts [][model.Ranges][]byte
-		for i, shard := range f.shards {
-			f.shards[i] = shard.Next()
-			parts = append(parts, shard.Seal())
-		}
-		file, err := model.Finish(f.Model, model.LinkBudget(f.LinkRate, f.Model.Window), parts...)
-		if err != nil {
-			return err
-		}
-		f.files = append(f.files, file)
-	}
-	f.shards = nil
-	return nil
-}
-
-func (f *regionFit) addWindow(ctx context.Context, window int64) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0) + 1)
-	if !f.NoTraces {
-		group.Go(func() error { return f.addTraces(ctx, window) })
-	}
-	for p := range f.g.Profiles(f.region, f.time(window), f.time(window+1)) {
-		if f.NoProfiles || ctx.Err() != nil {
-			break
-		}
-		group.Go(func() error { return f.addProfile(p) })
-	}
-	return group.Wait()
-}
-
-func (f *regionFit) addTraces(ctx context.Context, window int64) error {
-	c := cutter{window: int64(f.Model.Window)}
-	var spans []span.Span
-	for t := range f.g.Traces(f.region, f.time(window), f.time(window+1)) {
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		for _, p := range c.cut(t, window) {
-			spans = spans[:0]
-			for _, a := range p.spans {
-				spans = append(spans, t.Spans[a.span])
-			}
-			if p.model == window {
-				f.addTrace(t.ID, spans)
-				continue
-			}
-			kept := slices.Clone(spans)
-			for i := range kept {
-				kept[i].Attrs = slices.Clone(kept[i].Attrs)
-			}
-			f.late[p.model] = append(f.late[p.model], latePiece{t.ID, kept})
-		}
-	}
-	return nil
-}
-
-func (f *regionFit) addTrace(id span.TraceID, spans []span.Span) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.shards[xxh3.Hash(id[:])%uint64(len(f.shards))].AddTrace(id, spans)
-	f.spans += int64(len(spans))
-}
-
-func (f *regionFit) addProfile(p *workload.Profile) error {
-	var pprof bytes.Buffer
-	if err := p.Build().WriteUncompressed(&pprof); err != nil {
-		return err
-	}
-	c, err := stacks.Compact(pprof.Bytes(), stacks.Meta{Labels: p.Labels})
-	if err != nil {
-		return err
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.profiles++
-	return f.shards[xxh3.HashString(c.Service)%uint64(len(f.shards))].AddProfile(c.Body, p.End.UnixNano())
 }
 
 func (r *run) compare(ctx context.Context, result *Result, models [][]*model.Model, flagged map[string]float64) error {
