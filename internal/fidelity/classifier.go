@@ -52,12 +52,12 @@ func (t *Tally) addExamples(tree []int32) {
 
 func (t *Tally) featuresOf(i int32, top *Span) [features]float32 {
 	s, parent, sibling := &t.spans[i], &t.spans[i], &t.spans[i]
-	if p := t.parent[i]; p >= 0 {
-		siblings := t.childrenOf(p)
+	if p := t.forest.Parent(i); p >= 0 {
+		siblings := t.forest.Children(p)
 		parent, sibling = &t.spans[p], &t.spans[siblings[max(slices.Index(siblings, i)-1, 0)]]
 	}
 	firstStart, lastEnd, longest := s.End, s.Start, int64(0)
-	for _, c := range t.childrenOf(i) {
+	for _, c := range t.forest.Children(i) {
 		firstStart, lastEnd, longest = min(firstStart, t.spans[c].Start), max(lastEnd, t.spans[c].End), max(longest, t.spans[c].Duration())
 	}
 	inherited := 0
@@ -79,7 +79,7 @@ func (t *Tally) featuresOf(i int32, top *Span) [features]float32 {
 	return [features]float32{
 		float32(s.Duration()), float32(top.Duration()), of(s.Duration(), top), of(s.Duration(), parent), of(s.Start-parent.Start, parent), of(parent.End-s.End, parent),
 		of(s.Start-sibling.End, parent), of(s.Duration(), sibling), of(firstStart-s.Start, s), of(s.End-lastEnd, s),
-		of(longest, s), float32(len(t.childrenOf(i))), float32(s.Op.Kind), is(s.Status == span.StatusError), is(parent.Status == span.StatusError), float32(len(s.Attrs)), float32(inherited),
+		of(longest, s), float32(len(t.forest.Children(i))), float32(s.Op.Kind), is(s.Status == span.StatusError), is(parent.Status == span.StatusError), float32(len(s.Attrs)), float32(inherited),
 		sameResource(parent), sameResource(sibling), float32(t.opOf[i].hash >> 48),
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tracefold/internal/calltree"
 	"tracefold/internal/span"
 )
 
@@ -51,7 +52,8 @@ type Tally struct {
 	examples examples
 
 	// Scratch space for one trace.
-	forest
+	forest calltree.Forest
+	spans  []Span
 	opOf   []*operation
 	hashes []uint64
 }
@@ -126,10 +128,11 @@ func (t *Tally) AddTrace(spans []Span) {
 		t.opOf = append(t.opOf, op)
 		t.addSpan(&spans[i], op)
 	}
-	t.build(spans)
-	t.hashes = resize(t.hashes, len(spans))
-	for k := 1; k < len(t.starts); k++ {
-		t.addTree(t.order[t.starts[k-1]:t.starts[k]])
+	t.spans = spans
+	t.forest.Build(len(spans), func(i int) *span.Span { return &spans[i].Span })
+	t.hashes = append(t.hashes[:0], make([]uint64, len(spans))...)
+	for tree := range t.forest.Trees() {
+		t.addTree(tree)
 	}
 }
 
@@ -188,7 +191,7 @@ func (t *Tally) addTree(tree []int32) {
 		flagged = flagged || op.service.flagged
 		// hashes[i] has been the sum over the children, which ignores their order.
 		t.hashes[i] = mix(mix(op.hash+uint64(s.Status)) ^ t.hashes[i])
-		if p := t.parent[i]; p >= 0 {
+		if p := t.forest.Parent(i); p >= 0 {
 			t.hashes[p] += t.hashes[i]
 			across := t.spans[p].Part != s.Part
 			e := edge{t.opOf[p].hash, op.hash, t.window(s)}

@@ -13,7 +13,6 @@ type timing struct {
 	siblings, overlapping int64 // children that have a sibling, and that overlap one
 	trees                 []path
 	blames                []blame // of every tree, in order
-	todo                  []interval
 }
 
 type path struct {
@@ -29,7 +28,7 @@ type blame struct {
 func (t *Tally) addTiming(tree []int32) {
 	m := &t.timing
 	for _, i := range tree {
-		p, children := &t.spans[i], t.childrenOf(i)
+		p, children := &t.spans[i], t.forest.Children(i)
 		m.children += int64(len(children))
 		if len(children) > 1 {
 			m.siblings += int64(len(children))
@@ -47,7 +46,7 @@ func (t *Tally) addTiming(tree []int32) {
 		}
 	}
 	from := len(m.blames)
-	m.todo = t.criticalPath(tree[0], m.todo, func(i int32, nanos int64) {
+	t.forest.CriticalPath(tree[0], func(i int32, nanos int64) {
 		if op, last := t.opOf[i].index, len(m.blames)-1; last >= from && m.blames[last].op == op {
 			m.blames[last].nanos += float32(nanos)
 		} else {

@@ -1,16 +1,19 @@
-package fidelity
+// Package calltree arranges a trace's spans as trees, whatever their flaws, and
+// finds their critical paths.
+package calltree
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"tracefold/internal/span"
 )
 
-// forest is the trees of one trace. A span whose parent is missing starts a
-// tree of its own.
-type forest struct {
-	spans    []Span
+// Forest is the trees of one trace. A span whose parent is missing starts a
+// tree of its own. Spans are known by their indexes.
+type Forest struct {
+	spans    []*span.Span
 	parent   []int32 // -1 at the top of a tree
 	first    []int32 // span i's children are children[first[i]:first[i+1]]
 	children []int32 // each span's, by start
@@ -18,17 +21,36 @@ type forest struct {
 	starts   []int   // where each tree starts in order, and a last entry for the end
 	byID     []int32
 	seen     []bool
+	todo     []interval
 }
 
-func (f *forest) childrenOf(i int32) []int32 { return f.children[f.first[i]:f.first[i+1]] }
+// Parent returns -1 at the top of a tree.
+func (f *Forest) Parent(i int32) int32 { return f.parent[i] }
+
+// Trees yields each tree's spans, a parent before its children.
+func (f *Forest) Trees() iter.Seq[[]int32] {
+	return func(yield func([]int32) bool) {
+		for k := 1; k < len(f.starts); k++ {
+			if !yield(f.order[f.starts[k-1]:f.starts[k]]) {
+				return
+			}
+		}
+	}
+}
+
+// Children returns a span's children, by start.
+func (f *Forest) Children(i int32) []int32 { return f.children[f.first[i]:f.first[i+1]] }
 
 func resize[T any](s []T, n int) []T { return append(s[:0], make([]T, n)...) }
 
-func (f *forest) build(spans []Span) {
-	f.spans = spans
+// Build replaces the trees with those of n spans, and reuses their memory.
+func (f *Forest) Build(n int, at func(i int) *span.Span) {
+	f.spans = f.spans[:0]
+	for i := range n {
+		f.spans = append(f.spans, at(i))
+	}
 	f.findParents()
 	f.cutCycles()
-	n := len(spans)
 	f.first, f.children = resize(f.first, n+2), resize(f.children, n)
 	for _, p := range f.parent {
 		if p >= 0 {
@@ -52,8 +74,8 @@ func (f *forest) build(spans []Span) {
 		f.starts = append(f.starts, len(f.order))
 		f.order = append(f.order, int32(top))
 		for at := len(f.order) - 1; at < len(f.order); at++ {
-			children := f.childrenOf(f.order[at])
-			slices.SortFunc(children, func(a, b int32) int { return cmp.Compare(spans[a].Start, spans[b].Start) })
+			children := f.Children(f.order[at])
+			slices.SortFunc(children, func(a, b int32) int { return cmp.Compare(f.spans[a].Start, f.spans[b].Start) })
 			f.order = append(f.order, children...)
 		}
 	}
@@ -62,21 +84,21 @@ func (f *forest) build(spans []Span) {
 
 // findParents follows parent ids. Where a client and a server share an id, as
 // in Zipkin, the server goes under the client, and children under the server.
-func (f *forest) findParents() {
+func (f *Forest) findParents() {
 	spans := f.spans
 	f.byID, f.parent = resize(f.byID, len(spans)), resize(f.parent, len(spans))
 	for i := range f.byID {
 		f.byID[i] = int32(i)
 	}
 	slices.SortFunc(f.byID, func(a, b int32) int {
-		x, y := &spans[a], &spans[b]
+		x, y := spans[a], spans[b]
 		if x.ID != y.ID {
 			return cmp.Compare(x.ID, y.ID)
 		}
 		return cmp.Or(cmp.Compare(claim(x), claim(y)), cmp.Compare(x.Start, y.Start), cmp.Compare(x.End, y.End))
 	})
 	for i := range spans {
-		s := &spans[i]
+		s := spans[i]
 		at, found := slices.BinarySearchFunc(f.byID, s.Parent, func(j int32, id uint64) int { return cmp.Compare(spans[j].ID, id) })
 		if f.parent[i] = -1; found && s.Parent != 0 {
 			f.parent[i] = f.byID[at]
@@ -84,7 +106,7 @@ func (f *forest) findParents() {
 	}
 	client := int32(-1)
 	for _, i := range slices.Backward(f.byID) {
-		switch s := &spans[i]; {
+		switch s := spans[i]; {
 		case s.Op.Kind == span.KindClient:
 			client = i
 		case s.Op.Kind == span.KindServer && client >= 0 && spans[client].ID == s.ID:
@@ -94,7 +116,7 @@ func (f *forest) findParents() {
 }
 
 // claim orders spans that share an id: the first gets the children.
-func claim(s *Span) int {
+func claim(s *span.Span) int {
 	if s.Op.Kind == span.KindServer {
 		return 0
 	}
@@ -102,7 +124,7 @@ func claim(s *Span) int {
 }
 
 // cutCycles makes the earliest span of each cycle the top of a tree.
-func (f *forest) cutCycles() {
+func (f *Forest) cutCycles() {
 	f.seen = resize(f.seen, len(f.spans))
 	for i := range int32(len(f.spans)) {
 		path, at := f.order[:0], i
@@ -124,17 +146,17 @@ type interval struct {
 	start, end int64
 }
 
-// criticalPath calls blame with the time that each span of a tree spends on its
+// CriticalPath calls blame with the time that each span of a tree spends on its
 // critical path. From a span's end the path goes into the child that ended
 // last, then from that child's start into the last that ended before it, and so
-// on. Children are cut to their parent's extent. todo is scratch space.
-func (f *forest) criticalPath(top int32, todo []interval, blame func(i int32, nanos int64)) []interval {
-	todo = append(todo[:0], interval{top, f.spans[top].Start, f.spans[top].Start + f.spans[top].Duration()})
+// on. Children are cut to their parent's extent.
+func (f *Forest) CriticalPath(top int32, blame func(i int32, nanos int64)) {
+	todo := append(f.todo[:0], interval{top, f.spans[top].Start, f.spans[top].Start + f.spans[top].Duration()})
 	for len(todo) > 0 {
 		p := todo[len(todo)-1]
 		todo = todo[:len(todo)-1]
 		base := len(todo)
-		for _, i := range f.childrenOf(p.span) {
+		for _, i := range f.Children(p.span) {
 			if c := (interval{i, max(f.spans[i].Start, p.start), min(f.spans[i].End, p.end)}); c.start < c.end {
 				todo = append(todo, c)
 			}
@@ -150,5 +172,5 @@ func (f *forest) criticalPath(top int32, todo []interval, blame func(i int32, na
 			blame(p.span, own)
 		}
 	}
-	return todo
+	f.todo = todo
 }

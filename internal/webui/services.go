@@ -1,0 +1,88 @@
+package webui
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+
+	"tracefold/internal/api"
+	"tracefold/internal/model/hist"
+	"tracefold/internal/query"
+	"tracefold/internal/sums"
+)
+
+// tally adds up spans from regions that may have reported for different times.
+type tally struct {
+	sums.Value
+	rate float64 // per second
+}
+
+func (t *tally) add(v *sums.Value, rate float64) {
+	t.Add(v)
+	t.rate += rate
+}
+
+// stats sums up a tally.
+type stats struct {
+	api.Spans
+	Rate float64 `json:"rate"`
+	Mean float64 `json:"mean_ns"`
+}
+
+func (t *tally) stats() stats {
+	return stats{api.SpansOf(&t.Value), t.rate, t.Durations.Sum() / float64(max(t.Count, 1))}
+}
+
+// row is a line of a table.
+type row struct {
+	Name string `json:"name"`
+	stats
+}
+
+// table is tallies by name.
+type table map[string]*tally
+
+func (t table) at(name string) *tally {
+	if t[name] == nil {
+		t[name] = &tally{}
+	}
+	return t[name]
+}
+
+func (t table) rows() []row {
+	rows := make([]row, 0, len(t))
+	for _, name := range slices.Sorted(maps.Keys(t)) {
+		rows = append(rows, row{name, t[name].stats()})
+	}
+	return rows
+}
+
+// addPeriod adds each service's spans.
+func (t table) addPeriod(p *period, f query.Filter) {
+	var buf hist.Histogram
+	for i := range p.services {
+		v := p.services[i].value(buf)
+		t.at(p.services[i].service).add(&v, perSecond(v.Count, p.reported, f.To.Sub(f.From)))
+		buf = v.Durations
+	}
+}
+
+// services lists every service's spans over the range.
+func (s *server) services(r *http.Request, f query.Filter) (any, error) {
+	regions, err := s.regions(r.Context(), f)
+	if err != nil {
+		return nil, err
+	}
+	periods, err := inEach(r.Context(), regions, func(ctx context.Context, region query.Region) (*period, error) {
+		return s.period(ctx, region, f.From, f.To)
+	})
+	if err != nil {
+		return nil, err
+	}
+	t := table{}
+	for _, p := range periods {
+		t.addPeriod(p, f)
+	}
+	return map[string]any{"rows": t.rows()}, nil
+}

@@ -1,0 +1,68 @@
+// Package webui serves the center's web pages, and the JSON that only they read.
+// The pages' source is in ui/, and dist/ is built from it. See docs/ui.md.
+package webui
+
+import (
+	"bytes"
+	"embed"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"time"
+
+	"github.com/klauspost/compress/gzhttp"
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/api"
+	"tracefold/internal/query"
+)
+
+//go:embed dist
+var dist embed.FS
+
+// policy lets a page load nothing but this server's own files.
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+	"base-uri 'none'; form-action 'self'; frame-ancestors 'none'"
+
+// pages are one level deep, so that their relative links also work behind a proxy's prefix.
+var pages = []string{"{$}", "service", "trees", "attributes", "traces", "trace", "profile"}
+
+type server struct {
+	engine  *query.Engine
+	periods *periodCache
+}
+
+// Mount adds the pages and their routes to mux.
+func Mount(mux *http.ServeMux, e *query.Engine) {
+	handle := func(path string, h http.Handler) { mux.Handle("GET /"+path, gzhttp.GzipHandler(h)) }
+	for _, page := range pages {
+		handle(page, file("index.html"))
+	}
+	files, _ := fs.ReadDir(dist, "dist") // it is embedded
+	for _, f := range files {
+		handle("ui/"+f.Name(), file(f.Name()))
+	}
+	s := &server{engine: e, periods: newPeriodCache()}
+	for name, route := range map[string]func(*http.Request, query.Filter) (any, error){
+		"status": s.status, "windows": s.windows, "services": s.services, "traces": s.traces, "trace": s.trace,
+	} {
+		handle("ui/api/"+name, api.JSON(route))
+	}
+}
+
+func file(name string) http.HandlerFunc {
+	body, err := dist.ReadFile("dist/" + name)
+	if err != nil {
+		panic(err)
+	}
+	tag := fmt.Sprintf(`"%x"`, xxh3.Hash(body))
+	return func(w http.ResponseWriter, r *http.Request) {
+		h := w.Header()
+		h.Set("Content-Security-Policy", policy)
+		h.Set("X-Content-Type-Options", "nosniff")
+		h.Set("Referrer-Policy", "no-referrer")
+		h.Set("Cache-Control", "no-cache")
+		h.Set("ETag", tag)
+		http.ServeContent(w, r, name, time.Time{}, bytes.NewReader(body))
+	}
+}

@@ -1,0 +1,135 @@
+package webui
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"tracefold/internal/ledger"
+	"tracefold/internal/query"
+)
+
+// status gives the center's clock too, since the browser's may be wrong.
+func (s *server) status(r *http.Request, _ query.Filter) (any, error) {
+	regions, err := s.engine.Regions(r.Context())
+	return map[string]any{"now": time.Now().UTC(), "regions": list(regions)}, err
+}
+
+// mark is a window's state, or a flag of an applied one.
+type mark string
+
+const (
+	incomplete mark = "incomplete"
+	coarsened  mark = "coarsened"
+	sumsOnly   mark = "sums-only"
+	badClock   mark = "bad-clock"
+)
+
+// cell is the windows of one region that start in one step.
+type cell struct {
+	Start      time.Time    `json:"start"`
+	End        time.Time    `json:"end"`
+	Marks      map[mark]int `json:"marks"` // how many windows have each
+	Spans      uint64       `json:"spans"`
+	ModelBytes int64        `json:"model_bytes"`
+}
+
+// note is a run of windows with the same mark for the same reason.
+type note struct {
+	Mark   mark      `json:"mark"`
+	Start  time.Time `json:"start"`
+	End    time.Time `json:"end"`
+	Reason string    `json:"reason"`
+}
+
+// strip is one region's windows.
+type strip struct {
+	Region string `json:"region"`
+	Cells  []cell `json:"cells"`
+	Notes  []note `json:"notes"`
+
+	last map[[2]string]int // the latest note of a mark and reason
+}
+
+func (s *server) windows(r *http.Request, f query.Filter) (any, error) {
+	regions, err := s.regions(r.Context(), f)
+	if err != nil {
+		return nil, err
+	}
+	windows, err := s.engine.Windows(r.Context(), f)
+	step := stepFor(f, regions)
+	var strips []*strip
+	for i, w := range windows {
+		if i == 0 || w.Region != windows[i-1].Region {
+			strips = append(strips, &strip{Region: w.Region, Notes: []note{}, last: map[[2]string]int{}})
+		}
+		strips[len(strips)-1].add(w, step, f.Service)
+	}
+	return map[string]any{"strips": list(strips)}, err
+}
+
+func (s *strip) add(w query.Window, step time.Duration, service string) {
+	if n := len(s.Cells); n == 0 || s.Cells[n-1].Start.Before(ledger.Floor(w.Start, step)) {
+		s.Cells = append(s.Cells, cell{Start: w.Start, Marks: map[mark]int{}})
+	}
+	c := &s.Cells[len(s.Cells)-1]
+	c.End, c.Spans, c.ModelBytes = w.End, c.Spans+w.Spans, c.ModelBytes+w.ModelBytes
+	flag := func(m mark, reasons ...string) {
+		c.Marks[m]++
+		for _, reason := range reasons {
+			s.note(note{m, w.Start, w.End, reason})
+		}
+	}
+	if w.State != ledger.Applied {
+		flag(mark(w.State), w.Reason)
+		return
+	}
+	flag(mark(w.State))
+	if len(w.Incomplete) > 0 {
+		flag(incomplete, w.Incomplete...)
+	}
+	if w.Coarsened {
+		flag(coarsened, gaveUp(w))
+	}
+	if w.SumsOnly {
+		flag(sumsOnly, "")
+	}
+	if service == "" && len(w.BadClocks) > 0 {
+		flag(badClock, some(w.BadClocks))
+	} else if slices.Contains(w.BadClocks, service) {
+		flag(badClock, service)
+	}
+}
+
+func (s *strip) note(n note) {
+	key := [2]string{string(n.Mark), n.Reason}
+	if i, ok := s.last[key]; ok && s.Notes[i].End.Equal(n.Start) {
+		s.Notes[i].End = n.End
+		return
+	}
+	s.last[key], s.Notes = len(s.Notes), append(s.Notes, n)
+}
+
+func gaveUp(w query.Window) string {
+	var services, what []string
+	var bound float64
+	for _, c := range w.CoarsenedServices {
+		services, what, bound = append(services, c.Service), append(what, c.GaveUp...), max(bound, c.Error)
+	}
+	slices.Sort(services)
+	slices.Sort(what)
+	return fmt.Sprintf("%s gave up %s; percentiles are within %.1f%%",
+		cmp.Or(some(services), "the model"), cmp.Or(strings.Join(slices.Compact(what), ", "), "detail"), 100*bound)
+}
+
+// some names the first few.
+func some(names []string) string {
+	const most = 3
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,83 @@
+import { useEffect, useState } from "preact/hooks";
+import type { Answers } from "./answers";
+import { encode, type Params } from "./url";
+import { useView } from "./view";
+
+export async function get<T>(url: string, signal: AbortSignal): Promise<T> {
+  // A page opened as user:password@host may not fetch relative to that address.
+  const absolute = new URL(`ui/api/${url}`, location.origin + location.pathname);
+  const response = await fetch(absolute, { signal }).catch(() => {
+    throw new Error("The center does not answer.");
+  });
+  if (response.ok) return (await response.json()) as T;
+  const failure = (await response.json().catch(() => ({}))) as { error?: string };
+  throw new Error(failure.error ?? `The center answered ${response.status} ${response.statusText}.`);
+}
+
+export interface Answer<T> {
+  /** While loading, this is the answer to the previous question. */
+  data?: T;
+  error?: string;
+  loading: boolean;
+}
+
+/** Answers are kept for going back, and for the parts of a page that ask the same. */
+const kept = new Map<string, { answer: Promise<unknown>; stop: AbortController; waiting: number; done: boolean }>();
+const keptAnswers = 40;
+
+function ask<T>(url: string, key: string): { answer: Promise<T>; leave: () => void } {
+  let entry = kept.get(key);
+  if (!entry) {
+    const stop = new AbortController();
+    const made = { answer: get(url, stop.signal), stop, waiting: 0, done: false };
+    made.answer.then(
+      () => (made.done = true),
+      () => kept.get(key) === made && kept.delete(key),
+    );
+    kept.set(key, (entry = made));
+    if (kept.size > keptAnswers) kept.delete(kept.keys().next().value!);
+  }
+  const shared = entry;
+  shared.waiting++;
+  const leave = () => {
+    if (--shared.waiting > 0 || shared.done) return;
+    if (kept.get(key) === shared) kept.delete(key);
+    shared.stop.abort();
+  };
+  return { answer: shared.answer as Promise<T>, leave };
+}
+
+let busy = 0;
+
+/** Whether any answer is on its way. A live page waits for that, or a slow query would never finish. */
+export const isBusy = () => busy > 0;
+
+/** Fetches a route, unless params is undefined. With once, a refresh does not fetch it again. */
+export function useApi<R extends keyof Answers>(
+  route: R,
+  params: Params | undefined,
+  once = false,
+): Answer<Answers[R]> {
+  const { stamp } = useView();
+  const url = params && route + encode(params);
+  const key = `${url} ${once ? stamp.split(" ").pop() : stamp}`;
+  const [state, setState] = useState<{ key: string; data?: Answers[R]; error?: string }>();
+  useEffect(() => {
+    if (!url) return;
+    let wanted = true;
+    const { answer, leave } = ask<Answers[R]>(url, key);
+    busy++;
+    void answer
+      .then(
+        (data) => wanted && setState({ key, data }),
+        (e: Error) => wanted && setState({ key, error: e.message }),
+      )
+      .finally(() => busy--);
+    return () => {
+      wanted = false;
+      leave();
+    };
+  }, [url, key]);
+  if (!url) return { loading: false };
+  return { data: state?.data, error: state?.key === key ? state.error : undefined, loading: state?.key !== key };
+}

@@ -1,0 +1,90 @@
+import { render, type FunctionComponent } from "preact";
+import { useEffect, useRef, useState } from "preact/hooks";
+import type { Status } from "./answers";
+import { get, isBusy } from "./api";
+import { clock, seconds } from "./format";
+import { Overview } from "./pages/overview";
+import { TracePage } from "./pages/trace";
+import { Traces } from "./pages/traces";
+import { Header } from "./parts/header";
+import { Notice } from "./parts/panel";
+import { page, param, useNavigation, type Page } from "./url";
+import { deliveries, rangeProblem, ViewContext, viewOf } from "./view";
+import "./style.css";
+
+/** A live page follows new windows. The others stay as they are while they are read. */
+const pages: Partial<Record<Page, { title: string; Body: FunctionComponent; live?: boolean }>> = {
+  "": { title: "Overview", Body: Overview, live: true },
+  traces: { title: "Traces", Body: Traces },
+  trace: { title: "Trace", Body: TracePage },
+};
+
+const pollSeconds = 3;
+
+function useStatus() {
+  const [state, setState] = useState<{ status?: Status; error?: string }>({});
+  useEffect(() => {
+    let timer = 0;
+    const poll = async () => {
+      try {
+        if (!document.hidden || !timer) setState({ status: await get<Status>("status", AbortSignal.timeout(10_000)) });
+      } catch (e) {
+        setState((old) => ({ ...old, error: (e as Error).message }));
+      }
+      timer = setTimeout(() => void poll(), pollSeconds * 1000);
+    };
+    void poll();
+    return () => clearTimeout(timer);
+  }, []);
+  return state;
+}
+
+function Shell({ status, error }: { status: Status; error?: string }) {
+  const { title, Body, live = false } = pages[page()] ?? pages[""]!;
+  const [refreshes, setRefreshes] = useState(0);
+  const place = [page(), refreshes, ...["service", "last", "from", "to", "region"].map(param)].join("\n");
+  const anchor = useRef({ status, place });
+  const { window } = viewOf(status, status, 0);
+  const waited = seconds(status.now) - seconds(anchor.current.status.now);
+  const delivered = deliveries(status) !== deliveries(anchor.current.status);
+  if (place !== anchor.current.place || (live && !isBusy() && waited >= (delivered ? window / 4 : window))) {
+    anchor.current = { status, place };
+  }
+  const view = viewOf(status, anchor.current.status, refreshes);
+  const problem = rangeProblem(view);
+  document.title = [param("service"), title, "tracefold"].filter(Boolean).join(" · ");
+  return (
+    <ViewContext.Provider value={view}>
+      <Header
+        all={status.regions}
+        asOf={live ? undefined : seconds(anchor.current.status.now)}
+        refresh={() => setRefreshes(refreshes + 1)}
+      />
+      <main>
+        {error && (
+          <Notice level="bad">
+            {error} What you see is from {clock(seconds(status.now))} or before.
+          </Notice>
+        )}
+        {problem && (
+          <Notice level="warn">
+            {problem} This is the last {view.last}.
+          </Notice>
+        )}
+        <Body key={[page(), param("service"), param("id")].join("\n")} />
+      </main>
+      <footer>
+        <a href="ui/licenses.txt">Licences</a>
+      </footer>
+    </ViewContext.Provider>
+  );
+}
+
+function App() {
+  useNavigation();
+  const { status, error } = useStatus();
+  if (status) return <Shell status={status} error={error} />;
+  return <main>{error ? <Notice level="bad">{error} Trying again.</Notice> : <p class="empty">Loading…</p>}</main>;
+}
+
+render(<App />, document.getElementById("app")!);

@@ -1,0 +1,200 @@
+import { useState } from "preact/hooks";
+import type { Detail, Span, Trace } from "../answers";
+import { useApi } from "../api";
+import { dateTime, duration, hue, percent, plural, seconds, whole } from "../format";
+import { Await, Badge, Notice, Panel } from "../parts/panel";
+import { matcher } from "../parts/search";
+import { aboutReal, aboutRegenerated, Origin } from "../parts/tracelist";
+import { about, go, here, link, param } from "../url";
+
+export function TracePage() {
+  const answer = useApi("trace", { id: param("id") }, true);
+  return <Await answer={answer}>{(trace) => <Waterfall trace={trace} />}</Await>;
+}
+
+/** Whether a span is one that the search which led here asked for. */
+function sought(trace: Trace): (s: Span) => boolean {
+  const [service, operation, key, value, errors] = ["service", "operation", "key", "value", "errors"].map(param);
+  const has = (details: Detail[] = []) => details.some(([k, v]) => k === key && v === value);
+  return (s) =>
+    !!(service || operation || key) &&
+    (!service || s.service === service) &&
+    (!operation || s.operation === operation) &&
+    (!errors || !!s.failed) &&
+    (!key || has(s.attributes) || has(trace.resources[s.resource]));
+}
+
+/** The indexes of the spans that are not under a folded one. */
+function unfolded(spans: Span[], folded: Set<number>): number[] {
+  let hiddenBelow = Infinity;
+  return [...spans.keys()].filter((i) => {
+    const { depth } = spans[i]!;
+    if (depth > hiddenBelow) return false;
+    hiddenBelow = folded.has(i) ? depth : Infinity;
+    return true;
+  });
+}
+
+function Waterfall({ trace }: { trace: Trace }) {
+  const { spans } = trace;
+  const [folded, setFolded] = useState(new Set<number>());
+  const [search, setSearch] = useState("");
+  const [shown, setShown] = useState(1000);
+  const isSought = sought(trace);
+  const chosen = param("span") ? spans.find((s) => s.id === param("span")) : undefined;
+  const open = chosen ?? spans.filter(isSought).sort((a, b) => b.duration_ns - a.duration_ns)[0] ?? spans[0]!;
+  const matches = matcher(search);
+  const rows = search
+    ? [...spans.keys()].filter((i) => matches([spans[i]!.service, spans[i]!.operation, spans[i]!.attributes].join()))
+    : unfolded(spans, folded);
+  const fold = (i: number) => setFolded(new Set(folded.has(i) ? [...folded].filter((j) => j !== i) : [...folded, i]));
+  return (
+    <>
+      <div class="title">
+        <Origin real={trace.real} />
+        <h1>
+          {trace.service} <span class="muted">{trace.operation}</span>
+        </h1>
+        <code id="trace-id">{trace.id}</code>
+      </div>
+      <div id="origin" class={`notice ${trace.real ? "real" : "regenerated"}`}>
+        <b>{trace.real ? "A real trace." : "A regenerated trace."}</b> {trace.real ? aboutReal : aboutRegenerated}
+      </div>
+      {trace.fragments > 0 && (
+        <Notice level="warn">Part of this trace is missing: {plural(trace.fragments, "span")} without a parent.</Notice>
+      )}
+      {trace.coarsened && <Notice level="warn">Some of its spans come from a coarsened model.</Notice>}
+      <div class="beside wide-first">
+        <Panel
+          id="waterfall"
+          title={duration(trace.duration_ns)}
+          note={`${dateTime(seconds(trace.start))} · ${plural(spans.length, "span")} · ${plural(trace.errors, "error")} · ${trace.regions.join(", ")}`}
+          tools={
+            <input
+              placeholder="Filter spans"
+              aria-label="Filter spans"
+              value={search}
+              onInput={(e) => setSearch(e.currentTarget.value)}
+            />
+          }
+        >
+          <div class={`waterfall ${trace.real ? "" : "dealt"}`}>
+            <div class="span-row head">
+              <span>Span</span>
+              <span>Region</span>
+              <span title="The span's own time on the critical path">Critical</span>
+              <span class="ends">
+                {[0, 0.25, 0.5, 0.75, 1].map((share) => (
+                  <span>{duration(share * trace.duration_ns)}</span>
+                ))}
+              </span>
+            </div>
+            {rows.slice(0, shown).map((i) => (
+              <SpanRow
+                span={spans[i]!}
+                total={trace.duration_ns}
+                state={spans[i] === open ? "selected" : isSought(spans[i]!) ? "sought" : ""}
+                folded={(spans[i + 1]?.depth ?? 0) > spans[i]!.depth ? folded.has(i) : undefined}
+                fold={() => fold(i)}
+              />
+            ))}
+          </div>
+          {rows.length > shown && (
+            <button class="more" onClick={() => setShown(shown * 4)}>
+              Show more ({whole(shown)} of {whole(rows.length)})
+            </button>
+          )}
+        </Panel>
+        <SpanDetails span={open} trace={trace} />
+      </div>
+    </>
+  );
+}
+
+interface RowProps {
+  span: Span;
+  total: number;
+  state: string;
+  /** Undefined for a leaf. */
+  folded?: boolean;
+  fold: () => void;
+}
+
+function SpanRow({ span, total, state, folded, fold }: RowProps) {
+  const share = (ns: number) => (100 * ns) / Math.max(total, 1);
+  const [left, width] = [share(span.start_ns), share(span.duration_ns)];
+  const label = left + width < 85 ? { left: `${left + width}%` } : { right: `${left > 15 ? 100 - left : 0}%` };
+  return (
+    <div class={`span-row ${state}`} onClick={() => go(here({ span: span.id }), true)}>
+      <span class="cut" style={{ paddingLeft: `${Math.min(span.depth, 24) * 10}px` }}>
+        <button class="fold" disabled={folded === undefined} aria-expanded={!folded} aria-label="Fold" onClick={fold}>
+          {folded === undefined ? "" : folded ? "▸" : "▾"}
+        </button>
+        {span.failed && <Badge kind="error" />} {span.orphan && <Badge kind="incomplete">no parent</Badge>}{" "}
+        <button class="plain" title={`${span.service} ${span.operation}`}>
+          <b>{span.service}</b> {span.operation}
+        </button>
+      </span>
+      <span class="cut muted">{span.region}</span>
+      <span class={share(span.critical_ns) >= 10 ? "strong" : "muted"}>
+        {share(span.critical_ns) >= 0.5 && percent(span.critical_ns / total)}
+      </span>
+      <span class="lane">
+        <i
+          class={span.failed ? "failed" : ""}
+          style={{ left: `${left}%`, width: `${width}%`, "--hue": hue(span.service) }}
+        />
+        <small style={label}>{duration(span.duration_ns)}</small>
+      </span>
+    </div>
+  );
+}
+
+function SpanDetails({ span, trace }: { span: Span; trace: Trace }) {
+  const facts: Detail[] = [
+    ["duration", duration(span.duration_ns)],
+    ["starts after", duration(span.start_ns)],
+    ["on the critical path", duration(span.critical_ns)],
+    ["status", [span.failed ? "error" : "not failed", span.message].filter(Boolean).join(": ")],
+    ["kind", span.kind],
+    ["region", span.region],
+    ["span id", span.id],
+  ];
+  return (
+    <aside id="span" class="panel">
+      <h2>
+        <a href={link("service", about(span.service))}>{span.service}</a>{" "}
+        <a href={link("service", about(span.service, span.operation))}>{span.operation}</a>
+      </h2>
+      <Details details={facts} />
+      <Details title="Attributes" details={span.attributes} />
+      <Details title="Resource" details={trace.resources[span.resource] ?? []} />
+      {span.events?.map((e) => (
+        <Details title={`Event ${e.name}`} details={[["after", duration(e.at_ns)], ...e.attributes]} />
+      ))}
+      {span.links?.map((id) => (
+        <p>
+          Links to <a href={link("trace", { id })}>{id}</a>
+        </p>
+      ))}
+    </aside>
+  );
+}
+
+function Details({ title, details }: { title?: string; details: Detail[] }) {
+  const style = ([key, value]: Detail) =>
+    key === param("key") && value === param("value") ? "sought" : value.startsWith("[tracefold: ") ? "muted" : "";
+  return (
+    <>
+      {title && details.length > 0 && <h3>{title}</h3>}
+      <dl>
+        {details.map((d) => (
+          <div class={style(d)}>
+            <dt>{d[0]}</dt>
+            <dd>{d[1]}</dd>
+          </div>
+        ))}
+      </dl>
+    </>
+  );
+}

@@ -1,0 +1,122 @@
+// Which windows of a range have data, and how good it is.
+import type { Cell, Mark, Note, Strip } from "../answers";
+import { useApi } from "../api";
+import { bytes, clock, period, plural, seconds, whole } from "../format";
+import { between, here, param } from "../url";
+import { chosenRegions, freshness, scope, useView, type Range, type View } from "../view";
+import { Badge, Notice } from "./panel";
+
+/** What each mark means, the worst first. */
+export const marks: Record<Mark, string> = {
+  lost: "Its data will never arrive.",
+  pending: "Not delivered yet.",
+  incomplete: "Some spans may be missing.",
+  expired: "Older than the center keeps.",
+  coarsened: "The model gave up detail to fit its limits.",
+  "sums-only": "Counts and percentiles are kept. Traces, attributes and profiles are gone.",
+  "bad-clock": "Some spans had impossible times, and count at their arrival.",
+  applied: "Delivered and counted.",
+};
+
+const worstFirst = Object.keys(marks) as Mark[];
+
+export const rangeOf = (x: { start: string; end: string }): Range => ({ from: seconds(x.start), to: seconds(x.end) });
+
+/** The range's windows. On a service's page, spans and flags are that service's. */
+export const useWindows = (range: Range) => useApi("windows", { ...scope(range), service: param("service") });
+
+function describe(cell: Cell, notes: Note[]): string {
+  const { from, to } = rangeOf(cell);
+  const states = worstFirst.filter((m) => cell.marks[m]).map((m) => `${plural(cell.marks[m]!, "window")} ${m}`);
+  const reasons = notes.filter((n) => n.reason && seconds(n.start) < to && seconds(n.end) > from).map((n) => n.reason);
+  const size = cell.marks.applied ? [`${whole(cell.spans)} spans, ${bytes(cell.model_bytes)} on the link`] : [];
+  return [period({ from, to }), states.join(", "), ...size, ...reasons.slice(0, 5)].join("\n");
+}
+
+export function WindowStrip({ strip, range }: { strip?: Strip; range: Range }) {
+  const at = (t: number) => (100 * (t - range.from)) / (range.to - range.from);
+  return (
+    <div class="strip">
+      {strip?.cells.map((cell) => {
+        const { from, to } = rangeOf(cell);
+        return (
+          <a
+            class={`mark ${worstFirst.find((m) => cell.marks[m])}`}
+            style={{ left: `${at(from)}%`, width: `${at(to) - at(from)}%` }}
+            title={describe(cell, strip.notes)}
+            href={here(between(from - 10 * (to - from), to + 5 * (to - from)))}
+            tabIndex={-1}
+          />
+        );
+      })}
+    </div>
+  );
+}
+
+export function Legend() {
+  return (
+    <span class="legend">
+      {worstFirst.toReversed().map((m) => (
+        <span title={marks[m]}>
+          <i class={`mark ${m}`} /> {m}
+        </span>
+      ))}
+    </span>
+  );
+}
+
+/** The notes that need an operator's eye. The newest windows are always pending, so those count only when late. */
+export function warnings(strips: Strip[], view: View) {
+  const late = new Set(view.regions.filter((r) => freshness(r, view.now).late).map((r) => r.name));
+  return strips
+    .flatMap((s) => s.notes.map((n) => ({ ...n, region: s.region })))
+    .filter((n) => n.mark !== "pending" || late.has(n.region))
+    .sort((a, b) => worstFirst.indexOf(a.mark) - worstFirst.indexOf(b.mark) || b.start.localeCompare(a.start));
+}
+
+const maxWarnings = 100;
+
+/** Says what a range lacks, or that it lacks nothing. */
+export function Coverage({ range, label = "This range" }: { range: Range; label?: string }) {
+  const view = useView();
+  const { data, error } = useWindows(range);
+  const unknown = chosenRegions().filter((name) => !view.regions.some((r) => r.name === name));
+  if (unknown.length) return <Notice level="warn">The center knows no region named {unknown.join(", ")}.</Notice>;
+  if (error) return <Notice level="bad">Cannot tell how complete the data is: {error}</Notice>;
+  if (!data) return <div class="coverage muted">Checking the windows…</div>;
+  const found = warnings(data.strips, view);
+  if (found.length === 0) return <div class="coverage muted">{complete(data.strips, range, label)}</div>;
+  const regionsWith = (m: Mark) => [...new Set(found.filter((n) => n.mark === m).map((n) => n.region))];
+  return (
+    <details class="coverage notice warn">
+      <summary>
+        {label} has windows that are{" "}
+        {worstFirst
+          .filter((m) => regionsWith(m).length)
+          .map((m) => (
+            <span class="spaced">
+              <Badge kind={m} title={marks[m]} /> in {regionsWith(m).join(", ")}
+            </span>
+          ))}
+      </summary>
+      <ul>
+        {found.slice(0, maxWarnings).map((n) => (
+          <li>
+            <Badge kind={n.mark} /> <b>{n.region}</b> {period(rangeOf(n))} · {n.reason || marks[n.mark]}
+          </li>
+        ))}
+        {found.length > maxWarnings && <li>and {whole(found.length - maxWarnings)} more</li>}
+      </ul>
+    </details>
+  );
+}
+
+function complete(strips: Strip[], range: Range, label: string): string {
+  const applied = strips.map((s) => s.cells.filter((c) => c.marks.applied)).filter((cells) => cells.length);
+  if (applied.length === 0) return `${label} has no delivered window.`;
+  const from = Math.max(...applied.map((cells) => seconds(cells[0]!.start)));
+  const pending = strips.flatMap((s) => s.notes.filter((n) => n.mark === "pending").map((n) => seconds(n.start)));
+  const start = from > range.from ? ` from ${clock(from)}` : "";
+  const end = pending.length ? ` up to ${clock(Math.min(...pending))}; later windows are on their way` : "";
+  return `✓ ${label} is complete in ${plural(applied.length, "region")}${start}${end}.`;
+}

@@ -1,0 +1,62 @@
+import type { ComponentChildren } from "preact";
+import type { Answer } from "../api";
+
+interface PanelProps {
+  id: string;
+  title: ComponentChildren;
+  /** Says what the figures are. */
+  note?: ComponentChildren;
+  tools?: ComponentChildren;
+  children: ComponentChildren;
+}
+
+export function Panel({ id, title, note, tools, children }: PanelProps) {
+  return (
+    <section id={id} class="panel">
+      <div class="panel-head">
+        <h2>{title}</h2>
+        <span class="muted grow">{note}</span>
+        {tools}
+      </div>
+      {children}
+    </section>
+  );
+}
+
+export function Notice({ level, children }: { level: "bad" | "warn" | "info"; children: ComponentChildren }) {
+  return (
+    <div class={`notice ${level}`} role={level === "bad" ? "alert" : "status"}>
+      {children}
+    </div>
+  );
+}
+
+export const Empty = ({ children }: { children: ComponentChildren }) => <p class="empty">{children}</p>;
+
+/** Shows an answer, its error, or that it is on its way. An outdated answer fades. */
+export function Await<T>({ answer, children }: { answer: Answer<T>; children: (data: T) => ComponentChildren }) {
+  if (answer.error) return <Notice level="bad">{answer.error}</Notice>;
+  return (
+    <div class="await" aria-busy={answer.loading || !answer.data}>
+      {answer.data ? children(answer.data) : <Empty>Loading…</Empty>}
+    </div>
+  );
+}
+
+export function Badge({ kind, title, children }: { kind: string; title?: string; children?: ComponentChildren }) {
+  return (
+    <span class={`badge ${kind}`} title={title}>
+      {children ?? kind}
+    </span>
+  );
+}
+
+/** A figure in front of a bar, whose length is a share from 0 to 1. */
+export function Meter({ share, level = "", children }: { share: number; level?: string; children: ComponentChildren }) {
+  return (
+    <span class={`meter ${level}`}>
+      <i style={{ width: `${100 * Math.min(Math.max(share, 0), 1)}%` }} />
+      <span>{children}</span>
+    </span>
+  );
+}

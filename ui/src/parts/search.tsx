@@ -1,0 +1,79 @@
+import { useEffect, useRef, useState } from "preact/hooks";
+import { useApi } from "../api";
+import { about, go, link } from "../url";
+import { scope, useView } from "../view";
+
+/** Whether a name has every word of a search. */
+export function matcher(search: string): (name: string) => boolean {
+  const words = search.toLowerCase().split(/\s+/);
+  return (name) => words.every((word) => name.toLowerCase().includes(word));
+}
+
+/** Finds a trace id in text such as a log line or a traceparent header. A short id must stand alone. */
+const traceID = (text: string) => /(?<![0-9a-f])[0-9a-f]{32}(?![0-9a-f])|^[0-9a-f]{1,31}$/i.exec(text)?.[0];
+
+function choices(text: string, names: string[]) {
+  const rank = (name: string) => (name === text ? 0 : name.startsWith(text) ? 1 : 2);
+  const services = names.filter(matcher(text)).sort((a, b) => rank(a) - rank(b));
+  const id = traceID(text);
+  const service = (name: string) => ({ label: name, href: link("service", about(name)) });
+  const found = services.slice(0, 12).map(service);
+  if (id) found.push({ label: `Trace ${id}`, href: link("trace", { ...about(""), id }) });
+  return found.length || !text ? found : [{ ...service(text), label: `Open the service “${text}”` }];
+}
+
+export function Search() {
+  const [text, setText] = useState("");
+  const [open, setOpen] = useState(false);
+  const [at, setAt] = useState(0);
+  const input = useRef<HTMLInputElement>(null);
+  const view = useView();
+  const { data } = useApi("services", open ? scope(view) : undefined);
+  const names = (data?.rows ?? []).toSorted((a, b) => b.count - a.count).map((r) => r.name);
+  const found = choices(text.trim(), names);
+  useEffect(() => {
+    const slash = (e: KeyboardEvent) => {
+      if (e.key !== "/" || (e.target as Element).matches("input, select")) return;
+      e.preventDefault();
+      input.current?.focus();
+    };
+    addEventListener("keydown", slash);
+    return () => removeEventListener("keydown", slash);
+  }, []);
+  const close = () => {
+    setText("");
+    setAt(0);
+    input.current?.blur();
+  };
+  const pressed = (e: KeyboardEvent) => {
+    const move = { ArrowDown: 1, ArrowUp: found.length - 1 }[e.key];
+    if (move !== undefined && found.length) setAt((at + move) % found.length);
+    if (e.key === "Enter" && found[at]) go(found[at].href);
+    if (e.key === "Enter" || e.key === "Escape") close();
+  };
+  return (
+    <div class="menu search">
+      <input
+        id="search"
+        ref={input}
+        placeholder="Service, or trace id  ( / )"
+        aria-label="Find a service or a trace id"
+        autocomplete="off"
+        value={text}
+        onInput={(e) => (setText(e.currentTarget.value), setAt(0))}
+        onFocus={() => setOpen(true)}
+        onBlur={() => setOpen(false)}
+        onKeyDown={pressed}
+      />
+      {open && found.length > 0 && (
+        <div class="popup" onMouseDown={(e) => e.preventDefault()} onClick={() => setTimeout(close)}>
+          {found.map((choice, i) => (
+            <a href={choice.href} class={i === at ? "selected" : undefined} tabIndex={-1}>
+              {choice.label}
+            </a>
+          ))}
+        </div>
+      )}
+    </div>
+  );
+}

@@ -1,0 +1,46 @@
+import type { TraceSummary } from "../answers";
+import { clock, duration, seconds, whole } from "../format";
+import { link, type Params } from "../url";
+import { Badge, Meter } from "./panel";
+import { Table } from "./table";
+
+export const aboutReal = "These spans were really sent, and are shown as they came.";
+export const aboutRegenerated =
+  "Dealt from the model. Shapes, durations and frequent values follow real traffic, but this request never happened, and its ids are in no log.";
+
+export function Origin({ real }: { real: boolean }) {
+  return real ? <Badge kind="real" title={aboutReal} /> : <Badge kind="regenerated" title={aboutRegenerated} />;
+}
+
+/** The trace's page points out the spans that pass the filter. */
+export function TraceList({ traces, filter }: { traces: TraceSummary[]; filter: Params }) {
+  const longest = Math.max(1, ...traces.map((t) => t.duration_ns));
+  return (
+    <Table
+      rows={traces}
+      size={200}
+      columns={[
+        { title: "", kind: "text", cell: (t) => <Origin real={t.real} /> },
+        {
+          title: "Entry",
+          kind: "name",
+          by: (t) => t.service + t.operation,
+          cell: (t) => (
+            <a href={link("trace", { ...filter, id: t.id })} title={`${t.service} ${t.operation}`}>
+              <b>{t.service}</b> {t.operation}
+            </a>
+          ),
+        },
+        { title: "Regions", kind: "text", cell: (t) => t.regions.join(", ") },
+        { title: "Start", by: (t) => seconds(t.start), cell: (t) => clock(seconds(t.start)) },
+        { title: "Spans", by: (t) => t.span_count, cell: (t) => whole(t.span_count) },
+        { title: "Errors", by: (t) => t.errors, cell: (t) => (t.errors ? <b class="up">{whole(t.errors)}</b> : "") },
+        {
+          title: "Duration",
+          by: (t) => t.duration_ns,
+          cell: (t) => <Meter share={t.duration_ns / longest}>{duration(t.duration_ns)}</Meter>,
+        },
+      ]}
+    />
+  );
+}

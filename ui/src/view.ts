@@ -1,0 +1,93 @@
+// The range and regions that all pages share, and how fresh each region is.
+import { createContext } from "preact";
+import { useContext } from "preact/hooks";
+import type { Region, Status } from "./answers";
+import { seconds } from "./format";
+import { param } from "./url";
+
+/** In Unix seconds. */
+export interface Range {
+  from: number;
+  to: number;
+}
+
+export interface View extends Range {
+  /** The selected regions, as of the last poll. */
+  regions: Region[];
+  /** The center's time, as of the last poll. */
+  now: number;
+  /** The longest window, in seconds. */
+  window: number;
+  /** How far back the range reaches from now, such as "1h". It is empty if the range is fixed. */
+  last: string;
+  /** Changes when answers are to be fetched again. */
+  stamp: string;
+}
+
+export const presets = ["5m", "15m", "30m", "1h", "3h", "6h", "24h", "7d"];
+
+/** Reads a length such as "15m" as seconds, or NaN. */
+export function length(text: string): number {
+  const [, n, unit = ""] = /^([1-9]\d{0,3})([smhd])$/.exec(text) ?? [];
+  return Number(n) * ({ s: 1, m: 60, h: 3600, d: 86400 }[unit] ?? NaN);
+}
+
+/** Reads Unix seconds or RFC 3339, or returns NaN. */
+export function time(text: string): number {
+  const t = /^\d+(\.\d+)?$/.test(text) ? Number(text) : /^\d{4}-/.test(text) ? seconds(text) : NaN;
+  return t >= 0 && t < 7e9 ? t : NaN;
+}
+
+export const chosenRegions = () => param("region").split(",").filter(Boolean);
+
+/** Reads the URL. A relative range ends at anchor's time, which moves only when the page is refreshed. */
+export function viewOf(status: Status, anchor: Status, refreshes: number): View {
+  const chosen = chosenRegions();
+  const regions = status.regions.filter((r) => chosen.length === 0 || chosen.includes(r.name));
+  const window = Math.max(0, ...regions.map((r) => r.window_ns / 1e9)) || 60;
+  const common = { regions, window, now: seconds(status.now), stamp: `${deliveries(anchor)} ${refreshes}` };
+  const end = Math.ceil(seconds(anchor.now) / window) * window;
+  const [from, to] = [time(param("from")), param("to") ? time(param("to")) : end];
+  if (from < to) {
+    return { ...common, last: "", from: Math.floor(from / window) * window, to: Math.ceil(to / window) * window };
+  }
+  const last = length(param("last")) ? param("last") : (presets.find((p) => length(p) >= 60 * window) ?? "24h");
+  return { ...common, last, from: Math.max(0, end - Math.ceil(length(last) / window) * window), to: end };
+}
+
+/** Says what is wrong with the URL's range, if viewOf could not use it. */
+export function rangeProblem(view: View): string {
+  if (view.last && (param("from") || param("to"))) {
+    return "The link's range is not valid: from must come before to, in Unix seconds or RFC 3339.";
+  }
+  return view.last && param("last") && param("last") !== view.last ? "The link's range is not a length like 15m." : "";
+}
+
+/** Changes whenever a region delivers. */
+export const deliveries = (status: Status) => status.regions.map((r) => r.next).join();
+
+export const ViewContext = createContext<View | undefined>(undefined);
+
+export const useView = () => useContext(ViewContext)!;
+
+/** The parameters that every route takes. */
+export const scope = ({ from, to }: Range) => ({ from, to, region: param("region") });
+
+/** The same, for the page's service and operation. */
+export const subject = (range: Range) => ({
+  ...scope(range),
+  service: param("service"),
+  operation: param("operation"),
+});
+
+/** Seconds that a window may take to arrive after the next one has ended: the grace, the seal and the link. */
+const delivery = 50;
+/** Seconds without a heartbeat after which a link counts as silent. */
+const patience = 20;
+
+export function freshness(region: Region, now: number) {
+  const age = region.next ? now - seconds(region.next) : Infinity;
+  const silence = region.heartbeat ? now - seconds(region.heartbeat.at) : Infinity;
+  const silent = silence > patience;
+  return { age, silence, silent, late: silent || age > region.window_ns / 1e9 + delivery };
+}
