@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"math/bits"
 	"slices"
 
 	"tracefold/internal/cut"
@@ -12,13 +11,6 @@ import (
 type worker struct {
 	node, session, addr string
 	lanes               int // how many tenures it wants, as each runs on one core
-}
-
-func size(s record.PartitionSet) (n int) {
-	for _, word := range s {
-		n += bits.OnesCount64(word)
-	}
-	return n
 }
 
 func members(s record.PartitionSet) (list []int) {
@@ -88,7 +80,7 @@ func balance(st *cut.State, workers []worker) {
 	st.Tenures = nil
 	for _, t := range old {
 		lane := slices.IndexFunc(lanes, func(w worker) bool { return w.session == t.Session })
-		if n := size(t.Partitions); lane >= 0 && wanted[n] > 0 {
+		if n := t.Partitions.Len(); lane >= 0 && wanted[n] > 0 {
 			wanted[n]--
 			lanes, st.Tenures = slices.Delete(lanes, lane, lane+1), append(st.Tenures, t)
 		} else {

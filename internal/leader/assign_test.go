@@ -48,7 +48,7 @@ func TestEveryPartitionHasOneLiveOwner(t *testing.T) {
 		if rng.IntN(2) == 0 {
 			balance(&st, workers)
 			checkCover(t, &st, live)
-			bySize := func(a, b cut.Tenure) int { return size(a.Partitions) - size(b.Partitions) }
+			bySize := func(a, b cut.Tenure) int { return a.Partitions.Len() - b.Partitions.Len() }
 			if bySize(slices.MaxFunc(st.Tenures, bySize), slices.MinFunc(st.Tenures, bySize)) > 1 {
 				t.Fatal("tenures are uneven after balance")
 			}

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"tracefold/internal/clock"
 	"tracefold/internal/coord"
 	"tracefold/internal/cut"
 	"tracefold/internal/merge"
@@ -76,7 +77,7 @@ func Run(ctx context.Context, r Region) {
 			l.run(ctx)
 		})
 		resign()
-		sleep(ctx, cutEvery) // leaves the role to others
+		clock.Sleep(ctx, cutEvery) // leaves the role to others
 	}
 }
 
@@ -90,7 +91,7 @@ func (l *leader) run(ctx context.Context) {
 	l.roster.refresh()
 	wg.Go(func() { l.commitWindows(ctx) })
 
-	for wait, lastCut := time.Duration(0), time.Now(); sleep(ctx, wait); {
+	for wait, lastCut := time.Duration(0), time.Now(); clock.Sleep(ctx, wait); {
 		now, err := l.cut(ctx)
 		switch {
 		case err == nil:
@@ -250,13 +251,4 @@ func (l *leader) write(ctx context.Context, snap *cut.Snapshot, conds []coord.Co
 	}
 	_, err = l.View.Await(ctx, func(s *cut.Snapshot) bool { return s != snap })
 	return err
-}
-
-// sleep reports whether ctx lasted for d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

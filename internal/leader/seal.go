@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"tracefold/internal/clock"
 	"tracefold/internal/cut"
 	"tracefold/internal/shard"
 	"tracefold/internal/spool"
@@ -54,7 +55,7 @@ func (l *leader) commitWindows(ctx context.Context) {
 			if !errors.Is(err, errOutdated) && !errors.Is(err, errWait) && ctx.Err() == nil {
 				slog.Warn("A window could not be committed yet", "window", time.Unix(0, window).UTC(), "error", err)
 			}
-			if !sleep(ctx, cutEvery/2) {
+			if !clock.Sleep(ctx, cutEvery/2) {
 				return
 			}
 		}
@@ -141,7 +142,7 @@ func (l *leader) results(ctx context.Context, tenures []cut.Tenure, refs []shard
 	for i, ref := range refs {
 		g.Go(func() (err error) {
 			for failures := 1; ; failures++ {
-				if results[i], err = ref.AwaitResult(ctx, l.Peer); err == nil || !sleep(ctx, cutEvery/4) {
+				if results[i], err = ref.AwaitResult(ctx, l.Peer); err == nil || !clock.Sleep(ctx, cutEvery/4) {
 					return err
 				}
 				if time.Duration(failures)*cutEvery/4 > failingOwner {

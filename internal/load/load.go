@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"tracefold/internal/clock"
 	"tracefold/internal/load/sent"
 	"tracefold/internal/workload"
 )
@@ -194,7 +195,7 @@ func (r *run) pace(ctx context.Context, s *sender, jobs iter.Seq[job], start tim
 		defer cancel()
 	}
 	for j := range jobs {
-		if !sleep(ctx, time.Until(j.due)) {
+		if !clock.Sleep(ctx, time.Until(j.due)) {
 			return
 		}
 		select {
@@ -223,18 +224,7 @@ func (r *run) do(s *sender, j job) {
 	if r.record != nil {
 		r.record.Add(&req.Request)
 	}
-	if j.resend && req.Outcome == sent.Acknowledged && sleep(r.sending, time.Second) {
+	if j.resend && req.Outcome == sent.Acknowledged && clock.Sleep(r.sending, time.Second) {
 		s.deliver(r.sending, req, r.meter) // the copy adds nothing to what must be counted
 	}
-}
-
-// sleep reports whether ctx is still live after d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		select {
-		case <-time.After(d):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }

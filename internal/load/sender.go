@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tracefold/internal/clock"
 	"tracefold/internal/load/sent"
 )
 
@@ -84,7 +85,7 @@ func (s *sender) deliver(ctx context.Context, req *request, m *meter) {
 		}
 		if tries%len(s.nodes) == 0 {
 			req.ShutOut = append(req.ShutOut, time.Now().Unix())
-			if !sleep(ctx, max(answer.after, wait/2+rand.N(wait))) {
+			if !clock.Sleep(ctx, max(answer.after, wait/2+rand.N(wait))) {
 				return
 			}
 			wait = min(wait*3/2, longestWait)

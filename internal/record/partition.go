@@ -1,6 +1,8 @@
 package record
 
 import (
+	"math/bits"
+
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/span"
@@ -34,3 +36,11 @@ func (s *PartitionSet) Remove(p int) { s[p/64] &^= 1 << (p % 64) }
 
 // Empty reports whether the set has no partitions.
 func (s PartitionSet) Empty() bool { return s == PartitionSet{} }
+
+// Len is the number of partitions in the set.
+func (s PartitionSet) Len() (n int) {
+	for _, word := range s {
+		n += bits.OnesCount64(word)
+	}
+	return n
+}

@@ -61,21 +61,22 @@ func nextItem(data []byte) (rec, rest []byte) {
 
 var errBadItem = fmt.Errorf("%w: a record is cut short", codec.ErrCorrupt)
 
-// add stages items, whose partitions come from the first hashed bytes of their keys.
-func (it *items) add(data []byte, hashed int) error {
+// add stages the items of some partitions, which come from the first hashed
+// bytes of their keys.
+func (it *items) add(data []byte, hashed int, parts PartitionSet) error {
 	if it.stage == nil {
 		it.stage = stages.Get().(*stage)
 	}
 	s := it.stage
-	s.data = append(s.data, data...)
 	for len(data) > 0 {
 		rec, rest := nextItem(data)
 		if rec == nil {
 			return errBadItem
 		}
-		p, size := partitionOf(data[:hashed]), len(data)-len(rest)
-		s.places = append(s.places, place{uint32(p), uint32(size)})
-		it.ends[p+1] += size
+		if p, size := partitionOf(data[:hashed]), len(data)-len(rest); parts.Has(p) {
+			s.data, s.places = append(s.data, data[:size]...), append(s.places, place{uint32(p), uint32(size)})
+			it.ends[p+1] += size
+		}
 		data = rest
 	}
 	return nil
@@ -90,17 +91,27 @@ func (it *items) sort() {
 	for p := range Partitions {
 		it.ends[p+1] += it.ends[p]
 	}
-	it.data, it.stage = make([]byte, len(s.data)), nil
+	it.data = make([]byte, len(s.data))
 	next, data := it.ends, s.data
 	for _, at := range s.places {
 		next[at.partition] += copy(it.data[next[at.partition]:], data[:at.size])
 		data = data[at.size:]
 	}
-	s.data, s.places = s.data[:0], s.places[:0]
-	stages.Put(s)
+	it.release()
 }
 
+func (it *items) release() {
+	if s := it.stage; s != nil {
+		s.data, s.places, it.stage = s.data[:0], s.places[:0], nil
+		stages.Put(s)
+	}
+}
+
+// size and append take items that are still staged to be all of parts.
 func (it *items) size(parts PartitionSet) (n int) {
+	if it.stage != nil {
+		return len(it.stage.data)
+	}
 	for p := range Partitions {
 		if parts.Has(p) {
 			n += it.ends[p+1] - it.ends[p]
@@ -111,6 +122,9 @@ func (it *items) size(parts PartitionSet) (n int) {
 
 func (it *items) append(dst []byte, parts PartitionSet) []byte {
 	dst = binary.AppendUvarint(dst, uint64(it.size(parts)))
+	if it.stage != nil {
+		return append(dst, it.stage.data...)
+	}
 	for p := range Partitions {
 		if parts.Has(p) {
 			dst = append(dst, it.data[it.ends[p]:it.ends[p+1]]...)
@@ -120,9 +134,35 @@ func (it *items) append(dst []byte, parts PartitionSet) []byte {
 }
 
 // Split sorts consecutive frames of one segment. It does not keep their bytes.
-func Split(frames iter.Seq2[[]byte, error]) (*Range, error) { return split(frames, true) }
+func Split(frames iter.Seq2[[]byte, error]) (*Range, error) {
+	r, err := gather(frames, AllPartitions())
+	if err != nil {
+		return nil, err
+	}
+	for _, run := range r.runs {
+		run.spans.sort()
+		run.profiles.sort()
+	}
+	return r, nil
+}
 
-func split(frames iter.Seq2[[]byte, error], withItems bool) (*Range, error) {
+// AppendSlice appends one decoder's slice of frames. It sorts nothing, so it is
+// cheaper than Split where there are few decoders.
+func AppendSlice(dst []byte, frames iter.Seq2[[]byte, error], parts PartitionSet, have Have) ([]byte, error) {
+	r, err := gather(frames, parts)
+	if err != nil {
+		return dst, err
+	}
+	dst = r.Append(dst, parts, have)
+	for _, run := range r.runs {
+		run.spans.release()
+		run.profiles.release()
+	}
+	return dst, nil
+}
+
+// gather returns a range whose items, those of parts, are staged.
+func gather(frames iter.Seq2[[]byte, error], parts PartitionSet) (*Range, error) {
 	r := new(Range)
 	plain := plainFrames.Get().(*[]byte)
 	defer plainFrames.Put(plain)
@@ -131,15 +171,11 @@ func split(frames iter.Seq2[[]byte, error], withItems bool) (*Range, error) {
 			*plain, err = decompress(*plain, frame)
 		}
 		if err == nil {
-			err = r.add(*plain, withItems)
+			err = r.add(*plain, parts)
 		}
 		if err != nil {
 			return nil, err
 		}
-	}
-	for _, run := range r.runs {
-		run.spans.sort()
-		run.profiles.sort()
 	}
 	return r, nil
 }
@@ -166,7 +202,7 @@ func decompress(buf, frame []byte) ([]byte, error) {
 	return nil, fmt.Errorf("%w: a frame does not decompress", codec.ErrCorrupt)
 }
 
-func (r *Range) add(frame []byte, withItems bool) error {
+func (r *Range) add(frame []byte, parts PartitionSet) error {
 	in := codec.NewReader(frame)
 	generation, base, number := in.Uint64(), frameNumber(in), frameNumber(in)
 	spans := in.Take(int(in.Uint32()))
@@ -184,13 +220,13 @@ func (r *Range) add(frame []byte, withItems bool) error {
 		r.runs = append(r.runs, last)
 	}
 	last.To++
-	if err := last.addDefinitions(definitions); err != nil || !withItems {
+	if err := last.addDefinitions(definitions); err != nil || parts.Empty() {
 		return err
 	}
-	if err := last.spans.add(spans, keyBytes); err != nil || len(profiles) == 0 {
+	if err := last.spans.add(spans, keyBytes, parts); err != nil || len(profiles) == 0 {
 		return err
 	}
-	return last.profiles.add(profiles, 8) // by service alone
+	return last.profiles.add(profiles, 8, parts) // by service alone
 }
 
 func frameNumber(in *codec.Reader) uint32 { return uint32(in.Uvarint()) }
@@ -294,9 +330,5 @@ func (r *run) appendDefinitions(dst []byte, have Have) []byte {
 // AppendDefinitions appends a slice of only the definitions in frames. A decoder
 // that starts in the middle of a segment needs that of the frames before.
 func AppendDefinitions(dst []byte, frames iter.Seq2[[]byte, error], have Have) ([]byte, error) {
-	r, err := split(frames, false)
-	if err != nil {
-		return dst, err
-	}
-	return r.Append(dst, PartitionSet{}, have), nil
+	return AppendSlice(dst, frames, PartitionSet{}, have)
 }

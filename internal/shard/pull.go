@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tracefold/internal/clock"
 	"tracefold/internal/coord"
 	"tracefold/internal/cut"
 	"tracefold/internal/peer"
@@ -25,6 +26,7 @@ const (
 	firstTimeout = 2 * time.Second // of one request; it doubles with each round of the holders
 	retryEvery   = 200 * time.Millisecond
 	keepDecoder  = 120 // cuts in which its writer has nothing
+	keepBuffer   = 16 << 20
 	mostPulls    = 16
 )
 
@@ -56,7 +58,8 @@ type writer struct {
 	decoder *record.Decoder
 	used    uint64 // the last cut
 	segment segment.ID
-	offset  int64 // how far segment is read
+	offset  int64  // how far segment is read
+	buf     []byte // the last slice, for its memory
 }
 
 // pull is one range being read.
@@ -79,6 +82,7 @@ func (p *puller) read(ctx context.Context, c *cut.Cut, a *assembler) ([]Skip, er
 		g.SetLimit(mostPulls)
 		for _, r := range round {
 			r.writer = p.writerOf(r.Range, c.Seq)
+			r.slice = r.writer.buf
 			g.Go(func() error {
 				p.fetch(ctx, r, r.From > 0 && (r.writer.segment != r.Segment || r.writer.offset != r.From))
 				return nil
@@ -142,6 +146,9 @@ func (p *puller) decode(ctx context.Context, r *pull, a *assembler) {
 			r.err = w.decoder.Decode(r.slice, a.addSpan, a.addProfile)
 		}
 	}
+	if cap(r.slice) <= keepBuffer {
+		w.buf = r.slice
+	}
 	w.segment, w.offset, r.slice = r.Segment, r.To, nil
 	a.shed()
 }
@@ -152,38 +159,35 @@ func (p *puller) fetch(ctx context.Context, r *pull, definitions bool) {
 	giveUp := time.Now().Add(patience)
 	for timeout := firstTimeout; ; timeout = min(2*timeout, patience) {
 		r.err = errors.New("no holder is up")
-		for _, m := range p.node.sources(r.Holders, timeout > firstTimeout || p.unreadable[r.Segment]) {
-			if r.slice, r.err = p.fetchFrom(ctx, m, req, timeout); r.err == nil {
+		for _, m := range p.sources(r.Holders, timeout > firstTimeout || p.unreadable[r.Segment]) {
+			if r.slice, r.err = p.fetchFrom(ctx, r.slice[:0], m, req, timeout); r.err == nil {
 				return
 			}
 		}
-		if p.unreadable[r.Segment] || time.Now().After(giveUp) || !sleep(ctx, retryEvery) {
+		if p.unreadable[r.Segment] || time.Now().After(giveUp) || !clock.Sleep(ctx, retryEvery) {
 			return
 		}
 	}
 }
 
-func (p *puller) fetchFrom(ctx context.Context, m coord.Member, req sliceRequest, timeout time.Duration) ([]byte, error) {
+func (p *puller) fetchFrom(ctx context.Context, buf []byte, m coord.Member, req sliceRequest, timeout time.Duration) ([]byte, error) {
 	if m.ID == p.node.cluster.Self().ID {
-		return p.node.slicer.appendSlice(nil, req)
+		return p.node.slicer.appendSlice(buf, req)
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return peer.CallBytes(ctx, p.node.peer, m.Addr, slicePath, req)
 }
 
-// sources returns the live nodes to ask for a segment: this one if it has a
-// copy, then the holders. Repair may have moved it since the cut, so with others
-// set every node follows.
-func (n *Node) sources(holders []string, others bool) []coord.Member {
-	self := n.cluster.Self()
-	var list []coord.Member
-	if slices.Contains(holders, self.ID) {
+// sources returns the live nodes to ask for a segment: its holders, best first.
+// Repair may have moved it since the cut, so with others set every node follows.
+func (p *puller) sources(holders []string, others bool) (list []coord.Member) {
+	self, live := p.node.cluster.Self(), p.node.cluster.Live()
+	if large(p.partitions) && slices.Contains(holders, self.ID) {
 		list = append(list, self)
 	}
-	live := n.cluster.Live()
 	for _, id := range holders {
-		if i := slices.IndexFunc(live, func(m coord.Member) bool { return m.ID == id }); i >= 0 && id != self.ID {
+		if i := slices.IndexFunc(live, func(m coord.Member) bool { return m.ID == id }); i >= 0 && !slices.Contains(list, live[i]) {
 			list = append(list, live[i])
 		}
 	}
@@ -193,14 +197,4 @@ func (n *Node) sources(holders []string, others bool) []coord.Member {
 		}
 	}
 	return list
-}
-
-// sleep reports whether ctx lasted for d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

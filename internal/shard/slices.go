@@ -12,8 +12,8 @@ import (
 const (
 	slicePath = "/shard/slice"
 	// A split range is kept for the owners that ask for it at about the same time.
-	keepSplit      = 3 * time.Second
-	mostSplitBytes = 64 << 20
+	keepSplit      = 2 * time.Second
+	mostSplitBytes = 32 << 20 // of segments; in memory a range is about twice as large
 )
 
 type rangeKey struct {
@@ -44,18 +44,28 @@ type split struct {
 	made time.Time
 }
 
+// large reports whether an owner has so many partitions that it should pick them
+// out of its own copy of a segment. Smaller owners all ask the first holder, so
+// that a range is split only once.
+func large(parts record.PartitionSet) bool { return parts.Len() >= record.Partitions/4 }
+
 // appendSlice appends the answer to req.
 func (s *slicer) appendSlice(dst []byte, req sliceRequest) ([]byte, error) {
-	sp := s.split(req.Range)
+	key := req.Range
+	if req.Definitions {
+		var err error
+		if dst, err = record.AppendDefinitions(dst, s.segments.Frames(key.Segment, 0, key.From), req.Have); err != nil {
+			return nil, err
+		}
+	}
+	if large(req.Partitions) {
+		return record.AppendSlice(dst, s.segments.Frames(key.Segment, key.From, key.To), req.Partitions, req.Have)
+	}
+	sp := s.split(key)
 	r, err := sp.get()
 	if err != nil {
 		s.forget(func(other *split) bool { return other == sp }) // the copy may catch up
 		return nil, err
-	}
-	if req.Definitions {
-		if dst, err = record.AppendDefinitions(dst, s.segments.Frames(req.Range.Segment, 0, req.Range.From), req.Have); err != nil {
-			return nil, err
-		}
 	}
 	return r.Append(dst, req.Partitions, req.Have), nil
 }

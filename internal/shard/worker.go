@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tracefold/internal/clock"
 	"tracefold/internal/cut"
 	"tracefold/internal/dedup"
 	"tracefold/internal/model"
@@ -212,7 +213,7 @@ func (n *Node) fingerprintReader(ctx context.Context) dedup.ReadFunc {
 			if time.Since(latest) > deferFor+n.cfg.Schedule.Window {
 				since = time.Now()
 			}
-			if latest = time.Now(); latest.Sub(since) < fingerprintPatience && sleep(ctx, retryEvery) {
+			if latest = time.Now(); latest.Sub(since) < fingerprintPatience && clock.Sleep(ctx, retryEvery) {
 				continue
 			}
 			slog.Warn("A fingerprint file cannot be read", "file", name, "error", err)

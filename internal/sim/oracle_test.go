@@ -17,6 +17,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
+	"tracefold/internal/clock"
 	"tracefold/internal/record"
 )
 
@@ -57,19 +58,11 @@ func startOracle(w *world, seed uint64) *oracle {
 	rng := rand.New(rand.NewPCG(seed, 1))
 	o.senders.Go(func() {
 		time.Sleep(w.cfg.Window + 5*time.Second) // so that no span is older than the region
-		for trace := uint64(1); sleep(fresh, time.Duration(rng.Int64N(int64(time.Second)))); trace++ {
+		for trace := uint64(1); clock.Sleep(fresh, time.Duration(rng.Int64N(int64(time.Second)))); trace++ {
 			o.sendTrace(all, rng, trace)
 		}
 	})
 	return o
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 // sendTrace sends a trace in several batches. Some are late, some are never
@@ -90,7 +83,7 @@ func (o *oracle) sendTrace(ctx context.Context, rng *rand.Rand, trace uint64) {
 		first := rng.IntN(len(o.w.edges))
 		o.senders.Go(func() {
 			// A duplicate is known for the horizon, which these retries stay inside.
-			for try := 0; try < tries && sleep(ctx, after) && !o.offer(ctx, o.w.edges[(first+try)%len(o.w.edges)], batch); try++ {
+			for try := 0; try < tries && clock.Sleep(ctx, after) && !o.offer(ctx, o.w.edges[(first+try)%len(o.w.edges)], batch); try++ {
 				after = min(time.Duration(try)*200*time.Millisecond, 3*time.Second)
 			}
 		})
