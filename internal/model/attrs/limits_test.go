@@ -1,0 +1,216 @@
+package attrs
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"runtime"
+	"slices"
+	"testing"
+
+	"tracefold/internal/span"
+	"tracefold/internal/workload"
+)
+
+func ordinary(rng *rand.Rand, service string) span.Span {
+	s := made(rng, service, fmt.Sprint("op", rng.IntN(5)), 1, str("tenant", rng.IntN(100)), str("method", "GET"))
+	s.Resource = span.NewResource([]*span.Pair{str("pod", rng.IntN(5))})
+	return s
+}
+
+func uniquePairs(rng *rand.Rand, n int) (pairs []*span.Pair) {
+	for key := range n {
+		pairs = append(pairs, str(fmt.Sprint("unique", key), rng.Uint64()))
+	}
+	return pairs
+}
+
+var offenders = []struct {
+	name    string
+	flagged bool
+	change  func(rng *rand.Rand, s *span.Span)
+}{
+	{"unique values", false, func(rng *rand.Rand, s *span.Span) {
+		for _, p := range uniquePairs(rng, 14) {
+			s.Attrs = append(s.Attrs, span.Attr{Pair: p})
+		}
+		s.Resource = span.NewResource(append(s.Resource.Attrs, uniquePairs(rng, 6)...))
+	}},
+	{"thousands of keys", true, func(rng *rand.Rand, s *span.Span) {
+		for i := range 14 {
+			s.Attrs = append(s.Attrs, span.Attr{Pair: str(fmt.Sprint("key", i, "-", rng.IntN(1000)), rng.IntN(3))})
+		}
+	}},
+	{"every mixture of resource values", true, func(rng *rand.Rand, s *span.Span) {
+		s.Resource = span.NewResource([]*span.Pair{str("a", rng.IntN(50)), str("b", rng.IntN(50)), str("c", rng.IntN(50))})
+	}},
+	{"more long values than memory", true, func(rng *rand.Rand, s *span.Span) {
+		key, value := rng.IntN(100), rng.IntN(100)
+		s.Attrs = append(s.Attrs, span.Attr{Pair: str(fmt.Sprint("key", key), fmt.Sprintf("%04000d", value))})
+	}},
+}
+
+func withOffender(change func(*rand.Rand, *span.Span)) func(*rand.Rand, int) trace {
+	return func(rng *rand.Rand, i int) trace {
+		t := trace{ordinary(rng, fmt.Sprint("calm", i%10)), ordinary(rng, "offender")}
+		t[1].Parent = t[0].ID
+		change(rng, &t[1])
+		return t
+	}
+}
+
+func TestAnOffenderHarmsOnlyItself(t *testing.T) {
+	for _, o := range offenders {
+		t.Run(o.name, func(t *testing.T) {
+			real := repeat(8000, withOffender(o.change))
+			f := fit(t, real, fitOptions{memory: 4 << 20})
+			if dealt := f.deal(real, true); o.flagged {
+				wantExact(t, f, real, dealt, "offender")
+			} else {
+				wantExact(t, f, real, dealt)
+			}
+			if f.bytes() > 100_000 {
+				t.Errorf("the model has %d bytes", f.bytes())
+			}
+		})
+	}
+}
+
+func TestTheHeapStaysNearTheLimit(t *testing.T) {
+	const limit = 4 << 20
+	heap := func() int64 {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return int64(m.HeapAlloc)
+	}
+	for _, o := range offenders {
+		before, f, next, rng := heap(), NewFitter(limit), withOffender(o.change), rand.New(rand.NewPCG(1, 2))
+		for i := range 20000 {
+			if f.Add(nodes(next(rng, i))); i%2500 == 2499 && heap()-before > 2*limit {
+				t.Fatalf("%s: the heap grew by %d bytes", o.name, heap()-before)
+			}
+		}
+	}
+}
+
+func TestAFrequentValueIsFoundAfterItsKeyIsFull(t *testing.T) {
+	real := repeat(60000, func(rng *rand.Rand, i int) trace {
+		if i >= 30000 && i%50 == 0 {
+			return trace{made(rng, "s", "op", 1, str("user", "late"))}
+		}
+		return trace{made(rng, "s", "op", 1, str("user", i/20))} // each in a burst, as in a trace
+	})
+	dealt := fit(t, real, fitOptions{}).deal(real, true)
+	if n := countValues(dealt)[serviceKey{service: "s", key: "user"}][*str("user", "late")]; n < 590 {
+		t.Errorf("it was dealt %d times of 600", n)
+	}
+}
+
+func TestRungsShrinkAndFlagsTellTheTruth(t *testing.T) {
+	_, real := generate(workload.Config{Seed: 5, SpansPerSecond: 400, Services: workload.SmallServices, Variant: workload.Incident})
+	want, previous := countValues(real), 1<<30
+	for rung := range Rungs {
+		f := fit(t, real, fitOptions{rung: rung})
+		worst, estimate := map[string]float64{}, 0
+		for k, d := range want.distances(countValues(f.deal(real, true))) {
+			worst[k.service] = max(worst[k.service], d)
+		}
+		for service, reports := range f.reports {
+			r := reports[rung]
+			estimate += r.Bytes
+			if lostValues := slices.Contains(r.GaveUp, "attribute values") || rung == Rungs-1; worst[service] > 0.02 && len(r.GaveUp) == 0 ||
+				lostValues && worst[service] < gatedLoss || rung < FirstFlagged && len(r.GaveUp) > 0 {
+				t.Errorf("rung %d: %s is off by %.3f and gave up %q", rung, service, worst[service], r.GaveUp)
+			}
+		}
+		size := f.bytes()
+		if size > previous+previous/50 || rung >= FirstFlagged && size >= previous || 10*estimate < 9*size || 10*estimate > 12*size {
+			t.Errorf("rung %d has %d bytes, estimated %d, after %d", rung, size, estimate, previous)
+		}
+		previous = size
+	}
+}
+
+// partials returns three shards' partials of a service that has a bit of everything.
+func partials() (parts [][]byte) {
+	for shard := range slices.Chunk(plantedTraces("zone", 0.3, 5)[:900], 300) {
+		f := NewFitter(1 << 20)
+		for _, t := range shard {
+			t = append(t, t[0])
+			t[1].ID, t[1].Parent = 1, t[0].ID
+			t[1].Attrs = append(slices.Clone(t[1].Attrs), span.Attr{Pair: str("again", t[1].Attrs[1].Value)}, span.Attr{Pair: span.NewOpaquePair("id", span.TypeInt)})
+			f.Add(nodes(t))
+		}
+		parts = append(parts, f.AppendPartial(nil, span.NewOp("shop", "", 0).ServiceHash))
+	}
+	return parts
+}
+
+func encodeOne(parts [][]byte, rung int) ([]string, []byte, error) {
+	var m Merger
+	if err := m.Add(parts, func(op uint64) int { return int(op%7) - 1 }); err != nil {
+		return nil, nil, err
+	}
+	m.Reports()
+	words, blocks := m.Encode([]int{rung})
+	return words, blocks[0], nil
+}
+
+func TestTheOrderOfPartsChangesNothing(t *testing.T) {
+	parts := partials()
+	words, block, _ := encodeOne(parts, 0)
+	otherWords, otherBlock, err := encodeOne([][]byte{parts[2], nil, parts[0], parts[1]}, 0)
+	if err != nil || len(block) == 0 || !reflect.DeepEqual(words, otherWords) || !slices.Equal(block, otherBlock) {
+		t.Errorf("the blocks differ (%v)", err)
+	}
+}
+
+// use does all that can be done with a table.
+func use(t *Table) {
+	c := NewComparison()
+	c.Add(t, nil)
+	c.Failing()
+	c.Slow()
+	rng := rand.New(rand.NewPCG(1, 1))
+	for _, d := range []*Dealer{NewDealer(true), NewDealer(false)} {
+		targets := make([]Target, 200)
+		for i := range targets {
+			s := made(rng, "shop", "", 30)
+			s.Status = span.Status(i % 3)
+			targets[i] = Target{&s, t, int32(i/2 - 1), int32(i%9 - 2)}
+		}
+		d.Deal(targets, 1)
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	words, block, _ := encodeOne(partials(), 0)
+	f.Add(block, "")
+	f.Fuzz(func(_ *testing.T, block []byte, word string) {
+		if t, err := Decode(block, NewWords(append(slices.Clip(words[:len(words)-1]), words[len(words)-1]+word)), nil); err == nil {
+			use(t)
+		}
+	})
+}
+
+// FuzzPartial checks that a partial is refused, or gives a block that decodes.
+func FuzzPartial(f *testing.F) {
+	f.Add(partials()[0], uint8(0))
+	small := NewFitter(1 << 20)
+	for _, t := range repeat(6, withOffender(offenders[2].change)) {
+		small.Add(nodes(t))
+	}
+	f.Add(small.AppendPartial(nil, span.NewOp("offender", "", 0).ServiceHash), uint8(2))
+	f.Fuzz(func(t *testing.T, part []byte, rung uint8) {
+		words, block, err := encodeOne([][]byte{part}, int(rung%Rungs))
+		if err != nil {
+			return
+		}
+		table, err := Decode(block, NewWords(words), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		use(table)
+	})
+}
