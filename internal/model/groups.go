@@ -155,7 +155,7 @@ func (m *Model) Usage() (entropy.Usage, error) {
 			return nil, err
 		}
 		if s == s.shelf.services[0] {
-			fresh.usage["attrs/words"] += float64(s.shelf.wordBlob.size)
+			fresh.usage["attributes/words"] += float64(s.shelf.wordBlob.size)
 		}
 	}
 	if _, err = fresh.Flat(); err == nil {

@@ -198,6 +198,12 @@ func (s *suspect) covers(value *suspect) bool {
 	return slices.Contains(s.values, value.values[0]) && value.strength < min(float64(value.evidence+1), 2*s.strength)
 }
 
+// isCanary reports whether a suspect is a small minority among a few versions or
+// the like. People compare those even when too few spans make them no cause.
+func (b *builder) isCanary(s *suspect) bool {
+	return s.key == resourceKey && len(b.t.members[s.member].words) <= 5 && 20*s.n <= float64(b.spans)
+}
+
 // findCauses gives the keys their causes, without quotas.
 func (b *builder) findCauses() {
 	b.findTail()
@@ -215,7 +221,7 @@ func (b *builder) findCauses() {
 		}
 		factor := inflation(all)
 		for i := range all {
-			if s := &all[i]; s.judge(factor) && (!grouped || !group.covers(s)) {
+			if s := &all[i]; s.judge(factor) && (!grouped || !group.covers(s)) || b.isCanary(s) {
 				found = append(found, *s)
 			}
 		}

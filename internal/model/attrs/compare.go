@@ -15,10 +15,12 @@ type Finding struct {
 	Value    string `json:"value"`
 	Resource bool   `json:"resource"` // the key is of the resource
 	// Symptom means that the key restates the outcome, as a status code does. Symptoms rank last.
-	Symptom bool    `json:"symptom"`
-	Spans   uint64  `json:"spans"`
-	Share   float64 `json:"share"` // of all the spans compared
-	Errors  uint64  `json:"errors"`
+	Symptom bool `json:"symptom"`
+	// Standing means that it stood out about as much in the baseline. Those rank after new ones.
+	Standing bool    `json:"standing"`
+	Spans    uint64  `json:"spans"`
+	Share    float64 `json:"share"` // of all the spans compared
+	Errors   uint64  `json:"errors"`
 	// ErrorRate is that of the value's spans, and UsualErrorRate that of all spans of the same operations.
 	ErrorRate      float64 `json:"error_rate"`
 	UsualErrorRate float64 `json:"usual_error_rate"`
@@ -33,6 +35,9 @@ type Finding struct {
 // Comparison adds up the tables of one service, from any models and regions, to
 // rank what is different about its failing and its slow spans.
 type Comparison struct {
+	// Baseline, if set, is the same service at an earlier time.
+	Baseline *Comparison
+
 	spans  float64
 	values map[comparedID]*compared
 }
@@ -158,19 +163,21 @@ func (c *Comparison) addCause(t *Table, k int, cause *cause) {
 
 // Failing returns the values that go with errors, the likeliest cause first.
 func (c *Comparison) Failing() []Finding {
-	return c.rank(func(v *compared, f *Finding) {
+	return c.rank(func(v *compared, f *Finding) float64 {
 		if v.errors >= 1.1*v.expected {
 			f.Evidence = surprise(v.errors-v.expected, v.variance, 1)
 		}
+		return (v.errors - v.expected) / v.spans
 	})
 }
 
 // Slow returns the values that go with long durations, the likeliest cause first.
 func (c *Comparison) Slow() []Finding {
-	return c.rank(func(v *compared, f *Finding) {
+	return c.rank(func(v *compared, f *Finding) float64 {
 		if v.slowEvidence > 0 {
 			f.Evidence, f.Slowdown, f.P99 = v.slowEvidence, math.Exp2(v.slowOctaves/v.slowSpans), p99(v.durations)
 		}
+		return max(v.slowOctaves/v.slowSpans, 0.1) // a slow tail barely moves the mean
 	})
 }
 
@@ -183,17 +190,32 @@ func p99(durations map[uint16]uint64) int64 {
 	return h.Quantile(0.99)
 }
 
-// rank returns the findings to which judge gives enough evidence.
-func (c *Comparison) rank(judge func(*compared, *Finding)) []Finding {
+// tier puts new findings before standing ones, and symptoms last.
+func (f *Finding) tier() int {
+	switch {
+	case f.Symptom:
+		return 2
+	case f.Standing:
+		return 1
+	}
+	return 0
+}
+
+// rank returns the findings to which judge gives enough evidence. judge returns the size of the effect.
+func (c *Comparison) rank(judge func(*compared, *Finding) float64) []Finding {
 	type ranked struct {
 		Finding
 		choices int
 	}
 	var all []ranked
 	for id, v := range c.values {
-		var f Finding
-		if judge(v, &f); f.Evidence < leastEvidence || v.spans < 0.5 || v.pair.Opaque {
+		var f, before Finding
+		effect := judge(v, &f)
+		if f.Evidence < leastEvidence || v.spans < 0.5 || v.pair.Opaque {
 			continue
+		}
+		if c.Baseline != nil && c.Baseline.values[id] != nil {
+			f.Standing = effect < 2*judge(c.Baseline.values[id], &before) && before.Evidence >= leastEvidence/2
 		}
 		f.Key, f.Value, f.Resource, f.Symptom = v.pair.Key, Text(v.pair), id.resource, isSymptom(v.pair.Key)
 		f.Spans, f.Errors = uint64(math.Round(v.spans)), uint64(math.Round(v.errors))
@@ -201,14 +223,8 @@ func (c *Comparison) rank(judge func(*compared, *Finding)) []Finding {
 		all = append(all, ranked{f, v.choices})
 	}
 	slices.SortFunc(all, func(a, b ranked) int {
-		if a.Symptom != b.Symptom {
-			if a.Symptom {
-				return 1
-			}
-			return -1
-		}
 		// Of two values that mark the same spans, the broader key is the likelier cause.
-		return cmp.Or(cmp.Compare(float32(b.Evidence), float32(a.Evidence)), cmp.Compare(a.choices, b.choices),
+		return cmp.Or(a.tier()-b.tier(), cmp.Compare(float32(b.Evidence), float32(a.Evidence)), cmp.Compare(a.choices, b.choices),
 			cmp.Compare(a.Key, b.Key), cmp.Compare(a.Value, b.Value))
 	})
 	findings := make([]Finding, len(all))

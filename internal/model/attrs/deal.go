@@ -43,8 +43,8 @@ type tableState struct {
 
 // plan is how to deal to a class.
 type plan struct {
-	fixed []span.Attr // that all its spans have, and nothing follows or has rules for
-	steps []step      // the other keys that it may have
+	fixed []*span.Pair // that all its spans have, and nothing follows or has rules for
+	steps []step       // the other keys that it may have
 }
 
 // step returns which step is for a key, or -1.
@@ -152,7 +152,7 @@ func (s *tableState) newPlan(id classID) *plan {
 		switch {
 		case number != resourceKey && pile.lacksKey():
 		case number != resourceKey && len(pile) == 1 && !k.follows():
-			p.fixed = append(p.fixed, span.Attr{Pair: k.pairs[pile[0].value]})
+			p.fixed = append(p.fixed, k.pairs[pile[0].value])
 		default:
 			st := step{hand: k.hand(c, id.status), hash: k.hash, given: -1, follow: k.follow}
 			for i := range k.causes {
@@ -179,7 +179,7 @@ func (d *Dealer) Deal(trace []Target, seed uint64) {
 		}
 		cell := cellOf(t.Span)
 		s := dealtSpan{table, table.plan(classID{t.Op, int32(cell & failedBit)}), int32(len(d.slots)), cell}
-		d.spans = append(d.spans, s)
+		d.spans, d.slots = append(d.spans, s), slices.Grow(d.slots, len(s.plan.steps))
 		for j := range s.plan.steps {
 			d.addSlot(trace, i, &s.plan.steps[j])
 		}
@@ -188,7 +188,9 @@ func (d *Dealer) Deal(trace []Target, seed uint64) {
 	attrs := slices.Grow(d.attrs[:0], size)
 	for i, s := range d.spans {
 		first := len(attrs)
-		attrs = append(attrs, s.plan.fixed...)
+		for _, p := range s.plan.fixed {
+			attrs = append(attrs, span.Attr{Pair: p})
+		}
 		trace[i].Span.Resource = noResource
 		for j := range s.plan.steps {
 			switch value := d.fill(s.slots+int32(j), s.slots); {
@@ -220,11 +222,12 @@ func (d *Dealer) state(t *Table) *tableState {
 // addSlot adds a slot for a step of span i, and joins it to the group of the ancestor that it follows.
 func (d *Dealer) addSlot(trace []Target, i int, st *step) {
 	at := int32(len(d.slots))
-	d.slots = append(d.slots, slot{step: st, up: -1, top: at, cell: d.spans[i].cell})
+	d.slots = d.slots[:at+1]
+	s := &d.slots[at] // set in place: to copy a slot just built stalls the CPU
+	s.step, s.up, s.top, s.next, s.cell, s.wishes = st, -1, at, 0, d.spans[i].cell, false
 	if st.follow == [2]uint8{} {
 		return
 	}
-	s := &d.slots[at]
 	for up, n := trace[i].Parent, 0; up >= 0 && n < maxAncestors; up, n = trace[up].Parent, n+1 {
 		theirs := &d.spans[up]
 		if theirs.plan != st.parent {
@@ -233,7 +236,7 @@ func (d *Dealer) addSlot(trace []Target, i int, st *step) {
 		j := st.parentStep
 		fixed := -1
 		if j < 0 {
-			if fixed = slices.IndexFunc(theirs.plan.fixed, func(a span.Attr) bool { return a.KeyHash == st.hash }); fixed < 0 {
+			if fixed = slices.IndexFunc(theirs.plan.fixed, func(p *span.Pair) bool { return p.KeyHash == st.hash }); fixed < 0 {
 				continue
 			}
 		}

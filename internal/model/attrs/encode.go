@@ -12,7 +12,7 @@ const keyContexts = 24
 var (
 	colClasses   = entropy.NewColumn("attributes/classes", 5)
 	colKeys      = entropy.NewColumn("attributes/keys", 5)
-	colWords     = entropy.NewColumn("attributes/words", 4)
+	colWords     = entropy.NewColumn("attributes/word numbers", 4)
 	colResources = entropy.NewColumn("attributes/resources", 17)
 	colForms     = entropy.NewColumn("attributes/pile forms", 8*numForms)
 	colFixed     = entropy.NewColumn("attributes/fixed values", keyContexts+1)

@@ -160,6 +160,48 @@ func TestAPlantedCauseKeepsItsErrorsAndLatencyAndRanksFirst(t *testing.T) {
 	}
 }
 
+func TestANewCauseRanksBeforeAStandingOne(t *testing.T) {
+	compare := func(incident bool) *Comparison {
+		c := NewComparison()
+		c.Add(fit(t, repeat(20000, func(rng *rand.Rand, i int) trace {
+			miss, tenant := rng.IntN(4) == 0, i%100
+			bad := miss || incident && tenant == 7
+			s := made(rng, "shop", "op", 1, str("miss", miss), str("tenant", tenant))
+			if bad {
+				s.End *= 8
+			}
+			if bad && rng.IntN(2) == 0 {
+				s.Status = span.StatusError
+			}
+			return trace{s}
+		}), fitOptions{}).tables["shop"], nil)
+		return c
+	}
+	c := compare(true)
+	for _, first := range []string{"miss", "tenant"} {
+		if failing, slow := c.Failing(), c.Slow(); failing[0].Key != first || slow[0].Key != first {
+			t.Errorf("want %s first: %+v and %+v", first, failing, slow)
+		}
+		c.Baseline = compare(false)
+	}
+}
+
+func TestACanaryTooSmallToJudgeKeepsItsLatency(t *testing.T) {
+	real := repeat(800, func(rng *rand.Rand, i int) trace {
+		s := made(rng, "shop", "op", 1)
+		s.Resource = span.NewResource([]*span.Pair{str("version", i%100 == 0)})
+		return trace{s}
+	})
+	dealt := fit(t, real, fitOptions{}).deal(real, true)
+	for _, q := range []float64{0.01, 0.5, 0.99} {
+		canary := func(s *span.Span) bool { return valueOf(s, "version") == "true" }
+		_, want := outcome(real, q, canary)
+		if _, got := outcome(dealt, q, canary); math.Abs(got/want-1) > 0.1 {
+			t.Errorf("quantile %v is %v, want %v", q, got, want)
+		}
+	}
+}
+
 func TestNothingStandsOutInAHealthyService(t *testing.T) {
 	compared := NewComparison()
 	compared.Add(fit(t, plantedTraces("zone", 0, 1), fitOptions{}).tables["shop"], nil)

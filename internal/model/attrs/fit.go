@@ -104,6 +104,13 @@ func (f *Fitter) touch(nodes []Node) {
 			sum += a.Hash
 		}
 	}
+	for i := range nodes {
+		if e := f.codes.layouts.find(classHash(&nodes[i])); e.hash != 0 {
+			if tail := f.services[e.value.service].tail; len(tail)+16 < cap(tail) {
+				sum += uint64(tail[:cap(tail)][len(tail)+16])
+			}
+		}
+	}
 	f.touched = sum
 }
 
