@@ -29,7 +29,7 @@ func line(id, parent int, start, end uint64) string {
 func zipped(s string) string {
 	var b bytes.Buffer
 	w := gzip.NewWriter(&b)
-	w.Write([]byte(s))
+	_, _ = w.Write([]byte(s))
 	w.Close()
 	return b.String()
 }
@@ -40,7 +40,7 @@ func pprof(sampleType, unit string) string {
 	p := profile.Profile{SampleType: []*profile.ValueType{{Type: sampleType, Unit: unit}}, Function: []*profile.Function{f},
 		Location: []*profile.Location{l}, Sample: []*profile.Sample{{Location: []*profile.Location{l}, Value: []int64{1e7}}}}
 	var b bytes.Buffer
-	p.WriteUncompressed(&b)
+	_ = p.WriteUncompressed(&b)
 	return b.String()
 }
 
@@ -94,7 +94,7 @@ func TestBadFilesAreRefusedWithTheCause(t *testing.T) {
 		line(1, 0, 1, 2) + "oops\n":   "shop.data: line 2",
 		"\x01\x02\x03":                "neither OTLP/JSON nor pprof",
 		pprof("inuse_space", "bytes"): "neither CPU nor wall time",
-		whole[:len(whole)-10]:         "unexpected EOF",
+		whole[:len(whole)-10]:         "cut short",
 		`{"data":[{"traceID":"1"}]}`:  "shop.data: line 1",
 	} {
 		if _, err := read(t, content); err == nil || !strings.Contains(err.Error(), want) {

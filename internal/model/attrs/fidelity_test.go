@@ -40,14 +40,14 @@ func repeat(n int, next func(rng *rand.Rand, i int) trace) (traces []trace) {
 }
 
 // wantExact checks that every key with up to 100 values is dealt exactly, in services that are not flagged.
-func wantExact(t *testing.T, f *fitted, real, dealt []trace, flagged ...string) {
+func wantExact(t *testing.T, f *fitted, sent, dealt []trace, flagged ...string) {
 	t.Helper()
 	for service, reports := range f.reports {
 		if gaveUp := reports[0].GaveUp; len(gaveUp) > 0 != slices.Contains(flagged, service) {
 			t.Errorf("%s gave up %q", service, gaveUp)
 		}
 	}
-	distances := countValues(real).distances(countValues(dealt))
+	distances := countValues(sent).distances(countValues(dealt))
 	for k, d := range distances {
 		if d > 0 && !slices.Contains(flagged, k.service) {
 			t.Errorf("%v is off by %.4f", k, d)
@@ -59,23 +59,23 @@ func wantExact(t *testing.T, f *fitted, real, dealt []trace, flagged ...string) 
 }
 
 func TestEveryServiceKeepsItsSharesAndTracesTheirValues(t *testing.T) {
-	_, real := generate(workload.Config{Seed: 3, SpansPerSecond: 600, Services: workload.SmallServices, Variant: workload.Incident})
+	_, sent := generate(workload.Config{Seed: 3, SpansPerSecond: 600, Services: workload.SmallServices, Variant: workload.Incident})
 	for _, shards := range []int{1, 40} {
-		f := fit(t, real, fitOptions{shards: shards})
-		dealt := f.deal(real, true)
-		wantExact(t, f, real, dealt)
+		f := fit(t, sent, fitOptions{shards: shards})
+		dealt := f.deal(sent, true)
+		wantExact(t, f, sent, dealt)
 		for _, check := range []struct {
 			what       string
 			got, least float64
 		}{
 			{"the parent's tenant", agreement(dealt, "tenant.id", false), 0.75},
 			{"the parent's pod", agreement(dealt, "k8s.pod.name", true), 0.9},
-			{"the tenant's plan", possible(real, dealt, pairOf("tenant.id", "tenant.plan")), 0.93},
-			{"the pod's zone", possible(real, dealt, pairOf("k8s.pod.name", "cloud.availability_zone")), 1},
-			{"the operation's route", possible(real, dealt, func(s *span.Span) [2]string {
+			{"the tenant's plan", possible(sent, dealt, pairOf("tenant.id", "tenant.plan")), 0.93},
+			{"the pod's zone", possible(sent, dealt, pairOf("k8s.pod.name", "cloud.availability_zone")), 1},
+			{"the operation's route", possible(sent, dealt, func(s *span.Span) [2]string {
 				return [2]string{s.Op.Name, valueOf(s, "http.route")}
 			}), 1},
-			{"a code that fits the status", possible(real, dealt, func(s *span.Span) [2]string {
+			{"a code that fits the status", possible(sent, dealt, func(s *span.Span) [2]string {
 				return [2]string{fmt.Sprint(s.Status == span.StatusError), valueOf(s, "rpc.grpc.status_code")}
 			}), 1},
 		} {
@@ -88,9 +88,9 @@ func TestEveryServiceKeepsItsSharesAndTracesTheirValues(t *testing.T) {
 
 func TestRealCapturesKeepTheirShares(t *testing.T) {
 	for _, name := range []string{"astronomy-shop", "zipkin-production"} {
-		real := capture(t, name)
-		f := fit(t, real, fitOptions{shards: 2})
-		wantExact(t, f, real, f.deal(real, true))
+		sent := capture(t, name)
+		f := fit(t, sent, fitOptions{shards: 2})
+		wantExact(t, f, sent, f.deal(sent, true))
 	}
 }
 
@@ -125,29 +125,29 @@ func TestAPlantedCauseKeepsItsErrorsAndLatencyAndRanksFirst(t *testing.T) {
 		failRate, slowdown float64
 	}{{"version", 0.3, 1}, {"zone", 0, 4}, {"tenant", 0.2, 3}} {
 		t.Run(c.key, func(t *testing.T) {
-			real := plantedTraces(c.key, c.failRate, c.slowdown)
-			f := fit(t, real, fitOptions{shards: 3})
-			dealt := f.deal(real, true)
-			wantExact(t, f, real, dealt)
+			sent := plantedTraces(c.key, c.failRate, c.slowdown)
+			f := fit(t, sent, fitOptions{shards: 3})
+			dealt := f.deal(sent, true)
+			wantExact(t, f, sent, dealt)
 			bad := func(s *span.Span) bool { return valueOf(s, c.key) == "bad" }
 			for _, q := range []float64{0.5, 0.99} {
-				wantRate, want := outcome(real, q, bad)
+				wantRate, want := outcome(sent, q, bad)
 				if rate, got := outcome(dealt, q, bad); rate != wantRate || math.Abs(got/want-1) > 0.1 {
 					t.Errorf("error rate %v and quantile %v of %v; want %v and %v", rate, q, got, wantRate, want)
 				}
 			}
-			for _, traces := range [][]trace{dealt, f.deal(real, false)} {
-				if got, want := slowdown(traces, "shop", bad), slowdown(real, "shop", bad); math.Abs(got-want) > 0.3 {
+			for _, traces := range [][]trace{dealt, f.deal(sent, false)} {
+				if got, want := slowdown(traces, "shop", bad), slowdown(sent, "shop", bad); math.Abs(got-want) > 0.3 {
 					t.Errorf("%.2f octaves slower than its operations, want %.2f", got, want)
 				}
 			}
 
 			// The query, over two models.
 			compared := NewComparison()
-			for half := range slices.Chunk(real, len(real)/2) {
+			for half := range slices.Chunk(sent, len(sent)/2) {
 				compared.Add(fit(t, half, fitOptions{}).tables["shop"], nil)
 			}
-			rate, p99 := outcome(real, 0.99, bad)
+			rate, p99 := outcome(sent, 0.99, bad)
 			if failing := compared.Failing(); c.failRate > 0 &&
 				(failing[0].Key != c.key || failing[0].Value != "bad" || math.Abs(failing[0].ErrorRate-rate) > 1e-9 || !failing[len(failing)-1].Symptom) {
 				t.Errorf("failing: %+v", failing)
@@ -187,15 +187,15 @@ func TestANewCauseRanksBeforeAStandingOne(t *testing.T) {
 }
 
 func TestACanaryTooSmallToJudgeKeepsItsLatency(t *testing.T) {
-	real := repeat(800, func(rng *rand.Rand, i int) trace {
+	sent := repeat(800, func(rng *rand.Rand, i int) trace {
 		s := made(rng, "shop", "op", 1)
 		s.Resource = span.NewResource([]*span.Pair{str("version", i%100 == 0)})
 		return trace{s}
 	})
-	dealt := fit(t, real, fitOptions{}).deal(real, true)
+	dealt := fit(t, sent, fitOptions{}).deal(sent, true)
 	for _, q := range []float64{0.01, 0.5, 0.99} {
 		canary := func(s *span.Span) bool { return valueOf(s, "version") == "true" }
-		_, want := outcome(real, q, canary)
+		_, want := outcome(sent, q, canary)
 		if _, got := outcome(dealt, q, canary); math.Abs(got/want-1) > 0.1 {
 			t.Errorf("quantile %v is %v, want %v", q, got, want)
 		}
@@ -213,19 +213,19 @@ func TestNothingStandsOutInAHealthyService(t *testing.T) {
 }
 
 func TestManySlowValuesStaySlow(t *testing.T) {
-	real := repeat(10000, func(rng *rand.Rand, _ int) trace {
+	sent := repeat(10000, func(rng *rand.Rand, _ int) trace {
 		rows := rng.IntN(60)
 		return trace{made(rng, "db", "query", float64(1+9*(rows/30)), integer("rows", rows))}
 	})
-	dealt := fit(t, real, fitOptions{}).deal(real, true)
+	dealt := fit(t, sent, fitOptions{}).deal(sent, true)
 	many := func(s *span.Span) bool { return Value(lookup(s, "rows")).Int() >= 30 }
-	if got, want := slowdown(dealt, "db", many), slowdown(real, "db", many); got < 0.95*want {
+	if got, want := slowdown(dealt, "db", many), slowdown(sent, "db", many); got < 0.95*want {
 		t.Errorf("%.2f octaves slower, want %.2f", got, want)
 	}
 }
 
 func TestTypesRemaindersAndRepeatedEvents(t *testing.T) {
-	real := repeat(4000, func(rng *rand.Rand, i int) trace {
+	sent := repeat(4000, func(rng *rand.Rand, i int) trace {
 		user := str("user", i)
 		if i%4 == 0 {
 			user = str("user", "frequent")
@@ -239,9 +239,9 @@ func TestTypesRemaindersAndRepeatedEvents(t *testing.T) {
 		rng.Shuffle(len(pairs), func(a, b int) { pairs[a], pairs[b] = pairs[b], pairs[a] })
 		return trace{made(rng, "s", "op", 1, pairs...)}
 	})
-	f := fit(t, real, fitOptions{shards: 2})
-	dealt := f.deal(real, true)
-	wantExact(t, f, real, dealt)
+	f := fit(t, sent, fitOptions{shards: 2})
+	dealt := f.deal(sent, true)
+	wantExact(t, f, sent, dealt)
 	got := map[string]int{}
 	for _, tr := range dealt {
 		for _, key := range []string{"user", "size", "mixed"} {
@@ -261,9 +261,9 @@ func TestTypesRemaindersAndRepeatedEvents(t *testing.T) {
 }
 
 func TestADrawDependsOnlyOnItsTraceAndSeed(t *testing.T) {
-	_, real := generate(workload.Config{Seed: 4, SpansPerSecond: 200, Services: workload.SmallServices, Variant: workload.Incident})
-	f := fit(t, real, fitOptions{})
-	for i, want := range f.deal(real, false) {
+	_, sent := generate(workload.Config{Seed: 4, SpansPerSecond: 200, Services: workload.SmallServices, Variant: workload.Incident})
+	f := fit(t, sent, fitOptions{})
+	for i, want := range f.deal(sent, false) {
 		if i%10 != 0 {
 			continue
 		}

@@ -149,7 +149,8 @@ func (f *Fitter) add(nodes []Node, at int) {
 		f.extend(s, need)
 	}
 	head := l.bundle<<cellWidth | uint32(cell)
-	row := append(s.tail, uint16(head), uint16(head>>16), 0)
+	row := s.tail
+	row = append(row, uint16(head), uint16(head>>16), 0)
 	if sp.Resource != nil {
 		row = f.appendCode(row, sp.Resource.Hash, item{resource: sp.Resource})
 	}

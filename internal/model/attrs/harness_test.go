@@ -221,9 +221,9 @@ func agreement(traces []trace, key string, sameService bool) float64 {
 }
 
 // possible is the share of dealt spans whose pair of labels some real span has.
-func possible(real, dealt []trace, label func(*span.Span) [2]string) float64 {
+func possible(sent, dealt []trace, label func(*span.Span) [2]string) float64 {
 	seen := map[[2]string]bool{}
-	for _, t := range real {
+	for _, t := range sent {
 		for i := range t {
 			seen[label(&t[i])] = true
 		}

@@ -62,12 +62,12 @@ func withOffender(change func(*rand.Rand, *span.Span)) func(*rand.Rand, int) tra
 func TestAnOffenderHarmsOnlyItself(t *testing.T) {
 	for _, o := range offenders {
 		t.Run(o.name, func(t *testing.T) {
-			real := repeat(8000, withOffender(o.change))
-			f := fit(t, real, fitOptions{memory: 4 << 20})
-			if dealt := f.deal(real, true); o.flagged {
-				wantExact(t, f, real, dealt, "offender")
+			sent := repeat(8000, withOffender(o.change))
+			f := fit(t, sent, fitOptions{memory: 4 << 20})
+			if dealt := f.deal(sent, true); o.flagged {
+				wantExact(t, f, sent, dealt, "offender")
 			} else {
-				wantExact(t, f, real, dealt)
+				wantExact(t, f, sent, dealt)
 			}
 			if f.bytes() > 100_000 {
 				t.Errorf("the model has %d bytes", f.bytes())
@@ -95,25 +95,25 @@ func TestTheHeapStaysNearTheLimit(t *testing.T) {
 }
 
 func TestAFrequentValueIsFoundAfterItsKeyIsFull(t *testing.T) {
-	real := repeat(60000, func(rng *rand.Rand, i int) trace {
+	sent := repeat(60000, func(rng *rand.Rand, i int) trace {
 		if i >= 30000 && i%50 == 0 {
 			return trace{made(rng, "s", "op", 1, str("user", "late"))}
 		}
 		return trace{made(rng, "s", "op", 1, str("user", i/20))} // each in a burst, as in a trace
 	})
-	dealt := fit(t, real, fitOptions{}).deal(real, true)
+	dealt := fit(t, sent, fitOptions{}).deal(sent, true)
 	if n := countValues(dealt)[serviceKey{service: "s", key: "user"}][*str("user", "late")]; n < 590 {
 		t.Errorf("it was dealt %d times of 600", n)
 	}
 }
 
 func TestRungsShrinkAndFlagsTellTheTruth(t *testing.T) {
-	_, real := generate(workload.Config{Seed: 5, SpansPerSecond: 400, Services: workload.SmallServices, Variant: workload.Incident})
-	want, previous := countValues(real), 1<<30
+	_, sent := generate(workload.Config{Seed: 5, SpansPerSecond: 400, Services: workload.SmallServices, Variant: workload.Incident})
+	want, previous := countValues(sent), 1<<30
 	for rung := range Rungs {
-		f := fit(t, real, fitOptions{rung: rung})
+		f := fit(t, sent, fitOptions{rung: rung})
 		worst, estimate := map[string]float64{}, 0
-		for k, d := range want.distances(countValues(f.deal(real, true))) {
+		for k, d := range want.distances(countValues(f.deal(sent, true))) {
 			worst[k.service] = max(worst[k.service], d)
 		}
 		for service, reports := range f.reports {

@@ -14,8 +14,9 @@ import (
 )
 
 var (
-	rateFlag = flag.Float64("rate", 20_000, "spans a second in the benchmarks' minute")
-	seedFlag = flag.Uint64("seed", 1, "of the benchmarks' workload")
+	rateFlag     = flag.Float64("rate", 20_000, "spans a second in the benchmarks' minute")
+	servicesFlag = flag.Int("services", 2100, "in the benchmarks' workload")
+	seedFlag     = flag.Uint64("seed", 1, "of the benchmarks' workload")
 )
 
 var minute = time.Date(2026, 3, 1, 12, 0, 0, 0, time.UTC)
@@ -31,32 +32,32 @@ func generate(cfg workload.Config) (*workload.Generator, []trace) {
 
 // BenchmarkFidelity deals to the real trees of the incident workload, and prints how well that went.
 func BenchmarkFidelity(b *testing.B) {
-	g, real := generate(workload.Config{Seed: *seedFlag, SpansPerSecond: *rateFlag, Variant: workload.Incident, Services: 210})
+	g, sent := generate(workload.Config{Seed: *seedFlag, SpansPerSecond: *rateFlag, Variant: workload.Incident, Services: *servicesFlag})
 	for b.Loop() {
-		f := fit(b, real, fitOptions{shards: 3})
-		dealt := f.deal(real, true)
-		fmt.Println("bytes", f.bytes(), "worst distance", slices.Max(slices.Collect(maps.Values(countValues(real).distances(countValues(dealt))))))
+		f := fit(b, sent, fitOptions{shards: 3})
+		dealt := f.deal(sent, true)
+		fmt.Println("bytes", f.bytes(), "worst distance", slices.Max(slices.Collect(maps.Values(countValues(sent).distances(countValues(dealt))))))
 		for _, key := range []string{"tenant.id", "client.platform", "thread.name", "k8s.pod.name"} {
 			local := key == "thread.name" || key == "k8s.pod.name"
-			fmt.Printf("%s is the parent's: %.3f, really %.3f\n", key, agreement(dealt, key, local), agreement(real, key, local))
+			fmt.Printf("%s is the parent's: %.3f, really %.3f\n", key, agreement(dealt, key, local), agreement(sent, key, local))
 		}
 		for _, keys := range [][2]string{{"tenant.id", "tenant.plan"}, {"client.platform", "user_agent.original"}, {"otel.status_description", "exception.type"}} {
-			fmt.Printf("possible pairs of %v: %.3f\n", keys, possible(real, dealt, pairOf(keys[0], keys[1])))
+			fmt.Printf("possible pairs of %v: %.3f\n", keys, possible(sent, dealt, pairOf(keys[0], keys[1])))
 		}
 		for _, key := range []string{"http.route", "server.address", "db.query.text"} {
-			fmt.Printf("possible pairs of the operation and %s: %.3f\n", key, possible(real, dealt, func(s *span.Span) [2]string {
+			fmt.Printf("possible pairs of the operation and %s: %.3f\n", key, possible(sent, dealt, func(s *span.Span) [2]string {
 				return [2]string{s.Op.Service + s.Op.Name, valueOf(s, key)}
 			}))
 		}
 		for _, c := range g.Causes() {
 			for _, q := range []float64{0.5, 0.99} {
 				has := func(s *span.Span) bool { return s.Op.Service == c.Service && valueOf(s, c.Key) == c.Value }
-				wantRate, want := outcome(real, q, has)
+				wantRate, want := outcome(sent, q, has)
 				gotRate, got := outcome(dealt, q, has)
 				fmt.Printf("%v: errors %.4f, really %.4f; quantile %v off by %.3f\n", c, gotRate, wantRate, q, got/want-1)
 			}
 			has := func(s *span.Span) bool { return valueOf(s, c.Key) == c.Value }
-			fmt.Printf("%v: %.3f octaves slower than its operations, really %.3f\n", c, slowdown(dealt, c.Service, has), slowdown(real, c.Service, has))
+			fmt.Printf("%v: %.3f octaves slower than its operations, really %.3f\n", c, slowdown(dealt, c.Service, has), slowdown(sent, c.Service, has))
 			compared := NewComparison()
 			compared.Add(f.tables[c.Service], nil)
 			for _, findings := range [][]Finding{compared.Failing(), compared.Slow()} {
@@ -71,7 +72,7 @@ func BenchmarkFidelity(b *testing.B) {
 
 // BenchmarkMinute takes a minute of the reference workload through each step on one shard.
 func BenchmarkMinute(b *testing.B) {
-	g := workload.New(workload.Config{Seed: *seedFlag, SpansPerSecond: *rateFlag})
+	g := workload.New(workload.Config{Seed: *seedFlag, SpansPerSecond: *rateFlag, Services: *servicesFlag})
 	var spans float64
 	// each times fn on every trace, leaving out the time to make it.
 	each := func(prepare func(trace) func()) (spent time.Duration) {
@@ -161,18 +162,17 @@ func numberOps(ops map[uint64]*span.Op, numbers map[uint64]int) {
 	}
 }
 
-// BenchmarkDeal deals in the model's order. With a tenth of the services, a tenth
-// of the rate gives each as many spans as the reference workload.
+// BenchmarkDeal deals in the model's order.
 func BenchmarkDeal(b *testing.B) {
-	_, real := generate(workload.Config{Seed: *seedFlag, SpansPerSecond: *rateFlag, Services: 210})
-	f := fit(b, real, fitOptions{})
-	sortLikeModel(real)
+	_, sent := generate(workload.Config{Seed: *seedFlag, SpansPerSecond: *rateFlag, Services: *servicesFlag})
+	f := fit(b, sent, fitOptions{})
+	sortLikeModel(sent)
 	var spans, spent float64
 	var t trace
 	for b.Loop() {
 		d := NewDealer(true)
-		for i := range real {
-			t = append(t[:0], real[i]...)
+		for i := range sent {
+			t = append(t[:0], sent[i]...)
 			targets := f.targets(t)
 			start := time.Now()
 			d.Deal(targets, uint64(i))
