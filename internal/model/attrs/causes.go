@@ -135,7 +135,7 @@ func (s *suspect) excess(score int) float64 { return s.observed[score] - s.expec
 // inflation estimates how many times the variance of a key's slowness exceeds
 // that of independent spans, as the spans of one trace share their luck. It takes
 // most of the values to be innocent.
-func inflation(all []suspect) float64 {
+func inflation(all []suspect) (factor float64, known bool) {
 	var squares []float64
 	for i := range all {
 		if s := &all[i]; s.variance[octaves] > 1e-9 && s.weight[octaves] >= 4 {
@@ -143,16 +143,17 @@ func inflation(all []suspect) float64 {
 		}
 	}
 	if len(squares) < 5 {
-		return 1
+		return 1, false
 	}
 	slices.Sort(squares)
 	const medianOfChiSquare = 0.455
-	return min(max(squares[len(squares)/2]/medianOfChiSquare, 1), 16)
+	return min(max(squares[len(squares)/2]/medianOfChiSquare, 1), 16), true
 }
 
 // judge reports whether the suspect's excess is both sure and large enough to matter.
 func (s *suspect) judge(inflation float64) bool {
 	var slow, sure float64
+	s.strength = 0
 	for i := range numScores {
 		step, least := 1.0, max(0.5*s.variance[i], 0.005*s.weight[i])
 		switch i % kinds {
@@ -194,7 +195,8 @@ func slowTogether(all []suspect) (group suspect, ok bool) {
 }
 
 // covers reports whether a value is in a group, and stands out neither by its slowness nor by its failures.
-func (s *suspect) covers(value *suspect) bool {
+func (s *suspect) covers(value *suspect, inflation float64) bool {
+	value.judge(inflation)
 	return slices.Contains(s.values, value.values[0]) && value.strength < min(float64(value.evidence+1), 2*s.strength)
 }
 
@@ -209,6 +211,8 @@ func (b *builder) findCauses() {
 	b.findTail()
 	ops := b.operations()
 	var found []suspect
+	var followed []float64 // the inflations of keys that follow
+	inflations := make([]float64, len(b.t.keys))
 	for k := range b.t.keys {
 		key := &b.t.keys[k]
 		if !key.varies() || isSymptom(key.name) {
@@ -219,14 +223,30 @@ func (b *builder) findCauses() {
 		if grouped = grouped && k != resourceKey && key.gated(); grouped {
 			found = append(found, group)
 		}
-		factor := inflation(all)
+		var known bool
+		if inflations[k], known = inflation(all); known && key.follows() {
+			followed = append(followed, inflations[k])
+		}
 		for i := range all {
-			if s := &all[i]; s.judge(factor) && (!grouped || !group.covers(s)) || b.isCanary(s) {
+			if s := &all[i]; s.judge(1) && (!grouped || !group.covers(s, inflations[k])) || b.isCanary(s) {
 				found = append(found, *s)
 			}
 		}
 	}
-	b.chooseCauses(found)
+	// Keys that follow share one inflation, or a tenant's plan could outrank the tenant by having too few values to tell.
+	slices.Sort(followed)
+	for k := range inflations {
+		if len(followed) > 0 && b.t.keys[k].follows() {
+			inflations[k] = followed[len(followed)/2]
+		}
+	}
+	kept := found[:0]
+	for i := range found {
+		if s := &found[i]; len(s.values) > 1 || s.judge(inflations[s.key]) || b.isCanary(s) {
+			kept = append(kept, *s)
+		}
+	}
+	b.chooseCauses(kept)
 }
 
 // chooseCauses keeps each key's strongest suspect, then each key's second, and so on.
