@@ -81,7 +81,6 @@ func (f *Fitter) remember(trace uint64, spans []span.Span, piece []int32) {
 			f.places[c], next = next, next+int32(f.records[c].Size)
 		}
 	}
-	r := &f.records[top]
-	f.memory.Remember(trace, stitch.Claim{Window: f.windows[top], Entry: stitch.Entry(f.ops[r.Op].hash),
-		Shape: uint32(f.hashes[top]), Bucket: r.Bucket}, f.words)
+	f.memory.Remember(trace, stitch.Claim{Window: f.windows[top], Entry: stitch.Entry(f.nodes[top].Op),
+		Shape: uint32(f.hashes[top]), Bucket: f.records[top].Bucket}, f.words)
 }

@@ -24,22 +24,27 @@ const (
 	markFlat     // a trace that it starts came when memory was full
 )
 
+// SlowQuantile is where the slow pieces begin, which are kept in finer bands.
+var SlowQuantile = 0.98
+
 // maxTrace is the most spans that are linked at once.
-const maxTrace = 1 << 22
+const maxTrace = 1 << 20
 
 // Fitter builds one shard's partial model of one window. It is not safe for concurrent use.
 type Fitter struct {
-	cfg    Config
-	names  *names.Table
-	ops    []opState // by number in names
-	logs   [Ranges]tree.Log
-	logged int64 // bytes
-	spans  uint64
-	flat   flat.Table // what came after the logs were full
-	attrs  *attrs.Fitter
-	stacks *stacks.Table
-	memory *stitch.Memory
-	novel  novelty
+	cfg     Config
+	names   *names.Table
+	ranges  []uint64               // by operation: a bit for each range whose log names it
+	entries map[uint32]*entryState // by the operation at the top of pieces
+	logs    [Ranges]tree.Log
+	logged  int64 // bytes
+	spans   uint64
+	tops    hist.Histogram // the durations of pieces
+	flat    flat.Table     // what came after the logs were full
+	attrs   *attrs.Fitter
+	stacks  *stacks.Table
+	memory  *stitch.Memory
+	novel   novelty
 
 	// Of the trace at hand, by span.
 	linker  tree.Linker
@@ -52,13 +57,6 @@ type Fitter struct {
 	nodes   []attrs.Node
 }
 
-// opState is what a Fitter keeps for each operation.
-type opState struct {
-	ranges        uint64 // a bit for each range whose log names it
-	hash, service uint64
-	entry         *entryState // nil unless it has been the top of a piece
-}
-
 // NewFitter returns an empty Fitter.
 func NewFitter(cfg Config) *Fitter {
 	cfg = cfg.withDefaults()
@@ -67,7 +65,7 @@ func NewFitter(cfg Config) *Fitter {
 }
 
 func newFitter(cfg Config, table *names.Table, memory *stitch.Memory) *Fitter {
-	return &Fitter{cfg: cfg, names: table, memory: memory,
+	return &Fitter{cfg: cfg, names: table, memory: memory, entries: map[uint32]*entryState{},
 		attrs: attrs.NewFitter(cfg.MemoryBytes * 3 / 8), stacks: stacks.NewTable(cfg.MemoryBytes / 4)}
 }
 
@@ -105,10 +103,12 @@ func (f *Fitter) add(id span.TraceID, spans []span.Span, marks uint8) (notable N
 		piece := rest[:f.records[top].Size]
 		rest = rest[len(piece):]
 		head := f.head(trace, &spans[top], top, claims)
-		reasons := f.judge(piece)
+		entry := f.entry(top)
+		f.tops = f.tops.Add(f.records[top].Bucket>>(hist.FineScale-hist.Scale), 1)
+		reasons := f.judge(entry, piece)
 		head.Keep, notable = reasons&NotableShape != 0, notable|reasons
 		if f.logged < f.cfg.MemoryBytes*3/8 {
-			f.log(&head, piece)
+			f.log(f.route(entry, &f.records[top]), &head, piece)
 			f.remember(trace, spans, piece)
 		} else {
 			f.flatten(&head, piece)
@@ -129,10 +129,9 @@ func (f *Fitter) describe(spans []span.Span) {
 	f.windows, f.hashes, f.places = tree.Resize(f.windows, n), tree.Resize(f.hashes, n), tree.Resize(f.places, n)
 	for i := range spans {
 		s := &spans[i]
-		op := f.names.Count(s.Op)
-		for int(op) >= len(f.ops) {
-			e := f.names.Entries[len(f.ops)].Op
-			f.ops = append(f.ops, opState{hash: e.Hash, service: e.ServiceHash})
+		name, op := f.names.Count(s.Op)
+		if int(op) == len(f.ranges) {
+			f.ranges = append(f.ranges, 0)
 		}
 		if s.Flags&span.BadClock != 0 {
 			f.names.Entries[op].Service.Marks |= markBadClock
@@ -142,7 +141,7 @@ func (f *Fitter) describe(spans []span.Span) {
 			f.records[i].Status = s.Status
 		}
 		f.windows[i], f.hashes[i], f.timings[i] = windowOf(s.End, f.cfg.Window), 0, tree.Timing{}
-		f.nodes[i] = attrs.Node{Span: s, Parent: f.linker.Parent[i], Service: f.ops[op].service, Op: f.ops[op].hash}
+		f.nodes[i] = attrs.Node{Span: s, Parent: f.linker.Parent[i], Service: name.ServiceHash, Op: name.Hash}
 	}
 }
 
@@ -157,7 +156,7 @@ func (f *Fitter) measure(spans []span.Span) {
 		if parent >= 0 {
 			r.Shift = f.windows[i] - f.windows[parent]
 		}
-		f.hashes[i] = stitch.Mix(f.hashes[i] + stitch.Label(f.ops[r.Op].hash, r.Status, r.Shift))
+		f.hashes[i] = stitch.Mix(f.hashes[i] + stitch.Label(f.nodes[i].Op, r.Status, r.Shift))
 		if parent >= 0 {
 			f.records[parent].Size += r.Size
 			f.hashes[parent] += f.hashes[i]
@@ -165,23 +164,21 @@ func (f *Fitter) measure(spans []span.Span) {
 	}
 }
 
-func (f *Fitter) log(head *tree.Head, piece []int32) {
-	to := f.route(&f.records[piece[0]])
+func (f *Fitter) log(to int, head *tree.Head, piece []int32) {
 	f.logs[to].Begin(head)
 	f.logged += 4
 	for _, i := range piece {
 		r := &f.records[i]
 		r.Timing = f.timings[i]
 		f.logged += int64(f.logs[to].Add(r))
-		f.ops[r.Op].ranges |= 1 << to
+		f.ranges[r.Op] |= 1 << to
 	}
 }
 
 // route returns the range of a piece. An entry with much of the traffic is spread
 // over ranges by duration, which costs few bytes, since blocks are split by duration too.
-func (f *Fitter) route(top *tree.Record) int {
+func (f *Fitter) route(e *entryState, top *tree.Record) int {
 	const settled = 20_000
-	e := f.ops[top.Op].entry
 	f.spans, e.spans = f.spans+uint64(top.Size), e.spans+uint64(top.Size)
 	switch {
 	case f.spans < settled || e.spans < f.spans/32:
@@ -202,7 +199,7 @@ func (f *Fitter) flatten(head *tree.Head, piece []int32) {
 			parent = f.places[p]
 		}
 		f.places[i] = f.flat.Add(flat.Key{Window: f.windows[i], Op: r.Op, Status: r.Status}, r.Bucket, parent)
-		f.ops[r.Op].ranges |= 1 << flatRange
+		f.ranges[r.Op] |= 1 << flatRange
 	}
 }
 
@@ -225,9 +222,10 @@ func (f *Fitter) Seal() (parts [Ranges][]byte) {
 		services[rangeOf(s.Hash)] = append(services[rangeOf(s.Hash)], s)
 	}
 	var b, table []byte
+	slow := binary.AppendUvarint(binary.AppendUvarint(nil, f.tops.Count()), uint64(hist.Fine(f.tops.Quantile(SlowQuantile))))
 	for r := range parts {
 		var ops int
-		if b, ops = f.appendRefs(b[:0], r); ops == 0 && len(services[r]) == 0 {
+		if b, ops = f.appendRefs(append(b[:0], slow...), r); ops == 0 && len(services[r]) == 0 {
 			continue
 		}
 		b, table = f.logs[r].Drain(b), table[:0]
@@ -252,8 +250,8 @@ func (f *Fitter) Seal() (parts [Ranges][]byte) {
 // appendRefs appends the operations that a range's log names, each after the step from the one before, and a step of 0.
 func (f *Fitter) appendRefs(dst []byte, r int) (_ []byte, count int) {
 	last := -1
-	for n := range f.ops {
-		if f.ops[n].ranges&(1<<r) != 0 {
+	for n, ranges := range f.ranges {
+		if ranges&(1<<r) != 0 {
 			dst = f.names.Entries[n].Ref().Append(binary.AppendUvarint(dst, uint64(n-last)))
 			last, count = n, count+1
 		}

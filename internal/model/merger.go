@@ -29,6 +29,8 @@ type Merger struct {
 	numbers map[uint64]uint32
 	forest  tree.Forest
 	flat    flat.Table
+	// Sums over shards of their number of pieces, and of that times their slow bucket.
+	pieceSum, slowSum uint64
 
 	// The range's own services.
 	services map[string]*owned
@@ -49,6 +51,10 @@ type owned struct {
 	hash  uint64
 	marks uint8
 	attrs [][]byte // from each shard
+
+	// Its names as the caps leave them.
+	named    *names.Folded
+	nameBlob []byte
 }
 
 // NewMerger returns an empty Merger.
@@ -67,6 +73,8 @@ func (m *Merger) Add(part []byte) error {
 		return m.err
 	}
 	err := read(partFormat, part, func(r *codec.Reader) {
+		pieces := r.Uvarint()
+		m.pieceSum, m.slowSum = m.pieceSum+pieces, m.slowSum+pieces*r.Uvarint()
 		var ops []uint32
 		for step := r.Uvarint(); step > 0 && step < maxOps-uint64(len(ops)); step = r.Uvarint() {
 			ops = append(append(ops, make([]uint32, step-1)...), m.number(names.ReadRef(r))+1)
@@ -86,6 +94,9 @@ func (m *Merger) Add(part []byte) error {
 	}
 	return m.err
 }
+
+// slow returns the fine bucket at which the region's slowest pieces begin.
+func (m *Merger) slow() uint16 { return uint16(m.slowSum / max(m.pieceSum, 1)) }
 
 func (m *Merger) number(ref names.Ref) uint32 {
 	n, ok := m.numbers[ref.Hash]
@@ -145,25 +156,18 @@ func (m *Merger) Offer() []byte {
 }
 
 func (m *Merger) offerService(s *owned, o *offer) {
-	o.stacks, o.folds = m.stacks.Cost(s.Name), [2]names.Fold{s.Fold(m.cfg.MaxOperations), s.Fold(min(foldedNames, m.cfg.MaxOperations))}
-	ops, places := s.Apply(&o.folds[0])
-	few, _ := s.Apply(&o.folds[1])
-	for i, ops := range [][]names.Counted{ops, few} {
-		const directoryEntry = 30
-		o.names[i] = uint64(directoryEntry + len(s.Name) + len(nameBlob(ops)) + len(ops)/2)
-		for _, op := range ops {
-			o.flat[i] += flatBytes(op.Count)
-		}
+	const directoryEntry = 30
+	s.named = s.Apply(s.Fold(m.cfg.MaxOperations))
+	s.nameBlob = nameBlob(s.named.Ops)
+	o.stacks, o.folds = m.stacks.Cost(s.Name), [2]names.Fold{s.named.Fold, s.Fold(min(foldedNames, m.cfg.MaxOperations))}
+	for _, op := range s.named.Ops {
+		o.spans, o.flat[0] = o.spans+op.Count, o.flat[0]+flatBytes(op.Count)
 	}
-	for _, op := range ops {
-		o.spans += op.Count
-	}
-	err := m.attrs.Add(s.attrs, func(op uint64) int {
-		if place, ok := places[op]; ok {
-			return place
-		}
-		return -1
-	})
+	const nameBytes, otherRows = 20, 3
+	few, entry := uint64(min(len(s.named.Ops), foldedNames+otherRows)), uint64(directoryEntry+len(s.Name))
+	o.names[0] = entry + uint64(len(s.nameBlob)+len(s.named.Ops)/2)
+	o.names[1], o.flat[1] = min(o.names[0], entry+few*nameBytes), min(o.flat[0], few*flatBytes(o.spans/max(few, 1)))
+	err := m.attrs.Add(s.attrs, s.named.Place)
 	if s.attrs = nil; err != nil {
 		m.err = fmt.Errorf("merge the attributes of %q: %w", s.Name, err)
 	}

@@ -12,7 +12,10 @@ import (
 	"tracefold/internal/workload"
 )
 
-var epoch = time.Unix(1_800_000_000, 0)
+var (
+	epoch                  = time.Unix(1_800_000_000, 0)
+	trafficFrom, trafficTo = epoch.Add(-3 * time.Second), epoch.Add(7 * time.Second)
+)
 
 type key struct {
 	window int64
@@ -36,7 +39,7 @@ func shards(cfg model.Config, w workload.Config, n int) ([][model.Ranges][]byte,
 	for i := range fitters {
 		fitters[i] = model.NewFitter(cfg)
 	}
-	for t := range workload.New(w).Traces(0, epoch.Add(-3*time.Second), epoch.Add(7*time.Second)) {
+	for t := range workload.New(w).Traces(0, trafficFrom, trafficTo) {
 		fitters[int(t.ID[0])%n].AddTrace(t.ID, t.Spans)
 		sent.add(t.Spans)
 	}

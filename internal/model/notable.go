@@ -36,24 +36,27 @@ func (s *bitSet) has(hash uint64) bool {
 
 func (s *bitSet) add(hash uint64) { s[hash>>6%uint64(len(s))] |= 1 << (hash & 63) }
 
-// judge counts a piece under its entry, and says what is notable about it.
-func (f *Fitter) judge(piece []int32) (n Notable) {
-	top, shape := &f.records[piece[0]], f.hashes[piece[0]]
-	op := &f.ops[top.Op]
-	if op.entry == nil {
-		op.entry = &entryState{template: f.names.Entries[top.Op].Ref().Template}
+func (f *Fitter) entry(top int32) *entryState {
+	op := f.records[top].Op
+	if f.entries[op] == nil {
+		f.entries[op] = &entryState{template: f.names.Entries[op].Ref().Template}
 	}
+	return f.entries[op]
+}
+
+// judge counts a piece under its entry, and says what is notable about it.
+func (f *Fitter) judge(e *entryState, piece []int32) (n Notable) {
+	top, op, shape := &f.records[piece[0]], f.nodes[piece[0]].Op, f.hashes[piece[0]]
 	if f.novel.now == nil {
 		f.novel.now = new(bitSet)
 	}
-	e := op.entry
 	if e.pieces++; e.pieces == busyPieces {
-		f.novel.now.add(op.hash)
+		f.novel.now.add(op)
 	}
 	if e.pieces > busyPieces && top.Bucket > e.slowest && e.slow < notables {
 		n, e.slow = n|NotableSlow, e.slow+1
 	}
-	if e.shapes < notables && f.novel.before.has(op.hash) && !f.novel.before.has(shape) && !f.novel.now.has(shape) {
+	if e.shapes < notables && f.novel.before.has(op) && !f.novel.before.has(shape) && !f.novel.now.has(shape) {
 		n, e.shapes = n|NotableShape, e.shapes+1
 	}
 	e.slowest = max(e.slowest, top.Bucket)

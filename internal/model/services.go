@@ -91,11 +91,15 @@ func (m *Merger) appendServices(dst []byte, p *plan) []byte {
 		d, report := p.of(s.hash), reports[i][rungs[i]]
 		a := account{name: s.Name, marks: s.marks, scale: m.scale(p, s.hash), gaveUp: slices.Clone(report.GaveUp)}
 		a.totals[0], a.trimmed[0] = report.Values, report.Trimmed
-		ops, _ := s.Apply(&d.fold)
+		ops, blob := s.named.Ops, s.nameBlob
+		if ladder[d.step].folded {
+			ops = s.Apply(d.fold).Ops
+			blob = nameBlob(ops)
+		}
 		a.addNames(ops, &d.fold)
 		profiles := m.stacks.Encode(s.Name, ladder[d.step].stacks, p.weight)
 		a.addProfiles(profiles)
-		sh.directory = appendKinds(codec.AppendBytes(sh.directory, nameBlob(ops)), ops)
+		sh.directory = appendKinds(codec.AppendBytes(sh.directory, blob), ops)
 		for _, blob := range [][]byte{blocks[i], profiles.Symbols, profiles.Data} {
 			sh.directory = put(sh.directory, &sh.blobs, blob)
 		}

@@ -48,7 +48,7 @@ const (
 type entry struct {
 	window   int64
 	label    uint32
-	status   span.Status
+	call     uint32
 	fragment bool
 }
 
@@ -77,7 +77,7 @@ func (m *Merger) countTrees(p *plan, extra map[uint64]treeRung, offers map[uint6
 	entries := map[entry][]*tree.Piece{}
 	for i := range m.forest.Pieces {
 		piece := &m.forest.Pieces[i]
-		e := entry{piece.Window, piece.Nodes[0].Label(), piece.Nodes[0].Status(), piece.Fragment}
+		e := entry{piece.Window, piece.Nodes[0].Label(), piece.Nodes[0].Call(), piece.Fragment}
 		entries[e] = append(entries[e], piece)
 	}
 	for _, e := range slices.SortedFunc(maps.Keys(entries), c.compare) {
@@ -99,12 +99,12 @@ func (c *counter) ref(e entry) *names.Ref { return &c.refs[c.forest.Labels[e.lab
 // compare puts groups that are alike side by side.
 func (c *counter) compare(a, b entry) int {
 	return cmp.Or(cmp.Compare(bit(a.fragment), bit(b.fragment)), cmp.Compare(c.ref(a).Service, c.ref(b).Service),
-		cmp.Compare(c.ref(a).Hash, c.ref(b).Hash), cmp.Compare(a.window, b.window), cmp.Compare(a.status, b.status))
+		cmp.Compare(c.ref(a).Hash, c.ref(b).Hash), cmp.Compare(a.window, b.window), cmp.Compare(a.call, b.call))
 }
 
 // count encodes one entry's pieces, and returns the group, if any is left, and its bytes.
 func (c *counter) count(pieces []*tree.Piece, rung treeRung, cost *treeCost) (*group.Group, uint64) {
-	o := group.Options{Bands: rung == treesBanded, Scale: func(op uint32) uint8 { return c.scales[op] },
+	o := group.Options{Bands: rung == treesBanded, Slow: c.slow(), Scale: func(op uint32) uint8 { return c.scales[op] },
 		Links: &c.links, MaxTag: math.MaxUint16, FirstPiece: c.pieces}
 	if rung >= treesCommon {
 		o.MaxTag /= 8

@@ -15,7 +15,6 @@ type assembly struct {
 	seed    uint64
 	facts   []fact // by span
 	joints  []joint
-	bases   []int32 // by joint: where its parent's piece starts among the spans
 	targets []attrs.Target
 }
 
@@ -29,18 +28,18 @@ type fact struct {
 
 // assemble makes the trace under a top piece, without attributes. It is valid until the next call.
 func (e *engine) assemble(top piece) *Trace {
-	e.trace.Spans, e.facts, e.joints, e.bases = e.trace.Spans[:0], e.facts[:0], e.joints[:0], e.bases[:0]
+	e.trace.Spans, e.facts, e.joints = e.trace.Spans[:0], e.facts[:0], e.joints[:0]
 	e.seed = top.seed()
 	if top.number >= flatPiece {
 		e.trace.Fragment = top.source.flatForest().deal(e, top)
 	} else {
-		e.trace.Fragment = e.addPiece(top, -1)
+		e.trace.Fragment = e.addPiece(top, -1, nil)
 	}
 	for k := 0; k < len(e.joints); k++ {
 		// A cycle leads back to the top. In a damaged model, a piece could come again in other ways.
 		if j := e.joints[k]; j.child != top && len(e.facts) < maxTraceSpans {
-			parent := e.bases[k]
-			e.addPiece(j.child, parent+int32(min(j.node, uint32(e.facts[parent].size-1))))
+			parent := j.base
+			e.addPiece(j.child, parent+int32(min(j.node, uint32(e.facts[parent].size-1))), j.group)
 		}
 	}
 	if e.trace.Fragment {
@@ -56,11 +55,11 @@ const maxTraceSpans = 1 << 25
 func (p piece) seed() uint64 { return stitch.Mix(p.source.seed ^ uint64(p.number)) }
 
 // addPiece appends a piece's spans under a parent, and queues its joints. It reports whether the piece is a fragment.
-func (e *engine) addPiece(p piece, parent int32) bool {
+func (e *engine) addPiece(p piece, parent int32, above *groupView) bool {
 	g, spans := e.tree(p)
 	base, seed, offset := int32(len(e.facts)), p.seed(), int64(0)
 	if parent >= 0 {
-		offset = e.room(parent, spans[0].duration, g.ops[0].Kind)
+		offset = e.attach(parent, above, g, spans[0].duration, random(seed))
 	}
 	for i := range spans {
 		s := &spans[i]
@@ -72,8 +71,9 @@ func (e *engine) addPiece(p piece, parent int32) bool {
 		e.addSpan(p.source, fact{op: g.ops[s.path], from: g.windows[s.path], parent: parent, size: s.size},
 			span.Span{ID: seed + uint64(i), Start: offset, End: s.duration, Status: g.Paths[s.path].Status})
 	}
-	for e.joints = e.children(e.joints, p, g); len(e.bases) < len(e.joints); {
-		e.bases = append(e.bases, base)
+	queued := len(e.joints)
+	for e.joints = e.children(e.joints, p, g); queued < len(e.joints); queued++ {
+		e.joints[queued].base, e.joints[queued].group = base, g
 	}
 	return g.Fragment
 }
@@ -91,29 +91,6 @@ func (e *engine) addSpan(src *source, f fact, s span.Span) {
 	}
 	s.End += s.Start
 	e.trace.Spans, e.facts = append(e.trace.Spans, Span{s, src.Region, len(f.op.service.GaveUp) > 0}), append(e.facts, f)
-}
-
-// room returns the offset at which a fragment goes under its parent: after it
-// for a consumer, and otherwise in the middle of its longest idle stretch.
-func (e *engine) room(parent int32, duration int64, kind span.Kind) int64 {
-	p := &e.trace.Spans[parent]
-	if kind == span.KindConsumer && p.Op.Kind == span.KindProducer {
-		return p.Duration() + 1
-	}
-	const mostChildren = 64
-	frontier, from, longest := p.Start, p.Start, int64(-1)
-	for c, n := parent+1, 0; c < parent+e.facts[parent].size && n < mostChildren; c, n = c+e.facts[c].size, n+1 {
-		if s := &e.trace.Spans[c]; s.End <= p.End {
-			if s.Start-frontier > longest {
-				from, longest = frontier, s.Start-frontier
-			}
-			frontier = max(frontier, s.End)
-		}
-	}
-	if p.End-frontier > longest {
-		from, longest = frontier, p.End-frontier
-	}
-	return max(min(from-p.Start+(longest-duration)/2, p.Duration()-duration), 0)
 }
 
 // placeInWindows moves the trace to a time at which each span ends in its own

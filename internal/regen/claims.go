@@ -159,7 +159,7 @@ func (r *resolver) join(c stitch.Claim, child piece) (joint, bool) {
 		r.take(who, chosen)
 	}
 	node, ok := nodeOf(chosen.g.Group, r.hashes[chosen.g], chosen.shape, c.Node)
-	return joint{piece{chosen.g.source, chosen.number}, node, child}, ok
+	return joint{parent: piece{chosen.g.source, chosen.number}, node: node, child: child}, ok
 }
 
 // choose returns a free piece of the claim's shape, as near as it can to its duration.

@@ -28,18 +28,19 @@ type node struct {
 	path, size int32
 	shape      uint32
 	up         int32 // how far back its parent is
-	with       bool  // it is in the same stage as the sibling before it
-	place      tree.Place
+	link       link
 	follows    bool // it is a leaf that is tied to a sibling with children
 	queued     bool // for repair
 }
 
 // card is what a cell deals to one span.
 type card struct {
-	lo     float32 // the least duration of its bucket
-	need   float32 // or more, within the bucket, if its children take longer
-	at     int32   // the card's place in the deck
-	bucket uint16
+	lo      float32 // the least duration of its bucket
+	need    float32 // or more, within the bucket, if its children take longer
+	at      int32   // the card's place in the deck
+	bucket  uint16
+	place   tree.Place
+	covered uint8 // see group.Octave
 }
 
 // dealer deals blocks, and reuses its memory from one to the next.
@@ -63,6 +64,7 @@ type hand struct {
 	from, to int32
 	width    float32 // a bucket's greatest duration over its least
 	longest  float32
+	owed     [2]uint8 // see joins
 }
 
 // deal gives every span of a block one of its cell's durations, so that all are
@@ -78,7 +80,7 @@ func (d *dealer) deal(g *group.Group, b *group.Block, seed uint64) *dealt {
 	}
 	for i := range b.Cells {
 		d.repair(b.Cells[i].Path)
-		d.eachTiedLeaf(b.Cells[i:], d.dealCards)
+		d.eachTiedLeaf(b.Cells[i:], d.dealCell)
 	}
 	out := &dealt{spans: d.layout(), tops: make([]int32, 0, b.Pieces)}
 	next := int32(0)
@@ -100,18 +102,19 @@ func (d *dealer) expand(b *group.Block) {
 	d.expandRuns(b.Roots)
 	at := int32(0)
 	for _, c := range b.Cells {
-		lo, hi := hist.Bounds(c.Bins[len(c.Bins)-1].Bucket, int(d.g.Habits[c.Path].Scale))
-		d.hands[c.Path] = hand{from: at, to: at, width: widths[d.g.Habits[c.Path].Scale], longest: float32(max(lo, hi))}
+		_, hi := hist.Bounds(c.Bins[len(c.Bins)-1].Bucket, int(d.g.Habits[c.Path].Scale))
+		d.hands[c.Path] = hand{from: at, to: at, width: widths[d.g.Habits[c.Path].Scale], longest: float32(hi),
+			owed: [2]uint8{uint8(d.next()), uint8(d.next())}}
 		at += int32(c.Count)
 	}
 	for i := range int32(len(d.nodes)) {
 		h := &d.hands[d.nodes[i].path]
 		d.deck[h.to] = i
 		h.to++
-		previous := int32(-1)
+		previous := &node{path: -1}
 		for c, end := i+1, i+d.nodes[i].size; c < end; c += d.nodes[c].size {
 			n := &d.nodes[c]
-			n.up, n.with, previous = c-i, d.joins(n.path, previous), n.path
+			n.up, n.link, previous = c-i, d.link(n.path, previous), n
 		}
 	}
 }
@@ -134,14 +137,34 @@ func (d *dealer) expandRuns(runs []group.Run) {
 	}
 }
 
+func (d *dealer) link(path int32, after *node) link {
+	switch {
+	case d.g.Repeats(path, after.path):
+		return repeats
+	case d.joins(path, after):
+		return joins
+	}
+	return opens
+}
+
 // joins draws whether a span shares the stage of the sibling before it.
-func (d *dealer) joins(path, after int32) bool {
+func (d *dealer) joins(path int32, after *node) bool {
 	junctions := d.g.Habits[path].With
 	if len(junctions) == 0 {
 		return false
 	}
-	i, ok := slices.BinarySearchFunc(junctions, after, func(j group.Junction, after int32) int { return cmp.Compare(j.After, after) })
-	return ok && d.below(group.Certain) < int(junctions[i].Chance)
+	i, ok := slices.BinarySearchFunc(junctions, after.path, func(j group.Junction, after int32) int { return cmp.Compare(j.After, after) })
+	if !ok {
+		return false
+	}
+	// Adding up the chances gives nearly the right share even of a few spans.
+	chance := junctions[i].Chance[bit(after.link != opens)]
+	if chance%group.Certain == 0 {
+		return chance > 0
+	}
+	owed := &d.hands[path].owed[bit(after.link != opens)]
+	*owed = *owed%group.Certain + chance
+	return *owed >= group.Certain
 }
 
 func (d *dealer) tiedLeaf(path int32) bool {
@@ -161,7 +184,7 @@ func (d *dealer) eachTiedLeaf(cells []group.Cell, fn func(*group.Cell)) {
 
 // dealCell deals a cell whose children are dealt.
 func (d *dealer) dealCell(c *group.Cell) {
-	if d.dealCards(c); c.Places[tree.Inside] < c.Count {
+	if d.dealCards(c); c.Octaves != nil {
 		d.dealPlaces(c)
 	}
 }
@@ -191,7 +214,7 @@ func (d *dealer) dealCards(c *group.Cell) {
 		lo, _ := hist.Bounds(bin.Bucket, int(d.g.Habits[c.Path].Scale))
 		for end := at + int32(bin.Count); at < end; at++ {
 			i := d.deck[at]
-			if d.nodes[i].card = (card{float32(lo), float32(lo), at, bin.Bucket}); !leaf {
+			if d.nodes[i].card = (card{lo: float32(lo), need: float32(lo), at: at, bucket: bin.Bucket}); !leaf {
 				d.nodes[i].need = min(max(d.wait(i), float32(lo)), d.most(i))
 			}
 		}
@@ -212,43 +235,40 @@ func (d *dealer) leader(i int32) float32 {
 	return 1 + float32(stitch.Mix(d.salt+uint64(parent))>>40)
 }
 
-// dealPlaces says which spans lie outside their parents. Those that outlast them
-// are the longest. Clocks cause the rest, so any span may be one.
+// dealPlaces says which spans lie outside their parents. Within an octave, any may.
 func (d *dealer) dealPlaces(c *group.Cell) {
-	h, left := &d.hands[c.Path], c.Places
-	holders := d.deck[h.from:h.to]
-	if parent := &d.hands[d.g.Paths[c.Path].Parent]; h.longest > parent.longest*parent.width {
-		for ; left[tree.Async] > 0; left[tree.Async]-- {
-			d.nodes[holders[len(holders)-1]].place, holders = tree.Async, holders[:len(holders)-1]
+	holders := d.deck[d.hands[c.Path].from:]
+	for _, o := range c.Octaves {
+		for ; o.Places != [tree.Places]uint32{}; holders = holders[1:] {
+			n := &d.nodes[holders[0]]
+			n.place, n.covered = d.place(&o.Places), o.Covered
+			o.Places[n.place]--
 		}
 	}
-	for n, i := range holders {
-		place, draw := tree.Inside, uint32(d.below(len(holders)-n))
-		for ; draw >= left[place]; place++ {
-			draw -= left[place]
-		}
-		d.nodes[i].place = place
-		left[place]--
+}
+
+// place draws a place in proportion to its count.
+func (r *random) place(counts *[tree.Places]uint32) (place tree.Place) {
+	var total uint32
+	for _, n := range counts {
+		total += n
 	}
+	for draw := uint32(r.below(int(total))); draw >= counts[place]; place++ {
+		draw -= counts[place]
+	}
+	return place
 }
 
 // proposal is how long a span's children take, leaving out those that it cannot have waited for.
 func (d *dealer) proposal(i int32, longest float32) (extent float32) {
-	var frontier, start float32
+	s := schedule[float32]{stagger: 1}
 	for c, end := i+1, i+d.nodes[i].size; c < end; c += d.nodes[c].size {
 		n := &d.nodes[c]
-		if n.with {
-			start += float32(group.Shares[d.g.Habits[n.path].Offset]) * (frontier - start)
-		} else {
-			start = frontier
-		}
-		if n.place < tree.Async && (n.place != tree.Early || n.lo <= longest) {
-			frontier = max(frontier, start+n.lo)
-		} else if n.lo <= longest {
+		if start := s.next(d.g, n, n.lo); n.lo <= longest {
 			extent = max(extent, start+n.lo)
 		}
 	}
-	return max(extent, frontier)
+	return max(extent, s.frontier)
 }
 
 // sortKeys sorts d.keys by their top 22 bits at least.

@@ -83,6 +83,7 @@ type groupView struct {
 	ops     []*opView
 	windows []int64
 	claims  *resolved
+	calls   map[uint16]*group.Octave // see callsNear
 }
 
 // The spans and bins that the caches hold, for whole trees and for fragments.

@@ -11,6 +11,10 @@ type joint struct {
 	parent piece
 	node   uint32
 	child  piece
+
+	// While a trace is assembled: where the parent's piece starts among its spans, and its group.
+	base  int32
+	group *groupView
 }
 
 func comparePieces(a, b piece) int {

@@ -22,7 +22,7 @@ func (d *dealer) layout() []dealtSpan {
 	}
 	for i := range int32(len(spans)) {
 		if spans[i].size > 1 {
-			d.place(i, spans)
+			d.arrange(i, spans)
 		}
 	}
 	return spans
@@ -31,33 +31,13 @@ func (d *dealer) layout() []dealtSpan {
 // toInt converts nanoseconds, which a sum of absurd durations can take out of range.
 func toInt(ns float64) int64 { return int64(max(min(ns, math.MaxInt64/2), math.MinInt64/2)) }
 
-// distance is the nanoseconds that a Habit's Distance stands for.
-func distance(bits uint8) float64 { return float64(uint64(1)<<bits) * 0.7 }
-
-// awaited is how much of a child's duration its parent waits for.
-func (d *dealer) awaited(n *node, duration float64) float64 {
-	switch n.place {
-	case tree.Inside, tree.Late:
-		return duration
-	case tree.Early:
-		return max(duration-distance(d.g.Habits[n.path].Distance[tree.Early]), 0)
-	}
-	return 0
-}
-
 // extent is how long a span waits for its children. stagger scales their offsets within stages.
-func (d *dealer) extent(i int32, stagger float64, duration func(int32) int64) (frontier float64) {
-	var start float64
+func (d *dealer) extent(i int32, stagger float64, duration func(int32) int64) float64 {
+	s := schedule[float64]{stagger: stagger}
 	for c, end := i+1, i+d.nodes[i].size; c < end; c += d.nodes[c].size {
-		n := &d.nodes[c]
-		if n.with {
-			start += stagger * group.Shares[d.g.Habits[n.path].Offset] * (frontier - start)
-		} else {
-			start = frontier
-		}
-		frontier = max(frontier, start+d.awaited(n, float64(duration(c))))
+		s.next(d.g, &d.nodes[c], float64(duration(c)))
 	}
-	return frontier
+	return s.frontier
 }
 
 // fit makes room for a span's children: it staggers them less, then takes the short end of their buckets.
@@ -81,41 +61,38 @@ func (d *dealer) fit(i int32, spans []dealtSpan) (extent, stagger float64) {
 	return d.extent(i, 0, duration), 0
 }
 
-// place starts a span's children. Its idle time is shared among the gaps between
+// arrange starts a span's children. Its idle time is shared among the gaps between
 // stages. If they do not fit after all, the last one sticks out: an overlap would
 // mislead more, since it takes a whole sibling off the critical path.
-func (d *dealer) place(i int32, spans []dealtSpan) {
+func (d *dealer) arrange(i int32, spans []dealtSpan) {
 	extent, stagger := d.fit(i, spans)
 	room, end := spans[i].duration, i+spans[i].size
 	var weights float64
 	for c := i + 1; c < end; c += spans[c].size {
 		n := &d.nodes[c]
-		if d.gaps[c] = group.Shares[d.g.Habits[n.path].Gap] * (0.6 + 0.8*d.unit()); !n.with && n.place < tree.Async && n.place != tree.Early {
+		if d.gaps[c] = group.Shares[d.g.Habits[n.path].Gap] * (0.6 + 0.8*d.unit()); n.link == opens && n.place.Awaited() {
 			weights += d.gaps[c]
 		}
 	}
 	slack := max(float64(room-int64(spans[i].size))-extent, 0)
-	var frontier, start int64
-	stage := i + 1
+	plan, stage := schedule[float64]{stagger: stagger}, i+1
 	for c := i + 1; c < end; c += spans[c].size {
 		n, s := &d.nodes[c], &spans[c]
-		if n.with {
-			start += toInt(stagger * group.Shares[d.g.Habits[n.path].Offset] * float64(frontier-start))
-		} else {
-			frontier = d.settle(stage, c, frontier, spans)
-			stage, start = c, frontier
-			if n.place == tree.Inside || n.place == tree.Late {
-				start += toInt(slack / max(weights*1.02, 1) * d.gaps[c])
+		if n.link == opens {
+			plan.frontier, stage = float64(d.settle(stage, c, toInt(plan.frontier), spans)), c
+			if n.place.Awaited() {
+				plan.frontier += math.Floor(slack / max(weights*1.02, 1) * d.gaps[c])
 			}
 		}
-		if s.offset = start; n.place != tree.Inside {
-			s.offset = d.outside(n, start, s.duration, room, slack)
+		if s.offset = toInt(plan.next(d.g, n, float64(s.duration))); n.place != tree.Inside {
+			s.offset = d.outside(stray{n.place, n.covered, d.g.Habits[n.path].Distance[n.place]}, s.offset, s.duration, room, slack)
 		}
-		if n.place < tree.Async {
-			frontier = max(frontier, start+toInt(d.awaited(n, float64(s.duration))))
+		// An instant overlaps a sibling only if it is strictly within it.
+		if next := c + s.size; s.duration == 0 && s.offset < room && (n.link == joins || next < end && d.nodes[next].link == joins) {
+			s.offset++
 		}
 	}
-	d.settle(stage, end, frontier, spans)
+	d.settle(stage, end, toInt(plan.frontier), spans)
 }
 
 // settle decides which of a stage's tied spans ends last, and returns the stage's new end.
@@ -125,8 +102,8 @@ func (d *dealer) settle(from, to int32, frontier int64, spans []dealtSpan) int64
 	}
 	winner, total := int32(-1), 0
 	for c := from; c < to; c += spans[c].size {
-		if n := &d.nodes[c]; n.place == tree.Inside && d.g.Habits[n.path].Tie > 0 {
-			chance := int(d.g.Habits[n.path].Tie - 1)
+		if h := &d.g.Habits[d.nodes[c].path]; d.nodes[c].place == tree.Inside && h.Tie > 0 && !h.Loop {
+			chance := int(h.Tie - 1)
 			if total += chance; d.below(total) < chance {
 				winner = c
 			}
@@ -139,20 +116,33 @@ func (d *dealer) settle(from, to int32, frontier int64, spans []dealtSpan) int64
 	return frontier + 1
 }
 
+// stray is how a span lies outside its parent. See group.Octave and group.Habit.
+type stray struct {
+	place             tree.Place
+	covered, distance uint8
+}
+
 // outside returns the start of a child that is not within its parent, given where its stage would start it.
-func (d *dealer) outside(n *node, start, duration, room int64, slack float64) int64 {
-	level := d.g.Habits[n.path].Distance[n.place]
-	switch n.place {
-	case tree.Early:
-		return min(start-1-toInt(distance(level)*(1+0.5*d.unit())), -1)
-	case tree.Beyond:
-		return room + 1 + toInt(distance(level)*(0.3+1.4*d.unit()))
-	case tree.Late:
-		over := min(float64(duration/tree.LateShare), slack/2+float64(duration)/1000)
-		return max(start, room-duration+1+toInt(over*d.unit()))
+func (r *random) outside(n stray, start, duration, room int64, slack float64) int64 {
+	slight := duration / tree.Slight
+	if n.place.Awaited() {
+		by := 1 + toInt(r.unit()*min(float64(slight), slack/2+float64(duration)/1000))
+		if n.place == tree.Early {
+			return -by
+		}
+		return max(start, room-duration+by)
 	}
-	if !n.with {
-		start += toInt(slack * group.Shares[min(int(level), len(group.Shares))-1])
+	if n.place >= tree.Before {
+		by := 1 + toInt(float64(uint64(1)<<n.distance)*(0.2+r.unit()))
+		if n.place == tree.Before {
+			return -duration - by
+		}
+		return room + by
 	}
-	return min(max(start, room-duration+1+duration/tree.LateShare), room)
+	mean := max(min(float64(n.covered)/group.Whole, 0.99), 0.01)
+	covered := min(toInt(float64(room)*(mean+Spread*min(mean, 1-mean)*(2*r.unit()-1))), duration-slight-1)
+	if n.place == tree.Ahead {
+		return covered - duration
+	}
+	return room - covered
 }

@@ -2,14 +2,13 @@ package regen
 
 import (
 	"sort"
-
-	"tracefold/internal/model/tree"
 )
 
 // Knobs for experiments.
 var (
 	Repair         = 60
 	Below  float32 = 0.5
+	Spread         = 0.3
 	Tries          = 4
 )
 
@@ -46,27 +45,21 @@ func (d *dealer) repair(path int32) {
 }
 
 // wait is the least time that a span must wait for its children.
-func (d *dealer) wait(i int32) (frontier float32) {
-	var start float32
+func (d *dealer) wait(i int32) float32 {
+	var s schedule[float32]
 	for c, end := i+1, i+d.nodes[i].size; c < end; c += d.nodes[c].size {
-		n := &d.nodes[c]
-		if d.work++; !n.with {
-			start = frontier
-		}
-		frontier = max(frontier, start+d.binding(n))
+		s.next(d.g, &d.nodes[c], d.binding(&d.nodes[c]))
+		d.work++
 	}
-	return frontier
+	return s.frontier
 }
 
 // binding is how much of a child must lie within its parent.
 func (d *dealer) binding(n *node) float32 {
-	switch {
-	case n.follows:
+	if n.follows || !n.place.Awaited() {
 		return 0
-	case n.place == tree.Inside:
-		return n.need
 	}
-	return float32(d.awaited(n, float64(n.need)))
+	return n.need
 }
 
 // excess is the least by which a span's children overrun it.
@@ -131,8 +124,7 @@ func (d *dealer) try(parent int32, excess float32) float32 {
 	d.deck[a.at], d.deck[b.at] = child, partner
 	for k := int32(1); twins && k < a.size; k++ { // they trade whole subtrees, which already fit
 		x, y := &d.nodes[child+k], &d.nodes[partner+k]
-		x.card, y.card, x.with, y.with, x.follows, y.follows = y.card, x.card, y.with, x.with, y.follows, x.follows
-		x.place, y.place = y.place, x.place
+		x.card, y.card, x.link, y.link, x.follows, y.follows = y.card, x.card, y.link, x.link, y.follows, x.follows
 		d.deck[x.at], d.deck[y.at] = child+k, partner+k
 	}
 	if passed > 0 && !d.nodes[other].queued {

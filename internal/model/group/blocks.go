@@ -12,21 +12,23 @@ const (
 	octave = 1 << hist.FineScale
 	// A block is cut at about this many spans, which bounds the work of regenerating one tree.
 	blockSpans     = 1 << 18
-	wideBlockSpans = 1 << 21
+	wideBlockSpans = 1 << 20
 )
 
 // Knobs for experiments.
 var (
 	BandShift   = 6
+	SlowShift   = 3
 	CulpritFrom = 64
+	Dominant    = 64
 )
 
 // makeBlocks sorts the members into their final order, and counts them.
-func (b *Builder) makeBlocks(g *Group, bands bool) {
+func (b *Builder) makeBlocks(g *Group, o Options) {
 	limit := wideBlockSpans
-	if bands {
+	if o.Bands {
 		limit = blockSpans
-		b.findBands()
+		b.findBands(o.Slow)
 	}
 	slices.SortFunc(b.members, func(x, y member) int {
 		return cmp.Compare(x.key<<16|uint64(x.Nodes[0].Bucket), y.key<<16|uint64(y.Nodes[0].Bucket))
@@ -43,7 +45,7 @@ func (b *Builder) makeBlocks(g *Group, bands bool) {
 
 // findBands keys each member by the octave of its duration. Slow trees are
 // also keyed by their culprit, so that a block does not mix different causes.
-func (b *Builder) findBands() {
+func (b *Builder) findBands(slowest uint16) {
 	b.buckets = b.buckets[:0]
 	for i := 0; i < len(b.members); i += 1 + len(b.members)/256 {
 		b.buckets = append(b.buckets, b.members[i].Nodes[0].Bucket)
@@ -53,7 +55,12 @@ func (b *Builder) findBands() {
 	for i := range b.members {
 		m := &b.members[i]
 		band := int(m.Nodes[0].Bucket) >> BandShift
-		if m.key = uint64(band) << 32; band<<BandShift >= slow {
+		band <<= BandShift
+		fine := m.Nodes[0].Bucket >= slowest
+		if fine {
+			band = int(m.Nodes[0].Bucket) >> SlowShift << SlowShift
+		}
+		if m.key = uint64(band) << 32; band >= slow || fine {
 			m.key |= uint64(m.paths[culprit(m.Nodes)])
 		}
 	}
@@ -62,7 +69,7 @@ func (b *Builder) findBands() {
 // culprit returns the deepest span that takes half of its tree's time, through the longest children.
 func culprit(nodes []tree.Node) (i int) {
 	for {
-		longest, least := i, int(nodes[0].Bucket)-octave
+		longest, least := i, int(nodes[0].Bucket)-Dominant
 		for c := i + 1; c < i+int(nodes[i].Size); c += int(nodes[c].Size) {
 			if int(nodes[c].Bucket) > least {
 				longest, least = c, int(nodes[c].Bucket)
@@ -123,9 +130,8 @@ func (o *rootOrder) sort(members []member) {
 
 // slot gathers one path's spans in one block.
 type slot struct {
-	places [tree.Places]uint32
-	count  uint32
-	at     uint32 // where its next bucket goes
+	count uint32
+	at    uint32 // where its next bucket goes
 }
 
 func (b *Builder) count(g *Group, members []member) Block {
@@ -133,22 +139,22 @@ func (b *Builder) count(g *Group, members []member) Block {
 	b.touched = b.touched[:0]
 	for m := range members {
 		block.Roots = appendRun(block.Roots, members[m].shape)
-		for i, p := range members[m].paths {
+		for _, p := range members[m].paths {
 			s := &b.slots[p]
 			if s.count++; s.count == 1 {
 				b.touched = append(b.touched, int32(p))
 			}
-			s.places[members[m].Nodes[i].Place()]++
 		}
 	}
 	slices.Sort(b.touched)
 	for _, p := range b.touched {
 		b.slots[p].at, block.Spans = block.Spans, block.Spans+b.slots[p].count
 	}
-	b.buckets = tree.Resize(b.buckets, int(block.Spans))
+	b.spans = tree.Resize(b.spans, int(block.Spans))
 	for m := range members {
 		for i, p := range members[m].paths {
-			b.buckets[b.slots[p].at] = members[m].Nodes[i].Bucket
+			n := &members[m].Nodes[i]
+			b.spans[b.slots[p].at] = uint32(n.Bucket)<<bucketShift | uint32(n.Place())<<8 | uint32(n.Gap)
 			b.slots[p].at++
 		}
 	}
@@ -157,11 +163,39 @@ func (b *Builder) count(g *Group, members []member) Block {
 	for i, p := range b.touched {
 		s := &b.slots[p]
 		free = reserveBins(free, s.count, block.Spans-s.at)
-		bins := b.bin(free, b.buckets[s.at-s.count:s.at], hist.FineScale-g.Habits[p].Scale)
-		block.Cells[i], free = Cell{Bins: slices.Clip(bins), Path: p, Count: s.count, Places: s.places}, bins[len(bins):]
-		*s = slot{}
+		spans := b.spans[s.at-s.count : s.at]
+		bins := b.bin(free, spans, bucketShift+hist.FineScale-g.Habits[p].Scale)
+		block.Cells[i], free = Cell{Bins: slices.Clip(bins), Path: p, Count: s.count}, bins[len(bins):]
+		if *s = (slot{}); g.Habits[p].Strays() {
+			block.Cells[i].Octaves = countOctaves(spans)
+		}
 	}
 	return block
+}
+
+const bucketShift = 16 // in Builder.spans
+
+func countOctaves(spans []uint32) (octaves []Octave) {
+	const shift = bucketShift + hist.FineScale
+	var all [hist.FineBuckets / octave]struct {
+		places  [tree.Places]uint32
+		covered uint32
+	}
+	first, last := spans[0]>>shift, spans[0]>>shift
+	for _, v := range spans {
+		o, place := &all[v>>shift], tree.Place(v>>8)
+		if o.places[place]++; place == tree.Ahead || place == tree.Async {
+			o.covered += v & 255
+		}
+		first, last = min(first, v>>shift), max(last, v>>shift)
+	}
+	for _, o := range all[first : last+1] {
+		if o.places != [tree.Places]uint32{} {
+			mean := o.covered / max(o.places[tree.Ahead]+o.places[tree.Async], 1)
+			octaves = append(octaves, Octave{o.places, uint8((mean*Whole + 127) / 255)})
+		}
+	}
+	return octaves
 }
 
 // reserveBins returns an empty slice with room for the bins of count spans, and perhaps of more that follow.
@@ -172,28 +206,27 @@ func reserveBins(free []Bin, count, more uint32) []Bin {
 	return free
 }
 
-// bin counts fine buckets at a scale that is lower by shift, into the empty bins.
-func (b *Builder) bin(bins []Bin, buckets []uint16, shift uint8) []Bin {
-	if len(buckets) <= 12 {
-		slices.Sort(buckets)
-		for _, v := range buckets {
-			if n := len(bins); n > 0 && bins[n-1].Bucket == v>>shift {
-				bins[n-1].Count++
-			} else {
-				bins = append(bins, Bin{v >> shift, 1})
+// bin counts spans by their top bits, into the empty bins.
+func (b *Builder) bin(bins []Bin, spans []uint32, shift uint8) []Bin {
+	if len(spans) <= 12 {
+		slices.Sort(spans)
+		for _, v := range spans {
+			if n := len(bins); n == 0 || bins[n-1].Bucket != uint16(v>>shift) {
+				bins = append(bins, Bin{Bucket: uint16(v >> shift)})
 			}
+			bins[len(bins)-1].Count++
 		}
 		return bins
 	}
 	b.tally = tree.Resize(b.tally, hist.FineBuckets)
-	lo, hi := buckets[0], buckets[0]
-	for _, v := range buckets {
+	lo, hi := spans[0], spans[0]
+	for _, v := range spans {
 		b.tally[v>>shift]++
 		lo, hi = min(lo, v), max(hi, v)
 	}
 	for v := lo >> shift; v <= hi>>shift; v++ {
 		if n := b.tally[v]; n > 0 {
-			bins, b.tally[v] = append(bins, Bin{v, n}), 0
+			bins, b.tally[v] = append(bins, Bin{uint16(v), n}), 0
 		}
 	}
 	return bins

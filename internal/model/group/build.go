@@ -17,7 +17,7 @@ type Builder struct {
 	drafts    []draft
 	draftOf   map[uint64]uint32
 	families  []family
-	junctions map[uint64][2]uint32 // how often they shared a stage, and met
+	junctions map[uint64][2][2]uint32 // by whether the first had joined a stage, and the second did
 	shapeOf   map[uint64]uint32
 
 	parents  []int32
@@ -27,6 +27,7 @@ type Builder struct {
 	children []uint64
 	slots    []slot
 	touched  []int32
+	spans    []uint32 // each as bucket, place and gap
 	buckets  []uint16
 	tally    []uint32
 }
@@ -42,6 +43,7 @@ type member struct {
 // Options say how finely a group is kept.
 type Options struct {
 	Bands bool                  // split the trees by duration
+	Slow  uint16                // from this fine bucket on, split them finely
 	Scale func(op uint32) uint8 // of an operation's buckets
 	// Links takes the cut edges of traces up to MaxTag, with pieces numbered from FirstPiece.
 	Links      *stitch.Links
@@ -51,10 +53,10 @@ type Options struct {
 
 // NewBuilder returns a builder of groups from a forest with those labels.
 func NewBuilder(labels []tree.Label) *Builder {
-	return &Builder{labels: labels, draftOf: map[uint64]uint32{}, junctions: map[uint64][2]uint32{}, shapeOf: map[uint64]uint32{}}
+	return &Builder{labels: labels, draftOf: map[uint64]uint32{}, junctions: map[uint64][2][2]uint32{}, shapeOf: map[uint64]uint32{}}
 }
 
-// Build counts pieces that agree in window, in being fragments, and in their top span's label and status.
+// Build counts pieces that agree in window, in being fragments, and in their top span's Call.
 func (b *Builder) Build(pieces []*tree.Piece, o Options) *Group {
 	spans := 0
 	for _, p := range pieces {
@@ -71,7 +73,7 @@ func (b *Builder) Build(pieces []*tree.Piece, o Options) *Group {
 	b.numberPaths(g, o.Scale)
 	b.findJunctions(g)
 	b.findShapes(g)
-	b.makeBlocks(g, o.Bands)
+	b.makeBlocks(g, o)
 	for i := range b.members {
 		if b.members[i].Cuts != nil {
 			b.link(g, &b.members[i], o.FirstPiece+uint32(i), o)
@@ -85,7 +87,7 @@ func (b *Builder) Build(pieces []*tree.Piece, o Options) *Group {
 func (b *Builder) shrink() {
 	const large = 1024
 	if len(b.draftOf) > large {
-		b.draftOf, b.junctions = map[uint64]uint32{}, map[uint64][2]uint32{}
+		b.draftOf, b.junctions = map[uint64]uint32{}, map[uint64][2][2]uint32{}
 	}
 	if len(b.shapeOf) > large {
 		b.shapeOf = map[uint64]uint32{}

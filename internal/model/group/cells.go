@@ -14,15 +14,15 @@ const (
 )
 
 var (
-	colPlaces = entropy.NewColumn("timing/places", 16*3)
-	colCentre = entropy.NewColumn("cells/centre", 4*8*3)
-	colStride = entropy.NewColumn("cells/strides", densities*stages)
-	colCount  = entropy.NewColumn("cells/counts", densities+16)
+	colPlaces  = entropy.NewColumn("timing/places", 2*40)
+	colCovered = entropy.NewColumn("timing/places", 8)
+	colCentre  = entropy.NewColumn("cells/centre", 4*8*3)
+	colStride  = entropy.NewColumn("cells/strides", densities*stages)
+	colCount   = entropy.NewColumn("cells/counts", densities+16)
 )
 
 // cellState is what a path's last cell was like, in fine buckets.
 type cellState struct {
-	places      [tree.Places]uint32
 	count       uint32
 	centre      int32 // its median
 	belowParent int32 // the parent's centre less its own
@@ -37,7 +37,6 @@ func (c *Coder) cells(b *Block) {
 		if last.count == 0 {
 			last, source = state.precedent.cell, 1+boolInt(state.precedent.cell.count == 0)
 		}
-		c.places(cell, &last)
 		var parent int32
 		if p := c.g.Paths[cell.Path].Parent; p >= 0 {
 			parent = c.states[p].cell.centre
@@ -47,6 +46,9 @@ func (c *Coder) cells(b *Block) {
 			c.free = reserveBins(c.free, cell.Count, b.Spans)
 		}
 		now := c.bins(cell, c.g.Habits[cell.Path].Scale, expected, context, last.spread)
+		if c.g.Habits[cell.Path].Strays() {
+			c.places(cell, &state.places)
+		}
 		now.belowParent = parent - now.centre
 		state.cell, state.precedent.cell = now, now
 	}
@@ -67,28 +69,52 @@ func expect(last *cellState, parent int32, source int, count uint32) (centre int
 	return last.centre, 3*(16+4*source+min(log2(uint32(last.spread))/2, 3)) + size
 }
 
-func (c *Coder) places(cell *Cell, last *cellState) {
-	left := cell.Count
-	for place := tree.Early; place < tree.Places; place++ {
-		if c.g.Habits[cell.Path].Distance[place] > 0 {
-			// Of the spans in this place and those not in it, the fewer are coded.
-			n, total := uint64(last.places[place]), uint64(max(last.count, 1))
-			most := 2*n > total
-			v := cell.Places[place]
-			if most {
-				v, n = left-v, total-n
+// places codes the places of a cell's spans, octave by octave. seen is about what the path has had lately.
+func (c *Coder) places(cell *Cell, seen *[tree.Places]uint32) {
+	habit := &c.g.Habits[cell.Path]
+	for i, bins := 0, cell.Bins; len(bins) > 0; i++ {
+		var left, total uint32
+		for first := bins[0].Bucket; len(bins) > 0 && bins[0].Bucket>>habit.Scale == first>>habit.Scale; bins = bins[1:] {
+			left += bins[0].Count
+		}
+		if c.reading() {
+			cell.Octaves = append(cell.Octaves, Octave{})
+		}
+		for _, n := range seen {
+			total += n
+		}
+		o := &cell.Octaves[i]
+		counts := &o.Places
+		for place := tree.Place(tree.Places - 1); place > tree.Inside; place-- {
+			if habit.Distance[place] > 0 {
+				counts[place] = c.some(counts[place], left, seen[place], total)
+				left, total = left-counts[place], total-seen[place]
 			}
-			context := min(halfLog2(uint32(4*n*uint64(left)/total)), 31)
-			if n == 0 {
-				context = 32 + log2(left)
-			}
-			if v = uint32(c.below(colPlaces.In(context), int(v), int(left)+1)); most {
-				v = left - v
-			}
-			cell.Places[place], left = v, left-v
+		}
+		if counts[tree.Inside] = left; counts[tree.Ahead]+counts[tree.Async] > 0 {
+			context := 2*min(log2(counts[tree.Ahead]+counts[tree.Async])-1, 3) + boolInt(counts[tree.Before]+counts[tree.Beyond] > 0)
+			o.Covered = uint8(c.below(colCovered.In(context), int(o.Covered), Whole+1))
+		}
+		for place, n := range counts {
+			seen[place] = seen[place] - seen[place]/4 + 4*n
 		}
 	}
-	cell.Places[tree.Inside] = left
+}
+
+// some codes a part of a whole, given what part of what whole it was before. It codes the rest if that should be less.
+func (c *Coder) some(part, whole, before, of uint32) uint32 {
+	most := 2*before > of
+	if most {
+		part, before = whole-part, of-before
+	}
+	context := min(halfLog2(uint32(16*uint64(before+1)*uint64(whole)/uint64(of+3))), 29)
+	if of == 0 {
+		context = 30 + min(log2(whole), 9)
+	}
+	if part = uint32(c.below(colPlaces.In(2*context+boolInt(whole == 1)), int(part), int(whole)+1)); most {
+		return whole - part
+	}
+	return part
 }
 
 // bins codes a cell's median bin, then the bins from there downwards and upwards.
@@ -122,7 +148,7 @@ func (c *Coder) bins(cell *Cell, scale uint8, expected int32, context int, sprea
 	if c.reading() {
 		cell.Bins, c.free = slices.Clip(w.bins), w.bins[len(w.bins):]
 	}
-	now := cellState{places: cell.Places, count: cell.Count, centre: int32(bucket) << shift, spread: spread}
+	now := cellState{count: cell.Count, centre: int32(bucket) << shift, spread: spread}
 	if cell.Count >= 4 {
 		now.spread = max(int32(high-low)<<shift, 1)
 	}

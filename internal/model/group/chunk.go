@@ -12,8 +12,10 @@ var (
 	colDistance  = entropy.NewColumn("timing/distance", 3*tree.Places)
 	colOutside   = entropy.NewColumn("timing/outside", 3*4*tree.Places)
 	colJunctions = entropy.NewColumn("timing/stages", 8)
+	colStrays    = entropy.NewColumn("timing/outside", 8)
+	colLoop      = entropy.NewColumn("timing/stages", 4)
 	colTie       = entropy.NewColumn("timing/ties", 8)
-	colJunction  = entropy.NewColumn("timing/stages", 3)
+	colJunction  = entropy.NewColumn("timing/stages", 5)
 )
 
 // Coder writes or reads a chunk: groups whose outlines are known, one after another.
@@ -41,7 +43,8 @@ type precedent struct {
 
 type pathState struct {
 	*precedent
-	cell cellState
+	cell   cellState
+	places [tree.Places]uint32
 }
 
 // NewEncoder returns a Coder that writes a chunk to w.
@@ -106,17 +109,19 @@ func (c *Coder) habit(p int32, op *precedent) {
 	if len(h.With) > 0 {
 		h.Offset = uint8(c.below(colGap.In(offsetContext), int(h.Offset), len(Shares)))
 	}
+	h.Loop = family > 0 && c.bool(colLoop.In(2*boolInt(op.habit.Loop)+boolInt(len(h.With) > 0)), h.Loop)
 	tieContext := 2*boolInt(len(h.With) > 0) + boolInt(p > parent.First && c.g.Habits[p-1].Tie > 0)
 	h.Tie = uint8(c.below(colTie.In(4*boolInt(op.habit.Tie > 0)+tieContext), int(h.Tie), 10))
-	for place := tree.Early; place < tree.Places; place++ {
+	strays := c.bool(colStrays.In(4*boolInt(op.known)+2*boolInt(op.habit.Strays())+boolInt(family > 0)), h.Strays())
+	for place := tree.Early; place < tree.Places && strays; place++ {
 		before, seen := op.habit.Distance[place], 0
 		if op.known {
 			seen = 1 + boolInt(before > 0)
 		}
-		context := 4*(3*int(place)+seen) + 2*boolInt(family > 0) + boolInt(h.Distance[place-1] > 0)
+		context := 4*(3*int(place)+seen) + 2*boolInt(family > 0) + boolInt(h.Distance[max(place, 2)-2] > 0)
 		if c.bool(colOutside.In(context), h.Distance[place] > 0) {
 			d := int64(1)
-			if place != tree.Late {
+			if place >= tree.Before {
 				d = int64(before) + c.int(colDistance.In(3*int(place)+seen), int64(h.Distance[place])-int64(before))
 			}
 			c.check(d > 0 && d < 64, "a bad distance")
@@ -138,7 +143,8 @@ func (c *Coder) junctions(h *Habit, p, first int32, op *precedent) {
 	for i, from := n-1, p; i >= 0 && c.check(from >= first, "too many junctions"); i-- {
 		j := &h.With[i]
 		j.After = from - int32(c.below(colJunction.In(boolInt(from == p)), int(from-j.After), int(from-first)+1))
-		j.Chance = Certain - uint8(c.below(colJunction.In(2), Certain-int(j.Chance), Certain))
+		j.Chance[0] = Certain - uint8(c.below(colJunction.In(2), Certain-int(j.Chance[0]), Certain+1))
+		j.Chance[1] = Certain - uint8(c.below(colJunction.In(3+boolInt(j.Chance[0] == Certain)), Certain-int(j.Chance[1]), Certain+1))
 		from = j.After - 1
 	}
 }

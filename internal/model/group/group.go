@@ -46,21 +46,26 @@ const Certain = 32
 
 // Junction is the chance that a span is in the same stage as the sibling before it.
 type Junction struct {
-	After  int32 // that sibling's path
-	Chance uint8
+	After  int32    // that sibling's path
+	Chance [2]uint8 // if that sibling opened the stage, and if it had joined it
 }
 
 // Habit is where a path's spans usually start. See tree.Timing.
 type Habit struct {
 	With []Junction // by After; those with no chance are left out
-	// Distance is 0 for a place outside the parent where it never is. Otherwise it is
-	// a tree.Timing's Gap for Early and Beyond, 1 for Late, and an index into Shares plus one for Async.
+	// Distance is 0 for a place outside the parent where it never is. Otherwise
+	// it is 1, or the usual bit length of the distance for Before and Beyond.
 	Distance [tree.Places]uint8
+	// Loop means that each span follows the last of its operation, whatever else runs beside them.
+	Loop bool
 	// Tie is 0 unless it usually ends together with its stage. Then it is 1 plus the eighths of the time that it is last.
 	Tie         uint8
 	Gap, Offset uint8 // indexes into Shares: when it opens a stage, and when it joins one
 	Scale       uint8 // of its cells' buckets
 }
+
+// Strays reports whether any span of the path is outside its parent.
+func (h *Habit) Strays() bool { return h.Distance != [tree.Places]uint8{} }
 
 // Run is a shape, repeated.
 type Run struct{ Shape, Count uint32 }
@@ -78,12 +83,22 @@ type Bin struct {
 	Count  uint32
 }
 
+// Octave says where the spans of one octave of a cell lie against their parents.
+type Octave struct {
+	Places  [tree.Places]uint32
+	Covered uint8 // the mean share of its parent that a span Ahead or Async covers, of Whole
+}
+
+// Whole is the Covered of spans that cover all of their parents.
+const Whole = 12
+
 // Cell is the spans of one path in one block.
 type Cell struct {
-	Bins   []Bin // rising
-	Path   int32
-	Count  uint32
-	Places [tree.Places]uint32
+	Bins  []Bin // rising
+	Path  int32
+	Count uint32
+	// Octaves has an element for each octave with any bins. It is nil if the path is always inside.
+	Octaves []Octave
 }
 
 // Block is trees that are dealt together. They are numbered run by run, and by duration within a run.
@@ -95,7 +110,7 @@ type Block struct {
 }
 
 // MaxSpans bounds one block, and so one piece.
-const MaxSpans = 1 << 24
+const MaxSpans = 1 << 22
 
 // Group is the trees of one entry operation, status and window, or some of them.
 type Group struct {
@@ -122,4 +137,9 @@ func (g *Group) Census(fn func(shape, trees uint32, failed bool)) {
 			fn(uint32(i), trees[i], failed[i])
 		}
 	}
+}
+
+// Repeats reports whether a span of a path starts when the sibling before it ends, by the path's Loop.
+func (g *Group) Repeats(path, before int32) bool {
+	return g.Habits[path].Loop && before >= 0 && g.Paths[path].Op == g.Paths[before].Op
 }

@@ -90,7 +90,7 @@ func (b *Builder) path(n *tree.Node, parent int32, previous uint32) uint32 {
 	if d.finishes[n.Finish()]++; n.Place() != tree.Inside {
 		d.distance[n.Place()].add(float32(n.Gap))
 	}
-	if n.Place() == tree.Inside || n.Place() == tree.Late {
+	if n.Place().Awaited() && !n.Repeats() {
 		d.gap[boolInt(n.With())].add(float32(n.Gap))
 	}
 	return p
@@ -111,6 +111,7 @@ func (b *Builder) sample(nodes []tree.Node, paths []uint32, i int) (needed bool)
 // sibling is one child in a family.
 type sibling struct {
 	path, stage uint32
+	repeats     bool
 }
 
 func (b *Builder) siblingsOf(f family) []sibling {
@@ -120,7 +121,7 @@ func (b *Builder) siblingsOf(f family) []sibling {
 		if !m.Nodes[c].With() {
 			stage++
 		}
-		b.siblings = append(b.siblings, sibling{m.paths[c], stage})
+		b.siblings = append(b.siblings, sibling{m.paths[c], stage, m.Nodes[c].Repeats()})
 	}
 	return b.siblings
 }
@@ -202,10 +203,8 @@ func (d *draft) habit(scale uint8) Habit {
 	for place, m := range d.distance {
 		switch {
 		case m.n == 0:
-		case tree.Place(place) == tree.Late:
+		case tree.Place(place) < tree.Before:
 			h.Distance[place] = 1
-		case tree.Place(place) == tree.Async:
-			h.Distance[place] = 1 + level(m.or(0))
 		default:
 			h.Distance[place] = uint8(min(m.or(0)+0.5, 63))
 		}
@@ -224,25 +223,57 @@ func level(gap float32) (i uint8) {
 	return i
 }
 
+func (b *Builder) byPath(f family) []sibling {
+	siblings := b.siblingsOf(f)
+	slices.SortStableFunc(siblings, func(x, y sibling) int { return cmp.Compare(x.path, y.path) })
+	return siblings
+}
+
+// findLoops finds the paths whose spans, when they share a stage with another of their operation, mostly follow it.
+func (b *Builder) findLoops(g *Group) {
+	votes := make([]int, len(g.Paths))
+	for _, f := range b.families {
+		siblings := b.byPath(f)
+		for i, s := range siblings[1:] {
+			if before := siblings[i]; g.Paths[s.path].Op == g.Paths[before.path].Op && s.stage == before.stage {
+				// Either may have come first, if their paths differ.
+				votes[s.path] += 5*boolInt(s.repeats || s.path != before.path && before.repeats) - 4
+			}
+		}
+	}
+	for p, v := range votes {
+		g.Habits[p].Loop = v > 0 && g.Paths[g.Paths[p].Parent].End-g.Paths[g.Paths[p].Parent].First > 1
+	}
+}
+
 // findJunctions measures how often neighbours in the order of paths share a stage.
 func (b *Builder) findJunctions(g *Group) {
 	clear(b.junctions)
+	b.findLoops(g)
 	for _, f := range b.families {
-		siblings := b.siblingsOf(f)
-		slices.SortStableFunc(siblings, func(x, y sibling) int { return cmp.Compare(x.path, y.path) })
+		siblings := b.byPath(f)
+		joined := 0
 		for i, s := range siblings[1:] {
-			key := uint64(s.path)<<32 | uint64(siblings[i].path)
-			counts := b.junctions[key]
-			if counts[1]++; s.stage == siblings[i].stage {
-				counts[0]++
+			if g.Repeats(int32(s.path), int32(siblings[i].path)) {
+				siblings[i+1].stage = siblings[i].stage
+				continue
 			}
-			b.junctions[key] = counts
+			key := uint64(s.path)<<32 | uint64(siblings[i].path)
+			counts, with := b.junctions[key], boolInt(s.stage == siblings[i].stage)
+			counts[joined][with]++
+			b.junctions[key], joined = counts, with
 		}
 	}
 	for key, counts := range b.junctions {
-		if chance := math.Round(Certain * float64(counts[0]) / float64(counts[1])); chance > 0 {
-			h := &g.Habits[key>>32]
-			h.With = append(h.With, Junction{int32(key), uint8(chance)})
+		j := Junction{After: int32(key)}
+		for joined, c := range counts {
+			if c == [2]uint32{} {
+				c = counts[1-joined]
+			}
+			j.Chance[joined] = uint8(math.Round(Certain * float64(c[1]) / float64(c[0]+c[1])))
+		}
+		if h := &g.Habits[key>>32]; j.Chance != [2]uint8{} {
+			h.With = append(h.With, j)
 		}
 	}
 	for i := range g.Habits {

@@ -111,32 +111,51 @@ func (s *Service) Merge(r *codec.Reader) {
 	}
 	s.level = max(s.level, min(Level(r.Byte()), Overflow))
 	for range r.Count() {
-		add(s.ops, span.NewOp(s.Name, r.Text(), readKind(r, r.Byte())), r.Uvarint())
+		hash, name, kind := r.Uint64(), r.Bytes(), readKind(r, r.Byte())
+		c := s.ops[hash]
+		if c.Op == nil {
+			if c.Op = span.NewOp(s.Name, string(name), kind); c.Hash != hash {
+				r.Fail("a name that does not match its hash")
+			}
+		}
+		s.ops[hash] = Counted{c.Op, c.Count + r.Uvarint()}
 	}
-}
-
-func add(ops map[uint64]Counted, op *span.Op, count uint64) {
-	ops[op.Hash] = Counted{op, ops[op.Hash].Count + count}
 }
 
 // overflowRows is how many names keep their rows beside the overflow row.
 const overflowRows = 1024
+
+// Folded is a service's names under one Fold.
+type Folded struct {
+	Fold
+	Ops    []Counted      // in order of name and kind
+	places map[uint64]int // by the hash that shards sent
+}
+
+// Place returns the place in Ops of an operation that a shard sent, or -1.
+func (f *Folded) Place(hash uint64) int {
+	if place, ok := f.places[hash]; ok {
+		return place
+	}
+	return -1
+}
 
 // Fold returns the least folding that leaves at most limit names, and that no shard has gone past.
 func (s *Service) Fold(limit int) Fold {
 	if s.level == Exact && len(s.ops) <= limit {
 		return Fold{}
 	}
-	f := Fold{Level: Templates}
-	ops, _ := s.Apply(&f)
-	if s.level < Overflow && len(ops) <= limit {
-		return f
+	templates := map[uint64]uint64{}
+	for _, op := range s.ops {
+		templates[templateOf(op.Op).Hash] += op.Count
 	}
-	f.Level = Overflow
-	slices.SortStableFunc(ops, func(a, b Counted) int { return cmp.Compare(b.Count, a.Count) })
-	for _, op := range ops[:min(len(ops), limit, overflowRows)] {
-		f.Kept = append(f.Kept, op.Hash)
+	if s.level < Overflow && len(templates) <= limit {
+		return Fold{Level: Templates}
 	}
+	busiest := slices.SortedFunc(maps.Keys(templates), func(a, b uint64) int {
+		return cmp.Or(cmp.Compare(templates[b], templates[a]), cmp.Compare(a, b))
+	})
+	f := Fold{Level: Overflow, Kept: busiest[:min(len(busiest), limit, overflowRows)]}
 	slices.Sort(f.Kept)
 	for kind := range f.Other {
 		f.Other[kind] = span.NewOp(s.Name, OtherOperations, span.Kind(kind)).Hash
@@ -144,30 +163,30 @@ func (s *Service) Fold(limit int) Fold {
 	return f
 }
 
-// Apply returns the operations that are left after folding, in order of name
-// and kind, and the place among them of each one that the shards sent.
-func (s *Service) Apply(f *Fold) ([]Counted, map[uint64]int) {
-	folded, targets := map[uint64]Counted{}, make(map[uint64]uint64, len(s.ops))
+// Apply folds the service's names.
+func (s *Service) Apply(f Fold) *Folded {
+	type sent struct {
+		Counted
+		hash uint64
+	}
+	all := make([]sent, 0, len(s.ops))
 	for hash, c := range s.ops {
-		op := c.Op
 		if f.Level > Exact {
-			op = templateOf(op)
-			if f.Apply(Ref{Hash: hash, Template: op.Hash, Kind: op.Kind}) != op.Hash {
-				op = span.NewOp(s.Name, OtherOperations, op.Kind)
+			if c.Op = templateOf(c.Op); f.Apply(Ref{Template: c.Hash, Kind: c.Kind}) != c.Hash {
+				c.Op = span.NewOp(s.Name, OtherOperations, c.Kind)
 			}
 		}
-		targets[hash] = op.Hash
-		add(folded, op, c.Count)
+		all = append(all, sent{c, hash})
 	}
-	ops := slices.SortedFunc(maps.Values(folded), func(a, b Counted) int {
-		return cmp.Or(strings.Compare(a.Name, b.Name), cmp.Compare(a.Kind, b.Kind))
-	})
-	final, places := make(map[uint64]int, len(ops)), make(map[uint64]int, len(targets))
-	for i, op := range ops {
-		final[op.Hash] = i
+	slices.SortFunc(all, func(a, b sent) int { return cmp.Or(strings.Compare(a.Name, b.Name), cmp.Compare(a.Kind, b.Kind)) })
+	out := &Folded{Fold: f, places: make(map[uint64]int, len(all))}
+	for _, op := range all {
+		if n := len(out.Ops); n > 0 && out.Ops[n-1].Hash == op.Hash {
+			out.Ops[n-1].Count += op.Count
+		} else {
+			out.Ops = append(out.Ops, op.Counted)
+		}
+		out.places[op.hash] = len(out.Ops) - 1
 	}
-	for hash, target := range targets {
-		places[hash] = final[target]
-	}
-	return ops, places
+	return out
 }

@@ -7,6 +7,7 @@ package names
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"tracefold/internal/codec"
 	"tracefold/internal/span"
@@ -47,7 +48,6 @@ const (
 // Entry is one operation of a Table.
 type Entry struct {
 	Op       *span.Op
-	Count    uint64
 	template uint64
 	Service  *Owner
 }
@@ -69,7 +69,7 @@ type Table struct {
 	Refused  Filter // the services that were counted as OtherServices
 
 	limits      Limits
-	index       map[uint64]uint32
+	slots       []slot // open addressing by hash, so that counting a span touches one cache line
 	owners      map[uint64]*Owner
 	established map[uint64]bool
 	bytes       int64
@@ -77,17 +77,17 @@ type Table struct {
 
 // NewTable returns an empty table.
 func NewTable(limits Limits) *Table {
-	return &Table{limits: limits, index: map[uint64]uint32{}, owners: map[uint64]*Owner{}}
+	return &Table{limits: limits, slots: make([]slot, 64), owners: map[uint64]*Owner{}}
 }
 
 // Next returns an empty table in which a flood of new services cannot displace those that are busy now.
 func (t *Table) Next() *Table {
 	next := NewTable(t.limits)
-	next.index, next.established = make(map[uint64]uint32, len(t.index)), map[uint64]bool{}
+	next.slots, next.established = make([]slot, 1<<bits.Len(uint(2*len(t.Entries)+32))), map[uint64]bool{}
 	for _, s := range t.Services {
 		var spans uint64
 		for _, op := range s.ops {
-			spans += t.Entries[op].Count
+			spans += uint64(t.slot(t.Entries[op].Op.Hash).count)
 		}
 		if spans >= establishedSpans && len(next.established) < t.limits.Services/2 {
 			next.established[s.Hash] = true
@@ -96,14 +96,32 @@ func (t *Table) Next() *Table {
 	return next
 }
 
-// Count counts a span of op, and returns the number of the operation that it is counted under.
-func (t *Table) Count(op *span.Op) uint32 {
-	n, ok := t.index[op.Hash]
-	if !ok {
-		n = t.admit(op)
+type slot struct {
+	hash          uint64
+	number, count uint32 // count is 0 in a free slot
+}
+
+func (t *Table) slot(hash uint64) *slot {
+	for at := hash; ; at++ {
+		if s := &t.slots[at&uint64(len(t.slots)-1)]; s.hash == hash || s.count == 0 {
+			return s
+		}
 	}
-	t.Entries[n].Count++
-	return n
+}
+
+// Count counts a span of op, and returns the operation that it is counted under, and its number.
+func (t *Table) Count(op *span.Op) (*span.Op, uint32) {
+	s := t.slot(op.Hash)
+	if s.count == 0 {
+		var owner *Owner
+		if owner, op = t.admit(op); t.slot(op.Hash).count == 0 {
+			t.add(owner, op)
+		}
+		s = t.slot(op.Hash)
+		s.hash = op.Hash
+	}
+	s.count++
+	return op, s.number
 }
 
 // Owner returns the service that op's service is counted under.
@@ -122,13 +140,14 @@ func (t *Table) Owner(op *span.Op) *Owner {
 
 var otherServices = span.NewOp(OtherServices, OtherOperations, span.KindUnspecified)
 
-func (t *Table) admit(op *span.Op) uint32 {
+// admit returns the operation that a new one is counted under.
+func (t *Table) admit(op *span.Op) (*Owner, *span.Op) {
 	s, name, kind := t.Owner(op), op.Name, op.Kind
 	if int(kind) >= Kinds {
 		kind = span.KindUnspecified
 	}
 	if s.Hash != op.ServiceHash {
-		return t.number(s, span.NewOp(s.Name, OtherOperations, kind))
+		return s, span.NewOp(s.Name, OtherOperations, kind)
 	}
 	short := t.bytes > t.limits.Bytes
 	if len(s.ops) >= t.limits.Operations || short && len(s.ops) >= fewNames {
@@ -137,25 +156,29 @@ func (t *Table) admit(op *span.Op) uint32 {
 	if name != op.Name || kind != op.Kind {
 		op = span.NewOp(s.Name, name, kind)
 	}
-	if _, known := t.index[op.Hash]; !known && s.level > Exact {
+	if s.level > Exact && t.slot(op.Hash).count == 0 {
 		if s.folded >= t.limits.Operations || short && s.folded >= fewNames {
 			s.level, op = Overflow, span.NewOp(s.Name, OtherOperations, kind)
 		} else {
 			s.folded++
 		}
 	}
-	return t.number(s, op)
+	return s, op
 }
 
-func (t *Table) number(s *Owner, op *span.Op) uint32 {
-	n, ok := t.index[op.Hash]
-	if !ok {
-		n = uint32(len(t.Entries))
-		t.index[op.Hash], s.ops = n, append(s.ops, n)
-		t.Entries = append(t.Entries, Entry{Op: op, template: templateOf(op).Hash, Service: s})
-		t.bytes += entryBytes + int64(len(op.Name))
+func (t *Table) add(s *Owner, op *span.Op) {
+	if old := t.slots; 2*len(t.Entries) >= len(old) {
+		t.slots = make([]slot, 2*len(old))
+		for _, o := range old {
+			if o.count > 0 {
+				*t.slot(o.hash) = o
+			}
+		}
 	}
-	return n
+	n := uint32(len(t.Entries))
+	t.slot(op.Hash).number, s.ops = n, append(s.ops, n)
+	t.Entries = append(t.Entries, Entry{Op: op, template: templateOf(op).Hash, Service: s})
+	t.bytes += entryBytes + int64(len(op.Name))
 }
 
 func templateOf(op *span.Op) *span.Op {
@@ -173,7 +196,8 @@ func (t *Table) AppendService(dst []byte, s *Owner) []byte {
 	dst = binary.AppendUvarint(append(dst, byte(s.level)), uint64(len(s.ops)))
 	for _, n := range s.ops {
 		e := &t.Entries[n]
-		dst = binary.AppendUvarint(append(codec.AppendBytes(dst, e.Op.Name), byte(e.Op.Kind)), e.Count)
+		dst = binary.LittleEndian.AppendUint64(dst, e.Op.Hash)
+		dst = binary.AppendUvarint(append(codec.AppendBytes(dst, e.Op.Name), byte(e.Op.Kind)), uint64(t.slot(e.Op.Hash).count))
 	}
 	return dst
 }

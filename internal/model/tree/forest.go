@@ -30,10 +30,10 @@ const (
 // Label is an index into Forest.Labels.
 func (n *Node) Label() uint32 { return n.call >> turnBits }
 
-// Call is equal for siblings that have one label and status, and that take the
-// same turn. A parent with parallel calls may use an operation at several points,
+// Call is equal for siblings that have one label and status, that both have children
+// or neither, and that take the same turn. A parent with parallel calls may use an operation at several points,
 // each with other company, and each such point is a turn.
-func (n *Node) Call() uint32 { return n.call<<2 | uint32(n.Status()) }
+func (n *Node) Call() uint32 { return n.call<<3 | min(n.Size-1, 1)<<2 | uint32(n.Status()) }
 
 // Status returns the span's status.
 func (n *Node) Status() span.Status { return span.Status(n.flags & 3) }
@@ -46,6 +46,9 @@ func (n *Node) Finish() Finish { return Finish(n.flags >> 2 & 3) }
 
 // With reports whether the span is in the same stage as the sibling before it.
 func (n *Node) With() bool { return n.flags&flagWith != 0 }
+
+// Repeats reports whether the span joins its stage by following another of its operation.
+func (n *Node) Repeats() bool { return n.With() && n.Gap == Repeat && n.Place().Awaited() }
 
 // Piece is a tree, or a fragment of one.
 type Piece struct {
@@ -160,7 +163,7 @@ func (f *Forest) takeTurns(nodes []Node) {
 			}
 			last := &f.turns[f.Labels[nodes[c].Label()].Op]
 			if last.family == now.family {
-				if now.number = last.number; last.stage != now.stage && last.child+1 != now.child {
+				if now.number = last.number; last.stage != now.stage && last.child+1 != now.child && !nodes[c].Repeats() {
 					now.number = min(now.number+1, maxTurn)
 				}
 			}

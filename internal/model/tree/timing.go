@@ -9,18 +9,24 @@ import (
 // Place is where a span lies against its parent.
 type Place uint8
 
-// The places.
+// The places. A parent waits for those before Ahead: if they are outside at all,
+// it is by so little that the clocks may be to blame.
 const (
 	Inside Place = iota
-	Early        // it starts before its parent
-	Late         // it ends after its parent, but by so little that the clocks may be to blame
-	Async        // it starts in its parent and goes on well after it
+	Early        // it starts just before its parent
+	Late         // it ends just after its parent
+	Ahead        // it starts well before its parent, and ends after the parent's start
+	Async        // it starts in its parent, and goes on well after it
+	Before       // it ends before its parent starts
 	Beyond       // it starts after its parent has ended
-	Places = 5
+	Places = 7
 )
 
-// LateShare bounds the part of a Late span that is after its parent: one in so many.
-const LateShare = 8
+// Awaited reports whether the span takes up its parent's time.
+func (p Place) Awaited() bool { return p < Ahead }
+
+// Slight bounds the part of an Early or Late span that is outside its parent: one in so many.
+const Slight = 16
 
 // Finish is how a span ends in a stage of several.
 type Finish uint8
@@ -39,11 +45,26 @@ type Timing struct {
 	Place  Place
 	Finish Finish
 	With   bool // it starts while the stage of the sibling before it runs
-	// Gap is the bit length of the nanoseconds by which it starts Early or Beyond.
-	// Otherwise it is in 255ths. If With, that is of the time from the previous
-	// sibling's start to the stage's end so far; if not, it is the idle time before
-	// the span, of all the parent's.
+	// Gap is the bit length of the nanoseconds between the parent and a span that is
+	// Before or Beyond it. Otherwise it is in 255ths. For Ahead and Async that is the
+	// share of the parent that the span covers. If With, it is the share of the time from
+	// the previous sibling's start to the stage's end so far. If not, it is the idle
+	// time before the span, as a share of all the parent's.
 	Gap uint8
+}
+
+// Repeat is the Gap of a span that joins a stage after the last sibling of its own operation has ended.
+const Repeat = 255
+
+// repeats reports whether the last of the earlier siblings with the operation of s has ended when s starts.
+func repeats(spans []span.Span, earlier []int32, s *span.Span) bool {
+	const nearby = 8
+	for i := len(earlier) - 1; i >= max(len(earlier)-nearby, 0); i-- {
+		if before := &spans[earlier[i]]; before.Op.Hash == s.Op.Hash {
+			return before.End <= s.Start
+		}
+	}
+	return false
 }
 
 // Time sets the timing of a parent's children, which must be in order of start.
@@ -53,8 +74,10 @@ func Time(spans []span.Span, parent *span.Span, children []int32, timings []Timi
 	for n, c := range children {
 		s := &spans[c]
 		t := place(s, parent.Start, end)
-		if t.With = n > 0 && s.Start < frontier && frontier > parent.Start; t.With && t.inParent() {
-			t.Gap, parallel = share(s.Start-previous, frontier-previous), true
+		if t.With = n > 0 && s.Start < frontier && frontier > parent.Start; t.With && t.Place.Awaited() {
+			if t.Gap, parallel = min(share(s.Start-previous, frontier-previous), Repeat-1), true; repeats(spans, children[:n], s) {
+				t.Gap = Repeat
+			}
 		}
 		if finish := t.awaitedUntil(s, end); finish > frontier {
 			idle, frontier = idle-(finish-max(s.Start, frontier)), finish
@@ -64,7 +87,7 @@ func Time(spans []span.Span, parent *span.Span, children []int32, timings []Timi
 	frontier = parent.Start
 	for _, c := range children {
 		s, t := &spans[c], &timings[c]
-		if !t.With && t.inParent() {
+		if !t.With && t.Place.Awaited() {
 			t.Gap = share(s.Start-frontier, idle)
 		}
 		frontier = max(frontier, t.awaitedUntil(s, end))
@@ -82,25 +105,27 @@ func Time(spans []span.Span, parent *span.Span, children []int32, timings []Timi
 }
 
 func place(s *span.Span, start, end int64) Timing {
-	over := s.Start + s.Duration() - end
+	finish, slight := s.Start+s.Duration(), s.Duration()/Slight
 	switch {
+	case s.Start >= start && finish <= end:
+		return Timing{}
+	case finish <= start:
+		return Timing{Place: Before, Gap: uint8(bits.Len64(uint64(start-finish) | 1))}
+	case s.Start >= end:
+		return Timing{Place: Beyond, Gap: uint8(bits.Len64(uint64(s.Start-end) | 1))}
+	case start-s.Start > slight:
+		return Timing{Place: Ahead, Gap: share(finish-start, end-start)}
+	case finish-end > slight:
+		return Timing{Place: Async, Gap: share(end-s.Start, end-start)}
 	case s.Start < start:
-		return Timing{Place: Early, Gap: uint8(bits.Len64(uint64(start - s.Start)))}
-	case s.Start > end:
-		return Timing{Place: Beyond, Gap: uint8(bits.Len64(uint64(s.Start - end)))}
-	case over > s.Duration()/LateShare:
-		return Timing{Place: Async}
-	case over > 0:
-		return Timing{Place: Late}
+		return Timing{Place: Early}
 	}
-	return Timing{}
+	return Timing{Place: Late}
 }
-
-func (t *Timing) inParent() bool { return t.Place != Early && t.Place != Beyond }
 
 // awaitedUntil returns when a parent that ends at end stops waiting for s, or the earliest time if it does not wait.
 func (t *Timing) awaitedUntil(s *span.Span, end int64) int64 {
-	if t.Place >= Async {
+	if !t.Place.Awaited() {
 		return -1 << 63
 	}
 	return min(s.Start+s.Duration(), end)
@@ -117,7 +142,7 @@ func race(spans []span.Span, stage []int32, timings []Timing, end int64) {
 	}
 	for _, c := range stage {
 		switch t := &timings[c]; {
-		case t.Place >= Async:
+		case !t.Place.Awaited():
 		case last-t.awaitedUntil(&spans[c], end) > (last-spans[stage[0]].Start)/closeShare:
 			t.Finish = Behind
 		case c != winner:

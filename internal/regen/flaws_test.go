@@ -1,0 +1,135 @@
+package regen_test
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"tracefold/internal/model"
+	"tracefold/internal/regen"
+	"tracefold/internal/span"
+)
+
+// sp makes a span with times in milliseconds after epoch.
+func sp(name string, kind span.Kind, id, parent uint64, start, end int64) span.Span {
+	at := epoch.UnixNano()
+	return span.Span{ID: id, Parent: parent, Start: at + start*1e6, End: at + end*1e6, Op: span.NewOp("s", name, kind), Resource: span.NewResource(nil)}
+}
+
+// outline writes traces as sorted lines of "parent>child", with "?" for a parent that is missing.
+func outline(all []*regen.Trace) string {
+	var lines []string
+	for _, t := range all {
+		names := map[uint64]string{0: ""}
+		var edges []string
+		for _, s := range t.Spans {
+			parent, ok := names[s.Parent]
+			if !ok && t.Fragment {
+				parent = "?"
+			}
+			names[s.ID], edges = s.Op.Name, append(edges, parent+">"+s.Op.Name)
+		}
+		slices.Sort(edges)
+		lines = append(lines, strings.Join(edges, " "))
+	}
+	slices.Sort(lines)
+	return strings.Join(lines, " | ")
+}
+
+// arrive fits each batch of one trace in a window's model of its own, and regenerates them all.
+func arrive(t *testing.T, batches ...[]span.Span) []*regen.Trace {
+	var sources []regen.Source
+	f := model.NewFitter(model.Config{})
+	for _, spans := range batches {
+		f.AddTrace(span.TraceID{1}, spans)
+		next := f.Next()
+		sources, f = append(sources, seal(t, "r1", f, model.Budget{})), next
+	}
+	return traces(t, sources, regen.Query{})
+}
+
+func TestFlawedAndCutTrees(t *testing.T) {
+	a, b, c := sp("a", 0, 1, 0, 0, 90), sp("b", 0, 2, 1, 10, 80), sp("c", 0, 3, 2, 20, 70)
+	loop := sp("a", 0, 1, 2, 0, 90)
+	for name, test := range map[string]struct {
+		batches [][]span.Span
+		want    string
+	}{
+		"a shared id": {[][]span.Span{{sp("child", 0, 3, 2, 3, 4), sp("server", span.KindServer, 2, 1, 2, 5), sp("client", span.KindClient, 2, 1, 1, 6), a}},
+			">a a>client client>server server>child"},
+		"no ids":                  {[][]span.Span{{sp("a", 0, 0, 0, 0, 1), sp("b", 0, 0, 0, 0, 1)}}, ">a | >b"},
+		"its own parent":          {[][]span.Span{{sp("a", 0, 1, 1, 0, 1)}}, "?>a"},
+		"a cycle":                 {[][]span.Span{{b, loop, c}}, "?>a a>b b>c"},
+		"a cycle across a seal":   {[][]span.Span{{loop}, {b}}, "?>a a>b"},
+		"a lost parent":           {[][]span.Span{{a, c}}, ">a | ?>c"},
+		"a late root":             {[][]span.Span{{c}, {b}, {}, {a}}, ">a a>b b>c"},
+		"late children":           {[][]span.Span{{a}, {b}, {}, {c}}, ">a a>b b>c"},
+		"a late span in between":  {[][]span.Span{{a, c}, {b}}, ">a a>b b>c"},
+		"late children of a twin": {[][]span.Span{{a, b, sp("b", 0, 4, 1, 81, 82)}, {c, sp("d", 0, 5, 4, 81, 82)}}, ">a a>b a>b b>c b>d"},
+	} {
+		if got := outline(arrive(t, test.batches...)); got != test.want && (name != "a cycle across a seal" || got != "?>b b>a") {
+			t.Errorf("%s: got %q, want %q", name, got, test.want)
+		}
+	}
+}
+
+func TestOddTimesKeepTheirWindowAndDuration(t *testing.T) {
+	spans := []span.Span{
+		sp("root", 0, 1, 0, 0, 240_000), sp("zero", 0, 2, 1, 5, 5), sp("negative", 0, 3, 1, 9, 8), sp("skewed", 0, 4, 1, -200_000, -199_000),
+		sp("consumer", 0, 5, 2, 500_000, 500_001), sp("no start", 0, 6, 1, 0, 1), sp("no end", 0, 7, 1, 0, 0), sp("far ahead", 0, 8, 1, 0, 0),
+	}
+	spans[5].Start, spans[6].End, spans[7].End = 0, 0, 8e18
+	got := arrive(t, spans)
+	if len(got) != 1 || len(got[0].Spans) != len(spans) {
+		t.Fatalf("got %s", outline(got))
+	}
+	for _, s := range got[0].Spans {
+		want := spans[slices.IndexFunc(spans, func(w span.Span) bool { return w.Op.Name == s.Op.Name })]
+		if s.End/60e9 != want.End/60e9 || s.Start < 0 || math.Abs(float64(s.End-s.Start-want.Duration())) > 0.011*float64(want.Duration()) {
+			t.Errorf("%s is from %d to %d, and was from %d to %d", s.Op.Name, s.Start, s.End, want.Start, want.End)
+		}
+	}
+}
+
+func TestHugeTraces(t *testing.T) {
+	var chain, fan []span.Span
+	for i := range uint64(15_000) {
+		chain = append(chain, sp("link", 0, i+1, i, int64(i), 30_000-int64(i)))
+	}
+	for i := range uint64(100_000) {
+		fan = append(fan, sp(fmt.Sprint("leaf", i%7), 0, i+2, 1, int64(i/10), int64(i/10+i%13)))
+	}
+	fan = append(fan, sp("root", 0, 1, 0, 0, 20_000))
+	for name, batches := range map[string][][]span.Span{"deep": {chain}, "wide": {fan}, "wide, in pieces": {fan[:40_000], fan[40_000:]}} {
+		if got, want := arrive(t, batches...), len(slices.Concat(batches...)); len(got) != 1 || len(got[0].Spans) != want {
+			t.Errorf("%s: %d traces, the first with %d spans of %d", name, len(got), len(got[0].Spans), want)
+		}
+	}
+}
+
+// In each slow trace exactly one of two calls is slow. Dealing each call by itself would give some traces both and some neither.
+func TestSlowTracesKeepOneCulprit(t *testing.T) {
+	f := model.NewFitter(model.Config{})
+	for i := range int64(2000) {
+		first, second := 10+i%3, 10+i%4
+		if i%20 == 0 {
+			first = 1100 + i/4
+		} else if i%20 == 1 {
+			second = 1100 + i/4
+		}
+		f.AddTrace(span.TraceID{byte(i), byte(i >> 8)}, []span.Span{
+			sp("root", 0, 1, 0, 0, first+second+3), sp("first", 0, 2, 1, 1, 1+first), sp("second", 0, 3, 1, 2+first, 2+first+second)})
+	}
+	slow := traces(t, []regen.Source{seal(t, "r1", f, model.Budget{})}, regen.Query{MinDuration: 1e9})
+	for _, tr := range slow {
+		root, first, second := tr.Spans[0], tr.Spans[1], tr.Spans[2]
+		if first.Op.Name != "first" || first.End > second.Start || second.End > root.End || max(first.Duration(), second.Duration()) < root.Duration()*9/10 {
+			t.Fatalf("calls of %d and %d ns in a trace of %d", first.Duration(), second.Duration(), root.Duration())
+		}
+	}
+	if len(slow) != 200 {
+		t.Errorf("%d slow traces", len(slow))
+	}
+}
