@@ -288,7 +288,7 @@ func TestThousandsOfTinyWindows(t *testing.T) {
 		r.seal(slices.Repeat([][]byte{querytest.Fit(t, time.Minute), noise(t, 0, 100)}, 2500)...)
 		time.Sleep(time.Minute)
 		r.wan.Heal()
-		r.Drain(10 * time.Second)
+		t.Log("drained in", r.Drain(10*time.Second))
 	})
 }
 

@@ -188,6 +188,9 @@ func (w *WAN) relay(life context.Context, end func(), direction int, from, to ne
 }
 
 func sleep(ctx context.Context, d time.Duration) error {
+	if d <= 0 { // selecting on a timer that is already due can crash Go 1.26's race detector inside synctest
+		return ctx.Err()
+	}
 	select {
 	case <-time.After(d):
 	case <-ctx.Done():
