@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -186,6 +187,24 @@ func noise(t *testing.T, seed byte, size int) []byte {
 	return querytest.Fit(t, time.Minute, traces...)
 }
 
+// fragments returns a model that is nearly all random keys of missing parents,
+// which the link's cache cannot save.
+func fragments(t *testing.T, n int) []byte {
+	random, f := rand.New(rand.NewPCG(1, 2)), model.NewFitter(model.Config{})
+	spans := []span.Span{{ID: 1, End: epoch.UnixNano(), Op: span.NewOp("a", "b", span.KindServer), Resource: span.NewResource(nil)}}
+	for range n {
+		spans[0].Parent = random.Uint64()
+		var id span.TraceID
+		binary.BigEndian.PutUint64(id[8:], random.Uint64())
+		f.AddTrace(id, spans)
+	}
+	file, err := model.Finish(model.Config{}, model.Budget{}, f.Seal())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return file
+}
+
 func farWAN() *linktest.WAN { return &linktest.WAN{Delay: 75 * time.Millisecond, StreamBytes: 120_000} }
 
 var slow = link.Config{BitsPerSecond: 400_000}
@@ -196,15 +215,15 @@ func TestCatchUpTakesUnderFourTenthsOfTheCut(t *testing.T) {
 	const rate, cut, longest = 20_000_000, 4 * time.Minute, 96 * time.Second
 	runEdges(t, 1, farWAN(), link.Config{BitsPerSecond: rate}, func(t *testing.T, r *rig) {
 		r.busy = 2 * time.Second
-		models := [][]byte{noise(t, 0, 5<<20), noise(t, 1, 5<<20)}
-		onLink := len(model.Diff(models[0], models[1]))
+		file := fragments(t, 1_300_000)
+		onLink := len(model.Diff(file, file))
 		interval := time.Duration(onLink*8*4) * time.Second / rate
 		r.wan.Cut()
 		healed := time.Now().Add(cut)
 		time.AfterFunc(cut, r.wan.Heal)
-		for i := 0; time.Since(healed) < longest; i++ {
+		for time.Since(healed) < longest {
 			time.Sleep(interval)
-			r.seal(models[i%2])
+			r.seal(file)
 		}
 		r.Drain(time.Minute)
 		// The backlog is gone at the first window that did not wait for another.
