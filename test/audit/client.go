@@ -1,0 +1,99 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"go.opentelemetry.io/collector/pdata/ptrace"
+	"go.opentelemetry.io/collector/pdata/ptrace/ptraceotlp"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/encoding/gzip"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+)
+
+// client speaks to one edge.
+type client struct {
+	Edge
+	conn *grpc.ClientConn
+}
+
+// A request can be tried on any edge. The text is for the record.
+type request func(context.Context, *client) (Outcome, string)
+
+func dial(edge Edge) (*client, error) {
+	reconnect := backoff.Config{BaseDelay: 200 * time.Millisecond, Multiplier: 1.5, MaxDelay: time.Second}
+	conn, err := grpc.NewClient(edge.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnect, MinConnectTimeout: attemptTimeout}))
+	return &client{Edge: edge, conn: conn}, err
+}
+
+func overGRPC(traces ptrace.Traces) request {
+	return func(ctx context.Context, c *client) (Outcome, string) {
+		if c.Token != "" {
+			ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+c.Token)
+		}
+		answer, err := ptraceotlp.NewGRPCClient(c.conn).Export(ctx,
+			ptraceotlp.NewExportRequestFromTraces(traces), grpc.UseCompressor(gzip.Name))
+		switch s := status.Convert(err); {
+		case err == nil && answer.PartialSuccess().RejectedSpans() > 0:
+			return Rejected, answer.PartialSuccess().ErrorMessage()
+		case err == nil:
+			return Acked, ""
+		case s.Code() == codes.Unavailable && len(s.Details()) > 0: // only a server gives a retry hint
+			return Refused, s.Message()
+		case s.Code() == codes.Unavailable || s.Code() == codes.DeadlineExceeded || s.Code() == codes.Canceled:
+			return Silent, s.Code().String()
+		}
+		return Rejected, err.Error()
+	}
+}
+
+func overHTTP(path, contentType string, body []byte) request {
+	return func(ctx context.Context, c *client) (Outcome, string) {
+		resp, text, err := fetch(ctx, http.MethodPost, "http://"+c.HTTP+path, c.Token, contentType, body)
+		switch {
+		case err != nil:
+			return Silent, ""
+		case resp.StatusCode == http.StatusOK:
+			return Acked, ""
+		case resp.StatusCode == http.StatusServiceUnavailable:
+			return Refused, string(bytes.ToValidUTF8(text, nil))
+		}
+		return Rejected, fmt.Sprintf("%s: %q", resp.Status, text)
+	}
+}
+
+// reply is the head of an HTTP response.
+type reply struct {
+	StatusCode int
+	Status     string
+	Header     http.Header
+}
+
+func fetch(ctx context.Context, method, url, token, contentType string, body []byte) (reply, []byte, error) {
+	req, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	if err != nil {
+		return reply{}, nil, err
+	}
+	if contentType != "" {
+		req.Header.Set("Content-Type", contentType)
+	}
+	if token != "" {
+		req.Header.Set("Authorization", "Bearer "+token)
+	}
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return reply{}, nil, err
+	}
+	defer resp.Body.Close()
+	text, err := io.ReadAll(resp.Body)
+	return reply{resp.StatusCode, resp.Status, resp.Header}, text, err
+}

@@ -1,0 +1,127 @@
+// Package audit checks tracefold's promises from outside, during faults. It was written from the
+// promises and the manual, and uses public protocols only: it must not import the product's packages.
+package audit
+
+import "time"
+
+// samples is the operation under which a profile's samples are recorded.
+const samples = "(profile samples)"
+
+var services = []string{"audit-front", "audit-cart", "audit-store"}
+
+// Terms are the settings that the promises depend on.
+type Terms struct {
+	Window, Grace time.Duration
+	MaxError      float64
+	// MayLose says that more fails than the copies cover. Data may then be missing, but only where the answer says so.
+	MayLose bool
+}
+
+// Record is all that was sent and answered.
+type Record struct {
+	Terms
+	Items    []*Item
+	Attempts []Attempt
+	Polls    []Poll
+	// Restores are the times at which the center was stopped, to be rebuilt or restored. Answers may go back there.
+	Restores []time.Time
+	// Problems are broken promises that were plain at once, such as a malformed answer.
+	Problems []string
+}
+
+// Item is one span, or the samples of one profile.
+type Item struct {
+	Region, Service, Operation string
+	End                        time.Time
+	Duration                   time.Duration
+	Failed                     bool
+	Count                      int64
+	Sent, Acked                time.Time // the first of each, or zero
+}
+
+// Outcome is how an attempt ended.
+type Outcome string
+
+// The outcomes.
+const (
+	Acked    Outcome = "acked"
+	Refused  Outcome = "refused"  // a retryable answer
+	Silent   Outcome = "silent"   // no answer
+	Rejected Outcome = "rejected" // a final error
+)
+
+// Attempt is one try of one request on one edge.
+type Attempt struct {
+	Region, Edge string
+	First        time.Time // when the request's first attempt began
+	Start, End   time.Time
+	Outcome      Outcome
+	Detail       string `json:",omitempty"`
+}
+
+// Poll is one center's list of windows, and the answers that it gave right after.
+type Poll struct {
+	Center          string
+	Asked, Answered time.Time
+	Final           bool // the faults are over, and all that was acknowledged has had time to show
+	Windows         []Window
+	Answers         []Answer
+}
+
+// Window is an entry of /windows.
+type Window struct {
+	Region     string    `json:"region"`
+	Start      time.Time `json:"start"`
+	State      string    `json:"state"`
+	Incomplete []string  `json:"incomplete,omitempty"`
+	Spans      int64     `json:"spans"`
+	ModelBytes int64     `json:"model_bytes"`
+	AppliedAt  time.Time `json:"applied_at"`
+}
+
+// The views that are asked.
+const (
+	operationsView = "operations"
+	profileView    = "profile"
+	exportView     = "export"
+)
+
+// Question is one view of one service over whole windows.
+type Question struct {
+	View, Region, Service string
+	From, To              time.Time
+}
+
+// Answer is what a center said to a question.
+type Answer struct {
+	Question
+	Asked, Answered time.Time
+	Rows            []Row `json:"operations"`
+	Gaps            []Run `json:"gaps"`
+	Incomplete      []Run `json:"incomplete"`
+}
+
+// Row is one operation of an answer.
+type Row struct {
+	Operation string        `json:"operation"`
+	Count     int64         `json:"count"`
+	Errors    int64         `json:"errors"`
+	P50       time.Duration `json:"p50_ns"`
+	P99       time.Duration `json:"p99_ns"`
+	Error     float64       `json:"error,omitempty"` // declared by a coarsened service
+}
+
+// Run is a stretch of windows that an answer lacks, or may lack some of.
+type Run struct {
+	Start  time.Time `json:"start"`
+	End    time.Time `json:"end"`
+	Reason string    `json:"reason"`
+}
+
+// windowOf returns the start of the window that holds t.
+func (t Terms) windowOf(at time.Time) time.Time {
+	return time.Unix(0, at.UnixNano()-at.UnixNano()%int64(t.Window)).UTC()
+}
+
+// now has no monotonic part, so that a record means the same after it is saved.
+func now() time.Time { return time.Now().UTC() }
