@@ -47,44 +47,39 @@ func (m Model) Mostly() bool {
 // region and in order, whatever the filter's Service. The answer may start
 // again from nothing, so add's state comes from begin.
 func Models[T any](ctx context.Context, e *Engine, f Filter, begin func() T, add func(T, Model) error) (T, Coverage, error) {
-	state, seen, err := sample(ctx, e, f, 0, begin, add)
-	return state, seen.Coverage, err
-}
-
-type sampled struct {
-	read, models int
-	Coverage
-}
-
-// sample is Models for at most so many of them, unless that is 0.
-func sample[T any](ctx context.Context, e *Engine, f Filter, most int, begin func() T, add func(T, Model) error) (T, sampled, error) {
-	var seen sampled
+	var coverage Coverage
 	state, err := run(ctx, e, f, func(ctx context.Context, s *selection) (T, error) {
 		state := begin()
-		if err := s.admit(ctx); err != nil {
-			return state, err
-		}
-		var all []heldBy
-		for _, sc := range s.scopes {
-			for _, p := range sc.modelPieces() {
-				all = append(all, heldBy{sc.Name, &p})
-			}
-		}
-		chosen := spread(all, most)
-		for _, h := range chosen {
-			m, done, err := e.open(ctx, h.region, h.piece.Record)
-			if err == nil {
-				err = add(state, Model{m, h.region, h.piece.Record.Start, h.piece.Windows(), &s.usage})
-				done()
-			}
-			if err != nil {
-				return state, err
-			}
-		}
-		seen = sampled{len(chosen), len(all), s.coverage(true)}
-		return state, nil
+		_, _, err := e.sample(ctx, s, 0, func(m Model) error { return add(state, m) })
+		coverage = s.coverage(true)
+		return state, err
 	})
-	return state, seen, err
+	return state, coverage, err
+}
+
+// sample calls add with at most so many of a selection's models, unless that is 0.
+func (e *Engine) sample(ctx context.Context, s *selection, most int, add func(Model) error) (read, models int, err error) {
+	if err := s.admit(ctx); err != nil {
+		return 0, 0, err
+	}
+	var all []heldBy
+	for _, sc := range s.scopes {
+		for _, p := range sc.modelPieces() {
+			all = append(all, heldBy{sc.Name, &p})
+		}
+	}
+	chosen := spread(all, most)
+	for _, h := range chosen {
+		m, done, err := e.open(ctx, h.region, h.piece.Record)
+		if err == nil {
+			err = add(Model{m, h.region, h.piece.Record.Start, h.piece.Windows(), &s.usage})
+			done()
+		}
+		if err != nil {
+			return 0, 0, err
+		}
+	}
+	return len(chosen), len(all), nil
 }
 
 // spread picks at most so many models, evenly by their spans in the answer.

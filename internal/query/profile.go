@@ -22,6 +22,8 @@ type Profile struct {
 	*stacks.Merger
 	Type     string
 	From, To time.Time // the outermost windows with profiles; zero if there are none
+	// Versions is the nanoseconds of each version, whichever the query selects.
+	Versions map[string]uint64
 	Coverage
 }
 
@@ -32,12 +34,18 @@ func (e *Engine) Profile(ctx context.Context, q ProfileQuery) (*Profile, error) 
 	}
 	type byType map[string]*Profile
 	begin := func() byType {
-		return byType{stacks.CPU: {Merger: stacks.NewMerger(), Type: stacks.CPU}, stacks.Wall: {Merger: stacks.NewMerger(), Type: stacks.Wall}}
+		of := func(t string) *Profile {
+			return &Profile{Merger: stacks.NewMerger(), Type: t, Versions: map[string]uint64{}}
+		}
+		return byType{stacks.CPU: of(stacks.CPU), stacks.Wall: of(stacks.Wall)}
 	}
 	merged, coverage, err := Models(ctx, e, q.Filter, begin, func(merged byType, m Model) error {
 		return m.Profiles(q.Service, func(service string, window time.Time, s *stacks.Series) {
 			p := merged[s.Type]
-			if p == nil || !m.Keep(window) || q.Type != "" && s.Type != q.Type || q.Version != "" && s.Version != q.Version {
+			if p == nil || !m.Keep(window) || q.Type != "" && s.Type != q.Type {
+				return
+			}
+			if p.Versions[s.Version] += s.Nanos; q.Version != "" && s.Version != q.Version {
 				return
 			}
 			if p.Add(service, s); p.From.IsZero() {

@@ -25,6 +25,10 @@ type ShapeQuery struct {
 	Limit     int    // the most shapes; 0 is all
 	// Models is the most models to read. Past it they are a sample, spread evenly.
 	Models int
+	// Timed, if set, asks for Paths too. It is given the counts, and returns the
+	// indexes of the shapes that are to have Paths of their own.
+	Timed func(*Shapes) []int
+	Dealt int // about how many spans to deal for the critical paths
 }
 
 // Shape is a call tree, whatever the order of its children.
@@ -48,6 +52,7 @@ type Child struct {
 type Counted struct {
 	*Shape
 	Trees uint64
+	Paths *Path // if asked for; its Durations are those of the trees that were dealt
 }
 
 // Shapes is the answer to a ShapeQuery.
@@ -57,6 +62,9 @@ type Shapes struct {
 	Distinct int
 	// Read is how many of the range's Models were read. If it is all, counts are exact.
 	Read, Models int
+	// Paths merges the trees of all shapes. Its critical paths come from Dealt of them.
+	Paths *Path
+	Dealt int
 	Coverage
 }
 
@@ -65,29 +73,47 @@ func (e *Engine) Shapes(ctx context.Context, q ShapeQuery) (*Shapes, error) {
 	if q.Service == "" {
 		return nil, fmt.Errorf("%w: name a service", ErrInvalid)
 	}
-	begin := func() *census {
-		return &census{ShapeQuery: q, shapes: map[uint64]*Shape{}}
-	}
-	c, seen, err := sample(ctx, e, q.Filter, cmp.Or(q.Models, DefaultShapeModels), begin, func(c *census, m Model) error { return c.addModel(ctx, m) })
-	if err != nil {
-		return nil, err
-	}
-	result := &Shapes{Read: seen.read, Models: seen.models, Coverage: seen.Coverage}
-	for s := range maps.Values(c.shapes) {
-		if s.trees > 0 {
-			result.Shapes, result.Trees = append(result.Shapes, Counted{s, s.trees}), result.Trees+s.trees
+	return run(ctx, e, q.Filter, func(ctx context.Context, s *selection) (*Shapes, error) {
+		c := &census{ShapeQuery: q, shapes: map[uint64]*Shape{}, paths: &Path{}, lottery: newLottery(cmp.Or(q.Dealt, DefaultDealt))}
+		read, models, err := e.sample(ctx, s, cmp.Or(q.Models, DefaultShapeModels), func(m Model) error { return c.addModel(ctx, m) })
+		if err != nil {
+			return nil, err
 		}
-	}
-	slices.SortFunc(result.Shapes, func(a, b Counted) int { return cmp.Or(cmp.Compare(b.Trees, a.Trees), cmp.Compare(a.ID, b.ID)) })
-	if result.Distinct = len(result.Shapes); q.Limit > 0 {
-		result.Shapes = result.Shapes[:min(q.Limit, result.Distinct)]
-	}
-	return result, nil
+		result := &Shapes{Read: read, Models: models, Coverage: s.coverage(true)}
+		for s := range maps.Values(c.shapes) {
+			if s.trees > 0 {
+				result.Shapes, result.Trees = append(result.Shapes, Counted{Shape: s, Trees: s.trees}), result.Trees+s.trees
+			}
+		}
+		slices.SortFunc(result.Shapes, func(a, b Counted) int { return cmp.Or(cmp.Compare(b.Trees, a.Trees), cmp.Compare(a.ID, b.ID)) })
+		if result.Distinct = len(result.Shapes); q.Limit > 0 {
+			result.Shapes = result.Shapes[:min(q.Limit, result.Distinct)]
+		}
+		if q.Timed == nil {
+			return result, nil
+		}
+		return result, c.time(ctx, result)
+	})
 }
 
 type census struct {
 	ShapeQuery
-	shapes map[uint64]*Shape
+	shapes  map[uint64]*Shape
+	paths   *Path
+	lottery *lottery
+}
+
+func (c *census) time(ctx context.Context, result *Shapes) error {
+	t := &timer{all: c.paths, byShape: map[uint64]*Path{}}
+	for _, i := range c.Timed(result) {
+		s := &result.Shapes[i]
+		s.Paths = &Path{}
+		s.Paths.addShape(s.Shape, s.Trees, 1)
+		t.byShape[s.ID] = s.Paths
+	}
+	err := t.time(ctx, c.lottery)
+	result.Paths, result.Dealt = c.paths, t.trees
+	return err
 }
 
 // What a path is to a census.
@@ -153,6 +179,7 @@ func (c *census) addGroup(m Model, g *group.Group, roles []role) error {
 		}
 	}
 	made := make([]*Shape, len(g.Shapes))
+	ops := make([]*span.Op, len(g.Paths))
 	var children []Child
 	for i, s := range g.Shapes {
 		if roles[s.Path] == outside {
@@ -162,7 +189,7 @@ func (c *census) addGroup(m Model, g *group.Group, roles []role) error {
 		if err != nil {
 			return err
 		}
-		children = children[:0]
+		ops[s.Path], children = op, children[:0]
 		for _, run := range s.Children {
 			children = append(children, Child{made[run.Shape], run.Count})
 		}
@@ -173,23 +200,33 @@ func (c *census) addGroup(m Model, g *group.Group, roles []role) error {
 			made[i].trees += trees[i]
 		}
 	}
-	return nil
+	if c.Timed == nil {
+		return nil
+	}
+	paths := &groupPaths{g, slices.Clone(roles), ops}
+	c.lottery.enter(paths)
+	return m.Take(c.paths.addCells(paths))
 }
 
-// intern returns the one Shape with these parts. Its children keep the order
-// of the first model that had it, which is the order they usually start in.
-func (c *census) intern(m Model, op *span.Op, status span.Status, children []Child) (*Shape, error) {
+// shapeID names a shape, given the sum of its children's ids.
+func shapeID(op *span.Op, status span.Status, children uint64) uint64 {
 	mix := func(a, b uint64) uint64 {
 		var bytes [8]byte
 		binary.LittleEndian.PutUint64(bytes[:], a)
 		return xxh3.HashSeed(bytes[:], b)
 	}
-	sum, spans := mix(op.Hash, uint64(status)), uint64(1)
+	return mix(mix(op.Hash, uint64(status))+children, op.Hash)
+}
+
+// intern returns the one Shape with these parts. Its children keep the order
+// of the first model that had it, which is the order they usually start in.
+func (c *census) intern(m Model, op *span.Op, status span.Status, children []Child) (*Shape, error) {
+	sum, spans := uint64(0), uint64(1)
 	for _, child := range children {
 		sum += child.ID * uint64(child.Repeats)
 		spans += child.Spans * uint64(child.Repeats)
 	}
-	id := mix(sum, op.Hash)
+	id := shapeID(op, status, sum)
 	if s := c.shapes[id]; s != nil {
 		return s, nil
 	}

@@ -32,6 +32,7 @@ type Profile struct {
 	service *service
 	code    uint64 // seeds the service's functions and stacks
 	seed    uint64 // seeds the samples
+	hot     bool   // the service's cause has begun, and shows in profiles
 }
 
 // Profiles yields, in order, a region's profiles that end in [from, to). They cost
@@ -66,6 +67,7 @@ func (g *Generator) Profiles(region int, from, to time.Time) iter.Seq[*Profile] 
 func (g *Generator) newProfile(s *service, region, instance int, end time.Time) *Profile {
 	return &Profile{Service: s.name, Start: end.Add(-profilePeriod), End: end, service: s,
 		Labels: map[string]string{"service_name": s.name, "version": g.version(s, instance%s.instances), "instance": s.name + "-" + string(rune('0'+instance))},
+		hot:    s.cause != nil && s.cause.HotFunction != "" && end.After(g.cfg.Onset),
 		code:   hash(g.cfg.Seed, uint64(s.index), 7),
 		seed:   hash(g.salt, uint64(s.index), uint64(region), uint64(instance), uint64(end.UnixNano()))}
 }
@@ -91,7 +93,23 @@ func (p *Profile) Build() *profile.Profile {
 		samples[rank].Value[0] += n
 		samples[rank].Value[1] += n * samplePeriod
 	}
+	if p.hot {
+		b.addHotStack()
+	}
 	return b.out
+}
+
+// addHotStack has the service's most popular stack call the planted function.
+func (b *profileBuilder) addHotStack() {
+	var total int64
+	for _, s := range b.out.Sample {
+		total += s.Value[0]
+	}
+	hot := frame{function: 2 * (ownFunctions + libraryFunctions)} // no call site leads to it
+	fn := b.function(hot.function)
+	fn.Name, fn.SystemName = b.service.cause.HotFunction, b.service.cause.HotFunction
+	s, n := b.sample(0), total*3/10
+	s.Location, s.Value = slices.Insert(s.Location, 0, b.location(hot)), []int64{n, n * samplePeriod}
 }
 
 // frame is a place in a function.

@@ -98,7 +98,7 @@ func (b *builder) plant() {
 		func(e *event) bool { return int(e.instance) == s.instances })
 	add(busy[pick[1]], Cause{Key: keyZone, Value: zoneName(zone), Slowdown: 8},
 		func(e *event) bool { return int(e.instance)%zones == zone })
-	add(busy[pick[2]], Cause{Key: keyTenant, Value: tenantName(int(tenant)), FailRate: 0.25, Slowdown: 5},
+	add(busy[pick[2]], Cause{Key: keyTenant, Value: tenantName(int(tenant)), FailRate: 0.25, Slowdown: 5, HotFunction: "kestrelway/quota.RebuildTenantIndex"},
 		func(e *event) bool { return e.tenant == tenant })
 }
 

@@ -132,6 +132,7 @@ type Cause struct {
 	Service, Key, Value string
 	FailRate            float64 // added to each server span's chance of failing
 	Slowdown            float64 // factor on the service's own time; 1 if not slow
+	HotFunction         string  // if set, it appears in the service's profiles and adds about 30% to its CPU
 }
 
 // Causes returns what Incident plants, in three busy services: a canary version

@@ -1,0 +1,104 @@
+package query
+
+import (
+	"tracefold/internal/model/group"
+	"tracefold/internal/model/hist"
+	"tracefold/internal/span"
+)
+
+// Path is the spans of one operation under those of its parent Path.
+type Path struct {
+	Op            *span.Op // nil at the root, whose children are the top spans
+	Count, Errors uint64
+	Durations     hist.Histogram
+	// Critical estimates the nanoseconds that the spans themselves, all together,
+	// spent on their top spans' critical paths.
+	Critical float64
+	Children []*Path // in the order first seen, which is the order they usually start in
+
+	byOp  map[uint64]*Path
+	dealt float64 // at a top: the weighted nanoseconds of its spans in the sample
+}
+
+// maxPathDepth bounds the paths. Deeper spans' critical time counts for their ancestor.
+const maxPathDepth = 48
+
+// About what a Path takes in memory, without its buckets.
+const pathBytes = 250
+
+func (p *Path) child(op *span.Op) *Path {
+	c := p.byOp[op.Hash]
+	if c == nil {
+		if p.byOp == nil {
+			p.byOp = map[uint64]*Path{}
+		}
+		c = &Path{Op: op}
+		p.byOp[op.Hash], p.Children = c, append(p.Children, c)
+	}
+	return c
+}
+
+func (p *Path) count(n uint64, status span.Status) {
+	if p.Count += n; status == span.StatusError {
+		p.Errors += n
+	}
+}
+
+// addShape counts n trees of a shape under p.
+func (p *Path) addShape(s *Shape, n uint64, depth int) {
+	c := p.child(s.Op)
+	if c.count(n, s.Status); depth < maxPathDepth {
+		for _, child := range s.Children {
+			c.addShape(child.Shape, n*uint64(child.Repeats), depth+1)
+		}
+	}
+}
+
+func (p *Path) scaleCritical(by float64) {
+	p.Critical *= by
+	for _, c := range p.Children {
+		c.scaleCritical(by)
+	}
+}
+
+// groupPaths is a group, with what its paths are to one query.
+type groupPaths struct {
+	*group.Group
+	roles []role
+	ops   []*span.Op // nil for those outside
+}
+
+// addCells counts a group's spans, exactly. It returns about how much memory that took.
+func (p *Path) addCells(g *groupPaths) (bytes int64) {
+	cells := make([][]*group.Cell, len(g.Paths))
+	for _, b := range g.Blocks {
+		for i := range b.Cells {
+			if c := &b.Cells[i]; g.roles[c.Path] != outside {
+				cells[c.Path] = append(cells[c.Path], c)
+			}
+		}
+	}
+	var add func(parent *Path, i int32, depth int)
+	add = func(parent *Path, i int32, depth int) {
+		to, scale := parent.child(g.ops[i]), int(g.Habits[i].Scale)
+		if bytes -= bucketBytes * int64(cap(to.Durations)); to.Count == 0 {
+			bytes += pathBytes
+		}
+		for _, c := range cells[i] {
+			to.count(uint64(c.Count), g.Paths[i].Status)
+			for _, bin := range c.Bins {
+				to.Durations = to.Durations.Add(hist.Index(hist.Value(bin.Bucket, scale)), uint64(bin.Count))
+			}
+		}
+		bytes += bucketBytes * int64(cap(to.Durations))
+		for child := g.Paths[i].First; child < g.Paths[i].End && depth < maxPathDepth; child++ {
+			add(to, child, depth+1)
+		}
+	}
+	for i, r := range g.roles {
+		if r == top {
+			add(p, int32(i), 1)
+		}
+	}
+	return bytes
+}
