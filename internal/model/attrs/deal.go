@@ -33,42 +33,6 @@ type Dealer struct {
 // and its seed.
 func NewDealer(exact bool) *Dealer { return &Dealer{exact: exact, tables: map[*Table]*tableState{}} }
 
-// tableState is what is left of a table.
-type tableState struct {
-	*Table
-	keys      []*keyState
-	plans     []*plan // by operation, from -1, and status
-	resources []*span.Resource
-}
-
-// plan is how to deal to a class.
-type plan struct {
-	fixed []*span.Pair // that all its spans have, and nothing follows or has rules for
-	steps []step       // the other keys that it may have
-}
-
-// step returns which step is for a key, or -1.
-func (p *plan) step(key uint64) int {
-	for i := range p.steps {
-		if p.steps[i].hash == key {
-			return i
-		}
-	}
-	return -1
-}
-
-type step struct {
-	*hand
-	hash   uint64 // of the key's name
-	given  int    // the step whose value the rules lead from; or -1, and it is:
-	from   uint32
-	follow [2]uint8
-	tilts  [maxKeyCauses]float32
-	// The plan of the last ancestor that was asked, and its step for the key.
-	parent     *plan
-	parentStep int
-}
-
 type dealtSpan struct {
 	table *tableState
 	plan  *plan
@@ -88,84 +52,6 @@ type slot struct {
 }
 
 var noResource = span.NewResource(nil)
-
-func newTableState(t *Table) *tableState {
-	ops := 1
-	if len(t.classes) > 0 {
-		ops = int(t.classes[len(t.classes)-1].op) + 2
-	}
-	s := &tableState{Table: t, plans: make([]*plan, 2*ops), resources: make([]*span.Resource, len(t.resources))}
-	for number := range t.keys {
-		k := &keyState{key: &t.keys[number], hashes: make([]uint64, t.keys[number].size)}
-		for v := range k.hashes {
-			if number == resourceKey {
-				s.resources[v] = t.resource(v)
-				k.hashes[v] = s.resources[v].Hash
-			} else if v != absent {
-				k.hash, k.hashes[v] = k.pairs[v].KeyHash, k.pairs[v].Hash
-			}
-		}
-		if len(k.causes) > 0 {
-			k.setCauses(t, number)
-		}
-		s.keys = append(s.keys, k)
-	}
-	return s
-}
-
-func (t *Table) resource(v int) *span.Resource {
-	var pairs []*span.Pair
-	for m, value := range t.resources[v] {
-		if value != absent {
-			pairs = append(pairs, t.members[m].pairs[value])
-		}
-	}
-	return span.NewResource(pairs)
-}
-
-// plan returns the plan of a class. A class that the table lacks, as it may in
-// a flagged service, gets a resource alone.
-func (s *tableState) plan(id classID) *plan {
-	at := 2*int(id.op+1) + int(id.status)
-	if at < 0 || at >= len(s.plans) {
-		at, id = 0, classID{op: -1}
-	}
-	if s.plans[at] == nil {
-		s.plans[at] = s.newPlan(id)
-	}
-	return s.plans[at]
-}
-
-func (s *tableState) newPlan(id classID) *plan {
-	p := &plan{}
-	c, found := slices.BinarySearchFunc(s.classes, id, func(c class, id classID) int { return c.compare(id) })
-	if !found {
-		if len(s.keys) > 0 && len(s.classes) > 0 {
-			p.steps = []step{{hand: s.keys[resourceKey].newHand(s.pile(&s.Table.keys[resourceKey], 0)), given: -1}}
-		}
-		return p
-	}
-	stepOf := make([]int, len(s.keys))
-	for number, k := range s.keys {
-		stepOf[number] = -1
-		pile := s.pile(k.key, c)
-		switch {
-		case number != resourceKey && pile.lacksKey():
-		case number != resourceKey && len(pile) == 1 && !k.follows():
-			p.fixed = append(p.fixed, k.pairs[pile[0].value])
-		default:
-			st := step{hand: k.hand(c, id.status), hash: k.hash, given: -1, follow: k.follow}
-			for i := range k.causes {
-				st.tilts[i] = fromSteps(tiltSteps * int(k.causes[i].tilts[c]))
-			}
-			if k.rules != nil {
-				st.given, st.from = stepOf[k.given], s.pile(s.keys[k.given].key, c)[0].value
-			}
-			stepOf[number], p.steps = len(p.steps), append(p.steps, st)
-		}
-	}
-	return p
-}
 
 // Deal deals to one trace. Attrs is valid until the next call; what it points
 // to, and Resource, may be kept. A placeholder is an Opaque pair.
@@ -197,7 +83,7 @@ func (d *Dealer) Deal(trace []Target, seed uint64) {
 			case j == resourceKey:
 				trace[i].Span.Resource = s.table.resources[value]
 			case value != absent:
-				attrs = append(attrs, span.Attr{Pair: s.plan.steps[j].key.pairs[value]})
+				attrs = append(attrs, span.Attr{Pair: s.plan.steps[j].faces[value].pair})
 			}
 		}
 		trace[i].Span.Attrs = attrs[first:len(attrs):len(attrs)]
@@ -231,7 +117,7 @@ func (d *Dealer) addSlot(trace []Target, i int, st *step) {
 	for up, n := trace[i].Parent, 0; up >= 0 && n < maxAncestors; up, n = trace[up].Parent, n+1 {
 		theirs := &d.spans[up]
 		if theirs.plan != st.parent {
-			st.parent, st.parentStep = theirs.plan, theirs.plan.step(st.hash)
+			st.parent, st.parentStep = theirs.plan, int16(theirs.plan.step(st.hash))
 		}
 		j := st.parentStep
 		fixed := -1
@@ -266,7 +152,7 @@ func sameOwner(a, b *Target) bool {
 func (d *Dealer) fill(at, first int32) uint32 {
 	s := &d.slots[at]
 	h := s.step.hand
-	if s.top == at && s.next != 0 && !s.wishes && h.key.rules == nil {
+	if s.top == at && s.next != 0 && !s.wishes && !s.step.ruled {
 		d.chooseWish(s)
 	}
 	var p pick
@@ -280,7 +166,7 @@ func (d *Dealer) fill(at, first int32) uint32 {
 		if room == 0 && s.up >= 0 {
 			p, room = s.seek(d.slots[s.up].hash())
 		}
-		if room == 0 && h.key.rules != nil {
+		if room == 0 && s.step.ruled {
 			p, room = d.byRule(s, first)
 		}
 		if room == 0 {
@@ -297,7 +183,7 @@ func (d *Dealer) fill(at, first int32) uint32 {
 
 func (s *slot) seat() seat { return seat{s.cell, &s.step.tilts} }
 
-func (s *slot) hash() uint64 { return s.step.key.hashes[s.value] }
+func (s *slot) hash() uint64 { return s.step.faces[s.value].hash }
 
 func (s *slot) seek(hash uint64) (pick, uint32) {
 	h := s.step.hand
@@ -313,7 +199,7 @@ func (s *slot) seek(hash uint64) (pick, uint32) {
 func (d *Dealer) byRule(s *slot, first int32) (p pick, room uint32) {
 	from := s.step.from
 	if s.step.given >= 0 {
-		from = d.slots[first+int32(s.step.given)].value
+		from = d.slots[first+s.step.given].value
 	}
 	rule := s.step.key.rules[from]
 	for try := 0; try < min(len(rule), 4) && room == 0; try++ {
@@ -349,7 +235,7 @@ func (d *Dealer) chooseWish(top *slot) {
 	}
 	var best float32 = -1
 	for range wishTries {
-		wish := leader.step.key.hashes[leader.step.peek(leader.seat(), &d.rng).value]
+		wish := leader.step.faces[leader.step.peek(leader.seat(), &d.rng).value].hash
 		served := float32(size)
 		if d.exact && least < plenty {
 			served = d.served(top, wish)

@@ -3,6 +3,8 @@ package attrs
 import (
 	"math/bits"
 	"slices"
+
+	"tracefold/internal/span"
 )
 
 // hand is what is left of the pile of one class, or of a shared one.
@@ -64,12 +66,18 @@ type seat struct {
 	tilts *[maxKeyCauses]float32
 }
 
+// face is a value's hash, and its pair unless it is absent or a resource.
+type face struct {
+	hash uint64
+	pair *span.Pair
+}
+
 // keyState is what is left of one key of one table.
 type keyState struct {
+	faces  []face   // by value
+	byHash []uint32 // an open-addressed table of values plus one
 	*key
-	hash    uint64   // of its name; 0 for the resource
-	hashes  []uint64 // by value
-	byHash  []uint32 // an open-addressed table of values plus one
+	hash    uint64 // of its name; 0 for the resource
 	causeOf []int8
 	shared  [2]*hand
 	staked  map[int]*hand // by class: the own hands that have a stake
@@ -80,9 +88,9 @@ type keyState struct {
 // valueOf returns the value with a hash, or -1.
 func (k *keyState) valueOf(hash uint64) int32 {
 	if k.byHash == nil {
-		k.byHash = make([]uint32, 2<<bits.Len(uint(len(k.hashes))))
-		for v, h := range k.hashes {
-			*k.entry(h) = uint32(v + 1)
+		k.byHash = make([]uint32, 2<<bits.Len(uint(len(k.faces))))
+		for v, f := range k.faces {
+			*k.entry(f.hash) = uint32(v + 1)
 		}
 	}
 	return int32(*k.entry(hash)) - 1
@@ -90,7 +98,7 @@ func (k *keyState) valueOf(hash uint64) int32 {
 
 func (k *keyState) entry(hash uint64) *uint32 {
 	for i := hash; ; i++ {
-		if e := &k.byHash[i&uint64(len(k.byHash)-1)]; *e == 0 || k.hashes[*e-1] == hash {
+		if e := &k.byHash[i&uint64(len(k.byHash)-1)]; *e == 0 || k.faces[*e-1].hash == hash {
 			return e
 		}
 	}

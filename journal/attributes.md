@@ -1,0 +1,71 @@
+# Attributes: exact piles, and dependencies that only steer
+
+## The problem
+
+The gate is a total variation of 0.02 for each service and key, on regenerated spans. Random draws
+cannot meet it for a service with 50 spans, and neither can plain inheritance: a rare service deep
+in a tree would get whichever tenants its callers drew.
+
+## The decision
+
+Each key has piles of cards that the dealer uses up, so the distance is 0 by construction. It measured
+0.000 on every capture and workload tried. Every dependency is only a wish, granted if the card is there.
+
+A value that runs through a trace is chosen by the span with the fewest cards left, and the others
+follow. The cost is agreement: the tenant equals the parent's on 89% of spans, not 100%, and the
+fidelity classifier uses that. We did not try a joint assignment of whole traces. It would need all
+of a model's traces at once, and regeneration streams.
+
+The design suggested a Chow-Liu tree. We take the keys in order, those with more values first, and
+give each the earlier key that predicts it best when each sampled span is left out in turn. That
+needs no correction for sparse tables, and it lets a plan follow from its tenant and not the reverse.
+
+## Counting: hash tables against logs
+
+| | Commit | Fitting, ns a span | Memory |
+|---|---|---|---|
+| Count each span in its service's hash tables | 0ac56a2 | 1,880 at 6 million spans; 1,760 at 30 | 325 MB; 572 MB, with no limit |
+| Log a row, and count a service's log at once | 237aa80, 0a9858b | 550 at 10 million; 880 at 30 | within a limit of 151 MB |
+
+Both give tables of the same size. We had guessed 300 to 500 ns for the first, expecting busy
+operations to stay in cache. They do not: traffic is spread over 2,100 services, and a span made some
+forty scattered accesses in nine dependent steps. A row is about 22 bytes, made with one table that all
+services share. It leaves out values that an operation has always had, and checks them with one sum of
+hashes. The machine was shared, and figures moved by a third with its load.
+
+The first version of the logs flagged 548 services at 30 million spans, since slack in slices and
+a sketch in every key filled the memory. After that was trimmed, it flags none, but with little to spare.
+
+## Causes
+
+A value's p99 must be within 10%, and no shard knows which value will matter. So shards count every
+value by duration, in buckets 9% wide, and the merge keeps those counts only for values that stand out.
+We rejected a sample of spans by arithmetic: a 1% canary would have some 50 spans in the tail's
+stratum, which is about 10% of error in a heavy tail.
+
+What went wrong on the way:
+
+- **Quotas by duration alone** (0a9858b) met the error rate and p99 but failed the rank on 3 of 6 seeds. A slow
+  tenant was dealt the ordinary spans of slow operations. A factor for each class, from iterative
+  proportional fitting, did not help by itself: wishes from the trace overrode it, and the tenant
+  still lost up to a quarter of its slowdown. Octaves of slowdown on four seeds:
+
+  | | | | | |
+  |---|---|---|---|---|
+  | Real | 1.05 | 0.94 | 0.43 | 0.72 |
+  | Factors; wishes mostly granted | 0.85 | 0.68 | 0.32 | 0.69 |
+  | Wishes for the cause refused in proportion | 0.90 | 0.82 | 0.33 | 0.69 |
+  | And wishes against it overruled in proportion (4c6c1e4) | 1.01 | 0.98 | 0.42 | 0.85 |
+
+  The last costs under 1 point of agreement overall. Letting the cause's service lead the trace changed little.
+  With it the rank held on 10 of 12 seeds, at 20,000 spans/s over 200 services. In the one miss that we
+  looked into, the cause scored 6.1 standard errors in the real traces, and an innocent pod 6.2 in the regenerated ones.
+- **Spans of one trace share their luck**, so innocent tenants looked like causes, and their quotas
+  fought with inheritance. Evidence is now divided by the median excess variance of a key's values,
+  and a cause must be 1.27 times slower, or double the tail. The second rule raised agreement on tenants from about 84% to 91%.
+- That discount needs five values, so a tenant's plan, with four, outranked the tenant. Inherited keys now share one discount.
+- **Row counts filled every slot**, as 42 of their values are slow. Such values are now one cause.
+- A canary with a handful of spans is no cause by any test, and its p99 was 62% off. Small minorities among a few
+  resource values now always get quotas.
+
+Causes are 1.1 of the 2.8 MB of counts at the reference load, and the part that grows most with the spans.
