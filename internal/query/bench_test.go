@@ -30,13 +30,14 @@ import (
 var (
 	modelDir  = flag.String("models", "", "where BenchmarkOperators keeps the reference workload's models between runs")
 	spanRate  = flag.Float64("rate", 500_000, "the spans a second of those models")
+	minutes   = flag.Int("minutes", 60, "how many windows are stored and asked for")
 	regions   = flag.Int("regions", 12, "how many regions deliver those models")
+	starts    = flag.Int("starts", 5, "how many different minutes their ranges start at")
 	operators = flag.Int("operators", 50, "how many operators ask at once, each again as soon as it has an answer")
-	nodeBytes = flag.Int64("node-bytes", 3500<<20, "the center's bytes for models and sums")
 )
 
-// The hour that is asked for is not aligned to any roll-up. Later windows arrive meanwhile.
-const firstMinute, hour, arriving = 3, 60, 4
+// The range that is asked for is not aligned to any roll-up. Later windows arrive meanwhile.
+const firstMinute, arriving = 3, 2
 
 var generator = sync.OnceValue(func() *workload.Generator { return workload.New(workload.Config{Seed: 1, SpansPerSecond: *spanRate}) })
 
@@ -84,24 +85,24 @@ func cpuTime() time.Duration {
 // and times what operators ask of one service. All regions send the same models.
 func BenchmarkOperators(b *testing.B) {
 	if *modelDir == "" {
-		b.Skip("it needs -models DIR, about 5 GB of disk, and the first time 40 minutes of CPU")
+		b.Skip("it needs -models DIR, about 30 GB of disk, and the first time an hour of CPU")
 	}
 	var fitting errgroup.Group
 	fitting.SetLimit(3)
-	for minute := range hour + arriving {
+	for minute := range *minutes + arriving {
 		fitting.Go(func() error { _, err := referenceModel(firstMinute + minute); return err })
 	}
 	if err := fitting.Wait(); err != nil {
 		b.Fatal(err)
 	}
-	c := querytest.OnDisk(b, vfs.OS(b.TempDir()), ledger.Config{NodeBytes: *nodeBytes})
+	c := querytest.OnDisk(b, vfs.OS(b.TempDir()), ledger.Config{})
 	deliver := func(n int) {
 		minute := firstMinute + n / *regions
 		file, _ := referenceModel(minute)
 		c.Deliver(fmt.Sprint("r", n%*regions), spool.Window{Start: at(minute), Model: file})
 	}
 	began, cpu, delivered := time.Now(), cpuTime(), 0
-	for ; delivered < hour**regions; delivered++ {
+	for ; delivered < *minutes**regions; delivered++ {
 		deliver(delivered)
 	}
 	modelBytes, sumsBytes := c.Ledger.Cached().Bytes()
@@ -114,7 +115,7 @@ func BenchmarkOperators(b *testing.B) {
 	defer arrivals.Wait()
 	defer stop()
 	arrivals.Go(func() {
-		for tick := time.Tick(time.Minute / time.Duration(*regions)); ctx.Err() == nil && delivered < (hour+arriving)**regions; <-tick {
+		for tick := time.Tick(time.Minute / time.Duration(*regions)); ctx.Err() == nil && delivered < (*minutes+arriving)**regions; <-tick {
 			deliver(delivered)
 			delivered++
 		}
@@ -124,7 +125,7 @@ func BenchmarkOperators(b *testing.B) {
 			b.Run(route.name+"/"+choice.name, func(b *testing.B) {
 				crowd(b, func() error {
 					service := choice.services[rand.IntN(len(choice.services))]
-					return route.ask(ctx, query.Filter{From: at(firstMinute), To: at(firstMinute + hour), Service: service})
+					return route.ask(ctx, query.Filter{From: at(firstMinute + rand.IntN(*starts)), To: at(firstMinute + *minutes), Service: service})
 				})
 			})
 		}
@@ -138,7 +139,7 @@ type choice struct {
 
 func services(b *testing.B, e *query.Engine) []choice {
 	began := time.Now()
-	all, err := e.Sums(b.Context(), query.SumsQuery{Filter: query.Filter{From: at(firstMinute), To: at(firstMinute + hour)}, By: query.ByService})
+	all, err := e.Sums(b.Context(), query.SumsQuery{Filter: query.Filter{From: at(firstMinute), To: at(firstMinute + *minutes)}, By: query.ByService})
 	if err != nil {
 		b.Fatal(err)
 	}
