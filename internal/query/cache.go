@@ -3,27 +3,22 @@ package query
 import (
 	"context"
 	"math"
-	"strconv"
 	"sync"
-	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
-	"golang.org/x/sync/singleflight"
 )
 
-// loadLimit bounds a load, which outlives the query that began it if that gives up.
-const loadLimit = 30 * time.Second
-
-// cache keeps parts of immutable files, up to a number of bytes.
+// cache keeps what is made from immutable files, up to a number of bytes.
 type cache struct {
-	loads singleflight.Group
+	largest int64 // one entry must not push out all the others
 
 	mu      sync.Mutex
 	entries *simplelru.LRU[part, entry]
+	loading map[part]chan struct{}
 	free    int64
 }
 
-// part names a range of a file, or with n == 0, what was decoded from the file.
+// part names a range of a file, or with n == 0, what was made from it.
 type part struct {
 	file      string
 	offset, n int64
@@ -39,43 +34,56 @@ const entryCost = 200
 
 func newCache(bytes int64) *cache {
 	entries, _ := simplelru.NewLRU[part, entry](math.MaxInt, nil)
-	return &cache{entries: entries, free: bytes}
+	return &cache{largest: bytes / 3, entries: entries, loading: map[part]chan struct{}{}, free: bytes}
 }
 
-// cached returns the value of p, and calls load at most once at a time for it.
-func cached[T any](ctx context.Context, c *cache, p part, load func(context.Context) (T, int64, error)) (T, error) {
+// cached returns the value of p. If another query is loading it, it waits for
+// that, and loads it too only if that left nothing in the cache.
+func cached[T any](ctx context.Context, c *cache, p part, load func() (value T, bytes int64, err error)) (T, error) {
 	c.mu.Lock()
 	e, ok := c.entries.Get(p)
+	if done := c.loading[p]; !ok && done != nil {
+		c.mu.Unlock()
+		select {
+		case <-done:
+		case <-ctx.Done():
+			return *new(T), ctx.Err()
+		}
+		c.mu.Lock()
+		e, ok = c.entries.Get(p)
+	} else if !ok {
+		done = make(chan struct{})
+		c.loading[p] = done
+		defer func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			delete(c.loading, p)
+			close(done)
+		}()
+	}
 	c.mu.Unlock()
 	if ok {
 		return e.value.(T), nil
 	}
-	key := p.file + " " + strconv.FormatInt(p.offset, 10) + " " + strconv.FormatInt(p.n, 10)
-	loaded := c.loads.DoChan(key, func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), loadLimit)
-		defer cancel()
-		v, bytes, err := load(ctx)
-		if err == nil {
-			c.put(p, v, bytes)
-		}
-		return v, err
-	})
-	select {
-	case r := <-loaded:
-		return r.Val.(T), r.Err
-	case <-ctx.Done():
-		return *new(T), ctx.Err()
+	v, bytes, err := load()
+	if err == nil {
+		c.put(p, v, bytes)
 	}
+	return v, err
 }
 
 func (c *cache) put(p part, value any, bytes int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if old, ok := c.entries.Peek(p); ok {
+		c.entries.Remove(p)
 		c.free += old.bytes
 	}
-	c.entries.Add(p, entry{value, bytes + entryCost})
-	for c.free -= bytes + entryCost; c.free < 0; {
+	if bytes += entryCost; bytes > c.largest {
+		return
+	}
+	c.entries.Add(p, entry{value, bytes})
+	for c.free -= bytes; c.free < 0; {
 		_, old, _ := c.entries.RemoveOldest()
 		c.free += old.bytes
 	}

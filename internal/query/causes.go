@@ -3,8 +3,16 @@ package query
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"tracefold/internal/model/attrs"
+)
+
+// What is usual is taken from a few models of the time from baselineSpan to
+// baselineGap before a range, since trouble may begin before the range does.
+const (
+	baselineSpan, baselineGap = 20 * time.Minute, 10 * time.Minute
+	baselineModels            = 12
 )
 
 // Causes is what is different about a service's failing and slow spans, the
@@ -17,12 +25,31 @@ type Causes struct {
 
 // Causes compares the attribute values of the filter's Service, and for failures,
 // only those of operation if it is set. A model does not keep attributes by
-// window, so each counts whole if most of its spans are in the range.
+// window, so each counts whole if most of its spans are in the range. What
+// was just as odd a little earlier ranks lower.
 func (e *Engine) Causes(ctx context.Context, f Filter, operation string) (*Causes, error) {
 	if f.Service == "" {
 		return nil, fmt.Errorf("%w: name a service", ErrInvalid)
 	}
-	c, coverage, err := Models(ctx, e, f, attrs.NewComparison, func(c *attrs.Comparison, m Model) error {
+	c, seen, err := e.compare(ctx, f, operation, 0)
+	if err != nil {
+		return nil, err
+	}
+	if !f.From.IsZero() {
+		f.From, f.To = f.From.Add(-baselineSpan), f.From.Add(-baselineGap)
+		baseline, before, err := e.compare(ctx, f, operation, baselineModels)
+		if err != nil {
+			return nil, err
+		}
+		if before.read > 0 {
+			c.Baseline = baseline
+		}
+	}
+	return &Causes{c.Failing(), c.Slow(), seen.Coverage}, nil
+}
+
+func (e *Engine) compare(ctx context.Context, f Filter, operation string, most int) (*attrs.Comparison, sampled, error) {
+	return sample(ctx, e, f, most, attrs.NewComparison, func(c *attrs.Comparison, m Model) error {
 		if !m.Mostly() {
 			return nil
 		}
@@ -36,8 +63,4 @@ func (e *Engine) Causes(ctx context.Context, f Filter, operation string) (*Cause
 		}
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	return &Causes{c.Failing(), c.Slow(), coverage}, nil
 }

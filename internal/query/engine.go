@@ -41,10 +41,10 @@ type Engine struct {
 	files  *store.Store
 	limits Limits
 
-	sums, models *cache
-	heavy        chan struct{} // a slot for each query that usage.admit lets in
-	exports      chan struct{} // and for each export, which may last for hours
-	taken        atomic.Int64  // memory, by all queries
+	sums, models, answers *cache
+	heavy                 chan struct{} // a slot for each query that usage.admit lets in
+	exports               chan struct{} // and for each export, which may last for hours
+	taken                 atomic.Int64  // memory, by all queries
 }
 
 // New returns an engine on a running ledger and its store.
@@ -54,7 +54,7 @@ func New(l *ledger.Ledger, files *store.Store, limits Limits) *Engine {
 	limits.CacheBytes = cmp.Or(limits.CacheBytes, 768<<20)
 	return &Engine{
 		ledger: l, files: files, limits: limits,
-		sums: newCache(limits.CacheBytes / 2), models: newCache(limits.CacheBytes / 2),
+		sums: newCache(limits.CacheBytes / 4), models: newCache(limits.CacheBytes / 2), answers: newCache(limits.CacheBytes / 4),
 		heavy: make(chan struct{}, max(runtime.GOMAXPROCS(0), 4)), exports: make(chan struct{}, maxExports),
 	}
 }

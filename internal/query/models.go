@@ -111,6 +111,9 @@ func (sc scope) modelPieces() []ledger.Piece {
 	return slices.DeleteFunc(pieces, func(p ledger.Piece) bool { return p.Record.Model.Name == "" })
 }
 
+// loadLimit bounds one read by a model, which belongs to no one query.
+const loadLimit = 10 * time.Second
+
 // open returns a model, which reads its parts as they are needed and keeps what
 // it decodes. Call done after using it, so that the cache sees how it has grown.
 func (e *Engine) open(ctx context.Context, region string, rec *ledger.Record) (m *model.Model, done func(), err error) {
@@ -118,7 +121,7 @@ func (e *Engine) open(ctx context.Context, region string, rec *ledger.Record) (m
 		return nil, nil, err
 	}
 	file := rec.Model
-	m, err = cached(ctx, e.models, part{file: file.Name}, func(context.Context) (*model.Model, int64, error) {
+	m, err = cached(ctx, e.models, part{file: file.Name}, func() (*model.Model, int64, error) {
 		m, err := model.OpenAt(file.Bytes, func(offset, n int64) ([]byte, error) {
 			ctx, cancel := context.WithTimeout(context.Background(), loadLimit)
 			defer cancel()

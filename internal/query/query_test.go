@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tracefold/internal/ledger"
+	"tracefold/internal/model/hist"
 	"tracefold/internal/query"
 	"tracefold/internal/query/querytest"
 	"tracefold/internal/regen"
@@ -80,6 +81,27 @@ func TestSumsByEveryChoiceOfLabels(t *testing.T) {
 		}
 		if gaps := answer.Gaps; len(gaps) != 1 || gaps[0] != (ledger.Range{Region: "r2", Start: at(5), End: at(7), State: ledger.Pending}) {
 			t.Errorf("gaps %+v", gaps)
+		}
+	}
+}
+
+func TestASharedAnswerIsTheSameAndFollowsLateSpans(t *testing.T) {
+	c := querytest.New(t, ledger.Config{})
+	var want hist.Histogram
+	for window := range 4 {
+		var traces []querytest.Trace
+		for i := range 300 { // each model widens the histogram at both ends
+			d := time.Duration(float64(time.Millisecond) * math.Exp(float64((i-150)*(window+1))/100))
+			traces = append(traces, querytest.Call(uint64(i), "op", at(0), d, 0))
+			want = want.Merge(hist.Histogram{{Index: hist.Index(int64(d)), Count: 1}})
+		}
+		c.Deliver("r1", spool.Window{Start: at(window), Model: querytest.Fit(t, time.Minute, traces...)})
+		for range 3 {
+			answer, err := c.Sums(t.Context(), query.SumsQuery{Filter: query.Filter{From: at(0), To: at(1), Service: "back"}})
+			if err != nil || !slices.Equal(answer.Series[0].Points[0].Durations, want) {
+				t.Fatalf("after window %d: %+v, %v", window, answer, err)
+			}
+			clear(answer.Series[0].Points[0].Durations)
 		}
 	}
 }

@@ -30,7 +30,7 @@ func (s *scanner) scan(ctx context.Context, p *ledger.Piece, open func(service s
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	x, err := cached(ctx, s.sums, part{file: p.Sums.Name}, func(ctx context.Context) (*sums.Index, int64, error) {
+	x, err := cached(ctx, s.sums, part{file: p.Sums.Name}, func() (*sums.Index, int64, error) {
 		b, err := s.read(ctx, s.region, p.Sums, 0, int64(p.Sums.IndexBytes))
 		if err != nil {
 			return nil, 0, err
@@ -91,7 +91,7 @@ func (s *scanner) choose(x *sums.Index) (chosen []int) {
 type rowsFunc = func(ctx context.Context, f ledger.File, from, to int64) ([]byte, error)
 
 func (s *scanner) oneByOne(ctx context.Context, f ledger.File, from, to int64) ([]byte, error) {
-	return cached(ctx, s.sums, part{f.Name, from, to - from}, func(ctx context.Context) ([]byte, int64, error) {
+	return cached(ctx, s.sums, part{f.Name, from, to - from}, func() ([]byte, int64, error) {
 		block, err := s.read(ctx, s.region, f, from, to-from)
 		if err != nil {
 			return nil, 0, err

@@ -1,16 +1,16 @@
 package query
 
 import (
-	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
-	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"tracefold/internal/codec"
 	"tracefold/internal/ledger"
 	"tracefold/internal/span"
 	"tracefold/internal/sums"
@@ -65,6 +65,8 @@ type SumsQuery struct {
 type Point struct {
 	Start time.Time // zero if the query has no Step
 	sums.Value
+
+	dense *dense // holds Durations while many rows are added
 }
 
 // Series has a point for each step with spans, in order. A step without one had
@@ -127,15 +129,9 @@ func (e *Engine) series(ctx context.Context, s *selection, q SumsQuery) ([]*Seri
 	found := make([][]*Series, len(groups))
 	g, ctx := errgroup.WithContext(ctx)
 	for i, scopes := range groups {
-		g.Go(func() error {
-			a := &adder{SumsQuery: q, memory: &s.usage, series: map[Labels]*Series{}, targets: map[string]targets{}}
-			for _, sc := range scopes {
-				if err := a.addRegion(ctx, e, sc); err != nil {
-					return err
-				}
-			}
-			found[i] = slices.SortedFunc(maps.Values(a.series), compareSeries)
-			return nil
+		g.Go(func() (err error) {
+			found[i], err = e.addUp(ctx, q, scopes, &s.usage)
+			return err
 		})
 	}
 	if err := g.Wait(); err != nil {
@@ -144,106 +140,47 @@ func (e *Engine) series(ctx context.Context, s *selection, q SumsQuery) ([]*Seri
 	return slices.Concat(found...), nil
 }
 
-func compareSeries(a, b *Series) int {
-	if a.Service != b.Service {
-		return cmp.Compare(a.Service, b.Service)
-	}
-	return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Status, b.Status))
-}
-
-// About what these take in memory.
-const seriesBytes, targetBytes, pointBytes, bucketBytes = 250, 80, 120, 16
-
-// targets is the series that each row of a service goes to, or nil for none.
-type targets map[sums.Key]*Series
-
-// adder adds rows into series.
-type adder struct {
-	SumsQuery
-	memory  *usage
-	region  string
-	series  map[Labels]*Series
-	targets map[string]targets // by service
-	grown   int64              // bytes not yet taken from memory
-}
-
-func (a *adder) addRegion(ctx context.Context, e *Engine, sc scope) error {
-	if a.By&ByRegion != 0 {
-		a.region = sc.Name
-	}
-	s := &scanner{Engine: e, region: sc.Name, table: a.Table, service: a.Service, match: a.MatchService}
-	for _, p := range sc.Pieces(sc.from, sc.to, a.Step) {
-		if err := s.scan(ctx, &p, a.open); err != nil {
-			return err
-		}
-		if err := a.memory.take(a.grown); err != nil {
-			return err
-		}
-		a.grown = 0
-	}
-	return nil
-}
-
-func (a *adder) open(service string) func(*sums.Row) {
-	if a.By&ByService == 0 {
-		service = ""
-	}
-	known := a.targets[service]
-	if known == nil {
-		known = targets{}
-		a.targets[service] = known
-	}
-	return func(r *sums.Row) {
-		s, ok := known[sums.Key{Name: string(r.Name), Kind: r.Kind, Status: r.Status}]
-		if !ok {
-			k := sums.Key{Name: string(r.Name), Kind: r.Kind, Status: r.Status}
-			s = a.target(service, k)
-			known[k] = s
-			a.grown += targetBytes + int64(len(k.Name))
-		}
-		if s != nil {
-			a.add(s, r)
+// addUp answers q for some regions together. During an incident many operators
+// ask the same, so it shares the work: the answer depends only on q and on
+// which windows of which immutable files it reads.
+func (e *Engine) addUp(ctx context.Context, q SumsQuery, scopes []scope, u *usage) ([]*Series, error) {
+	pieces := make([][]ledger.Piece, len(scopes))
+	key := fmt.Appendf(nil, "%q %d %d %d %t", q.Service, q.Table, q.By, q.Step, q.CountsOnly)
+	for i, sc := range scopes {
+		pieces[i] = sc.Pieces(sc.from, sc.to, q.Step)
+		for _, p := range pieces[i] {
+			key = binary.AppendUvarint(codec.AppendBytes(key, p.Sums.Name), uint64(len(p.Windows())))
+			for _, w := range p.Windows() {
+				key = binary.AppendVarint(key, w.UnixNano())
+			}
 		}
 	}
-}
-
-func (a *adder) target(service string, k sums.Key) *Series {
-	if a.MatchName != nil && !a.MatchName(k.Name) || a.MatchSpan != nil && !a.MatchSpan(k.Kind, k.Status) {
-		return nil
+	add := func() ([]*Series, error) {
+		a := newAdder(e, q, u)
+		for i, sc := range scopes {
+			if err := a.addRegion(ctx, sc.Name, pieces[i]); err != nil {
+				return nil, err
+			}
+		}
+		return a.finish(), nil
 	}
-	l := Labels{Region: a.region, Service: service}
-	if a.By&ByName != 0 {
-		l.Name = k.Name
+	if q.MatchService != nil || q.MatchName != nil || q.MatchSpan != nil {
+		return add()
 	}
-	if a.By&ByKind != 0 {
-		l.Kind = k.Kind
+	var own []*Series
+	hash := sha256.Sum256(key)
+	packed, err := cached(ctx, e.answers, part{file: string(hash[:])}, func() (p *packedSeries, bytes int64, err error) {
+		if own, err = add(); err != nil {
+			return nil, 0, err
+		}
+		p = pack(own)
+		return p, p.bytes(), nil
+	})
+	if own != nil || err != nil {
+		return own, err
 	}
-	if a.By&ByStatus != 0 {
-		l.Status = k.Status
+	if err := u.take(packed.bytes() + bucketBytes*int64(packed.buckets)); err != nil {
+		return nil, err
 	}
-	if a.series[l] == nil {
-		l.Service = strings.Clone(l.Service) // or it would keep a whole index
-		a.series[l] = &Series{Labels: l}
-		a.grown += seriesBytes
-	}
-	return a.series[l]
-}
-
-func (a *adder) add(s *Series, r *sums.Row) {
-	var start time.Time
-	if a.Step > 0 {
-		start = ledger.Floor(r.Window, a.Step)
-	}
-	i, found := len(s.Points)-1, true
-	if i < 0 || !s.Points[i].Start.Equal(start) {
-		i, found = slices.BinarySearchFunc(s.Points, start, func(p Point, t time.Time) int { return p.Start.Compare(t) })
-	}
-	if !found {
-		s.Points = slices.Insert(s.Points, i, Point{Start: start})
-		a.grown += pointBytes
-	}
-	p := &s.Points[i]
-	before := cap(p.Durations)
-	p.Add(r.Value(!a.CountsOnly))
-	a.grown += bucketBytes * int64(cap(p.Durations)-before)
+	return packed.unpack(), nil
 }
