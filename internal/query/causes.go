@@ -31,36 +31,46 @@ func (e *Engine) Causes(ctx context.Context, f Filter, operation string) (*Cause
 	if f.Service == "" {
 		return nil, fmt.Errorf("%w: name a service", ErrInvalid)
 	}
-	c, seen, err := e.compare(ctx, f, operation, 0)
+	c, err := e.compare(ctx, f, operation, 0)
 	if err != nil {
 		return nil, err
 	}
 	if !f.From.IsZero() {
 		f.From, f.To = f.From.Add(-baselineSpan), f.From.Add(-baselineGap)
-		baseline, before, err := e.compare(ctx, f, operation, baselineModels)
+		baseline, err := e.compare(ctx, f, operation, baselineModels)
 		if err != nil {
 			return nil, err
 		}
-		if before.read > 0 {
-			c.Baseline = baseline
+		if baseline.read > 0 {
+			c.Baseline = baseline.Comparison
 		}
 	}
-	return &Causes{c.Failing(), c.Slow(), seen.Coverage}, nil
+	return &Causes{c.Failing(), c.Slow(), c.Coverage}, nil
 }
 
-func (e *Engine) compare(ctx context.Context, f Filter, operation string, most int) (*attrs.Comparison, sampled, error) {
-	return sample(ctx, e, f, most, attrs.NewComparison, func(c *attrs.Comparison, m Model) error {
-		if !m.Mostly() {
-			return nil
-		}
-		table, ops, err := m.Attributes(f.Service)
-		switch {
-		case table == nil || err != nil:
-		case operation == "":
-			c.Add(table, nil)
-		default:
-			c.Add(table, func(op int) bool { return op < len(ops) && ops[op].Name == operation })
-		}
-		return err
+type comparison struct {
+	*attrs.Comparison
+	read int // models
+	Coverage
+}
+
+func (e *Engine) compare(ctx context.Context, f Filter, operation string, most int) (comparison, error) {
+	return run(ctx, e, f, func(ctx context.Context, s *selection) (c comparison, err error) {
+		c = comparison{Comparison: attrs.NewComparison(), Coverage: s.coverage(true)}
+		c.read, _, err = e.sample(ctx, s, most, func(m Model) error {
+			if !m.Mostly() {
+				return nil
+			}
+			table, ops, err := m.Attributes(f.Service)
+			switch {
+			case table == nil || err != nil:
+			case operation == "":
+				c.Add(table, nil)
+			default:
+				c.Add(table, func(op int) bool { return op < len(ops) && ops[op].Name == operation })
+			}
+			return err
+		})
+		return c, err
 	})
 }
