@@ -37,8 +37,14 @@ func (b *booking) add(a *arrival) {
 		}
 	} else if a.Prev != b.head.Hash || !a.Start.Equal(b.head.Next) {
 		b.head.Epoch++
-		b.breakChain(rec, "the region or the center was rebuilt or restored")
+		if a.First.Equal(b.head.Chain) && a.Start.After(b.head.Next) { // a restored region skips no window
+			b.breakChain(rec, "the center was restored from a backup")
+		} else {
+			b.restart(rec.Start)
+			b.breakChain(rec, "the region was rebuilt or restored from a backup")
+		}
 	}
+	b.head.Chain = a.First.UTC()
 	b.head.Next, b.head.Length, b.head.Hash = rec.End, rec.Length, rec.Hash
 	rec.Epoch = b.head.Epoch
 	if rec.Lost != "" {
@@ -74,6 +80,13 @@ func (b *booking) breakChain(rec *Record, why string) {
 		Reason: fmt.Sprintf("%s before %s, and what was lost may have held some of its spans", why, rec.Start.Format(time.RFC3339)),
 		From:   b.head.Next.Add(-maxLate), To: rec.End.Add(maxEarly),
 	})
+}
+
+// restart records that the region has lost its duplicate index, so a span that
+// is sent again may be in a model on each side of t.
+func (b *booking) restart(t time.Time) {
+	kept := slices.DeleteFunc(slices.Clone(b.head.Restarts), func(old time.Time) bool { return old.Add(2 * maxLate).Before(b.before.Horizon.Sums) })
+	b.head.Restarts = append(kept, t)
 }
 
 // noteReach marks the windows that an arrival's model has data for.

@@ -138,42 +138,45 @@ func (l *Ledger) stage(ctx context.Context, region string, a *arrival) error {
 		rec.Lost = "the region lost every copy of its model"
 		return nil
 	}
-	m, file, err := summarize(a.Model, rec)
+	m, err := open(a.Model, rec)
 	if errors.Is(err, codec.ErrVersion) {
 		return fmt.Errorf("upgrade the center: %w", err)
-	}
-	if err != nil { // it arrived as it was sealed, so a retry would not help
-		rec.Lost = fmt.Sprintf("its model cannot be read: %v", err)
 	}
 	if err == nil && len(m.Summary().Windows) == 0 {
 		return nil
 	}
 	rec.ModelHash = a.ModelHash
-	a.files = make([]coord.Op, 1, 2)
-	if rec.Model, a.files[0], err = l.stageFile(ctx, "model", region, rec.Start, sums.File{Data: a.Model}); err != nil {
+	var storing errgroup.Group // the model, while its sums are made
+	var modelOp coord.Op
+	storing.Go(func() (err error) {
+		rec.Model, modelOp, err = l.stageFile(ctx, "model", region, rec.Start, sums.File{Data: a.Model})
 		return err
+	})
+	var file sums.File
+	if err == nil && !a.conflict {
+		file, err = sums.FromModel(m, rec.Start)
 	}
-	if rec.Lost != "" || a.conflict {
-		return nil
+	var sumsErr error
+	if err != nil { // it arrived as it was sealed, so a retry would not help
+		rec.Lost = fmt.Sprintf("its model cannot be read: %v", err)
+	} else if !a.conflict {
+		rec.setShares(m.Summary().Windows)
+		rec.BadClocks = m.Summary().BadClocks[:min(len(m.Summary().BadClocks), maxBadClocks)]
+		a.files = make([]coord.Op, 1)
+		rec.Sums, a.files[0], sumsErr = l.stageFile(ctx, "sums", region, rec.Start, file)
 	}
-	rec.setShares(m.Summary().Windows)
-	rec.BadClocks = m.Summary().BadClocks[:min(len(m.Summary().BadClocks), maxBadClocks)]
-	a.files = a.files[:2]
-	rec.Sums, a.files[1], err = l.stageFile(ctx, "sums", region, rec.Start, file)
+	err = errors.Join(storing.Wait(), sumsErr)
+	a.files = append(a.files, modelOp)
 	return err
 }
 
-// summarize opens the model of rec's window and makes its sums.
-func summarize(data []byte, rec *Record) (*model.Model, sums.File, error) {
+// open opens the model of rec's window.
+func open(data []byte, rec *Record) (*model.Model, error) {
 	m, err := model.Open(data)
-	if err != nil {
-		return nil, sums.File{}, err
+	if err == nil && m.Summary().Window != rec.Length && len(m.Summary().Windows) > 0 {
+		err = fmt.Errorf("it has windows of %s, not %s", m.Summary().Window, rec.Length)
 	}
-	if got := m.Summary().Window; got != rec.Length && len(m.Summary().Windows) > 0 {
-		return nil, sums.File{}, fmt.Errorf("it has windows of %s, not %s", got, rec.Length)
-	}
-	file, err := sums.FromModel(m, rec.Start)
-	return m, file, err
+	return m, err
 }
 
 // stageFile stores a file under a name that no other try has, and returns the

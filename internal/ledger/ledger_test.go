@@ -15,6 +15,7 @@ import (
 	"tracefold/internal/link"
 	"tracefold/internal/query"
 	"tracefold/internal/query/querytest"
+	"tracefold/internal/regen"
 	"tracefold/internal/span"
 	"tracefold/internal/spool"
 	"tracefold/internal/vfs"
@@ -216,11 +217,32 @@ func TestARestoredRegionDoesNotCountTwice(t *testing.T) {
 	})
 }
 
+// Such a region has no fingerprints of what it counted, and senders resend what was not acknowledged.
+func TestAResendToARebuiltOrRestoredRegionCountsOnce(t *testing.T) {
+	for name, chain := range map[string]int{"restored": 0, "rebuilt": 2} {
+		t.Run(name, func(t *testing.T) {
+			run(t, ledger.Config{}, func(t *testing.T, c center) {
+				c.send(c.chain(0, "a", c.window(0, 0), c.window(1, 1, 2))...)
+				c.send(c.chain(chain, "b", c.window(2, 1, 2), c.window(3, 0, 2, 3))...)
+				c.expect("1? 1? 2? 1?")
+				spans := 0
+				err := c.Export(t.Context(), query.TraceQuery{}, func(query.Coverage) {}, func(trace *regen.Trace) error {
+					spans += len(trace.Spans)
+					return nil
+				})
+				if spans != 10 || err != nil {
+					t.Errorf("the export has %d spans: %v", spans, err)
+				}
+			})
+		})
+	}
+}
+
 func TestARestoredOrRebuiltCenterShowsWhatItMissed(t *testing.T) {
-	for want, had := range map[string]int{"l l 1?": 0, "1? l 1?": 1} {
+	for want, had := range map[string]int{"l l 1?": 0, "2? l 1?": 1} {
 		t.Run(want, func(t *testing.T) {
 			run(t, ledger.Config{}, func(_ *testing.T, c center) {
-				parcels := c.chain(0, "a", c.window(0, 0), c.window(1, 1), c.window(2, 1, 2))
+				parcels := c.chain(0, "a", c.window(0, 0), c.window(1, 1), c.window(2, 0, 1, 2))
 				c.send(parcels[:had]...)
 				c.send(parcels[2])
 				c.expect(want)

@@ -36,9 +36,9 @@ func (r *Region) Pieces(from, to time.Time, step time.Duration) []Piece {
 	}
 	for _, rec := range r.Records {
 		var windows []time.Time
-		for share := range rec.Shares(from, to) {
+		for share := range r.shares(rec, from, to) {
 			i, found := slices.BinarySearchFunc(rollups, share.Window, (*Rollup).compare)
-			if rolledUp := found && rec.Start.Before(rollups[i].Through); !rolledUp && r.Shows(share.Window) {
+			if rolledUp := found && rec.Start.Before(rollups[i].Through); !rolledUp {
 				windows = append(windows, share.Window)
 			}
 		}

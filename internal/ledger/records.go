@@ -48,6 +48,11 @@ type Head struct {
 	Length      time.Duration
 	Hash        string // of the last entry
 	Epoch       int    // 1, and one more for each break in the chain
+
+	Chain time.Time // the first window of the region's present chain
+	// Restarts is the windows at which the region went on without knowing what it
+	// had counted, in order. No model adds to a window across one.
+	Restarts []time.Time `json:",omitempty"`
 }
 
 // Horizon is how far back a region's data is kept. Every change to existing

@@ -8,6 +8,7 @@ import (
 
 	"tracefold/internal/coord"
 	"tracefold/internal/store"
+	"tracefold/internal/sums"
 )
 
 // Repair deals with a region's file of which the store has no copy left. A
@@ -102,7 +103,11 @@ func (l *Ledger) remakeSums(ctx context.Context, c *change, rec *Record) error {
 	if err != nil {
 		return err
 	}
-	_, file, err := summarize(data, rec)
+	m, err := open(data, rec)
+	if err != nil {
+		return err
+	}
+	file, err := sums.FromModel(m, rec.Start)
 	if err != nil {
 		return err
 	}

@@ -48,8 +48,8 @@ func (r *Region) dueRollup() *Rollup {
 		counts := map[int64]int{} // of the models that add to each span
 		for _, rec := range r.Records {
 			var last time.Time
-			for share := range rec.Shares(Ceil(from, length), Floor(to, length)) {
-				if start := Floor(share.Window, length); !start.Equal(last) && r.Shows(share.Window) {
+			for share := range r.shares(rec, Ceil(from, length), Floor(to, length)) {
+				if start := Floor(share.Window, length); !start.Equal(last) {
 					last = start
 					if old := r.rollups[rollupID{start.UnixNano(), length}]; old == nil || !rec.Start.Before(old.Through) {
 						counts[start.UnixNano()]++

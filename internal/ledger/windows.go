@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"sort"
 	"time"
@@ -72,6 +73,22 @@ func (r *Region) Shows(t time.Time) bool {
 	return t.Before(r.Next) && !t.Before(r.Horizon.Sums) && recordAt(r.lost, t) == nil
 }
 
+// Apart reports whether the region restarted between two windows.
+func (r *Region) Apart(a, b time.Time) bool {
+	return slices.ContainsFunc(r.Restarts, func(t time.Time) bool { return a.Before(t) != b.Before(t) })
+}
+
+// shares returns what a model adds to the windows shown in [from, to).
+func (r *Region) shares(rec *Record, from, to time.Time) iter.Seq[Share] {
+	return func(yield func(Share) bool) {
+		for share := range rec.Shares(from, to) {
+			if r.Shows(share.Window) && !r.Apart(rec.Start, share.Window) && !yield(share) {
+				return
+			}
+		}
+	}
+}
+
 // Windows lists the region's windows in an aligned range, from its first to the
 // one that is open at the time now. A region that never delivered has only that one.
 func (r *Region) Windows(from, to, now time.Time) []Window {
@@ -90,11 +107,10 @@ func (r *Region) Windows(from, to, now time.Time) []Window {
 	from, to = list[0].Start, list[len(list)-1].End
 	at := func(t time.Time) int { return sort.Search(len(list), func(i int) bool { return list[i].End.After(t) }) }
 	for _, rec := range r.Records {
-		for share := range rec.Shares(from, to) {
-			if w := &list[at(share.Window)]; w.State == Applied {
-				w.Spans += share.Spans
-				w.Coarsened = w.Coarsened || share.Coarsened
-			}
+		for share := range r.shares(rec, from, to) {
+			w := &list[at(share.Window)]
+			w.Spans += share.Spans
+			w.Coarsened = w.Coarsened || share.Coarsened
 		}
 	}
 	for _, n := range r.Incomplete(from, to) {
@@ -164,7 +180,7 @@ func (r *Region) Gaps(from, to time.Time, models bool) []Range {
 // Incomplete returns the runs of decided windows in an aligned range that may
 // lack data. Runs for different reasons may overlap each other, and lost windows.
 func (r *Region) Incomplete(from, to time.Time) []Range {
-	from, to = later(from, later(r.First, r.Horizon.Sums)), earlier(to, r.Next)
+	from, to = later(from, r.Horizon.Sums), earlier(to, r.Next)
 	var runs []Range
 	for _, ns := range r.notes {
 		for _, n := range ns {

@@ -3,7 +3,9 @@ package query
 import (
 	"context"
 	"slices"
+	"time"
 
+	"tracefold/internal/ledger"
 	"tracefold/internal/regen"
 )
 
@@ -26,7 +28,7 @@ func (e *Engine) Export(ctx context.Context, q TraceQuery, begin func(Coverage),
 	begin(s.coverage(true))
 	for windows := s.windows(); len(windows) > 0; {
 		n, bytes := 1, windows[0].bytes
-		for ; n < len(windows) && bytes+windows[n].bytes < e.limits.MemoryBytes/8; n++ {
+		for ; n < len(windows) && bytes+windows[n].bytes < e.limits.MemoryBytes/8 && !s.restarts(windows[0].from, windows[n].from); n++ {
 			bytes += windows[n].bytes
 		}
 		if err := e.export(ctx, s, q, windows[:n], fn); err != nil {
@@ -36,6 +38,10 @@ func (e *Engine) Export(ctx context.Context, q TraceQuery, begin func(Coverage),
 		windows = windows[n:]
 	}
 	return nil
+}
+
+func (s *selection) restarts(a, b time.Time) bool {
+	return slices.ContainsFunc(s.view.Regions, func(r *ledger.Region) bool { return r.Apart(a, b) })
 }
 
 func (e *Engine) export(ctx context.Context, s *selection, q TraceQuery, windows []*held, fn func(*regen.Trace) error) error {

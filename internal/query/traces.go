@@ -106,11 +106,14 @@ func (s *selection) windows() []*held {
 }
 
 // withSources calls fn with the models of all regions that have data in a range
-// or next to it, since a trace may go on there.
+// or next to it, since a trace may go on there. No region may restart within the range.
 func (e *Engine) withSources(ctx context.Context, v *ledger.View, from, to time.Time, fn func([]regen.Source) error) error {
 	var sources []regen.Source
 	for _, r := range v.Regions {
 		for _, rec := range r.Holding(r.Align(from.Add(-joinReach), to.Add(joinReach))) {
+			if r.Apart(rec.Start, from) {
+				continue
+			}
 			m, done, err := e.open(ctx, r.Name, rec)
 			if err != nil {
 				return err
