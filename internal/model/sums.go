@@ -2,6 +2,7 @@ package model
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -63,32 +64,95 @@ func tallyOf[K comparable](tallies map[K]*tally, key K) *tally {
 	return t
 }
 
-// tallyCells adds each cell to the tally that choose gives for its path, if that is not nil.
-func (m *Model) tallyCells(choose func(g *group.Group, path *group.Path, window int64) *tally) error {
+// A report is a set of tallies in the making.
+type report struct {
+	// choose gives the tally of a path's cells, or nil.
+	choose func(g *group.Group, path *group.Path, window int64) *tally
+	finish func() error
+}
+
+// Tally is Sums and Edges for little more than the cost of one. Either function may be nil.
+func (m *Model) Tally(sum func(Sum), edge func(Edge)) error {
+	var reports []report
+	var sumErr, edgeErr error
+	if sum != nil {
+		var r report
+		r, sumErr = m.sumReport(sum)
+		reports = append(reports, r)
+	}
+	if edge != nil {
+		var r report
+		r, edgeErr = m.edgeReport(edge)
+		reports = append(reports, r)
+	}
+	err := cmp.Or(sumErr, edgeErr)
+	if err == nil {
+		err = m.tallyCells(reports)
+	}
+	for i := 0; err == nil && i < len(reports); i++ {
+		err = reports[i].finish()
+	}
+	return err
+}
+
+// tallyCells adds each cell to each report. Chunks are decoded ahead, on all cores.
+func (m *Model) tallyCells(reports []report) error {
+	type decoded struct {
+		groups []*group.Group
+		err    error
+	}
+	var ahead []chan decoded
 	var windows []int64
 	var tallies []*tally
-	return m.eachGroup(nil, func(g *group.Group) error {
-		windows, tallies = g.Windows(windows), tallies[:0]
-		for p := range g.Paths {
-			tallies = append(tallies, choose(g, &g.Paths[p], windows[p]))
-		}
-		for _, b := range g.Blocks {
-			for i := range b.Cells {
-				if c := &b.Cells[i]; tallies[c.Path] != nil {
-					tallies[c.Path].addCell(c, int(g.Habits[c.Path].Scale), g.Paths[c.Path].Status)
-				}
+	for todo := m.chunks; len(todo)+len(ahead) > 0; ahead = ahead[1:] {
+		for ; len(todo) > 0 && len(ahead) < 2*min(runtime.GOMAXPROCS(0), 8); todo = todo[1:] {
+			if first, done := todo[0].first, make(chan decoded, 1); todo[0].groups > 0 {
+				ahead = append(ahead, done)
+				go func() {
+					_, groups, err := m.Chunk(first)
+					done <- decoded{groups, err}
+				}()
 			}
 		}
-		return nil
-	})
+		if len(ahead) == 0 {
+			break
+		}
+		chunk := <-ahead[0]
+		if chunk.err != nil {
+			return chunk.err
+		}
+		for _, g := range chunk.groups {
+			windows = g.Windows(windows)
+			for _, r := range reports {
+				tallies = tallies[:0]
+				for p := range g.Paths {
+					tallies = append(tallies, r.choose(g, &g.Paths[p], windows[p]))
+				}
+				addCells(g, tallies)
+			}
+		}
+	}
+	return nil
+}
+
+func addCells(g *group.Group, byPath []*tally) {
+	for _, b := range g.Blocks {
+		for i := range b.Cells {
+			if c := &b.Cells[i]; byPath[c.Path] != nil {
+				byPath[c.Path].addCell(c, int(g.Habits[c.Path].Scale), g.Paths[c.Path].Status)
+			}
+		}
+	}
 }
 
 // Sums calls fn once for each sum, in order of window, service, name, kind and status. fn may keep it.
-func (m *Model) Sums(fn func(Sum)) error {
-	tallies := map[flat.Key]*tally{}
+func (m *Model) Sums(fn func(Sum)) error { return m.Tally(fn, nil) }
+
+func (m *Model) sumReport(fn func(Sum)) (report, error) {
+	tallies := make(map[flat.Key]*tally, min(m.ops, 1<<17))
 	rows, err := m.Flat()
 	if err != nil {
-		return err
+		return report{}, err
 	}
 	for _, row := range rows.Rows {
 		t := tallyOf(tallies, row.Key)
@@ -97,12 +161,13 @@ func (m *Model) Sums(fn func(Sum)) error {
 		}
 		t.note(row.Durations.Count(), row.Scale, row.Status)
 	}
-	err = m.tallyCells(func(_ *group.Group, p *group.Path, window int64) *tally {
+	choose := func(_ *group.Group, p *group.Path, window int64) *tally {
 		return tallyOf(tallies, flat.Key{Window: window, Op: p.Op, Status: p.Status})
-	})
-	if err != nil {
-		return err
 	}
+	return report{choose, func() error { return m.listSums(tallies, fn) }}, nil
+}
+
+func (m *Model) listSums(tallies map[flat.Key]*tally, fn func(Sum)) error {
 	sums := make([]Sum, 0, len(tallies))
 	for key, t := range tallies {
 		op, s, err := m.Op(key.Op)
@@ -139,32 +204,35 @@ type edgeKey struct {
 
 // Edges calls fn once for each pair of different services that have a parent
 // and a child in one piece of this model, in order of window, caller and callee. fn may keep it.
-func (m *Model) Edges(fn func(Edge)) error {
+func (m *Model) Edges(fn func(Edge)) error { return m.Tally(nil, fn) }
+
+func (m *Model) edgeReport(fn func(Edge)) (report, error) {
 	owners, tallies := make([]*Service, 0, min(m.ops, 1<<20)), map[edgeKey]*tally{}
 	for s, err := range m.services("") {
 		if err != nil {
-			return err
+			return report{}, err
 		}
 		owners = append(owners, slices.Repeat([]*Service{s}, int(s.EndOp-s.FirstOp))...)
 	}
 	rows, err := m.Flat()
 	if err != nil {
-		return err
+		return report{}, err
 	}
 	for call, n := range rows.Calls {
 		if parent, child := &rows.Rows[call.Parent], &rows.Rows[call.Child]; owners[parent.Op] != owners[child.Op] {
 			tallyOf(tallies, edgeKey{child.Window, owners[parent.Op], owners[child.Op]}).note(n, child.Scale, child.Status)
 		}
 	}
-	err = m.tallyCells(func(g *group.Group, p *group.Path, window int64) *tally {
+	choose := func(g *group.Group, p *group.Path, window int64) *tally {
 		if p.Parent < 0 || owners[g.Paths[p.Parent].Op] == owners[p.Op] {
 			return nil
 		}
 		return tallyOf(tallies, edgeKey{window, owners[g.Paths[p.Parent].Op], owners[p.Op]})
-	})
-	if err != nil {
-		return err
 	}
+	return report{choose, func() error { return m.listEdges(tallies, fn) }}, nil
+}
+
+func (m *Model) listEdges(tallies map[edgeKey]*tally, fn func(Edge)) error {
 	edges := make([]Edge, 0, len(tallies))
 	for key, t := range tallies {
 		edges = append(edges, Edge{m.Start(key.window), key.caller.Name, key.callee.Name, t.count, t.errors, t.durations})

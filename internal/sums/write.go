@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"tracefold/internal/codec"
 	"tracefold/internal/model"
 	"tracefold/internal/span"
@@ -92,13 +90,10 @@ func compareKeys(a, b Key) int {
 
 // FromModel makes the sums of the model of the window at start.
 func FromModel(m *model.Model, start time.Time) (File, error) {
-	var edges []model.Edge
-	var reading errgroup.Group // each pass decodes every tree
-	reading.Go(func() error { return m.Edges(func(e model.Edge) { edges = append(edges, e) }) })
 	w, totals := newWriter(start), group{}
 	var service string
 	var window time.Time
-	err := m.Sums(func(s model.Sum) {
+	err := m.Tally(func(s model.Sum) {
 		if s.Op.Service != service || !s.Window.Equal(window) {
 			totals.flush(w, Totals, service, window)
 			service, window = s.Op.Service, s.Window
@@ -110,16 +105,15 @@ func FromModel(m *model.Model, start time.Time) (File, error) {
 		w.add(Operations, service, window, Key{s.Op.Name, s.Op.Kind, s.Status}, &v)
 		v.MayBeLow = false // folding keeps a service's totals exact
 		totals.add(nil, s.Op.Kind, s.Status, &v)
-	})
-	if err := cmp.Or(err, reading.Wait()); err != nil {
-		return File{}, err
-	}
-	totals.flush(w, Totals, service, window)
-	for _, e := range edges {
+	}, func(e model.Edge) {
 		v := Value{Count: e.Count, Errors: e.Errors, Durations: e.Durations}
 		w.add(Calls, e.Caller, e.Window, Key{Name: e.Callee}, &v)
 		w.add(Callers, e.Callee, e.Window, Key{Name: e.Caller}, &v)
+	})
+	if err != nil {
+		return File{}, err
 	}
+	totals.flush(w, Totals, service, window)
 	for _, held := range m.Summary().Windows {
 		for _, c := range held.Coarsened {
 			for _, what := range c.GaveUp {
