@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"tracefold/internal/leader"
 	"tracefold/internal/record"
@@ -60,6 +61,7 @@ func (e *Edge) Refused() { e.refused.Add(1) }
 
 // Append returns nil once the batch is durable. Any error is worth a retry.
 func (e *Edge) Append(ctx context.Context, b *record.Batch) error {
+	defer prometheus.NewTimer(appendSeconds).ObserveDuration()
 	return e.segments.Append(ctx, func(dst []byte, fresh bool) []byte { return e.encoder.Append(dst, b, fresh) })
 }
 

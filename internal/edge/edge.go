@@ -5,6 +5,7 @@ package edge
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -61,7 +62,8 @@ func New(env node.Env) *Edge {
 	})
 	leader.ServeReports(env.Peer, func() leader.Report {
 		return leader.Report{
-			Progress: e.shards.Progress(), Clock: env.Now().UnixNano(), Uptime: time.Since(e.started), Refused: e.refused.Load(),
+			Progress: e.shards.Progress(), Cores: runtime.GOMAXPROCS(0),
+			Clock: env.Now().UnixNano(), Uptime: time.Since(e.started), Refused: e.refused.Load(),
 		}
 	})
 	return e

@@ -71,6 +71,11 @@ func gauge(name, help string) prometheus.Gauge {
 	return promauto.NewGauge(prometheus.GaugeOpts{Name: "tracefold_" + name, Help: help})
 }
 
+var appendSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+	Name: "tracefold_edge_append_seconds", Help: "Time from a decoded request to its being durable.",
+	Buckets: []float64{0.01, 0.02, 0.03, 0.05, 0.1, 0.25, 1, 5},
+})
+
 var (
 	pushbackGauge   = gauge("edge_pushback", "1 while the region pushes back.")
 	doubtsGauge     = gauge("edge_segments_in_doubt", "Segments that keep windows incomplete.")

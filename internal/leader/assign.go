@@ -10,6 +10,7 @@ import (
 // worker is a live node that can own partitions.
 type worker struct {
 	node, session, addr string
+	cores               int
 	lanes               int // how many tenures it wants, as each runs on one core
 }
 

@@ -23,6 +23,7 @@ const (
 // Report is what each node tells the leader for every cut.
 type Report struct {
 	shard.Progress
+	Cores   int           `json:"cores"`
 	Clock   int64         `json:"clock"`   // Unix nanoseconds
 	Uptime  time.Duration `json:"uptime"`  // since it began to accept data
 	Refused int64         `json:"refused"` // requests pushed back in that time
@@ -130,7 +131,7 @@ func (r *roster) workers() []worker {
 		if n == nil || !n.answered || !n.usable() {
 			continue
 		}
-		if w := (worker{m.Name, m.Session, m.Addr, max(n.report.Lanes, 1)}); m.Draining {
+		if w := (worker{m.Name, m.Session, m.Addr, n.report.Cores, max(n.report.Lanes, 1)}); m.Draining {
 			draining = append(draining, w)
 		} else {
 			ready = append(ready, w)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -70,11 +71,13 @@ func (l *leader) commitWindow(ctx context.Context, snap *cut.Snapshot, failedMer
 		_, _ = l.View.Await(attempt, func(s *cut.Snapshot) bool { return s.StateRev != snap.StateRev })
 		cancel(errOutdated)
 	}()
+	began := time.Now()
 	file, results, err := l.gather(attempt, snap.State, failedMerges)
 	if err != nil {
 		return errors.Join(context.Cause(attempt), err)
 	}
 
+	merging := time.Since(began)
 	c := newCommit(l.Schedule, snap, results)
 	if time.Duration(l.View.Current().Last().Time-l.Schedule.End(c.window))-l.Schedule.Grace < settled {
 		balance(&c.state, l.roster.workers())
@@ -87,7 +90,8 @@ func (l *leader) commitWindow(ctx context.Context, snap *cut.Snapshot, failedMer
 	if err := l.write(ctx, snap, nil, append(ops, c.ops(results)...)); err != nil {
 		return err
 	}
-	slog.Info("Committed a window", "window", start, "model_bytes", len(file), "notes", len(c.notes))
+	slog.Info("Committed a window", "window", start, "model_bytes", len(file), "notes", len(c.notes),
+		"merged_in", merging.Round(time.Millisecond), "took", time.Since(began).Round(time.Millisecond))
 	_, err = l.View.Await(ctx, func(s *cut.Snapshot) bool { return s.StateRev != snap.StateRev })
 	return err
 }
@@ -102,11 +106,9 @@ func (l *leader) gather(ctx context.Context, st *cut.State, failedMerges *int) (
 		}
 		refs[i] = shard.Ref{Addr: addr, Tenure: t.ID, Window: st.Next}
 	}
-	mergers := []string{l.Cluster.Self().Addr}
-	for _, w := range l.roster.workers() {
-		if *failedMerges < mergeAloneAfter && w.addr != mergers[0] {
-			mergers = append(mergers, w.addr)
-		}
+	mergers := slices.Repeat([]string{l.Cluster.Self().Addr}, 2)
+	if workers := l.roster.workers(); *failedMerges < mergeAloneAfter && len(workers) > 0 {
+		mergers = mergeSlots(workers)
 	}
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -134,6 +136,21 @@ func (l *leader) gather(ctx context.Context, st *cut.State, failedMerges *int) (
 		*failedMerges++
 	}
 	return nil, nil, fmt.Errorf("merge: %w", err)
+}
+
+// mergeSlots lists each node once for each range that it should merge at a time:
+// two at least, so that one is fetched while another is merged. Every node comes
+// before any comes again.
+func mergeSlots(workers []worker) (addrs []string) {
+	const most = 4
+	for slot := range most {
+		for _, w := range workers {
+			if slot < max(w.cores, 2) {
+				addrs = append(addrs, w.addr)
+			}
+		}
+	}
+	return addrs
 }
 
 func (l *leader) results(ctx context.Context, tenures []cut.Tenure, refs []shard.Ref) ([]shard.Result, error) {

@@ -1,20 +1,19 @@
 // Package merge turns the shards' partial models of a window into the region's
-// one model. Key ranges are spread over the nodes. Each node merges its ranges
-// and offers their costs; one plan shares out the link's budget; then each node
-// encodes its ranges.
+// one model. Nodes take key ranges as they become free, so a slow node takes
+// fewer. Each merges its ranges and offers their costs; one plan shares out the
+// link's budget; then each node encodes its ranges.
 package merge
 
 import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"tracefold/internal/codec"
 	"tracefold/internal/model"
 	"tracefold/internal/peer"
 	"tracefold/internal/shard"
@@ -23,18 +22,18 @@ import (
 const (
 	offerPath  = "/merge/offer"
 	encodePath = "/merge/encode"
-	keepMerged = 2 * time.Minute // for a caller that never came back
+	keepMerged = 10 * time.Minute // for a caller that never came back
 )
 
-type offerRequest struct {
-	Attempt  string      `json:"attempt"`
-	Ranges   []int       `json:"ranges"`
-	Partials []shard.Ref `json:"partials"`
+// job names one key range in one attempt at one window.
+type job struct {
+	Attempt string `json:"attempt"`
+	Range   int    `json:"range"`
 }
 
-type encodeRequest struct {
-	Attempt string `json:"attempt"`
-	Plan    []byte `json:"plan"`
+type offerRequest struct {
+	job
+	Partials []shard.Ref `json:"partials"`
 }
 
 // Node merges key ranges for whoever asks, and can ask others.
@@ -42,49 +41,37 @@ type Node struct {
 	cfg  model.Config
 	peer *peer.Node
 
-	// The ranges of the latest attempt, between its two calls.
+	// The ranges of the latest attempt, between their two calls.
 	mu      sync.Mutex
 	attempt string
-	merged  []*model.Merger
+	merged  map[int]*model.Merger
 }
 
 // New returns a node that serves its peers.
 func New(cfg model.Config, p *peer.Node) *Node {
 	n := &Node{cfg: cfg, peer: p}
 	peer.HandleBytes(p, offerPath, n.offer)
-	peer.HandleBytes(p, encodePath, n.encode)
+	peer.HandleData(p, encodePath, n.encode)
 	return n
 }
 
-// Model returns the file of the partial models, merged on the nodes at addrs.
-// It waits for partial models that are not sealed yet.
+// Model returns the file of the partial models. Each of addrs works on one range
+// at a time, so a node with several cores should be listed several times. Model
+// waits for partial models that are not sealed yet.
 func (n *Node) Model(ctx context.Context, addrs []string, partials []shard.Ref, budget model.Budget) ([]byte, error) {
 	addrs = addrs[:min(len(addrs), model.Ranges)]
-	ranges := make([][]int, len(addrs))
-	for r := range model.Ranges {
-		ranges[r%len(addrs)] = append(ranges[r%len(addrs)], r)
-	}
-	gather := func(path string, request func(ranges []int) any) ([][]byte, error) {
-		all := make([][]byte, model.Ranges)
-		g, ctx := errgroup.WithContext(ctx)
-		for i, addr := range addrs {
-			g.Go(func() error {
-				answer, err := peer.CallBytes(ctx, n.peer, addr, path, request(ranges[i]))
-				if err != nil {
-					return err
-				}
-				list, err := codec.ReadList(answer, len(ranges[i]))
-				for j, r := range ranges[i] {
-					all[r] = list[j]
-				}
-				return err
-			})
-		}
-		return all, g.Wait()
-	}
+	attempt, taken := rand.Text(), make([][]int, len(addrs))
+	offers, bodies := make([][]byte, model.Ranges), make([][]byte, model.Ranges)
 
-	attempt := rand.Text()
-	offers, err := gather(offerPath, func(ranges []int) any { return offerRequest{attempt, ranges, partials} })
+	var handedOut atomic.Int64
+	handedOut.Store(int64(len(addrs)))
+	err := each(ctx, len(addrs), func(ctx context.Context, i int) (err error) {
+		for r := i; r < model.Ranges && err == nil; r = int(handedOut.Add(1)) - 1 {
+			taken[i] = append(taken[i], r)
+			offers[r], err = peer.CallBytes(ctx, n.peer, addrs[i], offerPath, offerRequest{job{attempt, r}, partials})
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -92,84 +79,78 @@ func (n *Node) Model(ctx context.Context, addrs []string, partials []shard.Ref, 
 	if err != nil {
 		return nil, err
 	}
-	bodies, err := gather(encodePath, func([]int) any { return encodeRequest{attempt, plan} })
+	err = each(ctx, len(addrs), func(ctx context.Context, i int) (err error) {
+		for _, r := range taken[i] {
+			if bodies[r], err = peer.CallData(ctx, n.peer, addrs[i], encodePath, job{attempt, r}, plan); err != nil {
+				break
+			}
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
 	return model.Assemble(n.cfg, bodies)
 }
 
-func (n *Node) offer(ctx context.Context, req offerRequest) ([]byte, error) {
-	n.mu.Lock()
-	n.attempt, n.merged = req.Attempt, nil
-	n.mu.Unlock()
-
-	parts := make([][][]byte, len(req.Partials)) // by partial, then by range
-	g, fetching := errgroup.WithContext(ctx)
-	for i, ref := range req.Partials {
-		g.Go(func() (err error) {
-			parts[i], err = ref.AwaitParts(fetching, n.peer, req.Ranges)
-			return err
-		})
-	}
-	if err := g.Wait(); err != nil {
-		return nil, err
-	}
-	merged := make([]*model.Merger, len(req.Ranges))
-	offers, err := eachRange(ctx, len(merged), func(r int) ([]byte, error) {
-		merged[r] = model.NewMerger(n.cfg)
-		for _, p := range parts {
-			if err := merged[r].Add(p[r]); err != nil {
-				return nil, err
-			}
-		}
-		return merged[r].Offer(), nil
-	})
-
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if err == nil && n.attempt == req.Attempt {
-		n.merged = merged
-		time.AfterFunc(keepMerged, func() { n.take(req.Attempt) })
-	}
-	return offers, err
-}
-
-func (n *Node) take(attempt string) (merged []*model.Merger) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.attempt == attempt {
-		merged, n.merged = n.merged, nil
-	}
-	return merged
-}
-
-func (n *Node) encode(ctx context.Context, req encodeRequest) ([]byte, error) {
-	merged := n.take(req.Attempt)
-	if merged == nil {
-		return nil, errors.New("another merge has taken this one's place")
-	}
-	return eachRange(ctx, len(merged), func(r int) ([]byte, error) {
-		defer func() { merged[r] = nil }()
-		return merged[r].Encode(req.Plan)
-	})
-}
-
-// eachRange lists the results of fn, run on the cores that intake can spare.
-func eachRange(ctx context.Context, n int, fn func(int) ([]byte, error)) ([]byte, error) {
-	results := make([][]byte, n)
+// each runs n calls of fn at once, and stops them all at the first error.
+func each(ctx context.Context, n int, fn func(context.Context, int) error) error {
 	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(min(max(runtime.GOMAXPROCS(0)-1, 1), 4))
-	for r := range n {
-		g.Go(func() (err error) {
-			if err = ctx.Err(); err == nil {
-				results[r], err = fn(r)
-			}
-			return err
-		})
+	for i := range n {
+		g.Go(func() error { return fn(ctx, i) })
 	}
-	if err := g.Wait(); err != nil {
+	return g.Wait()
+}
+
+func (n *Node) offer(ctx context.Context, req offerRequest) ([]byte, error) {
+	kept := n.begin(req.Attempt)
+	parts := make([][]byte, len(req.Partials))
+	err := each(ctx, len(parts), func(ctx context.Context, i int) (err error) {
+		parts[i], err = req.Partials[i].AwaitPart(ctx, n.peer, req.Range)
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
-	return codec.AppendList(nil, results), nil
+	m := model.NewMerger(n.cfg)
+	for _, part := range parts {
+		if err := m.Add(part); err != nil {
+			return nil, err
+		}
+	}
+	offer := m.Offer()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	kept[req.Range] = m
+	return offer, nil
+}
+
+// begin returns where to keep an attempt's ranges, and drops any other attempt's.
+func (n *Node) begin(attempt string) map[int]*model.Merger {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.attempt != attempt {
+		kept := map[int]*model.Merger{}
+		n.attempt, n.merged = attempt, kept
+		time.AfterFunc(keepMerged, func() {
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			clear(kept)
+		})
+	}
+	return n.merged
+}
+
+func (n *Node) encode(_ context.Context, j job, plan []byte) ([]byte, error) {
+	n.mu.Lock()
+	var m *model.Merger
+	if n.attempt == j.Attempt {
+		m = n.merged[j.Range]
+		delete(n.merged, j.Range)
+	}
+	n.mu.Unlock()
+	if m == nil {
+		return nil, errors.New("the merged range is no longer kept")
+	}
+	return m.Encode(plan)
 }

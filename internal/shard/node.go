@@ -61,7 +61,7 @@ func New(cfg Config, cluster *coord.Cluster, p *peer.Node, s *store.Store, segme
 	n := &Node{cfg: cfg, cluster: cluster, peer: p, store: s, view: view, workers: map[uint64]*worker{}, lanes: 1}
 	n.slicer = slicer{segments: segments, splits: map[rangeKey]*split{}}
 	peer.HandleBytes(p, slicePath, n.slicer.serve)
-	peer.HandleBytes(p, partsPath, n.serveParts)
+	peer.HandleBytes(p, partPath, n.servePart)
 	peer.HandleJSON(p, resultPath, n.serveResult)
 	return n
 }

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"tracefold/internal/codec"
 	"tracefold/internal/dedup"
 	"tracefold/internal/model"
 	"tracefold/internal/peer"
@@ -16,7 +15,7 @@ import (
 
 const (
 	resultPath = "/shard/result"
-	partsPath  = "/shard/parts"
+	partPath   = "/shard/part"
 	// restage is well inside the time for which the store keeps an unnamed file.
 	restage = 2 * time.Minute
 )
@@ -53,30 +52,22 @@ func (r Ref) AwaitResult(ctx context.Context, n *peer.Node) (Result, error) {
 	return peer.CallJSON[Ref, Result](ctx, n, r.Addr, resultPath, r)
 }
 
-type partsRequest struct {
-	Ref    Ref   `json:"ref"`
-	Ranges []int `json:"ranges"`
+type partRequest struct {
+	Ref   Ref `json:"ref"`
+	Range int `json:"range"`
 }
 
-// AwaitParts returns some key ranges of the partial model, once it exists.
-func (r Ref) AwaitParts(ctx context.Context, n *peer.Node, ranges []int) ([][]byte, error) {
-	answer, err := peer.CallBytes(ctx, n, r.Addr, partsPath, partsRequest{r, ranges})
-	if err != nil {
-		return nil, err
-	}
-	return codec.ReadList(answer, len(ranges))
+// AwaitPart returns one key range of the partial model, once it exists.
+func (r Ref) AwaitPart(ctx context.Context, n *peer.Node, keyRange int) ([]byte, error) {
+	return peer.CallBytes(ctx, n, r.Addr, partPath, partRequest{r, keyRange})
 }
 
-func (n *Node) serveParts(ctx context.Context, req partsRequest) ([]byte, error) {
+func (n *Node) servePart(ctx context.Context, req partRequest) ([]byte, error) {
 	p, err := n.partial(ctx, req.Ref)
 	if err != nil {
 		return nil, err
 	}
-	parts := make([][]byte, len(req.Ranges))
-	for i, r := range req.Ranges {
-		parts[i] = p.parts[r]
-	}
-	return codec.AppendList(nil, parts), nil
+	return p.parts[req.Range], nil
 }
 
 func (n *Node) serveResult(ctx context.Context, ref Ref) (Result, error) {
