@@ -38,6 +38,9 @@ func callsOut(s *span.Span) bool {
 
 // recall returns the claims of the trace's fragments on earlier pieces, by the parent's stitch.Word.
 func (f *Fitter) recall(trace uint64, spans []span.Span) map[uint32]*stitch.Claim {
+	if !slices.ContainsFunc(f.linker.Children(-1), func(top int32) bool { return spans[top].Parent != 0 }) {
+		return nil
+	}
 	var claims map[uint32]*stitch.Claim
 	f.memory.Recall(trace, 1<<15+64*len(spans), func(word uint32, claim stitch.Claim) {
 		if claims == nil {
@@ -70,9 +73,11 @@ func (f *Fitter) head(trace uint64, s *span.Span, i int32, claims map[uint32]*st
 // remember keeps a piece's span ids, for children that come late.
 func (f *Fitter) remember(trace uint64, spans []span.Span, piece []int32) {
 	top := piece[0]
+	linked := spans[top].Parent != 0
 	f.words, f.places[top] = tree.Resize(f.words, len(piece)), 0
 	for _, i := range piece {
 		f.words[f.places[i]] = stitch.Word(spans[i].ID, f.records[i].Anchored)
+		linked = linked || f.records[i].Anchored
 		children, next := f.linker.Children(i), f.places[i]+1
 		if len(children) > 1 {
 			slices.SortFunc(children, func(a, b int32) int { return cmp.Compare(f.hashes[a], f.hashes[b]) })
@@ -82,5 +87,5 @@ func (f *Fitter) remember(trace uint64, spans []span.Span, piece []int32) {
 		}
 	}
 	f.memory.Remember(trace, stitch.Claim{Window: f.windows[top], Entry: stitch.Entry(f.nodes[top].Op),
-		Shape: uint32(f.hashes[top]), Bucket: f.records[top].Bucket}, f.words)
+		Shape: uint32(f.hashes[top]), Bucket: f.records[top].Bucket, Linked: linked}, f.words)
 }

@@ -10,6 +10,8 @@ import (
 	"tracefold/internal/span"
 )
 
+var Slight = true
+
 // attach returns the offset of a fragment under its parent, whose group is above.
 // No model knows it. Within a region, it is drawn from the like calls in the two groups.
 func (e *engine) attach(parent int32, above, g *groupView, duration int64, r random) int64 {
@@ -33,6 +35,13 @@ func (e *engine) attach(parent int32, above, g *groupView, duration int64, r ran
 	if place == tree.Inside {
 		return offset
 	}
+	if Slight {
+		if drifts[place] < 0 {
+ place = tree.Early
+} else {
+ place = tree.Late
+}
+}
 	return r.outside(stray{place, like.Covered, uint8(bits.Len64(uint64(duration)))}, offset, duration, p.Duration(), 0)
 }
 

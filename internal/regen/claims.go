@@ -2,6 +2,7 @@ package regen
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"tracefold/internal/model/group"
@@ -35,22 +36,26 @@ type candidate struct {
 
 // claimant is what the claims of one trace on one piece agree in.
 type claimant struct {
-	shape uint32
-	tag   stitch.Tag
+	shape  uint32
+	tag    stitch.Tag
+	bucket uint16
 }
 
 // resolver gives each claim on one entry a piece that fits it.
 type resolver struct {
-	candidates map[uint32][]candidate // by the hash of their shape
+	candidates map[uint32][]*candidate // by the hash of their shape
 	hashes     map[*groupView][]uint64
+	linked     map[claimant][]choice // the pieces with links of their own, whatever their bucket
 	chosen     map[claimant]choice
-	taken      map[piece]bool // pieces that are known to belong to some trace
+	taken      map[piece]bool // linked or chosen
 }
 
 type choice struct {
 	*candidate
 	number uint32
 }
+
+func (c choice) piece() piece { return piece{c.g.source, c.number} }
 
 func (e *engine) resolve(key entryKey) *resolved {
 	if r := e.claims[key]; r != nil {
@@ -107,7 +112,7 @@ func (s *source) holds(window int64) bool {
 }
 
 func (e *engine) newResolver(key entryKey) *resolver {
-	r := &resolver{map[uint32][]candidate{}, map[*groupView][]uint64{}, map[claimant]choice{}, map[piece]bool{}}
+	r := &resolver{map[uint32][]*candidate{}, map[*groupView][]uint64{}, map[claimant][]choice{}, map[claimant]choice{}, map[piece]bool{}}
 	for _, s := range e.sources {
 		for _, g := range s.groupsOf(key) {
 			r.add(e.group(s, g))
@@ -130,9 +135,12 @@ func (r *resolver) add(g *groupView) {
 	links, number := must(g.source.Model.LinksByPiece()), g.first[0]
 	for b := range g.Blocks {
 		for _, run := range g.Blocks[b].Roots {
-			c, shape := candidate{g, &g.Blocks[b], run.Shape, number, run.Count}, uint32(hashes[run.Shape])
+			c, shape := &candidate{g, &g.Blocks[b], run.Shape, number, run.Count}, uint32(hashes[run.Shape])
 			r.candidates[shape], number = append(r.candidates[shape], c), number+run.Count
-			own := func(piece uint32, tag stitch.Tag) { r.take(claimant{shape, tag}, choice{&c, piece}) }
+			own := func(number uint32, tag stitch.Tag) {
+				who, it := claimant{shape: shape, tag: tag}, choice{c, number}
+				r.linked[who], r.taken[it.piece()] = append(r.linked[who], it), true
+			}
 			for _, ends := range [][]stitch.End{links.Fragments, links.Anchors} {
 				for _, end := range within(ends, c.first, number, endPiece) {
 					own(end.Piece, end.Key.Tag())
@@ -145,36 +153,45 @@ func (r *resolver) add(g *groupView) {
 	}
 }
 
-func (r *resolver) take(who claimant, c choice) {
-	r.chosen[who], r.taken[piece{c.g.source, c.number}] = c, true
-}
-
 func (r *resolver) join(c stitch.Claim, child piece) (joint, bool) {
-	who := claimant{c.Shape, c.Tag}
+	who := claimant{c.Shape, c.Tag, c.Bucket}
 	chosen, ok := r.chosen[who]
-	if !ok {
-		if chosen, ok = r.choose(c); !ok {
-			return joint{}, false
+	if c.Linked {
+		chosen, ok = r.recognize(c)
+	} else if !ok {
+		if chosen, ok = r.choose(c); ok {
+			r.chosen[who], r.taken[chosen.piece()] = chosen, true
 		}
-		r.take(who, chosen)
+	}
+	if !ok {
+		return joint{}, false
 	}
 	node, ok := nodeOf(chosen.g.Group, r.hashes[chosen.g], chosen.shape, c.Node)
-	return joint{parent: piece{chosen.g.source, chosen.number}, node: node, child: child}, ok
+	return joint{parent: chosen.piece(), node: node, child: child}, ok
+}
+
+// recognize returns the piece whose links have the claim's tag. Of several, it is the nearest to its duration.
+func (r *resolver) recognize(claim stitch.Claim) (best choice, ok bool) {
+	least := math.Inf(1)
+	for _, c := range r.linked[claimant{shape: claim.Shape, tag: claim.Tag}] {
+		rank, found := c.rank(claim.Bucket)
+		if off := math.Abs(rank-(float64(c.number-c.first)+0.5)/float64(c.count)) + float64(bit(!found)); off < least {
+			best, least, ok = c, off, true
+		}
+	}
+	return best, ok
 }
 
 // choose returns a free piece of the claim's shape, as near as it can to its duration.
 func (r *resolver) choose(claim stitch.Claim) (choice, bool) {
-	candidates := r.candidates[claim.Shape]
 	for _, exact := range []bool{true, false} {
-		for i := range candidates {
-			c := &candidates[i]
-			rank, found := rankOf(&c.block.Cells[0], c.g.Habits[0].Scale, claim.Bucket)
-			at := uint32(uint64(rank) * uint64(c.count) / uint64(c.block.Cells[0].Count+1))
+		for _, c := range r.candidates[claim.Shape] {
+			rank, found := c.rank(claim.Bucket)
+			at := uint32(rank * float64(c.count-1))
 			for k := uint32(0); k < c.count && found == exact; k++ {
 				// Steps of 0, -1, +1, -2 and so on.
-				number := c.first + (at+c.count+(k+1)/2*(1-k%2*2))%c.count
-				if !r.taken[piece{c.g.source, number}] {
-					return choice{c, number}, true
+				if it := (choice{c, c.first + (at+c.count+(k+1)/2*(1-k%2*2))%c.count}); !r.taken[it.piece()] {
+					return it, true
 				}
 			}
 		}
@@ -182,16 +199,16 @@ func (r *resolver) choose(claim stitch.Claim) (choice, bool) {
 	return choice{}, false
 }
 
-// rankOf returns about how many of a cell's spans are shorter than a fine bucket, and whether any is in it.
-func rankOf(c *group.Cell, scale uint8, fine uint16) (rank uint32, found bool) {
-	bucket := fine >> (hist.FineScale - scale)
-	for _, b := range c.Bins {
+// rank returns the share of the block's pieces that are shorter than a fine bucket, and whether any is in it.
+func (c *candidate) rank(fine uint16) (share float64, found bool) {
+	cell, bucket, shorter := &c.block.Cells[0], fine>>(hist.FineScale-c.g.Habits[0].Scale), uint32(0)
+	for _, b := range cell.Bins {
 		if b.Bucket >= bucket {
-			return rank + b.Count/2, b.Bucket == bucket
+			return float64(shorter+b.Count/2) / float64(cell.Count), b.Bucket == bucket
 		}
-		rank += b.Count
+		shorter += b.Count
 	}
-	return rank, false
+	return 1, false
 }
 
 // nodeOf converts a place in a shape's preorder by hash, as a claim has it, to one in its own preorder.

@@ -30,6 +30,7 @@ type node struct {
 	up         int32 // how far back its parent is
 	link       link
 	follows    bool // it is a leaf that is tied to a sibling with children
+	drift      int8 // see drifts
 	queued     bool // for repair
 }
 
@@ -74,13 +75,15 @@ func (d *dealer) deal(g *group.Group, b *group.Block, seed uint64) *dealt {
 	d.expand(b)
 	for i := len(b.Cells) - 1; i >= 0; i-- {
 		if c := &b.Cells[i]; !d.tiedLeaf(c.Path) {
-			d.eachTiedLeaf(b.Cells[i:], d.dealCell)
+			d.eachChild(b.Cells[i:], d.tiedLeaf, d.dealCell)
 			d.dealCell(c)
 		}
 	}
 	for i := range b.Cells {
+		d.noteDrift(&b.Cells[i])
+		d.eachChild(b.Cells[i:], d.strays, d.undoDrift)
 		d.repair(b.Cells[i].Path)
-		d.eachTiedLeaf(b.Cells[i:], d.dealCell)
+		d.eachChild(b.Cells[i:], d.tiedLeaf, d.dealCell)
 	}
 	out := &dealt{spans: d.layout(), tops: make([]int32, 0, b.Pieces)}
 	next := int32(0)
@@ -171,10 +174,10 @@ func (d *dealer) tiedLeaf(path int32) bool {
 	return d.g.Habits[path].Tie > 0 && d.g.Paths[path].First == d.g.Paths[path].End
 }
 
-// eachTiedLeaf calls fn for the tied leaves among the children of the first of the cells.
-func (d *dealer) eachTiedLeaf(cells []group.Cell, fn func(*group.Cell)) {
+// eachChild calls fn for the children of the first of the cells whose paths pass a test.
+func (d *dealer) eachChild(cells []group.Cell, test func(path int32) bool, fn func(*group.Cell)) {
 	for path, p := d.g.Paths[cells[0].Path].First, &d.g.Paths[cells[0].Path]; path < p.End; path++ {
-		if d.tiedLeaf(path) {
+		if test(path) {
 			if at, ok := slices.BinarySearchFunc(cells, path, func(c group.Cell, path int32) int { return cmp.Compare(c.Path, path) }); ok {
 				fn(&cells[at])
 			}
@@ -233,30 +236,6 @@ func (d *dealer) leader(i int32) float32 {
 		}
 	}
 	return 1 + float32(stitch.Mix(d.salt+uint64(parent))>>40)
-}
-
-// dealPlaces says which spans lie outside their parents. Within an octave, any may.
-func (d *dealer) dealPlaces(c *group.Cell) {
-	holders := d.deck[d.hands[c.Path].from:]
-	for _, o := range c.Octaves {
-		for ; o.Places != [tree.Places]uint32{}; holders = holders[1:] {
-			n := &d.nodes[holders[0]]
-			n.place, n.covered = d.place(&o.Places), o.Covered
-			o.Places[n.place]--
-		}
-	}
-}
-
-// place draws a place in proportion to its count.
-func (r *random) place(counts *[tree.Places]uint32) (place tree.Place) {
-	var total uint32
-	for _, n := range counts {
-		total += n
-	}
-	for draw := uint32(r.below(int(total))); draw >= counts[place]; place++ {
-		draw -= counts[place]
-	}
-	return place
 }
 
 // proposal is how long a span's children take, leaving out those that it cannot have waited for.

@@ -8,7 +8,7 @@ import (
 var (
 	Repair         = 60
 	Below  float32 = 0.5
-	Spread         = 0.3
+	Spread         = 0.1
 	Tries          = 4
 )
 

@@ -7,6 +7,7 @@ import (
 
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/hist"
+	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
 
@@ -140,6 +141,9 @@ func (sc *scope) flatTops() (tops []stretch) {
 // that it can then deal each block of whole trees once, in order.
 func (s *search) all() {
 	scopes := slices.DeleteFunc(s.scopes(), func(sc *scope) bool { return !sc.open() })
+	for _, sc := range scopes {
+		sc.resolveClaims()
+	}
 	above := map[*source][]uint32{}
 	for _, sc := range scopes {
 		outlines := sc.src.outlines()
@@ -162,6 +166,15 @@ func (s *search) all() {
 		}
 		for _, number := range tops {
 			s.emit(piece{src, number})
+		}
+	}
+}
+
+// resolveClaims resolves the claims on the wanted groups in the order in which they are stored, which decodes each chunk once.
+func (sc *scope) resolveClaims() {
+	for _, o := range sc.src.outlines().Groups {
+		if sc.wantsGroup(o) {
+			sc.resolve(entryKey{sc.src.Region, o.Window, stitch.Entry(sc.src.op(o.Paths[0].Op).Hash)})
 		}
 	}
 }

@@ -18,7 +18,7 @@ const (
 // Knobs for experiments.
 var (
 	BandShift   = 6
-	SlowShift   = 3
+	SlowShift   = 1
 	CulpritFrom = 64
 	Dominant    = 64
 )

@@ -71,21 +71,29 @@ type Claim struct {
 	Node   uint32 // the span's place in preorder, with children in order of their hashes
 	Bucket uint16 // the top span's fine bucket
 	Tag    Tag
+	Linked bool // the piece is a fragment or has an anchor, so its own links carry the Tag
 }
 
 // Append appends the claim for ReadClaim.
 func (c Claim) Append(dst []byte) []byte {
 	dst = binary.LittleEndian.AppendUint32(binary.AppendVarint(dst, c.Window), c.Entry)
-	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint32(dst, c.Shape), uint64(c.Node))
+	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint32(dst, c.Shape), uint64(c.Node)<<1|uint64(bit(c.Linked)))
 	return binary.LittleEndian.AppendUint32(dst, uint32(c.Bucket)<<16|uint32(c.Tag))
 }
 
 // ReadClaim reads what Claim.Append wrote.
 func ReadClaim(r *codec.Reader) Claim {
-	c := Claim{Window: r.Varint(), Entry: r.Uint32(), Shape: r.Uint32(), Node: uint32(r.Uvarint())}
-	word := r.Uint32()
-	c.Bucket, c.Tag = uint16(word>>16), Tag(word)
+	c := Claim{Window: r.Varint(), Entry: r.Uint32(), Shape: r.Uint32()}
+	node, word := r.Uvarint(), r.Uint32()
+	c.Node, c.Linked, c.Bucket, c.Tag = uint32(node>>1), node&1 == 1, uint16(word>>16), Tag(word)
 	return c
+}
+
+func bit(set bool) uint32 {
+	if set {
+		return 1
+	}
+	return 0
 }
 
 // End is one end of a cut edge. Pieces are numbered through the whole model.

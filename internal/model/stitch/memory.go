@@ -52,13 +52,7 @@ func (m *Memory) Wanted(keyOrTrace uint64) bool {
 }
 
 // Word is what Memory keeps of a span's id. Its lowest bit says that the span has an anchor.
-func Word(id uint64, anchored bool) uint32 {
-	w := uint32(Mix(id)) &^ 1
-	if anchored {
-		w++
-	}
-	return w
-}
+func Word(id uint64, anchored bool) uint32 { return uint32(Mix(id))&^1 | bit(anchored) }
 
 // Remember keeps a piece: what a claim on it would say, and each span's Word, in the order of Claim.Node.
 func (m *Memory) Remember(trace uint64, piece Claim, words []uint32) {
@@ -71,7 +65,7 @@ func (m *Memory) Remember(trace uint64, piece Claim, words []uint32) {
 	}
 	*head = m.end + 1
 	m.write([]uint32{uint32(back), uint32(trace >> 32), uint32(len(words)), uint32(piece.Window >> 32),
-		uint32(piece.Window), piece.Entry, piece.Shape, uint32(piece.Bucket)})
+		uint32(piece.Window), piece.Entry, piece.Shape, uint32(piece.Bucket) | bit(piece.Linked)<<16})
 	m.write(words)
 }
 
@@ -95,7 +89,7 @@ func (m *Memory) Recall(trace uint64, words int, fn func(word uint32, claim Clai
 		at := func(i uint32) uint32 { return m.ring[(next-1+uint64(i))&(m.size-1)] }
 		if at(wordTrace) == uint32(trace>>32) {
 			c := Claim{Window: int64(at(wordWindowHigh))<<32 | int64(at(wordWindowLow)), Entry: at(wordEntry),
-				Shape: at(wordShape), Bucket: uint16(at(wordBucket)), Tag: tagOf(trace)}
+				Shape: at(wordShape), Bucket: uint16(at(wordBucket)), Linked: at(wordBucket)>>16 == 1, Tag: tagOf(trace)}
 			for ; c.Node < at(wordSpans); c.Node++ {
 				if w := at(headerWords + c.Node); w&1 == 0 {
 					fn(w, c)

@@ -97,6 +97,7 @@ func writeClaims(w *entropy.Writer, claims []Claimed) {
 		if w.Bool(colClaim.In(2), c.Tag == last.Tag); c.Tag != last.Tag {
 			w.Bits(colClaim, uint64(c.Tag), 16)
 		}
+		w.Bool(colClaim.In(4), c.Linked)
 		w.Int(colClaim.In(3), int64(c.Bucket)-int64(last.Bucket))
 		w.Int(colNode.In(2), int64(c.Node)-int64(last.Node))
 		w.Int(colPiece.In(2), int64(c.Piece)-int64(last.Piece))
@@ -114,6 +115,7 @@ func readClaims(r *entropy.Reader, window int64) []Claimed {
 		if !r.Bool(colClaim.In(2)) {
 			c.Tag = Tag(r.Bits(colClaim, 16))
 		}
+		c.Linked = r.Bool(colClaim.In(4))
 		c.Bucket += uint16(r.Int(colClaim.In(3)))
 		c.Node += uint32(r.Int(colNode.In(2)))
 		c.Piece += uint32(r.Int(colPiece.In(2)))
