@@ -44,7 +44,8 @@ type Node struct {
 	SpoolBytes  Bytes    `yaml:"spool_bytes,omitempty"` // for the whole region; 0 means by DiskBytes
 	DropKeys    []string `yaml:"drop_keys,omitempty"`
 	MaxError    float64  `yaml:"max_error,omitempty"`
-	CrossRegion bool     `yaml:"cross_region,omitempty"` // traces may continue in other regions
+	CrossRegion bool     `yaml:"cross_region,omitempty"`  // traces may continue in other regions
+	SampleOneIn int      `yaml:"sample_one_in,omitempty"` // the uniform sample's highest rate; negative for none
 
 	// For centers.
 	Link         string        `yaml:"link,omitempty"`    // where regions deliver

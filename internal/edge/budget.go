@@ -17,6 +17,7 @@ const (
 // budget is how a node divides its disk, its memory and the link.
 type budget struct {
 	spool   int64 // this node's copies
+	recall  int64
 	data    int64 // segments, fingerprints and spool together; intake pushes back past it
 	reserve int64 // intake also pushes back when the disk has less free
 
@@ -35,6 +36,7 @@ func newBudget(cfg config.Node) budget {
 	share := memory / int64(lanes) / 16
 	return budget{
 		spool:    disk / 100 * spoolShare,
+		recall:   disk / 100 * recallShare,
 		data:     disk / 100 * (100 - recallShare - reserveShare),
 		reserve:  min(disk/100*reserveShare, 2<<30),
 		inFlight: memory / 8, pending: 3 * share, fitter: 3 * share, lanes: lanes,

@@ -12,6 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tracefold/internal/cut"
+	"tracefold/internal/exact/ring"
+	"tracefold/internal/exact/supply"
 	"tracefold/internal/leader"
 	"tracefold/internal/link"
 	"tracefold/internal/merge"
@@ -37,6 +39,7 @@ type Edge struct {
 	merge    *merge.Node
 	spool    *spool.Spool
 	shipper  *link.Shipper
+	real     *supply.Node
 
 	admission admission
 	refused   atomic.Int64
@@ -51,14 +54,20 @@ func New(env node.Env) *Edge {
 	}
 	// Copies from other writers go on a little past the point at which this node pushes back.
 	e.segments = segment.New(env.FS, env.Cluster, env.Peer, segment.Options{MaxBytes: e.budget.data, Reserve: e.budget.reserve / 4 * 3})
+	e.real = supply.New(supply.Config{
+		// The ring gives way well before the disk is so full that intake pushes back.
+		Ring:  ring.Config{Bytes: e.budget.recall, KeepFree: e.budget.reserve / 2 * 3, DropKeys: cfg.DropKeys},
+		OneIn: cfg.SampleOneIn, Window: cfg.Window, BitsPerSecond: int64(cfg.LinkRate),
+	}, env.FS, env.Cluster, env.Peer)
 	models := model.Config{Window: cfg.Window, MaxError: cfg.MaxError, MemoryBytes: e.budget.fitter, CrossRegion: cfg.CrossRegion}
 	e.shards = shard.New(shard.Config{
-		Schedule: e.schedule, Model: models, PendingBytes: int(e.budget.pending), MostLanes: e.budget.lanes,
+		Schedule: e.schedule, Model: models, PendingBytes: int(e.budget.pending), MostLanes: e.budget.lanes, OnNotable: e.real.OnNotable,
 	}, env.Cluster, env.Peer, env.Store, e.segments, e.view)
 	e.merge = merge.New(models, env.Peer)
 	e.spool = spool.New(env.Cluster, env.Store, cfg.Region, cfg.Window)
 	e.shipper = link.NewShipper(e.spool, env.Cluster, env.Network, env.Peer.Credentials(), link.Config{
 		Centers: cfg.Centers, BitsPerSecond: int64(cfg.LinkRate), SpoolLimit: e.spoolLimit(), Detail: e.detail,
+		Lane: func(ctx context.Context, lane *link.Lane) { e.real.Ship(ctx, lane) },
 	})
 	leader.ServeReports(env.Peer, func() leader.Report {
 		return leader.Report{
@@ -76,6 +85,7 @@ func (e *Edge) Run(ctx context.Context) error {
 	g.Go(func() error { return e.view.Follow(ctx, e.env.Cluster) })
 	g.Go(func() error { return e.segments.Run(ctx) })
 	run(e.spool.Run)
+	run(e.real.Run)
 	g.Go(func() error {
 		snap, err := e.view.Await(ctx, func(*cut.Snapshot) bool { return true })
 		if err != nil {

@@ -26,6 +26,7 @@ func Serve(ctx context.Context, env node.Env) error {
 	guard := env.Guard()
 	door := intake.New(intake.Config{
 		DropKeys: env.Config.DropKeys, MaxInFlightBytes: e.budget.inFlight, Allow: guard.Allow, OnBusy: e.Refused,
+		OnStored: e.real.OnStored,
 	}, e)
 	g.Go(func() error {
 		mux := env.Routes(e.Ready)

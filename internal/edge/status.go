@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"tracefold/internal/exact/supply"
 	"tracefold/internal/leader"
 	"tracefold/internal/link"
 )
@@ -21,7 +22,8 @@ type Progress struct {
 	Doubts     int       `json:"segments_in_doubt,omitempty"`
 	// SpoolSeconds is how long the spool could go on filling. It is absent until
 	// there is a model to judge by.
-	SpoolSeconds *int64 `json:"spool_seconds_left,omitempty"`
+	SpoolSeconds *int64        `json:"spool_seconds_left,omitempty"`
+	Real         supply.Status `json:"real_traces"`
 }
 
 // Status is the answer of an edge's GET /tracefold/v1/status.
@@ -38,7 +40,7 @@ type Status struct {
 }
 
 func (e *Edge) progress() Progress {
-	p := Progress{Copies: min(e.env.Cluster.Size(), 2)}
+	p := Progress{Copies: min(e.env.Cluster.Size(), 2), Real: e.real.Status()}
 	if m, ok := e.env.Cluster.Holder(leader.Role); ok {
 		p.Leader = m.Name
 	}

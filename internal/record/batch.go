@@ -22,6 +22,7 @@ import (
 type Batch struct {
 	buf      []byte
 	groups   []group
+	scopes   []scopeOf
 	spans    []parsedSpan
 	attrs    []attr
 	dropped  []extent // the fields that hold dropped keys
@@ -57,6 +58,7 @@ type parsedSpan struct {
 	start, end  uint64
 	opHash      uint64
 	name, attrs extent
+	raw         extent // the Span message
 	kind        span.Kind
 	status      span.Status
 	flags       span.Flags
@@ -118,7 +120,7 @@ func (b *Batch) Profiles() []Profile { return b.profiles }
 
 // Size is the memory that the batch holds besides the request.
 func (b *Batch) Size() int {
-	n := sizeOf(b.groups) + sizeOf(b.spans) + sizeOf(b.attrs) + sizeOf(b.dropped) + sizeOf(b.masked)
+	n := sizeOf(b.groups) + sizeOf(b.scopes) + sizeOf(b.spans) + sizeOf(b.attrs) + sizeOf(b.dropped) + sizeOf(b.masked)
 	for _, p := range b.profiles {
 		n += len(p.Body)
 	}
@@ -130,7 +132,7 @@ func sizeOf[T any](s []T) int { return cap(s) * int(unsafe.Sizeof(s[0])) }
 // Release ends the use of the batch.
 func (b *Batch) Release() {
 	if b.profiles == nil && b.Size() <= maxPooled {
-		*b = Batch{groups: b.groups[:0], spans: b.spans[:0], attrs: b.attrs[:0], dropped: b.dropped[:0]}
+		*b = Batch{groups: b.groups[:0], scopes: b.scopes[:0], spans: b.spans[:0], attrs: b.attrs[:0], dropped: b.dropped[:0]}
 		batches.Put(b)
 	}
 }

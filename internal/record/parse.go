@@ -89,7 +89,10 @@ func (w *walk) resourceSpans(start, end int) {
 	for pos := start; pos < end && w.err == nil; {
 		var num, from int
 		if num, from, pos = w.next(msgResourceSpans, pos, end); num == scopes {
-			w.scopeSpans(g.serviceHash, from, pos)
+			first := len(w.spans)
+			if w.scopeSpans(g.serviceHash, from, pos); len(w.spans) > first {
+				w.scopes = append(w.scopes, scopeOf{between(start, end), between(from, pos), between(first, len(w.spans))})
+			}
 		} else if num == fieldOldScopeSpans { // a second copy, for old receivers
 			spans, attrs := len(w.spans), len(w.attrs)
 			w.scopeSpans(0, from, pos)
@@ -156,7 +159,7 @@ func (w *walk) span(serviceHash uint64, scope *attr, pos, end int) {
 		w.fail("%w: the request has over %d spans; send smaller batches", ErrLimit, MaxSpans)
 		return
 	}
-	w.spans = append(w.spans, parsedSpan{})
+	w.spans = append(w.spans, parsedSpan{raw: between(pos, end)})
 	s, first := &w.spans[len(w.spans)-1], len(w.attrs)
 	w.events, w.exception.note = 0, plain
 	w.keys.reset()

@@ -145,6 +145,11 @@ func printRegion(w io.Writer, st edge.Status) {
 		left = fmt.Sprintf("; room for %s more", time.Duration(min(*st.SpoolSeconds, 1e9))*time.Second)
 	}
 	line(w, "spool", "%s of %s in %d windows%s", size(st.SpoolBytes), size(st.SpoolLimit), st.SpoolWindows, left)
+	sample := "there is no sample"
+	if st.Real.SampleOneIn > 0 {
+		sample = "the sample is 1 trace in " + humanize.Comma(st.Real.SampleOneIn)
+	}
+	line(w, "recall", "reaches back %s; %s", time.Duration(st.Real.RecallSeconds)*time.Second, sample)
 	if st.Pushback != "" {
 		line(w, "refusing", "%s", st.Pushback)
 	}

@@ -44,7 +44,7 @@ type Trace struct {
 	Summary
 	TraceID span.TraceID `json:"-"`
 	Parts   []Part       `json:"parts"` // by region
-	// Notes say what may be missing, and why.
+	// Notes say what may be missing, and why. A trace without any is whole.
 	Notes []string `json:"notes"`
 }
 

@@ -1,0 +1,155 @@
+package ring
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"tracefold/internal/exact"
+)
+
+var errNoRoom = errors.New("its disk was nearly full")
+
+// flush writes the queue, and deletes the files that there is no room for.
+func (r *Ring) flush() {
+	r.disk.Lock()
+	defer r.disk.Unlock()
+	if r.cfg.Bytes < 0 {
+		return
+	}
+	r.mu.Lock()
+	q := r.queue
+	r.queue = r.spare
+	r.mu.Unlock()
+
+	r.makeRoom(0)
+	for rest, at := q.requests, (queued{}); len(rest) > 0; {
+		n := r.write(&q, at, rest)
+		at, rest = rest[n-1], rest[n:]
+	}
+	if r.spare = (queue{q.bodies[:0], q.keys[:0], q.requests[:0]}); cap(q.bodies) > 8*flushBytes {
+		r.spare, r.out = queue{}, nil
+	}
+	since, _ := r.Reach()
+	ringBytes.Set(float64(r.bytes()))
+	ringReach.Set(time.Since(time.Unix(0, since)).Seconds())
+}
+
+// write puts the first of requests, which starts at start, and as many more as
+// suit one write into the open file. It returns how many it dealt with.
+func (r *Ring) write(q *queue, start queued, requests []queued) (n int) {
+	fileBytes := r.cfg.Bytes / files
+	out, at, last := r.out[:0], start, int64(0)
+	var offsets []int
+	for ; n < len(requests) && (n == 0 || int64(len(out)) < min(fileBytes, 2*flushBytes)); n++ {
+		body := q.bodies[at.body:requests[n].body]
+		offsets = append(offsets, len(out))
+		out, at, last = appendRecord(out, body), requests[n], arrivalOf(body)
+	}
+	r.out = out
+	first := arrivalOf(q.bodies[start.body:])
+	f, err := r.writable(int64(len(out)+entryBytes*(at.keys-start.keys)+indexOverhead), first)
+	if err == nil {
+		if _, err = f.data.Write(out); err != nil {
+			f.seal(r.fs)
+		}
+	}
+	if err != nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.skip(n, first, last, err.Error())
+		return n
+	}
+	for i, offset := range offsets {
+		f.index(q.keys[start.keys:requests[i].keys], f.size+int64(offset))
+		start = requests[i]
+	}
+	if f.size, f.last = f.size+int64(len(out)), max(f.last, last); f.bytes() >= fileBytes {
+		f.seal(r.fs)
+	}
+	return n
+}
+
+// writable returns the open file, once there is room for need more bytes.
+func (r *Ring) writable(need, now int64) (*file, error) {
+	if need > r.cfg.Bytes/2 {
+		return nil, fmt.Errorf("they were too large for its ring of %d bytes", r.cfg.Bytes)
+	}
+	if !r.makeRoom(need) {
+		return nil, errNoRoom
+	}
+	if f := r.open(); f != nil {
+		return f, nil
+	}
+	f, err := createFile(r.fs, r.next, now)
+	if r.next++; err == nil {
+		r.files = append(r.files, f)
+	}
+	return f, err
+}
+
+func (r *Ring) open() *file {
+	if n := len(r.files); n > 0 && r.files[n-1].data != nil {
+		return r.files[n-1]
+	}
+	return nil
+}
+
+func (r *Ring) bytes() (n int64) {
+	for _, f := range r.files {
+		n += f.bytes()
+	}
+	return n
+}
+
+// makeRoom deletes the oldest files until need more bytes fit, and reports whether they do.
+func (r *Ring) makeRoom(need int64) bool {
+	excess := r.bytes() + need - r.cfg.Bytes
+	if free, _, err := r.fs.Space(); err == nil {
+		excess = max(excess, r.cfg.KeepFree+need-free)
+	}
+	for excess > 0 && len(r.files) > 0 {
+		f := r.files[0]
+		size := f.bytes()
+		if err := f.remove(r.fs); err != nil {
+			return false
+		}
+		excess, r.files = excess-size, slices.Delete(r.files, 0, 1)
+		r.mu.Lock()
+		r.since = max(r.since, f.last)
+		r.mu.Unlock()
+	}
+	return excess <= 0
+}
+
+// load takes over the files of earlier runs, and indexes again those that were open.
+func (r *Ring) load(ctx context.Context) {
+	r.disk.Lock()
+	defer r.disk.Unlock()
+	for _, number := range listFiles(r.fs) {
+		f := &file{number: number}
+		if r.next = number + 1; f.readIndex(r.fs) != nil {
+			if err := f.rebuild(ctx, r.fs, r.parser); ctx.Err() != nil {
+				return
+			} else if err != nil {
+				slog.Warn("A file of the recall ring cannot be read, and is dropped", "file", f.name(dataSuffix), "error", err)
+				_ = f.remove(r.fs) // the next run tries again
+				continue
+			}
+			f.seal(r.fs)
+			r.mu.Lock()
+			r.lapses = append(r.lapses[max(len(r.lapses)-maxLapses+1, 0):],
+				exact.Lapse{From: f.last, To: f.last + int64(time.Second), Why: "crashed, and may have lost its last requests"})
+			r.mu.Unlock()
+		}
+		r.files = append(r.files, f)
+	}
+	if len(r.files) > 0 {
+		r.mu.Lock()
+		r.since = min(r.since, r.files[0].first)
+		r.mu.Unlock()
+	}
+}

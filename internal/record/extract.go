@@ -1,0 +1,94 @@
+package record
+
+import (
+	"bytes"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"tracefold/internal/span"
+)
+
+// scopeOf is one ScopeSpans message that has spans, and the ResourceSpans around it.
+type scopeOf struct{ resource, scope, spans extent }
+
+// Extract calls fn with the spans of the traces that keep accepts: once for each
+// trace and scope, as a request of its own. Spans, scopes and resources are copied
+// byte for byte, so call Scrub first. Requests can be concatenated.
+//
+// keep is asked again before each call of fn, and may by then refuse. fn owns its bytes.
+func (b *Batch) Extract(keep func(span.TraceID) bool, fn func(id span.TraceID, request []byte)) {
+	var kept []*parsedSpan
+	var resource, scope []byte
+	var resourceOf extent
+	for _, sc := range b.scopes {
+		kept = kept[:0]
+		for i := sc.spans.from; i < sc.spans.to; i++ {
+			if s := &b.spans[i]; keep(s.trace) {
+				kept = append(kept, s)
+			}
+		}
+		if len(kept) == 0 {
+			continue
+		}
+		if resourceOf != sc.resource {
+			resource, resourceOf = b.appendOthers(resource[:0], msgResourceSpans, sc.resource), sc.resource
+		}
+		scope = b.appendScope(scope[:0], sc)
+		slices.SortStableFunc(kept, func(x, y *parsedSpan) int { return bytes.Compare(x.trace[:], y.trace[:]) })
+		for rest := kept; len(rest) > 0; {
+			id, n := rest[0].trace, 1
+			for n < len(rest) && rest[n].trace == id {
+				n++
+			}
+			if keep(id) {
+				fn(id, b.request(resource, scope, rest[:n]))
+			}
+			rest = rest[n:]
+		}
+	}
+}
+
+// appendScope is appendOthers for a ScopeSpans. It does not touch the spans' own bytes.
+func (b *Batch) appendScope(dst []byte, sc scopeOf) []byte {
+	pos := sc.scope.from
+	for i := sc.spans.from; i < sc.spans.to; i++ {
+		raw := b.spans[i].raw
+		if int(raw.from-pos) > 1+protowire.SizeVarint(uint64(raw.len())) {
+			dst = b.appendOthers(dst, msgScopeSpans, extent{pos, raw.to})
+		}
+		pos = raw.to
+	}
+	return b.appendOthers(dst, msgScopeSpans, extent{pos, sc.scope.to})
+}
+
+// appendOthers appends the fields of a ResourceSpans or ScopeSpans, but for its children.
+func (b *Batch) appendOthers(dst []byte, m *message, x extent) []byte {
+	w := walk{Batch: b}
+	for pos, end := int(x.from), int(x.to); pos < end; {
+		num, _, to := w.next(m, pos, end)
+		if num != 2 && num != fieldOldScopeSpans {
+			dst = append(dst, b.buf[pos:to]...)
+		}
+		pos = to
+	}
+	return dst
+}
+
+func (b *Batch) request(resource, scope []byte, spans []*parsedSpan) []byte {
+	fieldSize := func(n int) int { return 1 + protowire.SizeBytes(n) }
+	begin := func(dst []byte, field protowire.Number, n int) []byte {
+		return protowire.AppendVarint(protowire.AppendTag(dst, field, protowire.BytesType), uint64(n))
+	}
+	inner := len(scope)
+	for _, s := range spans {
+		inner += fieldSize(s.raw.len())
+	}
+	outer := len(resource) + fieldSize(inner)
+	dst := append(begin(make([]byte, 0, fieldSize(outer)), 1, outer), resource...)
+	dst = append(begin(dst, 2, inner), scope...)
+	for _, s := range spans {
+		dst = append(begin(dst, 2, s.raw.len()), b.bytes(s.raw)...)
+	}
+	return dst
+}
