@@ -11,7 +11,7 @@ that could not fail would be worse than none.
 **Raw numbers, not sketches.** Each side keeps every duration (4 bytes) and every tree's critical
 path. A full region-minute, with three tallies and the fit in one process, peaks under 5 GB. A
 histogram would have been smaller, but its own error is the size of the 1.1% gate. The slowest 1%
-cannot be kept in a running heap either: regenerated traces come sorted by entry operation, so an
+cannot be kept in a running heap either: regenerated traces need not come in random order, so an
 early threshold is no guide to the final one.
 
 **Generate twice, hold nothing.** The workload is a pure function of time. It is generated once to
