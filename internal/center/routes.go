@@ -15,7 +15,7 @@ func (c *Center) mount(mux *http.ServeMux) {
 	realTraces := c.archive()
 	realTraces.Mount(mux)
 	api.Mount(mux, c.Engine)
-	webui.Mount(mux, c.Engine)
+	webui.Mount(mux, c.Engine, new(archive.Archive))
 }
 
 // realShare is the percentage of a disk that real traces may take.

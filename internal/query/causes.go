@@ -15,29 +15,40 @@ const (
 	baselineModels            = 12
 )
 
-// Causes is what is different about a service's failing and slow spans, the
-// likeliest cause first.
+// CauseQuery asks what is different about a service's failing and slow spans.
+type CauseQuery struct {
+	Filter
+	Operation string  // if set, only its failures are compared
+	Baseline  *Filter // the range that shows what is usual; by default a little earlier
+	Models    int     // if set, the most models to read. Past it they are a sample, spread evenly.
+}
+
+// Causes is the answer to a CauseQuery, the likeliest cause first.
 type Causes struct {
 	Failing []attrs.Finding `json:"failing"`
 	Slow    []attrs.Finding `json:"slow"`
+	Read    int             `json:"read"` // of the range's Models
+	Models  int             `json:"models"`
 	Coverage
 }
 
-// Causes compares the attribute values of the filter's Service, and for failures,
-// only those of operation if it is set. A model does not keep attributes by
-// window, so each counts whole if most of its spans are in the range. What
-// was just as odd a little earlier ranks lower.
-func (e *Engine) Causes(ctx context.Context, f Filter, operation string) (*Causes, error) {
-	if f.Service == "" {
+// Causes compares attribute values. A model does not keep attributes by window,
+// so each counts whole if most of its spans are in the range. What was just as
+// odd in the baseline ranks lower.
+func (e *Engine) Causes(ctx context.Context, q CauseQuery) (*Causes, error) {
+	if q.Service == "" {
 		return nil, fmt.Errorf("%w: name a service", ErrInvalid)
 	}
-	c, err := e.compare(ctx, f, operation, 0)
+	c, err := e.compare(ctx, q.Filter, q.Operation, q.Models)
 	if err != nil {
 		return nil, err
 	}
-	if !f.From.IsZero() {
+	if f := q.Filter; q.Baseline == nil && !f.From.IsZero() {
 		f.From, f.To = f.From.Add(-baselineSpan), f.From.Add(-baselineGap)
-		baseline, err := e.compare(ctx, f, operation, baselineModels)
+		q.Baseline = &f
+	}
+	if q.Baseline != nil {
+		baseline, err := e.compare(ctx, *q.Baseline, q.Operation, baselineModels)
 		if err != nil {
 			return nil, err
 		}
@@ -45,19 +56,19 @@ func (e *Engine) Causes(ctx context.Context, f Filter, operation string) (*Cause
 			c.Baseline = baseline.Comparison
 		}
 	}
-	return &Causes{c.Failing(), c.Slow(), c.Coverage}, nil
+	return &Causes{c.Failing(), c.Slow(), c.read, c.models, c.Coverage}, nil
 }
 
 type comparison struct {
 	*attrs.Comparison
-	read int // models
+	read, models int
 	Coverage
 }
 
 func (e *Engine) compare(ctx context.Context, f Filter, operation string, most int) (comparison, error) {
 	return run(ctx, e, f, func(ctx context.Context, s *selection) (c comparison, err error) {
 		c = comparison{Comparison: attrs.NewComparison(), Coverage: s.coverage(true)}
-		c.read, _, err = e.sample(ctx, s, most, func(m Model) error {
+		c.read, c.models, err = e.sample(ctx, s, most, func(m Model) error {
 			if !m.Mostly() {
 				return nil
 			}

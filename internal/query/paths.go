@@ -102,3 +102,11 @@ func (p *Path) addCells(g *groupPaths) (bytes int64) {
 	}
 	return bytes
 }
+
+// Child returns the path of an operation under p, or nil. p may be nil.
+func (p *Path) Child(op *span.Op) *Path {
+	if p == nil {
+		return nil
+	}
+	return p.byOp[op.Hash]
+}

@@ -246,7 +246,7 @@ func TestCausesNameTheFailingValue(t *testing.T) {
 			traces = append(traces, trace)
 		}
 		c.Deliver("r1", spool.Window{Start: at(window), Model: querytest.Fit(t, time.Minute, traces...)})
-		causes, err := c.Causes(t.Context(), query.Filter{From: at(window), To: at(window + 1), Service: "back"}, "pay")
+		causes, err := c.Causes(t.Context(), query.CauseQuery{Filter: query.Filter{From: at(window), To: at(window + 1), Service: "back"}, Operation: "pay"})
 		if err != nil || len(causes.Failing) != 1 || causes.Failing[0].Value != fmt.Sprint(failing) {
 			t.Errorf("%+v, %v", causes, err)
 		}

@@ -15,7 +15,8 @@ import (
 // tally adds up spans from regions that may have reported for different times.
 type tally struct {
 	sums.Value
-	rate float64 // per second
+	rate    float64 // per second
+	seconds float64 // that the rate was measured over, where two are compared
 }
 
 func (t *tally) add(v *sums.Value, rate float64) {

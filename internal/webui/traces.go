@@ -1,15 +1,14 @@
 package webui
 
 import (
-	"encoding/hex"
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 
-	"go.opentelemetry.io/collector/pdata/ptrace"
-
+	"tracefold/internal/exact"
+	"tracefold/internal/exact/archive"
 	"tracefold/internal/model/attrs"
 	"tracefold/internal/query"
 	"tracefold/internal/regen"
@@ -34,9 +33,11 @@ func (s *server) traces(r *http.Request, f query.Filter) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if key, value := r.Form.Get("key"), r.Form.Get("value"); key != "" {
+	if want := (detail{r.Form.Get("key"), r.Form.Get("value")}); want[0] != "" {
 		q.Match = func(t *regen.Trace) bool {
-			return slices.ContainsFunc(t.Spans, func(sp regen.Span) bool { return passes(q, &sp.Span) && has(&sp.Span, key, value) })
+			return slices.ContainsFunc(t.Spans, func(sp regen.Span) bool {
+				return passes(q, sp.Op.Service, sp.Op.Name, sp.Status == span.StatusError, sp.Duration()) && has(&sp.Span, want)
+			})
 		}
 	}
 	answer, err := s.engine.Search(r.Context(), q)
@@ -50,34 +51,76 @@ func (s *server) traces(r *http.Request, f query.Filter) (any, error) {
 	return map[string]any{"traces": found}, nil
 }
 
-// passes applies the filters of q that are about one span.
-func passes(q query.TraceQuery, s *span.Span) bool {
-	return (q.Service == "" || s.Op.Service == q.Service) && (q.Operation == "" || s.Op.Name == q.Operation) &&
-		(!q.Errors || s.Status == span.StatusError) &&
-		s.Duration() >= int64(q.MinDuration) && (q.MaxDuration == 0 || s.Duration() <= int64(q.MaxDuration))
+// realTraces searches the real traces that the center holds, with the same filters.
+func (s *server) realTraces(r *http.Request, f query.Filter) (any, error) {
+	q, err := traceQuery(r, f)
+	if err != nil {
+		return nil, err
+	}
+	kinds, err := exact.ParseKinds(r.Form.Get("kept"))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", query.ErrInvalid, err)
+	}
+	aq := archive.Query{
+		Filter: f, Operation: q.Operation, MinDuration: q.MinDuration, MaxDuration: q.MaxDuration, Errors: q.Errors, Kinds: kinds, Limit: q.Limit,
+	}
+	if want := (detail{r.Form.Get("key"), r.Form.Get("value")}); want[0] != "" {
+		aq.Match = func(t *archive.Trace) bool {
+			w := recorded(t)
+			return slices.ContainsFunc(w.Spans, func(b bar) bool {
+				return passes(q, b.Service, b.Operation, b.Failed, b.Duration) && w.has(b, want)
+			})
+		}
+	}
+	answer, err := s.archive.Search(r.Context(), aq)
+	if err != nil {
+		return nil, err
+	}
+	found := make([]summary, len(answer.Traces))
+	for i, t := range answer.Traces {
+		found[i] = recorded(t).summary
+	}
+	return map[string]any{"traces": found, "notes": list(answer.Notes)}, nil
 }
 
-func has(s *span.Span, key, value string) bool {
-	is := func(p *span.Pair) bool { return p.Key == key && attrs.Text(p) == value }
+// passes applies the filters of q that are about one span.
+func passes(q query.TraceQuery, service, operation string, failed bool, nanos int64) bool {
+	return (q.Service == "" || service == q.Service) && (q.Operation == "" || operation == q.Operation) &&
+		(!q.Errors || failed) && nanos >= int64(q.MinDuration) && (q.MaxDuration == 0 || nanos <= int64(q.MaxDuration))
+}
+
+func has(s *span.Span, want detail) bool {
+	is := func(p *span.Pair) bool { return p.Key == want[0] && attrs.Text(p) == want[1] }
 	return slices.ContainsFunc(s.Attrs, func(a span.Attr) bool { return is(a.Pair) }) ||
 		s.Resource != nil && slices.ContainsFunc(s.Resource.Attrs, is)
 }
 
-func regenerated(t *regen.Trace) *waterfall {
-	td := ptrace.NewTraces()
-	regen.OTLP(t, td)
-	return newWaterfall(t.ID, td)
+// has also knows the attributes that intake makes of a span's status and events.
+func (w *waterfall) has(b bar, want detail) bool {
+	return slices.Contains(b.Attributes, want) || slices.Contains(w.Resources[b.Resource], want) ||
+		want == detail{span.KeyStatusMessage, b.Message} || want == detail{span.KeyScopeName, b.Scope} ||
+		slices.ContainsFunc(b.Events, func(e event) bool {
+			return want == detail{span.KeyEventName, e.Name} || slices.Contains(e.Attributes, want)
+		})
 }
 
+// trace regenerates a trace if its id is one of those, and else recalls it from the regions.
 func (s *server) trace(r *http.Request, _ query.Filter) (any, error) {
-	text := strings.TrimSpace(r.Form.Get("id"))
-	b, err := hex.DecodeString(strings.Repeat("0", max(32-len(text), 0)) + text)
-	if err != nil || len(b) != len(span.TraceID{}) {
-		return nil, fmt.Errorf("%w: a trace id is up to 32 hex digits", query.ErrInvalid)
-	}
-	t, err := s.engine.Lookup(r.Context(), span.TraceID(b))
+	id, err := exact.ParseID(r.Form.Get("id"))
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", query.ErrInvalid, err)
 	}
-	return regenerated(t), nil
+	var notRegenerated error
+	if _, ok := regen.Locate(id); ok { // so are one in 65,536 real ids
+		t, err := s.engine.Lookup(r.Context(), id)
+		if err == nil {
+			return regenerated(t), nil
+		}
+		notRegenerated = err
+	}
+	t, err := s.archive.Get(r.Context(), id)
+	if err != nil {
+		return nil, cmp.Or(notRegenerated, err)
+	}
+	return recorded(t), nil
 }

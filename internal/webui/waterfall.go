@@ -11,6 +11,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"tracefold/internal/calltree"
+	"tracefold/internal/exact/archive"
 	"tracefold/internal/regen"
 	"tracefold/internal/span"
 )
@@ -19,7 +20,8 @@ import (
 type summary struct {
 	ID        string    `json:"id"`
 	Real      bool      `json:"real"`
-	Service   string    `json:"service"` // of the first top span
+	Kept      []string  `json:"kept,omitempty"` // why a real trace was
+	Service   string    `json:"service"`        // of the first top span
 	Operation string    `json:"operation"`
 	Start     time.Time `json:"start"`
 	Duration  int64     `json:"duration_ns"`
@@ -36,6 +38,7 @@ type waterfall struct {
 	summary
 	Spans     []bar      `json:"spans"`
 	Resources [][]detail `json:"resources"`
+	Notes     []string   `json:"notes,omitempty"` // on what a real trace may lack
 }
 
 type bar struct {
@@ -45,6 +48,7 @@ type bar struct {
 	Operation  string   `json:"operation"`
 	Region     string   `json:"region"`
 	Kind       string   `json:"kind"`
+	Scope      string   `json:"scope,omitempty"`
 	Start      int64    `json:"start_ns"`
 	Duration   int64    `json:"duration_ns"`
 	Critical   int64    `json:"critical_ns"` // its own time on the critical path
@@ -82,23 +86,41 @@ func text(m pcommon.Map, key string) string {
 	return ""
 }
 
-// newWaterfall lays out a trace that has at least one span.
-func newWaterfall(id span.TraceID, td ptrace.Traces) *waterfall {
+func regenerated(t *regen.Trace) *waterfall {
+	td := ptrace.NewTraces()
+	regen.OTLP(t, td)
+	return newWaterfall(t.ID, archive.Part{Traces: td})
+}
+
+func recorded(t *archive.Trace) *waterfall {
+	w := newWaterfall(t.TraceID, t.Parts...)
+	w.Real, w.Kept, w.Notes = true, t.Kinds.Names(), t.Notes
+	return w
+}
+
+// newWaterfall lays out a trace that has at least one span. A part without a
+// region has it on its resources.
+func newWaterfall(id span.TraceID, parts ...archive.Part) *waterfall {
 	w := &waterfall{summary: summary{ID: id.String()}}
 	var bars []bar
 	var spans []*span.Span
-	for _, rs := range td.ResourceSpans().All() {
+	add := func(region string, rs ptrace.ResourceSpans) {
 		resource := rs.Resource().Attributes()
-		service, region := cmp.Or(text(resource, "service.name"), "unknown_service"), text(resource, "cloud.region")
+		service, region := cmp.Or(text(resource, "service.name"), "unknown_service"), cmp.Or(region, text(resource, "cloud.region"))
 		for _, scope := range rs.ScopeSpans().All() {
 			for _, s := range scope.Spans().All() {
 				b := newBar(s)
-				b.Service, b.Region, b.Resource = service, region, len(w.Resources)
+				b.Service, b.Region, b.Resource, b.Scope = service, region, len(w.Resources), scope.Scope().Name()
 				bars, spans = append(bars, b), append(spans, skeleton(service, s))
 				w.Coarsened = w.Coarsened || text(s.Attributes(), regen.KeyCoarsened) == "true"
 			}
 		}
 		w.Resources = append(w.Resources, details(resource))
+	}
+	for _, p := range parts {
+		for _, rs := range p.Traces.ResourceSpans().All() {
+			add(p.Region, rs)
+		}
 	}
 	w.arrange(bars, spans)
 	w.sumUp()

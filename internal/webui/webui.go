@@ -14,6 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/api"
+	"tracefold/internal/exact/archive"
 	"tracefold/internal/query"
 )
 
@@ -29,11 +30,12 @@ var pages = []string{"{$}", "service", "trees", "attributes", "traces", "trace",
 
 type server struct {
 	engine  *query.Engine
+	archive *archive.Archive
 	periods *periodCache
 }
 
 // Mount adds the pages and their routes to mux.
-func Mount(mux *http.ServeMux, e *query.Engine) {
+func Mount(mux *http.ServeMux, e *query.Engine, a *archive.Archive) {
 	handle := func(path string, h http.Handler) { mux.Handle("GET /"+path, gzhttp.GzipHandler(h)) }
 	for _, page := range pages {
 		handle(page, file("index.html"))
@@ -42,9 +44,11 @@ func Mount(mux *http.ServeMux, e *query.Engine) {
 	for _, f := range files {
 		handle("ui/"+f.Name(), file(f.Name()))
 	}
-	s := &server{engine: e, periods: newPeriodCache()}
+	s := &server{engine: e, archive: a, periods: newPeriodCache()}
 	for name, route := range map[string]func(*http.Request, query.Filter) (any, error){
-		"status": s.status, "windows": s.windows, "services": s.services, "traces": s.traces, "trace": s.trace,
+		"status": s.status, "windows": s.windows, "services": s.services, "changes": s.changes,
+		"series": s.series, "breakdown": s.breakdown, "trees": s.trees, "attributes": s.attributes, "profile": s.profile,
+		"traces": s.traces, "real": s.realTraces, "trace": s.trace,
 	} {
 		handle("ui/api/"+name, api.JSON(route))
 	}

@@ -52,15 +52,15 @@ let busy = 0;
 /** Whether any answer is on its way. A live page waits for that, or a slow query would never finish. */
 export const isBusy = () => busy > 0;
 
-/** Fetches a route, unless params is undefined. With once, a refresh does not fetch it again. */
+/** Fetches a route, unless params is undefined. With once, new windows do not make it fetch again. */
 export function useApi<R extends keyof Answers>(
   route: R,
   params: Params | undefined,
   once = false,
 ): Answer<Answers[R]> {
-  const { stamp } = useView();
+  const { stamp, refreshes } = useView();
   const url = params && route + encode(params);
-  const key = `${url} ${once ? stamp.split(" ").pop() : stamp}`;
+  const key = `${url} ${once ? refreshes : stamp}`;
   const [state, setState] = useState<{ key: string; data?: Answers[R]; error?: string }>();
   useEffect(() => {
     if (!url) return;

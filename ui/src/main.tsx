@@ -3,18 +3,27 @@ import { useEffect, useRef, useState } from "preact/hooks";
 import type { Status } from "./answers";
 import { get, isBusy } from "./api";
 import { clock, seconds } from "./format";
+import { AttributesPage } from "./pages/attributes";
 import { Overview } from "./pages/overview";
+import { ProfilePage } from "./pages/profile";
+import { ServicePage } from "./pages/service";
 import { TracePage } from "./pages/trace";
 import { Traces } from "./pages/traces";
+import { TreesPage } from "./pages/trees";
 import { Header } from "./parts/header";
 import { Notice } from "./parts/panel";
 import { page, param, useNavigation, type Page } from "./url";
 import { deliveries, rangeProblem, ViewContext, viewOf } from "./view";
+import "uplot/dist/uPlot.min.css";
 import "./style.css";
 
 /** A live page follows new windows. The others stay as they are while they are read. */
-const pages: Partial<Record<Page, { title: string; Body: FunctionComponent; live?: boolean }>> = {
+const pages: Record<Page, { title: string; Body: FunctionComponent; live?: boolean }> = {
   "": { title: "Overview", Body: Overview, live: true },
+  service: { title: "Service", Body: ServicePage, live: true },
+  trees: { title: "Call trees", Body: TreesPage },
+  attributes: { title: "Attributes", Body: AttributesPage },
+  profile: { title: "Profile", Body: ProfilePage },
   traces: { title: "Traces", Body: Traces },
   trace: { title: "Trace", Body: TracePage },
 };
@@ -40,7 +49,7 @@ function useStatus() {
 }
 
 function Shell({ status, error }: { status: Status; error?: string }) {
-  const { title, Body, live = false } = pages[page()] ?? pages[""]!;
+  const { title, Body, live = false } = pages[page()] ?? pages[""];
   const [refreshes, setRefreshes] = useState(0);
   const place = [page(), refreshes, ...["service", "last", "from", "to", "region"].map(param)].join("\n");
   const anchor = useRef({ status, place });

@@ -22,6 +22,8 @@ export interface View extends Range {
   last: string;
   /** Changes when answers are to be fetched again. */
   stamp: string;
+  /** How often the operator has asked for that. */
+  refreshes: number;
 }
 
 export const presets = ["5m", "15m", "30m", "1h", "3h", "6h", "24h", "7d"];
@@ -45,7 +47,7 @@ export function viewOf(status: Status, anchor: Status, refreshes: number): View 
   const chosen = chosenRegions();
   const regions = status.regions.filter((r) => chosen.length === 0 || chosen.includes(r.name));
   const window = Math.max(0, ...regions.map((r) => r.window_ns / 1e9)) || 60;
-  const common = { regions, window, now: seconds(status.now), stamp: `${deliveries(anchor)} ${refreshes}` };
+  const common = { regions, window, now: seconds(status.now), refreshes, stamp: `${deliveries(anchor)} ${refreshes}` };
   const end = Math.ceil(seconds(anchor.now) / window) * window;
   const [from, to] = [time(param("from")), param("to") ? time(param("to")) : end];
   if (from < to) {

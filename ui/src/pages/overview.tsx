@@ -1,11 +1,11 @@
 import { useState } from "preact/hooks";
 import type { Region } from "../answers";
 import { useApi } from "../api";
-import { age, bits, bytes, clock, period, plural } from "../format";
+import { age, bits, bytes, clock, period, plural, seconds } from "../format";
 import { Coverage, Legend, useWindows, WindowStrip } from "../parts/coverage";
 import { Await, Badge, Empty, Meter, Panel } from "../parts/panel";
-import { matcher } from "../parts/search";
-import { Coarsened, statsColumns } from "../parts/stats";
+import { Filter, matcher } from "../parts/search";
+import { Coarsened, Shifts, statsColumns, where } from "../parts/stats";
 import { Table } from "../parts/table";
 import { about, here, link } from "../url";
 import { freshness, scope, useView } from "../view";
@@ -16,6 +16,7 @@ export function Overview() {
     <>
       <Coverage range={view} />
       <Regions />
+      <Changes />
       <Services />
     </>
   );
@@ -112,6 +113,46 @@ function Health({ region }: { region: Region }) {
   );
 }
 
+function Changes() {
+  const answer = useApi("changes", scope(useView()));
+  const [before, after] = [answer.data?.before, answer.data?.after].map(
+    (r) => r && period({ from: seconds(r.from), to: seconds(r.to) }),
+  );
+  return (
+    <Panel id="changes" title="Changed most" note={after && `${after} against ${before}`}>
+      <Await answer={answer}>
+        {({ changes }) =>
+          changes.length === 0 ? (
+            <Empty>
+              {after
+                ? "No service's errors, latency or traffic changed by more than chance."
+                : "Too few windows to compare."}
+            </Empty>
+          ) : (
+            <Table
+              rows={changes}
+              size={8}
+              columns={[
+                {
+                  title: "Service",
+                  kind: "text",
+                  cell: (c) => (
+                    <a class="cut short" href={link("service", about(c.service))} title={c.service}>
+                      {c.service}
+                    </a>
+                  ),
+                },
+                { title: "Where", kind: "text", cell: where },
+                { title: "Change", kind: "name", cell: (c) => <Shifts change={c} /> },
+              ]}
+            />
+          )
+        }
+      </Await>
+    </Panel>
+  );
+}
+
 function Services() {
   const view = useView();
   const answer = useApi("services", scope(view));
@@ -122,14 +163,7 @@ function Services() {
       id="services"
       title="Services"
       note={answer.data && `${plural(answer.data.rows.length, "service")}, ${period(view)}`}
-      tools={
-        <input
-          placeholder="Filter"
-          aria-label="Filter services"
-          value={filter}
-          onInput={(e) => setFilter(e.currentTarget.value)}
-        />
-      }
+      tools={<Filter what="services" text={filter} set={setFilter} />}
     >
       <Await answer={answer}>
         {({ rows }) =>
@@ -147,7 +181,7 @@ function Services() {
                   by: (r) => r.name,
                   cell: (r) => (
                     <>
-                      <a href={link("traces", about(r.name))} title={r.name}>
+                      <a href={link("service", about(r.name))} title={r.name}>
                         {r.name}
                       </a>{" "}
                       <Coarsened stats={r} />

@@ -1,9 +1,11 @@
+import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import type { Detail, Span, Trace } from "../answers";
 import { useApi } from "../api";
 import { dateTime, duration, hue, percent, plural, seconds, whole } from "../format";
-import { Await, Badge, Notice, Panel } from "../parts/panel";
-import { matcher } from "../parts/search";
+import { Fold, toggled, unfolded } from "../parts/fold";
+import { Await, Badge, Name, Notice, Panel } from "../parts/panel";
+import { Filter, matcher } from "../parts/search";
 import { aboutReal, aboutRegenerated, Origin } from "../parts/tracelist";
 import { about, go, here, link, param } from "../url";
 
@@ -24,17 +26,6 @@ function sought(trace: Trace): (s: Span) => boolean {
     (!key || has(s.attributes) || has(trace.resources[s.resource]));
 }
 
-/** The indexes of the spans that are not under a folded one. */
-function unfolded(spans: Span[], folded: Set<number>): number[] {
-  let hiddenBelow = Infinity;
-  return [...spans.keys()].filter((i) => {
-    const { depth } = spans[i]!;
-    if (depth > hiddenBelow) return false;
-    hiddenBelow = folded.has(i) ? depth : Infinity;
-    return true;
-  });
-}
-
 function Waterfall({ trace }: { trace: Trace }) {
   const { spans } = trace;
   const [folded, setFolded] = useState(new Set<number>());
@@ -47,7 +38,6 @@ function Waterfall({ trace }: { trace: Trace }) {
   const rows = search
     ? [...spans.keys()].filter((i) => matches([spans[i]!.service, spans[i]!.operation, spans[i]!.attributes].join()))
     : unfolded(spans, folded);
-  const fold = (i: number) => setFolded(new Set(folded.has(i) ? [...folded].filter((j) => j !== i) : [...folded, i]));
   return (
     <>
       <div class="title">
@@ -59,24 +49,21 @@ function Waterfall({ trace }: { trace: Trace }) {
       </div>
       <div id="origin" class={`notice ${trace.real ? "real" : "regenerated"}`}>
         <b>{trace.real ? "A real trace." : "A regenerated trace."}</b> {trace.real ? aboutReal : aboutRegenerated}
+        {trace.kept && ` Kept as: ${trace.kept.join(", ")}.`}
       </div>
       {trace.fragments > 0 && (
         <Notice level="warn">Part of this trace is missing: {plural(trace.fragments, "span")} without a parent.</Notice>
       )}
+      {trace.notes?.map((note) => (
+        <Notice level="warn">{note}</Notice>
+      ))}
       {trace.coarsened && <Notice level="warn">Some of its spans come from a coarsened model.</Notice>}
       <div class="beside wide-first">
         <Panel
           id="waterfall"
           title={duration(trace.duration_ns)}
           note={`${dateTime(seconds(trace.start))} · ${plural(spans.length, "span")} · ${plural(trace.errors, "error")} · ${trace.regions.join(", ")}`}
-          tools={
-            <input
-              placeholder="Filter spans"
-              aria-label="Filter spans"
-              value={search}
-              onInput={(e) => setSearch(e.currentTarget.value)}
-            />
-          }
+          tools={<Filter what="spans" text={search} set={setSearch} />}
         >
           <div class={`waterfall ${trace.real ? "" : "dealt"}`}>
             <div class="span-row head">
@@ -94,8 +81,7 @@ function Waterfall({ trace }: { trace: Trace }) {
                 span={spans[i]!}
                 total={trace.duration_ns}
                 state={spans[i] === open ? "selected" : isSought(spans[i]!) ? "sought" : ""}
-                folded={(spans[i + 1]?.depth ?? 0) > spans[i]!.depth ? folded.has(i) : undefined}
-                fold={() => fold(i)}
+                fold={<Fold lines={spans} at={i} folded={folded} toggle={() => setFolded(toggled(folded, i))} />}
               />
             ))}
           </div>
@@ -115,24 +101,20 @@ interface RowProps {
   span: Span;
   total: number;
   state: string;
-  /** Undefined for a leaf. */
-  folded?: boolean;
-  fold: () => void;
+  fold: ComponentChildren;
 }
 
-function SpanRow({ span, total, state, folded, fold }: RowProps) {
+function SpanRow({ span, total, state, fold }: RowProps) {
   const share = (ns: number) => (100 * ns) / Math.max(total, 1);
   const [left, width] = [share(span.start_ns), share(span.duration_ns)];
   const label = left + width < 85 ? { left: `${left + width}%` } : { right: `${left > 15 ? 100 - left : 0}%` };
   return (
     <div class={`span-row ${state}`} onClick={() => go(here({ span: span.id }), true)}>
-      <span class="cut" style={{ paddingLeft: `${Math.min(span.depth, 24) * 10}px` }}>
-        <button class="fold" disabled={folded === undefined} aria-expanded={!folded} aria-label="Fold" onClick={fold}>
-          {folded === undefined ? "" : folded ? "▸" : "▾"}
-        </button>
+      <span class="line" style={{ paddingLeft: `${Math.min(span.depth, 24) * 10}px` }}>
+        {fold}
         {span.failed && <Badge kind="error" />} {span.orphan && <Badge kind="incomplete">no parent</Badge>}{" "}
-        <button class="plain" title={`${span.service} ${span.operation}`}>
-          <b>{span.service}</b> {span.operation}
+        <button class="plain">
+          <Name service={span.service} name={span.operation} />
         </button>
       </span>
       <span class="cut muted">{span.region}</span>
@@ -158,6 +140,7 @@ function SpanDetails({ span, trace }: { span: Span; trace: Trace }) {
     ["status", [span.failed ? "error" : "not failed", span.message].filter(Boolean).join(": ")],
     ["kind", span.kind],
     ["region", span.region],
+    ["scope", span.scope ?? ""],
     ["span id", span.id],
   ];
   return (
@@ -166,7 +149,7 @@ function SpanDetails({ span, trace }: { span: Span; trace: Trace }) {
         <a href={link("service", about(span.service))}>{span.service}</a>{" "}
         <a href={link("service", about(span.service, span.operation))}>{span.operation}</a>
       </h2>
-      <Details details={facts} />
+      <Details details={facts.filter(([, value]) => value)} />
       <Details title="Attributes" details={span.attributes} />
       <Details title="Resource" details={trace.resources[span.resource] ?? []} />
       {span.events?.map((e) => (

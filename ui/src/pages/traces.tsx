@@ -1,29 +1,63 @@
 import { useApi } from "../api";
 import { Coverage } from "../parts/coverage";
-import { Await, Empty, Panel } from "../parts/panel";
-import { aboutRegenerated, TraceList } from "../parts/tracelist";
+import { Await, Choice, Empty, Notice, Panel } from "../parts/panel";
+import { Subject } from "../parts/subject";
+import { TraceList } from "../parts/tracelist";
 import { go, here, param, type Params } from "../url";
-import { subject, useView } from "../view";
+import { subject, useView, type Range } from "../view";
 
 /** The URL's filters on a span, besides its service and operation. */
-export const spanFilter = (): Params =>
+const spanFilter = (): Params =>
   Object.fromEntries(["min", "max", "errors", "key", "value"].map((name) => [name, param(name)]));
 
 export function Traces() {
   const view = useView();
-  const filter = spanFilter();
-  const answer = useApi("traces", { ...subject(view), ...filter, limit: param("limit") });
+  if (param("service")) return <Subject>{({ focus }) => <Results range={focus} />}</Subject>;
   return (
     <>
       <Coverage range={view} />
+      <Results range={view} />
+    </>
+  );
+}
+
+function Results({ range }: { range: Range }) {
+  const filter = spanFilter();
+  const params = { ...subject(range), ...filter, limit: param("limit") };
+  const real = useApi("real", { ...params, kept: param("kept") });
+  const regenerated = useApi("traces", params);
+  const kinds = { "": "All", sample: "Sample", error: "Errors", slow: "Slowest", shape: "New shapes" };
+  return (
+    <>
       <Filters key={location.search} />
-      <Panel id="regenerated" title="Regenerated traces" note={aboutRegenerated}>
-        <Await answer={answer}>
-          {({ traces }) =>
-            traces.length ? <TraceList traces={traces} filter={filter} /> : <Empty>No span matches.</Empty>
-          }
-        </Await>
-      </Panel>
+      <div class="beside">
+        <Panel id="real" title="Real traces" note="Only some are kept" tools={<Choice name="kept" options={kinds} />}>
+          <Await answer={real}>
+            {({ traces, notes }) => (
+              <>
+                {notes.map((note) => (
+                  <Notice level="warn">{note}</Notice>
+                ))}
+                {traces.length ? (
+                  <TraceList traces={traces} filter={filter} />
+                ) : (
+                  <Empty>
+                    The center holds no real trace that matches. To fetch any recent one from the regions, paste its id
+                    into the search box.
+                  </Empty>
+                )}
+              </>
+            )}
+          </Await>
+        </Panel>
+        <Panel id="regenerated" title="Regenerated traces" note="Dealt from the model of all traffic">
+          <Await answer={regenerated}>
+            {({ traces }) =>
+              traces.length ? <TraceList traces={traces} filter={filter} /> : <Empty>No span matches.</Empty>
+            }
+          </Await>
+        </Panel>
+      </div>
     </>
   );
 }

@@ -62,7 +62,7 @@ function Freshness() {
 }
 
 /** A button that opens a box, which a click elsewhere, on a link, or Escape closes. */
-function Menu({ id, label, children }: { id: string; label: string; children: ComponentChildren }) {
+export function Menu({ id, label, children }: { id: string; label: string; children: ComponentChildren }) {
   const [open, setOpen] = useState(false);
   const box = useRef<HTMLDivElement>(null);
   useEffect(() => {

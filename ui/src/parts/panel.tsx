@@ -1,5 +1,6 @@
 import type { ComponentChildren } from "preact";
 import type { Answer } from "../api";
+import { here, param } from "../url";
 
 interface PanelProps {
   id: string;
@@ -40,6 +41,34 @@ export function Await<T>({ answer, children }: { answer: Answer<T>; children: (d
     <div class="await" aria-busy={answer.loading || !answer.data}>
       {answer.data ? children(answer.data) : <Empty>Loading…</Empty>}
     </div>
+  );
+}
+
+/** A name that loses its middle when it does not fit, since operations often differ only at the end. */
+export function Name({ service, name }: { service?: string; name: string }) {
+  const letters = [...name];
+  const cut = Math.max(letters.length - 22, 0);
+  return (
+    <span class="two-ends" title={service ? `${service} ${name}` : name}>
+      <span>
+        {service && <b>{service} </b>}
+        {letters.slice(0, cut).join("")}
+      </span>
+      <span>{letters.slice(cut).join("")}</span>
+    </span>
+  );
+}
+
+/** Links of which one is chosen. */
+export function Choice({ name, options }: { name: string; options: Record<string, string> }) {
+  return (
+    <span class="choice">
+      {Object.entries(options).map(([value, label]) => (
+        <a href={here({ [name]: value })} aria-current={param(name) === value}>
+          {label}
+        </a>
+      ))}
+    </span>
   );
 }
 

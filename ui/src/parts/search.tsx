@@ -77,3 +77,16 @@ export function Search() {
     </div>
   );
 }
+
+export function Filter({ what, text, set }: { what: string; text: string; set: (text: string) => void }) {
+  const label = `Find ${what.toLowerCase()}`;
+  return (
+    <input
+      type="search"
+      placeholder={label}
+      aria-label={label}
+      value={text}
+      onInput={(e) => set(e.currentTarget.value)}
+    />
+  );
+}

@@ -1,11 +1,11 @@
 // Table columns for rate, errors and percentiles.
-import type { Stats } from "../answers";
+import type { Change, Stats } from "../answers";
 import { duration, errorRate, percent, rate, whole } from "../format";
 import { Badge } from "./panel";
 import type { Column } from "./table";
 
 /** A figure, after what it was before if that is much different. */
-export function Shift({ now, before, show }: { now: number; before?: number; show: (n: number) => string }) {
+export function Figure({ now, before, show }: { now: number; before?: number; show: (n: number) => string }) {
   if (before === undefined || (now <= 1.5 * before && before <= 1.5 * now)) return <>{show(now)}</>;
   return (
     <>
@@ -13,6 +13,34 @@ export function Shift({ now, before, show }: { now: number; before?: number; sho
       <b class={now > before ? "up" : "down"}>{show(now)}</b>
     </>
   );
+}
+
+const measures = {
+  errors: ["error rate", percent],
+  rate: ["traffic", rate],
+  p50: ["p50", duration],
+  p90: ["p90", duration],
+  p99: ["p99", duration],
+} as const;
+
+export function Shifts({ change }: { change: Change }) {
+  return (
+    <>
+      {change.shifts.map(({ measure, before, after }) => {
+        const [name, show] = measures[measure];
+        return (
+          <span class="spaced">
+            {name} {show(before)} → <b class={measure === "rate" ? "" : "up"}>{show(after)}</b>{" "}
+          </span>
+        );
+      })}
+      {change.region && change.regions.length > 1 && <span class="muted">(in {change.region})</span>}
+    </>
+  );
+}
+
+export function where({ regions }: Change): string {
+  return regions.length > 4 ? `${regions.length} regions` : regions.join(", ") || "all regions together";
 }
 
 /** Fewer spans than this say too little to be compared. */
@@ -26,7 +54,7 @@ export function statsColumns<T extends Stats>(before: (row: T) => Stats | undefi
       if (row.count === 0 && title !== "Rate") return "–";
       const old = before(row);
       const comparable = old && (title === "Rate" ? old.count + row.count : Math.min(old.count, row.count)) >= enough;
-      return <Shift now={of(row)} before={comparable ? of(old) : undefined} show={show} />;
+      return <Figure now={of(row)} before={comparable ? of(old) : undefined} show={show} />;
     },
   });
   return [

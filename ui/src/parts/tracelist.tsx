@@ -1,7 +1,7 @@
 import type { TraceSummary } from "../answers";
 import { clock, duration, seconds, whole } from "../format";
 import { link, type Params } from "../url";
-import { Badge, Meter } from "./panel";
+import { Badge, Meter, Name } from "./panel";
 import { Table } from "./table";
 
 export const aboutReal = "These spans were really sent, and are shown as they came.";
@@ -26,11 +26,12 @@ export function TraceList({ traces, filter }: { traces: TraceSummary[]; filter: 
           kind: "name",
           by: (t) => t.service + t.operation,
           cell: (t) => (
-            <a href={link("trace", { ...filter, id: t.id })} title={`${t.service} ${t.operation}`}>
-              <b>{t.service}</b> {t.operation}
+            <a href={link("trace", { ...filter, id: t.id })}>
+              <Name service={t.service} name={t.operation} />
             </a>
           ),
         },
+        traces.some((t) => t.real) && { title: "Kept as", kind: "text", cell: (t) => t.kept?.join(", ") },
         { title: "Regions", kind: "text", cell: (t) => t.regions.join(", ") },
         { title: "Start", by: (t) => seconds(t.start), cell: (t) => clock(seconds(t.start)) },
         { title: "Spans", by: (t) => t.span_count, cell: (t) => whole(t.span_count) },

@@ -1,0 +1,181 @@
+package webui
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"net/http"
+	"slices"
+
+	"tracefold/internal/query"
+)
+
+const (
+	maxShapes     = 20  // of each kind: frequent, new, and changed in share
+	maxPaths      = 400 // of all shapes together
+	maxShapePaths = 100
+	maxSpots      = 100
+)
+
+// trees is a service's call trees in one range, beside those of a baseline if there is one.
+type trees struct {
+	Now    census  `json:"now"`
+	Before *census `json:"before"`
+	Paths  []path  `json:"paths"`
+	Spots  []*spot `json:"spots"`
+	Shapes []shape `json:"shapes"`
+}
+
+// census says what the figures rest on.
+type census struct {
+	Trees    uint64  `json:"trees"`
+	Distinct int     `json:"distinct"`
+	Read     int     `json:"read"`
+	Models   int     `json:"models"`
+	Dealt    int     `json:"dealt"`
+	Mean     float64 `json:"mean_ns"`
+}
+
+func censusOf(s *query.Shapes) census {
+	var nanos float64
+	for _, top := range s.Paths.Children {
+		nanos += top.Durations.Sum()
+	}
+	return census{s.Trees, s.Distinct, s.Read, s.Models, s.Dealt, nanos / float64(max(s.Trees, 1))}
+}
+
+type shape struct {
+	ID          string  `json:"id"`
+	Spans       uint64  `json:"spans"`
+	Trees       uint64  `json:"trees"`
+	Share       float64 `json:"share"`
+	ShareBefore float64 `json:"share_before"`
+	New         bool    `json:"new"`
+	Paths       []path  `json:"paths"`
+}
+
+// spot is an operation's own time on the critical path, wherever it is called, per tree.
+type spot struct {
+	Service   string  `json:"service"`
+	Operation string  `json:"operation"`
+	Now       float64 `json:"now_ns"`
+	Before    float64 `json:"before_ns"`
+}
+
+func (s *server) trees(r *http.Request, f query.Filter) (any, error) {
+	base, err := baseline(r, f)
+	if err != nil {
+		return nil, err
+	}
+	q := query.ShapeQuery{Filter: f, Operation: r.Form.Get("operation")}
+	before, counts := &query.Shapes{Paths: &query.Path{}}, map[uint64]uint64{}
+	var t trees
+	if base != nil {
+		was := q
+		was.Filter, was.Timed = *base, func(*query.Shapes) []int { return nil }
+		if before, err = s.shapes(r.Context(), was); err != nil {
+			return nil, err
+		}
+		t.Before = new(censusOf(before))
+		for _, c := range before.Shapes {
+			counts[c.ID] = c.Trees
+		}
+	}
+	c := comparison{counts, before.Trees}
+	q.Timed = c.notable
+	now, err := s.shapes(r.Context(), q)
+	if err != nil {
+		return nil, err
+	}
+	t.Now, t.Spots, t.Shapes = censusOf(now), spots(now, before), []shape{}
+	t.Paths = outline(now.Paths, before.Paths, now.Trees, before.Trees, maxPaths)
+	for _, one := range now.Shapes {
+		if one.Paths != nil {
+			t.Shapes = append(t.Shapes, shape{
+				fmt.Sprintf("%016x", one.ID), one.Spans, one.Trees, share(one.Trees, now.Trees), share(counts[one.ID], before.Trees),
+				c.isNew(one, now), outline(one.Paths, nil, one.Trees, 0, maxShapePaths),
+			})
+		}
+	}
+	return t, nil
+}
+
+// shapes reads fewer models the larger they are, since a model's size sets the cost.
+func (s *server) shapes(ctx context.Context, q query.ShapeQuery) (*query.Shapes, error) {
+	const leastModels, mostModels, spansToRead = 2, 200, 30e6
+	windows, err := s.engine.Windows(ctx, query.Filter{From: q.From, To: q.To, Regions: q.Regions})
+	if err != nil {
+		return nil, err
+	}
+	var largest uint64
+	for _, w := range windows {
+		largest = max(largest, w.Spans)
+	}
+	q.Models = int(min(max(spansToRead/(largest+1), leastModels), mostModels))
+	return s.engine.Shapes(ctx, q)
+}
+
+func share(part, whole uint64) float64 { return float64(part) / float64(max(whole, 1)) }
+
+// comparison is the baseline's trees, by shape and in all.
+type comparison struct {
+	counts map[uint64]uint64
+	trees  uint64
+}
+
+// isNew is false for a shape so rare that the baseline could well lack it by chance.
+func (c comparison) isNew(s query.Counted, all *query.Shapes) bool {
+	const odds = 1e-4
+	return c.counts[s.ID] == 0 && math.Pow(share(all.Trees, all.Trees+c.trees), float64(s.Trees)) < odds
+}
+
+// notable picks the shapes to show.
+func (c comparison) notable(all *query.Shapes) []int {
+	order := make([]int, len(all.Shapes))
+	for i := range order {
+		order[i] = i
+	}
+	chosen := slices.Clone(first(order, maxShapes))
+	if c.trees == 0 {
+		return chosen
+	}
+	fresh := slices.DeleteFunc(slices.Clone(order), func(i int) bool { return !c.isNew(all.Shapes[i], all) })
+	moved := func(i int) float64 {
+		return math.Abs(share(all.Shapes[i].Trees, all.Trees) - share(c.counts[all.Shapes[i].ID], c.trees))
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(moved(b), moved(a)) })
+	chosen = slices.Concat(chosen, first(fresh, maxShapes), first(order, maxShapes))
+	slices.Sort(chosen)
+	return slices.Compact(chosen)
+}
+
+// spots returns the operations with the most critical time. Each service's own
+// total comes first, as a spot without an operation.
+func spots(now, before *query.Shapes) []*spot {
+	operations, services := map[[2]string]*spot{}, map[[2]string]*spot{}
+	at := func(m map[[2]string]*spot, service, operation string) *spot {
+		key := [2]string{service, operation}
+		if m[key] == nil {
+			m[key] = &spot{Service: service, Operation: operation}
+		}
+		return m[key]
+	}
+	var walk func(p *query.Path, add func(*spot, float64))
+	walk = func(p *query.Path, add func(*spot, float64)) {
+		for _, c := range p.Children {
+			add(at(services, c.Op.Service, ""), c.Critical)
+			add(at(operations, c.Op.Service, c.Op.Name), c.Critical)
+			walk(c, add)
+		}
+	}
+	walk(now.Paths, func(s *spot, nanos float64) { s.Now += nanos / float64(now.Trees) })
+	walk(before.Paths, func(s *spot, nanos float64) { s.Before += nanos / float64(before.Trees) })
+	most := func(m map[[2]string]*spot) []*spot {
+		return first(slices.SortedFunc(maps.Values(m), func(a, b *spot) int {
+			return cmp.Or(cmp.Compare(max(b.Now, b.Before), max(a.Now, a.Before)), cmp.Compare(a.Service, b.Service), cmp.Compare(a.Operation, b.Operation))
+		}), maxSpots)
+	}
+	return append(most(services), most(operations)...)
+}

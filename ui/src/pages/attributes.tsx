@@ -1,0 +1,122 @@
+import type { Finding } from "../answers";
+import { useApi } from "../api";
+import { duration, percent, period, whole } from "../format";
+import { Await, Badge, Empty, Meter, Name, Panel } from "../parts/panel";
+import { compared, Subject, type Comparison } from "../parts/subject";
+import { Table, type Column } from "../parts/table";
+import { link, param, type Params } from "../url";
+
+/** Selects the spans that a finding is about. */
+export const findingFilter = (f: Finding): Params => ({ key: f.key, value: f.value, errors: f.slowdown ? "" : 1 });
+
+/** The likeliest causes of either kind. What is new comes first. */
+export function leading(failing: Finding[], slow: Finding[]): Finding[] {
+  return [...failing, ...slow]
+    .filter((f) => !f.symptom)
+    .sort((a, b) => Number(a.standing) - Number(b.standing) || b.evidence - a.evidence);
+}
+
+export const AttributesPage = () => <Subject>{(c) => <Findings c={c} />}</Subject>;
+
+function Findings({ c }: { c: Comparison }) {
+  const answer = useApi("attributes", compared(c));
+  const { read = 0, models = 0 } = answer.data ?? {};
+  const note = period(c.focus) + (read < models ? ` · from ${read} of its ${models} models` : "");
+  return (
+    <>
+      <Panel id="failing" title="What is different about the failing spans" note={note}>
+        <Await answer={answer}>
+          {({ failing }) => (
+            <Ranking
+              findings={failing}
+              none={models ? "No value goes with errors more than chance would." : "This range has no model."}
+              columns={[
+                { title: "Errors", by: (f) => f.errors, cell: (f) => whole(f.errors) },
+                {
+                  title: "Error rate",
+                  by: (f) => f.error_rate,
+                  cell: (f) => (
+                    <Meter level="bad" share={f.error_rate}>
+                      <b>{percent(f.error_rate)}</b>
+                    </Meter>
+                  ),
+                },
+                {
+                  title: "Usual",
+                  hint: "Of all spans of the same operations",
+                  cell: (f) => percent(f.usual_error_rate),
+                },
+              ]}
+            />
+          )}
+        </Await>
+      </Panel>
+      <Panel
+        id="slow"
+        title="What is different about the slow spans"
+        note={note + (param("operation") ? " · all operations" : "")}
+      >
+        <Await answer={answer}>
+          {({ slow }) => (
+            <Ranking
+              findings={slow}
+              none={models ? "No value goes with slowness more than chance would." : "This range has no model."}
+              columns={[
+                {
+                  title: "Slowdown",
+                  hint: "Against other spans of the same operations",
+                  by: (f) => f.slowdown ?? 1,
+                  cell: (f) => (
+                    <Meter level="bad" share={Math.log2(f.slowdown ?? 1) / 4}>
+                      <b>{f.slowdown?.toFixed(1)}×</b>
+                    </Meter>
+                  ),
+                },
+                { title: "p99", by: (f) => f.p99_ns ?? 0, cell: (f) => (f.p99_ns ? duration(f.p99_ns) : "–") },
+              ]}
+            />
+          )}
+        </Await>
+      </Panel>
+    </>
+  );
+}
+
+function Ranking({ findings, columns, none }: { findings: Finding[]; columns: Column<Finding>[]; none: string }) {
+  if (findings.length === 0) return <Empty>{none}</Empty>;
+  const most = Math.max(...findings.filter((f) => !f.symptom).map((f) => f.evidence), 1);
+  return (
+    <Table
+      rows={findings}
+      size={10}
+      columns={[
+        {
+          title: "Attribute",
+          kind: "name",
+          cell: (f) => (
+            <span class="line">
+              <a href={link("traces", findingFilter(f))}>
+                <Name service={f.key} name={`= ${f.value}`} />
+              </a>
+              {f.symptom && <Badge kind="symptom" title="It restates the outcome, so it ranks last" />}
+              {f.standing && (
+                <Badge kind="pending" title="It stood out about as much in the baseline">
+                  as before
+                </Badge>
+              )}
+            </span>
+          ),
+        },
+        { title: "Spans", by: (f) => f.spans, cell: (f) => whole(f.spans) },
+        { title: "Share", hint: "Of all spans", by: (f) => f.share, cell: (f) => percent(f.share) },
+        ...columns,
+        {
+          title: "Evidence",
+          hint: "Minus the logarithm of the odds that chance alone did this",
+          by: (f) => f.evidence,
+          cell: (f) => <Meter share={f.symptom ? 0 : f.evidence / most}>{whole(f.evidence)}</Meter>,
+        },
+      ]}
+    />
+  );
+}

@@ -1,0 +1,116 @@
+import type { FunctionTime, Profile } from "../answers";
+import { useApi } from "../api";
+import { duration, percent, period, signed } from "../format";
+import { Flame } from "../parts/flame";
+import { Await, Choice, Empty, Meter, Name, Notice, Panel } from "../parts/panel";
+import { Filter, matcher } from "../parts/search";
+import { compared, Subject, type Comparison } from "../parts/subject";
+import { Table } from "../parts/table";
+import { encode, go, here, param } from "../url";
+import { scope } from "../view";
+
+export const ProfilePage = () => <Subject>{(c) => <Profiles c={c} />}</Subject>;
+
+function Profiles({ c }: { c: Comparison }) {
+  const [version, other, type, find] = [param("version"), param("base_version"), param("type"), param("find")];
+  const answer = useApi("profile", { ...compared(c), operation: "", version, base_version: other, type });
+  const download = encode({ ...scope(c.focus), service: param("service"), version, type });
+  const versions = (name: string, label: string, none: string) => (
+    <label>
+      {label}{" "}
+      <select name={name} value={param(name)} onChange={(e) => go(here({ [name]: e.currentTarget.value }))}>
+        <option value="">{none}</option>
+        {[...new Set([...(answer.data?.versions ?? []), param(name)])].filter(Boolean).map((v) => (
+          <option value={v}>{v}</option>
+        ))}
+      </select>
+    </label>
+  );
+  return (
+    <>
+      <div class="panel-head">
+        <Choice
+          name="type"
+          options={{ "": answer.data?.type === "wall" && !type ? "Default" : "CPU", wall: "Wall time" }}
+        />
+        {versions("version", "Version", "all")}
+        {versions("base_version", "against", c.base ? "the same" : "none")}
+        <span class="grow" />
+        <Filter what="functions" text={find} set={(text) => go(here({ find: text }), true)} />
+        <a href={`tracefold/v1/profile${download}`} download="profile.pb.gz">
+          Download pprof
+        </a>
+      </div>
+      <Await answer={answer}>
+        {(p) =>
+          p.root.value === 0 ? (
+            <Empty>No such profiles of this service in {period(c.focus)}.</Empty>
+          ) : (
+            <>
+              {(c.base ?? other) && !p.root.before && (
+                <Notice level="warn">The baseline has no profiles, so nothing is compared.</Notice>
+              )}
+              <Functions profile={p} find={find} />
+              <Panel
+                id="flame"
+                title="Flame graph"
+                note={`${duration(p.root.value)} of ${p.type === "cpu" ? "CPU" : "wall"} time in ${period(c.focus)}${param("operation") && ", all operations"}`}
+                tools={
+                  p.root.before > 0 && (
+                    <span>
+                      Share <b class="up">grew</b> or <b class="down">shrank</b>
+                    </span>
+                  )
+                }
+              >
+                <Flame root={p.root} find={find} />
+              </Panel>
+            </>
+          )
+        }
+      </Await>
+    </>
+  );
+}
+
+function Functions({ profile, find }: { profile: Profile; find: string }) {
+  const compare = profile.root.before > 0;
+  const matches = matcher(find);
+  const change = (title: string, of: (f: FunctionTime) => number) =>
+    compare && {
+      title,
+      hint: "In points of share",
+      by: of,
+      cell: (f: FunctionTime) => (
+        <span class={Math.abs(of(f)) < 0.01 ? "muted" : of(f) > 0 ? "up strong" : "down"}>
+          {signed(of(f), percent)}
+        </span>
+      ),
+    };
+  return (
+    <Panel id="functions" title="Top functions" note="Shares of the service's time">
+      <Table
+        rows={profile.functions}
+        size={8}
+        sort={compare ? "Self change" : "Self"}
+        selected={(f) => !!find && matches(f.name)}
+        columns={[
+          {
+            title: "Function",
+            kind: "name",
+            by: (f) => f.name,
+            cell: (f) => (
+              <a href={here({ find: f.name === find ? "" : f.name })}>
+                <Name name={f.name} />
+              </a>
+            ),
+          },
+          { title: "Self", by: (f) => f.self, cell: (f) => <Meter share={f.self}>{percent(f.self)}</Meter> },
+          change("Self change", (f) => f.self - f.self_before),
+          { title: "Total", by: (f) => f.total, cell: (f) => <Meter share={f.total}>{percent(f.total)}</Meter> },
+          change("Total change", (f) => f.total - f.total_before),
+        ]}
+      />
+    </Panel>
+  );
+}

@@ -1,0 +1,258 @@
+import { useState } from "preact/hooks";
+import type { CallTrees, Census, Path, Shape, Spot } from "../answers";
+import { useApi } from "../api";
+import { amount, duration, percent, period, plural, signed, whole } from "../format";
+import { Fold, toggled, unfolded } from "../parts/fold";
+import { Await, Badge, Choice, Empty, Meter, Name, Notice, Panel } from "../parts/panel";
+import { Figure } from "../parts/stats";
+import { compared, linkTo, Subject, type Comparison } from "../parts/subject";
+import { Table } from "../parts/table";
+import { here, param } from "../url";
+
+export const TreesPage = () => <Subject>{(c) => <Trees c={c} />}</Subject>;
+
+const basis = (c: Census) =>
+  `${plural(c.trees, "request")} in ${c.read < c.models ? `${c.read} of ${c.models}` : `all ${c.models}`} models`;
+
+function Trees({ c }: { c: Comparison }) {
+  return (
+    <Await answer={useApi("trees", compared(c))}>
+      {(t) => {
+        if (t.now.trees === 0) {
+          return <Empty>No call trees in {period(c.focus)}. A coarsened window may have counts but no trees.</Empty>;
+        }
+        const before = t.before?.trees ? t.before : undefined;
+        return (
+          <>
+            {t.before && !before && (
+              <Notice level="warn">The baseline has no call trees, so nothing is compared.</Notice>
+            )}
+            <div id="basis">
+              A request takes <b>{duration(t.now.mean_ns)}</b> on average
+              {before && (
+                <>
+                  , against <b>{duration(before.mean_ns)}</b> before
+                </>
+              )}
+              .{" "}
+              <span class="muted">
+                From {basis(t.now)}
+                {before && `, against ${basis(before)}`}. Critical paths are estimates, from{" "}
+                {plural(t.now.dealt, "regenerated tree")}.
+              </span>
+            </div>
+            <div class="beside">
+              <Spots
+                id="by-service"
+                title="Critical path by service"
+                spots={t.spots.filter((s) => !s.operation)}
+                trees={t}
+                c={c}
+              />
+              <Spots
+                id="by-operation"
+                title="Critical path by operation"
+                spots={t.spots.filter((s) => s.operation)}
+                trees={t}
+                c={c}
+              />
+            </div>
+            <Panel
+              id="paths"
+              title="Call tree"
+              note="All shapes merged. Times on the critical path are averages over all requests."
+            >
+              <PathTable paths={t.paths} compare={!!before} c={c} />
+            </Panel>
+            <Shapes trees={t} compare={!!before} c={c} />
+          </>
+        );
+      }}
+    </Await>
+  );
+}
+
+function Difference({ ns, of }: { ns: number; of: number }) {
+  return <span class={Math.abs(ns) < 0.02 * of ? "muted" : ns > 0 ? "up strong" : "down"}>{signed(ns, duration)}</span>;
+}
+
+function Spots({
+  id,
+  title,
+  spots,
+  trees,
+  c,
+}: {
+  id: string;
+  title: string;
+  spots: Spot[];
+  trees: CallTrees;
+  c: Comparison;
+}) {
+  const compare = !!trees.before?.trees;
+  const mean = trees.now.mean_ns || 1;
+  return (
+    <Panel id={id} title={title} note="Own time, per request">
+      <Table
+        rows={spots}
+        size={6}
+        sort={compare ? "Change" : "Time"}
+        columns={[
+          {
+            title: id === "by-service" ? "Service" : "Operation",
+            kind: "name",
+            cell: (s) => (
+              <a href={linkTo(c, s.service, s.operation)}>
+                <Name service={s.service} name={s.operation} />
+              </a>
+            ),
+          },
+          { title: "Share", cell: (s) => <Meter share={s.now_ns / mean}>{percent(s.now_ns / mean)}</Meter> },
+          { title: "Time", by: (s) => s.now_ns, cell: (s) => duration(s.now_ns) },
+          compare && {
+            title: "Change",
+            by: (s) => s.now_ns - s.before_ns,
+            cell: (s) => <Difference ns={s.now_ns - s.before_ns} of={mean} />,
+          },
+        ]}
+      />
+    </Panel>
+  );
+}
+
+function PathTable({ paths, compare = false, c }: { paths: Path[]; compare?: boolean; c: Comparison }) {
+  const total = paths.reduce((sum, p) => sum + (p.depth === 0 ? p.now.critical_ns : 0), 0) || 1;
+  // At first, only the branches that take much of the time are open.
+  const [folded, setFolded] = useState(
+    () => new Set(paths.length > 25 ? [...paths.keys()].filter((i) => paths[i]!.now.critical_ns < 0.05 * total) : []),
+  );
+  const rows = unfolded(paths, folded).map((i) => ({ ...paths[i]!, i }));
+  const failing = (t: Path["now"]) => t.errors / t.count;
+  const before = (p: Path) => (p.before && Math.min(p.before.count, p.now.count) >= 20 ? p.before : undefined);
+  const time = (p: Path, q: "p50_ns" | "p99_ns") =>
+    p.now.timed ? <Figure now={p.now[q]} before={before(p)?.[q]} show={duration} /> : "–";
+  return (
+    <Table
+      rows={rows}
+      size={25}
+      columns={[
+        {
+          title: "Operation",
+          kind: "name",
+          cell: (p) => (
+            <span class="line" style={{ paddingLeft: `${Math.min(p.depth, 24) * 12}px` }}>
+              <Fold lines={paths} at={p.i} folded={folded} toggle={() => setFolded(toggled(folded, p.i))} />
+              <a href={linkTo(c, p.service, p.operation)}>
+                <Name service={p.service} name={p.operation} />
+              </a>
+              {compare && !p.before && p.now.count >= 20 && <Badge kind="new" />}
+              {p.omitted && (
+                <span class="muted" title="Calls that take too little time to list">
+                  +{p.omitted} small
+                </span>
+              )}
+            </span>
+          ),
+        },
+        {
+          title: "Calls",
+          hint: "Per request",
+          cell: (p) => <Figure now={p.now.calls} before={before(p)?.calls} show={amount} />,
+        },
+        {
+          title: "Errors",
+          cell: (p) => <Figure now={failing(p.now)} before={before(p) && failing(p.before!)} show={percent} />,
+        },
+        { title: "p50", cell: (p) => time(p, "p50_ns") },
+        { title: "p99", cell: (p) => time(p, "p99_ns") },
+        {
+          title: "Critical path",
+          hint: "With everything below it",
+          cell: (p) => (
+            <Meter share={p.now.critical_ns / total}>{p.now.timed ? duration(p.now.critical_ns) : "–"}</Meter>
+          ),
+        },
+        {
+          title: "Own",
+          hint: "On the critical path, without its children",
+          cell: (p) => (p.now.timed ? duration(p.now.own_ns) : "–"),
+        },
+        compare && {
+          title: "Change",
+          hint: "Of the critical path, with everything below it",
+          cell: (p) => <Difference ns={p.now.critical_ns - (p.before?.critical_ns ?? 0)} of={total} />,
+        },
+      ]}
+    />
+  );
+}
+
+function Shapes({ trees, compare, c }: { trees: CallTrees; compare: boolean; c: Comparison }) {
+  const onlyNew = compare && param("shapes") === "new";
+  const shapes = trees.shapes.filter((s) => s.new || !onlyNew);
+  const chosen = shapes.find((s) => s.id === param("shape")) ?? shapes[0];
+  const top = (s: Shape) => s.paths[0]!;
+  const time = (s: Shape, q: "p50_ns" | "p99_ns") => (top(s).now.timed ? duration(top(s).now[q]) : "–");
+  const culprit = (s: Shape) => s.paths.toSorted((a, b) => b.now.own_ns - a.now.own_ns)[0]!;
+  const fresh = trees.shapes.filter((s) => s.new).length;
+  return (
+    <Panel
+      id="shapes"
+      title="Shapes"
+      note={`The most frequent${compare ? ", new and changed" : ""} of ${whole(trees.now.distinct)}`}
+      tools={compare && <Choice name="shapes" options={{ "": "All", new: `New (${fresh})` }} />}
+    >
+      {!chosen ? (
+        <Empty>No shape is new, beyond rare ones that the baseline may lack by chance.</Empty>
+      ) : (
+        <>
+          <Table
+            rows={shapes}
+            size={10}
+            sort="Share"
+            selected={(s) => s === chosen}
+            columns={[
+              {
+                title: "Entry",
+                kind: "name",
+                cell: (s) => (
+                  <span class="line">
+                    <a href={here({ shape: s.id })}>
+                      <Name name={top(s).operation} />
+                    </a>
+                    {s.new && <Badge kind="new" />}
+                    {s.paths.some((p) => p.now.errors) && <Badge kind="error" />}
+                  </span>
+                ),
+              },
+              {
+                title: "Most of the critical path",
+                kind: "text",
+                cell: (s) =>
+                  top(s).now.timed && (
+                    <span class="short">
+                      <Name service={culprit(s).service} name={culprit(s).operation} />
+                    </span>
+                  ),
+              },
+              { title: "Spans", by: (s) => s.spans, cell: (s) => whole(s.spans) },
+              { title: "Share", by: (s) => s.share, cell: (s) => <Meter share={s.share}>{percent(s.share)}</Meter> },
+              compare && {
+                title: "Change",
+                by: (s) => s.share - s.share_before,
+                cell: (s) => signed(s.share - s.share_before, percent),
+              },
+              { title: "p50", by: (s) => top(s).now.p50_ns, cell: (s) => time(s, "p50_ns") },
+              { title: "p99", by: (s) => top(s).now.p99_ns, cell: (s) => time(s, "p99_ns") },
+            ]}
+          />
+          <h3>
+            The chosen shape: {plural(chosen.trees, "request")}
+            {!top(chosen).now.timed && <span class="muted">. None was regenerated, so it has no times.</span>}
+          </h3>
+          <PathTable key={chosen.id} paths={chosen.paths} c={c} />
+        </>
+      )}
+    </Panel>
+  );
+}

@@ -1,0 +1,244 @@
+// Charts over time. A gap has no line, and is shaded.
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import uPlot from "uplot";
+import type { Mark, Series } from "../answers";
+import { clock, dateTime, duration, period, whole, zoneOffset } from "../format";
+import { between, go, here } from "../url";
+import type { Range } from "../view";
+
+export interface Line {
+  label: string;
+  values: (number | null)[];
+  colour: string;
+  dashed?: boolean;
+}
+
+/** What all charts of a page share. */
+export interface Timeline {
+  series: Series;
+  bands: (Range & { mark: Mark })[];
+  since?: number;
+}
+
+export const palette = [
+  "#3b82f6",
+  "#e8890c",
+  "#16a37f",
+  "#b05cd6",
+  "#d94f70",
+  "#8a8f1f",
+  "#0ea5c6",
+  "#a8714a",
+  "#6d6af0",
+  "#5fb236",
+  "#e16ec0",
+  "#7a8699",
+];
+
+const ink = "#808a99";
+const gridStroke = { stroke: `${ink}26`, width: 1 };
+const shades: Partial<Record<Mark, string>> = { lost: "#e5484d", incomplete: "#e8a020", coarsened: "#a067e8" };
+
+/** Follows an element's width. */
+export function useWidth() {
+  const box = useRef<HTMLDivElement>(null);
+  const [width, setWidth] = useState(0);
+  useLayoutEffect(() => {
+    const observer = new ResizeObserver(() => setWidth(box.current?.clientWidth ?? 0));
+    observer.observe(box.current!);
+    return () => observer.disconnect();
+  }, []);
+  return { box, width };
+}
+
+function drawBands(u: uPlot, { bands }: Timeline) {
+  const { left, top, width, height } = u.bbox;
+  const x = (t: number) => Math.min(Math.max(u.valToPos(t, "x", true), left), left + width);
+  for (const { from, to, mark } of bands) {
+    const colour = shades[mark] ?? ink;
+    u.ctx.fillStyle = `${colour}${mark === "coarsened" ? "00" : "24"}`;
+    u.ctx.fillRect(x(from), top, x(to) - x(from), height);
+    u.ctx.fillStyle = `${colour}b0`;
+    u.ctx.fillRect(x(from), top - 4 * uPlot.pxRatio, x(to) - x(from), 3 * uPlot.pxRatio);
+  }
+}
+
+function drawSplit(u: uPlot, { since }: Timeline) {
+  if (!since) return;
+  u.ctx.fillStyle = "#e5484d";
+  u.ctx.fillRect(Math.round(u.valToPos(since, "x", true)), u.bbox.top, uPlot.pxRatio, u.bbox.height);
+}
+
+interface PlotProps {
+  id: string;
+  title: string;
+  timeline: Timeline;
+  lines: Line[];
+  show: (n: number) => string;
+  /** The vertical scale, if it is not from 0 to the highest value. */
+  scale?: uPlot.Scale;
+  ticks?: number[];
+  paint?: (u: uPlot) => void;
+  /** Describes a place, in place of the lines' values. */
+  describe?: (step: number, y: number) => string;
+  click?: (step: number, y: number) => void;
+  hint?: string;
+}
+
+function options(props: PlotProps, width: number, hover: (at?: { step: number; y: number }) => void): uPlot.Options {
+  const { timeline, lines, show, scale, ticks, paint } = props;
+  const { from, step, total } = timeline.series;
+  const to = from + step * total.rate.length;
+  const label = (t: number, apart: number) => dateTime(t).slice(to - from > 86400 ? 5 : 11, apart < 60 ? 19 : 16);
+  const axis = { stroke: ink, grid: gridStroke, ticks: { show: false }, font: "11px system-ui, sans-serif", gap: 4 };
+  // A value with a gap on each side has no line, so it needs a dot.
+  const alone = (values: Line["values"]) => () =>
+    [...values.keys()].filter((i) => values[i] != null && values[i - 1] == null && values[i + 1] == null);
+  return {
+    width,
+    height: 170,
+    padding: [8, 10, 0, 0],
+    legend: { show: false },
+    tzDate: (t) => uPlot.tzDate(new Date((t + zoneOffset(t)) * 1000), "Etc/UTC"),
+    cursor: {
+      y: false,
+      drag: { x: true, y: false, setScale: false, dist: 6 },
+      sync: { key: "page", filters: { pub: (type) => type === "mousemove" || type === "mouseleave" } },
+    },
+    scales: { x: { range: [from, to] }, y: scale ?? { range: (_, __, max) => [0, max ? 1.08 * max : 1] } },
+    axes: [
+      { ...axis, size: 22, space: 80, values: (_, splits, __, ___, apart) => splits.map((t) => label(t, apart)) },
+      {
+        ...axis,
+        size: 56,
+        space: 28,
+        values: (_, splits) => splits.map(show),
+        ...(ticks && { splits: ticks, filter: (_, all) => all }),
+      },
+    ],
+    series: [
+      {},
+      ...lines.map((l) => ({
+        stroke: l.colour,
+        width: 1.5,
+        dash: l.dashed ? [3, 3] : undefined,
+        points: { show: false, size: 5, fill: l.colour, filter: alone(l.values) },
+      })),
+    ],
+    hooks: {
+      drawClear: [(u) => drawBands(u, timeline)],
+      draw: [(u) => paint?.(u), (u) => drawSplit(u, timeline)],
+      setCursor: [
+        (u) => hover(u.cursor.idx == null ? undefined : { step: u.cursor.idx, y: u.posToVal(u.cursor.top!, "y") }),
+      ],
+      setSelect: [
+        (u) =>
+          u.select.width > 0 &&
+          go(here(between(u.posToVal(u.select.left, "x"), u.posToVal(u.select.left + u.select.width, "x")))),
+      ],
+    },
+  };
+}
+
+/** Dragging zooms. A click splits the range there, unless click is given. */
+export function Plot(props: PlotProps) {
+  const { id, title, timeline, lines, show, describe, hint } = props;
+  const { box, width } = useWidth();
+  const [at, setAt] = useState<{ step: number; y: number }>();
+  const { from, step, total } = timeline.series;
+  const latest = useRef(props);
+  latest.current = props;
+  const drawn = [timeline.since, JSON.stringify(timeline.bands), ...lines.map((l) => l.label)].join();
+  useEffect(() => {
+    if (!width) return;
+    const { lines, click } = latest.current;
+    const middles = total.rate.map((_, i) => from + (i + 0.5) * step);
+    const u = new uPlot(options(latest.current, width, setAt), [middles, ...lines.map((l) => l.values)], box.current!);
+    u.over.addEventListener("click", () => {
+      const { idx, top = 0 } = u.cursor;
+      if (idx == null) return;
+      if (click) click(idx, u.posToVal(top, "y"));
+      else go(here({ since: from + idx * step, vs: "" }));
+    });
+    return () => u.destroy();
+  }, [box, width, from, step, total, drawn]);
+  const start = at && from + at.step * step;
+  const value = (l: Line) => (at && l.values[at.step] != null ? show(l.values[at.step]!) : at ? "–" : "");
+  return (
+    <figure id={id} class="panel">
+      <figcaption>
+        <h2>{title}</h2>
+        <span class="muted">
+          {start ? (step > 60 ? period({ from: start, to: start + step }) : clock(start)) : hint}
+        </span>
+      </figcaption>
+      <div ref={box} class="plot" role="img" aria-label={`${title} over time`} />
+      <div class="legend">
+        {describe
+          ? at && describe(at.step, at.y)
+          : lines.map((l) => (
+              <span>
+                <i class={l.dashed ? "dashed" : ""} style={{ borderColor: l.colour }} /> {l.label} <b>{value(l)}</b>
+              </span>
+            ))}
+      </div>
+    </figure>
+  );
+}
+
+interface HeatProps {
+  timeline: Timeline;
+  /** Is given a cell's times and durations. */
+  open: (range: Range, least: number, most: number) => void;
+}
+
+export function HeatMap({ timeline, open }: HeatProps) {
+  const { from, step, heat } = timeline.series;
+  const edges = heat.edges_ns;
+  const most = Math.max(1, ...heat.counts.map((column) => Math.max(...column)));
+  const rowAt = (ns: number) =>
+    Math.min(
+      Math.max(
+        edges.findLastIndex((edge) => edge <= ns),
+        0,
+      ),
+      edges.length - 2,
+    );
+  const paint = (u: uPlot) => {
+    const x = (i: number) => Math.round(u.valToPos(from + i * step, "x", true));
+    const y = (row: number) => Math.round(u.valToPos(edges[row]!, "y", true));
+    heat.counts.forEach((column, i) =>
+      column.forEach((count, row) => {
+        if (count === 0) return;
+        const strength = (count / most) ** 0.35;
+        u.ctx.fillStyle = `hsl(${205 + 50 * strength} 80% 55% / ${0.08 + 0.92 * strength})`;
+        u.ctx.fillRect(x(i), y(row + 1), x(i + 1) - x(i), y(row) - y(row + 1));
+      }),
+    );
+  };
+  return (
+    <Plot
+      id="heat"
+      title="Latency heat map"
+      hint="Click for traces"
+      timeline={timeline}
+      lines={[{ label: "", values: heat.counts.map(() => null), colour: "transparent" }]}
+      show={duration}
+      scale={{ distr: 3, range: () => [edges[0]!, edges.at(-1)!] }}
+      ticks={Array.from({ length: 12 }, (_, i) => 10 ** (i + 3)).filter((t) => t >= edges[0]! && t <= edges.at(-1)!)}
+      paint={paint}
+      describe={(i, ns) =>
+        timeline.series.total.rate[i] == null
+          ? "no data"
+          : `${whole(heat.counts[i]?.[rowAt(ns)] ?? 0)} spans of ${duration(edges[rowAt(ns)]!)} to ${duration(edges[rowAt(ns) + 1]!)}`
+      }
+      click={(i, ns) =>
+        open(
+          { from: from + i * step, to: from + (i + 1) * step },
+          rowAt(ns) ? edges[rowAt(ns)]! : 0,
+          edges[rowAt(ns) + 1]!,
+        )
+      }
+    />
+  );
+}
