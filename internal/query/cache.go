@@ -2,10 +2,15 @@ package query
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"math"
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"tracefold/internal/codec"
+	"tracefold/internal/ledger"
 )
 
 // cache keeps what is made from immutable files, up to a number of bytes.
@@ -22,6 +27,19 @@ type cache struct {
 type part struct {
 	file      string
 	offset, n int64
+}
+
+// answerKey names the answer to a question that depends on nothing but some pieces.
+func answerKey(question string, pieces []ledger.Piece) part {
+	key := codec.AppendBytes(nil, question)
+	for _, p := range pieces {
+		key = binary.AppendUvarint(codec.AppendBytes(key, p.Sums.Name), uint64(len(p.Windows())))
+		for _, w := range p.Windows() {
+			key = binary.AppendVarint(key, w.UnixNano())
+		}
+	}
+	hash := sha256.Sum256(key)
+	return part{file: string(hash[:])}
 }
 
 type entry struct {

@@ -69,17 +69,21 @@ func (e *Engine) sample(ctx context.Context, s *selection, most int, add func(Mo
 		}
 	}
 	chosen := spread(all, most)
-	for _, h := range chosen {
+	return len(chosen), len(all), e.each(ctx, s, chosen, add)
+}
+
+func (e *Engine) each(ctx context.Context, s *selection, models []heldBy, add func(Model) error) error {
+	for _, h := range models {
 		m, done, err := e.open(ctx, h.region, h.piece.Record)
 		if err == nil {
 			err = add(Model{m, h.region, h.piece.Record.Start, h.piece.Windows(), &s.usage})
 			done()
 		}
 		if err != nil {
-			return 0, 0, err
+			return err
 		}
 	}
-	return len(chosen), len(all), nil
+	return nil
 }
 
 // spread picks at most so many models, evenly by their spans in the answer.

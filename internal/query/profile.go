@@ -1,10 +1,13 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
+	"tracefold/internal/ledger"
 	"tracefold/internal/model/stacks"
 )
 
@@ -32,35 +35,122 @@ func (e *Engine) Profile(ctx context.Context, q ProfileQuery) (*Profile, error) 
 	if q.Type != "" && q.Type != stacks.CPU && q.Type != stacks.Wall {
 		return nil, fmt.Errorf("%w: the type must be %s or %s", ErrInvalid, stacks.CPU, stacks.Wall)
 	}
-	type byType map[string]*Profile
-	begin := func() byType {
-		of := func(t string) *Profile {
-			return &Profile{Merger: stacks.NewMerger(), Type: t, Versions: map[string]uint64{}}
+	return run(ctx, e, q.Filter, func(ctx context.Context, s *selection) (*Profile, error) {
+		totals, err := e.profileTotals(ctx, s)
+		if err != nil {
+			return nil, err
 		}
-		return byType{stacks.CPU: of(stacks.CPU), stacks.Wall: of(stacks.Wall)}
+		p := &Profile{Merger: stacks.NewMerger(), Type: cmp.Or(q.Type, stacks.CPU), Versions: map[string]uint64{}, Coverage: s.coverage(true)}
+		selected := func(t profileTotal) bool { return q.Version == "" || t.Version == q.Version }
+		if q.Type == "" && slices.ContainsFunc(totals, selected) &&
+			!slices.ContainsFunc(totals, func(t profileTotal) bool { return selected(t) && t.Type == stacks.CPU }) {
+			p.Type = stacks.Wall
+		}
+		for _, t := range totals {
+			if t.Type != p.Type {
+				continue
+			}
+			if p.Versions[t.Version] += t.Nanos; selected(t) {
+				p.Add(t.service, t.Series)
+				p.From, p.To = earliest(cmp.Or(p.From, t.from), t.from), latest(p.To, t.to)
+			}
+		}
+		return p, nil
+	})
+}
+
+// profileTotal is the sum of some of a service's profiles of one type and version.
+type profileTotal struct {
+	service  string
+	from, to time.Time
+	*stacks.Series
+}
+
+// profileSpan is how many of a region's windows are merged and cached together,
+// so that a range that moves on costs only its ends.
+const profileSpan = 10 * time.Minute
+
+// profileTotals adds up the selection's profiles. Callers share the result.
+func (e *Engine) profileTotals(ctx context.Context, s *selection) ([]profileTotal, error) {
+	var all []ledger.Piece
+	var runs [][]heldBy
+	for _, sc := range s.scopes {
+		var last time.Time
+		for _, p := range sc.modelPieces() {
+			if start := ledger.Floor(p.Record.Start, profileSpan); !start.Equal(last) {
+				runs, last = append(runs, nil), start
+			}
+			all, runs[len(runs)-1] = append(all, p), append(runs[len(runs)-1], heldBy{sc.Name, &p})
+		}
 	}
-	merged, coverage, err := Models(ctx, e, q.Filter, begin, func(merged byType, m Model) error {
-		return m.Profiles(q.Service, func(service string, window time.Time, s *stacks.Series) {
-			p := merged[s.Type]
-			if p == nil || !m.Keep(window) || q.Type != "" && s.Type != q.Type {
-				return
+	return e.sharedTotals(ctx, s, answerKey("profile "+s.Service, all), func(sum profileSum) error {
+		if err := s.admit(ctx); err != nil {
+			return err
+		}
+		for _, models := range runs {
+			pieces := make([]ledger.Piece, len(models))
+			for i, h := range models {
+				pieces[i] = *h.piece
 			}
-			if p.Versions[s.Version] += s.Nanos; q.Version != "" && s.Version != q.Version {
-				return
+			totals, err := e.sharedTotals(ctx, s, answerKey("profile part "+s.Service, pieces), func(sum profileSum) error {
+				return e.each(ctx, s, models, func(m Model) error { return sum.addModel(m, s.Service) })
+			})
+			if err != nil {
+				return err
 			}
-			if p.Add(service, s); p.From.IsZero() {
-				p.From = window
+			for _, t := range totals {
+				sum.add(t)
 			}
-			p.From, p.To = earliest(p.From, window), latest(p.To, window.Add(m.Summary().Window))
-		})
+			_ = s.take(-totalsBytes(totals)) // they are in sum now
+		}
+		return nil
+	})
+}
+
+// sharedTotals returns what fill adds up, from the cache if it can.
+func (e *Engine) sharedTotals(ctx context.Context, s *selection, key part, fill func(profileSum) error) ([]profileTotal, error) {
+	totals, err := cached(ctx, e.answers, key, func() (totals []profileTotal, _ int64, err error) {
+		sum := profileSum{}
+		if err := fill(sum); err != nil {
+			return nil, 0, err
+		}
+		for _, g := range sum {
+			g.Sums(func(service string, s *stacks.Series) {
+				totals = append(totals, profileTotal{service, g.From, g.To, s})
+			})
+		}
+		return totals, totalsBytes(totals), nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	p := merged[stacks.CPU]
-	if q.Type == stacks.Wall || p.From.IsZero() && !merged[stacks.Wall].From.IsZero() {
-		p = merged[stacks.Wall]
+	return totals, s.take(totalsBytes(totals))
+}
+
+func totalsBytes(totals []profileTotal) (n int64) {
+	for _, t := range totals {
+		n += t.Bytes()
 	}
-	p.Coverage = coverage
-	return p, nil
+	return n
+}
+
+// profileSum has a Profile for each type and version.
+type profileSum map[stacks.Key]*Profile
+
+func (sum profileSum) add(t profileTotal) {
+	key := stacks.Key{Type: t.Type, Version: t.Version}
+	if sum[key] == nil {
+		sum[key] = &Profile{Merger: stacks.NewMerger(), From: t.from}
+	}
+	p := sum[key]
+	p.Add(t.service, t.Series)
+	p.From, p.To = earliest(p.From, t.from), latest(p.To, t.to)
+}
+
+func (sum profileSum) addModel(m Model, service string) error {
+	return m.Profiles(service, func(service string, window time.Time, s *stacks.Series) {
+		if m.Keep(window) {
+			sum.add(profileTotal{service, window, window.Add(m.Summary().Window), s})
+		}
+	})
 }

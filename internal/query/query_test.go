@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"tracefold/internal/ledger"
+	"tracefold/internal/model"
 	"tracefold/internal/model/hist"
+	"tracefold/internal/model/stacks"
 	"tracefold/internal/query"
 	"tracefold/internal/query/querytest"
 	"tracefold/internal/regen"
@@ -249,6 +251,46 @@ func TestCausesNameTheFailingValue(t *testing.T) {
 		causes, err := c.Causes(t.Context(), query.CauseQuery{Filter: query.Filter{From: at(window), To: at(window + 1), Service: "back"}, Operation: "pay"})
 		if err != nil || len(causes.Failing) != 1 || causes.Failing[0].Value != fmt.Sprint(failing) {
 			t.Errorf("%+v, %v", causes, err)
+		}
+	}
+}
+
+func TestProfilesAddUpOverAnyRange(t *testing.T) {
+	c := querytest.New(t, ledger.Config{})
+	want := map[[2]int]uint64{} // by window and version
+	for window := range 25 {
+		f := model.NewFitter(model.Config{})
+		for version, late := range []int{0, 0, 11} {
+			n := window*3 + version + 1
+			p, err := stacks.ParseFolded(fmt.Appendf(nil, "main;f%d %d\n", window%4, n),
+				stacks.Meta{Labels: map[string]string{"service_name": "back", "version": fmt.Sprint(version)}})
+			if err != nil || f.AddProfile(p.Body, at(window-late).UnixNano()) != nil {
+				t.Fatal(err)
+			}
+			want[[2]int{window - late, version}] += uint64(n)
+		}
+		file, err := model.Finish(model.Config{}, model.Budget{}, f.Seal())
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.Deliver("r1", spool.Window{Start: at(window), Model: file})
+		for _, from := range []int{0, 0, window / 2} {
+			for _, version := range []string{"", "2"} {
+				p, err := c.Profile(t.Context(), query.ProfileQuery{Filter: query.Filter{From: at(from), To: at(20), Service: "back"}, Version: version})
+				if err != nil {
+					t.Fatal(err)
+				}
+				var got, sent uint64
+				p.Stacks(func(s stacks.Stack) { got += s.Samples })
+				for key, n := range want {
+					if key[0] >= from && key[0] < 20 && (version == "" || key[1] == 2) {
+						sent += n
+					}
+				}
+				if got != sent {
+					t.Errorf("after window %d, from %d, version %q has %d samples, not %d", window, from, version, got, sent)
+				}
+			}
 		}
 	}
 }

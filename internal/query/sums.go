@@ -2,15 +2,12 @@ package query
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"tracefold/internal/codec"
 	"tracefold/internal/ledger"
 	"tracefold/internal/span"
 	"tracefold/internal/sums"
@@ -145,15 +142,8 @@ func (e *Engine) series(ctx context.Context, s *selection, q SumsQuery) ([]*Seri
 // which windows of which immutable files it reads.
 func (e *Engine) addUp(ctx context.Context, q SumsQuery, scopes []scope, u *usage) ([]*Series, error) {
 	pieces := make([][]ledger.Piece, len(scopes))
-	key := fmt.Appendf(nil, "%q %d %d %d %t", q.Service, q.Table, q.By, q.Step, q.CountsOnly)
 	for i, sc := range scopes {
 		pieces[i] = sc.Pieces(sc.from, sc.to, q.Step)
-		for _, p := range pieces[i] {
-			key = binary.AppendUvarint(codec.AppendBytes(key, p.Sums.Name), uint64(len(p.Windows())))
-			for _, w := range p.Windows() {
-				key = binary.AppendVarint(key, w.UnixNano())
-			}
-		}
 	}
 	add := func() ([]*Series, error) {
 		a := newAdder(e, q, u)
@@ -168,8 +158,8 @@ func (e *Engine) addUp(ctx context.Context, q SumsQuery, scopes []scope, u *usag
 		return add()
 	}
 	var own []*Series
-	hash := sha256.Sum256(key)
-	packed, err := cached(ctx, e.answers, part{file: string(hash[:])}, func() (p *packedSeries, bytes int64, err error) {
+	key := answerKey(fmt.Sprintf("sums %q %d %d %d %t", q.Service, q.Table, q.By, q.Step, q.CountsOnly), slices.Concat(pieces...))
+	packed, err := cached(ctx, e.answers, key, func() (p *packedSeries, bytes int64, err error) {
 		if own, err = add(); err != nil {
 			return nil, 0, err
 		}

@@ -49,19 +49,25 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 		return nil, fmt.Errorf("%w: the limit is %d; a search returns 1 to %d traces, and export any number", ErrInvalid, q.Limit, MaxTraces)
 	}
 	return run(ctx, e, q.Filter, func(ctx context.Context, s *selection) (*Traces, error) {
-		if err := s.admit(ctx); err != nil {
-			return nil, err
-		}
 		f := &search{Engine: e, selection: s, q: q, seen: map[span.TraceID]bool{}}
-		for _, w := range slices.Backward(s.windows()) {
-			if len(f.found) >= q.Limit {
-				break
-			}
-			if err := f.window(ctx, w); err != nil {
-				return nil, err
-			}
+		if q.Match != nil {
+			err := f.run(ctx)
+			return &Traces{f.found, s.coverage(true)}, err
 		}
-		return &Traces{f.found, s.coverage(true)}, nil
+		// Operators who ask the same of the same ledger share one search.
+		question := fmt.Sprintf("search %d %q %q %d %d %t %d", s.view.Revision(), q.Service, q.Operation, q.MinDuration, q.MaxDuration, q.Errors, q.Limit)
+		for _, sc := range s.scopes {
+			question += fmt.Sprintf(" %q %d %d", sc.Name, sc.from.Unix(), sc.to.Unix())
+		}
+		shared, err := cached(ctx, e.answers, answerKey(question, nil), func() ([]*regen.Trace, int64, error) {
+			err := f.run(ctx)
+			return f.found, s.bytes.Load(), err
+		})
+		found := make([]*regen.Trace, len(shared))
+		for i, t := range shared {
+			found[i] = t.Clone()
+		}
+		return &Traces{found, s.coverage(true)}, err
 	})
 }
 
@@ -153,6 +159,17 @@ type search struct {
 	q     TraceQuery
 	seen  map[span.TraceID]bool
 	found []*regen.Trace
+}
+
+func (f *search) run(ctx context.Context) error {
+	err := f.admit(ctx)
+	for _, w := range slices.Backward(f.windows()) {
+		if err != nil || len(f.found) >= f.q.Limit {
+			break
+		}
+		err = f.window(ctx, w)
+	}
+	return err
 }
 
 func (f *search) window(ctx context.Context, w *held) error {

@@ -50,6 +50,15 @@ func (m *Merger) each(fn func(group, *Series)) {
 	}
 }
 
+// Sums calls fn with a few series that add up to all that was added, so that
+// other mergers can start from them. Their Window means nothing.
+func (m *Merger) Sums(fn func(service string, s *Series)) {
+	m.each(func(g group, s *Series) { fn(g.service, s) })
+}
+
+// Bytes is about the memory that s takes.
+func (s *Series) Bytes() int64 { return int64(200 + 24*len(s.nodes) + 100*len(s.names)) }
+
 // Stack is one stack of a merged profile.
 type Stack struct {
 	Service, Version string
