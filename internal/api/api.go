@@ -49,7 +49,7 @@ func JSON(fn func(*http.Request, query.Filter) (any, error)) Handler {
 	return func(w http.ResponseWriter, r *http.Request, f query.Filter) error {
 		v, err := fn(r, f)
 		if err == nil {
-			writeJSON(w, http.StatusOK, v)
+			WriteJSON(w, http.StatusOK, v)
 		}
 		return err
 	}
@@ -65,10 +65,11 @@ func writeError(w http.ResponseWriter, err error) {
 	if status == http.StatusServiceUnavailable {
 		w.Header().Set("Retry-After", "1")
 	}
-	writeJSON(w, status, Failure{err.Error()})
+	WriteJSON(w, status, Failure{err.Error()})
 }
 
-func writeJSON(w http.ResponseWriter, status int, v any) {
+// WriteJSON answers with v.
+func WriteJSON(w http.ResponseWriter, status int, v any) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
 	_ = json.NewEncoder(w).Encode(v) // it fails only if the client has gone

@@ -30,8 +30,8 @@ const (
 	stallLimit = 5 * time.Minute
 )
 
-// warnings puts what an answer lacks into lines of ASCII.
-func warnings(c query.Coverage) (lines []string) {
+// Warnings puts what an answer lacks into lines of ASCII.
+func Warnings(c query.Coverage) (lines []string) {
 	runs := slices.Concat(c.Gaps, c.Incomplete)
 	for _, r := range runs[:min(len(runs), maxWarnings)] {
 		state := string(r.State)
@@ -42,7 +42,7 @@ func warnings(c query.Coverage) (lines []string) {
 		if r.Reason != "" {
 			line += fmt.Sprintf(": %.150s", r.Reason)
 		}
-		lines = append(lines, printable(line))
+		lines = append(lines, Printable(line))
 	}
 	if more := len(runs) - maxWarnings; more > 0 {
 		lines = append(lines, fmt.Sprintf("and %d more runs of windows; see /tracefold/v1/windows", more))
@@ -50,7 +50,8 @@ func warnings(c query.Coverage) (lines []string) {
 	return lines
 }
 
-func printable(s string) string {
+// Printable replaces what a header cannot hold.
+func Printable(s string) string {
 	return strings.Map(func(r rune) rune {
 		if r < ' ' || r > '~' {
 			return '?'
@@ -71,7 +72,7 @@ func (s server) profile(w http.ResponseWriter, r *http.Request, f query.Filter) 
 	if !result.From.IsZero() {
 		p.TimeNanos, p.DurationNanos = result.From.UnixNano(), int64(result.To.Sub(result.From))
 	}
-	w.Header()[WarningHeader] = warnings(result.Coverage)
+	w.Header()[WarningHeader] = Warnings(result.Coverage)
 	p.Comments = append(p.Comments, w.Header()[WarningHeader]...)
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Content-Disposition", `attachment; filename="profile.pb.gz"`)
@@ -102,7 +103,7 @@ func (s server) export(w http.ResponseWriter, r *http.Request, f query.Filter) e
 	begun := false
 	err = s.Export(r.Context(), q, func(c query.Coverage) {
 		begun = true
-		w.Header()[WarningHeader] = warnings(c)
+		w.Header()[WarningHeader] = Warnings(c)
 		w.Header().Set("Content-Type", "application/x-ndjson")
 		w.Header().Set("Trailer", ResultTrailer)
 		w.WriteHeader(http.StatusOK)
@@ -117,7 +118,7 @@ func (s server) export(w http.ResponseWriter, r *http.Request, f query.Filter) e
 		panic(http.ErrAbortHandler) // the only way to tell a client that reads no trailers
 	}
 	if w.Header().Set(ResultTrailer, ResultOK); err != nil {
-		w.Header().Set(ResultTrailer, printable(err.Error()))
+		w.Header().Set(ResultTrailer, Printable(err.Error()))
 	}
 	return nil
 }

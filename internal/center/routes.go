@@ -6,6 +6,8 @@ import (
 
 	"tracefold/internal/api"
 	"tracefold/internal/exact/archive"
+	"tracefold/internal/jaeger"
+	"tracefold/internal/prom"
 	"tracefold/internal/webui"
 )
 
@@ -16,6 +18,9 @@ func (c *Center) mount(mux *http.ServeMux) {
 	realTraces.Mount(mux)
 	api.Mount(mux, c.Engine)
 	webui.Mount(mux, c.Engine, new(archive.Archive))
+	metrics := prom.New(c.Engine, prom.Config{Window: c.Config.Window, Grace: c.Config.Grace, MaxSamples: int(c.Config.MemoryBytes / 512)})
+	metrics.Mount(mux)
+	jaeger.Mount(mux, c.Engine, realTraces, metrics)
 }
 
 // realShare is the percentage of a disk that real traces may take.

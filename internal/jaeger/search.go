@@ -1,0 +1,231 @@
+package jaeger
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"go.opentelemetry.io/collector/pdata/ptrace"
+	"golang.org/x/sync/errgroup"
+
+	"tracefold/internal/api"
+	"tracefold/internal/exact"
+	"tracefold/internal/exact/archive"
+	"tracefold/internal/query"
+	"tracefold/internal/regen"
+	"tracefold/internal/span"
+)
+
+const (
+	defaultLimit = 100
+	// tagTime bounds a search by tags, which has no index. Jaeger's UI gives up after 10 s.
+	tagTime = 8 * time.Second
+
+	keyRegion = "tracefold.region" // where a real span was received
+
+	regenerated = "This trace was regenerated from a model. Its shape and durations are typical, but this request never happened."
+)
+
+// trace is a real or a regenerated trace.
+type trace struct {
+	id        span.TraceID
+	parts     []archive.Part
+	synthetic bool
+	warnings  []string
+}
+
+func fromModel(t *regen.Trace) *trace {
+	td := ptrace.NewTraces()
+	regen.OTLP(t, td)
+	out := &trace{id: t.ID, parts: []archive.Part{{Traces: td}}, synthetic: true, warnings: []string{regenerated}}
+	if t.Fragment {
+		out.warnings = append(out.warnings, "This is a fragment: no model holds the parent of its top span.")
+	}
+	if slices.ContainsFunc(t.Spans, func(s regen.Span) bool { return s.Coarsened }) {
+		out.warnings = append(out.warnings, "Its spans with the tag "+regen.KeyCoarsened+" are from a coarsened model.")
+	}
+	return out
+}
+
+func fromArchive(t *archive.Trace) *trace {
+	return &trace{id: t.TraceID, parts: t.Parts, warnings: slices.Clone(t.Notes)}
+}
+
+// get finds a trace by an id in any of the forms that logs have.
+func (s *server) get(r *request, text string) (*trace, error) {
+	id, err := exact.ParseID(text)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", query.ErrInvalid, err)
+	}
+	var notRegenerated error
+	if window, ok := regen.Locate(id); ok {
+		t, err := s.data.Lookup(r.Context(), id)
+		if err == nil {
+			coverage, err := s.data.Coverage(r.Context(), query.Filter{From: window, To: window.Add(1)})
+			found := fromModel(t)
+			r.warnings = api.Warnings(coverage)
+			found.warnings = append(found.warnings, r.warnings...)
+			return found, err
+		}
+		if notRegenerated = err; !errors.Is(err, query.ErrNotFound) { // a real id may look like one of ours
+			return nil, err
+		}
+	}
+	t, err := s.real.Get(r.Context(), id)
+	if errors.Is(err, query.ErrNotFound) {
+		err = errors.Join(notRegenerated, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.warnings = t.Notes
+	return fromArchive(t), nil
+}
+
+// search asks for the traces with one span that passes every filter and has every tag.
+type search struct {
+	query.TraceQuery
+	tags map[string]string
+}
+
+// addTags reads a JSON object of tags.
+func (q *search) addTags(r *request, text string) {
+	var tags map[string]any
+	if err := json.Unmarshal([]byte(text), &tags); err != nil && r.err == nil {
+		r.err = fmt.Errorf(`%w: tags must be a JSON object, like {"error":"true"}`, query.ErrInvalid)
+	}
+	for key, value := range tags {
+		q.tags[key] = fmt.Sprint(value)
+		if number, ok := value.(float64); ok {
+			q.tags[key] = strconv.FormatFloat(number, 'f', -1, 64)
+		}
+	}
+}
+
+// take removes a tag that the center has a better way to search by.
+func (q *search) take(key string) string {
+	defer delete(q.tags, key)
+	return q.tags[key]
+}
+
+// find returns real traces first, up to half of the limit unless there are too few others.
+func (s *server) find(r *request, q search) ([]*trace, error) {
+	if r.err != nil {
+		return nil, r.err
+	}
+	if q.MaxDuration > 0 && q.MaxDuration < q.MinDuration {
+		return nil, fmt.Errorf("%w: the longest duration is less than the shortest", query.ErrInvalid)
+	}
+	if q.Limit == 0 {
+		q.Limit = defaultLimit
+	}
+	for _, key := range []string{"cloud.region", keyRegion} {
+		if region := q.take(key); region != "" {
+			q.Regions = []string{region}
+		}
+	}
+	if q.tags["error"] == "true" {
+		q.Errors = q.take("error") != ""
+	}
+	synthetic := q.take(regen.KeySynthetic)
+
+	var kept, made []*trace
+	var keptNotes, madeNotes []string
+	both, ctx := errgroup.WithContext(r.Context())
+	if synthetic != "true" {
+		both.Go(func() (err error) { kept, keptNotes, err = s.findReal(ctx, q); return err })
+	}
+	if synthetic != "false" {
+		both.Go(func() (err error) { made, madeNotes, err = s.findRegenerated(ctx, q); return err })
+	}
+	if err := both.Wait(); err != nil {
+		return nil, err
+	}
+	r.warnings = slices.Concat(madeNotes, keptNotes)
+	kept = kept[:min(len(kept), max(q.Limit/2, q.Limit-len(made)))]
+	made = made[:min(len(made), q.Limit-len(kept))]
+	found := slices.Concat(kept, made)
+	for _, t := range found {
+		for _, line := range r.warnings {
+			t.warnings = append(t.warnings, "The search lacks data: "+line)
+		}
+	}
+	return found, nil
+}
+
+func (s *server) findReal(ctx context.Context, q search) (found []*trace, notes []string, err error) {
+	aq := archive.Query{Filter: q.Filter, Operation: q.Operation, MinDuration: q.MinDuration, MaxDuration: q.MaxDuration,
+		Errors: q.Errors, Limit: min(q.Limit, archive.MaxTraces)}
+	if len(q.tags) > 0 {
+		aq.Match = func(t *archive.Trace) bool { return q.matches(fromArchive(t)) }
+	}
+	result, err := s.real.Search(ctx, aq)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, t := range result.Traces {
+		found = append(found, fromArchive(t))
+	}
+	return found, result.Notes, nil
+}
+
+var errTagTime = errors.New("a search by tags stops after " + tagTime.String() + ", so older traces were not searched; name an operation or a shorter range")
+
+func (s *server) findRegenerated(ctx context.Context, q search) (found []*trace, notes []string, err error) {
+	bounded, matched := ctx, map[span.TraceID]*trace{}
+	if len(q.tags) > 0 {
+		var cancel context.CancelFunc
+		bounded, cancel = context.WithTimeoutCause(ctx, tagTime, errTagTime)
+		defer cancel()
+		q.Match = func(t *regen.Trace) bool {
+			if candidate := fromModel(t); q.matches(candidate) {
+				matched[t.ID] = candidate
+			}
+			return matched[t.ID] != nil
+		}
+	}
+	result, err := s.data.Search(bounded, q.TraceQuery)
+	if errors.Is(err, errTagTime) && len(matched) > 0 {
+		coverage, err := s.data.Coverage(ctx, q.Filter)
+		return slices.Collect(maps.Values(matched)), append(api.Warnings(coverage), errTagTime.Error()), err
+	}
+	if errors.Is(err, errTagTime) {
+		err = fmt.Errorf("%w: %w", query.ErrLimit, err)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, t := range result.Traces {
+		found = append(found, fromModel(t))
+	}
+	return found, api.Warnings(result.Coverage), nil
+}
+
+// matches looks for the tags as Jaeger shows them: on a span, its process or its logs.
+func (q *search) matches(t *trace) bool {
+	for at := range t.spans {
+		d := duration(at.span)
+		if q.Service != "" && at.service() != q.Service || q.Operation != "" && at.span.Name() != q.Operation ||
+			d < q.MinDuration || q.MaxDuration > 0 && d > q.MaxDuration || q.Errors && !at.failed() {
+			continue
+		}
+		tags, has := slices.Concat(at.tags(), at.process().Tags), 0
+		for _, l := range logs(at.span) {
+			tags = append(tags, l.Fields...)
+		}
+		for key, value := range q.tags {
+			if slices.ContainsFunc(tags, func(t tag) bool { return t.Key == key && t.text == value }) {
+				has++
+			}
+		}
+		if has == len(q.tags) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,177 @@
+package prom
+
+import (
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"tracefold/internal/model/hist"
+)
+
+// bucketValues is hist.Value of every bucket, in nanoseconds.
+var bucketValues = func() (values [hist.FineBuckets]float64) {
+	for i := range values {
+		values[i] = float64(hist.Value(uint16(i), hist.Scale))
+	}
+	return values
+}()
+
+// spread is a histogram in the buckets of package hist, from first on.
+type spread struct {
+	first  int
+	counts []float64
+}
+
+// add returns the bytes by which s grew.
+func (s *spread) add(first int, counts []int64, scale float64) (grown int) {
+	if s.counts == nil {
+		s.first = first
+	}
+	if lo, hi := min(s.first, first), max(s.first+len(s.counts), first+len(counts)); hi-lo > len(s.counts) {
+		wider := make([]float64, hi-lo)
+		copy(wider[s.first-lo:], s.counts)
+		s.first, s.counts, grown = lo, wider, 8*(len(wider)-len(s.counts))
+	}
+	into := s.counts[first-s.first:]
+	for i, n := range counts {
+		into[i] += scale * float64(n)
+	}
+	return grown
+}
+
+// quantile is the nearest-rank quantile in nanoseconds, or NaN if s is empty.
+func (s *spread) quantile(q float64) float64 {
+	var count, seen float64
+	for _, n := range s.counts {
+		count += n
+	}
+	for i, n := range s.counts {
+		if seen += n; n > 0 && seen >= q*count*belowTies {
+			return bucketValues[s.first+i]
+		}
+	}
+	return math.NaN()
+}
+
+// native returns s in a unit. A unit is not a power of two nanoseconds, so its
+// buckets are up to 0.7% off ours, and each of ours goes to the nearest.
+func (s *spread) native(unit time.Duration) *histogram.FloatHistogram {
+	const perOctave = 1 << hist.Scale
+	h := &histogram.FloatHistogram{Schema: hist.Scale}
+	for i, n := range s.counts {
+		h.Count += n
+		h.Sum += n * bucketValues[s.first+i] / float64(unit)
+	}
+	first, counts := s.first, s.counts
+	if first == 0 && len(counts) > 0 {
+		h.ZeroCount, first, counts = counts[0], 1, counts[1:]
+	}
+	if len(counts) > 0 {
+		offset := first - 2*perOctave + 1 - int(math.Round(perOctave*math.Log2(float64(unit))))
+		h.PositiveSpans, h.PositiveBuckets = []histogram.Span{{Offset: int32(offset), Length: uint32(len(counts))}}, counts
+	}
+	return h
+}
+
+// bound is the upper bound of a classic bucket.
+type bound struct {
+	label   string
+	buckets int // of ours, that are within it
+}
+
+// Every classic histogram has the same bounds, or they could not be added up: 0,
+// 16 to the octave from 64 ns to 4.9 hours, and infinity.
+var classicBounds = map[time.Duration][]bound{time.Second: fixedBounds(time.Second), time.Millisecond: fixedBounds(time.Millisecond)}
+
+func fixedBounds(unit time.Duration) []bound {
+	bounds := []bound{{"0", 1}}
+	for i := hist.Index(1 << 6); i <= hist.Index(1<<44); i += 2 {
+		_, hi := hist.Bounds(i, hist.Scale)
+		bounds = append(bounds, bound{strconv.FormatFloat(float64(hi)/float64(unit), 'g', -1, 64), int(i) + 1})
+	}
+	return append(bounds, bound{"+Inf", hist.FineBuckets})
+}
+
+// bounds returns those that a selector wants, in rising order. It may name any number.
+func (s *selector) bounds(m *metric) []bound {
+	bounds := slices.Clone(classicBounds[m.unit])
+	if label := s.matchers.only(labelBound); label != "" {
+		limit, err := strconv.ParseFloat(label, 64)
+		if err != nil {
+			return nil
+		}
+		bounds = []bound{{label, hist.FineBuckets}}
+		if i := slices.IndexFunc(bucketValues[:], func(ns float64) bool { return ns/float64(m.unit) > limit }); i >= 0 {
+			bounds[0].buckets = i
+		}
+	}
+	return slices.DeleteFunc(bounds, func(b bound) bool { return !s.matchers.allow(labelBound, b.label) })
+}
+
+// output turns cells into the series that the engine asked for.
+func (t *table) output(b *labels.Builder, g *grid, cells []cell) ([]promql.Series, error) {
+	switch {
+	case t.s.quantile != nil:
+		for i := range cells {
+			cells[i].value = cells[i].spread.quantile(*t.s.quantile) / float64(t.m.unit)
+		}
+	case t.m.measure == native:
+		return t.native(b.Labels(), g, cells)
+	case t.m.measure == classic:
+		return t.classic(b, g, cells)
+	}
+	series, err := t.floats(b.Labels(), g, func(slot int) (float64, bool) { return cells[slot].value, cells[slot].exists })
+	return []promql.Series{series}, err
+}
+
+func (t *table) native(l labels.Labels, g *grid, cells []cell) ([]promql.Series, error) {
+	series, bytes := promql.Series{Metric: l}, seriesBytes
+	var h *histogram.FloatHistogram
+	for i, at := range g.times {
+		c := &cells[g.slot[i]]
+		if !c.exists {
+			continue
+		}
+		if i == 0 || g.slot[i] != g.slot[i-1] {
+			if h = c.spread.native(t.m.unit); t.s.mode != total {
+				h.CounterResetHint = histogram.GaugeType
+			}
+		}
+		series.Histograms, bytes = append(series.Histograms, promql.HPoint{T: at, H: h}), bytes+h.Size()
+	}
+	return []promql.Series{series}, t.Take(int64(bytes))
+}
+
+func (t *table) classic(b *labels.Builder, g *grid, cells []cell) (all []promql.Series, err error) {
+	for _, c := range cells {
+		for i := 1; i < len(c.spread.counts); i++ {
+			c.spread.counts[i] += c.spread.counts[i-1]
+		}
+	}
+	bounds := t.s.bounds(t.m)
+	groups := slices.Chunk(bounds, 1)
+	if !t.s.keeps(labelBound) {
+		groups = slices.Chunk(bounds, max(len(bounds), 1))
+	}
+	for group := range groups {
+		series, err := t.floats(b.Set(labelBound, group[0].label).Labels(), g, func(slot int) (v float64, exists bool) {
+			cumulative := cells[slot].spread
+			for _, le := range group {
+				if n := min(le.buckets-cumulative.first, len(cumulative.counts)); n > 0 {
+					v += cumulative.counts[n-1]
+				}
+			}
+			return v, cells[slot].exists
+		})
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, series)
+	}
+	return all, nil
+}

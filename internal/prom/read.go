@@ -1,0 +1,139 @@
+package prom
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tracefold/internal/ledger"
+	"tracefold/internal/query"
+)
+
+const day = 24 * time.Hour
+
+// stretch is the windows that make up one region's value in one slot.
+type stretch struct {
+	slot     int
+	from, to time.Time
+	scale    float64 // of each span
+	// known is false before the region's first window, where no spans does not mean no traffic.
+	known bool
+}
+
+// stretches leaves out the slots whose window is a gap, or ends after limit. Both
+// ends of the rest are in rising order.
+func (src *source) stretches(s *selector, g *grid, r *ledger.Region, limit time.Time) (list []stretch) {
+	ends := src.ends(s, g, r)
+	first, last := s.since(ends[0], r), ends[len(ends)-1]
+	src.warn(r, first, last)
+	gaps := r.Gaps(first, last, false)
+	for slot, to := range ends {
+		if missing(gaps, to.Add(-r.Length), to) > 0 || to.After(limit) {
+			continue
+		}
+		st := stretch{slot: slot, from: s.since(to, r), to: to, scale: 1, known: to.After(r.First) || s.mode == total && to.Equal(r.First)}
+		if s.mode == rate {
+			if st.known {
+				st.from = later(st.from, ledger.Floor(r.First, r.Length))
+			}
+			st.scale = 1 / (to.Sub(st.from) - missing(gaps, st.from, to)).Seconds()
+		}
+		list = append(list, st)
+	}
+	return list
+}
+
+// since returns where the stretch that ends at a time starts.
+func (s *selector) since(to time.Time, r *ledger.Region) time.Time {
+	if s.mode == total {
+		return ledger.Ceil(ledger.Floor(to.Add(-r.Length), day), r.Length)
+	}
+	return to.Add(-max(s.over.Round(r.Length), r.Length))
+}
+
+// missing returns how much of a range is in gaps.
+func missing(gaps []ledger.Range, from, to time.Time) (d time.Duration) {
+	for _, gap := range gaps {
+		d += max(earlier(gap.End, to).Sub(later(gap.Start, from)), 0)
+	}
+	return d
+}
+
+// track is one series of one region.
+type track struct {
+	query.Labels
+	points []query.Point // no stretch begins or ends inside one
+	hours  []query.Point // those with spans
+}
+
+// A series exists, if only as a zero, in a stretch that has spans within these hours.
+func (st *stretch) hours() (from, to time.Time) {
+	return ledger.Floor(st.from, time.Hour).Add(-time.Hour), ledger.Ceil(st.to, time.Hour).Add(time.Hour)
+}
+
+// tracks reads what a region's stretches need.
+func (src *source) tracks(ctx context.Context, s *selector, q query.SumsQuery, r *ledger.Region, list []stretch) ([]*track, error) {
+	var all []*track
+	byLabels := map[query.Labels]*track{}
+	read := func(from, to time.Time, step time.Duration, add func(*track, []query.Point)) error {
+		q.From, q.To, q.Step = from, to, step
+		series, err := src.Sums(ctx, r, q)
+		for _, found := range series {
+			t := byLabels[found.Labels]
+			if t == nil {
+				t = &track{Labels: found.Labels}
+				all, byLabels[t.Labels] = append(all, t), t
+			}
+			if step == 0 {
+				found.Points[0].Start = from
+			}
+			add(t, found.Points)
+		}
+		return err
+	}
+	for _, p := range pieces(list) {
+		if err := read(p.from, p.to, p.step, func(t *track, points []query.Point) { t.points = append(t.points, points...) }); err != nil {
+			return nil, err
+		}
+	}
+	if s.positive || len(list) == 0 {
+		return all, nil
+	}
+	from, _ := list[0].hours()
+	_, to := list[len(list)-1].hours()
+	q.CountsOnly = true
+	err := read(from, to, time.Hour, func(t *track, points []query.Point) { t.hours = points })
+	return all, err
+}
+
+type piece struct {
+	from, to time.Time
+	step     time.Duration // 0 is the whole piece
+}
+
+// pieces covers stretches with the longest steps that cut through none of their
+// ends, since longer steps read roll-ups in place of windows.
+func pieces(list []stretch) (all []piece) {
+	for len(list) > 0 {
+		cuts, n := []time.Time{list[0].from, list[0].to}, 1
+		for ; n < len(list) && !list[n].from.After(list[n-1].to); n++ {
+			cuts = append(cuts, list[n].from, list[n].to)
+		}
+		slices.SortFunc(cuts, time.Time.Compare)
+		cuts, list = slices.CompactFunc(cuts, time.Time.Equal), list[n:]
+		// The first may be far longer than the rest: it is all that a counter had before.
+		all = append(all, piece{cuts[0], cuts[1], 0})
+		if cuts = cuts[1:]; len(cuts) == 1 {
+			continue
+		}
+		var step int64
+		for _, t := range cuts {
+			step = gcd(step, max(t.UnixMilli(), 0))
+		}
+		if len(cuts) == 2 {
+			step = 0
+		}
+		all = append(all, piece{cuts[0], cuts[len(cuts)-1], time.Duration(step) * time.Millisecond})
+	}
+	return all
+}
