@@ -17,7 +17,7 @@ func (c *Center) mount(mux *http.ServeMux) {
 	realTraces := c.archive()
 	realTraces.Mount(mux)
 	api.Mount(mux, c.Engine)
-	webui.Mount(mux, c.Engine, new(archive.Archive))
+	webui.Mount(mux, c.Engine, realTraces)
 	metrics := prom.New(c.Engine, prom.Config{Window: c.Config.Window, Grace: c.Config.Grace, MaxSamples: int(c.Config.MemoryBytes / 512)})
 	metrics.Mount(mux)
 	jaeger.Mount(mux, c.Engine, realTraces, metrics)
