@@ -4,7 +4,11 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"runtime"
 	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"tracefold/internal/codec"
 	"tracefold/internal/entropy"
@@ -28,120 +32,208 @@ var (
 	colBase     = entropy.NewColumn("diff/base list", 1)
 	colNames    = entropy.NewColumn("diff/names", 1)
 	colSource   = entropy.NewColumn("diff/source", 4)
-	colKnown    = entropy.NewColumn("diff/known name", 1)
+	colCommon   = entropy.NewColumn("diff/common name", 1)
 	colShared   = entropy.NewColumn("diff/shared", 1)
 	colOwn      = entropy.NewColumn("diff/new name", 1)
 )
 
 // Where a name comes from.
 const (
-	spelled   = iota
-	elsewhere // another list of the base
-	sameList  // plus the number of that list's names to skip
+	spelled  = iota
+	inCommon // the diff's list of names that several blobs have gained
+	inBase   // plus the number of names to skip, in the base's blob of the same key
 )
 
-// base is the names that both ends have.
-type base struct {
-	lists [][]string // by section; the last is empty
-	all   []string   // sorted, each once
-}
+const (
+	// A diff has up to this many parts, which are made and patched in parallel.
+	maxParts  = 8
+	partBytes = 1 << 20 // of blobs, at least
+	maxFile   = 1 << 31
+)
 
-func readBase(f File) (*base, error) {
-	b := &base{}
-	seen := map[string]struct{}{}
-	for _, s := range f.Sections {
-		names, err := Decode(f.Bytes[s.From:s.To])
-		if err != nil {
-			return nil, err
-		}
-		b.lists = append(b.lists, names)
-		for _, name := range names {
-			if _, ok := seen[name]; !ok {
-				seen[name], b.all = struct{}{}, append(b.all, name)
-			}
-		}
+// blob returns the i-th blob, or an empty one if i is -1.
+func (f File) blob(i int) []byte {
+	if i < 0 {
+		return nil
 	}
-	b.lists = append(b.lists, nil)
-	slices.Sort(b.all)
-	return b, nil
+	return f.Bytes[f.Sections[i].From:f.Sections[i].To]
 }
 
-// Diff returns file with each name that old holds replaced by a reference.
+// change is how one blob differs from the base's.
+type change struct {
+	Section
+	base    int      // the base's section, or -1
+	sources []uint32 // for each name; spelled if it is in gained
+	gained  []gain
+}
+
+type gain struct {
+	name   string
+	shared int // with the name before it
+}
+
+func inParallel(n int, fn func(i int) error) error {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range n {
+		group.Go(func() error { return fn(i) })
+	}
+	return group.Wait()
+}
+
+// Diff returns file with references in place of the names that old has under the same key.
 func Diff(old, file File) ([]byte, error) {
-	b, err := readBase(old)
+	parts := plan(old, file)
+	err := inParallel(len(parts), func(i int) error {
+		var before, after decoder
+		for j := range parts[i] {
+			c := &parts[i][j]
+			had, err := before.decode(old.blob(c.base))
+			has, err2 := after.decode(file.Bytes[c.From:c.To])
+			if err = cmp.Or(err, err2); err != nil {
+				return err
+			}
+			c.compare(had, has)
+		}
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}
-	listOf := map[string]int{}
-	for i, s := range old.Sections {
-		listOf[s.Key] = i
+	common, index := commonNames(parts)
+	blocks, starts := make([][]byte, len(parts)), make([]int, len(parts)+1)
+	for i, part := range parts {
+		starts[i+1] = part[len(part)-1].To
 	}
-	w := entropy.NewWriter()
-	w.Count(colSections, len(file.Sections))
-	var rest []byte
-	at, lastList := 0, 0
-	for _, s := range slices.SortedFunc(slices.Values(file.Sections), func(a, b Section) int { return cmp.Or(a.From-b.From, a.To-b.To) }) {
-		names, err := Decode(file.Bytes[s.From:s.To])
-		if err != nil {
-			return nil, err
+	_ = inParallel(len(parts), func(i int) error {
+		blocks[i] = writePart(parts[i], starts[i], index)
+		return nil
+	})
+	diff := binary.LittleEndian.AppendUint32(make([]byte, 0, len(file.Bytes)/2), codec.Checksum(file.Bytes))
+	diff = binary.AppendUvarint(codec.AppendBytes(diff, Append(nil, common)), uint64(len(parts)))
+	for i, part := range parts {
+		at, between := starts[i], starts[i+1]-starts[i]
+		for _, c := range part {
+			between -= c.To - c.From
 		}
-		list, ok := listOf[s.Key]
-		if !ok {
-			list = len(old.Sections)
+		diff = binary.AppendUvarint(codec.AppendBytes(diff, blocks[i]), uint64(starts[i+1]-starts[i]))
+		diff = binary.AppendUvarint(diff, uint64(between))
+		for _, c := range part {
+			diff, at = append(diff, file.Bytes[at:c.From]...), c.To
 		}
-		w.Uint(colGap, uint64(s.From-at))
-		w.Int(colBase, int64(list-lastList))
-		b.writeNames(w, names, b.lists[list])
-		rest, at, lastList = append(rest, file.Bytes[at:s.From]...), s.To, list
 	}
-	diff := binary.LittleEndian.AppendUint32(nil, codec.Checksum(file.Bytes))
-	diff = codec.AppendBytes(diff, w.Finish(nil))
-	return append(append(diff, rest...), file.Bytes[at:]...), nil
+	return append(diff, file.Bytes[starts[len(parts)]:]...), nil
 }
 
-func (b *base) writeNames(w *entropy.Writer, names, old []string) {
-	w.Count(colNames, len(names))
-	last, lastSource, lastKnown := "", 0, 0
-	for _, name := range names {
-		skip := 0
-		for skip < len(old) && old[skip] < name {
-			skip++
+// plan pairs file's blobs with old's, and splits them into parts of about equal size.
+func plan(old, file File) (parts [][]change) {
+	sections, total := map[string]int{}, 0
+	for i, s := range old.Sections {
+		sections[s.Key] = i + 1
+	}
+	for _, s := range file.Sections {
+		total += s.To - s.From
+	}
+	room := 0
+	for _, s := range slices.SortedFunc(slices.Values(file.Sections), func(a, b Section) int { return cmp.Or(a.From-b.From, a.To-b.To) }) {
+		if room <= 0 {
+			parts, room = append(parts, nil), max(total/maxParts+1, partBytes)
 		}
-		source, known := sameList+skip, 0
-		if skip < len(old) && old[skip] == name {
-			old = old[skip+1:]
-		} else if at, found := slices.BinarySearch(b.all, name); found && at >= lastKnown {
-			source, known = elsewhere, at
+		room -= s.To - s.From
+		parts[len(parts)-1] = append(parts[len(parts)-1], change{Section: s, base: sections[s.Key] - 1})
+	}
+	return parts
+}
+
+func (c *change) compare(had, has []string) {
+	c.sources = make([]uint32, len(has))
+	skip := 0
+	for i, name := range has {
+		order := 1
+		for ; skip < len(had); skip++ {
+			if order = strings.Compare(had[skip], name); order >= 0 {
+				break
+			}
+		}
+		if order == 0 {
+			c.sources[i], had, skip = uint32(inBase+skip), had[skip+1:], 0
 		} else {
-			source = spelled
+			c.gained = append(c.gained, gain{strings.Clone(name), Shared(has[max(i-1, 0)], name) * min(i, 1)})
+		}
+	}
+}
+
+// commonNames returns the names that were gained more than once, sorted, and the place of each.
+func commonNames(parts [][]change) (common []string, index map[string]int) {
+	seen, size := map[string]uint8{}, 0
+	for _, c := range slices.Concat(parts...) {
+		for _, g := range c.gained {
+			n := seen[g.name]
+			if n < 2 {
+				seen[g.name] = n + 1
+			}
+			if n == 1 && size+len(g.name) <= maxBytes {
+				common, size = append(common, g.name), size+len(g.name)
+			}
+		}
+	}
+	slices.Sort(common)
+	index = make(map[string]int, len(common))
+	for i, name := range common {
+		index[name] = i
+	}
+	return common, index
+}
+
+func writePart(part []change, at int, common map[string]int) []byte {
+	w, lastBase := entropy.NewWriter(), 0
+	w.Count(colSections, len(part))
+	for _, c := range part {
+		w.Uint(colGap, uint64(c.From-at))
+		w.Int(colBase, int64(c.base-lastBase))
+		c.write(w, common)
+		at, lastBase = c.To, c.base
+	}
+	return w.Finish(nil)
+}
+
+func (c *change) write(w *entropy.Writer, common map[string]int) {
+	w.Count(colNames, len(c.sources))
+	gained, lastSource, lastCommon := c.gained, 0, 0
+	for _, source := range c.sources {
+		var g gain
+		var at int
+		if source == spelled {
+			var ok bool
+			g, gained = gained[0], gained[1:]
+			if at, ok = common[g.name]; ok && at >= lastCommon {
+				source = inCommon
+			}
 		}
 		w.Uint(colSource.In(lastSource), uint64(source))
-		switch source {
-		case elsewhere:
-			w.Uint(colKnown, uint64(known-lastKnown))
-			lastKnown = known
+		switch lastSource = int(source); source {
+		case inCommon:
+			w.Uint(colCommon, uint64(at-lastCommon))
+			lastCommon = at
 		case spelled:
-			shared := Shared(last, name)
-			w.Uint(colShared, uint64(shared))
-			w.Text(colOwn, name[shared:])
+			w.Uint(colShared, uint64(g.shared))
+			w.Text(colOwn, g.name[g.shared:])
 		}
-		last, lastSource = name, source
 	}
 }
 
-func (b *base) readNames(r *entropy.Reader, old []string) []string {
-	names := make([]string, r.Count(colNames))
-	last, source, known, total := "", 0, 0, 0
-	for i := range names {
-		switch source = r.Below(colSource.In(source), sameList+len(old)); source {
+func readNames(r *entropy.Reader, names, had, common []string) []string {
+	last, source, at, total := "", 0, 0, 0
+	for range r.Count(colNames) {
+		switch source = r.Below(colSource.In(source), inBase+len(had)); source {
 		case spelled:
 			last = last[:r.Below(colShared, len(last)+1)] + r.Text(colOwn)
-		case elsewhere:
-			if known += r.Below(colKnown, len(b.all)-known); r.Err() == nil {
-				last = b.all[known]
+		case inCommon:
+			if at += r.Below(colCommon, len(common)-at); r.Err() == nil {
+				last = common[at]
 			}
 		default:
-			last, old = old[source-sameList], old[source-sameList+1:]
+			last, had = had[source-inBase], had[source-inBase+1:]
 		}
 		if total += len(last); total > maxBytes {
 			r.Fail("too long a list of names")
@@ -149,7 +241,7 @@ func (b *base) readNames(r *entropy.Reader, old []string) []string {
 		if r.Err() != nil {
 			return nil
 		}
-		names[i] = last
+		names = append(names, last)
 	}
 	return names
 }
@@ -158,33 +250,61 @@ func (b *base) readNames(r *entropy.Reader, old []string) []string {
 // than Diff's, or if this build compresses names to other bytes than the build
 // that made the file.
 func Patch(old File, diff []byte) ([]byte, error) {
-	in := codec.NewReader(diff)
-	checksum, r := in.Uint32(), entropy.NewReader(in.Bytes())
-	b, err := readBase(old)
+	r := codec.NewReader(diff)
+	checksum := r.Uint32()
+	common, err := Decode(r.Bytes())
+	type part struct {
+		block, between []byte
+		from, to       uint64
+	}
+	parts, size := make([]part, r.Count()), uint64(0)
+	for i := range parts {
+		block, n := r.Bytes(), min(r.Uvarint(), maxFile)
+		parts[i], size = part{block, r.Bytes(), size, size + n}, size+n
+	}
+	// No real diff is this much smaller than its file, so damage cannot ask for much memory.
+	if size > uint64(min(maxFile, 4*len(old.Bytes)+1000*len(diff))) {
+		r.Fail("a diff of too large a file")
+	}
+	if err = cmp.Or(err, r.Err()); err != nil {
+		return nil, err
+	}
+	file := append(make([]byte, size, int(size)+r.Len()), r.Take(r.Len())...)
+	err = inParallel(len(parts), func(i int) error {
+		p := parts[i]
+		return patchPart(file[p.from:p.to], old, common, entropy.NewReader(p.block), p.between)
+	})
+	if err == nil && codec.Checksum(file) != checksum {
+		err = fmt.Errorf("%w: the patched file's checksum does not match", codec.ErrCorrupt)
+	}
 	if err != nil {
 		return nil, err
 	}
-	var file []byte
-	list := 0
+	return file, nil
+}
+
+// patchPart fills out, as far as it can. between is the bytes that are not blobs.
+func patchPart(out []byte, old File, common []string, r *entropy.Reader, between []byte) error {
+	var d decoder
+	var names []string
+	var blob []byte
+	base := 0
 	for range r.Count(colSections) {
-		file = append(file, in.Take(r.Below(colGap, in.Len()+1))...)
-		if list += int(r.Int(colBase)); list < 0 || list >= len(b.lists) || len(file) > maxFile {
+		gap := r.Below(colGap, len(between)+1)
+		out, between = out[copy(out, between[:gap]):], between[gap:]
+		if base += int(r.Int(colBase)); base < -1 || base >= len(old.Sections) {
 			r.Fail("a list that the base does not have")
 		}
 		if r.Err() != nil {
 			break
 		}
-		file = Append(file, b.readNames(r, b.lists[list]))
+		had, err := d.decode(old.blob(base))
+		if err != nil {
+			return err
+		}
+		names = readNames(r, names[:0], had, common)
+		blob = Append(blob[:0], names)
+		out = out[copy(out, blob):]
 	}
-	file = append(file, in.Take(in.Len())...)
-	if err := cmp.Or(in.Err(), r.Err()); err != nil {
-		return nil, err
-	}
-	if codec.Checksum(file) != checksum {
-		return nil, fmt.Errorf("%w: the patched file's checksum does not match", codec.ErrCorrupt)
-	}
-	return file, nil
+	return r.Err()
 }
-
-// maxFile is the largest file that Patch builds.
-const maxFile = 1 << 31

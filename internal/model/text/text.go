@@ -10,6 +10,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"slices"
+	"sync"
 	"unsafe"
 
 	"github.com/klauspost/compress/zstd"
@@ -34,8 +36,10 @@ func Append(dst []byte, names []string) []byte {
 	if len(names) == 0 {
 		return dst
 	}
-	plain := AppendPlain(nil, names)
-	if len(plain) > 64 {
+	buf := buffers.Get().(*[]byte)
+	defer buffers.Put(buf)
+	plain := AppendPlain((*buf)[:0], names)
+	if *buf = plain; len(plain) > 64 {
 		if packed := compressor.EncodeAll(plain, append(dst, zstdForm)); len(packed)-len(dst) <= len(plain) {
 			return packed
 		}
@@ -43,20 +47,36 @@ func Append(dst []byte, names []string) []byte {
 	return append(append(dst, plainForm), plain...)
 }
 
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // Decode returns the names in a blob. They do not alias it.
-func Decode(blob []byte) ([]string, error) {
+func Decode(blob []byte) ([]string, error) { return new(decoder).decode(blob) }
+
+// decoder reuses its memory: the names that it returns are valid until its next call.
+type decoder struct {
+	lengths []lengths
+	text    []byte
+	names   []string
+}
+
+type lengths struct{ shared, own int32 }
+
+func (d *decoder) decode(blob []byte) ([]string, error) {
 	if len(blob) == 0 {
 		return nil, nil
 	}
 	form, plain := blob[0], blob[1:]
 	if form == zstdForm {
+		buf := buffers.Get().(*[]byte)
+		defer buffers.Put(buf)
 		var err error
-		if plain, err = decompressor.DecodeAll(plain, nil); err != nil {
+		if plain, err = decompressor.DecodeAll(plain, (*buf)[:0]); err != nil {
 			return nil, fmt.Errorf("%w: a list of names: %w", codec.ErrCorrupt, err)
 		}
+		*buf = plain
 	}
 	r := codec.NewReader(plain)
-	names := ReadPlain(r)
+	names := d.readPlain(r)
 	if form > zstdForm || r.Len() > 0 {
 		r.Fail("not a list of names")
 	}
@@ -82,32 +102,35 @@ func AppendPlain(dst []byte, names []string) []byte {
 }
 
 // ReadPlain reads what AppendPlain wrote. The names share one new buffer.
-func ReadPlain(r *codec.Reader) []string {
-	type lengths struct{ shared, own int32 }
-	parts := make([]lengths, r.Count())
-	var total, previous uint64
-	for i := range parts {
-		shared, own := r.Uvarint(), uint64(r.Count())
-		if shared > previous || total+shared+own > maxBytes {
+func ReadPlain(r *codec.Reader) []string { return new(decoder).readPlain(r) }
+
+func (d *decoder) readPlain(r *codec.Reader) []string {
+	n := r.Count()
+	d.lengths = slices.Grow(d.lengths[:0], n)[:n]
+	var total, owned, previous uint64
+	for i := range d.lengths {
+		shared, own := r.Uvarint(), r.Uvarint()
+		if shared > previous || own > maxBytes || total+shared+own > maxBytes {
 			r.Fail("a name's length")
 			return nil
 		}
-		parts[i], previous = lengths{int32(shared), int32(own)}, shared+own
-		total += previous
+		d.lengths[i], previous = lengths{int32(shared), int32(own)}, shared+own
+		total, owned = total+previous, owned+own
 	}
-	names := make([]string, len(parts))
-	buf, last := make([]byte, 0, total), ""
-	for i, p := range parts {
-		start := len(buf)
-		buf = append(append(buf, last[:p.shared]...), r.Take(int(p.own))...)
-		if r.Err() != nil {
-			return nil
-		}
-		// buf never grows or changes under a name, so no copy is needed.
-		last = unsafe.String(unsafe.SliceData(buf[start:]), len(buf)-start)
-		names[i] = last
+	own := r.Take(int(owned))
+	if r.Err() != nil {
+		return nil
 	}
-	return names
+	d.names, d.text = slices.Grow(d.names[:0], n)[:n], slices.Grow(d.text[:0], int(total))
+	text, last := d.text, ""
+	for i, l := range d.lengths {
+		start := len(text)
+		text, own = append(append(text, last[:l.shared]...), own[:l.own]...), own[l.own:]
+		// text has room for all, so it never moves, and no copy is needed.
+		last = unsafe.String(unsafe.SliceData(text[start:]), len(text)-start)
+		d.names[i] = last
+	}
+	return d.names
 }
 
 // Shared is the length of the common prefix of a and b.

@@ -63,9 +63,20 @@ func roundTrip(t *testing.T, old, file File) (diff []byte) {
 func TestKnownNamesCrossOnce(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 2))
 	old := fileOf(map[string][]string{"a": list(r, "a", 1), "b": list(r, "b", 1), "gone": list(r, "gone", 1)})
-	file := fileOf(map[string][]string{"a": list(r, "a", 0.5), "b": list(r, "b", 0.9), "renamed": list(r, "a", 0.5), "empty": nil})
+	file := fileOf(map[string][]string{"a": list(r, "a", 0.5), "b": list(r, "b", 0.9), "empty": nil})
 	if diff := roundTrip(t, old, file); len(diff) > len(file.Bytes)/20 {
 		t.Errorf("a file of %d bytes with no new name takes %d", len(file.Bytes), len(diff))
+	}
+}
+
+func TestANameThatManyListsGainCrossesOnce(t *testing.T) {
+	names, lists := list(rand.New(rand.NewPCG(1, 7)), "s", 1), map[string][]string{}
+	for i := range 200 { // enough for several parts
+		lists[fmt.Sprint(i)] = names[i:]
+	}
+	file := fileOf(lists)
+	if diff := roundTrip(t, File{}, file); len(diff) > len(file.Bytes)/50 || len(plan(File{}, file)) < 2 {
+		t.Errorf("a file of %d bytes takes %d", len(file.Bytes), len(diff))
 	}
 }
 
