@@ -85,8 +85,8 @@ func (b *booking) breakChain(rec *Record, why string) {
 // restart records that the region has lost its duplicate index, so a span that
 // is sent again may be in a model on each side of t.
 func (b *booking) restart(t time.Time) {
-	kept := slices.DeleteFunc(slices.Clone(b.head.Restarts), func(old time.Time) bool { return old.Add(2 * maxLate).Before(b.before.Horizon.Sums) })
-	b.head.Restarts = append(kept, t)
+	expired := func(old time.Time) bool { return old.Add(2 * maxLate).Before(b.before.Horizon.Sums) }
+	b.head.Restarts = append(slices.DeleteFunc(slices.Clone(b.head.Restarts), expired), t)
 }
 
 // noteReach marks the windows that an arrival's model has data for.
