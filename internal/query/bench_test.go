@@ -33,7 +33,8 @@ var (
 	minutes   = flag.Int("minutes", 60, "how many windows are stored and asked for")
 	regions   = flag.Int("regions", 12, "how many regions deliver those models")
 	starts    = flag.Int("starts", 5, "how many different minutes their ranges start at")
-	operators = flag.Int("operators", 50, "how many operators ask at once, each again as soon as it has an answer")
+	operators = flag.Int("operators", 50, "how many operators ask at once")
+	pause     = flag.Duration("pause", 0, "how long an operator waits between queries, on average")
 )
 
 // The range that is asked for is not aligned to any roll-up. Later windows arrive meanwhile.
@@ -183,15 +184,16 @@ func routes(e *query.Engine) []route {
 	}
 }
 
-// crowd has all operators ask for 5 s, from whatever the caches hold.
+// crowd has all operators ask for 10 s, from whatever the caches hold.
 func crowd(b *testing.B, ask func() error) {
 	var mu sync.Mutex
 	var took []time.Duration
 	var asking errgroup.Group
-	cpu, end := cpuTime(), time.Now().Add(5*time.Second)
+	cpu, end := cpuTime(), time.Now().Add(10*time.Second)
 	for range *operators {
 		asking.Go(func() error {
-			for began := time.Now(); began.Before(end); began = time.Now() {
+			for time.Sleep(rand.N(2**pause + 1)); time.Now().Before(end); time.Sleep(rand.N(2**pause + 1)) {
+				began := time.Now()
 				if err := ask(); err != nil {
 					return err
 				}
