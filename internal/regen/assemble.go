@@ -22,6 +22,7 @@ type assembly struct {
 type fact struct {
 	op       *opView
 	from, to int64 // its window
+	shift    int64 // by which its children move
 	parent   int32
 	size     int32 // of its subtree within its piece
 }
@@ -107,12 +108,13 @@ func (e *engine) placeInWindows() {
 	for i := range spans {
 		s, f, by := &spans[i], &e.facts[i], shift
 		if f.parent >= 0 {
-			by = e.facts[f.parent].from
+			by = e.facts[f.parent].shift
 		}
 		end := max(min(s.End+by, f.to-1), f.from)
-		// From here on, from holds the span's shift.
-		f.from = end - s.End
-		s.Start, s.End = s.Start+f.from, end
+		if f.shift = end - s.End; f.parent >= 0 && f.shift > by && e.facts[f.parent].from < f.from {
+			e.facts[f.parent].shift = f.shift // so that its later siblings do not pile up at the window's start
+		}
+		s.Start, s.End = s.Start+f.shift, end
 		if s.Start < 0 && s.End >= 0 { // OTLP has no earlier time
 			s.Start = 0
 		}

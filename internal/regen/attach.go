@@ -37,11 +37,11 @@ func (e *engine) attach(parent int32, above, g *groupView, duration int64, r ran
 	}
 	if Slight {
 		if drifts[place] < 0 {
- place = tree.Early
-} else {
- place = tree.Late
-}
-}
+			place = tree.Early
+		} else {
+			place = tree.Late
+		}
+	}
 	return r.outside(stray{place, like.Covered, uint8(bits.Len64(uint64(duration)))}, offset, duration, p.Duration(), 0)
 }
 

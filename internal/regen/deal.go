@@ -66,6 +66,7 @@ type hand struct {
 	width    float32 // a bucket's greatest duration over its least
 	longest  float32
 	owed     [2]uint8 // see joins
+	mixed    bool     // chance decided some of its links
 }
 
 // deal gives every span of a block one of its cell's durations, so that all are
@@ -165,6 +166,7 @@ func (d *dealer) joins(path int32, after *node) bool {
 	if chance%group.Certain == 0 {
 		return chance > 0
 	}
+	d.hands[path].mixed = true
 	owed := &d.hands[path].owed[bit(after.link != opens)]
 	*owed = *owed%group.Certain + chance
 	return *owed >= group.Certain

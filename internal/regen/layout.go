@@ -75,6 +75,7 @@ func (d *dealer) arrange(i int32, spans []dealtSpan) {
 		}
 	}
 	slack := max(float64(room-int64(spans[i].size))-extent, 0)
+	var latest, lasted int64 // the end of the children so far, and the duration of the last
 	plan, stage := schedule[float64]{stagger: stagger}, i+1
 	for c := i + 1; c < end; c += spans[c].size {
 		n, s := &d.nodes[c], &spans[c]
@@ -85,8 +86,21 @@ func (d *dealer) arrange(i int32, spans []dealtSpan) {
 			}
 		}
 		if s.offset = toInt(plan.next(d.g, n, float64(s.duration))); n.place != tree.Inside {
-			s.offset = d.outside(stray{n.place, n.covered, d.g.Habits[n.path].Distance[n.place]}, s.offset, s.duration, room, slack)
+			distances := &d.g.Habits[n.path].Distance
+			distance := distances[n.place]
+			if n.place == tree.Late { // clocks that are behind show how far others are ahead
+				distance = distances[tree.Early]
+			}
+			s.offset = d.outside(stray{n.place, n.covered, distance}, s.offset, s.duration, room, slack)
 		}
+		switch {
+		case n.place != tree.Beyond:
+		case n.link != joins:
+			s.offset = max(s.offset, latest+1)
+		case latest > room+1:
+			s.offset = max(latest-1-toInt(d.unit()*float64(min(s.duration, lasted))), room)
+		}
+		latest, lasted = max(latest, s.offset+s.duration), s.duration
 		// An instant overlaps a sibling only if it is strictly within it.
 		if next := c + s.size; s.duration == 0 && s.offset < room && (n.link == joins || next < end && d.nodes[next].link == joins) {
 			s.offset++
@@ -126,21 +140,25 @@ type stray struct {
 func (r *random) outside(n stray, start, duration, room int64, slack float64) int64 {
 	slight := duration / tree.Slight
 	if n.place.Awaited() {
-		by := 1 + toInt(r.unit()*min(float64(slight), slack/2+float64(duration)/1000))
+		usual := slack/2 + float64(duration)/1000
+		if n.distance > 0 {
+			usual = float64(uint64(1)<<n.distance) * 1.6
+		}
+		by := 1 + toInt(r.unit()*min(float64(slight), usual))
 		if n.place == tree.Early {
 			return -by
 		}
 		return max(start, room-duration+by)
 	}
 	if n.place >= tree.Before {
-		by := 1 + toInt(float64(uint64(1)<<n.distance)*(0.2+r.unit()))
+		by := 1 + toInt(float64(uint64(1)<<n.distance)*(0.5+0.25*r.unit()))
 		if n.place == tree.Before {
 			return -duration - by
 		}
 		return room + by
 	}
 	mean := max(min(float64(n.covered)/group.Whole, 0.99), 0.01)
-	covered := min(toInt(float64(room)*(mean+Spread*min(mean, 1-mean)*(2*r.unit()-1))), duration-slight-1)
+	covered := min(toInt(float64(min(room, duration))*(mean+Spread*min(mean, 1-mean)*(2*r.unit()-1))), duration-slight-1)
 	if n.place == tree.Ahead {
 		return covered - duration
 	}

@@ -17,14 +17,12 @@ var (
 // on to another span, or down to a child; cells are repaired from the top down.
 func (d *dealer) repair(path int32) {
 	h := &d.hands[path]
-	if p := &d.g.Paths[path]; p.First == p.End || h.to-h.from < 2 {
+	if p := &d.g.Paths[path]; p.First == p.End || h.to-h.from < 2 && d.nodes[d.deck[h.from]].size < 4 {
 		return
 	}
 	d.queue, d.work = d.queue[:0], 0
 	for _, i := range d.deck[h.from:h.to] {
-		if d.excess(i) > 0 {
-			d.queue, d.nodes[i].queued = append(d.queue, i), true
-		}
+		d.enqueue(i, d.excess(i))
 	}
 	limit := d.work * Repair
 	for failures := 0; len(d.queue) > 0 && d.work < limit && failures < 16*len(d.queue); {
@@ -33,7 +31,7 @@ func (d *dealer) repair(path int32) {
 		excess := d.excess(i)
 		failures++
 		for try := 0; excess > 0 && try < Tries; try++ {
-			if now := d.try(i, excess); now < excess {
+			if now := d.tryLinks(i, d.try(i, excess)); now < excess {
 				excess, failures = now, 0
 			}
 		}
@@ -127,10 +125,42 @@ func (d *dealer) try(parent int32, excess float32) float32 {
 		x.card, y.card, x.link, y.link, x.follows, y.follows = y.card, x.card, y.link, x.link, y.follows, x.follows
 		d.deck[x.at], d.deck[y.at] = child+k, partner+k
 	}
-	if passed > 0 && !d.nodes[other].queued {
-		d.queue, d.nodes[other].queued = append(d.queue, other), true
-	}
+	d.enqueue(other, passed)
 	return now
+}
+
+// tryLinks lets one of a span's children join the stage before it, in return for
+// another of its cell that opens one. It returns the span's excess.
+func (d *dealer) tryLinks(parent int32, excess float32) float32 {
+	if excess == 0 {
+		return 0
+	}
+	child := d.pickChild(parent)
+	a, h := &d.nodes[child], &d.hands[d.nodes[child].path]
+	if !h.mixed || a.link != opens || a.up == 1 {
+		return excess
+	}
+	partner := d.deck[h.from+int32(d.below(int(h.to-h.from)))]
+	b := &d.nodes[partner]
+	if b.link != joins {
+		return excess
+	}
+	other := partner - b.up
+	before := square(excess) + square(d.excess(other))
+	a.link, b.link = joins, opens
+	now, passed := d.excess(parent), d.excess(other)
+	if square(now)+square(passed) >= before {
+		a.link, b.link = opens, joins
+		return excess
+	}
+	d.enqueue(other, passed)
+	return now
+}
+
+func (d *dealer) enqueue(i int32, excess float32) {
+	if excess > 0 && !d.nodes[i].queued {
+		d.queue, d.nodes[i].queued = append(d.queue, i), true
+	}
 }
 
 func square(v float32) float32 { return v * v }

@@ -86,10 +86,10 @@ type Bin struct {
 // Octave says where the spans of one octave of a cell lie against their parents.
 type Octave struct {
 	Places  [tree.Places]uint32
-	Covered uint8 // the mean share of its parent that a span Ahead or Async covers, of Whole
+	Covered uint8 // the mean tree.Timing.Gap of those that are Ahead or Async, out of Whole
 }
 
-// Whole is the Covered of spans that cover all of their parents.
+// Whole is the greatest Covered.
 const Whole = 12
 
 // Cell is the spans of one path in one block.

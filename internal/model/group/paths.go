@@ -48,6 +48,9 @@ const samples = 96
 // family is a span with several children.
 type family struct{ member, node uint32 }
 
+// A tree that is alone in its group has nothing to share cells with. Up to this size, each of its spans gets a path of its own.
+const exactSpans = 2048
+
 // findPaths gives every span a draft path, and samples families.
 func (b *Builder) findPaths() {
 	clear(b.draftOf)
@@ -58,7 +61,11 @@ func (b *Builder) findPaths() {
 		b.parents[0] = -1
 		previous := uint32(0)
 		for i := range nodes {
-			paths[i] = b.path(&nodes[i], b.parents[i], previous)
+			call := nodes[i].Call()
+			if len(b.members) == 1 && len(nodes) <= exactSpans {
+				call = uint32(i)
+			}
+			paths[i] = b.path(&nodes[i], call, b.parents[i], previous)
 			previous = paths[i]
 			for c := i + 1; c < i+int(nodes[i].Size); c += int(nodes[c].Size) {
 				b.parents[c] = int32(previous)
@@ -72,8 +79,8 @@ func (b *Builder) findPaths() {
 	}
 }
 
-func (b *Builder) path(n *tree.Node, parent int32, previous uint32) uint32 {
-	key := uint64(parent+1)<<32 | uint64(n.Call())
+func (b *Builder) path(n *tree.Node, call uint32, parent int32, previous uint32) uint32 {
+	key := uint64(parent+1)<<32 | uint64(call)
 	var p uint32
 	if parent >= 0 {
 		p = b.drafts[previous].next
@@ -90,7 +97,7 @@ func (b *Builder) path(n *tree.Node, parent int32, previous uint32) uint32 {
 	if d.finishes[n.Finish()]++; n.Place() != tree.Inside {
 		d.distance[n.Place()].add(float32(n.Gap))
 	}
-	if n.Place().Awaited() && !n.Repeats() {
+	if n.Place() == tree.Inside && !n.Repeats() {
 		d.gap[boolInt(n.With())].add(float32(n.Gap))
 	}
 	return p
@@ -203,7 +210,7 @@ func (d *draft) habit(scale uint8) Habit {
 	for place, m := range d.distance {
 		switch {
 		case m.n == 0:
-		case tree.Place(place) < tree.Before:
+		case !tree.Place(place).Measured():
 			h.Distance[place] = 1
 		default:
 			h.Distance[place] = uint8(min(m.or(0)+0.5, 63))

@@ -25,6 +25,9 @@ const (
 // Awaited reports whether the span takes up its parent's time.
 func (p Place) Awaited() bool { return p < Ahead }
 
+// Measured reports whether a Timing's Gap is a distance.
+func (p Place) Measured() bool { return p == Early || p >= Before }
+
 // Slight bounds the part of an Early or Late span that is outside its parent: one in so many.
 const Slight = 16
 
@@ -46,8 +49,8 @@ type Timing struct {
 	Finish Finish
 	With   bool // it starts while the stage of the sibling before it runs
 	// Gap is the bit length of the nanoseconds between the parent and a span that is
-	// Before or Beyond it. Otherwise it is in 255ths. For Ahead and Async that is the
-	// share of the parent that the span covers. If With, it is the share of the time from
+	// Early, Before or Beyond. Otherwise it is in 255ths. For Ahead and Async that is the
+	// time that it shares with the parent, of the shorter of the two. If With, it is the share of the time from
 	// the previous sibling's start to the stage's end so far. If not, it is the idle
 	// time before the span, as a share of all the parent's.
 	Gap uint8
@@ -71,10 +74,11 @@ func repeats(spans []span.Span, earlier []int32, s *span.Span) bool {
 func Time(spans []span.Span, parent *span.Span, children []int32, timings []Timing) {
 	end := parent.Start + parent.Duration()
 	frontier, previous, idle, parallel := parent.Start, parent.Start, parent.Duration(), false
+	latest := parent.Start
 	for n, c := range children {
 		s := &spans[c]
 		t := place(s, parent.Start, end)
-		if t.With = n > 0 && s.Start < frontier && frontier > parent.Start; t.With && t.Place.Awaited() {
+		if t.With = n > 0 && s.Start < frontier && frontier > parent.Start; t.With && t.Place.Awaited() && t.Place != Early {
 			if t.Gap, parallel = min(share(s.Start-previous, frontier-previous), Repeat-1), true; repeats(spans, children[:n], s) {
 				t.Gap = Repeat
 			}
@@ -82,12 +86,15 @@ func Time(spans []span.Span, parent *span.Span, children []int32, timings []Timi
 		if finish := t.awaitedUntil(s, end); finish > frontier {
 			idle, frontier = idle-(finish-max(s.Start, frontier)), finish
 		}
-		previous, timings[c] = s.Start, t
+		if t.Place == Beyond {
+			t.With = n > 0 && s.Start < latest
+		}
+		previous, latest, timings[c] = s.Start, max(latest, s.End), t
 	}
 	frontier = parent.Start
 	for _, c := range children {
 		s, t := &spans[c], &timings[c]
-		if !t.With && t.Place.Awaited() {
+		if !t.With && t.Place.Awaited() && t.Place != Early && t.Place != Early {
 			t.Gap = share(s.Start-frontier, idle)
 		}
 		frontier = max(frontier, t.awaitedUntil(s, end))
@@ -114,11 +121,11 @@ func place(s *span.Span, start, end int64) Timing {
 	case s.Start >= end:
 		return Timing{Place: Beyond, Gap: uint8(bits.Len64(uint64(s.Start-end) | 1))}
 	case start-s.Start > slight:
-		return Timing{Place: Ahead, Gap: share(finish-start, end-start)}
+		return Timing{Place: Ahead, Gap: share(finish-start, min(end-start, s.Duration()))}
 	case finish-end > slight:
-		return Timing{Place: Async, Gap: share(end-s.Start, end-start)}
+		return Timing{Place: Async, Gap: share(end-s.Start, min(end-start, s.Duration()))}
 	case s.Start < start:
-		return Timing{Place: Early}
+		return Timing{Place: Early, Gap: uint8(bits.Len64(uint64(start - s.Start)))}
 	}
 	return Timing{Place: Late}
 }
