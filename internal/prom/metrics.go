@@ -7,18 +7,20 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"tracefold/internal/ledger"
+	"tracefold/internal/model"
 	"tracefold/internal/query"
 	"tracefold/internal/span"
 )
 
 // The labels that every dialect spells alike.
 const (
-	labelName   = "__name__"
-	labelRegion = "region"
-	labelKind   = "span_kind"
-	labelStatus = "status_code"
-	labelState  = "state"
-	labelBound  = "le"
+	labelName       = "__name__"
+	labelRegion     = "region"
+	labelKind       = "span_kind"
+	labelStatus     = "status_code"
+	labelConnection = "connection_type"
+	labelState      = "state"
+	labelBound      = "le"
 )
 
 // KindLabels are the values of the label span_kind, by span.Kind.
@@ -26,21 +28,24 @@ var KindLabels = []string{"SPAN_KIND_UNSPECIFIED", "SPAN_KIND_INTERNAL", "SPAN_K
 
 var statusLabels = []string{"STATUS_CODE_UNSET", "STATUS_CODE_OK", "STATUS_CODE_ERROR"}
 
-func kindLabel(k span.Kind) string { return KindLabels[int(k)%len(KindLabels)] }
-
 func statusLabel(s span.Status) string { return statusLabels[int(s)%len(statusLabels)] }
 
 // dialect is how a family of metrics labels the rows of the sums.
 type dialect struct {
 	service, name string
+	kind          string
+	kinds         []string // by the row's Kind
 	edges         bool
 }
 
 var (
-	collector = &dialect{service: "service_name", name: "span_name"}
-	tempo     = &dialect{service: "service", name: "span_name"}
-	graph     = &dialect{service: "client", name: "server", edges: true}
+	collector = &dialect{service: "service_name", name: "span_name", kind: labelKind, kinds: KindLabels}
+	tempo     = &dialect{service: "service", name: "span_name", kind: labelKind, kinds: KindLabels}
+	graph     = &dialect{service: "client", name: "server", edges: true, kind: labelConnection,
+		kinds: []string{model.OtherPeer: "virtual_node", model.Database: "database", model.Broker: "messaging_system"}}
 )
+
+func (d *dialect) kindLabel(k span.Kind) string { return d.kinds[int(k)%len(d.kinds)] }
 
 // measure is what a metric says about a set of spans.
 type measure int
@@ -99,8 +104,8 @@ func durations(family string, d *dialect, unit time.Duration, help string) []*me
 func (m *metric) labelNames() []string {
 	names := []string{labelName, labelRegion}
 	if m.dialect != nil {
-		if names = append(names, m.service, m.dialect.name); !m.edges {
-			names = append(names, labelKind, labelStatus)
+		if names = append(names, m.service, m.dialect.name, m.dialect.kind); !m.edges {
+			names = append(names, labelStatus)
 		}
 	}
 	if m.measure == classic {
@@ -159,13 +164,13 @@ func (ms matchers) metrics() (found []*metric) {
 // rows is the part of the sums that a selector reads, and what to call its columns.
 type rows struct {
 	query.SumsQuery
-	service, name string
+	dialect
 }
 
 func (r *rows) labels(b *labels.Builder, l query.Labels) {
 	b.Set(r.service, l.Service).Set(r.name, l.Name)
 	if r.By&query.ByKind != 0 {
-		b.Set(labelKind, kindLabel(l.Kind))
+		b.Set(r.kind, r.kindLabel(l.Kind))
 	}
 	if r.By&query.ByStatus != 0 {
 		b.Set(labelStatus, statusLabel(l.Status))

@@ -1,6 +1,7 @@
 package prom
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -53,18 +54,19 @@ type selector struct {
 func (s *selector) keeps(label string) bool { return s.keep == nil || s.keep(label) }
 
 func (s *selector) rows(m *metric) *rows {
-	r := &rows{service: m.service, name: m.dialect.name}
+	r := &rows{dialect: *m.dialect}
 	if m.edges {
-		r.Table = sums.Calls
+		r.Table, r.Peers = sums.Calls, true
 		if s.matchers.test(r.service) == nil && s.matchers.test(r.name) != nil {
 			r.Table, r.service, r.name = sums.Callers, r.name, r.service
 		}
 	}
 	r.Service, r.MatchService, r.MatchName = s.matchers.only(r.service), s.matchers.test(r.service), s.matchers.test(r.name)
+	r.MatchKey = fmt.Sprint(r.service, s.matchers)
 	r.MatchSpan = func(k span.Kind, status span.Status) bool {
-		return m.edges || s.matchers.allow(labelKind, kindLabel(k)) && s.matchers.allow(labelStatus, statusLabel(status))
+		return s.matchers.allow(r.kind, r.kindLabel(k)) && (m.edges || s.matchers.allow(labelStatus, statusLabel(status)))
 	}
-	for label, by := range map[string]query.By{r.service: query.ByService, r.name: query.ByName, labelKind: query.ByKind, labelStatus: query.ByStatus} {
+	for label, by := range map[string]query.By{r.service: query.ByService, r.name: query.ByName, r.kind: query.ByKind, labelStatus: query.ByStatus} {
 		if s.keeps(label) && slices.Contains(m.labelNames(), label) {
 			r.By |= by
 		}

@@ -362,3 +362,47 @@ func TestIncreasesMatchANaiveCount(t *testing.T) {
 		}
 	}
 }
+
+func TestFieldCase19EdgesOfAnyKindAndToPeersWithoutSpans(t *testing.T) {
+	c := newCenter(t, prom.Config{})
+	var traces []querytest.Trace
+	add := func(id, parent uint64, service, name string, kind span.Kind, status span.Status, pair ...string) {
+		if parent == 0 {
+			c.ids++
+			traces = append(traces, querytest.Trace{ID: span.TraceID{byte(c.ids)}})
+		}
+		s := span.Span{ID: id, Parent: parent, Start: c.at(0).UnixNano(), End: c.at(0).UnixNano() + 1e6,
+			Op: span.NewOp(service, name, kind), Status: status, Resource: span.NewResource(nil)}
+		if pair != nil {
+			s.Attrs = []span.Attr{{Pair: span.NewPair(pair[0], span.TypeString, pair[1])}}
+		}
+		traces[len(traces)-1].Spans = append(traces[len(traces)-1].Spans, s)
+	}
+	for i := range 4 {
+		add(1, 0, "a", "work", span.KindInternal, 0)
+		add(2, 1, "b", "work", span.KindInternal, 0)
+		add(3, 2, "c", "work", span.KindUnspecified, 0)
+		add(4, 1, "a", "SELECT", span.KindClient, span.Status(i%3), "db.system", "postgresql")
+		add(5, 1, "a", "charge", span.KindClient, 0, "peer.service", "bank")
+		add(6, 1, "a", "ask c", span.KindClient, 0, "peer.service", "c")
+		add(7, 6, "c", "answer", span.KindServer, 0)
+		add(8, 1, "a", "send", span.KindProducer, 0, "messaging.system", "kafka")
+		add(9, 2, "b", "query", span.KindClient, 0, "db.system.name", []string{"mysql", "redis"}[i%2])
+		// Links are not modelled, so a consumer in a trace of its own has no edge.
+		add(1, 0, "d", "receive", span.KindConsumer, 0, "messaging.system", "kafka")
+	}
+	c.Deliver("r1", c.window(0, traces))
+	for selector, want := range map[string]string{
+		"total":                             "a>b 4, a>bank virtual_node 4, a>c 4, a>kafka messaging_system 4, a>postgresql database 4, b>c 4, b>databases database 4",
+		`total{connection_type=""}`:         "a>b 4, a>c 4, b>c 4",
+		`failed_total{server="postgresql"}`: "a>postgresql database 1",
+	} {
+		var edges []string
+		for _, s := range c.vector("traces_service_graph_request_"+selector, c.at(1)) {
+			edges = append(edges, strings.Join(strings.Fields(fmt.Sprint(s.Metric["client"], ">", s.Metric["server"], " ", s.Metric["connection_type"], " ", s.Value)), " "))
+		}
+		if slices.Sort(edges); strings.Join(edges, ", ") != want {
+			t.Errorf("%s\n got %s\nwant %s", selector, strings.Join(edges, ", "), want)
+		}
+	}
+}

@@ -78,6 +78,9 @@ func (a *adder) target(service string, k sums.Key) *Series {
 	if a.MatchName != nil && !a.MatchName(k.Name) || a.MatchSpan != nil && !a.MatchSpan(k.Kind, k.Status) {
 		return nil
 	}
+	if (a.Table == sums.Calls || a.Table == sums.Callers) && k.Kind != 0 && !a.Peers {
+		return nil
+	}
 	l := Labels{Region: a.region, Service: service}
 	if a.By&ByName != 0 {
 		l.Name = k.Name

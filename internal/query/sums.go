@@ -53,6 +53,11 @@ type SumsQuery struct {
 	MatchService func(service string) bool
 	MatchName    func(name string) bool
 	MatchSpan    func(span.Kind, span.Status) bool
+	// MatchKey, if set, is equal only for queries whose three functions are. Those share their work.
+	MatchKey string
+
+	// Peers adds the calls to databases and others that send no spans. Their Kind is a model.PeerKind.
+	Peers bool
 
 	// CountsOnly leaves the histograms out, which is quicker and smaller.
 	CountsOnly bool
@@ -154,11 +159,11 @@ func (e *Engine) addUp(ctx context.Context, q SumsQuery, scopes []scope, u *usag
 		}
 		return a.finish(), nil
 	}
-	if q.MatchService != nil || q.MatchName != nil || q.MatchSpan != nil {
+	if q.MatchKey == "" && (q.MatchService != nil || q.MatchName != nil || q.MatchSpan != nil) {
 		return add()
 	}
 	var own []*Series
-	key := answerKey(fmt.Sprintf("sums %q %d %d %d %t", q.Service, q.Table, q.By, q.Step, q.CountsOnly), slices.Concat(pieces...))
+	key := answerKey(fmt.Sprintf("sums %q %d %d %d %t %t %q", q.Service, q.Table, q.By, q.Step, q.CountsOnly, q.Peers, q.MatchKey), slices.Concat(pieces...))
 	packed, err := cached(ctx, e.answers, key, func() (p *packedSeries, bytes int64, err error) {
 		if own, err = add(); err != nil {
 			return nil, 0, err

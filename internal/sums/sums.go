@@ -33,7 +33,8 @@ const (
 )
 
 // Key tells the rows of one service and window apart. Kind and Status are set
-// in Totals and Operations only.
+// in Totals and Operations. In Calls and Callers, Kind is 0 for a call between
+// services, and else the model.PeerKind of the callee.
 type Key struct {
 	Name   string
 	Kind   span.Kind

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"tracefold/internal/codec"
@@ -93,9 +94,18 @@ func FromModel(m *model.Model, start time.Time) (File, error) {
 	w, totals := newWriter(start), group{}
 	var service string
 	var window time.Time
+	peers, peerCalls := sync.OnceValues(m.Peers), group{}
+	go peers() //nolint:errcheck // it is checked below; this only starts it beside the tally
+	flush := func() {
+		totals.flush(w, Totals, service, window)
+		for _, k := range slices.SortedFunc(maps.Keys(peerCalls), compareKeys) {
+			w.add(Callers, k.Name, window, Key{Name: service, Kind: k.Kind}, peerCalls[k])
+		}
+		peerCalls.flush(w, Calls, service, window)
+	}
 	err := m.Tally(func(s model.Sum) {
 		if s.Op.Service != service || !s.Window.Equal(window) {
-			totals.flush(w, Totals, service, window)
+			flush()
 			service, window = s.Op.Service, s.Window
 		}
 		v := Value{Count: s.Count, Durations: s.Durations, Error: s.Error, Coarsened: s.Coarsened, MayBeLow: s.MayBeLow}
@@ -105,15 +115,18 @@ func FromModel(m *model.Model, start time.Time) (File, error) {
 		w.add(Operations, service, window, Key{s.Op.Name, s.Op.Kind, s.Status}, &v)
 		v.MayBeLow = false // folding keeps a service's totals exact
 		totals.add(nil, s.Op.Kind, s.Status, &v)
+		if known, _ := peers(); known[s.Op.Hash].Kind != 0 {
+			peerCalls.add([]byte(known[s.Op.Hash].Name), span.Kind(known[s.Op.Hash].Kind), 0, &v)
+		}
 	}, func(e model.Edge) {
 		v := Value{Count: e.Count, Errors: e.Errors, Durations: e.Durations}
 		w.add(Calls, e.Caller, e.Window, Key{Name: e.Callee}, &v)
 		w.add(Callers, e.Callee, e.Window, Key{Name: e.Caller}, &v)
 	})
-	if err != nil {
-		return File{}, err
+	if _, peersErr := peers(); err != nil || peersErr != nil {
+		return File{}, cmp.Or(err, peersErr)
 	}
-	totals.flush(w, Totals, service, window)
+	flush()
 	for _, held := range m.Summary().Windows {
 		for _, c := range held.Coarsened {
 			for _, what := range c.GaveUp {
