@@ -63,9 +63,13 @@ On a reference minute the profiles are 19.7 MB as a file: 16.2 MB of names and 3
 |---|---|---|
 | The file | 19.7 | |
 | Without the names in the same service's last list | 5.8 | 0.6 |
-| And without those in any list of the last model (chosen) | 4.6 | 1.4 |
+| And without those in any list of the last model (5e7629a) | 4.6 | 1.4 |
+| Instead, names that several lists gain are spelled once (chosen) | 4.7 | 0.6 |
 
-Functions near the threshold come and go, which is the remaining 1.2 MB.
+The third row sorted all of the last model's names and searched them. On small machines that was
+1.5 to 3 s of data age. The fourth needs no view of the whole base, so it streams and runs in
+parallel, and it also takes a region's first window from 19.7 to 7.5 MB. Functions near the
+threshold come and go, which is the 1.2 MB that remains beside the data.
 
 The planner counts every name as if the link had no cache. So a window stays within its budget
 when it is the first, when a deployment changes all names, and when the cache fails. The price

@@ -32,6 +32,7 @@ type queue struct {
 	cursor   time.Time // the start of the last window packed
 	base     []byte    // the last model packed that is worth referring to
 	baseHash string
+	whole    bool // the center could not patch, so the next batch holds files and no differences
 }
 
 func (q *queue) list() []*batch {
@@ -184,18 +185,20 @@ func (s *session) pack() (*batch, error) {
 		if err != nil {
 			break
 		}
-		if len(file) <= minBase {
-			headings, payloads = append(headings, heading{Entry: it.Entry}), append(payloads, model.Diff(nil, file))
-			continue
+		if len(file) <= minBase || q.whole {
+			headings, payloads = append(headings, heading{Entry: it.Entry}), append(payloads, file)
+		} else {
+			headings, payloads = append(headings, heading{Entry: it.Entry, Base: baseHash}), append(payloads, model.Diff(base, file))
 		}
-		headings, payloads = append(headings, heading{Entry: it.Entry, Base: baseHash}), append(payloads, model.Diff(base, file))
-		base, baseHash = file, it.ModelHash
+		if len(file) > minBase {
+			base, baseHash = file, it.ModelHash
+		}
 	}
 	body, err := packDelivery(headings, payloads)
 	if err != nil {
 		return nil, err
 	}
 	items = items[:len(headings)]
-	q.cursor, q.base, q.baseHash = items[len(items)-1].Start, base, baseHash
+	q.cursor, q.base, q.baseHash, q.whole = items[len(items)-1].Start, base, baseHash, false
 	return &batch{message{route: routeDeliver, body: body}, items}, nil
 }

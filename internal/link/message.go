@@ -113,10 +113,8 @@ func unpackDelivery(message []byte, stored func(hash string) ([]byte, error)) ([
 		switch {
 		case err == nil && spool.Hash(file) == h.ModelHash:
 			parcels[i].Model, models[h.ModelHash] = file, file
-		case h.Base != "":
+		case h.Base != "" || err != nil:
 			return nil, errNoBase
-		case err != nil:
-			return nil, fmt.Errorf("the model of %s: %w", h.Start, err)
 		default:
 			return nil, fmt.Errorf("%w: the model of %s does not match its hash", codec.ErrCorrupt, h.Start)
 		}

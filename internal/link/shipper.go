@@ -163,7 +163,7 @@ func (t *term) run(ctx context.Context) {
 		case ctx.Err() != nil:
 			return
 		case errors.Is(err, errNoBase):
-			t.queue = queue{}
+			t.queue = queue{whole: true}
 		case errors.As(err, new(refusal)):
 			next++
 			_ = sleep(ctx, time.Second)

@@ -12,8 +12,9 @@ import (
 var diffFormat = codec.Format{Name: "model diff", Magic: "TFdf", Version: 1}
 
 // Diff returns what Patch needs to rebuild file from base, an earlier model of
-// the region: the file without the names and symbols that base has. If base is
-// nil or no help, that is the file itself.
+// the region: the file without the names and symbols that base has, and with
+// those that several services share only once. base may be nil. The result is
+// the file itself if that is no larger.
 func Diff(base, file []byte) []byte {
 	old, err := textsOf(base)
 	if err != nil {
@@ -31,7 +32,7 @@ func Diff(base, file []byte) []byte {
 }
 
 // Patch returns the file that Diff was given. If it fails, the sender should
-// try again with no base.
+// send the file itself, which Patch returns as it is.
 func Patch(base, diff []byte) ([]byte, error) {
 	if !bytes.HasPrefix(diff, []byte(diffFormat.Magic)) {
 		return diff, nil
@@ -49,6 +50,9 @@ func Patch(base, diff []byte) ([]byte, error) {
 
 func textsOf(file []byte) (text.File, error) {
 	f := text.File{Bytes: file}
+	if len(file) == 0 {
+		return f, nil
+	}
 	m, err := Open(file)
 	if err != nil {
 		return f, err
