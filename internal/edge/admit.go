@@ -12,6 +12,7 @@ import (
 
 	"tracefold/internal/leader"
 	"tracefold/internal/record"
+	"tracefold/internal/spool"
 )
 
 var (
@@ -97,7 +98,7 @@ func (e *Edge) spoolLimit() int64 {
 func (e *Edge) spoolRoom() (room, perWindow int64) {
 	used, windows := e.spool.Usage()
 	for _, item := range e.spool.Oldest(windows) {
-		perWindow = max(perWindow, item.ModelBytes)
+		perWindow = max(perWindow, item.ModelBytes+spool.EntryCost)
 	}
 	// The windows that are open or being committed, and the one that push-back may reach into.
 	open := int64((e.schedule.Grace+e.schedule.Window-1)/e.schedule.Window) + 1

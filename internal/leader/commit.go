@@ -147,8 +147,9 @@ func (c *commit) doubt(id segment.ID, since, until int64) cut.Doubt {
 
 func awayNote(id segment.ID) string { return "away/" + string(id) }
 
+// noteLost also marks the horizon before, as lost data may have held late spans.
 func (c *commit) noteLost(id segment.ID, d cut.Doubt) {
-	c.note(fmt.Sprintf("lost/%s/%d", id, c.window), d.From, d.To, "acknowledged data may have been lost with the nodes that held it")
+	c.note(fmt.Sprintf("lost/%s/%d", id, c.window), d.From-int64(Horizon), d.To, "acknowledged data may have been lost with the nodes that held it")
 }
 
 // settleDoubts ends the doubts whose data is committed by now, or gone.

@@ -49,6 +49,9 @@ func Run(ctx context.Context, cfg config.Node, serve func(context.Context, Env) 
 	if err := env.size(); err != nil {
 		return err
 	}
+	if runtime.GOMAXPROCS(0) == 1 && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(2) // so that an acknowledgement never waits for a shard's time slice to end
+	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(env.Config.MemoryBytes) / 8 * 7) // the rest is for what Go does not count
 	}

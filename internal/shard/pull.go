@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"tracefold/internal/clock"
 	"tracefold/internal/coord"
 	"tracefold/internal/cut"
@@ -46,9 +44,10 @@ func skipOf(c *cut.Cut, r cut.Range, deferred bool) Skip {
 
 // puller reads one tenure's slices of cuts.
 type puller struct {
-	node       *Node
-	partitions record.PartitionSet
-	writers    map[string]*writer
+	node    *Node
+	tenure  cut.Tenure
+	writers map[string]*writer
+	waited  time.Duration // for slices, in all
 	// unreadable segments get one try, without patience, until one succeeds.
 	unreadable map[segment.ID]bool
 }
@@ -65,31 +64,27 @@ type writer struct {
 // pull is one range being read.
 type pull struct {
 	cut.Range
-	writer *writer
-	slice  []byte
-	err    error
+	writer  *writer
+	slice   []byte
+	err     error
+	fetched chan struct{}
 }
 
-// read feeds a cut to the assembler, and returns what it had to leave out.
-func (p *puller) read(ctx context.Context, c *cut.Cut, a *assembler) ([]Skip, error) {
+// read feeds a cut to the assembler, and returns what it had to leave out. Its
+// requests are spread over the given time.
+func (p *puller) read(ctx context.Context, c *cut.Cut, a *assembler, spread time.Duration) ([]Skip, error) {
 	maps.DeleteFunc(p.writers, func(_ string, w *writer) bool { return c.Seq > w.used+keepDecoder })
 	for _, id := range c.Gone {
 		delete(p.unreadable, id)
 	}
 	var skips []Skip
 	for _, round := range rounds(c.Ranges) {
-		var g errgroup.Group
-		g.SetLimit(mostPulls)
+		p.start(ctx, round, c.Seq, spread)
+		spread = 0
 		for _, r := range round {
-			r.writer = p.writerOf(r.Range, c.Seq)
-			r.slice = r.writer.buf
-			g.Go(func() error {
-				p.fetch(ctx, r, r.From > 0 && (r.writer.segment != r.Segment || r.writer.offset != r.From))
-				return nil
-			})
-		}
-		_ = g.Wait() // each pull holds its own error
-		for _, r := range round {
+			waiting := time.Now()
+			<-r.fetched
+			p.waited += time.Since(waiting)
 			a.since = cmp.Or(r.Since, c.Since)
 			if p.decode(ctx, r, a); ctx.Err() != nil {
 				return nil, ctx.Err()
@@ -105,6 +100,27 @@ func (p *puller) read(ctx context.Context, c *cut.Cut, a *assembler) ([]Skip, er
 		}
 	}
 	return skips, nil
+}
+
+// start fetches ranges of different writers in the background. Each owner begins
+// with another writer.
+func (p *puller) start(ctx context.Context, round []*pull, seq uint64, spread time.Duration) {
+	first := p.tenure.ID % uint64(len(round))
+	copy(round, slices.Concat(round[first:], round[:first]))
+	turns := make(chan struct{}, mostPulls)
+	for i, r := range round {
+		w := p.writerOf(r.Range, seq)
+		r.writer, r.slice, r.fetched = w, w.buf, make(chan struct{})
+		go func() {
+			defer close(r.fetched)
+			if i > 0 && spread > 0 {
+				clock.Sleep(ctx, spread*time.Duration(i)/time.Duration(len(round)))
+			}
+			turns <- struct{}{}
+			defer func() { <-turns }()
+			p.fetch(ctx, r, r.From > 0 && (w.segment != r.Segment || w.offset != r.From))
+		}()
+	}
 }
 
 // rounds groups ranges so that each group has at most one of any writer, and
@@ -155,7 +171,7 @@ func (p *puller) decode(ctx context.Context, r *pull, a *assembler) {
 
 // fetch sets r.slice from any holder, or r.err once its patience is out.
 func (p *puller) fetch(ctx context.Context, r *pull, definitions bool) {
-	req := sliceRequest{rangeKey{r.Segment, r.From, r.To}, p.partitions, r.writer.decoder.Have(), definitions}
+	req := sliceRequest{rangeKey{r.Segment, r.From, r.To}, p.tenure.Partitions, r.writer.decoder.Have(), definitions}
 	giveUp := time.Now().Add(patience)
 	for timeout := firstTimeout; ; timeout = min(2*timeout, patience) {
 		r.err = errors.New("no holder is up")
@@ -183,7 +199,7 @@ func (p *puller) fetchFrom(ctx context.Context, buf []byte, m coord.Member, req 
 // Repair may have moved it since the cut, so with others set every node follows.
 func (p *puller) sources(holders []string, others bool) (list []coord.Member) {
 	self, live := p.node.cluster.Self(), p.node.cluster.Live()
-	if large(p.partitions) && slices.Contains(holders, self.ID) {
+	if large(p.tenure.Partitions) && slices.Contains(holders, self.ID) {
 		list = append(list, self)
 	}
 	for _, id := range holders {

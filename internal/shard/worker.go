@@ -27,6 +27,10 @@ const (
 	deferFor            = 10 * time.Minute
 )
 
+// spreadPulls is the part of the second between cuts over which a worker that is
+// up to date pulls its slices. All at once, they hold up acknowledgements.
+const spreadPulls = 700 * time.Millisecond
+
 // worker fits one tenure's partitions. Its state is not replicated: another
 // tenure can recompute it from the cuts.
 type worker struct {
@@ -60,7 +64,7 @@ func newWorker(ctx context.Context, n *Node, t cut.Tenure, st *cut.State) *worke
 
 // run reads the cuts from seq on, until ctx ends.
 func (w *worker) run(ctx context.Context, seq uint64) {
-	p := &puller{w.node, w.tenure.Partitions, map[string]*writer{}, map[segment.ID]bool{}}
+	p := &puller{node: w.node, tenure: w.tenure, writers: map[string]*writer{}, unreadable: map[segment.ID]bool{}}
 	a := &w.assembler
 	for ; ; seq++ {
 		snap, err := w.await(ctx, seq)
@@ -69,13 +73,18 @@ func (w *worker) run(ctx context.Context, seq uint64) {
 		}
 		c, began := snap.Cut(seq), time.Now()
 		a.begin(c.Time)
-		skips, err := p.read(ctx, c, a)
+		var spread time.Duration
+		if c == snap.Last() && !a.schedule.Seals(c.Time, a.window) {
+			spread = spreadPulls - time.Since(snap.Heard)
+		}
+		p.waited = 0
+		skips, err := p.read(ctx, c, a, spread)
 		if err != nil {
 			return
 		}
 		w.skips = append(w.skips, skips...)
 		a.passIdle()
-		w.busy += time.Since(began)
+		w.busy += time.Since(began) - p.waited
 		for a.schedule.Seals(c.Time, a.window) {
 			if _, err := w.await(ctx, seq); err != nil {
 				return

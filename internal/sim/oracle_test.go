@@ -41,9 +41,9 @@ type oracle struct {
 	// lossy is set by a scenario that destroys more than the copies cover.
 	lossy bool
 
-	mu      sync.Mutex
-	spans   []*sentSpan
-	refused int
+	mu    sync.Mutex
+	shown map[time.Time]window
+	spans []*sentSpan
 }
 
 func startOracle(w *world, seed uint64) *oracle {
@@ -55,6 +55,12 @@ func startOracle(w *world, seed uint64) *oracle {
 	all, abort := context.WithCancel(context.Background())
 	fresh, finish := context.WithCancel(all)
 	o.abort, o.finish = abort, finish
+	o.shown = map[time.Time]window{}
+	go func() {
+		for clock.Sleep(all, 4*time.Second) {
+			o.checkNow()
+		}
+	}()
 	rng := rand.New(rand.NewPCG(seed, 1))
 	o.senders.Go(func() {
 		time.Sleep(w.cfg.Window + 5*time.Second) // so that no span is older than the region
@@ -106,13 +112,7 @@ func (o *oracle) sendTrace(ctx context.Context, rng *rand.Rand, trace uint64) {
 // offer reports whether a machine acknowledged the batch.
 func (o *oracle) offer(ctx context.Context, m *machine, spans []*sentSpan) bool {
 	e := m.edge.Load()
-	if e == nil {
-		return false
-	}
-	if err := e.Admit(); err != nil {
-		o.mu.Lock()
-		defer o.mu.Unlock()
-		o.refused++
+	if e == nil || e.Admit() != nil {
 		return false
 	}
 	batch, err := record.NewParser(nil).Traces(marshal(spans))
@@ -215,10 +215,13 @@ func (o *oracle) checkNow() {
 	o.w.t.Helper()
 	windows, _ := o.windows()
 	for _, w := range windows {
+		if o.changed(w) {
+			o.w.t.Errorf("%+v was shown with more before", w)
+		}
 		deadline := w.Start.Add(o.w.cfg.Window + o.w.cfg.Grace/2)
 		_, least := o.tally(w.Start, func(s *sentSpan) bool { return !s.acked.IsZero() && s.acked.Before(deadline) })
 		_, most := o.tally(w.Start, anySpan)
-		if w.Spans > most && !w.marked("twice") {
+		if w.Spans > most && !o.mayCountTwice(w) {
 			o.w.t.Errorf("%+v: only %d spans were sent", w, most)
 		}
 		if w.State == "applied" && len(w.Incomplete) == 0 && w.Spans < least {
@@ -226,6 +229,18 @@ func (o *oracle) checkNow() {
 		}
 	}
 }
+
+// changed reports whether a window has lost spans, or its being applied, since it was last seen.
+func (o *oracle) changed(w window) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	before := o.shown[w.Start]
+	o.shown[w.Start] = w
+	return before.State == "applied" && (w.State != "applied" || w.Spans < before.Spans)
+}
+
+// mayCountTwice holds only where more was destroyed than the copies cover.
+func (o *oracle) mayCountTwice(w window) bool { return o.lossy && w.marked("twice") }
 
 // settle mends every fault, lets the senders finish, and checks the final
 // answers. It returns the windows.
@@ -250,6 +265,14 @@ func (w *world) settle() []window {
 	}
 	if !slices.ContainsFunc(windows, func(win window) bool { return win.Start.After(end.Add(-w.cfg.Window)) }) || acked == 0 {
 		w.t.Errorf("%d spans were acknowledged, and the windows end too soon: %v", acked, windows)
+	}
+	for _, s := range o.spans {
+		if !s.acked.IsZero() {
+			acked--
+		}
+	}
+	if acked != 0 {
+		w.t.Errorf("%d acknowledged spans lie in no window that is listed", -acked)
 	}
 	return windows
 }
@@ -280,7 +303,7 @@ func (o *oracle) checkFinal(w window) int {
 	}
 	for name := range most {
 		for i, what := range []string{"spans", "errors"} {
-			if n := got[name][i]; n < least[name][i] && !admits || n > most[name][i] && !w.marked("twice") {
+			if n := got[name][i]; n < least[name][i] && !admits || n > most[name][i] && !o.mayCountTwice(w) {
 				t.Errorf("%+v: %s has %d %s; %d were acknowledged, and %d sent", w, name, n, what, least[name][i], most[name][i])
 			}
 		}

@@ -8,6 +8,7 @@ import (
 
 	"tracefold/internal/config"
 	"tracefold/internal/leader"
+	"tracefold/internal/spool"
 	"tracefold/internal/vfs"
 )
 
@@ -114,7 +115,9 @@ func TestSpoolThenPushBack(t *testing.T) {
 		w.cutLink()
 		time.Sleep(3 * time.Minute)
 		status := w.edges[0].edge.Load().Status()
-		if status.Pushback == "" || *status.SpoolSeconds != 0 || w.edges[1].edge.Load().Admit() == nil {
+		// Windows go on being sealed, empty, so only the models are bounded.
+		models := status.SpoolBytes - int64(status.SpoolWindows)*spool.EntryCost
+		if status.Pushback == "" || models > bound || *status.SpoolSeconds != 0 || w.edges[1].edge.Load().Admit() == nil {
 			w.t.Errorf("the region does not push back: %+v", status)
 		}
 		if windows := w.settle(); marked(windows, "pushed back for 10 s and refused") == 0 {

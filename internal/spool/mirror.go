@@ -43,7 +43,7 @@ func (s *Spool) update(e coord.Entry) {
 	start, _ := strconv.ParseInt(strings.TrimPrefix(e.Key, entryPrefix), 10, 64)
 	i, found := slices.BinarySearchFunc(s.items, time.Unix(0, start), compareStart)
 	if found {
-		s.bytes -= s.items[i].ModelBytes + entryCost
+		s.bytes -= s.items[i].ModelBytes + EntryCost
 		s.items = slices.Delete(s.items, i, i+1)
 	}
 	if e.Value == nil {
@@ -56,5 +56,5 @@ func (s *Spool) update(e coord.Entry) {
 		return
 	}
 	s.items = slices.Insert(s.items, i, it)
-	s.bytes += it.ModelBytes + entryCost
+	s.bytes += it.ModelBytes + EntryCost
 }

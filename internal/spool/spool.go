@@ -22,9 +22,9 @@ const (
 
 	// A model up to inlineBytes, such as an idle window's, is kept in its entry.
 	inlineBytes = 512
-	// entryCost is what an entry counts for in Usage besides its model, so that
+	// EntryCost is what an entry counts for in Usage besides its model, so that
 	// the spool's bound also bounds etcd.
-	entryCost = 4096
+	EntryCost = 4096
 )
 
 var format = codec.Format{Name: "spool entry", Magic: "TFSP", Version: 1}
