@@ -14,7 +14,7 @@ import (
 )
 
 // DefaultDealt is how many spans a ShapeQuery deals for its critical paths, unless it says otherwise.
-const DefaultDealt = 500_000
+const DefaultDealt = 1_000_000
 
 // lottery picks the blocks to deal, by priority sampling: a block's chance grows
 // with the time that its top spans took, and falls with the cost of dealing it.

@@ -13,6 +13,9 @@ import (
 
 const maxChanges = 100
 
+// changeSigmas is wide, since thousands of services are compared, and requests fail and slow down in bursts.
+var changeSigmas sigmas = 3
+
 // change is a service whose latest spans differ from its earliest.
 type change struct {
 	Service string `json:"service"`
@@ -20,6 +23,7 @@ type change struct {
 	Regions []string `json:"regions"`
 	Region  string   `json:"region,omitempty"` // that Shifts is about; else it is all of them
 	Shifts  []shift  `json:"shifts"`
+	Served  bool     `json:"served"` // Shifts is about the requests served, not all spans
 }
 
 // ends is a region's first and last few windows with spans.
@@ -59,7 +63,7 @@ func (s *server) ends(ctx context.Context, r query.Region, f query.Filter) (*end
 	f.Regions, f.Service = []string{r.Name}, ""
 	windows, err := s.engine.Windows(ctx, f)
 	windows = slices.DeleteFunc(windows, func(w query.Window) bool { return w.Spans == 0 })
-	n := min(len(windows)/3, max(5, int(time.Minute/r.Window)))
+	n := min(len(windows)/3, max(5, int(5*time.Minute/r.Window)))
 	if err != nil || n == 0 {
 		return nil, err
 	}
@@ -76,12 +80,18 @@ func (s *server) ends(ctx context.Context, r query.Region, f query.Filter) (*end
 // rank compares each region by itself, since eleven healthy ones can hide the
 // twelfth, and all together, since each alone may have too few spans.
 func rank(all []*ends) []*change {
-	changes := map[string]*change{}
+	changes, serves := map[string]*change{}, map[string]bool{}
+	for _, e := range all {
+		for _, p := range slices.Concat(e.first.services, e.last.services) {
+			serves[p.service] = serves[p.service] || p.served
+		}
+	}
+	judged := func(p *packed) bool { return p.served == serves[p.service] }
 	compare := func(region string, regions ...*ends) {
 		before, after := table{}, table{}
 		for _, e := range regions {
-			before.addPeriod(e.first, e.ranges[0])
-			after.addPeriod(e.last, e.ranges[1])
+			before.addPeriod(e.first, e.ranges[0], judged)
+			after.addPeriod(e.last, e.ranges[1], judged)
 		}
 		for service := range after {
 			before.at(service)
@@ -89,11 +99,11 @@ func rank(all []*ends) []*change {
 		for service, was := range before {
 			is := after.at(service)
 			was.seconds, is.seconds = regions[0].first.reported.Seconds(), regions[0].last.reported.Seconds()
-			found := shifts(was, is)
+			found := changeSigmas.shifts(was, is)
 			if len(found) == 0 {
 				continue
 			}
-			c := cmp.Or(changes[service], &change{Service: service, Regions: []string{}})
+			c := cmp.Or(changes[service], &change{Service: service, Regions: []string{}, Served: serves[service]})
 			if changes[service] = c; region != "" {
 				c.Regions = append(c.Regions, region)
 			}

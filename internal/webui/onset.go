@@ -15,14 +15,17 @@ type onset struct {
 	Region  string    `json:"region,omitempty"` // that Shifts is about; else it is all of them
 	Regions []string  `json:"regions"`          // in which it shows by itself
 	Shifts  []shift   `json:"shifts"`
+	Served  bool      `json:"served"` // Shifts is about the requests served, not all spans
 }
 
-const (
+var (
 	// leastBefore is how many steps must precede a change, to show what is usual.
 	leastBefore = 3
 	// leastT is how many standard errors a change must stand out by. Thousands of
 	// runs are tried, so some reach 4 by chance.
-	leastT = 6
+	leastT = 6.0
+	// onsetSigmas is narrow, since leastT has done the judging.
+	onsetSigmas sigmas = 2
 )
 
 // sample is one step's value of a measure. Its variance is noise / weight, at least.
@@ -70,7 +73,7 @@ func findOnset(total line, regions []line, times func(step int) time.Time) *onse
 }
 
 // shifts compares a run with all that came before it.
-func (l line) shifts(r run) []shift { return shifts(l.sum(0, r.from), l.sum(r.from, r.to)) }
+func (l line) shifts(r run) []shift { return onsetSigmas.shifts(l.sum(0, r.from), l.sum(r.from, r.to)) }
 
 // runs returns the run that stands out most in each measure.
 func (l line) runs(traffic bool) (runs []run) {

@@ -17,11 +17,11 @@ type path struct {
 	Omitted   int     `json:"omitted,omitempty"` // children too small to list
 }
 
-// timing is one path in one range. Calls and times on the critical path are per tree.
+// timing is one path in one range. Times on the critical path are per tree.
 type timing struct {
 	Count    uint64  `json:"count"`
 	Errors   uint64  `json:"errors"`
-	Calls    float64 `json:"calls"`
+	Calls    float64 `json:"calls"` // for each span of its parent
 	P50      int64   `json:"p50_ns"`
 	P99      int64   `json:"p99_ns"`
 	Timed    bool    `json:"timed"` // false for a shape of which no tree was dealt
@@ -50,7 +50,7 @@ func outline(now, before *query.Path, trees, treesBefore uint64, most int) []pat
 		o.least = o.weights[len(o.weights)-most]
 	}
 	tops := slices.SortedStableFunc(slices.Values(now.Children), func(a, b *query.Path) int { return cmp.Compare(o.critical[b], o.critical[a]) })
-	o.list(tops, before, 0, 2*most)
+	o.list(tops, now, before, 0, 2*most)
 	return list(o.lines)
 }
 
@@ -64,27 +64,27 @@ func (o *outliner) sum(p *query.Path) float64 {
 }
 
 // list adds some siblings and what is below them. It returns how many it left out.
-func (o *outliner) list(siblings []*query.Path, parentBefore *query.Path, depth, limit int) (omitted int) {
+func (o *outliner) list(siblings []*query.Path, parent, parentBefore *query.Path, depth, limit int) (omitted int) {
 	for _, p := range siblings {
 		if o.critical[p] < o.least || len(o.lines) == limit {
 			omitted++
 			continue
 		}
 		at, before := len(o.lines), parentBefore.Child(p.Op)
-		o.lines = append(o.lines, path{Depth: depth, Service: p.Op.Service, Operation: p.Op.Name, Now: o.timing(p, o.trees[0])})
+		o.lines = append(o.lines, path{Depth: depth, Service: p.Op.Service, Operation: p.Op.Name, Now: o.timing(p, parent, o.trees[0])})
 		if before != nil {
-			o.lines[at].Before = new(o.timing(before, o.trees[1]))
+			o.lines[at].Before = new(o.timing(before, parentBefore, o.trees[1]))
 		}
-		below := o.list(p.Children, before, depth+1, limit)
+		below := o.list(p.Children, p, before, depth+1, limit)
 		o.lines[at].Omitted = below
 	}
 	return omitted
 }
 
-func (o *outliner) timing(p *query.Path, trees uint64) timing {
+func (o *outliner) timing(p, parent *query.Path, trees uint64) timing {
 	n := float64(trees)
 	return timing{
-		p.Count, p.Errors, float64(p.Count) / n, p.Durations.Quantile(0.5), p.Durations.Quantile(0.99),
+		p.Count, p.Errors, share(p.Count, cmp.Or(parent.Count, trees)), p.Durations.Quantile(0.5), p.Durations.Quantile(0.99),
 		len(p.Durations) > 0, p.Critical / n, o.critical[p] / n,
 	}
 }

@@ -24,9 +24,10 @@ type period struct {
 	reported time.Duration
 }
 
-// packed keeps a histogram in about a tenth of its memory.
+// packed is a service's spans of one kind. It keeps their histogram in about a tenth of its memory.
 type packed struct {
 	service   string
+	served    bool
 	sum       sums.Value // without Durations
 	durations []byte
 }
@@ -39,7 +40,7 @@ func (p *packed) value(buf hist.Histogram) sums.Value {
 }
 
 const (
-	cachedPeriods = 96 // about 1 MB each, with 2,100 services
+	cachedPeriods = 96 // about 2 MB each, with 2,100 services
 	periodsAtOnce = 4
 )
 
@@ -95,7 +96,7 @@ func (s *server) loadPeriod(ctx context.Context, r query.Region, f query.Filter)
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	answer, err := s.engine.Sums(ctx, query.SumsQuery{Filter: f, By: query.ByService})
+	answer, err := s.engine.Sums(ctx, query.SumsQuery{Filter: f, By: query.ByService | query.ByKind})
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +105,7 @@ func (s *server) loadPeriod(ctx context.Context, r query.Region, f query.Filter)
 		v := series.Points[0].Value
 		durations := v.Durations.Append(nil)
 		v.Durations = nil
-		p.services = append(p.services, packed{series.Service, v, durations})
+		p.services = append(p.services, packed{series.Service, served(series.Kind), v, durations})
 	}
 	return p, nil
 }

@@ -12,6 +12,10 @@ import (
 	"tracefold/internal/span"
 )
 
+// served reports whether spans of a kind are requests that a service serves. Changes
+// are looked for in those, if there are any: its many quick calls would dilute them.
+func served(k span.Kind) bool { return k == span.KindServer || k == span.KindConsumer }
+
 // serviceQuery reads which of a service's spans a page is about.
 func serviceQuery(r *http.Request, f query.Filter) (query.SumsQuery, error) {
 	q := query.SumsQuery{Filter: f}
@@ -22,7 +26,7 @@ func serviceQuery(r *http.Request, f query.Filter) (query.SumsQuery, error) {
 	case f.Service == "":
 		return q, fmt.Errorf("%w: name a service", query.ErrInvalid)
 	case kind == "served":
-		q.MatchSpan = func(k span.Kind, _ span.Status) bool { return k == span.KindServer || k == span.KindConsumer }
+		q.MatchSpan = func(k span.Kind, _ span.Status) bool { return served(k) }
 	case kind != "":
 		return q, fmt.Errorf("%w: kind must be served, or absent", query.ErrInvalid)
 	}
@@ -93,10 +97,13 @@ func (g grid) lines(regions []query.Region, answer *query.Sums) (total line, lin
 
 func (g grid) line(r query.Region, answer *query.Sums) line {
 	l := line{r.Name, make([]step, g.n)}
-	if i := slices.IndexFunc(answer.Series, func(s *query.Series) bool { return s.Region == r.Name }); i >= 0 {
-		for _, p := range answer.Series[i].Points {
+	for _, series := range answer.Series {
+		if series.Region != r.Name {
+			continue
+		}
+		for _, p := range series.Points {
 			if at := int(p.Start.Sub(g.from) / g.step); at >= 0 && at < g.n {
-				l.steps[at].Value = p.Value
+				l.steps[at].Add(&p.Value)
 			}
 		}
 	}
@@ -174,7 +181,7 @@ func (s *server) series(r *http.Request, f query.Filter) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	q.By, q.Step = query.ByRegion, stepFor(f, regions)
+	q.By, q.Step = query.ByRegion|query.ByKind, stepFor(f, regions)
 	answer, err := s.engine.Sums(r.Context(), q)
 	if err != nil {
 		return nil, err
@@ -188,6 +195,20 @@ func (s *server) series(r *http.Request, f query.Filter) (any, error) {
 	}
 	return map[string]any{
 		"from": g.from.Unix(), "step": g.step.Seconds(), "total": total.curve(), "regions": curves,
-		"heat": total.heat(), "onset": findOnset(total, lines, g.at),
+		"heat": total.heat(), "onset": g.onset(regions, *answer),
 	}, nil
+}
+
+func (g grid) onset(regions []query.Region, answer query.Sums) *onset {
+	requests := slices.DeleteFunc(slices.Clone(answer.Series), func(s *query.Series) bool { return !served(s.Kind) })
+	narrowed := len(requests) > 0 && len(requests) < len(answer.Series)
+	if narrowed {
+		answer.Series = requests
+	}
+	total, lines := g.lines(regions, &answer)
+	o := findOnset(total, lines, g.at)
+	if o != nil {
+		o.Served = narrowed
+	}
+	return o
 }

@@ -59,10 +59,13 @@ func (t table) rows() []row {
 	return rows
 }
 
-// addPeriod adds each service's spans.
-func (t table) addPeriod(p *period, f query.Filter) {
+// addPeriod adds the spans that keep accepts, by service.
+func (t table) addPeriod(p *period, f query.Filter, keep func(*packed) bool) {
 	var buf hist.Histogram
 	for i := range p.services {
+		if !keep(&p.services[i]) {
+			continue
+		}
 		v := p.services[i].value(buf)
 		t.at(p.services[i].service).add(&v, perSecond(v.Count, p.reported, f.To.Sub(f.From)))
 		buf = v.Durations
@@ -83,7 +86,7 @@ func (s *server) services(r *http.Request, f query.Filter) (any, error) {
 	}
 	t := table{}
 	for _, p := range periods {
-		t.addPeriod(p, f)
+		t.addPeriod(p, f, func(*packed) bool { return true })
 	}
 	return map[string]any{"rows": t.rows()}, nil
 }

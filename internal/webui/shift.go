@@ -16,12 +16,11 @@ type shift struct {
 	Score float64 `json:"score"`
 }
 
-// sigmas is how far each side of a comparison is moved towards the other. It is
-// wide because the spans of one trace fail and slow down together.
-const sigmas = 4
+// sigmas is by how many standard errors each side of a comparison is moved towards the other.
+type sigmas float64
 
 // leastRatio is the smallest change that is worth showing.
-const leastRatio = 1.05
+const leastRatio = 1.02
 
 var quantiles = []struct {
 	name string
@@ -29,18 +28,18 @@ var quantiles = []struct {
 }{{"p50", 0.5}, {"p90", 0.9}, {"p99", 0.99}}
 
 // shareBounds is Wilson's interval for a share of n.
-func shareBounds(share, n float64) (lo, hi float64) {
-	k := sigmas * sigmas / n
+func (z sigmas) shareBounds(share, n float64) (lo, hi float64) {
+	k := float64(z*z) / n
 	middle, half := share+k/2, math.Sqrt(k*share*(1-share)+k*k/4)
 	return (middle - half) / (1 + k), (middle + half) / (1 + k)
 }
 
 // shifts returns what differs by more than chance, the greatest first. It gives
 // only one of the percentiles.
-func shifts(before, after *tally) []shift {
-	all := []shift{rateShift(before, after)}
+func (z sigmas) shifts(before, after *tally) []shift {
+	all := []shift{z.rateShift(before, after)}
 	if before.Count > 0 && after.Count > 0 {
-		all = append(all, errorShift(before, after), latencyShift(before, after))
+		all = append(all, z.errorShift(before, after), z.latencyShift(before, after))
 	}
 	all = slices.DeleteFunc(all, func(s shift) bool { return !(s.Score >= math.Log(leastRatio)) })
 	slices.SortFunc(all, compareShifts)
@@ -49,19 +48,19 @@ func shifts(before, after *tally) []shift {
 
 func compareShifts(a, b shift) int { return cmp.Compare(b.Score, a.Score) }
 
-func errorShift(before, after *tally) shift {
+func (z sigmas) errorShift(before, after *tally) shift {
 	const negligible = 0.001 // going from none to this is no alarm
 	s := shift{Measure: "errors", Before: float64(before.Errors) / float64(before.Count), After: float64(after.Errors) / float64(after.Count)}
-	_, most := shareBounds(s.Before, float64(before.Count))
-	least, _ := shareBounds(s.After, float64(after.Count))
+	_, most := z.shareBounds(s.Before, float64(before.Count))
+	least, _ := z.shareBounds(s.After, float64(after.Count))
 	s.Score = math.Log(least / max(most, negligible))
 	return s
 }
 
-func latencyShift(before, after *tally) (worst shift) {
+func (z sigmas) latencyShift(before, after *tally) (worst shift) {
 	for _, p := range quantiles {
-		_, hi := shareBounds(p.q, float64(before.Count))
-		lo, _ := shareBounds(p.q, float64(after.Count))
+		_, hi := z.shareBounds(p.q, float64(before.Count))
+		lo, _ := z.shareBounds(p.q, float64(after.Count))
 		if (1-hi)*float64(before.Count) < 1 { // too few spans to bound this percentile
 			continue
 		}
@@ -73,7 +72,7 @@ func latencyShift(before, after *tally) (worst shift) {
 	return worst
 }
 
-func rateShift(before, after *tally) shift {
+func (z sigmas) rateShift(before, after *tally) shift {
 	const (
 		burst    = 10  // about how many spans come at once
 		ordinary = 1.5 // traffic changes by this much every day
@@ -88,7 +87,7 @@ func rateShift(before, after *tally) shift {
 	}
 	bound := func(t *tally, sign float64) float64 { // on its rate, as for a Poisson count
 		n := t.rate * t.seconds / burst
-		return math.Pow(max(math.Sqrt(n)+sign*sigmas/2, 0), 2) * burst / t.seconds
+		return math.Pow(max(math.Sqrt(n)+sign*float64(z)/2, 0), 2) * burst / t.seconds
 	}
 	s.Score = math.Log(bound(high, -1) / bound(low, 1) / ordinary)
 	return s

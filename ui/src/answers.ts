@@ -122,6 +122,8 @@ export interface Change {
   region?: string;
   regions: string[];
   shifts: Shift[];
+  /** Whether shifts is about the requests served, and not all spans. */
+  served: boolean;
 }
 
 export interface Curve {

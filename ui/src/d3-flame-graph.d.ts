@@ -8,6 +8,7 @@ declare module "d3-flame-graph" {
     minFrameSize(pixels: number): this;
     transitionDuration(ms: number): this;
     resetHeightOnZoom(on: boolean): this;
+    getName(name: (node: { data: T }) => string): this;
     label(describe: (node: { data: T }) => string): this;
     color(paint: (node: { data: T }) => string): this;
     onHover(fn: (node: { data: T }) => void): this;

@@ -9,10 +9,13 @@ import { link, param, type Params } from "../url";
 /** Selects the spans that a finding is about. */
 export const findingFilter = (f: Finding): Params => ({ key: f.key, value: f.value, errors: f.slowdown ? "" : 1 });
 
+/** Thousands of values are tried, and the spans of a burst share many, so chance reaches this far. */
+const weak = (f: Finding) => f.evidence < 25;
+
 /** The likeliest causes of either kind. What is new comes first. */
 export function leading(failing: Finding[], slow: Finding[]): Finding[] {
   return [...failing, ...slow]
-    .filter((f) => !f.symptom)
+    .filter((f) => !f.symptom && !weak(f))
     .sort((a, b) => Number(a.standing) - Number(b.standing) || b.evidence - a.evidence);
 }
 
@@ -36,8 +39,8 @@ function Findings({ c }: { c: Comparison }) {
                   title: "Error rate",
                   by: (f) => f.error_rate,
                   cell: (f) => (
-                    <Meter level="bad" share={f.error_rate}>
-                      <b>{percent(f.error_rate)}</b>
+                    <Meter level="bad" share={f.symptom ? 0 : f.error_rate}>
+                      {percent(f.error_rate)}
                     </Meter>
                   ),
                 },
@@ -68,7 +71,7 @@ function Findings({ c }: { c: Comparison }) {
                   by: (f) => f.slowdown ?? 1,
                   cell: (f) => (
                     <Meter level="bad" share={Math.log2(f.slowdown ?? 1) / 4}>
-                      <b>{f.slowdown?.toFixed(1)}×</b>
+                      {f.slowdown?.toFixed(1)}×
                     </Meter>
                   ),
                 },
@@ -84,11 +87,11 @@ function Findings({ c }: { c: Comparison }) {
 
 function Ranking({ findings, columns, none }: { findings: Finding[]; columns: Column<Finding>[]; none: string }) {
   if (findings.length === 0) return <Empty>{none}</Empty>;
-  const most = Math.max(...findings.filter((f) => !f.symptom).map((f) => f.evidence), 1);
+  const most = Math.max(...findings.filter((f) => !f.symptom).map((f) => f.evidence), 100);
   return (
     <Table
       rows={findings}
-      size={10}
+      size={8}
       columns={[
         {
           title: "Attribute",
@@ -99,6 +102,7 @@ function Ranking({ findings, columns, none }: { findings: Finding[]; columns: Co
                 <Name service={f.key} name={`= ${f.value}`} />
               </a>
               {f.symptom && <Badge kind="symptom" title="It restates the outcome, so it ranks last" />}
+              {weak(f) && !f.symptom && <Badge kind="weak" title="It may well be chance" />}
               {f.standing && (
                 <Badge kind="pending" title="It stood out about as much in the baseline">
                   as before

@@ -60,7 +60,7 @@ function Trees({ c }: { c: Comparison }) {
             <Panel
               id="paths"
               title="Call tree"
-              note="All shapes merged. Times on the critical path are averages over all requests."
+              note="All shapes merged. Critical paths are averages over all requests. A call to another region counts as the caller's own time."
             >
               <PathTable paths={t.paths} compare={!!before} c={c} />
             </Panel>
@@ -156,7 +156,7 @@ function PathTable({ paths, compare = false, c }: { paths: Path[]; compare?: boo
         },
         {
           title: "Calls",
-          hint: "Per request",
+          hint: "For each call of its parent",
           cell: (p) => <Figure now={p.now.calls} before={before(p)?.calls} show={amount} />,
         },
         {

@@ -3,8 +3,7 @@ import type { Row, Stats } from "../answers";
 import { useApi, type Answer } from "../api";
 import { errorRate } from "../format";
 import { param } from "../url";
-import { subject } from "../view";
-import type { Comparison } from "./subject";
+import { within, type Comparison } from "./subject";
 
 export interface Compared extends Row {
   /** Undefined if there is no baseline, or it has no spans at all. */
@@ -13,10 +12,10 @@ export interface Compared extends Row {
 
 const none: Stats = { count: 0, errors: 0, rate: 0, p50_ns: 0, p99_ns: 0, mean_ns: 0 };
 
-export function useBreakdown({ focus, base }: Comparison, by: string, once = false): Answer<Compared[]> {
+export function useBreakdown(c: Comparison, by: string, once = false): Answer<Compared[]> {
   const rest = { kind: param("kind"), by };
-  const now = useApi("breakdown", { ...subject(focus), ...rest }, once);
-  const before = useApi("breakdown", base && { ...subject(base), ...rest }, once);
+  const now = useApi("breakdown", { ...within(c, c.focus), ...rest }, once);
+  const before = useApi("breakdown", c.base && { ...within(c, c.base), ...rest }, once);
   const state = { loading: now.loading || before.loading, error: now.error ?? before.error };
   if (!now.data || !before.data?.rows.length) return { ...state, data: now.data?.rows };
   const old = new Map(before.data.rows.map((r) => [r.name, r]));

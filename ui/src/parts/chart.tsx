@@ -97,7 +97,7 @@ function options(props: PlotProps, width: number, hover: (at?: { step: number; y
   return {
     width,
     height: 170,
-    padding: [8, 10, 0, 0],
+    padding: [8, 18, 0, 0],
     legend: { show: false },
     tzDate: (t) => uPlot.tzDate(new Date((t + zoneOffset(t)) * 1000), "Etc/UTC"),
     cursor: {
@@ -107,10 +107,11 @@ function options(props: PlotProps, width: number, hover: (at?: { step: number; y
     },
     scales: { x: { range: [from, to] }, y: scale ?? { range: (_, __, max) => [0, max ? 1.08 * max : 1] } },
     axes: [
-      { ...axis, size: 22, space: 80, values: (_, splits, __, ___, apart) => splits.map((t) => label(t, apart)) },
+      { ...axis, size: 22, space: 60, values: (_, splits, __, ___, apart) => splits.map((t) => label(t, apart)) },
       {
         ...axis,
-        size: 56,
+        size: 60,
+        gap: 6,
         space: 28,
         values: (_, splits) => splits.map(show),
         ...(ticks && { splits: ticks, filter: (_, all) => all }),

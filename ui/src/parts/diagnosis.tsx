@@ -6,17 +6,17 @@ import { useApi, type Answer } from "../api";
 import { clock, duration, errorRate, percent, period, plural, seconds, signed } from "../format";
 import { findingFilter, leading } from "../pages/attributes";
 import { here, link, param } from "../url";
-import { subject, useView } from "../view";
+import { useView } from "../view";
 import { byImpact, useBreakdown } from "./breakdown";
-import { Name } from "./panel";
+
 import { Figure, Shifts, where } from "./stats";
-import { compared, pinned, type Comparison } from "./subject";
+import { compared, pinned, within, type Comparison } from "./subject";
 import { Origin } from "./tracelist";
 
 /** These answers read whole models, so they do not follow each new window. */
 function useSteady(c: Comparison): Comparison {
   const view = useView();
-  const question = [location.search, c.since, view.refreshes].join();
+  const question = [location.search, c.since, c.region, view.refreshes].join();
   const kept = useRef({ question, c });
   const outgrown = c.focus.to - kept.current.c.focus.to > Math.min(300, (c.focus.to - c.focus.from) / 4);
   if (!c.series.loading && (question !== kept.current.question || outgrown)) kept.current = { question, c };
@@ -24,17 +24,30 @@ function useSteady(c: Comparison): Comparison {
 }
 
 export function Diagnosis({ comparison, series }: { comparison: Comparison; series: Series }) {
-  const c = useSteady(comparison);
+  // Healthy regions would only dilute the answers.
+  const affected = series.onset?.regions ?? [];
+  const some = comparison.since && affected.length > 0 && affected.length <= series.regions.length / 2;
+  const c = useSteady({ ...comparison, region: some ? affected.join() : undefined });
   const attributes = useApi("attributes", compared(c), true);
   const findings = attributes.data && leading(attributes.data.failing, attributes.data.slow);
   return (
-    <section id="diagnosis" class="diagnosis" title={period(c.focus)}>
+    <section id="diagnosis" class="diagnosis" title={`${period(c.focus)}, in ${c.region ?? "the chosen regions"}`}>
       <When c={comparison} onset={series.onset} />
       <Operation c={c} />
-      <Card id="value" title="Attribute value" href={link("attributes")} answer={{ ...attributes, data: findings }}>
+      <Card
+        id="value"
+        title="Attribute value"
+        href={link("attributes", pinned(c))}
+        answer={{ ...attributes, data: findings }}
+      >
         {([f]) => (f ? <Value f={f} /> : <span class="muted">No value stands out.</span>)}
       </Card>
-      <Card id="time" title="Where the time goes" href={link("trees")} answer={useApi("trees", compared(c), true)}>
+      <Card
+        id="time"
+        title="Where the time goes"
+        href={link("trees", pinned(c))}
+        answer={useApi("trees", compared(c), true)}
+      >
         {(trees) => <Time trees={trees} />}
       </Card>
       <Stacks c={c} />
@@ -60,13 +73,23 @@ function Card<T>({ id, title, href, answer: { data, error, loading }, children }
   );
 }
 
+/** Names differ most at their ends. */
+const end = (name: string, letters: number) =>
+  [...name].length > letters ? `…${[...name].slice(1 - letters).join("")}` : name;
+
+const Long = ({ name }: { name: string }) => (
+  <b class="clamp" title={name}>
+    {end(name, 46)}
+  </b>
+);
+
 function When({ c, onset }: { c: Comparison; onset: Series["onset"] }) {
   const { regions } = useView();
   if (!onset) {
     return (
       <div id="card-when" class="panel card">
         <h3>When it began</h3>
-        <b>No clear change in this range</b>
+        <b>No clear change</b>
         <span class="muted">
           {c.since ? `Split at ${clock(c.since)}, as you chose.` : "If it began earlier, widen the range."}
         </span>
@@ -99,9 +122,7 @@ function Operation({ c }: { c: Comparison }) {
       {() =>
         top ? (
           <>
-            <b>
-              <Name name={top.name} />
-            </b>
+            <Long name={top.name} />
             <span>
               errors <Figure now={errorRate(top)} before={top.before && errorRate(top.before)} show={percent} />
             </span>
@@ -120,7 +141,7 @@ function Operation({ c }: { c: Comparison }) {
 function Value({ f }: { f: Finding }) {
   return (
     <>
-      <b class="clamp">
+      <b class="clamp" title={`${f.key} = ${f.value}`}>
         {f.key} = {f.value}
       </b>
       {f.slowdown ? (
@@ -157,8 +178,8 @@ function Time({ trees: { spots, now, before } }: { trees: CallTrees }) {
       ) : (
         <span>{percent(service.now_ns / now.mean_ns)} of the critical path</span>
       )}
-      <span class="muted">
-        <Name name={operation.operation} />
+      <span class="muted clamp" title={operation.operation}>
+        most in {end(operation.operation, 40)}
       </span>
     </>
   );
@@ -179,15 +200,13 @@ function Stacks({ c }: { c: Comparison }) {
     <Card
       id="stacks"
       title={grown ? "Function that got hot" : "Hottest function"}
-      href={link("profile", { find: top?.name })}
+      href={link("profile", { ...pinned(c), find: top?.name })}
       answer={answer}
     >
       {({ root, type }) =>
         top && root.value ? (
           <>
-            <b>
-              <Name name={top.name} />
-            </b>
+            <Long name={top.name} />
             <span>
               <Figure now={top.self} before={grown?.self_before} show={percent} /> of {type === "cpu" ? "CPU" : "wall"}{" "}
               time
@@ -204,9 +223,9 @@ function Stacks({ c }: { c: Comparison }) {
 
 function RealTrace({ c, finding, ready }: { c: Comparison; finding?: Finding; ready: boolean }) {
   const filter = finding ? findingFilter(finding) : {};
-  const answer = useApi("real", ready ? { ...subject(c.focus), ...filter, limit: 5 } : undefined, true);
+  const answer = useApi("real", ready ? { ...within(c, c.focus), ...filter, limit: 5 } : undefined, true);
   const trace = answer.data?.traces.toSorted((a, b) => b.duration_ns - a.duration_ns)[0];
-  const href = trace ? link("trace", { ...filter, id: trace.id }) : link("traces", filter);
+  const href = trace ? link("trace", { ...filter, id: trace.id }) : link("traces", { ...pinned(c), ...filter });
   return (
     <Card
       id="trace"
@@ -217,9 +236,7 @@ function RealTrace({ c, finding, ready }: { c: Comparison; finding?: Finding; re
       {() =>
         trace ? (
           <>
-            <b>
-              <Name name={trace.operation} />
-            </b>
+            <Long name={trace.operation} />
             <span>
               <Origin real /> {clock(seconds(trace.start))}
             </span>

@@ -11,8 +11,8 @@ const family = (name: string) => name.replace(/[.:][^/]*$/, "");
 
 function colour(f: Frame, root: Frame, find: string): string {
   if (find && !matcher(find)(f.name) && !root.before) return "hsl(220 10% 86%)";
-  if (find && matcher(find)(f.name)) return "hsl(48 100% 55%)";
-  if (!root.before) return `hsl(${hue(family(f.name))} 55% 76%)`;
+  if (find && matcher(find)(f.name)) return "hsl(290 90% 72%)";
+  if (!root.before) return `hsl(${15 + hue(family(f.name)) / 7} 80% 74%)`;
   const [now, before] = [f.value / root.value, f.before / root.before];
   // Thin frames have few samples, so they need a greater change for the same colour.
   const change = (now - before) / (Math.max(now, before) + 0.005);
@@ -38,6 +38,7 @@ export function Flame({ root, find }: { root: Frame; find: string }) {
       .minFrameSize(2)
       .transitionDuration(0)
       .resetHeightOnZoom(true)
+      .getName(({ data }) => data.name.replace(/^[\w./-]*\/(?=.)/, "")) // a path would fill a narrow frame
       .label(({ data }) => describe(data, root))
       .onHover(({ data }) => setHovered(data));
     select(box.current).datum(structuredClone(root)).call(made); // it writes to the frames

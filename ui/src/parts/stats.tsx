@@ -34,7 +34,11 @@ export function Shifts({ change }: { change: Change }) {
           </span>
         );
       })}
-      {change.region && change.regions.length > 1 && <span class="muted">(in {change.region})</span>}
+      <span class="muted">
+        {[change.served && "of requests served", change.region && change.regions.length > 1 && `in ${change.region}`]
+          .filter(Boolean)
+          .join(" ")}
+      </span>
     </>
   );
 }

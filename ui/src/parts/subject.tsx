@@ -17,16 +17,24 @@ export interface Comparison {
   base?: Range;
   /** Where the page's range is split in those two, if it is. */
   since?: number;
+  /** The regions to look at, if they are fewer than the page's. */
+  region?: string;
 }
 
-export const compared = ({ focus, base }: Comparison): Params => ({
-  ...subject(focus),
-  base_from: base?.from,
-  base_to: base?.to,
+/** The parameters of a route for one of a comparison's ranges. */
+export const within = ({ region }: Comparison, range: Range): Params => ({
+  ...subject(range),
+  ...(region && { region }),
 });
 
-/** The parameter that keeps the split where it is, on a page that would find another. */
-export const pinned = ({ since }: Comparison): Params => ({ since });
+export const compared = (c: Comparison): Params => ({
+  ...within(c, c.focus),
+  base_from: c.base?.from,
+  base_to: c.base?.to,
+});
+
+/** The parameters that keep a comparison as it is, on a page that would find another. */
+export const pinned = ({ since, region }: Comparison): Params => ({ since, ...(region && { region }) });
 
 function compare(view: Range, series: Answer<Series>): Comparison {
   const whole = { series, focus: { from: view.from, to: view.to } };

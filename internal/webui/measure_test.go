@@ -1,0 +1,127 @@
+package webui
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"tracefold/internal/ledger"
+	"tracefold/internal/query"
+	"tracefold/internal/query/querytest"
+	"tracefold/internal/vfs"
+	"tracefold/internal/workload"
+)
+
+var (
+	spanRate = flag.Float64("rate", 20_000, "the benchmarks' spans a second in each region")
+	services = flag.Int("services", 2100, "the benchmarks' services")
+	regions  = flag.Int("regions", 1, "how many regions deliver the same models")
+	minutes  = flag.Int("minutes", 20, "how many windows each delivers; the incident begins halfway")
+	seed     = flag.Uint64("seed", 1, "of the benchmarks' workload")
+)
+
+// stored returns a center that holds the workload, and its services, the busiest first.
+func stored(b *testing.B, variant workload.Variant) (*site, []row, []workload.Cause) {
+	g := workload.New(workload.Config{Seed: *seed, Variant: variant, SpansPerSecond: *spanRate, Services: *services, Onset: at(*minutes / 2)})
+	profiled := ""
+	if variant == workload.Incident {
+		profiled = g.Causes()[2].Service
+	}
+	s := siteOf(b, querytest.OnDisk(b, vfs.OS(b.TempDir()), ledger.Config{}))
+	for minute := range *minutes {
+		w := fit(b, g, 0, minute, profiled)
+		for region := range *regions {
+			s.Deliver(fmt.Sprint("r", region+1), w)
+		}
+	}
+	rows := get[rowsAnswer](s, route("services", 0, *minutes, "region", "r1")).Rows
+	slices.SortFunc(rows, func(a, b row) int { return int(b.Count) - int(a.Count) })
+	return s, rows, g.Causes()
+}
+
+// BenchmarkAlarms counts the services in which a change is found: in the
+// reference workload each is a false alarm.
+func BenchmarkAlarms(b *testing.B) {
+	for _, variant := range []workload.Variant{workload.Reference, workload.Incident} {
+		s, rows, causes := stored(b, variant)
+		changes := get[changesAnswer](s, route("changes", 0, *minutes)).Changes
+		onsets := map[string]*onset{}
+		for _, r := range rows {
+			if o := get[seriesAnswer](s, route("series", 0, *minutes, "service", r.Name)).Onset; o != nil {
+				onsets[r.Name] = o
+			}
+		}
+		b.Logf("%s: of %d services, %d are listed as changed and %d have an onset", variant, len(rows), len(changes), len(onsets))
+		for _, c := range causes {
+			b.Logf("%s=%s: rank %d, onset %+v", c.Key, c.Value, 1+slices.IndexFunc(changes, func(x change) bool { return x.Service == c.Service }), onsets[c.Service])
+		}
+	}
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkRoutes prints the CPU time of each route, the first time and again.
+func BenchmarkRoutes(b *testing.B) {
+	s, rows, causes := stored(b, workload.Incident)
+	took := func(label, path string) {
+		fmt.Printf("%-28s", label)
+		for range 2 {
+			before := cpuTime()
+			w := s.request(path)
+			fmt.Printf(" %6d ms (%d, %d kB)", (cpuTime() - before).Milliseconds(), w.Code, w.Body.Len()/1000)
+		}
+		fmt.Println()
+	}
+	for _, name := range []string{"windows", "services", "changes"} {
+		took(name, route(name, 0, *minutes))
+	}
+	half := *minutes / 2
+	for i, service := range []string{rows[0].Name, causes[2].Service, rows[len(rows)/2].Name} {
+		which := []string{"busiest", "planted", "median"}[i]
+		for _, name := range []string{"windows", "series", "breakdown"} {
+			took(which+" "+name, route(name, 0, *minutes, "service", service, "by", "operation"))
+		}
+		for _, name := range []string{"attributes", "trees", "profile", "traces"} {
+			took(which+" "+name, route(name, half, *minutes, "service", service, "base_from", at(0).Unix(), "base_to", at(half).Unix()))
+		}
+	}
+}
+
+// BenchmarkCriticalPaths compares the estimate from so many dealt spans with
+// dealing them all, by total variation distance over operations.
+func BenchmarkCriticalPaths(b *testing.B) {
+	s, rows, _ := stored(b, workload.Reference)
+	for _, r := range []row{rows[0], rows[5], rows[30]} {
+		shares := func(dealt int) map[[2]string]float64 {
+			q := query.ShapeQuery{Filter: query.Filter{Service: r.Name}, Dealt: dealt, Timed: func(*query.Shapes) []int { return nil }}
+			answer, err := s.Shapes(b.Context(), q)
+			if err != nil {
+				b.Fatal(err)
+			}
+			shares := map[[2]string]float64{}
+			for _, spot := range spots(answer, &query.Shapes{Paths: &query.Path{}}) {
+				if spot.Operation != "" {
+					shares[[2]string{spot.Service, spot.Operation}] = spot.Now / censusOf(answer).Mean
+				}
+			}
+			return shares
+		}
+		want := shares(math.MaxInt)
+		for _, dealt := range []int{100_000, 500_000, query.DefaultDealt} {
+			before := cpuTime()
+			got, short := shares(dealt), 0.0
+			for key, share := range want {
+				short += max(share-got[key], 0)
+			}
+			fmt.Printf("%-24s %9d spans, %7d dealt: %.3f, %d ms\n", r.Name, r.Count, dealt, short, (cpuTime() - before).Milliseconds())
+		}
+	}
+}
