@@ -14,7 +14,7 @@ import (
 const maxChanges = 100
 
 // changeSigmas is wide, since thousands of services are compared, and requests fail and slow down in bursts.
-var changeSigmas sigmas = 3
+const changeSigmas sigmas = 3
 
 // change is a service whose latest spans differ from its earliest.
 type change struct {

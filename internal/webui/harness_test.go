@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/exact/archive"
 	"tracefold/internal/ledger"
 	"tracefold/internal/model"
 	"tracefold/internal/model/stacks"
@@ -33,7 +32,7 @@ func newSite(t testing.TB) *site { return siteOf(t, querytest.New(t, ledger.Conf
 
 func siteOf(t testing.TB, c *querytest.Center) *site {
 	s := &site{c, t, http.NewServeMux()}
-	Mount(s.mux, s.Engine, new(archive.Archive))
+	Mount(s.mux, s.Engine, nil) // real traces need regions, so test/ui_test.go covers them
 	return s
 }
 

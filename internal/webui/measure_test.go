@@ -100,28 +100,11 @@ func BenchmarkRoutes(b *testing.B) {
 func BenchmarkCriticalPaths(b *testing.B) {
 	s, rows, _ := stored(b, workload.Reference)
 	for _, r := range []row{rows[0], rows[5], rows[30]} {
-		shares := func(dealt int) map[[2]string]float64 {
-			q := query.ShapeQuery{Filter: query.Filter{Service: r.Name}, Dealt: dealt, Timed: func(*query.Shapes) []int { return nil }}
-			answer, err := s.Shapes(b.Context(), q)
-			if err != nil {
-				b.Fatal(err)
-			}
-			shares := map[[2]string]float64{}
-			for _, spot := range spots(answer, &query.Shapes{Paths: &query.Path{}}) {
-				if spot.Operation != "" {
-					shares[[2]string{spot.Service, spot.Operation}] = spot.Now / censusOf(answer).Mean
-				}
-			}
-			return shares
-		}
-		want := shares(math.MaxInt)
+		want, _ := criticalShares(s, r.Name, math.MaxInt)
 		for _, dealt := range []int{100_000, 500_000, query.DefaultDealt} {
 			before := cpuTime()
-			got, short := shares(dealt), 0.0
-			for key, share := range want {
-				short += max(share-got[key], 0)
-			}
-			fmt.Printf("%-24s %9d spans, %7d dealt: %.3f, %d ms\n", r.Name, r.Count, dealt, short, (cpuTime() - before).Milliseconds())
+			got, _ := criticalShares(s, r.Name, dealt)
+			fmt.Printf("%-24s %9d spans, %7d dealt: %.3f, %d ms\n", r.Name, r.Count, dealt, shortfall(want, got), (cpuTime() - before).Milliseconds())
 		}
 	}
 }

@@ -18,12 +18,12 @@ type onset struct {
 	Served  bool      `json:"served"` // Shifts is about the requests served, not all spans
 }
 
-var (
+const (
 	// leastBefore is how many steps must precede a change, to show what is usual.
 	leastBefore = 3
 	// leastT is how many standard errors a change must stand out by. Thousands of
 	// runs are tried, so some reach 4 by chance.
-	leastT = 6.0
+	leastT = 5
 	// onsetSigmas is narrow, since leastT has done the judging.
 	onsetSigmas sigmas = 2
 )
@@ -126,6 +126,9 @@ func outstanding(samples []sample, noise float64, steps int) (best run) {
 			t := (inside - outside) / math.Sqrt(variance*(1/in+1/out))
 			if to < n { // to call it over takes clearly better evidence
 				t *= 0.8
+			}
+			if to == from+1 { // one burst is seldom news
+				t /= 2
 			}
 			if t > best.t {
 				if best = (run{samples[from].step, steps, t}); to < n {

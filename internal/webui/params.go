@@ -4,9 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
-	"strconv"
-	"strings"
-	"time"
 
 	"tracefold/internal/query"
 )
@@ -17,30 +14,6 @@ func bounded(f query.Filter) error {
 		return fmt.Errorf("%w: give a range, with from before to", query.ErrInvalid)
 	}
 	return nil
-}
-
-func durationParam(r *http.Request, name string) (time.Duration, error) {
-	text := strings.ReplaceAll(r.Form.Get(name), " ", "")
-	if text == "" {
-		return 0, nil
-	}
-	d, err := time.ParseDuration(text)
-	if err != nil || d < 0 {
-		return 0, fmt.Errorf("%w: %.40q is not a duration: write it like 250ms or 1.5s", query.ErrInvalid, text)
-	}
-	return d, nil
-}
-
-func numberParam(r *http.Request, name string, byDefault, most int) (int, error) {
-	text := r.Form.Get(name)
-	if text == "" {
-		return byDefault, nil
-	}
-	n, err := strconv.Atoi(text)
-	if err != nil || n < 1 || n > most {
-		return 0, fmt.Errorf("%w: %s must be from 1 to %d", query.ErrInvalid, name, most)
-	}
-	return n, nil
 }
 
 // list makes JSON show nothing as an empty list.

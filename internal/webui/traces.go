@@ -2,7 +2,6 @@ package webui
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -17,14 +16,13 @@ import (
 
 const maxFound = 200
 
-func traceQuery(r *http.Request, f query.Filter) (query.TraceQuery, error) {
-	least, err1 := durationParam(r, "min")
-	most, err2 := durationParam(r, "max")
-	limit, err3 := numberParam(r, "limit", query.DefaultTraces, maxFound)
-	return query.TraceQuery{
-		Filter: f, Operation: r.Form.Get("operation"), Errors: r.Form.Get("errors") != "",
-		MinDuration: least, MaxDuration: most, Limit: limit,
-	}, errors.Join(bounded(f), err1, err2, err3)
+// traceQuery reads a search, which is the same for real and for regenerated traces.
+func traceQuery(r *http.Request, f query.Filter) (archive.Query, error) {
+	q, err := archive.ParseQuery(r, f)
+	if q.Limit < 0 || q.Limit > maxFound {
+		err = fmt.Errorf("%w: the limit must be from 1 to %d", query.ErrInvalid, maxFound)
+	}
+	return q, cmp.Or(err, bounded(f))
 }
 
 // traces searches the models.
@@ -33,14 +31,15 @@ func (s *server) traces(r *http.Request, f query.Filter) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	search := query.TraceQuery{Filter: f, Operation: q.Operation, MinDuration: q.MinDuration, MaxDuration: q.MaxDuration, Errors: q.Errors, Limit: q.Limit}
 	if want := (detail{r.Form.Get("key"), r.Form.Get("value")}); want[0] != "" {
-		q.Match = func(t *regen.Trace) bool {
+		search.Match = func(t *regen.Trace) bool {
 			return slices.ContainsFunc(t.Spans, func(sp regen.Span) bool {
 				return passes(q, sp.Op.Service, sp.Op.Name, sp.Status == span.StatusError, sp.Duration()) && has(&sp.Span, want)
 			})
 		}
 	}
-	answer, err := s.engine.Search(r.Context(), q)
+	answer, err := s.engine.Search(r.Context(), search)
 	if err != nil {
 		return nil, err
 	}
@@ -57,22 +56,15 @@ func (s *server) realTraces(r *http.Request, f query.Filter) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	kinds, err := exact.ParseKinds(r.Form.Get("kept"))
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", query.ErrInvalid, err)
-	}
-	aq := archive.Query{
-		Filter: f, Operation: q.Operation, MinDuration: q.MinDuration, MaxDuration: q.MaxDuration, Errors: q.Errors, Kinds: kinds, Limit: q.Limit,
-	}
 	if want := (detail{r.Form.Get("key"), r.Form.Get("value")}); want[0] != "" {
-		aq.Match = func(t *archive.Trace) bool {
+		q.Match = func(t *archive.Trace) bool {
 			w := recorded(t)
 			return slices.ContainsFunc(w.Spans, func(b bar) bool {
 				return passes(q, b.Service, b.Operation, b.Failed, b.Duration) && w.has(b, want)
 			})
 		}
 	}
-	answer, err := s.archive.Search(r.Context(), aq)
+	answer, err := s.archive.Search(r.Context(), q)
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +76,7 @@ func (s *server) realTraces(r *http.Request, f query.Filter) (any, error) {
 }
 
 // passes applies the filters of q that are about one span.
-func passes(q query.TraceQuery, service, operation string, failed bool, nanos int64) bool {
+func passes(q archive.Query, service, operation string, failed bool, nanos int64) bool {
 	return (q.Service == "" || service == q.Service) && (q.Operation == "" || operation == q.Operation) &&
 		(!q.Errors || failed) && nanos >= int64(q.MinDuration) && (q.MaxDuration == 0 || nanos <= int64(q.MaxDuration))
 }

@@ -28,6 +28,7 @@ type summary struct {
 	SpanCount int       `json:"span_count"`
 	Errors    int       `json:"errors"`
 	Regions   []string  `json:"regions"`
+	Partial   bool      `json:"partial"`   // spans are known to be missing
 	Fragments int       `json:"fragments"` // top spans whose parent is missing
 	Coarsened bool      `json:"coarsened"`
 }
@@ -94,7 +95,7 @@ func regenerated(t *regen.Trace) *waterfall {
 
 func recorded(t *archive.Trace) *waterfall {
 	w := newWaterfall(t.TraceID, t.Parts...)
-	w.Real, w.Kept, w.Notes = true, t.Kinds.Names(), t.Notes
+	w.Real, w.Kept, w.Notes, w.Partial = true, t.Kinds.Names(), t.Notes, w.Partial || t.Partial
 	return w
 }
 
@@ -186,7 +187,7 @@ func (w *waterfall) sumUp() {
 			w.Errors++
 		}
 		if b.Orphan {
-			w.Fragments++
+			w.Fragments, w.Partial = w.Fragments+1, true
 		}
 		if !slices.Contains(w.Regions, b.Region) {
 			w.Regions = append(w.Regions, b.Region)

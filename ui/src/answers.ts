@@ -19,7 +19,7 @@ export interface Region {
       link_used_bits_per_second: number;
       size: number;
       nodes: { name: string; up: boolean }[] | null;
-      detail?: { pushback?: string; copies?: number };
+      detail?: { pushback?: string; real_traces?: { recall_seconds: number; sample_one_in: number } };
     };
   } | null;
 }
@@ -79,6 +79,7 @@ export interface TraceSummary {
   span_count: number;
   errors: number;
   regions: string[];
+  partial: boolean;
   fragments: number;
   coarsened: boolean;
 }

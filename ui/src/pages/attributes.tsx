@@ -1,4 +1,4 @@
-import type { Finding } from "../answers";
+import type { Answers, Finding, Shift } from "../answers";
 import { useApi } from "../api";
 import { duration, percent, period, whole } from "../format";
 import { Await, Badge, Empty, Meter, Name, Panel } from "../parts/panel";
@@ -12,11 +12,13 @@ export const findingFilter = (f: Finding): Params => ({ key: f.key, value: f.val
 /** Thousands of values are tried, and the spans of a burst share many, so chance reaches this far. */
 const weak = (f: Finding) => f.evidence < 25;
 
-/** The likeliest causes of either kind. What is new comes first. */
-export function leading(failing: Finding[], slow: Finding[]): Finding[] {
-  return [...failing, ...slow]
-    .filter((f) => !f.symptom && !weak(f))
-    .sort((a, b) => Number(a.standing) - Number(b.standing) || b.evidence - a.evidence);
+/** The likeliest cause of failures and of slowness. What is new comes first, then what explains the measure that changed. */
+export function leading({ failing, slow }: Answers["attributes"], measure?: Shift["measure"]): Finding[] {
+  const explains = (f: Finding) =>
+    Number(measure === "errors" ? !f.slowdown : measure?.startsWith("p") && !!f.slowdown) || 0;
+  return [failing, slow]
+    .flatMap((findings) => findings.find((f) => !f.symptom && !weak(f)) ?? [])
+    .sort((a, b) => Number(a.standing) - Number(b.standing) || explains(b) - explains(a) || b.evidence - a.evidence);
 }
 
 export const AttributesPage = () => <Subject>{(c) => <Findings c={c} />}</Subject>;

@@ -44,6 +44,7 @@ function Regions() {
                 <th title="Time since the end of the last delivered window">Data age</th>
                 <th title="Over the last 10 s, against the link's rate">Link use</th>
                 <th title="Sealed windows that wait in the region">Spool</th>
+                <th title="How far back any trace can be fetched by its id">Recall</th>
                 <th>Nodes up</th>
               </tr>
             </thead>
@@ -75,7 +76,7 @@ function Health({ region }: { region: Region }) {
     return (
       <>
         {dataAge}
-        <td colSpan={3}>
+        <td colSpan={4}>
           <Badge kind="late">{status ? `link silent for ${age(silence)}` : "never connected"}</Badge>
         </td>
       </>
@@ -83,6 +84,7 @@ function Health({ region }: { region: Region }) {
   }
   const up = status.nodes?.filter((n) => n.up).length ?? 0;
   const away = status.nodes?.filter((n) => !n.up).map((n) => `${n.name} is away`);
+  const real = status.detail?.real_traces;
   const used = status.link_used_bits_per_second;
   return (
     <>
@@ -99,6 +101,9 @@ function Health({ region }: { region: Region }) {
             refusing data
           </Badge>
         )}
+      </td>
+      <td title={real?.sample_one_in ? `The sample keeps 1 trace in ${real.sample_one_in}` : undefined}>
+        {real ? age(real.recall_seconds) : "–"}
       </td>
       <td class={up < status.size ? "up" : ""} title={away?.join("\n")}>
         {region.conflicts && (

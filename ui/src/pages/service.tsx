@@ -91,7 +91,7 @@ function Charts({ series, since }: { series: Series; since?: number }) {
         <HeatMap
           timeline={timeline}
           open={({ from, to }, least, most) =>
-            go(link("traces", { ...between(from, to), vs: "", min: `${least}ns`, max: `${most}ns` }))
+            go(link("traces", { ...between(from, to), vs: "", min_duration: `${least}ns`, max_duration: `${most}ns` }))
           }
         />
       </div>

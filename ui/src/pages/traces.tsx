@@ -8,7 +8,7 @@ import { subject, useView, type Range } from "../view";
 
 /** The URL's filters on a span, besides its service and operation. */
 const spanFilter = (): Params =>
-  Object.fromEntries(["min", "max", "errors", "key", "value"].map((name) => [name, param(name)]));
+  Object.fromEntries(["min_duration", "max_duration", "errors", "key", "value"].map((name) => [name, param(name)]));
 
 export function Traces() {
   const view = useView();
@@ -24,7 +24,7 @@ export function Traces() {
 function Results({ range }: { range: Range }) {
   const filter = spanFilter();
   const params = { ...subject(range), ...filter, limit: param("limit") };
-  const real = useApi("real", { ...params, kept: param("kept") });
+  const real = useApi("real", { ...params, kind: param("kept") });
   const regenerated = useApi("traces", params);
   const kinds = { "": "All", sample: "Sample", error: "Errors", slow: "Slowest", shape: "New shapes" };
   return (
@@ -79,8 +79,8 @@ function Filters() {
       {field("operation", "Operation", 28, "any")}
       {field("key", "Attribute", 18, "key")}
       {field("value", "equals", 14, "value")}
-      {field("min", "At least", 6, "100ms")}
-      {field("max", "At most", 6, "2s")}
+      {field("min_duration", "At least", 6, "100ms")}
+      {field("max_duration", "At most", 6, "2s")}
       {field("limit", "Limit", 3, "20")}
       <label class="check">
         <input type="checkbox" name="errors" value="1" defaultChecked={param("errors") !== ""} /> Failed

@@ -29,7 +29,7 @@ export function Diagnosis({ comparison, series }: { comparison: Comparison; seri
   const some = comparison.since && affected.length > 0 && affected.length <= series.regions.length / 2;
   const c = useSteady({ ...comparison, region: some ? affected.join() : undefined });
   const attributes = useApi("attributes", compared(c), true);
-  const findings = attributes.data && leading(attributes.data.failing, attributes.data.slow);
+  const findings = attributes.data && leading(attributes.data, series.onset?.shifts[0]?.measure);
   return (
     <section id="diagnosis" class="diagnosis" title={`${period(c.focus)}, in ${c.region ?? "the chosen regions"}`}>
       <When c={comparison} onset={series.onset} />
@@ -40,7 +40,7 @@ export function Diagnosis({ comparison, series }: { comparison: Comparison; seri
         href={link("attributes", pinned(c))}
         answer={{ ...attributes, data: findings }}
       >
-        {([f]) => (f ? <Value f={f} /> : <span class="muted">No value stands out.</span>)}
+        {([f, other]) => (f ? <Value f={f} other={other} /> : <span class="muted">No value stands out.</span>)}
       </Card>
       <Card
         id="time"
@@ -138,7 +138,7 @@ function Operation({ c }: { c: Comparison }) {
   );
 }
 
-function Value({ f }: { f: Finding }) {
+function Value({ f, other }: { f: Finding; other?: Finding }) {
   return (
     <>
       <b class="clamp" title={`${f.key} = ${f.value}`}>
@@ -156,6 +156,11 @@ function Value({ f }: { f: Finding }) {
       <span class="muted">
         {percent(f.share)} of spans{f.standing && "; it was so before"}
       </span>
+      {other && !other.standing && (other.key !== f.key || other.value !== f.value) && (
+        <span class="muted cut" title={`${other.key} = ${other.value}`}>
+          {other.slowdown ? "Slow" : "Failing"}: {other.value}
+        </span>
+      )}
     </>
   );
 }

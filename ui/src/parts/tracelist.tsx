@@ -8,8 +8,14 @@ export const aboutReal = "These spans were really sent, and are shown as they ca
 export const aboutRegenerated =
   "Dealt from the model. Shapes, durations and frequent values follow real traffic, but this request never happened, and its ids are in no log.";
 
-export function Origin({ real }: { real: boolean }) {
-  return real ? <Badge kind="real" title={aboutReal} /> : <Badge kind="regenerated" title={aboutRegenerated} />;
+export function Origin({ real, kept }: { real: boolean; kept?: string[] }) {
+  return real ? (
+    <Badge kind="real" title={aboutReal}>
+      {["real", ...(kept?.slice(-1) ?? [])].join(" · ")}
+    </Badge>
+  ) : (
+    <Badge kind="regenerated" title={aboutRegenerated} />
+  );
 }
 
 /** The trace's page points out the spans that pass the filter. */
@@ -20,18 +26,25 @@ export function TraceList({ traces, filter }: { traces: TraceSummary[]; filter: 
       rows={traces}
       size={200}
       columns={[
-        { title: "", kind: "text", cell: (t) => <Origin real={t.real} /> },
+        { title: "", kind: "text", cell: (t) => <Origin real={t.real} kept={t.kept} /> },
         {
           title: "Entry",
           kind: "name",
           by: (t) => t.service + t.operation,
           cell: (t) => (
-            <a href={link("trace", { ...filter, id: t.id })}>
-              <Name service={t.service} name={t.operation} />
-            </a>
+            <span class="line">
+              <a href={link("trace", { ...filter, id: t.id })}>
+                <Name service={t.service} name={t.operation} />
+              </a>
+              {t.partial && (
+                <Badge kind="incomplete" title="Some of its spans are missing">
+                  partial
+                </Badge>
+              )}
+            </span>
           ),
         },
-        traces.some((t) => t.real) && { title: "Kept as", kind: "text", cell: (t) => t.kept?.join(", ") },
+
         { title: "Regions", kind: "text", cell: (t) => t.regions.join(", ") },
         { title: "Start", by: (t) => seconds(t.start), cell: (t) => clock(seconds(t.start)) },
         { title: "Spans", by: (t) => t.span_count, cell: (t) => whole(t.span_count) },
