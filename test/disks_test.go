@@ -1,0 +1,124 @@
+package test
+
+import (
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"tracefold/internal/cluster"
+	"tracefold/test/audit"
+)
+
+// damage flips a bit in about every 2 KiB of the first MiB of each of a node's files.
+func (s *system) damage(n cluster.Process) {
+	// A running node deletes files meanwhile, so errors are expected.
+	_ = filepath.WalkDir(n.DataDir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return nil
+		}
+		file, err := os.OpenFile(path, os.O_RDWR, 0)
+		if err != nil {
+			return nil
+		}
+		defer file.Close()
+		content := make([]byte, 1<<20)
+		size, _ := file.ReadAt(content, 0)
+		for from := 0; from < size; from += 2048 {
+			at := from + rand.IntN(min(2048, size-from))
+			_, _ = file.WriteAt([]byte{content[at] ^ 1<<rand.IntN(8)}, int64(at))
+		}
+		return nil
+	})
+}
+
+func TestEveryFileOfAStoppedNodeDamaged(t *testing.T) {
+	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
+	s.audited(audit.Config{}, func(*audit.Audit) {
+		s.link("r1", "cut") // so that the spool has files
+		time.Sleep(2 * window)
+		victims := []cluster.Process{s.leader(), s.centers()[0]}
+		s.kill(victims...)
+		for _, n := range victims {
+			s.damage(n)
+		}
+		s.restart(victims...)
+		s.link("r1", "heal")
+	})
+}
+
+func TestEveryFileOfARunningNodeDamaged(t *testing.T) {
+	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
+	s.audited(audit.Config{}, func(*audit.Audit) {
+		s.link("r1", "cut")
+		time.Sleep(2 * window)
+		victims := []cluster.Process{s.leader(), s.centers()[0]}
+		for _, n := range victims {
+			s.damage(n)
+		}
+		s.link("r1", "heal")
+		time.Sleep(settle)
+		for _, n := range victims {
+			// Damage to its database may have ended a voter already. A supervisor would restart it.
+			if err := s.Signal(n, syscall.SIGKILL); !errors.Is(err, os.ErrProcessDone) {
+				s.must(err)
+			}
+		}
+		s.restart(victims...)
+	})
+}
+
+// moveToSmallDisk restarts a node on a file system of its own. That takes root, on Linux.
+func (s *system) moveToSmallDisk(n cluster.Process) {
+	s.kill(n)
+	saved := filepath.Join(s.t.TempDir(), "data")
+	s.must(os.CopyFS(saved, os.DirFS(n.DataDir)))
+	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=600m", "tmpfs", n.DataDir).CombinedOutput(); err != nil {
+		s.t.Skipf("cannot mount a small disk: %v: %s", err, out)
+	}
+	s.t.Cleanup(func() { s.must(exec.Command("umount", "--lazy", n.DataDir).Run()) })
+	s.must(os.CopyFS(n.DataDir, os.DirFS(saved)))
+	s.restart(n)
+}
+
+// fill takes every free byte of the nodes' disks, and keeps taking what comes free, for d.
+func (s *system) fill(d time.Duration, nodes ...cluster.Process) {
+	var files []*os.File
+	for _, n := range nodes {
+		file, err := os.Create(filepath.Join(n.DataDir, "filler"))
+		s.must(err)
+		files = append(files, file)
+	}
+	block := make([]byte, 1<<20)
+	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(time.Second) {
+		for _, file := range files {
+			for err := error(nil); err == nil; {
+				_, err = file.Write(block)
+			}
+		}
+	}
+	for _, file := range files {
+		s.must(file.Close())
+		s.must(os.Remove(file.Name()))
+	}
+}
+
+func TestFullDisks(t *testing.T) {
+	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
+	for _, n := range append(s.edges(), s.centers()...) {
+		s.moveToSmallDisk(n)
+	}
+	record := s.audited(audit.Config{}, func(*audit.Audit) {
+		s.fill(3*window, s.leader(), s.centers()[0])
+		s.fill(3*window, s.edges()...)
+	})
+	if !slices.ContainsFunc(record.Attempts, func(try audit.Attempt) bool { return try.Outcome == audit.Refused }) {
+		t.Error("no request was pushed back")
+	}
+}

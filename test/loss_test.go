@@ -1,0 +1,104 @@
+package test
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"tracefold/internal/cluster"
+	"tracefold/test/audit"
+)
+
+// These tests lose more than the copies cover. What is missing must show as missing, and the system must carry on.
+
+var mayLose = audit.Config{Terms: audit.Terms{MayLose: true}}
+
+func TestRegionRebuiltFromNothing(t *testing.T) {
+	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
+	requireLoss(t, s.audited(mayLose, func(*audit.Audit) {
+		s.kill(s.edges()...)
+		s.wipe(s.edges()...)
+		s.restart(s.edges()...)
+		time.Sleep(2 * window)
+	}))
+}
+
+func TestRegionRestoredFromABackup(t *testing.T) {
+	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
+	requireLoss(t, s.audited(mayLose, func(*audit.Audit) {
+		s.kill(s.edges()...)
+		restore := s.backUp(s.edges()...)
+		s.restart(s.edges()...)
+		time.Sleep(settle)
+		s.kill(s.edges()...)
+		restore()
+		s.restart(s.edges()...)
+	}))
+}
+
+func TestCenterRebuiltFromNothing(t *testing.T) {
+	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
+	requireLoss(t, s.audited(mayLose, func(a *audit.Audit) {
+		time.Sleep(window)
+		s.kill(s.centers()...)
+		a.CenterRestored()
+		s.wipe(s.centers()...)
+		s.restart(s.centers()...)
+	}))
+}
+
+func TestCenterRestoredFromABackup(t *testing.T) {
+	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
+	requireLoss(t, s.audited(mayLose, func(a *audit.Audit) {
+		s.kill(s.centers()...)
+		restore := s.backUp(s.centers()...)
+		s.restart(s.centers()...)
+		time.Sleep(3 * window)
+		s.kill(s.centers()...)
+		a.CenterRestored()
+		restore()
+		s.restart(s.centers()...)
+	}))
+}
+
+func TestTwoOfThreeDisksLostInRegionAndCenter(t *testing.T) {
+	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
+	s.audited(mayLose, func(a *audit.Audit) {
+		victims := slices.Concat(s.edges()[:2], s.centers()[1:])
+		s.kill(victims...)
+		a.CenterRestored()
+		s.wipe(victims...)
+		s.restart(victims...)
+		time.Sleep(settle)
+	})
+}
+
+// The third edge is paused first, so that only the two that are destroyed have the last acknowledged spans.
+func TestBothCopiesLostWhileTheThirdNodeWasPaused(t *testing.T) {
+	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
+	requireLoss(t, s.audited(mayLose, func(*audit.Audit) {
+		victims, survivor := s.edges()[:2], s.edges()[2]
+		s.must(s.Signal(survivor, syscall.SIGSTOP))
+		time.Sleep(settle)
+		s.kill(victims...)
+		s.wipe(victims...)
+		s.must(s.Signal(survivor, syscall.SIGCONT))
+		s.restart(victims...)
+		time.Sleep(settle)
+	}))
+}
+
+// The voters of seven edges are the first three or five. With the link cut, some spooled models die too.
+func TestThreeNodesOfSevenDeclaredLost(t *testing.T) {
+	s := up(t, cluster.Local{Regions: 1, Edges: 7, Centers: 1})
+	s.audited(mayLose, func(*audit.Audit) {
+		s.link("r1", "cut")
+		time.Sleep(settle)
+		s.kill(s.edges()[4:]...)
+		s.link("r1", "heal")
+		time.Sleep(settle + grace)
+		s.run("declare-lost", "--config", configPath(s.edges()[0]))
+		time.Sleep(settle)
+	})
+}

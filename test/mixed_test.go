@@ -1,0 +1,87 @@
+package test
+
+import (
+	"flag"
+	"math/rand/v2"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"tracefold/internal/cluster"
+	"tracefold/test/audit"
+)
+
+var (
+	mixFor  = flag.Duration("mix-for", 45*time.Second, "how long TestMixedFaults draws faults")
+	mixSeed = flag.Uint64("mix-seed", 1, "the seed of its draws")
+)
+
+// TestMixedFaults draws faults for the region, the center and the link at the same time.
+func TestMixedFaults(t *testing.T) {
+	s := up(t, cluster.Local{Regions: 1, Edges: 4, Centers: 3, Delay: 75 * time.Millisecond})
+	s.audited(audit.Config{}, func(*audit.Audit) {
+		end := time.Now().Add(*mixFor)
+		var wg sync.WaitGroup
+		wg.Go(func() { s.harass(s.edges(), rand.New(rand.NewPCG(*mixSeed, 1)), end) })
+		wg.Go(func() { s.harass(s.centers(), rand.New(rand.NewPCG(*mixSeed, 2)), end) })
+		for draw := rand.New(rand.NewPCG(*mixSeed, 3)); time.Now().Before(end); time.Sleep(upTo(draw, 4*window)) {
+			s.link("r1", "cut")
+			time.Sleep(upTo(draw, 2*window))
+			s.link("r1", "heal")
+		}
+		wg.Wait()
+	})
+}
+
+func upTo(draw *rand.Rand, d time.Duration) time.Duration {
+	return time.Duration(draw.Int64N(int64(d)))
+}
+
+// harass fails nodes of one group until end. The next fault often hits the last one's recovery, but
+// after a disk is lost its copies get time to be replaced, as the promises cover one lost disk at a time.
+func (s *system) harass(group []cluster.Process, draw *rand.Rand, end time.Time) {
+	for time.Now().Before(end) {
+		victims := []cluster.Process{group[draw.IntN(len(group))]}
+		fault := []string{"kill", "pause", "kill two", "kill all", "wipe", "roll back", "damage", "stop"}[draw.IntN(8)]
+		away, rest := upTo(draw, 3*window), upTo(draw, 2*window)
+		s.t.Log(time.Now().UTC().Format(time.TimeOnly), fault, victims[0].Name, "for", away.Round(time.Second))
+		if fault == "pause" {
+			s.must(s.Signal(victims[0], syscall.SIGSTOP))
+			time.Sleep(away)
+			s.must(s.Signal(victims[0], syscall.SIGCONT))
+			time.Sleep(rest)
+			continue
+		}
+		switch fault {
+		case "kill two":
+			first := draw.IntN(len(group) - 1)
+			victims = group[first : first+2]
+		case "kill all":
+			victims = group
+		case "stop":
+			s.must(s.Signal(victims[0], syscall.SIGTERM))
+			time.Sleep(upTo(draw, time.Second))
+		case "roll back":
+			s.kill(victims...)
+			restore := s.backUp(victims...)
+			s.restart(victims...)
+			time.Sleep(rest)
+			s.kill(victims...)
+			restore()
+			rest = settle
+		}
+		s.kill(victims...)
+		switch fault {
+		case "wipe":
+			s.wipe(victims...)
+			rest = settle
+		case "damage":
+			s.damage(victims[0])
+			rest = settle
+		}
+		time.Sleep(away)
+		s.restart(victims...)
+		time.Sleep(rest)
+	}
+}
