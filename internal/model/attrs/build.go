@@ -11,19 +11,28 @@ import (
 // builder turns a sum into the table of rung 0.
 type builder struct {
 	*sum
-	t           *Table
-	classOf     []int32   // by the sum's class: the table's
-	order       []int32   // by the table's class: the sum's
-	count       []uint64  // by the sum's value
-	places      []place   // by the sum's value
-	sources     [][]int32 // by key and untrimmed value: the sum's value
-	sumKeys     []int32   // by key: the sum's
-	joint       []uint16  // zeros, for column.gain
-	numbers     []uint32  // 0, 1, 2...
+	*scratch
+	t          *Table
+	classOf    []int32   // by the sum's class: the table's
+	order      []int32   // by the table's class: the sum's
+	count      []uint64  // by the sum's value
+	places     []place   // by the sum's value
+	sources    [][]int32 // by key and untrimmed value: the sum's value
+	sumKeys    []int32   // by key: the sum's
+	classCells [][]tally // by the table's class, once asked for
+	tail       uint64    // the first bucket of the slowest 5%
+}
+
+// scratch is the memory that one build leaves to the next.
+type scratch struct {
+	byClass     []entry
+	piles       [][]card // by key: the cards of the untrimmed table
+	joint       []uint16 // zeros, for choices.gain
+	numbers     []uint32 // 0, 1, 2...
 	allSuspects []suspect
-	classCells  [][]tally // by the table's class, once asked for
 	tallies     []tally
-	tail        uint64 // the first bucket of the slowest 5%
+	columns     []uint32
+	choices     choices
 }
 
 // place is where one of the sum's values is in the table, before trimming. A
@@ -34,8 +43,8 @@ type place struct {
 }
 
 // build returns the table at rung 0, and what was lost on the way to it.
-func build(s *sum) (*Table, loss) {
-	b := &builder{sum: s, t: &Table{}, count: make([]uint64, len(s.values)), places: make([]place, len(s.values))}
+func build(s *sum, room *scratch) (*Table, loss) {
+	b := &builder{sum: s, scratch: room, t: &Table{}, count: make([]uint64, len(s.values)), places: make([]place, len(s.values))}
 	if len(s.classes) == 0 {
 		return b.t, loss{thinned: s.thinned}
 	}
@@ -49,7 +58,7 @@ func build(s *sum) (*Table, loss) {
 	untrimmed := b.t
 	trimmed, renumbered, lost := untrimmed.trim(&policies[0])
 	b.t = trimmed
-	for k := range b.t.keys {
+	for k := range b.t.keys { // pool gives each key cards of its own, in place of the scratch
 		bound := b.t.boundValues(&b.t.keys[k])
 		b.t.pool(&b.t.keys[k], func(k *key, p pile, all []uint32, total uint32) bool {
 			return bound[p[0].value] || k.paysForOwnPile(p, all, total)
@@ -204,14 +213,20 @@ func (b *builder) addPiles() {
 	for _, e := range b.entries {
 		sizes[e.class]++
 	}
-	room := make([]entry, len(b.entries))
+	b.byClass = slices.Grow(b.byClass[:0], len(b.entries))
+	room := b.byClass[:len(b.entries)]
 	for id, n := range sizes {
 		byClass[id], room = room[:0:n], room[n:]
 	}
 	for _, e := range b.entries {
 		byClass[e.class] = append(byClass[e.class], e)
 	}
-	cards := make([][]card, len(b.t.keys))
+	for k := range b.t.keys {
+		if k == len(b.piles) {
+			b.piles = append(b.piles, nil)
+		}
+		b.t.keys[k].resetPiles(b.piles[k][:0], len(b.classes))
+	}
 	total := make([]uint32, len(b.values))
 	for c, id := range b.order {
 		for _, e := range byClass[id] {
@@ -219,24 +234,30 @@ func (b *builder) addPiles() {
 		}
 		for _, e := range byClass[id] {
 			if p, ok := b.placeOf(e.value); ok && total[e.value] > 0 {
-				cards[p.key] = append(cards[p.key], card{p.value, total[e.value]})
+				key := &b.t.keys[p.key]
+				key.cards = append(key.cards, card{p.value, total[e.value]})
 			}
 			total[e.value] = 0
 		}
-		for k := range cards {
-			cards[k] = fill(cards[k], b.t.classes[c].count)
-			b.t.keys[k].addPile(settle(cards[k]))
-			cards[k] = cards[k][:0]
+		for k := range b.t.keys {
+			key := &b.t.keys[k]
+			if rest := capAt(key.cards[key.start[c]:], b.t.classes[c].count); rest > 0 {
+				key.cards = append(key.cards, card{absent, rest})
+			}
+			key.settlePile()
 		}
+	}
+	for k := range b.t.keys {
+		b.piles[k] = b.t.keys[k].cards
 	}
 }
 
-// fill makes cards add up to count, with absent for the spans that have none.
-// They add up to more only if spans repeat a key.
-func fill(cards []card, count uint32) []card {
+// capAt makes cards add up to at most count, and returns how many spans have
+// none. They add up to more only if spans repeat a key.
+func capAt(cards []card, count uint32) uint32 {
 	for i := range cards {
 		cards[i].n = min(cards[i].n, count)
 		count -= cards[i].n
 	}
-	return append(cards, card{absent, count})
+	return count
 }

@@ -3,6 +3,7 @@ package attrs
 import (
 	"maps"
 	"slices"
+	"sync"
 
 	"tracefold/internal/entropy"
 	"tracefold/internal/model/text"
@@ -25,22 +26,31 @@ type Report struct {
 type Merger struct {
 	tables  []*Table // at rung 0
 	losses  []loss
-	sum     sum
 	reports [][Rungs]Report
 	// What Encode returns if all are at rung 0, once Reports has made it.
 	words  []string
 	blocks [][]byte
 }
 
+// workspace is what Add needs only while it runs.
+type workspace struct {
+	sum     sum
+	scratch scratch
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
 // Add merges every shard's partial of the next service. index maps a Node.Op
 // to the number by which the model knows that operation within the service,
 // many to one if names were folded since, or to -1. It needs nothing of parts afterwards.
 func (m *Merger) Add(parts [][]byte, index func(op uint64) int) error {
-	m.sum.reset()
-	if err := m.sum.add(parts, index); err != nil {
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	w.sum.reset()
+	if err := w.sum.add(parts, index); err != nil {
 		return err
 	}
-	t, lost := build(&m.sum)
+	t, lost := build(&w.sum, &w.scratch)
 	m.tables, m.losses = append(m.tables, t), append(m.losses, lost)
 	return nil
 }
@@ -77,7 +87,6 @@ func (m *Merger) Reports() [][Rungs]Report {
 	if len(m.reports) == len(m.tables) {
 		return m.reports
 	}
-	m.sum = sum{}
 	words, places := dictionary(m.tables)
 	prices := m.prices(words, places)
 	m.words, m.blocks = words, nil

@@ -117,7 +117,7 @@ func (t *Table) pool(k *key, keep func(k *key, p pile, all []uint32, total uint3
 		}
 	}
 	old := *k
-	k.cards, k.start = nil, append(make([]int32, 0, len(t.classes)+1), 0)
+	k.resetPiles(nil, len(t.classes))
 	shared := [2][]uint32{make([]uint32, k.size), make([]uint32, k.size)}
 	for c, class := range t.classes {
 		p := old.own(c)
@@ -127,7 +127,11 @@ func (t *Table) pool(k *key, keep func(k *key, p pile, all []uint32, total uint3
 			}
 			p = nil
 		}
-		k.addPile(p)
+		k.start = append(k.start, k.start[c]+int32(len(p)))
+	}
+	k.cards = make([]card, k.start[len(t.classes)])
+	for c := range t.classes {
+		copy(k.own(c), old.own(c))
 	}
 	for status, counts := range shared {
 		cards := slices.Clone(old.shared[status])

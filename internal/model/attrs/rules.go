@@ -29,8 +29,15 @@ func (k *key) varies() bool {
 type column struct {
 	key    *key
 	values []uint32
-	rows   []int32   // those whose pile leaves a choice
-	chance []float32 // for each of those: the share of its value in its pile
+}
+
+// choices is the sampled spans whose pile leaves a choice of one key's value.
+type choices []choice
+
+type choice struct {
+	row, value uint32
+	chance     float32 // the share of the value in its pile
+	pair       uint32  // while gain runs: its place in joint
 }
 
 // findRules sorts the keys into the order of dealing, and gives each the earlier
@@ -52,10 +59,11 @@ func (b *builder) findRules(numbers [][]uint32) {
 	keys := make([]key, len(order))
 	columns := make([]*column, len(order)) // by the keys' former places
 	var tried []*column
+	b.columns = zeroed(b.columns, min(len(order), maxRuleKeys)*b.nRows)
 	for at, k := range order {
 		keys[at] = b.t.keys[k]
 		if (k == resourceKey || priority[k] > 0) && at < maxRuleKeys {
-			columns[k] = &column{key: &keys[at], values: make([]uint32, b.nRows)}
+			columns[k] = &column{key: &keys[at], values: b.columns[at*b.nRows:][:b.nRows]}
 			tried = append(tried, columns[k])
 		}
 	}
@@ -73,37 +81,41 @@ func (b *builder) findRules(numbers [][]uint32) {
 		}
 	}
 	for at := 1; at < len(tried); at++ {
-		tried[at].setChances(b.t, classes)
+		b.choices = tried[at].appendChoices(b.choices[:0], b.t, classes)
 		b.chooseGiven(tried[at], tried[:at])
 	}
 }
 
-func (c *column) setChances(t *Table, classes []int32) {
+func (c *column) appendChoices(dst choices, t *Table, classes []int32) choices {
 	shared := [2]uint32{c.key.shared[0].total(), c.key.shared[1].total()}
 	for row, class := range classes {
 		p, total := c.key.own(int(class)), t.classes[class].count
 		if status := t.classes[class].status; len(p) == 0 {
 			p, total = c.key.shared[status], shared[status]
 		}
-		if at := p.find(c.values[row]); at >= 0 && len(p) > 1 {
-			c.rows, c.chance = append(c.rows, int32(row)), append(c.chance, float32(p[at].n)/float32(total))
+		if len(p) < 2 {
+			continue
+		}
+		if at := p.find(c.values[row]); at >= 0 {
+			dst = append(dst, choice{row: uint32(row), value: c.values[row], chance: float32(p[at].n) / float32(total)})
 		}
 	}
+	return dst
 }
 
 func (b *builder) chooseGiven(c *column, earlier []*column) {
-	best, bestGain := -1, leastGain*float64(len(c.rows))
+	best, bestGain := -1, leastGain*float64(len(b.choices))
 	for at, from := range earlier {
 		size := from.key.size * c.key.size
-		if size > maxRulePairs || len(c.rows) < 4 {
+		// Rules replace following only where they are a function of a key that follows too.
+		if size > maxRulePairs || len(b.choices) < 4 || c.key.follows() && !from.key.follows() {
 			continue
 		}
 		if len(b.joint) < size+from.key.size {
 			b.joint = make([]uint16, 2*(size+from.key.size))
 		}
-		gain, pairs, sources := c.gain(from, b.joint[:size], b.joint[size:])
-		// Rules replace following only where they are a function of a key that follows too.
-		if c.key.follows() && (!from.key.follows() || 20*pairs > 21*sources) {
+		gain, pairs, sources := b.choices.gain(from.values, uint32(c.key.size), b.joint[:size], b.joint[size:])
+		if c.key.follows() && 20*pairs > 21*sources {
 			continue
 		}
 		if gain > bestGain && gain > 8 && gain*float64(b.spans)/float64(b.nRows) > 2*float64(pairs) {
@@ -115,8 +127,8 @@ func (b *builder) chooseGiven(c *column, earlier []*column) {
 	}
 	from := earlier[best]
 	c.key.given, c.key.follow, c.key.rules = best, [2]uint8{}, make([]pile, from.key.size)
-	for _, row := range c.rows {
-		c.key.rules[from.values[row]] = append(c.key.rules[from.values[row]], card{c.values[row], 1})
+	for _, ch := range b.choices {
+		c.key.rules[from.values[ch.row]] = append(c.key.rules[from.values[ch.row]], card{ch.value, 1})
 	}
 	for v, p := range c.key.rules {
 		if c.key.rules[v] = slices.Clone(settle(p)); len(c.key.rules[v]) == 1 {
@@ -125,28 +137,29 @@ func (b *builder) chooseGiven(c *column, earlier []*column) {
 	}
 }
 
-// gain is how much better than the piles alone another key predicts c, in nats,
-// with each row predicted from all the others. It also counts the distinct pairs
-// and values of that key. joint and single must be zero, and are left so.
-func (c *column) gain(from *column, joint, single []uint16) (gain float64, pairs, sources int) {
-	size := uint32(c.key.size)
-	for _, row := range c.rows {
-		joint[from.values[row]*size+c.values[row]]++
-		single[from.values[row]]++
+// gain is how much better than the piles alone another key's values predict the
+// choices among size values, in nats, with each row predicted from all the others.
+// It also counts the distinct pairs and values of that key. joint and single must
+// be zero, and are left so.
+func (all choices) gain(from []uint32, size uint32, joint, single []uint16) (gain float64, pairs, sources int) {
+	for i := range all {
+		c := &all[i]
+		c.pair = from[c.row]*size + c.value
+		joint[c.pair]++
+		single[from[c.row]]++
 	}
-	product := 1.0
-	for i, row := range c.rows {
-		a, chance := from.values[row], float64(c.chance[i])
-		product *= (float64(joint[a*size+c.values[row]]-1) + chance) / (float64(single[a]) * chance)
-		if i%16 == 15 {
-			gain, product = gain+math.Log(product), 1
+	for some := range slices.Chunk(all, 16) { // as many as a product can hold
+		with, without := 1.0, 1.0
+		for _, c := range some {
+			with *= float64(joint[c.pair]-1) + float64(c.chance)
+			without *= float64(single[from[c.row]]) * float64(c.chance)
 		}
+		gain += math.Log(with / without)
 	}
-	for _, row := range c.rows {
-		a := from.values[row]
-		pairs += int(min(joint[a*size+c.values[row]], 1))
-		sources += int(min(single[a], 1))
-		joint[a*size+c.values[row]], single[a] = 0, 0
+	for _, c := range all {
+		pairs += int(min(joint[c.pair], 1))
+		sources += int(min(single[from[c.row]], 1))
+		joint[c.pair], single[from[c.row]] = 0, 0
 	}
-	return gain + math.Log(product), pairs, sources
+	return gain, pairs, sources
 }

@@ -78,7 +78,9 @@ func (p pile) find(value uint32) int {
 
 // settle sorts cards, and adds up those of one value, in place.
 func settle(cards []card) pile {
-	slices.SortFunc(cards, func(a, b card) int { return cmp.Compare(a.value, b.value) })
+	if len(cards) > 1 {
+		slices.SortFunc(cards, func(a, b card) int { return cmp.Compare(a.value, b.value) })
+	}
 	out := cards[:0]
 	for _, c := range cards {
 		if len(out) > 0 && out[len(out)-1].value == c.value {
@@ -119,12 +121,15 @@ func (t *Table) pile(k *key, class int) pile {
 	return k.shared[t.classes[class].status]
 }
 
-// addPile sets the own pile of the next class.
-func (k *key) addPile(p pile) {
-	if k.start == nil {
-		k.start = []int32{0}
-	}
-	k.cards = append(k.cards, p...)
+// resetPiles drops the own piles, and starts new ones in cards.
+func (k *key) resetPiles(cards []card, classes int) {
+	k.cards, k.start = cards, make([]int32, 1, classes+1)
+}
+
+// settlePile makes the cards past the last own pile that of the next class.
+func (k *key) settlePile() {
+	from := int(k.start[len(k.start)-1])
+	k.cards = k.cards[:from+len(settle(k.cards[from:]))]
 	k.start = append(k.start, int32(len(k.cards)))
 }
 

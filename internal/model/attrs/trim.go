@@ -245,11 +245,10 @@ func (k *key) renumber(number, givenNumber []uint32, givenSize int) {
 	if unchanged(number) {
 		return
 	}
-	k.cards, k.start = nil, append(make([]int32, 0, len(old.start)), 0)
-	var cards []card
+	k.resetPiles(make([]card, 0, len(old.cards)), len(old.start)-1)
 	for c := range len(old.start) - 1 {
-		cards = appendRenumbered(cards[:0], old.own(c), number)
-		k.addPile(settle(cards))
+		k.cards = appendRenumbered(k.cards, old.own(c), number)
+		k.settlePile()
 	}
 	for status, p := range old.shared {
 		k.shared[status] = settle(appendRenumbered(nil, p, number))
