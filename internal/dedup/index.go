@@ -26,6 +26,12 @@ const (
 	Unknown
 )
 
+// Key is what Add takes.
+type Key struct {
+	Group       Group
+	Fingerprint uint64
+}
+
 // ReadFunc reads part of a stored file. After an error, the file is not read
 // again until the next SetFiles.
 type ReadFunc func(name string, offset int64, size int) ([]byte, error)
@@ -39,6 +45,7 @@ type Index struct {
 	byGroup [groups][]section
 	cache   *simplelru.LRU[*block, []uint64]
 	failure error
+	loaded  uint64 // keeps Warm's loads from being optimised away
 }
 
 type file struct {
@@ -57,6 +64,18 @@ type section struct {
 func NewIndex(read ReadFunc) *Index {
 	cache, _ := simplelru.NewLRU[*block, []uint64](cachedBlocks, nil) // fails only for a size of zero
 	return &Index{read: read, open: new(set), cache: cache}
+}
+
+// Warm loads the slot that Add will look at. Over a list of fingerprints its
+// cache misses overlap, where those of Add would come one after another.
+func (x *Index) Warm(keys []Key) {
+	var sum uint64
+	for _, k := range keys {
+		if t := &x.open.tables[k.Group]; t.n > 0 {
+			sum += t.slots[k.Fingerprint>>t.shift]
+		}
+	}
+	x.loaded = sum
 }
 
 // Add records a fingerprint in the open window, if it is New. A file that is

@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"math"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -119,13 +120,20 @@ func isTorn(file io.ReaderAt, id ID, offset, end int64) (bool, error) {
 
 func isBlank(b []byte) bool { return bytes.Count(b, []byte{0}) == len(b) }
 
+var readBuffers = sync.Pool{New: func() any { return new([readAhead]byte) }}
+
 // readRuns yields the bytes [from, to) of a copy's file as runs of whole,
-// verified frames, which the caller may keep. A bad frame, or the end of the
+// verified frames, each valid until the next. A bad frame, or the end of the
 // file, gives an error that wraps codec.ErrCorrupt.
 func readRuns(file io.ReaderAt, id ID, from, to int64) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
+		buffer := readBuffers.Get().(*[readAhead]byte)
+		defer readBuffers.Put(buffer)
 		for size := int64(readAhead); from < to; {
-			b := make([]byte, min(size, to-from))
+			b := buffer[:min(readAhead, to-from)]
+			if size > readAhead {
+				b = make([]byte, size)
+			}
 			got, err := file.ReadAt(b, markSize+from)
 			if err != nil && !errors.Is(err, io.EOF) {
 				yield(nil, err)

@@ -110,8 +110,8 @@ func (n *Node) Append(ctx context.Context, encode func(dst []byte, fresh bool) [
 	return n.writer.append(ctx, encode)
 }
 
-// Frames yields the payloads in [from, to) of the local copy, verified. The
-// caller may keep them. from and to are 0 or a State.Length. It ends with an
+// Frames yields the payloads in [from, to) of the local copy, verified. Each
+// is valid until the next. from and to are 0 or a State.Length. It ends with an
 // error if the copy is absent, short or damaged; the Keeper repairs damage.
 func (n *Node) Frames(id ID, from, to int64) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {

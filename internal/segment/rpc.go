@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"slices"
 	"strings"
 
 	"tracefold/internal/codec"
@@ -119,7 +120,7 @@ func (n *Node) serveRead(ctx context.Context, req readRequest) ([]byte, error) {
 	_, synced := c.snapshot()
 	for run, err := range c.read(req.From, min(req.To, synced)) {
 		if !isDamage(err) {
-			return run, err
+			return slices.Clone(run), err
 		}
 	}
 	return nil, nil

@@ -272,7 +272,7 @@ func TestFramesOfAnySizeComeBack(t *testing.T) {
 				if err != nil {
 					r.Fatal(err)
 				}
-				got = append(got, frame)
+				got = append(got, bytes.Clone(frame))
 			}
 			if !slices.EqualFunc(got, want, bytes.Equal) {
 				r.Errorf("%s has other frames", m.name)

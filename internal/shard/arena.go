@@ -1,20 +1,18 @@
 package shard
 
 const (
-	chunkBytes = 252
+	chunkBytes = 256
 	slabChunks = 4096
 )
 
-type chunk struct {
-	next int32
-	data [chunkBytes]byte
-}
+type chunk [chunkBytes]byte
 
 // arena holds many growing byte strings in linked chunks. It has no pointers
 // for the collector to follow, and growth copies nothing.
 type arena struct {
 	slabs []*[slabChunks]chunk
-	made  int32 // chunks ever handed out; chunk 0 stands for none
+	next  []int32 // by chunk; apart from the chunks, so that following a chain waits for none of them
+	made  int32   // chunks ever handed out; chunk 0 stands for none
 	free  int32
 	used  int
 }
@@ -33,11 +31,11 @@ func (a *arena) bytes() int { return a.used * (chunkBytes + 4) }
 func (a *arena) alloc() int32 {
 	a.used++
 	if i := a.free; i != 0 {
-		a.free = a.at(i).next
+		a.free = a.next[i]
 		return i
 	}
 	if a.made++; int(a.made) >= len(a.slabs)*slabChunks {
-		a.slabs = append(a.slabs, new([slabChunks]chunk))
+		a.slabs, a.next = append(a.slabs, new([slabChunks]chunk)), append(a.next, make([]int32, slabChunks)...)
 	}
 	return a.made
 }
@@ -50,11 +48,11 @@ func (a *arena) append(c *chain, b []byte) {
 			if c.size == 0 {
 				c.head = i
 			} else {
-				a.at(c.tail).next = i
+				a.next[c.tail] = i
 			}
 			c.tail = i
 		}
-		n := copy(a.at(c.tail).data[at:], b)
+		n := copy(a.at(c.tail)[at:], b)
 		c.size, b = c.size+n, b[n:]
 	}
 }
@@ -62,14 +60,13 @@ func (a *arena) append(c *chain, b []byte) {
 // read appends c's content to dst.
 func (a *arena) read(dst []byte, c chain) []byte {
 	for i, left := c.head, c.size; left > 0; left -= chunkBytes {
-		ch := a.at(i)
-		dst, i = append(dst, ch.data[:min(left, chunkBytes)]...), ch.next
+		dst, i = append(dst, a.at(i)[:min(left, chunkBytes)]...), a.next[i]
 	}
 	return dst
 }
 
 // release frees a chain that is not empty.
 func (a *arena) release(c chain) {
-	a.at(c.tail).next, a.free = a.free, c.head
+	a.next[c.tail], a.free = a.free, c.head
 	a.used -= (c.size + chunkBytes - 1) / chunkBytes
 }

@@ -56,7 +56,8 @@ type assembler struct {
 	// could not judge. That data is left out, to be cut again.
 	deferred map[[2]int64]bool
 
-	ids        []uint64 // scratch
+	ids        []uint64    // scratch
+	keys       []dedup.Key // scratch
 	duplicates int
 }
 
@@ -221,10 +222,15 @@ func (a *assembler) pass(slot int32, onlyWhole bool) bool {
 		return false
 	}
 	a.pending.remove(slot)
-	fresh := spans[:0]
+	a.keys = a.keys[:0]
 	for i := range spans {
+		a.keys = append(a.keys, dedup.Key{Group: dedup.GroupOf(spans[i].End), Fingerprint: spans[i].Fingerprint(t.id)})
+	}
+	a.index.Warm(a.keys)
+	fresh := spans[:0]
+	for i, key := range a.keys {
 		s := &spans[i]
-		if !a.isNew(dedup.GroupOf(s.End), s.Fingerprint(t.id), t.first, t.last) {
+		if !a.isNew(key.Group, key.Fingerprint, t.first, t.last) {
 			continue
 		}
 		if end := movedEnds[i]; end != 0 {
