@@ -12,7 +12,6 @@ import (
 	"net"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -52,9 +51,7 @@ func Run(ctx context.Context, cfg config.Node, serve func(context.Context, Env) 
 	if runtime.GOMAXPROCS(0) == 1 && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(2) // so that an acknowledgement never waits for a shard's time slice to end
 	}
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(env.Config.MemoryBytes) / 8 * 7) // the rest is for what Go does not count
-	}
+	tuneHeap(ctx, int64(env.Config.MemoryBytes))
 	for {
 		env.Peer = peer.New(env.Network, creds)
 		err := env.join(ctx, serve)

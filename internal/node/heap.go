@@ -1,0 +1,44 @@
+package node
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"slices"
+	"time"
+
+	"tracefold/internal/clock"
+)
+
+// tuneHeap fits the Go heap to a node's memory, until ctx ends. It leaves alone
+// what GOMEMLIMIT or GOGC have set.
+func tuneHeap(ctx context.Context, memory int64) {
+	// Only for the low part of the heap, which Go fills first: a huge page stays
+	// resident when Go has given back part of it, and the limit does not count that.
+	useHugePages(min(memory/8*5, 4<<30))
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(memory / 8 * 7) // the rest is for what Go does not count
+	}
+	if os.Getenv("GOGC") == "" {
+		go holdHeapSteady(ctx)
+	}
+}
+
+// holdHeapSteady lets the heap grow to twice the most that was live in recent
+// collections, not in the last one. What is live swings with each window, and Go
+// would give memory back to the system only to fault it in again within a minute.
+func holdHeapSteady(ctx context.Context) {
+	const remember = 150 // seconds
+	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	var recent [remember]uint64
+	for second, percent := 0, 100; clock.Sleep(ctx, time.Second); second++ {
+		metrics.Read(sample)
+		live := max(sample[0].Value.Uint64(), 1)
+		recent[second%remember] = live
+		if want := int(200*slices.Max(recent[:])/live) - 100; want != percent {
+			percent = want
+			debug.SetGCPercent(percent)
+		}
+	}
+}
