@@ -12,7 +12,7 @@ import (
 
 const cachedBlocks = 2048 // 32 MiB
 
-// ErrLater, from a ReadFunc, says that the file may become readable again.
+// ErrLater is how a ReadFunc says that the file may become readable again.
 var ErrLater = errors.New("the fingerprint file cannot be read for now")
 
 // Verdict is what an Index knows of a fingerprint.
