@@ -10,21 +10,13 @@ import (
 	"tracefold/internal/span"
 )
 
-// Stitching chooses a method, for comparing them: 0 is keys and claims, 1 anchors
-// every span, 2 anchors every client and producer, and 3 has neither those nor claims.
-var Stitching = 0
-
-func mayCall(s *span.Span) bool {
-	return s.Op.Kind == span.KindClient || s.Op.Kind == span.KindProducer
-}
-
 // anchor marks the spans whose children may be in another piece: those that a
 // fragment waits for, and those that may have called another region.
 func (f *Fitter) anchor(trace uint64, spans []span.Span) {
 	wanted := f.memory.Wanted(trace)
 	for i := range spans {
 		s, r := &spans[i], &f.records[i]
-		if calls := f.cfg.CrossRegion && r.Size == 1 && callsOut(s) || Stitching == 1 || Stitching == 2 && mayCall(s); calls || wanted {
+		if calls := f.cfg.CrossRegion && r.Size == 1 && callsOut(s); calls || wanted {
 			r.Key = stitch.KeyOf(trace, s.ID)
 			r.Anchored = calls || f.memory.Wanted(uint64(r.Key))
 		}
@@ -46,11 +38,11 @@ func callsOut(s *span.Span) bool {
 
 // recall returns the claims of the trace's fragments on earlier pieces, by the parent's stitch.Word.
 func (f *Fitter) recall(trace uint64, spans []span.Span) map[uint32]*stitch.Claim {
-	if Stitching != 0 || !slices.ContainsFunc(f.linker.Children(-1), func(top int32) bool { return spans[top].Parent != 0 }) {
+	if !slices.ContainsFunc(f.linker.Children(-1), func(top int32) bool { return spans[top].Parent != 0 }) {
 		return nil
 	}
 	var claims map[uint32]*stitch.Claim
-	f.memory.Recall(trace, 1<<15+64*len(spans), func(word uint32, claim stitch.Claim) {
+	f.memory.Recall(trace, func(word uint32, claim stitch.Claim) {
 		if claims == nil {
 			claims = map[uint32]*stitch.Claim{}
 			for _, top := range f.linker.Children(-1) {

@@ -24,8 +24,8 @@ const (
 	markFlat     // a trace that it starts came when memory was full
 )
 
-// SlowQuantile is where the slow pieces begin, which are kept in finer bands.
-var SlowQuantile = 0.98
+// slowQuantile is where the slow pieces begin, which are kept in finer bands.
+const slowQuantile = 0.98
 
 // maxTrace is the most spans that are linked at once.
 const maxTrace = 1 << 20
@@ -222,7 +222,7 @@ func (f *Fitter) Seal() (parts [Ranges][]byte) {
 		services[rangeOf(s.Hash)] = append(services[rangeOf(s.Hash)], s)
 	}
 	var b, table []byte
-	slow := binary.AppendUvarint(binary.AppendUvarint(nil, f.tops.Count()), uint64(hist.Fine(f.tops.Quantile(SlowQuantile))))
+	slow := binary.AppendUvarint(binary.AppendUvarint(nil, f.tops.Count()), uint64(hist.Fine(f.tops.Quantile(slowQuantile))))
 	for r := range parts {
 		var ops int
 		if b, ops = f.appendRefs(append(b[:0], slow...), r); ops == 0 && len(services[r]) == 0 {

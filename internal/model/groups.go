@@ -57,46 +57,52 @@ func (m *Model) Outlines() (*Outlines, error) {
 	})
 }
 
-// Chunk decodes a group, and those that are stored with it. They are numbered from first. The model does not keep them.
+// cachedBytes bounds the encoded bytes of the chunks that a model keeps decoded. They take about chunkExpansion times that.
+const cachedBytes, chunkExpansion = 1 << 20, 36
+
+// Chunk returns a group, and those that are stored with it, which are numbered
+// from first. They must not be changed: the model keeps the last few chunks.
 func (m *Model) Chunk(g int) (first int, groups []*group.Group, err error) {
 	c := m.chunks[sort.Search(len(m.chunks), func(i int) bool { return m.chunks[i].first+m.chunks[i].groups > g })]
+	m.cacheLock.Lock()
+	groups, ok := m.cache.Get(c.first)
+	m.cacheLock.Unlock()
+	if ok {
+		return c.first, groups, nil
+	}
+	if groups, err = m.decodeChunk(c); err == nil {
+		m.cacheLock.Lock()
+		defer m.cacheLock.Unlock()
+		before := m.cache.Weight()
+		m.cache.Add(c.first, groups, int(c.size))
+		m.held.Add(chunkExpansion * int64(m.cache.Weight()-before))
+	}
+	return c.first, groups, err
+}
+
+func (m *Model) decodeChunk(c chunk) (groups []*group.Group, _ error) {
 	outlines, err := m.Outlines()
 	if err != nil {
-		return 0, nil, err
+		return nil, err
 	}
 	r, err := m.block(c.blob)
 	if err != nil {
-		return 0, nil, err
+		return nil, err
 	}
 	decoder := group.NewDecoder(r)
 	for _, o := range outlines.Groups[c.first : c.first+c.groups] {
 		g, err := decoder.Decode(o)
 		if err != nil {
-			return 0, nil, err
+			return nil, err
 		}
 		groups = append(groups, g)
 	}
-	return c.first, groups, nil
+	return groups, nil
 }
 
-// eachGroup calls fn for the groups that want accepts, or for all if it is nil.
-func (m *Model) eachGroup(want func(*group.Outline) bool, fn func(*group.Group) error) error {
-	outlines, err := m.Outlines()
-	if err != nil {
-		return err
-	}
-	var first int
-	var groups []*group.Group
-	for g, o := range outlines.Groups {
-		if want != nil && !want(o) {
-			continue
-		}
-		if g >= first+len(groups) {
-			if first, groups, err = m.Chunk(g); err != nil {
-				return err
-			}
-		}
-		if err := fn(groups[g-first]); err != nil {
+func (m *Model) decodeAll() error {
+	for _, c := range m.chunks {
+		if _, err := m.decodeChunk(c); err != nil {
 			return err
 		}
 	}
@@ -165,7 +171,7 @@ func (m *Model) Usage() (entropy.Usage, error) {
 		err = fresh.Profiles("", func(string, time.Time, *stacks.Series) {})
 	}
 	if err == nil {
-		err = fresh.eachGroup(nil, func(*group.Group) error { return nil })
+		err = fresh.decodeAll()
 	}
 	return fresh.usage, err
 }

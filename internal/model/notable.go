@@ -5,24 +5,24 @@ import "tracefold/internal/span"
 // Notable says why a trace would make a good exemplar. Zero means that it would not.
 type Notable uint8
 
-// The reasons. Each is given a few times per entry operation and window at most.
+// The reasons. Each is usually given a few times per entry operation and window.
 const (
 	NotableError Notable = 1 << iota // a span failed
-	NotableSlow                      // it is the slowest so far of a busy entry
+	NotableSlow                      // it is its entry's slowest so far
 	NotableShape                     // its entry was busy in the last window, and did not have this shape
 )
 
 const (
-	notables   = 3  // of each reason, per entry and window
+	notables   = 3  // errors and shapes, per entry and window
 	busyPieces = 32 // make an entry busy
 )
 
 // entryState is what a Fitter keeps for an operation at the top of pieces.
 type entryState struct {
-	template, spans      uint64
-	pieces               uint32
-	slowest              uint16
-	errors, slow, shapes uint8
+	template, spans uint64
+	pieces          uint32
+	slowest         uint16
+	errors, shapes  uint8
 }
 
 // novelty is the busy entries and the shapes of this window and the last, as sets of hashes.
@@ -53,8 +53,8 @@ func (f *Fitter) judge(e *entryState, piece []int32) (n Notable) {
 	if e.pieces++; e.pieces == busyPieces {
 		f.novel.now.add(op)
 	}
-	if e.pieces > busyPieces && top.Bucket > e.slowest && e.slow < notables {
-		n, e.slow = n|NotableSlow, e.slow+1
+	if top.Bucket > e.slowest {
+		n |= NotableSlow
 	}
 	if e.shapes < notables && f.novel.before.has(op) && !f.novel.before.has(shape) && !f.novel.now.has(shape) {
 		n, e.shapes = n|NotableShape, e.shapes+1

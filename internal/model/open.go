@@ -12,7 +12,9 @@ import (
 
 	"tracefold/internal/codec"
 	"tracefold/internal/entropy"
+	"tracefold/internal/lru"
 	"tracefold/internal/model/flat"
+	"tracefold/internal/model/group"
 	"tracefold/internal/model/stitch"
 )
 
@@ -29,6 +31,9 @@ type Model struct {
 	chunks                          []chunk
 	shelves                         [Ranges]shelfRef
 	ops, groups                     int
+
+	cacheLock sync.Mutex
+	cache     *lru.Cache[int, []*group.Group] // chunks, by their first group
 
 	outlines lazy[*Outlines]
 	links    lazy[*stitch.Table]
@@ -115,7 +120,7 @@ const headerBytes = codec.Overhead + 8
 
 // OpenAt reads the index of a file of that size. Other parts are read, and checked, as they are needed.
 func OpenAt(size int64, read func(offset, n int64) ([]byte, error)) (*Model, error) {
-	m := &Model{read: read, flags: map[string][]string{}}
+	m := &Model{read: read, flags: map[string][]string{}, cache: lru.New[int, []*group.Group](cachedBytes)}
 	header, err := read(0, min(size, headerBytes))
 	if err == nil {
 		header, err = fileFormat.Unwrap(header)

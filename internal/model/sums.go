@@ -106,10 +106,10 @@ func (m *Model) tallyCells(reports []report) error {
 	var tallies []*tally
 	for todo := m.chunks; len(todo)+len(ahead) > 0; ahead = ahead[1:] {
 		for ; len(todo) > 0 && len(ahead) < 2*min(runtime.GOMAXPROCS(0), 8); todo = todo[1:] {
-			if first, done := todo[0].first, make(chan decoded, 1); todo[0].groups > 0 {
+			if c, done := todo[0], make(chan decoded, 1); todo[0].groups > 0 {
 				ahead = append(ahead, done)
 				go func() {
-					_, groups, err := m.Chunk(first)
+					groups, err := m.decodeChunk(c)
 					done <- decoded{groups, err}
 				}()
 			}

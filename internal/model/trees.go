@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 
 	"tracefold/internal/codec"
 	"tracefold/internal/entropy"
@@ -18,7 +19,7 @@ import (
 )
 
 // chunkBytes is the size at which a chunk ends. A query decodes a whole chunk to reach one group.
-const chunkBytes = 96 << 10
+const chunkBytes = 48 << 10
 
 // trees is one range's trees, counted and encoded.
 type trees struct {
@@ -52,6 +53,8 @@ type entry struct {
 	fragment bool
 }
 
+var builders = sync.Pool{New: func() any { return group.NewBuilder() }}
+
 // counter makes a range's trees.
 type counter struct {
 	*Merger
@@ -69,7 +72,8 @@ type counter struct {
 // any extra. If offers is not nil, it adds what each rung would cost.
 func (m *Merger) countTrees(p *plan, extra map[uint64]treeRung, offers map[uint64]*offer) *trees {
 	t := &trees{flat: m.flat.Renamed(func(op uint32) uint32 { return op }), spans: map[int64]uint64{}, services: map[uint64]*treeCost{}}
-	c := &counter{Merger: m, trees: t, builder: group.NewBuilder(m.forest.Labels), writer: entropy.NewWriter()}
+	c := &counter{Merger: m, trees: t, builder: builders.Get().(*group.Builder), writer: entropy.NewWriter()}
+	defer builders.Put(c.builder)
 	c.coder = group.NewEncoder(c.writer)
 	for _, ref := range m.refs {
 		c.scales = append(c.scales, uint8(m.scale(p, ref.Service)))
@@ -122,7 +126,7 @@ func (c *counter) count(pieces []*tree.Piece, rung treeRung, cost *treeCost) (*g
 		cost.gaveUp |= lostBands
 	}
 	before := c.writer.Len() + c.links.Bytes()
-	g := c.builder.Build(pieces, o)
+	g := c.builder.Build(c.forest.Labels, pieces, o)
 	c.coder.Encode(g)
 	// An outline is encoded by Assemble, which takes about this much.
 	bytes := uint64(c.writer.Len() + c.links.Bytes() - before + 5 + len(g.Paths)*3/4)

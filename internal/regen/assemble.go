@@ -9,13 +9,14 @@ import (
 	"tracefold/internal/span"
 )
 
-// assembly is the trace at hand.
+// assembly is the trace at hand. Until placeInWindows, each span's times are from its parent's start.
 type assembly struct {
-	trace   Trace
-	seed    uint64
-	facts   []fact // by span
-	joints  []joint
-	targets []attrs.Target
+	trace    Trace
+	seed     uint64
+	facts    []fact // by span
+	joints   []joint
+	attached []attachment
+	targets  []attrs.Target
 }
 
 // fact is what a span's placing and attributes depend on.
@@ -30,7 +31,7 @@ type fact struct {
 // assemble makes the trace under a top piece, without attributes. It is valid until the next call.
 func (e *engine) assemble(top piece) *Trace {
 	e.trace.Spans, e.facts, e.joints = e.trace.Spans[:0], e.facts[:0], e.joints[:0]
-	e.seed = top.seed()
+	e.seed, e.attached = top.seed(), e.attached[:0]
 	if top.number >= flatPiece {
 		e.trace.Fragment = top.source.flatForest().deal(e, top)
 	} else {
@@ -47,6 +48,7 @@ func (e *engine) assemble(top piece) *Trace {
 		e.trace.Spans[0].Parent = stitch.Mix(e.seed-1) | 1
 	}
 	e.trace.ID = traceID(top, top.source.Model.Start(e.facts[0].from/top.source.length))
+	e.attachAll()
 	e.placeInWindows()
 	return &e.trace
 }
@@ -58,19 +60,19 @@ func (p piece) seed() uint64 { return stitch.Mix(p.source.seed ^ uint64(p.number
 // addPiece appends a piece's spans under a parent, and queues its joints. It reports whether the piece is a fragment.
 func (e *engine) addPiece(p piece, parent int32, above *groupView) bool {
 	g, spans := e.tree(p)
-	base, seed, offset := int32(len(e.facts)), p.seed(), int64(0)
+	base, seed := int32(len(e.facts)), p.seed()
 	if parent >= 0 {
-		offset = e.attach(parent, above, g, spans[0].duration, random(seed))
+		e.attached = append(e.attached, attachment{base, parent, g, above})
 	}
 	for i := range spans {
 		s := &spans[i]
 		if i > 0 {
-			for parent, offset = base+int32(i)-1, s.offset; parent+e.facts[parent].size <= base+int32(i); {
+			for parent = base + int32(i) - 1; parent+e.facts[parent].size <= base+int32(i); {
 				parent = e.facts[parent].parent
 			}
 		}
 		e.addSpan(p.source, fact{op: g.ops[s.path], from: g.windows[s.path], parent: parent, size: s.size},
-			span.Span{ID: seed + uint64(i), Start: offset, End: s.duration, Status: g.Paths[s.path].Status})
+			span.Span{ID: seed + uint64(i), Start: s.offset, End: s.duration, Status: g.Paths[s.path].Status})
 	}
 	queued := len(e.joints)
 	for e.joints = e.children(e.joints, p, g); queued < len(e.joints); queued++ {
@@ -85,7 +87,7 @@ func (e *engine) addSpan(src *source, f fact, s span.Span) {
 	s.ID, s.Op = stitch.Mix(s.ID)|1, f.op.Op
 	if f.parent >= 0 {
 		p := &e.trace.Spans[f.parent]
-		s.Parent, s.Start, s.Flags = p.ID, s.Start+p.Start, span.LocalParent
+		s.Parent, s.Flags = p.ID, span.LocalParent
 		if p.Op.ServiceHash != s.Op.ServiceHash || p.Region != src.Region {
 			s.Flags = span.RemoteParent
 		}
@@ -100,6 +102,9 @@ func (e *engine) placeInWindows() {
 	spans := e.trace.Spans
 	lo, hi := int64(math.MinInt64), int64(math.MaxInt64)
 	for i := range spans {
+		if p := e.facts[i].parent; p >= 0 {
+			e.moveTo(int32(i), spans[p].Start+spans[i].Start)
+		}
 		if from, to := max(lo, e.facts[i].from-spans[i].End), min(hi, e.facts[i].to-spans[i].End); from < to {
 			lo, hi = from, to
 		}

@@ -2,7 +2,7 @@ package regen
 
 import (
 	"cmp"
-	"math/bits"
+	"slices"
 
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/hist"
@@ -10,45 +10,124 @@ import (
 	"tracefold/internal/span"
 )
 
-var Slight = true
+// attachment is a fragment in the trace at hand.
+type attachment struct {
+	top, parent  int32
+	group, above *groupView // its own, and its parent's
+}
 
-// attach returns the offset of a fragment under its parent, whose group is above.
-// No model knows it. Within a region, it is drawn from the like calls in the two groups.
-func (e *engine) attach(parent int32, above, g *groupView, duration int64, r random) int64 {
-	p, op := &e.trace.Spans[parent], g.ops[0]
-	if op.Kind == span.KindConsumer && p.Op.Kind == span.KindProducer {
-		return p.Duration() + 1
+// attachAll gives each fragment an offset under its parent, which no model knows.
+func (e *engine) attachAll() {
+	slices.SortStableFunc(e.attached, func(a, b attachment) int {
+		return cmp.Or(cmp.Compare(a.parent, b.parent), cmp.Compare(e.facts[a.top].from, e.facts[b.top].from))
+	})
+	for rest := e.attached; len(rest) > 0; {
+		n := 1
+		for n < len(rest) && rest[n].parent == rest[0].parent {
+			n++
+		}
+		e.insert(rest[:n])
+		for _, a := range rest[:n] {
+			e.displace(a)
+		}
+		rest = rest[n:]
 	}
-	offset := e.room(parent, duration)
-	if above.source.Region != g.source.Region || p.Op.ServiceHash == op.ServiceHash {
-		return offset
+}
+
+func (e *engine) moveTo(i int32, offset int64) {
+	s := &e.trace.Spans[i]
+	s.Start, s.End = offset, offset+s.End-s.Start
+}
+
+// insert puts one parent's fragments in its longest idle stretch, one after
+// another. If that is too short, its other children close up. If the parent still
+// has no time for them, they ran beside the others.
+func (e *engine) insert(fragments []attachment) {
+	parent, spans := fragments[0].parent, e.trace.Spans
+	room, needed := spans[parent].Duration(), 0.0
+	for _, a := range fragments {
+		needed += float64(spans[a.top].Duration())
 	}
-	octave := hist.Fine(duration) >> hist.FineScale
-	like := above.callsNear(octave)
-	if like == nil {
-		like = g.callsNear(octave)
+	from, longest, idle := e.idleTime(parent)
+	if needed > float64(longest) && needed < float64(idle) {
+		e.closeUp(parent, from, 0.9*(float64(idle)-needed)/float64(idle-longest), idle)
+		from, longest, _ = e.idleTime(parent)
 	}
-	if like == nil {
-		return offset
+	before, gap := 0.0, (float64(longest)-needed)/float64(len(fragments)+1)
+	for _, a := range fragments {
+		duration := spans[a.top].Duration()
+		offset := from + toInt(before+gap)
+		if before += float64(duration) + max(gap, 0); gap < 0 {
+			offset = toInt((before - float64(duration)/2) / needed * float64(room-duration))
+		}
+		e.moveTo(a.top, max(offset, 0))
 	}
-	place := r.place(&like.Places)
-	if place == tree.Inside {
-		return offset
-	}
-	if Slight {
-		if drifts[place] < 0 {
-			place = tree.Early
-		} else {
-			place = tree.Late
+}
+
+// eachGap calls fn with each child in a span's own piece that ends within it, and with
+// the idle stretch before that child. Last comes the stretch at the end, with a child of -1.
+func (e *engine) eachGap(parent int32, fn func(child int32, from, length int64)) {
+	room, frontier := e.trace.Spans[parent].Duration(), int64(0)
+	for c := parent + 1; c < parent+e.facts[parent].size; c += e.facts[c].size {
+		if s := e.trace.Spans[c].Span; s.End <= room {
+			fn(c, frontier, max(s.Start-frontier, 0))
+			frontier = max(frontier, s.End)
 		}
 	}
-	return r.outside(stray{place, like.Covered, uint8(bits.Len64(uint64(duration)))}, offset, duration, p.Duration(), 0)
+	fn(-1, frontier, room-frontier)
+}
+
+// idleTime returns where a span's longest idle stretch starts, its length, and that of them all.
+func (e *engine) idleTime(parent int32) (start, longest, total int64) {
+	e.eachGap(parent, func(_ int32, from, length int64) {
+		if total += length; length > longest {
+			start, longest = from, length
+		}
+	})
+	return start, longest, total
+}
+
+// closeUp scales a span's idle stretches, and gives the time to the one that starts at keep.
+func (e *engine) closeUp(parent int32, keep int64, scale float64, idle int64) {
+	var shift int64
+	e.eachGap(parent, func(c int32, from, length int64) {
+		if from == keep && length > 0 {
+			shift += toInt(float64(idle-length) * (1 - scale))
+		} else {
+			shift -= toInt(float64(length) * (1 - scale))
+		}
+		if c >= 0 && shift != 0 {
+			s := &e.trace.Spans[c]
+			e.moveTo(c, min(s.Start+shift, e.trace.Spans[parent].Duration()-s.Duration()))
+		}
+	})
+}
+
+// displace puts a consumer after its producer. A call within a region is outside
+// its parent as often as like calls in the two groups are, but only slightly, since
+// a guess should not cut it off the critical path.
+func (e *engine) displace(a attachment) {
+	p, s := &e.trace.Spans[a.parent], &e.trace.Spans[a.top]
+	if s.Op.Kind == span.KindConsumer && p.Op.Kind == span.KindProducer {
+		e.moveTo(a.top, p.Duration()+1)
+		return
+	}
+	if p.Region != s.Region || p.Op.ServiceHash == s.Op.ServiceHash {
+		return
+	}
+	octave, r := hist.Fine(s.Duration())>>hist.FineScale, random(s.ID)
+	if like := cmp.Or(a.above.callsNear(octave), a.group.callsNear(octave)); like != nil {
+		if drift := drifts[r.place(like)]; drift != 0 {
+			place := []tree.Place{tree.Early, tree.Late}[bit(drift > 0)]
+			e.moveTo(a.top, r.outside(stray{place: place}, s.Start, s.Duration(), p.Duration(), 0))
+		}
+	}
 }
 
 // callsNear returns where the group's calls between services lie, in the octave nearest to one. It is nil if there are none.
-func (g *groupView) callsNear(octave uint16) *group.Octave {
+func (g *groupView) callsNear(octave uint16) *[tree.Places]uint32 {
 	if g.calls == nil {
-		g.calls = map[uint16]*group.Octave{}
+		g.calls = map[uint16]*[tree.Places]uint32{}
 		for _, b := range g.Blocks {
 			for i := range b.Cells {
 				c := &b.Cells[i]
@@ -71,35 +150,15 @@ func (g *groupView) addCalls(c *group.Cell) {
 	for i, bin := range c.Bins {
 		octave := bin.Bucket >> scale
 		if g.calls[octave] == nil {
-			g.calls[octave] = &group.Octave{}
+			g.calls[octave] = new([tree.Places]uint32)
 		}
 		if sum := g.calls[octave]; c.Octaves == nil {
-			sum.Places[tree.Inside] += bin.Count
+			sum[tree.Inside] += bin.Count
 		} else if i == 0 || c.Bins[i-1].Bucket>>scale != octave {
 			at++
 			for place, n := range c.Octaves[at].Places {
-				sum.Places[place] += n
+				sum[place] += n
 			}
-			sum.Covered = cmp.Or(c.Octaves[at].Covered, sum.Covered)
 		}
 	}
-}
-
-// room returns the offset that puts a span in the middle of its parent's longest idle stretch.
-func (e *engine) room(parent int32, duration int64) int64 {
-	p := &e.trace.Spans[parent]
-	const mostChildren = 64
-	frontier, from, longest := p.Start, p.Start, int64(-1)
-	for c, n := parent+1, 0; c < parent+e.facts[parent].size && n < mostChildren; c, n = c+e.facts[c].size, n+1 {
-		if s := &e.trace.Spans[c]; s.End <= p.End {
-			if s.Start-frontier > longest {
-				from, longest = frontier, s.Start-frontier
-			}
-			frontier = max(frontier, s.End)
-		}
-	}
-	if p.End-frontier > longest {
-		from, longest = frontier, p.End-frontier
-	}
-	return max(min(from-p.Start+(longest-duration)/2, p.Duration()-duration), 0)
 }

@@ -3,18 +3,18 @@ package regen
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"sort"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/zeebo/xxh3"
 
+	"tracefold/internal/lru"
 	"tracefold/internal/model"
 	"tracefold/internal/model/attrs"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/stitch"
+	"tracefold/internal/model/tree"
 	"tracefold/internal/span"
 )
 
@@ -26,8 +26,8 @@ type engine struct {
 	attrs   *attrs.Dealer
 
 	// Whole trees are mostly read in order, and fragments at random.
-	groups [2]*cache[groupKey, []*groupView]
-	blocks [2]*cache[blockKey, *dealt]
+	groups [2]*lru.Cache[groupKey, []*groupView]
+	blocks [2]*lru.Cache[blockKey, *dealt]
 	last   *groupView
 
 	claims map[entryKey]*resolved
@@ -83,7 +83,7 @@ type groupView struct {
 	ops     []*opView
 	windows []int64
 	claims  *resolved
-	calls   map[uint16]*group.Octave // see callsNear
+	calls   map[uint16]*[tree.Places]uint32 // see callsNear
 }
 
 // The spans and bins that the caches hold, for whole trees and for fragments.
@@ -98,7 +98,7 @@ const (
 func newEngine(ctx context.Context, sources []Source, seed uint64, exact bool) *engine {
 	e := &engine{ctx: ctx, attrs: attrs.NewDealer(exact), claims: map[entryKey]*resolved{}}
 	for i, limit := range cacheLimits {
-		e.groups[i], e.blocks[i] = newCache[groupKey, []*groupView](limit), newCache[blockKey, *dealt](limit)
+		e.groups[i], e.blocks[i] = lru.New[groupKey, []*groupView](limit), lru.New[blockKey, *dealt](limit)
 	}
 	for _, src := range sources {
 		summary := src.Model.Summary()
@@ -160,7 +160,7 @@ func (e *engine) group(s *source, g int) *groupView {
 		s.chunks = make([]int32, len(outlines.Groups))
 	}
 	groups, first := e.groups[bit(outlines.Groups[g].Fragment)], int(s.chunks[g]-1)
-	views, ok := groups.get(groupKey{s, first})
+	views, ok := groups.Get(groupKey{s, first})
 	if !ok {
 		check(e.ctx.Err())
 		var decoded []*group.Group
@@ -175,7 +175,7 @@ func (e *engine) group(s *source, g int) *groupView {
 			}
 			views, s.chunks[first+i] = append(views, v), int32(first+1)
 		}
-		groups.add(groupKey{s, first}, views, weight)
+		groups.Add(groupKey{s, first}, views, weight)
 	}
 	e.last = views[g-first]
 	if e.last.ops == nil {
@@ -195,42 +195,14 @@ func (e *engine) tree(p piece) (*groupView, []dealtSpan) {
 	}
 	b := sort.Search(len(g.Blocks), func(b int) bool { return g.first[b+1] > p.number })
 	key, blocks := blockKey{g.groupKey, b}, e.blocks[bit(g.Fragment)]
-	d, ok := blocks.get(key)
+	d, ok := blocks.Get(key)
 	if !ok {
 		check(e.ctx.Err())
 		d = e.dealer.deal(g.Group, &g.Blocks[b], p.source.seed+uint64(g.first[b]))
-		blocks.add(key, d, len(d.spans)+8)
+		blocks.Add(key, d, len(d.spans)+8)
 	}
 	top := d.tops[p.number-g.first[b]]
 	return g, d.spans[top : top+d.spans[top].size]
-}
-
-// cache keeps the values that were used last, up to a total weight.
-type cache[K comparable, V any] struct {
-	lru           *simplelru.LRU[K, weighted[V]]
-	weight, limit int
-}
-
-type weighted[V any] struct {
-	value  V
-	weight int
-}
-
-func newCache[K comparable, V any](limit int) *cache[K, V] {
-	return &cache[K, V]{lru: must(simplelru.NewLRU[K, weighted[V]](math.MaxInt, nil)), limit: limit}
-}
-
-func (c *cache[K, V]) get(key K) (V, bool) {
-	w, ok := c.lru.Get(key)
-	return w.value, ok
-}
-
-func (c *cache[K, V]) add(key K, value V, weight int) {
-	c.lru.Add(key, weighted[V]{value, weight})
-	for c.weight += weight; c.weight > c.limit && c.lru.Len() > 1; {
-		_, old, _ := c.lru.RemoveOldest()
-		c.weight -= old.weight
-	}
 }
 
 func bit(set bool) int {

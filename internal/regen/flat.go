@@ -150,7 +150,7 @@ func (f *flatForest) deal(e *engine, p piece) bool {
 		for c := i + 1; c < i+e.facts[i].size; c += e.facts[c].size {
 			duration := spans[c].Duration()
 			share := (before + 1) / (total - float64(duration) + 2)
-			spans[c].Start = spans[i].Start + toInt(share*float64(max(spans[i].Duration()-duration, 0)))
+			spans[c].Start = toInt(share * float64(max(spans[i].Duration()-duration, 0)))
 			spans[c].End, before = spans[c].Start+duration, before+float64(duration)
 		}
 	}

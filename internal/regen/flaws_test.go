@@ -1,6 +1,7 @@
 package regen_test
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -131,5 +132,23 @@ func TestSlowTracesKeepOneCulprit(t *testing.T) {
 	}
 	if len(slow) != 200 {
 		t.Errorf("%d slow traces", len(slow))
+	}
+}
+
+func TestALongRootKeepsItsEarlyChildrenApart(t *testing.T) {
+	var children []span.Span
+	for i := range int64(40) {
+		children = append(children, sp("step", 0, uint64(i+2), 1, 1000+5000*i, 5000+5000*i))
+	}
+	got := arrive(t, children[:12], children[12:24], children[24:36], children[36:], []span.Span{sp("root", 0, 1, 0, 0, 205_000)})
+	if len(got) != 1 || len(got[0].Spans) != 41 {
+		t.Fatalf("got %s", outline(got))
+	}
+	root, steps := got[0].Spans[0], got[0].Spans[1:]
+	slices.SortFunc(steps, func(a, b regen.Span) int { return cmp.Compare(a.Start, b.Start) })
+	for i, s := range steps {
+		if i > 0 && s.Start < steps[i-1].End || s.Start < root.Start || s.End > root.End {
+			t.Errorf("step %d overlaps the one before, or is outside the root", i)
+		}
 	}
 }

@@ -158,7 +158,7 @@ func (r *random) outside(n stray, start, duration, room int64, slack float64) in
 		return room + by
 	}
 	mean := max(min(float64(n.covered)/group.Whole, 0.99), 0.01)
-	covered := min(toInt(float64(min(room, duration))*(mean+Spread*min(mean, 1-mean)*(2*r.unit()-1))), duration-slight-1)
+	covered := min(toInt(float64(min(room, duration))*(mean+0.1*min(mean, 1-mean)*(2*r.unit()-1))), duration-slight-1)
 	if n.place == tree.Ahead {
 		return covered - duration
 	}

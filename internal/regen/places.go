@@ -36,9 +36,6 @@ var drifts = [tree.Places]int8{tree.Before: -3, tree.Ahead: -2, tree.Early: -1, 
 
 var byDrift = [tree.Places]tree.Place{tree.Beyond, tree.Async, tree.Late, tree.Inside, tree.Early, tree.Ahead, tree.Before}
 
-// Noise is a knob.
-var Noise = 1.0
-
 func (d *dealer) strays(path int32) bool { return d.g.Habits[path].Strays() }
 
 // noteDrift gives each span of a cell the drift of its place, or its parent's if its path is always inside.
@@ -65,7 +62,7 @@ func (d *dealer) undoDrift(c *group.Cell) {
 		}
 		if d.keys = d.keys[:0]; o.Places[d.nodes[holders[0]].place] < total {
 			for _, i := range holders[:total] {
-				key := 4 + float32(d.nodes[i-d.nodes[i].up].drift) + float32(Noise*d.unit())
+				key := 4 + float32(d.nodes[i-d.nodes[i].up].drift) + float32(d.unit())
 				d.keys = append(d.keys, uint64(math.Float32bits(key))<<32|uint64(i))
 			}
 			keys := d.sortKeys()

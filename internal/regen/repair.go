@@ -4,12 +4,13 @@ import (
 	"sort"
 )
 
-// Knobs for experiments.
-var (
-	Repair         = 60
-	Below  float32 = 0.5
-	Spread         = 0.1
-	Tries          = 4
+const (
+	// A cell's repair may visit its spans' children this many times over.
+	repairWork = 60
+	// below weighs the overrun of a child, which the repair of its own cell may still remove.
+	below = 0.5
+	// tries is how many trades a span tries in a row.
+	tries = 4
 )
 
 // repair trades the cards of a cell's children until each span can hold its
@@ -24,13 +25,13 @@ func (d *dealer) repair(path int32) {
 	for _, i := range d.deck[h.from:h.to] {
 		d.enqueue(i, d.excess(i))
 	}
-	limit := d.work * Repair
+	limit := d.work * repairWork
 	for failures := 0; len(d.queue) > 0 && d.work < limit && failures < 16*len(d.queue); {
 		at := d.below(len(d.queue))
 		i := d.queue[at]
 		excess := d.excess(i)
 		failures++
-		for try := 0; excess > 0 && try < Tries; try++ {
+		for try := 0; excess > 0 && try < tries; try++ {
 			if now := d.tryLinks(i, d.try(i, excess)); now < excess {
 				excess, failures = now, 0
 			}
@@ -109,9 +110,9 @@ func (d *dealer) try(parent int32, excess float32) float32 {
 		a.card, b.card = b.card, a.card
 	} else {
 		waitA, waitB := d.wait(child), d.wait(partner)
-		before += Below * (square(max(waitA-d.most(child), 0)) + square(max(waitB-d.most(partner), 0)))
+		before += below * (square(max(waitA-d.most(child), 0)) + square(max(waitB-d.most(partner), 0)))
 		a.card, b.card = b.card, a.card
-		after = Below * (square(max(waitA-d.most(child), 0)) + square(max(waitB-d.most(partner), 0)))
+		after = below * (square(max(waitA-d.most(child), 0)) + square(max(waitB-d.most(partner), 0)))
 		a.need, b.need = min(max(waitA, a.lo), d.most(child)), min(max(waitB, b.lo), d.most(partner))
 	}
 	now, passed := d.excess(parent), d.excess(other)

@@ -15,14 +15,6 @@ const (
 	wideBlockSpans = 1 << 20
 )
 
-// Knobs for experiments.
-var (
-	BandShift   = 6
-	SlowShift   = 1
-	CulpritFrom = 64
-	Dominant    = 64
-)
-
 // makeBlocks sorts the members into their final order, and counts them.
 func (b *Builder) makeBlocks(g *Group, o Options) {
 	limit := wideBlockSpans
@@ -43,7 +35,8 @@ func (b *Builder) makeBlocks(g *Group, o Options) {
 	}
 }
 
-// findBands keys each member by the octave of its duration. Slow trees are
+// findBands keys each member by the octave of its duration, or by a 32nd of that
+// among the region's slowest. Those, and any that are slow for their entry, are
 // also keyed by their culprit, so that a block does not mix different causes.
 func (b *Builder) findBands(slowest uint16) {
 	b.buckets = b.buckets[:0]
@@ -51,17 +44,16 @@ func (b *Builder) findBands(slowest uint16) {
 		b.buckets = append(b.buckets, b.members[i].Nodes[0].Bucket)
 	}
 	slices.Sort(b.buckets)
-	slow := int(b.buckets[len(b.buckets)/2]) + CulpritFrom
+	slow := b.buckets[len(b.buckets)/2] + octave
 	for i := range b.members {
 		m := &b.members[i]
-		band := int(m.Nodes[0].Bucket) >> BandShift
-		band <<= BandShift
-		fine := m.Nodes[0].Bucket >= slowest
-		if fine {
-			band = int(m.Nodes[0].Bucket) >> SlowShift << SlowShift
+		bucket := m.Nodes[0].Bucket
+		band := bucket &^ (octave - 1)
+		if bucket >= slowest {
+			band = bucket &^ 1
 		}
-		if m.key = uint64(band) << 32; band >= slow || fine {
-			m.key |= uint64(m.paths[culprit(m.Nodes)])
+		if bucket >= slow || bucket >= slowest {
+			m.key = uint64(band)<<32 | uint64(m.paths[culprit(m.Nodes)])
 		}
 	}
 }
@@ -69,7 +61,7 @@ func (b *Builder) findBands(slowest uint16) {
 // culprit returns the deepest span that takes half of its tree's time, through the longest children.
 func culprit(nodes []tree.Node) (i int) {
 	for {
-		longest, least := i, int(nodes[0].Bucket)-Dominant
+		longest, least := i, int(nodes[0].Bucket)-octave
 		for c := i + 1; c < i+int(nodes[i].Size); c += int(nodes[c].Size) {
 			if int(nodes[c].Bucket) > least {
 				longest, least = c, int(nodes[c].Bucket)
@@ -99,6 +91,7 @@ func blockLength(members []member, limit int) (n int) {
 type rootOrder struct {
 	counts, numbers []uint32 // by shape; a number of 0 is not given yet
 	next            uint32
+	fresh           []uint32
 }
 
 func newRootOrder(g *Group, members []member) *rootOrder {
@@ -111,13 +104,14 @@ func newRootOrder(g *Group, members []member) *rootOrder {
 
 // sort puts one block's members in order of shape, then of duration.
 func (o *rootOrder) sort(members []member) {
-	var fresh []uint32
+	fresh := o.fresh[:0]
 	for i := range members {
 		if shape := members[i].shape; o.numbers[shape] == 0 {
 			o.numbers[shape], fresh = 1, append(fresh, shape)
 		}
 	}
 	slices.SortStableFunc(fresh, func(x, y uint32) int { return cmp.Compare(o.counts[y], o.counts[x]) })
+	o.fresh = fresh
 	for _, shape := range fresh {
 		o.next++
 		o.numbers[shape] = o.next
@@ -135,7 +129,7 @@ type slot struct {
 }
 
 func (b *Builder) count(g *Group, members []member) Block {
-	block := Block{Pieces: uint32(len(members))}
+	block := Block{Pieces: uint32(len(members)), Roots: room(&b.runs, len(members))}
 	b.touched = b.touched[:0]
 	for m := range members {
 		block.Roots = appendRun(block.Roots, members[m].shape)
@@ -146,6 +140,7 @@ func (b *Builder) count(g *Group, members []member) Block {
 			}
 		}
 	}
+	block.Roots = take(&b.runs, len(block.Roots))
 	slices.Sort(b.touched)
 	for _, p := range b.touched {
 		b.slots[p].at, block.Spans = block.Spans, block.Spans+b.slots[p].count
@@ -158,16 +153,14 @@ func (b *Builder) count(g *Group, members []member) Block {
 			b.slots[p].at++
 		}
 	}
-	block.Cells = make([]Cell, len(b.touched))
-	var free []Bin
+	block.Cells = take(&b.cells, len(b.touched))
 	for i, p := range b.touched {
 		s := &b.slots[p]
-		free = reserveBins(free, s.count, block.Spans-s.at)
 		spans := b.spans[s.at-s.count : s.at]
-		bins := b.bin(free, spans, bucketShift+hist.FineScale-g.Habits[p].Scale)
-		block.Cells[i], free = Cell{Bins: slices.Clip(bins), Path: p, Count: s.count}, bins[len(bins):]
+		bins := b.bin(room(&b.bins, min(len(spans), hist.FineBuckets)), spans, bucketShift+hist.FineScale-g.Habits[p].Scale)
+		block.Cells[i] = Cell{Bins: take(&b.bins, len(bins)), Path: p, Count: s.count}
 		if *s = (slot{}); g.Habits[p].Strays() {
-			block.Cells[i].Octaves = countOctaves(spans)
+			block.Cells[i].Octaves = take(&b.octaves, len(countOctaves(room(&b.octaves, octaves), spans)))
 		}
 	}
 	return block
@@ -175,9 +168,11 @@ func (b *Builder) count(g *Group, members []member) Block {
 
 const bucketShift = 16 // in Builder.spans
 
-func countOctaves(spans []uint32) (octaves []Octave) {
+const octaves = hist.FineBuckets / octave
+
+func countOctaves(dst []Octave, spans []uint32) []Octave {
 	const shift = bucketShift + hist.FineScale
-	var all [hist.FineBuckets / octave]struct {
+	var all [octaves]struct {
 		places  [tree.Places]uint32
 		covered uint32
 	}
@@ -192,18 +187,10 @@ func countOctaves(spans []uint32) (octaves []Octave) {
 	for _, o := range all[first : last+1] {
 		if o.places != [tree.Places]uint32{} {
 			mean := o.covered / max(o.places[tree.Ahead]+o.places[tree.Async], 1)
-			octaves = append(octaves, Octave{o.places, uint8((mean*Whole + 127) / 255)})
+			dst = append(dst, Octave{o.places, uint8((mean*Whole + 127) / 255)})
 		}
 	}
-	return octaves
-}
-
-// reserveBins returns an empty slice with room for the bins of count spans, and perhaps of more that follow.
-func reserveBins(free []Bin, count, more uint32) []Bin {
-	if need := min(count, hist.FineBuckets); cap(free) < int(need) {
-		return make([]Bin, 0, need+min(more, 2*hist.FineBuckets))
-	}
-	return free
+	return dst
 }
 
 // bin counts spans by their top bits, into the empty bins.

@@ -20,6 +20,13 @@ type Builder struct {
 	junctions map[uint64][2][2]uint32 // by whether the first had joined a stage, and the second did
 	shapeOf   map[uint64]uint32
 
+	// The arenas of the group.
+	cells     []Cell
+	bins      []Bin
+	octaves   []Octave
+	runs      []Run
+	shapeList []Shape
+
 	parents  []int32
 	siblings []sibling
 	hashes   []uint64
@@ -51,23 +58,25 @@ type Options struct {
 	FirstPiece uint32
 }
 
-// NewBuilder returns a builder of groups from a forest with those labels.
-func NewBuilder(labels []tree.Label) *Builder {
-	return &Builder{labels: labels, draftOf: map[uint64]uint32{}, junctions: map[uint64][2][2]uint32{}, shapeOf: map[uint64]uint32{}}
+// NewBuilder returns a Builder.
+func NewBuilder() *Builder {
+	return &Builder{draftOf: map[uint64]uint32{}, junctions: map[uint64][2][2]uint32{}, shapeOf: map[uint64]uint32{}}
 }
 
-// Build counts pieces that agree in window, in being fragments, and in their top span's Call.
-func (b *Builder) Build(pieces []*tree.Piece, o Options) *Group {
+// Build counts pieces that agree in window, in being fragments, and in their top
+// span's Call. The group is valid until the next Build.
+func (b *Builder) Build(labels []tree.Label, pieces []*tree.Piece, o Options) *Group {
 	spans := 0
 	for _, p := range pieces {
 		spans += len(p.Nodes)
 	}
-	b.members, b.paths = b.members[:0], tree.Resize(b.paths, spans)
+	b.labels, b.members, b.paths = labels, slices.Grow(b.members[:0], len(pieces)), tree.Resize(b.paths, spans)
 	for free := b.paths; len(b.members) < len(pieces); {
 		p := pieces[len(b.members)]
 		b.members, free = append(b.members, member{Piece: p, paths: free[:len(p.Nodes)]}), free[len(p.Nodes):]
 	}
 	g := &Group{Outline: &Outline{Window: pieces[0].Window, Fragment: pieces[0].Fragment, Pieces: uint32(len(pieces))}}
+	b.cells, b.bins, b.octaves, b.runs, g.Shapes = b.cells[:0], b.bins[:0], b.octaves[:0], b.runs[:0], b.shapeList[:0]
 	b.findPaths()
 	b.findOrder()
 	b.numberPaths(g, o.Scale)
@@ -79,6 +88,8 @@ func (b *Builder) Build(pieces []*tree.Piece, o Options) *Group {
 			b.link(g, &b.members[i], o.FirstPiece+uint32(i), o)
 		}
 	}
+	b.shapeList = g.Shapes
+	clear(b.members)
 	b.shrink()
 	return g
 }
@@ -142,10 +153,11 @@ func (b *Builder) newShape(m *member, i int) Shape {
 		b.children = append(b.children, uint64(m.paths[c])<<32|uint64(b.shapes[c]))
 	}
 	slices.Sort(b.children)
-	s.Children = make([]Run, 0, min(len(b.children), 16))
+	s.Children = room(&b.runs, len(b.children))
 	for _, c := range b.children {
 		s.Children = appendRun(s.Children, uint32(c))
 	}
+	s.Children = take(&b.runs, len(s.Children))
 	return s
 }
 

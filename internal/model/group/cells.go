@@ -42,9 +42,6 @@ func (c *Coder) cells(b *Block) {
 			parent = c.states[p].cell.centre
 		}
 		expected, context := expect(&last, parent, source, cell.Count)
-		if c.reading() {
-			c.free = reserveBins(c.free, cell.Count, b.Spans)
-		}
 		now := c.bins(cell, c.g.Habits[cell.Path].Scale, expected, context, last.spread)
 		if c.g.Habits[cell.Path].Strays() {
 			c.places(cell, &state.places)
@@ -140,13 +137,13 @@ func (c *Coder) bins(cell *Cell, scale uint8, expected int32, context int, sprea
 		w.stride = float32(max(spread>>shift, 1)) * 2 / float32(cell.Count)
 	}
 	if c.reading() {
-		w.bins = c.free
+		w.bins = room(&c.free, int(min(cell.Count, hist.FineBuckets)))
 	} else {
 		w.bins = cell.Bins
 	}
 	low, high := w.both(int(bucket), middle, lowHalf, cell.Count-lowHalf, lowHalf-lower)
 	if c.reading() {
-		cell.Bins, c.free = slices.Clip(w.bins), w.bins[len(w.bins):]
+		cell.Bins = take(&c.free, len(w.bins))
 	}
 	now := cellState{count: cell.Count, centre: int32(bucket) << shift, spread: spread}
 	if cell.Count >= 4 {
@@ -159,9 +156,6 @@ func (c *Coder) bins(cell *Cell, scale uint8, expected int32, context int, sprea
 func (c *Coder) Bins(bins []Bin, count uint32, scale int) ([]Bin, int) {
 	scale = hist.FineScale - c.below(colScale.In(boolInt(c.loneScale < hist.FineScale)), hist.FineScale-scale, hist.FineScale+1)
 	cell := Cell{Bins: bins, Count: count}
-	if c.reading() {
-		c.free = reserveBins(c.free, count, hist.FineBuckets)
-	}
 	c.lone, c.loneScale = c.bins(&cell, uint8(scale), c.lone.centre, 3*30, 0), scale
 	return cell.Bins, scale
 }

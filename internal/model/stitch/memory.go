@@ -13,6 +13,8 @@ type Memory struct {
 	size  uint64   // what ring grows to; a power of two
 	end   uint64   // words ever written
 	heads []uint64 // by trace: where the last piece starts, plus one
+
+	credit uint64 // the spans that Recall may read
 }
 
 // The words of a piece's header.
@@ -63,7 +65,7 @@ func (m *Memory) Remember(trace uint64, piece Claim, words []uint32) {
 	if *head > 0 && m.end-(*head-1) < m.size {
 		back = m.end - (*head - 1)
 	}
-	*head = m.end + 1
+	*head, m.credit = m.end+1, min(m.credit+creditRate*uint64(len(words)), m.size)
 	m.write([]uint32{uint32(back), uint32(trace >> 32), uint32(len(words)), uint32(piece.Window >> 32),
 		uint32(piece.Window), piece.Entry, piece.Shape, uint32(piece.Bucket) | bit(piece.Linked)<<16})
 	m.write(words)
@@ -81,21 +83,27 @@ func (m *Memory) write(words []uint32) {
 	}
 }
 
-// Recall calls fn for each remembered span of a trace that has no anchor, newest
-// first, and gives up after about that many words.
-func (m *Memory) Recall(trace uint64, words int, fn func(word uint32, claim Claim)) {
-	next := m.heads[trace%uint64(len(m.heads))]
-	for ; next > 0 && m.end-(next-1) <= m.size && words > 0; words -= headerWords {
-		at := func(i uint32) uint32 { return m.ring[(next-1+uint64(i))&(m.size-1)] }
-		if at(wordTrace) == uint32(trace>>32) {
+// What Recall may cost. A trace id that is reused for hours must not make each call read all of its pieces.
+const (
+	maxPieces  = 32   // that one call looks at
+	freeSpans  = 4096 // that any call may read
+	creditRate = 8    // the further spans that may be read for each that is remembered
+)
+
+// Recall calls fn for the remembered spans of a trace that have no anchor, in the newest pieces first.
+func (m *Memory) Recall(trace uint64, fn func(word uint32, claim Claim)) {
+	next, free := m.heads[trace%uint64(len(m.heads))], uint64(freeSpans)
+	at := func(i uint32) uint32 { return m.ring[(next-1+uint64(i))&(m.size-1)] }
+	for pieces := 0; next > 0 && m.end-(next-1) <= m.size && pieces < maxPieces; pieces++ {
+		if n := uint64(at(wordSpans)); at(wordTrace) == uint32(trace>>32) && n <= free+m.credit {
+			free, m.credit = free-min(n, free), m.credit-(n-min(n, free))
 			c := Claim{Window: int64(at(wordWindowHigh))<<32 | int64(at(wordWindowLow)), Entry: at(wordEntry),
 				Shape: at(wordShape), Bucket: uint16(at(wordBucket)), Linked: at(wordBucket)>>16 == 1, Tag: tagOf(trace)}
-			for ; c.Node < at(wordSpans); c.Node++ {
+			for ; uint64(c.Node) < n; c.Node++ {
 				if w := at(headerWords + c.Node); w&1 == 0 {
 					fn(w, c)
 				}
 			}
-			words -= int(c.Node)
 		}
 		if at(wordBack) == 0 {
 			return

@@ -1,6 +1,8 @@
 package tree
 
 import (
+	"slices"
+
 	"tracefold/internal/codec"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
@@ -118,6 +120,7 @@ func (f *Forest) Relabel(replace func(op uint32) uint32) {
 func (f *Forest) Read(r *codec.Reader, ops []uint32) {
 	pieces := r.Count()
 	free := make([]Node, r.Count())
+	f.Pieces = slices.Grow(f.Pieces, pieces)
 	var window int64
 	var ends []uint32 // of the subtrees that are open
 	for range pieces {

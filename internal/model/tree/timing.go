@@ -94,7 +94,7 @@ func Time(spans []span.Span, parent *span.Span, children []int32, timings []Timi
 	frontier = parent.Start
 	for _, c := range children {
 		s, t := &spans[c], &timings[c]
-		if !t.With && t.Place.Awaited() && t.Place != Early && t.Place != Early {
+		if !t.With && t.Place.Awaited() && t.Place != Early {
 			t.Gap = share(s.Start-frontier, idle)
 		}
 		frontier = max(frontier, t.awaitedUntil(s, end))
