@@ -1,0 +1,53 @@
+# Data age and acknowledgement time on small machines
+
+All figures: one region of six 2-core virtual machines, the reference workload at 500,000 spans/s, one run each. The
+machines' speed differed by a factor of two or three, and their network ran through a tunnel that used their cores.
+
+## The problem
+
+A window's oldest span is 80 s old at the seal, so 110 s leaves 30 s for everything after. The first run took 34 to
+47 s: 17 to 27 s to commit, and the rest to ship and apply. Acknowledgement p99 was 450 ms, against 50.
+
+## Data age
+
+Timing each step on each node showed that the mean was fine and the slowest node was not:
+
+| Step | Fastest node | Slowest node |
+|---|---|---|
+| Write the partial model | 1.7 s | 5.6 s |
+| Merge a sixth of the key ranges | 3.5 s | 13.1 s |
+
+Ranges were dealt out in equal shares, and merged on one core to spare the other for intake. Now a node takes the next
+range when it is free, and two at a time, so that fetching overlaps merging. A commit then took 10 to 11 s, and data age
+was 105 to 107 s. The first full window of a region still took 114 s.
+
+Considered and not built: sealing most of the partial model early. A trace is fitted 10 s after its last span, so the
+window's bulk is complete only about 4 s before the seal.
+
+## Acknowledgements
+
+| Change | p99 of the run | A typical second's p99 |
+|---|---|---|
+| None | 451 ms | 100 ms |
+| Four Go processors on the two cores | 504 ms | not taken |
+| Ranges handed out as above | 237 ms | not taken |
+| Pulls spread over the second | 207 ms | 35 to 60 ms |
+
+The wrong guess was Go's scheduler: that a shard's 10 ms time slices held up the goroutines of an acknowledgement.
+More processors changed nothing. The histogram gave the cause away: about 15% of appends were slow, and the rest were
+not. At each cut every owner pulled 9 MB from the others at once, and segments' small messages queued behind them. An
+owner that is up to date now spreads its pulls over 700 ms, and starts with a different writer than its neighbours.
+
+What is left is the 10 s of each merge, in which a second's p99 is 150 to 350 ms. Slowing the merge would mend that, and
+cost the data age.
+
+## What the simulation found
+
+- **The deadline was a second short.** Cuts land 10 ms after each second, so one that held spans acknowledged 9.5 s
+  after a window's end was dated past the 10 s deadline. The seal now goes by the earliest time at which a range can
+  have been acknowledged. That also covers a dead writer's tail, which is cut several seconds late.
+- **Nodes that were only away caused double counts.** With all three holders of a fingerprint file down, a shard waited
+  a minute and then counted without it. Now it leaves those spans out and has their segments cut again, and each
+  file's groups are listed in etcd so that other spans are not held up.
+- **A lost segment can hold late spans.** In about 1 run of 40 with five of eight nodes destroyed, the window before the
+  loss lacked a span and showed as complete. The mark now reaches back over the duplicate horizon.
