@@ -29,7 +29,7 @@ func (t *Trace) setNotes(ways []way, cut exact.Kinds, unread int) {
 		if w.kinds&cut != 0 {
 			w.doubts = append(slices.Clip(w.doubts), "it is too large, and some of its spans were left out")
 		}
-		if best == nil || len(w.doubts) <= len(best.doubts) {
+		if best == nil || len(w.doubts) < len(best.doubts) {
 			best = w
 		}
 	}

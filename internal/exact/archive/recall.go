@@ -22,6 +22,8 @@ const (
 	centerName = "center"
 )
 
+var errNoCenter = errors.New("its link is down, or ends at a center node that cannot be reached")
+
 var errSilent = errors.New("it did not answer in time: its link is down or busy, or the trace is large. What it still sends is kept, so ask again")
 
 // reply is one region's answer to a recall.
@@ -111,6 +113,8 @@ func (a *Archive) askRegion(ctx context.Context, region string, id span.TraceID)
 			failed.err = errBusy
 		case errors.Is(r.err, context.DeadlineExceeded):
 			failed.err = errSilent
+		case !errors.Is(r.err, errNotHere) && errors.Is(failed.err, errNotHere):
+			failed.err = errNoCenter
 		}
 	}
 	return failed

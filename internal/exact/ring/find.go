@@ -160,7 +160,7 @@ func (f *finder) record(data vfs.File, offset, size int64) error {
 
 func (f *finder) take(id span.TraceID, otlp []byte) {
 	p := exact.Piece{Trace: id, OTLP: otlp}
-	if f.taken[id] += len(otlp); f.taken[id] > f.TraceBytes || f.total+len(otlp) > f.Search.Bytes {
+	if f.taken[id] += len(otlp); f.taken[id] > f.TraceBytes || f.total+len(otlp) > f.Bytes {
 		p.OTLP, p.Marks = nil, exact.Cut
 		delete(f.taken, id)
 	}

@@ -114,7 +114,10 @@ func (r *Ring) Add(req intake.Request, b *record.Batch) {
 // skip notes that some requests are not kept. The caller holds mu.
 func (r *Ring) skip(requests int, from, to int64, why string) {
 	skippedRequests.Add(float64(requests))
-	why = "did not keep some requests, as " + why
+	r.note(from, to, "did not keep some requests, as "+why)
+}
+
+func (r *Ring) note(from, to int64, why string) {
 	if n := len(r.lapses); n == maxLapses || n > 0 && from-r.lapses[n-1].To < int64(exact.Lag) {
 		last := &r.lapses[n-1]
 		last.From, last.To, last.Why = min(last.From, from), max(last.To, to), why

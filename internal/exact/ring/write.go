@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -126,13 +127,23 @@ func (r *Ring) makeRoom(need int64) bool {
 }
 
 // load takes over the files of earlier runs, and indexes again those that were open.
+// A run leaves out one number, so a gap in the numbers always marks a lapse.
 func (r *Ring) load(ctx context.Context) {
 	r.disk.Lock()
 	defer r.disk.Unlock()
+	var lapses []exact.Lapse
+	follows := uint64(math.MaxUint64) // the number that would leave no gap
+	gap := func(to int64) {
+		if n := len(r.files); n > 0 {
+			lapses = append(lapses, exact.Lapse{From: r.files[n-1].last, To: to})
+		}
+	}
 	for _, number := range listFiles(r.fs) {
 		f := &file{number: number}
-		if r.next = number + 1; f.readIndex(r.fs) != nil {
+		sealed := f.readIndex(r.fs) == nil
+		if r.next = number + 2; !sealed {
 			if err := f.rebuild(ctx, r.fs, r.parser); ctx.Err() != nil {
+				r.cfg.Bytes = -1
 				return
 			} else if err != nil {
 				slog.Warn("A file of the recall ring cannot be read, and is dropped", "file", f.name(dataSuffix), "error", err)
@@ -140,16 +151,20 @@ func (r *Ring) load(ctx context.Context) {
 				continue
 			}
 			f.seal(r.fs)
-			r.mu.Lock()
-			r.lapses = append(r.lapses[max(len(r.lapses)-maxLapses+1, 0):],
-				exact.Lapse{From: f.last, To: f.last + int64(time.Second), Why: "crashed, and may have lost its last requests"})
-			r.mu.Unlock()
 		}
-		r.files = append(r.files, f)
+		if number != follows {
+			gap(f.first)
+		}
+		if r.files, follows = append(r.files, f), number+1; !sealed {
+			follows = math.MaxUint64
+		}
 	}
-	if len(r.files) > 0 {
-		r.mu.Lock()
-		r.since = min(r.since, r.files[0].first)
-		r.mu.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if gap(r.since); len(r.files) > 0 {
+		r.since = min(r.since, r.files[0].first-1)
+	}
+	for _, l := range lapses {
+		r.note(l.From, l.To, "restarted, and may have lost its last requests")
 	}
 }

@@ -58,7 +58,7 @@ type courier struct {
 	usage     struct{ bytes, seconds float64 } // of the sample, at level
 
 	sample, exemplars, walks allowance
-	chooser                  chooser
+	chooser                  *chooser
 	walksEach, bytesEach     float64 // what an exemplar has cost lately
 }
 
@@ -86,7 +86,10 @@ func (c *courier) run(ctx context.Context, lane Caller) {
 		c.last = time.Now().Add(-savedRounds * c.period)
 	}
 	c.resumed = true
-	for clock.Sleep(ctx, max(c.period-time.Since(c.last), time.Second)) {
+	for clock.Sleep(ctx, max(c.period-time.Since(c.last), time.Second/4)) {
+		if c.cfg.Spooled() {
+			continue
+		}
 		if err := c.round(ctx, lane); err != nil && ctx.Err() == nil {
 			slog.Warn("Real traces were not delivered", "error", err)
 			clock.Sleep(ctx, c.period)
@@ -189,6 +192,7 @@ func (c *courier) collect(ctx context.Context) collected {
 	for i := range got.lapses {
 		got.lapses[i].From = min(got.lapses[i].From, got.from)
 	}
+	got.lapses = append(got.lapses, c.roll.departed(got.from)...)
 	c.reach.Store(max(reach, 1))
 	return got
 }

@@ -16,7 +16,6 @@ import (
 	"tracefold/internal/exact"
 	"tracefold/internal/exact/ring"
 	"tracefold/internal/intake"
-	"tracefold/internal/leader"
 	"tracefold/internal/peer"
 	"tracefold/internal/record"
 	"tracefold/internal/span"
@@ -40,6 +39,9 @@ type Config struct {
 	OneIn         int // the sample keeps at most one trace in so many; negative for none
 	Window        time.Duration
 	BitsPerSecond int64 // of the link
+	// Spooled reports whether models wait for the link. The sample and the exemplars
+	// then wait too, which leaves to recalls the little that the lane gets.
+	Spooled func() bool
 }
 
 // Node is one edge node's part. It is safe for concurrent use.
@@ -52,11 +54,11 @@ type Node struct {
 	started   int64
 	searching chan struct{}
 	notables  notables
+	roll      roll
 	courier   *courier
 
-	away  atomic.Pointer[map[string]int64] // by Member.ID: since when
-	level atomic.Uint32                    // the open batch's, or a lower one
-	spans atomic.Int64                     // since the last collection
+	level atomic.Uint32 // the open batch's, or a lower one
+	spans atomic.Int64  // since the last collection
 
 	mu           sync.Mutex
 	open, handed *batch // handed is kept until the center has it
@@ -76,7 +78,6 @@ func New(cfg Config, fs vfs.FS, cluster *coord.Cluster, p *peer.Node) *Node {
 		started: time.Now().UnixNano(), searching: make(chan struct{}, searches),
 	}
 	n.courier = newCourier(n)
-	n.away.Store(&map[string]int64{})
 	n.begin(n.least, n.started)
 	peer.HandleBytes(p, collectPath, n.serveCollect)
 	peer.HandleBytes(p, findPath, n.serveFind)
@@ -90,28 +91,12 @@ func (n *Node) Run(ctx context.Context) {
 	wg.Go(func() { n.ring.Run(ctx) })
 	for ctx.Err() == nil {
 		changed := n.cluster.Changed()
-		n.noteAway()
+		n.roll.update(n.cluster.Known())
 		select {
 		case <-changed:
 		case <-ctx.Done():
 		}
 	}
-}
-
-func (n *Node) noteAway() {
-	away := map[string]int64{}
-	for _, m := range n.cluster.Known() {
-		if m.Session == "" {
-			away[m.ID] = cmp.Or((*n.away.Load())[m.ID], time.Now().UnixNano())
-		}
-	}
-	n.away.Store(&away)
-}
-
-// lastTook returns the latest time at which a member can have taken a request.
-func (n *Node) lastTook(m coord.Member) int64 {
-	now := time.Now().UnixNano()
-	return min(cmp.Or((*n.away.Load())[m.ID], now)+int64(leader.Silence), now)
 }
 
 // OnStored is for intake.Config. It waits for neither disk nor network.

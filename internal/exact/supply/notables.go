@@ -2,6 +2,7 @@ package supply
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -103,10 +104,15 @@ func (t *notables) take() (list []candidate) {
 	return list
 }
 
+// patience is how long a candidate waits for its turn. It must not outlast a short ring.
+const patience = 30 * time.Second
+
 // chooser picks exemplars fairly: the reasons take turns, and within one, the
-// services that have waited longest go first.
+// services that have gone longest without go first.
 type chooser struct {
-	chosen *simplelru.LRU[subject, int64]
+	chosen  *simplelru.LRU[subject, int64]
+	waiting map[subject]waiter
+	turn    int
 }
 
 type subject struct {
@@ -114,30 +120,35 @@ type subject struct {
 	service uint64
 }
 
-func newChooser() chooser {
-	chosen, _ := simplelru.NewLRU[subject, int64](1<<14, nil)
-	return chooser{chosen}
+type waiter struct {
+	candidate
+	since time.Time
 }
 
-// choose returns at most n candidates, one for a subject.
-func (ch chooser) choose(candidates []candidate, n int) (picks []candidate) {
-	last := func(c candidate) int64 { t, _ := ch.chosen.Peek(subject{c.Reason, c.Service}); return t }
-	slices.SortFunc(candidates, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(last(a), last(b)), cmp.Compare(b.Duration, a.Duration))
-	})
-	queues := map[exact.Kinds][]candidate{}
-	seen := map[subject]bool{}
+func newChooser() *chooser {
+	chosen, _ := simplelru.NewLRU[subject, int64](1<<14, nil)
+	return &chooser{chosen: chosen, waiting: map[subject]waiter{}}
+}
+
+// choose takes more candidates, and returns at most n of all that wait.
+func (ch *chooser) choose(candidates []candidate, n int) (picks []candidate) {
+	maps.DeleteFunc(ch.waiting, func(_ subject, w waiter) bool { return time.Since(w.since) > patience })
 	for _, c := range candidates {
-		if s := (subject{c.Reason, c.Service}); !seen[s] {
-			seen[s], queues[c.Reason] = true, append(queues[c.Reason], c)
+		if s := (subject{c.Reason, c.Service}); c.Reason != exact.Slow || c.Duration >= ch.waiting[s].Duration {
+			ch.waiting[s] = waiter{c, time.Now()}
 		}
 	}
-	for turn := range len(seen) {
-		for _, r := range reasons {
-			if q := queues[r.kind]; turn < len(q) && len(picks) < n {
-				picks = append(picks, q[turn])
-				ch.chosen.Add(subject{r.kind, q[turn].Service}, time.Now().UnixNano())
-			}
+	last := func(s subject) int64 { t, _ := ch.chosen.Peek(s); return t }
+	queues := map[exact.Kinds][]subject{}
+	for _, s := range slices.SortedFunc(maps.Keys(ch.waiting), func(a, b subject) int { return cmp.Compare(last(a), last(b)) }) {
+		queues[s.reason] = append(queues[s.reason], s)
+	}
+	for ; len(picks) < n && len(ch.waiting) > 0; ch.turn++ {
+		reason := reasons[ch.turn%len(reasons)].kind
+		if q := queues[reason]; len(q) > 0 {
+			picks, queues[reason] = append(picks, ch.waiting[q[0]].candidate), q[1:]
+			ch.chosen.Add(q[0], time.Now().UnixNano())
+			delete(ch.waiting, q[0])
 		}
 	}
 	return picks

@@ -130,7 +130,7 @@ func (n *Node) find(ctx context.Context, wanted []exact.Piece, s search) (h haul
 	taken := map[span.TraceID]int{}
 	for _, r := range gather[finding](ctx, n, findPath, func(_ coord.Member, bytes int) any { s.Bytes = bytes; return s }) {
 		if r.err != nil {
-			h.lapses = append(h.lapses, exact.Lapse{From: 1, To: n.lastTook(r.member), Why: "node " + r.member.Name + " did not answer"})
+			h.lapses = append(h.lapses, n.roll.silent(r.member))
 			continue
 		}
 		h.walked += r.header.Walked
@@ -150,7 +150,7 @@ func (n *Node) find(ctx context.Context, wanted []exact.Piece, s search) (h haul
 			h.pieces = append(h.pieces, p)
 		}
 	}
-	h.lapses = fewer(h.lapses)
+	h.lapses = fewer(append(h.lapses, n.roll.departed(h.lapses[0].To)...))
 	return h
 }
 
