@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"flag"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -184,7 +185,9 @@ func TestNoFaultMakesAPartOfATracePassForTheWhole(t *testing.T) {
 func (w *world) fault() (undo func()) {
 	r := w.regions[fmt.Sprint("r", 1+w.rng.IntN(2))]
 	g, name := r.Group, r.Names[w.rng.IntN(3)]
-	switch w.rng.IntN(6) {
+	kind := w.rng.IntN(6)
+	slog.Info("fault", "kind", kind, "node", name)
+	switch kind {
 	case 0:
 		r.wan.Cut()
 		return r.wan.Heal

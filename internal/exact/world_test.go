@@ -218,7 +218,7 @@ func (w *world) judge(id span.TraceID, t *archive.Trace, err error) (missing int
 	}
 	missing, wrong := w.sent.Compare(id, parts)
 	if wrong != nil || missing > 0 && err == nil && len(t.Notes) == 0 {
-		w.t.Fatalf("trace %s lacks %d spans, and has no notes, or is wrong: %v", id, missing, wrong)
+		w.t.Fatalf("trace %s lacks %d spans, and has no notes, or is wrong: %v, %+v", id, missing, wrong, t)
 	}
 	return missing
 }

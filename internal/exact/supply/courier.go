@@ -51,7 +51,6 @@ type courier struct {
 
 	last      time.Time         // of the last round
 	delivered map[string]uint64 // by Member.ID: the token of its last sample that the center has
-	missed    map[string]bool   // the center knows that the node is away
 	level     exact.Level       // what the nodes were last told
 	resumed   bool              // another node may have told them since
 	want      exact.Level
@@ -133,7 +132,6 @@ func (c *courier) round(ctx context.Context, lane Caller) error {
 	}
 	bundleBytes.Add(float64(len(body)))
 	maps.Copy(c.delivered, got.tokens)
-	c.missed = got.missed
 	return nil
 }
 
@@ -161,12 +159,11 @@ type collected struct {
 	candidates []candidate
 	lapses     []exact.Lapse
 	tokens     map[string]uint64
-	missed     map[string]bool
 }
 
 func (c *courier) collect(ctx context.Context) collected {
 	now := c.last.UnixNano()
-	got := collected{pool: newPool(0, regionBytes/2), from: now, tokens: map[string]uint64{}, missed: map[string]bool{}}
+	got := collected{pool: newPool(0, regionBytes/2), from: now, tokens: map[string]uint64{}}
 	// What a node held when it died came at most this long before that was noticed.
 	held := int64(2*c.period + 15*time.Second)
 	reach := int64(math.MaxInt64)
@@ -175,12 +172,12 @@ func (c *courier) collect(ctx context.Context) collected {
 	}) {
 		id, h := r.member.ID, &r.header
 		if r.err != nil {
-			if got.missed[id] = true; !c.missed[id] {
-				got.lapses = append(got.lapses, exact.Lapse{From: now - held, To: now, Why: "node " + r.member.Name + " went away"})
-			}
+			l := c.roll.silent(r.member)
+			l.From = now - held
+			got.lapses = append(got.lapses, l)
 			continue
 		}
-		if h.First && !c.missed[id] {
+		if h.First {
 			got.lapses = append(got.lapses, exact.Lapse{From: h.From - held, To: h.From, Why: "node " + r.member.Name + " started"})
 		}
 		got.pool.raise(h.Level)
@@ -192,7 +189,7 @@ func (c *courier) collect(ctx context.Context) collected {
 	for i := range got.lapses {
 		got.lapses[i].From = min(got.lapses[i].From, got.from)
 	}
-	got.lapses = append(got.lapses, c.roll.departed(got.from)...)
+	got.lapses = slices.DeleteFunc(append(got.lapses, c.roll.departed(got.from)...), func(l exact.Lapse) bool { return l.To < l.From })
 	c.reach.Store(max(reach, 1))
 	return got
 }
