@@ -69,6 +69,15 @@ type Window struct {
 // that service's. Without a From, it stays within 20,000 windows of each
 // region's last delivery.
 func (e *Engine) Windows(ctx context.Context, f Filter) ([]Window, error) {
+	return e.listWindows(ctx, f, true)
+}
+
+// States is Windows without what only the sums know: it reads no file, and ignores the Service.
+func (e *Engine) States(ctx context.Context, f Filter) ([]Window, error) {
+	return e.listWindows(ctx, f, false)
+}
+
+func (e *Engine) listWindows(ctx context.Context, f Filter, detail bool) ([]Window, error) {
 	return run(ctx, e, f, func(ctx context.Context, s *selection) ([]Window, error) {
 		all, now := []Window{}, time.Now().UTC()
 		for _, sc := range s.scopes {
@@ -82,6 +91,9 @@ func (e *Engine) Windows(ctx context.Context, f Filter) ([]Window, error) {
 			start := len(all)
 			for _, w := range sc.Windows(sc.from, sc.to, now) {
 				all = append(all, Window{Window: w})
+			}
+			if !detail {
+				continue
 			}
 			if err := e.detail(ctx, sc, f.Service, all[start:]); err != nil {
 				return nil, err

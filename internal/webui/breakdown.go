@@ -28,7 +28,7 @@ func (s *server) breakdown(r *http.Request, f query.Filter) (any, error) {
 	case "caller":
 		q = query.SumsQuery{Filter: f, By: q.By, Table: sums.Callers}
 	case "callee":
-		q = query.SumsQuery{Filter: f, By: q.By, Table: sums.Calls}
+		q = query.SumsQuery{Filter: f, By: q.By | query.ByKind, Table: sums.Calls, Peers: true}
 	default:
 		return nil, fmt.Errorf("%w: by must be operation, region, caller or callee", query.ErrInvalid)
 	}
@@ -40,15 +40,24 @@ func (s *server) breakdown(r *http.Request, f query.Filter) (any, error) {
 	for _, region := range regions {
 		times[region.Name] = reported(region, answer.Gaps, f.From, f.To)
 	}
-	t, total := table{}, &tally{}
+	t, peers, total := table{}, table{}, &tally{}
 	for _, series := range answer.Series {
 		v, name := &series.Points[0].Value, series.Name
 		if by == "region" {
 			name = series.Region
 		}
 		rate := perSecond(v.Count, times[series.Region], f.To.Sub(f.From))
-		t.at(name).add(v, rate)
+		into := t
+		if series.Kind != 0 {
+			into = peers
+		}
+		into.at(name).add(v, rate)
 		total.add(v, rate)
 	}
-	return map[string]any{"rows": t.rows(), "total": total.stats()}, nil
+	rows := t.rows()
+	for _, r := range peers.rows() {
+		r.Peer = true
+		rows = append(rows, r)
+	}
+	return map[string]any{"rows": rows, "total": total.stats()}, nil
 }

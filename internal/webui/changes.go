@@ -60,8 +60,8 @@ func (s *server) changes(r *http.Request, f query.Filter) (any, error) {
 
 // ends returns nil if the region has too few whole windows to compare.
 func (s *server) ends(ctx context.Context, r query.Region, f query.Filter) (*ends, error) {
-	f.Regions, f.Service = []string{r.Name}, ""
-	windows, err := s.engine.Windows(ctx, f)
+	f.Regions = []string{r.Name}
+	windows, err := s.engine.States(ctx, f)
 	windows = slices.DeleteFunc(windows, func(w query.Window) bool { return w.Spans == 0 })
 	n := min(len(windows)/3, max(5, int(5*time.Minute/r.Window)))
 	if err != nil || n == 0 {

@@ -85,3 +85,14 @@ func perSecond(count uint64, reported, whole time.Duration) float64 {
 	}
 	return float64(count) / reported.Seconds()
 }
+
+// meanReported is the seconds reported, averaged over the regions that have any.
+func meanReported(regions []query.Region, gaps []ledger.Range, f query.Filter) float64 {
+	var sum, n float64
+	for _, r := range regions {
+		if d := reported(r, gaps, f.From, f.To); d > 0 {
+			sum, n = sum+d.Seconds(), n+1
+		}
+	}
+	return sum / max(n, 1)
+}

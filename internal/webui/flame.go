@@ -72,7 +72,12 @@ func (s *server) profile(r *http.Request, f query.Filter) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	regions, err := s.regions(r.Context(), f)
+	if err != nil {
+		return nil, err
+	}
 	root, before := &frame{Name: f.Service}, stacks.NewMerger()
+	seconds := [2]float64{meanReported(regions, now.Gaps, f)}
 	versions := now.Versions
 	if version := r.Form.Get("base_version"); base != nil || version != "" {
 		q := query.ProfileQuery{Filter: *cmp.Or(base, &f), Version: cmp.Or(version, r.Form.Get("version")), Type: now.Type}
@@ -80,7 +85,7 @@ func (s *server) profile(r *http.Request, f query.Filter) (any, error) {
 		if err != nil {
 			return nil, err
 		}
-		before = was.Merger
+		before, seconds[1] = was.Merger, meanReported(regions, was.Gaps, q.Filter)
 		maps.Copy(versions, was.Versions)
 	}
 	now.Stacks(func(st stacks.Stack) { root.add(st.Frames, func(f *frame) { f.Value += st.Nanos }) })
@@ -88,7 +93,8 @@ func (s *server) profile(r *http.Request, f query.Filter) (any, error) {
 	root.prune(uint64(leastFrame * float64(root.Value)))
 	delete(versions, "")
 	return map[string]any{
-		"type": now.Type, "root": root, "functions": functions(now.Merger, before, root), "versions": list(slices.Sorted(maps.Keys(versions))),
+		"type": now.Type, "seconds": seconds[0], "seconds_before": seconds[1],
+		"root": root, "functions": functions(now.Merger, before, root), "versions": list(slices.Sorted(maps.Keys(versions))),
 	}, nil
 }
 

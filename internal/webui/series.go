@@ -18,7 +18,7 @@ func served(k span.Kind) bool { return k == span.KindServer || k == span.KindCon
 
 // serviceQuery reads which of a service's spans a page is about.
 func serviceQuery(r *http.Request, f query.Filter) (query.SumsQuery, error) {
-	q := query.SumsQuery{Filter: f}
+	q := query.SumsQuery{Filter: f, MatchKey: fmt.Sprintf("ui %q %q", r.Form.Get("kind"), r.Form.Get("operation"))}
 	if operation := r.Form.Get("operation"); operation != "" {
 		q.MatchName = func(name string) bool { return name == operation }
 	}
@@ -152,11 +152,12 @@ type heat struct {
 }
 
 func (l line) heat() heat {
-	const rowScale = 1
+	const rowScale, leastRows = 1, 14
 	const shift = hist.Scale - rowScale
 	// The very quickest go in the lowest row, or one span of no length would stretch the scale.
 	all := l.sum(0, len(l.steps)).Durations
 	lo, hi := hist.Index(max(all.Quantile(0.002), 1000))>>shift, hist.Index(max(all.Quantile(1), 1000))>>shift
+	lo = min(lo, hi-leastRows+1)
 	h := heat{Counts: make([][]uint64, len(l.steps))}
 	for row := lo; row <= hi+1; row++ {
 		edge, _ := hist.Bounds(row, rowScale)

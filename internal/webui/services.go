@@ -38,6 +38,7 @@ func (t *tally) stats() stats {
 // row is a line of a table.
 type row struct {
 	Name string `json:"name"`
+	Peer bool   `json:"peer,omitempty"` // a database or the like, which sends no spans
 	stats
 }
 
@@ -54,7 +55,7 @@ func (t table) at(name string) *tally {
 func (t table) rows() []row {
 	rows := make([]row, 0, len(t))
 	for _, name := range slices.Sorted(maps.Keys(t)) {
-		rows = append(rows, row{name, t[name].stats()})
+		rows = append(rows, row{Name: name, stats: t[name].stats()})
 	}
 	return rows
 }

@@ -106,7 +106,7 @@ func (s *server) trace(r *http.Request, _ query.Filter) (any, error) {
 	if _, ok := regen.Locate(id); ok { // so are one in 65,536 real ids
 		t, err := s.engine.Lookup(r.Context(), id)
 		if err == nil {
-			return regenerated(t), nil
+			return regenerated(t).capped(), nil
 		}
 		notRegenerated = err
 	}
@@ -114,5 +114,5 @@ func (s *server) trace(r *http.Request, _ query.Filter) (any, error) {
 	if err != nil {
 		return nil, cmp.Or(notRegenerated, err)
 	}
-	return recorded(t), nil
+	return recorded(t).capped(), nil
 }

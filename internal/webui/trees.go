@@ -105,7 +105,7 @@ func (s *server) trees(r *http.Request, f query.Filter) (any, error) {
 // shapes reads fewer models the larger they are, since a model's size sets the cost.
 func (s *server) shapes(ctx context.Context, q query.ShapeQuery) (*query.Shapes, error) {
 	const leastModels, mostModels, spansToRead = 2, 200, 30e6
-	windows, err := s.engine.Windows(ctx, query.Filter{From: q.From, To: q.To, Regions: q.Regions})
+	windows, err := s.engine.States(ctx, q.Filter)
 	if err != nil {
 		return nil, err
 	}

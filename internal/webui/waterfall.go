@@ -194,3 +194,27 @@ func (w *waterfall) sumUp() {
 		}
 	}
 }
+
+// maxBars keeps a giant trace from stopping the browser.
+const maxBars = 20_000
+
+// capped keeps the spans nearest the top. SpanCount still counts all.
+func (w *waterfall) capped() *waterfall {
+	if len(w.Spans) <= maxBars {
+		return w
+	}
+	depths := make([]int, len(w.Spans))
+	for i, b := range w.Spans {
+		depths[i] = b.Depth
+	}
+	slices.Sort(depths)
+	deepest := depths[maxBars]
+	room := maxBars - slices.Index(depths, deepest)
+	w.Spans = slices.DeleteFunc(w.Spans, func(b bar) bool {
+		if b.Depth == deepest {
+			room--
+		}
+		return b.Depth > deepest || b.Depth == deepest && room < 0
+	})
+	return w
+}

@@ -42,3 +42,17 @@ func TestWaterfallOfAFlawedTraceInTwoRegions(t *testing.T) {
 		t.Errorf("got %q\n%+v", got, w.summary)
 	}
 }
+
+func TestAGiantTraceKeepsItsTop(t *testing.T) {
+	w := &waterfall{Spans: []bar{{}}}
+	for range 500 {
+		w.Spans = append(append(w.Spans, bar{Depth: 1}), slices.Repeat([]bar{{Depth: 2}, {Depth: 3}}, 100)...)
+	}
+	var byDepth [4]int
+	for _, b := range w.capped().Spans {
+		byDepth[b.Depth]++
+	}
+	if byDepth != [4]int{1, 500, maxBars - 501, 0} {
+		t.Errorf("spans by depth: %v", byDepth)
+	}
+}

@@ -254,3 +254,22 @@ func TestTroubleInOneRegionOfTwelve(t *testing.T) {
 		t.Errorf("the changes are %+v", changes)
 	}
 }
+
+func TestOnlyTheOffendersPageSaysCoarsened(t *testing.T) {
+	s := newSite(t)
+	var traces []querytest.Trace
+	for i := range 30_000 {
+		traces = append(traces, querytest.Call(uint64(i+1), fmt.Sprint("GET /orders/", i), at(1).Add(time.Second), time.Millisecond, span.StatusOK))
+	}
+	s.Deliver("r1", calls(t, 0, 5, 0))
+	s.Deliver("r1", spool.Window{Start: at(1), Model: querytest.Fit(t, time.Minute, traces...)})
+	for service, flagged := range map[string]bool{"": true, "back": true, "absent": false} {
+		notes := get[struct{ Strips []strip }](s, route("windows", 0, 2, "service", service)).Strips[0].Notes
+		if flagged != (len(notes) == 1) || flagged && (notes[0].Mark != coarsened || !notes[0].Start.Equal(at(1)) || !strings.Contains(notes[0].Reason, "back")) {
+			t.Errorf("the notes for %q are %+v", service, notes)
+		}
+	}
+	if rows := get[rowsAnswer](s, route("breakdown", 1, 2, "service", "back", "by", "operation")); !rows.Total.Coarsened || rows.Total.Count != 30_000 {
+		t.Errorf("its total is %+v", rows.Total)
+	}
+}

@@ -1,7 +1,7 @@
 package webui
 
 import (
-	"cmp"
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
@@ -10,6 +10,7 @@ import (
 
 	"tracefold/internal/ledger"
 	"tracefold/internal/query"
+	"tracefold/internal/sums"
 )
 
 // status gives the center's clock too, since the browser's may be wrong.
@@ -59,19 +60,29 @@ func (s *server) windows(r *http.Request, f query.Filter) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	windows, err := s.engine.Windows(r.Context(), f)
+	windows, err := s.engine.States(r.Context(), f)
+	if err != nil {
+		return nil, err
+	}
 	step := stepFor(f, regions)
+	c, err := s.coarsening(r.Context(), f, step, windows)
+	if err != nil {
+		return nil, err
+	}
 	var strips []*strip
 	for i, w := range windows {
 		if i == 0 || w.Region != windows[i-1].Region {
 			strips = append(strips, &strip{Region: w.Region, Notes: []note{}, last: map[[2]string]int{}})
 		}
-		strips[len(strips)-1].add(w, step, f.Service)
+		if f.Service != "" && !c.steps[w.Region][ledger.Floor(w.Start, step).UnixNano()] {
+			w.Coarsened = false // only for other services
+		}
+		strips[len(strips)-1].add(w, step, f.Service, c.reasons[w.Region])
 	}
-	return map[string]any{"strips": list(strips)}, err
+	return map[string]any{"strips": list(strips)}, nil
 }
 
-func (s *strip) add(w query.Window, step time.Duration, service string) {
+func (s *strip) add(w query.Window, step time.Duration, service, gaveUp string) {
 	if n := len(s.Cells); n == 0 || s.Cells[n-1].Start.Before(ledger.Floor(w.Start, step)) {
 		s.Cells = append(s.Cells, cell{Start: w.Start, Marks: map[mark]int{}})
 	}
@@ -92,7 +103,7 @@ func (s *strip) add(w query.Window, step time.Duration, service string) {
 		flag(incomplete, w.Incomplete...)
 	}
 	if w.Coarsened {
-		flag(coarsened, gaveUp(w))
+		flag(coarsened, gaveUp)
 	}
 	if w.SumsOnly {
 		flag(sumsOnly, "")
@@ -113,16 +124,41 @@ func (s *strip) note(n note) {
 	s.last[key], s.Notes = len(s.Notes), append(s.Notes, n)
 }
 
-func gaveUp(w query.Window) string {
-	var services, what []string
-	var bound float64
-	for _, c := range w.CoarsenedServices {
-		services, what, bound = append(services, c.Service), append(what, c.GaveUp...), max(bound, c.Error)
+// coarsening is what each region's models gave up in a range.
+type coarsening struct {
+	reasons map[string]string
+	steps   map[string]map[int64]bool // in which the filter's service was affected
+}
+
+func (s *server) coarsening(ctx context.Context, f query.Filter, step time.Duration, windows []query.Window) (coarsening, error) {
+	c := coarsening{map[string]string{}, map[string]map[int64]bool{}}
+	if !slices.ContainsFunc(windows, func(w query.Window) bool { return w.Coarsened }) {
+		return c, nil
 	}
-	slices.Sort(services)
-	slices.Sort(what)
-	return fmt.Sprintf("%s gave up %s; percentiles are within %.1f%%",
-		cmp.Or(some(services), "the model"), cmp.Or(strings.Join(slices.Compact(what), ", "), "detail"), 100*bound)
+	q := query.SumsQuery{Filter: f, Table: sums.GaveUp, By: query.ByRegion | query.ByService | query.ByName, CountsOnly: true}
+	if f.Service != "" {
+		q.Step = step
+	}
+	answer, err := s.engine.Sums(ctx, q)
+	if err != nil {
+		return c, err
+	}
+	services, what, bound := map[string][]string{}, map[string][]string{}, map[string]float64{}
+	for _, series := range answer.Series {
+		r := series.Region
+		if services[r], what[r] = append(services[r], series.Service), append(what[r], series.Name); c.steps[r] == nil {
+			c.steps[r] = map[int64]bool{}
+		}
+		for _, p := range series.Points {
+			c.steps[r][p.Start.UnixNano()], bound[r] = true, max(bound[r], p.Error)
+		}
+	}
+	for r := range services {
+		slices.Sort(what[r])
+		c.reasons[r] = fmt.Sprintf("In this range, %s gave up: %s. Percentiles are within %.1f%%.",
+			some(slices.Compact(services[r])), strings.Join(slices.Compact(what[r]), ", "), 100*bound[r])
+	}
+	return c, nil
 }
 
 // some names the first few.

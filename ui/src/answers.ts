@@ -66,6 +66,8 @@ export interface Stats {
 
 export interface Row extends Stats {
   name: string;
+  /** A database or the like, which sends no spans. */
+  peer?: boolean;
 }
 
 export interface TraceSummary {
@@ -233,6 +235,9 @@ export interface FunctionTime {
 
 export interface Profile {
   type: string;
+  /** How long each range has data for. */
+  seconds: number;
+  seconds_before: number;
   root: Frame;
   functions: FunctionTime[];
   versions: string[];

@@ -19,6 +19,8 @@ export interface Answer<T> {
   data?: T;
   error?: string;
   loading: boolean;
+  /** Whether data answers another question, and does not merely lack the newest windows. */
+  outdated?: boolean;
 }
 
 /** Answers are kept for going back, and for the parts of a page that ask the same. */
@@ -61,15 +63,16 @@ export function useApi<R extends keyof Answers>(
   const { stamp, refreshes } = useView();
   const url = params && route + encode(params);
   const key = `${url} ${once ? refreshes : stamp}`;
-  const [state, setState] = useState<{ key: string; data?: Answers[R]; error?: string }>();
+  const [state, setState] = useState<{ key: string; question?: string; data?: Answers[R]; error?: string }>();
   useEffect(() => {
     if (!url) return;
+    const question = `${location.search} ${refreshes}`;
     let wanted = true;
     const { answer, leave } = ask<Answers[R]>(url, key);
     busy++;
     void answer
       .then(
-        (data) => wanted && setState({ key, data }),
+        (data) => wanted && setState({ key, data, question }),
         (e: Error) => wanted && setState({ key, error: e.message }),
       )
       .finally(() => busy--);
@@ -77,7 +80,9 @@ export function useApi<R extends keyof Answers>(
       wanted = false;
       leave();
     };
-  }, [url, key]);
+  }, [url, key, refreshes]);
   if (!url) return { loading: false };
-  return { data: state?.data, error: state?.key === key ? state.error : undefined, loading: state?.key !== key };
+  const loading = state?.key !== key;
+  const outdated = loading && state?.question !== `${location.search} ${refreshes}`;
+  return { data: state?.data, error: loading ? undefined : state.error, loading, outdated };
 }

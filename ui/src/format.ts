@@ -30,7 +30,7 @@ export function percent(share: number): string {
   return `${Number(p.toFixed(p < 1 ? 2 : 1))}%`;
 }
 
-export const errorRate = (s: Stats) => (s.count ? s.errors / s.count : 0);
+export const errorRate = (s: Pick<Stats, "count" | "errors">) => (s.count ? s.errors / s.count : 0);
 
 /** A length of time in seconds, roughly. */
 export function age(s: number): string {

@@ -34,7 +34,9 @@ function Findings({ c }: { c: Comparison }) {
           {({ failing }) => (
             <Ranking
               findings={failing}
-              none={models ? "No value goes with errors more than chance would." : "This range has no model."}
+              none={
+                models ? "No value goes with errors more than chance would." : "No window of this range has a model."
+              }
               columns={[
                 { title: "Errors", by: (f) => f.errors, cell: (f) => whole(f.errors) },
                 {
@@ -65,7 +67,9 @@ function Findings({ c }: { c: Comparison }) {
           {({ slow }) => (
             <Ranking
               findings={slow}
-              none={models ? "No value goes with slowness more than chance would." : "This range has no model."}
+              none={
+                models ? "No value goes with slowness more than chance would." : "No window of this range has a model."
+              }
               columns={[
                 {
                   title: "Slowdown",

@@ -124,7 +124,11 @@ function Changes() {
     (r) => r && period({ from: seconds(r.from), to: seconds(r.to) }),
   );
   return (
-    <Panel id="changes" title="Changed most" note={after && `${after} against ${before}`}>
+    <Panel
+      id="changes"
+      title="Changed most"
+      note={after && `${after} against ${before}, by the requests that each service serves`}
+    >
       <Await answer={answer}>
         {({ changes }) =>
           changes.length === 0 ? (
@@ -148,7 +152,16 @@ function Changes() {
                   ),
                 },
                 { title: "Where", kind: "text", cell: where },
-                { title: "Change", kind: "name", cell: (c) => <Shifts change={c} /> },
+                {
+                  title: "Change",
+                  kind: "name",
+                  cell: (c) => (
+                    <>
+                      <Shifts change={c} />
+                      {!c.served && <span class="muted">of all its spans</span>}
+                    </>
+                  ),
+                },
               ]}
             />
           )

@@ -1,6 +1,6 @@
 import type { FunctionTime, Profile } from "../answers";
 import { useApi } from "../api";
-import { duration, percent, period, signed } from "../format";
+import { amount, duration, percent, period, signed } from "../format";
 import { Flame } from "../parts/flame";
 import { Await, Choice, Empty, Meter, Name, Notice, Panel } from "../parts/panel";
 import { Filter, matcher } from "../parts/search";
@@ -54,7 +54,7 @@ function Profiles({ c }: { c: Comparison }) {
               <Panel
                 id="flame"
                 title="Flame graph"
-                note={`${duration(p.root.value)} of ${p.type === "cpu" ? "CPU" : "wall"} time in ${period(c.focus)}${param("operation") && ", all operations"}`}
+                note={[period(c.focus), usage(p), param("operation") && "all operations"].filter(Boolean).join(" · ")}
                 tools={
                   p.root.before > 0 && (
                     <span>
@@ -71,6 +71,12 @@ function Profiles({ c }: { c: Comparison }) {
       </Await>
     </>
   );
+}
+
+function usage({ type, root, seconds, seconds_before }: Profile): string {
+  if (type !== "cpu" || !seconds) return `${duration(root.value)} of ${type === "cpu" ? "CPU" : "wall"} time`;
+  const before = root.before && seconds_before ? `, against ${amount(root.before / 1e9 / seconds_before)}` : "";
+  return `about ${amount(root.value / 1e9 / seconds)} cores${before}`;
 }
 
 function Functions({ profile, find }: { profile: Profile; find: string }) {
@@ -91,7 +97,7 @@ function Functions({ profile, find }: { profile: Profile; find: string }) {
     <Panel id="functions" title="Top functions" note="Shares of the service's time">
       <Table
         rows={profile.functions}
-        size={8}
+        size={6}
         sort={compare ? "Self change" : "Self"}
         selected={(f) => !!find && matches(f.name)}
         columns={[

@@ -2,7 +2,7 @@ import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import type { Curve, Row, Series } from "../answers";
 import { useApi } from "../api";
-import { duration, percent, period, rate, whole } from "../format";
+import { duration, percent, period, plural, rate } from "../format";
 import { HeatMap, palette, Plot, type Line, type Timeline } from "../parts/chart";
 import { rangeOf, useWindows, warnings } from "../parts/coverage";
 import { Diagnosis } from "../parts/diagnosis";
@@ -15,39 +15,42 @@ import { Table } from "../parts/table";
 import { between, go, here, link, param } from "../url";
 import { freshness, subject, useView } from "../view";
 
-export function ServicePage() {
+export const ServicePage = () => (
+  <Subject>{(c) => <Await answer={c.series}>{(series) => <Summary c={c} series={series} />}</Await>}</Subject>
+);
+
+function Summary({ c, series }: { c: Comparison; series: Series }) {
+  const view = useView();
+  if (!series.total.rate.some(Boolean)) {
+    return (
+      <Empty>
+        No {param("kind") ? "requests served" : "spans"} in the delivered windows of {period(view)}.{" "}
+        {param("kind") && <a href={here({ kind: "" })}>Show all spans</a>}
+      </Empty>
+    );
+  }
   return (
-    <Subject>
-      {(c) => (
-        <>
-          <Await answer={c.series}>
-            {(series) => (
-              <>
-                {series.total.rate.some(Boolean) && <Diagnosis comparison={c} series={series} />}
-                <Charts series={series} since={c.since} />
-              </>
-            )}
-          </Await>
-          <Breakdown c={c} by="operation" title="Operations" href={(operation) => here({ operation, ...pinned(c) })} />
-          <Breakdown c={c} by="region" title="Regions" href={(region) => here({ region, ...pinned(c) })} />
-          <div class="beside">
-            <Breakdown c={c} by="caller" title="Callers" href={(name) => linkTo(c, name)} />
-            <Breakdown c={c} by="callee" title="Callees" href={(name) => linkTo(c, name)} />
-          </div>
-        </>
-      )}
-    </Subject>
+    <>
+      <Diagnosis comparison={c} series={series} />
+      <Charts series={series} since={c.since} />
+      <Breakdown c={c} by="operation" title="Operations" href={(operation) => here({ operation, ...pinned(c) })} />
+      <Breakdown c={c} by="region" title="Regions" href={(region) => here({ region, ...pinned(c) })} />
+      <div class="beside">
+        <Breakdown c={c} by="caller" title="Callers" href={(name) => linkTo(c, name)} />
+        <Breakdown c={c} by="callee" title="Callees" href={(name) => linkTo(c, name)} />
+      </div>
+    </>
   );
 }
 
 type Measure = Exclude<keyof Curve, "region" | "partial">;
 
-/** Where a region is missing from the total, the line is dashed. */
+/** Where a region is missing from the total, the line is dashed. It is not drawn at zero: all traffic may be there. */
 function totalLines(total: Curve, measure: Measure, label: string, colour: string, late: boolean): Line[] {
   const only = (keep: (i: number) => boolean) => total[measure].map((v, i) => (keep(i) ? v : null));
   // Regions deliver a few seconds apart, so the newest step is often partial for a moment.
   const newest = late ? -1 : total.rate.findLastIndex((v) => v !== null);
-  const partial = only((i) => !!total.partial[i] && i !== newest);
+  const partial = only((i) => !!total.partial[i] && !!total.rate[i] && i !== newest);
   const whole = { label, colour, values: only((i) => !total.partial[i]) };
   if (partial.every((v) => v === null)) return [whole];
   return [whole, { label: `${label}, regions missing`, colour, dashed: true, values: partial }];
@@ -57,7 +60,11 @@ function Charts({ series, since }: { series: Series; since?: number }) {
   const view = useView();
   const strips = useWindows(view).data?.strips ?? [];
   const shaded = warnings(strips, view).filter((n) => !["bad-clock", "sums-only"].includes(n.mark));
-  const timeline: Timeline = { series, since, bands: shaded.map((n) => ({ ...rangeOf(n), mark: n.mark })) };
+  const timeline: Timeline = {
+    series,
+    since,
+    bands: shaded.map((n) => ({ ...rangeOf(n), mark: n.mark, region: n.region })),
+  };
   const late = view.regions.some((r) => freshness(r, view.now).late);
   const split = param("split") === "region";
   const lines = (measure: Measure, label: string, colour: string): Line[] =>
@@ -74,7 +81,7 @@ function Charts({ series, since }: { series: Series; since?: number }) {
         <span id="totals" class="grow">
           {total && (
             <>
-              <b>{whole(total.count)}</b> spans and <b>{whole(total.errors)}</b> errors in {period(view)}
+              <b>{plural(total.count, "span")}</b> and <b>{plural(total.errors, "error")}</b> in {period(view)}
               {total.count > 0 && `, p50 ${duration(total.p50_ns)}, p99 ${duration(total.p99_ns)}`}.{" "}
             </>
           )}
@@ -111,16 +118,19 @@ function Breakdown({ c, by, title, href }: BreakdownProps) {
   const [filter, setFilter] = useState("");
   const calls = by === "caller" || by === "callee";
   const matches = matcher(filter);
-  const note = [
-    period(c.focus),
-    calls && param("operation") && "all operations",
-    c.base && "most added errors and time first",
-  ];
+  const note = [period(c.focus), calls && param("operation") && "all operations", c.base && "worst change first"];
   const name = (r: Compared): ComponentChildren => (
     <span class="line">
-      <a href={href(r.name)}>
-        <Name name={r.name} />
-      </a>
+      {r.peer ? (
+        <>
+          <Name name={r.name} />
+          <Badge kind="peer" title="A database or the like, which sends no spans" />
+        </>
+      ) : (
+        <a href={href(r.name)}>
+          <Name name={r.name} />
+        </a>
+      )}
       <Coarsened stats={r} />
       {r.count === 0 && <Badge kind="pending">gone</Badge>}
       {r.before?.count === 0 && r.count >= 20 && <Badge kind="new" />}

@@ -1,5 +1,5 @@
 import type { ComponentChildren } from "preact";
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import type { Detail, Span, Trace } from "../answers";
 import { useApi } from "../api";
 import { dateTime, duration, hue, percent, plural, seconds, whole } from "../format";
@@ -31,6 +31,7 @@ function Waterfall({ trace }: { trace: Trace }) {
   const [folded, setFolded] = useState(new Set<number>());
   const [search, setSearch] = useState("");
   const [shown, setShown] = useState(1000);
+  useEffect(() => document.querySelector(".span-row.selected")?.scrollIntoView({ block: "nearest" }), []);
   const isSought = sought(trace);
   const chosen = param("span") ? spans.find((s) => s.id === param("span")) : undefined;
   const open = chosen ?? spans.filter(isSought).sort((a, b) => b.duration_ns - a.duration_ns)[0] ?? spans[0]!;
@@ -57,12 +58,15 @@ function Waterfall({ trace }: { trace: Trace }) {
       {trace.notes?.map((note) => (
         <Notice level="warn">{note}</Notice>
       ))}
+      {spans.length < trace.span_count && (
+        <Notice level="warn">Only the {whole(spans.length)} spans nearest the top are shown.</Notice>
+      )}
       {trace.coarsened && <Notice level="warn">Some of its spans come from a coarsened model.</Notice>}
       <div class="beside wide-first">
         <Panel
           id="waterfall"
           title={duration(trace.duration_ns)}
-          note={`${dateTime(seconds(trace.start))} · ${plural(spans.length, "span")} · ${plural(trace.errors, "error")} · ${trace.regions.join(", ")}`}
+          note={`${dateTime(seconds(trace.start))} · ${plural(trace.span_count, "span")} · ${plural(trace.errors, "error")} · ${trace.regions.join(", ")}`}
           tools={<Filter what="spans" text={search} set={setSearch} />}
         >
           <div class={`waterfall ${trace.real ? "" : "dealt"}`}>

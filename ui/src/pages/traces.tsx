@@ -42,7 +42,7 @@ function Results({ range }: { range: Range }) {
                   <TraceList traces={traces} filter={filter} />
                 ) : (
                   <Empty>
-                    The center holds no real trace that matches. To fetch any recent one from the regions, paste its id
+                    No real trace that the center holds matches. To fetch any recent one from the regions, paste its id
                     into the search box.
                   </Empty>
                 )}
@@ -50,7 +50,11 @@ function Results({ range }: { range: Range }) {
             )}
           </Await>
         </Panel>
-        <Panel id="regenerated" title="Regenerated traces" note="Dealt from the model of all traffic">
+        <Panel
+          id="regenerated"
+          title="Regenerated traces"
+          note="Dealt from the model of all traffic, newest windows first"
+        >
           <Await answer={regenerated}>
             {({ traces }) =>
               traces.length ? <TraceList traces={traces} filter={filter} /> : <Empty>No span matches.</Empty>

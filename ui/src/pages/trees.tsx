@@ -1,10 +1,10 @@
 import { useState } from "preact/hooks";
-import type { CallTrees, Census, Path, Shape, Spot } from "../answers";
+import type { CallTrees, Census, Path, Shape, Spot, Timing } from "../answers";
 import { useApi } from "../api";
-import { amount, duration, percent, period, plural, signed, whole } from "../format";
+import { amount, duration, errorRate, percent, period, plural, signed, whole } from "../format";
 import { Fold, toggled, unfolded } from "../parts/fold";
 import { Await, Badge, Choice, Empty, Meter, Name, Notice, Panel } from "../parts/panel";
-import { Figure } from "../parts/stats";
+import { fair, Figure } from "../parts/stats";
 import { compared, linkTo, Subject, type Comparison } from "../parts/subject";
 import { Table } from "../parts/table";
 import { here, param } from "../url";
@@ -127,14 +127,15 @@ function PathTable({ paths, compare = false, c }: { paths: Path[]; compare?: boo
     () => new Set(paths.length > 25 ? [...paths.keys()].filter((i) => paths[i]!.now.critical_ns < 0.05 * total) : []),
   );
   const rows = unfolded(paths, folded).map((i) => ({ ...paths[i]!, i }));
-  const failing = (t: Path["now"]) => t.errors / t.count;
-  const before = (p: Path) => (p.before && Math.min(p.before.count, p.now.count) >= 20 ? p.before : undefined);
-  const time = (p: Path, q: "p50_ns" | "p99_ns") =>
-    p.now.timed ? <Figure now={p.now[q]} before={before(p)?.[q]} show={duration} /> : "–";
+  const figure = (p: Path, kind: keyof typeof fair, of: (t: Timing) => number, show: (n: number) => string) => {
+    const before = fair[kind](p.now, p.before);
+    return <Figure now={of(p.now)} before={before && of(before)} show={show} />;
+  };
+  const time = (p: Path, q: "p50" | "p99") => (p.now.timed ? figure(p, q, (t) => t[`${q}_ns`], duration) : "–");
   return (
     <Table
       rows={rows}
-      size={25}
+      size={20}
       columns={[
         {
           title: "Operation",
@@ -157,14 +158,14 @@ function PathTable({ paths, compare = false, c }: { paths: Path[]; compare?: boo
         {
           title: "Calls",
           hint: "For each call of its parent",
-          cell: (p) => <Figure now={p.now.calls} before={before(p)?.calls} show={amount} />,
+          cell: (p) => figure(p, "rate", (t) => t.calls, amount),
         },
         {
           title: "Errors",
-          cell: (p) => <Figure now={failing(p.now)} before={before(p) && failing(p.before!)} show={percent} />,
+          cell: (p) => figure(p, "errors", errorRate, percent),
         },
-        { title: "p50", cell: (p) => time(p, "p50_ns") },
-        { title: "p99", cell: (p) => time(p, "p99_ns") },
+        { title: "p50", cell: (p) => time(p, "p50") },
+        { title: "p99", cell: (p) => time(p, "p99") },
         {
           title: "Critical path",
           hint: "With everything below it",

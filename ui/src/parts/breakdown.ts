@@ -16,11 +16,15 @@ export function useBreakdown(c: Comparison, by: string, once = false): Answer<Co
   const rest = { kind: param("kind"), by };
   const now = useApi("breakdown", { ...within(c, c.focus), ...rest }, once);
   const before = useApi("breakdown", c.base && { ...within(c, c.base), ...rest }, once);
-  const state = { loading: now.loading || before.loading, error: now.error ?? before.error };
+  const state = {
+    loading: now.loading || before.loading,
+    outdated: now.outdated || before.outdated,
+    error: now.error ?? before.error,
+  };
   if (!now.data || !before.data?.rows.length) return { ...state, data: now.data?.rows };
   const old = new Map(before.data.rows.map((r) => [r.name, r]));
   const present = new Set(now.data.rows.map((r) => r.name));
-  const gone = before.data.rows.filter((r) => !present.has(r.name)).map(({ name }) => ({ ...none, name }));
+  const gone = before.data.rows.filter((r) => !present.has(r.name)).map(({ name, peer }) => ({ ...none, name, peer }));
   return { ...state, data: [...now.data.rows, ...gone].map((r) => ({ ...r, before: old.get(r.name) ?? none })) };
 }
 

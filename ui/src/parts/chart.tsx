@@ -5,6 +5,7 @@ import type { Mark, Series } from "../answers";
 import { clock, dateTime, duration, period, whole, zoneOffset } from "../format";
 import { between, go, here } from "../url";
 import type { Range } from "../view";
+import { Badge } from "./panel";
 
 export interface Line {
   label: string;
@@ -16,7 +17,7 @@ export interface Line {
 /** What all charts of a page share. */
 export interface Timeline {
   series: Series;
-  bands: (Range & { mark: Mark })[];
+  bands: (Range & { mark: Mark; region: string })[];
   since?: number;
 }
 
@@ -54,12 +55,16 @@ export function useWidth() {
 function drawBands(u: uPlot, { bands }: Timeline) {
   const { left, top, width, height } = u.bbox;
   const x = (t: number) => Math.min(Math.max(u.valToPos(t, "x", true), left), left + width);
-  for (const { from, to, mark } of bands) {
-    const colour = shades[mark] ?? ink;
-    u.ctx.fillStyle = `${colour}${mark === "coarsened" ? "00" : "24"}`;
-    u.ctx.fillRect(x(from), top, x(to) - x(from), height);
-    u.ctx.fillStyle = `${colour}b0`;
-    u.ctx.fillRect(x(from), top - 4 * uPlot.pxRatio, x(to) - x(from), 3 * uPlot.pxRatio);
+  // One path for each mark, so that regions' bands do not darken each other.
+  const fill = (mark: Mark, opacity: string, y: number, h: number) => {
+    u.ctx.beginPath();
+    for (const b of bands) if (b.mark === mark) u.ctx.rect(x(b.from), y, x(b.to) - x(b.from), h);
+    u.ctx.fillStyle = (shades[mark] ?? ink) + opacity;
+    u.ctx.fill();
+  };
+  for (const mark of new Set(bands.map((b) => b.mark).reverse())) {
+    if (mark !== "coarsened") fill(mark, "24", top, height);
+    fill(mark, "c0", top - 4 * uPlot.pxRatio, 3 * uPlot.pxRatio);
   }
 }
 
@@ -96,7 +101,7 @@ function options(props: PlotProps, width: number, hover: (at?: { step: number; y
     [...values.keys()].filter((i) => values[i] != null && values[i - 1] == null && values[i + 1] == null);
   return {
     width,
-    height: 170,
+    height: 150,
     padding: [8, 18, 0, 0],
     legend: { show: false },
     tzDate: (t) => uPlot.tzDate(new Date((t + zoneOffset(t)) * 1000), "Etc/UTC"),
@@ -105,7 +110,7 @@ function options(props: PlotProps, width: number, hover: (at?: { step: number; y
       drag: { x: true, y: false, setScale: false, dist: 6 },
       sync: { key: "page", filters: { pub: (type) => type === "mousemove" || type === "mouseleave" } },
     },
-    scales: { x: { range: [from, to] }, y: scale ?? { range: (_, __, max) => [0, max ? 1.08 * max : 1] } },
+    scales: { x: { range: [from, to] }, y: scale ?? { range: (_, __, max) => [0, max ? 1.08 * max : 0.01] } },
     axes: [
       { ...axis, size: 22, space: 60, values: (_, splits, __, ___, apart) => splits.map((t) => label(t, apart)) },
       {
@@ -175,6 +180,7 @@ export function Plot(props: PlotProps) {
       </figcaption>
       <div ref={box} class="plot" role="img" aria-label={`${title} over time`} />
       <div class="legend">
+        {start && <Missing timeline={timeline} at={start} />}
         {describe
           ? at && describe(at.step, at.y)
           : lines.map((l) => (
@@ -184,6 +190,19 @@ export function Plot(props: PlotProps) {
             ))}
       </div>
     </figure>
+  );
+}
+
+function Missing({ timeline, at }: { timeline: Timeline; at: number }) {
+  const found = timeline.bands.filter((b) => b.from < at + timeline.series.step && at < b.to);
+  return (
+    <>
+      {[...new Set(found.map((b) => b.mark))].map((mark) => (
+        <Badge kind={mark}>
+          {mark} in {[...new Set(found.filter((b) => b.mark === mark).map((b) => b.region))].join(", ")}
+        </Badge>
+      ))}
+    </>
   );
 }
 

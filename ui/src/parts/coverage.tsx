@@ -22,7 +22,7 @@ const worstFirst = Object.keys(marks) as Mark[];
 
 export const rangeOf = (x: { start: string; end: string }): Range => ({ from: seconds(x.start), to: seconds(x.end) });
 
-/** The range's windows. On a service's page, spans and flags are that service's. */
+/** The range's windows. On a service's page, the flags are that service's. */
 export const useWindows = (range: Range) => useApi("windows", { ...scope(range), service: param("service") });
 
 function describe(cell: Cell, notes: Note[]): string {
@@ -87,6 +87,13 @@ export function Coverage({ range, label = "This range" }: { range: Range; label?
   const found = warnings(data.strips, view);
   if (found.length === 0) return <div class="coverage muted">{complete(data.strips, range, label)}</div>;
   const regionsWith = (m: Mark) => [...new Set(found.filter((n) => n.mark === m).map((n) => n.region))];
+  const extent = (m: Mark) => {
+    const ranges = found.filter((n) => n.mark === m).map(rangeOf);
+    const from = ranges.reduce((t, r) => Math.min(t, r.from), Infinity);
+    return m === "pending"
+      ? `since ${clock(from)}`
+      : period({ from, to: ranges.reduce((t, r) => Math.max(t, r.to), 0) });
+  };
   return (
     <details class="coverage notice warn">
       <summary>
@@ -95,7 +102,8 @@ export function Coverage({ range, label = "This range" }: { range: Range; label?
           .filter((m) => regionsWith(m).length)
           .map((m) => (
             <span class="spaced">
-              <Badge kind={m} title={marks[m]} /> in {regionsWith(m).join(", ")}
+              <Badge kind={m} title={marks[m]} /> in {regionsWith(m).join(", ")}{" "}
+              <span class="muted">({extent(m)})</span>
             </span>
           ))}
       </summary>

@@ -9,6 +9,7 @@ import { here, link, param } from "../url";
 import { useView } from "../view";
 import { byImpact, useBreakdown } from "./breakdown";
 
+import { Name } from "./panel";
 import { Figure, Shifts, where } from "./stats";
 import { compared, pinned, within, type Comparison } from "./subject";
 import { Origin } from "./tracelist";
@@ -64,22 +65,23 @@ interface CardProps<T> {
   children: (data: T) => ComponentChildren;
 }
 
-function Card<T>({ id, title, href, answer: { data, error, loading }, children }: CardProps<T>) {
+function Card<T>({ id, title, href, answer: { data, error, loading, outdated }, children }: CardProps<T>) {
   return (
-    <a id={`card-${id}`} class="panel card" href={href} aria-busy={loading}>
+    <a
+      id={`card-${id}`}
+      class={outdated && data ? "panel card outdated" : "panel card"}
+      href={href}
+      aria-busy={loading}
+    >
       <h3>{title}</h3>
       {error ? <span class="up">{error}</span> : data ? children(data) : <span class="muted">Loading…</span>}
     </a>
   );
 }
 
-/** Names differ most at their ends. */
-const end = (name: string, letters: number) =>
-  [...name].length > letters ? `…${[...name].slice(1 - letters).join("")}` : name;
-
 const Long = ({ name }: { name: string }) => (
-  <b class="clamp" title={name}>
-    {end(name, 46)}
+  <b>
+    <Name name={name} />
   </b>
 );
 
@@ -107,7 +109,10 @@ function When({ c, onset }: { c: Comparison; onset: Series["onset"] }) {
         </b>{" "}
         in {some ? <a href={here({ region: onset.regions.join() })}>{where(onset)}</a> : where(onset)}
       </span>
-      <Shifts change={onset} />
+      <span>
+        <Shifts change={onset} />
+        {onset.served && <span class="muted">of requests served</span>}
+      </span>
     </div>
   );
 }
@@ -124,10 +129,8 @@ function Operation({ c }: { c: Comparison }) {
           <>
             <Long name={top.name} />
             <span>
-              errors <Figure now={errorRate(top)} before={top.before && errorRate(top.before)} show={percent} />
-            </span>
-            <span>
-              p99 <Figure now={top.p99_ns} before={top.before?.p99_ns} show={duration} />
+              errors <Figure now={errorRate(top)} before={top.before && errorRate(top.before)} show={percent} />, p99{" "}
+              <Figure now={top.p99_ns} before={top.before?.p99_ns} show={duration} />
             </span>
           </>
         ) : (
@@ -141,24 +144,27 @@ function Operation({ c }: { c: Comparison }) {
 function Value({ f, other }: { f: Finding; other?: Finding }) {
   return (
     <>
-      <b class="clamp" title={`${f.key} = ${f.value}`}>
+      <b class="cut" title={`${f.key} = ${f.value}`}>
         {f.key} = {f.value}
       </b>
-      {f.slowdown ? (
-        <span>
-          <b class="up">{f.slowdown.toFixed(1)}×</b> as slow as the rest
+      <span>
+        {f.slowdown ? (
+          <span>
+            <b class="up">{f.slowdown.toFixed(1)}×</b> as slow as the rest
+          </span>
+        ) : (
+          <span>
+            <b class="up">{percent(f.error_rate)}</b> fail, against {percent(f.usual_error_rate)}
+          </span>
+        )}
+        <span class="muted">
+          {" "}
+          · {percent(f.share)} of spans{f.standing && " · as before"}
         </span>
-      ) : (
-        <span>
-          <b class="up">{percent(f.error_rate)}</b> fail, against {percent(f.usual_error_rate)}
-        </span>
-      )}
-      <span class="muted">
-        {percent(f.share)} of spans{f.standing && "; it was so before"}
       </span>
       {other && !other.standing && (other.key !== f.key || other.value !== f.value) && (
         <span class="muted cut" title={`${other.key} = ${other.value}`}>
-          {other.slowdown ? "Slow" : "Failing"}: {other.value}
+          Also {other.slowdown ? "slow" : "failing"}: {other.key} = {other.value}
         </span>
       )}
     </>
@@ -183,8 +189,8 @@ function Time({ trees: { spots, now, before } }: { trees: CallTrees }) {
       ) : (
         <span>{percent(service.now_ns / now.mean_ns)} of the critical path</span>
       )}
-      <span class="muted clamp" title={operation.operation}>
-        most in {end(operation.operation, 40)}
+      <span class="muted">
+        <Name name={`most in ${operation.operation}`} />
       </span>
     </>
   );
@@ -243,14 +249,12 @@ function RealTrace({ c, finding, ready }: { c: Comparison; finding?: Finding; re
           <>
             <Long name={trace.operation} />
             <span>
-              <Origin real /> {clock(seconds(trace.start))}
-            </span>
-            <span>
-              {duration(trace.duration_ns)}, {plural(trace.errors, "error")}
+              <Origin real /> {clock(seconds(trace.start))}, {duration(trace.duration_ns)},{" "}
+              {plural(trace.errors, "error")}
             </span>
           </>
         ) : (
-          <span class="muted">None is kept. See regenerated ones.</span>
+          <span class="muted">The center holds none. Click for regenerated ones.</span>
         )
       }
     </Card>

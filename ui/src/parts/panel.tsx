@@ -34,11 +34,24 @@ export function Notice({ level, children }: { level: "bad" | "warn" | "info"; ch
 
 export const Empty = ({ children }: { children: ComponentChildren }) => <p class="empty">{children}</p>;
 
+/** The center joins reasons and advice with semicolons. */
+function Failure({ error }: { error: string }) {
+  const [first = "", ...more] = error.split("; ");
+  return (
+    <Notice level="bad">
+      <b>{first.charAt(0).toUpperCase() + first.slice(1)}</b>
+      {more.map((line) => (
+        <div>{line}</div>
+      ))}
+    </Notice>
+  );
+}
+
 /** Shows an answer, its error, or that it is on its way. An outdated answer fades. */
 export function Await<T>({ answer, children }: { answer: Answer<T>; children: (data: T) => ComponentChildren }) {
-  if (answer.error) return <Notice level="bad">{answer.error}</Notice>;
+  if (answer.error) return <Failure error={answer.error} />;
   return (
-    <div class="await" aria-busy={answer.loading || !answer.data}>
+    <div class={answer.outdated && answer.data ? "await outdated" : "await"} aria-busy={answer.loading || !answer.data}>
       {answer.data ? children(answer.data) : <Empty>Loading…</Empty>}
     </div>
   );

@@ -10,7 +10,7 @@ export function matcher(search: string): (name: string) => boolean {
 }
 
 /** Finds a trace id in text such as a log line or a traceparent header. A short id must stand alone. */
-const traceID = (text: string) => /(?<![0-9a-f])[0-9a-f]{32}(?![0-9a-f])|^[0-9a-f]{1,31}$/i.exec(text)?.[0];
+const traceID = (text: string) => /(?<![0-9a-f])[0-9a-f]{32}(?![0-9a-f])|^[0-9a-f][0-9a-f-]{0,35}$/i.exec(text)?.[0];
 
 function choices(text: string, names: string[]) {
   const rank = (name: string) => (name === text ? 0 : name.startsWith(text) ? 1 : 2);

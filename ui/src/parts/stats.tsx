@@ -34,11 +34,7 @@ export function Shifts({ change }: { change: Change }) {
           </span>
         );
       })}
-      <span class="muted">
-        {[change.served && "of requests served", change.region && change.regions.length > 1 && `in ${change.region}`]
-          .filter(Boolean)
-          .join(" ")}
-      </span>
+      {change.region && change.regions.length > 1 && <span class="muted">in {change.region} </span>}
     </>
   );
 }
@@ -47,27 +43,46 @@ export function where({ regions }: Change): string {
   return regions.length > 4 ? `${regions.length} regions` : regions.join(", ") || "all regions together";
 }
 
-/** Fewer spans than this say too little to be compared. */
-const enough = 20;
+type Counts = Pick<Stats, "count" | "errors">;
+
+/** Each returns the baseline, unless it has too few spans for the figure to differ by more than chance. */
+export const fair = {
+  errors<T extends Counts>(now: Counts, before?: T) {
+    if (!before?.count) return undefined;
+    const pooled = (now.errors + before.errors) / (now.count + before.count);
+    const noise = Math.sqrt(pooled * (1 - pooled) * (1 / now.count + 1 / before.count));
+    return Math.abs(now.errors / now.count - before.errors / before.count) > 4 * noise ? before : undefined;
+  },
+  p50: <T extends Counts>(now: Counts, before?: T) =>
+    Math.min(now.count, before?.count ?? 0) >= 30 ? before : undefined,
+  p99: <T extends Counts>(now: Counts, before?: T) =>
+    Math.min(now.count, before?.count ?? 0) >= 250 ? before : undefined,
+  rate: <T extends Counts>(now: Counts, before?: T) =>
+    Math.max(now.count, before?.count ?? 0) >= 100 ? before : undefined,
+};
 
 export function statsColumns<T extends Stats>(before: (row: T) => Stats | undefined = () => undefined): Column<T>[] {
-  const column = (title: string, of: (s: Stats) => number, show: (n: number) => string): Column<T> => ({
+  const column = (
+    title: string,
+    kind: keyof typeof fair,
+    of: (s: Stats) => number,
+    show: (n: number) => string,
+  ): Column<T> => ({
     title,
     by: of,
     cell(row) {
-      if (row.count === 0 && title !== "Rate") return "–";
-      const old = before(row);
-      const comparable = old && (title === "Rate" ? old.count + row.count : Math.min(old.count, row.count)) >= enough;
-      return <Figure now={of(row)} before={comparable ? of(old) : undefined} show={show} />;
+      if (row.count === 0 && kind !== "rate") return "–";
+      const old = fair[kind](row, before(row));
+      return <Figure now={of(row)} before={old && of(old)} show={show} />;
     },
   });
   return [
     { title: "Spans", by: (r) => r.count, cell: (r) => (r.may_be_low ? "≥ " : "") + whole(r.count) },
-    { ...column("Rate", (s) => s.rate, rate), hint: "Spans a second, over the windows that were delivered" },
+    { ...column("Rate", "rate", (s) => s.rate, rate), hint: "Spans a second, over the windows that were delivered" },
     { title: "Errors", by: (r) => r.errors, cell: (r) => whole(r.errors) },
-    column("Error rate", errorRate, percent),
-    column("p50", (s) => s.p50_ns, duration),
-    column("p99", (s) => s.p99_ns, duration),
+    column("Error rate", "errors", errorRate, percent),
+    column("p50", "p50", (s) => s.p50_ns, duration),
+    column("p99", "p99", (s) => s.p99_ns, duration),
   ];
 }
 

@@ -8,14 +8,8 @@ export const aboutReal = "These spans were really sent, and are shown as they ca
 export const aboutRegenerated =
   "Dealt from the model. Shapes, durations and frequent values follow real traffic, but this request never happened, and its ids are in no log.";
 
-export function Origin({ real, kept }: { real: boolean; kept?: string[] }) {
-  return real ? (
-    <Badge kind="real" title={aboutReal}>
-      {["real", ...(kept?.slice(-1) ?? [])].join(" · ")}
-    </Badge>
-  ) : (
-    <Badge kind="regenerated" title={aboutRegenerated} />
-  );
+export function Origin({ real }: { real: boolean }) {
+  return real ? <Badge kind="real" title={aboutReal} /> : <Badge kind="regenerated" title={aboutRegenerated} />;
 }
 
 /** The trace's page points out the spans that pass the filter. */
@@ -26,26 +20,26 @@ export function TraceList({ traces, filter }: { traces: TraceSummary[]; filter: 
       rows={traces}
       size={200}
       columns={[
-        { title: "", kind: "text", cell: (t) => <Origin real={t.real} kept={t.kept} /> },
         {
-          title: "Entry",
+          title: "Trace",
           kind: "name",
-          by: (t) => t.service + t.operation,
           cell: (t) => (
-            <span class="line">
+            <>
               <a href={link("trace", { ...filter, id: t.id })}>
                 <Name service={t.service} name={t.operation} />
               </a>
-              {t.partial && (
-                <Badge kind="incomplete" title="Some of its spans are missing">
-                  partial
-                </Badge>
-              )}
-            </span>
+              <span class="muted">
+                <Origin real={t.real} />{" "}
+                {t.partial && (
+                  <Badge kind="incomplete" title="Some of its spans are missing">
+                    partial
+                  </Badge>
+                )}{" "}
+                {[t.regions.join(", "), t.kept?.join(", ")].filter(Boolean).join(" · ")}
+              </span>
+            </>
           ),
         },
-
-        { title: "Regions", kind: "text", cell: (t) => t.regions.join(", ") },
         { title: "Start", by: (t) => seconds(t.start), cell: (t) => clock(seconds(t.start)) },
         { title: "Spans", by: (t) => t.span_count, cell: (t) => whole(t.span_count) },
         { title: "Errors", by: (t) => t.errors, cell: (t) => (t.errors ? <b class="up">{whole(t.errors)}</b> : "") },
