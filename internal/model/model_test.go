@@ -114,3 +114,41 @@ func TestEmptyModel(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestTheSamePartsGiveTheSameFile(t *testing.T) {
+	parts, _ := shards(model.Config{}, small(workload.Messy), 3)
+	for _, budget := range []model.Budget{{}, {Hard: 60_000}} {
+		_, first := finish(t, model.Config{}, budget, parts...)
+		if _, again := finish(t, model.Config{}, budget, parts...); !slices.Equal(first, again) {
+			t.Errorf("under %+v, files of %d and %d bytes differ", budget, len(first), len(again))
+		}
+	}
+}
+
+// BenchmarkModel reports the time per span of each stage, attributes included, on 10 s of the reference workload.
+func BenchmarkModel(b *testing.B) {
+	var traces []*workload.Trace
+	spans := 0
+	for t := range workload.New(workload.Config{Seed: 1}).Traces(0, trafficFrom, trafficTo) {
+		traces, spans = append(traces, t.Clone()), spans+len(t.Spans)
+	}
+	fit := func() [model.Ranges][]byte {
+		f := model.NewFitter(model.Config{CrossRegion: true})
+		for _, t := range traces {
+			f.AddTrace(t.ID, t.Spans)
+		}
+		return f.Seal()
+	}
+	parts := fit()
+	for _, stage := range []struct {
+		name string
+		run  func()
+	}{{"fit", func() { fit() }}, {"merge", func() { finish(b, model.Config{}, model.Budget{}, parts) }}} {
+		b.Run(stage.name, func(b *testing.B) {
+			for b.Loop() {
+				stage.run()
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*spans), "ns/span")
+		})
+	}
+}

@@ -115,9 +115,10 @@ func TestSlowTracesKeepOneCulprit(t *testing.T) {
 	f := model.NewFitter(model.Config{})
 	for i := range int64(2000) {
 		first, second := 10+i%3, 10+i%4
-		if i%20 == 0 {
+		switch i % 20 {
+		case 0:
 			first = 1100 + i/4
-		} else if i%20 == 1 {
+		case 1:
 			second = 1100 + i/4
 		}
 		f.AddTrace(span.TraceID{byte(i), byte(i >> 8)}, []span.Span{

@@ -128,7 +128,7 @@ func (l *Links) Append(dst []byte) []byte {
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(l.Claims)))
 	for _, c := range l.Claims {
-		dst = binary.AppendUvarint(c.Claim.Append(dst), uint64(c.Piece))
+		dst = binary.AppendUvarint(c.Append(dst), uint64(c.Piece))
 	}
 	return dst
 }

@@ -14,7 +14,7 @@ type Memory struct {
 	end   uint64   // words ever written
 	heads []uint64 // by trace: where the last piece starts, plus one
 
-	credit uint64 // the spans that Recall may read
+	credit uint64 // the words that Recall may read
 }
 
 // The words of a piece's header.
@@ -83,23 +83,23 @@ func (m *Memory) write(words []uint32) {
 	}
 }
 
-// What Recall may cost. A trace id that is reused for hours must not make each call read all of its pieces.
+// What Recall may read, in words. A trace id that is reused for hours must not make each call read all of its pieces.
 const (
-	maxPieces  = 32   // that one call looks at
-	freeSpans  = 4096 // that any call may read
-	creditRate = 8    // the further spans that may be read for each that is remembered
+	freeWords  = 1024 // in any call
+	creditRate = 8    // more, for each span that is remembered
 )
 
 // Recall calls fn for the remembered spans of a trace that have no anchor, in the newest pieces first.
 func (m *Memory) Recall(trace uint64, fn func(word uint32, claim Claim)) {
-	next, free := m.heads[trace%uint64(len(m.heads))], uint64(freeSpans)
+	next, left := m.heads[trace%uint64(len(m.heads))], freeWords+m.credit
+	defer func() { m.credit = min(m.credit, left) }()
 	at := func(i uint32) uint32 { return m.ring[(next-1+uint64(i))&(m.size-1)] }
-	for pieces := 0; next > 0 && m.end-(next-1) <= m.size && pieces < maxPieces; pieces++ {
-		if n := uint64(at(wordSpans)); at(wordTrace) == uint32(trace>>32) && n <= free+m.credit {
-			free, m.credit = free-min(n, free), m.credit-(n-min(n, free))
+	for next > 0 && m.end-(next-1) <= m.size && left >= headerWords {
+		left -= headerWords
+		if n := uint64(at(wordSpans)); at(wordTrace) == uint32(trace>>32) && n <= left {
 			c := Claim{Window: int64(at(wordWindowHigh))<<32 | int64(at(wordWindowLow)), Entry: at(wordEntry),
 				Shape: at(wordShape), Bucket: uint16(at(wordBucket)), Linked: at(wordBucket)>>16 == 1, Tag: tagOf(trace)}
-			for ; uint64(c.Node) < n; c.Node++ {
+			for left -= n; uint64(c.Node) < n; c.Node++ {
 				if w := at(headerWords + c.Node); w&1 == 0 {
 					fn(w, c)
 				}
