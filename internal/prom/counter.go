@@ -3,7 +3,6 @@ package prom
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -41,22 +40,21 @@ type table struct {
 
 func (src *source) counter(ctx context.Context, s *selector, m *metric, g *grid, regions []*ledger.Region) ([]promql.Series, error) {
 	t := &table{source: src, s: s, m: m, slots: len(g.slots), series: map[query.Labels][]cell{}}
-	rows, limit := s.rows(m), src.deliveredByAll(s, regions)
+	rows := s.rows(m)
 	reading, ctx := errgroup.WithContext(ctx)
 	reading.SetLimit(regionsAtOnce)
 	// Regions are added in order, so that every node rounds alike.
 	turn := make(chan struct{})
 	close(turn)
-	for _, r := range regions {
+	for _, group := range src.groups(s, g, regions) {
 		mine, next := turn, make(chan struct{})
 		turn = next
 		reading.Go(func() error {
 			defer close(next)
-			list := src.stretches(s, g, r, limit)
-			tracks, err := src.tracks(ctx, s, rows.SumsQuery, r, list)
+			tracks, err := src.tracks(ctx, s, rows.SumsQuery, group)
 			for <-mine; err == nil && len(tracks) > 0; tracks = tracks[1:] {
 				if err = ctx.Err(); err == nil {
-					err = t.add(r, tracks[0], list)
+					err = t.add(group, tracks[0])
 				}
 			}
 			return err
@@ -77,18 +75,6 @@ func (src *source) counter(ctx context.Context, s *selector, m *metric, g *grid,
 	return all, nil
 }
 
-// deliveredByAll is where a graph of a sum over regions ends: past it, the sum
-// would dip only because some regions are a few seconds behind the others.
-func (src *source) deliveredByAll(s *selector, regions []*ledger.Region) time.Time {
-	limit := time.Unix(1<<40, 0)
-	for _, r := range regions {
-		if !s.keeps(labelRegion) && src.instant.IsZero() && src.onTime(r) {
-			limit = earlier(limit, r.Next)
-		}
-	}
-	return limit
-}
-
 func (s *selector) labels(m *metric, rows *rows, key query.Labels) *labels.Builder {
 	b := labels.NewBuilder(labels.EmptyLabels()).Set(labelRegion, key.Region)
 	if s.mode == total && s.quantile == nil {
@@ -99,12 +85,12 @@ func (s *selector) labels(m *metric, rows *rows, key query.Labels) *labels.Build
 }
 
 // add slides over a track, and adds its value in each stretch to its series.
-func (t *table) add(r *ledger.Region, tr *track, list []stretch) error {
+func (t *table) add(g group, tr *track) error {
 	const cellBytes = 48
 	var grown int
 	key := tr.Labels
 	if t.s.keeps(labelRegion) {
-		key.Region = r.Name
+		key.Region = g.regions[0].Name
 	}
 	cells := t.series[key]
 	if cells == nil {
@@ -114,7 +100,7 @@ func (t *table) add(r *ledger.Region, tr *track, list []stretch) error {
 	sum, hours := &t.sum, tr.hours
 	sum.reset()
 	var oldest, next int
-	for _, st := range list {
+	for _, st := range g.list {
 		for ; next < len(tr.points) && tr.points[next].Start.Before(st.to); next++ {
 			v := &tr.points[next].Value
 			sum.add(v, 1)
@@ -125,11 +111,10 @@ func (t *table) add(r *ledger.Region, tr *track, list []stretch) error {
 		for ; oldest < next && tr.points[oldest].Start.Before(st.from); oldest++ {
 			sum.add(&tr.points[oldest].Value, -1)
 		}
-		from, to := st.hours()
-		for len(hours) > 0 && hours[0].Start.Before(from) {
+		for len(hours) > 0 && hours[0].Start.Before(st.since) {
 			hours = hours[1:]
 		}
-		if sum.count > 0 || st.known && len(hours) > 0 && hours[0].Start.Before(to) {
+		if sum.count > 0 || st.known && len(hours) > 0 && hours[0].Start.Before(st.until) {
 			grown += cells[st.slot].add(t.m, sum, st.scale)
 		}
 	}

@@ -38,15 +38,6 @@ func (s *Server) Mount(mux *http.ServeMux) {
 	}
 }
 
-type reply struct {
-	Status    string   `json:"status"`
-	Data      any      `json:"data,omitempty"`
-	ErrorType string   `json:"errorType,omitempty"`
-	Error     string   `json:"error,omitempty"`
-	Warnings  []string `json:"warnings,omitempty"`
-	Infos     []string `json:"infos,omitempty"`
-}
-
 type handler func(*http.Request) (*reply, error)
 
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -55,8 +46,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	r.Body = http.MaxBytesReader(w, r.Body, 16*maxQueryBytes)
 	answer, err := h.call(r)
 	if err == nil {
-		answer.Status = "success"
-		api.WriteJSON(w, http.StatusOK, answer)
+		answer.write(w)
 		return
 	}
 	status, kind := query.HTTPStatus(err), "internal"
@@ -70,7 +60,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case status == http.StatusServiceUnavailable:
 		kind = "unavailable"
 	}
-	api.WriteJSON(w, status, reply{Status: "error", ErrorType: kind, Error: err.Error()})
+	api.WriteJSON(w, status, map[string]string{"status": "error", "errorType": kind, "error": err.Error()})
 }
 
 var errTimeout = errors.New("the query ran for longer than its timeout")
@@ -139,22 +129,18 @@ func (s *Server) answer(r *http.Request, q Query) (*reply, error) {
 		return nil, err
 	}
 	q.Text = r.Form.Get("query")
-	result, err := s.Run(r.Context(), q)
+	evaluated, err := s.Run(r.Context(), q)
 	if err != nil {
 		return nil, err
 	}
-	answer := &reply{Data: result.Value}
-	switch v := result.Value.(type) {
+	answer := &reply{Data: evaluated.Value}
+	switch v := evaluated.Value.(type) {
 	case promql.Vector:
 		answer = limited(v, limit)
 	case promql.Matrix:
 		answer = limited(v, limit)
 	}
-	// Grafana reads the type first.
-	answer.Data = struct {
-		Type   string `json:"resultType"`
-		Result any    `json:"result"`
-	}{string(result.Value.Type()), answer.Data}
-	answer.Warnings, answer.Infos = append(answer.Warnings, result.Warnings...), result.Infos
+	answer.Data = result{answer.Data, evaluated.Value.Type()}
+	answer.Warnings, answer.Infos = append(answer.Warnings, evaluated.Warnings...), evaluated.Infos
 	return answer, nil
 }

@@ -98,7 +98,7 @@ func (f *finder) region(ctx context.Context, s *selector, r *ledger.Region) (err
 		if _, ok := known[m.dialect]; !ok && !f.full() {
 			rows.From, rows.To = r.Align(f.from.Add(-time.Millisecond), f.to)
 			rows.CountsOnly = true
-			if known[m.dialect], err = f.Sums(ctx, r, rows.SumsQuery); err != nil {
+			if known[m.dialect], err = f.Sums(ctx, []*ledger.Region{r}, rows.SumsQuery); err != nil {
 				return err
 			}
 		}

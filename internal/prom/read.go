@@ -18,6 +18,39 @@ type stretch struct {
 	scale    float64 // of each span
 	// known is false before the region's first window, where no spans does not mean no traffic.
 	known bool
+	// A series exists, if only as a zero, if it has spans in the hours from since to until.
+	since, until time.Time
+}
+
+// group is regions that are read as one, since they are added up and have the same stretches.
+type group struct {
+	regions []*ledger.Region
+	list    []stretch
+}
+
+func (src *source) groups(s *selector, g *grid, regions []*ledger.Region) (groups []group) {
+	limit := src.deliveredByAll(s, regions)
+	for _, r := range regions {
+		list := src.stretches(s, g, r, limit)
+		i := slices.IndexFunc(groups, func(other group) bool { return !s.keeps(labelRegion) && slices.Equal(other.list, list) })
+		if i < 0 {
+			i, groups = len(groups), append(groups, group{list: list})
+		}
+		groups[i].regions = append(groups[i].regions, r)
+	}
+	return groups
+}
+
+// deliveredByAll is where a graph of a sum over regions ends: past it, the sum
+// would dip only because some regions are a few seconds behind the others.
+func (src *source) deliveredByAll(s *selector, regions []*ledger.Region) time.Time {
+	limit := time.Unix(1<<40, 0)
+	for _, r := range regions {
+		if !s.keeps(labelRegion) && src.instant.IsZero() && src.onTime(r) {
+			limit = earlier(limit, r.Next)
+		}
+	}
+	return limit
 }
 
 // stretches leaves out the slots whose window is a gap, or ends after limit. Both
@@ -38,6 +71,7 @@ func (src *source) stretches(s *selector, g *grid, r *ledger.Region, limit time.
 			}
 			st.scale = 1 / (to.Sub(st.from) - missing(gaps, st.from, to)).Seconds()
 		}
+		st.since, st.until = ledger.Floor(st.from, time.Hour).Add(-time.Hour), ledger.Ceil(to, time.Hour).Add(time.Hour)
 		list = append(list, st)
 	}
 	return list
@@ -59,25 +93,20 @@ func missing(gaps []ledger.Range, from, to time.Time) (d time.Duration) {
 	return d
 }
 
-// track is one series of one region.
+// track is one series of one group.
 type track struct {
 	query.Labels
 	points []query.Point // no stretch begins or ends inside one
 	hours  []query.Point // those with spans
 }
 
-// A series exists, if only as a zero, in a stretch that has spans within these hours.
-func (st *stretch) hours() (from, to time.Time) {
-	return ledger.Floor(st.from, time.Hour).Add(-time.Hour), ledger.Ceil(st.to, time.Hour).Add(time.Hour)
-}
-
-// tracks reads what a region's stretches need.
-func (src *source) tracks(ctx context.Context, s *selector, q query.SumsQuery, r *ledger.Region, list []stretch) ([]*track, error) {
+// tracks reads what a group's stretches need.
+func (src *source) tracks(ctx context.Context, s *selector, q query.SumsQuery, g group) ([]*track, error) {
 	var all []*track
 	byLabels := map[query.Labels]*track{}
 	read := func(from, to time.Time, step time.Duration, add func(*track, []query.Point)) error {
 		q.From, q.To, q.Step = from, to, step
-		series, err := src.Sums(ctx, r, q)
+		series, err := src.Sums(ctx, g.regions, q)
 		for _, found := range series {
 			t := byLabels[found.Labels]
 			if t == nil {
@@ -91,18 +120,16 @@ func (src *source) tracks(ctx context.Context, s *selector, q query.SumsQuery, r
 		}
 		return err
 	}
-	for _, p := range pieces(list) {
+	for _, p := range pieces(g.list) {
 		if err := read(p.from, p.to, p.step, func(t *track, points []query.Point) { t.points = append(t.points, points...) }); err != nil {
 			return nil, err
 		}
 	}
-	if s.positive || len(list) == 0 {
+	if s.positive || len(g.list) == 0 {
 		return all, nil
 	}
-	from, _ := list[0].hours()
-	_, to := list[len(list)-1].hours()
 	q.CountsOnly = true
-	err := read(from, to, time.Hour, func(t *track, points []query.Point) { t.hours = points })
+	err := read(g.list[0].since, g.list[len(g.list)-1].until, time.Hour, func(t *track, points []query.Point) { t.hours = points })
 	return all, err
 }
 

@@ -22,10 +22,13 @@ func Read[T any](ctx context.Context, e *Engine, fn func(context.Context, *Snaps
 	})
 }
 
-// Sums is Engine.Sums for one region, over exactly the windows in q's range.
-func (n *Snapshot) Sums(ctx context.Context, r *ledger.Region, q SumsQuery) ([]*Series, error) {
+// Sums is Engine.Sums for some regions, over exactly the windows in q's range.
+func (n *Snapshot) Sums(ctx context.Context, regions []*ledger.Region, q SumsQuery) ([]*Series, error) {
 	e := n.s.engine
-	s := &selection{Filter: q.Filter, view: n.s.view, scopes: []scope{{r, clamp(q.From), clamp(q.To)}}, usage: usage{engine: e}}
+	s := &selection{Filter: q.Filter, view: n.s.view, usage: usage{engine: e}}
+	for _, r := range regions {
+		s.scopes = append(s.scopes, scope{Region: r, from: clamp(q.From), to: clamp(q.To)})
+	}
 	defer s.release()
 	return e.series(ctx, s, q)
 }
