@@ -36,6 +36,7 @@ type reason struct {
 }
 
 func newReason(name string, grpc codes.Code, http int, connect string) *reason {
+	refusedRequests.WithLabelValues(name) // from zero, or an alert would miss the first
 	return &reason{name, grpc, http, connect, rate.Sometimes{Interval: 10 * time.Second}}
 }
 

@@ -1,0 +1,130 @@
+# Alerts about the pipeline itself. The times suit windows of 60 s. See docs/deploy.md.
+groups:
+  - name: tracefold-center
+    rules:
+      - alert: TracefoldDataStale
+        expr: time() - max by (region) (tracefold_region_applied_through_seconds) > 180
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.region }} has delivered nothing that is under 3 minutes old."
+
+      - alert: TracefoldRegionSilent
+        expr: time() - max by (region) (tracefold_region_heard_seconds) > 60
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No heartbeat from {{ $labels.region }}: its link is cut, or it is down."
+
+      - alert: TracefoldSpoolFilling
+        expr: max by (region) (tracefold_region_spool_bytes / tracefold_region_spool_limit_bytes) > 0.5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The spool of {{ $labels.region }} is over half full. When it is full, the region pushes back."
+
+      - alert: TracefoldWindowsLost
+        expr: max by (region) (tracefold_region_lost_windows) > max by (region) (min_over_time(tracefold_region_lost_windows[30m]))
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.region }} has lost windows."
+
+      - alert: TracefoldChainBroken
+        expr: max by (region) (tracefold_region_epoch) > max by (region) (min_over_time(tracefold_region_epoch[30m]) > 0)
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.region }} began a new epoch: it or the center was restored or rebuilt."
+
+      - alert: TracefoldEdgesAway
+        expr: max by (region) (tracefold_region_nodes_down) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes of {{ $labels.region }} are away."
+
+      - alert: TracefoldQueriesFailing
+        expr: |
+          sum by (instance) (rate(tracefold_center_request_seconds_count{code=~"5.."}[5m]))
+          / sum by (instance) (rate(tracefold_center_request_seconds_count[5m])) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} fails over 5% of queries."
+
+      - alert: TracefoldCenterUnscraped
+        expr: absent(up{job="tracefold-center"} == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No center node answers, so no alert about the regions can fire."
+
+  - name: tracefold-edge
+    rules:
+      - alert: TracefoldPushback
+        expr: max by (region) (tracefold_edge_pushback{job="tracefold-edge"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.region }} refuses new data. `tracefold status` says why."
+
+      - alert: TracefoldDataRejected
+        expr: sum by (region, reason) (increase(tracefold_intake_refused_total{reason=~"malformed|too_large|unsupported|unauthenticated"}[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.region }} rejected requests as {{ $labels.reason }}, and their senders drop them. The log has their addresses."
+
+      - alert: TracefoldSlowAcknowledgements
+        expr: histogram_quantile(0.99, sum by (region, le) (rate(tracefold_edge_append_seconds_bucket[5m]))) > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Acknowledgements in {{ $labels.region }} take over 250 ms at p99."
+
+      - alert: TracefoldShardsLagging
+        expr: tracefold_edge_shard_lag_seconds > 10
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is over 10 s behind. At 20 s the region pushes back."
+
+      - alert: TracefoldDiskFilling
+        expr: tracefold_edge_disk_used_ratio > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has used 80% of its disk budget."
+
+      - alert: TracefoldSegmentsInDoubt
+        expr: max by (region) (tracefold_edge_segments_in_doubt) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Acknowledged data of {{ $labels.region }} may be on nodes that are away. Bring them back, or declare them lost."
+
+  - name: tracefold-node
+    rules:
+      - alert: TracefoldNodeDown
+        expr: up{job=~"tracefold-(edge|center)"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: TracefoldNodeRestarting
+        expr: changes(process_start_time_seconds{job=~"tracefold-(edge|center)"}[15m]) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting. Its disk may be failing."
+
+      - alert: TracefoldNoQuorum
+        expr: rate(tracefold_coord_failed_total[2m]) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach a majority of its voters."
+
+      - alert: TracefoldDamagedFiles
+        expr: increase(tracefold_store_damaged_total[30m]) + increase(tracefold_segment_damaged_copies_total[30m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found damaged or missing files on its disk."

@@ -1,0 +1,36 @@
+# promtool test rules alerts_test.yaml
+rule_files: [alerts.yaml]
+evaluation_interval: 1m
+
+tests:
+  - name: a healthy region is quiet, and one whose link is cut at minute 10 is not
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tracefold-center", instance="c1"}', values: 1x20}
+      - {series: 'tracefold_region_applied_through_seconds{region="r1", instance="c1"}', values: -60+60x10 540x10}
+      - {series: 'tracefold_region_heard_seconds{region="r1", instance="c1"}', values: 0+60x10 600x10}
+      - {series: 'tracefold_region_epoch{region="r1", instance="c1"}', values: 0 1x20}
+      - {series: 'tracefold_region_lost_windows{region="r1", instance="c1"}', values: 3x20}
+    promql_expr_test:
+      - {eval_time: 10m, expr: ALERTS, exp_samples: []}
+      - eval_time: 15m
+        expr: count by (alertname, region) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="TracefoldDataStale", region="r1"}', value: 1}
+          - {labels: '{alertname="TracefoldRegionSilent", region="r1"}', value: 1}
+
+  - name: one loss, one break and one rejected request each fire, and so does a center that is gone
+    interval: 1m
+    input_series:
+      - {series: 'tracefold_region_lost_windows{region="r1", instance="c1"}', values: 0x4 1x5}
+      - {series: 'tracefold_region_epoch{region="r1", instance="c1"}', values: 1x4 2x5}
+      - {series: 'tracefold_intake_refused_total{region="r1", reason="malformed"}', values: 0x4 1x5}
+      - {series: 'tracefold_intake_refused_total{region="r1", reason="unavailable"}', values: 0+9x10}
+    promql_expr_test:
+      - eval_time: 6m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="TracefoldWindowsLost"}', value: 1}
+          - {labels: '{alertname="TracefoldChainBroken"}', value: 1}
+          - {labels: '{alertname="TracefoldDataRejected"}', value: 1}
+          - {labels: '{alertname="TracefoldCenterUnscraped"}', value: 1}

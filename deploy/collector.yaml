@@ -1,0 +1,50 @@
+# An OpenTelemetry Collector to run beside the services. It holds their spans on
+# disk while the region is down or pushes back. See docs/deploy.md.
+receivers:
+  otlp:
+    protocols:
+      grpc:
+        endpoint: ${env:AGENT_GRPC:-127.0.0.1:4317}
+      http:
+        endpoint: ${env:AGENT_HTTP:-127.0.0.1:4318}
+
+exporters:
+  otlp_grpc:
+    # A name that resolves to all the region's edges, with their port.
+    endpoint: dns:///${env:TRACEFOLD_EDGES}
+    balancer_name: round_robin
+    headers:
+      authorization: Bearer ${env:TRACEFOLD_TOKEN}
+    tls:
+      # Edges serve plain gRPC unless tls.serve is set. If it is, set these two.
+      insecure: ${env:TRACEFOLD_PLAIN:-true}
+      ca_file: ${env:TRACEFOLD_CA:-""}
+    compression: gzip
+    timeout: 10s
+    retry_on_failure:
+      initial_interval: 1s
+      max_interval: 10s
+      max_elapsed_time: 0s # for ever
+    # Batching is in the queue. The batch processor would answer before it has stored.
+    sending_queue:
+      storage: file_storage
+      sizer: bytes
+      queue_size: 1073741824
+      batch:
+        sizer: items
+        min_size: 512
+        max_size: 4096
+        flush_timeout: 1s
+
+extensions:
+  file_storage:
+    directory: ${env:AGENT_QUEUE:-/var/lib/otelcol/queue}
+    create_directory: true
+    fsync: true
+
+service:
+  extensions: [file_storage]
+  pipelines:
+    traces:
+      receivers: [otlp]
+      exporters: [otlp_grpc]
