@@ -18,7 +18,7 @@ exporters:
     tls:
       # Edges serve plain gRPC unless tls.serve is set. If it is, set these two.
       insecure: ${env:TRACEFOLD_PLAIN:-true}
-      ca_file: ${env:TRACEFOLD_CA:-""}
+      ca_file: ${env:TRACEFOLD_CA:-}
     compression: gzip
     timeout: 10s
     retry_on_failure:
