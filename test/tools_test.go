@@ -123,8 +123,8 @@ func TestCollectorInFrontAndBehind(t *testing.T) {
 	behind := agent(t, l.Addr().String())
 	for _, endpoint := range []string{"grpc://" + behind.GRPC, "http://" + behind.HTTP} {
 		s.export(from, to, "--endpoint", endpoint)
-		await(t, "the export to "+endpoint, func() bool { return counter.Load() >= int64(report.Spans) })
-		if n := counter.Swap(0); n != int64(report.Spans) {
+		await(t, "the export to "+endpoint, func() bool { return counter.Load() >= report.Spans })
+		if n := counter.Swap(0); n != report.Spans {
 			t.Errorf("%s passed on %d spans of %d", endpoint, n, report.Spans)
 		}
 	}

@@ -313,3 +313,15 @@ func TestBadRequests(t *testing.T) {
 		t.Errorf("an empty search: %s", body)
 	}
 }
+
+func TestALargeAnswerIsCutWithAWarning(t *testing.T) {
+	large := realTrace(time.Now())
+	spans := large.Parts[0].Traces.ResourceSpans().At(0).ScopeSpans().At(0).Spans()
+	for range maxSpans / 2 {
+		spans.AppendEmpty()
+	}
+	found, notes := convert(slices.Repeat([]*archive.Trace{large}, 5), fromArchive)
+	if len(found) != 2 || len(notes) != 1 || !strings.HasPrefix(notes[0], "3 traces were left out") {
+		t.Errorf("%d traces, %q", len(found), notes)
+	}
+}

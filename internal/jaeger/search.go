@@ -26,6 +26,9 @@ const (
 	// tagTime bounds a search by tags, which has no index. Jaeger's UI gives up after 10 s.
 	tagTime = 8 * time.Second
 
+	// maxSpans is where a search stops adding traces of one kind. A span takes about 5 kB on its way out.
+	maxSpans = 40_000
+
 	keyRegion = "tracefold.region" // where a real span was received
 
 	regenerated = "This trace was regenerated from a model. Its shape and durations are typical, but this request never happened."
@@ -168,23 +171,37 @@ func (s *server) findReal(ctx context.Context, q search) (found []*trace, notes 
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, t := range result.Traces {
-		found = append(found, fromArchive(t))
+	found, notes = convert(result.Traces, fromArchive)
+	return found, append(notes, result.Notes...), nil
+}
+
+// convert stops at maxSpans, and then says so.
+func convert[T any](all []T, from func(T) *trace) (found []*trace, notes []string) {
+	spans := 0
+	for _, each := range all {
+		if spans >= maxSpans {
+			return found, []string{fmt.Sprintf("%d traces were left out, to keep the answer near %d spans", len(all)-len(found), maxSpans)}
+		}
+		t := from(each)
+		for _, p := range t.parts {
+			spans += p.Traces.SpanCount()
+		}
+		found = append(found, t)
 	}
-	return found, result.Notes, nil
+	return found, nil
 }
 
 var errTagTime = errors.New("a search by tags stops after " + tagTime.String() + ", so older traces were not searched; name an operation or a shorter range")
 
 func (s *server) findRegenerated(ctx context.Context, q search) (found []*trace, notes []string, err error) {
-	bounded, matched := ctx, map[span.TraceID]*trace{}
+	bounded, matched := ctx, map[span.TraceID]*regen.Trace{}
 	if len(q.tags) > 0 {
 		var cancel context.CancelFunc
 		bounded, cancel = context.WithTimeoutCause(ctx, tagTime, errTagTime)
 		defer cancel()
 		q.Match = func(t *regen.Trace) bool {
-			if candidate := fromModel(t); q.matches(candidate) {
-				matched[t.ID] = candidate
+			if q.matches(fromModel(t)) {
+				matched[t.ID] = t.Clone()
 			}
 			return matched[t.ID] != nil
 		}
@@ -192,7 +209,8 @@ func (s *server) findRegenerated(ctx context.Context, q search) (found []*trace,
 	result, err := s.data.Search(bounded, q.TraceQuery)
 	if errors.Is(err, errTagTime) && len(matched) > 0 {
 		coverage, err := s.data.Coverage(ctx, q.Filter)
-		return slices.Collect(maps.Values(matched)), append(api.Warnings(coverage), errTagTime.Error()), err
+		found, notes = convert(slices.Collect(maps.Values(matched)), fromModel)
+		return found, slices.Concat(notes, []string{errTagTime.Error()}, api.Warnings(coverage)), err
 	}
 	if errors.Is(err, errTagTime) {
 		err = fmt.Errorf("%w: %w", query.ErrLimit, err)
@@ -200,10 +218,8 @@ func (s *server) findRegenerated(ctx context.Context, q search) (found []*trace,
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, t := range result.Traces {
-		found = append(found, fromModel(t))
-	}
-	return found, api.Warnings(result.Coverage), nil
+	found, notes = convert(result.Traces, fromModel)
+	return found, append(notes, api.Warnings(result.Coverage)...), nil
 }
 
 // matches looks for the tags as Jaeger shows them: on a span, its process or its logs.

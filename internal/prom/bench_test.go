@@ -77,9 +77,8 @@ func BenchmarkServiceHour(b *testing.B) {
 		{"p99-by-region", `histogram_quantile(0.99, sum by (region) (rate(traces_spanmetrics_latency{service=%q}[5m])))`},
 		{"p99-by-operation", `histogram_quantile(0.99, sum by (span_name, le) (rate(traces_spanmetrics_latency_bucket{service=%q}[5m])))`},
 		{"heat-map", `sum(rate(traces_spanmetrics_latency{service=%q}[1m]))`},
-		// The same answers, with the sum and the quantile left to the engine.
+		// The first, with the sum left to the engine.
 		{"unfolded-rate", `sum(rate(traces_spanmetrics_calls_total{service=%q}[5m]) * 1)`},
-		{"unfolded-p99", `histogram_quantile(0.99, sum by (region) (rate(traces_spanmetrics_latency{service=%q}[5m]) * 1))`},
 	} {
 		for _, service := range [][2]string{{"busiest", busiest}, {"median", median}} {
 			address := c.url + "/api/v1/query_range?" + url.Values{"query": {fmt.Sprintf(q[1], service[1])}, "step": {"60"},
@@ -104,8 +103,7 @@ func operators(b *testing.B, address string) {
 	}
 	began := time.Now()
 	if err := ask(); err != nil {
-		b.Log(err)
-		return
+		b.Fatal(err)
 	}
 	first, cpu := time.Since(began), cpuTime()
 	for b.Loop() {
@@ -113,9 +111,6 @@ func operators(b *testing.B, address string) {
 	}
 	b.ReportMetric(first.Seconds()*1e3, "first-ms")
 	b.ReportMetric((cpuTime()-cpu).Seconds()*1e3/float64(b.N), "cpu-ms/op")
-	if b.Elapsed()/time.Duration(b.N) > 200*time.Millisecond {
-		return
-	}
 	var all sync.WaitGroup
 	began = time.Now()
 	for range 50 {

@@ -30,6 +30,7 @@ type table struct {
 	s      *selector
 	m      *metric
 	slots  int
+	bounds [][]bound
 	series map[query.Labels][]cell
 	sum    running
 
@@ -39,7 +40,7 @@ type table struct {
 }
 
 func (src *source) counter(ctx context.Context, s *selector, m *metric, g *grid, regions []*ledger.Region) ([]promql.Series, error) {
-	t := &table{source: src, s: s, m: m, slots: len(g.slots), series: map[query.Labels][]cell{}}
+	t := &table{source: src, s: s, m: m, slots: len(g.slots), bounds: s.boundGroups(m), series: map[query.Labels][]cell{}}
 	rows := s.rows(m)
 	reading, ctx := errgroup.WithContext(ctx)
 	reading.SetLimit(regionsAtOnce)
@@ -61,6 +62,9 @@ func (src *source) counter(ctx context.Context, s *selector, m *metric, g *grid,
 		})
 	}
 	if err := reading.Wait(); err != nil {
+		return nil, err
+	}
+	if err := src.Take(g.bytes(len(t.series) * max(len(t.bounds), 1))); err != nil {
 		return nil, err
 	}
 	t.warnOfFlags()

@@ -113,6 +113,18 @@ func (s *selector) bounds(m *metric) []bound {
 	return slices.DeleteFunc(bounds, func(b bound) bool { return !s.matchers.allow(labelBound, b.label) })
 }
 
+// boundGroups returns the bounds that are added up into each series of a classic histogram.
+func (s *selector) boundGroups(m *metric) [][]bound {
+	if m.measure != classic || s.quantile != nil {
+		return nil
+	}
+	bounds, size := s.bounds(m), 1
+	if !s.keeps(labelBound) {
+		size = max(len(bounds), 1)
+	}
+	return slices.Collect(slices.Chunk(bounds, size))
+}
+
 // output turns cells into the series that the engine asked for.
 func (t *table) output(b *labels.Builder, g *grid, cells []cell) ([]promql.Series, error) {
 	switch {
@@ -123,14 +135,13 @@ func (t *table) output(b *labels.Builder, g *grid, cells []cell) ([]promql.Serie
 	case t.m.measure == native:
 		return t.native(b.Labels(), g, cells)
 	case t.m.measure == classic:
-		return t.classic(b, g, cells)
+		return t.classic(b, g, cells), nil
 	}
-	series, err := t.floats(b.Labels(), g, func(slot int) (float64, bool) { return cells[slot].value, cells[slot].exists })
-	return []promql.Series{series}, err
+	return []promql.Series{g.floats(b.Labels(), func(slot int) (float64, bool) { return cells[slot].value, cells[slot].exists })}, nil
 }
 
 func (t *table) native(l labels.Labels, g *grid, cells []cell) ([]promql.Series, error) {
-	series, bytes := promql.Series{Metric: l}, seriesBytes
+	series, bytes := promql.Series{Metric: l}, 0
 	var h *histogram.FloatHistogram
 	for i, at := range g.times {
 		c := &cells[g.slot[i]]
@@ -147,19 +158,14 @@ func (t *table) native(l labels.Labels, g *grid, cells []cell) ([]promql.Series,
 	return []promql.Series{series}, t.Take(int64(bytes))
 }
 
-func (t *table) classic(b *labels.Builder, g *grid, cells []cell) (all []promql.Series, err error) {
+func (t *table) classic(b *labels.Builder, g *grid, cells []cell) (all []promql.Series) {
 	for _, c := range cells {
 		for i := 1; i < len(c.spread.counts); i++ {
 			c.spread.counts[i] += c.spread.counts[i-1]
 		}
 	}
-	bounds := t.s.bounds(t.m)
-	groups := slices.Chunk(bounds, 1)
-	if !t.s.keeps(labelBound) {
-		groups = slices.Chunk(bounds, max(len(bounds), 1))
-	}
-	for group := range groups {
-		series, err := t.floats(b.Set(labelBound, group[0].label).Labels(), g, func(slot int) (v float64, exists bool) {
+	for _, group := range t.bounds {
+		all = append(all, g.floats(b.Set(labelBound, group[0].label).Labels(), func(slot int) (v float64, exists bool) {
 			cumulative := cells[slot].spread
 			for _, le := range group {
 				if n := min(le.buckets-cumulative.first, len(cumulative.counts)); n > 0 {
@@ -167,11 +173,7 @@ func (t *table) classic(b *labels.Builder, g *grid, cells []cell) (all []promql.
 				}
 			}
 			return v, cells[slot].exists
-		})
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, series)
+		}))
 	}
-	return all, nil
+	return all
 }

@@ -168,14 +168,19 @@ func (src *source) note(list *[]string, lines ...string) {
 const seriesBytes, sampleBytes = 600, 32
 
 // floats makes a series that has a sample wherever value returns true for the slot.
-func (src *source) floats(l labels.Labels, g *grid, value func(slot int) (float64, bool)) (promql.Series, error) {
+func (g *grid) floats(l labels.Labels, value func(slot int) (float64, bool)) promql.Series {
 	s := promql.Series{Metric: l, Floats: make([]promql.FPoint, 0, len(g.times))}
 	for i, t := range g.times {
 		if v, ok := value(g.slot[i]); ok {
 			s.Floats = append(s.Floats, promql.FPoint{T: t, F: v})
 		}
 	}
-	return s, src.Take(seriesBytes + sampleBytes*int64(len(g.times)))
+	return s
+}
+
+// bytes is the memory of so many series.
+func (g *grid) bytes(series int) int64 {
+	return int64(series) * (seriesBytes + sampleBytes*int64(len(g.times)))
 }
 
 type seriesSet struct {

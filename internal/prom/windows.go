@@ -61,25 +61,22 @@ func (src *source) gauge(_ context.Context, s *selector, m *metric, g *grid, reg
 	for _, r := range regions {
 		ends := src.ends(s, g, r)
 		from, to := ends[0].Add(-r.Length), ends[len(ends)-1]
+		bytes := g.bytes(len(s.gaugeStates(m)))
 		if r.Epoch > 0 {
-			listed := earlier(to, later(src.now, r.Next)).Sub(later(from, r.First)) / r.Length
-			if err := src.Take(windowBytes * max(int64(listed), 0)); err != nil {
-				return nil, err
-			}
+			bytes += windowBytes * max(int64(earlier(to, later(src.now, r.Next)).Sub(later(from, r.First))/r.Length), 0)
+		}
+		if err := src.Take(bytes); err != nil {
+			return nil, err
 		}
 		windows := r.Windows(from, to, src.now)
 		for _, state := range s.gaugeStates(m) {
-			series, err := src.floats(gaugeLabels(m, r, state), g, func(slot int) (float64, bool) {
+			all = append(all, g.floats(gaugeLabels(m, r, state), func(slot int) (float64, bool) {
 				i := sort.Search(len(windows), func(i int) bool { return !windows[i].End.Before(ends[slot]) })
 				if i == len(windows) || !windows[i].Start.Before(ends[slot]) {
 					return 0, false
 				}
 				return m.gauge(&windows[i], state)
-			})
-			if err != nil {
-				return nil, err
-			}
-			all = append(all, series)
+			}))
 		}
 	}
 	return all, nil
