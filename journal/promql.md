@@ -49,7 +49,7 @@ CPU milliseconds for a repeated graph of the busiest service, one hour, 12 regio
 | p99 by region, by the engine | over 5 million samples, refused | the same |
 
 The second column also has the center's cache of sums, which came in between, and JSON streamed with Prometheus's own helpers;
-`encoding/json` had been half of the handlers' time. The first query, which no cache helps, did not get quicker: 111 ms against 154
+`encoding/json` had been a quarter of the queries' CPU. The first query, which no cache helps, did not get quicker: 111 ms against 154
 for the p99 by operation, since one goroutine now reads all the regions.
 
 ## What went wrong
