@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"runtime"
 
 	"tracefold/internal/config"
@@ -36,7 +37,7 @@ func newBudget(cfg config.Node) budget {
 	share := memory / int64(lanes) / 16
 	return budget{
 		spool:    disk / 100 * spoolShare,
-		recall:   disk / 100 * recallShare,
+		recall:   min(disk/100*recallShare, cmp.Or(int64(cfg.RecallBytes), disk)),
 		data:     disk / 100 * (100 - recallShare - reserveShare),
 		reserve:  min(disk/100*reserveShare, 2<<30),
 		inFlight: memory / 8, pending: 3 * share, fitter: 3 * share, lanes: lanes,

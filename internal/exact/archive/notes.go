@@ -132,6 +132,8 @@ func exemplarLapses(bundles []*entry, chosen *entry, when arrivals) []exact.Laps
 		return always("it has not yet been searched for this exemplar")
 	case bundles[i].At-chosen.At > int64(recent):
 		return always("it was out of reach when this exemplar was chosen")
+	case bundles[i].Bundle.To < when.end+int64(exact.Lag):
+		return always("it was searched just after the trace's end, when more spans may have been on their way")
 	}
 	return bundles[i].Bundle.Lapses
 }

@@ -73,9 +73,10 @@ type Ring struct {
 
 // queue is the requests that are not yet written.
 type queue struct {
-	bodies   []byte
-	keys     []uint64
-	requests []queued
+	bodies     []byte
+	keys       []uint64
+	requests   []queued
+	overflowed bool // later requests were left out
 }
 
 // queued is where a request ends in its queue.
@@ -98,6 +99,7 @@ func (r *Ring) Add(req intake.Request, b *record.Batch) {
 	before := len(q.bodies)
 	if before+8*len(q.keys) > maxQueued {
 		r.skip(1, now, now, "its disk was too slow")
+		q.overflowed = true
 		return
 	}
 	q.bodies = append(binary.LittleEndian.AppendUint64(append(q.bodies, byte(req.Encoding)), uint64(now)), req.Body...)
@@ -168,8 +170,6 @@ func (r *Ring) close() {
 	r.flush()
 	r.disk.Lock()
 	defer r.disk.Unlock()
-	if f := r.open(); f != nil {
-		f.seal(r.fs)
-	}
+	r.breakOff()
 	r.cfg.Bytes = -1 // so that a late Find writes nothing
 }

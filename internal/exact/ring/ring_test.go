@@ -199,6 +199,10 @@ func TestAStuckDiskDoesNotHoldUpAdd(t *testing.T) {
 		if n := r.check(); n < 30 || n == 50 {
 			t.Errorf("%d of 50 MiB waited in memory", n)
 		}
+		r.add(1, 10)
+		r.stop()
+		r.start(Config{Bytes: 1 << 30})
+		r.check() // the next run knows of the lapse too
 	})
 }
 

@@ -31,7 +31,10 @@ func (r *Ring) flush() {
 		n := r.write(&q, at, rest)
 		at, rest = rest[n-1], rest[n:]
 	}
-	if r.spare = (queue{q.bodies[:0], q.keys[:0], q.requests[:0]}); cap(q.bodies) > 8*flushBytes {
+	if q.overflowed {
+		r.breakOff()
+	}
+	if r.spare = (queue{bodies: q.bodies[:0], keys: q.keys[:0], requests: q.requests[:0]}); cap(q.bodies) > 8*flushBytes {
 		r.spare, r.out = queue{}, nil
 	}
 	since, _ := r.Reach()
@@ -54,11 +57,10 @@ func (r *Ring) write(q *queue, start queued, requests []queued) (n int) {
 	first := arrivalOf(q.bodies[start.body:])
 	f, err := r.writable(int64(len(out)+entryBytes*(at.keys-start.keys)+indexOverhead), first)
 	if err == nil {
-		if _, err = f.data.Write(out); err != nil {
-			f.seal(r.fs)
-		}
+		_, err = f.data.Write(out)
 	}
 	if err != nil {
+		r.breakOff()
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.skip(n, first, last, err.Error())
@@ -72,6 +74,15 @@ func (r *Ring) write(q *queue, start queued, requests []queued) (n int) {
 		f.seal(r.fs)
 	}
 	return n
+}
+
+// breakOff seals the open file and leaves out a number, which tells a later run
+// that requests may be missing here.
+func (r *Ring) breakOff() {
+	if f := r.open(); f != nil {
+		f.seal(r.fs)
+	}
+	r.next++
 }
 
 // writable returns the open file, once there is room for need more bytes.
@@ -127,7 +138,7 @@ func (r *Ring) makeRoom(need int64) bool {
 }
 
 // load takes over the files of earlier runs, and indexes again those that were open.
-// A run leaves out one number, so a gap in the numbers always marks a lapse.
+// A new run leaves out a number too.
 func (r *Ring) load(ctx context.Context) {
 	r.disk.Lock()
 	defer r.disk.Unlock()
@@ -165,6 +176,6 @@ func (r *Ring) load(ctx context.Context) {
 		r.since = min(r.since, r.files[0].first-1)
 	}
 	for _, l := range lapses {
-		r.note(l.From, l.To, "restarted, and may have lost its last requests")
+		r.note(l.From, l.To, "restarted, and may have lost some requests")
 	}
 }

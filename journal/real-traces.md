@@ -1,0 +1,62 @@
+# Real traces: what to take when
+
+## The problem
+
+The whole edge should spend under 5 µs on a span, and real traces were given 0.3 µs of that. They need the requests' own bytes, which
+the compact records do not have. There are two places to get them: while intake still holds the inflated request, or later from the
+ring, by inflating and walking the request again.
+
+## Where the sample comes from
+
+The ring is needed for recall anyway, so taking the sample from it would have needed no second path, and would have outlived a crash.
+`BenchmarkNode` (`go test ./internal/exact/supply -run xx -bench Node -benchtime 1x -cpu 2`, at `acf6178`) measures both, on what
+one of five edges gets from a reference region. Three runs each, on a shared 32-vCPU AMD EPYC VM:
+
+| CPU, ns a span | No sample | 1 in 2,048 | 1 in 256 | 1 in 16 |
+|---|---|---|---|---|
+| The ring, and the sample taken at intake and compressed | 114 to 133 | 126 to 144 | 153 to 162 | 278 to 364 |
+| Reading the same sample from the ring, on top of the first column | | 64 to 76 | 314 to 396 | |
+| Bytes on the link, for each span received | | 0.06 | 0.42 | |
+
+A trace lies in requests that hold 700 to 800 spans together, and each costs over 1 µs to read again. So the sample is taken at intake.
+The price is that a node's last round of it dies with the node.
+
+I began with a default of 1 in 128. With the ring that measured 209 to 285 ns, before exemplars, so it became 1 in 256. At the reference
+rate the link's 2% lowers it further.
+
+Exemplars have no such choice, as a trace is known to be notable only 10 s later. They are rationed by the spans that must be read again
+(3% of those received) and not by their number, since the cost of one depends on the senders' batch size.
+
+On three real edges at 150,000 spans/s (`1add059`, a machine with a load of 50 and more), a 60 s profile gave all of this 2.17 s of 153 s,
+or 0.24 µs a span: writing the ring 0.11, the hook in intake 0.05, exemplars 0.05, and collecting and compressing 0.03. That leaves out
+the garbage collector's share, and the kernel's writing back of the ring. I did not measure what that writing does to the time of an fsync.
+
+## One level for all regions
+
+If each region set its own threshold, traces between two thresholds would be cut at the border. So a region says what it can afford, and
+the center hands out the highest. Rates are powers of two, which makes them change seldom, and a pool that overflows raises its level and
+drops whole traces. Each bundle states the level that it is complete for.
+
+A change of level still splits the traces under way, and so does a dead node. I thought of hiding those traces, but one region's backlog
+would then hide the others' samples for just the time of an incident. They are shown with a note. That gives one rule to test: a trace
+without notes is whole.
+
+## What the tests found
+
+- **The rule was broken in 4 of 400 simulated runs.** The shipper noted a missing node once, and not again when it returned. A node could
+  come back, take requests and die again between two rounds. It now notes every round, bounded by the time at which the node left.
+- **A 15 s link cut thinned the sample in every region.** The backlog was judged against four rounds' allowance, and the overflow was taken for
+  a rise in traffic. The time of a cut now earns its bytes, and a backlog does not move the level.
+- **No slow trace was ever chosen.** With an allowance of one a round, the errors always went first. The turn now carries over. The
+  model also named only the first three records after an entry's 32nd trace on one shard, which is neither the slowest nor reached by
+  a quiet service; it now names every record.
+- **Recalls missed their 5 s on a 2 Mbit/s link.** While models are sent the lane has 3%, and one 32 kB chunk of a bundle held it for
+  4.3 s. Bundles now wait for an empty spool, and the slowest recall beside a backlog took 1.4 s of simulated time.
+- **A power cut took whole files from the ring without a trace.** A gap in the files' numbers now marks each such time.
+
+## Left
+
+- A bundle that is under way when a model is sealed still shares the lane with recalls. At 20 Mbit/s that costs a recall 0.4 s a chunk; on
+  a slow link it can cost the 5 s. The lane would need priorities.
+- The center does not merge small files, so their number, not the disk, bounds how long 12 regions' samples are kept.
+- Exemplars go round the services evenly. They do not favour one whose error rate has just changed.
