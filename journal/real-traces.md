@@ -50,6 +50,8 @@ without notes is whole.
 - **No slow trace was ever chosen.** With an allowance of one a round, the errors always went first. The turn now carries over. The
   model also named only the first three records after an entry's 32nd trace on one shard, which is neither the slowest nor reached by
   a quiet service; it now names every record.
+- **A small region missed planted exemplars.** The allowance had a floor of 1,000 spans a second, which buys less than one exemplar when
+  batches are full. The floor is now 8,000, about 1% of a core; the profile above was taken before that, with 5,500 in all.
 - **Recalls missed their 5 s on a 2 Mbit/s link.** While models are sent the lane has 3%, and one 32 kB chunk of a bundle held it for
   4.3 s. Bundles now wait for an empty spool, and the slowest recall beside a backlog took 1.4 s of simulated time.
 - **A power cut took whole files from the ring without a trace.** A gap in the files' numbers now marks each such time.

@@ -24,8 +24,8 @@ const (
 	savedRounds                = 4
 
 	// Finding an exemplar means inflating and walking every request that it has a
-	// span in. That may come to walkShare of the spans received, plus walkFloor a second.
-	walkShare, walkFloor = 0.03, 1000
+	// span in. That may come to walkShare of the spans received, or to walkFloor a second.
+	walkShare, walkFloor = 0.03, 8000
 	// exemplarRate is the most exemplars that a region chooses in a second.
 	exemplarRate  = 8
 	exemplarBytes = 2 << 20 // of one trace, before compression
@@ -57,8 +57,8 @@ type courier struct {
 
 	sample, exemplars, walks allowance
 	chooser                  *chooser
-	picked                   []waiter // not yet fetched
-	walksEach, bytesEach     float64  // what an exemplar has cost lately
+	picked                   []pick
+	walksEach, bytesEach     float64 // what an exemplar has cost lately
 }
 
 // allowance is a token bucket, which may be in debt.
@@ -114,7 +114,7 @@ func (c *courier) round(ctx context.Context, lane Caller) error {
 	previous := c.level
 	c.level = max(plan.Level, c.want)
 	got := c.collect(ctx)
-	c.walks.earn(walkShare*float64(got.spans)+walkFloor*elapsed.Seconds(), rounds)
+	c.walks.earn(max(walkShare*float64(got.spans), walkFloor*elapsed.Seconds()), rounds)
 	bundle := exact.Bundle{From: got.from, To: c.last.UnixNano(), Completed: plan.Cursor, Lapses: got.lapses}
 	sample := c.fit(got.pool)
 	if covered := c.last.Sub(time.Unix(0, got.from)); covered < 3*c.period { // a backlog says little about now

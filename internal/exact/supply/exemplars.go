@@ -14,7 +14,7 @@ import (
 // afford, and of the exemplars that other regions chose.
 func (c *courier) fetch(ctx context.Context, candidates []candidate, wanted []exact.Piece, since int64) ([]byte, []exact.Lapse) {
 	affordable := min(c.walks.left/c.walksEach, c.exemplars.left/2/c.bytesEach, exemplarRate*min(c.period, longestPeriod).Seconds())
-	picks := c.ripe(c.chooser.choose(candidates, int(math.Ceil(affordable))-len(c.picked)))
+	picks := c.ripe(c.chooser.choose(candidates, int(math.Ceil(affordable))))
 	for _, p := range picks {
 		wanted, since = append(wanted, exact.Piece{Trace: p.Trace, Kinds: p.Kinds}), min(since, p.Start)
 	}
@@ -40,15 +40,21 @@ func (c *courier) fetch(ctx context.Context, candidates []candidate, wanted []ex
 	return packed, lapses
 }
 
+// pick is an exemplar that is not yet fetched.
+type pick struct {
+	waiter
+	walks float64 // set aside for it
+}
+
 // ripe takes new picks, and returns those whose last spans have had time to come.
 func (c *courier) ripe(picks []candidate) (due []candidate) {
 	for _, p := range picks {
-		c.picked = append(c.picked, waiter{p, c.last})
+		c.picked, c.walks.left = append(c.picked, pick{waiter{p, c.last}, c.walksEach}), c.walks.left-c.walksEach
 	}
-	c.picked = slices.DeleteFunc(c.picked, func(w waiter) bool {
+	c.picked = slices.DeleteFunc(c.picked, func(w pick) bool {
 		ready := c.last.Sub(w.since) >= exact.Lag || c.last.Sub(time.Unix(0, w.Start+w.Duration)) > exact.Lag
 		if ready {
-			due = append(due, w.candidate)
+			due, c.walks.left = append(due, w.candidate), c.walks.left+w.walks
 		}
 		return ready
 	})

@@ -1,7 +1,6 @@
 package supply
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -108,9 +107,10 @@ func (t *notables) take() (list []candidate) {
 const patience = 30 * time.Second
 
 // chooser picks exemplars fairly: the reasons take turns, and within one, the
-// services that have gone longest without go first.
+// services that have gone longest without go first. So does a trace that is twice
+// as slow as its service's last.
 type chooser struct {
-	chosen  *simplelru.LRU[subject, int64]
+	chosen  *simplelru.LRU[subject, waiter]
 	waiting map[subject]waiter
 	turn    int
 }
@@ -126,7 +126,7 @@ type waiter struct {
 }
 
 func newChooser() *chooser {
-	chosen, _ := simplelru.NewLRU[subject, int64](1<<14, nil)
+	chosen, _ := simplelru.NewLRU[subject, waiter](1<<14, nil)
 	return &chooser{chosen: chosen, waiting: map[subject]waiter{}}
 }
 
@@ -138,16 +138,21 @@ func (ch *chooser) choose(candidates []candidate, n int) (picks []candidate) {
 			ch.waiting[s] = waiter{c, time.Now()}
 		}
 	}
-	last := func(s subject) int64 { t, _ := ch.chosen.Peek(s); return t }
+	last := func(s subject) time.Time {
+		if w, _ := ch.chosen.Peek(s); s.reason != exact.Slow || ch.waiting[s].Duration/2 < w.Duration {
+			return w.since
+		}
+		return time.Time{}
+	}
 	queues := map[exact.Kinds][]subject{}
-	for _, s := range slices.SortedFunc(maps.Keys(ch.waiting), func(a, b subject) int { return cmp.Compare(last(a), last(b)) }) {
+	for _, s := range slices.SortedFunc(maps.Keys(ch.waiting), func(a, b subject) int { return last(a).Compare(last(b)) }) {
 		queues[s.reason] = append(queues[s.reason], s)
 	}
 	for ; len(picks) < n && len(ch.waiting) > 0; ch.turn++ {
 		reason := reasons[ch.turn%len(reasons)].kind
 		if q := queues[reason]; len(q) > 0 {
 			picks, queues[reason] = append(picks, ch.waiting[q[0]].candidate), q[1:]
-			ch.chosen.Add(q[0], time.Now().UnixNano())
+			ch.chosen.Add(q[0], waiter{ch.waiting[q[0]].candidate, time.Now()})
 			delete(ch.waiting, q[0])
 		}
 	}
