@@ -4,13 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"tracefold/internal/cluster"
-	"tracefold/internal/config"
 )
 
 func init() {
@@ -39,11 +37,10 @@ func (c *initCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	// Nodes that are there already may have been edited, so they stay as they are.
-	nodes := slices.DeleteFunc(layout.Nodes(), func(n config.Node) bool {
-		_, err := os.Stat(filepath.Join(c.Dir, n.Name, cluster.ConfigFile))
-		return err == nil
-	})
+	nodes, err := cluster.Missing(c.Dir, layout.Nodes())
+	if err != nil {
+		return err
+	}
 	if err := cluster.Write(c.Dir, nodes); err != nil {
 		return err
 	}
