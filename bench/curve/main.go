@@ -49,10 +49,10 @@ func main() {
 
 // panels are in the order in which the model gives things up.
 func panels(results []trial.Result) []panel {
-	size, flagged := panel{title: "Largest model, Mbit/s (dashed: half the link)"}, panel{title: "Services flagged as coarsened"}
+	size, flagged := panel{title: "First model, Mbit/s (dashed: half the link)"}, panel{title: "Services flagged as coarsened"}
 	for _, r := range results {
-		largest := slices.MaxFunc(r.Models, func(a, b trial.Model) int { return a.FileBytes - b.FileBytes })
-		size.model = append(size.model, float64(largest.FileBytes)*8e-6/r.Window.Seconds())
+
+		size.model = append(size.model, float64(r.Models[0].LinkBytes)*8e-6/r.Window.Seconds())
 		size.gate = append(size.gate, float64(r.LinkRate)/2e6)
 		flagged.model = append(flagged.model, float64(r.FlaggedServices))
 	}
