@@ -96,3 +96,11 @@ func meanReported(regions []query.Region, gaps []ledger.Range, f query.Filter) f
 	}
 	return sum / max(n, 1)
 }
+
+// delivered is the end of a region's last delivered window in a range that ends at to.
+func delivered(r query.Region, to time.Time) time.Time {
+	if to.Before(r.Next) {
+		return ledger.Ceil(to, r.Window)
+	}
+	return r.Next
+}

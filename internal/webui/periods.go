@@ -2,13 +2,9 @@ package webui
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/singleflight"
 
 	"tracefold/internal/codec"
 	"tracefold/internal/ledger"
@@ -39,63 +35,22 @@ func (p *packed) value(buf hist.Histogram) sums.Value {
 	return v
 }
 
-const (
-	cachedPeriods = 96 // about 2 MB each, with 2,100 services
-	periodsAtOnce = 4
-)
-
-type periodCache struct {
-	loads   singleflight.Group
-	turns   chan struct{}
-	entries *lru.Cache[string, *period]
-}
-
-func newPeriodCache() *periodCache {
-	entries, _ := lru.New[string, *period](cachedPeriods) // the size is positive
-	return &periodCache{entries: entries, turns: make(chan struct{}, periodsAtOnce)}
-}
+// newPeriods holds three for each of 32 regions. With 2,100 services, each is about 2 MB.
+func newPeriods() *memo[*period] { return newMemo[*period](96, 4) }
 
 func (s *server) period(ctx context.Context, r query.Region, from, to time.Time) (*period, error) {
-	from, to = ledger.Floor(from, r.Window), ledger.Ceil(to, r.Window)
-	if to.After(r.Next) {
-		to = r.Next
-	}
-	if !to.After(from) {
+	f := query.Filter{From: ledger.Floor(from, r.Window), To: delivered(r, to), Regions: []string{r.Name}}
+	if !f.To.After(f.From) {
 		return &period{}, nil
 	}
-	f := query.Filter{From: from, To: to, Regions: []string{r.Name}}
-	coverage, err := s.engine.Coverage(ctx, f)
+	key, err := s.version(ctx, f)
 	if err != nil {
 		return nil, err
 	}
-	// The sums change only with a delivery, which may hold late spans, or with a new gap.
-	key := fmt.Sprint(r.Name, from.UnixNano(), to.UnixNano(), r.Epoch, r.Next.UnixNano(), coverage.Gaps)
-	c := s.periods
-	if p, ok := c.entries.Get(key); ok {
-		return p, nil
-	}
-	for {
-		v, err, shared := c.loads.Do(key, func() (any, error) {
-			p, err := s.loadPeriod(ctx, r, f)
-			if err == nil {
-				c.entries.Add(key, p)
-			}
-			return p, err
-		})
-		// Whoever began the load may have left the page.
-		if !shared || ctx.Err() != nil || !errors.Is(err, context.Canceled) {
-			return v.(*period), err
-		}
-	}
+	return s.periods.get(ctx, key, func() (*period, error) { return s.loadPeriod(ctx, r, f) })
 }
 
 func (s *server) loadPeriod(ctx context.Context, r query.Region, f query.Filter) (*period, error) {
-	select {
-	case s.periods.turns <- struct{}{}:
-		defer func() { <-s.periods.turns }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
 	answer, err := s.engine.Sums(ctx, query.SumsQuery{Filter: f, By: query.ByService | query.ByKind})
 	if err != nil {
 		return nil, err

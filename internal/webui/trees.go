@@ -70,12 +70,25 @@ func (s *server) trees(r *http.Request, f query.Filter) (any, error) {
 		return nil, err
 	}
 	q := query.ShapeQuery{Filter: f, Operation: r.Form.Get("operation")}
+	version, err := s.version(r.Context(), f)
+	var baseVersion string
+	if err == nil && base != nil {
+		baseVersion, err = s.version(r.Context(), *base)
+	}
+	if err != nil {
+		return nil, err
+	}
+	key := fmt.Sprintf("%q %q %q", q.Operation, version, baseVersion)
+	return s.callTrees.get(r.Context(), key, func() (*trees, error) { return s.compareTrees(r.Context(), q, base) })
+}
+
+func (s *server) compareTrees(ctx context.Context, q query.ShapeQuery, base *query.Filter) (_ *trees, err error) {
 	before, counts := &query.Shapes{Paths: &query.Path{}}, map[uint64]uint64{}
-	var t trees
+	t := &trees{}
 	if base != nil {
 		was := q
 		was.Filter, was.Timed = *base, func(*query.Shapes) []int { return nil }
-		if before, err = s.shapes(r.Context(), was); err != nil {
+		if before, err = s.shapes(ctx, was); err != nil {
 			return nil, err
 		}
 		t.Before = new(censusOf(before))
@@ -85,7 +98,7 @@ func (s *server) trees(r *http.Request, f query.Filter) (any, error) {
 	}
 	c := comparison{counts, before.Trees}
 	q.Timed = c.notable
-	now, err := s.shapes(r.Context(), q)
+	now, err := s.shapes(ctx, q)
 	if err != nil {
 		return nil, err
 	}
@@ -104,13 +117,16 @@ func (s *server) trees(r *http.Request, f query.Filter) (any, error) {
 
 // shapes reads fewer models the larger they are, since a model's size sets the cost.
 func (s *server) shapes(ctx context.Context, q query.ShapeQuery) (*query.Shapes, error) {
-	const leastModels, mostModels, spansToRead = 2, 200, 30e6
+	const mostModels, spansToRead = 200, 30e6
 	windows, err := s.engine.States(ctx, q.Filter)
 	if err != nil {
 		return nil, err
 	}
-	var largest uint64
+	largest, leastModels := uint64(0), uint64(1)
 	for _, w := range windows {
+		if w.Region != windows[0].Region {
+			leastModels = 2
+		}
 		largest = max(largest, w.Spans)
 	}
 	q.Models = int(min(max(spansToRead/(largest+1), leastModels), mostModels))

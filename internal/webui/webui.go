@@ -29,9 +29,10 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src
 var pages = []string{"{$}", "service", "trees", "attributes", "traces", "trace", "profile"}
 
 type server struct {
-	engine  *query.Engine
-	archive *archive.Archive
-	periods *periodCache
+	engine    *query.Engine
+	archive   *archive.Archive
+	periods   *memo[*period]
+	callTrees *memo[*trees]
 }
 
 // Mount adds the pages and their routes to mux.
@@ -44,7 +45,7 @@ func Mount(mux *http.ServeMux, e *query.Engine, a *archive.Archive) {
 	for _, f := range files {
 		handle("ui/"+f.Name(), file(f.Name()))
 	}
-	s := &server{engine: e, archive: a, periods: newPeriodCache()}
+	s := &server{engine: e, archive: a, periods: newPeriods(), callTrees: newMemo[*trees](32, 2)}
 	for name, route := range map[string]func(*http.Request, query.Filter) (any, error){
 		"status": s.status, "windows": s.windows, "services": s.services, "changes": s.changes,
 		"series": s.series, "breakdown": s.breakdown, "trees": s.trees, "attributes": s.attributes, "profile": s.profile,

@@ -273,3 +273,15 @@ func TestOnlyTheOffendersPageSaysCoarsened(t *testing.T) {
 		t.Errorf("its total is %+v", rows.Total)
 	}
 }
+
+func TestCallTreesFollowDeliveries(t *testing.T) {
+	s := newSite(t)
+	for minute := range 3 {
+		s.Deliver("r1", calls(t, minute, 10, 0))
+		for operation, want := range map[string]int{"": 10 * (minute + 1), "pay": 10 * (minute + 1), "other": 0} {
+			if got := get[trees](s, route("trees", 0, 9, "service", "back", "operation", operation)).Now.Trees; got != uint64(want) {
+				t.Errorf("after window %d, %q has %d trees, want %d", minute, operation, got, want)
+			}
+		}
+	}
+}

@@ -17,7 +17,12 @@ export const bytes = (n: number) => scaled(n, [" B", " kB", " MB", " GB", " TB"]
 export const bits = (n: number) => scaled(n, [" bit/s", " kbit/s", " Mbit/s", " Gbit/s"]);
 export const rate = (n: number) => `${amount(n)}/s`;
 export const plural = (n: number, noun: string) => `${whole(n)} ${noun}${n === 1 ? "" : "s"}`;
-export const signed = (n: number, show: (n: number) => string) => (n < 0 ? "−" : "+") + show(Math.abs(n));
+export const few = (regions: string[]) => (regions.length > 4 ? `${regions.length} regions` : regions.join(", "));
+
+export function signed(n: number, show: (n: number) => string): string {
+  const size = show(Math.abs(n));
+  return n === 0 || size.startsWith("<") ? show(0) : (n < 0 ? "−" : "+") + size;
+}
 
 export function duration(ns: number): string {
   if (ns === 0) return "0";

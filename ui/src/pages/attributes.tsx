@@ -1,8 +1,8 @@
 import type { Answers, Finding, Shift } from "../answers";
 import { useApi } from "../api";
-import { duration, percent, period, whole } from "../format";
+import { duration, percent, whole } from "../format";
 import { Await, Badge, Empty, Meter, Name, Panel } from "../parts/panel";
-import { compared, Subject, type Comparison } from "../parts/subject";
+import { caption, compared, Subject, type Comparison } from "../parts/subject";
 import { Table, type Column } from "../parts/table";
 import { link, param, type Params } from "../url";
 
@@ -26,7 +26,7 @@ export const AttributesPage = () => <Subject>{(c) => <Findings c={c} />}</Subjec
 function Findings({ c }: { c: Comparison }) {
   const answer = useApi("attributes", compared(c));
   const { read = 0, models = 0 } = answer.data ?? {};
-  const note = period(c.focus) + (read < models ? ` · from ${read} of its ${models} models` : "");
+  const note = caption(c) + (read < models ? ` · from ${read} of its ${models} models` : "");
   return (
     <>
       <Panel id="failing" title="What is different about the failing spans" note={note}>

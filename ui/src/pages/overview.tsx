@@ -7,7 +7,7 @@ import { Await, Badge, Empty, Meter, Panel } from "../parts/panel";
 import { Filter, matcher } from "../parts/search";
 import { Coarsened, Shifts, statsColumns, where } from "../parts/stats";
 import { Table } from "../parts/table";
-import { about, here, link } from "../url";
+import { about, here, link, param } from "../url";
 import { freshness, scope, useView } from "../view";
 
 export function Overview() {
@@ -28,7 +28,7 @@ function Regions() {
   return (
     <Panel id="regions" title="Regions" tools={<Legend />}>
       {view.regions.length === 0 ? (
-        <Empty>No region has reported to this center.</Empty>
+        <Empty>No {param("region") && "such "}region has reported to this center.</Empty>
       ) : (
         <div class="scroll">
           <table>
@@ -77,7 +77,7 @@ function Health({ region }: { region: Region }) {
       <>
         {dataAge}
         <td colSpan={4}>
-          <Badge kind="late">{status ? `link silent for ${age(silence)}` : "never connected"}</Badge>
+          <Badge kind="late">{status ? `link silent for ${age(silence)}` : "no heartbeat"}</Badge>
         </td>
       </>
     );

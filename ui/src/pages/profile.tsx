@@ -1,20 +1,19 @@
 import type { FunctionTime, Profile } from "../answers";
 import { useApi } from "../api";
-import { amount, duration, percent, period, signed } from "../format";
+import { amount, duration, percent, signed } from "../format";
 import { Flame } from "../parts/flame";
 import { Await, Choice, Empty, Meter, Name, Notice, Panel } from "../parts/panel";
 import { Filter, matcher } from "../parts/search";
-import { compared, Subject, type Comparison } from "../parts/subject";
+import { caption, compared, Subject, within, type Comparison } from "../parts/subject";
 import { Table } from "../parts/table";
 import { encode, go, here, param } from "../url";
-import { scope } from "../view";
 
 export const ProfilePage = () => <Subject>{(c) => <Profiles c={c} />}</Subject>;
 
 function Profiles({ c }: { c: Comparison }) {
   const [version, other, type, find] = [param("version"), param("base_version"), param("type"), param("find")];
   const answer = useApi("profile", { ...compared(c), operation: "", version, base_version: other, type });
-  const download = encode({ ...scope(c.focus), service: param("service"), version, type });
+  const download = encode({ ...within(c, c.focus), operation: "", version, type });
   const versions = (name: string, label: string, none: string) => (
     <label>
       {label}{" "}
@@ -44,7 +43,7 @@ function Profiles({ c }: { c: Comparison }) {
       <Await answer={answer}>
         {(p) =>
           p.root.value === 0 ? (
-            <Empty>No such profiles of this service in {period(c.focus)}.</Empty>
+            <Empty>No such profiles of this service in {caption(c)}.</Empty>
           ) : (
             <>
               {(c.base ?? other) && !p.root.before && (
@@ -54,7 +53,7 @@ function Profiles({ c }: { c: Comparison }) {
               <Panel
                 id="flame"
                 title="Flame graph"
-                note={[period(c.focus), usage(p), param("operation") && "all operations"].filter(Boolean).join(" · ")}
+                note={[caption(c), usage(p), param("operation") && "all operations"].filter(Boolean).join(" · ")}
                 tools={
                   p.root.before > 0 && (
                     <span>

@@ -10,7 +10,7 @@ import { byImpact, useBreakdown, type Compared } from "../parts/breakdown";
 import { Await, Badge, Choice, Empty, Name, Panel } from "../parts/panel";
 import { Filter, matcher } from "../parts/search";
 import { Coarsened, statsColumns } from "../parts/stats";
-import { linkTo, pinned, Subject, type Comparison } from "../parts/subject";
+import { caption, linkTo, pinned, Subject, type Comparison } from "../parts/subject";
 import { Table } from "../parts/table";
 import { between, go, here, link, param } from "../url";
 import { freshness, subject, useView } from "../view";
@@ -32,9 +32,14 @@ function Summary({ c, series }: { c: Comparison; series: Series }) {
   return (
     <>
       <Diagnosis comparison={c} series={series} />
-      <Charts series={series} since={c.since} />
+      <Charts series={series} c={c} />
       <Breakdown c={c} by="operation" title="Operations" href={(operation) => here({ operation, ...pinned(c) })} />
-      <Breakdown c={c} by="region" title="Regions" href={(region) => here({ region, ...pinned(c) })} />
+      <Breakdown
+        c={{ ...c, region: "" }}
+        by="region"
+        title="Regions"
+        href={(region) => here({ ...pinned(c), region })}
+      />
       <div class="beside">
         <Breakdown c={c} by="caller" title="Callers" href={(name) => linkTo(c, name)} />
         <Breakdown c={c} by="callee" title="Callees" href={(name) => linkTo(c, name)} />
@@ -42,6 +47,9 @@ function Summary({ c, series }: { c: Comparison; series: Series }) {
     </>
   );
 }
+
+/** A duration as the search form takes it. */
+const typed = (ns: number) => duration(ns).replace(" ", "").replace("min", "m");
 
 type Measure = Exclude<keyof Curve, "region" | "partial">;
 
@@ -56,7 +64,22 @@ function totalLines(total: Curve, measure: Measure, label: string, colour: strin
   return [whole, { label: `${label}, regions missing`, colour, dashed: true, values: partial }];
 }
 
-function Charts({ series, since }: { series: Series; since?: number }) {
+/** If some regions changed, the others are grey and behind them. */
+function regionLines(regions: Curve[], measure: Measure, changed: string[]): Line[] {
+  const lines = regions.map((r, i) => ({ label: r.region, values: r[measure], colour: palette[i % palette.length]! }));
+  if (changed.length === 0) return lines;
+  const others = lines
+    .filter((l) => !changed.includes(l.label))
+    .map((l) => ({ ...l, colour: "#8a93a366", quiet: true }));
+  return [
+    ...others,
+    ...lines
+      .filter((l) => changed.includes(l.label))
+      .map((l, i) => ({ ...l, colour: palette[(i + 4) % palette.length]! })),
+  ];
+}
+
+function Charts({ series, c: { since, region } }: { series: Series; c: Comparison }) {
   const view = useView();
   const strips = useWindows(view).data?.strips ?? [];
   const shaded = warnings(strips, view).filter((n) => !["bad-clock", "sums-only"].includes(n.mark));
@@ -66,10 +89,10 @@ function Charts({ series, since }: { series: Series; since?: number }) {
     bands: shaded.map((n) => ({ ...rangeOf(n), mark: n.mark, region: n.region })),
   };
   const late = view.regions.some((r) => freshness(r, view.now).late);
-  const split = param("split") === "region";
+  const split = param("split") || (region ? "region" : "total");
   const lines = (measure: Measure, label: string, colour: string): Line[] =>
-    split
-      ? series.regions.map((r, i) => ({ label: r.region, values: r[measure], colour: palette[i % palette.length]! }))
+    split === "region"
+      ? regionLines(series.regions, measure, region ? region.split(",") : [])
       : totalLines(series.total, measure, label, colour, late);
   const plot = (id: Measure, title: string, show: (n: number) => string, colour: string) => (
     <Plot id={id} title={title} timeline={timeline} show={show} lines={lines(id, "total", colour)} />
@@ -78,7 +101,7 @@ function Charts({ series, since }: { series: Series; since?: number }) {
   return (
     <>
       <div class="panel-head">
-        <span id="totals" class="grow">
+        <span id="totals" class="grow wide">
           {total && (
             <>
               <b>{plural(total.count, "span")}</b> and <b>{plural(total.errors, "error")}</b> in {period(view)}
@@ -88,7 +111,9 @@ function Charts({ series, since }: { series: Series; since?: number }) {
           <span class="muted">Drag on a chart to zoom. Click to compare from that moment.</span>
         </span>
         <Choice name="kind" options={{ "": "All spans", served: "Requests served" }} />
-        {series.regions.length > 1 && <Choice name="split" options={{ "": "Total", region: "By region" }} />}
+        {series.regions.length > 1 && (
+          <Choice name="split" chosen={split} options={{ total: "Total", region: "By region" }} />
+        )}
       </div>
       <div class="charts">
         {plot("rate", "Rate", rate, palette[0]!)}
@@ -98,7 +123,7 @@ function Charts({ series, since }: { series: Series; since?: number }) {
         <HeatMap
           timeline={timeline}
           open={({ from, to }, least, most) =>
-            go(link("traces", { ...between(from, to), vs: "", min_duration: `${least}ns`, max_duration: `${most}ns` }))
+            go(link("traces", { ...between(from, to), vs: "", min_duration: typed(least), max_duration: typed(most) }))
           }
         />
       </div>
@@ -118,7 +143,7 @@ function Breakdown({ c, by, title, href }: BreakdownProps) {
   const [filter, setFilter] = useState("");
   const calls = by === "caller" || by === "callee";
   const matches = matcher(filter);
-  const note = [period(c.focus), calls && param("operation") && "all operations", c.base && "worst change first"];
+  const note = [caption(c), calls && param("operation") && "all operations", c.base && "worst change first"];
   const name = (r: Compared): ComponentChildren => (
     <span class="line">
       {r.peer ? (

@@ -1,10 +1,10 @@
 import { useApi } from "../api";
 import { Coverage } from "../parts/coverage";
 import { Await, Choice, Empty, Notice, Panel } from "../parts/panel";
-import { Subject } from "../parts/subject";
+import { Subject, within } from "../parts/subject";
 import { TraceList } from "../parts/tracelist";
 import { go, here, param, type Params } from "../url";
-import { subject, useView, type Range } from "../view";
+import { subject, useView } from "../view";
 
 /** The URL's filters on a span, besides its service and operation. */
 const spanFilter = (): Params =>
@@ -12,18 +12,18 @@ const spanFilter = (): Params =>
 
 export function Traces() {
   const view = useView();
-  if (param("service")) return <Subject>{({ focus }) => <Results range={focus} />}</Subject>;
+  if (param("service")) return <Subject>{(c) => <Results where={within(c, c.focus)} />}</Subject>;
   return (
     <>
       <Coverage range={view} />
-      <Results range={view} />
+      <Results where={subject(view)} />
     </>
   );
 }
 
-function Results({ range }: { range: Range }) {
+function Results({ where }: { where: Params }) {
   const filter = spanFilter();
-  const params = { ...subject(range), ...filter, limit: param("limit") };
+  const params = { ...where, ...filter, limit: param("limit") };
   const real = useApi("real", { ...params, kind: param("kept") });
   const regenerated = useApi("traces", params);
   const kinds = { "": "All", sample: "Sample", error: "Errors", slow: "Slowest", shape: "New shapes" };

@@ -1,11 +1,11 @@
 import { useState } from "preact/hooks";
 import type { CallTrees, Census, Path, Shape, Spot, Timing } from "../answers";
 import { useApi } from "../api";
-import { amount, duration, errorRate, percent, period, plural, signed, whole } from "../format";
+import { amount, duration, errorRate, percent, plural, signed, whole } from "../format";
 import { Fold, toggled, unfolded } from "../parts/fold";
 import { Await, Badge, Choice, Empty, Meter, Name, Notice, Panel } from "../parts/panel";
 import { fair, Figure } from "../parts/stats";
-import { compared, linkTo, Subject, type Comparison } from "../parts/subject";
+import { caption, compared, linkTo, Subject, type Comparison } from "../parts/subject";
 import { Table } from "../parts/table";
 import { here, param } from "../url";
 
@@ -19,7 +19,7 @@ function Trees({ c }: { c: Comparison }) {
     <Await answer={useApi("trees", compared(c))}>
       {(t) => {
         if (t.now.trees === 0) {
-          return <Empty>No call trees in {period(c.focus)}. A coarsened window may have counts but no trees.</Empty>;
+          return <Empty>No call trees in {caption(c)}. A coarsened window may have counts but no trees.</Empty>;
         }
         const before = t.before?.trees ? t.before : undefined;
         return (

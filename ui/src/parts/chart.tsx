@@ -12,6 +12,8 @@ export interface Line {
   values: (number | null)[];
   colour: string;
   dashed?: boolean;
+  /** It is left out of the legend. */
+  quiet?: boolean;
 }
 
 /** What all charts of a page share. */
@@ -183,11 +185,14 @@ export function Plot(props: PlotProps) {
         {start && <Missing timeline={timeline} at={start} />}
         {describe
           ? at && describe(at.step, at.y)
-          : lines.map((l) => (
-              <span>
-                <i class={l.dashed ? "dashed" : ""} style={{ borderColor: l.colour }} /> {l.label} <b>{value(l)}</b>
-              </span>
-            ))}
+          : lines
+              .filter((l) => !l.quiet)
+              .map((l) => (
+                <span>
+                  <i class={l.dashed ? "dashed" : ""} style={{ borderColor: l.colour }} /> {l.label} <b>{value(l)}</b>
+                </span>
+              ))}
+        {lines.some((l) => l.quiet) && <span>other regions are grey</span>}
       </div>
     </figure>
   );

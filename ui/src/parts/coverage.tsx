@@ -1,7 +1,7 @@
 // Which windows of a range have data, and how good it is.
 import type { Cell, Mark, Note, Strip } from "../answers";
 import { useApi } from "../api";
-import { bytes, clock, period, plural, seconds, whole } from "../format";
+import { bytes, clock, few, period, plural, seconds, whole } from "../format";
 import { between, here, param } from "../url";
 import { chosenRegions, freshness, scope, useView, type Range, type View } from "../view";
 import { Badge, Notice } from "./panel";
@@ -85,7 +85,8 @@ export function Coverage({ range, label = "This range" }: { range: Range; label?
   if (error) return <Notice level="bad">Cannot tell how complete the data is: {error}</Notice>;
   if (!data) return <div class="coverage muted">Checking the windows…</div>;
   const found = warnings(data.strips, view);
-  if (found.length === 0) return <div class="coverage muted">{complete(data.strips, range, label)}</div>;
+  if (found.length === 0)
+    return <div class="coverage muted">{complete(data.strips, range, label, view.regions.length)}</div>;
   const regionsWith = (m: Mark) => [...new Set(found.filter((n) => n.mark === m).map((n) => n.region))];
   const extent = (m: Mark) => {
     const ranges = found.filter((n) => n.mark === m).map(rangeOf);
@@ -102,8 +103,7 @@ export function Coverage({ range, label = "This range" }: { range: Range; label?
           .filter((m) => regionsWith(m).length)
           .map((m) => (
             <span class="spaced">
-              <Badge kind={m} title={marks[m]} /> in {regionsWith(m).join(", ")}{" "}
-              <span class="muted">({extent(m)})</span>
+              <Badge kind={m} title={marks[m]} /> in {few(regionsWith(m))} <span class="muted">({extent(m)})</span>
             </span>
           ))}
       </summary>
@@ -119,12 +119,13 @@ export function Coverage({ range, label = "This range" }: { range: Range; label?
   );
 }
 
-function complete(strips: Strip[], range: Range, label: string): string {
+function complete(strips: Strip[], range: Range, label: string, regions: number): string {
   const applied = strips.map((s) => s.cells.filter((c) => c.marks.applied)).filter((cells) => cells.length);
   if (applied.length === 0) return `${label} has no delivered window.`;
   const from = Math.max(...applied.map((cells) => seconds(cells[0]!.start)));
   const pending = strips.flatMap((s) => s.notes.filter((n) => n.mark === "pending").map((n) => seconds(n.start)));
   const start = from > range.from ? ` from ${clock(from)}` : "";
+  const rest = applied.length < regions ? ` The other ${regions - applied.length} delivered nothing for it.` : "";
   const end = pending.length ? ` up to ${clock(Math.min(...pending))}; later windows are on their way` : "";
-  return `✓ ${label} is complete in ${plural(applied.length, "region")}${start}${end}.`;
+  return `✓ ${label} is complete in ${plural(applied.length, "region")}${start}${end}.${rest}`;
 }

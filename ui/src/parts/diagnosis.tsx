@@ -3,7 +3,7 @@ import type { ComponentChildren } from "preact";
 import { useRef } from "preact/hooks";
 import type { CallTrees, Finding, Series } from "../answers";
 import { useApi, type Answer } from "../api";
-import { clock, duration, errorRate, percent, period, plural, seconds, signed } from "../format";
+import { clock, duration, errorRate, percent, plural, seconds, signed } from "../format";
 import { findingFilter, leading } from "../pages/attributes";
 import { here, link, param } from "../url";
 import { useView } from "../view";
@@ -11,7 +11,7 @@ import { byImpact, useBreakdown } from "./breakdown";
 
 import { Name } from "./panel";
 import { Figure, Shifts, where } from "./stats";
-import { compared, pinned, within, type Comparison } from "./subject";
+import { caption, compared, pinned, within, type Comparison } from "./subject";
 import { Origin } from "./tracelist";
 
 /** These answers read whole models, so they do not follow each new window. */
@@ -25,30 +25,17 @@ function useSteady(c: Comparison): Comparison {
 }
 
 export function Diagnosis({ comparison, series }: { comparison: Comparison; series: Series }) {
-  // Healthy regions would only dilute the answers.
-  const affected = series.onset?.regions ?? [];
-  const some = comparison.since && affected.length > 0 && affected.length <= series.regions.length / 2;
-  const c = useSteady({ ...comparison, region: some ? affected.join() : undefined });
+  const c = useSteady(comparison);
   const attributes = useApi("attributes", compared(c), true);
   const findings = attributes.data && leading(attributes.data, series.onset?.shifts[0]?.measure);
   return (
-    <section id="diagnosis" class="diagnosis" title={`${period(c.focus)}, in ${c.region ?? "the chosen regions"}`}>
+    <section id="diagnosis" class="diagnosis" title={caption(c)}>
       <When c={comparison} onset={series.onset} />
       <Operation c={c} />
-      <Card
-        id="value"
-        title="Attribute value"
-        href={link("attributes", pinned(c))}
-        answer={{ ...attributes, data: findings }}
-      >
+      <Card id="value" title="Attribute value" href={link("attributes")} answer={{ ...attributes, data: findings }}>
         {([f, other]) => (f ? <Value f={f} other={other} /> : <span class="muted">No value stands out.</span>)}
       </Card>
-      <Card
-        id="time"
-        title="Where the time goes"
-        href={link("trees", pinned(c))}
-        answer={useApi("trees", compared(c), true)}
-      >
+      <Card id="time" title="Where the time goes" href={link("trees")} answer={useApi("trees", compared(c), true)}>
         {(trees) => <Time trees={trees} />}
       </Card>
       <Stacks c={c} />
@@ -211,7 +198,7 @@ function Stacks({ c }: { c: Comparison }) {
     <Card
       id="stacks"
       title={grown ? "Function that got hot" : "Hottest function"}
-      href={link("profile", { ...pinned(c), find: top?.name })}
+      href={link("profile", { find: top?.name })}
       answer={answer}
     >
       {({ root, type }) =>
@@ -236,7 +223,7 @@ function RealTrace({ c, finding, ready }: { c: Comparison; finding?: Finding; re
   const filter = finding ? findingFilter(finding) : {};
   const answer = useApi("real", ready ? { ...within(c, c.focus), ...filter, limit: 5 } : undefined, true);
   const trace = answer.data?.traces.toSorted((a, b) => b.duration_ns - a.duration_ns)[0];
-  const href = trace ? link("trace", { ...filter, id: trace.id }) : link("traces", { ...pinned(c), ...filter });
+  const href = trace ? link("trace", { ...filter, id: trace.id }) : link("traces", filter);
   return (
     <Card
       id="trace"

@@ -48,7 +48,9 @@ function Freshness() {
   const oldest = Math.max(...regions.map((r) => freshness(r, now).age));
   const who = late.length > 2 ? `${late.length} regions` : late.map((r) => r.name).join(", ");
   const known = Number.isFinite(oldest);
-  const text = late.length ? `${who} late${known ? `: ${age(oldest)} old` : ""}` : `data ${age(oldest)} old`;
+  const text = late.length
+    ? `${who} late${known ? `: ${late.length > 1 ? "up to " : ""}${age(oldest)} old` : ""}`
+    : `data ${age(oldest)} old`;
   return (
     <a
       id="freshness"

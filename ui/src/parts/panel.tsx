@@ -73,11 +73,19 @@ export function Name({ service, name }: { service?: string; name: string }) {
 }
 
 /** Links of which one is chosen. */
-export function Choice({ name, options }: { name: string; options: Record<string, string> }) {
+export function Choice({
+  name,
+  options,
+  chosen = param(name),
+}: {
+  name: string;
+  options: Record<string, string>;
+  chosen?: string;
+}) {
   return (
     <span class="choice">
       {Object.entries(options).map(([value, label]) => (
-        <a href={here({ [name]: value })} aria-current={param(name) === value}>
+        <a href={here({ [name]: value })} aria-current={chosen === value}>
           {label}
         </a>
       ))}

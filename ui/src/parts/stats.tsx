@@ -1,6 +1,6 @@
 // Table columns for rate, errors and percentiles.
 import type { Change, Stats } from "../answers";
-import { duration, errorRate, percent, rate, whole } from "../format";
+import { duration, errorRate, few, percent, rate, whole } from "../format";
 import { Badge } from "./panel";
 import type { Column } from "./table";
 
@@ -40,7 +40,7 @@ export function Shifts({ change }: { change: Change }) {
 }
 
 export function where({ regions }: Change): string {
-  return regions.length > 4 ? `${regions.length} regions` : regions.join(", ") || "all regions together";
+  return few(regions) || "all regions together";
 }
 
 type Counts = Pick<Stats, "count" | "errors">;

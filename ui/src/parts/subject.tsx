@@ -2,9 +2,9 @@
 import type { ComponentChildren } from "preact";
 import type { Series } from "../answers";
 import { useApi, type Answer } from "../api";
-import { clock, period, seconds } from "../format";
+import { clock, few, period, seconds } from "../format";
 import { about, go, here, link, page, param, type Page, type Params } from "../url";
-import { length, subject, time, useView, type Range } from "../view";
+import { length, subject, time, useView, type Range, type View } from "../view";
 import { Coverage } from "./coverage";
 import { Menu, RangeForm } from "./header";
 import { Empty } from "./panel";
@@ -17,7 +17,7 @@ export interface Comparison {
   base?: Range;
   /** Where the page's range is split in those two, if it is. */
   since?: number;
-  /** The regions to look at, if they are fewer than the page's. */
+  /** The regions that changed, with commas, if those are few of the page's. Tables are about them alone. */
   region?: string;
 }
 
@@ -36,7 +36,7 @@ export const compared = (c: Comparison): Params => ({
 /** The parameters that keep a comparison as it is, on a page that would find another. */
 export const pinned = ({ since, region }: Comparison): Params => ({ since, ...(region && { region }) });
 
-function compare(view: Range, series: Answer<Series>): Comparison {
+function compare(view: View, series: Answer<Series>): Comparison {
   const whole = { series, focus: { from: view.from, to: view.to } };
   const vs = param("vs");
   const back = vs === "previous" ? view.to - view.from : length(vs);
@@ -44,13 +44,16 @@ function compare(view: Range, series: Answer<Series>): Comparison {
   const [from = NaN, to = NaN] = vs.split("-").map(time);
   if (from < to) return { ...whole, base: { from, to } };
   const onset = series.data?.onset;
-  const chosen = time(param("since"));
+  const chosen = Math.floor(time(param("since")) / view.window) * view.window;
   const inside = (t: number) => view.from < t && t < view.to;
   const found = onset ? seconds(onset.start) : NaN;
   const since = inside(chosen) ? chosen : found;
   if (vs === "none" || !inside(since)) return whole;
   const end = since === found && onset?.end ? seconds(onset.end) : view.to;
-  return { series, since, focus: { from: since, to: end }, base: { from: view.from, to: since } };
+  // Healthy regions would only dilute the answers.
+  const affected = since === found ? onset!.regions : [];
+  const region = affected.length <= (series.data?.regions.length ?? 0) / 2 ? affected.join() : "";
+  return { series, since, region, focus: { from: since, to: end }, base: { from: view.from, to: since } };
 }
 
 const tabs: [Page, string][] = [
@@ -99,13 +102,18 @@ export function Subject({ children }: { children: (c: Comparison) => ComponentCh
   );
 }
 
-function Baseline({ focus, base, since, series }: Comparison) {
+function Baseline({ focus, base, since, series, region }: Comparison) {
   const onset = series.data?.onset;
   const option = (vs: string, label: string) => <a href={here({ vs, since: "" })}>{label}</a>;
   const custom = base ?? { from: 2 * focus.from - focus.to, to: focus.from };
   const shown = since && !onset?.end ? `Since ${clock(since)}` : period(focus);
   return (
-    <Menu id="baseline" label={base ? `${shown}, against ${period(base)}` : "Compare with…"}>
+    <Menu
+      id="baseline"
+      label={
+        base ? `${shown}${region ? ` in ${few(region.split(","))}` : ""}, against ${period(base)}` : "Compare with…"
+      }
+    >
       {option("", onset ? `Before the change at ${clock(seconds(onset.start))}` : "Before a change, if one is found")}
       {option("previous", "The range before this one")}
       {option("1h", "An hour earlier")}
@@ -116,6 +124,9 @@ function Baseline({ focus, base, since, series }: Comparison) {
     </Menu>
   );
 }
+
+/** Says what a table is about. */
+export const caption = (c: Comparison) => period(c.focus) + (c.region ? ` in ${few(c.region.split(","))}` : "");
 
 /** A link to another service or operation, split at the same moment. */
 export const linkTo = (c: Comparison, service: string, operation = "") =>

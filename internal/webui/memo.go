@@ -1,0 +1,74 @@
+package webui
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
+
+	"tracefold/internal/ledger"
+	"tracefold/internal/query"
+)
+
+// memo keeps costly answers that many operators want at once. It makes only a
+// few at a time, so that cheap queries still get their turn.
+type memo[T any] struct {
+	loads   singleflight.Group
+	turns   chan struct{}
+	entries *lru.Cache[string, T]
+}
+
+func newMemo[T any](entries, atOnce int) *memo[T] {
+	cache, _ := lru.New[string, T](entries) // the size is positive
+	return &memo[T]{entries: cache, turns: make(chan struct{}, atOnce)}
+}
+
+func (m *memo[T]) get(ctx context.Context, key string, load func() (T, error)) (T, error) {
+	for {
+		v, err, shared := m.loads.Do(key, func() (any, error) { return m.fill(ctx, key, load) })
+		// Whoever began the load may have left the page.
+		if !shared || ctx.Err() != nil || !errors.Is(err, context.Canceled) {
+			return v.(T), err
+		}
+	}
+}
+
+func (m *memo[T]) fill(ctx context.Context, key string, load func() (T, error)) (T, error) {
+	v, ok := m.entries.Get(key)
+	if ok {
+		return v, nil
+	}
+	select {
+	case m.turns <- struct{}{}:
+		defer func() { <-m.turns }()
+	case <-ctx.Done():
+		return v, ctx.Err()
+	}
+	v, err := load()
+	if err == nil {
+		m.entries.Add(key, v)
+	}
+	return v, err
+}
+
+// version is equal for two filters only while they select the same data. That
+// changes with a delivery, which may hold late spans, and with a new gap.
+func (s *server) version(ctx context.Context, f query.Filter) (string, error) {
+	regions, err := s.regions(ctx, f)
+	if err != nil {
+		return "", err
+	}
+	coverage, err := s.engine.Coverage(ctx, f)
+	key := fmt.Appendf(nil, "%q", f.Service)
+	for _, r := range regions {
+		key = fmt.Appendln(key, r.Name, r.Epoch, r.Next, r.ModelsFrom, ledger.Floor(f.From, r.Window), delivered(r, f.To))
+	}
+	for _, g := range coverage.Gaps {
+		if g.State != ledger.Pending {
+			key = fmt.Appendln(key, g)
+		}
+	}
+	return string(key), err
+}
