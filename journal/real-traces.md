@@ -27,7 +27,7 @@ rate the link's 2% lowers it further.
 Exemplars have no such choice, as a trace is known to be notable only 10 s later. They are rationed by the spans that must be read again
 (3% of those received) and not by their number, since the cost of one depends on the senders' batch size.
 
-On three real edges at 150,000 spans/s (`1add059`, a machine with a load of 50 and more), a 60 s profile gave all of this 2.17 s of 153 s,
+On three real edges at 150,000 spans/s (`274596d`, a machine with a load of 50 and more), a 60 s profile gave all of this 2.17 s of 153 s,
 or 0.24 µs a span: writing the ring 0.11, the hook in intake 0.05, exemplars 0.05, and collecting and compressing 0.03. That leaves out
 the garbage collector's share, and the kernel's writing back of the ring. I did not measure what that writing does to the time of an fsync.
 
@@ -54,6 +54,8 @@ without notes is whole.
   batches are full. The floor is now 8,000, about 1% of a core; the profile above was taken before that, with 5,500 in all.
 - **Recalls missed their 5 s on a 2 Mbit/s link.** While models are sent the lane has 3%, and one 32 kB chunk of a bundle held it for
   4.3 s. Bundles now wait for an empty spool, and the slowest recall beside a backlog took 1.4 s of simulated time.
+- **A note hid the real cause.** A trace that had come both sampled and as an exemplar showed the shorter list of doubts, which did not name
+  the dead node. It now shows all, unless one way has none.
 - **A power cut took whole files from the ring without a trace.** A gap in the files' numbers now marks each such time.
 
 ## Left

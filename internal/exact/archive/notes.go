@@ -9,8 +9,7 @@ import (
 )
 
 // A trace can have come in several ways: sampled, as an exemplar, or recalled.
-// Each way has its doubts about the trace being whole, and the way with the
-// fewest gives the trace its notes.
+// Each way has its doubts about the trace being whole.
 
 // way is how some of a trace came.
 type way struct {
@@ -21,23 +20,24 @@ type way struct {
 // seam is how far one bundle may start after the last one ended, with nothing missing.
 const seam = int64(5 * time.Second)
 
-// setNotes gives t the doubts of its best way.
+// setNotes gives t the doubts of all its ways, unless one has none.
 func (t *Trace) setNotes(ways []way, cut exact.Kinds, unread int) {
-	var best *way
-	for i := range ways {
-		w := &ways[i]
-		if w.kinds&cut != 0 {
-			w.doubts = append(slices.Clip(w.doubts), "it is too large, and some of its spans were left out")
-		}
-		if best == nil || len(w.doubts) < len(best.doubts) {
-			best = w
-		}
-	}
 	if t.Partial {
 		t.Notes = append(t.Notes, "the parent of a span is missing")
 	}
-	if best != nil {
-		t.Notes, t.Partial = append(t.Notes, best.doubts...), t.Partial || best.kinds&cut != 0
+	whole := func(w way) bool { return w.kinds&cut == 0 }
+	if !slices.ContainsFunc(ways, func(w way) bool { return whole(w) && len(w.doubts) == 0 }) {
+		if cut != 0 {
+			t.Notes = append(t.Notes, "it is too large, and some of its spans were left out")
+			t.Partial = t.Partial || cut&exact.Recalled != 0 || !slices.ContainsFunc(ways, whole)
+		}
+		for _, w := range ways {
+			for _, doubt := range w.doubts {
+				if !slices.Contains(t.Notes, doubt) {
+					t.Notes = append(t.Notes, doubt)
+				}
+			}
+		}
 	}
 	t.Notes = append(t.Notes, unreadNotes(unread)...)
 }
@@ -133,7 +133,7 @@ func exemplarLapses(bundles []*entry, chosen *entry, when arrivals) []exact.Laps
 	case bundles[i].At-chosen.At > int64(recent):
 		return always("it was out of reach when this exemplar was chosen")
 	case bundles[i].Bundle.To < when.end+int64(exact.Lag):
-		return always("it was searched just after the trace's end, when more spans may have been on their way")
+		return append(always("it was searched just after the trace's end, when more spans may have been on their way"), bundles[i].Bundle.Lapses...)
 	}
 	return bundles[i].Bundle.Lapses
 }
