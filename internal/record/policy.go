@@ -19,6 +19,11 @@ const (
 
 	// unrepeatedBytes is how much of a key's values is kept while none has been seen twice.
 	unrepeatedBytes = 256 << 10
+	// It falls to scarceBytes once a writer has kept allUnrepeatedBytes of such
+	// values, of over longValue bytes, in a period. Every service may record payloads.
+	scarceBytes        = 8 << 10
+	allUnrepeatedBytes = 32 << 20
+	longValue          = 256
 
 	frequentSlots = 256
 	frequentCount = 3
@@ -71,6 +76,9 @@ type policy struct {
 	size     int
 	current  *service
 	now      int64 // Unix seconds
+
+	since      int64 // when the period of unrepeated began
+	unrepeated int   // bytes of long values
 }
 
 func newPolicy() *policy {
@@ -141,10 +149,25 @@ func (p *policy) judge(k *keyState, hash uint64, size int, trace uint8) verdict 
 	default:
 		*earlier, k.values, k.bytes = sighting, k.values+1, k.bytes+size
 	}
-	if k.repeated || k.bytes <= unrepeatedBytes {
+	if k.repeated || p.affords(k, size) {
 		return inline
 	}
 	return omit
+}
+
+// affords reports whether to keep a value of a key that has not repeated yet.
+func (p *policy) affords(k *keyState, size int) bool {
+	if k.bytes > unrepeatedBytes || size <= longValue {
+		return k.bytes <= unrepeatedBytes
+	}
+	if p.now-p.since >= periodSeconds {
+		p.since, p.unrepeated = p.now, 0
+	}
+	if p.unrepeated > allUnrepeatedBytes {
+		return k.bytes <= scarceBytes
+	}
+	p.unrepeated += size
+	return true
 }
 
 // newPeriod opens a key whose values come slowly, so that one with a few at a
