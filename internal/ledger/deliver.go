@@ -187,7 +187,7 @@ func (l *Ledger) stageFile(ctx context.Context, kind, region string, start time.
 	if err != nil {
 		return File{}, coord.Op{}, fmt.Errorf("store %s: %w", name, err)
 	}
-	return File{name, int64(len(f.Data)), f.IndexBytes}, ref.Op(), nil
+	return File{name, int64(len(f.Data)), f.IndexBytes, f.Callees, f.Callers}, ref.Op(), nil
 }
 
 func report(r *Region, head Head, arrivals []*arrival) {

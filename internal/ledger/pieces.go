@@ -29,21 +29,36 @@ func (p *Piece) Windows() []time.Time { return p.windows }
 // with every span in exactly one. It uses the roll-ups whose length divides
 // step: all of them if step is 0, and none if it is 1.
 func (r *Region) Pieces(from, to time.Time, step time.Duration) []Piece {
+	return r.pieces(from, to, step, time.Time{})
+}
+
+// CallPieces is Pieces for the calls between services, of which some are joined from two models.
+func (r *Region) CallPieces(from, to time.Time, step time.Duration) []Piece {
+	return r.pieces(from, to, step, r.Next.Add(1))
+}
+
+// pieces adds the Joins of the records that end before joinsBefore.
+func (r *Region) pieces(from, to time.Time, step time.Duration, joinsBefore time.Time) []Piece {
 	rollups := r.cover(later(from, r.Horizon.Sums), earlier(to, r.Next), step)
 	var pieces []Piece
 	for _, u := range rollups {
 		pieces = append(pieces, Piece{Sums: u.Sums})
 	}
-	for _, rec := range r.Records {
+	add := func(rec *Record, settled time.Time) { // it is in the roll-ups through any later time
 		var windows []time.Time
 		for share := range r.shares(rec, from, to) {
 			i, found := slices.BinarySearchFunc(rollups, share.Window, (*Rollup).compare)
-			if rolledUp := found && rec.Start.Before(rollups[i].Through); !rolledUp {
+			if rolledUp := found && settled.Before(rollups[i].Through); !rolledUp {
 				windows = append(windows, share.Window)
 			}
 		}
 		if len(windows) > 0 {
 			pieces = append(pieces, Piece{rec.Sums, rec, windows})
+		}
+	}
+	for _, rec := range r.Records {
+		if add(rec, rec.Start); rec.Joins != nil && rec.End.Before(joinsBefore) {
+			add(rec.Joins, rec.End)
 		}
 	}
 	return pieces

@@ -33,6 +33,7 @@ const (
 	kindWindow   = "window"
 	kindConflict = "conflict"
 	kindRollup   = "rollup"
+	kindJoined   = "joined"
 	kindNotes    = "notes"
 )
 
@@ -72,9 +73,10 @@ type Pulse struct {
 
 // File is a file in the store. The zero File is none.
 type File struct {
-	Name       string
-	Bytes      int64
-	IndexBytes int `json:",omitempty"` // of a sums file
+	Name             string
+	Bytes            int64
+	IndexBytes       int   `json:",omitempty"` // of a sums file
+	Callees, Callers int64 `json:",omitempty"` // see sums.File
 }
 
 // Record is one applied window, or a run of lost ones, or a conflicting model.
@@ -98,6 +100,9 @@ type Record struct {
 	Oldest time.Time `json:",omitzero"`
 	Newest time.Time `json:",omitzero"`
 	Packed []byte    `json:",omitempty"`
+
+	// Joins has the Sums and the windows of the cut calls that were joined while this was the newest record.
+	Joins *Record `json:",omitempty"`
 
 	name string // in its key; names sort by Start
 }
@@ -137,10 +142,16 @@ func (r *Record) setShares(windows []model.WindowSummary) {
 }
 
 // lastUse is the end of the last window that needs the record.
-func (r *Record) lastUse() time.Time { return later(r.End, r.Newest.Add(r.Length)) }
+func (r *Record) lastUse() time.Time {
+	end := later(r.End, r.Newest.Add(r.Length))
+	if r.Joins != nil {
+		return later(end, r.Joins.lastUse())
+	}
+	return end
+}
 
 // Rollup is the sums of the windows that start in [Start, Start+Length), from
-// the models of the windows before Through.
+// the models of the windows before Through, and the Joins of all but the last of them.
 type Rollup struct {
 	Start   time.Time
 	Length  time.Duration

@@ -42,7 +42,7 @@ func (l *Ledger) findLosses(ctx context.Context, _ coord.Cond) (more bool, err e
 	for _, r := range l.Cached().Regions {
 		var files []File
 		for _, rec := range slices.Concat(r.Records, r.Conflicts) {
-			files = append(files, rec.Model, rec.Sums)
+			files = append(files, rec.Model, rec.Sums, rec.joinsFile())
 		}
 		for _, u := range r.rollups {
 			files = append(files, u.Sums)
@@ -87,6 +87,10 @@ func (l *Ledger) mend(ctx context.Context, r *Region, file string) (*change, err
 			} else if err != nil {
 				return nil, err
 			}
+		case rec.joinsFile().Name:
+			c.deleteFile(rec.Joins.Sums)
+			c.put(kindNotes, "joins-"+rec.Hash, notes{{Reason: "the center lost some calls between regions or windows", From: rec.Joins.Oldest, To: rec.Joins.Newest.Add(rec.Length)}})
+			rec.Joins = nil
 		default:
 			continue
 		}
@@ -127,7 +131,7 @@ func (r *Region) lose(c *change, rec *Record) Record {
 	}
 	c.put(kindNotes, "lost-"+rec.Hash, notes{reachNote(lostModel, rec, rec.Oldest, rec.Newest)})
 	return Record{
-		name: rec.name, Start: rec.Start, End: rec.End, Length: rec.Length, Epoch: rec.Epoch, Hash: rec.Hash,
+		name: rec.name, Start: rec.Start, End: rec.End, Length: rec.Length, Epoch: rec.Epoch, Hash: rec.Hash, Joins: rec.Joins,
 		Lost: "the center lost every copy of its model and of its sums",
 	}
 }

@@ -75,7 +75,7 @@ func (r *Region) dueRollup() *Rollup {
 func (l *Ledger) buildRollup(ctx context.Context, r *Region, u *Rollup, fence coord.Cond) (bool, error) {
 	var sources []sums.Source
 	var file sums.File
-	pieces, bytes := r.Pieces(u.Start, u.end(), 0), 0
+	pieces, bytes := r.pieces(u.Start, u.end(), 0, u.Through), 0
 	for i, p := range pieces {
 		data, err := l.files.Get(ctx, p.Sums.Name)
 		if errors.Is(err, store.ErrLost) {
@@ -84,7 +84,7 @@ func (l *Ledger) buildRollup(ctx context.Context, r *Region, u *Rollup, fence co
 		if err != nil {
 			return false, err
 		}
-		sources = append(sources, sums.Source{File: sums.File{Data: data, IndexBytes: p.Sums.IndexBytes}, Keep: p.Keep})
+		sources = append(sources, sums.Source{File: sums.File{Data: data, IndexBytes: p.Sums.IndexBytes, Callees: p.Sums.Callees, Callers: p.Sums.Callers}, Keep: p.Keep})
 		if bytes += len(data); bytes > rollupInput || i == len(pieces)-1 {
 			if file, err = sums.RollUp(sources, u.Start); err != nil {
 				return false, err

@@ -33,6 +33,7 @@ type Region struct {
 
 	lost                []*Record // the Records that are lost
 	rollups             map[rollupID]*Rollup
+	joined              joinedUpTo
 	notes               map[string]notes
 	headRev, horizonRev int64
 }
@@ -112,6 +113,9 @@ func (d *draft) update(kind, name string, e coord.Entry) error {
 	case kindHorizon:
 		d.Horizon, d.horizonRev = Horizon{}, e.Rev
 		return format.UnwrapJSON(e.Value, &d.Horizon)
+	case kindJoined:
+		d.joined = nil
+		return format.UnwrapJSON(e.Value, &d.joined)
 	case kindPulse:
 		d.Pulse = new(Pulse)
 		return format.UnwrapJSON(e.Value, d.Pulse)

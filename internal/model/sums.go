@@ -32,13 +32,16 @@ type tally struct {
 	error         float64
 }
 
-func (t *tally) add(bucket uint16, scale int, count uint64) {
+// rescale converts a bucket to hist.Scale.
+func rescale(bucket uint16, scale int) uint16 {
 	if scale >= hist.Scale {
-		bucket >>= scale - hist.Scale
-	} else {
-		bucket = hist.Index(hist.Value(bucket, scale))
+		return bucket >> (scale - hist.Scale)
 	}
-	t.durations = t.durations.Add(bucket, count)
+	return hist.Index(hist.Value(bucket, scale))
+}
+
+func (t *tally) add(bucket uint16, scale int, count uint64) {
+	t.durations = t.durations.Add(rescale(bucket, scale), count)
 }
 
 func (t *tally) addCell(c *group.Cell, scale int, status span.Status) {
@@ -68,13 +71,14 @@ func tallyOf[K comparable](tallies map[K]*tally, key K) *tally {
 type report struct {
 	// choose gives the tally of a path's cells, or nil.
 	choose func(g *group.Group, path *group.Path, window int64) *tally
+	visit  func(g *group.Group) // is called instead, with each group in order, if it is set
 	finish func() error
 }
 
-// Tally is Sums and Edges for little more than the cost of one. Either function may be nil.
-func (m *Model) Tally(sum func(Sum), edge func(Edge)) error {
+// Tally is Sums and Edges for little more than the cost of one. It also fills ends. Any argument may be nil.
+func (m *Model) Tally(sum func(Sum), edge func(Edge), ends *Ends) error {
 	var reports []report
-	var sumErr, edgeErr error
+	var sumErr, edgeErr, endsErr error
 	if sum != nil {
 		var r report
 		r, sumErr = m.sumReport(sum)
@@ -85,7 +89,12 @@ func (m *Model) Tally(sum func(Sum), edge func(Edge)) error {
 		r, edgeErr = m.edgeReport(edge)
 		reports = append(reports, r)
 	}
-	err := cmp.Or(sumErr, edgeErr)
+	if ends != nil {
+		var r report
+		r, endsErr = m.endsReport(ends)
+		reports = append(reports, r)
+	}
+	err := cmp.Or(sumErr, edgeErr, endsErr)
 	if err == nil {
 		err = m.tallyCells(reports)
 	}
@@ -124,6 +133,10 @@ func (m *Model) tallyCells(reports []report) error {
 		for _, g := range chunk.groups {
 			windows = g.Windows(windows)
 			for _, r := range reports {
+				if r.visit != nil {
+					r.visit(g)
+					continue
+				}
 				tallies = tallies[:0]
 				for p := range g.Paths {
 					tallies = append(tallies, r.choose(g, &g.Paths[p], windows[p]))
@@ -146,7 +159,7 @@ func addCells(g *group.Group, byPath []*tally) {
 }
 
 // Sums calls fn once for each sum, in order of window, service, name, kind and status. fn may keep it.
-func (m *Model) Sums(fn func(Sum)) error { return m.Tally(fn, nil) }
+func (m *Model) Sums(fn func(Sum)) error { return m.Tally(fn, nil, nil) }
 
 func (m *Model) sumReport(fn func(Sum)) (report, error) {
 	tallies := make(map[flat.Key]*tally, min(m.ops, 1<<17))
@@ -164,7 +177,7 @@ func (m *Model) sumReport(fn func(Sum)) (report, error) {
 	choose := func(_ *group.Group, p *group.Path, window int64) *tally {
 		return tallyOf(tallies, flat.Key{Window: window, Op: p.Op, Status: p.Status})
 	}
-	return report{choose, func() error { return m.listSums(tallies, fn) }}, nil
+	return report{choose: choose, finish: func() error { return m.listSums(tallies, fn) }}, nil
 }
 
 func (m *Model) listSums(tallies map[flat.Key]*tally, fn func(Sum)) error {
@@ -204,16 +217,26 @@ type edgeKey struct {
 
 // Edges calls fn once for each pair of different services that have a parent
 // and a child in one piece of this model, in order of window, caller and callee. fn may keep it.
-func (m *Model) Edges(fn func(Edge)) error { return m.Tally(nil, fn) }
+func (m *Model) Edges(fn func(Edge)) error { return m.Tally(nil, fn, nil) }
 
-func (m *Model) edgeReport(fn func(Edge)) (report, error) {
-	owners, tallies := make([]*Service, 0, min(m.ops, 1<<20)), map[edgeKey]*tally{}
+// owners returns each operation's service.
+func (m *Model) owners() ([]*Service, error) {
+	owners := make([]*Service, 0, min(m.ops, 1<<20))
 	for s, err := range m.services("") {
 		if err != nil {
-			return report{}, err
+			return nil, err
 		}
 		owners = append(owners, slices.Repeat([]*Service{s}, int(s.EndOp-s.FirstOp))...)
 	}
+	return owners, nil
+}
+
+func (m *Model) edgeReport(fn func(Edge)) (report, error) {
+	owners, err := m.owners()
+	if err != nil {
+		return report{}, err
+	}
+	tallies := map[edgeKey]*tally{}
 	rows, err := m.Flat()
 	if err != nil {
 		return report{}, err
@@ -229,7 +252,7 @@ func (m *Model) edgeReport(fn func(Edge)) (report, error) {
 		}
 		return tallyOf(tallies, edgeKey{window, owners[g.Paths[p.Parent].Op], owners[p.Op]})
 	}
-	return report{choose, func() error { return m.listEdges(tallies, fn) }}, nil
+	return report{choose: choose, finish: func() error { return m.listEdges(tallies, fn) }}, nil
 }
 
 func (m *Model) listEdges(tallies map[edgeKey]*tally, fn func(Edge)) error {

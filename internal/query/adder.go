@@ -78,7 +78,7 @@ func (a *adder) target(service string, k sums.Key) *Series {
 	if a.MatchName != nil && !a.MatchName(k.Name) || a.MatchSpan != nil && !a.MatchSpan(k.Kind, k.Status) {
 		return nil
 	}
-	if (a.Table == sums.Calls || a.Table == sums.Callers) && k.Kind != 0 && !a.Peers {
+	if a.calls() && k.Kind != 0 && !a.Peers {
 		return nil
 	}
 	l := Labels{Region: a.region, Service: service}

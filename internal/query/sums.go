@@ -63,6 +63,8 @@ type SumsQuery struct {
 	CountsOnly bool
 }
 
+func (q *SumsQuery) calls() bool { return q.Table == sums.Calls || q.Table == sums.Callers }
+
 // Point is the spans that ended in the windows that start in one step.
 type Point struct {
 	Start time.Time // zero if the query has no Step
@@ -97,7 +99,13 @@ func (e *Engine) Sums(ctx context.Context, q SumsQuery) (*Sums, error) {
 	}
 	return run(ctx, e, q.Filter, func(ctx context.Context, s *selection) (*Sums, error) {
 		series, err := e.series(ctx, s, q)
-		return &Sums{series, s.coverage(false)}, err
+		coverage := s.coverage(false)
+		for _, sc := range s.scopes {
+			if q.calls() {
+				coverage.Incomplete = append(coverage.Incomplete, s.view.Unjoined(sc.Region, sc.from, sc.to)...)
+			}
+		}
+		return &Sums{series, coverage}, err
 	})
 }
 
@@ -148,7 +156,11 @@ func (e *Engine) series(ctx context.Context, s *selection, q SumsQuery) ([]*Seri
 func (e *Engine) addUp(ctx context.Context, q SumsQuery, scopes []scope, u *usage) ([]*Series, error) {
 	pieces := make([][]ledger.Piece, len(scopes))
 	for i, sc := range scopes {
-		pieces[i] = sc.Pieces(sc.from, sc.to, q.Step)
+		if q.calls() {
+			pieces[i] = sc.CallPieces(sc.from, sc.to, q.Step)
+		} else {
+			pieces[i] = sc.Pieces(sc.from, sc.to, q.Step)
+		}
 	}
 	add := func() ([]*Series, error) {
 		a := newAdder(e, q, u)

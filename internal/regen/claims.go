@@ -121,8 +121,7 @@ func (e *engine) newResolver(key entryKey) *resolver {
 	return r
 }
 
-// add makes a group's pieces candidates. Those with a link of their own already have a trace.
-func (r *resolver) add(g *groupView) {
+func shapeHashes(g *groupView) []uint64 {
 	hashes := make([]uint64, len(g.Shapes))
 	for i, s := range g.Shapes {
 		sum := stitch.Label(g.ops[s.Path].Hash, g.Paths[s.Path].Status, g.Paths[s.Path].Shift)
@@ -131,6 +130,12 @@ func (r *resolver) add(g *groupView) {
 		}
 		hashes[i] = stitch.Mix(sum)
 	}
+	return hashes
+}
+
+// add makes a group's pieces candidates. Those with a link of their own already have a trace.
+func (r *resolver) add(g *groupView) {
+	hashes := shapeHashes(g)
 	r.hashes[g] = hashes
 	links, number := must(g.source.Model.LinksByPiece()), g.first[0]
 	for b := range g.Blocks {
@@ -166,7 +171,7 @@ func (r *resolver) join(c stitch.Claim, child piece) (joint, bool) {
 	if !ok {
 		return joint{}, false
 	}
-	node, ok := nodeOf(chosen.g.Group, r.hashes[chosen.g], chosen.shape, c.Node)
+	node, _, ok := nodeOf(chosen.g.Group, r.hashes[chosen.g], chosen.shape, c.Node)
 	return joint{parent: chosen.piece(), node: node, child: child}, ok
 }
 
@@ -211,10 +216,10 @@ func (c *candidate) rank(fine uint16) (share float64, found bool) {
 	return 1, false
 }
 
-// nodeOf converts a place in a shape's preorder by hash, as a claim has it, to one in its own preorder.
-func nodeOf(g *group.Group, hashes []uint64, shape, place uint32) (node uint32, ok bool) {
+// nodeOf converts a place in a shape's preorder by hash, as a claim has it, to one in its own preorder, and its path.
+func nodeOf(g *group.Group, hashes []uint64, shape, place uint32) (node uint32, path int32, ok bool) {
 	if place >= g.Shapes[shape].Size {
-		return 0, false
+		return 0, 0, false
 	}
 	type child struct {
 		group.Run
@@ -238,5 +243,5 @@ func nodeOf(g *group.Group, hashes []uint64, shape, place uint32) (node uint32, 
 			place -= c.Count * size
 		}
 	}
-	return node, true
+	return node, g.Shapes[shape].Path, true
 }

@@ -2,11 +2,14 @@ package sums
 
 import (
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"tracefold/internal/model"
 	"tracefold/internal/model/hist"
+	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
 
@@ -55,11 +58,29 @@ func FuzzFile(f *testing.F) {
 	f.Add(index, file.Data[file.IndexBytes:])
 	f.Fuzz(func(t *testing.T, index, blocks []byte) {
 		index = format.Wrap(nil, index)
-		rolled, err := RollUp([]Source{{File{append(index, blocks...), len(index)}, start.Equal}}, start)
+		rolled, err := RollUp([]Source{{File{Data: append(index, blocks...), IndexBytes: len(index)}, start.Equal}}, start)
 		if err != nil {
 			return
 		}
 		if _, err := rolled.index(); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func FuzzEnds(f *testing.F) {
+	callees, _ := endsFormat.Unwrap(encodeCallees([]model.Callee{{Key: 7, Service: "b", Window: start}, {Claim: &stitch.Claim{}, Service: "c", Window: start}}, start))
+	callers, _ := endsFormat.Unwrap(encodeCallers([]model.Caller{{Key: 7, Service: "a"}}))
+	f.Add(callees, callers)
+	f.Fuzz(func(t *testing.T, callees, callers []byte) {
+		l, err := ReadCallees(endsFormat.Wrap(nil, callees), start)
+		joins := Joins{Keep: start.Equal}
+		if err != nil || joins.ByKey(l, endsFormat.Wrap(nil, callers)) != nil {
+			return
+		}
+		joins.ByClaim(l, slices.Repeat([]string{"a"}, len(l.Claims)))
+		file, _ := joins.Finish(start)
+		if err := new(Joins).Merge(file); err != nil {
 			t.Error(err)
 		}
 	})

@@ -18,6 +18,8 @@ import (
 type File struct {
 	Data       []byte
 	IndexBytes int // how much of Data ReadIndex needs
+	// A model's sums end with the callees and then the callers of its cut calls, in so many bytes.
+	Callees, Callers int64
 }
 
 // Only blocks of operations past this size are worth compressing.
@@ -42,6 +44,11 @@ func (w *writer) add(t Table, service string, window time.Time, k Key, v *Value)
 	rows[t] = appendRow(rows[t], window.Sub(w.base), k, v)
 }
 
+func (w *writer) addCall(caller, callee string, window time.Time, v *Value) {
+	w.add(Calls, caller, window, Key{Name: callee}, v)
+	w.add(Callers, callee, window, Key{Name: caller}, v)
+}
+
 func (w *writer) finish() File {
 	names := slices.Sorted(maps.Keys(w.services))
 	index := binary.AppendUvarint(binary.AppendVarint(nil, w.base.UnixMilli()), uint64(len(names)))
@@ -62,7 +69,7 @@ func (w *writer) finish() File {
 		}
 	}
 	index = format.Wrap(nil, index)
-	return File{append(index, blocks...), len(index)}
+	return File{Data: append(index, blocks...), IndexBytes: len(index)}
 }
 
 // group adds up the rows of one table, service and window.
@@ -94,6 +101,7 @@ func FromModel(m *model.Model, start time.Time) (File, error) {
 	w, totals := newWriter(start), group{}
 	var service string
 	var window time.Time
+	var ends model.Ends
 	peers, peerCalls := sync.OnceValues(m.Peers), group{}
 	go peers() //nolint:errcheck // it is checked below; this only starts it beside the tally
 	flush := func() {
@@ -119,10 +127,8 @@ func FromModel(m *model.Model, start time.Time) (File, error) {
 			peerCalls.add([]byte(known[s.Op.Hash].Name), span.Kind(known[s.Op.Hash].Kind), 0, &v)
 		}
 	}, func(e model.Edge) {
-		v := Value{Count: e.Count, Errors: e.Errors, Durations: e.Durations}
-		w.add(Calls, e.Caller, e.Window, Key{Name: e.Callee}, &v)
-		w.add(Callers, e.Callee, e.Window, Key{Name: e.Caller}, &v)
-	})
+		w.addCall(e.Caller, e.Callee, e.Window, &Value{Count: e.Count, Errors: e.Errors, Durations: e.Durations})
+	}, &ends)
 	if _, peersErr := peers(); err != nil || peersErr != nil {
 		return File{}, cmp.Or(err, peersErr)
 	}
@@ -134,7 +140,9 @@ func FromModel(m *model.Model, start time.Time) (File, error) {
 			}
 		}
 	}
-	return w.finish(), nil
+	f, callees, callers := w.finish(), encodeCallees(ends.Callees, start), encodeCallers(ends.Callers)
+	f.Data, f.Callees, f.Callers = slices.Concat(f.Data, callees, callers), int64(len(callees)), int64(len(callers))
+	return f, nil
 }
 
 // Source is the part of a file that goes into a roll-up.
@@ -185,7 +193,7 @@ func RollUp(sources []Source, start time.Time) (File, error) {
 
 func (f File) index() (*Index, error) {
 	x, err := ReadIndex(f.Data[:min(f.IndexBytes, len(f.Data))])
-	if err == nil && x.Offset(tables-1, x.Len()) != int64(len(f.Data)) {
+	if err == nil && x.Offset(tables-1, x.Len())+f.Callees+f.Callers != int64(len(f.Data)) {
 		err = fmt.Errorf("%w: a sums file's length does not match its index", codec.ErrCorrupt)
 	}
 	return x, err

@@ -1,0 +1,113 @@
+package model
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tracefold/internal/model/group"
+	"tracefold/internal/model/stitch"
+	"tracefold/internal/span"
+)
+
+// Ends is the two sides of the calls that a seal or a region's border cut.
+type Ends struct {
+	Callers []Caller
+	Callees []Callee
+}
+
+// Caller is a span whose children may be in other pieces.
+type Caller struct {
+	Key     stitch.Key
+	Service string
+}
+
+// Callee is the top span of a fragment. It names its parent by Claim if that is set, and else by Key.
+type Callee struct {
+	Key     stitch.Key
+	Claim   *stitch.Claim
+	Service string
+	Window  time.Time
+	Failed  bool
+	// Bucket, at hist.Scale, is dealt from the durations of like fragments, whoever called them.
+	Bucket uint16
+}
+
+func (m *Model) endsReport(ends *Ends) (report, error) {
+	owners, err := m.owners()
+	if err != nil {
+		return report{}, err
+	}
+	links, err := m.LinksByPiece()
+	if err != nil {
+		return report{}, err
+	}
+	rest, first := *links, uint32(0)
+	visit := func(g *group.Group) {
+		for b := range g.Blocks {
+			block := &g.Blocks[b]
+			if g.Fragment {
+				buckets := topBuckets(g, block)
+				callee := func(piece uint32, key stitch.Key, claim *stitch.Claim) {
+					if top := &g.Paths[0]; piece >= first {
+						ends.Callees = append(ends.Callees, Callee{key, claim, owners[top.Op].Name, m.Start(g.Window), top.Status == span.StatusError, buckets[piece-first]})
+					}
+				}
+				for end := first + uint32(len(buckets)); len(rest.Fragments) > 0 && rest.Fragments[0].Piece < end; rest.Fragments = rest.Fragments[1:] {
+					callee(rest.Fragments[0].Piece, rest.Fragments[0].Key, nil)
+				}
+				for end := first + uint32(len(buckets)); len(rest.Claims) > 0 && rest.Claims[0].Piece < end; rest.Claims = rest.Claims[1:] {
+					callee(rest.Claims[0].Piece, 0, &rest.Claims[0].Claim)
+				}
+			}
+			for _, run := range block.Roots {
+				for first += run.Count; len(rest.Anchors) > 0 && rest.Anchors[0].Piece < first; rest.Anchors = rest.Anchors[1:] {
+					if a := rest.Anchors[0]; a.Node < g.Shapes[run.Shape].Size {
+						ends.Callers = append(ends.Callers, Caller{a.Key, owners[g.Paths[pathAt(g, run.Shape, a.Node)].Op].Name})
+					}
+				}
+			}
+		}
+	}
+	return report{visit: visit, finish: func() error { return nil }}, nil
+}
+
+// pathAt returns the path of the span at a place in a shape's preorder.
+func pathAt(g *group.Group, shape, node uint32) int32 {
+	for node > 0 {
+		node--
+		for _, run := range g.Shapes[shape].Children {
+			size := g.Shapes[run.Shape].Size
+			if node < run.Count*size {
+				shape, node = run.Shape, node%size
+				break
+			}
+			node -= run.Count * size
+		}
+	}
+	return g.Shapes[shape].Path
+}
+
+// topBuckets deals the durations of a block's top spans to its pieces, which rise within each run.
+func topBuckets(g *group.Group, b *group.Block) []uint16 {
+	type ranked struct {
+		piece int
+		rank  float64
+	}
+	order := make([]ranked, 0, b.Pieces)
+	for _, run := range b.Roots {
+		for i := range run.Count {
+			order = append(order, ranked{len(order), (float64(i) + 0.5) / float64(run.Count)})
+		}
+	}
+	slices.SortFunc(order, func(x, y ranked) int { return cmp.Or(cmp.Compare(x.rank, y.rank), x.piece-y.piece) })
+	buckets := make([]uint16, len(order))
+	for _, bin := range b.Cells[0].Bins {
+		n := min(int(bin.Count), len(order))
+		for _, r := range order[:n] {
+			buckets[r.piece] = rescale(bin.Bucket, int(g.Habits[0].Scale))
+		}
+		order = order[n:]
+	}
+	return buckets
+}
