@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"tracefold/internal/clock"
 	"tracefold/internal/model"
 	"tracefold/internal/spool"
 	"tracefold/internal/store"
@@ -125,7 +126,7 @@ func (s *session) confirm(items []*spool.Item) error {
 		if err == nil {
 			break
 		}
-		if sleep(s.ctx, leaseCheck) != nil {
+		if !clock.Sleep(s.ctx, leaseCheck) {
 			return err
 		}
 	}
@@ -141,7 +142,7 @@ func (s *session) packAll(out chan<- *batch) {
 		if len(left) == 0 {
 			b, err := s.pack()
 			if err != nil {
-				if sleep(s.ctx, time.Second) == nil {
+				if clock.Sleep(s.ctx, time.Second) {
 					slog.Warn("cannot read the spool; trying again", "err", err)
 				}
 				continue

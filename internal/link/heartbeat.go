@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tracefold/internal/clock"
 	"tracefold/internal/coord"
 )
 
@@ -38,8 +39,8 @@ func (s *session) heartbeat() (tip string, err error) {
 
 func (s *session) heartbeats() error {
 	for {
-		if err := sleep(s.ctx, heartbeatInterval); err != nil {
-			return err
+		if !clock.Sleep(s.ctx, heartbeatInterval) {
+			return s.ctx.Err()
 		}
 		if _, err := s.heartbeat(); err != nil {
 			return err
@@ -55,8 +56,8 @@ func (s *session) watchSilence() error {
 			s.patience.Store(int64(min(2*patience, maxPatience)))
 			return errSilent
 		}
-		if err := sleep(s.ctx, min(left, minPatience)); err != nil {
-			return err
+		if !clock.Sleep(s.ctx, min(left, minPatience)) {
+			return s.ctx.Err()
 		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"tracefold/internal/clock"
 )
 
 const (
@@ -64,8 +66,8 @@ func (l *Lane) admit(bytes int, send func() error) error {
 	l.turn <- struct{}{}
 	defer func() { <-l.turn }()
 	for len(l.s.queue.list()) > 0 && !l.share.AllowN(time.Now(), max(bytes, MaxLaneReply)) {
-		if err := sleep(l.s.ctx, 20*time.Millisecond); err != nil {
-			return err
+		if !clock.Sleep(l.s.ctx, 20*time.Millisecond) {
+			return l.s.ctx.Err()
 		}
 	}
 	return send()

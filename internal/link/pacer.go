@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"tracefold/internal/clock"
 )
 
 const (
@@ -71,8 +73,8 @@ func (p *pacer) take(ctx context.Context, n int) error {
 		return err
 	}
 	for !p.admit(n) {
-		if err := sleep(ctx, 5*time.Millisecond); err != nil {
-			return err
+		if !clock.Sleep(ctx, 5*time.Millisecond) {
+			return ctx.Err()
 		}
 	}
 	return nil
@@ -112,14 +114,5 @@ func (p *pacer) forget() {
 	for len(p.settled) > 0 && time.Since(p.settled[0].at) > period {
 		p.counted -= p.settled[0].bytes
 		p.settled = p.settled[1:]
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"tracefold/internal/clock"
 	"tracefold/internal/pki"
 )
 
@@ -66,7 +67,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	tasks.Go(func() {
-		for sleep(ctx, time.Minute) == nil {
+		for clock.Sleep(ctx, time.Minute) {
 			s.uploads.sweep()
 		}
 		l.Close()
@@ -82,7 +83,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 			return err
 		default: // out of file descriptors, most likely
 			slog.Warn("cannot accept a link connection", "err", err)
-			_ = sleep(ctx, time.Second)
+			clock.Sleep(ctx, time.Second)
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/zeebo/xxh3"
 
+	"tracefold/internal/clock"
 	"tracefold/internal/coord"
 	"tracefold/internal/peer"
 	"tracefold/internal/pki"
@@ -105,7 +106,7 @@ func (s *Shipper) Run(ctx context.Context) {
 		var checks sync.WaitGroup
 		defer checks.Wait()
 		checks.Go(func() { t.checkLease(ctx, fence) })
-		if sleep(ctx, handOver) == nil {
+		if clock.Sleep(ctx, handOver) {
 			t.run(ctx)
 		}
 	})
@@ -127,7 +128,7 @@ func (t *term) checkLease(ctx context.Context, fence coord.Cond) {
 			t.trusted.Store(&until)
 		}
 		cancel()
-		if sleep(ctx, leaseCheck) != nil {
+		if !clock.Sleep(ctx, leaseCheck) {
 			return
 		}
 	}
@@ -138,8 +139,8 @@ func (t *term) awaitLease(ctx context.Context) error {
 		if until := t.trusted.Load(); until != nil && time.Now().Before(*until) {
 			return nil
 		}
-		if err := sleep(ctx, leaseCheck/10); err != nil {
-			return err
+		if !clock.Sleep(ctx, leaseCheck/10) {
+			return ctx.Err()
 		}
 	}
 }
@@ -166,7 +167,7 @@ func (t *term) run(ctx context.Context) {
 			t.queue = queue{whole: true}
 		case errors.As(err, new(refusal)):
 			next++
-			_ = sleep(ctx, time.Second)
+			clock.Sleep(ctx, time.Second)
 		}
 		slog.Warn("link session ended", "center", s.addr, "err", err)
 	}

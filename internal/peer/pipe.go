@@ -46,7 +46,7 @@ func (f *flow) wait(deadline time.Time, also <-chan struct{}) {
 	defer f.mu.Lock()
 	var timeout <-chan time.Time
 	if !deadline.IsZero() {
-		timeout = time.After(time.Until(deadline))
+		timeout = time.After(max(time.Until(deadline), 1)) // see clock.Sleep
 	}
 	select {
 	case <-changed:

@@ -68,6 +68,8 @@ type pull struct {
 	slice   []byte
 	err     error
 	fetched chan struct{}
+
+	failedBefore bool // the segment was unreadable last time
 }
 
 // read feeds a cut to the assembler, and returns what it had to leave out. Its
@@ -110,7 +112,7 @@ func (p *puller) start(ctx context.Context, round []*pull, seq uint64, spread ti
 	turns := make(chan struct{}, mostPulls)
 	for i, r := range round {
 		w := p.writerOf(r.Range, seq)
-		r.writer, r.slice, r.fetched = w, w.buf, make(chan struct{})
+		r.writer, r.slice, r.failedBefore, r.fetched = w, w.buf, p.unreadable[r.Segment], make(chan struct{})
 		go func() {
 			defer close(r.fetched)
 			if i > 0 && spread > 0 {
@@ -175,12 +177,12 @@ func (p *puller) fetch(ctx context.Context, r *pull, definitions bool) {
 	giveUp := time.Now().Add(patience)
 	for timeout := firstTimeout; ; timeout = min(2*timeout, patience) {
 		r.err = errors.New("no holder is up")
-		for _, m := range p.sources(r.Holders, timeout > firstTimeout || p.unreadable[r.Segment]) {
+		for _, m := range p.sources(r.Holders, timeout > firstTimeout || r.failedBefore) {
 			if r.slice, r.err = p.fetchFrom(ctx, r.slice[:0], m, req, timeout); r.err == nil {
 				return
 			}
 		}
-		if p.unreadable[r.Segment] || time.Now().After(giveUp) || !clock.Sleep(ctx, retryEvery) {
+		if r.failedBefore || time.Now().After(giveUp) || !clock.Sleep(ctx, retryEvery) {
 			return
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"tracefold/internal/clock"
 	"tracefold/internal/peer"
 )
 
@@ -131,8 +132,8 @@ func (n network) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if err := n.wan.await(ctx); err != nil {
 		return nil, err
 	}
-	if err := sleep(ctx, 2*n.wan.Delay); err != nil {
-		return nil, err
+	if !clock.Sleep(ctx, 2*n.wan.Delay) {
+		return nil, ctx.Err()
 	}
 	far, err := n.Network.Dial(ctx, addr)
 	if err != nil {
@@ -175,7 +176,7 @@ func (w *WAN) relay(life context.Context, end func(), direction int, from, to ne
 	defer end()
 	stream := limiter(w.StreamBytes)
 	for p := range queue {
-		if sleep(life, time.Until(p.due)) != nil || stream.WaitN(life, len(p.data)) != nil ||
+		if !clock.Sleep(life, time.Until(p.due)) || stream.WaitN(life, len(p.data)) != nil ||
 			direction == 0 && w.link.WaitN(life, len(p.data)) != nil || w.await(life) != nil {
 			return
 		}
@@ -185,15 +186,4 @@ func (w *WAN) relay(life context.Context, end func(), direction int, from, to ne
 		}
 	}
 	_ = w.await(life)
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	if d <= 0 { // selecting on a timer that is already due can crash Go 1.26's race detector inside synctest
-		return ctx.Err()
-	}
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }
