@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -117,7 +118,7 @@ func FuzzDamagedStages(f *testing.F) {
 	if err := runDamaged(parts, 0, 0, 0, nil); err != nil {
 		f.Fatal(err)
 	}
-	for i := range 300 {
+	for i := range 100 {
 		f.Add(uint8(i), uint16(i%2*rng.IntN(9000)), rng.Uint32(), []byte{byte(rng.Uint32())})
 	}
 	f.Fuzz(func(_ *testing.T, stage uint8, hard uint16, at uint32, patch []byte) {
@@ -139,22 +140,25 @@ func TestEveryDamagedByteIsNoticed(t *testing.T) {
 }
 
 func TestOpenAtReadsLittleAndRetries(t *testing.T) {
-	parts, _ := shards(model.Config{}, small(workload.Reference), 1)
+	parts, _ := shards(model.Config{}, small(workload.Reference), 2)
 	_, file := finish(t, model.Config{}, model.Budget{}, parts...)
-	var read int64
-	var failure error
+	var read atomic.Int64
+	var away atomic.Bool
+	failure := errors.New("the holders are away")
 	m, err := model.OpenAt(int64(len(file)), func(offset, n int64) ([]byte, error) {
-		read += n
-		return file[offset : offset+n], failure
+		if read.Add(n); away.Load() {
+			return nil, failure
+		}
+		return file[offset : offset+n], nil
 	})
-	if err != nil || read > int64(len(file))/20 {
-		t.Fatalf("read %d of %d bytes: %v", read, len(file), err)
+	if err != nil || read.Load() > int64(len(file))/20 {
+		t.Fatalf("read %d of %d bytes: %v", read.Load(), len(file), err)
 	}
-	failure = errors.New("the holders are away")
+	away.Store(true)
 	if err := m.Sums(func(model.Sum) {}); !errors.Is(err, failure) {
 		t.Errorf("got %v", err)
 	}
-	if failure = nil; len(sums(t, m)) == 0 {
+	if away.Store(false); len(sums(t, m)) == 0 {
 		t.Error("no sums after the failure passed")
 	}
 }

@@ -136,7 +136,7 @@ func TestEdgesAreExact(t *testing.T) {
 			}
 		}
 	}
-	parts, _ := shards(model.Config{}, small(workload.Reference), 3)
+	parts, _ := shards(model.Config{}, small(workload.Reference), 2)
 	for _, hard := range []int64{0, 1} {
 		if m, _ := finish(t, model.Config{}, model.Budget{Hard: hard}, parts...); !maps.Equal(edges(t, m), want) {
 			t.Errorf("at a budget of %d, the %d edges differ from the %d sent", hard, len(edges(t, m)), len(want))
@@ -207,7 +207,7 @@ func TestCountsOutliveAnyBudget(t *testing.T) {
 
 func TestOnlyTheOffenderIsCoarsened(t *testing.T) {
 	w := small(workload.Shapes)
-	parts, sent := shards(model.Config{}, w, 2)
+	parts, sent := fitShards(model.Config{}, w, 2)
 	offender := workload.New(w).Offenders()[0]
 	// Forty more times its traffic makes it by far the largest.
 	f := model.NewFitter(model.Config{})

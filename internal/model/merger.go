@@ -25,10 +25,11 @@ type Merger struct {
 	err error // of a part that was half added
 
 	// The trees of the range's entries, which may have spans of any service.
-	refs    []names.Ref // by the range's own operation numbers
-	numbers map[uint64]uint32
-	forest  tree.Forest
-	flat    flat.Table
+	refs     []names.Ref // by the range's own operation numbers
+	numbers  map[uint64]uint32
+	shardOps []uint32 // by the numbers of the part at hand: the range's plus one
+	forest   tree.Forest
+	flat     flat.Table
 	// Sums over shards of their number of pieces, and of that times their slow bucket.
 	pieceSum, slowSum uint64
 
@@ -75,10 +76,11 @@ func (m *Merger) Add(part []byte) error {
 	err := read(partFormat, part, func(r *codec.Reader) {
 		pieces := r.Uvarint()
 		m.pieceSum, m.slowSum = m.pieceSum+pieces, m.slowSum+pieces*r.Uvarint()
-		var ops []uint32
+		ops := m.shardOps[:0]
 		for step := r.Uvarint(); step > 0 && step < maxOps-uint64(len(ops)); step = r.Uvarint() {
 			ops = append(append(ops, make([]uint32, step-1)...), m.number(names.ReadRef(r))+1)
 		}
+		m.shardOps = ops
 		m.forest.Read(r, ops)
 		if table := codec.NewReader(r.Bytes()); table.Len() > 0 {
 			if m.flat.Merge(table, ops); table.Err() != nil {
@@ -134,7 +136,7 @@ func (m *Merger) Offer() []byte {
 	if m.offer != nil {
 		return m.offer
 	}
-	m.offers = map[uint64]*offer{}
+	m.offers, m.shardOps = map[uint64]*offer{}, nil
 	mine := map[uint64]bool{}
 	if m.err == nil {
 		m.finest = m.countTrees(&plan{}, nil, m.offers)

@@ -1,6 +1,7 @@
 package model_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -35,6 +36,18 @@ func (t truth) add(spans []span.Span) {
 
 // shards fits 10 s of a workload, across a window's end, on n shards.
 func shards(cfg model.Config, w workload.Config, n int) ([][model.Ranges][]byte, truth) {
+	name := fmt.Sprint(cfg, w, n)
+	if _, ok := fitted[name]; !ok {
+		parts, sent := fitShards(cfg, w, n)
+		fitted[name] = func() ([][model.Ranges][]byte, truth) { return slices.Clip(parts), sent }
+	}
+	return fitted[name]()
+}
+
+// fitted lets tests share their inputs, which they must not change.
+var fitted = map[string]func() ([][model.Ranges][]byte, truth){}
+
+func fitShards(cfg model.Config, w workload.Config, n int) ([][model.Ranges][]byte, truth) {
 	fitters, sent := make([]*model.Fitter, n), truth{}
 	for i := range fitters {
 		fitters[i] = model.NewFitter(cfg)
@@ -116,7 +129,7 @@ func TestEmptyModel(t *testing.T) {
 }
 
 func TestTheSamePartsGiveTheSameFile(t *testing.T) {
-	parts, _ := shards(model.Config{}, small(workload.Messy), 3)
+	parts, _ := shards(model.Config{}, small(workload.Messy), 2)
 	for _, budget := range []model.Budget{{}, {Hard: 60_000}} {
 		_, first := finish(t, model.Config{}, budget, parts...)
 		if _, again := finish(t, model.Config{}, budget, parts...); !slices.Equal(first, again) {

@@ -52,15 +52,26 @@ type system struct {
 	sent    *fidelity.Tally
 }
 
-// fit fits 10 s of three regions, across a window's end. The spans that late
-// picks come after a seal, so they are in each region's second model.
-func fit(t testing.TB, variant workload.Variant, budget model.Budget, late func(*span.Span) bool) system {
+// systems lets tests share their inputs.
+var systems = map[string]system{}
+
+// fit fits 10 s of three regions, across a window's end. If late, one span in 50
+// comes after a seal, and so is in its region's second model.
+func fit(t testing.TB, variant workload.Variant, budget model.Budget, late bool) system {
+	name := fmt.Sprint(variant, budget, late)
+	if _, ok := systems[name]; !ok {
+		systems[name] = newSystem(t, variant, budget, late)
+	}
+	return systems[name]
+}
+
+func newSystem(t testing.TB, variant workload.Variant, budget model.Budget, late bool) system {
 	const regions = 3
 	s := system{sent: fidelity.NewTally(fidelity.Options{Window: time.Minute})}
 	g := workload.New(workload.Config{Seed: 11, Variant: variant, Services: workload.SmallServices, SpansPerSecond: 4000, Regions: regions})
 	var all []*workload.Trace
 	part := func(tr *workload.Trace, i int) int {
-		if late != nil && late(&tr.Spans[i]) {
+		if late && tr.Spans[i].ID%50 == 0 {
 			return regions + tr.Regions[i]
 		}
 		return tr.Regions[i]
@@ -128,13 +139,13 @@ func requirePass(t *testing.T, rows map[string]fidelity.Row, ids ...string) {
 func TestEveryGateHoldsAcrossRegionsAndSeals(t *testing.T) {
 	for _, variant := range []workload.Variant{workload.Reference, workload.Messy} {
 		t.Run(string(variant), func(t *testing.T) {
-			requirePass(t, fit(t, variant, model.Budget{}, func(s *span.Span) bool { return s.ID%50 == 0 }).judge(t, regen.Query{}))
+			requirePass(t, fit(t, variant, model.Budget{}, true).judge(t, regen.Query{}))
 		})
 	}
 }
 
 func TestAdjoiningQueriesGiveEachSpanOnce(t *testing.T) {
-	s := fit(t, workload.Messy, model.Budget{}, func(s *span.Span) bool { return s.ID%50 == 0 })
+	s := fit(t, workload.Messy, model.Budget{}, true)
 	var queries []regen.Query
 	for _, region := range []string{"0", "1", "2"} {
 		queries = append(queries, regen.Query{To: epoch, Region: region, Clip: true}, regen.Query{From: epoch, Region: region, Clip: true})
@@ -143,7 +154,7 @@ func TestAdjoiningQueriesGiveEachSpanOnce(t *testing.T) {
 }
 
 func TestFlatRowsKeepCountsAndEdges(t *testing.T) {
-	s := fit(t, workload.Reference, model.Budget{Hard: flatBudget}, nil)
+	s := fit(t, workload.Reference, model.Budget{Hard: flatBudget}, false)
 	if bytes := s.sources[0].Model.Summary().Bytes; bytes["flat"] <= bytes["trees"] {
 		t.Fatalf("the budget left %v", bytes)
 	}
@@ -155,7 +166,7 @@ func TestFlatRowsKeepCountsAndEdges(t *testing.T) {
 }
 
 func TestASeedRepeats(t *testing.T) {
-	sources := fit(t, workload.Reference, model.Budget{}, nil).sources
+	sources := fit(t, workload.Reference, model.Budget{}, true).sources
 	first, backwards := traces(t, sources, regen.Query{Seed: 5}), slices.Clone(sources)
 	slices.Reverse(backwards)
 	if !reflect.DeepEqual(first, traces(t, backwards, regen.Query{Seed: 5})) {
@@ -168,7 +179,7 @@ func TestASeedRepeats(t *testing.T) {
 
 func TestSearchesFindWhatAFullScanFinds(t *testing.T) {
 	for _, budget := range []int64{0, flatBudget} {
-		sources := fit(t, workload.Reference, model.Budget{Hard: budget}, func(s *span.Span) bool { return s.ID%50 == 0 }).sources
+		sources := fit(t, workload.Reference, model.Budget{Hard: budget}, true).sources
 		all := traces(t, sources, regen.Query{})
 		deep := slices.MaxFunc(all, func(a, b *regen.Trace) int { return len(a.Spans) - len(b.Spans) }).Spans
 		op := deep[len(deep)-1].Op
@@ -219,7 +230,7 @@ func checkSearch(t *testing.T, sources []regen.Source, q regen.Query, want []spa
 }
 
 func TestErrorsEndACall(t *testing.T) {
-	sources := fit(t, workload.Reference, model.Budget{}, nil).sources
+	sources := fit(t, workload.Reference, model.Budget{}, true).sources
 	stop := errors.New("enough")
 	if err := regen.Traces(context.Background(), sources, regen.Query{}, func(*regen.Trace) error { return stop }); !errors.Is(err, stop) {
 		t.Errorf("got %v", err)
@@ -237,9 +248,10 @@ func TestErrorsEndACall(t *testing.T) {
 	}
 }
 
+// BenchmarkTraces regenerates a minute of the reference workload, attributes included.
 func BenchmarkTraces(b *testing.B) {
-	f := model.NewFitter(model.Config{})
-	for t := range workload.New(workload.Config{Seed: 1}).Traces(0, epoch, epoch.Add(10*time.Second)) {
+	f := model.NewFitter(model.Config{MemoryBytes: 1 << 30})
+	for t := range workload.New(workload.Config{Seed: 1}).Traces(0, epoch, epoch.Add(time.Minute)) {
 		f.AddTrace(t.ID, t.Spans)
 	}
 	sources, spans := []regen.Source{seal(b, "r1", f, model.Budget{})}, 0
