@@ -151,7 +151,8 @@ type interval struct {
 // last, then from that child's start into the last that ended before it, and so
 // on. Children are cut to their parent's extent.
 func (f *Forest) CriticalPath(top int32, blame func(i int32, nanos int64)) {
-	todo := append(f.todo[:0], interval{top, f.spans[top].Start, f.spans[top].Start + f.spans[top].Duration()})
+	todo := f.todo[:0]
+	todo = append(todo, interval{top, f.spans[top].Start, f.spans[top].Start + f.spans[top].Duration()})
 	for len(todo) > 0 {
 		p := todo[len(todo)-1]
 		todo = todo[:len(todo)-1]

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
@@ -30,7 +31,8 @@ func (m *memo[T]) get(ctx context.Context, key string, load func() (T, error)) (
 		v, err, shared := m.loads.Do(key, func() (any, error) { return m.fill(ctx, key, load) })
 		// Whoever began the load may have left the page.
 		if !shared || ctx.Err() != nil || !errors.Is(err, context.Canceled) {
-			return v.(T), err
+			answer, _ := v.(T) // an error may come with nil
+			return answer, err
 		}
 	}
 }
@@ -51,6 +53,17 @@ func (m *memo[T]) fill(ctx context.Context, key string, load func() (T, error)) 
 		m.entries.Add(key, v)
 	}
 	return v, err
+}
+
+// shared keeps the answers of a route that depends on its filter alone.
+func (s *server) shared(h handler) handler {
+	return func(r *http.Request, f query.Filter) (any, error) {
+		version, err := s.version(r.Context(), f)
+		if err != nil {
+			return nil, err
+		}
+		return s.overviews.get(r.Context(), r.URL.Path+version, func() (any, error) { return h(r, f) })
+	}
 }
 
 // version is equal for two filters only while they select the same data. That

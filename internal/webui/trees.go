@@ -115,22 +115,60 @@ func (s *server) compareTrees(ctx context.Context, q query.ShapeQuery, base *que
 	return t, nil
 }
 
-// shapes reads fewer models the larger they are, since a model's size sets the cost.
+// shapes reads about a second's worth of models. The time for one grows roughly
+// with the square root of its spans.
 func (s *server) shapes(ctx context.Context, q query.ShapeQuery) (*query.Shapes, error) {
-	const mostModels, spansToRead = 200, 30e6
+	const mostModels, effort = 200, 4000
 	windows, err := s.engine.States(ctx, q.Filter)
 	if err != nil {
 		return nil, err
 	}
-	largest, leastModels := uint64(0), uint64(1)
+	largest, leastModels := uint64(1), 1
 	for _, w := range windows {
-		if w.Region != windows[0].Region {
+		if largest = max(largest, w.Spans); w.Region != windows[0].Region {
 			leastModels = 2
 		}
-		largest = max(largest, w.Spans)
 	}
-	q.Models = int(min(max(spansToRead/(largest+1), leastModels), mostModels))
-	return s.engine.Shapes(ctx, q)
+	q.Models = min(max(int(effort/math.Sqrt(float64(largest))), leastModels), mostModels)
+	sampled, err := s.engine.Shapes(ctx, q)
+	if err != nil || sampled.Trees > 0 || sampled.Read == sampled.Models {
+		return sampled, err
+	}
+	// The sample missed a rare service or operation.
+	var found bool
+	if q.Filter, found, err = s.busiest(ctx, q); !found {
+		return sampled, err
+	}
+	narrow, err := s.engine.Shapes(ctx, q)
+	if err == nil {
+		narrow.Models = sampled.Models
+	}
+	return narrow, err
+}
+
+// busiest returns the region and step in which the query's operation has the most spans.
+func (s *server) busiest(ctx context.Context, q query.ShapeQuery) (f query.Filter, found bool, err error) {
+	regions, err := s.regions(ctx, q.Filter)
+	if err != nil {
+		return f, false, err
+	}
+	sq := query.SumsQuery{Filter: q.Filter, By: query.ByRegion, Step: stepFor(q.Filter, regions), CountsOnly: true}
+	if q.Operation != "" {
+		sq.MatchName = func(name string) bool { return name == q.Operation }
+	}
+	answer, err := s.engine.Sums(ctx, sq)
+	if err != nil {
+		return f, false, err
+	}
+	var most uint64
+	for _, series := range answer.Series {
+		for _, p := range series.Points {
+			if end := p.Start.Add(sq.Step); p.Count > most && !p.Start.Before(q.From) && !end.After(q.To) {
+				most, f = p.Count, query.Filter{From: p.Start, To: end, Regions: []string{series.Region}, Service: q.Service}
+			}
+		}
+	}
+	return f, most > 0, nil
 }
 
 func share(part, whole uint64) float64 { return float64(part) / float64(max(whole, 1)) }

@@ -28,10 +28,14 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src
 // pages are one level deep, so that their relative links also work behind a proxy's prefix.
 var pages = []string{"{$}", "service", "trees", "attributes", "traces", "trace", "profile"}
 
+// handler answers one JSON route.
+type handler = func(*http.Request, query.Filter) (any, error)
+
 type server struct {
 	engine    *query.Engine
 	archive   *archive.Archive
 	periods   *memo[*period]
+	overviews *memo[any]
 	callTrees *memo[*trees]
 }
 
@@ -45,9 +49,9 @@ func Mount(mux *http.ServeMux, e *query.Engine, a *archive.Archive) {
 	for _, f := range files {
 		handle("ui/"+f.Name(), file(f.Name()))
 	}
-	s := &server{engine: e, archive: a, periods: newPeriods(), callTrees: newMemo[*trees](32, 2)}
-	for name, route := range map[string]func(*http.Request, query.Filter) (any, error){
-		"status": s.status, "windows": s.windows, "services": s.services, "changes": s.changes,
+	s := &server{engine: e, archive: a, periods: newPeriods(), overviews: newMemo[any](16, 4), callTrees: newMemo[*trees](32, 2)}
+	for name, route := range map[string]handler{
+		"status": s.status, "windows": s.windows, "services": s.shared(s.services), "changes": s.shared(s.changes),
 		"series": s.series, "breakdown": s.breakdown, "trees": s.trees, "attributes": s.attributes, "profile": s.profile,
 		"traces": s.traces, "real": s.realTraces, "trace": s.trace,
 	} {

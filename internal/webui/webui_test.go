@@ -285,3 +285,16 @@ func TestCallTreesFollowDeliveries(t *testing.T) {
 		}
 	}
 }
+
+func TestARareOperationIsNotLostToSampling(t *testing.T) {
+	s := newSite(t)
+	const n = 40
+	s.Deliver("r1", calls(t, 0, 10_000, 0))
+	for minute := 1; minute < n; minute++ {
+		trace := querytest.Call(uint64(minute), fmt.Sprint("only in ", minute), at(minute).Add(time.Second), time.Millisecond, span.StatusOK)
+		s.Deliver("r1", spool.Window{Start: at(minute), Model: querytest.Fit(t, time.Minute, trace)})
+	}
+	if got := get[trees](s, route("trees", 0, n, "service", "back", "operation", "only in 7")).Now; got.Trees != 1 || got.Read >= n || got.Models != n {
+		t.Errorf("the census is %+v", got)
+	}
+}

@@ -58,9 +58,10 @@ function totalLines(total: Curve, measure: Measure, label: string, colour: strin
   const only = (keep: (i: number) => boolean) => total[measure].map((v, i) => (keep(i) ? v : null));
   // Regions deliver a few seconds apart, so the newest step is often partial for a moment.
   const newest = late ? -1 : total.rate.findLastIndex((v) => v !== null);
-  const partial = only((i) => !!total.partial[i] && !!total.rate[i] && i !== newest);
+  const lacking = (i: number) => !!total.partial[i] && i !== newest;
+  const partial = only((i) => lacking(i) && !!total.rate[i]);
   const whole = { label, colour, values: only((i) => !total.partial[i]) };
-  if (partial.every((v) => v === null)) return [whole];
+  if (!total.partial.some((_, i) => lacking(i))) return [whole];
   return [whole, { label: `${label}, regions missing`, colour, dashed: true, values: partial }];
 }
 
@@ -97,11 +98,12 @@ function Charts({ series, c: { since, region } }: { series: Series; c: Compariso
   const plot = (id: Measure, title: string, show: (n: number) => string, colour: string) => (
     <Plot id={id} title={title} timeline={timeline} show={show} lines={lines(id, "total", colour)} />
   );
-  const total = useApi("breakdown", { ...subject(view), kind: param("kind"), by: "region" }).data?.total;
+  const totals = useApi("breakdown", { ...subject(view), kind: param("kind"), by: "region" });
+  const total = totals.data?.total;
   return (
     <>
       <div class="panel-head">
-        <span id="totals" class="grow wide">
+        <span id="totals" class="grow wide" aria-busy={totals.loading}>
           {total && (
             <>
               <b>{plural(total.count, "span")}</b> and <b>{plural(total.errors, "error")}</b> in {period(view)}

@@ -11,15 +11,19 @@ import { here, param } from "../url";
 
 export const TreesPage = () => <Subject>{(c) => <Trees c={c} />}</Subject>;
 
-const basis = (c: Census) =>
-  `${plural(c.trees, "request")} in ${c.read < c.models ? `${c.read} of ${c.models}` : `all ${c.models}`} models`;
+const basis = (c: Census) => `${plural(c.trees, "request")} in ${c.read} of ${plural(c.models, "model")}`;
 
 function Trees({ c }: { c: Comparison }) {
   return (
     <Await answer={useApi("trees", compared(c))}>
       {(t) => {
         if (t.now.trees === 0) {
-          return <Empty>No call trees in {caption(c)}. A coarsened window may have counts but no trees.</Empty>;
+          return (
+            <Empty>
+              No call trees in {t.now.read < t.now.models && `${t.now.read} models of `}
+              {caption(c)}. A coarsened window may have counts but no trees.
+            </Empty>
+          );
         }
         const before = t.before?.trees ? t.before : undefined;
         return (

@@ -104,7 +104,7 @@ function options(props: PlotProps, width: number, hover: (at?: { step: number; y
   return {
     width,
     height: 150,
-    padding: [8, 18, 0, 0],
+    padding: [8, 26, 0, 0],
     legend: { show: false },
     tzDate: (t) => uPlot.tzDate(new Date((t + zoneOffset(t)) * 1000), "Etc/UTC"),
     cursor: {

@@ -83,7 +83,12 @@ export function Coverage({ range, label = "This range" }: { range: Range; label?
   const unknown = chosenRegions().filter((name) => !view.regions.some((r) => r.name === name));
   if (unknown.length) return <Notice level="warn">The center knows no region named {unknown.join(", ")}.</Notice>;
   if (error) return <Notice level="bad">Cannot tell how complete the data is: {error}</Notice>;
-  if (!data) return <div class="coverage muted">Checking the windows…</div>;
+  if (!data)
+    return (
+      <div class="coverage muted" aria-busy="true">
+        Checking the windows…
+      </div>
+    );
   const found = warnings(data.strips, view);
   if (found.length === 0)
     return <div class="coverage muted">{complete(data.strips, range, label, view.regions.length)}</div>;

@@ -98,7 +98,7 @@ function When({ c, onset }: { c: Comparison; onset: Series["onset"] }) {
       </span>
       <span>
         <Shifts change={onset} />
-        {onset.served && <span class="muted">of requests served</span>}
+        {onset.served && <span class="muted unbroken">of requests served</span>}
       </span>
     </div>
   );
