@@ -55,5 +55,5 @@ uninstrumented outside services ship keys for nothing, and a parent of another k
 
 ## Left open
 
-The edges between services that a model reports leave out calls across a cut. Under pressure, 7 in 8 keys are
+Under pressure, 7 in 8 keys are
 dropped and those trees stay in fragments, flagged; the design would deal them in proportion.

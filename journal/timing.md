@@ -76,7 +76,7 @@ clips them. Messy began at 0.063 (three regions), and at 0.158 with late spans (
 | skew dealt so that it cancels along a chain (aca9bc1): a host that looks late has callees that look early | 0.029 | 0.037 |
 | how early slightly early spans are, and the last bands | 0.027 | 0.035 |
 
-**Late messy still misses the gate of 0.03.** At 250,000 spans/s it was 0.037, so it is bias and not noise:
+**Late messy still misses the gate of 0.03.** On a fresh seed over three regions it was 0.034, and at 250,000 spans/s 0.037, so it is bias and not noise:
 deep services get too little blame. Without effect were finer classes of overhang, adding up the drift of
 all ancestors, moving places across octaves, and narrow bands for pieces with cut edges. The next thing to
 try is a start time on each end of a cut edge, at about 3 bytes an end.

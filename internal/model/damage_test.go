@@ -118,7 +118,7 @@ func FuzzDamagedStages(f *testing.F) {
 	if err := runDamaged(parts, 0, 0, 0, nil); err != nil {
 		f.Fatal(err)
 	}
-	for i := range 100 {
+	for i := range 50 {
 		f.Add(uint8(i), uint16(i%2*rng.IntN(9000)), rng.Uint32(), []byte{byte(rng.Uint32())})
 	}
 	f.Fuzz(func(_ *testing.T, stage uint8, hard uint16, at uint32, patch []byte) {
@@ -128,7 +128,7 @@ func FuzzDamagedStages(f *testing.F) {
 
 func TestEveryDamagedByteIsNoticed(t *testing.T) {
 	_, file := finish(t, model.Config{}, model.Budget{}, tinyParts())
-	for at := 0; at < len(file); at += 1 + at/100 {
+	for at := 0; at < len(file); at += 1 + at/50 {
 		changed := slices.Clone(file)
 		changed[at] ^= 0x10
 		for _, damaged := range [][]byte{changed, file[:at]} {

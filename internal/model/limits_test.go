@@ -15,6 +15,9 @@ import (
 	"tracefold/internal/workload"
 )
 
+// busy has enough spans to fill a small Fitter, and for trees to outweigh the bare counts many times.
+var busy = workload.Config{Seed: 7, Services: workload.SmallServices, SpansPerSecond: 10_000}
+
 var noResource = span.NewResource(nil)
 
 func traceID(n int) (id span.TraceID) {
@@ -174,7 +177,7 @@ func checkFlags(t *testing.T, m *model.Model, sent truth) {
 }
 
 func TestCoarseningFitsTheBudgetInOrder(t *testing.T) {
-	parts, sent := shards(model.Config{}, small(workload.Reference), 2)
+	parts, sent := shards(model.Config{}, busy, 2)
 	_, full := finish(t, model.Config{}, model.Budget{}, parts...)
 	var order []string
 	for budget := len(full) * 11 / 10; budget > len(full)/15; budget = budget * 3 / 4 {
@@ -228,7 +231,7 @@ func TestOnlyTheOffenderIsCoarsened(t *testing.T) {
 
 func TestAFullFitterCountsFlat(t *testing.T) {
 	cfg := model.Config{MemoryBytes: 1 << 20}
-	parts, sent := shards(cfg, small(workload.Reference), 1)
+	parts, sent := shards(cfg, busy, 1)
 	m, _ := finish(t, cfg, model.Budget{}, parts...)
 	checkFlags(t, m, sent)
 	if !slices.ContainsFunc(slices.Collect(maps.Values(flagged(m))), func(s []string) bool { return slices.Contains(s, model.GaveUpShapes) }) {

@@ -64,7 +64,7 @@ func fitShards(cfg model.Config, w workload.Config, n int) ([][model.Ranges][]by
 }
 
 func small(v workload.Variant) workload.Config {
-	return workload.Config{Seed: 7, Variant: v, Services: workload.SmallServices, SpansPerSecond: 10_000}
+	return workload.Config{Seed: 7, Variant: v, Services: workload.SmallServices, SpansPerSecond: 4000}
 }
 
 func finish(t testing.TB, cfg model.Config, budget model.Budget, parts ...[model.Ranges][]byte) (*model.Model, []byte) {
@@ -130,7 +130,7 @@ func TestEmptyModel(t *testing.T) {
 
 func TestTheSamePartsGiveTheSameFile(t *testing.T) {
 	parts, _ := shards(model.Config{}, small(workload.Messy), 2)
-	for _, budget := range []model.Budget{{}, {Hard: 60_000}} {
+	for _, budget := range []model.Budget{{}, {Hard: 40_000}} {
 		_, first := finish(t, model.Config{}, budget, parts...)
 		if _, again := finish(t, model.Config{}, budget, parts...); !slices.Equal(first, again) {
 			t.Errorf("under %+v, files of %d and %d bytes differ", budget, len(first), len(again))

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"tracefold/internal/model/flat"
@@ -111,16 +112,18 @@ func (m *Model) tallyCells(reports []report) error {
 		err    error
 	}
 	var ahead []chan decoded
+	var decoders sync.WaitGroup
+	defer decoders.Wait() // so that none reads the file after an error
 	var windows []int64
 	var tallies []*tally
 	for todo := m.chunks; len(todo)+len(ahead) > 0; ahead = ahead[1:] {
 		for ; len(todo) > 0 && len(ahead) < 2*min(runtime.GOMAXPROCS(0), 8); todo = todo[1:] {
 			if c, done := todo[0], make(chan decoded, 1); todo[0].groups > 0 {
 				ahead = append(ahead, done)
-				go func() {
+				decoders.Go(func() {
 					groups, err := m.decodeChunk(c)
 					done <- decoded{groups, err}
-				}()
+				})
 			}
 		}
 		if len(ahead) == 0 {

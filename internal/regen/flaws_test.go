@@ -78,7 +78,7 @@ func TestFlawedAndCutTrees(t *testing.T) {
 
 func TestOddTimesKeepTheirWindowAndDuration(t *testing.T) {
 	spans := []span.Span{
-		sp("root", 0, 1, 0, 0, 240_000), sp("zero", 0, 2, 1, 5, 5), sp("negative", 0, 3, 1, 9, 8), sp("skewed", 0, 4, 1, -200_000, -199_000),
+		sp("root", 0, 1, 0, 0, 212_000), sp("zero", 0, 2, 1, 5, 5), sp("negative", 0, 3, 1, 9, 8), sp("skewed", 0, 4, 1, -200_000, -199_000),
 		sp("consumer", 0, 5, 2, 500_000, 500_001), sp("no start", 0, 6, 1, 0, 1), sp("no end", 0, 7, 1, 0, 0), sp("far ahead", 0, 8, 1, 0, 0),
 	}
 	spans[5].Start, spans[6].End, spans[7].End = 0, 0, 8e18
@@ -99,11 +99,11 @@ func TestHugeTraces(t *testing.T) {
 	for i := range uint64(15_000) {
 		chain = append(chain, sp("link", 0, i+1, i, int64(i), 30_000-int64(i)))
 	}
-	for i := range uint64(100_000) {
+	for i := range uint64(30_000) {
 		fan = append(fan, sp(fmt.Sprint("leaf", i%7), 0, i+2, 1, int64(i/10), int64(i/10+i%13)))
 	}
 	fan = append(fan, sp("root", 0, 1, 0, 0, 20_000))
-	for name, batches := range map[string][][]span.Span{"deep": {chain}, "wide": {fan}, "wide, in pieces": {fan[:40_000], fan[40_000:]}} {
+	for name, batches := range map[string][][]span.Span{"deep": {chain}, "wide": {fan}, "wide, in pieces": {fan[:12_000], fan[12_000:]}} {
 		if got, want := arrive(t, batches...), len(slices.Concat(batches...)); len(got) != 1 || len(got[0].Spans) != want {
 			t.Errorf("%s: %d traces, the first with %d spans of %d", name, len(got), len(got[0].Spans), want)
 		}

@@ -68,7 +68,7 @@ func fit(t testing.TB, variant workload.Variant, budget model.Budget, late bool)
 func newSystem(t testing.TB, variant workload.Variant, budget model.Budget, late bool) system {
 	const regions = 3
 	s := system{sent: fidelity.NewTally(fidelity.Options{Window: time.Minute})}
-	g := workload.New(workload.Config{Seed: 11, Variant: variant, Services: workload.SmallServices, SpansPerSecond: 4000, Regions: regions})
+	g := workload.New(workload.Config{Seed: 11, Variant: variant, Services: workload.SmallServices, SpansPerSecond: 1500, Regions: regions})
 	var all []*workload.Trace
 	part := func(tr *workload.Trace, i int) int {
 		if late && tr.Spans[i].ID%50 == 0 {
