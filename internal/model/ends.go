@@ -33,17 +33,19 @@ type Callee struct {
 	Bucket uint16
 }
 
-func (m *Model) endsReport(ends *Ends) (report, error) {
+// findEnds fills ends from all the model's groups, which come in order.
+func (m *Model) findEnds(ends *Ends, groups <-chan *group.Group) error {
 	owners, err := m.owners()
 	if err != nil {
-		return report{}, err
+		return err
 	}
 	links, err := m.LinksByPiece()
 	if err != nil {
-		return report{}, err
+		return err
 	}
+	ends.Callers, ends.Callees = make([]Caller, 0, len(links.Anchors)), make([]Callee, 0, len(links.Fragments)+len(links.Claims))
 	rest, first := *links, uint32(0)
-	visit := func(g *group.Group) {
+	for g := range groups {
 		for b := range g.Blocks {
 			block := &g.Blocks[b]
 			if g.Fragment {
@@ -69,7 +71,7 @@ func (m *Model) endsReport(ends *Ends) (report, error) {
 			}
 		}
 	}
-	return report{visit: visit, finish: func() error { return nil }}, nil
+	return nil
 }
 
 // pathAt returns the path of the span at a place in a shape's preorder.

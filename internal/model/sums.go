@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/hist"
@@ -72,14 +74,15 @@ func tallyOf[K comparable](tallies map[K]*tally, key K) *tally {
 type report struct {
 	// choose gives the tally of a path's cells, or nil.
 	choose func(g *group.Group, path *group.Path, window int64) *tally
-	visit  func(g *group.Group) // is called instead, with each group in order, if it is set
 	finish func() error
 }
+
+const maxGroupsAhead = 1 << 13
 
 // Tally is Sums and Edges for little more than the cost of one. It also fills ends. Any argument may be nil.
 func (m *Model) Tally(sum func(Sum), edge func(Edge), ends *Ends) error {
 	var reports []report
-	var sumErr, edgeErr, endsErr error
+	var sumErr, edgeErr error
 	if sum != nil {
 		var r report
 		r, sumErr = m.sumReport(sum)
@@ -90,23 +93,30 @@ func (m *Model) Tally(sum func(Sum), edge func(Edge), ends *Ends) error {
 		r, edgeErr = m.edgeReport(edge)
 		reports = append(reports, r)
 	}
-	if ends != nil {
-		var r report
-		r, endsErr = m.endsReport(ends)
-		reports = append(reports, r)
-	}
-	err := cmp.Or(sumErr, edgeErr, endsErr)
+	// Ends are found beside the tally. It goes on while their links are decoded.
+	groups := make(chan *group.Group, min(m.groups, maxGroupsAhead))
+	var finding errgroup.Group
+	finding.Go(func() (err error) {
+		if ends != nil {
+			err = m.findEnds(ends, groups)
+		}
+		for range groups { //nolint:revive // it only drains them
+		}
+		return err
+	})
+	err := cmp.Or(sumErr, edgeErr)
 	if err == nil {
-		err = m.tallyCells(reports)
+		err = m.tallyCells(reports, groups)
 	}
+	close(groups)
 	for i := 0; err == nil && i < len(reports); i++ {
 		err = reports[i].finish()
 	}
-	return err
+	return cmp.Or(err, finding.Wait())
 }
 
-// tallyCells adds each cell to each report. Chunks are decoded ahead, on all cores.
-func (m *Model) tallyCells(reports []report) error {
+// tallyCells adds each cell to each report, and sends each group on. Chunks are decoded ahead, on all cores.
+func (m *Model) tallyCells(reports []report, next chan<- *group.Group) error {
 	type decoded struct {
 		groups []*group.Group
 		err    error
@@ -134,12 +144,9 @@ func (m *Model) tallyCells(reports []report) error {
 			return chunk.err
 		}
 		for _, g := range chunk.groups {
+			next <- g
 			windows = g.Windows(windows)
 			for _, r := range reports {
-				if r.visit != nil {
-					r.visit(g)
-					continue
-				}
 				tallies = tallies[:0]
 				for p := range g.Paths {
 					tallies = append(tallies, r.choose(g, &g.Paths[p], windows[p]))
@@ -180,7 +187,7 @@ func (m *Model) sumReport(fn func(Sum)) (report, error) {
 	choose := func(_ *group.Group, p *group.Path, window int64) *tally {
 		return tallyOf(tallies, flat.Key{Window: window, Op: p.Op, Status: p.Status})
 	}
-	return report{choose: choose, finish: func() error { return m.listSums(tallies, fn) }}, nil
+	return report{choose, func() error { return m.listSums(tallies, fn) }}, nil
 }
 
 func (m *Model) listSums(tallies map[flat.Key]*tally, fn func(Sum)) error {
@@ -255,7 +262,7 @@ func (m *Model) edgeReport(fn func(Edge)) (report, error) {
 		}
 		return tallyOf(tallies, edgeKey{window, owners[g.Paths[p.Parent].Op], owners[p.Op]})
 	}
-	return report{choose: choose, finish: func() error { return m.listEdges(tallies, fn) }}, nil
+	return report{choose, func() error { return m.listEdges(tallies, fn) }}, nil
 }
 
 func (m *Model) listEdges(tallies map[edgeKey]*tally, fn func(Edge)) error {

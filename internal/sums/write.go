@@ -140,7 +140,11 @@ func FromModel(m *model.Model, start time.Time) (File, error) {
 			}
 		}
 	}
-	f, callees, callers := w.finish(), encodeCallees(ends.Callees, start), encodeCallers(ends.Callers)
+	var callees, callers []byte
+	var encoding sync.WaitGroup
+	encoding.Go(func() { callees, callers = encodeCallees(ends.Callees, start), encodeCallers(ends.Callers) })
+	f := w.finish()
+	encoding.Wait()
 	f.Data, f.Callees, f.Callers = slices.Concat(f.Data, callees, callers), int64(len(callees)), int64(len(callers))
 	return f, nil
 }
