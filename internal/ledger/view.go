@@ -50,9 +50,6 @@ func emptyView(cfg Config) *View {
 	return v
 }
 
-// Revision is the same for two views only if they hold the same windows and files.
-func (v *View) Revision() int64 { return v.rev }
-
 func (v *View) find(name string) (int, bool) {
 	return slices.BinarySearchFunc(v.Regions, name, func(r *Region, name string) int { return cmp.Compare(r.Name, name) })
 }

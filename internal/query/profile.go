@@ -4,8 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tracefold/internal/ledger"
 	"tracefold/internal/model/stacks"
@@ -87,23 +91,35 @@ func (e *Engine) profileTotals(ctx context.Context, s *selection) ([]profileTota
 		if err := s.admit(ctx); err != nil {
 			return err
 		}
-		for _, models := range runs {
-			pieces := make([]ledger.Piece, len(models))
-			for i, h := range models {
-				pieces[i] = *h.piece
-			}
-			totals, err := e.sharedTotals(ctx, s, answerKey("profile part "+s.Service, pieces), func(sum profileSum) error {
-				return e.each(ctx, s, models, func(m Model) error { return sum.addModel(m, s.Service) })
-			})
-			if err != nil {
-				return err
-			}
-			for _, t := range totals {
-				sum.add(t)
-			}
-			_ = s.take(-totalsBytes(totals)) // they are in sum now
+		var adding sync.Mutex
+		g, ctx := errgroup.WithContext(ctx)
+		if g.SetLimit(runtime.GOMAXPROCS(0)); s.Service == "" {
+			g.SetLimit(1) // each run holds every service's profile
 		}
-		return nil
+		for _, models := range runs {
+			g.Go(func() error {
+				totals, err := e.runTotals(ctx, s, models)
+				adding.Lock()
+				defer adding.Unlock()
+				for _, t := range totals {
+					sum.add(t)
+				}
+				_ = s.take(-totalsBytes(totals)) // they are in sum now
+				return err
+			})
+		}
+		return g.Wait()
+	})
+}
+
+// runTotals adds up the profiles of one region's models in one profileSpan.
+func (e *Engine) runTotals(ctx context.Context, s *selection, models []heldBy) ([]profileTotal, error) {
+	pieces := make([]ledger.Piece, len(models))
+	for i, h := range models {
+		pieces[i] = *h.piece
+	}
+	return e.sharedTotals(ctx, s, answerKey("profile part "+s.Service, pieces), func(sum profileSum) error {
+		return e.each(ctx, s, models, func(m Model) error { return sum.addModel(m, s.Service) })
 	})
 }
 

@@ -54,8 +54,8 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 			err := f.run(ctx)
 			return &Traces{f.found, s.coverage(true)}, err
 		}
-		// Operators who ask the same of the same ledger share one search.
-		question := fmt.Sprintf("search %d %q %q %d %d %t %d", s.view.Revision(), q.Service, q.Operation, q.MinDuration, q.MaxDuration, q.Errors, q.Limit)
+		// Operators who ask the same of the same models share one search.
+		question := fmt.Sprintf("search %q %q %q %d %d %t %d", s.searchable(), q.Service, q.Operation, q.MinDuration, q.MaxDuration, q.Errors, q.Limit)
 		for _, sc := range s.scopes {
 			question += fmt.Sprintf(" %q %d %d", sc.Name, sc.from.Unix(), sc.to.Unix())
 		}
@@ -69,6 +69,23 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 		}
 		return &Traces{found, s.coverage(true)}, err
 	})
+}
+
+// searchable names all of the ledger that a search depends on, in any region,
+// so that windows which arrive far from its range do not change it.
+func (s *selection) searchable() (state []byte) {
+	from, to, margin := end, beginning, joinReach
+	for _, sc := range s.scopes {
+		from, to, margin = earliest(from, sc.from), latest(to, sc.to), max(margin, joinReach+sc.Length)
+	}
+	for _, r := range s.view.Regions {
+		var last time.Time // no trace has a span past it
+		for _, rec := range r.Holding(r.Align(from.Add(-margin), to.Add(margin))) {
+			state, last = append(state, rec.Model.Name...), latest(last, rec.Newest.Add(rec.Length))
+		}
+		state = fmt.Appendln(state, r.Name, r.Epoch, r.Horizon, earliest(r.Next, latest(last, to)))
+	}
+	return state
 }
 
 // held is a window, and the models of the selected regions that have data for it.

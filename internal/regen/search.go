@@ -86,6 +86,9 @@ func (sc *scope) wantsBucket(bucket uint16, scale int) bool {
 }
 
 func (sc *scope) wantsGroup(o *group.Outline) bool {
+	if !slices.ContainsFunc(o.Paths, func(p group.Path) bool { return p.Op >= sc.firstOp && p.Op < sc.endOp }) {
+		return false
+	}
 	sc.windows = o.Windows(sc.windows)
 	for i, p := range o.Paths {
 		if sc.wantsOp(p.Op, p.Status, sc.windows[i]) {
@@ -213,7 +216,7 @@ func (s *search) sample() {
 	}
 	for _, sc := range scopes {
 		if share := max(float64(sc.spans)/float64(total), 0.25); s.found < s.Limit && sc.open() {
-			sc.sample(&r, min(s.found+int(math.Ceil(share*float64(s.Limit))), s.Limit), (s.Limit+9)/10)
+			sc.sample(&r, min(s.found+int(math.Ceil(share*float64(s.Limit))), s.Limit), (s.Limit+3)/4)
 		}
 	}
 	for _, sc := range scopes {
