@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -82,6 +83,14 @@ func (s *system) keep(record *audit.Record) {
 	for _, n := range s.Nodes {
 		log, err := os.ReadFile(n.Log)
 		s.must(errors.Join(err, os.WriteFile(filepath.Join(s.t.ArtifactDir(), n.Name+".log"), log, 0o600)))
+	}
+}
+
+func (s *system) killIfRunning(nodes ...cluster.Process) {
+	for _, n := range nodes {
+		if err := s.Signal(n, syscall.SIGKILL); !errors.Is(err, os.ErrProcessDone) {
+			s.must(err)
+		}
 	}
 }
 

@@ -1,14 +1,12 @@
 package test
 
 import (
-	"errors"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -64,12 +62,7 @@ func TestEveryFileOfARunningNodeDamaged(t *testing.T) {
 		}
 		s.link("r1", "heal")
 		time.Sleep(settle)
-		for _, n := range victims {
-			// Damage to its database may have ended a voter already. A supervisor would restart it.
-			if err := s.Signal(n, syscall.SIGKILL); !errors.Is(err, os.ErrProcessDone) {
-				s.must(err)
-			}
-		}
+		s.killIfRunning(victims...) // damage to its database may have ended a voter already
 		s.restart(victims...)
 	})
 }

@@ -61,7 +61,7 @@ func (s *system) harass(group []cluster.Process, draw *rand.Rand, end time.Time)
 			victims = group
 		case "stop":
 			s.must(s.Signal(victims[0], syscall.SIGTERM))
-			time.Sleep(upTo(draw, time.Second))
+			time.Sleep(upTo(draw, time.Second)) // the kill may catch it shutting down
 		case "roll back":
 			s.kill(victims...)
 			restore := s.backUp(victims...)
@@ -71,7 +71,11 @@ func (s *system) harass(group []cluster.Process, draw *rand.Rand, end time.Time)
 			restore()
 			rest = settle
 		}
-		s.kill(victims...)
+		if fault == "stop" || fault == "roll back" {
+			s.killIfRunning(victims...)
+		} else {
+			s.kill(victims...)
+		}
 		switch fault {
 		case "wipe":
 			s.wipe(victims...)
