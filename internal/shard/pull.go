@@ -48,6 +48,10 @@ type puller struct {
 	tenure  cut.Tenure
 	writers map[string]*writer
 	waited  time.Duration // for slices, in all
+	asked   uint64        // a cut
+	rounds  [][]*pull     // of that cut
+	// apart says that other owners are not reading the same cuts at the same time.
+	apart bool
 	// unreadable segments get one try, without patience, until one succeeds.
 	unreadable map[segment.ID]bool
 }
@@ -69,20 +73,35 @@ type pull struct {
 	err     error
 	fetched chan struct{}
 
+	// pick has the owner's records picked out of the range, from its own copy if
+	// it has one. Otherwise all owners ask the first holder, which splits it once.
+	pick         bool
 	failedBefore bool // the segment was unreadable last time
 }
 
-// read feeds a cut to the assembler, and returns what it had to leave out. Its
-// requests are spread over the given time.
-func (p *puller) read(ctx context.Context, c *cut.Cut, a *assembler, spread time.Duration) ([]Skip, error) {
+// ask begins to fetch the cut that is to be read next, with requests spread over
+// the given time. Asking twice is harmless.
+func (p *puller) ask(ctx context.Context, c *cut.Cut, spread time.Duration) {
+	if p.asked == c.Seq {
+		return
+	}
 	maps.DeleteFunc(p.writers, func(_ string, w *writer) bool { return c.Seq > w.used+keepDecoder })
 	for _, id := range c.Gone {
 		delete(p.unreadable, id)
 	}
+	if p.asked, p.rounds = c.Seq, rounds(c.Ranges); len(p.rounds) > 0 {
+		p.start(ctx, p.rounds[0], c.Seq, spread)
+	}
+}
+
+// read feeds the cut that was asked for to the assembler, and returns what it
+// had to leave out.
+func (p *puller) read(ctx context.Context, c *cut.Cut, a *assembler) ([]Skip, error) {
 	var skips []Skip
-	for _, round := range rounds(c.Ranges) {
-		p.start(ctx, round, c.Seq, spread)
-		spread = 0
+	for i, round := range p.rounds {
+		if i > 0 {
+			p.start(ctx, round, c.Seq, 0)
+		}
 		for _, r := range round {
 			waiting := time.Now()
 			<-r.fetched
@@ -112,6 +131,7 @@ func (p *puller) start(ctx context.Context, round []*pull, seq uint64, spread ti
 	turns := make(chan struct{}, mostPulls)
 	for i, r := range round {
 		w := p.writerOf(r.Range, seq)
+		r.pick = p.apart || p.tenure.Partitions.Len() >= record.Partitions/4
 		r.writer, r.slice, r.failedBefore, r.fetched = w, w.buf, p.unreadable[r.Segment], make(chan struct{})
 		go func() {
 			defer close(r.fetched)
@@ -173,11 +193,11 @@ func (p *puller) decode(ctx context.Context, r *pull, a *assembler) {
 
 // fetch sets r.slice from any holder, or r.err once its patience is out.
 func (p *puller) fetch(ctx context.Context, r *pull, definitions bool) {
-	req := sliceRequest{rangeKey{r.Segment, r.From, r.To}, p.tenure.Partitions, r.writer.decoder.Have(), definitions}
+	req := sliceRequest{rangeKey{r.Segment, r.From, r.To}, p.tenure.Partitions, r.writer.decoder.Have(), definitions, r.pick}
 	giveUp := time.Now().Add(patience)
 	for timeout := firstTimeout; ; timeout = min(2*timeout, patience) {
 		r.err = errors.New("no holder is up")
-		for _, m := range p.sources(r.Holders, timeout > firstTimeout || r.failedBefore) {
+		for _, m := range p.sources(r.Holders, r.pick, timeout > firstTimeout || r.failedBefore) {
 			if r.slice, r.err = p.fetchFrom(ctx, r.slice[:0], m, req, timeout); r.err == nil {
 				return
 			}
@@ -199,9 +219,9 @@ func (p *puller) fetchFrom(ctx context.Context, buf []byte, m coord.Member, req 
 
 // sources returns the live nodes to ask for a segment: its holders, best first.
 // Repair may have moved it since the cut, so with others set every node follows.
-func (p *puller) sources(holders []string, others bool) (list []coord.Member) {
+func (p *puller) sources(holders []string, ownFirst, others bool) (list []coord.Member) {
 	self, live := p.node.cluster.Self(), p.node.cluster.Live()
-	if large(p.tenure.Partitions) && slices.Contains(holders, self.ID) {
+	if ownFirst && slices.Contains(holders, self.ID) {
 		list = append(list, self)
 	}
 	for _, id := range holders {

@@ -28,6 +28,8 @@ type sliceRequest struct {
 	Have       record.Have         `json:"have"`
 	// Definitions asks for those of the segment before the range too.
 	Definitions bool `json:"definitions"`
+	// Pick says that splitting the range for all owners would not pay.
+	Pick bool `json:"pick"`
 }
 
 // slicer serves slices of this node's copies of segments.
@@ -44,11 +46,6 @@ type split struct {
 	made time.Time
 }
 
-// large reports whether an owner has so many partitions that it should pick them
-// out of its own copy of a segment. Smaller owners all ask the first holder, so
-// that a range is split only once.
-func large(parts record.PartitionSet) bool { return parts.Len() >= record.Partitions/4 }
-
 // appendSlice appends the answer to req.
 func (s *slicer) appendSlice(dst []byte, req sliceRequest) ([]byte, error) {
 	key := req.Range
@@ -58,7 +55,7 @@ func (s *slicer) appendSlice(dst []byte, req sliceRequest) ([]byte, error) {
 			return nil, err
 		}
 	}
-	if large(req.Partitions) {
+	if req.Pick {
 		return record.AppendSlice(dst, s.segments.Frames(key.Segment, key.From, key.To), req.Partitions, req.Have)
 	}
 	sp := s.split(key)

@@ -31,6 +31,9 @@ const (
 // up to date pulls its slices. All at once, they hold up acknowledgements.
 const spreadPulls = 700 * time.Millisecond
 
+// Up to fewTenures, a worker that is behind has its records picked out for it alone.
+const fewTenures = 12
+
 // worker fits one tenure's partitions. Its state is not replicated: another
 // tenure can recompute it from the cuts.
 type worker struct {
@@ -77,12 +80,16 @@ func (w *worker) run(ctx context.Context, seq uint64) {
 		if c == snap.Last() && !a.schedule.Seals(c.Time, a.window) {
 			spread = spreadPulls - time.Since(snap.Heard)
 		}
-		p.waited = 0
-		skips, err := p.read(ctx, c, a, spread)
+		p.waited, p.apart = 0, c != snap.Last() && len(snap.State.Tenures) <= fewTenures
+		p.ask(ctx, c, spread)
+		skips, err := p.read(ctx, c, a)
 		if err != nil {
 			return
 		}
 		w.skips = append(w.skips, skips...)
+		if next := snap.Cut(seq + 1); next != nil {
+			p.ask(ctx, next, 0) // it comes while this cut is fitted
+		}
 		a.passIdle()
 		w.busy += time.Since(began) - p.waited
 		for a.schedule.Seals(c.Time, a.window) {
