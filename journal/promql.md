@@ -67,5 +67,5 @@ Databases send no spans, and on the reference workload they are 54,360 calls bes
 the attribute tables when a model is applied, for 0.43 CPU-seconds beside the 0.8 s tally. Reading them for each query would have
 meant opening every model.
 
-In the same run (3 regions, 100 services, 243,739 spans) the export had 80,388 calls between services. The 1,731 that the graph lacks
-are exactly those that cross regions. Counting them needs a join of two regions' models, which arrive at different times. It is not done.
+In the same run (3 regions, 100 services, 243,739 spans) the export had 80,388 calls between services. The 1,731 that the graph lacked
+were exactly those that cross regions. They are now [joined](joined-edges.md).

@@ -18,6 +18,7 @@ import (
 	"tracefold/internal/regen"
 	"tracefold/internal/span"
 	"tracefold/internal/spool"
+	"tracefold/internal/sums"
 	"tracefold/internal/vfs"
 )
 
@@ -406,6 +407,35 @@ func TestDamagedFilesOfASingleCenter(t *testing.T) {
 		found, err := c.Search(t.Context(), query.TraceQuery{Filter: query.Filter{From: at(0), To: at(4)}})
 		if err != nil || len(found.Traces) != 2 || len(found.Gaps) != 2 || !c.windows(1, 2)[0].SumsOnly {
 			t.Errorf("%+v, %v", found, err)
+		}
+	})
+}
+
+func TestLostJoinsMarkTheirWindows(t *testing.T) {
+	run(t, ledger.Config{}, func(t *testing.T, c center) {
+		call := querytest.Call(1, "op", at(0).Add(time.Second), time.Millisecond, span.StatusOK)
+		call.Spans[0].Op = span.NewOp("front", "call", span.KindClient)
+		time.Sleep(time.Millisecond) // the keeper now rests, so it joins after both deliveries
+		for i, region := range []string{"r1", "r2"} {
+			c.Deliver(region, spool.Window{Start: at(0), Model: querytest.Fit(t, time.Minute, querytest.Trace{ID: call.ID, Spans: call.Spans[1-i : 2-i]})})
+		}
+		expect := func(series, incomplete int) {
+			t.Helper()
+			got, err := c.Sums(t.Context(), query.SumsQuery{Filter: query.Filter{Regions: []string{"r1"}}, Table: sums.Calls})
+			if err != nil || len(got.Series) != series || len(got.Incomplete) != incomplete {
+				t.Errorf("%+v, %v", got, err)
+			}
+		}
+		expect(0, 1)
+		before := c.Disk.Files()
+		time.Sleep(time.Minute)
+		if c.Ledger.Cached().Region("r1").Records[0].Joins == nil {
+			t.Fatal("the call was not joined")
+		}
+		c.damage(slices.DeleteFunc(c.Disk.Files(), func(f string) bool { return slices.Contains(before, f) }), "TFSM")
+		expect(0, 1)
+		if w := c.windows(0, 1)[0]; w.Spans != 1 || len(w.Incomplete) != 1 {
+			t.Errorf("%+v", w)
 		}
 	})
 }

@@ -52,9 +52,10 @@ func New(l *ledger.Ledger, files *store.Store, limits Limits) *Engine {
 	limits.Time = cmp.Or(limits.Time, 30*time.Second)
 	limits.MemoryBytes = cmp.Or(limits.MemoryBytes, 512<<20)
 	limits.CacheBytes = cmp.Or(limits.CacheBytes, 768<<20)
+	small := min(limits.CacheBytes/4, 256<<20) // the rest is for models: searching a minute of 12 regions keeps over 1 GiB decoded
 	return &Engine{
 		ledger: l, files: files, limits: limits,
-		sums: newCache(limits.CacheBytes / 4), models: newCache(limits.CacheBytes / 2), answers: newCache(limits.CacheBytes / 4),
+		sums: newCache(small), models: newCache(limits.CacheBytes - 2*small), answers: newCache(small),
 		heavy: make(chan struct{}, max(runtime.GOMAXPROCS(0), 4)), exports: make(chan struct{}, maxExports),
 	}
 }

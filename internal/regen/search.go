@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/hist"
@@ -210,6 +211,13 @@ func (sc *scope) emitAll(tops []uint32) []uint32 {
 func (s *search) sample() {
 	r, scopes := random(s.Seed), s.scopes()
 	drawOrder(&r, scopes, func(sc *scope) float64 { return float64(sc.spans) })
+	// The first few models are nearly always needed, so their large tables are decoded side by side. A failure shows on use.
+	var decoding sync.WaitGroup
+	defer decoding.Wait()
+	for _, sc := range scopes[:min(len(scopes), 4)] {
+		decoding.Go(func() { _, _ = sc.src.Model.Outlines() })
+		decoding.Go(func() { _, _ = sc.src.Model.LinksByPiece() })
+	}
 	var total uint64
 	for _, sc := range scopes {
 		total += sc.spans

@@ -65,6 +65,9 @@ func (h Histogram) Add(index uint16, count uint64) Histogram {
 
 // Merge returns h plus other. Like append, it may reuse the memory of h. It does not keep other.
 func (h Histogram) Merge(other Histogram) Histogram {
+	if len(h) == 0 {
+		return append(h, other...)
+	}
 	i, added := 0, 0
 	for _, b := range other {
 		for i < len(h) && h[i].Index < b.Index {
@@ -72,17 +75,19 @@ func (h Histogram) Merge(other Histogram) Histogram {
 		}
 		if i == len(h) || h[i].Index != b.Index {
 			added++
+		} else {
+			h[i].Count += b.Count
 		}
 	}
 	i = len(h) - 1
 	h = append(h, make(Histogram, added)...)
-	for to, j := len(h)-1, len(other)-1; j >= 0; to-- {
+	for to, j := len(h)-1, len(other)-1; to > i; to-- {
 		switch {
 		case i >= 0 && h[i].Index > other[j].Index:
 			h[to] = h[i]
 			i--
 		case i >= 0 && h[i].Index == other[j].Index:
-			h[to] = Bucket{h[i].Index, h[i].Count + other[j].Count}
+			h[to] = h[i]
 			i, j = i-1, j-1
 		default:
 			h[to] = other[j]
