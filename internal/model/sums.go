@@ -100,7 +100,7 @@ func (m *Model) Tally(sum func(Sum), edge func(Edge), ends *Ends) error {
 		if ends != nil {
 			err = m.findEnds(ends, groups)
 		}
-		for range groups { //nolint:revive // it only drains them
+		for range groups { // those that are left
 		}
 		return err
 	})
