@@ -57,6 +57,18 @@ func Models[T any](ctx context.Context, e *Engine, f Filter, begin func() T, add
 	return state, coverage, err
 }
 
+// ModelsVersion is equal for two filters only while they select the same
+// service, and the same windows of the same models.
+func (e *Engine) ModelsVersion(ctx context.Context, f Filter) (string, error) {
+	return run(ctx, e, f, func(_ context.Context, s *selection) (string, error) {
+		var pieces []ledger.Piece
+		for _, sc := range s.scopes {
+			pieces = append(pieces, sc.modelPieces()...)
+		}
+		return answerKey(f.Service, pieces).file, nil
+	})
+}
+
 // sample calls add with at most so many of a selection's models, unless that is 0.
 func (e *Engine) sample(ctx context.Context, s *selection, most int, add func(Model) error) (read, models int, err error) {
 	if err := s.admit(ctx); err != nil {

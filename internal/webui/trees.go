@@ -70,10 +70,10 @@ func (s *server) trees(r *http.Request, f query.Filter) (any, error) {
 		return nil, err
 	}
 	q := query.ShapeQuery{Filter: f, Operation: r.Form.Get("operation")}
-	version, err := s.version(r.Context(), f)
+	version, err := s.engine.ModelsVersion(r.Context(), f)
 	var baseVersion string
 	if err == nil && base != nil {
-		baseVersion, err = s.version(r.Context(), *base)
+		baseVersion, err = s.engine.ModelsVersion(r.Context(), *base)
 	}
 	if err != nil {
 		return nil, err
