@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"net"
+	"strings"
 	"time"
 )
 
@@ -20,6 +21,13 @@ type tcp struct{}
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 10 * time.Second, Interval: 3 * time.Second, Count: 3}
 
 func (tcp) Listen(addr string) (net.Listener, error) {
+	// Many systems map their own name to loopback in /etc/hosts, where no other host would reach it.
+	host, port, _ := net.SplitHostPort(addr)
+	if net.ParseIP(host) == nil && !strings.Contains(strings.ToLower(host), "localhost") {
+		if resolved, err := net.ResolveTCPAddr("tcp", addr); err == nil && resolved.IP.IsLoopback() {
+			addr = ":" + port
+		}
+	}
 	return (&net.ListenConfig{KeepAliveConfig: keepAlive}).Listen(context.Background(), "tcp", addr)
 }
 
