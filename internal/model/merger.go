@@ -257,10 +257,12 @@ func Finish(cfg Config, budget Budget, parts ...[Ranges][]byte) ([]byte, error) 
 	}
 	for try, limit := 1, budget.Hard; ; try++ {
 		file, err := finish(cfg, budget, mergers, offers)
-		if err != nil || limit == 0 || int64(len(file)) <= limit || try == 5 {
+		if err != nil || limit == 0 || int64(len(file)) <= limit || budget.Hard == 1 {
 			return file, err
 		}
-		budget.Hard = max(int64(0.98*float64(budget.Hard)*float64(limit)/float64(len(file))), 1)
+		// The plan's estimates can be off for good, so the steps grow, down to the coarsest model.
+		step := min(0.98, float64(12-try)/8)
+		budget.Hard = max(int64(step*float64(budget.Hard)*float64(limit)/float64(len(file))), 1)
 	}
 }
 
