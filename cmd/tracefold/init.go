@@ -49,6 +49,13 @@ func (c *initCmd) Run() error {
 		fmt.Printf("%s: copy %s there, and run `tracefold %s --config %s`\n",
 			host, filepath.Join(c.Dir, n.Name), n.Role, filepath.Join(n.Name, cluster.ConfigFile))
 	}
+	changed, err := cluster.Introduce(c.Dir, nodes)
+	if err != nil {
+		return err
+	}
+	if len(changed) > 0 {
+		fmt.Printf("The %s of these nodes changed; copy it again, and restart them one at a time: %s\n", cluster.ConfigFile, strings.Join(changed, ", "))
+	}
 	fmt.Printf("Wrote %d new nodes. Tokens and client certificates are in %s. Keep %s secret.\n",
 		len(nodes), filepath.Join(c.Dir, "clients"), filepath.Join(c.Dir, "authority"))
 	return nil

@@ -95,34 +95,6 @@ func group(template config.Node, prefix string, hosts []Host) (nodes []config.No
 	return nodes
 }
 
-// Missing returns the nodes that dir does not have yet. One that joins a group
-// takes that group's voters and settings, which may have been edited.
-func Missing(dir string, nodes []config.Node) (missing []config.Node, err error) {
-	groups := map[string]config.Node{} // by region; the center has none
-	for _, n := range nodes {
-		path := filepath.Join(dir, n.Name, ConfigFile)
-		if _, err := os.Stat(path); err == nil {
-			old, err := config.Load(path, n.Role)
-			if err != nil {
-				return nil, err
-			}
-			if old.Peer != n.Peer {
-				return nil, fmt.Errorf("%s is at %s, not %s: keep the order of the hosts, and add new ones at the end", n.Name, old.Peer, n.Peer)
-			}
-			groups[n.Region] = old
-			continue
-		}
-		if old, ok := groups[n.Region]; ok {
-			old.Name, old.Zone, old.Peer, old.HTTP, old.OTLPGRPC, old.Link = n.Name, "", n.Peer, n.HTTP, n.OTLPGRPC, n.Link
-			n.TLS.Serve = old.TLS.Serve
-			old.TLS, old.TokenFile, old.DataDir = n.TLS, n.TokenFile, n.DataDir
-			n = old
-		}
-		missing = append(missing, n)
-	}
-	return missing, nil
-}
-
 // Write gives each node a directory under dir, with its configuration, token and
 // a new certificate. The authority and the tokens are made once, and then kept.
 func Write(dir string, nodes []config.Node) error {
@@ -159,26 +131,16 @@ func Renew(dir string) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	homes, err := os.ReadDir(dir)
+	nodes, err := existing(dir)
 	if err != nil {
 		return 0, err
 	}
-	renewed := 0
-	for _, home := range homes {
-		path := filepath.Join(dir, home.Name(), ConfigFile)
-		if _, err := os.Stat(path); err != nil {
-			continue
+	for _, n := range nodes {
+		if err := certify(ca, n.Node, n.home); err != nil {
+			return 0, err
 		}
-		n, err := config.Load(path, "")
-		if err == nil {
-			err = certify(ca, n, filepath.Dir(path))
-		}
-		if err != nil {
-			return renewed, err
-		}
-		renewed++
 	}
-	return renewed, certifyClients(ca, dir)
+	return len(nodes), certifyClients(ca, dir)
 }
 
 func authority(dir string) (*pki.Authority, error) {

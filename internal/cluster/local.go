@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -34,8 +35,8 @@ type ports struct {
 	Controls []string // of each region's link
 }
 
-// prepare writes the cluster's files, and returns its processes.
-func (l Local) prepare() ([]Process, error) {
+// prepare writes the cluster's files, unless it is running, and returns its processes.
+func (l Local) prepare(ctx context.Context) ([]Process, error) {
 	if l.Regions < 1 || l.Edges < 1 || l.Centers < 1 {
 		return nil, errors.New("a cluster needs at least one region, one edge and one center")
 	}
@@ -45,9 +46,6 @@ func (l Local) prepare() ([]Process, error) {
 	}
 	l.Settings.DataDir = "data"
 	nodes := Layout{p.Regions, p.Centers, l.Settings}.Nodes()
-	if err := Write(l.Dir, nodes); err != nil {
-		return nil, err
-	}
 	var list []Process
 	for _, n := range nodes {
 		home := filepath.Join(l.Dir, n.Name)
@@ -67,8 +65,11 @@ func (l Local) prepare() ([]Process, error) {
 	}
 	for i := range list {
 		list[i].Log = filepath.Join(l.Dir, list[i].Name+".log")
+		if ready(ctx, list[i]) {
+			return nil, fmt.Errorf("%s of the cluster in %s is still running", list[i].Name, l.Dir)
+		}
 	}
-	return list, nil
+	return list, Write(l.Dir, nodes)
 }
 
 // ports returns the addresses that the directory already has, or chooses some.

@@ -41,13 +41,8 @@ func (l Local) Up(ctx context.Context) (_ *Running, err error) {
 		return nil, err
 	}
 	r := &Running{children: map[string]*child{}}
-	if r.Nodes, err = l.prepare(); err != nil {
+	if r.Nodes, err = l.prepare(ctx); err != nil {
 		return nil, err
-	}
-	for _, p := range r.Nodes {
-		if ready(ctx, p) {
-			return nil, fmt.Errorf("%s of the cluster in %s is still running", p.Name, l.Dir)
-		}
 	}
 	if err := os.Remove(filepath.Join(l.Dir, ManifestFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"net"
 	"regexp"
+	"strconv"
 	"time"
 
+	"tracefold/internal/link"
 	"tracefold/internal/model"
 	"tracefold/internal/pki"
 )
@@ -27,7 +29,10 @@ func (p *problems) name(field, value string) {
 }
 
 func (p *problems) address(field, value string) {
-	_, _, err := net.SplitHostPort(value)
+	_, port, err := net.SplitHostPort(value)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
 	p.need(err == nil, "%s is %q: write it as host:port", field, value)
 }
 
@@ -57,6 +62,7 @@ func (n Node) Check() error {
 		for _, addr := range n.Centers {
 			p.address("an entry of centers", addr)
 		}
+		p.need(n.LinkRate == 0 || n.LinkRate >= link.MinBitsPerSecond, "link_rate is %d bit/s: the least is %dkbit", n.LinkRate, link.MinBitsPerSecond/1000)
 		p.need(n.MaxError == 0 || n.MaxError >= model.MinError && n.MaxError < 1, "max_error is %v: use a share from %v, such as 0.05", n.MaxError, model.MinError)
 	case pki.Center:
 		p.address("link", n.Link)

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // Node configures an edge or a center. Load makes its paths absolute.
@@ -104,6 +106,14 @@ func load(path string) (Node, error) {
 	} else if err != nil {
 		return n, err
 	}
+	for { // a second document would be ignored, and its settings with it
+		var more any
+		if err := dec.Decode(&more); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil || more != nil {
+			return n, errors.New("it goes on after a line `---`: remove that line")
+		}
+	}
 	n.LinkRate = cmp.Or(n.LinkRate, DefaultLinkRate)
 	dir, err := filepath.Abs(filepath.Dir(path))
 	if err != nil {
@@ -128,16 +138,48 @@ func ReadToken(path string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	token := strings.Trim(string(text), "\ufeff \t\r\n")
+	if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text); err != nil {
+		return "", fmt.Errorf("%s: %w", path, err)
+	}
+	token := TrimToken(string(text))
 	if token == "" || strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }) {
 		return "", fmt.Errorf("%s must hold one token of printable ASCII", path)
 	}
 	return token, nil
 }
 
+// TrimToken removes the white space and byte order mark around a token.
+func TrimToken(text string) string { return strings.Trim(text, "\ufeff \t\r\n") }
+
+// Set gives a top-level key of a configuration file a value. Comments and the other keys stay.
+func Set(path, key string, value any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var file, encoded yaml.Node
+	if err := errors.Join(yaml.Unmarshal(text, &file), encoded.Encode(value)); err != nil {
+		return err
+	}
+	if len(file.Content) == 0 || file.Content[0].Kind != yaml.MappingNode {
+		return fmt.Errorf("%s is no configuration", path)
+	}
+	top, at := file.Content[0], 0 // keys and values alternate
+	for at < len(top.Content) && top.Content[at].Value != key {
+		at += 2
+	}
+	if at == len(top.Content) {
+		top.Content = append(top.Content, &yaml.Node{Kind: yaml.ScalarNode, Value: key}, nil)
+	}
+	top.Content[at+1] = &encoded
+	return save(path, &file)
+}
+
 // Save writes n to a file.
-func (n Node) Save(path string) error {
-	text, err := yaml.Marshal(n)
+func (n Node) Save(path string) error { return save(path, n) }
+
+func save(path string, value any) error {
+	text, err := yaml.Marshal(value)
 	if err != nil {
 		return err
 	}

@@ -25,6 +25,27 @@ link_rate: 2.5 Mbit/s
 spool_bytes: 2GiB
 `
 
+// wide returns text as Windows PowerShell saves it.
+func wide(text string) string {
+	file := []byte{0xff, 0xfe}
+	for _, unit := range utf16.Encode([]rune(text)) {
+		file = append(file, byte(unit), byte(unit>>8))
+	}
+	return string(file)
+}
+
+func TestTokensAsPeopleSaveThem(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "token")
+	for text, want := range map[string]string{"s3": "s3", "\ufeffs3 \r\n\r\n": "s3", wide("s3\r\n"): "s3", "\n": "", "s3\ns4": ""} {
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := ReadToken(path); got != want || (err != nil) != (want == "") {
+			t.Errorf("%q: got %q, %v", text, got, err)
+		}
+	}
+}
+
 func TestFilesAsPeopleSaveThem(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "node.yaml")
 	read := func(text string) (Node, error) {
@@ -42,11 +63,7 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 		t.Fatal(err)
 	}
 	saved, _ := os.ReadFile(path)
-	wide := "\xff\xfe"
-	for _, unit := range utf16.Encode([]rune(edgeFile)) {
-		wide += string([]byte{byte(unit), byte(unit >> 8)})
-	}
-	for _, text := range []string{string(saved), wide, "\ufeff" + edgeFile, strings.ReplaceAll(edgeFile, "\n", " \r\n\r\n")} {
+	for _, text := range []string{string(saved), wide(edgeFile), "---\n" + edgeFile + "---\n", "\ufeff" + edgeFile, strings.ReplaceAll(edgeFile, "\n", " \r\n\r\n")} {
 		if got, err := read(text); err != nil || !reflect.DeepEqual(got, clean) {
 			t.Errorf("%q: got %+v, %v", text, got, err)
 		}
@@ -60,6 +77,9 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 		{"http: 127.0.0.1", "http: 0.0.0.0", "beyond loopback"},
 		{"otlp_grpc: 127.0.0.1", "otlp_grpc: ", "beyond loopback"},
 		{"c1:7403", "c1", "host:port"},
+		{"c1:7403", "c1:74030", "host:port"},
+		{"2.5 Mbit/s", "10kbit", "the least is 64kbit"},
+		{"spool_bytes", "---\nspool_bytes", "after a line"},
 		{edgeFile, "", "empty"},
 	} {
 		if _, err := read(strings.Replace(edgeFile, c[0], c[1], 1)); err == nil || !strings.Contains(err.Error(), c[2]) {
