@@ -45,6 +45,7 @@ func (c *checkCmd) Run(ctx context.Context) error {
 		}
 		c.Center = centers[0]
 	}
+	c.Center = c.Client.url(c.Center)
 	client, err := c.Client.httpClient()
 	if err != nil {
 		return err

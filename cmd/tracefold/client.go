@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"strings"
+
+	"tracefold/internal/config"
 )
 
 // clientFlags are the credentials of a command that talks to an edge's intake or a center's queries.
@@ -16,18 +19,35 @@ type clientFlags struct {
 	Key   string `type:"existingfile" placeholder:"FILE" and:"certificate" help:"Its key."`
 }
 
+// AfterApply drops what a token picks up from its file: a byte order mark or a line's end.
+func (f *clientFlags) AfterApply() error {
+	f.Token = config.TrimToken(f.Token)
+	return nil
+}
+
+// url gives a bare host:port the scheme that the flags imply.
+func (f clientFlags) url(addr string) string {
+	switch {
+	case strings.Contains(addr, "://"):
+		return addr
+	case f.CA != "" || f.Cert != "":
+		return "https://" + addr
+	}
+	return "http://" + addr
+}
+
 // tlsConfig returns nil if no file was given.
 func (f clientFlags) tlsConfig() (*tls.Config, error) {
 	if f.CA == "" && f.Cert == "" {
 		return nil, nil
 	}
-	config := &tls.Config{}
+	settings := &tls.Config{}
 	if f.CA != "" {
 		pem, err := os.ReadFile(f.CA)
 		if err != nil {
 			return nil, err
 		}
-		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(pem) {
+		if settings.RootCAs = x509.NewCertPool(); !settings.RootCAs.AppendCertsFromPEM(pem) {
 			return nil, fmt.Errorf("%s holds no PEM certificate", f.CA)
 		}
 	}
@@ -36,15 +56,15 @@ func (f clientFlags) tlsConfig() (*tls.Config, error) {
 		if err != nil {
 			return nil, err
 		}
-		config.Certificates = []tls.Certificate{pair}
+		settings.Certificates = []tls.Certificate{pair}
 	}
-	return config, nil
+	return settings, nil
 }
 
 // httpClient uses the certificates. The caller sends the token.
 func (f clientFlags) httpClient() (*http.Client, error) {
-	config, err := f.tlsConfig()
+	settings, err := f.tlsConfig()
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.TLSClientConfig, transport.MaxIdleConnsPerHost = config, 8
+	transport.TLSClientConfig, transport.MaxIdleConnsPerHost = settings, 8
 	return &http.Client{Transport: transport}, err
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"tracefold/internal/cluster"
@@ -45,25 +47,36 @@ type clusterUpCmd struct {
 	Settings settingsFlags `embed:""`
 }
 
-func (c *clusterUpCmd) up(ctx context.Context) (*cluster.Running, error) {
-	self, err := os.Executable()
-	if err != nil {
-		return nil, err
+// with runs fn while the cluster is up. A signal to stop is no error.
+func (c *clusterUpCmd) with(ctx context.Context, fn func(context.Context, *cluster.Running) error) error {
+	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
+		var stop func()
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stop()
 	}
-	return cluster.Local{
-		Dir: c.Dir, Binary: self, Regions: c.Regions, Edges: c.Edges, Centers: c.Centers,
-		Delay: c.Delay, Settings: c.Settings.settings(),
-	}.Up(ctx)
-}
-
-func (c *clusterUpCmd) Run(ctx context.Context) error {
-	r, err := c.up(ctx)
+	self, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	defer r.Stop()
-	fmt.Printf("%d nodes are ready; see %s\nUI: http://%s/\n",
-		len(r.Nodes), filepath.Join(c.Dir, cluster.ManifestFile), r.Select(pki.Center, "")[0].HTTP)
-	<-ctx.Done()
-	return nil
+	r, err := cluster.Local{
+		Dir: c.Dir, Binary: self, Regions: c.Regions, Edges: c.Edges, Centers: c.Centers,
+		Delay: c.Delay, Settings: c.Settings.settings(),
+	}.Up(ctx)
+	if err == nil {
+		defer r.Stop()
+		err = fn(ctx, r)
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func (c *clusterUpCmd) Run(ctx context.Context) error {
+	return c.with(ctx, func(ctx context.Context, r *cluster.Running) error {
+		fmt.Printf("%d nodes are ready; see %s\nUI: http://%s/\n",
+			len(r.Nodes), filepath.Join(c.Dir, cluster.ManifestFile), r.Select(pki.Center, "")[0].HTTP)
+		<-ctx.Done()
+		return nil
+	})
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -23,6 +24,9 @@ type demoCmd struct {
 }
 
 func (c *demoCmd) Run(ctx context.Context) error {
+	if c.Rate <= 0 {
+		return errors.New("--rate must be above 0")
+	}
 	dir, err := os.MkdirTemp("", "tracefold-demo-")
 	if err != nil {
 		return err
@@ -32,12 +36,12 @@ func (c *demoCmd) Run(ctx context.Context) error {
 	up := clusterUpCmd{Dir: dir, Regions: 2, Edges: 3, Centers: 1, Settings: settingsFlags{
 		Window: 5 * time.Second, Grace: 10 * time.Second, Link: config.DefaultLinkRate,
 	}}
-	running, err := up.up(ctx)
-	if err != nil {
-		return err
-	}
-	defer running.Stop()
-	manifest := filepath.Join(dir, cluster.ManifestFile)
+	return up.with(ctx, func(ctx context.Context, _ *cluster.Running) error {
+		return c.send(ctx, filepath.Join(dir, cluster.ManifestFile))
+	})
+}
+
+func (c *demoCmd) send(ctx context.Context, manifest string) error {
 	regions, centers, err := load.ReadCluster(manifest)
 	if err != nil {
 		return err
@@ -46,10 +50,7 @@ func (c *demoCmd) Run(ctx context.Context) error {
 		centers[0], c.Incident, manifest)
 	_, err = load.Run(ctx, load.Config{Regions: regions, Workload: workload.Config{
 		Seed: 1, Variant: workload.Incident, Onset: time.Now().Add(c.Incident),
-		SpansPerSecond: c.Rate, Regions: up.Regions, Services: workload.SmallServices,
+		SpansPerSecond: c.Rate, Regions: len(regions), Services: workload.SmallServices,
 	}})
-	if ctx.Err() != nil {
-		return nil
-	}
 	return err
 }

@@ -37,7 +37,7 @@ func (c *exportCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	stream, err := export.Source{URL: c.Center, Client: client, Token: c.Client.Token}.Open(ctx, url.Values{
+	stream, err := export.Source{URL: c.Client.url(c.Center), Client: client, Token: c.Client.Token}.Open(ctx, url.Values{
 		"from": {c.From}, "to": {c.To}, "region": c.Region, "service": {c.Service}, "operation": {c.Operation},
 		"errors": {strconv.FormatBool(c.Errors)}, "min_duration": {c.MinDuration.String()},
 	})

@@ -4,9 +4,12 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 )
@@ -20,10 +23,38 @@ func register(group, name, help string, cmd any) {
 	commands = append(commands, kong.DynamicCommand(name, help, group, cmd))
 }
 
+func version() string {
+	if build, ok := debug.ReadBuildInfo(); ok {
+		return "tracefold " + build.Main.Version
+	}
+	return "tracefold"
+}
+
+// followGoRun stops this process when the `go run` that started it has ended, since
+// that passes no SIGTERM on. It needs Linux's /proc to recognise it.
+func followGoRun() {
+	parent := os.Getppid()
+	if name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", parent)); string(name) != "go\n" {
+		return
+	}
+	for os.Getppid() == parent {
+		time.Sleep(200 * time.Millisecond)
+	}
+	_ = syscall.Kill(os.Getpid(), syscall.SIGTERM) // a process may signal itself
+}
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	cli := kong.Parse(&struct{}{}, append(commands,
+	go followGoRun()
+	if len(os.Args) == 1 {
+		os.Args = append(os.Args, "--help")
+	}
+	var flags struct {
+		Version kong.VersionFlag `help:"Print the version."`
+	}
+	cli := kong.Parse(&flags, append(commands,
+		kong.Vars{"version": version()},
 		kong.Name("tracefold"),
 		kong.Description("Every region's traces and profiles, from a small model of each minute."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),

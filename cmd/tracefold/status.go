@@ -26,7 +26,9 @@ func (c *statusCmd) Run(ctx context.Context) error {
 		return err
 	}
 	client.Timeout = 10 * time.Second
-	source := func(url string) status.Source { return status.Source{URL: url, Client: client, Token: c.Client.Token} }
+	source := func(addr string) status.Source {
+		return status.Source{URL: c.Client.url(addr), Client: client, Token: c.Client.Token}
+	}
 	switch {
 	case c.Edge != "":
 		return status.Edge(ctx, source(c.Edge), os.Stdout)

@@ -32,11 +32,7 @@ type Source struct {
 }
 
 func (s Source) get(ctx context.Context, path string, answer any) error {
-	base := strings.TrimSuffix(s.URL, "/")
-	if !strings.Contains(base, "://") {
-		base = "http://" + base
-	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, base+path, nil)
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(s.URL, "/")+path, nil)
 	if err != nil {
 		return err
 	}
