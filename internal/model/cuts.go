@@ -17,7 +17,7 @@ func (f *Fitter) anchor(trace uint64, spans []span.Span) {
 	for i := range spans {
 		s, r := &spans[i], &f.records[i]
 		if calls := f.cfg.CrossRegion && r.Size == 1 && callsOut(s); calls || wanted {
-			r.Key = stitch.KeyOf(trace, s.ID)
+			r.Key, r.Stamp = stitch.KeyOf(trace, s.ID), stitch.StampOf(s.Start)
 			r.Anchored = calls || f.memory.Wanted(uint64(r.Key))
 		}
 	}
@@ -64,7 +64,7 @@ func (f *Fitter) head(trace uint64, s *span.Span, i int32, claims map[uint32]*st
 	if claim := claims[stitch.Word(s.Parent, false)]; claim != nil {
 		h.Claimed, h.Claim = true, *claim
 	} else {
-		h.Key = stitch.KeyOf(trace, s.Parent)
+		h.Key, h.Stamp = stitch.KeyOf(trace, s.Parent), stitch.StampOf(s.Start)
 		f.memory.Want(trace, h.Key)
 	}
 	return h

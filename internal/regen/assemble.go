@@ -35,13 +35,13 @@ func (e *engine) assemble(top piece) *Trace {
 	if top.number >= flatPiece {
 		e.trace.Fragment = top.source.flatForest().deal(e, top)
 	} else {
-		e.trace.Fragment = e.addPiece(top, -1, nil)
+		e.trace.Fragment = e.addPiece(joint{child: top}, -1)
 	}
 	for k := 0; k < len(e.joints); k++ {
 		// A cycle leads back to the top. In a damaged model, a piece could come again in other ways.
 		if j := e.joints[k]; j.child != top && len(e.facts) < maxTraceSpans {
 			parent := j.base
-			e.addPiece(j.child, parent+int32(min(j.node, uint32(e.facts[parent].size-1))), j.group)
+			e.addPiece(j, parent+int32(min(j.node, uint32(e.facts[parent].size-1))))
 		}
 	}
 	if e.trace.Fragment {
@@ -57,12 +57,13 @@ const maxTraceSpans = 1 << 25
 
 func (p piece) seed() uint64 { return stitch.Mix(p.source.seed ^ uint64(p.number)) }
 
-// addPiece appends a piece's spans under a parent, and queues its joints. It reports whether the piece is a fragment.
-func (e *engine) addPiece(p piece, parent int32, above *groupView) bool {
+// addPiece appends the spans of a joint's child under a parent, and queues its own joints. It reports whether it is a fragment.
+func (e *engine) addPiece(j joint, parent int32) bool {
+	p := j.child
 	g, spans := e.tree(p)
 	base, seed := int32(len(e.facts)), p.seed()
 	if parent >= 0 {
-		e.attached = append(e.attached, attachment{base, parent, g, above})
+		e.attached = append(e.attached, attachment{base, parent, g, j.group, j.lag})
 	}
 	for i := range spans {
 		s := &spans[i]

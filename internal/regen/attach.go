@@ -6,6 +6,7 @@ import (
 
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/hist"
+	"tracefold/internal/model/stitch"
 	"tracefold/internal/model/tree"
 	"tracefold/internal/span"
 )
@@ -13,10 +14,11 @@ import (
 // attachment is a fragment in the trace at hand.
 type attachment struct {
 	top, parent  int32
-	group, above *groupView // its own, and its parent's
+	group, above *groupView   // its own, and its parent's
+	lag          stitch.Stamp // see joint
 }
 
-// attachAll gives each fragment an offset under its parent, which no model knows.
+// attachAll gives each fragment an offset under its parent, which the models know only to a stitch.Tick.
 func (e *engine) attachAll() {
 	slices.SortStableFunc(e.attached, func(a, b attachment) int {
 		return cmp.Or(cmp.Compare(a.parent, b.parent), cmp.Compare(e.facts[a.top].from, e.facts[b.top].from))
@@ -103,13 +105,18 @@ func (e *engine) closeUp(parent int32, keep int64, scale float64, idle int64) {
 	})
 }
 
-// displace puts a consumer after its producer. A call within a region is outside
+// displace puts a consumer after its producer, and a call whose stamps show a skewed
+// clock where they say. Any other call within a region is outside
 // its parent as often as like calls in the two groups are, but only slightly, since
 // a guess should not cut it off the critical path.
 func (e *engine) displace(a attachment) {
 	p, s := &e.trace.Spans[a.parent], &e.trace.Spans[a.top]
 	if s.Op.Kind == span.KindConsumer && p.Op.Kind == span.KindProducer {
 		e.moveTo(a.top, p.Duration()+1)
+		return
+	}
+	if offset, ok := skewed(a.lag, p.Duration()-s.Duration()); ok && (p.Region != s.Region || p.Op.ServiceHash != s.Op.ServiceHash) {
+		e.moveTo(a.top, offset)
 		return
 	}
 	if p.Region != s.Region || p.Op.ServiceHash == s.Op.ServiceHash {
@@ -122,6 +129,19 @@ func (e *engine) displace(a attachment) {
 			e.moveTo(a.top, r.outside(stray{place: place}, s.Start, s.Duration(), p.Duration(), 0))
 		}
 	}
+}
+
+// skewed returns a fragment's offset if its lag rules out that it lies within a parent
+// that is longer by slack. A lag is off by up to a tick, and its shorter way round is taken.
+func skewed(lag stitch.Stamp, slack int64) (offset int64, ok bool) {
+	ticks := int64(lag)
+	if ticks == stitch.Dial-1 || (ticks-1)*stitch.Tick <= max(slack, 0) {
+		return 0, false
+	}
+	if ticks > stitch.Dial/2 {
+		ticks -= stitch.Dial
+	}
+	return ticks * stitch.Tick, true
 }
 
 // callsNear returns where the group's calls between services lie, in the octave nearest to one. It is nil if there are none.

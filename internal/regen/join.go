@@ -11,6 +11,7 @@ type joint struct {
 	parent piece
 	node   uint32
 	child  piece
+	lag    stitch.Stamp // from the parent's start to the fragment's, or 0 if that is not known
 
 	// While a trace is assembled: where the parent's piece starts among its spans, and its group.
 	base  int32
@@ -113,6 +114,7 @@ func (e *engine) children(joints []joint, p piece, g *groupView) []joint {
 			j, _ := e.anchor(s, a.Key)
 			for _, end := range ends {
 				if j.child = (piece{s, end.Piece}); j.parent == p && j.node == a.Node && e.isTree(j.child) {
+					j.lag = end.Stamp.Since(a.Stamp)
 					joints = append(joints, j)
 				}
 			}

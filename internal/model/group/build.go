@@ -175,7 +175,7 @@ func (b *Builder) link(g *Group, m *member, piece uint32, o Options) {
 	case c.Claim != nil && c.Claim.Tag <= o.MaxTag:
 		o.Links.Claims = append(o.Links.Claims, stitch.Claimed{Claim: *c.Claim, Piece: piece})
 	case c.Claim == nil && m.Fragment && c.Key.Tag() <= o.MaxTag:
-		o.Links.Fragments = append(o.Links.Fragments, stitch.End{Key: c.Key, Piece: piece})
+		o.Links.Fragments = append(o.Links.Fragments, stitch.End{Key: c.Key, Stamp: c.Stamp, Piece: piece})
 	}
 	if len(m.Cuts.Anchors) == 0 {
 		return
@@ -184,7 +184,7 @@ func (b *Builder) link(g *Group, m *member, piece uint32, o Options) {
 	places := b.places(m, b.intern(g, m))
 	for _, a := range m.Cuts.Anchors {
 		if a.Key.Tag() <= o.MaxTag {
-			o.Links.Anchors = append(o.Links.Anchors, stitch.End{Key: a.Key, Piece: piece, Node: uint32(places[a.Node])})
+			o.Links.Anchors = append(o.Links.Anchors, stitch.End{Key: a.Key, Stamp: a.Stamp, Piece: piece, Node: uint32(places[a.Node])})
 		}
 	}
 }

@@ -101,6 +101,7 @@ type End struct {
 	Key   Key
 	Piece uint32
 	Node  uint32 // an anchor's place in its piece, in the preorder of its shape
+	Stamp Stamp  // of the anchor, or of the fragment's top span
 }
 
 // Claimed is a fragment with a claim.
@@ -116,7 +117,7 @@ type Links struct {
 }
 
 // Bytes estimates what the links take in a file.
-func (l *Links) Bytes() int { return 6*len(l.Fragments) + 7*len(l.Anchors) + 11*len(l.Claims) }
+func (l *Links) Bytes() int { return (13*len(l.Fragments)+15*len(l.Anchors))/2 + 11*len(l.Claims) }
 
 // Append appends the links for Merge.
 func (l *Links) Append(dst []byte) []byte {
@@ -124,6 +125,7 @@ func (l *Links) Append(dst []byte) []byte {
 		dst = binary.AppendUvarint(dst, uint64(len(ends)))
 		for _, e := range ends {
 			dst = binary.AppendUvarint(binary.AppendUvarint(e.Key.Append(dst), uint64(e.Piece)), uint64(e.Node))
+			dst = append(dst, byte(e.Stamp))
 		}
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(l.Claims)))
@@ -137,7 +139,7 @@ func (l *Links) Append(dst []byte) []byte {
 func (l *Links) Merge(r *codec.Reader, first uint32) {
 	for _, ends := range []*[]End{&l.Fragments, &l.Anchors} {
 		for range r.Count() {
-			*ends = append(*ends, End{ReadKey(r), first + uint32(r.Uvarint()), uint32(r.Uvarint())})
+			*ends = append(*ends, End{ReadKey(r), first + uint32(r.Uvarint()), uint32(r.Uvarint()), ReadStamp(r)})
 		}
 	}
 	for range r.Count() {

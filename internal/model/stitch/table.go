@@ -17,6 +17,7 @@ var (
 	colKey    = entropy.NewColumn("links/key", 2)
 	colPiece  = entropy.NewColumn("links/piece", 3)
 	colNode   = entropy.NewColumn("links/node", 3)
+	colStamp  = entropy.NewColumn("links/stamp", 1)
 	colClaim  = entropy.NewColumn("links/claim", 5)
 	endsOfKey = func(e End, k Key) int { return cmp.Compare(e.Key, k) }
 )
@@ -50,7 +51,7 @@ func appendEnds(w *entropy.Writer, dst []byte, ends []End) []byte {
 		if a.Key != b.Key {
 			return cmp.Compare(a.Key, b.Key)
 		}
-		return cmp.Or(cmp.Compare(a.Piece, b.Piece), cmp.Compare(a.Node, b.Node))
+		return cmp.Or(cmp.Compare(a.Piece, b.Piece), cmp.Compare(a.Node, b.Node), cmp.Compare(a.Stamp, b.Stamp))
 	})
 	pageBits := bits.Len(uint(len(ends) / pageEnds))
 	dst = binary.AppendUvarint(dst, 1<<pageBits)
@@ -65,6 +66,7 @@ func appendEnds(w *entropy.Writer, dst []byte, ends []End) []byte {
 				w.Uint(colPiece, uint64(e.Piece))
 			}
 			w.Uint(colNode, uint64(e.Node))
+			w.Bits(colStamp, uint64(e.Stamp), stampBits)
 			last = e
 		}
 		dst, ends = codec.AppendBytes(dst, w.Finish(nil)), ends[n:]
@@ -81,6 +83,7 @@ func readEnds(r *entropy.Reader, first Key) []End {
 			last.Key, last.Piece = last.Key+step, uint32(r.Uint(colPiece))
 		}
 		last.Node = uint32(r.Uint(colNode))
+		last.Stamp = Stamp(r.Bits(colStamp, stampBits))
 		ends[i] = last
 	}
 	return ends

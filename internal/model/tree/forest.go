@@ -63,6 +63,7 @@ type Piece struct {
 // Cuts are the ends of a piece's cut edges.
 type Cuts struct {
 	Key     stitch.Key    // of a fragment's parent, unless it has a claim
+	Stamp   stitch.Stamp  // of a fragment with a Key
 	Claim   *stitch.Claim // may be nil
 	Anchors []stitch.End  // Node is an index into Nodes
 }
@@ -183,7 +184,7 @@ func readHead(r *codec.Reader, window *int64) Piece {
 		claim := stitch.ReadClaim(r)
 		p.Cuts = &Cuts{Claim: &claim}
 	} else if p.Fragment {
-		p.Cuts = &Cuts{Key: stitch.ReadKey(r)}
+		p.Cuts = &Cuts{Key: stitch.ReadKey(r), Stamp: stitch.ReadStamp(r)}
 	}
 	return p
 }
@@ -202,7 +203,7 @@ func (f *Forest) readNode(r *codec.Reader, ops []uint32, p *Piece, at uint32) (N
 		if p.Cuts == nil {
 			p.Cuts = &Cuts{}
 		}
-		p.Cuts.Anchors = append(p.Cuts.Anchors, stitch.End{Key: stitch.ReadKey(r), Node: at})
+		p.Cuts.Anchors = append(p.Cuts.Anchors, stitch.End{Key: stitch.ReadKey(r), Stamp: stitch.ReadStamp(r), Node: at})
 	}
 	if op >= uint64(len(ops)) || ops[op] == 0 || n.Size == 0 || n.Bucket >= hist.FineBuckets ||
 		n.Status() > span.StatusError || n.Place() >= Places || at == 0 && shift != 0 {

@@ -14,6 +14,7 @@ type Head struct {
 	Claimed  bool  // and names it by Claim rather than Key
 	Keep     bool  // its shape is new, so it is among the last to be coarsened
 	Key      stitch.Key
+	Stamp    stitch.Stamp // of the top span, with Key
 	Claim    stitch.Claim
 }
 
@@ -42,6 +43,7 @@ type Record struct {
 	Size     uint32 // of its subtree
 	Shift    int64  // the windows by which it ends after its parent
 	Key      stitch.Key
+	Stamp    stitch.Stamp // with Key
 }
 
 // Log is the pieces that one shard has for one key range.
@@ -72,7 +74,7 @@ func (l *Log) Begin(h *Head) {
 	if h.Claimed {
 		b = h.Claim.Append(b)
 	} else if h.Fragment {
-		b = h.Key.Append(b)
+		b = append(h.Key.Append(b), byte(h.Stamp))
 	}
 	l.last, l.window = b, h.Window
 	l.pieces++
@@ -92,7 +94,7 @@ func (l *Log) Add(r *Record) int {
 		b = binary.AppendVarint(b, r.Shift)
 	}
 	if r.Anchored {
-		b = r.Key.Append(b)
+		b = append(r.Key.Append(b), byte(r.Stamp))
 	}
 	l.last = b
 	l.spans++
