@@ -52,10 +52,12 @@ type dealer struct {
 	nodes []node
 	deck  []int32 // cell by cell, and by duration within a cell: the span that holds each card
 	hands []hand  // by path
+	tops  []int32 // where each tree starts in nodes
 
 	keys, spare []uint64
 	queue       []int32
-	work        int // children visited
+	served      []bool // see spread
+	work        int    // children visited
 	least       []int64
 	gaps        []float64
 }
@@ -67,6 +69,7 @@ type hand struct {
 	longest  float32
 	owed     [2]uint8 // see joins
 	mixed    bool     // chance decided some of its links
+	long     uint32   // its long cards, if it is a culprit; see findCulprits
 }
 
 // deal gives every span of a block one of its cell's durations, so that all are
@@ -74,6 +77,7 @@ type hand struct {
 func (d *dealer) deal(g *group.Group, b *group.Block, seed uint64) *dealt {
 	d.g, d.random, d.salt = g, random(stitch.Mix(seed)), seed
 	d.expand(b)
+	d.findCulprits(b)
 	for i := len(b.Cells) - 1; i >= 0; i-- {
 		if c := &b.Cells[i]; !d.tiedLeaf(c.Path) {
 			d.eachChild(b.Cells[i:], d.tiedLeaf, d.dealCell)
@@ -86,15 +90,13 @@ func (d *dealer) deal(g *group.Group, b *group.Block, seed uint64) *dealt {
 		d.repair(b.Cells[i].Path)
 		d.eachChild(b.Cells[i:], d.tiedLeaf, d.dealCell)
 	}
-	out := &dealt{spans: d.layout(), tops: make([]int32, 0, b.Pieces)}
-	next := int32(0)
+	out := &dealt{spans: d.layout(), tops: slices.Clone(d.tops)}
+	rest := out.tops
 	for _, run := range b.Roots {
-		for range run.Count {
-			out.tops, next = append(out.tops, next), next+d.nodes[next].size
-		}
-		slices.SortFunc(out.tops[len(out.tops)-int(run.Count):], func(x, y int32) int {
+		slices.SortFunc(rest[:run.Count], func(x, y int32) int {
 			return cmp.Compare(out.spans[x].duration, out.spans[y].duration)
 		})
+		rest = rest[run.Count:]
 	}
 	return out
 }
@@ -104,6 +106,10 @@ func (d *dealer) expand(b *group.Block) {
 	d.nodes, d.deck = slices.Grow(d.nodes[:0], int(b.Spans)), tree.Resize(d.deck, int(b.Spans))
 	d.hands = tree.Resize(d.hands, len(d.g.Paths))
 	d.expandRuns(b.Roots)
+	d.tops = d.tops[:0]
+	for i := int32(0); int(i) < len(d.nodes); i += d.nodes[i].size {
+		d.tops = append(d.tops, i)
+	}
 	at := int32(0)
 	for _, c := range b.Cells {
 		_, hi := hist.Bounds(c.Bins[len(c.Bins)-1].Bucket, int(d.g.Habits[c.Path].Scale))
@@ -213,6 +219,9 @@ func (d *dealer) dealCards(c *group.Cell) {
 		for at, key := range d.sortKeys() {
 			holders[at] = int32(key)
 		}
+	}
+	if h.long > 0 && h.long < c.Count {
+		d.spread(holders, h.long)
 	}
 	at := h.from
 	for _, bin := range c.Bins {
