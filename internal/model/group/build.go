@@ -29,6 +29,7 @@ type Builder struct {
 
 	parents  []int32
 	siblings []sibling
+	stages   []uint32
 	hashes   []uint64
 	shapes   []uint32
 	children []uint64

@@ -253,12 +253,26 @@ func (b *Builder) findLoops(g *Group) {
 	}
 }
 
+// keepStages hands a family's stages out again in rising order. Siblings that came
+// in an unusual order then still show how many of them ran together.
+func (b *Builder) keepStages(siblings []sibling) {
+	b.stages = b.stages[:0]
+	for _, s := range siblings {
+		b.stages = append(b.stages, s.stage)
+	}
+	slices.Sort(b.stages)
+	for i, stage := range b.stages {
+		siblings[i].stage = stage
+	}
+}
+
 // findJunctions measures how often neighbours in the order of paths share a stage.
 func (b *Builder) findJunctions(g *Group) {
 	clear(b.junctions)
 	b.findLoops(g)
 	for _, f := range b.families {
 		siblings := b.byPath(f)
+		b.keepStages(siblings)
 		joined := 0
 		for i, s := range siblings[1:] {
 			if g.Repeats(int32(s.path), int32(siblings[i].path)) {
