@@ -153,3 +153,72 @@ func TestALongRootKeepsItsEarlyChildrenApart(t *testing.T) {
 		}
 	}
 }
+
+// Four calls run side by side, and one of them makes a trace slow. Two long calls in one trace would leave another with none.
+func TestSlowParallelCallsAreSpreadOverTraces(t *testing.T) {
+	f := model.NewFitter(model.Config{})
+	for i := range int64(2000) {
+		durations := []int64{10, 11, 12, 10 + i%3}
+		if i%10 == 0 {
+			durations[i/10%4] = 1100 + i/100
+		}
+		spans := []span.Span{sp("root", 0, 1, 0, 0, slices.Max(durations)+2)}
+		for k, d := range durations {
+			spans = append(spans, sp("call", 0, uint64(k+2), 1, 1, 1+d))
+		}
+		f.AddTrace(span.TraceID{byte(i), byte(i >> 8)}, spans)
+	}
+	slow := traces(t, []regen.Source{seal(t, "r1", f, model.Budget{})}, regen.Query{MinDuration: 1e9})
+	for _, tr := range slow {
+		if !slices.ContainsFunc(tr.Spans[1:], func(s regen.Span) bool { return s.Duration() > 1e9 }) {
+			t.Fatal("a slow trace has no slow call")
+		}
+	}
+	if len(slow) != 200 {
+		t.Errorf("%d slow traces", len(slow))
+	}
+}
+
+func TestACallToAnotherRegionKeepsItsClocksSkew(t *testing.T) {
+	for _, skew := range []int64{0, -20, 20, -1500, -500, 500, 1500} {
+		for start := int64(10_000); start < 15_000; start += 370 {
+			var sources []regen.Source
+			for region, s := range []span.Span{
+				sp("client", span.KindClient, 1, 0, start, start+100), sp("server", span.KindServer, 2, 1, start+40+skew, start+60+skew)} {
+				f := model.NewFitter(model.Config{CrossRegion: true})
+				f.AddTrace(span.TraceID{1}, []span.Span{s})
+				sources = append(sources, seal(t, fmt.Sprint(region), f, model.Budget{}))
+			}
+			got := traces(t, sources, regen.Query{})
+			if outline(got) != ">client client>server" {
+				t.Fatalf("got %s", outline(got))
+			}
+			client, server := got[0].Spans[0], got[0].Spans[1]
+			off, inside := (server.Start-client.Start)/1e6-40-skew, server.Start >= client.Start && server.End <= client.End
+			if inside != (max(skew, -skew) < 40) || max(off, -off) > 135 {
+				t.Errorf("a skew of %d ms at %d ms: inside is %v, and the server starts %d ms off", skew, start, inside, off)
+			}
+		}
+	}
+}
+
+// A loop runs beside one call, and each of its turns makes either of two calls.
+func TestALoopOfTwoCallsStillOverlapsItsNeighbour(t *testing.T) {
+	f := model.NewFitter(model.Config{})
+	for i := range int64(800) {
+		spans := []span.Span{sp("root", 0, 1, 0, 0, 100), sp("beside", 0, 2, 1, 1, 11)}
+		for turn := range int64(3) {
+			spans = append(spans, sp([]string{"hit", "miss"}[i>>turn&1], 0, uint64(turn+3), 1, 2+25*turn, 22+25*turn))
+		}
+		f.AddTrace(span.TraceID{byte(i), byte(i >> 8)}, spans)
+	}
+	var overlapping int
+	for _, tr := range traces(t, []regen.Source{seal(t, "r1", f, model.Budget{})}, regen.Query{}) {
+		if beside := tr.Spans[1]; beside.Op.Name == "beside" && tr.Spans[2].Start < beside.End {
+			overlapping++
+		}
+	}
+	if overlapping < 790 {
+		t.Errorf("the loop overlaps its neighbour in %d traces of 800", overlapping)
+	}
+}
