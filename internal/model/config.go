@@ -71,11 +71,11 @@ func LinkBudget(bitsPerSecond int64, window time.Duration) Budget {
 }
 
 var (
-	partFormat  = codec.Format{Name: "partial model", Magic: "TFMP", Version: 1}
+	partFormat  = codec.Format{Name: "partial model", Magic: "TFMP", Version: 2}
 	offerFormat = codec.Format{Name: "model offer", Magic: "TFMO", Version: 1}
 	planFormat  = codec.Format{Name: "model plan", Magic: "TFML", Version: 1}
-	bodyFormat  = codec.Format{Name: "model body", Magic: "TFMB", Version: 1}
-	fileFormat  = codec.Format{Name: "model", Magic: "TFMD", Version: 1}
+	bodyFormat  = codec.Format{Name: "model body", Magic: "TFMB", Version: 2}
+	fileFormat  = codec.Format{Name: "model", Magic: "TFMD", Version: 2}
 )
 
 // read unwraps b and reads all of it with fn.
