@@ -7,7 +7,8 @@ import "time"
 // samples is the operation under which a profile's samples are recorded.
 const samples = "(profile samples)"
 
-var services = []string{"audit-front", "audit-cart", "audit-store"}
+// services are named so that the simulated workload, which may run beside the audit, cannot have them too.
+var services = []string{"auditor_front", "auditor_cart", "auditor_store"}
 
 // Terms are the settings that the promises depend on.
 type Terms struct {

@@ -1,0 +1,85 @@
+# An independent check of the promises under faults
+
+`test/audit` was written from the promises and the manual, before its author had read any of the product's code. It
+imports none of it. The tests that drive it use the product's own harness to start and kill nodes.
+
+## The problem
+
+`tracefold check` looks at the center once, after a run. An answer that is wrong for ten seconds during a fail-over passes
+it, and so does a second center that disagrees. It also shares its author's reading of the promises with the product.
+So the audit polls every center every second, and judges each answer by what had been sent and acknowledged at that moment.
+
+## What is promised, and what checks it
+
+| Promise | Rule in `test/audit`, or test |
+|---|---|
+| An acknowledged span or profile is counted, whatever one node or the power does | `NothingLost`: in the end, every window, service and operation has at least what was acknowledged, marked or not |
+| It is counted once: through any node, in any batch, for 15 minutes | `NeverMore`: no answer ever has more successes, errors or samples than had been sent. A fifth of the spans are sent again in another batch, mostly after the seal, up to 13 minutes later |
+| What was not acknowledged counts once or not at all | The same two bounds. Some clients hang up within 10 ms, and never retry |
+| A span up to half the grace late is in its own window's model; a later one is in the next | `NeverLess`: an unmarked window has all that was acknowledged 2 s before the latest applied model's deadline |
+| Early spans show only once their window is applied; gaps add nothing | `NeverMore` allows nothing from a window that the answer calls a gap |
+| Windows are applied once and in order, none is missing, and none is sealed early | `InOrder`, and `NeverBack` on `applied_at` and `model_bytes` |
+| Any center's answer holds all that any center had confirmed, or is a 503 | `NeverBack` across centers; `CarriesOn` for any other status |
+| Every view shows gaps and incomplete windows | `GapsShown`, on `operations`, `profile` and `export` |
+| A window in which the region was down or pushed back is marked | `OutagesMarked`: every edge failed and none acknowledged for 5 s |
+| Loss beyond the copies shows as lost or incomplete, and the region carries on | `NeverLess` with `MayLose`, which excuses only what that very answer marks; `loss_test.go` |
+| A rebuilt or restored region or center is noticed, and nothing counts twice | `NeverMore`, which excuses only a window that says that it may count twice |
+| p50 and p99 are within the declared error, in queries and in regenerated traces | `BoundedError`, at 1.1%, wherever the count shows which spans are in |
+| Push-back is retryable; good data gets no final error | `OnlyRetryable` |
+| The spool keeps to its bound, and drops nothing | `spool_test.go`, behind a real Collector |
+| Damaged files are found and repaired; a full disk loses nothing | `disks_test.go` |
+| A stranger gets nothing; a region cannot write another's windows | `strangers_test.go` |
+| Data age, acknowledgement time and catch-up | Measured and reported, not judged: [faults](../docs/faults.md) |
+
+`TestDoctoredRecords` changes one thing in an honest record, in 32 ways. Each of 28 must break the rule meant for it, and
+the 4 harmless ones must break none.
+
+Not checked: PromQL, Jaeger, the UI, `edges` and real traces under faults; spans with bad clocks, and more than 13 minutes
+late; retention; a failed fsync on real processes. The link's protocol has no field for a region's name, so the test
+of one region writing another's windows can only show that a node which claims another name does not run.
+
+## Findings
+
+**A rebuilt region counted resent spans twice.** The second scenario that was run found it. A region that is rebuilt or
+restored has lost its fingerprints. A client's resend then looked like a late span, and the center added it to a window
+that already had it: 81 spans of 75 sent, and 2,662 samples of 1,690. The window's mark said only that spans might be
+missing, and the manual said that nothing is counted twice. Since c831044 no model adds to a window across a
+break in its region's chain, and both scenarios pass.
+
+**The simulation's oracle was looser than the promises.** It excused a double count in any window that admitted one, even
+after faults that the copies cover. It looked only between faults, never compared an answer with an earlier one, and
+would not have missed a window that was not listed. e26e041 closed those holes. It still sends no profiles, checks no
+percentiles, has one center, and never pauses a node; the audit does all four.
+
+**The audit missed a fault that the simulation found.** When a segment was lost, late spans in it left an earlier window
+short and unmarked. The audit has the rule for that, but in its runs the same windows were also marked for a lost
+duplicate index, and any mark excuses a shortfall.
+
+**Two limits that the manual did not state.** A spool bound of two windows was overshot, to 870 kB of 410 kB, since the
+windows already open must be kept; a bound of eight held. And a running voter whose database is damaged can exit, where the
+manual had it rejoin. Neither cost a span.
+
+## On separate machines
+
+The figures are in [faults](../docs/faults.md#figures), for b210c33. No answer was wrong. Time was another matter.
+
+**Recovery was slower than the faults came.** At 500,000 spans/s, each lost node restarted a replay of everything since the last
+commit. It took 70 s while the edges used about a third of a core of their two: it pulled one cut at a time, and the holders
+split each whole range again for every small tenure. Meanwhile the overdue commit made the region refuse all data. 209bd67
+fetches ahead and avoids the split; that has not been measured on separate machines in this check. We had taken 500,000 for 70% of
+capacity, from a run on faster machines. Here it saturated them, so the rest of the run was at 200,000.
+
+**One death took a region of 1-core edges past 180 s.** At 70,000 spans/s the new leader committed after 67 s. The model then
+was still not applied 74 s later, with the link up, when the next fault came. The leader and the shipper shared one busy core; the
+cause was not found.
+
+**Overload came close to collapse.** Merges took 40 to 70 s, nearly whatever the window held. Each overdue commit closed intake,
+and each opening let the whole backlog in.
+
+**The audit's own mistake.** Both runs first reported tens of thousands of invented spans. One of its three services was
+called `audit-store`, and so is one of the workload's 2,100. The records were judged again without that service's profiles and
+without the workload's operations in it, and passed. The services have other names now.
+
+**Left undone.** The mix on separate machines lasted about 13 minutes, not 20. `tracefold check` took over 20 s a window
+against a 1-core center and did not finish, so the bulk load was compared by its total only. No very hot trace or operation was
+sent under faults.
