@@ -6,11 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
-	"strconv"
 	"time"
 
 	"tracefold/internal/config"
@@ -36,11 +33,11 @@ type ports struct {
 }
 
 // prepare writes the cluster's files, unless it is running, and returns its processes.
-func (l Local) prepare(ctx context.Context) ([]Process, error) {
+func (l Local) prepare(ctx context.Context, claims *claims) ([]Process, error) {
 	if l.Regions < 1 || l.Edges < 1 || l.Centers < 1 {
 		return nil, errors.New("a cluster needs at least one region, one edge and one center")
 	}
-	p, err := l.ports()
+	p, err := l.ports(claims)
 	if err != nil {
 		return nil, err
 	}
@@ -73,11 +70,11 @@ func (l Local) prepare(ctx context.Context) ([]Process, error) {
 }
 
 // ports returns the addresses that the directory already has, or chooses some.
-func (l Local) ports() (p ports, err error) {
+func (l Local) ports(claims *claims) (p ports, err error) {
 	path := filepath.Join(l.Dir, portsFile)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		if p, err = l.choosePorts(); err != nil {
+		if p, err = l.choosePorts(claims); err != nil {
 			return p, err
 		}
 		text, _ = json.Marshal(p) // plain strings
@@ -92,22 +89,12 @@ func (l Local) ports() (p ports, err error) {
 	return p, err
 }
 
-func (l Local) choosePorts() (p ports, err error) {
-	// These lie below the ports of outgoing connections, which could otherwise
-	// take a node's port while it is down. Each is held until all are chosen.
-	const lowest, count = 10000, 22000
-	var held []net.Listener
-	next, tries := rand.IntN(count), 0
-	free := func() string {
-		for ; tries < count; tries++ {
-			next = (next + 1) % count
-			if ln, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(lowest+next)); err == nil {
-				held = append(held, ln)
-				return ln.Addr().String()
-			}
+func (l Local) choosePorts(claims *claims) (p ports, err error) {
+	free := func() (addr string) {
+		if err == nil {
+			addr, err = claims.free()
 		}
-		err = errors.New("there are not enough free loopback ports")
-		return ""
+		return addr
 	}
 	for range l.Centers {
 		p.Centers = append(p.Centers, Host{Peer: free(), Raft: free(), HTTP: free(), Link: free()})
@@ -121,9 +108,6 @@ func (l Local) choosePorts() (p ports, err error) {
 			r.Centers = append(r.Centers, free())
 		}
 		p.Regions, p.Controls = append(p.Regions, r), append(p.Controls, free())
-	}
-	for _, ln := range held {
-		ln.Close()
 	}
 	return p, err
 }

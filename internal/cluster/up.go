@@ -23,6 +23,8 @@ const (
 type Running struct {
 	Manifest
 
+	claims claims
+
 	mu       sync.Mutex
 	children map[string]*child // the latest of each name
 }
@@ -41,17 +43,17 @@ func (l Local) Up(ctx context.Context) (_ *Running, err error) {
 		return nil, err
 	}
 	r := &Running{children: map[string]*child{}}
-	if r.Nodes, err = l.prepare(ctx); err != nil {
-		return nil, err
-	}
-	if err := os.Remove(filepath.Join(l.Dir, ManifestFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
 	defer func() {
 		if err != nil {
 			r.Stop()
 		}
 	}()
+	if r.Nodes, err = l.prepare(ctx, &r.claims); err != nil {
+		return nil, err
+	}
+	if err := os.Remove(filepath.Join(l.Dir, ManifestFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	for i, p := range r.Nodes {
 		if r.Nodes[i].PID, err = r.Start(p); err != nil {
 			return nil, err
@@ -151,4 +153,5 @@ func (r *Running) Stop() {
 		})
 	}
 	wg.Wait()
+	r.claims.release()
 }
