@@ -250,7 +250,11 @@ func (d *dealer) leader(i int32) float32 {
 }
 
 // proposal is how long a span's children take, leaving out those that it cannot have waited for.
+// But an only child that covers all of it counts, however long: the span timed out on it.
 func (d *dealer) proposal(i int32, longest float32) (extent float32) {
+	if n := d.nodes[i:]; n[0].size > 1 && n[0].size == n[1].size+1 && n[1].lo > longest && n[1].covered >= group.Whole-1 {
+		return n[1].lo
+	}
 	s := schedule[float32]{stagger: 1}
 	for c, end := i+1, i+d.nodes[i].size; c < end; c += d.nodes[c].size {
 		n := &d.nodes[c]

@@ -222,3 +222,23 @@ func TestALoopOfTwoCallsStillOverlapsItsNeighbour(t *testing.T) {
 		t.Errorf("the loop overlaps its neighbour in %d traces of 800", overlapping)
 	}
 }
+
+// Each trace has a call that times out, whose server carries on, and then a quick one.
+func TestATimeoutKeepsItsSlowServer(t *testing.T) {
+	f := model.NewFitter(model.Config{})
+	for i := range byte(20) {
+		f.AddTrace(span.TraceID{i}, []span.Span{sp("root", 0, 1, 0, 0, 2030),
+			sp("client", 0, 2, 1, 1, 2001), sp("server", 0, 3, 2, 2, 3000), sp("client", 0, 4, 1, 2005, 2025), sp("server", 0, 5, 4, 2006, 2024)})
+	}
+	var calls int
+	for _, tr := range traces(t, []regen.Source{seal(t, "r1", f, model.Budget{})}, regen.Query{}) {
+		for i := 1; i < len(tr.Spans); i, calls = i+2, calls+1 {
+			if client, server := tr.Spans[i].Duration(), tr.Spans[i+1].Duration(); client > 1e9 != (server > 1e9) {
+				t.Fatalf("a client of %d ns has a server of %d", client, server)
+			}
+		}
+	}
+	if calls != 40 {
+		t.Errorf("%d calls", calls)
+	}
+}
