@@ -52,6 +52,8 @@ uninstrumented outside services ship keys for nothing, and a parent of another k
   siblings: 46.9% against a real 44.7%. Now siblings close up to make room: 45.1% (9ee33f5).
 - Keys are stored in order of key, in pages of about 1,000, rather than in order of piece. The size is about the
   same, and a query can try 150 neighbouring models without decoding them.
+- A joined fragment always lay inside its parent, even if its host's clock was off by seconds. Keys now go with
+  5 bits of start time, which adds 10% to the links; see [timing](timing.md).
 
 ## Left open
 

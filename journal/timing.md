@@ -76,10 +76,57 @@ clips them. Messy began at 0.063 (three regions), and at 0.158 with late spans (
 | skew dealt so that it cancels along a chain (aca9bc1): a host that looks late has callees that look early | 0.029 | 0.037 |
 | how early slightly early spans are, and the last bands | 0.027 | 0.035 |
 
-**Late messy still misses the gate of 0.03.** On a fresh seed over three regions it was 0.034, and at 250,000 spans/s 0.037, so it is bias and not noise:
-deep services get too little blame. Without effect were finer classes of overhang, adding up the drift of
-all ancestors, moving places across octaves, and narrow bands for pieces with cut edges. The next thing to
-try is a start time on each end of a cut edge, at about 3 bytes an end.
+Late messy still missed the gate: 0.034 on a fresh seed over three regions, and 0.037 at 250,000 spans/s.
+Without effect were finer classes of overhang, adding up the drift of all ancestors, moving places across
+octaves, and narrow bands for pieces with cut edges. I blamed small skews together with late spans.
+
+## What the miss really was
+
+I switched messy's flaws off one by one, in a copy of the workload without attributes, and added up the blame
+by the sort of span. Seed 212, three regions at 10,000 spans/s:
+
+| Flaws | Critical path | Slowest 1% | With stamps |
+|---|---|---|---|
+| none | 0.019 | 0.019 | 0.019, 0.022 |
+| late hosts | 0.022 | 0.018 | |
+| 2 ms of skew, and millisecond clocks | 0.025 | 0.024 | |
+| the 6% of hosts that are off by seconds or more | **0.030** | **0.053** | 0.022, 0.027 |
+| all but late hosts | **0.033** | **0.051** | |
+| all | **0.037** | **0.053** | 0.029, 0.027 |
+
+So it was mostly large skew at a region's border. Clients whose server in another region lay wholly outside them
+had 3.5% of the real critical path and 0.4% of ours, since a fragment was always put inside its parent.
+Neither model can know better alone. Each end of a cut edge now has a *stamp* of its start (42fc619). A
+full start time would take about 3 bytes. But a call between regions lasts a tenth of a second, so 5 bits of 134 ms tell
+nearly all such calls apart: links grow by 10%, and a model on the link by 1.1% (reference, three regions at
+100,000 spans/s, no profiles). At 100,000 spans/s, stamps alone took seed 212 from 0.033 to 0.025, and its slowest 1% from 0.048 to 0.021.
+
+Printing the real and the regenerated children of the worst operations showed three more faults. None needs skew, or costs bytes.
+
+| Fault | Change | Effect |
+|---|---|---|
+| Two long cards went to parallel calls of one slow tree, and none to another. Repair sees overruns only, and this is none. One root had 53% too much time of its own | each tree of a slow block gets one long card of its culprit (d250f1d) | no flaws, one region: 0.025 to 0.020 |
+| A loop runs beside a call, and each turn makes one of two calls. Sorted by path, the first turn was often not the neighbour's | a family's stages keep their real order (c82921c) | seed 7, overlapping siblings: **2.11** points to 0.42 |
+| A server that outlives its client's timeout was longer than any card of the client, and so ignored. The timeout went to a quick call | an only child that covers its parent counts (c5d5e7f) | seed 902, one region, slowest 1%: 0.048 to 0.037 |
+
+My first version of the first change gave each tree one of the *longest* cards. That overshot (0.024): real
+siblings are slow together at times.
+
+## Still open: messy in one region
+
+Calls between regions are a third of the critical path, and are now easy to get right, so they dilute the
+rest. **With one region, messy misses:** 0.041 on seed 902 at 250,000 spans/s, with overlapping siblings 1.5
+points short (34ca874). It is 0.039 to 0.041 at a tenth of that rate, so more traffic does not help. On seed 212 it was 0.046
+before these changes and is 0.039 now. What is known:
+
+- Two thirds of it is outside the 100 worst operations. Small skew alone gives 0.036 on seed 902, and large skew alone 0.028.
+- Late hosts add 0.003 to 0.007. A client's duration is dealt without regard to its fragment's, so the two
+  often differ. The dealer would need to know the fragments, or an anchor to carry a duration.
+- The shortfall in overlap comes with small skew and millisecond clocks (0.91 points, and 0.02 without).
+  In the worst operation, calls that really run together are dealt into separate stages. My guess is that instants on such a clock
+  count as opening a stage, and that one chance for each path mixes those hosts with the others.
+- Tried and dropped: drift in nanoseconds, added up over all ancestors, in place of seven classes. It
+  more than halved the excess blame of clients whose server is outside them, but gained 0.002 at most.
 
 A classifier still tells regenerated spans from real ones by their gaps (AUC 0.6 on the workload, 0.8 on the
 captures), since a path keeps only its mean gap.
