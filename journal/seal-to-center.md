@@ -49,5 +49,7 @@ cost the data age.
 - **Nodes that were only away caused double counts.** With all three holders of a fingerprint file down, a shard waited
   a minute and then counted without it. Now it leaves those spans out and has their segments cut again, and each
   file's groups are listed in etcd so that other spans are not held up.
+- **Patience added up.** A shard waited 25 s for each unreadable segment in turn, so five nodes away held a commit
+  for 137 s, in 2 seeds of 64. Once it has given up on one, others with two holders away get a single try.
 - **A lost segment can hold late spans.** In about 1 run of 40 with five of eight nodes destroyed, the window before the
   loss lacked a span and showed as complete. The mark now reaches back over the duplicate horizon.

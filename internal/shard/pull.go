@@ -52,7 +52,7 @@ type puller struct {
 	rounds  [][]*pull     // of that cut
 	// apart says that other owners are not reading the same cuts at the same time.
 	apart bool
-	// unreadable segments get one try, without patience, until one succeeds.
+	// unreadable has the segments whose last pull failed.
 	unreadable map[segment.ID]bool
 }
 
@@ -75,8 +75,10 @@ type pull struct {
 
 	// pick has the owner's records picked out of the range, from its own copy if
 	// it has one. Otherwise all owners ask the first holder, which splits it once.
-	pick         bool
-	failedBefore bool // the segment was unreadable last time
+	pick bool
+	// hopeless gives it one try, without patience: it failed last time, or two of its
+	// holders are away and patience has already run out on another segment.
+	hopeless bool
 }
 
 // ask begins to fetch the cut that is to be read next, with requests spread over
@@ -132,7 +134,9 @@ func (p *puller) start(ctx context.Context, round []*pull, seq uint64, spread ti
 	for i, r := range round {
 		w := p.writerOf(r.Range, seq)
 		r.pick = p.apart || p.tenure.Partitions.Len() >= record.Partitions/4
-		r.writer, r.slice, r.failedBefore, r.fetched = w, w.buf, p.unreadable[r.Segment], make(chan struct{})
+		away := len(r.Holders) - len(p.sources(r.Holders, false, false))
+		r.hopeless = p.unreadable[r.Segment] || len(p.unreadable) > 0 && away >= 2
+		r.writer, r.slice, r.fetched = w, w.buf, make(chan struct{})
 		go func() {
 			defer close(r.fetched)
 			if i > 0 && spread > 0 {
@@ -197,12 +201,12 @@ func (p *puller) fetch(ctx context.Context, r *pull, definitions bool) {
 	giveUp := time.Now().Add(patience)
 	for timeout := firstTimeout; ; timeout = min(2*timeout, patience) {
 		r.err = errors.New("no holder is up")
-		for _, m := range p.sources(r.Holders, r.pick, timeout > firstTimeout || r.failedBefore) {
+		for _, m := range p.sources(r.Holders, r.pick, timeout > firstTimeout || r.hopeless) {
 			if r.slice, r.err = p.fetchFrom(ctx, r.slice[:0], m, req, timeout); r.err == nil {
 				return
 			}
 		}
-		if r.failedBefore || time.Now().After(giveUp) || !clock.Sleep(ctx, retryEvery) {
+		if r.hopeless || time.Now().After(giveUp) || !clock.Sleep(ctx, retryEvery) {
 			return
 		}
 	}
