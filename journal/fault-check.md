@@ -83,3 +83,8 @@ without the workload's operations in it, and passed. The services have other nam
 **Left undone.** The mix on separate machines lasted about 13 minutes, not 20. `tracefold check` took over 20 s a window
 against a 1-core center and did not finish, so the bulk load was compared by its total only. No very hot trace or operation was
 sent under faults.
+
+## The check repeated
+
+At 128cd51, the audit ran again: a 15-minute mix on local processes with a new seed (21,014 answers), and eleven faults on separate
+machines (6,181 answers). Every promise held in both. On the separate machines `tracefold check` was again stopped before it finished.
