@@ -88,3 +88,7 @@ sent under faults.
 
 At 128cd51, the audit ran again: a 15-minute mix on local processes with a new seed (21,014 answers), and eleven faults on separate
 machines (6,181 answers). Every promise held in both. On the separate machines `tracefold check` was again stopped before it finished.
+
+**Open: a resumed voter can vanish.** In one of three runs of the whole suite, `TestBothCopiesLostWhileTheThirdNodeWasPaused` hung.
+The paused leader was resumed as the other two voters came back empty, and its process ended without logging anything. The two
+then waited for it, as they should. The cause is not known; a fatal error inside etcd is the first suspect. The test is unchanged.
