@@ -36,10 +36,10 @@ func (t *Table) Encode(service string, rung int, region Weight) Block {
 	if s == nil {
 		return Block{}
 	}
-	if s.usual != nil && rung == 0 && s.weight.class(rung, region) == 0 {
+	if s.usual != nil && rung == 0 && s.weight.heavyPart(rung, region) == 0 {
 		return *s.usual
 	}
-	return encode(t.weighed(service), rung, s.weight.class(rung, region), s.weight.isHeavy(region))
+	return encode(t.weighed(service), rung, s.weight, region)
 }
 
 type weighedSeries struct {
@@ -56,12 +56,12 @@ func (t *Table) weighed(service string) (all []weighedSeries) {
 	return all
 }
 
-func encode(whole []weighedSeries, rung, class int, heavy bool) Block {
+func encode(whole []weighedSeries, rung int, own, region Weight) Block {
 	var all []*Series
 	var names []string
 	for _, w := range whole {
 		s := *w.Series
-		s.tree = w.weighed.prune(w.weighed.limits(ladder[rung][class]))
+		s.tree = w.weighed.prune(w.weighed.limits(ladder[rung][own.class(s.Key, rung, region)]))
 		names, _, _ = mergeNames(names, s.names)
 		all = append(all, &s)
 	}
@@ -76,17 +76,17 @@ func encode(whole []weighedSeries, rung, class int, heavy bool) Block {
 		}
 		writeTree(w, &s.tree, unit, names)
 	}
-	return Block{text.Append(nil, names), w.Finish(data), report(all, heavy)}
+	return Block{text.Append(nil, names), w.Finish(data), report(all, own, region)}
 }
 
-func report(all []*Series, heavy bool) Report {
+func report(all []*Series, own, region Weight) Report {
 	var r Report
 	var cut, total float64
 	for _, s := range all {
 		c, nanos := float64(s.cutTime()), float64(max(s.Nanos, 1))
 		cut, total = cut+c, total+nanos
 		r.Error = max(r.Error, min(float64(s.slack)/nanos, 1))
-		r.Coarsened = r.Coarsened || s.Version == OtherVersions || heavy && c > overlapGate*nanos
+		r.Coarsened = r.Coarsened || s.Version == OtherVersions || own.isHeavy(s.Key, region) && c > overlapGate*nanos
 	}
 	r.Trimmed = cut / total
 	r.Coarsened = r.Coarsened || r.Error > functionGate

@@ -17,7 +17,8 @@ type Cost struct {
 // Bytes estimates the size of the service's Block, symbols included. region is
 // the sum of every service's Weight.
 func (c Cost) Bytes(rung int, region Weight) int {
-	return int(c.bytes[rung][c.Weight.class(rung, region)])
+	part := math.Sqrt(c.Weight.heavyPart(rung, region)) // a series grows more slowly than its time
+	return int((1-part)*float64(c.bytes[rung][0]) + part*float64(c.bytes[rung][1]))
 }
 
 // Append appends c for ReadCost.
@@ -72,7 +73,7 @@ func (t *Table) Cost(service string) Cost {
 	c.addNames(names, used)
 	// Most services end up light and at rung 0. So encode that now, keep it, and
 	// correct the estimates by how well this service's names compress.
-	usual := encode(all, 0, 0, false)
+	usual := encode(all, 0, Weight{}, Weight{bytes: smallRegion + 1})
 	t.services[service].usual = &usual
 	actual, estimate := uint64(len(usual.Symbols)+len(usual.Data)), c.bytes[0][0]
 	for i := range 2 * Rungs {

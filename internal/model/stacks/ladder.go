@@ -2,11 +2,8 @@ package stacks
 
 import (
 	"cmp"
-	"encoding/binary"
 	"math"
 	"slices"
-
-	"tracefold/internal/codec"
 )
 
 // The rungs of coarsening are 0 to Rungs-1. Rung 0 is the default. Those below
@@ -22,7 +19,7 @@ const (
 	functionCut  = 0.00095
 	overlapGate  = 0.05 // of a heavy service's time: the most in stacks that are not whole
 	overlapCut   = 0.04
-	// heavyShare is half the share of a region's CPU from which the overlap
+	// heavyShare is half the share of a window's CPU from which the overlap
 	// gate applies, so that a service near the line passes over many windows too.
 	heavyShare = 0.005
 )
@@ -108,43 +105,3 @@ func above(weights []uint64, n int) uint64 {
 	return min(weights[len(weights)-1-n], math.MaxUint64-1) + 1
 }
 
-// Weight is how much a service has, or a whole region.
-type Weight struct {
-	nanos [2]uint64 // by typeIndex
-	bytes uint64    // that it would take whole
-}
-
-// Add adds o to w.
-func (w *Weight) Add(o Weight) {
-	*w = Weight{[2]uint64{w.nanos[0] + o.nanos[0], w.nanos[1] + o.nanos[1]}, w.bytes + o.bytes}
-}
-
-// Append appends w for ReadWeight.
-func (w Weight) Append(dst []byte) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(dst, w.nanos[0]), w.nanos[1]), w.bytes)
-}
-
-// ReadWeight reads what Weight.Append wrote.
-func ReadWeight(r *codec.Reader) Weight {
-	return Weight{[2]uint64{r.Uvarint(), r.Uvarint()}, r.Uvarint()}
-}
-
-// smallRegion is the size up to which rung 0 keeps all of a region's profiles whole.
-const smallRegion = 2 << 20
-
-// class is 1 if a service of weight w counts as heavy in its region, and else 0.
-func (w Weight) class(rung int, region Weight) int {
-	if rung == 0 && region.bytes <= smallRegion || w.isHeavy(region) {
-		return 1
-	}
-	return 0
-}
-
-func (w Weight) isHeavy(region Weight) bool {
-	for t, nanos := range w.nanos {
-		if nanos > 0 && float64(nanos) >= heavyShare*float64(region.nanos[t]) {
-			return true
-		}
-	}
-	return false
-}

@@ -49,7 +49,9 @@ func (k Key) compare(o Key) int {
 	return cmp.Or(cmp.Compare(k.Window, o.Window), cmp.Compare(k.Type, o.Type), cmp.Compare(k.Version, o.Version))
 }
 
-// typeIndex numbers the types, in formats and in a Weight.
+func (k Key) unversioned() Key { return Key{Window: k.Window, Type: k.Type} }
+
+// typeIndex numbers the types.
 func typeIndex(t string) int {
 	if t == Wall {
 		return 1
@@ -76,6 +78,22 @@ func appendKey(dst []byte, k Key) []byte {
 
 func readKey(r *codec.Reader) Key {
 	return Key{r.Varint(), typeNames[r.Byte()&1], r.Text()}
+}
+
+// AppendSeries appends s with its key, in a form that loses nothing and is quick
+// to read. It has no version or checksum: the format that holds it has both.
+func AppendSeries(dst []byte, s *Series) []byte {
+	return codec.AppendBytes(appendKey(dst, s.Key), pack(s))
+}
+
+// ReadSeries reads what AppendSeries wrote. It returns nil if r has failed.
+func ReadSeries(r *codec.Reader) *Series {
+	s, err := unpack(readKey(r), r.Bytes())
+	if err != nil {
+		r.Fail(err.Error())
+		return nil
+	}
+	return s
 }
 
 // The low bits of a stored node's first number.

@@ -34,7 +34,7 @@ func (t *Table) mergePiles(goal int64) {
 }
 
 // pruneLight folds thin branches of the services that have little of this
-// table's time, and so less of the region's. It forgets no function.
+// table's time in a window, and so less of the region's. It forgets no function.
 func (t *Table) pruneLight(goal int64) {
 	var all Weight
 	for _, s := range t.services {
@@ -42,7 +42,7 @@ func (t *Table) pruneLight(goal int64) {
 	}
 	for _, s := range t.services {
 		for key, p := range s.piles {
-			if p.nodes > lightNodes && t.bytes > goal && !s.weight.isHeavy(all) {
+			if p.nodes > lightNodes && t.bytes > goal && !s.weight.isHeavy(key, all) {
 				t.replace(p, p.sum(key).fit(lightNodes, maxNames))
 			}
 		}

@@ -111,7 +111,7 @@ func marshal(p *profile.Profile) []byte {
 }
 
 // Regions in which any service is light, or heavy.
-var light, heavy = Weight{[2]uint64{1 << 62, 1 << 62}, 1 << 40}, Weight{}
+var light, heavy = Weight{map[Key]uint64{{Type: CPU}: 1 << 62, {Type: Wall}: 1 << 62}, 1 << 40}, Weight{}
 
 func tableOf(t testing.TB, memory int64, bodies ...[]byte) *Table {
 	table := NewTable(memory)
@@ -132,11 +132,17 @@ func compactAll(raw [][]byte) (bodies [][]byte) {
 
 // served counts the pprof that the center would serve for some blocks.
 func served(blocks ...Block) *tally {
-	m := NewMerger()
+	var all []*Series
 	for _, b := range blocks {
-		for _, s := range must(Decode(b.Symbols, b.Data, nil)) {
-			m.Add("s", s)
-		}
+		all = append(all, must(Decode(b.Symbols, b.Data, nil))...)
+	}
+	return tallyOf(all...)
+}
+
+func tallyOf(all ...*Series) *tally {
+	m := NewMerger()
+	for _, s := range all {
+		m.Add("s", s)
 	}
 	got := newTally()
 	got.addPprof(must(profile.ParseData(marshal(must(m.Pprof())))))
@@ -165,10 +171,10 @@ func TestRealProfilesMeetTheGatesOrAreFlagged(t *testing.T) {
 		table := tableOf(t, 1<<30, compactAll(raw)...)
 		cost := table.Cost("s")
 		for rung := range Rungs {
-			for _, region := range []Weight{light, heavy} {
-				t.Run(fmt.Sprintf("%s/rung%d/heavy=%v", runtime, rung, region == heavy), func(t *testing.T) {
+			for isHeavy, region := range map[bool]Weight{false: light, true: heavy} {
+				t.Run(fmt.Sprintf("%s/rung%d/heavy=%v", runtime, rung, isHeavy), func(t *testing.T) {
 					b := table.Encode("s", rung, region)
-					checkBlock(t, want, b, region == heavy)
+					checkBlock(t, want, b, isHeavy)
 					if rung < FirstFlagged && b.Report.Coarsened {
 						t.Errorf("flagged: %+v", b.Report)
 					}

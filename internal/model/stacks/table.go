@@ -112,7 +112,7 @@ func (t *Table) addEntries(service string, r *codec.Reader, window int64) error 
 		p := t.pile(service, key)
 		p.parts = append(p.parts, bytes.Clone(part))
 		p.bytes, p.nanos = p.bytes+int64(len(part)), p.nanos+nanos
-		t.services[service].weight.nanos[typeIndex(key.Type)] += nanos
+		t.services[service].weight.count(key, nanos)
 		t.bytes += int64(len(part))
 		// Merging only once the pile has grown by a factor keeps the work linear.
 		if len(p.parts) >= 6 && p.bytes > 2*int64(len(p.parts[0])) {
@@ -133,7 +133,7 @@ func (t *Table) pile(name string, key Key) *pile {
 		t.services[name] = s
 	}
 	s.usual = nil
-	unversioned := Key{Window: key.Window, Type: key.Type}
+	unversioned := key.unversioned()
 	if s.piles[key] == nil && s.versions[unversioned] >= MaxVersions {
 		key.Version = OtherVersions
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"testing"
 
@@ -79,6 +80,47 @@ func TestWindowsAndVersionsStayApart(t *testing.T) {
 	}
 	if got != "{-1 cpu v1} map[old:2]{-1 cpu v2} map[new:3]{2 cpu v1} map[late:1]" || totals != "map[[pruned]:2]map[[pruned]:3]map[[pruned]:1]" {
 		t.Error(got, totals)
+	}
+}
+
+// A service's share of a whole model says nothing of its share of one window.
+func TestTheOverlapGateGoesByWindow(t *testing.T) {
+	r, table := rand.New(rand.NewPCG(1, 7)), NewTable(1<<30)
+	want := [2]*tally{newTally(), newTally()}
+	add(t, table, "busy", 0, "spin 10000000", "")
+	for window, tally := range want {
+		must(0, table.Add("s", int64(window), randomFolded(r, 30, 1000, tally)))
+	}
+	region := Weight{bytes: 1 << 40}
+	for _, service := range table.Services() {
+		region.Add(ReadCost(codec.NewReader(table.Cost(service).Append(nil))).Weight)
+	}
+	for rung := range Rungs {
+		b := table.Encode("s", rung, region)
+		var overlap [2]float64
+		for window, s := range must(Decode(b.Symbols, b.Data, nil)) {
+			_, overlap[window] = want[window].compare(tallyOf(s))
+		}
+		if b.Report.Coarsened != (rung >= FirstFlagged) || overlap[1] < 0.95 && !b.Report.Coarsened {
+			t.Errorf("rung %d: the overlap is %.2f where the service is alone; %+v", rung, overlap[1], b.Report)
+		}
+		if overlap[0] > 0.9 {
+			t.Errorf("rung %d: the overlap is %.2f in the window where the service is light", rung, overlap[0])
+		}
+	}
+}
+
+func TestSeriesComeBackAsTheyWere(t *testing.T) {
+	want := newTally()
+	b := tableOf(t, 1<<30, randomFolded(rand.New(rand.NewPCG(1, 8)), 30, 1000, want)).Encode("s", 1, light)
+	s := must(Decode(b.Symbols, b.Data, nil))[0]
+	s.Key = Key{-3, Wall, "v1"}
+	stored := AppendSeries(nil, s)
+	if got := ReadSeries(codec.NewReader(stored)); got.Key != s.Key || !maps.Equal(stacksOf(got), stacksOf(s)) {
+		t.Errorf("got %+v", got.Key)
+	}
+	if r := codec.NewReader(stored[:len(stored)-1]); ReadSeries(r) != nil || r.Err() == nil {
+		t.Error("a series that is cut short was read")
 	}
 }
 
