@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	modelDir = flag.String("models", "", "where BenchmarkOperators keeps the reference workload's models between runs")
+	modelDir = flag.String("models", "", "where BenchmarkStoredHour keeps the reference workload's models between runs")
 	spanRate = flag.Float64("rate", workload.ReferenceRate, "the spans a second of those models")
 )
 

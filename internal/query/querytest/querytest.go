@@ -27,6 +27,7 @@ type Center struct {
 	Store  *store.Store
 
 	t    testing.TB
+	mu   sync.Mutex
 	last map[string]spool.Entry // by region
 }
 
@@ -77,7 +78,14 @@ func (c *Center) deliver(region string, w spool.Window, lost bool) {
 		c.t.Fatal(err)
 	}
 	length := m.Summary().Window
-	var parcels []link.Parcel
+	if err := c.Ledger.Deliver(context.Background(), region, c.parcels(region, w, length, lost)); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *Center) parcels(region string, w spool.Window, length time.Duration, lost bool) (parcels []link.Parcel) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	add := func(w spool.Window) {
 		last, ok := c.last[region]
 		if !ok {
@@ -99,9 +107,7 @@ func (c *Center) deliver(region string, w spool.Window, lost bool) {
 	if add(w); lost {
 		parcels[len(parcels)-1].Model = nil
 	}
-	if err := c.Ledger.Deliver(context.Background(), region, parcels); err != nil {
-		c.t.Fatal(err)
-	}
+	return parcels
 }
 
 // Trace is a trace for Fit.
