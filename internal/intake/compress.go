@@ -2,15 +2,15 @@ package intake
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
 	"math"
 	"strings"
 	"sync"
 
+	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
-
-	"tracefold/internal/intake/gunzip"
 )
 
 // Encoding is how a body is compressed. The numbers may be stored.
@@ -59,7 +59,7 @@ func (l *lease) decompress(e Encoding, src []byte, limit int) ([]byte, error) {
 	if e == Identity || len(src) == 0 {
 		return src, nil
 	}
-	into, size := gunzip.Into, gunzip.SizeHint(src)
+	into, size := gunzip, gzipSize(src)
 	if e == Zstd {
 		into, size = unzstd, zstdSize(src)
 	}
@@ -84,6 +84,42 @@ func (l *lease) decompress(e Encoding, src []byte, limit int) ([]byte, error) {
 		l.free(buf)
 		room = min(4*room, limit)
 	}
+}
+
+func isGzip(b []byte) bool { return bytes.HasPrefix(b, []byte{0x1f, 0x8b}) }
+
+// gzipSize is the size that src claims for its last member, within what is possible.
+func gzipSize(src []byte) uint64 {
+	const bestRatio = 1032
+	if len(src) < 4 {
+		return 0
+	}
+	return min(uint64(binary.LittleEndian.Uint32(src[len(src)-4:])), bestRatio*uint64(len(src)))
+}
+
+var gzipReaders = sync.Pool{New: func() any { return new(gzip.Reader) }}
+
+// gunzip fills dst, and returns io.ErrShortBuffer if that is not enough.
+func gunzip(dst, src []byte) (n int, err error) {
+	r, in := gzipReaders.Get().(*gzip.Reader), bytes.NewBuffer(src) // the library reads a Buffer's bytes in place
+	defer gzipReaders.Put(r)
+	defer func() { *in = bytes.Buffer{} }() // so that the pool does not hold src
+	for err = r.Reset(in); err == nil && n <= len(dst); {
+		room := dst[n:]
+		if len(room) == 0 {
+			room = make([]byte, 1) // to tell a buffer that just fits from one that is short
+		}
+		var got int
+		got, err = r.Read(room)
+		n += got
+	}
+	switch {
+	case n > len(dst):
+		return 0, io.ErrShortBuffer
+	case errors.Is(err, io.EOF):
+		return n, nil
+	}
+	return 0, err
 }
 
 func zstdSize(src []byte) uint64 {

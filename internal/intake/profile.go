@@ -10,7 +10,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/codec"
-	"tracefold/internal/intake/gunzip"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/record"
 )
@@ -51,7 +50,7 @@ type upload struct {
 // Its end is 0 if nothing says when it was, so that a resend has the same end.
 func (g *gathered) add(u upload) error {
 	data := u.data
-	if gunzip.Is(data) {
+	if isGzip(data) {
 		var err error
 		if data, err = g.decompress(Gzip, data, MaxProfileBytes); err != nil {
 			return err

@@ -1,7 +1,8 @@
-package gunzip
+package intake
 
 import (
 	"bytes"
+	"compress/flate"
 	"compress/gzip"
 	"encoding/binary"
 	"errors"
@@ -12,13 +13,12 @@ import (
 	"testing"
 	"time"
 
-	"compress/flate"
 	fastgzip "github.com/klauspost/compress/gzip"
 
 	"tracefold/internal/workload"
 )
 
-func compress(data []byte, level int, header gzip.Header) []byte {
+func gzipped(data []byte, level int, header gzip.Header) []byte {
 	var out bytes.Buffer
 	w, _ := gzip.NewWriterLevel(&out, level)
 	w.Header = header
@@ -27,7 +27,7 @@ func compress(data []byte, level int, header gzip.Header) []byte {
 	return out.Bytes()
 }
 
-func requests(variant workload.Variant, n int) (out [][]byte) {
+func someRequests(variant workload.Variant, n int) (out [][]byte) {
 	from := time.Unix(1_800_000_000, 0)
 	var enc workload.Encoder
 	for b := range workload.New(workload.Config{Seed: 1, Variant: variant, Services: workload.SmallServices}).Batches(0, from, from.Add(time.Minute)) {
@@ -38,8 +38,8 @@ func requests(variant workload.Variant, n int) (out [][]byte) {
 	return out
 }
 
-// samples have long and short codes, near and far matches, and every kind of block.
-func samples() [][]byte {
+// gzipSamples have long and short codes, near and far matches, and every kind of block.
+func gzipSamples() [][]byte {
 	r := rand.New(rand.NewPCG(1, 2))
 	noise, skewed, periodic := make([]byte, 100_000), make([]byte, 200_000), []byte{}
 	for i := range noise {
@@ -51,25 +51,25 @@ func samples() [][]byte {
 	for period := 1; period < 80; period++ {
 		periodic = append(periodic, bytes.Repeat(noise[period*80:][:period], 2+r.IntN(40))...)
 	}
-	return append(requests(workload.Reference, 3), nil, []byte("a"), make([]byte, 1<<20), noise, skewed, periodic, bytes.Repeat(noise[:32768], 3))
+	return append(someRequests(workload.Reference, 3), nil, []byte("a"), make([]byte, 1<<20), noise, skewed, periodic, bytes.Repeat(noise[:32768], 3))
 }
 
-func TestEveryLevelAndBufferSize(t *testing.T) {
-	for i, data := range samples() {
+func TestGzipOfEveryLevelAndBufferSize(t *testing.T) {
+	for i, data := range gzipSamples() {
 		for _, level := range []int{gzip.HuffmanOnly, 0, 1, 6, 9} {
 			var fast bytes.Buffer
 			w, _ := fastgzip.NewWriterLevel(&fast, level)
 			_, _ = w.Write(data)
 			_ = w.Flush()
 			_ = w.Close()
-			for _, src := range [][]byte{fast.Bytes(), compress(data, level, gzip.Header{Name: "n", Comment: "c", Extra: []byte("x")})} {
+			for _, src := range [][]byte{fast.Bytes(), gzipped(data, level, gzip.Header{Name: "n", Comment: "c", Extra: []byte("x")})} {
 				for _, spare := range []int{0, 1, 1000} {
 					dst := make([]byte, len(data)+spare)
-					if n, err := Into(dst, src); err != nil || !bytes.Equal(dst[:n], data) {
+					if n, err := gunzip(dst, src); err != nil || !bytes.Equal(dst[:n], data) {
 						t.Fatalf("sample %d, level %d, %d spare: %d of %d bytes, %v", i, level, spare, n, len(data), err)
 					}
 				}
-				if _, err := Into(make([]byte, max(len(data)-1, 0)), src); len(data) > 0 && !errors.Is(err, io.ErrShortBuffer) {
+				if _, err := gunzip(make([]byte, max(len(data)-1, 0)), src); len(data) > 0 && !errors.Is(err, io.ErrShortBuffer) {
 					t.Fatalf("sample %d, level %d, one byte short: %v", i, level, err)
 				}
 			}
@@ -77,9 +77,9 @@ func TestEveryLevelAndBufferSize(t *testing.T) {
 	}
 }
 
-func TestMembersAreJoined(t *testing.T) {
+func TestGzipMembersAreJoined(t *testing.T) {
 	dst := make([]byte, 6)
-	n, err := Into(dst, append(compress([]byte("one"), 6, gzip.Header{}), compress([]byte("two"), 6, gzip.Header{})...))
+	n, err := gunzip(dst, append(gzipped([]byte("one"), 6, gzip.Header{}), gzipped([]byte("two"), 6, gzip.Header{})...))
 	if string(dst[:n]) != "onetwo" || err != nil {
 		t.Errorf("got %q, %v", dst[:n], err)
 	}
@@ -87,7 +87,7 @@ func TestMembersAreJoined(t *testing.T) {
 
 const fuzzLimit = 1 << 16
 
-func agreeWithLibrary(t *testing.T, src []byte) {
+func agreeWithStandardLibrary(t *testing.T, src []byte) {
 	t.Helper()
 	var want []byte
 	r, wantErr := gzip.NewReader(bytes.NewReader(src))
@@ -95,73 +95,47 @@ func agreeWithLibrary(t *testing.T, src []byte) {
 		want, wantErr = io.ReadAll(io.LimitReader(r, fuzzLimit+1))
 	}
 	dst := make([]byte, fuzzLimit)
-	n, err := Into(dst, src)
+	n, err := gunzip(dst, src)
 	switch {
 	case len(want) > fuzzLimit:
 		if err == nil {
 			t.Fatalf("%d bytes fitted in %d", len(want), n)
 		}
-	case err == nil && errors.Is(wantErr, gzip.ErrHeader) && len(src) > 512: // the library limits a name's length
+	case len(src) == 0: // an empty body never gets here
+	case errors.Is(err, gzip.ErrHeader) && len(src) > 3 && src[3]>>5 != 0: // reserved flags, which RFC 1952 says to refuse
 	case (err == nil) != (wantErr == nil) || err == nil && !bytes.Equal(dst[:n], want):
 		t.Fatalf("got %d bytes and %v; the library gives %d and %v", n, err, len(want), wantErr)
 	}
 }
 
-func TestDamageIsJudgedAsTheLibraryDoes(t *testing.T) {
-	src := compress(requests(workload.SmallBatches, 1)[0][:3000], 6, gzip.Header{Name: "n"})
+func TestDamageIsJudgedAsTheStandardLibraryDoes(t *testing.T) {
+	src := gzipped(someRequests(workload.SmallBatches, 1)[0][:3000], 6, gzip.Header{Name: "n"})
 	for i := range src {
-		agreeWithLibrary(t, src[:i])
+		agreeWithStandardLibrary(t, src[:i])
 		for bit := range 8 {
 			src[i] ^= 1 << bit
-			agreeWithLibrary(t, src)
+			agreeWithStandardLibrary(t, src)
 			src[i] ^= 1 << bit
 		}
 	}
 }
 
-// FuzzInto also wraps its input with the right checksum, so that damaged streams
+// FuzzGunzip also wraps its input with the right checksum, so that damaged streams
 // that are still valid must come out the same.
-func FuzzInto(f *testing.F) {
-	for _, data := range samples() {
+func FuzzGunzip(f *testing.F) {
+	for _, data := range gzipSamples() {
 		for _, level := range []int{0, 1, 9} {
-			src := compress(data[:min(len(data), 2000)], level, gzip.Header{})
+			src := gzipped(data[:min(len(data), 2000)], level, gzip.Header{})
 			f.Add(src)
 			f.Add(src[10 : len(src)-8])
 		}
 	}
 	f.Fuzz(func(t *testing.T, src []byte) {
-		agreeWithLibrary(t, src)
+		agreeWithStandardLibrary(t, src)
 		in := bytes.NewReader(src)
 		data, _ := io.ReadAll(io.LimitReader(flate.NewReader(in), fuzzLimit))
 		wrapped := append([]byte("\x1f\x8b\x08"+strings.Repeat("\x00", 7)), src[:len(src)-in.Len()]...)
 		wrapped = binary.LittleEndian.AppendUint32(wrapped, crc32.ChecksumIEEE(data))
-		agreeWithLibrary(t, binary.LittleEndian.AppendUint32(wrapped, uint32(len(data))))
+		agreeWithStandardLibrary(t, binary.LittleEndian.AppendUint32(wrapped, uint32(len(data))))
 	})
-}
-
-func BenchmarkInto(b *testing.B) {
-	dst := make([]byte, 4<<20)
-	library := new(fastgzip.Reader)
-	for _, variant := range []workload.Variant{workload.Reference, workload.SmallBatches, workload.Fat} {
-		var sources [][]byte
-		size := 0
-		for _, r := range requests(variant, 200) {
-			sources, size = append(sources, compress(r, gzip.DefaultCompression, gzip.Header{})), size+len(r)
-		}
-		run := func(name string, into func(src []byte)) {
-			b.Run(string(variant)+"/"+name, func(b *testing.B) {
-				b.SetBytes(int64(size))
-				for b.Loop() {
-					for _, src := range sources {
-						into(src)
-					}
-				}
-			})
-		}
-		run("own", func(src []byte) { _, _ = Into(dst, src) })
-		run("klauspost", func(src []byte) {
-			_ = library.Reset(bytes.NewReader(src))
-			_, _ = io.ReadFull(library, dst)
-		})
-	}
 }
