@@ -1,93 +1,135 @@
 package stacks
 
 import (
+	"bytes"
 	"cmp"
+	"compress/gzip"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/google/pprof/profile"
-
+	"tracefold/internal/codec"
+	"tracefold/internal/intake/gunzip"
 	"tracefold/internal/workload"
 )
 
-// minute returns a minute of profiles of the reference workload's kind, by service.
-func minute() (services [][][]byte) {
-	byName := map[string][][]byte{}
-	start := time.Unix(1_800_000_000, 0)
-	for p := range workload.New(workload.Config{Services: workload.SmallServices}).Profiles(0, start, start.Add(time.Minute)) {
-		byName[p.Service] = append(byName[p.Service], marshal(p.Build()))
+var benchStart = time.Unix(1_800_000_000, 0)
+
+// minute returns a minute of generated profiles for each of a few services.
+func minute(variant workload.Variant, services int, start time.Time) (all [][][]byte) {
+	index := map[string]int{}
+	g := workload.New(workload.Config{Services: workload.SmallServices, Variant: variant})
+	for p := range g.Profiles(0, start, start.Add(time.Minute)) {
+		if index[p.Service] == 0 && len(all) < services {
+			all = append(all, nil)
+			index[p.Service] = len(all)
+		}
+		if i := index[p.Service]; i > 0 {
+			all[i-1] = append(all[i-1], marshal(p.Build()))
+		}
 	}
-	for _, raw := range byName {
-		services = append(services, raw)
-	}
-	return services
+	return all
 }
 
-// BenchmarkStages times each stage for one service's minute, which is six profiles.
-func BenchmarkStages(b *testing.B) {
-	services := minute()
-	var bodies [][][]byte
-	var tables []*Table
-	var blocks []Block
+func zip(raw []byte) []byte {
+	var b bytes.Buffer
+	w := gzip.NewWriter(&b)
+	must(w.Write(raw))
+	must(0, w.Close())
+	return b.Bytes()
+}
+
+// BenchmarkProfile takes services' minutes from gzipped pprof to a model's
+// blocks, and reports each stage's microseconds and bytes per profile.
+func BenchmarkProfile(b *testing.B) {
+	public := func(patterns ...string) (all [][][]byte) {
+		for _, pattern := range patterns {
+			raw, _ := realProfiles(b, pattern)
+			all = append(all, slices.Repeat(raw, 6)[:6])
+		}
+		return all
+	}
+	b.Run("reference", func(b *testing.B) { benchMinutes(b, minute(workload.Reference, 24, benchStart)) })
+	b.Run("many", func(b *testing.B) { benchMinutes(b, minute(workload.ManyProfiles, 4, benchStart)) })
+	b.Run("go", func(b *testing.B) { benchMinutes(b, public("go-profefe-*", "go-webapp")) })
+	b.Run("java", func(b *testing.B) { benchMinutes(b, public("java-kafka-*")) })
+	b.Run("native", func(b *testing.B) { benchMinutes(b, public("ebpf-parca", "native-anonymized")) })
+}
+
+func benchMinutes(b *testing.B, services [][][]byte) {
 	for _, raw := range services {
-		bodies = append(bodies, compactAll(raw))
-		t := tableOf(b, 1<<30, bodies[len(bodies)-1]...)
-		t.AppendPartial(nil, "s") // merges its parts
-		tables, blocks = append(tables, t), append(blocks, t.Encode("s", 0, light))
+		for i := range raw {
+			raw[i] = zip(raw[i])
+		}
 	}
-	stage := func(name string, fn func(service int) (bytes int)) {
-		b.Run(name, func(b *testing.B) {
-			bytes := 0
-			for i := 0; b.Loop(); i++ {
-				bytes += fn(i % len(services))
-			}
-			b.ReportMetric(float64(bytes)/float64(b.N), "bytes-out")
-		})
-	}
-	stage("google-pprof", func(i int) int {
-		for _, raw := range services[i] {
-			must(profile.ParseUncompressed(raw))
-		}
-		return 0
-	})
-	stage("compact", func(i int) (bytes int) {
-		for _, body := range compactAll(services[i]) {
-			bytes += len(body)
-		}
-		return bytes
-	})
-	stage("shard", func(i int) int { return len(tableOf(b, 1<<30, bodies[i]...).AppendPartial(nil, "s")) })
-	stage("cost-and-encode", func(i int) int {
-		tables[i].Cost("s")
-		block := tables[i].Encode("s", 0, light)
-		return len(block.Symbols) + len(block.Data)
-	})
-	stage("decode", func(i int) int {
-		must(Decode(blocks[i].Symbols, blocks[i].Data, nil))
-		return 0
-	})
-}
-
-// BenchmarkHour is a query for one service over an hour and 12 regions.
-func BenchmarkHour(b *testing.B) {
-	var blocks []Block
-	start := time.Unix(1_800_000_000, 0)
-	g := workload.New(workload.Config{Services: workload.SmallServices})
-	var service string
-	for range 60 {
-		var raw [][]byte
-		for p := range g.Profiles(0, start, start.Add(time.Minute)) {
-			if service = cmp.Or(service, p.Service); p.Service == service {
-				raw = append(raw, marshal(p.Build()))
-			}
-		}
-		blocks, start = append(blocks, tableOf(b, 1<<30, compactAll(raw)...).Encode("s", 0, light)), start.Add(time.Minute)
+	sums, buf, profiles := map[string]float64{}, make([]byte, 16<<20), 0.0
+	last := time.Now()
+	lap := func(stage string) {
+		now := time.Now()
+		sums[stage], last = sums[stage]+float64(now.Sub(last))/1e3, now
 	}
 	for b.Loop() {
-		m := NewMerger()
-		for i := range 720 {
-			m.Add("s", must(Decode(blocks[i%60].Symbols, blocks[i%60].Data, nil))[0])
+		for _, zipped := range services {
+			shard, merged := NewTable(1<<30), NewTable(1<<30)
+			for _, z := range zipped {
+				n := must(gunzip.Into(buf, z))
+				lap("1:gunzip")
+				body := must(Compact(buf[:n], Meta{})).Body
+				lap("2:read")
+				must(0, shard.Add("s", 0, body))
+				lap("3:shard")
+				sums["record-B"], profiles = sums["record-B"]+float64(len(body)), profiles+1
+			}
+			partial := shard.AppendPartial(nil, "s")
+			lap("3:shard")
+			must(0, merged.Merge("s", partial))
+			merged.Cost("s")
+			block := merged.Encode("s", 0, light)
+			lap("4:model")
+			sums["partial-B"] += float64(len(partial))
+			sums["model-B"] += float64(len(block.Symbols) + len(block.Data))
 		}
-		must(m.Pprof())
+	}
+	for name, sum := range sums {
+		b.ReportMetric(sum/profiles, name)
+	}
+	b.ReportMetric(float64(b.Elapsed())/profiles, "ns/op")
+}
+
+// BenchmarkHour is an uncached query for one service over an hour and 12 regions,
+// from 720 models or from 60 roll-ups and 120 models.
+func BenchmarkHour(b *testing.B) {
+	var tables []*Table
+	for i := range 20 {
+		raw := minute(workload.Reference, 1, benchStart.Add(time.Duration(i)*time.Minute))[0]
+		tables = append(tables, tableOf(b, 1<<30, compactAll(raw)...))
+	}
+	for name, region := range map[string]Weight{"light": light, "heavy": heavy} {
+		var blocks []Block
+		var rollups [2][]byte
+		for i := range rollups {
+			m := NewMerger()
+			for _, t := range tables[10*i:][:10] {
+				block := t.Encode("s", 0, region)
+				blocks = append(blocks, block)
+				m.Add("s", must(Decode(block.Symbols, block.Data, nil))[0])
+			}
+			m.Sums(func(_ string, s *Series) { rollups[i] = AppendSeries(rollups[i], s) })
+		}
+		for _, rolled := range []int{0, 60} {
+			b.Run(name+cmp.Or(map[int]string{0: "/models"}[rolled], "/rollups"), func(b *testing.B) {
+				for b.Loop() {
+					m := NewMerger()
+					for i := range rolled {
+						m.Add("s", ReadSeries(codec.NewReader(rollups[i%2])))
+					}
+					for i := range 720 - 10*rolled {
+						m.Add("s", must(Decode(blocks[i%20].Symbols, blocks[i%20].Data, nil))[0])
+					}
+					must(m.Pprof())
+				}
+				b.ReportMetric(float64(len(rollups[0])), "rollup-B")
+			})
+		}
 	}
 }
