@@ -3,13 +3,13 @@ package stacks
 import (
 	"bytes"
 	"cmp"
-	"compress/gzip"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/gzip"
+
 	"tracefold/internal/codec"
-	"tracefold/internal/intake/gunzip"
 	"tracefold/internal/workload"
 )
 
@@ -62,7 +62,7 @@ func benchMinutes(b *testing.B, services [][][]byte) {
 			raw[i] = zip(raw[i])
 		}
 	}
-	sums, buf, profiles := map[string]float64{}, make([]byte, 16<<20), 0.0
+	sums, buf, unzip, profiles := map[string]float64{}, new(bytes.Buffer), new(gzip.Reader), 0.0
 	last := time.Now()
 	lap := func(stage string) {
 		now := time.Now()
@@ -72,9 +72,11 @@ func benchMinutes(b *testing.B, services [][][]byte) {
 		for _, zipped := range services {
 			shard, merged := NewTable(1<<30), NewTable(1<<30)
 			for _, z := range zipped {
-				n := must(gunzip.Into(buf, z))
+				buf.Reset()
+				must(0, unzip.Reset(bytes.NewBuffer(z)))
+				must(buf.ReadFrom(unzip))
 				lap("1:gunzip")
-				body := must(Compact(buf[:n], Meta{})).Body
+				body := must(Compact(buf.Bytes(), Meta{})).Body
 				lap("2:read")
 				must(0, shard.Add("s", 0, body))
 				lap("3:shard")
