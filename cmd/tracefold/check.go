@@ -26,7 +26,8 @@ type checkCmd struct {
 	MaxError      float64       `default:"0.05" help:"The most that p50 and p99 may be off."`
 	MaxAge        time.Duration `default:"110s" help:"The oldest that data may be when it shows."`
 	DenyCoarsened bool          `help:"Fail if a window is coarsened."`
-	ExportSpans   int           `default:"1000000" help:"The largest window to regenerate whole; of a larger one, three services are. 0 regenerates nothing."`
+	ExportSpans   int           `default:"1000000" help:"The largest window to regenerate whole. 0 regenerates nothing."`
+	ExportSamples int           `default:"3" help:"Of a region with larger windows, regenerate so many random services, of one window each."`
 
 	Window time.Duration `help:"The region's window, if the center's list should not decide."`
 	Grace  time.Duration `default:"20s" help:"The region's grace."`
@@ -52,7 +53,7 @@ func (c *checkCmd) Run(ctx context.Context) error {
 	}
 	cfg := check.Config{Records: c.Records, Center: c.Center, Client: client, Token: c.Client.Token, Regions: c.Region, OtherSenders: c.OtherSenders,
 		Window: c.Window, Grace: c.Grace, Wait: c.Wait, MaxError: c.MaxError, MaxAge: c.MaxAge, DenyCoarsened: c.DenyCoarsened, ExportSpans: c.ExportSpans,
-		Progress: func(step string) { fmt.Fprintln(os.Stderr, step) }}
+		ExportSamples: c.ExportSamples, Progress: func(step string) { fmt.Fprintln(os.Stderr, step) }}
 	if c.ExportSpans > 0 {
 		if cfg.Export, err = c.exporter(); err != nil {
 			return err

@@ -21,6 +21,7 @@ func Mount(mux *http.ServeMux, e *query.Engine) {
 	mux.Handle("GET /tracefold/v1/operations", JSON(s.operations))
 	mux.Handle("GET /tracefold/v1/edges", JSON(s.edges))
 	mux.Handle("GET /tracefold/v1/profile", Handler(s.profile))
+	mux.Handle("GET /tracefold/v1/profiles", JSON(s.profiles))
 	mux.Handle("GET /tracefold/v1/export", Handler(s.export))
 }
 

@@ -52,9 +52,11 @@ var errNotFound = errors.New("404 Not Found")
 // patience is how long a center may be unreachable, as when one of its nodes is being replaced.
 const patience = 10 * time.Second
 
-// get returns the body of a route, for this region.
+// get returns the body of a route, for this region unless the query has the parameter.
 func (c *checker) get(ctx context.Context, route string, query url.Values) ([]byte, error) {
-	query.Set("region", c.region)
+	if !query.Has("region") {
+		query.Set("region", c.region)
+	}
 	address := strings.TrimSuffix(c.Center, "/") + "/tracefold/v1/" + route + "?" + query.Encode()
 	for giveUp := time.Now().Add(min(patience, c.Wait)); ; {
 		body, retry, err := c.getOnce(ctx, address)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"maps"
 	"math"
 	"net/http"
 	"slices"
@@ -28,11 +29,20 @@ type fact struct {
 
 // naiveCenter keeps every span, and answers by going through them all.
 type naiveCenter struct {
-	windows     []window
-	spans       []fact
-	profiles    []sent.Profile
-	regenerated func([]fact) []fact // what export makes of the spans; nil for the same
-	pendingFor  int                 // listings in which the last two windows are pending
+	windows      []window
+	spans        []fact
+	profiles     []sent.Profile
+	regenerated  func([]fact) []fact // what export makes of the spans; nil for the same
+	pendingFor   int                 // listings in which the last two windows are pending
+	extraSamples int64               // in every pprof
+	elsewhere    []window            // of other regions
+	edges        []joinedEdge
+	joiningFor   int // answers in which no call is joined yet
+}
+
+type joinedEdge struct {
+	end int64 // seconds
+	edge
 }
 
 func endingIn(spans []fact, from, to int64) (in []fact) {
@@ -49,11 +59,25 @@ func (c *naiveCenter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	to, _ := strconv.ParseInt(r.FormValue("to"), 10, 64)
 	switch r.URL.Path {
 	case "/tracefold/v1/windows":
-		_ = json.NewEncoder(w).Encode(map[string]any{"windows": c.list()})
+		windows := c.list()
+		if r.FormValue("region") == "" {
+			windows = append(windows, c.elsewhere...)
+		}
+		_ = json.NewEncoder(w).Encode(map[string]any{"windows": windows})
+	case "/tracefold/v1/edges":
+		_ = json.NewEncoder(w).Encode(c.joined(from, to))
+	case "/tracefold/v1/profiles":
+		totals := map[string]profileTotal{}
+		for _, p := range c.profiles {
+			if t := totals[p.Service]; p.End >= from && p.End < to {
+				totals[p.Service] = profileTotal{p.Service, "cpu", t.Samples + p.Samples, t.Nanos + p.Nanos}
+			}
+		}
+		_ = json.NewEncoder(w).Encode(map[string]any{"profiles": slices.Collect(maps.Values(totals))})
 	case "/tracefold/v1/operations":
 		_ = json.NewEncoder(w).Encode(map[string]any{"operations": c.operations(from, to)})
 	case "/tracefold/v1/profile":
-		sum := &profile.Sample{Value: []int64{0, 0}}
+		sum := &profile.Sample{Value: []int64{c.extraSamples, 0}}
 		for _, p := range c.profiles {
 			if p.Service == r.FormValue("service") && p.End >= from && p.End < to {
 				sum.Value[0], sum.Value[1] = sum.Value[0]+p.Samples, sum.Value[1]+p.Nanos
@@ -61,6 +85,19 @@ func (c *naiveCenter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		_ = (&profile.Profile{SampleType: []*profile.ValueType{{Type: "samples", Unit: "count"}, {Type: "cpu", Unit: "nanoseconds"}}, Sample: []*profile.Sample{sum}}).Write(w)
 	}
+}
+
+func (c *naiveCenter) joined(from, to int64) any {
+	if c.joiningFor--; c.joiningFor >= 0 {
+		return map[string]any{"incomplete": []map[string]string{{"reason": "not joined yet"}}}
+	}
+	var rows []edge
+	for _, e := range c.edges {
+		if e.end >= from && e.end < to {
+			rows = append(rows, e.edge)
+		}
+	}
+	return map[string]any{"edges": rows}
 }
 
 func (c *naiveCenter) list() []window {

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -34,9 +35,9 @@ type Config struct {
 	DenyCoarsened bool          // a coarsened window fails
 
 	Export Exporter // if nil, regenerated traces are not checked
-	// ExportSpans is the largest window that is exported whole; of a larger one,
-	// a few services are. It is a million by default.
-	ExportSpans int
+	// ExportSpans is the largest window that is exported whole; a million by default.
+	// Of a region with a larger one, ExportSamples services of one window each are; 3 by default.
+	ExportSpans, ExportSamples int
 
 	Progress func(string) // may be nil
 }
@@ -45,16 +46,18 @@ type Config struct {
 func Run(ctx context.Context, cfg Config) (*Result, error) {
 	cfg.Client, cfg.Grace, cfg.Wait = cmp.Or(cfg.Client, http.DefaultClient), cmp.Or(cfg.Grace, 20*time.Second), cmp.Or(cfg.Wait, 5*time.Minute)
 	cfg.MaxError, cfg.MaxAge, cfg.ExportSpans = cmp.Or(cfg.MaxError, 0.05), cmp.Or(cfg.MaxAge, 110*time.Second), cmp.Or(cfg.ExportSpans, 1_000_000)
+	cfg.ExportSamples = cmp.Or(max(cfg.ExportSamples, 0), 3)
 	if cfg.Window < 0 || cfg.Window%time.Second != 0 {
 		return nil, fmt.Errorf("the window must be whole seconds, not %v", cfg.Window)
 	}
 	if cfg.Progress == nil {
 		cfg.Progress = func(string) {}
 	}
-	regions, err := recordedRegions(cfg.Records)
+	records, err := recordedRegions(cfg.Records)
 	if err != nil {
 		return nil, err
 	}
+	regions := slices.Compact(slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(records))...))))
 	for _, name := range cfg.Regions {
 		if !slices.Contains(regions, name) {
 			return nil, fmt.Errorf("the records hold nothing for region %q, only for %q", name, regions)
@@ -68,8 +71,8 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 	}
 	result := newResult()
 	for _, name := range regions { // one at a time, to bound memory
-		c := &checker{Config: &cfg, Result: result, region: name, deadline: time.Now().Add(cfg.Wait)}
-		if err := c.run(ctx); err != nil {
+		c := &checker{Config: &cfg, Result: result, region: name}
+		if err := c.run(ctx, records); err != nil {
 			return nil, fmt.Errorf("region %s: %w", name, err)
 		}
 	}
@@ -87,13 +90,14 @@ type checker struct {
 	listed   []window // as the center last gave them
 }
 
-func (c *checker) run(ctx context.Context) error {
+func (c *checker) run(ctx context.Context, records map[string][]string) error {
+	c.deadline = time.Now().Add(c.Wait)
 	length, err := c.windowLength(ctx)
 	if err != nil {
 		return err
 	}
 	c.Progress("reading the records of " + c.region)
-	if c.want, err = expect(c.Records, c.region, length, int64(c.Grace/time.Second)); err != nil {
+	if c.want, err = expect(records, c.region, length, int64(c.Grace/time.Second)); err != nil {
 		return err
 	}
 	if err := c.await(ctx); err != nil {
@@ -102,23 +106,26 @@ func (c *checker) run(ctx context.Context) error {
 	c.checkRequests()
 	c.checkOrder()
 	c.checkAge()
-	complete := true
+	var shown []int64
 	for _, start := range c.want.starts() {
 		if !c.checkState(start) {
-			complete = false
 			continue
 		}
+		shown = append(shown, start)
 		c.Progress("checking " + c.place(start))
-		for _, step := range []func(context.Context, int64) error{c.checkOperations, c.checkProfiles, c.checkExport} {
+		for _, step := range []func(context.Context, int64) error{c.checkOperations, c.checkProfiles} {
 			if err := step(ctx, start); err != nil {
 				return err
 			}
 		}
 	}
-	if complete {
+	if len(shown) == len(c.want.windows) {
 		c.checkDrifting()
 	}
-	return nil
+	if err := c.checkEdges(ctx, shown); err != nil {
+		return err
+	}
+	return c.checkExport(ctx, shown)
 }
 
 // place names a window in a message.

@@ -62,6 +62,7 @@ func (s *scene) send(second int64, outcome sent.Outcome, spans ...fact) *sent.Re
 
 // run splits the requests over two records, as two senders would.
 func (s *scene) run(t *testing.T) (*Result, error) {
+	slices.SortStableFunc(s.requests, func(a, b *sent.Request) int { return a.Answered.Compare(b.Answered) })
 	for part := range 2 {
 		f, err := os.Create(filepath.Join(t.TempDir(), "record"))
 		if err != nil {
@@ -185,6 +186,8 @@ func TestVerdicts(t *testing.T) {
 
 		{"a dropped profile", func(s *scene) { s.profiles = s.profiles[1:] }, []string{Profiles}, "samples"},
 		{"a doubled profile", func(s *scene) { s.profiles = append(s.profiles, s.profiles[80]) }, []string{Profiles}, "nanoseconds"},
+		{"an invented profile", func(s *scene) { s.profiles = append(s.profiles, sent.Profile{Service: "new", End: first, Samples: 1}) }, []string{Profiles}, "of new"},
+		{"stacks that pass their totals", func(s *scene) { s.extraSamples = 1 }, []string{Profiles}, "samples"},
 		{"a final error", func(s *scene) { s.send(first+9, sent.Rejected, odd(9)) }, []string{Refusals}, "final error"},
 		{"an outage that is not declared", (*scene).shutOut, []string{Refusals}, "not marked incomplete"},
 		{"an outage that is declared", func(s *scene) { s.shutOut(); s.windows[1].Incomplete = []string{"pushed back"} }, nil, "pushed back"},

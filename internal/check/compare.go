@@ -50,13 +50,15 @@ func (c *checker) checkOperations(ctx context.Context, start int64) error {
 
 // compare holds a view against the records, key by key.
 func (c *checker) compare(start int64, v view) {
-	cells, flagged := c.want.windows[start].cells, c.coarsened(start)
+	w, flagged := c.want.windows[start], c.coarsened(start)
 	byService := map[string][]key{}
-	for k := range cells {
-		byService[k.service] = append(byService[k.service], k)
+	for service, s := range w.services {
+		for name := range s.cells {
+			byService[service] = append(byService[service], key{service, name})
+		}
 	}
 	for k := range v.rows {
-		if cells[k] == nil && (c.want.services[k.service] || !c.OtherSenders) {
+		if w.cell(k) == nil && (c.want.services[k.service] || !c.OtherSenders) {
 			byService[k.service] = append(byService[k.service], k)
 		}
 	}
@@ -67,13 +69,13 @@ func (c *checker) compare(start int64, v view) {
 		keys := byService[service]
 		declared, isFlagged := flagged[service]
 		// A folded service shows names that nobody sent, and promises only its totals.
-		if isFlagged && slices.ContainsFunc(keys, func(k key) bool { return cells[k] == nil }) {
+		if isFlagged && slices.ContainsFunc(keys, func(k key) bool { return w.cell(k) == nil }) {
 			c.compareTotals(start, v, keys)
 			continue
 		}
 		slices.SortFunc(keys, key.compare)
 		for _, k := range keys {
-			want := cells[k]
+			want := w.cell(k)
 			if want == nil {
 				want = &cell{}
 			}
@@ -120,7 +122,7 @@ func (c *checker) compareTotals(start int64, v view, keys []key) {
 		got   row
 	)
 	for _, k := range keys {
-		cells = append(cells, c.want.windows[start].cells[k])
+		cells = append(cells, c.want.windows[start].cell(k))
 		got.count, got.errors = got.count+v.rows[k].count, got.errors+v.rows[k].errors
 	}
 	c.compareCounts(start, v, key{keys[0].service, "(all operations)"}, boundsOf(cells...), got)
@@ -133,11 +135,12 @@ func rank(percent, n int) int { return (percent*n+99)/100 - 1 }
 // includes k of the spans that may count, a percentile lies between its value
 // with the k shortest of them and its value with the k longest.
 func (c *checker) comparePercentiles(start int64, v view, k key, want *cell, limit float64, flagged bool) {
-	got, must, may := v.rows[k], want.must.durations, want.may.durations
+	got := v.rows[k]
 	if got.count == 0 {
 		return
 	}
-	slices.Sort(must)
+	want.must.sort()
+	must, may := want.must.durations, want.may.durations
 	shortest, longest := must, must
 	if extra := int(got.count) - len(must); extra > 0 {
 		slices.Sort(may)
@@ -175,9 +178,9 @@ func relativeError(value float64, least, most sent.Duration) (off, nearest float
 func (c *checker) checkDrifting() {
 	totals := map[string][]*cell{}
 	for _, w := range c.want.windows {
-		for k, cell := range w.cells {
-			if c.want.drifts[k.service] != nil {
-				totals[k.service] = append(totals[k.service], cell)
+		for service, s := range w.services {
+			if c.want.drifts[service] != nil {
+				totals[service] = slices.AppendSeq(totals[service], maps.Values(s.cells))
 			}
 		}
 	}

@@ -7,8 +7,11 @@ import (
 	"maps"
 	"math"
 	"os"
+	"runtime"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tracefold/internal/load/sent"
 )
@@ -21,25 +24,33 @@ const (
 	clockSlack = 2
 )
 
-func readRecords(paths []string, visit func(*sent.Request)) error {
-	for _, path := range paths {
-		f, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		err = sent.Read(bufio.NewReader(f), visit)
-		f.Close()
-		if err != nil {
-			return fmt.Errorf("%s: %w", path, err)
-		}
+func readRecord(path string, visit func(*sent.Request)) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if err := sent.Read(bufio.NewReader(f), visit); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
 }
 
-func recordedRegions(paths []string) ([]string, error) {
-	regions := map[string]bool{}
-	err := readRecords(paths, func(r *sent.Request) { regions[r.Region] = true })
-	return slices.Sorted(maps.Keys(regions)), err
+// recordedRegions returns the regions of each record.
+func recordedRegions(paths []string) (map[string][]string, error) {
+	found := make([]map[string]bool, len(paths))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, path := range paths {
+		found[i] = map[string]bool{}
+		group.Go(func() error { return readRecord(path, func(r *sent.Request) { found[i][r.Region] = true }) })
+	}
+	err := group.Wait()
+	regions := map[string][]string{}
+	for i, path := range paths {
+		regions[path] = slices.Sorted(maps.Keys(found[i]))
+	}
+	return regions, err
 }
 
 type key struct{ service, name string }
@@ -62,6 +73,24 @@ func (s *spans) add(d sent.Duration, failed bool) {
 	}
 }
 
+// sort counts the durations of a large set, which is several times quicker than comparing them.
+func (s *spans) sort() {
+	if len(s.durations) < 4096 {
+		slices.Sort(s.durations)
+		return
+	}
+	var counts [math.MaxUint16 + 1]uint32
+	for _, d := range s.durations {
+		counts[d]++
+	}
+	s.durations = s.durations[:0]
+	for d, n := range &counts {
+		for range n {
+			s.durations = append(s.durations, sent.Duration(d))
+		}
+	}
+}
+
 // cell is what one window must and may hold of one key.
 type cell struct{ must, may spans }
 
@@ -79,10 +108,26 @@ func (t *totals) add(p sent.Profile) {
 // profileCell bounds a service's profiles in one window.
 type profileCell struct{ least, most totals }
 
+// serviceCells is what one window holds of one service.
+type serviceCells struct {
+	name  string
+	start int64
+	cells map[string]*cell
+	calls map[caller]*callCell // those that it gets
+}
+
 type expectedWindow struct {
-	cells    map[key]*cell
+	services map[string]*serviceCells
 	profiles map[string]*profileCell
 	spans    int
+}
+
+// cell returns nil for a key that was not sent.
+func (w *expectedWindow) cell(k key) *cell {
+	if s := w.services[k.service]; s != nil {
+		return s.cells[k.name]
+	}
+	return nil
 }
 
 // drift holds a service's spans whose window is not certain, because they count
@@ -106,27 +151,76 @@ type expected struct {
 	acknowledged, uncertain  int64 // spans
 	requests, rejected       int64
 	acknowledgedIn, shutOuts map[int64]bool // by second
+
+	alongside  map[string]bool   // the other regions that every one of its senders sent to
+	unanswered map[senderAt]bool // in those too
+	// unsettled has the counters of required calls, by the second until which their sender must run to send the caller.
+	unsettled map[int64][]*int64
+	settled   int64
+
+	last       *serviceCells // a request's spans are mostly of one service and window
+	lastWindow *expectedWindow
 }
 
 // answer is the part of a request that decides where and whether its spans count.
 type answer struct {
-	sent, answered time.Time
-	acknowledged   bool
+	due, sent, answered time.Time
+	acknowledged        bool
 }
 
-func expect(paths []string, region string, length, grace int64) (*expected, error) {
+// expect reads the records that hold a region. records has the regions of each.
+func expect(records map[string][]string, region string, length, grace int64) (*expected, error) {
 	e := &expected{length: length, grace: grace, windows: map[int64]*expectedWindow{}, services: map[string]bool{}, drifts: map[string]*drift{},
-		due: map[int64]time.Time{}, firstSent: math.MaxInt64, acknowledgedIn: map[int64]bool{}, shutOuts: map[int64]bool{}}
-	type copyOf struct {
-		sent.Span
-		answer
-	}
+		due: map[int64]time.Time{}, firstSent: math.MaxInt64, acknowledgedIn: map[int64]bool{}, shutOuts: map[int64]bool{},
+		unanswered: map[senderAt]bool{}, unsettled: map[int64][]*int64{}}
 	identified := map[uint64]copyOf{}
-	err := readRecords(paths, func(r *sent.Request) {
+	for _, path := range slices.Sorted(maps.Keys(records)) {
+		if slices.Contains(records[path], region) {
+			e.sentWith(records[path])
+			if err := e.addRecord(path, region, identified); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for _, s := range identified {
+		e.addSpan(&s.Span, s.answer)
+	}
+	e.stopped(e.lastAnswered)
+	// A span may turn up in any window during which requests were under way.
+	for start := e.startOf(e.firstSent); start <= e.lastAnswered+clockSlack; start += length {
+		e.window(start)
+	}
+	return e, nil
+}
+
+// copyOf is the copy of a span that decides how it counts.
+type copyOf struct {
+	sent.Span
+	answer
+}
+
+func (e *expected) sentWith(regions []string) {
+	both := map[string]bool{}
+	for _, name := range regions {
+		both[name] = e.alongside == nil || e.alongside[name]
+	}
+	e.alongside = both
+}
+
+// addRecord adds a record's requests to a region, but puts the spans that may have duplicates aside.
+func (e *expected) addRecord(path, region string, identified map[uint64]copyOf) error {
+	defer func() { e.stopped(e.settled) }()
+	return readRecord(path, func(r *sent.Request) {
+		if r.Outcome != sent.Acknowledged {
+			e.addUnanswered(r, region)
+		}
 		if r.Region != region {
 			return
 		}
 		a := e.addRequest(r)
+		if len(r.Spans) > 0 {
+			e.settle(a.due.Unix())
+		}
 		for i := range r.Spans {
 			s := &r.Spans[i]
 			if s.Identity == 0 {
@@ -136,18 +230,20 @@ func expect(paths []string, region string, length, grace int64) (*expected, erro
 			}
 		}
 	})
-	for _, s := range identified {
-		e.addSpan(&s.Span, s.answer)
+}
+
+func (e *expected) addUnanswered(r *sent.Request, region string) {
+	for _, s := range r.Spans {
+		from := caller{s.Service, r.Region}
+		if r.Region == region {
+			from.region = ""
+		}
+		e.unanswered[senderAt{from, e.startOf(r.Sent.Unix())}] = true
 	}
-	// A span may turn up in any window during which requests were under way.
-	for start := e.startOf(e.firstSent); start <= e.lastAnswered+clockSlack; start += length {
-		e.window(start)
-	}
-	return e, err
 }
 
 func (e *expected) addRequest(r *sent.Request) answer {
-	a := answer{r.Sent, r.Answered, r.Outcome == sent.Acknowledged}
+	a := answer{r.Sent.Add(-r.Behind), r.Sent, r.Answered, r.Outcome == sent.Acknowledged}
 	e.requests++
 	e.firstSent, e.lastAnswered = min(e.firstSent, r.Sent.Unix()), max(e.lastAnswered, r.Answered.Unix())
 	if a.acknowledged {
@@ -179,7 +275,7 @@ func (e *expected) startOf(second int64) int64 {
 func (e *expected) window(start int64) *expectedWindow {
 	w := e.windows[start]
 	if w == nil {
-		w = &expectedWindow{cells: map[key]*cell{}, profiles: map[string]*profileCell{}}
+		w = &expectedWindow{services: map[string]*serviceCells{}, profiles: map[string]*profileCell{}}
 		e.windows[start] = w
 	}
 	return w
@@ -187,14 +283,29 @@ func (e *expected) window(start int64) *expectedWindow {
 
 func (e *expected) starts() []int64 { return slices.Sorted(maps.Keys(e.windows)) }
 
-func (e *expected) cell(start int64, s *sent.Span) *cell {
-	w, k := e.window(start), key{s.Service, s.Name}
-	c := w.cells[k]
-	if w.spans++; c == nil {
-		c = &cell{}
-		w.cells[k], e.services[s.Service] = c, true
+func (e *expected) service(start int64, name string) *serviceCells {
+	if e.last == nil || e.last.start != start || e.last.name != name {
+		e.lastWindow = e.window(start)
+		if e.last = e.lastWindow.services[name]; e.last == nil {
+			e.last = &serviceCells{name, start, map[string]*cell{}, map[caller]*callCell{}}
+			e.lastWindow.services[name], e.services[name] = e.last, true
+		}
 	}
-	return c
+	return e.last
+}
+
+// place allows a span in a window, and returns its cell, and its call's if it has a caller.
+func (e *expected) place(start int64, s *sent.Span) (*cell, *callCell) {
+	service := e.service(start, s.Service)
+	c := service.cells[s.Name]
+	if e.lastWindow.spans++; c == nil {
+		c = &cell{}
+		service.cells[s.Name] = c
+	}
+	if s.Caller.Service == "" {
+		return c, nil
+	}
+	return c, service.call(s)
 }
 
 func (e *expected) addSpan(s *sent.Span, a answer) {
@@ -209,12 +320,14 @@ func (e *expected) addSpan(s *sent.Span, a answer) {
 		e.addDrifting(s, a, earliest, latest)
 		return
 	}
-	c := e.cell(e.startOf(s.End), s)
+	c, call := e.place(e.startOf(s.End), s)
 	if !a.acknowledged {
 		c.may.add(s.Duration, s.Error)
 		return
 	}
-	c.must.add(s.Duration, s.Error)
+	if c.must.add(s.Duration, s.Error); call != nil {
+		e.requireCall(call, s, a)
+	}
 	// A span more than half the grace late goes into a later window's model.
 	model, since := e.startOf(max(s.End, a.answered.Unix()-e.grace/2)), a.answered
 	if s.End > since.Unix() {
@@ -233,7 +346,8 @@ func (e *expected) addDrifting(s *sent.Span, a answer, earliest, latest int64) {
 		e.drifts[s.Service] = d
 	}
 	allow := func(start int64) {
-		e.cell(start, s).may.add(s.Duration, s.Error)
+		c, _ := e.place(start, s)
+		c.may.add(s.Duration, s.Error)
 		d.allowances++
 	}
 	for start := e.startOf(earliest); start <= latest; start += e.length {

@@ -20,11 +20,8 @@ import (
 	"tracefold/internal/otlpfile"
 )
 
-const (
-	sampledServices = 3
-	// spansPerSampled is about how many spans come with each one of a sampled service, since whole traces are exported.
-	spansPerSampled = 100
-)
+// spansPerSampled is about how many spans come with each one of a sampled service, since whole traces are exported.
+const spansPerSampled = 100
 
 // Exporter returns, as OTLP/JSON lines, regenerated traces that include every span
 // of the region and service ("" for all) that ends in the range.
@@ -60,42 +57,55 @@ func (o *output) Close() error {
 	return nil
 }
 
-// checkExport measures counts and percentiles on a window's regenerated traces.
-func (c *checker) checkExport(ctx context.Context, start int64) error {
+// sample is the spans of one window that are regenerated: a service's, or all for "".
+type sample struct {
+	start   int64
+	service string
+	spans   int
+}
+
+// checkExport measures counts and percentiles on the regenerated traces of some windows.
+func (c *checker) checkExport(ctx context.Context, starts []int64) error {
 	if c.Export == nil {
 		return nil
 	}
-	for _, service := range c.exportedServices(start) {
-		rows, err := c.export(ctx, start, service)
+	for _, s := range c.samples(starts) {
+		c.Progress("regenerating " + c.place(s.start) + " " + s.service)
+		rows, err := c.export(ctx, s.start, s.service)
 		if err != nil {
-			return fmt.Errorf("exporting %s: %w", c.place(start), err)
+			return fmt.Errorf("exporting %s: %w", c.place(s.start), err)
 		}
-		c.compare(start, view{Regenerated, Regenerated, &c.RegeneratedError, rows, service})
+		c.compare(s.start, view{Regenerated, Regenerated, &c.RegeneratedError, rows, s.service})
 	}
 	return nil
 }
 
-// exportedServices returns "" for a window that is small enough to export whole, or else a few of its services.
-func (c *checker) exportedServices(start int64) []string {
-	w := c.want.windows[start]
-	if w.spans <= c.ExportSpans {
-		return []string{""}
+// samples returns every window whole, or if one is too large for that, a few services of a few.
+func (c *checker) samples(starts []int64) []sample {
+	var whole, parts []sample
+	largest := 0
+	for _, start := range starts {
+		w := c.want.windows[start]
+		whole, largest = append(whole, sample{start: start}), max(largest, w.spans)
+		for service, s := range w.services {
+			part := sample{start, service, 0}
+			for _, cell := range s.cells {
+				part.spans += len(cell.must.durations)
+			}
+			parts = append(parts, part)
+		}
 	}
-	sizes := map[string]int{}
-	for k, cell := range w.cells {
-		sizes[k.service] += len(cell.must.durations)
+	if largest <= c.ExportSpans {
+		return whole
 	}
-	var services []string
-	for service := range sizes {
-		services = append(services, service)
-	}
-	// Any of those that fit, or else the smallest.
-	rand.Shuffle(len(services), func(i, j int) { services[i], services[j] = services[j], services[i] })
-	fits := c.ExportSpans / spansPerSampled / sampledServices
-	slices.SortStableFunc(services, func(a, b string) int { return cmp.Compare(max(sizes[a], fits), max(sizes[b], fits)) })
-	services = services[:min(sampledServices, len(services))]
-	c.note("%s has %d spans, so its regenerated traces were checked for %v only", c.place(start), w.spans, services)
-	return services
+	// Any of those that nearly fill their share, or else the nearest to it.
+	fits := c.ExportSpans / spansPerSampled / c.ExportSamples
+	rand.Shuffle(len(parts), func(i, j int) { parts[i], parts[j] = parts[j], parts[i] })
+	distance := func(s sample) int { return max(fits/2-s.spans, s.spans-fits, 0) }
+	slices.SortStableFunc(parts, func(a, b sample) int { return cmp.Compare(distance(a), distance(b)) })
+	parts = parts[:min(c.ExportSamples, len(parts))]
+	c.note("%s has windows of up to %d spans, so only %d services, of one window each, were regenerated", c.region, largest, len(parts))
+	return parts
 }
 
 func (c *checker) export(ctx context.Context, start int64, service string) (_ map[key]row, err error) {

@@ -11,6 +11,7 @@ import (
 const (
 	Counts      = "1. counted once: spans and errors"
 	Profiles    = "1. counted once: profile totals"
+	Edges       = "1. calls between services"
 	Order       = "2. windows once and in order"
 	Percentiles = "3. p50 and p99 in queries"
 	Regenerated = "3. counts, p50 and p99 in regenerated traces"
@@ -37,6 +38,9 @@ type Result struct {
 	Spans          int64 `json:"acknowledged_spans"` // without duplicates
 	Unacknowledged int64 `json:"unacknowledged_spans"`
 	Coarsened      int   `json:"coarsened_windows"`
+	// The calls that a border or a seal cut and that must be joined, and how many calls are missing.
+	CutCalls     int64 `json:"cut_calls"`
+	MissingCalls int64 `json:"missing_calls"`
 	// The worst relative errors of p50 and p99, outside coarsened services.
 	QueryError       float64       `json:"query_error"`
 	RegeneratedError float64       `json:"regenerated_error"`
@@ -47,7 +51,7 @@ type Result struct {
 
 func newResult() *Result {
 	r := &Result{}
-	for _, name := range []string{Counts, Profiles, Order, Percentiles, Regenerated, Refusals, Age} {
+	for _, name := range []string{Counts, Profiles, Edges, Order, Percentiles, Regenerated, Refusals, Age} {
 		r.Verdicts = append(r.Verdicts, &Verdict{Name: name})
 	}
 	return r
@@ -91,6 +95,7 @@ func (r *Result) String() string {
 	var w strings.Builder
 	fmt.Fprintf(&w, "%d spans were acknowledged, and %d were not.\n", r.Spans, r.Unacknowledged)
 	figures := map[string]string{
+		Edges:       fmt.Sprintf(", %d of %d cut calls missing", r.MissingCalls, r.CutCalls),
 		Percentiles: fmt.Sprintf(", worst error %.2f%%", 100*r.QueryError),
 		Regenerated: fmt.Sprintf(", worst error %.2f%%", 100*r.RegeneratedError),
 		Age:         fmt.Sprintf(", worst %v", r.WorstAge.Round(100*time.Millisecond)),

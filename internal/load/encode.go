@@ -113,21 +113,25 @@ func (e *encoder) profile(p *profile.Profile, service string, labels map[string]
 		Request: sent.Request{Profiles: []sent.Profile{{Service: service, End: end / int64(time.Second), Samples: samples, Nanos: nanos}}}}, nil
 }
 
-func batchJobs(batches iter.Seq[*workload.Batch]) iter.Seq[job] {
+// batchJobs names the region of a span's caller by its place in others, where its own has no name.
+func batchJobs(batches iter.Seq[*workload.Batch], others []string) iter.Seq[job] {
 	return func(yield func(job) bool) {
 		for b := range batches {
-			if !yield(job{b.Due, b.Resend, func(e *encoder) (*request, error) { return e.batch(b) }}) {
+			if !yield(job{b.Due, b.Resend, func(e *encoder) (*request, error) { return e.batch(b, others) }}) {
 				return
 			}
 		}
 	}
 }
 
-func (e *encoder) batch(b *workload.Batch) (*request, error) {
+func (e *encoder) batch(b *workload.Batch, others []string) (*request, error) {
 	spans := make([]sent.Span, b.Len())
 	for i := range spans {
 		name, start, end, failed := b.Span(i)
 		spans[i] = sent.Span{Service: b.Service(), Name: name, End: end / int64(time.Second), Duration: sent.DurationOf(end - start), Error: failed}
+		if service, region, lag := b.Caller(i); service != "" {
+			spans[i].Caller = sent.Caller{Service: service, Region: others[region], Lag: int64(lag)}
+		}
 	}
 	e.raw = e.otlp.Append(e.raw[:0], b)
 	return e.spans(e.raw, spans)

@@ -168,12 +168,25 @@ func (c *Config) sources() (func(Region, time.Time) []iter.Seq[job], error) {
 	g := workload.New(c.Workload)
 	return func(region Region, start time.Time) []iter.Seq[job] {
 		end := start.Add(cmp.Or(c.Duration, 100*365*24*time.Hour))
-		streams := []iter.Seq[job]{batchJobs(g.Batches(region.Number-1, start, end))}
+		streams := []iter.Seq[job]{batchJobs(g.Batches(region.Number-1, start, end), c.otherRegions(region))}
 		if !c.NoProfiles {
 			streams = append(streams, profileJobs(g.Profiles(region.Number-1, start, end)))
 		}
 		return streams
 	}, nil
+}
+
+// otherRegions names the workload's regions, but for own. One that this process does not send to is r1, r2...
+func (c *Config) otherRegions(own Region) []string {
+	names := make([]string, c.Workload.Regions)
+	for i := range names {
+		names[i] = fmt.Sprint("r", i+1)
+	}
+	for _, r := range c.Regions {
+		names[r.Number-1] = r.Name
+	}
+	names[own.Number-1] = ""
+	return names
 }
 
 // run is the state that all regions share.
@@ -220,6 +233,7 @@ func (r *run) do(s *sender, j job) {
 	}
 	r.meter.started(time.Since(j.due))
 	s.deliver(r.sending, req, r.meter)
+	req.Behind = req.Sent.Sub(j.due)
 	r.meter.ended(&req.Request)
 	if r.record != nil {
 		r.record.Add(&req.Request)

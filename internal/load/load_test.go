@@ -31,8 +31,10 @@ import (
 	"tracefold/internal/workload"
 )
 
-// contents counts spans and profiles.
+// contents counts spans, profiles and calls.
 type contents map[any]int
+
+type call struct{ caller, callee string }
 
 // receiver is an OTLP and profile server made of stock parts. It takes requests only if its status is 200.
 type receiver struct {
@@ -42,10 +44,13 @@ type receiver struct {
 	node   Node
 	mu     sync.Mutex
 	got    contents
+	// Of each span, its service and its parent.
+	services map[pcommon.SpanID]string
+	parents  map[pcommon.SpanID]pcommon.SpanID
 }
 
 func listen(t *testing.T, status int) *receiver {
-	r := &receiver{t: t, status: status, got: contents{}}
+	r := &receiver{t: t, status: status, got: contents{}, services: map[pcommon.SpanID]string{}, parents: map[pcommon.SpanID]pcommon.SpanID{}}
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -66,6 +71,16 @@ func (r *receiver) take(td ptrace.Traces) {
 		described := sent.SpanOf(resource, s)
 		described.Identity = 0
 		r.got[described]++
+		r.services[s.SpanID()], r.parents[s.SpanID()] = described.Service, s.ParentSpanID()
+	}
+}
+
+// join counts the calls between services, from the spans' ids.
+func (r *receiver) join() {
+	for id, parent := range r.parents {
+		if c := (call{r.services[parent], r.services[id]}); c.caller != "" && c.caller != c.callee {
+			r.got[c]++
+		}
 	}
 }
 
@@ -132,7 +147,10 @@ func runTo(ctx context.Context, t *testing.T, cfg Config, nodes ...Node) (Report
 	recorded := map[sent.Outcome]contents{sent.Acknowledged: {}, sent.Unanswered: {}, sent.Rejected: {}}
 	if err := sent.Read(&record, func(r *sent.Request) {
 		for _, s := range r.Spans {
-			s.Identity = 0
+			if s.Caller.Service != "" {
+				recorded[r.Outcome][call{s.Caller.Service, s.Service}]++
+			}
+			s.Identity, s.Caller = 0, sent.Caller{}
 			recorded[r.Outcome][s]++
 		}
 		for _, p := range r.Profiles {
@@ -152,7 +170,7 @@ func TestRecordIsWhatArrivedAfterRetriesOnOtherNodes(t *testing.T) {
 			var bySecond int64
 			cfg := Config{Protocol: protocol, Duration: time.Second, OnSecond: func(s Second) { bySecond += s.Spans }}
 			report, recorded := runTo(t.Context(), t, cfg, refusing.node, good.node)
-			if !maps.Equal(recorded[sent.Acknowledged], good.got) {
+			if good.join(); !maps.Equal(recorded[sent.Acknowledged], good.got) {
 				t.Errorf("the record has %d distinct items, and the receiver %d", len(recorded[sent.Acknowledged]), len(good.got))
 			}
 			if report.Spans < 300 || report.Profiles == 0 || report.FailedAttempts == 0 || report.Unanswered+report.Rejected > 0 || bySecond != report.Spans || report.P99 <= 0 {

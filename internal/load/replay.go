@@ -29,6 +29,18 @@ type capture struct {
 	requests    []ptrace.Traces
 	traceEnds   map[pcommon.TraceID]int64
 	first, last int64 // of traceEnds
+	senders     map[spanKey]origin
+}
+
+type spanKey struct {
+	trace pcommon.TraceID
+	span  pcommon.SpanID
+}
+
+// origin is a span's service, and the index of its request.
+type origin struct {
+	service string
+	request int
 }
 
 type namedProfile struct {
@@ -70,12 +82,13 @@ func (r *replay) readProfile(path string) error {
 }
 
 func (r *replay) readCapture(path string) error {
-	c := &capture{traceEnds: map[pcommon.TraceID]int64{}}
+	c := &capture{traceEnds: map[pcommon.TraceID]int64{}, senders: map[spanKey]origin{}}
 	for td, err := range otlpfile.Traces(path) {
 		if err != nil {
 			return err
 		}
-		for _, s := range sent.EachSpan(td) {
+		for resource, s := range sent.EachSpan(td) {
+			c.senders[spanKey{s.TraceID(), s.SpanID()}] = origin{sent.SpanOf(resource, s).Service, len(c.requests)}
 			c.traceEnds[s.TraceID()] = max(c.traceEnds[s.TraceID()], int64(s.EndTimestamp()))
 		}
 		td.MarkReadOnly()
@@ -121,18 +134,25 @@ func (c *capture) jobs(start time.Time, d time.Duration) (jobs []job) {
 		end := c.traceEnds[s.TraceID()]
 		return pcommon.Timestamp(start.UnixNano() + int64(float64(end-c.first)*pace) - end)
 	}
-	for _, td := range c.requests {
+	for i, td := range c.requests {
+		caller := func(s ptrace.Span, service string) sent.Caller {
+			parent, ok := c.senders[spanKey{s.TraceID(), s.ParentSpanID()}]
+			if !ok || parent.service == service {
+				return sent.Caller{}
+			}
+			return sent.Caller{Service: parent.service, Lag: int64(jobs[parent.request].due.Sub(jobs[i].due) / time.Second)}
+		}
 		due := start.UnixNano()
 		for _, s := range sent.EachSpan(td) {
 			due = max(due, int64(s.EndTimestamp()+shift(s)))
 		}
-		jobs = append(jobs, job{due: time.Unix(0, due), encode: func(e *encoder) (*request, error) { return e.moved(td, shift) }})
+		jobs = append(jobs, job{due: time.Unix(0, due), encode: func(e *encoder) (*request, error) { return e.moved(td, shift, caller) }})
 	}
 	return jobs
 }
 
 // moved makes a request from a copy of td in which each span is shifted in time.
-func (e *encoder) moved(td ptrace.Traces, shift func(ptrace.Span) pcommon.Timestamp) (*request, error) {
+func (e *encoder) moved(td ptrace.Traces, shift func(ptrace.Span) pcommon.Timestamp, caller func(ptrace.Span, string) sent.Caller) (*request, error) {
 	moved := ptrace.NewTraces()
 	td.CopyTo(moved)
 	var spans []sent.Span
@@ -143,7 +163,9 @@ func (e *encoder) moved(td ptrace.Traces, shift func(ptrace.Span) pcommon.Timest
 		for _, event := range s.Events().All() {
 			event.SetTimestamp(event.Timestamp() + by)
 		}
-		spans = append(spans, sent.SpanOf(resource, s))
+		described := sent.SpanOf(resource, s)
+		described.Caller = caller(s, described.Service)
+		spans = append(spans, described)
 	}
 	body, err := new(ptrace.ProtoMarshaler).MarshalTraces(moved)
 	if err != nil {

@@ -179,10 +179,25 @@ func (m *Model) Attributes(service string) (*attrs.Table, []*span.Op, error) {
 
 // Profiles calls fn for each series of profiles of a service, or of all services if it is empty. fn may keep it.
 func (m *Model) Profiles(service string, fn func(service string, window time.Time, series *stacks.Series)) error {
+	return m.eachSeries(service, (*Service).profiles, fn)
+}
+
+// ProfileTotals is Profiles without the stacks, which is much quicker.
+func (m *Model) ProfileTotals(service string, fn func(service string, window time.Time, series *stacks.Series)) error {
+	return m.eachSeries(service, func(s *Service) ([]*stacks.Series, error) {
+		data, err := m.load(s.stackBlob)
+		if err != nil {
+			return nil, err
+		}
+		return stacks.Totals(data)
+	}, fn)
+}
+
+func (m *Model) eachSeries(service string, read func(*Service) ([]*stacks.Series, error), fn func(string, time.Time, *stacks.Series)) error {
 	for s, err := range m.services(service) {
 		var series []*stacks.Series
 		if err == nil && s.stackBlob.size > 0 {
-			series, err = s.profiles()
+			series, err = read(s)
 		}
 		if err != nil {
 			return err

@@ -34,6 +34,16 @@ func (b *Batch) Span(i int) (name string, start, end int64, failed bool) {
 	return b.g.ops[e.op].spanName(e), e.start, e.end, e.failed
 }
 
+// Caller returns the service of the i-th span's parent, or "" unless that is another
+// service and its span is sent. lag is about how many seconds later the parent is ready.
+func (b *Batch) Caller(i int) (service string, region, lag int) {
+	e := &b.events[i]
+	if e.caller == 0 {
+		return "", int(e.region), 0
+	}
+	return b.g.services[e.caller-1].name, int(e.callerRegion), int(e.callerLag)
+}
+
 // Batches yields, in the order in which they are due, the batches that a region's
 // services send for the traces that start in [from, to). A service sends when it
 // has a full batch, or 5 s after it last sent. After to, it sends every second.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"tracefold/internal/span"
@@ -43,6 +44,10 @@ type event struct {
 	timedOut   bool
 	slow       bool // it ran in its operation's second mode
 	remote     bool // its parent is in another process
+	// These describe its parent, if that is of another service and is sent.
+	caller       uint16 // the service's index + 1
+	callerRegion uint8
+	callerLag    int8 // whole seconds from ready to the parent's
 }
 
 // place is the process in which a span runs.
@@ -61,6 +66,7 @@ type simulator struct {
 	request request
 	crossed bool
 	events  []event
+	calls   [][2]int // the indices of a client span and its server's
 }
 
 func newSimulator(g *Generator) *simulator {
@@ -75,7 +81,7 @@ func (m *simulator) run(p plan) []event {
 	m.newRequest()
 	// Only some calls can leave a region, so a trace that is to cross tries entry points until it does.
 	for try, u := 0, p.entry; try == 0 || p.hops > 0 && !m.crossed && try < 50; try, u = try+1, m.Float64() {
-		m.events = m.events[:0]
+		m.events, m.calls = m.events[:0], m.calls[:0]
 		e := p.flow.entry(u)
 		m.execute(e, m.enter(e.service, 0), 0, p.start)
 	}
@@ -223,7 +229,7 @@ func (m *simulator) attempt(c *call, at place, parent uint64, start int64) int {
 	}
 	j := m.execute(c.callee, there, m.events[i].id, arrival)
 	client, server := &m.events[i], &m.events[j]
-	client.peer, server.remote = there.instance, true
+	client.peer, server.remote, m.calls = there.instance, true, append(m.calls, [2]int{i, j})
 	if c.op.class == classClient {
 		client.end, client.failed = server.end+m.network(there, at)+own/2, server.failed
 		if client.end-start > callTimeout { // the server carries on, and outlives its parent
@@ -255,8 +261,8 @@ func (m *simulator) queueing() int64 {
 
 // observe turns true times into what each host reports, and drops the spans that get lost.
 func (m *simulator) observe() {
-	kept := m.events[:0]
-	for _, e := range m.events {
+	for i := range m.events {
+		e := &m.events[i]
 		h := m.host(m.ops[e.op].service, e.region, e.instance)
 		e.ready = e.end + h.delay
 		e.start, e.end = e.start+h.skew, e.end+h.skew
@@ -266,12 +272,20 @@ func (m *simulator) observe() {
 		if m.cfg.Variant == Messy {
 			switch u := m.Float64(); {
 			case u < 0.005:
-				continue
+				e.id = 0
 			case u < 0.0055: // the clock stepped back during the span
 				e.start = e.end + m.Int64N(5e6)
 			}
 		}
-		kept = append(kept, e)
 	}
-	m.events = kept
+	for _, call := range m.calls {
+		client, server := &m.events[call[0]], &m.events[call[1]]
+		if s := m.ops[client.op].service; client.id != 0 && s != m.ops[server.op].service {
+			server.caller, server.callerRegion = uint16(s.index+1), client.region
+			server.callerLag = int8(min(max((client.ready-server.ready)/1e9, math.MinInt8), math.MaxInt8))
+		}
+	}
+	if m.cfg.Variant == Messy {
+		m.events = slices.DeleteFunc(m.events, func(e event) bool { return e.id == 0 })
+	}
 }

@@ -95,6 +95,7 @@ func (d *decoder) readRequest() {
 	r.Region = d.name()
 	r.Sent = time.UnixMicro(d.Varint())
 	r.Answered = r.Sent.Add(time.Duration(d.Varint()) * time.Microsecond)
+	r.Behind = time.Duration(d.Varint()) * time.Microsecond
 	r.Attempts, r.Outcome = int(d.Varint()), Outcome(d.Varint())
 	if r.Outcome >= outcomes {
 		d.Fail("unknown outcome")
@@ -125,6 +126,12 @@ func (d *decoder) readSpan(s *Span) {
 	}
 	if s.Identity = 0; flags&flagIdentity != 0 {
 		s.Identity = d.Uint64()
+	}
+	if s.Caller = (Caller{}); flags&flagCaller != 0 {
+		s.Caller.Service = d.name()
+	}
+	if flags&flagApart != 0 {
+		s.Caller.Region, s.Caller.Lag = d.name(), d.Varint()
 	}
 	s.Name, s.Error = d.name(), flags&flagError != 0
 	s.Duration = Duration(d.Byte())<<8 | Duration(d.Byte())

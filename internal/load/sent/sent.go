@@ -38,7 +38,8 @@ const (
 // Request is one batch of spans or one profile, over all the attempts to send it.
 type Request struct {
 	Region         string
-	Sent, Answered time.Time // the start of the first attempt and the end of the last, to the microsecond
+	Sent, Answered time.Time     // the start of the first attempt and the end of the last, to the microsecond
+	Behind         time.Duration // how long after it was due it was sent, to the microsecond
 	Attempts       int
 	Outcome        Outcome
 	// ShutOut lists the Unix seconds in which it had just failed on every node in turn.
@@ -55,6 +56,14 @@ type Span struct {
 	Error         bool
 	// Identity is equal for a span and its duplicates. It is 0 for a span known to have none.
 	Identity uint64
+	Caller   Caller
+}
+
+// Caller is a span's parent. It is zero unless the parent is of another service, and was to be sent too.
+type Caller struct {
+	Service string
+	Region  string // empty for the span's own
+	Lag     int64  // about how many seconds after the span it was to be sent; may be negative
 }
 
 // Profile is a profile's totals. Each is -1 if the profile does not state it.

@@ -13,10 +13,11 @@ import (
 
 func sample(i int) *Request {
 	at := time.UnixMicro(1_800_000_000_000_000 + int64(i)*1234)
-	r := &Request{Region: fmt.Sprint("r", i%3), Sent: at, Answered: at.Add(time.Duration(i) * time.Microsecond), Attempts: 1 + i%4, Outcome: Outcome(i % 3),
+	r := &Request{Region: fmt.Sprint("r", i%3), Sent: at, Answered: at.Add(time.Duration(i) * time.Microsecond), Behind: time.Second, Attempts: 1 + i%4, Outcome: Outcome(i % 3),
 		ShutOut: []int64{at.Unix() + 2}, Profiles: []Profile{{"api", at.Unix() - 1, -1, int64(i)}}}
 	for j := range 100 {
-		r.Spans = append(r.Spans, Span{fmt.Sprint("service", j/40), fmt.Sprint("=op\n", i, j), at.Unix() - int64(j/7), Duration(i * j), j%9 == 0, uint64(i % 2 * j)})
+		r.Spans = append(r.Spans, Span{fmt.Sprint("service", j/40), fmt.Sprint("=op\n", i, j), at.Unix() - int64(j/7), Duration(i * j), j%9 == 0, uint64(i % 2 * j),
+			[]Caller{{}, {Service: "api"}, {"web", "r9", 0}, {"web", "", -12}}[j%4]})
 	}
 	return r
 }

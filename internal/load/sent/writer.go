@@ -37,7 +37,7 @@ func (w *Writer) Add(r *Request) {
 	}
 	w.block = append(w.block, entryRequest)
 	w.name(r.Region)
-	w.ints(r.Sent.UnixMicro(), r.Answered.UnixMicro()-r.Sent.UnixMicro(), int64(r.Attempts), int64(r.Outcome))
+	w.ints(r.Sent.UnixMicro(), r.Answered.UnixMicro()-r.Sent.UnixMicro(), r.Behind.Microseconds(), int64(r.Attempts), int64(r.Outcome))
 	base := r.Sent.Unix()
 	w.count(len(r.ShutOut))
 	for _, second := range r.ShutOut {
@@ -60,14 +60,17 @@ const (
 	flagService
 	flagEnd
 	flagIdentity
+	flagCaller
+	flagApart // the caller has a region or a lag
 )
 
 func (w *Writer) spans(spans []Span, base int64) {
 	w.count(len(spans))
 	last := Span{End: base}
 	for _, s := range spans {
+		apart := s.Caller.Region != "" || s.Caller.Lag != 0
 		w.block = append(w.block, flagIf(s.Error, flagError)|flagIf(s.Service != last.Service, flagService)|
-			flagIf(s.End != last.End, flagEnd)|flagIf(s.Identity != 0, flagIdentity))
+			flagIf(s.End != last.End, flagEnd)|flagIf(s.Identity != 0, flagIdentity)|flagIf(s.Caller.Service != "", flagCaller)|flagIf(apart, flagApart))
 		if s.Service != last.Service {
 			w.name(s.Service)
 		}
@@ -76,6 +79,13 @@ func (w *Writer) spans(spans []Span, base int64) {
 		}
 		if s.Identity != 0 {
 			w.block = binary.LittleEndian.AppendUint64(w.block, s.Identity)
+		}
+		if s.Caller.Service != "" {
+			w.name(s.Caller.Service)
+		}
+		if apart {
+			w.name(s.Caller.Region)
+			w.ints(s.Caller.Lag)
 		}
 		w.name(s.Name)
 		w.block, last = append(w.block, byte(s.Duration>>8), byte(s.Duration)), s
