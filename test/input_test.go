@@ -73,6 +73,9 @@ func TestGoSDK(t *testing.T) {
 		service, _ := span.Resource().Set().Value("service.name")
 		request.Spans = append(request.Spans, sent.Span{Service: service.AsString(), Name: span.Name(), End: span.EndTime().Unix(),
 			Duration: sent.DurationOf(span.EndTime().UnixNano() - span.StartTime().UnixNano()), Error: span.Status().Code == codes.Error})
+		if service.AsString() == "stock" {
+			request.Spans[len(request.Spans)-1].Caller.Service = "shop"
+		}
 	}
 	request.Answered = time.Now()
 	record := sent.NewWriter(s.newRecord())

@@ -33,8 +33,9 @@ type capture struct {
 }
 
 type spanKey struct {
-	trace pcommon.TraceID
-	span  pcommon.SpanID
+	trace  pcommon.TraceID
+	span   pcommon.SpanID
+	client bool
 }
 
 // origin is a span's service, and the index of its request.
@@ -88,7 +89,7 @@ func (r *replay) readCapture(path string) error {
 			return err
 		}
 		for resource, s := range sent.EachSpan(td) {
-			c.senders[spanKey{s.TraceID(), s.SpanID()}] = origin{sent.SpanOf(resource, s).Service, len(c.requests)}
+			c.senders[spanKey{s.TraceID(), s.SpanID(), s.Kind() == ptrace.SpanKindClient}] = origin{sent.SpanOf(resource, s).Service, len(c.requests)}
 			c.traceEnds[s.TraceID()] = max(c.traceEnds[s.TraceID()], int64(s.EndTimestamp()))
 		}
 		td.MarkReadOnly()
@@ -102,6 +103,19 @@ func (r *replay) readCapture(path string) error {
 	}
 	r.captures = append(r.captures, c)
 	return nil
+}
+
+// parent finds a span's parent. Where a client and its server share an id, as in
+// Zipkin, the client is the server's parent, and the server that of the id's children.
+func (c *capture) parent(s ptrace.Span) (origin, bool) {
+	if client, ok := c.senders[spanKey{s.TraceID(), s.SpanID(), true}]; ok && s.Kind() == ptrace.SpanKindServer {
+		return client, true
+	}
+	parent, ok := c.senders[spanKey{s.TraceID(), s.ParentSpanID(), false}]
+	if !ok {
+		parent, ok = c.senders[spanKey{s.TraceID(), s.ParentSpanID(), true}]
+	}
+	return parent, ok
 }
 
 // jobs plays every file from start on, within d.
@@ -136,7 +150,7 @@ func (c *capture) jobs(start time.Time, d time.Duration) (jobs []job) {
 	}
 	for i, td := range c.requests {
 		caller := func(s ptrace.Span, service string) sent.Caller {
-			parent, ok := c.senders[spanKey{s.TraceID(), s.ParentSpanID()}]
+			parent, ok := c.parent(s)
 			if !ok || parent.service == service {
 				return sent.Caller{}
 			}
