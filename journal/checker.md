@@ -22,6 +22,37 @@ answered, without trusting any of the product's code.
 
 `TestVerdicts` damages a naive center in one way at a time, and requires that exactly the right verdicts fail.
 
+## What it asks of the center
+
+Against a center of one core, a check of the full workload took over 20 s a window and was abandoned. It fetched a pprof for each of
+2,100 services, at about 10 ms of the center's CPU each, and regenerated three services in every window. On a region of 6 million
+spans a window, with one other region beside it, the center spent this much on one window:
+
+| Request | CPU, s |
+|---|---|
+| `operations` | 0.85 |
+| `edges` | 0.13 |
+| `profiles`, which is new: every service's totals, read without the stacks | 0.10 |
+| One service's `export` | 0.4 to 2.2 |
+
+So every service's totals now come from `profiles`, and only 16 services a window are fetched as pprof, to see that their stacks add up
+to the same. A large region regenerates three services in all, not three a window. Counts, percentiles and totals are still compared for
+every key of every window.
+
+## Calls between services
+
+Joining 300 million spans by id would take 16 bytes a span and every region's records in one place. The generator knows each span's
+parent, so the record names its service and region instead, and a region can be checked alone. A test holds that against a receiver that
+does join by id.
+
+The checker cannot know which calls a seal cut, so it estimates them from when the two spans were due. It keeps those apart from the calls
+across a border, which are far more and would hide them. Two things went wrong.
+
+- **Eight calls were missing after a load that had fallen 90 s behind.** I had judged whether a caller was sent before the load stopped by the
+  time of sending, where it depends on the schedule. The record now says how far behind each request was.
+- **Replaying the Zipkin capture gave 55 calls for 53.** That was the product. Where a client and its server share an id, and a seal cut a child
+  from them, the child could be joined to the client.
+
 ## What it cannot see
 
 After the run, nothing public says which model brought a span. If the region put a punctual span into a later model, the
