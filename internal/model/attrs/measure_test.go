@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
+	"tracefold/internal/entropy"
+	"tracefold/internal/model/text"
 	"tracefold/internal/span"
 	"tracefold/internal/workload"
 )
@@ -16,6 +19,7 @@ import (
 var (
 	rateFlag     = flag.Float64("rate", 20_000, "spans a second in the benchmarks' minute")
 	servicesFlag = flag.Int("services", 2100, "in the benchmarks' workload")
+	shardsFlag   = flag.Int("shards", 6, "that BenchmarkMinute fits on")
 	seedFlag     = flag.Uint64("seed", 1, "of the benchmarks' workload")
 )
 
@@ -70,82 +74,86 @@ func BenchmarkFidelity(b *testing.B) {
 	}
 }
 
-// BenchmarkMinute takes a minute of the reference workload through each step on one shard.
+// BenchmarkMinute takes a minute of the reference workload through each step, and reports the seconds of each.
 func BenchmarkMinute(b *testing.B) {
 	g := workload.New(workload.Config{Seed: *seedFlag, SpansPerSecond: *rateFlag, Services: *servicesFlag})
-	var spans float64
-	// each times fn on every trace, leaving out the time to make it.
-	each := func(prepare func(trace) func()) (spent time.Duration) {
-		spans = 0
-		for t := range g.Traces(0, minute, minute.Add(time.Minute)) {
-			fn := prepare(t.Spans)
-			start := time.Now()
-			fn()
-			spent += time.Since(start)
-			spans += float64(len(t.Spans))
-		}
-		return spent
-	}
-	report := func(step string, d time.Duration) { b.ReportMetric(float64(d)/spans, step+"-ns/span") }
 	for b.Loop() {
-		fitter, f := NewFitter(144<<20), &fitted{tables: map[string]*Table{}, ops: map[uint64]int{}, usage: map[string]float64{}}
-		ops := map[uint64]*span.Op{}
-		report("fit", each(func(t trace) func() {
-			for _, s := range t {
-				ops[s.Op.Hash] = s.Op
-			}
-			n := nodes(t)
-			return func() { fitter.Add(n) }
-		}))
-		b.ReportMetric(float64(fitter.Bytes())/1e6, "fit-MB")
-		var services []*span.Op
-		for _, op := range slices.SortedFunc(maps.Values(ops), compareOps) {
-			if len(services) == 0 || services[len(services)-1].Service != op.Service {
-				services = append(services, op)
+		fitters := make([]*Fitter, *shardsFlag)
+		for i := range fitters {
+			fitters[i] = NewFitter(144 << 20)
+		}
+		ops, spent := fitMinute(g, fitters)
+		b.ReportMetric(spent.Seconds(), "fit-s")
+		b.ReportMetric(float64(fitters[0].Bytes())/1e6, "fit-MB")
+		numbers, services := numberOps(ops)
+		start, size := cpuTime(), 0
+		parts := make([][][]byte, len(services))
+		for _, f := range fitters {
+			for i, service := range services {
+				part := f.AppendPartial(nil, service)
+				parts[i], size = append(parts[i], part), size+len(part)
 			}
 		}
-		numberOps(ops, f.ops)
-		start, partial := time.Now(), 0
-		parts := make([][]byte, len(services))
-		for i, s := range services {
-			parts[i] = fitter.AppendPartial(nil, s.ServiceHash)
-			partial += len(parts[i])
+		b.ReportMetric((cpuTime() - start).Seconds(), "seal-s")
+		b.ReportMetric(float64(size)/1e6, "partial-MB")
+		mergeMinute(b, parts, numbers)
+	}
+}
+
+// cpuTime is that of the whole process, so it includes the collector's.
+func cpuTime() time.Duration {
+	var u syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u) // fails only on a bad argument
+	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
+}
+
+// fitMinute gives the fitters runs of traces in turn, and leaves out the time to make them.
+func fitMinute(g *workload.Generator, fitters []*Fitter) (ops map[uint64]*span.Op, spent time.Duration) {
+	ops = map[uint64]*span.Op{}
+	n := 0
+	for t := range g.Traces(0, minute, minute.Add(time.Minute)) {
+		for _, s := range t.Spans {
+			ops[s.Op.Hash] = s.Op
 		}
-		report("seal", time.Since(start))
-		b.ReportMetric(float64(partial)/1e6, "partial-MB")
-		var sizes [Rungs]int
-		var words, blocks, flagged int
-		var merge, decode time.Duration
-		for r := range 64 {
-			start = time.Now()
-			var m Merger
-			for i := r; i < len(services); i += 64 {
-				if err := m.Add(parts[i:i+1], func(op uint64) int { return f.ops[op] }); err != nil {
-					b.Fatal(err)
-				}
+		all, start := nodes(t.Spans), time.Now()
+		fitters[n/2000%len(fitters)].Add(all)
+		spent, n = spent+time.Since(start), n+1
+	}
+	return ops, spent
+}
+
+func mergeMinute(b *testing.B, parts [][][]byte, numbers map[uint64]int) {
+	const ranges = 64
+	var sizes [Rungs]int
+	var words, blocks, flagged int
+	var spent time.Duration
+	usage := entropy.Usage{}
+	for r := range ranges {
+		start := cpuTime()
+		var m Merger
+		for i := r; i < len(parts); i += ranges {
+			if err := m.Add(parts[i], func(op uint64) int { return numbers[op] }); err != nil {
+				b.Fatal(err)
 			}
-			for _, reports := range m.Reports() {
-				for rung, report := range reports {
-					sizes[rung] += report.Bytes
-				}
-				flagged += min(len(reports[0].GaveUp), 1)
-			}
-			f.words, f.blocks = m.Encode(make([]int, len(m.tables)))
-			merge += time.Since(start)
-			start = time.Now()
-			w := NewWords(f.words)
-			words += f.bytes()
-			for i, block := range f.blocks {
-				words, blocks = words-len(block), blocks+len(block)
-				f.tables[services[r+64*i].Service], _ = Decode(block, w, f.usage)
-			}
-			decode += time.Since(start)
 		}
-		report("merge", merge)
-		fmt.Printf("%.0f spans: %d bytes of blocks and %d of words; estimates by rung %v; %d services flagged\n", spans, blocks, words, sizes, flagged)
-		for _, name := range slices.Sorted(maps.Keys(f.usage)) {
-			fmt.Printf("%10.0f %s\n", f.usage[name], name)
+		reports := m.Reports()
+		list, encoded := m.Encode(make([]int, len(reports)))
+		spent += cpuTime() - start
+		words += len(text.Append(nil, list))
+		for i, block := range encoded {
+			for rung, report := range reports[i] {
+				sizes[rung] += report.Bytes
+			}
+			blocks, flagged = blocks+len(block), flagged+min(len(reports[i][0].GaveUp), 1)
+			if _, err := Decode(block, NewWords(list), usage); err != nil {
+				b.Fatal(err)
+			}
 		}
+	}
+	b.ReportMetric(spent.Seconds(), "merge-s")
+	fmt.Printf("%d bytes of blocks and %d of words; estimates by rung %v; %d services flagged\n", blocks, words, sizes, flagged)
+	for _, name := range slices.Sorted(maps.Keys(usage)) {
+		fmt.Printf("%10.0f %s\n", usage[name], name)
 	}
 }
 
@@ -153,13 +161,17 @@ func compareOps(a, b *span.Op) int {
 	return cmp.Or(cmp.Compare(a.Service, b.Service), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Kind, b.Kind))
 }
 
-// numberOps numbers each service's operations in order.
-func numberOps(ops map[uint64]*span.Op, numbers map[uint64]int) {
-	next := map[string]int{}
+// numberOps numbers each service's operations in order, and lists the services.
+func numberOps(ops map[uint64]*span.Op) (numbers map[uint64]int, services []uint64) {
+	numbers, next := map[uint64]int{}, map[string]int{}
 	for _, op := range slices.SortedFunc(maps.Values(ops), compareOps) {
+		if next[op.Service] == 0 {
+			services = append(services, op.ServiceHash)
+		}
 		numbers[op.Hash] = next[op.Service]
 		next[op.Service]++
 	}
+	return numbers, services
 }
 
 // BenchmarkDeal deals in the model's order.
