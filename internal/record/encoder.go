@@ -226,16 +226,16 @@ func (e *Encoder) appendAttr(dst []byte, a *attr, known *slot) []byte {
 	return e.appendInline(dst)
 }
 
-// judge is the policy's verdict on a value, except that a long one that is merely
-// frequent is kept only if it can have a code.
+// judge is the policy's verdict on a value, except that a very long one, or a long
+// one that is merely frequent, is kept only while it can have a code.
 func (e *Encoder) judge(a *attr, keyHash uint64) verdict {
-	const short = 128
+	const long, veryLong = 128, 4096
 	if !a.keepable() {
 		return omit
 	}
 	k, size := e.policy.key(keyHash), a.value.len()
 	v := e.policy.judge(k, a.hash, size, e.tag)
-	if k.frequent != nil && size > short && size+MaxKeyBytes+entryOverhead > min(e.free, e.policy.current.quota) {
+	if (size > veryLong || k.frequent != nil && size > long) && size+MaxKeyBytes+entryOverhead > min(e.free, e.policy.current.quota) {
 		return omit
 	}
 	return v

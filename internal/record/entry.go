@@ -77,11 +77,20 @@ func readPair(content []byte) *span.Pair {
 // readResource reads pairs, each with its length. Of those with one key, the first counts.
 func readResource(content []byte) *span.Resource {
 	var attrs []*span.Pair
+	short := false
 	for r := codec.NewReader(content); r.Len() > 0 && r.Err() == nil; {
-		attrs = append(attrs, readPair(r.Bytes()))
+		if entry := r.Bytes(); len(entry) > 0 {
+			attrs = append(attrs, readPair(entry))
+		} else {
+			short = true
+		}
 	}
 	slices.SortStableFunc(attrs, func(a, b *span.Pair) int { return strings.Compare(a.Key, b.Key) })
-	return span.NewResource(slices.CompactFunc(attrs, func(a, b *span.Pair) bool { return a.Key == b.Key }))
+	resource := span.NewResource(slices.CompactFunc(attrs, func(a, b *span.Pair) bool { return a.Key == b.Key }))
+	if short {
+		resource.Short, resource.Hash = true, ^resource.Hash
+	}
+	return resource
 }
 
 // beginSized starts bytes whose length is not yet known, and endSized, given

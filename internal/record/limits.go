@@ -21,11 +21,11 @@ const (
 
 // Past these limits a span is still counted, and loses detail.
 const (
-	MaxNameBytes          = 1024 // a longer span name is shortened
-	MaxKeyBytes           = 256  // a longer key, service name or scope name is shortened
-	MaxValueBytes         = 4096 // a longer value is opaque
-	MaxSpanAttributes     = 1024 // the rest are left out; also the most of a resource
-	MaxEventNames         = 32   // distinct ones in a span; the rest are left out
+	MaxNameBytes          = 1024     // a longer span name is shortened
+	MaxKeyBytes           = 256      // a longer key, service name or scope name is shortened
+	MaxValueBytes         = 64 << 10 // a longer value is opaque
+	MaxSpanAttributes     = 1024     // the rest are left out; also the most of a resource
+	MaxEventNames         = 32       // distinct ones in a span; the rest are left out
 	MaxResourceBytes      = 16 << 10
 	maxInlineResourceSize = 1 << 10
 )

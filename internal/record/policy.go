@@ -20,10 +20,13 @@ const (
 	// unrepeatedBytes is how much of a key's values is kept while none has been seen twice.
 	unrepeatedBytes = 256 << 10
 	// It falls to scarceBytes once a writer has kept allUnrepeatedBytes of such
-	// values, of over longValue bytes, in a period. Every service may record payloads.
+	// values, of over longValue bytes, in a period, or half that under keys of the
+	// same name. Every service may record payloads, and that must not cost it its statements.
 	scarceBytes        = 8 << 10
 	allUnrepeatedBytes = 32 << 20
 	longValue          = 256
+	// repeatedBytes is how much of a key's new values is kept in a period, once one has repeated.
+	repeatedBytes = 2 << 20
 
 	frequentSlots = 256
 	frequentCount = 3
@@ -49,6 +52,7 @@ type keyState struct {
 	since         int64    // when its period began
 	values, bytes int      // new in this period
 	repeated      bool
+	name          uint8                     // a hash of it
 	frequent      *[frequentSlots]candidate // once closed
 }
 
@@ -77,8 +81,9 @@ type policy struct {
 	current  *service
 	now      int64 // Unix seconds
 
-	since      int64 // when the period of unrepeated began
-	unrepeated int   // bytes of long values
+	since      int64    // when the period of unrepeated began
+	unrepeated int      // bytes of long values
+	byName     [256]int // the same, by keyState.name
 }
 
 func newPolicy() *policy {
@@ -114,7 +119,7 @@ func (p *policy) key(keyHash uint64) *keyState {
 	if len(s.keys) == MaxKeysPerService {
 		return &s.rest
 	}
-	k := new(keyState)
+	k := &keyState{name: uint8(keyHash)}
 	s.keys[keyHash] = k
 	p.grew(96)
 	return k
@@ -149,7 +154,7 @@ func (p *policy) judge(k *keyState, hash uint64, size int, trace uint8) verdict 
 	default:
 		*earlier, k.values, k.bytes = sighting, k.values+1, k.bytes+size
 	}
-	if k.repeated || p.affords(k, size) {
+	if k.repeated && k.bytes <= repeatedBytes || p.affords(k, size) {
 		return inline
 	}
 	return omit
@@ -161,12 +166,13 @@ func (p *policy) affords(k *keyState, size int) bool {
 		return k.bytes <= unrepeatedBytes
 	}
 	if p.now-p.since >= periodSeconds {
-		p.since, p.unrepeated = p.now, 0
+		p.since, p.unrepeated, p.byName = p.now, 0, [256]int{}
 	}
-	if p.unrepeated > allUnrepeatedBytes {
+	if max(p.unrepeated, 2*p.byName[k.name]) > allUnrepeatedBytes {
 		return k.bytes <= scarceBytes
 	}
 	p.unrepeated += size
+	p.byName[k.name] += size
 	return true
 }
 
@@ -180,7 +186,8 @@ func (p *policy) newPeriod(k *keyState) {
 	if p.grew(-4 * len(k.seen)); k.frequent != nil {
 		p.grew(-4 * frequentSlots)
 	}
-	*k = keyState{since: p.now}
+	// Values with codes do not come here, so a key of a few values would not be seen to repeat again.
+	*k = keyState{since: p.now, name: k.name, repeated: k.repeated && k.values <= MaxValuesPerKey/4}
 }
 
 // find returns the sighting of the same value, or the empty place for it.

@@ -45,7 +45,9 @@ func TestEveryValueOfAKeyWithFewIsKept(t *testing.T) {
 			}
 			return "usual"
 		},
-		"long statements": func(int) string { return fmt.Sprintf("SELECT %0*d", MaxValueBytes-7, r.IntN(300)) },
+		"long statements": func(int) string { return fmt.Sprintf("SELECT %0*d", 4000, r.IntN(300)) },
+		"stack traces":    func(int) string { return fmt.Sprintf("at %0*d", 10_000, r.IntN(40)) },
+		"the longest":     func(i int) string { return fmt.Sprintf("%0*d", MaxValueBytes*(i%100/99), 7) },
 	} {
 		if opaque := values(send(t, x, b, name, 8000, withValue(value)))[""]; opaque > 0 {
 			t.Errorf("%s: %d values were opaque", name, opaque)
@@ -72,6 +74,38 @@ func TestUniqueAndOversizedValuesAreOpaque(t *testing.T) {
 	spans = send(t, x, b, "bodies", 1000, withValue(func(i int) string { return fmt.Sprintf("%04000d", i) }))
 	if kept := 1000 - values(spans)[""]; kept*4000 > unrepeatedBytes {
 		t.Errorf("%d long unique values were kept", kept)
+	}
+}
+
+func TestPayloadsDoNotCostOtherKeysTheirFirstUses(t *testing.T) {
+	t.Parallel()
+	x, b := NewExpander(nil), new(builder)
+	for service := range allUnrepeatedBytes/unrepeatedBytes + 20 {
+		send(t, x, b, fmt.Sprint("s", service), 16, func(i int, s ptrace.Span) { s.Attributes().PutStr("body", fmt.Sprintf("%016000d", i)) })
+	}
+	if got := values(send(t, x, b, "db", 50, withValue(func(i int) string { return fmt.Sprintf("%01000d", i) }))); got[""] > 0 {
+		t.Errorf("%d of 50 statements were opaque", got[""])
+	}
+}
+
+func TestVeryLongValuesAreBoundedThoughOneRepeats(t *testing.T) {
+	x, b := NewExpander(nil), new(builder)
+	got := values(send(t, x, b, "s", 400, withValue(func(i int) string { return fmt.Sprintf("%020000d", max(i, 3)) })))
+	if kept := len(got) - 1; kept*20_000 > repeatedBytes || kept < 100 {
+		t.Errorf("%d values were kept", kept)
+	}
+}
+
+func TestAResourceSaysWhenItLostSomething(t *testing.T) {
+	x, b := NewExpander(nil), new(builder)
+	for size, short := range map[int]bool{10_000: false, 2 * MaxResourceBytes: true} {
+		td := b.traces("s", 1, func(int, ptrace.Span) {})
+		resourceOf(td).PutStr("command", strings.Repeat("x", size))
+		resourceOf(td).PutStr("version", "1")
+		r := spansOf(t, x, marshal(td))[0].Resource
+		if r.Short != short || r.Attrs[0].Opaque != short || r.Attrs[1].Value != "1" {
+			t.Errorf("with %d bytes it is short: %v, and opaque: %v", size, r.Short, r.Attrs[0].Opaque)
+		}
 	}
 }
 

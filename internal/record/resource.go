@@ -42,16 +42,24 @@ func (e *Encoder) appendResource(dst []byte, attrs []attr) []byte {
 	return e.appendInline(dst)
 }
 
-// setResource puts in e.content the attributes that fit in limit bytes.
+// setResource puts in e.content the attributes that fit in limit bytes, and then
+// an empty entry if one was left out or lost its value to its size.
 func (e *Encoder) setResource(attrs []attr, whole bool, limit int) {
 	e.content = e.content[:0]
+	short := false
 	for i := range attrs {
 		a := &attrs[i]
-		opaque := !a.keepable() || !whole && e.policy.key(xxh3.Hash(e.batch.key(a))).frequent != nil
+		// Long values must leave room for the other attributes, and for other resources.
+		opaque := !a.keepable() || a.value.len() > limit*3/4 || !whole && a.value.len() > limit/4
+		short = short || opaque
+		opaque = opaque || !whole && e.policy.key(xxh3.Hash(e.batch.key(a))).frequent != nil
 		start := len(e.content)
 		e.content = endSized(e.batch.appendPair(beginSized(e.content), a, opaque), start+1)
 		if len(e.content) > limit {
-			e.content = e.content[:start]
+			e.content, short = e.content[:start], true
 		}
+	}
+	if short {
+		e.content = append(e.content, 0)
 	}
 }

@@ -62,6 +62,7 @@ type Attr struct {
 type Resource struct {
 	Hash  uint64
 	Attrs []*Pair // sorted by key
+	Short bool    // it was too large, so intake left out an attribute or a value
 }
 
 // NewResource returns the resource of attrs, which must be sorted by key.
@@ -70,5 +71,5 @@ func NewResource(attrs []*Pair) *Resource {
 	for _, p := range attrs {
 		b = binary.LittleEndian.AppendUint64(b, p.Hash)
 	}
-	return &Resource{xxh3.Hash(b), attrs}
+	return &Resource{Hash: xxh3.Hash(b), Attrs: attrs}
 }
