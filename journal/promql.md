@@ -27,14 +27,20 @@ window, but only while the region is on time. Graphs are never moved, because th
 
 ## Where a counter starts
 
-It has to be the same in every query, so it cannot start at the query's range. Two starts were considered; only the second was built.
+It should not depend on the query's range more than it must. Two starts were considered; only the second was built.
 
 | Start | A past value | Files read for each region |
 |---|---|---|
 | The oldest data kept | Falls whenever something expires, which a recording rule takes for a reset and a huge spike | Over 330 |
 | Midnight UTC | Changes only with late spans, until its own day expires | Up to about 40 |
 
-The price is one true reset a day. A counter that never resets would need the ledger to keep the totals of everything expired.
+At first every sample counted from its own midnight, and I thought one reset a day harmless, since `rate` and `increase` never see it. But
+`x - x offset 2m`, `changes`, `delta` and any subquery do. With one error in a day and one just after midnight, the counter reads 1 and then 1,
+so not even the engine can tell that it was reset, and the alert does not fire. Now all of a query's counters start at the midnight before the
+earliest window that it looks at. That gives up a value that is the same in every query, and a counter with a long offset reads more files. A counter
+that never resets anywhere would need the ledger to keep the totals of everything expired, for every name ever seen.
+
+`increase` over 15 s used to give the whole window's count, so a Grafana panel that added up such steps showed four times the calls. It is now scaled to its range.
 
 ## Sums and quantiles are folded into the read
 

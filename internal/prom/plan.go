@@ -27,7 +27,7 @@ const planLabel = "__selector__"
 type mode int
 
 const (
-	total    mode = iota // since midnight
+	total    mode = iota // since a midnight
 	increase             // over the selector's range
 	rate                 // the same, for each second that was delivered
 )
@@ -52,6 +52,10 @@ type selector struct {
 }
 
 func (s *selector) keeps(label string) bool { return s.keep == nil || s.keep(label) }
+
+func (s *selector) readsEdges() bool {
+	return slices.ContainsFunc(s.metrics, func(m *metric) bool { return m.dialect == graph })
+}
 
 func (s *selector) rows(m *metric) *rows {
 	r := &rows{dialect: *m.dialect}

@@ -109,6 +109,8 @@ func (s *Server) evaluate(ctx context.Context, src *source, q Query) (*Result, e
 		return nil, err
 	}
 	src.rewrite(&statement.Expr)
+	earliest, _ := promql.FindMinMaxTime(statement)
+	src.earliest = time.UnixMilli(earliest).UTC()
 	result := prepared.Exec(ctx)
 	var tooMany promql.ErrTooManySamples
 	switch {

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"tracefold/internal/ledger"
+	fitting "tracefold/internal/model"
 	"tracefold/internal/prom"
 	"tracefold/internal/query/querytest"
 	"tracefold/internal/span"
@@ -233,9 +234,80 @@ func TestFieldCase6OneRisingSeriesFromAnyQuery(t *testing.T) {
 			}
 		}
 	}
-	// The counter starts again at midnight, which no rate notices.
-	c.graph(calls, 59, "118 120 2 4")
+	c.graph(calls, 59, "118 120 122 124") // across midnight
 	c.graph("increase("+calls+"[3m])", 59, "6 6 6 6")
+}
+
+// The day's only error is followed by one just after midnight, so a counter that began again would not even fall.
+func TestNoQuerySeesAResetAtMidnight(t *testing.T) {
+	c := newCenter(t, prom.Config{})
+	c.epoch = time.Date(2020, 3, 2, 23, 50, 0, 0, time.UTC)
+	c.Deliver("r1", c.window(0, c.calls(0, 1, "get", span.StatusError)))
+	c.Deliver("r1", c.window(10, c.calls(10, 1, "get", span.StatusError)))
+	c.Deliver("r1", c.window(15))
+	for _, expr := range []string{
+		"increase(%s[2m])", "%[1]s - %[1]s offset 2m", "changes(%s[3m])", "max_over_time(%[1]s[3m]) - min_over_time(%[1]s[3m])",
+		"increase(%s[3m:1m]) > bool 0", "delta(%s[3m]) > bool 0", "rate(sum(%s)[3m:1m]) > bool 0",
+	} {
+		expr = fmt.Sprintf(expr, failed)
+		c.graph(expr, 9, "0 0 1 1 0")
+		for minute, want := range map[int]float64{10: 0, 11: 1, 12: 1, 13: 0} {
+			if got := c.value(expr, c.at(minute)); got != want {
+				t.Errorf("%s at minute %d is %v, want %v", expr, minute, got, want)
+			}
+		}
+	}
+	c.graph("resets("+failed+"[5m])", 9, "0 0 0 0 0")
+}
+
+func TestIncreasesOverAnyRangeAddUpToTheCount(t *testing.T) {
+	c := newCenter(t, prom.Config{})
+	c.steady("r1", 0, 6)
+	for _, step := range []string{"15s", "1m", "90s"} {
+		if got := c.value(fmt.Sprintf("sum_over_time(increase(%s[%s])[3m:%[2]s])", calls, step), c.at(6)); got != 180 {
+			t.Errorf("by %s, three minutes have %v calls", step, got)
+		}
+	}
+}
+
+// across delivers a window of r1 with 10 calls whose callers ran in r2, and returns r2's window.
+func (c *center) across(minute int) spool.Window {
+	callees, callers := fitting.NewFitter(fitting.Config{CrossRegion: true}), fitting.NewFitter(fitting.Config{CrossRegion: true})
+	for _, trace := range c.calls(minute, 10, "get", 0) {
+		trace.Spans[0].Op = span.NewOp("front", "call", span.KindClient)
+		callers.AddTrace(trace.ID, trace.Spans[:1])
+		callees.AddTrace(trace.ID, trace.Spans[1:])
+	}
+	window := func(f *fitting.Fitter) spool.Window {
+		file, err := fitting.Finish(fitting.Config{CrossRegion: true}, fitting.Budget{}, f.Seal())
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		return spool.Window{Start: c.at(minute), Model: file}
+	}
+	c.Deliver("r1", window(callees))
+	return window(callers)
+}
+
+func TestTheServiceGraphWaitsForOrWarnsOfTheCallersRegion(t *testing.T) {
+	const edge = `increase(traces_service_graph_request_total{region="r1"}[1m])`
+	for _, age := range []int{3, 30} { // r2 is a window behind, and on time or overdue
+		c := newCenter(t, prom.Config{})
+		c.epoch = time.Now().Truncate(time.Minute).Add(-time.Duration(age) * time.Minute)
+		c.Deliver("r2", c.across(0))
+		c.Deliver("r2", c.across(1))
+		c.across(2)
+		for v := c.Ledger.Cached(); len(v.Unjoined(v.Region("r1"), c.at(0), c.at(2))) > 0; v = c.Ledger.Cached() {
+			time.Sleep(10 * time.Millisecond)
+		}
+		if age == 3 {
+			if warnings := c.graph(edge, 1, "10 10 -"); len(warnings) > 0 || c.value(edge, time.Now()) != 10 {
+				t.Errorf("an ordinary delay warns, or reads as a dip: %q", warnings)
+			}
+		} else if warnings := c.graph(edge, 1, "10 10 0"); len(warnings) != 1 || !strings.Contains(warnings[0], "not joined") {
+			t.Errorf("the warnings are %q", warnings)
+		}
+	}
 }
 
 func TestFieldCase7TheFirstErrorFiresAnAlert(t *testing.T) {

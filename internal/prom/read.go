@@ -42,12 +42,13 @@ func (src *source) groups(s *selector, g *grid, regions []*ledger.Region) (group
 }
 
 // deliveredByAll is where a graph of a sum over regions ends: past it, the sum
-// would dip only because some regions are a few seconds behind the others.
+// would dip only because some regions are a few seconds behind the others. So
+// would the service graph, whose callers may be in any region.
 func (src *source) deliveredByAll(s *selector, regions []*ledger.Region) time.Time {
 	limit := time.Unix(1<<40, 0)
 	for _, r := range regions {
-		if !s.keeps(labelRegion) && src.instant.IsZero() && src.onTime(r) {
-			limit = earlier(limit, r.Next)
+		if next := src.delivered(s, r); (!s.keeps(labelRegion) || next.Before(r.Next)) && src.instant.IsZero() && src.onTime(r) {
+			limit = earlier(limit, next)
 		}
 	}
 	return limit
@@ -57,19 +58,21 @@ func (src *source) deliveredByAll(s *selector, regions []*ledger.Region) time.Ti
 // ends of the rest are in rising order.
 func (src *source) stretches(s *selector, g *grid, r *ledger.Region, limit time.Time) (list []stretch) {
 	ends := src.ends(s, g, r)
-	first, last := s.since(ends[0], r), ends[len(ends)-1]
-	src.warn(r, first, last)
+	first, last := src.since(s, ends[0], r), ends[len(ends)-1]
+	src.warn(s, r, first, last)
 	gaps := r.Gaps(first, last, false)
 	for slot, to := range ends {
 		if missing(gaps, to.Add(-r.Length), to) > 0 || to.After(limit) {
 			continue
 		}
-		st := stretch{slot: slot, from: s.since(to, r), to: to, scale: 1, known: to.After(r.First) || s.mode == total && to.Equal(r.First)}
+		st := stretch{slot: slot, from: src.since(s, to, r), to: to, scale: 1, known: to.After(r.First) || s.mode == total && to.Equal(r.First)}
 		if s.mode == rate {
 			if st.known {
 				st.from = later(st.from, ledger.Floor(r.First, r.Length))
 			}
 			st.scale = 1 / (to.Sub(st.from) - missing(gaps, st.from, to)).Seconds()
+		} else if s.mode == increase {
+			st.scale = float64(s.over) / float64(to.Sub(st.from))
 		}
 		st.since, st.until = ledger.Floor(st.from, time.Hour).Add(-time.Hour), ledger.Ceil(to, time.Hour).Add(time.Hour)
 		list = append(list, st)
@@ -77,10 +80,15 @@ func (src *source) stretches(s *selector, g *grid, r *ledger.Region, limit time.
 	return list
 }
 
-// since returns where the stretch that ends at a time starts.
-func (s *selector) since(to time.Time, r *ledger.Region) time.Time {
+// since returns where the stretch that ends at a time starts. All of a query's counters
+// start at the midnight before the earliest window that it can show, so it never sees a reset.
+func (src *source) since(s *selector, to time.Time, r *ledger.Region) time.Time {
 	if s.mode == total {
-		return ledger.Ceil(ledger.Floor(to.Add(-r.Length), day), r.Length)
+		first := ledger.Ceil(src.earliest, r.Length).Add(-r.Length)
+		if !src.instant.IsZero() && src.onTime(r) {
+			first = first.Add(-max(ledger.Ceil(src.instant, r.Length).Sub(src.joined(r)), 0))
+		}
+		return ledger.Ceil(ledger.Floor(first, day), r.Length)
 	}
 	return to.Add(-max(s.over.Round(r.Length), r.Length))
 }

@@ -28,6 +28,8 @@ type source struct {
 	now time.Time
 	// instant is the time of an instant query, if its answer may be of the last delivered window.
 	instant time.Time
+	// earliest is the first time at which the query evaluates a selector.
+	earliest time.Time
 
 	err error // of the first read that failed
 
@@ -129,8 +131,27 @@ func gcd[T ~int64](a, b T) T {
 }
 
 // onTime reports whether a region's next window is still on its ordinary way.
-func (src *source) onTime(r *ledger.Region) bool {
-	return r.Epoch > 0 && src.now.Sub(r.Next) <= 2*r.Length+3*src.cfg.Grace
+func (src *source) onTime(r *ledger.Region) bool { return r.Epoch > 0 && !src.overdue(r, r.Next) }
+
+func (src *source) overdue(r *ledger.Region, start time.Time) bool {
+	return src.now.Sub(start) > 2*r.Length+3*src.cfg.Grace
+}
+
+// joined returns the end of the region's windows that have their calls from every
+// region. Once those are overdue, it is the end of all that were delivered.
+func (src *source) joined(r *ledger.Region) time.Time {
+	if runs := src.Unjoined(r, r.First, r.Next); len(runs) > 0 && !src.overdue(r, runs[0].Start) {
+		return runs[0].Start
+	}
+	return r.Next
+}
+
+// delivered returns the end of the region's windows that are ready for a selector.
+func (src *source) delivered(s *selector, r *ledger.Region) time.Time {
+	if s.readsEdges() {
+		return src.joined(r)
+	}
+	return r.Next
 }
 
 // ends returns the end of the region's window that each slot shows. That is the
@@ -138,9 +159,9 @@ func (src *source) onTime(r *ledger.Region) bool {
 // query about it is moved back to the last window that is, unless the next is overdue.
 func (src *source) ends(s *selector, g *grid, r *ledger.Region) []time.Time {
 	var back time.Duration
-	if src.instant.After(r.Next) && src.onTime(r) && s.node.Timestamp == nil {
-		back = ledger.Ceil(src.instant, r.Length).Sub(r.Next)
-		src.note(&src.infos, fmt.Sprintf("%s is shown as of %s, the end of its last delivered window", r.Name, r.Next.Format(time.RFC3339)))
+	if next := src.delivered(s, r); src.instant.After(next) && src.onTime(r) && s.node.Timestamp == nil {
+		back = ledger.Ceil(src.instant, r.Length).Sub(next)
+		src.note(&src.infos, fmt.Sprintf("%s is shown as of %s, the end of its last delivered window", r.Name, next.Format(time.RFC3339)))
 	}
 	ends := make([]time.Time, len(g.slots))
 	for i, t := range g.slots {
@@ -150,12 +171,16 @@ func (src *source) ends(s *selector, g *grid, r *ledger.Region) []time.Time {
 }
 
 // warn notes what a region lacks in a range.
-func (src *source) warn(r *ledger.Region, from, to time.Time) {
+func (src *source) warn(s *selector, r *ledger.Region, from, to time.Time) {
 	if present := ledger.Ceil(src.now, r.Length); to.After(present) && present.After(r.Next) {
 		to = present
 	}
 	gaps := slices.DeleteFunc(r.Gaps(from, to, false), func(gap ledger.Range) bool { return gap.State == ledger.Pending && src.onTime(r) })
-	src.note(&src.warnings, api.Warnings(query.Coverage{Gaps: gaps, Incomplete: r.Incomplete(from, to)})...)
+	incomplete := r.Incomplete(from, to)
+	if s.readsEdges() && (src.joined(r).Equal(r.Next) || s.node.Timestamp != nil) {
+		incomplete = append(incomplete, src.Unjoined(r, from, to)...)
+	}
+	src.note(&src.warnings, api.Warnings(query.Coverage{Gaps: gaps, Incomplete: incomplete})...)
 }
 
 func (src *source) note(list *[]string, lines ...string) {

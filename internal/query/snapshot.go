@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"time"
 
 	"tracefold/internal/ledger"
 )
@@ -31,6 +32,11 @@ func (n *Snapshot) Sums(ctx context.Context, regions []*ledger.Region, q SumsQue
 	}
 	defer s.release()
 	return e.series(ctx, s, q)
+}
+
+// Unjoined is ledger.View.Unjoined.
+func (n *Snapshot) Unjoined(r *ledger.Region, from, to time.Time) []ledger.Range {
+	return n.s.view.Unjoined(r, from, to)
 }
 
 // Take counts memory that the answer keeps, and fails past the query's limit.
