@@ -146,16 +146,17 @@ func (l *Ledger) stage(ctx context.Context, region string, a *arrival) error {
 		return nil
 	}
 	rec.ModelHash = a.ModelHash
-	var storing errgroup.Group // the model, while its sums are made
+	var file sums.File
+	var guide []byte
+	if err == nil && !a.conflict {
+		file, guide, err = sums.FromModel(m, rec.Start)
+	}
+	var storing errgroup.Group // the model, beside its sums
 	var modelOp coord.Op
 	storing.Go(func() (err error) {
-		rec.Model, modelOp, err = l.stageFile(ctx, "model", region, rec.Start, sums.File{Data: a.Model})
+		rec.Model, modelOp, err = l.stageFile(ctx, "model", region, rec.Start, sums.File{Data: slices.Concat(a.Model, guide)})
 		return err
 	})
-	var file sums.File
-	if err == nil && !a.conflict {
-		file, err = sums.FromModel(m, rec.Start)
-	}
 	var sumsErr error
 	if err != nil { // it arrived as it was sealed, so a retry would not help
 		rec.Lost = fmt.Sprintf("its model cannot be read: %v", err)

@@ -11,6 +11,7 @@ import (
 
 	"tracefold/internal/coord"
 	"tracefold/internal/link"
+	"tracefold/internal/model"
 	"tracefold/internal/store"
 )
 
@@ -116,11 +117,20 @@ func (l *Ledger) Model(ctx context.Context, region, hash string) ([]byte, error)
 	for _, records := range [][]*Record{r.Records, r.Conflicts} {
 		for _, rec := range slices.Backward(records) {
 			if rec.ModelHash == hash && rec.Model.Name != "" {
-				return l.files.Get(ctx, rec.Model.Name)
+				return l.bareModel(ctx, rec.Model.Name)
 			}
 		}
 	}
 	return nil, errors.New("no such model")
+}
+
+// bareModel returns a stored model as its region sent it.
+func (l *Ledger) bareModel(ctx context.Context, name string) ([]byte, error) {
+	data, err := l.files.Get(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return model.Bare(data)
 }
 
 // region returns the latest state of a region, which may never have been heard of.

@@ -103,7 +103,7 @@ func (l *Ledger) remakeSums(ctx context.Context, c *change, rec *Record) error {
 	if rec.Model.Name == "" {
 		return store.ErrLost
 	}
-	data, err := l.files.Get(ctx, rec.Model.Name)
+	data, err := l.bareModel(ctx, rec.Model.Name)
 	if err != nil {
 		return err
 	}
@@ -111,7 +111,7 @@ func (l *Ledger) remakeSums(ctx context.Context, c *change, rec *Record) error {
 	if err != nil {
 		return err
 	}
-	file, err := sums.FromModel(m, rec.Start)
+	file, _, err := sums.FromModel(m, rec.Start)
 	if err != nil {
 		return err
 	}

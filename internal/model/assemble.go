@@ -180,8 +180,7 @@ func (a *assembler) file(outlines, links []byte) []byte {
 			blobs = append(blobs, sh.blobs...)
 		}
 	}
-	header := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, uint32(len(index))), codec.Checksum(index))
-	return slices.Concat(fileFormat.Wrap(nil, header), index, blobs)
+	return slices.Concat(header(fileFormat, index), index, blobs)
 }
 
 // digest gathers what the summary says.

@@ -38,9 +38,8 @@ func FuzzAssembledBlobs(f *testing.F) {
 				}
 			}
 		}
-		if links, err := stitch.Open(b, nil); err == nil {
-			_, _ = links.Anchors.Find(99)
-			_, _ = links.ByPiece()
+		if links, err := stitch.Decode(b, nil); err == nil {
+			links.ByPiece().Within(1, 99)
 		}
 	})
 }

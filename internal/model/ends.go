@@ -33,45 +33,32 @@ type Callee struct {
 	Bucket uint16
 }
 
-// findEnds fills ends from all the model's groups, which come in order.
-func (m *Model) findEnds(ends *Ends, groups <-chan *group.Group) error {
-	owners, err := m.owners()
-	if err != nil {
-		return err
-	}
-	links, err := m.LinksByPiece()
-	if err != nil {
-		return err
-	}
-	ends.Callers, ends.Callees = make([]Caller, 0, len(links.Anchors)), make([]Callee, 0, len(links.Fragments)+len(links.Claims))
-	rest, first := *links, uint32(0)
-	for g := range groups {
-		for b := range g.Blocks {
-			block := &g.Blocks[b]
-			if g.Fragment {
-				buckets := topBuckets(g, block)
-				callee := func(piece uint32, key stitch.Key, claim *stitch.Claim) {
-					if top := &g.Paths[0]; piece >= first {
-						ends.Callees = append(ends.Callees, Callee{key, claim, owners[top.Op].Name, m.Start(g.Window), top.Status == span.StatusError, buckets[piece-first]})
-					}
-				}
-				for end := first + uint32(len(buckets)); len(rest.Fragments) > 0 && rest.Fragments[0].Piece < end; rest.Fragments = rest.Fragments[1:] {
-					callee(rest.Fragments[0].Piece, rest.Fragments[0].Key, nil)
-				}
-				for end := first + uint32(len(buckets)); len(rest.Claims) > 0 && rest.Claims[0].Piece < end; rest.Claims = rest.Claims[1:] {
-					callee(rest.Claims[0].Piece, 0, &rest.Claims[0].Claim)
-				}
+// add finds the ends in a group.
+func (e *Ends) add(g *unpacked, window time.Time, owners []*Service) {
+	first, top := g.first, &g.Paths[0]
+	for b := range g.Blocks {
+		block := &g.Blocks[b]
+		links := g.Links.Within(first, first+block.Pieces)
+		if g.Fragment {
+			buckets := topBuckets(g.Group.Group, block)
+			callee := func(piece uint32, key stitch.Key, claim *stitch.Claim) {
+				e.Callees = append(e.Callees, Callee{key, claim, owners[top.Op].Name, window, top.Status == span.StatusError, buckets[piece-first]})
 			}
-			for _, run := range block.Roots {
-				for first += run.Count; len(rest.Anchors) > 0 && rest.Anchors[0].Piece < first; rest.Anchors = rest.Anchors[1:] {
-					if a := rest.Anchors[0]; a.Node < g.Shapes[run.Shape].Size {
-						ends.Callers = append(ends.Callers, Caller{a.Key, owners[g.Paths[pathAt(g, run.Shape, a.Node)].Op].Name})
-					}
+			for _, f := range links.Fragments {
+				callee(f.Piece, f.Key, nil)
+			}
+			for i, c := range links.Claims {
+				callee(c.Piece, 0, &links.Claims[i].Claim)
+			}
+		}
+		for _, run := range block.Roots {
+			for first += run.Count; len(links.Anchors) > 0 && links.Anchors[0].Piece < first; links.Anchors = links.Anchors[1:] {
+				if a := links.Anchors[0]; a.Node < g.Shapes[run.Shape].Size {
+					e.Callers = append(e.Callers, Caller{a.Key, owners[g.Paths[pathAt(g.Group.Group, run.Shape, a.Node)].Op].Name})
 				}
 			}
 		}
 	}
-	return nil
 }
 
 // pathAt returns the path of the span at a place in a shape's preorder.

@@ -2,6 +2,7 @@ package model
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"tracefold/internal/codec"
 )
@@ -11,4 +12,29 @@ func Reseal(file []byte) {
 	size := min(int(binary.LittleEndian.Uint32(file[5:])), len(file)-headerBytes)
 	header := binary.LittleEndian.AppendUint32(nil, uint32(size))
 	copy(file, fileFormat.Wrap(nil, binary.LittleEndian.AppendUint32(header, codec.Checksum(file[headerBytes:][:size]))))
+}
+
+// CompareGuide returns an error unless each group reads from the guide as it decodes from its chunk.
+func (m *Model) CompareGuide() error {
+	u, err := m.newUnpacker()
+	if err != nil {
+		return err
+	}
+	for _, c := range m.chunks {
+		groups, err := u.decode(c)
+		if err != nil {
+			return err
+		}
+		for i, want := range groups {
+			got, err := m.Group(c.first + i)
+			if err != nil {
+				return err
+			}
+			text := func(g *Group) string { return fmt.Sprint(*g.Outline, g.Habits, g.Shapes, g.Blocks, g.Links) }
+			if text(got) != text(&want.Group) {
+				return fmt.Errorf("group %d differs: does group/plain.go have every field?", c.first+i)
+			}
+		}
+	}
+	return nil
 }

@@ -2,9 +2,10 @@ package model
 
 import (
 	"math"
-	"sort"
-
+	"runtime"
+	"sync"
 	"time"
+
 	"tracefold/internal/entropy"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
@@ -18,119 +19,102 @@ type chunk struct {
 	first, groups int
 }
 
-// Outlines lists a model's groups.
-type Outlines struct {
-	Groups []*group.Outline
-	// FirstPiece is the number of each group's first piece, and then the number of pieces.
-	FirstPiece []uint32
+// unpacked is a group as it comes from its chunk.
+type unpacked struct {
+	Group
+	first   uint32  // piece
+	windows []int64 // by path
+	packed  []byte  // for the guide
 }
 
-// GroupOf returns the group that has a piece, or -1.
-func (o *Outlines) GroupOf(piece uint32) int {
-	if piece >= o.FirstPiece[len(o.Groups)] {
-		return -1
-	}
-	return sort.Search(len(o.Groups), func(g int) bool { return o.FirstPiece[g+1] > piece })
+// unpacker decodes a model's chunks.
+type unpacker struct {
+	*Model
+	outlines   []*group.Outline
+	firstPiece []uint32 // by group
+	links      *stitch.Links
+	byPiece    *stitch.Links
 }
 
-// Outlines returns the outlines of all groups.
-func (m *Model) Outlines() (*Outlines, error) {
-	return m.outlines.get(func() (*Outlines, error) {
-		o := &Outlines{FirstPiece: []uint32{0}}
-		r, err := m.block(m.outlineBlob)
-		if err == nil && m.outlineBlob.size > 0 {
-			o.Groups, err = group.DecodeOutlines(r, m.ops)
-		}
-		if err != nil {
-			return nil, err
-		}
-		var pieces uint64
-		for _, g := range o.Groups {
-			pieces += uint64(g.Pieces)
-			o.FirstPiece = append(o.FirstPiece, uint32(pieces))
-			m.held.Add(int64(64 + 32*len(g.Paths)))
-		}
-		if len(o.Groups) != m.groups || pieces > math.MaxInt32 {
-			return nil, corrupt("groups that do not match the index")
-		}
-		return o, nil
-	})
-}
-
-// cachedBytes bounds the encoded bytes of the chunks that a model keeps decoded. They take about chunkExpansion times that.
-const cachedBytes, chunkExpansion = 1 << 20, 36
-
-// Chunk returns a group, and those that are stored with it, which are numbered
-// from first. They must not be changed: the model keeps the last few chunks.
-func (m *Model) Chunk(g int) (first int, groups []*group.Group, err error) {
-	c := m.chunks[sort.Search(len(m.chunks), func(i int) bool { return m.chunks[i].first+m.chunks[i].groups > g })]
-	m.cacheLock.Lock()
-	groups, ok := m.cache.Get(c.first)
-	m.cacheLock.Unlock()
-	if ok {
-		return c.first, groups, nil
-	}
-	if groups, err = m.decodeChunk(c); err == nil {
-		m.cacheLock.Lock()
-		defer m.cacheLock.Unlock()
-		before := m.cache.Weight()
-		m.cache.Add(c.first, groups, int(c.size))
-		m.held.Add(chunkExpansion * int64(m.cache.Weight()-before))
-	}
-	return c.first, groups, err
-}
-
-func (m *Model) decodeChunk(c chunk) (groups []*group.Group, _ error) {
-	outlines, err := m.Outlines()
+// unpack calls visit with each group, in order, and returns the guide. Chunks are decoded ahead, on all cores.
+func (m *Model) unpack(owners []*Service, visit func(*unpacked)) ([]byte, error) {
+	u, err := m.newUnpacker()
 	if err != nil {
 		return nil, err
 	}
-	r, err := m.block(c.blob)
+	var ahead []func() ([]*unpacked, error)
+	var decoders sync.WaitGroup
+	defer decoders.Wait() // so that none reads the file after an error
+	w := guideWriter{byService: map[*Service]*groupList{}}
+	for todo := m.chunks; len(todo)+len(ahead) > 0; ahead = ahead[1:] {
+		for ; len(todo) > 0 && len(ahead) < min(runtime.GOMAXPROCS(0), 8)+1; todo = todo[1:] {
+			c := todo[0]
+			decode := sync.OnceValues(func() ([]*unpacked, error) { return u.decode(c) })
+			ahead = append(ahead, decode)
+			decoders.Go(func() { _, _ = decode() })
+		}
+		groups, err := ahead[0]()
+		if err != nil {
+			return nil, err
+		}
+		for _, g := range groups {
+			top, _, err := m.Op(g.Paths[0].Op)
+			if err != nil {
+				return nil, err
+			}
+			w.add(g, stitch.Entry(top.Hash), owners)
+			visit(g)
+		}
+		ahead[0] = nil
+	}
+	return w.finish(u.links), nil
+}
+
+func (m *Model) newUnpacker() (*unpacker, error) {
+	u := &unpacker{Model: m}
+	r, err := m.block(m.outlineBlob)
+	if err == nil && m.outlineBlob.size > 0 {
+		u.outlines, err = group.DecodeOutlines(r, m.ops)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var pieces uint64
+	for _, o := range u.outlines {
+		u.firstPiece, pieces = append(u.firstPiece, uint32(pieces)), pieces+uint64(o.Pieces)
+	}
+	if len(u.outlines) != m.groups || pieces > math.MaxInt32 {
+		return nil, corrupt("groups that do not match the index")
+	}
+	b, err := m.load(m.linkBlob)
+	if u.links = new(stitch.Links); b != nil {
+		u.links, err = stitch.Decode(b, m.usage)
+	}
+	if err != nil {
+		return nil, err
+	}
+	u.byPiece = u.links.ByPiece()
+	return u, nil
+}
+
+func (u *unpacker) decode(c chunk) (groups []*unpacked, _ error) {
+	r, err := u.block(c.blob)
 	if err != nil {
 		return nil, err
 	}
 	decoder := group.NewDecoder(r)
-	for _, o := range outlines.Groups[c.first : c.first+c.groups] {
-		g, err := decoder.Decode(o)
+	var plain []byte
+	for i := c.first; i < c.first+c.groups; i++ {
+		decoded, err := decoder.Decode(u.outlines[i])
 		if err != nil {
 			return nil, err
 		}
-		groups = append(groups, g)
+		g := &unpacked{first: u.firstPiece[i], windows: decoded.Windows(nil)}
+		g.Group = Group{decoded, u.byPiece.Within(g.first, g.first+decoded.Pieces)}
+		plain = g.Links.Append(g.AppendPlain(plain[:0]))
+		g.packed, groups = compressor.EncodeAll(plain, nil), append(groups, g)
 	}
 	return groups, nil
-}
-
-func (m *Model) decodeAll() error {
-	for _, c := range m.chunks {
-		if _, err := m.decodeChunk(c); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// Links returns the ends of the model's cut edges by key, or nil if it has no groups.
-func (m *Model) Links() (*stitch.Table, error) {
-	return m.links.get(func() (*stitch.Table, error) {
-		b, err := m.load(m.linkBlob)
-		if b == nil {
-			return nil, err
-		}
-		m.held.Add(4 * m.linkBlob.size)
-		return stitch.Open(b, m.usage)
-	})
-}
-
-// LinksByPiece returns the ends of the model's cut edges in order of piece.
-func (m *Model) LinksByPiece() (*stitch.Links, error) {
-	return m.byPiece.get(func() (*stitch.Links, error) {
-		table, err := m.Links()
-		if table == nil {
-			return &stitch.Links{}, err
-		}
-		m.held.Add(3 * m.linkBlob.size)
-		return table.ByPiece()
-	})
 }
 
 // Flat returns the spans whose trees were given up.
@@ -147,8 +131,7 @@ func (m *Model) Flat() (*flat.Table, error) {
 
 // Usage decodes everything, and returns the bytes that each column takes.
 func (m *Model) Usage() (entropy.Usage, error) {
-	last := &m.shelves[Ranges-1]
-	fresh, err := OpenAt(last.directory.offset+last.directory.size+last.size, m.read)
+	fresh, err := OpenAt(m.bare, m.read)
 	if err != nil {
 		return nil, err
 	}
@@ -165,13 +148,14 @@ func (m *Model) Usage() (entropy.Usage, error) {
 		}
 	}
 	if _, err = fresh.Flat(); err == nil {
-		_, err = fresh.LinksByPiece()
-	}
-	if err == nil {
 		err = fresh.Profiles("", func(string, time.Time, *stacks.Series) {})
 	}
-	if err == nil {
-		err = fresh.decodeAll()
+	if err != nil {
+		return nil, err
+	}
+	u, err := fresh.newUnpacker()
+	for i := 0; err == nil && i < len(m.chunks); i++ {
+		_, err = u.decode(m.chunks[i])
 	}
 	return fresh.usage, err
 }

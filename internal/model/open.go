@@ -12,15 +12,13 @@ import (
 
 	"tracefold/internal/codec"
 	"tracefold/internal/entropy"
-	"tracefold/internal/lru"
 	"tracefold/internal/model/flat"
-	"tracefold/internal/model/group"
-	"tracefold/internal/model/stitch"
 )
 
 // Model is an opened file. It reads and decodes a table when it is first needed. It is safe for concurrent use.
 type Model struct {
-	read    func(offset, n int64) ([]byte, error)
+	file
+	bare    int64 // the size without any guide
 	id      uint64
 	summary Summary
 	flags   map[string][]string // what each flagged service gave up
@@ -32,13 +30,18 @@ type Model struct {
 	shelves                         [Ranges]shelfRef
 	ops, groups                     int
 
-	cacheLock sync.Mutex
-	cache     *lru.Cache[int, []*group.Group] // chunks, by their first group
+	guide lazy[*guide]
+	flat  lazy[*flat.Table]
+}
 
-	outlines lazy[*Outlines]
-	links    lazy[*stitch.Table]
-	byPiece  lazy[*stitch.Links]
-	flat     lazy[*flat.Table]
+// file is what blobs are read from.
+type file struct {
+	size int64
+	read func(offset, n int64) ([]byte, error)
+}
+
+func inMemory(b []byte) file {
+	return file{int64(len(b)), func(offset, n int64) ([]byte, error) { return b[offset : offset+n : offset+n], nil }}
 }
 
 // blob is a checksummed stretch of the file.
@@ -107,40 +110,64 @@ func (l *lazy[T]) get(build func() (T, error)) (T, error) {
 
 func corrupt(what string) error { return fmt.Errorf("%w: %s in a model", codec.ErrCorrupt, what) }
 
-// Open checks a whole file and reads its summary. It keeps file.
+// Open checks a whole file, which has no guide, and reads its summary. It keeps file.
 func Open(file []byte) (*Model, error) {
-	m, err := OpenAt(int64(len(file)), func(offset, n int64) ([]byte, error) { return file[offset : offset+n : offset+n], nil })
+	m, err := OpenAt(int64(len(file)), inMemory(file).read)
 	if err != nil {
 		return nil, err
+	}
+	if m.bare < m.size {
+		return nil, corrupt("bytes past the end")
 	}
 	return m, m.verify()
 }
 
-const headerBytes = codec.Overhead + 8
-
-// OpenAt reads the index of a file of that size. Other parts are read, and checked, as they are needed.
-func OpenAt(size int64, read func(offset, n int64) ([]byte, error)) (*Model, error) {
-	m := &Model{read: read, flags: map[string][]string{}, cache: lru.New[int, []*group.Group](cachedBytes)}
-	header, err := read(0, min(size, headerBytes))
-	if err == nil {
-		header, err = fileFormat.Unwrap(header)
-	}
+// Bare returns a file without the guide that may follow it.
+func Bare(file []byte) ([]byte, error) {
+	m, err := OpenAt(int64(len(file)), inMemory(file).read)
 	if err != nil {
-		return nil, fmt.Errorf("open a model: %w", err)
+		return nil, err
 	}
-	if len(header) != 8 || headerBytes+int64(binary.LittleEndian.Uint32(header)) > size {
-		return nil, corrupt("an index that is cut short")
-	}
-	index, err := m.load(blob{headerBytes, int64(binary.LittleEndian.Uint32(header)), binary.LittleEndian.Uint32(header[4:])})
+	return file[:m.bare], nil
+}
+
+// OpenAt reads the index of a file of that size, which may end with a guide.
+// Other parts are read, and checked, as they are needed.
+func OpenAt(size int64, read func(offset, n int64) ([]byte, error)) (*Model, error) {
+	m := &Model{file: file{size, read}, flags: map[string][]string{}}
+	index, at, err := m.index(fileFormat, 0)
 	if err == nil {
 		m.id = xxh3.Hash(index)
 		m.held.Add(int64(8<<10 + 16*len(index)))
-		err = m.readIndex(&cursor{codec.NewReader(index), headerBytes + int64(len(index)), size})
+		err = m.readIndex(&cursor{codec.NewReader(index), at, size})
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open a model: %w", err)
 	}
 	return m, nil
+}
+
+const headerBytes = codec.Overhead + 8
+
+// header returns what goes before an index.
+func header(format codec.Format, index []byte) []byte {
+	return format.Wrap(nil, binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, uint32(len(index))), codec.Checksum(index)))
+}
+
+// index returns the index whose header is at an offset, and where it ends.
+func (f file) index(format codec.Format, offset int64) (index []byte, end int64, _ error) {
+	header, err := f.read(offset, min(f.size-offset, headerBytes))
+	if err == nil {
+		header, err = format.Unwrap(header)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	if offset += headerBytes; len(header) != 8 || offset+int64(binary.LittleEndian.Uint32(header)) > f.size {
+		return nil, 0, corrupt("an index that is cut short")
+	}
+	index, err = f.load(blob{offset, int64(binary.LittleEndian.Uint32(header)), binary.LittleEndian.Uint32(header[4:])})
+	return index, offset + int64(len(index)), err
 }
 
 func (m *Model) readIndex(c *cursor) error {
@@ -164,17 +191,17 @@ func (m *Model) readIndex(c *cursor) error {
 		}
 		m.ops, bytes["names"] = m.ops+sh.ops, bytes["names"]+int(sh.directory.size)
 	}
-	if c.Len() > 0 || c.at != c.end {
-		c.Fail("bytes past the end of a model")
+	if m.bare = c.at; c.Len() > 0 {
+		c.Fail("bytes past the end of an index")
 	}
 	return c.Err()
 }
 
-func (m *Model) load(b blob) ([]byte, error) {
+func (f file) load(b blob) ([]byte, error) {
 	if b.size == 0 {
 		return nil, nil
 	}
-	data, err := m.read(b.offset, b.size)
+	data, err := f.read(b.offset, b.size)
 	if err != nil {
 		return nil, fmt.Errorf("read a model: %w", err)
 	}

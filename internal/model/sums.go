@@ -2,13 +2,9 @@ package model
 
 import (
 	"cmp"
-	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
@@ -31,6 +27,7 @@ type Sum struct {
 // tally adds up cells.
 type tally struct {
 	durations     hist.Histogram
+	pending       []uint32 // bins that are not in durations yet: a bucket, above countBits of its count
 	count, errors uint64
 	error         float64
 }
@@ -47,11 +44,34 @@ func (t *tally) add(bucket uint16, scale int, count uint64) {
 	t.durations = t.durations.Add(rescale(bucket, scale), count)
 }
 
-func (t *tally) addCell(c *group.Cell, scale int, status span.Status) {
+const countBits, mostPending = 19, 512
+
+func (t *tally) addCell(c *group.Cell, scale int, status span.Status, scratch *hist.Dense) {
+	if len(t.pending) >= mostPending {
+		t.settle(scratch)
+	}
 	for _, b := range c.Bins {
-		t.add(b.Bucket, scale, uint64(b.Count))
+		if b.Count < 1<<countBits {
+			t.pending = append(t.pending, uint32(rescale(b.Bucket, scale))<<countBits|b.Count)
+		} else {
+			t.add(b.Bucket, scale, uint64(b.Count))
+		}
 	}
 	t.note(uint64(c.Count), scale, status)
+}
+
+// settle adds the pending bins, all at once, and returns the durations.
+func (t *tally) settle(scratch *hist.Dense) hist.Histogram {
+	if len(t.pending) > 0 {
+		lo := slices.Min(t.pending) >> countBits
+		counts := scratch.Stretch(int(lo), int(slices.Max(t.pending)>>countBits)+1)
+		for _, bin := range t.pending {
+			counts[bin>>countBits-lo] += uint64(bin % (1 << countBits))
+		}
+		scratch.Add(t.durations)
+		t.durations, t.pending = scratch.Take(t.durations), t.pending[:0]
+	}
+	return t.durations
 }
 
 func (t *tally) note(count uint64, scale int, status span.Status) {
@@ -77,106 +97,62 @@ type report struct {
 	finish func() error
 }
 
-const maxGroupsAhead = 1 << 13
-
-// Tally is Sums and Edges for little more than the cost of one. It also fills ends. Any argument may be nil.
-func (m *Model) Tally(sum func(Sum), edge func(Edge), ends *Ends) error {
+// Tally decodes every group once, for Sums, Edges and the ends, of which any may be nil.
+// It returns the guide, which makes trees quick to read once it is appended to the file.
+func (m *Model) Tally(sum func(Sum), edge func(Edge), ends *Ends) (guide []byte, _ error) {
+	owners, err := m.owners()
+	if err != nil {
+		return nil, err
+	}
+	rows, err := m.Flat()
+	if err != nil {
+		return nil, err
+	}
 	var reports []report
-	var sumErr, edgeErr error
 	if sum != nil {
-		var r report
-		r, sumErr = m.sumReport(sum)
-		reports = append(reports, r)
+		reports = append(reports, m.sumReport(rows, sum))
 	}
 	if edge != nil {
-		var r report
-		r, edgeErr = m.edgeReport(edge)
-		reports = append(reports, r)
+		reports = append(reports, m.edgeReport(rows, owners, edge))
 	}
-	// Ends are found beside the tally. It goes on while their links are decoded.
-	groups := make(chan *group.Group, min(m.groups, maxGroupsAhead))
-	var finding errgroup.Group
-	finding.Go(func() (err error) {
+	var tallies []*tally
+	var scratch hist.Dense
+	guide, err = m.unpack(owners, func(g *unpacked) {
+		for _, r := range reports {
+			tallies = tallies[:0]
+			for p := range g.Paths {
+				tallies = append(tallies, r.choose(g.Group.Group, &g.Paths[p], g.windows[p]))
+			}
+			addCells(g.Group.Group, tallies, &scratch)
+		}
 		if ends != nil {
-			err = m.findEnds(ends, groups)
+			ends.add(g, m.Start(g.Window), owners)
 		}
-		for range groups { // those that are left
-		}
-		return err
 	})
-	err := cmp.Or(sumErr, edgeErr)
-	if err == nil {
-		err = m.tallyCells(reports, groups)
-	}
-	close(groups)
 	for i := 0; err == nil && i < len(reports); i++ {
 		err = reports[i].finish()
 	}
-	return cmp.Or(err, finding.Wait())
+	return guide, err
 }
 
-// tallyCells adds each cell to each report, and sends each group on. Chunks are decoded ahead, on all cores.
-func (m *Model) tallyCells(reports []report, next chan<- *group.Group) error {
-	type decoded struct {
-		groups []*group.Group
-		err    error
-	}
-	var ahead []chan decoded
-	var decoders sync.WaitGroup
-	defer decoders.Wait() // so that none reads the file after an error
-	var windows []int64
-	var tallies []*tally
-	for todo := m.chunks; len(todo)+len(ahead) > 0; ahead = ahead[1:] {
-		for ; len(todo) > 0 && len(ahead) < 2*min(runtime.GOMAXPROCS(0), 8); todo = todo[1:] {
-			if c, done := todo[0], make(chan decoded, 1); todo[0].groups > 0 {
-				ahead = append(ahead, done)
-				decoders.Go(func() {
-					groups, err := m.decodeChunk(c)
-					done <- decoded{groups, err}
-				})
-			}
-		}
-		if len(ahead) == 0 {
-			break
-		}
-		chunk := <-ahead[0]
-		if chunk.err != nil {
-			return chunk.err
-		}
-		for _, g := range chunk.groups {
-			next <- g
-			windows = g.Windows(windows)
-			for _, r := range reports {
-				tallies = tallies[:0]
-				for p := range g.Paths {
-					tallies = append(tallies, r.choose(g, &g.Paths[p], windows[p]))
-				}
-				addCells(g, tallies)
-			}
-		}
-	}
-	return nil
-}
-
-func addCells(g *group.Group, byPath []*tally) {
+func addCells(g *group.Group, byPath []*tally, scratch *hist.Dense) {
 	for _, b := range g.Blocks {
 		for i := range b.Cells {
 			if c := &b.Cells[i]; byPath[c.Path] != nil {
-				byPath[c.Path].addCell(c, int(g.Habits[c.Path].Scale), g.Paths[c.Path].Status)
+				byPath[c.Path].addCell(c, int(g.Habits[c.Path].Scale), g.Paths[c.Path].Status, scratch)
 			}
 		}
 	}
 }
 
 // Sums calls fn once for each sum, in order of window, service, name, kind and status. fn may keep it.
-func (m *Model) Sums(fn func(Sum)) error { return m.Tally(fn, nil, nil) }
+func (m *Model) Sums(fn func(Sum)) error {
+	_, err := m.Tally(fn, nil, nil)
+	return err
+}
 
-func (m *Model) sumReport(fn func(Sum)) (report, error) {
+func (m *Model) sumReport(rows *flat.Table, fn func(Sum)) report {
 	tallies := make(map[flat.Key]*tally, min(m.ops, 1<<17))
-	rows, err := m.Flat()
-	if err != nil {
-		return report{}, err
-	}
 	for _, row := range rows.Rows {
 		t := tallyOf(tallies, row.Key)
 		for _, b := range row.Durations {
@@ -187,17 +163,17 @@ func (m *Model) sumReport(fn func(Sum)) (report, error) {
 	choose := func(_ *group.Group, p *group.Path, window int64) *tally {
 		return tallyOf(tallies, flat.Key{Window: window, Op: p.Op, Status: p.Status})
 	}
-	return report{choose, func() error { return m.listSums(tallies, fn) }}, nil
+	return report{choose, func() error { return m.listSums(tallies, fn) }}
 }
 
 func (m *Model) listSums(tallies map[flat.Key]*tally, fn func(Sum)) error {
-	sums := make([]Sum, 0, len(tallies))
+	sums, scratch := make([]Sum, 0, len(tallies)), new(hist.Dense)
 	for key, t := range tallies {
 		op, s, err := m.Op(key.Op)
 		if err != nil {
 			return err
 		}
-		sums = append(sums, Sum{m.Start(key.Window), op, key.Status, t.count, t.durations, t.error, len(s.GaveUp) > 0,
+		sums = append(sums, Sum{m.Start(key.Window), op, key.Status, t.count, t.settle(scratch), t.error, len(s.GaveUp) > 0,
 			slices.Contains(s.GaveUp, GaveUpNames) || slices.Contains(s.GaveUp, GaveUpServices)})
 	}
 	slices.SortFunc(sums, func(a, b Sum) int {
@@ -227,7 +203,10 @@ type edgeKey struct {
 
 // Edges calls fn once for each pair of different services that have a parent
 // and a child in one piece of this model, in order of window, caller and callee. fn may keep it.
-func (m *Model) Edges(fn func(Edge)) error { return m.Tally(nil, fn, nil) }
+func (m *Model) Edges(fn func(Edge)) error {
+	_, err := m.Tally(nil, fn, nil)
+	return err
+}
 
 // owners returns each operation's service.
 func (m *Model) owners() ([]*Service, error) {
@@ -241,16 +220,8 @@ func (m *Model) owners() ([]*Service, error) {
 	return owners, nil
 }
 
-func (m *Model) edgeReport(fn func(Edge)) (report, error) {
-	owners, err := m.owners()
-	if err != nil {
-		return report{}, err
-	}
+func (m *Model) edgeReport(rows *flat.Table, owners []*Service, fn func(Edge)) report {
 	tallies := map[edgeKey]*tally{}
-	rows, err := m.Flat()
-	if err != nil {
-		return report{}, err
-	}
 	for call, n := range rows.Calls {
 		if parent, child := &rows.Rows[call.Parent], &rows.Rows[call.Child]; owners[parent.Op] != owners[child.Op] {
 			tallyOf(tallies, edgeKey{child.Window, owners[parent.Op], owners[child.Op]}).note(n, child.Scale, child.Status)
@@ -262,13 +233,13 @@ func (m *Model) edgeReport(fn func(Edge)) (report, error) {
 		}
 		return tallyOf(tallies, edgeKey{window, owners[g.Paths[p.Parent].Op], owners[p.Op]})
 	}
-	return report{choose, func() error { return m.listEdges(tallies, fn) }}, nil
+	return report{choose, func() error { return m.listEdges(tallies, fn) }}
 }
 
 func (m *Model) listEdges(tallies map[edgeKey]*tally, fn func(Edge)) error {
-	edges := make([]Edge, 0, len(tallies))
+	edges, scratch := make([]Edge, 0, len(tallies)), new(hist.Dense)
 	for key, t := range tallies {
-		edges = append(edges, Edge{m.Start(key.window), key.caller.Name, key.callee.Name, t.count, t.errors, t.durations})
+		edges = append(edges, Edge{m.Start(key.window), key.caller.Name, key.callee.Name, t.count, t.errors, t.settle(scratch)})
 	}
 	slices.SortFunc(edges, func(a, b Edge) int {
 		return cmp.Or(a.Window.Compare(b.Window), strings.Compare(a.Caller, b.Caller), strings.Compare(a.Callee, b.Callee))

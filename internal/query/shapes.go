@@ -134,37 +134,31 @@ func (c *census) addModel(ctx context.Context, m Model) error {
 	if err != nil {
 		return err
 	}
-	outlines, err := m.Outlines()
+	catalog, err := m.Catalog()
 	if err != nil {
 		return err
 	}
 	own := func(p *group.Path) bool { return service.FirstOp <= p.Op && p.Op < service.EndOp }
-	var first int
-	var chunk []*group.Group
-	var roles []role
 	var windows []int64
-	for g, o := range outlines.Groups {
-		roles, windows = roles[:0], o.Windows(windows)
-		for i := range o.Paths {
-			r, p := outside, &o.Paths[i]
-			if own(p) && (p.Parent < 0 || !own(&o.Paths[p.Parent])) && m.Keep(m.Model.Start(windows[i])) &&
+	for _, number := range catalog.With(service) {
+		g, err := m.Group(number)
+		if err = cmp.Or(ctx.Err(), err); err != nil {
+			return err
+		}
+		roles := make([]role, len(g.Paths))
+		windows = g.Windows(windows)
+		for i := range g.Paths {
+			if p := &g.Paths[i]; own(p) && (p.Parent < 0 || !own(&g.Paths[p.Parent])) && m.Keep(m.Model.Start(windows[i])) &&
 				(c.Operation == "" || ops[p.Op-service.FirstOp].Name == c.Operation) {
-				r = top
+				roles[i] = top
 			} else if p.Parent >= 0 && roles[p.Parent] != outside {
-				r = below
+				roles[i] = below
 			}
-			roles = append(roles, r)
 		}
-		if !slices.Contains(roles, top) {
-			continue
-		}
-		if g >= first+len(chunk) {
-			if first, chunk, err = m.Chunk(g); err != nil {
+		if slices.Contains(roles, top) {
+			if err := c.addGroup(m, g.Group, roles); err != nil {
 				return err
 			}
-		}
-		if err := cmp.Or(ctx.Err(), c.addGroup(m, chunk[g-first], roles)); err != nil {
-			return err
 		}
 	}
 	return nil
@@ -203,7 +197,7 @@ func (c *census) addGroup(m Model, g *group.Group, roles []role) error {
 	if c.Timed == nil {
 		return nil
 	}
-	paths := &groupPaths{g, slices.Clone(roles), ops}
+	paths := &groupPaths{g, roles, ops}
 	c.lottery.enter(paths)
 	return m.Take(c.paths.addCells(paths))
 }

@@ -20,8 +20,8 @@ func Callers(ctx context.Context, m *model.Model, claims []stitch.Claim, service
 		wanted[key], entries[key.entryKey] = append(wanted[key], i), true
 	}
 	for _, s := range e.sources {
-		for number, o := range s.outlines().Groups {
-			entry := entryKey{window: o.Window, entry: stitch.Entry(s.op(o.Paths[0].Op).Hash)}
+		for number, h := range s.catalog().Groups {
+			entry := entryKey{window: h.Window, entry: h.Entry}
 			if !entries[entry] {
 				continue
 			}

@@ -67,11 +67,7 @@ func (e *engine) resolve(key entryKey) *resolved {
 		if s.Region != key.region {
 			continue
 		}
-		table := must(s.Model.Links())
-		if table == nil {
-			continue
-		}
-		for _, c := range must(table.Claims(key.window, key.entry)) {
+		for _, c := range must(s.Model.Claims(key.window, key.entry)) {
 			if r == nil {
 				r, out = e.newResolver(key), &resolved{map[piece]piece{}, map[piece][]joint{}}
 			}
@@ -94,8 +90,8 @@ func (s *source) groupsOf(key entryKey) []int {
 	}
 	if s.entries == nil {
 		s.entries = map[[2]int64][]int{}
-		for g, o := range s.outlines().Groups {
-			at := [2]int64{o.Window, int64(stitch.Entry(s.op(o.Paths[0].Op).Hash))}
+		for g, h := range s.catalog().Groups {
+			at := [2]int64{h.Window, int64(h.Entry)}
 			s.entries[at] = append(s.entries[at], g)
 		}
 	}
@@ -137,7 +133,7 @@ func shapeHashes(g *groupView) []uint64 {
 func (r *resolver) add(g *groupView) {
 	hashes := shapeHashes(g)
 	r.hashes[g] = hashes
-	links, number := must(g.source.Model.LinksByPiece()), g.first[0]
+	number := g.first[0]
 	for b := range g.Blocks {
 		for _, run := range g.Blocks[b].Roots {
 			c, shape := &candidate{g, &g.Blocks[b], run.Shape, number, run.Count}, uint32(hashes[run.Shape])
@@ -146,12 +142,13 @@ func (r *resolver) add(g *groupView) {
 				who, it := claimant{shape: shape, tag: tag}, choice{c, number}
 				r.linked[who], r.taken[it.piece()] = append(r.linked[who], it), true
 			}
+			links := g.links.Within(c.first, number)
 			for _, ends := range [][]stitch.End{links.Fragments, links.Anchors} {
-				for _, end := range within(ends, c.first, number, endPiece) {
+				for _, end := range ends {
 					own(end.Piece, end.Key.Tag())
 				}
 			}
-			for _, claim := range within(links.Claims, c.first, number, claimPiece) {
+			for _, claim := range links.Claims {
 				own(claim.Piece, claim.Tag)
 			}
 		}

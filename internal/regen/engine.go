@@ -26,7 +26,7 @@ type engine struct {
 	attrs   *attrs.Dealer
 
 	// Whole trees are mostly read in order, and fragments at random.
-	groups [2]*lru.Cache[groupKey, []*groupView]
+	groups [2]*lru.Cache[groupKey, *groupView]
 	blocks [2]*lru.Cache[blockKey, *dealt]
 	last   *groupView
 
@@ -42,7 +42,6 @@ type source struct {
 	home   time.Time // its busiest window
 	length int64     // of a window
 	near   []*source // those that its pieces may join
-	chunks []int32   // by group: the first group of its chunk plus one, once known
 	ops    map[uint32]*opView
 	flat   *flatForest
 	// The groups of each window and stitch.Entry, once a claim needs them.
@@ -79,7 +78,8 @@ type blockKey struct {
 type groupView struct {
 	*group.Group
 	groupKey
-	first   []uint32 // the number of each block's first piece, and of the piece after the last
+	links   stitch.Links // in order of piece
+	first   []uint32     // the number of each block's first piece, and of the piece after the last
 	ops     []*opView
 	windows []int64
 	claims  *resolved
@@ -100,7 +100,7 @@ func Reach(sameRegion bool) time.Duration {
 func newEngine(ctx context.Context, sources []Source, seed uint64, exact bool) *engine {
 	e := &engine{ctx: ctx, attrs: attrs.NewDealer(exact), claims: map[entryKey]*resolved{}}
 	for i, limit := range cacheLimits {
-		e.groups[i], e.blocks[i] = lru.New[groupKey, []*groupView](limit), lru.New[blockKey, *dealt](limit)
+		e.groups[i], e.blocks[i] = lru.New[groupKey, *groupView](limit), lru.New[blockKey, *dealt](limit)
 	}
 	for _, src := range sources {
 		summary := src.Model.Summary()
@@ -132,7 +132,7 @@ func (e *engine) near(s *source) []*source {
 	return s.near
 }
 
-func (s *source) outlines() *model.Outlines { return must(s.Model.Outlines()) }
+func (s *source) catalog() *model.Catalog { return must(s.Model.Catalog()) }
 
 func (s *source) op(number uint32) *opView {
 	v := s.ops[number]
@@ -150,51 +150,42 @@ func (e *engine) has(p piece) bool {
 	if p.number >= flatPiece {
 		return uint64(p.number-flatPiece) < p.source.flatForest().trees()
 	}
-	return p.source.outlines().GroupOf(p.number) >= 0
+	return p.source.catalog().GroupOf(p.number) >= 0
 }
 
 func (e *engine) group(s *source, g int) *groupView {
 	if e.last != nil && e.last.groupKey == (groupKey{s, g}) {
 		return e.last
 	}
-	outlines := s.outlines()
-	if s.chunks == nil {
-		s.chunks = make([]int32, len(outlines.Groups))
-	}
-	groups, first := e.groups[bit(outlines.Groups[g].Fragment)], int(s.chunks[g]-1)
-	views, ok := groups.Get(groupKey{s, first})
+	groups := e.groups[bit(s.catalog().Groups[g].Fragment)]
+	v, ok := groups.Get(groupKey{s, g})
 	if !ok {
 		check(e.ctx.Err())
-		var decoded []*group.Group
-		var err error
-		first, decoded, err = s.Model.Chunk(g)
-		check(err)
-		weight := 0
-		for i, one := range decoded {
-			v := &groupView{Group: one, groupKey: groupKey{s, first + i}, first: []uint32{outlines.FirstPiece[first+i]}}
-			for b, block := range one.Blocks {
-				v.first, weight = append(v.first, v.first[b]+block.Pieces), weight+4*len(block.Cells)
-			}
-			views, s.chunks[first+i] = append(views, v), int32(first+1)
+		read, weight := must(s.Model.Group(g)), 0
+		v = &groupView{Group: read.Group, groupKey: groupKey{s, g}, links: read.Links, first: []uint32{s.catalog().Groups[g].First}, windows: read.Windows(nil)}
+		for b, block := range v.Blocks {
+			v.first, weight = append(v.first, v.first[b]+block.Pieces), weight+4*len(block.Cells)
 		}
-		groups.Add(groupKey{s, first}, views, weight)
-	}
-	e.last = views[g-first]
-	if e.last.ops == nil {
-		e.last.windows = e.last.Windows(nil)
-		for _, p := range e.last.Paths {
-			e.last.ops = append(e.last.ops, s.op(p.Op))
+		for _, p := range v.Paths {
+			v.ops = append(v.ops, s.op(p.Op))
 		}
+		groups.Add(v.groupKey, v, weight)
 	}
-	return e.last
+	e.last = v
+	return v
+}
+
+// groupOf returns the group of a piece.
+func (e *engine) groupOf(p piece) *groupView {
+	if g := e.last; g != nil && g.source == p.source && p.number >= g.first[0] && p.number < g.first[len(g.Blocks)] {
+		return g
+	}
+	return e.group(p.source, p.source.catalog().GroupOf(p.number))
 }
 
 // tree returns the group and the dealt spans of a piece.
 func (e *engine) tree(p piece) (*groupView, []dealtSpan) {
-	g := e.last
-	if g == nil || g.source != p.source || p.number < g.first[0] || p.number >= g.first[len(g.Blocks)] {
-		g = e.group(p.source, p.source.outlines().GroupOf(p.number))
-	}
+	g := e.groupOf(p)
 	b := sort.Search(len(g.Blocks), func(b int) bool { return g.first[b+1] > p.number })
 	key, blocks := blockKey{g.groupKey, b}, e.blocks[bit(g.Fragment)]
 	d, ok := blocks.Get(key)

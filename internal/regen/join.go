@@ -25,36 +25,17 @@ func comparePieces(a, b piece) int {
 	return cmp.Compare(a.number, b.number)
 }
 
-// within returns the stretch of a list, in order of piece, from one piece up to another.
-func within[T any](list []T, from, to uint32, pieceOf func(*T) uint32) []T {
-	search := func(number uint32) int {
-		lo, hi := 0, len(list)
-		for lo < hi {
-			if mid := (lo + hi) / 2; pieceOf(&list[mid]) < number {
-				lo = mid + 1
-			} else {
-				hi = mid
-			}
-		}
-		return lo
-	}
-	return list[search(from):search(to)]
-}
-
-func endPiece(e *stitch.End) uint32       { return e.Piece }
-func claimPiece(c *stitch.Claimed) uint32 { return c.Piece }
-
 // parent returns the piece that holds a fragment's parent, if a source has it.
 func (e *engine) parent(p piece) (piece, bool) {
 	if p.number >= flatPiece {
 		return piece{}, false
 	}
-	links := must(p.source.Model.LinksByPiece())
-	if ends := within(links.Fragments, p.number, p.number+1, endPiece); len(ends) > 0 {
+	links := e.groupOf(p).links.Within(p.number, p.number+1)
+	if ends := links.Fragments; len(ends) > 0 {
 		j, ok := e.anchor(p.source, ends[0].Key)
 		return j.parent, ok
 	}
-	if claims := within(links.Claims, p.number, p.number+1, claimPiece); len(claims) > 0 {
+	if claims := links.Claims; len(claims) > 0 {
 		parent, ok := e.resolve(entryKey{p.source.Region, claims[0].Window, claims[0].Entry}).parents[p]
 		return parent, ok
 	}
@@ -64,10 +45,9 @@ func (e *engine) parent(p piece) (piece, bool) {
 // anchor returns the span that a key names, as seen from a source. Of several, it is the first.
 func (e *engine) anchor(from *source, key stitch.Key) (joint, bool) {
 	for _, s := range e.near(from) {
-		if table := must(s.Model.Links()); table != nil {
-			if ends := must(table.Anchors.Find(key)); len(ends) > 0 && e.isTree(piece{s, ends[0].Piece}) {
-				return joint{parent: piece{s, ends[0].Piece}, node: ends[0].Node}, true
-			}
+		_, ends, err := s.Model.Ends(key)
+		if check(err); len(ends) > 0 && e.isTree(piece{s, ends[0].Piece}) {
+			return joint{parent: piece{s, ends[0].Piece}, node: ends[0].Node}, true
 		}
 	}
 	return joint{}, false
@@ -101,14 +81,10 @@ func (e *engine) top(p piece) piece {
 
 // children appends the fragments whose parents are in a piece.
 func (e *engine) children(joints []joint, p piece, g *groupView) []joint {
-	for _, a := range within(must(p.source.Model.LinksByPiece()).Anchors, p.number, p.number+1, endPiece) {
+	for _, a := range g.links.Within(p.number, p.number+1).Anchors {
 		for _, s := range e.near(p.source) {
-			table := must(s.Model.Links())
-			if table == nil {
-				continue
-			}
-			ends := must(table.Fragments.Find(a.Key))
-			if len(ends) == 0 {
+			ends, _, err := s.Model.Ends(a.Key)
+			if check(err); len(ends) == 0 {
 				continue
 			}
 			j, _ := e.anchor(s, a.Key)

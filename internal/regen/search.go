@@ -4,11 +4,10 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"sync"
 
+	"tracefold/internal/model"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/hist"
-	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
 
@@ -41,7 +40,7 @@ type scope struct {
 	src            *source
 	spans          uint64 // in the query's windows
 	firstOp, endOp uint32
-	windows        []int64
+	groups         []int // those that may have a span that the query wants
 }
 
 // scopes returns the sources that may have a span that the query wants.
@@ -60,16 +59,20 @@ func (s *search) scopes() (scopes []*scope) {
 	return scopes
 }
 
-// open finds the query's service in the source, and reports whether it is there.
+// open finds the query's service and its groups in the source, and reports whether it is there.
 func (sc *scope) open() bool {
-	if sc.Service == "" {
-		return true
-	}
-	service := must(sc.src.Model.Service(sc.Service))
-	if service != nil {
+	var service *model.Service
+	if sc.Service != "" {
+		if service = must(sc.src.Model.Service(sc.Service)); service == nil {
+			return false
+		}
 		sc.firstOp, sc.endOp = service.FirstOp, service.EndOp
 	}
-	return service != nil
+	catalog := sc.src.catalog()
+	sc.groups = slices.DeleteFunc(catalog.With(service), func(g int) bool {
+		return catalog.Groups[g].Oldest*sc.src.length >= sc.to || (catalog.Groups[g].Newest+1)*sc.src.length <= sc.from
+	})
+	return true
 }
 
 func (sc *scope) inRange(window int64) bool {
@@ -84,19 +87,6 @@ func (sc *scope) wantsOp(op uint32, status span.Status, window int64) bool {
 func (sc *scope) wantsBucket(bucket uint16, scale int) bool {
 	lo, hi := hist.Bounds(bucket, scale)
 	return hi >= sc.least && lo <= sc.most
-}
-
-func (sc *scope) wantsGroup(o *group.Outline) bool {
-	if !slices.ContainsFunc(o.Paths, func(p group.Path) bool { return p.Op >= sc.firstOp && p.Op < sc.endOp }) {
-		return false
-	}
-	sc.windows = o.Windows(sc.windows)
-	for i, p := range o.Paths {
-		if sc.wantsOp(p.Op, p.Status, sc.windows[i]) {
-			return true
-		}
-	}
-	return false
 }
 
 func (sc *scope) wantsBlock(g *groupView, b int) bool {
@@ -145,20 +135,17 @@ func (sc *scope) flatTops() (tops []stretch) {
 // that it can then deal each block of whole trees once, in order.
 func (s *search) all() {
 	scopes := slices.DeleteFunc(s.scopes(), func(sc *scope) bool { return !sc.open() })
-	for _, sc := range scopes {
-		sc.resolveClaims()
-	}
 	above := map[*source][]uint32{}
 	for _, sc := range scopes {
-		outlines := sc.src.outlines()
-		for g, o := range outlines.Groups {
-			if !o.Fragment || !sc.wantsGroup(o) {
+		for _, g := range sc.groups {
+			if !sc.src.catalog().Groups[g].Fragment {
 				continue
 			}
-			check(s.ctx.Err())
-			for number := outlines.FirstPiece[g]; number < outlines.FirstPiece[g+1]; number++ {
-				top := s.top(piece{sc.src, number})
-				above[top.source] = append(above[top.source], top.number)
+			for _, st := range sc.blocks(g) {
+				for number := st.from; number < st.to; number++ {
+					top := s.top(piece{sc.src, number})
+					above[top.source] = append(above[top.source], top.number)
+				}
 			}
 		}
 	}
@@ -170,15 +157,6 @@ func (s *search) all() {
 		}
 		for _, number := range tops {
 			s.emit(piece{src, number})
-		}
-	}
-}
-
-// resolveClaims resolves the claims on the wanted groups in the order in which they are stored, which decodes each chunk once.
-func (sc *scope) resolveClaims() {
-	for _, o := range sc.src.outlines().Groups {
-		if sc.wantsGroup(o) {
-			sc.resolve(entryKey{sc.src.Region, o.Window, stitch.Entry(sc.src.op(o.Paths[0].Op).Hash)})
 		}
 	}
 }
@@ -197,8 +175,8 @@ func (sc *scope) emitAll(tops []uint32) []uint32 {
 			}
 		}
 	}
-	for g, o := range sc.src.outlines().Groups {
-		if !o.Fragment && sc.wantsGroup(o) {
+	for _, g := range sc.groups {
+		if !sc.src.catalog().Groups[g].Fragment {
 			emit(sc.blocks(g))
 		}
 	}
@@ -211,13 +189,6 @@ func (sc *scope) emitAll(tops []uint32) []uint32 {
 func (s *search) sample() {
 	r, scopes := random(s.Seed), s.scopes()
 	drawOrder(&r, scopes, func(sc *scope) float64 { return float64(sc.spans) })
-	// The first few models are nearly always needed, so their large tables are decoded side by side. A failure shows on use.
-	var decoding sync.WaitGroup
-	defer decoding.Wait()
-	for _, sc := range scopes[:min(len(scopes), 4)] {
-		decoding.Go(func() { _, _ = sc.src.Model.Outlines() })
-		decoding.Go(func() { _, _ = sc.src.Model.LinksByPiece() })
-	}
 	var total uint64
 	for _, sc := range scopes {
 		total += sc.spans
@@ -242,11 +213,9 @@ func (sc *scope) sample(r *random, goal, each int) {
 		group int
 	}
 	var choices []choice
-	outlines := sc.src.outlines()
-	for g, o := range outlines.Groups {
-		if sc.wantsGroup(o) {
-			choices = append(choices, choice{stretch{sc.src, outlines.FirstPiece[g], outlines.FirstPiece[g+1]}, g})
-		}
+	for _, g := range sc.groups {
+		h := &sc.src.catalog().Groups[g]
+		choices = append(choices, choice{stretch{sc.src, h.First, h.End}, g})
 	}
 	for _, st := range sc.flatTops() {
 		choices = append(choices, choice{st, -1})

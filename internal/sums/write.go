@@ -96,8 +96,8 @@ func compareKeys(a, b Key) int {
 	return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Status, b.Status))
 }
 
-// FromModel makes the sums of the model of the window at start.
-func FromModel(m *model.Model, start time.Time) (File, error) {
+// FromModel makes the sums of the model of the window at start, and in the same pass its guide.
+func FromModel(m *model.Model, start time.Time) (_ File, guide []byte, _ error) {
 	w, totals := newWriter(start), group{}
 	var service string
 	var window time.Time
@@ -111,7 +111,7 @@ func FromModel(m *model.Model, start time.Time) (File, error) {
 		}
 		peerCalls.flush(w, Calls, service, window)
 	}
-	err := m.Tally(func(s model.Sum) {
+	guide, err := m.Tally(func(s model.Sum) {
 		if s.Op.Service != service || !s.Window.Equal(window) {
 			flush()
 			service, window = s.Op.Service, s.Window
@@ -130,7 +130,7 @@ func FromModel(m *model.Model, start time.Time) (File, error) {
 		w.addCall(e.Caller, e.Callee, e.Window, &Value{Count: e.Count, Errors: e.Errors, Durations: e.Durations})
 	}, &ends)
 	if _, peersErr := peers(); err != nil || peersErr != nil {
-		return File{}, cmp.Or(err, peersErr)
+		return File{}, nil, cmp.Or(err, peersErr)
 	}
 	flush()
 	for _, held := range m.Summary().Windows {
@@ -146,7 +146,7 @@ func FromModel(m *model.Model, start time.Time) (File, error) {
 	f := w.finish()
 	encoding.Wait()
 	f.Data, f.Callees, f.Callers = slices.Concat(f.Data, callees, callers), int64(len(callees)), int64(len(callers))
-	return f, nil
+	return f, guide, nil
 }
 
 // Source is the part of a file that goes into a roll-up.

@@ -3,10 +3,9 @@ package stitch
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"math/bits"
 	"slices"
-	"sync"
+	"sort"
 
 	"tracefold/internal/codec"
 	"tracefold/internal/entropy"
@@ -22,7 +21,7 @@ var (
 	endsOfKey = func(e End, k Key) int { return cmp.Compare(e.Key, k) }
 )
 
-// pageEnds is about how many ends a page holds. A look-up decodes one page.
+// pageEnds is about how many ends a page holds.
 const pageEnds = 1024
 
 // Encode appends the links as a file holds them. It sorts them.
@@ -127,98 +126,74 @@ func readClaims(r *entropy.Reader, window int64) []Claimed {
 	return claims
 }
 
-// Table is a file's links. It decodes a page when it is first needed, and is
-// safe for concurrent use. Pieces and nodes are not checked against the trees.
-type Table struct {
-	Fragments, Anchors Pages
-	claims             map[int64]func() ([]Claimed, error)
-	windows            []int64
-}
-
-// Pages are ends in order of key.
-type Pages []func() ([]End, error)
-
-// Open reads what Links.Encode wrote. Pages that are decoded add their bytes to usage, which may be nil.
-func Open(b []byte, usage entropy.Usage) (*Table, error) {
-	r, t := codec.NewReader(b), &Table{claims: map[int64]func() ([]Claimed, error){}}
-	for _, pages := range []*Pages{&t.Fragments, &t.Anchors} {
+// Decode reads what Links.Encode wrote, and adds its bytes to usage, which may be nil. Ends are in
+// order of key, and claims of window and entry. Pieces and nodes are not checked against the trees.
+func Decode(b []byte, usage entropy.Usage) (*Links, error) {
+	r, l, page := codec.NewReader(b), new(Links), entropy.NewReader(nil)
+	next := func() *entropy.Reader {
+		page.Reset(r.Bytes())
+		page.Measure(usage)
+		return page
+	}
+	for _, ends := range []*[]End{&l.Fragments, &l.Anchors} {
 		n := r.Count()
 		if bits.OnesCount(uint(n)) != 1 {
 			r.Fail("a bad number of pages")
 			break
 		}
-		for page := range n {
-			first := Key(page) * (1 << KeyBits / Key(n))
-			*pages = append(*pages, lazy(r.Bytes(), usage, func(r *entropy.Reader) []End { return readEnds(r, first) }))
+		for i := range n {
+			if *ends = append(*ends, readEnds(next(), Key(i)*(1<<KeyBits/Key(n)))...); page.Err() != nil {
+				return nil, page.Err()
+			}
 		}
 	}
 	for r.Len() > 0 {
 		window := r.Varint()
-		t.windows = append(t.windows, window)
-		t.claims[window] = lazy(r.Bytes(), usage, func(r *entropy.Reader) []Claimed { return readClaims(r, window) })
-	}
-	return t, r.Err()
-}
-
-func lazy[T any](block []byte, usage entropy.Usage, read func(*entropy.Reader) T) func() (T, error) {
-	return sync.OnceValues(func() (T, error) {
-		r := entropy.NewReader(block)
-		r.Measure(usage)
-		v := read(r)
-		return v, r.Err()
-	})
-}
-
-// Find returns the ends that have a key.
-func (p Pages) Find(key Key) ([]End, error) {
-	ends, err := p[int(key>>(KeyBits+1-bits.Len(uint(len(p)))))&(len(p)-1)]()
-	i, _ := slices.BinarySearchFunc(ends, key, endsOfKey)
-	j := i
-	for j < len(ends) && ends[j].Key == key {
-		j++
-	}
-	return ends[i:j], err
-}
-
-// Claims returns the claims on pieces of a window and entry.
-func (t *Table) Claims(window int64, entry uint32) ([]Claimed, error) {
-	page := t.claims[window]
-	if page == nil {
-		return nil, nil
-	}
-	claims, err := page()
-	byEntry := func(c Claimed, e uint32) int { return cmp.Compare(c.Entry, e) }
-	i, _ := slices.BinarySearchFunc(claims, entry, byEntry)
-	n, _ := slices.BinarySearchFunc(claims[i:], entry+1, byEntry)
-	return claims[i : i+n], err
-}
-
-// ByPiece returns all links, each list in order of piece.
-func (t *Table) ByPiece() (*Links, error) {
-	fragments, err1 := t.Fragments.byPiece()
-	anchors, err2 := t.Anchors.byPiece()
-	l := &Links{Fragments: fragments, Anchors: anchors}
-	for _, window := range t.windows {
-		claims, err := t.claims[window]()
-		if err != nil {
-			return nil, err
+		if l.Claims = append(l.Claims, readClaims(next(), window)...); page.Err() != nil {
+			return nil, page.Err()
 		}
-		l.Claims = append(l.Claims, claims...)
 	}
-	slices.SortFunc(l.Claims, func(a, b Claimed) int { return cmp.Compare(a.Piece, b.Piece) })
-	return l, errors.Join(err1, err2)
+	return l, r.Err()
 }
 
-func (p Pages) byPiece() (all []End, _ error) {
-	for _, page := range p {
-		ends, err := page()
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, ends...)
+// ByPiece returns a copy with each list in order of piece.
+func (l *Links) ByPiece() *Links {
+	claims := slices.Clone(l.Claims)
+	slices.SortStableFunc(claims, func(a, b Claimed) int { return cmp.Compare(a.Piece, b.Piece) })
+	return &Links{byPiece(l.Fragments), byPiece(l.Anchors), claims}
+}
+
+// byPiece sorts plain numbers, which is several times quicker than sorting the ends.
+func byPiece(ends []End) []End {
+	order, sorted := make([]uint64, len(ends)), make([]End, len(ends))
+	for i, e := range ends {
+		order[i] = uint64(e.Piece)<<32 | uint64(i)
 	}
-	slices.SortFunc(all, func(a, b End) int {
-		return cmp.Compare(uint64(a.Piece)<<32|uint64(a.Node), uint64(b.Piece)<<32|uint64(b.Node))
-	})
-	return all, nil
+	slices.Sort(order)
+	for i, word := range order {
+		sorted[i] = ends[uint32(word)]
+	}
+	for from, to := 0, 1; to <= len(sorted); to++ {
+		if to == len(sorted) || sorted[to].Piece != sorted[from].Piece {
+			slices.SortStableFunc(sorted[from:to], func(a, b End) int { return cmp.Compare(a.Node, b.Node) })
+			from = to
+		}
+	}
+	return sorted
+}
+
+// Within returns the links of the pieces from one number up to another. l is in order of piece.
+func (l *Links) Within(from, to uint32) Links {
+	ofEnd := func(e *End) uint32 { return e.Piece }
+	return Links{
+		within(l.Fragments, from, to, ofEnd), within(l.Anchors, from, to, ofEnd),
+		within(l.Claims, from, to, func(c *Claimed) uint32 { return c.Piece }),
+	}
+}
+
+func within[T any](list []T, from, to uint32, pieceOf func(*T) uint32) []T {
+	search := func(piece uint32) int {
+		return sort.Search(len(list), func(i int) bool { return pieceOf(&list[i]) >= piece })
+	}
+	return list[search(from):search(to)]
 }

@@ -1,0 +1,155 @@
+package group
+
+import (
+	"encoding/binary"
+
+	"tracefold/internal/codec"
+)
+
+// AppendPlain appends a whole group, in a form that needs no other group and is quick to read.
+func (g *Group) AppendPlain(dst []byte) []byte {
+	p := plain{b: dst}
+	p.group(g)
+	return p.b
+}
+
+// ReadPlain reads what AppendPlain wrote. It does not check that the group makes sense.
+func ReadPlain(r *codec.Reader) *Group {
+	p, g := plain{r: r}, &Group{Outline: new(Outline)}
+	p.group(g)
+	return g
+}
+
+// plain writes varints to b, or reads them from r if that is set.
+type plain struct {
+	b []byte
+	r *codec.Reader
+
+	// Arenas, when reading.
+	runs    []Run
+	bins    []Bin
+	octaves []Octave
+}
+
+func number[T ~uint8 | ~uint32 | ~int32 | ~int64](p *plain, v *T) {
+	if p.r != nil {
+		*v = T(p.r.Uvarint())
+	} else {
+		p.b = binary.AppendUvarint(p.b, uint64(*v))
+	}
+}
+
+// from codes a number that is usually at or a little above base.
+func (p *plain) from(base int32, v *int32) {
+	step := uint32(*v - base)
+	if number(p, &step); p.r != nil {
+		*v = base + int32(step)
+	}
+}
+
+func (p *plain) flag(v *bool) {
+	n := uint8(boolInt(*v))
+	if number(p, &n); p.r != nil {
+		*v = n == 1
+	}
+}
+
+// list codes a length, and returns the slice. When reading, that comes from arena, which may be nil.
+func list[T any](p *plain, s *[]T, arena *[]T) []T {
+	if p.r == nil {
+		p.b = binary.AppendUvarint(p.b, uint64(len(*s)))
+	} else if n := p.r.Count(); n > 0 && arena != nil {
+		*s = take(arena, n)
+	} else if n > 0 {
+		*s = make([]T, n)
+	}
+	return *s
+}
+
+func (p *plain) group(g *Group) {
+	number(p, &g.Window)
+	number(p, &g.Pieces)
+	p.flag(&g.Fragment)
+	var last Path
+	for i := range list(p, &g.Paths, nil) {
+		path := &g.Paths[i]
+		number(p, &path.Op)
+		number(p, &path.Status)
+		number(p, &path.Shift)
+		p.from(last.Parent-1, &path.Parent)
+		p.from(last.End, &path.First)
+		p.from(path.First, &path.End)
+		last = *path
+	}
+	for i := range list(p, &g.Habits, nil) {
+		p.habit(&g.Habits[i], int32(i))
+	}
+	for i := range list(p, &g.Shapes, nil) {
+		s := &g.Shapes[i]
+		number(p, &s.Path)
+		number(p, &s.Size)
+		p.runList(&s.Children)
+	}
+	for i := range list(p, &g.Blocks, nil) {
+		b, path := &g.Blocks[i], int32(0)
+		number(p, &b.Pieces)
+		number(p, &b.Spans)
+		p.runList(&b.Roots)
+		for j := range list(p, &b.Cells, nil) {
+			p.from(path, &b.Cells[j].Path)
+			p.cell(&b.Cells[j])
+			path = b.Cells[j].Path
+		}
+	}
+}
+
+func (p *plain) habit(h *Habit, path int32) {
+	for _, v := range [...]*uint8{&h.Scale, &h.Gap, &h.Offset, &h.Tie} {
+		number(p, v)
+	}
+	for i := range h.Distance {
+		number(p, &h.Distance[i])
+	}
+	p.flag(&h.Loop)
+	for i := range list(p, &h.With, nil) {
+		j := &h.With[i]
+		p.from(max(path-64, 0), &j.After)
+		number(p, &j.Chance[0])
+		number(p, &j.Chance[1])
+	}
+}
+
+func (p *plain) runList(runs *[]Run) {
+	for i := range list(p, runs, &p.runs) {
+		number(p, &(*runs)[i].Shape)
+		number(p, &(*runs)[i].Count)
+	}
+}
+
+func (p *plain) cell(c *Cell) {
+	// A bin is its step times 4, plus its count if that is under 4. Any other count follows.
+	if bins, bucket := list(p, &c.Bins, &p.bins), uint16(0); p.r == nil {
+		for _, b := range bins {
+			if p.b = binary.AppendUvarint(p.b, uint64(b.Bucket-bucket)<<2|uint64(min(b.Count, 4)&3)); b.Count >= 4 {
+				p.b = binary.AppendUvarint(p.b, uint64(b.Count))
+			}
+			bucket = b.Bucket
+		}
+	} else {
+		for i := range bins {
+			v := p.r.Uvarint()
+			count := uint32(v & 3)
+			if bucket += uint16(v >> 2); count == 0 {
+				count = uint32(p.r.Uvarint())
+			}
+			bins[i], c.Count = Bin{bucket, count}, c.Count+count
+		}
+	}
+	for i := range list(p, &c.Octaves, &p.octaves) {
+		o := &c.Octaves[i]
+		for place := range o.Places {
+			number(p, &o.Places[place])
+		}
+		number(p, &o.Covered)
+	}
+}

@@ -1,0 +1,279 @@
+package model
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"sort"
+
+	"github.com/klauspost/compress/zstd"
+
+	"tracefold/internal/codec"
+	"tracefold/internal/model/group"
+	"tracefold/internal/model/stitch"
+)
+
+// A model's trees and links are coded for the link, so that reading one group
+// means decoding many. Its guide has them again in a form made for reading: each
+// group by itself, found by service or piece, and the links in pages by key.
+// The center stores it after the model. For a bare model it is made on first use.
+
+var guideFormat = codec.Format{Name: "model's guide", Magic: "TFMG", Version: 1}
+
+var compressor, decompressor = codec.Zstd(zstd.SpeedFastest, 1<<18, 1<<30)
+
+// guide is what a guide's index says.
+type guide struct {
+	file
+	catalogBlob, claimBlob blob
+	pages                  []linkPage // by the top bits of their keys
+
+	catalog lazy[*Catalog]
+	claims  lazy[*stitch.Links]
+}
+
+type linkPage struct {
+	blob
+	links lazy[*stitch.Links]
+}
+
+// Heading is what is known of a group without reading it.
+type Heading struct {
+	Window         int64 // of its top spans
+	Oldest, Newest int64 // the windows of all its spans
+	// Its pieces have the model's numbers from First up to End.
+	First, End uint32
+	Entry      uint32 // the stitch.Entry of its top spans
+	Fragment   bool
+
+	blob blob
+}
+
+// Bytes is the size of the group as stored, which the time to read it follows.
+func (h *Heading) Bytes() int64 { return h.blob.size }
+
+// Catalog lists a model's groups.
+type Catalog struct {
+	Groups    []Heading
+	byService map[uint32][]byte // by its FirstOp: the steps from each of its groups to the next
+}
+
+// GroupOf returns the group that has a piece, or -1.
+func (c *Catalog) GroupOf(piece uint32) int {
+	if g := sort.Search(len(c.Groups), func(g int) bool { return c.Groups[g].End > piece }); g < len(c.Groups) {
+		return g
+	}
+	return -1
+}
+
+// With returns, in order, the groups that have spans of a service, or all if that is nil.
+func (c *Catalog) With(s *Service) (groups []int) {
+	if s == nil {
+		for g := range c.Groups {
+			groups = append(groups, g)
+		}
+	} else if s.FirstOp < s.EndOp {
+		for g, in := 0, codec.NewReader(c.byService[s.FirstOp]); in.Len() > 0; {
+			g += int(in.Uvarint())
+			groups = append(groups, g)
+		}
+	}
+	return groups
+}
+
+// Group is a group, and the links of its pieces in order of piece.
+type Group struct {
+	*group.Group
+	Links stitch.Links
+}
+
+// Catalog returns the list of groups.
+func (m *Model) Catalog() (*Catalog, error) {
+	x, err := m.openGuide()
+	if err != nil {
+		return nil, err
+	}
+	return x.catalog.get(func() (*Catalog, error) {
+		b, err := x.load(x.catalogBlob)
+		if err != nil {
+			return nil, err
+		}
+		in := &cursor{codec.NewReader(b), x.catalogBlob.offset + x.catalogBlob.size, x.size}
+		c, piece, window := &Catalog{make([]Heading, in.Count()), map[uint32][]byte{}}, uint32(0), int64(0)
+		for g := range c.Groups {
+			window += in.Varint()
+			h := Heading{Window: window, Oldest: window + in.Varint(), Newest: window + in.Varint(), First: piece}
+			piece += uint32(in.Uvarint())
+			h.End, h.Entry, h.Fragment, h.blob = piece, in.Uint32(), in.Byte() == 1, in.blob()
+			c.Groups[g] = h
+		}
+		for in.Len() > 0 {
+			op := uint32(in.Uvarint())
+			c.byService[op] = in.Bytes()
+		}
+		m.held.Add(int64(len(b) + 64*(len(c.Groups)+len(c.byService))))
+		return c, in.Err()
+	})
+}
+
+// Group reads a group by its place in the Catalog.
+func (m *Model) Group(g int) (*Group, error) {
+	c, err := m.Catalog()
+	if err != nil {
+		return nil, err
+	}
+	b, err := m.guide.value.load(c.Groups[g].blob)
+	if err == nil {
+		b, err = decompressor.DecodeAll(b, nil)
+	}
+	if err != nil {
+		return nil, err
+	}
+	in := codec.NewReader(b)
+	read := &Group{Group: group.ReadPlain(in)}
+	read.Links.Merge(in, 0)
+	return read, in.Err()
+}
+
+// Ends returns the fragments and the anchors that have a key.
+func (m *Model) Ends(key stitch.Key) (fragments, anchors []stitch.End, _ error) {
+	x, err := m.openGuide()
+	if err != nil {
+		return nil, nil, err
+	}
+	page := &x.pages[pageOf(key, len(x.pages))]
+	l, err := page.links.get(func() (*stitch.Links, error) { return m.readLinks(x, page.blob) })
+	if err != nil {
+		return nil, nil, err
+	}
+	byKey := func(e stitch.End) int { return cmp.Compare(e.Key, key) }
+	return equalRun(l.Fragments, byKey), equalRun(l.Anchors, byKey), nil
+}
+
+func pageOf(key stitch.Key, pages int) int { return int(uint64(key) * uint64(pages) >> stitch.KeyBits) }
+
+// Claims returns the claims on the pieces of a window and entry.
+func (m *Model) Claims(window int64, entry uint32) ([]stitch.Claimed, error) {
+	x, err := m.openGuide()
+	if err != nil {
+		return nil, err
+	}
+	l, err := x.claims.get(func() (*stitch.Links, error) { return m.readLinks(x, x.claimBlob) })
+	if err != nil {
+		return nil, err
+	}
+	return equalRun(l.Claims, func(c stitch.Claimed) int { return cmp.Or(cmp.Compare(c.Window, window), cmp.Compare(c.Entry, entry)) }), nil
+}
+
+// equalRun returns the stretch of a sorted list for which compare is 0.
+func equalRun[T any](list []T, compare func(T) int) []T {
+	list = list[sort.Search(len(list), func(i int) bool { return compare(list[i]) >= 0 }):]
+	return slices.Clip(list[:sort.Search(len(list), func(i int) bool { return compare(list[i]) > 0 })])
+}
+
+func (m *Model) readLinks(x *guide, at blob) (*stitch.Links, error) {
+	b, err := x.load(at)
+	if err != nil {
+		return nil, err
+	}
+	l, in := new(stitch.Links), codec.NewReader(b)
+	l.Merge(in, 0)
+	m.held.Add(4 * at.size)
+	return l, in.Err()
+}
+
+func (m *Model) openGuide() (*guide, error) {
+	return m.guide.get(func() (*guide, error) {
+		if m.bare < m.size {
+			return m.readGuide(m.file, m.bare)
+		}
+		b, err := m.Tally(nil, nil, nil)
+		if err != nil {
+			return nil, err
+		}
+		m.held.Add(int64(len(b)))
+		return m.readGuide(inMemory(b), 0)
+	})
+}
+
+func (m *Model) readGuide(f file, offset int64) (*guide, error) {
+	index, at, err := f.index(guideFormat, offset)
+	if err != nil {
+		return nil, err
+	}
+	in := &cursor{codec.NewReader(index), at, f.size}
+	x := &guide{file: f, claimBlob: in.blob(), pages: make([]linkPage, in.Count())}
+	for i := range x.pages {
+		x.pages[i].blob = in.blob()
+	}
+	if x.catalogBlob = in.blob(); len(x.pages) == 0 {
+		in.Fail("a guide without pages")
+	}
+	m.held.Add(int64(64 * len(x.pages)))
+	return x, in.Err()
+}
+
+// guideWriter makes a guide from a model's groups, which come in order.
+type guideWriter struct {
+	headings, groups []byte
+	count            int
+	window           int64
+	byService        map[*Service]*groupList
+	services         []*Service // in order of first use
+}
+
+type groupList struct {
+	steps []byte
+	last  int
+}
+
+func (w *guideWriter) add(g *unpacked, entry uint32, owners []*Service) {
+	for _, v := range []int64{g.Window - w.window, slices.Min(g.windows) - g.Window, slices.Max(g.windows) - g.Window} {
+		w.headings = binary.AppendVarint(w.headings, v)
+	}
+	w.headings = binary.LittleEndian.AppendUint32(binary.AppendUvarint(w.headings, uint64(g.Pieces)), entry)
+	w.headings = put(append(w.headings, bit(g.Fragment)), &w.groups, g.packed)
+	for _, p := range g.Paths {
+		l := w.byService[owners[p.Op]]
+		if l == nil {
+			l = new(groupList)
+			w.byService[owners[p.Op]], w.services = l, append(w.services, owners[p.Op])
+		}
+		if l.steps == nil || l.last != w.count {
+			l.steps, l.last = binary.AppendUvarint(l.steps, uint64(w.count-l.last)), w.count
+		}
+	}
+	w.count, w.window = w.count+1, g.Window
+}
+
+// pageEnds is about how many ends a page holds.
+const pageEnds = 512
+
+// finish returns the guide. The links are as stitch.Decode gave them.
+func (w *guideWriter) finish(links *stitch.Links) []byte {
+	var blobs []byte
+	pages, rest := 1+(len(links.Fragments)+len(links.Anchors))/pageEnds, *links
+	index := binary.AppendUvarint(put(nil, &blobs, (&stitch.Links{Claims: links.Claims}).Append(nil)), uint64(pages))
+	for page := range pages {
+		onPage := func(e stitch.End) bool { return pageOf(e.Key, pages) == page }
+		l := stitch.Links{Fragments: shift(&rest.Fragments, onPage), Anchors: shift(&rest.Anchors, onPage)}
+		index = put(index, &blobs, l.Append(nil))
+	}
+	catalog := append(binary.AppendUvarint(nil, uint64(w.count)), w.headings...)
+	for _, s := range w.services {
+		catalog = codec.AppendBytes(binary.AppendUvarint(catalog, uint64(s.FirstOp)), w.byService[s].steps)
+	}
+	index = put(index, &blobs, catalog)
+	return slices.Concat(header(guideFormat, index), index, blobs, w.groups)
+}
+
+// shift removes and returns the elements at a list's start that are wanted.
+func shift[T any](list *[]T, wanted func(T) bool) []T {
+	n := 0
+	for n < len(*list) && wanted((*list)[n]) {
+		n++
+	}
+	first := (*list)[:n:n]
+	*list = (*list)[n:]
+	return first
+}
