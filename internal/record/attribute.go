@@ -3,6 +3,7 @@ package record
 import (
 	"encoding/binary"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"unicode/utf8"
 
@@ -22,8 +23,21 @@ func (s *keySet) reset() { s.filter, s.n = [16]uint64{}, 0 }
 
 // add reports whether the key is new, and there is room for it.
 func (s *keySet) add(hash uint64) bool {
+	if s.addPlainly(hash) {
+		return true
+	}
+	if s.n == len(s.hashes) || slices.Contains(s.hashes[:s.n], hash) {
+		return false
+	}
+	s.hashes[s.n] = hash
+	s.n++
+	return true
+}
+
+// addPlainly is the part of add that can be inlined: the filter shows that the key is new.
+func (s *keySet) addPlainly(hash uint64) bool {
 	word, bit := &s.filter[hash>>6&15], uint64(1)<<(hash&63)
-	if s.n == len(s.hashes) || *word&bit != 0 && slices.Contains(s.hashes[:s.n], hash) {
+	if *word&bit != 0 || s.n == len(s.hashes) {
 		return false
 	}
 	*word |= bit
@@ -32,16 +46,37 @@ func (s *keySet) add(hash uint64) bool {
 	return true
 }
 
-// keep adds an attribute to the batch, unless its key is there already.
-func (w *walk) keep(key, value extent, typ span.Type, n note) {
+// recentAttrs remembers attributes of one request by the hash of their bytes as
+// they came. One that comes again needs no parsing, and the encoder looks it up once.
+type recentAttrs struct {
+	slots [2048]recentAttr
+	salt  uint64 // is added to each hash
+	// misses counts, for each place in a span, the attributes in a row that were new.
+	// Past mostMisses the place holds something like an id, and is not looked up.
+	misses [64]uint8 // wraps, and so tries again
+}
+
+const mostMisses = 24
+
+type recentAttr struct {
+	hash uint64
+	ref  uint32
+}
+
+func (r *recentAttrs) clear() { r.salt, r.misses = rand.Uint64(), [64]uint8{} }
+
+// keep adds an attribute to the present span or resource, and reports whether it
+// did. It does not if the key is there already.
+func (w *walk) keep(key, value extent, typ span.Type, n note) bool {
 	keyHash := xxh3.Hash(w.bytes(key))
-	if !w.keys.add(keyHash) {
-		return
+	if !w.keys.addPlainly(keyHash) && !w.keys.add(keyHash) {
+		return false
 	}
 	hash := combine(keyHash+uint64(typ), xxh3.Hash(w.bytes(value)))
-	w.attrs = append(w.attrs, attr{})
+	w.refs, w.attrs = append(w.refs, uint32(len(w.attrs))), append(w.attrs, attr{})
 	a := &w.attrs[len(w.attrs)-1]
-	a.hash, a.value, a.key, a.keyLen, a.typ, a.note = hash, value, key.from, uint16(key.len()), typ, n
+	a.hash, a.keyHash, a.value, a.key, a.keyLen, a.typ, a.note = hash, keyHash, value, key.from, uint16(key.len()), typ, n
+	return true
 }
 
 // keepAny is keep for what keyValue has read.
@@ -49,35 +84,64 @@ func (w *walk) keepAny(a *attr) {
 	w.keep(extent{a.key, a.key + uint32(a.keyLen)}, a.value, a.typ, a.note)
 }
 
-// usualAttributes reads the span's attributes from pos on, for as long as they
-// are of the usual form, and returns where it stopped. The usual form is just a
-// key and a scalar, in either order, so short that every length is one byte.
-func (w *walk) usualAttributes(pos, end int) int {
-	const attributeTag, keyTag, valueTag = 9<<3 | 2, 1<<3 | 2, 2<<3 | 2
-	buf := w.buf[:end]
-	for pos+4 <= len(buf) && buf[pos] == attributeTag && buf[pos+1] < 0x80 {
-		to, mid := pos+2+int(buf[pos+1]), pos+4+int(buf[pos+3])
-		if to > len(buf) || mid+2 > to || mid+2+int(buf[mid+1]) != to {
+const resourceAttributeTag, spanAttributeTag = 1<<3 | 2, 9<<3 | 2
+
+// usualAttributes reads the fields with a tag from pos on, for as long as they are
+// attributes of the usual form, and returns where it stopped.
+func (w *walk) usualAttributes(tag byte, pos, end int) int {
+	buf, recent, unused := w.buf[:end], &w.recent, recentAttr{}
+	for pos+4 <= len(buf) && buf[pos] == tag && buf[pos+1] < 0x80 {
+		to := pos + 2 + int(buf[pos+1])
+		if to > len(buf) {
 			break
 		}
-		key, value := between(pos+4, mid), between(mid+2, to)
-		if first, second := buf[pos+2], buf[mid]; first == valueTag && second == keyTag {
-			key, value = value, key
-		} else if first != keyTag || second != valueTag {
+		slot, hash := &unused, uint64(0)
+		misses := &recent.misses[w.keys.n%len(recent.misses)]
+		if *misses++; *misses <= mostMisses {
+			hash = xxh3.Hash(buf[pos:to]) + recent.salt
+			if slot = &recent.slots[hash%uint64(len(recent.slots))]; slot.hash == hash {
+				if key := w.attrs[slot.ref].keyHash; w.keys.addPlainly(key) || w.keys.add(key) {
+					w.refs = append(w.refs, slot.ref)
+				}
+				*misses, pos = 0, to
+				continue
+			}
+		}
+		key, value, typ := usualAttribute(buf[:to], pos)
+		if typ == span.TypeOther || w.drops(w.bytes(key)) || tag == resourceAttributeTag && string(w.bytes(key)) == keyServiceName {
 			break
 		}
-		typ, head := usualScalar(buf[value.from:value.to])
-		if head == 0 || w.drops(buf[key.from:key.to]) {
-			break
+		if w.keep(key, value, typ, plain) {
+			*slot = recentAttr{hash, uint32(len(w.attrs) - 1)}
 		}
-		w.keep(key, extent{value.from + head, value.to}, typ, plain)
 		pos = to
 	}
 	return pos
 }
 
+// usualAttribute reads the field at pos, which ends with buf, if it is just a key and
+// a scalar, in either order, and every length is one byte. If not, typ is span.TypeOther.
+func usualAttribute(buf []byte, pos int) (key, value extent, typ span.Type) {
+	const keyTag, valueTag = 1<<3 | 2, 2<<3 | 2
+	if pos+4 > len(buf) {
+		return key, value, span.TypeOther
+	}
+	mid := pos + 4 + int(buf[pos+3])
+	if mid+2 > len(buf) || mid+2+int(buf[mid+1]) != len(buf) {
+		return key, value, span.TypeOther
+	}
+	key, value = between(pos+4, mid), between(mid+2, len(buf))
+	if first, second := buf[pos+2], buf[mid]; first == valueTag && second == keyTag {
+		key, value = value, key
+	} else if first != keyTag || second != valueTag {
+		return key, value, span.TypeOther
+	}
+	typ, head := usualScalar(buf[value.from:value.to])
+	return key, extent{value.from + head, value.to}, typ
+}
+
 // usualScalar returns the type of a short AnyValue and how many bytes come
-// before its payload, or 0 if it is not one scalar.
+// before its payload, or span.TypeOther if it is not one scalar.
 func usualScalar(v []byte) (typ span.Type, head uint32) {
 	const stringTag, boolTag, intTag, doubleTag = 1<<3 | 2, 2 << 3, 3 << 3, 4<<3 | 1
 	switch {
@@ -91,7 +155,7 @@ func usualScalar(v []byte) (typ span.Type, head uint32) {
 	case v[0] == doubleTag && len(v) == 9:
 		return span.TypeDouble, 1
 	}
-	return 0, 0
+	return span.TypeOther, 0
 }
 
 var madeKeyHashes = func() (hashes [len(madeKeys)]uint64) {
@@ -112,14 +176,27 @@ func (w *walk) made(n note, value extent) attr {
 		w.checkDropped()
 		return attr{}
 	}
-	return attr{hash: combine(madeKeyHashes[n], xxh3.Hash(w.bytes(value))), value: value, note: n}
+	return attr{hash: combine(madeKeyHashes[n], xxh3.Hash(w.bytes(value))), keyHash: madeKeyHashes[n], value: value, note: n}
 }
 
 // addMade adds attributes of one made key, unless the span has that key itself.
 func (w *walk) addMade(attrs ...attr) {
-	if len(attrs) > 0 && attrs[0].note != plain && w.keys.add(madeKeyHashes[attrs[0].note]) {
-		w.attrs = append(w.attrs, attrs...)
+	if len(attrs) > 0 && attrs[0].note != plain && w.keys.add(attrs[0].keyHash) {
+		for _, a := range attrs {
+			w.refs, w.attrs = append(w.refs, uint32(len(w.attrs))), append(w.attrs, a)
+		}
 	}
+}
+
+// addScope is addMade for the scope's name, which its spans share.
+func (w *walk) addScope() {
+	if w.scopeName.note == plain || !w.keys.add(w.scopeName.keyHash) {
+		return
+	}
+	if w.scopeRef < 0 {
+		w.scopeRef, w.attrs = len(w.attrs), append(w.attrs, w.scopeName)
+	}
+	w.refs = append(w.refs, uint32(w.scopeRef))
 }
 
 // keyValue reads the KeyValue in [from, to) of the field that starts at field,

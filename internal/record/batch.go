@@ -12,6 +12,7 @@ import (
 	"sync"
 	"unsafe"
 
+	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"tracefold/internal/span"
@@ -24,7 +25,8 @@ type Batch struct {
 	groups   []group
 	scopes   []scopeOf
 	spans    []parsedSpan
-	attrs    []attr
+	refs     []uint32 // the attributes of each resource and span, as places in attrs
+	attrs    []attr   // one for many uses, where the walk has recognised them
 	dropped  []extent // the fields that hold dropped keys
 	masked   []extent // the texts that would have become attributes with dropped keys
 	profiles []Profile
@@ -38,7 +40,7 @@ type Profile struct {
 	Body     []byte
 }
 
-// extent is a range of a request's bytes, or of a batch's spans or attributes.
+// extent is a range of a request's bytes, or of a batch's spans or refs.
 type extent struct{ from, to uint32 }
 
 func (x extent) len() int { return int(x.to - x.from) }
@@ -47,31 +49,34 @@ func between(from, to int) extent { return extent{uint32(from), uint32(to)} }
 
 // group is the spans of one resource.
 type group struct {
-	serviceHash  uint64
-	service      extent
-	attrs, spans extent
+	serviceHash uint64
+	service     extent
+	refs, spans extent
 }
 
 type parsedSpan struct {
-	trace       span.TraceID
-	id, parent  uint64
-	start, end  uint64
-	opHash      uint64
-	name, attrs extent
-	raw         extent // the Span message
-	kind        span.Kind
-	status      span.Status
-	flags       span.Flags
+	trace      span.TraceID
+	id, parent uint64
+	start, end uint64
+	opHash     uint64
+	name, refs extent
+	raw        extent // the Span message
+	next       uint32 // a later span of the same trace, or 0
+	follows    bool   // it is some span's next
+	kind       span.Kind
+	status     span.Status
+	flags      span.Flags
 }
 
 // attr is an attribute, not yet checked for valid UTF-8.
 type attr struct {
-	hash   uint64 // of the key, the type and the value
-	value  extent // the payload of the AnyValue's field, or for span.TypeOther the whole field
-	key    uint32
-	keyLen uint16
-	typ    span.Type
-	note   note
+	hash    uint64 // of the key, the type and the value
+	keyHash uint64
+	value   extent // the payload of the AnyValue's field, or for span.TypeOther the whole field
+	key     uint32
+	keyLen  uint16
+	typ     span.Type
+	note    note
 }
 
 // note is what else is known of an attribute.
@@ -120,7 +125,7 @@ func (b *Batch) Profiles() []Profile { return b.profiles }
 
 // Size is the memory that the batch holds besides the request.
 func (b *Batch) Size() int {
-	n := sizeOf(b.groups) + sizeOf(b.scopes) + sizeOf(b.spans) + sizeOf(b.attrs) + sizeOf(b.dropped) + sizeOf(b.masked)
+	n := sizeOf(b.groups) + sizeOf(b.scopes) + sizeOf(b.spans) + sizeOf(b.refs) + sizeOf(b.attrs) + sizeOf(b.dropped) + sizeOf(b.masked)
 	for _, p := range b.profiles {
 		n += len(p.Body)
 	}
@@ -132,7 +137,7 @@ func sizeOf[T any](s []T) int { return cap(s) * int(unsafe.Sizeof(s[0])) }
 // Release ends the use of the batch.
 func (b *Batch) Release() {
 	if b.profiles == nil && b.Size() <= maxPooled {
-		*b = Batch{groups: b.groups[:0], scopes: b.scopes[:0], spans: b.spans[:0], attrs: b.attrs[:0], dropped: b.dropped[:0]}
+		*b = Batch{groups: b.groups[:0], scopes: b.scopes[:0], spans: b.spans[:0], refs: b.refs[:0], attrs: b.attrs[:0], dropped: b.dropped[:0]}
 		batches.Put(b)
 	}
 }
@@ -164,11 +169,24 @@ func blank(field []byte) {
 	field[len(head)+width-1] &^= 0x80
 }
 
-// Traces yields the trace id of each span.
+// linkTraces chains the spans of each trace, in order. A trace may get several chains.
+func (b *Batch) linkTraces() {
+	var latest [2048]uint32 // by a trace's hash: its last span so far, plus 1
+	for i := range b.spans {
+		s := &b.spans[i]
+		last := &latest[xxh3.Hash(s.trace[:])%uint64(len(latest))]
+		if *last != 0 && b.spans[*last-1].trace == s.trace {
+			b.spans[*last-1].next, s.follows = uint32(i), true
+		}
+		*last = uint32(i + 1)
+	}
+}
+
+// Traces yields the id of each trace, most of them once.
 func (b *Batch) Traces() iter.Seq[span.TraceID] {
 	return func(yield func(span.TraceID) bool) {
 		for i := range b.spans {
-			if !yield(b.spans[i].trace) {
+			if s := &b.spans[i]; !s.follows && !yield(s.trace) {
 				return
 			}
 		}

@@ -1,9 +1,17 @@
 package record
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
+	"go.opentelemetry.io/collector/pdata/ptrace"
+	"golang.org/x/sys/unix"
+
+	"tracefold/internal/otlpfile"
 	"tracefold/internal/span"
 	"tracefold/internal/workload"
 )
@@ -21,36 +29,67 @@ func benchRequests(variant workload.Variant, seconds int) (requests [][]byte) {
 	return requests
 }
 
-// BenchmarkPath times each stage on traffic that the encoder has not seen,
-// after a warm-up of equal length. Run it with -benchtime 1x.
+// uniqueRequests has no attribute value twice, and no trace with two spans.
+func uniqueRequests() (requests [][]byte) {
+	var b builder
+	for range 400 {
+		requests = append(requests, marshal(b.traces("s", 512, func(_ int, s ptrace.Span) {
+			for k := range 14 {
+				s.Attributes().PutStr(fmt.Sprint("some.unique.key", k), fmt.Sprintf("%016x", rand.Uint64()))
+			}
+		})))
+	}
+	return requests
+}
+
+func captureRequests(path string) (requests [][]byte) {
+	for request, err := range otlpfile.Requests(path) {
+		requests = append(requests, must(request, err))
+	}
+	return requests
+}
+
+// BenchmarkPath takes each stage's CPU time on traffic that the encoder has not
+// seen, after a warm-up of equal length. Run it with -benchtime 1x.
 func BenchmarkPath(b *testing.B) {
-	for _, variant := range []workload.Variant{workload.Reference, workload.SmallBatches, workload.Cardinality, workload.Fat} {
-		b.Run(string(variant), func(b *testing.B) {
-			seconds := 30
-			if variant == workload.Fat {
-				seconds = 8
-			}
-			requests := benchRequests(variant, seconds)
-			for b.Loop() {
-				p := newPath()
-				p.run(requests[:len(requests)/2])
-				p.totals = totals{}
-				p.run(requests[len(requests)/2:])
-				for name, v := range map[string]int64{
-					"parse-ns": p.parse.Nanoseconds(), "encode-ns": p.encode.Nanoseconds(), "split-ns": p.split.Nanoseconds(),
-					"decode-ns": p.decode.Nanoseconds(), "frame-B": p.frameBytes, "slice-B": p.sliceBytes, "definition-B": p.definitionBytes,
-				} {
-					b.ReportMetric(float64(v)/float64(p.spans), name+"/span")
-				}
-				b.ReportMetric(float64(dictionaryBytes-p.encoder.free)/1e6, "dictionary-MB")
-				b.ReportMetric(float64(p.encoder.policy.size)/1e6, "policy-MB")
-			}
-		})
+	for _, variant := range []workload.Variant{workload.Reference, workload.SmallBatches, workload.Cardinality} {
+		b.Run(string(variant), func(b *testing.B) { benchPath(b, benchRequests(variant, 30)) })
+	}
+	b.Run("fat", func(b *testing.B) { benchPath(b, benchRequests(workload.Fat, 8)) })
+	b.Run("unique", func(b *testing.B) { benchPath(b, uniqueRequests()) })
+	paths, _ := filepath.Glob("../../../shared/data/traces/*.gz")
+	for _, path := range paths {
+		b.Run(filepath.Base(path), func(b *testing.B) { benchPath(b, captureRequests(path)) })
 	}
 }
 
+func benchPath(b *testing.B, requests [][]byte) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	for b.Loop() {
+		p := newPath()
+		p.run(requests[:len(requests)/2])
+		p.totals = totals{}
+		p.run(requests[len(requests)/2:])
+		for name, v := range map[string]int64{
+			"parse-ns": p.parse, "encode-ns": p.encode, "cut-ns": p.cut, "decode-ns": p.decode,
+			"frame-B": p.frameBytes, "slice-B": p.sliceBytes, "definition-B": p.definitionBytes,
+		} {
+			b.ReportMetric(float64(v)/float64(p.spans), name+"/span")
+		}
+		b.ReportMetric(float64(dictionaryBytes-p.encoder.free)/1e6, "dictionary-MB")
+		b.ReportMetric(float64(p.encoder.policy.size)/1e6, "policy-MB")
+	}
+}
+
+func threadTime() int64 {
+	var t unix.Timespec
+	must(0, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t))
+	return t.Nano()
+}
+
 type totals struct {
-	parse, encode, split, decode                   time.Duration
+	parse, encode, cut, decode                     int64
 	spans, frameBytes, sliceBytes, definitionBytes int64
 }
 
@@ -74,21 +113,21 @@ func (p *path) run(requests [][]byte) {
 	var attrs []span.Attr
 	for i := range requests {
 		request = append(request[:0], requests[i]...) // in the cache, as after decompression
-		t0 := time.Now()
+		t0 := threadTime()
 		batch := must(p.parser.Traces(request))
-		t1, start := time.Now(), len(segment)
+		t1, start := threadTime(), len(segment)
 		segment = p.encoder.Append(segment, batch, i == 0)
-		p.parse, p.encode = p.parse+t1.Sub(t0), p.encode+time.Since(t1)
+		p.parse, p.encode = p.parse+t1-t0, p.encode+threadTime()-t1
 		p.spans, p.definitionBytes = p.spans+int64(batch.Spans()), p.definitionBytes+int64(len(p.encoder.definitions))
 		batch.Release()
 		if frames = append(frames, segment[start:]); len(segment) < 8<<20 && i < len(requests)-1 {
 			continue
 		}
-		t0 = time.Now()
-		slice = must(Split(framesOf(frames...))).Append(slice[:0], AllPartitions(), p.decoder.Have())
-		t1 = time.Now()
+		t0 = threadTime()
+		slice = must(AppendSlice(slice[:0], framesOf(frames...), AllPartitions(), p.decoder.Have()))
+		t1 = threadTime()
 		must(0, p.decoder.Decode(slice, func(_ span.TraceID, _ int64, d *Dict, rec []byte) { attrs = d.Span(rec, &s, attrs[:0]) }, nil))
-		p.split, p.decode = p.split+t1.Sub(t0), p.decode+time.Since(t1)
+		p.cut, p.decode = p.cut+t1-t0, p.decode+threadTime()-t1
 		p.frameBytes, p.sliceBytes = p.frameBytes+int64(len(segment)), p.sliceBytes+int64(len(slice))
 		segment, frames = segment[:0], frames[:0]
 	}

@@ -3,6 +3,7 @@ package record
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 
 	"tracefold/internal/codec"
@@ -13,6 +14,8 @@ import (
 // decoder lacks. Nothing of it was decoded. Ask again with the decoder's Have,
 // and with AppendDefinitions of the segment's earlier frames in front.
 var ErrNeedDefinitions = errors.New("the slice uses definitions that this decoder lacks")
+
+var errBadRecord = fmt.Errorf("%w: a record is cut short", codec.ErrCorrupt)
 
 // Decoder reads the slices of one writer. It is not safe for concurrent use.
 type Decoder struct {
@@ -51,11 +54,17 @@ func (d *Decoder) Decode(slice []byte, onSpan func(trace span.TraceID, end int64
 		}
 		d.have = d.have.with(b.Frames)
 		for data := b.spans; len(data) > 0; {
-			rec, rest := nextItem(data)
-			if rec == nil {
+			records, rest := nextItem(data)
+			if records == nil {
 				return errBadItem
 			}
-			onSpan(span.TraceID(data), int64(binary.LittleEndian.Uint64(rec)), dict, rec)
+			for len(records) > 0 {
+				var rec []byte
+				if rec, records = nextRecord(records); rec == nil {
+					return errBadRecord
+				}
+				onSpan(span.TraceID(data), int64(binary.LittleEndian.Uint64(rec)), dict, rec)
+			}
 			data = rest
 		}
 		for data := b.profiles; len(data) > 0; {

@@ -108,7 +108,7 @@ func (d *Dict) Span(rec []byte, s *span.Span, attrs []span.Attr) []span.Attr {
 	s.Resource = reference(&in, &d.resources, inlineResources, unknownResource)
 
 	first := len(attrs)
-	for len(in) > 0 {
+	for attrs, in = d.appendCoded(attrs, in); len(in) > 0; attrs, in = d.appendCoded(attrs, in) {
 		var a span.Attr
 		ref := in.uvarint()
 		opaque := ref&1 != 0
@@ -127,6 +127,32 @@ func (d *Dict) Span(rec []byte, s *span.Span, attrs []span.Attr) []span.Attr {
 	}
 	s.Attrs = attrs[first:len(attrs):len(attrs)]
 	return attrs
+}
+
+// appendCoded reads attributes for as long as they have codes that the dictionary
+// knows. It leaves the last bytes of a record, to need few checks of the length.
+func (d *Dict) appendCoded(attrs []span.Attr, in cursor) ([]span.Attr, cursor) {
+	pos := 0
+	for pos+3 <= len(in) {
+		ref, end := uint64(in[pos]), pos+1
+		if ref >= 0x80 {
+			if ref, end = ref&0x7f|uint64(in[pos+1])<<7, pos+2; ref >= 0x4000 {
+				ref, end = ref&0x3fff|uint64(in[pos+2])<<14, pos+3
+			}
+		}
+		a := span.Attr{Pair: d.pairs[ref&1].get(ref >> 1)}
+		if a.Pair == nil || ref == 0 {
+			break
+		}
+		if ref&1 != 0 {
+			if end += 4; end > len(in) {
+				break
+			}
+			a.Digest = binary.LittleEndian.Uint32(in[end-4:])
+		}
+		attrs, pos = append(attrs, a), end
+	}
+	return attrs, in[pos:]
 }
 
 func reference[T any](in *cursor, defined *pages[T], inline *interner[T], unknown *T) *T {

@@ -49,7 +49,10 @@ type Encoder struct {
 
 	// Of the present frame.
 	batch              *Batch
-	warmed, loaded     uint32 // how many spans warm has covered, and what keeps its loads from being optimised away
+	known              []shortCode // by attribute of the batch; 0 until the segment is seen to define it
+	records            []byte      // in the order of the spans, each with its length
+	starts             []uint32    // of each span's record, and then their end
+	loaded             uint32      // keeps lookUp's loads from being optimised away
 	plain, definitions []byte
 	content            []byte // of one entry
 	resource           []byte // the reference to the present group's resource
@@ -90,7 +93,7 @@ func (e *Encoder) appendAt(dst []byte, b *Batch, fresh bool, now int64) []byte {
 	dst = slices.Grow(append(dst, frameVersion), s2.MaxEncodedLen(len(e.plain)))
 	dst = dst[:len(dst)+len(s2.Encode(dst[len(dst):cap(dst)], e.plain))]
 	if cap(e.plain) > maxPooled {
-		e.plain, e.definitions = nil, nil
+		e.plain, e.definitions, e.records, e.starts, e.known = nil, nil, nil, nil, nil
 	}
 	return dst
 }
@@ -103,10 +106,12 @@ func (e *Encoder) appendPlain(dst []byte, b *Batch) []byte {
 
 	dst = append(dst, 0, 0, 0, 0)
 	start := len(dst)
-	e.batch, e.definitions, e.warmed = b, e.definitions[:0], 0
+	e.batch, e.definitions, e.records, e.starts = b, e.definitions[:0], e.records[:0], append(e.starts[:0], 0)
+	e.lookUp()
 	for i := range b.groups {
-		dst = e.appendGroup(dst, &b.groups[i])
+		e.records = e.appendGroup(e.records, &b.groups[i])
 	}
+	dst = e.appendTraces(dst)
 	e.batch = nil
 	binary.LittleEndian.PutUint32(dst[start-4:], uint32(len(dst)-start))
 
@@ -117,23 +122,46 @@ func (e *Encoder) appendPlain(dst []byte, b *Batch) []byte {
 	return dst
 }
 
-// warm loads the slots that the next spans will look up. Here their cache
-// misses overlap; among the look-ups they would come one after another.
-func (e *Encoder) warm() {
+// lookUp sets e.known for most attributes that the segment has defined, and loads
+// the operations' slots. Its loops have no branches, so their cache misses overlap.
+func (e *Encoder) lookUp() {
 	b, t := e.batch, &e.table
-	spans := b.spans[e.warmed:min(int(e.warmed)+64, len(b.spans))]
-	var sum uint32
-	for i := range spans {
-		sum += t.slots[t.home(spans[i].opHash)].code
+	e.known = slices.Grow(e.known[:0], len(b.attrs))[:len(b.attrs)]
+	for i := range b.attrs {
+		hash := b.attrs[i].hash
+		home := t.home(hash)
+		if !t.mayHold(hash) {
+			home = 0
+		}
+		e.loaded += t.slots[home].code
 	}
-	attrs := b.attrs[spans[0].attrs.from:spans[len(spans)-1].attrs.to]
-	for i := range attrs {
-		sum += t.slots[t.home(attrs[i].hash)].code
+	clear(e.known)
+	for i := range b.spans {
+		e.loaded += t.slots[t.home(b.spans[i].opHash)].code
 	}
-	e.warmed, e.loaded = e.warmed+uint32(len(spans)), sum
 }
 
-// appendProfile writes an item like a span's, with a key in place of the trace id.
+// appendTraces writes an item for each chain of spans.
+func (e *Encoder) appendTraces(dst []byte) []byte {
+	spans := e.batch.spans
+	for i := range spans {
+		if spans[i].follows {
+			continue
+		}
+		size := e.starts[i+1] - e.starts[i]
+		for j := spans[i].next; j != 0; j = spans[j].next {
+			size += e.starts[j+1] - e.starts[j]
+		}
+		dst = binary.AppendUvarint(append(dst, spans[i].trace[:]...), uint64(size))
+		dst = append(dst, e.records[e.starts[i]:e.starts[i+1]]...)
+		for j := spans[i].next; j != 0; j = spans[j].next {
+			dst = append(dst, e.records[e.starts[j]:e.starts[j+1]]...)
+		}
+	}
+	return dst
+}
+
+// appendProfile writes an item like a trace's, with a key in place of the trace id.
 func appendProfile(dst []byte, p Profile) []byte {
 	dst = binary.LittleEndian.AppendUint64(dst, xxh3.HashString(p.Service))
 	dst = binary.LittleEndian.AppendUint64(dst, p.Identity)
@@ -152,14 +180,11 @@ const (
 func (e *Encoder) appendGroup(dst []byte, g *group) []byte {
 	b := e.batch
 	e.policy.use(g.serviceHash)
-	e.resource = e.appendResource(e.resource[:0], b.attrs[g.attrs.from:g.attrs.to])
+	e.resource = e.appendResource(e.resource[:0], b.refs[g.refs.from:g.refs.to])
 	for i := g.spans.from; i < g.spans.to; i++ {
-		if i == e.warmed {
-			e.warm()
-		}
 		s := &b.spans[i]
 		e.follow(s.trace)
-		dst = beginSized(append(dst, s.trace[:]...))
+		dst = codec.BeginSized(dst)
 		start := len(dst)
 		dst = binary.LittleEndian.AppendUint64(dst, s.end)
 		dst = binary.LittleEndian.AppendUint64(dst, s.id)
@@ -171,15 +196,28 @@ func (e *Encoder) appendGroup(dst []byte, g *group) []byte {
 		}
 		dst = binary.AppendVarint(dst, int64(s.end-s.start))
 		dst = append(e.appendOp(dst, g, s), e.resource...)
-		for j := s.attrs.from; j < s.attrs.to; j++ {
-			a := &b.attrs[j]
-			if known := e.table.find(a.hash); known.frame >= e.base {
-				dst = binary.AppendUvarint(dst, uint64(known.code)<<1)
-			} else {
-				dst = e.appendAttr(dst, a, known)
+		dst = codec.EndSized(e.appendAttrs(dst, b.refs[s.refs.from:s.refs.to]), start)
+		e.starts = append(e.starts, uint32(len(dst)))
+	}
+	return dst
+}
+
+func (e *Encoder) appendAttrs(dst []byte, refs []uint32) []byte {
+	var absent slot
+	for _, ref := range refs {
+		if e.known[ref] == 0 {
+			a := &e.batch.attrs[ref]
+			known := &absent
+			if e.table.mayHold(a.hash) {
+				known = e.table.find(a.hash)
 			}
+			if known.frame < e.base {
+				dst = e.appendAttr(dst, a, known)
+				continue
+			}
+			e.known[ref] = newShortCode(known.code << 1)
 		}
-		dst = endSized(dst, start)
+		dst = e.known[ref].append(dst)
 	}
 	return dst
 }
@@ -212,9 +250,8 @@ func (e *Encoder) appendOp(dst []byte, g *group, s *parsedSpan) []byte {
 func (e *Encoder) appendAttr(dst []byte, a *attr, known *slot) []byte {
 	v := admit
 	if known.code == 0 {
-		keyHash := xxh3.Hash(e.batch.key(a))
-		if v = e.judge(a, keyHash); v == omit {
-			return binary.LittleEndian.AppendUint32(e.appendOpaque(dst, a, keyHash), uint32(a.hash>>8))
+		if v = e.judge(a, a.keyHash); v == omit {
+			return binary.LittleEndian.AppendUint32(e.appendOpaque(dst, a), uint32(a.hash>>8))
 		}
 	}
 	e.content = e.batch.appendPair(e.content[:0], a, false)
@@ -241,15 +278,15 @@ func (e *Encoder) judge(a *attr, keyHash uint64) verdict {
 	return v
 }
 
-func (e *Encoder) appendOpaque(dst []byte, a *attr, keyHash uint64) []byte {
-	hash := combine(keyHash, uint64(a.typ))
+func (e *Encoder) appendOpaque(dst []byte, a *attr) []byte {
+	hash := combine(a.keyHash, uint64(a.typ))
 	known := e.table.find(hash)
 	if known.frame >= e.base {
 		return binary.AppendUvarint(dst, uint64(known.code)<<1|1)
 	}
 	e.content = e.batch.appendPair(e.content[:0], a, true)
 	// Keys past the cap may each be used once, so they must earn their codes.
-	k := e.policy.key(keyHash)
+	k := e.policy.key(a.keyHash)
 	if known.code != 0 || k != &e.policy.current.rest || e.policy.judge(k, hash, 0, e.tag) == admit {
 		if code := e.define(kindOpaque, hash, known); code != 0 {
 			return binary.AppendUvarint(dst, code<<1|1)

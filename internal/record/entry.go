@@ -65,13 +65,16 @@ func (b *Batch) appendPair(dst []byte, a *attr, opaque bool) []byte {
 
 func readPair(content []byte) *span.Pair {
 	r := codec.NewReader(content)
-	head := r.Byte()
-	typ := span.Type(head &^ opaqueBit)
-	key := r.Text()
+	head, text := r.Byte(), string(content) // one allocation for the key and the value
+	next := func() string {
+		size := len(r.Bytes())
+		return text[len(text)-r.Len()-size:][:size]
+	}
+	typ, key := span.Type(head&^opaqueBit), next()
 	if head&opaqueBit != 0 {
 		return span.NewOpaquePair(key, typ)
 	}
-	return span.NewPair(key, typ, r.Text())
+	return span.NewPair(key, typ, next())
 }
 
 // readResource reads pairs, each with its length. Of those with one key, the first counts.
@@ -91,18 +94,4 @@ func readResource(content []byte) *span.Resource {
 		resource.Short, resource.Hash = true, ^resource.Hash
 	}
 	return resource
-}
-
-// beginSized starts bytes whose length is not yet known, and endSized, given
-// len(dst) after beginSized, puts the length before them.
-func beginSized(dst []byte) []byte { return append(dst, 0) }
-
-func endSized(dst []byte, start int) []byte {
-	size := len(dst) - start
-	if size < 0x80 {
-		dst[start-1] = byte(size)
-		return dst
-	}
-	var buf [binary.MaxVarintLen64]byte
-	return slices.Replace(dst, start-1, start, binary.AppendUvarint(buf[:0], uint64(size))...)
 }

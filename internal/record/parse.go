@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -42,8 +43,10 @@ func (p *Parser) Traces(request []byte) (*Batch, error) {
 	if len(request) > math.MaxInt32 {
 		return nil, fmt.Errorf("%w: the request is over 2 GiB", ErrLimit)
 	}
-	w := walk{Batch: batches.Get().(*Batch), Parser: p}
+	w := walk{Batch: batches.Get().(*Batch), Parser: p, scratch: scratches.Get().(*scratch)}
+	defer scratches.Put(w.scratch)
 	w.buf = request
+	w.recent.clear()
 	for pos, end := 0, len(request); pos < end && w.err == nil; {
 		var num, from int
 		if num, from, pos = w.next(msgRequest, pos, end); num == 1 {
@@ -54,6 +57,7 @@ func (p *Parser) Traces(request []byte) (*Batch, error) {
 		w.Release()
 		return nil, w.err
 	}
+	w.linkTraces()
 	return w.Batch, nil
 }
 
@@ -62,7 +66,14 @@ func (p *Parser) Traces(request []byte) (*Batch, error) {
 type walk struct {
 	*Batch
 	*Parser
+	*scratch
 	err error
+}
+
+type scratch struct {
+	recent    recentAttrs
+	scopeName attr // of the present scope
+	scopeRef  int  // its place in the batch, or -1 before its first use
 
 	// Of the present span.
 	keys       keySet
@@ -71,8 +82,22 @@ type walk struct {
 	exception  attr
 }
 
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+// mark is how much a batch holds at some time.
+type mark struct{ spans, refs, attrs int }
+
+func (w *walk) mark() mark { return mark{len(w.spans), len(w.refs), len(w.attrs)} }
+
+// undo removes what was added after m.
+func (w *walk) undo(m mark) {
+	w.spans, w.refs, w.attrs = w.spans[:m.spans], w.refs[:m.refs], w.attrs[:m.attrs]
+	w.recent.clear()
+}
+
 func (w *walk) resourceSpans(start, end int) {
-	g := group{attrs: between(len(w.attrs), 0), spans: between(len(w.spans), 0)}
+	before := w.mark()
+	g := group{refs: between(before.refs, 0), spans: between(before.spans, 0)}
 	scopes := fieldOldScopeSpans
 	w.keys.reset()
 	for pos := start; pos < end && w.err == nil; {
@@ -85,7 +110,7 @@ func (w *walk) resourceSpans(start, end int) {
 		}
 	}
 	g.serviceHash = xxh3.Hash(w.bytes(g.service))
-	g.attrs.to = uint32(len(w.attrs))
+	g.refs.to = uint32(len(w.refs))
 	for pos := start; pos < end && w.err == nil; {
 		var num, from int
 		if num, from, pos = w.next(msgResourceSpans, pos, end); num == scopes {
@@ -94,20 +119,23 @@ func (w *walk) resourceSpans(start, end int) {
 				w.scopes = append(w.scopes, scopeOf{between(start, end), between(from, pos), between(first, len(w.spans))})
 			}
 		} else if num == fieldOldScopeSpans { // a second copy, for old receivers
-			spans, attrs := len(w.spans), len(w.attrs)
+			m := w.mark()
 			w.scopeSpans(0, from, pos)
-			w.spans, w.attrs = w.spans[:spans], w.attrs[:attrs]
+			w.undo(m)
 		}
 	}
 	if g.spans.to = uint32(len(w.spans)); g.spans.len() > 0 {
 		w.groups = append(w.groups, g)
 	} else {
-		w.attrs = w.attrs[:g.attrs.from]
+		w.undo(before)
 	}
 }
 
 func (w *walk) resource(g *group, pos, end int) {
 	for pos < end && w.err == nil {
+		if pos = w.usualAttributes(resourceAttributeTag, pos, end); pos == end {
+			break
+		}
 		var num, from int
 		field := pos
 		switch num, from, pos = w.next(msgResource, pos, end); num {
@@ -135,11 +163,11 @@ func (w *walk) scopeSpans(serviceHash uint64, start, end int) {
 			w.scope(&name, from, pos)
 		}
 	}
-	scope := w.made(madeScope, name)
+	w.scopeName, w.scopeRef = w.made(madeScope, name), -1
 	for pos := start; pos < end && w.err == nil; {
 		var num, from int
 		if num, from, pos = w.next(msgScopeSpans, pos, end); num == 2 {
-			w.span(serviceHash, &scope, from, pos)
+			w.span(serviceHash, from, pos)
 		}
 	}
 }
@@ -154,21 +182,19 @@ func (w *walk) scope(name *extent, pos, end int) {
 	}
 }
 
-func (w *walk) span(serviceHash uint64, scope *attr, pos, end int) {
+func (w *walk) span(serviceHash uint64, pos, end int) {
 	if len(w.spans) == MaxSpans {
 		w.fail("%w: the request has over %d spans; send smaller batches", ErrLimit, MaxSpans)
 		return
 	}
 	w.spans = append(w.spans, parsedSpan{raw: between(pos, end)})
-	s, first := &w.spans[len(w.spans)-1], len(w.attrs)
+	s, first := &w.spans[len(w.spans)-1], len(w.refs)
 	w.events, w.exception.note = 0, plain
 	w.keys.reset()
 	var message extent
 	for pos < end && w.err == nil {
-		if w.buf[pos]>>3 == 9 {
-			if pos = w.usualAttributes(pos, end); pos == end {
-				break
-			}
+		if pos = w.usualFields(s, pos, end); pos == end {
+			break
 		}
 		var num, from int
 		field := pos
@@ -202,16 +228,44 @@ func (w *walk) span(serviceHash uint64, scope *attr, pos, end int) {
 			s.flags = parentFlags(binary.LittleEndian.Uint32(w.buf[from:]))
 		}
 	}
-	w.addMade(*scope)
+	w.addScope()
 	if message.len() > 0 || w.events > 0 || w.exception.note != plain {
 		w.addMade(w.made(madeStatus, message))
 		w.addMade(w.eventNames[:w.events]...)
 		w.addMade(w.exception)
 	}
-	s.attrs = between(first, len(w.attrs))
+	s.refs = between(first, len(w.refs))
 	s.opHash = combine(^serviceHash+uint64(s.kind), xxh3.Hash(w.bytes(s.name))) // inverted, so that no attribute has it
-	if len(w.attrs) > MaxAttributes {
+	if len(w.refs) > MaxAttributes {
 		w.tooManyAttributes()
+	}
+}
+
+// usualFields reads a span's fields from pos on, for as long as they have short
+// tags and the usual sizes, and returns where it stopped.
+func (w *walk) usualFields(s *parsedSpan, pos, end int) int {
+	for {
+		switch f := w.buf[pos:end]; {
+		case len(f) < 2:
+			return pos
+		case f[0] == spanAttributeTag:
+			from := pos
+			if pos = w.usualAttributes(spanAttributeTag, pos, end); pos == from {
+				return pos
+			}
+		case f[0] == 1<<3|2 && f[1] == 16 && len(f) >= 18:
+			s.trace, pos = span.TraceID(f[2:]), pos+18
+		case f[0] == 2<<3|2 && f[1] == 8 && len(f) >= 10:
+			s.id, pos = binary.BigEndian.Uint64(f[2:]), pos+10
+		case f[0] == 4<<3|2 && f[1] == 8 && len(f) >= 10:
+			s.parent, pos = binary.BigEndian.Uint64(f[2:]), pos+10
+		case f[0] == 7<<3|1 && len(f) >= 9:
+			s.start, pos = binary.LittleEndian.Uint64(f[1:]), pos+9
+		case f[0] == 8<<3|1 && len(f) >= 9:
+			s.end, pos = binary.LittleEndian.Uint64(f[1:]), pos+9
+		default:
+			return pos
+		}
 	}
 }
 

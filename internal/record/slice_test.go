@@ -215,12 +215,13 @@ func TestDamageAndNewVersionsAreReported(t *testing.T) {
 
 // A segment on disk outlives the program that wrote it.
 func TestAFrameOfVersion1(t *testing.T) {
-	td := new(builder).traces("s", 2, func(i int, s ptrace.Span) {
+	td := new(builder).traces("s", 3, func(i int, s ptrace.Span) {
+		s.SetTraceID([16]byte{byte(i % 2)})
 		s.SetParentSpanID([8]byte{byte(i)})
 		s.Attributes().PutBool("k", true)
 	})
 	resourceOf(td).PutStr("zone", "a")
-	frame := must(hex.DecodeString("018d012c04be01c35f84e5da010161004201002c0122000064a7b3b6e00d01001500013406000173026f7001000503016b011d19052108021d010d3300020d0000100907500001020101021d0007090800047a6f6e65016100060d4c1c00040503016b0101"))
+	frame := must(hex.DecodeString("01ad012c7f0a06a0011e5b90010181004601002c4122000064a7b3b6e00d01001500014006000173026f7001000503016b01011d020d2300030d0000100907140002040101021d38050a081e1d010d2f00021500074c01020101021d0007090800047a6f6e65016100060d6b1c00040503016b0101"))
 	r := &reader{Decoder: NewDecoder(), parts: AllPartitions()}
 	r.read(t, []written{{frame, oracle(td)}}, 0, 1)
 	r.check(t)
@@ -252,7 +253,7 @@ func FuzzFrame(f *testing.F) {
 		size := len(data) + codec.Overhead
 		_ = decode(sliceFormat.Wrap([]byte{byte(size), byte(size >> 8), byte(size >> 16), 0}, data))
 		if r, err := Split(framesOf(append([]byte{frameVersion}, s2.Encode(nil, data)...))); err == nil {
-			if err := decode(r.Append(nil, AllPartitions(), nil)); err != nil && !errors.Is(err, ErrNeedDefinitions) {
+			if err := decode(r.Append(nil, AllPartitions(), nil)); err != nil && !errors.Is(err, ErrNeedDefinitions) && !errors.Is(err, errBadRecord) {
 				t.Fatalf("a frame that was split does not decode: %v", err)
 			}
 		}

@@ -27,7 +27,7 @@ type run struct {
 	spans, profiles items
 }
 
-// items is spans or profiles. Each is a key of 16 bytes, a length and a record.
+// items is traces or profiles. Each is a key of 16 bytes, a length and a body.
 type items struct {
 	data  []byte
 	ends  [Partitions + 1]int // partition p is data[ends[p]:ends[p+1]]
@@ -46,20 +46,26 @@ var stages = sync.Pool{New: func() any { return new(stage) }}
 
 const keyBytes = 16
 
-// nextItem splits off the first item of data. The record is nil if it is damaged.
-func nextItem(data []byte) (rec, rest []byte) {
+// nextItem splits off the body of the first item of data, which is nil if it is damaged.
+func nextItem(data []byte) (body, rest []byte) {
 	if len(data) <= keyBytes {
 		return nil, nil
 	}
-	size, n := binary.Uvarint(data[keyBytes:])
-	if n <= 0 || size < 8 || size > uint64(len(data)-keyBytes-n) {
-		return nil, nil
-	}
-	end := keyBytes + n + int(size)
-	return data[keyBytes+n : end : end], data[end:]
+	return nextRecord(data[keyBytes:])
 }
 
-var errBadItem = fmt.Errorf("%w: a record is cut short", codec.ErrCorrupt)
+// nextRecord splits off the first bytes that come with their length. They start with
+// an end time, and are nil if they are damaged.
+func nextRecord(data []byte) (rec, rest []byte) {
+	size, n := binary.Uvarint(data)
+	if n <= 0 || size < 8 || size > uint64(len(data)-n) {
+		return nil, nil
+	}
+	end := n + int(size)
+	return data[n:end:end], data[end:]
+}
+
+var errBadItem = fmt.Errorf("%w: an item is cut short", codec.ErrCorrupt)
 
 // add stages the items of some partitions, which come from the first hashed
 // bytes of their keys.
