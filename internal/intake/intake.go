@@ -5,7 +5,6 @@
 package intake
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -188,19 +187,16 @@ func (s *Server) protobufTraces(c *call, body []byte) (*record.Batch, error) {
 }
 
 func (s *Server) jsonTraces(c *call, body []byte) (*record.Batch, error) {
-	// The library builds an object of up to 250 bytes for each one in the text.
-	const maxObjects, objectBytes = 2_000_000, 128
-	objects := bytes.Count(body, []byte("{"))
-	if objects > maxObjects {
-		return nil, tooLarge.errorf("the request has over %d JSON objects; send smaller batches, or protobuf", maxObjects)
-	}
-	if err := c.charge(objects*objectBytes + 2*len(body)); err != nil {
+	buf, err := c.buffer(len(body))
+	if err != nil {
 		return nil, err
 	}
-	otlp, err := otlpfile.ToProto(body)
+	otlp, err := otlpfile.AppendProto(buf[:0], body)
 	if err != nil {
 		return nil, malformed.errorf("%v", err)
 	}
+	c.free(body)
+	c.free(c.wire)
 	c.encoding, c.wire = Identity, otlp
 	return s.protobufTraces(c, otlp)
 }

@@ -184,7 +184,7 @@ func TestBadRequestsGetAFinalAnswerAndHarmNothing(t *testing.T) {
 		{"metrics", typeJSON, "", []byte(`{"resourceMetrics":[]}`), 400, "resourceMetrics"},
 		{"base64 ids", typeJSON, "", []byte(`{"resourceSpans":[{"scopeSpans":[{"spans":[{"traceId":"W47/95gDgQPSabYzgT/GDA=="}]}]}]}`), 400, "not an OTLP/JSON"},
 		{"deep JSON", typeJSON, "", bytes.Repeat([]byte(`{"a":`), 100_000), 400, "nested"},
-		{"many JSON objects", typeJSON, "", bytes.Repeat([]byte(`{}`), 2_000_001), 413, "JSON objects"},
+		{"many JSON objects", typeJSON, "", []byte(`{"resourceSpans":[{"scopeSpans":[{"spans":[` + strings.Repeat(`{},`, 2_000_000) + `{}]}]}]}`), 413, "250000 spans"},
 		{"not gzip", typeProtobuf, "gzip", good, 400, "not valid gzip"},
 		{"gzip cut short", typeProtobuf, "gzip", zipped[:len(zipped)-9], 400, "not valid gzip"},
 		{"not zstd", typeProtobuf, "zstd", good, 400, "not valid zstd"},

@@ -15,14 +15,16 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"go.opentelemetry.io/collector/pdata/ptrace"
+	"go.opentelemetry.io/collector/pdata/ptrace/ptraceotlp"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
 
-// Traces yields the requests of the named files in order; "-" is standard
-// input. An error names the file and the line, and ends the sequence.
-func Traces(paths ...string) iter.Seq2[ptrace.Traces, error] {
-	return func(yield func(ptrace.Traces, error) bool) {
+// Requests yields the requests of the named files in order, as protobuf that the
+// caller may keep; "-" is standard input. An error names the file and the line,
+// and ends the sequence.
+func Requests(paths ...string) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
 		for _, path := range paths {
 			if !readFile(path, yield) {
 				return
@@ -31,49 +33,54 @@ func Traces(paths ...string) iter.Seq2[ptrace.Traces, error] {
 	}
 }
 
-// Requests is Traces with each request encoded as protobuf. The caller may keep the bytes.
-func Requests(paths ...string) iter.Seq2[[]byte, error] {
-	return func(yield func([]byte, error) bool) {
-		for td, err := range Traces(paths...) {
-			var b []byte
+// Traces is Requests with each request decoded.
+func Traces(paths ...string) iter.Seq2[ptrace.Traces, error] { return decoded(Requests(paths...)) }
+
+// Read is ReadRequests with each request decoded.
+func Read(r io.Reader) iter.Seq2[ptrace.Traces, error] { return decoded(ReadRequests(r)) }
+
+func decoded(requests iter.Seq2[[]byte, error]) iter.Seq2[ptrace.Traces, error] {
+	return func(yield func(ptrace.Traces, error) bool) {
+		for b, err := range requests {
+			request := ptraceotlp.NewExportRequest() // which also takes old senders' scopes
 			if err == nil {
-				b, err = new(ptrace.ProtoMarshaler).MarshalTraces(td)
+				err = request.UnmarshalProto(b)
 			}
-			if !yield(b, err) || err != nil {
+			if !yield(request.Traces(), err) || err != nil {
 				return
 			}
 		}
 	}
 }
 
-func readFile(path string, yield func(ptrace.Traces, error) bool) bool {
+func readFile(path string, yield func([]byte, error) bool) bool {
 	f := os.Stdin
 	if path != "-" {
 		var err error
 		if f, err = os.Open(path); err != nil {
-			yield(ptrace.Traces{}, err)
+			yield(nil, err)
 			return false
 		}
 		defer f.Close()
 	}
-	for td, err := range Read(f) {
+	for request, err := range ReadRequests(f) {
 		if err != nil {
-			yield(td, fmt.Errorf("%s: %w", path, err))
+			yield(nil, fmt.Errorf("%s: %w", path, err))
 			return false
 		}
-		if !yield(td, nil) {
+		if !yield(request, nil) {
 			return false
 		}
 	}
 	return true
 }
 
-// Read yields the requests of one file. An error ends the sequence.
-func Read(r io.Reader) iter.Seq2[ptrace.Traces, error] {
-	return func(yield func(ptrace.Traces, error) bool) {
+// ReadRequests yields the requests of one file as protobuf. An error ends the sequence.
+func ReadRequests(r io.Reader) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
 		text, err := asText(r)
 		if err != nil {
-			yield(ptrace.Traces{}, err)
+			yield(nil, err)
 			return
 		}
 		s := newSplitter()
@@ -81,18 +88,21 @@ func Read(r io.Reader) iter.Seq2[ptrace.Traces, error] {
 		lines.Buffer(make([]byte, 1<<20), MaxRequestBytes)
 		lines.Split(s.split)
 		for lines.Scan() {
-			td, err := s.unmarshal(lines.Bytes())
-			if !yield(td, err) || err != nil {
+			request, err := toProto(lines.Bytes())
+			if err != nil {
+				err = fmt.Errorf("line %d: %w", s.start, err)
+			}
+			if !yield(request, err) || err != nil {
 				return
 			}
 		}
 		switch err := lines.Err(); {
 		case errors.Is(err, bufio.ErrTooLong):
-			yield(ptrace.Traces{}, fmt.Errorf("line %d: a request is over %d MiB", s.line, MaxRequestBytes>>20))
+			yield(nil, fmt.Errorf("line %d: a request is over %d MiB", s.line, MaxRequestBytes>>20))
 		case errors.Is(err, io.ErrUnexpectedEOF):
-			yield(ptrace.Traces{}, fmt.Errorf("line %d: the gzip data is cut short", s.line))
+			yield(nil, fmt.Errorf("line %d: the gzip data is cut short", s.line))
 		case err != nil:
-			yield(ptrace.Traces{}, err)
+			yield(nil, err)
 		}
 	}
 }
@@ -108,32 +118,6 @@ func asText(r io.Reader) (io.Reader, error) {
 		}
 	}
 	return transform.NewReader(r, unicode.BOMOverride(transform.Nop)), nil
-}
-
-// ToProto converts the body of an OTLP/HTTP JSON request to protobuf. Several
-// requests in one body become one.
-func ToProto(body []byte) ([]byte, error) {
-	var out []byte
-	body = bytes.TrimPrefix(body, []byte("\ufeff"))
-	for s := newSplitter(); len(body) > 0; {
-		n, object, err := s.split(body, true)
-		if err != nil {
-			return nil, err
-		}
-		if body = body[n:]; object == nil {
-			continue
-		}
-		td, err := s.unmarshal(object)
-		if err != nil {
-			return nil, err
-		}
-		b, err := new(ptrace.ProtoMarshaler).MarshalTraces(td)
-		if err != nil {
-			return nil, err
-		}
-		out = append(out, b...)
-	}
-	return out, nil
 }
 
 // Write writes td to w as one line.

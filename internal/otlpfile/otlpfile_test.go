@@ -95,7 +95,7 @@ func TestRequestsGoThroughFilesInOrder(t *testing.T) {
 			errs = append(errs, err)
 		}
 	}
-	whole, err := ToProto([]byte(lines))
+	whole, err := AppendProto(nil, []byte(lines))
 	if err != nil || !bytes.Equal(joined, whole) || len(errs) != 1 || !strings.HasPrefix(errs[0].Error(), bad+": line 1") {
 		t.Errorf("got %q and %v, want %q and one error (%v)", joined, errs, whole, err)
 	}

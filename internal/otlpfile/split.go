@@ -2,21 +2,11 @@ package otlpfile
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
-	"maps"
-	"slices"
-	"strings"
-
-	"go.opentelemetry.io/collector/pdata/ptrace"
 )
 
 // MaxRequestBytes is the size of the largest request that a file may hold.
 const MaxRequestBytes = 512 << 20
-
-// maxDepth limits the nesting of objects and arrays. It leaves room for the
-// deepest attribute value that intake takes.
-const maxDepth = 200
 
 // splitter finds the top-level JSON objects of a text. What joins them into an
 // array is skipped, so that the output of `jq -s` reads as well.
@@ -44,7 +34,7 @@ func (s *splitter) split(data []byte, atEOF bool) (int, []byte, error) {
 	}
 	switch complete := object[0] == '{' && s.scan(object); {
 	case s.depth > maxDepth:
-		return 0, nil, fmt.Errorf("line %d: the request is nested more than %d deep", s.line, maxDepth)
+		return 0, nil, fmt.Errorf("line %d: %w", s.line, errTooDeep)
 	case complete:
 		object, s.pos, s.start = object[:s.pos], 0, s.line
 		s.line += bytes.Count(object, []byte("\n"))
@@ -80,29 +70,3 @@ func (s *splitter) scan(object []byte) bool {
 }
 
 var structural = [256]bool{'"': true, '\\': true, '{': true, '}': true, '[': true, ']': true}
-
-// unmarshal decodes the object that split last returned.
-func (s *splitter) unmarshal(object []byte) (ptrace.Traces, error) {
-	td, err := new(ptrace.JSONUnmarshaler).UnmarshalTraces(object)
-	if err == nil && td.ResourceSpans().Len() == 0 {
-		err = checkEmpty(object)
-	}
-	if err != nil {
-		cause := strings.Join(strings.Fields(fmt.Sprintf("%.400s", strings.ToValidUTF8(err.Error(), "?"))), " ") // it quotes the input
-		return ptrace.Traces{}, fmt.Errorf("line %d: not an OTLP/JSON trace request: %s", s.start, cause)
-	}
-	return td, nil
-}
-
-// checkEmpty tells an empty request from JSON of another kind, which would
-// otherwise pass for one because unknown fields are ignored.
-func checkEmpty(object []byte) error {
-	var fields map[string]json.RawMessage
-	if err := json.Unmarshal(object, &fields); err != nil {
-		return err
-	}
-	if len(fields) == 0 || fields["resourceSpans"] != nil || fields["resource_spans"] != nil {
-		return nil
-	}
-	return fmt.Errorf("it has %q and no \"resourceSpans\"", slices.Min(slices.Collect(maps.Keys(fields))))
-}
