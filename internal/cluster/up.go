@@ -73,15 +73,16 @@ func (r *Running) Start(p Process) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	defer log.Close()
 	cmd := exec.Command(p.Command[0], p.Command[1:]...)
 	cmd.Stdout, cmd.Stderr = log, log
 	if err := cmd.Start(); err != nil {
-		return 0, err
+		return 0, errors.Join(err, log.Close())
 	}
 	c := &child{cmd.Process, make(chan struct{})}
 	go func() {
-		_ = cmd.Wait() // nodes are killed on purpose; the log says why one failed
+		_ = cmd.Wait() // nodes are killed on purpose
+		fmt.Fprintf(log, "%s the process ended: %s\n", time.Now().UTC().Format(time.RFC3339), cmd.ProcessState)
+		log.Close()
 		close(c.exited)
 	}()
 	r.mu.Lock()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/url"
 	"slices"
@@ -20,8 +19,6 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/storage/wal"
-	"go.uber.org/zap"
-	"go.uber.org/zap/zapcore"
 	"google.golang.org/grpc"
 
 	"tracefold/internal/clock"
@@ -81,7 +78,7 @@ func (n *node) etcdConfig() *embed.Config {
 		ClientCertAuth: true, ServerName: group, AllowedHostnames: []string{group}, SkipClientSANVerify: true,
 	}
 	cfg.TlsMinVersion = "TLS1.3"
-	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(etcdLogger())
+	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(n.etcdLogger())
 
 	cfg.TickMs, cfg.ElectionMs = 100, 1000
 	cfg.BackendBatchInterval = time.Second // the log makes writes durable, not this
@@ -93,19 +90,6 @@ func (n *node) etcdConfig() *embed.Config {
 	// etcd's check refuses changes for 5 s after any reconnection. serveAdmit makes its own.
 	cfg.StrictReconfigCheck, cfg.MaxLearners = false, len(n.Voters)
 	return cfg
-}
-
-// etcdLogger passes on only what stops etcd, unless debug logging is on. This package
-// reports the rest in its own terms.
-func etcdLogger() *zap.Logger {
-	from, to := zapcore.DPanicLevel, slog.LevelError
-	if slog.Default().Enabled(context.Background(), slog.LevelDebug) {
-		from, to = zapcore.WarnLevel, slog.LevelDebug
-	}
-	out := zapcore.AddSync(slog.NewLogLogger(slog.Default().Handler(), to).Writer())
-	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "msg", NameKey: "name", ConsoleSeparator: " ",
-		EncodeDuration: zapcore.StringDurationEncoder, EncodeTime: zapcore.RFC3339TimeEncoder})
-	return zap.New(zapcore.NewCore(encoder, out, from)).Named("etcd")
 }
 
 func (n *node) startServer(cfg *embed.Config) error {

@@ -30,6 +30,9 @@ type Config struct {
 	Voters []Voter
 	// Peer must be serving already. A voter's credentials must come from pki.Load.
 	Peer *peer.Node
+	// Restart starts the process anew, and does not return. Without it, a failure
+	// inside etcd ends the process.
+	Restart func(reason error)
 }
 
 func (cfg Config) majority() int { return len(cfg.Voters)/2 + 1 }

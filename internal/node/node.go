@@ -105,17 +105,19 @@ func (e Env) join(ctx context.Context, serve func(context.Context, Env) error) e
 	if err := e.Peer.Start(serving, cfg.Peer); err != nil {
 		return err
 	}
-	ctx, stop := context.WithCancel(ctx)
+	member, stop := context.WithCancel(ctx)
 	defer stop()
-	group := coord.Config{Name: cfg.Name, Zone: cfg.Zone, Dir: cfg.DataDir, Addr: cfg.Peer, Peer: e.Peer}
+	group := coord.Config{Name: cfg.Name, Zone: cfg.Zone, Dir: cfg.DataDir, Addr: cfg.Peer, Peer: e.Peer,
+		Restart: func(reason error) { restart(ctx, reason) }}
 	for _, v := range cfg.Voters {
 		group.Voters = append(group.Voters, coord.Voter{Name: v.Name, Addr: v.Peer, RaftAddr: v.Raft})
 	}
 	var err error
-	if e.Cluster, err = coord.Start(ctx, group); err != nil {
+	if e.Cluster, err = coord.Start(member, group); err != nil {
 		return err
 	}
 	slog.Info("Joined the group", "id", e.Cluster.Self().ID)
+	defer restartIfStuck(ctx, e.Cluster.Context())()
 	err = e.Serve(serve)
 	stop()
 	return errors.Join(e.Cluster.Wait(), err)

@@ -1,0 +1,44 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"runtime/pprof"
+	"syscall"
+	"time"
+)
+
+// leaveWithin is how long a node that has left its group may take to stop its work.
+const leaveWithin = 15 * time.Second
+
+var errStuck = errors.New("the node's work did not stop when it left its group; the stacks above show where")
+
+// restart runs the program anew in this process, which to the group is a crash and a
+// start. It is for failures that leave locks held. Once ctx has ended it exits instead.
+func restart(ctx context.Context, reason error) {
+	slog.Error("The node must start again", "reason", reason)
+	self, err := os.Executable()
+	if err == nil && ctx.Err() == nil {
+		err = syscall.Exec(self, os.Args, os.Environ())
+	}
+	slog.Error("The node ends instead", "reason", errors.Join(err, context.Cause(ctx)))
+	os.Exit(1)
+}
+
+// restartIfStuck restarts the process unless done is called within leaveWithin of the
+// membership's end. The other voters may be waiting for this one.
+func restartIfStuck(ctx, membership context.Context) (done func()) {
+	stopped := make(chan struct{})
+	context.AfterFunc(membership, func() {
+		slog.Info("Leaving the group", "reason", context.Cause(membership))
+		select {
+		case <-stopped:
+		case <-time.After(leaveWithin):
+			_ = pprof.Lookup("goroutine").WriteTo(os.Stderr, 1) // there is nowhere else to write
+			restart(ctx, errStuck)
+		}
+	})
+	return func() { close(stopped) }
+}
