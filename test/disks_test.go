@@ -1,12 +1,16 @@
 package test
 
 import (
+	"bytes"
+	"context"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
@@ -113,5 +117,43 @@ func TestFullDisks(t *testing.T) {
 	})
 	if !slices.ContainsFunc(record.Attempts, func(try audit.Attempt) bool { return try.Outcome == audit.Refused }) {
 		t.Error("no request was pushed back")
+	}
+}
+
+// failSyncs makes every fsync of the nodes fail for d. That takes strace, and the right to use it.
+func (s *system) failSyncs(d time.Duration, nodes ...cluster.Process) {
+	args := []string{"-f", "-qq", "-o", os.DevNull, "-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:error=EIO"}
+	for _, n := range nodes {
+		args = append(args, "-p", strconv.Itoa(n.PID))
+	}
+	ctx, cancel := context.WithTimeout(s.t.Context(), d)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, "strace", args...)
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	if out, err := cmd.CombinedOutput(); ctx.Err() == nil {
+		s.t.Skipf("cannot make fsync fail: %v: %s", err, out)
+	}
+}
+
+// Nothing restarts the nodes here: they must come back by themselves, in the same processes.
+func TestFailedSyncs(t *testing.T) {
+	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
+	awaitAll := func() {
+		for _, n := range s.Nodes {
+			s.must(s.AwaitReady(t.Context(), n))
+		}
+	}
+	s.audited(audit.Config{}, func(*audit.Audit) {
+		s.failSyncs(2*window, s.leader(), s.centers()[0])
+		time.Sleep(2 * window)
+		awaitAll()
+		s.failSyncs(window, s.edges()...)
+		time.Sleep(window)
+		awaitAll()
+	})
+	for _, n := range append(s.edges(), s.centers()...) {
+		if log, _ := os.ReadFile(n.Log); !bytes.Contains(log, []byte("etcd failed")) {
+			t.Errorf("%s does not say that its etcd failed", n.Name)
+		}
 	}
 }

@@ -32,11 +32,10 @@ func (n *node) etcdLogger() *zap.Logger {
 type fatalHook struct{ *node }
 
 func (n fatalHook) OnWrite(entry *zapcore.CheckedEntry, _ []zapcore.Field) {
-	reason := fmt.Errorf("etcd failed: %s", entry.Message)
-	n.cluster.end(fmt.Errorf("%w: %w", ErrRejoin, reason))
 	// After a failed sync, the log can read back with entries that are not on the disk.
+	// Until the disk takes this note, the node goes on as if its etcd were stuck.
 	for n.disk.update(func(s *state) { s.Trust = min(s.Trust, salvage) }) != nil {
 		time.Sleep(time.Second)
 	}
-	n.Restart(reason)
+	n.Restart(fmt.Errorf("etcd failed: %s", entry.Message))
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"tracefold/internal/clock"
@@ -32,7 +33,7 @@ type Config struct {
 	Peer *peer.Node
 	// Restart starts the process anew, and does not return. Without it, a failure
 	// inside etcd ends the process.
-	Restart func(reason error)
+	Restart func(reason error) `json:"-"`
 }
 
 func (cfg Config) majority() int { return len(cfg.Voters)/2 + 1 }
@@ -57,11 +58,14 @@ type node struct {
 func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 	for {
 		c, err := start(ctx, cfg)
-		if !errors.Is(err, ErrRejoin) {
+		pause := retryEvery
+		if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) {
+			pause = beatEvery // the disk may mend
+		} else if !errors.Is(err, ErrRejoin) {
 			return c, err
 		}
 		slog.Warn("joining again", "reason", err)
-		if !clock.Sleep(ctx, retryEvery) {
+		if !clock.Sleep(ctx, pause) {
 			return nil, ctx.Err()
 		}
 	}
