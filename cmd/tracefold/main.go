@@ -8,10 +8,13 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"strconv"
 	"syscall"
 	"time"
 
 	"github.com/alecthomas/kong"
+
+	"tracefold/internal/cluster"
 )
 
 // commands is filled by each command's file.
@@ -30,12 +33,16 @@ func version() string {
 	return "tracefold"
 }
 
-// followGoRun stops this process when the `go run` that started it has ended, since
-// that passes no SIGTERM on. It needs Linux's /proc to recognise it.
-func followGoRun() {
-	parent := os.Getppid()
-	if name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", parent)); string(name) != "go\n" {
-		return
+// followParent stops this process once its parent has ended, if that is a `cluster up`
+// or `demo`, which may be killed, or a `go run`, which passes no SIGTERM on. It needs
+// Linux's /proc to recognise the last.
+func followParent() {
+	parent, err := strconv.Atoi(os.Getenv(cluster.ParentVariable))
+	if err != nil {
+		parent = os.Getppid()
+		if name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", parent)); string(name) != "go\n" {
+			return
+		}
 	}
 	for os.Getppid() == parent {
 		time.Sleep(200 * time.Millisecond)
@@ -46,7 +53,7 @@ func followGoRun() {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	go followGoRun()
+	go followParent()
 	if len(os.Args) == 1 {
 		os.Args = append(os.Args, "--help")
 	}

@@ -19,6 +19,9 @@ const (
 	stopWithin  = 8 * time.Second // after SIGTERM; then comes SIGKILL
 )
 
+// ParentVariable, in a node's environment, is the process that it must not outlive.
+const ParentVariable = "TRACEFOLD_PARENT_PID"
+
 // Running is a local cluster whose processes were started here.
 type Running struct {
 	Manifest
@@ -74,6 +77,7 @@ func (r *Running) Start(p Process) (int, error) {
 		return 0, err
 	}
 	cmd := exec.Command(p.Command[0], p.Command[1:]...)
+	cmd.Env = append(os.Environ(), fmt.Sprintf("%s=%d", ParentVariable, os.Getpid()))
 	cmd.Stdout, cmd.Stderr = log, log
 	if err := cmd.Start(); err != nil {
 		return 0, errors.Join(err, log.Close())
@@ -81,7 +85,7 @@ func (r *Running) Start(p Process) (int, error) {
 	c := &child{cmd.Process, make(chan struct{})}
 	go func() {
 		_ = cmd.Wait() // nodes are killed on purpose
-		fmt.Fprintf(log, "%s the process ended: %s\n", time.Now().UTC().Format(time.RFC3339), cmd.ProcessState)
+		fmt.Fprintf(log, "%s the process ended: %s\n", time.Now().Format("2006/01/02 15:04:05"), cmd.ProcessState)
 		log.Close()
 		close(c.exited)
 	}()
