@@ -21,14 +21,19 @@ type tcp struct{}
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 10 * time.Second, Interval: 3 * time.Second, Count: 3}
 
 func (tcp) Listen(addr string) (net.Listener, error) {
-	// Many systems map their own name to loopback in /etc/hosts, where no other host would reach it.
+	return (&net.ListenConfig{KeepAliveConfig: keepAlive}).Listen(context.Background(), "tcp", reachable(addr, net.ResolveTCPAddr))
+}
+
+// reachable returns where to listen for addr. Many systems map their own name to loopback
+// in /etc/hosts, where no other host would reach it.
+func reachable(addr string, resolve func(network, addr string) (*net.TCPAddr, error)) string {
 	host, port, _ := net.SplitHostPort(addr)
 	if net.ParseIP(host) == nil && !strings.Contains(strings.ToLower(host), "localhost") {
-		if resolved, err := net.ResolveTCPAddr("tcp", addr); err == nil && resolved.IP.IsLoopback() {
-			addr = ":" + port
+		if resolved, err := resolve("tcp", addr); err == nil && resolved.IP.IsLoopback() {
+			return ":" + port
 		}
 	}
-	return (&net.ListenConfig{KeepAliveConfig: keepAlive}).Listen(context.Background(), "tcp", addr)
+	return addr
 }
 
 func (tcp) Dial(ctx context.Context, addr string) (net.Conn, error) {
