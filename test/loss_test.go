@@ -1,6 +1,8 @@
 package test
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -101,4 +103,47 @@ func TestThreeNodesOfSevenDeclaredLost(t *testing.T) {
 		s.run("declare-lost", "--config", configPath(s.edges()[0]))
 		time.Sleep(settle)
 	})
+}
+
+// The region is restored first and delivers, so the restored center never sees where the two histories part.
+func TestRegionAndCenterRestoredFromBackups(t *testing.T) {
+	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
+	requireLoss(t, s.audited(mayLose, func(a *audit.Audit) {
+		var restores []func()
+		for _, group := range [][]cluster.Process{s.edges(), s.centers()} {
+			s.kill(group...)
+			restores = append(restores, s.backUp(group...))
+			s.restart(group...)
+			time.Sleep(settle)
+		}
+		s.kill(s.edges()...)
+		restores[0]()
+		s.restart(s.edges()...)
+		time.Sleep(window)
+		s.kill(s.centers()...)
+		a.CenterRestored()
+		restores[1]()
+		s.restart(s.centers()...)
+	}))
+}
+
+// loseEtcd leaves stopped voters their files, but nothing that names them.
+func (s *system) loseEtcd(nodes ...cluster.Process) {
+	for _, n := range nodes {
+		s.must(os.RemoveAll(filepath.Join(n.DataDir, "coord", "etcd")))
+	}
+}
+
+func TestCenterLosesAllItsEtcdDataButNoWindow(t *testing.T) {
+	s := up(t, cluster.Local{Regions: 1, Edges: 1, Centers: 3})
+	record := s.audited(audit.Config{}, func(a *audit.Audit) {
+		time.Sleep(2 * window)
+		s.kill(s.centers()...)
+		a.CenterRestored()
+		s.loseEtcd(s.centers()...)
+		s.restart(s.centers()...)
+	})
+	if slices.ContainsFunc(finalWindows(record), func(w audit.Window) bool { return w.State == "lost" }) {
+		t.Error(finalWindows(record))
+	}
 }

@@ -37,14 +37,17 @@ func (b *booking) add(a *arrival) {
 		}
 	} else if a.Prev != b.head.Hash || !a.Start.Equal(b.head.Next) {
 		b.head.Epoch++
-		if a.First.Equal(b.head.Chain) && a.Start.After(b.head.Next) { // a restored region skips no window
+		skipped := a.First.Equal(b.head.Chain) && a.Start.After(b.head.Next) // a restored region alone skips no window
+		if !skipped || a.Sealer != b.head.Sealer {                           // or the region may have been restored too
+			b.restart(rec.Start)
+		}
+		if skipped {
 			b.breakChain(rec, "the center was restored from a backup")
 		} else {
-			b.restart(rec.Start)
 			b.breakChain(rec, "the region was rebuilt or restored from a backup")
 		}
 	}
-	b.head.Chain = a.First.UTC()
+	b.head.Chain, b.head.Sealer = a.First.UTC(), a.Sealer
 	b.head.Next, b.head.Length, b.head.Hash = rec.End, rec.Length, rec.Hash
 	rec.Epoch = b.head.Epoch
 	if rec.Lost != "" {
@@ -82,7 +85,7 @@ func (b *booking) breakChain(rec *Record, why string) {
 	})
 }
 
-// restart records that the region has lost its duplicate index, so a span that
+// restart records that the region may have lost its duplicate index, so a span that
 // is sent again may be in a model on each side of t.
 func (b *booking) restart(t time.Time) {
 	expired := func(old time.Time) bool { return old.Add(2 * maxLate).Before(b.before.Horizon.Sums) }

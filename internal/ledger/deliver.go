@@ -45,13 +45,20 @@ var (
 // is ignored. A nil error means that the outcome is durable.
 func (l *Ledger) Deliver(ctx context.Context, region string, parcels []link.Parcel) error {
 	defer prometheus.NewTimer(applySeconds).ObserveDuration()
-	for len(parcels) > 0 {
+	for searched := false; len(parcels) > 0; {
 		r, err := l.region(ctx, region)
 		if err != nil {
 			return err
 		}
+		if !searched && parcels[0].Start.After(r.Next) { // a gap, or the region's first
+			if err := l.salvage(ctx, region, parcels[0].Start); err != nil {
+				return err
+			}
+			searched = true
+			continue
+		}
 		n := transactionLength(parcels)
-		done, err := l.apply(ctx, r, parcels[:n])
+		done, err := l.apply(ctx, r, r.arrivals(parcels[:n]))
 		if err != nil {
 			return err
 		}
@@ -78,17 +85,16 @@ func transactionLength(parcels []link.Parcel) int {
 // arrival is a parcel that is not a repeat.
 type arrival struct {
 	link.Parcel
-	conflict bool // its window was decided without it
-	record   *Record
-	files    []coord.Op
+	conflict  bool      // its window was decided without it
+	confirmed time.Time // see label
+	record    *Record   // once it is staged
+	files     []coord.Op
 }
 
-// apply commits parcels on top of r. It reports false if r is no longer the latest.
-func (l *Ledger) apply(ctx context.Context, r *Region, parcels []link.Parcel) (bool, error) {
-	var arrivals []*arrival
+func (r *Region) arrivals(parcels []link.Parcel) (arrivals []*arrival) {
 	next := r.Next
 	for _, p := range parcels {
-		a := &arrival{Parcel: p, conflict: p.Start.Before(next)}
+		a := &arrival{Parcel: p, conflict: p.Start.Before(next), confirmed: parcels[0].Start}
 		if a.conflict && r.settled(p) {
 			deliveries.WithLabelValues(r.Name, "repeat").Inc()
 			continue
@@ -97,13 +103,20 @@ func (l *Ledger) apply(ctx context.Context, r *Region, parcels []link.Parcel) (b
 			next = p.End()
 		}
 	}
+	return arrivals
+}
+
+// apply commits arrivals on top of r. It reports false if r is no longer the latest.
+func (l *Ledger) apply(ctx context.Context, r *Region, arrivals []*arrival) (bool, error) {
 	if len(arrivals) == 0 {
 		return true, nil
 	}
 	g, stageCtx := errgroup.WithContext(ctx)
 	g.SetLimit(staging)
 	for _, a := range arrivals {
-		g.Go(func() error { return l.stage(stageCtx, r.Name, a) })
+		if a.record == nil {
+			g.Go(func() error { return l.stage(stageCtx, r.Name, a) })
+		}
 	}
 	if err := g.Wait(); err != nil {
 		return false, err
@@ -142,32 +155,34 @@ func (l *Ledger) stage(ctx context.Context, region string, a *arrival) error {
 	if errors.Is(err, codec.ErrVersion) {
 		return fmt.Errorf("upgrade the center: %w", err)
 	}
-	if err == nil && len(m.Summary().Windows) == 0 {
-		return nil
-	}
 	rec.ModelHash = a.ModelHash
 	var file sums.File
 	var guide []byte
-	if err == nil && !a.conflict {
+	summed := err == nil && !a.conflict && len(m.Summary().Windows) > 0
+	if summed {
 		file, guide, err = sums.FromModel(m, rec.Start)
 	}
+	lab := label{Region: region, Entry: a.Entry, Confirmed: a.confirmed, Conflict: a.conflict, Record: *rec}
 	var storing errgroup.Group // the model, beside its sums
+	var modelFile File
 	var modelOp coord.Op
 	storing.Go(func() (err error) {
-		rec.Model, modelOp, err = l.stageFile(ctx, "model", region, rec.Start, sums.File{Data: slices.Concat(a.Model, guide)})
+		modelFile, modelOp, err = l.stageLabelled(ctx, modelKind, lab, sums.File{Data: slices.Concat(a.Model, guide)})
 		return err
 	})
 	var sumsErr error
 	if err != nil { // it arrived as it was sealed, so a retry would not help
 		rec.Lost = fmt.Sprintf("its model cannot be read: %v", err)
-	} else if !a.conflict {
+	} else if summed {
 		rec.setShares(m.Summary().Windows)
 		rec.BadClocks = m.Summary().BadClocks[:min(len(m.Summary().BadClocks), maxBadClocks)]
 		a.files = make([]coord.Op, 1)
-		rec.Sums, a.files[0], sumsErr = l.stageFile(ctx, "sums", region, rec.Start, file)
+		whole := lab
+		whole.Record = *rec
+		rec.Sums, a.files[0], sumsErr = l.stageLabelled(ctx, sumsKind, whole, file)
 	}
 	err = errors.Join(storing.Wait(), sumsErr)
-	a.files = append(a.files, modelOp)
+	rec.Model, a.files = modelFile, append(a.files, modelOp)
 	return err
 }
 
@@ -183,13 +198,26 @@ func open(data []byte, rec *Record) (*model.Model, error) {
 // stageFile stores a file under a name that no other try has, and returns the
 // operation that names it.
 func (l *Ledger) stageFile(ctx context.Context, kind, region string, start time.Time, f sums.File) (File, coord.Op, error) {
-	name := fmt.Sprintf("%s/%s-%d-%s", kind, region, start.Unix(), rand.Text()[:12])
-	ref, err := l.files.Stage(ctx, name, f.Data)
+	return l.stageLabelled(ctx, kind, label{Region: region, Record: Record{Start: start}}, f)
+}
+
+// stageLabelled is stageFile, and stores lab with the file if that has an entry.
+func (l *Ledger) stageLabelled(ctx context.Context, kind string, lab label, f sums.File) (File, coord.Op, error) {
+	name := fmt.Sprintf("%s%d-%s", filePrefix(kind, lab.Region), lab.Record.Start.Unix(), rand.Text()[:12])
+	lab.Kind, lab.File = kind, File{name, int64(len(f.Data)), f.IndexBytes, f.Callees, f.Callers, 0}
+	var encoded []byte
+	if !lab.Entry.Start.IsZero() {
+		encoded = format.WrapJSON(lab)
+	}
+	ref, err := l.files.StageLabelled(ctx, name, f.Data, encoded)
 	if err != nil {
 		return File{}, coord.Op{}, fmt.Errorf("store %s: %w", name, err)
 	}
-	return File{name, int64(len(f.Data)), f.IndexBytes, f.Callees, f.Callers}, ref.Op(), nil
+	lab.File.LabelBytes = ref.LabelSize
+	return lab.File, ref.Op(), nil
 }
+
+func filePrefix(kind, region string) string { return kind + "/" + region + "-" }
 
 func report(r *Region, head Head, arrivals []*arrival) {
 	if head.Epoch > max(r.Epoch, 1) {

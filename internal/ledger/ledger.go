@@ -55,6 +55,7 @@ func New(cluster *coord.Cluster, files *store.Store, cfg Config) *Ledger {
 func (l *Ledger) Run(ctx context.Context) {
 	var keeper sync.WaitGroup
 	defer keeper.Wait()
+	keeper.Go(func() { l.tendOrphans(ctx) })
 	keeper.Go(func() { l.cluster.Lead(ctx, "ledger", l.keep) })
 	l.cluster.Watch(ctx, prefix, func(all bool, changed []coord.Entry) {
 		old := l.view.Load()

@@ -439,3 +439,30 @@ func TestLostJoinsMarkTheirWindows(t *testing.T) {
 		}
 	})
 }
+
+// The region went back to window 1 and sealed on, and the center to window 2. It never sees the second window 1.
+func TestARegionAndACenterRestoredTogetherDoNotCountTwice(t *testing.T) {
+	run(t, ledger.Config{}, func(_ *testing.T, c center) {
+		old := c.chain(0, "a", c.window(0, 0), c.window(1, 1))
+		c.send(old...)
+		restored := c.chain(0, old[0].Hash(), c.window(1), c.window(2), c.window(3, 1, 3))
+		restored[2].Sealer = "a later run"
+		c.send(restored[2])
+		c.expect("1? 1? l 1?")
+	})
+}
+
+func TestRepeatsOfOneReasonDoNotHideAnother(t *testing.T) {
+	run(t, ledger.Config{}, func(t *testing.T, c center) {
+		w := c.window(0, 0)
+		for i := range 50 {
+			w.Notes = append(w.Notes, spool.Note{ID: strings.Repeat("segment", i+1), Reason: "lost", From: at(-i), To: at(1)})
+		}
+		w.Notes = append(w.Notes, spool.Note{Reason: "twice", From: at(0), To: at(1)})
+		c.Deliver("r1", w)
+		answer, err := c.Sums(t.Context(), query.SumsQuery{Filter: query.Filter{From: at(0), To: at(1)}})
+		if err != nil || len(answer.Incomplete) != 2 {
+			t.Errorf("%+v, %v", answer.Incomplete, err)
+		}
+	})
+}

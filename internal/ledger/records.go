@@ -50,8 +50,9 @@ type Head struct {
 	Hash        string // of the last entry
 	Epoch       int    // 1, and one more for each break in the chain
 
-	Chain time.Time // the first window of the region's present chain
-	// Restarts is the windows at which the region went on without knowing what it
+	Chain  time.Time // the first window of the region's present chain
+	Sealer string    // of the last entry
+	// Restarts is the windows from which the region may not have known what it
 	// had counted, in order. No model adds to a window across one.
 	Restarts []time.Time `json:",omitempty"`
 }
@@ -77,7 +78,10 @@ type File struct {
 	Bytes            int64
 	IndexBytes       int   `json:",omitempty"` // of a sums file
 	Callees, Callers int64 `json:",omitempty"` // see sums.File
+	LabelBytes       int64 `json:",omitempty"` // stored with it
 }
+
+func (f File) stored() int64 { return f.Bytes + f.LabelBytes }
 
 // Record is one applied window, or a run of lost ones, or a conflicting model.
 type Record struct {
@@ -89,7 +93,7 @@ type Record struct {
 	AppliedAt  time.Time `json:",omitzero"`
 	LinkBytes  int64     `json:",omitempty"`
 
-	// A model that holds nothing has no files.
+	// A model that holds nothing has no sums.
 	ModelHash string   `json:",omitempty"`
 	Model     File     `json:",omitzero"`
 	ModelLost bool     `json:",omitempty"` // the center lost the model but has its sums

@@ -52,7 +52,7 @@ func (v *View) uses() (models, sums, records uses) {
 	for _, r := range v.Regions {
 		for _, rec := range slices.Concat(r.Records, r.Conflicts) {
 			until := rec.lastUse()
-			models, sums = append(models, use{until, rec.Model.Bytes}), append(sums, use{until, rec.Sums.Bytes + rec.joinsFile().Bytes})
+			models, sums = append(models, use{until, rec.Model.stored()}), append(sums, use{until, rec.Sums.stored() + rec.joinsFile().Bytes})
 			records = append(records, use{until, int64(recordBytes + 2*len(rec.Packed) + 32*len(rec.BadClocks))})
 		}
 		for _, u := range r.rollups {

@@ -193,7 +193,21 @@ func (r *Region) Incomplete(from, to time.Time) []Range {
 		}
 	}
 	slices.SortFunc(runs, compareRanges)
-	return runs
+	return joinRuns(runs)
+}
+
+// joinRuns makes one of sorted runs that overlap and have the same reason. Views show
+// only the first few, so repeats of one reason would hide the others.
+func joinRuns(runs []Range) (joined []Range) {
+	last := map[string]int{}
+	for _, r := range runs {
+		if i, ok := last[r.Reason]; ok && r.Start.Before(joined[i].End) {
+			joined[i].End = later(joined[i].End, r.End)
+			continue
+		}
+		last[r.Reason], joined = len(joined), append(joined, r)
+	}
+	return joined
 }
 
 func compareRanges(a, b Range) int {

@@ -33,6 +33,9 @@ type Entry struct {
 	Length time.Duration
 	First  time.Time // the start of the chain's first window
 	Prev   string    // the Hash of the entry before, or a random value for the first
+	// Sealer names the run of the node that sealed the window. No run outlives a restore
+	// from a backup, so there was none between two entries that have the same.
+	Sealer string `json:",omitempty"`
 
 	ModelHash  string
 	ModelBytes int64

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,6 +24,9 @@ var (
 
 // Run follows the spool's entries until ctx ends. Usage and After need it.
 func (s *Spool) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { s.tendOrphans(ctx) })
 	s.kv.Watch(ctx, entryPrefix, func(all bool, changed []coord.Entry) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -43,7 +47,7 @@ func (s *Spool) update(e coord.Entry) {
 	start, _ := strconv.ParseInt(strings.TrimPrefix(e.Key, entryPrefix), 10, 64)
 	i, found := slices.BinarySearchFunc(s.items, time.Unix(0, start), compareStart)
 	if found {
-		s.bytes -= s.items[i].ModelBytes + EntryCost
+		s.bytes -= s.items[i].Bytes()
 		s.items = slices.Delete(s.items, i, i+1)
 	}
 	if e.Value == nil {
@@ -56,5 +60,8 @@ func (s *Spool) update(e coord.Entry) {
 		return
 	}
 	s.items = slices.Insert(s.items, i, it)
-	s.bytes += it.ModelBytes + EntryCost
+	if s.bytes += it.Bytes(); it.Bytes() > 0 {
+		const kept = 10
+		s.recent = append(s.recent[max(len(s.recent)-kept+1, 0):], it.Bytes())
+	}
 }

@@ -19,12 +19,13 @@ import (
 const (
 	headKey     = "spool/head"
 	entryPrefix = "spool/entry/"
+	filePrefix  = "spool/" // in the store
 
 	// A model up to inlineBytes, such as an idle window's, is kept in its entry.
 	inlineBytes = 512
-	// EntryCost is what an entry counts for in Usage besides its model, so that
-	// the spool's bound also bounds etcd.
-	EntryCost = 4096
+	// EntryCost is what a window counts for besides its model: about the size
+	// of its entry in etcd.
+	EntryCost = 512
 )
 
 var format = codec.Format{Name: "spool entry", Magic: "TFSP", Version: 1}
@@ -34,6 +35,15 @@ type Item struct {
 	Entry
 	File   string `json:",omitempty"` // the model's name in the store
 	Inline []byte `json:",omitempty"` // or the model itself
+}
+
+// Bytes is what the window counts for against the spool's bound. One without data counts
+// for nothing, since a region that pushes back must go on sealing those.
+func (it *Item) Bytes() int64 {
+	if it.Oldest.IsZero() {
+		return 0
+	}
+	return it.ModelBytes + EntryCost
 }
 
 func (it *Item) key() string { return fmt.Sprintf("%s%020d", entryPrefix, it.Start.UnixNano()) }
@@ -50,16 +60,18 @@ type Spool struct {
 	files  *store.Store
 	region string
 	window time.Duration
+	sealer string
 
 	mu      sync.Mutex
 	items   []*Item // by Start
 	bytes   int64
+	recent  []int64       // the Bytes of the latest windows with data, spooled or not
 	changed chan struct{} // closed when items changes
 }
 
 // New returns the spool of a region whose windows have the given length.
 func New(kv coord.KV, files *store.Store, region string, window time.Duration) *Spool {
-	return &Spool{kv: kv, files: files, region: region, window: window, changed: make(chan struct{})}
+	return &Spool{kv: kv, files: files, region: region, window: window, sealer: rand.Text()[:10], changed: make(chan struct{})}
 }
 
 // Stage stores the windows' models and returns the operations that append the
@@ -71,7 +83,10 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 	if len(windows) == 0 {
 		return nil, nil
 	}
-	h, err := s.head(ctx, windows[0].Start.UTC())
+	h, err := s.head(ctx)
+	if start := windows[0].Start.UTC(); err == nil && h.Hash == "" {
+		h, err = head{First: start, Next: start, Hash: rand.Text()}, s.salvage(ctx, start)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -84,9 +99,9 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 		if it.Entry, err = Describe(w, s.window, h.First, h.Hash); err != nil {
 			return nil, err
 		}
-		if len(w.Model) > inlineBytes {
-			it.Inline, it.File = nil, fmt.Sprintf("spool/%s-%d-%s", s.region, it.Start.Unix(), rand.Text())
-			ref, err := s.files.Stage(ctx, it.File, w.Model)
+		if it.Sealer = s.sealer; len(w.Model) > inlineBytes {
+			it.Inline, it.File = nil, fmt.Sprintf("%s%s-%d-%s", filePrefix, s.region, it.Start.Unix(), rand.Text())
+			ref, err := s.files.StageLabelled(ctx, it.File, w.Model, format.WrapJSON(it.Entry))
 			if err != nil {
 				return nil, fmt.Errorf("spool window %s: %w", it.Start, err)
 			}
@@ -98,14 +113,11 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 	return append(ops, coord.Put(headKey, format.WrapJSON(h))), nil
 }
 
-// head reads the end of the chain. If there is none, a chain begins at start.
-func (s *Spool) head(ctx context.Context, start time.Time) (h head, err error) {
+// head reads the end of the chain, which is zero if there is none.
+func (s *Spool) head(ctx context.Context) (h head, err error) {
 	e, err := s.kv.Get(ctx, headKey)
-	if err != nil {
+	if err != nil || e.Rev == 0 {
 		return h, err
-	}
-	if e.Rev == 0 {
-		return head{First: start, Next: start, Hash: rand.Text()}, nil
 	}
 	err = format.UnwrapJSON(e.Value, &h)
 	return h, err
@@ -139,6 +151,13 @@ func (s *Spool) Usage() (bytes int64, windows int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.bytes, len(s.items)
+}
+
+// Largest returns the most Bytes among the last few windows that had data.
+func (s *Spool) Largest() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Max(append([]int64{0}, s.recent...))
 }
 
 // After waits until the spool has items that start after t, and returns the

@@ -38,7 +38,7 @@ func TestTheChainSurvivesPowerLossAndAnEmptySpool(t *testing.T) {
 				t.Errorf("window %d: %v", i, err)
 			}
 		}
-		if size, n := sp.Usage(); n != 2 || size != int64(len(windows[0].Model)+len(windows[1].Model)+2*4096) {
+		if size, n := sp.Usage(); n != 2 || size != int64(len(windows[0].Model)+len(windows[1].Model)+2*spool.EntryCost) {
 			t.Errorf("%d windows of %d bytes", n, size)
 		}
 		if err := sp.Confirm(t.Context(), items); err != nil {

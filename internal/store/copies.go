@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -60,6 +62,12 @@ func (c *copies) setTickets(t Ticket) {
 	for id, h := range c.held {
 		c.held[id] = held{h.size, t}
 	}
+}
+
+func (c *copies) ids() []uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Collect(maps.Keys(c.held))
 }
 
 func (c *copies) has(id uint64) bool {

@@ -17,7 +17,7 @@ import (
 const (
 	dir        = "store"
 	blockSize  = 8 << 10
-	headerSize = codec.Overhead + 24
+	headerSize = codec.Overhead + 32
 )
 
 var fileFormat = codec.Format{Name: "store file", Magic: "TFSF", Version: 1}
@@ -31,10 +31,29 @@ func (o Object) diskSize() int64      { return o.contentOffset() + o.Size }
 
 func (o Object) header() []byte {
 	var b []byte
-	for _, v := range []uint64{o.ID, o.Sum, uint64(o.Size)} {
+	for _, v := range []uint64{o.ID, o.Sum, uint64(o.Size), uint64(o.LabelSize)} {
 		b = binary.LittleEndian.AppendUint64(b, v)
 	}
 	return fileFormat.Wrap(nil, b)
+}
+
+func readHeader(disk vfs.FS, id uint64) (Object, error) {
+	f, err := disk.Open(path(id))
+	if err != nil {
+		return Object{}, err
+	}
+	defer f.Close()
+	b := make([]byte, headerSize)
+	if err := readFull(f, b, 0); err != nil {
+		return Object{}, err
+	}
+	body, err := fileFormat.Unwrap(b)
+	r := codec.NewReader(body)
+	o := Object{ID: r.Uint64(), Sum: r.Uint64(), Size: int64(r.Uint64()), LabelSize: int64(r.Uint64())}
+	if err == nil && (o.ID != id || !o.valid()) {
+		err = fmt.Errorf("%w: %s has the header of another file", codec.ErrCorrupt, path(id))
+	}
+	return o, err
 }
 
 // appendSums appends the checksums of content, which starts at the given block. They

@@ -34,6 +34,11 @@ func newReadRequest(name string, o Object, offset, n int64) readRequest {
 	return readRequest{name, o, offset, min(n, o.Size-offset)}
 }
 
+// request asks for a range of the data, and so leaves out the label.
+func (o Object) request(name string, offset, n int64) readRequest {
+	return newReadRequest(name, o, offset, max(min(n, o.DataSize()-offset), 0))
+}
+
 // Get returns a whole file, verified, from this node's copy or another's. Its error
 // wraps ErrNotFound, ErrAway or ErrLost, unless ctx ended or etcd did not answer.
 func (s *Store) Get(ctx context.Context, name string) ([]byte, error) {
@@ -52,7 +57,7 @@ func (s *Store) ReadAt(ctx context.Context, name string, offset, n int64) ([]byt
 	r, cached := s.records[name]
 	s.mu.RUnlock()
 	if cached {
-		if b, err := s.read(ctx, newReadRequest(name, r.Object, offset, n), r.holders); err == nil {
+		if b, err := s.read(ctx, r.request(name, offset, n), r.holders); err == nil {
 			return b, nil
 		}
 	}
@@ -78,7 +83,7 @@ func (s *Store) read(ctx context.Context, req readRequest, holders []string) ([]
 func (s *Store) search(ctx context.Context, name string, offset, n int64) ([]byte, error) {
 	r, err := s.lookup(ctx, name)
 	for err == nil {
-		req := newReadRequest(name, r.Object, offset, n)
+		req := r.request(name, offset, n)
 		var b []byte
 		if b, err = s.askAll(ctx, req, r.holders); !errors.Is(err, ErrLost) {
 			return b, err

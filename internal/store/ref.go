@@ -21,7 +21,14 @@ type Object struct {
 	ID   uint64 // random; names the copies on disk
 	Size int64
 	Sum  uint64 // XXH3 of the content
+	// LabelSize is how much of the content, at its end, is the label and not the data.
+	LabelSize int64 `json:",omitempty"`
 }
+
+// DataSize is the size of the file as its readers see it.
+func (o Object) DataSize() int64 { return o.Size - o.LabelSize }
+
+func (o Object) valid() bool { return 0 <= o.LabelSize && o.LabelSize <= o.Size && o.Size <= MaxSize }
 
 // Ref is a staged file. It can travel as JSON.
 type Ref struct {
@@ -57,6 +64,7 @@ func (r record) encode() []byte {
 	b := binary.LittleEndian.AppendUint64(nil, r.ID)
 	b = binary.LittleEndian.AppendUint64(b, r.Sum)
 	b = binary.AppendUvarint(b, uint64(r.Size))
+	b = binary.AppendUvarint(b, uint64(r.LabelSize))
 	b = binary.AppendUvarint(b, uint64(len(r.holders)))
 	for _, id := range r.holders {
 		b = codec.AppendBytes(b, id)
@@ -70,8 +78,8 @@ func decodeRecord(e coord.Entry) (record, error) {
 		return record{}, err
 	}
 	r := codec.NewReader(body)
-	rec := record{Object: Object{ID: r.Uint64(), Sum: r.Uint64(), Size: int64(r.Uvarint())}, rev: e.Rev}
-	if rec.Size < 0 || rec.Size > MaxSize {
+	rec := record{Object: Object{ID: r.Uint64(), Sum: r.Uint64(), Size: int64(r.Uvarint()), LabelSize: int64(r.Uvarint())}, rev: e.Rev}
+	if !rec.valid() {
 		r.Fail("file size out of range")
 	}
 	rec.holders = make([]string, r.Count())

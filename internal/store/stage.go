@@ -1,15 +1,16 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"tracefold/internal/codec"
 	"tracefold/internal/coord"
 	"tracefold/internal/peer"
 )
@@ -26,15 +27,24 @@ type putRequest struct {
 // The file must be named with Ref.Op within 10 minutes. If disks are full, the error
 // is syscall.ENOSPC.
 func (s *Store) Stage(ctx context.Context, name string, data []byte) (Ref, error) {
-	if len(data) > MaxSize {
-		return Ref{}, fmt.Errorf("storing %s: %d bytes is over the limit of %d", name, len(data), MaxSize)
+	return s.StageLabelled(ctx, name, data, nil)
+}
+
+// StageLabelled is Stage for a file that nothing could replace. The label says what its
+// owner needs to take it back if its name is lost: see Orphan.
+func (s *Store) StageLabelled(ctx context.Context, name string, data, label []byte) (Ref, error) {
+	if label != nil {
+		label = codec.AppendBytes(codec.AppendBytes(nil, name), label)
+	}
+	if len(data)+len(label) > MaxSize {
+		return Ref{}, fmt.Errorf("storing %s: %d bytes is over the limit of %d", name, len(data)+len(label), MaxSize)
 	}
 	if err := s.wait(ctx); err != nil {
 		return Ref{}, err
 	}
-	data = bytes.Clone(data) // the last copy is still being sent when we return
+	data = slices.Concat(data, label) // the last copy is still being sent when we return
 	s.mu.RLock()
-	ref := Ref{Name: name, Object: Object{rand.Uint64(), int64(len(data)), xxh3.Hash(data)}, Ticket: s.tickets.newest()}
+	ref := Ref{Name: name, Object: Object{rand.Uint64(), int64(len(data)), xxh3.Hash(data), int64(len(label))}, Ticket: s.tickets.newest()}
 	s.mu.RUnlock()
 
 	need := min(syncedCopies, s.cluster.Size())

@@ -1,6 +1,6 @@
 // Package store keeps immutable, checksummed files on three nodes of a group, with
 // their names in etcd. It replaces copies that are lost or damaged, moves copies off
-// draining nodes, and deletes those that have no name.
+// draining nodes, and deletes those that have no name, unless they are orphans.
 //
 // A file is staged first, and then named by the caller's own transaction. Give new
 // content a new name: readers cache names, so one that is reused can give the old
@@ -54,9 +54,11 @@ type Store struct {
 	node    *peer.Node
 	copies  *copies
 
-	life  context.Context // ends with Run
-	stop  context.CancelFunc
-	ready chan struct{} // closed once the copies and the names are loaded
+	life     context.Context // ends with Run
+	stop     context.CancelFunc
+	ready    chan struct{} // closed once the copies and the names are loaded
+	searched chan struct{} // closed once the orphans' labels are read
+	started  time.Time
 
 	mu      sync.RWMutex
 	records map[string]record // by name
@@ -64,6 +66,7 @@ type Store struct {
 	tickets tickets
 	dirty   map[string]time.Time // names to review, and since when
 	deleted []uint64             // objects whose names went
+	orphans map[uint64]Orphan    // by object
 	// unreadable counts records that did not decode. Any copy might be theirs.
 	unreadable map[string]bool
 }
@@ -72,10 +75,12 @@ type Store struct {
 // calls wait until Run has started.
 func New(disk vfs.FS, cluster *coord.Cluster, node *peer.Node) *Store {
 	s := &Store{cluster: cluster, node: node, copies: newCopies(disk), ready: make(chan struct{}),
+		searched: make(chan struct{}), started: time.Now(), orphans: map[uint64]Orphan{},
 		records: map[string]record{}, named: map[uint64]bool{}, dirty: map[string]time.Time{}, unreadable: map[string]bool{}}
 	s.life, s.stop = context.WithCancel(context.Background())
 	peer.HandleData(node, putPath, s.servePut)
 	peer.HandleBytes(node, readPath, s.serveRead)
+	peer.HandleJSON(node, orphansPath, func(ctx context.Context, prefixes []string) ([]Orphan, error) { return s.OwnOrphans(ctx, prefixes...) })
 	return s
 }
 
@@ -86,10 +91,16 @@ func (s *Store) Run(ctx context.Context) error {
 	if err := s.copies.load(); err != nil {
 		return fmt.Errorf("opening the store: %w", err)
 	}
+	s.mu.Lock()
+	for _, id := range s.copies.ids() {
+		s.orphans[id] = Orphan{} // until its name is seen
+	}
+	s.mu.Unlock()
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.cluster.Watch(ctx, keyPrefix, s.observe) })
 	if s.wait(ctx) == nil {
 		tasks.Go(func() { s.cluster.Lead(ctx, "store-tickets", s.rotateTickets) })
+		tasks.Go(s.findOrphans)
 		tasks.Go(func() { s.repair(ctx) })
 		tasks.Go(func() { s.collect(ctx) })
 		tasks.Go(func() { s.scrub(ctx) })
@@ -186,6 +197,7 @@ func (s *Store) observeName(name string, e coord.Entry) {
 			return
 		}
 		s.records[name], s.named[r.ID], s.dirty[name] = r, true, time.Now()
+		delete(s.orphans, r.ID)
 	}
 	if existed && !s.named[old.ID] {
 		s.deleted = append(s.deleted, old.ID)
@@ -214,7 +226,7 @@ func (s *Store) collect(ctx context.Context) {
 			s.deleted = append(s.deleted, s.copies.expired(swept)...)
 		}
 		for _, id := range s.deleted {
-			if !s.named[id] {
+			if _, orphan := s.orphans[id]; !orphan && !s.named[id] {
 				unwanted = append(unwanted, id)
 			}
 		}

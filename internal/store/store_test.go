@@ -307,7 +307,7 @@ func (g *sim) mend() {
 }
 
 func FuzzRecord(f *testing.F) {
-	f.Add(must(recordFormat.Unwrap(record{Object: Object{1, 2, 3}, holders: []string{"a", "b"}}.encode())))
+	f.Add(must(recordFormat.Unwrap(record{Object: Object{1, 2, 3, 1}, holders: []string{"a", "b"}}.encode())))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		r, err := decodeRecord(coord.Entry{Value: recordFormat.Wrap(nil, body)})
 		if err != nil {
