@@ -13,6 +13,9 @@ import (
 	"tracefold/internal/pki"
 )
 
+// minSpoolBytes holds a few windows of one span each.
+const minSpoolBytes = 4 << 10
+
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
 // problems gathers what is wrong with a configuration.
@@ -63,6 +66,7 @@ func (n Node) Check() error {
 			p.address("an entry of centers", addr)
 		}
 		p.need(n.LinkRate == 0 || n.LinkRate >= link.MinBitsPerSecond, "link_rate is %d bit/s: the least is %dkbit", n.LinkRate, link.MinBitsPerSecond/1000)
+		p.need(n.SpoolBytes == 0 || n.SpoolBytes >= minSpoolBytes, "spool_bytes is %d: the open windows need at least %d", n.SpoolBytes, minSpoolBytes)
 		p.need(n.MaxError == 0 || n.MaxError >= model.MinError && n.MaxError < 1, "max_error is %v: use a share from %v, such as 0.05", n.MaxError, model.MinError)
 	case pki.Center:
 		p.address("link", n.Link)

@@ -69,6 +69,7 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 		}
 	}
 	for _, c := range [][3]string{
+		{"2GiB", "100", "the open windows need"},
 		{"spool_bytes", "spool_byte", "spool_byte not found"},
 		{"2GiB", "1,5GB", "not a size"},
 		{"2.5 Mbit/s", "20", "not a rate"},

@@ -3,16 +3,13 @@ package edge
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tracefold/internal/leader"
 	"tracefold/internal/record"
-	"tracefold/internal/spool"
 )
 
 var (
@@ -81,36 +78,4 @@ func (e *Edge) watchDisk(ctx context.Context) {
 			return
 		}
 	}
-}
-
-// spoolLimit is the bound on one copy of the region's spool.
-func (e *Edge) spoolLimit() int64 {
-	if limit := e.env.Config.SpoolBytes; limit > 0 {
-		return int64(limit)
-	}
-	const copies = 3
-	return e.budget.spool * int64(max(e.env.Cluster.Size(), copies)) / copies
-}
-
-// spoolRoom returns what is left of the spool once the data that is acknowledged
-// but not yet sealed has joined it, and the size of one window's model. Both go
-// by the largest model in the spool.
-func (e *Edge) spoolRoom() (room, perWindow int64) {
-	used, windows := e.spool.Usage()
-	for _, item := range e.spool.Oldest(windows) {
-		perWindow = max(perWindow, item.ModelBytes+spool.EntryCost)
-	}
-	// The windows that are open or being committed, and the one that push-back may reach into.
-	open := int64((e.schedule.Grace+e.schedule.Window-1)/e.schedule.Window) + 1
-	return e.spoolLimit() - used - open*perWindow, perWindow
-}
-
-// spoolFull says why the spool has no room, or returns "". A lone window is on
-// its way to the center, and leaves room however small the bound.
-func (e *Edge) spoolFull() string {
-	used, windows := e.spool.Usage()
-	if room, _ := e.spoolRoom(); room > 0 || windows <= 1 && used < e.spoolLimit() {
-		return ""
-	}
-	return fmt.Sprintf("the spool is full (its bound is %s), as the center has not taken the models", humanize.IBytes(uint64(e.spoolLimit())))
 }

@@ -99,7 +99,7 @@ func (e *Edge) Run(ctx context.Context) error {
 		run(e.shipper.Run)
 		run(e.watchDisk)
 		leader.Run(ctx, leader.Region{
-			Schedule: e.schedule, Budget: e.budget.link, Voters: len(e.env.Config.Voters), SpoolFull: e.spoolFull,
+			Schedule: e.schedule, Budget: e.modelBudget, Voters: len(e.env.Config.Voters), SpoolFull: e.spoolFull,
 			Cluster: e.env.Cluster, Peer: e.env.Peer, View: e.view, Segments: e.segments, Merge: e.merge, Spool: e.spool,
 		})
 		return nil

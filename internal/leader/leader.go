@@ -40,8 +40,9 @@ const (
 // Region is what a leader works with.
 type Region struct {
 	Schedule cut.Schedule
-	Budget   model.Budget
-	Voters   int
+	// Budget returns the bytes that the next window's model may take.
+	Budget func() model.Budget
+	Voters int
 	// SpoolFull says why the spool has no room for more data, or returns "".
 	SpoolFull func() string
 

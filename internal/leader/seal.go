@@ -117,7 +117,7 @@ func (l *leader) gather(ctx context.Context, st *cut.State, failedMerges *int) (
 	merged := make(chan error, 1)
 	go func() {
 		var err error
-		file, err = l.Merge.Model(ctx, mergers, refs, l.Budget)
+		file, err = l.Merge.Model(ctx, mergers, refs, l.Budget())
 		merged <- err
 	}()
 	results, err := l.results(ctx, st.Tenures, refs)

@@ -62,6 +62,8 @@ func errorAt(scale int) float64 { return max(hist.Width(scale), MinError) }
 type Budget struct {
 	Soft int64 // past it, tails of attributes and stacks are trimmed, unflagged
 	Hard int64 // past it, services are coarsened and flagged
+	// Room is a second Hard, for which names and the declared error are never given up.
+	Room int64
 }
 
 // LinkBudget is a quarter and a half of what a link carries in a window. At half, a backlog always drains.

@@ -122,9 +122,10 @@ func Plan(offers [][]byte, budget Budget) ([]byte, error) {
 	}
 	// Costs are estimates, so the plan leaves a margin.
 	hard := float64(cmp.Or(budget.Hard, math.MaxInt64)) * 0.97
-	soft := min(float64(cmp.Or(budget.Soft, math.MaxInt64)), hard)
-	if !bids.share(0, lastUnflagged, soft) && bids.total() > hard &&
-		!bids.share(lastUnflagged, lastNamed, hard) && !bids.share(lastNamed, lastStep, hard) {
+	room := min(float64(cmp.Or(budget.Room, math.MaxInt64))*0.9, hard)
+	soft := min(float64(cmp.Or(budget.Soft, math.MaxInt64)), room)
+	if !bids.share(0, lastUnflagged, soft) && bids.total() > room &&
+		!bids.share(lastUnflagged, lastNamed, room) && bids.total() > hard && !bids.share(lastNamed, lastStep, hard) {
 		p.limit = uint64(budget.Hard)
 	}
 	for _, b := range bids {

@@ -1,0 +1,70 @@
+package edge
+
+import (
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+
+	"tracefold/internal/model"
+	"tracefold/internal/spool"
+)
+
+// Two things keep the spool within its bound. Intake pushes back while the room left
+// would not hold the open windows, going by the last ones. And should they turn out
+// larger, each is coarsened to its share of that room.
+
+// spoolLimit is the bound on one copy of the region's spool.
+func (e *Edge) spoolLimit() int64 {
+	if limit := e.env.Config.SpoolBytes; limit > 0 {
+		return int64(limit)
+	}
+	const copies = 3
+	return e.budget.spool * int64(max(e.env.Cluster.Size(), copies)) / copies
+}
+
+// unsealed returns how many windows that are not committed may hold data: those from
+// the next to the last in which data came, or may yet come before push-back takes hold.
+func (e *Edge) unsealed() int64 {
+	snap := e.view.Current()
+	if snap.State == nil {
+		return 1
+	}
+	windows := map[int64]bool{snap.State.Next: true}
+	for _, c := range snap.Cuts {
+		if len(c.Ranges) > 0 {
+			windows[max(e.schedule.Of(c.Time), snap.State.Next)] = true
+		}
+	}
+	if last := snap.Last(); last.Pushback == "" {
+		windows[e.schedule.Of(last.Time+int64(e.schedule.Grace/2))] = true
+	}
+	return int64(len(windows))
+}
+
+// spoolRoom returns what is left of the spool once the data that is acknowledged
+// but not yet sealed has joined it, and the size of one window's model.
+func (e *Edge) spoolRoom() (room, perWindow int64) {
+	used, _ := e.spool.Usage()
+	perWindow = e.spool.Largest()
+	// The windows that are open or being committed, the one that push-back may reach into, and one for growth.
+	open := max(int64((e.schedule.Grace+e.schedule.Window-1)/e.schedule.Window)+1, e.unsealed()) + 1
+	return e.spoolLimit() - used - open*perWindow, perWindow
+}
+
+// spoolFull says why the spool has no room, or returns "". A lone window is on
+// its way to the center, and leaves room however small the bound.
+func (e *Edge) spoolFull() string {
+	used, windows := e.spool.Usage()
+	if room, _ := e.spoolRoom(); room > 0 || used == 0 || windows == 1 && used < e.spoolLimit() {
+		return ""
+	}
+	return fmt.Sprintf("the spool is full (its bound is %s), as the center has not taken the models", humanize.IBytes(uint64(e.spoolLimit())))
+}
+
+// modelBudget is what the link allows the next model, and its share of the spool.
+func (e *Edge) modelBudget() model.Budget {
+	used, _ := e.spool.Usage()
+	budget := e.budget.link
+	budget.Room = max((e.spoolLimit()-used)/e.unsealed()-spool.EntryCost, 1)
+	return budget
+}
