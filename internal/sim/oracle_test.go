@@ -6,12 +6,15 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.opentelemetry.io/collector/pdata/pcommon"
@@ -40,10 +43,12 @@ type oracle struct {
 	senders       sync.WaitGroup
 	// lossy is set by a scenario that destroys more than the copies cover.
 	lossy bool
+	pace  atomic.Int64 // the most time between two traces
 
-	mu    sync.Mutex
-	shown map[time.Time]window
-	spans []*sentSpan
+	mu       sync.Mutex
+	shown    map[time.Time]window
+	spans    []*sentSpan
+	profiles []*sentProfile
 }
 
 func startOracle(w *world, seed uint64) *oracle {
@@ -55,6 +60,7 @@ func startOracle(w *world, seed uint64) *oracle {
 	all, abort := context.WithCancel(context.Background())
 	fresh, finish := context.WithCancel(all)
 	o.abort, o.finish = abort, finish
+	o.pace.Store(int64(time.Second))
 	o.shown = map[time.Time]window{}
 	go func() {
 		for clock.Sleep(all, 4*time.Second) {
@@ -62,10 +68,13 @@ func startOracle(w *world, seed uint64) *oracle {
 		}
 	}()
 	rng := rand.New(rand.NewPCG(seed, 1))
+	profiles := rand.New(rand.NewPCG(seed, 2))
 	o.senders.Go(func() {
 		time.Sleep(w.cfg.Window + 5*time.Second) // so that no span is older than the region
-		for trace := uint64(1); clock.Sleep(fresh, time.Duration(rng.Int64N(int64(time.Second)))); trace++ {
-			o.sendTrace(all, rng, trace)
+		for trace := uint64(1); clock.Sleep(fresh, time.Duration(rng.Int64N(o.pace.Load()))); trace++ {
+			if o.sendTrace(all, rng, trace); trace%8 == 0 {
+				o.sendProfile(all, profiles, trace)
+			}
 		}
 	})
 	return o
@@ -86,13 +95,7 @@ func (o *oracle) sendTrace(ctx context.Context, rng *rand.Rand, trace uint64) {
 	o.spans = append(o.spans, spans...)
 	o.mu.Unlock()
 	send := func(batch []*sentSpan, after time.Duration, tries int) {
-		first := rng.IntN(len(o.w.edges))
-		o.senders.Go(func() {
-			// A duplicate is known for the horizon, which these retries stay inside.
-			for try := 0; try < tries && clock.Sleep(ctx, after) && !o.offer(ctx, o.w.edges[(first+try)%len(o.w.edges)], batch); try++ {
-				after = min(time.Duration(try)*200*time.Millisecond, 3*time.Second)
-			}
-		})
+		o.retry(ctx, rng, after, tries, func(m *machine) bool { return o.offer(ctx, m, batch) })
 	}
 	for batch := range slices.Chunk(spans, 1+rng.IntN(3)) {
 		switch after := upTo(2 * time.Second); rng.IntN(20) {
@@ -107,6 +110,17 @@ func (o *oracle) sendTrace(ctx context.Context, rng *rand.Rand, trace uint64) {
 	if rng.IntN(5) == 0 {
 		send(spans[rng.IntN(len(spans)):], upTo(3*o.w.cfg.Window), 60)
 	}
+}
+
+// retry goes from one edge to the next, in the background, until offer succeeds.
+func (o *oracle) retry(ctx context.Context, rng *rand.Rand, after time.Duration, tries int, offer func(*machine) bool) {
+	first := rng.IntN(len(o.w.edges))
+	o.senders.Go(func() {
+		// A duplicate is known for the horizon, which these retries stay inside.
+		for try := 0; try < tries && clock.Sleep(ctx, after) && !offer(o.w.edges[(first+try)%len(o.w.edges)]); try++ {
+			after = min(time.Duration(try)*200*time.Millisecond, 3*time.Second)
+		}
+	})
 }
 
 // offer reports whether a machine acknowledged the batch.
@@ -146,6 +160,7 @@ func marshal(spans []*sentSpan) []byte {
 		out.SetSpanID([8]byte(binary.BigEndian.AppendUint64(nil, s.id)))
 		out.SetParentSpanID([8]byte(binary.BigEndian.AppendUint64(nil, s.parent)))
 		out.SetName(s.name)
+		out.Attributes().PutStr("tenant", fmt.Sprintf("%x", s.trace%90*0x9e3779b97f4a7c15))
 		out.SetStartTimestamp(pcommon.NewTimestampFromTime(s.start))
 		out.SetEndTimestamp(pcommon.NewTimestampFromTime(s.end))
 		if s.failed {
@@ -160,6 +175,7 @@ type window struct {
 	Start      time.Time `json:"start"`
 	State      string    `json:"state"`
 	Incomplete []string  `json:"incomplete"`
+	Coarsened  bool      `json:"coarsened"`
 	Spans      int       `json:"spans"`
 }
 
@@ -167,16 +183,28 @@ func (w window) marked(reason string) bool {
 	return slices.ContainsFunc(w.Incomplete, func(r string) bool { return strings.Contains(r, reason) })
 }
 
-func (o *oracle) get(path string, answer any) error {
+func (o *oracle) fetch(path string) ([]byte, error) {
 	resp, err := o.client.Get("http://" + o.w.center.cfg.HTTP + "/tracefold/v1/" + path)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusOK {
-		return errors.New(resp.Status)
+		return nil, errors.New(resp.Status)
 	}
-	return json.NewDecoder(resp.Body).Decode(answer)
+	return io.ReadAll(resp.Body)
+}
+
+func (o *oracle) get(path string, answer any) error {
+	body, err := o.fetch(path)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(body, answer)
+}
+
+func (o *oracle) rangeOf(w window) string {
+	return fmt.Sprintf("from=%d&to=%d", w.Start.Unix(), w.Start.Add(o.w.cfg.Window).Unix())
 }
 
 func (o *oracle) windows() ([]window, error) {
@@ -291,14 +319,20 @@ func (o *oracle) checkFinal(w window) int {
 		Operations []struct {
 			Operation     string
 			Count, Errors int
+			P50           float64 `json:"p50_ns"`
+			P99           float64 `json:"p99_ns"`
 		}
 	}
-	o.w.must(o.get(fmt.Sprintf("operations?from=%d&to=%d", w.Start.Unix(), w.Start.Add(o.w.cfg.Window).Unix()), &answer))
+	o.w.must(o.get("operations?"+o.rangeOf(w), &answer))
+	o.checkSamples(w, admits)
 	got := map[string][2]int{}
 	for _, op := range answer.Operations {
 		got[op.Operation] = [2]int{op.Count, op.Errors}
 		if _, sent := most[op.Operation]; !sent {
 			t.Errorf("%+v: %s was never sent", w, op.Operation)
+		}
+		if !admits && !w.Coarsened && !o.mayCountTwice(w) {
+			o.checkPercentiles(w, op.Operation, op.Count, map[float64]float64{0.5: op.P50, 0.99: op.P99})
 		}
 	}
 	for name := range most {
@@ -309,4 +343,29 @@ func (o *oracle) checkFinal(w window) int {
 		}
 	}
 	return acked
+}
+
+// checkPercentiles judges an operation whose count shows which spans are in: all that
+// were sent, or just those acknowledged.
+func (o *oracle) checkPercentiles(w window, name string, count int, got map[float64]float64) {
+	var sent, acked []float64
+	o.tally(w.Start, func(s *sentSpan) bool {
+		if d := float64(s.end.Sub(s.start)); s.name == name {
+			if sent = append(sent, d); !s.acked.IsZero() {
+				acked = append(acked, d)
+			}
+		}
+		return false
+	})
+	for _, durations := range [][]float64{sent, acked} {
+		slices.Sort(durations)
+		for q, value := range got {
+			if len(durations) != count || count == 0 {
+				continue
+			}
+			if want := durations[int(math.Ceil(q*float64(count)))-1]; math.Abs(value-want) > 0.011*want {
+				o.w.t.Errorf("%+v: quantile %v of %s is %v, not %v", w, q, name, value, want)
+			}
+		}
+	}
 }

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tracefold/internal/config"
+	"tracefold/internal/coord"
 	"tracefold/internal/leader"
-	"tracefold/internal/spool"
 	"tracefold/internal/vfs"
 )
 
@@ -115,9 +115,7 @@ func TestSpoolThenPushBack(t *testing.T) {
 		w.cutLink()
 		time.Sleep(3 * time.Minute)
 		status := w.edges[0].edge.Load().Status()
-		// Windows go on being sealed, empty, so only the models are bounded.
-		models := status.SpoolBytes - int64(status.SpoolWindows)*spool.EntryCost
-		if status.Pushback == "" || models > bound || *status.SpoolSeconds != 0 || w.edges[1].edge.Load().Admit() == nil {
+		if status.Pushback == "" || status.SpoolBytes > bound || *status.SpoolSeconds != 0 || w.edges[1].edge.Load().Admit() == nil {
 			w.t.Errorf("the region does not push back: %+v", status)
 		}
 		if windows := w.settle(); marked(windows, "pushed back for 10 s and refused") == 0 {
@@ -176,4 +174,48 @@ func TestLossPastTheCopiesIsNeverShownAsComplete(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSpoolKeepsItsBoundWhenModelsGrow(t *testing.T) {
+	for _, bound := range []config.Bytes{12_000, 24_000} {
+		t.Run(fmt.Sprint(bound), func(t *testing.T) {
+			simulate(t, 5, 3, func(c *config.Node) { c.SpoolBytes = bound }, func(w *world) {
+				time.Sleep(40 * time.Second)
+				w.cutLink()
+				w.oracle.pace.Store(int64(10 * time.Millisecond))
+				for range 90 {
+					time.Sleep(time.Second)
+					if status := w.edges[0].edge.Load().Status(); status.SpoolBytes > int64(bound) {
+						w.t.Fatalf("%+v", status)
+					} else if status.Pushback != "" {
+						w.oracle.pace.Store(int64(time.Second))
+					}
+				}
+				w.settle()
+			})
+		})
+	}
+}
+
+func TestSpooledModelsOutliveTheRegionsEtcd(t *testing.T) {
+	simulate(t, 6, 3, nil, func(w *world) {
+		w.oracle.lossy = true
+		time.Sleep(30 * time.Second)
+		w.cutLink()
+		time.Sleep(2 * time.Minute)
+		sealed := w.edges[0].edge.Load().Status().NextWindow
+		crashAll(w.edges...)
+		empty := coord.NewMem(len(w.edges))
+		for _, m := range w.edges {
+			m.etcd = empty
+			m.start()
+		}
+		w.cutLink()
+		time.Sleep(time.Hour / 3) // past the time for which nameless files are kept
+		for _, win := range w.settle() {
+			if win.Start.Before(sealed) && win.State != "applied" {
+				w.t.Errorf("%+v was in the spool", win)
+			}
+		}
+	})
 }

@@ -57,6 +57,20 @@ var faults = map[string]func(w *world, m *machine){
 		w.pause(30 * time.Second)
 		m.heal()
 	},
+	"pause": func(w *world, m *machine) { m.freeze(time.Duration(w.rng.Int64N(int64(40 * time.Second)))) },
+	"pause in a seal": func(w *world, m *machine) {
+		w.awaitSeal()
+		time.Sleep(time.Duration(w.rng.IntN(4)) * 5 * time.Millisecond)
+		m.freeze(20 * time.Second)
+	},
+	"rejoin": func(w *world, m *machine) {
+		if other := w.holder("any"); w.rng.IntN(2) == 0 {
+			other.isolate()
+			defer other.heal()
+		}
+		w.pause(10 * time.Second)
+		m.rejoin()
+	},
 	"one-way partition": func(w *world, m *machine) {
 		w.network.Cut(m.cfg.Name, w.edges[w.rng.IntN(len(w.edges))].cfg.Name)
 		w.pause(40 * time.Second)
@@ -138,8 +152,24 @@ func (w *world) awaitSeal() {
 	time.Sleep(w.cfg.Window - since - time.Nanosecond)
 }
 
-func TestRandomFaults(t *testing.T) {
+// randomFaults strikes four times, and settles.
+func (w *world) randomFaults() {
 	names := slices.Sorted(maps.Keys(faults))
+	time.Sleep(20 * time.Second)
+	for range 4 {
+		name, role := names[w.rng.IntN(len(names))], []string{leader.Role, "shipper", "any"}[w.rng.IntN(3)]
+		m := w.holder(role)
+		w.script = append(w.script, fmt.Sprintf("%s: %s on %s", time.Now().UTC().Format("15:04:05.000000"), name, role))
+		w.t.Log(w.script[len(w.script)-1], m.cfg.Name)
+		slog.Info("SIM "+name, "node", m.cfg.Name)
+		faults[name](w, m)
+		go w.oracle.checkNow() // however long the center takes, the next fault is on time
+		w.pause(15 * time.Second)
+	}
+	w.settle()
+}
+
+func TestRandomFaults(t *testing.T) {
 	for seed := range uint64(*seeds) {
 		schedule := func(c *config.Node) {
 			if seed%7 == 6 { // several windows are open at once
@@ -147,18 +177,45 @@ func TestRandomFaults(t *testing.T) {
 			}
 		}
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			simulate(t, seed, []int{3, 3, 4, 5}[seed%4], schedule, func(w *world) {
-				time.Sleep(20 * time.Second)
-				for range 4 {
-					name := names[w.rng.IntN(len(names))]
-					m := w.holder([]string{leader.Role, "shipper", "any"}[w.rng.IntN(3)])
-					w.t.Logf("%s: %s on %s", time.Now().UTC().Format(time.TimeOnly), name, m.cfg.Name)
-					slog.Info("SIM "+name, "node", m.cfg.Name)
-					faults[name](w, m)
-					w.oracle.checkNow()
-					w.pause(15 * time.Second)
+			simulate(t, seed, []int{3, 3, 4, 5}[seed%4], schedule, (*world).randomFaults)
+		})
+	}
+}
+
+func TestASeedFixesTrafficAndFaults(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		var runs [2][]string
+		for i := range runs {
+			simulateNow(t, seed, 3, nil, func(w *world) {
+				w.randomFaults()
+				for _, s := range w.oracle.spans {
+					w.script = append(w.script, fmt.Sprint(s.trace, s.id, s.parent, s.name, s.failed, s.start.UnixNano(), s.end.UnixNano()))
 				}
-				w.settle()
+				runs[i] = w.script
+			})
+		}
+		if !slices.Equal(runs[0], runs[1]) {
+			t.Errorf("seed %d had %d events and then %d, or different ones", seed, len(runs[0]), len(runs[1]))
+		}
+	}
+}
+
+// The last node leaves its group just as it finds that the others have lost their disks.
+func TestANodeStopsItsWorkWhateverItsPeersDo(t *testing.T) {
+	for seed := range uint64(*seeds / 4) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			simulate(t, seed, 3, nil, func(w *world) {
+				w.oracle.lossy = true
+				time.Sleep(30 * time.Second)
+				m := w.holder([]string{leader.Role, "shipper", "any"}[seed%3])
+				others := slices.DeleteFunc(slices.Clone(w.edges), func(o *machine) bool { return o == m })
+				w.pause(10 * time.Second)
+				m.freeze(20 * time.Second)
+				crashAll(others...)
+				m.etcd.Cut(m.cfg.Name)
+				w.pause(3 * time.Second)
+				m.rejoin()
 			})
 		})
 	}

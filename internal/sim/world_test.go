@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"runtime/pprof"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -40,12 +41,13 @@ func TestMain(m *testing.M) {
 // world is one region and its center.
 type world struct {
 	t       *testing.T
-	rng     *rand.Rand // for the test's own goroutine
+	rng     *rand.Rand // for the test's own goroutine, whose draws must not depend on what the system does
 	cfg     config.Node
 	network *peer.Mem
 	edges   []*machine
 	center  *machine
 	oracle  *oracle
+	script  []string // the faults, with their times
 }
 
 // machine is one node's hardware, and the process on it.
@@ -61,6 +63,7 @@ type machine struct {
 	edge   atomic.Pointer[edge.Edge]
 	member *coord.Cluster
 	peer   *peer.Node
+	leave  context.CancelFunc // ends its membership, but not its network
 	kill   context.CancelFunc // nil while it is down
 	exited chan struct{}
 }
@@ -68,6 +71,10 @@ type machine struct {
 // simulate runs scenario on a new world, whose senders run until it calls settle.
 func simulate(t *testing.T, seed uint64, edges int, tune func(*config.Node), scenario func(*world)) {
 	t.Parallel()
+	simulateNow(t, seed, edges, tune, scenario)
+}
+
+func simulateNow(t *testing.T, seed uint64, edges int, tune func(*config.Node), scenario func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{t: t, rng: rand.New(rand.NewPCG(seed, 0)), network: peer.NewMem()}
 		w.cfg = config.Node{Window: 10 * time.Second, Grace: 6 * time.Second, LinkRate: 20e6, DiskBytes: 8 << 30, MemoryBytes: 2 << 30}
@@ -145,6 +152,7 @@ func (m *machine) start() {
 	for _, v := range m.cfg.Voters {
 		self.Voter = self.Voter || v.Name == self.Name
 	}
+	ctx, m.leave = context.WithCancel(ctx)
 	m.member = m.etcd.Join(ctx, self)
 	env.Cluster, m.peer = m.member, env.Peer
 	go func() {
@@ -175,6 +183,7 @@ func (m *machine) powerOff() {
 
 // crash cuts the power.
 func (m *machine) crash() {
+	torn := m.w.rng.Uint64N(4)
 	if m.kill == nil {
 		return
 	}
@@ -185,7 +194,7 @@ func (m *machine) crash() {
 	synctest.Wait()
 	m.kill = nil
 	m.disk.SetFault(nil)
-	m.disk.Crash(m.w.rng.Uint64N(4))
+	m.disk.Crash(torn)
 	m.heal()
 }
 
@@ -203,8 +212,9 @@ func crashAll(machines ...*machine) {
 }
 
 // crashAtStep cuts the power at the machine's nth step from now that changes its
-// disk or etcd, other than for segments, or after within at the latest.
+// disk or etcd, other than for segments, or else after within. It returns after within.
 func (m *machine) crashAtStep(n int, within time.Duration) {
+	defer func(end time.Time) { time.Sleep(time.Until(end)) }(time.Now().Add(within))
 	var left atomic.Int64
 	left.Store(int64(n))
 	hit := make(chan struct{})
@@ -247,6 +257,47 @@ func (m *machine) heal() {
 	m.etcd.Heal(m.cfg.Name)
 }
 
+// freeze pauses the machine at its next transaction, or after a second. That transaction,
+// and all that the machine was sending, arrives only after d, as it does from a stopped process.
+// Its timers go on, though.
+func (m *machine) freeze(d time.Duration) {
+	thawed, stop := make(chan struct{}), sync.OnceFunc(m.isolate)
+	m.etcd.SetFault(func(name string, applied bool) error {
+		if name == m.cfg.Name && !applied {
+			stop()
+			<-thawed
+		}
+		return nil
+	})
+	time.Sleep(time.Second)
+	stop()
+	time.Sleep(d)
+	m.etcd.SetFault(nil)
+	m.heal()
+	close(thawed)
+}
+
+// rejoin ends the machine's membership as coord.ErrRejoin does: its work must stop
+// while its peers stay as they are, reachable or not.
+func (m *machine) rejoin() {
+	m.leave()
+	if time.Sleep(5 * time.Second); !isClosed(m.exited) {
+		_ = pprof.Lookup("goroutine").WriteTo(m.w.t.Output(), 1)
+		m.w.t.Errorf("%s does not stop", m.cfg.Name)
+	}
+	m.crash()
+	m.start()
+}
+
+func isClosed(c chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
+
 // cutLink cuts the region off from the center, until the center is healed.
 func (w *world) cutLink() {
 	for _, m := range w.edges {
@@ -257,6 +308,7 @@ func (w *world) cutLink() {
 
 // holder returns the edge that has a role, or any if none has.
 func (w *world) holder(role string) *machine {
+	other := w.edges[w.rng.IntN(len(w.edges))]
 	for _, m := range w.edges {
 		if m.kill == nil {
 			continue
@@ -265,5 +317,5 @@ func (w *world) holder(role string) *machine {
 			return m
 		}
 	}
-	return w.edges[w.rng.IntN(len(w.edges))]
+	return other
 }
