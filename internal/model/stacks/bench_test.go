@@ -40,7 +40,7 @@ func zip(raw []byte) []byte {
 }
 
 // BenchmarkProfile takes services' minutes from gzipped pprof to a model's
-// blocks, and reports each stage's microseconds and bytes per profile.
+// blocks, and reports each stage's least time and its bytes, per profile.
 func BenchmarkProfile(b *testing.B) {
 	public := func(patterns ...string) (all [][][]byte) {
 		for _, pattern := range patterns {
@@ -62,40 +62,51 @@ func benchMinutes(b *testing.B, services [][][]byte) {
 			raw[i] = zip(raw[i])
 		}
 	}
-	sums, buf, unzip, profiles := map[string]float64{}, new(bytes.Buffer), new(gzip.Reader), 0.0
-	last := time.Now()
+	var stages []string
+	var best []time.Duration // of each step of a round, which leaves out a busy machine's noise
+	var step int
+	var last time.Time
 	lap := func(stage string) {
-		now := time.Now()
-		sums[stage], last = sums[stage]+float64(now.Sub(last))/1e3, now
+		took := time.Since(last)
+		if step == len(best) {
+			stages, best = append(stages, stage), append(best, took)
+		}
+		best[step], step, last = min(best[step], took), step+1, time.Now()
 	}
+	var sums map[string]int
+	buf, unzip := new(bytes.Buffer), new(gzip.Reader)
 	for b.Loop() {
+		sums, step, last = map[string]int{}, 0, time.Now()
 		for _, zipped := range services {
 			shard, merged := NewTable(1<<30), NewTable(1<<30)
 			for _, z := range zipped {
 				buf.Reset()
 				must(0, unzip.Reset(bytes.NewBuffer(z)))
 				must(buf.ReadFrom(unzip))
-				lap("1:gunzip")
+				lap("1:gunzip-ns")
 				body := must(Compact(buf.Bytes(), Meta{})).Body
-				lap("2:read")
+				lap("2:read-ns")
 				must(0, shard.Add("s", 0, body))
-				lap("3:shard")
-				sums["record-B"], profiles = sums["record-B"]+float64(len(body)), profiles+1
+				lap("3:shard-ns")
+				sums["record-B"] += len(body)
 			}
 			partial := shard.AppendPartial(nil, "s")
-			lap("3:shard")
+			lap("3:shard-ns")
 			must(0, merged.Merge("s", partial))
 			merged.Cost("s")
 			block := merged.Encode("s", 0, light)
-			lap("4:model")
-			sums["partial-B"] += float64(len(partial))
-			sums["model-B"] += float64(len(block.Symbols) + len(block.Data))
+			lap("4:model-ns")
+			sums["partial-B"] += len(partial)
+			sums["model-B"] += len(block.Symbols) + len(block.Data)
 		}
 	}
-	for name, sum := range sums {
-		b.ReportMetric(sum/profiles, name)
+	for i, took := range best {
+		sums[stages[i]] += int(took)
+		sums["ns/op"] += int(took)
 	}
-	b.ReportMetric(float64(b.Elapsed())/profiles, "ns/op")
+	for name, sum := range sums {
+		b.ReportMetric(float64(sum/len(slices.Concat(services...))), name)
+	}
 }
 
 // BenchmarkHour is an uncached query for one service over an hour and 12 regions,

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/bits"
 	"time"
 
 	"tracefold/internal/codec"
@@ -37,6 +38,8 @@ type Meta struct {
 	// Period is the time of one sample, for a profile that has only counts and
 	// no period of its own. The default is 10 ms.
 	Period time.Duration
+	// Type is what such counts measure, if the profile does not say. The default is CPU.
+	Type string
 }
 
 func (m Meta) period() uint64 {
@@ -55,17 +58,30 @@ type Compacted struct {
 
 var bodyFormat = codec.Format{Name: "profile record", Magic: "TFpr", Version: 1}
 
-// compacted packs the series of one profile, giving them its labels.
-func compacted(meta Meta, end int64, series ...*Series) Compacted {
+// record writes Compacteds, and reuses its memory.
+type record struct {
+	service, version string
+	body             []byte
+	packer           packer
+}
+
+func (r *record) begin(meta Meta) {
 	l := meta.Labels
-	service := clean(cmp.Or(l["service_name"], l["service.name"], UnknownService), maxLabel)
-	version := clean(cmp.Or(l["version"], l["service_version"], l["service.version"]), maxLabel)
-	body := codec.AppendBytes(nil, service)
-	for _, s := range series {
-		s.Version = version
-		body = appendEntry(body, s.Key, s.Nanos, pack(s.fit(maxNodes, maxNames)))
-	}
-	return Compacted{bodyFormat.Wrap(make([]byte, 0, len(body)+codec.Overhead), body), service, end}
+	r.service = clean(cmp.Or(l["service_name"], l["service.name"], UnknownService), maxLabel)
+	r.version = clean(cmp.Or(l["version"], l["service_version"], l["service.version"]), maxLabel)
+	r.body = codec.AppendBytes(r.body[:0], r.service)
+}
+
+// add adds the builder's stacks as one profile of a type.
+func (r *record) add(typ string, b *builder) {
+	b.profiles = 1
+	s := b.series(&r.packer.series)
+	r.body = appendEntry(r.body, Key{Type: typ, Version: r.version}, s.Nanos, r.packer.pack(s.fit(maxNodes, maxNames)))
+	clear(s.names) // they alias the request
+}
+
+func (r *record) finish(end int64) Compacted {
+	return Compacted{bodyFormat.Wrap(make([]byte, 0, len(r.body)+codec.Overhead), r.body), r.service, end}
 }
 
 // ServiceOf returns the service of a Compacted's Body.
@@ -78,103 +94,10 @@ func ServiceOf(body []byte) (string, error) {
 	return r.Text(), r.Err()
 }
 
-// builder collects a profile's stacks, and makes their tree.
-type builder struct {
-	names  []string // in any order; may repeat
-	frames []uint32 // of every stack, root first; indexes into names
-	stacks []stack
-	// Scratch space.
-	order  []keyed
-	rank   []uint32
-	nodes  [2][]node
-	sorted []string // the names that are used, normalised
-}
-
-type stack struct {
-	from, to int32 // in frames
-	samples  uint64
-	nanos    [2]uint64 // by typeIndex
-}
-
-func (b *builder) reset() {
-	clear(b.names) // they alias the request
-	clear(b.sorted)
-	b.names, b.frames, b.stacks = b.names[:0], b.frames[:0], b.stacks[:0]
-}
-
-// add ends a stack whose frames start at b.frames[from].
-func (b *builder) add(from int, samples uint64, nanos [2]uint64) error {
-	if len(b.stacks) == MaxStacks {
-		return errTooManyStacks
-	}
-	b.stacks = append(b.stacks, stack{int32(from), int32(len(b.frames)), samples, nanos})
-	return nil
-}
-
-// sort puts the names that are used in b.sorted, and the stacks' order in b.order.
-func (b *builder) sort() {
-	b.rank = append(b.rank[:0], make([]uint32, len(b.names))...)
-	for _, f := range b.frames {
-		b.rank[f] = 1
-	}
-	b.order = b.order[:0]
-	for f, used := range b.rank {
-		if used == 1 {
-			b.names[f], b.order = Normalize(b.names[f]), append(b.order, keyed{item: int32(f)})
-		}
-	}
-	sortSequences(b.order, func(f int32, at int) uint64 { return nameWord(b.names[f], at) })
-	b.sorted = b.sorted[:0]
-	for i, k := range b.order {
-		if name := b.names[k.item]; i == 0 || name != b.sorted[len(b.sorted)-1] {
-			b.sorted = append(b.sorted, name)
-		}
-		b.rank[k.item] = uint32(len(b.sorted) - 1)
-	}
-	for i, f := range b.frames {
-		b.frames[i] = b.rank[f]
-	}
-	b.order = b.order[:0]
-	for i := range b.stacks {
-		b.order = append(b.order, keyed{item: int32(i)})
-	}
-	sortSequences(b.order, func(i int32, at int) uint64 { return stackWord(b.frames[b.stacks[i].from:b.stacks[i].to], at) })
-}
-
-// series returns the sorted stacks as a series of one type, which is valid until reset.
-func (b *builder) series(typ string) (*Series, error) {
-	s := &Series{Key: Key{Type: typ}, Profiles: 1}
-	nodes := b.nodes[typeIndex(typ)][:0]
-	nodes = append(nodes, node{})
-	var last []uint32
-	for _, k := range b.order {
-		st := &b.stacks[k.item]
-		nanos := st.nanos[typeIndex(typ)]
-		s.Samples, s.Nanos = s.Samples+st.samples, s.Nanos+nanos
-		if max(st.samples, s.Samples, nanos, s.Nanos) > MaxTime {
-			return nil, errTooMuchTime
-		}
-		if nanos == 0 {
-			continue
-		}
-		frames, shared := b.frames[st.from:st.to], 0
-		for shared < len(last) && shared < len(frames) && last[shared] == frames[shared] {
-			shared++
-		}
-		for d := shared; d < len(frames); d++ {
-			nodes = append(nodes, node{fn: frames[d], depth: uint32(d + 1)})
-		}
-		nodes[len(nodes)-1].self += nanos // a stack sorts before those that extend it
-		last = frames
-	}
-	s.tree, b.nodes[typeIndex(typ)] = tree{names: b.sorted, nodes: nodes}, nodes
-	return s, nil
-}
-
 // product is a times b, or more than MaxTime if that is.
 func product(a, b uint64) uint64 {
-	if b != 0 && a > MaxTime/b {
-		return MaxTime + 1
+	if hi, lo := bits.Mul64(a, b); hi == 0 && lo <= MaxTime {
+		return lo
 	}
-	return a * b
+	return MaxTime + 1
 }

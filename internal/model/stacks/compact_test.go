@@ -179,14 +179,14 @@ func TestNamesSortAsStrings(t *testing.T) {
 	for range 200 {
 		var names []string
 		var order []keyed
-		for i := range int32(r.IntN(300)) {
+		for i := range uint32(r.IntN(300)) {
 			name := bytes.Repeat([]byte{'a'}, r.IntN(16))
 			for range r.IntN(10) {
 				name = append(name, "\x00a\xff"[r.IntN(3)])
 			}
 			names, order = append(names, string(name)), append(order, keyed{item: i})
 		}
-		sortSequences(order, func(i int32, at int) uint64 { return nameWord(names[i], at) })
+		sortByName(order, names, 0)
 		if !slices.IsSortedFunc(order, func(a, b keyed) int { return strings.Compare(names[a.item], names[b.item]) }) {
 			t.Fatalf("not sorted: %q", names)
 		}

@@ -3,6 +3,9 @@ package stacks
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
+	"slices"
+	"sort"
 
 	"tracefold/internal/codec"
 	"tracefold/internal/model/text"
@@ -88,40 +91,66 @@ func (t *Table) Cost(service string) Cost {
 // addTree adds the cost of s without its names, and returns the levels that keep each name.
 func (c *Cost) addTree(s weighedSeries) []uint16 {
 	w := s.weighed
-	functions, kept := w.timesUnder(math.MaxUint64), make([]uint16, len(w.names))
+	var byNode, byFunction thresholds
+	for i := range 2 * Rungs {
+		minNode, minFunction := w.limits(ladder[i/2][i%2])
+		byNode.set(i, minNode)
+		byFunction.set(i, max(minFunction, 1))
+	}
+	kept := make([]uint16, len(w.names))
+	var nodes, names levelCounts
+	for i := 1; i < len(w.nodes); i++ {
+		levels := byNode.reached(w.total[i])
+		kept[w.nodes[i].fn] |= levels
+		nodes.add(levels)
+	}
+	for fn, f := range w.timesUnder(math.MaxUint64) {
+		kept[fn] |= byFunction.reached(f.total)
+		names.add(kept[fn])
+	}
 	// Times that are no multiple of a period take more bytes each.
 	noise := math.Log2(max(float64(s.Nanos/w.unit())/float64(max(s.Samples, 1)), 1)) / 8
 	for i := range 2 * Rungs {
-		minNode, minFunction := w.limits(ladder[i/2][i%2])
-		nodes, names := 0, 0
-		for n := 1; n < len(w.nodes); n++ {
-			if w.total[n] >= minNode {
-				kept[w.nodes[n].fn] |= 1 << i
-				nodes++
-			}
-		}
-		for fn, f := range functions {
-			if f.total >= max(minFunction, 1) {
-				kept[fn] |= 1 << i
-			}
-			names += int(kept[fn] >> i & 1)
-		}
-		c.bytes[i/2][i%2] += seriesCost + uint64(len(s.Version)) + uint64(float64(nodes)*(nodeCost+noise/2)+float64(names)*(functionCost+noise))
+		c.bytes[i/2][i%2] += seriesCost + uint64(len(s.Version)) + uint64(float64(nodes[i])*(nodeCost+noise/2)+float64(names[i])*(functionCost+noise))
 	}
 	return kept
 }
 
+// thresholds is each level's least weight, in rising order.
+type thresholds []threshold
+
+type threshold struct {
+	least uint64
+	level uint16 // as a bit
+}
+
+func (t *thresholds) set(level int, least uint64) {
+	at := sort.Search(len(*t), func(i int) bool { return (*t)[i].least > least })
+	*t = slices.Insert(*t, at, threshold{least, 1 << level})
+}
+
+func (t thresholds) reached(weight uint64) (levels uint16) {
+	for i := 0; i < len(t) && weight >= t[i].least; i++ {
+		levels |= t[i].level
+	}
+	return levels
+}
+
+type levelCounts [2 * Rungs]int
+
+func (c *levelCounts) add(levels uint16) {
+	for ; levels != 0; levels &= levels - 1 {
+		c[bits.TrailingZeros16(levels)]++
+	}
+}
+
 func (c *Cost) addNames(names []string, used []uint16) {
-	var shared [2 * Rungs]int // by each level's last name with the current one
+	var last [2 * Rungs]string
 	var cost [2 * Rungs]float64
 	for n, name := range names {
-		common := text.Shared(names[max(n-1, 0)], name)
-		for i := range shared {
-			shared[i] = min(shared[i], common)
-			if used[n]>>i&1 != 0 {
-				cost[i] += nameCost + letterCost*float64(len(name)-shared[i])
-				shared[i] = len(name)
-			}
+		for levels := used[n]; levels != 0; levels &= levels - 1 {
+			i := bits.TrailingZeros16(levels)
+			cost[i], last[i] = cost[i]+nameCost+letterCost*float64(len(name)-text.Shared(last[i], name)), name
 		}
 	}
 	for i, bytes := range cost {

@@ -3,19 +3,22 @@ package stacks
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 )
 
-// ParseFolded reduces a CPU profile in folded text: one stack a line, as frames
+// ParseFolded reduces a profile in folded text: one stack a line, as frames
 // from the root with semicolons between them, then a space and a count of samples.
 func ParseFolded(folded []byte, meta Meta) (Compacted, error) {
 	if bytes.HasPrefix(folded, []byte("\xff\xfe")) || bytes.HasPrefix(folded, []byte("\xfe\xff")) {
 		return Compacted{}, fmt.Errorf("folded stacks must be UTF-8, and these are UTF-16")
 	}
-	var b builder
-	index := map[string]uint32{}
-	number := 0
+	b := newBuilder()
+	defer b.release()
+	var frames []uint32
+	numbers := map[string]uint32{}
+	number, stacks, framesLeft := 0, 0, MaxFrames
 	for line := range strings.Lines(strings.TrimPrefix(string(folded), "\uFEFF")) {
 		number++
 		if line = strings.TrimSpace(line); line == "" {
@@ -26,28 +29,32 @@ func ParseFolded(folded []byte, meta Meta) (Compacted, error) {
 		if err != nil {
 			return Compacted{}, fmt.Errorf("line %d of the folded stacks does not end in a count of samples", number)
 		}
-		from := len(b.frames)
+		if stacks++; stacks > MaxStacks {
+			return Compacted{}, errTooManyStacks
+		}
+		frames = frames[:0]
 		for name := range strings.SplitSeq(strings.TrimSpace(line[:space+1]), ";") {
 			if name == "" {
 				continue
 			}
-			fn, known := index[name]
-			if !known {
-				fn = uint32(len(b.names))
-				index[name], b.names = fn, append(b.names, name)
-			}
-			if b.frames = append(b.frames, fn); len(b.frames) > MaxFrames {
+			if framesLeft--; framesLeft < 0 {
 				return Compacted{}, errTooManyFrames
 			}
+			fn, known := numbers[name]
+			if !known {
+				b.byName.reserve(1)
+				fn, _ = b.name(Normalize(name))
+				numbers[name] = fn
+			}
+			frames = append(frames, fn)
 		}
-		if err := b.add(from, count, [2]uint64{product(count, meta.period())}); err != nil {
+		slices.Reverse(frames)
+		if err := b.addStack(frames, count, product(count, meta.period())); err != nil {
 			return Compacted{}, err
 		}
 	}
-	b.sort()
-	s, err := b.series(CPU)
-	if err != nil {
-		return Compacted{}, err
-	}
-	return compacted(meta, 0, s), nil
+	var rec record
+	rec.begin(meta)
+	rec.add(typeNames[typeIndex(meta.Type)], b)
+	return rec.finish(0), nil
 }

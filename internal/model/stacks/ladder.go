@@ -1,8 +1,8 @@
 package stacks
 
 import (
-	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 )
 
@@ -46,7 +46,7 @@ func (w *weighed) limits(l level) (minNode, minFunction uint64) {
 	of := func(share float64) uint64 { return uint64(min(share*float64(w.total[0]), math.MaxInt64)) }
 	minNode, minFunction = of(l.node), of(l.function)
 	if l.maxCut < 1 && minNode > 0 {
-		minNode = min(minNode, w.heaviestCut(of(l.maxCut)))
+		minNode = w.heaviestCut(minNode, of(l.maxCut))
 	}
 	if l.function < functionGate {
 		minFunction -= min(minFunction, w.slack) // what was forgotten before counts too
@@ -54,23 +54,22 @@ func (w *weighed) limits(l level) (minNode, minFunction uint64) {
 	return minNode, minFunction
 }
 
-// heaviestCut returns the largest minNode that leaves at most budget in cut stacks.
-func (w *weighed) heaviestCut(budget uint64) uint64 {
-	type leaf struct{ total, self uint64 }
-	var leaves []leaf
-	for i, n := range w.nodes {
-		if n.self > 0 {
-			leaves = append(leaves, leaf{w.total[i], n.self})
+// heaviestCut lowers minNode, in steps of about 1/256, until at most budget is in cut stacks.
+func (w *weighed) heaviestCut(minNode, budget uint64) uint64 {
+	var self [256]uint64 // by the step of the node's total
+	shift := max(bits.Len64(minNode)-8, 0)
+	for i, total := range w.total {
+		if total < minNode {
+			self[total>>shift] += w.nodes[i].self
 		}
 	}
-	slices.SortFunc(leaves, func(a, b leaf) int { return cmp.Compare(a.total, b.total) })
 	cut := w.cutTime()
-	for _, l := range leaves {
-		if cut += l.self; cut > budget {
-			return l.total
+	for step, nanos := range self {
+		if cut += nanos; cut > budget {
+			return uint64(step) << shift
 		}
 	}
-	return math.MaxUint64
+	return minNode
 }
 
 // The most that one series holds while it is fitted.
@@ -104,4 +103,3 @@ func above(weights []uint64, n int) uint64 {
 	slices.Sort(weights)
 	return min(weights[len(weights)-1-n], math.MaxUint64-1) + 1
 }
-

@@ -14,7 +14,7 @@ import (
 // Merger adds up series from any models, windows and services. Give it series
 // of one Type only. It is not safe for concurrent use.
 type Merger struct {
-	groups map[group][]*Series
+	groups map[group]*sum
 	typ    string
 }
 
@@ -26,7 +26,7 @@ type group struct {
 }
 
 // NewMerger returns an empty merger.
-func NewMerger() *Merger { return &Merger{groups: map[group][]*Series{}, typ: CPU} }
+func NewMerger() *Merger { return &Merger{groups: map[group]*sum{}, typ: CPU} }
 
 // Add adds a series of a service. It does not change s.
 func (m *Merger) Add(service string, s *Series) {
@@ -34,19 +34,42 @@ func (m *Merger) Add(service string, s *Series) {
 	if s.Samples > 0 && s.Nanos%s.Samples == 0 {
 		g.period = s.Nanos / s.Samples
 	}
-	m.groups[g], m.typ = append(m.groups[g], s), s.Type
-	if all := m.groups[g]; len(all) == 8 {
-		m.groups[g] = []*Series{sum(all)}
+	if m.typ = s.Type; m.groups[g] == nil {
+		m.groups[g] = &sum{series: s}
+	} else {
+		m.groups[g].add(s)
 	}
+}
+
+// sum is a series, or else a builder that has it and others.
+type sum struct {
+	series  *Series
+	builder *builder
+}
+
+func (m *sum) add(s *Series) {
+	if m.builder == nil {
+		m.builder = newBuilder()
+		m.builder.add(m.series)
+		m.series = &Series{Key: m.series.Key}
+	}
+	m.builder.add(s)
+}
+
+func (m *sum) result() *Series {
+	if m.builder != nil {
+		m.builder.series(m.series)
+		m.builder.release()
+		m.builder = nil
+	}
+	return m.series
 }
 
 func (m *Merger) each(fn func(group, *Series)) {
 	for _, g := range slices.SortedFunc(maps.Keys(m.groups), func(a, b group) int {
 		return cmp.Or(cmp.Compare(a.service, b.service), cmp.Compare(a.version, b.version), cmp.Compare(a.period, b.period))
 	}) {
-		s := sum(m.groups[g])
-		m.groups[g] = []*Series{s}
-		fn(g, s)
+		fn(g, m.groups[g].result())
 	}
 }
 

@@ -2,9 +2,9 @@ package stacks
 
 import (
 	"encoding/binary"
-	"fmt"
 	"path"
 	"regexp"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 )
@@ -15,60 +15,72 @@ const (
 	maxLabel = 256
 )
 
-// generated lists the names that a runtime numbers anew in each process. The
-// first group of a pattern is kept, and the rest becomes "_". The hint is text
-// that any match contains; it spares most names the pattern.
+// generated lists the names that a runtime numbers anew in each process. A
+// pattern applies after its prefix. Its first group is kept, and the rest becomes "_".
 var generated = []struct {
-	hint    string
+	prefix  string
 	pattern *regexp.Regexp
 }{
-	{"$$Lambda", regexp.MustCompile(`(\$\$Lambda)(?:\$\d+(?:[./](?:0x[0-9a-f]+|\d+))?|[./]0x[0-9a-f]+)`)},
-	{"LambdaForm$", regexp.MustCompile(`(LambdaForm\$[A-Z]+)[./](?:0x[0-9a-f]+|\d+)`)},
-	{"Generated", regexp.MustCompile(`(Generated(?:Method|Constructor|SerializationConstructor)Accessor)\d+`)},
-	{"$Proxy", regexp.MustCompile(`(\$Proxy)\d+`)},
-	{"CGLIB$$", regexp.MustCompile(`(CGLIB\$\$)[0-9a-f]+\b`)},
-	{".so", regexp.MustCompile(`(lib[\w.-]*?)\d{12,}`)}, // a JNI library unpacked to a temporary file
+	{"$$Lambda", regexp.MustCompile(`^()(?:\$\d+(?:[./](?:0x[0-9a-f]+|\d+))?|[./]0x[0-9a-f]+)`)},
+	{"LambdaForm$", regexp.MustCompile(`^([A-Z]+)[./](?:0x[0-9a-f]+|\d+)`)},
+	{"Generated", regexp.MustCompile(`^((?:Method|Constructor|SerializationConstructor)Accessor)\d+`)},
+	{"$Proxy", regexp.MustCompile(`^()\d+`)},
+	{"CGLIB$$", regexp.MustCompile(`^()[0-9a-f]+\b`)},
+	{"lib", regexp.MustCompile(`^([\w.-]*?)\d{12,}`)}, // a JNI library unpacked to a temporary file
 }
 
 // Normalize returns the name under which a function is counted: valid UTF-8 of
 // at most 1,024 bytes, without the numbers that differ from process to process.
 func Normalize(name string) string {
-	name = clean(name, maxName)
-	if !hasDigit(name) {
+	ascii, digits := scan(name)
+	if !ascii || len(name) > maxName {
+		name = clean(name, maxName)
+	}
+	if !digits {
 		return name
 	}
 	for _, g := range generated {
-		if strings.Contains(name, g.hint) {
-			name = g.pattern.ReplaceAllString(name, "${1}_")
+		if g.prefix == "lib" && !strings.Contains(name, ".so") {
+			continue
+		}
+		for at := 0; ; {
+			i := strings.Index(name[at:], g.prefix)
+			if i < 0 {
+				break
+			}
+			at += i + len(g.prefix)
+			if m := g.pattern.FindStringSubmatchIndex(name[at:]); m != nil {
+				name = name[:at+m[3]] + "_" + name[at+m[1]:]
+			}
 		}
 	}
 	return name
 }
 
-// hasDigit looks at eight bytes at a time, since it runs on every name of every profile.
-func hasDigit(s string) bool {
+// scan looks at eight bytes at a time, since it runs on every name of every
+// profile. A name of under eight bytes counts as having anything.
+func scan(s string) (ascii, digits bool) {
 	const ones = 0x0101010101010101
-	for ; len(s) >= 8; s = s[8:] {
+	if len(s) < 8 {
+		return false, true
+	}
+	var all, digit uint64
+	for at := 0; at < len(s); at += 8 {
+		word := binary.LittleEndian.Uint64([]byte(s[min(at, len(s)-8):][:8]))
 		// After the XOR a digit is under 10, and subtracting 10 sets its top bit.
-		if x := binary.LittleEndian.Uint64([]byte(s[:8])) ^ ones*'0'; (x-ones*10)&^x&(ones*0x80) != 0 {
-			return true
-		}
+		x := word ^ ones*'0'
+		all, digit = all|word, digit|(x-ones*10)&^x
 	}
-	for _, c := range []byte(s) {
-		if c-'0' < 10 {
-			return true
-		}
-	}
-	return false
+	return all&(ones*0x80) == 0, digit&(ones*0x80) != 0
 }
 
 // AddressName names a frame that has no symbol. Within a mapped file it uses
 // the offset, which unlike the address is the same in every process.
 func AddressName(address uint64, file string, start, offset uint64) string {
 	if file == "" || address < start {
-		return fmt.Sprintf("%#x", address)
+		return "0x" + strconv.FormatUint(address, 16)
 	}
-	return fmt.Sprintf("%s+%#x", clean(path.Base(file), 100), address-start+offset)
+	return clean(path.Base(file), 100) + "+0x" + strconv.FormatUint(address-start+offset, 16)
 }
 
 func clean(s string, limit int) string {

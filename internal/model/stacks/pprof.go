@@ -1,31 +1,71 @@
 package stacks
 
 import (
-	"errors"
+	"bytes"
 	"fmt"
-	"slices"
-	"strings"
+	"math"
 	"sync"
 	"unsafe"
 
-	"github.com/VictoriaMetrics/easyproto"
+	"github.com/google/pprof/profile"
 )
 
 // Compact reduces an uncompressed pprof profile. It keeps the CPU and wall
 // times, whichever sample type is the default, and knows a function by its name
 // alone. The result does not alias pprof.
 func Compact(pprof []byte, meta Meta) (Compacted, error) {
+	if len(pprof) > math.MaxInt32 {
+		return Compacted{}, errTooManyStacks
+	}
 	p := parsers.Get().(*parser)
-	defer p.release(len(pprof))
-	series, err := p.parse(pprof, meta)
-	if err != nil {
-		return Compacted{}, err
+	p.buf, p.builder = pprof, newBuilder()
+	defer p.release()
+	p.split()
+	c := p.columns(meta)
+	p.record.begin(meta)
+	p.readFunctions()
+	p.readLocations()
+	for t, typ := range typeNames {
+		if c.scale[t] > 0 && p.readSamples(&c, t) {
+			p.record.add(typ, p.builder)
+		}
+	}
+	patterns := len(p.text(p.numbers[fieldDropFrames]))
+	if patterns > 0 {
+		patterns += len(p.text(p.numbers[fieldKeepFrames]))
+	}
+	switch {
+	case p.err != nil:
+		return Compacted{}, p.err
+	case patterns > 0:
+		return compactDropping(pprof, patterns, meta)
 	}
 	var end int64
-	if p.start > 0 {
-		end = max(p.start+max(p.duration, 0), p.start)
+	if start := int64(p.numbers[fieldTime]); start > 0 {
+		end = max(start+max(int64(p.numbers[fieldDuration]), 0), start)
 	}
-	return compacted(meta, end, series...), nil
+	return p.record.finish(end), nil
+}
+
+// maxDropWork bounds a profile's bytes times those of its drop_frames and keep_frames.
+const maxDropWork = 1 << 30
+
+// compactDropping applies a profile's drop_frames as the pprof tool does. Few profiles have any.
+func compactDropping(pprof []byte, patternBytes int, meta Meta) (Compacted, error) {
+	if len(pprof)*patternBytes > maxDropWork {
+		return Compacted{}, fmt.Errorf("drop_frames and keep_frames may have %d bytes in a profile of this size", maxDropWork/len(pprof))
+	}
+	p, err := profile.ParseUncompressed(pprof)
+	if err == nil {
+		err = p.RemoveUninteresting()
+	}
+	if err != nil {
+		return Compacted{}, fmt.Errorf("not a valid pprof profile: %.200s", err)
+	}
+	var dropped bytes.Buffer
+	p.DropFrames = ""
+	_ = p.WriteUncompressed(&dropped) // a buffer takes all
+	return Compact(dropped.Bytes(), meta)
 }
 
 var parsers = sync.Pool{New: func() any { return new(parser) }}
@@ -38,71 +78,53 @@ const (
 	fieldLocation
 	fieldFunction
 	fieldString
-	_
-	_
+	fieldDropFrames
+	fieldKeepFrames
 	fieldTime
 	fieldDuration
 	fieldPeriodType
 	fieldPeriod
+	fieldComment
+	fieldDefaultType
 )
 
-// parser walks a pprof's bytes. It is quicker than building google/pprof's
-// object graph, and allocates nothing once it is warm. After the first failure it reads nothing more.
+// parser walks a pprof's bytes. It is several times quicker than building
+// google/pprof's object graph, and allocates little once it is warm.
 type parser struct {
-	builder
-	tables                  [fieldString + 1][][]byte // the repeated fields, undecoded
-	periodType              []byte
-	start, duration, period int64
-	mappings, functions     ids
-	locations               ids
-	lines                   []uint32 // every location's names, innermost first
-	lineEnds                []int32  // where each location's lines end, after a 0
-	locationIDs             []uint64 // of one sample
-	values                  []int64  // of one sample
-	err                     error
+	wire
+	*builder
+	tables     [fieldString + 1][]extent // the repeated fields, undecoded
+	numbers    [fieldDefaultType + 1]uint64
+	periodType extent
+
+	mappings, functions, locations ids
+	reusable
 }
 
-func (p *parser) release(inputBytes int) {
-	if inputBytes > 1<<20 || cap(p.frames) > 1<<20 {
+// reusable is a parser's memory that needs no emptying.
+type reusable struct {
+	functionNames []uint32 // the builder's numbers, or unnamed
+	lines         []uint32 // every location's names, innermost first
+	lineEnds      []uint32 // where each location's lines end, after a 0
+	// Of one sample.
+	locationIDs, values []uint64
+	frames              []uint32
+
+	record record
+}
+
+const unnamed = math.MaxUint32
+
+func (p *parser) release() {
+	p.builder.release()
+	if len(p.buf) > 2<<20 || cap(p.frames)+cap(p.record.packer.series.nodes) > maxPooled {
 		return // its buffers are too large to keep
 	}
-	p.reset()
 	for i := range p.tables {
-		clear(p.tables[i])
 		p.tables[i] = p.tables[i][:0]
 	}
-	*p = parser{builder: p.builder, tables: p.tables, lines: p.lines[:0], lineEnds: p.lineEnds[:0], locationIDs: p.locationIDs, values: p.values}
+	*p = parser{tables: p.tables, reusable: p.reusable}
 	parsers.Put(p)
-}
-
-func (p *parser) fail(err error) {
-	if p.err == nil {
-		p.err = err
-	}
-}
-
-func (p *parser) malformed(what string) { p.fail(errors.New("not a valid pprof profile: " + what)) }
-
-// next reads the next field of a message, and reports whether there was one.
-func (p *parser) next(f *easyproto.FieldContext, message *[]byte) bool {
-	if len(*message) == 0 || p.err != nil {
-		return false
-	}
-	var err error
-	if *message, err = f.NextField(*message); err != nil {
-		p.malformed(err.Error())
-	}
-	return err == nil
-}
-
-// number returns a varint field of a message, or 0. The fields that matter come
-// first, so this is quicker than reading them all.
-func (p *parser) number(message []byte, field uint32) uint64 {
-	v, _, err := easyproto.GetUint64(message, field)
-	if err != nil {
-		p.malformed(err.Error())
-	}
-	return v
 }
 
 func (p *parser) text(index uint64) string {
@@ -110,237 +132,165 @@ func (p *parser) text(index uint64) string {
 		p.malformed("a string index is out of range")
 		return ""
 	}
-	b := p.tables[fieldString][index]
-	return unsafe.String(unsafe.SliceData(b), len(b)) // no string outlives Compact
-}
-
-func (p *parser) parse(pprof []byte, meta Meta) ([]*Series, error) {
-	p.split(pprof)
-	c := p.columns(meta)
-	p.readLocations()
-	for _, sample := range p.tables[fieldSample] {
-		p.readSample(sample, c)
-	}
-	if p.err != nil {
-		return nil, p.err
-	}
-	p.sort()
-	var all []*Series
-	for i, typ := range typeNames {
-		if c.scale[i] == 0 {
-			continue
-		}
-		s, err := p.series(typ)
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, s)
-	}
-	return all, nil
+	s := p.tables[fieldString][index]
+	return unsafe.String(unsafe.SliceData(p.buf[s.from:]), s.to-s.from) // no string outlives Compact
 }
 
 // split reads the top level. Nothing can be resolved yet: the strings may come last.
-func (p *parser) split(pprof []byte) {
-	var f easyproto.FieldContext
-	for p.next(&f, &pprof) {
-		ok := true
-		switch n := f.FieldNum; {
-		case n >= fieldSampleType && n <= fieldString:
-			var message []byte
-			message, ok = f.MessageData()
-			if p.tables[n] = append(p.tables[n], message); len(p.tables[n]) > MaxStacks {
+func (p *parser) split() {
+	for at, end := uint32(0), uint32(len(p.buf)); at < end && p.err == nil; {
+		tag, value, next := p.field(at, end)
+		switch n, typ := tag>>3, tag&7; {
+		case n <= fieldString && typ == sized:
+			if p.tables[n] = append(p.tables[n], extent{next - uint32(value), next}); len(p.tables[n]) > MaxStacks {
 				p.fail(errTooManyStacks)
 			}
-		case n == fieldTime:
-			p.start, ok = f.Int64()
-		case n == fieldDuration:
-			p.duration, ok = f.Int64()
-		case n == fieldPeriodType:
-			p.periodType, ok = f.MessageData()
-		case n == fieldPeriod:
-			p.period, ok = f.Int64()
+		case n == fieldPeriodType && typ == sized:
+			p.periodType = extent{next - uint32(value), next}
+		case n > fieldDefaultType || n == fieldComment:
+		case n > fieldString && n != fieldPeriodType && typ == 0:
+			p.numbers[n] = value
+		default:
+			p.malformed(fmt.Sprintf("field %d has the wrong type", n))
 		}
-		if !ok {
-			p.malformed(fmt.Sprintf("field %d has the wrong type", f.FieldNum))
-		}
+		at = next
 	}
 	if len(p.tables[fieldSampleType]) == 0 {
 		p.malformed("it has no sample type")
 	}
-}
-
-// columns says how to read a sample's values.
-type columns struct {
-	count  int       // the column of sample counts, or -1
-	time   [2]int    // by typeIndex, the column that gives time
-	scale  [2]uint64 // nanoseconds per unit of that column; 0 if the profile lacks the type
-	period uint64    // nanoseconds per sample
-}
-
-var nanosPer = map[string]uint64{"nanoseconds": 1, "microseconds": 1e3, "milliseconds": 1e6, "seconds": 1e9}
-
-// timeType returns the typeIndex for a sample or period type, or -1.
-func timeType(name string) int {
-	switch {
-	case strings.HasPrefix(name, "cpu"), name == "process_cpu", name == "itimer":
-		return typeIndex(CPU)
-	case strings.HasPrefix(name, "wall"):
-		return typeIndex(Wall)
+	if p.text(0) != "" {
+		p.malformed("its first string is not empty")
 	}
-	return -1
 }
 
-func (p *parser) valueType(message []byte) (name, unit string) {
-	return strings.ToLower(p.text(p.number(message, 1))), strings.ToLower(p.text(p.number(message, 2)))
-}
-
-func (p *parser) columns(meta Meta) columns {
-	c := columns{count: -1, period: meta.period()}
-	periodName, periodUnit := p.valueType(p.periodType)
-	if p.period > 0 && nanosPer[periodUnit] > 0 {
-		c.period = product(uint64(p.period), nanosPer[periodUnit])
-	}
-	countType := timeType(periodName)
-	var names []string
-	for i, message := range p.tables[fieldSampleType] {
-		name, unit := p.valueType(message)
-		switch t := timeType(name); {
-		case t >= 0 && nanosPer[unit] > 0:
-			if c.scale[t] == 0 {
-				c.time[t], c.scale[t] = i, nanosPer[unit]
-			}
-		case c.count >= 0:
-		case t >= 0 && (unit == "count" || unit == "samples"):
-			c.count, countType = i, t
-		case name == "samples" || name == "sample":
-			c.count = i
+func (p *parser) readFunctions() {
+	p.byName.reserve(len(p.tables[fieldFunction]))
+	p.functionNames = p.functionNames[:0]
+	for _, message := range p.tables[fieldFunction] {
+		if p.err != nil {
+			return
 		}
-		if len(names) < 8 {
-			names = append(names, clean(name, 32))
+		id, name := p.firstTwo(message)
+		p.addID(&p.functions, id)
+		text, fn := p.text(name), uint32(unnamed)
+		if text == "" {
+			text = p.text(p.number(message, 3)) // the system name
+		}
+		if text != "" {
+			fn, _ = p.name(Normalize(text))
+		}
+		p.functionNames = append(p.functionNames, fn)
+	}
+}
+
+// firstTwo returns a message's varint fields 1 and 2.
+func (p *parser) firstTwo(message extent) (first, second uint64) {
+	for at := message.from; at < message.to && (first == 0 || second == 0); {
+		tag, value, next := p.field(at, message.to)
+		if at = next; tag == 1<<3 {
+			first = value
+		} else if tag == 2<<3 {
+			second = value
 		}
 	}
-	if c.scale == [2]uint64{} {
-		if c.count < 0 || countType < 0 && periodName != "" && periodName != "samples" {
-			p.fail(fmt.Errorf("%w: its sample types are %q", ErrNotCPU, names))
-		}
-		t := max(countType, 0)
-		c.time[t], c.scale[t] = c.count, c.period
-	}
-	return c
+	return first, second
 }
 
 // readLocations resolves each location to the names of its frames.
 func (p *parser) readLocations() {
 	for _, message := range p.tables[fieldMapping] {
-		p.mappings.add(p.number(message, 1))
+		p.addID(&p.mappings, p.number(message, 1))
 	}
-	for _, message := range p.tables[fieldFunction] {
-		p.functions.add(p.number(message, 1))
-		name := p.text(p.number(message, 2))
-		if name == "" {
-			name = p.text(p.number(message, 3)) // the system name
-		}
-		p.names = append(p.names, name)
-	}
-	p.lineEnds = append(p.lineEnds, 0)
+	p.lines, p.lineEnds = p.lines[:0], append(p.lineEnds[:0], 0)
 	for _, message := range p.tables[fieldLocation] {
+		if p.err != nil {
+			return
+		}
 		p.readLocation(message)
-		p.lineEnds = append(p.lineEnds, int32(len(p.lines)))
+		p.lineEnds = append(p.lineEnds, uint32(len(p.lines)))
 	}
 }
 
-func (p *parser) readLocation(message []byte) {
-	var id, mapping, address uint64
+func (p *parser) readLocation(message extent) {
+	var fields [4]uint64 // id, mapping and address, from 1
 	from := len(p.lines)
-	var f easyproto.FieldContext
-	for p.next(&f, &message) {
-		switch f.FieldNum {
-		case 1:
-			id, _ = f.Uint64()
-		case 2:
-			mapping, _ = f.Uint64()
-		case 3:
-			address, _ = f.Uint64()
-		case 4:
-			line, _ := f.MessageData()
-			function := p.number(line, 1)
-			if fn, ok := p.functions.find(function); ok && p.names[fn] != "" {
-				p.lines = append(p.lines, uint32(fn))
+	for at := message.from; at < message.to; {
+		tag, value, next := p.field(at, message.to)
+		if at = next; tag&^(3<<3) == 0 {
+			fields[tag>>3&3] = value
+		} else if tag == 4<<3|sized {
+			function := p.number(extent{next - uint32(value), next}, 1)
+			if i, ok := p.functions.find(function); ok && p.functionNames[i] != unnamed {
+				p.lines = append(p.lines, p.functionNames[i])
 			} else if !ok && function != 0 {
 				p.malformed("a location names a function that is missing")
 			}
 		}
 	}
-	p.locations.add(id)
-	if len(p.lines) == from && p.err == nil {
-		var m []byte
-		if i, ok := p.mappings.find(mapping); ok {
-			m = p.tables[fieldMapping][i]
-		}
-		p.lines = append(p.lines, uint32(len(p.names)))
-		p.names = append(p.names, AddressName(address, p.text(p.number(m, 5)), p.number(m, 2), p.number(m, 4)))
+	p.addID(&p.locations, fields[1])
+	if len(p.lines) > from {
+		return
 	}
+	var m extent
+	if i, ok := p.mappings.find(fields[2]); ok {
+		m = p.tables[fieldMapping][i]
+	}
+	p.byName.reserve(1)
+	fn, _ := p.name(Normalize(AddressName(fields[3], p.text(p.number(m, 5)), p.number(m, 2), p.number(m, 4))))
+	p.lines = append(p.lines, fn)
 }
 
-func (p *parser) readSample(message []byte, c columns) {
-	p.locationIDs, p.values = p.locationIDs[:0], p.values[:0]
-	var f easyproto.FieldContext
-	for p.next(&f, &message) {
-		ok := true
-		switch data, _ := f.MessageData(); {
-		case len(data) > MaxFrames:
-			p.fail(errTooManyFrames)
-		case f.FieldNum == 1:
-			p.locationIDs, ok = f.UnpackUint64s(p.locationIDs)
-		case f.FieldNum == 2:
-			p.values, ok = f.UnpackInt64s(p.values)
+// readSamples fills the builder with one type of time, and reports whether all is well.
+func (p *parser) readSamples(c *columns, typ int) bool {
+	p.dropStacks(len(p.lines))
+	framesLeft := MaxFrames
+	for _, message := range p.tables[fieldSample] {
+		if p.readSample(message); p.err != nil {
+			break
 		}
-		if !ok || len(p.locationIDs)+len(p.values) > MaxFrames {
-			p.malformed("a sample cannot be read")
+		if samples, nanos := c.read(p.values, typ); samples|nanos != 0 {
+			p.resolve(framesLeft)
+			framesLeft -= len(p.frames)
+			p.fail(p.addStack(p.frames, samples, nanos))
+		}
+	}
+	return p.err == nil
+}
+
+func (p *parser) readSample(message extent) {
+	p.locationIDs, p.values = p.locationIDs[:0], p.values[:0]
+	for at := message.from; at < message.to; {
+		tag, value, next := p.field(at, message.to)
+		if at = next; tag>>3 == 1 {
+			p.locationIDs = p.appendNumbers(p.locationIDs, tag, value, next)
+		} else if tag>>3 == 2 {
+			p.values = p.appendNumbers(p.values, tag, value, next)
 		}
 	}
 	if len(p.values) != len(p.tables[fieldSampleType]) {
 		p.malformed("a sample does not have one value for each sample type")
 	}
-	if p.err != nil {
-		return
-	}
-	if samples, nanos := c.read(p.values); samples|nanos[0]|nanos[1] != 0 {
-		from := len(p.frames)
-		p.appendFrames()
-		if err := p.add(from, samples, nanos); err != nil {
-			p.fail(err)
-		}
-	}
 }
 
-// read returns a sample's count and times. A negative value comes out huge.
-func (c *columns) read(values []int64) (samples uint64, nanos [2]uint64) {
-	for t, scale := range c.scale {
-		nanos[t] = product(uint64(values[c.time[t]]), scale)
-	}
-	if c.count >= 0 {
-		return uint64(values[c.count]), nanos
-	}
-	longest := max(nanos[0], nanos[1])
-	return max((longest+c.period/2)/c.period, min(longest, 1)), nanos
-}
-
-func (p *parser) appendFrames() {
-	for _, id := range slices.Backward(p.locationIDs) {
+// resolve turns the sample's locations into at most limit frames.
+func (p *parser) resolve(limit int) {
+	frames := p.frames[:0]
+	p.frames = frames
+	for _, id := range p.locationIDs {
 		i, ok := p.locations.find(id)
 		if !ok {
 			p.malformed("a sample names a location that is missing")
 			return
 		}
-		for line := p.lineEnds[i+1] - 1; line >= p.lineEnds[i]; line-- {
-			p.frames = append(p.frames, p.lines[line])
+		for _, fn := range p.lines[p.lineEnds[i]:p.lineEnds[i+1]] {
+			frames = append(frames, fn)
 		}
-		if len(p.frames) > MaxFrames {
+		if len(frames) > limit {
 			p.fail(errTooManyFrames)
 			return
 		}
 	}
+	p.frames = frames
 }
 
 // ids finds the position of a table's entry by its id. Most writers number
@@ -350,16 +300,18 @@ type ids struct {
 	others     map[uint64]int
 }
 
-func (x *ids) add(id uint64) {
-	if x.n == x.inOrder && id == uint64(x.n+1) {
+func (p *parser) addID(x *ids, id uint64) {
+	if x.n++; x.n == x.inOrder+1 && id == uint64(x.n) {
 		x.inOrder++
-	} else {
-		if x.others == nil {
-			x.others = map[uint64]int{}
-		}
-		x.others[id] = x.n
+		return
 	}
-	x.n++
+	if _, taken := x.find(id); taken {
+		p.malformed("two entries of one table have the same id")
+	}
+	if x.others == nil {
+		x.others = map[uint64]int{}
+	}
+	x.others[id] = x.n - 1
 }
 
 func (x *ids) find(id uint64) (int, bool) {

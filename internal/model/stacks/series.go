@@ -14,7 +14,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"slices"
+	"math/bits"
 	"sync"
 
 	"github.com/klauspost/compress/s2"
@@ -61,16 +61,6 @@ func typeIndex(t string) int {
 
 var typeNames = [2]string{CPU, Wall}
 
-// sum merges one or more series, and gives the result the key of the first. It
-// changes none of them, and their order does not matter.
-func sum(all []*Series) *Series {
-	if len(all) == 1 {
-		return all[0]
-	}
-	a, b := sum(all[:len(all)/2]), sum(all[len(all)/2:])
-	return &Series{a.Key, a.Profiles + b.Profiles, a.Samples + b.Samples, a.Nanos + b.Nanos, mergeTrees(&a.tree, &b.tree)}
-}
-
 func appendKey(dst []byte, k Key) []byte {
 	dst = append(binary.AppendVarint(dst, k.Window), byte(typeIndex(k.Type)))
 	return codec.AppendBytes(dst, k.Version)
@@ -96,102 +86,133 @@ func ReadSeries(r *codec.Reader) *Series {
 	return s
 }
 
-// The low bits of a stored node's first number.
+// A stored node's head has, from its lowest bit: two flags, how many levels it is
+// above a child of the node before, and its function.
 const (
-	hasSelf = 1 << iota
-	hasCut
-	nodeFlagBits = iota
+	hasSelf      = 1
+	hasCut       = 2
+	headUp       = 2
+	farUp        = 63 // the number follows among the times
+	headFunction = 8
+	headPadding  = 6 // lets the last head be read as a word
 )
 
-// maxPart is the most bytes that a series of maxNodes and maxNames can take.
-const maxPart = 96 << 20
+func headBytes(names int) int { return 2 + bits.Len(uint(names)>>1)/8 }
 
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
+// maxNameBytes is the most that a series' list of names may take, unpacked.
+const maxNameBytes = 256 << 20
+
+// packer has the memory that packing and unpacking reuse.
+type packer struct {
+	plain, packed []byte
+	names         text.Decoder
+	series        Series
+}
+
+var packers = sync.Pool{New: func() any { return new(packer) }}
 
 // pack returns s without its key, in the form that segments, tables and partial
-// models hold. It is made for speed; Encode's form is made for size.
+// models hold. It is made for speed; Encode's form is made for size. The result
+// is valid until the packer's next call.
+func (p *packer) pack(s *Series) []byte {
+	p.plain = text.AppendPlain(p.plain[:0], s.names)
+	p.packed = s2.Encode(p.packed[:cap(p.packed)], p.plain)
+	p.plain = appendTree(codec.AppendBytes(p.plain[:0], p.packed), s)
+	return p.plain
+}
+
+// pack returns bytes of their own.
 func pack(s *Series) []byte {
-	buf := buffers.Get().(*[]byte)
-	defer buffers.Put(buf)
-	part := appendPart((*buf)[:0], s)
-	*buf = slices.Grow(part, s2.MaxEncodedLen(len(part)))
-	return bytes.Clone(s2.Encode((*buf)[len(part):cap(*buf)], part))
+	p := packers.Get().(*packer)
+	defer packers.Put(p)
+	return bytes.Clone(p.pack(s))
 }
 
-func unpack(key Key, packed []byte) (*Series, error) {
-	if n, err := s2.DecodedLen(packed); err != nil || n > maxPart {
-		return nil, fmt.Errorf("%w: a profile's length", codec.ErrCorrupt)
-	}
-	buf := buffers.Get().(*[]byte)
-	defer buffers.Put(buf)
-	part, err := s2.Decode((*buf)[:cap(*buf)], packed)
-	if err != nil {
-		return nil, err
-	}
-	*buf = part
-	return readPart(key, part)
-}
-
-func appendPart(dst []byte, s *Series) []byte {
+func appendTree(dst []byte, s *Series) []byte {
 	unit := s.unit()
-	for _, v := range [...]uint64{s.Profiles, s.Samples, s.Nanos, s.slack, unit} {
+	for _, v := range [...]uint64{s.Profiles, s.Samples, s.Nanos, s.slack, unit, uint64(len(s.folded))} {
 		dst = binary.AppendUvarint(dst, v)
 	}
-	dst = text.AppendPlain(dst, s.names)
-	dst = binary.AppendUvarint(dst, uint64(len(s.folded)))
 	for _, f := range s.folded {
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, f.self/unit), f.total/unit)
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(s.nodes)))
-	next := uint32(0) // the depth of a first child
+	// Heads have one width, and times come after them all, so that no branch depends on a node's head.
+	next, heads := uint32(0), len(dst) // next is the depth of a first child
+	width := headBytes(len(s.names))
+	dst = append(dst, make([]byte, width*len(s.nodes)+headPadding)...)
 	for _, n := range s.nodes {
-		head := uint64(next-n.depth) << nodeFlagBits
-		if n.self > 0 {
-			head |= hasSelf
+		up := next - n.depth
+		head := uint64(n.fn)<<headFunction | uint64(min(up, farUp))<<headUp | min(n.self, 1)*hasSelf | min(n.cut, 1)*hasCut
+		binary.LittleEndian.PutUint64(dst[heads:], head)
+		if up >= farUp {
+			dst = binary.AppendUvarint(dst, uint64(up))
 		}
-		if n.cut > 0 {
-			head |= hasCut
-		}
-		dst = binary.AppendUvarint(binary.AppendUvarint(dst, head), uint64(n.fn))
 		if n.self > 0 {
 			dst = binary.AppendUvarint(dst, n.self/unit)
 		}
 		if n.cut > 0 {
 			dst = binary.AppendUvarint(dst, n.cut/unit)
 		}
-		next = n.depth + 1
+		next, heads = n.depth+1, heads+width
 	}
 	return dst
 }
 
-// readPart decodes what appendPart wrote.
-func readPart(key Key, part []byte) (*Series, error) {
-	r := codec.NewReader(part)
-	s := &Series{Key: key, Profiles: r.Uvarint(), Samples: r.Uvarint(), Nanos: r.Uvarint()}
-	s.slack = r.Uvarint()
-	unit := r.Uvarint()
-	s.names = text.ReadPlain(r)
-	if n := r.Count(); n > 0 {
-		s.folded = make([]times, n)
+// unpack returns a series that has memory of its own.
+func unpack(key Key, packed []byte) (*Series, error) {
+	p := packers.Get().(*packer)
+	defer packers.Put(p)
+	s := &Series{Key: key}
+	return s, p.unpack(s, new(text.Decoder), packed)
+}
+
+// unpack reads what pack wrote into the memory of s and names.
+func (p *packer) unpack(s *Series, names *text.Decoder, packed []byte) error {
+	r := codec.NewReader(packed)
+	block := r.Bytes()
+	n, err := s2.DecodedLen(block)
+	if err == nil && n <= maxNameBytes {
+		p.plain, err = s2.Decode(p.plain[:cap(p.plain)], block)
 	}
+	if err != nil || n > maxNameBytes {
+		return fmt.Errorf("%w: a profile's names", codec.ErrCorrupt)
+	}
+	plain := codec.NewReader(p.plain)
+	s.names = names.ReadPlain(plain)
+	s.Profiles, s.Samples, s.Nanos, s.slack = r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()
+	unit := r.Uvarint()
+	s.folded = resize(s.folded, r.Count())
 	for i := range s.folded {
 		s.folded[i] = times{r.Uvarint() * unit, r.Uvarint() * unit}
 	}
-	s.nodes = make([]node, r.Count())
-	next := uint32(0)
-	for i := range s.nodes {
-		n, head := &s.nodes[i], r.Uvarint()
-		n.depth, n.fn = next-uint32(head>>nodeFlagBits), uint32(r.Uvarint())
+	if readNodes(r, &s.tree, unit); r.Len() > 0 || !s.valid(s.Nanos) {
+		r.Fail("a profile's call tree")
+	}
+	return cmp.Or(plain.Err(), r.Err())
+}
+
+func readNodes(r *codec.Reader, t *tree, unit uint64) {
+	count, width := r.Count(), headBytes(len(t.names))
+	heads := r.Take(width*count + headPadding)
+	if r.Err() != nil {
+		return
+	}
+	t.nodes = resize(t.nodes, count)
+	next, mask := uint32(0), uint64(1)<<(8*width)-1
+	for i := range t.nodes {
+		head := binary.LittleEndian.Uint64(heads[i*width:]) & mask
+		n, up := node{fn: uint32(head >> headFunction)}, uint32(head>>headUp&farUp)
+		if up == farUp {
+			up = uint32(r.Uvarint())
+		}
 		if head&hasSelf != 0 {
 			n.self = r.Uvarint() * unit
 		}
 		if head&hasCut != 0 {
 			n.cut = r.Uvarint() * unit
 		}
-		next = n.depth + 1
+		n.depth = next - up
+		t.nodes[i], next = n, n.depth+1
 	}
-	if r.Len() > 0 || !s.valid(s.Nanos) {
-		r.Fail("a profile's call tree")
-	}
-	return s, r.Err()
 }

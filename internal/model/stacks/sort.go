@@ -5,44 +5,55 @@ import (
 	"math/rand/v2"
 )
 
-// keyed is a sequence that is being sorted, and the word of it that is being compared.
+// keyed is the number of a name that is being sorted, and the word of it that is being compared.
 type keyed struct {
 	word uint64
-	item int32
+	item uint32
 }
 
-// wordFunc returns a word of a sequence. It is 0 past the end, and only there.
-type wordFunc func(item int32, at int) uint64
-
-// sortSequences sorts sequences by Bentley and Sedgewick's multikey quicksort.
-// Names and stacks share long prefixes, which it reads once where a comparison
-// sort would read them at each comparison.
-func sortSequences(items []keyed, word wordFunc) {
-	loadWords(items, 0, word)
-	sortFrom(items, 0, word)
-}
-
-func loadWords(items []keyed, at int, word wordFunc) {
-	for i := range items {
-		items[i].word = word(items[i].item, at)
+// sortByName sorts items whose names are equal before a byte. Names share long
+// prefixes, which it reads once where a comparison sort would at each comparison.
+func sortByName(items []keyed, names []string, at int) {
+	for differ := uint64(0); differ == 0; at += wordBytes {
+		if len(items) < 2 {
+			return
+		}
+		first := nameWord(names[items[0].item], at)
+		for i := range items {
+			items[i].word = nameWord(names[items[i].item], at)
+			differ |= items[i].word ^ first
+		}
+		if differ|first == 0 {
+			return
+		}
+	}
+	sortByWord(items)
+	for from, to := 0, 1; to <= len(items); to++ {
+		if to < len(items) && items[to].word == items[from].word {
+			continue
+		}
+		if to-from > 1 {
+			sortByName(items[from:to], names, at)
+		}
+		from = to
 	}
 }
 
-// sortFrom sorts items that are equal before the at-th word, which they hold.
-func sortFrom(items []keyed, at int, word wordFunc) {
-	for len(items) > 1 {
-		pivot := items[len(items)/2].word
-		if len(items) > 32 {
-			pivot = items[rand.IntN(len(items))].word // so that no input is slow
-		}
+// sortByWord is a quicksort that sets equal words aside.
+func sortByWord(items []keyed) {
+	for len(items) > 8 {
+		pivot := items[rand.IntN(len(items))].word
 		less := partition(items, pivot)
-		equal := less + partition(items[less:], pivot+1)
-		sortFrom(items[:less], at, word)
-		sortFrom(items[equal:], at, word)
-		if items, at = items[less:equal], at+1; pivot == 0 || len(items) < 2 {
-			return
+		sortByWord(items[:less])
+		if items = items[less:]; less == 0 {
+			items = items[partition(items, pivot+1):]
 		}
-		loadWords(items, at, word)
+	}
+	for i, x := range items {
+		for ; i > 0 && items[i-1].word > x.word; i-- {
+			items[i] = items[i-1]
+		}
+		items[i] = x
 	}
 }
 
@@ -61,23 +72,17 @@ func partition(items []keyed, limit uint64) int {
 	return n
 }
 
+const wordBytes = 7
+
 // nameWord is seven bytes of a name, and how many of them are there.
 func nameWord(name string, at int) uint64 {
-	if at *= 7; at+8 <= len(name) {
-		return binary.BigEndian.Uint64([]byte(name[at:at+8]))&^0xff | 7
+	if at+8 <= len(name) {
+		return binary.BigEndian.Uint64([]byte(name[at:at+8]))&^0xff | wordBytes
+	}
+	if left := len(name) - at; left > 0 && len(name) >= 8 {
+		return binary.BigEndian.Uint64([]byte(name[len(name)-8:]))<<(64-8*left) | uint64(left)
 	}
 	var b [8]byte
 	b[7] = byte(copy(b[:], name[min(at, len(name)):]))
 	return binary.BigEndian.Uint64(b[:])
-}
-
-// stackWord is two frames of a stack.
-func stackWord(frames []uint32, at int) (word uint64) {
-	if at *= 2; at < len(frames) {
-		word = uint64(frames[at]+1) << 32
-	}
-	if at+1 < len(frames) {
-		word |= uint64(frames[at+1] + 1)
-	}
-	return word
 }

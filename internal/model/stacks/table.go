@@ -114,8 +114,7 @@ func (t *Table) addEntries(service string, r *codec.Reader, window int64) error 
 		p.bytes, p.nanos = p.bytes+int64(len(part)), p.nanos+nanos
 		t.services[service].weight.count(key, nanos)
 		t.bytes += int64(len(part))
-		// Merging only once the pile has grown by a factor keeps the work linear.
-		if len(p.parts) >= 6 && p.bytes > 2*int64(len(p.parts[0])) {
+		if t.isDue(p) {
 			t.replace(p, p.sum(key))
 		}
 	}
@@ -123,6 +122,16 @@ func (t *Table) addEntries(service string, r *codec.Reader, window int64) error 
 		t.shrink()
 	}
 	return r.Err()
+}
+
+// isDue reports whether to merge a pile. Waiting until it has grown by a factor
+// keeps the work linear. A larger factor saves work, and takes spare memory.
+func (t *Table) isDue(p *pile) bool {
+	factor := int64(2)
+	if t.bytes < t.limit/2 {
+		factor = 5
+	}
+	return len(p.parts) >= 6 && p.bytes > factor*int64(len(p.parts[0]))
 }
 
 // pile returns the pile that counts a key, making it if need be.
@@ -160,19 +169,35 @@ func (t *Table) piles(name string) iter.Seq2[Key, *pile] {
 	}
 }
 
-// sum merges the parts, a few at a time to bound the memory that trees take.
+// sum merges the parts.
 func (p *pile) sum(key Key) *Series {
-	var all []*Series
-	for _, part := range p.parts {
-		s, err := unpack(key, part)
-		if err != nil {
-			panic(fmt.Sprintf("BUG: a profile that passed its checksum does not decode: %v", err))
-		}
-		if all = append(all, s); len(all) == 16 {
-			all = append(all[:0], sum(all).fit(maxNodes, maxNames))
-		}
+	if len(p.parts) == 1 {
+		s, err := unpack(key, p.parts[0])
+		mustDecode(err)
+		return s
 	}
-	return sum(all).fit(maxNodes, maxNames)
+	b, scratch := newBuilder(), packers.Get().(*packer)
+	defer packers.Put(scratch)
+	result := func() *Series {
+		defer b.release()
+		return b.series(&Series{Key: key}).fit(maxNodes, maxNames)
+	}
+	for _, part := range p.parts {
+		if len(b.vertices) > 2*maxNodes || len(b.names) > 2*maxNames {
+			s := result()
+			b = newBuilder()
+			b.add(s)
+		}
+		mustDecode(scratch.unpack(&scratch.series, &scratch.names, part))
+		b.add(&scratch.series)
+	}
+	return result()
+}
+
+func mustDecode(err error) {
+	if err != nil {
+		panic(fmt.Sprintf("BUG: a profile that passed its checksum does not decode: %v", err))
+	}
 }
 
 func (t *Table) replace(p *pile, s *Series) {

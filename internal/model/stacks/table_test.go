@@ -215,11 +215,11 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
-func FuzzReadPart(f *testing.F) {
+func FuzzUnpack(f *testing.F) {
 	all := tableOf(f, 1<<20, randomFolded(rand.New(rand.NewPCG(1, 5)), 6, 40, newTally())).weighed("s")
-	f.Add(appendPart(nil, all[0].fit(20, 5)))
+	f.Add(pack(all[0].fit(20, 5)))
 	f.Fuzz(func(t *testing.T, part []byte) {
-		if s, err := readPart(Key{}, part); err == nil {
+		if s, err := unpack(Key{}, part); err == nil {
 			exercise(t, s)
 		}
 	})

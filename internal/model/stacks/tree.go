@@ -65,52 +65,6 @@ func (t *tree) unit() uint64 {
 	return max(unit, 1)
 }
 
-// mergeTrees adds two trees in one pass over each.
-func mergeTrees(a, b *tree) tree {
-	out := tree{slack: a.slack + b.slack}
-	var fromA, fromB []uint32
-	out.names, fromA, fromB = mergeNames(a.names, b.names)
-	if len(a.folded)+len(b.folded) > 0 {
-		out.folded = make([]times, len(out.names))
-		out.addFolded(a.folded, fromA)
-		out.addFolded(b.folded, fromB)
-	}
-	out.nodes = make([]node, 1, len(a.nodes)+len(b.nodes))
-	out.nodes[0] = node{self: a.nodes[0].self + b.nodes[0].self, cut: a.nodes[0].cut + b.nodes[0].cut}
-	// Both next nodes hang from the path to the last node written, so the
-	// deeper one comes first, and two of equal depth are siblings.
-	x, y := a.nodes[1:], b.nodes[1:]
-	for len(x) > 0 || len(y) > 0 {
-		var p, q node
-		if len(x) > 0 {
-			p = x[0]
-			p.fn = fromA[p.fn]
-		}
-		if len(y) > 0 {
-			q = y[0]
-			q.fn = fromB[q.fn]
-		}
-		switch {
-		case p.depth > q.depth || p.depth == q.depth && p.fn < q.fn:
-			x = x[1:]
-		case p.depth < q.depth || p.fn > q.fn:
-			p, y = q, y[1:]
-		default:
-			p.self, p.cut = p.self+q.self, p.cut+q.cut
-			x, y = x[1:], y[1:]
-		}
-		out.nodes = append(out.nodes, p)
-	}
-	return out
-}
-
-func (t *tree) addFolded(folded []times, index []uint32) {
-	for i, f := range folded {
-		t.folded[index[i]].self += f.self
-		t.folded[index[i]].total += f.total
-	}
-}
-
 // mergeNames returns the union of two sorted lists, and where each entry went.
 func mergeNames(a, b []string) (names []string, fromA, fromB []uint32) {
 	names = make([]string, 0, len(a)+len(b))

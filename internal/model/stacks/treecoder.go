@@ -8,6 +8,8 @@ import (
 )
 
 var (
+	colFlags    = entropy.NewColumn("stacks/flags", 1)
+	colNodes    = entropy.NewColumn("stacks/nodes", 1)
 	colName     = entropy.NewColumn("stacks/names used", 2)
 	colChildren = entropy.NewColumn("stacks/children", 8)
 	colCallee   = entropy.NewColumn("stacks/known callee", 12)
@@ -24,8 +26,21 @@ type callees [][]uint32
 
 // from returns those that the next child can be, given the least fn it can have.
 func (c callees) from(caller, least uint32) []uint32 {
+	if least == 0 {
+		return c[caller]
+	}
 	start, _ := slices.BinarySearch(c[caller], least)
 	return c[caller][start:]
+}
+
+// newCallees gives every list room for a few, in one allocation.
+func newCallees(functions uint32) callees {
+	const few = 6
+	c, room := make(callees, functions+1), make([]uint32, few*(functions+1))
+	for i := range c {
+		c[i] = room[few*i : few*i : few*(i+1)]
+	}
+	return c
 }
 
 func (c callees) learn(caller, fn uint32) {
@@ -52,10 +67,13 @@ type open struct {
 }
 
 func writeTree(w *entropy.Writer, t *tree, unit uint64, names []string) {
-	_, _, used := mergeNames(names, t.names)
-	last := 1
-	for i := range names {
-		uses := len(used) > 0 && used[0] == uint32(i)
+	used := t.names
+	allNames, anyCut := len(used) == len(names), t.cutTime() > 0
+	w.Bool(colFlags, allNames)
+	w.Bool(colFlags, anyCut)
+	w.Count(colNodes, len(t.nodes))
+	for i, last := 0, 1; i < len(names) && !allNames; i++ {
+		uses := len(used) > 0 && used[0] == names[i]
 		w.Bool(colName.In(last), uses)
 		if last = 0; uses {
 			used, last = used[1:], 1
@@ -66,7 +84,7 @@ func writeTree(w *entropy.Writer, t *tree, unit uint64, names []string) {
 		children[parent]++
 	}
 	root := uint32(len(t.names))
-	known, habits := make(callees, root+1), make([]habit, root+1)
+	known, habits := newCallees(root), make([]habit, root+1)
 	var path []open
 	for i, n := range t.nodes {
 		if path = path[:n.depth]; i == 0 {
@@ -77,11 +95,13 @@ func writeTree(w *entropy.Writer, t *tree, unit uint64, names []string) {
 		h := habits[n.fn]
 		w.Count(colChildren.In(int(h.children)), children[i])
 		w.Uint(colSelf.In(weightContext(h.self, children[i])), n.self/unit)
-		w.Uint(colCut.In(weightContext(h.cut, children[i])), n.cut/unit)
+		if anyCut {
+			w.Uint(colCut.In(weightContext(h.cut, children[i])), n.cut/unit)
+		}
 		habits[n.fn] = newHabit(n, children[i])
 		path = append(path, open{fn: n.fn, left: children[i]})
 	}
-	if t.cutTime() == 0 {
+	if !anyCut {
 		return
 	}
 	for fn, f := range t.folded {
@@ -148,23 +168,33 @@ func readCallee(r *entropy.Reader, known callees, parent *open) (fn uint32) {
 	return fn
 }
 
-func readTree(r *entropy.Reader, unit uint64, names []string) tree {
-	t := tree{names: make([]string, 0, len(names))}
+func readUsed(r *entropy.Reader, names []string) (used []string) {
 	last := 1
 	for _, name := range names {
 		uses := r.Bool(colName.In(last))
 		if last = 0; uses {
-			t.names, last = append(t.names, name), 1
+			used, last = append(used, name), 1
 		}
 	}
+	return used
+}
+
+func readTree(r *entropy.Reader, unit uint64, names []string) tree {
+	allNames, anyCut := r.Bool(colFlags), r.Bool(colFlags)
+	t := tree{names: names, nodes: make([]node, 0, min(r.Count(colNodes), maxNodes))}
+	if !allNames {
+		t.names = readUsed(r, names)
+	}
 	root := uint32(len(t.names))
-	known, habits := make(callees, root+1), make([]habit, root+1)
+	known, habits := newCallees(root), make([]habit, root+1)
 	var path []open
-	for n := (node{fn: root}); r.Err() == nil && len(t.nodes) < maxNodes; {
+	for n := (node{fn: root}); r.Err() == nil && len(t.nodes) < cap(t.nodes); {
 		h := habits[n.fn]
 		children := r.Count(colChildren.In(int(h.children)))
 		n.self = r.Uint(colSelf.In(weightContext(h.self, children))) * unit
-		n.cut = r.Uint(colCut.In(weightContext(h.cut, children))) * unit
+		if anyCut {
+			n.cut = r.Uint(colCut.In(weightContext(h.cut, children))) * unit
+		}
 		habits[n.fn] = newHabit(n, children)
 		t.nodes, path = append(t.nodes, n), append(path, open{fn: n.fn, left: children})
 		for len(path) > 0 && path[len(path)-1].left == 0 {
@@ -175,7 +205,7 @@ func readTree(r *entropy.Reader, unit uint64, names []string) tree {
 		}
 		n = node{fn: readCallee(r, known, &path[len(path)-1]), depth: uint32(len(path))}
 	}
-	if t.cutTime() == 0 {
+	if !anyCut {
 		return t
 	}
 	t.folded = make([]times, len(t.names))

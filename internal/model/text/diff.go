@@ -85,7 +85,7 @@ func inParallel(n int, fn func(i int) error) error {
 func Diff(old, file File) ([]byte, error) {
 	parts := plan(old, file)
 	err := inParallel(len(parts), func(i int) error {
-		var before, after decoder
+		var before, after Decoder
 		for j := range parts[i] {
 			c := &parts[i][j]
 			had, err := before.decode(old.blob(c.base))
@@ -285,7 +285,7 @@ func Patch(old File, diff []byte) ([]byte, error) {
 
 // patchPart fills out, as far as it can. between is the bytes that are not blobs.
 func patchPart(out []byte, old File, common []string, r *entropy.Reader, between []byte) error {
-	var d decoder
+	var d Decoder
 	var names []string
 	var blob []byte
 	base := 0

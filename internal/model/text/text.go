@@ -50,10 +50,10 @@ func Append(dst []byte, names []string) []byte {
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Decode returns the names in a blob. They do not alias it.
-func Decode(blob []byte) ([]string, error) { return new(decoder).decode(blob) }
+func Decode(blob []byte) ([]string, error) { return new(Decoder).decode(blob) }
 
-// decoder reuses its memory: the names that it returns are valid until its next call.
-type decoder struct {
+// Decoder reuses its memory: the names that it returns are valid until its next call.
+type Decoder struct {
 	lengths []lengths
 	text    []byte
 	names   []string
@@ -61,7 +61,7 @@ type decoder struct {
 
 type lengths struct{ shared, own int32 }
 
-func (d *decoder) decode(blob []byte) ([]string, error) {
+func (d *Decoder) decode(blob []byte) ([]string, error) {
 	if len(blob) == 0 {
 		return nil, nil
 	}
@@ -76,7 +76,7 @@ func (d *decoder) decode(blob []byte) ([]string, error) {
 		*buf = plain
 	}
 	r := codec.NewReader(plain)
-	names := d.readPlain(r)
+	names := d.ReadPlain(r)
 	if form > zstdForm || r.Len() > 0 {
 		r.Fail("not a list of names")
 	}
@@ -101,10 +101,8 @@ func AppendPlain(dst []byte, names []string) []byte {
 	return dst
 }
 
-// ReadPlain reads what AppendPlain wrote. The names share one new buffer.
-func ReadPlain(r *codec.Reader) []string { return new(decoder).readPlain(r) }
-
-func (d *decoder) readPlain(r *codec.Reader) []string {
+// ReadPlain reads what AppendPlain wrote.
+func (d *Decoder) ReadPlain(r *codec.Reader) []string {
 	n := r.Count()
 	d.lengths = slices.Grow(d.lengths[:0], n)[:n]
 	var total, owned, previous uint64

@@ -1,0 +1,228 @@
+package stacks
+
+import (
+	"hash/maphash"
+	"math/bits"
+	"slices"
+	"sync"
+	"unsafe"
+)
+
+// builder adds up stacks or whole series, in time linear in their size, and
+// sorts once at the end. It finds a node by a hash of the names on its path.
+type builder struct {
+	profiles, samples, nanos, slack uint64
+
+	byName index
+	names  []string
+	folded []times // by name
+	text   []byte  // holds the last names that were copied; never overwritten
+
+	byPath   index
+	vertices []vertex // a parent comes before its children; the first is the root
+
+	// Scratch space.
+	path          []uint64
+	order         []keyed
+	rank, a, b, c []uint32
+}
+
+type vertex struct {
+	parent, fn uint32
+	self, cut  uint64
+}
+
+var (
+	nameSeed = maphash.MakeSeed()
+	builders = sync.Pool{New: func() any { return new(builder) }}
+)
+
+// maxPooled is the most names and nodes whose memory is kept for reuse.
+const maxPooled = 1 << 17
+
+// rootHash is any number that is not 0.
+const rootHash = 0x9e3779b97f4a7c15
+
+func extend(path, name uint64) uint64 {
+	hi, lo := bits.Mul64(path^rootHash>>1, name)
+	return hi ^ lo
+}
+
+func newBuilder() *builder {
+	b := builders.Get().(*builder)
+	b.dropStacks(0)
+	return b
+}
+
+// dropStacks empties the builder of all but its names, and makes room for some nodes.
+func (b *builder) dropStacks(nodes int) {
+	b.profiles, b.samples, b.nanos, b.slack = 0, 0, 0, 0
+	b.byPath.reset()
+	b.byPath.reserve(1 + nodes)
+	b.byPath.add(rootHash)
+	b.vertices = append(b.vertices[:0], vertex{})
+}
+
+func (b *builder) release() {
+	if cap(b.names)+cap(b.vertices) > maxPooled {
+		return
+	}
+	b.byName.reset()
+	clear(b.names)
+	b.names, b.folded, b.text = b.names[:0], b.folded[:0], nil
+	builders.Put(b)
+}
+
+// name returns the number of a name, which it keeps if it is new. There must be room in byName.
+func (b *builder) name(name string) (fn uint32, isNew bool) {
+	if fn = b.byName.add(maphash.String(nameSeed, name)); int(fn) < len(b.names) {
+		return fn, false
+	}
+	b.names, b.folded = append(b.names, name), append(b.folded, times{})
+	return fn, true
+}
+
+func (b *builder) clone(name string) string {
+	if len(name) > cap(b.text)-len(b.text) {
+		b.text = make([]byte, 0, max(len(name), min(2*cap(b.text), 32<<10), 4<<10))
+	}
+	b.text = append(b.text, name...)
+	return unsafe.String(unsafe.SliceData(b.text[len(b.text)-len(name):]), len(name))
+}
+
+// addStack adds a stack whose frames are numbers of names, from the leaf.
+func (b *builder) addStack(frames []uint32, samples, nanos uint64) error {
+	b.samples, b.nanos = b.samples+samples, b.nanos+nanos
+	if max(samples, b.samples, nanos, b.nanos) > MaxTime {
+		return errTooMuchTime
+	}
+	if nanos == 0 {
+		return nil
+	}
+	b.path = resize(b.path, len(frames)+1)
+	path, names, hash := b.path, b.byName.hashes, uint64(rootHash)
+	path[len(frames)] = hash
+	for i := len(frames) - 1; i >= 0; i-- {
+		hash = extend(hash, names[frames[i]])
+		path[i] = hash
+	}
+	// Most of a stack is known, so the search starts at the leaf.
+	known := 0
+	for *b.byPath.slot(path[known]) == 0 {
+		known++
+	}
+	at := *b.byPath.slot(path[known]) - 1
+	b.byPath.reserve(known)
+	for i := known - 1; i >= 0; i-- {
+		at = b.child(at, frames[i], path[i])
+	}
+	b.vertices[at].self += nanos
+	return nil
+}
+
+// child finds or makes the vertex of a path. There must be room in byPath.
+func (b *builder) child(parent, fn uint32, path uint64) uint32 {
+	at := b.byPath.add(path)
+	if int(at) == len(b.vertices) {
+		b.vertices = append(b.vertices, vertex{parent: parent, fn: fn})
+	}
+	return at
+}
+
+// add adds a series, and keeps nothing of its memory.
+func (b *builder) add(s *Series) {
+	b.profiles, b.samples, b.nanos, b.slack = b.profiles+s.Profiles, b.samples+s.Samples, b.nanos+s.Nanos, b.slack+s.slack
+	b.byName.reserve(len(s.names))
+	b.rank = resize(b.rank, len(s.names))
+	for i, name := range s.names {
+		fn, isNew := b.name(name)
+		if b.rank[i] = fn; isNew {
+			b.names[fn] = b.clone(name)
+		}
+	}
+	for i, f := range s.folded {
+		sum := &b.folded[b.rank[i]]
+		sum.self, sum.total = sum.self+f.self, sum.total+f.total
+	}
+	b.byPath.reserve(len(s.nodes))
+	b.path, b.a = resize(b.path, len(s.nodes)), resize(b.a, len(s.nodes))
+	path, open, rank, names := b.path, b.a, b.rank, b.byName.hashes // path and open are by depth
+	path[0], open[0] = rootHash, 0
+	for _, n := range s.nodes {
+		if n.depth > 0 {
+			fn := rank[n.fn]
+			path[n.depth] = extend(path[n.depth-1], names[fn])
+			open[n.depth] = b.child(open[n.depth-1], fn, path[n.depth])
+		}
+		v := &b.vertices[open[n.depth]]
+		v.self, v.cut = v.self+n.self, v.cut+n.cut
+	}
+}
+
+// series writes the sum into s, reusing its memory. The order in which things were added does not show.
+func (b *builder) series(s *Series) *Series {
+	s.Profiles, s.Samples, s.Nanos, s.slack = b.profiles, b.samples, b.nanos, b.slack
+	s.nodes = b.preorder(s.nodes, b.sortNames(&s.tree))
+	return s
+}
+
+// sortNames gives t the names that are used, and sets b.rank. For each of the
+// builder's names it returns how many vertices have one that sorts before it.
+func (b *builder) sortNames(t *tree) (before []uint32) {
+	b.a, b.rank = resize(b.a, len(b.names)), resize(b.rank, len(b.names))
+	uses, anyFolded := b.a, false
+	clear(uses)
+	for _, v := range b.vertices[1:] {
+		uses[v.fn]++
+	}
+	b.order = b.order[:0]
+	for fn, n := range uses {
+		if folded := b.folded[fn] != (times{}); n > 0 || folded {
+			b.order, anyFolded = append(b.order, keyed{item: uint32(fn)}), anyFolded || folded
+		}
+	}
+	sortByName(b.order, b.names, 0)
+	t.names, t.folded = resize(t.names, len(b.order)), t.folded[:0]
+	var sum uint32
+	for i, k := range b.order {
+		t.names[i], b.rank[k.item] = b.names[k.item], uint32(i)
+		uses[k.item], sum = sum, sum+uses[k.item]
+		if anyFolded {
+			t.folded = append(t.folded, b.folded[k.item])
+		}
+	}
+	return uses
+}
+
+// preorder lays the vertices out as a tree's nodes, by counting instead of comparing.
+func (b *builder) preorder(nodes []node, before []uint32) []node {
+	vertices := b.vertices
+	b.b, b.c = resize(b.b, len(vertices)), resize(b.c, 2*len(vertices))
+	byName, place, size := b.b[:len(vertices)-1], b.c[:len(vertices)], b.c[len(vertices):]
+	clear(size) // of each subtree, less its top
+	for i := len(vertices) - 1; i > 0; i-- {
+		v := &vertices[i]
+		size[v.parent] += size[i] + 1
+		byName[before[v.fn]] = uint32(i)
+		before[v.fn]++
+	}
+	// Each vertex takes the end of what is left of its parent's subtree.
+	copy(place, size)
+	for _, i := range slices.Backward(byName) {
+		left := &place[vertices[i].parent]
+		*left -= size[i] + 1
+		size[i] = *left + 1 // now its distance from its parent
+	}
+	nodes = resize(nodes, len(vertices))
+	nodes[0], place[0] = node{self: vertices[0].self, cut: vertices[0].cut}, 0
+	for i := 1; i < len(vertices); i++ {
+		v := &vertices[i]
+		parent := place[v.parent]
+		place[i] = parent + size[i]
+		nodes[place[i]] = node{b.rank[v.fn], nodes[parent].depth + 1, v.self, v.cut}
+	}
+	return nodes
+}
+
+// resize returns s with a length of n, and any content.
+func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }

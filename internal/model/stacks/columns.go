@@ -1,0 +1,84 @@
+package stacks
+
+import (
+	"fmt"
+	"strings"
+)
+
+// columns says how to read a sample's values.
+type columns struct {
+	count  int       // the column of sample counts, or -1
+	time   [2]int    // by typeIndex, the column that gives time
+	scale  [2]uint64 // nanoseconds per unit of that column; 0 if the profile lacks the type
+	period uint64    // nanoseconds per sample
+}
+
+// nanosPer has the spellings that the pprof tool knows.
+var nanosPer = map[string]uint64{
+	"nanoseconds": 1, "nanosecond": 1, "ns": 1, "microseconds": 1e3, "microsecond": 1e3, "us": 1e3, "μs": 1e3,
+	"milliseconds": 1e6, "millisecond": 1e6, "ms": 1e6, "seconds": 1e9, "second": 1e9, "sec": 1e9, "s": 1e9,
+}
+
+// timeType returns the typeIndex for a sample or period type, or -1.
+func timeType(name string) int {
+	switch {
+	case strings.HasPrefix(name, "cpu"), name == "process_cpu", name == "itimer":
+		return typeIndex(CPU)
+	case strings.HasPrefix(name, "wall"):
+		return typeIndex(Wall)
+	}
+	return -1
+}
+
+func (p *parser) valueType(message extent) (name, unit string) {
+	return strings.ToLower(p.text(p.number(message, 1))), strings.ToLower(p.text(p.number(message, 2)))
+}
+
+func (p *parser) columns(meta Meta) columns {
+	c := columns{count: -1, period: meta.period()}
+	periodName, periodUnit := p.valueType(p.periodType)
+	if int64(p.numbers[fieldPeriod]) > 0 && nanosPer[periodUnit] > 0 {
+		c.period = product(p.numbers[fieldPeriod], nanosPer[periodUnit])
+	}
+	countType := timeType(periodName)
+	preferred := strings.ToLower(p.text(p.numbers[fieldDefaultType]))
+	var names []string
+	for i, message := range p.tables[fieldSampleType] {
+		name, unit := p.valueType(message)
+		switch t := timeType(name); {
+		case t >= 0 && nanosPer[unit] > 0:
+			if c.scale[t] == 0 || name == preferred {
+				c.time[t], c.scale[t] = i, nanosPer[unit]
+			}
+		case c.count >= 0:
+		case t >= 0 && (unit == "count" || unit == "samples"):
+			c.count, countType = i, t
+		case name == "samples" || name == "sample":
+			c.count = i
+		}
+		if len(names) < 8 {
+			names = append(names, clean(name, 32))
+		}
+	}
+	if c.scale == [2]uint64{} {
+		if c.count < 0 || countType < 0 && periodName != "" && periodName != "samples" {
+			p.fail(fmt.Errorf("%w: its sample types are %q", ErrNotCPU, names))
+		}
+		t := countType
+		if t < 0 {
+			t = typeIndex(meta.Type)
+		}
+		c.time[t], c.scale[t] = c.count, c.period
+	}
+	return c
+}
+
+// read returns a sample's count, and its time of one type. A negative value comes out huge.
+func (c *columns) read(values []uint64, typ int) (samples, nanos uint64) {
+	time := func(t int) uint64 { return product(values[c.time[t]], c.scale[t]) }
+	if c.count >= 0 {
+		return values[c.count], time(typ)
+	}
+	longest := max(time(0), time(1))
+	return max((longest+c.period/2)/c.period, min(longest, 1)), time(typ)
+}

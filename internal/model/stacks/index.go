@@ -1,0 +1,42 @@
+package stacks
+
+import "math/bits"
+
+// index numbers 64-bit hashes 0, 1, 2... as they come. Equal hashes count as equal things.
+type index struct {
+	hashes []uint64
+	slots  []uint32 // a number plus one, or 0; at most a third are in use
+}
+
+func (x *index) reset() { x.hashes, x.slots = x.hashes[:0], x.slots[:0] }
+
+// reserve makes room for n more hashes. Slots are cleared here and not at reset,
+// which also brings them into the cache before they are read at random.
+func (x *index) reserve(n int) {
+	if need := 3 * (len(x.hashes) + n); need > len(x.slots) {
+		x.slots = resize(x.slots, 1<<bits.Len(uint(need)))
+		clear(x.slots)
+		for i, hash := range x.hashes {
+			*x.slot(hash) = uint32(i + 1)
+		}
+	}
+}
+
+// slot returns the slot that has hash, or the empty one where it would go.
+func (x *index) slot(hash uint64) *uint32 {
+	for at := hash; ; at++ {
+		if s := &x.slots[at&uint64(len(x.slots)-1)]; *s == 0 || x.hashes[*s-1] == hash {
+			return s
+		}
+	}
+}
+
+// add returns the number of hash. There must be room for it.
+func (x *index) add(hash uint64) uint32 {
+	s := x.slot(hash)
+	if *s == 0 {
+		x.hashes = append(x.hashes, hash)
+		*s = uint32(len(x.hashes))
+	}
+	return *s - 1
+}

@@ -1,0 +1,104 @@
+package stacks
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// wire reads the protobuf of one profile. After the first failure, what it returns means nothing.
+type wire struct {
+	buf []byte
+	err error
+}
+
+// extent is where a message or string lies in the buffer.
+type extent struct{ from, to uint32 }
+
+// A field's tag is its number times 8, plus sized if a length follows.
+const sized = 2
+
+func (w *wire) fail(err error) {
+	if w.err == nil {
+		w.err = err
+	}
+}
+
+func (w *wire) malformed(what string) { w.fail(errors.New("not a valid pprof profile: " + what)) }
+
+// field reads the field of a message that starts at at. value is its number,
+// or the length of its payload, which ends at next.
+func (w *wire) field(at, end uint32) (tag, value uint64, next uint32) {
+	b := w.buf[at:end]
+	if len(b) < 2 || b[0]&0x85 != 0 || b[0] < 8 {
+		return w.longField(at, end)
+	}
+	// A tag of one byte, then a varint.
+	size := uint64(2)
+	for value = uint64(b[1] & 0x7f); b[size-1] >= 0x80; size++ {
+		if size == uint64(len(b)) || size == 9 {
+			return w.longField(at, end)
+		}
+		value |= uint64(b[size]&0x7f) << (7 * (size - 1) & 63)
+	}
+	if b[0]&sized != 0 {
+		if size += value; size > uint64(len(b)) {
+			return w.longField(at, end)
+		}
+	}
+	return uint64(b[0]), value, at + uint32(size)
+}
+
+// longField is field for any encoding.
+func (w *wire) longField(at, end uint32) (tag, value uint64, next uint32) {
+	b := w.buf[at:end]
+	number, typ, n := protowire.ConsumeField(b)
+	if n < 0 {
+		w.malformed(protowire.ParseError(n).Error())
+		return 0, 0, end
+	}
+	if _, size := protowire.ConsumeVarint(b); typ == protowire.VarintType || typ == protowire.BytesType {
+		value, _ = protowire.ConsumeVarint(b[size:])
+	}
+	return protowire.EncodeTag(number, typ), value, at + uint32(n)
+}
+
+// number returns a varint field of a message, or 0. The fields that matter come
+// first, so this is quicker than reading them all.
+func (w *wire) number(message extent, field uint64) uint64 {
+	for at := message.from; at < message.to; {
+		tag, value, next := w.field(at, message.to)
+		if at = next; tag == field<<3 {
+			return value
+		}
+	}
+	return 0
+}
+
+// appendNumbers appends what one field of a repeated varint holds, packed or not.
+func (w *wire) appendNumbers(dst []uint64, tag, value uint64, next uint32) []uint64 {
+	if tag&7 == 0 {
+		return append(dst, value)
+	}
+	if tag&7 != sized || len(dst)+int(value) > 3*MaxFrames {
+		w.malformed("a sample cannot be read")
+		return dst
+	}
+	b := w.buf[next-uint32(value) : next]
+	for i := 0; i < len(b); {
+		// Most ids take one byte or two, and a branch on that would often be wrong.
+		if i+1 < len(b) && b[i]&b[i+1] < 0x80 {
+			more := uint64(b[i] >> 7)
+			dst, i = append(dst, uint64(b[i]&0x7f)|uint64(b[i+1])<<7&-more), i+1+int(more)
+			continue
+		}
+		v, n := binary.Uvarint(b[i:])
+		if n <= 0 {
+			w.malformed("a sample cannot be read")
+			break
+		}
+		dst, i = append(dst, v), i+n
+	}
+	return dst
+}
