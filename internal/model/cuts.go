@@ -16,7 +16,7 @@ func (f *Fitter) anchor(trace uint64, spans []span.Span) {
 	wanted := f.memory.Wanted(trace)
 	for i := range spans {
 		s, r := &spans[i], &f.records[i]
-		if calls := f.cfg.CrossRegion && r.Size == 1 && callsOut(s); calls || wanted {
+		if calls := f.cfg.CrossRegion && r.Size == 1 && callsOut(s); (calls || wanted) && !f.linker.Shadowed[int32(i)] {
 			r.Key, r.Stamp = stitch.KeyOf(trace, s.ID), stitch.StampOf(s.Start)
 			r.Anchored = calls || f.memory.Wanted(uint64(r.Key))
 		}
@@ -76,7 +76,7 @@ func (f *Fitter) remember(trace uint64, spans []span.Span, piece []int32) {
 	linked := spans[top].Parent != 0
 	f.words, f.places[top] = tree.Resize(f.words, len(piece)), 0
 	for _, i := range piece {
-		f.words[f.places[i]] = stitch.Word(spans[i].ID, f.records[i].Anchored)
+		f.words[f.places[i]] = stitch.Word(spans[i].ID, f.records[i].Anchored || f.linker.Shadowed[i])
 		linked = linked || f.records[i].Anchored
 		children, next := f.linker.Children(i), f.places[i]+1
 		if len(children) > 1 {

@@ -50,6 +50,7 @@ type Fitter struct {
 	linker  tree.Linker
 	records []tree.Record
 	timings []tree.Timing
+	views   []tree.View
 	windows []int64
 	hashes  []uint64
 	places  []int32
@@ -95,6 +96,7 @@ func (f *Fitter) add(id span.TraceID, spans []span.Span, marks uint8) (notable N
 	f.linker.Link(spans)
 	f.describe(spans)
 	f.measure(spans)
+	f.hide(spans)
 	f.attrs.Add(f.nodes)
 	f.anchor(trace, spans)
 	claims := f.recall(trace, spans)
@@ -160,6 +162,21 @@ func (f *Fitter) measure(spans []span.Span) {
 		if parent >= 0 {
 			f.records[parent].Size += r.Size
 			f.hashes[parent] += f.hashes[i]
+		}
+	}
+}
+
+// hide fills in how much of each span its ancestors cut off.
+func (f *Fitter) hide(spans []span.Span) {
+	f.views = tree.Resize(f.views, len(spans))
+	for _, i := range f.linker.Order {
+		s := &spans[i]
+		whole := tree.View{From: s.Start, To: s.Start + s.Duration()}
+		f.views[i] = whole
+		if p := f.linker.Parent[i]; p >= 0 {
+			if f.views[i] = whole.Within(f.views[p]); f.views[i] != whole {
+				f.timings[i].Hidden = uint8(255*f.views[i].Hidden(s.Duration(), spans[p].Duration()) + 0.5)
+			}
 		}
 	}
 }

@@ -190,7 +190,7 @@ func (c *counter) flatten(p *tree.Piece, parents []int32) {
 		}
 		label := c.forest.Labels[n.Label()]
 		row := table.Add(flat.Key{Window: window + label.Shift, Op: label.Op, Status: n.Status()}, n.Bucket, parents[i])
-		for child := i + 1; child < i+int(n.Size); child += int(p.Nodes[child].Size) {
+		for child := i + 1; child < i+int(n.Size()); child += int(p.Nodes[child].Size()) {
 			parents[child] = row
 		}
 	}

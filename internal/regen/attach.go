@@ -124,8 +124,8 @@ func (e *engine) displace(a attachment) {
 	}
 	octave, r := hist.Fine(s.Duration())>>hist.FineScale, random(s.ID)
 	if like := cmp.Or(a.above.callsNear(octave), a.group.callsNear(octave)); like != nil {
-		if drift := drifts[r.place(like)]; drift != 0 {
-			place := []tree.Place{tree.Early, tree.Late}[bit(drift > 0)]
+		slight := [tree.Places]tree.Place{tree.Inside, tree.Early, tree.Late, tree.Early, tree.Late, tree.Early, tree.Late}
+		if place := slight[r.place(like)]; place != tree.Inside {
 			e.moveTo(a.top, r.outside(stray{place: place}, s.Start, s.Duration(), p.Duration(), 0))
 		}
 	}

@@ -30,7 +30,6 @@ type node struct {
 	up         int32 // how far back its parent is
 	link       link
 	follows    bool // it is a leaf that is tied to a sibling with children
-	drift      int8 // see drifts
 	queued     bool // for repair
 }
 
@@ -60,6 +59,7 @@ type dealer struct {
 	work        int    // children visited
 	least       []int64
 	gaps        []float64
+	shifted     []shifted
 }
 
 // hand is a cell's part of the deck.
@@ -85,12 +85,15 @@ func (d *dealer) deal(g *group.Group, b *group.Block, seed uint64) *dealt {
 		}
 	}
 	for i := range b.Cells {
-		d.noteDrift(&b.Cells[i])
-		d.eachChild(b.Cells[i:], d.strays, d.undoDrift)
-		d.repair(b.Cells[i].Path)
+		if d.repair(b.Cells[i].Path); g.HasIdle(&b.Cells[i]) {
+			d.fill(&b.Cells[i])
+		}
 		d.eachChild(b.Cells[i:], d.tiedLeaf, d.dealCell)
 	}
 	out := &dealt{spans: d.layout(), tops: slices.Clone(d.tops)}
+	for i := range b.Cells {
+		d.shift(&b.Cells[i], out.spans)
+	}
 	rest := out.tops
 	for _, run := range b.Roots {
 		slices.SortFunc(rest[:run.Count], func(x, y int32) int {
@@ -124,7 +127,7 @@ func (d *dealer) expand(b *group.Block) {
 		previous := &node{path: -1}
 		for c, end := i+1, i+d.nodes[i].size; c < end; c += d.nodes[c].size {
 			n := &d.nodes[c]
-			n.up, n.link, previous = c-i, d.link(n.path, previous), n
+			n.up, n.link, previous = c-i, d.link(n.path, previous, c+n.size == end || d.nodes[c+n.size].path != n.path), n
 		}
 	}
 }
@@ -147,23 +150,23 @@ func (d *dealer) expandRuns(runs []group.Run) {
 	}
 }
 
-func (d *dealer) link(path int32, after *node) link {
+func (d *dealer) link(path int32, after *node, last bool) link {
 	switch {
 	case d.g.Repeats(path, after.path):
 		return repeats
-	case d.joins(path, after):
+	case d.joins(path, after, last):
 		return joins
 	}
 	return opens
 }
 
 // joins draws whether a span shares the stage of the sibling before it.
-func (d *dealer) joins(path int32, after *node) bool {
+func (d *dealer) joins(path int32, after *node, last bool) bool {
 	junctions := d.g.Habits[path].With
 	if len(junctions) == 0 {
 		return false
 	}
-	i, ok := slices.BinarySearchFunc(junctions, after.path, func(j group.Junction, after int32) int { return cmp.Compare(j.After, after) })
+	i, ok := slices.BinarySearchFunc(junctions, group.After(path, after.path, last), func(j group.Junction, after int32) int { return cmp.Compare(j.After, after) })
 	if !ok {
 		return false
 	}
@@ -195,7 +198,7 @@ func (d *dealer) eachChild(cells []group.Cell, test func(path int32) bool, fn fu
 
 // dealCell deals a cell whose children are dealt.
 func (d *dealer) dealCell(c *group.Cell) {
-	if d.dealCards(c); c.Octaves != nil {
+	if d.dealCards(c); c.Octaves != nil && !d.g.Habits[c.Path].Skewed {
 		d.dealPlaces(c)
 	}
 }

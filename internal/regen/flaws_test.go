@@ -54,12 +54,14 @@ func arrive(t *testing.T, batches ...[]span.Span) []*regen.Trace {
 func TestFlawedAndCutTrees(t *testing.T) {
 	a, b, c := sp("a", 0, 1, 0, 0, 90), sp("b", 0, 2, 1, 10, 80), sp("c", 0, 3, 2, 20, 70)
 	loop := sp("a", 0, 1, 2, 0, 90)
+	shared := []span.Span{sp("server", span.KindServer, 2, 1, 2, 85), sp("client", span.KindClient, 2, 1, 1, 86), a}
 	for name, test := range map[string]struct {
 		batches [][]span.Span
 		want    string
 	}{
-		"a shared id": {[][]span.Span{{sp("child", 0, 3, 2, 3, 4), sp("server", span.KindServer, 2, 1, 2, 5), sp("client", span.KindClient, 2, 1, 1, 6), a}},
-			">a a>client client>server server>child"},
+		"a shared id":             {[][]span.Span{append([]span.Span{c}, shared...)}, ">a a>client client>server server>c"},
+		"a late shared id":        {[][]span.Span{{c}, shared}, ">a a>client client>server server>c"},
+		"its late child":          {[][]span.Span{shared, {c}}, ">a a>client client>server server>c"},
 		"no ids":                  {[][]span.Span{{sp("a", 0, 0, 0, 0, 1), sp("b", 0, 0, 0, 0, 1)}}, ">a | >b"},
 		"its own parent":          {[][]span.Span{{sp("a", 0, 1, 1, 0, 1)}}, "?>a"},
 		"a cycle":                 {[][]span.Span{{b, loop, c}}, "?>a a>b b>c"},

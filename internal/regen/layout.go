@@ -86,12 +86,7 @@ func (d *dealer) arrange(i int32, spans []dealtSpan) {
 			}
 		}
 		if s.offset = toInt(plan.next(d.g, n, float64(s.duration))); n.place != tree.Inside {
-			distances := &d.g.Habits[n.path].Distance
-			distance := distances[n.place]
-			if n.place == tree.Late { // clocks that are behind show how far others are ahead
-				distance = distances[tree.Early]
-			}
-			s.offset = d.outside(stray{n.place, n.covered, distance}, s.offset, s.duration, room, slack)
+			s.offset = d.outside(d.stray(n), s.offset, s.duration, room, slack)
 		}
 		switch {
 		case n.place != tree.Beyond:
@@ -134,6 +129,14 @@ func (d *dealer) settle(from, to int32, frontier int64, spans []dealtSpan) int64
 type stray struct {
 	place             tree.Place
 	covered, distance uint8
+}
+
+func (d *dealer) stray(n *node) stray {
+	place := n.place
+	if place == tree.Late { // clocks that are behind show how far others are ahead
+		place = tree.Early
+	}
+	return stray{n.place, n.covered, d.g.Habits[n.path].Distance[place]}
 }
 
 // outside returns the start of a child that is not within its parent, given where its stage would start it.

@@ -120,14 +120,20 @@ func (d *dealer) try(parent int32, excess float32) float32 {
 		a.card, b.card = cardA, cardB
 		return excess
 	}
-	d.deck[a.at], d.deck[b.at] = child, partner
-	for k := int32(1); twins && k < a.size; k++ { // they trade whole subtrees, which already fit
-		x, y := &d.nodes[child+k], &d.nodes[partner+k]
-		x.card, y.card, x.link, y.link, x.follows, y.follows = y.card, x.card, y.link, x.link, y.follows, x.follows
-		d.deck[x.at], d.deck[y.at] = child+k, partner+k
-	}
+	d.traded(child, partner)
 	d.enqueue(other, passed)
 	return now
+}
+
+// traded records that two spans have swapped cards. If they have one shape they trade whole subtrees, which already fit.
+func (d *dealer) traded(i, j int32) {
+	a, b := &d.nodes[i], &d.nodes[j]
+	d.deck[a.at], d.deck[b.at] = i, j
+	for k := int32(1); a.shape == b.shape && k < a.size; k++ {
+		x, y := &d.nodes[i+k], &d.nodes[j+k]
+		x.card, y.card, x.link, y.link, x.follows, y.follows = y.card, x.card, y.link, x.link, y.follows, x.follows
+		d.deck[x.at], d.deck[y.at] = i+k, j+k
+	}
 }
 
 // tryLinks lets one of a span's children join the stage before it, in return for

@@ -62,7 +62,7 @@ func (b *Builder) findBands(slowest uint16) {
 func culprit(nodes []tree.Node) (i int) {
 	for {
 		longest, least := i, int(nodes[0].Bucket)-octave
-		for c := i + 1; c < i+int(nodes[i].Size); c += int(nodes[c].Size) {
+		for c := i + 1; c < i+int(nodes[i].Size()); c += int(nodes[c].Size()) {
 			if int(nodes[c].Bucket) > least {
 				longest, least = c, int(nodes[c].Bucket)
 			}
@@ -124,8 +124,9 @@ func (o *rootOrder) sort(members []member) {
 
 // slot gathers one path's spans in one block.
 type slot struct {
-	count uint32
-	at    uint32 // where its next bucket goes
+	count      uint32
+	at         uint32  // where its next bucket goes
+	time, idle float32 // if its children may be parallel
 }
 
 func (b *Builder) count(g *Group, members []member) Block {
@@ -149,8 +150,12 @@ func (b *Builder) count(g *Group, members []member) Block {
 	for m := range members {
 		for i, p := range members[m].paths {
 			n := &members[m].Nodes[i]
-			b.spans[b.slots[p].at] = uint32(n.Bucket)<<bucketShift | uint32(n.Place())<<8 | uint32(n.Gap)
-			b.slots[p].at++
+			b.spans[b.slots[p].at] = uint32(n.Bucket)<<bucketShift | uint32(n.Place())<<16 | uint32(n.Hidden())<<8 | uint32(n.Gap)
+			if b.slots[p].at++; g.Habits[p].Parallel {
+				time := durations[n.Bucket]
+				b.slots[p].time += time
+				b.slots[p].idle += max(time-wait(members[m].Nodes[i:]), 0)
+			}
 		}
 	}
 	block.Cells = take(&b.cells, len(b.touched))
@@ -159,6 +164,9 @@ func (b *Builder) count(g *Group, members []member) Block {
 		spans := b.spans[s.at-s.count : s.at]
 		bins := b.bin(room(&b.bins, min(len(spans), hist.FineBuckets)), spans, bucketShift+hist.FineScale-g.Habits[p].Scale)
 		block.Cells[i] = Cell{Bins: take(&b.bins, len(bins)), Path: p, Count: s.count}
+		if g.HasIdle(&block.Cells[i]) {
+			block.Cells[i].Idle = levelOf(float64(s.idle / max(s.time, 1)))
+		}
 		if *s = (slot{}); g.Habits[p].Strays() {
 			block.Cells[i].Octaves = take(&b.octaves, len(countOctaves(room(&b.octaves, octaves), spans)))
 		}
@@ -166,19 +174,48 @@ func (b *Builder) count(g *Group, members []member) Block {
 	return block
 }
 
-const bucketShift = 16 // in Builder.spans
+// durations has the least duration of each fine bucket.
+var durations = func() (t [hist.FineBuckets]float32) {
+	for b := range t {
+		lo, _ := hist.Bounds(uint16(b), hist.FineScale)
+		t[b] = float32(lo)
+	}
+	return t
+}()
+
+// wait is how long the first of the nodes would wait for its children, if there were no gaps.
+func wait(nodes []tree.Node) (frontier float32) {
+	var stage, previous float32
+	for c, end := uint32(1), nodes[0].Size(); c < end; c += nodes[c].Size() {
+		n := &nodes[c]
+		if !n.With() {
+			stage = frontier
+		}
+		if !n.Repeats() {
+			previous = stage
+		}
+		if n.Place().Awaited() {
+			previous += durations[n.Bucket]
+			frontier = max(frontier, previous)
+		}
+	}
+	return frontier
+}
+
+const bucketShift = 19 // in Builder.spans
 
 const octaves = hist.FineBuckets / octave
 
 func countOctaves(dst []Octave, spans []uint32) []Octave {
 	const shift = bucketShift + hist.FineScale
 	var all [octaves]struct {
-		places  [tree.Places]uint32
-		covered uint32
+		places          [tree.Places]uint32
+		covered, hidden uint32
 	}
 	first, last := spans[0]>>shift, spans[0]>>shift
 	for _, v := range spans {
-		o, place := &all[v>>shift], tree.Place(v>>8)
+		o, place := &all[v>>shift], tree.Place(v>>16&7)
+		o.hidden += v >> 8 & 255
 		if o.places[place]++; place == tree.Ahead || place == tree.Async {
 			o.covered += v & 255
 		}
@@ -187,7 +224,11 @@ func countOctaves(dst []Octave, spans []uint32) []Octave {
 	for _, o := range all[first : last+1] {
 		if o.places != [tree.Places]uint32{} {
 			mean := o.covered / max(o.places[tree.Ahead]+o.places[tree.Async], 1)
-			dst = append(dst, Octave{o.places, uint8((mean*Whole + 127) / 255)})
+			counted := Octave{Places: o.places, Covered: uint8((mean*Whole + 127) / 255)}
+			if counted.Movable() {
+				counted.Hidden = levelOf(float64(o.hidden) / 255 / float64(counted.Count()))
+			}
+			dst = append(dst, counted)
 		}
 	}
 	return dst

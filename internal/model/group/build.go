@@ -17,6 +17,7 @@ type Builder struct {
 	drafts    []draft
 	draftOf   map[uint64]uint32
 	families  []family
+	fairUpTo  []uint32                // by path; see draft
 	junctions map[uint64][2][2]uint32 // by whether the first had joined a stage, and the second did
 	shapeOf   map[uint64]uint32
 
@@ -35,7 +36,7 @@ type Builder struct {
 	children []uint64
 	slots    []slot
 	touched  []int32
-	spans    []uint32 // each as bucket, place and gap
+	spans    []uint32 // each as bucket, place, hidden share and gap
 	buckets  []uint16
 	tally    []uint32
 }
@@ -112,7 +113,7 @@ func (b *Builder) Hash(p *tree.Piece) uint64 {
 	for i := len(p.Nodes) - 1; i >= 0; i-- {
 		n := &p.Nodes[i]
 		sum := uint64(n.Call())
-		for c := i + 1; c < i+int(n.Size); c += int(p.Nodes[c].Size) {
+		for c := i + 1; c < i+int(n.Size()); c += int(p.Nodes[c].Size()) {
 			sum += b.hashes[c]
 		}
 		b.hashes[i] = stitch.Mix(sum)
@@ -148,9 +149,9 @@ func (b *Builder) intern(g *Group, m *member) []uint32 {
 }
 
 func (b *Builder) newShape(m *member, i int) Shape {
-	s := Shape{Path: int32(m.paths[i]), Size: m.Nodes[i].Size}
+	s := Shape{Path: int32(m.paths[i]), Size: m.Nodes[i].Size()}
 	b.children = b.children[:0]
-	for c := i + 1; c < i+int(s.Size); c += int(m.Nodes[c].Size) {
+	for c := i + 1; c < i+int(s.Size); c += int(m.Nodes[c].Size()) {
 		b.children = append(b.children, uint64(m.paths[c])<<32|uint64(b.shapes[c]))
 	}
 	slices.Sort(b.children)
@@ -196,7 +197,7 @@ func (b *Builder) places(m *member, shapes []uint32) []int32 {
 	places[0] = 0
 	for i := range m.Nodes {
 		b.children = b.children[:0]
-		for c := i + 1; c < i+int(m.Nodes[i].Size); c += int(m.Nodes[c].Size) {
+		for c := i + 1; c < i+int(m.Nodes[i].Size()); c += int(m.Nodes[c].Size()) {
 			b.children = append(b.children, uint64(c))
 		}
 		slices.SortStableFunc(b.children, func(x, y uint64) int {
@@ -204,7 +205,7 @@ func (b *Builder) places(m *member, shapes []uint32) []int32 {
 		})
 		next := places[i] + 1
 		for _, c := range b.children {
-			places[c], next = next, next+int32(m.Nodes[c].Size)
+			places[c], next = next, next+int32(m.Nodes[c].Size())
 		}
 	}
 	return places

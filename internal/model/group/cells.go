@@ -16,6 +16,8 @@ const (
 var (
 	colPlaces  = entropy.NewColumn("timing/places", 2*40)
 	colCovered = entropy.NewColumn("timing/places", 8)
+	colHidden  = entropy.NewColumn("timing/hidden", 2*8)
+	colIdle    = entropy.NewColumn("timing/idle", 5)
 	colCentre  = entropy.NewColumn("cells/centre", 4*8*3)
 	colStride  = entropy.NewColumn("cells/strides", densities*stages)
 	colCount   = entropy.NewColumn("cells/counts", densities+16)
@@ -45,6 +47,10 @@ func (c *Coder) cells(b *Block) {
 		now := c.bins(cell, c.g.Habits[cell.Path].Scale, expected, context, last.spread)
 		if c.g.Habits[cell.Path].Strays() {
 			c.places(cell, &state.places)
+		}
+		if c.g.HasIdle(cell) {
+			cell.Idle = c.level(colIdle.In(min(log2(uint32(state.idle)), 4)), cell.Idle, state.idle)
+			state.idle = cell.Idle
 		}
 		now.belowParent = parent - now.centre
 		state.cell, state.precedent.cell = now, now
@@ -92,10 +98,26 @@ func (c *Coder) places(cell *Cell, seen *[tree.Places]uint32) {
 			context := 2*min(log2(counts[tree.Ahead]+counts[tree.Async])-1, 3) + boolInt(counts[tree.Before]+counts[tree.Beyond] > 0)
 			o.Covered = uint8(c.below(colCovered.In(context), int(o.Covered), Whole+1))
 		}
+		if o.Movable() {
+			c.hidden(o, c.g.Paths[cell.Path].Parent == 0)
+		}
 		for place, n := range counts {
 			seen[place] = seen[place] - seen[place]/4 + 4*n
 		}
 	}
+}
+
+// hidden codes how much of an octave is hidden, against what its own places would hide if no ancestor did.
+func (c *Coder) hidden(o *Octave, underTop bool) {
+	own := Whole*(o.Places[tree.Before]+o.Places[tree.Beyond]) + uint32(Whole-o.Covered)*(o.Places[tree.Ahead]+o.Places[tree.Async])
+	expected := levelOf(float64(own) / float64(Whole*o.Count()))
+	o.Hidden = c.level(colHidden.In(2*int(7*expected/maxLevel)+boolInt(underTop)), o.Hidden, expected)
+}
+
+func (c *Coder) level(col entropy.Column, l, expected Level) Level {
+	v := int64(expected) + c.int(col, int64(l)-int64(expected))
+	c.check(v >= 0 && v <= maxLevel, "a bad share")
+	return Level(v)
 }
 
 // some codes a part of a whole, given what part of what whole it was before. It codes the rest if that should be less.

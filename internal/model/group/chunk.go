@@ -13,6 +13,7 @@ var (
 	colOutside   = entropy.NewColumn("timing/outside", 3*4*tree.Places)
 	colJunctions = entropy.NewColumn("timing/stages", 8)
 	colStrays    = entropy.NewColumn("timing/outside", 8)
+	colSkewed    = entropy.NewColumn("timing/outside", 4)
 	colLoop      = entropy.NewColumn("timing/stages", 4)
 	colTie       = entropy.NewColumn("timing/ties", 8)
 	colJunction  = entropy.NewColumn("timing/stages", 5)
@@ -45,6 +46,7 @@ type pathState struct {
 	*precedent
 	cell   cellState
 	places [tree.Places]uint32
+	idle   Level
 }
 
 // NewEncoder returns a Coder that writes a chunk to w.
@@ -107,12 +109,14 @@ func (c *Coder) habit(p int32, op *precedent) {
 	}
 	h.Gap = uint8(c.below(colGap.In(gapContext), int(h.Gap), len(Shares)))
 	if len(h.With) > 0 {
+		c.g.Habits[path.Parent].Parallel = true
 		h.Offset = uint8(c.below(colGap.In(offsetContext), int(h.Offset), len(Shares)))
 	}
 	h.Loop = family > 0 && c.bool(colLoop.In(2*boolInt(op.habit.Loop)+boolInt(len(h.With) > 0)), h.Loop)
 	tieContext := 2*boolInt(len(h.With) > 0) + boolInt(p > parent.First && c.g.Habits[p-1].Tie > 0)
 	h.Tie = uint8(c.below(colTie.In(4*boolInt(op.habit.Tie > 0)+tieContext), int(h.Tie), 10))
 	strays := c.bool(colStrays.In(4*boolInt(op.known)+2*boolInt(op.habit.Strays())+boolInt(family > 0)), h.Strays())
+	h.Skewed = strays && c.bool(colSkewed.In(2*boolInt(op.habit.Strays())+boolInt(op.habit.Skewed)), h.Skewed)
 	for place := tree.Early; place < tree.Places && strays; place++ {
 		before, seen := op.habit.Distance[place], 0
 		if op.known {
@@ -140,9 +144,9 @@ func (c *Coder) junctions(h *Habit, p, first int32, op *precedent) {
 	if c.reading() && n > 0 {
 		h.With = make([]Junction, n)
 	}
-	for i, from := n-1, p; i >= 0 && c.check(from >= first, "too many junctions"); i-- {
+	for i, from := n-1, p+1; i >= 0 && c.check(from >= first, "too many junctions"); i-- {
 		j := &h.With[i]
-		j.After = from - int32(c.below(colJunction.In(boolInt(from == p)), int(from-j.After), int(from-first)+1))
+		j.After = from - int32(c.below(colJunction.In(boolInt(from > p)), int(from-j.After), int(from-first)+1))
 		j.Chance[0] = Certain - uint8(c.below(colJunction.In(2), Certain-int(j.Chance[0]), Certain+1))
 		j.Chance[1] = Certain - uint8(c.below(colJunction.In(3+boolInt(j.Chance[0] == Certain)), Certain-int(j.Chance[1]), Certain+1))
 		from = j.After - 1

@@ -7,6 +7,8 @@
 package group
 
 import (
+	"math"
+
 	"tracefold/internal/model/tree"
 	"tracefold/internal/span"
 )
@@ -46,8 +48,17 @@ const Certain = 32
 
 // Junction is the chance that a span is in the same stage as the sibling before it.
 type Junction struct {
-	After  int32    // that sibling's path
+	After  int32    // see the function
 	Chance [2]uint8 // if that sibling opened the stage, and if it had joined it
+}
+
+// After names a junction by the path of the sibling before. The last of several spans of one
+// path has a junction of its own, as a call that follows a fan-out of like calls has other habits.
+func After(path, before int32, last bool) int32 {
+	if last && before == path {
+		return path + 1
+	}
+	return before
 }
 
 // Habit is where a path's spans usually start. See tree.Timing.
@@ -57,7 +68,10 @@ type Habit struct {
 	// it is 1, or the usual bit length of the distance for Before and Beyond.
 	Distance [tree.Places]uint8
 	// Loop means that each span follows the last of its operation, whatever else runs beside them.
-	Loop bool
+	Loop     bool
+	Parallel bool // some path under it has a junction
+	// Skewed means that its spans are outside their parents by their clocks alone: each is an only child, and no longer than its parent.
+	Skewed bool
 	// Tie is 0 unless it usually ends together with its stage. Then it is 1 plus the eighths of the time that it is last.
 	Tie         uint8
 	Gap, Offset uint8 // indexes into Shares: when it opens a stage, and when it joins one
@@ -87,6 +101,31 @@ type Bin struct {
 type Octave struct {
 	Places  [tree.Places]uint32
 	Covered uint8 // the mean tree.Timing.Gap of those that are Ahead or Async, out of Whole
+	Hidden  Level // the mean tree.Timing.Hidden of all its spans, if they are Movable
+}
+
+// Level stands for a share from 0 to 1. Levels are closer at small shares.
+type Level uint8
+
+const maxLevel = 24
+
+func levelOf(share float64) Level { return Level(maxLevel*math.Sqrt(max(share, 0)) + 0.5) }
+
+// Share returns what the level stands for.
+func (l Level) Share() float32 { return float32(l) * float32(l) / (maxLevel * maxLevel) }
+
+// Count returns the number of spans.
+func (o *Octave) Count() (n uint32) {
+	for _, count := range o.Places {
+		n += count
+	}
+	return n
+}
+
+// Movable reports whether the places leave it open how much is hidden.
+func (o *Octave) Movable() bool {
+	n := o.Count()
+	return o.Places[tree.Inside] < n && o.Places[tree.Before]+o.Places[tree.Beyond] < n
 }
 
 // Whole is the greatest Covered.
@@ -97,6 +136,7 @@ type Cell struct {
 	Bins  []Bin // rising
 	Path  int32
 	Count uint32
+	Idle  Level // the share of their time in which the spans wait for no child, if Group.HasIdle
 	// Octaves has an element for each octave with any bins. It is nil if the path is always inside.
 	Octaves []Octave
 }
@@ -138,6 +178,9 @@ func (g *Group) Census(fn func(shape, trees uint32, failed bool)) {
 		}
 	}
 }
+
+// HasIdle reports whether a cell keeps its Idle: if its spans have parallel calls, which durations alone do not add up.
+func (g *Group) HasIdle(c *Cell) bool { return c.Count > 1 && g.Habits[c.Path].Parallel }
 
 // Repeats reports whether a span of a path starts when the sibling before it ends, by the path's Loop.
 func (g *Group) Repeats(path, before int32) bool {

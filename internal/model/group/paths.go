@@ -17,10 +17,12 @@ type draft struct {
 	next     uint32 // the path of the span that last followed it in preorder
 	parent   int32
 	sampled  uint32
+	fairUpTo uint32  // the families from this one on were sampled for the sake of other paths
 	position float32 // among its siblings, from 0 to 1
 	moved    mean
 	gap      [2]mean           // when it opens a stage, and when it joins one
 	distance [tree.Places]mean // when it is outside
+	skewed   int32             // votes of those that are outside; see Habit
 	finishes [tree.Last + 1]uint32
 }
 
@@ -48,6 +50,15 @@ const samples = 96
 // family is a span with several children.
 type family struct{ member, node uint32 }
 
+// weight is how much a family's stages count. A coarse clock makes an instant of a short call,
+// which then seems to precede those that it ran beside. So such families only count if there are no others.
+func weight(siblings []sibling) uint32 {
+	if slices.ContainsFunc(siblings, func(s sibling) bool { return s.instant }) {
+		return 1
+	}
+	return 64
+}
+
 // A tree that is alone in its group has nothing to share cells with. Up to this size, each of its spans gets a path of its own.
 const exactSpans = 2048
 
@@ -67,12 +78,16 @@ func (b *Builder) findPaths() {
 			}
 			paths[i] = b.path(&nodes[i], call, b.parents[i], previous)
 			previous = paths[i]
-			for c := i + 1; c < i+int(nodes[i].Size); c += int(nodes[c].Size) {
+			for c := i + 1; c < i+int(nodes[i].Size()); c += int(nodes[c].Size()) {
 				b.parents[c] = int32(previous)
+			}
+			if n := &nodes[i]; i > 0 && n.Place() != tree.Inside {
+				fits := nodes[i-1].Size() == n.Size()+1 && n.Bucket <= nodes[i-1].Bucket
+				b.drafts[previous].skewed += int32(3*boolInt(fits) - 2)
 			}
 		}
 		for i := range nodes {
-			if nodes[i].Size > 2 && nodes[i+1].Size < nodes[i].Size-1 && b.sample(nodes, paths, i) {
+			if nodes[i].Size() > 2 && nodes[i+1].Size() < nodes[i].Size()-1 && b.sample(nodes, paths, i) {
 				b.families = append(b.families, family{uint32(m), uint32(i)})
 			}
 		}
@@ -106,9 +121,9 @@ func (b *Builder) path(n *tree.Node, call uint32, parent int32, previous uint32)
 // sample reports whether a family has a path that needs more samples.
 func (b *Builder) sample(nodes []tree.Node, paths []uint32, i int) (needed bool) {
 	last := uint32(0)
-	for c := i + 1; c < i+int(nodes[i].Size); c += int(nodes[c].Size) {
+	for c := i + 1; c < i+int(nodes[i].Size()); c += int(nodes[c].Size()) {
 		if d := &b.drafts[paths[c]]; d.sampled < samples && paths[c] != last {
-			d.sampled, needed = d.sampled+1, true
+			d.sampled, d.fairUpTo, needed = d.sampled+1, uint32(len(b.families))+1, true
 		}
 		last = paths[c]
 	}
@@ -117,18 +132,18 @@ func (b *Builder) sample(nodes []tree.Node, paths []uint32, i int) (needed bool)
 
 // sibling is one child in a family.
 type sibling struct {
-	path, stage uint32
-	repeats     bool
+	path, stage      uint32
+	repeats, instant bool
 }
 
 func (b *Builder) siblingsOf(f family) []sibling {
 	m, stage := &b.members[f.member], uint32(0)
 	b.siblings = b.siblings[:0]
-	for c := f.node + 1; c < f.node+m.Nodes[f.node].Size; c += m.Nodes[c].Size {
+	for c := f.node + 1; c < f.node+m.Nodes[f.node].Size(); c += m.Nodes[c].Size() {
 		if !m.Nodes[c].With() {
 			stage++
 		}
-		b.siblings = append(b.siblings, sibling{m.paths[c], stage, m.Nodes[c].Repeats()})
+		b.siblings = append(b.siblings, sibling{m.paths[c], stage, m.Nodes[c].Repeats(), m.Nodes[c].Bucket == 0})
 	}
 	return b.siblings
 }
@@ -181,11 +196,11 @@ func (b *Builder) numberPaths(g *Group, scale func(op uint32) uint8) {
 		first[b.drafts[sorted[at]].parent] = at
 	}
 	queue, number := append(make([]uint32, 0, len(sorted)), 0), make([]uint32, len(sorted))
-	g.Paths, g.Habits = make([]Path, len(sorted)), make([]Habit, len(sorted))
+	g.Paths, g.Habits, b.fairUpTo = make([]Path, len(sorted)), make([]Habit, len(sorted)), b.fairUpTo[:0]
 	for p := range g.Paths {
 		d, path := queue[p], &g.Paths[p]
 		number[d], *path = uint32(p), b.drafts[d].path(b.labels, number)
-		path.First = int32(len(queue))
+		path.First, b.fairUpTo = int32(len(queue)), append(b.fairUpTo, b.drafts[d].fairUpTo)
 		for at := first[d]; at > 0 && at < len(sorted) && b.drafts[sorted[at]].parent == int32(d); at++ {
 			queue = append(queue, sorted[at])
 		}
@@ -206,7 +221,7 @@ func (d *draft) path(labels []tree.Label, number []uint32) Path {
 }
 
 func (d *draft) habit(scale uint8) Habit {
-	h := Habit{Gap: level(d.gap[0].or(d.gap[1].or(64))), Offset: level(d.gap[1].or(0)), Scale: scale}
+	h := Habit{Gap: level(d.gap[0].or(d.gap[1].or(64))), Offset: level(d.gap[1].or(0)), Scale: scale, Skewed: d.skewed > 0}
 	for place, m := range d.distance {
 		switch {
 		case m.n == 0:
@@ -236,15 +251,22 @@ func (b *Builder) byPath(f family) []sibling {
 	return siblings
 }
 
+// fair reports whether a family was sampled for the sake of one of two neighbours. Families that
+// have some rare path are all sampled, and would otherwise outvote the usual ones on common paths.
+func (b *Builder) fair(family int, x, y sibling) bool {
+	return uint32(family) < max(b.fairUpTo[x.path], b.fairUpTo[y.path])
+}
+
 // findLoops finds the paths whose spans, when they share a stage with another of their operation, mostly follow it.
 func (b *Builder) findLoops(g *Group) {
 	votes := make([]int, len(g.Paths))
-	for _, f := range b.families {
+	for n, f := range b.families {
 		siblings := b.byPath(f)
+		weight := int(weight(siblings))
 		for i, s := range siblings[1:] {
-			if before := siblings[i]; g.Paths[s.path].Op == g.Paths[before.path].Op && s.stage == before.stage {
+			if before := siblings[i]; g.Paths[s.path].Op == g.Paths[before.path].Op && s.stage == before.stage && b.fair(n, s, before) {
 				// Either may have come first, if their paths differ.
-				votes[s.path] += 5*boolInt(s.repeats || s.path != before.path && before.repeats) - 4
+				votes[s.path] += weight * (5*boolInt(s.repeats || s.path != before.path && before.repeats) - 4)
 			}
 		}
 	}
@@ -270,19 +292,23 @@ func (b *Builder) keepStages(siblings []sibling) {
 func (b *Builder) findJunctions(g *Group) {
 	clear(b.junctions)
 	b.findLoops(g)
-	for _, f := range b.families {
+	for n, f := range b.families {
 		siblings := b.byPath(f)
 		b.keepStages(siblings)
-		joined := 0
+		joined, weight := 0, weight(siblings)
 		for i, s := range siblings[1:] {
 			if g.Repeats(int32(s.path), int32(siblings[i].path)) {
 				siblings[i+1].stage = siblings[i].stage
 				continue
 			}
-			key := uint64(s.path)<<32 | uint64(siblings[i].path)
-			counts, with := b.junctions[key], boolInt(s.stage == siblings[i].stage)
-			counts[joined][with]++
-			b.junctions[key], joined = counts, with
+			key := uint64(s.path)<<32 | uint64(After(int32(s.path), int32(siblings[i].path), i+2 == len(siblings) || siblings[i+2].path != s.path))
+			with := boolInt(s.stage == siblings[i].stage)
+			if b.fair(n, s, siblings[i]) {
+				counts := b.junctions[key]
+				counts[joined][with] += weight
+				b.junctions[key] = counts
+			}
+			joined = with
 		}
 	}
 	for key, counts := range b.junctions {
@@ -294,7 +320,7 @@ func (b *Builder) findJunctions(g *Group) {
 			j.Chance[joined] = uint8(math.Round(Certain * float64(c[1]) / float64(c[0]+c[1])))
 		}
 		if h := &g.Habits[key>>32]; j.Chance != [2]uint8{} {
-			h.With = append(h.With, j)
+			h.With, g.Habits[g.Paths[key>>32].Parent].Parallel = append(h.With, j), true
 		}
 	}
 	for i := range g.Habits {

@@ -110,7 +110,9 @@ func (p *plain) habit(h *Habit, path int32) {
 	for i := range h.Distance {
 		number(p, &h.Distance[i])
 	}
-	p.flag(&h.Loop)
+	for _, v := range [...]*bool{&h.Loop, &h.Parallel, &h.Skewed} {
+		p.flag(v)
+	}
 	for i := range list(p, &h.With, nil) {
 		j := &h.With[i]
 		p.from(max(path-64, 0), &j.After)
@@ -151,5 +153,7 @@ func (p *plain) cell(c *Cell) {
 			number(p, &o.Places[place])
 		}
 		number(p, &o.Covered)
+		number(p, &o.Hidden)
 	}
+	number(p, &c.Idle)
 }

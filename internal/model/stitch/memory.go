@@ -53,8 +53,8 @@ func (m *Memory) Wanted(keyOrTrace uint64) bool {
 	return ok
 }
 
-// Word is what Memory keeps of a span's id. Its lowest bit says that the span has an anchor.
-func Word(id uint64, anchored bool) uint32 { return uint32(Mix(id))&^1 | bit(anchored) }
+// Word is what Memory keeps of a span's id. Its lowest bit says that the span needs no claim, as when it has an anchor.
+func Word(id uint64, noClaim bool) uint32 { return uint32(Mix(id))&^1 | bit(noClaim) }
 
 // Remember keeps a piece: what a claim on it would say, and each span's Word, in the order of Claim.Node.
 func (m *Memory) Remember(trace uint64, piece Claim, words []uint32) {

@@ -18,7 +18,7 @@ type Label struct {
 // Node is one span of a Piece.
 type Node struct {
 	call   uint32 // its label, then its turn
-	Size   uint32 // of its subtree
+	size   uint32 // and in the top byte, what is hidden
 	Bucket uint16
 	flags  uint8 // as in the log, but with the place in the top three bits
 	Gap    uint8 // see Timing
@@ -29,13 +29,21 @@ const (
 	maxTurn  = 1<<turnBits - 1
 )
 
+const sizeBits = 24
+
+// Size is that of its subtree.
+func (n *Node) Size() uint32 { return n.size & (1<<sizeBits - 1) }
+
+// Hidden returns Timing.Hidden.
+func (n *Node) Hidden() uint8 { return uint8(n.size >> sizeBits) }
+
 // Label is an index into Forest.Labels.
 func (n *Node) Label() uint32 { return n.call >> turnBits }
 
 // Call is equal for siblings that have one label and status, that both have children
 // or neither, and that take the same turn. A parent with parallel calls may use an operation at several points,
-// each with other company, and each such point is a turn.
-func (n *Node) Call() uint32 { return n.call<<3 | min(n.Size-1, 1)<<2 | uint32(n.Status()) }
+// each with other company, and each such point is a turn. See also cutTurn.
+func (n *Node) Call() uint32 { return n.call<<3 | min(n.Size()-1, 1)<<2 | uint32(n.Status()) }
 
 // Status returns the span's status.
 func (n *Node) Status() span.Status { return span.Status(n.flags & 3) }
@@ -127,17 +135,17 @@ func (f *Forest) Read(r *codec.Reader, ops []uint32) {
 	for range pieces {
 		p := readHead(r, &window)
 		n := uint32(0)
-		for ends = append(ends[:0], uint32(len(free))); n == 0 || n < free[0].Size; n++ {
+		for ends = append(ends[:0], uint32(len(free))); n == 0 || n < free[0].Size(); n++ {
 			for len(ends) > 1 && ends[len(ends)-1] == n {
 				ends = ends[:len(ends)-1]
 			}
 			node, ok := f.readNode(r, ops, &p, n)
-			if !ok || uint64(n)+uint64(node.Size) > uint64(ends[len(ends)-1]) {
+			if !ok || uint64(n)+uint64(node.Size()) > uint64(ends[len(ends)-1]) {
 				r.Fail("a bad span in a log")
 				return
 			}
-			if free[n] = node; node.Size > 1 {
-				ends = append(ends, n+node.Size)
+			if free[n] = node; node.Size() > 1 {
+				ends = append(ends, n+node.Size())
 			}
 		}
 		p.Nodes, free = free[:n:n], free[n:]
@@ -146,22 +154,39 @@ func (f *Forest) Read(r *codec.Reader, ops []uint32) {
 	}
 }
 
+// cutTurn returns the turn of an only child. One whose clock cuts much of it off is set apart, by
+// the side that it loses, since the same clock decides where its own calls seem to lie.
+func (n *Node) cutTurn(parent *Node) uint32 {
+	const much, all = 64, 255
+	switch {
+	case n.Size() == 1:
+	case n.Hidden() == all && parent.Hidden() < all:
+		return 1
+	case n.Hidden() >= much && parent.Hidden() < much:
+		return 2 + uint32(bit(n.Place() == Early || n.Place() == Ahead, 1))
+	}
+	return 0
+}
+
 // turn is where an operation last came among siblings.
 type turn struct{ family, stage, child, number uint32 }
 
 func (f *Forest) takeTurns(nodes []Node) {
 	f.turns = append(f.turns, make([]turn, len(f.plain)-len(f.turns))...)
 	for i := range uint32(len(nodes)) {
-		end, parallel, children := i+nodes[i].Size, false, 0
-		for c := i + 1; c < end; c += nodes[c].Size {
+		end, parallel, children := i+nodes[i].Size(), false, 0
+		for c := i + 1; c < end; c += nodes[c].Size() {
 			parallel, children = parallel || nodes[c].With(), children+1
+		}
+		if children == 1 {
+			nodes[i+1].call |= nodes[i+1].cutTurn(&nodes[i])
 		}
 		if !parallel || children < 3 {
 			continue
 		}
 		f.family++
 		now := turn{family: f.family}
-		for c := i + 1; c < end; c += nodes[c].Size {
+		for c := i + 1; c < end; c += nodes[c].Size() {
 			if now.child, now.number = now.child+1, 0; !nodes[c].With() {
 				now.stage++
 			}
@@ -171,7 +196,9 @@ func (f *Forest) takeTurns(nodes []Node) {
 					now.number = min(now.number+1, maxTurn)
 				}
 			}
-			*last, nodes[c].call = now, nodes[c].call|now.number
+			if nodes[c].call |= now.number; nodes[c].Bucket > 0 || last.family == now.family { // an instant may have run beside the next
+				*last = now
+			}
 		}
 	}
 }
@@ -191,9 +218,12 @@ func readHead(r *codec.Reader, window *int64) Piece {
 
 func (f *Forest) readNode(r *codec.Reader, ops []uint32, p *Piece, at uint32) (Node, bool) {
 	word, op := r.Uint32(), r.Uvarint()
-	n := Node{Size: 1, flags: uint8(word&31 | word>>29<<5), Gap: uint8(word >> 8), Bucket: uint16(word >> 16 & 0x1fff)}
-	if word&flagChildren != 0 {
-		n.Size = uint32(r.Uvarint())
+	n := Node{size: 1, flags: uint8(word&31 | word>>29<<5), Gap: uint8(word >> 8), Bucket: uint16(word >> 16 & 0x1fff)}
+	if word&flagSize != 0 {
+		size := r.Uvarint()
+		if n.size = uint32(size>>1) % (1 << sizeBits); size&1 == 1 {
+			n.size |= uint32(r.Byte()) << sizeBits
+		}
 	}
 	var shift int64
 	if word&flagShift != 0 {
@@ -205,7 +235,7 @@ func (f *Forest) readNode(r *codec.Reader, ops []uint32, p *Piece, at uint32) (N
 		}
 		p.Cuts.Anchors = append(p.Cuts.Anchors, stitch.End{Key: stitch.ReadKey(r), Stamp: stitch.ReadStamp(r), Node: at})
 	}
-	if op >= uint64(len(ops)) || ops[op] == 0 || n.Size == 0 || n.Bucket >= hist.FineBuckets ||
+	if op >= uint64(len(ops)) || ops[op] == 0 || n.Size() == 0 || n.Bucket >= hist.FineBuckets ||
 		n.Status() > span.StatusError || n.Place() >= Places || at == 0 && shift != 0 {
 		return n, false
 	}

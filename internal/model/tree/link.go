@@ -18,6 +18,8 @@ import (
 type Linker struct {
 	Parent []int32 // -1 for the top of a piece
 	Order  []int32 // the pieces one after another, each in preorder with children by start
+	// Shadowed has the spans whose id means another span. It is nil if no id is shared.
+	Shadowed map[int32]bool
 
 	spans    []span.Span
 	slots    []int32 // a hash table of span ids: an index plus one
@@ -36,7 +38,7 @@ func (l *Linker) Link(spans []span.Span) {
 	for i := range spans {
 		l.Parent[i] = *l.slot(spans[i].Parent) - 1
 	}
-	if shared {
+	if l.Shadowed = nil; shared {
 		l.linkShared()
 	}
 	if l.walk(); len(l.Order) < len(spans) {
@@ -103,7 +105,11 @@ func (l *Linker) linkShared() {
 			}
 		}
 	}
+	l.Shadowed = map[int32]bool{}
 	for i := range l.spans {
+		if *l.slot(l.spans[i].ID) != int32(i)+1 {
+			l.Shadowed[int32(i)] = true
+		}
 		if client, ok := clients[l.spans[i].ID]; ok && l.spans[i].Op.Kind == span.KindServer {
 			l.Parent[i] = client
 		}

@@ -28,7 +28,7 @@ const (
 // The bits of a span's flags. The lowest two are its status, and the next two its finish.
 const (
 	flagWith = 1 << (iota + 4)
-	flagChildren
+	flagSize // it has children, or is partly hidden
 	flagShift
 	flagAnchor
 )
@@ -83,12 +83,14 @@ func (l *Log) Begin(h *Head) {
 // Add appends a span, and returns the bytes that it took.
 func (l *Log) Add(r *Record) int {
 	l.reserve()
-	flags := byte(r.Status) | byte(r.Finish)<<2 | bit(r.With, flagWith) | bit(r.Size > 1, flagChildren) |
+	flags := byte(r.Status) | byte(r.Finish)<<2 | bit(r.With, flagWith) | bit(r.Size > 1 || r.Hidden > 0, flagSize) |
 		bit(r.Shift != 0, flagShift) | bit(r.Anchored, flagAnchor)
 	before := len(l.last)
 	b := binary.AppendUvarint(append(l.last, flags, r.Gap, byte(r.Bucket), byte(r.Bucket>>8)|byte(r.Place)<<5), uint64(r.Op))
-	if r.Size > 1 {
-		b = binary.AppendUvarint(b, uint64(r.Size))
+	if r.Hidden > 0 {
+		b = append(binary.AppendUvarint(b, uint64(r.Size)<<1|1), r.Hidden)
+	} else if r.Size > 1 {
+		b = binary.AppendUvarint(b, uint64(r.Size)<<1)
 	}
 	if r.Shift != 0 {
 		b = binary.AppendVarint(b, r.Shift)

@@ -54,6 +54,25 @@ type Timing struct {
 	// the previous sibling's start to the stage's end so far. If not, it is the idle
 	// time before the span, as a share of all the parent's.
 	Gap uint8
+	// Hidden is how much of the span lies outside any of its ancestors, in 255ths; see View.Hidden.
+	Hidden uint8
+}
+
+// View is the part of a span that lies within all its ancestors. Only that part can be on a critical path.
+type View struct{ From, To int64 }
+
+// Within returns the part of the view that is also in another. It is empty if To is not after From.
+func (v View) Within(other View) View { return View{max(v.From, other.From), min(v.To, other.To)} }
+
+// Hidden returns the share of a span that is not in its view. If the parent is shorter, it is a share of the parent's duration.
+func (v View) Hidden(duration, parent int64) float32 {
+	whole := min(duration, parent)
+	if whole <= 0 {
+		return 0
+	} else if v.To <= v.From {
+		return 1
+	}
+	return float32(whole-(v.To-v.From)) / float32(whole)
 }
 
 // Repeat is the Gap of a span that joins a stage after the last sibling of its own operation has ended.
