@@ -81,13 +81,25 @@ func (e *encoder) spans(body []byte, spans []sent.Span) (req *request, err error
 	return req, err
 }
 
-// profile makes the request that Pyroscope's Go SDK makes.
-func (e *encoder) profile(p *profile.Profile, service string, labels map[string]string) (*request, error) {
+// profile makes the request for a profile of any kind.
+func (e *encoder) profile(p *profile.Profile, service string) (*request, error) {
 	e.buffer.Reset()
 	if err := p.WriteUncompressed(&e.buffer); err != nil {
 		return nil, err
 	}
-	zipped, err := e.compress(e.buffer.Bytes())
+	samples, nanos := sent.Totals(p)
+	return e.upload(e.buffer.Bytes(), sent.Profile{Service: service, Samples: samples, Nanos: nanos}, nil, p.TimeNanos, p.TimeNanos+p.DurationNanos)
+}
+
+func (e *encoder) generatedProfile(p *workload.Profile) (*request, error) {
+	totals := sent.Profile{Service: p.Service}
+	e.raw, totals.Samples, totals.Nanos = p.Append(e.raw[:0])
+	return e.upload(e.raw, totals, p.Labels, p.Start.UnixNano(), p.End.UnixNano())
+}
+
+// upload makes the request that Pyroscope's Go SDK makes.
+func (e *encoder) upload(pprof []byte, totals sent.Profile, labels map[string]string, start, end int64) (*request, error) {
+	zipped, err := e.compress(pprof)
 	if err != nil {
 		return nil, err
 	}
@@ -105,12 +117,11 @@ func (e *encoder) profile(p *profile.Profile, service string, labels map[string]
 	for _, key := range slices.Sorted(maps.Keys(labels)) {
 		pairs = append(pairs, key+"="+labels[key])
 	}
-	end := p.TimeNanos + p.DurationNanos
-	query := url.Values{"name": {fmt.Sprintf("%s{%s}", service, strings.Join(pairs, ","))},
-		"from": {strconv.FormatInt(p.TimeNanos, 10)}, "until": {strconv.FormatInt(end, 10)}}
-	samples, nanos := sent.Totals(p)
+	query := url.Values{"name": {fmt.Sprintf("%s{%s}", totals.Service, strings.Join(pairs, ","))},
+		"from": {strconv.FormatInt(start, 10)}, "until": {strconv.FormatInt(end, 10)}}
+	totals.End = end / int64(time.Second)
 	return &request{body: body.Bytes(), path: "/ingest?" + query.Encode(), contentType: form.FormDataContentType(),
-		Request: sent.Request{Profiles: []sent.Profile{{Service: service, End: end / int64(time.Second), Samples: samples, Nanos: nanos}}}}, nil
+		Request: sent.Request{Profiles: []sent.Profile{totals}}}, nil
 }
 
 // batchJobs names the region of a span's caller by its place in others, where its own has no name.
@@ -140,7 +151,7 @@ func (e *encoder) batch(b *workload.Batch, others []string) (*request, error) {
 func profileJobs(profiles iter.Seq[*workload.Profile]) iter.Seq[job] {
 	return func(yield func(job) bool) {
 		for p := range profiles {
-			if !yield(job{due: p.End, encode: func(e *encoder) (*request, error) { return e.profile(p.Build(), p.Service, p.Labels) }}) {
+			if !yield(job{due: p.End, encode: func(e *encoder) (*request, error) { return e.generatedProfile(p) }}) {
 				return
 			}
 		}

@@ -131,7 +131,7 @@ func (r *replay) jobs(start time.Time, d time.Duration, noProfiles bool) []iter.
 				moved := p.Copy()
 				moved.DurationNanos = cmp.Or(moved.DurationNanos, int64(10*time.Second))
 				moved.TimeNanos = end.UnixNano() - moved.DurationNanos
-				return e.profile(moved, p.service, nil)
+				return e.profile(moved, p.service)
 			}})
 		}
 	}

@@ -8,18 +8,20 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/google/pprof/profile"
-	"github.com/zeebo/xxh3"
 )
 
 const (
 	profilePeriod = 10 * time.Second
 	samplePeriod  = int64(10 * time.Millisecond)
 
-	stacksPerService = 6000 // that can ever be sampled
-	ownFunctions     = 1500 // of a service
-	libraryFunctions = 5000 // of a language, shared by its services
+	stacksPerService = 6000                                  // that can ever be sampled
+	ownFunctions     = 1500                                  // of a service
+	libraryFunctions = 5000                                  // of a language, shared by its services
+	hotFunction      = 2 * (ownFunctions + libraryFunctions) // no call site leads to it
+	callSites        = 12                                    // of a function
 	maxDepth         = 64
 )
 
@@ -72,44 +74,42 @@ func (g *Generator) newProfile(s *service, region, instance int, end time.Time) 
 		seed:   hash(g.salt, uint64(s.index), uint64(region), uint64(instance), uint64(end.UnixNano()))}
 }
 
-// Build samples the profile. It has 300 to 600 stacks, and the sample types
-// samples/count and cpu/nanoseconds. Busy services use more CPU.
+// Build returns the profile as an object. Append is several times quicker.
 func (p *Profile) Build() *profile.Profile {
-	r := rand.New(rand.NewPCG(p.seed, 5))
-	b := profileBuilder{Profile: p, language: xxh3.HashString(p.service.language), functions: map[frame]*profile.Function{},
-		locations: map[frame]*profile.Location{}, stacks: map[int][]frame{}}
-	cpu := &profile.ValueType{Type: "cpu", Unit: "nanoseconds"}
-	b.out = &profile.Profile{SampleType: []*profile.ValueType{{Type: "samples", Unit: "count"}, cpu}, PeriodType: cpu, Period: samplePeriod,
-		TimeNanos: p.Start.UnixNano(), DurationNanos: int64(profilePeriod),
-		Mapping: []*profile.Mapping{{ID: 1, Start: 0x400000, Limit: 1 << 32, File: "/app/" + p.Service, HasFunctions: true}}}
-	samples, cores := map[int]*profile.Sample{}, 1+p.service.share*1500
-	for want := 330 + int(p.code%241) + r.IntN(61) - 30; len(samples) < want; {
-		// The head is a little flatter than a Zipf law, as in real profiles.
-		rank := zipf(math.Pow(r.Float64(), 0.85), stacksPerService)
-		if samples[rank] == nil {
-			samples[rank] = b.sample(rank)
-		}
-		n := int64(cores + r.Float64())
-		samples[rank].Value[0] += n
-		samples[rank].Value[1] += n * samplePeriod
+	pprof, _, _ := p.Append(nil)
+	built, err := profile.ParseUncompressed(pprof)
+	if err != nil {
+		panic("BUG: a generated profile is not valid: " + err.Error())
 	}
-	if p.hot {
-		b.addHotStack()
-	}
-	return b.out
+	return built
 }
 
-// addHotStack has the service's most popular stack call the planted function.
-func (b *profileBuilder) addHotStack() {
-	var total int64
-	for _, s := range b.out.Sample {
-		total += s.Value[0]
+// Append samples the profile, and appends it as an uncompressed pprof. It has 300
+// to 600 stacks, and the sample types samples/count and cpu/nanoseconds, whose
+// totals it returns. Busy services use more CPU.
+func (p *Profile) Append(dst []byte) (pprof []byte, samples, nanos int64) {
+	r := rand.New(rand.NewPCG(p.seed, 5))
+	b := newProfileBuilder(p)
+	defer profileBuilders.Put(b)
+	cores := 1 + p.service.share*1500
+	for want := 330 + int(p.code%241) + r.IntN(61) - 30; len(b.ranks) < want; {
+		// The head is a little flatter than a Zipf law, as in real profiles.
+		rank := zipf(math.Pow(r.Float64(), 0.85), stacksPerService)
+		if b.counts[rank] == 0 {
+			b.ranks = append(b.ranks, rank)
+		}
+		n := int64(cores + r.Float64())
+		b.counts[rank], samples = b.counts[rank]+n, samples+n
 	}
-	hot := frame{function: 2 * (ownFunctions + libraryFunctions)} // no call site leads to it
-	fn := b.function(hot.function)
-	fn.Name, fn.SystemName = b.service.cause.HotFunction, b.service.cause.HotFunction
-	s, n := b.sample(0), total*3/10
-	s.Location, s.Value = slices.Insert(s.Location, 0, b.location(hot)), []int64{n, n * samplePeriod}
+	for _, rank := range b.ranks {
+		b.sample(b.stack(rank), b.counts[rank])
+	}
+	if p.hot { // the service's most popular stack calls the planted function
+		n := samples * 3 / 10
+		b.sample(append(slices.Clip(b.stack(0)), frame{function: hotFunction}), n)
+		samples += n
+	}
+	return b.finish(dst), samples, samples * samplePeriod
 }
 
 // frame is a place in a function.
@@ -118,38 +118,30 @@ type frame struct {
 	line     int32
 }
 
-type profileBuilder struct {
-	*Profile
-	language  uint64
-	out       *profile.Profile
-	functions map[frame]*profile.Function
-	locations map[frame]*profile.Location
-	stacks    map[int][]frame
-}
-
 // stack returns the service's stack of a rank, root first. Each branches off a more
 // popular one and goes on along the call graph, so together they form a tree.
 func (b *profileBuilder) stack(rank int) []frame {
-	if s, ok := b.stacks[rank]; ok {
-		return s
+	if at := b.stacks[rank]; at.to > 0 {
+		return b.frames[at.from:at.to]
 	}
 	h := hash(b.code, uint64(rank))
-	s, more := []frame{{function: ownFunctions}}, 14
+	start, more := []frame{{function: ownFunctions}}, 14
 	if rank > 0 {
 		trunk := b.stack(zipf(math.Sqrt(unit(h)), rank))
 		keep := min(max(len(trunk)-zipf(unit(hash(h, 1)), len(trunk)), 3), maxDepth-8)
-		s, more = slices.Clone(trunk[:keep]), 1+int(h>>3%6)
+		start, more = trunk[:keep], 1+int(h>>3%6)
 	}
+	from, s := len(b.frames), append(b.frames, start...)
 	for i := range more {
 		last, site := &s[len(s)-1], int32(zipf(unit(hash(h, 2, uint64(i))), 3))
 		if i == 0 && rank > 0 {
-			site = int32(h >> 20 % 12)
+			site = int32(h >> 20 % callSites)
 		}
 		last.line = 1 + site
-		s = append(s, frame{function: b.callee(*last, len(s))})
+		s = append(s, frame{function: b.callee(*last, len(s)-from)})
 	}
-	b.stacks[rank] = s
-	return s
+	b.frames, b.stacks[rank] = s, frameRange{int32(from), int32(len(s))}
+	return s[from:]
 }
 
 // callee is the function that a call site calls. A stack starts in a framework,
@@ -164,54 +156,43 @@ func (b *profileBuilder) callee(site frame, depth int) int32 {
 	return ownFunctions + 1 + int32(zipf(math.Sqrt(unit(h)), libraryFunctions))
 }
 
-func (b *profileBuilder) sample(rank int) *profile.Sample {
-	frames := b.stack(rank)
-	s := &profile.Sample{Value: make([]int64, 2), Location: make([]*profile.Location, 0, len(frames))}
-	for _, f := range slices.Backward(frames) {
-		s.Location = append(s.Location, b.location(f))
-	}
-	b.out.Sample = append(b.out.Sample, s)
-	return s
-}
-
-func (b *profileBuilder) location(f frame) *profile.Location {
-	l := b.locations[f]
-	if l == nil {
-		fn := b.function(f.function)
-		l = &profile.Location{ID: uint64(len(b.out.Location) + 1), Mapping: b.out.Mapping[0], Address: 0x400000 + uint64(f.function)<<10 + uint64(f.line)*52,
-			Line: []profile.Line{{Function: fn, Line: fn.StartLine + 3*int64(f.line)}}}
-		b.locations[f], b.out.Location = l, append(b.out.Location, l)
-	}
-	return l
-}
-
-func (b *profileBuilder) function(id int32) *profile.Function {
-	fn := b.functions[frame{function: id}]
-	if fn != nil {
-		return fn
-	}
+// describe returns a function's name, file and first line. The text is valid until the next call.
+func (b *profileBuilder) describe(id int32) (name, file []byte, line uint64) {
 	// Neighbouring functions share a type and a file, and neighbouring types a package.
-	seed, module := b.code, "kestrelway/"+b.Service
+	seed, pkg := b.code, appendAll(b.pkg[:0], "kestrelway/", b.Service)
 	if id >= ownFunctions {
 		seed = b.language
-		module = "oss/" + pickWord(roles, hash(seed, uint64(id/200))) + "kit"
+		pkg = appendAll(pkg[:0], "oss/", pickWord(roles, hash(seed, uint64(id/200))), "kit")
 	}
-	h, file := hash(seed, uint64(id), 1), hash(seed, uint64(id/6), 2)
-	pkg := module + "/" + pickWord(nouns, hash(seed, uint64(id/40), 3))
-	typ := title(pickWord(nouns, file)) + title(pickWord(roles, file>>16))
-	method := pickWord(verbs, h) + title(pickWord(nouns, h>>16)) + pickWord(facets, h>>32)
-	fn = &profile.Function{ID: uint64(len(b.out.Function) + 1), StartLine: int64(10 + h>>40%600)}
-	switch b.service.language {
+	h, inFile := hash(seed, uint64(id), 1), hash(seed, uint64(id/6), 2)
+	pkg = appendAll(pkg, "/", pickWord(nouns, hash(seed, uint64(id/40), 3)))
+	noun, role := pickWord(nouns, inFile), pickWord(roles, inFile>>16)
+	typ := appendTitle(appendTitle(b.typ[:0], noun), role)
+	method := appendAll(appendTitle(appendAll(b.method[:0], pickWord(verbs, h)), pickWord(nouns, h>>16)), pickWord(facets, h>>32))
+	p, t, m := string(pkg), string(typ), string(method)
+	switch name, file = b.name[:0], b.file[:0]; b.service.language {
 	case "go":
-		fn.Name, fn.Filename = pkg+".(*"+typ+")."+method, pkg+"/"+strings.ToLower(typ)+".go"
+		name, file = appendAll(name, p, ".(*", t, ").", m), appendAll(file, p, "/", noun, role, ".go")
 	case "java":
-		fn.Name, fn.Filename = "com/"+pkg+"/"+typ+"."+method, typ+".java"
+		name, file = appendAll(name, "com/", p, "/", t, ".", m), appendAll(file, t, ".java")
 	case "python":
-		fn.Name, fn.Filename = typ+"."+strings.ToLower(method), pkg+"/"+strings.ToLower(typ)+".py"
+		name, file = appendAll(name, t, ".", strings.ToLower(m)), appendAll(file, p, "/", noun, role, ".py")
 	default:
-		fn.Name, fn.Filename = typ+"."+method, pkg+"/"+typ+".js"
+		name, file = appendAll(name, t, ".", m), appendAll(file, p, "/", t, ".js")
 	}
-	fn.SystemName = fn.Name
-	b.functions[frame{function: id}], b.out.Function = fn, append(b.out.Function, fn)
-	return fn
+	if id == hotFunction {
+		name = append(name[:0], b.service.cause.HotFunction...)
+	}
+	return name, file, 10 + h>>40%600
+}
+
+func appendAll(dst []byte, words ...string) []byte {
+	for _, word := range words {
+		dst = append(dst, word...)
+	}
+	return dst
+}
+
+func appendTitle(dst []byte, word string) []byte {
+	return append(append(dst, byte(unicode.ToUpper(rune(word[0])))), word[1:]...)
 }

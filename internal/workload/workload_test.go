@@ -316,6 +316,13 @@ func TestProfiles(t *testing.T) {
 		if p.CheckValid() != nil || p.Write(&a) != nil || profiles[0].Build().Write(&b) != nil || !bytes.Equal(a.Bytes(), b.Bytes()) {
 			t.Errorf("%s: a profile is not valid, or not repeatable: %v", variant, p.CheckValid())
 		}
+		_, samples, nanos := profiles[0].Append(nil)
+		for _, s := range p.Sample {
+			samples, nanos = samples-s.Value[0], nanos-s.Value[1]
+		}
+		if samples != 0 || nanos != 0 {
+			t.Errorf("%s: the totals are off by %d samples and %d ns", variant, samples, nanos)
+		}
 	}
 }
 
