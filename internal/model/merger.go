@@ -147,9 +147,9 @@ func (m *Merger) Offer() []byte {
 		}
 	}
 	if m.err == nil {
-		for i, reports := range m.attrs.Reports() {
-			for rung, report := range reports {
-				m.offers[m.order[i].hash].attrs[rung] = uint64(report.Bytes)
+		for i, prices := range m.attrs.Prices() {
+			for rung, bytes := range prices {
+				m.offers[m.order[i].hash].attrs[rung] = uint64(bytes)
 			}
 		}
 	}

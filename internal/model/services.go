@@ -79,8 +79,7 @@ func (m *Merger) appendServices(dst []byte, p *plan) []byte {
 	for _, s := range m.order {
 		list, rungs = append(list, s.Name), append(rungs, ladder[p.of(s.hash).step].attrs)
 	}
-	words, blocks := m.attrs.Encode(rungs)
-	reports := m.attrs.Reports()
+	words, blocks, reports := m.attrs.Encode(rungs)
 	var sh shelf
 	if len(list) > 0 {
 		sh.directory = put(codec.AppendBytes(nil, text.Append(nil, list)), &sh.blobs, text.Append(nil, words))
@@ -88,7 +87,7 @@ func (m *Merger) appendServices(dst []byte, p *plan) []byte {
 	attrBytes, stackBytes := len(sh.blobs), 0
 	dst = binary.AppendUvarint(dst, uint64(len(m.order)))
 	for i, s := range m.order {
-		d, report := p.of(s.hash), reports[i][rungs[i]]
+		d, report := p.of(s.hash), reports[i]
 		a := account{name: s.Name, marks: s.marks, scale: m.scale(p, s.hash), gaveUp: slices.Clone(report.GaveUp)}
 		a.totals[0], a.trimmed[0] = report.Values, report.Trimmed
 		ops, blob := s.named.Ops, s.nameBlob

@@ -26,6 +26,8 @@ const (
 	maxKeys = 256
 	// gatedValues is the most values that a key can have and be sure to keep them all.
 	gatedValues = 100
+	// resourceKey is the key whose values are whole resources.
+	resourceKey = 0
 	// maxAncestors is how far up a span looks for a value to follow.
 	maxAncestors = 4
 )
@@ -57,6 +59,13 @@ const (
 	sameService = iota
 	otherService
 )
+
+func bit(set bool) int {
+	if set {
+		return 1
+	}
+	return 0
+}
 
 // mix scatters the bits of x.
 func mix(x uint64) uint64 {

@@ -8,29 +8,31 @@ import (
 	"tracefold/internal/span"
 )
 
-// builder turns a sum into the table of rung 0.
+// builder turns a sum, all of whose rows are counted, into the table of rung 0.
 type builder struct {
 	*sum
 	*scratch
-	t          *Table
-	classOf    []int32   // by the sum's class: the table's
-	order      []int32   // by the table's class: the sum's
-	count      []uint64  // by the sum's value
-	places     []place   // by the sum's value
-	sources    [][]int32 // by key and untrimmed value: the sum's value
-	sumKeys    []int32   // by key: the sum's
-	classCells [][]tally // by the table's class, once asked for
-	tail       uint64    // the first bucket of the slowest 5%
+	t       *Table
+	classOf []uint32 // by bundle
+	// The rows of grids.
+	valuesOf, cellsOf, cellsOfBundle []grid
+	total                            []uint64   // by the sum's value
+	places                           []place    // by the sum's value
+	sources                          [][]uint32 // by key and untrimmed value: the sum's value
+	sumKeys                          []uint32   // by key: the sum's
+	tail                             uint32     // the first bucket of the slowest 5%
 }
 
 // scratch is the memory that one build leaves to the next.
 type scratch struct {
-	byClass     []entry
-	piles       [][]card // by key: the cards of the untrimmed table
-	joint       []uint16 // zeros, for choices.gain
-	numbers     []uint32 // 0, 1, 2...
+	byClass     grid      // class, the sum's value
+	classCells  grid      // class, cell
+	valueSums   []cellSum // by the sum's value
+	piles       [][]card  // by key: the cards of the untrimmed table
+	joint       []uint16  // zeros, for gain
+	numbers     []uint32  // 0, 1, 2...
 	allSuspects []suspect
-	tallies     []tally
+	weights     []weight
 	columns     []uint32
 	choices     choices
 }
@@ -42,13 +44,13 @@ type place struct {
 	value uint32
 }
 
-// build returns the table at rung 0, and what was lost on the way to it.
-func build(s *sum, room *scratch) (*Table, loss) {
-	b := &builder{sum: s, scratch: room, t: &Table{}, count: make([]uint64, len(s.values)), places: make([]place, len(s.values))}
-	if len(s.classes) == 0 {
-		return b.t, loss{thinned: s.thinned}
+// build returns the table at rung 0. index is for Merger.Add.
+func build(s *sum, room *scratch, index func(op uint64) int) *Table {
+	b := &builder{sum: s, scratch: room, t: &Table{lost: s.lost}, places: make([]place, len(s.values))}
+	if len(s.bundles) == 0 {
+		return b.t
 	}
-	b.sortClasses()
+	b.addClasses(index)
 	b.addDomains()
 	b.addPiles()
 	for k := range b.t.keys {
@@ -56,7 +58,7 @@ func build(s *sum, room *scratch) (*Table, loss) {
 	}
 	b.findCauses()
 	untrimmed := b.t
-	trimmed, renumbered, lost := untrimmed.trim(&policies[0])
+	trimmed, renumbered := untrimmed.trim(&policies[0])
 	b.t = trimmed
 	for k := range b.t.keys { // pool gives each key cards of its own, in place of the scratch
 		bound := b.t.boundValues(&b.t.keys[k])
@@ -66,65 +68,82 @@ func build(s *sum, room *scratch) (*Table, loss) {
 		b.setQuotas(k, untrimmed)
 	}
 	b.findRules(renumbered)
-	lost.keys, lost.thinned = s.lostKeys, s.thinned
-	return b.t, lost
+	return b.t
 }
 
-func (b *builder) sortClasses() {
-	b.order, b.classOf = make([]int32, len(b.classes)), make([]int32, len(b.classes))
-	for i := range b.order {
-		b.order[i] = int32(i)
+// addClasses gives the table its classes, and adds up the grids of their bundles.
+func (b *builder) addClasses(index func(op uint64) int) {
+	ids := make([]classID, len(b.bundles))
+	for i, bundle := range b.bundles {
+		ids[i] = classID{int32(index(bundle.op)), int32(bundle.status)}
 	}
-	slices.SortFunc(b.order, func(x, y int32) int { return b.classes[x].compare(b.classes[y].classID) })
-	for c, id := range b.order {
-		b.classOf[id] = int32(c)
-		b.t.classes = append(b.t.classes, b.classes[id].class)
+	order := upTo(len(ids))
+	slices.SortFunc(order, func(x, y uint32) int { return ids[x].compare(ids[y]) })
+	b.classOf, b.byClass, b.classCells = make([]uint32, len(ids)), b.byClass[:0], b.classCells[:0]
+	valuesOfBundle := b.byBundle.split(len(ids))
+	b.cellsOfBundle = b.bundleCells.split(len(ids))
+	for i, id := range order {
+		if i == 0 || ids[id] != ids[order[i-1]] {
+			b.t.classes = append(b.t.classes, class{classID: ids[id]})
+		}
+		c, bundle := uint32(len(b.t.classes)-1), &b.bundles[id]
+		b.classOf[id] = c
+		b.t.classes[c].count += bundle.count
+		for _, v := range b.list(bundle.steady) {
+			b.byClass = append(b.byClass, tally{c, v, bundle.count})
+		}
+		for _, t := range valuesOfBundle[id] {
+			b.byClass = append(b.byClass, tally{c, t.column, t.n})
+		}
+		for _, t := range b.cellsOfBundle[id] {
+			b.classCells = append(b.classCells, tally{c, t.column, t.n})
+		}
 	}
+	b.classCells = b.settle(b.classCells, len(b.t.classes), numCells, nil)
+	b.valuesOf, b.cellsOf = b.byClass.split(len(b.t.classes)), b.classCells.split(len(b.t.classes))
 }
 
-// eachMember calls fn with the members of one of the sum's resources.
-func (s *sum) eachMember(resource int32, fn func(value int32)) {
-	for text := s.values[resource].text; len(text) >= 4; text = text[4:] {
-		fn(int32(text[0]) | int32(text[1])<<8 | int32(text[2])<<16 | int32(text[3])<<24)
-	}
-}
-
-// usedValues returns the values of each of the sum's keys that some span has,
-// and the keys that are kept.
-func (b *builder) usedValues() (values [][]int32, keys []int32) {
-	for _, e := range b.entries {
-		b.count[e.value] += uint64(e.n)
-	}
+// usedValues returns the values of each of the sum's keys that some span has, and the keys that have any.
+func (b *builder) usedValues() (values [][]uint32, keys []uint32) {
+	b.total, values = b.totals(nil), make([][]uint32, len(b.keys))
 	for id, v := range b.values {
-		if v.key == resourceKey {
-			b.eachMember(int32(id), func(m int32) { b.count[m] += b.count[id] })
+		if b.total[id] > 0 && !v.pruned {
+			values[v.key] = append(values[v.key], uint32(id))
 		}
 	}
-	values = make([][]int32, len(b.keys))
-	total := make([]uint64, len(b.keys))
-	for id, v := range b.values {
-		if b.count[id] > 0 {
-			values[v.key] = append(values[v.key], int32(id))
-			total[v.key] += b.count[id]
+	for id := resourceKey + 1; id < len(values); id++ {
+		if len(values[id]) > 0 {
+			keys = append(keys, uint32(id))
+			b.t.lost.values = b.t.lost.values || b.lostAtIntake(&b.keys[id], values[id])
 		}
 	}
-	for id := range b.keys {
-		if id != resourceKey && total[id] > 0 {
-			keys = append(keys, int32(id))
-		}
-	}
-	if len(keys) >= maxKeys {
-		slices.SortStableFunc(keys, func(x, y int32) int { return cmp.Compare(total[y], total[x]) })
-		keys, b.lostKeys = keys[:maxKeys-1], true
-	}
-	slices.SortStableFunc(keys, func(x, y int32) int { return strings.Compare(b.keys[x].name, b.keys[y].name) })
+	slices.SortStableFunc(keys, func(x, y uint32) int { return strings.Compare(b.keys[x].name, b.keys[y].name) })
 	return values, keys
+}
+
+// lostAtIntake reports whether intake made so many of a key's few values opaque that
+// the gate is missed. A key whose values do not recur is an identifier, even in a
+// window with few traces. The margins allow for the error of the sketch, and for
+// values that are opaque in some spans and named in others.
+func (b *builder) lostAtIntake(k *sumKey, values []uint32) bool {
+	other := slices.IndexFunc(values, func(v uint32) bool { return b.values[v].other })
+	if other < 0 || k.many || k.member {
+		return false
+	}
+	var uses uint64
+	for _, v := range values {
+		uses += b.total[v]
+	}
+	named, opaque := uint64(len(values)-1), uint64(k.remainder.estimate())
+	few := named <= gatedValues && opaque <= gatedValues*3/2
+	recur := 2*min(uses, b.traces) >= 5*max(named, opaque)+6
+	return few && recur && float64(b.total[values[other]]) > gatedLoss*float64(uses)
 }
 
 // addDomains gives the table its members, resources and keys, without piles.
 func (b *builder) addDomains() {
 	values, keys := b.usedValues()
-	b.t.keys, b.sources, b.sumKeys = []key{resourceKey: {}}, [][]int32{resourceKey: nil}, []int32{resourceKey: resourceKey}
+	b.t.keys, b.sources, b.sumKeys = []key{resourceKey: {}}, [][]uint32{resourceKey: nil}, []uint32{resourceKey: resourceKey}
 	for _, id := range keys {
 		switch sk := &b.keys[id]; {
 		case sk.member:
@@ -136,51 +155,51 @@ func (b *builder) addDomains() {
 			b.addKey(id, values[id])
 		}
 	}
-	b.sources[resourceKey] = append([]int32{-1}, values[resourceKey]...)
+	b.sources[resourceKey] = append([]uint32{nothing}, values[resourceKey]...)
 	b.t.keys[resourceKey].size = len(b.sources[resourceKey])
 	for v, id := range b.sources[resourceKey] {
 		members := make([]uint32, len(b.t.members))
 		if v != absent {
 			b.places[id] = place{resourceKey, uint32(v)}
-			b.eachMember(id, func(m int32) {
+			for _, m := range b.list(b.values[id].members) {
 				if p := b.places[m]; p.value != absent {
 					members[p.key] = p.value
 				}
-			})
+			}
 		}
 		b.t.resources = append(b.t.resources, members)
 	}
 }
 
 // addEventKeys makes each frequent event name a key of its own, since a span may have several.
-func (b *builder) addEventKeys(id int32, values []int32) {
-	other := b.keys[id].other
-	names := slices.DeleteFunc(values, func(v int32) bool { return v == other })
-	slices.SortStableFunc(names, func(x, y int32) int { return cmp.Compare(b.count[y], b.count[x]) })
-	n := min(len(names), gatedValues)
-	for i := range n {
-		b.addKey(id, names[i:i+1])
+func (b *builder) addEventKeys(id uint32, values []uint32) {
+	slices.SortStableFunc(values, func(x, y uint32) int {
+		return cmp.Or(bit(b.values[x].other)-bit(b.values[y].other), cmp.Compare(b.total[y], b.total[x]))
+	})
+	n := min(len(values), gatedValues+1)
+	if len(values) > n { // the last key takes the rest, as its remainder
+		b.values[values[n-1]].other = true
 	}
-	if len(names) > n || b.count[other] > 0 {
-		b.addKey(id, []int32{other})
-		b.t.keys[len(b.t.keys)-1].distinct += uint32(len(names) - n)
-		for _, v := range names[n:] {
-			b.places[v] = b.places[other]
-		}
+	for i := range n {
+		b.addKey(id, values[i:i+1])
+	}
+	b.t.keys[len(b.t.keys)-1].distinct += uint32(len(values) - n)
+	for _, v := range values[n:] {
+		b.places[v] = b.places[values[n-1]]
 	}
 }
 
-func (b *builder) addKey(id int32, values []int32) {
+func (b *builder) addKey(id uint32, values []uint32) {
 	d, sources := b.domain(&b.keys[id], values, len(b.t.keys))
 	b.t.keys = append(b.t.keys, key{domain: d, size: len(d.words)})
 	b.sources, b.sumKeys = append(b.sources, sources), append(b.sumKeys, id)
 }
 
 // domain numbers some of a key's values, and returns which each number stands for.
-func (b *builder) domain(sk *sumKey, values []int32, number int) (domain, []int32) {
+func (b *builder) domain(sk *sumKey, values []uint32, number int) (domain, []uint32) {
 	type named struct {
 		word string
-		id   int32
+		id   uint32
 	}
 	all := make([]named, len(values))
 	d := domain{name: strings.Clone(sk.name), words: []string{absent: ""}}
@@ -188,11 +207,11 @@ func (b *builder) domain(sk *sumKey, values []int32, number int) (domain, []int3
 		v := &b.values[id]
 		all[i] = named{makeWord(sk.name, v.typ, v.other, v.text), id}
 		if v.other {
-			d.distinct = uint32(max(1, min(uint64(sk.remainder.estimate()), b.count[id])))
+			d.distinct = uint32(max(1, min(uint64(sk.remainder.estimate()), b.total[id])))
 		}
 	}
 	slices.SortFunc(all, func(x, y named) int { return strings.Compare(x.word, y.word) })
-	sources := []int32{absent: -1}
+	sources := []uint32{absent: nothing}
 	for _, n := range all {
 		b.places[n.id] = place{int32(number), uint32(len(d.words))}
 		d.words, sources = append(d.words, n.word), append(sources, n.id)
@@ -201,43 +220,25 @@ func (b *builder) domain(sk *sumKey, values []int32, number int) (domain, []int3
 }
 
 // placeOf returns where one of the sum's values is, unless it is a member or has no place.
-func (b *builder) placeOf(value int32) (place, bool) {
+func (b *builder) placeOf(value uint32) (place, bool) {
 	p := b.places[value]
 	return p, p.value != absent && !b.keys[b.values[value].key].member
 }
 
 // addPiles gives every class its own pile of every key.
 func (b *builder) addPiles() {
-	byClass := make([][]entry, len(b.classes))
-	sizes := make([]int32, len(b.classes))
-	for _, e := range b.entries {
-		sizes[e.class]++
-	}
-	b.byClass = slices.Grow(b.byClass[:0], len(b.entries))
-	room := b.byClass[:len(b.entries)]
-	for id, n := range sizes {
-		byClass[id], room = room[:0:n], room[n:]
-	}
-	for _, e := range b.entries {
-		byClass[e.class] = append(byClass[e.class], e)
-	}
 	for k := range b.t.keys {
 		if k == len(b.piles) {
 			b.piles = append(b.piles, nil)
 		}
-		b.t.keys[k].resetPiles(b.piles[k][:0], len(b.classes))
+		b.t.keys[k].resetPiles(b.piles[k][:0], len(b.t.classes))
 	}
-	total := make([]uint32, len(b.values))
-	for c, id := range b.order {
-		for _, e := range byClass[id] {
-			total[e.value] += e.n
-		}
-		for _, e := range byClass[id] {
-			if p, ok := b.placeOf(e.value); ok && total[e.value] > 0 {
+	for c := range b.t.classes {
+		for _, t := range b.valuesOf[c] {
+			if p, ok := b.placeOf(t.column); ok {
 				key := &b.t.keys[p.key]
-				key.cards = append(key.cards, card{p.value, total[e.value]})
+				key.cards = append(key.cards, card{p.value, t.n})
 			}
-			total[e.value] = 0
 		}
 		for k := range b.t.keys {
 			key := &b.t.keys[k]

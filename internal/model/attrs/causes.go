@@ -96,7 +96,7 @@ func (b *builder) weigh(k int, ops []operation) []suspect {
 	}
 	for v := 1; v < key.size; v++ {
 		if k == resourceKey || all[v].weight != (scores{}) {
-			sum := b.sumCells(b.values[b.sources[k][v]].cells)
+			sum := &b.valueSums[b.sources[k][v]]
 			for _, i := range of(uint32(v)) {
 				all[i].spans += sum.n
 				for j, score := range sum.scores {

@@ -50,6 +50,15 @@ func (t *hashTable[T]) insert(hash uint64) *T {
 	return &e.value
 }
 
+// reset empties the table, and keeps its memory unless that is a lot to clear.
+func (t *hashTable[T]) reset() {
+	if len(t.entries) == 0 || len(t.entries) > 4096 {
+		t.entries = make([]hashEntry[T], 4096)
+	}
+	clear(t.entries)
+	t.used = 0
+}
+
 func (t *hashTable[T]) bytes() int { return len(t.entries) * int(unsafe.Sizeof(hashEntry[T]{})) }
 
 // codes numbers the values and bundles that a Fitter's logs refer to. They are
@@ -61,7 +70,8 @@ type codes struct {
 	bundles []bundle
 	steady  []*span.Pair
 	keys    map[uint64]steadiness
-	held    int // bytes of the pairs and resources that these keep alive
+	held    int    // bytes of the pairs and resources that these keep alive
+	touched uint64 // a sum of loads that are made only to fill the cache
 }
 
 // item is a value of an attribute, or a resource.
@@ -75,14 +85,14 @@ type item struct {
 // goes on with a smaller bundle.
 type bundle struct {
 	op       uint64
-	hash     uint64 // of the class and the values; the lowest bit is the status
+	status   uint8
 	from, to uint32 // in codes.steady
 }
 
 // layout is how to recognise a class's current bundle.
 type layout struct {
 	places  uint64 // a bit for each attribute that is steady
-	sum     uint64 // of their hashes
+	sum     uint64 // of their addresses
 	bundle  uint32
 	service uint32
 }
@@ -110,6 +120,32 @@ func (c *codes) bytes() int64 {
 
 func pairBytes(p *span.Pair) int { return 64 + len(p.Value) }
 
+// touchBundles loads the steady values of some bundles, so that the cache misses overlap.
+func (c *codes) touchBundles(codes []uint32) {
+	var sum uint64
+	for _, code := range codes {
+		for _, p := range c.steady[c.bundles[code].from:c.bundles[code].to] {
+			if len(p.Value) > 0 {
+				sum += uint64(p.Value[0])
+			}
+		}
+	}
+	c.touched = sum
+}
+
+// append appends an item's code to a row.
+func (c *codes) append(row []uint16, hash uint64, it item) []uint16 {
+	e := c.byHash.find(hash)
+	code := e.value
+	if e.hash == 0 {
+		code = c.add(hash, it)
+	}
+	if code < longCode {
+		return append(row, uint16(code))
+	}
+	return append(row, longCode|uint16(code>>16), uint16(code))
+}
+
 func (c *codes) add(hash uint64, it item) uint32 {
 	if it.pair != nil {
 		c.held += pairBytes(it.pair)
@@ -123,16 +159,19 @@ func (c *codes) add(hash uint64, it item) uint32 {
 	return code
 }
 
-// matches reports whether attrs has the layout's steady values.
+// addresses is a hash of the addresses of the pairs at some places. To read the pairs
+// would miss the cache for each. The bundle keeps them alive, so no others get those addresses.
+func addresses(attrs []span.Attr, places uint64) (sum uint64) {
+	for ; places != 0; places &= places - 1 {
+		high, low := bits.Mul64(sum^uint64(uintptr(unsafe.Pointer(attrs[bits.TrailingZeros64(places)].Pair))), 0x9e3779b97f4a7c15)
+		sum = high ^ low
+	}
+	return sum
+}
+
+// matches reports whether attrs has the very pairs of the layout's bundle.
 func (l *layout) matches(attrs []span.Attr) bool {
-	if bits.Len64(l.places) > len(attrs) {
-		return false
-	}
-	var sum uint64
-	for rest := l.places; rest != 0; rest &= rest - 1 {
-		sum += attrs[bits.TrailingZeros64(rest)].Hash
-	}
-	return sum == l.sum
+	return bits.Len64(l.places) <= len(attrs) && addresses(attrs, l.places) == l.sum
 }
 
 // firstPlaces returns the attributes of a class's first span that are worth trying as steady.
@@ -147,29 +186,33 @@ func (c *codes) firstPlaces(attrs []span.Attr) (places uint64) {
 	return places
 }
 
-// keptPlaces returns the layout's places at which attrs has the steady value.
-func (c *codes) keptPlaces(l *layout, attrs []span.Attr) (places uint64) {
-	rest := l.places
-	for _, p := range c.steady[c.bundles[l.bundle].from:c.bundles[l.bundle].to] {
+// refit makes a layout match a span. Its bundle stays if the span has equal pairs at other addresses.
+func (c *codes) refit(l *layout, n *Node) {
+	attrs, rest, places := n.Span.Attrs, l.places, uint64(0)
+	steady := c.steady[c.bundles[l.bundle].from:c.bundles[l.bundle].to]
+	for j, p := range steady {
 		if i := bits.TrailingZeros64(rest); i < len(attrs) && attrs[i].Hash == p.Hash {
-			places |= 1 << i
+			places, steady[j] = places|1<<i, attrs[i].Pair
 		} else {
 			s := c.keys[p.KeyHash]
 			c.keys[p.KeyHash] = steadiness{s.tried, s.failed + 1}
 		}
 		rest &= rest - 1
 	}
-	return places
+	if places == l.places {
+		l.sum = addresses(attrs, places)
+	} else {
+		c.rebundle(l, n, places)
+	}
 }
 
 // rebundle gives a layout a new bundle: the span's attributes at places.
-func (c *codes) rebundle(l *layout, n *Node, status uint8, places uint64) {
-	b := bundle{op: n.Op, from: uint32(len(c.steady))}
-	l.places, l.sum, l.bundle = places, 0, uint32(len(c.bundles))
+func (c *codes) rebundle(l *layout, n *Node, places uint64) {
+	b := bundle{op: n.Op, status: uint8(bit(n.Span.Status == span.StatusError)), from: uint32(len(c.steady))}
+	l.places, l.sum, l.bundle = places, addresses(n.Span.Attrs, places), uint32(len(c.bundles))
 	for ; places != 0; places &= places - 1 {
-		p := n.Span.Attrs[bits.TrailingZeros64(places)].Pair
-		c.steady, l.sum = append(c.steady, p), l.sum+p.Hash
+		c.steady = append(c.steady, n.Span.Attrs[bits.TrailingZeros64(places)].Pair)
 	}
-	b.to, b.hash = uint32(len(c.steady)), (mix(n.Op)+l.sum)<<1|uint64(status)
+	b.to = uint32(len(c.steady))
 	c.bundles = append(c.bundles, b)
 }

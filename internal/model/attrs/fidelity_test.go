@@ -42,8 +42,8 @@ func repeat(n int, next func(rng *rand.Rand, i int) trace) (traces []trace) {
 // wantExact checks that every key with up to 100 values is dealt exactly, in services that are not flagged.
 func wantExact(t *testing.T, f *fitted, sent, dealt []trace, flagged ...string) {
 	t.Helper()
-	for service, reports := range f.reports {
-		if gaveUp := reports[0].GaveUp; len(gaveUp) > 0 != slices.Contains(flagged, service) {
+	for service, report := range f.reports {
+		if gaveUp := report.GaveUp; len(gaveUp) > 0 != slices.Contains(flagged, service) {
 			t.Errorf("%s gave up %q", service, gaveUp)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+	"unsafe"
 
 	"tracefold/internal/span"
 )
@@ -17,42 +18,59 @@ type Node struct {
 	Service, Op uint64
 }
 
-// Fitter counts one shard's attributes for one window. It is not safe for concurrent use.
+// Fitter gathers one shard's attributes for one window. It is not safe for concurrent use.
 //
 // To count a span at once would miss the CPU's cache some forty times. So a span
-// becomes a short row in its service's log, and a log is counted when it is long.
+// becomes a short row in its service's log. Only a long log is counted here. The
+// rows of the others go to the merge, which counts those of all shards together.
 type Fitter struct {
 	limit    int64
-	bytes    int64 // of all logs and counts
+	bytes    int64 // of all services
 	codes    codes
 	services []service
 	byID     map[uint64]uint32
-	counter  counter
-	touched  uint64 // a sum of loads that are made only to fill the cache
+	traces   uint32
 }
 
 // service is what a Fitter holds of one service.
 type service struct {
 	// A row of the log is a bundle and a cell in two words, its number of further
 	// words, and the codes of the resource and of the values that are not steady.
-	tail     []uint16
-	chunks   [][]uint16 // before the tail
-	logBytes int64
-	spans    uint64
-	counts   *counts
-	// Once counts were dropped for lack of memory, one span in 2^thinned is counted.
-	thinned uint8
+	tail       []uint16
+	spans      uint64
+	traces     uint64 // in the log
+	lastTrace  uint32
+	thinned    uint8 // once counts were dropped for lack of memory, one span in 2^thinned is counted
+	lostKeys   bool
+	remainders []remainder
+	heredity   []heredity
+	chunks     [][]uint16 // before the tail
+	logBytes   int64      // with the remainders and the heredity
+	counted    []byte     // a partial of the spans before the log
+}
+
+// remainder is the opaque values of a key.
+type remainder struct {
+	hash uint64     // of the key
+	key  *span.Pair // any that has it
+	sketch
 }
 
 const (
+	// batch is how many spans are looked up together.
+	batch = 32
 	// longCode starts a code that takes two words.
 	longCode = 1 << 15
-	// digestCode is followed by 32 bits each of a key's hash and an opaque value's digest.
-	digestCode = 1<<16 - 1
 	// A log is counted at twice the size of its counts, within these bounds.
 	leastLog, mostLog = 256 << 10, 2 << 20
 	// chunkWords is the size that a log's chunks grow to.
 	chunkWords = 4096
+	// firstValues is how many values of a key a shard keeps, however rare, while memory lasts.
+	firstValues = 512
+	// maxAttrs is how many attributes of one span or resource are looked at.
+	maxAttrs = 1024
+	// shippedRows is the most spans of a service that a partial leaves uncounted.
+	shippedRows = 8192
 )
 
 // NewFitter returns a Fitter that stays within memoryBytes. When they run out it
@@ -68,16 +86,13 @@ func NewFitter(memoryBytes int64) *Fitter {
 func (f *Fitter) Bytes() int64 { return f.bytes + f.codes.bytes() }
 
 func classHash(n *Node) uint64 {
-	if n.Span.Status == span.StatusError {
-		return mix(n.Op + 3*n.Service + 1)
-	}
-	return mix(n.Op + 3*n.Service)
+	return mix(n.Op + 3*n.Service + uint64(bit(n.Span.Status == span.StatusError)))
 }
 
-// Add counts the spans of a tree or forest, in any order. It keeps nothing of
-// nodes but what their spans point to.
+// Add adds the spans of one trace, in any order. It keeps nothing of nodes but
+// what their spans point to.
 func (f *Fitter) Add(nodes []Node) {
-	const batch = 32
+	f.traces++
 	for from := 0; from < len(nodes); from += batch {
 		to := min(from+batch, len(nodes))
 		f.touch(nodes[from:to])
@@ -93,33 +108,30 @@ func (f *Fitter) Add(nodes []Node) {
 // touch loads what add will need, in loops whose cache misses overlap.
 func (f *Fitter) touch(nodes []Node) {
 	var sum uint64
+	var hashes [batch]uint64
 	for i := range nodes {
-		sum += f.codes.layouts.home(classHash(&nodes[i])).hash
+		hashes[i] = classHash(&nodes[i])
+		sum += f.codes.layouts.home(hashes[i]).hash
 		if r := nodes[i].Span.Resource; r != nil {
 			sum += f.codes.byHash.home(r.Hash).hash
 		}
 	}
-	for i := range nodes {
-		for _, a := range nodes[i].Span.Attrs {
-			sum += a.Hash
-		}
-	}
-	for i := range nodes {
-		if e := f.codes.layouts.find(classHash(&nodes[i])); e.hash != 0 {
-			if tail := f.services[e.value.service].tail; len(tail)+16 < cap(tail) {
-				sum += uint64(tail[:cap(tail)][len(tail)+16])
+	for _, hash := range hashes[:len(nodes)] {
+		if e := f.codes.layouts.home(hash); e.hash != 0 {
+			for s, i := &f.services[e.value.service], 0; i < min(len(s.remainders), 4); i++ {
+				sum += s.remainders[i].hash
 			}
 		}
 	}
-	f.touched = sum
+	f.codes.touched = sum
 }
 
 // layout returns the layout of a span's class, with a bundle that the span fits.
-func (f *Fitter) layout(n *Node, status uint8) *layout {
+func (f *Fitter) layout(n *Node) *layout {
 	hash := classHash(n)
 	if e := f.codes.layouts.find(hash); e.hash != 0 {
-		if l := &e.value; !l.matches(n.Span.Attrs) {
-			f.codes.rebundle(l, n, status, f.codes.keptPlaces(l, n.Span.Attrs))
+		if !e.value.matches(n.Span.Attrs) {
+			f.codes.refit(&e.value, n)
 		}
 		return &e.value
 	}
@@ -127,89 +139,118 @@ func (f *Fitter) layout(n *Node, status uint8) *layout {
 	var known bool
 	if l.service, known = f.byID[n.Service]; !known {
 		l.service = uint32(len(f.services))
-		f.byID[n.Service], f.services = l.service, append(f.services, service{counts: newCounts()})
+		f.byID[n.Service], f.services = l.service, append(f.services, service{})
 	}
-	f.codes.rebundle(l, n, status, f.codes.firstPlaces(n.Span.Attrs))
+	f.codes.rebundle(l, n, f.codes.firstPlaces(n.Span.Attrs))
 	return l
 }
 
 func (f *Fitter) add(nodes []Node, at int) {
-	sp := nodes[at].Span
-	cell := cellOf(sp)
-	l := f.layout(&nodes[at], uint8(cell&failedBit))
+	n := &nodes[at]
+	l, attrs := f.layout(n), n.Span.Attrs
 	s := &f.services[l.service]
 	if s.spans++; s.thinned > 0 && mix(s.spans)&(1<<s.thinned-1) != 0 {
 		return
 	}
-	attrs := sp.Attrs
 	if len(attrs) > maxAttrs {
-		attrs, s.counts.lostKeys = attrs[:maxAttrs], true
+		attrs, s.lostKeys = attrs[:maxAttrs], true
 	}
-	if need := 5 + 7*len(attrs); cap(s.tail)-len(s.tail) < need {
+	if need := 5 + 2*len(attrs); cap(s.tail)-len(s.tail) < need {
 		f.extend(s, need)
 	}
-	head := l.bundle<<cellWidth | uint32(cell)
+	s.traces, s.lastTrace = s.traces+uint64(bit(s.lastTrace != f.traces)), f.traces
+	head := l.bundle<<cellWidth | uint32(cellOf(n.Span))
 	row := s.tail
 	row = append(row, uint16(head), uint16(head>>16), 0)
-	if sp.Resource != nil {
-		row = f.appendCode(row, sp.Resource.Hash, item{resource: sp.Resource})
+	if r := n.Span.Resource; r != nil {
+		row = f.codes.append(row, r.Hash, item{resource: r})
 	}
-	// A digest of a rank that earlier spans have surely reached cannot change a sketch.
-	reached := bits.Len64(s.spans >> 9)
 	for i, a := range attrs {
 		if l.places>>i&1 == 0 {
-			row = f.appendCode(row, a.Hash, item{pair: a.Pair})
+			if e := f.codes.byHash.home(a.Hash); e.hash == a.Hash|1 && e.value < longCode {
+				row = append(row, uint16(e.value))
+			} else {
+				row = f.codes.append(row, a.Hash, item{pair: a.Pair})
+			}
 		}
-		if a.Opaque && rank(a.Digest) > reached {
-			row = append(row, digestCode, uint16(a.KeyHash), uint16(a.KeyHash>>16), uint16(a.Digest), uint16(a.Digest>>16))
+		if a.Digest != 0 && a.Opaque {
+			f.addDigest(s, a)
 		}
 	}
 	row[len(s.tail)+2] = uint16(len(row) - len(s.tail) - 3)
 	s.tail = row
-	if s.spans <= 16 || mix(s.spans)&(4<<min(bits.Len64(s.spans>>7), 20)-1) == 0 {
-		f.bytes += s.counts.askAncestors(nodes, at)
+	// Each shard asks about a few spans of a service, and ever fewer.
+	if n.Parent >= 0 && (s.spans <= 16 || mix(s.spans)&(8<<min(bits.Len64(s.spans>>6), 20)-1) == 0) {
+		f.ask(s, nodes, at, l.places)
 	}
 }
 
-func (f *Fitter) appendCode(row []uint16, hash uint64, it item) []uint16 {
-	e := f.codes.byHash.find(hash)
-	code := e.value
-	if e.hash == 0 {
-		code = f.codes.add(hash, it)
+// grew notes that a log, or what is kept beside it, takes more bytes.
+func (f *Fitter) grew(s *service, bytes int) {
+	s.logBytes += int64(bytes)
+	f.bytes += int64(bytes)
+}
+
+func (f *Fitter) addDigest(s *service, a span.Attr) {
+	for i := range s.remainders {
+		if s.remainders[i].hash == a.KeyHash {
+			s.remainders[i].add(a.Digest)
+			return
+		}
 	}
-	if code < longCode {
-		return append(row, uint16(code))
+	if before := cap(s.remainders); len(s.remainders) < maxKeys {
+		s.remainders = append(s.remainders, remainder{hash: a.KeyHash, key: a.Pair})
+		s.remainders[len(s.remainders)-1].add(a.Digest)
+		f.grew(s, (cap(s.remainders)-before)*int(unsafe.Sizeof(remainder{})))
 	}
-	return append(row, longCode|uint16(code>>16), uint16(code))
+}
+
+func (f *Fitter) ask(s *service, nodes []Node, at int, steady uint64) {
+	// Until it is known which keys vary, a value may pass for steady that is only its trace's.
+	if f.traces < 1024 {
+		steady = 0
+	}
+	before := cap(s.heredity)
+	s.askAncestors(nodes, at, steady)
+	f.grew(s, (cap(s.heredity)-before)*int(unsafe.Sizeof(heredity{})))
 }
 
 // extend gives a log a new tail with room for a row, after counting it if it is long.
 func (f *Fitter) extend(s *service, words int) {
-	if s.logBytes >= min(max(leastLog, 2*s.counts.size), mostLog, f.limit/16) {
+	if s.logBytes >= min(max(leastLog, 2*int64(len(s.counted))), mostLog, f.limit/16) {
 		f.count(s, firstValues)
 	}
 	if len(s.tail) > 0 {
 		s.chunks = append(s.chunks, s.tail)
 	}
-	s.tail = slices.Grow([]uint16(nil), max(words, min(64+int(s.logBytes/4), chunkWords)))
-	s.logBytes += int64(2 * cap(s.tail))
-	f.bytes += int64(2 * cap(s.tail))
+	s.tail = slices.Grow([]uint16(nil), max(words, min(128+int(s.logBytes/4), chunkWords)))
+	f.grew(s, 2*cap(s.tail))
 }
 
-// count empties a service's log into its counts. room is for counter.count.
+// count empties a service's log into its counts. room is for sum.prune.
 func (f *Fitter) count(s *service, room int) {
 	if s.logBytes == 0 {
 		return
 	}
-	f.counter.count(s.counts, append(s.chunks, s.tail), &f.codes, room)
-	f.bytes += s.counts.measure() - s.logBytes
-	s.tail, s.chunks, s.logBytes = nil, nil, 0
+	w := newWorkspace()
+	defer w.release()
+	w.load(s, &f.codes)
+	w.countMost()
+	w.prune(room)
+	w.bytes = w.appendPartial(w.bytes[:0])
+	f.replace(s, slices.Clone(w.bytes))
+}
+
+// replace drops a service's log and counts, for other counts.
+func (f *Fitter) replace(s *service, counted []byte) {
+	f.bytes += int64(len(counted)-len(s.counted)) - s.logBytes
+	*s = service{spans: s.spans, lastTrace: s.lastTrace, thinned: s.thinned, counted: counted}
 }
 
 // shed frees memory, at the cost of the services that use most.
 func (f *Fitter) shed() {
 	// Adding a log to counts rewrites them, so those logs go first that are longest beside their counts.
-	for _, s := range f.largest(func(s *service) int64 { return s.logBytes << 10 / (s.counts.size + 4096) }) {
+	for _, s := range f.largest(func(s *service) int64 { return s.logBytes << 10 / int64(len(s.counted)+4096) }) {
 		if f.Bytes() > f.limit-f.limit/8 {
 			f.count(s, gatedValues)
 		}
@@ -221,10 +262,10 @@ func (f *Fitter) shed() {
 		f.count(&f.services[i], gatedValues)
 	}
 	f.codes.reset()
-	for _, s := range f.largest(func(s *service) int64 { return s.counts.size }) {
+	for _, s := range f.largest(func(s *service) int64 { return int64(len(s.counted)) }) {
 		if f.Bytes() > f.limit-f.limit/6 {
-			f.bytes -= s.counts.size
-			s.counts, s.thinned = newCounts(), min(s.thinned+1, 32)
+			s.thinned = min(s.thinned+1, 32)
+			f.replace(s, nil)
 		}
 	}
 }
@@ -238,16 +279,19 @@ func (f *Fitter) largest(size func(*service) int64) []*service {
 	return all
 }
 
-// AppendPartial appends all that was counted for a service, and frees it.
+// AppendPartial appends all that it holds of a service, and frees it.
 func (f *Fitter) AppendPartial(dst []byte, id uint64) []byte {
 	at, ok := f.byID[id]
 	if !ok {
 		return dst
 	}
-	s := &f.services[at]
-	f.count(s, firstValues)
-	dst = s.counts.appendPartial(append(dst, s.thinned))
-	f.bytes -= s.counts.size
-	*s = service{counts: newCounts()}
+	s, w := &f.services[at], newWorkspace()
+	defer w.release()
+	if w.load(s, &f.codes); len(w.rows) > shippedRows {
+		w.countMost()
+	}
+	w.prune(firstValues)
+	dst = w.appendPartial(dst)
+	f.replace(s, nil)
 	return dst
 }

@@ -17,7 +17,8 @@ type trace []span.Span
 // fitted is a model of some traces' attributes.
 type fitted struct {
 	tables  map[string]*Table
-	reports map[string][Rungs]Report
+	reports map[string]Report
+	price   int // of all services
 	ops     map[uint64]int
 	words   []string
 	blocks  [][]byte
@@ -50,7 +51,7 @@ func nodes(t trace) []Node {
 
 func fit(tb testing.TB, traces []trace, o fitOptions) *fitted {
 	tb.Helper()
-	f := &fitted{tables: map[string]*Table{}, reports: map[string][Rungs]Report{}, ops: map[uint64]int{}, usage: entropy.Usage{}}
+	f := &fitted{tables: map[string]*Table{}, reports: map[string]Report{}, ops: map[uint64]int{}, usage: entropy.Usage{}}
 	fitters := make([]*Fitter, max(o.shards, 1))
 	for i := range fitters {
 		fitters[i] = NewFitter(cmp.Or(o.memory, 1<<30))
@@ -82,8 +83,11 @@ func fit(tb testing.TB, traces []trace, o fitOptions) *fitted {
 			tb.Fatal(err)
 		}
 	}
-	reports := m.Reports()
-	f.words, f.blocks = m.Encode(slices.Repeat([]int{o.rung}, len(services)))
+	for _, prices := range m.Prices() {
+		f.price += prices[o.rung]
+	}
+	var reports []Report
+	f.words, f.blocks, reports = m.Encode(slices.Repeat([]int{o.rung}, len(services)))
 	words := NewWords(f.words)
 	for i, s := range services {
 		table, err := Decode(f.blocks[i], words, f.usage)

@@ -107,18 +107,73 @@ func TestAFrequentValueIsFoundAfterItsKeyIsFull(t *testing.T) {
 	}
 }
 
+func TestOpaqueValuesFlagOnlyAKeyWithFew(t *testing.T) {
+	opaque := func(s *span.Span, value int) {
+		s.Attrs = append(s.Attrs, span.Attr{Pair: span.NewOpaquePair("k", span.TypeString), Digest: uint32(mix(uint64(value + 1)))})
+	}
+	named := func(s *span.Span, value int) { s.Attrs = append(s.Attrs, span.Attr{Pair: str("k", value)}) }
+	firstUses := func(values, lost int) func(*span.Span, int) {
+		return func(s *span.Span, i int) {
+			if i < lost {
+				opaque(s, i%values)
+			} else {
+				named(s, i%values)
+			}
+		}
+	}
+	for _, c := range []struct {
+		name    string
+		traces  int
+		set     func(s *span.Span, trace int)
+		flagged bool
+	}{
+		{"one value that is too long", 20, func(s *span.Span, _ int) { opaque(s, 1) }, true},
+		{"100 values that are too long", 5000, func(s *span.Span, i int) { opaque(s, i%100) }, true},
+		{"the first uses of 100 values", 1000, firstUses(100, 200), true},
+		{"first uses that are within the gate", 3000, firstUses(10, 20), false},
+		{"a thousand values", 5000, func(s *span.Span, i int) { opaque(s, i%1000) }, false},
+		{"an identifier in a quiet window", 30, opaque, false},
+		{"an identifier whose key is closed meanwhile", 80, firstUses(80, 40), false},
+		{"a resource that was too large", 10, func(s *span.Span, _ int) { s.Resource = &span.Resource{Hash: 1, Short: true} }, true},
+	} {
+		sent := repeat(c.traces, func(rng *rand.Rand, i int) (t trace) {
+			for range 5 {
+				t = append(t, made(rng, "s", "op", 1))
+				c.set(&t[len(t)-1], i)
+			}
+			return t
+		})
+		if gaveUp := fit(t, sent, fitOptions{shards: 3}).reports["s"].GaveUp; slices.Contains(gaveUp, "attribute values") != c.flagged {
+			t.Errorf("%s: gave up %q", c.name, gaveUp)
+		}
+	}
+}
+
+// A span's values must be counted alike whether its shard counts it, early or at the seal, or the merge does.
+func TestWhereASpanIsCountedChangesNoCount(t *testing.T) {
+	sent := repeat(3*mergedRows/2, func(rng *rand.Rand, i int) trace {
+		s := ordinary(rng, "s")
+		for key := range 70 * bit(i%1000 == 0) {
+			s.Attrs = append(s.Attrs, span.Attr{Pair: str(fmt.Sprint("wide", key), rng.IntN(5))})
+		}
+		return trace{s}
+	})
+	for _, o := range []fitOptions{{shards: 1}, {shards: 2, memory: 1 << 20}, {shards: 30}} {
+		f := fit(t, sent, o)
+		wantExact(t, f, sent, f.deal(sent, true))
+	}
+}
+
 func TestRungsShrinkAndFlagsTellTheTruth(t *testing.T) {
 	_, sent := generate(workload.Config{Seed: 5, SpansPerSecond: 400, Services: workload.SmallServices, Variant: workload.Incident})
 	want, previous := countValues(sent), 1<<30
 	for rung := range Rungs {
 		f := fit(t, sent, fitOptions{rung: rung})
-		worst, estimate := map[string]float64{}, 0
+		worst, estimate := map[string]float64{}, f.price
 		for k, d := range want.distances(countValues(f.deal(sent, true))) {
 			worst[k.service] = max(worst[k.service], d)
 		}
-		for service, reports := range f.reports {
-			r := reports[rung]
-			estimate += r.Bytes
+		for service, r := range f.reports {
 			if lostValues := slices.Contains(r.GaveUp, "attribute values") || rung == Rungs-1; worst[service] > 0.02 && len(r.GaveUp) == 0 ||
 				lostValues && worst[service] < gatedLoss || rung < FirstFlagged && len(r.GaveUp) > 0 {
 				t.Errorf("rung %d: %s is off by %.3f and gave up %q", rung, service, worst[service], r.GaveUp)
@@ -152,8 +207,8 @@ func encodeOne(parts [][]byte, rung int) ([]string, []byte, error) {
 	if err := m.Add(parts, func(op uint64) int { return int(op%7) - 1 }); err != nil {
 		return nil, nil, err
 	}
-	m.Reports()
-	words, blocks := m.Encode([]int{rung})
+	m.Prices()
+	words, blocks, _ := m.Encode([]int{rung})
 	return words, blocks[0], nil
 }
 
@@ -197,6 +252,11 @@ func FuzzDecode(f *testing.F) {
 // FuzzPartial checks that a partial is refused, or gives a block that decodes.
 func FuzzPartial(f *testing.F) {
 	f.Add(partials()[0], uint8(0))
+	counted := NewFitter(0)
+	for _, t := range plantedTraces("zone", 0.3, 5)[:1200] {
+		counted.Add(nodes(t))
+	}
+	f.Add(counted.AppendPartial(nil, span.NewOp("shop", "", 0).ServiceHash), uint8(1))
 	small := NewFitter(1 << 20)
 	for _, t := range repeat(6, withOffender(offenders[2].change)) {
 		small.Add(nodes(t))

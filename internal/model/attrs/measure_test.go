@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"syscall"
 	"testing"
@@ -86,6 +87,7 @@ func BenchmarkMinute(b *testing.B) {
 		b.ReportMetric(spent.Seconds(), "fit-s")
 		b.ReportMetric(float64(fitters[0].Bytes())/1e6, "fit-MB")
 		numbers, services := numberOps(ops)
+		runtime.GC()
 		start, size := cpuTime(), 0
 		parts := make([][][]byte, len(services))
 		for _, f := range fitters {
@@ -96,6 +98,7 @@ func BenchmarkMinute(b *testing.B) {
 		}
 		b.ReportMetric((cpuTime() - start).Seconds(), "seal-s")
 		b.ReportMetric(float64(size)/1e6, "partial-MB")
+		runtime.GC()
 		mergeMinute(b, parts, numbers)
 	}
 }
@@ -136,15 +139,15 @@ func mergeMinute(b *testing.B, parts [][][]byte, numbers map[uint64]int) {
 				b.Fatal(err)
 			}
 		}
-		reports := m.Reports()
-		list, encoded := m.Encode(make([]int, len(reports)))
+		prices := m.Prices()
+		list, encoded, reports := m.Encode(make([]int, len(prices)))
 		spent += cpuTime() - start
 		words += len(text.Append(nil, list))
 		for i, block := range encoded {
-			for rung, report := range reports[i] {
-				sizes[rung] += report.Bytes
+			for rung, bytes := range prices[i] {
+				sizes[rung] += bytes
 			}
-			blocks, flagged = blocks+len(block), flagged+min(len(reports[i][0].GaveUp), 1)
+			blocks, flagged = blocks+len(block), flagged+min(len(reports[i].GaveUp), 1)
 			if _, err := Decode(block, NewWords(list), usage); err != nil {
 				b.Fatal(err)
 			}

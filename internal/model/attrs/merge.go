@@ -1,9 +1,9 @@
 package attrs
 
 import (
+	"bytes"
 	"maps"
 	"slices"
-	"sync"
 
 	"tracefold/internal/entropy"
 	"tracefold/internal/model/text"
@@ -15,43 +15,43 @@ const Rungs = 5
 // FirstFlagged is the first rung that gives up something that a gate depends on.
 const FirstFlagged = 2
 
-// Report is what a service's table is like at one rung.
+// Report is what a service's table gave up.
 type Report struct {
-	Bytes           int      // an estimate, with its share of the words
 	GaveUp          []string // flag the service if this is not empty, at any rung
 	Values, Trimmed uint64   // attribute values counted, and those that became placeholders
 }
 
 // Merger merges and encodes the services of one key range. The zero value is empty.
 type Merger struct {
-	tables  []*Table // at rung 0
-	losses  []loss
-	reports [][Rungs]Report
-	// What Encode returns if all are at rung 0, once Reports has made it.
+	tables []*Table // at rung 0
+	prices [][Rungs]int
+	// What Encode returns if all are at rung 0, once Prices has made it.
 	words  []string
 	blocks [][]byte
 }
 
-// workspace is what Add needs only while it runs.
-type workspace struct {
-	sum     sum
-	scratch scratch
-}
-
-var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+// mergedRows is how many rows a Merger gathers before it counts them.
+const mergedRows = 32 << 10
 
 // Add merges every shard's partial of the next service. index maps a Node.Op
 // to the number by which the model knows that operation within the service,
 // many to one if names were folded since, or to -1. It needs nothing of parts afterwards.
 func (m *Merger) Add(parts [][]byte, index func(op uint64) int) error {
-	w := workspaces.Get().(*workspace)
-	defer workspaces.Put(w)
-	w.sum.reset()
-	if err := w.sum.add(parts, index); err != nil {
-		return err
+	w := newWorkspace()
+	defer w.release()
+	parts = slices.DeleteFunc(slices.Clone(parts), func(part []byte) bool { return len(part) == 0 })
+	slices.SortFunc(parts, bytes.Compare) // so that their order changes nothing
+	for _, part := range parts {
+		if len(w.rows) > mergedRows {
+			w.countMost()
+		}
+		if err := w.addPartial(part); err != nil {
+			return err
+		}
 	}
-	t, lost := build(&w.sum, &w.scratch)
-	m.tables, m.losses = append(m.tables, t), append(m.losses, lost)
+	w.prune(gatedValues)
+	w.count(w.rows)
+	m.tables = append(m.tables, build(&w.sum, &w.scratch, index))
 	return nil
 }
 
@@ -82,46 +82,54 @@ func dictionary(tables []*Table) ([]string, map[string]int) {
 	return words, places
 }
 
-// Reports returns each service's report at each rung, in the order of Add.
-func (m *Merger) Reports() [][Rungs]Report {
-	if len(m.reports) == len(m.tables) {
-		return m.reports
+// Prices returns each service's bytes at each rung, with its share of the words, in the order of Add.
+//
+// Coarser rungs are seldom used, so only the large tables and a few small ones are
+// priced at those. The other small ones are taken to shrink as those few do.
+func (m *Merger) Prices() [][Rungs]int {
+	const large, every = 8 << 10, 16
+	if len(m.prices) == len(m.tables) {
+		return m.prices
 	}
 	words, places := dictionary(m.tables)
-	prices := m.prices(words, places)
-	m.words, m.blocks = words, nil
-	reports := make([][Rungs]Report, len(m.tables))
+	wordPrices := m.wordPrices(words, places)
+	m.words, m.blocks, m.prices = words, nil, make([][Rungs]int, len(m.tables))
 	e := encoder{w: entropy.NewWriter(), places: places}
-	var block []byte
-	for i, full := range m.tables {
-		values, _ := full.census()
-		for rung := range Rungs {
-			t, lost := full.atRung(rung, m.losses[i])
-			var price float64
-			t.eachWord(func(word string) {
-				if at, ok := places[word]; ok {
-					price += prices[at]
-				} else { // a remainder that only this rung has
-					price += 4
-				}
-			})
-			_, named := t.census()
-			// An unflagged rung that trims next to nothing more costs what the one before does.
-			if rung == 0 || rung >= FirstFlagged || 200*(values-named-reports[i][rung-1].Trimmed) > values {
-				block = e.encode(nil, t)
+	price := func(t *Table) (block []byte, bytes int) {
+		var sum float64
+		t.eachWord(func(word string) {
+			if at, ok := places[word]; ok {
+				sum += wordPrices[at]
+			} else { // a remainder that only this rung has
+				sum += 4
 			}
-			if rung == 0 {
-				m.blocks = append(m.blocks, block)
-			}
-			reports[i][rung] = Report{len(block) + int(price), lost.names(), values, values - named}
-		}
+		})
+		block = e.encode(nil, t)
+		return block, len(block) + int(sum)
 	}
-	m.reports = reports
-	return reports
+	var priced [Rungs]int // the sums of the small tables that were priced
+	small := 0
+	for i, t := range m.tables {
+		block, bytes := price(t)
+		m.blocks, m.prices[i][0] = append(m.blocks, block), bytes
+		sampled := bytes < large && (small%every == 0 || bytes > 2*priced[0])
+		for rung := 1; rung < Rungs; rung++ {
+			if sampled || bytes >= large {
+				_, m.prices[i][rung] = price(t.atRung(rung))
+			} else {
+				m.prices[i][rung] = bytes * priced[rung] / max(priced[0], 1)
+			}
+		}
+		for rung := 0; rung < Rungs && sampled; rung++ {
+			priced[rung] += m.prices[i][rung]
+		}
+		small += bit(bytes < large)
+	}
+	return m.prices
 }
 
-// prices returns the bytes that each table which uses a word pays for it.
-func (m *Merger) prices(words []string, places map[string]int) []float64 {
+// wordPrices returns the bytes that each table which uses a word pays for it.
+func (m *Merger) wordPrices(words []string, places map[string]int) []float64 {
 	users := make([]float64, len(words))
 	for _, t := range m.tables {
 		t.eachWord(func(word string) { users[places[word]]++ })
@@ -142,14 +150,14 @@ func (m *Merger) prices(words []string, places map[string]int) []float64 {
 	return prices
 }
 
-// census counts the values on all spans, and those that are not remainders.
-func (t *Table) census() (values, named uint64) {
+func (t *Table) report() Report {
+	r := Report{GaveUp: t.lost.names()}
 	add := func(d *domain, counts []uint32) {
-		other := int(d.other())
-		for v := 1; v < len(counts); v++ {
-			if values += uint64(counts[v]); v != other {
-				named += uint64(counts[v])
-			}
+		for _, n := range counts[1:] {
+			r.Values += uint64(n)
+		}
+		if other := d.other(); other != absent {
+			r.Trimmed += uint64(counts[other])
 		}
 	}
 	for k := range t.keys {
@@ -162,23 +170,29 @@ func (t *Table) census() (values, named uint64) {
 			add(&t.members[m], t.memberCounts(m, len(t.members[m].words), counts))
 		}
 	}
-	return values, named
+	return r
 }
 
-// Encode returns each service's block at its rung, and the sorted keys and
-// values that the blocks refer to. A block may be empty.
-func (m *Merger) Encode(rungs []int) (words []string, blocks [][]byte) {
-	if len(m.blocks) == len(rungs) && !slices.ContainsFunc(rungs, func(rung int) bool { return rung > 0 }) {
-		return m.words, m.blocks
-	}
+// Encode returns each service's block and report at its rung, and the sorted keys
+// and values that the blocks refer to. A block may be empty.
+func (m *Merger) Encode(rungs []int) (words []string, blocks [][]byte, reports []Report) {
 	tables := make([]*Table, len(m.tables))
 	for i, t := range m.tables {
-		tables[i], _ = t.atRung(rungs[i], loss{})
+		tables[i] = t.atRung(rungs[i])
+		r := tables[i].report()
+		if rungs[i] == Rungs-1 {
+			r.Values = t.report().Values
+			r.Trimmed = r.Values
+		}
+		reports = append(reports, r)
+	}
+	if len(m.blocks) == len(rungs) && slices.Equal(tables, m.tables) {
+		return m.words, m.blocks, reports
 	}
 	words, places := dictionary(tables)
 	e := encoder{w: entropy.NewWriter(), places: places}
 	for _, t := range tables {
 		blocks = append(blocks, e.encode(nil, t))
 	}
-	return words, blocks
+	return words, blocks, reports
 }

@@ -20,31 +20,31 @@ func toSteps(odds float32, unit, limit int) int {
 	return int(math.Round(min(max(math.Log2(float64(odds))*oddsSteps/float64(unit), -float64(limit)), float64(limit))))
 }
 
-// tally is the spans of a class in one cell.
-type tally struct {
-	cell uint16
-	n    float32
+// weight is the spans of a class in the cell of one quota.
+type weight struct {
+	quota uint16
+	n     float32
 }
 
-// cellsOf returns the tallies of a class.
-func (b *builder) cellsOf(class int) []tally {
-	if b.classCells == nil {
-		b.classCells = make([][]tally, len(b.t.classes))
-		var at [numCells]int // in all, plus one
-		var all []tally
-		for c, id := range b.order {
-			from := len(all)
-			b.eachCell(b.classes[id].cells, func(cell uint16, n uint32) {
-				if at[cell] <= from {
-					all = append(all, tally{cell: cell})
-					at[cell] = len(all)
-				}
-				all[at[cell]-1].n += float32(n)
-			})
-			b.classCells[c] = all[from:]
+// countCause returns the spans in each cell that have one of some of the sum's values.
+func (b *builder) countCause(has []bool) (n [numCells]int64) {
+	for _, t := range b.byCell {
+		if has[t.column] {
+			n[t.row] += int64(t.n)
 		}
 	}
-	return b.classCells[class]
+	for id, bundle := range b.bundles {
+		if slices.ContainsFunc(b.list(bundle.steady), func(v uint32) bool { return has[v] }) {
+			b.cellsOfBundle[id].addTo(&n, 1)
+		}
+	}
+	return n
+}
+
+func (g grid) addTo(cells *[numCells]int64, sign int64) {
+	for _, t := range g {
+		cells[t.column] += sign * int64(t.n)
+	}
 }
 
 // setQuotas counts the causes of key k by cell, once its piles are final.
@@ -55,12 +55,11 @@ func (b *builder) setQuotas(k int, untrimmed *Table) {
 	}
 	causeOf, untrimmedCauseOf := b.t.causeOf(k), untrimmed.causeOf(k)
 	for i := range key.causes {
-		var n, of [numCells]int64
+		has := make([]bool, len(b.values))
 		for v, cause := range untrimmedCauseOf {
-			if int(cause) == i {
-				b.eachCell(b.values[b.sources[k][v]].cells, func(cell uint16, m uint32) { n[cell] += int64(m) })
-			}
+			has[b.sources[k][v]] = int(cause) == i
 		}
+		n, of := b.countCause(has), [numCells]int64{}
 		var shared [2][2]uint32
 		for status, p := range key.shared {
 			shared[status][0], shared[status][1] = p.share(causeOf, i)
@@ -71,10 +70,10 @@ func (b *builder) setQuotas(k int, untrimmed *Table) {
 			if with+without == 0 {
 				with, without = shared[class.status][0], shared[class.status][1]
 			}
-			if cells := b.classes[b.order[c]].cells; without == 0 {
-				b.eachCell(cells, func(cell uint16, m uint32) { n[cell] -= int64(m) })
+			if cells := b.cellsOf[c]; without == 0 {
+				cells.addTo(&n, -1)
 			} else if with > 0 {
-				b.eachCell(cells, func(cell uint16, m uint32) { of[cell] += int64(m) })
+				cells.addTo(&of, 1)
 				had, _ := untrimmed.keys[k].own(c).share(untrimmedCauseOf, i)
 				holders = append(holders, holder{class: c, want: smoothed(had, class.count, with, with+without), tilt: 1})
 			}
@@ -96,7 +95,7 @@ func (c *cause) strong() bool { return c.evidence >= 20 }
 type holder struct {
 	class      int
 	want, tilt float32 // how many of its spans should have the cause, and the factor on their odds
-	cells      []tally // by quota, not by cell
+	cells      []weight
 }
 
 // smoothed draws a class's count of a cause toward its pile's share, as if two more spans had it.
@@ -114,18 +113,18 @@ func (b *builder) setOdds(c *cause, holders []holder) {
 		quotaOf[q.cell], odds[i] = uint16(i+1), q.evenOdds()
 		quotas[q.cell&failedBit] += float32(q.n)
 	}
-	tallies := b.tallies[:0]
+	weights := b.weights[:0]
 	for i := range holders {
-		h, from := &holders[i], len(tallies)
-		for _, t := range b.cellsOf(h.class) {
-			if at := quotaOf[t.cell]; at > 0 {
-				tallies = append(tallies, tally{at - 1, t.n})
+		h, from := &holders[i], len(weights)
+		for _, t := range b.cellsOf[h.class] {
+			if at := quotaOf[t.column]; at > 0 {
+				weights = append(weights, weight{at - 1, float32(t.n)})
 			}
 		}
-		h.cells = tallies[from:]
+		h.cells = weights[from:]
 		wanted[b.t.classes[h.class].status] += h.want
 	}
-	b.tallies = tallies
+	b.weights = weights
 	holders = slices.DeleteFunc(holders, func(h holder) bool { return len(h.cells) == 0 })
 	c.tilts = make([]int8, len(b.t.classes))
 	got := make([]float32, len(odds))
@@ -165,10 +164,10 @@ func (q *quota) evenOdds() float32 { return float32(q.n) / (float32(q.of-q.n) + 
 func (h *holder) spread(odds, byQuota []float32) float32 {
 	sum := float32(1e-9)
 	for _, t := range h.cells {
-		o := odds[t.cell] * h.tilt
+		o := odds[t.quota] * h.tilt
 		n := t.n * o / (1 + o)
 		if sum += n; byQuota != nil {
-			byQuota[t.cell] += n
+			byQuota[t.quota] += n
 		}
 	}
 	return sum

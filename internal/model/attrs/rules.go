@@ -7,6 +7,10 @@ import (
 )
 
 const (
+	// maxRows is the most spans of a service in which rules are looked for.
+	maxRows = 1024
+	// screenRows is how many of them every pair of keys is tried on.
+	screenRows = 192
 	// maxRuleKeys is how many keys of a service are tried against each other.
 	maxRuleKeys = 24
 	// maxRulePairs bounds the pairs of values that two keys with rules can make.
@@ -59,11 +63,12 @@ func (b *builder) findRules(numbers [][]uint32) {
 	keys := make([]key, len(order))
 	columns := make([]*column, len(order)) // by the keys' former places
 	var tried []*column
-	b.columns = zeroed(b.columns, min(len(order), maxRuleKeys)*b.nRows)
+	b.rows = b.sample(maxRows*2/3, nil)
+	b.columns = zeroed(b.columns, min(len(order), maxRuleKeys)*len(b.rows))
 	for at, k := range order {
 		keys[at] = b.t.keys[k]
 		if (k == resourceKey || priority[k] > 0) && at < maxRuleKeys {
-			columns[k] = &column{key: &keys[at], values: b.columns[at*b.nRows:][:b.nRows]}
+			columns[k] = &column{key: &keys[at], values: b.columns[at*len(b.rows):][:len(b.rows)]}
 			tried = append(tried, columns[k])
 		}
 	}
@@ -71,12 +76,14 @@ func (b *builder) findRules(numbers [][]uint32) {
 	if len(tried) < 2 {
 		return
 	}
-	classes := make([]int32, b.nRows)
-	for row, rest := 0, b.rows; len(rest) > 0; row, rest = row+1, rest[2+rest[1]:] {
-		classes[row] = b.classOf[rest[0]]
-		for _, id := range rest[2 : 2+rest[1]] {
-			if p, ok := b.placeOf(id); ok && columns[p.key] != nil {
-				columns[p.key].values[row] = numbers[p.key][p.value]
+	classes := make([]int32, len(b.rows))
+	for i, r := range b.rows {
+		classes[i] = int32(b.classOf[r.bundle])
+		for _, values := range [][]uint32{b.list(b.bundles[r.bundle].steady), b.hits[r.from:r.to]} {
+			for _, id := range values {
+				if p, ok := b.placeOf(id); ok && columns[p.key] != nil {
+					columns[p.key].values[i] = numbers[p.key][p.value]
+				}
 			}
 		}
 	}
@@ -103,26 +110,38 @@ func (c *column) appendChoices(dst choices, t *Table, classes []int32) choices {
 	return dst
 }
 
-func (b *builder) chooseGiven(c *column, earlier []*column) {
-	best, bestGain := -1, leastGain*float64(len(b.choices))
+// likeliest returns which of the earlier keys predicts some choices best, or -1 if none helps.
+func (b *builder) likeliest(c *column, earlier []*column, some choices) int {
+	best, bestGain := -1, 0.0
 	for at, from := range earlier {
-		size := from.key.size * c.key.size
 		// Rules replace following only where they are a function of a key that follows too.
-		if size > maxRulePairs || len(b.choices) < 4 || c.key.follows() && !from.key.follows() {
+		if from.key.size*c.key.size > maxRulePairs || c.key.follows() && !from.key.follows() {
 			continue
 		}
-		if len(b.joint) < size+from.key.size {
-			b.joint = make([]uint16, 2*(size+from.key.size))
-		}
-		gain, pairs, sources := b.choices.gain(from.values, uint32(c.key.size), b.joint[:size], b.joint[size:])
-		if c.key.follows() && 20*pairs > 21*sources {
-			continue
-		}
-		if gain > bestGain && gain > 8 && gain*float64(b.spans)/float64(b.nRows) > 2*float64(pairs) {
+		gain, pairs, sources := b.gain(some, from, c)
+		if gain > bestGain && (!c.key.follows() || isFunction(pairs, sources)) {
 			best, bestGain = at, gain
 		}
 	}
-	if best < 0 {
+	return best
+}
+
+func isFunction(pairs, sources int) bool { return 20*pairs <= 21*sources }
+
+// chooseGiven tries the earlier keys on a few of the choices, and the best of them on all.
+func (b *builder) chooseGiven(c *column, earlier []*column) {
+	var room [screenRows]choice
+	some := room[:0]
+	for i := 0; i < len(b.choices); i += len(b.choices)/screenRows + 1 {
+		some = append(some, b.choices[i])
+	}
+	best := b.likeliest(c, earlier, some)
+	if best < 0 || len(b.choices) < 4 {
+		return
+	}
+	gain, pairs, sources := b.gain(b.choices, earlier[best], c)
+	if c.key.follows() && !isFunction(pairs, sources) || gain <= max(leastGain*float64(len(b.choices)), 8) ||
+		gain*float64(b.spans)/float64(len(b.rows)) <= 2*float64(pairs) {
 		return
 	}
 	from := earlier[best]
@@ -137,20 +156,22 @@ func (b *builder) chooseGiven(c *column, earlier []*column) {
 	}
 }
 
-// gain is how much better than the piles alone another key's values predict the
-// choices among size values, in nats, with each row predicted from all the others.
-// It also counts the distinct pairs and values of that key. joint and single must
-// be zero, and are left so.
-func (all choices) gain(from []uint32, size uint32, joint, single []uint16) (gain float64, pairs, sources int) {
+// gain is how much better than the piles alone the values of another key predict
+// the choices of one, in nats, with each row predicted from all the others. It also
+// counts the distinct pairs, and values of that other key.
+func (b *builder) gain(all choices, given, of *column) (gain float64, pairs, sources int) {
+	from, size := given.values, uint32(of.key.size)
+	b.joint = resized(b.joint, given.key.size*(of.key.size+1))
+	single, joint := b.joint[:given.key.size], b.joint[given.key.size:]
 	for i := range all {
 		c := &all[i]
 		c.pair = from[c.row]*size + c.value
 		joint[c.pair]++
 		single[from[c.row]]++
 	}
-	for some := range slices.Chunk(all, 16) { // as many as a product can hold
+	for at := 0; at < len(all); at += 16 { // as many as a product can hold
 		with, without := 1.0, 1.0
-		for _, c := range some {
+		for _, c := range all[at:min(at+16, len(all))] {
 			with *= float64(joint[c.pair]-1) + float64(c.chance)
 			without *= float64(single[from[c.row]]) * float64(c.chance)
 		}

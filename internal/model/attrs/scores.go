@@ -20,46 +20,62 @@ type cellSum struct {
 	squares float64 // of octaves
 }
 
+// cellScores returns the sum of one span in a cell.
+func (b *builder) cellScores(cell uint32) cellSum {
+	one := cellSum{n: 1}
+	one.scores[octaves] = float64(cell>>cellBits) / (1 << cellScale)
+	one.scores[inTail], one.scores[failed] = float64(bit(cell>>cellBits >= b.tail)), float64(cell&failedBit)
+	if one.squares = one.scores[octaves] * one.scores[octaves]; cell&serverBit != 0 {
+		copy(one.scores[kinds:], one.scores[:kinds])
+	}
+	return one
+}
+
+func (s *cellSum) add(one *cellSum, n float64) {
+	s.n += n * one.n
+	s.squares += n * one.squares
+	for i := range s.scores {
+		s.scores[i] += n * one.scores[i]
+	}
+}
+
+// sumCells returns the sum of each class, and sets that of each value.
+func (b *builder) sumCells() []cellSum {
+	classes, bundles := make([]cellSum, len(b.t.classes)), make([]cellSum, len(b.bundles))
+	for _, t := range b.bundleCells {
+		one := b.cellScores(t.column)
+		bundles[t.row].add(&one, float64(t.n))
+	}
+	b.valueSums = zeroed(b.valueSums, len(b.values))
+	for id := range bundles {
+		classes[b.classOf[id]].add(&bundles[id], 1)
+		for _, v := range b.list(b.bundles[id].steady) {
+			b.valueSums[v].add(&bundles[id], 1)
+		}
+	}
+	var one cellSum
+	for i, t := range b.byCell {
+		if i == 0 || t.row != b.byCell[i-1].row {
+			one = b.cellScores(t.row)
+		}
+		b.valueSums[t.column].add(&one, float64(t.n))
+	}
+	return classes
+}
+
 // stratum is spans that are alike: those of a class for durations, those of an operation for failures.
 type stratum struct {
 	n              float64
 	mean, variance scores
 }
 
-// sumCells adds up the lists of cells from first on.
-func (b *builder) sumCells(first int32) cellSum {
-	var n, buckets, squares, tail [1 << cellBits]uint64 // by a cell's bits
-	for at := first; at != 0; at = b.cells[at].next {
-		eachTally(b.cells[at].tallies, func(cell, m uint32) {
-			bucket := uint64(cell >> cellBits)
-			n[cell%4] += uint64(m)
-			buckets[cell%4] += uint64(m) * bucket
-			squares[cell%4] += uint64(m) * bucket * bucket
-			if bucket >= b.tail {
-				tail[cell%4] += uint64(m)
-			}
-		})
-	}
-	var sum cellSum
-	for bits := range n {
-		sum.n += float64(n[bits])
-		sum.squares += float64(squares[bits]) / (1 << (2 * cellScale))
-		for at := 0; at == 0 || at == kinds && bits&serverBit != 0; at += kinds {
-			sum.scores[at+octaves] += float64(buckets[bits]) / (1 << cellScale)
-			sum.scores[at+inTail] += float64(tail[bits])
-			sum.scores[at+failed] += float64(n[bits]) * float64(bits&failedBit)
-		}
-	}
-	return sum
-}
-
 // findTail finds the first bucket of the service's slowest 5%.
 func (b *builder) findTail() {
 	var buckets [numCells >> cellBits]uint64
-	for _, class := range b.classes {
-		b.eachCell(class.cells, func(cell uint16, n uint32) { buckets[cell>>cellBits] += uint64(n) })
+	for _, t := range b.classCells {
+		buckets[t.column>>cellBits] += uint64(t.n)
 	}
-	b.tail = uint64(len(buckets))
+	b.tail = uint32(len(buckets))
 	for slow := uint64(0); b.tail > 0 && slow+buckets[b.tail-1] <= b.spans/20; b.tail-- {
 		slow += buckets[b.tail-1]
 	}
@@ -73,12 +89,12 @@ type operation struct {
 }
 
 func (b *builder) operations() (ops []operation) {
-	strata := make([]stratum, len(b.t.classes))
+	strata, sums := make([]stratum, len(b.t.classes)), b.sumCells()
 	for c, class := range b.t.classes {
 		if c == 0 || class.op != b.t.classes[c-1].op {
 			ops = append(ops, operation{first: c})
 		}
-		op, s, sum := &ops[len(ops)-1], &strata[c], b.sumCells(b.classes[b.order[c]].cells)
+		op, s, sum := &ops[len(ops)-1], &strata[c], &sums[c]
 		s.n = float64(class.count)
 		for at := 0; at < numScores && (at == 0 || sum.scores[at+octaves] > 0); at += kinds {
 			mean, tail := sum.scores[at+octaves]/s.n, sum.scores[at+inTail]/s.n

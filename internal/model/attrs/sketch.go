@@ -8,12 +8,8 @@ import (
 // sketch estimates a number of distinct values to about 13% (HyperLogLog).
 type sketch [64]uint8
 
-// rank is 1 for half of all digests, 2 for a quarter, and so on.
-func rank(digest uint32) int { return bits.LeadingZeros64(mix(uint64(digest)+1)|63) + 1 }
-
 func (s *sketch) add(digest uint32) {
-	at := mix(uint64(digest)+1) & 63
-	s[at] = max(s[at], uint8(rank(digest)))
+	s[digest%64] = max(s[digest%64], uint8(bits.LeadingZeros32(digest|63)+1))
 }
 
 func (s *sketch) merge(other []byte) {

@@ -1,264 +1,291 @@
 package attrs
 
 import (
-	"bytes"
-	"encoding/binary"
+	"cmp"
 	"math"
 	"slices"
 	"unsafe"
 
-	"tracefold/internal/codec"
+	"github.com/zeebo/xxh3"
+
 	"tracefold/internal/span"
 )
 
-// maxRows is the most sampled spans of a service in which rules are looked for.
-const maxRows = 1024
-
-// sum is one service's counts from all shards. Its text and cells alias the partials.
+// sum is one service's spans, from any logs and partials, whose text it aliases.
+// Some of the spans are counted in its grids. The others are still rows.
 type sum struct {
-	keys     []sumKey
-	keyIDs   map[keyName]int32
-	values   []sumValue
-	valueIDs map[valueName]int32
-	classes  []sumClass
-	classIDs map[classID]int32
-	entries  []entry
-	cells    []cellList
-	rows     []int32 // of each sampled span: its class, its number of values, and those
-	nRows    int
-	spans    uint64
+	keys    []sumKey
+	values  []sumValue
+	bundles []sumBundle
+	lists   []uint32          // of values, that resources and bundles refer to
+	ids     hashTable[uint32] // of keys, values and bundles
 
-	lostKeys, thinned bool
+	rows []row
+	hits []uint32 // the rows' values
 
-	partKeys, partValues, partClasses []int32  // what the ids of the current part stand for
-	partSteady                        [][2]int // by the part's class: where its steady values are in entries
-}
+	// Grids leave out steady values.
+	byBundle    grid // bundle, value
+	byCell      grid // cell, value
+	bundleCells grid // bundle, cell
 
-type keyName struct {
-	name   string
-	member bool
+	spans, traces uint64
+	lost          loss
+
+	counter
+	keyOf, valueOf, bundleOf []uint32 // what the ids of the partial at hand stand for
 }
 
 type sumKey struct {
-	keyName
-	other           int32 // its remainder's value
-	remainder       sketch
+	name   string
+	member bool // of resources
+	many   bool // it is known to have over gatedValues values
+	values int
+	hash   uint64
+	// remainder is of the values that have no name.
+	remainder sketch
+	// Of some spans with an ancestor that has the key, how many had its value.
 	followed, asked [2]uint64
 }
 
-// valueName identifies a value. A resource's text is its members' sorted ids.
-type valueName struct {
-	key   int32
-	typ   span.Type
-	other bool
-	text  string
-}
-
+// sumValue is a value, a key's remainder or a resource.
 type sumValue struct {
-	valueName
-	cells int32 // the first of its lists, or 0
+	text    string
+	hash    uint64
+	key     uint32
+	members stretch // of a resource
+	typ     span.Type
+	other   bool // it is the remainder
+	pruned  bool
 }
 
-type sumClass struct {
-	class
-	cells int32
+// nothing is the value that stands for those of keys that are not kept.
+const nothing = 0
+
+// sumBundle is spans of one class, and values that all of them have.
+type sumBundle struct {
+	op     uint64
+	status uint8
+	count  uint32
+	steady stretch
 }
 
-// entry counts the spans of a class that have a value. Entries may repeat.
-type entry struct {
-	class, value int32
-	n            uint32
-}
+// stretch is a part of sum.lists.
+type stretch struct{ from, to uint32 }
 
-// cellList is one part's tallies of cells, and the next list of the same class or value.
-type cellList struct {
-	tallies []byte
-	next    int32
-}
+func (s *sum) list(at stretch) []uint32 { return s.lists[at.from:at.to] }
 
 func alias(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
 // reset empties s, and keeps its memory.
 func (s *sum) reset() {
-	*s = sum{
-		keys: append(s.keys[:0], sumKey{}), keyIDs: map[keyName]int32{},
-		values: s.values[:0], valueIDs: make(map[valueName]int32, 256),
-		classes: s.classes[:0], classIDs: map[classID]int32{},
-		entries: s.entries[:0], cells: append(s.cells[:0], cellList{}), rows: s.rows[:0],
-		partKeys: s.partKeys, partValues: s.partValues, partClasses: s.partClasses,
-	}
-	s.value(valueName{key: resourceKey, typ: span.TypeOther})
+	s.keys, s.values = append(s.keys[:0], sumKey{}), append(s.values[:0], sumValue{pruned: true})
+	s.bundles, s.lists, s.rows, s.hits = s.bundles[:0], s.lists[:0], s.rows[:0], s.hits[:0]
+	s.byBundle, s.byCell, s.bundleCells = s.byBundle[:0], s.byCell[:0], s.bundleCells[:0]
+	s.spans, s.traces, s.lost = 0, 0, loss{}
+	s.ids.reset()
 }
 
-// add reads the partials of one service.
-func (s *sum) add(parts [][]byte, index func(op uint64) int) error {
-	parts = slices.DeleteFunc(slices.Clone(parts), func(part []byte) bool { return len(part) == 0 })
-	slices.SortFunc(parts, bytes.Compare) // so that their order changes nothing
-	for i, part := range parts {
-		r := codec.NewReader(part)
-		s.thinned = r.Byte() > 0 || s.thinned
-		s.lostKeys = r.Byte() > 0 || s.lostKeys
-		s.addKeys(r)
-		s.addValues(r)
-		s.addClasses(r, index)
-		s.addRows(r, (maxRows-s.nRows)/(len(parts)-i))
-		if r.Err() != nil {
-			return r.Err()
+// id returns the number that a hash has. If it has none, it gets next.
+func (s *sum) id(hash uint64, next int) (id uint32, fresh bool) {
+	if e := s.ids.find(hash); e.hash != 0 {
+		return e.value, false
+	}
+	*s.ids.insert(hash) = uint32(next)
+	return uint32(next), true
+}
+
+// Salts keep apart the hashes of different things.
+const (
+	keySalt = iota + 1
+	_       // for a key of resources
+	otherSalt
+	resourceSalt
+	bundleSalt
+)
+
+func (s *sum) key(name string, member bool) uint32 {
+	hash := xxh3.HashStringSeed(name, keySalt+uint64(bit(member)))
+	id, fresh := s.id(hash, len(s.keys))
+	if fresh {
+		s.keys = append(s.keys, sumKey{name: name, member: member, hash: hash})
+	}
+	return id
+}
+
+func (s *sum) intern(v sumValue) uint32 {
+	id, fresh := s.id(v.hash, len(s.values))
+	if fresh {
+		s.values = append(s.values, v)
+		s.keys[v.key].values++
+	}
+	return id
+}
+
+func (s *sum) value(key uint32, typ span.Type, text string) uint32 {
+	return s.intern(sumValue{text: text, hash: mix(xxh3.HashString(text) + s.keys[key].hash + uint64(typ)), key: key, typ: typ})
+}
+
+// other returns a key's remainder, which has the type that it was first asked for with.
+func (s *sum) other(key uint32, typ span.Type) uint32 {
+	return s.intern(sumValue{hash: mix(s.keys[key].hash + otherSalt<<8), key: key, typ: typ, other: true})
+}
+
+// addList keeps values until dropList, and returns a hash that does not depend on their order.
+func (s *sum) addList(values []uint32) (at stretch, hash uint64) {
+	at.from = uint32(len(s.lists))
+	for _, v := range values {
+		if v != nothing {
+			s.lists, hash = append(s.lists, v), hash+s.values[v].hash
 		}
+	}
+	at.to = uint32(len(s.lists))
+	return at, hash
+}
+
+func (s *sum) dropList(at stretch) { s.lists = s.lists[:at.from] }
+
+func (s *sum) resource(members []uint32) uint32 {
+	at, hash := s.addList(members)
+	id := s.intern(sumValue{hash: mix(hash + resourceSalt), key: resourceKey, members: at})
+	if s.values[id].members != at {
+		s.dropList(at)
+	}
+	return id
+}
+
+func (s *sum) bundle(op uint64, status uint8, steady []uint32) uint32 {
+	at, hash := s.addList(steady)
+	id, fresh := s.id(mix(hash+mix(op+bundleSalt)+uint64(status)), len(s.bundles))
+	if fresh {
+		s.bundles = append(s.bundles, sumBundle{op: op, status: status, steady: at})
+	} else {
+		s.dropList(at)
+	}
+	return id
+}
+
+// totals returns how many spans have each value, given the hits that are not counted.
+func (s *sum) totals(hits []uint32) []uint64 {
+	n := make([]uint64, len(s.values))
+	for _, t := range s.byBundle {
+		n[t.column] += uint64(t.n)
+	}
+	for _, v := range hits {
+		n[v]++
+	}
+	for _, b := range s.bundles {
+		for _, v := range s.list(b.steady) {
+			n[v] += uint64(b.count)
+		}
+	}
+	for id := range s.values {
+		for _, m := range s.list(s.values[id].members) {
+			n[m] += n[id]
+		}
+	}
+	return n
+}
+
+// mostValues is how many values of a key are kept at all, beside steady ones.
+const mostValues = 1024
+
+// prune leaves out all but the busiest keys. A key with over room values keeps
+// those that are steady, such as routes, and the most frequent others.
+func (s *sum) prune(room int) {
+	if len(s.keys) <= maxKeys && !slices.ContainsFunc(s.keys[resourceKey+1:], func(k sumKey) bool { return k.values > room }) {
+		return
+	}
+	n := s.totals(s.hits)
+	steady, to := make([]bool, len(s.values)), make([]uint32, len(s.values))
+	for _, b := range s.bundles {
+		for _, v := range s.list(b.steady) {
+			steady[v] = true
+		}
+	}
+	byKey, uses := make([][]uint32, len(s.keys)), make([]uint64, len(s.keys))
+	for id, v := range s.values {
+		to[id], uses[v.key] = uint32(id), uses[v.key]+n[id]
+		if !v.other && !steady[id] && s.keys[v.key].values > room {
+			byKey[v.key] = append(byKey[v.key], uint32(id))
+		}
+	}
+	kept := s.busiestKeys(uses)
+	for key := resourceKey + 1; key < len(byKey); key++ {
+		if values := byKey[key]; len(values) > room && kept[key] {
+			s.keys[key].many = true
+			for _, v := range rareValues(values, n, uses[key]) {
+				s.keys[key].remainder.add(uint32(s.values[v].hash))
+				to[v] = s.other(uint32(key), s.values[v].typ)
+			}
+		}
+	}
+	for id := range to {
+		if !kept[s.values[id].key] {
+			to[id] = nothing
+		}
+	}
+	s.replace(to)
+}
+
+// busiestKeys returns which keys are kept.
+func (s *sum) busiestKeys(uses []uint64) []bool {
+	uses[resourceKey] = math.MaxUint64
+	kept, order := make([]bool, len(uses)), make([]int, len(uses))
+	for key := range order {
+		order[key] = key
+	}
+	slices.SortStableFunc(order, func(x, y int) int { return cmp.Compare(uses[y], uses[x]) })
+	for i, key := range order {
+		kept[key] = i < maxKeys
+		s.lost.keys = s.lost.keys || !kept[key] && uses[key] > 0
+	}
+	return kept
+}
+
+// rareValues returns which of a key's many values join its remainder. Those that
+// came once do if most did, as with identifiers.
+func rareValues(values []uint32, n []uint64, uses uint64) []uint32 {
+	var once, often []uint32
+	for _, v := range values {
+		if n[v] > 1 {
+			often = append(often, v)
+		} else {
+			once = append(once, v)
+		}
+	}
+	switch {
+	case len(often) > mostValues:
+		slices.SortStableFunc(often, func(x, y uint32) int { return cmp.Compare(n[y], n[x]) })
+		return append(once, often[mostValues:]...)
+	case len(values) > mostValues || 2*uint64(len(once)) > uses:
+		return once
 	}
 	return nil
 }
 
-func (s *sum) value(name valueName) int32 {
-	id, ok := s.valueIDs[name]
-	if !ok {
-		id = int32(len(s.values))
-		s.valueIDs[name] = id
-		s.values = append(s.values, sumValue{valueName: name})
-	}
-	return id
-}
-
-func (s *sum) link(first *int32, tallies []byte) {
-	if len(tallies) > 0 {
-		s.cells = append(s.cells, cellList{tallies, *first})
-		*first = int32(len(s.cells) - 1)
-	}
-}
-
-// eachCell calls fn with the tallies of all lists from first on.
-func (s *sum) eachCell(first int32, fn func(cell uint16, n uint32)) {
-	for at := first; at != 0; at = s.cells[at].next {
-		eachTally(s.cells[at].tallies, func(cell, n uint32) { fn(uint16(min(cell, numCells-1)), n) })
-	}
-}
-
-func (s *sum) addKeys(r *codec.Reader) {
-	s.partKeys, s.partValues = s.partKeys[:0], s.partValues[:0]
-	n := r.Count() + 1
-	if n > maxKeys {
-		r.Fail("too many attribute keys")
-		return
-	}
-	for i := range n {
-		name, flags, typ := alias(r.Bytes()), r.Byte(), min(span.Type(r.Byte()), span.TypeOther)
-		id := int32(resourceKey)
-		if i != resourceKey {
-			id = s.key(keyName{name, flags&memberFlag != 0}, typ)
+// replace puts to[v] wherever value v is. Resources that become equal become one.
+func (s *sum) replace(to []uint32) {
+	replaceAll := func(values []uint32) {
+		for i, v := range values {
+			values[i] = to[v]
 		}
-		key := &s.keys[id]
-		if flags&sketchFlag != 0 {
-			key.remainder.merge(r.Take(len(sketch{})))
-		}
-		for place := range key.asked {
-			key.asked[place] += r.Uvarint()
-			key.followed[place] += r.Uvarint()
-		}
-		s.partKeys, s.partValues = append(s.partKeys, id), append(s.partValues, key.other)
 	}
-	for len(s.partValues) < maxKeys {
-		s.partValues = append(s.partValues, -1)
-	}
-}
-
-func (s *sum) key(name keyName, typ span.Type) int32 {
-	id, ok := s.keyIDs[name]
-	if !ok {
-		id = int32(len(s.keys))
-		s.keyIDs[name] = id
-		s.keys = append(s.keys, sumKey{keyName: name, other: s.value(valueName{key: id, typ: typ, other: true})})
-	}
-	return id
-}
-
-// lookUp returns what a part's id stands for.
-func lookUp(r *codec.Reader, ids []int32, id uint64) int32 {
-	if id >= uint64(len(ids)) || ids[id] < 0 {
-		r.Fail("an attribute's id")
-		return 0
-	}
-	return ids[id]
-}
-
-func (s *sum) addValues(r *codec.Reader) {
-	for range r.Count() {
-		name := valueName{key: lookUp(r, s.partKeys, uint64(r.Byte())), typ: span.Type(r.Byte()), text: alias(r.Bytes())}
-		if name.key == resourceKey {
-			name.text = s.members(r, name.text)
-		} else if !validValue(name.typ, name.text) {
-			r.Fail("an attribute's type")
+	for id := range to {
+		if v := s.values[id]; v.key == resourceKey && id != nothing {
+			s.listed = append(s.listed[:0], s.list(v.members)...)
+			replaceAll(s.listed)
+			to[id] = s.resource(s.listed)
 		}
-		id := s.value(name)
-		s.link(&s.values[id].cells, r.Bytes())
-		s.partValues = append(s.partValues, id)
+		s.values[id].pruned = s.values[id].pruned || to[id] != uint32(id)
 	}
-}
-
-// members turns a part's text of a resource into the sum's.
-func (s *sum) members(r *codec.Reader, text string) string {
-	ids := make([]int32, 0, 16)
-	for list := codec.NewReader([]byte(text)); list.Len() > 0; {
-		id := lookUp(r, s.partValues, list.Uvarint())
-		if !s.keys[s.values[id].key].member {
-			r.Fail("a resource's member")
-		}
-		ids = append(ids, id)
+	for _, b := range s.bundles {
+		replaceAll(s.list(b.steady))
 	}
-	slices.Sort(ids)
-	b := make([]byte, 0, 4*len(ids))
-	for _, id := range ids {
-		b = binary.LittleEndian.AppendUint32(b, uint32(id))
+	replaceAll(s.hits)
+	for _, g := range []grid{s.byBundle, s.byCell} {
+		for i := range g {
+			g[i].column = to[g[i].column]
+		}
 	}
-	return alias(b)
-}
-
-func (s *sum) addClasses(r *codec.Reader, index func(op uint64) int) {
-	s.partClasses, s.partSteady = s.partClasses[:0], s.partSteady[:0]
-	for range r.Count() {
-		name := classID{int32(index(r.Uint64())), int32(r.Byte() & 1)}
-		id, ok := s.classIDs[name]
-		if !ok {
-			id = int32(len(s.classes))
-			s.classIDs[name] = id
-			s.classes = append(s.classes, sumClass{class: class{classID: name}})
-		}
-		s.partClasses = append(s.partClasses, id)
-		count, cells := r.Uvarint(), r.Bytes()
-		if s.spans += count; count == 0 || max(count, s.spans) > math.MaxInt32 {
-			r.Fail("a service's number of spans")
-			return
-		}
-		s.classes[id].count += uint32(count)
-		s.link(&s.classes[id].cells, cells)
-		from := len(s.entries)
-		for range r.Count() {
-			value := lookUp(r, s.partValues, r.Uvarint())
-			s.entries = append(s.entries, entry{id, value, uint32(count)})
-			s.link(&s.values[value].cells, cells)
-		}
-		s.partSteady = append(s.partSteady, [2]int{from, len(s.entries)})
-		eachTally(r.Bytes(), func(value, n uint32) {
-			s.entries = append(s.entries, entry{id, lookUp(r, s.partValues, uint64(value)), n})
-		})
-	}
-}
-
-// addRows reads at most limit of a part's sampled spans.
-func (s *sum) addRows(r *codec.Reader, limit int) {
-	for ; limit > 0 && r.Len() > 0; limit-- {
-		class := r.Uvarint()
-		id, n := lookUp(r, s.partClasses, class), r.Count()
-		if r.Err() != nil {
-			return
-		}
-		steady := s.entries[s.partSteady[class][0]:s.partSteady[class][1]]
-		s.rows = append(s.rows, id, int32(len(steady)+n))
-		for _, e := range steady {
-			s.rows = append(s.rows, e.value)
-		}
-		for range n {
-			s.rows = append(s.rows, lookUp(r, s.partValues, r.Uvarint()))
-		}
-		s.nRows++
-	}
+	s.count(nil)
 }

@@ -14,6 +14,7 @@ type Table struct {
 	// resources[v][m] is the value of member m in the resource with value v.
 	resources [][]uint32
 	keys      []key // in the order of dealing; keys[resourceKey] is there unless keys is empty
+	lost      loss  // only while merging
 }
 
 type classID struct{ op, status int32 }

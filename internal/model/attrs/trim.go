@@ -21,8 +21,9 @@ var policies = [Rungs - 1]policy{
 	{share: 0.1, tail: 1, resources: 16},
 }
 
-// gatedLoss is the most that a key with up to gatedValues values loses unflagged.
-const gatedLoss = 0.015
+// gatedLoss is the most that a key with up to gatedValues values loses unflagged
+// at intake, and again by trimming.
+const gatedLoss = 0.01
 
 // loss is what a table lacks that a gate depends on.
 type loss struct{ keys, thinned, values, causes, all bool }
@@ -102,10 +103,9 @@ func (d *domain) trim(counts []uint32, spared []bool, p *policy) (domain, []uint
 
 // trim returns a table without the values that p gives up, and the new number of
 // each value of each key.
-func (t *Table) trim(p *policy) (*Table, [][]uint32, loss) {
-	out := &Table{classes: t.classes, keys: slices.Clone(t.keys)}
+func (t *Table) trim(p *policy) (*Table, [][]uint32) {
+	out := &Table{classes: t.classes, keys: slices.Clone(t.keys), lost: t.lost}
 	numbers := make([][]uint32, len(t.keys))
-	var lost loss
 	for k := range out.keys {
 		key := &out.keys[k]
 		key.causes = slices.Clone(key.causes)
@@ -120,10 +120,10 @@ func (t *Table) trim(p *policy) (*Table, [][]uint32, loss) {
 				key.causes[i].renumber(numbers[k])
 			}
 		}
-		lost.values = lost.values || missed
+		out.lost.values = out.lost.values || missed
 		key.renumber(numbers[k], numbers[key.given], out.keys[key.given].size)
 	}
-	return out, numbers, lost
+	return out, numbers
 }
 
 func (c *cause) spare(spared []bool) {
@@ -256,24 +256,24 @@ func (k *key) renumber(number, givenNumber []uint32, givenSize int) {
 }
 
 // atRung returns what is left at a rung of a table that build made.
-func (t *Table) atRung(rung int, lost loss) (*Table, loss) {
+func (t *Table) atRung(rung int) *Table {
 	if rung == 0 || len(t.keys) == 0 {
-		return t, lost
+		return t
 	}
 	if rung == Rungs-1 {
-		lost.all = len(t.keys) > 1 || len(t.members) > 0
-		return &Table{}, lost
+		none := &Table{lost: t.lost}
+		none.lost.all = len(t.keys) > 1 || len(t.members) > 0
+		return none
 	}
 	if rung > FirstFlagged {
-		t = &Table{t.classes, t.members, t.resources, slices.Clone(t.keys)}
+		t = &Table{t.classes, t.members, t.resources, slices.Clone(t.keys), t.lost}
 		for k := range t.keys {
 			key := &t.keys[k]
-			lost.causes = lost.causes || len(key.causes) > 0
+			t.lost.causes = t.lost.causes || len(key.causes) > 0
 			key.causes, key.rules, key.given = nil, nil, 0
 		}
 	}
-	t, _, trimmed := t.trim(&policies[rung])
-	lost.values = lost.values || trimmed.values
+	t, _ = t.trim(&policies[rung])
 	for k := range t.keys {
 		// Quotas hold only for the piles that they were counted on.
 		if rung >= FirstFlagged && len(t.keys[k].causes) == 0 {
@@ -282,5 +282,5 @@ func (t *Table) atRung(rung int, lost loss) (*Table, loss) {
 			})
 		}
 	}
-	return t, lost
+	return t
 }
