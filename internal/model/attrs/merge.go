@@ -196,3 +196,11 @@ func (m *Merger) Encode(rungs []int) (words []string, blocks [][]byte, reports [
 	}
 	return words, blocks, reports
 }
+
+// WordShares returns how much of each service's price at rung 0 is for words, which the link sends only when they are new.
+func (m *Merger) WordShares() (shares []float64) {
+	for i, prices := range m.Prices() {
+		shares = append(shares, 1-float64(len(m.blocks[i]))/float64(max(prices[0], 1)))
+	}
+	return shares
+}
