@@ -67,6 +67,16 @@ for the p99 by operation, since one goroutine now reads all the regions.
 - **A second is not a power of two nanoseconds**, so our buckets and Prometheus's are 0.6% apart. That, and interpolation, is why
   the engine's quantiles are within 2.9% where ours are within 1.1%.
 
+## Held against Jaeger and Prometheus
+
+We built Jaeger 1.75's query server from its Go module and gave it this API as its Prometheus. Its answers for calls, errors and latencies had
+the same names, labels and values as our own `/api/metrics/` routes. Ours also have `NaN` in a lost window and a zero for an operation without errors.
+Neither Grafana nor a Jaeger UI with the Monitor tab was to be had as a package, so neither has been run against the center.
+
+Reading the two servers' source found these disagreements, all now fixed. A `le` matched by a regular expression found only our fixed bounds,
+so the usual `le=~"1(\\.0)?"` was silently empty. The furthest times that clients send for an open range were refused. Answers were not compressed.
+A real trace had its warnings only in headers in v3. Zipkin's shared span ids were passed on, where Jaeger separates them.
+
 ## The service graph
 
 Databases send no spans, and on the reference workload they are 54,360 calls beside 78,657 between services. Their edges come from

@@ -32,20 +32,20 @@ const (
 )
 
 // oneTrace is an archive of one real trace.
-type oneTrace struct{ trace *archive.Trace }
+type oneTrace func() *archive.Trace
 
 func (a oneTrace) Search(_ context.Context, q archive.Query) (*archive.Results, error) {
-	if q.Service != "back" || q.Errors || q.Operation != "" || q.MinDuration > 0 || q.Match != nil && !q.Match(a.trace) {
+	if q.Service != "back" || q.Errors || q.Operation != "" || q.MinDuration > 0 || q.Match != nil && !q.Match(a()) {
 		return &archive.Results{}, nil
 	}
-	return &archive.Results{Traces: []*archive.Trace{a.trace}}, nil
+	return &archive.Results{Traces: []*archive.Trace{a()}}, nil
 }
 
 func (a oneTrace) Get(_ context.Context, id span.TraceID) (*archive.Trace, error) {
-	if id != a.trace.TraceID {
+	if id != a().TraceID {
 		return nil, &archive.Miss{ID: id, Reasons: []archive.Reason{{Region: "r1", Why: "it is not in the ring"}}}
 	}
-	return a.trace, nil
+	return a(), nil
 }
 
 func realTrace(at time.Time) *archive.Trace {
@@ -99,7 +99,7 @@ func newCenter(t *testing.T) *center {
 		}
 	}
 	mux := http.NewServeMux()
-	Mount(mux, data.Engine, oneTrace{realTrace(c.from)}, prom.New(data.Engine, prom.Config{Window: time.Minute}))
+	Mount(mux, data.Engine, oneTrace(func() *archive.Trace { return realTrace(c.from) }), prom.New(data.Engine, prom.Config{Window: time.Minute}))
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	c.url = server.URL
@@ -256,8 +256,11 @@ func TestFieldCase26IDsInAnyFormAndMissesThatSayWhy(t *testing.T) {
 			t.Errorf("%s: %+v", id, trace)
 		}
 		sent, _ := new(ptrace.JSONMarshaler).MarshalTraces(realTrace(c.from).OTLP())
-		if got, _ := c.raw("/api/v3/traces/"+id, http.StatusOK); got != `{"result":`+string(sent)+"}" {
+		if got, _ := c.raw("/api/v3/traces/"+id+"?rawTraces=true", http.StatusOK); got != `{"result":`+string(sent)+"}" {
 			t.Errorf("v3 changed a real trace: %s", got)
+		}
+		if got, _ := c.raw("/api/v3/traces/"+id, http.StatusOK); !strings.Contains(got, "r2 did not answer") {
+			t.Errorf("v3 does not say what a real trace may lack: %s", got)
 		}
 	}
 	for _, path := range []string{"/api/traces/abc", "/api/v3/traces/abc"} {
@@ -267,6 +270,21 @@ func TestFieldCase26IDsInAnyFormAndMissesThatSayWhy(t *testing.T) {
 	}
 	if both := get[traces](c, "/api/traces?traceID=abc&traceID="+realID); len(both.Data) != 1 || len(both.Errors) != 1 {
 		t.Errorf("a hit and a miss: %+v", both)
+	}
+}
+
+func TestFieldCase3AServerWithItsClientsIDGoesUnderIt(t *testing.T) {
+	shared := realTrace(time.Now())
+	spans := shared.Parts[0].Traces.ResourceSpans().At(0).ScopeSpans().At(0).Spans()
+	client, child := spans.AppendEmpty(), spans.AppendEmpty()
+	client.SetKind(ptrace.SpanKindClient)
+	client.SetSpanID(spans.At(0).SpanID())
+	child.SetSpanID(pcommon.SpanID{7: 2})
+	child.SetParentSpanID(client.SpanID())
+	got := fromArchive(shared).legacy().Spans
+	server, caller, leaf := got[0], got[1], got[2]
+	if server.References[0].SpanID != caller.SpanID || leaf.References[0].SpanID != server.SpanID || server.SpanID == leaf.SpanID || server.SpanID == caller.SpanID {
+		t.Errorf("%+v", got)
 	}
 }
 

@@ -183,6 +183,7 @@ func logs(s ptrace.Span) []log {
 func hexID(id pcommon.SpanID) string { return cmp.Or(id.String(), "0000000000000000") }
 
 func (t *trace) legacy() legacyTrace {
+	t.separateIDs()
 	out := legacyTrace{TraceID: t.id.String(), Processes: map[string]process{}, Warnings: t.warnings}
 	processes, top := map[pcommon.Resource]string{}, t.top()
 	for at := range t.spans {

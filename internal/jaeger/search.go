@@ -1,7 +1,9 @@
 package jaeger
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +12,7 @@ import (
 	"strconv"
 	"time"
 
+	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 	"golang.org/x/sync/errgroup"
 
@@ -34,7 +37,7 @@ const (
 	regenerated = "This trace was regenerated from a model. Its shape and durations are typical, but this request never happened."
 )
 
-// trace is a real or a regenerated trace.
+// trace is a real or a regenerated trace. It owns its parts.
 type trace struct {
 	id        span.TraceID
 	parts     []archive.Part
@@ -57,6 +60,34 @@ func fromModel(t *regen.Trace) *trace {
 
 func fromArchive(t *archive.Trace) *trace {
 	return &trace{id: t.TraceID, parts: t.Parts, warnings: slices.Clone(t.Notes)}
+}
+
+// separateIDs gives a server span that has its client's id, as in Zipkin, a new one. It
+// goes under the client and takes the id's children. No viewer can draw the trace otherwise.
+func (t *trace) separateIDs() {
+	clients, renamed, used := map[pcommon.SpanID]bool{}, map[pcommon.SpanID]pcommon.SpanID{}, t.ids()
+	for at := range t.spans {
+		clients[at.span.SpanID()] = clients[at.span.SpanID()] || at.span.Kind() == ptrace.SpanKindClient
+	}
+	var next uint64
+	servers := map[ptrace.Span]bool{}
+	for at := range t.spans {
+		if old := at.span.SpanID(); clients[old] && at.span.Kind() == ptrace.SpanKindServer {
+			id := old
+			for used[id] {
+				next++
+				binary.BigEndian.PutUint64(id[:], next)
+			}
+			at.span.SetSpanID(id)
+			at.span.SetParentSpanID(old)
+			used[id], servers[at.span], renamed[old] = true, true, cmp.Or(renamed[old], id)
+		}
+	}
+	for at := range t.spans {
+		if id, ok := renamed[at.span.ParentSpanID()]; ok && !servers[at.span] {
+			at.span.SetParentSpanID(id)
+		}
+	}
 }
 
 // get finds a trace by an id in any of the forms that logs have.

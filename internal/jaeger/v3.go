@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	"go.opentelemetry.io/collector/pdata/ptrace"
@@ -40,7 +41,7 @@ func (s *server) v3Trace(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return otlp(t)
+	return otlp(r, t)
 }
 
 func (s *server) v3Find(r *request) ([]*trace, error) {
@@ -72,23 +73,28 @@ func (s *server) v3Search(r *request) (any, error) {
 	if len(found) == 0 {
 		return nil, fmt.Errorf("%w: %s", query.ErrNotFound, strings.Join(append([]string{"no traces found"}, r.warnings...), "; "))
 	}
-	return otlp(found...)
+	return otlp(r, found...)
 }
 
-// otlp leaves real traces as they were sent, so their warnings are only in the headers.
-func otlp(traces ...*trace) (any, error) {
+// otlp puts each trace's warnings on its top span. With rawTraces, a real trace stays as it was sent.
+func otlp(r *request, traces ...*trace) (any, error) {
+	raw := param(r, false, "true or false", strconv.ParseBool, "rawTraces", "raw_traces", "query.rawTraces", "query.raw_traces")
+	if r.err != nil {
+		return nil, r.err
+	}
 	all := ptrace.NewTraces()
 	for _, t := range traces {
-		if t.synthetic {
+		if !raw {
+			t.separateIDs()
+		}
+		if len(t.warnings) > 0 && (t.synthetic || !raw) {
 			warnings := t.top().span.Attributes().PutEmptySlice(keyWarnings)
 			for _, line := range t.warnings {
 				warnings.AppendEmpty().SetStr(line)
 			}
 		}
 		for _, p := range t.parts {
-			for _, rs := range p.Traces.ResourceSpans().All() {
-				rs.CopyTo(all.ResourceSpans().AppendEmpty())
-			}
+			p.Traces.ResourceSpans().MoveAndAppendTo(all.ResourceSpans())
 		}
 	}
 	text, err := new(ptrace.JSONMarshaler).MarshalTraces(all)

@@ -1,9 +1,13 @@
 package prom
 
 import (
+	"cmp"
 	"math"
+	"regexp"
 	"slices"
+	"sort"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -81,6 +85,7 @@ func (s *spread) native(unit time.Duration) *histogram.FloatHistogram {
 // bound is the upper bound of a classic bucket.
 type bound struct {
 	label   string
+	limit   float64
 	buckets int // of ours, that are within it
 }
 
@@ -89,28 +94,35 @@ type bound struct {
 var classicBounds = map[time.Duration][]bound{time.Second: fixedBounds(time.Second), time.Millisecond: fixedBounds(time.Millisecond)}
 
 func fixedBounds(unit time.Duration) []bound {
-	bounds := []bound{{"0", 1}}
+	bounds := []bound{{"0", 0, 1}}
 	for i := hist.Index(1 << 6); i <= hist.Index(1<<44); i += 2 {
 		_, hi := hist.Bounds(i, hist.Scale)
-		bounds = append(bounds, bound{strconv.FormatFloat(float64(hi)/float64(unit), 'g', -1, 64), int(i) + 1})
+		limit := float64(hi) / float64(unit)
+		bounds = append(bounds, bound{strconv.FormatFloat(limit, 'g', -1, 64), limit, int(i) + 1})
 	}
-	return append(bounds, bound{"+Inf", hist.FineBuckets})
+	return append(bounds, bound{"+Inf", math.Inf(1), hist.FineBuckets})
 }
 
-// bounds returns those that a selector wants, in rising order. It may name any number.
+var number = regexp.MustCompile(`\+?Inf|[0-9.]+(e[+-]?[0-9]+)?`)
+
+// bounds returns those that a selector wants, in rising order: the fixed ones, and any that
+// it names. One that it spells in two ways, as in le=~"1|1.0", is still one bucket.
 func (s *selector) bounds(m *metric) []bound {
 	bounds := slices.Clone(classicBounds[m.unit])
-	if label := s.matchers.only(labelBound); label != "" {
-		limit, err := strconv.ParseFloat(label, 64)
-		if err != nil {
-			return nil
+	for _, matcher := range s.matchers {
+		if matcher.Name != labelBound {
+			continue
 		}
-		bounds = []bound{{label, hist.FineBuckets}}
-		if i := slices.IndexFunc(bucketValues[:], func(ns float64) bool { return ns/float64(m.unit) > limit }); i >= 0 {
-			bounds[0].buckets = i
+		for _, label := range number.FindAllString(strings.ReplaceAll(matcher.Value, `\`, ""), -1) {
+			if limit, err := strconv.ParseFloat(label, 64); err == nil {
+				within := sort.Search(len(bucketValues), func(i int) bool { return bucketValues[i]/float64(m.unit) > limit })
+				bounds = append(bounds, bound{label, limit, within})
+			}
 		}
 	}
-	return slices.DeleteFunc(bounds, func(b bound) bool { return !s.matchers.allow(labelBound, b.label) })
+	bounds = slices.DeleteFunc(bounds, func(b bound) bool { return !s.matchers.allow(labelBound, b.label) })
+	slices.SortStableFunc(bounds, func(a, b bound) int { return cmp.Compare(a.limit, b.limit) })
+	return slices.CompactFunc(bounds, func(a, b bound) bool { return a.limit == b.limit })
 }
 
 // boundGroups returns the bounds that are added up into each series of a classic histogram.

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/klauspost/compress/gzhttp"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/promql"
 
@@ -29,12 +30,15 @@ func (s *Server) Mount(mux *http.ServeMux) {
 		"labels":              s.labelNames,
 		"label/{name}/values": s.labelValues,
 		"metadata":            metadata,
+		"format_query":        s.formatQuery,
+		"alerts":              fixed(map[string]any{"alerts": []any{}}),
 		"query_exemplars":     fixed([]any{}),
 		"rules":               fixed(map[string]any{"groups": []any{}}),
 		"status/buildinfo":    fixed(map[string]string{"application": "tracefold", "version": compatibleVersion}),
 	} {
-		mux.Handle("GET /api/v1/"+path, h)
-		mux.Handle("POST /api/v1/"+path, h)
+		compressed := gzhttp.GzipHandler(h)
+		mux.Handle("GET /api/v1/"+path, compressed)
+		mux.Handle("POST /api/v1/"+path, compressed)
 	}
 }
 
@@ -91,7 +95,20 @@ func timeParam(r *http.Request, name string, otherwise time.Time) (time.Time, er
 	if err != nil {
 		return t, fmt.Errorf("%w (in %s)", err, name)
 	}
-	return t.Truncate(time.Millisecond), nil
+	return t.Round(time.Millisecond), nil
+}
+
+// boundParam is timeParam for a range of a lookup, which Prometheus's clients leave open with the furthest times that it has.
+func boundParam(r *http.Request, name string, otherwise time.Time) (time.Time, error) {
+	text := r.Form.Get(name)
+	if seconds, err := strconv.ParseFloat(text, 64); err == nil && math.Abs(seconds) > 1e11 ||
+		text == "-292273086-05-16T16:47:06Z" || text == "292277025-08-18T07:12:54.999999999Z" {
+		if text[0] == '-' {
+			return time.Unix(0, 0), nil
+		}
+		return time.Now().Add(day), nil
+	}
+	return timeParam(r, name, otherwise)
 }
 
 func durationParam(r *http.Request, name string) (time.Duration, error) {
@@ -103,6 +120,18 @@ func durationParam(r *http.Request, name string) (time.Duration, error) {
 		return time.Duration(d), nil
 	}
 	return 0, fmt.Errorf("%w: %s must be positive, in seconds or like 1m30s", query.ErrInvalid, name)
+}
+
+func (s *Server) formatQuery(r *http.Request) (*reply, error) {
+	q := Query{Text: r.Form.Get("query")}
+	if err := q.check(); err != nil {
+		return nil, err
+	}
+	expr, err := s.parser.ParseExpr(q.Text)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", query.ErrInvalid, err)
+	}
+	return &reply{Data: expr.Pretty(0)}, nil
 }
 
 func (s *Server) instantQuery(r *http.Request) (*reply, error) {

@@ -139,13 +139,16 @@ func TestBadAndLargeQueriesAreRefusedClearly(t *testing.T) {
 		}
 	}
 	for path, want := range map[string]int{
-		"query?query=1&time=soon":                    400,
-		"query?query=1&limit=-1":                     400,
-		"query?query=%zz":                            400,
-		"query_range?query=1&start=0&end=1":          400,
-		"query_range?query=1&start=2&end=1&step=1":   400,
-		"query_range?query=1&start=0&end=1&step=0":   400,
-		"query_range?query=1&start=0&end=1e9&step=1": 400,
+		"query?query=1&time=soon":                              400,
+		"query?query=1&limit=-1":                               400,
+		"query?query=%zz":                                      400,
+		"query_range?query=1&start=0&end=1":                    400,
+		"query_range?query=1&start=2&end=1&step=1":             400,
+		"query_range?query=1&start=0&end=1&step=0":             400,
+		"query_range?query=1&start=0&end=1e9&step=1":           400,
+		"query_range?query=nothing&start=0&end=11000.5&step=1": 200, "format_query?query=sum(x)": 200, "format_query?query=sum(": 400, "metadata?limit=x": 400,
+		"labels?start=-292273086-05-16T16:47:06Z&end=292277025-08-18T07:12:54.999999999Z": 200,
+		"label/service/values?start=-9223309901257974&end=9223309901257974":               200,
 		"series": 400, "labels?match[]={": 400,
 		"query?query=rate(traces_spanmetrics_calls_total[200y])&time=1583143800":         200,
 		"query?query=traces_spanmetrics_calls_total&time=-5e11":                          200,

@@ -1,6 +1,7 @@
 package prom
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -24,10 +25,10 @@ type lookup struct {
 }
 
 func (s *Server) parseLookup(r *http.Request) (l lookup, err error) {
-	if l.from, err = timeParam(r, "start", time.Unix(0, 0)); err != nil {
+	if l.from, err = boundParam(r, "start", time.Unix(0, 0)); err != nil {
 		return l, err
 	}
-	if l.to, err = timeParam(r, "end", time.Now().Add(day)); err != nil {
+	if l.to, err = boundParam(r, "end", time.Now().Add(day)); err != nil {
 		return l, err
 	}
 	if l.limit, err = limitParam(r); err != nil {
@@ -205,8 +206,12 @@ func (s *Server) labelNames(r *http.Request) (*reply, error) {
 
 func metadata(r *http.Request) (*reply, error) {
 	wanted, all := r.Form.Get("metric"), map[string][]map[string]string{}
+	limit, err := strconv.Atoi(cmp.Or(r.Form.Get("limit"), "-1"))
+	if err != nil {
+		return nil, fmt.Errorf("%w: limit must be a number", query.ErrInvalid)
+	}
 	for _, m := range catalog {
-		if !m.alias && (wanted == "" || wanted == m.family) {
+		if !m.alias && (wanted == "" || wanted == m.family) && len(all) != limit {
 			all[m.family] = []map[string]string{{"type": m.kind, "help": m.help, "unit": ""}}
 		}
 	}

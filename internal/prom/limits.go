@@ -31,7 +31,7 @@ func (q Query) check() error {
 		return fmt.Errorf("%w: the step must be 1 ms or more", query.ErrInvalid)
 	case q.End.Before(q.Start):
 		return fmt.Errorf("%w: the end is before the start", query.ErrInvalid)
-	case q.End.UnixMilli()-q.Start.UnixMilli() > maxSteps*q.Step.Milliseconds():
+	case (q.End.UnixMilli()-q.Start.UnixMilli())/q.Step.Milliseconds() > maxSteps:
 		return fmt.Errorf("%w: the range has over %d steps; ask for a longer step", query.ErrInvalid, maxSteps)
 	}
 	return nil

@@ -383,12 +383,13 @@ func TestQuantilesOfEveryFormAreWithinTheDeclaredError(t *testing.T) {
 		}
 	}
 	for expr, want := range map[string]float64{
-		`sum(traces_spanmetrics_latency_sum{span_name="op8"})`:                 total.Seconds(),
-		`histogram_sum(sum(traces_spanmetrics_latency{span_name="op8"}))`:      total.Seconds(),
-		`histogram_count(sum(traces_spanmetrics_latency{span_name="op8"}))`:    1000,
-		`sum(traces_spanmetrics_latency_bucket{span_name="op8", le="+Inf"})`:   1000,
-		`sum(traces_spanmetrics_latency_bucket{span_name="op8", le="0.25"})`:   quick,
-		`sum(traces_span_metrics_duration_bucket{span_name="op9", le=~"0|x"})`: 3,
+		`sum(traces_spanmetrics_latency_sum{span_name="op8"})`:                           total.Seconds(),
+		`histogram_sum(sum(traces_spanmetrics_latency{span_name="op8"}))`:                total.Seconds(),
+		`histogram_count(sum(traces_spanmetrics_latency{span_name="op8"}))`:              1000,
+		`sum(traces_spanmetrics_latency_bucket{span_name="op8", le="+Inf"})`:             1000,
+		`sum(traces_spanmetrics_latency_bucket{span_name="op8", le="0.25"})`:             quick,
+		`sum(traces_spanmetrics_latency_bucket{span_name="op8", le=~"0\\.250?|\\+Inf"})`: quick + 1000,
+		`sum(traces_span_metrics_duration_bucket{span_name="op9", le=~"0|x"})`:           3,
 	} {
 		if got := c.value(expr, c.at(1)); math.Abs(got-want) > 0.011*want {
 			t.Errorf("%s is %v, want %v", expr, got, want)

@@ -66,12 +66,13 @@ func (src *source) stretches(s *selector, g *grid, r *ledger.Region, limit time.
 			continue
 		}
 		st := stretch{slot: slot, from: src.since(s, to, r), to: to, scale: 1, known: to.After(r.First) || s.mode == total && to.Equal(r.First)}
-		if s.mode == rate {
+		switch s.mode {
+		case rate:
 			if st.known {
 				st.from = later(st.from, ledger.Floor(r.First, r.Length))
 			}
 			st.scale = 1 / (to.Sub(st.from) - missing(gaps, st.from, to)).Seconds()
-		} else if s.mode == increase {
+		case increase:
 			st.scale = float64(s.over) / float64(to.Sub(st.from))
 		}
 		st.since, st.until = ledger.Floor(st.from, time.Hour).Add(-time.Hour), ledger.Ceil(to, time.Hour).Add(time.Hour)
