@@ -2,8 +2,8 @@ package edge
 
 import (
 	"cmp"
-	"runtime"
 
+	"tracefold/internal/background"
 	"tracefold/internal/config"
 	"tracefold/internal/model"
 )
@@ -33,7 +33,7 @@ type budget struct {
 func newBudget(cfg config.Node) budget {
 	disk, memory := int64(cfg.DiskBytes), int64(cfg.MemoryBytes)
 	const laneMemory = 2 << 30
-	lanes := max(min(runtime.GOMAXPROCS(0)/2, int(memory/laneMemory/2)), 1)
+	lanes := max(min(background.Cores()/2, int(memory/laneMemory/2)), 1)
 	share := memory / int64(lanes) / 16
 	return budget{
 		spool:    disk / 100 * spoolShare,

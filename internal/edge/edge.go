@@ -5,12 +5,12 @@ package edge
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"tracefold/internal/background"
 	"tracefold/internal/cut"
 	"tracefold/internal/exact/ring"
 	"tracefold/internal/exact/supply"
@@ -72,7 +72,7 @@ func New(env node.Env) *Edge {
 	})
 	leader.ServeReports(env.Peer, func() leader.Report {
 		return leader.Report{
-			Progress: e.shards.Progress(), Cores: runtime.GOMAXPROCS(0),
+			Progress: e.shards.Progress(), Cores: background.Cores(),
 			Clock: env.Now().UnixNano(), Uptime: time.Since(e.started), Refused: e.refused.Load(),
 		}
 	})

@@ -10,9 +10,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
-	"runtime"
 	"time"
 
+	"tracefold/internal/background"
 	"tracefold/internal/otlpfile"
 	"tracefold/internal/record"
 )
@@ -79,7 +79,7 @@ func New(cfg Config, sink Sink) *Server {
 	return &Server{
 		cfg: cfg, sink: sink, parser: record.NewParser(cfg.DropKeys),
 		budget:   &budget{limit: cmp.Or(cfg.MaxInFlightBytes, DefaultInFlightBytes)},
-		decoding: make(chan struct{}, runtime.GOMAXPROCS(0)+1),
+		decoding: make(chan struct{}, background.Cores()+1),
 	}
 }
 

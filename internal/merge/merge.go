@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tracefold/internal/background"
 	"tracefold/internal/model"
 	"tracefold/internal/peer"
 	"tracefold/internal/shard"
@@ -38,8 +39,9 @@ type offerRequest struct {
 
 // Node merges key ranges for whoever asks, and can ask others.
 type Node struct {
-	cfg  model.Config
-	peer *peer.Node
+	cfg   model.Config
+	peer  *peer.Node
+	cores chan struct{}
 
 	// The ranges of the latest attempt, between their two calls.
 	mu      sync.Mutex
@@ -49,7 +51,7 @@ type Node struct {
 
 // New returns a node that serves its peers.
 func New(cfg model.Config, p *peer.Node) *Node {
-	n := &Node{cfg: cfg, peer: p}
+	n := &Node{cfg: cfg, peer: p, cores: make(chan struct{}, background.Cores())}
 	peer.HandleBytes(p, offerPath, n.offer)
 	peer.HandleData(p, encodePath, n.encode)
 	return n
@@ -75,7 +77,7 @@ func (n *Node) Model(ctx context.Context, addrs []string, partials []shard.Ref, 
 	if err != nil {
 		return nil, err
 	}
-	plan, err := model.Plan(offers, budget)
+	plan, err := n.compute(ctx, func() ([]byte, error) { return model.Plan(offers, budget) })
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +92,7 @@ func (n *Node) Model(ctx context.Context, addrs []string, partials []shard.Ref, 
 	if err != nil {
 		return nil, err
 	}
-	return model.Assemble(n.cfg, bodies)
+	return n.compute(ctx, func() ([]byte, error) { return model.Assemble(n.cfg, bodies) })
 }
 
 // each runs n calls of fn at once, and stops them all at the first error.
@@ -113,12 +115,17 @@ func (n *Node) offer(ctx context.Context, req offerRequest) ([]byte, error) {
 		return nil, err
 	}
 	m := model.NewMerger(n.cfg)
-	for _, part := range parts {
-		if err := m.Add(part); err != nil {
-			return nil, err
+	offer, err := n.compute(ctx, func() ([]byte, error) {
+		for _, part := range parts {
+			if err := m.Add(part); err != nil {
+				return nil, err
+			}
 		}
+		return m.Offer(), nil
+	})
+	if err != nil {
+		return nil, err
 	}
-	offer := m.Offer()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	kept[req.Range] = m
@@ -141,7 +148,7 @@ func (n *Node) begin(attempt string) map[int]*model.Merger {
 	return n.merged
 }
 
-func (n *Node) encode(_ context.Context, j job, plan []byte) ([]byte, error) {
+func (n *Node) encode(ctx context.Context, j job, plan []byte) ([]byte, error) {
 	n.mu.Lock()
 	var m *model.Merger
 	if n.attempt == j.Attempt {
@@ -152,5 +159,18 @@ func (n *Node) encode(_ context.Context, j job, plan []byte) ([]byte, error) {
 	if m == nil {
 		return nil, errors.New("the merged range is no longer kept")
 	}
-	return m.Encode(plan)
+	return n.compute(ctx, func() ([]byte, error) { return m.Encode(plan) })
+}
+
+// compute runs fn in the background, once one of the node's cores has no other range.
+func (n *Node) compute(ctx context.Context, fn func() ([]byte, error)) (result []byte, err error) {
+	select {
+	case n.cores <- struct{}{}:
+		defer func() { <-n.cores }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	defer background.Turn()()
+	background.Do(func() { result, err = fn() })
+	return result, err
 }

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"runtime"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tracefold/internal/access"
+	"tracefold/internal/background"
 	"tracefold/internal/config"
 	"tracefold/internal/coord"
 	"tracefold/internal/peer"
@@ -48,8 +48,8 @@ func Run(ctx context.Context, cfg config.Node, serve func(context.Context, Env) 
 	if err := env.size(); err != nil {
 		return err
 	}
-	if runtime.GOMAXPROCS(0) == 1 && os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(2) // so that an acknowledgement never waits for a shard's time slice to end
+	if cfg.Role == pki.Edge {
+		background.Enable()
 	}
 	tuneHeap(ctx, int64(env.Config.MemoryBytes))
 	for {

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"tracefold/internal/background"
 	"tracefold/internal/coord"
 	"tracefold/internal/cut"
 	"tracefold/internal/model"
@@ -85,7 +86,7 @@ func (n *Node) Run(ctx context.Context) {
 					ctx, stop := context.WithCancel(ctx)
 					w := newWorker(ctx, n, t, st)
 					n.workers[t.ID], w.stop = w, stop
-					running.Go(func() { w.run(ctx, st.Replay) })
+					running.Go(func() { background.Do(func() { w.run(ctx, st.Replay) }) })
 				}
 			}
 			n.mu.Unlock()

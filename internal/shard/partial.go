@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"tracefold/internal/background"
 	"tracefold/internal/dedup"
 	"tracefold/internal/model"
 	"tracefold/internal/peer"
@@ -79,7 +80,10 @@ func (n *Node) serveResult(ctx context.Context, ref Ref) (Result, error) {
 	defer p.mu.Unlock()
 	p.result.Skipped, p.result.Blind = p.skips, p.fingerprints.Failure != nil
 	if p.fingerprints.Len() > 0 && time.Since(p.staged) > restage {
-		data, file := p.fingerprints.Encode(fmt.Sprintf("fingerprints/%d-%d-%s", ref.Window/1e9, ref.Tenure, rand.Text()[:8]))
+		var data []byte
+		var file dedup.File
+		name := fmt.Sprintf("fingerprints/%d-%d-%s", ref.Window/1e9, ref.Tenure, rand.Text()[:8])
+		background.Do(func() { data, file = p.fingerprints.Encode(name) })
 		if p.result.Stored, err = n.store.Stage(ctx, file.Name, data); err != nil {
 			return Result{}, err
 		}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"tracefold/internal/background"
 	"tracefold/internal/record"
 	"tracefold/internal/segment"
 )
@@ -56,7 +57,11 @@ func (s *slicer) appendSlice(dst []byte, req sliceRequest) ([]byte, error) {
 		}
 	}
 	if req.Pick {
-		return record.AppendSlice(dst, s.segments.Frames(key.Segment, key.From, key.To), req.Partitions, req.Have)
+		var err error
+		background.Do(func() {
+			dst, err = record.AppendSlice(dst, s.segments.Frames(key.Segment, key.From, key.To), req.Partitions, req.Have)
+		})
+		return dst, err
 	}
 	sp := s.split(key)
 	r, err := sp.get()
@@ -77,8 +82,9 @@ func (s *slicer) split(key rangeKey) *split {
 	defer s.mu.Unlock()
 	sp := s.splits[key]
 	if sp == nil {
-		sp = &split{made: time.Now(), get: sync.OnceValues(func() (*record.Range, error) {
-			return record.Split(s.segments.Frames(key.Segment, key.From, key.To))
+		sp = &split{made: time.Now(), get: sync.OnceValues(func() (r *record.Range, err error) {
+			background.Do(func() { r, err = record.Split(s.segments.Frames(key.Segment, key.From, key.To)) })
+			return r, err
 		})}
 		if s.bytes+key.To-key.From <= mostSplitBytes {
 			s.splits[key], s.bytes = sp, s.bytes+key.To-key.From
