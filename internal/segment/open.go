@@ -135,12 +135,19 @@ func (s *openSegment) offerToAll() {
 	}
 }
 
+// hedgeSlowGroups runs every hedgeAfter for as long as a group is slow.
 func (s *openSegment) hedgeSlowGroups() {
-	if len(s.inFlight) > 0 {
-		hedges.Inc()
-		s.offerToAll()
-		s.hedge.Reset(hedgeAfter)
+	if len(s.inFlight) == 0 {
+		return
 	}
+	hedges.Inc()
+	s.offerToAll()
+	s.hedge.Reset(hedgeAfter)
+	g := s.inFlight[0]
+	if slices.ContainsFunc(s.replicas, func(r *replica) bool { return r.local && r.confirmed >= g.end }) {
+		s.w.isolation.suspect(g.sent)
+	}
+	s.w.leaveIfStalled(s)
 }
 
 // advance acknowledges the groups that a quorum has confirmed, and frees the

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"time"
@@ -25,6 +26,7 @@ const (
 type replica struct {
 	s      *openSegment
 	holder coord.Member
+	local  bool // the holder is the writer's node
 	wake   chan struct{}
 	cancel context.CancelFunc
 
@@ -75,6 +77,9 @@ func (r *replica) end(err error) {
 	r.ended = true
 	r.cancel()
 	s, w := r.s, r.s.w
+	if errors.Is(err, io.EOF) && !r.local { // it has fenced the copy, and can hold another
+		w.isolation.hear(maxBackoff / 2)
+	}
 	if err != nil && w.life.Err() == nil {
 		if w.suspect(r.holder) {
 			slog.Warn("giving up on a segment's holder", "segment", s.id, "holder", r.holder.Name, "error", err)
@@ -177,6 +182,9 @@ func (r *replica) confirm(length int64) error {
 		return errors.New("it confirmed what was not sent")
 	}
 	r.confirmed = length
+	if w.isolation.noteSync(time.Since(r.asked)); !r.local || r.s.quorum == 1 {
+		w.isolation.hear(0)
+	}
 	if r.started {
 		r.s.advance()
 	} else {

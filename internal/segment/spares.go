@@ -96,7 +96,7 @@ func (w *writer) addSpare(ctx context.Context, seq uint64, holders []coord.Membe
 	}
 	for _, m := range holders {
 		stream, cancel := context.WithCancel(ctx)
-		r := &replica{s: s, holder: m, wake: make(chan struct{}, 1), cancel: cancel, asked: time.Now()}
+		r := &replica{s: s, holder: m, local: m.ID == r.Node, wake: make(chan struct{}, 1), cancel: cancel, asked: time.Now()}
 		s.replicas = append(s.replicas, r)
 		w.spawn(func(context.Context) { r.run(stream) })
 	}

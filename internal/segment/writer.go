@@ -27,32 +27,36 @@ type writer struct {
 	name    string
 	restock chan struct{}
 
-	mu       sync.Mutex
-	open     map[ID]*openSegment // from before its registration until its last stream ends
-	active   *openSegment
-	spares   []*openSegment
-	changed  chan struct{} // closed when a waiter should look again; nil if there is none
-	live     []coord.Member
-	least    int // holders that a segment must have
-	suspects map[string]time.Time
-	stall    time.Duration // how long a group may wait before it tries other holders
+	mu        sync.Mutex
+	open      map[ID]*openSegment // from before its registration until its last stream ends
+	active    *openSegment
+	spares    []*openSegment
+	changed   chan struct{} // closed when a waiter should look again; nil if there is none
+	live      []coord.Member
+	least     int // holders that a segment must have
+	suspects  map[string]time.Time
+	stall     time.Duration // how long a group may wait before it tries other holders
+	isolation isolation
 }
 
 func newWriter(e *env) *writer {
 	return &writer{
 		env: e, name: strings.ToLower(rand.Text()[:16]), restock: make(chan struct{}, 1),
 		open: map[ID]*openSegment{}, suspects: map[string]time.Time{}, stall: minStall,
+		isolation: isolation{began: make(chan struct{})},
 	}
 }
 
 func (w *writer) append(ctx context.Context, encode func([]byte, bool) []byte) error {
 	for range maxAttempts {
-		g, err := w.add(ctx, encode)
+		g, isolated, err := w.add(ctx, encode)
 		if err != nil {
 			return err
 		}
 		select {
 		case <-g.done:
+		case <-isolated:
+			return ErrUnavailable
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -64,18 +68,24 @@ func (w *writer) append(ctx context.Context, encode func([]byte, bool) []byte) e
 	return ErrUnavailable
 }
 
-func (w *writer) add(ctx context.Context, encode func([]byte, bool) []byte) (*group, error) {
+// add returns the frame's group, and a channel that is closed if waiting for it is of no use.
+func (w *writer) add(ctx context.Context, encode func([]byte, bool) []byte) (*group, <-chan struct{}, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	// With nothing on its way, a frame goes out to show whether the holders answer again.
+	if w.isolation.certain && (!w.writable() || len(w.active.inFlight) > 0) {
+		return nil, nil, ErrUnavailable
+	}
 	for deadline := time.Now().Add(waitForSegment); !w.writable(); {
 		if !w.wait(ctx, deadline) {
 			if err := ctx.Err(); err != nil {
-				return nil, err
+				return nil, nil, err
 			}
-			return nil, ErrUnavailable
+			return nil, nil, ErrUnavailable
 		}
 	}
-	return w.active.add(encode)
+	g, err := w.active.add(encode)
+	return g, w.isolation.began, err
 }
 
 // wait lets go of the lock until announce, and reports whether it is worth
@@ -221,7 +231,6 @@ func (w *writer) supervise(ctx context.Context) {
 			for _, r := range s.replicas {
 				r.check()
 			}
-			w.leaveIfStalled(s)
 		}
 		w.review()
 		w.mu.Unlock()

@@ -336,3 +336,24 @@ func TestReserveIsLeftFree(t *testing.T) {
 		r.expectNoFlags()
 	})
 }
+
+func TestCutOffWriterRefusesQuickly(t *testing.T) {
+	for _, size := range []int{3, 6} {
+		simulate(t, size, Options{}, func(r *region) {
+			_, others := r.leader()
+			m := others[0]
+			tr := r.load(20*time.Millisecond, m)
+			time.Sleep(time.Second)
+			r.net.Isolate(m.name)
+			r.etcd.Cut(m.name)
+			time.Sleep(30 * time.Second)
+			if tr.stop(); tr.failed == 0 || tr.slowest > 500*time.Millisecond {
+				r.Errorf("%d appends failed, and the slowest took %v", tr.failed, tr.slowest)
+			}
+			m.heal()
+			time.Sleep(15 * time.Second)
+			r.mustSend(m, 3)
+			r.drain()
+		})
+	}
+}

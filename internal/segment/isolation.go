@@ -1,0 +1,40 @@
+package segment
+
+import "time"
+
+// minPatience is long enough for a writer to leave two stalled holders.
+const minPatience = 400 * time.Millisecond
+
+// isolation notices that a writer hears from no other node, so that its senders
+// are told to go elsewhere long before their timeouts. The writer's lock guards it.
+type isolation struct {
+	since    time.Time     // from when commits have had this node's copy alone
+	heard    time.Time     // no earlier silence counts
+	patience time.Duration // well above what holders lately took, so that slow disks are waited for
+	certain  bool
+	began    chan struct{} // closed while certain
+}
+
+// noteSync records how long a holder took to answer.
+func (i *isolation) noteSync(d time.Duration) {
+	i.patience = max(4*d, i.patience-i.patience/16)
+}
+
+// suspect says that a commit which was sent at the given time is synced only here.
+func (i *isolation) suspect(sent time.Time) {
+	if i.since.IsZero() {
+		i.since = later(sent, i.heard)
+	}
+	if !i.certain && time.Since(i.since) > max(i.patience, minPatience) {
+		i.certain = true
+		close(i.began)
+	}
+}
+
+// hear says that another node has spoken, and may next be silent for a while.
+func (i *isolation) hear(excused time.Duration) {
+	i.since, i.heard = time.Time{}, later(i.heard, time.Now().Add(excused))
+	if i.certain {
+		i.certain, i.began = false, make(chan struct{})
+	}
+}
