@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// mergeTimeout runs from when all partial models exist. It doubles with each
-	// merge that fails.
+	// A merge fails once all partial models exist and no range has been finished
+	// for mergeTimeout, which doubles with each merge that fails.
 	mergeTimeout = 40 * time.Second
 	// mergeAloneAfter this many failed merges, the leader merges every range: it
 	// reaches all owners, which other nodes may not.
@@ -56,7 +56,7 @@ func (l *leader) commitWindows(ctx context.Context) {
 			if !errors.Is(err, errOutdated) && !errors.Is(err, errWait) && ctx.Err() == nil {
 				slog.Warn("A window could not be committed yet", "window", time.Unix(0, window).UTC(), "error", err)
 			}
-			if !clock.Sleep(ctx, cutEvery/2) {
+			if !clock.Sleep(ctx, cut.Every/2) {
 				return
 			}
 		}
@@ -114,19 +114,21 @@ func (l *leader) gather(ctx context.Context, st *cut.State, failedMerges *int) (
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var file []byte
-	merged := make(chan error, 1)
+	merged, patience := make(chan error, 1), mergeTimeout<<min(*failedMerges, 6)
+	stalled := time.NewTimer(patience)
 	go func() {
 		var err error
-		file, err = l.Merge.Model(ctx, mergers, refs, l.Budget())
+		file, err = l.Merge.Model(ctx, mergers, refs, l.Budget(), func() { stalled.Reset(patience) })
 		merged <- err
 	}()
 	results, err := l.results(ctx, st.Tenures, refs)
 	if err != nil {
 		return nil, nil, err
 	}
+	stalled.Reset(patience)
 	select {
 	case err = <-merged:
-	case <-time.After(mergeTimeout << min(*failedMerges, 6)):
+	case <-stalled.C:
 		err = errors.New("no answer in time")
 	}
 	if err == nil {
@@ -159,10 +161,10 @@ func (l *leader) results(ctx context.Context, tenures []cut.Tenure, refs []shard
 	for i, ref := range refs {
 		g.Go(func() (err error) {
 			for failures := 1; ; failures++ {
-				if results[i], err = ref.AwaitResult(ctx, l.Peer); err == nil || !clock.Sleep(ctx, cutEvery/4) {
+				if results[i], err = ref.AwaitResult(ctx, l.Peer); err == nil || !clock.Sleep(ctx, cut.Every/4) {
 					return err
 				}
-				if time.Duration(failures)*cutEvery/4 > failingOwner {
+				if time.Duration(failures)*cut.Every/4 > failingOwner {
 					l.roster.shun(tenures[i].Session)
 					return fmt.Errorf("%s: %w", tenures[i].Node, err)
 				}

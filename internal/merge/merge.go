@@ -59,8 +59,8 @@ func New(cfg model.Config, p *peer.Node) *Node {
 
 // Model returns the file of the partial models. Each of addrs works on one range
 // at a time, so a node with several cores should be listed several times. Model
-// waits for partial models that are not sealed yet.
-func (n *Node) Model(ctx context.Context, addrs []string, partials []shard.Ref, budget model.Budget) ([]byte, error) {
+// waits for partial models that are not sealed yet, and calls progress after each range.
+func (n *Node) Model(ctx context.Context, addrs []string, partials []shard.Ref, budget model.Budget, progress func()) ([]byte, error) {
 	addrs = addrs[:min(len(addrs), model.Ranges)]
 	attempt, taken := rand.Text(), make([][]int, len(addrs))
 	offers, bodies := make([][]byte, model.Ranges), make([][]byte, model.Ranges)
@@ -71,6 +71,7 @@ func (n *Node) Model(ctx context.Context, addrs []string, partials []shard.Ref, 
 		for r := i; r < model.Ranges && err == nil; r = int(handedOut.Add(1)) - 1 {
 			taken[i] = append(taken[i], r)
 			offers[r], err = peer.CallBytes(ctx, n.peer, addrs[i], offerPath, offerRequest{job{attempt, r}, partials})
+			progress()
 		}
 		return err
 	})
@@ -86,6 +87,7 @@ func (n *Node) Model(ctx context.Context, addrs []string, partials []shard.Ref, 
 			if bodies[r], err = peer.CallData(ctx, n.peer, addrs[i], encodePath, job{attempt, r}, plan); err != nil {
 				break
 			}
+			progress()
 		}
 		return err
 	})
