@@ -57,7 +57,7 @@ func Do(fn func()) {
 
 // Turn waits for a core, in the rival design where at most one computation runs on each.
 func Turn() (leave func()) {
-	if mode != "gate" {
+	if mode != "gate" && mode != "both" {
 		return func() {}
 	}
 	gate <- struct{}{}

@@ -4,7 +4,7 @@ import "golang.org/x/sys/unix"
 
 // lowerThread is best effort: a sandbox may forbid it.
 func lowerThread() {
-	attr := unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: 10, Runtime: 20e6}
+	attr := unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: 10}
 	if mode == "idle" {
 		attr = unix.SchedAttr{Policy: unix.SCHED_IDLE}
 	}

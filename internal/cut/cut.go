@@ -6,10 +6,14 @@
 package cut
 
 import (
+	"cmp"
 	"time"
 
 	"tracefold/internal/segment"
 )
+
+// Every is the usual time between cuts.
+const Every = time.Second
 
 // Cut makes a further stretch of each segment visible to the shards.
 type Cut struct {
@@ -24,9 +28,33 @@ type Cut struct {
 	Gone   []segment.ID `json:"gone,omitempty"`   // deleted since the cut before
 	Unsure []Unsure     `json:"unsure,omitempty"`
 
-	Pushback string        `json:"pushback,omitempty"` // why intake must refuse data until the next cut
-	Refused  int64         `json:"refused,omitempty"`  // requests, since the cut before
-	Down     time.Duration `json:"down,omitempty"`     // how long after Since no node accepted data
+	Pushback string `json:"pushback,omitempty"` // why intake must refuse data until the next cut
+	// Limit, if not 0, is the bytes a second that each node may add to its segments until the next cut.
+	Limit   int64         `json:"limit,omitempty"`
+	Refused int64         `json:"refused,omitempty"` // requests, since the cut before
+	Down    time.Duration `json:"down,omitempty"`    // how long after Since no node accepted data
+}
+
+// Behind is why requests are refused under a Limit.
+const Behind = "the region is behind with the data that it has accepted"
+
+// Tighter returns the lower of two limits, of which 0 is none.
+func Tighter(a, b int64) int64 { return cmp.Or(min(a, b), a, b) }
+
+// Refusal says why the region as a whole refused requests at the time of c, or returns "".
+func (c *Cut) Refusal() string {
+	if c.Pushback == "" && c.Limit > 0 && c.Refused > 0 {
+		return Behind
+	}
+	return c.Pushback
+}
+
+// Bytes is the size of c's ranges.
+func (c *Cut) Bytes() (n int64) {
+	for _, r := range c.Ranges {
+		n += r.To - r.From
+	}
+	return n
 }
 
 // Range is bytes of a segment that are synced on two nodes.

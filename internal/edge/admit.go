@@ -8,18 +8,21 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tracefold/internal/cut"
 	"tracefold/internal/leader"
 	"tracefold/internal/record"
 )
 
 var (
 	errNoCuts     = errors.New("this node is out of touch with its region")
+	errBehind     = errors.New(cut.Behind)
 	errDiskFull   = errors.New("this node's disk is full")
 	errDiskBudget = errors.New("this node has used up its disk budget")
 )
 
-// admission is the state of a node's disk, as intake needs it.
+// admission is the state of a node's disk and quota, as intake needs it.
 type admission struct {
+	quota            quota
 	full, overBudget atomic.Bool
 	// trickle lets one request a second through a used-up budget. That keeps the
 	// duplicate horizon running, without which fingerprints would never be freed.
@@ -40,9 +43,11 @@ func (e *Edge) Admit() error {
 		return err // not the region's push-back: to senders this node is down
 	}
 	var err error
-	switch a, why := &e.admission, e.view.Current().Last().Pushback; {
-	case why != "":
-		err = errors.New(why)
+	switch a, last := &e.admission, e.view.Current().Last(); {
+	case last.Pushback != "":
+		err = errors.New(last.Pushback)
+	case !a.quota.allows(last.Limit):
+		err = errBehind
 	case a.full.Load():
 		err = errDiskFull
 	case a.overBudget.Load() && !a.trickle.Swap(false):
@@ -60,7 +65,11 @@ func (e *Edge) Refused() { e.refused.Add(1) }
 // Append returns nil once the batch is durable. Any error is worth a retry.
 func (e *Edge) Append(ctx context.Context, b *record.Batch) error {
 	defer prometheus.NewTimer(appendSeconds).ObserveDuration()
-	return e.segments.Append(ctx, func(dst []byte, fresh bool) []byte { return e.encoder.Append(dst, b, fresh) })
+	return e.segments.Append(ctx, func(dst []byte, fresh bool) []byte {
+		framed := e.encoder.Append(dst, b, fresh)
+		e.admission.quota.spend(len(framed) - len(dst))
+		return framed
+	})
 }
 
 func (e *Edge) diskUsed() int64 { return e.segments.Bytes() + e.env.Store.Bytes() }

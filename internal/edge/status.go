@@ -46,7 +46,7 @@ func (e *Edge) progress() Progress {
 	}
 	if snap := e.view.Current(); snap.State != nil {
 		p.Time, p.NextWindow = time.Unix(0, snap.Last().Time).UTC(), time.Unix(0, snap.State.Next).UTC()
-		p.Pushback, p.Doubts = snap.Last().Pushback, len(snap.State.Doubts)
+		p.Pushback, p.Doubts = snap.Last().Refusal(), len(snap.State.Doubts)
 	}
 	if room, perWindow := e.spoolRoom(); perWindow > 0 {
 		p.SpoolSeconds = new(max(room, 0) / perWindow * int64(e.schedule.Window.Seconds()))

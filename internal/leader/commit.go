@@ -83,12 +83,12 @@ func (c *commit) noteOutages() {
 		down += overlap(k.Since, k.Since+int64(k.Down))
 		up := k.Since + int64(k.Down)
 		// A cut comes just past each window's end, so a sliver of one does not count.
-		if part := overlap(up, k.Time); (k.Pushback != "" || k.Refused > 0) && part > min(cutEvery, time.Duration(k.Time-up))/3 {
-			refusing, why = refusing+part, cmp.Or(why, k.Pushback)
+		if part := overlap(up, k.Time); (k.Pushback != "" || k.Refused > 0) && part > min(cut.Every, time.Duration(k.Time-up))/3 {
+			refusing, why = refusing+part, cmp.Or(why, k.Refusal())
 			refused += int64(math.Round(float64(k.Refused) * float64(part) / float64(k.Time-up)))
 		}
 	}
-	if down > cutEvery/10 {
+	if down > cut.Every/10 {
 		c.noteWindow("down", fmt.Sprintf("the region was down for %.0f s", max(down.Seconds(), 1)))
 	}
 	if refusing > 0 {

@@ -11,7 +11,6 @@ import (
 )
 
 const (
-	cutEvery = time.Second
 	// Silence is how long a node goes on accepting data without seeing a cut.
 	Silence = 15 * time.Second
 	// closeWait is how long a seal waits for a dead writer's segment to be
@@ -30,6 +29,7 @@ type observation struct {
 	allLive  bool
 	refused  int64
 	pushback string
+	limit    int64 // for each node
 }
 
 // nextCut returns the cut that follows those of snap.
@@ -37,7 +37,7 @@ func nextCut(snap *cut.Snapshot, obs observation) *cut.Cut {
 	last := cmp.Or(snap.Last(), &cut.Cut{Time: obs.time - 1})
 	c := &cut.Cut{
 		Seq: last.Seq + 1, Since: last.Time, Time: max(obs.time, last.Time+1),
-		Accepting: last.Accepting, Pushback: obs.pushback, Refused: obs.refused,
+		Accepting: last.Accepting, Pushback: obs.pushback, Limit: obs.limit, Refused: obs.refused,
 	}
 	offsets := snap.Offsets(len(snap.Cuts))
 	slices.SortFunc(obs.segments, func(a, b segment.State) int {
@@ -64,12 +64,33 @@ func nextCut(snap *cut.Snapshot, obs observation) *cut.Cut {
 	switch gap := time.Duration(c.Time - c.Since); {
 	case gap > Silence:
 		c.Down = gap
-	case gap > obs.uptime+2*cutEvery:
+	case gap > obs.uptime+2*cut.Every:
 		c.Down = gap - obs.uptime
-	case last.Pushback == "" && (c.Refused == 0 || len(c.Ranges) > 0):
-		c.Accepting += min(gap, 2*cutEvery)
+	case last.Pushback == "" && (c.Refused == 0 || last.Limit == 0 && len(c.Ranges) > 0):
+		c.Accepting += min(gap, 2*cut.Every)
 	}
 	return c
+}
+
+// nodeLimit turns a limit for the region into one for each node. Senders may
+// favour some nodes, so it goes by the busiest writer's share of the latest cuts.
+func nodeLimit(snap *cut.Snapshot, limit int64, nodes int) int64 {
+	if limit == 0 {
+		return 0
+	}
+	const latest = 5
+	var all, most int64
+	written := map[string]int64{}
+	for _, c := range snap.Cuts[max(len(snap.Cuts)-latest, 0):] {
+		for _, r := range c.Ranges {
+			written[r.Writer] += r.To - r.From
+			all, most = all+r.To-r.From, max(most, written[r.Writer])
+		}
+	}
+	if all == 0 {
+		all, most = int64(max(nodes, 1)), 1
+	}
+	return max(int64(float64(limit)*float64(most)/float64(all)), 1)
 }
 
 // owed returns the offset from which a segment must be cut again, if it must.

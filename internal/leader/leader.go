@@ -27,10 +27,6 @@ import (
 const Role = "leader"
 
 const (
-	// mostLag is how far a shard may trail the cuts before intake pushes back.
-	mostLag = 20 * time.Second
-	// mostOverdue is the same for a commit, which also waits for replays.
-	mostOverdue = 45 * time.Second
 	// gatherFor is how long a region that has no owners waits for all its nodes.
 	gatherFor = 5 * time.Second
 	// resignAfter this long without a cut, in case another node is better connected.
@@ -78,7 +74,7 @@ func Run(ctx context.Context, r Region) {
 			l.run(ctx)
 		})
 		resign()
-		clock.Sleep(ctx, cutEvery) // leaves the role to others
+		clock.Sleep(ctx, cut.Every) // leaves the role to others
 	}
 }
 
@@ -97,14 +93,14 @@ func (l *leader) run(ctx context.Context) {
 		switch {
 		case err == nil:
 			// Windows end on whole seconds, so a cut just past one seals soonest.
-			wait, lastCut = cutEvery-time.Duration(now)%cutEvery+cutEvery/100, time.Now()
+			wait, lastCut = cut.Every-time.Duration(now)%cut.Every+cut.Every/100, time.Now()
 		case errors.Is(err, errWait):
-			wait, lastCut = cutEvery/4, time.Now()
+			wait, lastCut = cut.Every/4, time.Now()
 		case time.Since(lastCut) > resignAfter:
 			slog.Warn("Giving up the lead, as no cut could be made", "error", err)
 			return
 		default:
-			wait = cutEvery / 4
+			wait = cut.Every / 4
 		}
 	}
 }
@@ -176,29 +172,9 @@ func (l *leader) observe(ctx context.Context, snap *cut.Snapshot) (observation, 
 		return obs, fmt.Errorf("only %d of %d voters told the time", len(census.clocks), l.Voters)
 	}
 	obs.local, obs.uptime, obs.refused = census.at, census.uptime, l.refused
-	obs.pushback, obs.allLive = l.pushback(snap, census.lag), len(l.Cluster.Live()) == len(l.Cluster.Known())
+	obs.pushback, obs.allLive = l.SpoolFull(), len(l.Cluster.Live()) == len(l.Cluster.Known())
+	obs.limit = nodeLimit(snap, census.limit, len(l.Cluster.Live()))
 	return obs, nil
-}
-
-// pushback says why intake must refuse data, or returns "".
-func (l *leader) pushback(snap *cut.Snapshot, lag time.Duration) string {
-	if why := l.SpoolFull(); why != "" {
-		return why
-	}
-	if lag > mostLag || snap.State != nil && l.overdue(snap) > mostOverdue {
-		return "the region is behind with the data that it has accepted"
-	}
-	return ""
-}
-
-// overdue is how much data has been accepted since the next window was sealed.
-func (l *leader) overdue(snap *cut.Snapshot) time.Duration {
-	for _, c := range snap.Cuts {
-		if l.Schedule.Seals(c.Time, snap.State.Next) {
-			return snap.Last().Accepting - c.Accepting
-		}
-	}
-	return 0
 }
 
 // owners returns old with an owner for every partition, or nil if there is
@@ -237,7 +213,7 @@ func (l *leader) holdsSeal(snap *cut.Snapshot, c *cut.Cut) bool {
 		l.holding = time.Now()
 	}
 	// Holding on past Silence would stop intake, unless it is stopped already.
-	return time.Since(l.holding) < closeWait && (c.Down > 0 || time.Duration(c.Time-c.Since) < Silence-3*cutEvery)
+	return time.Since(l.holding) < closeWait && (c.Down > 0 || time.Duration(c.Time-c.Since) < Silence-3*cut.Every)
 }
 
 // write applies ops if the records are still those of snap, and returns once

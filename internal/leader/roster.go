@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tracefold/internal/coord"
+	"tracefold/internal/cut"
 	"tracefold/internal/peer"
 	"tracefold/internal/shard"
 )
@@ -56,7 +57,7 @@ type census struct {
 	clocks  []int64 // the voters', as of at
 	at      time.Time
 	uptime  time.Duration
-	lag     time.Duration
+	limit   int64 // the lowest
 	refused int64 // since the round before
 }
 
@@ -80,11 +81,18 @@ func (r *roster) poll(ctx context.Context, sinceCut time.Duration) census {
 			if n.answered || report.Uptime < sinceCut { // otherwise another leader has counted them
 				c.refused += max(report.Refused-n.report.Refused, 0)
 			}
-			c.uptime, c.lag = max(c.uptime, report.Uptime), max(c.lag, report.Lag)
+			c.uptime = max(c.uptime, report.Uptime)
 			n.report, n.since, n.answered = report, time.Now(), true
 		})
 	}
 	wg.Wait()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, n := range r.nodes {
+		if n.usable() { // an overloaded node may miss a round
+			c.limit = cut.Tighter(c.limit, n.report.Limit)
+		}
+	}
 	return c
 }
 

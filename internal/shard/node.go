@@ -84,7 +84,7 @@ func (n *Node) Run(ctx context.Context) {
 			for _, t := range st.Tenures {
 				if n.workers[t.ID] == nil && t.Session == n.cluster.Self().Session {
 					ctx, stop := context.WithCancel(ctx)
-					w := newWorker(ctx, n, t, st)
+					w := newWorker(ctx, n, t, snap)
 					n.workers[t.ID], w.stop = w, stop
 					running.Go(func() { background.Do(func() { w.run(ctx, st.Replay) }) })
 				}
@@ -112,8 +112,9 @@ func (n *Node) partial(ctx context.Context, ref Ref) (*partial, error) {
 type Progress struct {
 	// Lag is how far the slowest worker is behind the cuts. A new worker's replay
 	// does not count.
-	Lag   time.Duration `json:"lag"`
-	Lanes int           `json:"lanes"` // how many workers the node's load calls for
+	Lag   time.Duration `json:"-"`
+	Limit int64         `json:"limit,omitempty"` // if not 0, the most bytes a second that the region should take
+	Lanes int           `json:"lanes"`           // how many workers the node's load calls for
 }
 
 // Progress returns the workers' state.
@@ -122,11 +123,11 @@ func (n *Node) Progress() Progress {
 	defer n.mu.Unlock()
 	var p Progress
 	var cores float64
-	last := n.view.Current().Last()
 	for _, w := range n.workers {
-		if reached := w.reached.Load(); reached != 0 && last != nil {
-			p.Lag = max(p.Lag, time.Duration(last.Time-reached))
-		}
+		w.mu.Lock()
+		snap := n.view.Current()
+		p.Lag, p.Limit = max(p.Lag, time.Duration(w.pace.lag(snap))*cut.Every), cut.Tighter(p.Limit, w.pace.limit(snap))
+		w.mu.Unlock()
 		cores += float64(w.load.Load()) / float64(n.cfg.Schedule.Window)
 	}
 	measured := !slices.ContainsFunc(slices.Collect(maps.Values(n.workers)), func(w *worker) bool { return w.load.Load() == 0 })

@@ -49,18 +49,18 @@ type worker struct {
 	filesAt   int64 // the State.Next that the index's files are from
 	busy      time.Duration
 
-	reached atomic.Int64 // the time of the last cut read, once it has caught up
-	load    atomic.Int64 // time busy in the last window
+	load atomic.Int64 // time busy in the last window
 
 	mu       sync.Mutex
+	pace     pace
 	partials []*partial    // sealed, but not yet committed
 	sealed   chan struct{} // closed and replaced at each seal
 }
 
-func newWorker(ctx context.Context, n *Node, t cut.Tenure, st *cut.State) *worker {
-	w := &worker{node: n, tenure: t, fitter: model.NewFitter(n.cfg.Model), sealed: make(chan struct{})}
+func newWorker(ctx context.Context, n *Node, t cut.Tenure, snap *cut.Snapshot) *worker {
+	w := &worker{node: n, tenure: t, fitter: model.NewFitter(n.cfg.Model), pace: newPace(snap), sealed: make(chan struct{})}
 	w.assembler = assembler{
-		schedule: n.cfg.Schedule, budget: n.cfg.PendingBytes, window: st.Next,
+		schedule: n.cfg.Schedule, budget: n.cfg.PendingBytes, window: snap.State.Next,
 		index: dedup.NewIndex(n.fingerprintReader(ctx)), pending: newPending(), deferred: map[[2]int64]bool{}, out: w,
 	}
 	return w
@@ -103,9 +103,9 @@ func (w *worker) run(ctx context.Context, seq uint64) {
 		}
 		duplicateSpans.Add(float64(a.duplicates))
 		a.duplicates = 0
-		if c == snap.Last() || w.reached.Load() != 0 {
-			w.reached.Store(c.Time)
-		}
+		w.mu.Lock()
+		w.pace.read(snap, c)
+		w.mu.Unlock()
 	}
 }
 
