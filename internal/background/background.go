@@ -9,18 +9,16 @@ package background
 import (
 	"os"
 	"runtime"
-	"strconv"
 	"sync/atomic"
 )
 
-// spareProcessors are for a shard, a merge and the slices, beside a full set for everything else.
-const spareProcessors = 3
+// spareProcessors are for a shard and a merge. Each further one would also be a
+// worker of the garbage collector, at the usual priority.
+const spareProcessors = 2
 
 var (
 	cores   = runtime.GOMAXPROCS(0)
 	enabled atomic.Bool
-	mode    = os.Getenv("TF_BG")
-	gate    = make(chan struct{}, cores)
 )
 
 // Cores is how many cores the process may use. Unlike GOMAXPROCS, Enable does not change it.
@@ -30,18 +28,14 @@ func Cores() int { return cores }
 func Enable() {
 	enabled.Store(true)
 	if os.Getenv("GOMAXPROCS") == "" {
-		spare, err := strconv.Atoi(os.Getenv("TF_SPARE"))
-		if err != nil {
-			spare = spareProcessors
-		}
-		runtime.GOMAXPROCS(cores + spare)
+		runtime.GOMAXPROCS(cores + spareProcessors)
 	}
 }
 
 // Do runs fn on a thread of low priority, and waits for it. Goroutines that fn
 // starts have the usual priority. fn should share no lock with urgent work.
 func Do(fn func()) {
-	if !enabled.Load() || mode == "gate" {
+	if !enabled.Load() {
 		fn()
 		return
 	}
@@ -53,13 +47,4 @@ func Do(fn func()) {
 		fn()
 	}()
 	<-done
-}
-
-// Turn waits for a core, in the rival design where at most one computation runs on each.
-func Turn() (leave func()) {
-	if mode != "gate" && mode != "both" {
-		return func() {}
-	}
-	gate <- struct{}{}
-	return func() { <-gate }
 }

@@ -2,11 +2,12 @@ package background
 
 import "golang.org/x/sys/unix"
 
-// lowerThread is best effort: a sandbox may forbid it.
+// lowerThread gives the thread about a tenth of the others' weight, and keeps it
+// from preempting them. Any less, and the collector would wait long for it to stop.
 func lowerThread() {
-	attr := unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: 10}
-	if mode == "idle" {
-		attr = unix.SchedAttr{Policy: unix.SCHED_IDLE}
+	nice := 0
+	if now, err := unix.SchedGetAttr(0, 0); err == nil {
+		nice = int(now.Nice)
 	}
-	_ = unix.SchedSetAttr(0, &attr, 0)
+	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: int32(min(nice+10, 19))}, 0) // a sandbox may forbid it
 }

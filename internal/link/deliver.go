@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"tracefold/internal/background"
 	"tracefold/internal/clock"
 	"tracefold/internal/model"
 	"tracefold/internal/spool"
@@ -189,7 +190,8 @@ func (s *session) pack() (*batch, error) {
 		if len(file) <= minBase || q.whole {
 			headings, payloads = append(headings, heading{Entry: it.Entry}), append(payloads, file)
 		} else {
-			headings, payloads = append(headings, heading{Entry: it.Entry, Base: baseHash}), append(payloads, model.Diff(base, file))
+			background.Do(func() { payloads = append(payloads, model.Diff(base, file)) })
+			headings = append(headings, heading{Entry: it.Entry, Base: baseHash})
 		}
 		if len(file) > minBase {
 			base, baseHash = file, it.ModelHash

@@ -172,7 +172,6 @@ func (n *Node) compute(ctx context.Context, fn func() ([]byte, error)) (result [
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	defer background.Turn()()
 	background.Do(func() { result, err = fn() })
 	return result, err
 }

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"tracefold/internal/background"
 	"tracefold/internal/clock"
 	"tracefold/internal/coord"
 	"tracefold/internal/cut"
@@ -182,7 +181,6 @@ func (p *puller) decode(ctx context.Context, r *pull, a *assembler) {
 	if r.err != nil {
 		return
 	}
-	defer background.Turn()()
 	w := r.writer
 	if r.err = w.decoder.Decode(r.slice, a.addSpan, a.addProfile); errors.Is(r.err, record.ErrNeedDefinitions) {
 		w.decoder = record.NewDecoder()

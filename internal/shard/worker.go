@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tracefold/internal/background"
 	"tracefold/internal/clock"
 	"tracefold/internal/cut"
 	"tracefold/internal/dedup"
@@ -91,9 +90,7 @@ func (w *worker) run(ctx context.Context, seq uint64) {
 		if next := snap.Cut(seq + 1); next != nil {
 			p.ask(ctx, next, 0) // it comes while this cut is fitted
 		}
-		leave := background.Turn()
 		a.passIdle()
-		leave()
 		w.busy += time.Since(began) - p.waited
 		for a.schedule.Seals(c.Time, a.window) {
 			if _, err := w.await(ctx, seq); err != nil {
@@ -148,7 +145,6 @@ func overlap(f cut.FingerprintFile, t cut.Tenure) bool {
 }
 
 func (w *worker) seal() {
-	defer background.Turn()()
 	a, began := &w.assembler, time.Now()
 	a.finish()
 	full := w.fitter

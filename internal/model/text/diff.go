@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"runtime"
 	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
+	"tracefold/internal/background"
 	"tracefold/internal/codec"
 	"tracefold/internal/entropy"
 )
@@ -74,9 +74,12 @@ type gain struct {
 
 func inParallel(n int, fn func(i int) error) error {
 	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
+	group.SetLimit(background.Cores())
 	for i := range n {
-		group.Go(func() error { return fn(i) })
+		group.Go(func() (err error) {
+			background.Do(func() { err = fn(i) })
+			return err
+		})
 	}
 	return group.Wait()
 }

@@ -1,0 +1,32 @@
+package background
+
+import (
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestOnlyTheWorkItselfIsLowered(t *testing.T) {
+	policy := func() uint32 {
+		attr, err := unix.SchedGetAttr(0, 0)
+		if err != nil {
+			t.Error(err)
+			return 0
+		}
+		return attr.Policy
+	}
+	usual := policy()
+	Enable()
+	for range 50 {
+		Do(func() {
+			child := make(chan uint32)
+			go func() { child <- policy() }()
+			if own, other := policy(), <-child; own != unix.SCHED_BATCH || other != usual {
+				t.Errorf("the work has policy %d, and a goroutine that it started has %d", own, other)
+			}
+		})
+		if after := policy(); after != usual {
+			t.Fatalf("the caller is left with policy %d", after)
+		}
+	}
+}
