@@ -28,6 +28,7 @@ func tuneHeap(ctx context.Context, memory int64) {
 // holdHeapSteady lets the heap grow to twice the most that was live in recent
 // collections, not in the last one. What is live swings with each window, and Go
 // would give memory back to the system only to fault it in again within a minute.
+// A small heap gets more room still, as each collection delays acknowledgements on a small machine.
 func holdHeapSteady(ctx context.Context) {
 	const remember = 150 // seconds
 	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
@@ -36,7 +37,9 @@ func holdHeapSteady(ctx context.Context) {
 		metrics.Read(sample)
 		live := max(sample[0].Value.Uint64(), 1)
 		recent[second%remember] = live
-		if want := int(200*slices.Max(recent[:])/live) - 100; want != percent {
+		most := slices.Max(recent[:])
+		goal := max(2*most, min(4*most, most+1<<30))
+		if want := int(100*goal/live) - 100; want != percent {
 			percent = want
 			debug.SetGCPercent(percent)
 		}
