@@ -124,16 +124,24 @@ func (s *Server) serveIngest(w http.ResponseWriter, r *http.Request) {
 // servePush speaks the unary form of the Connect protocol.
 func (s *Server) servePush(w http.ResponseWriter, r *http.Request) {
 	_, err := s.takeHTTP(w, r, func(r *http.Request) (decoder, error) {
-		if t := mediaType(r); t != typeConnect && t != typeProtobuf {
-			return nil, unsupported.errorf("Content-Type is %.60q: use %s, or gRPC on the gRPC port", t, typeConnect)
+		switch t := mediaType(r); t {
+		case typeConnect, typeProtobuf:
+			return pushedProfiles, nil
+		case typeJSON:
+			return pushedJSON, nil
+		default:
+			return nil, unsupported.errorf("Content-Type is %.60q: use %s or %s, or gRPC on the gRPC port", t, typeConnect, typeJSON)
 		}
-		return pushedProfiles, nil
 	})
 	if err != nil {
 		refuseHTTP(w, r, err, typeJSON, func(ref *refusal) []byte {
 			body, _ := json.Marshal(map[string]string{"code": ref.connect, "message": ref.message})
 			return body
 		})
+		return
+	}
+	if mediaType(r) == typeJSON {
+		answerOTLP(w, r, nil) // an empty object
 		return
 	}
 	w.Header().Set("Content-Type", typeConnect)

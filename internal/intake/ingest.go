@@ -30,14 +30,16 @@ func ingestDecoder(r *http.Request) (decoder, error) {
 	}
 	_, params, _ := mime.ParseMediaType(r.Header.Get("Content-Type")) // only multipart bodies need a type
 	isForm := mediaType(r) == "multipart/form-data"
-	u, isTime, err := parseIngestQuery(query)
-	switch format := query.Get("format"); {
+	format := query.Get("format")
+	isPprof := format == "pprof" || format == "" && isForm
+	u, err := parseIngestQuery(query, isPprof)
+	switch {
 	case format == "jfr":
 		return nil, errJFR
 	case err != nil:
 		return nil, err
-	case format == "pprof" || format == "" && isForm:
-		u.compact, isTime = stacks.Compact, true // a pprof says itself what it measures
+	case isPprof:
+		u.compact = stacks.Compact
 	case format == "" || format == "folded" || format == "collapsed":
 		u.compact = stacks.ParseFolded
 	default:
@@ -48,45 +50,44 @@ func ingestDecoder(r *http.Request) (decoder, error) {
 			u.data, err = c.formProfile(body, params["boundary"])
 		}
 		g := gathered{call: c}
-		switch {
-		case err != nil:
-		case isTime:
+		if err == nil {
 			err = g.add(u)
-		default:
-			c.ignore()
 		}
 		return record.ProfileBatch(g.profiles...), err
 	}, nil
 }
 
-// Older SDKs put what they measured at the end of the application's name.
+// Senders of folded stacks put what they measured at the end of the application's name.
 var (
-	timeSuffixes  = []string{".cpu", ".itimer", ".wall"}
+	timeSuffixes  = []string{"cpu", "itimer", "wall"}
 	otherSuffixes = []string{
-		".alloc_objects", ".alloc_space", ".inuse_objects", ".inuse_space", ".goroutines",
-		".mutex_count", ".mutex_duration", ".block_count", ".block_duration",
+		"alloc_objects", "alloc_space", "inuse_objects", "inuse_space", "goroutines", "live", "exceptions",
+		"mutex_count", "mutex_duration", "block_count", "block_duration", "lock_count", "lock_duration",
+		"alloc_in_new_tlab_objects", "alloc_in_new_tlab_bytes", "alloc_outside_tlab_objects", "alloc_outside_tlab_bytes",
 	}
 )
 
-// parseIngestQuery also reports whether the query allows that the profile is of time.
-func parseIngestQuery(query url.Values) (u upload, isTime bool, err error) {
+// parseIngestQuery leaves it to a pprof to say that it is not of time.
+func parseIngestQuery(query url.Values, isPprof bool) (u upload, err error) {
 	name, labels, err := parseName(query.Get("name"))
 	if err != nil {
-		return u, false, err
+		return u, err
 	}
 	app := name
-	isTime = slices.Contains([]string{"", "samples"}, query.Get("units"))
 	if dot := strings.LastIndexByte(app, '.'); dot > 0 {
-		if other := slices.Contains(otherSuffixes, app[dot:]); other || slices.Contains(timeSuffixes, app[dot:]) {
-			app, isTime = app[:dot], isTime && !other
+		if suffix := app[dot+1:]; slices.Contains(timeSuffixes, suffix) || !isPprof && slices.Contains(otherSuffixes, suffix) {
+			app, u.meta.Type = app[:dot], suffix
 		}
+	}
+	if units := query.Get("units"); !isPprof && units != "" && units != "samples" {
+		u.meta.Type = units
 	}
 	labels["service_name"] = cmp.Or(labels["service_name"], labels["service.name"], app)
 	u.meta.Labels = labels
 	if text := query.Get("sampleRate"); text != "" {
 		hertz, err := strconv.ParseFloat(text, 64)
 		if err != nil || !(hertz == 0 || hertz >= 1e-3 && hertz <= 1e9) {
-			return u, false, malformed.errorf("sampleRate is %.40q: give the samples a second", text)
+			return u, malformed.errorf("sampleRate is %.40q: give the samples a second", text)
 		}
 		if hertz > 0 {
 			u.meta.Period = time.Duration(math.Round(1e9 / hertz))
@@ -96,7 +97,7 @@ func parseIngestQuery(query url.Values) (u upload, isTime bool, err error) {
 		u.until, err = parseTime(query, "until")
 	}
 	u.scope = xxh3.HashStringSeed(fmt.Sprintln(name, u.from, u.until), hashLabels(labels))
-	return u, isTime, err
+	return u, err
 }
 
 // parseName reads app{key=value,...}.

@@ -69,7 +69,9 @@ func (g *gathered) add(u upload) error {
 	}
 	c, err := u.compact(data, u.meta)
 	if errors.Is(err, stacks.ErrNotCPU) {
-		g.ignore()
+		// SDKs send profiles of memory and locks to the same place by default, and would log an error for each one refused.
+		g.ignored++
+		ignoredProfiles.Inc()
 		return nil
 	} else if err != nil {
 		return malformed.errorf("%v", err)
@@ -81,13 +83,6 @@ func (g *gathered) add(u upload) error {
 		Service: c.Service, Identity: xxh3.HashSeed(data, u.scope), End: cmp.Or(u.until, c.End, u.from), Body: c.Body,
 	})
 	return nil
-}
-
-// ignore passes over a profile of memory, locks or the like. SDKs send those to
-// the same place by default, and would log an error for each one refused.
-func (c *call) ignore() {
-	c.ignored++
-	ignoredProfiles.Inc()
 }
 
 // hashLabels does not depend on the order in which they were sent.

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"bytes"
+	"encoding/base64"
 	"fmt"
 	"mime/multipart"
 	"net/http"
@@ -48,6 +49,9 @@ func form(parts ...string) (contentType string, body []byte) {
 	return w.FormDataContentType(), b.Bytes()
 }
 
+const pushJSON = `{"series": [{"labels": [{"name": "__name__", "value": %q}, {"name": "service_name", "value": "a"}],
+	"samples": [{"ID": "1", "rawProfile": %q}]}]}`
+
 func pushRequest(service string, samples ...[]byte) []byte {
 	label := func(name, value string) []byte { return field(1, field(1, []byte(name)), field(2, []byte(value))) }
 	return field(1, append([][]byte{label("__name__", "process_cpu"), label("service_name", service)}, samples...)...)
@@ -68,6 +72,9 @@ func describe(profiles []record.Profile) string {
 	for _, service := range table.Services() {
 		for _, s := range must(stacks.Totals(table.Encode(service, 0, table.Cost(service).Weight).Data)) {
 			lines = append(lines, fmt.Sprintf("%s@%s %d %v", service, s.Version, s.Window, time.Duration(s.Nanos)))
+			if s.Type == stacks.Wall {
+				lines[len(lines)-1] += " of wall"
+			}
 		}
 	}
 	return strings.Join(lines, "; ")
@@ -80,6 +87,7 @@ func TestEachWayToSendAProfile(t *testing.T) {
 	goType, goBody := form("profile", string(cpu), "sample_type_config", `{"cpu":{"units":"nanoseconds"}}`)
 	heapType, heapBody := form("profile", string(pprofOf("inuse_space", "bytes", 5)))
 	wallType, wallBody := form("profile", string(pprofOf("wall", "nanoseconds", 3e9)))
+	counts := base64.StdEncoding.EncodeToString(pprofOf("samples", "count", 3))
 	folded := []byte("main;work 30\r\nmain 20\r\n")
 	for _, c := range []struct {
 		name, target, contentType string
@@ -89,12 +97,17 @@ func TestEachWayToSendAProfile(t *testing.T) {
 		{"Go", "/ingest?aggregationType=sum&from=1800000005000000000&name=" + url.QueryEscape("shop.api{__session_id__=7f,otel.scope.name=com.grafana.pyroscope/go,version=v2}") +
 			"&sampleRate=100&spyName=gospy&units=samples&until=1800000020000000000", goType, goBody, "shop.api@v2 1800000020 2s"},
 		{"Go's heap", "/ingest?name=shop%7B%7D&sampleRate=100&units=", heapType, heapBody, ""},
-		{"Node", "/ingest?name=web%7B%7D&from=1800000000&until=1800000060&spyName=nodespy", wallType, wallBody, "web@ 1800000060 3s"},
+		{"Node", "/ingest?name=web%7B%7D&from=1800000000&until=1800000060&spyName=nodespy", wallType, wallBody, "web@ 1800000060 3s of wall"},
 		{"raw pprof", "/ingest?name=app{service_name=cart}&format=pprof", "application/octet-stream", cpu, "cart@ 1800000010 2s"},
 		{"folded, from curl", "/ingest?name=app.cpu{}&until=1800000030123&sampleRate=50", "application/x-www-form-urlencoded", folded, "app@ 1800000030 1s"},
 		{"folded and gzipped", "/ingest?name=app&format=folded&until=1800000030.5", "", compress(Gzip, folded), "app@ 1800000030 500ms"},
 		{"folded, with no time", "/ingest?name=app&from=now-10s&until=now", "", folded, "app@ 0 500ms"},
 		{"folded memory", "/ingest?name=app.alloc_space{}&until=1800000030", "", folded, ""},
+		{"folded wall time", "/ingest?name=app.wall&until=1800000030", "", folded, "app@ 1800000030 500ms of wall"},
+		{"folded Java locks", "/ingest?name=app.lock_count", "", folded, ""},
+		{"pprof with a dot in its name", "/ingest?name=tv.live&format=pprof", "", cpu, "tv.live@ 1800000010 2s"},
+		{"push in JSON", pushPath, typeJSON, fmt.Appendf(nil, pushJSON, "process_cpu", base64.StdEncoding.EncodeToString(cpu)), "a@ 1800000010 2s"},
+		{"push of wall counts", pushPath, typeJSON, fmt.Appendf(nil, pushJSON, "wall", counts), "a@ 1800000010 30ms of wall"},
 		{"folded bytes", "/ingest?name=app&units=bytes", "", folded, ""},
 		{"push", pushPath, typeConnect, append(pushRequest("a", sample("1", cpu), sample("2", cpu)), pushRequest("b", sample("", cpu))...), "a@ 1800000010 4s; b@ 1800000010 2s"},
 	} {
@@ -107,6 +120,7 @@ func TestEachWayToSendAProfile(t *testing.T) {
 			t.Errorf("%s: stored %q, want %q", c.name, describe(profiles), c.want)
 		}
 	}
+	e.post(pushPath, typeJSON, fmt.Appendf(nil, pushJSON, "exceptions", counts)) // is not stored
 	must(0, e.conn.Invoke(t.Context(), pushPath, pushRequest("a", sample("1", cpu)), nil))
 	if _, profiles := sink.drain(); describe(profiles) != "a@ 1800000010 2s" {
 		t.Errorf("push over gRPC: stored %q", describe(profiles))
@@ -176,7 +190,9 @@ func TestBadProfilesGetAFinalAnswer(t *testing.T) {
 		{"/ingest?name=app", "", []byte("no count here"), 400, "line 1"},
 		{"/ingest?name=app&format=pprof", "", []byte("main;work 3"), 400, "pprof"},
 		{"/ingest?name=app&format=pprof", "", bomb, 413, "16 MiB"},
-		{pushPath, typeJSON, []byte("{}"), 415, `"code":"unimplemented"`},
+		{pushPath, typeJSON, []byte(`{"series":[{"samples":[{"rawProfile":"?"}]}]}`), 400, "not a push.v1.PushRequest"},
+		{pushPath, typeJSON, []byte(`{"series":[` + strings.Repeat("null,", maxJSONValues) + "null]}"), 413, "too many"},
+		{pushPath, "text/plain", []byte("{}"), 415, `"code":"unimplemented"`},
 		{pushPath, typeConnect, []byte("\x0a\x05"), 400, "not a push.v1.PushRequest"},
 		{pushPath, typeConnect, pushRequest("a", sample("1", cpu), sample("2", []byte("junk"))), 400, `"code":"invalid_argument"`},
 		{pushPath, typeConnect, pushRequest("a", bytes.Repeat(sample("", cpu), MaxPushedProfiles+1)), 413, "10000 profiles"},
@@ -193,13 +209,14 @@ func TestBadProfilesGetAFinalAnswer(t *testing.T) {
 // FuzzHandler wants only final answers to whatever is posted, and all memory back.
 func FuzzHandler(f *testing.F) {
 	routes := []struct{ path, contentType string }{
-		{"/ingest", "multipart/form-data; boundary=b"}, {"/ingest", ""}, {pushPath, typeConnect}, {"/v1/traces", typeJSON},
+		{"/ingest", "multipart/form-data; boundary=b"}, {"/ingest", ""}, {pushPath, typeConnect}, {"/v1/traces", typeJSON}, {pushPath, typeJSON},
 	}
 	plain := must(Request{Gzip, cpuProfile(1)}.Protobuf())
 	f.Add(0, "name=a{b=c}&until=1", fmt.Appendf(nil, "--b\r\nContent-Disposition: form-data; name=\"profile\"\r\n\r\n%s\r\n--b--\r\n", plain))
 	f.Add(1, "name=a.cpu&from=1.5&sampleRate=9&format=folded", []byte("a;b 1\n"))
 	f.Add(2, "", pushRequest("a", sample("1", plain)))
 	f.Add(3, "", asJSON(traces(1, 1)))
+	f.Add(4, "", fmt.Appendf(nil, pushJSON, "wall", base64.StdEncoding.EncodeToString(plain)))
 	f.Fuzz(func(t *testing.T, route int, query string, body []byte) {
 		s, to := New(Config{}, newMemorySink()), routes[uint(route)%uint(len(routes))]
 		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, to.path, bytes.NewReader(body))

@@ -1,6 +1,8 @@
 package intake
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
 
 	"github.com/VictoriaMetrics/easyproto"
@@ -23,6 +25,48 @@ func pushedProfiles(c *call, body []byte) (*record.Batch, error) {
 	return record.ProfileBatch(g.profiles...), nil
 }
 
+// maxJSONValues bounds the memory that decoding a push in JSON takes.
+const maxJSONValues = 60 * MaxPushedProfiles
+
+// pushedJSON decodes a PushRequest in protobuf's JSON form.
+func pushedJSON(c *call, body []byte) (*record.Batch, error) {
+	if bytes.Count(body, []byte(","))+bytes.Count(body, []byte("{")) > maxJSONValues {
+		return nil, tooLarge.errorf("the request has too many labels or profiles for JSON: send fewer, or use %s", typeConnect)
+	}
+	var request struct {
+		Series []struct {
+			Labels  []struct{ Name, Value string }
+			Samples []struct {
+				ID         string
+				RawProfile []byte
+				ProtoName  []byte `json:"raw_profile"`
+			}
+		}
+	}
+	if err := json.Unmarshal(body, &request); err != nil {
+		return nil, notPush(err)
+	}
+	var m easyproto.Marshaler
+	for _, series := range request.Series {
+		out := m.MessageMarshaler().AppendMessage(1)
+		for _, l := range series.Labels {
+			label := out.AppendMessage(1)
+			label.AppendString(1, l.Name)
+			label.AppendString(2, l.Value)
+		}
+		for _, s := range series.Samples {
+			sample := out.AppendMessage(2)
+			sample.AppendBytes(1, append(s.RawProfile, s.ProtoName...))
+			sample.AppendString(2, s.ID)
+		}
+	}
+	buf, err := c.buffer(len(body))
+	if err != nil {
+		return nil, err
+	}
+	return pushedProfiles(c, m.Marshal(buf[:0]))
+}
+
 func (g *gathered) addSeries(series []byte) error {
 	labels := map[string]string{}
 	err := eachField(series, 1, func(label []byte) error {
@@ -35,7 +79,7 @@ func (g *gathered) addSeries(series []byte) error {
 	if err != nil {
 		return err
 	}
-	u := upload{compact: stacks.Compact, meta: stacks.Meta{Labels: labels}, scope: hashLabels(labels)}
+	u := upload{compact: stacks.Compact, meta: stacks.Meta{Labels: labels, Type: labels["__name__"]}, scope: hashLabels(labels)}
 	return eachField(series, 2, func(sample []byte) (err error) {
 		if u.data, u.id, err = twoFields(sample); err != nil {
 			return err

@@ -1,7 +1,6 @@
 package trial
 
 import (
-	"bytes"
 	"context"
 	"runtime"
 	"runtime/metrics"
@@ -158,11 +157,8 @@ func (f *regionFit) addTraces(ctx context.Context, s *shard, window int64) error
 }
 
 func (f *regionFit) addProfile(p *workload.Profile) error {
-	var pprof bytes.Buffer
-	if err := p.Build().WriteUncompressed(&pprof); err != nil {
-		return err
-	}
-	c, err := stacks.Compact(pprof.Bytes(), stacks.Meta{Labels: p.Labels})
+	pprof, _, _ := p.Append(nil)
+	c, err := stacks.Compact(pprof, stacks.Meta{Labels: p.Labels})
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package stacks
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 )
@@ -40,6 +41,9 @@ func (p *parser) columns(meta Meta) columns {
 	if int64(p.numbers[fieldPeriod]) > 0 && nanosPer[periodUnit] > 0 {
 		c.period = product(p.numbers[fieldPeriod], nanosPer[periodUnit])
 	}
+	if periodName == "" || periodName == "samples" {
+		periodName = cmp.Or(meta.Type, CPU)
+	}
 	countType := timeType(periodName)
 	preferred := strings.ToLower(p.text(p.numbers[fieldDefaultType]))
 	var names []string
@@ -61,13 +65,10 @@ func (p *parser) columns(meta Meta) columns {
 		}
 	}
 	if c.scale == [2]uint64{} {
-		if c.count < 0 || countType < 0 && periodName != "" && periodName != "samples" {
+		if c.count < 0 || countType < 0 {
 			p.fail(fmt.Errorf("%w: its sample types are %q", ErrNotCPU, names))
 		}
-		t := countType
-		if t < 0 {
-			t = typeIndex(meta.Type)
-		}
+		t := max(countType, 0)
 		c.time[t], c.scale[t] = c.count, c.period
 	}
 	return c

@@ -38,7 +38,8 @@ type Meta struct {
 	// Period is the time of one sample, for a profile that has only counts and
 	// no period of its own. The default is 10 ms.
 	Period time.Duration
-	// Type is what such counts measure, if the profile does not say. The default is CPU.
+	// Type is the sender's word for what such counts measure, such as "wall" or
+	// "memory", if the profile does not say. The default is CPU.
 	Type string
 }
 

@@ -3,6 +3,7 @@ package stacks
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -40,6 +41,11 @@ func oneSample(period int64, values []int64, types ...string) *profile.Profile {
 	return p
 }
 
+func preferring(typ string, p *profile.Profile) *profile.Profile {
+	p.DefaultSampleType = typ
+	return p
+}
+
 func TestSampleTypes(t *testing.T) {
 	type total struct {
 		typ            string
@@ -58,6 +64,8 @@ func TestSampleTypes(t *testing.T) {
 		"time alone":            {oneSample(10, []int64{30}, "cpu/nanoseconds", "cpu/nanoseconds"), []total{{CPU, 3, 30}}},
 		"allocations first":     {oneSample(10, []int64{99, 30, 3}, "alloc-samples/count", "cpu-time/nanoseconds", "cpu-samples/count", "cpu-time/nanoseconds"), []total{{CPU, 3, 30}}},
 		"samples that took 0 s": {oneSample(10, []int64{3, 0}, "samples/count", "cpu/nanoseconds", "cpu/nanoseconds"), []total{{CPU, 3, 0}}},
+		"short units":           {oneSample(10, []int64{30}, "cpu/ms", "cpu/ms"), []total{{CPU, 3, 30e6}}},
+		"the default of two":    {preferring("cpu", oneSample(10, []int64{3, 20, 30}, "samples/count", "cpu_user/ns", "cpu/ns", "cpu/ns")), []total{{CPU, 3, 30}}},
 		"heap":                  {oneSample(1, []int64{1, 8}, "alloc_objects/count", "alloc_space/bytes", "space/bytes"), nil},
 		"mutex":                 {oneSample(1, []int64{1, 8}, "contentions/count", "delay/nanoseconds", "contentions/count"), nil},
 		"samples of the heap":   {oneSample(1, []int64{1}, "samples/count", "space/bytes"), nil},
@@ -105,6 +113,47 @@ func TestAddressesDoNotDependOnWhereAFileIsMapped(t *testing.T) {
 	}
 }
 
+func TestDropFrames(t *testing.T) {
+	p := oneSample(10, []int64{3, 30}, "samples/count", "cpu/nanoseconds", "cpu/nanoseconds")
+	p.DropFrames, p.KeepFrames = "sig.*", "signed"
+	for _, name := range []string{"sighandler", "design", "signed", "main"} {
+		p.Sample[0].Location = append(p.Sample[0].Location, addLocation(p, name))
+	}
+	if got := stacksOf(seriesOf(t, must(Compact(marshal(p), Meta{})))...); !maps.Equal(got, map[string]uint64{"main;signed;design": 3}) {
+		t.Errorf("got %v", got)
+	}
+}
+
+// Ids of any size and order, inlined calls, functions that share a name, and stacks too deep for a node's head.
+func TestOddProfilesAgreeWithGooglesReader(t *testing.T) {
+	for seed := range uint64(40) {
+		r := rand.New(rand.NewPCG(seed, 9))
+		p := oneSample(10, []int64{1, 10}, "samples/count", "cpu/nanoseconds", "cpu/nanoseconds")
+		for range r.IntN(600) {
+			l := addLocation(p, fmt.Sprint("f", r.IntN(400)))
+			l.Address = r.Uint64() >> r.IntN(64)
+			for range r.IntN(3) {
+				l.Line = append(l.Line, profile.Line{Function: p.Function[r.IntN(len(p.Function))]})
+			}
+			l.Line = l.Line[r.IntN(2):]
+		}
+		for i := range p.Location {
+			p.Location[i].ID, p.Function[i].ID = uint64(i+1)<<(seed%54), uint64(i+1)<<(seed%3*25)
+		}
+		for range 100 {
+			n := r.Int64N(3)
+			s := &profile.Sample{Value: []int64{n, 10 * n}, Label: map[string][]string{"thread": {"t"}}}
+			for range r.IntN(1 + r.IntN(100)) {
+				s.Location = append(s.Location, p.Location[r.IntN(1+r.IntN(len(p.Location)))])
+			}
+			p.Sample = append(p.Sample, s)
+		}
+		want, raw := newTally(), marshal(p)
+		want.addPprof(p)
+		checkBlock(t, want, tableOf(t, 1<<30, must(Compact(raw, Meta{})).Body).Encode("s", 0, heavy), true)
+	}
+}
+
 func TestBadProfilesAreRefused(t *testing.T) {
 	change := func(fn func(p *profile.Profile)) []byte {
 		p := oneSample(10, []int64{3, 30}, "samples/count", "cpu/nanoseconds", "cpu/nanoseconds")
@@ -113,13 +162,17 @@ func TestBadProfilesAreRefused(t *testing.T) {
 	}
 	good := change(func(*profile.Profile) {})
 	for want, pprof := range map[string][]byte{
-		"no sample type":           {},
-		"not a valid pprof":        good[:len(good)/2],
-		"negative":                 change(func(p *profile.Profile) { p.Sample[0].Value[1] = -1 }),
-		"more than 78 hours":       change(func(p *profile.Profile) { p.Sample[0].Value[1] = 1 << 60 }),
-		"one value for each":       change(func(p *profile.Profile) { p.Sample[0].Value = []int64{1} }),
-		"location that is missing": change(func(p *profile.Profile) { p.Location = nil }),
-		"function that is missing": change(func(p *profile.Profile) { p.Function = nil }),
+		"no sample type":                  {},
+		"not a valid pprof":               good[:len(good)/2],
+		"negative":                        change(func(p *profile.Profile) { p.Sample[0].Value[1] = -1 }),
+		"more than 78 hours":              change(func(p *profile.Profile) { p.Sample[0].Value[1] = 1 << 60 }),
+		"one value for each":              change(func(p *profile.Profile) { p.Sample[0].Value = []int64{1} }),
+		"location that is missing":        change(func(p *profile.Profile) { p.Location = nil }),
+		"function that is missing":        change(func(p *profile.Profile) { p.Function = nil }),
+		"the same id":                     change(func(p *profile.Profile) { p.Function = append(p.Function, &profile.Function{ID: 1, Name: "g"}) }),
+		"first string":                    append([]byte("\x32\x01a"), good...),
+		"failed to compile":               change(func(p *profile.Profile) { p.DropFrames = "(" }),
+		"drop_frames and keep_frames may": change(func(p *profile.Profile) { p.DropFrames = strings.Repeat("a", 40_000) }),
 		"frames in all": change(func(p *profile.Profile) {
 			p.Location[0].Line = slices.Repeat(p.Location[0].Line, 3000)
 			p.Sample[0].Location = slices.Repeat(p.Location, 3000)

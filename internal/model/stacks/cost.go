@@ -13,22 +13,30 @@ import (
 
 // Cost is what a service's profiles would take at each rung.
 type Cost struct {
-	Weight Weight
-	bytes  [Rungs][2]uint64
+	Weight         Weight
+	bytes, symbols sizes
 }
+
+// sizes has a number of bytes for each rung and class.
+type sizes [Rungs][2]uint64
 
 // Bytes estimates the size of the service's Block, symbols included. region is
 // the sum of every service's Weight.
-func (c Cost) Bytes(rung int, region Weight) int {
+func (c Cost) Bytes(rung int, region Weight) int { return c.mix(c.bytes[rung], rung, region) }
+
+// Symbols is how many of Bytes are symbols, most of which cross the link only once.
+func (c Cost) Symbols(rung int, region Weight) int { return c.mix(c.symbols[rung], rung, region) }
+
+func (c Cost) mix(byClass [2]uint64, rung int, region Weight) int {
 	part := math.Sqrt(c.Weight.heavyPart(rung, region)) // a series grows more slowly than its time
-	return int((1-part)*float64(c.bytes[rung][0]) + part*float64(c.bytes[rung][1]))
+	return int((1-part)*float64(byClass[0]) + part*float64(byClass[1]))
 }
 
 // Append appends c for ReadCost.
 func (c Cost) Append(dst []byte) []byte {
 	dst = c.Weight.Append(dst)
-	for _, b := range c.bytes {
-		dst = binary.AppendUvarint(binary.AppendUvarint(dst, b[0]), b[1])
+	for i := range 2 * Rungs {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, c.bytes[i/2][i%2]), c.symbols[i/2][i%2])
 	}
 	return dst
 }
@@ -36,8 +44,8 @@ func (c Cost) Append(dst []byte) []byte {
 // ReadCost reads what Cost.Append wrote.
 func ReadCost(r *codec.Reader) Cost {
 	c := Cost{Weight: ReadWeight(r)}
-	for i := range c.bytes {
-		c.bytes[i] = [2]uint64{r.Uvarint(), r.Uvarint()}
+	for i := range 2 * Rungs {
+		c.bytes[i/2][i%2], c.symbols[i/2][i%2] = r.Uvarint(), r.Uvarint()
 	}
 	return c
 }
@@ -75,17 +83,27 @@ func (t *Table) Cost(service string) Cost {
 	}
 	c.addNames(names, used)
 	// Most services end up light and at rung 0. So encode that now, keep it, and
-	// correct the estimates by how well this service's names compress.
+	// correct the estimates by how well this service compresses.
 	usual := encode(all, 0, Weight{}, Weight{bytes: smallRegion + 1})
 	t.services[service].usual = &usual
-	actual, estimate := uint64(len(usual.Symbols)+len(usual.Data)), c.bytes[0][0]
+	c.bytes.correct(len(usual.Data))
+	c.symbols.correct(len(usual.Symbols))
 	for i := range 2 * Rungs {
-		// A shorter list of names compresses less well.
-		b := &c.bytes[i/2][i%2]
-		*b = uint64(float64(*b) * math.Pow(float64(actual)/float64(estimate), math.Sqrt(min(float64(*b)/float64(estimate), 1))))
+		c.bytes[i/2][i%2] += c.symbols[i/2][i%2]
 	}
-	c.bytes[0][0], c.Weight.bytes = actual, c.bytes[0][1]
+	c.Weight.bytes = c.bytes[0][1]
 	return c
+}
+
+// correct scales estimates by how far the first is from its actual size. Smaller
+// ones are scaled less, as a shorter list compresses less well.
+func (s *sizes) correct(actual int) {
+	estimate := float64(max(s[0][0], 1))
+	for i := range 2 * Rungs {
+		b := &s[i/2][i%2]
+		*b = uint64(float64(*b) * math.Pow(float64(max(actual, 1))/estimate, math.Sqrt(min(float64(*b)/estimate, 1))))
+	}
+	s[0][0] = uint64(actual)
 }
 
 // addTree adds the cost of s without its names, and returns the levels that keep each name.
@@ -154,6 +172,6 @@ func (c *Cost) addNames(names []string, used []uint16) {
 		}
 	}
 	for i, bytes := range cost {
-		c.bytes[i/2][i%2] += uint64(bytes)
+		c.symbols[i/2][i%2] = uint64(bytes)
 	}
 }

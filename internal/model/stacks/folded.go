@@ -2,6 +2,7 @@ package stacks
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -13,6 +14,10 @@ import (
 func ParseFolded(folded []byte, meta Meta) (Compacted, error) {
 	if bytes.HasPrefix(folded, []byte("\xff\xfe")) || bytes.HasPrefix(folded, []byte("\xfe\xff")) {
 		return Compacted{}, fmt.Errorf("folded stacks must be UTF-8, and these are UTF-16")
+	}
+	typ := timeType(cmp.Or(meta.Type, CPU))
+	if typ < 0 {
+		return Compacted{}, ErrNotCPU
 	}
 	b := newBuilder()
 	defer b.release()
@@ -55,6 +60,6 @@ func ParseFolded(folded []byte, meta Meta) (Compacted, error) {
 	}
 	var rec record
 	rec.begin(meta)
-	rec.add(typeNames[typeIndex(meta.Type)], b)
+	rec.add(typeNames[typ], b)
 	return rec.finish(0), nil
 }

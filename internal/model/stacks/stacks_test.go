@@ -183,6 +183,9 @@ func TestRealProfilesMeetTheGatesOrAreFlagged(t *testing.T) {
 					if size > estimate*13/10+100 || estimate > size*18/10+100 {
 						t.Errorf("%d bytes, estimated as %d", size, estimate)
 					}
+					if n := cost.Symbols(rung, region); len(b.Symbols) > n*14/10+100 || n > len(b.Symbols)*18/10+100 {
+						t.Errorf("%d bytes of symbols, estimated as %d", len(b.Symbols), n)
+					}
 				})
 			}
 		}
