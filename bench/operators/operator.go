@@ -98,8 +98,8 @@ func survey(ctx context.Context, c client) (*scene, error) {
 	return s, nil
 }
 
-// look ends the range with the window that is open now, as the UI does, but at
-// most two windows after the newest that any region has delivered.
+// look ends the range with the window that is open now, as the UI does. If no
+// region has delivered for a day, it ends with the newest window instead.
 func (s *scene) look(ctx context.Context, c *client) (window time.Duration, _ error) {
 	var status struct {
 		Now     time.Time
@@ -116,7 +116,10 @@ func (s *scene) look(ctx context.Context, c *client) (window time.Duration, _ er
 		newest, window = max(newest, r.Next.Unix()), max(window, r.Window)
 	}
 	seconds := max(int64(window.Seconds()), 1)
-	s.end.Store(min((status.Now.Unix()/seconds+1)*seconds, newest+2*seconds))
+	if status.Now.Sub(time.Unix(newest, 0)) < 24*time.Hour {
+		newest = (status.Now.Unix()/seconds + 1) * seconds
+	}
+	s.end.Store(newest)
 	return window, nil
 }
 

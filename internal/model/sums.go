@@ -63,10 +63,8 @@ func (t *tally) addCell(c *group.Cell, scale int, status span.Status, scratch *h
 // settle adds the pending bins, all at once, and returns the durations.
 func (t *tally) settle(scratch *hist.Dense) hist.Histogram {
 	if len(t.pending) > 0 {
-		lo := slices.Min(t.pending) >> countBits
-		counts := scratch.Stretch(int(lo), int(slices.Max(t.pending)>>countBits)+1)
 		for _, bin := range t.pending {
-			counts[bin>>countBits-lo] += uint64(bin % (1 << countBits))
+			scratch.Count(uint16(bin>>countBits), uint64(bin%(1<<countBits)))
 		}
 		scratch.Add(t.durations)
 		t.durations, t.pending = scratch.Take(t.durations), t.pending[:0]

@@ -3,7 +3,6 @@ package query
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -17,7 +16,18 @@ import (
 const seriesBytes, targetBytes, pointBytes, bucketBytes = 250, 80, 120, 16
 
 // targets is the series that each row of a service goes to, or nil for none.
-type targets map[sums.Key]*Series
+type targets map[sums.Key]*tally
+
+// tally is a series in the making.
+type tally struct {
+	steps []step
+	last  int // the step that was added to last
+}
+
+type step struct {
+	start int64 // in Unix nanoseconds
+	sums.Sum
+}
 
 // adder adds rows into series.
 type adder struct {
@@ -25,13 +35,18 @@ type adder struct {
 	engine  *Engine
 	usage   *usage
 	region  string
-	series  map[Labels]*Series
+	series  map[Labels]*tally
 	targets map[string]targets // by service
+	scratch *hist.Dense        // nil for counts only
 	grown   int64              // bytes not yet counted in usage
 }
 
 func newAdder(e *Engine, q SumsQuery, u *usage) *adder {
-	return &adder{SumsQuery: q, engine: e, usage: u, series: map[Labels]*Series{}, targets: map[string]targets{}}
+	a := &adder{SumsQuery: q, engine: e, usage: u, series: map[Labels]*tally{}, targets: map[string]targets{}}
+	if !q.CountsOnly {
+		a.scratch = new(hist.Dense)
+	}
+	return a
 }
 
 func (a *adder) addRegion(ctx context.Context, region string, pieces []ledger.Piece) error {
@@ -74,7 +89,7 @@ func (a *adder) open(service string) func(*sums.Row) {
 	}
 }
 
-func (a *adder) target(service string, k sums.Key) *Series {
+func (a *adder) target(service string, k sums.Key) *tally {
 	if a.MatchName != nil && !a.MatchName(k.Name) || a.MatchSpan != nil && !a.MatchSpan(k.Kind, k.Status) {
 		return nil
 	}
@@ -93,102 +108,59 @@ func (a *adder) target(service string, k sums.Key) *Series {
 	}
 	if a.series[l] == nil {
 		l.Service = strings.Clone(l.Service) // or it would keep a whole index
-		a.series[l] = &Series{Labels: l}
+		a.series[l] = new(tally)
 		a.grown += seriesBytes
 	}
 	return a.series[l]
 }
 
-func (a *adder) add(s *Series, r *sums.Row) {
-	var start time.Time
+func (a *adder) add(t *tally, r *sums.Row) {
+	var start int64
 	if a.Step > 0 {
-		start = ledger.Floor(r.Window, a.Step)
+		start = r.Window.UnixNano()
+		start -= (start%int64(a.Step) + int64(a.Step)) % int64(a.Step)
 	}
-	i, found := len(s.Points)-1, true
-	if i < 0 || !s.Points[i].Start.Equal(start) {
-		i, found = slices.BinarySearchFunc(s.Points, start, func(p Point, t time.Time) int { return p.Start.Compare(t) })
+	at := func(i int) bool { return i < len(t.steps) && t.steps[i].start == start }
+	if at(t.last + 1) {
+		t.last++
+	} else if !at(t.last) {
+		var found bool
+		if t.last, found = slices.BinarySearchFunc(t.steps, start, func(s step, start int64) int { return cmp.Compare(s.start, start) }); !found {
+			t.steps, a.grown = slices.Insert(t.steps, t.last, step{start: start}), a.grown+pointBytes
+		}
 	}
-	if !found {
-		s.Points = slices.Insert(s.Points, i, Point{Start: start})
-		a.grown += pointBytes
-	}
-	p, v := &s.Points[i], r.Value(!a.CountsOnly)
-	before := p.bytes()
-	if p.dense == nil && len(p.Durations) >= denseFrom {
-		p.dense = new(dense)
-		p.dense.add(p.Durations)
-		p.Durations = nil
-	}
-	if durations := v.Durations; p.dense != nil {
-		p.dense.add(durations)
-		v.Durations = durations[:0]
-	}
-	p.Add(v)
-	a.grown += p.bytes() - before
+	sum := &t.steps[t.last].Sum
+	before := sum.Bytes()
+	sum.Add(r, a.scratch)
+	a.grown += sum.Bytes() - before
 }
 
-func (a *adder) finish() []*Series {
-	for _, s := range a.series {
-		for i := range s.Points {
-			if p := &s.Points[i]; p.dense != nil {
-				p.Durations, p.dense = p.dense.histogram(), nil
+func (a *adder) finish() ([]*Series, error) {
+	all := make([]*Series, 0, len(a.series))
+	for labels, t := range a.series {
+		s, grown := &Series{labels, make([]Point, len(t.steps))}, int64(0)
+		for i := range t.steps {
+			step := &t.steps[i]
+			grown -= step.Bytes()
+			v, err := step.Finish(a.scratch)
+			if err != nil {
+				return nil, err
+			}
+			if s.Points[i].Value, grown = *v, grown+bucketBytes*int64(cap(v.Durations)); a.Step > 0 {
+				s.Points[i].Start = time.Unix(0, step.start).UTC()
+			}
+		}
+		if all, t.steps = append(all, s), nil; grown > 0 {
+			if err := a.usage.take(grown); err != nil {
+				return nil, err
 			}
 		}
 	}
-	return slices.SortedFunc(maps.Values(a.series), func(a, b *Series) int {
+	slices.SortFunc(all, func(a, b *Series) int {
 		if a.Service != b.Service {
 			return cmp.Compare(a.Service, b.Service)
 		}
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Status, b.Status))
 	})
-}
-
-func (p *Point) bytes() int64 {
-	if p.dense != nil {
-		return 8 * int64(len(p.dense.counts))
-	}
-	return bucketBytes * int64(cap(p.Durations))
-}
-
-// A histogram of denseFrom buckets is quicker to add to as an array.
-const denseFrom = 48
-
-// dense counts every bucket from first on, even the empty ones.
-type dense struct {
-	first  int
-	counts []uint64
-}
-
-func (d *dense) add(h hist.Histogram) {
-	if len(h) == 0 {
-		return
-	}
-	const room = 32 // an octave
-	lo, hi := int(h[0].Index), int(h[len(h)-1].Index)+1
-	if d.counts == nil {
-		d.first = lo
-	}
-	if end := d.first + len(d.counts); lo < d.first || hi > end {
-		first := min(lo-room, d.first)
-		counts := make([]uint64, max(hi+room, end)-first)
-		copy(counts[d.first-first:], d.counts)
-		d.first, d.counts = first, counts
-	}
-	for _, b := range h {
-		d.counts[int(b.Index)-d.first] += b.Count
-	}
-}
-
-func (d *dense) histogram() hist.Histogram {
-	n := 0
-	for _, count := range d.counts {
-		n += int(min(count, 1))
-	}
-	h := make(hist.Histogram, 0, n)
-	for i, count := range d.counts {
-		if count > 0 {
-			h = append(h, hist.Bucket{Index: uint16(d.first + i), Count: count})
-		}
-	}
-	return h
+	return all, nil
 }

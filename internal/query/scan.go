@@ -56,13 +56,7 @@ func (s *scanner) scan(ctx context.Context, p *ledger.Piece, open func(service s
 		if err != nil {
 			return err
 		}
-		fn := open(x.Service(i))
-		err = x.Scan(rows, &s.row, func(r *sums.Row) {
-			if p.Keep(r.Window) {
-				fn(r)
-			}
-		})
-		if err != nil {
+		if err := x.Scan(rows, &s.row, p.Keep, open(x.Service(i))); err != nil {
 			return err
 		}
 	}

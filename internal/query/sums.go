@@ -69,8 +69,6 @@ func (q *SumsQuery) calls() bool { return q.Table == sums.Calls || q.Table == su
 type Point struct {
 	Start time.Time // zero if the query has no Step
 	sums.Value
-
-	dense *dense // holds Durations while many rows are added
 }
 
 // Series has a point for each step with spans, in order. A step without one had
@@ -169,7 +167,7 @@ func (e *Engine) addUp(ctx context.Context, q SumsQuery, scopes []scope, u *usag
 				return nil, err
 			}
 		}
-		return a.finish(), nil
+		return a.finish()
 	}
 	if q.MatchKey == "" && (q.MatchService != nil || q.MatchName != nil || q.MatchSpan != nil) {
 		return add()

@@ -200,7 +200,7 @@ func (j *Joins) Merge(f File) error {
 	for i := 0; err == nil && i < x.Len(); i++ {
 		var rows []byte
 		if rows, err = Rows(f.Data[x.Offset(Calls, i):x.Offset(Calls, i+1)]); err == nil {
-			err = x.Scan(rows, new(Row), func(r *Row) {
+			err = x.Scan(rows, new(Row), func(time.Time) bool { return true }, func(r *Row) {
 				j.value(call{r.Window.UnixMilli(), x.Service(i), string(r.Name)}).Add(r.Value(true))
 			})
 		}

@@ -4,6 +4,7 @@
 package sums
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -54,7 +55,9 @@ type Value struct {
 func (v *Value) Add(other *Value) {
 	v.Count += other.Count
 	v.Errors += other.Errors
-	v.Durations = v.Durations.Merge(other.Durations)
+	if len(other.Durations) > 0 {
+		v.Durations = v.Durations.Merge(other.Durations)
+	}
 	v.Error = max(v.Error, other.Error)
 	v.Coarsened = v.Coarsened || other.Coarsened
 	v.MayBeLow = v.MayBeLow || other.MayBeLow
@@ -92,29 +95,60 @@ type Row struct {
 	Kind   span.Kind
 	Status span.Status
 
-	encoded []byte
-	value   Value
-	err     error
+	encoded, durations []byte
+	value              Value
+	err                error
 }
 
 // Value decodes the row's spans, into memory that the next row reuses. It
 // leaves the histogram empty unless durations is set.
 func (r *Row) Value(durations bool) *Value {
 	in := codec.NewReader(r.encoded)
-	flags := in.Byte()
-	r.value = Value{
-		Coarsened: flags&flagCoarsened != 0, MayBeLow: flags&flagMayBeLow != 0,
-		Count: in.Uvarint(), Errors: in.Uvarint(), Error: float64(in.Uvarint()) / errorUnit,
-		Durations: r.value.Durations[:0],
-	}
-	if durations {
-		r.value.Durations = hist.Read(in, r.value.Durations)
+	flags, v := in.Byte(), &r.value
+	v.Coarsened, v.MayBeLow = flags&flagCoarsened != 0, flags&flagMayBeLow != 0
+	v.Count, v.Errors, v.Error, v.Durations = in.Uvarint(), in.Uvarint(), float64(in.Uvarint())/errorUnit, v.Durations[:0]
+	if r.durations = r.encoded[len(r.encoded)-in.Len():]; durations {
+		v.Durations = hist.Read(in, v.Durations)
 	}
 	if in.Err() != nil {
 		r.err = in.Err()
 	}
-	return &r.value
+	return v
 }
+
+// Sum adds up rows. It lets their histograms wait as they are stored, and then decodes many at once.
+type Sum struct {
+	value   Value
+	waiting []byte
+}
+
+const mostWaiting = 8 << 10
+
+// Add adds a row, and its histogram if scratch is not nil. A malformed one fails the Scan or Finish.
+func (s *Sum) Add(r *Row, scratch *hist.Dense) {
+	if s.value.Add(r.Value(false)); scratch == nil {
+		return
+	}
+	if s.waiting = append(s.waiting, r.durations...); len(s.waiting) > mostWaiting {
+		_, err := s.Finish(scratch)
+		r.err = cmp.Or(r.err, err)
+	}
+}
+
+// Finish returns the sum so far.
+func (s *Sum) Finish(scratch *hist.Dense) (*Value, error) {
+	if len(s.waiting) > 0 {
+		if !scratch.AddEncoded(s.waiting) {
+			return nil, fmt.Errorf("%w: a histogram in a sums file", codec.ErrCorrupt)
+		}
+		scratch.Add(s.value.Durations)
+		s.value.Durations, s.waiting = scratch.Take(s.value.Durations), s.waiting[:0]
+	}
+	return &s.value, nil
+}
+
+// Bytes is about the memory that s refers to.
+func (s *Sum) Bytes() int64 { return int64(cap(s.waiting) + 16*cap(s.value.Durations)) }
 
 // Index says where each block of a file is.
 type Index struct {
@@ -196,19 +230,22 @@ func Rows(block []byte) ([]byte, error) {
 	return rows, nil
 }
 
-// Scan calls fn with each of a block's rows. It decodes them into r, which may
-// be reused between calls.
-func (x *Index) Scan(rows []byte, r *Row, fn func(*Row)) error {
-	in := codec.NewReader(rows)
+// Scan calls fn with each of a block's rows whose window is to be kept. It
+// decodes them into r, which may be reused between calls.
+func (x *Index) Scan(rows []byte, r *Row, keep func(window time.Time) bool, fn func(*Row)) error {
+	in, kept := codec.NewReader(rows), false
 	for last := int64(math.MinInt64); in.Len() > 0 && r.err == nil; {
 		if window := in.Varint(); window != last {
 			last, r.Window = window, x.base.Add(time.Duration(window)*time.Millisecond)
+			kept = keep(r.Window)
 		}
 		r.Name, r.Kind, r.Status, r.encoded = in.Bytes(), span.Kind(in.Byte()), span.Status(in.Byte()), in.Bytes()
 		if in.Err() != nil {
 			return in.Err()
 		}
-		fn(r)
+		if kept {
+			fn(r)
+		}
 	}
 	return r.err
 }

@@ -42,7 +42,7 @@ func TestRollUpAddsTheWindowsThatAreKept(t *testing.T) {
 	}
 	want := &Value{Count: 4, Errors: 4, Durations: hist.Histogram{{Index: 7, Count: 2}, {Index: 9, Count: 2}}, Error: 0.04, Coarsened: true}
 	n := 0
-	err = x.Scan(rows, new(Row), func(r *Row) {
+	err = x.Scan(rows, new(Row), func(time.Time) bool { return true }, func(r *Row) {
 		if n++; (Key{string(r.Name), r.Kind, r.Status}) != failing || !r.Window.Equal(start) || !reflect.DeepEqual(r.Value(true), want) {
 			t.Errorf("%+v", r)
 		}

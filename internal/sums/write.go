@@ -11,6 +11,7 @@ import (
 
 	"tracefold/internal/codec"
 	"tracefold/internal/model"
+	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
 )
 
@@ -72,16 +73,14 @@ func (w *writer) finish() File {
 	return File{Data: append(index, blocks...), IndexBytes: len(index)}
 }
 
-// group adds up the rows of one table, service and window.
+// group adds up the values of one table, service and window.
 type group map[Key]*Value
 
-func (g group) add(name []byte, kind span.Kind, status span.Status, v *Value) {
-	sum := g[Key{string(name), kind, status}]
-	if sum == nil {
-		sum = new(Value)
-		g[Key{string(name), kind, status}] = sum
+func (g group) add(k Key, v *Value) {
+	if g[k] == nil {
+		g[k] = new(Value)
 	}
-	sum.Add(v)
+	g[k].Add(v)
 }
 
 // flush writes the group's rows and empties it.
@@ -122,9 +121,9 @@ func FromModel(m *model.Model, start time.Time) (_ File, guide []byte, _ error) 
 		}
 		w.add(Operations, service, window, Key{s.Op.Name, s.Op.Kind, s.Status}, &v)
 		v.MayBeLow = false // folding keeps a service's totals exact
-		totals.add(nil, s.Op.Kind, s.Status, &v)
+		totals.add(Key{Kind: s.Op.Kind, Status: s.Status}, &v)
 		if known, _ := peers(); known[s.Op.Hash].Kind != 0 {
-			peerCalls.add([]byte(known[s.Op.Hash].Name), span.Kind(known[s.Op.Hash].Kind), 0, &v)
+			peerCalls.add(Key{Name: known[s.Op.Hash].Name, Kind: span.Kind(known[s.Op.Hash].Kind)}, &v)
 		}
 	}, func(e model.Edge) {
 		w.addCall(e.Caller, e.Callee, e.Window, &Value{Count: e.Count, Errors: e.Errors, Durations: e.Durations})
@@ -169,30 +168,49 @@ func RollUp(sources []Source, start time.Time) (File, error) {
 		}
 		indexes[i] = x
 	}
-	w, g, row := newWriter(start), group{}, new(Row)
+	w, scratch := newWriter(start), new(hist.Dense)
 	for service := range services {
 		for t := range tables {
-			for i, x := range indexes {
-				j, ok := x.Find(service)
-				if !ok {
-					continue
-				}
-				rows, err := Rows(sources[i].Data[x.Offset(t, j):x.Offset(t, j+1)])
-				if err == nil {
-					err = x.Scan(rows, row, func(r *Row) {
-						if sources[i].Keep(r.Window) {
-							g.add(r.Name, r.Kind, r.Status, r.Value(true))
-						}
-					})
-				}
-				if err != nil {
-					return File{}, err
-				}
+			g, err := addUp(sources, indexes, t, service, scratch)
+			if err != nil {
+				return File{}, err
 			}
 			g.flush(w, t, service, start)
 		}
 	}
 	return w.finish(), nil
+}
+
+// addUp adds the sources' rows of one table and service.
+func addUp(sources []Source, indexes []*Index, t Table, service string, scratch *hist.Dense) (_ group, err error) {
+	byKey, g, row := map[Key]*Sum{}, group{}, new(Row)
+	for i, x := range indexes {
+		j, ok := x.Find(service)
+		if !ok {
+			continue
+		}
+		rows, err := Rows(sources[i].Data[x.Offset(t, j):x.Offset(t, j+1)])
+		if err != nil {
+			return nil, err
+		}
+		err = x.Scan(rows, row, sources[i].Keep, func(r *Row) {
+			sum := byKey[Key{string(r.Name), r.Kind, r.Status}]
+			if sum == nil {
+				sum = new(Sum)
+				byKey[Key{string(r.Name), r.Kind, r.Status}] = sum
+			}
+			sum.Add(r, scratch)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	for k, sum := range byKey {
+		if g[k], err = sum.Finish(scratch); err != nil {
+			return nil, err
+		}
+	}
+	return g, nil
 }
 
 func (f File) index() (*Index, error) {

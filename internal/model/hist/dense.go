@@ -1,61 +1,98 @@
 package hist
 
-import "slices"
+import (
+	"encoding/binary"
+	"slices"
+)
 
-// Dense is a histogram that counts every bucket of a stretch, so adding to it needs no search.
-// The zero value is empty.
+// Dense is scratch space for adding up histograms. It counts every bucket, so
+// adding needs no search. It is large, and the zero value is empty.
 type Dense struct {
-	first  int
-	counts []uint64
+	counts [FineBuckets]uint64
+	lo, hi int // the rest of counts is zero
 }
 
-// Stretch returns the counts of the buckets from lo up to hi, to add to.
-func (d *Dense) Stretch(lo, hi int) []uint64 {
-	if len(d.counts) == 0 {
-		d.first, d.counts = lo, append(d.counts, make([]uint64, hi-lo)...)
-	} else if end := d.first + len(d.counts); lo < d.first || hi > end {
-		const room = 1 << Scale // an octave
-		first := d.first
-		if lo < first {
-			first = max(lo-room, 0)
-		}
-		if hi > end {
-			end = hi + room
-		}
-		counts := make([]uint64, end-first)
-		copy(counts[d.first-first:], d.counts)
-		d.first, d.counts = first, counts
+func (d *Dense) widen(lo, hi int) {
+	if d.hi == 0 {
+		d.lo = lo
 	}
-	return d.counts[lo-d.first : hi-d.first]
+	d.lo, d.hi = min(d.lo, lo), max(d.hi, hi)
+}
+
+// Count adds to a bucket.
+func (d *Dense) Count(index uint16, count uint64) {
+	d.widen(int(index), int(index)+1)
+	d.counts[index] += count
 }
 
 // Add adds a histogram.
 func (d *Dense) Add(h Histogram) {
-	if len(h) == 0 {
-		return
+	if len(h) > 0 {
+		d.widen(int(h[0].Index), int(h[len(h)-1].Index)+1)
 	}
-	lo := h[0].Index
-	counts := d.Stretch(int(lo), int(h[len(h)-1].Index)+1)
 	for _, b := range h {
-		counts[b.Index-lo] += b.Count
+		d.counts[b.Index] += b.Count
 	}
 }
 
-// Bytes is the memory that d takes.
-func (d *Dense) Bytes() int64 { return 8 * int64(cap(d.counts)) }
+// AddEncoded adds any number of histograms that Append wrote one after another.
+// It reports whether they were well-formed. If not, d is of no more use.
+func (d *Dense) AddEncoded(b []byte) bool {
+	for at := 0; at < len(b); {
+		var n, next uint64
+		if n, at = uvarint(b, at); n > 0 {
+			v, _ := uvarint(b, at)
+			d.widen(int(v>>3), 0)
+		}
+		for ; n > 0 && at < len(b); n-- {
+			v := uint64(b[at])
+			if at++; v >= 0x80 {
+				v, at = uvarint(b, at-1)
+			}
+			count := v & 7
+			if count == 0 {
+				if at < len(b) && b[at] < 0x80 {
+					count, at = 8+uint64(b[at]), at+1
+				} else {
+					count, at = uvarint(b, at)
+					count += 8
+				}
+			}
+			if next += v >> 3; next >= FineBuckets {
+				return false
+			}
+			d.counts[next] += count
+			next++
+		}
+		if d.hi = max(d.hi, int(next)); n > 0 || at > len(b) {
+			return false
+		}
+	}
+	return true
+}
+
+// uvarint returns the number at a place, and the place after it. That is past len(b) if there is no number.
+func uvarint(b []byte, at int) (uint64, int) {
+	v, n := binary.Uvarint(b[min(at, len(b)):])
+	if n <= 0 {
+		return 0, len(b) + 1
+	}
+	return v, at + n
+}
 
 // Take returns the buckets, in the memory of buf, and leaves d empty.
 func (d *Dense) Take(buf Histogram) Histogram {
-	n := 0
-	for _, count := range d.counts {
+	counts, n := d.counts[d.lo:d.hi], 0
+	for _, count := range counts {
 		n += int(min(count, 1))
 	}
 	h := slices.Grow(buf[:0], n+1)[:n+1]
 	n = 0
-	for i, count := range d.counts { // without a branch, which could not be predicted
-		h[n] = Bucket{uint16(d.first + i), count}
+	for i, count := range counts { // without a branch, which could not be predicted
+		h[n] = Bucket{uint16(d.lo + i), count}
 		n += int(min(count, 1))
 	}
-	d.counts = d.counts[:0]
+	clear(counts)
+	d.lo, d.hi = 0, 0
 	return h[:n]
 }

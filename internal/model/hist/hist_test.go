@@ -54,3 +54,24 @@ func TestMergedQuantilesAreNearestRank(t *testing.T) {
 		}
 	}
 }
+
+func TestDenseAddsEncodedHistogramsAsMergeDoes(t *testing.T) {
+	random, d := rand.New(rand.NewPCG(1, 1)), new(Dense)
+	for range 200 {
+		var want Histogram
+		var encoded []byte
+		for range random.IntN(5) {
+			var h Histogram
+			for range random.IntN(3) * random.IntN(200) {
+				h = h.Add(uint16(random.IntN(FineBuckets)>>random.IntN(6)), 1+random.Uint64N(1<<random.IntN(40)))
+			}
+			want, encoded = want.Merge(h), h.Append(encoded)
+		}
+		if !d.AddEncoded(encoded) || !slices.Equal(d.Take(nil), want) {
+			t.Fatalf("%x does not add up to %v", encoded, want)
+		}
+		if cut := want.Append(nil); len(want) > 0 && new(Dense).AddEncoded(cut[:len(cut)-1]) {
+			t.Fatalf("%x was taken without its last byte", cut)
+		}
+	}
+}
