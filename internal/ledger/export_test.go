@@ -15,7 +15,7 @@ import (
 
 // Settled reports whether the keeper has no roll-up or join left to make.
 func (v *View) Settled() bool {
-	return !slices.ContainsFunc(v.Regions, func(r *Region) bool { return v.dueJoin(r) || r.dueRollup() != nil })
+	return !slices.ContainsFunc(v.Regions, func(r *Region) bool { return v.dueJoin(r) || r.dueRollup(false) != nil || r.dueRollup(true) != nil })
 }
 
 // Backdate gives a region the earlier windows that start at starts. Their sums are those of its first window, re-dated.
@@ -56,7 +56,7 @@ func (l *Ledger) redate(ctx context.Context, c *change, rec Record, start time.T
 	if err != nil {
 		return nil, err
 	}
-	sumsFormat := codec.Format{Magic: "TFSM", Version: 1}
+	sumsFormat := codec.Format{Magic: "TFSM", Version: 2}
 	index, err := sumsFormat.Unwrap(data[:rec.Sums.IndexBytes])
 	if err != nil {
 		return nil, err

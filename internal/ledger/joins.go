@@ -170,7 +170,7 @@ func (l *Ledger) joinClaims(ctx context.Context, r *Region, rec *Record, callees
 		if !wanted || held.Model.Name == "" {
 			continue
 		}
-		m, err := model.OpenAt(held.Model.Bytes, func(offset, n int64) ([]byte, error) { return l.files.ReadAt(ctx, held.Model.Name, offset, n) })
+		m, err := l.openModel(ctx, held.Model)
 		if err != nil {
 			return err
 		}

@@ -37,9 +37,28 @@ func (r *Region) CallPieces(from, to time.Time, step time.Duration) []Piece {
 	return r.pieces(from, to, step, r.Next.Add(1))
 }
 
+// ProfilePieces is Pieces for profiles. A piece is a roll-up of them, or else its Record's model.
+func (r *Region) ProfilePieces(from, to time.Time) []Piece {
+	from = later(from, r.horizon(true))
+	pieces := r.around(r.cover(from, to, 0, true), from, to, time.Time{})
+	return slices.DeleteFunc(pieces, func(p Piece) bool { return p.Record != nil && p.Record.Model.Name == "" })
+}
+
+// horizon returns the time before which the sums, or the models, have expired.
+func (r *Region) horizon(models bool) time.Time {
+	if models {
+		return later(r.Horizon.Sums, r.Horizon.Models)
+	}
+	return r.Horizon.Sums
+}
+
 // pieces adds the Joins of the records that end before joinsBefore.
 func (r *Region) pieces(from, to time.Time, step time.Duration, joinsBefore time.Time) []Piece {
-	rollups := r.cover(later(from, r.Horizon.Sums), earlier(to, r.Next), step)
+	return r.around(r.cover(from, to, step, false), from, to, joinsBefore)
+}
+
+// around returns some roll-ups of a range, and the records' pieces that they lack.
+func (r *Region) around(rollups []*Rollup, from, to, joinsBefore time.Time) []Piece {
 	var pieces []Piece
 	for _, u := range rollups {
 		pieces = append(pieces, Piece{Sums: u.Sums})
@@ -79,10 +98,11 @@ func (r *Region) Holding(from, to time.Time) (records []*Record) {
 }
 
 // cover returns, in order, the fewest roll-ups that cover the most of a range.
-func (r *Region) cover(from, to time.Time, step time.Duration) []*Rollup {
+func (r *Region) cover(from, to time.Time, step time.Duration, profiles bool) []*Rollup {
+	from, to = later(from, r.horizon(profiles)), earlier(to, r.Next)
 	var all, chosen []*Rollup
 	for _, u := range r.rollups {
-		if step%u.Length == 0 && !u.Start.Before(from) && !u.end().After(to) {
+		if u.Profiles == profiles && step%u.Length == 0 && !u.Start.Before(from) && !u.end().After(to) {
 			all = append(all, u)
 		}
 	}

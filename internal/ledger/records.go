@@ -161,20 +161,23 @@ type Rollup struct {
 	Length  time.Duration
 	Through time.Time
 	Sums    File
+	// Profiles means that it has the models' profiles in place of their sums. It expires with the models.
+	Profiles bool `json:",omitempty"`
 }
 
 func (u *Rollup) end() time.Time { return u.Start.Add(u.Length) }
 
-func (u *Rollup) id() rollupID { return rollupID{u.Start.UnixNano(), u.Length} }
+func (u *Rollup) id() rollupID { return rollupID{u.Start.UnixNano(), u.Length, u.Profiles} }
 
 type rollupID struct {
-	start  int64
-	length time.Duration
+	start    int64
+	length   time.Duration
+	profiles bool
 }
 
-const rollupName = "%020d-%d"
+const rollupName = "%020d-%d-%t"
 
-func (id rollupID) String() string { return fmt.Sprintf(rollupName, id.start, id.length) }
+func (id rollupID) String() string { return fmt.Sprintf(rollupName, id.start, id.length, id.profiles) }
 
 // notes is the reasons for which windows are incomplete that are resolved together.
 type notes []spool.Note

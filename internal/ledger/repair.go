@@ -80,6 +80,7 @@ func (l *Ledger) mend(ctx context.Context, r *Region, file string) (*change, err
 		case rec.Model.Name:
 			c.deleteFile(rec.Model)
 			rec.Model, rec.ModelLost = File{}, true
+			r.dropRollups(c, old, func(u *Rollup) bool { return u.Profiles })
 		case rec.Sums.Name:
 			c.deleteFile(rec.Sums)
 			if err := l.remakeSums(ctx, c, &rec); errors.Is(err, store.ErrLost) {
@@ -124,14 +125,19 @@ func (l *Ledger) remakeSums(ctx context.Context, c *change, rec *Record) error {
 // lose returns rec as a lost window, and removes its data from every view.
 func (r *Region) lose(c *change, rec *Record) Record {
 	c.deleteFile(rec.Model)
-	for _, u := range r.rollups {
-		if u.Start.Before(rec.lastUse()) && u.end().After(earlier(rec.Start, rec.Oldest)) {
-			c.deleteRollup(u)
-		}
-	}
+	r.dropRollups(c, rec, func(*Rollup) bool { return true })
 	c.put(kindNotes, "lost-"+rec.Hash, notes{reachNote(lostModel, rec, rec.Oldest, rec.Newest)})
 	return Record{
 		name: rec.name, Start: rec.Start, End: rec.End, Length: rec.Length, Epoch: rec.Epoch, Hash: rec.Hash, Joins: rec.Joins,
 		Lost: "the center lost every copy of its model and of its sums",
+	}
+}
+
+// dropRollups deletes the roll-ups that may hold rec's data, of those that match.
+func (r *Region) dropRollups(c *change, rec *Record, match func(*Rollup) bool) {
+	for _, u := range r.rollups {
+		if match(u) && u.Start.Before(rec.lastUse()) && u.end().After(earlier(rec.Start, rec.Oldest)) {
+			c.deleteRollup(u)
+		}
 	}
 }

@@ -56,7 +56,11 @@ func (v *View) uses() (models, sums, records uses) {
 			records = append(records, use{until, int64(recordBytes + 2*len(rec.Packed) + 32*len(rec.BadClocks))})
 		}
 		for _, u := range r.rollups {
-			sums = append(sums, use{u.Start.Add(r.Length), u.Sums.Bytes})
+			if one := (use{u.Start.Add(r.Length), u.Sums.Bytes}); u.Profiles {
+				models = append(models, one)
+			} else {
+				sums = append(sums, one)
+			}
 		}
 	}
 	return models, sums, records
@@ -148,9 +152,13 @@ func (r *Region) expiry(target Horizon) (*change, Horizon) {
 		}
 	}
 	for _, u := range r.rollups {
-		if u.Start.Before(later(h.Sums, target.Sums)) && len(c.ops) < coord.MaxOps-2*expireBatch {
+		moved, limit := &h.Sums, later(h.Sums, target.Sums)
+		if u.Profiles {
+			moved, limit = &h.Models, later(limit, later(h.Models, target.Models))
+		}
+		if u.Start.Before(limit) && len(c.ops) < coord.MaxOps-2*expireBatch {
 			c.deleteRollup(u)
-			h.Sums = later(h.Sums, u.Start.Add(r.Length)) // or it would be made again
+			*moved = later(*moved, u.Start.Add(r.Length)) // or it would be made again
 		}
 	}
 	for name, ns := range r.notes {

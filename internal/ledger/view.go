@@ -118,7 +118,7 @@ func (d *draft) update(kind, name string, e coord.Entry) error {
 		return format.UnwrapJSON(e.Value, d.Pulse)
 	case kindRollup:
 		var id rollupID
-		if _, err := fmt.Sscanf(name, rollupName, &id.start, &id.length); err != nil {
+		if _, err := fmt.Sscanf(name, rollupName, &id.start, &id.length, &id.profiles); err != nil {
 			return err
 		}
 		return updateMap(&d.rollups, first, id, e.Value)

@@ -157,10 +157,7 @@ func (r *Region) Gaps(from, to time.Time, models bool) []Range {
 		add(from, to, Pending, "the region has never delivered a window")
 		return gaps
 	}
-	horizon := r.Horizon.Sums
-	if models {
-		horizon = later(horizon, r.Horizon.Models)
-	}
+	horizon := r.horizon(models)
 	if !horizon.IsZero() {
 		add(r.First.Add(-maxLate), earlier(horizon, r.Next), Expired, "")
 	}

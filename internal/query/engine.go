@@ -42,7 +42,7 @@ type Engine struct {
 	limits Limits
 
 	sums, models, answers *cache
-	heavy                 chan struct{} // a slot for each query that usage.admit lets in
+	wide, narrow          chan struct{} // a slot for each query that admit lets in
 	exports               chan struct{} // and for each export, which may last for hours
 	taken                 atomic.Int64  // memory, by all queries
 }
@@ -52,11 +52,11 @@ func New(l *ledger.Ledger, files *store.Store, limits Limits) *Engine {
 	limits.Time = cmp.Or(limits.Time, 30*time.Second)
 	limits.MemoryBytes = cmp.Or(limits.MemoryBytes, 512<<20)
 	limits.CacheBytes = cmp.Or(limits.CacheBytes, 768<<20)
-	small := min(limits.CacheBytes/4, 256<<20) // the rest is for models: searching a minute of 12 regions keeps over 1 GiB decoded
+	small, cores := limits.CacheBytes/4, max(runtime.GOMAXPROCS(0), 4)
 	return &Engine{
 		ledger: l, files: files, limits: limits,
 		sums: newCache(small), models: newCache(limits.CacheBytes - 2*small), answers: newCache(small),
-		heavy: make(chan struct{}, max(runtime.GOMAXPROCS(0), 4)), exports: make(chan struct{}, maxExports),
+		wide: make(chan struct{}, cores), narrow: make(chan struct{}, 4*cores), exports: make(chan struct{}, maxExports),
 	}
 }
 

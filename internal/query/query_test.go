@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tracefold/internal/ledger"
@@ -255,7 +256,9 @@ func TestCausesNameTheFailingValue(t *testing.T) {
 	}
 }
 
-func TestProfilesAddUpOverAnyRange(t *testing.T) {
+func TestProfilesAddUpOverAnyRange(t *testing.T) { synctest.Test(t, profilesAddUp) }
+
+func profilesAddUp(t *testing.T) {
 	c := querytest.New(t, ledger.Config{})
 	want := map[[2]int]uint64{} // by window and version
 	for window := range 25 {
@@ -274,6 +277,7 @@ func TestProfilesAddUpOverAnyRange(t *testing.T) {
 			t.Fatal(err)
 		}
 		c.Deliver("r1", spool.Window{Start: at(window), Model: file})
+		time.Sleep(time.Duration(window%3) * 5 * time.Second) // so that roll-ups are made, and late profiles follow them
 		for _, from := range []int{0, 0, window / 2} {
 			for _, version := range []string{"", "2"} {
 				p, err := c.Profile(t.Context(), query.ProfileQuery{Filter: query.Filter{From: at(from), To: at(20), Service: "back"}, Version: version})

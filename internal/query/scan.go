@@ -27,6 +27,13 @@ type scanner struct {
 // scan calls open for each chosen service of a piece, and then what open
 // returns for each of the service's rows that belong in the answer.
 func (s *scanner) scan(ctx context.Context, p *ledger.Piece, open func(service string) func(*sums.Row)) error {
+	return s.blocks(ctx, p, func(x *sums.Index, service string, rows []byte) error {
+		return x.Scan(rows, &s.row, p.Keep, open(service))
+	})
+}
+
+// blocks calls fn with the rows of each chosen service of a piece.
+func (s *scanner) blocks(ctx context.Context, p *ledger.Piece, fn func(x *sums.Index, service string, rows []byte) error) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -56,7 +63,7 @@ func (s *scanner) scan(ctx context.Context, p *ledger.Piece, open func(service s
 		if err != nil {
 			return err
 		}
-		if err := x.Scan(rows, &s.row, p.Keep, open(x.Service(i))); err != nil {
+		if err := fn(x, x.Service(i), rows); err != nil {
 			return err
 		}
 	}

@@ -12,17 +12,21 @@ import (
 
 // usage is what one try of a query has taken of the node.
 type usage struct {
-	engine   *Engine
-	bytes    atomic.Int64
-	admitted bool
+	engine *Engine
+	bytes  atomic.Int64
+	turn   chan struct{} // of which it holds a slot
 }
 
-// admit waits for a turn to read models, or the sums of many services. So such
-// queries take no more memory with more operators, and leave CPU for the quick ones.
-func (u *usage) admit(ctx context.Context) error {
+// admit waits for a turn to read models, or the sums of many services. So such queries
+// take no more memory with more operators. Those about one service never wait for the others.
+func (s *selection) admit(ctx context.Context) error {
+	turn := s.engine.wide
+	if s.Service != "" {
+		turn = s.engine.narrow
+	}
 	select {
-	case u.engine.heavy <- struct{}{}:
-		u.admitted = true
+	case turn <- struct{}{}:
+		s.turn = turn
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
@@ -44,7 +48,7 @@ func (u *usage) take(bytes int64) error {
 }
 
 func (u *usage) release() {
-	if u.engine.taken.Add(-u.bytes.Load()); u.admitted {
-		<-u.engine.heavy
+	if u.engine.taken.Add(-u.bytes.Load()); u.turn != nil {
+		<-u.turn
 	}
 }

@@ -18,7 +18,7 @@ import (
 	"tracefold/internal/span"
 )
 
-var format = codec.Format{Name: "sums file", Magic: "TFSM", Version: 1}
+var format = codec.Format{Name: "sums file", Magic: "TFSM", Version: 2}
 
 // Table is one kind of row. Every table is indexed by service.
 type Table int
@@ -30,6 +30,7 @@ const (
 	Calls                   // a service that this one calls
 	Callers                 // a service that calls this one
 	GaveUp                  // something that the model gave up; the row has no spans
+	Profiles                // only in a roll-up of profiles, and not for Scan
 	tables
 )
 

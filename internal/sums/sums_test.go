@@ -27,7 +27,7 @@ func example() File {
 }
 
 func TestRollUpAddsTheWindowsThatAreKept(t *testing.T) {
-	file, err := RollUp([]Source{{example(), start.Equal}, {example(), func(time.Time) bool { return true }}}, start)
+	file, err := RollUp([]Source{{File: example(), Keep: start.Equal}, {File: example(), Keep: func(time.Time) bool { return true }}}, start)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -58,7 +58,7 @@ func FuzzFile(f *testing.F) {
 	f.Add(index, file.Data[file.IndexBytes:])
 	f.Fuzz(func(t *testing.T, index, blocks []byte) {
 		index = format.Wrap(nil, index)
-		rolled, err := RollUp([]Source{{File{Data: append(index, blocks...), IndexBytes: len(index)}, start.Equal}}, start)
+		rolled, err := RollUp([]Source{{File: File{Data: append(index, blocks...), IndexBytes: len(index)}, Keep: start.Equal}}, start)
 		if err != nil {
 			return
 		}

@@ -36,12 +36,17 @@ func newWriter(base time.Time) *writer {
 	return &writer{base: base.Truncate(time.Millisecond), services: map[string]*[tables][]byte{}}
 }
 
-func (w *writer) add(t Table, service string, window time.Time, k Key, v *Value) {
+func (w *writer) rowsOf(service string) *[tables][]byte {
 	rows := w.services[service]
 	if rows == nil {
 		rows = new([tables][]byte)
 		w.services[service] = rows
 	}
+	return rows
+}
+
+func (w *writer) add(t Table, service string, window time.Time, k Key, v *Value) {
+	rows := w.rowsOf(service)
 	rows[t] = appendRow(rows[t], window.Sub(w.base), k, v)
 }
 
@@ -151,7 +156,8 @@ func FromModel(m *model.Model, start time.Time) (_ File, guide []byte, _ error) 
 // Source is the part of a file that goes into a roll-up.
 type Source struct {
 	File
-	Keep func(window time.Time) bool
+	Keep  func(window time.Time) bool
+	Model *model.Model // in place of the File, for profiles
 }
 
 // RollUp adds up sources into a file whose rows all have the window start.
@@ -170,7 +176,7 @@ func RollUp(sources []Source, start time.Time) (File, error) {
 	}
 	w, scratch := newWriter(start), new(hist.Dense)
 	for service := range services {
-		for t := range tables {
+		for t := range Profiles {
 			g, err := addUp(sources, indexes, t, service, scratch)
 			if err != nil {
 				return File{}, err

@@ -1,0 +1,66 @@
+package ledger_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tracefold/internal/ledger"
+	"tracefold/internal/model"
+	"tracefold/internal/model/stacks"
+	"tracefold/internal/query"
+	"tracefold/internal/spool"
+)
+
+// profiled returns window i, with a number of samples of its own.
+func (c center) profiled(i int) spool.Window {
+	f := model.NewFitter(model.Config{})
+	p, err := stacks.ParseFolded(fmt.Appendf(nil, "main;f%d %d\n", i%4, 1000+i*i), stacks.Meta{Labels: map[string]string{"service_name": "back"}})
+	if err != nil || f.AddProfile(p.Body, at(i).UnixNano()) != nil {
+		c.t.Fatal(err)
+	}
+	file, err := model.Finish(model.Config{}, model.Budget{}, f.Seal())
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return spool.Window{Start: at(i), Model: file}
+}
+
+// expectProfile checks that the profile of the first n windows has exactly those that are not gaps, from so many files.
+func (c center) expectProfile(n, files int) {
+	c.t.Helper()
+	time.Sleep(time.Minute) // for the keeper
+	p, err := c.Profile(c.t.Context(), query.ProfileQuery{Filter: query.Filter{From: at(0), To: at(n), Service: "back"}})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	var got, want uint64
+	p.Stacks(func(s stacks.Stack) { got += s.Samples })
+	for i := range n {
+		if !slices.ContainsFunc(p.Gaps, func(gap ledger.Range) bool { return !at(i).Before(gap.Start) && at(i).Before(gap.End) }) {
+			want += uint64(1000 + i*i)
+		}
+	}
+	if read := len(c.Ledger.Cached().Region("r1").ProfilePieces(at(0), at(n))); got != want || read != files {
+		c.t.Errorf("%d samples from %d files, want %d from %d", got, read, want, files)
+	}
+}
+
+func TestRollUpsOfProfilesGoWithTheirModels(t *testing.T) {
+	run(t, ledger.Config{RetainModels: 25 * time.Minute}, func(t *testing.T, c center) {
+		time.Sleep(time.Hour)
+		for i := range 23 {
+			c.Deliver("r1", c.profiled(i))
+		}
+		c.expectProfile(23, 2+3)
+		if err := c.Ledger.Repair(t.Context(), "r1", c.Ledger.Cached().Region("r1").Record(at(15)).Model.Name); err != nil {
+			t.Fatal(err)
+		}
+		c.expectProfile(23, 2+3) // the second is made again, without the model that was lost
+		for i := 23; i < 28; i++ {
+			c.Deliver("r1", c.profiled(i))
+		}
+		c.expectProfile(28, 7+1+8) // 3 windows have expired
+	})
+}
