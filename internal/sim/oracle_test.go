@@ -30,7 +30,8 @@ type sentSpan struct {
 	name              string
 	start, end        time.Time
 	failed            bool
-	acked             time.Time // first; zero if never
+	odd               func(ptrace.Span) // changes what must not change its count
+	acked             time.Time         // first; zero if never
 }
 
 // oracle sends spans as real senders do, remembers every one, and holds the
@@ -165,6 +166,9 @@ func marshal(spans []*sentSpan) []byte {
 		out.SetEndTimestamp(pcommon.NewTimestampFromTime(s.end))
 		if s.failed {
 			out.Status().SetCode(ptrace.StatusCodeError)
+		}
+		if s.odd != nil {
+			s.odd(out)
 		}
 	}
 	request, _ := new(ptrace.ProtoMarshaler).MarshalTraces(td) // never fails
@@ -350,7 +354,7 @@ func (o *oracle) checkFinal(w window) int {
 func (o *oracle) checkPercentiles(w window, name string, count int, got map[float64]float64) {
 	var sent, acked []float64
 	o.tally(w.Start, func(s *sentSpan) bool {
-		if d := float64(s.end.Sub(s.start)); s.name == name {
+		if d := float64(max(s.end.Sub(s.start), 0)); s.name == name {
 			if sent = append(sent, d); !s.acked.IsZero() {
 				acked = append(acked, d)
 			}

@@ -93,6 +93,12 @@ var faults = map[string]func(w *world, m *machine){
 	},
 	"failing fsync": diskFault(func(op vfs.Op) error { return errIf(op == vfs.OpSync, syscall.EIO) }),
 	"full disk":     diskFault(func(op vfs.Op) error { return errIf(op == vfs.OpWrite, syscall.ENOSPC) }),
+	"slow disk": diskFault(func(op vfs.Op) error {
+		if op == vfs.OpSync {
+			time.Sleep(700 * time.Millisecond)
+		}
+		return nil
+	}),
 	"flipped bytes": func(w *world, m *machine) {
 		for _, name := range m.disk.Files() {
 			m.disk.Flip(name, w.rng.Int64N(300))
