@@ -127,6 +127,25 @@ func TestRegionAndCenterRestoredFromBackups(t *testing.T) {
 	}))
 }
 
+// Neither end remembers anything that the other has lost, so their chain of windows is whole.
+func TestEverythingRestoredFromOneBackup(t *testing.T) {
+	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
+	record := s.audited(mayLose, func(a *audit.Audit) {
+		all := append(s.edges(), s.centers()...)
+		s.kill(all...)
+		restore := s.backUp(all...)
+		s.restart(all...)
+		time.Sleep(settle)
+		s.kill(all...)
+		a.CenterRestored()
+		restore()
+		s.restart(all...)
+	})
+	if first := finalWindows(record)[0]; len(first.Incomplete) == 0 {
+		t.Errorf("%+v may have had late spans after the backup", first)
+	}
+}
+
 // loseEtcd leaves stopped voters their files, but nothing that names them.
 func (s *system) loseEtcd(nodes ...cluster.Process) {
 	for _, n := range nodes {

@@ -15,6 +15,10 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage"
+	"go.uber.org/zap"
+
 	"tracefold/internal/peer"
 	"tracefold/internal/pki"
 )
@@ -56,6 +60,7 @@ func TestRestartsKeepIdentities(t *testing.T) {
 	g.start("a")
 	g.expect("a", "k", "first")
 	g.expect("a", "l", "second")
+	g.expect("a", RestoredKey, "")
 	for _, m := range before {
 		if now := g.node(m.Name).Self(); now.ID != m.ID || now.Session == m.Session {
 			t.Errorf("%+v became %+v", m, now)
@@ -149,6 +154,44 @@ func TestAllVotersRestoredFromOneBackup(t *testing.T) {
 	}
 	_ = d.Wait()
 	g.expect("d", "k", "first")
+	eventually(t, "the group knows that it was restored", func() bool {
+		e, _ := g.node("d").Get(t.Context(), RestoredKey)
+		return e.Rev != 0
+	})
+}
+
+func TestOneMovedDirectoryIsNoRestore(t *testing.T) {
+	g := three(t)
+	g.stop("a", "b", "c")
+	g.backup("a", "b")()
+	g.start("a", "b", "c")
+	g.expect("a", RestoredKey, "")
+}
+
+// etcd's default would refuse every write from 2 GiB on, also after a restart.
+func TestEtcdHasNoQuota(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, "a")
+	g.start("a")
+	etcd := g.server("a").etcd.Server
+	huge := &pb.TxnRequest{Success: slices.Repeat([]*pb.RequestOp{request(Put("k", make([]byte, 1<<20)))}, 16<<10)}
+	if !storage.NewBackendQuota(zap.NewNop(), etcd.Cfg.QuotaBackendBytes, etcd.Backend(), "test").Available(huge) {
+		t.Fatal("16 GiB do not fit")
+	}
+}
+
+// etcd takes the refusal of a replaced member for its own removal, and stops.
+func TestAVoterWhoseEtcdStopsKeepsItsData(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, "a")
+	g.start("a")
+	g.put("a", "k", "first")
+	before := g.node("a")
+	g.server("a").etcd.Server.HardStop()
+	if err := before.Wait(); !errors.Is(err, ErrRejoin) {
+		t.Fatal(err)
+	}
+	g.expect("a", "k", "first")
 }
 
 func TestAllRestoredFromDifferentBackups(t *testing.T) {

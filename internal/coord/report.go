@@ -39,6 +39,7 @@ type report struct {
 
 	Epoch   int64
 	Trust   trust
+	Copied  bool     // its directory is a copy
 	Checked bool     // it has compared its disk with every voter's memory
 	Log     position // the end of its log when this run began
 	Running bool     // its etcd has been started

@@ -84,6 +84,7 @@ func (n *node) etcdConfig() *embed.Config {
 	cfg.BackendBatchInterval = time.Second // the log makes writes durable, not this
 	cfg.AutoCompactionMode, cfg.AutoCompactionRetention = embed.CompactorModePeriodic, history.String()
 	cfg.SnapshotCount, cfg.SnapshotCatchUpEntries, cfg.MaxSnapFiles, cfg.MaxWalFiles = 1000, 500, 1, 2
+	cfg.QuotaBackendBytes = -1 // past a quota, etcd refuses every write until an operator steps in
 	cfg.BootstrapDefragThresholdMegabytes = 64
 	cfg.WatchProgressNotifyInterval = 20 * time.Second // so that a quiet watch can resume within history
 	cfg.MaxTxnOps, cfg.MaxRequestBytes = MaxOps+8, 2*MaxTxnBytes
@@ -115,8 +116,12 @@ func (n *node) startServer(cfg *embed.Config) error {
 	n.mu.Unlock()
 	go func() {
 		<-e.Server.StopNotify()
-		if n.running() == s {
-			n.discard("its etcd member was removed")
+		switch {
+		case n.running() != s:
+		case e.Server.IsIDRemoved(uint64(e.Server.MemberID())):
+			n.discard(useless, "its etcd member was removed")
+		default: // etcd also stops when it calls a member that has been replaced
+			n.discard(salvage, "its etcd is out of date about the other members")
 		}
 	}()
 	return nil
@@ -226,9 +231,12 @@ func (n *node) serveAdmit(ctx context.Context, v Voter) (admission, error) {
 }
 
 // catchUp waits until this member has a leader and has applied the log. It has a learner promoted.
-func (s *server) catchUp(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+// Each try gets longer, or a large database on a slow network would never arrive.
+func (n *node) catchUp(ctx context.Context) error {
+	n.catchUps++
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(n.catchUps)*catchUpTimeout)
 	defer cancel()
+	s := n.running()
 	etcd := s.etcd.Server
 	for heard := time.Now(); clock.Sleep(ctx, 20*time.Millisecond); {
 		if etcd.Lead() != 0 {

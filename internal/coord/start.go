@@ -45,6 +45,10 @@ type node struct {
 	disk    *disk
 	cluster *Cluster
 
+	// For the goroutine that starts the node.
+	catchUps int
+	restored bool // see RestoredKey
+
 	mu      sync.Mutex
 	self    report            // the fields that do not come from the disk or the server
 	server  *server           // nil unless this node's etcd runs
@@ -117,6 +121,9 @@ func (n *node) join(ctx context.Context) error {
 	if err := n.patiently(ctx, func() error { return client.begin(ctx) }); err != nil {
 		return err
 	}
+	if err := n.patiently(ctx, func() error { return n.settleIn(ctx) }); err != nil {
+		return err
+	}
 	var record Entry
 	if err := n.patiently(ctx, func() (err error) { record, err = c.Get(ctx, knownPrefix+n.Name); return err }); err != nil {
 		return err
@@ -133,6 +140,25 @@ func (n *node) join(ctx context.Context) error {
 		return nil
 	}
 	return n.disk.update(func(s *state) { s.Joined = true })
+}
+
+// RestoredKey is rewritten when the group starts from copies of its voters' directories,
+// and so may have lost whatever it did after they were made. It holds the time, as text.
+const RestoredKey = "restored"
+
+// settleIn makes a copied directory this node's own, once the group knows if it began from copies.
+func (n *node) settleIn(ctx context.Context) error {
+	if n.restored {
+		slog.Warn("the group has started from copies of its voters' directories, which may be out of date")
+		now, _ := time.Now().UTC().MarshalText() // fails only past the year 9999
+		if _, err := n.cluster.Txn(ctx, nil, Put(RestoredKey, now)); err != nil {
+			return err
+		}
+	}
+	if n.disk.get().Birth == n.disk.birth {
+		return nil
+	}
+	return n.disk.update(func(s *state) { s.Birth = n.disk.birth })
 }
 
 // awaitGroup is how a node that is no voter enters: it waits for etcd to serve.

@@ -1,6 +1,7 @@
 package coord
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -36,6 +37,7 @@ type state struct {
 	Epoch int64            // which founding of the group the etcd data belongs to
 	Trust trust
 	Seat  string // its raft address and the voters' names, when it joined
+	Birth string // of the lock file, when it joined. It differs in a copy of the directory
 }
 
 // trust says what a voter's etcd data is good for.
@@ -68,8 +70,9 @@ func decodeState(b []byte) (s state, err error) {
 
 // disk is the locked directory of this package.
 type disk struct {
-	dir  string
-	lock *fileutil.LockedFile
+	dir   string
+	lock  *fileutil.LockedFile
+	birth string
 
 	writing sync.Mutex
 	saved   atomic.Pointer[state] // readers never wait for a slow disk
@@ -84,7 +87,10 @@ func openDisk(dir, name string) (*disk, error) {
 		return nil, fmt.Errorf("%s may be in use by another process: %w", dir, err)
 	}
 	d := &disk{dir: dir, lock: lock}
-	if err := d.load(name); err != nil {
+	if d.birth, err = birth(lock.Fd()); err == nil {
+		err = d.load(name)
+	}
+	if err != nil {
 		d.close()
 		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, stateFile), err)
 	}
@@ -128,6 +134,9 @@ func (d *disk) update(change func(*state)) error {
 	d.saved.Store(&s)
 	return nil
 }
+
+// copied reports whether the etcd data was written in another directory.
+func (d *disk) copied() bool { return cmp.Or(d.get().Birth, d.birth) != d.birth }
 
 func (d *disk) etcdDir() string { return filepath.Join(d.dir, "etcd") }
 

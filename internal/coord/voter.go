@@ -88,6 +88,13 @@ func (s survey) hopeless(voters int) bool {
 	return len(s) == voters && s.leader() == "" && len(s.sound()) <= voters/2
 }
 
+// restored reports whether there is etcd data, and all of it is in copies of directories.
+// Nobody can then tell whether the group went on after they were made.
+func (s survey) restored() bool {
+	usable := slices.DeleteFunc(slices.Clone(s), func(r report) bool { return r.Trust == useless })
+	return len(usable) > 0 && !slices.ContainsFunc(usable, func(r report) bool { return !r.Copied })
+}
+
 func compareLogs(a, b report) int {
 	if a.Trust == useless || b.Trust == useless {
 		return cmp.Or(cmp.Compare(a.Trust, b.Trust), cmp.Compare(b.Name, a.Name))
@@ -131,7 +138,7 @@ func (n *node) inspect() {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.self.Log, n.self.Trust, n.self.Running = end, trust, false
+	n.self.Log, n.self.Trust, n.self.Running, n.self.Copied = end, trust, false, n.disk.copied()
 }
 
 func (n *node) enter(ctx context.Context, s survey, waited time.Duration) error {
@@ -146,7 +153,9 @@ func (n *node) enter(ctx context.Context, s survey, waited time.Duration) error 
 	n.self.Checked = n.self.Checked || len(s) == len(n.Voters)
 	n.mu.Unlock()
 	var err error
-	switch s.choose(n.Name, len(n.Voters), waited) {
+	way := s.choose(n.Name, len(n.Voters), waited)
+	n.restored = way != replace && s.restored()
+	switch way {
 	case replace:
 		err = n.replace(ctx, s.leader())
 	case resume:
@@ -207,7 +216,7 @@ func (n *node) replace(ctx context.Context, leader string) error {
 	if err := n.startServer(cfg); err != nil {
 		return err
 	}
-	if err := n.server.catchUp(ctx); err != nil {
+	if err := n.catchUp(ctx); err != nil {
 		return err
 	}
 	return n.setTrust(sound, a.Epoch)
@@ -234,7 +243,7 @@ func (n *node) found(ctx context.Context, epoch int64) error {
 	if err := n.startServer(cfg); err != nil {
 		return err
 	}
-	if err := n.server.catchUp(ctx); err != nil {
+	if err := n.catchUp(ctx); err != nil {
 		return err
 	}
 	return n.server.readdress(ctx)
@@ -256,7 +265,7 @@ func (n *node) supervise(s survey) {
 	case s.hopeless(len(n.Voters)):
 		n.cluster.end(fmt.Errorf("%w: too few voters have sound data", ErrRejoin))
 	case s.outvoted(n.Name, n.majority()):
-		n.discard("its etcd data differs from the other voters'")
+		n.discard(useless, "its etcd data differs from the other voters'")
 	}
 }
 
@@ -277,7 +286,8 @@ func (s survey) outvoted(name string, majority int) bool {
 	return false
 }
 
-func (n *node) discard(reason string) {
-	err := n.setTrust(useless, n.disk.get().Epoch)
+// discard leaves the group, with etcd data that is good for t at most.
+func (n *node) discard(t trust, reason string) {
+	err := n.setTrust(min(t, n.disk.get().Trust), n.disk.get().Epoch)
 	n.cluster.end(errors.Join(fmt.Errorf("%w: %s", ErrRejoin, reason), err))
 }

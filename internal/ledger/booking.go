@@ -47,6 +47,12 @@ func (b *booking) add(a *arrival) {
 			b.breakChain(rec, "the region was rebuilt or restored from a backup")
 		}
 	}
+	if !a.Restored.IsZero() { // if the center went back as far, the chain shows nothing
+		b.note(rec.Hash, spool.Note{
+			Reason: fmt.Sprintf("the region started from copies of its data at %s, and what it acknowledged after they were made is lost", a.Restored.Format(time.RFC3339)),
+			From:   rec.Start.Add(-maxLate), To: a.Restored.Add(maxEarly),
+		})
+	}
 	b.head.Chain, b.head.Sealer = a.First.UTC(), a.Sealer
 	b.head.Next, b.head.Length, b.head.Hash = rec.End, rec.Length, rec.Hash
 	rec.Epoch = b.head.Epoch

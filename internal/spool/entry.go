@@ -36,6 +36,8 @@ type Entry struct {
 	// Sealer names the run of the node that sealed the window. No run outlives a restore
 	// from a backup, so there was none between two entries that have the same.
 	Sealer string `json:",omitempty"`
+	// Restored is when the region started from a backup, in the first entry since.
+	Restored time.Time `json:",omitzero"`
 
 	ModelHash  string
 	ModelBytes int64

@@ -52,6 +52,7 @@ func (it *Item) key() string { return fmt.Sprintf("%s%020d", entryPrefix, it.Sta
 type head struct {
 	First, Next time.Time
 	Hash        string
+	Restored    int64 `json:",omitempty"` // the revision of coord.RestoredKey that an entry has reported
 }
 
 // Spool is one node's handle on its region's spool.
@@ -90,6 +91,10 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 	if err != nil {
 		return nil, err
 	}
+	restored, err := s.kv.Get(ctx, coord.RestoredKey)
+	if err != nil {
+		return nil, err
+	}
 	var ops []coord.Op
 	for _, w := range windows {
 		if !w.Start.Equal(h.Next) {
@@ -99,18 +104,28 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 		if it.Entry, err = Describe(w, s.window, h.First, h.Hash); err != nil {
 			return nil, err
 		}
-		if it.Sealer = s.sealer; len(w.Model) > inlineBytes {
-			it.Inline, it.File = nil, fmt.Sprintf("%s%s-%d-%s", filePrefix, s.region, it.Start.Unix(), rand.Text())
-			ref, err := s.files.StageLabelled(ctx, it.File, w.Model, format.WrapJSON(it.Entry))
-			if err != nil {
-				return nil, fmt.Errorf("spool window %s: %w", it.Start, err)
-			}
-			ops = append(ops, ref.Op())
+		if it.Sealer = s.sealer; h.Restored != restored.Rev && it.Restored.UnmarshalText(restored.Value) == nil {
+			h.Restored = restored.Rev
 		}
-		ops = append(ops, coord.Put(it.key(), format.WrapJSON(it)))
+		if ops, err = s.stage(ctx, ops, it); err != nil {
+			return nil, err
+		}
 		h.Next, h.Hash = it.End(), it.Hash()
 	}
 	return append(ops, coord.Put(headKey, format.WrapJSON(h))), nil
+}
+
+// stage appends the operations that spool an item, and moves its model to the store unless that is small.
+func (s *Spool) stage(ctx context.Context, ops []coord.Op, it *Item) ([]coord.Op, error) {
+	if len(it.Inline) > inlineBytes {
+		it.File = fmt.Sprintf("%s%s-%d-%s", filePrefix, s.region, it.Start.Unix(), rand.Text())
+		ref, err := s.files.StageLabelled(ctx, it.File, it.Inline, format.WrapJSON(it.Entry))
+		if err != nil {
+			return nil, fmt.Errorf("spool window %s: %w", it.Start, err)
+		}
+		it.Inline, ops = nil, append(ops, ref.Op())
+	}
+	return append(ops, coord.Put(it.key(), format.WrapJSON(it))), nil
 }
 
 // head reads the end of the chain, which is zero if there is none.
