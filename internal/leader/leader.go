@@ -56,6 +56,7 @@ type leader struct {
 	fence  coord.Cond
 	keeper *segment.Keeper
 	roster *roster
+	link   model.Link
 	began  time.Time
 
 	// For the goroutine that cuts.

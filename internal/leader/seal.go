@@ -14,6 +14,7 @@ import (
 
 	"tracefold/internal/clock"
 	"tracefold/internal/cut"
+	"tracefold/internal/model"
 	"tracefold/internal/shard"
 	"tracefold/internal/spool"
 )
@@ -118,7 +119,9 @@ func (l *leader) gather(ctx context.Context, st *cut.State, failedMerges *int) (
 	stalled := time.NewTimer(patience)
 	go func() {
 		var err error
-		file, err = l.Merge.Model(ctx, mergers, refs, l.Budget(), func() { stalled.Reset(patience) })
+		file, err = l.link.Fit(l.Budget(), func(budget model.Budget) ([]byte, error) {
+			return l.Merge.Model(ctx, mergers, refs, budget, func() { stalled.Reset(patience) })
+		})
 		merged <- err
 	}()
 	results, err := l.results(ctx, st.Tenures, refs)

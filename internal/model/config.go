@@ -58,12 +58,14 @@ func (c Config) declaredScale() (scale int) {
 
 func errorAt(scale int) float64 { return max(hist.Width(scale), MinError) }
 
-// Budget is the bytes that a model may take. Zero means no limit.
+// Budget is the bytes that a model may take, on the link or else as a file. Zero means no limit.
 type Budget struct {
 	Soft int64 // past it, tails of attributes and stacks are trimmed, unflagged
 	Hard int64 // past it, services are coarsened and flagged
-	// Room is a second Hard, for which names and the declared error are never given up.
+	// Room is a Hard for the file, for which names and the declared error are never given up.
 	Room int64
+
+	cached float64 // the share of names and symbols that Soft and Hard do not count; see Link
 }
 
 // LinkBudget is a quarter and a half of what a link carries in a window. At half, a backlog always drains.

@@ -13,8 +13,8 @@ import (
 	"tracefold/internal/span"
 )
 
-// namedModel has 300 operations and 300 functions in each of 5 services. A seed changes counts, not names.
-func namedModel(t *testing.T, names, seed uint64) []byte {
+// namedParts has 300 operations and 300 functions in each of 5 services. A seed changes counts, not names.
+func namedParts(t *testing.T, names, seed uint64) [model.Ranges][]byte {
 	f, counts := model.NewFitter(model.Config{}), rand.New(rand.NewPCG(seed, 0))
 	for service := range uint64(5) {
 		r, folded := rand.New(rand.NewPCG(names, service)), []byte(nil)
@@ -28,11 +28,42 @@ func namedModel(t *testing.T, names, seed uint64) []byte {
 			t.Fatal(err)
 		}
 	}
-	file, err := model.Finish(model.Config{}, model.Budget{}, f.Seal())
-	if err != nil {
-		t.Fatal(err)
-	}
+	return f.Seal()
+}
+
+func namedModel(t *testing.T, names, seed uint64) []byte {
+	_, file := finish(t, model.Config{}, model.Budget{}, namedParts(t, names, seed))
 	return file
+}
+
+func TestAPlanChargesOnlyForNewNames(t *testing.T) {
+	hard := int64(len(namedModel(t, 1, 1))) * 6 / 10 // too little for the file, but enough for a first window's names once
+	for name, c := range map[string]struct {
+		names   []uint64 // by window
+		hard    int64
+		flagged bool // the last window
+	}{
+		"steady names":             {[]uint64{1, 1, 1}, hard, false},
+		"ever new names":           {[]uint64{1, 2, 3}, hard, true},
+		"more than the link takes": {[]uint64{1}, hard / 2, true},
+	} {
+		var link model.Link
+		var base, file []byte
+		for seed, names := range c.names {
+			next, err := link.Finish(model.Config{}, model.Budget{Soft: c.hard / 2, Hard: c.hard}, namedParts(t, names, uint64(seed)))
+			if err != nil {
+				t.Fatal(err)
+			}
+			base, file = file, next
+		}
+		m, err := model.Open(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if bytes := int64(len(model.Diff(base, file))); bytes > c.hard || (len(flagged(m)) > 0) != c.flagged {
+			t.Errorf("%s: %d bytes of %d, flagged %v", name, bytes, c.hard, flagged(m))
+		}
+	}
 }
 
 func TestNamesCrossTheLinkOnce(t *testing.T) {

@@ -20,7 +20,7 @@ import (
 // What a shard notes about a service.
 const (
 	markBadClock = 1 << iota
-	markCut      // a trace that it starts passed the byte cap
+	markCut      // it has the most spans in a piece of a trace that passed the byte cap
 	markFlat     // a trace that it starts came when memory was full
 )
 
@@ -81,17 +81,32 @@ func (f *Fitter) Next() *Fitter {
 // AddTrace adds the spans of one trace, in any order and with any flaws, once
 // duplicates are removed and bad clocks corrected. It keeps no slice. More
 // spans of the same trace may come in a later call.
-func (f *Fitter) AddTrace(id span.TraceID, spans []span.Span) Notable { return f.add(id, spans, 0) }
-
-// AddPiece is AddTrace for a trace that passed the shard's byte cap. It flags the piece's entry services.
-func (f *Fitter) AddPiece(id span.TraceID, spans []span.Span) Notable {
-	return f.add(id, spans, markCut)
+func (f *Fitter) AddTrace(id span.TraceID, spans []span.Span) Notable {
+	if len(spans) > maxTrace {
+		return f.AddPiece(id, spans[:maxTrace]) | f.AddPiece(id, spans[maxTrace:])
+	}
+	return f.add(id, spans)
 }
 
-func (f *Fitter) add(id span.TraceID, spans []span.Span, marks uint8) (notable Notable) {
-	if len(spans) > maxTrace {
-		return f.add(id, spans[:maxTrace], markCut) | f.add(id, spans[maxTrace:], markCut)
+// AddPiece is AddTrace for a trace that passed the shard's byte cap. It flags
+// the service with the most spans in the piece, and not those that only call it.
+func (f *Fitter) AddPiece(id span.TraceID, spans []span.Span) Notable {
+	notable := f.AddTrace(id, spans)
+	var largest *names.Owner
+	counts := map[*names.Owner]int{}
+	for i := range f.records {
+		s := f.names.Entries[f.records[i].Op].Service
+		if counts[s]++; counts[s] > counts[largest] {
+			largest = s
+		}
 	}
+	if largest != nil {
+		largest.Marks |= markCut
+	}
+	return notable
+}
+
+func (f *Fitter) add(id span.TraceID, spans []span.Span) (notable Notable) {
 	trace := xxh3.Hash(id[:])
 	f.linker.Link(spans)
 	f.describe(spans)
@@ -114,10 +129,7 @@ func (f *Fitter) add(id span.TraceID, spans []span.Span, marks uint8) (notable N
 			f.remember(trace, spans, piece)
 		} else {
 			f.flatten(&head, piece)
-			marks |= markFlat
-		}
-		if marks != 0 {
-			f.names.Entries[f.records[top].Op].Service.Marks |= marks
+			f.names.Entries[f.records[top].Op].Service.Marks |= markFlat
 		}
 	}
 	clear(f.nodes)

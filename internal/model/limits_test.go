@@ -250,6 +250,20 @@ func TestMarksReachTheSummary(t *testing.T) {
 	}
 }
 
+func TestAHugeTraceFlagsItsSourceAndNotItsCaller(t *testing.T) {
+	f, spans := model.NewFitter(model.Config{}), call("huge", "op")
+	for id := range uint64(10) {
+		row := spans[1]
+		row.ID, row.Parent = 100+id, spans[1].ID
+		spans = append(spans, row)
+	}
+	f.AddPiece(traceID(1), spans)
+	m, _ := finish(t, model.Config{}, model.Budget{}, f.Seal())
+	if got := flagged(m); len(got) != 1 || got["huge"] == nil {
+		t.Errorf("flagged %v", got)
+	}
+}
+
 func TestNotableTracesAreFew(t *testing.T) {
 	f, counts := model.NewFitter(model.Config{}), map[model.Notable]int{}
 	for n := range 200 {

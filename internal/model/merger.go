@@ -169,6 +169,7 @@ func (m *Merger) offerService(s *owned, o *offer) {
 	few, entry := uint64(min(len(s.named.Ops), foldedNames+otherRows)), uint64(directoryEntry+len(s.Name))
 	o.names[0] = entry + uint64(len(s.nameBlob)+len(s.named.Ops)/2)
 	o.names[1], o.flat[1] = min(o.names[0], entry+few*nameBytes), min(o.flat[0], few*flatBytes(o.spans/max(few, 1)))
+	o.text = [2]uint64{uint64(len(s.nameBlob)), min(uint64(len(s.nameBlob)), few*nameBytes)}
 	err := m.attrs.Add(s.attrs, s.named.Place)
 	if s.attrs = nil; err != nil {
 		m.err = fmt.Errorf("merge the attributes of %q: %w", s.Name, err)
@@ -240,40 +241,4 @@ func (m *Merger) scale(p *plan, service uint64) int {
 		return m.cfg.declaredScale()
 	}
 	return hist.FineScale
-}
-
-// Finish merges, plans, encodes and assembles in one process. It keeps within
-// the hard budget unless the counts alone take more.
-func Finish(cfg Config, budget Budget, parts ...[Ranges][]byte) ([]byte, error) {
-	mergers, offers := make([]*Merger, Ranges), make([][]byte, Ranges)
-	for r := range mergers {
-		mergers[r] = NewMerger(cfg)
-		for _, p := range parts {
-			if err := mergers[r].Add(p[r]); err != nil {
-				return nil, err
-			}
-		}
-		offers[r] = mergers[r].Offer()
-	}
-	for try, limit := 1, budget.Hard; ; try++ {
-		file, err := finish(cfg, budget, mergers, offers)
-		if err != nil || limit == 0 || int64(len(file)) <= limit || budget.Hard == 1 {
-			return file, err
-		}
-		// The plan's estimates can be off for good, so the steps grow, down to the coarsest model.
-		step := min(0.98, float64(12-try)/8)
-		budget.Hard = max(int64(step*float64(budget.Hard)*float64(limit)/float64(len(file))), 1)
-	}
-}
-
-func finish(cfg Config, budget Budget, mergers []*Merger, offers [][]byte) ([]byte, error) {
-	plan, err := Plan(offers, budget)
-	bodies := make([][]byte, len(mergers))
-	for r := 0; r < len(mergers) && err == nil; r++ {
-		bodies[r], err = mergers[r].Encode(plan)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return Assemble(cfg, bodies)
 }

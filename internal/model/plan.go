@@ -20,6 +20,7 @@ import (
 type offer struct {
 	trees, flattened [treeRungs]uint64 // flattened is in spans
 	spans            uint64            // of the service's own
+	text             [2]uint64         // the part of names that the link caches
 	names, flat      [2]uint64         // without and with the last step's fold; flat is if all its spans were
 	attrs            [attrs.Rungs]uint64
 	stacks           stacks.Cost
@@ -27,7 +28,7 @@ type offer struct {
 }
 
 func (o *offer) numbers() [][]uint64 {
-	return [][]uint64{o.trees[:], o.flattened[:], o.names[:], o.flat[:], o.attrs[:]}
+	return [][]uint64{o.trees[:], o.flattened[:], o.names[:], o.text[:], o.flat[:], o.attrs[:]}
 }
 
 func appendOffers(offers map[uint64]*offer, owned func(service uint64) bool) []byte {
@@ -118,15 +119,16 @@ func Plan(offers [][]byte, budget Budget) ([]byte, error) {
 	}
 	var bids bids
 	for _, service := range slices.Sorted(maps.Keys(all)) {
-		bids = append(bids, newBid(service, all[service], p.weight))
+		bids = append(bids, newBid(service, all[service], p.weight, budget.cached))
 	}
 	// Costs are estimates, so the plan leaves a margin.
-	hard := float64(cmp.Or(budget.Hard, math.MaxInt64)) * 0.97
-	room := min(float64(cmp.Or(budget.Room, math.MaxInt64))*0.9, hard)
-	soft := min(float64(cmp.Or(budget.Soft, math.MaxInt64)), room)
-	if !bids.share(0, lastUnflagged, soft) && bids.total() > room &&
-		!bids.share(lastUnflagged, lastNamed, room) && bids.total() > hard && !bids.share(lastNamed, lastStep, hard) {
-		p.limit = uint64(budget.Hard)
+	limit := func(bytes int64, margin float64) float64 { return float64(cmp.Or(bytes, math.MaxInt64)) * margin }
+	hard := size{limit(budget.Hard, 0.97), limit(budget.Room, 0.9)}
+	soft, last := size{min(limit(budget.Soft, 1), hard.link), hard.file}, size{hard.link, math.Inf(1)}
+	if !bids.share(0, lastUnflagged, soft) && !bids.total().within(hard) &&
+		!bids.share(lastUnflagged, lastNamed, hard) && !bids.total().within(last) && !bids.share(lastNamed, lastStep, last) {
+		total := bids.total()
+		p.limit = uint64(budget.Hard) + uint64(total.file-total.link)
 	}
 	for _, b := range bids {
 		if d := (decision{b.step, b.folds[bit(ladder[b.step].folded)]}); d.step > 0 || d.fold.Level > names.Exact {
@@ -136,18 +138,25 @@ func Plan(offers [][]byte, budget Budget) ([]byte, error) {
 	return p.encode(), nil
 }
 
+// size is bytes on the link and in the file.
+type size struct{ link, file float64 }
+
+func (s size) within(limit size) bool { return s.link <= limit.link && s.file <= limit.file }
+
 // bid is a service's cost at each step, and the step that it is at.
 type bid struct {
 	*offer
 	service    uint64
 	own, whole [len(ladder)]float64 // without its flat rows, and its flat rows if all its spans were in them
+	cached     [len(ladder)]float64 // what the file has besides, and the link does not carry
 	step       int
 }
 
-func newBid(service uint64, o *offer, weight stacks.Weight) *bid {
+func newBid(service uint64, o *offer, weight stacks.Weight, cached float64) *bid {
 	b := &bid{offer: o, service: service}
 	for i, s := range ladder {
-		b.own[i] = float64(o.trees[s.trees] + o.names[bit(s.folded)] + o.attrs[s.attrs] + uint64(o.stacks.Bytes(s.stacks, weight)))
+		b.cached[i] = cached * float64(o.text[bit(s.folded)]+uint64(o.stacks.Symbols(s.stacks, weight)))
+		b.own[i] = float64(o.trees[s.trees]+o.names[bit(s.folded)]+o.attrs[s.attrs]+uint64(o.stacks.Bytes(s.stacks, weight))) - b.cached[i]
 		if b.whole[i] = float64(o.flat[bit(s.folded)]); !s.declared {
 			b.whole[i] *= 1.8
 		}
@@ -158,27 +167,28 @@ func newBid(service uint64, o *offer, weight stacks.Weight) *bid {
 type bids []*bid
 
 // share puts each service at a step from first to last, and reports whether they then fit the budget.
-func (bs bids) share(first, last int, budget float64) bool {
+func (bs bids) share(first, last int, budget size) bool {
 	fits := func(level int) bool {
 		for _, b := range bs {
 			for b.step = first; b.step < last && b.own[b.step]+b.whole[b.step] > float64(level); {
 				b.step++
 			}
 		}
-		return bs.total() <= budget
+		return bs.total().within(budget)
 	}
 	const most = 1 << 40
 	return fits(most) || fits(sort.Search(most, func(level int) bool { return !fits(level) })-1)
 }
 
-// total estimates the size of the file.
-func (bs bids) total() float64 {
+// total estimates the size of the model.
+func (bs bids) total() size {
 	const emptyFile = 1000
-	var own, whole, spans, flattened float64
+	var own, cached, whole, spans, flattened float64
 	for _, b := range bs {
-		own, whole = own+b.own[b.step], whole+b.whole[b.step]
+		own, cached, whole = own+b.own[b.step], cached+b.cached[b.step], whole+b.whole[b.step]
 		spans, flattened = spans+float64(b.spans), flattened+float64(b.flattened[ladder[b.step].trees])
 	}
 	// Flat rows grow slowly with the spans in them.
-	return emptyFile + own + whole*math.Pow(flattened/max(spans, 1), 0.35)
+	link := emptyFile + own + whole*math.Pow(flattened/max(spans, 1), 0.35)
+	return size{link, link + cached}
 }

@@ -221,6 +221,8 @@ func (s *Service) profiles() ([]*stacks.Series, error) {
 	return stacks.Decode(symbols, data, s.model.usage)
 }
 
+const operationsKey, symbolsKey = "operations/", "symbols/"
+
 // texts yields each blob of package text, in the order of the file, under a key
 // that is the same from window to window. Open must have made m, and the blobs alias its file.
 func (m *Model) texts(yield func(key string, blob []byte)) {
@@ -231,13 +233,13 @@ func (m *Model) texts(yield func(key string, blob []byte)) {
 		}
 		yield("services/"+strconv.Itoa(r), sh.nameBlob)
 		for _, s := range sh.services {
-			yield("operations/"+s.Name, s.nameBlob)
+			yield(operationsKey+s.Name, s.nameBlob)
 		}
 		words, _ := m.load(sh.wordBlob)
 		yield("words/"+strconv.Itoa(r), words)
 		for _, s := range sh.services {
 			symbols, _ := m.load(s.symbolBlob)
-			yield("symbols/"+s.Name, symbols)
+			yield(symbolsKey+s.Name, symbols)
 		}
 	}
 }

@@ -86,6 +86,7 @@ func (f *regionFit) fit(ctx context.Context) error {
 	for _, s := range f.shards {
 		s.fitter = model.NewFitter(f.Model)
 	}
+	var link model.Link
 	hasLate := func(s *shard) bool { return len(s.late) > 0 }
 	for window := f.first; window < f.end() || slices.ContainsFunc(f.shards, hasLate); window++ {
 		if err := f.addWindow(ctx, window); err != nil {
@@ -97,7 +98,7 @@ func (f *regionFit) fit(ctx context.Context) error {
 			s.fitter = sealed.Next()
 			parts = append(parts, sealed.Seal())
 		}
-		file, err := model.Finish(f.Model, model.LinkBudget(f.LinkRate, f.Model.Window), parts...)
+		file, err := link.Finish(f.Model, model.LinkBudget(f.LinkRate, f.Model.Window), parts...)
 		if err != nil {
 			return err
 		}

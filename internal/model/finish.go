@@ -1,0 +1,114 @@
+package model
+
+import (
+	"strings"
+	"sync"
+
+	"tracefold/internal/background"
+)
+
+// Link fits a region's successive models to what they take on the link, where Diff leaves
+// out the names and symbols that the center has. The zero value is ready, and safe for concurrent use.
+//
+// A plan expects the center to have the share of them that it had of the last models'. Those that are
+// new beyond that are paid for once, out of the half of the link that a budget leaves.
+type Link struct {
+	mu     sync.Mutex
+	base   []byte
+	missed float64 // by how much the cached share has lately been under usuallyCached
+}
+
+const usuallyCached = 0.95
+
+// Fit returns what build makes under the budget. If so many names are new that the
+// model would take more than twice the hard budget, it calls build once more, and charges for them.
+func (l *Link) Fit(budget Budget, build func(Budget) ([]byte, error)) ([]byte, error) {
+	l.mu.Lock()
+	base, missed := l.base, l.missed
+	l.mu.Unlock()
+	budget.cached = usuallyCached - missed
+	file, err := build(budget)
+	cached := usuallyCached
+	if err == nil && int64(len(file)) > budget.Soft { // a smaller one fits whatever is cached, so a diff is not worth its work
+		var bytes, names int
+		background.Do(func() { bytes, names = len(Diff(base, file)), nameBytes(file) })
+		cached = min(float64(len(file)-bytes)/float64(max(names, 1)), cached)
+		if int64(bytes) > 2*budget.Hard && cached < budget.cached {
+			budget.cached = cached
+			file, err = build(budget)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.base = file; base != nil {
+		// It rises at once and falls by halves, so that the plans do not swing.
+		l.missed = max(usuallyCached-cached, (missed+usuallyCached-cached)/2)
+	}
+	return file, nil
+}
+
+// nameBytes returns the bytes of a file's operation names and symbols.
+func nameBytes(file []byte) (n int) {
+	texts, _ := textsOf(file)
+	for _, s := range texts.Sections {
+		if strings.HasPrefix(s.Key, operationsKey) || strings.HasPrefix(s.Key, symbolsKey) {
+			n += s.To - s.From
+		}
+	}
+	return n
+}
+
+// Finish is Fit in one process.
+func (l *Link) Finish(cfg Config, budget Budget, parts ...[Ranges][]byte) ([]byte, error) {
+	build, err := mergeAll(cfg, parts)
+	if err != nil {
+		return nil, err
+	}
+	return l.Fit(budget, build)
+}
+
+// Finish merges, plans, encodes and assembles in one process. The file keeps within
+// the hard budget unless the counts alone take more.
+func Finish(cfg Config, budget Budget, parts ...[Ranges][]byte) ([]byte, error) {
+	build, err := mergeAll(cfg, parts)
+	if err != nil {
+		return nil, err
+	}
+	for try, limit := 1, budget.Hard; ; try++ {
+		file, err := build(budget)
+		if err != nil || limit == 0 || int64(len(file)) <= limit || budget.Hard == 1 {
+			return file, err
+		}
+		// The plan's estimates can be off for good, so the steps grow, down to the coarsest model.
+		step := min(0.98, float64(12-try)/8)
+		budget.Hard = max(int64(step*float64(budget.Hard)*float64(limit)/float64(len(file))), 1)
+	}
+}
+
+// mergeAll merges every range, and returns what makes a model of them.
+func mergeAll(cfg Config, parts [][Ranges][]byte) (build func(Budget) ([]byte, error), _ error) {
+	mergers, offers := make([]*Merger, Ranges), make([][]byte, Ranges)
+	for r := range mergers {
+		mergers[r] = NewMerger(cfg)
+		for _, p := range parts {
+			if err := mergers[r].Add(p[r]); err != nil {
+				return nil, err
+			}
+		}
+		offers[r] = mergers[r].Offer()
+	}
+	return func(budget Budget) ([]byte, error) {
+		plan, err := Plan(offers, budget)
+		bodies := make([][]byte, len(mergers))
+		for r := 0; r < len(mergers) && err == nil; r++ {
+			bodies[r], err = mergers[r].Encode(plan)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return Assemble(cfg, bodies)
+	}, nil
+}
