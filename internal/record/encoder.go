@@ -128,12 +128,7 @@ func (e *Encoder) lookUp() {
 	b, t := e.batch, &e.table
 	e.known = slices.Grow(e.known[:0], len(b.attrs))[:len(b.attrs)]
 	for i := range b.attrs {
-		hash := b.attrs[i].hash
-		home := t.home(hash)
-		if !t.mayHold(hash) {
-			home = 0
-		}
-		e.loaded += t.slots[home].code
+		e.loaded += t.slots[t.home(b.attrs[i].hash)].code
 	}
 	clear(e.known)
 	for i := range b.spans {
@@ -203,14 +198,10 @@ func (e *Encoder) appendGroup(dst []byte, g *group) []byte {
 }
 
 func (e *Encoder) appendAttrs(dst []byte, refs []uint32) []byte {
-	var absent slot
 	for _, ref := range refs {
 		if e.known[ref] == 0 {
 			a := &e.batch.attrs[ref]
-			known := &absent
-			if e.table.mayHold(a.hash) {
-				known = e.table.find(a.hash)
-			}
+			known := e.table.find(a.hash)
 			if known.frame < e.base {
 				dst = e.appendAttr(dst, a, known)
 				continue
