@@ -24,6 +24,10 @@ const (
 func (s *Server) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /v1/traces", s.serveTraces)
+	mux.HandleFunc("/v1/traces", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Allow", http.MethodPost)
+		answerOTLP(w, r, wrongMethod.errorf("send spans with POST"))
+	})
 	mux.HandleFunc("POST /ingest", s.serveIngest)
 	mux.HandleFunc("POST /push.v1.PusherService/Push", s.servePush)
 	for path, err := range map[string]error{"/v1development/profiles": errOTLPProfiles, "/v1/profiles": errOTLPProfiles, "/v1/metrics": errOtherSignal, "/v1/logs": errOtherSignal} {
@@ -35,6 +39,10 @@ func (s *Server) Handler() http.Handler {
 func mediaType(r *http.Request) string {
 	name, _, _ := strings.Cut(r.Header.Get("Content-Type"), ";")
 	return strings.ToLower(strings.TrimSpace(name))
+}
+
+func isProtobuf(mediaType string) bool {
+	return mediaType == typeProtobuf || mediaType == "application/protobuf"
 }
 
 // takeHTTP runs a request with the decoder that choose returns for it.
@@ -83,10 +91,10 @@ func refuseHTTP(w http.ResponseWriter, r *http.Request, err error, contentType s
 
 func (s *Server) serveTraces(w http.ResponseWriter, r *http.Request) {
 	_, err := s.takeHTTP(w, r, func(r *http.Request) (decoder, error) {
-		switch t := mediaType(r); t {
-		case typeProtobuf, "application/protobuf":
+		switch t := mediaType(r); {
+		case isProtobuf(t):
 			return s.protobufTraces, nil
-		case typeJSON:
+		case t == typeJSON:
 			return s.jsonTraces, nil
 		default:
 			return nil, unsupported.errorf("Content-Type is %.60q: use %s or %s", t, typeProtobuf, typeJSON)
@@ -95,11 +103,11 @@ func (s *Server) serveTraces(w http.ResponseWriter, r *http.Request) {
 	answerOTLP(w, r, err)
 }
 
-// answerOTLP answers in protobuf if the request was that, and otherwise in JSON.
+// answerOTLP answers in the request's type if that is protobuf, and otherwise in JSON.
 func answerOTLP(w http.ResponseWriter, r *http.Request, err error) {
 	contentType, marshal, success := typeJSON, protojson.Marshal, "{}"
-	if strings.HasSuffix(mediaType(r), "protobuf") {
-		contentType, marshal, success = typeProtobuf, proto.Marshal, ""
+	if t := mediaType(r); isProtobuf(t) {
+		contentType, marshal, success = t, proto.Marshal, ""
 	}
 	if err != nil {
 		refuseHTTP(w, r, err, contentType, func(ref *refusal) []byte {

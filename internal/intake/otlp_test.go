@@ -97,6 +97,22 @@ func TestTheProtocolsOwnExample(t *testing.T) {
 	}
 }
 
+// OTLP wants an answer in the request's own type, and a Status in every refusal.
+func TestAnswersHaveTheFormThatOTLPAsksFor(t *testing.T) {
+	e := start(t, Config{}, newMemorySink())
+	if r := e.post("/v1/traces", "application/protobuf", nil); r.code != http.StatusOK || r.header.Get("Content-Type") != "application/protobuf" {
+		t.Errorf("answered %+v", r)
+	}
+	if r := e.post("/v1/traces", typeJSON, []byte(`{"aNewField":1}`)); r.code != http.StatusOK || r.body != "{}" {
+		t.Errorf("an unknown field: answered %+v", r)
+	}
+	answer := must(e.http.Client().Get(e.http.URL + "/v1/traces"))
+	defer answer.Body.Close()
+	if err := protojson.Unmarshal(must(io.ReadAll(answer.Body)), new(statuspb.Status)); err != nil || answer.StatusCode != http.StatusMethodNotAllowed {
+		t.Errorf("GET: answered %s, %v", answer.Status, err)
+	}
+}
+
 func TestPushBackIsRetryableWithAShortHint(t *testing.T) {
 	for _, stage := range []string{"admit", "append"} {
 		sink := newMemorySink()

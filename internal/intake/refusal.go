@@ -47,6 +47,7 @@ var (
 	malformed       = newReason("malformed", codes.InvalidArgument, http.StatusBadRequest, "invalid_argument")
 	tooLarge        = newReason("too_large", codes.ResourceExhausted, http.StatusRequestEntityTooLarge, "resource_exhausted")
 	unsupported     = newReason("unsupported", codes.Unimplemented, http.StatusUnsupportedMediaType, "unimplemented")
+	wrongMethod     = newReason("wrong_method", codes.Unimplemented, http.StatusMethodNotAllowed, "unimplemented")
 	unknownSignal   = newReason("unknown_signal", codes.Unimplemented, http.StatusNotFound, "unimplemented")
 	unauthenticated = newReason("unauthenticated", codes.Unauthenticated, http.StatusUnauthorized, "unauthenticated")
 )

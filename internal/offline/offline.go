@@ -16,7 +16,6 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/zeebo/xxh3"
-	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"tracefold/internal/model"
 	"tracefold/internal/model/stacks"
@@ -114,15 +113,11 @@ func isProtobuf(head []byte) bool {
 }
 
 func (in *Input) readSpans(ctx context.Context, r io.Reader) error {
-	for td, err := range otlpfile.Read(r) {
+	for request, err := range otlpfile.ReadRequests(r) {
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
-		request, err := (&ptrace.ProtoMarshaler{}).MarshalTraces(td)
-		if err == nil {
-			err = in.expander.Records(request, in.addSpan)
-		}
-		if err != nil {
+		if err := in.expander.Records(request, in.addSpan); err != nil {
 			return err
 		}
 	}
