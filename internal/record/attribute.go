@@ -3,6 +3,7 @@ package record
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"unicode/utf8"
@@ -49,7 +50,8 @@ func (s *keySet) addPlainly(hash uint64) bool {
 // recentAttrs remembers attributes of one request by the hash of their bytes as
 // they came. One that comes again needs no parsing, and the encoder looks it up once.
 type recentAttrs struct {
-	slots [2048]recentAttr
+	slots []recentAttr // a power of two of room
+	room  [2048]recentAttr
 	salt  uint64 // is added to each hash
 	// misses counts, for each place in a span, the attributes in a row that were new.
 	// Past mostMisses the place holds something like an id, and is not looked up.
@@ -63,7 +65,15 @@ type recentAttr struct {
 	ref  uint32
 }
 
-func (r *recentAttrs) clear() { r.salt, r.misses = rand.Uint64(), [64]uint8{} }
+// start sizes the table for a request. To zero it is the quickest way to get it into
+// the CPU's cache, where look-ups would wait for one line after another.
+func (r *recentAttrs) start(requestBytes int) {
+	r.slots = r.room[:min(1<<bits.Len(uint(requestBytes/128)), len(r.room))]
+	clear(r.slots)
+	r.forget()
+}
+
+func (r *recentAttrs) forget() { r.salt, r.misses = rand.Uint64(), [64]uint8{} }
 
 // keep adds an attribute to the present span or resource, and reports whether it
 // did. It does not if the key is there already.
@@ -99,7 +109,7 @@ func (w *walk) usualAttributes(tag byte, pos, end int) int {
 		misses := &recent.misses[w.keys.n%len(recent.misses)]
 		if *misses++; *misses <= mostMisses {
 			hash = xxh3.Hash(buf[pos:to]) + recent.salt
-			if slot = &recent.slots[hash%uint64(len(recent.slots))]; slot.hash == hash {
+			if slot = &recent.slots[hash&uint64(len(recent.slots)-1)]; slot.hash == hash {
 				if key := w.attrs[slot.ref].keyHash; w.keys.addPlainly(key) || w.keys.add(key) {
 					w.refs = append(w.refs, slot.ref)
 				}

@@ -46,7 +46,7 @@ func (p *Parser) Traces(request []byte) (*Batch, error) {
 	w := walk{Batch: batches.Get().(*Batch), Parser: p, scratch: scratches.Get().(*scratch)}
 	defer scratches.Put(w.scratch)
 	w.buf = request
-	w.recent.clear()
+	w.recent.start(len(request))
 	for pos, end := 0, len(request); pos < end && w.err == nil; {
 		var num, from int
 		if num, from, pos = w.next(msgRequest, pos, end); num == 1 {
@@ -92,7 +92,7 @@ func (w *walk) mark() mark { return mark{len(w.spans), len(w.refs), len(w.attrs)
 // undo removes what was added after m.
 func (w *walk) undo(m mark) {
 	w.spans, w.refs, w.attrs = w.spans[:m.spans], w.refs[:m.refs], w.attrs[:m.attrs]
-	w.recent.clear()
+	w.recent.forget()
 }
 
 func (w *walk) resourceSpans(start, end int) {
