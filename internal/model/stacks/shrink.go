@@ -1,6 +1,7 @@
 package stacks
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -13,41 +14,57 @@ const lightNodes = 1500
 // shrink frees a fifth of the table, by the least harmful means that is enough.
 func (t *Table) shrink() {
 	goal := t.limit * 4 / 5
-	for _, step := range []func(goal int64){t.mergePiles, t.pruneLight, t.pruneLargest} {
-		if step(goal); t.bytes <= goal {
-			return
-		}
+	t.mergePiles(goal, false)
+	if t.bytes > goal {
+		t.mergePiles(goal, true)
 	}
-	// Bare totals cannot shrink. Do not try again at each profile.
-	t.limit = max(t.limit, t.bytes*9/8)
-}
-
-// mergePiles loses nothing.
-func (t *Table) mergePiles(goal int64) {
-	for _, s := range t.services {
-		for key, p := range s.piles {
-			if len(p.parts) > 1 && t.bytes > goal {
-				t.replace(p, p.sum(key))
-			}
-		}
+	if t.bytes > goal {
+		t.pruneLargest(goal)
+	}
+	if t.bytes > goal {
+		// Bare totals cannot shrink. Do not try again at each profile.
+		t.limit = max(t.limit, t.bytes*9/8)
 	}
 }
 
-// pruneLight folds thin branches of the services that have little of this
-// table's time in a window, and so less of the region's. It forgets no function.
-func (t *Table) pruneLight(goal int64) {
+// mergePiles merges those with the most to merge first, since a merge costs about
+// the same however little it frees. That loses nothing.
+//
+// If merged piles crowd the table, each profile would cause a merge. Then, or if
+// asked, it also folds thin branches of the services that have little of this table's
+// time in a window, and so less of the region's. It forgets no function.
+func (t *Table) mergePiles(goal int64, prune bool) {
+	type candidate struct {
+		*pile
+		key     Key
+		isLight bool
+	}
 	var all Weight
 	for _, s := range t.services {
 		all.Add(s.weight)
 	}
+	var piles []candidate
+	merged := t.bytes
 	for _, s := range t.services {
 		for key, p := range s.piles {
-			if p.nodes > lightNodes && t.bytes > goal && !s.weight.isHeavy(key, all) {
-				t.replace(p, p.sum(key).fit(lightNodes, maxNames))
-			}
+			piles, merged = append(piles, candidate{p, key, !s.weight.isHeavy(key, all)}), merged-p.unmerged()
+		}
+	}
+	prune = prune || merged > t.limit*5/8
+	slices.SortFunc(piles, func(a, b candidate) int { return cmp.Compare(b.unmerged(), a.unmerged()) })
+	for _, p := range piles {
+		switch {
+		case t.bytes <= goal:
+			return
+		case prune && p.isLight && (len(p.parts) > 1 || p.nodes > lightNodes):
+			t.replace(p.pile, p.sum(p.key).fit(lightNodes, maxNames))
+		case len(p.parts) > 1:
+			t.replace(p.pile, p.sum(p.key))
 		}
 	}
 }
+
+func (p *pile) unmerged() int64 { return p.bytes - int64(len(p.parts[0])) }
 
 // pruneLargest shares the table fairly: only services above a common level are touched.
 func (t *Table) pruneLargest(goal int64) {
