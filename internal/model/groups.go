@@ -67,7 +67,8 @@ func (m *Model) unpack(owners []*Service, visit func(*unpacked)) ([]byte, error)
 		}
 		ahead[0] = nil
 	}
-	return w.finish(u.links), nil
+	profiles, err := m.largeProfiles()
+	return w.finish(u.links, profiles), err
 }
 
 func (m *Model) newUnpacker() (*unpacker, error) {

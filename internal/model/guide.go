@@ -16,7 +16,8 @@ import (
 // A model's trees and links are coded for the link, so that reading one group
 // means decoding many. Its guide has them again in a form made for reading: each
 // group by itself, found by service or piece, and the links in pages by key.
-// The center stores it after the model. For a bare model it is made on first use.
+// Large profiles are there again too. The center stores it after the model.
+// For a bare model it is made on first use.
 
 var guideFormat = codec.Format{Name: "model's guide", Magic: "TFMG", Version: 1}
 
@@ -26,7 +27,8 @@ var compressor, decompressor = codec.Zstd(zstd.SpeedFastest, 1<<18, 1<<30)
 type guide struct {
 	file
 	catalogBlob, claimBlob blob
-	pages                  []linkPage // by the top bits of their keys
+	pages                  []linkPage      // by the top bits of their keys
+	profiles               map[string]blob // by service
 
 	catalog lazy[*Catalog]
 	claims  lazy[*stitch.Links]
@@ -206,10 +208,15 @@ func (m *Model) readGuide(f file, offset int64) (*guide, error) {
 	for i := range x.pages {
 		x.pages[i].blob = in.blob()
 	}
+	x.profiles = map[string]blob{}
+	for range in.Count() {
+		service := in.Text()
+		x.profiles[service] = in.blob()
+	}
 	if x.catalogBlob = in.blob(); len(x.pages) == 0 {
 		in.Fail("a guide without pages")
 	}
-	m.held.Add(int64(64 * len(x.pages)))
+	m.held.Add(int64(64 * (len(x.pages) + len(x.profiles))))
 	return x, in.Err()
 }
 
@@ -250,7 +257,7 @@ func (w *guideWriter) add(g *unpacked, entry uint32, owners []*Service) {
 const pageEnds = 512
 
 // finish returns the guide. The links are as stitch.Decode gave them.
-func (w *guideWriter) finish(links *stitch.Links) []byte {
+func (w *guideWriter) finish(links *stitch.Links, profiles []quickProfiles) []byte {
 	var blobs []byte
 	pages, rest := 1+(len(links.Fragments)+len(links.Anchors))/pageEnds, *links
 	index := binary.AppendUvarint(put(nil, &blobs, (&stitch.Links{Claims: links.Claims}).Append(nil)), uint64(pages))
@@ -258,6 +265,10 @@ func (w *guideWriter) finish(links *stitch.Links) []byte {
 		onPage := func(e stitch.End) bool { return pageOf(e.Key, pages) == page }
 		l := stitch.Links{Fragments: shift(&rest.Fragments, onPage), Anchors: shift(&rest.Anchors, onPage)}
 		index = put(index, &blobs, l.Append(nil))
+	}
+	index = binary.AppendUvarint(index, uint64(len(profiles)))
+	for _, p := range profiles {
+		index = put(codec.AppendBytes(index, p.service), &blobs, p.series)
 	}
 	catalog := append(binary.AppendUvarint(nil, uint64(w.count)), w.headings...)
 	for _, s := range w.services {

@@ -2,10 +2,15 @@ package model_test
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"tracefold/internal/model"
+	"tracefold/internal/model/stacks"
 	"tracefold/internal/workload"
 )
 
@@ -54,5 +59,38 @@ func TestAStoredGuideFindsAServicesGroupsByReadingLittle(t *testing.T) {
 		if got := catalog.With(service); !slices.Equal(got, groups) {
 			t.Errorf("%s is in the groups %v, want %v", service.Name, got, groups)
 		}
+	}
+}
+
+func TestLargeProfilesAreReadFromTheGuide(t *testing.T) {
+	f, r := model.NewFitter(model.Config{}), rand.New(rand.NewPCG(1, 1))
+	for window := range int64(2) {
+		var folded []byte
+		for range 2000 {
+			folded = fmt.Appendf(folded, "f%d;f%d;f%d %d\n", r.IntN(9), r.IntN(99), r.IntN(999), 1+r.IntN(50))
+		}
+		c, err := stacks.ParseFolded(folded, stacks.Meta{})
+		if err = errors.Join(err, f.AddProfile(c.Body, window*int64(time.Minute))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	bare, file := finish(t, model.Config{}, model.Budget{}, f.Seal())
+	guide, err := bare.Tally(nil, nil, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	stored, fromGuide := slices.Concat(file, guide), false
+	guided, _ := model.OpenAt(int64(len(stored)), func(offset, n int64) ([]byte, error) {
+		fromGuide = offset >= int64(len(file)) && n > 1000
+		return stored[offset : offset+n], nil
+	})
+	var read [2][]byte
+	for i, m := range []*model.Model{bare, guided} {
+		if err := m.Profiles("", func(_ string, _ time.Time, s *stacks.Series) { read[i] = stacks.AppendSeries(read[i], s) }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !fromGuide || !bytes.Equal(read[0], read[1]) {
+		t.Errorf("read from the guide: %v; %d bytes against the model's %d", fromGuide, len(read[1]), len(read[0]))
 	}
 }

@@ -6,13 +6,11 @@ import (
 	"sort"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/codec"
 	"tracefold/internal/model/attrs"
-	"tracefold/internal/model/stacks"
 	"tracefold/internal/model/text"
 	"tracefold/internal/span"
 )
@@ -175,50 +173,6 @@ func (m *Model) Attributes(service string) (*attrs.Table, []*span.Op, error) {
 	}
 	table, err := s.Attributes()
 	return table, ops, err
-}
-
-// Profiles calls fn for each series of profiles of a service, or of all services if it is empty. fn may keep it.
-func (m *Model) Profiles(service string, fn func(service string, window time.Time, series *stacks.Series)) error {
-	return m.eachSeries(service, (*Service).profiles, fn)
-}
-
-// ProfileTotals is Profiles without the stacks, which is much quicker.
-func (m *Model) ProfileTotals(service string, fn func(service string, window time.Time, series *stacks.Series)) error {
-	return m.eachSeries(service, func(s *Service) ([]*stacks.Series, error) {
-		data, err := m.load(s.stackBlob)
-		if err != nil {
-			return nil, err
-		}
-		return stacks.Totals(data)
-	}, fn)
-}
-
-func (m *Model) eachSeries(service string, read func(*Service) ([]*stacks.Series, error), fn func(string, time.Time, *stacks.Series)) error {
-	for s, err := range m.services(service) {
-		var series []*stacks.Series
-		if err == nil && s.stackBlob.size > 0 {
-			series, err = read(s)
-		}
-		if err != nil {
-			return err
-		}
-		for _, one := range series {
-			fn(s.Name, m.Start(one.Window), one)
-		}
-	}
-	return nil
-}
-
-func (s *Service) profiles() ([]*stacks.Series, error) {
-	symbols, err := s.model.load(s.symbolBlob)
-	if err != nil {
-		return nil, err
-	}
-	data, err := s.model.load(s.stackBlob)
-	if err != nil {
-		return nil, err
-	}
-	return stacks.Decode(symbols, data, s.model.usage)
 }
 
 const operationsKey, symbolsKey = "operations/", "symbols/"

@@ -2,7 +2,6 @@ package stacks
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -119,30 +118,37 @@ func BenchmarkHour(b *testing.B) {
 	}
 	for name, region := range map[string]Weight{"light": light, "heavy": heavy} {
 		var blocks []Block
+		var packed [][]byte
 		var rollups [2][]byte
+		decode := func(i int) *Series { return must(Decode(blocks[i%20].Symbols, blocks[i%20].Data, nil))[0] }
 		for i := range rollups {
 			m := NewMerger()
 			for _, t := range tables[10*i:][:10] {
-				block := t.Encode("s", 0, region)
-				blocks = append(blocks, block)
-				m.Add("s", must(Decode(block.Symbols, block.Data, nil))[0])
+				blocks = append(blocks, t.Encode("s", 0, region))
+				s := decode(len(blocks) - 1)
+				packed = append(packed, AppendSeries(nil, s))
+				m.Add("s", s)
 			}
 			m.Sums(func(_ string, s *Series) { rollups[i] = AppendSeries(rollups[i], s) })
 		}
-		for _, rolled := range []int{0, 60} {
-			b.Run(name+cmp.Or(map[int]string{0: "/models"}[rolled], "/rollups"), func(b *testing.B) {
+		run := func(how string, rolled int, window func(i int) *Series) {
+			b.Run(name+"/"+how, func(b *testing.B) {
 				for b.Loop() {
 					m := NewMerger()
 					for i := range rolled {
 						m.Add("s", ReadSeries(codec.NewReader(rollups[i%2])))
 					}
 					for i := range 720 - 10*rolled {
-						m.Add("s", must(Decode(blocks[i%20].Symbols, blocks[i%20].Data, nil))[0])
+						m.Add("s", window(i))
 					}
 					must(m.Pprof())
 				}
-				b.ReportMetric(float64(len(rollups[0])), "rollup-B")
+				b.ReportMetric(float64(len(blocks[0].Data)), "data-B")
+				b.ReportMetric(float64(len(packed[0])), "packed-B")
 			})
 		}
+		run("models", 0, decode)
+		run("rollups", 60, decode)
+		run("rollups-and-guides", 60, func(i int) *Series { return ReadSeries(codec.NewReader(packed[i%20])) })
 	}
 }

@@ -1,0 +1,108 @@
+package model
+
+import (
+	"time"
+
+	"tracefold/internal/codec"
+	"tracefold/internal/model/stacks"
+)
+
+// Profiles calls fn for each series of profiles of a service, or of all services if it is empty. fn may keep it.
+func (m *Model) Profiles(service string, fn func(service string, window time.Time, series *stacks.Series)) error {
+	return m.eachSeries(service, (*Service).profiles, fn)
+}
+
+// ProfileTotals is Profiles without the stacks, which is much quicker.
+func (m *Model) ProfileTotals(service string, fn func(service string, window time.Time, series *stacks.Series)) error {
+	return m.eachSeries(service, func(s *Service) ([]*stacks.Series, error) {
+		data, err := m.load(s.stackBlob)
+		if err != nil {
+			return nil, err
+		}
+		return stacks.Totals(data)
+	}, fn)
+}
+
+func (m *Model) eachSeries(service string, read func(*Service) ([]*stacks.Series, error), fn func(string, time.Time, *stacks.Series)) error {
+	for s, err := range m.services(service) {
+		var series []*stacks.Series
+		if err == nil && s.stackBlob.size > 0 {
+			series, err = read(s)
+		}
+		if err != nil {
+			return err
+		}
+		for _, one := range series {
+			fn(s.Name, m.Start(one.Window), one)
+		}
+	}
+	return nil
+}
+
+// largeProfile is the size of a service's coded stacks from which the guide has
+// them too. Busy services, whose stacks are whole, are above it.
+const largeProfile = 4 << 10
+
+func (s *Service) profiles() ([]*stacks.Series, error) {
+	m := s.model
+	if s.stackBlob.size < largeProfile || m.bare == m.size || m.usage != nil {
+		return s.decodeProfiles()
+	}
+	x, err := m.openGuide()
+	if err != nil {
+		return nil, err
+	}
+	at, ok := x.profiles[s.Name]
+	if !ok {
+		return s.decodeProfiles()
+	}
+	b, err := x.load(at)
+	if err != nil {
+		return nil, err
+	}
+	var all []*stacks.Series
+	in := codec.NewReader(b)
+	for in.Len() > 0 {
+		all = append(all, stacks.ReadSeries(in))
+	}
+	return all, in.Err()
+}
+
+// quickProfiles is a service's series as the guide holds them.
+type quickProfiles struct {
+	service string
+	series  []byte
+}
+
+func (m *Model) largeProfiles() (all []quickProfiles, _ error) {
+	for s, err := range m.services("") {
+		if err != nil {
+			return nil, err
+		}
+		if s.stackBlob.size < largeProfile {
+			continue
+		}
+		series, err := s.decodeProfiles()
+		if err != nil {
+			continue // only queries for these profiles should fail
+		}
+		p := quickProfiles{service: s.Name}
+		for _, one := range series {
+			p.series = stacks.AppendSeries(p.series, one)
+		}
+		all = append(all, p)
+	}
+	return all, nil
+}
+
+func (s *Service) decodeProfiles() ([]*stacks.Series, error) {
+	symbols, err := s.model.load(s.symbolBlob)
+	if err != nil {
+		return nil, err
+	}
+	data, err := s.model.load(s.stackBlob)
+	if err != nil {
+		return nil, err
+	}
+	return stacks.Decode(symbols, data, s.model.usage)
+}
