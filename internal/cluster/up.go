@@ -19,7 +19,7 @@ const (
 	stopWithin  = 8 * time.Second // after SIGTERM; then comes SIGKILL
 )
 
-// ParentVariable, in a node's environment, is the process that it must not outlive.
+// ParentVariable names, in a node's environment, the process that it must not outlive.
 const ParentVariable = "TRACEFOLD_PARENT_PID"
 
 // Running is a local cluster whose processes were started here.

@@ -45,7 +45,7 @@ var (
 // is ignored. A nil error means that the outcome is durable.
 func (l *Ledger) Deliver(ctx context.Context, region string, parcels []link.Parcel) error {
 	defer prometheus.NewTimer(applySeconds).ObserveDuration()
-	for searched := false; len(parcels) > 0; {
+	for searched := len(parcels) == 0; ; {
 		r, err := l.region(ctx, region)
 		if err != nil {
 			return err
@@ -57,29 +57,32 @@ func (l *Ledger) Deliver(ctx context.Context, region string, parcels []link.Parc
 			searched = true
 			continue
 		}
-		n := transactionLength(parcels)
-		done, err := l.apply(ctx, r, r.arrivals(parcels[:n]))
+		arrivals := r.arrivals(parcels)
+		n := transactionLength(arrivals)
+		done, err := l.apply(ctx, r, arrivals[:n])
 		if err != nil {
 			return err
 		}
+		if done && n == len(arrivals) {
+			return nil
+		}
 		if done {
-			parcels = parcels[n:]
+			parcels = parcels[slices.IndexFunc(parcels, func(p link.Parcel) bool { return !p.Start.Before(arrivals[n].Start) }):]
 		}
 	}
-	return nil
 }
 
-// transactionLength returns how many parcels surely fit one transaction.
-func transactionLength(parcels []link.Parcel) int {
+// transactionLength returns how many arrivals surely fit one transaction.
+func transactionLength(arrivals []*arrival) int {
 	ops, bytes := 0, 0
-	for i, p := range parcels {
+	for i, p := range arrivals {
 		ops += 6 + len(p.Notes) + len(p.Resolved)
 		bytes += 4096*(2+len(p.Notes)) + 8*int(p.Newest.Sub(p.Oldest)/p.Length)
 		if i > 0 && (ops > coord.MaxOps-2 || bytes > coord.MaxTxnBytes/2) {
 			return i
 		}
 	}
-	return len(parcels)
+	return len(arrivals)
 }
 
 // arrival is a parcel that is not a repeat.

@@ -83,23 +83,32 @@ func (l *Ledger) salvage(ctx context.Context, region string, confirmed time.Time
 	if len(windows) > 0 {
 		slog.Warn("applying windows again from stored files that had lost their records", "region", region, "windows", len(windows))
 	}
-	for batch := range slices.Chunk(windows, staging) {
-		var arrivals []*arrival
-		for _, w := range batch {
-			a, err := l.revive(ctx, w)
-			if err != nil {
-				return err
-			}
-			arrivals = append(arrivals, a)
+	for len(windows) > 0 {
+		before := r.Next
+		if err := l.applyRemains(ctx, r, windows[:min(len(windows), staging)]); err != nil {
+			return err
 		}
-		if done, err := l.apply(ctx, r, arrivals); !done {
-			return errors.Join(fmt.Errorf("%w: the records of %s are being rebuilt", ErrUnavailable, region), err)
+		if r, err = l.region(ctx, region); err != nil { // other nodes may be at it too
+			return err
 		}
-		if r, err = l.region(ctx, region); err != nil {
+		if !r.Next.After(before) {
+			return fmt.Errorf("%w: the stored files of %s were found too long ago to be named", ErrUnavailable, region)
+		}
+		windows = slices.DeleteFunc(windows, func(w *remains) bool { return w.Entry.Start.Before(r.Next) })
+	}
+	return nil
+}
+
+// applyRemains applies as many of windows as fit one transaction, if r is still the latest.
+func (l *Ledger) applyRemains(ctx context.Context, r *Region, windows []*remains) (err error) {
+	arrivals := make([]*arrival, len(windows))
+	for i, w := range windows {
+		if arrivals[i], err = l.revive(ctx, w); err != nil {
 			return err
 		}
 	}
-	return nil
+	_, err = l.apply(ctx, r, arrivals[:transactionLength(arrivals)])
+	return err
 }
 
 // revive names a window's files again. Without its sums, it is applied from its model.

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -85,4 +86,22 @@ func TestFilesOfAnUnconfirmedDeliveryAreNotApplied(t *testing.T) {
 
 func added(before []string, disk *vfs.Mem) []string {
 	return slices.DeleteFunc(disk.Files(), func(name string) bool { return slices.Contains(before, name) })
+}
+
+func TestWindowsWithManyNotesAreAppliedAndRecovered(t *testing.T) {
+	run(t, ledger.Config{}, func(t *testing.T, c center) {
+		var windows []spool.Window
+		for i := range 7 {
+			w := c.window(i, i)
+			for n := range 450 {
+				w.Notes = append(w.Notes, spool.Note{ID: fmt.Sprint(i, "/", n), Reason: "away", From: at(i), To: at(i + 1)})
+			}
+			windows = append(windows, w)
+		}
+		parcels := c.chain(0, "a", windows...)
+		c.send(parcels[:6]...)
+		c = c.withoutEtcd(ledger.Config{})
+		c.send(parcels[6])
+		c.expect("1? 1? 1? 1? 1? 1? 1?")
+	})
 }

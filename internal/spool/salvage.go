@@ -66,16 +66,20 @@ func (s *Spool) salvage(ctx context.Context, start time.Time) error {
 }
 
 // tendOrphans deletes this node's copies of models that the present chain has gone past:
-// those were confirmed, or sealed again. It keeps the models of any other chain.
+// those were confirmed, or never committed. It keeps those of any other chain, and those from
+// before a restore, which the region may have forgotten.
 func (s *Spool) tendOrphans(ctx context.Context) {
 	for wait := time.Duration(0); clock.Sleep(ctx, wait); wait = time.Minute {
 		files, _ := s.files.OwnOrphans(ctx, filePrefix)
 		if len(files) == 0 {
 			return
 		}
-		h, err := s.head(ctx)
+		h, headErr := s.head(ctx)
+		restored, err := s.kv.Get(ctx, coord.RestoredKey)
+		var since time.Time
+		_ = since.UnmarshalText(restored.Value) // it is mostly absent
 		for _, o := range readOrphans(files) {
-			if err == nil && o.First.Equal(h.First) && o.Start.Before(h.Next) {
+			if err == nil && headErr == nil && o.First.Equal(h.First) && o.Start.After(since) && o.Start.Before(h.Next) {
 				s.files.Abandon(o.file)
 			}
 		}

@@ -141,9 +141,11 @@ func (s *Store) gather(ctx context.Context, prefixes []string) (list []Orphan, a
 func whileLive(ctx context.Context, cluster *coord.Cluster, m coord.Member) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
 	go func() {
-		for clock.Sleep(ctx, time.Second) && slices.Contains(cluster.Live(), m) {
+		for clock.Sleep(ctx, time.Second) {
+			if !slices.Contains(cluster.Live(), m) {
+				cancel()
+			}
 		}
-		cancel()
 	}()
 	return ctx, cancel
 }
