@@ -1,4 +1,4 @@
-// Package background keeps long computations out of the way of acknowledgements.
+// Package background keeps long computations out of the way of acknowledgements and queries.
 //
 // Go's scheduler has no priorities: once fitting and merging hold all of its
 // processors, each hop of an acknowledgement waits 10 ms or more for one. So the
@@ -12,23 +12,21 @@ import (
 	"sync/atomic"
 )
 
-// spareProcessors are for a shard and a merge. Each further one would also be a
-// worker of the garbage collector, at the usual priority.
-const spareProcessors = 2
-
 var (
 	cores   = runtime.GOMAXPROCS(0)
 	enabled atomic.Bool
+	turns   = make(chan struct{}, cores)
 )
 
 // Cores is how many cores the process may use. Unlike GOMAXPROCS, Enable does not change it.
 func Cores() int { return cores }
 
-// Enable makes Do take effect, for the rest of the process's life.
-func Enable() {
+// Enable makes Do take effect, for the rest of the process's life. It adds spare processors, of
+// which each is also a worker of the garbage collector, at the usual priority.
+func Enable(spare int) {
 	enabled.Store(true)
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(cores + spareProcessors)
+		runtime.GOMAXPROCS(cores + spare)
 	}
 }
 
@@ -47,4 +45,14 @@ func Do(fn func()) {
 		fn()
 	}()
 	<-done
+}
+
+// InTurn is Do for work that comes in many pieces. The whole process runs one piece
+// for each core at a time, so fn must not wait for another.
+func InTurn(fn func()) {
+	if enabled.Load() {
+		turns <- struct{}{}
+		defer func() { <-turns }()
+	}
+	Do(fn)
 }

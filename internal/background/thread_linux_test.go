@@ -16,7 +16,7 @@ func TestOnlyTheWorkItselfIsLowered(t *testing.T) {
 		return attr.Policy
 	}
 	usual := policy()
-	Enable()
+	Enable(2)
 	for range 50 {
 		Do(func() {
 			child := make(chan uint32)

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"tracefold/internal/background"
 	"tracefold/internal/codec"
 	"tracefold/internal/coord"
 	"tracefold/internal/link"
@@ -163,7 +164,7 @@ func (l *Ledger) stage(ctx context.Context, region string, a *arrival) error {
 	var guide []byte
 	summed := err == nil && !a.conflict && len(m.Summary().Windows) > 0
 	if summed {
-		file, guide, err = sums.FromModel(m, rec.Start)
+		file, guide, err = l.sum(m, rec.Start)
 	}
 	lab := label{Region: region, Entry: a.Entry, Confirmed: a.confirmed, Conflict: a.conflict, Record: *rec}
 	var storing errgroup.Group // the model, beside its sums
@@ -187,6 +188,14 @@ func (l *Ledger) stage(ctx context.Context, region string, a *arrival) error {
 	err = errors.Join(storing.Wait(), sumsErr)
 	rec.Model, a.files = modelFile, append(a.files, modelOp)
 	return err
+}
+
+// sum is sums.FromModel, behind queries and behind the models that came first.
+func (l *Ledger) sum(m *model.Model, start time.Time) (file sums.File, guide []byte, err error) {
+	l.summing <- struct{}{}
+	defer func() { <-l.summing }()
+	background.Do(func() { file, guide, err = sums.FromModel(m, start) })
+	return file, guide, err
 }
 
 // open opens the model of rec's window.

@@ -8,6 +8,7 @@ import (
 
 	"tracefold/internal/codec"
 	"tracefold/internal/coord"
+	"tracefold/internal/model"
 	"tracefold/internal/sums"
 )
 
@@ -30,12 +31,20 @@ func (l *Ledger) Backdate(ctx context.Context, region string, starts []time.Time
 		if err != nil {
 			return err
 		}
+		m, err := model.Open(data)
+		if err != nil {
+			return err
+		}
+		guide, err := m.Tally(nil, nil, nil)
+		if err != nil {
+			return err
+		}
 		rec, err := l.redate(ctx, c, *r.Records[0], start)
 		if err != nil {
 			return err
 		}
 		var op coord.Op
-		if rec.Model, op, err = l.stageFile(ctx, "model", region, start, sums.File{Data: data}); err != nil {
+		if rec.Model, op, err = l.stageFile(ctx, "model", region, start, sums.File{Data: append(data, guide...)}); err != nil {
 			return err
 		}
 		c.ops, head.First = append(c.ops, op), earlier(head.First, start)

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tracefold/internal/background"
 	"tracefold/internal/coord"
 	"tracefold/internal/link"
 	"tracefold/internal/model"
@@ -39,11 +40,13 @@ type Ledger struct {
 	cluster *coord.Cluster
 	files   *store.Store
 	view    atomic.Pointer[View]
+	// summing has a slot for each model that is being decoded. One keeps about three cores busy.
+	summing chan struct{}
 }
 
 // New returns a ledger, which works while Run does.
 func New(cluster *coord.Cluster, files *store.Store, cfg Config) *Ledger {
-	l := &Ledger{cfg: cfg, cluster: cluster, files: files}
+	l := &Ledger{cfg: cfg, cluster: cluster, files: files, summing: make(chan struct{}, max(background.Cores()/2, 2))}
 	empty := emptyView(cfg)
 	empty.rev = -1
 	l.view.Store(empty)

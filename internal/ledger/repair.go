@@ -8,7 +8,6 @@ import (
 
 	"tracefold/internal/coord"
 	"tracefold/internal/store"
-	"tracefold/internal/sums"
 )
 
 // Repair deals with a region's file of which the store has no copy left. A
@@ -112,7 +111,7 @@ func (l *Ledger) remakeSums(ctx context.Context, c *change, rec *Record) error {
 	if err != nil {
 		return err
 	}
-	file, _, err := sums.FromModel(m, rec.Start)
+	file, _, err := l.sum(m, rec.Start)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tracefold/internal/background"
 	"tracefold/internal/coord"
 	"tracefold/internal/model"
 	"tracefold/internal/store"
@@ -82,6 +83,7 @@ func (l *Ledger) buildRollup(ctx context.Context, r *Region, u *Rollup, fence co
 		pieces, addUp = r.ProfilePieces(u.Start, u.end()), sums.RollUpProfiles
 	}
 	var sources []sums.Source
+	file, _ := addUp(nil, u.Start) // there are no pieces if all their models were lost
 	var bytes int64
 	for i, p := range pieces {
 		source, name, err := l.source(ctx, p, u.Profiles)
@@ -94,17 +96,12 @@ func (l *Ledger) buildRollup(ctx context.Context, r *Region, u *Rollup, fence co
 		if sources, bytes = append(sources, source), bytes+int64(len(source.Data)); source.Model != nil {
 			bytes += p.Record.Model.Bytes / 16 // only its directories stay in memory
 		}
-		if bytes > rollupInput && i < len(pieces)-1 {
-			file, err := addUp(sources, u.Start)
-			if err != nil {
+		if bytes > rollupInput || i == len(pieces)-1 {
+			if background.Do(func() { file, err = addUp(sources, u.Start) }); err != nil {
 				return false, err
 			}
 			sources, bytes = []sums.Source{{File: file, Keep: new(Piece).Keep}}, 0
 		}
-	}
-	file, err := addUp(sources, u.Start)
-	if err != nil {
-		return false, err
 	}
 	return l.swapIn(ctx, r, u, file, fence)
 }

@@ -2,10 +2,10 @@ package model
 
 import (
 	"math"
-	"runtime"
 	"sync"
 	"time"
 
+	"tracefold/internal/background"
 	"tracefold/internal/entropy"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
@@ -47,9 +47,12 @@ func (m *Model) unpack(owners []*Service, visit func(*unpacked)) ([]byte, error)
 	defer decoders.Wait() // so that none reads the file after an error
 	w := guideWriter{byService: map[*Service]*groupList{}}
 	for todo := m.chunks; len(todo)+len(ahead) > 0; ahead = ahead[1:] {
-		for ; len(todo) > 0 && len(ahead) < min(runtime.GOMAXPROCS(0), 8)+1; todo = todo[1:] {
+		for ; len(todo) > 0 && len(ahead) < min(background.Cores(), 8)+1; todo = todo[1:] {
 			c := todo[0]
-			decode := sync.OnceValues(func() ([]*unpacked, error) { return u.decode(c) })
+			decode := sync.OnceValues(func() (groups []*unpacked, err error) {
+				background.InTurn(func() { groups, err = u.decode(c) })
+				return groups, err
+			})
 			ahead = append(ahead, decode)
 			decoders.Go(func() { _, _ = decode() })
 		}

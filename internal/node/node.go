@@ -49,7 +49,9 @@ func Run(ctx context.Context, cfg config.Node, serve func(context.Context, Env) 
 		return err
 	}
 	if cfg.Role == pki.Edge {
-		background.Enable()
+		background.Enable(2) // for a shard and a merge
+	} else {
+		background.Enable(background.Cores() + 4) // for decoding models, and for those that tally them or roll up
 	}
 	tuneHeap(ctx, int64(env.Config.MemoryBytes))
 	for {

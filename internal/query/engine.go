@@ -8,11 +8,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"tracefold/internal/background"
 	"tracefold/internal/ledger"
 	"tracefold/internal/store"
 )
@@ -52,7 +52,7 @@ func New(l *ledger.Ledger, files *store.Store, limits Limits) *Engine {
 	limits.Time = cmp.Or(limits.Time, 30*time.Second)
 	limits.MemoryBytes = cmp.Or(limits.MemoryBytes, 512<<20)
 	limits.CacheBytes = cmp.Or(limits.CacheBytes, 768<<20)
-	small, cores := limits.CacheBytes/4, max(runtime.GOMAXPROCS(0), 4)
+	small, cores := limits.CacheBytes/4, max(background.Cores(), 4)
 	return &Engine{
 		ledger: l, files: files, limits: limits,
 		sums: newCache(small), models: newCache(limits.CacheBytes - 2*small), answers: newCache(small),

@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"tracefold/internal/background"
 	"tracefold/internal/ledger"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/sums"
@@ -77,7 +77,7 @@ func (e *Engine) profileTotals(ctx context.Context, s *selection) ([]sums.Profil
 		sum := sums.ProfileSum{}
 		var adding sync.Mutex
 		g, ctx := errgroup.WithContext(ctx)
-		if g.SetLimit(runtime.GOMAXPROCS(0)); s.Service == "" {
+		if g.SetLimit(background.Cores()); s.Service == "" {
 			g.SetLimit(1) // each region's sum holds every service's profile
 		}
 		for i, sc := range s.scopes {

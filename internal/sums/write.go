@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"tracefold/internal/background"
 	"tracefold/internal/codec"
 	"tracefold/internal/model"
 	"tracefold/internal/model/hist"
@@ -107,7 +108,7 @@ func FromModel(m *model.Model, start time.Time) (_ File, guide []byte, _ error) 
 	var window time.Time
 	var ends model.Ends
 	peers, peerCalls := sync.OnceValues(m.Peers), group{}
-	go peers() //nolint:errcheck // it is checked below; this only starts it beside the tally
+	go background.InTurn(func() { _, _ = peers() }) // beside the tally; it is checked below
 	flush := func() {
 		totals.flush(w, Totals, service, window)
 		for _, k := range slices.SortedFunc(maps.Keys(peerCalls), compareKeys) {
@@ -146,7 +147,9 @@ func FromModel(m *model.Model, start time.Time) (_ File, guide []byte, _ error) 
 	}
 	var callees, callers []byte
 	var encoding sync.WaitGroup
-	encoding.Go(func() { callees, callers = encodeCallees(ends.Callees, start), encodeCallers(ends.Callers) })
+	encoding.Go(func() {
+		background.InTurn(func() { callees, callers = encodeCallees(ends.Callees, start), encodeCallers(ends.Callers) })
+	})
 	f := w.finish()
 	encoding.Wait()
 	f.Data, f.Callees, f.Callers = slices.Concat(f.Data, callees, callers), int64(len(callees)), int64(len(callers))
