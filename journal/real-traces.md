@@ -19,7 +19,7 @@ one of five edges gets from a reference region. Three runs each, on a shared 32-
 | Bytes on the link, for each span received | | 0.06 | 0.42 | |
 
 A trace lies in requests that hold 700 to 800 spans together, and each costs over 1 µs to read again. So the sample is taken at intake.
-The price is that a node's last round of it dies with the node.
+The price was that a node's last round of it died with the node; see below.
 
 I began with a default of 1 in 128. With the ring that measured 209 to 285 ns, before exemplars, so it became 1 in 256. At the reference
 rate the link's 2% lowers it further.
@@ -41,6 +41,34 @@ A change of level still splits the traces under way, and so does a dead node. I 
 would then hide the others' samples for just the time of an incident. They are shown with a note. That gives one rule to test: a trace
 without notes is whole.
 
+## The sample is mirrored, not stored with the segments
+
+The design stores the sample with the segments. At first we kept it only in its node's memory, and losing that looked like a matter of 15 s. It is
+worse, because a trace's spans are spread over all nodes, and because a cut link makes a round as long as the cut. `TestTheSampleOutlivesANode`
+replaces three nodes in turn, each with its disk, and counts the sampled traces that arrive whole.
+
+| | Link up | Link cut throughout |
+|---|---|---|
+| In one node's memory | 661 of 685 | 801 of 2,134 |
+| Copied to a neighbour, and again when the neighbour changes | 685 | 1,699 |
+| And again when a node that copies to this one changes | 685 | 2,134 |
+
+The second row was my first attempt. A dead node's sample was then on its neighbour alone, and nothing told that one to pass it on.
+
+We did not build the design's way, so this is reasoning and not measurement. Segments are deleted at each commit, while the sample must wait out a
+cut, so it would need files of its own at every seal. It would put 2.7 bytes a span on the path of the acknowledgement, three times and synced.
+And a sample on disk cannot be thinned without rewriting it. The mirror is 100 lines, sends those bytes once, in at most four calls a second, and
+leaves the acknowledgement alone. Hashing the pieces to drop second copies did not show in `BenchmarkNode` (216 to 230 ns a span before, 213 to 238 after, on a busy
+machine); that benchmark has one node, so it leaves out the calls. The price is twice the memory, and that a power cut of the whole region loses the undelivered sample.
+
+## Priorities in the lane
+
+A recall used to take turns with a bundle's chunks inside the lane's 3%. On a link of 1 Mbit/s, with a model and the sample of a long cut under way, a trace of
+30 kB missed its 5 s (`TestARecallDoesNotWaitForABundle`). Now a bundle pauses for models and for recalls, and recalls may save up their share: it takes 1.0 s.
+The slowest recall beside a backlog fell from 1.29 s to 0.45 s, and a cut of 240 s with samples and recalls flowing drains in 91.5 s instead of 92.8 s.
+
+I first let recalls save up a second of the link. A flood of them then left a model of 8 s only 75% of the link, where the test demands 80%. A third of a second gave just under 80%, so it is a quarter.
+
 ## What the tests found
 
 - **The rule was broken in 4 of 400 simulated runs.** The shipper noted a missing node once, and not again when it returned. A node could
@@ -60,7 +88,5 @@ without notes is whole.
 
 ## Left
 
-- A bundle that is under way when a model is sealed still shares the lane with recalls. At 20 Mbit/s that costs a recall 0.4 s a chunk; on
-  a slow link it can cost the 5 s. The lane would need priorities.
 - The center does not merge small files, so their number, not the disk, bounds how long 12 regions' samples are kept.
 - Exemplars go round the services evenly. They do not favour one whose error rate has just changed.

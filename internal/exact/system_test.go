@@ -294,24 +294,33 @@ func TestExemplarsAreFairCompletedAndBounded(t *testing.T) {
 	})
 }
 
+// stageModels prepares some large models, and returns what puts them in the spool.
+func (r *region) stageModels(w *world, n int) (seal func()) {
+	var windows []spool.Window
+	for i := range n {
+		start, calls := time.Unix(int64(60*i), 0), make([]querytest.Trace, 4000)
+		for j := range calls {
+			calls[j] = querytest.Call(uint64(j+1), hex.EncodeToString(w.noise(400)), start.Add(time.Second), time.Millisecond, 0)
+		}
+		windows = append(windows, spool.Window{Start: start, Model: querytest.Fit(w.t, time.Minute, calls...)})
+	}
+	return func() {
+		ops, err := r.spool.Stage(w.t.Context(), windows...)
+		if err == nil {
+			_, err = r.Up(r.Names[0]).Cluster.Txn(w.t.Context(), nil, ops...)
+		}
+		if err != nil {
+			w.t.Fatal(err)
+		}
+	}
+}
+
 func TestModelsGoFirstAndRecallStillAnswers(t *testing.T) {
 	o := usual
 	o.oneIn, o.bits = 1, 2e6
 	simulate(t, o, func(w *world) {
 		ids, r := w.play(time.Minute, 40, 1000, w.randomID), w.regions["r1"]
-		for i := range 6 {
-			start, calls := time.Unix(int64(60*i), 0), make([]querytest.Trace, 4000)
-			for j := range calls {
-				calls[j] = querytest.Call(uint64(j+1), hex.EncodeToString(w.noise(400)), start.Add(time.Second), time.Millisecond, 0)
-			}
-			ops, err := r.spool.Stage(w.t.Context(), spool.Window{Start: start, Model: querytest.Fit(w.t, time.Minute, calls...)})
-			if err == nil {
-				_, err = r.Up(r.Names[0]).Cluster.Txn(w.t.Context(), nil, ops...)
-			}
-			if err != nil {
-				w.t.Fatal(err)
-			}
-		}
+		r.stageModels(w, 6)()
 		began, slowest := time.Now(), time.Duration(0)
 		for left := 1; left > 0; _, left = r.spool.Usage() {
 			asked := time.Now()
@@ -327,4 +336,55 @@ func TestModelsGoFirstAndRecallStillAnswers(t *testing.T) {
 			w.t.Errorf("the link's peak was %d bit/s", r.wan.Peak())
 		}
 	})
+}
+
+// A model is sealed while the sample of a long cut is on its way.
+func TestARecallDoesNotWaitForABundle(t *testing.T) {
+	o := usual
+	o.oneIn, o.bits = 1, 1e6
+	simulate(t, o, func(w *world) {
+		r, large := w.regions["r1"], span.TraceID{1}
+		w.send("r1", "front", exacttest.Span{Trace: large, ID: 1, End: time.Now(), Payload: w.noise(30_000)})
+		r.wan.Cut()
+		w.play(8*time.Minute, 2, 1000, w.randomID)
+		sealed := r.stageModels(w, 2)
+		before := r.bundle.Load()
+		for r.wan.Heal(); r.bundle.Load() < before+300_000; {
+			time.Sleep(10 * time.Millisecond)
+		}
+		sealed()
+		time.Sleep(2 * time.Second)
+		began := time.Now()
+		if _, missing, said := w.recall(large); missing > 0 {
+			w.t.Errorf("a recall beside a model and a bundle failed: %s", said)
+		}
+		w.t.Log("the recall took", time.Since(began))
+	})
+}
+
+func TestTheSampleOutlivesANode(t *testing.T) {
+	for name, cut := range map[string]time.Duration{"link up": 0, "link cut": 5 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, usual, func(w *world) {
+				r := w.regions["r1"]
+				if cut > 0 {
+					r.wan.Cut()
+				}
+				var ids []span.TraceID
+				for _, node := range r.Names { // one after another, each with its disk
+					ids = append(ids, w.play(cut/3+44*time.Second, 20, 10, w.randomID)...)
+					r.Wipe(node)
+					time.Sleep(20 * time.Second)
+					r.Start(node)
+					time.Sleep(20 * time.Second)
+				}
+				r.wan.Heal()
+				time.Sleep(2 * time.Minute)
+				want := kept(ids, 2)
+				if whole, _ := w.stored(want); whole != len(want) {
+					w.t.Errorf("%d of %d sampled traces are whole", whole, len(want))
+				}
+			})
+		})
+	}
 }

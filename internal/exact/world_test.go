@@ -145,11 +145,9 @@ type counted struct {
 	bytes *atomic.Int64
 }
 
-func (c counted) Call(name string, body []byte) ([]byte, error) {
-	if name == exact.RouteBundle {
-		c.bytes.Add(int64(len(body)))
-	}
-	return c.Lane.Call(name, body)
+func (c counted) Bulk(name string, body []byte) ([]byte, error) {
+	c.bytes.Add(int64(len(body)))
+	return c.Lane.Bulk(name, body)
 }
 
 // anyUp returns what runs on one of a group's nodes.

@@ -3,6 +3,7 @@ package link
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -13,19 +14,21 @@ import (
 const (
 	// MaxLaneReply is the largest reply to a Lane call, in bytes.
 	MaxLaneReply = 8192
-	// laneShare is the lane's part of the link while a model is being sent.
-	laneShare = 0.03
+	// laneShare is the part of the link that calls have while a model is being
+	// sent. They may save it up for laneBurst of the whole link.
+	laneShare, laneBurst = 0.03, time.Second / 4
 	// laneCalls is the most calls in progress at once. More wait.
 	laneCalls = 4
 )
 
-// Lane sends other requests to the center inside the link's rate. Models come
-// first: while one is being sent the lane gets 3% of the link, and else all of it.
+// Lane sends other requests to the center inside the link's rate. While a model
+// is being sent, a Call has a small share of the link, and else all of it. Bulk has what both leave.
 type Lane struct {
-	s     *session
-	share *rate.Limiter
-	calls chan struct{}
-	turn  chan struct{} // held by the one call whose chunk may wait for the pacer
+	s         *session
+	share     *rate.Limiter
+	calls     chan struct{}
+	uploading atomic.Int32  // Calls that have chunks to send
+	turn      chan struct{} // held by the one Call whose chunk may wait for the pacer
 }
 
 // LaneHandler answers a Lane call from a region, within a minute. It may wait
@@ -35,7 +38,7 @@ type LaneHandler func(ctx context.Context, region string, body []byte) (reply []
 func newLane(s *session) *Lane {
 	return &Lane{
 		s:     s,
-		share: rate.NewLimiter(rate.Limit(laneShare*float64(s.cfg.BitsPerSecond/8)), max(s.chunk, MaxLaneReply)),
+		share: rate.NewLimiter(rate.Limit(laneShare*float64(s.cfg.BitsPerSecond/8)), max(wireBytes(s.chunk), int(laneBurst.Seconds()*float64(s.cfg.BitsPerSecond/8)))),
 		calls: make(chan struct{}, laneCalls),
 		turn:  make(chan struct{}, 1),
 	}
@@ -45,6 +48,19 @@ func newLane(s *session) *Lane {
 // returns its reply. It is safe for concurrent use. After an error the handler
 // may or may not have run.
 func (l *Lane) Call(name string, body []byte) ([]byte, error) {
+	return l.call(name, body, func(m *message) (func() ([]byte, error), error) {
+		l.uploading.Add(1)
+		defer l.uploading.Add(-1)
+		return l.s.upload(m, l.admitCall)
+	})
+}
+
+// Bulk is Call for what nobody waits for. It pauses while a model or a Call is being sent.
+func (l *Lane) Bulk(name string, body []byte) ([]byte, error) {
+	return l.call(name, body, func(m *message) (func() ([]byte, error), error) { return l.s.upload(m, l.admitBulk) })
+}
+
+func (l *Lane) call(name string, body []byte, upload func(*message) (func() ([]byte, error), error)) ([]byte, error) {
 	if len(body) > MaxMessage {
 		return nil, fmt.Errorf("a message of %d bytes is past the link's limit of %d", len(body), MaxMessage)
 	}
@@ -54,18 +70,28 @@ func (l *Lane) Call(name string, body []byte) ([]byte, error) {
 	case <-l.s.ctx.Done():
 		return nil, context.Cause(l.s.ctx)
 	}
-	call, err := l.s.upload(&message{route: lanePrefix + name, body: body, reserve: MaxLaneReply}, l.admit)
+	call, err := upload(&message{route: lanePrefix + name, body: body, reserve: MaxLaneReply})
 	if err != nil {
 		return nil, err
 	}
 	return call()
 }
 
-// admit runs send when the lane may have the link for so many bytes.
-func (l *Lane) admit(bytes int, send func() error) error {
+// admitCall runs send when a Call may have the link for so many bytes. Calls take turns by the chunk.
+func (l *Lane) admitCall(bytes int, send func() error) error {
 	l.turn <- struct{}{}
 	defer func() { <-l.turn }()
-	for len(l.s.queue.list()) > 0 && !l.share.AllowN(time.Now(), max(bytes, MaxLaneReply)) {
+	return l.when(func() bool { return !l.modelsWait() || l.share.AllowN(time.Now(), wireBytes(bytes)) }, send)
+}
+
+func (l *Lane) admitBulk(_ int, send func() error) error {
+	return l.when(func() bool { return !l.modelsWait() && l.uploading.Load() == 0 }, send)
+}
+
+func (l *Lane) modelsWait() bool { return len(l.s.queue.list()) > 0 }
+
+func (l *Lane) when(ready func() bool, send func() error) error {
+	for !ready() {
 		if !clock.Sleep(l.s.ctx, 20*time.Millisecond) {
 			return l.s.ctx.Err()
 		}

@@ -17,6 +17,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tracefold/internal/clock"
 	"tracefold/internal/link"
 	"tracefold/internal/link/linktest"
 	"tracefold/internal/model"
@@ -212,8 +213,27 @@ var slow = link.Config{BitsPerSecond: 400_000}
 // The design's worst case: models take a quarter of the link, none of it is
 // saved by the link's cache, and they go on coming while the backlog drains.
 func TestCatchUpTakesUnderFourTenthsOfTheCut(t *testing.T) {
+	t.Run("alone", func(t *testing.T) { catchUp(t, nil) })
+	t.Run("with samples and recalls", func(t *testing.T) { catchUp(t, busyLane) })
+}
+
+// busyLane sends a bundle of 1 MiB every 10 s, and answers a recall of 20 kB each second.
+func busyLane(ctx context.Context, lane *link.Lane) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	calls.Go(func() {
+		for body := make([]byte, floodBytes); clock.Sleep(ctx, 10*time.Second); {
+			_, _ = lane.Bulk("echo", body)
+		}
+	})
+	for body := make([]byte, 20_000); clock.Sleep(ctx, time.Second); {
+		_, _ = lane.Call("echo", body)
+	}
+}
+
+func catchUp(t *testing.T, lane func(context.Context, *link.Lane)) {
 	const rate, cut, longest = 20_000_000, 4 * time.Minute, 96 * time.Second
-	runEdges(t, 1, farWAN(), link.Config{BitsPerSecond: rate}, func(t *testing.T, r *rig) {
+	runEdges(t, 1, farWAN(), link.Config{BitsPerSecond: rate, Lane: lane}, func(t *testing.T, r *rig) {
 		r.busy = 2 * time.Second
 		file := fragments(t, 1_300_000)
 		onLink := len(model.Diff(file, file))

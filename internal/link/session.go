@@ -68,7 +68,8 @@ func (s *session) exchange(req frame, reserve int, limit time.Duration) ([]byte,
 // send is exchange for an encoded request whose cost has been taken. It also
 // returns how long the reply took. A broken connection ends the session.
 func (s *session) send(req []byte, cost int, limit time.Duration) ([]byte, time.Duration, error) {
-	defer s.pacer.settle(cost, cost)
+	used := cost
+	defer func() { s.pacer.settle(cost, used) }()
 	c, err := s.connection()
 	if err == nil {
 		err = s.awaitLease(s.ctx)
@@ -83,6 +84,7 @@ func (s *session) send(req []byte, cost int, limit time.Duration) ([]byte, time.
 		s.end(err)
 		return nil, 0, context.Cause(s.ctx)
 	}
+	used = wireBytes(max(len(req), len(reply.body)+frameBytes))
 	s.mu.Lock()
 	c.used, s.lastReply = time.Now(), time.Now()
 	s.idle = append(s.idle, c)

@@ -16,7 +16,9 @@ var frameFormat = codec.Format{Name: "link frame", Magic: "TFLK", Version: 1}
 
 const (
 	maxChunk = 1 << 20
-	maxFrame = maxChunk + 1024
+	// frameBytes bounds what a reply takes besides its body.
+	frameBytes = 8 + codec.Overhead
+	maxFrame   = maxChunk + 1024
 	// MaxMessage is the largest message, and so the largest model, that a center takes.
 	MaxMessage = 1 << 30
 )

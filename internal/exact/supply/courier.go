@@ -27,8 +27,9 @@ const (
 	// span in. That may come to walkShare of the spans received, or to walkFloor a second.
 	walkShare, walkFloor = 0.03, 8000
 	// exemplarRate is the most exemplars that a region chooses in a second.
-	exemplarRate  = 8
-	exemplarBytes = 2 << 20 // of one trace, before compression
+	exemplarRate = 8
+	// traceBytes is the most of one sampled trace or exemplar, before compression.
+	traceBytes = 2 << 20
 
 	// A round takes a quarter of a window, up to longestPeriod, unless the link is slow.
 	longestPeriod = 15 * time.Second
@@ -127,7 +128,7 @@ func (c *courier) round(ctx context.Context, lane Caller) error {
 	bundle.Lapses = fewer(append(bundle.Lapses, lapses...))
 
 	body := exact.Join(bundle, sample, exemplars)
-	if _, err := lane.Call(exact.RouteBundle, body); err != nil {
+	if _, err := lane.Bulk(exact.RouteBundle, body); err != nil {
 		return err
 	}
 	bundleBytes.Add(float64(len(body)))

@@ -22,7 +22,7 @@ func (c *courier) fetch(ctx context.Context, candidates []candidate, wanted []ex
 		return nil, nil
 	}
 	since = min(since, c.last.Add(-c.cfg.Window).UnixNano()) - int64(exact.Lag) // a sender's clock may be ahead
-	found := c.find(ctx, wanted, search{Since: since, TraceBytes: exemplarBytes})
+	found := c.find(ctx, wanted, search{Since: since, TraceBytes: traceBytes})
 	exact.SortPieces(found.pieces)
 	packed := exact.Compress(found.pieces)
 	for float64(len(packed)) > max(c.exemplars.left, 0) && len(found.pieces) > 0 {

@@ -27,8 +27,8 @@ const (
 	DefaultOneIn = 256
 
 	collectPath, findPath = "/real/collect", "/real/find"
-	// poolBytes bounds the sample that waits on one node.
-	poolBytes = 8 << 20
+	// poolBytes bounds the sample that waits on one node: its own and its neighbour's.
+	poolBytes = 16 << 20
 	// searches is how many may run on one node at once.
 	searches = 2
 )
@@ -40,7 +40,7 @@ type Config struct {
 	Window        time.Duration
 	BitsPerSecond int64 // of the link
 	// Spooled reports whether models wait for the link. The sample and the exemplars
-	// then wait too, which leaves to recalls the little that the lane gets.
+	// then wait on their nodes.
 	Spooled func() bool
 }
 
@@ -53,6 +53,7 @@ type Node struct {
 	ring      *ring.Ring
 	started   int64
 	searching chan struct{}
+	sampled   chan struct{} // fresh has a piece
 	notables  notables
 	roll      roll
 	courier   *courier
@@ -62,6 +63,7 @@ type Node struct {
 
 	mu           sync.Mutex
 	open, handed *batch // handed is kept until the center has it
+	fresh        *pool  // not yet mirrored
 }
 
 // batch is the sample of what arrived since some time.
@@ -75,20 +77,22 @@ type batch struct {
 func New(cfg Config, fs vfs.FS, cluster *coord.Cluster, p *peer.Node) *Node {
 	n := &Node{
 		cfg: cfg, least: exact.LevelOf(cmp.Or(cfg.OneIn, DefaultOneIn)), cluster: cluster, peer: p, ring: ring.New(fs, cfg.Ring),
-		started: time.Now().UnixNano(), searching: make(chan struct{}, searches),
+		started: time.Now().UnixNano(), searching: make(chan struct{}, searches), sampled: make(chan struct{}, 1), fresh: newPool(0, poolBytes),
 	}
 	n.courier = newCourier(n)
 	n.begin(n.least, n.started)
 	peer.HandleBytes(p, collectPath, n.serveCollect)
 	peer.HandleBytes(p, findPath, n.serveFind)
+	peer.HandleData(p, mirrorPath, n.serveMirror)
 	return n
 }
 
-// Run writes the ring until ctx ends.
+// Run writes the ring and mirrors the sample until ctx ends.
 func (n *Node) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { n.ring.Run(ctx) })
+	wg.Go(func() { n.mirror(ctx) })
 	for ctx.Err() == nil {
 		changed := n.cluster.Changed()
 		n.roll.update(n.cluster.Known())
@@ -107,7 +111,13 @@ func (n *Node) OnStored(req intake.Request, b *record.Batch) {
 	b.Extract(func(id span.TraceID) bool { return level.Keeps(id) && n.wants(id) }, func(id span.TraceID, otlp []byte) {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		n.open.add(exact.Piece{Trace: id, Kinds: exact.Sample, OTLP: otlp})
+		piece := exact.Piece{Trace: id, Kinds: exact.Sample, OTLP: otlp}
+		n.open.add(piece)
+		n.fresh.add(piece)
+		select {
+		case n.sampled <- struct{}{}:
+		default:
+		}
 	})
 }
 

@@ -1,7 +1,10 @@
 package supply
 
 import (
+	"maps"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/exact"
 	"tracefold/internal/span"
@@ -15,22 +18,32 @@ type pool struct {
 	pieces []exact.Piece
 	bytes  int
 	sizes  map[span.TraceID]int
+	has    map[pieceKey]bool
+}
+
+type pieceKey struct {
+	trace span.TraceID
+	hash  uint64
 }
 
 func newPool(level exact.Level, limit int) *pool {
-	return &pool{level: level, limit: limit, sizes: map[span.TraceID]int{}}
+	return &pool{level: level, limit: limit, sizes: map[span.TraceID]int{}, has: map[pieceKey]bool{}}
 }
 
 // wants reports whether add would keep spans of a trace.
-func (p *pool) wants(id span.TraceID) bool { return p.level.Keeps(id) && p.sizes[id] <= p.limit/4 }
+func (p *pool) wants(id span.TraceID) bool {
+	return p.level.Keeps(id) && p.sizes[id] <= min(p.limit/4, traceBytes)
+}
 
-// add takes pieces. A trace is cut at a quarter of the limit, so that one giant
-// does not cost all the others their place.
+// add takes the pieces that it lacks. A trace is cut at traceBytes or a quarter of
+// the limit, so that one giant does not cost all the others their place.
 func (p *pool) add(pieces ...exact.Piece) {
 	for _, piece := range pieces {
-		if !p.wants(piece.Trace) {
+		key := pieceKey{piece.Trace, xxh3.Hash(piece.OTLP)}
+		if !p.wants(piece.Trace) || p.has[key] {
 			continue
 		}
+		p.has[key] = true
 		if p.sizes[piece.Trace] += len(piece.OTLP); !p.wants(piece.Trace) {
 			piece.OTLP, piece.Marks = nil, exact.Cut
 		}
@@ -47,11 +60,8 @@ func (p *pool) raise(level exact.Level) {
 		return
 	}
 	p.level = min(level, exact.None)
-	p.pieces = slices.DeleteFunc(p.pieces, func(piece exact.Piece) bool {
-		if !p.level.Keeps(piece.Trace) {
-			delete(p.sizes, piece.Trace)
-		}
-		return !p.level.Keeps(piece.Trace)
-	})
+	p.pieces = slices.DeleteFunc(p.pieces, func(piece exact.Piece) bool { return !p.level.Keeps(piece.Trace) })
+	maps.DeleteFunc(p.sizes, func(id span.TraceID, _ int) bool { return !p.level.Keeps(id) })
+	maps.DeleteFunc(p.has, func(key pieceKey, _ bool) bool { return !p.level.Keeps(key.trace) })
 	p.bytes = exact.Size(p.pieces)
 }

@@ -31,6 +31,7 @@ const (
 // Caller is a link.Lane.
 type Caller interface {
 	Call(name string, body []byte) ([]byte, error)
+	Bulk(name string, body []byte) ([]byte, error)
 }
 
 // Ship sends the region's real traces, and answers recalls, until ctx ends. It is
