@@ -52,6 +52,9 @@ func (s *Stacks) Add(p *profile.Profile) error {
 	if count < 0 {
 		return fmt.Errorf("the profile has no count of CPU or wall samples")
 	}
+	if err := p.RemoveUninteresting(); err != nil {
+		return fmt.Errorf("drop the profile's frames: %w", err)
+	}
 	scale := int64(1)
 	if time < 0 {
 		if time, scale = count, p.Period; scale <= 0 {

@@ -1,7 +1,6 @@
 package model
 
 import (
-	"strings"
 	"sync"
 
 	"tracefold/internal/background"
@@ -50,13 +49,11 @@ func (l *Link) Fit(budget Budget, build func(Budget) ([]byte, error)) ([]byte, e
 	return file, nil
 }
 
-// nameBytes returns the bytes of a file's operation names and symbols.
+// nameBytes returns the bytes of a file's names and symbols.
 func nameBytes(file []byte) (n int) {
 	texts, _ := textsOf(file)
 	for _, s := range texts.Sections {
-		if strings.HasPrefix(s.Key, operationsKey) || strings.HasPrefix(s.Key, symbolsKey) {
-			n += s.To - s.From
-		}
+		n += s.To - s.From
 	}
 	return n
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -225,6 +226,32 @@ func TestOnlyTheOffenderIsCoarsened(t *testing.T) {
 	m, _ := finish(t, model.Config{}, model.Budget{Hard: int64(len(full)) * 85 / 100}, parts...)
 	checkFlags(t, m, sent)
 	if flags := flagged(m); len(flags) != 1 || flags[offender] == nil {
+		t.Errorf("flagged %v", flags)
+	}
+}
+
+func TestAnOffenderDoesNotCoarsenItsCaller(t *testing.T) {
+	f, sent, r := model.NewFitter(model.Config{}), truth{}, rand.New(rand.NewPCG(1, 1))
+	for i := range 4000 {
+		spans := call("steady", "op")
+		if i%2 == 0 {
+			spans = call("wild", "op")
+			for rule := range uint64(40) {
+				step := spans[1]
+				step.ID, step.Parent, step.Op = 100+rule, spans[1].ID, span.NewOp("wild", fmt.Sprint("rule", rule), span.KindInternal)
+				if r.IntN(2) == 0 {
+					spans = append(spans, step)
+				}
+			}
+		}
+		f.AddTrace(traceID(i), spans)
+		sent.add(spans)
+	}
+	parts := f.Seal()
+	_, full := finish(t, model.Config{}, model.Budget{}, parts)
+	m, _ := finish(t, model.Config{}, model.Budget{Hard: int64(len(full)) / 2}, parts)
+	checkFlags(t, m, sent)
+	if flags := flagged(m); len(flags) != 1 || !slices.Contains(flags["wild"], model.GaveUpShapes) {
 		t.Errorf("flagged %v", flags)
 	}
 }

@@ -44,6 +44,7 @@ type Merger struct {
 	offers map[uint64]*offer
 	order  []*owned
 	finest *trees
+	payers map[uint64]uint64 // by an entry's template: the service that it calls, if that makes most of its shapes
 }
 
 // owned is a service of the range.
@@ -136,7 +137,7 @@ func (m *Merger) Offer() []byte {
 	if m.offer != nil {
 		return m.offer
 	}
-	m.offers, m.shardOps = map[uint64]*offer{}, nil
+	m.offers, m.payers, m.shardOps = map[uint64]*offer{}, map[uint64]uint64{}, nil
 	mine := map[uint64]bool{}
 	if m.err == nil {
 		m.finest = m.countTrees(&plan{}, nil, m.offers)
@@ -147,9 +148,11 @@ func (m *Merger) Offer() []byte {
 		}
 	}
 	if m.err == nil {
+		words := m.attrs.WordShares()
 		for i, prices := range m.attrs.Prices() {
+			o := m.offers[m.order[i].hash]
 			for rung, bytes := range prices {
-				m.offers[m.order[i].hash].attrs[rung] = uint64(bytes)
+				o.attrs[rung], o.words[rung] = uint64(bytes), uint64(max(words[i], 0)*float64(bytes))
 			}
 		}
 	}

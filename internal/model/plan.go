@@ -23,12 +23,13 @@ type offer struct {
 	text             [2]uint64         // the part of names that the link caches
 	names, flat      [2]uint64         // without and with the last step's fold; flat is if all its spans were
 	attrs            [attrs.Rungs]uint64
+	words            [attrs.Rungs]uint64 // and likewise of attrs
 	stacks           stacks.Cost
 	folds            [2]names.Fold // what the caps ask for, and the last step's
 }
 
 func (o *offer) numbers() [][]uint64 {
-	return [][]uint64{o.trees[:], o.flattened[:], o.names[:], o.text[:], o.flat[:], o.attrs[:]}
+	return [][]uint64{o.trees[:], o.flattened[:], o.names[:], o.text[:], o.flat[:], o.attrs[:], o.words[:]}
 }
 
 func appendOffers(offers map[uint64]*offer, owned func(service uint64) bool) []byte {
@@ -155,7 +156,7 @@ type bid struct {
 func newBid(service uint64, o *offer, weight stacks.Weight, cached float64) *bid {
 	b := &bid{offer: o, service: service}
 	for i, s := range ladder {
-		b.cached[i] = cached * float64(o.text[bit(s.folded)]+uint64(o.stacks.Symbols(s.stacks, weight)))
+		b.cached[i] = cached * float64(o.text[bit(s.folded)]+o.words[s.attrs]+uint64(o.stacks.Symbols(s.stacks, weight)))
 		b.own[i] = float64(o.trees[s.trees]+o.names[bit(s.folded)]+o.attrs[s.attrs]+uint64(o.stacks.Bytes(s.stacks, weight))) - b.cached[i]
 		if b.whole[i] = float64(o.flat[bit(s.folded)]); !s.declared {
 			b.whole[i] *= 1.8

@@ -175,8 +175,6 @@ func (m *Model) Attributes(service string) (*attrs.Table, []*span.Op, error) {
 	return table, ops, err
 }
 
-const operationsKey, symbolsKey = "operations/", "symbols/"
-
 // texts yields each blob of package text, in the order of the file, under a key
 // that is the same from window to window. Open must have made m, and the blobs alias its file.
 func (m *Model) texts(yield func(key string, blob []byte)) {
@@ -187,13 +185,13 @@ func (m *Model) texts(yield func(key string, blob []byte)) {
 		}
 		yield("services/"+strconv.Itoa(r), sh.nameBlob)
 		for _, s := range sh.services {
-			yield(operationsKey+s.Name, s.nameBlob)
+			yield("operations/"+s.Name, s.nameBlob)
 		}
 		words, _ := m.load(sh.wordBlob)
 		yield("words/"+strconv.Itoa(r), words)
 		for _, s := range sh.services {
 			symbols, _ := m.load(s.symbolBlob)
-			yield(symbolsKey+s.Name, symbols)
+			yield("symbols/"+s.Name, symbols)
 		}
 	}
 }

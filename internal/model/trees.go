@@ -29,7 +29,7 @@ type trees struct {
 	links    stitch.Links
 	flat     *flat.Table
 	spans    map[int64]uint64     // by window, but for those in flat
-	services map[uint64]*treeCost // by entry service
+	services map[uint64]*treeCost // by entry service or payer
 }
 
 type treeCost struct {
@@ -84,18 +84,60 @@ func (m *Merger) countTrees(p *plan, extra map[uint64]treeRung, offers map[uint6
 		e := entry{piece.Window, piece.Nodes[0].Label(), piece.Nodes[0].Call(), piece.Fragment}
 		entries[e] = append(entries[e], piece)
 	}
+	rung := func(service uint64) treeRung { return ladder[p.of(service).step].trees + extra[service] }
 	for _, e := range slices.SortedFunc(maps.Keys(entries), c.compare) {
-		service := c.ref(e).Service
-		if t.services[service] == nil {
-			t.services[service] = &treeCost{}
+		pieces, service := entries[e], c.ref(e).Service
+		if payer, ok := m.payers[c.ref(e).Template]; ok && offers == nil && rung(payer) != rung(service) {
+			var calling []*tree.Piece
+			calling, pieces = c.split(pieces, payer)
+			c.count(calling, rung(payer), t.costOf(payer))
 		}
-		g, bytes := c.count(entries[e], ladder[p.of(service).step].trees+extra[service], t.services[service])
-		if offers != nil {
+		if g, bytes := c.count(pieces, rung(service), t.costOf(service)); offers != nil {
+			if payer, ok := c.payer(g); ok {
+				m.payers[c.ref(e).Template], service = payer, payer
+			}
 			estimate(offerOf(offers, service), g, bytes)
 		}
 	}
 	c.endChunk()
 	return t
+}
+
+func (t *trees) costOf(service uint64) *treeCost {
+	if t.services[service] == nil {
+		t.services[service] = &treeCost{}
+	}
+	return t.services[service]
+}
+
+// payer returns the service that makes most of a group's trees new shapes, if there is one.
+// The trees that reach it count against it, so that it cannot get its callers coarsened.
+func (c *counter) payer(g *group.Group) (service uint64, ok bool) {
+	const many = 256
+	if len(g.Shapes) < many {
+		return 0, false
+	}
+	made, shapes := map[uint64]int{}, 0
+	g.Census(func(uint32, uint32, bool) { shapes++ })
+	g.Origins(func(op uint32) { made[c.refs[op].Service]++ })
+	for service, n := range made {
+		if n >= many && 4*n > 3*shapes {
+			return service, true
+		}
+	}
+	return 0, false
+}
+
+// split returns the pieces that have a span of a service, and the rest.
+func (c *counter) split(pieces []*tree.Piece, service uint64) (with, without []*tree.Piece) {
+	for _, p := range pieces {
+		if slices.ContainsFunc(p.Nodes, func(n tree.Node) bool { return c.refs[c.forest.Labels[n.Label()].Op].Service == service }) {
+			with = append(with, p)
+		} else {
+			without = append(without, p)
+		}
+	}
+	return with, without
 }
 
 func (c *counter) ref(e entry) *names.Ref { return &c.refs[c.forest.Labels[e.label].Op] }

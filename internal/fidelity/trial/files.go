@@ -58,6 +58,11 @@ func (f Files) Run(ctx context.Context) (*Result, error) {
 		revealDigests(spans)
 		c.addReal(id, spans)
 	})
+	for _, cause := range f.Causes {
+		if !c.sent.all.Has(cause) {
+			return nil, fmt.Errorf("no span of service %q has the attribute %q with the string %q", cause.Service, cause.Key, cause.Value)
+		}
+	}
 	result.Spans = c.sent.all.Spans
 	c.SmallCapture = result.Spans < smallCapture
 	result.Report = fidelity.Compare(c.Evidence)

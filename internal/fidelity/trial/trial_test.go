@@ -1,11 +1,13 @@
 package trial
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"tracefold/internal/fidelity"
 	"tracefold/internal/model"
 	"tracefold/internal/span"
 	"tracefold/internal/workload"
@@ -53,6 +55,24 @@ func TestRealCapturesPassEveryGate(t *testing.T) {
 				t.Errorf("%v\n%v", err, r)
 			}
 		})
+	}
+}
+
+func TestACauseMustMatchASpan(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "traces.jsonl")
+	const line = `{"resourceSpans":[{"resource":{"attributes":[{"key":"service.name","value":{"stringValue":"cart"}},` +
+		`{"key":"zone","value":{"stringValue":"a"}}]},"scopeSpans":[{"spans":[{"traceId":"0102030405060708090a0b0c0d0e0f10",` +
+		`"spanId":"0102030405060708","name":"get","startTimeUnixNano":"1000","endTimeUnixNano":"2000"}]}]}]}`
+	if err := os.WriteFile(path, []byte(line), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for cause, matches := range map[fidelity.Cause]bool{
+		{Service: "cart", Key: "zone", Value: "a"}: true, {Service: "cart", Key: "zone", Value: "b"}: false, {Service: "till", Key: "zone", Value: "a"}: false,
+	} {
+		_, err := Files{Paths: []string{path}, Model: model.Config{Window: time.Minute}, Causes: []fidelity.Cause{cause}}.Run(t.Context())
+		if (err == nil) != matches {
+			t.Errorf("%v gives %v", cause, err)
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ package group
 
 import (
 	"math"
+	"slices"
 
 	"tracefold/internal/model/tree"
 	"tracefold/internal/span"
@@ -175,6 +176,30 @@ func (g *Group) Census(fn func(shape, trees uint32, failed bool)) {
 		}
 		if trees[i] > 0 {
 			fn(uint32(i), trees[i], failed[i])
+		}
+	}
+}
+
+// Origins calls fn for each whole shape that came once, with the operation that made it new:
+// that of its deepest subtree which came once, by way of the largest.
+func (g *Group) Origins(fn func(op uint32)) {
+	uses, origins := make([]uint64, len(g.Shapes)), make([]uint32, len(g.Shapes))
+	g.Census(func(shape, trees uint32, _ bool) { uses[shape] = uint64(trees) })
+	for i, s := range slices.Backward(g.Shapes) {
+		for _, run := range s.Children {
+			uses[run.Shape] += uses[i] * uint64(run.Count)
+		}
+	}
+	for i, s := range g.Shapes {
+		origins[i] = g.Paths[s.Path].Op
+		largest := uint32(1)
+		for _, run := range s.Children {
+			if size := g.Shapes[run.Shape].Size; uses[run.Shape] == 1 && size > largest {
+				origins[i], largest = origins[run.Shape], size
+			}
+		}
+		if s.Path == 0 && uses[i] == 1 {
+			fn(origins[i])
 		}
 	}
 }
