@@ -34,10 +34,10 @@ func AppendProto(dst, body []byte) ([]byte, error) {
 		var err error
 		switch c.in.Next() {
 		case jx.Object:
-			err = c.request()
+			err = c.request(&c.in)
 		case jx.Array:
 			c.lenient = false // Zipkin's form
-			err = c.each(c.request)
+			err = c.in.Arr(c.request)
 		default:
 			if errors.Is(c.in.Skip(), io.EOF) {
 				return c.out, nil
@@ -54,13 +54,17 @@ func AppendProto(dst, body []byte) ([]byte, error) {
 func toProto(object []byte) ([]byte, error) {
 	c := converter{out: make([]byte, 0, len(object)/2)}
 	c.in.ResetBytes(object)
-	if err := c.request(); err != nil {
+	if err := c.request(&c.in); err != nil {
 		return nil, explain(err)
 	}
 	return c.out, nil
 }
 
+// explain leaves out the levels that the JSON library adds to an error.
 func explain(err error) error {
+	if inner, ok := errors.AsType[cause](err); ok {
+		err = inner
+	}
 	return fmt.Errorf("not an OTLP/JSON trace request: %.400s", strings.ToValidUTF8(err.Error(), "?")) // it may quote the input
 }
 
@@ -76,64 +80,48 @@ type converter struct {
 
 // request converts one request. It tells an empty one from JSON of another kind,
 // which would otherwise pass for one because unknown fields are ignored.
-func (c *converter) request() error {
+func (c *converter) request(in *jx.Decoder) error {
 	var foreign error
 	known := false
-	fields, err := c.in.ObjIter()
-	for err == nil && fields.Next() {
-		f := requestMessage.field(fields.Key())
+	err := in.ObjBytes(func(_ *jx.Decoder, name []byte) error {
+		f := requestMessage.field(name)
 		if f != nil {
 			known = true
-		} else if foreign == nil && (!c.lenient || c.in.Next() == jx.Array) {
-			foreign = fmt.Errorf("it has %.100q and no \"resourceSpans\"", fields.Key())
+		} else if foreign == nil && (!c.lenient || in.Next() == jx.Array) {
+			foreign = cause{fmt.Errorf("it has %.100q and no \"resourceSpans\"", name)}
 		}
-		err = c.field(f)
-	}
-	if err == nil {
-		err = fields.Err()
-	}
+		return c.field(f)
+	})
 	if err == nil && !known {
 		return foreign
 	}
 	return err
 }
 
-// each calls fn at each element of an array.
-func (c *converter) each(fn func() error) error {
-	elements, err := c.in.ArrIter()
-	for err == nil && elements.Next() {
-		err = fn()
-	}
-	if err != nil {
-		return err
-	}
-	return elements.Err()
-}
-
-// fieldError names the innermost field in which an error arose.
-type fieldError struct{ error }
+// cause is an error that says where it arose.
+type cause struct{ error }
 
 // field converts the value of f, which is nil for an unknown field. Null is as good as absent.
 func (c *converter) field(f *field) (err error) {
 	switch {
 	case f == nil:
 		if err := c.in.Skip(); err != nil {
-			return fmt.Errorf("an unknown field is malformed or nested too deep: %w", err)
+			return cause{fmt.Errorf("an unknown field is malformed or nested too deep: %w", err)}
 		}
 	case c.in.Next() == jx.Null:
 		err = c.in.Null()
 	case f.repeated:
-		err = c.each(func() error { return c.value(f) })
+		err = c.in.Arr(func(*jx.Decoder) error { return c.value(f) })
 	default:
 		err = c.value(f)
 	}
 	if err == nil {
 		return nil
 	}
-	if _, named := errors.AsType[fieldError](err); named {
+	if _, named := errors.AsType[cause](err); named {
 		return err
 	}
-	return fieldError{fmt.Errorf("in %q: %w", f.name, err)}
+	return cause{fmt.Errorf("in %q: %w", f.name, err)}
 }
 
 func (c *converter) value(f *field) error {
@@ -163,15 +151,11 @@ func (c *converter) message(m *message) error {
 	}
 	c.out = codec.BeginSized(c.out)
 	start := len(c.out)
-	fields, err := c.in.ObjIter()
-	for err == nil && fields.Next() {
-		err = c.field(m.field(fields.Key()))
-	}
-	if err != nil {
+	if err := c.in.ObjBytes(func(_ *jx.Decoder, name []byte) error { return c.field(m.field(name)) }); err != nil {
 		return err
 	}
 	c.out, c.depth = codec.EndSized(c.out, start), c.depth-1
-	return fields.Err()
+	return nil
 }
 
 // bytes converts an id of idBytes from hex, or other bytes from any form of base64.
