@@ -19,10 +19,17 @@ var errBadRecord = fmt.Errorf("%w: a record is cut short", codec.ErrCorrupt)
 
 // Decoder reads the slices of one writer. It is not safe for concurrent use.
 type Decoder struct {
+	// Ahead, if set, is told the ids of up to AheadTraces traces before their spans are passed on.
+	Ahead func([]span.TraceID)
+
+	ids   [AheadTraces]span.TraceID
 	have  Have
 	dicts []*Dict // the one used last comes last
 	idle  int     // slices since the one before it was used
 }
+
+// AheadTraces is the most ids that Decoder.Ahead gets at once.
+const AheadTraces = 32
 
 // NewDecoder returns a decoder that holds no definitions.
 func NewDecoder() *Decoder { return new(Decoder) }
@@ -53,19 +60,8 @@ func (d *Decoder) Decode(slice []byte, onSpan func(trace span.TraceID, end int64
 			return err
 		}
 		d.have = d.have.with(b.Frames)
-		for data := b.spans; len(data) > 0; {
-			records, rest := nextItem(data)
-			if records == nil {
-				return errBadItem
-			}
-			for len(records) > 0 {
-				var rec []byte
-				if rec, records = nextRecord(records); rec == nil {
-					return errBadRecord
-				}
-				onSpan(span.TraceID(data), int64(binary.LittleEndian.Uint64(rec)), dict, rec)
-			}
-			data = rest
+		if err := d.eachSpan(b.spans, dict, onSpan); err != nil {
+			return err
 		}
 		for data := b.profiles; len(data) > 0; {
 			rec, rest := nextItem(data)
@@ -77,6 +73,33 @@ func (d *Decoder) Decode(slice []byte, onSpan func(trace span.TraceID, end int64
 		}
 	}
 	d.forgetOld()
+	return nil
+}
+
+func (d *Decoder) eachSpan(data []byte, dict *Dict, onSpan func(span.TraceID, int64, *Dict, []byte)) error {
+	var items [AheadTraces][]byte
+	for len(data) > 0 {
+		n := 0
+		for ; n < len(items) && len(data) > 0; n++ {
+			item := data
+			if items[n], data = nextItem(item); items[n] == nil {
+				return errBadItem
+			}
+			d.ids[n] = span.TraceID(item)
+		}
+		if d.Ahead != nil {
+			d.Ahead(d.ids[:n])
+		}
+		for i, records := range items[:n] {
+			for len(records) > 0 {
+				var rec []byte
+				if rec, records = nextRecord(records); rec == nil {
+					return errBadRecord
+				}
+				onSpan(d.ids[i], int64(binary.LittleEndian.Uint64(rec)), dict, rec)
+			}
+		}
+	}
 	return nil
 }
 

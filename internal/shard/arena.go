@@ -10,11 +10,11 @@ type chunk [chunkBytes]byte
 // arena holds many growing byte strings in linked chunks. It has no pointers
 // for the collector to follow, and growth copies nothing.
 type arena struct {
-	slabs []*[slabChunks]chunk
-	next  []int32 // by chunk; apart from the chunks, so that following a chain waits for none of them
-	made  int32   // chunks ever handed out; chunk 0 stands for none
-	free  int32
-	used  int
+	slabs  []*[slabChunks]chunk
+	next   []int32 // by chunk; apart from the chunks, so that following a chain waits for none of them
+	made   int32   // chunks ever handed out; chunk 0 stands for none
+	free   []int32
+	loaded byte // keeps warm's loads from being optimised away
 }
 
 // chain is one string in an arena. The zero value is empty.
@@ -25,13 +25,19 @@ type chain struct {
 
 func (a *arena) at(i int32) *chunk { return &a.slabs[i/slabChunks][i%slabChunks] }
 
+// warm loads a chunk into the CPU's cache.
+func (a *arena) warm(i int32) {
+	c := a.at(i)
+	a.loaded += c[0] + c[64] + c[128] + c[192]
+}
+
 // bytes is the memory that chains hold.
-func (a *arena) bytes() int { return a.used * (chunkBytes + 4) }
+func (a *arena) bytes() int { return (int(a.made) - len(a.free)) * (chunkBytes + 8) }
 
 func (a *arena) alloc() int32 {
-	a.used++
-	if i := a.free; i != 0 {
-		a.free = a.next[i]
+	if n := len(a.free) - 1; n >= 0 {
+		i := a.free[n]
+		a.free = a.free[:n]
 		return i
 	}
 	if a.made++; int(a.made) >= len(a.slabs)*slabChunks {
@@ -67,6 +73,8 @@ func (a *arena) read(dst []byte, c chain) []byte {
 
 // release frees a chain that is not empty.
 func (a *arena) release(c chain) {
-	a.next[c.tail], a.free = a.free, c.head
-	a.used -= (c.size + chunkBytes - 1) / chunkBytes
+	for i := c.head; i != c.tail; i = a.next[i] {
+		a.free = append(a.free, i)
+	}
+	a.free = append(a.free, c.tail)
 }

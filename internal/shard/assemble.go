@@ -88,6 +88,12 @@ func (a *assembler) begin(now int64) {
 	a.active = append(a.active, arrivals{time: now})
 }
 
+// read adds all that a slice holds.
+func (a *assembler) read(d *record.Decoder, slice []byte) error {
+	d.Ahead = a.pending.warm
+	return d.Decode(slice, a.addSpan, a.addProfile)
+}
+
 func (a *assembler) addSpan(id span.TraceID, end int64, dict *record.Dict, rec []byte) {
 	var moved int64
 	if a.badClock(end) {

@@ -103,7 +103,7 @@ func (r *rig) feed(spans []sent) {
 	split, err := record.Split(func(yield func([]byte, error) bool) { yield(frame, nil) })
 	must(err)
 	d := record.NewDecoder()
-	must(d.Decode(split.Append(nil, record.AllPartitions(), d.Have()), r.a.addSpan, r.a.addProfile))
+	must(r.a.read(d, split.Append(nil, record.AllPartitions(), d.Have())))
 }
 
 func (r *rig) want(passed ...string) {

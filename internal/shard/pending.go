@@ -67,6 +67,24 @@ func (p *pending) slot(id span.TraceID) int32 {
 	return i
 }
 
+// warm loads what adding to these traces will need. Here the cache misses of
+// different traces overlap; in add each would wait for the last.
+func (p *pending) warm(ids []span.TraceID) {
+	var slots [record.AheadTraces]int32
+	for i, id := range ids {
+		slots[i] = p.slots[id]
+	}
+	if p.arena.made == 0 {
+		return
+	}
+	for _, slot := range slots[:len(ids)] {
+		p.arena.warm(p.traces[slot].records.tail)
+	}
+	for _, i := range p.arena.free[max(len(p.arena.free)-len(ids), 0):] {
+		p.arena.warm(i)
+	}
+}
+
 // add copies a record into a trace. movedEnd is 0 unless the span's clock is bad.
 func (p *pending) add(t *pendingTrace, dict *record.Dict, rec []byte, movedEnd int64) {
 	b := binary.AppendUvarint(p.scratch[:0], uint64(p.useDict(dict)))

@@ -182,10 +182,10 @@ func (p *puller) decode(ctx context.Context, r *pull, a *assembler) {
 		return
 	}
 	w := r.writer
-	if r.err = w.decoder.Decode(r.slice, a.addSpan, a.addProfile); errors.Is(r.err, record.ErrNeedDefinitions) {
+	if r.err = a.read(w.decoder, r.slice); errors.Is(r.err, record.ErrNeedDefinitions) {
 		w.decoder = record.NewDecoder()
 		if p.fetch(ctx, r, true); r.err == nil {
-			r.err = w.decoder.Decode(r.slice, a.addSpan, a.addProfile)
+			r.err = a.read(w.decoder, r.slice)
 		}
 	}
 	if cap(r.slice) <= keepBuffer {
