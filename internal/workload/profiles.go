@@ -131,7 +131,8 @@ func (b *profileBuilder) stack(rank int) []frame {
 		keep := min(max(len(trunk)-zipf(unit(hash(h, 1)), len(trunk)), 3), maxDepth-8)
 		start, more = trunk[:keep], 1+int(h>>3%6)
 	}
-	from, s := len(b.frames), append(b.frames, start...)
+	from, s := len(b.frames), b.frames
+	s = append(s, start...)
 	for i := range more {
 		last, site := &s[len(s)-1], int32(zipf(unit(hash(h, 2, uint64(i))), 3))
 		if i == 0 && rank > 0 {

@@ -111,6 +111,9 @@ func (b *builder) addStack(frames []uint32, samples, nanos uint64) error {
 	for *b.byPath.slot(path[known]) == 0 {
 		known++
 	}
+	if len(b.vertices)+known > MaxStacks {
+		return errTooManyNodes
+	}
 	at := *b.byPath.slot(path[known]) - 1
 	b.byPath.reserve(known)
 	for i := known - 1; i >= 0; i-- {

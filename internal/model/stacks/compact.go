@@ -16,13 +16,14 @@ var ErrNotCPU = errors.New("the profile measures neither CPU nor wall time")
 
 // Limits of one profile. Past them it is refused.
 const (
-	MaxStacks = 1 << 20 // and functions, locations, mappings and strings, each
+	MaxStacks = 1 << 20 // and nodes, functions, locations, mappings and strings, each
 	MaxFrames = 4 << 20 // in all its stacks together
 	MaxTime   = 1 << 48 // nanoseconds, about 78 hours; and samples
 )
 
 var (
 	errTooManyStacks = fmt.Errorf("the profile has more than %d stacks, or entries in one of its tables", MaxStacks)
+	errTooManyNodes  = fmt.Errorf("the profile's call tree has more than %d nodes", MaxStacks)
 	errTooManyFrames = fmt.Errorf("the profile's stacks have more than %d frames in all", MaxFrames)
 	errTooMuchTime   = errors.New("the profile's values are negative or add up to more than 78 hours")
 )

@@ -173,6 +173,7 @@ func TestBadProfilesAreRefused(t *testing.T) {
 		"first string":                    append([]byte("\x32\x01a"), good...),
 		"failed to compile":               change(func(p *profile.Profile) { p.DropFrames = "(" }),
 		"drop_frames and keep_frames may": change(func(p *profile.Profile) { p.DropFrames = strings.Repeat("a", 40_000) }),
+		"call tree has more":              change(func(p *profile.Profile) { p.Sample[0].Location = slices.Repeat(p.Location, MaxStacks) }),
 		"frames in all": change(func(p *profile.Profile) {
 			p.Location[0].Line = slices.Repeat(p.Location[0].Line, 3000)
 			p.Sample[0].Location = slices.Repeat(p.Location, 3000)

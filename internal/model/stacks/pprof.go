@@ -60,7 +60,7 @@ func compactDropping(pprof []byte, patternBytes int, meta Meta) (Compacted, erro
 		err = p.RemoveUninteresting()
 	}
 	if err != nil {
-		return Compacted{}, fmt.Errorf("not a valid pprof profile: %.200s", err)
+		return Compacted{}, fmt.Errorf("not a valid pprof profile: %s", clean(err.Error(), 200))
 	}
 	var dropped bytes.Buffer
 	p.DropFrames = ""
@@ -282,7 +282,7 @@ func (p *parser) resolve(limit int) {
 			p.malformed("a sample names a location that is missing")
 			return
 		}
-		for _, fn := range p.lines[p.lineEnds[i]:p.lineEnds[i+1]] {
+		for _, fn := range p.lines[p.lineEnds[i]:p.lineEnds[i+1]] { //nolint:staticcheck // there is mostly one, and a copy is a call
 			frames = append(frames, fn)
 		}
 		if len(frames) > limit {
