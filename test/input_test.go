@@ -23,6 +23,7 @@ import (
 	"tracefold/internal/cluster"
 	"tracefold/internal/load"
 	"tracefold/internal/load/sent"
+	"tracefold/internal/testenv"
 	"tracefold/internal/workload"
 )
 
@@ -104,9 +105,7 @@ func checkout(ctx context.Context, shop, stock trace.Tracer, i int) {
 }
 
 func TestTelemetrygen(t *testing.T) {
-	if _, err := exec.LookPath("telemetrygen"); err != nil {
-		t.Skip("needs github.com/open-telemetry/opentelemetry-collector-contrib/cmd/telemetrygen in PATH")
-	}
+	testenv.Program(t, "telemetrygen")
 	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
 	nodes, from := s.regions[0].Nodes, time.Now().Add(-time.Minute).Unix()
 	for _, args := range [][]string{

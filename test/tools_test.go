@@ -27,16 +27,11 @@ import (
 	"tracefold/internal/cluster"
 	"tracefold/internal/load"
 	"tracefold/internal/pki"
+	"tracefold/internal/testenv"
 	"tracefold/internal/workload"
 )
 
 var lightLoad = workload.Config{Seed: 5, SpansPerSecond: 1000, Services: workload.SmallServices}
-
-func need(t *testing.T, program string) {
-	if _, err := exec.LookPath(program); err != nil {
-		t.Skip(program, " is not in PATH")
-	}
-}
 
 func output(t *testing.T, cmd *exec.Cmd) string {
 	t.Helper()
@@ -101,7 +96,7 @@ func (c *spanCounter) Export(_ context.Context, r ptraceotlp.ExportRequest) (ptr
 
 // Spans go in through a real Collector, while its edge is down for a time, and out through another.
 func TestCollectorInFrontAndBehind(t *testing.T) {
-	need(t, "otelcol")
+	testenv.Program(t, "otelcol")
 	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
 	edge, region := s.Select(pki.Edge, "r1")[0], s.regions[0]
 	region.Nodes = []load.Node{agent(t, edge.OTLPGRPC)}
@@ -221,7 +216,7 @@ func deployedQueries(t *testing.T) (all []string) {
 }
 
 func TestAlertRules(t *testing.T) {
-	need(t, "promtool")
+	testenv.Program(t, "promtool")
 	for _, args := range []string{"check config --syntax-only prometheus.yaml", "check rules alerts.yaml", "test rules alerts_test.yaml"} {
 		cmd := exec.Command("promtool", strings.Fields(args)...)
 		cmd.Dir = "../deploy"
@@ -230,7 +225,7 @@ func TestAlertRules(t *testing.T) {
 }
 
 func TestSystemdUnit(t *testing.T) {
-	need(t, "systemd-analyze")
+	testenv.Program(t, "systemd-analyze")
 	unit, err := os.ReadFile("../deploy/tracefold@.service")
 	if err != nil || !bytes.Contains(unit, []byte("\nRestart=always\n")) {
 		t.Fatal("the unit must restart a node that exits: ", err)

@@ -17,6 +17,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tracefold/internal/testenv"
 )
 
 var screenshots = flag.String("screenshots", "", "where TestJaegersOwnUI saves pictures of the pages")
@@ -81,11 +83,8 @@ func render(t *testing.T, name, page string) string {
 }
 
 func TestJaegersOwnUI(t *testing.T) {
-	for _, program := range []string{"jaeger-query", "chromium"} {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skip(program, " is not in PATH")
-		}
-	}
+	testenv.Program(t, "jaeger-query")
+	testenv.Program(t, "chromium")
 	c := newCenter(t)
 	ui, failing := serveUI(t, c.url), c.search("service=back&limit=1&tag=error:true").Data[0].TraceID
 	for _, page := range []struct {

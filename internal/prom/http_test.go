@@ -17,6 +17,7 @@ import (
 
 	"tracefold/internal/prom"
 	"tracefold/internal/span"
+	"tracefold/internal/testenv"
 )
 
 const awkward = `SELECT "a\b" <script>{é}</script>` + "\n.*"
@@ -176,9 +177,7 @@ func TestATimeoutStopsAQuery(t *testing.T) {
 }
 
 func TestPromtool(t *testing.T) {
-	if _, err := exec.LookPath("promtool"); err != nil {
-		t.Skip("promtool is not in PATH")
-	}
+	testenv.Program(t, "promtool")
 	c := small(t, prom.Config{})
 	from, to := fmt.Sprint(c.at(1).Unix()), fmt.Sprint(c.at(10).Unix())
 	for want, args := range map[string][]string{
