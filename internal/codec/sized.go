@@ -5,10 +5,10 @@ import (
 	"slices"
 )
 
-// BeginSized starts bytes whose length is not yet known, and EndSized, given
-// len(dst) after BeginSized, puts the length before them.
+// BeginSized starts bytes whose length is not yet known.
 func BeginSized(dst []byte) []byte { return append(dst, 0) }
 
+// EndSized puts the length before the bytes from start on. start is len(dst) after BeginSized.
 func EndSized(dst []byte, start int) []byte {
 	size := len(dst) - start
 	if size < 0x80 {

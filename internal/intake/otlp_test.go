@@ -106,7 +106,8 @@ func TestAnswersHaveTheFormThatOTLPAsksFor(t *testing.T) {
 	if r := e.post("/v1/traces", typeJSON, []byte(`{"aNewField":1}`)); r.code != http.StatusOK || r.body != "{}" {
 		t.Errorf("an unknown field: answered %+v", r)
 	}
-	answer := must(e.http.Client().Get(e.http.URL + "/v1/traces"))
+	answer, err := e.http.Client().Get(e.http.URL + "/v1/traces")
+	must(0, err)
 	defer answer.Body.Close()
 	if err := protojson.Unmarshal(must(io.ReadAll(answer.Body)), new(statuspb.Status)); err != nil || answer.StatusCode != http.StatusMethodNotAllowed {
 		t.Errorf("GET: answered %s, %v", answer.Status, err)

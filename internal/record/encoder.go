@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/codec"
@@ -52,7 +51,7 @@ type Encoder struct {
 	known              []shortCode // by attribute of the batch; 0 until the segment is seen to define it
 	records            []byte      // in the order of the spans, each with its length
 	starts             []uint32    // of each span's record, and then their end
-	loaded             uint32      // keeps lookUp's loads from being optimised away
+	loaded             uint32      // keeps warm's loads from being optimised away
 	plain, definitions []byte
 	content            []byte // of one entry
 	resource           []byte // the reference to the present group's resource
@@ -90,8 +89,7 @@ func (e *Encoder) appendAt(dst []byte, b *Batch, fresh bool, now int64) []byte {
 		e.base = e.frame
 	}
 	e.plain = e.appendPlain(e.plain[:0], b)
-	dst = slices.Grow(append(dst, frameVersion), s2.MaxEncodedLen(len(e.plain)))
-	dst = dst[:len(dst)+len(s2.Encode(dst[len(dst):cap(dst)], e.plain))]
+	dst = codec.AppendS2(append(dst, frameVersion), e.plain)
 	if cap(e.plain) > maxPooled {
 		e.plain, e.definitions, e.records, e.starts, e.known = nil, nil, nil, nil, nil
 	}
@@ -107,7 +105,9 @@ func (e *Encoder) appendPlain(dst []byte, b *Batch) []byte {
 	dst = append(dst, 0, 0, 0, 0)
 	start := len(dst)
 	e.batch, e.definitions, e.records, e.starts = b, e.definitions[:0], e.records[:0], append(e.starts[:0], 0)
-	e.lookUp()
+	e.known = slices.Grow(e.known[:0], len(b.attrs))[:len(b.attrs)]
+	clear(e.known)
+	e.warm()
 	for i := range b.groups {
 		e.records = e.appendGroup(e.records, &b.groups[i])
 	}
@@ -122,18 +122,18 @@ func (e *Encoder) appendPlain(dst []byte, b *Batch) []byte {
 	return dst
 }
 
-// lookUp sets e.known for most attributes that the segment has defined, and loads
-// the operations' slots. Its loops have no branches, so their cache misses overlap.
-func (e *Encoder) lookUp() {
+// warm loads the slots that the batch will look up. Here their cache misses
+// overlap; among the look-ups they would come one after another.
+func (e *Encoder) warm() {
 	b, t := e.batch, &e.table
-	e.known = slices.Grow(e.known[:0], len(b.attrs))[:len(b.attrs)]
+	var sum uint32
 	for i := range b.attrs {
-		e.loaded += t.slots[t.home(b.attrs[i].hash)].code
+		sum += t.slots[t.home(b.attrs[i].hash)].code
 	}
-	clear(e.known)
 	for i := range b.spans {
-		e.loaded += t.slots[t.home(b.spans[i].opHash)].code
+		sum += t.slots[t.home(b.spans[i].opHash)].code
 	}
+	e.loaded = sum
 }
 
 // appendTraces writes an item for each chain of spans.

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/klauspost/compress/s2"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"tracefold/internal/codec"
@@ -252,7 +251,7 @@ func FuzzFrame(f *testing.F) {
 		}
 		size := len(data) + codec.Overhead
 		_ = decode(sliceFormat.Wrap([]byte{byte(size), byte(size >> 8), byte(size >> 16), 0}, data))
-		if r, err := Split(framesOf(append([]byte{frameVersion}, s2.Encode(nil, data)...))); err == nil {
+		if r, err := Split(framesOf(codec.AppendS2([]byte{frameVersion}, data))); err == nil {
 			if err := decode(r.Append(nil, AllPartitions(), nil)); err != nil && !errors.Is(err, ErrNeedDefinitions) && !errors.Is(err, errBadRecord) {
 				t.Fatalf("a frame that was split does not decode: %v", err)
 			}

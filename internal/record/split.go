@@ -8,8 +8,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/klauspost/compress/s2"
-
 	"tracefold/internal/codec"
 )
 
@@ -199,13 +197,7 @@ func decompress(buf, frame []byte) ([]byte, error) {
 	if frame[0] != frameVersion {
 		return nil, fmt.Errorf("%w: a frame has version %d and this build reads version %d", codec.ErrVersion, frame[0], frameVersion)
 	}
-	size, err := s2.DecodedLen(frame[1:])
-	if err == nil && size <= maxPlainFrame {
-		if buf, err = s2.Decode(buf[:cap(buf)], frame[1:]); err == nil {
-			return buf, nil
-		}
-	}
-	return nil, fmt.Errorf("%w: a frame does not decompress", codec.ErrCorrupt)
+	return codec.ReadS2(buf, frame[1:], maxPlainFrame)
 }
 
 func (r *Range) add(frame []byte, parts PartitionSet) error {

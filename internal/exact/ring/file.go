@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/codec"
@@ -60,9 +59,7 @@ func arrivalOf(body []byte) int64 { return int64(le.Uint64(body[1:])) }
 
 func appendRecord(dst, body []byte) []byte {
 	if intake.Encoding(body[0]) == intake.Identity {
-		packed := make([]byte, bodyHead+s2.MaxEncodedLen(len(body)))
-		copy(packed, body[:bodyHead])
-		packed[0], body = encodingS2, packed[:bodyHead+len(s2.Encode(packed[bodyHead:], body[bodyHead:]))]
+		body = codec.AppendS2(append([]byte{encodingS2}, body[1:bodyHead]...), body[bodyHead:])
 	}
 	return recordFormat.Wrap(le.AppendUint32(dst, uint32(len(body)+codec.Overhead)), body)
 }
@@ -91,10 +88,8 @@ func parseRecord(body []byte, p *record.Parser) (*record.Batch, error) {
 	var err error
 	if payload := body[bodyHead:]; body[0] != encodingS2 {
 		request, err = intake.Request{Encoding: intake.Encoding(body[0]), Body: payload}.Protobuf()
-	} else if n, _ := s2.DecodedLen(payload); n > 4*intake.MaxRequestBytes {
-		err = codec.ErrCorrupt
 	} else {
-		request, err = s2.Decode(nil, payload)
+		request, err = codec.ReadS2(nil, payload, 4*intake.MaxRequestBytes)
 	}
 	if err != nil {
 		return nil, err

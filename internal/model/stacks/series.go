@@ -17,8 +17,6 @@ import (
 	"math/bits"
 	"sync"
 
-	"github.com/klauspost/compress/s2"
-
 	"tracefold/internal/codec"
 	"tracefold/internal/model/text"
 )
@@ -116,7 +114,7 @@ var packers = sync.Pool{New: func() any { return new(packer) }}
 // is valid until the packer's next call.
 func (p *packer) pack(s *Series) []byte {
 	p.plain = text.AppendPlain(p.plain[:0], s.names)
-	p.packed = s2.Encode(p.packed[:cap(p.packed)], p.plain)
+	p.packed = codec.AppendS2(p.packed[:0], p.plain)
 	p.plain = appendTree(codec.AppendBytes(p.plain[:0], p.packed), s)
 	return p.plain
 }
@@ -170,13 +168,9 @@ func unpack(key Key, packed []byte) (*Series, error) {
 // unpack reads what pack wrote into the memory of s and names.
 func (p *packer) unpack(s *Series, names *text.Decoder, packed []byte) error {
 	r := codec.NewReader(packed)
-	block := r.Bytes()
-	n, err := s2.DecodedLen(block)
-	if err == nil && n <= maxNameBytes {
-		p.plain, err = s2.Decode(p.plain[:cap(p.plain)], block)
-	}
-	if err != nil || n > maxNameBytes {
-		return fmt.Errorf("%w: a profile's names", codec.ErrCorrupt)
+	var err error
+	if p.plain, err = codec.ReadS2(p.plain, r.Bytes(), maxNameBytes); err != nil {
+		return fmt.Errorf("a profile's names: %w", err)
 	}
 	plain := codec.NewReader(p.plain)
 	s.names = names.ReadPlain(plain)
