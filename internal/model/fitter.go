@@ -3,6 +3,7 @@ package model
 import (
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 
 	"github.com/zeebo/xxh3"
 
@@ -32,19 +33,18 @@ const maxTrace = 1 << 20
 
 // Fitter builds one shard's partial model of one window. It is not safe for concurrent use.
 type Fitter struct {
-	cfg     Config
-	names   *names.Table
-	ranges  []uint64               // by operation: a bit for each range whose log names it
-	entries map[uint32]*entryState // by the operation at the top of pieces
-	logs    [Ranges]tree.Log
-	logged  int64 // bytes
-	spans   uint64
-	tops    hist.Histogram // the durations of pieces
-	flat    flat.Table     // what came after the logs were full
-	attrs   *attrs.Fitter
-	stacks  *stacks.Table
-	memory  *stitch.Memory
-	novel   novelty
+	cfg    Config
+	names  *names.Table
+	ops    []opState
+	logs   [Ranges]tree.Log
+	logged int64 // bytes
+	spans  uint64
+	tops   hist.Histogram // the durations of pieces
+	flat   flat.Table     // what came after the logs were full
+	attrs  *attrs.Fitter
+	stacks *stacks.Table
+	memory *stitch.Memory
+	novel  novelty
 
 	// Of the trace at hand, by span.
 	linker  tree.Linker
@@ -58,6 +58,12 @@ type Fitter struct {
 	nodes   []attrs.Node
 }
 
+// opState is what a Fitter keeps for each operation.
+type opState struct {
+	ranges uint64      // a bit for each range whose log names it
+	entry  *entryState // if it has been at the top of a piece
+}
+
 // NewFitter returns an empty Fitter.
 func NewFitter(cfg Config) *Fitter {
 	cfg = cfg.withDefaults()
@@ -66,7 +72,7 @@ func NewFitter(cfg Config) *Fitter {
 }
 
 func newFitter(cfg Config, table *names.Table, memory *stitch.Memory) *Fitter {
-	return &Fitter{cfg: cfg, names: table, memory: memory, entries: map[uint32]*entryState{},
+	return &Fitter{cfg: cfg, names: table, memory: memory,
 		attrs: attrs.NewFitter(cfg.MemoryBytes * 3 / 8), stacks: stacks.NewTable(cfg.MemoryBytes / 4)}
 }
 
@@ -74,7 +80,7 @@ func newFitter(cfg Config, table *names.Table, memory *stitch.Memory) *Fitter {
 // to join late spans. After it, f only takes Seal, which may run beside the new Fitter.
 func (f *Fitter) Next() *Fitter {
 	next := newFitter(f.cfg, f.names.Next(), f.memory)
-	next.novel.before = f.novel.now
+	next.novel.before, next.ops = f.novel.now, make([]opState, 0, len(f.ops))
 	return next
 }
 
@@ -108,6 +114,7 @@ func (f *Fitter) AddPiece(id span.TraceID, spans []span.Span) Notable {
 
 func (f *Fitter) add(id span.TraceID, spans []span.Span) (notable Notable) {
 	trace := xxh3.Hash(id[:])
+	f.names.Touch(spans)
 	f.linker.Link(spans)
 	f.describe(spans)
 	f.measure(spans)
@@ -144,8 +151,8 @@ func (f *Fitter) describe(spans []span.Span) {
 	for i := range spans {
 		s := &spans[i]
 		name, op := f.names.Count(s.Op)
-		if int(op) == len(f.ranges) {
-			f.ranges = append(f.ranges, 0)
+		if int(op) == len(f.ops) {
+			f.ops = append(f.ops, opState{})
 		}
 		if s.Flags&span.BadClock != 0 {
 			f.names.Entries[op].Service.Marks |= markBadClock
@@ -200,7 +207,9 @@ func (f *Fitter) log(to int, head *tree.Head, piece []int32) {
 		r := &f.records[i]
 		r.Timing = f.timings[i]
 		f.logged += int64(f.logs[to].Add(r))
-		f.ranges[r.Op] |= 1 << to
+	}
+	for _, i := range piece { // apart, so that its cache misses overlap
+		f.ops[f.records[i].Op].ranges |= 1 << to
 	}
 }
 
@@ -228,7 +237,7 @@ func (f *Fitter) flatten(head *tree.Head, piece []int32) {
 			parent = f.places[p]
 		}
 		f.places[i] = f.flat.Add(flat.Key{Window: f.windows[i], Op: r.Op, Status: r.Status}, r.Bucket, parent)
-		f.ranges[r.Op] |= 1 << flatRange
+		f.ops[r.Op].ranges |= 1 << flatRange
 	}
 }
 
@@ -251,12 +260,13 @@ func (f *Fitter) Seal() (parts [Ranges][]byte) {
 		services[rangeOf(s.Hash)] = append(services[rangeOf(s.Hash)], s)
 	}
 	var b, table []byte
+	refs := f.refs()
 	slow := binary.AppendUvarint(binary.AppendUvarint(nil, f.tops.Count()), uint64(hist.Fine(f.tops.Quantile(slowQuantile))))
 	for r := range parts {
-		var ops int
-		if b, ops = f.appendRefs(append(b[:0], slow...), r); ops == 0 && len(services[r]) == 0 {
+		if len(refs[r]) == 0 && len(services[r]) == 0 {
 			continue
 		}
+		b = append(append(append(b[:0], slow...), refs[r]...), 0)
 		b, table = f.logs[r].Drain(b), table[:0]
 		if r == flatRange && len(f.flat.Rows) > 0 {
 			table = f.flat.Append(table)
@@ -276,14 +286,16 @@ func (f *Fitter) Seal() (parts [Ranges][]byte) {
 	return parts
 }
 
-// appendRefs appends the operations that a range's log names, each after the step from the one before, and a step of 0.
-func (f *Fitter) appendRefs(dst []byte, r int) (_ []byte, count int) {
-	last := -1
-	for n, ranges := range f.ranges {
-		if ranges&(1<<r) != 0 {
-			dst = f.names.Entries[n].Ref().Append(binary.AppendUvarint(dst, uint64(n-last)))
-			last, count = n, count+1
+// refs returns for each range the operations that its log names, each after the step from the one before. A step of 0 must follow.
+func (f *Fitter) refs() (refs [Ranges][]byte) {
+	var next [Ranges]int
+	var ref []byte
+	for n := range f.ops {
+		ref = f.names.Entries[n].Ref().Append(ref[:0])
+		for ranges := f.ops[n].ranges; ranges != 0; ranges &= ranges - 1 {
+			r := bits.TrailingZeros64(ranges)
+			refs[r], next[r] = append(binary.AppendUvarint(refs[r], uint64(n+1-next[r])), ref...), n+1
 		}
 	}
-	return append(dst, 0), count
+	return refs
 }

@@ -38,10 +38,10 @@ func (s *bitSet) add(hash uint64) { s[hash>>6%uint64(len(s))] |= 1 << (hash & 63
 
 func (f *Fitter) entry(top int32) *entryState {
 	op := f.records[top].Op
-	if f.entries[op] == nil {
-		f.entries[op] = &entryState{template: f.names.Entries[op].Ref().Template}
+	if f.ops[op].entry == nil {
+		f.ops[op].entry = &entryState{template: f.names.Entries[op].Ref().Template}
 	}
-	return f.entries[op]
+	return f.ops[op].entry
 }
 
 // judge counts a piece under its entry, and says what is notable about it.

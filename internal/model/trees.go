@@ -78,15 +78,10 @@ func (m *Merger) countTrees(p *plan, extra map[uint64]treeRung, offers map[uint6
 	for _, ref := range m.refs {
 		c.scales = append(c.scales, uint8(m.scale(p, ref.Service)))
 	}
-	entries := map[entry][]*tree.Piece{}
-	for i := range m.forest.Pieces {
-		piece := &m.forest.Pieces[i]
-		e := entry{piece.Window, piece.Nodes[0].Label(), piece.Nodes[0].Call(), piece.Fragment}
-		entries[e] = append(entries[e], piece)
-	}
+	entries := m.entries()
 	rung := func(service uint64) treeRung { return ladder[p.of(service).step].trees + extra[service] }
 	for _, e := range slices.SortedFunc(maps.Keys(entries), c.compare) {
-		pieces, service := entries[e], c.ref(e).Service
+		pieces, service := *entries[e], c.ref(e).Service
 		if payer, ok := m.payers[c.ref(e).Template]; ok && offers == nil && rung(payer) != rung(service) {
 			var calling []*tree.Piece
 			calling, pieces = c.split(pieces, payer)
@@ -101,6 +96,28 @@ func (m *Merger) countTrees(p *plan, extra map[uint64]treeRung, offers map[uint6
 	}
 	c.endChunk()
 	return t
+}
+
+// entries returns the pieces of each group.
+func (m *Merger) entries() map[entry]*[]*tree.Piece {
+	type recent struct {
+		entry
+		pieces *[]*tree.Piece
+	}
+	entries, last := map[entry]*[]*tree.Piece{}, make([]recent, len(m.forest.Labels))
+	for i := range m.forest.Pieces {
+		piece := &m.forest.Pieces[i]
+		e := entry{piece.Window, piece.Nodes[0].Label(), piece.Nodes[0].Call(), piece.Fragment}
+		r := &last[e.label]
+		if r.pieces == nil || r.entry != e {
+			if entries[e] == nil {
+				entries[e] = new([]*tree.Piece)
+			}
+			*r = recent{e, entries[e]}
+		}
+		*r.pieces = append(*r.pieces, piece)
+	}
+	return entries
 }
 
 func (t *trees) costOf(service uint64) *treeCost {

@@ -49,9 +49,10 @@ type dealer struct {
 	salt  uint64
 	g     *group.Group
 	nodes []node
-	deck  []int32 // cell by cell, and by duration within a cell: the span that holds each card
-	hands []hand  // by path
-	tops  []int32 // where each tree starts in nodes
+	deck  []int32   // cell by cell, and by duration within a cell: the span that holds each card
+	cards []float32 // by place in the deck: card.lo
+	hands []hand    // by path
+	tops  []int32   // where each tree starts in nodes
 
 	keys, spare []uint64
 	queue       []int32
@@ -107,7 +108,7 @@ func (d *dealer) deal(g *group.Group, b *group.Block, seed uint64) *dealt {
 // expand makes a node for each span, and draws the stages.
 func (d *dealer) expand(b *group.Block) {
 	d.nodes, d.deck = slices.Grow(d.nodes[:0], int(b.Spans)), tree.Resize(d.deck, int(b.Spans))
-	d.hands = tree.Resize(d.hands, len(d.g.Paths))
+	d.hands, d.cards = tree.Resize(d.hands, len(d.g.Paths)), tree.Resize(d.cards, int(b.Spans))
 	d.expandRuns(b.Roots)
 	d.tops = d.tops[:0]
 	for i := int32(0); int(i) < len(d.nodes); i += d.nodes[i].size {
@@ -231,6 +232,7 @@ func (d *dealer) dealCards(c *group.Cell) {
 		lo, _ := hist.Bounds(bin.Bucket, int(d.g.Habits[c.Path].Scale))
 		for end := at + int32(bin.Count); at < end; at++ {
 			i := d.deck[at]
+			d.cards[at] = float32(lo)
 			if d.nodes[i].card = (card{lo: float32(lo), need: float32(lo), at: at, bucket: bin.Bucket}); !leaf {
 				d.nodes[i].need = min(max(d.wait(i), float32(lo)), d.most(i))
 			}

@@ -1,8 +1,6 @@
 package regen
 
 import (
-	"sort"
-
 	"tracefold/internal/model/group"
 )
 
@@ -35,8 +33,7 @@ func (d *dealer) idle(i int32) float32 { return max(d.nodes[i].lo-d.wait(i), 0) 
 func (d *dealer) tryFill(parent int32, usual float32) float32 {
 	idle, child := d.idle(parent), d.pickChild(parent)
 	a := &d.nodes[child]
-	longer := d.deck[a.at+1 : d.hands[a.path].to]
-	longer = longer[:sort.Search(len(longer), func(k int) bool { return d.nodes[longer[k]].lo > a.lo+idle })]
+	longer := d.deck[a.at+1:][:d.upTo(a.at+1, d.hands[a.path].to, a.lo+idle)]
 	if len(longer) == 0 || idle <= usual*d.nodes[parent].lo {
 		return 0
 	}

@@ -87,12 +87,18 @@ func (d *dealer) pickPartner(child int32, excess float32) int32 {
 	if len(shorter) == 0 {
 		return -1
 	}
-	target := n.lo - min(excess, n.lo-d.nodes[shorter[0]].lo)*float32(0.2+1.6*d.unit())
-	at := sort.Search(len(shorter), func(k int) bool { return d.nodes[shorter[k]].lo > target })
+	target := n.lo - min(excess, n.lo-d.cards[d.hands[n.path].from])*float32(0.2+1.6*d.unit())
+	at := d.upTo(d.hands[n.path].from, n.at, target)
 	if at < 4 {
 		return shorter[d.below(len(shorter))]
 	}
 	return shorter[at-1-d.below(min(at, 4+len(shorter)/32))]
+}
+
+// upTo returns how many of the cards in a stretch of the deck are at most that long.
+func (d *dealer) upTo(from, to int32, most float32) int {
+	cards := d.cards[from:to]
+	return sort.Search(len(cards), func(k int) bool { return cards[k] > most })
 }
 
 // try trades the card of one of a span's children, and keeps the trade if it

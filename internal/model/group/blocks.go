@@ -23,7 +23,7 @@ func (b *Builder) makeBlocks(g *Group, o Options) {
 		b.findBands(o.Slow)
 	}
 	slices.SortFunc(b.members, func(x, y member) int {
-		return cmp.Compare(x.key<<16|uint64(x.Nodes[0].Bucket), y.key<<16|uint64(y.Nodes[0].Bucket))
+		return cmp.Compare(x.key<<16|uint64(x.top), y.key<<16|uint64(y.top))
 	})
 	order := newRootOrder(g, b.members)
 	b.slots = tree.Resize(b.slots, len(g.Paths))
@@ -41,13 +41,13 @@ func (b *Builder) makeBlocks(g *Group, o Options) {
 func (b *Builder) findBands(slowest uint16) {
 	b.buckets = b.buckets[:0]
 	for i := 0; i < len(b.members); i += 1 + len(b.members)/256 {
-		b.buckets = append(b.buckets, b.members[i].Nodes[0].Bucket)
+		b.buckets = append(b.buckets, b.members[i].top)
 	}
 	slices.Sort(b.buckets)
 	slow := b.buckets[len(b.buckets)/2] + octave
 	for i := range b.members {
 		m := &b.members[i]
-		bucket := m.Nodes[0].Bucket
+		bucket := m.top
 		band := bucket &^ (octave - 1)
 		if bucket >= slowest {
 			band = bucket &^ 1
@@ -117,7 +117,7 @@ func (o *rootOrder) sort(members []member) {
 		o.numbers[shape] = o.next
 	}
 	for i := range members {
-		members[i].key = uint64(o.numbers[members[i].shape])<<16 | uint64(members[i].Nodes[0].Bucket)
+		members[i].key = uint64(o.numbers[members[i].shape])<<16 | uint64(members[i].top)
 	}
 	slices.SortFunc(members, func(x, y member) int { return cmp.Compare(x.key, y.key) })
 }

@@ -28,6 +28,7 @@ type Builder struct {
 	runs      []Run
 	shapeList []Shape
 
+	open     []ancestor
 	parents  []int32
 	siblings []sibling
 	stages   []uint32
@@ -46,6 +47,7 @@ type member struct {
 	*tree.Piece
 	paths []uint32 // by span
 	shape uint32
+	top   uint16 // its top span's bucket
 	key   uint64 // pieces with one key may share a block
 }
 
@@ -75,7 +77,7 @@ func (b *Builder) Build(labels []tree.Label, pieces []*tree.Piece, o Options) *G
 	b.labels, b.members, b.paths = labels, slices.Grow(b.members[:0], len(pieces)), tree.Resize(b.paths, spans)
 	for free := b.paths; len(b.members) < len(pieces); {
 		p := pieces[len(b.members)]
-		b.members, free = append(b.members, member{Piece: p, paths: free[:len(p.Nodes)]}), free[len(p.Nodes):]
+		b.members, free = append(b.members, member{Piece: p, paths: free[:len(p.Nodes)], top: p.Nodes[0].Bucket}), free[len(p.Nodes):]
 	}
 	g := &Group{Outline: &Outline{Window: pieces[0].Window, Fragment: pieces[0].Fragment, Pieces: uint32(len(pieces))}}
 	b.cells, b.bins, b.octaves, b.runs, g.Shapes = b.cells[:0], b.bins[:0], b.octaves[:0], b.runs[:0], b.shapeList[:0]

@@ -62,30 +62,38 @@ func weight(siblings []sibling) uint32 {
 // A tree that is alone in its group has nothing to share cells with. Up to this size, each of its spans gets a path of its own.
 const exactSpans = 2048
 
+// ancestor is a span whose subtree, up to end, is being walked.
+type ancestor struct {
+	end  uint32
+	path int32
+}
+
 // findPaths gives every span a draft path, and samples families.
 func (b *Builder) findPaths() {
 	clear(b.draftOf)
 	b.drafts, b.families = b.drafts[:0], b.families[:0]
 	for m := range b.members {
 		nodes, paths := b.members[m].Nodes, b.members[m].paths
-		b.parents = tree.Resize(b.parents, len(nodes))
-		b.parents[0] = -1
-		previous := uint32(0)
-		for i := range nodes {
-			call := nodes[i].Call()
-			if len(b.members) == 1 && len(nodes) <= exactSpans {
-				call = uint32(i)
+		alone := len(b.members) == 1 && len(nodes) <= exactSpans
+		previous, open := uint32(0), append(b.open[:0], ancestor{math.MaxUint32, -1})
+		for i := range uint32(len(nodes)) {
+			for open[len(open)-1].end <= i {
+				open = open[:len(open)-1]
 			}
-			paths[i] = b.path(&nodes[i], call, b.parents[i], previous)
-			previous = paths[i]
-			for c := i + 1; c < i+int(nodes[i].Size()); c += int(nodes[c].Size()) {
-				b.parents[c] = int32(previous)
+			n, call := &nodes[i], i
+			if !alone {
+				call = n.Call()
 			}
-			if n := &nodes[i]; i > 0 && n.Place() != tree.Inside {
+			previous = b.path(n, call, open[len(open)-1].path, previous)
+			if paths[i] = previous; n.Size() > 1 {
+				open = append(open, ancestor{i + n.Size(), int32(previous)})
+			}
+			if i > 0 && n.Place() != tree.Inside {
 				fits := nodes[i-1].Size() == n.Size()+1 && n.Bucket <= nodes[i-1].Bucket
 				b.drafts[previous].skewed += int32(3*boolInt(fits) - 2)
 			}
 		}
+		b.open = open
 		for i := range nodes {
 			if nodes[i].Size() > 2 && nodes[i+1].Size() < nodes[i].Size()-1 && b.sample(nodes, paths, i) {
 				b.families = append(b.families, family{uint32(m), uint32(i)})

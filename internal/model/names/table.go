@@ -73,6 +73,7 @@ type Table struct {
 	owners      map[uint64]*Owner
 	established map[uint64]bool
 	bytes       int64
+	touched     uint32 // keeps Touch's loads from being optimized away
 }
 
 // NewTable returns an empty table.
@@ -83,6 +84,7 @@ func NewTable(limits Limits) *Table {
 // Next returns an empty table in which a flood of new services cannot displace those that are busy now.
 func (t *Table) Next() *Table {
 	next := NewTable(t.limits)
+	next.Entries = make([]Entry, 0, len(t.Entries))
 	next.slots, next.established = make([]slot, 1<<bits.Len(uint(2*len(t.Entries)+32))), map[uint64]bool{}
 	for _, s := range t.Services {
 		var spans uint64
@@ -107,6 +109,20 @@ func (t *Table) slot(hash uint64) *slot {
 			return s
 		}
 	}
+}
+
+// Touch loads what Count will need for some spans. The cache misses of one short loop overlap.
+func (t *Table) Touch(spans []span.Span) {
+	var hashes [64]uint64
+	n := min(len(spans), len(hashes))
+	for i := range n {
+		hashes[i] = spans[i].Op.Hash
+	}
+	var sum uint32
+	for _, hash := range hashes[:n] {
+		sum += t.slots[hash&uint64(len(t.slots)-1)].count
+	}
+	t.touched = sum
 }
 
 // Count counts a span of op, and returns the operation that it is counted under, and its number.
