@@ -144,13 +144,13 @@ func (l *leader) gather(ctx context.Context, st *cut.State, failedMerges *int) (
 }
 
 // mergeSlots lists each node once for each range that it should merge at a time:
-// two at least, so that one is fetched while another is merged. Every node comes
+// one more than its cores, so that one is fetched while others are merged. Every node comes
 // before any comes again.
 func mergeSlots(workers []worker) (addrs []string) {
 	const most = 4
 	for slot := range most {
 		for _, w := range workers {
-			if slot < max(w.cores, 2) {
+			if slot <= w.cores {
 				addrs = append(addrs, w.addr)
 			}
 		}

@@ -26,7 +26,7 @@ type pace struct {
 	at    time.Time // of speed
 
 	// A new worker begins with a replay, and may trail by that many more cuts. It has
-	// to gain a cut on every four, so the allowance shrinks from the cut it began at.
+	// to gain a cut on every two, so the allowance shrinks from the cut it began at.
 	allowance int64
 	began     uint64
 
@@ -43,7 +43,7 @@ func (p *pace) unread(snap *cut.Snapshot) int64 { return int64(snap.Last().Seq +
 
 // lag is how many cuts the worker is behind, not counting its replay.
 func (p *pace) lag(snap *cut.Snapshot) int64 {
-	return max(p.unread(snap)-max(p.allowance-int64(snap.Last().Seq-p.began)/4, 0), 0)
+	return max(p.unread(snap)-max(p.allowance-int64(snap.Last().Seq-p.began)/2, 0), 0)
 }
 
 // read notes that the worker is done with c.

@@ -50,8 +50,6 @@ type puller struct {
 	waited  time.Duration // for slices, in all
 	asked   uint64        // a cut
 	rounds  [][]*pull     // of that cut
-	// apart says that other owners are not reading the same cuts at the same time.
-	apart bool
 	// unreadable has the segments whose last pull failed.
 	unreadable map[segment.ID]bool
 }
@@ -68,6 +66,7 @@ type writer struct {
 // pull is one range being read.
 type pull struct {
 	cut.Range
+	cut     uint64
 	writer  *writer
 	slice   []byte
 	err     error
@@ -133,10 +132,10 @@ func (p *puller) start(ctx context.Context, round []*pull, seq uint64, spread ti
 	turns := make(chan struct{}, mostPulls)
 	for i, r := range round {
 		w := p.writerOf(r.Range, seq)
-		r.pick = p.apart || p.tenure.Partitions.Len() >= record.Partitions/4
+		r.pick = p.tenure.Partitions.Len() >= record.Partitions/4
 		away := len(r.Holders) - len(p.sources(r.Holders, false, false))
 		r.hopeless = p.unreadable[r.Segment] || len(p.unreadable) > 0 && away >= 2
-		r.writer, r.slice, r.fetched = w, w.buf, make(chan struct{})
+		r.cut, r.writer, r.slice, r.fetched = seq, w, w.buf, make(chan struct{})
 		go func() {
 			defer close(r.fetched)
 			if i > 0 && spread > 0 {
@@ -197,7 +196,7 @@ func (p *puller) decode(ctx context.Context, r *pull, a *assembler) {
 
 // fetch sets r.slice from any holder, or r.err once its patience is out.
 func (p *puller) fetch(ctx context.Context, r *pull, definitions bool) {
-	req := sliceRequest{rangeKey{r.Segment, r.From, r.To}, p.tenure.Partitions, r.writer.decoder.Have(), definitions, r.pick}
+	req := sliceRequest{rangeKey{r.Segment, r.From, r.To}, r.cut, p.tenure.Partitions, r.writer.decoder.Have(), definitions, r.pick}
 	giveUp := time.Now().Add(patience)
 	for timeout := firstTimeout; ; timeout = min(2*timeout, patience) {
 		r.err = errors.New("no holder is up")

@@ -12,8 +12,8 @@ import (
 
 const (
 	slicePath = "/shard/slice"
-	// A split range is kept for the owners that ask for it at about the same time.
-	keepSplit      = 2 * time.Second
+	// keepSplit covers how far owners drift apart at a seal, or in a replay.
+	keepSplit      = 15 * time.Second
 	mostSplitBytes = 32 << 20 // of segments; in memory a range is about twice as large
 )
 
@@ -25,6 +25,7 @@ type rangeKey struct {
 // sliceRequest asks a holder for some partitions' records in one range.
 type sliceRequest struct {
 	Range      rangeKey            `json:"range"`
+	Cut        uint64              `json:"cut"` // that has the range
 	Partitions record.PartitionSet `json:"partitions"`
 	Have       record.Have         `json:"have"`
 	// Definitions asks for those of the segment before the range too.
@@ -36,37 +37,35 @@ type sliceRequest struct {
 // slicer serves slices of this node's copies of segments.
 type slicer struct {
 	segments *segment.Node
-
-	mu     sync.Mutex
-	splits map[rangeKey]*split
-	bytes  int64
-}
-
-type split struct {
-	get  func() (*record.Range, error)
-	made time.Time
+	splits   splits
 }
 
 // appendSlice appends the answer to req.
-func (s *slicer) appendSlice(dst []byte, req sliceRequest) ([]byte, error) {
+func (s *slicer) appendSlice(dst []byte, req sliceRequest) (_ []byte, err error) {
 	key := req.Range
 	if req.Definitions {
-		var err error
-		if dst, err = record.AppendDefinitions(dst, s.segments.Frames(key.Segment, 0, key.From), req.Have); err != nil {
+		background.Do(func() {
+			dst, err = record.AppendDefinitions(dst, s.segments.Frames(key.Segment, 0, key.From), req.Have)
+		})
+		if err != nil {
 			return nil, err
 		}
 	}
-	if req.Pick {
-		var err error
-		background.Do(func() {
-			dst, err = record.AppendSlice(dst, s.segments.Frames(key.Segment, key.From, key.To), req.Partitions, req.Have)
+	frames := s.segments.Frames(key.Segment, key.From, key.To)
+	var sp *split
+	if !req.Pick {
+		sp = s.splits.take(req, func() (r *record.Range, err error) {
+			background.Do(func() { r, err = record.Split(frames) })
+			return r, err
 		})
+	}
+	if sp == nil {
+		background.Do(func() { dst, err = record.AppendSlice(dst, frames, req.Partitions, req.Have) })
 		return dst, err
 	}
-	sp := s.split(key)
 	r, err := sp.get()
 	if err != nil {
-		s.forget(func(other *split) bool { return other == sp }) // the copy may catch up
+		s.splits.forget(key) // the copy may catch up
 		return nil, err
 	}
 	return r.Append(dst, req.Partitions, req.Have), nil
@@ -76,30 +75,70 @@ func (s *slicer) serve(_ context.Context, req sliceRequest) ([]byte, error) {
 	return s.appendSlice(nil, req)
 }
 
-func (s *slicer) split(key rangeKey) *split {
-	s.forget(func(sp *split) bool { return time.Since(sp.made) > keepSplit })
+// splits keeps split ranges for the owners that have yet to ask for them.
+type splits struct {
+	mu    sync.Mutex
+	kept  map[rangeKey]*split
+	bytes int64
+}
+
+type split struct {
+	get    func() (*record.Range, error)
+	cut    uint64
+	wanted record.PartitionSet // not asked for yet
+	expiry *time.Timer
+}
+
+// take returns the split of req's range, which build makes if it is new. It returns
+// nil if there is no room for one: later cuts come first, as most owners are up to date.
+func (s *splits) take(req sliceRequest, build func() (*record.Range, error)) *split {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	sp := s.splits[key]
+	key := req.Range
+	sp := s.kept[key]
 	if sp == nil {
-		sp = &split{made: time.Now(), get: sync.OnceValues(func() (r *record.Range, err error) {
-			background.Do(func() { r, err = record.Split(s.segments.Frames(key.Segment, key.From, key.To)) })
-			return r, err
-		})}
-		if s.bytes+key.To-key.From <= mostSplitBytes {
-			s.splits[key], s.bytes = sp, s.bytes+key.To-key.From
+		if !s.makeRoom(key.To-key.From, req.Cut) {
+			return nil
 		}
+		sp = &split{sync.OnceValues(build), req.Cut, record.AllPartitions(), time.AfterFunc(keepSplit, func() { s.forget(key) })}
+		s.kept[key], s.bytes = sp, s.bytes+key.To-key.From
+	}
+	for i := range sp.wanted {
+		sp.wanted[i] &^= req.Partitions[i]
+	}
+	if sp.wanted.Empty() {
+		s.remove(key)
 	}
 	return sp
 }
 
-func (s *slicer) forget(stale func(*split) bool) {
+func (s *splits) makeRoom(size int64, cut uint64) bool {
+	for s.bytes+size > mostSplitBytes {
+		var oldest rangeKey
+		least := cut
+		for key, sp := range s.kept {
+			if sp.cut < least {
+				oldest, least = key, sp.cut
+			}
+		}
+		if least == cut || size > mostSplitBytes {
+			return false
+		}
+		s.remove(oldest)
+	}
+	return true
+}
+
+func (s *splits) forget(key rangeKey) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for key, sp := range s.splits {
-		if stale(sp) {
-			delete(s.splits, key)
-			s.bytes -= key.To - key.From
-		}
+	s.remove(key)
+}
+
+func (s *splits) remove(key rangeKey) {
+	if sp := s.kept[key]; sp != nil {
+		sp.expiry.Stop()
+		delete(s.kept, key)
+		s.bytes -= key.To - key.From
 	}
 }

@@ -31,8 +31,9 @@ const (
 // up to date pulls its slices. All at once, they hold up acknowledgements.
 const spreadPulls = 700 * time.Millisecond
 
-// Up to fewTenures, a worker that is behind has its records picked out for it alone.
-const fewTenures = 12
+// yieldCuts is how far a worker lets itself fall behind while the window that it has
+// sealed is merged. That window sets the data age, and the next one can wait.
+const yieldCuts = 8
 
 // worker fits one tenure's partitions. Its state is not replicated: another
 // tenure can recompute it from the cuts.
@@ -69,7 +70,8 @@ func newWorker(ctx context.Context, n *Node, t cut.Tenure, snap *cut.Snapshot) *
 func (w *worker) run(ctx context.Context, seq uint64) {
 	p := &puller{node: w.node, tenure: w.tenure, writers: map[string]*writer{}, unreadable: map[segment.ID]bool{}}
 	a := &w.assembler
-	for ; ; seq++ {
+	for fitting := time.Duration(0); ; seq++ {
+		w.yield(ctx, seq)
 		snap, err := w.await(ctx, seq)
 		if err != nil {
 			return
@@ -80,7 +82,7 @@ func (w *worker) run(ctx context.Context, seq uint64) {
 		if c == snap.Last() && !a.schedule.Seals(c.Time, a.window) {
 			spread = spreadPulls - time.Since(snap.Heard)
 		}
-		p.waited, p.apart = 0, c != snap.Last() && len(snap.State.Tenures) <= fewTenures
+		p.waited = 0
 		p.ask(ctx, c, spread)
 		skips, err := p.read(ctx, c, a)
 		if err != nil {
@@ -88,9 +90,11 @@ func (w *worker) run(ctx context.Context, seq uint64) {
 		}
 		w.skips = append(w.skips, skips...)
 		if next := snap.Cut(seq + 1); next != nil {
-			p.ask(ctx, next, 0) // it comes while this cut is fitted
+			p.ask(ctx, next, min(fitting/2, spreadPulls)) // it comes while this cut is fitted
 		}
+		read := time.Now()
 		a.passIdle()
+		fitting = time.Since(read)
 		w.busy += time.Since(began) - p.waited
 		for a.schedule.Seals(c.Time, a.window) {
 			if _, err := w.await(ctx, seq); err != nil {
@@ -104,6 +108,14 @@ func (w *worker) run(ctx context.Context, seq uint64) {
 		w.pace.read(snap, c)
 		w.mu.Unlock()
 	}
+}
+
+// yield waits for the commit of a window that the worker has sealed, unless the cut is pressing.
+func (w *worker) yield(ctx context.Context, seq uint64) {
+	a := &w.assembler
+	_, _ = w.node.view.Await(ctx, func(s *cut.Snapshot) bool { // await reports the error
+		return a.window <= s.State.Next || s.Last().Seq >= seq+yieldCuts || a.schedule.Seals(s.Last().Time, a.window)
+	})
 }
 
 // await returns once the cut exists and at most one sealed window is waiting
