@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"tracefold/internal/background"
@@ -69,7 +70,9 @@ type change struct {
 
 type gain struct {
 	name   string
-	shared int // with the name before it
+	hash   uint64
+	number int32 // the same for equal names, once commonNames has run
+	shared int   // with the name before it
 }
 
 func inParallel(n int, fn func(i int) error) error {
@@ -103,13 +106,13 @@ func Diff(old, file File) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	common, index := commonNames(parts)
+	common, places := commonNames(parts)
 	blocks, starts := make([][]byte, len(parts)), make([]int, len(parts)+1)
 	for i, part := range parts {
 		starts[i+1] = part[len(part)-1].To
 	}
 	_ = inParallel(len(parts), func(i int) error {
-		blocks[i] = writePart(parts[i], starts[i], index)
+		blocks[i] = writePart(parts[i], starts[i], places)
 		return nil
 	})
 	diff := binary.LittleEndian.AppendUint32(make([]byte, 0, len(file.Bytes)/2), codec.Checksum(file.Bytes))
@@ -161,55 +164,58 @@ func (c *change) compare(had, has []string) {
 		if order == 0 {
 			c.sources[i], had, skip = uint32(inBase+skip), had[skip+1:], 0
 		} else {
-			c.gained = append(c.gained, gain{strings.Clone(name), Shared(has[max(i-1, 0)], name) * min(i, 1)})
+			c.gained = append(c.gained, gain{strings.Clone(name), xxh3.HashString(name), 0, Shared(has[max(i-1, 0)], name) * min(i, 1)})
 		}
 	}
 }
 
-// commonNames returns the names that were gained more than once, sorted, and the place of each.
-func commonNames(parts [][]change) (common []string, index map[string]int) {
-	seen, size := map[string]uint8{}, 0
+// commonNames returns the names that were gained more than once, sorted, and each
+// one's place plus one by gain.number. Should two names share a hash, Patch fails.
+func commonNames(parts [][]change) (common []string, places []int32) {
+	var repeated []*gain
+	numbers, size := map[uint64]int32{}, 0
 	for _, c := range slices.Concat(parts...) {
-		for _, g := range c.gained {
-			n := seen[g.name]
-			if n < 2 {
-				seen[g.name] = n + 1
+		for i := range c.gained {
+			g := &c.gained[i]
+			n, seen := numbers[g.hash]
+			if !seen {
+				n, places = int32(len(places)), append(places, 0)
+				numbers[g.hash] = n
+			} else if places[n] == 0 && size+len(g.name) <= maxBytes {
+				places[n], repeated, size = 1, append(repeated, g), size+len(g.name)
 			}
-			if n == 1 && size+len(g.name) <= maxBytes {
-				common, size = append(common, g.name), size+len(g.name)
-			}
+			g.number = n
 		}
 	}
-	slices.Sort(common)
-	index = make(map[string]int, len(common))
-	for i, name := range common {
-		index[name] = i
+	slices.SortFunc(repeated, func(a, b *gain) int { return strings.Compare(a.name, b.name) })
+	for _, g := range repeated {
+		common = append(common, g.name)
+		places[g.number] = int32(len(common))
 	}
-	return common, index
+	return common, places
 }
 
-func writePart(part []change, at int, common map[string]int) []byte {
+func writePart(part []change, at int, places []int32) []byte {
 	w, lastBase := entropy.NewWriter(), 0
 	w.Count(colSections, len(part))
 	for _, c := range part {
 		w.Uint(colGap, uint64(c.From-at))
 		w.Int(colBase, int64(c.base-lastBase))
-		c.write(w, common)
+		c.write(w, places)
 		at, lastBase = c.To, c.base
 	}
 	return w.Finish(nil)
 }
 
-func (c *change) write(w *entropy.Writer, common map[string]int) {
+func (c *change) write(w *entropy.Writer, places []int32) {
 	w.Count(colNames, len(c.sources))
 	gained, lastSource, lastCommon := c.gained, 0, 0
 	for _, source := range c.sources {
 		var g gain
 		var at int
 		if source == spelled {
-			var ok bool
 			g, gained = gained[0], gained[1:]
-			if at, ok = common[g.name]; ok && at >= lastCommon {
+			if at = int(places[g.number]) - 1; at >= lastCommon {
 				source = inCommon
 			}
 		}
