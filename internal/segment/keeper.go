@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	pollWait   = 250 * time.Millisecond // for the nodes' answers; later ones count in the next Poll
-	silentFor  = 2 * time.Second        // a node that has not answered for this long is away
-	maxPollGap = 2 * time.Second
+	pollWait  = 250 * time.Millisecond // for the nodes' answers; later ones count in the next Poll
+	silentFor = 2 * time.Second        // a node that has not answered for this long is away
+	// maxPollGap is below silentFor, or one slow read of etcd would have every writer fenced.
+	maxPollGap = 1500 * time.Millisecond
 	maxTxnOps  = 1000
 )
 

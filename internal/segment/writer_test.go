@@ -357,3 +357,27 @@ func TestCutOffWriterRefusesQuickly(t *testing.T) {
 		})
 	}
 }
+
+// An election leaves the Keeper with a gap in its polls, in which nobody was asked.
+func TestPauseOfEtcdFencesNoWriter(t *testing.T) {
+	simulate(t, 3, Options{RollAfter: time.Hour}, func(r *region) {
+		m := r.machines[0]
+		r.mustSend(m, 1)
+		before, _ := r.active(m)
+		tr := r.load(20*time.Millisecond, r.machines...)
+		for range 3 {
+			for _, m := range r.machines {
+				r.etcd.Cut(m.name)
+			}
+			time.Sleep(3 * time.Second)
+			for _, m := range r.machines {
+				r.etcd.Heal(m.name)
+			}
+			time.Sleep(8 * time.Second)
+		}
+		r.expect(tr, 50*time.Millisecond)
+		if after, _ := r.active(m); after != before {
+			r.Errorf("the writer had to leave %s for %s", before, after)
+		}
+	})
+}
