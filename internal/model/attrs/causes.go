@@ -12,6 +12,8 @@ const (
 	// maxCauses is the most causes of a service, and maxKeyCauses of one key.
 	maxCauses    = 12
 	maxKeyCauses = 4
+	// In a service of up to smallService spans, doubtfulEvidence is enough for a key's first doubtfulRounds causes.
+	smallService, doubtfulEvidence, doubtfulRounds = 8192, 4, 2
 )
 
 // suspect is a value, and the sums of scores that its spans would have by chance.
@@ -21,7 +23,8 @@ type suspect struct {
 	n, spans                     float64 // by its cards, and by its cells
 	weight                       scores  // how many of them have others to compare with
 	expected, variance, observed scores
-	strength                     float64
+	doubtful                     bool
+	strength, sure               float64 // the evidence, with and without regard to inflation
 }
 
 // suspects lists the values that a key's causes could be, and for each of the key's values, which it counts for.
@@ -152,8 +155,8 @@ func inflation(all []suspect) (factor float64, known bool) {
 
 // judge reports whether the suspect's excess is both sure and large enough to matter.
 func (s *suspect) judge(inflation float64) bool {
-	var slow, sure float64
-	s.strength = 0
+	var slow float64
+	s.strength, s.sure = 0, 0
 	for i := range numScores {
 		step, least := 1.0, max(0.5*s.variance[i], 0.005*s.weight[i])
 		switch i % kinds {
@@ -166,7 +169,7 @@ func (s *suspect) judge(inflation float64) bool {
 			continue
 		}
 		evidence := surprise(s.excess(i), s.variance[i], step)
-		sure = max(sure, evidence)
+		s.sure = max(s.sure, evidence)
 		if i < kinds {
 			evidence /= inflation
 		} else { // a trace has fewer server spans in one service than others
@@ -177,7 +180,7 @@ func (s *suspect) judge(inflation float64) bool {
 		}
 	}
 	s.evidence, s.slowdown = uint64(slow), int64(math.Round(16*s.excess(octaves)/max(s.weight[octaves], 0.5)))
-	return sure >= leastEvidence && s.strength >= leastEvidence/2
+	return s.sure >= leastEvidence && s.strength >= leastEvidence/2
 }
 
 // slowTogether returns one suspect for all of a key's slow values, if they are too
@@ -206,6 +209,12 @@ func (b *builder) isCanary(s *suspect) bool {
 	return s.key == resourceKey && len(b.t.members[s.member].words) <= 5 && 20*s.n <= float64(b.spans)
 }
 
+// isDoubtful reports whether a judged suspect looks bad, but is in too few traces to be sure of.
+// Its quotas cost little, and people will look at it.
+func (b *builder) isDoubtful(s *suspect) bool {
+	return b.spans <= smallService && s.n <= 128 && s.sure >= doubtfulEvidence && (s.key == resourceKey || b.t.keys[s.key].follows())
+}
+
 // findCauses gives the keys their causes, without quotas.
 func (b *builder) findCauses() {
 	b.findTail()
@@ -220,7 +229,7 @@ func (b *builder) findCauses() {
 		}
 		all := b.weigh(k, ops)
 		group, grouped := slowTogether(all)
-		if grouped = grouped && k != resourceKey && key.gated(); grouped {
+		if grouped = grouped && k != resourceKey && key.gated() && !key.follows(); grouped {
 			found = append(found, group)
 		}
 		var known bool
@@ -228,7 +237,7 @@ func (b *builder) findCauses() {
 			followed = append(followed, inflations[k])
 		}
 		for i := range all {
-			if s := &all[i]; s.judge(1) && (!grouped || !group.covers(s, inflations[k])) || b.isCanary(s) {
+			if s := &all[i]; s.judge(1) && (!grouped || !group.covers(s, inflations[k])) || b.isCanary(s) || b.isDoubtful(s) {
 				found = append(found, *s)
 			}
 		}
@@ -242,7 +251,9 @@ func (b *builder) findCauses() {
 	}
 	kept := found[:0]
 	for i := range found {
-		if s := &found[i]; len(s.values) > 1 || s.judge(inflations[s.key]) || b.isCanary(s) {
+		s := &found[i]
+		if sure := len(s.values) > 1 || s.judge(inflations[s.key]) || b.isCanary(s); sure || b.isDoubtful(s) {
+			s.doubtful = !sure
 			kept = append(kept, *s)
 		}
 	}
@@ -261,7 +272,7 @@ func (b *builder) chooseCauses(found []suspect) {
 	for round := range maxKeyCauses {
 		for i := range found {
 			s, key := &found[i], &b.t.keys[found[i].key]
-			if s.values == nil || len(key.causes) != round || kept == maxCauses {
+			if s.values == nil || len(key.causes) != round || kept == maxCauses || s.doubtful && round >= doubtfulRounds {
 				continue
 			}
 			old := key.causes

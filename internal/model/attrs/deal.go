@@ -1,6 +1,7 @@
 package attrs
 
 import (
+	"math"
 	"slices"
 
 	"tracefold/internal/span"
@@ -22,9 +23,10 @@ type Dealer struct {
 	rng    rng
 	groups uint64 // dealt so far
 
-	spans []dealtSpan
-	slots []slot
-	attrs []span.Attr
+	spans  []dealtSpan
+	slots  []slot
+	attrs  []span.Attr
+	scarce []*slot // of the group at hand: those that may lack a value, each hand without stakes once
 }
 
 // NewDealer returns a Dealer. An exact one uses values up, so that once it has
@@ -155,28 +157,29 @@ func (d *Dealer) fill(at, first int32) uint32 {
 	if s.top == at && s.next != 0 && !s.wishes && !s.step.ruled {
 		d.chooseWish(s)
 	}
-	var p pick
-	var room uint32
 	if len(h.pile) == 1 {
 		s.value = h.pile[0].value
-	} else {
-		if top := &d.slots[s.top]; top.wishes {
-			p, room = s.seek(top.wish)
-		}
-		if room == 0 && s.up >= 0 {
-			p, room = s.seek(d.slots[s.up].hash())
-		}
-		if room == 0 && s.step.ruled {
-			p, room = d.byRule(s, first)
-		}
-		if room == 0 {
-			p = h.peek(s.seat(), &d.rng)
-		} else if len(h.stakes) > 0 {
-			p = h.review(p, s.seat(), &d.rng)
-		}
-		if s.value = p.value; d.exact {
-			h.take(p, s.seat())
-		}
+		return s.value
+	}
+	var p pick
+	var room uint32
+	if top := &d.slots[s.top]; top.wishes {
+		p, room = h.seek(top.wish, s.cell)
+	}
+	if room == 0 && s.up >= 0 {
+		p, room = h.seek(d.slots[s.up].hash(), s.cell)
+	}
+	if room == 0 && s.step.ruled {
+		p, room = d.byRule(s, first)
+	}
+	// Without quotas to meet, a group's value is left as its leader drew it.
+	if room == 0 {
+		p = h.peek(s.seat(), &d.rng)
+	} else if len(h.stakes) > 0 && (d.exact || s.up < 0 && s.next == 0) {
+		p = h.review(p, s.seat(), &d.rng)
+	}
+	if s.value = p.value; d.exact {
+		h.take(p, s.seat())
 	}
 	return s.value
 }
@@ -185,17 +188,6 @@ func (s *slot) seat() seat { return seat{s.cell, &s.step.tilts} }
 
 func (s *slot) hash() uint64 { return s.step.faces[s.value].hash }
 
-func (s *slot) seek(hash uint64) (pick, uint32) {
-	h := s.step.hand
-	if h.sought != hash || hash == 0 {
-		h.sought, h.value = hash, h.key.valueOf(hash)
-	}
-	if h.value < 0 {
-		return pick{}, 0
-	}
-	return h.seek(uint32(h.value), s.cell)
-}
-
 func (d *Dealer) byRule(s *slot, first int32) (p pick, room uint32) {
 	from := s.step.from
 	if s.step.given >= 0 {
@@ -203,7 +195,7 @@ func (d *Dealer) byRule(s *slot, first int32) (p pick, room uint32) {
 	}
 	rule := s.step.key.rules[from]
 	for try := 0; try < min(len(rule), 4) && room == 0; try++ {
-		p, room = s.step.seek(rule.draw(&d.rng), s.cell)
+		p, room = s.step.seek(s.step.faces[rule.draw(&d.rng)].hash, s.cell)
 	}
 	return p, room
 }
@@ -212,53 +204,58 @@ const (
 	// plenty is a number of spans among which any value of a trace is likely to be left.
 	plenty = 1024
 	// wishTries is how many values a group tries, when its spans have few left.
-	wishTries = 8
+	wishTries = 16
 )
 
 // chooseWish chooses the value of a group. The span with the fewest cards left
 // draws it, because the others are the likelier to have the same value.
 func (d *Dealer) chooseWish(top *slot) {
 	d.groups++
-	leader, least, size := top, ^uint32(0), uint32(0)
+	d.scarce = d.scarce[:0]
+	leader, least := top, ^uint32(0)
 	for s := top; ; s = &d.slots[s.next] {
 		h := s.step.hand
-		if n := h.scarcity(s.seat()); n < least {
-			leader, least = s, n
+		if h.group != d.groups || len(h.stakes) > 0 {
+			if n := h.scarcity(s.seat()); n < least {
+				leader, least = s, n
+			}
+			if h.left < plenty || len(h.stakes) > 0 {
+				d.scarce = append(d.scarce, s)
+			}
 		}
 		if h.group != d.groups {
 			h.group, h.needed = d.groups, 0
 		}
-		h.needed++
-		if size++; s.next == 0 {
+		if h.needed++; s.next == 0 {
 			break
 		}
 	}
-	var best float32 = -1
-	for range wishTries {
+	fewest := float32(math.MaxFloat32)
+	for try := 0; try < wishTries && fewest > 0; try++ {
 		wish := leader.step.faces[leader.step.peek(leader.seat(), &d.rng).value].hash
-		served := float32(size)
-		if d.exact && least < plenty {
-			served = d.served(top, wish)
+		var n float32
+		if least < plenty {
+			n = d.unserved(wish, fewest)
 		}
-		if served > best {
-			top.wish, top.wishes, best = wish, true, served
-		}
-		if served == float32(size) {
-			return
+		if n < fewest {
+			top.wish, top.wishes, fewest = wish, true, n
 		}
 	}
 }
 
-// served is about how many spans of a group can have a value.
-func (d *Dealer) served(top *slot, wish uint64) (n float32) {
-	for s := top; ; s = &d.slots[s.next] {
-		if h := s.step.hand; h.left >= plenty && len(h.stakes) == 0 {
-			n++
-		} else if _, room := s.seek(wish); room > 0 {
-			n += float32(min(h.needed, room)) / float32(h.needed)
+// unserved is about how many spans of the group at hand cannot have a value. It stops counting at limit.
+func (d *Dealer) unserved(wish uint64, limit float32) (n float32) {
+	for i := 0; i < len(d.scarce) && n < limit; i++ {
+		h := d.scarce[i].step.hand
+		_, room := h.seek(wish, d.scarce[i].cell)
+		if room >= h.needed {
+			continue
 		}
-		if s.next == 0 {
-			return n
+		if short := float32(h.needed - room); len(h.stakes) == 0 {
+			n += short
+		} else {
+			n += short / float32(h.needed)
 		}
 	}
+	return n
 }

@@ -64,14 +64,6 @@ func (d *deck) peek(r *rng) int {
 	return at
 }
 
-// find returns the place of a value that is left, or -1.
-func (d *deck) find(value uint32) int {
-	if at := d.cards.find(value); at >= 0 && d.cards[at].n > 0 {
-		return at
-	}
-	return -1
-}
-
 func (d *deck) remove(at int) {
 	d.cards[at].n--
 	d.left--

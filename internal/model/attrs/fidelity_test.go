@@ -69,6 +69,7 @@ func TestEveryServiceKeepsItsSharesAndTracesTheirValues(t *testing.T) {
 			got, least float64
 		}{
 			{"the parent's tenant", agreement(dealt, "tenant.id", false), 0.75},
+			{"the parent's tenant in a search", agreement(f.deal(sent, false), "tenant.id", false), 0.985},
 			{"the parent's pod", agreement(dealt, "k8s.pod.name", true), 0.9},
 			{"the tenant's plan", possible(sent, dealt, pairOf("tenant.id", "tenant.plan")), 0.93},
 			{"the pod's zone", possible(sent, dealt, pairOf("k8s.pod.name", "cloud.availability_zone")), 1},
@@ -198,6 +199,25 @@ func TestACanaryTooSmallToJudgeKeepsItsLatency(t *testing.T) {
 		_, want := outcome(sent, q, canary)
 		if _, got := outcome(dealt, q, canary); math.Abs(got/want-1) > 0.1 {
 			t.Errorf("quantile %v is %v, want %v", q, got, want)
+		}
+	}
+}
+
+// The planted tenants have about 30 to 50 spans, in a handful of traces.
+func TestACauseInASmallServiceKeepsItsErrorsAndLatency(t *testing.T) {
+	for _, seed := range []uint64{103, 106, 113, 120} {
+		g, sent := generate(workload.Config{Seed: seed, SpansPerSecond: 300, Services: workload.SmallServices, Variant: workload.Incident})
+		dealt := fit(t, sent, fitOptions{shards: 3}).deal(sent, true)
+		for _, c := range g.Causes() {
+			for _, all := range []bool{true, false} {
+				has := func(s *span.Span) bool {
+					return s.Op.Service == c.Service && (all || s.Op.Kind == span.KindServer) && valueOf(s, c.Key) == c.Value
+				}
+				wantRate, want := outcome(sent, 0.99, has)
+				if rate, got := outcome(dealt, 0.99, has); math.Abs(rate-wantRate) > 0.01 || math.Abs(got/want-1) > 0.1 {
+					t.Errorf("seed %d, %v: error rate %v and p99 %v; want %v and %v", seed, c, rate, got, wantRate, want)
+				}
+			}
 		}
 	}
 }

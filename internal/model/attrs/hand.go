@@ -16,9 +16,9 @@ type hand struct {
 	// needed is how many spans of the group with the serial number group draw from it.
 	group  uint64
 	needed uint32
-	// The hash that was last sought in it, and its value.
+	// The hash that was last sought in it, and its card.
 	sought uint64
-	value  int32
+	found  pick
 }
 
 // stake is a hand's share of a cause.
@@ -262,26 +262,45 @@ func (h *hand) borrow(cell uint16, r *rng) pick {
 	return pick{value: h.pile.draw(r)}
 }
 
-// seek returns a card of a value for a span in a cell, and how many such spans can have one.
-func (h *hand) seek(value uint32, cell uint16) (pick, uint32) {
-	from, room := &h.deck, ^uint32(0)
+// locate finds the card of the value with a hash.
+func (h *hand) locate(hash uint64) {
+	h.sought, h.found = hash, pick{}
+	value := h.key.valueOf(hash)
+	if value < 0 {
+		return
+	}
+	from := &h.deck
+	for _, s := range h.stakes {
+		if s.cause.number == h.key.causeOf[value] {
+			from = &s.cause.deck
+		}
+	}
+	if at := from.cards.find(uint32(value)); at >= 0 {
+		h.found = from.pick(at)
+	}
+}
+
+// seek returns a card of the value with a hash for a span in a cell, and how many such spans can have one.
+func (h *hand) seek(hash uint64, cell uint16) (p pick, room uint32) {
+	if h.sought != hash || hash == 0 {
+		h.locate(hash)
+	}
+	if p = h.found; p.from == nil {
+		return p, 0
+	}
+	room = p.from.cards[p.at].n
 	var earlier uint32
 	for _, s := range h.stakes {
 		c, q := s.cause, s.cause.quota(cell)
-		if c.number == h.key.causeOf[value] {
-			from, room = &c.deck, min(room, q.n)
-			break
+		if p.from == &c.deck {
+			return p, min(room, q.n)
 		}
 		if q.n > 0 && c.left > 0 {
 			earlier += q.n
 			room = min(room, max(q.of, earlier)-earlier)
 		}
 	}
-	at := from.find(value)
-	if at < 0 {
-		return pick{}, 0
-	}
-	return from.pick(at), min(room, from.cards[at].n)
+	return p, room
 }
 
 // take uses up a card for a span.

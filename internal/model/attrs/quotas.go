@@ -88,8 +88,8 @@ func (b *builder) setQuotas(k int, untrimmed *Table) {
 	}
 }
 
-// strong reports whether a cause is so surely slow that its spans' durations matter more than their traces' values.
-func (c *cause) strong() bool { return c.evidence >= 20 }
+// strong reports whether a cause is slow, so that its spans' durations matter more than their traces' values.
+func (c *cause) strong() bool { return c.evidence >= 3 }
 
 // holder is a class with a stake in a cause.
 type holder struct {
@@ -98,9 +98,10 @@ type holder struct {
 	cells      []weight
 }
 
-// smoothed draws a class's count of a cause toward its pile's share, as if two more spans had it.
+// smoothed draws a class's count of a cause toward its pile's share, so that it is never 0.
 func smoothed(had, spans, pileHad, pileSpans uint32) float32 {
-	return float32(spans) * (float32(had) + 1) / (float32(spans) + float32(pileSpans)/float32(pileHad))
+	const prior = 0.1
+	return float32(spans) * (float32(had) + prior) / (float32(spans) + prior*float32(pileSpans)/float32(pileHad))
 }
 
 // setOdds finds odds and tilts that give each cell and each class its share of
