@@ -61,6 +61,13 @@ func agreeWithPdata(t *testing.T, text string) {
 
 func TestEveryFieldIsReadAsPdataReadsIt(t *testing.T) { agreeWithPdata(t, everyField) }
 
+// JavaScript cuts a long value between the halves of a character, and escapes the half.
+func TestBrokenTextIsPassedOnForIntakeToRepair(t *testing.T) {
+	for _, text := range []string{`a\ud83d`, `\ud83dx`, `\ud83d\n`, `\ude00\ud83d\ude00`, `\ud83d\u0041`, `\ud83d\ud83d\ude00`, "caf\xe9"} {
+		agreeWithPdata(t, inSpan(`"name":"`+text+`"`))
+	}
+}
+
 func captureLines(t testing.TB, path string, size int64) []string {
 	f, err := os.Open(path)
 	if err != nil {
@@ -142,7 +149,7 @@ func TestBadJSONNamesTheField(t *testing.T) {
 
 // FuzzAppendProto wants pdata's result wherever both take the input, and valid
 // protobuf in any case. pdata stops at an empty name, sets a value that is null,
-// and replaces a nested value that comes twice where protobuf merges.
+// and ignores the oldest name for scopes.
 func FuzzAppendProto(f *testing.F) {
 	f.Add(everyField)
 	f.Add(first)
