@@ -79,11 +79,17 @@ type policy struct {
 	services *simplelru.LRU[uint64, *service]
 	size     int
 	current  *service
-	now      int64 // Unix seconds
+	recent   [64]recentKey // of the current service; a key with many values is asked for in every span
+	now      int64         // Unix seconds
 
 	since      int64    // when the period of unrepeated began
 	unrepeated int      // bytes of long values
 	byName     [256]int // the same, by keyState.name
+}
+
+type recentKey struct {
+	hash  uint64
+	state *keyState
 }
 
 func newPolicy() *policy {
@@ -97,6 +103,7 @@ func (p *policy) use(serviceHash uint64) {
 		_, old, _ := p.services.RemoveOldest()
 		p.size -= old.size
 	}
+	clear(p.recent[:])
 	var ok bool
 	if p.current, ok = p.services.Get(serviceHash); !ok {
 		p.current = &service{keys: map[uint64]*keyState{}, quota: serviceQuota, resourceQuota: serviceQuota / 2}
@@ -112,6 +119,14 @@ func (p *policy) grew(bytes int) {
 
 // key returns the state of a key of the current service.
 func (p *policy) key(keyHash uint64) *keyState {
+	r := &p.recent[keyHash%uint64(len(p.recent))]
+	if r.hash != keyHash || r.state == nil {
+		*r = recentKey{keyHash, p.findKey(keyHash)}
+	}
+	return r.state
+}
+
+func (p *policy) findKey(keyHash uint64) *keyState {
 	s := p.current
 	if k := s.keys[keyHash]; k != nil {
 		return k
