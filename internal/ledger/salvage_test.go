@@ -89,7 +89,7 @@ func added(before []string, disk *vfs.Mem) []string {
 }
 
 func TestWindowsWithManyNotesAreAppliedAndRecovered(t *testing.T) {
-	run(t, ledger.Config{}, func(t *testing.T, c center) {
+	run(t, ledger.Config{}, func(_ *testing.T, c center) {
 		var windows []spool.Window
 		for i := range 7 {
 			w := c.window(i, i)
