@@ -43,6 +43,21 @@ with 100,000 names.
   etcd panicked. A voter now keeps a ballast file, and blocks allocated past its database's end, and the same run
   finished its 6,000 writes. The suite does not repeat this, since it needs a mount.
 
+## When etcd gives up
+
+etcd answers a failed write by ending the process, from a goroutine that holds its locks, so it cannot be stopped and started again inside a process. A parent that
+restarts the node would change its process id, which `cluster.json` and signals rely on. So a hook in etcd's logger runs the program anew with `exec` (19dcb6e). The first
+version left the group at once. Reading it again, we saw that it would then restart onto the same failing disk, and exit. Now the node stays, as if its etcd were stuck, until the disk takes
+the note that its log must not vote (a8e48e5). A panic inside bbolt does not pass through that logger, and still ends the process.
+
+## Read against etcd's source
+
+We checked the limits on transactions, compaction, leases, the promotion of learners and the transfer of snapshots in etcd 3.7.4. Three things disagreed with our code (79db549):
+
+- **The default quota is 2 GiB.** Past it etcd raises an alarm and refuses every write, and the alarm outlives a restart. Nothing of ours cleared it. The quota is now off.
+- **A member also stops as "removed" when it calls one that has been replaced,** since both refusals are status 403. We then marked its sound data as useless.
+- **A learner had one minute to catch up,** and started from nothing each time. A large database on a slow network could never arrive.
+
 ## Idle cost
 
 Halving raft's heartbeat rate (100 ms to 200 ms) took three voters from 4.6% to 4.0% of a core. That leaves only five

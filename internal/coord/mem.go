@@ -192,8 +192,12 @@ func (c *memClient) injected(applied bool) error {
 }
 
 func (c *memClient) txn(ctx context.Context, conds []Cond, ops []Op) (rev int64, err error) {
+	sent := ctx.Err() == nil
 	if err := c.injected(false); err != nil {
 		return 0, err
+	}
+	if sent && ctx.Err() != nil { // the fault held it up on its way, where nothing can call it back
+		ctx = context.WithoutCancel(ctx)
 	}
 	err = c.do(ctx, func() error {
 		if slices.ContainsFunc(ops, func(op Op) bool { return op.lease != 0 && c.leases[op.lease] == nil }) {
