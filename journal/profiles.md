@@ -99,7 +99,15 @@ profile against 790 kB.
 - A shard short of memory first cut its *largest* services, which are the ones whose stacks
   must stay whole. The first full region-minute flagged 30 services. Now it merges first, then
   thins the light services, and only then cuts the largest.
-- A service's share of CPU is taken over a whole model. `fit` on the public profiles, which
+- A service's share of CPU was taken over a whole model. `fit` on the public profiles, which
   are years apart, made one model in which a profile alone in its window counted as light, and
-  missed the overlap gate (0.56). The 2 MiB rule covers small inputs. A larger file with very
-  uneven windows can still meet this.
+  missed the overlap gate (0.56). The 2 MiB rule hid that for small inputs only. Since b68d820 the
+  share is by window; without it, the test's service has an overlap of 0.43 and no flag. One case
+  is left: late profiles that make a light service heavy after its stacks were folded.
+- Reading `profile.proto` and Pyroscope's handlers beside our code found that we ignored `drop_frames`
+  and `default_sample_type`, passed over a CPU profile in `ms` as not being CPU, and took repeated ids.
+  Folded wall time was stored as CPU, and so were Java's lock and allocation counts. Pyroscope's own
+  example of a push, which is JSON, was refused (b59078d, 914fa54). Through a recording proxy, the
+  center's totals then equalled what the Go and Node SDKs had sent, to the nanosecond.
+
+[A second attempt at the CPU](profile-speed.md) replaced the sorting and merging described above.
