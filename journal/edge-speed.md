@@ -52,7 +52,7 @@ The rule was to go back to the library unless the whole edge gained 8%. One edge
 | klauspost/compress | 101,078 | 117,034 | 106,495 | 24 to 27% |
 | Ours, with profile-guided optimisation | 120,383 | 134,448 | 119,477 | 12 to 15% |
 
-Ours gains 12% by the medians and about 16% by the shares, so it stays. Profile-guided optimisation gained 2%, 12% and nothing.
+Ours gained 12% by the medians and about 16% by the shares, so it stayed, [until the library caught up](gunzip.md). Profile-guided optimisation gained 2%, 12% and nothing.
 That is no result, and it needs a profile to be kept fresh, so we left it out.
 
 ## A measurement that failed
@@ -75,5 +75,5 @@ An edge's CPU on the reference workload, over HTTP, at `e8f9d3d`:
 Eight times the peer needs 39% less, and no single change offers that. I would next try records that the shard can count without
 expanding them, and a cache of each service's symbols for profiles.
 
-JSON is the worst gap, and is not fixed. Its time is in pdata's decoder, and in our scan that bounds the nesting. Next come many
+JSON was the worst gap, and was [fixed later](otlp-json.md). Its time was in pdata's decoder, and in our scan that bounds the nesting. Next come many
 profiles, where reading and decompressing them was the largest cost by far. With one hot operation, map look-ups rose among the top three costs.
