@@ -15,9 +15,6 @@ linters:
   exclusions:
     presets:
       - std-error-handling
-    rules:
-      - linters: [staticcheck]
-        text: "SA1019: github.com/klauspost/compress/s2" # stored data is in this format
 formatters:
   enable:
     - gofmt
