@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tracefold/internal/model/group"
+	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
@@ -94,7 +95,7 @@ func topBuckets(g *group.Group, b *group.Block) []uint16 {
 	for _, bin := range b.Cells[0].Bins {
 		n := min(int(bin.Count), len(order))
 		for _, r := range order[:n] {
-			buckets[r.piece] = rescale(bin.Bucket, int(g.Habits[0].Scale))
+			buckets[r.piece] = hist.Rescale(bin.Bucket, int(g.Habits[0].Scale))
 		}
 		order = order[n:]
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"tracefold/internal/model"
 	"tracefold/internal/model/stacks"
+	"tracefold/internal/regen"
 	"tracefold/internal/workload"
 )
 
@@ -92,5 +94,47 @@ func TestLargeProfilesAreReadFromTheGuide(t *testing.T) {
 	}
 	if !fromGuide || !bytes.Equal(read[0], read[1]) {
 		t.Errorf("read from the guide: %v; %d bytes against the model's %d", fromGuide, len(read[1]), len(read[0]))
+	}
+}
+
+func TestAThinnedBlockIsAFairAndWholeSample(t *testing.T) {
+	parts, _ := shards(model.Config{}, small(workload.Messy), 1)
+	m, _ := finish(t, model.Config{}, model.Budget{}, parts...)
+	catalog, err := m.Catalog()
+	if err != nil {
+		t.Fatal(err)
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	var blocks regen.Blocks
+	var whole, thinned float64 // the top spans' logarithms
+	for number := range catalog.Groups {
+		g, _ := m.Group(number)
+		for i := range g.Blocks {
+			b := &g.Blocks[i]
+			thin, trees, spans := g.Thin(b, (b.Pieces+2)/3, random.Float64), uint32(0), uint32(0)
+			blocks.Deal(g.Group, b, 1, func(tree []regen.Timed) { whole += math.Log1p(float64(tree[0].Duration())) })
+			blocks.Deal(g.Group, thin, 1, func(tree []regen.Timed) {
+				thinned += math.Log1p(float64(tree[0].Duration())) * float64(b.Pieces) / float64(thin.Pieces)
+				trees, spans = trees+1, spans+uint32(len(tree))
+			})
+			for _, c := range thin.Cells {
+				var binned, placed uint32
+				for _, bin := range c.Bins {
+					binned += bin.Count
+				}
+				for _, o := range c.Octaves {
+					placed += o.Count()
+				}
+				if spans -= c.Count; binned != c.Count || c.Octaves != nil && placed != c.Count {
+					t.Fatalf("a cell of %d spans has %d in its bins and %d in its places", c.Count, binned, placed)
+				}
+			}
+			if trees != thin.Pieces || spans != 0 {
+				t.Fatalf("%d trees of %d, and the cells are %d spans off", trees, thin.Pieces, int32(spans))
+			}
+		}
+	}
+	if math.Abs(thinned/whole-1) > 0.005 {
+		t.Errorf("the sample's durations weigh %g, and the whole's %g", thinned, whole)
 	}
 }

@@ -32,16 +32,8 @@ type tally struct {
 	error         float64
 }
 
-// rescale converts a bucket to hist.Scale.
-func rescale(bucket uint16, scale int) uint16 {
-	if scale >= hist.Scale {
-		return bucket >> (scale - hist.Scale)
-	}
-	return hist.Index(hist.Value(bucket, scale))
-}
-
 func (t *tally) add(bucket uint16, scale int, count uint64) {
-	t.durations = t.durations.Add(rescale(bucket, scale), count)
+	t.durations = t.durations.Add(hist.Rescale(bucket, scale), count)
 }
 
 const countBits, mostPending = 19, 512
@@ -52,7 +44,7 @@ func (t *tally) addCell(c *group.Cell, scale int, status span.Status, scratch *h
 	}
 	for _, b := range c.Bins {
 		if b.Count < 1<<countBits {
-			t.pending = append(t.pending, uint32(rescale(b.Bucket, scale))<<countBits|b.Count)
+			t.pending = append(t.pending, uint32(hist.Rescale(b.Bucket, scale))<<countBits|b.Count)
 		} else {
 			t.add(b.Bucket, scale, uint64(b.Count))
 		}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tracefold/internal/ledger"
-	"tracefold/internal/model/hist"
+	"tracefold/internal/span"
 	"tracefold/internal/sums"
 )
 
@@ -20,8 +20,9 @@ type targets map[sums.Key]*tally
 
 // tally is a series in the making.
 type tally struct {
-	steps []step
-	last  int // the step that was added to last
+	steps   []step
+	last    int   // the step that was added to last
+	buckets int64 // as last counted in the usage
 }
 
 type step struct {
@@ -37,16 +38,13 @@ type adder struct {
 	region  string
 	series  map[Labels]*tally
 	targets map[string]targets // by service
-	scratch *hist.Dense        // nil for counts only
-	grown   int64              // bytes not yet counted in usage
+	rows    sums.Adder
+	waiting int64 // bytes of the blocks that rows keeps
+	grown   int64 // bytes not yet counted in usage
 }
 
 func newAdder(e *Engine, q SumsQuery, u *usage) *adder {
-	a := &adder{SumsQuery: q, engine: e, usage: u, series: map[Labels]*tally{}, targets: map[string]targets{}}
-	if !q.CountsOnly {
-		a.scratch = new(hist.Dense)
-	}
-	return a
+	return &adder{SumsQuery: q, engine: e, usage: u, series: map[Labels]*tally{}, targets: map[string]targets{}}
 }
 
 func (a *adder) addRegion(ctx context.Context, region string, pieces []ledger.Piece) error {
@@ -61,7 +59,11 @@ func (a *adder) addRegion(ctx context.Context, region string, pieces []ledger.Pi
 		if err := a.usage.take(a.grown); err != nil {
 			return err
 		}
-		a.grown = 0
+		if a.grown, a.waiting, s.bytes = 0, a.waiting+s.bytes, 0; a.waiting > a.engine.limits.MemoryBytes/64 {
+			if err := a.settle(); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
@@ -103,6 +105,9 @@ func (a *adder) target(service string, k sums.Key) *tally {
 	if a.By&ByKind != 0 {
 		l.Kind = k.Kind
 	}
+	if a.By&ByServed != 0 && Served(k.Kind) {
+		l.Kind = span.KindServer
+	}
 	if a.By&ByStatus != 0 {
 		l.Status = k.Status
 	}
@@ -129,32 +134,44 @@ func (a *adder) add(t *tally, r *sums.Row) {
 			t.steps, a.grown = slices.Insert(t.steps, t.last, step{start: start}), a.grown+pointBytes
 		}
 	}
-	sum := &t.steps[t.last].Sum
-	before := sum.Bytes()
-	sum.Add(r, a.scratch)
-	a.grown += sum.Bytes() - before
+	a.rows.Add(&t.steps[t.last].Sum, r, !a.CountsOnly)
+}
+
+// settle decodes the histograms that wait.
+func (a *adder) settle() error {
+	for _, t := range a.series {
+		before := t.buckets
+		t.buckets = 0
+		for i := range t.steps {
+			v, err := a.rows.Finish(&t.steps[i].Sum)
+			if err != nil {
+				return err
+			}
+			t.buckets += int64(cap(v.Durations))
+		}
+		if err := a.usage.take(bucketBytes * (t.buckets - before)); err != nil {
+			return err
+		}
+	}
+	a.rows.Reset()
+	a.waiting = 0
+	return nil
 }
 
 func (a *adder) finish() ([]*Series, error) {
+	if err := a.settle(); err != nil {
+		return nil, err
+	}
 	all := make([]*Series, 0, len(a.series))
 	for labels, t := range a.series {
-		s, grown := &Series{labels, make([]Point, len(t.steps))}, int64(0)
+		s := &Series{labels, make([]Point, len(t.steps))}
 		for i := range t.steps {
-			step := &t.steps[i]
-			grown -= step.Bytes()
-			v, err := step.Finish(a.scratch)
-			if err != nil {
-				return nil, err
-			}
-			if s.Points[i].Value, grown = *v, grown+bucketBytes*int64(cap(v.Durations)); a.Step > 0 {
-				s.Points[i].Start = time.Unix(0, step.start).UTC()
+			v, _ := a.rows.Finish(&t.steps[i].Sum) // it is settled
+			if s.Points[i].Value = *v; a.Step > 0 {
+				s.Points[i].Start = time.Unix(0, t.steps[i].start).UTC()
 			}
 		}
-		if all, t.steps = append(all, s), nil; grown > 0 {
-			if err := a.usage.take(grown); err != nil {
-				return nil, err
-			}
-		}
+		all = append(all, s)
 	}
 	slices.SortFunc(all, func(a, b *Series) int {
 		if a.Service != b.Service {

@@ -1,74 +1,92 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sort"
 
 	"tracefold/internal/calltree"
+	"tracefold/internal/model/group"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/regen"
 	"tracefold/internal/span"
 )
 
 // DefaultDealt is how many spans a ShapeQuery deals for its critical paths, unless it says otherwise.
-const DefaultDealt = 1_000_000
+const DefaultDealt = 100_000
 
-// lottery picks the blocks to deal, by priority sampling: a block's chance grows
-// with the time that its top spans took, and falls with the cost of dealing it.
+// lottery shares a budget of spans among blocks. A block's share of trees grows with
+// the time that its top spans took, and falls with the root of what one costs to deal.
 type lottery struct {
-	budget, spans int
-	random        *rand.Rand
-	tickets       []ticket
-	threshold     float64 // the highest priority that lost
+	budget  float64
+	tickets []ticket
 }
 
 type ticket struct {
 	*groupPaths
-	block          int
-	size, priority float64
+	block *group.Block
+	merit float64
 }
 
-func (t ticket) spans() int { return int(t.Blocks[t.block].Spans) }
+// trees returns how many of its trees a ticket gets on average, at so many for each unit of merit.
+func (t ticket) trees(rate float64) float64 { return min(rate*t.merit, float64(t.block.Pieces)) }
 
-func newLottery(budget int) *lottery {
-	return &lottery{budget: budget, random: rand.New(rand.NewPCG(1, 1))} // the same question gets the same answer
-}
+func (t ticket) cost() float64 { return float64(t.block.Spans) / float64(t.block.Pieces) }
 
-func (l *lottery) enter(g *groupPaths) {
+// tickets returns those of a group's blocks, and about the memory that they keep.
+func (g *groupPaths) tickets() (all []ticket, bytes int64) {
+	const cellBytes, binBytes = 64, 8
 	for i, b := range g.Blocks {
-		var nanos float64
+		t := ticket{groupPaths: g, block: &g.Blocks[i]}
 		for _, c := range b.Cells {
-			if g.roles[c.Path] != top {
+			if bytes += cellBytes + binBytes*int64(len(c.Bins)); g.roles[c.Path] != top {
 				continue
 			}
 			for _, bin := range c.Bins {
-				nanos += float64(bin.Count) * float64(1+hist.Value(bin.Bucket, int(g.Habits[c.Path].Scale)))
+				t.merit += float64(bin.Count) * float64(1+hist.Value(bin.Bucket, int(g.Habits[c.Path].Scale)))
 			}
 		}
-		t := ticket{groupPaths: g, block: i, size: nanos / math.Sqrt(float64(b.Spans))}
-		if t.priority = t.size / (1 - l.random.Float64()); t.priority > l.threshold {
-			l.tickets, l.spans = append(l.tickets, t), l.spans+t.spans()
+		if t.merit /= math.Sqrt(t.cost()); t.merit > 0 {
+			all = append(all, t)
 		}
 	}
-	if l.spans/2 > l.budget {
-		l.draw()
-	}
+	return all, bytes
 }
 
-// draw keeps the highest priorities, until they have spent the budget.
-func (l *lottery) draw() {
-	slices.SortFunc(l.tickets, func(a, b ticket) int { return cmp.Compare(b.priority, a.priority) })
-	l.spans = 0
-	for i, t := range l.tickets {
-		if l.spans >= l.budget {
-			l.threshold, l.tickets = t.priority, slices.Delete(l.tickets, i, len(l.tickets))
-			return
+// rate returns the trees for each unit of merit that spend the budget, or deal everything.
+func (l *lottery) rate() float64 {
+	const steps, least = 2048, -100.0 // eighths of an octave
+	rate := func(step int) float64 { return math.Exp2(least + float64(step)/8) }
+	return rate(sort.Search(steps, func(step int) bool {
+		var spans float64
+		for _, t := range l.tickets {
+			spans += t.trees(rate(step)) * t.cost()
 		}
-		l.spans += t.spans()
+		return spans >= l.budget
+	}))
+}
+
+// draw calls fn with a sample of each block that wins a tree, and with how many trees each of its own stands for.
+func (l *lottery) draw(ctx context.Context, fn func(g *groupPaths, sample *group.Block, weight float64)) error {
+	rate, random := l.rate(), rand.New(rand.NewPCG(1, 1)) // the same question gets the same answer
+	luck := random.Float64()
+	for _, t := range l.tickets {
+		share, all := t.trees(rate), float64(t.block.Pieces)
+		trees := math.Ceil(share)
+		if luck += share / trees; luck < 1 {
+			continue
+		}
+		sample := t.block
+		if luck--; trees < all {
+			sample = t.Thin(sample, uint32(trees), random.Float64)
+		}
+		if fn(t.groupPaths, sample, all/share); ctx.Err() != nil {
+			return ctx.Err()
+		}
 	}
+	return nil
 }
 
 // timer adds dealt trees to the paths of all shapes, and to those of their own shape.
@@ -86,20 +104,15 @@ type timer struct {
 // time deals the lottery's blocks, and fills in Critical.
 func (t *timer) time(ctx context.Context, l *lottery) error {
 	var blocks regen.Blocks
-	l.draw()
-	for i, won := range l.tickets {
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		weight := max(1, l.threshold/won.size)
-		blocks.Deal(won.Group, won.block, uint64(i), func(tree []regen.Timed) {
+	err := l.draw(ctx, func(g *groupPaths, sample *group.Block, weight float64) {
+		blocks.Deal(g.Group, sample, uint64(t.trees), func(tree []regen.Timed) {
 			for at, s := range tree {
-				if won.roles[s.Path] == top {
-					t.add(won.groupPaths, tree[at:at+int(s.Size)], weight)
+				if g.roles[s.Path] == top {
+					t.add(g, tree[at:at+int(s.Size)], weight)
 				}
 			}
 		})
-	}
+	})
 	// Each top's time is known exactly, so the sample only has to share it out.
 	for _, p := range t.all.Children {
 		if p.dealt > 0 {
@@ -111,7 +124,7 @@ func (t *timer) time(ctx context.Context, l *lottery) error {
 			p.scaleCritical(float64(p.Count) * p.Durations.Sum() / float64(p.Durations.Count()) / p.dealt)
 		}
 	}
-	return nil
+	return err
 }
 
 func (t *timer) add(g *groupPaths, tree []regen.Timed, weight float64) {

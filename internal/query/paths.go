@@ -65,11 +65,11 @@ func (p *Path) scaleCritical(by float64) {
 type groupPaths struct {
 	*group.Group
 	roles []role
-	ops   []*span.Op // nil for those outside
+	ops   []*span.Op // set for all but those outside
 }
 
 // addCells counts a group's spans, exactly. It returns about how much memory that took.
-func (p *Path) addCells(g *groupPaths) (bytes int64) {
+func (p *Path) addCells(g *groupPaths, scratch *hist.Dense) (bytes int64) {
 	cells := make([][]*group.Cell, len(g.Paths))
 	for _, b := range g.Blocks {
 		for i := range b.Cells {
@@ -87,9 +87,11 @@ func (p *Path) addCells(g *groupPaths) (bytes int64) {
 		for _, c := range cells[i] {
 			to.count(uint64(c.Count), g.Paths[i].Status)
 			for _, bin := range c.Bins {
-				to.Durations = to.Durations.Add(hist.Index(hist.Value(bin.Bucket, scale)), uint64(bin.Count))
+				scratch.Count(hist.Rescale(bin.Bucket, scale), uint64(bin.Count))
 			}
 		}
+		scratch.Add(to.Durations)
+		to.Durations = scratch.Take(to.Durations)
 		bytes += bucketBytes * int64(cap(to.Durations))
 		for child := g.Paths[i].First; child < g.Paths[i].End && depth < maxPathDepth; child++ {
 			add(to, child, depth+1)

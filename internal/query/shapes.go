@@ -7,10 +7,14 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
-	"tracefold/internal/model/group"
+	"tracefold/internal/background"
+	"tracefold/internal/model"
+	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
 )
 
@@ -74,7 +78,7 @@ func (e *Engine) Shapes(ctx context.Context, q ShapeQuery) (*Shapes, error) {
 		return nil, fmt.Errorf("%w: name a service", ErrInvalid)
 	}
 	return run(ctx, e, q.Filter, func(ctx context.Context, s *selection) (*Shapes, error) {
-		c := &census{ShapeQuery: q, shapes: map[uint64]*Shape{}, paths: &Path{}, lottery: newLottery(cmp.Or(q.Dealt, DefaultDealt))}
+		c := &census{ShapeQuery: q, shapes: map[uint64]*Shape{}, paths: &Path{}, lottery: &lottery{budget: float64(cmp.Or(q.Dealt, DefaultDealt))}}
 		read, models, err := e.sample(ctx, s, cmp.Or(q.Models, DefaultShapeModels), func(m Model) error { return c.addModel(ctx, m) })
 		if err != nil {
 			return nil, err
@@ -101,6 +105,7 @@ type census struct {
 	shapes  map[uint64]*Shape
 	paths   *Path
 	lottery *lottery
+	scratch hist.Dense
 }
 
 func (c *census) time(ctx context.Context, result *Shapes) error {
@@ -130,41 +135,71 @@ func (c *census) addModel(ctx context.Context, m Model) error {
 	if service == nil {
 		return err
 	}
-	ops, err := service.Ops()
-	if err != nil {
-		return err
-	}
 	catalog, err := m.Catalog()
 	if err != nil {
 		return err
 	}
-	own := func(p *group.Path) bool { return service.FirstOp <= p.Op && p.Op < service.EndOp }
-	var windows []int64
-	for _, number := range catalog.With(service) {
-		g, err := m.Group(number)
-		if err = cmp.Or(ctx.Err(), err); err != nil {
+	numbers := catalog.With(service)
+	groups := make([]*found, len(numbers))
+	reading, ctx := errgroup.WithContext(ctx)
+	var next atomic.Int64
+	for range min(background.Cores(), 1+len(numbers)/8) {
+		reading.Go(func() (err error) {
+			for i := int(next.Add(1) - 1); i < len(numbers) && err == nil; i = int(next.Add(1) - 1) {
+				if err = ctx.Err(); err == nil {
+					groups[i], err = c.read(m, service, numbers[i])
+				}
+			}
 			return err
-		}
-		roles := make([]role, len(g.Paths))
-		windows = g.Windows(windows)
-		for i := range g.Paths {
-			if p := &g.Paths[i]; own(p) && (p.Parent < 0 || !own(&g.Paths[p.Parent])) && m.Keep(m.Model.Start(windows[i])) &&
-				(c.Operation == "" || ops[p.Op-service.FirstOp].Name == c.Operation) {
-				roles[i] = top
-			} else if p.Parent >= 0 && roles[p.Parent] != outside {
-				roles[i] = below
-			}
-		}
-		if slices.Contains(roles, top) {
-			if err := c.addGroup(m, g.Group, roles); err != nil {
-				return err
-			}
+		})
+	}
+	err = reading.Wait()
+	for i := 0; i < len(groups) && err == nil; i++ {
+		if groups[i] != nil {
+			err = c.addGroup(m, groups[i])
 		}
 	}
-	return nil
+	return err
 }
 
-func (c *census) addGroup(m Model, g *group.Group, roles []role) error {
+// found is a group that has some of the trees asked for.
+type found struct {
+	*groupPaths
+	tickets []ticket
+}
+
+// read returns a group, or nil if it has no such tree. It may run beside others.
+func (c *census) read(m Model, service *model.Service, number int) (*found, error) {
+	read, err := m.Group(number)
+	if err != nil {
+		return nil, err
+	}
+	g, windows := &groupPaths{read.Group, make([]role, len(read.Paths)), make([]*span.Op, len(read.Paths))}, read.Windows(nil)
+	own := func(path int32) bool {
+		return path >= 0 && service.FirstOp <= g.Paths[path].Op && g.Paths[path].Op < service.EndOp
+	}
+	for i, p := range g.Paths {
+		under := p.Parent >= 0 && g.roles[p.Parent] != outside
+		if !under && !own(int32(i)) {
+			continue
+		}
+		if g.ops[i], _, err = m.Op(p.Op); err != nil {
+			return nil, err
+		}
+		if own(int32(i)) && !own(p.Parent) && m.Keep(m.Model.Start(windows[i])) && (c.Operation == "" || g.ops[i].Name == c.Operation) {
+			g.roles[i] = top
+		} else if under {
+			g.roles[i] = below
+		}
+	}
+	if !slices.Contains(g.roles, top) {
+		return nil, nil
+	}
+	tickets, bytes := g.tickets()
+	return &found{g, tickets}, m.Take(bytes)
+}
+
+func (c *census) addGroup(m Model, g *found) (err error) {
 	trees := make([]uint64, len(g.Shapes))
 	g.Census(func(shape, n uint32, _ bool) { trees[shape] = uint64(n) })
 	for i, s := range slices.Backward(g.Shapes) {
@@ -173,33 +208,27 @@ func (c *census) addGroup(m Model, g *group.Group, roles []role) error {
 		}
 	}
 	made := make([]*Shape, len(g.Shapes))
-	ops := make([]*span.Op, len(g.Paths))
 	var children []Child
 	for i, s := range g.Shapes {
-		if roles[s.Path] == outside {
+		if g.roles[s.Path] == outside {
 			continue
 		}
-		op, _, err := m.Op(g.Paths[s.Path].Op)
-		if err != nil {
-			return err
-		}
-		ops[s.Path], children = op, children[:0]
+		children = children[:0]
 		for _, run := range s.Children {
 			children = append(children, Child{made[run.Shape], run.Count})
 		}
-		if made[i], err = c.intern(m, op, g.Paths[s.Path].Status, children); err != nil {
+		if made[i], err = c.intern(m, g.ops[s.Path], g.Paths[s.Path].Status, children); err != nil {
 			return err
 		}
-		if roles[s.Path] == top {
+		if g.roles[s.Path] == top {
 			made[i].trees += trees[i]
 		}
 	}
 	if c.Timed == nil {
 		return nil
 	}
-	paths := &groupPaths{g, roles, ops}
-	c.lottery.enter(paths)
-	return m.Take(c.paths.addCells(paths))
+	c.lottery.tickets = append(c.lottery.tickets, g.tickets...)
+	return m.Take(c.paths.addCells(g.groupPaths, &c.scratch))
 }
 
 // shapeID names a shape, given the sum of its children's ids.

@@ -23,7 +23,11 @@ const (
 	ByName
 	ByKind
 	ByStatus
+	ByServed // the Kind is that of a server for all that are Served, and else zero
 )
+
+// Served reports whether spans of a kind are requests that a service serves.
+func Served(k span.Kind) bool { return k == span.KindServer || k == span.KindConsumer }
 
 // PerWindow is the Step that gives a point for each window.
 const PerWindow time.Duration = 1
@@ -61,6 +65,8 @@ type SumsQuery struct {
 
 	// CountsOnly leaves the histograms out, which is quicker and smaller.
 	CountsOnly bool
+	// Unshared keeps the answer out of the cache, for a caller that has its own.
+	Unshared bool
 }
 
 func (q *SumsQuery) calls() bool { return q.Table == sums.Calls || q.Table == sums.Callers }
@@ -169,7 +175,7 @@ func (e *Engine) addUp(ctx context.Context, q SumsQuery, scopes []scope, u *usag
 		}
 		return a.finish()
 	}
-	if q.MatchKey == "" && (q.MatchService != nil || q.MatchName != nil || q.MatchSpan != nil) {
+	if q.Unshared || q.MatchKey == "" && (q.MatchService != nil || q.MatchName != nil || q.MatchSpan != nil) {
 		return add()
 	}
 	var own []*Series

@@ -18,8 +18,8 @@ type Blocks struct {
 }
 
 // Deal calls fn with each tree of a block, in preorder. The tree is reused after fn returns.
-func (b *Blocks) Deal(g *group.Group, block int, seed uint64, fn func([]Timed)) {
-	d := b.dealer.deal(g, &g.Blocks[block], seed)
+func (b *Blocks) Deal(g *group.Group, block *group.Block, seed uint64, fn func([]Timed)) {
+	d := b.dealer.deal(g, block, seed)
 	for _, top := range d.tops {
 		t := b.tree[:0]
 		for i, s := range d.spans[top : top+d.spans[top].size] {

@@ -4,7 +4,6 @@
 package sums
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -117,39 +116,52 @@ func (r *Row) Value(durations bool) *Value {
 	return v
 }
 
-// Sum adds up rows. It lets their histograms wait as they are stored, and then decodes many at once.
+// Sum is some rows, added up by an Adder.
 type Sum struct {
-	value   Value
-	waiting []byte
+	value Value
+	last  int32 // its last histogram that waits, plus one
 }
 
-const mostWaiting = 8 << 10
+// Adder adds rows to sums. It lets their histograms wait as they are stored, and
+// then decodes those of one sum together. So it keeps their blocks until Reset.
+type Adder struct {
+	waiting []waiting
+	scratch hist.Dense
+}
 
-// Add adds a row, and its histogram if scratch is not nil. A malformed one fails the Scan or Finish.
-func (s *Sum) Add(r *Row, scratch *hist.Dense) {
-	if s.value.Add(r.Value(false)); scratch == nil {
-		return
-	}
-	if s.waiting = append(s.waiting, r.durations...); len(s.waiting) > mostWaiting {
-		_, err := s.Finish(scratch)
-		r.err = cmp.Or(r.err, err)
+type waiting struct {
+	encoded []byte
+	before  int32 // as Sum.last
+}
+
+// Add adds a row to a sum, and its histogram if durations is set.
+func (a *Adder) Add(s *Sum, r *Row, durations bool) {
+	if s.value.Add(r.Value(false)); durations {
+		a.waiting = append(a.waiting, waiting{r.durations, s.last})
+		s.last = int32(len(a.waiting))
 	}
 }
 
-// Finish returns the sum so far.
-func (s *Sum) Finish(scratch *hist.Dense) (*Value, error) {
-	if len(s.waiting) > 0 {
-		if !scratch.AddEncoded(s.waiting) {
+// Finish returns a sum so far.
+func (a *Adder) Finish(s *Sum) (*Value, error) {
+	if s.last == 0 {
+		return &s.value, nil
+	}
+	for ; s.last > 0; s.last = a.waiting[s.last-1].before {
+		if !a.scratch.AddEncoded(a.waiting[s.last-1].encoded) {
 			return nil, fmt.Errorf("%w: a histogram in a sums file", codec.ErrCorrupt)
 		}
-		scratch.Add(s.value.Durations)
-		s.value.Durations, s.waiting = scratch.Take(s.value.Durations), s.waiting[:0]
 	}
+	a.scratch.Add(s.value.Durations)
+	s.value.Durations = a.scratch.Take(s.value.Durations)
 	return &s.value, nil
 }
 
-// Bytes is about the memory that s refers to.
-func (s *Sum) Bytes() int64 { return int64(cap(s.waiting) + 16*cap(s.value.Durations)) }
+// Reset lets go of the blocks. Every sum must have been finished since its last row.
+func (a *Adder) Reset() {
+	clear(a.waiting)
+	a.waiting = a.waiting[:0]
+}
 
 // Index says where each block of a file is.
 type Index struct {

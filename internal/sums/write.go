@@ -12,7 +12,6 @@ import (
 	"tracefold/internal/background"
 	"tracefold/internal/codec"
 	"tracefold/internal/model"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
 )
 
@@ -177,10 +176,10 @@ func RollUp(sources []Source, start time.Time) (File, error) {
 		}
 		indexes[i] = x
 	}
-	w, scratch := newWriter(start), new(hist.Dense)
+	w, adder := newWriter(start), new(Adder)
 	for service := range services {
 		for t := range Profiles {
-			g, err := addUp(sources, indexes, t, service, scratch)
+			g, err := addUp(sources, indexes, t, service, adder)
 			if err != nil {
 				return File{}, err
 			}
@@ -191,7 +190,8 @@ func RollUp(sources []Source, start time.Time) (File, error) {
 }
 
 // addUp adds the sources' rows of one table and service.
-func addUp(sources []Source, indexes []*Index, t Table, service string, scratch *hist.Dense) (_ group, err error) {
+func addUp(sources []Source, indexes []*Index, t Table, service string, adder *Adder) (_ group, err error) {
+	defer adder.Reset()
 	byKey, g, row := map[Key]*Sum{}, group{}, new(Row)
 	for i, x := range indexes {
 		j, ok := x.Find(service)
@@ -208,14 +208,14 @@ func addUp(sources []Source, indexes []*Index, t Table, service string, scratch 
 				sum = new(Sum)
 				byKey[Key{string(r.Name), r.Kind, r.Status}] = sum
 			}
-			sum.Add(r, scratch)
+			adder.Add(sum, r, true)
 		})
 		if err != nil {
 			return nil, err
 		}
 	}
 	for k, sum := range byKey {
-		if g[k], err = sum.Finish(scratch); err != nil {
+		if g[k], err = adder.Finish(sum); err != nil {
 			return nil, err
 		}
 	}

@@ -88,11 +88,11 @@ func rank(all []*ends) []*change {
 	}
 	judged := func(p *packed) bool { return p.served == serves[p.service] }
 	compare := func(region string, regions ...*ends) {
-		before, after := table{}, table{}
+		var firsts, lasts []*period
 		for _, e := range regions {
-			before.addPeriod(e.first, e.ranges[0], judged)
-			after.addPeriod(e.last, e.ranges[1], judged)
+			firsts, lasts = append(firsts, e.first), append(lasts, e.last)
 		}
+		before, after := byService(firsts, judged), byService(lasts, judged)
 		for service := range after {
 			before.at(service)
 		}

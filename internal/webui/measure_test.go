@@ -68,40 +68,13 @@ func cpuTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// BenchmarkRoutes prints the CPU time of each route, the first time and again.
-func BenchmarkRoutes(b *testing.B) {
-	s, rows, causes := stored(b, workload.Incident)
-	took := func(label, path string) {
-		fmt.Printf("%-28s", label)
-		for range 2 {
-			before := cpuTime()
-			w := s.request(path)
-			fmt.Printf(" %6d ms (%d, %d kB)", (cpuTime() - before).Milliseconds(), w.Code, w.Body.Len()/1000)
-		}
-		fmt.Println()
-	}
-	for _, name := range []string{"windows", "services", "changes"} {
-		took(name, route(name, 0, *minutes))
-	}
-	half := *minutes / 2
-	for i, service := range []string{rows[0].Name, causes[2].Service, rows[len(rows)/2].Name} {
-		which := []string{"busiest", "planted", "median"}[i]
-		for _, name := range []string{"windows", "series", "breakdown"} {
-			took(which+" "+name, route(name, 0, *minutes, "service", service, "by", "operation"))
-		}
-		for _, name := range []string{"attributes", "trees", "profile", "traces"} {
-			took(which+" "+name, route(name, half, *minutes, "service", service, "base_from", at(0).Unix(), "base_to", at(half).Unix()))
-		}
-	}
-}
-
 // BenchmarkCriticalPaths compares the estimate from so many dealt spans with
 // dealing them all, by total variation distance over operations.
 func BenchmarkCriticalPaths(b *testing.B) {
 	s, rows, _ := stored(b, workload.Reference)
 	for _, r := range []row{rows[0], rows[5], rows[30]} {
 		want, _ := criticalShares(s, r.Name, math.MaxInt)
-		for _, dealt := range []int{100_000, 500_000, query.DefaultDealt} {
+		for _, dealt := range []int{query.DefaultDealt / 4, query.DefaultDealt, 10 * query.DefaultDealt} {
 			before := cpuTime()
 			got, _ := criticalShares(s, r.Name, dealt)
 			fmt.Printf("%-24s %9d spans, %7d dealt: %.3f, %d ms\n", r.Name, r.Count, dealt, shortfall(want, got), (cpuTime() - before).Milliseconds())

@@ -2,13 +2,12 @@ package webui
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"tracefold/internal/codec"
 	"tracefold/internal/ledger"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/query"
 	"tracefold/internal/sums"
 )
@@ -18,21 +17,15 @@ import (
 type period struct {
 	services []packed
 	reported time.Duration
+	length   time.Duration // of the range
 }
 
-// packed is a service's spans of one kind. It keeps their histogram in about a tenth of its memory.
+// packed is a service's requests served, or its other spans. It keeps their histogram in about a tenth of its memory.
 type packed struct {
 	service   string
 	served    bool
 	sum       sums.Value // without Durations
 	durations []byte
-}
-
-// value returns the spans, in the memory of buf.
-func (p *packed) value(buf hist.Histogram) sums.Value {
-	v := p.sum
-	v.Durations = hist.Read(codec.NewReader(p.durations), buf)
-	return v
 }
 
 // newPeriods holds three for each of 32 regions. With 2,100 services, each is about 2 MB.
@@ -51,16 +44,16 @@ func (s *server) period(ctx context.Context, r query.Region, from, to time.Time)
 }
 
 func (s *server) loadPeriod(ctx context.Context, r query.Region, f query.Filter) (*period, error) {
-	answer, err := s.engine.Sums(ctx, query.SumsQuery{Filter: f, By: query.ByService | query.ByKind})
+	answer, err := s.engine.Sums(ctx, query.SumsQuery{Filter: f, By: query.ByService | query.ByServed, Unshared: true})
 	if err != nil {
 		return nil, err
 	}
-	p := &period{reported: reported(r, answer.Gaps, f.From, f.To)}
+	p := &period{reported: reported(r, answer.Gaps, f.From, f.To), length: f.To.Sub(f.From)}
+	var durations []byte
 	for _, series := range answer.Series {
 		v := series.Points[0].Value
-		durations := v.Durations.Append(nil)
-		v.Durations = nil
-		p.services = append(p.services, packed{series.Service, served(series.Kind), v, durations})
+		durations, v.Durations = v.Durations.Append(durations[:0]), nil
+		p.services = append(p.services, packed{series.Service, query.Served(series.Kind), v, slices.Clone(durations)})
 	}
 	return p, nil
 }

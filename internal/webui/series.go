@@ -12,10 +12,6 @@ import (
 	"tracefold/internal/span"
 )
 
-// served reports whether spans of a kind are requests that a service serves. Changes
-// are looked for in those, if there are any: its many quick calls would dilute them.
-func served(k span.Kind) bool { return k == span.KindServer || k == span.KindConsumer }
-
 // serviceQuery reads which of a service's spans a page is about.
 func serviceQuery(r *http.Request, f query.Filter) (query.SumsQuery, error) {
 	q := query.SumsQuery{Filter: f, MatchKey: fmt.Sprintf("ui %q %q", r.Form.Get("kind"), r.Form.Get("operation"))}
@@ -26,7 +22,7 @@ func serviceQuery(r *http.Request, f query.Filter) (query.SumsQuery, error) {
 	case f.Service == "":
 		return q, fmt.Errorf("%w: name a service", query.ErrInvalid)
 	case kind == "served":
-		q.MatchSpan = func(k span.Kind, _ span.Status) bool { return served(k) }
+		q.MatchSpan = func(k span.Kind, _ span.Status) bool { return query.Served(k) }
 	case kind != "":
 		return q, fmt.Errorf("%w: kind must be served, or absent", query.ErrInvalid)
 	}
@@ -200,8 +196,9 @@ func (s *server) series(r *http.Request, f query.Filter) (any, error) {
 	}, nil
 }
 
+// onset looks at the requests served, if there are any: a service's many quick calls would dilute them.
 func (g grid) onset(regions []query.Region, answer query.Sums) *onset {
-	requests := slices.DeleteFunc(slices.Clone(answer.Series), func(s *query.Series) bool { return !served(s.Kind) })
+	requests := slices.DeleteFunc(slices.Clone(answer.Series), func(s *query.Series) bool { return !query.Served(s.Kind) })
 	narrowed := len(requests) > 0 && len(requests) < len(answer.Series)
 	if narrowed {
 		answer.Series = requests

@@ -60,17 +60,25 @@ func (t table) rows() []row {
 	return rows
 }
 
-// addPeriod adds the spans that keep accepts, by service.
-func (t table) addPeriod(p *period, f query.Filter, keep func(*packed) bool) {
-	var buf hist.Histogram
-	for i := range p.services {
-		if !keep(&p.services[i]) {
-			continue
+// byService adds up the spans that keep accepts.
+func byService(periods []*period, keep func(*packed) bool) table {
+	t, durations := table{}, map[string][][]byte{}
+	for _, p := range periods {
+		for i := range p.services {
+			if s := &p.services[i]; keep(s) {
+				t.at(s.service).add(&s.sum, perSecond(s.sum.Count, p.reported, p.length))
+				durations[s.service] = append(durations[s.service], s.durations)
+			}
 		}
-		v := p.services[i].value(buf)
-		t.at(p.services[i].service).add(&v, perSecond(v.Count, p.reported, f.To.Sub(f.From)))
-		buf = v.Durations
 	}
+	scratch := new(hist.Dense)
+	for service, all := range durations {
+		for _, encoded := range all {
+			scratch.AddEncoded(encoded) // loadPeriod wrote it
+		}
+		t[service].Durations = scratch.Take(nil)
+	}
+	return t
 }
 
 // services lists every service's spans over the range.
@@ -85,9 +93,5 @@ func (s *server) services(r *http.Request, f query.Filter) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := table{}
-	for _, p := range periods {
-		t.addPeriod(p, f, func(*packed) bool { return true })
-	}
-	return map[string]any{"rows": t.rows()}, nil
+	return map[string]any{"rows": byService(periods, func(*packed) bool { return true }).rows()}, nil
 }

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"tracefold/internal/query"
 )
 
@@ -82,24 +84,29 @@ func (s *server) trees(r *http.Request, f query.Filter) (any, error) {
 	return s.callTrees.get(r.Context(), key, func() (*trees, error) { return s.compareTrees(r.Context(), q, base) })
 }
 
-func (s *server) compareTrees(ctx context.Context, q query.ShapeQuery, base *query.Filter) (_ *trees, err error) {
-	before, counts := &query.Shapes{Paths: &query.Path{}}, map[uint64]uint64{}
-	t := &trees{}
+func (s *server) compareTrees(ctx context.Context, q query.ShapeQuery, base *query.Filter) (*trees, error) {
+	before, was, t := &query.Shapes{Paths: &query.Path{}}, q, &trees{}
+	c := comparison{counts: map[uint64]uint64{}}
+	var baseline errgroup.Group // beside the range itself
 	if base != nil {
-		was := q
 		was.Filter, was.Timed = *base, func(*query.Shapes) []int { return nil }
-		if before, err = s.shapes(ctx, was); err != nil {
-			return nil, err
-		}
-		t.Before = new(censusOf(before))
-		for _, c := range before.Shapes {
-			counts[c.ID] = c.Trees
-		}
+		baseline.Go(func() (err error) {
+			if before, err = s.shapes(ctx, was); err != nil {
+				return err
+			}
+			t.Before, c.trees = new(censusOf(before)), before.Trees
+			for _, one := range before.Shapes {
+				c.counts[one.ID] = one.Trees
+			}
+			return nil
+		})
 	}
-	c := comparison{counts, before.Trees}
-	q.Timed = c.notable
+	q.Timed = func(all *query.Shapes) []int {
+		_ = baseline.Wait() // it is checked below
+		return c.notable(all)
+	}
 	now, err := s.shapes(ctx, q)
-	if err != nil {
+	if err = cmp.Or(err, baseline.Wait()); err != nil {
 		return nil, err
 	}
 	t.Now, t.Spots, t.Shapes = censusOf(now), spots(now, before), []shape{}
@@ -107,7 +114,7 @@ func (s *server) compareTrees(ctx context.Context, q query.ShapeQuery, base *que
 	for _, one := range now.Shapes {
 		if one.Paths != nil {
 			t.Shapes = append(t.Shapes, shape{
-				fmt.Sprintf("%016x", one.ID), one.Spans, one.Trees, share(one.Trees, now.Trees), share(counts[one.ID], before.Trees),
+				fmt.Sprintf("%016x", one.ID), one.Spans, one.Trees, share(one.Trees, now.Trees), share(c.counts[one.ID], before.Trees),
 				c.isNew(one, now), outline(one.Paths, nil, one.Trees, 0, maxShapePaths),
 			})
 		}
@@ -115,8 +122,8 @@ func (s *server) compareTrees(ctx context.Context, q query.ShapeQuery, base *que
 	return t, nil
 }
 
-// shapes reads about a second's worth of models. The time for one grows roughly
-// with the square root of its spans.
+// shapes reads fewer models if they are large. The time for one grows roughly with
+// the square root of its spans.
 func (s *server) shapes(ctx context.Context, q query.ShapeQuery) (*query.Shapes, error) {
 	const mostModels, effort = 200, 4000
 	windows, err := s.engine.States(ctx, q.Filter)

@@ -28,6 +28,9 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src
 // pages are one level deep, so that their relative links also work behind a proxy's prefix.
 var pages = []string{"{$}", "service", "trees", "attributes", "traces", "trace", "profile"}
 
+// callTreesAtOnce is half of the least number of turns that the engine has for one service. Each answer takes two, and one waits for the other.
+const callTreesAtOnce = 8
+
 // handler answers one JSON route.
 type handler = func(*http.Request, query.Filter) (any, error)
 
@@ -49,7 +52,7 @@ func Mount(mux *http.ServeMux, e *query.Engine, a *archive.Archive) {
 	for _, f := range files {
 		handle("ui/"+f.Name(), file(f.Name()))
 	}
-	s := &server{engine: e, archive: a, periods: newPeriods(), overviews: newMemo[any](16, 4), callTrees: newMemo[*trees](32, 2)}
+	s := &server{engine: e, archive: a, periods: newPeriods(), overviews: newMemo[any](16, 4), callTrees: newMemo[*trees](32, callTreesAtOnce)}
 	for name, route := range map[string]handler{
 		"status": s.status, "windows": s.windows, "services": s.shared(s.services), "changes": s.shared(s.changes),
 		"series": s.series, "breakdown": s.breakdown, "trees": s.trees, "attributes": s.attributes, "profile": s.profile,

@@ -97,5 +97,13 @@ func Value(bucket uint16, scale int) int64 {
 	return lo + int64(float64(hi-lo)*(float64(lo)/(float64(lo)+float64(hi)))+0.5)
 }
 
+// Rescale converts a bucket of a scale to one at Scale.
+func Rescale(bucket uint16, scale int) uint16 {
+	if scale >= Scale {
+		return bucket >> (scale - Scale)
+	}
+	return Index(Value(bucket, scale))
+}
+
 // Width is the most by which two durations of one bucket differ, as a share of the shorter.
 func Width(scale int) float64 { return math.Exp2(math.Exp2(-float64(scale))) - 1 }

@@ -1,0 +1,67 @@
+package group
+
+import (
+	"math"
+	"slices"
+
+	"tracefold/internal/model/tree"
+)
+
+// Thin returns a block with a fair sample of so many of b's trees, and of each cell's
+// durations and places. unit returns random numbers from 0 up to 1.
+func (g *Group) Thin(b *Block, pieces uint32, unit func() float64) *Block {
+	thin, trees := &Block{Pieces: pieces}, sampler(b.Pieces, pieces, unit())
+	uses, spans := make([]uint32, len(g.Shapes)), make([]uint32, len(g.Paths))
+	for _, run := range b.Roots {
+		if run.Count = trees(run.Count); run.Count > 0 {
+			thin.Roots, uses[run.Shape] = append(thin.Roots, run), uses[run.Shape]+run.Count
+		}
+	}
+	for i, s := range slices.Backward(g.Shapes) {
+		if uses[i] == 0 {
+			continue
+		}
+		spans[s.Path], thin.Spans = spans[s.Path]+uses[i], thin.Spans+uses[i]
+		for _, run := range s.Children {
+			uses[run.Shape] += uses[i] * run.Count
+		}
+	}
+	for _, c := range b.Cells {
+		if spans[c.Path] > 0 {
+			thin.Cells = append(thin.Cells, thinCell(c, spans[c.Path], g.Habits[c.Path].Scale, unit))
+		}
+	}
+	return thin
+}
+
+func thinCell(c Cell, count uint32, scale uint8, unit func() float64) Cell {
+	bins, octaves, spans := c.Bins, c.Octaves, sampler(c.Count, count, unit())
+	c.Bins, c.Octaves, c.Count = nil, nil, count
+	for i := 0; len(bins) > 0; i++ {
+		var kept uint32
+		for octave := bins[0].Bucket >> scale; len(bins) > 0 && bins[0].Bucket>>scale == octave; bins = bins[1:] {
+			if n := spans(bins[0].Count); n > 0 {
+				c.Bins, kept = append(c.Bins, Bin{bins[0].Bucket, n}), kept+n
+			}
+		}
+		if octaves != nil && kept > 0 {
+			o, places := octaves[i], sampler(octaves[i].Count(), kept, unit())
+			for place := range tree.Places {
+				o.Places[place] = places(o.Places[place])
+			}
+			c.Octaves = append(c.Octaves, o)
+		}
+	}
+	return c
+}
+
+// sampler picks some things, evenly spaced, of a total that it is given stretch by stretch. It returns each stretch's share.
+func sampler(total, some uint32, unit float64) func(stretch uint32) uint32 {
+	at := min(uint64(math.Floor(unit*float64(total))), uint64(total)-1)
+	return func(stretch uint32) uint32 {
+		at += uint64(stretch) * uint64(some)
+		n := at / uint64(total)
+		at -= n * uint64(total)
+		return uint32(n)
+	}
+}
