@@ -96,12 +96,22 @@ func (d *dealer) arrange(i int32, spans []dealtSpan) {
 			s.offset = max(latest-1-toInt(d.unit()*float64(min(s.duration, lasted))), room)
 		}
 		latest, lasted = max(latest, s.offset+s.duration), s.duration
-		// An instant overlaps a sibling only if it is strictly within it.
 		if next := c + s.size; s.duration == 0 && s.offset < room && (n.link == joins || next < end && d.nodes[next].link == joins) {
-			s.offset++
+			d.placeInstant(n, s, spans[stage].offset)
 		}
 	}
 	d.settle(stage, end, toInt(plan.frontier), spans)
+}
+
+// placeInstant starts an instant in a stage of several spans. It overlaps a sibling only if it is strictly within it.
+// Where instants are few, the stages were learnt without them, and they go just before their stage.
+func (d *dealer) placeInstant(n *node, s *dealtSpan, stage int64) {
+	const many = 0.33
+	if d.unit() < float64(d.hands[n.path].instants/many) {
+		s.offset++
+	} else if n.place == tree.Inside {
+		s.offset = max(stage-1, 0)
+	}
 }
 
 // settle decides which of a stage's tied spans ends last, and returns the stage's new end.
