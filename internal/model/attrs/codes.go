@@ -120,7 +120,19 @@ func (c *codes) bytes() int64 {
 
 func pairBytes(p *span.Pair) int { return 64 + len(p.Value) }
 
-// touchBundles loads the steady values of some bundles, so that the cache misses overlap.
+// touch loads what a Fitter will look up for some spans, so that the cache misses overlap.
+func (c *codes) touch(nodes []Node) {
+	var sum uint64
+	for i := range nodes {
+		sum += c.layouts.home(classHash(&nodes[i])).hash
+		if r := nodes[i].Span.Resource; r != nil {
+			sum += c.byHash.home(r.Hash).hash
+		}
+	}
+	c.touched = sum
+}
+
+// touchBundles does the same for the steady values of some bundles.
 func (c *codes) touchBundles(codes []uint32) {
 	var sum uint64
 	for _, code := range codes {

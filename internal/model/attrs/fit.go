@@ -29,7 +29,25 @@ type Fitter struct {
 	codes    codes
 	services []service
 	byID     map[uint64]uint32
+	paces    []pace // by service
 	traces   uint32
+
+	// What the last spans add to their services. Handed over together, it misses the cache far less.
+	staged  []uint16 // rows, each after its service in two words
+	digests []digest
+}
+
+// pace is the little of a service that every span needs.
+type pace struct {
+	spans             uint64
+	traces, lastTrace uint32 // how many its log has, and the Fitter's count at the last
+	thinned           uint8  // once counts were dropped for lack of memory, one span in 2^thinned is counted
+}
+
+// digest is that of an opaque value.
+type digest struct {
+	key            uint64
+	value, service uint32
 }
 
 // service is what a Fitter holds of one service.
@@ -37,10 +55,6 @@ type service struct {
 	// A row of the log is a bundle and a cell in two words, its number of further
 	// words, and the codes of the resource and of the values that are not steady.
 	tail       []uint16
-	spans      uint64
-	traces     uint64 // in the log
-	lastTrace  uint32
-	thinned    uint8 // once counts were dropped for lack of memory, one span in 2^thinned is counted
 	lostKeys   bool
 	remainders []remainder
 	heredity   []heredity
@@ -51,8 +65,7 @@ type service struct {
 
 // remainder is the opaque values of a key.
 type remainder struct {
-	hash uint64     // of the key
-	key  *span.Pair // any that has it
+	key uint64
 	sketch
 }
 
@@ -63,6 +76,8 @@ const (
 	longCode = 1 << 15
 	// A log is counted at twice the size of its counts, within these bounds.
 	leastLog, mostLog = 256 << 10, 2 << 20
+	// mostStaged is in bytes.
+	mostStaged = 2 << 20
 	// chunkWords is the size that a log's chunks grow to.
 	chunkWords = 4096
 	// firstValues is how many values of a key a shard keeps, however rare, while memory lasts.
@@ -83,7 +98,9 @@ func NewFitter(memoryBytes int64) *Fitter {
 }
 
 // Bytes is about the memory in use.
-func (f *Fitter) Bytes() int64 { return f.bytes + f.codes.bytes() }
+func (f *Fitter) Bytes() int64 { return f.bytes + f.codes.bytes() + f.stagedBytes() }
+
+func (f *Fitter) stagedBytes() int64 { return int64(2*len(f.staged) + 16*len(f.digests)) }
 
 func classHash(n *Node) uint64 {
 	return mix(n.Op + 3*n.Service + uint64(bit(n.Span.Status == span.StatusError)))
@@ -95,35 +112,17 @@ func (f *Fitter) Add(nodes []Node) {
 	f.traces++
 	for from := 0; from < len(nodes); from += batch {
 		to := min(from+batch, len(nodes))
-		f.touch(nodes[from:to])
+		f.codes.touch(nodes[from:to])
 		for i := from; i < to; i++ {
 			f.add(nodes, i)
 		}
-		if f.Bytes() > f.limit || len(f.codes.bundles) > maxBundles-2*batch {
-			f.shed()
-		}
-	}
-}
-
-// touch loads what add will need, in loops whose cache misses overlap.
-func (f *Fitter) touch(nodes []Node) {
-	var sum uint64
-	var hashes [batch]uint64
-	for i := range nodes {
-		hashes[i] = classHash(&nodes[i])
-		sum += f.codes.layouts.home(hashes[i]).hash
-		if r := nodes[i].Span.Resource; r != nil {
-			sum += f.codes.byHash.home(r.Hash).hash
-		}
-	}
-	for _, hash := range hashes[:len(nodes)] {
-		if e := f.codes.layouts.home(hash); e.hash != 0 {
-			for s, i := &f.services[e.value.service], 0; i < min(len(s.remainders), 4); i++ {
-				sum += s.remainders[i].hash
+		full := func() bool { return f.Bytes() > f.limit || len(f.codes.bundles) > maxBundles-2*batch }
+		if full() || f.stagedBytes() > min(mostStaged, f.limit/32) {
+			if f.flush(); full() {
+				f.shed()
 			}
 		}
 	}
-	f.codes.touched = sum
 }
 
 // layout returns the layout of a span's class, with a bundle that the span fits.
@@ -139,7 +138,7 @@ func (f *Fitter) layout(n *Node) *layout {
 	var known bool
 	if l.service, known = f.byID[n.Service]; !known {
 		l.service = uint32(len(f.services))
-		f.byID[n.Service], f.services = l.service, append(f.services, service{})
+		f.byID[n.Service], f.services, f.paces = l.service, append(f.services, service{}), append(f.paces, pace{})
 	}
 	f.codes.rebundle(l, n, f.codes.firstPlaces(n.Span.Attrs))
 	return l
@@ -148,20 +147,18 @@ func (f *Fitter) layout(n *Node) *layout {
 func (f *Fitter) add(nodes []Node, at int) {
 	n := &nodes[at]
 	l, attrs := f.layout(n), n.Span.Attrs
-	s := &f.services[l.service]
-	if s.spans++; s.thinned > 0 && mix(s.spans)&(1<<s.thinned-1) != 0 {
+	p := &f.paces[l.service]
+	if p.spans++; p.thinned > 0 && mix(p.spans)&(1<<p.thinned-1) != 0 {
 		return
 	}
 	if len(attrs) > maxAttrs {
-		attrs, s.lostKeys = attrs[:maxAttrs], true
+		attrs, f.services[l.service].lostKeys = attrs[:maxAttrs], true
 	}
-	if need := 5 + 2*len(attrs); cap(s.tail)-len(s.tail) < need {
-		f.extend(s, need)
-	}
-	s.traces, s.lastTrace = s.traces+uint64(bit(s.lastTrace != f.traces)), f.traces
+	p.traces, p.lastTrace = p.traces+uint32(bit(p.lastTrace != f.traces)), f.traces
 	head := l.bundle<<cellWidth | uint32(cellOf(n.Span))
-	row := s.tail
-	row = append(row, uint16(head), uint16(head>>16), 0)
+	row, digests := f.staged, f.digests
+	row = append(row, uint16(l.service), uint16(l.service>>16), uint16(head), uint16(head>>16), 0)
+	first := len(row)
 	if r := n.Span.Resource; r != nil {
 		row = f.codes.append(row, r.Hash, item{resource: r})
 	}
@@ -174,14 +171,34 @@ func (f *Fitter) add(nodes []Node, at int) {
 			}
 		}
 		if a.Digest != 0 && a.Opaque {
-			f.addDigest(s, a)
+			digests = append(digests, digest{a.KeyHash, a.Digest, l.service})
 		}
 	}
-	row[len(s.tail)+2] = uint16(len(row) - len(s.tail) - 3)
-	s.tail = row
+	row[first-1] = uint16(len(row) - first)
+	f.staged, f.digests = row, digests
 	// Each shard asks about a few spans of a service, and ever fewer.
-	if n.Parent >= 0 && (s.spans <= 16 || mix(s.spans)&(8<<min(bits.Len64(s.spans>>6), 20)-1) == 0) {
-		f.ask(s, nodes, at, l.places)
+	if n.Parent >= 0 && (p.spans <= 16 || mix(p.spans)&(8<<min(bits.Len64(p.spans>>6), 20)-1) == 0) {
+		f.ask(&f.services[l.service], nodes, at, l.places)
+	}
+}
+
+// flush hands what is staged to the services.
+func (f *Fitter) flush() {
+	for rest := f.staged; len(rest) > 0; {
+		s, row := &f.services[uint32(rest[0])|uint32(rest[1])<<16], rest[2:5+rest[4]]
+		if cap(s.tail)-len(s.tail) < len(row) {
+			f.extend(s, len(row))
+		}
+		s.tail, rest = append(s.tail, row...), rest[2+len(row):]
+	}
+	for _, d := range f.digests {
+		f.remainder(&f.services[d.service], d.key).add(d.value)
+	}
+	f.staged, f.digests = f.staged[:0], f.digests[:0]
+	for i := range f.services {
+		if s := &f.services[i]; s.logBytes >= min(max(leastLog, 2*int64(len(s.counted))), mostLog, f.limit/16) {
+			f.count(i, firstValues)
+		}
 	}
 }
 
@@ -191,18 +208,18 @@ func (f *Fitter) grew(s *service, bytes int) {
 	f.bytes += int64(bytes)
 }
 
-func (f *Fitter) addDigest(s *service, a span.Attr) {
+// remainder returns the sketch of a key's opaque values.
+func (f *Fitter) remainder(s *service, key uint64) *sketch {
 	for i := range s.remainders {
-		if s.remainders[i].hash == a.KeyHash {
-			s.remainders[i].add(a.Digest)
-			return
+		if s.remainders[i].key == key {
+			return &s.remainders[i].sketch
 		}
 	}
-	if before := cap(s.remainders); len(s.remainders) < maxKeys {
-		s.remainders = append(s.remainders, remainder{hash: a.KeyHash, key: a.Pair})
-		s.remainders[len(s.remainders)-1].add(a.Digest)
+	if before := cap(s.remainders); len(s.remainders) < maxKeys { // else the service is flagged, and any will do
+		s.remainders = append(s.remainders, remainder{key: key})
 		f.grew(s, (cap(s.remainders)-before)*int(unsafe.Sizeof(remainder{})))
 	}
+	return &s.remainders[len(s.remainders)-1].sketch
 }
 
 func (f *Fitter) ask(s *service, nodes []Node, at int, steady uint64) {
@@ -215,11 +232,8 @@ func (f *Fitter) ask(s *service, nodes []Node, at int, steady uint64) {
 	f.grew(s, (cap(s.heredity)-before)*int(unsafe.Sizeof(heredity{})))
 }
 
-// extend gives a log a new tail with room for a row, after counting it if it is long.
+// extend gives a log a new tail with room for a row.
 func (f *Fitter) extend(s *service, words int) {
-	if s.logBytes >= min(max(leastLog, 2*int64(len(s.counted))), mostLog, f.limit/16) {
-		f.count(s, firstValues)
-	}
 	if len(s.tail) > 0 {
 		s.chunks = append(s.chunks, s.tail)
 	}
@@ -227,55 +241,64 @@ func (f *Fitter) extend(s *service, words int) {
 	f.grew(s, 2*cap(s.tail))
 }
 
+// load returns a workspace with all that a service has, apart from what is staged.
+func (f *Fitter) load(service int) *workspace {
+	w, p := newWorkspace(), &f.paces[service]
+	w.load(&f.services[service], &f.codes)
+	w.traces, w.lost.thinned, p.traces = w.traces+uint64(p.traces), w.lost.thinned || p.thinned > 0, 0
+	return w
+}
+
 // count empties a service's log into its counts. room is for sum.prune.
-func (f *Fitter) count(s *service, room int) {
-	if s.logBytes == 0 {
+func (f *Fitter) count(service, room int) {
+	if f.services[service].logBytes == 0 {
 		return
 	}
-	w := newWorkspace()
+	w := f.load(service)
 	defer w.release()
-	w.load(s, &f.codes)
 	w.countMost()
 	w.prune(room)
 	w.bytes = w.appendPartial(w.bytes[:0])
-	f.replace(s, slices.Clone(w.bytes))
+	f.replace(service, slices.Clone(w.bytes))
 }
 
 // replace drops a service's log and counts, for other counts.
-func (f *Fitter) replace(s *service, counted []byte) {
+func (f *Fitter) replace(at int, counted []byte) {
+	s := &f.services[at]
 	f.bytes += int64(len(counted)-len(s.counted)) - s.logBytes
-	*s = service{spans: s.spans, lastTrace: s.lastTrace, thinned: s.thinned, counted: counted}
+	*s = service{counted: counted}
 }
 
 // shed frees memory, at the cost of the services that use most.
 func (f *Fitter) shed() {
 	// Adding a log to counts rewrites them, so those logs go first that are longest beside their counts.
-	for _, s := range f.largest(func(s *service) int64 { return s.logBytes << 10 / int64(len(s.counted)+4096) }) {
+	for _, i := range f.largest(func(s *service) int64 { return s.logBytes << 10 / int64(len(s.counted)+4096) }) {
 		if f.Bytes() > f.limit-f.limit/8 {
-			f.count(s, gatedValues)
+			f.count(i, gatedValues)
 		}
 	}
 	if f.Bytes() <= f.limit-f.limit/16 && len(f.codes.bundles) < maxBundles/2 {
 		return
 	}
 	for i := range f.services {
-		f.count(&f.services[i], gatedValues)
+		f.count(i, gatedValues)
 	}
 	f.codes.reset()
-	for _, s := range f.largest(func(s *service) int64 { return int64(len(s.counted)) }) {
+	for _, i := range f.largest(func(s *service) int64 { return int64(len(s.counted)) }) {
 		if f.Bytes() > f.limit-f.limit/6 {
-			s.thinned = min(s.thinned+1, 32)
-			f.replace(s, nil)
+			f.paces[i].thinned = min(f.paces[i].thinned+1, 32)
+			f.replace(i, nil)
 		}
 	}
 }
 
-func (f *Fitter) largest(size func(*service) int64) []*service {
-	all := make([]*service, len(f.services))
+// largest returns the services' numbers by falling size.
+func (f *Fitter) largest(size func(*service) int64) []int {
+	all := make([]int, len(f.services))
 	for i := range all {
-		all[i] = &f.services[i]
+		all[i] = i
 	}
-	slices.SortStableFunc(all, func(a, b *service) int { return cmp.Compare(size(b), size(a)) })
+	slices.SortStableFunc(all, func(a, b int) int { return cmp.Compare(size(&f.services[b]), size(&f.services[a])) })
 	return all
 }
 
@@ -285,13 +308,16 @@ func (f *Fitter) AppendPartial(dst []byte, id uint64) []byte {
 	if !ok {
 		return dst
 	}
-	s, w := &f.services[at], newWorkspace()
+	if len(f.staged) > 0 {
+		f.flush()
+	}
+	w := f.load(int(at))
 	defer w.release()
-	if w.load(s, &f.codes); len(w.rows) > shippedRows {
+	if len(w.rows) > shippedRows {
 		w.countMost()
 	}
 	w.prune(firstValues)
 	dst = w.appendPartial(dst)
-	f.replace(s, nil)
+	f.replace(int(at), nil)
 	return dst
 }

@@ -34,7 +34,7 @@ func (w *workspace) release() {
 	}
 }
 
-// load fills the sum with all that a Fitter holds of a service.
+// load fills the sum with a service's counts and log.
 func (w *workspace) load(s *service, c *codes) {
 	if s.counted != nil {
 		if err := w.addPartial(s.counted); err != nil {
@@ -42,12 +42,11 @@ func (w *workspace) load(s *service, c *codes) {
 			w.lost.thinned = true
 		}
 	}
-	w.traces += s.traces
-	w.lost.keys, w.lost.thinned = w.lost.keys || s.lostKeys, w.lost.thinned || s.thinned > 0
+	w.lost.keys = w.lost.keys || s.lostKeys
 	w.addLog(append(s.chunks, s.tail), c)
 	for i := range s.remainders {
-		id := w.keyOfPair(s.remainders[i].key, false)
-		w.keys[id].remainder.merge(s.remainders[i].sketch[:])
+		// The log has the key, in a row or a bundle.
+		w.keys[w.ids.find(mix(s.remainders[i].key)).value].remainder.merge(s.remainders[i].sketch[:])
 	}
 	for _, h := range s.heredity {
 		key := &w.keys[resourceKey]

@@ -135,10 +135,12 @@ func (b *builder) setOdds(c *cause, holders []holder) {
 	}
 	for round := 1; round <= rounds+2; round++ {
 		clear(got)
+		settled := true
 		for i := range holders {
 			h, status := &holders[i], b.t.classes[holders[i].class].status
 			if round <= rounds {
 				step := h.want * quotas[status] / wanted[status] / h.spread(odds, nil)
+				settled = settled && (h.want*max(step-1, 1-step) < 0.25 || step > 0.95 && step < 1.05)
 				h.tilt *= step * float32(math.Sqrt(float64(min(max(step, 0.5), 2)))) // overshooting speeds it up
 				h.tilt = min(max(h.tilt, 1.0/4096), 4096)
 			}
@@ -147,6 +149,9 @@ func (b *builder) setOdds(c *cause, holders []holder) {
 				h.tilt = fromSteps(tiltSteps * int(c.tilts[h.class]))
 			}
 			h.spread(odds, got)
+		}
+		if settled {
+			rounds = min(rounds, round+1)
 		}
 		for i, q := range c.quotas {
 			odds[i] *= q.evenOdds() * (max(float32(q.of)-got[i], 0) + 0.25) / (got[i] + 1e-9)
