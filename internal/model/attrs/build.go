@@ -136,8 +136,7 @@ func (b *builder) lostAtIntake(k *sumKey, values []uint32) bool {
 	}
 	named, opaque := uint64(len(values)-1), uint64(k.remainder.estimate())
 	few := named <= gatedValues && opaque <= gatedValues*3/2
-	recur := 2*min(uses, b.traces) >= 5*max(named, opaque)+6
-	return few && recur && float64(b.total[values[other]]) > gatedLoss*float64(uses)
+	return few && b.recur(max(named, opaque), uses) && float64(b.total[values[other]]) > gatedLoss*float64(uses)
 }
 
 // addDomains gives the table its members, resources and keys, without piles.

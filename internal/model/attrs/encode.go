@@ -1,9 +1,12 @@
 package attrs
 
 import (
+	"cmp"
 	"math/bits"
+	"slices"
 
 	"tracefold/internal/entropy"
+	"tracefold/internal/model/text"
 )
 
 // keyContexts is how many keys of a table learn their own odds.
@@ -69,15 +72,62 @@ func (f *forms) walk(t *Table, fn func(c int, col entropy.Column) uint64) {
 // smallDomain is the most values for which a fixed value is written as it is, and not as a step.
 const smallDomain = 16
 
+// encoder writes the blocks of tables that share one list of words.
 type encoder struct {
 	w      *entropy.Writer
-	places map[string]int
+	words  []string // sorted
+	usages map[string]*usage
+	price  float64 // of the words of the table at hand
 }
 
-// encode appends a table's block to dst.
-func (e *encoder) encode(dst []byte, t *Table) []byte {
-	if len(t.keys) == 0 {
-		return dst
+// usage is a word's place in the list, how many tables use it, and what each pays for it.
+type usage struct {
+	place, users int
+	price        float64
+}
+
+func newEncoder(tables []*Table) *encoder {
+	e := &encoder{w: entropy.NewWriter(), usages: map[string]*usage{}}
+	use := func(d *domain) {
+		for _, word := range d.words[min(1, len(d.words)):] {
+			u := e.usages[word]
+			if u == nil {
+				u = new(usage)
+				e.usages[word], e.words = u, append(e.words, word)
+			}
+			u.users++
+		}
+	}
+	for _, t := range tables {
+		for m := range t.members {
+			use(&t.members[m])
+		}
+		for k := range t.keys {
+			use(&t.keys[k].domain)
+		}
+	}
+	slices.Sort(e.words)
+	// A word's share of the compressed list goes by what it does not have in common with the one before.
+	usages := make([]*usage, len(e.words))
+	var plain float64
+	for i, word := range e.words {
+		u := e.usages[word]
+		if usages[i], u.place, u.price = u, i, float64(2+len(word)); i > 0 {
+			u.price -= float64(text.Shared(e.words[i-1], word))
+		}
+		plain += u.price
+	}
+	scale := float64(len(text.Append(nil, e.words))) / plain
+	for _, u := range usages {
+		u.price *= scale / float64(u.users)
+	}
+	return e
+}
+
+// encode returns a table's block, and its bytes with its share of the words.
+func (e *encoder) encode(t *Table) (block []byte, price int) {
+	if e.price = 0; len(t.keys) == 0 {
+		return nil, 0
 	}
 	w := e.w
 	w.Count(colClasses, len(t.classes))
@@ -107,15 +157,18 @@ func (e *encoder) encode(dst []byte, t *Table) []byte {
 		e.piles(t, k, &f)
 		e.dependencies(t, k)
 	}
-	return w.Finish(dst)
+	block = w.Finish(nil)
+	return block, len(block) + int(e.price)
 }
 
 func (e *encoder) domain(d *domain) {
 	e.w.Count(colWords, len(d.words)-1)
 	next, context := 0, 1
 	for _, word := range d.words[1:] {
-		// While costs are estimated, a remainder may not be among the words.
-		at := max(e.places[word], next)
+		// While rungs are priced, a remainder may not be among the words.
+		u := cmp.Or(e.usages[word], &usage{price: 4})
+		at := max(u.place, next)
+		e.price += u.price
 		e.w.Uint(colWords.In(context), uint64(at-next))
 		next, context = at+1, 2+min(at-next, 1)
 	}

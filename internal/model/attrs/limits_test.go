@@ -107,6 +107,20 @@ func TestAFrequentValueIsFoundAfterItsKeyIsFull(t *testing.T) {
 	}
 }
 
+func TestAnIdentifierOfTracesKeepsOnlyWhatStandsOut(t *testing.T) {
+	sent := repeat(300, func(rng *rand.Rand, i int) (t trace) {
+		for range 4 {
+			t = append(t, made(rng, "s", fmt.Sprint("op", rng.IntN(3)), 1, str("request", max(i, 10))))
+		}
+		return t
+	})
+	f := fit(t, sent, fitOptions{shards: 2})
+	got := countValues(f.deal(sent, true))[serviceKey{service: "s", key: "request"}]
+	if len(got) > 10 || got[*str("request", 10)] != 44 || len(f.reports["s"].GaveUp) > 0 {
+		t.Errorf("%d values, the frequent one %d times; gave up %q", len(got), got[*str("request", 10)], f.reports["s"].GaveUp)
+	}
+}
+
 func TestOpaqueValuesFlagOnlyAKeyWithFew(t *testing.T) {
 	opaque := func(s *span.Span, value int) {
 		s.Attrs = append(s.Attrs, span.Attr{Pair: span.NewOpaquePair("k", span.TypeString), Digest: uint32(mix(uint64(value + 1)))})

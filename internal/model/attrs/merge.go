@@ -2,11 +2,7 @@ package attrs
 
 import (
 	"bytes"
-	"maps"
 	"slices"
-
-	"tracefold/internal/entropy"
-	"tracefold/internal/model/text"
 )
 
 // Rungs is the number of rungs. Rung 0 is the default, and the last keeps no attributes.
@@ -55,33 +51,6 @@ func (m *Merger) Add(parts [][]byte, index func(op uint64) int) error {
 	return nil
 }
 
-func (t *Table) eachWord(fn func(word string)) {
-	each := func(d *domain) {
-		for _, word := range d.words[min(1, len(d.words)):] {
-			fn(word)
-		}
-	}
-	for m := range t.members {
-		each(&t.members[m])
-	}
-	for k := range t.keys {
-		each(&t.keys[k].domain)
-	}
-}
-
-// dictionary returns the sorted words of tables, and the place of each.
-func dictionary(tables []*Table) ([]string, map[string]int) {
-	places := map[string]int{}
-	for _, t := range tables {
-		t.eachWord(func(word string) { places[word] = 0 })
-	}
-	words := slices.Sorted(maps.Keys(places))
-	for i, word := range words {
-		places[word] = i
-	}
-	return words, places
-}
-
 // Prices returns each service's bytes at each rung, with its share of the words, in the order of Add.
 //
 // Coarser rungs are seldom used, so only the large tables and a few small ones are
@@ -91,31 +60,17 @@ func (m *Merger) Prices() [][Rungs]int {
 	if len(m.prices) == len(m.tables) {
 		return m.prices
 	}
-	words, places := dictionary(m.tables)
-	wordPrices := m.wordPrices(words, places)
-	m.words, m.blocks, m.prices = words, nil, make([][Rungs]int, len(m.tables))
-	e := encoder{w: entropy.NewWriter(), places: places}
-	price := func(t *Table) (block []byte, bytes int) {
-		var sum float64
-		t.eachWord(func(word string) {
-			if at, ok := places[word]; ok {
-				sum += wordPrices[at]
-			} else { // a remainder that only this rung has
-				sum += 4
-			}
-		})
-		block = e.encode(nil, t)
-		return block, len(block) + int(sum)
-	}
+	e := newEncoder(m.tables)
+	m.words, m.blocks, m.prices = e.words, nil, make([][Rungs]int, len(m.tables))
 	var priced [Rungs]int // the sums of the small tables that were priced
 	small := 0
 	for i, t := range m.tables {
-		block, bytes := price(t)
+		block, bytes := e.encode(t)
 		m.blocks, m.prices[i][0] = append(m.blocks, block), bytes
 		sampled := bytes < large && (small%every == 0 || bytes > 2*priced[0])
 		for rung := 1; rung < Rungs; rung++ {
 			if sampled || bytes >= large {
-				_, m.prices[i][rung] = price(t.atRung(rung))
+				_, m.prices[i][rung] = e.encode(t.atRung(rung))
 			} else {
 				m.prices[i][rung] = bytes * priced[rung] / max(priced[0], 1)
 			}
@@ -126,28 +81,6 @@ func (m *Merger) Prices() [][Rungs]int {
 		small += bit(bytes < large)
 	}
 	return m.prices
-}
-
-// wordPrices returns the bytes that each table which uses a word pays for it.
-func (m *Merger) wordPrices(words []string, places map[string]int) []float64 {
-	users := make([]float64, len(words))
-	for _, t := range m.tables {
-		t.eachWord(func(word string) { users[places[word]]++ })
-	}
-	prices := make([]float64, len(words))
-	var plain float64
-	for i, word := range words {
-		prices[i] = float64(2 + len(word))
-		if i > 0 {
-			prices[i] -= float64(text.Shared(words[i-1], word))
-		}
-		plain += prices[i]
-	}
-	scale := float64(len(text.Append(nil, words))) / plain
-	for i := range prices {
-		prices[i] *= scale / users[i]
-	}
-	return prices
 }
 
 func (t *Table) report() Report {
@@ -189,12 +122,12 @@ func (m *Merger) Encode(rungs []int) (words []string, blocks [][]byte, reports [
 	if len(m.blocks) == len(rungs) && slices.Equal(tables, m.tables) {
 		return m.words, m.blocks, reports
 	}
-	words, places := dictionary(tables)
-	e := encoder{w: entropy.NewWriter(), places: places}
+	e := newEncoder(tables)
 	for _, t := range tables {
-		blocks = append(blocks, e.encode(nil, t))
+		block, _ := e.encode(t)
+		blocks = append(blocks, block)
 	}
-	return words, blocks, reports
+	return e.words, blocks, reports
 }
 
 // WordShares returns how much of each service's price at rung 0 is for words, which the link sends only when they are new.

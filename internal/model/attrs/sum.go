@@ -1,9 +1,6 @@
 package attrs
 
 import (
-	"cmp"
-	"math"
-	"slices"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
@@ -184,108 +181,4 @@ func (s *sum) totals(hits []uint32) []uint64 {
 		}
 	}
 	return n
-}
-
-// mostValues is how many values of a key are kept at all, beside steady ones.
-const mostValues = 1024
-
-// prune leaves out all but the busiest keys. A key with over room values keeps
-// those that are steady, such as routes, and the most frequent others.
-func (s *sum) prune(room int) {
-	if len(s.keys) <= maxKeys && !slices.ContainsFunc(s.keys[resourceKey+1:], func(k sumKey) bool { return k.values > room }) {
-		return
-	}
-	n := s.totals(s.hits)
-	steady, to := make([]bool, len(s.values)), make([]uint32, len(s.values))
-	for _, b := range s.bundles {
-		for _, v := range s.list(b.steady) {
-			steady[v] = true
-		}
-	}
-	byKey, uses := make([][]uint32, len(s.keys)), make([]uint64, len(s.keys))
-	for id, v := range s.values {
-		to[id], uses[v.key] = uint32(id), uses[v.key]+n[id]
-		if !v.other && !steady[id] && s.keys[v.key].values > room {
-			byKey[v.key] = append(byKey[v.key], uint32(id))
-		}
-	}
-	kept := s.busiestKeys(uses)
-	for key := resourceKey + 1; key < len(byKey); key++ {
-		if values := byKey[key]; len(values) > room && kept[key] {
-			s.keys[key].many = true
-			for _, v := range rareValues(values, n, uses[key]) {
-				s.keys[key].remainder.add(uint32(s.values[v].hash))
-				to[v] = s.other(uint32(key), s.values[v].typ)
-			}
-		}
-	}
-	for id := range to {
-		if !kept[s.values[id].key] {
-			to[id] = nothing
-		}
-	}
-	s.replace(to)
-}
-
-// busiestKeys returns which keys are kept.
-func (s *sum) busiestKeys(uses []uint64) []bool {
-	uses[resourceKey] = math.MaxUint64
-	kept, order := make([]bool, len(uses)), make([]int, len(uses))
-	for key := range order {
-		order[key] = key
-	}
-	slices.SortStableFunc(order, func(x, y int) int { return cmp.Compare(uses[y], uses[x]) })
-	for i, key := range order {
-		kept[key] = i < maxKeys
-		s.lost.keys = s.lost.keys || !kept[key] && uses[key] > 0
-	}
-	return kept
-}
-
-// rareValues returns which of a key's many values join its remainder. Those that
-// came once do if most did, as with identifiers.
-func rareValues(values []uint32, n []uint64, uses uint64) []uint32 {
-	var once, often []uint32
-	for _, v := range values {
-		if n[v] > 1 {
-			often = append(often, v)
-		} else {
-			once = append(once, v)
-		}
-	}
-	switch {
-	case len(often) > mostValues:
-		slices.SortStableFunc(often, func(x, y uint32) int { return cmp.Compare(n[y], n[x]) })
-		return append(once, often[mostValues:]...)
-	case len(values) > mostValues || 2*uint64(len(once)) > uses:
-		return once
-	}
-	return nil
-}
-
-// replace puts to[v] wherever value v is. Resources that become equal become one.
-func (s *sum) replace(to []uint32) {
-	replaceAll := func(values []uint32) {
-		for i, v := range values {
-			values[i] = to[v]
-		}
-	}
-	for id := range to {
-		if v := s.values[id]; v.key == resourceKey && id != nothing {
-			s.listed = append(s.listed[:0], s.list(v.members)...)
-			replaceAll(s.listed)
-			to[id] = s.resource(s.listed)
-		}
-		s.values[id].pruned = s.values[id].pruned || to[id] != uint32(id)
-	}
-	for _, b := range s.bundles {
-		replaceAll(s.list(b.steady))
-	}
-	replaceAll(s.hits)
-	for _, g := range []grid{s.byBundle, s.byCell} {
-		for i := range g {
-			g[i].column = to[g[i].column]
-		}
-	}
-	s.count(nil)
 }
