@@ -88,6 +88,10 @@ func read(format codec.Format, b []byte, fn func(*codec.Reader)) error {
 	if err != nil {
 		return err
 	}
+	return readAll(format, body, fn)
+}
+
+func readAll(format codec.Format, body []byte, fn func(*codec.Reader)) error {
 	r := codec.NewReader(body)
 	if fn(r); r.Len() > 0 {
 		r.Fail("bytes past the end of a " + format.Name)

@@ -281,7 +281,8 @@ func (f *Fitter) Seal() (parts [Ranges][]byte) {
 				b = codec.AppendBytes(b, []byte(f.names.Refused))
 			}
 		}
-		parts[r] = partFormat.Wrap(make([]byte, 0, len(b)+codec.Overhead), b)
+		table = codec.AppendS2(table[:0], b)
+		parts[r] = partFormat.Wrap(make([]byte, 0, len(table)+codec.Overhead), table)
 	}
 	return parts
 }

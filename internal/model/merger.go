@@ -65,37 +65,44 @@ func NewMerger(cfg Config) *Merger {
 	return &Merger{cfg: cfg, numbers: map[uint64]uint32{}, services: map[string]*owned{}, stacks: stacks.NewTable(cfg.MemoryBytes / 8)}
 }
 
-// maxOps is more than a shard's table of names ever holds.
-const maxOps = 1 << 24
+// More than a shard ever has: of operations, and of bytes for one range.
+const maxOps, maxPart = 1 << 24, math.MaxInt32
 
-// Add adds one shard's part of the range, which may be empty. It keeps part.
-// After an error, Encode fails too.
+// Add adds one shard's part of the range, which may be empty. After an error, Encode fails too.
 func (m *Merger) Add(part []byte) error {
 	if len(part) == 0 || m.err != nil {
 		return m.err
 	}
-	err := read(partFormat, part, func(r *codec.Reader) {
-		pieces := r.Uvarint()
-		m.pieceSum, m.slowSum = m.pieceSum+pieces, m.slowSum+pieces*r.Uvarint()
-		ops := m.shardOps[:0]
-		for step := r.Uvarint(); step > 0 && step < maxOps-uint64(len(ops)); step = r.Uvarint() {
-			ops = append(append(ops, make([]uint32, step-1)...), m.number(names.ReadRef(r))+1)
-		}
-		m.shardOps = ops
-		m.forest.Read(r, ops)
-		if table := codec.NewReader(r.Bytes()); table.Len() > 0 {
-			if m.flat.Merge(table, ops); table.Err() != nil {
-				r.Fail("bad flat rows")
-			}
-		}
-		for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-			m.addService(r)
-		}
-	})
+	body, err := partFormat.Unwrap(part)
+	if err == nil {
+		body, err = codec.ReadS2(nil, body, maxPart)
+	}
+	if err == nil {
+		err = readAll(partFormat, body, m.add)
+	}
 	if err != nil {
 		m.err = fmt.Errorf("merge a partial model: %w", err)
 	}
 	return m.err
+}
+
+func (m *Merger) add(r *codec.Reader) {
+	pieces := r.Uvarint()
+	m.pieceSum, m.slowSum = m.pieceSum+pieces, m.slowSum+pieces*r.Uvarint()
+	ops := m.shardOps[:0]
+	for step := r.Uvarint(); step > 0 && step < maxOps-uint64(len(ops)); step = r.Uvarint() {
+		ops = append(append(ops, make([]uint32, step-1)...), m.number(names.ReadRef(r))+1)
+	}
+	m.shardOps = ops
+	m.forest.Read(r, ops)
+	if table := codec.NewReader(r.Bytes()); table.Len() > 0 {
+		if m.flat.Merge(table, ops); table.Err() != nil {
+			r.Fail("bad flat rows")
+		}
+	}
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		m.addService(r)
+	}
 }
 
 // slow returns the fine bucket at which the region's slowest pieces begin.
