@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"tracefold/internal/api"
+	"tracefold/internal/background"
 	"tracefold/internal/exact/archive"
 	"tracefold/internal/jaeger"
 	"tracefold/internal/ledger"
@@ -45,6 +46,7 @@ func BenchmarkStoredHour(b *testing.B) {
 		b.Skip("it needs -models DIR, 5 GB of disk, and the first time 20 minutes of CPU")
 	}
 	fitModels(b)
+	background.Enable(background.Cores() + 4) // as a center does
 	c := storeHour(b)
 	public, err := net.Listen("tcp", *listen)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tracefold/internal/model/attrs"
+	"tracefold/internal/span"
 )
 
 // What is usual is taken from a few models of the time from baselineSpan to
@@ -68,19 +69,32 @@ type comparison struct {
 func (e *Engine) compare(ctx context.Context, f Filter, operation string, most int) (comparison, error) {
 	return run(ctx, e, f, func(ctx context.Context, s *selection) (c comparison, err error) {
 		c = comparison{Comparison: attrs.NewComparison(), Coverage: s.coverage(true)}
-		c.read, c.models, err = e.sample(ctx, s, most, func(m Model) error {
-			if !m.Mostly() {
-				return nil
-			}
-			table, ops, err := m.Attributes(f.Service)
+		chosen, models, err := s.sample(ctx, most)
+		if c.read, c.models = len(chosen), models; err != nil {
+			return c, err
+		}
+		type attributes struct {
+			table *attrs.Table
+			ops   []*span.Op
+		}
+		read := func(i int) (a attributes, err error) {
+			err = e.each(ctx, s, chosen[i:i+1], func(m Model) (err error) {
+				if m.Mostly() {
+					a.table, a.ops, err = m.Attributes(f.Service)
+				}
+				return err
+			})
+			return a, err
+		}
+		err = inOrder(ctx, len(chosen), read, func(a attributes) error {
 			switch {
-			case table == nil || err != nil:
+			case a.table == nil:
 			case operation == "":
-				c.Add(table, nil)
+				c.Add(a.table, nil)
 			default:
-				c.Add(table, func(op int) bool { return op < len(ops) && ops[op].Name == operation })
+				c.Add(a.table, func(op int) bool { return op < len(a.ops) && a.ops[op].Name == operation })
 			}
-			return err
+			return nil
 		})
 		return c, err
 	})

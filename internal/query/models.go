@@ -2,10 +2,14 @@ package query
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"tracefold/internal/background"
 	"tracefold/internal/ledger"
 	"tracefold/internal/model"
 )
@@ -50,9 +54,11 @@ func Models[T any](ctx context.Context, e *Engine, f Filter, begin func() T, add
 	var coverage Coverage
 	state, err := run(ctx, e, f, func(ctx context.Context, s *selection) (T, error) {
 		state := begin()
-		_, _, err := e.sample(ctx, s, 0, func(m Model) error { return add(state, m) })
-		coverage = s.coverage(true)
-		return state, err
+		all, _, err := s.sample(ctx, 0)
+		if coverage = s.coverage(true); err != nil {
+			return state, err
+		}
+		return state, e.each(ctx, s, all, func(m Model) error { return add(state, m) })
 	})
 	return state, coverage, err
 }
@@ -69,10 +75,10 @@ func (e *Engine) ModelsVersion(ctx context.Context, f Filter) (string, error) {
 	})
 }
 
-// sample calls add with at most so many of a selection's models, unless that is 0.
-func (e *Engine) sample(ctx context.Context, s *selection, most int, add func(Model) error) (read, models int, err error) {
+// sample waits for a turn, and returns at most so many of the selection's models, unless that is 0.
+func (s *selection) sample(ctx context.Context, most int) (chosen []heldBy, models int, _ error) {
 	if err := s.admit(ctx); err != nil {
-		return 0, 0, err
+		return nil, 0, err
 	}
 	var all []heldBy
 	for _, sc := range s.scopes {
@@ -80,8 +86,7 @@ func (e *Engine) sample(ctx context.Context, s *selection, most int, add func(Mo
 			all = append(all, heldBy{sc.Name, &p})
 		}
 	}
-	chosen := spread(all, most)
-	return len(chosen), len(all), e.each(ctx, s, chosen, add)
+	return spread(all, most), len(all), nil
 }
 
 func (e *Engine) each(ctx context.Context, s *selection, models []heldBy, add func(Model) error) error {
@@ -90,6 +95,30 @@ func (e *Engine) each(ctx context.Context, s *selection, models []heldBy, add fu
 		if err == nil {
 			err = add(Model{m, h.region, h.piece.Record.Start, h.piece.Windows(), &s.usage})
 			done()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// inOrder calls read with the numbers below n, on all cores and a batch at a time, and add with each result in order.
+func inOrder[T any](ctx context.Context, n int, read func(i int) (T, error), add func(T) error) error {
+	const batch = 32
+	for first := 0; first < n; first += batch {
+		var reading errgroup.Group
+		reading.SetLimit(background.Cores())
+		results := make([]T, min(batch, n-first))
+		for i := range results {
+			reading.Go(func() (err error) {
+				results[i], err = read(first + i)
+				return err
+			})
+		}
+		err := cmp.Or(reading.Wait(), ctx.Err())
+		for i := 0; i < len(results) && err == nil; i++ {
+			err = add(results[i])
 		}
 		if err != nil {
 			return err

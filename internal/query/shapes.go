@@ -7,12 +7,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/errgroup"
 
-	"tracefold/internal/background"
 	"tracefold/internal/model"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
@@ -79,11 +76,14 @@ func (e *Engine) Shapes(ctx context.Context, q ShapeQuery) (*Shapes, error) {
 	}
 	return run(ctx, e, q.Filter, func(ctx context.Context, s *selection) (*Shapes, error) {
 		c := &census{ShapeQuery: q, shapes: map[uint64]*Shape{}, paths: &Path{}, lottery: &lottery{budget: float64(cmp.Or(q.Dealt, DefaultDealt))}}
-		read, models, err := e.sample(ctx, s, cmp.Or(q.Models, DefaultShapeModels), func(m Model) error { return c.addModel(ctx, m) })
+		read, models, err := s.sample(ctx, cmp.Or(q.Models, DefaultShapeModels))
+		if err == nil {
+			err = e.each(ctx, s, read, func(m Model) error { return c.addModel(ctx, m) })
+		}
 		if err != nil {
 			return nil, err
 		}
-		result := &Shapes{Read: read, Models: models, Coverage: s.coverage(true)}
+		result := &Shapes{Read: len(read), Models: models, Coverage: s.coverage(true)}
 		for s := range maps.Values(c.shapes) {
 			if s.trees > 0 {
 				result.Shapes, result.Trees = append(result.Shapes, Counted{Shape: s, Trees: s.trees}), result.Trees+s.trees
@@ -140,26 +140,8 @@ func (c *census) addModel(ctx context.Context, m Model) error {
 		return err
 	}
 	numbers := catalog.With(service)
-	groups := make([]*found, len(numbers))
-	reading, ctx := errgroup.WithContext(ctx)
-	var next atomic.Int64
-	for range min(background.Cores(), 1+len(numbers)/8) {
-		reading.Go(func() (err error) {
-			for i := int(next.Add(1) - 1); i < len(numbers) && err == nil; i = int(next.Add(1) - 1) {
-				if err = ctx.Err(); err == nil {
-					groups[i], err = c.read(m, service, numbers[i])
-				}
-			}
-			return err
-		})
-	}
-	err = reading.Wait()
-	for i := 0; i < len(groups) && err == nil; i++ {
-		if groups[i] != nil {
-			err = c.addGroup(m, groups[i])
-		}
-	}
-	return err
+	return inOrder(ctx, len(numbers), func(i int) (*found, error) { return c.read(m, service, numbers[i]) },
+		func(g *found) error { return c.addGroup(m, g) })
 }
 
 // found is a group that has some of the trees asked for.
@@ -200,6 +182,9 @@ func (c *census) read(m Model, service *model.Service, number int) (*found, erro
 }
 
 func (c *census) addGroup(m Model, g *found) (err error) {
+	if g == nil {
+		return nil
+	}
 	trees := make([]uint64, len(g.Shapes))
 	g.Census(func(shape, n uint32, _ bool) { trees[shape] = uint64(n) })
 	for i, s := range slices.Backward(g.Shapes) {

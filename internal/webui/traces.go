@@ -47,6 +47,7 @@ func (s *server) traces(r *http.Request, f query.Filter) (any, error) {
 	for i, t := range answer.Traces {
 		found[i] = regenerated(t).summary
 	}
+	slices.SortStableFunc(found, func(a, b summary) int { return b.Start.Compare(a.Start) })
 	return map[string]any{"traces": found}, nil
 }
 
