@@ -10,6 +10,8 @@ import (
 	"os"
 	"runtime"
 	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 )
 
 var (
@@ -55,4 +57,16 @@ func InTurn(fn func()) {
 		defer func() { <-turns }()
 	}
 	Do(fn)
+}
+
+// All runs some functions side by side, each as Do does, and returns an error of theirs.
+func All(fns ...func() error) error {
+	var all errgroup.Group
+	for _, fn := range fns {
+		all.Go(func() (err error) {
+			Do(func() { err = fn() })
+			return err
+		})
+	}
+	return all.Wait()
 }

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"errors"
 	"math"
 	"sync"
 	"time"
@@ -36,8 +37,8 @@ type unpacker struct {
 	byPiece    *stitch.Links
 }
 
-// unpack calls visit with each group, in order, and returns the guide. Chunks are decoded ahead, on all cores.
-func (m *Model) unpack(owners []*Service, visit func(*unpacked)) ([]byte, error) {
+// unpack calls visit with each group, in order, and returns what finishes the guide. Chunks are decoded ahead, on all cores.
+func (m *Model) unpack(owners []*Service, visit func(*unpacked)) (guide func() ([]byte, error), _ error) {
 	u, err := m.newUnpacker()
 	if err != nil {
 		return nil, err
@@ -70,35 +71,47 @@ func (m *Model) unpack(owners []*Service, visit func(*unpacked)) ([]byte, error)
 		}
 		ahead[0] = nil
 	}
-	profiles, err := m.largeProfiles()
-	return w.finish(u.links, profiles), err
+	return func() ([]byte, error) {
+		profiles, err := m.largeProfiles()
+		return w.finish(u.links, profiles), err
+	}, nil
 }
 
 func (m *Model) newUnpacker() (*unpacker, error) {
 	u := &unpacker{Model: m}
-	r, err := m.block(m.outlineBlob)
-	if err == nil && m.outlineBlob.size > 0 {
-		u.outlines, err = group.DecodeOutlines(r, m.ops)
+	if m.usage != nil { // which is for one goroutine
+		return u, errors.Join(u.decodeOutlines(), u.decodeLinks())
+	}
+	return u, background.All(u.decodeOutlines, u.decodeLinks)
+}
+
+func (u *unpacker) decodeOutlines() error {
+	r, err := u.block(u.outlineBlob)
+	if err == nil && u.outlineBlob.size > 0 {
+		u.outlines, err = group.DecodeOutlines(r, u.ops)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var pieces uint64
 	for _, o := range u.outlines {
 		u.firstPiece, pieces = append(u.firstPiece, uint32(pieces)), pieces+uint64(o.Pieces)
 	}
-	if len(u.outlines) != m.groups || pieces > math.MaxInt32 {
-		return nil, corrupt("groups that do not match the index")
+	if len(u.outlines) != u.groups || pieces > math.MaxInt32 {
+		return corrupt("groups that do not match the index")
 	}
-	b, err := m.load(m.linkBlob)
+	return nil
+}
+
+func (u *unpacker) decodeLinks() error {
+	b, err := u.load(u.linkBlob)
 	if u.links = new(stitch.Links); b != nil {
-		u.links, err = stitch.Decode(b, m.usage)
+		u.links, err = stitch.Decode(b, u.usage)
 	}
-	if err != nil {
-		return nil, err
+	if err == nil {
+		u.byPiece = u.links.ByPiece()
 	}
-	u.byPiece = u.links.ByPiece()
-	return u, nil
+	return err
 }
 
 func (u *unpacker) decode(c chunk) (groups []*unpacked, _ error) {

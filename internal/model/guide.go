@@ -1,6 +1,7 @@
 package model
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
@@ -222,11 +223,11 @@ func (m *Model) readGuide(f file, offset int64) (*guide, error) {
 
 // guideWriter makes a guide from a model's groups, which come in order.
 type guideWriter struct {
-	headings, groups []byte
-	count            int
-	window           int64
-	byService        map[*Service]*groupList
-	services         []*Service // in order of first use
+	headings  []byte
+	groups    [][]byte
+	window    int64
+	byService map[*Service]*groupList
+	services  []*Service // in order of first use
 }
 
 type groupList struct {
@@ -239,18 +240,18 @@ func (w *guideWriter) add(g *unpacked, entry uint32, owners []*Service) {
 		w.headings = binary.AppendVarint(w.headings, v)
 	}
 	w.headings = binary.LittleEndian.AppendUint32(binary.AppendUvarint(w.headings, uint64(g.Pieces)), entry)
-	w.headings = put(append(w.headings, bit(g.Fragment)), &w.groups, g.packed)
+	w.headings = reference(append(w.headings, bit(g.Fragment)), g.packed)
 	for _, p := range g.Paths {
 		l := w.byService[owners[p.Op]]
 		if l == nil {
 			l = new(groupList)
 			w.byService[owners[p.Op]], w.services = l, append(w.services, owners[p.Op])
 		}
-		if l.steps == nil || l.last != w.count {
-			l.steps, l.last = binary.AppendUvarint(l.steps, uint64(w.count-l.last)), w.count
+		if l.steps == nil || l.last != len(w.groups) {
+			l.steps, l.last = binary.AppendUvarint(l.steps, uint64(len(w.groups)-l.last)), len(w.groups)
 		}
 	}
-	w.count, w.window = w.count+1, g.Window
+	w.groups, w.window = append(w.groups, g.packed), g.Window
 }
 
 // pageEnds is about how many ends a page holds.
@@ -270,12 +271,12 @@ func (w *guideWriter) finish(links *stitch.Links, profiles []quickProfiles) []by
 	for _, p := range profiles {
 		index = put(codec.AppendBytes(index, p.service), &blobs, p.series)
 	}
-	catalog := append(binary.AppendUvarint(nil, uint64(w.count)), w.headings...)
+	catalog := append(binary.AppendUvarint(nil, uint64(len(w.groups))), w.headings...)
 	for _, s := range w.services {
 		catalog = codec.AppendBytes(binary.AppendUvarint(catalog, uint64(s.FirstOp)), w.byService[s].steps)
 	}
 	index = put(index, &blobs, catalog)
-	return slices.Concat(header(guideFormat, index), index, blobs, w.groups)
+	return bytes.Join(append([][]byte{header(guideFormat, index), index, blobs}, w.groups...), nil)
 }
 
 // shift removes and returns the elements at a list's start that are wanted.

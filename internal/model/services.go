@@ -20,7 +20,12 @@ type shelf struct {
 
 // put appends a blob, and its length and checksum to dst.
 func put(dst []byte, blobs *[]byte, blob []byte) []byte {
-	if *blobs, dst = append(*blobs, blob...), binary.AppendUvarint(dst, uint64(len(blob))); len(blob) == 0 {
+	*blobs = append(*blobs, blob...)
+	return reference(dst, blob)
+}
+
+func reference(dst, blob []byte) []byte {
+	if dst = binary.AppendUvarint(dst, uint64(len(blob))); len(blob) == 0 {
 		return dst
 	}
 	return binary.LittleEndian.AppendUint32(dst, codec.Checksum(blob))

@@ -2,10 +2,12 @@ package model
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"tracefold/internal/background"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/hist"
@@ -88,6 +90,7 @@ type report struct {
 }
 
 // Tally decodes every group once, for Sums, Edges and the ends, of which any may be nil.
+// sum and edge may run at the same time.
 // It returns the guide, which makes trees quick to read once it is appended to the file.
 func (m *Model) Tally(sum func(Sum), edge func(Edge), ends *Ends) (guide []byte, _ error) {
 	owners, err := m.owners()
@@ -107,7 +110,7 @@ func (m *Model) Tally(sum func(Sum), edge func(Edge), ends *Ends) (guide []byte,
 	}
 	var tallies []*tally
 	var scratch hist.Dense
-	guide, err = m.unpack(owners, func(g *unpacked) {
+	finishGuide, err := m.unpack(owners, func(g *unpacked) {
 		for _, r := range reports {
 			tallies = tallies[:0]
 			for p := range g.Paths {
@@ -119,9 +122,14 @@ func (m *Model) Tally(sum func(Sum), edge func(Edge), ends *Ends) (guide []byte,
 			ends.add(g, m.Start(g.Window), owners)
 		}
 	})
-	for i := 0; err == nil && i < len(reports); i++ {
-		err = reports[i].finish()
+	if err != nil {
+		return nil, err
 	}
+	steps := []func() error{func() (err error) { guide, err = finishGuide(); return err }}
+	for _, r := range reports {
+		steps = append(steps, r.finish)
+	}
+	err = background.All(steps...)
 	return guide, err
 }
 
@@ -135,7 +143,7 @@ func addCells(g *group.Group, byPath []*tally, scratch *hist.Dense) {
 	}
 }
 
-// Sums calls fn once for each sum, in order of window, service, name, kind and status. fn may keep it.
+// Sums calls fn once for each sum, in order of window, operation's number and status. fn may keep it.
 func (m *Model) Sums(fn func(Sum)) error {
 	_, err := m.Tally(fn, nil, nil)
 	return err
@@ -157,23 +165,18 @@ func (m *Model) sumReport(rows *flat.Table, fn func(Sum)) report {
 }
 
 func (m *Model) listSums(tallies map[flat.Key]*tally, fn func(Sum)) error {
-	sums, scratch := make([]Sum, 0, len(tallies)), new(hist.Dense)
-	for key, t := range tallies {
+	scratch := new(hist.Dense)
+	for _, key := range slices.SortedFunc(maps.Keys(tallies), func(a, b flat.Key) int {
+		return cmp.Or(cmp.Compare(a.Window, b.Window), cmp.Compare(uint64(a.Op)<<8|uint64(a.Status), uint64(b.Op)<<8|uint64(b.Status)))
+	}) {
 		op, s, err := m.Op(key.Op)
 		if err != nil {
 			return err
 		}
-		sums = append(sums, Sum{m.Start(key.Window), op, key.Status, t.count, t.settle(scratch), t.error, len(s.GaveUp) > 0,
+		t := tallies[key]
+		fn(Sum{m.Start(key.Window), op, key.Status, t.count, t.settle(scratch), t.error, len(s.GaveUp) > 0,
 			slices.Contains(s.GaveUp, GaveUpNames) || slices.Contains(s.GaveUp, GaveUpServices)})
-	}
-	slices.SortFunc(sums, func(a, b Sum) int {
-		if c := cmp.Or(a.Window.Compare(b.Window), strings.Compare(a.Op.Service, b.Op.Service)); c != 0 {
-			return c
-		}
-		return cmp.Or(strings.Compare(a.Op.Name, b.Op.Name), cmp.Compare(a.Op.Kind, b.Op.Kind), cmp.Compare(a.Status, b.Status))
-	})
-	for _, s := range sums {
-		fn(s)
+		*t = tally{}
 	}
 	return nil
 }

@@ -103,6 +103,7 @@ func compareKeys(a, b Key) int {
 // FromModel makes the sums of the model of the window at start, and in the same pass its guide.
 func FromModel(m *model.Model, start time.Time) (_ File, guide []byte, _ error) {
 	w, totals := newWriter(start), group{}
+	var edges []model.Edge
 	var service string
 	var window time.Time
 	var ends model.Ends
@@ -130,9 +131,7 @@ func FromModel(m *model.Model, start time.Time) (_ File, guide []byte, _ error) 
 		if known, _ := peers(); known[s.Op.Hash].Kind != 0 {
 			peerCalls.add(Key{Name: known[s.Op.Hash].Name, Kind: span.Kind(known[s.Op.Hash].Kind)}, &v)
 		}
-	}, func(e model.Edge) {
-		w.addCall(e.Caller, e.Callee, e.Window, &Value{Count: e.Count, Errors: e.Errors, Durations: e.Durations})
-	}, &ends)
+	}, func(e model.Edge) { edges = append(edges, e) }, &ends)
 	if _, peersErr := peers(); err != nil || peersErr != nil {
 		return File{}, nil, cmp.Or(err, peersErr)
 	}
@@ -144,13 +143,18 @@ func FromModel(m *model.Model, start time.Time) (_ File, guide []byte, _ error) 
 			}
 		}
 	}
+	var f File
 	var callees, callers []byte
-	var encoding sync.WaitGroup
-	encoding.Go(func() {
-		background.InTurn(func() { callees, callers = encodeCallees(ends.Callees, start), encodeCallers(ends.Callers) })
+	_ = background.All(func() error {
+		for _, e := range edges {
+			w.addCall(e.Caller, e.Callee, e.Window, &Value{Count: e.Count, Errors: e.Errors, Durations: e.Durations})
+		}
+		f = w.finish()
+		return nil
+	}, func() error {
+		callees, callers = encodeCallees(ends.Callees, start), encodeCallers(ends.Callers)
+		return nil
 	})
-	f := w.finish()
-	encoding.Wait()
 	f.Data, f.Callees, f.Callers = slices.Concat(f.Data, callees, callers), int64(len(callees)), int64(len(callers))
 	return f, guide, nil
 }
