@@ -46,11 +46,8 @@ func keyOf(id span.TraceID) uint64 { return xxh3.Hash(id[:]) }
 
 // appendKeys appends the key of each of b's traces, most of them once.
 func appendKeys(keys []uint64, b *record.Batch) []uint64 {
-	var recent [64]uint64
 	for id := range b.Traces() {
-		if key := keyOf(id); recent[key%64] != key {
-			recent[key%64], keys = key, append(keys, key)
-		}
+		keys = append(keys, keyOf(id))
 	}
 	return keys
 }
@@ -82,19 +79,18 @@ func readRecord(data io.ReaderAt, offset, size int64) (body []byte, next int64, 
 	return body, next, err
 }
 
-// parseRecord walks a record's body. The caller releases the batch.
-func parseRecord(body []byte, p *record.Parser) (*record.Batch, error) {
+// parseRecord walks a record's body, and returns the request's size once inflated. The caller releases the batch.
+func parseRecord(body []byte, p *record.Parser) (b *record.Batch, size int, err error) {
 	var request []byte
-	var err error
 	if payload := body[bodyHead:]; body[0] != encodingS2 {
 		request, err = intake.Request{Encoding: intake.Encoding(body[0]), Body: payload}.Protobuf()
 	} else {
 		request, err = codec.ReadS2(nil, payload, 4*intake.MaxRequestBytes)
 	}
-	if err != nil {
-		return nil, err
+	if err == nil {
+		b, err = p.Traces(request)
 	}
-	return p.Traces(request)
+	return b, len(request), err
 }
 
 // file is a run of records, with their index.
@@ -207,7 +203,7 @@ func (f *file) rebuild(ctx context.Context, disk vfs.FS, p *record.Parser) (err 
 		var next int64
 		var b *record.Batch
 		if body, next, err = readRecord(data, f.size, size); err == nil {
-			b, err = parseRecord(body, p)
+			b, _, err = parseRecord(body, p)
 		}
 		if err == nil {
 			if f.last = arrivalOf(body); f.size == 0 {

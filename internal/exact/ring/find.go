@@ -13,6 +13,9 @@ import (
 	"tracefold/internal/vfs"
 )
 
+// spanBytes is a little over a usual span.
+const spanBytes = 1024
+
 // Search says what to find.
 type Search struct {
 	Traces []span.TraceID
@@ -24,7 +27,7 @@ type Search struct {
 // Found is what a search found.
 type Found struct {
 	Pieces []exact.Piece
-	Walked int // how many spans it had to read
+	Walked int // how many spans it had to read; large ones count for each spanBytes
 	Since  int64
 	Lapses []exact.Lapse // those of Reach, and what could not be searched
 }
@@ -147,12 +150,12 @@ func (f *finder) record(data vfs.File, offset, size int64) error {
 	if err != nil {
 		return err
 	}
-	b, err := parseRecord(body, f.parser)
+	b, inflated, err := parseRecord(body, f.parser)
 	if err != nil {
 		return err
 	}
 	defer b.Release()
-	f.found.Walked += b.Spans()
+	f.found.Walked += max(b.Spans(), inflated/spanBytes)
 	b.Scrub()
 	b.Extract(func(id span.TraceID) bool { _, ok := f.taken[id]; return ok }, f.take)
 	return nil

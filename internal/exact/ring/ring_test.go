@@ -99,6 +99,15 @@ func (r *rig) used() (n int64) {
 	return n
 }
 
+func TestALargeSpanCostsAsManyUsualOnes(t *testing.T) {
+	withRing(t, Config{Bytes: 2 << 20}, func(r *rig) {
+		r.add(1, 100*spanBytes)
+		if found := r.Find(r.t.Context(), Search{Traces: []span.TraceID{idOf(0)}, TraceBytes: 1 << 30, Bytes: 1 << 30}); found.Walked != 100 {
+			r.t.Errorf("it counts as %d", found.Walked)
+		}
+	})
+}
+
 func TestKeepsTheNewestWithinItsBound(t *testing.T) {
 	withRing(t, Config{Bytes: 2 << 20}, func(r *rig) {
 		for range 30 {
