@@ -36,10 +36,36 @@ One reference minute with profiles, three shards, seed 1, at 178c3a4. The file h
 The estimates were first guesses, and I expected to tune them. They landed within 10% under the budget at every rate,
 so I left them.
 
+## Planning for the link (1725aa9)
+
+The plan counted the stored file, because either end can lose the link's cache of names and symbols. But they are more than half of the file, and
+a lost cache costs one window. So at 5 Mbit/s the reference workload had 1,535 services flagged while it used 10 of its 18.75 MB,
+at 1 Mbit/s four services lost their names, and at ten times the span rate 22 services were flagged at 55 of 75 MB.
+
+| Option | |
+|---|---|
+| Charge a fixed share of the names | Simple, but a region whose names keep changing would overrun the link for ever |
+| Have each range compare with the last window's names | Ranges move between nodes, so the last model would have to go to all of them |
+| Diff each model, and merge again if it is too large | Exact, but a slow link would pay for two merges in most windows |
+| **Measure the last windows' share, and check** | Chosen. The others were not built |
+
+The leader diffs each model that is larger than the soft budget, and the next plan expects the same share to be cached, at most 95%. A first window pays for its
+names out of the half of the link that the budget leaves: at 1 Mbit/s it took 4.3 MB, and the second 3.7 of 3.75. Only if a model would take
+more than the whole link is it merged once more. My first version shrank the budget until the model fitted. On a link too slow for the counts alone,
+that would have been a dozen merges for each window.
+
+With that the reference workload is unflagged down to 5 Mbit/s and at ten times the rate, and keeps every name at 1 Mbit/s. It costs the leader
+one model of memory, and a diff when the link is short. More stays in the file, so the center's disk fills as fast at 5 Mbit/s as at 20.
+
+## Who pays for a tree (4e79d37)
+
+A tree counted against the service that starts it, so one in the middle that made every tree a new shape got its callers coarsened. Charging each tree
+to the service with the most spans would split every group, and cost bytes when nothing is short. Instead a group that is built anyway
+says which service's subtree made each of its single shapes new. If one service made three quarters, and at least 256, it is charged for the group. When it
+is coarsened, only the trees that reach it are. Likewise, a trace past the byte cap flags the service that has most of its spans.
+
 ## Known weaknesses
 
-- At 10 Mbit/s the model is flagged although, with the center's cache of symbols, only about 20 MB would cross
-  the link. The plan counts the stored file, because either end can lose that cache.
-- A tree counts against the service that starts it. A service in the middle that makes every tree a new shape gets
-  its callers flagged. It takes more than half the link to get there: 75 MB at the default.
+- An offender that is called from very many entries, under 256 times from each, is still charged to its callers. So is one that fills a shard's memory.
 - Under one cap, a very large service passes through several steps while others have taken none.
+- A new leader knows no last model, and takes 95% to be cached for its first two windows.

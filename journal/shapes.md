@@ -65,3 +65,16 @@ zipkin-production had 10.4 to 13.1% of its children outside their parent, depend
 
 Predicting a cell's median from its parent's less the usual nanoseconds, with a flag to choose between that
 and the path's usual median: 1,922 kB against 1,927 kB. Not kept.
+
+## Making it cheaper
+
+The aim was 40% less CPU for fitting and merging trees, and it was missed. Fitting, without attributes, went from 390 to 325 ns a span
+(8baa1b0; old and new side by side on an overloaded machine). Counting a span's operation had been 40% of it: two cache misses, one after the
+other. Loading a trace's slots first overlaps them. The same trick for the memory of recent traces only moved the miss.
+
+Merging did not get measurably quicker. Of 6.5 s for 15 million spans, entropy coding takes 1.2, reading the logs 0.9, paths 0.6, cells 0.5 and
+shapes 0.4, and no line takes over 2%. Pricing the trees' coarser rungs is an estimate from counts, and does not show in the profile. Chunks of ten times
+the size saved 0.5% of the bytes, and were not kept.
+
+With many shards the bytes of partial models matter more, as acknowledgements queue behind them. One shard's minute at 50,000 spans/s, without profiles, was 60 MB.
+S2 makes that 44 MB for 0.19 CPU-seconds, both ways (62be66e). The quickest zstd made it 37 MB for 0.40, which is more than sending the difference costs.

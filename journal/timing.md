@@ -112,21 +112,63 @@ Printing the real and the regenerated children of the worst operations showed th
 My first version of the first change gave each tree one of the *longest* cards. That overshot (0.024): real
 siblings are slow together at times.
 
-## Still open: messy in one region
+## Messy in one region
 
-Calls between regions are a third of the critical path, and are now easy to get right, so they dilute the
-rest. **With one region, messy misses:** 0.041 on seed 902 at 250,000 spans/s, with overlapping siblings 1.5
-points short (34ca874). It is 0.039 to 0.041 at a tenth of that rate, so more traffic does not help. On seed 212 it was 0.046
-before these changes and is 0.039 now. What is known:
+Calls between regions are a third of the critical path, and are easy to get right, so they had diluted the rest. With one
+region, messy missed two gates: the critical path's TV was 0.041 on seed 902 at 250,000 spans/s, and overlapping siblings were
+1.5 points short. It is now 0.020 and 0.3 (f7b0077), for a fifth more bytes of trees on messy traffic and about 1% more on the reference.
 
-- Two thirds of it is outside the 100 worst operations. Small skew alone gives 0.036 on seed 902, and large skew alone 0.028.
-- Late hosts add 0.003 to 0.007. A client's duration is dealt without regard to its fragment's, so the two
-  often differ. The dealer would need to know the fragments, or an anchor to carry a duration.
-- The shortfall in overlap comes with small skew and millisecond clocks (0.91 points, and 0.02 without).
-  In the worst operation, calls that really run together are dealt into separate stages. My guess is that instants on such a clock
-  count as opening a stage, and that one chance for each path mixes those hosts with the others.
-- Tried and dropped: drift in nanoseconds, added up over all ancestors, in place of seven classes. It
-  more than halved the excess blame of clients whose server is outside them, but gained 0.002 at most.
+I worked at 20,000 spans/s without attributes, where a trial takes 12 CPU-seconds, with a switch for each flaw of the workload. On
+seed 902 no flaws gave 0.019, small skew 0.032, large skew 0.027, late hosts 0.023, and millisecond clocks 0.023. Those
+clocks alone cost 1.04 points of overlap. So there were several causes, and the steps below add up. Only the last state was committed.
 
-A classifier still tells regenerated spans from real ones by their gaps (AUC 0.6 on the workload, 0.8 on the
-captures), since a path keeps only its mean gap.
+| Step, all flaws | Seed 902 | 212 | 7 | Bytes of trees, 902 |
+|---|---|---|---|---|
+| before | 0.041 | 0.039 | | 1.04 MB |
+| fair samples of families, and instants (below) | 0.039 | 0.037 | 0.030 | 1.04 |
+| skewed calls are dealt as if inside, then moved until the hidden share is right | 0.033 | 0.033 | 0.026 | 1.07 |
+| a call that is wholly cut off has a path of its own | 0.028 | 0.029 | 0.023 | 1.17 |
+| and one that loses a quarter, by the side that it loses | 0.025 | 0.030 | 0.020 | 1.27 |
+| idle shares | 0.024 | 0.027 | 0.020 | 1.27 |
+| the final state without the hidden share | 0.028 | 0.030 | 0.023 | |
+
+**Being outside is not being asynchronous.** A server that a 2 ms skew put partly outside its client was not waited for, so repair
+traded its client's card freely, and a quick client got a slow server. A path whose strays are only children that would fit is now marked skewed.
+
+**Keep the result, not the cause.** I first meant to estimate each host's offset. But the attribute dealer gives out hosts without regard to timing, and the gate
+depends only on the part of a span that lies within all its ancestors. So each octave keeps the mean share that is hidden,
+and spans trade places, then move within them, until it holds. That replaced the seven classes of drift, and assumes nothing about clocks.
+
+**Dealing has no foresight.** That alone made large skew worse (0.027 to 0.030), and eight times the search reached only 0.025. A host that is
+seconds ahead is after its caller *and* before its callees. In a small block, the first place went to one tree and the second to
+another, which hid two subtrees in place of one. Giving the hidden subtree its own paths keeps them together: 0.017.
+
+**Idle shares.** In one fan-out of four calls the parent had 40% too much time of its own, with no flaw involved.
+Two long cards in one family hide each other, and repair looks only for overruns. A cell whose children may be parallel now keeps its idle share,
+for 0.5% more bytes, and cards are traded until it holds.
+
+### Millisecond clocks
+
+Such a clock makes an instant of a short call, and an instant sorts before the calls that it ran beside, so it seemed to be a stage
+of its own. That chance was then dealt to ordinary calls. Millisecond clocks alone, overlapping siblings, in points:
+
+| | A tenth of the hosts | All hosts |
+|---|---|---|
+| before | -1.04 | |
+| families that were sampled for a rare path no longer count for common ones | -1.05 | |
+| the last of a run of like calls has its own junction | -1.15 | |
+| families with an instant weigh 1/64 | +0.36 | -0.06 |
+| the same, but instants never overlap | -0.07 | -5.9 |
+
+The first two were wrong guesses here. They stayed, as they helped a little with all flaws on (-1.14 to -0.81). A path of their own for instants failed:
+-0.8 with all flaws, and -7.1 if all hosts have such clocks. The weights left a bias of up to +0.9 over 18 more seeds, because real instants come
+together in one family and ours are spread out. Now an instant overlaps only where instants are common (3661b04); the worst of those seeds has +0.35.
+
+## Still open
+
+- At 20,000 spans/s, a 25th of the reference rate, 29 seeds gave a TV of 0.018 to 0.030. There is little margin with so little traffic.
+- Late hosts add 0.003 to 0.007. A client's duration is dealt without regard to its fragment's. An anchor would have to carry a duration,
+  and the dealer to know which tree has it; I did not build that.
+- If *every* host has a millisecond clock, besides all other flaws, overlap is 1.2 points short and the TV is 0.030, unflagged.
+- A classifier still tells regenerated spans from real ones by their gaps (AUC 0.6 on the workload, 0.8 on the
+  captures), since a path keeps only its mean gap.

@@ -49,10 +49,12 @@ func main() {
 
 // panels are in the order in which the model gives things up.
 func panels(results []trial.Result) []panel {
-	size, flagged := panel{title: "First model, Mbit/s (dashed: half the link)"}, panel{title: "Services flagged as coarsened"}
+	size, flagged := panel{title: "Second window, Mbit/s (dashed: half the link)"}, panel{title: "Services flagged as coarsened"}
 	for _, r := range results {
-
-		size.model = append(size.model, float64(r.Models[0].LinkBytes)*8e-6/r.Window.Seconds())
+		if len(r.Models) < 2 {
+			log.Fatal("give --windows 2: the first model also carries all names and symbols")
+		}
+		size.model = append(size.model, float64(r.Models[1].LinkBytes)*8e-6/r.Window.Seconds())
 		size.gate = append(size.gate, float64(r.LinkRate)/2e6)
 		flagged.model = append(flagged.model, float64(r.FlaggedServices))
 	}
