@@ -35,7 +35,7 @@ So the audit polls every center every second, and judges each answer by what had
 the 4 harmless ones must break none.
 
 Not checked: PromQL, Jaeger, the UI, `edges` and real traces under faults; spans with bad clocks, and more than 13 minutes
-late; retention; a failed fsync on real processes. The link's protocol has no field for a region's name, so the test
+late; retention. The link's protocol has no field for a region's name, so the test
 of one region writing another's windows can only show that a node which claims another name does not run.
 
 ## Findings
@@ -48,8 +48,7 @@ break in its region's chain, and both scenarios pass.
 
 **The simulation's oracle was looser than the promises.** It excused a double count in any window that admitted one, even
 after faults that the copies cover. It looked only between faults, never compared an answer with an earlier one, and
-would not have missed a window that was not listed. e26e041 closed those holes. It still sends no profiles, checks no
-percentiles, has one center, and never pauses a node; the audit does all four.
+would not have missed a window that was not listed. e26e041 closed those holes. It has one center; the audit has three.
 
 **The audit missed a fault that the simulation found.** When a segment was lost, late spans in it left an earlier window
 short and unmarked. The audit has the rule for that, but in its runs the same windows were also marked for a lost
@@ -89,6 +88,26 @@ sent under faults.
 At 128cd51, the audit ran again: a 15-minute mix on local processes with a new seed (21,014 answers), and eleven faults on separate
 machines (6,181 answers). Every promise held in both. On the separate machines `tracefold check` was again stopped before it finished.
 
-**Open: a resumed voter can vanish.** In one of three runs of the whole suite, `TestBothCopiesLostWhileTheThirdNodeWasPaused` hung.
-The paused leader was resumed as the other two voters came back empty, and its process ended without logging anything. The two
-then waited for it, as they should. The cause is not known; a fatal error inside etcd is the first suspect. The test is unchanged.
+## A resumed voter that vanished
+
+In one of three runs of the whole suite, `TestBothCopiesLostWhileTheThirdNodeWasPaused` hung. The paused leader was resumed as the other
+two voters came back empty, and seemed to end without logging anything. The two then waited for it, as they should.
+
+**We never saw it again, and do not know the cause.** The test passed ten times in a row, and its fault was repeated 115 more times, mostly on two overloaded cores, and 43 of
+them at the commit that had failed. Our first suspect, a silent fatal error in etcd, is cleared: with fsync made to fail, that build logged one before it exited.
+Two causes fit what was seen. A node whose work does not stop after it leaves its group closes its listeners, stops answering the
+voters and logs nothing, which looks like an exit. Or the process was killed from outside, on a shared machine.
+
+Each would now show (19dcb6e). A node logs why it leaves, and if its work has not stopped after 15 s it prints its stacks and starts again. `cluster up` and the
+tests write how each process ended into its log. The simulation now makes nodes leave while their peers stay connected, and found none that hangs.
+
+**The repeats found another fault.** After a dozen lost pairs of disks, three of four runs had counts that were too high without saying so. The windows were marked, but
+a profile or an export lists only its first warnings, and those were all copies of one reason, from each lost segment. Overlapping runs with the same reason are now joined (e4e9041), and two more such runs held every promise.
+
+## Does the simulation see a pause?
+
+It now sends profiles, checks percentiles, and pauses nodes. To test that, we took the fence out of the leader's writes. All 30 seeds still passed: a
+paused node's timers go on in the simulation, so its held transaction was cancelled before it arrived. A real one cannot be called back. With that mended, 6 of 40 seeds failed.
+
+The test's own random draws used to depend on who led, and on when a crash struck, so two runs of a seed could drift apart. They no longer do. Each of the 6 seeds then failed in 6 of 6
+further runs. The order of goroutines is still not fixed; that would take a patched runtime.

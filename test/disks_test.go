@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tracefold/internal/cluster"
+	"tracefold/internal/testenv"
 	"tracefold/test/audit"
 )
 
@@ -128,7 +129,7 @@ func (s *system) failSyncs(d time.Duration, nodes ...cluster.Process) {
 	}
 	ctx, cancel := context.WithTimeout(s.t.Context(), d)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, "strace", args...)
+	cmd := exec.CommandContext(ctx, testenv.Program(s.t, "strace"), args...)
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	if out, err := cmd.CombinedOutput(); ctx.Err() == nil {
 		s.t.Skipf("cannot make fsync fail: %v: %s", err, out)
