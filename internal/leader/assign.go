@@ -2,6 +2,7 @@ package leader
 
 import (
 	"slices"
+	"time"
 
 	"tracefold/internal/cut"
 	"tracefold/internal/record"
@@ -61,6 +62,16 @@ func adopt(st *cut.State, live func(session string) bool, workers []worker) bool
 		issue(st, w, given[i])
 	}
 	return !orphans.Empty()
+}
+
+// worthBalancing weighs the replay that a balance costs, which grows with the time
+// since the seal. An overloaded region is never prompt, but needs a new node most.
+func worthBalancing(st *cut.State, workers []worker, sinceSeal time.Duration) bool {
+	const settled = 30 * time.Second
+	idle := slices.ContainsFunc(workers, func(w worker) bool {
+		return !slices.ContainsFunc(st.Tenures, func(t cut.Tenure) bool { return t.Session == w.session })
+	})
+	return sinceSeal < settled || idle && sinceSeal < 2*settled
 }
 
 // balance gives each lane of workers one tenure, of sizes that differ by one at

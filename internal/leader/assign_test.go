@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"tracefold/internal/cut"
 	"tracefold/internal/record"
@@ -84,5 +85,15 @@ func TestOneClockCannotMoveTheRegionsTime(t *testing.T) {
 		if got, _ := regionTime(c.clocks, c.voters, c.expected); got != c.want {
 			t.Errorf("regionTime(%v, %d, %d) = %d, want %d", c.clocks, c.voters, c.expected, got, c.want)
 		}
+	}
+}
+
+func TestLateCommitBalancesOnlyForAnIdleNode(t *testing.T) {
+	old, added := worker{session: "old", lanes: 1}, worker{session: "added", lanes: 1}
+	var st cut.State
+	adopt(&st, func(string) bool { return true }, []worker{old})
+	const late = 45 * time.Second
+	if worthBalancing(&st, []worker{old}, late) || !worthBalancing(&st, []worker{old, added}, late) {
+		t.Error("a late commit must move partitions for a node without any, and for no less")
 	}
 }

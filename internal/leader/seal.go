@@ -28,8 +28,6 @@ const (
 	mergeAloneAfter = 2
 	// failingOwner is how long an owner may fail to deliver before it is replaced.
 	failingOwner = 20 * time.Second
-	// settled is the most backlog under which partitions are moved for balance.
-	settled = 30 * time.Second
 )
 
 var commitSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
@@ -80,8 +78,9 @@ func (l *leader) commitWindow(ctx context.Context, snap *cut.Snapshot, failedMer
 
 	merging := time.Since(began)
 	c := newCommit(l.Schedule, snap, results)
-	if time.Duration(l.View.Current().Last().Time-l.Schedule.End(c.window))-l.Schedule.Grace < settled {
-		balance(&c.state, l.roster.workers())
+	backlog := time.Duration(l.View.Current().Last().Time-l.Schedule.End(c.window)) - l.Schedule.Grace
+	if workers := l.roster.workers(); worthBalancing(&c.state, workers, backlog) {
+		balance(&c.state, workers)
 	}
 	start := time.Unix(0, c.window).UTC()
 	ops, err := l.Spool.Stage(attempt, spool.Window{Start: start, Model: file, Notes: c.notes, Resolved: c.resolved})

@@ -62,7 +62,7 @@ func (s *openSegment) ready() int { return count(s.replicas, (*replica).ready) }
 // add encodes one frame and returns the group that will commit it.
 func (s *openSegment) add(encode func(dst []byte, fresh bool) []byte) (*group, error) {
 	if cap(s.buf)-len(s.buf) < bufferStep/4 {
-		s.buf = append(make([]byte, 0, 2*len(s.buf)+bufferStep), s.buf...)
+		s.buf = append(make([]byte, 0, len(s.buf)+min(3*len(s.buf), maxUnacked/4)+bufferStep), s.buf...)
 	}
 	start, offset := len(s.buf), s.end()
 	defer func() {

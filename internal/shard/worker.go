@@ -71,7 +71,7 @@ func (w *worker) run(ctx context.Context, seq uint64) {
 	p := &puller{node: w.node, tenure: w.tenure, writers: map[string]*writer{}, unreadable: map[segment.ID]bool{}}
 	a := &w.assembler
 	for fitting := time.Duration(0); ; seq++ {
-		w.yield(ctx, seq)
+		w.yield(ctx, seq, a.window)
 		snap, err := w.await(ctx, seq)
 		if err != nil {
 			return
@@ -101,6 +101,10 @@ func (w *worker) run(ctx context.Context, seq uint64) {
 				return
 			}
 			w.seal()
+			w.yield(ctx, seq, a.schedule.End(a.window))
+			opening := time.Now()
+			a.open()
+			w.busy = time.Since(opening)
 		}
 		duplicateSpans.Add(float64(a.duplicates))
 		a.duplicates = 0
@@ -110,11 +114,10 @@ func (w *worker) run(ctx context.Context, seq uint64) {
 	}
 }
 
-// yield waits for the commit of a window that the worker has sealed, unless the cut is pressing.
-func (w *worker) yield(ctx context.Context, seq uint64) {
-	a := &w.assembler
+// yield puts off work on a window until those before it are committed, or it is pressing.
+func (w *worker) yield(ctx context.Context, seq uint64, window int64) {
 	_, _ = w.node.view.Await(ctx, func(s *cut.Snapshot) bool { // await reports the error
-		return a.window <= s.State.Next || s.Last().Seq >= seq+yieldCuts || a.schedule.Seals(s.Last().Time, a.window)
+		return window <= s.State.Next || s.Last().Seq >= seq+yieldCuts || w.node.cfg.Schedule.Seals(s.Last().Time, window)
 	})
 }
 
@@ -170,9 +173,7 @@ func (w *worker) seal() {
 	w.sealed = make(chan struct{})
 	w.mu.Unlock()
 
-	a.open()
 	w.load.Store(int64(w.busy + time.Since(began)))
-	w.busy = 0
 }
 
 // partial waits for the worker to seal a window.
