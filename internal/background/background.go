@@ -7,6 +7,7 @@
 package background
 
 import (
+	"context"
 	"os"
 	"runtime"
 	"sync/atomic"
@@ -69,4 +70,23 @@ func All(fns ...func() error) error {
 		})
 	}
 	return all.Wait()
+}
+
+// Queue lets only so many computations run at once. Each holds one of Go's
+// processors even while the kernel keeps it waiting.
+type Queue chan struct{}
+
+// NewQueue returns a queue with that many places, and at least one.
+func NewQueue(places int) Queue { return make(Queue, max(places, 1)) }
+
+// Compute returns what fn does, in the background and in its turn, unless ctx ends first.
+func Compute[T any](ctx context.Context, q Queue, fn func() (T, error)) (result T, err error) {
+	select {
+	case q <- struct{}{}:
+		defer func() { <-q }()
+	case <-ctx.Done():
+		return result, ctx.Err()
+	}
+	Do(func() { result, err = fn() })
+	return result, err
 }

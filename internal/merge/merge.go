@@ -41,7 +41,7 @@ type offerRequest struct {
 type Node struct {
 	cfg   model.Config
 	peer  *peer.Node
-	cores chan struct{}
+	cores background.Queue
 
 	// The ranges of the latest attempt, between their two calls.
 	mu      sync.Mutex
@@ -51,7 +51,7 @@ type Node struct {
 
 // New returns a node that serves its peers.
 func New(cfg model.Config, p *peer.Node) *Node {
-	n := &Node{cfg: cfg, peer: p, cores: make(chan struct{}, background.Cores())}
+	n := &Node{cfg: cfg, peer: p, cores: background.NewQueue(background.Cores())}
 	peer.HandleBytes(p, offerPath, n.offer)
 	peer.HandleData(p, encodePath, n.encode)
 	return n
@@ -78,7 +78,7 @@ func (n *Node) Model(ctx context.Context, addrs []string, partials []shard.Ref, 
 	if err != nil {
 		return nil, err
 	}
-	plan, err := n.compute(ctx, func() ([]byte, error) { return model.Plan(offers, budget) })
+	plan, err := background.Compute(ctx, n.cores, func() ([]byte, error) { return model.Plan(offers, budget) })
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +94,7 @@ func (n *Node) Model(ctx context.Context, addrs []string, partials []shard.Ref, 
 	if err != nil {
 		return nil, err
 	}
-	return n.compute(ctx, func() ([]byte, error) { return model.Assemble(n.cfg, bodies) })
+	return background.Compute(ctx, n.cores, func() ([]byte, error) { return model.Assemble(n.cfg, bodies) })
 }
 
 // each runs n calls of fn at once, and stops them all at the first error.
@@ -117,7 +117,7 @@ func (n *Node) offer(ctx context.Context, req offerRequest) ([]byte, error) {
 		return nil, err
 	}
 	m := model.NewMerger(n.cfg)
-	offer, err := n.compute(ctx, func() ([]byte, error) {
+	offer, err := background.Compute(ctx, n.cores, func() ([]byte, error) {
 		for _, part := range parts {
 			if err := m.Add(part); err != nil {
 				return nil, err
@@ -161,17 +161,5 @@ func (n *Node) encode(ctx context.Context, j job, plan []byte) ([]byte, error) {
 	if m == nil {
 		return nil, errors.New("the merged range is no longer kept")
 	}
-	return n.compute(ctx, func() ([]byte, error) { return m.Encode(plan) })
-}
-
-// compute runs fn in the background, once one of the node's cores has no other range.
-func (n *Node) compute(ctx context.Context, fn func() ([]byte, error)) (result []byte, err error) {
-	select {
-	case n.cores <- struct{}{}:
-		defer func() { <-n.cores }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	background.Do(func() { result, err = fn() })
-	return result, err
+	return background.Compute(ctx, n.cores, func() ([]byte, error) { return m.Encode(plan) })
 }

@@ -60,7 +60,7 @@ type Node struct {
 // New returns a node that serves its peers at once, and works once it is Run.
 func New(cfg Config, cluster *coord.Cluster, p *peer.Node, s *store.Store, segments *segment.Node, view *cut.View) *Node {
 	n := &Node{cfg: cfg, cluster: cluster, peer: p, store: s, view: view, workers: map[uint64]*worker{}, lanes: 1}
-	n.slicer = slicer{segments: segments, splits: splits{kept: map[rangeKey]*split{}}}
+	n.slicer = slicer{segments: segments, queue: background.NewQueue(background.Cores() / 2), splits: splits{kept: map[rangeKey]*split{}}}
 	peer.HandleBytes(p, slicePath, n.slicer.serve)
 	peer.HandleBytes(p, partPath, n.servePart)
 	peer.HandleJSON(p, resultPath, n.serveResult)

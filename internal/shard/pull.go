@@ -213,7 +213,7 @@ func (p *puller) fetch(ctx context.Context, r *pull, definitions bool) {
 
 func (p *puller) fetchFrom(ctx context.Context, buf []byte, m coord.Member, req sliceRequest, timeout time.Duration) ([]byte, error) {
 	if m.ID == p.node.cluster.Self().ID {
-		return p.node.slicer.appendSlice(buf, req)
+		return p.node.slicer.appendSlice(ctx, buf, req)
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

@@ -37,15 +37,16 @@ type sliceRequest struct {
 // slicer serves slices of this node's copies of segments.
 type slicer struct {
 	segments *segment.Node
+	queue    background.Queue
 	splits   splits
 }
 
 // appendSlice appends the answer to req.
-func (s *slicer) appendSlice(dst []byte, req sliceRequest) (_ []byte, err error) {
+func (s *slicer) appendSlice(ctx context.Context, dst []byte, req sliceRequest) (_ []byte, err error) {
 	key := req.Range
 	if req.Definitions {
-		background.Do(func() {
-			dst, err = record.AppendDefinitions(dst, s.segments.Frames(key.Segment, 0, key.From), req.Have)
+		dst, err = background.Compute(ctx, s.queue, func() ([]byte, error) {
+			return record.AppendDefinitions(dst, s.segments.Frames(key.Segment, 0, key.From), req.Have)
 		})
 		if err != nil {
 			return nil, err
@@ -54,14 +55,12 @@ func (s *slicer) appendSlice(dst []byte, req sliceRequest) (_ []byte, err error)
 	frames := s.segments.Frames(key.Segment, key.From, key.To)
 	var sp *split
 	if !req.Pick {
-		sp = s.splits.take(req, func() (r *record.Range, err error) {
-			background.Do(func() { r, err = record.Split(frames) })
-			return r, err
+		sp = s.splits.take(req, func() (*record.Range, error) { // for all owners, so it outlasts this one's patience
+			return background.Compute(context.WithoutCancel(ctx), s.queue, func() (*record.Range, error) { return record.Split(frames) })
 		})
 	}
 	if sp == nil {
-		background.Do(func() { dst, err = record.AppendSlice(dst, frames, req.Partitions, req.Have) })
-		return dst, err
+		return background.Compute(ctx, s.queue, func() ([]byte, error) { return record.AppendSlice(dst, frames, req.Partitions, req.Have) })
 	}
 	r, err := sp.get()
 	if err != nil {
@@ -71,8 +70,8 @@ func (s *slicer) appendSlice(dst []byte, req sliceRequest) (_ []byte, err error)
 	return r.Append(dst, req.Partitions, req.Have), nil
 }
 
-func (s *slicer) serve(_ context.Context, req sliceRequest) ([]byte, error) {
-	return s.appendSlice(nil, req)
+func (s *slicer) serve(ctx context.Context, req sliceRequest) ([]byte, error) {
+	return s.appendSlice(ctx, nil, req)
 }
 
 // splits keeps split ranges for the owners that have yet to ask for them.
