@@ -32,6 +32,9 @@ type observation struct {
 	limit    int64 // for each node
 }
 
+// now is the region's time.
+func (o observation) now() int64 { return o.time + int64(time.Since(o.local)) }
+
 // nextCut returns the cut that follows those of snap.
 func nextCut(snap *cut.Snapshot, obs observation) *cut.Cut {
 	last := cmp.Or(snap.Last(), &cut.Cut{Time: obs.time - 1})
@@ -70,6 +73,16 @@ func nextCut(snap *cut.Snapshot, obs observation) *cut.Cut {
 		c.Accepting += min(gap, 2*cut.Every)
 	}
 	return c
+}
+
+// canWait reports whether c may be left out, so that its data goes into the next cut.
+// Cuts at a window's end, deadline and seal are always made.
+func canWait(last *cut.Cut, schedule cut.Schedule, c *cut.Cut) bool {
+	passes := func(after time.Duration) bool {
+		return schedule.Of(c.Since-int64(after)) != schedule.Of(c.Time-int64(after))
+	}
+	return time.Duration(c.Time-c.Since) < cut.Every*3/2 && !passes(0) && !passes(schedule.Grace/2) && !passes(schedule.Grace) &&
+		c.Pushback == last.Pushback && c.Limit == 0 && last.Limit == 0
 }
 
 // nodeLimit turns a limit for the region into one for each node. Senders may

@@ -27,6 +27,8 @@ import (
 const Role = "leader"
 
 const (
+	// A region of more than manyNodes makes every other cut, as each costs a request from every node to every other.
+	manyNodes = 24
 	// gatherFor is how long a region that has no owners waits for all its nodes.
 	gatherFor = 5 * time.Second
 	// resignAfter this long without a cut, in case another node is better connected.
@@ -133,6 +135,9 @@ func (l *leader) cut(ctx context.Context) (int64, error) {
 	if st != nil {
 		ops = append(ops, st.Put())
 	}
+	if st == nil && obs.allLive && l.Cluster.Size() > manyNodes && canWait(snap.Last(), l.Schedule, c) {
+		return obs.now(), nil
+	}
 	if l.holdsSeal(snap, c) {
 		if st == nil {
 			return 0, errWait
@@ -148,7 +153,7 @@ func (l *leader) cut(ctx context.Context) (int64, error) {
 			slog.Warn("Committed segments could not be deleted yet", "error", err)
 		}
 	}
-	return obs.time + int64(time.Since(obs.local)), nil
+	return obs.now(), nil
 }
 
 func (l *leader) observe(ctx context.Context, snap *cut.Snapshot) (observation, error) {

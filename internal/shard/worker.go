@@ -27,9 +27,9 @@ const (
 	deferFor            = 10 * time.Minute
 )
 
-// spreadPulls is the part of the second between cuts over which a worker that is
+// spreadPercent is the part of the time between cuts over which a worker that is
 // up to date pulls its slices. All at once, they hold up acknowledgements.
-const spreadPulls = 700 * time.Millisecond
+const spreadPercent = 70
 
 // yieldCuts is how far a worker lets itself fall behind while the window that it has
 // sealed is merged. That window sets the data age, and the next one can wait.
@@ -80,7 +80,7 @@ func (w *worker) run(ctx context.Context, seq uint64) {
 		a.begin(c.Time)
 		var spread time.Duration
 		if c == snap.Last() && !a.schedule.Seals(c.Time, a.window) {
-			spread = spreadPulls - time.Since(snap.Heard)
+			spread = min(time.Duration(c.Time-c.Since), 2*cut.Every)*spreadPercent/100 - time.Since(snap.Heard)
 		}
 		p.waited = 0
 		p.ask(ctx, c, spread)
@@ -90,7 +90,7 @@ func (w *worker) run(ctx context.Context, seq uint64) {
 		}
 		w.skips = append(w.skips, skips...)
 		if next := snap.Cut(seq + 1); next != nil {
-			p.ask(ctx, next, min(fitting/2, spreadPulls)) // it comes while this cut is fitted
+			p.ask(ctx, next, min(fitting, cut.Every)/2) // it comes while this cut is fitted
 		}
 		read := time.Now()
 		a.passIdle()
