@@ -143,13 +143,14 @@ func (l *leader) gather(ctx context.Context, st *cut.State, failedMerges *int) (
 }
 
 // mergeSlots lists each node once for each range that it should merge at a time:
-// one more than its cores, so that one is fetched while others are merged. Every node comes
-// before any comes again.
+// one a core, and one more to be fetched meanwhile, unless too few ranges would be
+// left to even out the nodes. Every node comes before any comes again.
 func mergeSlots(workers []worker) (addrs []string) {
 	const most = 4
 	for slot := range most {
+		ahead := len(addrs)+len(workers) <= model.Ranges/2
 		for _, w := range workers {
-			if slot <= w.cores {
+			if slot < max(w.cores, 1) || slot == w.cores && ahead {
 				addrs = append(addrs, w.addr)
 			}
 		}

@@ -8,11 +8,13 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"tracefold/internal/background"
 	"tracefold/internal/model"
@@ -21,9 +23,10 @@ import (
 )
 
 const (
-	offerPath  = "/merge/offer"
-	encodePath = "/merge/encode"
-	keepMerged = 10 * time.Minute // for a caller that never came back
+	offerPath   = "/merge/offer"
+	encodePath  = "/merge/encode"
+	mostFetches = 4                // on one node; more would only lengthen the queue that acknowledgements wait in
+	keepMerged  = 10 * time.Minute // for a caller that never came back
 )
 
 // job names one key range in one attempt at one window.
@@ -39,19 +42,21 @@ type offerRequest struct {
 
 // Node merges key ranges for whoever asks, and can ask others.
 type Node struct {
-	cfg   model.Config
-	peer  *peer.Node
-	cores background.Queue
+	cfg     model.Config
+	peer    *peer.Node
+	cores   background.Queue
+	fetches *semaphore.Weighted
 
 	// The ranges of the latest attempt, between their two calls.
 	mu      sync.Mutex
 	attempt string
 	merged  map[int]*model.Merger
+	sizes   [model.Ranges]int // of the bodies in the last model that this node asked for
 }
 
 // New returns a node that serves its peers.
 func New(cfg model.Config, p *peer.Node) *Node {
-	n := &Node{cfg: cfg, peer: p, cores: background.NewQueue(background.Cores())}
+	n := &Node{cfg: cfg, peer: p, fetches: semaphore.NewWeighted(mostFetches), cores: background.NewQueue(background.Cores())}
 	peer.HandleBytes(p, offerPath, n.offer)
 	peer.HandleData(p, encodePath, n.encode)
 	return n
@@ -65,10 +70,12 @@ func (n *Node) Model(ctx context.Context, addrs []string, partials []shard.Ref, 
 	attempt, taken := rand.Text(), make([][]int, len(addrs))
 	offers, bodies := make([][]byte, model.Ranges), make([][]byte, model.Ranges)
 
+	order := n.largestFirst()
 	var handedOut atomic.Int64
 	handedOut.Store(int64(len(addrs)))
 	err := each(ctx, len(addrs), func(ctx context.Context, i int) (err error) {
-		for r := i; r < model.Ranges && err == nil; r = int(handedOut.Add(1)) - 1 {
+		for next := i; next < model.Ranges && err == nil; next = int(handedOut.Add(1)) - 1 {
+			r := order[next]
 			taken[i] = append(taken[i], r)
 			offers[r], err = peer.CallBytes(ctx, n.peer, addrs[i], offerPath, offerRequest{job{attempt, r}, partials})
 			progress()
@@ -94,7 +101,24 @@ func (n *Node) Model(ctx context.Context, addrs []string, partials []shard.Ref, 
 	if err != nil {
 		return nil, err
 	}
+	n.mu.Lock()
+	for r, body := range bodies {
+		n.sizes[r] = len(body)
+	}
+	n.mu.Unlock()
 	return background.Compute(ctx, n.cores, func() ([]byte, error) { return model.Assemble(n.cfg, bodies) })
+}
+
+// largestFirst orders the ranges by the last model, so that no large one is begun last.
+func (n *Node) largestFirst() []int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	order := make([]int, model.Ranges)
+	for r := range order {
+		order[r] = r
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return n.sizes[b] - n.sizes[a] })
+	return order
 }
 
 // each runs n calls of fn at once, and stops them all at the first error.
@@ -110,7 +134,7 @@ func (n *Node) offer(ctx context.Context, req offerRequest) ([]byte, error) {
 	kept := n.begin(req.Attempt)
 	parts := make([][]byte, len(req.Partials))
 	err := each(ctx, len(parts), func(ctx context.Context, i int) (err error) {
-		parts[i], err = req.Partials[i].AwaitPart(ctx, n.peer, req.Range)
+		parts[i], err = n.fetch(ctx, req.Partials[i], req.Range)
 		return err
 	})
 	if err != nil {
@@ -132,6 +156,18 @@ func (n *Node) offer(ctx context.Context, req offerRequest) ([]byte, error) {
 	defer n.mu.Unlock()
 	kept[req.Range] = m
 	return offer, nil
+}
+
+// fetch takes its turn only once the part exists, so that a late shard holds up no other's.
+func (n *Node) fetch(ctx context.Context, partial shard.Ref, keyRange int) ([]byte, error) {
+	if err := partial.Await(ctx, n.peer); err != nil {
+		return nil, err
+	}
+	if err := n.fetches.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer n.fetches.Release(1)
+	return partial.Part(ctx, n.peer, keyRange)
 }
 
 // begin returns where to keep an attempt's ranges, and drops any other attempt's.

@@ -179,7 +179,7 @@ func readBody(r io.Reader, length int64) ([]byte, error) {
 	return b, err
 }
 
-func serveCall(w http.ResponseWriter, r *http.Request, handler callHandler) {
+func (n *Node) serveCall(w http.ResponseWriter, r *http.Request, handler callHandler) {
 	body, err := readBody(r.Body, r.ContentLength)
 	if err == nil {
 		body, err = handler.decode(r.Context(), body)
@@ -191,7 +191,7 @@ func serveCall(w http.ResponseWriter, r *http.Request, handler callHandler) {
 	}
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	w.Header()["Content-Type"], w.Header()["Date"] = nil, nil
-	_, _ = w.Write(body) // the caller sees a failure as a short answer
+	n.inTurn(r.Context(), len(body), func() { _, _ = w.Write(body) }) // the caller sees a failure as a short answer
 }
 
 func (h callHandler) decode(ctx context.Context, body []byte) ([]byte, error) {

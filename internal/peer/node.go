@@ -31,6 +31,7 @@ type Node struct {
 	client  *http.Client
 	life    context.Context // ends when serving does
 	stop    context.CancelFunc
+	turns   chan struct{} // to send large answers
 
 	mu      sync.RWMutex
 	addr    string
@@ -44,7 +45,7 @@ func New(network Network, creds *pki.Credentials) *Node {
 	if _, simulated := network.(memHost); creds == nil && !simulated {
 		panic("peer: a real network needs credentials")
 	}
-	n := &Node{network: network, creds: creds, mux: http.NewServeMux(),
+	n := &Node{network: network, creds: creds, mux: http.NewServeMux(), turns: make(chan struct{}, bulkAnswers),
 		calls: map[string]callHandler{}, streams: map[string]func(context.Context, net.Conn){}}
 	n.life, n.stop = context.WithCancel(context.Background())
 	n.client = &http.Client{Transport: &http.Transport{
@@ -92,6 +93,7 @@ func (n *Node) start(ctx context.Context, addr string) (<-chan error, error) {
 	server := &http.Server{
 		Handler:           http.HandlerFunc(n.route),
 		BaseContext:       func(net.Listener) context.Context { return n.life },
+		ConnContext:       func(ctx context.Context, conn net.Conn) context.Context { n.narrow(conn); return ctx },
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       5 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
@@ -136,20 +138,23 @@ func (n *Node) route(w http.ResponseWriter, r *http.Request) {
 	case version != protocolVersion:
 		http.Error(w, "this node speaks peer protocol "+protocolVersion+", not "+version, http.StatusBadRequest)
 	case call != nil:
-		serveCall(w, r, call)
+		n.serveCall(w, r, call)
 	default:
 		n.serveStream(w, stream)
 	}
 }
 
 // dial returns an authenticated connection, which is closed when the node stops.
-func (n *Node) dial(ctx context.Context, addr string) (net.Conn, error) {
+func (n *Node) dial(ctx context.Context, addr string, forCalls bool) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	defer context.AfterFunc(n.life, cancel)()
 	raw, err := n.network.Dial(ctx, addr)
 	if err != nil {
 		return nil, err
+	}
+	if forCalls {
+		n.narrow(raw)
 	}
 	conn := n.own(raw)
 	if n.creds == nil {
@@ -188,5 +193,5 @@ func (n *Node) dialURL(ctx context.Context, _, addr string) (net.Conn, error) {
 	if host, simulated := n.network.(memHost); simulated && !host.knows(addr) {
 		addr = strings.TrimSuffix(addr, ":80")
 	}
-	return n.dial(ctx, addr)
+	return n.dial(ctx, addr, true)
 }

@@ -28,7 +28,7 @@ func (n *Node) DialStream(ctx context.Context, addr, path string) (net.Conn, err
 		go n.runStream(far, handler)
 		return near, nil
 	}
-	conn, err := n.dial(ctx, addr)
+	conn, err := n.dial(ctx, addr, false)
 	if err != nil {
 		return nil, fmt.Errorf("%s%s: %w", addr, path, err)
 	}

@@ -58,14 +58,22 @@ type partRequest struct {
 	Range int `json:"range"`
 }
 
-// AwaitPart returns one key range of the partial model, once it exists.
-func (r Ref) AwaitPart(ctx context.Context, n *peer.Node, keyRange int) ([]byte, error) {
+// Await returns once the partial model exists.
+func (r Ref) Await(ctx context.Context, n *peer.Node) error {
+	_, err := r.Part(ctx, n, noRange)
+	return err
+}
+
+const noRange = -1
+
+// Part returns one key range of the partial model, once it exists.
+func (r Ref) Part(ctx context.Context, n *peer.Node, keyRange int) ([]byte, error) {
 	return peer.CallBytes(ctx, n, r.Addr, partPath, partRequest{r, keyRange})
 }
 
 func (n *Node) servePart(ctx context.Context, req partRequest) ([]byte, error) {
 	p, err := n.partial(ctx, req.Ref)
-	if err != nil {
+	if err != nil || req.Range == noRange {
 		return nil, err
 	}
 	return p.parts[req.Range], nil
