@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"syscall"
 
+	"tracefold/internal/background"
 	"tracefold/internal/codec"
 	"tracefold/internal/vfs"
 )
@@ -67,8 +68,9 @@ func (o Object) appendSums(dst []byte, block int64, content []byte) []byte {
 	return dst
 }
 
-func writeCopy(disk vfs.FS, o Object, content []byte) error {
-	return vfs.WriteAtomic(disk, path(o.ID), o.appendSums(o.header(), 0, content), content)
+func writeCopy(disk vfs.FS, o Object, content []byte) (err error) {
+	background.Do(func() { err = vfs.WriteAtomic(disk, path(o.ID), o.appendSums(o.header(), 0, content), content) })
+	return err
 }
 
 // readCopy returns n verified bytes at offset, which must lie within o. A read from
