@@ -1,0 +1,42 @@
+# Overload, and recovery on small machines
+
+## The problem
+
+Offered twice what they carry, six 1-core edges took nothing for a minute at a time, and pushed back for four minutes after the load fell.
+The rule was all or nothing: refuse while a shard is 20 s behind, or a commit 45 s overdue. Lag in seconds says how old the backlog is,
+not how large. It kept growing after intake had stopped, and once it fell, the senders' queues came in at once.
+
+## Options
+
+Only the last was built.
+
+- **Refuse a share of requests, rising with the lag.** Senders retry, so the share that is needed depends on them, and the lag answers 20 s late.
+- **A bound on the bytes of backlog.** It clocks itself, but the right bound depends on the machines and the workload.
+- **A rate from the shard's own speed.** A shard that is behind is never idle, so what it read lately is its capacity. It reports that,
+  corrected toward a backlog of 8 s of work. The leader needs no state, and a new one carries on.
+
+The duplicate horizon stands still in any second with a refusal under the limit. The rule for overdue commits is gone: a shard that holds
+two uncommitted windows stops reading, and its speed falls to nothing.
+
+Four edges, each held to one core of a shared 32-vCPU AMD EPYC VM, were offered 600,000 spans/s for 140 s and then 100,000. While they
+pushed back they took 230,000 a second on average, and 83,000 to 476,000 over each 10 s, least during merges.
+Push-back ended 40 s after the load fell, the senders' queues included. No edge passed 1,822 MiB, and data age was 111 to 147 s.
+
+## Why one death took 230 s
+
+We could not repeat it: six emulated 1-core edges at 70,000 spans/s, with the leader killed in a merge, gave 119 and 120 s. The real
+machines were slower, and reading the code for what gets worse with slowness gave three things.
+
+- **A merge was thrown away after 40 s**, however far it had come, and after two of those the leader merged alone. Those machines' merges took 40 to
+  70 s. The limit is now on the time without a finished range.
+- **Owners that were not at the latest cut each had every range read and decompressed for them alone**, as a split range was kept for only 2 s.
+  That is the state of all owners after each seal, and in each replay. A split now stays until every partition has been asked for.
+- **The next window competed with the late one.** In one recovery at the limit of the cores, about a third of the background CPU went, by our estimate from a profile, to data
+  that was not due for a minute. A shard now rests after a seal, until the commit or for 8 cuts.
+
+## Many nodes
+
+With 48 nearly idle edges on eight cores, an ordinary one took 0.10 of a core, much of it for a request to every other node at each cut.
+A region of over 24 nodes now leaves out every other cut, but never one that a window's end, deadline or seal depends on. That left 0.07, in one run
+each, with the longer-lived splits in both. Leaving each writer out of some cuts would scale further, but spans of one trace would then seem to arrive
+further apart than they did.
