@@ -89,14 +89,14 @@ func (e *Encoder) appendAt(dst []byte, b *Batch, fresh bool, now int64) []byte {
 		e.base = e.frame
 	}
 	e.plain = e.appendPlain(e.plain[:0], b)
-	dst = codec.AppendS2(append(dst, frameVersion), e.plain)
+	dst = codec.AppendS2(appendProfiles(append(dst, frameVersion), b.profiles), e.plain)
 	if cap(e.plain) > maxPooled {
 		e.plain, e.definitions, e.records, e.starts, e.known = nil, nil, nil, nil, nil
 	}
 	return dst
 }
 
-// appendPlain writes the frame before compression. Spans of one trace or of one
+// appendPlain writes the part of a frame that is compressed. Spans of one trace or of one
 // operation share long runs of bytes, which halves it.
 func (e *Encoder) appendPlain(dst []byte, b *Batch) []byte {
 	dst = binary.LittleEndian.AppendUint64(dst, e.generation)
@@ -115,11 +115,7 @@ func (e *Encoder) appendPlain(dst []byte, b *Batch) []byte {
 	e.batch = nil
 	binary.LittleEndian.PutUint32(dst[start-4:], uint32(len(dst)-start))
 
-	dst = codec.AppendBytes(dst, e.definitions)
-	for _, p := range b.profiles {
-		dst = appendProfile(dst, p)
-	}
-	return dst
+	return append(dst, e.definitions...)
 }
 
 // warm loads the slots that the batch will look up. Here their cache misses
@@ -156,12 +152,19 @@ func (e *Encoder) appendTraces(dst []byte) []byte {
 	return dst
 }
 
-// appendProfile writes an item like a trace's, with a key in place of the trace id.
-func appendProfile(dst []byte, p Profile) []byte {
-	dst = binary.LittleEndian.AppendUint64(dst, xxh3.HashString(p.Service))
-	dst = binary.LittleEndian.AppendUint64(dst, p.Identity)
-	dst = binary.AppendUvarint(dst, uint64(8+len(p.Body)))
-	return append(binary.LittleEndian.AppendUint64(dst, uint64(p.End)), p.Body...)
+// appendProfiles writes items like those of traces, with a key in place of the
+// trace id. A profile is packed already.
+func appendProfiles(dst []byte, profiles []Profile) []byte {
+	dst = append(dst, 0, 0, 0, 0)
+	start := len(dst)
+	for _, p := range profiles {
+		dst = binary.LittleEndian.AppendUint64(dst, xxh3.HashString(p.Service))
+		dst = binary.LittleEndian.AppendUint64(dst, p.Identity)
+		dst = binary.AppendUvarint(dst, uint64(8+len(p.Body)))
+		dst = append(binary.LittleEndian.AppendUint64(dst, uint64(p.End)), p.Body...)
+	}
+	binary.LittleEndian.PutUint32(dst[start-4:], uint32(len(dst)-start))
+	return dst
 }
 
 // The bits of a record's head.

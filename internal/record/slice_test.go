@@ -41,6 +41,11 @@ func (w *writer) write(fresh bool) written {
 	return written{w.encoder.Append(nil, must(NewParser(nil).Traces(marshal(td))), fresh), oracle(td)}
 }
 
+func plainOfFrame(frame []byte) []byte {
+	plain, _, err := openFrame(nil, frame)
+	return must(plain, err)
+}
+
 func framesIn(ws []written) (frames [][]byte) {
 	for _, w := range ws {
 		frames = append(frames, w.frame)
@@ -220,7 +225,7 @@ func TestAFrameOfVersion1(t *testing.T) {
 		s.Attributes().PutBool("k", true)
 	})
 	resourceOf(td).PutStr("zone", "a")
-	frame := must(hex.DecodeString("01ad012c7f0a06a0011e5b90010181004601002c4122000064a7b3b6e00d01001500014006000173026f7001000503016b01011d020d2300030d0000100907140002040101021d38050a081e1d010d2f00021500074c01020101021d0007090800047a6f6e65016100060d6b1c00040503016b0101"))
+	frame := must(hex.DecodeString("0100000000ac012cbe0cdf107ecb459b010181004601002c4122000064a7b3b6e00d01001500014006000173026f7001000503016b01011d020d2300030d0000100907140002040101021d38050a081e1d010d2f00021500078401020101020007090800047a6f6e650161000606000173026f7000040503016b0101"))
 	r := &reader{Decoder: NewDecoder(), parts: AllPartitions()}
 	r.read(t, []written{{frame, oracle(td)}}, 0, 1)
 	r.check(t)
@@ -237,7 +242,8 @@ func FuzzFrame(f *testing.F) {
 		w.encoder.Append(nil, must(NewParser(nil).Traces(marshal(everything()))), true),
 		w.encoder.Append(nil, ProfileBatch(Profile{"a", 1, 10, []byte("one")}), true),
 	} {
-		f.Add(must(decompress(nil, frame)))
+		f.Add(plainOfFrame(frame))
+		f.Add(frame)
 		f.Add(must(sliceFormat.Unwrap(must(Split(framesOf(frame))).Append(nil, AllPartitions(), nil)[4:])))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -251,7 +257,11 @@ func FuzzFrame(f *testing.F) {
 		}
 		size := len(data) + codec.Overhead
 		_ = decode(sliceFormat.Wrap([]byte{byte(size), byte(size >> 8), byte(size >> 16), 0}, data))
-		if r, err := Split(framesOf(codec.AppendS2([]byte{frameVersion}, data))); err == nil {
+		for _, frame := range [][]byte{data, codec.AppendS2(appendProfiles([]byte{frameVersion}, nil), data)} {
+			r, err := Split(framesOf(frame))
+			if err != nil {
+				continue
+			}
 			if err := decode(r.Append(nil, AllPartitions(), nil)); err != nil && !errors.Is(err, ErrNeedDefinitions) && !errors.Is(err, errBadRecord) {
 				t.Fatalf("a frame that was split does not decode: %v", err)
 			}

@@ -171,11 +171,12 @@ func gather(frames iter.Seq2[[]byte, error], parts PartitionSet) (*Range, error)
 	plain := plainFrames.Get().(*[]byte)
 	defer plainFrames.Put(plain)
 	for frame, err := range frames {
+		var profiles []byte
 		if err == nil {
-			*plain, err = decompress(*plain, frame)
+			*plain, profiles, err = openFrame(*plain, frame)
 		}
 		if err == nil {
-			err = r.add(*plain, parts)
+			err = r.add(*plain, profiles, parts)
 		}
 		if err != nil {
 			return nil, err
@@ -189,23 +190,24 @@ var plainFrames = sync.Pool{New: func() any { return new([]byte) }}
 // maxPlainFrame is above what the limits on a request allow.
 const maxPlainFrame = 512 << 20
 
-// decompress returns a frame's content, in buf if that is large enough.
-func decompress(buf, frame []byte) ([]byte, error) {
-	if len(frame) == 0 {
-		return nil, fmt.Errorf("%w: a frame is empty", codec.ErrCorrupt)
+// openFrame returns a frame's compressed part, in buf if that is large enough, and its profiles.
+func openFrame(buf, frame []byte) (plain, profiles []byte, err error) {
+	in := codec.NewReader(frame)
+	if version := in.Byte(); version != frameVersion && in.Err() == nil {
+		return nil, nil, fmt.Errorf("%w: a frame has version %d and this build reads version %d", codec.ErrVersion, version, frameVersion)
 	}
-	if frame[0] != frameVersion {
-		return nil, fmt.Errorf("%w: a frame has version %d and this build reads version %d", codec.ErrVersion, frame[0], frameVersion)
+	if profiles = in.Take(int(in.Uint32())); in.Err() != nil {
+		return nil, nil, in.Err()
 	}
-	return codec.ReadS2(buf, frame[1:], maxPlainFrame)
+	plain, err = codec.ReadS2(buf, in.Take(in.Len()), maxPlainFrame)
+	return plain, profiles, err
 }
 
-func (r *Range) add(frame []byte, parts PartitionSet) error {
-	in := codec.NewReader(frame)
+func (r *Range) add(plain, profiles []byte, parts PartitionSet) error {
+	in := codec.NewReader(plain)
 	generation, base, number := in.Uint64(), frameNumber(in), frameNumber(in)
 	spans := in.Take(int(in.Uint32()))
-	definitions := in.Bytes()
-	profiles := in.Take(in.Len())
+	definitions := in.Take(in.Len())
 	if in.Err() != nil {
 		return in.Err()
 	}
