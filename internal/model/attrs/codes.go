@@ -132,17 +132,21 @@ func (c *codes) touch(nodes []Node) {
 	c.touched = sum
 }
 
-// touchBundles does the same for the steady values of some bundles.
-func (c *codes) touchBundles(codes []uint32) {
-	var sum uint64
-	for _, code := range codes {
-		for _, p := range c.steady[c.bundles[code].from:c.bundles[code].to] {
-			if len(p.Value) > 0 {
-				sum += uint64(p.Value[0])
-			}
+// touchItems does the same for the text of some items and bundles.
+func (c *codes) touchItems(items, bundles []uint32) {
+	touch := func(p *span.Pair) {
+		if p != nil && len(p.Value) > 0 {
+			c.touched += uint64(p.Value[0])
 		}
 	}
-	c.touched = sum
+	for _, code := range items {
+		touch(c.items[code].pair)
+	}
+	for _, code := range bundles {
+		for _, p := range c.steady[c.bundles[code].from:c.bundles[code].to] {
+			touch(p)
+		}
+	}
 }
 
 // append appends an item's code to a row.

@@ -90,12 +90,27 @@ func (c *counter) add(column, n uint32) {
 // addHits adds one for each value of some spans.
 func (c *counter) addHits(spans []row, hits []uint32) {
 	counts, used, n := c.counts, c.used, c.nUsed
+	if 16*len(spans) < len(counts) {
+		for _, r := range spans {
+			for _, v := range hits[r.from:r.to] {
+				used[n] = v
+				n += bit(counts[v] == 0)
+				counts[v]++
+			}
+		}
+		c.nUsed = n
+		return
+	}
+	// With many spans it is quicker to see afterwards which columns are used.
 	for _, r := range spans {
 		for _, v := range hits[r.from:r.to] {
-			used[n] = v
-			n += bit(counts[v] == 0)
 			counts[v]++
 		}
+	}
+	n = 0
+	for v, count := range counts {
+		used[n] = uint32(v)
+		n += bit(count != 0)
 	}
 	c.nUsed = n
 }

@@ -84,8 +84,6 @@ const (
 	firstValues = 512
 	// maxAttrs is how many attributes of one span or resource are looked at.
 	maxAttrs = 1024
-	// shippedRows is the most spans of a service that a partial leaves uncounted.
-	shippedRows = 8192
 )
 
 // NewFitter returns a Fitter that stays within memoryBytes. When they run out it
@@ -313,9 +311,6 @@ func (f *Fitter) AppendPartial(dst []byte, id uint64) []byte {
 	}
 	w := f.load(int(at))
 	defer w.release()
-	if len(w.rows) > shippedRows {
-		w.countMost()
-	}
 	w.prune(firstValues)
 	dst = w.appendPartial(dst)
 	f.replace(int(at), nil)

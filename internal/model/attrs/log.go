@@ -10,10 +10,8 @@ import (
 type workspace struct {
 	sum
 	scratch
-	// By a Fitter's code and bundle: the sum's id plus one. They are 0 between logs.
-	valueIDs, bundleIDs    []uint32
-	seenCodes, seenBundles []uint32
-	bytes                  []byte
+	items, logged renaming // of codes and of bundles
+	bytes         []byte
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
@@ -63,60 +61,74 @@ func (w *workspace) load(s *service, c *codes) {
 
 // addLog adds a log's spans as rows.
 func (w *workspace) addLog(log [][]uint16, c *codes) {
-	w.valueIDs, w.bundleIDs = resized(w.valueIDs, len(c.items)), resized(w.bundleIDs, len(c.bundles))
-	first, rows, hits, byCode := len(w.rows), w.rows, w.hits, w.valueIDs
+	firstRow, firstHit := len(w.rows), len(w.hits)
+	w.items.start(len(c.items))
+	w.logged.start(len(c.bundles))
 	for _, chunk := range log {
-		for len(chunk) > 0 {
-			head, words := uint32(chunk[0])|uint32(chunk[1])<<16, chunk[3:3+chunk[2]]
-			chunk = chunk[3+len(words):]
-			from := len(hits)
-			for i := 0; i < len(words); i++ {
-				code := uint32(words[i])
-				if code >= longCode {
-					i++
-					code = (code-longCode)<<16 | uint32(words[i])
-				}
-				if byCode[code] == 0 {
-					byCode[code], w.seenCodes = w.item(c.items[code])+1, append(w.seenCodes, code)
-				}
-				hits = append(hits, byCode[code]-1)
-			}
-			rows = append(rows, row{head >> cellWidth, uint32(from), uint32(len(hits)), uint16(head & (1<<cellWidth - 1))})
-		}
+		w.readRows(chunk)
 	}
-	w.rows, w.hits = rows, hits
-	w.addLoggedBundles(rows[first:], c)
-	for _, code := range w.seenCodes {
-		byCode[code] = 0
+	// The rows' values come before the bundles', so that they have the smaller ids.
+	c.touchItems(w.items.seen, w.logged.seen)
+	for _, code := range w.items.seen {
+		w.items.ids[code] = w.item(c.items[code])
 	}
-	w.seenCodes = w.seenCodes[:0]
-}
-
-// addLoggedBundles gives rows the sum's bundles in place of the Fitter's. It comes
-// after the rows' values, so that those have the smaller ids.
-func (w *workspace) addLoggedBundles(rows []row, c *codes) {
-	for _, r := range rows {
-		if w.bundleIDs[r.bundle] == 0 {
-			w.bundleIDs[r.bundle], w.seenBundles = 1, append(w.seenBundles, r.bundle)
-		}
-	}
-	c.touchBundles(w.seenBundles)
-	for _, code := range w.seenBundles {
+	for _, code := range w.logged.seen {
 		b := &c.bundles[code]
 		w.listed = w.listed[:0]
 		for _, p := range c.steady[b.from:b.to] {
 			w.listed = append(w.listed, w.pair(p, false))
 		}
-		w.bundleIDs[code] = w.bundle(b.op, b.status, w.listed)
+		w.logged.ids[code] = w.bundle(b.op, b.status, w.listed)
 	}
-	for i := range rows {
-		rows[i].bundle = w.bundleIDs[rows[i].bundle]
-		w.bundles[rows[i].bundle].count++
+	hits, ids := w.hits[firstHit:], w.items.ids
+	for i, code := range hits {
+		hits[i] = ids[code]
 	}
-	for _, code := range w.seenBundles {
-		w.bundleIDs[code] = 0
+	for i := firstRow; i < len(w.rows); i++ {
+		w.rows[i].bundle = w.logged.ids[w.rows[i].bundle]
+		w.bundles[w.rows[i].bundle].count++
 	}
-	w.seenBundles = w.seenBundles[:0]
+}
+
+// readRows appends rows that still have the Fitter's codes.
+func (w *workspace) readRows(chunk []uint16) {
+	rows, hits := w.rows, w.hits
+	for len(chunk) > 0 {
+		head, words := uint32(chunk[0])|uint32(chunk[1])<<16, chunk[3:3+chunk[2]]
+		chunk = chunk[3+len(words):]
+		from := len(hits)
+		for i := 0; i < len(words); i++ {
+			code := uint32(words[i])
+			if code >= longCode {
+				i++
+				code = (code-longCode)<<16 | uint32(words[i])
+			}
+			w.items.see(code)
+			hits = append(hits, code)
+		}
+		w.logged.see(head >> cellWidth)
+		rows = append(rows, row{head >> cellWidth, uint32(from), uint32(len(hits)), uint16(head & (1<<cellWidth - 1))})
+	}
+	w.rows, w.hits = rows, hits
+}
+
+// renaming gives the sum's ids to those of a Fitter's codes that one log has.
+type renaming struct {
+	ids  []uint32 // by code
+	seen []uint32
+}
+
+func (r *renaming) start(codes int) {
+	for _, code := range r.seen {
+		r.ids[code] = 0
+	}
+	r.ids, r.seen = resized(r.ids, codes), r.seen[:0]
+}
+
+func (r *renaming) see(code uint32) {
+	if r.ids[code] == 0 {
+		r.ids[code], r.seen = 1, append(r.seen, code)
+	}
 }
 
 func (s *sum) item(it item) uint32 {

@@ -21,6 +21,7 @@ var (
 	rateFlag     = flag.Float64("rate", 20_000, "spans a second in the benchmarks' minute")
 	servicesFlag = flag.Int("services", 2100, "in the benchmarks' workload")
 	shardsFlag   = flag.Int("shards", 6, "that BenchmarkMinute fits on")
+	namedFlag    = flag.Int("named", 128, "spans of each service and shard whose identifiers are not opaque")
 	seedFlag     = flag.Uint64("seed", 1, "of the benchmarks' workload")
 )
 
@@ -113,13 +114,23 @@ func cpuTime() time.Duration {
 // fitMinute gives the fitters runs of traces in turn, and leaves out the time to make them.
 func fitMinute(g *workload.Generator, fitters []*Fitter) (ops map[uint64]*span.Op, spent time.Duration) {
 	ops = map[uint64]*span.Op{}
-	n := 0
+	n, named := 0, map[uint64]int{}
 	for t := range g.Traces(0, minute, minute.Add(time.Minute)) {
+		shard := n / 2000 % len(fitters)
 		for _, s := range t.Spans {
 			ops[s.Op.Hash] = s.Op
+			// Intake keeps some of the values of an identifier, which the workload makes opaque.
+			if at := s.Op.ServiceHash + uint64(shard); named[at] < *namedFlag {
+				named[at]++
+				for i, a := range s.Attrs {
+					if a.Opaque {
+						s.Attrs[i] = span.Attr{Pair: str(a.Key, fmt.Sprintf("%016x%016x", mix(uint64(a.Digest)), mix(^uint64(a.Digest))))}
+					}
+				}
+			}
 		}
 		all, start := nodes(t.Spans), time.Now()
-		fitters[n/2000%len(fitters)].Add(all)
+		fitters[shard].Add(all)
 		spent, n = spent+time.Since(start), n+1
 	}
 	return ops, spent

@@ -9,10 +9,11 @@ import (
 // mostValues is how many values of a key are kept at all, beside steady ones.
 const mostValues = 1024
 
-// prune leaves out all but the busiest keys. A key with over room values keeps
-// those that are steady, such as routes, and the most frequent others.
+// prune leaves out all but the busiest keys. A key with over gatedValues values keeps
+// those that are steady, such as routes, and the most frequent others. Up to room
+// values are all kept unless none came twice: they may be frequent on other shards.
 func (s *sum) prune(room int) {
-	if len(s.keys) <= maxKeys && !slices.ContainsFunc(s.keys[resourceKey+1:], func(k sumKey) bool { return k.values > room }) {
+	if len(s.keys) <= maxKeys && !slices.ContainsFunc(s.keys[resourceKey+1:], func(k sumKey) bool { return k.values > gatedValues }) {
 		return
 	}
 	n := s.totals(s.hits)
@@ -25,15 +26,15 @@ func (s *sum) prune(room int) {
 	byKey, uses := make([][]uint32, len(s.keys)), make([]uint64, len(s.keys))
 	for id, v := range s.values {
 		to[id], uses[v.key] = uint32(id), uses[v.key]+n[id]
-		if !v.other && !steady[id] && s.keys[v.key].values > room {
+		if !v.other && !steady[id] && s.keys[v.key].values > gatedValues {
 			byKey[v.key] = append(byKey[v.key], uint32(id))
 		}
 	}
 	kept := s.busiestKeys(uses)
 	for key := resourceKey + 1; key < len(byKey); key++ {
-		if values := byKey[key]; len(values) > room && kept[key] {
+		if values := byKey[key]; len(values) > gatedValues && kept[key] {
 			s.keys[key].many = true
-			for _, v := range s.rareValues(values, n) {
+			for _, v := range s.rareValues(values, n, room) {
 				s.keys[key].remainder.add(uint32(s.values[v].hash))
 				to[v] = s.other(uint32(key), s.values[v].typ)
 			}
@@ -66,10 +67,13 @@ func (s *sum) busiestKeys(uses []uint64) []bool {
 func (s *sum) recur(values, uses uint64) bool { return 2*min(uses, s.traces) >= 5*values+6 }
 
 // rareValues returns which of a key's many values join its remainder, given each one's spans.
-func (s *sum) rareValues(values []uint32, n []uint64) []uint32 {
+func (s *sum) rareValues(values []uint32, n []uint64, room int) []uint32 {
 	var uses, least uint64
 	for _, v := range values {
 		uses += n[v]
+	}
+	if len(values) <= room && uint64(len(values)) < min(uses, s.traces) {
+		return nil
 	}
 	if !s.recur(uint64(len(values)), uses) { // so keep only those that stand out from the mean
 		least = 3 * uses / uint64(len(values))
