@@ -116,7 +116,7 @@ siblings are slow together at times.
 
 Calls between regions are a third of the critical path, and are easy to get right, so they had diluted the rest. With one
 region, messy missed two gates: the critical path's TV was 0.041 on seed 902 at 250,000 spans/s, and overlapping siblings were
-1.5 points short. It is now 0.020 and 0.3 (f7b0077), for a fifth more bytes of trees on messy traffic and about 1% more on the reference.
+1.5 points short. It is now 0.020 and 0.3 (f7b0077), for a quarter more bytes of trees on messy traffic and about 1% more on the reference.
 
 I worked at 20,000 spans/s without attributes, where a trial takes 12 CPU-seconds, with a switch for each flaw of the workload. On
 seed 902 no flaws gave 0.019, small skew 0.032, large skew 0.027, late hosts 0.023, and millisecond clocks 0.023. Those
@@ -143,7 +143,7 @@ and spans trade places, then move within them, until it holds. That replaced the
 seconds ahead is after its caller *and* before its callees. In a small block, the first place went to one tree and the second to
 another, which hid two subtrees in place of one. Giving the hidden subtree its own paths keeps them together: 0.017.
 
-**Idle shares.** In one fan-out of four calls the parent had 40% too much time of its own, with no flaw involved.
+**Idle shares.** In one fan-out of four calls the parent had 40% too much time of its own.
 Two long cards in one family hide each other, and repair looks only for overruns. A cell whose children may be parallel now keeps its idle share,
 for 0.5% more bytes, and cards are traded until it holds.
 
@@ -162,7 +162,7 @@ of its own. That chance was then dealt to ordinary calls. Millisecond clocks alo
 
 The first two were wrong guesses here. They stayed, as they helped a little with all flaws on (-1.14 to -0.81). A path of their own for instants failed:
 -0.8 with all flaws, and -7.1 if all hosts have such clocks. The weights left a bias of up to +0.9 over 18 more seeds, because real instants come
-together in one family and ours are spread out. Now an instant overlaps only where instants are common (3661b04); the worst of those seeds has +0.35.
+together in one family and ours are spread out. Now an instant overlaps only where instants are common (3661b04); the worst of those seeds went to +0.35.
 
 ## Still open
 

@@ -126,7 +126,9 @@ func rank(cause uint64, want, got map[uint64]float64) float64 {
 }
 
 // Has reports whether any span has one of Options.Causes.
-func (t *Tally) Has(c Cause) bool { return t.service(c.Service).suspects.planted[c.hash()][0].count > 0 }
+func (t *Tally) Has(c Cause) bool {
+	return t.service(c.Service).suspects.planted[c.hash()][0].count > 0
+}
 
 // standsOut is the score from which a cause must rank first.
 const standsOut = 5

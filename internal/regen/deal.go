@@ -68,7 +68,7 @@ type hand struct {
 	from, to int32
 	width    float32 // a bucket's greatest duration over its least
 	longest  float32
-	instants float32 // the share of its cards that are 0
+	instants float32  // the share of its cards that are 0
 	owed     [2]uint8 // see joins
 	mixed    bool     // chance decided some of its links
 	long     uint32   // its long cards, if it is a culprit; see findCulprits

@@ -110,7 +110,10 @@ type Level uint8
 
 const maxLevel = 24
 
-func levelOf(share float64) Level { return Level(maxLevel*math.Sqrt(max(share, 0)) + 0.5) }
+// levelOf rounds its product, so that no CPU fuses it with the sum: a decoder must get the encoder's level.
+func levelOf(share float64) Level {
+	return Level(float64(maxLevel*math.Sqrt(min(max(share, 0), 1))) + 0.5)
+}
 
 // Share returns what the level stands for.
 func (l Level) Share() float32 { return float32(l) * float32(l) / (maxLevel * maxLevel) }

@@ -74,30 +74,34 @@ func (b *Builder) findPaths() {
 	b.drafts, b.families = b.drafts[:0], b.families[:0]
 	for m := range b.members {
 		nodes, paths := b.members[m].Nodes, b.members[m].paths
-		alone := len(b.members) == 1 && len(nodes) <= exactSpans
-		previous, open := uint32(0), append(b.open[:0], ancestor{math.MaxUint32, -1})
-		for i := range uint32(len(nodes)) {
-			for open[len(open)-1].end <= i {
-				open = open[:len(open)-1]
-			}
-			n, call := &nodes[i], i
-			if !alone {
-				call = n.Call()
-			}
-			previous = b.path(n, call, open[len(open)-1].path, previous)
-			if paths[i] = previous; n.Size() > 1 {
-				open = append(open, ancestor{i + n.Size(), int32(previous)})
-			}
-			if i > 0 && n.Place() != tree.Inside {
-				fits := nodes[i-1].Size() == n.Size()+1 && n.Bucket <= nodes[i-1].Bucket
-				b.drafts[previous].skewed += int32(3*boolInt(fits) - 2)
-			}
-		}
-		b.open = open
+		b.walk(nodes, paths)
 		for i := range nodes {
 			if nodes[i].Size() > 2 && nodes[i+1].Size() < nodes[i].Size()-1 && b.sample(nodes, paths, i) {
 				b.families = append(b.families, family{uint32(m), uint32(i)})
 			}
+		}
+	}
+}
+
+// walk gives each span of one piece its path.
+func (b *Builder) walk(nodes []tree.Node, paths []uint32) {
+	alone, previous := len(b.members) == 1 && len(nodes) <= exactSpans, uint32(0)
+	b.open = append(b.open[:0], ancestor{math.MaxUint32, -1})
+	for i := range uint32(len(nodes)) {
+		for b.open[len(b.open)-1].end <= i {
+			b.open = b.open[:len(b.open)-1]
+		}
+		n, call := &nodes[i], i
+		if !alone {
+			call = n.Call()
+		}
+		previous = b.path(n, call, b.open[len(b.open)-1].path, previous)
+		if paths[i] = previous; n.Size() > 1 {
+			b.open = append(b.open, ancestor{i + n.Size(), int32(previous)})
+		}
+		if i > 0 && n.Place() != tree.Inside { // two in three must fit
+			fits := nodes[i-1].Size() == n.Size()+1 && n.Bucket <= nodes[i-1].Bucket
+			b.drafts[previous].skewed += int32(3*boolInt(fits) - 2)
 		}
 	}
 }
