@@ -25,14 +25,18 @@ Push-back ended 40 s after the load fell, the senders' queues included. No edge 
 ## Why one death took 230 s
 
 We could not repeat it: six emulated 1-core edges at 70,000 spans/s, with the leader killed in a merge, gave 119 and 120 s. The real
-machines were slower, and reading the code for what gets worse with slowness gave three things.
+machines were slower. Our first guess was that merges were thrown away, as one was after 40 s however far it had come. That limit is now on the
+time without a finished range, but the logs of the bad run show no such failure. Three other things are mended; we do not know the share of each.
 
-- **A merge was thrown away after 40 s**, however far it had come, and after two of those the leader merged alone. Those machines' merges took 40 to
-  70 s. The limit is now on the time without a finished range.
+- **Fencing without cause.** Those logs have every writer losing its segments about every ten seconds. That fits
+  [the keeper's mistake](acknowledgements-first.md#while-a-node-dies) on a leader that is short of CPU, and each fencing has three holders verify their copies.
 - **Owners that were not at the latest cut each had every range read and decompressed for them alone**, as a split range was kept for only 2 s.
   That is the state of all owners after each seal, and in each replay. A split now stays until every partition has been asked for.
 - **The next window competed with the late one.** In one recovery at the limit of the cores, about a third of the background CPU went, by our estimate from a profile, to data
   that was not due for a minute. A shard now rests after a seal, until the commit or for 8 cuts.
+
+With all three, six such edges at 120,000 spans/s lost three nodes within a minute, two of them in merges. Two came back. Nothing was
+refused, and the windows concerned had data ages of 114 and 118 s.
 
 ## Many nodes
 
@@ -40,3 +44,8 @@ With 48 nearly idle edges on eight cores, an ordinary one took 0.10 of a core, m
 A region of over 24 nodes now leaves out every other cut, but never one that a window's end, deadline or seal depends on. That left 0.07, in one run
 each, with the longer-lived splits in both. Leaving each writer out of some cuts would scale further, but spans of one trace would then seem to arrive
 further apart than they did.
+
+## A change that did not pay
+
+On separate machines, writes to sockets were 6% of an edge, as TLS makes one for each 16 KiB. We joined them under TLS a second time.
+`bench/ackpath` gave 3.02, 3.13 and 3.14 µs a span against 3.21, 2.86 and 3.32 beside it, on loopback, so the code was again not kept.

@@ -27,25 +27,36 @@ func (l *Link) Fit(budget Budget, build func(Budget) ([]byte, error)) ([]byte, e
 	l.mu.Unlock()
 	budget.cached = usuallyCached - missed
 	file, err := build(budget)
-	cached := usuallyCached
-	if err == nil && int64(len(file)) > budget.Soft { // a smaller one fits whatever is cached, so a diff is not worth its work
-		var bytes, names int
-		background.Do(func() { bytes, names = len(Diff(base, file)), nameBytes(file) })
-		cached = min(float64(len(file)-bytes)/float64(max(names, 1)), cached)
-		if int64(bytes) > 2*budget.Hard && cached < budget.cached {
-			budget.cached = cached
-			file, err = build(budget)
-		}
-	}
 	if err != nil {
 		return nil, err
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.base = file; base != nil {
-		// It rises at once and falls by halves, so that the plans do not swing.
-		l.missed = max(usuallyCached-cached, (missed+usuallyCached-cached)/2)
+	first := file
+	measure := sync.OnceValues(func() (bytes int, cached float64) {
+		if int64(len(first)) <= budget.Soft { // it fits whatever is cached, so a diff is not worth its work
+			return len(first), usuallyCached
+		}
+		var names int
+		background.Do(func() { bytes, names = len(Diff(base, first)), nameBytes(first) })
+		return bytes, min(float64(len(first)-bytes)/float64(max(names, 1)), usuallyCached)
+	})
+	if int64(len(file)) > 2*budget.Hard {
+		if bytes, cached := measure(); int64(bytes) > 2*budget.Hard && cached < budget.cached {
+			budget.cached = cached
+			if file, err = build(budget); err != nil {
+				return nil, err
+			}
+		}
 	}
+	l.mu.Lock()
+	l.base = file
+	go func() { // only the next model waits for this
+		defer l.mu.Unlock()
+		if base != nil {
+			// It rises at once and falls by halves, so that the plans do not swing.
+			_, cached := measure()
+			l.missed = max(usuallyCached-cached, (missed+usuallyCached-cached)/2)
+		}
+	}()
 	return file, nil
 }
 
