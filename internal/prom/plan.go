@@ -67,8 +67,10 @@ func (s *selector) rows(m *metric) *rows {
 	}
 	r.Service, r.MatchService, r.MatchName = s.matchers.only(r.service), s.matchers.test(r.service), s.matchers.test(r.name)
 	r.MatchKey = fmt.Sprint(r.service, s.matchers)
-	r.MatchSpan = func(k span.Kind, status span.Status) bool {
-		return s.matchers.allow(r.kind, r.kindLabel(k)) && (m.edges || s.matchers.allow(labelStatus, statusLabel(status)))
+	if s.matchers.test(r.kind) != nil || s.matchers.test(labelStatus) != nil { // or a smaller table will do
+		r.MatchSpan = func(k span.Kind, status span.Status) bool {
+			return s.matchers.allow(r.kind, r.kindLabel(k)) && (m.edges || s.matchers.allow(labelStatus, statusLabel(status)))
+		}
 	}
 	for label, by := range map[string]query.By{r.service: query.ByService, r.name: query.ByName, r.kind: query.ByKind, labelStatus: query.ByStatus} {
 		if s.keeps(label) && slices.Contains(m.labelNames(), label) {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tracefold/internal/ledger"
-	"tracefold/internal/span"
 	"tracefold/internal/sums"
 )
 
@@ -45,6 +44,15 @@ type adder struct {
 
 func newAdder(e *Engine, q SumsQuery, u *usage) *adder {
 	return &adder{SumsQuery: q, engine: e, usage: u, series: map[Labels]*tally{}, targets: map[string]targets{}}
+}
+
+func (a *adder) addAll(ctx context.Context, scopes []scope, pieces [][]ledger.Piece) ([]*Series, error) {
+	for i, sc := range scopes {
+		if err := a.addRegion(ctx, sc.Name, pieces[i]); err != nil {
+			return nil, err
+		}
+	}
+	return a.finish()
 }
 
 func (a *adder) addRegion(ctx context.Context, region string, pieces []ledger.Piece) error {
@@ -105,8 +113,8 @@ func (a *adder) target(service string, k sums.Key) *tally {
 	if a.By&ByKind != 0 {
 		l.Kind = k.Kind
 	}
-	if a.By&ByServed != 0 && Served(k.Kind) {
-		l.Kind = span.KindServer
+	if a.By&ByServed != 0 {
+		l.Kind = sums.BriefKind(k.Kind)
 	}
 	if a.By&ByStatus != 0 {
 		l.Status = k.Status

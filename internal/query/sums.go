@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tracefold/internal/background"
 	"tracefold/internal/ledger"
 	"tracefold/internal/span"
 	"tracefold/internal/sums"
@@ -23,11 +24,8 @@ const (
 	ByName
 	ByKind
 	ByStatus
-	ByServed // the Kind is that of a server for all that are Served, and else zero
+	ByServed // the Kind is a sums.BriefKind
 )
-
-// Served reports whether spans of a kind are requests that a service serves.
-func Served(k span.Kind) bool { return k == span.KindServer || k == span.KindConsumer }
 
 // PerWindow is the Step that gives a point for each window.
 const PerWindow time.Duration = 1
@@ -129,6 +127,8 @@ func (e *Engine) Services(ctx context.Context, f Filter) ([]string, error) {
 func (e *Engine) series(ctx context.Context, s *selection, q SumsQuery) ([]*Series, error) {
 	if q.Table == sums.Totals && (q.By&ByName != 0 || q.MatchName != nil) {
 		q.Table = sums.Operations
+	} else if q.Table == sums.Totals && q.By&(ByKind|ByStatus) == 0 && q.MatchSpan == nil {
+		q.Table = sums.Brief
 	}
 	if q.Service == "" {
 		if err := s.admit(ctx); err != nil {
@@ -166,14 +166,13 @@ func (e *Engine) addUp(ctx context.Context, q SumsQuery, scopes []scope, u *usag
 			pieces[i] = sc.Pieces(sc.from, sc.to, q.Step)
 		}
 	}
-	add := func() ([]*Series, error) {
-		a := newAdder(e, q, u)
-		for i, sc := range scopes {
-			if err := a.addRegion(ctx, sc.Name, pieces[i]); err != nil {
-				return nil, err
-			}
-		}
-		return a.finish()
+	run := func(fn func()) { fn() }
+	if q.Service == "" {
+		run = background.Do // it reads whole files, and must not hold up the quick queries
+	}
+	add := func() (series []*Series, err error) {
+		run(func() { series, err = newAdder(e, q, u).addAll(ctx, scopes, pieces) })
+		return series, err
 	}
 	if q.Unshared || q.MatchKey == "" && (q.MatchService != nil || q.MatchName != nil || q.MatchSpan != nil) {
 		return add()

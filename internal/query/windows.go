@@ -137,7 +137,7 @@ func (e *Engine) detail(ctx context.Context, sc scope, service string, list []Wi
 	for i := range list {
 		list[i].Spans, list[i].Coarsened = 0, len(list[i].CoarsenedServices) > 0
 	}
-	s.table = sums.Totals
+	s.table = sums.Brief
 	count := func(r *sums.Row) { at(r.Window).Spans += r.Value(false).Count }
 	for _, p := range pieces {
 		if err := s.scan(ctx, &p, func(string) func(*sums.Row) { return count }); err != nil {

@@ -17,7 +17,7 @@ import (
 	"tracefold/internal/span"
 )
 
-var format = codec.Format{Name: "sums file", Magic: "TFSM", Version: 2}
+var format = codec.Format{Name: "sums file", Magic: "TFSM", Version: 3}
 
 // Table is one kind of row. Every table is indexed by service.
 type Table int
@@ -29,9 +29,18 @@ const (
 	Calls                   // a service that this one calls
 	Callers                 // a service that calls this one
 	GaveUp                  // something that the model gave up; the row has no spans
+	Brief                   // empty: as Totals, with the Kind of BriefKind and no Status
 	Profiles                // only in a roll-up of profiles, and not for Scan
 	tables
 )
+
+// BriefKind returns the kind of a server for the requests that a service serves, and else 0.
+func BriefKind(k span.Kind) span.Kind {
+	if k == span.KindServer || k == span.KindConsumer {
+		return span.KindServer
+	}
+	return 0
+}
 
 // Key tells the rows of one service and window apart. Kind and Status are set
 // in Totals and Operations. In Calls and Callers, Kind is 0 for a call between

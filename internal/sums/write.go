@@ -110,6 +110,11 @@ func FromModel(m *model.Model, start time.Time) (_ File, guide []byte, _ error) 
 	peers, peerCalls := sync.OnceValues(m.Peers), group{}
 	go background.InTurn(func() { _, _ = peers() }) // beside the tally; it is checked below
 	flush := func() {
+		brief := group{}
+		for k, v := range totals {
+			brief.add(Key{Kind: BriefKind(k.Kind)}, v)
+		}
+		brief.flush(w, Brief, service, window)
 		totals.flush(w, Totals, service, window)
 		for _, k := range slices.SortedFunc(maps.Keys(peerCalls), compareKeys) {
 			w.add(Callers, k.Name, window, Key{Name: service, Kind: k.Kind}, peerCalls[k])

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"tracefold/internal/background"
 	"tracefold/internal/query"
 )
 
@@ -52,8 +53,10 @@ func (s *server) changes(r *http.Request, f query.Filter) (any, error) {
 		return map[string]any{"changes": []change{}}, nil
 	}
 	newest := slices.MaxFunc(all, func(a, b *ends) int { return a.ranges[1].To.Compare(b.ranges[1].To) })
+	var ranked []*change
+	background.Do(func() { ranked = rank(all) })
 	return map[string]any{
-		"changes": first(rank(all), maxChanges),
+		"changes": first(ranked, maxChanges),
 		"before":  interval{newest.ranges[0].From, newest.ranges[0].To}, "after": interval{newest.ranges[1].From, newest.ranges[1].To},
 	}, nil
 }

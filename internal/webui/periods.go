@@ -53,7 +53,7 @@ func (s *server) loadPeriod(ctx context.Context, r query.Region, f query.Filter)
 	for _, series := range answer.Series {
 		v := series.Points[0].Value
 		durations, v.Durations = v.Durations.Append(durations[:0]), nil
-		p.services = append(p.services, packed{series.Service, query.Served(series.Kind), v, slices.Clone(durations)})
+		p.services = append(p.services, packed{series.Service, served(series.Kind), v, slices.Clone(durations)})
 	}
 	return p, nil
 }

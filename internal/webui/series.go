@@ -10,7 +10,10 @@ import (
 	"tracefold/internal/model/hist"
 	"tracefold/internal/query"
 	"tracefold/internal/span"
+	"tracefold/internal/sums"
 )
+
+func served(k span.Kind) bool { return sums.BriefKind(k) != 0 }
 
 // serviceQuery reads which of a service's spans a page is about.
 func serviceQuery(r *http.Request, f query.Filter) (query.SumsQuery, error) {
@@ -22,7 +25,7 @@ func serviceQuery(r *http.Request, f query.Filter) (query.SumsQuery, error) {
 	case f.Service == "":
 		return q, fmt.Errorf("%w: name a service", query.ErrInvalid)
 	case kind == "served":
-		q.MatchSpan = func(k span.Kind, _ span.Status) bool { return query.Served(k) }
+		q.MatchSpan = func(k span.Kind, _ span.Status) bool { return served(k) }
 	case kind != "":
 		return q, fmt.Errorf("%w: kind must be served, or absent", query.ErrInvalid)
 	}
@@ -178,7 +181,7 @@ func (s *server) series(r *http.Request, f query.Filter) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	q.By, q.Step = query.ByRegion|query.ByKind, stepFor(f, regions)
+	q.By, q.Step = query.ByRegion|query.ByServed, stepFor(f, regions)
 	answer, err := s.engine.Sums(r.Context(), q)
 	if err != nil {
 		return nil, err
@@ -198,7 +201,7 @@ func (s *server) series(r *http.Request, f query.Filter) (any, error) {
 
 // onset looks at the requests served, if there are any: a service's many quick calls would dilute them.
 func (g grid) onset(regions []query.Region, answer query.Sums) *onset {
-	requests := slices.DeleteFunc(slices.Clone(answer.Series), func(s *query.Series) bool { return !query.Served(s.Kind) })
+	requests := slices.DeleteFunc(slices.Clone(answer.Series), func(s *query.Series) bool { return !served(s.Kind) })
 	narrowed := len(requests) > 0 && len(requests) < len(answer.Series)
 	if narrowed {
 		answer.Series = requests
