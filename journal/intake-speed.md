@@ -125,6 +125,6 @@ From the socket to the frame (`BenchmarkServer`), old and new at once on the sam
 | Fat | 4.80, 6.92, 6.05 | 5.31, 6.91, 6.50 |
 | [JSON](otlp-json.md) | 17.9, 12.3, 17.8 | 9.3, 5.5, 6.2 |
 
-**Small batches and fat spans did not improve**, and are about 6% worse here. With fat spans, inflating is nearly three quarters of
+**Small batches and fat spans did not improve**, and are about 6% worse here. With fat spans, inflating is about 60% of
 a request's CPU. With small batches, gRPC's own reading and writing took 18% of three edges' CPU, about 130 µs a request, in system calls, headers and waking
 goroutines; we saw nothing there to tune.
