@@ -1,9 +1,8 @@
 // Package attrs is the model's table of attribute and resource values.
 //
-// A shard's Fitter counts each service's values exactly, by class: an operation
-// and whether the span failed. A Merger adds the shards' counts up into a Table,
-// where each key has piles of values: one for a class that differs from the rest,
-// and one that the others share. A Dealer uses the piles up, like cards.
+// Each service's values are counted exactly, by class: an operation and whether the
+// span failed. In its Table each key has piles of values: one for a class that differs
+// from the rest, and one that the others share. A Dealer uses the piles up, like cards.
 //
 // Dependencies only choose which span gets which card, so none of them can
 // change a count. There are three: a cause is a value whose spans are slow or
@@ -11,6 +10,19 @@
 // span's ancestor; and a key may have rules that lead to it from another key.
 //
 // A resource is one value, of a key that has no name.
+//
+// In the order of a span's way, the files are:
+//
+//	fit, codes, heredity        a shard's Fitter logs a row for each span
+//	log, sum, count, prune      logs and partials add up in a sum, on shards and in the merge
+//	partial, rows               a sum as bytes
+//	merge, build, pool, trim    a Merger makes the sum a Table, and coarsens that
+//	scores, causes, quotas      it finds causes,
+//	rules                       and rules
+//	encode, decode, words       a Table as bytes
+//	deal, plan, hand, deck      a Dealer gives values to regenerated spans
+//	compare, usual, value       what queries read
+//
 // docs/formats/attributes.md describes the bytes.
 package attrs
 

@@ -193,7 +193,7 @@ func (l *layout) matches(attrs []span.Attr) bool {
 // firstPlaces returns the attributes of a class's first span that are worth trying as steady.
 func (c *codes) firstPlaces(attrs []span.Attr) (places uint64) {
 	for i, a := range attrs[:min(len(attrs), 64)] {
-		if s := c.keys[a.KeyHash]; s.failed < 16 || 8*s.failed < s.tried {
+		if s := c.keys[a.KeyHash]; a.Opaque || s.failed < 16 || 8*s.failed < s.tried {
 			c.keys[a.KeyHash] = steadiness{s.tried + 1, s.failed}
 			c.held += pairBytes(a.Pair) / 8 // most are in other bundles too
 			places |= 1 << i

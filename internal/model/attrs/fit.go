@@ -76,6 +76,8 @@ const (
 	longCode = 1 << 15
 	// A log is counted at twice the size of its counts, within these bounds.
 	leastLog, mostLog = 256 << 10, 2 << 20
+	// fewRows is the most rows that take less room than their counts would.
+	fewRows = 4096
 	// mostStaged is in bytes.
 	mostStaged = 2 << 20
 	// chunkWords is the size that a log's chunks grow to.
@@ -254,7 +256,9 @@ func (f *Fitter) count(service, room int) {
 	}
 	w := f.load(service)
 	defer w.release()
-	w.countMost()
+	if len(w.rows) > fewRows {
+		w.countMost()
+	}
 	w.prune(room)
 	w.bytes = w.appendPartial(w.bytes[:0])
 	f.replace(service, slices.Clone(w.bytes))

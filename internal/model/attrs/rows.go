@@ -50,9 +50,9 @@ func (s *sum) appendRows(dst []byte) []byte {
 		longest = max(longest, r.to-r.from)
 	}
 	for _, v := range s.hits {
-		highest |= v // a value's number is at most its id
+		highest = max(highest, v)
 	}
-	bundleBits, lengthBits, valueBits := width(len(s.bundles)), width(int(longest)), width(int(highest))
+	bundleBits, lengthBits, valueBits := width(len(s.bundles)), width(int(longest)), width(int(s.valueOf[highest]))
 	dst = append(binary.AppendUvarint(dst, uint64(len(s.rows))), byte(lengthBits), byte(valueBits))
 	most := 7*len(s.rows) + int(1+valueBits)*len(s.hits)/8 + 9
 	dst = append(slices.Grow(dst, most), 0)
