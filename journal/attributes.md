@@ -68,4 +68,44 @@ What went wrong on the way:
 - A canary with a handful of spans is no cause by any test, and its p99 was 62% off. Small minorities among a few
   resource values now always get quotas.
 
+### Small services
+
+A planted tenant has 2 to 10 traces in a service of a few thousand spans. With 24 services and 40 seeds at each of 100, 300
+and 1,000 spans/s, a cause missed its error rate or p99 22 times, always the tenant, and its rank 9 times. Three things were wrong:
+
+- The discount for shared luck asked for more evidence than a handful of traces can give.
+- A key's slow values were lumped into one cause even when they were tenants, whose slowness is their traces' luck.
+- Only very sure causes overruled inheritance, so the others kept their percentiles and lost their rank.
+
+We tried lower bars for values of up to 128 spans, on the same seeds at 100 and 300 spans/s:
+
+| Evidence needed, nats | Misses of error rate or p99 | Tenant equals the parent's | Bytes |
+|---|---|---|---|
+| 7, discounted | 22 | 85% | 1 |
+| 4 | 7 | 81% | 1.15 |
+| 2 | 8 | 78% | 1.42 |
+| 1 | 17 | 78% | 1.67 |
+
+I had expected fewer misses all the way down. Probably innocent values take the cause's place among the twelve. `c2a5599` takes 4, for two
+values of a key, in services of up to 8,192 spans. On 90 fresh runs the misses fell from 9 to 4 and those of rank from 3 to 1, for 2 points of
+inheritance and about 11% more bytes in such services. In the four that are left, the tenant is at most 3.1 standard errors slow in the real
+traces. Only quotas for every value would hold those.
+
 Causes are 1.1 of the 2.8 MB of counts at the reference load, and the part that grows most with the spans.
+
+## Inheritance, and one trace for one id
+
+Export deals cards and a search draws, so the two give one trace different values. We found no way to have both the gate and
+the same values, and it is **not fixed**.
+
+| Option, by reasoning | Why not |
+|---|---|
+| Export draws too | A service with 300 traces and 60 tenants is then off by far more than 0.02 |
+| A span's card follows from its number within its class | That is exact and needs no order, but the spans of a trace get unrelated tenants |
+| A look-up deals the model up to its trace | That takes tens of seconds for a full model |
+| Deal each block from its own share of the piles | A small service has a few cards in a block, and they match no other service's |
+| Store inherited values with the shapes | That would give both, and exact inheritance. It is the design to try next, but which keys are inherited is known only at the merge, and shapes are counted before it |
+
+We did build a dealer that chose a trace's value so as to keep all services' decks in proportion, guessing that the loss came from
+decks that run out unevenly. It gained about 1 point in 86, and was dropped. Without any causes, agreement rose by 3 to 6 points, so
+quotas cost more than decks do. A search has no quotas to meet, and since `c2a5599` it no longer breaks a trace for one: agreement there rose from 94% to 99%.

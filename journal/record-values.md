@@ -53,3 +53,15 @@ of frames that it has read. Each slice repeats what it counted on, and a decoder
 
 - When a writer starts a generation, every shard is sent its whole dictionary as it grows, whatever partitions the shard owns.
 - A frequent value of a closed key is opaque in its first two or so traces on each writer.
+
+## Losses that no flag told of
+
+A value over 4 KiB was always opaque, and so were first uses in a closed key, or once payloads had used up a writer's 32 MiB. A key with
+ten stack traces became a placeholder in an unflagged window.
+
+`52e310b` keeps values of up to 64 KiB within the same bounds of bytes, and lets the keys of one name use only half of the 32 MiB.
+What is still lost is flagged by the merge, which alone sees all writers (`388c521`).
+
+To flag every key that has up to 100 values and some opaque ones would flag most windows, since in a quiet service a request id has
+under 100 values too. So the values must also recur, in 2.5 traces each. Spans would not do, as a user's id repeats in all spans of a trace.
+The rule misses a key whose few opaque values each come once or twice in a window.
