@@ -103,7 +103,7 @@ profile against 790 kB.
   are years apart, made one model in which a profile alone in its window counted as light, and
   missed the overlap gate (0.56). The 2 MiB rule hid that for small inputs only. Since b68d820 the
   share is by window; without it, the test's service has an overlap of 0.43 and no flag. One case
-  is left: late profiles that make a light service heavy after its stacks were folded.
+  is left to the center, which now flags it: late profiles that make a light service heavy after its stacks were folded.
 - Reading `profile.proto` and Pyroscope's handlers beside our code found that we ignored `drop_frames`
   and `default_sample_type`, passed over a CPU profile in `ms` as not being CPU, and took repeated ids.
   Folded wall time was stored as CPU, and so were Java's lock and allocation counts. Pyroscope's own

@@ -117,9 +117,9 @@ func (l *Ledger) apply(ctx context.Context, r *Region, arrivals []*arrival) (boo
 	}
 	g, stageCtx := errgroup.WithContext(ctx)
 	g.SetLimit(staging)
-	for _, a := range arrivals {
+	for i, a := range arrivals {
 		if a.record == nil {
-			g.Go(func() error { return l.stage(stageCtx, r.Name, a) })
+			g.Go(func() error { return l.stage(stageCtx, r, arrivals[:i], a) })
 		}
 	}
 	if err := g.Wait(); err != nil {
@@ -148,7 +148,7 @@ func (r *Region) settled(p link.Parcel) bool {
 }
 
 // stage makes an arrival's record and stores its files.
-func (l *Ledger) stage(ctx context.Context, region string, a *arrival) error {
+func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arrival) error {
 	rec := &Record{Start: a.Start.UTC(), End: a.End().UTC(), Length: a.Length, Hash: a.Hash(), LinkBytes: a.LinkBytes}
 	a.record = rec
 	if a.Model == nil {
@@ -164,9 +164,10 @@ func (l *Ledger) stage(ctx context.Context, region string, a *arrival) error {
 	var guide []byte
 	summed := err == nil && !a.conflict && len(m.Summary().Windows) > 0
 	if summed {
+		l.judgeProfiles(ctx, r, before, m, rec)
 		file, guide, err = l.sum(m, rec.Start)
 	}
-	lab := label{Region: region, Entry: a.Entry, Confirmed: a.confirmed, Conflict: a.conflict, Record: *rec}
+	lab := label{Region: r.Name, Entry: a.Entry, Confirmed: a.confirmed, Conflict: a.conflict, Record: *rec}
 	var storing errgroup.Group // the model, beside its sums
 	var modelFile File
 	var modelOp coord.Op

@@ -105,6 +105,9 @@ type Record struct {
 	Newest time.Time `json:",omitzero"`
 	Packed []byte    `json:",omitempty"`
 
+	// ProfilesTo is the newest of them with profiles.
+	ProfilesTo time.Time `json:",omitzero"`
+
 	// Joins has the Sums and the windows of the cut calls that were joined while this was the newest record.
 	Joins *Record `json:",omitempty"`
 

@@ -82,7 +82,7 @@ func (l *Ledger) mend(ctx context.Context, r *Region, file string) (*change, err
 			r.dropRollups(c, old, func(u *Rollup) bool { return u.Profiles })
 		case rec.Sums.Name:
 			c.deleteFile(rec.Sums)
-			if err := l.remakeSums(ctx, c, &rec); errors.Is(err, store.ErrLost) {
+			if err := l.remakeSums(ctx, r, c, &rec); errors.Is(err, store.ErrLost) {
 				rec = r.lose(c, old)
 			} else if err != nil {
 				return nil, err
@@ -99,7 +99,7 @@ func (l *Ledger) mend(ctx context.Context, r *Region, file string) (*change, err
 	return c, nil
 }
 
-func (l *Ledger) remakeSums(ctx context.Context, c *change, rec *Record) error {
+func (l *Ledger) remakeSums(ctx context.Context, r *Region, c *change, rec *Record) error {
 	if rec.Model.Name == "" {
 		return store.ErrLost
 	}
@@ -111,6 +111,7 @@ func (l *Ledger) remakeSums(ctx context.Context, c *change, rec *Record) error {
 	if err != nil {
 		return err
 	}
+	l.judgeProfiles(ctx, r, nil, m, rec)
 	file, _, err := l.sum(m, rec.Start)
 	if err != nil {
 		return err

@@ -73,3 +73,15 @@ func (w Weight) heavyPart(rung int, region Weight) float64 {
 	}
 	return float64(heavy) / float64(max(all, 1))
 }
+
+// Gated reports whether the overlap gate applies to a service with so much of a window's time.
+func Gated(service, region uint64) bool { return float64(service) >= 2*heavyShare*float64(region) }
+
+// TooFolded reports whether the sum of some series fails the overlap gate.
+func TooFolded(all []*Series) bool {
+	var cut, total float64
+	for _, s := range all {
+		cut, total = cut+float64(s.cutTime()), total+float64(s.Nanos)
+	}
+	return cut > overlapGate*total
+}
