@@ -126,7 +126,10 @@ func (n *Node) Progress() Progress {
 	for _, w := range n.workers {
 		w.mu.Lock()
 		snap := n.view.Current()
-		p.Lag, p.Limit = max(p.Lag, time.Duration(w.pace.lag(snap))*cut.Every), cut.Tighter(p.Limit, w.pace.limit(snap))
+		if backlog := w.pace.backlog(snap); len(backlog) > 0 {
+			p.Lag = max(p.Lag, time.Duration(snap.Last().Time-backlog[0].Since))
+		}
+		p.Limit = cut.Tighter(p.Limit, w.pace.limit(snap))
 		w.mu.Unlock()
 		cores += float64(w.load.Load()) / float64(n.cfg.Schedule.Window)
 	}

@@ -10,6 +10,9 @@ import (
 const (
 	// A worker that is mostLag cuts behind limits intake, until it is within leastLag.
 	mostLag, leastLag = 20, 2
+	// While requests are refused, the limit goes on rising for easeFor. Lifted at
+	// once, it would let in all that the senders have queued.
+	easeFor = 30 * time.Second
 	// The limit steers toward a backlog of keepBacklog, over about steerWithin. The
 	// backlog keeps the worker busy, and is short enough for the data age.
 	keepBacklog = 8 * time.Second
@@ -31,6 +34,7 @@ type pace struct {
 	began     uint64
 
 	limiting bool
+	behind   time.Time // when it was last past leastLag
 }
 
 func newPace(snap *cut.Snapshot) pace {
@@ -44,6 +48,11 @@ func (p *pace) unread(snap *cut.Snapshot) int64 { return int64(snap.Last().Seq +
 // lag is how many cuts the worker is behind, not counting its replay.
 func (p *pace) lag(snap *cut.Snapshot) int64 {
 	return max(p.unread(snap)-max(p.allowance-int64(snap.Last().Seq-p.began)/2, 0), 0)
+}
+
+// backlog returns the cuts that lag counts.
+func (p *pace) backlog(snap *cut.Snapshot) []*cut.Cut {
+	return snap.Cuts[max(int64(len(snap.Cuts))-p.lag(snap), 0):]
 }
 
 // read notes that the worker is done with c.
@@ -63,12 +72,16 @@ func (p *pace) age() {
 // limit returns the bytes a second that the region should take, or 0 for any number.
 func (p *pace) limit(snap *cut.Snapshot) int64 {
 	lag := p.lag(snap)
-	if p.limiting = lag > mostLag || p.limiting && lag > leastLag; !p.limiting {
+	if lag > leastLag {
+		p.behind = time.Now()
+	}
+	pressed := snap.Last().Refused > 0 && time.Since(p.behind) < easeFor
+	if p.limiting = lag > mostLag || p.limiting && (lag > leastLag || pressed); !p.limiting {
 		return 0
 	}
 	p.age()
 	var backlog float64
-	for _, c := range snap.Cuts[max(int64(len(snap.Cuts))-lag, 0):] {
+	for _, c := range p.backlog(snap) {
 		backlog += float64(c.Bytes())
 	}
 	rate := p.speed + (p.speed*keepBacklog.Seconds()-backlog)/steerWithin.Seconds()

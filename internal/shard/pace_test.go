@@ -41,6 +41,7 @@ func (r *pacedRegion) run(seconds int, offered, speed int64) (mean, least int64)
 		taken := min(offered, cmp.Or(r.limit, offered))
 		mean, least = mean+taken, min(least, taken)
 		r.cut(taken)
+		r.snap.Last().Refused = offered - taken
 		r.credit += speed
 		for c := r.snap.Cut(r.pace.next); c != nil && c.Bytes() <= r.credit; c = r.snap.Cut(r.pace.next) {
 			r.credit -= c.Bytes()
@@ -70,6 +71,19 @@ func TestOverloadIsTakenAtTheSpeedOfTheShard(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCatchingUpBetweenMergesLetsNoFloodIn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newPacedRegion(0)
+		r.run(500, 10*capacity, capacity)
+		for range 5 {
+			r.run(25, 10*capacity, capacity/5)
+			if mean, _ := r.run(35, 10*capacity, 2*capacity); mean > 2*capacity {
+				t.Fatalf("%d bytes a second were taken", mean)
+			}
+		}
+	})
 }
 
 func TestStuckShardStopsIntakeUntilItMoves(t *testing.T) {

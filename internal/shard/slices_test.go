@@ -12,6 +12,11 @@ func TestRangeIsSplitOnceForOwnersThatDriftApart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const owners, size = 8, mostSplitBytes / 4
 		s, built := splits{kept: map[rangeKey]*split{}}, 0
+		held := func() int64 {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			return s.bytes
+		}
 		ask := func(owner int, cut uint64) bool {
 			req := sliceRequest{Range: rangeKey{"s", int64(cut) * size, int64(cut+1) * size}, Cut: cut}
 			for p := owner; p < record.Partitions; p += owners {
@@ -29,20 +34,18 @@ func TestRangeIsSplitOnceForOwnersThatDriftApart(t *testing.T) {
 				ask(owner, 10+cut)
 			}
 		}
-		if built != 4 || s.bytes != 0 {
-			t.Errorf("4 ranges were split %d times, and %d bytes are kept after all owners asked", built, s.bytes)
+		if built != 4 || held() != 0 {
+			t.Errorf("4 ranges were split %d times, and %d bytes are kept after all owners asked", built, held())
 		}
 
 		for cut := range uint64(4) {
 			ask(0, 20+cut)
 		}
-		if ask(1, 3) || !ask(0, 24) || s.bytes > mostSplitBytes {
-			t.Errorf("when full, only a later cut may take room; %d bytes are kept", s.bytes)
+		if ask(1, 3) || !ask(0, 24) || held() > mostSplitBytes {
+			t.Errorf("when full, only a later cut may take room; %d bytes are kept", held())
 		}
 		time.Sleep(2 * keepSplit)
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if len(s.kept) > 0 {
+		if held() > 0 {
 			t.Error("ranges that nobody asks for are kept")
 		}
 	})
