@@ -29,6 +29,7 @@ type engine struct {
 	groups [2]*lru.Cache[groupKey, *groupView]
 	blocks [2]*lru.Cache[blockKey, *dealt]
 	last   *groupView
+	spans  int // dealt so far
 
 	claims map[entryKey]*resolved
 	assembly
@@ -193,6 +194,7 @@ func (e *engine) tree(p piece) (*groupView, []dealtSpan) {
 		check(e.ctx.Err())
 		d = e.dealer.deal(g.Group, &g.Blocks[b], p.source.seed+uint64(g.first[b]))
 		blocks.Add(key, d, len(d.spans)+8)
+		e.spans += len(d.spans)
 	}
 	top := d.tops[p.number-g.first[b]]
 	return g, d.spans[top : top+d.spans[top].size]

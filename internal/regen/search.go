@@ -100,6 +100,7 @@ func (sc *scope) wantsBlock(g *groupView, b int) bool {
 type stretch struct {
 	source   *source
 	from, to uint32
+	spans    uint32 // that must be dealt for any of them
 }
 
 // blocks returns the blocks of a group that may have a span that the query wants.
@@ -107,7 +108,7 @@ func (sc *scope) blocks(group int) (blocks []stretch) {
 	g := sc.group(sc.src, group)
 	for b := range g.Blocks {
 		if sc.wantsBlock(g, b) {
-			blocks = append(blocks, stretch{sc.src, g.first[b], g.first[b+1]})
+			blocks = append(blocks, stretch{sc.src, g.first[b], g.first[b+1], g.Blocks[b].Spans})
 		}
 	}
 	return blocks
@@ -125,7 +126,7 @@ func (sc *scope) flatTops() (tops []stretch) {
 	}
 	for _, top := range f.tops {
 		if wanted[top.child] && top.end < flatPiece {
-			tops = append(tops, stretch{sc.src, flatPiece + uint32(top.end-f.rows[top.child].count(top.input)), flatPiece + uint32(top.end)})
+			tops = append(tops, stretch{sc.src, flatPiece + uint32(top.end-f.rows[top.child].count(top.input)), flatPiece + uint32(top.end), 0})
 		}
 	}
 	return tops
@@ -205,6 +206,9 @@ func (s *search) sample() {
 	}
 }
 
+// thrift is the spans dealt after which a search passes over large blocks, unless it needs them.
+const thrift = 300_000
+
 // sample emits traces until goal are found, at most each from one group.
 func (sc *scope) sample(r *random, goal, each int) {
 	// A choice is a group, or a stretch of flat trees.
@@ -215,7 +219,7 @@ func (sc *scope) sample(r *random, goal, each int) {
 	var choices []choice
 	for _, g := range sc.groups {
 		h := &sc.src.catalog().Groups[g]
-		choices = append(choices, choice{stretch{sc.src, h.First, h.End}, g})
+		choices = append(choices, choice{stretch{sc.src, h.First, h.End, 0}, g})
 	}
 	for _, st := range sc.flatTops() {
 		choices = append(choices, choice{st, -1})
@@ -231,7 +235,9 @@ func (sc *scope) sample(r *random, goal, each int) {
 			drawOrder(r, stretches, stretch.weight)
 		}
 		for _, st := range stretches {
-			sc.emitSome(r, st, enough)
+			if each == math.MaxInt || sc.engine.spans+int(st.spans) < thrift || st.spans < thrift/16 {
+				sc.emitSome(r, st, enough)
+			}
 		}
 	}
 }

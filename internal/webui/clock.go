@@ -1,8 +1,10 @@
 package webui
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"tracefold/internal/ledger"
@@ -17,8 +19,16 @@ func (s *server) regions(ctx context.Context, f query.Filter) ([]query.Region, e
 	if err := bounded(f); err != nil {
 		return nil, err
 	}
-	all, err := s.engine.Regions(ctx)
+	all, err := s.allRegions(ctx)
 	return slices.DeleteFunc(all, func(r query.Region) bool { return len(f.Regions) > 0 && !slices.Contains(f.Regions, r.Name) }), err
+}
+
+// allRegions puts r2 before r10.
+func (s *server) allRegions(ctx context.Context) ([]query.Region, error) {
+	all, err := s.engine.Regions(ctx)
+	stem := func(r query.Region) string { return strings.TrimRight(r.Name, "0123456789") }
+	slices.SortStableFunc(all, func(a, b query.Region) int { return cmp.Or(cmp.Compare(stem(a), stem(b)), len(a.Name)-len(b.Name)) })
+	return all, err
 }
 
 // stepFor returns a step that holds whole windows of every region. Long ones

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"tracefold/internal/api"
+	"tracefold/internal/ledger"
+	"tracefold/internal/query"
 	"tracefold/internal/query/querytest"
 	"tracefold/internal/span"
 	"tracefold/internal/spool"
@@ -296,5 +298,16 @@ func TestARareOperationIsNotLostToSampling(t *testing.T) {
 	}
 	if got := get[trees](s, route("trees", 0, n, "service", "back", "operation", "only in 7")).Now; got.Trees != 1 || got.Read >= n || got.Models != n {
 		t.Errorf("the census is %+v", got)
+	}
+}
+
+func TestRegionsComeInTheOrderOfTheirNumbers(t *testing.T) {
+	s := siteOf(t, querytest.New(t, ledger.Config{Regions: []string{"r10", "r2", "eu", "r1"}}))
+	var names []string
+	for _, r := range get[struct{ Regions []query.Region }](s, "/ui/api/status").Regions {
+		names = append(names, r.Name)
+	}
+	if !slices.Equal(names, []string{"eu", "r1", "r2", "r10"}) {
+		t.Error(names)
 	}
 }

@@ -15,7 +15,7 @@ import (
 
 // status gives the center's clock too, since the browser's may be wrong.
 func (s *server) status(r *http.Request, _ query.Filter) (any, error) {
-	regions, err := s.engine.Regions(r.Context())
+	regions, err := s.allRegions(r.Context())
 	return map[string]any{"now": time.Now().UTC(), "regions": list(regions)}, err
 }
 
