@@ -47,33 +47,64 @@ func newAdder(e *Engine, q SumsQuery, u *usage) *adder {
 }
 
 func (a *adder) addAll(ctx context.Context, scopes []scope, pieces [][]ledger.Piece) ([]*Series, error) {
+	if a.By&ByRegion != 0 { // then it has one scope
+		a.region = scopes[0].Name
+	}
+	var all []heldBy
 	for i, sc := range scopes {
-		if err := a.addRegion(ctx, sc.Name, pieces[i]); err != nil {
+		for j := range pieces[i] {
+			all = append(all, heldBy{sc.Name, &pieces[i][j]})
+		}
+	}
+	// Each reader takes a run of one service's blocks. Many services' blocks are too large to read ahead.
+	const run = 8
+	if runs := slices.Collect(slices.Chunk(all, run)); a.Service != "" && len(scopes) > 1 {
+		if err := inOrder(ctx, len(runs), func(i int) ([]block, error) { return a.read(ctx, runs[i]) }, a.addBlocks); err != nil {
+			return nil, err
+		}
+		return a.finish()
+	}
+	for i := range all {
+		blocks, err := a.read(ctx, all[i:i+1])
+		if err = cmp.Or(err, a.addBlocks(blocks)); err != nil {
 			return nil, err
 		}
 	}
 	return a.finish()
 }
 
-func (a *adder) addRegion(ctx context.Context, region string, pieces []ledger.Piece) error {
-	if a.By&ByRegion != 0 {
-		a.region = region
+// block is one service's rows in a piece.
+type block struct {
+	*sums.Index
+	piece   *ledger.Piece
+	service string
+	rows    []byte
+}
+
+func (a *adder) read(ctx context.Context, pieces []heldBy) (blocks []block, err error) {
+	for i := 0; i < len(pieces) && err == nil; i++ {
+		s := &scanner{Engine: a.engine, region: pieces[i].region, table: a.Table, service: a.Service, match: a.MatchService}
+		err = s.blocks(ctx, pieces[i].piece, func(x *sums.Index, service string, rows []byte) error {
+			blocks = append(blocks, block{x, pieces[i].piece, service, rows})
+			return nil
+		})
 	}
-	s := &scanner{Engine: a.engine, region: region, table: a.Table, service: a.Service, match: a.MatchService}
-	for i := range pieces {
-		if err := s.scan(ctx, &pieces[i], a.open); err != nil {
+	return blocks, err
+}
+
+func (a *adder) addBlocks(blocks []block) error {
+	var row sums.Row
+	for _, b := range blocks {
+		if err := b.Scan(b.rows, &row, b.piece.Keep, a.open(b.service)); err != nil {
 			return err
 		}
-		if err := a.usage.take(a.grown); err != nil {
-			return err
-		}
-		if a.grown, a.waiting, s.bytes = 0, a.waiting+s.bytes, 0; a.waiting > a.engine.limits.MemoryBytes/64 {
-			if err := a.settle(); err != nil {
-				return err
-			}
-		}
+		a.waiting += int64(len(b.rows))
 	}
-	return nil
+	err := a.usage.take(a.grown)
+	if a.grown = 0; err == nil && a.waiting > a.engine.limits.MemoryBytes/64 {
+		err = a.settle()
+	}
+	return err
 }
 
 func (a *adder) open(service string) func(*sums.Row) {

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tracefold/internal/background"
 	"tracefold/internal/ledger"
 	"tracefold/internal/model"
 )
@@ -103,12 +102,15 @@ func (e *Engine) each(ctx context.Context, s *selection, models []heldBy, add fu
 	return nil
 }
 
-// inOrder calls read with the numbers below n, on all cores and a batch at a time, and add with each result in order.
+// readers is how many files a query about one service reads at once. An hour's files do not fit in memory, so it may wait for the disk.
+const readers = 12
+
+// inOrder calls read with the numbers below n, side by side and a batch at a time, and add with each result in order.
 func inOrder[T any](ctx context.Context, n int, read func(i int) (T, error), add func(T) error) error {
-	const batch = 32
+	const batch = 2 * readers
 	for first := 0; first < n; first += batch {
 		var reading errgroup.Group
-		reading.SetLimit(background.Cores())
+		reading.SetLimit(readers)
 		results := make([]T, min(batch, n-first))
 		for i := range results {
 			reading.Go(func() (err error) {

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tracefold/internal/background"
 	"tracefold/internal/ledger"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/sums"
@@ -77,7 +76,7 @@ func (e *Engine) profileTotals(ctx context.Context, s *selection) ([]sums.Profil
 		sum := sums.ProfileSum{}
 		var adding sync.Mutex
 		g, ctx := errgroup.WithContext(ctx)
-		if g.SetLimit(background.Cores()); s.Service == "" {
+		if g.SetLimit(readers); s.Service == "" {
 			g.SetLimit(1) // each region's sum holds every service's profile
 		}
 		for i, sc := range s.scopes {

@@ -21,8 +21,7 @@ type scanner struct {
 	service string
 	match   func(service string) bool
 
-	row   sums.Row
-	bytes int64 // of all the rows read
+	row sums.Row
 }
 
 // scan calls open for each chosen service of a piece, and then what open
@@ -64,7 +63,6 @@ func (s *scanner) blocks(ctx context.Context, p *ledger.Piece, fn func(x *sums.I
 		if err != nil {
 			return err
 		}
-		s.bytes += int64(len(rows))
 		if err := fn(x, x.Service(i), rows); err != nil {
 			return err
 		}

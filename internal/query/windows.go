@@ -7,6 +7,8 @@ import (
 	"sort"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tracefold/internal/ledger"
 	"tracefold/internal/model"
 	"tracefold/internal/sums"
@@ -80,6 +82,7 @@ func (e *Engine) States(ctx context.Context, f Filter) ([]Window, error) {
 func (e *Engine) listWindows(ctx context.Context, f Filter, detail bool) ([]Window, error) {
 	return run(ctx, e, f, func(ctx context.Context, s *selection) ([]Window, error) {
 		all, now := []Window{}, time.Now().UTC()
+		ends := []int{0} // of each region's windows
 		for _, sc := range s.scopes {
 			if reach := recentWindows * sc.Length; f.From.IsZero() && sc.Epoch > 0 {
 				sc.from, sc.to = earliest(sc.to, sc.Next).Add(-reach), earliest(sc.to, sc.Next.Add(reach))
@@ -88,18 +91,17 @@ func (e *Engine) listWindows(ctx context.Context, f Filter, detail bool) ([]Wind
 			if sc.Epoch > 0 && len(all)+int(length/sc.Length) > maxWindows {
 				return nil, fmt.Errorf("%w: the range has over %d windows", ErrLimit, maxWindows)
 			}
-			start := len(all)
 			for _, w := range sc.Windows(sc.from, sc.to, now) {
 				all = append(all, Window{Window: w})
 			}
-			if !detail {
-				continue
-			}
-			if err := e.detail(ctx, sc, f.Service, all[start:]); err != nil {
-				return nil, err
-			}
+			ends = append(ends, len(all))
 		}
-		return all, nil
+		var reading errgroup.Group
+		reading.SetLimit(readers)
+		for i := 0; i < len(s.scopes) && detail; i++ {
+			reading.Go(func() error { return e.detail(ctx, s.scopes[i], f.Service, all[ends[i]:ends[i+1]]) })
+		}
+		return all, reading.Wait()
 	})
 }
 
