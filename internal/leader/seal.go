@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// A merge fails once all partial models exist and no range has been finished
+	// A merge fails once all shards have reached the seal and no range has been finished
 	// for mergeTimeout, which doubles with each merge that fails.
 	mergeTimeout = 40 * time.Second
 	// mergeAloneAfter this many failed merges, the leader merges every range: it

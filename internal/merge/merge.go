@@ -8,7 +8,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,7 +50,7 @@ type Node struct {
 	mu      sync.Mutex
 	attempt string
 	merged  map[int]*model.Merger
-	sizes   [model.Ranges]int // of the bodies in the last model that this node asked for
+	sizes   model.RangeSizes // of the bodies in the last model that this node asked for
 }
 
 // New returns a node that serves its peers.
@@ -70,7 +69,9 @@ func (n *Node) Model(ctx context.Context, addrs []string, partials []shard.Ref, 
 	attempt, taken := rand.Text(), make([][]int, len(addrs))
 	offers, bodies := make([][]byte, model.Ranges), make([][]byte, model.Ranges)
 
-	order := n.largestFirst()
+	n.mu.Lock()
+	order := n.sizes.LargestFirst()
+	n.mu.Unlock()
 	var handedOut atomic.Int64
 	handedOut.Store(int64(len(addrs)))
 	err := each(ctx, len(addrs), func(ctx context.Context, i int) (err error) {
@@ -107,18 +108,6 @@ func (n *Node) Model(ctx context.Context, addrs []string, partials []shard.Ref, 
 	}
 	n.mu.Unlock()
 	return background.Compute(ctx, n.cores, func() ([]byte, error) { return model.Assemble(n.cfg, bodies) })
-}
-
-// largestFirst orders the ranges by the last model, so that no large one is begun last.
-func (n *Node) largestFirst() []int {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	order := make([]int, model.Ranges)
-	for r := range order {
-		order[r] = r
-	}
-	slices.SortStableFunc(order, func(a, b int) int { return n.sizes[b] - n.sizes[a] })
-	return order
 }
 
 // each runs n calls of fn at once, and stops them all at the first error.
@@ -160,7 +149,7 @@ func (n *Node) offer(ctx context.Context, req offerRequest) ([]byte, error) {
 
 // fetch takes its turn only once the part exists, so that a late shard holds up no other's.
 func (n *Node) fetch(ctx context.Context, partial shard.Ref, keyRange int) ([]byte, error) {
-	if err := partial.Await(ctx, n.peer); err != nil {
+	if err := partial.Await(ctx, n.peer, keyRange); err != nil {
 		return nil, err
 	}
 	if err := n.fetches.Acquire(ctx, 1); err != nil {

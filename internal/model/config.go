@@ -14,6 +14,7 @@ package model
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"tracefold/internal/codec"
@@ -22,6 +23,19 @@ import (
 
 // Ranges is the number of key ranges that a partial model is split into.
 const Ranges = 64
+
+// RangeSizes is the bytes that each range had in some window.
+type RangeSizes [Ranges]int
+
+// LargestFirst returns the order in which to work on the ranges, so that no large one is begun last.
+func (s RangeSizes) LargestFirst() []int {
+	order := make([]int, Ranges)
+	for r := range order {
+		order[r] = r
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return s[b] - s[a] })
+	return order
+}
 
 func rangeOf(hash uint64) int { return int(hash % Ranges) }
 

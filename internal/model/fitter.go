@@ -255,6 +255,12 @@ func (f *Fitter) AddProfile(body []byte, end int64) error {
 
 // Seal returns the partial model, by key range, and uses the Fitter up. A range with nothing in it is nil.
 func (f *Fitter) Seal() (parts [Ranges][]byte) {
+	f.SealEach(RangeSizes{}.LargestFirst(), func(r int, part []byte) { parts[r] = part })
+	return parts
+}
+
+// SealEach is Seal, but hands over each part as soon as it is made. order lists every range once.
+func (f *Fitter) SealEach(order []int, fn func(r int, part []byte)) {
 	var services [Ranges][]*names.Owner
 	for _, s := range f.names.Services {
 		services[rangeOf(s.Hash)] = append(services[rangeOf(s.Hash)], s)
@@ -262,8 +268,9 @@ func (f *Fitter) Seal() (parts [Ranges][]byte) {
 	var b, table []byte
 	refs := f.refs()
 	slow := binary.AppendUvarint(binary.AppendUvarint(nil, f.tops.Count()), uint64(hist.Fine(f.tops.Quantile(slowQuantile))))
-	for r := range parts {
+	for _, r := range order {
 		if len(refs[r]) == 0 && len(services[r]) == 0 {
+			fn(r, nil)
 			continue
 		}
 		b = append(append(append(b[:0], slow...), refs[r]...), 0)
@@ -282,9 +289,8 @@ func (f *Fitter) Seal() (parts [Ranges][]byte) {
 			}
 		}
 		table = codec.AppendS2(table[:0], b)
-		parts[r] = partFormat.Wrap(make([]byte, 0, len(table)+codec.Overhead), table)
+		fn(r, partFormat.Wrap(make([]byte, 0, len(table)+codec.Overhead), table))
 	}
-	return parts
 }
 
 // refs returns for each range the operations that its log names, each after the step from the one before. A step of 0 must follow.

@@ -25,6 +25,7 @@ const (
 type partial struct {
 	window       int64
 	parts        [model.Ranges][]byte
+	made         [model.Ranges]chan struct{} // each is closed once its part is set
 	fingerprints *dedup.Sealed
 	skips        []Skip
 
@@ -48,33 +49,40 @@ type Result struct {
 	Blind        bool        `json:"blind"` // duplicates may have been counted
 }
 
-// AwaitResult returns once the partial model exists and its fingerprints are durable.
+// AwaitResult returns once the window is sealed and its fingerprints are durable.
 func (r Ref) AwaitResult(ctx context.Context, n *peer.Node) (Result, error) {
 	return peer.CallJSON[Ref, Result](ctx, n, r.Addr, resultPath, r)
 }
 
 type partRequest struct {
-	Ref   Ref `json:"ref"`
-	Range int `json:"range"`
+	Ref      Ref  `json:"ref"`
+	Range    int  `json:"range"`
+	OnlyWait bool `json:"only_wait,omitempty"`
 }
 
-// Await returns once the partial model exists.
-func (r Ref) Await(ctx context.Context, n *peer.Node) error {
-	_, err := r.Part(ctx, n, noRange)
+// Await returns once one key range of the partial model exists.
+func (r Ref) Await(ctx context.Context, n *peer.Node, keyRange int) error {
+	_, err := peer.CallBytes(ctx, n, r.Addr, partPath, partRequest{r, keyRange, true})
 	return err
 }
 
-const noRange = -1
-
 // Part returns one key range of the partial model, once it exists.
 func (r Ref) Part(ctx context.Context, n *peer.Node, keyRange int) ([]byte, error) {
-	return peer.CallBytes(ctx, n, r.Addr, partPath, partRequest{r, keyRange})
+	return peer.CallBytes(ctx, n, r.Addr, partPath, partRequest{r, keyRange, false})
 }
 
 func (n *Node) servePart(ctx context.Context, req partRequest) ([]byte, error) {
 	p, err := n.partial(ctx, req.Ref)
-	if err != nil || req.Range == noRange {
+	if err != nil {
 		return nil, err
+	}
+	select {
+	case <-p.made[req.Range]:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if req.OnlyWait {
+		return nil, nil
 	}
 	return p.parts[req.Range], nil
 }

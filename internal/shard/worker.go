@@ -27,10 +27,6 @@ const (
 	deferFor            = 10 * time.Minute
 )
 
-// spreadPercent is the part of the time between cuts over which a worker that is
-// up to date pulls its slices. All at once, they hold up acknowledgements.
-const spreadPercent = 70
-
 // yieldCuts is how far a worker lets itself fall behind while the window that it has
 // sealed is merged. That window sets the data age, and the next one can wait.
 const yieldCuts = 8
@@ -46,7 +42,8 @@ type worker struct {
 	assembler assembler
 	fitter    *model.Fitter
 	skips     []Skip
-	filesAt   int64 // the State.Next that the index's files are from
+	sizes     model.RangeSizes // of the last partial model
+	filesAt   int64            // the State.Next that the index's files are from
 	busy      time.Duration
 
 	load atomic.Int64 // time busy in the last window
@@ -70,7 +67,7 @@ func newWorker(ctx context.Context, n *Node, t cut.Tenure, snap *cut.Snapshot) *
 func (w *worker) run(ctx context.Context, seq uint64) {
 	p := &puller{node: w.node, tenure: w.tenure, writers: map[string]*writer{}, unreadable: map[segment.ID]bool{}}
 	a := &w.assembler
-	for fitting := time.Duration(0); ; seq++ {
+	for ; ; seq++ {
 		w.yield(ctx, seq, a.window)
 		snap, err := w.await(ctx, seq)
 		if err != nil {
@@ -78,23 +75,17 @@ func (w *worker) run(ctx context.Context, seq uint64) {
 		}
 		c, began := snap.Cut(seq), time.Now()
 		a.begin(c.Time)
-		var spread time.Duration
-		if c == snap.Last() && !a.schedule.Seals(c.Time, a.window) {
-			spread = min(time.Duration(c.Time-c.Since), 2*cut.Every)*spreadPercent/100 - time.Since(snap.Heard)
-		}
 		p.waited = 0
-		p.ask(ctx, c, spread)
+		p.ask(ctx, c, w.spread(snap, c))
 		skips, err := p.read(ctx, c, a)
 		if err != nil {
 			return
 		}
 		w.skips = append(w.skips, skips...)
 		if next := snap.Cut(seq + 1); next != nil {
-			p.ask(ctx, next, min(fitting, cut.Every)/2) // it comes while this cut is fitted
+			p.ask(ctx, next, w.spread(snap, next)) // it comes while this cut is fitted
 		}
-		read := time.Now()
 		a.passIdle()
-		fitting = time.Since(read)
 		w.busy += time.Since(began) - p.waited
 		for a.schedule.Seals(c.Time, a.window) {
 			if _, err := w.await(ctx, seq); err != nil {
@@ -112,6 +103,20 @@ func (w *worker) run(ctx context.Context, seq uint64) {
 		w.pace.read(snap, c)
 		w.mu.Unlock()
 	}
+}
+
+// spread returns the time over which to pull a cut's slices, since all at once they hold up
+// acknowledgements. A worker that has rested catches up at three cuts in the time of one.
+// One that is further behind, or that a seal is waiting for, goes as fast as it can.
+func (w *worker) spread(snap *cut.Snapshot, c *cut.Cut) time.Duration {
+	last, length := snap.Last(), min(time.Duration(c.Time-c.Since), 2*cut.Every)
+	switch {
+	case last.Seq-c.Seq > yieldCuts+yieldCuts/2 || w.node.cfg.Schedule.Seals(last.Time, w.assembler.window):
+		return 0
+	case c == last:
+		return length*7/10 - time.Since(snap.Heard)
+	}
+	return length / 3
 }
 
 // yield puts off work on a window until those before it are committed, or it is pressing.
@@ -164,8 +169,11 @@ func (w *worker) seal() {
 	a.finish()
 	full := w.fitter
 	w.fitter = full.Next()
-	p := &partial{window: a.window, fingerprints: a.index.Seal(a.window), parts: full.Seal(), skips: append(w.skips, w.deferredSkips()...)}
+	p := &partial{window: a.window, fingerprints: a.index.Seal(a.window), skips: append(w.skips, w.deferredSkips()...)}
 	w.skips = nil
+	for r := range p.made {
+		p.made[r] = make(chan struct{})
+	}
 
 	w.mu.Lock()
 	w.partials = append(w.partials, p)
@@ -173,6 +181,11 @@ func (w *worker) seal() {
 	w.sealed = make(chan struct{})
 	w.mu.Unlock()
 
+	// Each range is merged as soon as all shards have made it.
+	full.SealEach(w.sizes.LargestFirst(), func(r int, part []byte) {
+		p.parts[r], w.sizes[r] = part, len(part)
+		close(p.made[r])
+	})
 	w.load.Store(int64(w.busy + time.Since(began)))
 }
 
