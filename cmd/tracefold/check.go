@@ -46,12 +46,11 @@ func (c *checkCmd) Run(ctx context.Context) error {
 		}
 		c.Center = centers[0]
 	}
-	c.Center = c.Client.url(c.Center)
-	client, err := c.Client.httpClient()
+	center, err := c.Client.node(c.Center)
 	if err != nil {
 		return err
 	}
-	cfg := check.Config{Records: c.Records, Center: c.Center, Client: client, Token: c.Client.Token, Regions: c.Region, OtherSenders: c.OtherSenders,
+	cfg := check.Config{Records: c.Records, Center: center.URL, Client: center.HTTP, Token: center.Token, Regions: c.Region, OtherSenders: c.OtherSenders,
 		Window: c.Window, Grace: c.Grace, Wait: c.Wait, MaxError: c.MaxError, MaxAge: c.MaxAge, DenyCoarsened: c.DenyCoarsened, ExportSpans: c.ExportSpans,
 		ExportSamples: c.ExportSamples, Progress: func(step string) { fmt.Fprintln(os.Stderr, step) }}
 	if c.ExportSpans > 0 {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"strings"
 
+	"tracefold/internal/access"
 	"tracefold/internal/config"
 )
 
@@ -61,10 +62,13 @@ func (f clientFlags) tlsConfig() (*tls.Config, error) {
 	return settings, nil
 }
 
-// httpClient uses the certificates. The caller sends the token.
-func (f clientFlags) httpClient() (*http.Client, error) {
+// node returns the client of a node, given by its URL or as host:port.
+func (f clientFlags) node(addr string) (access.Client, error) {
 	settings, err := f.tlsConfig()
+	if err != nil {
+		return access.Client{}, err
+	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.TLSClientConfig, transport.MaxIdleConnsPerHost = settings, 8
-	return &http.Client{Transport: transport}, err
+	return access.Client{URL: f.url(addr), HTTP: &http.Client{Transport: transport}, Token: f.Token}, nil
 }

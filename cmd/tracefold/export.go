@@ -33,11 +33,11 @@ type exportCmd struct {
 }
 
 func (c *exportCmd) Run(ctx context.Context) error {
-	client, err := c.Client.httpClient()
+	center, err := c.Client.node(c.Center)
 	if err != nil {
 		return err
 	}
-	stream, err := export.Source{URL: c.Client.url(c.Center), Client: client, Token: c.Client.Token}.Open(ctx, url.Values{
+	stream, err := export.Open(ctx, center, url.Values{
 		"from": {c.From}, "to": {c.To}, "region": c.Region, "service": {c.Service}, "operation": {c.Operation},
 		"errors": {strconv.FormatBool(c.Errors)}, "min_duration": {c.MinDuration.String()},
 	})

@@ -3,9 +3,12 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"os"
 	"time"
 
+	"tracefold/internal/access"
 	"tracefold/internal/cluster"
 	"tracefold/internal/pki"
 	"tracefold/internal/status"
@@ -21,27 +24,32 @@ type statusCmd struct {
 }
 
 func (c *statusCmd) Run(ctx context.Context) error {
-	client, err := c.Client.httpClient()
+	switch {
+	case c.Edge != "":
+		return c.ask(ctx, c.Edge, status.Edge)
+	case c.Center != "":
+		return c.ask(ctx, c.Center, status.Center)
+	}
+	manifest, err := cluster.ReadManifest(c.Cluster)
 	if err != nil {
 		return err
 	}
-	client.Timeout = 10 * time.Second
-	source := func(addr string) status.Source {
-		return status.Source{URL: c.Client.url(addr), Client: client, Token: c.Client.Token}
-	}
-	switch {
-	case c.Edge != "":
-		return status.Edge(ctx, source(c.Edge), os.Stdout)
-	case c.Center != "":
-		return status.Center(ctx, source(c.Center), os.Stdout)
-	}
-	manifest, err := cluster.ReadManifest(c.Cluster)
+	failures := []error{fmt.Errorf("no center of %s answered", c.Cluster)}
 	for _, center := range manifest.Select(pki.Center, "") {
-		failure := status.Center(ctx, source(center.HTTP), os.Stdout)
-		if failure == nil {
+		err := c.ask(ctx, center.HTTP, status.Center)
+		if err == nil {
 			return nil
 		}
-		err = errors.Join(err, failure)
+		failures = append(failures, err)
 	}
-	return err
+	return errors.Join(failures...)
+}
+
+func (c *statusCmd) ask(ctx context.Context, addr string, show func(context.Context, access.Client, io.Writer) error) error {
+	node, err := c.Client.node(addr)
+	if err != nil {
+		return err
+	}
+	node.HTTP.Timeout = 10 * time.Second
+	return show(ctx, node, os.Stdout)
 }

@@ -1,4 +1,5 @@
-// Package access decides who may send data to an edge or query a center.
+// Package access decides who may send data to an edge or query a center, and
+// has the client that the commands ask them with.
 package access
 
 import (

@@ -19,6 +19,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace/ptraceotlp"
 	"google.golang.org/grpc"
 
+	"tracefold/internal/access"
 	"tracefold/internal/api"
 	"tracefold/internal/center"
 	"tracefold/internal/config"
@@ -41,7 +42,7 @@ import (
 type served struct {
 	t     *testing.T
 	coord *coord.Mem
-	export.Source
+	access.Client
 }
 
 const calls = 700
@@ -52,7 +53,7 @@ func serve(t *testing.T) served {
 	var running sync.WaitGroup
 	t.Cleanup(func() { stop(); running.Wait() })
 	host := w.Net.Host("center")
-	s := served{t, coord.NewMem(1), export.Source{URL: "http://center:80", Token: "secret", Client: &http.Client{Transport: &http.Transport{
+	s := served{t, coord.NewMem(1), access.Client{URL: "http://center:80", Token: "secret", HTTP: &http.Client{Transport: &http.Transport{
 		DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) { return host.Dial(ctx, addr) },
 	}}}}
 	env := node.Env{
@@ -98,7 +99,7 @@ func (s served) get(path string, status int) []byte {
 	s.t.Helper()
 	req, _ := http.NewRequestWithContext(s.t.Context(), http.MethodGet, s.URL+path, nil)
 	req.Header.Set("Authorization", "Bearer "+s.Token)
-	resp, err := s.Client.Do(req)
+	resp, err := s.HTTP.Do(req)
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -214,7 +215,7 @@ func TestExportToAnEndpoint(t *testing.T) {
 
 	params, _ := url.ParseQuery("region=r1&" + twoWindows)
 	for _, endpoint := range []string{web.URL, listener.Addr().String()} {
-		stream, err := s.Open(t.Context(), params)
+		stream, err := export.Open(t.Context(), s.Client, params)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -239,7 +240,7 @@ func TestAnExportThatIsCutShortFails(t *testing.T) {
 			_ = http.NewResponseController(w).Flush()
 			end(w)
 		}))
-		stream, err := export.Source{URL: server.URL, Client: server.Client()}.Open(t.Context(), nil)
+		stream, err := export.Open(t.Context(), access.Client{URL: server.URL}, nil)
 		if err != nil {
 			t.Fatal(err)
 		}

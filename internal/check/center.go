@@ -9,8 +9,10 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
-	"strings"
 	"time"
+
+	"tracefold/internal/access"
+	"tracefold/internal/clock"
 )
 
 // The center's answers, as far as they are checked.
@@ -47,8 +49,6 @@ const (
 	expired = "expired"
 )
 
-var errNotFound = errors.New("404 Not Found")
-
 // patience is how long a center may be unreachable, as when one of its nodes is being replaced.
 const patience = 10 * time.Second
 
@@ -57,41 +57,37 @@ func (c *checker) get(ctx context.Context, route string, query url.Values) ([]by
 	if !query.Has("region") {
 		query.Set("region", c.region)
 	}
-	address := strings.TrimSuffix(c.Center, "/") + "/tracefold/v1/" + route + "?" + query.Encode()
-	for giveUp := time.Now().Add(min(patience, c.Wait)); ; {
-		body, retry, err := c.getOnce(ctx, address)
+	path := "/tracefold/v1/" + route + "?" + query.Encode()
+	giveUp := time.Now().Add(min(patience, c.Wait))
+	for {
+		body, err := c.getOnce(ctx, path)
 		if err == nil {
 			return body, nil
 		}
-		if !retry || time.Now().After(giveUp) || pause(ctx) != nil {
-			return nil, fmt.Errorf("GET %s: %w", address, err)
+		away := statusOf(err) == 0 || statusOf(err) == http.StatusServiceUnavailable
+		if !away || time.Now().After(giveUp) || pause(ctx) != nil {
+			return nil, err
 		}
 	}
 }
 
-func (c *checker) getOnce(ctx context.Context, address string) (body []byte, retry bool, err error) {
+func (c *checker) getOnce(ctx context.Context, path string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	resp, err := access.Client{URL: c.Center, HTTP: c.Client, Token: c.Token}.Get(ctx, path, nil)
 	if err != nil {
-		return nil, false, err
-	}
-	if c.Token != "" {
-		req.Header.Set("Authorization", "Bearer "+c.Token)
-	}
-	resp, err := c.Client.Do(req)
-	if err != nil {
-		return nil, true, err
+		return nil, err
 	}
 	defer resp.Body.Close()
-	body, err = io.ReadAll(resp.Body)
-	switch resp.StatusCode {
-	case http.StatusOK:
-		return body, true, err
-	case http.StatusNotFound:
-		return nil, false, errNotFound
+	return io.ReadAll(resp.Body)
+}
+
+// statusOf returns the HTTP status that caused an error, or 0 if there was no answer.
+func statusOf(err error) int {
+	if refused, ok := errors.AsType[*access.StatusError](err); ok {
+		return refused.Code
 	}
-	return nil, resp.StatusCode == http.StatusServiceUnavailable, fmt.Errorf("%s: %.300s", resp.Status, body)
+	return 0
 }
 
 func (c *checker) getJSON(ctx context.Context, route string, query url.Values, answer any) error {
@@ -110,9 +106,6 @@ func between(from, to int64) url.Values {
 }
 
 func pause(ctx context.Context) error {
-	select {
-	case <-time.After(500 * time.Millisecond):
-	case <-ctx.Done():
-	}
+	clock.Sleep(ctx, 500*time.Millisecond)
 	return ctx.Err()
 }

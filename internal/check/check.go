@@ -44,8 +44,11 @@ type Config struct {
 
 // Run checks the records. An error means that it could not tell; what failed is in the Result.
 func Run(ctx context.Context, cfg Config) (*Result, error) {
-	cfg.Client, cfg.Grace, cfg.Wait = cmp.Or(cfg.Client, http.DefaultClient), cmp.Or(cfg.Grace, 20*time.Second), cmp.Or(cfg.Wait, 5*time.Minute)
-	cfg.MaxError, cfg.MaxAge, cfg.ExportSpans = cmp.Or(cfg.MaxError, 0.05), cmp.Or(cfg.MaxAge, 110*time.Second), cmp.Or(cfg.ExportSpans, 1_000_000)
+	cfg.Grace = cmp.Or(cfg.Grace, 20*time.Second)
+	cfg.Wait = cmp.Or(cfg.Wait, 5*time.Minute)
+	cfg.MaxError = cmp.Or(cfg.MaxError, 0.05)
+	cfg.MaxAge = cmp.Or(cfg.MaxAge, 110*time.Second)
+	cfg.ExportSpans = cmp.Or(cfg.ExportSpans, 1_000_000)
 	cfg.ExportSamples = cmp.Or(max(cfg.ExportSamples, 0), 3)
 	if cfg.Window < 0 || cfg.Window%time.Second != 0 {
 		return nil, fmt.Errorf("the window must be whole seconds, not %v", cfg.Window)

@@ -2,10 +2,10 @@ package check
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 
 	"github.com/google/pprof/profile"
@@ -68,7 +68,7 @@ func (c *checker) profileTotals(ctx context.Context, start int64, service string
 	query := between(start, start+c.want.length)
 	query.Set("service", service)
 	body, err := c.get(ctx, "profile", query)
-	if errors.Is(err, errNotFound) {
+	if statusOf(err) == http.StatusNotFound {
 		return 0, 0, nil
 	} else if err != nil {
 		return 0, 0, err

@@ -4,23 +4,15 @@ package export
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
-	"strings"
 
+	"tracefold/internal/access"
 	"tracefold/internal/api"
 )
-
-// Source is a center.
-type Source struct {
-	URL    string
-	Client *http.Client
-	Token  string
-}
 
 // Stream is an export as OTLP/JSON lines. Reading it fails if it is cut short.
 type Stream struct {
@@ -30,32 +22,14 @@ type Stream struct {
 	resp *http.Response
 }
 
-// Open starts an export with the parameters of /tracefold/v1/export.
-func (s Source) Open(ctx context.Context, params url.Values) (*Stream, error) {
-	base := strings.TrimSuffix(s.URL, "/")
-	if !strings.Contains(base, "://") {
-		base = "http://" + base
-	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, base+"/tracefold/v1/export?"+params.Encode(), nil)
+// Open starts an export from a center, with the parameters of /tracefold/v1/export.
+func Open(ctx context.Context, center access.Client, params url.Values) (*Stream, error) {
+	//nolint:bodyclose // the Stream does
+	resp, err := center.Get(ctx, "/tracefold/v1/export?"+params.Encode(), http.Header{"Te": {"trailers"}})
 	if err != nil {
 		return nil, err
 	}
-	req.Header.Set("TE", "trailers")
-	if s.Token != "" {
-		req.Header.Set("Authorization", "Bearer "+s.Token)
-	}
-	resp, err := s.Client.Do(req)
-	if err != nil {
-		return nil, err
-	}
-	if resp.StatusCode == http.StatusOK {
-		return &Stream{resp.Header[api.WarningHeader], resp}, nil
-	}
-	defer resp.Body.Close()
-	body, _ := io.ReadAll(io.LimitReader(resp.Body, 4096))
-	failure := api.Failure{Error: strings.TrimSpace(string(body))}
-	_ = json.Unmarshal(body, &failure) // a guard or a proxy answers in plain text
-	return nil, fmt.Errorf("the center answered %s: %s", resp.Status, failure.Error)
+	return &Stream{resp.Header[api.WarningHeader], resp}, nil
 }
 
 func (s *Stream) Read(p []byte) (int, error) {

@@ -9,13 +9,13 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
+	"tracefold/internal/access"
 	"tracefold/internal/edge"
 	"tracefold/internal/link"
 	"tracefold/internal/query"
@@ -24,39 +24,14 @@ import (
 // recent is how far back windows are summed up.
 const recent = time.Hour
 
-// Source is a node to ask.
-type Source struct {
-	URL    string
-	Client *http.Client
-	Token  string
-}
-
-func (s Source) get(ctx context.Context, path string, answer any) error {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(s.URL, "/")+path, nil)
-	if err != nil {
-		return err
-	}
-	req.Header.Set("Authorization", "Bearer "+s.Token)
-	resp, err := s.Client.Do(req)
-	if err != nil {
-		return err
-	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		text, _ := io.ReadAll(io.LimitReader(resp.Body, 1000))
-		return fmt.Errorf("%s: %s: %s", req.URL, resp.Status, strings.TrimSpace(string(text)))
-	}
-	return json.NewDecoder(resp.Body).Decode(answer)
-}
-
 // Center prints every region, as the center last heard of it.
-func Center(ctx context.Context, s Source, w io.Writer) error {
+func Center(ctx context.Context, node access.Client, w io.Writer) error {
 	var answer struct {
 		Regions []query.Region
 		Windows []query.Window
 	}
 	for _, path := range []string{"regions", fmt.Sprint("windows?from=", time.Now().Add(-recent).Unix())} {
-		if err := s.get(ctx, "/tracefold/v1/"+path, &answer); err != nil {
+		if err := node.GetJSON(ctx, "/tracefold/v1/"+path, &answer); err != nil {
 			return err
 		}
 	}
@@ -84,9 +59,9 @@ func Center(ctx context.Context, s Source, w io.Writer) error {
 }
 
 // Edge prints a region as one of its nodes sees it, which needs no link.
-func Edge(ctx context.Context, s Source, w io.Writer) error {
+func Edge(ctx context.Context, node access.Client, w io.Writer) error {
 	var st edge.Status
-	if err := s.get(ctx, edge.StatusPath, &st); err != nil {
+	if err := node.GetJSON(ctx, edge.StatusPath, &st); err != nil {
 		return err
 	}
 	fmt.Fprintf(w, "Region %s, seen from %s\n", st.Region, st.Node)
