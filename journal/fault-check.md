@@ -111,3 +111,9 @@ paused node's timers go on in the simulation, so its held transaction was cancel
 
 The test's own random draws used to depend on who led, and on when a crash struck, so two runs of a seed could drift apart. They no longer do. Each of the 6 seeds then failed in 6 of 6
 further runs. The order of goroutines is still not fixed; that would take a patched runtime.
+
+## The mix again
+
+At 50d77fc a 20-minute mix with seed 93823 drew 116 faults. All 31,874 of the audit's answers held, as did counts, profiles and percentiles in `tracefold check`.
+The test failed all the same, on the check of calls between services, which is new: 1,019 of about 9,749 calls that a seal had cut were missing, against a gate of 1%.
+The worst window followed a kill of every edge. The likely cause is that a shard forgets the spans that late children may want when it restarts.
