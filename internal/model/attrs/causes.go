@@ -9,6 +9,8 @@ import (
 const (
 	// leastEvidence is the surprise, in nats, that makes a value a cause.
 	leastEvidence = 7
+	// maxSlowdown is in sixteenths of an octave.
+	maxSlowdown = 2000
 	// maxCauses is the most causes of a service, and maxKeyCauses of one key.
 	maxCauses    = 12
 	maxKeyCauses = 4
@@ -179,7 +181,8 @@ func (s *suspect) judge(inflation float64) bool {
 			slow = max(slow, evidence)
 		}
 	}
-	s.evidence, s.slowdown = uint64(slow), int64(math.Round(16*s.excess(octaves)/max(s.weight[octaves], 0.5)))
+	slowdown := math.Round(16 * s.excess(octaves) / max(s.weight[octaves], 0.5))
+	s.evidence, s.slowdown = uint64(slow), int64(min(max(slowdown, -maxSlowdown), maxSlowdown))
 	return s.sure >= leastEvidence && s.strength >= leastEvidence/2
 }
 

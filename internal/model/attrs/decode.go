@@ -204,7 +204,7 @@ func (d *decoder) cause(key *key, k int) (c cause) {
 		c.values = append(c.values, value)
 	}
 	c.slowdown, c.evidence = d.Int(colCauses), d.Uint(colCauses)
-	if len(c.values) == 0 || c.slowdown < -2000 || c.slowdown > 2000 {
+	if len(c.values) == 0 || c.slowdown < -maxSlowdown || c.slowdown > maxSlowdown {
 		d.Fail("a cause")
 	}
 	var next uint16
