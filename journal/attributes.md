@@ -36,6 +36,36 @@ hashes. The machine was shared, and figures moved by a third with its load.
 The first version of the logs flagged 548 services at 30 million spans, since slack in slices and
 a sketch in every key filled the memory. After that was trimmed, it flags none, but with little to spare.
 
+## Counting once
+
+Attributes were the largest part of an edge's model work, and the aim was to halve them. A benchmark with several shards showed what one
+shard had hidden: the counts of most services were no smaller than their rows. Each shard sorted and encoded them, and the merge read them all again.
+
+| CPU-seconds for 30 million spans, old and new side by side, one run each | Fitting | Sealing | Merging | All | Partials |
+|---|---|---|---|---|---|
+| 6 shards, every log counted on its shard (`52e310b`) | 22.0 | 4.4 | 10.7 | 37.1 | 335 MB |
+| 6 shards, short logs counted by the merge (`388c521` to `5e5ebc0`) | 14.4 | 3.9 | 8.5 | 26.7 | 310 MB |
+| 30 shards, old | 21.6 | 29.5 | 22.9 | 74.0 | 1,178 MB |
+| 30 shards, new | 16.6 | 11.4 | 9.8 | 37.8 | 752 MB |
+
+So the aim is about met with 30 shards, and **missed with 6**, where a shard's memory is full and it packs its logs early. The machine was
+overloaded, and the same code moved by 30% between runs. Besides the rows, the new figures include these:
+
+- An operation's constant attributes are recognised by their addresses, as reading them missed the cache.
+- Rows are staged and handed to their services in bulk, which took a fifth off fitting (`09d395a`).
+- Only large tables, and one small table in 16, are priced at the coarser rungs. The others are taken to shrink alike.
+- Rules are screened on 192 rows.
+- An identifier's values are dropped on the shard once it has over 100 (`0eb1c8f`). The generator makes them opaque, so only a real edge's
+  profile showed that they were half of a seal. The benchmark now keeps some, as intake does.
+
+What did not help: counting logs of over 1,536 rows at the seal saved 2% of the bytes and cost 40% more time there. Loading the slots of
+varying values ahead of their use changed nothing on a real edge. We did not build interned tuples, since tenant, platform, flag and thread alone
+make 14,400 of them, more than most services have traces. Nor did we sample, since with Zipf traffic most of the cost is in services too small for it.
+
+What is left is flat. With a million spans on a shard, a partial is 26 MB, of which rows are 6.5. The rest is mostly text that every
+shard repeats, and the values of identifiers in services too quiet to prove them so. Sending each operation's constants only from the shard
+that is asked for them would need a second round in the merge.
+
 ## Causes
 
 A value's p99 must be within 10%, and no shard knows which value will matter. So shards count every
