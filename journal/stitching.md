@@ -59,3 +59,13 @@ uninstrumented outside services ship keys for nothing, and a parent of another k
 
 Under pressure, 7 in 8 keys are
 dropped and those trees stay in fragments, flagged; the design would deal them in proportion.
+
+## When a shard is lost
+
+A test that kills every edge found 3% of the cut calls between services missing, in a window with no flag. The new shards did not know which
+parents were wanted or already fitted. With several regions the calls would have been joined, as every childless caller ships its key. A
+lone region saved those keys, 0.6 MB a minute. It no longer does, and the setting is gone.
+
+For cuts within a service, storing the shard's memory with each commit would cost up to 100 MB a shard and window. Anchoring all spans of the
+first grace would cost 6 bytes each, and so coarsen the window. But a trace that the old shard took has a span that began before the new
+one's first window, or that is replayed as a duplicate. Only those traces get anchors throughout, and their local fragments flag their service.

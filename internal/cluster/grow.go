@@ -106,9 +106,6 @@ func Introduce(dir string, added []config.Node) (changed []string, err error) {
 		if list := union(n.Centers, links); n.Role == pki.Edge && len(list) > len(n.Centers) {
 			edits["centers"] = list
 		}
-		if n.Role == pki.Edge && grew && !n.CrossRegion {
-			edits["cross_region"] = true
-		}
 		for key, value := range edits {
 			if err := config.Set(filepath.Join(n.home, ConfigFile), key, value); err != nil {
 				return nil, err

@@ -53,7 +53,7 @@ func (l Layout) Nodes() []config.Node {
 	nodes := group(center, "center", l.Centers)
 	for _, r := range l.Regions {
 		edge := common
-		edge.Role, edge.Region, edge.Centers, edge.CrossRegion = pki.Edge, r.Name, r.Centers, len(l.Regions) > 1
+		edge.Role, edge.Region, edge.Centers = pki.Edge, r.Name, r.Centers
 		edge.SampleOneIn, edge.RecallBytes = s.SampleOneIn, s.RecallBytes
 		edge.LinkRate, edge.SpoolBytes, edge.DropKeys, edge.MaxError = s.LinkRate, s.SpoolBytes, s.DropKeys, s.MaxError
 		if r.Centers == nil {

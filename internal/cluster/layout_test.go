@@ -82,7 +82,7 @@ func TestAddedRegionsAndCentersAreIntroduced(t *testing.T) {
 	}
 	for _, name := range []string{"r-edge-1", "s-edge-1"} {
 		n, err := config.Load(path(name), "edge")
-		if err != nil || n.Window != 10*time.Second || !n.TLS.Serve || !n.CrossRegion ||
+		if err != nil || n.Window != 10*time.Second || !n.TLS.Serve ||
 			!slices.Equal(n.DropKeys, []string{"password"}) || !slices.Equal(n.Centers, []string{"c:5", "d:5"}) {
 			t.Errorf("%+v, %v", n, err)
 		}

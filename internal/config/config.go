@@ -46,7 +46,6 @@ type Node struct {
 	SpoolBytes  Bytes    `yaml:"spool_bytes,omitempty"` // for the whole region; 0 means by DiskBytes
 	DropKeys    []string `yaml:"drop_keys,omitempty"`
 	MaxError    float64  `yaml:"max_error,omitempty"`
-	CrossRegion bool     `yaml:"cross_region,omitempty"`  // traces may continue in other regions
 	RecallBytes Bytes    `yaml:"recall_bytes,omitempty"`  // lowers the size of the recall ring
 	SampleOneIn int      `yaml:"sample_one_in,omitempty"` // the uniform sample's highest rate; negative for none
 

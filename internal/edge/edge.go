@@ -60,7 +60,7 @@ func New(env node.Env) *Edge {
 		OneIn: cfg.SampleOneIn, Window: cfg.Window, BitsPerSecond: int64(cfg.LinkRate),
 		Spooled: func() bool { _, windows := e.spool.Usage(); return windows > 0 },
 	}, env.FS, env.Cluster, env.Peer)
-	models := model.Config{Window: cfg.Window, MaxError: cfg.MaxError, MemoryBytes: e.budget.fitter, CrossRegion: cfg.CrossRegion}
+	models := model.Config{Window: cfg.Window, MaxError: cfg.MaxError, MemoryBytes: e.budget.fitter, CrossRegion: true}
 	e.shards = shard.New(shard.Config{
 		Schedule: e.schedule, Model: models, PendingBytes: int(e.budget.pending), MostLanes: e.budget.lanes, OnNotable: e.real.OnNotable,
 	}, env.Cluster, env.Peer, env.Store, e.segments, e.view)

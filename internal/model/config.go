@@ -51,7 +51,7 @@ type Config struct {
 	MemoryBytes   int64
 	MaxOperations int // exact names per service; 16,384
 	MaxServices   int // 16,384
-	// CrossRegion ships the keys that let the center join calls to other regions.
+	// CrossRegion ships the keys that let the center join calls to other regions, and calls whose shard was lost.
 	CrossRegion bool
 }
 

@@ -5,20 +5,33 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/model/tree"
 	"tracefold/internal/span"
 )
 
+// Doubt says that another Fitter, whose memory is lost, may have had pieces of a trace. Each of its
+// spans then gets an anchor, in case a fragment waits. A fragment whose parent may have gone without one flags its service.
+func (f *Fitter) Doubt(id span.TraceID) {
+	trace := xxh3.Hash(id[:])
+	f.memory.Want(trace, doubted(trace))
+}
+
+// doubted is the key that stands for every span of a trace.
+func doubted(trace uint64) stitch.Key { return stitch.Key(^trace) }
+
 // anchor marks the spans whose children may be in another piece: those that a
 // fragment waits for, and those that may have called another region.
 func (f *Fitter) anchor(trace uint64, spans []span.Span) {
 	wanted := f.memory.Wanted(trace)
+	all := wanted && f.memory.Wanted(uint64(doubted(trace)))
 	for i := range spans {
 		s, r := &spans[i], &f.records[i]
 		if calls := f.cfg.CrossRegion && r.Size == 1 && callsOut(s); (calls || wanted) && !f.linker.Shadowed[int32(i)] {
 			r.Key, r.Stamp = stitch.KeyOf(trace, s.ID), stitch.StampOf(s.Start)
-			r.Anchored = calls || f.memory.Wanted(uint64(r.Key))
+			r.Anchored = calls || all || f.memory.Wanted(uint64(r.Key))
 		}
 	}
 }
@@ -66,6 +79,10 @@ func (f *Fitter) head(trace uint64, s *span.Span, i int32, claims map[uint32]*st
 	} else {
 		h.Key, h.Stamp = stitch.KeyOf(trace, s.Parent), stitch.StampOf(s.Start)
 		f.memory.Want(trace, h.Key)
+		// The parent of a server or consumer is a caller that had no child, and so has an anchor anyway.
+		if kind := s.Op.Kind; kind != span.KindServer && kind != span.KindConsumer && f.memory.Wanted(uint64(doubted(trace))) {
+			f.names.Entries[f.records[i].Op].Service.Marks |= markUnjoined
+		}
 	}
 	return h
 }

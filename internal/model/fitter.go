@@ -23,6 +23,7 @@ const (
 	markBadClock = 1 << iota
 	markCut      // it has the most spans in a piece of a trace that passed the byte cap
 	markFlat     // a trace that it starts came when memory was full
+	markUnjoined // a fragment's parent may have been fitted by a shard that is gone
 )
 
 // slowQuantile is where the slow pieces begin, which are kept in finer bands.

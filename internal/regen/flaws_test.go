@@ -78,6 +78,31 @@ func TestFlawedAndCutTrees(t *testing.T) {
 	}
 }
 
+func TestTreesCutByALostShardAreJoinedOrFlagged(t *testing.T) {
+	a, client := sp("a", 0, 1, 0, 0, 90), sp("client", span.KindClient, 2, 1, 10, 80)
+	server, local := sp("server", span.KindServer, 3, 2, 20, 70), sp("local", 0, 4, 1, 81, 82)
+	for name, test := range map[string]struct {
+		before, after []span.Span
+		want          string
+		flagged       bool
+	}{
+		"a late parent":      {[]span.Span{local}, []span.Span{a}, ">a a>local", false},
+		"a late server":      {[]span.Span{a, client}, []span.Span{server}, ">a a>client client>server", false},
+		"a late local child": {[]span.Span{a}, []span.Span{local}, ">a | ?>local", true},
+	} {
+		cfg := model.Config{CrossRegion: true}
+		lost, next := model.NewFitter(cfg), model.NewFitter(cfg)
+		lost.AddTrace(span.TraceID{1}, test.before)
+		next.Doubt(span.TraceID{1})
+		next.AddTrace(span.TraceID{1}, test.after)
+		sources := []regen.Source{seal(t, "r1", lost, model.Budget{}), seal(t, "r1", next, model.Budget{})}
+		flagged := len(sources[1].Model.Summary().Windows[0].Coarsened) > 0
+		if got := outline(traces(t, sources, regen.Query{})); got != test.want || flagged != test.flagged {
+			t.Errorf("%s: got %q, flagged %v", name, got, flagged)
+		}
+	}
+}
+
 func TestOddTimesKeepTheirWindowAndDuration(t *testing.T) {
 	spans := []span.Span{
 		sp("root", 0, 1, 0, 0, 212_000), sp("zero", 0, 2, 1, 5, 5), sp("negative", 0, 3, 1, 9, 8), sp("skewed", 0, 4, 1, -200_000, -199_000),

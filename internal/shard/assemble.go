@@ -24,6 +24,8 @@ const (
 type sink interface {
 	// trace takes a trace, or a piece of one that was too large to gather.
 	trace(id span.TraceID, spans []span.Span, piece bool)
+	// doubt names a trace of which an earlier tenure may have had pieces.
+	doubt(id span.TraceID)
 	profile(body []byte, end int64)
 }
 
@@ -38,9 +40,10 @@ type assembler struct {
 	index    *dedup.Index
 	out      sink
 
-	window int64 // the open one
-	now    int64 // the time of the cut being read
-	since  int64 // what is being read was acknowledged between this and now
+	resumed int64 // the first window, if earlier tenures counted anything
+	window  int64 // the open one
+	now     int64 // the time of the cut being read
+	since   int64 // what is being read was acknowledged between this and now
 
 	pending *pending
 	// Each pending trace is in one of these queues, under the time of its last
@@ -245,10 +248,24 @@ func (a *assembler) pass(slot int32, onlyWhole bool) bool {
 		fresh = append(fresh, *s)
 	}
 	a.duplicates += len(spans) - len(fresh)
+	if a.inherited(&t, fresh, len(fresh) < len(spans)) {
+		a.out.doubt(t.id)
+	}
 	if len(fresh) > 0 {
 		a.out.trace(t.id, fresh, t.records.size > maxTraceBytes)
 	}
 	return true
+}
+
+// inherited reports whether an earlier tenure may have passed on some of a trace. What that took either
+// comes again as duplicates in the first grace, or came before this tenure's first window, and so had begun by then.
+func (a *assembler) inherited(t *pendingTrace, fresh []span.Span, duplicates bool) bool {
+	const reach = int64(15 * time.Minute) // of the center's joins
+	if a.resumed == 0 || a.window > a.resumed+reach {
+		return false
+	}
+	return duplicates && t.first < a.resumed+int64(a.schedule.Grace) ||
+		slices.ContainsFunc(fresh, func(s span.Span) bool { return s.Start < a.resumed && s.Start > a.resumed-reach })
 }
 
 // whole reports whether every span's parent is among spans.

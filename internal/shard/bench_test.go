@@ -40,6 +40,8 @@ func benchSlices(b *testing.B, seconds int) (all [][]byte) {
 
 type countingSink struct{ spans int }
 
+func (s *countingSink) doubt(span.TraceID) {}
+
 func (s *countingSink) trace(_ span.TraceID, spans []span.Span, _ bool) { s.spans += len(spans) }
 func (*countingSink) profile([]byte, int64)                             {}
 

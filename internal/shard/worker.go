@@ -60,6 +60,9 @@ func newWorker(ctx context.Context, n *Node, t cut.Tenure, snap *cut.Snapshot) *
 		schedule: n.cfg.Schedule, budget: n.cfg.PendingBytes, window: snap.State.Next,
 		index: dedup.NewIndex(n.fingerprintReader(ctx)), pending: newPending(), deferred: map[[2]int64]bool{}, out: w,
 	}
+	if slices.ContainsFunc(snap.Fingerprints, func(f *cut.Fingerprints) bool { return len(f.Files) > 0 }) {
+		w.assembler.resumed = snap.State.Next
+	}
 	return w
 }
 
@@ -217,6 +220,8 @@ func (w *worker) trace(id span.TraceID, spans []span.Span, piece bool) {
 		w.node.cfg.OnNotable(id, spans, why)
 	}
 }
+
+func (w *worker) doubt(id span.TraceID) { w.fitter.Doubt(id) }
 
 func (w *worker) profile(body []byte, end int64) {
 	if err := w.fitter.AddProfile(body, end); err != nil {
