@@ -22,6 +22,11 @@ Four edges, each held to one core of a shared 32-vCPU AMD EPYC VM, were offered 
 pushed back they took 230,000 a second on average, and 83,000 to 476,000 over each 10 s, least during merges.
 Push-back ended 40 s after the load fell, the senders' queues included. No edge passed 1,822 MiB, and data age was 111 to 147 s.
 
+The limit was at first lifted as soon as the shards had caught up. In a longer run they did so between two merges, a million spans a second came
+in, and intake starved them again. The limit now keeps rising for up to 30 s while requests are refused. Both longer runs took about 350,000 to 370,000 a second over
+the overload, and their worst windows were 161 and 183 s old; the second ran into a stall of the shared disk. The first full window is the worst, because
+nothing is refused until a shard is 20 cuts behind, and until then intake outranks the merge.
+
 ## Why one death took 230 s
 
 We could not repeat it: six emulated 1-core edges at 70,000 spans/s, with the leader killed in a merge, gave 119 and 120 s. The real
@@ -44,6 +49,9 @@ With 48 nearly idle edges on eight cores, an ordinary one took 0.10 of a core, m
 A region of over 24 nodes now leaves out every other cut, but never one that a window's end, deadline or seal depends on. That left 0.07, in one run
 each, with the longer-lived splits in both. Leaving each writer out of some cuts would scale further, but spans of one trace would then seem to arrive
 further apart than they did.
+
+On 48 separate 2-core machines, each second's CPU showed mergers idle while the slowest shard sealed for 5 s, and then most of them idle
+for the largest ranges. Shards now hand over each range as they finish it, largest first. Its gain on such machines is not measured here.
 
 ## A change that did not pay
 

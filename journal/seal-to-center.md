@@ -52,4 +52,5 @@ cost the data age.
 - **Patience added up.** A shard waited 25 s for each unreadable segment in turn, so five nodes away held a commit
   for 137 s, in 2 seeds of 64. Once it has given up on one, others with two holders away get a single try.
 - **A lost segment can hold late spans.** In about 1 run of 40 with five of eight nodes destroyed, the window before the
-  loss lacked a span and showed as complete. The mark now reaches back over the duplicate horizon.
+  loss lacked a span and showed as complete. The mark then reached back over the duplicate horizon. That was too short, since
+  a span may be a day late, and it now reaches back a day.

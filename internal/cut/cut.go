@@ -15,6 +15,9 @@ import (
 // Every is the usual time between cuts.
 const Every = time.Second
 
+// MaxLate is how long after its end a span can arrive and still count in its own window.
+const MaxLate = 24 * time.Hour
+
 // Cut makes a further stretch of each segment visible to the shards.
 type Cut struct {
 	Seq   uint64 `json:"seq"`

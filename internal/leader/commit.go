@@ -99,8 +99,8 @@ func (c *commit) noteOutages() {
 
 func (c *commit) noteResult(r shard.Result) {
 	if r.Blind {
-		// The spans that may count twice can be as old as the horizon, or early.
-		c.note(fmt.Sprintf("fingerprints/%d", c.window), c.window-int64(keepFingerprints), c.seal.Time,
+		// The spans that may count twice can be late or early.
+		c.note(fmt.Sprintf("fingerprints/%d", c.window), c.window-int64(cut.MaxLate), c.seal.Time,
 			"part of the duplicate index was lost, so some spans may be counted twice")
 	}
 	for _, s := range r.Skipped {
@@ -147,9 +147,9 @@ func (c *commit) doubt(id segment.ID, since, until int64) cut.Doubt {
 
 func awayNote(id segment.ID) string { return "away/" + string(id) }
 
-// noteLost also marks the horizon before, as lost data may have held late spans.
+// noteLost also marks the day before, as lost data may have held late spans.
 func (c *commit) noteLost(id segment.ID, d cut.Doubt) {
-	c.note(fmt.Sprintf("lost/%s/%d", id, c.window), d.From-int64(Horizon), d.To, "acknowledged data may have been lost with the nodes that held it")
+	c.note(fmt.Sprintf("lost/%s/%d", id, c.window), d.From-int64(cut.MaxLate), d.To, "acknowledged data may have been lost with the nodes that held it")
 }
 
 // settleDoubts ends the doubts whose data is committed by now, or gone.
