@@ -23,7 +23,7 @@ pushed back they took 230,000 a second on average, and 83,000 to 476,000 over ea
 Push-back ended 40 s after the load fell, the senders' queues included. No edge passed 1,822 MiB, and data age was 111 to 147 s.
 
 The limit was at first lifted as soon as the shards had caught up. In a longer run they did so between two merges, a million spans a second came
-in, and intake starved them again. The limit now keeps rising for up to 30 s while requests are refused. Both longer runs took about 350,000 to 370,000 a second over
+in, and intake starved them again. The limit now keeps rising for up to 30 s while requests are refused. The runs before and after that took 390,000 and 340,000 a second over
 the overload, and their worst windows were 161 and 183 s old; the second ran into a stall of the shared disk. The first full window is the worst, because
 nothing is refused until a shard is 20 cuts behind, and until then intake outranks the merge.
 
