@@ -6,7 +6,7 @@ The figures in [sums-and-roll-ups](sums-and-roll-ups.md) came from engine calls,
 region. No trace then crosses a border, and the handlers' own work is left out. The benchmark now asks the real handlers, on files on disk (354ded5).
 
 A true hour was out of reach: a minute takes about a CPU-minute to fit and 9 s to apply, and there are 720. So it fits the last minute for each of the 12
-regions, since a search reads the newest models first, and re-dates sums for the rest. [The center](../docs/center.md#speed) has the results.
+regions, since a search reads the newest models first, and re-dates sums for the rest. [A second round](cold-queries.md) took up the misses below.
 
 ## What we tried
 
@@ -33,7 +33,7 @@ CPU, and a random one from 89 to 79.
 
 **Profiles on all cores (75b78b9).** It helps an operator who is alone, and saves no CPU.
 
-## What still misses
+## What still missed
 
 - **Profiles** decode one tree from each of 720 models, about 0.55 s of CPU, of which 70% is the entropy coder and the names. Only roll-ups of profiles would end
   that. They would mean decoding every service's profile of every model, asked for or not.

@@ -60,8 +60,7 @@ My second wrong guess was that a model's cost follows its spans. A budget of 30 
 rate, but 50 at a fiftieth of it, and 9 to 19 CPU-s. The number of models now falls with the square root of their spans
 (363fea3), which gives 0.2 to 1.5 s there. A smaller sample can miss a rare operation, so the sums then pick its busiest window.
 
-This is still the slowest route, far over the 300 ms that dashboards get. Sums by call path, written when a model is applied,
-would fix that at some cost in disk. They are not built.
+That left it the slowest route, far over the 300 ms that dashboards get, until [the guide and thinned blocks](cold-queries.md).
 
 ## What screenshots changed
 

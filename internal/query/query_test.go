@@ -229,7 +229,11 @@ func TestShapesAreCountedAcrossModels(t *testing.T) {
 		if !maps.Equal(got, want) || answer.Read != answer.Models {
 			t.Errorf("under %s:\n got %v\nwant %v", service, got, want)
 		}
-		q.Models, q.Limit = 3, 2
+		q.Bytes = 1
+		if part, err := c.Shapes(t.Context(), q); err != nil || part.Read != 1 || part.Trees == 0 {
+			t.Errorf("within a byte: %+v, %v", part, err)
+		}
+		q.Models, q.Limit, q.Bytes = 3, 2, 0
 		if part, err := c.Shapes(t.Context(), q); err != nil || part.Read != 3 || len(part.Shapes) != 2 || part.Trees >= answer.Trees {
 			t.Errorf("a sample: %+v, %v", part, err)
 		}

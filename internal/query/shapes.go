@@ -26,6 +26,8 @@ type ShapeQuery struct {
 	Limit     int    // the most shapes; 0 is all
 	// Models is the most models to read. Past it they are a sample, spread evenly.
 	Models int
+	// Bytes, if set, lowers Models so that about so much is read of their groups, as stored.
+	Bytes int64
 	// Timed, if set, asks for Paths too. It is given the counts, and returns the
 	// indexes of the shapes that are to have Paths of their own.
 	Timed func(*Shapes) []int
@@ -77,6 +79,9 @@ func (e *Engine) Shapes(ctx context.Context, q ShapeQuery) (*Shapes, error) {
 	return run(ctx, e, q.Filter, func(ctx context.Context, s *selection) (*Shapes, error) {
 		c := &census{ShapeQuery: q, shapes: map[uint64]*Shape{}, paths: &Path{}, lottery: &lottery{budget: float64(cmp.Or(q.Dealt, DefaultDealt))}}
 		read, models, err := s.sample(ctx, cmp.Or(q.Models, DefaultShapeModels))
+		if err == nil && q.Bytes > 0 {
+			read, err = e.affordable(ctx, s, read, q.Bytes)
+		}
 		if err == nil {
 			err = e.each(ctx, s, read, func(m Model) error { return c.addModel(ctx, m) })
 		}
@@ -98,6 +103,29 @@ func (e *Engine) Shapes(ctx context.Context, q ShapeQuery) (*Shapes, error) {
 		}
 		return result, c.time(ctx, result)
 	})
+}
+
+// affordable returns so many of the models that the service's groups take about most bytes, going by a typical one.
+func (e *Engine) affordable(ctx context.Context, s *selection, models []heldBy, most int64) ([]heldBy, error) {
+	each := int64(1)
+	err := e.each(ctx, s, spread(models, 1), func(m Model) error {
+		service, err := m.Service(s.Service)
+		if service == nil {
+			return err
+		}
+		catalog, err := m.Catalog()
+		if err != nil {
+			return err
+		}
+		for _, g := range catalog.With(service) {
+			each += catalog.Groups[g].Bytes()
+		}
+		return nil
+	})
+	if fewer := spread(models, int(max(most/each, 1))); len(fewer) > 0 {
+		return fewer, err
+	}
+	return models, err
 }
 
 type census struct {

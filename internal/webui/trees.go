@@ -125,7 +125,7 @@ func (s *server) compareTrees(ctx context.Context, q query.ShapeQuery, base *que
 // shapes reads fewer models if they are large. The time for one grows roughly with
 // the square root of its spans.
 func (s *server) shapes(ctx context.Context, q query.ShapeQuery) (*query.Shapes, error) {
-	const mostModels, effort = 200, 4000
+	const mostModels, effort, mostBytes = 200, 4000, 4 << 20
 	windows, err := s.engine.States(ctx, q.Filter)
 	if err != nil {
 		return nil, err
@@ -136,6 +136,7 @@ func (s *server) shapes(ctx context.Context, q query.ShapeQuery) (*query.Shapes,
 			leastModels = 2
 		}
 	}
+	q.Bytes = mostBytes
 	q.Models = min(max(int(effort/math.Sqrt(float64(largest))), leastModels), mostModels)
 	sampled, err := s.engine.Shapes(ctx, q)
 	if err != nil || sampled.Trees > 0 || sampled.Read == sampled.Models {
