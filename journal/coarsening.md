@@ -64,6 +64,10 @@ to the service with the most spans would split every group, and cost bytes when 
 says which service's subtree made each of its single shapes new. If one service made three quarters, and at least 256, it is charged for the group. When it
 is coarsened, only the trees that reach it are. Likewise, a trace past the byte cap flags the service that has most of its spans.
 
+With the workload changed so that an ordinary service calls each offender, the four offenders together at the full rate flagged only the one with the names and the
+one with the keys, at 16 MB on the link, and the giant trace flagged none. The other services passed every gate. That is far from the budget, so the charging
+above is shown only by a unit test.
+
 ## Known weaknesses
 
 - An offender that is called from very many entries, under 256 times from each, is still charged to its callers. So is one that fills a shard's memory.
