@@ -39,18 +39,18 @@ func parseEncoding(name string) (Encoding, error) {
 	return 0, unsupported.errorf("the encoding %.40q is not supported: use gzip, zstd or none", name)
 }
 
-// Protobuf returns the request decompressed. The result may be r.Body itself.
-func (r Request) Protobuf() ([]byte, error) {
+// Protobuf lends fn the request decompressed, which may be r.Body itself.
+func (r Request) Protobuf(fn func([]byte) error) error {
 	if int(r.Encoding) >= len(encodingNames) {
-		return nil, unsupported.errorf("encoding %d is unknown", r.Encoding)
+		return unsupported.errorf("encoding %d is unknown", r.Encoding)
 	}
 	l := lease{budget: &budget{limit: math.MaxInt64}}
 	defer l.release()
 	body, err := l.decompress(r.Encoding, r.Body, MaxRequestBytes)
-	if r.Encoding != Identity {
-		body = bytes.Clone(body)
+	if err != nil {
+		return err
 	}
-	return body, err
+	return fn(body)
 }
 
 // decompress returns src decompressed into memory of the lease's, or src itself.

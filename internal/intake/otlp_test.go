@@ -62,7 +62,7 @@ func TestEveryWayTakesEmptySmallAndLargeBatches(t *testing.T) {
 	sink := newMemorySink()
 	var recalled atomic.Int64
 	e := start(t, Config{OnStored: func(r Request, _ *record.Batch) {
-		recalled.Add(int64(must(new(ptrace.ProtoUnmarshaler).UnmarshalTraces(must(r.Protobuf()))).SpanCount()))
+		recalled.Add(int64(must(new(ptrace.ProtoUnmarshaler).UnmarshalTraces(inflate(r))).SpanCount()))
 	}}, sink)
 	for _, td := range []ptrace.Traces{ptrace.NewTraces(), traces(3, 1), traces(8192, 640)} {
 		for name, send := range ways(t, e) {
@@ -262,7 +262,7 @@ func TestDroppedKeysReachNeitherTheSinkNorTheHook(t *testing.T) {
 	sink := newMemorySink()
 	var seen atomic.Int32
 	e := start(t, Config{DropKeys: []string{"password"}, OnStored: func(r Request, _ *record.Batch) {
-		body := must(r.Protobuf())
+		body := inflate(r)
 		if bytes.Contains(body, []byte("hunter2")) || must(new(ptrace.ProtoUnmarshaler).UnmarshalTraces(body)).SpanCount() != 5 {
 			t.Errorf("the hook saw %q", body)
 		}
@@ -275,4 +275,9 @@ func TestDroppedKeysReachNeitherTheSinkNorTheHook(t *testing.T) {
 	if bytes.Contains(sink.frames, []byte("hunter2")) || int(seen.Load()) != len(all) {
 		t.Errorf("the value was stored, or the hook saw only %d requests", seen.Load())
 	}
+}
+
+func inflate(r Request) (plain []byte) {
+	err := r.Protobuf(func(lent []byte) error { plain = bytes.Clone(lent); return nil })
+	return must(plain, err)
 }

@@ -211,7 +211,7 @@ func FuzzHandler(f *testing.F) {
 	routes := []struct{ path, contentType string }{
 		{"/ingest", "multipart/form-data; boundary=b"}, {"/ingest", ""}, {pushPath, typeConnect}, {"/v1/traces", typeJSON}, {pushPath, typeJSON},
 	}
-	plain := must(Request{Gzip, cpuProfile(1)}.Protobuf())
+	plain := inflate(Request{Gzip, cpuProfile(1)})
 	f.Add(0, "name=a{b=c}&until=1", fmt.Appendf(nil, "--b\r\nContent-Disposition: form-data; name=\"profile\"\r\n\r\n%s\r\n--b--\r\n", plain))
 	f.Add(1, "name=a.cpu&from=1.5&sampleRate=9&format=folded", []byte("a;b 1\n"))
 	f.Add(2, "", pushRequest("a", sample("1", plain)))

@@ -19,10 +19,20 @@ type Range struct{ runs []*run }
 // run is consecutive frames of one generation. It becomes one block of a slice.
 type run struct {
 	Frames
+	*definitions
 	base            uint32
-	fresh, repeated []byte // definitions of new entries, and of those that an earlier segment had
 	earlier         Frames // the frames that last defined the repeated ones
 	spans, profiles items
+}
+
+// definitions holds those of new entries, and of entries that an earlier segment had.
+type definitions struct{ fresh, repeated []byte }
+
+var stagedDefinitions = sync.Pool{New: func() any { return new(definitions) }}
+
+func (d *definitions) recycle() {
+	d.fresh, d.repeated = d.fresh[:0], d.repeated[:0]
+	stagedDefinitions.Put(d)
 }
 
 // items is traces or profiles. Each is a key of 16 bytes, a length and a body.
@@ -146,6 +156,9 @@ func Split(frames iter.Seq2[[]byte, error]) (*Range, error) {
 	for _, run := range r.runs {
 		run.spans.sort()
 		run.profiles.sort()
+		staged := run.definitions
+		run.definitions = &definitions{slices.Clone(staged.fresh), slices.Clone(staged.repeated)}
+		staged.recycle()
 	}
 	return r, nil
 }
@@ -161,6 +174,7 @@ func AppendSlice(dst []byte, frames iter.Seq2[[]byte, error], parts PartitionSet
 	for _, run := range r.runs {
 		run.spans.release()
 		run.profiles.release()
+		run.recycle()
 	}
 	return dst, nil
 }
@@ -207,7 +221,7 @@ func (r *Range) add(plain, profiles []byte, parts PartitionSet) error {
 	in := codec.NewReader(plain)
 	generation, base, number := in.Uint64(), frameNumber(in), frameNumber(in)
 	spans := in.Take(int(in.Uint32()))
-	definitions := in.Take(in.Len())
+	defined := in.Take(in.Len())
 	if in.Err() != nil {
 		return in.Err()
 	}
@@ -217,10 +231,11 @@ func (r *Range) add(plain, profiles []byte, parts PartitionSet) error {
 	}
 	if last == nil || last.Generation != generation || last.To != number || last.base != base {
 		last = &run{Frames: Frames{generation, number, number}, base: base, earlier: Frames{generation, math.MaxUint32, 0}}
+		last.definitions = stagedDefinitions.Get().(*definitions)
 		r.runs = append(r.runs, last)
 	}
 	last.To++
-	if err := last.addDefinitions(definitions); err != nil || parts.Empty() {
+	if err := last.addDefinitions(defined); err != nil || parts.Empty() {
 		return err
 	}
 	if err := last.spans.add(spans, keyBytes, parts); err != nil || len(profiles) == 0 {

@@ -79,18 +79,24 @@ func readRecord(data io.ReaderAt, offset, size int64) (body []byte, next int64, 
 	return body, next, err
 }
 
-// parseRecord walks a record's body, and returns the request's size once inflated. The caller releases the batch.
-func parseRecord(body []byte, p *record.Parser) (b *record.Batch, size int, err error) {
-	var request []byte
-	if payload := body[bodyHead:]; body[0] != encodingS2 {
-		request, err = intake.Request{Encoding: intake.Encoding(body[0]), Body: payload}.Protobuf()
-	} else {
-		request, err = codec.ReadS2(nil, payload, 4*intake.MaxRequestBytes)
+// walkRecord lends fn a record's spans, and tells it the request's size once inflated.
+func walkRecord(body []byte, p *record.Parser, fn func(b *record.Batch, size int)) error {
+	walk := func(request []byte) error {
+		b, err := p.Traces(request)
+		if err == nil {
+			defer b.Release()
+			fn(b, len(request))
+		}
+		return err
 	}
-	if err == nil {
-		b, err = p.Traces(request)
+	if body[0] != encodingS2 {
+		return intake.Request{Encoding: intake.Encoding(body[0]), Body: body[bodyHead:]}.Protobuf(walk)
 	}
-	return b, len(request), err
+	request, err := codec.ReadS2(nil, body[bodyHead:], 4*intake.MaxRequestBytes)
+	if err != nil {
+		return err
+	}
+	return walk(request)
 }
 
 // file is a run of records, with their index.
@@ -201,17 +207,14 @@ func (f *file) rebuild(ctx context.Context, disk vfs.FS, p *record.Parser) (err 
 	for err == nil && f.size < size && ctx.Err() == nil {
 		var body []byte
 		var next int64
-		var b *record.Batch
 		if body, next, err = readRecord(data, f.size, size); err == nil {
-			b, _, err = parseRecord(body, p)
+			err = walkRecord(body, p, func(b *record.Batch, _ int) { f.index(appendKeys(nil, b), f.size) })
 		}
 		if err == nil {
 			if f.last = arrivalOf(body); f.size == 0 {
 				f.first = f.last
 			}
-			f.index(appendKeys(nil, b), f.size)
 			f.size = next
-			b.Release()
 		}
 	}
 	if f.size == 0 || ctx.Err() != nil {

@@ -9,6 +9,7 @@ import (
 
 	"tracefold/internal/codec"
 	"tracefold/internal/exact"
+	"tracefold/internal/record"
 	"tracefold/internal/span"
 	"tracefold/internal/vfs"
 )
@@ -150,15 +151,11 @@ func (f *finder) record(data vfs.File, offset, size int64) error {
 	if err != nil {
 		return err
 	}
-	b, inflated, err := parseRecord(body, f.parser)
-	if err != nil {
-		return err
-	}
-	defer b.Release()
-	f.found.Walked += max(b.Spans(), inflated/spanBytes)
-	b.Scrub()
-	b.Extract(func(id span.TraceID) bool { _, ok := f.taken[id]; return ok }, f.take)
-	return nil
+	return walkRecord(body, f.parser, func(b *record.Batch, inflated int) {
+		f.found.Walked += max(b.Spans(), inflated/spanBytes)
+		b.Scrub()
+		b.Extract(func(id span.TraceID) bool { _, ok := f.taken[id]; return ok }, f.take)
+	})
 }
 
 func (f *finder) take(id span.TraceID, otlp []byte) {
