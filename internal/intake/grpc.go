@@ -21,7 +21,6 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/emptypb"
 )
 
 // GRPC returns a server for OTLP traces and for push.v1. To serve TLS, pass
@@ -31,6 +30,7 @@ func (s *Server) GRPC(opts ...grpc.ServerOption) *grpc.Server {
 		// Fixed windows bound what a sender can make us buffer, and spare a ping for each request.
 		grpc.StaticStreamWindowSize(256 << 10),
 		grpc.StaticConnWindowSize(16 << 20),
+		grpc.ForceServerCodecV2(emptyCodec{}),
 		grpc.MaxConcurrentStreams(256),
 		grpc.MaxHeaderListSize(64 << 10),
 		grpc.NumStreamWorkers(uint32(16 * runtime.GOMAXPROCS(0))),
@@ -138,13 +138,18 @@ func (c *call) readMessage(stream rawStream) error {
 	return nil
 }
 
-var emptyAnswer = new(emptypb.Empty)
+// emptyCodec writes the only message that we send. Requests are read past it.
+type emptyCodec struct{}
+
+func (emptyCodec) Name() string                         { return "proto" }
+func (emptyCodec) Marshal(any) (mem.BufferSlice, error) { return nil, nil }
+func (emptyCodec) Unmarshal(mem.BufferSlice, any) error { return errors.ErrUnsupported }
 
 // answer ends a call. A refusal is sent with no headers before it, since Java's
 // exporter retries only then, and with the trailer that Python's reads its hint from.
 func answer(stream grpc.ServerStream, err error) error {
 	if err == nil {
-		return stream.SendMsg(emptyAnswer)
+		return stream.SendMsg(struct{}{})
 	}
 	from := ""
 	if p, ok := peer.FromContext(stream.Context()); ok {
