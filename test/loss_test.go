@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"slices"
@@ -151,6 +152,30 @@ func (s *system) loseEtcd(nodes ...cluster.Process) {
 	for _, n := range nodes {
 		s.must(os.RemoveAll(filepath.Join(n.DataDir, "coord", "etcd")))
 	}
+}
+
+func TestRegionThatLosesAllItsEtcdDataKeepsItsSegments(t *testing.T) {
+	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
+	s.audited(mayLose, func(*audit.Audit) {
+		s.kill(s.edges()...)
+		before := map[string][]byte{}
+		for _, n := range s.edges() {
+			files, _ := filepath.Glob(filepath.Join(n.DataDir, "segments", "*.seg")) // the pattern is sound
+			for _, file := range files {
+				if content, _ := os.ReadFile(file); len(content) > 1024 { // not a spare
+					before[filepath.Join(n.DataDir, "segments.kept", filepath.Base(file))] = content
+				}
+			}
+		}
+		s.loseEtcd(s.edges()...)
+		s.restart(s.edges()...)
+		if len(before) == 0 {
+			t.Error("no segment held spans")
+		}
+		for file, content := range before {
+			eventually(t, file+" is kept", func() bool { kept, _ := os.ReadFile(file); return bytes.Equal(kept, content) })
+		}
+	})
 }
 
 func TestCenterLosesAllItsEtcdDataButNoWindow(t *testing.T) {

@@ -183,6 +183,16 @@ func (n *node) setEpoch(epoch int64) {
 	n.epoch = epoch
 }
 
+// Epoch says which founding of the group this is. A later one may lack what an earlier one wrote.
+func (c *Cluster) Epoch() int64 {
+	if c.node == nil {
+		return 0
+	}
+	c.node.mu.Lock()
+	defer c.node.mu.Unlock()
+	return c.node.epoch
+}
+
 // errFatal marks what patiently must not retry.
 var errFatal = errors.New("cannot start")
 

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"log/slog"
 	"maps"
+	"path"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,8 @@ import (
 const (
 	directory = "segments"
 	suffix    = ".seg"
+	// keptDirectory has the copies whose records may have been lost. Only an operator deletes them.
+	keptDirectory = "segments.kept"
 )
 
 var (
@@ -179,15 +182,20 @@ func (h *holder) fill(ctx context.Context, req fillRequest, fetch func(from int6
 	return state, err
 }
 
-// remove deletes the copy of a segment that is no longer registered.
-func (h *holder) remove(ctx context.Context, id ID) error {
+// remove deletes the copy of a segment that is no longer registered. With keep,
+// one that has any frames is moved to keptDirectory instead.
+func (h *holder) remove(ctx context.Context, id ID, keep bool) error {
 	c := h.get(id)
 	if c == nil {
 		return nil
 	}
 	return c.exclusive(ctx, func() error {
 		c.finish()
-		if err := h.fs.Remove(c.path()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		discard := h.fs.Remove
+		if keep && c.size > markSize {
+			discard = h.setAside
+		}
+		if err := discard(c.path()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		c.mu.Lock()
@@ -200,6 +208,18 @@ func (h *holder) remove(ctx context.Context, id ID) error {
 		delete(h.copies, id)
 		return nil
 	})
+}
+
+func (h *holder) setAside(file string) error {
+	to := path.Join(keptDirectory, path.Base(file))
+	if err := h.fs.MkdirAll(keptDirectory); err != nil {
+		return err
+	}
+	if err := h.fs.Rename(file, to); err != nil {
+		return err
+	}
+	slog.Warn("keeping a segment from before etcd lost data, as its spans may be in no model", "file", to)
+	return h.fs.SyncDir(keptDirectory)
 }
 
 // scrub verifies the copies left by an earlier run, and then any that stays for

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"strconv"
 	"sync"
 	"time"
 
@@ -88,6 +89,9 @@ func (e *env) shutDown() {
 	e.taskMu.Unlock()
 	e.tasks.Wait()
 }
+
+// epochPrefix begins the ID of every segment that is registered in the group's present epoch.
+func (e *env) epochPrefix() string { return strconv.FormatInt(e.cluster.Epoch(), 36) + "_" }
 
 // spawn runs task in the background, unless Run has ended. Run waits for it.
 func (e *env) spawn(task func(context.Context)) {

@@ -94,7 +94,9 @@ func (n *Node) removeAll(ctx context.Context, ids []ID) {
 	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
 	defer cancel()
 	for _, id := range ids {
-		if err := n.holder.remove(ctx, id); err != nil && ctx.Err() == nil && !errors.Is(err, errRemoved) {
+		// After etcd has lost data, a missing record does not prove that the spans are in a model.
+		keep := !strings.HasPrefix(string(id), n.epochPrefix())
+		if err := n.holder.remove(ctx, id, keep); err != nil && ctx.Err() == nil && !errors.Is(err, errRemoved) {
 			slog.Warn("cannot delete a segment's copy", "segment", id, "error", err)
 		}
 	}

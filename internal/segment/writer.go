@@ -41,7 +41,7 @@ type writer struct {
 
 func newWriter(e *env) *writer {
 	return &writer{
-		env: e, name: strings.ToLower(rand.Text()[:16]), restock: make(chan struct{}, 1),
+		env: e, name: e.epochPrefix() + strings.ToLower(rand.Text()[:12]), restock: make(chan struct{}, 1),
 		open: map[ID]*openSegment{}, suspects: map[string]time.Time{}, stall: minStall,
 		isolation: isolation{began: make(chan struct{})},
 	}
