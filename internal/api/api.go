@@ -38,7 +38,7 @@ func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	f, err := query.ParseFilter(r.Form)
 	if err == nil {
-		err = h(w, r, f)
+		err = h(w, r.WithContext(query.OneMoment(r.Context())), f)
 	}
 	if err != nil {
 		writeError(w, err)

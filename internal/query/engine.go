@@ -91,11 +91,36 @@ type selection struct {
 	usage
 }
 
+type momentKey struct{}
+
+// OneMoment returns a context whose queries share a moment of the ledger, no earlier than
+// the first of them. Making sure of one takes a round trip to the node's peers.
+func OneMoment(ctx context.Context) context.Context {
+	return context.WithValue(ctx, momentKey{}, new(atomic.Pointer[ledger.View]))
+}
+
+func moment(ctx context.Context) *atomic.Pointer[ledger.View] {
+	if shared, ok := ctx.Value(momentKey{}).(*atomic.Pointer[ledger.View]); ok {
+		return shared
+	}
+	return new(atomic.Pointer[ledger.View])
+}
+
+func (e *Engine) latest(ctx context.Context) (v *ledger.View, err error) {
+	if v = moment(ctx).Load(); v != nil {
+		return v, nil
+	}
+	if v, err = e.ledger.View(ctx); err == nil {
+		moment(ctx).Store(v)
+	}
+	return v, err
+}
+
 func (e *Engine) selection(ctx context.Context, f Filter) (*selection, error) {
 	if !f.To.IsZero() && f.To.Before(f.From) {
 		return nil, fmt.Errorf("%w: the range ends at %s, before its start at %s", ErrInvalid, f.To.Format(time.RFC3339), f.From.Format(time.RFC3339))
 	}
-	v, err := e.ledger.View(ctx)
+	v, err := e.latest(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -187,6 +212,7 @@ func run[T any](ctx context.Context, e *Engine, f Filter, fn func(context.Contex
 		if again, err := e.recover(ctx, err); !again || try == maxTries {
 			return *new(T), err
 		}
+		moment(ctx).Store(nil)
 	}
 }
 

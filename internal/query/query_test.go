@@ -335,3 +335,32 @@ func TestParseFilter(t *testing.T) {
 		}
 	}
 }
+
+func TestOneMomentLastsUntilItsFilesAreReplaced(t *testing.T) {
+	c := querytest.New(t, ledger.Config{})
+	deliver := func(i int) {
+		c.Deliver("r1", spool.Window{Start: at(i), Model: querytest.Fit(t, time.Minute, querytest.Call(1, "op", at(i), time.Millisecond, span.StatusOK))})
+	}
+	ctx := query.OneMoment(t.Context())
+	deliver(0)
+	for i := range 2 {
+		if regions, err := c.Regions(ctx); err != nil || !regions[0].Next.Equal(at(1)) {
+			t.Errorf("%+v, %v", regions, err)
+		}
+		deliver(1 + i)
+	}
+	v, err := c.Ledger.View(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	gone := v.Region("r1").Records[0].Sums.Name
+	if err := c.Ledger.Repair(t.Context(), "r1", gone); err != nil {
+		t.Fatal(err)
+	}
+	for _, err := c.Store.Get(ctx, gone); err == nil; _, err = c.Store.Get(ctx, gone) {
+		time.Sleep(time.Millisecond)
+	}
+	if answer, err := c.Sums(ctx, query.SumsQuery{}); err != nil || answer.Series[0].Points[0].Count != 6 {
+		t.Errorf("%+v, %v", answer, err)
+	}
+}

@@ -34,6 +34,7 @@ type TraceQuery struct {
 	Errors                   bool                    // the span failed
 	Match                    func(*regen.Trace) bool // a last filter, on the whole trace
 	Limit                    int                     // of a search
+	Bare                     bool                    // as in regen.Query
 }
 
 // Traces is the answer to a search.
@@ -55,7 +56,7 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 			return &Traces{f.found, s.coverage(true)}, err
 		}
 		// Operators who ask the same of the same models share one search.
-		question := fmt.Sprintf("search %q %q %q %d %d %t %d", s.searchable(), q.Service, q.Operation, q.MinDuration, q.MaxDuration, q.Errors, q.Limit)
+		question := fmt.Sprintf("search %q %q %q %d %d %t %d %t", s.searchable(), q.Service, q.Operation, q.MinDuration, q.MaxDuration, q.Errors, q.Limit, q.Bare)
 		for _, sc := range s.scopes {
 			question += fmt.Sprintf(" %q %d %d", sc.Name, sc.from.Unix(), sc.to.Unix())
 		}
@@ -152,7 +153,7 @@ func (e *Engine) withSources(ctx context.Context, v *ledger.View, from, to time.
 func (q TraceQuery) regen(from, to time.Time) regen.Query {
 	rq := regen.Query{
 		From: from, To: to, Service: q.Service, Operation: q.Operation,
-		MinDuration: q.MinDuration, MaxDuration: q.MaxDuration, Errors: q.Errors, Match: q.Match,
+		MinDuration: q.MinDuration, MaxDuration: q.MaxDuration, Errors: q.Errors, Match: q.Match, Bare: q.Bare,
 	}
 	if len(q.Regions) == 1 {
 		rq.Region = q.Regions[0]

@@ -35,6 +35,7 @@ type Query struct {
 	Match                    func(*Trace) bool // a last filter, such as on attributes
 	// Clip leaves out the spans that fail From, To or Region, so that adjoining queries give each span once.
 	Clip  bool
+	Bare  bool   // leaves out attributes and resources, which take half of a search's time
 	Limit int    // the most traces; they are then spread over entry operations and durations
 	Seed  uint64 // the same sources and seed give the same traces
 }

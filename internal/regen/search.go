@@ -307,7 +307,10 @@ func (s *search) emit(top piece) bool {
 	if !wanted {
 		return false
 	}
-	if s.dealAttributes(); s.Match != nil && !s.Match(t) {
+	if !s.Bare {
+		s.dealAttributes()
+	}
+	if s.Match != nil && !s.Match(t) {
 		return false
 	}
 	if s.Clip {

@@ -39,6 +39,7 @@ func (s *server) traces(r *http.Request, f query.Filter) (any, error) {
 			})
 		}
 	}
+	search.Bare = search.Match == nil // the list shows no attributes
 	answer, err := s.engine.Search(r.Context(), search)
 	if err != nil {
 		return nil, err
