@@ -82,10 +82,17 @@ cold disk, which we could not measure: the benchmark's regions share their files
 
 ## Applying
 
-We meant to make it cheaper, and it is about the same: 9 to 11 CPU-seconds. Adding cells through an array saved about as much as the guide costs, 1.3 s.
+We meant to make it cheaper, and it is about the same: 9 to 11 CPU-seconds on the busy machine, and 6 when it was quiet. Adding cells through an array saved about as much as the guide costs, 1.3 s.
 A third is the entropy decoder, and a tenth is decoding every service's attributes to find its databases. Running the first and last steps side by side took one model
 on 4 cores from 4.4 to 3.5 s (2f6fdff).
 
 Decoding, roll-ups and queries over all services now run on threads of low priority, and a node takes only a few models at a time (55b1508). With 50 operators
 and 12 arrivals at once on 4 cores, the p99 for one service was 300 ms with that and 1,968 ms without. But the machine's load average was about 40 in the first run
 and 100 in the second, so this does not show how much of the gain is real.
+
+## On separate machines
+
+The first run on three 4-core machines, with 8 regions and six minutes stored, had a p99 of 309 ms for one service and 1,003 ms for traces. One node was killed during it.
+It showed what one process could not: a route that does nothing but ask etcd whether its node is up to date had a median of 10 ms and a p99 of 282 ms,
+and a page's route asked up to five times. A request now asks once (c9ed25c). The same commit stopped dealing attributes for a list of traces, which shows
+none; they had been about half of a search. Neither change has been measured there yet.
