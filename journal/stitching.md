@@ -69,3 +69,10 @@ lone region saved those keys, 0.6 MB a minute. It no longer does, and the settin
 For cuts within a service, storing the shard's memory with each commit would cost up to 100 MB a shard and window. Anchoring all spans of the
 first grace would cost 6 bytes each, and so coarsen the window. But a trace that the old shard took has a span that began before the new
 one's first window, or that is replayed as a duplicate. Only those traces get anchors throughout, and their local fragments flag their service.
+
+## Keys that collided
+
+Keys had 40 bits, chosen so that one fragment in 100,000 would meet a stranger's anchor, far inside the 1% gate. That was the wrong measure. On 8 regions
+at the full rate, the check found 11 to 20 edges in each region, in six minutes, between services that never call each other. A missing call
+is an error of a count, but a false one is a new arrow in the graph. With 12 regions, 2.4 million fragments a minute meet 26 million anchors:
+about 57 false joins a minute at 40 bits, one in 19 hours at 56, and one in 13 days at 60. Keys now have 60, which costs 2.5 bytes for each end.

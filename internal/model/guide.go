@@ -153,7 +153,9 @@ func (m *Model) Ends(key stitch.Key) (fragments, anchors []stitch.End, _ error) 
 	return equalRun(l.Fragments, byKey), equalRun(l.Anchors, byKey), nil
 }
 
-func pageOf(key stitch.Key, pages int) int { return int(uint64(key) * uint64(pages) >> stitch.KeyBits) }
+func pageOf(key stitch.Key, pages int) int {
+	return int(uint64(key) >> (stitch.KeyBits - 32) % (1 << 32) * uint64(pages) >> 32)
+}
 
 // Claims returns the claims on the pieces of a window and entry.
 func (m *Model) Claims(window int64, entry uint32) ([]stitch.Claimed, error) {

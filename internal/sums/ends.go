@@ -15,8 +15,8 @@ import (
 
 var endsFormat = codec.Format{Name: "list of cut calls", Magic: "TFCE", Version: 1}
 
-// An end's word is its key, and then the number of its service.
-const serviceBits = 64 - stitch.KeyBits
+// endBytes is an end's key and the number of its service.
+const endBytes = 8 + 4
 
 // nameList numbers services in order of first use.
 type nameList struct {
@@ -24,13 +24,13 @@ type nameList struct {
 	encoded []byte
 }
 
-func (l *nameList) word(key stitch.Key, service string) uint64 {
+func (l *nameList) appendEnd(dst []byte, key stitch.Key, service string) []byte {
 	n, ok := l.numbers[service]
 	if !ok {
 		n = uint64(len(l.numbers))
 		l.numbers[service], l.encoded = n, codec.AppendBytes(l.encoded, service)
 	}
-	return uint64(key)<<serviceBits | n
+	return binary.LittleEndian.AppendUint32(key.Append(dst), uint32(n))
 }
 
 func (l *nameList) wrap(ends []byte) []byte {
@@ -41,14 +41,10 @@ func (l *nameList) wrap(ends []byte) []byte {
 }
 
 func encodeCallers(callers []model.Caller) []byte {
-	names, words := nameList{numbers: map[string]uint64{}}, make([]uint64, len(callers))
-	for i, c := range callers {
-		words[i] = names.word(c.Key, c.Service)
-	}
-	slices.Sort(words)
-	ends := make([]byte, 0, 8*len(words))
-	for _, word := range words {
-		ends = binary.LittleEndian.AppendUint64(ends, word)
+	slices.SortFunc(callers, func(a, b model.Caller) int { return cmp.Compare(a.Key, b.Key) })
+	names, ends := nameList{numbers: map[string]uint64{}}, make([]byte, 0, endBytes*len(callers))
+	for _, c := range callers {
+		ends = names.appendEnd(ends, c.Key, c.Service)
 	}
 	return names.wrap(ends)
 }
@@ -70,7 +66,7 @@ func encodeCallees(callees []model.Callee, base time.Time) (ends []byte) {
 		if c.Claim != nil {
 			flags |= calleeClaims
 		}
-		ends = binary.LittleEndian.AppendUint64(ends, names.word(c.Key, c.Service))
+		ends = names.appendEnd(ends, c.Key, c.Service)
 		if ends = binary.AppendVarint(binary.AppendUvarint(ends, flags), c.Window.Sub(base).Milliseconds()); c.Claim != nil {
 			ends = c.Claim.Append(ends)
 		}
@@ -99,8 +95,9 @@ type Callees struct {
 }
 
 type callee struct {
-	word           uint64
+	key            stitch.Key
 	window         int64 // in milliseconds from base
+	service        uint32
 	bucket         uint16
 	failed, joined bool
 }
@@ -111,12 +108,12 @@ func ReadCallees(b []byte, start time.Time) (*Callees, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Callees{names: names, base: start, keyed: make([]callee, 0, in.Len()/11)}
+	l := &Callees{names: names, base: start, keyed: make([]callee, 0, in.Len()/(endBytes+3))}
 	for in.Len() > 0 && in.Err() == nil {
-		word, flags := in.Uint64(), in.Uvarint()
-		c := callee{word: word, window: in.Varint(), bucket: uint16(flags >> calleeBits), failed: flags&calleeFailed != 0}
+		key, service, flags := stitch.ReadKey(in), in.Uint32(), in.Uvarint()
+		c := callee{key: key, service: service, window: in.Varint(), bucket: uint16(flags >> calleeBits), failed: flags&calleeFailed != 0}
 		switch {
-		case word%(1<<serviceBits) >= uint64(len(names)):
+		case int(service) >= len(names):
 			in.Fail("an unknown service")
 		case flags>>calleeBits >= hist.FineBuckets:
 			in.Fail("an unknown bucket")
@@ -152,7 +149,7 @@ func (j *Joins) value(c call) *Value {
 }
 
 func (j *Joins) add(l *Callees, c *callee, caller string) {
-	window, service := l.base.Add(time.Duration(c.window)*time.Millisecond), string(l.names[c.word%(1<<serviceBits)])
+	window, service := l.base.Add(time.Duration(c.window)*time.Millisecond), string(l.names[c.service])
 	if c.joined = true; caller == service || !j.Keep(window) {
 		return
 	}
@@ -168,14 +165,13 @@ func (j *Joins) ByKey(l *Callees, callers []byte) error {
 	if err != nil {
 		return err
 	}
-	for words, rest := in.Take(in.Len()), l.keyed; len(words) >= 8 && len(rest) > 0; {
-		word := binary.LittleEndian.Uint64(words)
-		switch have, want := word>>serviceBits, rest[0].word>>serviceBits; {
-		case have < want:
-			words = words[8:]
+	for ends, rest := in.Take(in.Len()), l.keyed; len(ends) >= endBytes && len(rest) > 0; {
+		switch key, service := stitch.Key(binary.LittleEndian.Uint64(ends)), int(binary.LittleEndian.Uint32(ends[8:])); {
+		case key < rest[0].key:
+			ends = ends[endBytes:]
 			continue
-		case have == want && !rest[0].joined && word%(1<<serviceBits) < uint64(len(names)):
-			j.add(l, &rest[0], string(names[word%(1<<serviceBits)]))
+		case key == rest[0].key && !rest[0].joined && service < len(names):
+			j.add(l, &rest[0], string(names[service]))
 		}
 		rest = rest[1:]
 	}

@@ -15,9 +15,9 @@ import (
 	"tracefold/internal/span"
 )
 
-// KeyBits is the length of a Key. A fragment is compared with a few million
-// anchors, so one in 100,000 or fewer meets a stranger's.
-const KeyBits = 40
+// KeyBits is the length of a Key. In 12 full regions, 2.4 million fragments a minute are each compared
+// with 26 million anchors, so one meets a stranger's about every 13 days.
+const KeyBits = 60
 
 // Key is a hash of a trace id and a span id. Its low bits are the trace's Tag.
 type Key uint64
@@ -36,12 +36,10 @@ func tagOf(trace uint64) Tag { return Tag(trace >> 24) }
 func (k Key) Tag() Tag { return Tag(k) }
 
 // Append appends the key for ReadKey.
-func (k Key) Append(dst []byte) []byte {
-	return append(binary.LittleEndian.AppendUint32(dst, uint32(k)), byte(k>>32))
-}
+func (k Key) Append(dst []byte) []byte { return binary.LittleEndian.AppendUint64(dst, uint64(k)) }
 
 // ReadKey reads what Key.Append wrote.
-func ReadKey(r *codec.Reader) Key { return Key(r.Uint32()) | Key(r.Byte())<<32 }
+func ReadKey(r *codec.Reader) Key { return Key(r.Uint64()) % (1 << KeyBits) }
 
 // Mix scrambles a word. Stored hashes depend on it, so it must never change.
 func Mix(v uint64) uint64 {
@@ -117,7 +115,7 @@ type Links struct {
 }
 
 // Bytes estimates what the links take in a file.
-func (l *Links) Bytes() int { return (13*len(l.Fragments)+15*len(l.Anchors))/2 + 11*len(l.Claims) }
+func (l *Links) Bytes() int { return 9*len(l.Fragments) + 10*len(l.Anchors) + 11*len(l.Claims) }
 
 // Append appends the links for Merge.
 func (l *Links) Append(dst []byte) []byte {

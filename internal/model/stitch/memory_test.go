@@ -1,6 +1,9 @@
 package stitch
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 func recalled(m *Memory, trace uint64) (claims []Claim) {
 	m.Recall(trace, func(_ uint32, c Claim) { claims = append(claims, c) })
@@ -34,5 +37,16 @@ func TestAReusedTraceIDCostsLittle(t *testing.T) {
 	}
 	if read < pieces || read > pieces*freeWords/headerWords {
 		t.Errorf("read %d spans for %d pieces", read, pieces)
+	}
+}
+
+// With 40 bits, these keys would have about 8 collisions.
+func TestTheKeysOfAFleetsMinuteDoNotCollide(t *testing.T) {
+	keys := make([]Key, 4<<20)
+	for i := range keys {
+		keys[i] = KeyOf(Mix(uint64(i/4)), uint64(i%4))
+	}
+	if slices.Sort(keys); len(slices.Compact(keys)) != len(keys) {
+		t.Error("two spans have one key")
 	}
 }
