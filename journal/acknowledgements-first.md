@@ -45,6 +45,15 @@ other programs keep the cores busy. On two cores, four spare processors were no 
   added that time to the data age on any network faster than our guess. Instead an edge bounds what is in flight: small send buffers for
   calls, three large answers at a time, and four fetches. Loopback cannot show the effect.
 
+## Where it stands
+
+On the four emulated edges, on a quieter machine, the last minute had 0.3% of requests over 50 ms, against 2.9% for the old build in the minute before.
+That includes the cheaper records, fitting and merging of the same period.
+
+On separate 2-core machines, seven to a region at 500,000 spans/s, the target is **still missed**. The median second's p99 is about 40 ms outside the merge and
+60 to 125 ms during it, when the machines are 80 to 90% busy. Two merges, a shard and its slices can then hold all four processors, and the
+network's tunnel shares the cores. We would next try one merge at a time there, at a cost in data age, and more spare processors on those machines themselves.
+
 ## While a node dies
 
 With one of four edges stopped, the p99 was 5 s in most seconds. That was the load's own timeout: it kept trying the silent node.
