@@ -63,6 +63,9 @@ func Start(cfg Config) (*Audit, error) {
 	}
 	for _, center := range cfg.Centers {
 		a.polling.Go(func() { a.watch(polling, center) })
+		if cfg.Collector == "" { // whose acknowledgement does not say that an edge has the span
+			a.polling.Go(func() { a.recall(polling, center) })
+		}
 	}
 	return a, nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"go.opentelemetry.io/collector/pdata/ptrace"
 	"go.opentelemetry.io/collector/pdata/ptrace/ptraceotlp"
+	spb "google.golang.org/genproto/googleapis/rpc/status"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
@@ -17,6 +18,8 @@ import (
 	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 )
 
 // client speaks to one edge.
@@ -65,10 +68,19 @@ func overHTTP(path, contentType string, body []byte) request {
 		case resp.StatusCode == http.StatusOK:
 			return Acked, ""
 		case resp.StatusCode == http.StatusServiceUnavailable:
-			return Refused, string(bytes.ToValidUTF8(text, nil))
+			return Refused, refusal(text)
 		}
 		return Rejected, fmt.Sprintf("%s: %q", resp.Status, text)
 	}
+}
+
+// refusal returns the message of a status, in either encoding.
+func refusal(body []byte) string {
+	var s spb.Status
+	if proto.Unmarshal(body, &s) != nil && protojson.Unmarshal(body, &s) != nil {
+		return string(bytes.ToValidUTF8(body, nil))
+	}
+	return s.GetMessage()
 }
 
 // reply is the head of an HTTP response.

@@ -1,7 +1,9 @@
 package audit
 
 import (
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -31,6 +33,15 @@ func (j *judge) checkFinalList(p Poll) {
 			j.fail(CarriesOn, "%s in the end lists %v", p.Center, w)
 		}
 	}
+	if !j.MayLose && slices.ContainsFunc(j.Items, func(item *Item) bool { return item.Service == skewed && !item.Acked.IsZero() }) &&
+		!slices.ContainsFunc(p.Windows, func(w Window) bool { return slices.Contains(w.BadClocks, skewed) }) {
+		j.fail(CarriesOn, "%s never lists the bad clock of %s", p.Center, skewed)
+	}
+	for at, span := range j.pushBacks() {
+		if w := p.window(at.region, time.Unix(0, at.start)); w.whole() && span >= shortestOutage {
+			j.fail(OutagesMarked, "%s lists %v, but one edge pushed back for %v of it", p.Center, w, span)
+		}
+	}
 	for _, o := range j.outages() {
 		for start := j.windowOf(o.from); start.Before(o.to); start = start.Add(j.Window) {
 			// A window must hold enough of the outage that no difference of clocks can put it elsewhere.
@@ -40,6 +51,26 @@ func (j *judge) checkFinalList(p Poll) {
 			}
 		}
 	}
+}
+
+// marking matches the refusals that mark a window, even if only one node gives them.
+var marking = regexp.MustCompile(`spool is full|disk is full|is behind|short of`)
+
+// pushBacks returns, for each window, the longest time from one edge's first such refusal to its last.
+func (r *Record) pushBacks() map[cell]time.Duration {
+	first, longest := map[cell]time.Time{}, map[cell]time.Duration{}
+	for _, try := range r.Attempts {
+		if try.Outcome != Refused || !marking.MatchString(try.Detail) {
+			continue
+		}
+		window := cell{region: try.Region, start: r.windowOf(try.End).UnixNano()}
+		edge := cell{region: try.Region, service: try.Edge, start: window.start}
+		if first[edge].IsZero() {
+			first[edge] = try.End
+		}
+		longest[window] = max(longest[window], try.End.Sub(first[edge]))
+	}
+	return longest
 }
 
 // outage is a time in which every edge of a region failed a request, and none acknowledged one.
@@ -85,51 +116,141 @@ type said[T any] struct {
 }
 
 // checkHistory holds each statement against the latest one on the same subject that was answered before it was asked.
+// It does so within each view, and again across views, where another view's statement can come in between.
 func (j *judge) checkHistory() {
-	windows, answers := map[cell][]said[Window]{}, map[Question][]said[Answer]{}
+	windows := j.listings()
+	compare(j, windows, j.windowWentBack)
+	j.addGaps(windows)
+	compare(j, windows, j.windowWentBack)
+
+	byView, bySubject := map[Question][]said[Answer]{}, map[Question][]said[Answer]{}
+	for _, p := range j.Polls {
+		for _, a := range p.Answers {
+			if s := (said[Answer]{p.Center, a.Asked, a.Answered, a}); a.View != searchView {
+				byView[a.Question], bySubject[a.subject()] = append(byView[a.Question], s), append(bySubject[a.subject()], s)
+			}
+		}
+	}
+	compare(j, byView, j.answerWentBack)
+	compare(j, bySubject, j.answerWentBack)
+}
+
+// listings returns what each list says of each window that any list has, since to leave one out is a statement too.
+func (j *judge) listings() map[cell][]said[Window] {
+	windows := map[cell][]said[Window]{}
 	for _, p := range j.Polls {
 		for _, w := range p.Windows {
-			at := cell{region: w.Region, start: w.Start.UnixNano()}
-			windows[at] = append(windows[at], said[Window]{p.Center, p.Asked, p.Answered, w})
+			windows[w.cell()] = nil
 		}
+	}
+	for _, p := range j.Polls {
+		for at := range windows {
+			windows[at] = append(windows[at], said[Window]{p.Center, p.Asked, p.Answered, p.window(at.region, time.Unix(0, at.start))})
+		}
+	}
+	return windows
+}
+
+// addGaps counts each gap in an answer as a statement about its window.
+func (j *judge) addGaps(windows map[cell][]said[Window]) {
+	for _, p := range j.Polls {
 		for _, a := range p.Answers {
-			answers[a.Question] = append(answers[a.Question], said[Answer]{p.Center, a.Asked, a.Answered, a})
+			for _, gap := range a.Gaps {
+				for start := gap.Start; start.Before(gap.End) && start.Before(a.To); start = start.Add(j.Window) {
+					w := Window{Region: a.Region, Start: start, State: gap.State}
+					windows[w.cell()] = append(windows[w.cell()], said[Window]{p.Center + " in " + a.View, a.Asked, a.Answered, w})
+				}
+			}
 		}
-	}
-	for _, history := range windows {
-		compare(j, history, j.windowWentBack)
-	}
-	for _, history := range answers {
-		compare(j, history, j.answerWentBack)
 	}
 }
 
-func compare[T any](j *judge, history []said[T], wentBack func(old, next T) bool) {
-	slices.SortFunc(history, func(x, y said[T]) int { return x.asked.Compare(y.asked) })
-	for i, next := range history {
-		for _, old := range slices.Backward(history[:i]) {
-			if !old.answered.Before(next.asked) {
+// subject is the same for questions whose counts must agree.
+func (q Question) subject() Question {
+	if q.hasPercentiles() {
+		q.View = operationsView
+	}
+	return q
+}
+
+// checkSameness compares the answers that were given while a region had the same windows decided.
+func (j *judge) checkSameness() {
+	if j.MayLose || len(j.Restores) > 0 {
+		return
+	}
+	type moment struct {
+		Question
+		decided int
+	}
+	first := map[moment]said[Answer]{}
+	for i, p := range j.Polls {
+		next := j.pollAfter(i)
+		for _, a := range p.Answers {
+			at := moment{a.subject(), p.decided(a.Region)}
+			// Calls are joined a little after a delivery, and a final poll has no list after it.
+			if a.View == searchView || a.View == edgesView || p.Final || at.decided != next.decided(a.Region) || next.Center == "" {
 				continue
 			}
-			restored := slices.ContainsFunc(j.Restores, func(t time.Time) bool { return t.After(old.asked) && t.Before(next.answered) })
-			if !restored && wentBack(old.what, next.what) {
-				j.fail(NeverBack, "%s said %v; at %s %s went back, with %v", old.center, old.what, clock(next.asked), next.center, next.what)
+			if old, ok := first[at]; !ok {
+				first[at] = said[Answer]{center: p.Center, what: a}
+			} else if differs(old.what, a) || differs(a, old.what) {
+				j.fail(NeverChanges, "%s: %v: %+v; %s: %v: %+v", old.center, old.what, old.what.Rows, p.Center, a, a.Rows)
 			}
-			break
+		}
+	}
+}
+
+func (p Poll) decided(region string) (n int) {
+	for _, w := range p.Windows {
+		if w.Region == region && w.State != "pending" {
+			n++
+		}
+	}
+	return n
+}
+
+// differs reports whether y lacks one of x's rows. Regenerated percentiles are bounded, but need not be equal.
+func differs(x, y Answer) bool {
+	const rounding = 1e-4
+	return slices.ContainsFunc(x.Rows, func(row Row) bool {
+		other := y.row(row.Operation)
+		return row.Count != other.Count || row.Errors != other.Errors ||
+			x.View != exportView && y.View != exportView && (off(row.P50, other.P50, rounding) || off(row.P99, other.P99, rounding))
+	})
+}
+
+func compare[K comparable, T any](j *judge, histories map[K][]said[T], wentBack func(old, next T) bool) {
+	for _, history := range histories {
+		slices.SortFunc(history, func(x, y said[T]) int { return x.asked.Compare(y.asked) })
+		for i, next := range history {
+			for _, old := range slices.Backward(history[:i]) {
+				if !old.answered.Before(next.asked) {
+					continue
+				}
+				if !j.restored(old.asked, next.answered) && wentBack(old.what, next.what) {
+					j.fail(NeverBack, "%s said %v; at %s %s went back, with %v", old.center, old.what, clock(next.asked), next.center, next.what)
+				}
+				break
+			}
 		}
 	}
 }
 
 func (j *judge) windowWentBack(old, next Window) bool {
 	switch {
-	case old.State == "pending":
+	case old.State == "pending", old.State == "unlisted":
 		return false
-	case old.State == "lost":
-		return next.State == "pending"
+	case old.State != "applied":
+		return next.State == "pending" || next.State == "unlisted"
 	case j.MayLose && (next.State == "lost" || len(next.Incomplete) > 0):
 		return false
 	}
-	return next.State != "applied" || next.Spans < old.Spans || next.ModelBytes != old.ModelBytes || !next.AppliedAt.Equal(old.AppliedAt)
+	// Other marks go when the data turns up, but an outage stays one.
+	outage := slices.ContainsFunc(old.Incomplete, func(why string) bool {
+		return strings.Contains(why, "was down") || strings.Contains(why, "pushed back")
+	})
+	return next.State != "applied" || next.Spans < old.Spans || next.ModelBytes != old.ModelBytes ||
+		!next.AppliedAt.Equal(old.AppliedAt) || next.Epoch != old.Epoch || outage && next.whole()
 }
 
 func (j *judge) answerWentBack(old, next Answer) bool {

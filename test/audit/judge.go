@@ -2,9 +2,7 @@ package audit
 
 import (
 	"fmt"
-	"math"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -17,6 +15,8 @@ const (
 	NeverLess      Rule = "an answer that claims to be complete has all that is due"
 	NothingLost    Rule = "in the end all that was acknowledged is counted"
 	NeverBack      Rule = "no center goes back on what any center has said"
+	NeverChanges   Rule = "between two deliveries, every center and view gives the same answer"
+	AsSent         Rule = "a real trace is what was sent, and says what it may lack"
 	InOrder        Rule = "windows are listed without gap or repeat, and applied in order"
 	GapsShown      Rule = "every view shows its gaps"
 	BoundedError   Rule = "p50 and p99 are within the declared error"
@@ -43,12 +43,13 @@ type cell struct {
 type judge struct {
 	*Record
 	cells      map[cell][]*Item
+	declared   map[cell]float64 // the errors of coarsened services
 	violations []Violation
 }
 
 // Judge holds a record against every rule.
 func Judge(r *Record) []Violation {
-	j := &judge{Record: r, cells: r.index()}
+	j := &judge{Record: r, cells: r.index(), declared: r.declaredErrors()}
 	for _, p := range r.Problems {
 		j.fail(CarriesOn, "%s", p)
 	}
@@ -61,16 +62,20 @@ func Judge(r *Record) []Violation {
 		!slices.ContainsFunc(r.Items, func(item *Item) bool { return !item.Acked.IsZero() }) {
 		j.fail(CarriesOn, "the record has no acknowledgement, or no final answer")
 	}
-	for _, p := range r.Polls {
+	for i, p := range r.Polls {
 		j.checkList(p)
+		next := r.pollAfter(i)
 		for _, a := range p.Answers {
 			j.checkAnswer(p, a)
+			j.checkMarks(p, next, a)
 		}
 		if p.Final {
 			j.checkFinalList(p)
 		}
 	}
 	j.checkHistory()
+	j.checkSameness()
+	j.checkRecalls()
 	return j.violations
 }
 
@@ -83,8 +88,41 @@ func (r *Record) index() map[cell][]*Item {
 	return cells
 }
 
+func (r *Record) declaredErrors() map[cell]float64 {
+	declared := map[cell]float64{}
+	for _, p := range r.Polls {
+		for _, w := range p.Windows {
+			for _, c := range w.Coarsened {
+				at := cell{region: w.Region, service: c.Service, start: w.Start.UnixNano()}
+				declared[at] = max(declared[at], c.Error)
+			}
+		}
+	}
+	return declared
+}
+
+// pollAfter returns the same center's next poll, or an empty one if there is none to compare with.
+func (r *Record) pollAfter(i int) Poll {
+	p := r.Polls[i]
+	if p.Final {
+		return p
+	}
+	for _, next := range r.Polls[i+1:] {
+		if next.Center == p.Center && !r.restored(p.Asked, next.Answered) {
+			return next
+		}
+	}
+	return Poll{}
+}
+
+func (r *Record) restored(from, to time.Time) bool {
+	return slices.ContainsFunc(r.Restores, func(t time.Time) bool { return t.After(from) && t.Before(to) })
+}
+
+func (w Window) cell() cell { return cell{region: w.Region, start: w.Start.UnixNano()} }
+
 func (q Question) cell(start time.Time) cell {
-	return cell{q.Region, q.Service, q.View == profileView, start.UnixNano()}
+	return cell{q.Region, q.Service, q.View == profileView || q.View == totalsView, start.UnixNano()}
 }
 
 func (j *judge) fail(rule Rule, format string, args ...any) {
@@ -122,82 +160,4 @@ func (a Answer) row(operation string) Row {
 
 func (a Answer) String() string {
 	return fmt.Sprintf("%s of %s %s %s to %s, asked at %s", a.View, a.Region, a.Service, clock(a.From), clock(a.To), clock(a.Asked))
-}
-
-// dueBy returns the time up to which acknowledged spans of a window must show: half the grace after the end of the
-// unbroken run of whole windows that it begins.
-func (j *judge) dueBy(whole map[int64]bool, start time.Time) time.Time {
-	end := start.Add(j.Window)
-	for whole[start.UnixNano()] && whole[end.UnixNano()] {
-		end = end.Add(j.Window)
-	}
-	return end.Add(j.Grace/2 - clockSlack)
-}
-
-// checkAnswer bounds each row by what must be in it, and by what can be.
-func (j *judge) checkAnswer(p Poll, a Answer) {
-	whole := map[int64]bool{}
-	for _, w := range p.Windows {
-		if w.Region == a.Region {
-			whole[w.Start.UnixNano()] = w.whole()
-		}
-	}
-	must, may := map[string][]*Item{}, map[string][]*Item{}
-	for _, row := range a.Rows {
-		may[row.Operation] = nil
-	}
-	exact := p.Final && !j.MayLose
-	for start := a.From; start.Before(a.To); start = start.Add(j.Window) {
-		j.checkGap(p, a, start)
-		due, marked, gap := j.dueBy(whole, start), a.marks(start), covers(a.Gaps, start)
-		for _, item := range j.cells[a.cell(start)] {
-			if item.Sent.Before(a.Answered) && (!gap || exact) {
-				may[item.Operation] = append(may[item.Operation], item)
-			}
-			if !item.Acked.IsZero() && (exact || !marked && (p.Final || item.Acked.Before(due))) {
-				must[item.Operation] = append(must[item.Operation], item)
-			}
-		}
-	}
-	for operation := range may {
-		got, low, high := a.row(operation), measure(operation, must[operation]), measure(operation, may[operation])
-		text := fmt.Sprintf("%s: %v: %s has %d with %d errors; %d to %d were due, with %d to %d errors; marks %v",
-			p.Center, a, operation, got.Count, got.Errors, low.Count, high.Count, low.Errors, high.Errors, a.Incomplete)
-		switch {
-		case exceeds(got, high) && j.MayLose && warnsOfRepeats(a):
-		case exceeds(got, high):
-			j.fail(NeverMore, "%s", text)
-		case exceeds(low, got) && exact:
-			j.fail(NothingLost, "%s", text)
-		case exceeds(low, got):
-			j.fail(NeverLess, "%s", text)
-		case got.Count == high.Count && (!j.MayLose || len(a.Incomplete) == 0):
-			if limit := max(j.MaxError, got.Error); off(got.P50, high.P50, limit) || off(got.P99, high.P99, limit) {
-				j.fail(BoundedError, "%s: %v: got %+v, sent %+v", p.Center, a, got, high)
-			}
-		}
-	}
-}
-
-// exceeds reports whether x has more errors, or more successes, than y.
-func exceeds(x, y Row) bool { return x.Errors > y.Errors || x.Count-x.Errors > y.Count-y.Errors }
-
-func off(got, want time.Duration, limit float64) bool {
-	return math.Abs(float64(got-want)) > limit*float64(want)
-}
-
-// warnsOfRepeats is true of an answer that says that it may count some spans twice.
-func warnsOfRepeats(a Answer) bool {
-	return slices.ContainsFunc(a.Incomplete, func(r Run) bool { return strings.Contains(r.Reason, "twice") })
-}
-
-// checkGap holds an answer's marks against the list of windows, where the two cannot differ by their times of asking.
-func (j *judge) checkGap(p Poll, a Answer, start time.Time) {
-	if a.marks(start) {
-		return
-	}
-	unsealed := a.Answered.Before(start.Add(j.Window + j.Grace - clockSlack))
-	if w := p.window(a.Region, start); unsealed || w.State == "lost" || p.Final && !w.whole() {
-		j.fail(GapsShown, "%s: %v shows nothing amiss with %v", p.Center, a, w)
-	}
 }

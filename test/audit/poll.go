@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,63 +9,68 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
-
-	"github.com/google/pprof/profile"
-	"go.opentelemetry.io/collector/pdata/ptrace"
 )
 
 const (
 	pollEvery    = time.Second
 	queryTimeout = 20 * time.Second
+	routes       = "/tracefold/v1/"
 )
 
 // errUnavailable is the only failure that a center is allowed: no answer, or "ask another".
 var errUnavailable = errors.New("unavailable")
 
-// watch polls one center. It asks about each window that changed, one other, and the whole run.
+// watch polls one center. It asks about each window that changed, and then takes chance looks.
 func (a *Audit) watch(ctx context.Context, center string) {
-	type place struct {
-		region string
-		start  int64
-	}
-	seen := map[place]string{}
+	seen := map[cell]string{}
 	for sleep(ctx, pollEvery) {
 		poll, err := a.list(ctx, center)
-		if err != nil || len(poll.Windows) == 0 {
+		if err != nil {
 			continue
 		}
 		var questions []Question
-		for _, w := range poll.Windows {
-			if at, state := (place{w.Region, w.Start.UnixNano()}), fmt.Sprint(w); seen[at] != state && w.State != "pending" {
-				seen[at] = state
-				questions = append(questions, about(w.Region, w.Start, w.Start.Add(a.cfg.Window))...)
+		for _, w := range slices.Backward(poll.Windows) {
+			if state := fmt.Sprint(w); seen[w.cell()] != state && w.State != "pending" {
+				seen[w.cell()] = state
+				questions = append(questions, about(w.Region, w.Start, w.Start.Add(a.cfg.Window), operationsView, profileView)...)
 			}
 		}
-		w := poll.Windows[rand.IntN(len(poll.Windows))]
-		one := about(w.Region, w.Start, w.Start.Add(a.cfg.Window))
-		all := about(w.Region, a.cfg.windowOf(a.began), a.cfg.windowOf(now()))
-		for _, q := range append(questions, one[rand.IntN(len(one))], all[rand.IntN(len(all))]) {
-			if !q.From.Before(q.To) {
-				continue
-			}
-			answer, err := a.ask(ctx, center, q)
+		for _, q := range append(questions, a.chanceLooks()...) {
+			answers, err := a.ask(ctx, center, q)
 			if errors.Is(err, errUnavailable) {
 				clear(seen)
 				break
 			}
-			if err == nil {
-				poll.Answers = append(poll.Answers, answer)
-			}
+			poll.Answers = append(poll.Answers, answers...)
 		}
 		a.update(func(r *Record) { r.Polls = append(r.Polls, poll) })
 	}
 }
 
-func about(region string, from, to time.Time) []Question {
+// chanceLooks asks some view about any window, about one near the last delivery, and about the whole run.
+// They do not depend on what a center lists, since it may have forgotten windows.
+func (a *Audit) chanceLooks() []Question {
+	var questions []Question
+	region, age := pick(a.regions), now().Sub(a.began)
+	for _, back := range []time.Duration{age, min(age, 3*a.cfg.Window+a.cfg.Grace)} {
+		start := a.cfg.windowOf(now().Add(-rand.N(back)))
+		questions = append(questions, pick(about(region, start, start.Add(a.cfg.Window),
+			operationsView, profileView, totalsView, edgesView, promView, searchView, exportView)))
+	}
+	return append(questions, pick(about(region, a.cfg.windowOf(a.began), a.cfg.windowOf(now()).Add(a.cfg.Window),
+		operationsView, profileView, totalsView, edgesView, promView)))
+}
+
+func pick[T any](from []T) T { return from[rand.IntN(len(from))] }
+
+func about(region string, from, to time.Time, views ...string) []Question {
 	var questions []Question
 	for _, service := range services {
-		questions = append(questions, Question{operationsView, region, service, from, to}, Question{profileView, region, service, from, to})
+		for _, view := range views {
+			questions = append(questions, Question{view, region, service, from, to})
+		}
 	}
 	return questions
 }
@@ -83,10 +87,14 @@ func (a *Audit) finalPoll(ctx context.Context, center string, end time.Time) {
 	var questions []Question
 	for _, region := range a.regions {
 		for start := a.cfg.windowOf(a.began); start.Before(end); start = start.Add(a.cfg.Window) {
-			questions = append(questions, about(region, start, start.Add(a.cfg.Window))...)
-			questions = append(questions, Question{exportView, region, services[rand.IntN(len(services))], start, start.Add(a.cfg.Window)})
+			questions = append(questions, about(region, start, start.Add(a.cfg.Window), operationsView, profileView, totalsView)...)
+			for _, view := range []string{exportView, edgesView, searchView} {
+				questions = append(questions, pick(about(region, start, start.Add(a.cfg.Window), view)))
+			}
 		}
-		questions = append(questions, about(region, a.cfg.windowOf(a.began), end)...)
+		first := a.cfg.windowOf(a.began)
+		questions = append(questions, about(region, first, end, operationsView, profileView, totalsView, edgesView, promView)...)
+		questions = append(questions, Question{operationsView, region, skewed, first, end})
 	}
 	// Even when the time is up, what the center says is worth a look.
 	late := context.WithoutCancel(ctx)
@@ -95,9 +103,9 @@ func (a *Audit) finalPoll(ctx context.Context, center string, end time.Time) {
 		poll, err = a.list(late, center)
 	}
 	for i := 0; err == nil && i < len(questions); i++ {
-		var answer Answer
-		if answer, err = a.ask(late, center, questions[i]); err == nil {
-			poll.Answers = append(poll.Answers, answer)
+		var answers []Answer
+		if answers, err = a.ask(late, center, questions[i]); err == nil {
+			poll.Answers = append(poll.Answers, answers...)
 		} else if errors.Is(err, errUnavailable) && sleep(ctx, time.Second) {
 			i, err = i-1, nil
 		}
@@ -113,42 +121,39 @@ func (a *Audit) finalPoll(ctx context.Context, center string, end time.Time) {
 func (a *Audit) list(ctx context.Context, center string) (Poll, error) {
 	poll := Poll{Center: center, Asked: now()}
 	query := url.Values{"region": a.regions, "from": {a.cfg.windowOf(a.began).Format(time.RFC3339)}}
-	err := a.get(ctx, center, "windows", query, func(_ reply, body []byte) error { return json.Unmarshal(body, &poll) })
+	err := a.get(ctx, center, routes+"windows", query, func(_ reply, body []byte) error { return json.Unmarshal(body, &poll) })
 	poll.Answered = now()
 	return poll, err
 }
 
-func (a *Audit) ask(ctx context.Context, center string, q Question) (Answer, error) {
-	answer := Answer{Question: q, Asked: now()}
-	query := url.Values{"region": {q.Region}, "service": {q.Service},
-		"from": {q.From.Format(time.RFC3339)}, "to": {q.To.Format(time.RFC3339)}}
-	err := a.get(ctx, center, q.View, query, func(r reply, body []byte) error {
-		if q.View == operationsView {
-			return json.Unmarshal(body, &answer)
-		}
-		if warnings := r.Header.Values("Tracefold-Warning"); warnings != nil {
-			answer.Incomplete = []Run{{Start: q.From, End: q.To, Reason: fmt.Sprint(warnings)}}
-		}
-		if q.View == profileView {
-			return answer.readProfile(body)
-		}
-		return answer.readExport(body)
+// ask returns one answer, but for PromQL one for each step.
+func (a *Audit) ask(ctx context.Context, center string, q Question) (answers []Answer, err error) {
+	asked := now()
+	route, query := q.request(a.cfg.Window)
+	err = a.get(ctx, center, route, query, func(r reply, body []byte) (err error) {
+		answers, err = q.read(a.cfg.Window, r.Header, body)
+		return err
 	})
-	answer.Answered = now()
-	return answer, err
+	if err != nil {
+		return nil, err
+	}
+	for i := range answers {
+		answers[i].Asked, answers[i].Answered = asked, now()
+	}
+	return answers, nil
 }
 
 func (a *Audit) get(ctx context.Context, center, route string, query url.Values, read func(reply, []byte) error) error {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	address := "http://" + center + "/tracefold/v1/" + route + "?" + query.Encode()
+	address := "http://" + center + route + "?" + query.Encode()
 	r, body, err := fetch(ctx, http.MethodGet, address, a.cfg.QueryToken, "", nil)
 	switch {
 	case err != nil:
 		return fmt.Errorf("%w: %w", errUnavailable, err)
 	case r.StatusCode == http.StatusServiceUnavailable:
 		return fmt.Errorf("%w: %s", errUnavailable, body)
-	case r.StatusCode != http.StatusOK:
+	case r.StatusCode != http.StatusOK && (r.StatusCode != http.StatusNotFound || !strings.HasPrefix(route, realTraces)):
 		err = fmt.Errorf("%s: %s", r.Status, body)
 	default:
 		err = read(r, body)
@@ -157,76 +162,4 @@ func (a *Audit) get(ctx context.Context, center, route string, query url.Values,
 		a.problem("%s: %v", address, err)
 	}
 	return err
-}
-
-func (a *Answer) readProfile(body []byte) error {
-	p, err := profile.ParseData(body)
-	if err != nil || len(p.Sample) == 0 {
-		return err
-	}
-	column := slices.IndexFunc(p.SampleType, func(t *profile.ValueType) bool { return t.Unit == "count" })
-	if column < 0 {
-		return errors.New("the profile has no count of samples")
-	}
-	row := Row{Operation: samples}
-	for _, s := range p.Sample {
-		row.Count += s.Value[column]
-	}
-	a.Rows = []Row{row}
-	return nil
-}
-
-// readExport measures the regenerated spans of the service that was asked for.
-func (a *Answer) readExport(body []byte) error {
-	byName := map[string][]*Item{}
-	for line := range bytes.Lines(body) {
-		traces, err := (&ptrace.JSONUnmarshaler{}).UnmarshalTraces(line)
-		if err != nil {
-			return err
-		}
-		for _, resource := range traces.ResourceSpans().All() {
-			attrs := resource.Resource().Attributes().AsRaw()
-			if attrs["tracefold.synthetic"] != true || attrs["cloud.region"] != a.Region {
-				return fmt.Errorf("a regenerated resource is marked %v", attrs)
-			}
-			for _, scope := range resource.ScopeSpans().All() {
-				for _, sp := range scope.Spans().All() {
-					start, end := sp.StartTimestamp().AsTime(), sp.EndTimestamp().AsTime()
-					if end.Before(a.From) || !end.Before(a.To) {
-						return fmt.Errorf("a regenerated span ends outside the range, at %v", end)
-					}
-					if attrs["service.name"] == a.Service {
-						item := &Item{Count: 1, Duration: end.Sub(start), Failed: sp.Status().Code() == ptrace.StatusCodeError}
-						byName[sp.Name()] = append(byName[sp.Name()], item)
-					}
-				}
-			}
-		}
-	}
-	for name, items := range byName {
-		a.Rows = append(a.Rows, measure(name, items))
-	}
-	return nil
-}
-
-// measure is the naive oracle: exact counts, and nearest-rank percentiles.
-func measure(operation string, items []*Item) Row {
-	row := Row{Operation: operation}
-	var durations []time.Duration
-	for _, item := range items {
-		durations = append(durations, item.Duration)
-		if row.Count += item.Count; item.Failed {
-			row.Errors++
-		}
-	}
-	slices.Sort(durations)
-	row.P50, row.P99 = rank(durations, 50), rank(durations, 99)
-	return row
-}
-
-func rank(sorted []time.Duration, percent int) time.Duration {
-	if len(sorted) == 0 {
-		return 0
-	}
-	return sorted[(len(sorted)*percent+99)/100-1]
 }

@@ -4,11 +4,19 @@ package audit
 
 import "time"
 
-// samples is the operation under which a profile's samples are recorded.
-const samples = "(profile samples)"
+// Rows that are no operations. A profile is recorded under samples.
+const (
+	samples      = "(profile samples)"
+	profileNanos = "(profile time)"
+	profileCount = "(profiles)"
+	samplePeriod = 10 * time.Millisecond
+)
 
 // services are named so that the simulated workload, which may run beside the audit, cannot have them too.
 var services = []string{"auditor_front", "auditor_cart", "auditor_store"}
+
+// skewed is a service whose clock is so wrong that its spans count at their arrival.
+const skewed = "auditor_skewed"
 
 // Terms are the settings that the promises depend on.
 type Terms struct {
@@ -24,6 +32,7 @@ type Record struct {
 	Items    []*Item
 	Attempts []Attempt
 	Polls    []Poll
+	Recalls  []Recall
 	// Restores are the times at which the center was stopped, to be rebuilt or restored. Answers may go back there.
 	Restores []time.Time
 	// Problems are broken promises that were plain at once, such as a malformed answer.
@@ -38,6 +47,9 @@ type Item struct {
 	Failed                     bool
 	Count                      int64
 	Sent, Acked                time.Time // the first of each, or zero
+	Caller                     string    `json:",omitempty"` // the parent's service
+	Trace                      string    `json:",omitempty"` // its id, in hex
+	Digest                     uint64    `json:",omitempty"` // of the span, its scope and its resource
 }
 
 // Outcome is how an attempt ended.
@@ -71,13 +83,22 @@ type Poll struct {
 
 // Window is an entry of /windows.
 type Window struct {
-	Region     string    `json:"region"`
-	Start      time.Time `json:"start"`
-	State      string    `json:"state"`
-	Incomplete []string  `json:"incomplete,omitempty"`
-	Spans      int64     `json:"spans"`
-	ModelBytes int64     `json:"model_bytes"`
-	AppliedAt  time.Time `json:"applied_at"`
+	Region     string       `json:"region"`
+	Start      time.Time    `json:"start"`
+	State      string       `json:"state"`
+	Incomplete []string     `json:"incomplete,omitempty"`
+	Spans      int64        `json:"spans"`
+	ModelBytes int64        `json:"model_bytes"`
+	AppliedAt  time.Time    `json:"applied_at"`
+	Epoch      int          `json:"epoch"`
+	BadClocks  []string     `json:"bad_clocks,omitempty"`
+	Coarsened  []Coarsening `json:"coarsened_services,omitempty"`
+}
+
+// Coarsening is the error of percentiles that a window declares for a service.
+type Coarsening struct {
+	Service string  `json:"service"`
+	Error   float64 `json:"error"`
 }
 
 // The views that are asked.
@@ -85,6 +106,10 @@ const (
 	operationsView = "operations"
 	profileView    = "profile"
 	exportView     = "export"
+	totalsView     = "profiles"
+	edgesView      = "edges" // a row for each caller
+	promView       = "promql"
+	searchView     = "jaeger" // a few regenerated traces
 )
 
 // Question is one view of one service over whole windows.
@@ -109,14 +134,22 @@ type Row struct {
 	Errors    int64         `json:"errors"`
 	P50       time.Duration `json:"p50_ns"`
 	P99       time.Duration `json:"p99_ns"`
-	Error     float64       `json:"error,omitempty"` // declared by a coarsened service
 }
 
 // Run is a stretch of windows that an answer lacks, or may lack some of.
 type Run struct {
 	Start  time.Time `json:"start"`
 	End    time.Time `json:"end"`
-	Reason string    `json:"reason"`
+	State  string    `json:"state,omitempty"` // of a gap
+	Reason string    `json:"reason,omitempty"`
+}
+
+// Recall is a center's answer for one real trace.
+type Recall struct {
+	Center, Trace   string
+	Asked, Answered time.Time
+	Digests         []uint64 // of its spans
+	Caveats         []string // why spans may be missing, or the whole trace is
 }
 
 // windowOf returns the start of the window that holds t.

@@ -17,6 +17,7 @@ func Report(r *Record, violations []Violation) string {
 		answers += 1 + len(p.Answers)
 	}
 	fmt.Fprintf(&b, "%d spans and profiles, %d attempts, %d answers of centers\n", len(r.Items), len(r.Attempts), answers)
+	r.writeCoverage(&b)
 	r.writeWindows(&b)
 	for _, o := range r.outages() {
 		if d := o.to.Sub(o.from); d > time.Second {
@@ -40,6 +41,38 @@ func Report(r *Record, violations []Violation) string {
 	return b.String()
 }
 
+// writeCoverage says how much was seen, since a rule holds trivially of answers that never came.
+func (r *Record) writeCoverage(b *strings.Builder) {
+	views, refusals := map[string]int{}, map[string]int{}
+	var silence time.Duration
+	for i, p := range r.Polls {
+		for _, a := range p.Answers {
+			views[a.View]++
+		}
+		if i > 0 && !p.Final {
+			silence = max(silence, p.Asked.Sub(r.Polls[i-1].Asked))
+		}
+	}
+	var found, whole int
+	for _, c := range r.Recalls {
+		if len(c.Digests) > 0 {
+			if found++; len(c.Caveats) == 0 {
+				whole++
+			}
+		}
+	}
+	fmt.Fprintf(b, "Answers by view: %v. At most %v passed between two lists\n", views, silence.Round(time.Second))
+	fmt.Fprintf(b, "%d real traces asked for, %d found, %d called whole\n", len(r.Recalls), found, whole)
+	for _, try := range r.Attempts {
+		if try.Outcome == Refused {
+			refusals[try.Detail]++
+		}
+	}
+	for _, text := range slices.Sorted(maps.Keys(refusals)) {
+		fmt.Fprintf(b, "%d refusals: %.150s\n", refusals[text], text)
+	}
+}
+
 func (r *Record) writeWindows(b *strings.Builder) {
 	if len(r.Polls) == 0 {
 		return
@@ -58,7 +91,7 @@ func (r *Record) writeWindows(b *strings.Builder) {
 	table := tabwriter.NewWriter(b, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "region\twindow\tstate\tspans\tack p99\tslowest\trefused\tworst age\tincomplete")
 	for _, w := range r.Polls[len(r.Polls)-1].Windows {
-		at := cell{region: w.Region, start: w.Start.UnixNano()}
+		at := w.cell()
 		if slices.Sort(waits[at]); w.State != "pending" || len(waits[at]) > 0 {
 			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%v\t%v\t%d\t%v\t%.200s\n", w.Region, clock(w.Start), w.State, w.Spans,
 				rank(waits[at], 99).Round(time.Millisecond), rank(waits[at], 100).Round(time.Millisecond),

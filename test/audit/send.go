@@ -27,6 +27,7 @@ type span struct {
 	trace      pcommon.TraceID
 	id, parent pcommon.SpanID
 	due        time.Time
+	skew       time.Duration // of the times that are sent
 }
 
 // sender is the clients of one region.
@@ -41,6 +42,12 @@ func (s *sender) run(making, retrying context.Context) {
 	for n := 0; sleep(making, tick); n++ {
 		for range 4 {
 			s.makeTrace()
+		}
+		// Past the copies, nothing tells which window's mark would excuse the loss of a skewed span.
+		if n%5 == 0 && !s.cfg.MayLose && now().Sub(s.began) > clockSlack {
+			sp := s.newSpan(skewed, "op", now(), time.Millisecond)
+			sp.skew = []time.Duration{-48 * time.Hour, 3 * time.Hour}[rand.IntN(2)]
+			s.enqueue(sp)
 		}
 		s.flush(retrying)
 		if n%3 == 0 {
@@ -59,6 +66,8 @@ func (s *sender) endTime() time.Time {
 		return now().Add(-rand.N(min(now().Sub(s.began), 2*s.cfg.Window+s.cfg.Grace)))
 	case roll < 8:
 		return now().Add(rand.N(s.cfg.Window))
+	case roll < 9:
+		return now().Add(-rand.N(now().Sub(s.began)))
 	}
 	return now()
 }
@@ -78,15 +87,42 @@ func (s *sender) makeTrace() {
 	for depth, service := range services {
 		sp := s.newSpan(service, fmt.Sprint("op-", rand.IntN(3)), end, duration)
 		if depth > 0 {
-			sp.trace, sp.parent = parent.trace, parent.id
+			sp.trace, sp.parent, sp.Caller = parent.trace, parent.id, parent.Service
 		}
-		sp.due = now().Add(rand.N(5 * tick))
-		s.queue = append(s.queue, sp)
-		if rand.IntN(5) == 0 {
-			sp.due = now().Add(s.resendDelay())
-			s.queue = append(s.queue, sp)
-		}
+		s.enqueue(sp)
 		parent, duration = sp, duration/4+rand.N(duration/2+1)
+	}
+}
+
+func (s *sender) enqueue(sp span) {
+	alone := ptrace.NewTraces()
+	sp.appendTo(alone)
+	sp.Trace, sp.Digest, sp.due = sp.trace.String(), digests(alone)[0], now().Add(rand.N(5*tick))
+	s.queue = append(s.queue, sp)
+	if rand.IntN(5) == 0 {
+		sp.due = now().Add(s.resendDelay())
+		s.queue = append(s.queue, sp)
+	}
+}
+
+// appendTo gives a span parts that no model keeps, too, since a real trace must have them.
+func (sp span) appendTo(traces ptrace.Traces) {
+	resource := traces.ResourceSpans().AppendEmpty()
+	resource.Resource().Attributes().PutStr("service.name", sp.Service)
+	scope := resource.ScopeSpans().AppendEmpty()
+	scope.Scope().SetVersion("1.0")
+	out, end := scope.Spans().AppendEmpty(), sp.End.Add(sp.skew)
+	out.SetTraceID(sp.trace)
+	out.SetSpanID(sp.id)
+	out.SetParentSpanID(sp.parent)
+	out.SetName(sp.Operation)
+	out.SetKind(ptrace.SpanKindServer)
+	out.SetStartTimestamp(pcommon.NewTimestampFromTime(end.Add(-sp.Duration)))
+	out.SetEndTimestamp(pcommon.NewTimestampFromTime(end))
+	out.Attributes().PutStr("order", "№ "+sp.id.String())
+	out.Events().AppendEmpty().SetTimestamp(out.StartTimestamp())
+	if sp.Failed {
+		out.Status().SetCode(ptrace.StatusCodeError)
 	}
 }
 
@@ -127,19 +163,7 @@ func (s *sender) encode(batch []span) (request, []*Item) {
 	traces := ptrace.NewTraces()
 	for _, sp := range batch {
 		items = append(items, sp.Item)
-		resource := traces.ResourceSpans().AppendEmpty()
-		resource.Resource().Attributes().PutStr("service.name", sp.Service)
-		out := resource.ScopeSpans().AppendEmpty().Spans().AppendEmpty()
-		out.SetTraceID(sp.trace)
-		out.SetSpanID(sp.id)
-		out.SetParentSpanID(sp.parent)
-		out.SetName(sp.Operation)
-		out.SetKind(ptrace.SpanKindServer)
-		out.SetStartTimestamp(pcommon.NewTimestampFromTime(sp.End.Add(-sp.Duration)))
-		out.SetEndTimestamp(pcommon.NewTimestampFromTime(sp.End))
-		if sp.Failed {
-			out.Status().SetCode(ptrace.StatusCodeError)
-		}
+		sp.appendTo(traces)
 	}
 	roll := rand.IntN(5)
 	if roll < 2 && s.cfg.Collector == "" {

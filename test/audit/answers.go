@@ -1,0 +1,170 @@
+package audit
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+)
+
+// joinedShare is the least share of calls that must be joined to their callers.
+const joinedShare = 0.99
+
+// dueBy returns the time up to which acknowledged spans of a window must show: half the grace after the end of the
+// unbroken run of whole windows that it begins.
+func (j *judge) dueBy(whole map[int64]bool, start time.Time) time.Time {
+	end := start.Add(j.Window)
+	for whole[start.UnixNano()] && whole[end.UnixNano()] {
+		end = end.Add(j.Window)
+	}
+	return end.Add(j.Grace/2 - clockSlack)
+}
+
+// shows returns the rows to which a view adds an item.
+func shows(view string, item *Item) []*Item {
+	switch view {
+	case profileView:
+		return []*Item{item, {Operation: profileNanos, Count: item.Count * int64(samplePeriod)}}
+	case totalsView:
+		return append(shows(profileView, item), &Item{Operation: profileCount, Count: 1})
+	case edgesView:
+		if item.Caller == "" {
+			return nil
+		}
+		return []*Item{{Operation: item.Caller, Count: 1, Failed: item.Failed}}
+	case searchView:
+		return []*Item{{Operation: item.Operation, Count: 1, Failed: item.Failed}}
+	}
+	return []*Item{item}
+}
+
+// bounds returns, for each row, what must be in an answer and what can be.
+func (j *judge) bounds(p Poll, a Answer) (must, may map[string][]*Item) {
+	whole := map[int64]bool{}
+	for _, w := range p.Windows {
+		if w.Region == a.Region {
+			whole[w.Start.UnixNano()] = w.whole()
+		}
+	}
+	must, may = map[string][]*Item{}, map[string][]*Item{}
+	for _, row := range a.Rows {
+		may[row.Operation] = nil
+	}
+	exact := p.Final && !j.MayLose
+	for start := a.From; start.Before(a.To); start = start.Add(j.Window) {
+		due, marked, gap := j.dueBy(whole, start), a.marks(start), covers(a.Gaps, start)
+		_, flagged := j.declared[a.cell(start)]
+		optional := flagged && a.View == edgesView // joins may be given up, unlike counts
+		for _, item := range j.cells[a.cell(start)] {
+			for _, shown := range shows(a.View, item) {
+				if item.Sent.Before(a.Answered) && (!gap || exact) {
+					may[shown.Operation] = append(may[shown.Operation], shown)
+				}
+				if !item.Acked.IsZero() && !optional && (exact || !marked && (p.Final || item.Acked.Before(due))) {
+					must[shown.Operation] = append(must[shown.Operation], shown)
+				}
+			}
+		}
+	}
+	return must, may
+}
+
+// checkAnswer holds each row within its bounds.
+func (j *judge) checkAnswer(p Poll, a Answer) {
+	must, may := j.bounds(p, a)
+	exact := p.Final && !j.MayLose
+	for operation := range may {
+		got, low, high := a.row(operation), measure(operation, must[operation]), measure(operation, may[operation])
+		text := fmt.Sprintf("%s: %v: %s has %d with %d errors; %d to %d were due, with %d to %d errors; marks %v",
+			p.Center, a, operation, got.Count, got.Errors, low.Count, high.Count, low.Errors, high.Errors, a.Incomplete)
+		short := exceeds(low, got)
+		switch a.View {
+		case edgesView: // a caller may be due later than its callee, and the gate is for the run as a whole
+			short = exact && a.To.Sub(a.From) > j.Window && float64(got.Count) < joinedShare*float64(low.Count)
+		case searchView:
+			short = low.Count > 0 && len(a.Rows) == 0
+		}
+		switch {
+		case exceeds(got, high) && j.MayLose && warnsOfRepeats(a):
+		case exceeds(got, high), len(slices.DeleteFunc(slices.Clone(a.Rows), func(r Row) bool { return r.Operation != operation })) > 1:
+			j.fail(NeverMore, "%s", text)
+		case short && exact:
+			j.fail(NothingLost, "%s", text)
+		case short:
+			j.fail(NeverLess, "%s", text)
+		case !a.hasPercentiles() || j.MayLose && len(a.Incomplete) > 0:
+		case got.Count == high.Count: // at either bound, the count shows which spans are in
+			j.checkPercentiles(p, a, got, high)
+		case got.Count == low.Count:
+			j.checkPercentiles(p, a, got, low)
+		}
+	}
+}
+
+func (q Question) hasPercentiles() bool {
+	return q.View == operationsView || q.View == promView || q.View == exportView
+}
+
+// checkPercentiles allows a larger error only where a window declares it.
+func (j *judge) checkPercentiles(p Poll, a Answer, got, want Row) {
+	limit := j.MaxError
+	for start := a.From; start.Before(a.To); start = start.Add(j.Window) {
+		limit = max(limit, j.declared[a.cell(start)])
+	}
+	if off(got.P50, want.P50, limit) || off(got.P99, want.P99, limit) {
+		j.fail(BoundedError, "%s: %v: got %+v, sent %+v", p.Center, a, got, want)
+	}
+}
+
+// exceeds reports whether x has more errors, or more successes, than y.
+func exceeds(x, y Row) bool { return x.Errors > y.Errors || x.Count-x.Errors > y.Count-y.Errors }
+
+func off(got, want time.Duration, limit float64) bool {
+	return math.Abs(float64(got-want)) > limit*float64(want)
+}
+
+// warnsOfRepeats is true of an answer that says that it may count some spans twice.
+func warnsOfRepeats(a Answer) bool {
+	return slices.ContainsFunc(a.Incomplete, func(r Run) bool { return strings.Contains(r.Reason, "twice") })
+}
+
+// checkMarks holds an answer's marks against the lists that came before and after it.
+func (j *judge) checkMarks(p, next Poll, a Answer) {
+	allGaps := true
+	for start := a.From; start.Before(a.To); start = start.Add(j.Window) {
+		before, after := p.window(a.Region, start), next.window(a.Region, start)
+		unsealed := a.Answered.Before(start.Add(j.Window + j.Grace - clockSlack))
+		gap := unsealed || after.State == "pending" || before.State == "lost" && after.State == "lost"
+		amiss := before.State == "lost" || p.Final && !before.whole() || len(before.Incomplete) > 0 && len(after.Incomplete) > 0
+		if gap && !covers(a.Gaps, start) || amiss && !a.marks(start) {
+			j.fail(GapsShown, "%s: %v does not show what is amiss with %v; gaps %v, marks %v", p.Center, a, before, a.Gaps, a.Incomplete)
+		}
+		allGaps = allGaps && covers(a.Gaps, start)
+	}
+	if allGaps && len(a.Rows) > 0 {
+		j.fail(GapsShown, "%s: %v draws %+v in a gap", p.Center, a, a.Rows)
+	}
+}
+
+// measure is the naive oracle: exact counts, and nearest-rank percentiles.
+func measure(operation string, items []*Item) Row {
+	row := Row{Operation: operation}
+	var durations []time.Duration
+	for _, item := range items {
+		durations = append(durations, item.Duration)
+		if row.Count += item.Count; item.Failed {
+			row.Errors++
+		}
+	}
+	slices.Sort(durations)
+	row.P50, row.P99 = rank(durations, 50), rank(durations, 99)
+	return row
+}
+
+func rank(sorted []time.Duration, percent int) time.Duration {
+	if len(sorted) == 0 {
+		return 0
+	}
+	return sorted[(len(sorted)*percent+99)/100-1]
+}

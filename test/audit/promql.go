@@ -1,0 +1,93 @@
+package audit
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// graph asks for counts, percentiles and the windows' states in one query, so that they are of one moment.
+func (q Question) graph(window time.Duration) url.Values {
+	recent := fmt.Sprintf(`{region=%q, service_name=%q}[%dms]`, q.Region, q.Service, window.Milliseconds())
+	durations := "sum by (span_name) (increase(traces_span_metrics_duration_milliseconds" + recent + "))"
+	var parts []string
+	for name, expr := range map[string]string{
+		"calls":      "sum by (span_name, status_code) (increase(traces_span_metrics_calls_total" + recent + "))",
+		"p50":        "histogram_quantile(0.5, " + durations + ")",
+		"p99":        "histogram_quantile(0.99, " + durations + ")",
+		"state":      fmt.Sprintf("tracefold_window_state{region=%q} == 1", q.Region),
+		"incomplete": fmt.Sprintf("tracefold_window_incomplete{region=%q} == 1", q.Region),
+	} {
+		parts = append(parts, fmt.Sprintf(`label_replace(%s, "part", %q, "", "")`, expr, name))
+	}
+	return url.Values{"query": {strings.Join(parts, " or ")}, "step": {fmt.Sprint(window.Seconds())},
+		"start": {fmt.Sprint(q.From.Add(window).Unix())}, "end": {fmt.Sprint(q.To.Unix())}}
+}
+
+// readGraph makes an answer of each step. A window without a state is taken to be pending.
+func (q Question) readGraph(window time.Duration, body []byte) ([]Answer, error) {
+	var graph struct {
+		Warnings []string
+		Data     struct {
+			Result []struct {
+				Metric map[string]string
+				Values [][2]any
+			}
+		}
+	}
+	if err := json.Unmarshal(body, &graph); err != nil {
+		return nil, err
+	}
+	var answers []Answer
+	for start := q.From; start.Before(q.To); start = start.Add(window) {
+		end := start.Add(window)
+		answers = append(answers, Answer{Question: Question{q.View, q.Region, q.Service, start, end}, Gaps: []Run{{Start: start, End: end, State: "pending"}}})
+	}
+	for _, series := range graph.Data.Result {
+		for _, point := range series.Values {
+			i := slices.IndexFunc(answers, func(a Answer) bool { return point[0] == float64(a.To.Unix()) })
+			value, err := strconv.ParseFloat(fmt.Sprint(point[1]), 64)
+			if i < 0 || err != nil || series.Metric["part"] == "calls" && value != math.Round(value) {
+				return nil, fmt.Errorf("%v has the point %v", series.Metric, point)
+			}
+			if (series.Metric["part"] == "incomplete" || series.Metric["state"] == "lost") && len(graph.Warnings) == 0 {
+				return nil, fmt.Errorf("%v has the point %v, but nothing warns of it", series.Metric, point)
+			}
+			answers[i].addPoint(series.Metric, value, graph.Warnings)
+		}
+	}
+	return answers, nil
+}
+
+func (a *Answer) addPoint(labels map[string]string, value float64, warnings []string) {
+	switch labels["part"] {
+	case "state":
+		if a.Gaps = nil; labels["state"] != "applied" {
+			a.Gaps = []Run{{Start: a.From, End: a.To, State: labels["state"]}}
+		}
+		return
+	case "incomplete":
+		a.Incomplete = []Run{{Start: a.From, End: a.To, Reason: strings.Join(warnings, "; ")}}
+		return
+	}
+	i := slices.IndexFunc(a.Rows, func(r Row) bool { return r.Operation == labels["span_name"] })
+	if i < 0 {
+		i, a.Rows = len(a.Rows), append(a.Rows, Row{Operation: labels["span_name"]})
+	}
+	switch row := &a.Rows[i]; {
+	case labels["part"] == "calls":
+		if row.Count += int64(value); labels["status_code"] == "STATUS_CODE_ERROR" {
+			row.Errors += int64(value)
+		}
+	case math.IsNaN(value): // the quantile of an idle operation
+	case labels["part"] == "p50":
+		row.P50 = time.Duration(value * float64(time.Millisecond))
+	default:
+		row.P99 = time.Duration(value * float64(time.Millisecond))
+	}
+}

@@ -1,0 +1,177 @@
+package audit
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/google/pprof/profile"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+)
+
+func (q Question) request(window time.Duration) (route string, query url.Values) {
+	switch q.View {
+	case promView:
+		return "/api/v1/query_range", q.graph(window)
+	case searchView:
+		return "/api/traces", url.Values{"service": {q.Service}, "limit": {"5"},
+			"start": {fmt.Sprint(q.From.UnixMicro())}, "end": {fmt.Sprint(q.To.UnixMicro() - 1)},
+			"tags": {fmt.Sprintf(`{"tracefold.synthetic": "true", "cloud.region": %q}`, q.Region)}}
+	}
+	query = url.Values{"region": {q.Region}, "service": {q.Service}, "from": {q.From.Format(time.RFC3339)}, "to": {q.To.Format(time.RFC3339)}}
+	if q.View == edgesView {
+		query.Set("callers", "true")
+	}
+	return routes + q.View, query
+}
+
+func (q Question) read(window time.Duration, header http.Header, body []byte) ([]Answer, error) {
+	if q.View == promView {
+		return q.readGraph(window, body)
+	}
+	a := Answer{Question: q}
+	var err error
+	switch q.View {
+	case profileView:
+		err = a.readProfile(body)
+	case exportView:
+		err = a.readExport(body)
+	case searchView:
+		err = a.readSearch(body)
+	default:
+		err = a.readTable(body)
+		return []Answer{a}, err
+	}
+	a.readWarnings(header.Values("Tracefold-Warning"))
+	return []Answer{a}, err
+}
+
+var warning = regexp.MustCompile(`^\S+ from (\S+Z) to (\S+Z)\W*(?:is (pending|lost|expired))?`)
+
+// readWarnings takes a warning that names no windows to be about all of them.
+func (a *Answer) readWarnings(texts []string) {
+	for _, text := range texts {
+		run := Run{Start: a.From, End: a.To, Reason: text}
+		if m := warning.FindStringSubmatch(text); m != nil {
+			run.Start, _ = time.Parse(time.RFC3339, m[1]) // a zero time covers too little, which the judge finds
+			run.End, _ = time.Parse(time.RFC3339, m[2])
+			run.State = m[3]
+		}
+		if run.State != "" {
+			a.Gaps = append(a.Gaps, run)
+		} else {
+			a.Incomplete = append(a.Incomplete, run)
+		}
+	}
+}
+
+// readTable reads operations, edges or profiles.
+func (a *Answer) readTable(body []byte) error {
+	table := struct {
+		*Answer
+		Edges []struct {
+			Caller, Callee string
+			Count, Errors  int64
+		}
+		Profiles []struct{ Profiles, Samples, Nanos int64 }
+	}{Answer: a}
+	err := json.Unmarshal(body, &table)
+	for _, e := range table.Edges {
+		if e.Callee == a.Service {
+			a.Rows = append(a.Rows, Row{Operation: e.Caller, Count: e.Count, Errors: e.Errors})
+		}
+	}
+	for _, p := range table.Profiles {
+		a.Rows = append(a.Rows, Row{Operation: samples, Count: p.Samples},
+			Row{Operation: profileNanos, Count: p.Nanos}, Row{Operation: profileCount, Count: p.Profiles})
+	}
+	return err
+}
+
+func (a *Answer) readProfile(body []byte) error {
+	p, err := profile.ParseData(body)
+	if err != nil || len(p.Sample) == 0 {
+		return err
+	}
+	for unit, name := range map[string]string{"count": samples, "nanoseconds": profileNanos} {
+		column := slices.IndexFunc(p.SampleType, func(t *profile.ValueType) bool { return t.Unit == unit })
+		if column < 0 {
+			return fmt.Errorf("the profile has no %s", unit)
+		}
+		row := Row{Operation: name}
+		for _, s := range p.Sample {
+			row.Count += s.Value[column]
+		}
+		a.Rows = append(a.Rows, row)
+	}
+	return nil
+}
+
+// readSearch counts the service's spans in the traces that Jaeger's API found.
+func (a *Answer) readSearch(body []byte) error {
+	type tag struct {
+		Key   string
+		Value any
+	}
+	var found struct {
+		Data []struct {
+			Spans []struct {
+				OperationName, ProcessID string
+				Tags                     []tag
+			}
+			Processes map[string]struct{ ServiceName string }
+		}
+	}
+	err := json.Unmarshal(body, &found)
+	byName := map[string][]*Item{}
+	for _, trace := range found.Data {
+		for _, sp := range trace.Spans {
+			if trace.Processes[sp.ProcessID].ServiceName == a.Service {
+				item := &Item{Count: 1, Failed: slices.Contains(sp.Tags, tag{"error", true})}
+				byName[sp.OperationName] = append(byName[sp.OperationName], item)
+			}
+		}
+	}
+	for name, items := range byName {
+		a.Rows = append(a.Rows, measure(name, items))
+	}
+	return err
+}
+
+// readExport measures the regenerated spans of the service that was asked for.
+func (a *Answer) readExport(body []byte) error {
+	byName := map[string][]*Item{}
+	for line := range bytes.Lines(body) {
+		traces, err := (&ptrace.JSONUnmarshaler{}).UnmarshalTraces(line)
+		if err != nil {
+			return err
+		}
+		for _, resource := range traces.ResourceSpans().All() {
+			attrs := resource.Resource().Attributes().AsRaw()
+			if attrs["tracefold.synthetic"] != true || attrs["cloud.region"] != a.Region {
+				return fmt.Errorf("a regenerated resource is marked %v", attrs)
+			}
+			for _, scope := range resource.ScopeSpans().All() {
+				for _, sp := range scope.Spans().All() {
+					start, end := sp.StartTimestamp().AsTime(), sp.EndTimestamp().AsTime()
+					if end.Before(a.From) || !end.Before(a.To) {
+						return fmt.Errorf("a regenerated span ends outside the range, at %v", end)
+					}
+					if attrs["service.name"] == a.Service {
+						item := &Item{Count: 1, Duration: end.Sub(start), Failed: sp.Status().Code() == ptrace.StatusCodeError}
+						byName[sp.Name()] = append(byName[sp.Name()], item)
+					}
+				}
+			}
+		}
+	}
+	for name, items := range byName {
+		a.Rows = append(a.Rows, measure(name, items))
+	}
+	return nil
+}

@@ -1,0 +1,60 @@
+package audit
+
+import (
+	"net/http"
+	"reflect"
+	"testing"
+	"time"
+
+	"go.opentelemetry.io/collector/pdata/ptrace"
+)
+
+func TestWarningsMarkOnlyTheirWindows(t *testing.T) {
+	q := Question{searchView, "r1", "shop", second(0), second(180)}
+	answers, err := q.read(time.Minute, http.Header{"Tracefold-Warning": {
+		"r1 from 2027-01-15T08:02:00Z to 2027-01-15T08:03:00Z is pending",
+		"r1 from 2027-01-15T08:01:00Z to 2027-01-15T08:02:00Z is incomplete: the region was down for 6 s",
+	}}, []byte(`{"data": []}`))
+	if a := answers[0]; err != nil || a.marks(second(0)) || !covers(a.Incomplete, second(60)) || covers(a.Gaps, second(60)) || !covers(a.Gaps, second(120)) {
+		t.Errorf("%v, %v, %v", a.Gaps, a.Incomplete, err)
+	}
+}
+
+func TestGraphsAreReadStrictly(t *testing.T) {
+	read := func(series string) ([]Answer, error) {
+		return Question{promView, "r1", "shop", second(0), second(120)}.read(time.Minute, nil, []byte(`{"data": {"result": [`+series+`]}}`))
+	}
+	answers, err := read(`{"metric": {"part": "state", "state": "applied"}, "values": [[1800000060, "1"]]},
+		{"metric": {"part": "calls", "span_name": "pay", "status_code": "STATUS_CODE_ERROR"}, "values": [[1800000060, "3"]]},
+		{"metric": {"part": "p99", "span_name": "pay"}, "values": [[1800000060, "2.5"]]}`)
+	want := []Row{{Operation: "pay", Count: 3, Errors: 3, P99: 2500 * time.Microsecond}}
+	if err != nil || !reflect.DeepEqual(answers[0].Rows, want) || answers[0].marks(second(0)) || !covers(answers[1].Gaps, second(60)) {
+		t.Errorf("%#v, %v", answers, err)
+	}
+	for name, series := range map[string]string{
+		"an extrapolated count":    `{"metric": {"part": "calls"}, "values": [[1800000060, "2.5"]]}`,
+		"a loss without a warning": `{"metric": {"part": "state", "state": "lost"}, "values": [[1800000060, "1"]]}`,
+		"a mark without a warning": `{"metric": {"part": "incomplete"}, "values": [[1800000060, "1"]]}`,
+	} {
+		if _, err := read(series); err == nil {
+			t.Errorf("%s passes", name)
+		}
+	}
+}
+
+func TestADigestCoversAllOfASpan(t *testing.T) {
+	seen := map[uint64]bool{}
+	for i, change := range []func(ptrace.ResourceSpans){
+		func(ptrace.ResourceSpans) {},
+		func(r ptrace.ResourceSpans) { r.Resource().Attributes().PutBool("tracefold.synthetic", true) },
+		func(r ptrace.ResourceSpans) { r.ScopeSpans().At(0).Scope().SetVersion("") },
+		func(r ptrace.ResourceSpans) { r.ScopeSpans().At(0).Spans().At(0).Events().At(0).SetTimestamp(0) },
+	} {
+		traces := ptrace.NewTraces()
+		span{Item: &Item{Service: "shop", End: origin}}.appendTo(traces)
+		change(traces.ResourceSpans().At(0))
+		if seen[digests(traces)[0]] = true; len(seen) != i+1 {
+			t.Fatalf("change %d is not noticed", i)
+		}
+	}
+}
