@@ -238,7 +238,7 @@ func TestPartitionsAreEvenForAnyKindOfID(t *testing.T) {
 		for i := range 1 << 16 {
 			var id span.TraceID
 			put(&id, i)
-			counts[PartitionOf(id)]++
+			counts[partitionOf(id[:])]++
 		}
 		for p, n := range counts {
 			if n < 180 || n > 340 {

@@ -4,17 +4,13 @@ import (
 	"math/bits"
 
 	"github.com/zeebo/xxh3"
-
-	"tracefold/internal/span"
 )
 
 // Partitions is how many parts the traces and profiles of a region are hashed into.
 const Partitions = 256
 
-// PartitionOf returns the partition of a trace. It hashes the whole id, as
-// either half may be constant or skewed. It must never change.
-func PartitionOf(id span.TraceID) int { return partitionOf(id[:]) }
-
+// partitionOf returns the partition of a trace's id, or of the hash of a profile's service.
+// It hashes the whole id, as either half may be constant or skewed. It must never change.
 func partitionOf(id []byte) int { return int(xxh3.Hash(id) >> 56) }
 
 // PartitionSet is a set of partitions.

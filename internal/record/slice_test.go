@@ -90,7 +90,7 @@ func (r *reader) read(t *testing.T, segment []written, from, to int) int {
 	}
 	for _, w := range segment[from:to] {
 		for _, s := range w.spans {
-			if r.parts.Has(PartitionOf(span.TraceID(must(hex.DecodeString(s.head[:32]))))) {
+			if r.parts.Has(partitionOf(must(hex.DecodeString(s.head[:32])))) {
 				r.want = append(r.want, s)
 			}
 		}
@@ -229,7 +229,7 @@ func TestAFrameOfVersion1(t *testing.T) {
 	r := &reader{Decoder: NewDecoder(), parts: AllPartitions()}
 	r.read(t, []written{{frame, oracle(td)}}, 0, 1)
 	r.check(t)
-	if p := PartitionOf(span.TraceID{15: 1}); p != 65 {
+	if p := partitionOf([]byte{15: 1}); p != 65 {
 		t.Errorf("the partition changed to %d", p)
 	}
 }
