@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"tracefold/internal/api"
@@ -153,8 +154,11 @@ func (s *server) services(ctx context.Context) ([]string, error) {
 		return nil, err
 	}
 	// The names are all in the indexes. Refusing each keeps its rows from being read.
+	var mu sync.Mutex
 	seen := map[string]bool{}
 	_, err = s.data.Sums(ctx, query.SumsQuery{Filter: f, MatchService: func(name string) bool {
+		mu.Lock()
+		defer mu.Unlock()
 		if !seen[name] {
 			seen[strings.Clone(name)] = true
 		}
