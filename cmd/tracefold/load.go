@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -131,13 +130,4 @@ func (c *loadCmd) config(work workload.Config) (cfg load.Config, err error) {
 	}
 	cfg.Security.TLS, err = c.Client.tlsConfig()
 	return cfg, err
-}
-
-// printResult writes v to standard output, as text or as one line of JSON.
-func printResult(asJSON bool, v fmt.Stringer) {
-	if asJSON {
-		_ = json.NewEncoder(os.Stdout).Encode(v) // like Println, it has nobody to tell
-	} else {
-		fmt.Println(strings.TrimSuffix(v.String(), "\n"))
-	}
 }

@@ -4,11 +4,13 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/signal"
 	"runtime/debug"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -68,4 +70,13 @@ func main() {
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)...)
 	cli.FatalIfErrorf(cli.Run())
+}
+
+// printResult writes v to standard output, as text or as one line of JSON.
+func printResult(asJSON bool, v fmt.Stringer) {
+	if asJSON {
+		_ = json.NewEncoder(os.Stdout).Encode(v) // like Println, it has nobody to tell
+	} else {
+		fmt.Println(strings.TrimSuffix(v.String(), "\n"))
+	}
 }

@@ -1,17 +1,10 @@
 package check
 
 import (
-	"bufio"
-	"cmp"
-	"fmt"
 	"maps"
 	"math"
-	"os"
-	"runtime"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"tracefold/internal/load/sent"
 )
@@ -23,112 +16,6 @@ const (
 	// clockSlack allows for the difference between the sender's clock and the region's.
 	clockSlack = 2
 )
-
-func readRecord(path string, visit func(*sent.Request)) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	if err := sent.Read(bufio.NewReader(f), visit); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
-}
-
-// recordedRegions returns the regions of each record.
-func recordedRegions(paths []string) (map[string][]string, error) {
-	found := make([]map[string]bool, len(paths))
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for i, path := range paths {
-		found[i] = map[string]bool{}
-		group.Go(func() error { return readRecord(path, func(r *sent.Request) { found[i][r.Region] = true }) })
-	}
-	err := group.Wait()
-	regions := map[string][]string{}
-	for i, path := range paths {
-		regions[path] = slices.Sorted(maps.Keys(found[i]))
-	}
-	return regions, err
-}
-
-type key struct{ service, name string }
-
-func (k key) String() string { return fmt.Sprintf("%s %q", k.service, k.name) }
-
-func (k key) compare(other key) int {
-	return cmp.Or(cmp.Compare(k.service, other.service), cmp.Compare(k.name, other.name))
-}
-
-// spans is a set of spans of one key.
-type spans struct {
-	durations []sent.Duration
-	errors    int64
-}
-
-func (s *spans) add(d sent.Duration, failed bool) {
-	if s.durations = append(s.durations, d); failed {
-		s.errors++
-	}
-}
-
-// sort counts the durations of a large set, which is several times quicker than comparing them.
-func (s *spans) sort() {
-	if len(s.durations) < 4096 {
-		slices.Sort(s.durations)
-		return
-	}
-	var counts [math.MaxUint16 + 1]uint32
-	for _, d := range s.durations {
-		counts[d]++
-	}
-	s.durations = s.durations[:0]
-	for d, n := range &counts {
-		for range n {
-			s.durations = append(s.durations, sent.Duration(d))
-		}
-	}
-}
-
-// cell is what one window must and may hold of one key.
-type cell struct{ must, may spans }
-
-// totals is a sum of profiles. A sum is unknown if one of them did not state it.
-type totals struct {
-	samples, nanos               int64
-	samplesUnknown, nanosUnknown bool
-}
-
-func (t *totals) add(p sent.Profile) {
-	t.samples, t.samplesUnknown = t.samples+p.Samples, t.samplesUnknown || p.Samples < 0
-	t.nanos, t.nanosUnknown = t.nanos+p.Nanos, t.nanosUnknown || p.Nanos < 0
-}
-
-// profileCell bounds a service's profiles in one window.
-type profileCell struct{ least, most totals }
-
-// serviceCells is what one window holds of one service.
-type serviceCells struct {
-	name  string
-	start int64
-	cells map[string]*cell
-	calls map[caller]*callCell // those that it gets
-}
-
-type expectedWindow struct {
-	services map[string]*serviceCells
-	profiles map[string]*profileCell
-	spans    int
-}
-
-// cell returns nil for a key that was not sent.
-func (w *expectedWindow) cell(k key) *cell {
-	if s := w.services[k.service]; s != nil {
-		return s.cells[k.name]
-	}
-	return nil
-}
 
 // drift holds a service's spans whose window is not certain, because they count
 // at their arrival. They are in the cells of several windows, but only once in all.
