@@ -36,7 +36,9 @@ func (c *client) get(ctx context.Context, path string) (body []byte, moves int, 
 		if away := status == 0 || status == http.StatusServiceUnavailable; !away || moves == 2*len(c.Center)-1 {
 			return body, moves, err
 		}
-		if c.node, moves = c.node+1, moves+1; moves == len(c.Center) {
+		c.node++
+		moves++
+		if moves == len(c.Center) {
 			pause(ctx, time.Second)
 		}
 	}
@@ -113,7 +115,8 @@ func (s *scene) look(ctx context.Context, c *client) (window time.Duration, _ er
 	}
 	var newest int64
 	for _, r := range status.Regions {
-		newest, window = max(newest, r.Next.Unix()), max(window, r.Window)
+		newest = max(newest, r.Next.Unix())
+		window = max(window, r.Window)
 	}
 	seconds := max(int64(window.Seconds()), 1)
 	if status.Now.Sub(time.Unix(newest, 0)) < 24*time.Hour {

@@ -40,9 +40,12 @@ func (r *results) add(asked route, which string, o outcome) {
 	defer r.mu.Unlock()
 	for _, key := range [][2]string{{asked.name, which}, {total + string(asked.class), "all"}} {
 		sum := cmp.Or(r.rows[key], new(row))
-		r.rows[key], sum.took, sum.moves = sum, append(sum.took, o.took), sum.moves+o.moves
+		r.rows[key] = sum
+		sum.took = append(sum.took, o.took)
+		sum.moves += o.moves
 		if o.err != nil {
-			sum.errors, sum.firstError = sum.errors+1, cmp.Or(sum.firstError, o.err)
+			sum.errors++
+			sum.firstError = cmp.Or(sum.firstError, o.err)
 		} else if o.empty {
 			sum.empty++
 		}

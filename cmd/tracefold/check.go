@@ -62,7 +62,8 @@ func (c *checkCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if printResult(c.JSON, result); !result.Passed {
+	printResult(c.JSON, result)
+	if !result.Passed {
 		return errors.New("a promise was broken")
 	}
 	return nil

@@ -60,7 +60,8 @@ func inspect(m *model.Model, size int) (*inspection, error) {
 	services, operations := map[string]bool{}, map[[2]string]bool{}
 	err := m.Sums(func(s model.Sum) {
 		services[s.Op.Service], operations[[2]string{s.Op.Service, s.Op.Name}] = true, true
-		if in.Spans += s.Count; s.Status == span.StatusError {
+		in.Spans += s.Count
+		if s.Status == span.StatusError {
 			in.Errors += s.Count
 		}
 	})

@@ -24,7 +24,8 @@ type spans struct {
 }
 
 func (s *spans) add(d sent.Duration, failed bool) {
-	if s.durations = append(s.durations, d); failed {
+	s.durations = append(s.durations, d)
+	if failed {
 		s.errors++
 	}
 }
@@ -57,8 +58,10 @@ type totals struct {
 }
 
 func (t *totals) add(p sent.Profile) {
-	t.samples, t.samplesUnknown = t.samples+p.Samples, t.samplesUnknown || p.Samples < 0
-	t.nanos, t.nanosUnknown = t.nanos+p.Nanos, t.nanosUnknown || p.Nanos < 0
+	t.samples += p.Samples
+	t.samplesUnknown = t.samplesUnknown || p.Samples < 0
+	t.nanos += p.Nanos
+	t.nanosUnknown = t.nanosUnknown || p.Nanos < 0
 }
 
 // profileCell bounds a service's profiles in one window.

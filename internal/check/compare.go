@@ -92,8 +92,10 @@ type bounds struct{ mustGood, mustFail, mayGood, mayFail int64 }
 func boundsOf(cells ...*cell) (b bounds) {
 	for _, c := range cells {
 		if c != nil {
-			b.mustGood, b.mustFail = b.mustGood+int64(len(c.must.durations))-c.must.errors, b.mustFail+c.must.errors
-			b.mayGood, b.mayFail = b.mayGood+int64(len(c.may.durations))-c.may.errors, b.mayFail+c.may.errors
+			b.mustGood = b.mustGood + int64(len(c.must.durations)) - c.must.errors
+			b.mustFail += c.must.errors
+			b.mayGood = b.mayGood + int64(len(c.may.durations)) - c.may.errors
+			b.mayFail += c.may.errors
 		}
 	}
 	return b

@@ -32,7 +32,8 @@ type shortfall struct {
 }
 
 func (s *shortfall) add(missing int64, place string, k key) {
-	if s.missing += missing; missing > s.worst {
+	s.missing += missing
+	if missing > s.worst {
 		s.worst, s.where = missing, fmt.Sprintf("%s, where %s -> %s lacks %d", place, k.service, k.name, missing)
 	}
 }
@@ -55,7 +56,9 @@ func (c *checker) checkEdges(ctx context.Context, starts []int64) error {
 		c.compareEdges(start, want, got, &home, &abroad)
 	}
 	for i, s := range []shortfall{home, abroad} {
-		if c.CutCalls, c.MissingCalls = c.CutCalls+s.cut, c.MissingCalls+s.missing; s.missing > 0 || s.cut > 0 {
+		c.CutCalls += s.cut
+		c.MissingCalls += s.missing
+		if s.missing > 0 || s.cut > 0 {
 			c.judge(Edges, float64(s.missing) <= maxUnjoined*float64(s.cut), "%d calls from %s are missing, and about %d were cut; the most in %s",
 				s.missing, []string{"within " + c.region, "other regions"}[i], s.cut, s.where)
 		}
@@ -127,7 +130,8 @@ func (c *checker) edgeBounds(start int64, sending map[senderAt]bool, home, abroa
 			}
 			k := key{from.service, callee}
 			b := want[k]
-			switch b.most = b.most.plus(cell.most); {
+			b.most = b.most.plus(cell.most)
+			switch {
 			case c.want.inDoubt(from, start):
 			case from.region == "":
 				b.home, home.cut = b.home.plus(cell.must), home.cut+cell.cut

@@ -132,7 +132,8 @@ func (e *expected) addUnanswered(r *sent.Request, region string) {
 func (e *expected) addRequest(r *sent.Request) answer {
 	a := answer{r.Sent.Add(-r.Behind), r.Sent, r.Answered, r.Outcome == sent.Acknowledged}
 	e.requests++
-	e.firstSent, e.lastAnswered = min(e.firstSent, r.Sent.Unix()), max(e.lastAnswered, r.Answered.Unix())
+	e.firstSent = min(e.firstSent, r.Sent.Unix())
+	e.lastAnswered = max(e.lastAnswered, r.Answered.Unix())
 	if a.acknowledged {
 		e.acknowledgedIn[r.Answered.Unix()] = true
 	} else if r.Outcome == sent.Rejected {
@@ -148,7 +149,8 @@ func (e *expected) addRequest(r *sent.Request) answer {
 			c = &profileCell{}
 			w.profiles[p.Service] = c
 		}
-		if c.most.add(p); a.acknowledged {
+		c.most.add(p)
+		if a.acknowledged {
 			c.least.add(p)
 		}
 	}
@@ -185,7 +187,8 @@ func (e *expected) service(start int64, name string) *serviceCells {
 func (e *expected) place(start int64, s *sent.Span) (*cell, *callCell) {
 	service := e.service(start, s.Service)
 	c := service.cells[s.Name]
-	if e.lastWindow.spans++; c == nil {
+	e.lastWindow.spans++
+	if c == nil {
 		c = &cell{}
 		service.cells[s.Name] = c
 	}
@@ -212,7 +215,8 @@ func (e *expected) addSpan(s *sent.Span, a answer) {
 		c.may.add(s.Duration, s.Error)
 		return
 	}
-	if c.must.add(s.Duration, s.Error); call != nil {
+	c.must.add(s.Duration, s.Error)
+	if call != nil {
 		e.requireCall(call, s, a)
 	}
 	// A span more than half the grace late goes into a later window's model.

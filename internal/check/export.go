@@ -86,7 +86,8 @@ func (c *checker) samples(starts []int64) []sample {
 	largest := 0
 	for _, start := range starts {
 		w := c.want.windows[start]
-		whole, largest = append(whole, sample{start: start}), max(largest, w.spans)
+		whole = append(whole, sample{start: start})
+		largest = max(largest, w.spans)
 		for service, s := range w.services {
 			part := sample{start, service, 0}
 			for _, cell := range s.cells {

@@ -72,8 +72,10 @@ func (r *Result) judge(name string, ok bool, format string, args ...any) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	v := r.Verdict(name)
-	if v.Compared++; !ok {
-		if v.Failed++; len(v.Examples) < maxExamples {
+	v.Compared++
+	if !ok {
+		v.Failed++
+		if len(v.Examples) < maxExamples {
 			v.Examples = append(v.Examples, fmt.Sprintf(format, args...))
 		}
 	}

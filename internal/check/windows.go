@@ -21,7 +21,8 @@ func (c *checker) pollWindows(ctx context.Context, query url.Values, done func()
 		if err := c.getJSON(ctx, "windows", query, &answer); err != nil {
 			return err
 		}
-		if c.listed = answer.Windows; done() || time.Now().After(c.deadline) {
+		c.listed = answer.Windows
+		if done() || time.Now().After(c.deadline) {
 			return nil
 		}
 		if err := pause(ctx); err != nil {
@@ -83,7 +84,8 @@ func (c *checker) checkOrder() {
 			before := c.listed[i-1].Start.Unix()
 			c.judge(Order, start == before+c.want.length, "%s: listed right after %s, so a window is skipped, repeated or out of order", place, c.place(before))
 		}
-		if waiting = waiting || w.State == pending; w.State != applied {
+		waiting = waiting || w.State == pending
+		if w.State != applied {
 			continue
 		}
 		c.judge(Order, !waiting, "%s: applied while an earlier window is pending", place)
@@ -136,7 +138,8 @@ func (c *checker) checkOutage(w *window) {
 }
 
 func (c *checker) checkRequests() {
-	c.Spans, c.Unacknowledged = c.Spans+c.want.acknowledged, c.Unacknowledged+c.want.uncertain
+	c.Spans += c.want.acknowledged
+	c.Unacknowledged += c.want.uncertain
 	c.judge(Refusals, c.want.rejected == 0, "%s: %d of %d requests got a final error, so their senders dropped them", c.region, c.want.rejected, c.want.requests)
 	c.judge(Counts, len(c.want.acknowledgedIn) > 0, "%s: none of the %d requests was acknowledged", c.region, c.want.requests)
 }

@@ -171,7 +171,8 @@ func Unpack(message []byte, header any) ([]Piece, error) {
 	}
 	in := codec.NewReader(body)
 	text, compressed := in.Bytes(), in.Byte()
-	if body = in.Take(in.Len()); in.Err() != nil {
+	body = in.Take(in.Len())
+	if in.Err() != nil {
 		return nil, in.Err()
 	}
 	if err = json.Unmarshal(text, header); err == nil && compressed != 0 {

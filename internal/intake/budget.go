@@ -44,7 +44,8 @@ func (l *lease) charge(n int) error {
 	case n <= 0 || b.used+int64(n) <= limit:
 		b.used += int64(n)
 	case b.outside == nil:
-		b.outside, b.used = l, b.used-l.held
+		b.outside = l
+		b.used -= l.held
 	default:
 		return errBusy
 	}

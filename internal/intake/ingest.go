@@ -46,7 +46,8 @@ func ingestDecoder(r *http.Request) (decoder, error) {
 		return nil, unsupported.errorf("format=%.40s is not supported: send pprof or folded stacks", format)
 	}
 	return func(c *call, body []byte) (_ *record.Batch, err error) {
-		if u.data = body; isForm {
+		u.data = body
+		if isForm {
 			u.data, err = c.formProfile(body, params["boundary"])
 		}
 		g := gathered{call: c}

@@ -222,7 +222,8 @@ func (c *call) readAll(r io.Reader, size int64) error {
 			n, err = r.Read(buf[have:])
 			have += n
 		}
-		switch c.wire = buf[:have]; {
+		c.wire = buf[:have]
+		switch {
 		case have > MaxRequestBytes:
 			return errTooLarge
 		case errors.Is(err, io.EOF):

@@ -71,7 +71,8 @@ func (g *gathered) addSeries(series []byte) error {
 	labels := map[string]string{}
 	err := eachField(series, 1, func(label []byte) error {
 		name, value, err := twoFields(label)
-		if labels[string(name)] = string(value); len(labels) > MaxLabels {
+		labels[string(name)] = string(value)
+		if len(labels) > MaxLabels {
 			return tooLarge.errorf("a series has over %d labels", MaxLabels)
 		}
 		return err

@@ -129,7 +129,8 @@ func appendTags(tags []tag, m pcommon.Map, except string) []tag {
 		case pcommon.ValueTypeBool:
 			t.Type, t.Value = "bool", v.Bool()
 		case pcommon.ValueTypeInt:
-			if t.Type = "int64"; v.Int() >= -exactInJavaScript && v.Int() <= exactInJavaScript {
+			t.Type = "int64"
+			if v.Int() >= -exactInJavaScript && v.Int() <= exactInJavaScript {
 				t.Value = v.Int()
 			}
 		case pcommon.ValueTypeDouble:

@@ -47,7 +47,8 @@ func (s *server) monitor(r *request) (any, error) {
 	out := family{Name: "service_", Type: "GAUGE", Metrics: []metric{}}
 	by := "service_name"
 	if byOperation {
-		out.Name, by = "service_operation_", by+", span_name"
+		out.Name = "service_operation_"
+		by += ", span_name"
 	}
 	filter, over := spanFilter(r), max(r.millis(10*time.Minute, "ratePer").Milliseconds(), 1)
 	rate := func(name, more string) string {
@@ -55,9 +56,12 @@ func (s *server) monitor(r *request) (any, error) {
 	}
 	switch calls := rate("calls_total", ""); r.PathValue("name") {
 	case "calls":
-		out.Name, out.Help, q.Text = out.Name+"call_rate", "calls/sec", calls
+		out.Name += "call_rate"
+		out.Help = "calls/sec"
+		q.Text = calls
 	case "errors":
-		out.Name, out.Help = out.Name+"error_rate", "the share of calls that failed"
+		out.Name += "error_rate"
+		out.Help = "the share of calls that failed"
 		q.Text = fmt.Sprintf("(%s or 0 * %s) / %[2]s", rate("calls_total", `, status_code="STATUS_CODE_ERROR"`), calls)
 	case "latencies":
 		quantile := param(r, -1, "a number", func(s string) (float64, error) { return strconv.ParseFloat(s, 64) }, "quantile")
@@ -114,7 +118,8 @@ func newMetric(series promql.Series, step time.Duration) (m metric) {
 	for _, sample := range series.Floats {
 		for ; next <= sample.T; next += step.Milliseconds() {
 			p := point{Time: time.UnixMilli(next).UTC()}
-			if p.Gauge.Value = "NaN"; next == sample.T && !math.IsNaN(sample.F) {
+			p.Gauge.Value = "NaN"
+			if next == sample.T && !math.IsNaN(sample.F) {
 				p.Gauge.Value = sample.F
 			}
 			m.Points = append(m.Points, p)

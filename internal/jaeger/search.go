@@ -106,7 +106,8 @@ func (s *server) get(r *request, text string) (*trace, error) {
 			found.warnings = append(found.warnings, r.warnings...)
 			return found, err
 		}
-		if notRegenerated = err; !errors.Is(err, query.ErrNotFound) { // a real id may look like one of ours
+		notRegenerated = err
+		if !errors.Is(err, query.ErrNotFound) { // a real id may look like one of ours
 			return nil, err
 		}
 	}

@@ -119,7 +119,8 @@ type tally struct {
 }
 
 func (t *tally) add(at located) {
-	if t.Spans++; at.failed() {
+	t.Spans++
+	if at.failed() {
 		t.Errors++
 	}
 }

@@ -127,7 +127,9 @@ var errEncoding = errors.New("cannot encode a request")
 
 // prepare fills in the defaults, and refuses what cannot work.
 func (c *Config) prepare() error {
-	c.Protocol, c.RetryFor, c.InFlight = cmp.Or(c.Protocol, GRPC), cmp.Or(c.RetryFor, 5*time.Minute), cmp.Or(c.InFlight, 2048)
+	c.Protocol = cmp.Or(c.Protocol, GRPC)
+	c.RetryFor = cmp.Or(c.RetryFor, 5*time.Minute)
+	c.InFlight = cmp.Or(c.InFlight, 2048)
 	if len(c.Replay) > 0 {
 		c.Duration = cmp.Or(c.Duration, 10*time.Second)
 	}

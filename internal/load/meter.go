@@ -84,8 +84,10 @@ func (c *counter) add(r *sent.Request) {
 	case sent.Acknowledged:
 		took := r.Answered.Sub(r.Sent)
 		c.latencies[sent.DurationOf(int64(took))]++
-		c.Requests, c.Max = c.Requests+1, max(c.Max, took)
-		c.Spans, c.Profiles = c.Spans+int64(len(r.Spans)), c.Profiles+int64(len(r.Profiles))
+		c.Requests++
+		c.Max = max(c.Max, took)
+		c.Spans += int64(len(r.Spans))
+		c.Profiles += int64(len(r.Profiles))
 	case sent.Unanswered:
 		c.Unanswered++
 	default:

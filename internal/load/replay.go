@@ -99,7 +99,8 @@ func (r *replay) readCapture(path string) error {
 		return fmt.Errorf("%s holds no spans", path)
 	}
 	for _, end := range c.traceEnds {
-		c.first, c.last = min(cmp.Or(c.first, end), end), max(c.last, end)
+		c.first = min(cmp.Or(c.first, end), end)
+		c.last = max(c.last, end)
 	}
 	r.captures = append(r.captures, c)
 	return nil

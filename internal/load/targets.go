@@ -48,7 +48,8 @@ func ParseEdges(edges []string) (regions []Region, err error) {
 func addNode(regions []Region, name string, n Node) []Region {
 	i := slices.IndexFunc(regions, func(r Region) bool { return r.Name == name })
 	if i < 0 {
-		i, regions = len(regions), append(regions, Region{Name: name})
+		i = len(regions)
+		regions = append(regions, Region{Name: name})
 	}
 	regions[i].Nodes = append(regions[i].Nodes, n)
 	return regions
@@ -63,7 +64,8 @@ func numbered(regions []Region) []Region {
 		named = named && numbers[i] > 0 && r.Name == "r"+strconv.Itoa(numbers[i])
 	}
 	for i := range regions {
-		if regions[i].Number = i + 1; named {
+		regions[i].Number = i + 1
+		if named {
 			regions[i].Number = numbers[i]
 		}
 	}

@@ -137,7 +137,8 @@ func (c *converter) value(f *field) error {
 		return c.bytes(f.idBytes)
 	case protoreflect.BoolKind:
 		v, err := c.in.Bool()
-		if c.out = append(c.out, 0); v {
+		c.out = append(c.out, 0)
+		if v {
 			c.out[len(c.out)-1] = 1
 		}
 		return err

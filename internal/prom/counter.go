@@ -108,8 +108,10 @@ func (t *table) add(g group, tr *track) error {
 		for ; next < len(tr.points) && tr.points[next].Start.Before(st.to); next++ {
 			v := &tr.points[next].Value
 			sum.add(v, 1)
-			if t.mayBeLow = t.mayBeLow || v.MayBeLow; v.Coarsened {
-				t.coarsened, t.worstError = true, max(t.worstError, v.Error)
+			t.mayBeLow = t.mayBeLow || v.MayBeLow
+			if v.Coarsened {
+				t.coarsened = true
+				t.worstError = max(t.worstError, v.Error)
 			}
 		}
 		for ; oldest < next && tr.points[oldest].Start.Before(st.from); oldest++ {
@@ -155,7 +157,8 @@ func (r *running) add(v *sums.Value, sign int64) {
 		r.buckets[b.Index] += sign * int64(b.Count)
 	}
 	if n := len(v.Durations); n > 0 {
-		r.lo, r.hi = min(r.lo, int(v.Durations[0].Index)), max(r.hi, int(v.Durations[n-1].Index)+1)
+		r.lo = min(r.lo, int(v.Durations[0].Index))
+		r.hi = max(r.hi, int(v.Durations[n-1].Index)+1)
 	}
 	for r.lo < r.hi && r.buckets[r.lo] == 0 {
 		r.lo++

@@ -77,7 +77,8 @@ func (s *spread) native(unit time.Duration) *histogram.FloatHistogram {
 	}
 	if len(counts) > 0 {
 		offset := first - 2*perOctave + 1 - int(math.Round(perOctave*math.Log2(float64(unit))))
-		h.PositiveSpans, h.PositiveBuckets = []histogram.Span{{Offset: int32(offset), Length: uint32(len(counts))}}, counts
+		h.PositiveSpans = []histogram.Span{{Offset: int32(offset), Length: uint32(len(counts))}}
+		h.PositiveBuckets = counts
 	}
 	return h
 }
@@ -161,7 +162,8 @@ func (t *table) native(l labels.Labels, g *grid, cells []cell) ([]promql.Series,
 			continue
 		}
 		if i == 0 || g.slot[i] != g.slot[i-1] {
-			if h = c.spread.native(t.m.unit); t.s.mode != total {
+			h = c.spread.native(t.m.unit)
+			if t.s.mode != total {
 				h.CounterResetHint = histogram.GaugeType
 			}
 		}

@@ -170,6 +170,7 @@ func (s *Server) answer(r *http.Request, q Query) (*reply, error) {
 		answer = limited(v, limit)
 	}
 	answer.Data = result{answer.Data, evaluated.Value.Type()}
-	answer.Warnings, answer.Infos = append(answer.Warnings, evaluated.Warnings...), evaluated.Infos
+	answer.Warnings = append(answer.Warnings, evaluated.Warnings...)
+	answer.Infos = evaluated.Infos
 	return answer, nil
 }

@@ -104,7 +104,8 @@ func durations(family string, d *dialect, unit time.Duration, help string) []*me
 func (m *metric) labelNames() []string {
 	names := []string{labelName, labelRegion}
 	if m.dialect != nil {
-		if names = append(names, m.service, m.dialect.name, m.dialect.kind); !m.edges {
+		names = append(names, m.service, m.dialect.name, m.dialect.kind)
+		if !m.edges {
 			names = append(names, labelStatus)
 		}
 	}

@@ -185,7 +185,8 @@ func (p *plan) rate(e *parser.Expr, call *parser.Call) *selector {
 		return nil
 	}
 	s := p.add(n)
-	if s.mode, s.over = m, matrix.Range; call.Func.Name == "irate" {
+	s.mode, s.over = m, matrix.Range
+	if call.Func.Name == "irate" {
 		s.over = 0
 	}
 	n.LabelMatchers, n.Anchored, n.Smoothed = n.LabelMatchers[len(s.matchers):], false, false

@@ -34,7 +34,8 @@ func (src *source) groups(s *selector, g *grid, regions []*ledger.Region) (group
 		list := src.stretches(s, g, r, limit)
 		i := slices.IndexFunc(groups, func(other group) bool { return !s.keeps(labelRegion) && slices.Equal(other.list, list) })
 		if i < 0 {
-			i, groups = len(groups), append(groups, group{list: list})
+			i = len(groups)
+			groups = append(groups, group{list: list})
 		}
 		groups[i].regions = append(groups[i].regions, r)
 	}
@@ -120,7 +121,8 @@ func (src *source) tracks(ctx context.Context, s *selector, q query.SumsQuery, g
 			t := byLabels[found.Labels]
 			if t == nil {
 				t = &track{Labels: found.Labels}
-				all, byLabels[t.Labels] = append(all, t), t
+				all = append(all, t)
+				byLabels[t.Labels] = t
 			}
 			if step == 0 {
 				found.Points[0].Start = from
@@ -156,7 +158,8 @@ func pieces(list []stretch) (all []piece) {
 			cuts = append(cuts, list[n].from, list[n].to)
 		}
 		slices.SortFunc(cuts, time.Time.Compare)
-		cuts, list = slices.CompactFunc(cuts, time.Time.Equal), list[n:]
+		cuts = slices.CompactFunc(cuts, time.Time.Equal)
+		list = list[n:]
 		// The first may be far longer than the rest: it is all that a counter had before.
 		all = append(all, piece{cuts[0], cuts[1], 0})
 		if cuts = cuts[1:]; len(cuts) == 1 {

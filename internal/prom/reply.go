@@ -70,7 +70,8 @@ func writeList[T any](out *jsoniter.Stream, items []T, write func(T)) {
 		if i > 0 {
 			out.WriteRaw(",")
 		}
-		if write(items[i]); out.Buffered() > 32<<10 {
+		write(items[i])
+		if out.Buffered() > 32<<10 {
 			_ = out.Flush() // sets out.Error
 		}
 	}

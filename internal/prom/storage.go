@@ -102,7 +102,8 @@ func newGrid(s *selector, hints *storage.SelectHints, regions []*ledger.Region) 
 	first, step := hints.Start, hints.Step
 	switch offset := s.node.OriginalOffset.Milliseconds(); {
 	case s.matrix:
-		first, step = ceil(first, window), window
+		first = ceil(first, window)
+		step = window
 	case s.node.Timestamp != nil || step == 0:
 		step = hints.End - first + 1
 	case s.inSubquery:
@@ -116,7 +117,8 @@ func newGrid(s *selector, hints *storage.SelectHints, regions []*ledger.Region) 
 		if end := time.UnixMilli(ceil(t, window)).UTC(); len(g.slots) == 0 || end.After(g.slots[len(g.slots)-1]) {
 			g.slots = append(g.slots, end)
 		}
-		g.times, g.slot = append(g.times, t), append(g.slot, len(g.slots)-1)
+		g.times = append(g.times, t)
+		g.slot = append(g.slot, len(g.slots)-1)
 	}
 	return g, nil
 }

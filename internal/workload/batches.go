@@ -131,7 +131,8 @@ func (q *batcher) flush(s int) {
 	if len(events) == 0 {
 		return
 	}
-	q.queues[s], q.waiting = make([]event, 0, min(len(events)*5/4, q.limit)), q.waiting-len(events)
+	q.queues[s] = make([]event, 0, min(len(events)*5/4, q.limit))
+	q.waiting -= len(events)
 	q.due = append(q.due, &Batch{Due: time.Unix(0, (q.now+1)*tick), g: q.g, service: q.g.services[s], events: events,
 		Resend: q.g.cfg.Variant == Messy && events[0].noise(6) < 0.01})
 }

@@ -79,7 +79,8 @@ func (h *host) spoil(r *rand.Rand) {
 	default:
 		h.skew = int64(2e6 * r.NormFloat64())
 	}
-	if h.coarse = r.Float64() < 0.1; r.Float64() < 0.03 {
+	h.coarse = r.Float64() < 0.1
+	if r.Float64() < 0.03 {
 		h.delay = between(5*time.Second, 100*time.Second)
 	}
 }

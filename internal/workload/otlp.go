@@ -34,7 +34,8 @@ func appendAttribute(dst []byte, tag byte, key *span.Pair, v []byte) []byte {
 	head := buf[:0] // the AnyValue, up to the bytes that are copied from v
 	switch key.Type {
 	case span.TypeInt:
-		head, v = binary.AppendUvarint(append(head, 3<<3), binary.LittleEndian.Uint64(v)), nil
+		head = binary.AppendUvarint(append(head, 3<<3), binary.LittleEndian.Uint64(v))
+		v = nil
 	case span.TypeDouble:
 		head = append(head, 4<<3|1)
 	case span.TypeBool:
@@ -90,7 +91,8 @@ func (w *Encoder) resource(b *Batch, e *event) []byte {
 	if b.service.quirk != Values {
 		return b.g.host(b.service, e.region, e.instance).wire
 	}
-	w.span, w.tag = appendPair(w.span[:0], resourceAttrs, text("service.name", b.service.name)), resourceAttrs
+	w.span = appendPair(w.span[:0], resourceAttrs, text("service.name", b.service.name))
+	w.tag = resourceAttrs
 	uniqueValues(w, uniqueKeys[spanAttributes:], e, &w.scratch)
 	return w.span
 }

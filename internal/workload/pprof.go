@@ -52,7 +52,10 @@ func newProfileBuilder(p *Profile) *profileBuilder {
 	b := profileBuilders.Get().(*profileBuilder)
 	b.Profile, b.language, b.profileTables = p, xxh3.HashString(p.service.language), profileTables{}
 	b.ranks, b.frames, b.nLocations, b.nFunctions = b.ranks[:0], b.frames[:0], 0, 0
-	b.samples, b.locations, b.functions, b.text = b.samples[:0], b.locations[:0], b.functions[:0], b.text[:0]
+	b.samples = b.samples[:0]
+	b.locations = b.locations[:0]
+	b.functions = b.functions[:0]
+	b.text = b.text[:0]
 	clear(b.strings)
 	for _, s := range []string{"", "samples", "count", "cpu", "nanoseconds", "/app/" + p.Service} {
 		b.index([]byte(s))

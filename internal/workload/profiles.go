@@ -99,7 +99,8 @@ func (p *Profile) Append(dst []byte) (pprof []byte, samples, nanos int64) {
 			b.ranks = append(b.ranks, rank)
 		}
 		n := int64(cores + r.Float64())
-		b.counts[rank], samples = b.counts[rank]+n, samples+n
+		b.counts[rank] += n
+		samples += n
 	}
 	for _, rank := range b.ranks {
 		b.sample(b.stack(rank), b.counts[rank])
@@ -171,7 +172,8 @@ func (b *profileBuilder) describe(id int32) (name, file []byte, line uint64) {
 	typ := appendTitle(appendTitle(b.typ[:0], noun), role)
 	method := appendAll(appendTitle(appendAll(b.method[:0], pickWord(verbs, h)), pickWord(nouns, h>>16)), pickWord(facets, h>>32))
 	p, t, m := string(pkg), string(typ), string(method)
-	switch name, file = b.name[:0], b.file[:0]; b.service.language {
+	name, file = b.name[:0], b.file[:0]
+	switch b.service.language {
 	case "go":
 		name, file = appendAll(name, p, ".(*", t, ").", m), appendAll(file, p, "/", noun, role, ".go")
 	case "java":

@@ -120,7 +120,8 @@ func (m *simulator) open(o *op, at place, parent uint64, start int64) (int, int6
 	e := &m.events[i]
 	own := o.median * math.Exp(o.sigma*m.NormFloat64()) * float64(e.weight) * m.host(o.service, e.region, e.instance).slowness
 	if u := m.Float64(); u < o.slowChance {
-		e.slow, own = true, own*o.slowFactor
+		e.slow = true
+		own *= o.slowFactor
 	} else if u > 0.998 { // a pause or a lock: a Pareto tail
 		own *= 4 * math.Pow(1-m.Float64(), -1/1.3)
 	}
@@ -140,13 +141,15 @@ func (m *simulator) execute(o *op, at place, parent uint64, start int64) int {
 	i, own := m.open(o, at, parent, start)
 	id, failed, stages := m.events[i].id, m.events[i].failed, o.stages
 	if failed && m.Float64() < 0.5 { // refused at once, as opposed to failing at the end
-		stages, own = nil, own/4
+		stages = nil
+		own /= 4
 	}
 	now := start
 	for k, stage := range stages {
 		// Each operation has its own habit of dividing its time among the gaps.
 		gap := int64(float64(own) * (0.1 + 0.5*unit(hash(uint64(o.index), uint64(k)))) * (0.7 + 0.6*m.Float64()))
-		own, now = own-gap, now+gap
+		own -= gap
+		now += gap
 		launch, fatal := now, false
 		for c := range stage {
 			end, broke := m.perform(&stage[c], at, id, launch)
@@ -182,7 +185,8 @@ func (m *simulator) perform(c *call, at place, parent uint64, start int64) (end 
 	end = start
 	for range m.repeats(c) {
 		done, failed := m.once(c, at, parent, start)
-		end, fatal = max(end, done), fatal || failed
+		end = max(end, done)
+		fatal = fatal || failed
 		if !c.fanOut {
 			if fatal && c.repeat > 0 {
 				break
@@ -220,7 +224,8 @@ func (m *simulator) attempt(c *call, at place, parent uint64, start int64) int {
 	}
 	hop := at.hop
 	if c.global && hop < m.plan.hops {
-		hop, m.crossed = hop+1, true
+		hop++
+		m.crossed = true
 	}
 	there := m.enter(c.callee.service, hop)
 	arrival := start + own/2 + m.network(at, there)
@@ -229,7 +234,9 @@ func (m *simulator) attempt(c *call, at place, parent uint64, start int64) int {
 	}
 	j := m.execute(c.callee, there, m.events[i].id, arrival)
 	client, server := &m.events[i], &m.events[j]
-	client.peer, server.remote, m.calls = there.instance, true, append(m.calls, [2]int{i, j})
+	client.peer = there.instance
+	server.remote = true
+	m.calls = append(m.calls, [2]int{i, j})
 	if c.op.class == classClient {
 		client.end, client.failed = server.end+m.network(there, at)+own/2, server.failed
 		if client.end-start > callTimeout { // the server carries on, and outlives its parent
@@ -265,9 +272,11 @@ func (m *simulator) observe() {
 		e := &m.events[i]
 		h := m.host(m.ops[e.op].service, e.region, e.instance)
 		e.ready = e.end + h.delay
-		e.start, e.end = e.start+h.skew, e.end+h.skew
+		e.start += h.skew
+		e.end += h.skew
 		if h.coarse {
-			e.start, e.end = e.start-e.start%1e6, e.end-e.end%1e6
+			e.start -= e.start % 1e6
+			e.end -= e.end % 1e6
 		}
 		if m.cfg.Variant == Messy {
 			switch u := m.Float64(); {

@@ -49,7 +49,8 @@ func (st *Stats) measureTraces(g *Generator, from, to time.Time) {
 				return
 			}
 			events := sim.run(p)
-			sizes, st.Spans = append(sizes, len(events)), st.Spans+len(events)
+			sizes = append(sizes, len(events))
+			st.Spans += len(events)
 			shapes[shapeOf(events)] = struct{}{}
 			for i := range events {
 				if events[i].failed {
@@ -62,7 +63,8 @@ func (st *Stats) measureTraces(g *Generator, from, to time.Time) {
 		})
 	}
 	slices.Sort(sizes)
-	if st.Traces, st.Shapes = len(sizes), len(shapes); len(sizes) > 0 {
+	st.Traces, st.Shapes = len(sizes), len(shapes)
+	if len(sizes) > 0 {
 		for i, q := range []float64{0.5, 0.99, 0.9999, 1} {
 			st.TraceSizes[i] = sizes[int(q*float64(len(sizes)-1))]
 		}
@@ -76,7 +78,8 @@ func shapeOf(events []event) uint64 {
 	for i := len(events) - 1; i >= 0; i-- {
 		e, children := &events[i], uint64(0)
 		for len(stack) > 0 && stack[len(stack)-1].parent == e.id {
-			children, stack = children+stack[len(stack)-1].hash, stack[:len(stack)-1]
+			children += stack[len(stack)-1].hash
+			stack = stack[:len(stack)-1]
 		}
 		if e.failed {
 			children++
@@ -111,7 +114,8 @@ func (st *Stats) measureBatches(g *Generator, from, to time.Time) {
 			zw.Reset(&zipped)
 			_, _ = zw.Write(raw) // a bytes.Buffer takes everything
 			_ = zw.Close()
-			sampled, rawLength = sampled+b.Len(), rawLength+len(raw)
+			sampled += b.Len()
+			rawLength += len(raw)
 		}
 	}
 	st.ActiveServices, st.ActivePairs = len(services), len(pairs)
@@ -130,14 +134,16 @@ func (st *Stats) measureProfiles(g *Generator, from, to time.Time) {
 	var zipped bytes.Buffer
 	built, functions := 0, 0
 	for p := range g.Profiles(0, from, to) {
-		if st.Profiles++; built == 100 {
+		st.Profiles++
+		if built == 100 {
 			continue
 		}
 		prof := p.Build()
 		if built++; built == 1 {
 			st.MinStacks = len(prof.Sample)
 		}
-		st.MinStacks, st.MaxStacks = min(st.MinStacks, len(prof.Sample)), max(st.MaxStacks, len(prof.Sample))
+		st.MinStacks = min(st.MinStacks, len(prof.Sample))
+		st.MaxStacks = max(st.MaxStacks, len(prof.Sample))
 		functions += len(prof.Function)
 		_ = prof.Write(&zipped) // a bytes.Buffer takes everything
 	}

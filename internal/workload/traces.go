@@ -87,7 +87,9 @@ func (c *collector) span(g *Generator, e *event) span.Span {
 		s.Flags = span.RemoteParent
 	}
 	if h.badClock {
-		s.Start, s.End, s.Flags = e.ready-(e.end-e.start), e.ready, s.Flags|span.BadClock
+		s.Start = e.ready - (e.end - e.start)
+		s.End = e.ready
+		s.Flags |= span.BadClock
 	}
 	switch o.service.quirk {
 	case Names:
@@ -101,7 +103,8 @@ func (c *collector) span(g *Generator, e *event) span.Span {
 	if e.failed {
 		f := o.failure(e)
 		s.Status = span.StatusError
-		if c.add(f.message); f.exception != nil {
+		c.add(f.message)
+		if f.exception != nil {
 			c.add(exceptionEvent)
 			c.add(f.exception)
 		}

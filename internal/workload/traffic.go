@@ -44,7 +44,8 @@ func (f *flow) weigh(size float64) {
 		total = 0
 		for i, e := range f.entries {
 			w := math.Exp(ranks[i] + tilt*sizes[i])
-			total, spans = total+w, spans+w*e.size
+			total += w
+			spans += w * e.size
 			f.cumulative[i] = total
 		}
 		if spans/total < size {

@@ -107,7 +107,8 @@ func (a *Archive) Run(ctx context.Context) {
 	a.cluster.Watch(ctx, prefix, func(all bool, changed []coord.Entry) {
 		old := a.view.Load()
 		v := &view{rev: old.rev, bundles: map[string][]*entry{}, replaced: make(chan struct{})}
-		if v.entries = slices.Clip(old.entries); all {
+		v.entries = slices.Clip(old.entries)
+		if all {
 			v.entries = nil
 			clear(byName)
 		}
@@ -139,7 +140,8 @@ func (v *view) apply(c coord.Entry, byName map[string]*entry) {
 			slog.Error("An entry of real traces cannot be read", "key", c.Key, "error", err)
 			*e = entry{name: name, rev: c.Rev} // and is so old that it is deleted
 		}
-		byName[name], v.entries = e, append(v.entries, e)
+		byName[name] = e
+		v.entries = append(v.entries, e)
 	}
 }
 

@@ -112,7 +112,8 @@ func (b *board) serveAsks(ctx context.Context, region string, _ []byte) ([]byte,
 		l = &line{wake: make(chan struct{})}
 		b.regions[region] = l
 	}
-	l.poll, l.until = l.poll+1, time.Now().Add(pollFor+between)
+	l.poll++
+	l.until = time.Now().Add(pollFor + between)
 	l.stir()
 	var asks exact.Asks
 	var wanted []exact.Piece

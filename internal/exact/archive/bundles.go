@@ -119,7 +119,9 @@ func (a *Archive) expired(v *view) (list []*entry) {
 		if e.Bundle == nil {
 			r = &recalls
 		}
-		r.bytes, r.entries, total = r.bytes-e.Bytes, r.entries-1, total+e.Bytes
+		r.bytes -= e.Bytes
+		r.entries--
+		total += e.Bytes
 		if r.bytes < 0 || r.entries < 0 || time.Since(time.Unix(0, e.At)) > a.cfg.Retain {
 			list = append(list, e)
 		}

@@ -99,7 +99,10 @@ func encodeFile(parts []regionPieces) (data []byte, l layout) {
 				for j := first; j < len(ix.rows); j++ {
 					ix.rows[j].offset, ix.rows[j].bytes = int64(len(data)), int64(len(packed))
 				}
-				data, block, first, size = append(data, packed...), next, len(ix.rows), 0
+				data = append(data, packed...)
+				block = next
+				first = len(ix.rows)
+				size = 0
 			}
 		}
 	}
@@ -116,7 +119,8 @@ func encodeFile(parts []regionPieces) (data []byte, l layout) {
 // add puts a piece into the last row.
 func (ix *index) add(p exact.Piece, numbers map[operation]uint32) {
 	r := &ix.rows[len(ix.rows)-1]
-	r.kinds, r.chosen = r.kinds|p.Kinds, r.chosen || p.Kinds&exact.Exemplar != 0 && p.Marks&exact.Follows == 0
+	r.kinds |= p.Kinds
+	r.chosen = r.chosen || p.Kinds&exact.Exemplar != 0 && p.Marks&exact.Follows == 0
 	td, _ := decode(p) // a reader notes it
 	for service, s := range spansOf(td) {
 		op := operation{service, nameOf(s)}
@@ -131,11 +135,13 @@ func (ix *index) add(p exact.Piece, numbers map[operation]uint32) {
 func (ix *index) summary() layout {
 	l := layout{FirstEnd: math.MaxInt64, LastEnd: math.MinInt64}
 	for _, r := range ix.rows {
-		if l.Reasons |= r.kinds; r.chosen {
+		l.Reasons |= r.kinds
+		if r.chosen {
 			l.Chosen++
 		}
 		for _, s := range r.spans {
-			l.FirstEnd, l.LastEnd = min(l.FirstEnd, s.end), max(l.LastEnd, s.end)
+			l.FirstEnd = min(l.FirstEnd, s.end)
+			l.LastEnd = max(l.LastEnd, s.end)
 		}
 	}
 	return l
@@ -162,7 +168,8 @@ func (ix *index) encode() []byte {
 		var end int64
 		for _, s := range r.spans {
 			b = binary.AppendUvarint(b, uint64(s.op)<<1|bit(s.failed))
-			b, end = binary.AppendUvarint(binary.AppendVarint(b, s.end-end), uint64(s.duration)), s.end
+			b = binary.AppendUvarint(binary.AppendVarint(b, s.end-end), uint64(s.duration))
+			end = s.end
 		}
 	}
 	return b
@@ -187,7 +194,8 @@ func decodeIndex(wrapped []byte) (*index, error) {
 		var end int64
 		for j := range r.spans {
 			op := in.Uvarint()
-			if end += in.Varint(); op>>1 >= uint64(len(ix.ops)) {
+			end += in.Varint()
+			if op>>1 >= uint64(len(ix.ops)) {
 				in.Fail("an operation that is not listed")
 			}
 			r.spans[j] = spanRow{uint32(op >> 1), op&1 != 0, end, int64(in.Uvarint())}

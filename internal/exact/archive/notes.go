@@ -116,7 +116,8 @@ func sampleLapses(bundles []*entry, t *Trace, when arrivals) (lapses []exact.Lap
 				lapses = append(lapses, l)
 			}
 		}
-		lapses, covered = append(lapses, b.Lapses...), max(covered, b.To)
+		lapses = append(lapses, b.Lapses...)
+		covered = max(covered, b.To)
 	}
 	return append(lapses, exact.Lapse{From: covered, To: when.end, Why: "its sample for this time has not all come yet"})
 }

@@ -52,7 +52,8 @@ func (a *Archive) Get(ctx context.Context, id span.TraceID) (*Trace, error) {
 	if err == nil {
 		sources, unread = r.gather(limited, b)
 	}
-	if wg.Wait(); ctx.Err() != nil {
+	wg.Wait()
+	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 
@@ -123,7 +124,8 @@ func (a *Archive) askRegion(ctx context.Context, region string, id span.TraceID)
 func recallDoubts(t *Trace, replies []reply, at time.Time) (doubts []string) {
 	when := t.arrivals()
 	for _, r := range replies {
-		if doubts = when.doubts(doubts, r.region, r.lapses, exact.Recalled); r.err != nil {
+		doubts = when.doubts(doubts, r.region, r.lapses, exact.Recalled)
+		if r.err != nil {
 			doubts = append(doubts, r.region+": "+r.err.Error())
 		}
 	}

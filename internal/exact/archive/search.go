@@ -123,8 +123,10 @@ func (s *search) file(ctx context.Context, e *entry) {
 		}
 		s.seen[row.trace] = true
 		t, bytes, unread := s.trace(ctx, row.trace)
-		if s.failed = max(s.failed, unread); t != nil && (s.Match == nil || s.Match(t)) {
-			s.found, s.bytes = append(s.found, t), s.bytes+bytes
+		s.failed = max(s.failed, unread)
+		if t != nil && (s.Match == nil || s.Match(t)) {
+			s.found = append(s.found, t)
+			s.bytes += bytes
 		}
 	}
 }

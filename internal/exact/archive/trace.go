@@ -82,7 +82,9 @@ func (b *builder) add(region string, pieces []exact.Piece) {
 			continue
 		}
 		td, whole := decode(p)
-		if b.kinds, b.bytes = b.kinds|p.Kinds, b.bytes+len(p.OTLP); !whole {
+		b.kinds |= p.Kinds
+		b.bytes += len(p.OTLP)
+		if !whole {
 			b.cut |= p.Kinds
 		}
 		td.ResourceSpans().RemoveIf(b.removeSeen)

@@ -211,7 +211,8 @@ func (f *file) rebuild(ctx context.Context, disk vfs.FS, p *record.Parser) (err 
 			err = walkRecord(body, p, func(b *record.Batch, _ int) { f.index(appendKeys(nil, b), f.size) })
 		}
 		if err == nil {
-			if f.last = arrivalOf(body); f.size == 0 {
+			f.last = arrivalOf(body)
+			if f.size == 0 {
 				f.first = f.last
 			}
 			f.size = next

@@ -46,7 +46,8 @@ func (r *Ring) Find(ctx context.Context, s Search) Found {
 	f := &finder{Ring: r, Search: s, taken: map[span.TraceID]int{}}
 	for _, id := range s.Traces {
 		key := keyOf(id)
-		f.taken[id], f.keys[key>>56] = 0, append(f.keys[key>>56], uint32(key))
+		f.taken[id] = 0
+		f.keys[key>>56] = append(f.keys[key>>56], uint32(key))
 	}
 	for _, file := range slices.Backward(r.snapshot(s.Since)) {
 		switch err := f.file(ctx, &file); {
@@ -86,7 +87,8 @@ type finder struct {
 
 func (f *finder) result() Found {
 	since, lapses := f.Reach()
-	f.found.Since, f.found.Lapses = since, append(f.found.Lapses, lapses...)
+	f.found.Since = since
+	f.found.Lapses = append(f.found.Lapses, lapses...)
 	return f.found
 }
 

@@ -122,7 +122,9 @@ func (r *Ring) skip(requests int, from, to int64, why string) {
 func (r *Ring) note(from, to int64, why string) {
 	if n := len(r.lapses); n == maxLapses || n > 0 && from-r.lapses[n-1].To < int64(exact.Lag) {
 		last := &r.lapses[n-1]
-		last.From, last.To, last.Why = min(last.From, from), max(last.To, to), why
+		last.From = min(last.From, from)
+		last.To = max(last.To, to)
+		last.Why = why
 		return
 	}
 	r.lapses = append(r.lapses, exact.Lapse{From: from, To: to, Why: why})

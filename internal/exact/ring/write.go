@@ -34,7 +34,8 @@ func (r *Ring) flush() {
 	if q.overflowed {
 		r.breakOff()
 	}
-	if r.spare = (queue{bodies: q.bodies[:0], keys: q.keys[:0], requests: q.requests[:0]}); cap(q.bodies) > 8*flushBytes {
+	r.spare = queue{bodies: q.bodies[:0], keys: q.keys[:0], requests: q.requests[:0]}
+	if cap(q.bodies) > 8*flushBytes {
 		r.spare, r.out = queue{}, nil
 	}
 	since, _ := r.Reach()
@@ -70,7 +71,9 @@ func (r *Ring) write(q *queue, start queued, requests []queued) (n int) {
 		f.index(q.keys[start.keys:requests[i].keys], f.size+int64(offset))
 		start = requests[i]
 	}
-	if f.size, f.last = f.size+int64(len(out)), max(f.last, last); f.bytes() >= fileBytes {
+	f.size += int64(len(out))
+	f.last = max(f.last, last)
+	if f.bytes() >= fileBytes {
 		f.seal(r.fs)
 	}
 	return n
@@ -97,7 +100,8 @@ func (r *Ring) writable(need, now int64) (*file, error) {
 		return f, nil
 	}
 	f, err := createFile(r.fs, r.next, now)
-	if r.next++; err == nil {
+	r.next++
+	if err == nil {
 		r.files = append(r.files, f)
 	}
 	return f, err
@@ -152,7 +156,8 @@ func (r *Ring) load(ctx context.Context) {
 	for _, number := range listFiles(r.fs) {
 		f := &file{number: number}
 		sealed := f.readIndex(r.fs) == nil
-		if r.next = number + 2; !sealed {
+		r.next = number + 2
+		if !sealed {
 			if err := f.rebuild(ctx, r.fs, r.parser); ctx.Err() != nil {
 				r.cfg.Bytes = -1
 				return
@@ -166,13 +171,16 @@ func (r *Ring) load(ctx context.Context) {
 		if number != follows {
 			gap(f.first)
 		}
-		if r.files, follows = append(r.files, f), number+1; !sealed {
+		r.files = append(r.files, f)
+		follows = number + 1
+		if !sealed {
 			follows = math.MaxUint64
 		}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if gap(r.since); len(r.files) > 0 {
+	gap(r.since)
+	if len(r.files) > 0 {
 		r.since = min(r.since, r.files[0].first-1)
 	}
 	for _, l := range lapses {

@@ -121,7 +121,8 @@ func (c *courier) round(ctx context.Context, lane Caller) error {
 	if covered := c.last.Sub(time.Unix(0, got.from)); covered < 3*c.period { // a backlog says little about now
 		c.adapt(previous, got.pool.level, len(sample), elapsed)
 	}
-	if bundle.Level, bundle.Want = got.pool.level, c.want; c.least == exact.None {
+	bundle.Level, bundle.Want = got.pool.level, c.want
+	if c.least == exact.None {
 		bundle.Want = 0 // which does not stop the other regions
 	}
 	exemplars, lapses := c.fetch(ctx, got.candidates, follow, plan.Since)
@@ -145,7 +146,8 @@ func askPlan(lane Caller) (plan exact.Plan, follow []exact.Piece, err error) {
 			return plan, nil, err
 		}
 		if len(pieces) > 0 {
-			follow, since = append(follow, pieces...), min(since, plan.Since)
+			follow = append(follow, pieces...)
+			since = min(since, plan.Since)
 		}
 	}
 	plan.Since = since
@@ -183,8 +185,11 @@ func (c *courier) collect(ctx context.Context) collected {
 		}
 		got.pool.raise(h.Level)
 		got.pool.add(r.pieces...)
-		got.from, got.spans, got.tokens[id] = min(got.from, h.From), got.spans+h.Spans, h.Token
-		got.candidates, reach = append(got.candidates, h.Candidates...), min(reach, now-h.RingSince)
+		got.from = min(got.from, h.From)
+		got.spans += h.Spans
+		got.tokens[id] = h.Token
+		got.candidates = append(got.candidates, h.Candidates...)
+		reach = min(reach, now-h.RingSince)
 	}
 	// While the link was cut nobody looked, so a node may have been lost at any time since.
 	for i := range got.lapses {
@@ -216,7 +221,8 @@ func (c *courier) fit(p *pool) []byte {
 // change splits the traces that are under way.
 func (c *courier) adapt(taken, delivered exact.Level, bytes int, elapsed time.Duration) {
 	u := &c.usage
-	u.bytes, u.seconds = u.bytes+float64(bytes), u.seconds+elapsed.Seconds()
+	u.bytes += float64(bytes)
+	u.seconds += elapsed.Seconds()
 	used := u.bytes / u.seconds / (sampleShare * float64(c.cfg.BitsPerSecond) / 8)
 	switch {
 	case delivered > taken:

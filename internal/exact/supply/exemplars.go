@@ -16,7 +16,8 @@ func (c *courier) fetch(ctx context.Context, candidates []candidate, wanted []ex
 	affordable := min(c.walks.left/c.walksEach, c.exemplars.left/2/c.bytesEach, exemplarRate*min(c.period, longestPeriod).Seconds())
 	picks := c.ripe(c.chooser.choose(candidates, int(math.Ceil(affordable))))
 	for _, p := range picks {
-		wanted, since = append(wanted, exact.Piece{Trace: p.Trace, Kinds: p.Kinds}), min(since, p.Start)
+		wanted = append(wanted, exact.Piece{Trace: p.Trace, Kinds: p.Kinds})
+		since = min(since, p.Start)
 	}
 	if len(wanted) == 0 {
 		return nil, nil
@@ -31,11 +32,13 @@ func (c *courier) fetch(ctx context.Context, candidates []candidate, wanted []ex
 	}
 	c.exemplars.left, c.walks.left = c.exemplars.left-float64(len(packed)), c.walks.left-float64(found.walked)
 	if n := float64(len(picks)); n > 0 {
-		c.walksEach, c.bytesEach = (c.walksEach+float64(found.walked)/n)/2+1, (c.bytesEach+float64(len(packed))/n)/2+1
+		c.walksEach = (c.walksEach+float64(found.walked)/n)/2 + 1
+		c.bytesEach = (c.bytesEach+float64(len(packed))/n)/2 + 1
 	}
 	lapses := slices.DeleteFunc(found.lapses, func(l exact.Lapse) bool { return l.To < since })
 	for i := range lapses {
-		lapses[i].From, lapses[i].Kinds = max(lapses[i].From, since), exact.Exemplar
+		lapses[i].From = max(lapses[i].From, since)
+		lapses[i].Kinds = exact.Exemplar
 	}
 	return packed, lapses
 }
@@ -49,12 +52,14 @@ type pick struct {
 // ripe takes new picks, and returns those whose last spans have had time to come.
 func (c *courier) ripe(picks []candidate) (due []candidate) {
 	for _, p := range picks {
-		c.picked, c.walks.left = append(c.picked, pick{waiter{p, c.last}, c.walksEach}), c.walks.left-c.walksEach
+		c.picked = append(c.picked, pick{waiter{p, c.last}, c.walksEach})
+		c.walks.left -= c.walksEach
 	}
 	c.picked = slices.DeleteFunc(c.picked, func(w pick) bool {
 		ready := c.last.Sub(w.since) >= exact.Lag || c.last.Sub(time.Unix(0, w.Start+w.Duration)) > exact.Lag
 		if ready {
-			due, c.walks.left = append(due, w.candidate), c.walks.left+w.walks
+			due = append(due, w.candidate)
+			c.walks.left += w.walks
 		}
 		return ready
 	})

@@ -27,8 +27,10 @@ func (n *Node) mirror(ctx context.Context) {
 		if pieces := n.unmirrored(partners != mirrored); to.Session != "" && len(pieces) > 0 {
 			call, cancel := context.WithTimeout(ctx, searchTime)
 			_, err := peer.CallData(call, n.peer, to.Addr, mirrorPath, struct{}{}, exact.PackPlain(nil, pieces))
-			if cancel(); err != nil {
-				if mirrored = ""; !clock.Sleep(ctx, time.Second) {
+			cancel()
+			if err != nil {
+				mirrored = ""
+				if !clock.Sleep(ctx, time.Second) {
 					return
 				}
 				continue
@@ -52,7 +54,8 @@ func (n *Node) partners() (to coord.Member, sessions string) {
 	live, self := n.cluster.Live(), n.cluster.Self()
 	for i, m := range live {
 		if next := neighbour(live, i); m.ID == self.ID {
-			to, sessions = next, sessions+next.Session
+			to = next
+			sessions += next.Session
 		} else if next.ID == self.ID {
 			sessions += m.Session
 		}
@@ -77,8 +80,10 @@ func (n *Node) unmirrored(all bool) []exact.Piece {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	pieces := n.fresh.pieces
-	if n.fresh = newPool(0, poolBytes); all {
-		if pieces = slices.Clone(n.open.pieces); n.handed != nil {
+	n.fresh = newPool(0, poolBytes)
+	if all {
+		pieces = slices.Clone(n.open.pieces)
+		if n.handed != nil {
 			pieces = append(pieces, n.handed.pieces...)
 		}
 	}

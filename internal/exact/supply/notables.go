@@ -69,7 +69,8 @@ func (n *Node) OnNotable(id span.TraceID, spans []span.Span, why model.Notable) 
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for i, r := range reasons {
-		if c.Reason, c.Service = r.kind, top.Op.ServiceHash; r.kind == exact.Error && failed != nil {
+		c.Reason, c.Service = r.kind, top.Op.ServiceHash
+		if r.kind == exact.Error && failed != nil {
 			c.Service = failed.Op.ServiceHash
 		}
 		if slot := &t.table[i][t.lot(c.Service)>>32%slots]; c.Kinds&r.kind != 0 && t.displaces(&c, slot) {
@@ -151,7 +152,8 @@ func (ch *chooser) choose(candidates []candidate, n int) (picks []candidate) {
 	for ; len(picks) < n && len(ch.waiting) > 0; ch.turn++ {
 		reason := reasons[ch.turn%len(reasons)].kind
 		if q := queues[reason]; len(q) > 0 {
-			picks, queues[reason] = append(picks, ch.waiting[q[0]].candidate), q[1:]
+			picks = append(picks, ch.waiting[q[0]].candidate)
+			queues[reason] = q[1:]
 			ch.chosen.Add(q[0], waiter{ch.waiting[q[0]].candidate, time.Now()})
 			delete(ch.waiting, q[0])
 		}

@@ -44,7 +44,8 @@ func (p *pool) add(pieces ...exact.Piece) {
 			continue
 		}
 		p.has[key] = true
-		if p.sizes[piece.Trace] += len(piece.OTLP); !p.wants(piece.Trace) {
+		p.sizes[piece.Trace] += len(piece.OTLP)
+		if !p.wants(piece.Trace) {
 			piece.OTLP, piece.Marks = nil, exact.Cut
 		}
 		p.pieces = append(p.pieces, piece)

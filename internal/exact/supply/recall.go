@@ -162,7 +162,8 @@ func fewer(lapses []exact.Lapse) []exact.Lapse {
 	}
 	rest := exact.Lapse{From: lapses[maxLapses-1].From, Why: "more nodes may lack requests"}
 	for _, l := range lapses[maxLapses-1:] {
-		rest.From, rest.To = min(rest.From, l.From), max(rest.To, l.To)
+		rest.From = min(rest.From, l.From)
+		rest.To = max(rest.To, l.To)
 	}
 	return append(lapses[:maxLapses-1], rest)
 }

@@ -23,7 +23,8 @@ func (r *roll) update(known []coord.Member) {
 	defer r.mu.Unlock()
 	away := map[string]int64{}
 	for _, m := range known {
-		if away[m.ID] = 0; m.Session == "" {
+		away[m.ID] = 0
+		if m.Session == "" {
 			away[m.ID] = cmp.Or(r.away[m.ID], time.Now().UnixNano())
 		}
 	}

@@ -76,7 +76,8 @@ func (d *decoder) decode(block []byte, visit func(*Request)) error {
 	for d.Reader = codec.NewReader(block); d.Len() > 0; {
 		switch d.Byte() {
 		case entryRequest:
-			if d.readRequest(); d.Err() == nil {
+			d.readRequest()
+			if d.Err() == nil {
 				visit(&d.request)
 			}
 		case entryReset:
@@ -124,10 +125,12 @@ func (d *decoder) readSpan(s *Span) {
 	if flags&flagEnd != 0 {
 		s.End += d.Varint()
 	}
-	if s.Identity = 0; flags&flagIdentity != 0 {
+	s.Identity = 0
+	if flags&flagIdentity != 0 {
 		s.Identity = d.Uint64()
 	}
-	if s.Caller = (Caller{}); flags&flagCaller != 0 {
+	s.Caller = Caller{}
+	if flags&flagCaller != 0 {
 		s.Caller.Service = d.name()
 	}
 	if flags&flagApart != 0 {

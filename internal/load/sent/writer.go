@@ -102,7 +102,8 @@ func flagIf(set bool, flag byte) byte {
 // name writes a string's number in the dictionary, or 0 and the string, which joins it.
 func (w *Writer) name(s string) {
 	n := w.names[s]
-	if w.block = binary.AppendUvarint(w.block, n); n == 0 {
+	w.block = binary.AppendUvarint(w.block, n)
+	if n == 0 {
 		w.names[s], w.block = uint64(len(w.names)+1), codec.AppendBytes(w.block, s)
 	}
 }

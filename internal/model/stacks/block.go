@@ -84,7 +84,8 @@ func report(all []*Series, own, region Weight) Report {
 	var cut, total float64
 	for _, s := range all {
 		c, nanos := float64(s.cutTime()), float64(max(s.Nanos, 1))
-		cut, total = cut+c, total+nanos
+		cut += c
+		total += nanos
 		r.Error = max(r.Error, min(float64(s.slack)/nanos, 1))
 		r.Coarsened = r.Coarsened || s.Version == OtherVersions || own.isHeavy(s.Key, region) && c > overlapGate*nanos
 	}
@@ -113,7 +114,8 @@ func readTotals(data []byte) (all []*Series, units []uint64, trees []byte, err e
 			break
 		}
 		s.nodes = []node{{cut: s.Nanos}}
-		all, units = append(all, s), append(units, unit)
+		all = append(all, s)
+		units = append(units, unit)
 	}
 	return all, units, r.Take(r.Len()), r.Err()
 }
@@ -134,7 +136,8 @@ func Decode(symbols, data []byte, usage entropy.Usage) ([]*Series, error) {
 	r.Reset(trees)
 	r.Measure(usage)
 	for i, s := range all {
-		if s.tree = readTree(r, units[i], names); !s.valid(s.Nanos) {
+		s.tree = readTree(r, units[i], names)
+		if !s.valid(s.Nanos) {
 			r.Fail("a profile's call tree")
 		}
 		if r.Err() != nil {

@@ -78,7 +78,8 @@ func (b *builder) name(name string) (fn uint32, isNew bool) {
 	if fn = b.byName.add(maphash.String(nameSeed, name)); int(fn) < len(b.names) {
 		return fn, false
 	}
-	b.names, b.folded = append(b.names, name), append(b.folded, times{})
+	b.names = append(b.names, name)
+	b.folded = append(b.folded, times{})
 	return fn, true
 }
 
@@ -92,7 +93,8 @@ func (b *builder) clone(name string) string {
 
 // addStack adds a stack whose frames are numbers of names, from the leaf.
 func (b *builder) addStack(frames []uint32, samples, nanos uint64) error {
-	b.samples, b.nanos = b.samples+samples, b.nanos+nanos
+	b.samples += samples
+	b.nanos += nanos
 	if max(samples, b.samples, nanos, b.nanos) > MaxTime {
 		return errTooMuchTime
 	}
@@ -134,18 +136,23 @@ func (b *builder) child(parent, fn uint32, path uint64) uint32 {
 
 // add adds a series, and keeps nothing of its memory.
 func (b *builder) add(s *Series) {
-	b.profiles, b.samples, b.nanos, b.slack = b.profiles+s.Profiles, b.samples+s.Samples, b.nanos+s.Nanos, b.slack+s.slack
+	b.profiles += s.Profiles
+	b.samples += s.Samples
+	b.nanos += s.Nanos
+	b.slack += s.slack
 	b.byName.reserve(len(s.names))
 	b.rank = resize(b.rank, len(s.names))
 	for i, name := range s.names {
 		fn, isNew := b.name(name)
-		if b.rank[i] = fn; isNew {
+		b.rank[i] = fn
+		if isNew {
 			b.names[fn] = b.clone(name)
 		}
 	}
 	for i, f := range s.folded {
 		sum := &b.folded[b.rank[i]]
-		sum.self, sum.total = sum.self+f.self, sum.total+f.total
+		sum.self += f.self
+		sum.total += f.total
 	}
 	b.byPath.reserve(len(s.nodes))
 	b.path, b.a = resize(b.path, len(s.nodes)), resize(b.a, len(s.nodes))
@@ -158,7 +165,8 @@ func (b *builder) add(s *Series) {
 			open[n.depth] = b.child(open[n.depth-1], fn, path[n.depth])
 		}
 		v := &b.vertices[open[n.depth]]
-		v.self, v.cut = v.self+n.self, v.cut+n.cut
+		v.self += n.self
+		v.cut += n.cut
 	}
 }
 
@@ -181,7 +189,8 @@ func (b *builder) sortNames(t *tree) (before []uint32) {
 	b.order = b.order[:0]
 	for fn, n := range uses {
 		if folded := b.folded[fn] != (times{}); n > 0 || folded {
-			b.order, anyFolded = append(b.order, keyed{item: uint32(fn)}), anyFolded || folded
+			b.order = append(b.order, keyed{item: uint32(fn)})
+			anyFolded = anyFolded || folded
 		}
 	}
 	sortByName(b.order, b.names, 0)

@@ -168,7 +168,8 @@ func (c *Cost) addNames(names []string, used []uint16) {
 	for n, name := range names {
 		for levels := used[n]; levels != 0; levels &= levels - 1 {
 			i := bits.TrailingZeros16(levels)
-			cost[i], last[i] = cost[i]+nameCost+letterCost*float64(len(name)-text.Shared(last[i], name)), name
+			cost[i] = cost[i] + nameCost + letterCost*float64(len(name)-text.Shared(last[i], name))
+			last[i] = name
 		}
 	}
 	for i, bytes := range cost {

@@ -36,7 +36,8 @@ func (t *tree) deal() []piece {
 	d := &dealer{tree: t, free: map[int32]uint64{}, under: map[uint32][]span{}}
 	for i := range int32(len(t.nodes)) {
 		if n := t.nodes[i]; n.cut > 0 {
-			d.cuts, d.free[i] = append(d.cuts, i), n.cut
+			d.cuts = append(d.cuts, i)
+			d.free[i] = n.cut
 		}
 	}
 	if d.cuts == nil {
@@ -130,7 +131,8 @@ func (d *dealer) dealLeaves(left []uint64) {
 				p.leaf, p.nanos = int32(fn), min(free, left[fn])
 				left[fn] -= p.nanos
 			}
-			d.pieces, free = append(d.pieces, p), free-p.nanos
+			d.pieces = append(d.pieces, p)
+			free -= p.nanos
 		}
 	}
 }

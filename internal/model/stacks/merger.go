@@ -34,7 +34,8 @@ func (m *Merger) Add(service string, s *Series) {
 	if s.Samples > 0 && s.Nanos%s.Samples == 0 {
 		g.period = s.Nanos / s.Samples
 	}
-	if m.typ = s.Type; m.groups[g] == nil {
+	m.typ = s.Type
+	if m.groups[g] == nil {
 		m.groups[g] = &sum{series: s}
 	} else {
 		m.groups[g].add(s)
@@ -108,7 +109,8 @@ func (m *Merger) Stacks(fn func(Stack)) {
 		pieces := s.deal()
 		slices.SortStableFunc(pieces, func(a, b piece) int { return cmp.Compare(a.node, b.node) })
 		for i, n := range s.nodes {
-			if frames = frames[:max(n.depth, 1)-1]; i > 0 {
+			frames = frames[:max(n.depth, 1)-1]
+			if i > 0 {
 				frames = append(frames, s.names[n.fn])
 			}
 			if n.self > 0 || s.Nanos == 0 && samples < s.Samples {
@@ -170,7 +172,8 @@ func (m *Merger) Pprof() (*profile.Profile, error) {
 	var nanos, samples uint64
 	overflow := false
 	m.Stacks(func(s Stack) {
-		nanos, samples = nanos+s.Nanos, samples+s.Samples
+		nanos += s.Nanos
+		samples += s.Samples
 		overflow = overflow || max(nanos, s.Nanos, samples, s.Samples) > math.MaxInt64
 		g := group{service: s.Service, version: s.Version}
 		if labels[g] == nil {
@@ -202,6 +205,7 @@ func addLocation(p *profile.Profile, name string) *profile.Location {
 	id := uint64(len(p.Location) + 1)
 	f := &profile.Function{ID: id, Name: name}
 	l := &profile.Location{ID: id, Mapping: p.Mapping[0], Line: []profile.Line{{Function: f}}}
-	p.Function, p.Location = append(p.Function, f), append(p.Location, l)
+	p.Function = append(p.Function, f)
+	p.Location = append(p.Location, l)
 	return l
 }

@@ -69,7 +69,8 @@ func scan(s string) (ascii, digits bool) {
 		word := binary.LittleEndian.Uint64([]byte(s[min(at, len(s)-8):][:8]))
 		// After the XOR a digit is under 10, and subtracting 10 sets its top bit.
 		x := word ^ ones*'0'
-		all, digit = all|word, digit|(x-ones*10)&^x
+		all |= word
+		digit |= (x - ones*10) &^ x
 	}
 	return all&(ones*0x80) == 0, digit&(ones*0x80) != 0
 }

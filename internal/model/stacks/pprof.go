@@ -187,9 +187,11 @@ func (p *parser) readFunctions() {
 func (p *parser) firstTwo(message extent) (first, second uint64) {
 	for at := message.from; at < message.to && (first == 0 || second == 0); {
 		tag, value, next := p.field(at, message.to)
-		if at = next; tag == 1<<3 {
+		at = next
+		switch tag {
+		case 1 << 3:
 			first = value
-		} else if tag == 2<<3 {
+		case 2 << 3:
 			second = value
 		}
 	}
@@ -216,7 +218,8 @@ func (p *parser) readLocation(message extent) {
 	from := len(p.lines)
 	for at := message.from; at < message.to; {
 		tag, value, next := p.field(at, message.to)
-		if at = next; tag&^(3<<3) == 0 {
+		at = next
+		if tag&^(3<<3) == 0 {
 			fields[tag>>3&3] = value
 		} else if tag == 4<<3|sized {
 			function := p.number(extent{next - uint32(value), next}, 1)
@@ -245,7 +248,8 @@ func (p *parser) readSamples(c *columns, typ int) bool {
 	p.dropStacks(len(p.lines))
 	framesLeft := MaxFrames
 	for _, message := range p.tables[fieldSample] {
-		if p.readSample(message); p.err != nil {
+		p.readSample(message)
+		if p.err != nil {
 			break
 		}
 		if samples, nanos := c.read(p.values, typ); samples|nanos != 0 {
@@ -261,9 +265,11 @@ func (p *parser) readSample(message extent) {
 	p.locationIDs, p.values = p.locationIDs[:0], p.values[:0]
 	for at := message.from; at < message.to; {
 		tag, value, next := p.field(at, message.to)
-		if at = next; tag>>3 == 1 {
+		at = next
+		switch tag >> 3 {
+		case 1:
 			p.locationIDs = p.appendNumbers(p.locationIDs, tag, value, next)
-		} else if tag>>3 == 2 {
+		case 2:
 			p.values = p.appendNumbers(p.values, tag, value, next)
 		}
 	}

@@ -152,7 +152,8 @@ func appendTree(dst []byte, s *Series) []byte {
 		if n.cut > 0 {
 			dst = binary.AppendUvarint(dst, n.cut/unit)
 		}
-		next, heads = n.depth+1, heads+width
+		next = n.depth + 1
+		heads += width
 	}
 	return dst
 }
@@ -180,7 +181,8 @@ func (p *packer) unpack(s *Series, names *text.Decoder, packed []byte) error {
 	for i := range s.folded {
 		s.folded[i] = times{r.Uvarint() * unit, r.Uvarint() * unit}
 	}
-	if readNodes(r, &s.tree, unit); r.Len() > 0 || !s.valid(s.Nanos) {
+	readNodes(r, &s.tree, unit)
+	if r.Len() > 0 || !s.valid(s.Nanos) {
 		r.Fail("a profile's call tree")
 	}
 	return cmp.Or(plain.Err(), r.Err())

@@ -45,7 +45,8 @@ func sortByWord(items []keyed) {
 		pivot := items[rand.IntN(len(items))].word
 		less := partition(items, pivot)
 		sortByWord(items[:less])
-		if items = items[less:]; less == 0 {
+		items = items[less:]
+		if less == 0 {
 			items = items[partition(items, pivot+1):]
 		}
 	}

@@ -111,7 +111,8 @@ func (t *Table) addEntries(service string, r *codec.Reader, window int64) error 
 		key.Window += window
 		p := t.pile(service, key)
 		p.parts = append(p.parts, bytes.Clone(part))
-		p.bytes, p.nanos = p.bytes+int64(len(part)), p.nanos+nanos
+		p.bytes += int64(len(part))
+		p.nanos += nanos
 		t.services[service].weight.count(key, nanos)
 		t.bytes += int64(len(part))
 		if t.isDue(p) {

@@ -76,10 +76,14 @@ func mergeNames(a, b []string) (names []string, fromA, fromB []uint32) {
 		}
 		var name string
 		if order <= 0 {
-			name, a, fromA = a[0], a[1:], append(fromA, uint32(len(names)))
+			name = a[0]
+			a = a[1:]
+			fromA = append(fromA, uint32(len(names)))
 		}
 		if order >= 0 {
-			name, b, fromB = b[0], b[1:], append(fromB, uint32(len(names)))
+			name = b[0]
+			b = b[1:]
+			fromB = append(fromB, uint32(len(names)))
 		}
 		names = append(names, name)
 	}

@@ -75,7 +75,8 @@ func writeTree(w *entropy.Writer, t *tree, unit uint64, names []string) {
 	for i, last := 0, 1; i < len(names) && !allNames; i++ {
 		uses := len(used) > 0 && used[0] == names[i]
 		w.Bool(colName.In(last), uses)
-		if last = 0; uses {
+		last = 0
+		if uses {
 			used, last = used[1:], 1
 		}
 	}
@@ -87,7 +88,8 @@ func writeTree(w *entropy.Writer, t *tree, unit uint64, names []string) {
 	known, habits := newCallees(root), make([]habit, root+1)
 	var path []open
 	for i, n := range t.nodes {
-		if path = path[:n.depth]; i == 0 {
+		path = path[:n.depth]
+		if i == 0 {
 			n.fn = root
 		} else {
 			writeCallee(w, known, &path[n.depth-1], n.fn)
@@ -172,8 +174,10 @@ func readUsed(r *entropy.Reader, names []string) (used []string) {
 	last := 1
 	for _, name := range names {
 		uses := r.Bool(colName.In(last))
-		if last = 0; uses {
-			used, last = append(used, name), 1
+		last = 0
+		if uses {
+			used = append(used, name)
+			last = 1
 		}
 	}
 	return used
@@ -196,7 +200,8 @@ func readTree(r *entropy.Reader, unit uint64, names []string) tree {
 			n.cut = r.Uint(colCut.In(weightContext(h.cut, children))) * unit
 		}
 		habits[n.fn] = newHabit(n, children)
-		t.nodes, path = append(t.nodes, n), append(path, open{fn: n.fn, left: children})
+		t.nodes = append(t.nodes, n)
+		path = append(path, open{fn: n.fn, left: children})
 		for len(path) > 0 && path[len(path)-1].left == 0 {
 			path = path[:len(path)-1]
 		}

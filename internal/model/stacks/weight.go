@@ -69,7 +69,8 @@ func (w Weight) class(key Key, rung int, region Weight) int {
 func (w Weight) heavyPart(rung int, region Weight) float64 {
 	var heavy, all uint64
 	for key, nanos := range w.nanos {
-		heavy, all = heavy+nanos*uint64(w.class(key, rung, region)), all+nanos
+		heavy += nanos * uint64(w.class(key, rung, region))
+		all += nanos
 	}
 	return float64(heavy) / float64(max(all, 1))
 }

@@ -69,7 +69,8 @@ func (w *wire) longField(at, end uint32) (tag, value uint64, next uint32) {
 func (w *wire) number(message extent, field uint64) uint64 {
 	for at := message.from; at < message.to; {
 		tag, value, next := w.field(at, message.to)
-		if at = next; tag == field<<3 {
+		at = next
+		if tag == field<<3 {
 			return value
 		}
 	}
@@ -90,7 +91,8 @@ func (w *wire) appendNumbers(dst []uint64, tag, value uint64, next uint32) []uin
 		// Most ids take one byte or two, and a branch on that would often be wrong.
 		if i+1 < len(b) && b[i]&b[i+1] < 0x80 {
 			more := uint64(b[i] >> 7)
-			dst, i = append(dst, uint64(b[i]&0x7f)|uint64(b[i+1])<<7&-more), i+1+int(more)
+			dst = append(dst, uint64(b[i]&0x7f)|uint64(b[i+1])<<7&-more)
+			i = i + 1 + int(more)
 			continue
 		}
 		v, n := binary.Uvarint(b[i:])
@@ -98,7 +100,8 @@ func (w *wire) appendNumbers(dst []uint64, tag, value uint64, next uint32) []uin
 			w.malformed("a sample cannot be read")
 			break
 		}
-		dst, i = append(dst, v), i+n
+		dst = append(dst, v)
+		i += n
 	}
 	return dst
 }
