@@ -61,6 +61,12 @@ type shelf struct {
 	linkBytes atomic.Int64
 }
 
+func (*shelf) Prepare(context.Context, string, spool.Entry, func(int64, int64) ([]byte, error)) any {
+	return nil
+}
+
+func (*shelf) Elsewhere(string) bool { return false }
+
 func (*shelf) Heard(context.Context, string, link.Status) (string, error) { return "", nil }
 
 func (s *shelf) Deliver(_ context.Context, _ string, parcels []link.Parcel) error {

@@ -18,6 +18,7 @@ import (
 	"tracefold/internal/coord"
 	"tracefold/internal/link"
 	"tracefold/internal/model"
+	"tracefold/internal/spool"
 	"tracefold/internal/sums"
 )
 
@@ -164,8 +165,11 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 	var guide []byte
 	summed := err == nil && !a.conflict && len(m.Summary().Windows) > 0
 	if summed {
-		l.judgeProfiles(ctx, r, before, m, rec)
-		file, guide, err = l.sum(m, rec.Start)
+		d, ok := a.Prepared.(*digest)
+		if !ok || d.after != r.Hash || len(before) > 0 {
+			d, err = l.digest(ctx, r, before, m, rec.Start)
+		}
+		m, file, guide, rec.ProfilesTo = d.model, d.sums, d.guide, d.profilesTo
 	}
 	lab := label{Region: r.Name, Entry: a.Entry, Confirmed: a.confirmed, Conflict: a.conflict, Record: *rec}
 	var storing errgroup.Group // the model, beside its sums
@@ -191,12 +195,39 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 	return err
 }
 
-// sum is sums.FromModel, behind queries and behind the models that came first.
-func (l *Ledger) sum(m *model.Model, start time.Time) (file sums.File, guide []byte, err error) {
+// digest is what the center works out from a model.
+type digest struct {
+	after      string // the hash of the region's last entry at the time
+	model      *model.Model
+	profilesTo time.Time
+	sums       sums.File
+	guide      []byte
+}
+
+// Prepare digests the model of a region's next window while it crosses the link.
+func (l *Ledger) Prepare(ctx context.Context, region string, e spool.Entry, read func(offset, n int64) ([]byte, error)) any {
+	r, err := l.region(ctx, region)
+	if err != nil || e.Start.Before(r.Next) {
+		return nil
+	}
+	m, err := model.OpenAt(e.ModelBytes, read)
+	if err != nil || m.Summary().Window != e.Length {
+		return nil
+	}
+	d, err := l.digest(ctx, r, nil, m, e.Start.UTC())
+	if err != nil {
+		return nil
+	}
+	return d
+}
+
+// digest runs behind queries, and behind the models that came first.
+func (l *Ledger) digest(ctx context.Context, r *Region, before []*arrival, m *model.Model, start time.Time) (d *digest, err error) {
+	d = &digest{after: r.Hash, model: m, profilesTo: l.judgeProfiles(ctx, r, before, m, start)}
 	l.summing <- struct{}{}
 	defer func() { <-l.summing }()
-	background.Do(func() { file, guide, err = sums.FromModel(m, start) })
-	return file, guide, err
+	background.Do(func() { d.sums, d.guide, err = sums.FromModel(m, start) })
+	return d, err
 }
 
 // open opens the model of rec's window.

@@ -112,6 +112,20 @@ func (l *Ledger) Heard(ctx context.Context, region string, status link.Status) (
 	return r.Hash, nil
 }
 
+// Elsewhere deals the regions out to the center's nodes in order of name, and those of a node that is away to the others.
+func (l *Ledger) Elsewhere(region string) bool {
+	i := slices.IndexFunc(l.Cached().Regions, func(r *Region) bool { return r.Name == region })
+	known, live := l.cluster.Known(), l.cluster.Live()
+	if i < 0 || len(known) == 0 || len(live) == 0 {
+		return false
+	}
+	home := known[i%len(known)]
+	if home.Session == "" {
+		home = live[i/len(known)%len(live)]
+	}
+	return home.ID != l.cluster.Self().ID
+}
+
 // Model returns a region's model by its hash.
 func (l *Ledger) Model(ctx context.Context, region, hash string) ([]byte, error) {
 	r, err := l.region(ctx, region)

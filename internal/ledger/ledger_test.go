@@ -72,6 +72,29 @@ func (c center) send(parcels ...link.Parcel) {
 	}
 }
 
+func TestAPreparedModelIsStoredLikeAnyOther(t *testing.T) {
+	run(t, ledger.Config{}, func(t *testing.T, c center) {
+		p := c.chain(0, "", c.window(0, 0, 0, 0))[0]
+		read := func(offset, n int64) ([]byte, error) { return p.Model[offset : offset+n], nil }
+		early := p
+		if early.Prepared = c.Ledger.Prepare(t.Context(), "r1", p.Entry, read); early.Prepared == nil || c.Ledger.Cached().Region("r1") != nil {
+			t.Fatal("Prepare must make something, and apply nothing")
+		}
+		c.send(early)
+		if err := c.Ledger.Deliver(t.Context(), "r2", []link.Parcel{p}); err != nil {
+			t.Fatal(err)
+		}
+		v, _ := c.Ledger.View(t.Context())
+		a, b := v.Region("r1").Records[0], v.Region("r2").Records[0]
+		for _, names := range [][2]string{{a.Sums.Name, b.Sums.Name}, {a.Model.Name, b.Model.Name}} {
+			x, _ := c.Store.Get(t.Context(), names[0])
+			if y, err := c.Store.Get(t.Context(), names[1]); err != nil || !bytes.Equal(x, y) {
+				t.Errorf("%v differ: %v", names, err)
+			}
+		}
+	})
+}
+
 func (c center) windows(from, to int) []query.Window {
 	c.t.Helper()
 	windows, err := c.Windows(c.t.Context(), query.Filter{From: at(from), To: at(to), Regions: []string{"r1"}})

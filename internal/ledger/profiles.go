@@ -10,17 +10,17 @@ import (
 )
 
 // judgeProfiles flags what m's profiles lack together with those of r's earlier models, and of
-// the arrivals that come before it. If one of those cannot be read, rec is applied all the same.
-func (l *Ledger) judgeProfiles(ctx context.Context, r *Region, before []*arrival, m *model.Model, rec *Record) {
-	var err error
-	rec.ProfilesTo, err = m.JudgeProfiles(func(window time.Time) (earlier []*model.Model, failures error) {
+// the arrivals that come before it. If one of those cannot be read, m is applied all the same.
+// It returns the newest window that m has profiles of.
+func (l *Ledger) judgeProfiles(ctx context.Context, r *Region, before []*arrival, m *model.Model, start time.Time) time.Time {
+	newest, err := m.JudgeProfiles(func(window time.Time) (earlier []*model.Model, failures error) {
 		add := func(m *model.Model, err error) {
 			if failures = errors.Join(failures, err); err == nil {
 				earlier = append(earlier, m)
 			}
 		}
 		for _, old := range r.Holding(window, window.Add(1)) {
-			if old.Start.Before(rec.Start) && !old.ProfilesTo.Before(window) && !r.Apart(old.Start, rec.Start) {
+			if old.Start.Before(start) && !old.ProfilesTo.Before(window) && !r.Apart(old.Start, start) {
 				add(l.openModel(ctx, old.Model))
 			}
 		}
@@ -32,6 +32,7 @@ func (l *Ledger) judgeProfiles(ctx context.Context, r *Region, before []*arrival
 		return earlier, failures
 	})
 	if err != nil {
-		slog.Warn("cannot tell whether a window's stacks are folded too far", "region", r.Name, "window", rec.Start, "err", err)
+		slog.Warn("cannot tell whether a window's stacks are folded too far", "region", r.Name, "window", start, "err", err)
 	}
+	return newest
 }

@@ -111,13 +111,13 @@ func (l *Ledger) remakeSums(ctx context.Context, r *Region, c *change, rec *Reco
 	if err != nil {
 		return err
 	}
-	l.judgeProfiles(ctx, r, nil, m, rec)
-	file, _, err := l.sum(m, rec.Start)
+	d, err := l.digest(ctx, r, nil, m, rec.Start)
 	if err != nil {
 		return err
 	}
+	rec.ProfilesTo = d.profilesTo
 	var op coord.Op
-	rec.Sums, op, err = l.stageFile(ctx, "sums", c.region, rec.Start, file)
+	rec.Sums, op, err = l.stageFile(ctx, "sums", c.region, rec.Start, d.sums)
 	c.ops = append(c.ops, op)
 	return err
 }

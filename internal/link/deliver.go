@@ -23,6 +23,7 @@ const minBase = 2048
 type batch struct {
 	message
 	items []*spool.Item
+	rest  *outgoing // if it is one large model
 }
 
 // queue is the part of the spool that is on its way. It outlives a session, so
@@ -58,7 +59,7 @@ func (q *queue) drop(start time.Time) {
 
 // begun reports whether some center may hold part of an upload.
 func (q *queue) begun() bool {
-	return slices.ContainsFunc(q.list(), func(b *batch) bool { return b.hash != "" })
+	return slices.ContainsFunc(q.list(), func(b *batch) bool { return b.begun || b.rest != nil && b.rest.begun })
 }
 
 // ship delivers the spool until the session ends. Packing, uploading and the
@@ -83,12 +84,10 @@ func (s *session) ship() {
 	stages.Go(func() {
 		defer close(ready)
 		for b := range packed {
-			call, err := s.upload(&b.message, nil)
-			if err != nil {
+			if err := s.uploadBatch(b, func(call func() ([]byte, error)) { ready <- uploaded{b, call} }); err != nil {
 				s.end(err)
 				return
 			}
-			ready <- uploaded{b, call}
 		}
 	})
 	for u := range ready {
@@ -187,6 +186,12 @@ func (s *session) pack() (*batch, error) {
 		if err != nil {
 			break
 		}
+		if room < 0 && !q.whole {
+			if b := s.split(it, file, base, baseHash); b != nil {
+				q.cursor, q.base, q.baseHash = it.Start, file, it.ModelHash
+				return b, nil
+			}
+		}
 		if len(file) <= minBase || q.whole {
 			headings, payloads = append(headings, heading{Entry: it.Entry}), append(payloads, file)
 		} else {
@@ -203,5 +208,5 @@ func (s *session) pack() (*batch, error) {
 	}
 	items = items[:len(headings)]
 	q.cursor, q.base, q.baseHash, q.whole = items[len(items)-1].Start, base, baseHash, false
-	return &batch{message{route: routeDeliver, body: body}, items}, nil
+	return &batch{message: message{route: routeDeliver, body: body}, items: items}, nil
 }

@@ -3,6 +3,7 @@ package link
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"tracefold/internal/clock"
@@ -17,24 +18,31 @@ const (
 	minPatience, maxPatience = 6 * time.Second, 48 * time.Second
 )
 
-var errSilent = errors.New("the center does not answer")
+// elsewhere ends the reply to a heartbeat if the region should use another center node.
+const elsewhere = " elsewhere"
+
+var (
+	errSilent    = errors.New("the center does not answer")
+	errElsewhere = errors.New("another center node should take this region")
+)
 
 // chunkLimit is how long one connection may stall while others work.
 func (t *term) chunkLimit() time.Duration { return 3 * time.Duration(t.patience.Load()) }
 
 // heartbeat sends the region's status. The center answers, if it is in touch
 // with its peers, with the hash of the last entry it has from the region.
-func (s *session) heartbeat() (tip string, err error) {
+func (s *session) heartbeat() (tip string, move bool, err error) {
 	body, err := packJSON(s.status())
 	if err != nil {
-		return "", err
+		return "", false, err
 	}
 	call, err := s.upload(&message{route: routeStatus, body: body}, nil)
 	if err != nil {
-		return "", err
+		return "", false, err
 	}
 	body, err = call()
-	return string(body), err
+	tip, move = strings.CutSuffix(string(body), elsewhere)
+	return tip, move, err
 }
 
 func (s *session) heartbeats() error {
@@ -42,8 +50,12 @@ func (s *session) heartbeats() error {
 		if !clock.Sleep(s.ctx, heartbeatInterval) {
 			return s.ctx.Err()
 		}
-		if _, err := s.heartbeat(); err != nil {
+		_, move, err := s.heartbeat()
+		if err != nil {
 			return err
+		}
+		if _, waiting := s.spool.Usage(); move && waiting == 0 && len(s.cfg.Centers) > 1 && s.moves.Allow() {
+			return errElsewhere
 		}
 	}
 }

@@ -38,19 +38,23 @@ func TestMain(m *testing.M) {
 type receiver struct {
 	t *testing.T
 
-	mu      sync.Mutex
-	got     map[string][]link.Parcel
-	arrived []time.Time
-	status  link.Status
-	forgets bool                // it has no model to give as a base
-	after   func([]link.Parcel) // runs once a delivery is durable
-	busy    time.Duration       // what a delivery takes
+	mu       sync.Mutex
+	got      map[string][]link.Parcel
+	arrived  []time.Time
+	prepared []time.Time // when Prepare was called
+	status   link.Status
+	forgets  bool                // it has no model to give as a base
+	after    func([]link.Parcel) // runs once a delivery is durable
+	busy     time.Duration       // what a delivery takes
 }
 
 func (r *receiver) Deliver(_ context.Context, region string, parcels []link.Parcel) error {
 	time.Sleep(r.busy)
 	r.mu.Lock()
 	for _, p := range parcels {
+		if early, ok := p.Prepared.([]byte); ok && !bytes.Equal(early, p.Model) {
+			r.t.Errorf("window %s was prepared from other bytes", p.Start)
+		}
 		got := r.got[region]
 		if n := len(got); n > 0 && p.Start.Before(got[n-1].End()) {
 			continue
@@ -66,6 +70,21 @@ func (r *receiver) Deliver(_ context.Context, region string, parcels []link.Parc
 	}
 	return nil
 }
+
+// Prepare returns a copy of the model, which it reads from the end.
+func (r *receiver) Prepare(_ context.Context, _ string, e spool.Entry, read func(offset, n int64) ([]byte, error)) any {
+	file := make([]byte, e.ModelBytes)
+	r.mu.Lock()
+	r.prepared = append(r.prepared, time.Now())
+	r.mu.Unlock()
+	for end := e.ModelBytes; end > 0; end -= 1001 {
+		b, _ := read(max(end-1001, 0), min(end, 1001))
+		copy(file[max(end-1001, 0):], b)
+	}
+	return file
+}
+
+func (r *receiver) Elsewhere(string) bool { return false }
 
 func (r *receiver) Model(_ context.Context, region, hash string) ([]byte, error) {
 	for _, p := range r.parcels(region) {
@@ -321,6 +340,33 @@ func TestResumesAfterACut(t *testing.T) {
 	})
 }
 
+func TestTheCenterBeginsOnAModelThatIsStillCrossing(t *testing.T) {
+	run(t, farWAN(), slow, func(t *testing.T, r *rig) {
+		file := fragments(t, 150_000)
+		r.seal(file)
+		r.Drain(time.Minute)
+		if r.parcels("r1")[0].Prepared == nil || r.arrived[0].Sub(r.prepared[0]) < 5*time.Second {
+			t.Errorf("it began at %v on a model that was whole at %v", r.prepared, r.arrived)
+		}
+		// What it made of a model that stalled is dropped, and the upload goes on.
+		for _, cut := range []time.Duration{4 * time.Second, 20 * time.Second, 2 * time.Minute} {
+			before := r.wan.Sent()
+			r.seal(file)
+			time.Sleep(9 * time.Second)
+			r.wan.Cut()
+			time.Sleep(cut)
+			r.wan.Heal()
+			r.Drain(time.Minute)
+			if sent := r.wan.Sent() - before; sent > int64(len(file))*3/2 {
+				t.Errorf("a model of %d bytes took %d on the link", len(file), sent)
+			}
+		}
+		r.forgets = true
+		r.seal(file)
+		r.Drain(time.Minute)
+	})
+}
+
 func TestThousandsOfTinyWindows(t *testing.T) {
 	run(t, farWAN(), link.Config{BitsPerSecond: 20e6}, func(t *testing.T, r *rig) {
 		r.wan.Cut()
@@ -385,6 +431,8 @@ func TestALinkFarSlowerThanConfigured(t *testing.T) {
 	run(t, wan, link.Config{BitsPerSecond: 20e6}, func(t *testing.T, r *rig) {
 		r.seal(noise(t, 0, 1_000_000))
 		r.Drain(2 * time.Minute)
+		r.seal(fragments(t, 500_000)) // more than the center waits for in one call
+		r.Drain(5 * time.Minute)
 	})
 }
 

@@ -41,13 +41,15 @@ type Parcel struct {
 	spool.Entry
 	Model     []byte // matches Entry.ModelHash; nil if the region lost every copy
 	LinkBytes int64  // what the model took on the link
+	Prepared  any    // what Receiver.Prepare made of these very bytes, if anything
 }
 
 // A delivery is a list of headings, then each one's payload.
 type heading struct {
 	spool.Entry
-	Base string `json:",omitempty"` // the hash of the model that the payload is a difference from
-	Lost bool   `json:",omitempty"`
+	Base string   `json:",omitempty"` // the hash of the model that the payload is a difference from
+	Lost bool     `json:",omitempty"`
+	Rest *restRef `json:",omitempty"` // if set, the payload has only the model's names
 }
 
 // maxBatch is the most windows in one delivery.
@@ -77,9 +79,12 @@ func packDelivery(headings []heading, payloads [][]byte) ([]byte, error) {
 	return b, err
 }
 
+// completer returns the model of a parcel whose rest is an upload of its own.
+type completer func(p *Parcel, base, names []byte, rest restRef) ([]byte, error)
+
 // unpackDelivery rebuilds a delivery's models. It asks stored for a base that
 // is not in the delivery itself.
-func unpackDelivery(message []byte, stored func(hash string) ([]byte, error)) ([]Parcel, error) {
+func unpackDelivery(message []byte, stored func(hash string) ([]byte, error), complete completer) ([]Parcel, error) {
 	in := codec.NewReader(message)
 	var headings []heading
 	if err := unpackJSON(in.Bytes(), &headings); err != nil {
@@ -103,17 +108,22 @@ func unpackDelivery(message []byte, stored func(hash string) ([]byte, error)) ([
 			continue
 		}
 		base, ok := models[h.Base]
+		var err error
 		if !ok {
-			var err error
 			if base, err = stored(h.Base); err != nil {
 				return nil, fmt.Errorf("%w: %w", errNoBase, err)
 			}
 		}
-		file, err := model.Patch(base, payload)
+		var file []byte
+		if h.Rest == nil {
+			file, err = model.Patch(base, payload)
+		} else if file, err = complete(&parcels[i], base, payload, *h.Rest); err != nil {
+			return nil, err
+		}
 		switch {
 		case err == nil && spool.Hash(file) == h.ModelHash:
 			parcels[i].Model, models[h.ModelHash] = file, file
-		case h.Base != "" || err != nil:
+		case h.Base != "" || h.Rest != nil || err != nil:
 			return nil, errNoBase
 		default:
 			return nil, fmt.Errorf("%w: the model of %s does not match its hash", codec.ErrCorrupt, h.Start)

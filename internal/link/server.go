@@ -17,6 +17,7 @@ import (
 
 	"tracefold/internal/clock"
 	"tracefold/internal/pki"
+	"tracefold/internal/spool"
 )
 
 // statusLimit is how long a center may take over a heartbeat. It is shorter
@@ -32,11 +33,16 @@ type Receiver interface {
 	// Deliver takes consecutive windows, all before which some center has
 	// confirmed. A nil error confirms that they are durable.
 	Deliver(ctx context.Context, region string, parcels []Parcel) error
+	// Prepare may begin on a model that is about to be delivered, and of which read waits for the bytes.
+	// It must change nothing. If no read fails, the result is the Prepared of the model's Parcel.
+	Prepare(ctx context.Context, region string, e spool.Entry, read func(offset, n int64) ([]byte, error)) any
 	// Model returns a delivered model by its hash. After any error the region
 	// sends its next model whole.
 	Model(ctx context.Context, region, hash string) ([]byte, error)
 	// Heard takes a heartbeat, and returns the Hash of the region's last entry.
 	Heard(ctx context.Context, region string, status Status) (tip string, err error)
+	// Elsewhere reports whether another node would better take the region's deliveries. It is only advice.
+	Elsewhere(region string) bool
 }
 
 // Server is a center node's end of every region's link.
@@ -172,13 +178,29 @@ func (s *Server) status(ctx context.Context, region string, body []byte) ([]byte
 	ctx, cancel := context.WithTimeout(ctx, statusLimit)
 	defer cancel()
 	tip, err := s.receiver.Heard(ctx, region, status)
+	if s.receiver.Elsewhere(region) {
+		tip += elsewhere
+	}
 	return []byte(tip), err
 }
 
 func (s *Server) deliver(ctx context.Context, region string, body []byte) error {
-	parcels, err := unpackDelivery(body, func(hash string) ([]byte, error) { return s.receiver.Model(ctx, region, hash) })
+	var rests []string
+	began := time.Now()
+	parcels, err := unpackDelivery(body, func(hash string) ([]byte, error) { return s.receiver.Model(ctx, region, hash) },
+		func(p *Parcel, base, names []byte, rest restRef) ([]byte, error) {
+			rests = append(rests, rest.Name)
+			return s.complete(ctx, region, p, base, names, rest)
+		})
+	rebuilt := time.Now()
 	if err == nil {
 		err = s.receiver.Deliver(ctx, region, parcels)
+	}
+	slog.Debug("Took a delivery", "region", region, "rebuild_and_prepare", rebuilt.Sub(began), "apply", time.Since(rebuilt), "err", err)
+	if err == nil || errors.Is(err, errNoBase) {
+		for _, name := range rests {
+			s.uploads.remove(region, name)
+		}
 	}
 	if err != nil && !errors.Is(err, errNoBase) {
 		s.complain.Do(func() { slog.Warn("cannot confirm a delivery", "region", region, "err", err) })

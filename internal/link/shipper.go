@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/zeebo/xxh3"
+	"golang.org/x/time/rate"
 
 	"tracefold/internal/clock"
 	"tracefold/internal/coord"
@@ -68,6 +69,7 @@ type Shipper struct {
 	network peer.Network
 	creds   *pki.Credentials
 	pacer   *pacer
+	moves   *rate.Limiter // on a center's advice; they are bounded since the better node may be out of reach
 
 	chunk    int // bytes
 	maxWidth int // chunks in flight
@@ -80,8 +82,9 @@ func NewShipper(sp *spool.Spool, cluster *coord.Cluster, network peer.Network, c
 	bytesPerSecond := cfg.BitsPerSecond / 8
 	s := &Shipper{
 		cfg: cfg, spool: sp, cluster: cluster, network: network, creds: creds,
+		moves: rate.NewLimiter(rate.Every(5*time.Minute), 3*len(cfg.Centers)),
 		// Larger chunks stay longer in flight, which the pacer charges for. Smaller ones have more overhead.
-		chunk: int(min(max(min(bytesPerSecond/5, 32_000), bytesPerSecond/80, 4096), maxChunk)),
+		chunk: int(min(max(min(bytesPerSecond/5, 32_000), bytesPerSecond/80, minChunk), maxChunk)),
 		// At 150 ms and 0.5% loss, one connection carries about 70 kB/s in such chunks.
 		maxWidth: int(min(max(bytesPerSecond/40_000, 12), 64)),
 	}
@@ -163,6 +166,9 @@ func (t *term) run(ctx context.Context) {
 		switch {
 		case ctx.Err() != nil:
 			return
+		case errors.Is(err, errElsewhere):
+			next++
+			continue
 		case errors.Is(err, errNoBase):
 			t.queue = queue{whole: true}
 		case errors.As(err, new(refusal)):

@@ -18,7 +18,8 @@ type message struct {
 	route   string
 	body    []byte
 	reserve int    // the largest reply expected
-	hash    string // of body; set once an upload has begun
+	name    string // of its upload: the hash of body, unless it is given
+	begun   bool   // its upload
 }
 
 // upload sends the chunks of m that the center does not hold. It sends each
@@ -33,7 +34,7 @@ func (s *session) upload(m *message, admit func(bytes int, send func() error) er
 			return s.exchange(frame{kind: kindCall, name: m.route, body: m.body}, m.reserve, s.chunkLimit()+callLimit)
 		}, admit(len(m.body), s.ctx.Err)
 	}
-	chunks := (len(m.body) + s.chunk - 1) / s.chunk
+	chunks := s.chunks(m)
 	held, err := s.resume(m, chunks)
 	if err != nil {
 		return nil, err
@@ -43,8 +44,8 @@ func (s *session) upload(m *message, admit func(bytes int, send func() error) er
 		if held[uint64(i)] {
 			continue
 		}
-		chunk := m.body[i*s.chunk : min((i+1)*s.chunk, len(m.body))]
-		if err := admit(len(chunk), func() error { return s.sendChunk(&sending, frame{kindChunk, m.hash, uint64(i), chunk}) }); err != nil {
+		chunk := s.chunkOf(m, i)
+		if err := admit(len(chunk.body), func() error { return s.sendChunk(&sending, chunk) }); err != nil {
 			return nil, err
 		}
 	}
@@ -53,17 +54,26 @@ func (s *session) upload(m *message, admit func(bytes int, send func() error) er
 		if s.ctx.Err() != nil {
 			return nil, context.Cause(s.ctx)
 		}
-		return s.exchange(frame{kindUploaded, m.route, uint64(chunks), []byte(m.hash)}, m.reserve, s.chunkLimit()+callLimit)
+		return s.exchange(frame{kindUploaded, m.route, uint64(chunks), []byte(m.name)}, m.reserve, s.chunkLimit()+callLimit)
 	}, nil
+}
+
+func (s *session) chunks(m *message) int { return (len(m.body) + s.chunk - 1) / s.chunk }
+
+func (s *session) chunkOf(m *message, i int) frame {
+	return frame{kindChunk, m.name, uint64(i), m.body[i*s.chunk : min((i+1)*s.chunk, len(m.body))]}
 }
 
 // resume returns the chunks of m that an earlier session got to this center.
 func (s *session) resume(m *message, chunks int) (map[uint64]bool, error) {
-	if m.hash == "" {
-		m.hash = spool.Hash(m.body)
+	if m.name == "" {
+		m.name = spool.Hash(m.body)
+	}
+	if !m.begun {
+		m.begun = true
 		return nil, nil
 	}
-	body, err := s.exchange(frame{kind: kindHave, name: m.hash}, min(3*chunks, s.chunk), s.chunkLimit())
+	body, err := s.exchange(frame{kind: kindHave, name: m.name}, min(3*chunks, s.chunk), s.chunkLimit())
 	held := map[uint64]bool{}
 	for in := codec.NewReader(body); in.Len() > 0; {
 		held[in.Uvarint()] = true

@@ -21,6 +21,8 @@ const (
 	chunkCost = 64
 )
 
+var errMissing = errors.New("part of the upload is missing")
+
 // uploads holds unfinished uploads in memory. Losing one costs only a resend.
 type uploads struct {
 	mu       sync.Mutex
@@ -96,7 +98,24 @@ func (u *uploads) held(region, hash string) (list []byte) {
 }
 
 func (u *uploads) remove(region, hash string) {
-	u.with(region, hash, func(p *partial) { clear(p.chunks) })
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.take(region, hash)
+}
+
+// follow returns a function that gives an upload's chunks, or nil for one that has not come.
+// It still works once the upload is removed. follow returns nil if there is no such upload.
+func (u *uploads) follow(region, hash string) (chunk func(n int) []byte) {
+	u.with(region, hash, func(p *partial) {
+		if len(p.chunks) > 0 {
+			chunk = func(n int) []byte {
+				u.mu.Lock()
+				defer u.mu.Unlock()
+				return p.chunks[uint64(n)]
+			}
+		}
+	})
+	return chunk
 }
 
 // assemble joins and checks an upload of n chunks.
@@ -108,7 +127,7 @@ func (u *uploads) assemble(region, hash string, n uint64) ([]byte, error) {
 		}
 	})
 	if uint64(len(chunks)) < n {
-		return nil, errors.New("part of the upload is missing")
+		return nil, errMissing
 	}
 	body := bytes.Join(chunks, nil)
 	if spool.Hash(body) != hash {

@@ -15,7 +15,7 @@ import (
 var frameFormat = codec.Format{Name: "link frame", Magic: "TFLK", Version: 1}
 
 const (
-	maxChunk = 1 << 20
+	minChunk, maxChunk = 4096, 1 << 20
 	// frameBytes bounds what a reply takes besides its body.
 	frameBytes = 8 + codec.Overhead
 	maxFrame   = maxChunk + 1024

@@ -2,6 +2,8 @@ package model
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
 	"fmt"
 	"unsafe"
 
@@ -16,16 +18,13 @@ var diffFormat = codec.Format{Name: "model diff", Magic: "TFdf", Version: 1}
 // those that several services share only once. base may be nil. The result is
 // the file itself if that is no larger.
 func Diff(base, file []byte) []byte {
-	old, err := textsOf(base)
+	split, err := SplitNames(file)
 	if err != nil {
 		return file
 	}
-	current, err := textsOf(file)
-	if err != nil {
-		return file
-	}
-	diff, err := text.Diff(old, current)
-	if err != nil || len(diff)+codec.Overhead >= len(file) {
+	names, err := split.Names(base)
+	diff := binary.LittleEndian.AppendUint32(nil, codec.Checksum(file))
+	if diff = append(codec.AppendBytes(diff, names), split.Rest...); err != nil || len(diff)+codec.Overhead >= len(file) {
 		return file
 	}
 	return diffFormat.Wrap(make([]byte, 0, len(diff)+codec.Overhead), diff)
@@ -41,27 +40,75 @@ func Patch(base, diff []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	in := codec.NewReader(diff)
+	checksum, names := in.Uint32(), in.Bytes()
+	draft, err := PatchNames(base, names, in.Len())
+	if err = cmp.Or(in.Err(), err); err != nil {
+		return nil, err
+	}
+	if draft.Fill(0, in.Take(in.Len())); codec.Checksum(draft.Bytes) != checksum {
+		return nil, fmt.Errorf("%w: the patched file's checksum does not match", codec.ErrCorrupt)
+	}
+	return draft.Bytes, nil
+}
+
+// Split is the two halves of a Diff, for a sender that begins with the one that takes no work.
+type Split struct {
+	Rest []byte // the file without its names and symbols
+	// Rest has the groups from TreesFrom up to TreesTo. Tally reads those in order, after all else.
+	TreesFrom, TreesTo int
+
+	texts text.File
+}
+
+// SplitNames takes the names and symbols out of a model.
+func SplitNames(file []byte) (*Split, error) {
+	m, err := Open(file)
+	if err != nil {
+		return nil, err
+	}
+	s := &Split{texts: m.textsIn(file), TreesFrom: int(m.flatBlob.offset + m.flatBlob.size)}
+	s.Rest, s.TreesTo = s.texts.Rest(), s.TreesFrom+m.summary.Bytes["trees"]
+	return s, nil
+}
+
+// Names returns the model's names and symbols as a difference from those of base, which may be nil.
+func (s *Split) Names(base []byte) ([]byte, error) {
+	old, err := textsOf(base)
+	if err != nil {
+		return nil, err
+	}
+	return text.Diff(old, s.texts)
+}
+
+// PatchNames returns a model that still lacks its Rest, and that the caller must check when it is whole.
+func PatchNames(base, names []byte, restBytes int) (*text.Draft, error) {
 	old, err := textsOf(base)
 	if err != nil {
 		return nil, fmt.Errorf("the base of a diff: %w", err)
 	}
-	return text.Patch(old, diff)
+	return text.Patch(old, names, restBytes)
 }
 
 func textsOf(file []byte) (text.File, error) {
-	f := text.File{Bytes: file}
 	if len(file) == 0 {
-		return f, nil
+		return text.File{}, nil
 	}
 	m, err := Open(file)
 	if err != nil {
-		return f, err
+		return text.File{}, err
 	}
+	return m.textsIn(file), nil
+}
+
+// textsIn finds the lists of names in the file that m was opened from.
+func (m *Model) textsIn(file []byte) text.File {
+	f := text.File{Bytes: file}
 	m.texts(func(key string, blob []byte) {
 		if len(blob) > 0 {
 			from := int(uintptr(unsafe.Pointer(&blob[0])) - uintptr(unsafe.Pointer(&file[0]))) // blob is a slice of file
 			f.Sections = append(f.Sections, text.Section{Key: key, From: from, To: from + len(blob)})
 		}
 	})
-	return f, nil
+	return f
 }

@@ -50,10 +50,7 @@ func (m *Model) unpack(owners []*Service, visit func(*unpacked)) (guide func() (
 	for todo := m.chunks; len(todo)+len(ahead) > 0; ahead = ahead[1:] {
 		for ; len(todo) > 0 && len(ahead) < min(background.Cores(), 8)+1; todo = todo[1:] {
 			c := todo[0]
-			decode := sync.OnceValues(func() (groups []*unpacked, err error) {
-				background.InTurn(func() { groups, err = u.decode(c) })
-				return groups, err
-			})
+			decode := sync.OnceValues(func() ([]*unpacked, error) { return u.decode(c) })
 			ahead = append(ahead, decode)
 			decoders.Go(func() { _, _ = decode() })
 		}
@@ -115,10 +112,14 @@ func (u *unpacker) decodeLinks() error {
 }
 
 func (u *unpacker) decode(c chunk) (groups []*unpacked, _ error) {
-	r, err := u.block(c.blob)
-	if err != nil {
-		return nil, err
+	r, err := u.block(c.blob) // which may wait for the link, so not in a turn
+	if err == nil {
+		background.InTurn(func() { groups, err = u.decodeGroups(c, r) })
 	}
+	return groups, err
+}
+
+func (u *unpacker) decodeGroups(c chunk, r *entropy.Reader) (groups []*unpacked, _ error) {
 	decoder := group.NewDecoder(r)
 	var plain []byte
 	for i := c.first; i < c.first+c.groups; i++ {

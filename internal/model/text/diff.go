@@ -3,7 +3,6 @@ package text
 import (
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -87,7 +86,7 @@ func inParallel(n int, fn func(i int) error) error {
 	return group.Wait()
 }
 
-// Diff returns file with references in place of the names that old has under the same key.
+// Diff returns file's blobs, with references in place of the names that old has under the same key.
 func Diff(old, file File) ([]byte, error) {
 	parts := plan(old, file)
 	err := inParallel(len(parts), func(i int) error {
@@ -115,20 +114,28 @@ func Diff(old, file File) ([]byte, error) {
 		blocks[i] = writePart(parts[i], starts[i], places)
 		return nil
 	})
-	diff := binary.LittleEndian.AppendUint32(make([]byte, 0, len(file.Bytes)/2), codec.Checksum(file.Bytes))
-	diff = binary.AppendUvarint(codec.AppendBytes(diff, Append(nil, common)), uint64(len(parts)))
-	for i, part := range parts {
-		at, between := starts[i], starts[i+1]-starts[i]
-		for _, c := range part {
-			between -= c.To - c.From
-		}
+	diff := binary.AppendUvarint(codec.AppendBytes(nil, Append(nil, common)), uint64(len(parts)))
+	for i := range parts {
 		diff = binary.AppendUvarint(codec.AppendBytes(diff, blocks[i]), uint64(starts[i+1]-starts[i]))
-		diff = binary.AppendUvarint(diff, uint64(between))
-		for _, c := range part {
-			diff, at = append(diff, file.Bytes[at:c.From]...), c.To
-		}
 	}
-	return append(diff, file.Bytes[starts[len(parts)]:]...), nil
+	return binary.AppendUvarint(diff, uint64(len(file.Bytes)-starts[len(parts)])), nil
+}
+
+// Rest returns the bytes that are not in blobs, which a diff leaves out.
+func (f File) Rest() []byte {
+	size := len(f.Bytes)
+	for _, s := range f.Sections {
+		size -= s.To - s.From
+	}
+	rest, at := make([]byte, 0, size), 0
+	for _, s := range f.inOrder() {
+		rest, at = append(rest, f.Bytes[at:s.From]...), s.To
+	}
+	return append(rest, f.Bytes[at:]...)
+}
+
+func (f File) inOrder() []Section {
+	return slices.SortedFunc(slices.Values(f.Sections), func(a, b Section) int { return cmp.Or(a.From-b.From, a.To-b.To) })
 }
 
 // plan pairs file's blobs with old's, and splits them into parts of about equal size.
@@ -141,7 +148,7 @@ func plan(old, file File) (parts [][]change) {
 		total += s.To - s.From
 	}
 	room := 0
-	for _, s := range slices.SortedFunc(slices.Values(file.Sections), func(a, b Section) int { return cmp.Or(a.From-b.From, a.To-b.To) }) {
+	for _, s := range file.inOrder() {
 		if room <= 0 {
 			parts, room = append(parts, nil), max(total/maxParts+1, partBytes)
 		}
@@ -229,91 +236,4 @@ func (c *change) write(w *entropy.Writer, places []int32) {
 			w.Text(colOwn, g.name[g.shared:])
 		}
 	}
-}
-
-func readNames(r *entropy.Reader, names, had, common []string) []string {
-	last, source, at, total := "", 0, 0, 0
-	for range r.Count(colNames) {
-		switch source = r.Below(colSource.In(source), inBase+len(had)); source {
-		case spelled:
-			last = last[:r.Below(colShared, len(last)+1)] + r.Text(colOwn)
-		case inCommon:
-			if at += r.Below(colCommon, len(common)-at); r.Err() == nil {
-				last = common[at]
-			}
-		default:
-			last, had = had[source-inBase], had[source-inBase+1:]
-		}
-		if total += len(last); total > maxBytes {
-			r.Fail("too long a list of names")
-		}
-		if r.Err() != nil {
-			return nil
-		}
-		names = append(names, last)
-	}
-	return names
-}
-
-// Patch returns the file that Diff was given. It fails if old is another file
-// than Diff's, or if this build compresses names to other bytes than the build
-// that made the file.
-func Patch(old File, diff []byte) ([]byte, error) {
-	r := codec.NewReader(diff)
-	checksum := r.Uint32()
-	common, err := Decode(r.Bytes())
-	type part struct {
-		block, between []byte
-		from, to       uint64
-	}
-	parts, size := make([]part, r.Count()), uint64(0)
-	for i := range parts {
-		block, n := r.Bytes(), min(r.Uvarint(), maxFile)
-		parts[i], size = part{block, r.Bytes(), size, size + n}, size+n
-	}
-	// No real diff is this much smaller than its file, so damage cannot ask for much memory.
-	if size > uint64(min(maxFile, 4*len(old.Bytes)+1000*len(diff))) {
-		r.Fail("a diff of too large a file")
-	}
-	if err = cmp.Or(err, r.Err()); err != nil {
-		return nil, err
-	}
-	file := append(make([]byte, size, int(size)+r.Len()), r.Take(r.Len())...)
-	err = inParallel(len(parts), func(i int) error {
-		p := parts[i]
-		return patchPart(file[p.from:p.to], old, common, entropy.NewReader(p.block), p.between)
-	})
-	if err == nil && codec.Checksum(file) != checksum {
-		err = fmt.Errorf("%w: the patched file's checksum does not match", codec.ErrCorrupt)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return file, nil
-}
-
-// patchPart fills out, as far as it can. between is the bytes that are not blobs.
-func patchPart(out []byte, old File, common []string, r *entropy.Reader, between []byte) error {
-	var d Decoder
-	var names []string
-	var blob []byte
-	base := 0
-	for range r.Count(colSections) {
-		gap := r.Below(colGap, len(between)+1)
-		out, between = out[copy(out, between[:gap]):], between[gap:]
-		if base += int(r.Int(colBase)); base < -1 || base >= len(old.Sections) {
-			r.Fail("a list that the base does not have")
-		}
-		if r.Err() != nil {
-			break
-		}
-		had, err := d.decode(old.blob(base))
-		if err != nil {
-			return err
-		}
-		names = readNames(r, names[:0], had, common)
-		blob = Append(blob[:0], names)
-		out = out[copy(out, blob):]
-	}
-	return r.Err()
 }

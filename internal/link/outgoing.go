@@ -1,0 +1,100 @@
+package link
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"tracefold/internal/background"
+	"tracefold/internal/model"
+	"tracefold/internal/spool"
+)
+
+// A model whose rest has more than splitChunks is sent as two uploads.
+const splitChunks = 4
+
+// outgoing is the rest of a large model. It starts to cross while the difference of the
+// names is made, and the center works on the model while the end of it crosses.
+type outgoing struct {
+	message
+	order []int         // of the chunks: the trees go last
+	named chan struct{} // closed once the batch's body is made
+}
+
+// split returns the batch of one large model, or nil if that is small or damaged.
+func (s *session) split(it *spool.Item, file, base []byte, baseHash string) *batch {
+	halves, err := model.SplitNames(file)
+	if err != nil || len(halves.Rest) <= splitChunks*s.chunk {
+		return nil
+	}
+	name := fmt.Sprint(it.Hash(), "/", s.chunk) // two windows may have the same bytes
+	rest := &outgoing{message: message{body: halves.Rest, name: name}, named: make(chan struct{})}
+	for i := range s.chunks(&rest.message) {
+		rest.order = append(rest.order, i)
+	}
+	from := min(halves.TreesFrom/s.chunk+1, halves.TreesTo/s.chunk)
+	to := halves.TreesTo / s.chunk
+	rest.order = slices.Concat(rest.order[:from], rest.order[to:], rest.order[from:to])
+
+	b := &batch{message: message{route: routeDeliver}, items: []*spool.Item{it}, rest: rest}
+	h := heading{Entry: it.Entry, Base: baseHash, Rest: &restRef{name, len(halves.Rest), s.chunk}}
+	go background.Do(func() {
+		defer close(rest.named)
+		began := time.Now()
+		payload, err := halves.Names(base)
+		if err != nil {
+			h, payload = heading{Entry: it.Entry}, file
+		}
+		b.body, _ = packDelivery([]heading{h}, [][]byte{payload}) // the entry came from JSON
+		slog.Debug("Made the difference of a model's names", "window", it.Start, "took", time.Since(began), "bytes", len(payload), "rest_bytes", len(rest.body))
+	})
+	return b
+}
+
+// uploadBatch uploads b, and passes handOver the call that has the center act on it.
+// For a split model that happens before the last chunks are sent, and the center waits for those.
+func (s *session) uploadBatch(b *batch, handOver func(call func() ([]byte, error))) error {
+	var before, after sync.WaitGroup
+	var todo []int
+	if b.rest != nil {
+		held, err := s.resume(&b.rest.message, len(b.rest.order))
+		if err != nil {
+			return err
+		}
+		todo = slices.DeleteFunc(slices.Clone(b.rest.order), func(i int) bool { return held[uint64(i)] })
+		for first := true; len(todo) > 0 && (first || !s.nearlyThere(b.rest, len(todo))); first, todo = false, todo[1:] {
+			if err := s.sendChunk(&before, s.chunkOf(&b.rest.message, todo[0])); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-b.rest.named:
+		case <-s.ctx.Done():
+			return context.Cause(s.ctx)
+		}
+	}
+	call, err := s.upload(&b.message, nil)
+	if err != nil {
+		return err
+	}
+	handOver(func() ([]byte, error) { before.Wait(); return call() })
+	for _, i := range todo {
+		if err := s.sendChunk(&after, s.chunkOf(&b.rest.message, i)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// nearlyThere reports whether the names are ready, and the chunks that are left will cross well within callLimit.
+func (s *session) nearlyThere(rest *outgoing, left int) bool {
+	select {
+	case <-rest.named:
+		return float64(left*s.chunk*8) <= float64(s.pacer.bitsPerSecond())*callLimit.Seconds()/2
+	default:
+		return false
+	}
+}
