@@ -3,6 +3,7 @@ package center_test
 import (
 	"flag"
 	"fmt"
+	"log/slog"
 	"os"
 	"slices"
 	"strings"
@@ -27,6 +28,7 @@ func BenchmarkCommitToApplied(b *testing.B) {
 		b.Skip("it needs -models")
 	}
 	background.Enable(2)
+	slog.SetLogLoggerLevel(slog.LevelDebug) // with TRACEFOLD_TEST_LOG, it shows the steps
 	w := linktest.NewWorld(b)
 	centers := startCenters(w)
 	var regions []linktest.Region

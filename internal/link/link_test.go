@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -365,6 +366,28 @@ func TestTheCenterBeginsOnAModelThatIsStillCrossing(t *testing.T) {
 		r.seal(file)
 		r.Drain(time.Minute)
 	})
+}
+
+func TestLargeModelsCrossThroughFaults(t *testing.T) {
+	file := fragments(t, 40_000)
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			run(t, farWAN(), slow, func(t *testing.T, r *rig) {
+				random := rand.New(rand.NewPCG(seed, 1))
+				for range 12 {
+					r.seal(file)
+					time.Sleep(time.Duration(random.IntN(8000)) * time.Millisecond)
+					group := []*linktest.Group{r.centers, r.centers, r.Group}[random.IntN(3)]
+					name := group.Names[random.IntN(3)]
+					group.Crash(name, seed)
+					time.Sleep(time.Duration(random.IntN(8000)) * time.Millisecond)
+					group.Start(name)
+					time.Sleep(time.Second)
+				}
+				r.Drain(3 * time.Minute)
+			})
+		})
+	}
 }
 
 func TestThousandsOfTinyWindows(t *testing.T) {
