@@ -54,7 +54,7 @@ func (l Layout) Nodes() []config.Node {
 	for _, r := range l.Regions {
 		edge := common
 		edge.Role, edge.Region, edge.Centers = pki.Edge, r.Name, r.Centers
-		edge.SampleOneIn, edge.RecallBytes = s.SampleOneIn, s.RecallBytes
+		edge.SampleOneIn, edge.RecallBytes, edge.ShardRate = s.SampleOneIn, s.RecallBytes, s.ShardRate
 		edge.LinkRate, edge.SpoolBytes, edge.DropKeys, edge.MaxError = s.LinkRate, s.SpoolBytes, s.DropKeys, s.MaxError
 		if r.Centers == nil {
 			for _, h := range l.Centers {

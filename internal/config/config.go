@@ -48,6 +48,7 @@ type Node struct {
 	MaxError    float64  `yaml:"max_error,omitempty"`
 	RecallBytes Bytes    `yaml:"recall_bytes,omitempty"`  // lowers the size of the recall ring
 	SampleOneIn int      `yaml:"sample_one_in,omitempty"` // the uniform sample's highest rate; negative for none
+	ShardRate   Bytes    `yaml:"shard_rate,omitempty"`    // slows shards to so many bytes of cuts a second, to rehearse overload
 
 	// For centers.
 	Link         string        `yaml:"link,omitempty"`    // where regions deliver

@@ -63,6 +63,7 @@ func New(env node.Env) *Edge {
 	models := model.Config{Window: cfg.Window, MaxError: cfg.MaxError, MemoryBytes: e.budget.fitter, CrossRegion: true}
 	e.shards = shard.New(shard.Config{
 		Schedule: e.schedule, Model: models, PendingBytes: int(e.budget.pending), MostLanes: e.budget.lanes, OnNotable: e.real.OnNotable,
+		Rate: int64(cfg.ShardRate),
 	}, env.Cluster, env.Peer, env.Store, e.segments, e.view)
 	e.merge = merge.New(models, env.Peer)
 	e.spool = spool.New(env.Cluster, env.Store, cfg.Region, cfg.Window)

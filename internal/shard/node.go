@@ -38,6 +38,8 @@ type Config struct {
 	Model        model.Config
 	PendingBytes int // of traces being gathered, for each worker
 	MostLanes    int // workers that the node has cores and memory for
+	// Rate, if not 0, is the most bytes of cuts that a worker reads in a second.
+	Rate int64
 	// OnNotable, if set, hears of traces that would make good exemplars. It must
 	// not block, or keep spans.
 	OnNotable func(span.TraceID, []span.Span, model.Notable)

@@ -90,6 +90,9 @@ func (w *worker) run(ctx context.Context, seq uint64) {
 		}
 		a.passIdle()
 		w.busy += time.Since(began) - p.waited
+		if rate := w.node.cfg.Rate; rate > 0 {
+			clock.Sleep(ctx, time.Duration(c.Bytes())*time.Second/time.Duration(rate)-time.Since(began))
+		}
 		for a.schedule.Seals(c.Time, a.window) {
 			if _, err := w.await(ctx, seq); err != nil {
 				return
