@@ -62,7 +62,7 @@ in whole blocks, for services by their rank in one model:
 
 Cutting every block alike thinned rare services that would have fitted the budget whole. The last row is better than before for the busiest services and
 worse for those in the middle. We expected a block to need 16 trees or more, since dealing matches durations by rank. A least size of 1, 4, 16 or 64
-made no clear difference, so there is none.
+made no clear difference, so there is none. Dealing the blocks side by side then took a median service's wall time on 4 cores from 54 to 32 ms.
 
 A search has to deal whole blocks, as a trace's id must lead back to the same trace. After 300,000 spans it passes over large ones if it can (451668d).
 

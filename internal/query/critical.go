@@ -68,25 +68,39 @@ func (l *lottery) rate() float64 {
 	}))
 }
 
-// draw calls fn with a sample of each block that wins a tree, and with how many trees each of its own stands for.
-func (l *lottery) draw(ctx context.Context, fn func(g *groupPaths, sample *group.Block, weight float64)) error {
-	rate, random := l.rate(), rand.New(rand.NewPCG(1, 1)) // the same question gets the same answer
-	luck := random.Float64()
-	for _, t := range l.tickets {
-		share, all := t.trees(rate), float64(t.block.Pieces)
-		trees := math.Ceil(share)
-		if luck += share / trees; luck < 1 {
-			continue
-		}
-		sample := t.block
-		if luck--; trees < all {
-			sample = t.Thin(sample, uint32(trees), random.Float64)
-		}
-		if fn(t.groupPaths, sample, all/share); ctx.Err() != nil {
-			return ctx.Err()
+// win is a ticket that gets some trees.
+type win struct {
+	ticket
+	pieces uint32
+	weight float64 // how many of the block's trees each stands for
+	seed   uint64
+	spans  []regen.Timed // once they are dealt
+}
+
+func (l *lottery) draw() (wins []win) {
+	rate, luck := l.rate(), 0.5 // the same question gets the same answer
+	for i, t := range l.tickets {
+		share := t.trees(rate)
+		if luck += share / math.Ceil(share); luck >= 1 {
+			wins, luck = append(wins, win{t, uint32(math.Ceil(share)), float64(t.block.Pieces) / share, uint64(i), nil}), luck-1
 		}
 	}
-	return nil
+	return wins
+}
+
+// deal keeps the subtrees under the tops.
+func (w *win) deal(blocks *regen.Blocks) {
+	sample := w.block
+	if w.pieces < sample.Pieces {
+		sample = w.Thin(sample, w.pieces, rand.New(rand.NewPCG(w.seed, 1)).Float64)
+	}
+	blocks.Deal(w.Group, sample, w.seed, func(tree []regen.Timed) {
+		for at, s := range tree {
+			if w.roles[s.Path] == top {
+				w.spans = append(w.spans, tree[at:at+int(s.Size)]...)
+			}
+		}
+	})
 }
 
 // timer adds dealt trees to the paths of all shapes, and to those of their own shape.
@@ -103,15 +117,21 @@ type timer struct {
 
 // time deals the lottery's blocks, and fills in Critical.
 func (t *timer) time(ctx context.Context, l *lottery) error {
-	var blocks regen.Blocks
-	err := l.draw(ctx, func(g *groupPaths, sample *group.Block, weight float64) {
-		blocks.Deal(g.Group, sample, uint64(t.trees), func(tree []regen.Timed) {
-			for at, s := range tree {
-				if g.roles[s.Path] == top {
-					t.add(g, tree[at:at+int(s.Size)], weight)
-				}
+	wins := l.draw()
+	runs := slices.Collect(slices.Chunk(wins, 1+len(wins)/(2*readers)))
+	err := inOrder(ctx, len(runs), func(i int) ([]win, error) {
+		var blocks regen.Blocks
+		for j := 0; j < len(runs[i]) && ctx.Err() == nil; j++ {
+			runs[i][j].deal(&blocks)
+		}
+		return runs[i], nil
+	}, func(run []win) error {
+		for _, w := range run {
+			for rest := w.spans; len(rest) > 0; rest = rest[rest[0].Size:] {
+				t.add(w.groupPaths, rest[:rest[0].Size], w.weight)
 			}
-		})
+		}
+		return nil
 	})
 	// Each top's time is known exactly, so the sample only has to share it out.
 	for _, p := range t.all.Children {
