@@ -29,7 +29,7 @@ const (
 var (
 	fileFormat   = codec.Format{Name: "segment file", Magic: "TFSG", Version: 1}
 	streamFormat = codec.Format{Name: "segment stream", Magic: "TFSS", Version: 1}
-	recordFormat = codec.Format{Name: "segment record", Magic: "TFSR", Version: 1}
+	recordFormat = codec.Format{Name: "segment record", Magic: "TFSE", Version: 1}
 )
 
 // appendMark appends an offset: a file's header, or a message on a stream.

@@ -37,7 +37,7 @@ const (
 )
 
 var (
-	recordFormat = codec.Format{Name: "request in the recall ring", Magic: "TFRR", Version: 1}
+	recordFormat = codec.Format{Name: "request in the recall ring", Magic: "TFRQ", Version: 1}
 	indexFormat  = codec.Format{Name: "index of the recall ring", Magic: "TFRI", Version: 1}
 	le           = binary.LittleEndian
 )
