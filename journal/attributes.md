@@ -121,7 +121,29 @@ values of a key, in services of up to 8,192 spans. On 90 fresh runs the misses f
 inheritance and about 11% more bytes in such services. In the four that are left, the tenant is at most 3.1 standard errors slow in the real
 traces. Only quotas for every value would hold those.
 
+### How small a cause can be
+
+We had put the remaining misses down to tiny tenants. Runs of 24 services on hundreds of seeds, with each miss listed by its number of spans,
+showed that some were not tiny, and had reasons of their own:
+
+| Miss | Reason | Change |
+|---|---|---|
+| Tenants with 157 and 295 spans | Only values of up to 128 spans, in services of up to 8,192, could be doubtful | Any size in a small service, and up to 1,024 spans with 7 nats in a large one |
+| A zone with 1,841 spans, 9.7 standard errors out | A cause had to be 1.27 times slower, but the gate is 10% | 1.1 times is enough for a resource value with 256 spans |
+| Canaries | A resource belongs to one cause, and a suspect zone took the canary's | Canaries come first |
+
+Afterwards, at 100 to 4,000 spans/s, none of 1,925 planted causes with 200 spans or more missed its error rate or p99, and 96 of 3,025 smaller ones did.
+The largest of those had 173 spans and stood out by 1.2 standard errors. So 200 is a measured limit and no proof: a cause that does not show in the real
+traces can miss at any size. Over half of these seeds had guided the changes. On the 200 fresh ones that we also ran with the old code, neither version had a miss
+above 70 spans, and the small misses were level (44 before, 47 after). The cost is 9% more bytes of counts (2.14 to 2.34 MB at 100,000 spans/s), and the pod equals the parent's on 94% of spans, down from 97%.
+
 Causes are 1.1 of the 2.8 MB of counts at the reference load, and the part that grows most with the spans.
+
+## Placeholders that come once or twice
+
+A key with 60 opaque values in a window, each in one trace, misses the gate and is not flagged. A request id in a service with 60 traces gives the
+merge the very same counts, so a flag for one is a flag for every quiet service. Values that come twice differ only by a factor of two in a sketch that is good to 13%,
+and an id that is on two spans of some of a service's traces looks the same. We left the bar at 2.5 traces a value, by this reasoning and without a trial of a lower one.
 
 ## Inheritance, and one trace for one id
 

@@ -16,6 +16,8 @@ const (
 	maxKeyCauses = 4
 	// In a service of up to smallService spans, doubtfulEvidence is enough for a key's first doubtfulRounds causes.
 	smallService, doubtfulEvidence, doubtfulRounds = 8192, 4, 2
+	// In a larger service, a value of up to doubtfulSpans needs leastEvidence, but no allowance for inflation.
+	doubtfulSpans = 1024
 )
 
 // suspect is a value, and the sums of scores that its spans would have by chance.
@@ -155,6 +157,15 @@ func inflation(all []suspect) (factor float64, known bool) {
 	return min(max(squares[len(squares)/2]/medianOfChiSquare, 1), 16), true
 }
 
+// leastSlowdown is in octaves. A zone or version with many spans misses the gate on
+// its p99 when it is a tenth slower. Other keys have too many values that are.
+func (s *suspect) leastSlowdown() float64 {
+	if s.key == resourceKey && s.n >= doubtfulSpans/4 {
+		return 0.14
+	}
+	return 0.35
+}
+
 // judge reports whether the suspect's excess is both sure and large enough to matter.
 func (s *suspect) judge(inflation float64) bool {
 	var slow float64
@@ -163,7 +174,7 @@ func (s *suspect) judge(inflation float64) bool {
 		step, least := 1.0, max(0.5*s.variance[i], 0.005*s.weight[i])
 		switch i % kinds {
 		case octaves:
-			step, least = 0.5, 0.35*s.weight[i]
+			step, least = 0.5, s.leastSlowdown()*s.weight[i]
 		case inTail:
 			least = max(s.variance[i], 0.01*s.weight[i])
 		}
@@ -215,7 +226,8 @@ func (b *builder) isCanary(s *suspect) bool {
 // isDoubtful reports whether a judged suspect looks bad, but is in too few traces to be sure of.
 // Its quotas cost little, and people will look at it.
 func (b *builder) isDoubtful(s *suspect) bool {
-	return b.spans <= smallService && s.n <= 128 && s.sure >= doubtfulEvidence && (s.key == resourceKey || b.t.keys[s.key].follows())
+	looksBad := b.spans <= smallService && s.sure >= doubtfulEvidence || s.n <= doubtfulSpans && s.sure >= leastEvidence
+	return looksBad && (s.key == resourceKey || b.t.keys[s.key].follows())
 }
 
 // findCauses gives the keys their causes, without quotas.
@@ -267,7 +279,7 @@ func (b *builder) findCauses() {
 func (b *builder) chooseCauses(found []suspect) {
 	// Of two values that mark the same spans, such as a version and its one pod, the broader key is the likelier cause.
 	slices.SortStableFunc(found, func(x, y suspect) int {
-		return cmp.Or(cmp.Compare(float32(y.strength), float32(x.strength)),
+		return cmp.Or(cmp.Compare(bit(x.doubtful), bit(y.doubtful)), cmp.Compare(float32(y.strength), float32(x.strength)),
 			cmp.Compare(len(b.t.domainOf(x.key, &x.cause).words), len(b.t.domainOf(y.key, &y.cause).words)))
 	})
 	found = found[:min(len(found), 64*maxCauses)]
@@ -281,13 +293,27 @@ func (b *builder) chooseCauses(found []suspect) {
 			old := key.causes
 			// A group comes last, so that it leaves out its values that are causes themselves.
 			key.causes = append(slices.Clone(old), s.cause)
+			if b.isCanary(s) { // it comes first, or its zone could take its resources
+				key.causes = append([]cause{s.cause}, old...)
+			}
 			slices.SortStableFunc(key.causes, func(x, y cause) int { return cmp.Compare(len(x.values), len(y.values)) })
-			if s.key != resourceKey || slices.Contains(b.t.causeOf(s.key), int8(round)) {
+			if s.key != resourceKey || b.t.everyCauseHasResources() {
 				kept++
-			} else { // stronger causes cover all its resources
+			} else { // it adds nothing to the stronger causes
 				key.causes = old
 			}
 			s.values = nil
 		}
 	}
+}
+
+// everyCauseHasResources reports whether none of the resource's causes is covered by those before it.
+func (t *Table) everyCauseHasResources() bool {
+	causeOf := t.causeOf(resourceKey)
+	for i := range t.keys[resourceKey].causes {
+		if !slices.Contains(causeOf, int8(i)) {
+			return false
+		}
+	}
+	return true
 }

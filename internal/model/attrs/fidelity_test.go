@@ -203,10 +203,31 @@ func TestACanaryTooSmallToJudgeKeepsItsLatency(t *testing.T) {
 	}
 }
 
-// The planted tenants have about 30 to 50 spans, in a handful of traces.
+func TestACanaryInASlowZoneKeepsItsLatency(t *testing.T) {
+	sent := repeat(3000, func(rng *rand.Rand, i int) trace {
+		s := made(rng, "shop", "op", float64(1+7*bit(i%3 == 0)))
+		s.Resource = span.NewResource([]*span.Pair{str("version", i%600 == 0), str("zone", i%3)})
+		return trace{s}
+	})
+	dealt := fit(t, sent, fitOptions{}).deal(sent, true)
+	for key, value := range map[string]string{"version": "true", "zone": "0"} {
+		for _, q := range []float64{0.01, 0.5, 0.99} {
+			has := func(s *span.Span) bool { return valueOf(s, key) == value }
+			_, want := outcome(sent, q, has)
+			if _, got := outcome(dealt, q, has); math.Abs(got/want-1) > 0.1 {
+				t.Errorf("%s: quantile %v is %v, want %v", key, q, got, want)
+			}
+		}
+	}
+}
+
 func TestACauseInASmallServiceKeepsItsErrorsAndLatency(t *testing.T) {
-	for _, seed := range []uint64{103, 106, 113, 120} {
-		g, sent := generate(workload.Config{Seed: seed, SpansPerSecond: 300, Services: workload.SmallServices, Variant: workload.Incident})
+	for seed, rate := range map[uint64]float64{
+		103: 300, 106: 300, 113: 300, 120: 300, // tenants with about 30 to 50 spans, in a handful of traces
+		1063: 1000, 2010: 1000, // tenants with a few hundred spans, which share their luck
+		2053: 1000, // a zone that is only a little slower
+	} {
+		g, sent := generate(workload.Config{Seed: seed, SpansPerSecond: rate, Services: workload.SmallServices, Variant: workload.Incident})
 		dealt := fit(t, sent, fitOptions{shards: 3}).deal(sent, true)
 		for _, c := range g.Causes() {
 			for _, all := range []bool{true, false} {
