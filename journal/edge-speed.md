@@ -59,7 +59,7 @@ That is no result, and it needs a profile to be kept fresh, so we left it out.
 
 To save time I ran four regions at once on 32 vCPUs. The load average reached 130, the loads fell behind, and the comparisons were void.
 
-## What is left
+## What was left
 
 An edge's CPU on the reference workload, over HTTP, at `e8f9d3d`:
 
@@ -77,3 +77,76 @@ expanding them, and a cache of each service's symbols for profiles.
 
 JSON was the worst gap, and was [fixed later](otlp-json.md). Its time was in pdata's decoder, and in our scan that bounds the nesting. Next come many
 profiles, where reading and decompressing them was the largest cost by far. With one hot operation, map look-ups rose among the top three costs.
+
+# Second round: the whole edge again
+
+After each stage had been tuned alone, we profiled whole edges again, in search of 170,000 spans per CPU-second. **We found no large cost that
+could be avoided, and the whole edge did not get measurably faster.**
+
+## Where the time goes
+
+Each column is percent of the CPU in 60 s profiles from before `f37aa4d`. The VMs had 2 cores, and ran commits from earlier in the same round. The other columns are
+regions of three edges on a busy 32-vCPU machine in their first minutes, when dictionaries and tables still grow. There the rates are low, so commits
+and profiles weigh more than they would at full rate.
+
+| | Reference, 3 VMs | Reference, 7 VMs | Reference | Fat, VMs | Small batches | Many profiles |
+|---|---|---|---|---|---|---|
+| Decompression | 11 | 9 | 11 | 15 | 12 | 13 |
+| Replication and syncs | 11 | 10 | 11 | 13 | 11 | 13 |
+| Merging | 9 | 16 | 11 | 12 | 8 | 6 |
+| Fitting | 8 | 14 | 10 | 9 | 7 | 12 |
+| gRPC, and queueing the frame | 8 | 6 | 8 | 9 | 15 | 4 |
+| Reading profiles | 7 | 2 | 7 | 2 | 7 | 23 |
+| Encoding records | 6 | 4 | 5 | 3 | 7 | 2 |
+| Sealing | 5 | 5 | 6 | 6 | 5 | 3 |
+| The walk | 5 | 4 | 5 | 4 | 6 | 1 |
+| Cutting, decoding and assembling slices | 9 | 11 | 9 | 7 | 7 | 3 |
+| Expanding records | 3 | 5 | 4 | 4 | 3 | 1 |
+| HTTP and calls between nodes | 4 | 7 | 4 | 6 | 3 | 10 |
+| Go's scheduler | 4 | 4 | 3 | 5 | 3 | 6 |
+| Recall and exemplars | 3 | 2 | 2 | 4 | 2 | 0 |
+| The collector | 2 | 2 | 2 | 1 | 2 | 1 |
+| etcd and the rest | 4 | 1 | 3 | 1 | 2 | 4 |
+
+The local regions took 200,000 spans/s, 150,000 in small batches, and 30,000 with 600 profiles a second.
+
+System calls, `memmove` and `memclr` together are about 22%, which had looked like one thing to fix. By caller they are dozens. On the VMs' reference workload the largest are
+a segment's `pwrite` (1.9%), its `fsync` (1.8%) and sending it (1.6%). No one copy is over 0.7%, and writing the recall ring is 0.6%.
+
+## Comparing binaries on a busy machine
+
+Runs one after another differ by more than any gain that was on offer. So one region ran a different binary on each edge, and the binaries changed places
+between runs. The figures are CPU-seconds in a minute, without what depends on a node's role or luck: merging, etcd, calls, recall and holding copies.
+
+| Region | Before | With profile-guided optimisation | With `GOAMD64=v3` | With `f37aa4d` and `31820a8` |
+|---|---|---|---|---|
+| Reference, 4 edges | 15.7, 15.9 | 16.9 | | 16.3 |
+| Again | 16.7 | 16.9, 16.8 | | 16.1 |
+| Again | 17.0 | 16.9 | 17.3 | 17.3 |
+| Small batches, 3 edges | 24.0 | | 25.3 | 24.3 |
+| Fat, 3 edges | 17.6 | | 18.2 | 18.5 |
+| Many profiles, 3 edges | 20.8 | | 21.1 | 21.0 |
+
+Nothing here beats the binary that we had, and this method cannot show a difference of less than about 5%.
+
+## What was tried
+
+| Idea | Result | Kept |
+|---|---|---|
+| Stage a slice's definitions in pooled memory (`f37aa4d`) | Copying them fell from 0.15 to 0.31 s a minute to 0.03 to 0.09, of an edge's 23 to 33 | Yes |
+| Search the ring in the pooled buffer that a request was inflated into (`f37aa4d`) | The clone had been 5% of all bytes allocated, and about 0.2% of the CPU | Yes |
+| Write gRPC's empty answer without a protobuf codec (`31820a8`) | Answering fell from 0.09 to 0.21 s a minute to 0.07 to 0.11, and with small batches from 0.29 to 0.16 | Yes |
+| Profile-guided optimisation, with a profile of the reference workload | No gain, for the third time | No |
+| `GOAMD64=v3` | I expected its shifts to speed up inflating. They did not: `BenchmarkServer` took 1,110 and 1,560 ns a span against 1,098 and 1,464 | No |
+| Not rewriting a segment's header after each sync | In a loop of 48 kB appends and syncs, 130 to 203 µs of CPU against 141 to 188. It costs nothing, and tells damage from a torn tail | No |
+| `O_DIRECT` | In the same loop, 103 to 139 µs. That is about a quarter of the 4 to 6% that writes and syncs take, for aligned frames and reads from the disk | No |
+
+Three more were only reckoned:
+
+- **A larger read buffer for gRPC.** All its reads are 0.5% of an edge, and over TLS every connection would hold the buffer for good.
+- **Merging a service's profiles only at the seal**, when memory allows. Merging as they come is 10% of the many-profiles run, and perhaps half of that is repeated
+  work. But the other half would move into the seal, and so into the data's age.
+- **A longer beat between commits** is the one setting that [saves CPU](acknowledgement-path.md), but acknowledgement p99 has no room for it.
+
+What remains is spread too thinly for tuning. A large gain would have to come from doing less: merging fewer bytes for each shard, as a region's
+partial models grow with its number of shards, or senders that use larger batches.
