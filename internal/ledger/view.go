@@ -105,7 +105,7 @@ func (d *draft) update(kind, name string, e coord.Entry) error {
 	d.owned[kind] = true
 	switch kind {
 	case kindHead:
-		d.headRev = e.Rev
+		d.Head, d.headRev = Head{}, e.Rev // or decoding would reuse a slice that earlier views hold
 		return format.UnwrapJSON(e.Value, &d.Head)
 	case kindHorizon:
 		d.Horizon, d.horizonRev = Horizon{}, e.Rev

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -25,4 +26,19 @@ func FuzzRecord(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestANewHeadLeavesEarlierViewsAlone(t *testing.T) {
+	head := func(restarts ...time.Time) []coord.Entry {
+		return []coord.Entry{{Key: key("r1", kindHead, ""), Value: format.WrapJSON(Head{Epoch: 2, Restarts: restarts})}}
+	}
+	first, second := time.Unix(600, 0).UTC(), time.Unix(6000, 0).UTC()
+	earlier := emptyView(Config{}).with(head(first), Config{})
+	newer := earlier.with(head(second), Config{})
+	if got := earlier.Region("r1").Restarts; !slices.Equal(got, []time.Time{first}) {
+		t.Errorf("the earlier view's restarts became %v", got)
+	}
+	if got := newer.Region("r1").Restarts; !slices.Equal(got, []time.Time{second}) {
+		t.Errorf("the newer view's restarts are %v", got)
+	}
 }
