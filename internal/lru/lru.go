@@ -40,5 +40,5 @@ func (c *Cache[K, V]) Add(key K, value V, weight int) {
 	}
 }
 
-// Weight is that of all the values kept.
-func (c *Cache[K, V]) Weight() int { return c.weight }
+// Remove forgets a key.
+func (c *Cache[K, V]) Remove(key K) { c.entries.Remove(key) }

@@ -4,13 +4,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"math"
 	"sync"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"tracefold/internal/codec"
 	"tracefold/internal/ledger"
+	"tracefold/internal/lru"
 )
 
 // cache keeps what is made from immutable files, up to a number of bytes.
@@ -18,9 +16,8 @@ type cache struct {
 	largest int64 // one entry must not push out all the others
 
 	mu      sync.Mutex
-	entries *simplelru.LRU[part, entry]
+	entries *lru.Cache[part, any]
 	loading map[part]chan struct{}
-	free    int64
 }
 
 // part names a range of a file, or with n == 0, what was made from it.
@@ -42,17 +39,11 @@ func answerKey(question string, pieces []ledger.Piece) part {
 	return part{file: string(hash[:])}
 }
 
-type entry struct {
-	value any
-	bytes int64
-}
-
 // entryCost is about what the cache itself takes for an entry.
 const entryCost = 200
 
 func newCache(bytes int64) *cache {
-	entries, _ := simplelru.NewLRU[part, entry](math.MaxInt, nil)
-	return &cache{largest: bytes / 3, entries: entries, loading: map[part]chan struct{}{}, free: bytes}
+	return &cache{largest: bytes / 3, entries: lru.New[part, any](int(bytes)), loading: map[part]chan struct{}{}}
 }
 
 // cached returns the value of p. If another query is loading it, it waits for
@@ -81,7 +72,7 @@ func cached[T any](ctx context.Context, c *cache, p part, load func() (value T, 
 	}
 	c.mu.Unlock()
 	if ok {
-		return e.value.(T), nil
+		return e.(T), nil
 	}
 	v, bytes, err := load()
 	if err == nil {
@@ -93,16 +84,9 @@ func cached[T any](ctx context.Context, c *cache, p part, load func() (value T, 
 func (c *cache) put(p part, value any, bytes int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if old, ok := c.entries.Peek(p); ok {
-		c.entries.Remove(p)
-		c.free += old.bytes
-	}
 	if bytes += entryCost; bytes > c.largest {
+		c.entries.Remove(p) // it may have grown since it was put
 		return
 	}
-	c.entries.Add(p, entry{value, bytes})
-	for c.free -= bytes; c.free < 0; {
-		_, old, _ := c.entries.RemoveOldest()
-		c.free += old.bytes
-	}
+	c.entries.Add(p, value, int(bytes))
 }

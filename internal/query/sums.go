@@ -111,19 +111,6 @@ func (e *Engine) Sums(ctx context.Context, q SumsQuery) (*Sums, error) {
 	})
 }
 
-// Services returns the services that have spans, sorted.
-func (e *Engine) Services(ctx context.Context, f Filter) ([]string, error) {
-	result, err := e.Sums(ctx, SumsQuery{Filter: f, By: ByService, CountsOnly: true})
-	if err != nil {
-		return nil, err
-	}
-	names := make([]string, len(result.Series))
-	for i, s := range result.Series {
-		names[i] = s.Service
-	}
-	return names, nil
-}
-
 func (e *Engine) series(ctx context.Context, s *selection, q SumsQuery) ([]*Series, error) {
 	if q.Table == sums.Totals && (q.By&ByName != 0 || q.MatchName != nil) {
 		q.Table = sums.Operations
