@@ -7,6 +7,7 @@ import (
 
 	"tracefold/internal/model"
 	"tracefold/internal/spool"
+	"tracefold/internal/store"
 )
 
 // Two things keep the spool within its bound. Intake pushes back while the room left
@@ -18,8 +19,7 @@ func (e *Edge) spoolLimit() int64 {
 	if limit := e.env.Config.SpoolBytes; limit > 0 {
 		return int64(limit)
 	}
-	const copies = 3
-	return e.budget.spool * int64(max(e.env.Cluster.Size(), copies)) / copies
+	return store.Capacity(e.budget.spool, e.env.Cluster.Size())
 }
 
 // unsealed returns how many windows that are not committed may hold data: those from

@@ -7,11 +7,10 @@ import (
 	"time"
 
 	"tracefold/internal/coord"
+	"tracefold/internal/store"
 )
 
 const (
-	// copies is how many the store keeps of a file.
-	copies = 3
 	// ledgerBytes bounds the records themselves, which are in etcd and in every
 	// node's memory. It is about 250,000 windows.
 	ledgerBytes = 256 << 20
@@ -79,7 +78,7 @@ func (l *Ledger) target(v *View, now time.Time) Horizon {
 	models, sums, records := v.uses()
 	limit := int64(math.MaxInt64)
 	if l.cfg.NodeBytes > 0 {
-		limit = l.cfg.NodeBytes * int64(max(l.cluster.Size(), copies)) / copies
+		limit = store.Capacity(l.cfg.NodeBytes, l.cluster.Size())
 	}
 	h := Horizon{
 		Models: models.cutoff(max(limit/2, limit-sums.total())),

@@ -112,6 +112,12 @@ func (s *Store) Run(ctx context.Context) error {
 // Bytes returns the size of this node's copies.
 func (s *Store) Bytes() int64 { bytes, _ := s.copies.usage(); return bytes }
 
+// Capacity returns how many bytes of files, each counted once, a group of so many
+// nodes can keep if each node gives them nodeBytes.
+func Capacity(nodeBytes int64, nodes int) int64 {
+	return nodeBytes * int64(max(nodes, wantedCopies)) / wantedCopies
+}
+
 // Stats describes the store as one node sees it.
 type Stats struct {
 	Files int   // named, in the whole group

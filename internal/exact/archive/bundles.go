@@ -108,8 +108,7 @@ func (a *Archive) retain(ctx context.Context, fence coord.Cond) {
 }
 
 func (a *Archive) expired(v *view) (list []*entry) {
-	const copies = 3
-	all := a.cfg.NodeBytes * int64(max(a.cluster.Size(), copies)) / copies
+	all := store.Capacity(a.cfg.NodeBytes, a.cluster.Size())
 	type room struct{ bytes, entries int64 }
 	recalls := room{all / recallPart, maxEntries / recallPart}
 	bundles := room{all - recalls.bytes, maxEntries - recalls.entries}
