@@ -5,11 +5,11 @@ package center
 import (
 	"cmp"
 	"context"
-	"net/http"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"tracefold/internal/exact/archive"
 	"tracefold/internal/ledger"
 	"tracefold/internal/link"
 	"tracefold/internal/node"
@@ -18,22 +18,25 @@ import (
 
 // The ages up to which data is kept, unless the disk's budget is reached first.
 const (
-	DefaultRetainModels = 48 * time.Hour
-	DefaultRetainSums   = 14 * 24 * time.Hour
+	defaultRetainModels = 48 * time.Hour
+	defaultRetainSums   = 14 * 24 * time.Hour
 )
 
-// Center is one running node of the center.
-type Center struct {
+// realShare is the percentage of a disk that real traces may take.
+const realShare = 5
+
+// center is one running node of the center.
+type center struct {
 	node.Env
-	Ledger *ledger.Ledger
-	Engine *query.Engine
-	Link   *link.Server
+	ledger  *ledger.Ledger
+	engine  *query.Engine
+	link    *link.Server
+	archive *archive.Archive
 }
 
 // Serve runs a center node until ctx ends.
 func Serve(ctx context.Context, env node.Env) error {
-	c := New(env)
-	handler := c.handler()
+	c := newCenter(env)
 	regions, err := env.Network.Listen(env.Config.Link)
 	if err != nil {
 		return err
@@ -44,38 +47,38 @@ func Serve(ctx context.Context, env node.Env) error {
 		return err
 	}
 	g, ctx := errgroup.WithContext(ctx)
-	g.Go(func() error { c.Ledger.Run(ctx); return nil })
+	g.Go(func() error { c.ledger.Run(ctx); return nil })
+	g.Go(func() error { c.archive.Run(ctx); return nil })
 	g.Go(func() error { c.publishMetrics(ctx); return nil })
-	g.Go(func() error { return c.Link.Serve(ctx, regions) })
-	g.Go(func() error { return node.ServeHTTP(ctx, public, handler) })
+	g.Go(func() error { return c.link.Serve(ctx, regions) })
+	g.Go(func() error { return node.ServeHTTP(ctx, public, c.handler()) })
 	return g.Wait()
 }
 
-// New puts a node's parts together, without starting them.
-func New(env node.Env) *Center {
+// newCenter puts a node's parts together, without starting them.
+func newCenter(env node.Env) *center {
 	cfg := env.Config
-	retainModels := cmp.Or(cfg.RetainModels, DefaultRetainModels)
-	c := &Center{Env: env}
-	c.Ledger = ledger.New(env.Cluster, env.Store, ledger.Config{
+	retainModels := cmp.Or(cfg.RetainModels, defaultRetainModels)
+	c := &center{Env: env}
+	c.ledger = ledger.New(env.Cluster, env.Store, ledger.Config{
 		Regions: cfg.Regions, Window: cfg.Window, NodeBytes: dataBytes(int64(cfg.DiskBytes)),
-		RetainModels: retainModels, RetainSums: cmp.Or(cfg.RetainSums, max(DefaultRetainSums, retainModels)),
+		RetainModels: retainModels, RetainSums: cmp.Or(cfg.RetainSums, max(defaultRetainSums, retainModels)),
 	})
-	c.Engine = query.New(c.Ledger, env.Store, query.Limits{MemoryBytes: int64(cfg.MemoryBytes) / 4, CacheBytes: int64(cfg.MemoryBytes) / 4})
-	c.Link = link.NewServer(env.Peer.Credentials(), c.Ledger)
+	c.engine = query.New(c.ledger, env.Store, query.Limits{MemoryBytes: int64(cfg.MemoryBytes) / 4, CacheBytes: int64(cfg.MemoryBytes) / 4})
+	c.link = link.NewServer(env.Peer.Credentials(), c.ledger)
+	c.archive = archive.New(archive.Config{
+		NodeBytes: int64(cfg.DiskBytes) / 100 * realShare, Retain: retainModels, Regions: c.regionNames,
+	}, env.Cluster, env.Store, env.Peer, c.link)
 	return c
+}
+
+func (c *center) regionNames() (names []string) {
+	for _, r := range c.ledger.Cached().Regions {
+		names = append(names, r.Name)
+	}
+	return names
 }
 
 // dataBytes is the part of a disk for models and sums. The rest is for etcd, and
 // for files that are staged or wait to be deleted.
 func dataBytes(disk int64) int64 { return max(disk/2, disk/10*8-1<<30) }
-
-func (c *Center) handler() http.Handler {
-	routes := http.NewServeMux()
-	c.mount(routes)
-	mux := c.Routes(func(ctx context.Context) error {
-		_, err := c.Ledger.View(ctx)
-		return err
-	})
-	mux.Handle("/", c.Guard().Handler(measured(routes)))
-	return mux
-}

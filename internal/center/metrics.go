@@ -34,14 +34,14 @@ func regionGauge(name, help string) *prometheus.GaugeVec {
 	return promauto.NewGaugeVec(prometheus.GaugeOpts{Name: "tracefold_region_" + name, Help: help}, []string{"region"})
 }
 
-func (c *Center) publishMetrics(ctx context.Context) {
+func (c *center) publishMetrics(ctx context.Context) {
 	for wait := time.Second; ; wait = publishInterval {
 		select {
 		case <-time.After(wait):
 		case <-ctx.Done():
 			return
 		}
-		v := c.Ledger.Cached()
+		v := c.ledger.Cached()
 		models, sums := v.Bytes()
 		storedBytes.WithLabelValues("models").Set(float64(models))
 		storedBytes.WithLabelValues("sums").Set(float64(sums))
