@@ -117,3 +117,42 @@ further runs. The order of goroutines is still not fixed; that would take a patc
 At 50d77fc a 20-minute mix with seed 93823 drew 116 faults. All 31,874 of the audit's answers held, as did counts, profiles and percentiles in `tracefold check`.
 The test failed all the same, on the check of calls between services, which is new: 1,019 of about 9,749 calls that a seal had cut were missing, against a gate of 1%.
 The worst window followed a kill of every edge. The likely cause is that a shard forgets the spans that late children may want when it restarts.
+
+## A second reading of the promises
+
+The promises were listed again from the design and the manual, without the product's code, and the audit was held against that list. The list is now
+[its README](../test/audit/README.md), which replaces the table at the top of this page.
+
+**The audit had holes.** None had hidden a wrong answer that we know of, but each could have.
+
+| Hole | Now (d004473) |
+|---|---|
+| An empty list of windows was thrown away, and a window that a list left out was compared with nothing. A center that answered with an empty ledger would have passed | Leaving out a decided window is going back. Questions come from the audit's clock, not from the center's list |
+| Any warning on a pprof or an export excused the whole range | A warning excuses the windows that it names |
+| A row could declare its own larger error | Only a window's flag for that service allows one |
+| Percentiles were judged only when every span sent was counted | Also when just the due ones are, and in regenerated traces during the faults |
+| Marks were compared with the list only at the end | With the lists before and after each answer |
+| An answer could change with no delivery, so long as no count fell | Between deliveries all centers agree, in `operations`, PromQL and `export` |
+| PromQL, Jaeger, `edges`, `profiles`, recalls, bad clocks, very late spans and one node's push-back were not looked at | All are |
+
+There are now 70 doctored records; 12 are harmless and must pass. They caught a mistake of ours: comparing each answer with the latest of any view
+let another view's answer come in between, and hid a count that went back. Both comparisons are made now.
+
+**Findings.** The new rules found no wrong answer in 17 local fault tests. Two faults turned up beside them.
+
+- `TestMixedFaults` failed in `tracefold check`: after every edge was killed, 56 of 1,839 cut calls were missing, and the worst window had no mark. With
+  60 s windows it was 112 of 5,617. Since a53c22c, killing every edge leaves 0 of 1,506 and 0 of 5,766 missing. The audit did not see it, because its 1% is of all
+  calls, and few are cut. The manual still names one unflagged case, a late child whose caller sends no client or producer span.
+- The manual said that a lost segment marks the 15 minutes before it, but a span may be 24 hours late. No run is long enough to show that; it was found by
+  reading. 4ecc61c marks the whole day.
+
+**Tests that had been changed** since b15f956 were read for a loss of strictness.
+
+| Test | Verdict |
+|---|---|
+| PromQL, field case 6 | Stricter: it used to expect the counter to fall at midnight, which the field case forbids |
+| Jaeger, field case 26 | As strict. The same bytes are demanded under `rawTraces=true`, and the default form must have the notes. It no longer compares the spans of the default form |
+| The link's catch-up | Stricter: the old case is unchanged, and a busy lane must meet the same 96 s. It ignores whether the recalls succeed; 92 did |
+| A recall beside a bundle | New, and it fails when bundles are sent as ordinary calls |
+| The simulation's spool bound | About as strict. Nothing is subtracted now, but the product no longer counts empty windows in that figure |
+| The simulation's random faults | A stricter oracle, but weaker draws in two ways. The same number of draws covers 20 kinds of fault instead of 16. And a node that crashes in a seal or a delivery now stays down for up to 3 s more, so it returns less often within its lease |

@@ -78,7 +78,7 @@ func overHTTP(path, contentType string, body []byte) request {
 func refusal(body []byte) string {
 	var s spb.Status
 	if proto.Unmarshal(body, &s) != nil && protojson.Unmarshal(body, &s) != nil {
-		return string(bytes.ToValidUTF8(body, nil))
+		return string(bytes.TrimSpace(bytes.ToValidUTF8(body, nil)))
 	}
 	return s.GetMessage()
 }
