@@ -6,10 +6,10 @@ import (
 	"strconv"
 	"time"
 
+	"tracefold/internal/exact/archive"
+
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
-
-	"tracefold/internal/record"
 )
 
 // located is a span with what OTLP keeps around it.
@@ -62,12 +62,7 @@ func (t *trace) ids() map[pcommon.SpanID]bool {
 const keyService = "service.name"
 
 // service is the name that the span is counted under.
-func (at located) service() string {
-	if v, ok := at.resource.Attributes().Get(keyService); ok && v.Str() != "" {
-		return v.Str()
-	}
-	return record.UnknownService
-}
+func (at located) service() string { return archive.ServiceOf(at.resource) }
 
 func (at located) failed() bool { return at.span.Status().Code() == ptrace.StatusCodeError }
 

@@ -20,6 +20,7 @@ import (
 	"tracefold/internal/exact"
 	"tracefold/internal/exact/archive"
 	"tracefold/internal/query"
+	"tracefold/internal/record"
 	"tracefold/internal/regen"
 	"tracefold/internal/span"
 )
@@ -194,8 +195,8 @@ func (s *server) find(r *request, q search) ([]*trace, error) {
 }
 
 func (s *server) findReal(ctx context.Context, q search) (found []*trace, notes []string, err error) {
-	aq := archive.Query{Filter: q.Filter, Operation: q.Operation, MinDuration: q.MinDuration, MaxDuration: q.MaxDuration,
-		Errors: q.Errors, Limit: min(q.Limit, archive.MaxTraces)}
+	aq := archive.QueryOf(q.TraceQuery)
+	aq.Limit = min(q.Limit, archive.MaxTraces)
 	if len(q.tags) > 0 {
 		aq.Match = func(t *archive.Trace) bool { return q.matches(fromArchive(t)) }
 	}
@@ -256,10 +257,9 @@ func (s *server) findRegenerated(ctx context.Context, q search) (found []*trace,
 
 // matches looks for the tags as Jaeger shows them: on a span, its process or its logs.
 func (q *search) matches(t *trace) bool {
+	filters := archive.QueryOf(q.TraceQuery)
 	for at := range t.spans {
-		d := duration(at.span)
-		if q.Service != "" && at.service() != q.Service || q.Operation != "" && at.span.Name() != q.Operation ||
-			d < q.MinDuration || q.MaxDuration > 0 && d > q.MaxDuration || q.Errors && !at.failed() {
+		if !filters.Passes(at.service(), record.OperationName(at.span.Name()), at.failed(), duration(at.span)) {
 			continue
 		}
 		tags, has := slices.Concat(at.tags(), at.process().Tags), 0

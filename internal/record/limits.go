@@ -62,3 +62,13 @@ func appendName(dst, s []byte, limit int, placeholder string) []byte {
 	}
 	return appendText(dst, s, limit)
 }
+
+// ServiceName returns the name that a service is counted under, given the one it was sent with.
+func ServiceName(sent string) string { return countedName(sent, MaxKeyBytes, UnknownService) }
+
+// OperationName is ServiceName for the name of a span.
+func OperationName(sent string) string { return countedName(sent, MaxNameBytes, UnnamedSpan) }
+
+func countedName(sent string, limit int, placeholder string) string {
+	return codec.NewReader(appendName(nil, []byte(sent), limit, placeholder)).Text()
+}

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"tracefold/internal/exact"
 	"tracefold/internal/exact/archive"
 	"tracefold/internal/model/attrs"
 	"tracefold/internal/query"
+	"tracefold/internal/record"
 	"tracefold/internal/regen"
 	"tracefold/internal/span"
 )
@@ -35,7 +37,7 @@ func (s *server) traces(r *http.Request, f query.Filter) (any, error) {
 	if want := (detail{r.Form.Get("key"), r.Form.Get("value")}); want[0] != "" {
 		search.Match = func(t *regen.Trace) bool {
 			return slices.ContainsFunc(t.Spans, func(sp regen.Span) bool {
-				return passes(q, sp.Op.Service, sp.Op.Name, sp.Status == span.StatusError, sp.Duration()) && has(&sp.Span, want)
+				return q.Passes(sp.Op.Service, sp.Op.Name, sp.Status == span.StatusError, time.Duration(sp.Duration())) && has(&sp.Span, want)
 			})
 		}
 	}
@@ -62,7 +64,7 @@ func (s *server) realTraces(r *http.Request, f query.Filter) (any, error) {
 		q.Match = func(t *archive.Trace) bool {
 			w := recorded(t)
 			return slices.ContainsFunc(w.Spans, func(b bar) bool {
-				return passes(q, b.Service, b.Operation, b.Failed, b.Duration) && w.has(b, want)
+				return q.Passes(b.Service, record.OperationName(b.Operation), b.Failed, time.Duration(b.Duration)) && w.has(b, want)
 			})
 		}
 	}
@@ -75,12 +77,6 @@ func (s *server) realTraces(r *http.Request, f query.Filter) (any, error) {
 		found[i] = recorded(t).summary
 	}
 	return map[string]any{"traces": found, "notes": list(answer.Notes)}, nil
-}
-
-// passes applies the filters of q that are about one span.
-func passes(q archive.Query, service, operation string, failed bool, nanos int64) bool {
-	return (q.Service == "" || service == q.Service) && (q.Operation == "" || operation == q.Operation) &&
-		(!q.Errors || failed) && nanos >= int64(q.MinDuration) && (q.MaxDuration == 0 || nanos <= int64(q.MaxDuration))
 }
 
 func has(s *span.Span, want detail) bool {

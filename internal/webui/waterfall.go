@@ -107,7 +107,7 @@ func newWaterfall(id span.TraceID, parts ...archive.Part) *waterfall {
 	var spans []*span.Span
 	add := func(region string, rs ptrace.ResourceSpans) {
 		resource := rs.Resource().Attributes()
-		service, region := cmp.Or(text(resource, "service.name"), "unknown_service"), cmp.Or(region, text(resource, "cloud.region"))
+		service, region := archive.ServiceOf(rs.Resource()), cmp.Or(region, text(resource, "cloud.region"))
 		for _, scope := range rs.ScopeSpans().All() {
 			for _, s := range scope.Spans().All() {
 				b := newBar(s)

@@ -10,6 +10,7 @@ import (
 
 	"tracefold/internal/codec"
 	"tracefold/internal/exact"
+	"tracefold/internal/record"
 	"tracefold/internal/span"
 )
 
@@ -123,7 +124,7 @@ func (ix *index) add(p exact.Piece, numbers map[operation]uint32) {
 	r.chosen = r.chosen || p.Kinds&exact.Exemplar != 0 && p.Marks&exact.Follows == 0
 	td, _ := decode(p) // a reader notes it
 	for service, s := range spansOf(td) {
-		op := operation{service, nameOf(s)}
+		op := operation{service, record.OperationName(s.Name())}
 		if _, ok := numbers[op]; !ok {
 			numbers[op], ix.ops = uint32(len(ix.ops)), append(ix.ops, op)
 		}

@@ -3,11 +3,15 @@ package archive
 import (
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
 	"tracefold/internal/exact"
 	"tracefold/internal/exact/exacttest"
+	"tracefold/internal/record"
 	"tracefold/internal/span"
 )
 
@@ -62,4 +66,26 @@ func FuzzIndexAndDirectory(f *testing.F) {
 			}
 		}
 	})
+}
+
+// Dashboards link to a search by the names that they show, which are the models'.
+func TestLongNamesAreFoundAsTheyAreCounted(t *testing.T) {
+	td := ptrace.NewTraces()
+	rs := td.ResourceSpans().AppendEmpty()
+	rs.Resource().Attributes().PutStr("service.name", strings.Repeat("service", 100))
+	rs.ScopeSpans().AppendEmpty().Spans().AppendEmpty().SetName(strings.Repeat("SELECT ", 200))
+	request, err := new(ptrace.ProtoMarshaler).MarshalTraces(td)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var q Query
+	err = record.NewExpander(nil).Spans(request, func(_ span.TraceID, s *span.Span) { q.Service, q.Operation = s.Op.Service, s.Op.Name })
+	if err != nil || q.Operation == "" {
+		t.Fatalf("counted as %q: %v", q.Operation, err)
+	}
+	data, l := encodeFile([]regionPieces{{"r1", []exact.Piece{{Kinds: exact.Sample, OTLP: request}}}})
+	ix, err := decodeIndex(data[l.Index:l.Directory])
+	if err != nil || len(q.matches(ix)) != 1 {
+		t.Errorf("the trace was not found: %v", err)
+	}
 }

@@ -43,7 +43,7 @@ func ParseQuery(r *http.Request, f query.Filter) (Query, error) {
 	if err != nil {
 		return Query{}, err
 	}
-	q := Query{Filter: f, Operation: tq.Operation, MinDuration: tq.MinDuration, MaxDuration: tq.MaxDuration, Errors: tq.Errors}
+	q := QueryOf(tq)
 	if q.Kinds, err = exact.ParseKinds(r.Form.Get("kind")); err != nil {
 		return q, fmt.Errorf("%w: %w", query.ErrInvalid, err)
 	}

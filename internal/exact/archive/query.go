@@ -22,6 +22,18 @@ type Query struct {
 	Limit                    int               // query.DefaultTraces; at most MaxTraces
 }
 
+// Passes applies the filters that are about one span, but for its time and region.
+// The names are those that it is counted under.
+func (q *Query) Passes(service, operation string, failed bool, d time.Duration) bool {
+	return (q.Service == "" || service == q.Service) && (q.Operation == "" || operation == q.Operation) &&
+		(failed || !q.Errors) && d >= q.MinDuration && (q.MaxDuration == 0 || d <= q.MaxDuration)
+}
+
+// QueryOf returns the search of real traces that has q's filters and limit, and no Match.
+func QueryOf(q query.TraceQuery) Query {
+	return Query{Filter: q.Filter, Operation: q.Operation, MinDuration: q.MinDuration, MaxDuration: q.MaxDuration, Errors: q.Errors, Limit: q.Limit}
+}
+
 // Summary is a real trace in a list.
 type Summary struct {
 	ID    string      `json:"trace_id"` // 32 lower-case hex digits

@@ -100,9 +100,8 @@ func (q *Query) matches(ix *index) (rows []*row) {
 	for i := range ix.rows {
 		r := &ix.rows[i]
 		if q.takes(r.region, r.kinds) && slices.ContainsFunc(r.spans, func(s spanRow) bool {
-			op, d := &ix.ops[s.op], time.Duration(s.duration)
-			return (s.failed || !q.Errors) && d >= q.MinDuration && (d <= q.MaxDuration || q.MaxDuration == 0) &&
-				(q.Service == "" || op.service == q.Service) && (q.Operation == "" || op.name == q.Operation) && q.overlaps(s.end, s.end)
+			op := &ix.ops[s.op]
+			return q.Passes(op.service, op.name, s.failed, time.Duration(s.duration)) && q.overlaps(s.end, s.end)
 		}) {
 			rows = append(rows, r)
 		}

@@ -5,7 +5,6 @@ import (
 	"iter"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"go.opentelemetry.io/collector/pdata/pcommon"
@@ -25,24 +24,20 @@ func decode(p exact.Piece) (ptrace.Traces, bool) {
 	return td, p.Marks&exact.Cut == 0
 }
 
-// serviceOf and nameOf give the names that models count a span under.
-func serviceOf(rs ptrace.ResourceSpans) string {
+// ServiceOf returns the service that models count a resource's spans under.
+func ServiceOf(resource pcommon.Resource) string {
 	var name string
-	if v, ok := rs.Resource().Attributes().Get("service.name"); ok {
+	if v, ok := resource.Attributes().Get("service.name"); ok {
 		name = v.Str()
 	}
-	return cmp.Or(strings.ToValidUTF8(name, "\ufffd"), record.UnknownService)
-}
-
-func nameOf(s ptrace.Span) string {
-	return cmp.Or(strings.ToValidUTF8(s.Name(), "\ufffd"), record.UnnamedSpan)
+	return record.ServiceName(name)
 }
 
 // spansOf yields each span with its service.
 func spansOf(td ptrace.Traces) iter.Seq2[string, ptrace.Span] {
 	return func(yield func(string, ptrace.Span) bool) {
 		for _, rs := range td.ResourceSpans().All() {
-			service := serviceOf(rs)
+			service := ServiceOf(rs.Resource())
 			for _, ss := range rs.ScopeSpans().All() {
 				for _, s := range ss.Spans().All() {
 					if !yield(service, s) {
@@ -101,7 +96,7 @@ func (b *builder) add(region string, pieces []exact.Piece) {
 
 // removeSeen removes duplicates, and reports whether nothing is left.
 func (b *builder) removeSeen(rs ptrace.ResourceSpans) bool {
-	service := serviceOf(rs)
+	service := ServiceOf(rs.Resource())
 	rs.ScopeSpans().RemoveIf(func(ss ptrace.ScopeSpans) bool {
 		ss.Spans().RemoveIf(func(s ptrace.Span) bool {
 			key := identity{s.SpanID(), s.Kind(), service, s.StartTimestamp(), s.EndTimestamp()}
@@ -135,7 +130,7 @@ func (b *builder) trace() *Trace {
 			t.Partial = t.Partial || !ids[s.ParentSpanID()]
 			rank := [2]uint64{bit(!s.ParentSpanID().IsEmpty()), uint64(s.StartTimestamp())}
 			if t.Service == "" || slices.Compare(rank[:], top[:]) < 0 {
-				top, t.Service, t.Operation = rank, service, nameOf(s)
+				top, t.Service, t.Operation = rank, service, record.OperationName(s.Name())
 			}
 		}
 	}
