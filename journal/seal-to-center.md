@@ -54,3 +54,46 @@ cost the data age.
 - **A lost segment can hold late spans.** In about 1 run of 40 with five of eight nodes destroyed, the window before the
   loss lacked a span and showed as complete. The mark then reached back over the duplicate horizon. That was too short, since
   a span may be a day late, and it now reaches back a day.
+
+## From the commit to the center
+
+With eight regions on 2-core machines and three 4-core centers, 18 to 22 s passed from a commit to `applied_at`. Only
+8.5 s of that was the link. The difference was made before the first byte left, and the center began to patch and
+decode after the last one came. The center's nodes used 0.67, 1.07 and 1.2 cores, because a hash of its name chose a
+region's node, and a region never went back to a node that had been away.
+
+Commit 3caf5bd makes these steps overlap the transfer:
+
+- A model without its names needs no difference, so it starts at once. The names follow when they are ready.
+- The trees go last, and the center sums a model whose reads wait for their chunks. Storing and confirming still begin
+  only when the whole file matches its hash. If no chunk comes for 3 s, the early work is dropped and done again later,
+  so that a cut region does not hold up the others.
+- The center deals regions out to its live nodes, and says in its reply to a heartbeat when one should move.
+
+`BenchmarkCommitToApplied` in `internal/center` sent two reference models of 36.6 MB, 18.3 MB on the link, at 20 Mbit/s and
+150 ms. Edges and centers shared one process and four cores of a busy 32-vCPU AMD EPYC VM, with disks in memory.
+
+| Seconds from commit to applied | Before | After |
+|---|---|---|
+| One region | 13.4 | 9.2 |
+| Four regions on one node: the first | 14.5 | 9.4 |
+| Four regions on one node: the last | 17.9 | 13.2 |
+
+An earlier pair of runs, on a busier machine, gave 21.0 and 12.8 s for one region, and 18.1 and 13.8 s for the last of four.
+The link alone takes about 8 s, so one region's other steps fell from about 5.4 s to 1.2 s. The old steps were not timed
+one by one. The new ones are in debug logs:
+
+| Step | One region | Four regions |
+|---|---|---|
+| The difference of the names, beside the transfer | 0.1 s | 0.5 to 0.8 s |
+| Patching and summing, from about 2 s into the transfer | 6.6 s | 6.5 to 10.4 s |
+| Checking, storing and the transaction | 0.5 s | 0.2 to 0.8 s |
+
+The two models share their profiles, so their difference was cheap. It took 0.6 to 1.4 s for a model whose names were all new.
+The gain on real machines was not measured.
+
+Summing four models at once instead of two gained nothing: all four took 13.1 to 13.7 s. So what is left with four regions
+on a node is the center's CPU. Storing the guide after the transaction was not built, since it would need a file of its own.
+
+The first version named the upload of a model's bytes by their hash. The catch-up test sends the same model in every window,
+and there confirming one window deleted the next one's chunks. The name now comes from the window's entry.
