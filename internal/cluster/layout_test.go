@@ -96,3 +96,26 @@ func TestAddedRegionsAndCentersAreIntroduced(t *testing.T) {
 		t.Errorf("the comment is gone, or paths are no longer relative:\n%s", text)
 	}
 }
+
+// The key may be kept elsewhere. A new authority would sign nodes that the others refuse.
+func TestAnAuthorityWithoutItsKeyIsNotReplaced(t *testing.T) {
+	dir := t.TempDir()
+	if err := Write(dir, site(time.Minute, "a")); err != nil {
+		t.Fatal(err)
+	}
+	cert := filepath.Join(dir, "authority", "ca.crt")
+	before, err := os.ReadFile(cert)
+	if err := errors.Join(err, os.Remove(filepath.Join(dir, "authority", "ca.key"))); err != nil {
+		t.Fatal(err)
+	}
+	missing, err := Missing(dir, site(time.Minute, "a", "b"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := Write(dir, missing); err == nil {
+		t.Error("a node was added")
+	}
+	if after, _ := os.ReadFile(cert); !bytes.Equal(before, after) {
+		t.Error("the authority's certificate was overwritten")
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"path/filepath"
 	"time"
@@ -50,12 +51,15 @@ func NewAuthority() (*Authority, error) {
 	return parseAuthority(cert, key)
 }
 
-// LoadAuthority reads what Save wrote. If it is absent, the error is fs.ErrNotExist.
+// LoadAuthority reads what Save wrote. The error is fs.ErrNotExist only if all of it is absent.
 func LoadAuthority(dir string) (*Authority, error) {
 	cert, certErr := readPEM(filepath.Join(dir, authorityCert))
 	key, keyErr := readPEM(filepath.Join(dir, authorityKey))
 	if err := errors.Join(certErr, keyErr); err != nil {
-		return nil, err
+		if errors.Is(certErr, fs.ErrNotExist) && errors.Is(keyErr, fs.ErrNotExist) {
+			return nil, err
+		}
+		return nil, fmt.Errorf("the cluster's authority needs both %s and %s: %s", authorityCert, authorityKey, err.Error())
 	}
 	return parseAuthority(cert, key)
 }
