@@ -8,7 +8,7 @@ leader writes a cut every second, and every lease must be renewed within 4 s.
 
 ## What we compared
 
-Both are in commit a8d27eb: `go test ./internal/coord -run - -bench SilentVoter -benchtime 1x`. A node that is no
+Both are in commit a8d27eb: `go test ./internal/node/coord -run - -bench SilentVoter -benchtime 1x`. A node that is no
 voter writes every 10 ms for 20 s, with a 1 s timeout, while one of three voters stops answering it. One run each, on a shared
 32-vCPU AMD EPYC VM.
 
@@ -26,7 +26,7 @@ forwarded to it vanish: callers see a delay, not an error.
 
 ## With real processes
 
-At 53b66fb, `go test ./internal/store -v -run Processes -faults 50 -seed 5` ran three voters and one other node,
+At 53b66fb, `go test ./internal/node/store -v -run Processes -faults 50 -seed 5` ran three voters and one other node,
 all racing to add numbered files. No number was given out twice, and every acknowledged file (over 9,700) read back. This is the
 longest gap between that other node's successes, which includes races that it lost:
 

@@ -9,7 +9,7 @@ ring, by inflating and walking the request again.
 ## Where the sample comes from
 
 The ring is needed for recall anyway, so taking the sample from it would have needed no second path, and would have outlived a crash.
-`BenchmarkNode` (`go test ./internal/exact/supply -run xx -bench Node -benchtime 1x -cpu 2`, at `acf6178`) measures both, on what
+`BenchmarkNode` (`go test ./internal/edge/supply -run xx -bench Node -benchtime 1x -cpu 2`, at `acf6178`) measures both, on what
 one of five edges gets from a reference region. Three runs each, on a shared 32-vCPU AMD EPYC VM:
 
 | CPU, ns a span | No sample | 1 in 2,048 | 1 in 256 | 1 in 16 |

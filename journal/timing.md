@@ -6,7 +6,7 @@ Cells fix each path's durations exactly, but not which went with which. The gate
 lie outside parents and overlap siblings as often as real ones (within 1 point), and that the critical
 path blames the right operations (TV 0.03, and 0.05 in the slowest 1%).
 
-All figures use `internal/fidelity`'s measures. Workloads are seed 1 at 30,000 spans/s for a minute unless
+All figures use `internal/tools/fidelity`'s measures. Workloads are seed 1 at 30,000 spans/s for a minute unless
 it says otherwise. "Late" messy is with its late hosts' spans fitted after the rest.
 
 ## Scale 6, not 5

@@ -13,11 +13,11 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/api"
-	"tracefold/internal/cluster"
-	"tracefold/internal/load/sent"
-	"tracefold/internal/otlpfile"
-	"tracefold/internal/pki"
+	"tracefold/internal/center/api"
+	"tracefold/internal/node/pki"
+	"tracefold/internal/span/otlpfile"
+	"tracefold/internal/tools/cluster"
+	"tracefold/internal/tools/load/sent"
 )
 
 type operation struct{ region, service, name string }

@@ -12,11 +12,11 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/check"
-	"tracefold/internal/cluster"
-	"tracefold/internal/load"
-	"tracefold/internal/pki"
-	"tracefold/internal/workload"
+	"tracefold/internal/node/pki"
+	"tracefold/internal/tools/check"
+	"tracefold/internal/tools/cluster"
+	"tracefold/internal/tools/load"
+	"tracefold/internal/tools/workload"
 	"tracefold/test/audit"
 )
 

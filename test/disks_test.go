@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/cluster"
 	"tracefold/internal/testenv"
+	"tracefold/internal/tools/cluster"
 	"tracefold/test/audit"
 )
 

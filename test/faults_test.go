@@ -12,12 +12,12 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/check"
-	"tracefold/internal/cluster"
 	"tracefold/internal/edge"
-	"tracefold/internal/load"
-	"tracefold/internal/pki"
-	"tracefold/internal/workload"
+	"tracefold/internal/node/pki"
+	"tracefold/internal/tools/check"
+	"tracefold/internal/tools/cluster"
+	"tracefold/internal/tools/load"
+	"tracefold/internal/tools/workload"
 )
 
 // underLoad runs faults while a light load is sent for d, and then checks the record.

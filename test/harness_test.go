@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/check"
-	"tracefold/internal/cluster"
-	"tracefold/internal/config"
-	"tracefold/internal/load"
+	"tracefold/internal/node/config"
+	"tracefold/internal/tools/check"
+	"tracefold/internal/tools/cluster"
+	"tracefold/internal/tools/load"
 )
 
 // Short windows keep the tests short.

@@ -12,7 +12,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"tracefold/internal/cluster"
+	"tracefold/internal/tools/cluster"
 )
 
 // hotBatch is spans of one trace and one operation. Every tenth fails.

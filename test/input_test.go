@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"os/exec"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -19,19 +18,16 @@ import (
 	"go.opentelemetry.io/otel/sdk/trace/tracetest"
 	"go.opentelemetry.io/otel/trace"
 
-	"tracefold/internal/check"
-	"tracefold/internal/cluster"
-	"tracefold/internal/load"
-	"tracefold/internal/load/sent"
 	"tracefold/internal/testenv"
-	"tracefold/internal/workload"
+	"tracefold/internal/tools/check"
+	"tracefold/internal/tools/cluster"
+	"tracefold/internal/tools/load"
+	"tracefold/internal/tools/load/sent"
+	"tracefold/internal/tools/workload"
 )
 
 func TestRealCapturesAndProfiles(t *testing.T) {
-	files, _ := filepath.Glob("../../shared/data/*/*.gz") // the pattern is valid
-	if len(files) == 0 {
-		t.Skip("the captures in ../shared/data are absent")
-	}
+	files := testenv.Captures(t, "*/*.gz")
 	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
 	report := s.send(load.Config{Replay: files, Duration: 2 * window})
 	result := s.check(check.Config{DenyCoarsened: true})

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/cluster"
+	"tracefold/internal/tools/cluster"
 	"tracefold/test/audit"
 )
 

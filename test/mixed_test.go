@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/cluster"
+	"tracefold/internal/tools/cluster"
 	"tracefold/test/audit"
 )
 

@@ -13,8 +13,8 @@ import (
 
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"tracefold/internal/otlpfile"
-	"tracefold/internal/workload"
+	"tracefold/internal/span/otlpfile"
+	"tracefold/internal/tools/workload"
 )
 
 // TestFitInspectRegenerate takes a file, sent twice, through the three commands, with and without a tight budget.

@@ -10,12 +10,12 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
-	"tracefold/internal/check"
-	"tracefold/internal/cluster"
-	"tracefold/internal/config"
-	"tracefold/internal/cut"
-	"tracefold/internal/load"
-	"tracefold/internal/workload"
+	"tracefold/internal/edge/cut"
+	"tracefold/internal/node/config"
+	"tracefold/internal/tools/check"
+	"tracefold/internal/tools/cluster"
+	"tracefold/internal/tools/load"
+	"tracefold/internal/tools/workload"
 	"tracefold/test/audit"
 )
 

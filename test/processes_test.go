@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/cluster"
+	"tracefold/internal/tools/cluster"
 )
 
 // eventually fails the test unless cond comes true, however busy the machine is.

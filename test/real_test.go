@@ -15,14 +15,14 @@ import (
 
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"tracefold/internal/cluster"
-	"tracefold/internal/config"
-	"tracefold/internal/exact"
-	"tracefold/internal/exact/archive"
-	"tracefold/internal/exact/exacttest"
-	"tracefold/internal/pki"
+	"tracefold/internal/center/archive"
+	"tracefold/internal/node/config"
+	"tracefold/internal/node/pki"
 	"tracefold/internal/span"
-	"tracefold/internal/workload"
+	"tracefold/internal/span/exact"
+	"tracefold/internal/span/exact/exacttest"
+	"tracefold/internal/tools/cluster"
+	"tracefold/internal/tools/workload"
 )
 
 const oneIn = 16

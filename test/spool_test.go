@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/cluster"
-	"tracefold/internal/config"
 	"tracefold/internal/edge"
+	"tracefold/internal/node/config"
+	"tracefold/internal/tools/cluster"
 	"tracefold/test/audit"
 )
 

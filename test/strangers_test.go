@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/cluster"
-	"tracefold/internal/config"
-	"tracefold/internal/pki"
+	"tracefold/internal/node/config"
+	"tracefold/internal/node/pki"
+	"tracefold/internal/tools/cluster"
 	"tracefold/test/audit"
 )
 

@@ -23,12 +23,12 @@ import (
 	"google.golang.org/grpc"
 	_ "google.golang.org/grpc/encoding/gzip" // for the Collector's requests
 
-	"tracefold/internal/check"
-	"tracefold/internal/cluster"
-	"tracefold/internal/load"
-	"tracefold/internal/pki"
+	"tracefold/internal/node/pki"
 	"tracefold/internal/testenv"
-	"tracefold/internal/workload"
+	"tracefold/internal/tools/check"
+	"tracefold/internal/tools/cluster"
+	"tracefold/internal/tools/load"
+	"tracefold/internal/tools/workload"
 )
 
 var lightLoad = workload.Config{Seed: 5, SpansPerSecond: 1000, Services: workload.SmallServices}

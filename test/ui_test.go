@@ -13,11 +13,11 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"tracefold/internal/api"
-	"tracefold/internal/cluster"
-	"tracefold/internal/ledger"
-	"tracefold/internal/load"
-	"tracefold/internal/workload"
+	"tracefold/internal/center/api"
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/tools/cluster"
+	"tracefold/internal/tools/load"
+	"tracefold/internal/tools/workload"
 )
 
 // awaitWindows returns once every region has delivered the window that holds t.

@@ -17,7 +17,7 @@ import (
 	"syscall"
 	"time"
 
-	"tracefold/internal/pki"
+	"tracefold/internal/node/pki"
 )
 
 const nodeCount = 3

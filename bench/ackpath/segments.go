@@ -7,11 +7,11 @@ import (
 	"path/filepath"
 	"time"
 
-	"tracefold/internal/coord"
-	"tracefold/internal/peer"
-	"tracefold/internal/pki"
-	"tracefold/internal/segment"
-	"tracefold/internal/vfs"
+	"tracefold/internal/base/vfs"
+	"tracefold/internal/edge/segment"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/peer"
+	"tracefold/internal/node/pki"
 )
 
 // segments is the product's path, with its etcd and its Keeper.

@@ -12,8 +12,8 @@ import (
 	"slices"
 	"strings"
 
-	"tracefold/internal/fidelity"
-	"tracefold/internal/fidelity/trial"
+	"tracefold/internal/tools/fidelity"
+	"tracefold/internal/tools/fidelity/trial"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"context"
 
 	"tracefold/internal/center"
-	"tracefold/internal/config"
 	"tracefold/internal/node"
-	"tracefold/internal/pki"
+	"tracefold/internal/node/config"
+	"tracefold/internal/node/pki"
 )
 
 func init() {

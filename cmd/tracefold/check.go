@@ -7,8 +7,8 @@ import (
 	"os"
 	"time"
 
-	"tracefold/internal/check"
-	"tracefold/internal/load"
+	"tracefold/internal/tools/check"
+	"tracefold/internal/tools/load"
 )
 
 func init() {

@@ -8,8 +8,8 @@ import (
 	"os"
 	"strings"
 
-	"tracefold/internal/access"
-	"tracefold/internal/config"
+	"tracefold/internal/node/access"
+	"tracefold/internal/node/config"
 )
 
 // clientFlags are the credentials of a command that talks to an edge's intake or a center's queries.

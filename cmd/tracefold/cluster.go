@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"time"
 
-	"tracefold/internal/cluster"
-	"tracefold/internal/config"
-	"tracefold/internal/pki"
+	"tracefold/internal/node/config"
+	"tracefold/internal/node/pki"
+	"tracefold/internal/tools/cluster"
 )
 
 func init() {

@@ -8,10 +8,10 @@ import (
 	"path/filepath"
 	"time"
 
-	"tracefold/internal/cluster"
-	"tracefold/internal/config"
-	"tracefold/internal/load"
-	"tracefold/internal/workload"
+	"tracefold/internal/node/config"
+	"tracefold/internal/tools/cluster"
+	"tracefold/internal/tools/load"
+	"tracefold/internal/tools/workload"
 )
 
 func init() {

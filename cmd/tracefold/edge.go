@@ -3,10 +3,10 @@ package main
 import (
 	"context"
 
-	"tracefold/internal/config"
 	"tracefold/internal/edge"
 	"tracefold/internal/node"
-	"tracefold/internal/pki"
+	"tracefold/internal/node/config"
+	"tracefold/internal/node/pki"
 )
 
 func init() { register("Run", "edge", "Run one edge node.", &edgeCmd{}) }

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"time"
 
-	"tracefold/internal/export"
+	"tracefold/internal/tools/export"
 )
 
 func init() {

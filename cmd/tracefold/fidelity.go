@@ -7,12 +7,12 @@ import (
 	"strings"
 	"time"
 
-	"tracefold/internal/config"
-	"tracefold/internal/fidelity"
-	"tracefold/internal/fidelity/trial"
 	"tracefold/internal/model"
-	"tracefold/internal/offline"
-	"tracefold/internal/workload"
+	"tracefold/internal/node/config"
+	"tracefold/internal/tools/fidelity"
+	"tracefold/internal/tools/fidelity/trial"
+	"tracefold/internal/tools/offline"
+	"tracefold/internal/tools/workload"
 )
 
 func init() {

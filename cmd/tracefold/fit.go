@@ -9,9 +9,9 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"tracefold/internal/config"
 	"tracefold/internal/model"
-	"tracefold/internal/offline"
+	"tracefold/internal/node/config"
+	"tracefold/internal/tools/offline"
 )
 
 func init() {

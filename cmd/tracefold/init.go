@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"tracefold/internal/cluster"
+	"tracefold/internal/tools/cluster"
 )
 
 func init() {

@@ -9,10 +9,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tracefold/internal/config"
+	"tracefold/internal/link/shaper"
 	"tracefold/internal/node"
-	"tracefold/internal/peer"
-	"tracefold/internal/shaper"
+	"tracefold/internal/node/config"
+	"tracefold/internal/node/peer"
 )
 
 func init() { register("Test", "link", "Run a link shaper: rate, delay, cut and heal.", &linkCmd{}) }

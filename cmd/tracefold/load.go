@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"tracefold/internal/load"
-	"tracefold/internal/workload"
+	"tracefold/internal/tools/load"
+	"tracefold/internal/tools/workload"
 )
 
 func init() {

@@ -16,7 +16,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"tracefold/internal/cluster"
+	"tracefold/internal/tools/cluster"
 )
 
 // commands is filled by each command's file.

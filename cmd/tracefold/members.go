@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"time"
 
-	"tracefold/internal/config"
-	"tracefold/internal/leader"
+	"tracefold/internal/edge/leader"
 	"tracefold/internal/node"
-	"tracefold/internal/pki"
+	"tracefold/internal/node/config"
+	"tracefold/internal/node/pki"
 )
 
 func init() {

@@ -6,8 +6,8 @@ import (
 
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"tracefold/internal/otlpfile"
-	"tracefold/internal/regen"
+	"tracefold/internal/model/regen"
+	"tracefold/internal/span/otlpfile"
 )
 
 func init() {

@@ -8,10 +8,10 @@ import (
 	"os"
 	"time"
 
-	"tracefold/internal/access"
-	"tracefold/internal/cluster"
-	"tracefold/internal/pki"
-	"tracefold/internal/status"
+	"tracefold/internal/node/access"
+	"tracefold/internal/node/pki"
+	"tracefold/internal/tools/cluster"
+	"tracefold/internal/tools/status"
 )
 
 func init() { register("Operate", "status", "Show nodes, windows, spool and link use.", &statusCmd{}) }

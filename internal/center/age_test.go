@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/background"
-	"tracefold/internal/ledger"
+	"tracefold/internal/base/background"
+	"tracefold/internal/center/ledger"
 	"tracefold/internal/link"
 	"tracefold/internal/link/linktest"
-	"tracefold/internal/spool"
+	"tracefold/internal/link/spool"
 )
 
 var (

@@ -9,11 +9,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tracefold/internal/exact/archive"
-	"tracefold/internal/ledger"
+	"tracefold/internal/center/archive"
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/query"
 	"tracefold/internal/link"
 	"tracefold/internal/node"
-	"tracefold/internal/query"
 )
 
 // The ages up to which data is kept, unless the disk's budget is reached first.

@@ -8,10 +8,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tracefold/internal/query"
-	"tracefold/internal/query/querytest"
+	"tracefold/internal/center/query"
+	"tracefold/internal/center/query/querytest"
+	"tracefold/internal/center/sums"
 	"tracefold/internal/span"
-	"tracefold/internal/sums"
 )
 
 // cutCalls puts the caller and the callee of each call in neighbouring models. It returns the calls by window.

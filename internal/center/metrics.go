@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"tracefold/internal/ledger"
+	"tracefold/internal/center/ledger"
 )
 
 const publishInterval = 5 * time.Second

@@ -4,10 +4,10 @@ import (
 	"context"
 	"net/http"
 
-	"tracefold/internal/api"
-	"tracefold/internal/jaeger"
-	"tracefold/internal/prom"
-	"tracefold/internal/webui"
+	"tracefold/internal/center/api"
+	"tracefold/internal/center/jaeger"
+	"tracefold/internal/center/prom"
+	"tracefold/internal/center/webui"
 )
 
 // handler serves the node's own routes, and behind the guard all that operators use.

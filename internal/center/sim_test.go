@@ -15,14 +15,14 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tracefold/internal/ledger"
+	"tracefold/internal/base/vfs"
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/query"
+	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/link"
 	"tracefold/internal/link/linktest"
-	"tracefold/internal/pki"
-	"tracefold/internal/query"
-	"tracefold/internal/query/querytest"
-	"tracefold/internal/spool"
-	"tracefold/internal/vfs"
+	"tracefold/internal/link/spool"
+	"tracefold/internal/node/pki"
 )
 
 var seeds = flag.Int("seeds", 24, "how many seeds TestRandomFaults runs")

@@ -7,10 +7,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tracefold/internal/ledger"
+	"tracefold/internal/center/ledger"
 	"tracefold/internal/link"
 	"tracefold/internal/link/linktest"
-	"tracefold/internal/pki"
+	"tracefold/internal/node/pki"
 )
 
 // startCenters starts three nodes that take links. Each one's Value is its ledger.

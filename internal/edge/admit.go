@@ -8,9 +8,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"tracefold/internal/cut"
-	"tracefold/internal/leader"
-	"tracefold/internal/record"
+	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/leader"
+	"tracefold/internal/span/record"
 )
 
 var (

@@ -3,9 +3,9 @@ package edge
 import (
 	"cmp"
 
-	"tracefold/internal/background"
-	"tracefold/internal/config"
+	"tracefold/internal/base/background"
 	"tracefold/internal/model"
+	"tracefold/internal/node/config"
 )
 
 // Shares of a node's disk, in percent. Segments and fingerprints have the rest.

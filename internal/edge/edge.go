@@ -10,19 +10,19 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tracefold/internal/background"
-	"tracefold/internal/cut"
-	"tracefold/internal/exact/ring"
-	"tracefold/internal/exact/supply"
-	"tracefold/internal/leader"
+	"tracefold/internal/base/background"
+	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/leader"
+	"tracefold/internal/edge/merge"
+	"tracefold/internal/edge/ring"
+	"tracefold/internal/edge/segment"
+	"tracefold/internal/edge/shard"
+	"tracefold/internal/edge/supply"
 	"tracefold/internal/link"
-	"tracefold/internal/merge"
+	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
 	"tracefold/internal/node"
-	"tracefold/internal/record"
-	"tracefold/internal/segment"
-	"tracefold/internal/shard"
-	"tracefold/internal/spool"
+	"tracefold/internal/span/record"
 )
 
 // Edge is one edge node, without its public listeners.

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
-	"tracefold/internal/intake"
+	"tracefold/internal/edge/intake"
 	"tracefold/internal/node"
 )
 

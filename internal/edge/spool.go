@@ -5,9 +5,9 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
-	"tracefold/internal/spool"
-	"tracefold/internal/store"
+	"tracefold/internal/node/store"
 )
 
 // Two things keep the spool within its bound. Intake pushes back while the room left

@@ -7,8 +7,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"tracefold/internal/exact/supply"
-	"tracefold/internal/leader"
+	"tracefold/internal/edge/leader"
+	"tracefold/internal/edge/supply"
 	"tracefold/internal/link"
 )
 

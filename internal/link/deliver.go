@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"tracefold/internal/background"
-	"tracefold/internal/clock"
+	"tracefold/internal/base/background"
+	"tracefold/internal/base/clock"
+	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
-	"tracefold/internal/spool"
-	"tracefold/internal/store"
+	"tracefold/internal/node/store"
 )
 
 // A model of at most minBase bytes is no use as a base: an idle window would

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"tracefold/internal/clock"
-	"tracefold/internal/coord"
+	"tracefold/internal/base/clock"
+	"tracefold/internal/node/coord"
 )
 
 const (

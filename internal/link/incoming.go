@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tracefold/internal/clock"
-	"tracefold/internal/codec"
+	"tracefold/internal/base/clock"
+	"tracefold/internal/base/codec"
 	"tracefold/internal/model"
 	"tracefold/internal/model/text"
 )

@@ -18,14 +18,15 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tracefold/internal/clock"
+	"tracefold/internal/base/clock"
+	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/link"
 	"tracefold/internal/link/linktest"
+	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
-	"tracefold/internal/pki"
-	"tracefold/internal/query/querytest"
+	"tracefold/internal/node/config"
+	"tracefold/internal/node/pki"
 	"tracefold/internal/span"
-	"tracefold/internal/spool"
 )
 
 func TestMain(m *testing.M) {
@@ -460,7 +461,7 @@ func TestALinkFarSlowerThanConfigured(t *testing.T) {
 }
 
 func TestTheSlowestLink(t *testing.T) {
-	run(t, farWAN(), link.Config{BitsPerSecond: link.MinBitsPerSecond}, func(t *testing.T, r *rig) {
+	run(t, farWAN(), link.Config{BitsPerSecond: config.MinLinkRate}, func(t *testing.T, r *rig) {
 		r.seal(noise(t, 0, 100_000), noise(t, 1, 100_000))
 		r.Drain(time.Minute)
 	})

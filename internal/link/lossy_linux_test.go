@@ -18,9 +18,9 @@ import (
 
 	"tracefold/internal/link"
 	"tracefold/internal/link/linktest"
-	"tracefold/internal/peer"
-	"tracefold/internal/pki"
-	"tracefold/internal/spool"
+	"tracefold/internal/link/spool"
+	"tracefold/internal/node/peer"
+	"tracefold/internal/node/pki"
 )
 
 // packetLink carries real TCP packets through a TUN device, with delay and loss.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"tracefold/internal/codec"
+	"tracefold/internal/base/codec"
+	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
-	"tracefold/internal/spool"
 )
 
 // Status is a region's heartbeat.

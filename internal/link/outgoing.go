@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"tracefold/internal/background"
+	"tracefold/internal/base/background"
+	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
-	"tracefold/internal/spool"
 )
 
 // A model whose rest has more than splitChunks is sent as two uploads.

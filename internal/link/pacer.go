@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"tracefold/internal/clock"
+	"tracefold/internal/base/clock"
 )
 
 const (

@@ -15,9 +15,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
-	"tracefold/internal/clock"
-	"tracefold/internal/pki"
-	"tracefold/internal/spool"
+	"tracefold/internal/base/clock"
+	"tracefold/internal/link/spool"
+	"tracefold/internal/node/pki"
 )
 
 // statusLimit is how long a center may take over a heartbeat. It is shorter

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"tracefold/internal/pki"
+	"tracefold/internal/node/pki"
 )
 
 const (

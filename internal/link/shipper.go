@@ -15,16 +15,13 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/time/rate"
 
-	"tracefold/internal/clock"
-	"tracefold/internal/coord"
-	"tracefold/internal/peer"
-	"tracefold/internal/pki"
-	"tracefold/internal/spool"
+	"tracefold/internal/base/clock"
+	"tracefold/internal/link/spool"
+	"tracefold/internal/node/config"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/peer"
+	"tracefold/internal/node/pki"
 )
-
-// MinBitsPerSecond is the slowest link that works: it must have room for TLS
-// handshakes and heartbeats. A lower rate is raised to it.
-const MinBitsPerSecond = 64_000
 
 const (
 	// A shipper writes only within leaseTrust of having checked that it holds
@@ -78,7 +75,7 @@ type Shipper struct {
 
 // NewShipper returns a shipper of sp, whose Run the caller runs too.
 func NewShipper(sp *spool.Spool, cluster *coord.Cluster, network peer.Network, creds *pki.Credentials, cfg Config) *Shipper {
-	cfg.BitsPerSecond = max(cfg.BitsPerSecond, MinBitsPerSecond)
+	cfg.BitsPerSecond = max(cfg.BitsPerSecond, config.MinLinkRate)
 	bytesPerSecond := cfg.BitsPerSecond / 8
 	s := &Shipper{
 		cfg: cfg, spool: sp, cluster: cluster, network: network, creds: creds,

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"tracefold/internal/codec"
-	"tracefold/internal/spool"
+	"tracefold/internal/base/codec"
+	"tracefold/internal/link/spool"
 )
 
 // A chunk that takes longer than slowChunk means that the link is slower than

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"tracefold/internal/spool"
+	"tracefold/internal/link/spool"
 )
 
 const (

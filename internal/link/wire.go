@@ -9,7 +9,7 @@ import (
 	"fmt"
 	"io"
 
-	"tracefold/internal/codec"
+	"tracefold/internal/base/codec"
 )
 
 var frameFormat = codec.Format{Name: "link frame", Magic: "TFLK", Version: 1}

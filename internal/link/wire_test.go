@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
-	"tracefold/internal/spool"
 )
 
 func FuzzFrame(f *testing.F) {

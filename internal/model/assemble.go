@@ -9,8 +9,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"tracefold/internal/codec"
-	"tracefold/internal/entropy"
+	"tracefold/internal/base/codec"
+	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/hist"

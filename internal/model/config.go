@@ -17,7 +17,7 @@ import (
 	"slices"
 	"time"
 
-	"tracefold/internal/codec"
+	"tracefold/internal/base/codec"
 	"tracefold/internal/model/hist"
 )
 

@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/codec"
+	"tracefold/internal/base/codec"
 	"tracefold/internal/model"
-	"tracefold/internal/regen"
-	"tracefold/internal/workload"
+	"tracefold/internal/model/regen"
+	"tracefold/internal/tools/workload"
 )
 
 // The stages at which the model's bytes cross the network.

@@ -3,7 +3,7 @@ package model_test
 import (
 	"testing"
 
-	"tracefold/internal/entropy"
+	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/stitch"

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"unsafe"
 
-	"tracefold/internal/codec"
+	"tracefold/internal/base/codec"
 	"tracefold/internal/model/text"
 )
 

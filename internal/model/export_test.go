@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"tracefold/internal/codec"
+	"tracefold/internal/base/codec"
 )
 
 // Reseal gives a file's header and index valid checksums, so that damage to the index reaches its decoder.

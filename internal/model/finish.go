@@ -3,7 +3,7 @@ package model
 import (
 	"sync"
 
-	"tracefold/internal/background"
+	"tracefold/internal/base/background"
 )
 
 // Link fits a region's successive models to what they take on the link, where Diff leaves

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"tracefold/internal/background"
-	"tracefold/internal/entropy"
+	"tracefold/internal/base/background"
+	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/stacks"

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"tracefold/internal/model"
+	"tracefold/internal/model/regen"
 	"tracefold/internal/model/stacks"
-	"tracefold/internal/regen"
-	"tracefold/internal/workload"
+	"tracefold/internal/tools/workload"
 )
 
 func TestTheGuideHoldsEveryGroupAsItsChunkDoes(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"tracefold/internal/model"
 	"tracefold/internal/model/names"
 	"tracefold/internal/span"
-	"tracefold/internal/workload"
+	"tracefold/internal/tools/workload"
 )
 
 // busy has enough spans to fill a small Fitter, and for trees to outweigh the bare counts many times.

@@ -10,7 +10,7 @@ import (
 	"tracefold/internal/model"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
-	"tracefold/internal/workload"
+	"tracefold/internal/tools/workload"
 )
 
 var (

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"sort"
 
-	"tracefold/internal/codec"
+	"tracefold/internal/base/codec"
 	"tracefold/internal/model/attrs"
 	"tracefold/internal/model/names"
 	"tracefold/internal/model/stacks"

@@ -3,7 +3,7 @@ package model
 import (
 	"time"
 
-	"tracefold/internal/codec"
+	"tracefold/internal/base/codec"
 	"tracefold/internal/model/stacks"
 )
 

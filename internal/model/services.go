@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"tracefold/internal/codec"
+	"tracefold/internal/base/codec"
 	"tracefold/internal/model/names"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/model/text"

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tracefold/internal/entropy"
+	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/hist"
 )
 

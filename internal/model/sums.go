@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"tracefold/internal/background"
+	"tracefold/internal/base/background"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/hist"

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"sync"
 
-	"tracefold/internal/codec"
-	"tracefold/internal/entropy"
+	"tracefold/internal/base/codec"
+	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/names"

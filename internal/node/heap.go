@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"tracefold/internal/clock"
+	"tracefold/internal/base/clock"
 )
 
 // tuneHeap fits the Go heap to a node's memory, until ctx ends. It leaves alone

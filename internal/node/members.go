@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"tracefold/internal/config"
-	"tracefold/internal/peer"
+	"tracefold/internal/node/config"
+	"tracefold/internal/node/peer"
 )
 
 const (

@@ -16,14 +16,14 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/sync/errgroup"
 
-	"tracefold/internal/access"
-	"tracefold/internal/background"
-	"tracefold/internal/config"
-	"tracefold/internal/coord"
-	"tracefold/internal/peer"
-	"tracefold/internal/pki"
-	"tracefold/internal/store"
-	"tracefold/internal/vfs"
+	"tracefold/internal/base/background"
+	"tracefold/internal/base/vfs"
+	"tracefold/internal/node/access"
+	"tracefold/internal/node/config"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/peer"
+	"tracefold/internal/node/pki"
+	"tracefold/internal/node/store"
 )
 
 // Env is a node that has joined its group. A simulation can fill it with fakes.

@@ -1,9 +1,10 @@
-// Package testenv finds the programs that tests run.
+// Package testenv finds the programs and the public data that tests use.
 package testenv
 
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 )
 
@@ -17,4 +18,21 @@ func Program(t testing.TB, name string) string {
 		t.Skip(name, " is not in PATH")
 	}
 	return path
+}
+
+// Captures returns the files that match pattern in ../shared/data, beside the
+// repository. Without any the test is skipped, as they are not ours to ship.
+func Captures(t testing.TB, pattern string) []string {
+	t.Helper()
+	module, err := exec.CommandContext(t.Context(), "go", "env", "GOMOD").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	paths, err := filepath.Glob(filepath.Join(filepath.Dir(string(module)), "../shared/data", pattern))
+	if err != nil {
+		t.Fatal(err)
+	} else if len(paths) == 0 {
+		t.Skipf("../shared/data has no %s", pattern)
+	}
+	return paths
 }

@@ -1,4 +1,4 @@
-// What the routes of internal/webui answer.
+// What the routes of internal/center/webui answer.
 
 /** RFC 3339. */
 export type Time = string;

@@ -9,11 +9,11 @@ import (
 	"sync"
 	"testing"
 
-	"tracefold/internal/coord"
-	"tracefold/internal/peer"
-	"tracefold/internal/pki"
-	"tracefold/internal/store"
-	"tracefold/internal/vfs"
+	"tracefold/internal/base/vfs"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/peer"
+	"tracefold/internal/node/pki"
+	"tracefold/internal/node/store"
 )
 
 // World is what groups share.

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"tracefold/internal/coord"
 	"tracefold/internal/link"
-	"tracefold/internal/pki"
-	"tracefold/internal/spool"
+	"tracefold/internal/link/spool"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/pki"
 )
 
 // Region is edges that run a spool and its shipper, and nothing else.

@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"tracefold/internal/clock"
-	"tracefold/internal/peer"
+	"tracefold/internal/base/clock"
+	"tracefold/internal/node/peer"
 )
 
 // WAN is a link as TCP makes it look. It has a delay, and buffers without bound

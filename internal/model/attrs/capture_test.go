@@ -3,23 +3,19 @@ package attrs
 import (
 	"bytes"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
-	"tracefold/internal/otlpfile"
-	"tracefold/internal/record"
 	"tracefold/internal/span"
+	"tracefold/internal/span/otlpfile"
+	"tracefold/internal/span/record"
+	"tracefold/internal/testenv"
 )
 
 // capture reads a file of ../shared/data/traces.
 func capture(t *testing.T, name string) []trace {
 	t.Helper()
-	path := filepath.Join("../../../../shared/data/traces", name+".otlp.jsonl.gz")
-	if _, err := os.Stat(path); err != nil {
-		t.Skip("the public captures are not in ../shared/data")
-	}
+	path := testenv.Captures(t, "traces/"+name+".otlp.jsonl.gz")[0]
 	x, byID := record.NewExpander(nil), map[span.TraceID]trace{}
 	for request, err := range otlpfile.Requests(path) {
 		if err == nil {

@@ -4,7 +4,7 @@ import (
 	"math"
 	"sync"
 
-	"tracefold/internal/entropy"
+	"tracefold/internal/model/entropy"
 	"tracefold/internal/span"
 )
 

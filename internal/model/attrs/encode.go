@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"tracefold/internal/entropy"
+	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/text"
 )
 

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"tracefold/internal/span"
-	"tracefold/internal/workload"
+	"tracefold/internal/tools/workload"
 )
 
 func str(key string, value any) *span.Pair {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"tracefold/internal/entropy"
+	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/text"
 	"tracefold/internal/span"
 )

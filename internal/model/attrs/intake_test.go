@@ -7,8 +7,8 @@ import (
 
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"tracefold/internal/record"
 	"tracefold/internal/span"
+	"tracefold/internal/span/record"
 )
 
 // throughIntake returns one-span traces as a shard gets them, each with a value of "k".

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"tracefold/internal/span"
-	"tracefold/internal/workload"
+	"tracefold/internal/tools/workload"
 )
 
 func ordinary(rng *rand.Rand, service string) span.Span {

@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/entropy"
+	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/text"
 	"tracefold/internal/span"
-	"tracefold/internal/workload"
+	"tracefold/internal/tools/workload"
 )
 
 var (

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
-	"tracefold/internal/codec"
+	"tracefold/internal/base/codec"
 	"tracefold/internal/span"
 )
 

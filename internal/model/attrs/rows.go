@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"tracefold/internal/codec"
+	"tracefold/internal/base/codec"
 )
 
 // row is one span. Its values that are not steady are in sum.hits.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"tracefold/internal/codec"
+	"tracefold/internal/base/codec"
 	"tracefold/internal/span"
 )
 

@@ -7,7 +7,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"tracefold/internal/entropy"
+	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/span"

@@ -5,7 +5,7 @@ package flat
 import (
 	"encoding/binary"
 
-	"tracefold/internal/codec"
+	"tracefold/internal/base/codec"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
 )

@@ -3,7 +3,7 @@ package group
 import (
 	"slices"
 
-	"tracefold/internal/entropy"
+	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/model/tree"
 )

@@ -1,7 +1,7 @@
 package group
 
 import (
-	"tracefold/internal/entropy"
+	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/model/tree"
 )

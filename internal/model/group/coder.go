@@ -3,7 +3,7 @@ package group
 import (
 	"math/bits"
 
-	"tracefold/internal/entropy"
+	"tracefold/internal/model/entropy"
 )
 
 // stream writes or reads a block, so that one function describes each part of

@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
-	"tracefold/internal/codec"
-	"tracefold/internal/entropy"
+	"tracefold/internal/base/codec"
+	"tracefold/internal/model/entropy"
 	"tracefold/internal/span"
 )
 

@@ -3,7 +3,7 @@ package group
 import (
 	"encoding/binary"
 
-	"tracefold/internal/codec"
+	"tracefold/internal/base/codec"
 )
 
 // AppendPlain appends a whole group, in a form that needs no other group and is quick to read.

@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"tracefold/internal/codec"
+	"tracefold/internal/base/codec"
 )
 
 // Bucket counts the durations of one bucket.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"tracefold/internal/codec"
+	"tracefold/internal/base/codec"
 )
 
 func TestBucketsHoldTheirDurations(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"tracefold/internal/codec"
+	"tracefold/internal/base/codec"
 	"tracefold/internal/span"
 )
 

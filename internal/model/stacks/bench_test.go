@@ -8,8 +8,8 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 
-	"tracefold/internal/codec"
-	"tracefold/internal/workload"
+	"tracefold/internal/base/codec"
+	"tracefold/internal/tools/workload"
 )
 
 var benchStart = time.Unix(1_800_000_000, 0)

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"sync"
 
-	"tracefold/internal/codec"
-	"tracefold/internal/entropy"
+	"tracefold/internal/base/codec"
+	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/text"
 )
 

@@ -7,7 +7,7 @@ import (
 	"math/bits"
 	"time"
 
-	"tracefold/internal/codec"
+	"tracefold/internal/base/codec"
 )
 
 // ErrNotCPU is returned for a well-formed profile that measures neither CPU nor

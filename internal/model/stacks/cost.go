@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sort"
 
-	"tracefold/internal/codec"
+	"tracefold/internal/base/codec"
 	"tracefold/internal/model/text"
 )
 

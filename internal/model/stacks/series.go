@@ -17,7 +17,7 @@ import (
 	"math/bits"
 	"sync"
 
-	"tracefold/internal/codec"
+	"tracefold/internal/base/codec"
 	"tracefold/internal/model/text"
 )
 

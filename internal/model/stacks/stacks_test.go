@@ -6,12 +6,13 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/google/pprof/profile"
+
+	"tracefold/internal/testenv"
 )
 
 // tally counts stacks the slow, plain way.
@@ -80,10 +81,7 @@ func (t *tally) compare(got *tally) (worst, overlap float64) {
 
 // realProfiles returns the uncompressed public profiles whose names match a pattern.
 func realProfiles(t testing.TB, pattern string) (raw [][]byte, want *tally) {
-	files, _ := filepath.Glob("../../../../shared/data/profiles/" + pattern + ".pb.gz")
-	if len(files) == 0 {
-		t.Skip("../shared/data/profiles is absent")
-	}
+	files := testenv.Captures(t, "profiles/"+pattern+".pb.gz")
 	want = newTally()
 	for _, file := range files {
 		p := must(profile.ParseData(must(os.ReadFile(file))))

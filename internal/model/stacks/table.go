@@ -8,7 +8,7 @@ import (
 	"maps"
 	"slices"
 
-	"tracefold/internal/codec"
+	"tracefold/internal/base/codec"
 )
 
 // MaxVersions is how many versions a service keeps apart in one window. The

@@ -8,7 +8,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"tracefold/internal/codec"
+	"tracefold/internal/base/codec"
 )
 
 func add(t *testing.T, table *Table, service string, window int64, folded, version string) {

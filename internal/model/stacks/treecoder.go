@@ -4,7 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"tracefold/internal/entropy"
+	"tracefold/internal/model/entropy"
 )
 
 var (

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"tracefold/internal/codec"
+	"tracefold/internal/base/codec"
 )
 
 // Weight is how much a service has, or a whole region. The overlap gate goes by

@@ -11,7 +11,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 
-	"tracefold/internal/codec"
+	"tracefold/internal/base/codec"
 	"tracefold/internal/span"
 )
 

@@ -1,6 +1,6 @@
 package stitch
 
-import "tracefold/internal/codec"
+import "tracefold/internal/base/codec"
 
 // Stamp is when one end of a cut edge started by its own host's clock, in Ticks
 // on a dial that goes round in 4.3 s. The two ends' stamps show whether their

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sort"
 
-	"tracefold/internal/codec"
-	"tracefold/internal/entropy"
+	"tracefold/internal/base/codec"
+	"tracefold/internal/model/entropy"
 )
 
 var (

@@ -9,9 +9,9 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
-	"tracefold/internal/background"
-	"tracefold/internal/codec"
-	"tracefold/internal/entropy"
+	"tracefold/internal/base/background"
+	"tracefold/internal/base/codec"
+	"tracefold/internal/model/entropy"
 )
 
 // Section is where one blob lies in a file.

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"sort"
 
-	"tracefold/internal/codec"
-	"tracefold/internal/entropy"
+	"tracefold/internal/base/codec"
+	"tracefold/internal/model/entropy"
 )
 
 // Draft is a file that has its blobs, and gaps for its Rest.

@@ -16,7 +16,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"tracefold/internal/codec"
+	"tracefold/internal/base/codec"
 )
 
 // maxBytes is the most that the names of one list may add up to.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"tracefold/internal/codec"
+	"tracefold/internal/base/codec"
 )
 
 func TestAnyListComesBack(t *testing.T) {

@@ -3,7 +3,7 @@ package tree
 import (
 	"slices"
 
-	"tracefold/internal/codec"
+	"tracefold/internal/base/codec"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"

@@ -1,0 +1,132 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/query"
+	"tracefold/internal/model/regen"
+	"tracefold/internal/span/otlpfile"
+)
+
+const (
+	// WarningHeader is repeated for each thing that an answer which is not JSON lacks.
+	WarningHeader = "Tracefold-Warning"
+	// ResultTrailer ends an export, with ResultOK or an error. Without it the export was cut short.
+	ResultTrailer = "Tracefold-Result"
+	// ResultOK means that an export is whole.
+	ResultOK = "ok"
+
+	maxWarnings = 40
+	// lineSpans keeps a line of an export well under the 4 MiB that gRPC servers take.
+	lineSpans = 512
+	// stallLimit is how long an export waits for a client that reads nothing.
+	stallLimit = 5 * time.Minute
+)
+
+// Warnings puts what an answer lacks into lines of ASCII.
+func Warnings(c query.Coverage) (lines []string) {
+	runs := slices.Concat(c.Gaps, c.Incomplete)
+	for _, r := range runs[:min(len(runs), maxWarnings)] {
+		state := string(r.State)
+		if r.State == ledger.Applied {
+			state = "incomplete"
+		}
+		line := fmt.Sprintf("%.80s from %s to %s is %s", r.Region, r.Start.Format(time.RFC3339), r.End.Format(time.RFC3339), state)
+		if r.Reason != "" {
+			line += fmt.Sprintf(": %.150s", r.Reason)
+		}
+		lines = append(lines, Printable(line))
+	}
+	if more := len(runs) - maxWarnings; more > 0 {
+		lines = append(lines, fmt.Sprintf("and %d more runs of windows; see /tracefold/v1/windows", more))
+	}
+	return lines
+}
+
+// Printable replaces what a header cannot hold.
+func Printable(s string) string {
+	return strings.Map(func(r rune) rune {
+		if r < ' ' || r > '~' {
+			return '?'
+		}
+		return r
+	}, s)
+}
+
+func (s server) profile(w http.ResponseWriter, r *http.Request, f query.Filter) error {
+	result, err := s.Profile(r.Context(), query.ProfileQuery{Filter: f, Type: r.Form.Get("type"), Version: r.Form.Get("version")})
+	if err != nil {
+		return err
+	}
+	p, err := result.Pprof()
+	if err != nil {
+		return err
+	}
+	if !result.From.IsZero() {
+		p.TimeNanos, p.DurationNanos = result.From.UnixNano(), int64(result.To.Sub(result.From))
+	}
+	w.Header()[WarningHeader] = Warnings(result.Coverage)
+	p.Comments = append(p.Comments, w.Header()[WarningHeader]...)
+	w.Header().Set("Content-Type", "application/octet-stream")
+	w.Header().Set("Content-Disposition", `attachment; filename="profile.pb.gz"`)
+	_ = p.Write(w) // it fails only if the client has gone
+	return nil
+}
+
+// ParseTraceQuery reads the parameters operation, errors, min_duration and max_duration.
+func ParseTraceQuery(r *http.Request, f query.Filter) (q query.TraceQuery, err error) {
+	q = query.TraceQuery{Filter: f, Operation: r.Form.Get("operation")}
+	for name, d := range map[string]*time.Duration{"min_duration": &q.MinDuration, "max_duration": &q.MaxDuration} {
+		if s := r.Form.Get(name); s != "" {
+			if *d, err = time.ParseDuration(s); err != nil || *d < 0 {
+				return q, fmt.Errorf("%w: write %s like 250ms or 1.5s", query.ErrInvalid, name)
+			}
+		}
+	}
+	q.Errors, err = boolParam(r, "errors")
+	return q, err
+}
+
+func (s server) export(w http.ResponseWriter, r *http.Request, f query.Filter) error {
+	q, err := ParseTraceQuery(r, f)
+	if err != nil {
+		return err
+	}
+	out := regen.NewBatcher(lineSpans, func(batch ptrace.Traces) error { return writeLine(w, batch) })
+	begun := false
+	err = s.Export(r.Context(), q, func(c query.Coverage) {
+		begun = true
+		w.Header()[WarningHeader] = Warnings(c)
+		w.Header().Set("Content-Type", "application/x-ndjson")
+		w.Header().Set("Trailer", ResultTrailer)
+		w.WriteHeader(http.StatusOK)
+	}, out.Add)
+	if !begun {
+		return err
+	}
+	if err == nil {
+		err = out.Flush()
+	}
+	if err != nil && r.Header.Get("TE") != "trailers" {
+		panic(http.ErrAbortHandler) // the only way to tell a client that reads no trailers
+	}
+	if w.Header().Set(ResultTrailer, ResultOK); err != nil {
+		w.Header().Set(ResultTrailer, Printable(err.Error()))
+	}
+	return nil
+}
+
+// writeLine writes one line of an export.
+func writeLine(w http.ResponseWriter, batch ptrace.Traces) error {
+	control := http.NewResponseController(w)
+	_ = control.SetWriteDeadline(time.Now().Add(stallLimit))
+	defer control.SetWriteDeadline(time.Time{}) //nolint:errcheck // not every writer has deadlines
+	return otlpfile.Write(w, batch)
+}

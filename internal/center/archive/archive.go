@@ -1,0 +1,195 @@
+// Package archive is the center's end of real traces. It keeps what the regions
+// send in the replicated store, searches it, and recalls traces by id.
+package archive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"tracefold/internal/base/codec"
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/link"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/peer"
+	"tracefold/internal/node/store"
+	"tracefold/internal/span/exact"
+)
+
+const (
+	prefix   = "real/"
+	entryKey = prefix + "entry/"
+	// tickKey changes with every entry, so that a node can tell whether it has seen all.
+	tickKey = prefix + "tick"
+
+	syncLimit     = 3 * time.Second
+	cachedIndexes = 128
+)
+
+var entryFormat = codec.Format{Name: "entry of real traces", Magic: "TFXE", Version: 1}
+
+// Config sets up an Archive.
+type Config struct {
+	NodeBytes int64           // of one node's disk
+	Retain    time.Duration   // the age at which traces go, if there is room until then
+	Regions   func() []string // all that the center knows of
+}
+
+// Lanes is a link.Server.
+type Lanes interface {
+	HandleLane(name string, h link.LaneHandler)
+}
+
+// Archive is one center node's view of the real traces. It is safe for concurrent use.
+type Archive struct {
+	cfg     Config
+	cluster *coord.Cluster
+	files   *store.Store
+	peer    *peer.Node
+
+	view      atomic.Pointer[view]
+	indexes   *lru.Cache[string, *index]
+	searching chan struct{}
+	board     board
+}
+
+// entry names one file: a region's bundle, or a recalled trace.
+type entry struct {
+	At     int64 // when it was stored
+	Region string
+	Bundle *exact.Bundle // nil for a recall, which has no Region either
+	Notes  []string      // of a recall
+	layout
+
+	name string
+	rev  int64
+	dir  atomic.Pointer[directory] // once it is read
+}
+
+// view is all entries at one moment.
+type view struct {
+	entries  []*entry            // oldest first
+	bundles  map[string][]*entry // by region, oldest first
+	rev      int64
+	replaced chan struct{}
+}
+
+// New returns an archive that answers its peers and the regions, once it is Run.
+func New(cfg Config, cluster *coord.Cluster, files *store.Store, p *peer.Node, lanes Lanes) *Archive {
+	a := &Archive{cfg: cfg, cluster: cluster, files: files, peer: p, searching: make(chan struct{}, searches)}
+	a.indexes, _ = lru.New[string, *index](cachedIndexes)
+	a.view.Store(&view{replaced: make(chan struct{})})
+	lanes.HandleLane(exact.RoutePlan, a.servePlan)
+	lanes.HandleLane(exact.RouteBundle, a.serveBundle)
+	lanes.HandleLane(exact.RouteAsks, a.board.serveAsks)
+	lanes.HandleLane(exact.RouteAnswer, a.serveAnswer)
+	peer.HandleBytes(p, askPath, a.board.ask)
+	return a
+}
+
+// Run follows the entries, and takes its turns at deleting old ones, until ctx ends.
+func (a *Archive) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() { a.cluster.Lead(ctx, "real-traces", a.retain) })
+	wg.Go(func() { a.readAhead(ctx) })
+	byName := map[string]*entry{}
+	a.cluster.Watch(ctx, prefix, func(all bool, changed []coord.Entry) {
+		old := a.view.Load()
+		v := &view{rev: old.rev, bundles: map[string][]*entry{}, replaced: make(chan struct{})}
+		v.entries = slices.Clip(old.entries)
+		if all {
+			v.entries = nil
+			clear(byName)
+		}
+		for _, c := range changed {
+			v.apply(c, byName)
+		}
+		if len(v.entries) != len(byName) || all {
+			v.entries = slices.SortedFunc(maps.Values(byName), func(x, y *entry) int { return cmp.Compare(x.rev, y.rev) })
+		}
+		for _, e := range v.entries {
+			if e.Bundle != nil {
+				v.bundles[e.Region] = append(v.bundles[e.Region], e)
+			}
+		}
+		a.view.Store(v)
+		close(old.replaced)
+	})
+}
+
+func (v *view) apply(c coord.Entry, byName map[string]*entry) {
+	name, ok := strings.CutPrefix(c.Key, entryKey)
+	switch e := (&entry{name: name, rev: c.Rev}); {
+	case !ok:
+		v.rev = max(v.rev, c.Rev)
+	case c.Value == nil:
+		delete(byName, name)
+	default:
+		if err := entryFormat.UnwrapJSON(c.Value, e); err != nil {
+			slog.Error("An entry of real traces cannot be read", "key", c.Key, "error", err)
+			*e = entry{name: name, rev: c.Rev} // and is so old that it is deleted
+		}
+		byName[name] = e
+		v.entries = append(v.entries, e)
+	}
+}
+
+// current returns a view with all that was stored before the call, on any node.
+func (a *Archive) current(ctx context.Context) (*view, error) {
+	ctx, cancel := context.WithTimeout(ctx, syncLimit)
+	defer cancel()
+	tick, err := a.cluster.Get(ctx, tickKey)
+	for err == nil {
+		v := a.view.Load()
+		if v.rev >= tick.Rev {
+			return v, nil
+		}
+		select {
+		case <-v.replaced:
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	return nil, fmt.Errorf("%w: it is behind or cut off from its peers: %w", ledger.ErrUnavailable, err)
+}
+
+// regions returns the names of all regions, in order.
+func (a *Archive) regions() []string {
+	names := slices.AppendSeq(slices.Clone(a.cfg.Regions()), maps.Keys(a.view.Load().bundles))
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func (e *entry) file() string { return prefix + e.name }
+
+// put stores the pieces of some regions under a new entry.
+func (a *Archive) put(ctx context.Context, e *entry, parts []regionPieces) error {
+	e.At = time.Now().UnixNano()
+	e.name = fmt.Sprintf("%016x-%08x", e.At, rand.Uint32())
+	var data []byte
+	data, e.layout = encodeFile(parts)
+	ops := []coord.Op{coord.Put(entryKey+e.name, entryFormat.WrapJSON(e)), coord.Put(tickKey, []byte{1})}
+	if len(data) > 0 {
+		ref, err := a.files.Stage(ctx, e.file(), data)
+		if err != nil {
+			return err
+		}
+		ops = append(ops, ref.Op())
+	}
+	ok, err := a.cluster.Txn(ctx, nil, ops...)
+	if err == nil && !ok {
+		err = fmt.Errorf("the file %s was staged too long ago", e.file())
+	}
+	return err
+}

@@ -1,0 +1,118 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"tracefold/internal/center/api"
+	"tracefold/internal/center/query"
+	"tracefold/internal/span/exact"
+)
+
+// Path lists real traces. With a slash and an id it gives one.
+const Path = "/tracefold/v1/real/traces"
+
+// Mount adds the routes to mux.
+func (a *Archive) Mount(mux *http.ServeMux) {
+	mux.Handle("GET "+Path, api.JSON(a.serveSearch))
+	mux.Handle("GET "+Path+"/{id}", api.Handler(a.serveTrace))
+}
+
+// Listed is a trace in a List.
+type Listed struct {
+	Summary
+	Notes []string `json:"notes"`
+}
+
+// List is the answer of Path.
+type List struct {
+	Traces []Listed `json:"traces"`
+	Notes  []string `json:"notes"`
+}
+
+// ParseQuery reads the parameters of api.ParseTraceQuery, and kind and limit.
+func ParseQuery(r *http.Request, f query.Filter) (Query, error) {
+	tq, err := api.ParseTraceQuery(r, f)
+	if err != nil {
+		return Query{}, err
+	}
+	q := QueryOf(tq)
+	if q.Kinds, err = exact.ParseKinds(r.Form.Get("kind")); err != nil {
+		return q, fmt.Errorf("%w: %w", query.ErrInvalid, err)
+	}
+	if q.Limit, err = strconv.Atoi(cmp.Or(r.Form.Get("limit"), "0")); err != nil {
+		return q, fmt.Errorf("%w: limit must be a whole number", query.ErrInvalid)
+	}
+	return q, nil
+}
+
+func (a *Archive) serveSearch(r *http.Request, f query.Filter) (any, error) {
+	q, err := ParseQuery(r, f)
+	if err != nil {
+		return nil, err
+	}
+	found, err := a.Search(r.Context(), q)
+	if err != nil {
+		return nil, err
+	}
+	list := List{[]Listed{}, append([]string{}, found.Notes...)}
+	for _, t := range found.Traces {
+		list.Traces = append(list.Traces, Listed{t.Summary, t.Notes})
+	}
+	return list, nil
+}
+
+// MarshalJSON writes the region, and the spans as OTLP/JSON.
+func (p Part) MarshalJSON() ([]byte, error) {
+	text, err := new(ptrace.JSONMarshaler).MarshalTraces(p.Traces)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(map[string]any{"region": p.Region, "otlp": json.RawMessage(bytes.ToValidUTF8(text, []byte("\ufffd")))})
+}
+
+func (a *Archive) serveTrace(w http.ResponseWriter, r *http.Request, _ query.Filter) error {
+	id, err := exact.ParseID(r.PathValue("id"))
+	if err != nil {
+		return fmt.Errorf("%w: %w", query.ErrInvalid, err)
+	}
+	recall, err := strconv.ParseBool(cmp.Or(r.Form.Get("recall"), "true"))
+	format := cmp.Or(r.Form.Get("format"), "json")
+	if err != nil || format != "json" && format != "protobuf" {
+		return fmt.Errorf("%w: recall must be true or false, and format json or protobuf", query.ErrInvalid)
+	}
+	get := a.Stored
+	if recall {
+		get = a.Get
+	}
+	t, err := get(r.Context(), id)
+	var body []byte
+	status, contentType := http.StatusOK, "application/json"
+	switch m, missed := errors.AsType[*Miss](err); {
+	case missed:
+		status = http.StatusNotFound
+		body, err = json.Marshal(map[string]any{"error": m.Error(), "reasons": m.Reasons})
+	case err != nil:
+	case format == "protobuf":
+		contentType = "application/x-protobuf"
+		for _, note := range t.Notes {
+			w.Header().Add(api.WarningHeader, strconv.QuoteToASCII(note))
+		}
+		body, err = new(ptrace.ProtoMarshaler).MarshalTraces(t.OTLP())
+	default:
+		body, err = json.Marshal(t)
+	}
+	if err == nil {
+		w.Header().Set("Content-Type", contentType)
+		w.WriteHeader(status)
+		_, _ = w.Write(body) // it fails only if the client has gone
+	}
+	return err
+}

@@ -1,0 +1,110 @@
+package archive
+
+import (
+	"time"
+
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"tracefold/internal/center/query"
+	"tracefold/internal/span"
+	"tracefold/internal/span/exact"
+)
+
+// Query selects the real traces that have a span which ends in the range and
+// passes every filter. A zero field does not filter.
+type Query struct {
+	query.Filter
+	Operation                string
+	MinDuration, MaxDuration time.Duration
+	Errors                   bool              // the span failed
+	Kinds                    exact.Kinds       // the trace was kept for one of these reasons
+	Match                    func(*Trace) bool // a last filter, on the whole trace
+	Limit                    int               // query.DefaultTraces; at most MaxTraces
+}
+
+// Passes applies the filters that are about one span, but for its time and region.
+// The names are those that it is counted under.
+func (q *Query) Passes(service, operation string, failed bool, d time.Duration) bool {
+	return (q.Service == "" || service == q.Service) && (q.Operation == "" || operation == q.Operation) &&
+		(failed || !q.Errors) && d >= q.MinDuration && (q.MaxDuration == 0 || d <= q.MaxDuration)
+}
+
+// QueryOf returns the search of real traces that has q's filters and limit, and no Match.
+func QueryOf(q query.TraceQuery) Query {
+	return Query{Filter: q.Filter, Operation: q.Operation, MinDuration: q.MinDuration, MaxDuration: q.MaxDuration, Errors: q.Errors, Limit: q.Limit}
+}
+
+// Summary is a real trace in a list.
+type Summary struct {
+	ID    string      `json:"trace_id"` // 32 lower-case hex digits
+	Kinds exact.Kinds `json:"kinds"`
+	// Service and Operation are the root's, or else the earliest span's.
+	Service   string        `json:"service"`
+	Operation string        `json:"operation"`
+	Start     time.Time     `json:"start"`
+	Duration  time.Duration `json:"duration_ns"`
+	Spans     int           `json:"spans"`
+	Errors    int           `json:"errors"`
+	Regions   []string      `json:"regions"`
+	// Partial is set if a span's parent is missing, or a region had to leave spans out.
+	Partial bool `json:"partial"`
+}
+
+// Trace is a real trace. Its spans, scopes and resources are as they were sent,
+// dropped keys aside, and a span that was sent twice is there once.
+type Trace struct {
+	Summary
+	TraceID span.TraceID `json:"-"`
+	Parts   []Part       `json:"parts"` // by region
+	// Notes say what may be missing, and why. A trace without any is whole.
+	Notes []string `json:"notes"`
+}
+
+// Part is the spans that one region received. Nothing in them names the region,
+// unless the sender did.
+type Part struct {
+	Region string
+	Traces ptrace.Traces
+}
+
+// OTLP returns a copy of all the spans.
+func (t *Trace) OTLP() ptrace.Traces {
+	all := ptrace.NewTraces()
+	for _, p := range t.Parts {
+		for _, rs := range p.Traces.ResourceSpans().All() {
+			rs.CopyTo(all.ResourceSpans().AppendEmpty())
+		}
+	}
+	return all
+}
+
+// Results is the answer to a search, newest first.
+type Results struct {
+	Traces []*Trace
+	// Notes say what could not be searched.
+	Notes []string
+}
+
+// Miss is the error of a trace that was not found. It matches query.ErrNotFound,
+// and its text has every reason.
+type Miss struct {
+	ID      span.TraceID
+	Reasons []Reason
+}
+
+// Reason is why one region gave no spans.
+type Reason struct {
+	Region string `json:"region"`
+	Why    string `json:"why"`
+}
+
+func (m *Miss) Error() string {
+	text := "no real trace has the id " + m.ID.String()
+	for _, r := range m.Reasons {
+		text += "; " + r.Region + ": " + r.Why
+	}
+	return text
+}
+
+// Is makes a Miss match query.ErrNotFound.
+func (m *Miss) Is(target error) bool { return target == query.ErrNotFound }

@@ -1,0 +1,174 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"tracefold/internal/node/peer"
+	"tracefold/internal/span"
+	"tracefold/internal/span/exact"
+)
+
+const (
+	// A recall waits askLimit for the regions, and then storeLimit for what they sent to be stored.
+	askLimit, storeLimit = 4200 * time.Millisecond, 300 * time.Millisecond
+
+	// centerName stands for the center itself in a Reason.
+	centerName = "center"
+)
+
+var errNoCenter = errors.New("its link is down, or ends at a center node that cannot be reached")
+
+var errSilent = errors.New("it did not answer in time: its link is down or busy, or the trace is large. What it still sends is kept, so ask again")
+
+// reply is one region's answer to a recall.
+type reply struct {
+	regionPieces
+	lapses []exact.Lapse
+	err    error
+}
+
+// Get asks every region for a trace, and returns within 5 s what they and the
+// center have of it, or a *Miss. What it recalls is stored.
+func (a *Archive) Get(ctx context.Context, id span.TraceID) (*Trace, error) {
+	began := time.Now()
+	limited, cancel := context.WithTimeout(ctx, askLimit)
+	defer cancel()
+	regions := a.regions()
+	replies := make([]reply, len(regions))
+	var wg sync.WaitGroup
+	for i, region := range regions {
+		wg.Go(func() { replies[i] = a.askRegion(limited, region, id) })
+	}
+	b := newBuilder(id)
+	var sources []source
+	var unread int
+	r, err := a.begin(limited)
+	if err == nil {
+		sources, unread = r.gather(limited, b)
+	}
+	wg.Wait()
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+
+	stored, kinds := len(b.seen), b.kinds
+	var parts []regionPieces
+	for _, reply := range replies {
+		b.add(reply.region, reply.pieces)
+		parts = append(parts, reply.regionPieces)
+	}
+	t := b.trace()
+	switch {
+	case t == nil && err != nil:
+		return nil, err
+	case t == nil:
+		return nil, miss(id, r.notStored(id, unread), replies)
+	}
+	recalled := way{exact.Recalled, recallDoubts(t, replies, began)}
+	if t.Spans > stored {
+		a.keep(ctx, recalled.doubts, parts)
+	} else {
+		t.Kinds = kinds
+	}
+	ways := []way{recalled}
+	if err == nil {
+		ways = append(ways, a.storedWays(r.view, t, sources)...)
+	}
+	if len(recalled.doubts) == 0 {
+		unread = 0 // the regions had all of it
+	}
+	t.setNotes(ways, b.cut, unread)
+	return t, nil
+}
+
+// askRegion asks through every center node, of which one has the region's link.
+func (a *Archive) askRegion(ctx context.Context, region string, id span.TraceID) reply {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	live := a.cluster.Live()
+	replies := make(chan reply, len(live))
+	for _, m := range live {
+		go func() {
+			r := reply{regionPieces: regionPieces{region: region}}
+			var body []byte
+			var answer exact.Answer
+			if body, r.err = peer.CallBytes(ctx, a.peer, m.Addr, askPath, askRequest{region, id, askLimit}); r.err == nil {
+				r.pieces, r.err = exact.Unpack(body, &answer)
+				r.lapses = answer.Lapses
+			}
+			replies <- r
+		}()
+	}
+	failed := reply{regionPieces: regionPieces{region: region}, err: errNotHere}
+	for range live {
+		switch r := <-replies; {
+		case r.err == nil:
+			return r
+		case errors.Is(r.err, errBusy):
+			failed.err = errBusy
+		case errors.Is(r.err, context.DeadlineExceeded):
+			failed.err = errSilent
+		case !errors.Is(r.err, errNotHere) && errors.Is(failed.err, errNotHere):
+			failed.err = errNoCenter
+		}
+	}
+	return failed
+}
+
+func recallDoubts(t *Trace, replies []reply, at time.Time) (doubts []string) {
+	when := t.arrivals()
+	for _, r := range replies {
+		doubts = when.doubts(doubts, r.region, r.lapses, exact.Recalled)
+		if r.err != nil {
+			doubts = append(doubts, r.region+": "+r.err.Error())
+		}
+	}
+	if at.Before(time.Unix(0, when.end).Add(exact.Lag)) {
+		doubts = append(doubts, "it was recalled just after its end, when more spans may have been on their way")
+	}
+	return doubts
+}
+
+// keep stores a recalled trace. It does not wait long, since the caller has the trace.
+func (a *Archive) keep(ctx context.Context, doubts []string, parts []regionPieces) {
+	done := make(chan struct{})
+	doubts = slices.Clone(doubts)
+	go func() {
+		defer close(done)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), searchLimit)
+		defer cancel()
+		if err := a.put(ctx, &entry{Notes: doubts}, parts); err != nil {
+			slog.Warn("A recalled trace was not stored", "error", err)
+		}
+	}()
+	select {
+	case <-done:
+	case <-time.After(storeLimit):
+	}
+}
+
+func miss(id span.TraceID, center Reason, replies []reply) *Miss {
+	m := &Miss{id, []Reason{center}}
+	for _, r := range replies {
+		why := []string{"not found"}
+		if len(r.pieces) > 0 {
+			why = []string{"its spans are too large to send"}
+		}
+		for _, l := range r.lapses {
+			if l.Why != "" {
+				why = append(why, l.Why)
+			}
+		}
+		if r.err != nil {
+			why = []string{r.err.Error()}
+		}
+		m.Reasons = append(m.Reasons, Reason{r.region, strings.Join(why, ", and ")})
+	}
+	return m
+}

@@ -1,0 +1,139 @@
+package archive
+
+import (
+	"cmp"
+	"iter"
+	"math"
+	"slices"
+	"time"
+
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"tracefold/internal/span"
+	"tracefold/internal/span/exact"
+	"tracefold/internal/span/record"
+)
+
+// decode returns a piece's spans, and whether they are all that its region had.
+func decode(p exact.Piece) (ptrace.Traces, bool) {
+	td, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(p.OTLP)
+	if err != nil {
+		return ptrace.NewTraces(), false
+	}
+	return td, p.Marks&exact.Cut == 0
+}
+
+// ServiceOf returns the service that models count a resource's spans under.
+func ServiceOf(resource pcommon.Resource) string {
+	var name string
+	if v, ok := resource.Attributes().Get("service.name"); ok {
+		name = v.Str()
+	}
+	return record.ServiceName(name)
+}
+
+// spansOf yields each span with its service.
+func spansOf(td ptrace.Traces) iter.Seq2[string, ptrace.Span] {
+	return func(yield func(string, ptrace.Span) bool) {
+		for _, rs := range td.ResourceSpans().All() {
+			service := ServiceOf(rs.Resource())
+			for _, ss := range rs.ScopeSpans().All() {
+				for _, s := range ss.Spans().All() {
+					if !yield(service, s) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// identity is equal for a span and its duplicates.
+type identity struct {
+	id         pcommon.SpanID
+	kind       ptrace.SpanKind
+	service    string
+	start, end pcommon.Timestamp
+}
+
+// builder puts a trace together.
+type builder struct {
+	id    span.TraceID
+	kinds exact.Kinds
+	parts []Part
+	seen  map[identity]bool
+	// cut has the kinds under which spans were left out.
+	cut   exact.Kinds
+	bytes int
+}
+
+func newBuilder(id span.TraceID) *builder { return &builder{id: id, seen: map[identity]bool{}} }
+
+// add takes the spans of the trace that are new.
+func (b *builder) add(region string, pieces []exact.Piece) {
+	for _, p := range pieces {
+		if p.Trace != b.id {
+			continue
+		}
+		td, whole := decode(p)
+		b.kinds |= p.Kinds
+		b.bytes += len(p.OTLP)
+		if !whole {
+			b.cut |= p.Kinds
+		}
+		td.ResourceSpans().RemoveIf(b.removeSeen)
+		if td.ResourceSpans().Len() == 0 {
+			continue
+		}
+		i, ok := slices.BinarySearchFunc(b.parts, region, func(p Part, region string) int { return cmp.Compare(p.Region, region) })
+		if !ok {
+			b.parts = slices.Insert(b.parts, i, Part{region, ptrace.NewTraces()})
+		}
+		td.ResourceSpans().MoveAndAppendTo(b.parts[i].Traces.ResourceSpans())
+	}
+}
+
+// removeSeen removes duplicates, and reports whether nothing is left.
+func (b *builder) removeSeen(rs ptrace.ResourceSpans) bool {
+	service := ServiceOf(rs.Resource())
+	rs.ScopeSpans().RemoveIf(func(ss ptrace.ScopeSpans) bool {
+		ss.Spans().RemoveIf(func(s ptrace.Span) bool {
+			key := identity{s.SpanID(), s.Kind(), service, s.StartTimestamp(), s.EndTimestamp()}
+			seen := b.seen[key]
+			b.seen[key] = true
+			return seen
+		})
+		return ss.Spans().Len() == 0
+	})
+	return rs.ScopeSpans().Len() == 0
+}
+
+// trace returns the trace, without notes, or nil if it has no spans.
+func (b *builder) trace() *Trace {
+	if len(b.seen) == 0 {
+		return nil
+	}
+	t := &Trace{TraceID: b.id, Parts: b.parts, Notes: []string{}}
+	t.ID, t.Kinds, t.Spans = b.id.String(), b.kinds, len(b.seen)
+	ids := map[pcommon.SpanID]bool{{}: true}
+	for key := range b.seen {
+		ids[key.id] = true
+	}
+	start, end := int64(math.MaxInt64), int64(math.MinInt64)
+	var top [2]uint64 // whether the top span has a parent, and its start
+	for _, p := range b.parts {
+		t.Regions = append(t.Regions, p.Region)
+		for service, s := range spansOf(p.Traces) {
+			start, end = min(start, int64(s.StartTimestamp())), max(end, int64(s.EndTimestamp()))
+			t.Errors += int(bit(s.Status().Code() == ptrace.StatusCodeError))
+			t.Partial = t.Partial || !ids[s.ParentSpanID()]
+			rank := [2]uint64{bit(!s.ParentSpanID().IsEmpty()), uint64(s.StartTimestamp())}
+			if t.Service == "" || slices.Compare(rank[:], top[:]) < 0 {
+				top, t.Service, t.Operation = rank, service, record.OperationName(s.Name())
+			}
+		}
+	}
+	t.Start, t.Duration = time.Unix(0, start).UTC(), time.Duration(max(end-start, 0))
+	return t
+}

@@ -1,0 +1,207 @@
+package jaeger
+
+import (
+	"cmp"
+	"math"
+	"strconv"
+	"time"
+
+	"tracefold/internal/center/archive"
+
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+)
+
+// located is a span with what OTLP keeps around it.
+type located struct {
+	region   string // empty in a regenerated trace, whose resources name it
+	resource pcommon.Resource
+	scope    pcommon.InstrumentationScope
+	span     ptrace.Span
+}
+
+func (t *trace) spans(yield func(located) bool) {
+	for _, p := range t.parts {
+		for _, rs := range p.Traces.ResourceSpans().All() {
+			for _, ss := range rs.ScopeSpans().All() {
+				for _, s := range ss.Spans().All() {
+					if !yield(located{p.Region, rs.Resource(), ss.Scope(), s}) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// top returns the earliest root, or else the earliest span whose parent is missing, or else the earliest.
+func (t *trace) top() (top located) {
+	ids, best := t.ids(), -1
+	for at := range t.spans {
+		rank := 0
+		if parent := at.span.ParentSpanID(); parent.IsEmpty() {
+			rank = 2
+		} else if !ids[parent] {
+			rank = 1
+		}
+		if rank > best || rank == best && at.span.StartTimestamp() < top.span.StartTimestamp() {
+			top, best = at, rank
+		}
+	}
+	return top
+}
+
+func (t *trace) ids() map[pcommon.SpanID]bool {
+	ids := map[pcommon.SpanID]bool{}
+	for at := range t.spans {
+		ids[at.span.SpanID()] = true
+	}
+	return ids
+}
+
+const keyService = "service.name"
+
+// service is the name that the span is counted under.
+func (at located) service() string { return archive.ServiceOf(at.resource) }
+
+func (at located) failed() bool { return at.span.Status().Code() == ptrace.StatusCodeError }
+
+func duration(s ptrace.Span) time.Duration {
+	return max(s.EndTimestamp().AsTime().Sub(s.StartTimestamp().AsTime()), 0)
+}
+
+// The legacy API's JSON. Times are in microseconds.
+type (
+	legacyTrace struct {
+		TraceID   string             `json:"traceID"`
+		Spans     []legacySpan       `json:"spans"`
+		Processes map[string]process `json:"processes"`
+		Warnings  []string           `json:"warnings"`
+	}
+	legacySpan struct {
+		TraceID    string      `json:"traceID"`
+		SpanID     string      `json:"spanID"`
+		Operation  string      `json:"operationName"`
+		References []reference `json:"references"`
+		Start      uint64      `json:"startTime"`
+		Duration   int64       `json:"duration"`
+		Tags       []tag       `json:"tags"`
+		Logs       []log       `json:"logs"`
+		ProcessID  string      `json:"processID"`
+		Warnings   []string    `json:"warnings"`
+	}
+	reference struct {
+		Type    string `json:"refType"`
+		TraceID string `json:"traceID"`
+		SpanID  string `json:"spanID"`
+	}
+	process struct {
+		Service string `json:"serviceName"`
+		Tags    []tag  `json:"tags"`
+	}
+	log struct {
+		Time   uint64 `json:"timestamp"`
+		Fields []tag  `json:"fields"`
+	}
+	tag struct {
+		Key   string `json:"key"`
+		Type  string `json:"type"`
+		Value any    `json:"value"`
+		text  string // what a search compares
+	}
+)
+
+func textTag(key, value string) tag { return tag{key, "string", value, value} }
+
+func appendTags(tags []tag, m pcommon.Map, except string) []tag {
+	const exactInJavaScript = 1<<53 - 1
+	for key, v := range m.All() {
+		if key == except && except != "" {
+			continue
+		}
+		t := textTag(key, v.AsString())
+		switch v.Type() {
+		case pcommon.ValueTypeBool:
+			t.Type, t.Value = "bool", v.Bool()
+		case pcommon.ValueTypeInt:
+			t.Type = "int64"
+			if v.Int() >= -exactInJavaScript && v.Int() <= exactInJavaScript {
+				t.Value = v.Int()
+			}
+		case pcommon.ValueTypeDouble:
+			if !math.IsNaN(v.Double()) && !math.IsInf(v.Double(), 0) { // which JSON has no numbers for
+				t.Type, t.Value = "float64", v.Double()
+			}
+		case pcommon.ValueTypeBytes:
+			t.Type = "binary"
+		}
+		tags = append(tags, t)
+	}
+	return tags
+}
+
+// tags follows OpenTelemetry's mapping to formats that have no kind, status or scope.
+func (at located) tags() []tag {
+	s := at.span
+	tags := appendTags(appendTags([]tag{}, s.Attributes(), ""), at.scope.Attributes(), "")
+	status := map[ptrace.StatusCode]string{ptrace.StatusCodeOk: "OK", ptrace.StatusCodeError: "ERROR"}[s.Status().Code()]
+	for _, field := range [][2]string{
+		{"span.kind", kindName(s.Kind())}, {"otel.status_code", status}, {"otel.status_description", s.Status().Message()},
+		{"otel.scope.name", at.scope.Name()}, {"otel.scope.version", at.scope.Version()}, {"w3c.tracestate", s.TraceState().AsRaw()},
+	} {
+		if field[1] != "" {
+			tags = append(tags, textTag(field[0], field[1]))
+		}
+	}
+	if at.failed() {
+		tags = append(tags, tag{"error", "bool", true, "true"})
+	}
+	return tags
+}
+
+func (at located) process() process {
+	p := process{at.service(), appendTags([]tag{}, at.resource.Attributes(), keyService)}
+	if at.region != "" {
+		p.Tags = append(p.Tags, textTag(keyRegion, at.region))
+	}
+	return p
+}
+
+func logs(s ptrace.Span) []log {
+	list := []log{}
+	for _, e := range s.Events().All() {
+		list = append(list, log{uint64(e.Timestamp()) / 1000, appendTags([]tag{textTag("event", e.Name())}, e.Attributes(), "")})
+	}
+	return list
+}
+
+// hexID is String, which is empty for a zero id.
+func hexID(id pcommon.SpanID) string { return cmp.Or(id.String(), "0000000000000000") }
+
+func (t *trace) legacy() legacyTrace {
+	t.separateIDs()
+	out := legacyTrace{TraceID: t.id.String(), Processes: map[string]process{}, Warnings: t.warnings}
+	processes, top := map[pcommon.Resource]string{}, t.top()
+	for at := range t.spans {
+		if processes[at.resource] == "" {
+			processes[at.resource] = "p" + strconv.Itoa(len(processes)+1)
+			out.Processes[processes[at.resource]] = at.process()
+		}
+		s := legacySpan{
+			TraceID: out.TraceID, SpanID: hexID(at.span.SpanID()), Operation: at.span.Name(), References: []reference{},
+			Start: uint64(at.span.StartTimestamp()) / 1000, Duration: duration(at.span).Microseconds(),
+			Tags: at.tags(), Logs: logs(at.span), ProcessID: processes[at.resource],
+		}
+		if parent := at.span.ParentSpanID(); !parent.IsEmpty() {
+			s.References = append(s.References, reference{"CHILD_OF", out.TraceID, hexID(parent)})
+		}
+		for _, l := range at.span.Links().All() {
+			s.References = append(s.References, reference{"FOLLOWS_FROM", l.TraceID().String(), hexID(l.SpanID())})
+		}
+		if at.span == top.span { // Jaeger's UI and Grafana show only a span's warnings
+			s.Warnings = t.warnings
+		}
+		out.Spans = append(out.Spans, s)
+	}
+	return out
+}

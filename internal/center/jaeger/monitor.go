@@ -1,0 +1,129 @@
+package jaeger
+
+import (
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"tracefold/internal/center/prom"
+	"tracefold/internal/center/query"
+)
+
+// The JSON of the Monitor tab.
+type (
+	family struct {
+		Name    string   `json:"name"`
+		Type    string   `json:"type"`
+		Help    string   `json:"help"`
+		Metrics []metric `json:"metrics"`
+	}
+	metric struct {
+		Labels []map[string]string `json:"labels"`
+		Points []point             `json:"metricPoints"`
+	}
+	point struct {
+		Gauge struct {
+			Value any `json:"doubleValue"` // a number, or "NaN" for none
+		} `json:"gaugeValue"`
+		Time time.Time `json:"timestamp"`
+	}
+)
+
+// monitor answers by PromQL, so the two cannot disagree.
+func (s *server) monitor(r *request) (any, error) {
+	if r.PathValue("name") == "minstep" {
+		return envelope{Data: 1}, nil // in milliseconds
+	}
+	q := prom.Query{Step: r.millis(5*time.Second, "step")}
+	q.Start, q.End = r.lookback(time.Hour)
+	byOperation := param(r, false, "true or false", strconv.ParseBool, "groupByOperation")
+	out := family{Name: "service_", Type: "GAUGE", Metrics: []metric{}}
+	by := "service_name"
+	if byOperation {
+		out.Name = "service_operation_"
+		by += ", span_name"
+	}
+	filter, over := spanFilter(r), max(r.millis(10*time.Minute, "ratePer").Milliseconds(), 1)
+	rate := func(name, more string) string {
+		return fmt.Sprintf("sum by (%s) (rate(traces_span_metrics_%s{%s%s}[%dms]))", by, name, filter, more, over)
+	}
+	switch calls := rate("calls_total", ""); r.PathValue("name") {
+	case "calls":
+		out.Name += "call_rate"
+		out.Help = "calls/sec"
+		q.Text = calls
+	case "errors":
+		out.Name += "error_rate"
+		out.Help = "the share of calls that failed"
+		q.Text = fmt.Sprintf("(%s or 0 * %s) / %[2]s", rate("calls_total", `, status_code="STATUS_CODE_ERROR"`), calls)
+	case "latencies":
+		quantile := param(r, -1, "a number", func(s string) (float64, error) { return strconv.ParseFloat(s, 64) }, "quantile")
+		if !(quantile >= 0 && quantile <= 1) {
+			return nil, fmt.Errorf("%w: quantile must be from 0 to 1", query.ErrInvalid)
+		}
+		out.Name, out.Help = out.Name+"latencies", fmt.Sprintf("the %g quantile of latency, in milliseconds", quantile)
+		q.Text = fmt.Sprintf("histogram_quantile(%g, %s)", quantile, rate("duration_milliseconds", ""))
+	default:
+		return nil, fmt.Errorf("%w: the metrics are calls, errors and latencies", query.ErrNotFound)
+	}
+	if q.Step == 0 || len(r.Form["service"]) == 0 {
+		return nil, fmt.Errorf("%w: it needs a service, and a step of 1 ms or more", query.ErrInvalid)
+	}
+	if r.err != nil {
+		return nil, r.err
+	}
+	result, err := s.metrics.Run(r.Context(), q)
+	if err != nil {
+		return nil, err
+	}
+	r.warnings = result.Warnings
+	for _, series := range result.Value.(promql.Matrix) {
+		out.Metrics = append(out.Metrics, newMetric(series, q.Step))
+	}
+	return out, nil
+}
+
+// spanFilter returns the label matchers of a request's services and kinds.
+func spanFilter(r *request) string {
+	var services, kinds []string
+	for _, name := range r.Form["service"] {
+		services = append(services, regexp.QuoteMeta(strings.ToValidUTF8(name, "\uFFFD")))
+	}
+	for _, name := range r.Form["spanKind"] {
+		kind := "SPAN_KIND_" + strings.ToUpper(name)
+		if !slices.Contains(prom.KindLabels, kind) {
+			r.err = fmt.Errorf("%w: %.40q is not a span kind", query.ErrInvalid, name)
+		}
+		kinds = append(kinds, kind)
+	}
+	if kinds == nil {
+		kinds = []string{"SPAN_KIND_SERVER"}
+	}
+	return fmt.Sprintf("service_name=~%q, span_kind=~%q", strings.Join(services, "|"), strings.Join(kinds, "|"))
+}
+
+// newMetric gives the steps without a value a point too, or the UI would draw a line across them.
+func newMetric(series promql.Series, step time.Duration) (m metric) {
+	series.Metric.Range(func(l labels.Label) {
+		m.Labels = append(m.Labels, map[string]string{"name": strings.Replace(l.Name, "span_name", "operation", 1), "value": l.Value})
+	})
+	next := series.Floats[0].T
+	for _, sample := range series.Floats {
+		for ; next <= sample.T; next += step.Milliseconds() {
+			p := point{Time: time.UnixMilli(next).UTC()}
+			p.Gauge.Value = "NaN"
+			if next == sample.T && !math.IsNaN(sample.F) {
+				p.Gauge.Value = sample.F
+			}
+			m.Points = append(m.Points, p)
+		}
+	}
+	return m
+}

@@ -1,0 +1,279 @@
+package jaeger
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+	"golang.org/x/sync/errgroup"
+
+	"tracefold/internal/center/api"
+	"tracefold/internal/center/archive"
+	"tracefold/internal/center/query"
+	"tracefold/internal/model/regen"
+	"tracefold/internal/span"
+	"tracefold/internal/span/exact"
+	"tracefold/internal/span/record"
+)
+
+const (
+	defaultLimit = 100
+	// tagTime bounds a search by tags, which has no index. Jaeger's UI gives up after 10 s.
+	tagTime = 8 * time.Second
+
+	// maxSpans is where a search stops adding traces of one kind. A span takes about 5 kB on its way out.
+	maxSpans = 40_000
+
+	keyRegion = "tracefold.region" // where a real span was received
+
+	regenerated = "This trace was regenerated from a model. Its shape and durations are typical, but this request never happened."
+)
+
+// trace is a real or a regenerated trace. It owns its parts.
+type trace struct {
+	id        span.TraceID
+	parts     []archive.Part
+	synthetic bool
+	warnings  []string
+}
+
+func fromModel(t *regen.Trace) *trace {
+	td := ptrace.NewTraces()
+	regen.OTLP(t, td)
+	out := &trace{id: t.ID, parts: []archive.Part{{Traces: td}}, synthetic: true, warnings: []string{regenerated}}
+	if t.Fragment {
+		out.warnings = append(out.warnings, "This is a fragment: no model holds the parent of its top span.")
+	}
+	if slices.ContainsFunc(t.Spans, func(s regen.Span) bool { return s.Coarsened }) {
+		out.warnings = append(out.warnings, "Its spans with the tag "+regen.KeyCoarsened+" are from a coarsened model.")
+	}
+	return out
+}
+
+func fromArchive(t *archive.Trace) *trace {
+	return &trace{id: t.TraceID, parts: t.Parts, warnings: slices.Clone(t.Notes)}
+}
+
+// separateIDs gives a server span that has its client's id, as in Zipkin, a new one. It
+// goes under the client and takes the id's children. No viewer can draw the trace otherwise.
+func (t *trace) separateIDs() {
+	clients, renamed, used := map[pcommon.SpanID]bool{}, map[pcommon.SpanID]pcommon.SpanID{}, t.ids()
+	for at := range t.spans {
+		clients[at.span.SpanID()] = clients[at.span.SpanID()] || at.span.Kind() == ptrace.SpanKindClient
+	}
+	var next uint64
+	servers := map[ptrace.Span]bool{}
+	for at := range t.spans {
+		if old := at.span.SpanID(); clients[old] && at.span.Kind() == ptrace.SpanKindServer {
+			id := old
+			for used[id] {
+				next++
+				binary.BigEndian.PutUint64(id[:], next)
+			}
+			at.span.SetSpanID(id)
+			at.span.SetParentSpanID(old)
+			used[id], servers[at.span], renamed[old] = true, true, cmp.Or(renamed[old], id)
+		}
+	}
+	for at := range t.spans {
+		if id, ok := renamed[at.span.ParentSpanID()]; ok && !servers[at.span] {
+			at.span.SetParentSpanID(id)
+		}
+	}
+}
+
+// get finds a trace by an id in any of the forms that logs have.
+func (s *server) get(r *request, text string) (*trace, error) {
+	id, err := exact.ParseID(text)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", query.ErrInvalid, err)
+	}
+	var notRegenerated error
+	if window, ok := regen.Locate(id); ok {
+		t, err := s.data.Lookup(r.Context(), id)
+		if err == nil {
+			coverage, err := s.data.Coverage(r.Context(), query.Filter{From: window, To: window.Add(1)})
+			found := fromModel(t)
+			r.warnings = api.Warnings(coverage)
+			found.warnings = append(found.warnings, r.warnings...)
+			return found, err
+		}
+		notRegenerated = err
+		if !errors.Is(err, query.ErrNotFound) { // a real id may look like one of ours
+			return nil, err
+		}
+	}
+	t, err := s.real.Get(r.Context(), id)
+	if errors.Is(err, query.ErrNotFound) {
+		err = errors.Join(notRegenerated, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.warnings = t.Notes
+	return fromArchive(t), nil
+}
+
+// search asks for the traces with one span that passes every filter and has every tag.
+type search struct {
+	query.TraceQuery
+	tags map[string]string
+}
+
+// addTags reads a JSON object of tags.
+func (q *search) addTags(r *request, text string) {
+	var tags map[string]any
+	if err := json.Unmarshal([]byte(text), &tags); err != nil && r.err == nil {
+		r.err = fmt.Errorf(`%w: tags must be a JSON object, like {"error":"true"}`, query.ErrInvalid)
+	}
+	for key, value := range tags {
+		q.tags[key] = fmt.Sprint(value)
+		if number, ok := value.(float64); ok {
+			q.tags[key] = strconv.FormatFloat(number, 'f', -1, 64)
+		}
+	}
+}
+
+// take removes a tag that the center has a better way to search by.
+func (q *search) take(key string) string {
+	defer delete(q.tags, key)
+	return q.tags[key]
+}
+
+// find returns real traces first, up to half of the limit unless there are too few others.
+func (s *server) find(r *request, q search) ([]*trace, error) {
+	if r.err != nil {
+		return nil, r.err
+	}
+	if q.MaxDuration > 0 && q.MaxDuration < q.MinDuration {
+		return nil, fmt.Errorf("%w: the longest duration is less than the shortest", query.ErrInvalid)
+	}
+	if q.Limit == 0 {
+		q.Limit = defaultLimit
+	}
+	for _, key := range []string{"cloud.region", keyRegion} {
+		if region := q.take(key); region != "" {
+			q.Regions = []string{region}
+		}
+	}
+	if q.tags["error"] == "true" {
+		q.Errors = q.take("error") != ""
+	}
+	synthetic := q.take(regen.KeySynthetic)
+
+	var kept, made []*trace
+	var keptNotes, madeNotes []string
+	both, ctx := errgroup.WithContext(r.Context())
+	if synthetic != "true" {
+		both.Go(func() (err error) { kept, keptNotes, err = s.findReal(ctx, q); return err })
+	}
+	if synthetic != "false" {
+		both.Go(func() (err error) { made, madeNotes, err = s.findRegenerated(ctx, q); return err })
+	}
+	if err := both.Wait(); err != nil {
+		return nil, err
+	}
+	r.warnings = slices.Concat(madeNotes, keptNotes)
+	kept = kept[:min(len(kept), max(q.Limit/2, q.Limit-len(made)))]
+	made = made[:min(len(made), q.Limit-len(kept))]
+	found := slices.Concat(kept, made)
+	for _, t := range found {
+		for _, line := range r.warnings {
+			t.warnings = append(t.warnings, "The search lacks data: "+line)
+		}
+	}
+	return found, nil
+}
+
+func (s *server) findReal(ctx context.Context, q search) (found []*trace, notes []string, err error) {
+	aq := archive.QueryOf(q.TraceQuery)
+	aq.Limit = min(q.Limit, archive.MaxTraces)
+	if len(q.tags) > 0 {
+		aq.Match = func(t *archive.Trace) bool { return q.matches(fromArchive(t)) }
+	}
+	result, err := s.real.Search(ctx, aq)
+	if err != nil {
+		return nil, nil, err
+	}
+	found, notes = convert(result.Traces, fromArchive)
+	return found, append(notes, result.Notes...), nil
+}
+
+// convert stops at maxSpans, and then says so.
+func convert[T any](all []T, from func(T) *trace) (found []*trace, notes []string) {
+	spans := 0
+	for _, each := range all {
+		if spans >= maxSpans {
+			return found, []string{fmt.Sprintf("%d traces were left out, to keep the answer near %d spans", len(all)-len(found), maxSpans)}
+		}
+		t := from(each)
+		for _, p := range t.parts {
+			spans += p.Traces.SpanCount()
+		}
+		found = append(found, t)
+	}
+	return found, nil
+}
+
+var errTagTime = errors.New("a search by tags stops after " + tagTime.String() + ", so older traces were not searched; name an operation or a shorter range")
+
+func (s *server) findRegenerated(ctx context.Context, q search) (found []*trace, notes []string, err error) {
+	bounded, matched := ctx, map[span.TraceID]*regen.Trace{}
+	if len(q.tags) > 0 {
+		var cancel context.CancelFunc
+		bounded, cancel = context.WithTimeoutCause(ctx, tagTime, errTagTime)
+		defer cancel()
+		q.Match = func(t *regen.Trace) bool {
+			if q.matches(fromModel(t)) {
+				matched[t.ID] = t.Clone()
+			}
+			return matched[t.ID] != nil
+		}
+	}
+	result, err := s.data.Search(bounded, q.TraceQuery)
+	if errors.Is(err, errTagTime) && len(matched) > 0 {
+		coverage, err := s.data.Coverage(ctx, q.Filter)
+		found, notes = convert(slices.Collect(maps.Values(matched)), fromModel)
+		return found, slices.Concat(notes, []string{errTagTime.Error()}, api.Warnings(coverage)), err
+	}
+	if errors.Is(err, errTagTime) {
+		err = fmt.Errorf("%w: %w", query.ErrLimit, err)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	found, notes = convert(result.Traces, fromModel)
+	return found, append(notes, api.Warnings(result.Coverage)...), nil
+}
+
+// matches looks for the tags as Jaeger shows them: on a span, its process or its logs.
+func (q *search) matches(t *trace) bool {
+	filters := archive.QueryOf(q.TraceQuery)
+	for at := range t.spans {
+		if !filters.Passes(at.service(), record.OperationName(at.span.Name()), at.failed(), duration(at.span)) {
+			continue
+		}
+		tags, has := slices.Concat(at.tags(), at.process().Tags), 0
+		for _, l := range logs(at.span) {
+			tags = append(tags, l.Fields...)
+		}
+		for key, value := range q.tags {
+			if slices.ContainsFunc(tags, func(t tag) bool { return t.Key == key && t.text == value }) {
+				has++
+			}
+		}
+		if has == len(q.tags) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,166 @@
+package ledger
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"tracefold/internal/link/spool"
+)
+
+// maxNotes is the most notes kept under one ID. Past it the oldest are joined.
+const maxNotes = 16
+
+// booking turns arrivals into one transaction. It does no I/O.
+type booking struct {
+	change
+	before *Region
+	head   Head
+	notes  map[string]notes // those changed; nil is a deletion
+	last   time.Time        // the latest AppliedAt
+}
+
+func (b *booking) add(a *arrival) {
+	rec := a.record
+	b.ops = append(b.ops, a.files...)
+	if a.conflict {
+		b.put(kindConflict, timeName(rec.Start)+"-"+rec.Hash, rec)
+		b.noteReach(a, "the region sealed the window of %s a second time, and that model was not applied")
+		return
+	}
+	if b.head.Epoch == 0 {
+		b.head = Head{First: earlier(a.First, a.Start).UTC(), Epoch: 1}
+		b.head.Next = b.head.First
+		if a.First.Before(a.Start) {
+			b.breakChain(rec, "the center was rebuilt")
+		}
+	} else if a.Prev != b.head.Hash || !a.Start.Equal(b.head.Next) {
+		b.head.Epoch++
+		skipped := a.First.Equal(b.head.Chain) && a.Start.After(b.head.Next) // a restored region alone skips no window
+		if !skipped || a.Sealer != b.head.Sealer {                           // or the region may have been restored too
+			b.restart(rec.Start)
+		}
+		if skipped {
+			b.breakChain(rec, "the center was restored from a backup")
+		} else {
+			b.breakChain(rec, "the region was rebuilt or restored from a backup")
+		}
+	}
+	if !a.Restored.IsZero() { // if the center went back as far, the chain shows nothing
+		b.note(rec.Hash, spool.Note{
+			Reason: fmt.Sprintf("the region started from copies of its data at %s, and what it acknowledged after they were made is lost", a.Restored.Format(time.RFC3339)),
+			From:   rec.Start.Add(-maxLate), To: a.Restored.Add(maxEarly),
+		})
+	}
+	b.head.Chain, b.head.Sealer = a.First.UTC(), a.Sealer
+	b.head.Next, b.head.Length, b.head.Hash = rec.End, rec.Length, rec.Hash
+	rec.Epoch = b.head.Epoch
+	if rec.Lost != "" {
+		b.noteReach(a, lostModel)
+	} else {
+		rec.AppliedAt = b.now()
+	}
+	b.put(kindWindow, timeName(rec.Start), rec)
+
+	for _, id := range a.Resolved {
+		if name := b.notesName(id); id != "" && len(b.current(name)) > 0 {
+			b.notes[name] = nil
+		}
+	}
+	for _, n := range a.Notes {
+		name := rec.Hash
+		if n.ID != "" {
+			name = b.notesName(n.ID)
+		}
+		b.note(name, n)
+	}
+}
+
+const lostModel = "the lost model of %s held some of its data"
+
+// breakChain records that rec does not follow the last window. Nobody knows what
+// was in between, so every window that it could have added to is incomplete.
+func (b *booking) breakChain(rec *Record, why string) {
+	if gap := b.head.Next; gap.Before(rec.Start) {
+		b.put(kindWindow, timeName(gap), &Record{Start: gap, End: rec.Start, Length: rec.Length, Epoch: b.head.Epoch, Lost: why})
+	}
+	b.note(rec.Hash, spool.Note{
+		Reason: fmt.Sprintf("%s before %s, and what was lost may have held some of its spans", why, rec.Start.Format(time.RFC3339)),
+		From:   b.head.Next.Add(-maxLate), To: rec.End.Add(maxEarly),
+	})
+}
+
+// restart records that the region may have lost its duplicate index, so a span that
+// is sent again may be in a model on each side of t.
+func (b *booking) restart(t time.Time) {
+	expired := func(old time.Time) bool { return old.Add(2 * maxLate).Before(b.before.Horizon.Sums) }
+	b.head.Restarts = append(slices.DeleteFunc(slices.Clone(b.head.Restarts), expired), t)
+}
+
+// noteReach marks the windows that an arrival's model has data for.
+func (b *booking) noteReach(a *arrival, reason string) {
+	if !a.Oldest.IsZero() {
+		b.note(a.record.Hash, reachNote(reason, a.record, a.Oldest, a.Newest))
+	}
+}
+
+func reachNote(reason string, rec *Record, oldest, newest time.Time) spool.Note {
+	return spool.Note{Reason: fmt.Sprintf(reason, rec.Start.Format(time.RFC3339)), From: oldest, To: newest.Add(rec.Length)}
+}
+
+// notesName includes the epoch, since a restored region may reuse an ID.
+func (b *booking) notesName(id string) string {
+	return fmt.Sprintf("%d-%s", b.head.Epoch, spool.Hash([]byte(id)))
+}
+
+func (b *booking) current(name string) notes {
+	if ns, ok := b.notes[name]; ok {
+		return ns
+	}
+	return b.before.notes[name]
+}
+
+func (b *booking) note(name string, n spool.Note) {
+	n.ID, n.Reason = "", fmt.Sprintf("%.500s", n.Reason)
+	ns := slices.Clone(b.current(name))
+	touching := func(old spool.Note) bool {
+		return old.Reason == n.Reason && !old.From.After(n.To) && !n.From.After(old.To)
+	}
+	if i := slices.IndexFunc(ns, touching); i >= 0 {
+		ns[i] = joined(ns[i], n)
+	} else if ns = append(ns, n); len(ns) > maxNotes {
+		ns[1] = joined(ns[0], ns[1])
+		ns = ns[1:]
+	}
+	b.notes[name] = ns
+}
+
+func joined(a, b spool.Note) spool.Note {
+	return spool.Note{Reason: b.Reason, From: earlier(a.From, b.From), To: later(a.To, b.To)}
+}
+
+// now is the time of applying. It rises from window to window though the
+// centers' clocks differ, unless one was wrong by over an hour.
+func (b *booking) now() time.Time {
+	if n := len(b.before.Records); b.last.IsZero() && n > 0 {
+		b.last = b.before.Records[n-1].AppliedAt
+	}
+	now := time.Now().UTC()
+	if !now.After(b.last) && b.last.Sub(now) < time.Hour {
+		now = b.last.Add(time.Microsecond)
+	}
+	b.last = now
+	return now
+}
+
+func (b *booking) finish() {
+	b.put(kindHead, "", b.head)
+	for _, name := range slices.Sorted(maps.Keys(b.notes)) {
+		if ns := b.notes[name]; ns != nil {
+			b.put(kindNotes, name, ns)
+		} else {
+			b.delete(kindNotes, name)
+		}
+	}
+}

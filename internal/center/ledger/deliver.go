@@ -1,0 +1,282 @@
+package ledger
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"tracefold/internal/base/background"
+	"tracefold/internal/base/codec"
+	"tracefold/internal/center/sums"
+	"tracefold/internal/link"
+	"tracefold/internal/link/spool"
+	"tracefold/internal/model"
+	"tracefold/internal/node/coord"
+)
+
+const (
+	// A model can hold spans of windows from maxLate before its own to maxEarly
+	// after it. Any further off, they count at their time of arrival.
+	maxLate  = 24 * time.Hour
+	maxEarly = 10 * time.Minute
+
+	// maxBadClocks is the most services with a bad clock that a record names.
+	maxBadClocks = 100
+	// staging is the most windows of one delivery that are stored at once.
+	staging = 16
+)
+
+var (
+	deliveries = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "tracefold_center_deliveries_total", Help: "Windows that this node took, by outcome: applied, lost, conflict or repeat.",
+	}, []string{"region", "outcome"})
+	applySeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name: "tracefold_center_apply_seconds", Help: "Time from a whole delivery to its confirmation."})
+)
+
+// Deliver applies consecutive windows of a region. Some center must have
+// confirmed all that the region sealed before them, so a gap is a loss. A repeat
+// is ignored. A nil error means that the outcome is durable.
+func (l *Ledger) Deliver(ctx context.Context, region string, parcels []link.Parcel) error {
+	defer prometheus.NewTimer(applySeconds).ObserveDuration()
+	for searched := len(parcels) == 0; ; {
+		r, err := l.region(ctx, region)
+		if err != nil {
+			return err
+		}
+		if !searched && parcels[0].Start.After(r.Next) { // a gap, or the region's first
+			if err := l.salvage(ctx, region, parcels[0].Start); err != nil {
+				return err
+			}
+			searched = true
+			continue
+		}
+		arrivals := r.arrivals(parcels)
+		n := transactionLength(arrivals)
+		done, err := l.apply(ctx, r, arrivals[:n])
+		if err != nil {
+			return err
+		}
+		if done && n == len(arrivals) {
+			return nil
+		}
+		if done {
+			parcels = parcels[slices.IndexFunc(parcels, func(p link.Parcel) bool { return !p.Start.Before(arrivals[n].Start) }):]
+		}
+	}
+}
+
+// transactionLength returns how many arrivals surely fit one transaction.
+func transactionLength(arrivals []*arrival) int {
+	ops, bytes := 0, 0
+	for i, p := range arrivals {
+		ops += 6 + len(p.Notes) + len(p.Resolved)
+		bytes += 4096*(2+len(p.Notes)) + 8*int(p.Newest.Sub(p.Oldest)/p.Length)
+		if i > 0 && (ops > coord.MaxOps-2 || bytes > coord.MaxTxnBytes/2) {
+			return i
+		}
+	}
+	return len(arrivals)
+}
+
+// arrival is a parcel that is not a repeat.
+type arrival struct {
+	link.Parcel
+	conflict  bool      // its window was decided without it
+	confirmed time.Time // see label
+	record    *Record   // once it is staged
+	files     []coord.Op
+}
+
+func (r *Region) arrivals(parcels []link.Parcel) (arrivals []*arrival) {
+	next := r.Next
+	for _, p := range parcels {
+		a := &arrival{Parcel: p, conflict: p.Start.Before(next), confirmed: parcels[0].Start}
+		if a.conflict && r.settled(p) {
+			deliveries.WithLabelValues(r.Name, "repeat").Inc()
+			continue
+		}
+		if arrivals = append(arrivals, a); !a.conflict {
+			next = p.End()
+		}
+	}
+	return arrivals
+}
+
+// apply commits arrivals on top of r. It reports false if r is no longer the latest.
+func (l *Ledger) apply(ctx context.Context, r *Region, arrivals []*arrival) (bool, error) {
+	if len(arrivals) == 0 {
+		return true, nil
+	}
+	g, stageCtx := errgroup.WithContext(ctx)
+	g.SetLimit(staging)
+	for i, a := range arrivals {
+		if a.record == nil {
+			g.Go(func() error { return l.stage(stageCtx, r, arrivals[:i], a) })
+		}
+	}
+	if err := g.Wait(); err != nil {
+		return false, err
+	}
+
+	b := &booking{change: change{region: r.Name}, before: r, head: r.Head, notes: map[string]notes{}}
+	for _, a := range arrivals {
+		b.add(a)
+	}
+	b.finish()
+	done, err := l.commit(ctx, &b.change, r.sameHead())
+	if done {
+		report(r, b.head, arrivals)
+	}
+	return done, err
+}
+
+// settled reports whether nothing is to be done with a parcel for a decided
+// window: it came before, or holds nothing that could be shown.
+func (r *Region) settled(p link.Parcel) bool {
+	hash := p.Hash()
+	rec := r.Record(p.Start)
+	return rec != nil && rec.Hash == hash || p.Oldest.IsZero() || p.Start.Before(r.Horizon.Sums) ||
+		slices.ContainsFunc(r.Conflicts, func(c *Record) bool { return c.Hash == hash })
+}
+
+// stage makes an arrival's record and stores its files.
+func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arrival) error {
+	rec := &Record{Start: a.Start.UTC(), End: a.End().UTC(), Length: a.Length, Hash: a.Hash(), LinkBytes: a.LinkBytes}
+	a.record = rec
+	if a.Model == nil {
+		rec.Lost = "the region lost every copy of its model"
+		return nil
+	}
+	m, err := open(a.Model, rec)
+	if errors.Is(err, codec.ErrVersion) {
+		return fmt.Errorf("upgrade the center: %w", err)
+	}
+	rec.ModelHash = a.ModelHash
+	var file sums.File
+	var guide []byte
+	summed := err == nil && !a.conflict && len(m.Summary().Windows) > 0
+	if summed {
+		d, ok := a.Prepared.(*digest)
+		if !ok || d.after != r.Hash || len(before) > 0 {
+			d, err = l.digest(ctx, r, before, m, rec.Start)
+		}
+		m, file, guide, rec.ProfilesTo = d.model, d.sums, d.guide, d.profilesTo
+	}
+	lab := label{Region: r.Name, Entry: a.Entry, Confirmed: a.confirmed, Conflict: a.conflict, Record: *rec}
+	var storing errgroup.Group // the model, beside its sums
+	var modelFile File
+	var modelOp coord.Op
+	storing.Go(func() (err error) {
+		modelFile, modelOp, err = l.stageLabelled(ctx, modelKind, lab, sums.File{Data: slices.Concat(a.Model, guide)})
+		return err
+	})
+	var sumsErr error
+	if err != nil { // it arrived as it was sealed, so a retry would not help
+		rec.Lost = fmt.Sprintf("its model cannot be read: %v", err)
+	} else if summed {
+		rec.setShares(m.Summary().Windows)
+		rec.BadClocks = m.Summary().BadClocks[:min(len(m.Summary().BadClocks), maxBadClocks)]
+		a.files = make([]coord.Op, 1)
+		whole := lab
+		whole.Record = *rec
+		rec.Sums, a.files[0], sumsErr = l.stageLabelled(ctx, sumsKind, whole, file)
+	}
+	err = errors.Join(storing.Wait(), sumsErr)
+	rec.Model, a.files = modelFile, append(a.files, modelOp)
+	return err
+}
+
+// digest is what the center works out from a model.
+type digest struct {
+	after      string // the hash of the region's last entry at the time
+	model      *model.Model
+	profilesTo time.Time
+	sums       sums.File
+	guide      []byte
+}
+
+// Prepare digests the model of a region's next window while it crosses the link.
+func (l *Ledger) Prepare(ctx context.Context, region string, e spool.Entry, read func(offset, n int64) ([]byte, error)) any {
+	r, err := l.region(ctx, region)
+	if err != nil || e.Start.Before(r.Next) {
+		return nil
+	}
+	m, err := model.OpenAt(e.ModelBytes, read)
+	if err != nil || m.Summary().Window != e.Length {
+		return nil
+	}
+	d, err := l.digest(ctx, r, nil, m, e.Start.UTC())
+	if err != nil {
+		return nil
+	}
+	return d
+}
+
+// digest runs behind queries, and behind the models that came first.
+func (l *Ledger) digest(ctx context.Context, r *Region, before []*arrival, m *model.Model, start time.Time) (d *digest, err error) {
+	d = &digest{after: r.Hash, model: m, profilesTo: l.judgeProfiles(ctx, r, before, m, start)}
+	l.summing <- struct{}{}
+	defer func() { <-l.summing }()
+	background.Do(func() { d.sums, d.guide, err = sums.FromModel(m, start) })
+	return d, err
+}
+
+// open opens the model of rec's window.
+func open(data []byte, rec *Record) (*model.Model, error) {
+	m, err := model.Open(data)
+	if err == nil && m.Summary().Window != rec.Length && len(m.Summary().Windows) > 0 {
+		err = fmt.Errorf("it has windows of %s, not %s", m.Summary().Window, rec.Length)
+	}
+	return m, err
+}
+
+// stageFile stores a file under a name that no other try has, and returns the
+// operation that names it.
+func (l *Ledger) stageFile(ctx context.Context, kind, region string, start time.Time, f sums.File) (File, coord.Op, error) {
+	return l.stageLabelled(ctx, kind, label{Region: region, Record: Record{Start: start}}, f)
+}
+
+// stageLabelled is stageFile, and stores lab with the file if that has an entry.
+func (l *Ledger) stageLabelled(ctx context.Context, kind string, lab label, f sums.File) (File, coord.Op, error) {
+	name := fmt.Sprintf("%s%d-%s", filePrefix(kind, lab.Region), lab.Record.Start.Unix(), rand.Text()[:12])
+	lab.Kind, lab.File = kind, File{name, int64(len(f.Data)), f.IndexBytes, f.Callees, f.Callers, 0}
+	var encoded []byte
+	if !lab.Entry.Start.IsZero() {
+		encoded = format.WrapJSON(lab)
+	}
+	ref, err := l.files.StageLabelled(ctx, name, f.Data, encoded)
+	if err != nil {
+		return File{}, coord.Op{}, fmt.Errorf("store %s: %w", name, err)
+	}
+	lab.File.LabelBytes = ref.LabelSize
+	return lab.File, ref.Op(), nil
+}
+
+func filePrefix(kind, region string) string { return kind + "/" + region + "-" }
+
+func report(r *Region, head Head, arrivals []*arrival) {
+	if head.Epoch > max(r.Epoch, 1) {
+		slog.Warn("a region's chain of windows broke, so it began a new epoch", "region", r.Name, "epoch", head.Epoch)
+	}
+	for _, a := range arrivals {
+		outcome := "applied"
+		switch {
+		case a.conflict:
+			outcome = "conflict"
+			slog.Warn("a model came for a window that was already decided; it is kept but not applied", "region", r.Name, "window", a.Start)
+		case a.record.Lost != "":
+			outcome = "lost"
+			slog.Error("a window is lost", "region", r.Name, "window", a.Start, "why", a.record.Lost)
+		}
+		deliveries.WithLabelValues(r.Name, outcome).Inc()
+	}
+}

@@ -1,0 +1,53 @@
+package ledger
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"tracefold/internal/node/coord"
+)
+
+const keepInterval = 10 * time.Second
+
+// keep runs on the node that holds the keeper's role.
+func (l *Ledger) keep(ctx context.Context, fence coord.Cond) {
+	var jobs sync.WaitGroup
+	defer jobs.Wait()
+	// A step reports whether there may be more to do at once.
+	steps := map[string]func(context.Context, coord.Cond) (more bool, err error){
+		"roll up sums": l.rollUp(false), "roll up profiles": l.rollUp(true),
+		"expire windows": l.expire, "deal with lost files": l.findLosses, "join cut calls": l.join,
+	}
+	for name, step := range steps {
+		jobs.Go(func() {
+			for ctx.Err() == nil {
+				rev := l.Cached().rev
+				more, err := step(ctx, fence)
+				if err != nil && ctx.Err() == nil {
+					slog.Warn("cannot "+name, "err", err)
+				}
+				if err != nil || !more {
+					l.rest(ctx, rev)
+				}
+			}
+		})
+	}
+}
+
+// rest waits a moment, and then until the ledger has moved past rev, up to keepInterval.
+func (l *Ledger) rest(ctx context.Context, rev int64) {
+	ctx, cancel := context.WithTimeout(ctx, keepInterval)
+	defer cancel()
+	select {
+	case <-time.After(keepInterval / 10):
+	case <-ctx.Done():
+	}
+	for v := l.Cached(); v.rev == rev && ctx.Err() == nil; v = l.Cached() {
+		select {
+		case <-v.replaced:
+		case <-ctx.Done():
+		}
+	}
+}

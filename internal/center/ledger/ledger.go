@@ -1,0 +1,202 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tracefold/internal/base/background"
+	"tracefold/internal/link"
+	"tracefold/internal/model"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/store"
+)
+
+// ErrUnavailable means that another node, or a later try, may do better.
+var ErrUnavailable = errors.New("this center node cannot answer now")
+
+// syncLimit is how long View waits. It covers an election in etcd.
+const syncLimit = 5 * time.Second
+
+// Config is the same on every center node.
+type Config struct {
+	// Regions are shown even before they report, with windows of length Window.
+	Regions []string
+	Window  time.Duration
+
+	// Data goes when it is older than its age, or when all of it together takes
+	// more than NodeBytes on a node. Zero means no limit.
+	RetainModels, RetainSums time.Duration
+	NodeBytes                int64
+}
+
+// Ledger is one center node's handle on the ledger. It implements link.Receiver.
+type Ledger struct {
+	cfg     Config
+	cluster *coord.Cluster
+	files   *store.Store
+	view    atomic.Pointer[View]
+	// summing has a slot for each model that is being decoded. One keeps about three cores busy.
+	summing chan struct{}
+}
+
+// New returns a ledger, which works while Run does.
+func New(cluster *coord.Cluster, files *store.Store, cfg Config) *Ledger {
+	l := &Ledger{cfg: cfg, cluster: cluster, files: files, summing: make(chan struct{}, max(background.Cores()/2, 2))}
+	empty := emptyView(cfg)
+	empty.rev = -1
+	l.view.Store(empty)
+	return l
+}
+
+// Run follows the ledger until ctx ends. On one node at a time it also makes
+// roll-ups and removes what has expired.
+func (l *Ledger) Run(ctx context.Context) {
+	var keeper sync.WaitGroup
+	defer keeper.Wait()
+	keeper.Go(func() { l.tendOrphans(ctx) })
+	keeper.Go(func() { l.cluster.Lead(ctx, "ledger", l.keep) })
+	l.cluster.Watch(ctx, prefix, func(all bool, changed []coord.Entry) {
+		old := l.view.Load()
+		base := old
+		if all {
+			base = emptyView(l.cfg)
+		}
+		l.view.Store(base.with(changed, l.cfg))
+		close(old.replaced)
+	})
+}
+
+// View returns the ledger with every change made before the call, on any node.
+// If it cannot be sure of that, the error is ErrUnavailable.
+func (l *Ledger) View(ctx context.Context) (*View, error) {
+	wait, cancel := context.WithTimeout(ctx, syncLimit)
+	defer cancel()
+	tick, err := l.cluster.Get(wait, tickKey)
+	for err == nil {
+		v := l.view.Load()
+		if v.rev >= tick.Rev {
+			return v, v.err
+		}
+		select {
+		case <-v.replaced:
+		case <-wait.Done():
+			err = wait.Err()
+		}
+	}
+	return nil, behind(err)
+}
+
+func behind(err error) error {
+	return fmt.Errorf("%w: it is behind or cut off from its peers: %w", ErrUnavailable, err)
+}
+
+// Cached returns the last state that this node saw, which may be stale. It is
+// for the node's own metrics, never for answers.
+func (l *Ledger) Cached() *View { return l.view.Load() }
+
+// Heard records a heartbeat, and returns the hash of the region's last entry.
+func (l *Ledger) Heard(ctx context.Context, region string, status link.Status) (string, error) {
+	pulse := Pulse{At: time.Now().UTC(), Center: l.cluster.Self().Name, Status: status}
+	if _, err := l.cluster.Txn(ctx, nil, coord.Put(key(region, kindPulse, ""), format.WrapJSON(pulse))); err != nil {
+		return "", behind(err)
+	}
+	r, err := l.region(ctx, region)
+	if err != nil {
+		return "", err
+	}
+	return r.Hash, nil
+}
+
+// Elsewhere deals the regions out to the center's nodes in order of name, and those of a node that is away to the others.
+func (l *Ledger) Elsewhere(region string) bool {
+	i := slices.IndexFunc(l.Cached().Regions, func(r *Region) bool { return r.Name == region })
+	known, live := l.cluster.Known(), l.cluster.Live()
+	if i < 0 || len(known) == 0 || len(live) == 0 {
+		return false
+	}
+	home := known[i%len(known)]
+	if home.Session == "" {
+		home = live[i/len(known)%len(live)]
+	}
+	return home.ID != l.cluster.Self().ID
+}
+
+// Model returns a region's model by its hash.
+func (l *Ledger) Model(ctx context.Context, region, hash string) ([]byte, error) {
+	r, err := l.region(ctx, region)
+	if err != nil {
+		return nil, err
+	}
+	for _, records := range [][]*Record{r.Records, r.Conflicts} {
+		for _, rec := range slices.Backward(records) {
+			if rec.ModelHash == hash && rec.Model.Name != "" {
+				return l.bareModel(ctx, rec.Model.Name)
+			}
+		}
+	}
+	return nil, errors.New("no such model")
+}
+
+// bareModel returns a stored model as its region sent it.
+func (l *Ledger) bareModel(ctx context.Context, name string) ([]byte, error) {
+	data, err := l.files.Get(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return model.Bare(data)
+}
+
+// region returns the latest state of a region, which may never have been heard of.
+func (l *Ledger) region(ctx context.Context, name string) (*Region, error) {
+	v, err := l.View(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if r := v.Region(name); r != nil {
+		return r, nil
+	}
+	return newRegion(name, l.cfg), nil
+}
+
+// change is one transaction on a region.
+type change struct {
+	region string
+	ops    []coord.Op
+}
+
+func (c *change) put(kind, name string, v any) {
+	c.ops = append(c.ops, coord.Put(key(c.region, kind, name), format.WrapJSON(v)))
+}
+
+func (c *change) delete(kind, name string) {
+	c.ops = append(c.ops, coord.Delete(key(c.region, kind, name)))
+}
+
+func (c *change) deleteFile(f File) {
+	if f.Name != "" {
+		c.ops = append(c.ops, store.DeleteOp(f.Name))
+	}
+}
+
+func (c *change) deleteRollup(u *Rollup) {
+	c.delete(kindRollup, u.id().String())
+	c.deleteFile(u.Sums)
+}
+
+func (l *Ledger) commit(ctx context.Context, c *change, conds ...coord.Cond) (bool, error) {
+	return l.cluster.Txn(ctx, conds, append(c.ops, coord.Put(tickKey, []byte{1}))...)
+}
+
+// edit commits a change to r's existing records or roll-ups, with a new
+// horizon. It fails if there has been another since r was read.
+func (l *Ledger) edit(ctx context.Context, r *Region, c *change, h Horizon, conds ...coord.Cond) (bool, error) {
+	c.put(kindHorizon, "", h)
+	return l.commit(ctx, c, append(conds, coord.Unchanged(key(r.Name, kindHorizon, ""), r.horizonRev))...)
+}
+
+func (r *Region) sameHead() coord.Cond { return coord.Unchanged(key(r.Name, kindHead, ""), r.headRev) }

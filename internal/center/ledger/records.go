@@ -1,0 +1,215 @@
+// Package ledger is the center's record of what every region has delivered. It
+// applies each window once and in order, and keeps the models, their sums and
+// roll-ups in the store. Its state is in etcd, and every node follows it in
+// memory. See docs/formats/ledger.md.
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"net/url"
+	"time"
+
+	"tracefold/internal/base/codec"
+	"tracefold/internal/link"
+	"tracefold/internal/link/spool"
+	"tracefold/internal/model"
+)
+
+var format = codec.Format{Name: "ledger record", Magic: "TFLG", Version: 1}
+
+// A key is ledger/region/<region>/<kind>/<name>.
+const (
+	prefix       = "ledger/"
+	regionPrefix = prefix + "region/"
+	// tickKey is written by every change but a heartbeat, so a node that has seen
+	// its latest revision is up to date.
+	tickKey = prefix + "tick"
+
+	kindHead     = "head"
+	kindHorizon  = "horizon"
+	kindPulse    = "pulse"
+	kindWindow   = "window"
+	kindConflict = "conflict"
+	kindRollup   = "rollup"
+	kindJoined   = "joined"
+	kindNotes    = "notes"
+)
+
+func key(region, kind, name string) string {
+	return regionPrefix + url.PathEscape(region) + "/" + kind + "/" + name
+}
+
+func timeName(t time.Time) string { return fmt.Sprintf("%020d", t.UnixNano()) }
+
+// Head is the end of a region's chain. Only Deliver changes it, by compare-and-swap.
+type Head struct {
+	First, Next time.Time // every window in [First, Next) is decided
+	Length      time.Duration
+	Hash        string // of the last entry
+	Epoch       int    // 1, and one more for each break in the chain
+
+	Chain  time.Time // the first window of the region's present chain
+	Sealer string    // of the last entry
+	// Restarts is the windows from which the region may not have known what it
+	// had counted, in order. No model adds to a window across one.
+	Restarts []time.Time `json:",omitempty"`
+}
+
+// Horizon is how far back a region's data is kept. Every change to existing
+// records or to roll-ups rewrites it, and depends on its revision.
+type Horizon struct {
+	Sums    time.Time `json:",omitzero"`  // earlier windows are expired
+	Models  time.Time `json:",omitzero"`  // earlier windows have sums only
+	Repairs int       `json:",omitempty"` // files that were found lost
+}
+
+// Pulse is a region's last heartbeat.
+type Pulse struct {
+	At     time.Time   `json:"at"`
+	Center string      `json:"center"`
+	Status link.Status `json:"status"`
+}
+
+// File is a file in the store. The zero File is none.
+type File struct {
+	Name             string
+	Bytes            int64
+	IndexBytes       int   `json:",omitempty"` // of a sums file
+	Callees, Callers int64 `json:",omitempty"` // see sums.File
+	LabelBytes       int64 `json:",omitempty"` // stored with it
+}
+
+func (f File) stored() int64 { return f.Bytes + f.LabelBytes }
+
+// Record is one applied window, or a run of lost ones, or a conflicting model.
+type Record struct {
+	Start, End time.Time
+	Length     time.Duration
+	Epoch      int
+	Hash       string    `json:",omitempty"` // of the spool's entry
+	Lost       string    `json:",omitempty"` // why
+	AppliedAt  time.Time `json:",omitzero"`
+	LinkBytes  int64     `json:",omitempty"`
+
+	// A model that holds nothing has no sums.
+	ModelHash string   `json:",omitempty"`
+	Model     File     `json:",omitzero"`
+	ModelLost bool     `json:",omitempty"` // the center lost the model but has its sums
+	Sums      File     `json:",omitzero"`
+	BadClocks []string `json:",omitempty"`
+
+	// The model has data for windows in [Oldest, Newest]. Packed lists them.
+	Oldest time.Time `json:",omitzero"`
+	Newest time.Time `json:",omitzero"`
+	Packed []byte    `json:",omitempty"`
+
+	// ProfilesTo is the newest of them with profiles.
+	ProfilesTo time.Time `json:",omitzero"`
+
+	// Joins has the Sums and the windows of the cut calls that were joined while this was the newest record.
+	Joins *Record `json:",omitempty"`
+
+	name string // in its key; names sort by Start
+}
+
+// Share is a model's share of one window.
+type Share struct {
+	Window    time.Time
+	Spans     uint64
+	Coarsened bool
+}
+
+// Shares returns the model's share of each window in [from, to).
+func (r *Record) Shares(from, to time.Time) iter.Seq[Share] {
+	return func(yield func(Share) bool) {
+		if r.Newest.Before(from) || !r.Oldest.Before(to) {
+			return
+		}
+		window := r.Oldest
+		for in := codec.NewReader(r.Packed); in.Len() > 0; {
+			window = window.Add(time.Duration(in.Uvarint()) * r.Length)
+			v := in.Uvarint()
+			if !window.Before(to) || !window.Before(from) && !yield(Share{window, v >> 1, v&1 != 0}) {
+				return
+			}
+		}
+	}
+}
+
+func (r *Record) setShares(windows []model.WindowSummary) {
+	r.Oldest = windows[0].Start.UTC()
+	r.Newest = r.Oldest
+	for _, w := range windows {
+		r.Packed = binary.AppendUvarint(r.Packed, uint64(w.Start.Sub(r.Newest)/r.Length))
+		r.Packed = binary.AppendUvarint(r.Packed, w.Spans<<1|uint64(min(len(w.Coarsened), 1)))
+		r.Newest = w.Start.UTC()
+	}
+}
+
+// lastUse is the end of the last window that needs the record.
+func (r *Record) lastUse() time.Time {
+	end := later(r.End, r.Newest.Add(r.Length))
+	if r.Joins != nil {
+		return later(end, r.Joins.lastUse())
+	}
+	return end
+}
+
+// Rollup is the sums of the windows that start in [Start, Start+Length), from
+// the models of the windows before Through, and the Joins of all but the last of them.
+type Rollup struct {
+	Start   time.Time
+	Length  time.Duration
+	Through time.Time
+	Sums    File
+	// Profiles means that it has the models' profiles in place of their sums. It expires with the models.
+	Profiles bool `json:",omitempty"`
+}
+
+func (u *Rollup) end() time.Time { return u.Start.Add(u.Length) }
+
+func (u *Rollup) id() rollupID { return rollupID{u.Start.UnixNano(), u.Length, u.Profiles} }
+
+type rollupID struct {
+	start    int64
+	length   time.Duration
+	profiles bool
+}
+
+const rollupName = "%020d-%d-%t"
+
+func (id rollupID) String() string { return fmt.Sprintf(rollupName, id.start, id.length, id.profiles) }
+
+// notes is the reasons for which windows are incomplete that are resolved together.
+type notes []spool.Note
+
+func (ns notes) lastUse() (t time.Time) {
+	for _, n := range ns {
+		t = later(t, n.To)
+	}
+	return t
+}
+
+// Floor returns the start of the span of length d, counted from the Unix epoch, that holds t.
+func Floor(t time.Time, d time.Duration) time.Time {
+	return t.Add(-(time.Duration(t.UnixNano())%d + d) % d)
+}
+
+// Ceil returns the first multiple of d since the Unix epoch that is not before t.
+func Ceil(t time.Time, d time.Duration) time.Time { return Floor(t.Add(d-1), d) }
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,143 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/store"
+)
+
+// Repair deals with a region's file of which the store has no copy left. A
+// roll-up is dropped, and sums are made again from their model. Without the
+// model a window has sums only, and without either it is lost.
+func (l *Ledger) Repair(ctx context.Context, region, file string) error {
+	for {
+		r, err := l.region(ctx, region)
+		if err != nil {
+			return err
+		}
+		c, err := l.mend(ctx, r, file)
+		if err != nil || len(c.ops) == 0 {
+			return err
+		}
+		h := r.Horizon
+		h.Repairs++
+		if done, err := l.edit(ctx, r, c, h); done || err != nil {
+			slog.Error("every copy of a file was lost", "region", region, "file", file, "err", err)
+			return err
+		}
+	}
+}
+
+// findLosses repairs the files that the store knows to be lost, so that their
+// windows show it before any query needs them.
+func (l *Ledger) findLosses(ctx context.Context, _ coord.Cond) (more bool, err error) {
+	if l.files.Stats().Lost == 0 {
+		return false, nil
+	}
+	for _, r := range l.Cached().Regions {
+		var files []File
+		for _, rec := range slices.Concat(r.Records, r.Conflicts) {
+			files = append(files, rec.Model, rec.Sums, rec.joinsFile())
+		}
+		for _, u := range r.rollups {
+			files = append(files, u.Sums)
+		}
+		for _, f := range files {
+			if f.Name == "" {
+				continue
+			}
+			if _, readErr := l.files.ReadAt(ctx, f.Name, 0, 1); errors.Is(readErr, store.ErrLost) {
+				if repairErr := l.Repair(ctx, r.Name, f.Name); repairErr != nil {
+					err = repairErr
+				}
+			}
+		}
+	}
+	return false, err
+}
+
+func (l *Ledger) mend(ctx context.Context, r *Region, file string) (*change, error) {
+	c := &change{region: r.Name}
+	for _, u := range r.rollups {
+		if u.Sums.Name == file {
+			c.deleteRollup(u)
+		}
+	}
+	for _, conflict := range r.Conflicts {
+		if conflict.Model.Name == file {
+			c.delete(kindConflict, conflict.name)
+			c.deleteFile(conflict.Model)
+		}
+	}
+	for _, old := range r.Records {
+		rec := *old
+		switch file {
+		case rec.Model.Name:
+			c.deleteFile(rec.Model)
+			rec.Model, rec.ModelLost = File{}, true
+			r.dropRollups(c, old, func(u *Rollup) bool { return u.Profiles })
+		case rec.Sums.Name:
+			c.deleteFile(rec.Sums)
+			if err := l.remakeSums(ctx, r, c, &rec); errors.Is(err, store.ErrLost) {
+				rec = r.lose(c, old)
+			} else if err != nil {
+				return nil, err
+			}
+		case rec.joinsFile().Name:
+			c.deleteFile(rec.Joins.Sums)
+			c.put(kindNotes, "joins-"+rec.Hash, notes{{Reason: "the center lost some calls between regions or windows", From: rec.Joins.Oldest, To: rec.Joins.Newest.Add(rec.Length)}})
+			rec.Joins = nil
+		default:
+			continue
+		}
+		c.put(kindWindow, rec.name, &rec)
+	}
+	return c, nil
+}
+
+func (l *Ledger) remakeSums(ctx context.Context, r *Region, c *change, rec *Record) error {
+	if rec.Model.Name == "" {
+		return store.ErrLost
+	}
+	data, err := l.bareModel(ctx, rec.Model.Name)
+	if err != nil {
+		return err
+	}
+	m, err := open(data, rec)
+	if err != nil {
+		return err
+	}
+	d, err := l.digest(ctx, r, nil, m, rec.Start)
+	if err != nil {
+		return err
+	}
+	rec.ProfilesTo = d.profilesTo
+	var op coord.Op
+	rec.Sums, op, err = l.stageFile(ctx, "sums", c.region, rec.Start, d.sums)
+	c.ops = append(c.ops, op)
+	return err
+}
+
+// lose returns rec as a lost window, and removes its data from every view.
+func (r *Region) lose(c *change, rec *Record) Record {
+	c.deleteFile(rec.Model)
+	r.dropRollups(c, rec, func(*Rollup) bool { return true })
+	c.put(kindNotes, "lost-"+rec.Hash, notes{reachNote(lostModel, rec, rec.Oldest, rec.Newest)})
+	return Record{
+		name: rec.name, Start: rec.Start, End: rec.End, Length: rec.Length, Epoch: rec.Epoch, Hash: rec.Hash, Joins: rec.Joins,
+		Lost: "the center lost every copy of its model and of its sums",
+	}
+}
+
+// dropRollups deletes the roll-ups that may hold rec's data, of those that match.
+func (r *Region) dropRollups(c *change, rec *Record, match func(*Rollup) bool) {
+	for _, u := range r.rollups {
+		if match(u) && u.Start.Before(rec.lastUse()) && u.end().After(earlier(rec.Start, rec.Oldest)) {
+			c.deleteRollup(u)
+		}
+	}
+}

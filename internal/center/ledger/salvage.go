@@ -1,0 +1,175 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"tracefold/internal/base/clock"
+	"tracefold/internal/link"
+	"tracefold/internal/link/spool"
+	"tracefold/internal/model"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/store"
+)
+
+// The kinds of file that nothing else can replace.
+const (
+	modelKind = "model"
+	sumsKind  = "sums"
+)
+
+const salvageEvery = 30 * time.Second
+
+// label is stored with a window's model and with its sums, so that the window can be
+// applied again if the center loses its etcd data.
+type label struct {
+	Kind, Region string
+	Entry        spool.Entry
+	// Confirmed is where the window's delivery began. All before it had been confirmed.
+	Confirmed time.Time
+	Conflict  bool   `json:",omitempty"`
+	Record    Record // as far as it was known
+	File      File
+}
+
+// remains is the nameless files of one window.
+type remains struct {
+	label       // of the sums, if they are there
+	model, sums *store.Orphan
+}
+
+// remainsOf groups a region's orphans by window, in order. Any unconfirmed delivery may
+// have left some, so it returns only those before a time that is known to be confirmed.
+func remainsOf(r *Region, orphans []store.Orphan, confirmed time.Time) []*remains {
+	byHash := map[string]*remains{}
+	var all []*remains
+	for _, o := range orphans {
+		var lab label
+		if format.UnwrapJSON(o.Label, &lab) != nil || lab.Region != r.Name || lab.Conflict {
+			continue
+		}
+		confirmed = later(confirmed, lab.Confirmed)
+		w := byHash[lab.Record.Hash]
+		if w == nil {
+			w = &remains{label: lab}
+			byHash[lab.Record.Hash], all = w, append(all, w)
+		}
+		if lab.Kind == sumsKind {
+			w.label, w.sums = lab, &o
+		} else {
+			w.model = &o
+		}
+	}
+	all = spool.Lineage(all, func(w *remains) *spool.Entry { return &w.Entry })
+	return slices.DeleteFunc(all, func(w *remains) bool { return w.Entry.Start.Before(r.Next) || !w.Entry.Start.Before(confirmed) })
+}
+
+// salvage applies the windows past a region's last whose files have outlived their
+// records. The region has been told that all windows before confirmed are safe.
+func (l *Ledger) salvage(ctx context.Context, region string, confirmed time.Time) error {
+	orphans, err := l.files.Orphans(ctx, filePrefix(modelKind, region), filePrefix(sumsKind, region))
+	if err != nil || len(orphans) == 0 {
+		return err
+	}
+	r, err := l.region(ctx, region)
+	if err != nil {
+		return err
+	}
+	windows := remainsOf(r, orphans, confirmed)
+	if len(windows) > 0 {
+		slog.Warn("applying windows again from stored files that had lost their records", "region", region, "windows", len(windows))
+	}
+	for len(windows) > 0 {
+		before := r.Next
+		if err := l.applyRemains(ctx, r, windows[:min(len(windows), staging)]); err != nil {
+			return err
+		}
+		if r, err = l.region(ctx, region); err != nil { // other nodes may be at it too
+			return err
+		}
+		if !r.Next.After(before) {
+			return fmt.Errorf("%w: the stored files of %s were found too long ago to be named", ErrUnavailable, region)
+		}
+		windows = slices.DeleteFunc(windows, func(w *remains) bool { return w.Entry.Start.Before(r.Next) })
+	}
+	return nil
+}
+
+// applyRemains applies as many of windows as fit one transaction, if r is still the latest.
+func (l *Ledger) applyRemains(ctx context.Context, r *Region, windows []*remains) (err error) {
+	arrivals := make([]*arrival, len(windows))
+	for i, w := range windows {
+		if arrivals[i], err = l.revive(ctx, w); err != nil {
+			return err
+		}
+	}
+	_, err = l.apply(ctx, r, arrivals[:transactionLength(arrivals)])
+	return err
+}
+
+// revive names a window's files again. Without its sums, it is applied from its model.
+func (l *Ledger) revive(ctx context.Context, w *remains) (*arrival, error) {
+	a := &arrival{Parcel: link.Parcel{Entry: w.Entry, LinkBytes: w.Record.LinkBytes}, confirmed: w.Confirmed}
+	if w.sums == nil {
+		data, err := l.files.ReadOrphan(ctx, *w.model)
+		if err == nil || errors.Is(err, store.ErrLost) {
+			a.Model, _ = model.Bare(data) // without one, the window is lost
+			return a, nil
+		}
+		return nil, err
+	}
+	a.record, a.files = &w.Record, []coord.Op{w.sums.Op()}
+	w.File.LabelBytes = w.sums.LabelSize
+	a.record.Sums, a.record.ModelLost = w.File, w.model == nil
+	if w.model != nil {
+		a.record.Model, a.files = File{Name: w.model.Name, Bytes: w.model.DataSize(), LabelBytes: w.model.LabelSize}, append(a.files, w.model.Op())
+	}
+	return a, nil
+}
+
+// tendOrphans deals with the nameless files on this node, until there are none.
+func (l *Ledger) tendOrphans(ctx context.Context) {
+	for wait := time.Duration(0); clock.Sleep(ctx, wait); wait = salvageEvery {
+		orphans, _ := l.files.OwnOrphans(ctx, modelKind+"/", sumsKind+"/")
+		if len(orphans) == 0 {
+			return
+		}
+		v, err := l.View(ctx)
+		if err != nil {
+			continue
+		}
+		undecided := map[string]bool{}
+		for _, o := range orphans {
+			var lab label
+			if format.UnwrapJSON(o.Label, &lab) != nil {
+				continue
+			}
+			if r := v.Region(lab.Region); r == nil || !lab.Entry.Start.Before(r.Next) {
+				undecided[lab.Region] = true
+			} else if r.outlives(lab) {
+				l.files.Abandon(o)
+			}
+		}
+		for region := range undecided { // it may never deliver again
+			if err := l.salvage(ctx, region, time.Time{}); err != nil && ctx.Err() == nil {
+				slog.Warn("cannot apply stored windows again yet", "region", region, "err", err)
+			}
+		}
+	}
+}
+
+// outlives reports whether the region has a labelled file's data elsewhere, or would have expired it.
+func (r *Region) outlives(lab label) bool {
+	horizon, isSums := r.Horizon.Sums, lab.Kind == sumsKind
+	if !isSums {
+		horizon = later(horizon, r.Horizon.Models)
+	}
+	same := func(rec *Record) bool {
+		return rec != nil && rec.Hash == lab.Record.Hash && (rec.Model.Name != "" || isSums && rec.Sums.Name != "")
+	}
+	return !lab.Entry.End().After(horizon) || same(r.Record(lab.Entry.Start)) || slices.ContainsFunc(r.Conflicts, same)
+}

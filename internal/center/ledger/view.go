@@ -1,0 +1,198 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"tracefold/internal/node/coord"
+)
+
+// View is the whole ledger at one moment. Nothing in it ever changes.
+type View struct {
+	Regions []*Region // by name
+
+	rev      int64 // of tickKey
+	err      error // a record could not be read
+	replaced chan struct{}
+}
+
+// Region is one region's part of a View. Its Epoch is 0 until it delivers.
+type Region struct {
+	Name string
+	Head
+	Horizon   Horizon
+	Pulse     *Pulse    // nil until the region is heard from
+	Records   []*Record // by Start; they cover the windows that have not expired
+	Conflicts []*Record // by Start; models that were kept but not applied
+
+	lost                []*Record // the Records that are lost
+	rollups             map[rollupID]*Rollup
+	joined              joinedUpTo
+	notes               map[string]notes
+	headRev, horizonRev int64
+}
+
+func newRegion(name string, cfg Config) *Region {
+	return &Region{Name: name, Head: Head{Length: cmp.Or(cfg.Window, time.Minute)}}
+}
+
+func emptyView(cfg Config) *View {
+	v := &View{replaced: make(chan struct{})}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(cfg.Regions))) {
+		v.Regions = append(v.Regions, newRegion(name, cfg))
+	}
+	return v
+}
+
+func (v *View) find(name string) (int, bool) {
+	return slices.BinarySearchFunc(v.Regions, name, func(r *Region, name string) int { return cmp.Compare(r.Name, name) })
+}
+
+// Region returns the region called name, or nil.
+func (v *View) Region(name string) *Region {
+	if i, ok := v.find(name); ok {
+		return v.Regions[i]
+	}
+	return nil
+}
+
+// with returns a copy of v with changes. It shares what they do not touch.
+func (v *View) with(changes []coord.Entry, cfg Config) *View {
+	next := &View{Regions: slices.Clone(v.Regions), rev: v.rev, err: v.err, replaced: make(chan struct{})}
+	drafts := map[string]*draft{}
+	for _, e := range changes {
+		if e.Key == tickKey {
+			next.rev = max(next.rev, e.Rev)
+			continue
+		}
+		escaped, rest, _ := strings.Cut(strings.TrimPrefix(e.Key, regionPrefix), "/")
+		region, _ := url.PathUnescape(escaped)
+		d := drafts[region]
+		if d == nil {
+			i, ok := next.find(region)
+			if !ok {
+				next.Regions = slices.Insert(next.Regions, i, newRegion(region, cfg))
+			}
+			d = &draft{Region: *next.Regions[i], owned: map[string]bool{}}
+			drafts[region], next.Regions[i] = d, &d.Region
+		}
+		kind, name, _ := strings.Cut(rest, "/")
+		if err := d.update(kind, name, e); err != nil {
+			next.err = fmt.Errorf("the ledger's record %s: %w", e.Key, err)
+		}
+	}
+	for _, d := range drafts {
+		d.finish()
+	}
+	return next
+}
+
+// draft is a Region being changed. It copies each collection before its first change.
+type draft struct {
+	Region
+	owned              map[string]bool
+	windows, conflicts map[string]*Record // changes by name; nil is a deletion
+}
+
+func (d *draft) update(kind, name string, e coord.Entry) error {
+	first := !d.owned[kind]
+	d.owned[kind] = true
+	switch kind {
+	case kindHead:
+		d.Head, d.headRev = Head{}, e.Rev // or decoding would reuse a slice that earlier views hold
+		return format.UnwrapJSON(e.Value, &d.Head)
+	case kindHorizon:
+		d.Horizon, d.horizonRev = Horizon{}, e.Rev
+		return format.UnwrapJSON(e.Value, &d.Horizon)
+	case kindJoined:
+		d.joined = nil
+		return format.UnwrapJSON(e.Value, &d.joined)
+	case kindPulse:
+		d.Pulse = new(Pulse)
+		return format.UnwrapJSON(e.Value, d.Pulse)
+	case kindRollup:
+		var id rollupID
+		if _, err := fmt.Sscanf(name, rollupName, &id.start, &id.length, &id.profiles); err != nil {
+			return err
+		}
+		return updateMap(&d.rollups, first, id, e.Value)
+	case kindNotes:
+		return updateMap(&d.notes, first, name, e.Value)
+	case kindWindow:
+		return updateRecords(&d.windows, name, e.Value)
+	case kindConflict:
+		return updateRecords(&d.conflicts, name, e.Value)
+	}
+	return errors.New("this build does not know its kind")
+}
+
+func updateMap[K comparable, V any](m *map[K]V, shared bool, name K, value []byte) error {
+	if shared {
+		own := make(map[K]V, len(*m)+1)
+		maps.Copy(own, *m)
+		*m = own
+	}
+	if value == nil {
+		delete(*m, name)
+		return nil
+	}
+	var v V
+	if err := format.UnwrapJSON(value, &v); err != nil {
+		return err
+	}
+	(*m)[name] = v
+	return nil
+}
+
+func updateRecords(changes *map[string]*Record, name string, value []byte) error {
+	if *changes == nil {
+		*changes = map[string]*Record{}
+	}
+	if (*changes)[name] = nil; value == nil {
+		return nil
+	}
+	rec := &Record{name: name}
+	if err := format.UnwrapJSON(value, rec); err != nil {
+		return err
+	}
+	(*changes)[name] = rec
+	return nil
+}
+
+func (d *draft) finish() {
+	d.Conflicts = merged(d.Conflicts, d.conflicts)
+	if len(d.windows) == 0 {
+		return
+	}
+	d.Records, d.lost = merged(d.Records, d.windows), nil
+	for _, rec := range d.Records {
+		if rec.Lost != "" {
+			d.lost = append(d.lost, rec)
+		}
+	}
+}
+
+// merged returns records, which are sorted by name, with changes.
+func merged(records []*Record, changes map[string]*Record) []*Record {
+	if len(changes) == 0 {
+		return records
+	}
+	out := make([]*Record, 0, len(records)+len(changes))
+	for _, name := range slices.Sorted(maps.Keys(changes)) {
+		i, found := slices.BinarySearchFunc(records, name, func(r *Record, name string) int { return cmp.Compare(r.name, name) })
+		out, records = append(out, records[:i]...), records[i:]
+		if found {
+			records = records[1:]
+		}
+		if rec := changes[name]; rec != nil {
+			out = append(out, rec)
+		}
+	}
+	return append(out, records...)
+}

@@ -1,0 +1,87 @@
+package prom
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"tracefold/internal/center/query"
+)
+
+// The limits of one query, besides those of package query.
+const (
+	maxQueryBytes = 64 << 10
+	maxSteps      = 11_000
+	maxSelectors  = 200
+	// maxTimes is the most times at which one selector or subquery is evaluated.
+	maxTimes = 100_000
+	// maxCopies is how often nested functions may copy a label's value into another.
+	maxCopies = 64
+)
+
+func (q Query) check() error {
+	switch {
+	case len(q.Text) > maxQueryBytes:
+		return fmt.Errorf("%w: it is over %d bytes long", query.ErrInvalid, maxQueryBytes)
+	case q.Step == 0:
+	case q.Step < time.Millisecond:
+		return fmt.Errorf("%w: the step must be 1 ms or more", query.ErrInvalid)
+	case q.End.Before(q.Start):
+		return fmt.Errorf("%w: the end is before the start", query.ErrInvalid)
+	case (q.End.UnixMilli()-q.Start.UnixMilli())/q.Step.Milliseconds() > maxSteps:
+		return fmt.Errorf("%w: the range has over %d steps; ask for a longer step", query.ErrInvalid, maxSteps)
+	}
+	return nil
+}
+
+// checkSize refuses what the engine would allocate before, or without, counting
+// it as samples: the steps of a subquery, and labels made of labels.
+func checkSize(statement *parser.EvalStmt, window time.Duration) error {
+	var selectors int
+	return parser.Walk(visitor(func(node parser.Node, path []parser.Node) error {
+		seconds, copies := float64(statement.End.Unix()-statement.Start.Unix()), labelCopies(node)
+		for _, outer := range path {
+			if sub, ok := outer.(*parser.SubqueryExpr); ok {
+				seconds += sub.Range.Seconds()
+			}
+			copies *= labelCopies(outer)
+		}
+		switch n := node.(type) {
+		case *parser.VectorSelector:
+			if selectors++; selectors > maxSelectors {
+				return fmt.Errorf("%w: it has over %d selectors", query.ErrLimit, maxSelectors)
+			}
+		case *parser.SubqueryExpr:
+			if (seconds+n.Range.Seconds())/cmp.Or(n.Step, window).Seconds() > maxTimes {
+				return fmt.Errorf("%w: a subquery has over %d steps", query.ErrLimit, maxTimes)
+			}
+		}
+		if copies > maxCopies {
+			return fmt.Errorf("%w: it may copy a label over %d times", query.ErrLimit, maxCopies)
+		}
+		return nil
+	}), statement.Expr, nil)
+}
+
+func labelCopies(node parser.Node) int {
+	call, ok := node.(*parser.Call)
+	switch {
+	case ok && call.Func.Name == "label_join":
+		return max(len(call.Args)-3, 1)
+	case ok && call.Func.Name == "label_replace":
+		return max(strings.Count(call.Args[2].String(), "$"), 1)
+	}
+	return 1
+}
+
+type visitor func(parser.Node, []parser.Node) error
+
+func (v visitor) Visit(node parser.Node, path []parser.Node) (parser.Visitor, error) {
+	if node == nil {
+		return v, nil
+	}
+	return v, v(node, path)
+}

@@ -1,0 +1,179 @@
+package prom
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/query"
+	"tracefold/internal/model"
+	"tracefold/internal/span"
+)
+
+// The labels that every dialect spells alike.
+const (
+	labelName       = "__name__"
+	labelRegion     = "region"
+	labelKind       = "span_kind"
+	labelStatus     = "status_code"
+	labelConnection = "connection_type"
+	labelState      = "state"
+	labelBound      = "le"
+)
+
+// KindLabels are the values of the label span_kind, by span.Kind.
+var KindLabels = []string{"SPAN_KIND_UNSPECIFIED", "SPAN_KIND_INTERNAL", "SPAN_KIND_SERVER", "SPAN_KIND_CLIENT", "SPAN_KIND_PRODUCER", "SPAN_KIND_CONSUMER"}
+
+var statusLabels = []string{"STATUS_CODE_UNSET", "STATUS_CODE_OK", "STATUS_CODE_ERROR"}
+
+func statusLabel(s span.Status) string { return statusLabels[int(s)%len(statusLabels)] }
+
+// dialect is how a family of metrics labels the rows of the sums.
+type dialect struct {
+	service, name string
+	kind          string
+	kinds         []string // by the row's Kind
+	edges         bool
+}
+
+var (
+	collector = &dialect{service: "service_name", name: "span_name", kind: labelKind, kinds: KindLabels}
+	tempo     = &dialect{service: "service", name: "span_name", kind: labelKind, kinds: KindLabels}
+	graph     = &dialect{service: "client", name: "server", edges: true, kind: labelConnection,
+		kinds: []string{model.OtherPeer: "virtual_node", model.Database: "database", model.Broker: "messaging_system"}}
+)
+
+func (d *dialect) kindLabel(k span.Kind) string { return d.kinds[int(k)%len(d.kinds)] }
+
+// measure is what a metric says about a set of spans.
+type measure int
+
+const (
+	calls measure = iota
+	failures
+	totalTime
+	classic // a series for each upper bound
+	native
+)
+
+type metric struct {
+	name         string
+	family, kind string // in metadata
+	help         string
+	alias        bool // selected only by its exact name
+
+	// A counter has a dialect.
+	*dialect
+	measure
+	unit time.Duration
+
+	// A gauge has a value for a window, unless it returns false.
+	gauge  func(w *ledger.Window, state ledger.State) (float64, bool)
+	states []ledger.State
+}
+
+var catalog = slices.Concat(
+	[]*metric{
+		counter("traces_span_metrics_calls_total", collector, calls, "Spans."),
+		counter("traces_spanmetrics_calls_total", tempo, calls, "Spans."),
+		counter("traces_service_graph_request_total", graph, calls, "Calls from one service to another."),
+		counter("traces_service_graph_request_failed_total", graph, failures, "Calls whose callee's span failed."),
+		// Jaeger asks for these two unless it is told to normalize names.
+		{name: "traces_span_metrics_calls", dialect: collector, alias: true},
+		{name: "traces_span_metrics_duration_bucket", dialect: collector, measure: classic, unit: time.Millisecond, alias: true},
+	},
+	durations("traces_span_metrics_duration_milliseconds", collector, time.Millisecond, "Durations of spans."),
+	durations("traces_spanmetrics_latency", tempo, time.Second, "Durations of spans, in seconds."),
+	durations("traces_service_graph_request_server_seconds", graph, time.Second, "Durations of the callee's spans."),
+	windowMetrics,
+)
+
+func counter(name string, d *dialect, m measure, help string) *metric {
+	return &metric{name: name, family: name, kind: "counter", help: help, dialect: d, measure: m}
+}
+
+func durations(family string, d *dialect, unit time.Duration, help string) []*metric {
+	form := func(suffix string, m measure) *metric {
+		return &metric{name: family + suffix, family: family, kind: "histogram", help: help, dialect: d, measure: m, unit: unit}
+	}
+	return []*metric{form("", native), form("_bucket", classic), form("_count", calls), form("_sum", totalTime)}
+}
+
+func (m *metric) labelNames() []string {
+	names := []string{labelName, labelRegion}
+	if m.dialect != nil {
+		names = append(names, m.service, m.dialect.name, m.dialect.kind)
+		if !m.edges {
+			names = append(names, labelStatus)
+		}
+	}
+	if m.measure == classic {
+		names = append(names, labelBound)
+	}
+	if m.states != nil {
+		names = append(names, labelState)
+	}
+	return names
+}
+
+type matchers []*labels.Matcher
+
+// allow reports whether every matcher of a label accepts a value.
+func (ms matchers) allow(label, value string) bool {
+	return !slices.ContainsFunc(ms, func(m *labels.Matcher) bool { return m.Name == label && !m.Matches(value) })
+}
+
+// test returns allow for one label, or nil if any value will do.
+func (ms matchers) test(label string) func(string) bool {
+	if !slices.ContainsFunc(ms, func(m *labels.Matcher) bool {
+		return m.Name == label && (m.Type != labels.MatchRegexp || m.Value != ".*")
+	}) {
+		return nil
+	}
+	return func(value string) bool { return ms.allow(label, value) }
+}
+
+// only returns the one value that a label can have, or "".
+func (ms matchers) only(label string) string {
+	for _, m := range ms {
+		if m.Name == label && m.Type == labels.MatchEqual {
+			return m.Value
+		}
+		if m.Name == label && m.Type == labels.MatchRegexp && len(m.SetMatches()) == 1 {
+			return m.SetMatches()[0]
+		}
+	}
+	return ""
+}
+
+// metrics returns those that can have a matching series.
+func (ms matchers) metrics() (found []*metric) {
+	for _, m := range catalog {
+		if !ms.allow(labelName, m.name) || m.alias && ms.only(labelName) == "" {
+			continue
+		}
+		names := m.labelNames()
+		if !slices.ContainsFunc(ms, func(x *labels.Matcher) bool { return !slices.Contains(names, x.Name) && !x.Matches("") }) {
+			found = append(found, m)
+		}
+	}
+	return found
+}
+
+// rows is the part of the sums that a selector reads, and what to call its columns.
+type rows struct {
+	query.SumsQuery
+	dialect
+}
+
+func (r *rows) labels(b *labels.Builder, l query.Labels) {
+	b.Set(r.service, l.Service).Set(r.name, l.Name)
+	if r.By&query.ByKind != 0 {
+		b.Set(r.kind, r.kindLabel(l.Kind))
+	}
+	if r.By&query.ByStatus != 0 {
+		b.Set(labelStatus, statusLabel(l.Status))
+	}
+}

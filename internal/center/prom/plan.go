@@ -1,0 +1,229 @@
+package prom
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"tracefold/internal/center/query"
+	"tracefold/internal/center/sums"
+	"tracefold/internal/span"
+)
+
+// The engine is given no samples to extrapolate from. A rate of a counter is
+// replaced by a selector of series that hold the rate, worked out from whole
+// windows. A sum or quantile around it is folded in too, so that one row is read
+// where the query names thousands. The engine evaluates all the rest.
+
+// planLabel is a matcher that tells the storage which selector is asking.
+const planLabel = "__selector__"
+
+// mode is what a selector's series hold.
+type mode int
+
+const (
+	total    mode = iota // since a midnight
+	increase             // over the selector's range
+	rate                 // the same, for each second that was delivered
+)
+
+// selector is one read of the storage.
+type selector struct {
+	matchers matchers
+	metrics  []*metric
+	mode     mode
+	over     time.Duration
+
+	// keep, if set, says which labels tell series apart. The rest are added up.
+	keep func(label string) bool
+	// quantile, if set, turns each histogram into a number.
+	quantile *float64
+	// positive means that the query drops zeros, so idle series need not be found.
+	positive bool
+
+	node       *parser.VectorSelector
+	matrix     bool // the engine wants a sample for each window, not for each step
+	inSubquery bool
+}
+
+func (s *selector) keeps(label string) bool { return s.keep == nil || s.keep(label) }
+
+func (s *selector) readsEdges() bool {
+	return slices.ContainsFunc(s.metrics, func(m *metric) bool { return m.dialect == graph })
+}
+
+func (s *selector) rows(m *metric) *rows {
+	r := &rows{dialect: *m.dialect}
+	if m.edges {
+		r.Table, r.Peers = sums.Calls, true
+		if s.matchers.test(r.service) == nil && s.matchers.test(r.name) != nil {
+			r.Table, r.service, r.name = sums.Callers, r.name, r.service
+		}
+	}
+	r.Service, r.MatchService, r.MatchName = s.matchers.only(r.service), s.matchers.test(r.service), s.matchers.test(r.name)
+	r.MatchKey = fmt.Sprint(r.service, s.matchers)
+	if s.matchers.test(r.kind) != nil || s.matchers.test(labelStatus) != nil { // or a smaller table will do
+		r.MatchSpan = func(k span.Kind, status span.Status) bool {
+			return s.matchers.allow(r.kind, r.kindLabel(k)) && (m.edges || s.matchers.allow(labelStatus, statusLabel(status)))
+		}
+	}
+	for label, by := range map[string]query.By{r.service: query.ByService, r.name: query.ByName, r.kind: query.ByKind, labelStatus: query.ByStatus} {
+		if s.keeps(label) && slices.Contains(m.labelNames(), label) {
+			r.By |= by
+		}
+	}
+	r.CountsOnly = m.measure == calls || m.measure == failures
+	return r
+}
+
+// plan is the selectors of a query, by the value of planLabel.
+type plan struct {
+	selectors  []*selector
+	subqueries int // around the expression that is being rewritten
+}
+
+// rewrite changes an expression in place.
+func (p *plan) rewrite(e *parser.Expr) {
+	if s := p.selector(e); s != nil {
+		return
+	}
+	switch n := (*e).(type) {
+	case *parser.MatrixSelector:
+		p.selector(&n.VectorSelector).matrix = true
+	case *parser.AggregateExpr:
+		p.rewrite(&n.Param)
+		p.rewrite(&n.Expr)
+	case *parser.BinaryExpr:
+		p.rewrite(&n.RHS)
+		limit, ok := unwrap(n.RHS).(*parser.NumberLiteral)
+		if s := p.selector(&n.LHS); s == nil {
+			p.rewrite(&n.LHS)
+		} else if ok && n.Op == parser.GTR && !n.ReturnBool && limit.Val >= 0 {
+			s.positive = true
+		}
+	case *parser.Call:
+		p.call(e, n)
+	case *parser.SubqueryExpr:
+		p.subqueries++
+		p.rewrite(&n.Expr)
+		p.subqueries--
+	case *parser.ParenExpr:
+		p.rewrite(&n.Expr)
+	case *parser.UnaryExpr:
+		p.rewrite(&n.Expr)
+	case *parser.StepInvariantExpr:
+		p.rewrite(&n.Expr)
+	}
+}
+
+func unwrap(e parser.Expr) parser.Expr {
+	for {
+		paren, ok := e.(*parser.ParenExpr)
+		if !ok {
+			return e
+		}
+		e = paren.Expr
+	}
+}
+
+// selector rewrites a selector, a rate of one, or a sum of either. It returns
+// nil, and changes nothing, for any other expression.
+func (p *plan) selector(e *parser.Expr) *selector {
+	switch n := unwrap(*e).(type) {
+	case *parser.VectorSelector:
+		return p.add(n)
+	case *parser.Call:
+		return p.rate(e, n)
+	case *parser.AggregateExpr:
+		if n.Op != parser.SUM && n.Op != parser.GROUP {
+			return nil
+		}
+		if _, nested := unwrap(n.Expr).(*parser.AggregateExpr); nested {
+			return nil
+		}
+		s := p.selector(&n.Expr)
+		if s == nil {
+			p.rewrite(&n.Expr)
+			return new(selector)
+		}
+		if len(s.metrics) == 1 && s.metrics[0].dialect != nil {
+			s.keep = func(label string) bool { return slices.Contains(n.Grouping, label) != n.Without }
+		}
+		if n.Op == parser.GROUP {
+			return new(selector) // nothing further out may be folded in
+		}
+		return s
+	}
+	return nil
+}
+
+func (p *plan) add(n *parser.VectorSelector) *selector {
+	ms := matchers(slices.Clone(n.LabelMatchers))
+	s := &selector{matchers: ms, metrics: ms.metrics(), node: n, inSubquery: p.subqueries > 0}
+	// An inequality, because absent() would make a label of an equality.
+	n.LabelMatchers = append(n.LabelMatchers, labels.MustNewMatcher(labels.MatchNotEqual, planLabel, strconv.Itoa(len(p.selectors))))
+	p.selectors = append(p.selectors, s)
+	return s
+}
+
+func (p *plan) rate(e *parser.Expr, call *parser.Call) *selector {
+	m, ok := map[string]mode{"increase": increase, "rate": rate, "irate": rate}[call.Func.Name]
+	if !ok {
+		return nil
+	}
+	matrix, ok := unwrap(call.Args[0]).(*parser.MatrixSelector)
+	if !ok {
+		return nil
+	}
+	n := matrix.VectorSelector.(*parser.VectorSelector)
+	if slices.ContainsFunc(matchers(n.LabelMatchers).metrics(), func(m *metric) bool { return m.dialect == nil }) {
+		return nil
+	}
+	s := p.add(n)
+	s.mode, s.over = m, matrix.Range
+	if call.Func.Name == "irate" {
+		s.over = 0
+	}
+	n.LabelMatchers, n.Anchored, n.Smoothed = n.LabelMatchers[len(s.matchers):], false, false
+	*e = n
+	return s
+}
+
+func (p *plan) call(e *parser.Expr, n *parser.Call) {
+	if n.Func.Name != "histogram_quantile" {
+		for i := range n.Args {
+			p.rewrite(&n.Args[i])
+		}
+		return
+	}
+	p.rewrite(&n.Args[0])
+	q, literal := unwrap(n.Args[0]).(*parser.NumberLiteral)
+	s := p.selector(&n.Args[1])
+	switch {
+	case s == nil:
+		p.rewrite(&n.Args[1])
+	case literal && q.Val >= 0 && q.Val <= 1 && s.isHistogram():
+		s.quantile, *e = &q.Val, n.Args[1]
+		return
+	}
+	// Where a rank falls between two buckets, the engine may take the higher one,
+	// however far off. The nearest rank is in the lower.
+	n.Args[0] = &parser.BinaryExpr{Op: parser.MUL, LHS: n.Args[0], RHS: &parser.NumberLiteral{Val: belowTies}}
+}
+
+// belowTies moves a rank down by more than rounding errors, and by less than one span.
+var belowTies = 1 - math.Ldexp(1, -40)
+
+// isHistogram reports whether the series make up whole histograms.
+func (s *selector) isHistogram() bool {
+	if len(s.metrics) != 1 {
+		return false
+	}
+	m := s.metrics[0].measure
+	return m == native || m == classic && s.keeps(labelBound) && s.matchers.test(labelBound) == nil
+}

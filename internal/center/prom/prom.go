@@ -1,0 +1,134 @@
+// Package prom answers PromQL from the center's sums, on Prometheus's engine and
+// over its HTTP API. docs/promql.md describes the metrics and what they mean.
+package prom
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+
+	"tracefold/internal/center/query"
+)
+
+const (
+	maxNotes = 40
+	// maxRunning is how many queries run at once. More wait.
+	maxRunning = 8
+)
+
+// Config is what a Server needs to know of the node.
+type Config struct {
+	// Window is the step of a subquery that names none. It and Grace say when a window is overdue.
+	Window, Grace time.Duration
+	// MaxSamples is the most that the engine holds for one query, at 16 bytes each; 5 million.
+	MaxSamples int
+}
+
+// Server answers queries. It is safe for concurrent use.
+type Server struct {
+	cfg     Config
+	data    *query.Engine
+	engine  *promql.Engine
+	parser  parser.Parser
+	running chan struct{}
+}
+
+// New returns a server of what data holds.
+func New(data *query.Engine, cfg Config) *Server {
+	s := &Server{cfg: cfg, data: data, parser: parser.NewParser(parser.Options{}), running: make(chan struct{}, maxRunning)}
+	s.engine = promql.NewEngine(promql.EngineOpts{
+		Parser: s.parser, MaxSamples: cmp.Or(cfg.MaxSamples, 5_000_000), EnableAtModifier: true, EnableNegativeOffset: true,
+		Timeout: day, LookbackDelta: time.Millisecond, // package query limits the time
+		NoStepSubqueryIntervalFn: func(int64) int64 { return cfg.Window.Milliseconds() },
+	})
+	return s
+}
+
+// Query is an expression to evaluate at each Step from Start to End, or without a Step, at Start.
+type Query struct {
+	Text       string
+	Start, End time.Time
+	Step       time.Duration
+}
+
+// Result is an answer, and what it lacks.
+type Result struct {
+	Value           parser.Value
+	Warnings, Infos []string
+}
+
+// errEvaluation is a query that parses but has no value, as when it matches many series to one.
+var errEvaluation = errors.New("the query cannot be evaluated")
+
+// Run evaluates a query. Its errors are those of package query.
+func (s *Server) Run(ctx context.Context, q Query) (*Result, error) {
+	if err := q.check(); err != nil {
+		return nil, err
+	}
+	return read(ctx, s, func(ctx context.Context, src *source) (*Result, error) { return s.evaluate(ctx, src, q) })
+}
+
+// read calls fn with a source, when it is the query's turn.
+func read[T any](ctx context.Context, s *Server, fn func(context.Context, *source) (T, error)) (T, error) {
+	return query.Read(ctx, s.data, func(ctx context.Context, snapshot *query.Snapshot) (T, error) {
+		select {
+		case s.running <- struct{}{}:
+			defer func() { <-s.running }()
+		case <-ctx.Done():
+			return *new(T), ctx.Err()
+		}
+		return fn(ctx, &source{Querier: storage.NoopQuerier(), Snapshot: snapshot, cfg: s.cfg, now: time.Now().UTC()})
+	})
+}
+
+func (s *Server) evaluate(ctx context.Context, src *source, q Query) (*Result, error) {
+	var prepared promql.Query
+	var err error
+	queryable := storage.QueryableFunc(func(int64, int64) (storage.Querier, error) { return src, nil })
+	if q.Step == 0 {
+		prepared, err = s.engine.NewInstantQuery(ctx, queryable, nil, q.Text, q.Start)
+	} else {
+		prepared, err = s.engine.NewRangeQuery(ctx, queryable, nil, q.Text, q.Start, q.End, q.Step)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", query.ErrInvalid, err)
+	}
+	statement := prepared.Statement().(*parser.EvalStmt)
+	// A client's clock may be a little ahead. A matrix shows its times, so it is never moved.
+	if q.Step == 0 && statement.Expr.Type() != parser.ValueTypeMatrix && q.Start.Before(src.now.Add(time.Minute)) {
+		src.instant = q.Start
+	}
+	if err := checkSize(statement, s.cfg.Window); err != nil {
+		return nil, err
+	}
+	src.rewrite(&statement.Expr)
+	earliest, _ := promql.FindMinMaxTime(statement)
+	src.earliest = time.UnixMilli(earliest).UTC()
+	result := prepared.Exec(ctx)
+	var tooMany promql.ErrTooManySamples
+	switch {
+	case src.err != nil:
+		return nil, src.err
+	case errors.As(result.Err, &tooMany):
+		return nil, fmt.Errorf("%w: %w; ask for fewer series or a longer step", query.ErrLimit, result.Err)
+	case result.Err != nil:
+		return nil, fmt.Errorf("%w: %w", errEvaluation, result.Err)
+	}
+	warnings, infos := result.Warnings.AsStrings(q.Text, maxNotes, maxNotes)
+	return &Result{result.Value, tidy(append(src.warnings, warnings...)), tidy(append(src.infos, infos...))}, nil
+}
+
+func tidy(notes []string) []string {
+	slices.Sort(notes)
+	if notes = slices.Compact(notes); len(notes) > maxNotes {
+		notes = append(notes[:maxNotes], fmt.Sprintf("and %d more", len(notes)-maxNotes))
+	}
+	return notes
+}

@@ -1,0 +1,228 @@
+package prom
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"tracefold/internal/center/api"
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/query"
+)
+
+// source is the engine's storage for one query. It makes a sample for exactly the
+// times that the engine will ask about, so nothing is carried into a gap.
+type source struct {
+	storage.Querier // for the label methods, which the engine does not call
+	*query.Snapshot
+	plan
+	cfg Config
+	now time.Time
+	// instant is the time of an instant query, if its answer may be of the last delivered window.
+	instant time.Time
+	// earliest is the first time at which the query evaluates a selector.
+	earliest time.Time
+
+	err error // of the first read that failed
+
+	mu              sync.Mutex
+	warnings, infos []string
+}
+
+// Select implements storage.Querier.
+func (src *source) Select(ctx context.Context, _ bool, hints *storage.SelectHints, ms ...*labels.Matcher) storage.SeriesSet {
+	var series []promql.Series
+	if i, _ := strconv.Atoi(ms[len(ms)-1].Value); src.err == nil {
+		series, src.err = src.read(ctx, src.selectors[i], hints)
+	}
+	if src.err != nil {
+		return storage.ErrSeriesSet(src.err)
+	}
+	return &seriesSet{rest: series}
+}
+
+func (src *source) regions(s *selector) (regions []*ledger.Region) {
+	for _, r := range src.Regions {
+		if s.matchers.allow(labelRegion, r.Name) {
+			regions = append(regions, r)
+		}
+	}
+	return regions
+}
+
+func (src *source) read(ctx context.Context, s *selector, hints *storage.SelectHints) (all []promql.Series, err error) {
+	regions := src.regions(s)
+	if len(regions) == 0 {
+		return nil, nil
+	}
+	g, err := newGrid(s, hints, regions)
+	if err != nil || len(g.times) == 0 {
+		return nil, err
+	}
+	for _, m := range s.metrics {
+		read := src.counter
+		if m.dialect == nil {
+			read = src.gauge
+		}
+		series, err := read(ctx, s, m, g, regions)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, series...)
+	}
+	slices.SortFunc(all, func(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) })
+	for i := 1; i < len(all); i++ {
+		if labels.Equal(all[i-1].Metric, all[i].Metric) {
+			return nil, fmt.Errorf("%w: the rates of two metrics have the same labelset %s", errEvaluation, all[i].Metric)
+		}
+	}
+	return all, nil
+}
+
+// grid is the times at which a selector is evaluated. Those in one window share a slot.
+type grid struct {
+	times []int64 // in milliseconds
+	slot  []int   // of each time
+	slots []time.Time
+}
+
+func newGrid(s *selector, hints *storage.SelectHints, regions []*ledger.Region) (*grid, error) {
+	var window int64
+	for _, r := range regions {
+		window = gcd(window, max(r.Length.Milliseconds(), 1))
+	}
+	first, step := hints.Start, hints.Step
+	switch offset := s.node.OriginalOffset.Milliseconds(); {
+	case s.matrix:
+		first = ceil(first, window)
+		step = window
+	case s.node.Timestamp != nil || step == 0:
+		step = hints.End - first + 1
+	case s.inSubquery:
+		first = ceil(first+offset, step) - offset
+	}
+	if (hints.End-first)/step >= maxTimes {
+		return nil, fmt.Errorf("%w: a selector covers over %d windows or steps", query.ErrLimit, maxTimes)
+	}
+	g := &grid{}
+	for t := first; t <= hints.End; t += step {
+		if end := time.UnixMilli(ceil(t, window)).UTC(); len(g.slots) == 0 || end.After(g.slots[len(g.slots)-1]) {
+			g.slots = append(g.slots, end)
+		}
+		g.times = append(g.times, t)
+		g.slot = append(g.slot, len(g.slots)-1)
+	}
+	return g, nil
+}
+
+func ceil(n, step int64) int64 { return n + (step-n%step)%step }
+
+func gcd[T ~int64](a, b T) T {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
+}
+
+// onTime reports whether a region's next window is still on its ordinary way.
+func (src *source) onTime(r *ledger.Region) bool { return r.Epoch > 0 && !src.overdue(r, r.Next) }
+
+func (src *source) overdue(r *ledger.Region, start time.Time) bool {
+	return src.now.Sub(start) > 2*r.Length+3*src.cfg.Grace
+}
+
+// joined returns the end of the region's windows that have their calls from every
+// region. Once those are overdue, it is the end of all that were delivered.
+func (src *source) joined(r *ledger.Region) time.Time {
+	if runs := src.Unjoined(r, r.First, r.Next); len(runs) > 0 && !src.overdue(r, runs[0].Start) {
+		return runs[0].Start
+	}
+	return r.Next
+}
+
+// delivered returns the end of the region's windows that are ready for a selector.
+func (src *source) delivered(s *selector, r *ledger.Region) time.Time {
+	if s.readsEdges() {
+		return src.joined(r)
+	}
+	return r.Next
+}
+
+// ends returns the end of the region's window that each slot shows. That is the
+// one that holds its time. But the present is never delivered yet, so an instant
+// query about it is moved back to the last window that is, unless the next is overdue.
+func (src *source) ends(s *selector, g *grid, r *ledger.Region) []time.Time {
+	var back time.Duration
+	if next := src.delivered(s, r); src.instant.After(next) && src.onTime(r) && s.node.Timestamp == nil {
+		back = ledger.Ceil(src.instant, r.Length).Sub(next)
+		src.note(&src.infos, fmt.Sprintf("%s is shown as of %s, the end of its last delivered window", r.Name, next.Format(time.RFC3339)))
+	}
+	ends := make([]time.Time, len(g.slots))
+	for i, t := range g.slots {
+		ends[i] = ledger.Ceil(t, r.Length).Add(-back)
+	}
+	return ends
+}
+
+// warn notes what a region lacks in a range.
+func (src *source) warn(s *selector, r *ledger.Region, from, to time.Time) {
+	if present := ledger.Ceil(src.now, r.Length); to.After(present) && present.After(r.Next) {
+		to = present
+	}
+	gaps := slices.DeleteFunc(r.Gaps(from, to, false), func(gap ledger.Range) bool { return gap.State == ledger.Pending && src.onTime(r) })
+	incomplete := r.Incomplete(from, to)
+	if s.readsEdges() && (src.joined(r).Equal(r.Next) || s.node.Timestamp != nil) {
+		incomplete = append(incomplete, src.Unjoined(r, from, to)...)
+	}
+	src.note(&src.warnings, api.Warnings(query.Coverage{Gaps: gaps, Incomplete: incomplete})...)
+}
+
+func (src *source) note(list *[]string, lines ...string) {
+	src.mu.Lock()
+	defer src.mu.Unlock()
+	*list = append(*list, lines...)
+}
+
+// Sizes in memory, with the engine's copy.
+const seriesBytes, sampleBytes = 600, 32
+
+// floats makes a series that has a sample wherever value returns true for the slot.
+func (g *grid) floats(l labels.Labels, value func(slot int) (float64, bool)) promql.Series {
+	s := promql.Series{Metric: l, Floats: make([]promql.FPoint, 0, len(g.times))}
+	for i, t := range g.times {
+		if v, ok := value(g.slot[i]); ok {
+			s.Floats = append(s.Floats, promql.FPoint{T: t, F: v})
+		}
+	}
+	return s
+}
+
+// bytes is the memory of so many series.
+func (g *grid) bytes(series int) int64 {
+	return int64(series) * (seriesBytes + sampleBytes*int64(len(g.times)))
+}
+
+type seriesSet struct {
+	rest    []promql.Series
+	current promql.Series
+}
+
+func (s *seriesSet) Next() bool {
+	if len(s.rest) == 0 {
+		return false
+	}
+	s.current, s.rest = s.rest[0], s.rest[1:]
+	return true
+}
+
+func (s *seriesSet) At() storage.Series              { return promql.NewStorageSeries(s.current) }
+func (*seriesSet) Err() error                        { return nil }
+func (*seriesSet) Warnings() annotations.Annotations { return nil }

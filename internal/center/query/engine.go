@@ -1,0 +1,231 @@
+// Package query answers questions about what the center holds. Every answer
+// comes from one moment of the ledger, no earlier than the call, and says which
+// windows it lacks. A node that cannot do that returns an error.
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tracefold/internal/base/background"
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/node/store"
+)
+
+// The errors that are the caller's to fix. Others match ledger.ErrUnavailable
+// if another node or a later try may answer.
+var (
+	ErrInvalid  = errors.New("invalid query")
+	ErrLimit    = errors.New("the query is too large")
+	ErrNotFound = errors.New("not found")
+)
+
+// Limits bound one node's queries. A zero field means its default.
+type Limits struct {
+	Time        time.Duration // of one query, but for an export; 30 s
+	MemoryBytes int64         // of one query; 512 MiB
+	CacheBytes  int64         // shared by all; 768 MiB
+}
+
+// maxExports is how many exports run at once. More wait.
+const maxExports = 4
+
+// Engine answers queries. It is safe for concurrent use.
+type Engine struct {
+	ledger *ledger.Ledger
+	files  *store.Store
+	limits Limits
+
+	sums, models, answers *cache
+	wide, narrow          chan struct{} // a slot for each query that admit lets in
+	exports               chan struct{} // and for each export, which may last for hours
+	taken                 atomic.Int64  // memory, by all queries
+}
+
+// New returns an engine on a running ledger and its store.
+func New(l *ledger.Ledger, files *store.Store, limits Limits) *Engine {
+	limits.Time = cmp.Or(limits.Time, 30*time.Second)
+	limits.MemoryBytes = cmp.Or(limits.MemoryBytes, 512<<20)
+	limits.CacheBytes = cmp.Or(limits.CacheBytes, 768<<20)
+	small, cores := limits.CacheBytes/4, max(background.Cores(), 4)
+	return &Engine{
+		ledger: l, files: files, limits: limits,
+		sums: newCache(small), models: newCache(limits.CacheBytes - 2*small), answers: newCache(small),
+		wide: make(chan struct{}, cores), narrow: make(chan struct{}, 4*cores), exports: make(chan struct{}, maxExports),
+	}
+}
+
+// Filter selects data. A zero field does not filter.
+type Filter struct {
+	// From and To select the windows that overlap [From, To), whole.
+	From, To time.Time
+	Regions  []string
+	Service  string
+}
+
+// The bounds of an open range.
+var beginning, end = time.Unix(0, 0).UTC(), time.Date(2200, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// Coverage says what an answer lacks. Neither list is nil.
+type Coverage struct {
+	Gaps       []ledger.Range `json:"gaps"`       // pending, lost or expired: no data, which is not zero
+	Incomplete []ledger.Range `json:"incomplete"` // there is data, but maybe not all
+}
+
+// scope is one region's part of a filter, in whole windows.
+type scope struct {
+	*ledger.Region
+	from, to time.Time
+}
+
+// selection is a filter applied to one moment of the ledger.
+type selection struct {
+	Filter
+	view   *ledger.View
+	scopes []scope
+	usage
+}
+
+type momentKey struct{}
+
+// OneMoment returns a context whose queries share a moment of the ledger, no earlier than
+// the first of them. Making sure of one takes a round trip to the node's peers.
+func OneMoment(ctx context.Context) context.Context {
+	return context.WithValue(ctx, momentKey{}, new(atomic.Pointer[ledger.View]))
+}
+
+func moment(ctx context.Context) *atomic.Pointer[ledger.View] {
+	if shared, ok := ctx.Value(momentKey{}).(*atomic.Pointer[ledger.View]); ok {
+		return shared
+	}
+	return new(atomic.Pointer[ledger.View])
+}
+
+func (e *Engine) latest(ctx context.Context) (v *ledger.View, err error) {
+	if v = moment(ctx).Load(); v != nil {
+		return v, nil
+	}
+	if v, err = e.ledger.View(ctx); err == nil {
+		moment(ctx).Store(v)
+	}
+	return v, err
+}
+
+func (e *Engine) selection(ctx context.Context, f Filter) (*selection, error) {
+	if !f.To.IsZero() && f.To.Before(f.From) {
+		return nil, fmt.Errorf("%w: the range ends at %s, before its start at %s", ErrInvalid, f.To.Format(time.RFC3339), f.From.Format(time.RFC3339))
+	}
+	v, err := e.latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s := &selection{Filter: f, view: v, usage: usage{engine: e}}
+	from, to := clamp(f.From), end
+	if !f.To.IsZero() {
+		to = clamp(f.To)
+	}
+	for _, r := range v.Regions {
+		if len(f.Regions) == 0 || slices.Contains(f.Regions, r.Name) {
+			sc := scope{Region: r}
+			sc.from, sc.to = r.Align(from, to)
+			s.scopes = append(s.scopes, sc)
+		}
+	}
+	return s, nil
+}
+
+func clamp(t time.Time) time.Time { return latest(beginning, earliest(t, end)).UTC() }
+
+func latest(ts ...time.Time) time.Time { return slices.MaxFunc(ts, time.Time.Compare) }
+
+func earliest(ts ...time.Time) time.Time { return slices.MinFunc(ts, time.Time.Compare) }
+
+// coverage is for an answer from sums, or with models, from the models themselves.
+func (s *selection) coverage(models bool) Coverage {
+	c := Coverage{[]ledger.Range{}, []ledger.Range{}}
+	for _, sc := range s.scopes {
+		to := sc.to
+		if s.To.IsZero() {
+			to = latest(ledger.Ceil(time.Now().UTC(), sc.Length), sc.Next)
+		}
+		c.Gaps = append(c.Gaps, sc.Gaps(sc.from, to, models)...)
+		c.Incomplete = append(c.Incomplete, sc.Incomplete(sc.from, to)...)
+	}
+	for _, name := range s.Regions {
+		if s.view.Region(name) == nil {
+			c.Gaps = append(c.Gaps, ledger.Range{
+				Region: name, Start: clamp(s.From), End: clamp(cmp.Or(s.To, time.Now())),
+				State: ledger.Pending, Reason: "the center knows no region of this name",
+			})
+		}
+	}
+	return c
+}
+
+// fileError is a failure to read one of a region's files.
+type fileError struct {
+	region, name string
+	err          error
+}
+
+func (e *fileError) Error() string { return fmt.Sprintf("read %s: %v", e.name, e.err) }
+
+func (e *fileError) Unwrap() error { return e.err }
+
+// read returns part of a region's file.
+func (e *Engine) read(ctx context.Context, region string, f ledger.File, offset, n int64) ([]byte, error) {
+	b, err := e.files.ReadAt(ctx, f.Name, offset, n)
+	if err == nil && int64(len(b)) != n {
+		err = fmt.Errorf("it ends before byte %d", offset+n)
+	}
+	if err != nil {
+		return nil, &fileError{region, f.Name, err}
+	}
+	return b, nil
+}
+
+// maxTries is how often a query starts again because its files were replaced.
+const maxTries = 8
+
+// run calls fn on the latest selection, within the time limit.
+func run[T any](ctx context.Context, e *Engine, f Filter, fn func(context.Context, *selection) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, e.limits.Time,
+		fmt.Errorf("%w: it ran for over %s; ask for a shorter range, or one service or region", ErrLimit, e.limits.Time))
+	defer cancel()
+	for try := 1; ; try++ {
+		var result T
+		s, err := e.selection(ctx, f)
+		if err == nil {
+			func() {
+				defer s.release()
+				result, err = fn(ctx, s)
+			}()
+		}
+		if err == nil {
+			return result, nil
+		}
+		if again, err := e.recover(ctx, err); !again || try == maxTries {
+			return *new(T), err
+		}
+		moment(ctx).Store(nil)
+	}
+}
+
+// recover reports whether a newer ledger would do without the file that failed,
+// and returns the error to show otherwise.
+func (e *Engine) recover(ctx context.Context, err error) (again bool, _ error) {
+	if ctx.Err() != nil {
+		return false, context.Cause(ctx)
+	}
+	var file *fileError
+	if !errors.As(err, &file) {
+		return false, err
+	}
+	again = errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrLost) && e.ledger.Repair(ctx, file.region, file.name) == nil
+	return again, fmt.Errorf("%w: %w", ledger.ErrUnavailable, err)
+}

@@ -1,0 +1,60 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/model/regen"
+)
+
+// Export calls fn with every trace that q selects, however long that takes. It
+// leaves out the spans outside q's windows and regions, so that adjoining exports
+// give each span once. The trace is reused after fn returns.
+//
+// Before the first trace it tells begin what the answer will lack.
+func (e *Engine) Export(ctx context.Context, q TraceQuery, begin func(Coverage), fn func(*regen.Trace) error) error {
+	s, err := e.selection(ctx, q.Filter)
+	if err != nil {
+		return err
+	}
+	select {
+	case e.exports <- struct{}{}:
+		defer func() { <-e.exports }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	begin(s.coverage(true))
+	for windows := s.windows(); len(windows) > 0; {
+		n, bytes := 1, windows[0].bytes
+		for ; n < len(windows) && bytes+windows[n].bytes < e.limits.MemoryBytes/8 && !s.restarts(windows[0].from, windows[n].from); n++ {
+			bytes += windows[n].bytes
+		}
+		if err := e.export(ctx, s, q, windows[:n], fn); err != nil {
+			_, err = e.recover(ctx, err)
+			return err
+		}
+		windows = windows[n:]
+	}
+	return nil
+}
+
+func (s *selection) restarts(a, b time.Time) bool {
+	return slices.ContainsFunc(s.view.Regions, func(r *ledger.Region) bool { return r.Apart(a, b) })
+}
+
+func (e *Engine) export(ctx context.Context, s *selection, q TraceQuery, windows []*held, fn func(*regen.Trace) error) error {
+	rq := q.regen(windows[0].from, windows[len(windows)-1].to)
+	rq.Clip = true
+	var buffer []regen.Span
+	clip := func(t *regen.Trace) error {
+		buffer = append(buffer[:0], t.Spans...)
+		shown := *t
+		if shown.Spans = slices.DeleteFunc(buffer, func(sp regen.Span) bool { return !s.shows(&sp) }); len(shown.Spans) == 0 {
+			return nil
+		}
+		return fn(&shown)
+	}
+	return e.withSources(ctx, s.view, rq.From, rq.To, func(sources []regen.Source) error { return regen.Traces(ctx, sources, rq, clip) })
+}

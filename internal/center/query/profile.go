@@ -1,0 +1,125 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/sums"
+	"tracefold/internal/model/stacks"
+)
+
+// ProfileQuery selects profiles. A zero field does not filter.
+type ProfileQuery struct {
+	Filter
+	// Type is stacks.CPU or stacks.Wall. The default is CPU, or wall time if
+	// nothing that is selected measures CPU.
+	Type    string
+	Version string
+}
+
+// Profile is the sum of some profiles.
+type Profile struct {
+	*stacks.Merger
+	Type     string
+	From, To time.Time // the outermost windows with profiles; zero if there are none
+	// Versions is the nanoseconds of each version, whichever the query selects.
+	Versions map[string]uint64
+	Coverage
+}
+
+// Profile merges the profiles that q selects.
+func (e *Engine) Profile(ctx context.Context, q ProfileQuery) (*Profile, error) {
+	if q.Type != "" && q.Type != stacks.CPU && q.Type != stacks.Wall {
+		return nil, fmt.Errorf("%w: the type must be %s or %s", ErrInvalid, stacks.CPU, stacks.Wall)
+	}
+	return run(ctx, e, q.Filter, func(ctx context.Context, s *selection) (*Profile, error) {
+		totals, err := e.profileTotals(ctx, s)
+		if err != nil {
+			return nil, err
+		}
+		p := &Profile{Merger: stacks.NewMerger(), Type: cmp.Or(q.Type, stacks.CPU), Versions: map[string]uint64{}, Coverage: s.coverage(true)}
+		selected := func(t sums.Profile) bool { return q.Version == "" || t.Version == q.Version }
+		if q.Type == "" && slices.ContainsFunc(totals, selected) &&
+			!slices.ContainsFunc(totals, func(t sums.Profile) bool { return selected(t) && t.Type == stacks.CPU }) {
+			p.Type = stacks.Wall
+		}
+		for _, t := range totals {
+			if t.Type != p.Type {
+				continue
+			}
+			if p.Versions[t.Version] += t.Nanos; selected(t) {
+				p.Add(t.Service, t.Series)
+				p.From, p.To = earliest(cmp.Or(p.From, t.From), t.From), latest(p.To, t.To)
+			}
+		}
+		return p, nil
+	})
+}
+
+// profileTotals adds up the selection's profiles. Callers share the result.
+func (e *Engine) profileTotals(ctx context.Context, s *selection) ([]sums.Profile, error) {
+	pieces := make([][]ledger.Piece, len(s.scopes))
+	for i, sc := range s.scopes {
+		pieces[i] = sc.ProfilePieces(sc.from, sc.to)
+	}
+	totals, err := cached(ctx, e.answers, answerKey("profile "+s.Service, slices.Concat(pieces...)), func() ([]sums.Profile, int64, error) {
+		if err := s.admit(ctx); err != nil {
+			return nil, 0, err
+		}
+		sum := sums.ProfileSum{}
+		var adding sync.Mutex
+		g, ctx := errgroup.WithContext(ctx)
+		if g.SetLimit(readers); s.Service == "" {
+			g.SetLimit(1) // each region's sum holds every service's profile
+		}
+		for i, sc := range s.scopes {
+			g.Go(func() error {
+				totals, err := e.regionProfiles(ctx, s, sc.Name, pieces[i])
+				err = cmp.Or(err, s.take(totalsBytes(totals)))
+				adding.Lock()
+				defer adding.Unlock()
+				for _, t := range totals {
+					sum.Add(t)
+				}
+				_ = s.take(-totalsBytes(totals)) // they are in sum now
+				return err
+			})
+		}
+		err := g.Wait()
+		totals := sum.Finish()
+		return totals, totalsBytes(totals), err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return totals, s.take(totalsBytes(totals))
+}
+
+func (e *Engine) regionProfiles(ctx context.Context, s *selection, region string, pieces []ledger.Piece) (_ []sums.Profile, err error) {
+	sum, rollups := sums.ProfileSum{}, &scanner{Engine: e, region: region, table: sums.Profiles, service: s.Service}
+	for _, p := range pieces {
+		if p.Record == nil {
+			err = rollups.blocks(ctx, &p, func(_ *sums.Index, service string, rows []byte) error { return sum.AddRows(service, rows) })
+		} else {
+			err = e.each(ctx, s, []heldBy{{region, &p}}, func(m Model) error { return sum.AddModel(m.Model, s.Service, m.Keep) })
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return sum.Finish(), nil
+}
+
+func totalsBytes(totals []sums.Profile) (n int64) {
+	for _, t := range totals {
+		n += t.Bytes()
+	}
+	return n
+}

@@ -1,0 +1,132 @@
+// Package querytest makes a center that can be queried, in memory and in the
+// test's own process.
+package querytest
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"tracefold/internal/base/vfs"
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/query"
+	"tracefold/internal/link"
+	"tracefold/internal/link/spool"
+	"tracefold/internal/model"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/peer"
+	"tracefold/internal/node/store"
+	"tracefold/internal/span"
+)
+
+// Center is a center of one node. It stops when the test ends.
+type Center struct {
+	*query.Engine
+	Ledger *ledger.Ledger
+	Store  *store.Store
+
+	t    testing.TB
+	mu   sync.Mutex
+	last map[string]spool.Entry // by region
+}
+
+// New starts an empty center. The zero configuration keeps everything for good.
+func New(t testing.TB, cfg ledger.Config) *Center {
+	t.Helper()
+	return OnDisk(t, vfs.NewMem(), cfg)
+}
+
+// OnDisk is New with the center's files on disk.
+func OnDisk(t testing.TB, disk vfs.FS, cfg ledger.Config) *Center {
+	t.Helper()
+	ctx, stop := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	t.Cleanup(func() { stop(); running.Wait() })
+
+	node := peer.New(peer.NewMem().Host("center"), nil)
+	if err := node.Start(ctx, "center"); err != nil {
+		t.Fatal(err)
+	}
+	cluster := coord.NewMem(1).Join(ctx, coord.Member{Name: "center"})
+	c := &Center{t: t, last: map[string]spool.Entry{}}
+	c.Store = store.New(disk, cluster, node)
+	c.Ledger = ledger.New(cluster, c.Store, cfg)
+	c.Engine = query.New(c.Ledger, c.Store, query.Limits{})
+	running.Go(func() { _ = c.Store.Run(ctx) })
+	running.Go(func() { c.Ledger.Run(ctx) })
+	return c
+}
+
+// Deliver applies a region's next window. Windows skipped since its last one are
+// delivered empty.
+func (c *Center) Deliver(region string, w spool.Window) {
+	c.t.Helper()
+	c.deliver(region, w, false)
+}
+
+// Lose is Deliver for a window whose model the region has lost.
+func (c *Center) Lose(region string, w spool.Window) {
+	c.t.Helper()
+	c.deliver(region, w, true)
+}
+
+func (c *Center) deliver(region string, w spool.Window, lost bool) {
+	c.t.Helper()
+	m, err := model.Open(w.Model)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	length := m.Summary().Window
+	if err := c.Ledger.Deliver(context.Background(), region, c.parcels(region, w, length, lost)); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *Center) parcels(region string, w spool.Window, length time.Duration, lost bool) (parcels []link.Parcel) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	add := func(w spool.Window) {
+		last, ok := c.last[region]
+		if !ok {
+			last.First = w.Start
+		}
+		e, err := spool.Describe(w, length, last.First, last.Hash())
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		c.last[region] = e
+		parcels = append(parcels, link.Parcel{Entry: e, Model: w.Model, LinkBytes: e.ModelBytes})
+	}
+	if last, ok := c.last[region]; ok {
+		empty := Fit(c.t, length)
+		for start := last.End(); start.Before(w.Start); start = start.Add(length) {
+			add(spool.Window{Start: start, Model: empty})
+		}
+	}
+	if add(w); lost {
+		parcels[len(parcels)-1].Model = nil
+	}
+	return parcels
+}
+
+// Trace is a trace for Fit.
+type Trace struct {
+	ID    span.TraceID
+	Spans []span.Span
+}
+
+// Fit returns the model of some traces.
+func Fit(t testing.TB, window time.Duration, traces ...Trace) []byte {
+	t.Helper()
+	cfg := model.Config{Window: window, CrossRegion: true}
+	f := model.NewFitter(cfg)
+	for _, trace := range traces {
+		f.AddTrace(trace.ID, trace.Spans)
+	}
+	file, err := model.Finish(cfg, model.Budget{}, f.Seal())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return file
+}

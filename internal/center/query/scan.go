@@ -1,0 +1,113 @@
+package query
+
+import (
+	"context"
+	"slices"
+
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/sums"
+)
+
+// fewServices is the most blocks of one file that are read one by one. More are
+// read together.
+const fewServices = 16
+
+// scanner reads one table of a region's sums files. It is for one goroutine.
+type scanner struct {
+	*Engine
+	region string
+	table  sums.Table
+	// Only service is read if it is set, and else those that match, if that is set.
+	service string
+	match   func(service string) bool
+
+	row sums.Row
+}
+
+// scan calls open for each chosen service of a piece, and then what open
+// returns for each of the service's rows that belong in the answer.
+func (s *scanner) scan(ctx context.Context, p *ledger.Piece, open func(service string) func(*sums.Row)) error {
+	return s.blocks(ctx, p, func(x *sums.Index, service string, rows []byte) error {
+		return x.Scan(rows, &s.row, p.Keep, open(service))
+	})
+}
+
+// blocks calls fn with the rows of each chosen service of a piece.
+func (s *scanner) blocks(ctx context.Context, p *ledger.Piece, fn func(x *sums.Index, service string, rows []byte) error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	x, err := cached(ctx, s.sums, part{file: p.Sums.Name}, func() (*sums.Index, int64, error) {
+		b, err := s.read(ctx, s.region, p.Sums, 0, int64(p.Sums.IndexBytes))
+		if err != nil {
+			return nil, 0, err
+		}
+		x, err := sums.ReadIndex(b)
+		if err != nil {
+			return nil, 0, err
+		}
+		return x, int64(x.Bytes()), nil
+	})
+	if err != nil {
+		return err
+	}
+	chosen := s.choose(x)
+	rowsOf := s.oneByOne
+	if len(chosen) > fewServices {
+		if rowsOf, err = s.together(ctx, p.Sums, x); err != nil {
+			return err
+		}
+	}
+	for _, i := range chosen {
+		rows, err := rowsOf(ctx, p.Sums, x.Offset(s.table, i), x.Offset(s.table, i+1))
+		if err != nil {
+			return err
+		}
+		if err := fn(x, x.Service(i), rows); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// choose returns the numbers of the services to read that have rows.
+func (s *scanner) choose(x *sums.Index) (chosen []int) {
+	lo, hi := 0, x.Len()
+	if s.service != "" {
+		i, ok := x.Find(s.service)
+		if !ok {
+			return nil
+		}
+		lo, hi = i, i+1
+	}
+	for i := lo; i < hi; i++ {
+		if x.Offset(s.table, i) < x.Offset(s.table, i+1) && (s.match == nil || s.match(x.Service(i))) {
+			chosen = append(chosen, i)
+		}
+	}
+	return chosen
+}
+
+// rowsFunc returns the rows of the block at [from, to) of a file.
+type rowsFunc = func(ctx context.Context, f ledger.File, from, to int64) ([]byte, error)
+
+func (s *scanner) oneByOne(ctx context.Context, f ledger.File, from, to int64) ([]byte, error) {
+	return cached(ctx, s.sums, part{f.Name, from, to - from}, func() ([]byte, int64, error) {
+		block, err := s.read(ctx, s.region, f, from, to-from)
+		if err != nil {
+			return nil, 0, err
+		}
+		rows, err := sums.Rows(slices.Clone(block)) // the store's buffer may be far larger
+		return rows, int64(cap(rows)), err
+	})
+}
+
+// together reads the whole table. It is not cached, or one query over all
+// services would push out what every other query needs.
+func (s *scanner) together(ctx context.Context, f ledger.File, x *sums.Index) (rowsFunc, error) {
+	start := x.Offset(s.table, 0)
+	table, err := s.read(ctx, s.region, f, start, x.Offset(s.table, x.Len())-start)
+	return func(_ context.Context, _ ledger.File, from, to int64) ([]byte, error) {
+		return sums.Rows(table[from-start : to-start])
+	}, err
+}

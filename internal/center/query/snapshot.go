@@ -1,0 +1,43 @@
+package query
+
+import (
+	"context"
+	"time"
+
+	"tracefold/internal/center/ledger"
+)
+
+// Snapshot is one moment of the ledger, for an answer that takes several reads.
+// It is safe for concurrent use, until the function that was given it returns.
+type Snapshot struct {
+	Regions []*ledger.Region // by name
+
+	s *selection
+}
+
+// Read calls fn with the latest snapshot, under the limits of one query. If fn
+// returns the error of a file that has been replaced, it is called again.
+func Read[T any](ctx context.Context, e *Engine, fn func(context.Context, *Snapshot) (T, error)) (T, error) {
+	return run(ctx, e, Filter{}, func(ctx context.Context, s *selection) (T, error) {
+		return fn(ctx, &Snapshot{s.view.Regions, s})
+	})
+}
+
+// Sums is Engine.Sums for some regions, over exactly the windows in q's range.
+func (n *Snapshot) Sums(ctx context.Context, regions []*ledger.Region, q SumsQuery) ([]*Series, error) {
+	e := n.s.engine
+	s := &selection{Filter: q.Filter, view: n.s.view, usage: usage{engine: e}}
+	for _, r := range regions {
+		s.scopes = append(s.scopes, scope{Region: r, from: clamp(q.From), to: clamp(q.To)})
+	}
+	defer s.release()
+	return e.series(ctx, s, q)
+}
+
+// Unjoined is ledger.View.Unjoined.
+func (n *Snapshot) Unjoined(r *ledger.Region, from, to time.Time) []ledger.Range {
+	return n.s.view.Unjoined(r, from, to)
+}
+
+// Take counts memory that the answer keeps, and fails past the query's limit.
+func (n *Snapshot) Take(bytes int64) error { return n.s.take(bytes) }

@@ -1,0 +1,183 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tracefold/internal/base/background"
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/sums"
+	"tracefold/internal/span"
+)
+
+// By is the labels that tell the series of an answer apart. The rest are added up.
+type By uint8
+
+// The labels.
+const (
+	ByRegion By = 1 << iota
+	ByService
+	ByName
+	ByKind
+	ByStatus
+	ByServed // the Kind is a sums.BriefKind
+)
+
+// PerWindow is the Step that gives a point for each window.
+const PerWindow time.Duration = 1
+
+// Labels name a series. Those not in the query's By are zero.
+type Labels struct {
+	Region, Service string
+	Name            string // the operation, or for edges the other service
+	Kind            span.Kind
+	Status          span.Status
+}
+
+// SumsQuery asks for counts and duration histograms.
+type SumsQuery struct {
+	Filter
+	// Table is what to add up: spans (the default), or sums.Calls or sums.Callers
+	// for the calls that a service makes or gets, or sums.GaveUp.
+	Table sums.Table
+	By    By
+	// Step is the length of a point, counted from the Unix epoch. The range is
+	// widened to whole steps. Zero gives one point for the range. Multiples of
+	// 10 minutes are much the cheapest over long ranges.
+	Step time.Duration
+
+	// These filter further, if set. They are called from several goroutines.
+	// MatchName costs as much as ByName does.
+	MatchService func(service string) bool
+	MatchName    func(name string) bool
+	MatchSpan    func(span.Kind, span.Status) bool
+	// MatchKey, if set, is equal only for queries whose three functions are. Those share their work.
+	MatchKey string
+
+	// Peers adds the calls to databases and others that send no spans. Their Kind is a model.PeerKind.
+	Peers bool
+
+	// CountsOnly leaves the histograms out, which is quicker and smaller.
+	CountsOnly bool
+	// Unshared keeps the answer out of the cache, for a caller that has its own.
+	Unshared bool
+}
+
+func (q *SumsQuery) calls() bool { return q.Table == sums.Calls || q.Table == sums.Callers }
+
+// Point is the spans that ended in the windows that start in one step.
+type Point struct {
+	Start time.Time // zero if the query has no Step
+	sums.Value
+}
+
+// Series has a point for each step with spans, in order. A step without one had
+// none, unless it is in a gap.
+type Series struct {
+	Labels
+	Points []Point
+}
+
+// Sums is the answer to a SumsQuery. Series are sorted by their labels.
+type Sums struct {
+	Series []*Series
+	Coverage
+}
+
+// Sums adds up spans, or calls between services. It reads no model.
+func (e *Engine) Sums(ctx context.Context, q SumsQuery) (*Sums, error) {
+	if q.Step < 0 {
+		return nil, fmt.Errorf("%w: the step is negative", ErrInvalid)
+	}
+	if q.Step > PerWindow {
+		q.From = ledger.Floor(clamp(q.From), q.Step)
+		if !q.To.IsZero() {
+			q.To = ledger.Ceil(clamp(q.To), q.Step)
+		}
+	}
+	return run(ctx, e, q.Filter, func(ctx context.Context, s *selection) (*Sums, error) {
+		series, err := e.series(ctx, s, q)
+		coverage := s.coverage(false)
+		for _, sc := range s.scopes {
+			if q.calls() {
+				coverage.Incomplete = append(coverage.Incomplete, s.view.Unjoined(sc.Region, sc.from, sc.to)...)
+			}
+		}
+		return &Sums{series, coverage}, err
+	})
+}
+
+func (e *Engine) series(ctx context.Context, s *selection, q SumsQuery) ([]*Series, error) {
+	if q.Table == sums.Totals && (q.By&ByName != 0 || q.MatchName != nil) {
+		q.Table = sums.Operations
+	} else if q.Table == sums.Totals && q.By&(ByKind|ByStatus) == 0 && q.MatchSpan == nil {
+		q.Table = sums.Brief
+	}
+	if q.Service == "" {
+		if err := s.admit(ctx); err != nil {
+			return nil, err
+		}
+	}
+	// Regions that are added up share one adder, so memory follows the answer's size.
+	groups := [][]scope{s.scopes}
+	if q.By&ByRegion != 0 {
+		groups = slices.Collect(slices.Chunk(s.scopes, 1))
+	}
+	found := make([][]*Series, len(groups))
+	g, ctx := errgroup.WithContext(ctx)
+	for i, scopes := range groups {
+		g.Go(func() (err error) {
+			found[i], err = e.addUp(ctx, q, scopes, &s.usage)
+			return err
+		})
+	}
+	if err := g.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.Concat(found...), nil
+}
+
+// addUp answers q for some regions together. During an incident many operators
+// ask the same, so it shares the work: the answer depends only on q and on
+// which windows of which immutable files it reads.
+func (e *Engine) addUp(ctx context.Context, q SumsQuery, scopes []scope, u *usage) ([]*Series, error) {
+	pieces := make([][]ledger.Piece, len(scopes))
+	for i, sc := range scopes {
+		if q.calls() {
+			pieces[i] = sc.CallPieces(sc.from, sc.to, q.Step)
+		} else {
+			pieces[i] = sc.Pieces(sc.from, sc.to, q.Step)
+		}
+	}
+	run := func(fn func()) { fn() }
+	if q.Service == "" {
+		run = background.Do // it reads whole files, and must not hold up the quick queries
+	}
+	add := func() (series []*Series, err error) {
+		run(func() { series, err = newAdder(e, q, u).addAll(ctx, scopes, pieces) })
+		return series, err
+	}
+	if q.Unshared || q.MatchKey == "" && (q.MatchService != nil || q.MatchName != nil || q.MatchSpan != nil) {
+		return add()
+	}
+	var own []*Series
+	key := answerKey(fmt.Sprintf("sums %q %d %d %d %t %t %q", q.Service, q.Table, q.By, q.Step, q.CountsOnly, q.Peers, q.MatchKey), slices.Concat(pieces...))
+	packed, err := cached(ctx, e.answers, key, func() (p *packedSeries, bytes int64, err error) {
+		if own, err = add(); err != nil {
+			return nil, 0, err
+		}
+		p = pack(own)
+		return p, p.bytes(), nil
+	})
+	if own != nil || err != nil {
+		return own, err
+	}
+	if err := u.take(packed.bytes() + bucketBytes*int64(packed.buckets)); err != nil {
+		return nil, err
+	}
+	return packed.unpack(), nil
+}

@@ -1,0 +1,275 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/sums"
+	"tracefold/internal/model/hist"
+	"tracefold/internal/model/regen"
+	"tracefold/internal/span"
+)
+
+// The Limit of a search.
+const (
+	DefaultTraces = 20
+	MaxTraces     = 10_000
+)
+
+// joinReach is how far from a range, at least, the rest of a trace is looked for.
+const joinReach = 30 * time.Second
+
+// TraceQuery selects the traces that have a span which passes every filter.
+// A zero field does not filter.
+type TraceQuery struct {
+	Filter
+	Operation                string
+	MinDuration, MaxDuration time.Duration
+	Errors                   bool                    // the span failed
+	Match                    func(*regen.Trace) bool // a last filter, on the whole trace
+	Limit                    int                     // of a search
+	Bare                     bool                    // as in regen.Query
+}
+
+// Traces is the answer to a search.
+type Traces struct {
+	Traces []*regen.Trace
+	Coverage
+}
+
+// Search regenerates whole traces, from the newest windows first. It leaves out
+// a trace until all its windows are delivered.
+func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
+	if q.Limit = cmp.Or(q.Limit, DefaultTraces); q.Limit < 0 || q.Limit > MaxTraces {
+		return nil, fmt.Errorf("%w: the limit is %d; a search returns 1 to %d traces, and export any number", ErrInvalid, q.Limit, MaxTraces)
+	}
+	return run(ctx, e, q.Filter, func(ctx context.Context, s *selection) (*Traces, error) {
+		f := &search{Engine: e, selection: s, q: q, seen: map[span.TraceID]bool{}}
+		if q.Match != nil {
+			err := f.run(ctx)
+			return &Traces{f.found, s.coverage(true)}, err
+		}
+		// Operators who ask the same of the same models share one search.
+		question := fmt.Sprintf("search %q %q %q %d %d %t %d %t", s.searchable(), q.Service, q.Operation, q.MinDuration, q.MaxDuration, q.Errors, q.Limit, q.Bare)
+		for _, sc := range s.scopes {
+			question += fmt.Sprintf(" %q %d %d", sc.Name, sc.from.Unix(), sc.to.Unix())
+		}
+		shared, err := cached(ctx, e.answers, answerKey(question, nil), func() ([]*regen.Trace, int64, error) {
+			err := f.run(ctx)
+			return f.found, s.bytes.Load(), err
+		})
+		found := make([]*regen.Trace, len(shared))
+		for i, t := range shared {
+			found[i] = t.Clone()
+		}
+		return &Traces{found, s.coverage(true)}, err
+	})
+}
+
+// searchable names all of the ledger that a search depends on, in any region,
+// so that windows which arrive far from its range do not change it.
+func (s *selection) searchable() (state []byte) {
+	from, to, margin := end, beginning, joinReach
+	for _, sc := range s.scopes {
+		from, to, margin = earliest(from, sc.from), latest(to, sc.to), max(margin, joinReach+sc.Length)
+	}
+	for _, r := range s.view.Regions {
+		var last time.Time // no trace has a span past it
+		for _, rec := range r.Holding(r.Align(from.Add(-margin), to.Add(margin))) {
+			state, last = append(state, rec.Model.Name...), latest(last, rec.Newest.Add(rec.Length))
+		}
+		state = fmt.Appendln(state, r.Name, r.Epoch, r.Horizon, earliest(r.Next, latest(last, to)))
+	}
+	return state
+}
+
+// held is a window, and the models of the selected regions that have data for it.
+type held struct {
+	from, to time.Time
+	models   []heldBy
+	bytes    int64 // of the models that were sealed for it
+}
+
+type heldBy struct {
+	region string
+	piece  *ledger.Piece
+}
+
+// windows returns the selection's windows that have models, in order. Where
+// regions' windows differ in length, it cuts time by the longest.
+func (s *selection) windows() []*held {
+	var length time.Duration
+	for _, sc := range s.scopes {
+		length = max(length, sc.Length)
+	}
+	byStart := map[int64]*held{}
+	for _, sc := range s.scopes {
+		for _, p := range sc.modelPieces() {
+			for _, window := range p.Windows() {
+				for t := ledger.Floor(window, length); t.Before(window.Add(p.Record.Length)); t = t.Add(length) {
+					h := byStart[t.UnixNano()]
+					if h == nil {
+						h = &held{from: t, to: t.Add(length)}
+						byStart[t.UnixNano()] = h
+					}
+					h.models = append(h.models, heldBy{sc.Name, &p})
+					if p.Record.Start.Equal(window) {
+						h.bytes += p.Record.Model.Bytes
+					}
+				}
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(byStart), func(a, b *held) int { return a.from.Compare(b.from) })
+}
+
+// withSources calls fn with the models of all regions that have data in a range
+// or next to it, since a trace may go on there. No region may restart within the range.
+func (e *Engine) withSources(ctx context.Context, v *ledger.View, from, to time.Time, fn func([]regen.Source) error) error {
+	var sources []regen.Source
+	for _, r := range v.Regions {
+		for _, rec := range r.Holding(r.Align(from.Add(-joinReach), to.Add(joinReach))) {
+			if r.Apart(rec.Start, from) {
+				continue
+			}
+			m, done, err := e.open(ctx, r.Name, rec)
+			if err != nil {
+				return err
+			}
+			defer done()
+			sources = append(sources, regen.Source{Region: r.Name, Model: m})
+		}
+	}
+	return fn(sources)
+}
+
+// regen returns the query for part of its range.
+func (q TraceQuery) regen(from, to time.Time) regen.Query {
+	rq := regen.Query{
+		From: from, To: to, Service: q.Service, Operation: q.Operation,
+		MinDuration: q.MinDuration, MaxDuration: q.MaxDuration, Errors: q.Errors, Match: q.Match, Bare: q.Bare,
+	}
+	if len(q.Regions) == 1 {
+		rq.Region = q.Regions[0]
+	}
+	return rq
+}
+
+// shows reports whether a span is in a window that the selection shows.
+func (s *selection) shows(sp *regen.Span) bool {
+	i := slices.IndexFunc(s.scopes, func(sc scope) bool { return sc.Name == sp.Region })
+	if i < 0 {
+		return false
+	}
+	sc, end := s.scopes[i], time.Unix(0, sp.End)
+	return !end.Before(sc.from) && end.Before(sc.to) && !end.Before(sc.Horizon.Models) && sc.Shows(end)
+}
+
+type search struct {
+	*Engine
+	*selection
+	q     TraceQuery
+	seen  map[span.TraceID]bool
+	found []*regen.Trace
+}
+
+func (f *search) run(ctx context.Context) error {
+	err := f.admit(ctx)
+	for _, w := range slices.Backward(f.windows()) {
+		if err != nil || len(f.found) >= f.q.Limit {
+			break
+		}
+		err = f.window(ctx, w)
+	}
+	return err
+}
+
+func (f *search) window(ctx context.Context, w *held) error {
+	if ok, err := f.promising(ctx, w); !ok || err != nil {
+		return err
+	}
+	rq := f.q.regen(w.from, w.to)
+	rq.Limit, rq.Match = f.q.Limit-len(f.found), f.wanted
+	return f.withSources(ctx, f.view, w.from, w.to, func(sources []regen.Source) error { return regen.Traces(ctx, sources, rq, f.keep) })
+}
+
+func (f *search) keep(t *regen.Trace) error {
+	const spanBytes = 500 // with the usual attributes
+	f.seen[t.ID], f.found = true, append(f.found, t.Clone())
+	return f.take(int64(len(t.Spans)) * spanBytes)
+}
+
+func (f *search) wanted(t *regen.Trace) bool {
+	shown := false
+	for i := range t.Spans {
+		sp := &t.Spans[i]
+		if sp.End >= f.view.Region(sp.Region).Next.UnixNano() {
+			return false
+		}
+		shown = shown || f.shows(sp) && (f.q.Service == "" || sp.Op.Service == f.q.Service)
+	}
+	return shown && !f.seen[t.ID] && (f.q.Match == nil || f.q.Match(t))
+}
+
+// promising asks the sums whether a window has a span that the search could want.
+func (f *search) promising(ctx context.Context, w *held) (found bool, err error) {
+	q := f.q
+	if q.Service == "" && q.Operation == "" && !q.Errors && q.MinDuration == 0 && q.MaxDuration == 0 {
+		return true, nil
+	}
+	test := func(r *sums.Row) {
+		if found || q.Errors && r.Status != span.StatusError || q.Operation != "" && string(r.Name) != q.Operation {
+			return
+		}
+		found = r.Window.Before(w.to) && !r.Window.Before(w.from.Add(w.from.Sub(w.to)+1)) &&
+			slices.ContainsFunc(r.Value(true).Durations, func(b hist.Bucket) bool {
+				lo, hi := hist.Bounds(b.Index, hist.Scale)
+				return hi >= int64(q.MinDuration) && (q.MaxDuration == 0 || lo <= int64(q.MaxDuration))
+			})
+	}
+	for _, m := range w.models {
+		s := &scanner{Engine: f.Engine, region: m.region, service: q.Service}
+		if q.Operation != "" {
+			s.table = sums.Operations
+		}
+		if err := s.scan(ctx, m.piece, func(string) func(*sums.Row) { return test }); found || err != nil {
+			return found, err
+		}
+	}
+	return false, nil
+}
+
+// Lookup regenerates the trace that Search or Export gave an id. A miss is
+// ErrNotFound, and says why.
+func (e *Engine) Lookup(ctx context.Context, id span.TraceID) (*regen.Trace, error) {
+	start, ok := regen.Locate(id)
+	if !ok {
+		return nil, fmt.Errorf("%w: %s is not the id of a regenerated trace", ErrNotFound, id)
+	}
+	return run(ctx, e, Filter{From: start, To: start.Add(1)}, func(ctx context.Context, s *selection) (*regen.Trace, error) {
+		if err := s.admit(ctx); err != nil {
+			return nil, err
+		}
+		if windows := s.windows(); len(windows) > 0 {
+			var t *regen.Trace
+			err := e.withSources(ctx, s.view, windows[0].from, windows[0].to, func(sources []regen.Source) (err error) {
+				t, err = regen.Lookup(ctx, sources, id, 0)
+				return err
+			})
+			if !errors.Is(err, regen.ErrNotFound) {
+				return t, err
+			}
+		}
+		why := "no model regenerates it"
+		if gaps := s.coverage(true).Gaps; len(gaps) > 0 {
+			why = fmt.Sprintf("that window is %s in %s", gaps[0].State, gaps[0].Region)
+		}
+		return nil, fmt.Errorf("%w: trace %s would be in the window of %s, but %s", ErrNotFound, id, start.UTC().Format(time.RFC3339), why)
+	})
+}

@@ -1,0 +1,54 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/dustin/go-humanize"
+
+	"tracefold/internal/center/ledger"
+)
+
+// usage is what one try of a query has taken of the node.
+type usage struct {
+	engine *Engine
+	bytes  atomic.Int64
+	turn   chan struct{} // of which it holds a slot
+}
+
+// admit waits for a turn to read models, or the sums of many services. So such queries
+// take no more memory with more operators. Those about one service never wait for the others.
+func (s *selection) admit(ctx context.Context) error {
+	turn := s.engine.wide
+	if s.Service != "" {
+		turn = s.engine.narrow
+	}
+	select {
+	case turn <- struct{}{}:
+		s.turn = turn
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// take counts memory against the query's limit, and against twice that for all queries together.
+func (u *usage) take(bytes int64) error {
+	limit := u.engine.limits.MemoryBytes
+	own, all := u.bytes.Add(bytes), u.engine.taken.Add(bytes)
+	switch {
+	case own > limit:
+		return fmt.Errorf("%w: it needs over %s of memory; ask for a shorter range, a longer step, or one service or region",
+			ErrLimit, humanize.IBytes(uint64(limit)))
+	case all > 2*limit && own > limit/64:
+		return fmt.Errorf("%w: other large queries are using its memory", ledger.ErrUnavailable)
+	}
+	return nil
+}
+
+func (u *usage) release() {
+	if u.engine.taken.Add(-u.bytes.Load()); u.turn != nil {
+		<-u.turn
+	}
+}

@@ -1,0 +1,163 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/sums"
+	"tracefold/internal/model"
+)
+
+const (
+	// maxWindows is the most windows in one answer.
+	maxWindows = 500_000
+	// recentWindows is how far back Windows goes in each region without a From.
+	recentWindows = 20_000
+)
+
+// Region is the state of one region.
+type Region struct {
+	Name   string        `json:"name"`
+	Window time.Duration `json:"window_ns"`
+	// Every window in [First, Next) is applied, lost or expired. Both are zero,
+	// and Epoch is 0, until the region delivers.
+	First time.Time `json:"first,omitzero"`
+	Next  time.Time `json:"next,omitzero"`
+	Epoch int       `json:"epoch"`
+	// Windows before SumsFrom are expired, and those before ModelsFrom have sums only.
+	SumsFrom   time.Time `json:"sums_from,omitzero"`
+	ModelsFrom time.Time `json:"models_from,omitzero"`
+	// Conflicts is the windows for which a second model is kept but not applied.
+	Conflicts []time.Time   `json:"conflicts,omitempty"`
+	Heartbeat *ledger.Pulse `json:"heartbeat"` // nil if there never was one
+}
+
+// Regions returns every region that is configured or has reported, by name.
+func (e *Engine) Regions(ctx context.Context) ([]Region, error) {
+	return run(ctx, e, Filter{}, func(_ context.Context, s *selection) ([]Region, error) {
+		regions := make([]Region, len(s.scopes))
+		for i, r := range s.scopes {
+			regions[i] = Region{
+				Name: r.Name, Window: r.Length, First: r.First, Next: r.Next, Epoch: r.Epoch, Heartbeat: r.Pulse,
+				SumsFrom: r.Horizon.Sums, ModelsFrom: latest(r.Horizon.Models, r.Horizon.Sums),
+			}
+			for _, c := range r.Conflicts {
+				regions[i].Conflicts = append(regions[i].Conflicts, c.Start)
+			}
+		}
+		return regions, nil
+	})
+}
+
+// Coverage returns what an answer from sums would lack. It reads no file.
+func (e *Engine) Coverage(ctx context.Context, f Filter) (Coverage, error) {
+	return run(ctx, e, f, func(_ context.Context, s *selection) (Coverage, error) { return s.coverage(false), nil })
+}
+
+// Window is one window of one region.
+type Window struct {
+	ledger.Window
+	CoarsenedServices []model.Coarsened `json:"coarsened_services,omitempty"`
+}
+
+// Windows lists the windows from each region's first to the one that is open
+// now, by region and start. With a Service, spans and the coarsened flag are
+// that service's. Without a From, it stays within 20,000 windows of each
+// region's last delivery.
+func (e *Engine) Windows(ctx context.Context, f Filter) ([]Window, error) {
+	return e.listWindows(ctx, f, true)
+}
+
+// States is Windows without what only the sums know: it reads no file, and ignores the Service.
+func (e *Engine) States(ctx context.Context, f Filter) ([]Window, error) {
+	return e.listWindows(ctx, f, false)
+}
+
+func (e *Engine) listWindows(ctx context.Context, f Filter, detail bool) ([]Window, error) {
+	return run(ctx, e, f, func(ctx context.Context, s *selection) ([]Window, error) {
+		all, now := []Window{}, time.Now().UTC()
+		ends := []int{0} // of each region's windows
+		for _, sc := range s.scopes {
+			if reach := recentWindows * sc.Length; f.From.IsZero() && sc.Epoch > 0 {
+				sc.from, sc.to = earliest(sc.to, sc.Next).Add(-reach), earliest(sc.to, sc.Next.Add(reach))
+			}
+			length := earliest(sc.to, latest(now, sc.Next)).Sub(latest(sc.from, sc.First))
+			if sc.Epoch > 0 && len(all)+int(length/sc.Length) > maxWindows {
+				return nil, fmt.Errorf("%w: the range has over %d windows", ErrLimit, maxWindows)
+			}
+			for _, w := range sc.Windows(sc.from, sc.to, now) {
+				all = append(all, Window{Window: w})
+			}
+			ends = append(ends, len(all))
+		}
+		var reading errgroup.Group
+		reading.SetLimit(readers)
+		for i := 0; i < len(s.scopes) && detail; i++ {
+			reading.Go(func() error { return e.detail(ctx, s.scopes[i], f.Service, all[ends[i]:ends[i+1]]) })
+		}
+		return all, reading.Wait()
+	})
+}
+
+// detail fills in what only the sums know about one region's windows.
+func (e *Engine) detail(ctx context.Context, sc scope, service string, list []Window) error {
+	if len(list) == 0 {
+		return nil
+	}
+	at := func(t time.Time) *Window {
+		return &list[sort.Search(len(list), func(i int) bool { return list[i].End.After(t) })]
+	}
+	pieces := sc.Pieces(list[0].Start, list[len(list)-1].End, PerWindow)
+	s := &scanner{Engine: e, region: sc.Name, table: sums.GaveUp, service: service}
+	named := map[*Window]map[string]int{}
+	for _, p := range pieces {
+		if !slices.ContainsFunc(p.Windows(), func(t time.Time) bool { return at(t).Coarsened }) {
+			continue
+		}
+		err := s.scan(ctx, &p, func(service string) func(*sums.Row) {
+			return func(r *sums.Row) {
+				w := at(r.Window)
+				if named[w] == nil {
+					named[w] = map[string]int{}
+				}
+				w.gaveUp(named[w], service, string(r.Name), r.Value(false).Error)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if service == "" {
+		return nil
+	}
+	for i := range list {
+		list[i].Spans, list[i].Coarsened = 0, len(list[i].CoarsenedServices) > 0
+	}
+	s.table = sums.Brief
+	count := func(r *sums.Row) { at(r.Window).Spans += r.Value(false).Count }
+	for _, p := range pieces {
+		if err := s.scan(ctx, &p, func(string) func(*sums.Row) { return count }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// gaveUp adds to a service's entry, whose place index keeps.
+func (w *Window) gaveUp(index map[string]int, service, what string, bound float64) {
+	i, ok := index[service]
+	if !ok {
+		i, index[service] = len(w.CoarsenedServices), len(w.CoarsenedServices)
+		w.CoarsenedServices = append(w.CoarsenedServices, model.Coarsened{Service: service})
+	}
+	c := &w.CoarsenedServices[i]
+	if c.Error = max(c.Error, bound); !slices.Contains(c.GaveUp, what) {
+		c.GaveUp = append(c.GaveUp, what)
+	}
+}

@@ -1,0 +1,35 @@
+package webui
+
+import (
+	"net/http"
+
+	"tracefold/internal/center/query"
+)
+
+const (
+	maxFindings        = 100
+	maxAttributeModels = 120
+)
+
+// attributes ranks the values that a service's failing and slow spans have in common.
+func (s *server) attributes(r *http.Request, f query.Filter) (any, error) {
+	base, err := baseline(r, f)
+	if err != nil {
+		return nil, err
+	}
+	regions, err := s.regions(r.Context(), f)
+	if err != nil {
+		return nil, err
+	}
+	if base != nil && base.To.Equal(f.From) {
+		// Trouble seldom begins on the dot, and a little of it in the baseline would make it look usual.
+		if earlier := base.To.Add(-2 * stepFor(*base, regions)); earlier.After(base.From) {
+			base.To = earlier
+		}
+	}
+	c, err := s.engine.Causes(r.Context(), query.CauseQuery{Filter: f, Operation: r.Form.Get("operation"), Baseline: base, Models: maxAttributeModels})
+	if err != nil {
+		return nil, err
+	}
+	return map[string]any{"failing": first(c.Failing, maxFindings), "slow": first(c.Slow, maxFindings), "read": c.Read, "models": c.Models}, nil
+}

@@ -1,0 +1,101 @@
+package webui
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"testing"
+	"time"
+
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/query/querytest"
+	"tracefold/internal/link/spool"
+	"tracefold/internal/model"
+	"tracefold/internal/model/stacks"
+	"tracefold/internal/tools/workload"
+)
+
+// at is the start of a window.
+func at(minute int) time.Time { return time.Date(2026, 3, 2, 10, minute, 0, 0, time.UTC) }
+
+// site is the UI of a center in memory.
+type site struct {
+	*querytest.Center
+	t   testing.TB
+	mux *http.ServeMux
+}
+
+func newSite(t testing.TB) *site { return siteOf(t, querytest.New(t, ledger.Config{})) }
+
+func siteOf(t testing.TB, c *querytest.Center) *site {
+	s := &site{c, t, http.NewServeMux()}
+	Mount(s.mux, s.Engine, nil) // real traces need regions, so test/ui_test.go covers them
+	return s
+}
+
+func (s *site) request(path string) *httptest.ResponseRecorder {
+	w := httptest.NewRecorder()
+	s.mux.ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
+	return w
+}
+
+// route is the path of a route for some minutes. More is pairs of names and values.
+func route(name string, from, to int, more ...any) string {
+	v := url.Values{"from": {fmt.Sprint(at(from).Unix())}, "to": {fmt.Sprint(at(to).Unix())}}
+	for i := 0; i < len(more); i += 2 {
+		v.Set(fmt.Sprint(more[i]), fmt.Sprint(more[i+1]))
+	}
+	return "/ui/api/" + name + "?" + v.Encode()
+}
+
+func get[T any](s *site, path string) (answer T) {
+	s.t.Helper()
+	w := s.request(path)
+	if err := json.Unmarshal(w.Body.Bytes(), &answer); err != nil || w.Code != http.StatusOK {
+		s.t.Fatalf("GET %s: %d %.300s: %v", path, w.Code, w.Body, err)
+	}
+	return answer
+}
+
+// fit models one minute of a region's workload, with the profiles of one service.
+func fit(t testing.TB, g *workload.Generator, region, minute int, profiled string) spool.Window {
+	cfg := model.Config{MemoryBytes: 1 << 30}
+	f := model.NewFitter(cfg)
+	for trace := range g.Traces(region, at(minute), at(minute+1)) {
+		f.AddTrace(trace.ID, trace.Spans)
+	}
+	for p := range g.Profiles(region, at(minute), at(minute+1)) {
+		if p.Service != profiled {
+			continue
+		}
+		var pprof bytes.Buffer
+		_ = p.Build().WriteUncompressed(&pprof)
+		c, _ := stacks.Compact(pprof.Bytes(), stacks.Meta{Labels: p.Labels}) // AddProfile reports a failure
+		if err := f.AddProfile(c.Body, p.End.UnixNano()); err != nil {
+			t.Error(err)
+		}
+	}
+	file, err := model.Finish(cfg, model.Budget{}, f.Seal())
+	if err != nil {
+		t.Error(err)
+	}
+	return spool.Window{Start: at(minute), Model: file}
+}
+
+type seriesAnswer struct {
+	From, Step int64
+	Total      curve
+	Regions    []curve
+	Heat       heat
+	Onset      *onset
+}
+
+type rowsAnswer struct {
+	Rows  []row
+	Total stats
+}
+
+type changesAnswer struct{ Changes []change }

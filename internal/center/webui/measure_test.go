@@ -1,0 +1,83 @@
+package webui
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"tracefold/internal/base/vfs"
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/query"
+	"tracefold/internal/center/query/querytest"
+	"tracefold/internal/tools/workload"
+)
+
+var (
+	spanRate = flag.Float64("rate", 20_000, "the benchmarks' spans a second in each region")
+	services = flag.Int("services", 2100, "the benchmarks' services")
+	regions  = flag.Int("regions", 1, "how many regions deliver the same models")
+	minutes  = flag.Int("minutes", 20, "how many windows each delivers; the incident begins halfway")
+	seed     = flag.Uint64("seed", 1, "of the benchmarks' workload")
+)
+
+// stored returns a center that holds the workload, and its services, the busiest first.
+func stored(b *testing.B, variant workload.Variant) (*site, []row, []workload.Cause) {
+	g := workload.New(workload.Config{Seed: *seed, Variant: variant, SpansPerSecond: *spanRate, Services: *services, Onset: at(*minutes / 2)})
+	profiled := ""
+	if variant == workload.Incident {
+		profiled = g.Causes()[2].Service
+	}
+	s := siteOf(b, querytest.OnDisk(b, vfs.OS(b.TempDir()), ledger.Config{}))
+	for minute := range *minutes {
+		w := fit(b, g, 0, minute, profiled)
+		for region := range *regions {
+			s.Deliver(fmt.Sprint("r", region+1), w)
+		}
+	}
+	rows := get[rowsAnswer](s, route("services", 0, *minutes, "region", "r1")).Rows
+	slices.SortFunc(rows, func(a, b row) int { return int(b.Count) - int(a.Count) })
+	return s, rows, g.Causes()
+}
+
+// BenchmarkAlarms counts the services in which a change is found: in the
+// reference workload each is a false alarm.
+func BenchmarkAlarms(b *testing.B) {
+	for _, variant := range []workload.Variant{workload.Reference, workload.Incident} {
+		s, rows, causes := stored(b, variant)
+		changes := get[changesAnswer](s, route("changes", 0, *minutes)).Changes
+		onsets := map[string]*onset{}
+		for _, r := range rows {
+			if o := get[seriesAnswer](s, route("series", 0, *minutes, "service", r.Name)).Onset; o != nil {
+				onsets[r.Name] = o
+			}
+		}
+		b.Logf("%s: of %d services, %d are listed as changed and %d have an onset", variant, len(rows), len(changes), len(onsets))
+		for _, c := range causes {
+			b.Logf("%s=%s: rank %d, onset %+v", c.Key, c.Value, 1+slices.IndexFunc(changes, func(x change) bool { return x.Service == c.Service }), onsets[c.Service])
+		}
+	}
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkCriticalPaths compares the estimate from so many dealt spans with
+// dealing them all, by total variation distance over operations.
+func BenchmarkCriticalPaths(b *testing.B) {
+	s, rows, _ := stored(b, workload.Reference)
+	for _, r := range []row{rows[0], rows[5], rows[30]} {
+		want, _ := criticalShares(s, r.Name, math.MaxInt)
+		for _, dealt := range []int{query.DefaultDealt / 4, query.DefaultDealt, 10 * query.DefaultDealt} {
+			before := cpuTime()
+			got, _ := criticalShares(s, r.Name, dealt)
+			fmt.Printf("%-24s %9d spans, %7d dealt: %.3f, %d ms\n", r.Name, r.Count, dealt, shortfall(want, got), (cpuTime() - before).Milliseconds())
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package webui
+
+import (
+	"cmp"
+	"slices"
+
+	"tracefold/internal/center/query"
+)
+
+// path is a line of a call tree. Lines come depth first.
+type path struct {
+	Depth     int     `json:"depth"`
+	Service   string  `json:"service"`
+	Operation string  `json:"operation"`
+	Now       timing  `json:"now"`
+	Before    *timing `json:"before,omitempty"`
+	Omitted   int     `json:"omitted,omitempty"` // children too small to list
+}
+
+// timing is one path in one range. Times on the critical path are per tree.
+type timing struct {
+	Count    uint64  `json:"count"`
+	Errors   uint64  `json:"errors"`
+	Calls    float64 `json:"calls"` // for each span of its parent
+	P50      int64   `json:"p50_ns"`
+	P99      int64   `json:"p99_ns"`
+	Timed    bool    `json:"timed"` // false for a shape of which no tree was dealt
+	Own      float64 `json:"own_ns"`
+	Critical float64 `json:"critical_ns"` // with all that is below it
+}
+
+// outliner lists the paths that matter most.
+type outliner struct {
+	critical map[*query.Path]float64
+	weights  []float64
+	least    float64
+	trees    [2]uint64
+	lines    []path
+}
+
+// outline lists about so many of now's paths, each beside the same one of before, which may be nil.
+func outline(now, before *query.Path, trees, treesBefore uint64, most int) []path {
+	o := &outliner{critical: map[*query.Path]float64{}, trees: [2]uint64{trees, treesBefore}}
+	if before != nil {
+		o.sum(before)
+	}
+	o.weights = nil
+	if o.sum(now); len(o.weights) > most {
+		slices.Sort(o.weights)
+		o.least = o.weights[len(o.weights)-most]
+	}
+	tops := slices.SortedStableFunc(slices.Values(now.Children), func(a, b *query.Path) int { return cmp.Compare(o.critical[b], o.critical[a]) })
+	o.list(tops, now, before, 0, 2*most)
+	return list(o.lines)
+}
+
+func (o *outliner) sum(p *query.Path) float64 {
+	total := p.Critical
+	for _, c := range p.Children {
+		total += o.sum(c)
+	}
+	o.critical[p], o.weights = total, append(o.weights, total)
+	return total
+}
+
+// list adds some siblings and what is below them. It returns how many it left out.
+func (o *outliner) list(siblings []*query.Path, parent, parentBefore *query.Path, depth, limit int) (omitted int) {
+	for _, p := range siblings {
+		if o.critical[p] < o.least || len(o.lines) == limit {
+			omitted++
+			continue
+		}
+		at, before := len(o.lines), parentBefore.Child(p.Op)
+		o.lines = append(o.lines, path{Depth: depth, Service: p.Op.Service, Operation: p.Op.Name, Now: o.timing(p, parent, o.trees[0])})
+		if before != nil {
+			o.lines[at].Before = new(o.timing(before, parentBefore, o.trees[1]))
+		}
+		below := o.list(p.Children, p, before, depth+1, limit)
+		o.lines[at].Omitted = below
+	}
+	return omitted
+}
+
+func (o *outliner) timing(p, parent *query.Path, trees uint64) timing {
+	n := float64(trees)
+	return timing{
+		p.Count, p.Errors, share(p.Count, cmp.Or(parent.Count, trees)), p.Durations.Quantile(0.5), p.Durations.Quantile(0.99),
+		len(p.Durations) > 0, p.Critical / n, o.critical[p] / n,
+	}
+}

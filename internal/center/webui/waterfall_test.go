@@ -1,0 +1,58 @@
+package webui
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"tracefold/internal/center/archive"
+)
+
+func TestWaterfallOfAFlawedTraceInTwoRegions(t *testing.T) {
+	part := func(region string, spans ...[4]int) archive.Part { // id, parent, start, end
+		td := ptrace.NewTraces()
+		rs := td.ResourceSpans().AppendEmpty()
+		rs.Resource().Attributes().PutStr("cloud.region", "what the sender calls it")
+		list := rs.ScopeSpans().AppendEmpty().Spans()
+		for _, one := range spans {
+			s := list.AppendEmpty()
+			s.SetName(fmt.Sprint(one[0]))
+			s.SetSpanID(pcommon.SpanID{7: byte(one[0])})
+			s.SetParentSpanID(pcommon.SpanID{7: byte(one[1])})
+			s.SetStartTimestamp(pcommon.Timestamp(1000 + one[2]))
+			s.SetEndTimestamp(pcommon.Timestamp(1000 + one[3]))
+		}
+		return archive.Part{Region: region, Traces: td}
+	}
+	w := recorded(&archive.Trace{Parts: []archive.Part{
+		part("far", [4]int{4, 2, 25, 35}, [4]int{5, 99, 0, 5}),
+		part("near", [4]int{3, 1, 60, 50}, [4]int{2, 1, 20, 40}, [4]int{1, 0, 10, 110}),
+	}})
+	var got []string
+	for _, b := range w.Spans {
+		got = append(got, fmt.Sprintf("%*s%s %s %d+%d, critical %d", b.Depth, "", b.Operation, b.Region, b.Start, b.Duration, b.Critical))
+	}
+	want := []string{
+		"1 near 10+100, critical 80", " 2 near 20+20, critical 10", "  4 far 25+10, critical 10", " 3 near 60+0, critical 0", "5 far 0+5, critical 5",
+	}
+	if !slices.Equal(got, want) || !w.Real || !w.Partial || w.Fragments != 1 || w.Duration != 110 || w.Operation != "1" {
+		t.Errorf("got %q\n%+v", got, w.summary)
+	}
+}
+
+func TestAGiantTraceKeepsItsTop(t *testing.T) {
+	w := &waterfall{Spans: []bar{{}}}
+	for range 500 {
+		w.Spans = append(append(w.Spans, bar{Depth: 1}), slices.Repeat([]bar{{Depth: 2}, {Depth: 3}}, 100)...)
+	}
+	var byDepth [4]int
+	for _, b := range w.capped().Spans {
+		byDepth[b.Depth]++
+	}
+	if byDepth != [4]int{1, 500, maxBars - 501, 0} {
+		t.Errorf("spans by depth: %v", byDepth)
+	}
+}

@@ -1,0 +1,80 @@
+// Package webui serves the center's web pages, and the JSON that only they read.
+// The pages' source is in ui/, and dist/ is built from it. See docs/ui.md.
+package webui
+
+import (
+	"bytes"
+	"embed"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"time"
+
+	"github.com/klauspost/compress/gzhttp"
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/center/api"
+	"tracefold/internal/center/archive"
+	"tracefold/internal/center/query"
+)
+
+//go:embed dist
+var dist embed.FS
+
+// policy lets a page load nothing but this server's own files.
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+	"base-uri 'none'; form-action 'self'; frame-ancestors 'none'"
+
+// pages are one level deep, so that their relative links also work behind a proxy's prefix.
+var pages = []string{"{$}", "service", "trees", "attributes", "traces", "trace", "profile"}
+
+// callTreesAtOnce is half of the least number of turns that the engine has for one service. Each answer takes two, and one waits for the other.
+const callTreesAtOnce = 8
+
+// handler answers one JSON route.
+type handler = func(*http.Request, query.Filter) (any, error)
+
+type server struct {
+	engine    *query.Engine
+	archive   *archive.Archive
+	periods   *memo[*period]
+	overviews *memo[any]
+	callTrees *memo[*trees]
+}
+
+// Mount adds the pages and their routes to mux.
+func Mount(mux *http.ServeMux, e *query.Engine, a *archive.Archive) {
+	handle := func(path string, h http.Handler) { mux.Handle("GET /"+path, gzhttp.GzipHandler(h)) }
+	for _, page := range pages {
+		handle(page, file("index.html"))
+	}
+	files, _ := fs.ReadDir(dist, "dist") // it is embedded
+	for _, f := range files {
+		handle("ui/"+f.Name(), file(f.Name()))
+	}
+	s := &server{engine: e, archive: a, periods: newPeriods(), overviews: newMemo[any](16, 4), callTrees: newMemo[*trees](32, callTreesAtOnce)}
+	for name, route := range map[string]handler{
+		"status": s.status, "windows": s.windows, "services": s.shared(s.services), "changes": s.shared(s.changes),
+		"series": s.series, "breakdown": s.breakdown, "trees": s.trees, "attributes": s.attributes, "profile": s.profile,
+		"traces": s.traces, "real": s.realTraces, "trace": s.trace,
+	} {
+		handle("ui/api/"+name, api.JSON(route))
+	}
+}
+
+func file(name string) http.HandlerFunc {
+	body, err := dist.ReadFile("dist/" + name)
+	if err != nil {
+		panic(err)
+	}
+	tag := fmt.Sprintf(`"%x"`, xxh3.Hash(body))
+	return func(w http.ResponseWriter, r *http.Request) {
+		h := w.Header()
+		h.Set("Content-Security-Policy", policy)
+		h.Set("X-Content-Type-Options", "nosniff")
+		h.Set("Referrer-Policy", "no-referrer")
+		h.Set("Cache-Control", "no-cache")
+		h.Set("ETag", tag)
+		http.ServeContent(w, r, name, time.Time{}, bytes.NewReader(body))
+	}
+}

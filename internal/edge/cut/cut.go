@@ -1,0 +1,99 @@
+// Package cut is what the nodes of a region agree on through etcd: the numbered
+// cuts that order its data, who owns which partitions, and how far it is
+// committed. The leader writes these records, and every node follows them.
+//
+// Times are the region's, in Unix nanoseconds. A window is named by its start.
+package cut
+
+import (
+	"cmp"
+	"time"
+
+	"tracefold/internal/edge/segment"
+)
+
+// Every is the usual time between cuts.
+const Every = time.Second
+
+// MaxLate is how long after its end a span can arrive and still count in its own window.
+const MaxLate = 24 * time.Hour
+
+// Cut makes a further stretch of each segment visible to the shards.
+type Cut struct {
+	Seq   uint64 `json:"seq"`
+	Since int64  `json:"since"` // the time of the cut before
+	Time  int64  `json:"time"`  // above Since; the time of arrival of all that the cut holds
+	// Accepting is how long the region has accepted data since its first cut.
+	// The duplicate horizon runs on this clock.
+	Accepting time.Duration `json:"accepting"`
+
+	Ranges []Range      `json:"ranges,omitempty"` // each writer's in the order written
+	Gone   []segment.ID `json:"gone,omitempty"`   // deleted since the cut before
+	Unsure []Unsure     `json:"unsure,omitempty"`
+
+	Pushback string `json:"pushback,omitempty"` // why intake must refuse data until the next cut
+	// Limit, if not 0, is the bytes a second that each node may add to its segments until the next cut.
+	Limit   int64         `json:"limit,omitempty"`
+	Refused int64         `json:"refused,omitempty"` // requests, since the cut before
+	Down    time.Duration `json:"down,omitempty"`    // how long after Since no node accepted data
+}
+
+// Behind is why requests are refused under a Limit.
+const Behind = "the region is behind with the data that it has accepted"
+
+// Tighter returns the lower of two limits, of which 0 is none.
+func Tighter(a, b int64) int64 { return cmp.Or(min(a, b), a, b) }
+
+// Refusal says why the region as a whole refused requests at the time of c, or returns "".
+func (c *Cut) Refusal() string {
+	if c.Pushback == "" && c.Limit > 0 && c.Refused > 0 {
+		return Behind
+	}
+	return c.Pushback
+}
+
+// Bytes is the size of c's ranges.
+func (c *Cut) Bytes() (n int64) {
+	for _, r := range c.Ranges {
+		n += r.To - r.From
+	}
+	return n
+}
+
+// Range is bytes of a segment that are synced on two nodes.
+type Range struct {
+	Segment segment.ID `json:"segment"`
+	Writer  string     `json:"writer"`
+	Holders []string   `json:"holders"` // member ids, best first
+	From    int64      `json:"from"`
+	To      int64      `json:"to"`
+	// Since is the earliest time at which the bytes can have been acknowledged,
+	// if that is before the cut's Since.
+	Since int64 `json:"since,omitempty"`
+	Again bool  `json:"again,omitempty"` // cut before, when some shard could not read it
+}
+
+// Unsure is a segment that may hold acknowledged data that no cut can show.
+type Unsure struct {
+	Segment segment.ID `json:"segment"`
+	Since   int64      `json:"since"` // what was acknowledged before this is accounted for
+	Lost    bool       `json:"lost,omitempty"`
+}
+
+// Schedule fixes when windows end and are sealed.
+type Schedule struct {
+	Window, Grace time.Duration
+}
+
+// Of returns the window that holds t, which is not negative.
+func (s Schedule) Of(t int64) int64 { return t - t%int64(s.Window) }
+
+// End returns the end of a window, which is also the next window.
+func (s Schedule) End(window int64) int64 { return window + int64(s.Window) }
+
+// Deadline is the time before which a trace must first be acknowledged, to be
+// sure of going in the window's model.
+func (s Schedule) Deadline(window int64) int64 { return s.End(window) + int64(s.Grace/2) }
+
+// Seals reports whether a cut at time t, or an earlier one, seals the window.
+func (s Schedule) Seals(t, window int64) bool { return t >= s.End(window)+int64(s.Grace) }

@@ -1,0 +1,193 @@
+package intake
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+
+	"github.com/klauspost/compress/zstd"
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"tracefold/internal/span"
+	"tracefold/internal/span/record"
+)
+
+const exportMethod = "/opentelemetry.proto.collector.trace.v1.TraceService/Export"
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// memorySink keeps what a shard would get from the batches it is given.
+type memorySink struct {
+	admit, beforeAppend func() error
+
+	mu       sync.Mutex
+	encoder  *record.Encoder
+	decoder  *record.Decoder
+	frames   []byte
+	spans    []span.Span
+	profiles []record.Profile
+}
+
+func newMemorySink() *memorySink {
+	ok := func() error { return nil }
+	return &memorySink{admit: ok, beforeAppend: ok, encoder: record.NewEncoder(), decoder: record.NewDecoder()}
+}
+
+func (m *memorySink) Admit() error { return m.admit() }
+
+func (m *memorySink) Append(_ context.Context, b *record.Batch) error {
+	if err := m.beforeAppend(); err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	frame := m.encoder.Append(nil, b, false)
+	m.frames = append(m.frames, frame...)
+	m.profiles = append(m.profiles, b.Profiles()...)
+	r := must(record.Split(func(yield func([]byte, error) bool) { yield(frame, nil) }))
+	return m.decoder.Decode(r.Append(nil, record.AllPartitions(), nil), func(_ span.TraceID, _ int64, d *record.Dict, rec []byte) {
+		var s span.Span
+		d.Span(rec, &s, nil)
+		m.spans = append(m.spans, s)
+	}, func(uint64, int64, []byte) {})
+}
+
+// drain returns what has been stored since it was last called.
+func (m *memorySink) drain() (spans []span.Span, profiles []record.Profile) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	spans, profiles, m.spans, m.profiles = m.spans, m.profiles, nil, nil
+	return spans, profiles
+}
+
+// edge is a Server on loopback ports, with a gRPC client.
+type edge struct {
+	*Server
+	http *httptest.Server
+	addr string // of gRPC
+	conn *grpc.ClientConn
+}
+
+func start(t testing.TB, cfg Config, sink Sink) *edge {
+	e := &edge{Server: New(cfg, sink)}
+	e.http = httptest.NewServer(e.Handler())
+	e.addr = serveGRPC(t, e.GRPC())
+	e.conn = dial(t, e.addr)
+	t.Cleanup(e.http.Close)
+	return e
+}
+
+func serveGRPC(t testing.TB, g *grpc.Server) string {
+	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	go func() { _ = g.Serve(l) }()
+	t.Cleanup(g.Stop)
+	return l.Addr().String()
+}
+
+func dial(t testing.TB, addr string, opts ...grpc.DialOption) *grpc.ClientConn {
+	conn := must(grpc.NewClient(addr, append([]grpc.DialOption{
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(rawCodec{})),
+	}, opts...)...))
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+// rawCodec sends a []byte as it is.
+type rawCodec struct{}
+
+func (rawCodec) Name() string                         { return "proto" }
+func (rawCodec) Unmarshal(mem.BufferSlice, any) error { return nil }
+func (rawCodec) Marshal(v any) (mem.BufferSlice, error) {
+	return mem.BufferSlice{mem.SliceBuffer(v.([]byte))}, nil
+}
+
+func (e *edge) export(ctx context.Context, body []byte, opts ...grpc.CallOption) error {
+	return e.conn.Invoke(ctx, exportMethod, body, nil, opts...)
+}
+
+type reply struct {
+	code   int
+	header http.Header
+	body   string
+}
+
+// post takes headers as names and values in turn.
+func post(client *http.Client, url string, body io.Reader, headers ...string) reply {
+	r := must(http.NewRequest(http.MethodPost, url, body))
+	for i := 0; i < len(headers); i += 2 {
+		r.Header.Set(headers[i], headers[i+1])
+	}
+	resp, err := client.Do(r)
+	if err != nil {
+		return reply{body: err.Error()}
+	}
+	defer resp.Body.Close()
+	return reply{resp.StatusCode, resp.Header, string(must(io.ReadAll(resp.Body)))}
+}
+
+func (e *edge) post(path, contentType string, body []byte, headers ...string) reply {
+	return post(e.http.Client(), e.http.URL+path, bytes.NewReader(body), append(headers, "Content-Type", contentType)...)
+}
+
+func compress(e Encoding, b []byte) []byte {
+	var out bytes.Buffer
+	var w io.WriteCloser
+	switch e {
+	case Identity:
+		return b
+	case Gzip:
+		w = gzip.NewWriter(&out)
+	case Zstd:
+		w = must(zstd.NewWriter(&out)) // a stream, so a long one does not declare its size
+	}
+	must(w.Write(b))
+	must(0, w.Close())
+	return out.Bytes()
+}
+
+// traces makes n spans of one service, each with an attribute of padding bytes.
+func traces(n, padding int) ptrace.Traces {
+	td := ptrace.NewTraces()
+	rs := td.ResourceSpans().AppendEmpty()
+	rs.Resource().Attributes().PutStr("service.name", "checkout")
+	spans := rs.ScopeSpans().AppendEmpty().Spans()
+	for i := range n {
+		s := spans.AppendEmpty()
+		var id pcommon.TraceID
+		binary.BigEndian.PutUint64(id[8:], uint64(i+1))
+		s.SetTraceID(id)
+		s.SetSpanID(pcommon.SpanID(id[8:]))
+		s.SetName("pay")
+		s.SetStartTimestamp(1e18)
+		s.SetEndTimestamp(1e18 + 5)
+		s.Attributes().PutStr("note", fmt.Sprintf("%0*d", padding, i))
+	}
+	return td
+}
+
+func asProtobuf(td ptrace.Traces) []byte { return must(new(ptrace.ProtoMarshaler).MarshalTraces(td)) }
+func asJSON(td ptrace.Traces) []byte     { return must(new(ptrace.JSONMarshaler).MarshalTraces(td)) }
+
+// field encodes a protobuf field that holds the parts end to end.
+func field(number protowire.Number, parts ...[]byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), bytes.Join(parts, nil))
+}

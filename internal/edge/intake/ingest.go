@@ -1,0 +1,177 @@
+package intake
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"mime"
+	"mime/multipart"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/model/stacks"
+	"tracefold/internal/span/record"
+)
+
+// ingestDecoder reads the query of a request to Pyroscope's /ingest.
+func ingestDecoder(r *http.Request) (decoder, error) {
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return nil, malformed.errorf("the query is not valid: %v", err)
+	}
+	_, params, _ := mime.ParseMediaType(r.Header.Get("Content-Type")) // only multipart bodies need a type
+	isForm := mediaType(r) == "multipart/form-data"
+	format := query.Get("format")
+	isPprof := format == "pprof" || format == "" && isForm
+	u, err := parseIngestQuery(query, isPprof)
+	switch {
+	case format == "jfr":
+		return nil, errJFR
+	case err != nil:
+		return nil, err
+	case isPprof:
+		u.compact = stacks.Compact
+	case format == "" || format == "folded" || format == "collapsed":
+		u.compact = stacks.ParseFolded
+	default:
+		return nil, unsupported.errorf("format=%.40s is not supported: send pprof or folded stacks", format)
+	}
+	return func(c *call, body []byte) (_ *record.Batch, err error) {
+		u.data = body
+		if isForm {
+			u.data, err = c.formProfile(body, params["boundary"])
+		}
+		g := gathered{call: c}
+		if err == nil {
+			err = g.add(u)
+		}
+		return record.ProfileBatch(g.profiles...), err
+	}, nil
+}
+
+// Senders of folded stacks put what they measured at the end of the application's name.
+var (
+	timeSuffixes  = []string{"cpu", "itimer", "wall"}
+	otherSuffixes = []string{
+		"alloc_objects", "alloc_space", "inuse_objects", "inuse_space", "goroutines", "live", "exceptions",
+		"mutex_count", "mutex_duration", "block_count", "block_duration", "lock_count", "lock_duration",
+		"alloc_in_new_tlab_objects", "alloc_in_new_tlab_bytes", "alloc_outside_tlab_objects", "alloc_outside_tlab_bytes",
+	}
+)
+
+// parseIngestQuery leaves it to a pprof to say that it is not of time.
+func parseIngestQuery(query url.Values, isPprof bool) (u upload, err error) {
+	name, labels, err := parseName(query.Get("name"))
+	if err != nil {
+		return u, err
+	}
+	app := name
+	if dot := strings.LastIndexByte(app, '.'); dot > 0 {
+		if suffix := app[dot+1:]; slices.Contains(timeSuffixes, suffix) || !isPprof && slices.Contains(otherSuffixes, suffix) {
+			app, u.meta.Type = app[:dot], suffix
+		}
+	}
+	if units := query.Get("units"); !isPprof && units != "" && units != "samples" {
+		u.meta.Type = units
+	}
+	labels["service_name"] = cmp.Or(labels["service_name"], labels["service.name"], app)
+	u.meta.Labels = labels
+	if text := query.Get("sampleRate"); text != "" {
+		hertz, err := strconv.ParseFloat(text, 64)
+		if err != nil || !(hertz == 0 || hertz >= 1e-3 && hertz <= 1e9) {
+			return u, malformed.errorf("sampleRate is %.40q: give the samples a second", text)
+		}
+		if hertz > 0 {
+			u.meta.Period = time.Duration(math.Round(1e9 / hertz))
+		}
+	}
+	if u.from, err = parseTime(query, "from"); err == nil {
+		u.until, err = parseTime(query, "until")
+	}
+	u.scope = xxh3.HashStringSeed(fmt.Sprintln(name, u.from, u.until), hashLabels(labels))
+	return u, err
+}
+
+// parseName reads app{key=value,...}.
+func parseName(name string) (app string, labels map[string]string, err error) {
+	app, list, hasLabels := strings.Cut(strings.TrimSpace(name), "{")
+	list, closed := strings.CutSuffix(list, "}")
+	if name == "" || hasLabels && !closed {
+		return "", nil, malformed.errorf("name is %.100q: write it as name=app{key=value,...}", name)
+	}
+	labels = map[string]string{}
+	for label := range strings.SplitSeq(list, ",") {
+		// SDKs do not escape commas, so a piece with no "=" is the rest of a value.
+		if key, value, ok := strings.Cut(label, "="); ok {
+			labels[strings.TrimSpace(key)] = strings.Trim(value, ` "`)
+		}
+		if len(labels) > MaxLabels {
+			return "", nil, tooLarge.errorf("name has over %d labels", MaxLabels)
+		}
+	}
+	return strings.TrimSpace(app), labels, nil
+}
+
+// parseTime reads a Unix time, whose unit shows in its number of digits. An
+// absent or relative time is 0.
+func parseTime(query url.Values, field string) (int64, error) {
+	text := query.Get(field)
+	if text == "" || strings.HasPrefix(text, "now") {
+		return 0, nil
+	}
+	whole, fraction, _ := strings.Cut(text, ".")
+	shift := 9 // seconds
+	switch {
+	case len(whole) >= 18:
+		shift = 0
+	case len(whole) >= 15:
+		shift = 3
+	case len(whole) >= 12:
+		shift = 6
+	}
+	nanos, err := strconv.ParseUint(whole+(fraction + "000000000")[:shift], 10, 63)
+	if err != nil {
+		return 0, malformed.errorf("%s is %.40q: give a Unix time in seconds, milliseconds, microseconds or nanoseconds", field, text)
+	}
+	return int64(nanos), nil
+}
+
+// formProfile returns the part named "profile" of a multipart body.
+func (c *call) formProfile(body []byte, boundary string) ([]byte, error) {
+	buf, err := c.buffer(len(body))
+	if err != nil {
+		return nil, err
+	}
+	var profile *bytes.Buffer
+	for form := multipart.NewReader(bytes.NewReader(body), boundary); ; {
+		part, err := form.NextPart()
+		switch {
+		case err == io.EOF && profile != nil: //nolint:errorlint // a wrapped EOF means that the form is cut short
+			return profile.Bytes(), nil
+		case err == io.EOF: //nolint:errorlint // as above
+			err = errors.New("it has no part named \"profile\"")
+		case err != nil:
+		case part.FormName() == "jfr":
+			return nil, errJFR
+		case part.FormName() == "prev_profile":
+			return nil, unsupported.errorf("prev_profile is not supported: send each profile for its own period alone")
+		case part.FormName() == "profile" && profile != nil:
+			err = errors.New("it has two parts named \"profile\"")
+		case part.FormName() == "profile":
+			profile = bytes.NewBuffer(buf[:0])
+			_, err = profile.ReadFrom(part)
+		}
+		if err != nil {
+			return nil, malformed.errorf("the multipart body is not valid: %v", err)
+		}
+	}
+}

@@ -1,0 +1,235 @@
+// Package intake is an edge's front door: OTLP over gRPC and HTTP, and
+// Pyroscope's two ways to send profiles. It admits requests by the memory they
+// need, and answers once a Sink has made them durable. docs/ingest.md describes
+// it for users.
+package intake
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"time"
+
+	"tracefold/internal/base/background"
+	"tracefold/internal/span/otlpfile"
+	"tracefold/internal/span/record"
+)
+
+const (
+	// MaxRequestBytes limits a request, both before and after decompression.
+	MaxRequestBytes = 64 << 20
+	// DefaultInFlightBytes is the default of Config.MaxInFlightBytes.
+	DefaultInFlightBytes = 256 << 20
+
+	// requestTimeout ends a request whose sender or sink has stalled.
+	requestTimeout = 30 * time.Second
+	// retryAfter is short, because senders drop a batch whose hint is longer than the time they have left.
+	retryAfter = time.Second
+)
+
+// Sink stores what intake accepts. Its methods are called concurrently.
+type Sink interface {
+	// Admit is asked before a request is read. An error pushes the sender back.
+	Admit() error
+	// Append returns nil once the batch is durable. After any error the sender
+	// is told to try again. It must not use the batch after it returns.
+	Append(context.Context, *record.Batch) error
+}
+
+// Config sets up a Server. The zero value is usable.
+type Config struct {
+	// DropKeys are attributes that are removed before anything is stored.
+	DropKeys []string
+	// MaxInFlightBytes bounds the memory of the requests in progress, except for
+	// one at a time, so that a request of any allowed size can get through.
+	MaxInFlightBytes int64
+	// Allow, if set, decides by the Authorization header and the TLS state, which
+	// is nil without TLS, who may send.
+	Allow func(authorization string, state *tls.ConnectionState) bool
+	// OnBusy, if set, is called for each request that is pushed back for lack of
+	// memory. The Sink does not see those.
+	OnBusy func()
+	// OnStored, if set, sees each request of spans after Append has succeeded and
+	// before the answer. It must not keep its arguments.
+	OnStored func(Request, *record.Batch)
+}
+
+// Request is a protobuf ExportTraceServiceRequest as it came, still compressed.
+// One that came as JSON, or had attributes to drop, is not compressed.
+type Request struct {
+	Encoding Encoding
+	Body     []byte
+}
+
+// Server takes requests for one Sink.
+type Server struct {
+	cfg    Config
+	sink   Sink
+	parser *record.Parser
+	budget *budget
+	// decoding has a place for each request that is being decoded. That bounds the
+	// memory that is in use before its amount is known.
+	decoding chan struct{}
+}
+
+// New returns a server. Its GRPC and Handler share one memory budget.
+func New(cfg Config, sink Sink) *Server {
+	return &Server{
+		cfg: cfg, sink: sink, parser: record.NewParser(cfg.DropKeys),
+		budget:   &budget{limit: cmp.Or(cfg.MaxInFlightBytes, DefaultInFlightBytes)},
+		decoding: make(chan struct{}, background.Cores()+1),
+	}
+}
+
+// call is one request on its way through the server.
+type call struct {
+	lease
+	encoding Encoding
+	wire     []byte // the body as it came
+	otlp     []byte // for spans: the request as plain protobuf
+	ignored  int    // profiles of other things than CPU
+}
+
+// A reader reads a request's body into memory of the call's.
+type reader func(*call) error
+
+// A decoder makes a batch of a decompressed body.
+type decoder func(c *call, body []byte) (*record.Batch, error)
+
+func (s *Server) allowed(authorization string, state *tls.ConnectionState) error {
+	if s.cfg.Allow != nil && !s.cfg.Allow(authorization, state) {
+		return unauthenticated.errorf("send the edge's token as \"Authorization: Bearer TOKEN\", or a client certificate")
+	}
+	return nil
+}
+
+// take runs one request from admission to storage. It returns how many
+// profiles were ignored, or a *refusal.
+func (s *Server) take(ctx context.Context, encoding string, read reader, decode decoder) (ignored int, err error) {
+	c := &call{lease: lease{budget: s.budget}}
+	defer c.release()
+	if c.encoding, err = parseEncoding(encoding); err != nil {
+		return 0, err
+	}
+	if err := s.sink.Admit(); err != nil {
+		return 0, unavailable.errorf("%v", err)
+	}
+	if err = c.charge(callBytes); err == nil {
+		err = read(c)
+	}
+	if err == nil {
+		err = s.store(ctx, c, decode)
+	}
+	if errors.Is(err, errBusy) && s.cfg.OnBusy != nil {
+		s.cfg.OnBusy()
+	}
+	return c.ignored, err
+}
+
+func (s *Server) store(ctx context.Context, c *call, decode decoder) error {
+	b, err := s.decode(ctx, c, decode)
+	if err != nil {
+		return err
+	}
+	defer b.Release()
+	if b.Spans() == 0 && len(b.Profiles()) == 0 {
+		return nil
+	}
+	if err := s.sink.Append(ctx, b); err != nil {
+		return unavailable.errorf("not stored: %v", err)
+	}
+	acceptedSpans.Add(float64(b.Spans()))
+	acceptedProfiles.Add(float64(len(b.Profiles())))
+	acceptedBytes.Add(float64(len(c.wire)))
+	if s.cfg.OnStored != nil && b.Spans() > 0 {
+		if b.Scrub() {
+			c.encoding, c.wire = Identity, c.otlp
+		}
+		s.cfg.OnStored(Request{c.encoding, c.wire}, b)
+	}
+	return nil
+}
+
+func (s *Server) decode(ctx context.Context, c *call, decode decoder) (*record.Batch, error) {
+	select {
+	case s.decoding <- struct{}{}:
+		defer func() { <-s.decoding }()
+	case <-ctx.Done():
+		return nil, errBusy
+	}
+	body, err := c.decompress(c.encoding, c.wire, MaxRequestBytes)
+	if err != nil {
+		return nil, err
+	}
+	b, err := decode(c, body)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.charge(b.Size()); err != nil {
+		b.Release()
+		return nil, err
+	}
+	return b, nil
+}
+
+func (s *Server) protobufTraces(c *call, body []byte) (*record.Batch, error) {
+	c.otlp = body
+	b, err := s.parser.Traces(body)
+	switch {
+	case errors.Is(err, record.ErrLimit):
+		return nil, tooLarge.errorf("%v", err)
+	case err != nil:
+		return nil, malformed.errorf("%v", err)
+	}
+	return b, nil
+}
+
+func (s *Server) jsonTraces(c *call, body []byte) (*record.Batch, error) {
+	buf, err := c.buffer(len(body))
+	if err != nil {
+		return nil, err
+	}
+	otlp, err := otlpfile.AppendProto(buf[:0], body)
+	if err != nil {
+		return nil, malformed.errorf("%v", err)
+	}
+	c.free(body)
+	c.free(c.wire)
+	c.encoding, c.wire = Identity, otlp
+	return s.protobufTraces(c, otlp)
+}
+
+// readAll reads a body of size bytes, or of unknown size if that is negative.
+func (c *call) readAll(r io.Reader, size int64) error {
+	if size > MaxRequestBytes {
+		return errTooLarge
+	}
+	room := 64 << 10
+	if size >= 0 {
+		room = int(size) + 1 // so that the end shows without a second buffer
+	}
+	for ; ; room = min(4*room, MaxRequestBytes+1) {
+		buf, err := c.buffer(room)
+		if err != nil {
+			return err
+		}
+		have := copy(buf, c.wire)
+		c.free(c.wire)
+		for err == nil && have < len(buf) {
+			var n int
+			n, err = r.Read(buf[have:])
+			have += n
+		}
+		c.wire = buf[:have]
+		switch {
+		case have > MaxRequestBytes:
+			return errTooLarge
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return errCutOff(err)
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package intake
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/base/codec"
+	"tracefold/internal/model/stacks"
+	"tracefold/internal/span/record"
+)
+
+// Limits on profiles.
+const (
+	MaxProfileBytes   = 16 << 20 // of one profile, decompressed
+	MaxPushedProfiles = 10_000   // in one request
+	MaxLabels         = 256
+)
+
+var errJFR = unsupported.errorf("JFR profiles are not supported yet: send pprof or folded stacks")
+
+// A compactor is stacks.Compact or stacks.ParseFolded.
+type compactor func([]byte, stacks.Meta) (stacks.Compacted, error)
+
+// gathered is the profiles of one request.
+type gathered struct {
+	*call
+	profiles []record.Profile
+	size     int // decompressed
+}
+
+// upload is one profile as it was sent.
+type upload struct {
+	data    []byte // may be gzipped
+	compact compactor
+	meta    stacks.Meta
+	// scope is a hash of the labels, and of the times that came with the profile.
+	scope uint64
+	id    []byte // the push id, if there is one
+	// until and from are the times that came with the profile, or 0.
+	until, from int64
+}
+
+// add compacts a profile. Its identity is its push id or else its content,
+// within its scope: hosts that send equal labels for one second all count.
+// Its end is 0 if nothing says when it was, so that a resend has the same end.
+func (g *gathered) add(u upload) error {
+	data := u.data
+	if isGzip(data) {
+		var err error
+		if data, err = g.decompress(Gzip, data, MaxProfileBytes); err != nil {
+			return err
+		}
+		defer g.free(data)
+	}
+	switch g.size += len(data); {
+	case len(data) > MaxProfileBytes:
+		return tooLarge.errorf("a profile is over %d MiB", MaxProfileBytes>>20)
+	case g.size > MaxRequestBytes:
+		return errTooLarge
+	case len(g.profiles)+g.ignored == MaxPushedProfiles:
+		return tooLarge.errorf("the request has over %d profiles", MaxPushedProfiles)
+	case bytes.HasPrefix(data, []byte("FLR\x00")):
+		return errJFR
+	}
+	c, err := u.compact(data, u.meta)
+	if errors.Is(err, stacks.ErrNotCPU) {
+		// SDKs send profiles of memory and locks to the same place by default, and would log an error for each one refused.
+		g.ignored++
+		ignoredProfiles.Inc()
+		return nil
+	} else if err != nil {
+		return malformed.errorf("%v", err)
+	}
+	if len(u.id) > 0 {
+		data = u.id
+	}
+	g.profiles = append(g.profiles, record.Profile{
+		Service: c.Service, Identity: xxh3.HashSeed(data, u.scope), End: cmp.Or(u.until, c.End, u.from), Body: c.Body,
+	})
+	return nil
+}
+
+// hashLabels does not depend on the order in which they were sent.
+func hashLabels(labels map[string]string) uint64 {
+	var b []byte
+	for _, name := range slices.Sorted(maps.Keys(labels)) {
+		b = codec.AppendBytes(codec.AppendBytes(b, name), labels[name])
+	}
+	return xxh3.Hash(b)
+}

@@ -1,0 +1,121 @@
+package intake
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+
+	"github.com/VictoriaMetrics/easyproto"
+
+	"tracefold/internal/model/stacks"
+	"tracefold/internal/span/record"
+)
+
+// pushedProfiles decodes a push.v1.PushRequest:
+//
+//	PushRequest      { repeated RawProfileSeries series = 1 }
+//	RawProfileSeries { repeated LabelPair labels = 1; repeated RawSample samples = 2 }
+//	LabelPair        { string name = 1; string value = 2 }
+//	RawSample        { bytes raw_profile = 1; string ID = 2 }
+func pushedProfiles(c *call, body []byte) (*record.Batch, error) {
+	g := gathered{call: c}
+	if err := eachField(body, 1, g.addSeries); err != nil {
+		return nil, err
+	}
+	return record.ProfileBatch(g.profiles...), nil
+}
+
+// maxJSONValues bounds the memory that decoding a push in JSON takes.
+const maxJSONValues = 60 * MaxPushedProfiles
+
+// pushedJSON decodes a PushRequest in protobuf's JSON form.
+func pushedJSON(c *call, body []byte) (*record.Batch, error) {
+	if bytes.Count(body, []byte(","))+bytes.Count(body, []byte("{")) > maxJSONValues {
+		return nil, tooLarge.errorf("the request has too many labels or profiles for JSON: send fewer, or use %s", typeConnect)
+	}
+	var request struct {
+		Series []struct {
+			Labels  []struct{ Name, Value string }
+			Samples []struct {
+				ID         string
+				RawProfile []byte
+				ProtoName  []byte `json:"raw_profile"`
+			}
+		}
+	}
+	if err := json.Unmarshal(body, &request); err != nil {
+		return nil, notPush(err)
+	}
+	var m easyproto.Marshaler
+	for _, series := range request.Series {
+		out := m.MessageMarshaler().AppendMessage(1)
+		for _, l := range series.Labels {
+			label := out.AppendMessage(1)
+			label.AppendString(1, l.Name)
+			label.AppendString(2, l.Value)
+		}
+		for _, s := range series.Samples {
+			sample := out.AppendMessage(2)
+			sample.AppendBytes(1, append(s.RawProfile, s.ProtoName...))
+			sample.AppendString(2, s.ID)
+		}
+	}
+	buf, err := c.buffer(len(body))
+	if err != nil {
+		return nil, err
+	}
+	return pushedProfiles(c, m.Marshal(buf[:0]))
+}
+
+func (g *gathered) addSeries(series []byte) error {
+	labels := map[string]string{}
+	err := eachField(series, 1, func(label []byte) error {
+		name, value, err := twoFields(label)
+		labels[string(name)] = string(value)
+		if len(labels) > MaxLabels {
+			return tooLarge.errorf("a series has over %d labels", MaxLabels)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	u := upload{compact: stacks.Compact, meta: stacks.Meta{Labels: labels, Type: labels["__name__"]}, scope: hashLabels(labels)}
+	return eachField(series, 2, func(sample []byte) (err error) {
+		if u.data, u.id, err = twoFields(sample); err != nil {
+			return err
+		}
+		return g.add(u)
+	})
+}
+
+// twoFields returns the bytes of fields 1 and 2.
+func twoFields(message []byte) (first, second []byte, err error) {
+	if err = eachField(message, 1, func(b []byte) error { first = b; return nil }); err == nil {
+		err = eachField(message, 2, func(b []byte) error { second = b; return nil })
+	}
+	return first, second, err
+}
+
+// eachField calls fn with the bytes of each field of a message that has this number.
+func eachField(message []byte, number uint32, fn func([]byte) error) (err error) {
+	var f easyproto.FieldContext
+	for len(message) > 0 {
+		if message, err = f.NextField(message); err != nil {
+			return notPush(err)
+		}
+		if f.FieldNum != number {
+			continue
+		}
+		b, ok := f.Bytes()
+		if !ok {
+			return notPush(fmt.Errorf("field %d has the wrong wire type", number))
+		}
+		if err := fn(b); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func notPush(err error) error { return malformed.errorf("not a push.v1.PushRequest: %v", err) }

@@ -1,0 +1,120 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"tracefold/internal/edge/cut"
+	"tracefold/internal/span/record"
+)
+
+// worker is a live node that can own partitions.
+type worker struct {
+	node, session, addr string
+	cores               int
+	lanes               int // how many tenures it wants, as each runs on one core
+}
+
+func members(s record.PartitionSet) (list []int) {
+	for p := range record.Partitions {
+		if s.Has(p) {
+			list = append(list, p)
+		}
+	}
+	return list
+}
+
+func issue(st *cut.State, w worker, partitions []int) {
+	if len(partitions) == 0 {
+		return
+	}
+	st.Issued++
+	t := cut.Tenure{ID: st.Issued, Node: w.node, Session: w.session}
+	for _, p := range partitions {
+		t.Partitions.Add(p)
+	}
+	st.Tenures = append(st.Tenures, t)
+}
+
+// adopt spreads the partitions that have no live owner over workers, which is
+// not empty, as new tenures. Other tenures stay. It reports whether st changed.
+func adopt(st *cut.State, live func(session string) bool, workers []worker) bool {
+	st.Tenures = slices.DeleteFunc(slices.Clone(st.Tenures), func(t cut.Tenure) bool { return !live(t.Session) })
+	orphans, load := record.AllPartitions(), map[string]int{}
+	for _, t := range st.Tenures {
+		for _, p := range members(t.Partitions) {
+			orphans.Remove(p)
+			load[t.Session]++
+		}
+	}
+	given := make([][]int, len(workers))
+	for _, p := range members(orphans) {
+		least := 0
+		for i, w := range workers {
+			if load[w.session]*workers[least].lanes < load[workers[least].session]*w.lanes {
+				least = i
+			}
+		}
+		given[least] = append(given[least], p)
+		load[workers[least].session]++
+	}
+	for i, w := range workers {
+		issue(st, w, given[i])
+	}
+	return !orphans.Empty()
+}
+
+// worthBalancing weighs the replay that a balance costs, which grows with the time
+// since the seal. An overloaded region is never prompt, but needs a new node most.
+func worthBalancing(st *cut.State, workers []worker, sinceSeal time.Duration) bool {
+	const settled = 30 * time.Second
+	idle := slices.ContainsFunc(workers, func(w worker) bool {
+		return !slices.ContainsFunc(st.Tenures, func(t cut.Tenure) bool { return t.Session == w.session })
+	})
+	return sinceSeal < settled || idle && sinceSeal < 2*settled
+}
+
+// balance gives each lane of workers one tenure, of sizes that differ by one at
+// most. A new tenure costs a replay, so those that already fit are kept, and
+// partitions stay near their fingerprints where they can.
+func balance(st *cut.State, workers []worker) {
+	var lanes []worker
+	for _, w := range workers {
+		lanes = append(lanes, slices.Repeat([]worker{w}, w.lanes)...)
+	}
+	if len(lanes) == 0 {
+		return
+	}
+	least, larger := record.Partitions/len(lanes), record.Partitions%len(lanes)
+	wanted := map[int]int{least: len(lanes) - larger, least + 1: larger} // tenures of each size
+
+	old, spare := st.Tenures, map[string][]int{}
+	st.Tenures = nil
+	for _, t := range old {
+		lane := slices.IndexFunc(lanes, func(w worker) bool { return w.session == t.Session })
+		if n := t.Partitions.Len(); lane >= 0 && wanted[n] > 0 {
+			wanted[n]--
+			lanes, st.Tenures = slices.Delete(lanes, lane, lane+1), append(st.Tenures, t)
+		} else {
+			spare[t.Session] = append(spare[t.Session], members(t.Partitions)...)
+		}
+	}
+
+	sizes := append(slices.Repeat([]int{least + 1}, wanted[least+1]), slices.Repeat([]int{least}, wanted[least])...)
+	given := make([][]int, len(lanes))
+	for i, w := range lanes {
+		own := spare[w.session]
+		n := min(sizes[i], len(own))
+		given[i], spare[w.session] = own[:n:n], own[n:]
+	}
+	var pool []int
+	for _, partitions := range spare {
+		pool = append(pool, partitions...)
+	}
+	slices.Sort(pool)
+	for i, w := range lanes {
+		n := sizes[i] - len(given[i])
+		issue(st, w, append(given[i], pool[:n]...))
+		pool = pool[n:]
+	}
+}

@@ -1,0 +1,99 @@
+package leader
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tracefold/internal/edge/cut"
+	"tracefold/internal/span/record"
+)
+
+func checkCover(t *testing.T, st *cut.State, live func(string) bool) {
+	t.Helper()
+	var owners [record.Partitions]int
+	for _, tenure := range st.Tenures {
+		if !live(tenure.Session) {
+			t.Fatalf("tenure %d belongs to the dead session %s", tenure.ID, tenure.Session)
+		}
+		for _, p := range members(tenure.Partitions) {
+			owners[p]++
+		}
+	}
+	if p := slices.IndexFunc(owners[:], func(n int) bool { return n != 1 }); p >= 0 {
+		t.Fatalf("partition %d has %d owners", p, owners[p])
+	}
+}
+
+func TestEveryPartitionHasOneLiveOwner(t *testing.T) {
+	rng := rand.New(rand.NewPCG(3, 4))
+	var st cut.State
+	var workers []worker
+	live := func(session string) bool {
+		return slices.ContainsFunc(workers, func(w worker) bool { return w.session == session })
+	}
+	byID := map[uint64]cut.Tenure{}
+	for step := range 300 {
+		workers = slices.DeleteFunc(workers, func(worker) bool { return rng.IntN(20) == 0 })
+		for i := range 1 + rng.IntN(1+step/10) {
+			workers = append(workers, worker{session: fmt.Sprint(step, "/", i), lanes: 1 + rng.IntN(2)})
+		}
+		survivors := slices.DeleteFunc(slices.Clone(st.Tenures), func(t cut.Tenure) bool { return !live(t.Session) })
+		adopt(&st, live, workers)
+		checkCover(t, &st, live)
+		if !slices.Equal(st.Tenures[:len(survivors)], survivors) {
+			t.Fatal("a death disturbed the tenure of a live node")
+		}
+		if rng.IntN(2) == 0 {
+			balance(&st, workers)
+			checkCover(t, &st, live)
+			bySize := func(a, b cut.Tenure) int { return a.Partitions.Len() - b.Partitions.Len() }
+			if bySize(slices.MaxFunc(st.Tenures, bySize), slices.MinFunc(st.Tenures, bySize)) > 1 {
+				t.Fatal("tenures are uneven after balance")
+			}
+			issued := st.Issued
+			if balance(&st, workers); st.Issued != issued {
+				t.Fatal("a balanced region was changed again")
+			}
+		}
+		for _, tenure := range st.Tenures {
+			if old, ok := byID[tenure.ID]; ok && old != tenure {
+				t.Fatalf("tenure %d changed", tenure.ID)
+			}
+			byID[tenure.ID] = tenure
+		}
+	}
+}
+
+func TestOneClockCannotMoveTheRegionsTime(t *testing.T) {
+	for _, c := range []struct {
+		clocks         []int64
+		voters         int
+		expected, want int64
+	}{
+		{[]int64{100, 101, 900}, 3, 100, 101},
+		{[]int64{100, 101, 5}, 3, 100, 100},
+		{[]int64{100, 900}, 3, 101, 101},
+		{[]int64{100, 5}, 3, 101, 100},
+		{[]int64{100, 900}, 3, 0, 100},
+		{[]int64{900, 901}, 3, 100, 900}, // a majority can
+		{[]int64{900}, 3, 100, 0},
+		{[]int64{900}, 1, 100, 900},
+	} {
+		if got, _ := regionTime(c.clocks, c.voters, c.expected); got != c.want {
+			t.Errorf("regionTime(%v, %d, %d) = %d, want %d", c.clocks, c.voters, c.expected, got, c.want)
+		}
+	}
+}
+
+func TestLateCommitBalancesOnlyForAnIdleNode(t *testing.T) {
+	old, added := worker{session: "old", lanes: 1}, worker{session: "added", lanes: 1}
+	var st cut.State
+	adopt(&st, func(string) bool { return true }, []worker{old})
+	const late = 45 * time.Second
+	if worthBalancing(&st, []worker{old}, late) || !worthBalancing(&st, []worker{old, added}, late) {
+		t.Error("a late commit must move partitions for a node without any, and for no less")
+	}
+}

@@ -1,0 +1,46 @@
+package leader
+
+import (
+	"context"
+
+	"tracefold/internal/edge/segment"
+	"tracefold/internal/node/peer"
+)
+
+const declareLostPath = "/leader/declare-lost"
+
+// Lost is what a region has stopped waiting for.
+type Lost struct {
+	Nodes    []string     `json:"nodes"`
+	Segments []segment.ID `json:"segments"`
+}
+
+// DeclareLost asks the leader, at addr, to forget every node that is away, and
+// to give up the segments that cannot be closed or read.
+func DeclareLost(ctx context.Context, n *peer.Node, addr string) (Lost, error) {
+	return peer.CallJSON[struct{}, Lost](ctx, n, addr, declareLostPath, struct{}{})
+}
+
+func (l *leader) declareLost(ctx context.Context, _ struct{}) (lost Lost, err error) {
+	for _, m := range l.Cluster.Known() {
+		if m.Session == "" {
+			if err := l.Cluster.Forget(ctx, m.Name); err != nil {
+				return lost, err
+			}
+			lost.Nodes = append(lost.Nodes, m.Name)
+		}
+	}
+	snap := l.View.Current()
+	if snap.State == nil {
+		return lost, nil
+	}
+	for id, d := range snap.State.Doubts {
+		if _, still := unsure(snap.Last(), id); (still || d.Unread != nil && !d.Deferred) && !d.Lost {
+			if err := l.keeper.Abandon(ctx, id); err != nil {
+				return lost, err
+			}
+			lost.Segments = append(lost.Segments, id)
+		}
+	}
+	return lost, nil
+}

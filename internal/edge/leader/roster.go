@@ -1,0 +1,162 @@
+package leader
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/shard"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/peer"
+)
+
+const (
+	reportPath    = "/leader/report"
+	reportTimeout = 400 * time.Millisecond
+	// A node that holds its lease but has not answered for this long loses its partitions.
+	unreachableAfter = 8 * time.Second
+	// A node that keeps a seal failing gets no partitions for this long.
+	shunFor = 5 * time.Minute
+)
+
+// Report is what each node tells the leader for every cut.
+type Report struct {
+	shard.Progress
+	Cores   int           `json:"cores"`
+	Clock   int64         `json:"clock"`   // Unix nanoseconds
+	Uptime  time.Duration `json:"uptime"`  // since it began to accept data
+	Refused int64         `json:"refused"` // requests pushed back in that time
+}
+
+// ServeReports answers the leader, wherever it runs, with report.
+func ServeReports(n *peer.Node, report func() Report) {
+	peer.HandleJSON(n, reportPath, func(context.Context, struct{}) (Report, error) { return report(), nil })
+}
+
+// roster is the leader's knowledge of the live nodes.
+type roster struct {
+	cluster *coord.Cluster
+	peer    *peer.Node
+
+	mu    sync.Mutex
+	nodes map[string]*node // by session
+}
+
+type node struct {
+	coord.Member
+	report   Report
+	since    time.Time // when it last answered, or was first seen
+	answered bool      // ever
+	shunned  time.Time
+}
+
+// census sums up one round of reports.
+type census struct {
+	clocks  []int64 // the voters', as of at
+	at      time.Time
+	uptime  time.Duration
+	limit   int64 // the lowest
+	refused int64 // since the round before
+}
+
+// poll asks every live node for its report. sinceCut is the age of the last cut.
+func (r *roster) poll(ctx context.Context, sinceCut time.Duration) census {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	c := census{at: time.Now()}
+	var wg sync.WaitGroup
+	for _, n := range r.refresh() {
+		wg.Go(func() {
+			report, err := peer.CallJSON[struct{}, Report](ctx, r.peer, n.Addr, reportPath, struct{}{})
+			if err != nil {
+				return
+			}
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			if n.Voter {
+				c.clocks = append(c.clocks, report.Clock-int64(time.Since(c.at)))
+			}
+			if n.answered || report.Uptime < sinceCut { // otherwise another leader has counted them
+				c.refused += max(report.Refused-n.report.Refused, 0)
+			}
+			c.uptime = max(c.uptime, report.Uptime)
+			n.report, n.since, n.answered = report, time.Now(), true
+		})
+	}
+	wg.Wait()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, n := range r.nodes {
+		if n.usable() { // an overloaded node may miss a round
+			c.limit = cut.Tighter(c.limit, n.report.Limit)
+		}
+	}
+	return c
+}
+
+// refresh brings the roster in line with the leases.
+func (r *roster) refresh() (list []*node) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	old := r.nodes
+	r.nodes = map[string]*node{}
+	for _, m := range r.cluster.Live() {
+		n := old[m.Session]
+		if n == nil {
+			n = &node{since: time.Now()}
+		}
+		n.Member, r.nodes[m.Session] = m, n
+		list = append(list, n)
+	}
+	return list
+}
+
+// owner returns the address of a session that may keep its partitions.
+func (r *roster) owner(session string) (addr string, ok bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	n := r.nodes[session]
+	if n == nil || !n.usable() {
+		return "", false
+	}
+	return n.Addr, true
+}
+
+func (n *node) usable() bool {
+	return time.Since(n.since) < unreachableAfter && time.Since(n.shunned) > shunFor
+}
+
+// workers returns the nodes that can take new work, by name. Draining nodes
+// are among them only if there are no others.
+func (r *roster) workers() []worker {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var ready, draining []worker
+	for _, m := range r.cluster.Live() {
+		n := r.nodes[m.Session]
+		if n == nil || !n.answered || !n.usable() {
+			continue
+		}
+		if w := (worker{m.Name, m.Session, m.Addr, n.report.Cores, max(n.report.Lanes, 1)}); m.Draining {
+			draining = append(draining, w)
+		} else {
+			ready = append(ready, w)
+		}
+	}
+	if len(ready) == 0 {
+		return draining
+	}
+	return ready
+}
+
+// shun takes a session's partitions away, if others can have them.
+func (r *roster) shun(session string) {
+	others := slices.ContainsFunc(r.workers(), func(w worker) bool { return w.session != session })
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if n := r.nodes[session]; n != nil && others {
+		n.shunned = time.Now()
+	}
+}

@@ -1,0 +1,251 @@
+package ring
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/base/codec"
+	"tracefold/internal/base/vfs"
+	"tracefold/internal/edge/intake"
+	"tracefold/internal/span"
+	"tracefold/internal/span/record"
+)
+
+const (
+	dir                     = "ring"
+	dataSuffix, indexSuffix = ".requests", ".index"
+
+	// A record's body starts with its encoding and its time of arrival.
+	bodyHead = 9
+	// encodingS2 is a request that came uncompressed, and that the ring compressed.
+	encodingS2 = 0x80
+
+	// An index entry is the low half of a key, and the offset of a record. The
+	// key's top byte picks the entry's bucket.
+	buckets, entryBytes = 256, 8
+	headerBytes         = codec.Overhead + 3*8 + 4*buckets
+	indexOverhead       = headerBytes + 4*buckets
+)
+
+var (
+	recordFormat = codec.Format{Name: "request in the recall ring", Magic: "TFRQ", Version: 1}
+	indexFormat  = codec.Format{Name: "index of the recall ring", Magic: "TFRI", Version: 1}
+	le           = binary.LittleEndian
+)
+
+func keyOf(id span.TraceID) uint64 { return xxh3.Hash(id[:]) }
+
+// appendKeys appends the key of each of b's traces, most of them once.
+func appendKeys(keys []uint64, b *record.Batch) []uint64 {
+	for id := range b.Traces() {
+		keys = append(keys, keyOf(id))
+	}
+	return keys
+}
+
+func arrivalOf(body []byte) int64 { return int64(le.Uint64(body[1:])) }
+
+func appendRecord(dst, body []byte) []byte {
+	if intake.Encoding(body[0]) == intake.Identity {
+		body = codec.AppendS2(append([]byte{encodingS2}, body[1:bodyHead]...), body[bodyHead:])
+	}
+	return recordFormat.Wrap(le.AppendUint32(dst, uint32(len(body)+codec.Overhead)), body)
+}
+
+// readRecord returns the body of the record at offset in size bytes of data, and where the next starts.
+func readRecord(data io.ReaderAt, offset, size int64) (body []byte, next int64, err error) {
+	var head [4]byte
+	if _, err := data.ReadAt(head[:], offset); err != nil {
+		return nil, 0, err
+	}
+	n := int64(le.Uint32(head[:]))
+	if next = offset + 4 + n; next > size || n < codec.Overhead+bodyHead {
+		return nil, 0, fmt.Errorf("%w: the record at %d has a bad length", codec.ErrCorrupt, offset)
+	}
+	wrapped := make([]byte, n)
+	if _, err := data.ReadAt(wrapped, offset+4); err != nil {
+		return nil, 0, err
+	}
+	body, err = recordFormat.Unwrap(wrapped)
+	return body, next, err
+}
+
+// walkRecord lends fn a record's spans, and tells it the request's size once inflated.
+func walkRecord(body []byte, p *record.Parser, fn func(b *record.Batch, size int)) error {
+	walk := func(request []byte) error {
+		b, err := p.Traces(request)
+		if err == nil {
+			defer b.Release()
+			fn(b, len(request))
+		}
+		return err
+	}
+	if body[0] != encodingS2 {
+		return intake.Request{Encoding: intake.Encoding(body[0]), Body: body[bodyHead:]}.Protobuf(walk)
+	}
+	request, err := codec.ReadS2(nil, body[bodyHead:], 4*intake.MaxRequestBytes)
+	if err != nil {
+		return err
+	}
+	return walk(request)
+}
+
+// file is a run of records, with their index.
+type file struct {
+	number      uint64
+	first, last int64 // times of arrival
+	size        int64 // of the whole records
+	counts      [buckets]uint32
+	entries     int64
+
+	data    vfs.File         // nil once it is sealed
+	buckets *[buckets][]byte // the index, until that is on disk
+}
+
+func (f *file) name(suffix string) string { return fmt.Sprintf("%s/%016x%s", dir, f.number, suffix) }
+
+func (f *file) bytes() int64 { return f.size + f.entries*entryBytes + indexOverhead }
+
+// listFiles returns the numbers of the files, in order, even those of which only the index is left.
+func listFiles(disk vfs.FS) (numbers []uint64) {
+	infos, _ := disk.List(dir) // without a directory the ring is empty
+	for _, info := range infos {
+		digits, _, _ := strings.Cut(info.Name, ".")
+		if n, err := strconv.ParseUint(digits, 16, 64); err == nil {
+			numbers = append(numbers, n)
+		}
+	}
+	return slices.Compact(numbers)
+}
+
+func createFile(disk vfs.FS, number uint64, now int64) (f *file, err error) {
+	f = &file{number: number, first: now, last: now, buckets: new([buckets][]byte)}
+	if err = disk.MkdirAll(dir); err == nil {
+		f.data, err = disk.Create(f.name(dataSuffix))
+	}
+	return f, err
+}
+
+func (f *file) index(keys []uint64, offset int64) {
+	for _, key := range keys {
+		f.buckets[key>>56] = le.AppendUint64(f.buckets[key>>56], key<<32|uint64(offset))
+	}
+	f.entries += int64(len(keys))
+}
+
+// seal ends the file and writes its index. If that fails the index stays in memory.
+func (f *file) seal(disk vfs.FS) {
+	if f.data != nil {
+		f.data.Close()
+		f.data = nil
+	}
+	header := le.AppendUint64(le.AppendUint64(le.AppendUint64(nil, uint64(f.first)), uint64(f.last)), uint64(f.size))
+	for i, b := range f.buckets {
+		f.counts[i] = uint32(len(b) / entryBytes)
+		header = le.AppendUint32(header, f.counts[i])
+	}
+	out := indexFormat.Wrap(make([]byte, 0, f.bytes()-f.size), header)
+	for _, b := range f.buckets {
+		out = le.AppendUint32(append(out, b...), codec.Checksum(b))
+	}
+	index, err := disk.Create(f.name(indexSuffix))
+	if err != nil {
+		return
+	}
+	if _, err := index.Write(out); errors.Join(err, index.Close()) == nil {
+		f.buckets = nil
+	}
+}
+
+// readIndex reads the header of a sealed file's index, and checks the sizes of both.
+func (f *file) readIndex(disk vfs.FS) error {
+	var wrapped [headerBytes]byte
+	var header []byte
+	err := withFile(disk, f.name(indexSuffix), func(index vfs.File, size int64) (err error) {
+		if _, err = index.ReadAt(wrapped[:], 0); err == nil {
+			header, err = indexFormat.Unwrap(wrapped[:])
+		}
+		in := codec.NewReader(header)
+		f.first, f.last, f.size = int64(in.Uint64()), int64(in.Uint64()), int64(in.Uint64())
+		for i := range f.counts {
+			f.counts[i] = in.Uint32()
+			f.entries += int64(f.counts[i])
+		}
+		return errors.Join(err, atLeast(size, f.bytes()-f.size))
+	})
+	if err != nil {
+		return err
+	}
+	return withFile(disk, f.name(dataSuffix), func(_ vfs.File, size int64) error { return atLeast(size, f.size) })
+}
+
+func atLeast(size, want int64) error {
+	if size < want {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+
+// rebuild indexes the records up to the first that is damaged, and cuts off the rest.
+func (f *file) rebuild(ctx context.Context, disk vfs.FS, p *record.Parser) (err error) {
+	*f = file{number: f.number, buckets: new([buckets][]byte)}
+	data, err := disk.Append(f.name(dataSuffix))
+	if err != nil {
+		return err
+	}
+	defer data.Close()
+	size, err := data.Size()
+	for err == nil && f.size < size && ctx.Err() == nil {
+		var body []byte
+		var next int64
+		if body, next, err = readRecord(data, f.size, size); err == nil {
+			err = walkRecord(body, p, func(b *record.Batch, _ int) { f.index(appendKeys(nil, b), f.size) })
+		}
+		if err == nil {
+			f.last = arrivalOf(body)
+			if f.size == 0 {
+				f.first = f.last
+			}
+			f.size = next
+		}
+	}
+	if f.size == 0 || ctx.Err() != nil {
+		return errors.Join(err, ctx.Err(), io.ErrUnexpectedEOF)
+	}
+	return data.Truncate(f.size)
+}
+
+// remove deletes the file, data first.
+func (f *file) remove(disk vfs.FS) error {
+	for _, suffix := range []string{dataSuffix, indexSuffix} {
+		if err := disk.Remove(f.name(suffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if f.data != nil {
+		f.data.Close()
+	}
+	return nil
+}
+
+func withFile(disk vfs.FS, name string, fn func(f vfs.File, size int64) error) error {
+	f, err := disk.Open(name)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	size, err := f.Size()
+	if err != nil {
+		return err
+	}
+	return fn(f, size)
+}

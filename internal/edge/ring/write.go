@@ -1,0 +1,189 @@
+package ring
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"time"
+
+	"tracefold/internal/span/exact"
+)
+
+var errNoRoom = errors.New("its disk was nearly full")
+
+// flush writes the queue, and deletes the files that there is no room for.
+func (r *Ring) flush() {
+	r.disk.Lock()
+	defer r.disk.Unlock()
+	if r.cfg.Bytes < 0 {
+		return
+	}
+	r.mu.Lock()
+	q := r.queue
+	r.queue = r.spare
+	r.mu.Unlock()
+
+	r.makeRoom(0)
+	for rest, at := q.requests, (queued{}); len(rest) > 0; {
+		n := r.write(&q, at, rest)
+		at, rest = rest[n-1], rest[n:]
+	}
+	if q.overflowed {
+		r.breakOff()
+	}
+	r.spare = queue{bodies: q.bodies[:0], keys: q.keys[:0], requests: q.requests[:0]}
+	if cap(q.bodies) > 8*flushBytes {
+		r.spare, r.out = queue{}, nil
+	}
+	since, _ := r.Reach()
+	ringBytes.Set(float64(r.bytes()))
+	ringReach.Set(time.Since(time.Unix(0, since)).Seconds())
+}
+
+// write puts the first of requests, which starts at start, and as many more as
+// suit one write into the open file. It returns how many it dealt with.
+func (r *Ring) write(q *queue, start queued, requests []queued) (n int) {
+	fileBytes := r.cfg.Bytes / files
+	out, at, last := r.out[:0], start, int64(0)
+	var offsets []int
+	for ; n < len(requests) && (n == 0 || int64(len(out)) < min(fileBytes, 2*flushBytes)); n++ {
+		body := q.bodies[at.body:requests[n].body]
+		offsets = append(offsets, len(out))
+		out, at, last = appendRecord(out, body), requests[n], arrivalOf(body)
+	}
+	r.out = out
+	first := arrivalOf(q.bodies[start.body:])
+	f, err := r.writable(int64(len(out)+entryBytes*(at.keys-start.keys)+indexOverhead), first)
+	if err == nil {
+		_, err = f.data.Write(out)
+	}
+	if err != nil {
+		r.breakOff()
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.skip(n, first, last, err.Error())
+		return n
+	}
+	for i, offset := range offsets {
+		f.index(q.keys[start.keys:requests[i].keys], f.size+int64(offset))
+		start = requests[i]
+	}
+	f.size += int64(len(out))
+	f.last = max(f.last, last)
+	if f.bytes() >= fileBytes {
+		f.seal(r.fs)
+	}
+	return n
+}
+
+// breakOff seals the open file and leaves out a number, which tells a later run
+// that requests may be missing here.
+func (r *Ring) breakOff() {
+	if f := r.open(); f != nil {
+		f.seal(r.fs)
+	}
+	r.next++
+}
+
+// writable returns the open file, once there is room for need more bytes.
+func (r *Ring) writable(need, now int64) (*file, error) {
+	if need > r.cfg.Bytes/2 {
+		return nil, fmt.Errorf("they were too large for its ring of %d bytes", r.cfg.Bytes)
+	}
+	if !r.makeRoom(need) {
+		return nil, errNoRoom
+	}
+	if f := r.open(); f != nil {
+		return f, nil
+	}
+	f, err := createFile(r.fs, r.next, now)
+	r.next++
+	if err == nil {
+		r.files = append(r.files, f)
+	}
+	return f, err
+}
+
+func (r *Ring) open() *file {
+	if n := len(r.files); n > 0 && r.files[n-1].data != nil {
+		return r.files[n-1]
+	}
+	return nil
+}
+
+func (r *Ring) bytes() (n int64) {
+	for _, f := range r.files {
+		n += f.bytes()
+	}
+	return n
+}
+
+// makeRoom deletes the oldest files until need more bytes fit, and reports whether they do.
+func (r *Ring) makeRoom(need int64) bool {
+	excess := r.bytes() + need - r.cfg.Bytes
+	if free, _, err := r.fs.Space(); err == nil {
+		excess = max(excess, r.cfg.KeepFree+need-free)
+	}
+	for excess > 0 && len(r.files) > 0 {
+		f := r.files[0]
+		size := f.bytes()
+		if err := f.remove(r.fs); err != nil {
+			return false
+		}
+		excess, r.files = excess-size, slices.Delete(r.files, 0, 1)
+		r.mu.Lock()
+		r.since = max(r.since, f.last)
+		r.mu.Unlock()
+	}
+	return excess <= 0
+}
+
+// load takes over the files of earlier runs, and indexes again those that were open.
+// A new run leaves out a number too.
+func (r *Ring) load(ctx context.Context) {
+	r.disk.Lock()
+	defer r.disk.Unlock()
+	var lapses []exact.Lapse
+	follows := uint64(math.MaxUint64) // the number that would leave no gap
+	gap := func(to int64) {
+		if n := len(r.files); n > 0 {
+			lapses = append(lapses, exact.Lapse{From: r.files[n-1].last, To: to})
+		}
+	}
+	for _, number := range listFiles(r.fs) {
+		f := &file{number: number}
+		sealed := f.readIndex(r.fs) == nil
+		r.next = number + 2
+		if !sealed {
+			if err := f.rebuild(ctx, r.fs, r.parser); ctx.Err() != nil {
+				r.cfg.Bytes = -1
+				return
+			} else if err != nil {
+				slog.Warn("A file of the recall ring cannot be read, and is dropped", "file", f.name(dataSuffix), "error", err)
+				_ = f.remove(r.fs) // the next run tries again
+				continue
+			}
+			f.seal(r.fs)
+		}
+		if number != follows {
+			gap(f.first)
+		}
+		r.files = append(r.files, f)
+		follows = number + 1
+		if !sealed {
+			follows = math.MaxUint64
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	gap(r.since)
+	if len(r.files) > 0 {
+		r.since = min(r.since, r.files[0].first-1)
+	}
+	for _, l := range lapses {
+		r.note(l.From, l.To, "restarted, and may have lost some requests")
+	}
+}

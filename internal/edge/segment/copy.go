@@ -1,0 +1,272 @@
+package segment
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"iter"
+	"log/slog"
+	"path"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"tracefold/internal/base/codec"
+	"tracefold/internal/base/vfs"
+)
+
+// copyState is what a holder says of its copy. The zero value is that of a
+// holder with no copy.
+type copyState struct {
+	// Intact is a frame boundary up to which the copy is synced and not known to be damaged.
+	Intact int64 `json:"i,omitempty"`
+	// Claim is at least as much as the holder ever confirmed. Intact <= Claim.
+	Claim int64 `json:"c,omitempty"`
+	// Final says that the copy will never take another append.
+	Final bool `json:"f,omitempty"`
+}
+
+// localCopy is one segment's file on this node. Its header holds the synced
+// length, written after each sync and so never too high: a bad frame below it
+// is damage. A power loss can leave it one sync behind, so one above it is a
+// torn tail only if it looks like one.
+type localCopy struct {
+	id    ID
+	fs    vfs.FS
+	total *atomic.Int64 // bytes of all copies
+
+	turn      chan struct{} // held while the file changes; unlike mu, across I/O
+	size      int64         // of the file
+	recovered bool          // found at start-up, and not yet scanned
+	removed   bool
+
+	mu       sync.Mutex
+	state    copyState
+	synced   int64     // more than state.Intact only if the copy is damaged
+	stream   io.Closer // the writer's connection, until the copy is final
+	verified time.Time
+}
+
+var (
+	errFinal   = errors.New("the copy takes no more appends")
+	errRemoved = errors.New("the copy was deleted")
+)
+
+func (c *localCopy) path() string { return path.Join(directory, string(c.id)+suffix) }
+
+func (c *localCopy) snapshot() (state copyState, synced int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.state, c.synced
+}
+
+// exclusive runs fn while nothing else changes the file.
+func (c *localCopy) exclusive(ctx context.Context, fn func() error) error {
+	select {
+	case c.turn <- struct{}{}:
+		defer func() { <-c.turn }()
+		if c.removed {
+			return errRemoved
+		}
+		return fn()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// finish ends appends for good. Like all that follows, it needs the turn, so no
+// append is under way that could still be confirmed.
+func (c *localCopy) finish() {
+	c.mu.Lock()
+	stream := c.stream
+	c.state.Final, c.stream = true, nil
+	c.mu.Unlock()
+	if stream != nil {
+		stream.Close()
+	}
+}
+
+// load reads the header of a file left by an earlier run.
+func (c *localCopy) load() error {
+	f, err := c.fs.Open(c.path())
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	size, err := f.Size()
+	if err != nil {
+		return err
+	}
+	c.grow(size)
+	synced, err := readMark(io.NewSectionReader(f, 0, markSize), fileFormat)
+	if errors.Is(err, codec.ErrVersion) {
+		return err
+	}
+	c.recovered = true // with a bad header, synced is 0 and the frames decide
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.synced, c.verified = synced, time.Time{}
+	c.state = copyState{Claim: max(c.synced, size-markSize), Final: true}
+	if c.synced <= size-markSize {
+		c.state.Intact = c.synced
+	}
+	return nil
+}
+
+// create makes the file, with a durable name and header.
+func (c *localCopy) create() (vfs.File, error) {
+	f, err := c.fs.Create(c.path())
+	if err != nil {
+		return nil, err
+	}
+	c.grow(markSize)
+	if _, err = f.WriteAt(appendMark(nil, fileFormat, 0), 0); err == nil {
+		if err = f.Sync(); err == nil {
+			err = c.fs.SyncDir(directory)
+		}
+	}
+	if err != nil {
+		f.Close()
+		return nil, err
+	}
+	return f, nil
+}
+
+func (c *localCopy) grow(size int64) {
+	if size > c.size {
+		c.total.Add(size - c.size)
+		c.size = size
+	}
+}
+
+func (c *localCopy) write(f vfs.File, offset int64, frames []byte) error {
+	c.grow(markSize + offset + int64(len(frames)))
+	_, err := f.WriteAt(frames, markSize+offset)
+	return err
+}
+
+// sync makes the copy intact up to end. The caller must just have written all
+// from state.Intact to there: after a failed sync the kernel may call pages
+// clean that never reached the disk, so only a new write can be trusted.
+func (c *localCopy) sync(f vfs.File, end int64) error {
+	if err := f.Sync(); err != nil {
+		return err
+	}
+	_, synced := c.snapshot()
+	synced = max(synced, end)
+	if _, err := f.WriteAt(appendMark(nil, fileFormat, synced), 0); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.synced, c.state.Intact, c.state.Claim = synced, end, max(c.state.Claim, end)
+	return nil
+}
+
+// append adds frames from the writer and syncs them.
+func (c *localCopy) append(f vfs.File, frames []byte) error {
+	state, synced := c.snapshot()
+	if state.Final {
+		return errFinal
+	}
+	if err := c.write(f, synced, frames); err != nil {
+		return err
+	}
+	syncs.Inc()
+	return c.sync(f, synced+int64(len(frames)))
+}
+
+// isDamage tells an error that shows bytes to be gone from one that may pass.
+func isDamage(err error) bool {
+	return errors.Is(err, codec.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+}
+
+// read yields the verified frames in [from, to).
+func (c *localCopy) read(from, to int64) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		f, err := c.fs.Open(c.path())
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		defer f.Close()
+		readRuns(f, c.id, from, to)(yield)
+	}
+}
+
+// verify reads the whole copy and brings its state up to date. A damaged copy
+// becomes final.
+func (c *localCopy) verify() error {
+	state, synced := c.snapshot()
+	end, intact := state.Intact, int64(0)
+	if c.recovered {
+		end = state.Claim
+	}
+	for run, err := range c.read(0, end) {
+		if err != nil && !isDamage(err) {
+			return err
+		}
+		intact += int64(len(run))
+	}
+	if intact < min(end, synced) {
+		slog.Warn("a segment's copy is damaged", "segment", c.id, "offset", intact, "synced", synced)
+		damagedCopies.Inc()
+		c.finish()
+	}
+	if intact > synced {
+		// The header lags after a power loss, so these frames may have been confirmed.
+		if err := c.extend(synced, c.read(synced, intact)); err != nil {
+			return err
+		}
+	}
+	torn := c.recovered && intact >= synced && c.tornAt(intact, end)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if torn {
+		c.state.Claim = intact
+	}
+	c.recovered, c.state.Intact, c.verified = false, intact, time.Now()
+	return nil
+}
+
+// tornAt reports whether what follows the intact frames was certainly never synced.
+func (c *localCopy) tornAt(intact, end int64) bool {
+	f, err := c.fs.Open(c.path())
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	torn, err := isTorn(f, c.id, intact, end)
+	return torn && err == nil
+}
+
+// extend writes runs of frames from an offset up to which the copy is intact,
+// and syncs them. It keeps what came before an error. Since all copies are
+// prefixes of one string, writing in place can spoil nothing.
+func (c *localCopy) extend(from int64, runs iter.Seq2[[]byte, error]) error {
+	f, err := c.fs.Append(c.path())
+	if errors.Is(err, fs.ErrNotExist) && from == 0 {
+		f, err = c.create()
+	}
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	end := from
+	var failure error
+	for run, err := range runs {
+		if err == nil {
+			err = c.write(f, end, run)
+		}
+		if failure = err; err != nil {
+			break
+		}
+		end += int64(len(run))
+	}
+	if end == from {
+		return failure
+	}
+	return errors.Join(failure, c.sync(f, end))
+}

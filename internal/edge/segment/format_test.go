@@ -1,0 +1,122 @@
+package segment
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/hex"
+	"slices"
+	"strings"
+	"testing"
+
+	"tracefold/internal/node/coord"
+)
+
+const sampleID = "w-1"
+
+func sampleFrames(payloads ...string) (frames []byte) {
+	for _, p := range payloads {
+		start := len(frames)
+		frames = append(append(frames, make([]byte, frameHeader)...), p...)
+		sealFrame(sampleID, int64(start), frames[start:])
+	}
+	return frames
+}
+
+func sampleFile() []byte {
+	frames := sampleFrames("one", "", "three")
+	return append(appendMark(nil, fileFormat, int64(len(frames))), frames...)
+}
+
+func TestFileBytesAreStable(t *testing.T) {
+	const want = "54465347012c0000000000000030ebf7fd03000000e9b2942a50f44f646f6e650000000000000000626dfa5005000000bc51441cffe75cab7468726565"
+	if got := hex.EncodeToString(sampleFile()); got != want {
+		t.Errorf("the file is %s", got)
+	}
+}
+
+func TestFrameIsValidOnlyInItsPlace(t *testing.T) {
+	frames := sampleFrames("one")
+	if intactPrefix(sampleID, 0, frames) != len(frames) {
+		t.Fatal("refused a good frame")
+	}
+	if intactPrefix("w-2", 0, frames)+intactPrefix(sampleID, 11, frames)+intactPrefix(sampleID, 0, make([]byte, 512)) > 0 {
+		t.Error("accepted a frame of another segment or offset, or zeros")
+	}
+	for bit := range 8 * len(frames) {
+		flipped := bytes.Clone(frames)
+		if flipped[bit/8] ^= 1 << (bit % 8); intactPrefix(sampleID, 0, flipped) > 0 {
+			t.Errorf("accepted a frame with bit %d flipped", bit)
+		}
+	}
+}
+
+func TestOnlyShortOrBlankFramesAreTorn(t *testing.T) {
+	frame := sampleFrames(strings.Repeat("x", 3*sector))
+	change := func(from, to int, b byte) []byte {
+		return slices.Replace(bytes.Clone(frame), from, to, bytes.Repeat([]byte{b}, to-from)...)
+	}
+	for name, c := range map[string]struct {
+		tail []byte
+		torn bool
+	}{
+		"half a header": {frame[:5], true},
+		"half a frame":  {frame[:100], true},
+		"zeros":         {make([]byte, 40), true},
+		"a hole":        {change(sector-markSize, 2*sector-markSize, 0), true},
+		"a bad length":  {change(2, 3, 1), false},
+		"a bad payload": {change(700, 701, 0), false},
+	} {
+		file := append(appendMark(nil, fileFormat, 0), c.tail...)
+		if torn, err := isTorn(bytes.NewReader(file), sampleID, 0, int64(len(c.tail))); torn != c.torn || err != nil {
+			t.Errorf("%s: torn is %v, error %v", name, torn, err)
+		}
+	}
+}
+
+func FuzzFile(f *testing.F) {
+	f.Add(sampleFile())
+	f.Fuzz(func(t *testing.T, file []byte) {
+		_, _ = readMark(bytes.NewReader(file), fileFormat)
+		body := file[min(len(file), markSize):]
+		_, _ = isTorn(bytes.NewReader(file), sampleID, 0, int64(len(body)))
+		var got []byte
+		for run, err := range readRuns(bytes.NewReader(file), sampleID, 0, int64(len(body))) {
+			if err != nil && !isDamage(err) {
+				t.Error(err)
+			}
+			got = append(got, run...)
+		}
+		if !bytes.Equal(got, body[:intactPrefix(sampleID, 0, body)]) {
+			t.Errorf("read %x", got)
+		}
+	})
+}
+
+func FuzzStream(f *testing.F) {
+	var stream bytes.Buffer
+	frames := sampleFrames("one", "two")
+	if writeHello(&stream, target{sampleID, "n"}) != nil || writeAppend(bufio.NewWriter(&stream), int64(len(frames)), frames) != nil {
+		f.Fatal("cannot write to a buffer")
+	}
+	f.Add(stream.Bytes())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		r := bytes.NewReader(b)
+		to, err := readHello(r)
+		if err != nil {
+			return
+		}
+		if got, err := readAppend(r, to.ID, 0, nil); err == nil && (len(got) == 0 || !bytes.Contains(b, got)) {
+			t.Errorf("received %x", got)
+		}
+	})
+}
+
+func FuzzRecord(f *testing.F) {
+	f.Add([]byte(`{"writer":"w","seq":1,"holders":["a","b"]}`))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		r, err := parseRecord(coord.Entry{Key: recordKey(sampleID), Value: recordFormat.Wrap(nil, body)})
+		if err == nil && (r.id() != sampleID || r.quorum() == 0) {
+			t.Errorf("accepted %+v", r)
+		}
+	})
+}

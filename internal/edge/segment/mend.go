@@ -1,0 +1,327 @@
+package segment
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/peer"
+)
+
+const (
+	fillTimeout = time.Minute
+	maxRepairs  = 4
+	retryAfter  = 2 * time.Second
+)
+
+var errAwaited = errors.New("too few of its holders answer")
+
+// mend is one attempt to close or repair a segment. It works on a snapshot,
+// outside the Keeper's lock.
+type mend struct {
+	*env
+	fence coord.Cond
+	record
+	id       ID
+	reported int64                // the most that this Keeper has called its Length
+	present  []coord.Member       // holders that answer
+	copies   map[string]copyState // theirs
+	gone     []string             // holders that will never answer
+	others   []coord.Member       // nodes that could take a copy
+	least    int                  // copies without which it cannot be closed
+}
+
+// tend starts to close or repair t, if that is due.
+func (k *Keeper) tend(t *tracked) {
+	if t.busy || k.clock < t.retry {
+		return
+	}
+	switch {
+	case !t.Closed && k.orphaned(t):
+		k.start(t, (*mend).close)
+	case t.Closed && !t.Ruined && k.repairs < maxRepairs && k.needsRepair(t):
+		k.repairs++
+		k.start(t, (*mend).repair)
+	}
+}
+
+// orphaned reports whether t's writer has finished with it, restarted or fallen
+// silent. A mistake is safe: a fenced writer moves to another segment.
+func (k *Keeper) orphaned(t *tracked) bool {
+	writer := k.node(t.Node)
+	_, writing := writer.Writing[t.id]
+	return t.Fenced || t.Abandoned || k.reachable(writer, t) && !writing ||
+		k.silent(writer) && k.clock-t.tended >= silentFor
+}
+
+// needsRepair reports whether a closed segment has a bad copy, is beyond help,
+// or is short of a copy that some node could take.
+func (k *Keeper) needsRepair(t *tracked) bool {
+	good, awaited, briefly := 0, 0, 0
+	for _, id := range t.Holders {
+		switch n := k.node(id); {
+		case k.reachable(n, t) && n.Copies[t.id].Intact < t.Length:
+			return true
+		case k.reachable(n, t):
+			good++
+		case !k.gone(n, t):
+			awaited++
+			if k.clock-n.heard < k.opts.Patience/4 {
+				briefly++
+			}
+		}
+	}
+	if good == 0 {
+		return awaited == 0 && t.Length > 0
+	}
+	return t.Abandoned || good+briefly < copies && len(k.candidates(t)) > 0
+}
+
+// candidates returns the nodes that could take a new copy of t.
+func (k *Keeper) candidates(t *tracked) []coord.Member {
+	var members []coord.Member
+	for id, n := range k.nodes {
+		if k.reachable(n, t) && !n.Draining && !slices.Contains(t.Holders, id) {
+			members = append(members, n.Member)
+		}
+	}
+	return members
+}
+
+func (k *Keeper) start(t *tracked, work func(*mend, context.Context) error) {
+	m := &mend{
+		env: k.env, fence: k.fence, record: t.record, id: t.id, reported: t.length,
+		copies: map[string]copyState{}, others: k.candidates(t), least: min(t.quorum(), k.cluster.Size()),
+	}
+	for _, id := range t.Holders {
+		switch n := k.node(id); {
+		case k.reachable(n, t):
+			m.present, m.copies[id] = append(m.present, n.Member), n.Copies[t.id]
+		case k.gone(n, t):
+			m.gone = append(m.gone, id)
+		}
+	}
+	repair := t.Closed
+	t.busy = true
+	k.spawn(func(ctx context.Context) {
+		err := work(m, ctx)
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		if repair {
+			k.repairs--
+		}
+		// Wait for a Poll that has seen the outcome.
+		t.busy, t.retry = false, k.clock+1
+		if err == nil || errors.Is(err, errChanged) || ctx.Err() != nil {
+			return
+		}
+		if repair || !errors.Is(err, errAwaited) {
+			t.retry = k.clock + retryAfter
+		}
+		if !errors.Is(err, errAwaited) && !t.warned {
+			t.warned = true
+			slog.Warn("cannot close or repair a segment yet", "segment", t.id, "error", err)
+		}
+	})
+}
+
+// awaited reports whether a holder that did not answer may yet do so.
+func (m *mend) awaited() bool { return len(m.present)+len(m.gone) < len(m.Holders) }
+
+// hopeless returns nil if what spread could not find is gone for good.
+func (m *mend) hopeless(ctx context.Context, spread error) error {
+	if spread != nil || m.awaited() {
+		return cmp.Or(spread, errAwaited)
+	}
+	members, err := m.cluster.Members(ctx) // the Keeper went by a cache
+	if !m.Abandoned && slices.ContainsFunc(members, func(h coord.Member) bool { return slices.Contains(m.gone, h.ID) }) {
+		return errAwaited
+	}
+	return err
+}
+
+// close ends an open segment at its longest copy, which holds all that was
+// acknowledged, or else marks it Lost.
+func (m *mend) close(ctx context.Context) error {
+	if length, ok := m.agreed(); ok {
+		return m.closeAt(ctx, length)
+	}
+	if err := m.fenceAll(ctx); err != nil {
+		return err
+	}
+	// An acknowledged frame is in the claims of a quorum, and those cannot grow now.
+	var claims []int64
+	for _, id := range m.Holders {
+		c, answered := m.copies[id]
+		if !answered {
+			c.Claim = unbounded
+		}
+		claims = append(claims, c.Claim)
+	}
+	bound := max(largest(claims, m.quorum()), m.reported)
+	if bound == unbounded && m.awaited() {
+		return errAwaited
+	}
+	length := m.longest()
+	if bound != unbounded {
+		length = max(length, bound)
+	}
+	err := m.spread(ctx, length, m.least)
+	if kept := m.longest(); kept < bound {
+		if err := m.hopeless(ctx, err); err != nil {
+			return err
+		}
+		slog.Error("acknowledged data may be lost", "segment", m.id, "kept", kept, "holders gone", m.gone)
+		m.Lost = true
+		return m.closeAt(ctx, kept)
+	}
+	if length > 0 && len(m.having(length)) < m.least && !m.Abandoned {
+		return cmp.Or(err, errAwaited)
+	}
+	return m.closeAt(ctx, length)
+}
+
+// agreed returns the length of a segment that ended well: every copy is final,
+// and they are equal. It needs no fence.
+func (m *mend) agreed() (int64, bool) {
+	length := m.longest()
+	same := count(m.Holders, func(id string) bool { return m.copies[id] == copyState{length, length, true} })
+	return length, same == len(m.Holders) && length >= m.reported
+}
+
+func (m *mend) longest() (length int64) {
+	for _, c := range m.copies {
+		length = max(length, c.Intact)
+	}
+	return length
+}
+
+func (m *mend) having(length int64) []coord.Member {
+	return slices.DeleteFunc(slices.Clone(m.present), func(h coord.Member) bool { return m.copies[h.ID].Intact < length })
+}
+
+// fenceAll fences the record and then the holders. Those that fail to answer
+// are no longer present.
+func (m *mend) fenceAll(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
+	defer cancel()
+	if !m.Fenced {
+		m.Fenced = true
+		err := m.put(ctx, m.cluster, m.fence)
+		if err == nil {
+			err = m.reload(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		fencings.Inc()
+	}
+	states, errs := make([]copyState, len(m.present)), make([]error, len(m.present))
+	var wg sync.WaitGroup
+	for i, h := range m.present {
+		wg.Go(func() {
+			states[i], errs[i] = peer.CallJSON[target, copyState](ctx, m.peers, h.Addr, fencePath, target{m.id, h.ID})
+		})
+	}
+	wg.Wait()
+	asked := m.present
+	m.present, m.copies = nil, map[string]copyState{}
+	for i, h := range asked {
+		if errs[i] == nil {
+			m.present, m.copies[h.ID] = append(m.present, h), states[i]
+		} else if m.Abandoned {
+			m.gone = append(m.gone, h.ID)
+		}
+	}
+	return nil
+}
+
+// reload learns the revision of the record just written.
+func (m *mend) reload(ctx context.Context) error {
+	r, err := getRecord(ctx, m.cluster, m.id)
+	if errors.Is(err, errNoRecord) || err == nil && (r.Closed || r.Abandoned != m.Abandoned) {
+		return errChanged
+	}
+	m.rev = r.rev
+	return err
+}
+
+// spread brings copies to length until there are enough: first the holders',
+// longest first, and then new ones. Its error is about those that it could not
+// finish trying.
+func (m *mend) spread(ctx context.Context, length int64, enough int) error {
+	var failures error
+	holders := slices.Clone(m.present)
+	slices.SortStableFunc(holders, func(a, b coord.Member) int { return cmp.Compare(m.copies[b.ID].Intact, m.copies[a.ID].Intact) })
+	for _, h := range holders {
+		if m.copies[h.ID].Intact < length && len(m.having(length)) < enough {
+			failures = errors.Join(failures, m.fill(ctx, h, length))
+		}
+	}
+	if length == 0 || len(m.having(length)) == 0 {
+		return failures
+	}
+	good := m.having(length)
+	for _, h := range place(good, m.others, len(good)+copies, func(coord.Member) int { return 0 })[len(good):] {
+		if len(m.having(length)) >= enough {
+			break
+		}
+		failures = errors.Join(failures, m.fill(ctx, h, length))
+		if m.copies[h.ID].Intact >= length {
+			m.present, m.Holders = append(m.present, h), append(slices.Clone(m.Holders), h.ID)
+		}
+	}
+	return failures
+}
+
+func (m *mend) fill(ctx context.Context, h coord.Member, length int64) error {
+	ctx, cancel := context.WithTimeout(ctx, fillTimeout)
+	defer cancel()
+	req := fillRequest{target: target{m.id, h.ID}, Length: length, Closing: !m.Closed}
+	for _, s := range m.present {
+		req.Sources = append(req.Sources, source{s.ID, s.Addr})
+	}
+	c, err := peer.CallJSON[fillRequest, copyState](ctx, m.peers, h.Addr, fillPath, req)
+	if err != nil {
+		return fmt.Errorf("fill the copy on %s: %w", h.Name, err)
+	}
+	if c.Intact >= length || slices.Contains(m.Holders, h.ID) {
+		m.copies[h.ID] = c
+	}
+	return nil
+}
+
+// closeAt records the final length, or forgets a segment that holds nothing.
+func (m *mend) closeAt(ctx context.Context, length int64) error {
+	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
+	defer cancel()
+	if key := recordKey(m.id); length == 0 && !m.Lost {
+		return commit(ctx, m.cluster, []coord.Cond{m.fence, coord.Unchanged(key, m.rev)}, coord.Delete(key))
+	}
+	// The operator gave up on the holders that were away then, not on any that leave later.
+	m.Closed, m.Length, m.Abandoned = true, length, false
+	return m.put(ctx, m.cluster, m.fence)
+}
+
+// repair brings a closed segment back to three copies, or marks it Ruined. A
+// holder that is away stays listed, since it may return with its copy.
+func (m *mend) repair(ctx context.Context) error {
+	before := len(m.Holders)
+	err := m.spread(ctx, m.Length, copies)
+	if len(m.having(m.Length)) == 0 {
+		if err := m.hopeless(ctx, err); err != nil {
+			return err
+		}
+		slog.Error("acknowledged data is lost", "segment", m.id, "kept", m.longest(), "of", m.Length, "holders gone", m.gone)
+		m.Lost, m.Ruined = true, true
+	} else if len(m.Holders) == before && !m.Abandoned {
+		return err
+	}
+	return errors.Join(err, m.closeAt(ctx, m.Length))
+}

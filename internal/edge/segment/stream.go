@@ -1,0 +1,159 @@
+package segment
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"slices"
+
+	"tracefold/internal/base/codec"
+	"tracefold/internal/base/vfs"
+)
+
+const (
+	streamPath = "/segment/v1/stream"
+	startRoom  = 8 << 10 // a node with less declines a copy at once, not at its first frame
+	// maxMessage bounds one append on a stream: all that a writer may buffer.
+	maxMessage = maxUnacked + maxLag + 2*(frameHeader+MaxFrame)
+)
+
+// target names a copy. Holder guards against a node that took over an address
+// with another disk.
+type target struct {
+	ID     ID     `json:"id"`
+	Holder string `json:"holder"`
+}
+
+func writeHello(w io.Writer, t target) error {
+	hello := streamFormat.WrapJSON(t)
+	_, err := w.Write(append([]byte{byte(len(hello) >> 8), byte(len(hello))}, hello...))
+	return err
+}
+
+func readHello(r io.Reader) (t target, err error) {
+	var size [2]byte
+	if _, err := io.ReadFull(r, size[:]); err != nil {
+		return t, err
+	}
+	hello := make([]byte, int(size[0])<<8|int(size[1]))
+	if _, err := io.ReadFull(r, hello); err != nil {
+		return t, err
+	}
+	err = streamFormat.UnwrapJSON(hello, &t)
+	return t, err
+}
+
+// writeAppend sends frames that end at end.
+func writeAppend(w *bufio.Writer, end int64, frames []byte) error {
+	// The writer keeps its first error for Flush.
+	_, _ = w.Write(appendMark(w.AvailableBuffer(), streamFormat, end))
+	_, _ = w.Write(frames)
+	return w.Flush()
+}
+
+// readAppend receives and verifies the frames that follow offset, reusing buf.
+func readAppend(r io.Reader, id ID, offset int64, buf []byte) ([]byte, error) {
+	end, err := readMark(r, streamFormat)
+	if err != nil {
+		return nil, err
+	}
+	if end <= offset || end-offset > maxMessage {
+		return nil, fmt.Errorf("%w: an append from %d to %d", codec.ErrCorrupt, offset, end)
+	}
+	// Grow with what arrives, not with what is announced.
+	for buf = buf[:0]; int64(len(buf)) < end-offset; {
+		step := int(min(end-offset-int64(len(buf)), int64(len(buf)+readAhead)))
+		buf = slices.Grow(buf, step)[:len(buf)+step]
+		if _, err := io.ReadFull(r, buf[len(buf)-step:]); err != nil {
+			return nil, err
+		}
+	}
+	if intactPrefix(id, offset, buf) != len(buf) {
+		return nil, fmt.Errorf("%w: a bad frame after offset %d", codec.ErrCorrupt, offset)
+	}
+	return buf, nil
+}
+
+// serveStream holds one copy for its writer. The copy is final when the stream
+// ends, for whatever reason.
+func (n *Node) serveStream(ctx context.Context, conn net.Conn) {
+	defer conn.Close()
+	defer context.AfterFunc(n.life, func() { conn.Close() })()
+	t, err := readHello(conn)
+	if err != nil || n.admit(ctx, t) != nil {
+		return
+	}
+	c, fresh := n.holder.add(t.ID)
+	if !fresh {
+		return
+	}
+	defer func() {
+		_ = c.exclusive(n.life, func() error { c.finish(); return nil }) // fails only if the copy or the node is gone
+	}()
+	f, err := n.startCopy(ctx, c, conn)
+	if err == nil {
+		defer f.Close()
+		err = n.receive(ctx, c, f, conn)
+	}
+	if err != nil && n.life.Err() == nil && !errors.Is(err, errFinal) {
+		slog.Warn("stopped holding a segment", "segment", t.ID, "error", err)
+	}
+}
+
+// startCopy checks the record only now that c is listed. So a Keeper that found
+// no copy to fence had fenced the record before this read.
+func (n *Node) startCopy(ctx context.Context, c *localCopy, conn net.Conn) (f vfs.File, err error) {
+	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
+	defer cancel()
+	if err := n.holder.room(startRoom); err != nil {
+		return nil, err
+	}
+	r, err := getRecord(ctx, n.cluster, c.id)
+	if errors.Is(err, errNoRecord) || r.Fenced || r.Closed {
+		return nil, errFinal
+	}
+	if err != nil {
+		return nil, err
+	}
+	err = c.exclusive(ctx, func() error {
+		c.mu.Lock()
+		final := c.state.Final
+		c.stream = conn
+		c.mu.Unlock()
+		if final {
+			return errFinal
+		}
+		f, err = c.create()
+		return err
+	})
+	return f, err
+}
+
+// receive confirms the copy's length, first 0 and then after each append. It
+// returns nil when the connection ends.
+func (n *Node) receive(ctx context.Context, c *localCopy, f vfs.File, conn net.Conn) error {
+	var frames, reply []byte
+	for length := int64(0); ; length += int64(len(frames)) {
+		reply = appendMark(reply[:0], streamFormat, length)
+		_, err := conn.Write(reply)
+		if err == nil {
+			frames, err = readAppend(conn, c.id, length, frames)
+		}
+		if errors.Is(err, codec.ErrCorrupt) {
+			return err
+		}
+		if err != nil {
+			return nil
+		}
+		if err := n.holder.room(int64(len(frames))); err != nil {
+			return err
+		}
+		if err := c.exclusive(ctx, func() error { return c.append(f, frames) }); err != nil {
+			return err
+		}
+	}
+}

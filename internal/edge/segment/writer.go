@@ -1,0 +1,266 @@
+package segment
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"tracefold/internal/node/coord"
+)
+
+const (
+	waitForSegment = 3 * time.Second // Append's wait for a segment that can take a frame
+	maxAttempts    = 5
+	minStall       = 150 * time.Millisecond
+	suspectFor     = 10 * time.Second
+	hardCap        = 4 // times RollBytes: the size of a segment that cannot be rolled
+)
+
+// writer appends to one segment at a time, and moves to a spare when that one
+// is old, large or worse placed.
+type writer struct {
+	*env
+	name    string
+	restock chan struct{}
+
+	mu        sync.Mutex
+	open      map[ID]*openSegment // from before its registration until its last stream ends
+	active    *openSegment
+	spares    []*openSegment
+	changed   chan struct{} // closed when a waiter should look again; nil if there is none
+	live      []coord.Member
+	least     int // holders that a segment must have
+	suspects  map[string]time.Time
+	stall     time.Duration // how long a group may wait before it tries other holders
+	isolation isolation
+}
+
+func newWriter(e *env) *writer {
+	return &writer{
+		env: e, name: e.epochPrefix() + strings.ToLower(rand.Text()[:12]), restock: make(chan struct{}, 1),
+		open: map[ID]*openSegment{}, suspects: map[string]time.Time{}, stall: minStall,
+		isolation: isolation{began: make(chan struct{})},
+	}
+}
+
+func (w *writer) append(ctx context.Context, encode func([]byte, bool) []byte) error {
+	for range maxAttempts {
+		g, isolated, err := w.add(ctx, encode)
+		if err != nil {
+			return err
+		}
+		select {
+		case <-g.done:
+		case <-isolated:
+			return ErrUnavailable
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if !errors.Is(g.err, errRetry) {
+			return g.err
+		}
+		retries.Inc()
+	}
+	return ErrUnavailable
+}
+
+// add returns the frame's group, and a channel that is closed if waiting for it is of no use.
+func (w *writer) add(ctx context.Context, encode func([]byte, bool) []byte) (*group, <-chan struct{}, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	// With nothing on its way, a frame goes out to show whether the holders answer again.
+	if w.isolation.certain && (!w.writable() || len(w.active.inFlight) > 0) {
+		return nil, nil, ErrUnavailable
+	}
+	for deadline := time.Now().Add(waitForSegment); !w.writable(); {
+		if !w.wait(ctx, deadline) {
+			if err := ctx.Err(); err != nil {
+				return nil, nil, err
+			}
+			return nil, nil, ErrUnavailable
+		}
+	}
+	g, err := w.active.add(encode)
+	return g, w.isolation.began, err
+}
+
+// wait lets go of the lock until announce, and reports whether it is worth
+// looking again.
+func (w *writer) wait(ctx context.Context, deadline time.Time) bool {
+	if w.life.Err() != nil || !time.Now().Before(deadline) {
+		return false
+	}
+	if w.changed == nil {
+		w.changed = make(chan struct{})
+	}
+	changed := w.changed
+	w.mu.Unlock()
+	defer w.mu.Lock()
+	return sleep(ctx, time.Until(deadline), changed)
+}
+
+func (w *writer) announce() {
+	if w.changed != nil {
+		close(w.changed)
+		w.changed = nil
+	}
+}
+
+// writable reports whether the active segment, new if need be, can take a frame.
+func (w *writer) writable() bool {
+	if s := w.active; s != nil && s.end() >= w.opts.RollBytes {
+		w.review()
+	}
+	if w.active == nil {
+		if w.active = w.bestSpare(); w.active == nil {
+			return false
+		}
+		w.spares = slices.DeleteFunc(w.spares, func(s *openSegment) bool { return s == w.active })
+		signal(w.restock)
+	}
+	return w.active.end()-w.active.acked < maxUnacked
+}
+
+func (w *writer) usable(s *openSegment) bool {
+	return s.ready() >= s.quorum && len(s.replicas) >= w.least
+}
+
+// bestSpare returns nil if no spare is usable.
+func (w *writer) bestSpare() (best *openSegment) {
+	for _, s := range w.spares {
+		if w.usable(s) && (best == nil || w.score(s) > w.score(best)) {
+			best = s
+		}
+	}
+	return best
+}
+
+// score counts the holders of s that there is no reason to move away from.
+// Membership only ever guides such a choice: it is wrong too often, during an
+// election say, to end a stream that works.
+func (w *writer) score(s *openSegment) int {
+	return count(s.replicas, func(r *replica) bool {
+		i := slices.IndexFunc(w.live, func(m coord.Member) bool { return m.ID == r.holder.ID })
+		return r.ready() && i >= 0 && w.penalty(w.live[i]) == 0
+	})
+}
+
+func (w *writer) penalty(m coord.Member) int {
+	switch {
+	case time.Since(w.suspects[m.ID]) < suspectFor:
+		return 2
+	case m.Draining:
+		return 1
+	}
+	return 0
+}
+
+// suspect keeps new segments off m for a while, and reports whether that is news.
+func (w *writer) suspect(m coord.Member) bool {
+	news := time.Since(w.suspects[m.ID]) >= suspectFor
+	w.suspects[m.ID] = time.Now()
+	signal(w.restock)
+	return news
+}
+
+// retire ends appends to s. What it has is still sent and acknowledged.
+func (w *writer) retire(s *openSegment) {
+	if s.retired {
+		return
+	}
+	if w.active == s {
+		w.active = nil
+	}
+	w.spares = slices.DeleteFunc(w.spares, func(spare *openSegment) bool { return spare == s })
+	s.retired = true
+	s.release()
+	s.offerToAll()
+	signal(w.restock)
+	w.announce()
+}
+
+// review retires the active segment if it is time to. The last spare is kept
+// for a failure, so while etcd is down the segment grows instead.
+func (w *writer) review() {
+	s := w.active
+	if s == nil {
+		return
+	}
+	spare := w.bestSpare()
+	due := s.end() >= w.opts.RollBytes || time.Since(s.first) >= w.opts.RollAfter
+	if due && count(w.spares, w.usable) > 1 ||
+		spare != nil && w.score(spare) > w.score(s) ||
+		s.end() >= hardCap*w.opts.RollBytes || len(s.replicas) < w.least {
+		w.retire(s)
+	}
+}
+
+// noteLatency keeps the stall limit well above what a commit takes, so that
+// disks that are all slow are waited for.
+func (w *writer) noteLatency(d time.Duration) {
+	w.stall = max(minStall, 3*d, w.stall-w.stall/16)
+}
+
+// leaveIfStalled moves the waiting frames of s to a spare with other holders.
+// It takes two bad holders to stall a segment that has three.
+func (w *writer) leaveIfStalled(s *openSegment) {
+	if len(s.inFlight) == 0 || time.Since(s.inFlight[0].sent) < w.stall {
+		return
+	}
+	for _, r := range s.replicas {
+		if !r.ended && r.confirmed < s.inFlight[0].end {
+			w.suspect(r.holder)
+		}
+	}
+	if next := w.bestSpare(); next != nil && w.score(next) >= next.quorum {
+		w.stall = min(2*w.stall, replyTimeout)
+		s.giveUp()
+	}
+}
+
+// supervise runs the writer's timeouts. When ctx ends it fails what still waits.
+func (w *writer) supervise(ctx context.Context) {
+	for sleep(ctx, lazyAfter, nil) {
+		w.refresh()
+		w.mu.Lock()
+		for _, s := range w.open {
+			for _, r := range s.replicas {
+				r.check()
+			}
+		}
+		w.review()
+		w.mu.Unlock()
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, s := range w.open {
+		s.giveUp()
+	}
+	w.announce()
+}
+
+// refresh reads the membership.
+func (w *writer) refresh() {
+	live, least := w.cluster.Live(), max(1, min(quorum, w.cluster.Size()))
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(live) != len(w.live) || least != w.least {
+		signal(w.restock)
+	}
+	w.live, w.least = live, least
+}
+
+// lengths returns the acknowledged length of every segment that is still open.
+func (w *writer) lengths() map[ID]int64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	lengths := make(map[ID]int64, len(w.open))
+	for id, s := range w.open {
+		lengths[id] = s.acked
+	}
+	return lengths
+}

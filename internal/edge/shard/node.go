@@ -1,0 +1,145 @@
+// Package shard counts each span and profile once. For each tenure that a node
+// holds, a worker pulls its partitions' slice of every cut, assembles traces,
+// removes duplicates, and fits them into the open window's partial model.
+package shard
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"tracefold/internal/base/background"
+	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/segment"
+	"tracefold/internal/model"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/peer"
+	"tracefold/internal/node/store"
+	"tracefold/internal/span"
+)
+
+var duplicateSpans = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "tracefold_shard_duplicate_spans_total",
+	Help: "Spans that were not counted again: resent, or read a second time after a change of owner.",
+})
+
+var errNotOwner = errors.New("this node does not hold the tenure")
+
+// Config is what the workers of one node share.
+type Config struct {
+	Schedule     cut.Schedule
+	Model        model.Config
+	PendingBytes int // of traces being gathered, for each worker
+	MostLanes    int // workers that the node has cores and memory for
+	// Rate, if not 0, is the most bytes of cuts that a worker reads in a second.
+	Rate int64
+	// OnNotable, if set, hears of traces that would make good exemplars. It must
+	// not block, or keep spans.
+	OnNotable func(span.TraceID, []span.Span, model.Notable)
+}
+
+// Node runs one node's workers, and serves its segments to all workers.
+type Node struct {
+	cfg     Config
+	cluster *coord.Cluster
+	peer    *peer.Node
+	store   *store.Store
+	view    *cut.View
+	slicer  slicer
+
+	mu      sync.Mutex
+	workers map[uint64]*worker // by tenure
+	lanes   int
+}
+
+// New returns a node that serves its peers at once, and works once it is Run.
+func New(cfg Config, cluster *coord.Cluster, p *peer.Node, s *store.Store, segments *segment.Node, view *cut.View) *Node {
+	n := &Node{cfg: cfg, cluster: cluster, peer: p, store: s, view: view, workers: map[uint64]*worker{}, lanes: 1}
+	n.slicer = slicer{segments: segments, queue: background.NewQueue(background.Cores() / 2), splits: splits{kept: map[rangeKey]*split{}}}
+	peer.HandleBytes(p, slicePath, n.slicer.serve)
+	peer.HandleBytes(p, partPath, n.servePart)
+	peer.HandleJSON(p, resultPath, n.serveResult)
+	return n
+}
+
+// Run keeps one worker for each of the node's tenures, until ctx ends.
+func (n *Node) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	for ctx.Err() == nil {
+		snap := n.view.Current()
+		if st := snap.State; st != nil {
+			n.mu.Lock()
+			maps.DeleteFunc(n.workers, func(_ uint64, w *worker) bool {
+				if !w.owns(snap) {
+					w.stop()
+				}
+				return !w.owns(snap)
+			})
+			for _, t := range st.Tenures {
+				if n.workers[t.ID] == nil && t.Session == n.cluster.Self().Session {
+					ctx, stop := context.WithCancel(ctx)
+					w := newWorker(ctx, n, t, snap)
+					n.workers[t.ID], w.stop = w, stop
+					running.Go(func() { background.Do(func() { w.run(ctx, st.Replay) }) })
+				}
+			}
+			n.mu.Unlock()
+		}
+		select {
+		case <-snap.Outdated():
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (n *Node) partial(ctx context.Context, ref Ref) (*partial, error) {
+	n.mu.Lock()
+	w := n.workers[ref.Tenure]
+	n.mu.Unlock()
+	if w == nil {
+		return nil, errNotOwner
+	}
+	return w.partial(ctx, ref.Window)
+}
+
+// Progress is how a node's workers are doing.
+type Progress struct {
+	// Lag is how far the slowest worker is behind the cuts. A new worker's replay
+	// does not count.
+	Lag   time.Duration `json:"-"`
+	Limit int64         `json:"limit,omitempty"` // if not 0, the most bytes a second that the region should take
+	Lanes int           `json:"lanes"`           // how many workers the node's load calls for
+}
+
+// Progress returns the workers' state.
+func (n *Node) Progress() Progress {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	var p Progress
+	var cores float64
+	for _, w := range n.workers {
+		w.mu.Lock()
+		snap := n.view.Current()
+		if backlog := w.pace.backlog(snap); len(backlog) > 0 {
+			p.Lag = max(p.Lag, time.Duration(snap.Last().Time-backlog[0].Since))
+		}
+		p.Limit = cut.Tighter(p.Limit, w.pace.limit(snap))
+		w.mu.Unlock()
+		cores += float64(w.load.Load()) / float64(n.cfg.Schedule.Window)
+	}
+	measured := !slices.ContainsFunc(slices.Collect(maps.Values(n.workers)), func(w *worker) bool { return w.load.Load() == 0 })
+	// A change of lanes costs a replay, so the band in which they stay is wide.
+	if each := cores / float64(n.lanes); measured && (each > 0.7 || each < 0.2) {
+		n.lanes = min(max(int(math.Ceil(cores/0.5)), 1), n.cfg.MostLanes)
+	}
+	p.Lanes = n.lanes
+	return p
+}

@@ -1,0 +1,114 @@
+package shard
+
+import (
+	"cmp"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tracefold/internal/edge/cut"
+)
+
+// pacedRegion is one worker under its own limit, a second at a time.
+type pacedRegion struct {
+	snap   *cut.Snapshot
+	pace   pace
+	credit int64 // bytes that the worker may still read
+	limit  int64
+}
+
+const capacity = 1e6 // bytes a second
+
+// newPacedRegion has a worker that must first replay that many full seconds.
+func newPacedRegion(replay int) *pacedRegion {
+	r := &pacedRegion{snap: &cut.Snapshot{State: &cut.State{Replay: 1}}}
+	for range replay + 1 {
+		r.cut(capacity / 2)
+	}
+	r.pace = newPace(r.snap)
+	return r
+}
+
+func (r *pacedRegion) cut(bytes int64) {
+	r.snap.Cuts = append(r.snap.Cuts, &cut.Cut{Seq: uint64(len(r.snap.Cuts) + 1), Ranges: []cut.Range{{To: bytes}}})
+}
+
+// run offers a load while the worker reads at a speed, and returns the mean and the least that a second took.
+func (r *pacedRegion) run(seconds int, offered, speed int64) (mean, least int64) {
+	least = offered
+	for range seconds {
+		time.Sleep(time.Second)
+		taken := min(offered, cmp.Or(r.limit, offered))
+		mean, least = mean+taken, min(least, taken)
+		r.cut(taken)
+		r.snap.Last().Refused = offered - taken
+		r.credit += speed
+		for c := r.snap.Cut(r.pace.next); c != nil && c.Bytes() <= r.credit; c = r.snap.Cut(r.pace.next) {
+			r.credit -= c.Bytes()
+			r.pace.read(r.snap, c)
+		}
+		if r.pace.unread(r.snap) == 0 {
+			r.credit = 0
+		}
+		r.limit = r.pace.limit(r.snap)
+	}
+	return mean / int64(seconds), least
+}
+
+func TestOverloadIsTakenAtTheSpeedOfTheShard(t *testing.T) {
+	for _, times := range []int64{2, 10} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newPacedRegion(0)
+			if _, least := r.run(500, times*capacity, capacity); least < capacity/4 {
+				t.Errorf("at %d times the capacity, one second took only %d", times, least)
+			}
+			mean, least := r.run(120, times*capacity, capacity)
+			if lag := r.pace.lag(r.snap); mean < 0.95*capacity || least < 0.8*capacity || lag > mostLag {
+				t.Errorf("at %d times the capacity: a mean of %d, a least of %d, and %d cuts behind", times, mean, least, lag)
+			}
+			if _, least := r.run(20, capacity/2, capacity); least < capacity/2 || r.limit != 0 {
+				t.Errorf("after the load fell, a second took %d, and the limit is %d", least, r.limit)
+			}
+		})
+	}
+}
+
+func TestCatchingUpBetweenMergesLetsNoFloodIn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newPacedRegion(0)
+		r.run(500, 10*capacity, capacity)
+		for range 5 {
+			r.run(25, 10*capacity, capacity/5)
+			if mean, _ := r.run(35, 10*capacity, 2*capacity); mean > 2*capacity {
+				t.Fatalf("%d bytes a second were taken", mean)
+			}
+		}
+	})
+}
+
+func TestStuckShardStopsIntakeUntilItMoves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newPacedRegion(0)
+		r.run(60, capacity/2, capacity)
+		if _, least := r.run(mostLag, capacity/2, 0); least < capacity/2 {
+			t.Errorf("a pause of %d s was pushed back", mostLag)
+		}
+		if mean, _ := r.run(300, capacity/2, 0); mean > capacity/100 {
+			t.Errorf("%d bytes a second were taken with nothing read", mean)
+		}
+		if r.run(20, capacity/2, capacity); r.limit != 0 {
+			t.Errorf("still limited to %d", r.limit)
+		}
+	})
+}
+
+func TestReplayLimitsIntakeOnlyIfItDoesNotGain(t *testing.T) {
+	for speed, limited := range map[int64]bool{capacity: false, capacity / 2: true} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newPacedRegion(100)
+			if _, least := r.run(200, capacity/2, speed); least < capacity/2 != limited {
+				t.Errorf("replaying at %d, the least second took %d", speed, least)
+			}
+		})
+	}
+}

@@ -1,0 +1,85 @@
+package supply
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"tracefold/internal/span"
+	"tracefold/internal/span/exact"
+)
+
+// fetch returns, compressed, the region's spans of as many candidates as it can
+// afford, and of the exemplars that other regions chose.
+func (c *courier) fetch(ctx context.Context, candidates []candidate, wanted []exact.Piece, since int64) ([]byte, []exact.Lapse) {
+	affordable := min(c.walks.left/c.walksEach, c.exemplars.left/2/c.bytesEach, exemplarRate*min(c.period, longestPeriod).Seconds())
+	picks := c.ripe(c.chooser.choose(candidates, int(math.Ceil(affordable))))
+	for _, p := range picks {
+		wanted = append(wanted, exact.Piece{Trace: p.Trace, Kinds: p.Kinds})
+		since = min(since, p.Start)
+	}
+	if len(wanted) == 0 {
+		return nil, nil
+	}
+	since = min(since, c.last.Add(-c.cfg.Window).UnixNano()) - int64(exact.Lag) // a sender's clock may be ahead
+	found := c.find(ctx, wanted, search{Since: since, TraceBytes: traceBytes})
+	exact.SortPieces(found.pieces)
+	packed := exact.Compress(found.pieces)
+	for float64(len(packed)) > max(c.exemplars.left, 0) && len(found.pieces) > 0 {
+		found.pieces, found.lapses = dropLargest(found.pieces, found.lapses, c.last.UnixNano())
+		packed = exact.Compress(found.pieces)
+	}
+	c.exemplars.left, c.walks.left = c.exemplars.left-float64(len(packed)), c.walks.left-float64(found.walked)
+	if n := float64(len(picks)); n > 0 {
+		c.walksEach = (c.walksEach+float64(found.walked)/n)/2 + 1
+		c.bytesEach = (c.bytesEach+float64(len(packed))/n)/2 + 1
+	}
+	lapses := slices.DeleteFunc(found.lapses, func(l exact.Lapse) bool { return l.To < since })
+	for i := range lapses {
+		lapses[i].From = max(lapses[i].From, since)
+		lapses[i].Kinds = exact.Exemplar
+	}
+	return packed, lapses
+}
+
+// pick is an exemplar that is not yet fetched.
+type pick struct {
+	waiter
+	walks float64 // set aside for it
+}
+
+// ripe takes new picks, and returns those whose last spans have had time to come.
+func (c *courier) ripe(picks []candidate) (due []candidate) {
+	for _, p := range picks {
+		c.picked = append(c.picked, pick{waiter{p, c.last}, c.walksEach})
+		c.walks.left -= c.walksEach
+	}
+	c.picked = slices.DeleteFunc(c.picked, func(w pick) bool {
+		ready := c.last.Sub(w.since) >= exact.Lag || c.last.Sub(time.Unix(0, w.Start+w.Duration)) > exact.Lag
+		if ready {
+			due = append(due, w.candidate)
+			c.walks.left += w.walks
+		}
+		return ready
+	})
+	return due
+}
+
+// dropLargest removes the traces that are at least of the mean size, and notes it
+// if another region's exemplar was among them.
+func dropLargest(pieces []exact.Piece, lapses []exact.Lapse, now int64) ([]exact.Piece, []exact.Lapse) {
+	sizes := map[span.TraceID]int{}
+	for i, p := range pieces {
+		sizes[p.Trace] += exact.Size(pieces[i : i+1])
+	}
+	mean, followed := exact.Size(pieces)/len(sizes), false
+	pieces = slices.DeleteFunc(pieces, func(p exact.Piece) bool {
+		followed = followed || sizes[p.Trace] >= mean && p.Marks&exact.Follows != 0
+		return sizes[p.Trace] >= mean
+	})
+	if followed {
+		lapses = append(lapses, exact.Lapse{To: now, Why: "the link had no room for all exemplars"})
+	}
+	return pieces, lapses
+}

@@ -1,0 +1,228 @@
+// Package supply is a region's end of real traces. Every node keeps a ring of
+// requests, takes the uniform sample and notes exemplars. The node that ships the
+// models gathers these, and answers the center's recalls, on the link's lane.
+package supply
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tracefold/internal/base/vfs"
+	"tracefold/internal/edge/intake"
+	"tracefold/internal/edge/ring"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/peer"
+	"tracefold/internal/span"
+	"tracefold/internal/span/exact"
+	"tracefold/internal/span/record"
+)
+
+const (
+	// DefaultOneIn is the default of Config.OneIn.
+	DefaultOneIn = 256
+
+	collectPath, findPath = "/real/collect", "/real/find"
+	// poolBytes bounds the sample that waits on one node: its own and its neighbour's.
+	poolBytes = 16 << 20
+	// searches is how many may run on one node at once.
+	searches = 2
+)
+
+// Config is the same on all of a region's nodes, but for the sizes in Ring.
+type Config struct {
+	Ring          ring.Config
+	OneIn         int // the sample keeps at most one trace in so many; negative for none
+	Window        time.Duration
+	BitsPerSecond int64 // of the link
+	// Spooled reports whether models wait for the link. The sample and the exemplars
+	// then wait on their nodes.
+	Spooled func() bool
+}
+
+// Node is one edge node's part. It is safe for concurrent use.
+type Node struct {
+	cfg       Config
+	least     exact.Level
+	cluster   *coord.Cluster
+	peer      *peer.Node
+	ring      *ring.Ring
+	started   int64
+	searching chan struct{}
+	sampled   chan struct{} // fresh has a piece
+	notables  notables
+	roll      roll
+	courier   *courier
+
+	level atomic.Uint32 // the open batch's, or a lower one
+	spans atomic.Int64  // since the last collection
+
+	mu           sync.Mutex
+	open, handed *batch // handed is kept until the center has it
+	fresh        *pool  // not yet mirrored
+}
+
+// batch is the sample of what arrived since some time.
+type batch struct {
+	*pool
+	from  int64
+	token uint64
+}
+
+// New returns a node that answers its peers, and keeps requests once it is Run.
+func New(cfg Config, fs vfs.FS, cluster *coord.Cluster, p *peer.Node) *Node {
+	n := &Node{
+		cfg: cfg, least: exact.LevelOf(cmp.Or(cfg.OneIn, DefaultOneIn)), cluster: cluster, peer: p, ring: ring.New(fs, cfg.Ring),
+		started: time.Now().UnixNano(), searching: make(chan struct{}, searches), sampled: make(chan struct{}, 1), fresh: newPool(0, poolBytes),
+	}
+	n.courier = newCourier(n)
+	n.begin(n.least, n.started)
+	peer.HandleBytes(p, collectPath, n.serveCollect)
+	peer.HandleBytes(p, findPath, n.serveFind)
+	peer.HandleData(p, mirrorPath, n.serveMirror)
+	return n
+}
+
+// Run writes the ring and mirrors the sample until ctx ends.
+func (n *Node) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() { n.ring.Run(ctx) })
+	wg.Go(func() { n.mirror(ctx) })
+	for ctx.Err() == nil {
+		changed := n.cluster.Changed()
+		n.roll.update(n.cluster.Known())
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// OnStored is for intake.Config. It waits for neither disk nor network.
+func (n *Node) OnStored(req intake.Request, b *record.Batch) {
+	n.ring.Add(req, b)
+	n.spans.Add(int64(b.Spans()))
+	level := exact.Level(n.level.Load())
+	b.Extract(func(id span.TraceID) bool { return level.Keeps(id) && n.wants(id) }, func(id span.TraceID, otlp []byte) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		piece := exact.Piece{Trace: id, Kinds: exact.Sample, OTLP: otlp}
+		n.open.add(piece)
+		n.fresh.add(piece)
+		select {
+		case n.sampled <- struct{}{}:
+		default:
+		}
+	})
+}
+
+func (n *Node) wants(id span.TraceID) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.open.wants(id)
+}
+
+func (n *Node) begin(level exact.Level, now int64) {
+	n.open = &batch{newPool(max(level, n.least), poolBytes), now, rand.Uint64()}
+	n.level.Store(uint32(n.open.level))
+}
+
+// collection asks a node for its sample.
+type collection struct {
+	Level     exact.Level // from now on
+	Bytes     int
+	Delivered uint64 // the Token of a report whose sample the center has
+}
+
+// report heads a node's sample.
+type report struct {
+	From       int64
+	Level      exact.Level
+	Token      uint64
+	First      bool // the center has no earlier sample of this run of the node
+	Spans      int64
+	RingSince  int64
+	Candidates []candidate
+}
+
+func (n *Node) serveCollect(_ context.Context, c collection) ([]byte, error) {
+	n.mu.Lock()
+	parts := []*batch{n.open}
+	if n.handed != nil && n.handed.token != c.Delivered {
+		parts = []*batch{n.handed, n.open}
+	}
+	out := &batch{newPool(0, min(c.Bytes, poolBytes)), parts[0].from, n.open.token}
+	for _, part := range parts {
+		out.raise(part.level)
+		out.add(part.pieces...)
+	}
+	n.handed = out
+	n.begin(c.Level, time.Now().UnixNano())
+	n.mu.Unlock()
+
+	since, _ := n.ring.Reach()
+	return exact.PackPlain(report{
+		From: out.from, Level: out.level, Token: out.token, First: out.from == n.started,
+		Spans: n.spans.Swap(0), RingSince: since, Candidates: n.notables.take(),
+	}, out.pieces), nil
+}
+
+// search asks a node for what its ring has of some traces.
+type search struct {
+	IDs               []byte // 16 bytes each
+	Since             int64
+	TraceBytes, Bytes int
+	Within            time.Duration
+}
+
+// finding heads the answer to a search.
+type finding struct {
+	Walked int
+	Since  int64
+	Lapses []exact.Lapse
+}
+
+func (n *Node) serveFind(ctx context.Context, s search) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.Within)
+	defer cancel()
+	select {
+	case n.searching <- struct{}{}:
+		defer func() { <-n.searching }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	want := ring.Search{Since: s.Since, TraceBytes: s.TraceBytes, Bytes: s.Bytes}
+	for id := range slices.Chunk(s.IDs[:len(s.IDs)&^15], 16) {
+		want.Traces = append(want.Traces, span.TraceID(id))
+	}
+	found := n.ring.Find(ctx, want)
+	return exact.PackPlain(finding{found.Walked, found.Since, found.Lapses}, found.Pieces), nil
+}
+
+// Status is how real traces are doing.
+type Status struct {
+	// RecallSeconds is how far back the shortest ring reaches. On a node that is
+	// not shipping, it is that node's own.
+	RecallSeconds int64 `json:"recall_seconds"`
+	// SampleOneIn is the rate of the uniform sample, or 0 if there is none.
+	SampleOneIn int64 `json:"sample_one_in"`
+}
+
+// Status returns this node's view.
+func (n *Node) Status() (s Status) {
+	since, _ := n.ring.Reach()
+	reach := time.Since(time.Unix(0, since))
+	if region := n.courier.reach.Load(); region > 0 {
+		reach = min(reach, time.Duration(region))
+	}
+	s.RecallSeconds = int64(max(reach, 0).Seconds())
+	if level := exact.Level(n.level.Load()); level < exact.None {
+		s.SampleOneIn = 1 << level
+	}
+	return s
+}

@@ -1,0 +1,87 @@
+package spool
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"tracefold/internal/base/clock"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/store"
+)
+
+// Lineage sorts list by window and keeps one entry for each. Where a window was sealed
+// twice, that is the one that a later entry follows, if any does.
+func Lineage[T any](list []T, entry func(T) *Entry) []T {
+	followed := map[string]int{}
+	for _, v := range list {
+		followed[entry(v).Prev] = 1
+	}
+	slices.SortFunc(list, func(v, w T) int {
+		a, b := entry(v), entry(w)
+		if order := a.Start.Compare(b.Start); order != 0 {
+			return order
+		}
+		return followed[b.Hash()] - followed[a.Hash()]
+	})
+	return slices.CompactFunc(list, func(v, w T) bool { return entry(v).Start.Equal(entry(w).Start) })
+}
+
+// orphan is a model that has outlived its entry.
+type orphan struct {
+	Item
+	file store.Orphan
+}
+
+func readOrphans(files []store.Orphan) (list []*orphan) {
+	for _, f := range files {
+		if o := (&orphan{Item{File: f.Name}, f}); format.UnwrapJSON(f.Label, &o.Entry) == nil {
+			list = append(list, o)
+		}
+	}
+	return list
+}
+
+// salvage spools again the models from before the region lost its etcd data. It must
+// run before a new chain begins at start, so that they are shipped first.
+func (s *Spool) salvage(ctx context.Context, start time.Time) error {
+	files, err := s.files.Orphans(ctx, filePrefix)
+	if err != nil {
+		return err
+	}
+	list := Lineage(readOrphans(files), func(o *orphan) *Entry { return &o.Entry })
+	for batch := range slices.Chunk(slices.DeleteFunc(list, func(o *orphan) bool { return !o.Start.Before(start) }), 100) {
+		var ops []coord.Op
+		for _, o := range batch {
+			ops = append(ops, o.file.Op(), coord.Put(o.key(), format.WrapJSON(o.Item)))
+		}
+		if ok, err := s.kv.Txn(ctx, []coord.Cond{coord.Unchanged(headKey, 0)}, ops...); !ok {
+			return errors.Join(errors.New("the models of an earlier spool were not taken over"), err)
+		}
+		slog.Warn("spooled models again that had lost their entries", "from", batch[0].Start, "windows", len(batch))
+	}
+	return nil
+}
+
+// tendOrphans deletes this node's copies of models that the present chain has gone past:
+// those were confirmed, or never committed. It keeps those of any other chain, and those from
+// before a restore, which the region may have forgotten.
+func (s *Spool) tendOrphans(ctx context.Context) {
+	for wait := time.Duration(0); clock.Sleep(ctx, wait); wait = time.Minute {
+		files, _ := s.files.OwnOrphans(ctx, filePrefix)
+		if len(files) == 0 {
+			return
+		}
+		h, headErr := s.head(ctx)
+		restored, err := s.kv.Get(ctx, coord.RestoredKey)
+		var since time.Time
+		_ = since.UnmarshalText(restored.Value) // it is mostly absent
+		for _, o := range readOrphans(files) {
+			if err == nil && headErr == nil && o.First.Equal(h.First) && o.Start.After(since) && o.Start.Before(h.Next) {
+				s.files.Abandon(o.file)
+			}
+		}
+	}
+}

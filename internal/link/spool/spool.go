@@ -1,0 +1,207 @@
+// Package spool keeps a region's sealed windows, in order, until the center
+// confirms them. Entries are in the region's etcd and models in its store, so
+// any node can ship them. See docs/formats/spool.md.
+package spool
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tracefold/internal/base/codec"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/store"
+)
+
+const (
+	headKey     = "spool/head"
+	entryPrefix = "spool/entry/"
+	filePrefix  = "spool/" // in the store
+
+	// A model up to inlineBytes, such as an idle window's, is kept in its entry.
+	inlineBytes = 512
+	// EntryCost is what a window counts for besides its model: about the size
+	// of its entry in etcd.
+	EntryCost = 512
+)
+
+var format = codec.Format{Name: "spool entry", Magic: "TFSP", Version: 1}
+
+// Item is a spooled window.
+type Item struct {
+	Entry
+	File   string `json:",omitempty"` // the model's name in the store
+	Inline []byte `json:",omitempty"` // or the model itself
+}
+
+// Bytes is what the window counts for against the spool's bound. One without data counts
+// for nothing, since a region that pushes back must go on sealing those.
+func (it *Item) Bytes() int64 {
+	if it.Oldest.IsZero() {
+		return 0
+	}
+	return it.ModelBytes + EntryCost
+}
+
+func (it *Item) key() string { return fmt.Sprintf("%s%020d", entryPrefix, it.Start.UnixNano()) }
+
+// head is the end of the chain. It outlives the entries.
+type head struct {
+	First, Next time.Time
+	Hash        string
+	Restored    int64 `json:",omitempty"` // the revision of coord.RestoredKey that an entry has reported
+}
+
+// Spool is one node's handle on its region's spool.
+type Spool struct {
+	kv     coord.KV
+	files  *store.Store
+	region string
+	window time.Duration
+	sealer string
+
+	mu      sync.Mutex
+	items   []*Item // by Start
+	bytes   int64
+	recent  []int64       // the Bytes of the latest windows with data, spooled or not
+	changed chan struct{} // closed when items changes
+}
+
+// New returns the spool of a region whose windows have the given length.
+func New(kv coord.KV, files *store.Store, region string, window time.Duration) *Spool {
+	return &Spool{kv: kv, files: files, region: region, window: window, sealer: rand.Text()[:10], changed: make(chan struct{})}
+}
+
+// Stage stores the windows' models and returns the operations that append the
+// windows to the spool, at most 2*len(windows)+1. Windows must follow each
+// other, and the last one committed, without a gap. The caller commits the
+// operations in one transaction, which must fail if another append has been
+// committed since Stage was called.
+func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error) {
+	if len(windows) == 0 {
+		return nil, nil
+	}
+	h, err := s.head(ctx)
+	if start := windows[0].Start.UTC(); err == nil && h.Hash == "" {
+		h, err = head{First: start, Next: start, Hash: rand.Text()}, s.salvage(ctx, start)
+	}
+	if err != nil {
+		return nil, err
+	}
+	restored, err := s.kv.Get(ctx, coord.RestoredKey)
+	if err != nil {
+		return nil, err
+	}
+	var ops []coord.Op
+	for _, w := range windows {
+		if !w.Start.Equal(h.Next) {
+			return nil, fmt.Errorf("cannot spool window %s: the next one is %s", w.Start.UTC(), h.Next)
+		}
+		it := &Item{Inline: w.Model}
+		if it.Entry, err = Describe(w, s.window, h.First, h.Hash); err != nil {
+			return nil, err
+		}
+		if it.Sealer = s.sealer; h.Restored != restored.Rev && it.Restored.UnmarshalText(restored.Value) == nil {
+			h.Restored = restored.Rev
+		}
+		if ops, err = s.stage(ctx, ops, it); err != nil {
+			return nil, err
+		}
+		h.Next, h.Hash = it.End(), it.Hash()
+	}
+	return append(ops, coord.Put(headKey, format.WrapJSON(h))), nil
+}
+
+// stage appends the operations that spool an item, and moves its model to the store unless that is small.
+func (s *Spool) stage(ctx context.Context, ops []coord.Op, it *Item) ([]coord.Op, error) {
+	if len(it.Inline) > inlineBytes {
+		it.File = fmt.Sprintf("%s%s-%d-%s", filePrefix, s.region, it.Start.Unix(), rand.Text())
+		ref, err := s.files.StageLabelled(ctx, it.File, it.Inline, format.WrapJSON(it.Entry))
+		if err != nil {
+			return nil, fmt.Errorf("spool window %s: %w", it.Start, err)
+		}
+		it.Inline, ops = nil, append(ops, ref.Op())
+	}
+	return append(ops, coord.Put(it.key(), format.WrapJSON(it))), nil
+}
+
+// head reads the end of the chain, which is zero if there is none.
+func (s *Spool) head(ctx context.Context) (h head, err error) {
+	e, err := s.kv.Get(ctx, headKey)
+	if err != nil || e.Rev == 0 {
+		return h, err
+	}
+	err = format.UnwrapJSON(e.Value, &h)
+	return h, err
+}
+
+// Model reads an item's model. The error is store.ErrLost if no copy is left.
+func (s *Spool) Model(ctx context.Context, it *Item) ([]byte, error) {
+	if it.File == "" {
+		return it.Inline, nil
+	}
+	return s.files.Get(ctx, it.File)
+}
+
+// Confirm removes up to 1,000 items that the center has made durable.
+// Removing one twice is harmless.
+func (s *Spool) Confirm(ctx context.Context, items []*Item) error {
+	var ops []coord.Op
+	for _, it := range items {
+		ops = append(ops, coord.Delete(it.key()))
+		if it.File != "" {
+			ops = append(ops, store.DeleteOp(it.File))
+		}
+	}
+	_, err := s.kv.Txn(ctx, nil, ops...)
+	return err
+}
+
+// Usage returns the size of one copy of the spool and the number of windows in
+// it, as Run last saw them.
+func (s *Spool) Usage() (bytes int64, windows int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.bytes, len(s.items)
+}
+
+// Largest returns the most Bytes among the last few windows that had data.
+func (s *Spool) Largest() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Max(append([]int64{0}, s.recent...))
+}
+
+// After waits until the spool has items that start after t, and returns the
+// oldest of them, at most limit.
+func (s *Spool) After(ctx context.Context, t time.Time, limit int) ([]*Item, error) {
+	for {
+		s.mu.Lock()
+		i, found := slices.BinarySearchFunc(s.items, t, compareStart)
+		if found {
+			i++
+		}
+		items, changed := slices.Clone(s.items[i:min(i+limit, len(s.items))]), s.changed
+		s.mu.Unlock()
+		if len(items) > 0 {
+			return items, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func compareStart(it *Item, t time.Time) int { return it.Start.Compare(t) }
+
+// Oldest returns the first items, at most limit, without waiting.
+func (s *Spool) Oldest(limit int) []*Item {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.items[:min(limit, len(s.items))])
+}

@@ -1,0 +1,228 @@
+package regen
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/base/lru"
+	"tracefold/internal/model"
+	"tracefold/internal/model/attrs"
+	"tracefold/internal/model/group"
+	"tracefold/internal/model/stitch"
+	"tracefold/internal/model/tree"
+	"tracefold/internal/span"
+)
+
+// engine is the state of one call.
+type engine struct {
+	ctx     context.Context
+	sources []*source
+	dealer  dealer
+	attrs   *attrs.Dealer
+
+	// Whole trees are mostly read in order, and fragments at random.
+	groups [2]*lru.Cache[groupKey, *groupView]
+	blocks [2]*lru.Cache[blockKey, *dealt]
+	last   *groupView
+	spans  int // dealt so far
+
+	claims map[entryKey]*resolved
+	assembly
+}
+
+// source is a Source with what has been worked out about it.
+type source struct {
+	Source
+	id     uint32
+	seed   uint64
+	home   time.Time // its busiest window
+	length int64     // of a window
+	near   []*source // those that its pieces may join
+	ops    map[uint32]*opView
+	flat   *flatForest
+	// The groups of each window and stitch.Entry, once a claim needs them.
+	entries map[[2]int64][]int
+}
+
+// piece is a tree or fragment of a source.
+type piece struct {
+	source *source
+	number uint32
+}
+
+// flatPiece marks the number of a tree that is dealt from flat rows.
+const flatPiece = 1 << 31
+
+// opView is what each span of an operation needs.
+type opView struct {
+	*span.Op
+	service *model.Service
+	number  int32 // within the service
+}
+
+type groupKey struct {
+	source *source
+	group  int
+}
+
+type blockKey struct {
+	groupKey
+	block int
+}
+
+// groupView is a decoded group.
+type groupView struct {
+	*group.Group
+	groupKey
+	links   stitch.Links // in order of piece
+	first   []uint32     // the number of each block's first piece, and of the piece after the last
+	ops     []*opView
+	windows []int64
+	claims  *resolved
+	calls   map[uint16]*[tree.Places]uint32 // see callsNear
+}
+
+// The spans and bins that the caches hold, for whole trees and for fragments.
+var cacheLimits = [2]int{2 << 20, 12 << 20}
+
+// Reach returns how far apart in time two models may be and still have their pieces joined.
+func Reach(sameRegion bool) time.Duration {
+	if sameRegion {
+		return 15 * time.Minute
+	}
+	return 5 * time.Minute
+}
+
+func newEngine(ctx context.Context, sources []Source, seed uint64, exact bool) *engine {
+	e := &engine{ctx: ctx, attrs: attrs.NewDealer(exact), claims: map[entryKey]*resolved{}}
+	for i, limit := range cacheLimits {
+		e.groups[i], e.blocks[i] = lru.New[groupKey, *groupView](limit), lru.New[blockKey, *dealt](limit)
+	}
+	for _, src := range sources {
+		summary := src.Model.Summary()
+		if len(summary.Windows) == 0 {
+			continue
+		}
+		s := &source{Source: src, seed: xxh3.HashStringSeed(src.Region, src.Model.ID()+stitch.Mix(seed)), ops: map[uint32]*opView{}, length: int64(summary.Window)}
+		s.id, s.home = uint32(s.seed), slices.MaxFunc(summary.Windows, func(a, b model.WindowSummary) int { return cmp.Compare(a.Spans, b.Spans) }).Start
+		e.sources = append(e.sources, s)
+	}
+	slices.SortFunc(e.sources, compareSources)
+	return e
+}
+
+func compareSources(a, b *source) int {
+	return cmp.Or(a.home.Compare(b.home), cmp.Compare(a.Region, b.Region), cmp.Compare(a.Model.ID(), b.Model.ID()))
+}
+
+// near returns the sources whose pieces may join those of s, itself included.
+func (e *engine) near(s *source) []*source {
+	if s.near == nil {
+		for _, other := range e.sources {
+			apart := other.home.Sub(s.home).Abs() - time.Duration(max(s.length, other.length))
+			if apart <= Reach(other.Region == s.Region) {
+				s.near = append(s.near, other)
+			}
+		}
+	}
+	return s.near
+}
+
+func (s *source) catalog() *model.Catalog { return must(s.Model.Catalog()) }
+
+func (s *source) op(number uint32) *opView {
+	v := s.ops[number]
+	if v == nil {
+		op, service, err := s.Model.Op(number)
+		check(err)
+		v = &opView{op, service, int32(number - service.FirstOp)}
+		s.ops[number] = v
+	}
+	return v
+}
+
+// has reports whether a source has a piece of that number.
+func (e *engine) has(p piece) bool {
+	if p.number >= flatPiece {
+		return uint64(p.number-flatPiece) < p.source.flatForest().trees()
+	}
+	return p.source.catalog().GroupOf(p.number) >= 0
+}
+
+func (e *engine) group(s *source, g int) *groupView {
+	if e.last != nil && e.last.groupKey == (groupKey{s, g}) {
+		return e.last
+	}
+	groups := e.groups[bit(s.catalog().Groups[g].Fragment)]
+	v, ok := groups.Get(groupKey{s, g})
+	if !ok {
+		check(e.ctx.Err())
+		read, weight := must(s.Model.Group(g)), 0
+		v = &groupView{Group: read.Group, groupKey: groupKey{s, g}, links: read.Links, first: []uint32{s.catalog().Groups[g].First}, windows: read.Windows(nil)}
+		for b, block := range v.Blocks {
+			v.first, weight = append(v.first, v.first[b]+block.Pieces), weight+4*len(block.Cells)
+		}
+		for _, p := range v.Paths {
+			v.ops = append(v.ops, s.op(p.Op))
+		}
+		groups.Add(v.groupKey, v, weight)
+	}
+	e.last = v
+	return v
+}
+
+// groupOf returns the group of a piece.
+func (e *engine) groupOf(p piece) *groupView {
+	if g := e.last; g != nil && g.source == p.source && p.number >= g.first[0] && p.number < g.first[len(g.Blocks)] {
+		return g
+	}
+	return e.group(p.source, p.source.catalog().GroupOf(p.number))
+}
+
+// tree returns the group and the dealt spans of a piece.
+func (e *engine) tree(p piece) (*groupView, []dealtSpan) {
+	g := e.groupOf(p)
+	b := sort.Search(len(g.Blocks), func(b int) bool { return g.first[b+1] > p.number })
+	key, blocks := blockKey{g.groupKey, b}, e.blocks[bit(g.Fragment)]
+	d, ok := blocks.Get(key)
+	if !ok {
+		check(e.ctx.Err())
+		d = e.dealer.deal(g.Group, &g.Blocks[b], p.source.seed+uint64(g.first[b]))
+		blocks.Add(key, d, len(d.spans)+8)
+		e.spans += len(d.spans)
+	}
+	top := d.tops[p.number-g.first[b]]
+	return g, d.spans[top : top+d.spans[top].size]
+}
+
+func bit(set bool) int {
+	if set {
+		return 1
+	}
+	return 0
+}
+
+// random is a small generator whose sequence never changes.
+type random uint64
+
+func (r *random) next() uint64 {
+	*r++
+	return stitch.Mix(uint64(*r))
+}
+
+// unit returns a number in [0, 1).
+func (r *random) unit() float64 { return float64(r.next()>>11) / (1 << 53) }
+
+func (r *random) below(n int) int { return int(r.next() >> 32 * uint64(n) >> 32) }
+
+func shuffle[T any](r *random, s []T) {
+	for i := len(s) - 1; i > 0; i-- {
+		j := r.below(i + 1)
+		s[i], s[j] = s[j], s[i]
+	}
+}

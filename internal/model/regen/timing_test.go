@@ -1,0 +1,105 @@
+package regen_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"tracefold/internal/model"
+	"tracefold/internal/model/regen"
+	"tracefold/internal/span"
+	"tracefold/internal/tools/fidelity"
+)
+
+// script writes one trace, with times in milliseconds.
+type script struct {
+	*rand.Rand
+	spans []span.Span
+}
+
+// add appends a span and returns its id. end sets the rest.
+func (s *script) add(name string, parent uint64) uint64 {
+	s.spans = append(s.spans, sp(name, span.KindInternal, uint64(len(s.spans)+1), parent, 0, 0))
+	return uint64(len(s.spans))
+}
+
+func (s *script) end(id uint64, start, end float64) {
+	at := epoch.UnixNano() + int64(30*time.Second)
+	s.spans[id-1].Start, s.spans[id-1].End = at+int64(start*1e6), at+int64(end*1e6)
+}
+
+func (s *script) around(median, sigma float64) float64 {
+	return median * math.Exp(sigma*s.NormFloat64())
+}
+
+// chain is a server that calls the next of the services, each on a host with its own clock.
+func (s *script) chain(services string, parent uint64, start float64, skew func() float64) (end float64) {
+	server, clock := s.add(services[:1], parent), skew()
+	end = start + s.around(1, 0.5)
+	if len(services) > 1 {
+		client, from := s.add(services[:2], server), end
+		end = s.chain(services[1:], client, from+0.2, skew) + 0.2
+		s.end(client, from+clock, end+clock)
+	}
+	end += s.around(1, 1)
+	s.end(server, start+clock, end+clock)
+	return end
+}
+
+// fanOut is four parallel calls, and then one more.
+func (s *script) fanOut(median, sigma float64, clock func(float64) float64) {
+	root, end := s.add("root", 0), s.Float64()
+	start := end
+	for i, name := range []string{"a", "b", "b", "b", "b"} {
+		from := start + 0.1 + 0.01*float64(i)
+		if i == 4 {
+			from = end + 0.1
+		}
+		to := from + s.around(median, sigma)
+		s.end(s.add(name, root), clock(from), clock(to))
+		end = max(end, to)
+	}
+	s.end(root, clock(start), clock(end+0.1))
+}
+
+func TestTimingGatesHoldInHardCases(t *testing.T) {
+	exact := func(ms float64) float64 { return ms }
+	for name, c := range map[string]struct {
+		measure string
+		gate    float64
+		write   func(*script)
+	}{
+		"clocks off by about a call": {"critical_path", 0.03, func(s *script) {
+			s.chain("abcde", 0, 0, func() float64 { return 2 * s.NormFloat64() })
+		}},
+		"a clock off by seconds": {"critical_path", 0.03, func(s *script) {
+			s.chain("abcde", 0, 0, func() float64 { return []float64{0, 0, 0, 0, 2000, -2000}[s.IntN(6)] })
+		}},
+		"a clock of milliseconds": {"overlapping", 0.01, func(s *script) {
+			if s.IntN(10) == 0 {
+				s.fanOut(0.8, 0.5, math.Floor)
+			} else {
+				s.fanOut(0.8, 0.5, exact)
+			}
+		}},
+		"one slow call of several": {"critical_path", 0.03, func(s *script) { s.fanOut(10, 0.7, exact) }},
+	} {
+		s, f := &script{Rand: rand.New(rand.NewPCG(1, 2))}, model.NewFitter(model.Config{})
+		sent := fidelity.NewTally(fidelity.Options{Window: time.Minute})
+		for i := range 5000 {
+			s.spans = s.spans[:0]
+			c.write(s)
+			f.AddTrace(span.TraceID{byte(i), byte(i >> 8)}, s.spans)
+			var spans []fidelity.Span
+			for _, one := range s.spans {
+				spans = append(spans, fidelity.Span{Span: one, Region: "r0"})
+			}
+			sent.AddTrace(spans)
+		}
+		rows := system{[]regen.Source{seal(t, "r0", f, model.Budget{})}, sent}.judge(t, regen.Query{})
+		if row := rows[c.measure]; *row.Value > c.gate {
+			t.Errorf("%s: %s is %.3f: %s", name, row.Name, *row.Value, row.Worst)
+		}
+	}
+}

@@ -1,0 +1,50 @@
+// Package access decides who may send data to an edge or query a center, and
+// has the client that the commands ask them with.
+package access
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"crypto/tls"
+	"net/http"
+	"slices"
+	"strings"
+
+	"tracefold/internal/node/pki"
+)
+
+// Guard admits a client that has the token, or a certificate of one of the
+// roles. The zero Guard admits everyone, and is for loopback listeners.
+type Guard struct {
+	Token string
+	Roles []string
+}
+
+// Allow judges an Authorization header, which may hold the token as a bearer
+// token or as a basic password, and the connection's TLS state, which may be nil.
+func (g Guard) Allow(authorization string, state *tls.ConnectionState) bool {
+	if g.Token == "" && g.Roles == nil {
+		return true
+	}
+	if id, ok := pki.Peer(state); ok && slices.Contains(g.Roles, id.Role) {
+		return true
+	}
+	scheme, token, _ := strings.Cut(authorization, " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		_, token, _ = (&http.Request{Header: http.Header{"Authorization": {authorization}}}).BasicAuth()
+	}
+	got, want := sha256.Sum256([]byte(token)), sha256.Sum256([]byte(g.Token))
+	return g.Token != "" && subtle.ConstantTimeCompare(got[:], want[:]) == 1
+}
+
+// Handler answers 401 to the clients that g does not admit.
+func (g Guard) Handler(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !g.Allow(r.Header.Get("Authorization"), r.TLS) {
+			w.Header().Set("WWW-Authenticate", `Basic realm="tracefold: any user name, with the token as the password"`)
+			http.Error(w, "this needs the token or a client certificate", http.StatusUnauthorized)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}

@@ -1,0 +1,91 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"regexp"
+	"strconv"
+	"time"
+
+	"tracefold/internal/model"
+	"tracefold/internal/node/pki"
+)
+
+// minSpoolBytes holds a few windows of one span each.
+const minSpoolBytes = 4 << 10
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+// problems gathers what is wrong with a configuration.
+type problems []error
+
+func (p *problems) need(ok bool, format string, args ...any) {
+	if !ok {
+		*p = append(*p, fmt.Errorf(format, args...))
+	}
+}
+
+func (p *problems) name(field, value string) {
+	p.need(namePattern.MatchString(value), "%s is %q: use 1 to 63 letters, digits, dots, dashes or underscores", field, value)
+}
+
+func (p *problems) address(field, value string) {
+	_, port, err := net.SplitHostPort(value)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	p.need(err == nil, "%s is %q: write it as host:port", field, value)
+}
+
+// Check returns everything that is wrong with n.
+func (n Node) Check() error {
+	var p problems
+	p.name("name", n.Name)
+	p.need(n.DataDir != "", "data_dir is missing")
+	p.need(n.TLS.CA != "" && n.TLS.Cert != "" && n.TLS.Key != "", "tls needs ca, cert and key; `tracefold init` makes them")
+	p.address("peer", n.Peer)
+	p.need(len(n.Voters)%2 == 1, "voters lists %d nodes: it needs an odd number, such as 1, 3 or 5", len(n.Voters))
+	for _, v := range n.Voters {
+		p.name("a voter's name", v.Name)
+		p.address("a voter's peer", v.Peer)
+		p.address("a voter's raft", v.Raft)
+	}
+	p.need(n.Window >= time.Second && n.Window <= 10*time.Minute && n.Window%time.Second == 0,
+		"window is %s: use whole seconds from 1s to 10m", n.Window)
+	p.need(n.Grace >= 0 && n.Grace <= 5*time.Minute, "grace is %s: use 0s to 5m", n.Grace)
+
+	public := [][2]string{{"http", n.HTTP}}
+	switch n.Role {
+	case pki.Edge:
+		public = append(public, [2]string{"otlp_grpc", n.OTLPGRPC})
+		p.name("region", n.Region)
+		p.need(len(n.Centers) > 0, "centers is empty: list the centers' link addresses")
+		for _, addr := range n.Centers {
+			p.address("an entry of centers", addr)
+		}
+		p.need(n.LinkRate == 0 || n.LinkRate >= MinLinkRate, "link_rate is %d bit/s: the least is %dkbit", n.LinkRate, MinLinkRate/1000)
+		p.need(n.SpoolBytes == 0 || n.SpoolBytes >= minSpoolBytes, "spool_bytes is %d: the open windows need at least %d", n.SpoolBytes, minSpoolBytes)
+		p.need(n.MaxError == 0 || n.MaxError >= model.MinError && n.MaxError < 1, "max_error is %v: use a share from %v, such as 0.05", n.MaxError, model.MinError)
+	case pki.Center:
+		p.address("link", n.Link)
+	default:
+		p.need(false, "role is %q: use edge or center", n.Role)
+	}
+	for _, field := range public {
+		p.address(field[0], field[1])
+		p.need(field[1] == "" || Loopback(field[1]) || n.TokenFile != "" || n.TLS.Serve,
+			"%s listens on %s, beyond loopback: set token_file, or tls.serve for client certificates", field[0], field[1])
+	}
+	return errors.Join(p...)
+}
+
+// Loopback reports whether only this machine can reach addr, a host:port.
+func Loopback(addr string) bool {
+	host, _, _ := net.SplitHostPort(addr)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
+// MinLinkRate is the slowest link that works: it must have room for TLS
+// handshakes and heartbeats. A lower rate is raised to it.
+const MinLinkRate = 64_000

@@ -1,0 +1,60 @@
+package coord
+
+import (
+	"context"
+
+	"tracefold/internal/base/clock"
+)
+
+// Lead runs fn whenever this node holds role, until ctx ends. fn's context ends when
+// the role may be lost, but a paused node learns that late: only transactions
+// conditioned on fence are safe. Every run of fn has a fence of its own. If fn
+// returns, the role is given up and any node may take it.
+func (c *Cluster) Lead(ctx context.Context, role string, fn func(ctx context.Context, fence Cond)) {
+	ctx, cancel := within(ctx, c.life)
+	defer cancel()
+	key := rolePrefix + role
+	var (
+		me   presence
+		sure context.Context
+		seen viewEntry
+	)
+	free := func() bool {
+		me, sure, seen = c.session.presence, c.session.sure, c.view[key]
+		return sure.Err() == nil && (seen.rev == 0 || seen.holder == me)
+	}
+	for c.await(ctx, free) {
+		if rev, _ := c.backend.txn(ctx, []Cond{Unchanged(key, seen.rev)}, []Op{me.put(key)}); rev != 0 {
+			term, end := within(ctx, sure)
+			fn(term, Unchanged(key, rev))
+			end()
+			c.resign(sure, key, rev)
+		}
+		clock.Sleep(ctx, retryEvery)
+	}
+}
+
+// resign frees a role, trying for as long as the lease that holds it is sure.
+func (c *Cluster) resign(sure context.Context, key string, rev int64) {
+	ctx, cancel := within(c.life, sure)
+	defer cancel()
+	for ctx.Err() == nil {
+		if _, err := c.Txn(ctx, []Cond{Unchanged(key, rev)}, Delete(key)); err == nil {
+			return
+		}
+		clock.Sleep(ctx, retryEvery)
+	}
+}
+
+// Holder returns the member that holds role, from a cache.
+func (c *Cluster) Holder(role string) (Member, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	holder := c.view[rolePrefix+role].holder
+	for _, m := range c.known {
+		if m.Name == holder.Name {
+			return m, true
+		}
+	}
+	return Member{}, false
+}

@@ -1,0 +1,61 @@
+package coord
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"tracefold/internal/base/vfs"
+)
+
+// etcd ends the process when a write fails. So a voter keeps space in hand, against
+// another program filling the disk.
+const (
+	ballastBytes  = 32 << 20 // given up once the disk is full
+	headroomBytes = 8 << 20  // allocated past the end of the database, for the moments until then
+	startBytes    = 24 << 20 // what etcd needs free to start
+)
+
+// keepRoom holds the ballast while there is space and frees it when there is none.
+// It fails if too little is free even so.
+func (d *disk) keepRoom() error {
+	ballast := filepath.Join(d.dir, "ballast")
+	free, _, err := vfs.OS(d.dir).Space()
+	switch {
+	case err != nil:
+		return err
+	case free > 4*ballastBytes:
+		return allocate(ballast, os.O_CREATE, ballastBytes)
+	case free > startBytes:
+		return nil
+	case os.Remove(ballast) == nil:
+		slog.Warn("the disk is full, so etcd now lives on its reserve", "dir", d.dir)
+		return nil
+	}
+	return fmt.Errorf("the disk is full: etcd needs %d MiB free in %s", startBytes>>20, d.dir)
+}
+
+// reserve is keepRoom for a running etcd. It does what it can.
+func (d *disk) reserve(s *server) {
+	_ = d.keepRoom()
+	_ = allocate(datadir.ToBackendFileName(d.etcdDir()), 0, s.etcd.Server.Backend().Size()+headroomBytes)
+}
+
+// allocate gives a file blocks for size bytes, without changing its length.
+func allocate(path string, flag int, size int64) error {
+	var stat syscall.Stat_t
+	if syscall.Stat(path, &stat) == nil && stat.Blocks*512 >= size {
+		return nil // macOS would add size to what is there
+	}
+	f, err := os.OpenFile(path, os.O_WRONLY|flag, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(fileutil.Preallocate(f, size, false), f.Close())
+}

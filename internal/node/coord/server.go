@@ -1,0 +1,269 @@
+package coord
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"google.golang.org/grpc"
+
+	"tracefold/internal/base/clock"
+	"tracefold/internal/node/peer"
+)
+
+const (
+	etcdPath  = "/coord/etcd"
+	admitPath = "/coord/admit"
+
+	catchUpTimeout = time.Minute
+	defaultHistory = 2 * time.Minute
+)
+
+// history is how long etcd keeps old revisions. Tests shorten it.
+var history = defaultHistory
+
+func init() {
+	wal.SegmentSizeBytes = 8 << 20 // etcd preallocates two, and keeps a few more
+}
+
+// server is a voter's embedded etcd.
+type server struct {
+	etcd *embed.Etcd
+	grpc *grpc.Server
+
+	admitting sync.Mutex
+	admitted  time.Time
+}
+
+// digest is etcd's hash of the revisions that its last compaction went through.
+type digest struct {
+	From, To int64
+	Hash     uint32
+}
+
+func raftURL(addr string) url.URL { return url.URL{Scheme: "https", Host: addr} }
+
+// bindAddr is addr, unless that has a host name, which etcd does not listen on.
+func bindAddr(addr string) string {
+	if host, port, err := net.SplitHostPort(addr); err == nil && host != "localhost" && net.ParseIP(host) == nil {
+		return net.JoinHostPort("0.0.0.0", port)
+	}
+	return addr
+}
+
+func (n *node) etcdConfig() *embed.Config {
+	addr, creds := n.Voters[n.index].RaftAddr, n.Peer.Credentials()
+	cfg := embed.NewConfig()
+	cfg.Name, cfg.Dir = n.Name, n.disk.etcdDir()
+	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = []url.URL{raftURL(bindAddr(addr))}, []url.URL{raftURL(addr)}
+	cfg.ListenClientUrls, cfg.AdvertiseClientUrls = nil, nil
+	cfg.InitialCluster = cfg.InitialClusterFromName(n.Name)
+	group := creds.Identity().GroupName()
+	cfg.PeerTLSInfo = transport.TLSInfo{
+		CertFile: creds.Files().Cert, KeyFile: creds.Files().Key, TrustedCAFile: creds.Files().CA,
+		ClientCertAuth: true, ServerName: group, AllowedHostnames: []string{group}, SkipClientSANVerify: true,
+	}
+	cfg.TlsMinVersion = "TLS1.3"
+	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(n.etcdLogger())
+
+	cfg.TickMs, cfg.ElectionMs = 100, 1000
+	cfg.BackendBatchInterval = time.Second // the log makes writes durable, not this
+	cfg.AutoCompactionMode, cfg.AutoCompactionRetention = embed.CompactorModePeriodic, history.String()
+	cfg.SnapshotCount, cfg.SnapshotCatchUpEntries, cfg.MaxSnapFiles, cfg.MaxWalFiles = 1000, 500, 1, 2
+	cfg.QuotaBackendBytes = -1 // past a quota, etcd refuses every write until an operator steps in
+	cfg.BootstrapDefragThresholdMegabytes = 64
+	cfg.WatchProgressNotifyInterval = 20 * time.Second // so that a quiet watch can resume within history
+	cfg.MaxTxnOps, cfg.MaxRequestBytes = MaxOps+8, 2*MaxTxnBytes
+	// etcd's check refuses changes for 5 s after any reconnection. serveAdmit makes its own.
+	cfg.StrictReconfigCheck, cfg.MaxLearners = false, len(n.Voters)
+	return cfg
+}
+
+func (n *node) startServer(cfg *embed.Config) error {
+	e, err := embed.StartEtcd(cfg)
+	if errors.Is(err, syscall.EADDRINUSE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
+		return fmt.Errorf("%w etcd: %w", errFatal, err)
+	}
+	if err != nil {
+		return fmt.Errorf("starting etcd: %w", err)
+	}
+	s := &server{etcd: e, grpc: v3rpc.Server(e.Server, nil, nil, grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(window))}
+	queue := peer.NewQueue(n.Addr)
+	go func() { _ = s.grpc.Serve(queue) }() // ends with stopServer
+	n.Peer.HandleStream(etcdPath, func(ctx context.Context, conn net.Conn) {
+		ctx, closed := context.WithCancel(ctx)
+		defer closed()
+		if queue.Offer(ctx, notifyingConn{conn, closed}) == nil {
+			<-ctx.Done()
+		}
+	})
+	n.mu.Lock()
+	n.server, n.self.Running = s, true
+	n.mu.Unlock()
+	go func() {
+		<-e.Server.StopNotify()
+		switch {
+		case n.running() != s:
+		case e.Server.IsIDRemoved(uint64(e.Server.MemberID())):
+			n.discard(useless, "its etcd member was removed")
+		default: // etcd also stops when it calls a member that has been replaced
+			n.discard(salvage, "its etcd is out of date about the other members")
+		}
+	}()
+	return nil
+}
+
+type notifyingConn struct {
+	net.Conn
+	closed func()
+}
+
+func (c notifyingConn) Close() error {
+	c.closed()
+	return c.Conn.Close()
+}
+
+func (n *node) running() *server {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.server
+}
+
+func (n *node) stopServer() {
+	n.mu.Lock()
+	s := n.server
+	n.server = nil
+	n.mu.Unlock()
+	if s == nil {
+		return
+	}
+	s.grpc.Stop()
+	// Handing over the lead saves an election, but etcd would wait 7 s for a dead successor.
+	handedOver := make(chan struct{})
+	go func() {
+		defer close(handedOver)
+		_ = s.etcd.Server.TryTransferLeadershipOnShutdown()
+	}()
+	select {
+	case <-handedOver:
+	case <-time.After(farewellTimeout):
+	}
+	s.etcd.Server.HardStop()
+	s.etcd.Close()
+}
+
+func (s *server) describe(r *report, majority int) {
+	etcd := s.etcd.Server
+	voting, member := 0, false
+	for _, m := range etcd.Cluster().Members() {
+		if !m.IsLearner {
+			voting++
+			member = member || m.ID == etcd.MemberID()
+		}
+	}
+	r.Leading = etcd.Leader() == etcd.MemberID()
+	r.Serving = member && etcd.Lead() != 0 && voting >= majority
+	if hashes := etcd.KV().HashStorage().Hashes(); len(hashes) > 0 {
+		h := hashes[len(hashes)-1]
+		r.Digest = digest{h.CompactRevision, h.Revision, h.Hash}
+	}
+}
+
+// hasQuorum proves, with a linearizable read, that there is a quorum and that this member
+// has applied what it committed. A leader's own opinion can be old, if its disk is stuck.
+func (s *server) hasQuorum(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout/2)
+	defer cancel()
+	_, err := s.etcd.Server.Range(ctx, &pb.RangeRequest{Key: []byte(ownPrefix)})
+	return err == nil
+}
+
+// admission is what a voter needs to start as a learner.
+type admission struct {
+	Epoch   int64
+	Members string // as etcd's --initial-cluster
+}
+
+// serveAdmit replaces the member of v, whose etcd is stopped, with a new learner.
+func (n *node) serveAdmit(ctx context.Context, v Voter) (admission, error) {
+	s := n.running()
+	if s == nil {
+		return admission{}, errors.New("etcd is not running here")
+	}
+	s.admitting.Lock()
+	defer s.admitting.Unlock()
+	etcd, u := s.etcd.Server, raftURL(v.RaftAddr)
+	if !s.hasQuorum(ctx) { // and so one without v
+		return admission{}, errUnavailable
+	}
+	members := etcd.Cluster().Members()
+	// Two learners that start together wait for each other's version until a timeout.
+	if time.Since(s.admitted) < 3*time.Second && slices.ContainsFunc(members, func(m *membership.Member) bool { return m.IsLearner }) {
+		return admission{}, errors.New("another voter is joining")
+	}
+	list := []string{v.Name + "=" + u.String()}
+	for _, m := range members {
+		if m.Name != v.Name && m.PeerURLs[0] != u.String() {
+			list = append(list, m.ID.String()+"="+m.PeerURLs[0])
+		} else if _, err := etcd.RemoveMember(ctx, uint64(m.ID)); err != nil {
+			return admission{}, err
+		}
+	}
+	// The ID is a hash of the URL and of this name.
+	learner := membership.NewMemberAsLearner("", types.URLs{u}, newID(v.Name), nil)
+	_, err := etcd.AddMember(ctx, *learner)
+	s.admitted = time.Now()
+	return admission{n.disk.get().Epoch, strings.Join(list, ",")}, err
+}
+
+// catchUp waits until this member has a leader and has applied the log. It has a learner promoted.
+// Each try gets longer, or a large database on a slow network would never arrive.
+func (n *node) catchUp(ctx context.Context) error {
+	n.catchUps++
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(n.catchUps)*catchUpTimeout)
+	defer cancel()
+	s := n.running()
+	etcd := s.etcd.Server
+	for heard := time.Now(); clock.Sleep(ctx, 20*time.Millisecond); {
+		if etcd.Lead() != 0 {
+			heard = time.Now()
+		} else if time.Since(heard) > electionWait {
+			return errors.New("the leader went away while this voter caught up")
+		}
+		// Not ReadyNotify, which comes 7 s late if the member's announcement arrives inside a snapshot.
+		if etcd.Lead() == 0 || !s.hasQuorum(ctx) {
+			continue
+		}
+		if m := etcd.Cluster().Member(etcd.MemberID()); m != nil && !m.IsLearner {
+			return nil
+		}
+		try, cancel := context.WithTimeout(ctx, surveyTimeout)
+		_, _ = etcd.PromoteMember(try, uint64(etcd.MemberID())) // the outcome shows above
+		cancel()
+	}
+	return fmt.Errorf("catching up with etcd: %w", ctx.Err())
+}
+
+// readdress tells etcd this member's address, which differs if the data comes from another host.
+func (s *server) readdress(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	etcd := s.etcd.Server
+	self := membership.Member{ID: etcd.MemberID(), RaftAttributes: membership.RaftAttributes{PeerURLs: etcd.Cfg.PeerURLs.StringSlice()}}
+	_, err := etcd.UpdateMember(ctx, self)
+	return err
+}

@@ -1,0 +1,226 @@
+package coord
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"tracefold/internal/base/clock"
+	"tracefold/internal/node/peer"
+)
+
+// Voter is a node that embeds etcd.
+type Voter struct {
+	Name     string
+	Addr     string // its peer port, through which etcd's clients come too
+	RaftAddr string // the port on which it talks to the other voters' etcd
+}
+
+// Config describes one node and its group.
+type Config struct {
+	Name, Zone string
+	Dir        string // the node's data directory; this package uses Dir/coord
+	Addr       string // its peer port, as the others reach it
+	// Voters is the same on every node. This node is one if its name is listed.
+	Voters []Voter
+	// Peer must be serving already. A voter's credentials must come from pki.Load.
+	Peer *peer.Node
+	// Restart starts the process anew, and does not return. Without it, a failure
+	// inside etcd ends the process.
+	Restart func(reason error) `json:"-"`
+}
+
+func (cfg Config) majority() int { return len(cfg.Voters)/2 + 1 }
+
+// node is the part of a member that exists only with real etcd.
+type node struct {
+	Config
+	index   int // in Voters, or -1
+	disk    *disk
+	cluster *Cluster
+
+	// For the goroutine that starts the node.
+	catchUps int
+	restored bool // see RestoredKey
+
+	mu      sync.Mutex
+	self    report            // the fields that do not come from the disk or the server
+	server  *server           // nil unless this node's etcd runs
+	epoch   int64             // of the group that this run has joined, or 0
+	watched map[string]report // each voter's last report since then
+}
+
+// Start joins the group, and returns once this node is live in it. It waits for as
+// long as the group has no quorum. Whatever state the disk is in, it needs no
+// operator: see docs/coordination.md. The node stays a member until ctx ends.
+func Start(ctx context.Context, cfg Config) (*Cluster, error) {
+	for {
+		c, err := start(ctx, cfg)
+		pause := retryEvery
+		if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) {
+			pause = beatEvery // the disk may mend
+		} else if !errors.Is(err, ErrRejoin) {
+			return c, err
+		}
+		slog.Warn("joining again", "reason", err)
+		if !clock.Sleep(ctx, pause) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func start(ctx context.Context, cfg Config) (*Cluster, error) {
+	if cfg.Name == "" || len(cfg.Voters) == 0 {
+		return nil, errors.New("a node needs a name and at least one voter")
+	}
+	d, err := openDisk(filepath.Join(cfg.Dir, "coord"), cfg.Name)
+	if err != nil {
+		return nil, err
+	}
+	n := &node{Config: cfg, disk: d, watched: map[string]report{}}
+	n.index = slices.IndexFunc(cfg.Voters, func(v Voter) bool { return v.Name == cfg.Name })
+	n.self = report{Name: cfg.Name, Run: newID(cfg.Name), FirstBeat: d.get().Beat}
+	c := newCluster(ctx, nil, Member{Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone, Voter: n.index >= 0}, len(cfg.Voters))
+	n.cluster, c.node = c, n
+
+	err = n.join(c.life)
+	if c.life.Err() != nil {
+		err = context.Cause(c.life)
+	}
+	context.AfterFunc(c.life, func() { _ = c.Wait() })
+	if err != nil {
+		c.end(err)
+		_ = c.Wait() // repeats err
+		return nil, err
+	}
+	return c, nil
+}
+
+func (n *node) join(ctx context.Context) error {
+	enter := n.awaitGroup
+	if n.index >= 0 {
+		enter = n.startVoter
+	}
+	if err := enter(ctx); err != nil {
+		return err
+	}
+	c := n.cluster
+	c.tasks.Go(func() { n.beat(ctx) })
+	client, err := newClient(n)
+	if err != nil {
+		return err
+	}
+	c.backend = client
+	c.tasks.Go(func() { client.probe(ctx) })
+	if err := n.patiently(ctx, func() error { return client.begin(ctx) }); err != nil {
+		return err
+	}
+	if err := n.patiently(ctx, func() error { return n.settleIn(ctx) }); err != nil {
+		return err
+	}
+	var record Entry
+	if err := n.patiently(ctx, func() (err error) { record, err = c.Get(ctx, knownPrefix+n.Name); return err }); err != nil {
+		return err
+	}
+	if s := n.disk.get(); s.Joined && decode[Member](record).ID != s.ID {
+		slog.Warn("the group no longer knows this disk, so the node takes a new identity", "old", s.ID)
+		if err := n.disk.update((*state).renew); err != nil {
+			return err
+		}
+	}
+	s := n.disk.get()
+	c.self.ID = s.ID
+	if c.join(!s.Joined); s.Joined || ctx.Err() != nil {
+		return nil
+	}
+	return n.disk.update(func(s *state) { s.Joined = true })
+}
+
+// RestoredKey is rewritten when the group starts from copies of its voters' directories,
+// and so may have lost whatever it did after they were made. It holds the time, as text.
+const RestoredKey = "restored"
+
+// settleIn makes a copied directory this node's own, once the group knows if it began from copies.
+func (n *node) settleIn(ctx context.Context) error {
+	if n.restored {
+		slog.Warn("the group has started from copies of its voters' directories, which may be out of date")
+		now, _ := time.Now().UTC().MarshalText() // fails only past the year 9999
+		if _, err := n.cluster.Txn(ctx, nil, Put(RestoredKey, now)); err != nil {
+			return err
+		}
+	}
+	if n.disk.get().Birth == n.disk.birth {
+		return nil
+	}
+	return n.disk.update(func(s *state) { s.Birth = n.disk.birth })
+}
+
+// awaitGroup is how a node that is no voter enters: it waits for etcd to serve.
+func (n *node) awaitGroup(ctx context.Context) error {
+	return n.patiently(ctx, func() error {
+		s := n.survey(ctx)
+		if err := n.checkDisk(s); err != nil {
+			return err
+		}
+		i := slices.IndexFunc(s, func(r report) bool { return r.Serving })
+		if i < 0 || len(s) < n.majority() {
+			return fmt.Errorf("%d of %d voters answer, and they have no quorum", len(s), len(n.Voters))
+		}
+		n.setEpoch(s[i].Epoch)
+		return nil
+	})
+}
+
+func (n *node) setEpoch(epoch int64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.epoch = epoch
+}
+
+// Epoch says which founding of the group this is. A later one may lack what an earlier one wrote.
+func (c *Cluster) Epoch() int64 {
+	if c.node == nil {
+		return 0
+	}
+	c.node.mu.Lock()
+	defer c.node.mu.Unlock()
+	return c.node.epoch
+}
+
+// errFatal marks what patiently must not retry.
+var errFatal = errors.New("cannot start")
+
+// patiently repeats step until it succeeds, and says now and then what it waits for.
+func (n *node) patiently(ctx context.Context, step func() error) error {
+	for quiet := time.Now().Add(5 * time.Second); ; {
+		err := step()
+		if err == nil || errors.Is(err, errFatal) {
+			return err
+		}
+		if !clock.Sleep(ctx, retryEvery/2) {
+			return ctx.Err()
+		}
+		if time.Now().After(quiet) {
+			slog.Warn("waiting to join the group", "node", n.Name, "reason", err)
+			quiet = time.Now().Add(30 * time.Second)
+		}
+	}
+}
+
+// release runs once, after every task has ended.
+func (n *node) release() {
+	if client, ok := n.cluster.backend.(*client); ok {
+		client.close(n.cluster.session)
+	}
+	n.stopServer()
+	n.mu.Lock()
+	n.self.Gone = true
+	n.mu.Unlock()
+	n.disk.close()
+}

@@ -1,0 +1,204 @@
+package peer
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"tracefold/internal/base/codec"
+)
+
+const (
+	versionHeader   = "Tracefold-Peer"
+	protocolVersion = "1"
+	causeHeader     = "Tracefold-Cause"
+
+	// MaxMessage is the most bytes of one request or answer.
+	MaxMessage = 1 << 30
+)
+
+// Error is a failure that the other node reported, so that node is alive.
+// errors.Is matches it with the sentinel that the handler's error wrapped.
+type Error struct{ message, cause string }
+
+func (e *Error) Error() string { return e.message }
+
+// Is compares target with the innermost error on the other side, by text.
+func (e *Error) Is(target error) bool { return target.Error() == e.cause }
+
+func remote(err error) *Error {
+	cause := err
+	for errors.Unwrap(cause) != nil {
+		cause = errors.Unwrap(cause)
+	}
+	return &Error{err.Error(), cause.Error()}
+}
+
+type callHandler func(ctx context.Context, request, data []byte) ([]byte, error)
+
+// HandleData serves CallData at path. fn owns data, and its context ends when the
+// caller gives up.
+func HandleData[Req any](n *Node, path string, fn func(ctx context.Context, req Req, data []byte) ([]byte, error)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.calls[path] = func(ctx context.Context, request, data []byte) ([]byte, error) {
+		var req Req
+		if err := json.Unmarshal(request, &req); err != nil {
+			return nil, err
+		}
+		return fn(ctx, req, data)
+	}
+}
+
+// HandleBytes serves CallBytes at path.
+func HandleBytes[Req any](n *Node, path string, fn func(context.Context, Req) ([]byte, error)) {
+	HandleData(n, path, func(ctx context.Context, req Req, _ []byte) ([]byte, error) { return fn(ctx, req) })
+}
+
+// HandleJSON serves CallJSON at path.
+func HandleJSON[Req, Resp any](n *Node, path string, fn func(context.Context, Req) (Resp, error)) {
+	HandleBytes(n, path, func(ctx context.Context, req Req) ([]byte, error) {
+		resp, err := fn(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(resp)
+	})
+}
+
+// CallJSON sends req to the node at addr, and decodes its answer.
+func CallJSON[Req, Resp any](ctx context.Context, n *Node, addr, path string, req Req) (Resp, error) {
+	var resp Resp
+	b, err := CallBytes(ctx, n, addr, path, req)
+	if err == nil {
+		err = json.Unmarshal(b, &resp)
+	}
+	return resp, err
+}
+
+// CallBytes sends req as JSON, and returns the answer's bytes, which the caller owns.
+func CallBytes(ctx context.Context, n *Node, addr, path string, req any) ([]byte, error) {
+	return CallData(ctx, n, addr, path, req, nil)
+}
+
+// CallData is CallBytes with raw bytes beside the request. After an error, data may
+// still be read for a moment, so it must not be reused.
+func CallData(ctx context.Context, n *Node, addr, path string, req any, data []byte) ([]byte, error) {
+	request, err := json.Marshal(req)
+	if err != nil {
+		return nil, err
+	}
+	var answer []byte
+	if handler, _ := n.handlers(path); handler != nil && addr == n.Addr() {
+		answer, err = n.callSelf(ctx, handler, request, data)
+	} else {
+		answer, err = n.call(ctx, addr, path, request, data)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s%s: %w", addr, path, err)
+	}
+	return answer, nil
+}
+
+// callSelf behaves like a remote call: it shares no bytes, and returns when ctx ends
+// even if the handler is stuck on its disk.
+func (n *Node) callSelf(ctx context.Context, handler callHandler, request, data []byte) ([]byte, error) {
+	if n.life.Err() != nil {
+		return nil, net.ErrClosed
+	}
+	var answer []byte
+	done := make(chan error, 1)
+	data = bytes.Clone(data)
+	go func() {
+		b, err := handler(ctx, request, data)
+		answer = bytes.Clone(b)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		if err != nil {
+			return nil, remote(err)
+		}
+		return answer, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func newRequest(ctx context.Context, addr, path string, body io.Reader) (*http.Request, error) {
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+addr+path, body)
+	if err == nil {
+		r.Header.Set(versionHeader, protocolVersion)
+		r.Header.Set("User-Agent", "")
+	}
+	return r, err
+}
+
+func (n *Node) call(ctx context.Context, addr, path string, request, data []byte) ([]byte, error) {
+	head := codec.AppendBytes(nil, request)
+	var body io.Reader = bytes.NewReader(head) // net/http sends this type in one write with the header
+	if len(data) > 0 {
+		body = io.MultiReader(body, bytes.NewReader(data))
+	}
+	r, err := newRequest(ctx, addr, path, body)
+	if err != nil {
+		return nil, err
+	}
+	r.ContentLength = int64(len(head) + len(data))
+	resp, err := n.client.Transport.RoundTrip(r)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return nil, readError(resp)
+	}
+	return readBody(resp.Body, resp.ContentLength)
+}
+
+func readError(resp *http.Response) error {
+	message, _ := io.ReadAll(io.LimitReader(resp.Body, 4096))
+	cause, _ := url.QueryUnescape(resp.Header.Get(causeHeader))
+	return &Error{strings.TrimSpace(string(message)), cause}
+}
+
+func readBody(r io.Reader, length int64) ([]byte, error) {
+	if length < 0 || length > MaxMessage {
+		return nil, fmt.Errorf("a message must state its length, of at most %d bytes", MaxMessage)
+	}
+	b := make([]byte, length)
+	_, err := io.ReadFull(r, b)
+	return b, err
+}
+
+func (n *Node) serveCall(w http.ResponseWriter, r *http.Request, handler callHandler) {
+	body, err := readBody(r.Body, r.ContentLength)
+	if err == nil {
+		body, err = handler.decode(r.Context(), body)
+	}
+	if err != nil {
+		w.Header().Set(causeHeader, url.QueryEscape(remote(err).cause))
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	w.Header()["Content-Type"], w.Header()["Date"] = nil, nil
+	n.inTurn(r.Context(), len(body), func() { _, _ = w.Write(body) }) // the caller sees a failure as a short answer
+}
+
+func (h callHandler) decode(ctx context.Context, body []byte) ([]byte, error) {
+	r := codec.NewReader(body)
+	request := r.Bytes()
+	if r.Err() != nil {
+		return nil, r.Err()
+	}
+	return h(ctx, request, r.Take(r.Len()))
+}

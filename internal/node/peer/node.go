@@ -1,0 +1,197 @@
+// Package peer carries calls and streams between the nodes of one group (a region,
+// or the center), as HTTP/1.1 over mutual TLS. Certificates of other groups are
+// refused in the handshake.
+//
+// A call has no timeout but its context's, and is never retried. After an error it
+// may or may not have run.
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"tracefold/internal/node/pki"
+)
+
+const handshakeTimeout = 10 * time.Second
+
+// Node is one node's end of the group's network. Handlers may be added, or
+// replaced, while it serves. Paths start with a slash.
+type Node struct {
+	network Network
+	creds   *pki.Credentials
+	mux     *http.ServeMux
+	client  *http.Client
+	life    context.Context // ends when serving does
+	stop    context.CancelFunc
+	turns   chan struct{} // to send large answers
+
+	mu      sync.RWMutex
+	addr    string
+	calls   map[string]callHandler
+	streams map[string]func(context.Context, net.Conn)
+}
+
+// New returns a node that does not listen yet. creds may be nil on a Mem network
+// only, which then runs without TLS.
+func New(network Network, creds *pki.Credentials) *Node {
+	if _, simulated := network.(memHost); creds == nil && !simulated {
+		panic("peer: a real network needs credentials")
+	}
+	n := &Node{network: network, creds: creds, mux: http.NewServeMux(), turns: make(chan struct{}, bulkAnswers),
+		calls: map[string]callHandler{}, streams: map[string]func(context.Context, net.Conn){}}
+	n.life, n.stop = context.WithCancel(context.Background())
+	n.client = &http.Client{Transport: &http.Transport{
+		DialContext:         n.dialURL,
+		MaxIdleConnsPerHost: 16,
+		IdleConnTimeout:     150 * time.Second,
+		DisableCompression:  true,
+	}}
+	return n
+}
+
+// Handle serves plain HTTP requests, with the patterns of http.ServeMux.
+func (n *Node) Handle(pattern string, h http.Handler) { n.mux.Handle(pattern, h) }
+
+// Client reaches other nodes' Handle routes at "http://" + addr + path. It adds the TLS itself.
+func (n *Node) Client() *http.Client { return n.client }
+
+// Start listens on addr, and serves in the background until ctx ends. Then it closes
+// every connection, in and out, for good.
+func (n *Node) Start(ctx context.Context, addr string) error {
+	_, err := n.start(ctx, addr)
+	return err
+}
+
+// Serve is Start, but returns only once ctx has ended and the address is free.
+func (n *Node) Serve(ctx context.Context, addr string) error {
+	done, err := n.start(ctx, addr)
+	if err != nil {
+		return err
+	}
+	return <-done
+}
+
+func (n *Node) start(ctx context.Context, addr string) (<-chan error, error) {
+	listener, err := n.network.Listen(addr)
+	if err != nil {
+		return nil, err
+	}
+	n.mu.Lock()
+	n.addr = listener.Addr().String()
+	n.mu.Unlock()
+	if n.creds != nil {
+		listener = tls.NewListener(listener, n.creds.ServerTLS(n.creds.Identity().SameGroup))
+	}
+	server := &http.Server{
+		Handler:           http.HandlerFunc(n.route),
+		BaseContext:       func(net.Listener) context.Context { return n.life },
+		ConnContext:       func(ctx context.Context, conn net.Conn) context.Context { n.narrow(conn); return ctx },
+		ReadHeaderTimeout: handshakeTimeout,
+		IdleTimeout:       5 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+	}
+	context.AfterFunc(ctx, func() {
+		n.stop()
+		_ = server.Close()
+		n.client.CloseIdleConnections()
+	})
+	done := make(chan error, 1)
+	go func() {
+		err := server.Serve(listener)
+		if errors.Is(err, http.ErrServerClosed) {
+			err = nil
+		}
+		done <- err
+	}()
+	return done, nil
+}
+
+// Addr returns the address that the node listens on, or "". Calls to it skip the network.
+func (n *Node) Addr() string {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return n.addr
+}
+
+// Credentials returns what New was given.
+func (n *Node) Credentials() *pki.Credentials { return n.creds }
+
+func (n *Node) handlers(path string) (callHandler, func(context.Context, net.Conn)) {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return n.calls[path], n.streams[path]
+}
+
+func (n *Node) route(w http.ResponseWriter, r *http.Request) {
+	call, stream := n.handlers(r.URL.Path)
+	switch version := r.Header.Get(versionHeader); {
+	case call == nil && stream == nil:
+		n.mux.ServeHTTP(w, r)
+	case version != protocolVersion:
+		http.Error(w, "this node speaks peer protocol "+protocolVersion+", not "+version, http.StatusBadRequest)
+	case call != nil:
+		n.serveCall(w, r, call)
+	default:
+		n.serveStream(w, stream)
+	}
+}
+
+// dial returns an authenticated connection, which is closed when the node stops.
+func (n *Node) dial(ctx context.Context, addr string, forCalls bool) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	defer context.AfterFunc(n.life, cancel)()
+	raw, err := n.network.Dial(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	if forCalls {
+		n.narrow(raw)
+	}
+	conn := n.own(raw)
+	if n.creds == nil {
+		return conn, nil
+	}
+	secure := tls.Client(conn, n.creds.ClientTLS(n.creds.Identity()))
+	if err := secure.HandshakeContext(ctx); err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	return abruptTLS{secure}, nil
+}
+
+// own makes conn close when the node stops.
+func (n *Node) own(conn net.Conn) net.Conn {
+	return ownedConn{conn, context.AfterFunc(n.life, func() { _ = conn.Close() })}
+}
+
+type ownedConn struct {
+	net.Conn
+	release func() bool
+}
+
+func (c ownedConn) Close() error {
+	c.release()
+	return c.Conn.Close()
+}
+
+// abruptTLS closes without TLS's farewell, whose write can wait 5 s on a paused peer.
+type abruptTLS struct{ *tls.Conn }
+
+func (c abruptTLS) Close() error { return c.NetConn().Close() }
+
+// dialURL removes the default port that net/http adds to a Mem address without one.
+func (n *Node) dialURL(ctx context.Context, _, addr string) (net.Conn, error) {
+	if host, simulated := n.network.(memHost); simulated && !host.knows(addr) {
+		addr = strings.TrimSuffix(addr, ":80")
+	}
+	return n.dial(ctx, addr, true)
+}

@@ -1,0 +1,154 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/base/codec"
+	"tracefold/internal/base/vfs"
+)
+
+// copies is the inventory of this node's disk. A copy is listed once it is durable.
+type copies struct {
+	disk vfs.FS
+
+	mu    sync.Mutex
+	held  map[uint64]held
+	busy  map[uint64]chan struct{} // being written or removed; closed when done
+	bytes int64
+}
+
+type held struct {
+	size   int64
+	ticket Ticket
+}
+
+func newCopies(disk vfs.FS) *copies {
+	return &copies{disk: disk, held: map[uint64]held{}, busy: map[uint64]chan struct{}{}}
+}
+
+func (c *copies) load() error {
+	if err := c.disk.MkdirAll(dir); err != nil {
+		return err
+	}
+	files, err := c.disk.List(dir)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, f := range files {
+		if id, err := strconv.ParseUint(f.Name, 16, 64); err == nil {
+			c.held[id] = held{size: f.Size}
+			c.bytes += f.Size
+		} else if strings.HasSuffix(f.Name, vfs.TempSuffix) {
+			_ = c.disk.Remove(dir + "/" + f.Name) // the next start tries again
+		}
+	}
+	// A process that was killed may have left names that are not durable yet.
+	return errors.Join(err, c.disk.SyncDir(dir))
+}
+
+// setTickets gives the copies of earlier runs a ticket that outlasts their own.
+func (c *copies) setTickets(t Ticket) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for id, h := range c.held {
+		c.held[id] = held{h.size, t}
+	}
+}
+
+func (c *copies) ids() []uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Collect(maps.Keys(c.held))
+}
+
+func (c *copies) has(id uint64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, ok := c.held[id]
+	return ok
+}
+
+func (c *copies) usage() (bytes int64, files int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.bytes, len(c.held)
+}
+
+func (c *copies) expired(ts tickets) (ids []uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for id, h := range c.held {
+		if ts.expired(h.ticket) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// claim waits until nobody else changes the copy of id.
+func (c *copies) claim(id uint64) (release func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.busy[id] != nil {
+		done := c.busy[id]
+		c.mu.Unlock()
+		<-done
+		c.mu.Lock()
+	}
+	done := make(chan struct{})
+	c.busy[id] = done
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.busy, id)
+		close(done)
+	}
+}
+
+// write makes a durable copy, unless there is one.
+func (c *copies) write(o Object, t Ticket, content []byte) error {
+	if int64(len(content)) != o.Size || xxh3.Hash(content) != o.Sum {
+		return fmt.Errorf("%w: the content does not match its checksum", codec.ErrCorrupt)
+	}
+	defer c.claim(o.ID)()
+	if c.has(o.ID) {
+		return nil
+	}
+	if err := checkRoom(c.disk, o.diskSize()); err != nil {
+		return err
+	}
+	if err := writeCopy(c.disk, o, content); err != nil {
+		_ = c.disk.Remove(path(o.ID)) // it exists if only the directory's sync failed
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.held[o.ID] = held{o.diskSize(), t}
+	c.bytes += o.diskSize()
+	return nil
+}
+
+// remove deletes a copy, and reports whether there was one.
+func (c *copies) remove(id uint64) bool {
+	defer c.claim(id)()
+	c.mu.Lock()
+	h, ok := c.held[id]
+	delete(c.held, id)
+	c.bytes -= h.size
+	c.mu.Unlock()
+	if ok {
+		if err := c.disk.Remove(path(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			slog.Warn("cannot delete a stored copy", "err", err)
+		}
+	}
+	return ok
+}

@@ -1,0 +1,129 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"syscall"
+
+	"tracefold/internal/base/background"
+	"tracefold/internal/base/codec"
+	"tracefold/internal/base/vfs"
+)
+
+// A copy on disk is a header, one checksum for each block, and the content.
+const (
+	dir        = "store"
+	blockSize  = 8 << 10
+	headerSize = codec.Overhead + 32
+)
+
+var fileFormat = codec.Format{Name: "store file", Magic: "TFSF", Version: 1}
+
+func path(id uint64) string { return fmt.Sprintf("%s/%016x", dir, id) }
+
+func blocks(size int64) int64 { return (size + blockSize - 1) / blockSize }
+
+func (o Object) contentOffset() int64 { return headerSize + 4*blocks(o.Size) }
+func (o Object) diskSize() int64      { return o.contentOffset() + o.Size }
+
+func (o Object) header() []byte {
+	var b []byte
+	for _, v := range []uint64{o.ID, o.Sum, uint64(o.Size), uint64(o.LabelSize)} {
+		b = binary.LittleEndian.AppendUint64(b, v)
+	}
+	return fileFormat.Wrap(nil, b)
+}
+
+func readHeader(disk vfs.FS, id uint64) (Object, error) {
+	f, err := disk.Open(path(id))
+	if err != nil {
+		return Object{}, err
+	}
+	defer f.Close()
+	b := make([]byte, headerSize)
+	if err := readFull(f, b, 0); err != nil {
+		return Object{}, err
+	}
+	body, err := fileFormat.Unwrap(b)
+	r := codec.NewReader(body)
+	o := Object{ID: r.Uint64(), Sum: r.Uint64(), Size: int64(r.Uint64()), LabelSize: int64(r.Uint64())}
+	if err == nil && (o.ID != id || !o.valid()) {
+		err = fmt.Errorf("%w: %s has the header of another file", codec.ErrCorrupt, path(id))
+	}
+	return o, err
+}
+
+// appendSums appends the checksums of content, which starts at the given block. They
+// depend on the object and the position, so that misplaced blocks are noticed too.
+func (o Object) appendSums(dst []byte, block int64, content []byte) []byte {
+	for ; len(content) > 0; block++ {
+		n := min(len(content), blockSize)
+		dst = binary.LittleEndian.AppendUint32(dst, codec.Checksum(content[:n])+uint32(o.ID)+uint32(block))
+		content = content[n:]
+	}
+	return dst
+}
+
+func writeCopy(disk vfs.FS, o Object, content []byte) (err error) {
+	background.Do(func() { err = vfs.WriteAtomic(disk, path(o.ID), o.appendSums(o.header(), 0, content), content) })
+	return err
+}
+
+// readCopy returns n verified bytes at offset, which must lie within o. A read from
+// the first block checks the header too.
+func readCopy(disk vfs.FS, o Object, offset, n int64) ([]byte, error) {
+	f, err := disk.Open(path(o.ID))
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	first, last := offset/blockSize, blocks(offset+n)
+	content := make([]byte, min(last*blockSize, o.Size)-first*blockSize)
+	if err := readFull(f, content, o.contentOffset()+first*blockSize); err != nil {
+		return nil, err
+	}
+	var want []byte
+	at := headerSize + 4*first
+	if first == 0 {
+		want, at = o.header(), 0
+	}
+	want = o.appendSums(want, first, content)
+	got := make([]byte, len(want))
+	if err := readFull(f, got, at); err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(got, want) {
+		return nil, fmt.Errorf("%w: a checksum of %s does not match", codec.ErrCorrupt, path(o.ID))
+	}
+	return content[offset-first*blockSize:][:n:n], nil
+}
+
+func readFull(f vfs.File, b []byte, offset int64) error {
+	n, err := f.ReadAt(b, offset)
+	if n == len(b) {
+		return nil
+	}
+	if errors.Is(err, io.EOF) {
+		return fmt.Errorf("%w: the file is cut short", codec.ErrCorrupt)
+	}
+	return err
+}
+
+// ruined tells a copy that is gone or damaged from an error that may pass. An I/O
+// error counts as passing, since deleting on it could destroy a good last copy.
+func ruined(err error) bool {
+	return errors.Is(err, codec.ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
+}
+
+// checkRoom keeps a twentieth of the disk, up to 512 MiB, free for etcd.
+func checkRoom(disk vfs.FS, size int64) error {
+	free, total, err := disk.Space()
+	if err == nil && free-size < min(total/20, 512<<20) {
+		err = fmt.Errorf("%d bytes are free: %w", free, syscall.ENOSPC)
+	}
+	return err
+}

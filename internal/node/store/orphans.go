@@ -1,0 +1,156 @@
+package store
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"tracefold/internal/base/clock"
+	"tracefold/internal/base/codec"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/peer"
+)
+
+const (
+	orphansPath = "/store/orphans"
+
+	// After a start, nodes that the group has forgotten get gatherFor to turn up, and known ones awaitFor.
+	gatherFor, awaitFor = 10 * time.Second, 30 * time.Second
+)
+
+// Orphan is a labelled file that had no name when its holders started. Its name may
+// have been deleted, or never given, or lost with etcd's data. Only the file's owner can
+// tell which, so the store keeps it until it is named again or abandoned.
+type Orphan struct {
+	Ref   // with the name that it was staged for
+	Label []byte
+}
+
+// findOrphans reads the labels of the copies that had no name at the start. A copy that
+// it cannot read stays an orphan, and one without a label is left to its ticket.
+func (s *Store) findOrphans() {
+	defer close(s.searched)
+	s.mu.RLock()
+	ids := slices.Collect(maps.Keys(s.orphans))
+	s.mu.RUnlock()
+	for _, id := range ids {
+		o, err := s.readLabel(id)
+		if err != nil {
+			slog.Warn("a stored copy has no name and cannot be read; it is kept", "file", path(id), "err", err)
+			continue
+		}
+		s.mu.Lock()
+		if _, still := s.orphans[id]; still && o.LabelSize > 0 {
+			s.orphans[id] = o
+		} else {
+			delete(s.orphans, id)
+		}
+		s.mu.Unlock()
+	}
+}
+
+func (s *Store) readLabel(id uint64) (o Orphan, err error) {
+	if o.Object, err = readHeader(s.copies.disk, id); err != nil || o.LabelSize == 0 {
+		return o, err
+	}
+	b, err := readCopy(s.copies.disk, o.Object, o.DataSize(), o.LabelSize)
+	if err != nil {
+		return o, err
+	}
+	r := codec.NewReader(b)
+	o.Name, o.Label = r.Text(), []byte(r.Text())
+	return o, r.Err()
+}
+
+// OwnOrphans returns the orphans on this node whose names start with one of prefixes.
+func (s *Store) OwnOrphans(ctx context.Context, prefixes ...string) (list []Orphan, err error) {
+	select {
+	case <-s.searched:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	self := s.cluster.Self().ID
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for id, o := range s.orphans {
+		if s.copies.has(id) && slices.ContainsFunc(prefixes, func(p string) bool { return strings.HasPrefix(o.Name, p) }) {
+			o.Holders, o.Ticket = []string{self}, s.tickets.newest()
+			list = append(list, o)
+		}
+	}
+	return list, nil
+}
+
+// Abandon deletes this node's copy of an orphan.
+func (s *Store) Abandon(o Orphan) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.orphans, o.ID)
+	s.deleted = append(s.deleted, o.ID)
+}
+
+// Orphans is OwnOrphans for the whole group. Just after a start it waits for the other nodes.
+func (s *Store) Orphans(ctx context.Context, prefixes ...string) ([]Orphan, error) {
+	for {
+		list, answered := s.gather(ctx, prefixes)
+		up := time.Since(s.started)
+		if ctx.Err() == nil && (up > awaitFor || answered >= s.cluster.Size() && (len(list) == 0 || up > gatherFor)) {
+			return list, nil
+		}
+		if !clock.Sleep(ctx, time.Second) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (s *Store) gather(ctx context.Context, prefixes []string) (list []Orphan, answered int) {
+	live := s.cluster.Live()
+	answers := make([][]Orphan, len(live))
+	failed := make([]error, len(live))
+	var asks sync.WaitGroup
+	for i, m := range live {
+		asks.Go(func() {
+			ctx, cancel := whileLive(ctx, s.cluster, m)
+			defer cancel()
+			answers[i], failed[i] = peer.CallJSON[[]string, []Orphan](ctx, s.node, m.Addr, orphansPath, prefixes)
+		})
+	}
+	asks.Wait()
+	at := map[uint64]int{}
+	for i, answer := range answers {
+		if failed[i] == nil {
+			answered++
+		}
+		for _, o := range answer {
+			if j, ok := at[o.ID]; ok {
+				list[j].Holders = append(list[j].Holders, o.Holders...)
+			} else {
+				at[o.ID], list = len(list), append(list, o)
+			}
+		}
+	}
+	return list, answered
+}
+
+// whileLive returns a context that ends once m has lost its lease, or after five minutes.
+// A node that holds many orphans may take long to read their labels.
+func whileLive(ctx context.Context, cluster *coord.Cluster, m coord.Member) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
+	go func() {
+		for clock.Sleep(ctx, time.Second) {
+			if !slices.Contains(cluster.Live(), m) {
+				cancel()
+			}
+		}
+	}()
+	return ctx, cancel
+}
+
+// ReadOrphan returns an orphan's data.
+func (s *Store) ReadOrphan(ctx context.Context, o Orphan) ([]byte, error) {
+	return s.read(ctx, o.request(o.Name, 0, MaxSize), o.Holders)
+}

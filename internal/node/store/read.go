@@ -1,0 +1,191 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/peer"
+)
+
+const (
+	readPath = "/store/read"
+
+	// awayTimeout bounds a read from a node without a lease, which may still serve.
+	awayTimeout = time.Second
+)
+
+var errNoCopy = errors.New("this node has no copy of the file")
+
+type readRequest struct {
+	Name string
+	Object
+	Offset, Length int64
+}
+
+func newReadRequest(name string, o Object, offset, n int64) readRequest {
+	offset = min(offset, o.Size)
+	return readRequest{name, o, offset, min(n, o.Size-offset)}
+}
+
+// request asks for a range of the data, and so leaves out the label.
+func (o Object) request(name string, offset, n int64) readRequest {
+	return newReadRequest(name, o, offset, max(min(n, o.DataSize()-offset), 0))
+}
+
+// Get returns a whole file, verified, from this node's copy or another's. Its error
+// wraps ErrNotFound, ErrAway or ErrLost, unless ctx ended or etcd did not answer.
+func (s *Store) Get(ctx context.Context, name string) ([]byte, error) {
+	return s.ReadAt(ctx, name, 0, MaxSize)
+}
+
+// ReadAt is Get for the n bytes at offset. It returns fewer if the file ends first.
+func (s *Store) ReadAt(ctx context.Context, name string, offset, n int64) ([]byte, error) {
+	if offset < 0 || n < 0 {
+		return nil, fmt.Errorf("reading %s: negative offset or length", name)
+	}
+	if err := s.wait(ctx); err != nil {
+		return nil, err
+	}
+	s.mu.RLock()
+	r, cached := s.records[name]
+	s.mu.RUnlock()
+	if cached {
+		if b, err := s.read(ctx, r.request(name, offset, n), r.holders); err == nil {
+			return b, nil
+		}
+	}
+	b, err := s.search(ctx, name, offset, n)
+	if err != nil {
+		return nil, fmt.Errorf("reading %s: %w", name, err)
+	}
+	return b, nil
+}
+
+// read tries this node, and then the holders that the cache says are live.
+func (s *Store) read(ctx context.Context, req readRequest, holders []string) ([]byte, error) {
+	if b, err := s.serveRead(ctx, req); err == nil {
+		return b, nil
+	}
+	nodes := slices.DeleteFunc(s.cluster.Live(), func(m coord.Member) bool { return !slices.Contains(holders, m.ID) })
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return s.fetch(ctx, req, nodes, 1)
+}
+
+// search reads without the caches. If no holder delivers, it asks every live node,
+// because one that came back under a new ID may not have claimed its copies yet.
+func (s *Store) search(ctx context.Context, name string, offset, n int64) ([]byte, error) {
+	r, err := s.lookup(ctx, name)
+	for err == nil {
+		req := r.request(name, offset, n)
+		var b []byte
+		if b, err = s.askAll(ctx, req, r.holders); !errors.Is(err, ErrLost) {
+			return b, err
+		}
+		// The copies may have moved, or been deleted, while we asked.
+		asked := r.rev
+		if r, err = s.lookup(ctx, name); err == nil && r.rev == asked {
+			return nil, ErrLost
+		}
+	}
+	return nil, err
+}
+
+func (s *Store) lookup(ctx context.Context, name string) (record, error) {
+	e, err := s.cluster.Get(ctx, filePrefix+name)
+	if err != nil {
+		return record{}, err
+	}
+	if e.Rev == 0 {
+		return record{}, ErrNotFound
+	}
+	return decodeRecord(e)
+}
+
+func (s *Store) askAll(ctx context.Context, req readRequest, holders []string) ([]byte, error) {
+	if b, err := s.serveRead(ctx, req); err == nil {
+		return b, nil
+	}
+	members, err := s.cluster.Members(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var listed, others []coord.Member
+	for _, m := range members {
+		if slices.Contains(holders, m.ID) {
+			listed = append(listed, m)
+		} else if m.Session != "" {
+			others = append(others, m)
+		}
+	}
+	b, err := s.fetch(ctx, req, listed, 1)
+	if errors.Is(err, ErrLost) {
+		return s.fetch(ctx, req, others, len(others))
+	}
+	return b, err
+}
+
+// fetch returns the first answer of nodes. The error is ErrLost only if each of them
+// said that it has no copy.
+func (s *Store) fetch(ctx context.Context, req readRequest, nodes []coord.Member, width int) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var denials atomic.Int64
+	answers, err := hedge(ctx, nodes, width, 1, patience(req.Length), func(m coord.Member) ([]byte, error) {
+		limit := timeout(req.Length)
+		if m.Session == "" {
+			limit = awayTimeout
+		}
+		ctx, cancel := context.WithTimeout(ctx, limit)
+		defer cancel()
+		b, err := peer.CallBytes(ctx, s.node, m.Addr, readPath, req)
+		if errors.Is(err, errNoCopy) {
+			denials.Add(1)
+		}
+		return b, err
+	})
+	switch {
+	case len(answers) > 0:
+		return answers[0], nil
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case int(denials.Load()) == len(nodes):
+		return nil, ErrLost
+	}
+	return nil, fmt.Errorf("%w (%s)", ErrAway, err.Error())
+}
+
+// serveRead reads the local copy. One that proves ruined is deleted, and so repaired.
+func (s *Store) serveRead(ctx context.Context, req readRequest) ([]byte, error) {
+	if req != newReadRequest(req.Name, req.Object, req.Offset, req.Length) || min(req.Offset, req.Length) < 0 || req.Size > MaxSize {
+		return nil, errors.New("the range lies outside the file")
+	}
+	if err := s.wait(ctx); err != nil {
+		return nil, err
+	}
+	if !s.copies.has(req.ID) {
+		return nil, errNoCopy
+	}
+	b, err := readCopy(s.copies.disk, req.Object, req.Offset, req.Length)
+	if !ruined(err) {
+		return b, err
+	}
+	s.condemn(req.Name, req.ID, err)
+	return nil, errNoCopy
+}
+
+func (s *Store) condemn(name string, object uint64, why error) {
+	if s.copies.remove(object) {
+		slog.Warn("a stored copy is damaged, and will be replaced", "name", name, "err", why)
+		damagedTotal.Inc()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.dirty[name] = time.Now()
+	}
+}

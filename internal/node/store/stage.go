@@ -1,0 +1,130 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/base/codec"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/peer"
+)
+
+const putPath = "/store/put"
+
+type putRequest struct {
+	Object
+	Ticket Ticket
+}
+
+// Stage copies data to this node and two others, and returns once two have synced
+// it (one, in a group of one). A node that fails or is slow is replaced by the next.
+// The file must be named with Ref.Op within 10 minutes. If disks are full, the error
+// is syscall.ENOSPC.
+func (s *Store) Stage(ctx context.Context, name string, data []byte) (Ref, error) {
+	return s.StageLabelled(ctx, name, data, nil)
+}
+
+// StageLabelled is Stage for a file that nothing could replace. The label says what its
+// owner needs to take it back if its name is lost: see Orphan.
+func (s *Store) StageLabelled(ctx context.Context, name string, data, label []byte) (Ref, error) {
+	if label != nil {
+		label = codec.AppendBytes(codec.AppendBytes(nil, name), label)
+	}
+	if len(data)+len(label) > MaxSize {
+		return Ref{}, fmt.Errorf("storing %s: %d bytes is over the limit of %d", name, len(data)+len(label), MaxSize)
+	}
+	if err := s.wait(ctx); err != nil {
+		return Ref{}, err
+	}
+	data = slices.Concat(data, label) // the last copy is still being sent when we return
+	s.mu.RLock()
+	ref := Ref{Name: name, Object: Object{rand.Uint64(), int64(len(data)), xxh3.Hash(data), int64(len(label))}, Ticket: s.tickets.newest()}
+	s.mu.RUnlock()
+
+	need := min(syncedCopies, s.cluster.Size())
+	req := putRequest{ref.Object, ref.Ticket}
+	targets := s.group(nil).targets(ref.ID)
+	holders, err := hedge(ctx, targets, wantedCopies, need, 5*patience(ref.Size), func(m coord.Member) (string, error) {
+		if m.ID == s.cluster.Self().ID {
+			return m.ID, s.copies.write(req.Object, req.Ticket, data)
+		}
+		ctx, cancel := context.WithTimeout(s.life, timeout(ref.Size))
+		defer cancel()
+		id, err := peer.CallData(ctx, s.node, m.Addr, putPath, req, data)
+		return string(id), err
+	})
+	if len(holders) < need {
+		return Ref{}, errors.Join(fmt.Errorf("storing %s: %d of the %d copies needed, with %d nodes live", name, len(holders), need, len(targets)), err)
+	}
+	ref.Holders = holders
+	return ref, nil
+}
+
+// servePut answers with the ID of the disk that took the copy, which is not the one
+// the caller meant if this node has just been replaced.
+func (s *Store) servePut(ctx context.Context, req putRequest, data []byte) ([]byte, error) {
+	if err := s.wait(ctx); err != nil {
+		return nil, err
+	}
+	return []byte(s.cluster.Self().ID), s.copies.write(req.Object, req.Ticket, data)
+}
+
+// patience is how long a healthy node may take to send size bytes.
+func patience(size int64) time.Duration {
+	return 100*time.Millisecond + time.Duration(size)*20*time.Nanosecond
+}
+
+// timeout is when a transfer of size bytes is given up.
+func timeout(size int64) time.Duration {
+	return 10*time.Second + time.Duration(size)*time.Microsecond
+}
+
+// hedge runs call on the first width nodes at once, and on one more after each
+// failure and each delay, until need have succeeded or all have ended. It returns
+// what succeeded, and the errors if that was too little. It leaves calls running.
+func hedge[T any](ctx context.Context, nodes []coord.Member, width, need int, delay time.Duration, call func(coord.Member) (T, error)) ([]T, error) {
+	type result struct {
+		value T
+		err   error
+	}
+	results := make(chan result, len(nodes))
+	started := 0
+	start := func() {
+		if started < len(nodes) {
+			go func(m coord.Member) {
+				value, err := call(m)
+				results <- result{value, err}
+			}(nodes[started])
+			started++
+		}
+	}
+	for range width {
+		start()
+	}
+	tick := time.NewTicker(delay)
+	defer tick.Stop()
+	var values []T
+	var errs []error
+	for len(values)+len(errs) < started {
+		select {
+		case r := <-results:
+			if r.err != nil {
+				errs = append(errs, r.err)
+				start()
+			} else if values = append(values, r.value); len(values) == need {
+				return values, nil
+			}
+		case <-tick.C:
+			start()
+		case <-ctx.Done():
+			return values, ctx.Err()
+		}
+	}
+	return values, errors.Join(errs...)
+}

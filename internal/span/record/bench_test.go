@@ -1,0 +1,135 @@
+package record
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"time"
+
+	"go.opentelemetry.io/collector/pdata/ptrace"
+	"golang.org/x/sys/unix"
+
+	"tracefold/internal/span"
+	"tracefold/internal/span/otlpfile"
+	"tracefold/internal/testenv"
+	"tracefold/internal/tools/workload"
+)
+
+// benchRequests is what one of five edges gets in 8 s of a reference region.
+func benchRequests(variant workload.Variant, seconds int) (requests [][]byte) {
+	from := time.Unix(1_800_000_000, 0)
+	var enc workload.Encoder
+	n := 0
+	for b := range workload.New(workload.Config{Seed: 1, Variant: variant}).Batches(0, from, from.Add(time.Duration(seconds)*time.Second)) {
+		if n++; n%5 == 0 {
+			requests = append(requests, enc.Append(nil, b))
+		}
+	}
+	return requests
+}
+
+// uniqueRequests has no attribute value twice, and no trace with two spans.
+func uniqueRequests() (requests [][]byte) {
+	var b builder
+	for range 400 {
+		requests = append(requests, marshal(b.traces("s", 512, func(_ int, s ptrace.Span) {
+			for k := range 14 {
+				s.Attributes().PutStr(fmt.Sprint("some.unique.key", k), fmt.Sprintf("%016x", rand.Uint64()))
+			}
+		})))
+	}
+	return requests
+}
+
+func captureRequests(path string) (requests [][]byte) {
+	for request, err := range otlpfile.Requests(path) {
+		requests = append(requests, must(request, err))
+	}
+	return requests
+}
+
+// BenchmarkPath takes each stage's CPU time on traffic that the encoder has not
+// seen, after a warm-up of equal length. Run it with -benchtime 1x.
+func BenchmarkPath(b *testing.B) {
+	for _, variant := range []workload.Variant{workload.Reference, workload.SmallBatches, workload.Cardinality} {
+		b.Run(string(variant), func(b *testing.B) { benchPath(b, benchRequests(variant, 30)) })
+	}
+	b.Run("fat", func(b *testing.B) { benchPath(b, benchRequests(workload.Fat, 8)) })
+	b.Run("unique", func(b *testing.B) { benchPath(b, uniqueRequests()) })
+	paths := testenv.Captures(b, "traces/*.gz")
+	for _, path := range paths {
+		b.Run(filepath.Base(path), func(b *testing.B) { benchPath(b, captureRequests(path)) })
+	}
+}
+
+func benchPath(b *testing.B, requests [][]byte) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	for b.Loop() {
+		p := newPath()
+		p.run(requests[:len(requests)/2])
+		p.totals = totals{}
+		p.run(requests[len(requests)/2:])
+		for name, v := range map[string]int64{
+			"parse-ns": p.parse, "encode-ns": p.encode, "cut-ns": p.cut, "decode-ns": p.decode,
+			"frame-B": p.frameBytes, "slice-B": p.sliceBytes, "definition-B": p.definitionBytes,
+		} {
+			b.ReportMetric(float64(v)/float64(p.spans), name+"/span")
+		}
+		b.ReportMetric(float64(dictionaryBytes-p.encoder.free)/1e6, "dictionary-MB")
+		b.ReportMetric(float64(p.encoder.policy.size)/1e6, "policy-MB")
+	}
+}
+
+func threadTime() int64 {
+	var t unix.Timespec
+	must(0, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t))
+	return t.Nano()
+}
+
+type totals struct {
+	parse, encode, cut, decode                     int64
+	spans, frameBytes, sliceBytes, definitionBytes int64
+}
+
+type path struct {
+	totals
+	parser  *Parser
+	encoder *Encoder
+	decoder *Decoder
+}
+
+func newPath() *path {
+	return &path{parser: NewParser(nil), encoder: NewEncoder(), decoder: NewDecoder()}
+}
+
+// run writes the requests as one segment, with a cut every 8 MiB.
+func (p *path) run(requests [][]byte) {
+	segment, slice := make([]byte, 0, 16<<20), make([]byte, 0, 16<<20)
+	var frames [][]byte
+	var request []byte
+	var s span.Span
+	var attrs []span.Attr
+	for i := range requests {
+		request = append(request[:0], requests[i]...) // in the cache, as after decompression
+		t0 := threadTime()
+		batch := must(p.parser.Traces(request))
+		t1, start := threadTime(), len(segment)
+		segment = p.encoder.Append(segment, batch, i == 0)
+		p.parse, p.encode = p.parse+t1-t0, p.encode+threadTime()-t1
+		p.spans, p.definitionBytes = p.spans+int64(batch.Spans()), p.definitionBytes+int64(len(p.encoder.definitions))
+		batch.Release()
+		if frames = append(frames, segment[start:]); len(segment) < 8<<20 && i < len(requests)-1 {
+			continue
+		}
+		t0 = threadTime()
+		slice = must(AppendSlice(slice[:0], framesOf(frames...), AllPartitions(), p.decoder.Have()))
+		t1 = threadTime()
+		must(0, p.decoder.Decode(slice, func(_ span.TraceID, _ int64, d *Dict, rec []byte) { attrs = d.Span(rec, &s, attrs[:0]) }, nil))
+		p.cut, p.decode = p.cut+t1-t0, p.decode+threadTime()-t1
+		p.frameBytes, p.sliceBytes = p.frameBytes+int64(len(segment)), p.sliceBytes+int64(len(slice))
+		segment, frames = segment[:0], frames[:0]
+	}
+}

@@ -1,0 +1,156 @@
+package record
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tracefold/internal/base/codec"
+	"tracefold/internal/span"
+)
+
+// ErrNeedDefinitions means that a slice follows frames whose definitions the
+// decoder lacks. Nothing of it was decoded. Ask again with the decoder's Have,
+// and with AppendDefinitions of the segment's earlier frames in front.
+var ErrNeedDefinitions = errors.New("the slice uses definitions that this decoder lacks")
+
+var errBadRecord = fmt.Errorf("%w: a record is cut short", codec.ErrCorrupt)
+
+// Decoder reads the slices of one writer. It is not safe for concurrent use.
+type Decoder struct {
+	// Ahead, if set, is told the ids of up to AheadTraces traces before their spans are passed on.
+	Ahead func([]span.TraceID)
+
+	ids   [AheadTraces]span.TraceID
+	have  Have
+	dicts []*Dict // the one used last comes last
+	idle  int     // slices since the one before it was used
+}
+
+// AheadTraces is the most ids that Decoder.Ahead gets at once.
+const AheadTraces = 32
+
+// NewDecoder returns a decoder that holds no definitions.
+func NewDecoder() *Decoder { return new(Decoder) }
+
+// Have says which definitions need not be sent.
+func (d *Decoder) Have() Have {
+	const most = 32
+	return slices.Clone(d.have[max(len(d.have)-most, 0):])
+}
+
+// block is one run of frames in a slice.
+type block struct {
+	Frames
+	spans, profiles, definitions []byte
+}
+
+// Decode passes on each span and profile of a slice. rec and body point into
+// the slice; a copy of rec can be given to dict.Span at any later time.
+func (d *Decoder) Decode(slice []byte, onSpan func(trace span.TraceID, end int64, dict *Dict, rec []byte), onProfile func(identity uint64, end int64, body []byte)) error {
+	blocks, err := readBlocks(slice, d.have)
+	if err != nil {
+		return err
+	}
+	d.idle++
+	for _, b := range blocks {
+		dict := d.dict(b.Generation)
+		if err := eachDefinition(b.definitions, dict.define); err != nil {
+			return err
+		}
+		d.have = d.have.with(b.Frames)
+		if err := d.eachSpan(b.spans, dict, onSpan); err != nil {
+			return err
+		}
+		for data := b.profiles; len(data) > 0; {
+			rec, rest := nextItem(data)
+			if rec == nil {
+				return errBadItem
+			}
+			onProfile(binary.LittleEndian.Uint64(data[8:]), int64(binary.LittleEndian.Uint64(rec)), rec[8:])
+			data = rest
+		}
+	}
+	d.forgetOld()
+	return nil
+}
+
+func (d *Decoder) eachSpan(data []byte, dict *Dict, onSpan func(span.TraceID, int64, *Dict, []byte)) error {
+	var items [AheadTraces][]byte
+	for len(data) > 0 {
+		n := 0
+		for ; n < len(items) && len(data) > 0; n++ {
+			item := data
+			if items[n], data = nextItem(item); items[n] == nil {
+				return errBadItem
+			}
+			d.ids[n] = span.TraceID(item)
+		}
+		if d.Ahead != nil {
+			d.Ahead(d.ids[:n])
+		}
+		for i, records := range items[:n] {
+			for len(records) > 0 {
+				var rec []byte
+				if rec, records = nextRecord(records); rec == nil {
+					return errBadRecord
+				}
+				onSpan(d.ids[i], int64(binary.LittleEndian.Uint64(rec)), dict, rec)
+			}
+		}
+	}
+	return nil
+}
+
+// readBlocks checks every block of a slice, and that each will find the
+// definitions it counts on.
+func readBlocks(slice []byte, have Have) ([]block, error) {
+	var blocks []block
+	for outer := codec.NewReader(slice); outer.Len() > 0; {
+		wrapped := outer.Take(int(outer.Uint32()))
+		if outer.Err() != nil {
+			return nil, outer.Err()
+		}
+		body, err := sliceFormat.Unwrap(wrapped)
+		if err != nil {
+			return nil, err
+		}
+		in := codec.NewReader(body)
+		generation, covered := in.Uint64(), true
+		frames := func() Frames { return Frames{generation, frameNumber(in), frameNumber(in)} }
+		for range in.Count() + 1 {
+			covered = have.covers(frames()) && covered
+		}
+		b := block{frames(), in.Bytes(), in.Bytes(), in.Take(in.Len())}
+		if in.Err() != nil {
+			return nil, in.Err()
+		}
+		if !covered {
+			return nil, ErrNeedDefinitions
+		}
+		blocks, have = append(blocks, b), have.with(b.Frames)
+	}
+	return blocks, nil
+}
+
+func (d *Decoder) dict(generation uint64) *Dict {
+	i := slices.IndexFunc(d.dicts, func(dict *Dict) bool { return dict.generation == generation })
+	if i < 0 {
+		d.dicts, d.idle = append(d.dicts, &Dict{generation: generation}), 0
+	} else if dict := d.dicts[i]; i < len(d.dicts)-1 {
+		d.dicts, d.idle = append(slices.Delete(d.dicts, i, i+1), dict), 0
+	}
+	return d.dicts[len(d.dicts)-1]
+}
+
+// forgetOld keeps the dictionary before the present one only for a while, for
+// the tail of a segment that is closed late.
+func (d *Decoder) forgetOld() {
+	const idleSlices = 120
+	for len(d.dicts) > 2 || len(d.dicts) == 2 && d.idle > idleSlices {
+		old := d.dicts[0].generation
+		d.dicts = slices.Delete(d.dicts, 0, 1)
+		d.have = slices.DeleteFunc(d.have, func(f Frames) bool { return f.Generation == old })
+	}
+}

@@ -1,0 +1,97 @@
+package record
+
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"tracefold/internal/base/codec"
+	"tracefold/internal/span"
+)
+
+// The content of a dictionary entry is written the same way in a definition
+// and inline in a record.
+
+// entryKind says what an entry is. Each kind has its own codes, from 1.
+type entryKind uint8
+
+const (
+	kindPair entryKind = iota
+	kindOpaque
+	kindOp
+	kindResource
+	entryKinds
+)
+
+const opaqueBit = 0x80
+
+func (b *Batch) appendOp(dst []byte, g *group, s *parsedSpan) []byte {
+	dst = appendName(append(dst, byte(s.kind)), b.bytes(g.service), MaxKeyBytes, UnknownService)
+	return appendName(dst, b.bytes(s.name), MaxNameBytes, UnnamedSpan)
+}
+
+func readOp(content []byte) *span.Op {
+	r := codec.NewReader(content)
+	kind := enum(uint64(r.Byte()), span.KindConsumer)
+	service := r.Text()
+	return span.NewOp(service, r.Text(), kind)
+}
+
+// keepable reports whether a's value may be stored at all.
+func (a *attr) keepable() bool {
+	return a.note != unkeepable && (a.value.len() <= MaxValueBytes || a.note == madeScope)
+}
+
+func (b *Batch) appendPair(dst []byte, a *attr, opaque bool) []byte {
+	if opaque {
+		return appendText(append(dst, byte(a.typ)|opaqueBit), b.key(a), MaxKeyBytes)
+	}
+	dst = appendText(append(dst, byte(a.typ)), b.key(a), MaxKeyBytes)
+	value := b.bytes(a.value)
+	switch {
+	case a.note == madeScope:
+		return appendText(dst, value, MaxKeyBytes)
+	case a.typ == span.TypeString:
+		return appendText(dst, value, MaxValueBytes)
+	case a.typ == span.TypeInt:
+		v, _ := binary.Uvarint(value)
+		return binary.LittleEndian.AppendUint64(append(dst, 8), v)
+	case a.typ == span.TypeBool:
+		v, _ := binary.Uvarint(value)
+		return append(dst, 1, byte(min(v, 1)))
+	}
+	return codec.AppendBytes(dst, value)
+}
+
+func readPair(content []byte) *span.Pair {
+	r := codec.NewReader(content)
+	head, text := r.Byte(), string(content) // one allocation for the key and the value
+	next := func() string {
+		size := len(r.Bytes())
+		return text[len(text)-r.Len()-size:][:size]
+	}
+	typ, key := span.Type(head&^opaqueBit), next()
+	if head&opaqueBit != 0 {
+		return span.NewOpaquePair(key, typ)
+	}
+	return span.NewPair(key, typ, next())
+}
+
+// readResource reads pairs, each with its length. Of those with one key, the first counts.
+func readResource(content []byte) *span.Resource {
+	var attrs []*span.Pair
+	short := false
+	for r := codec.NewReader(content); r.Len() > 0 && r.Err() == nil; {
+		if entry := r.Bytes(); len(entry) > 0 {
+			attrs = append(attrs, readPair(entry))
+		} else {
+			short = true
+		}
+	}
+	slices.SortStableFunc(attrs, func(a, b *span.Pair) int { return strings.Compare(a.Key, b.Key) })
+	resource := span.NewResource(slices.CompactFunc(attrs, func(a, b *span.Pair) bool { return a.Key == b.Key }))
+	if short {
+		resource.Short, resource.Hash = true, ^resource.Hash
+	}
+	return resource
+}

@@ -1,0 +1,74 @@
+package record
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/base/codec"
+)
+
+// A request past one of these limits is refused with ErrLimit.
+const (
+	MaxSpans      = 250_000   // in a request
+	MaxAttributes = 2_000_000 // in a request
+	MaxNesting    = 32        // of arrays and maps in one value
+)
+
+// Past these limits a span is still counted, and loses detail.
+const (
+	MaxNameBytes          = 1024     // a longer span name is shortened
+	MaxKeyBytes           = 256      // a longer key, service name or scope name is shortened
+	MaxValueBytes         = 64 << 10 // a longer value is opaque
+	MaxSpanAttributes     = 1024     // the rest are left out; also the most of a resource
+	MaxEventNames         = 32       // distinct ones in a span; the rest are left out
+	MaxResourceBytes      = 16 << 10
+	maxInlineResourceSize = 1 << 10
+)
+
+// Placeholders for missing names.
+const (
+	UnknownService = "unknown_service" // service.name is absent, empty or not a string
+	UnnamedSpan    = "unnamed"
+)
+
+// ErrLimit marks a request that is well formed but past a limit.
+var ErrLimit = errors.New("past a limit")
+
+// appendText appends s with its length, as valid UTF-8 of at most limit bytes.
+// A longer text is cut between characters, and ends with a digest of the whole
+// so that texts that differ stay different.
+func appendText(dst, s []byte, limit int) []byte {
+	if len(s) <= limit && utf8.Valid(s) {
+		return codec.AppendBytes(dst, s)
+	}
+	text := strings.ToValidUTF8(string(s[:min(len(s), 4*limit)]), "\ufffd")
+	if len(text) <= limit && len(s) <= 4*limit {
+		return codec.AppendBytes(dst, text)
+	}
+	suffix := fmt.Sprintf("…%016x", xxh3.Hash(s))
+	text = strings.ToValidUTF8(text[:min(len(text), limit-len(suffix))], "")
+	return append(append(binary.AppendUvarint(dst, uint64(len(text)+len(suffix))), text...), suffix...)
+}
+
+// appendName is appendText with a placeholder for the empty text.
+func appendName(dst, s []byte, limit int, placeholder string) []byte {
+	if len(s) == 0 {
+		return codec.AppendBytes(dst, placeholder)
+	}
+	return appendText(dst, s, limit)
+}
+
+// ServiceName returns the name that a service is counted under, given the one it was sent with.
+func ServiceName(sent string) string { return countedName(sent, MaxKeyBytes, UnknownService) }
+
+// OperationName is ServiceName for the name of a span.
+func OperationName(sent string) string { return countedName(sent, MaxNameBytes, UnnamedSpan) }
+
+func countedName(sent string, limit int, placeholder string) string {
+	return codec.NewReader(appendName(nil, []byte(sent), limit, placeholder)).Text()
+}

@@ -1,0 +1,349 @@
+package record
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"math"
+	"slices"
+	"sync"
+
+	"tracefold/internal/base/codec"
+)
+
+var sliceFormat = codec.Format{Name: "record slice", Magic: "TFRS", Version: 1}
+
+// Range is some frames of one segment, sorted by partition. It is immutable.
+type Range struct{ runs []*run }
+
+// run is consecutive frames of one generation. It becomes one block of a slice.
+type run struct {
+	Frames
+	*definitions
+	base            uint32
+	earlier         Frames // the frames that last defined the repeated ones
+	spans, profiles items
+}
+
+// definitions holds those of new entries, and of entries that an earlier segment had.
+type definitions struct{ fresh, repeated []byte }
+
+var stagedDefinitions = sync.Pool{New: func() any { return new(definitions) }}
+
+func (d *definitions) recycle() {
+	d.fresh, d.repeated = d.fresh[:0], d.repeated[:0]
+	stagedDefinitions.Put(d)
+}
+
+// items is traces or profiles. Each is a key of 16 bytes, a length and a body.
+type items struct {
+	data  []byte
+	ends  [Partitions + 1]int // partition p is data[ends[p]:ends[p+1]]
+	stage *stage              // until they are sorted
+}
+
+// stage holds items in the order they came.
+type stage struct {
+	data   []byte
+	places []place
+}
+
+type place struct{ partition, size uint32 }
+
+var stages = sync.Pool{New: func() any { return new(stage) }}
+
+const keyBytes = 16
+
+// nextItem splits off the body of the first item of data, which is nil if it is damaged.
+func nextItem(data []byte) (body, rest []byte) {
+	if len(data) <= keyBytes {
+		return nil, nil
+	}
+	return nextRecord(data[keyBytes:])
+}
+
+// nextRecord splits off the first bytes that come with their length. They start with
+// an end time, and are nil if they are damaged.
+func nextRecord(data []byte) (rec, rest []byte) {
+	size, n := binary.Uvarint(data)
+	if n <= 0 || size < 8 || size > uint64(len(data)-n) {
+		return nil, nil
+	}
+	end := n + int(size)
+	return data[n:end:end], data[end:]
+}
+
+var errBadItem = fmt.Errorf("%w: an item is cut short", codec.ErrCorrupt)
+
+// add stages the items of some partitions, which come from the first hashed
+// bytes of their keys.
+func (it *items) add(data []byte, hashed int, parts PartitionSet) error {
+	if it.stage == nil {
+		it.stage = stages.Get().(*stage)
+	}
+	s := it.stage
+	for len(data) > 0 {
+		rec, rest := nextItem(data)
+		if rec == nil {
+			return errBadItem
+		}
+		if p, size := partitionOf(data[:hashed]), len(data)-len(rest); parts.Has(p) {
+			s.data, s.places = append(s.data, data[:size]...), append(s.places, place{uint32(p), uint32(size)})
+			it.ends[p+1] += size
+		}
+		data = rest
+	}
+	return nil
+}
+
+// sort orders the staged items by partition, and otherwise as they came.
+func (it *items) sort() {
+	s := it.stage
+	if s == nil {
+		return
+	}
+	for p := range Partitions {
+		it.ends[p+1] += it.ends[p]
+	}
+	it.data = make([]byte, len(s.data))
+	next, data := it.ends, s.data
+	for _, at := range s.places {
+		next[at.partition] += copy(it.data[next[at.partition]:], data[:at.size])
+		data = data[at.size:]
+	}
+	it.release()
+}
+
+func (it *items) release() {
+	if s := it.stage; s != nil {
+		s.data, s.places, it.stage = s.data[:0], s.places[:0], nil
+		stages.Put(s)
+	}
+}
+
+// size and append take items that are still staged to be all of parts.
+func (it *items) size(parts PartitionSet) (n int) {
+	if it.stage != nil {
+		return len(it.stage.data)
+	}
+	for p := range Partitions {
+		if parts.Has(p) {
+			n += it.ends[p+1] - it.ends[p]
+		}
+	}
+	return n
+}
+
+func (it *items) append(dst []byte, parts PartitionSet) []byte {
+	dst = binary.AppendUvarint(dst, uint64(it.size(parts)))
+	if it.stage != nil {
+		return append(dst, it.stage.data...)
+	}
+	for p := range Partitions {
+		if parts.Has(p) {
+			dst = append(dst, it.data[it.ends[p]:it.ends[p+1]]...)
+		}
+	}
+	return dst
+}
+
+// Split sorts consecutive frames of one segment. It does not keep their bytes.
+func Split(frames iter.Seq2[[]byte, error]) (*Range, error) {
+	r, err := gather(frames, AllPartitions())
+	if err != nil {
+		return nil, err
+	}
+	for _, run := range r.runs {
+		run.spans.sort()
+		run.profiles.sort()
+		staged := run.definitions
+		run.definitions = &definitions{slices.Clone(staged.fresh), slices.Clone(staged.repeated)}
+		staged.recycle()
+	}
+	return r, nil
+}
+
+// AppendSlice appends one decoder's slice of frames. It sorts nothing, so it is
+// cheaper than Split where there are few decoders.
+func AppendSlice(dst []byte, frames iter.Seq2[[]byte, error], parts PartitionSet, have Have) ([]byte, error) {
+	r, err := gather(frames, parts)
+	if err != nil {
+		return dst, err
+	}
+	dst = r.Append(dst, parts, have)
+	for _, run := range r.runs {
+		run.spans.release()
+		run.profiles.release()
+		run.recycle()
+	}
+	return dst, nil
+}
+
+// gather returns a range whose items, those of parts, are staged.
+func gather(frames iter.Seq2[[]byte, error], parts PartitionSet) (*Range, error) {
+	r := new(Range)
+	plain := plainFrames.Get().(*[]byte)
+	defer plainFrames.Put(plain)
+	for frame, err := range frames {
+		var profiles []byte
+		if err == nil {
+			*plain, profiles, err = openFrame(*plain, frame)
+		}
+		if err == nil {
+			err = r.add(*plain, profiles, parts)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return r, nil
+}
+
+var plainFrames = sync.Pool{New: func() any { return new([]byte) }}
+
+// maxPlainFrame is above what the limits on a request allow.
+const maxPlainFrame = 512 << 20
+
+// openFrame returns a frame's compressed part, in buf if that is large enough, and its profiles.
+func openFrame(buf, frame []byte) (plain, profiles []byte, err error) {
+	in := codec.NewReader(frame)
+	if version := in.Byte(); version != frameVersion && in.Err() == nil {
+		return nil, nil, fmt.Errorf("%w: a frame has version %d and this build reads version %d", codec.ErrVersion, version, frameVersion)
+	}
+	if profiles = in.Take(int(in.Uint32())); in.Err() != nil {
+		return nil, nil, in.Err()
+	}
+	plain, err = codec.ReadS2(buf, in.Take(in.Len()), maxPlainFrame)
+	return plain, profiles, err
+}
+
+func (r *Range) add(plain, profiles []byte, parts PartitionSet) error {
+	in := codec.NewReader(plain)
+	generation, base, number := in.Uint64(), frameNumber(in), frameNumber(in)
+	spans := in.Take(int(in.Uint32()))
+	defined := in.Take(in.Len())
+	if in.Err() != nil {
+		return in.Err()
+	}
+	var last *run
+	if n := len(r.runs); n > 0 {
+		last = r.runs[n-1]
+	}
+	if last == nil || last.Generation != generation || last.To != number || last.base != base {
+		last = &run{Frames: Frames{generation, number, number}, base: base, earlier: Frames{generation, math.MaxUint32, 0}}
+		last.definitions = stagedDefinitions.Get().(*definitions)
+		r.runs = append(r.runs, last)
+	}
+	last.To++
+	if err := last.addDefinitions(defined); err != nil || parts.Empty() {
+		return err
+	}
+	if err := last.spans.add(spans, keyBytes, parts); err != nil || len(profiles) == 0 {
+		return err
+	}
+	return last.profiles.add(profiles, 8, parts) // by service alone
+}
+
+func frameNumber(in *codec.Reader) uint32 { return uint32(in.Uvarint()) }
+
+// definition is one entry of a dictionary, as a frame or a slice holds it.
+type definition struct {
+	earlier uint32 // the frame that last defined it, or 0
+	kind    entryKind
+	code    uint64
+	content []byte
+	raw     []byte // all of it
+}
+
+func eachDefinition(data []byte, fn func(*definition)) error {
+	in := codec.NewReader(data)
+	var d definition
+	for in.Len() > 0 {
+		start := len(data) - in.Len()
+		d.earlier = frameNumber(in)
+		id := in.Uvarint()
+		d.kind, d.code, d.content = entryKind(id%uint64(entryKinds)), id/uint64(entryKinds), in.Bytes()
+		if in.Err() != nil {
+			return in.Err()
+		}
+		if d.code > maxCodes {
+			return fmt.Errorf("%w: a definition has code %d", codec.ErrCorrupt, d.code)
+		}
+		d.raw = data[start : len(data)-in.Len()]
+		fn(&d)
+	}
+	return nil
+}
+
+func (r *run) addDefinitions(data []byte) error {
+	if len(data) == 0 {
+		return nil
+	}
+	return eachDefinition(data, func(d *definition) {
+		if d.earlier == 0 {
+			r.fresh = append(r.fresh, d.raw...)
+			return
+		}
+		r.repeated = append(r.repeated, d.raw...)
+		r.earlier.From, r.earlier.To = min(r.earlier.From, d.earlier), max(r.earlier.To, d.earlier+1)
+	})
+}
+
+// Size is the memory that the range holds.
+func (r *Range) Size() int {
+	n := 0
+	for _, run := range r.runs {
+		n += cap(run.fresh) + cap(run.repeated) + len(run.spans.data) + len(run.profiles.data) + 16*Partitions
+	}
+	return n
+}
+
+// Append appends the slice for a decoder that owns parts and holds have.
+// Slices may be joined end to end. It is safe for concurrent use.
+func (r *Range) Append(dst []byte, parts PartitionSet, have Have) []byte {
+	for _, run := range r.runs {
+		dst = run.append(dst, parts, have)
+	}
+	return dst
+}
+
+func (r *run) append(dst []byte, parts PartitionSet, have Have) []byte {
+	have = slices.DeleteFunc(slices.Clone(have), func(f Frames) bool { return f.Generation != r.Generation })
+	dst = slices.Grow(dst, 256+len(r.fresh)+r.spans.size(parts)+r.profiles.size(parts))
+	start := len(dst) + 4
+	dst = append(dst, make([]byte, 4+codec.Overhead-4)...) // the block's length, then Wrap's magic and version
+	body := len(dst)
+
+	dst = binary.LittleEndian.AppendUint64(dst, r.Generation)
+	dst = binary.AppendUvarint(dst, uint64(len(have)))
+	for _, f := range append(have, Frames{From: r.base, To: r.From}, r.Frames) {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(f.From)), uint64(f.To))
+	}
+	dst = r.spans.append(dst, parts)
+	dst = r.profiles.append(dst, parts)
+	if !have.covers(r.Frames) {
+		dst = r.appendDefinitions(dst, have)
+	}
+
+	dst = sliceFormat.Wrap(dst[:start], dst[body:]) // in place
+	binary.LittleEndian.PutUint32(dst[start-4:], uint32(len(dst)-start))
+	return dst
+}
+
+func (r *run) appendDefinitions(dst []byte, have Have) []byte {
+	dst = append(dst, r.fresh...)
+	if !have.covers(r.earlier) {
+		_ = eachDefinition(r.repeated, func(d *definition) { // checked when it was added
+			if !have.covers(Frames{r.Generation, d.earlier, d.earlier + 1}) {
+				dst = append(dst, d.raw...)
+			}
+		})
+	}
+	return dst
+}
+
+// AppendDefinitions appends a slice of only the definitions in frames. A decoder
+// that starts in the middle of a segment needs that of the frames before.
+func AppendDefinitions(dst []byte, frames iter.Seq2[[]byte, error], have Have) ([]byte, error) {
+	return AppendSlice(dst, frames, PartitionSet{}, have)
+}

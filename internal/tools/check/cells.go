@@ -1,0 +1,90 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"tracefold/internal/tools/load/sent"
+)
+
+type key struct{ service, name string }
+
+func (k key) String() string { return fmt.Sprintf("%s %q", k.service, k.name) }
+
+func (k key) compare(other key) int {
+	return cmp.Or(cmp.Compare(k.service, other.service), cmp.Compare(k.name, other.name))
+}
+
+// spans is a set of spans of one key.
+type spans struct {
+	durations []sent.Duration
+	errors    int64
+}
+
+func (s *spans) add(d sent.Duration, failed bool) {
+	s.durations = append(s.durations, d)
+	if failed {
+		s.errors++
+	}
+}
+
+// sort counts the durations of a large set, which is several times quicker than comparing them.
+func (s *spans) sort() {
+	if len(s.durations) < 4096 {
+		slices.Sort(s.durations)
+		return
+	}
+	var counts [math.MaxUint16 + 1]uint32
+	for _, d := range s.durations {
+		counts[d]++
+	}
+	s.durations = s.durations[:0]
+	for d, n := range &counts {
+		for range n {
+			s.durations = append(s.durations, sent.Duration(d))
+		}
+	}
+}
+
+// cell is what one window must and may hold of one key.
+type cell struct{ must, may spans }
+
+// totals is a sum of profiles. A sum is unknown if one of them did not state it.
+type totals struct {
+	samples, nanos               int64
+	samplesUnknown, nanosUnknown bool
+}
+
+func (t *totals) add(p sent.Profile) {
+	t.samples += p.Samples
+	t.samplesUnknown = t.samplesUnknown || p.Samples < 0
+	t.nanos += p.Nanos
+	t.nanosUnknown = t.nanosUnknown || p.Nanos < 0
+}
+
+// profileCell bounds a service's profiles in one window.
+type profileCell struct{ least, most totals }
+
+// serviceCells is what one window holds of one service.
+type serviceCells struct {
+	name  string
+	start int64
+	cells map[string]*cell
+	calls map[caller]*callCell // those that it gets
+}
+
+type expectedWindow struct {
+	services map[string]*serviceCells
+	profiles map[string]*profileCell
+	spans    int
+}
+
+// cell returns nil for a key that was not sent.
+func (w *expectedWindow) cell(k key) *cell {
+	if s := w.services[k.service]; s != nil {
+		return s.cells[k.name]
+	}
+	return nil
+}

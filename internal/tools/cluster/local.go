@@ -1,0 +1,113 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"tracefold/internal/node/config"
+)
+
+// portsFile keeps a local cluster's ports, which its data depends on.
+const portsFile = "ports.json"
+
+// Local describes a cluster on this machine.
+type Local struct {
+	Dir                     string
+	Binary                  string // tracefold
+	Regions, Edges, Centers int
+	Delay                   time.Duration // of each link, each way
+	Settings                config.Node
+}
+
+// ports is the addresses of a local cluster.
+type ports struct {
+	Regions  []Region
+	Centers  []Host
+	Controls []string // of each region's link
+}
+
+// prepare writes the cluster's files, unless it is running, and returns its processes.
+func (l Local) prepare(ctx context.Context, claims *claims) ([]Process, error) {
+	if l.Regions < 1 || l.Edges < 1 || l.Centers < 1 {
+		return nil, errors.New("a cluster needs at least one region, one edge and one center")
+	}
+	p, err := l.ports(claims)
+	if err != nil {
+		return nil, err
+	}
+	l.Settings.DataDir = "data"
+	nodes := Layout{p.Regions, p.Centers, l.Settings}.Nodes()
+	var list []Process
+	for _, n := range nodes {
+		home := filepath.Join(l.Dir, n.Name)
+		list = append(list, Process{
+			Name: n.Name, Role: n.Role, Region: n.Region, DataDir: filepath.Join(home, n.DataDir),
+			Command:  []string{l.Binary, n.Role, "--config", filepath.Join(home, ConfigFile)},
+			OTLPGRPC: n.OTLPGRPC, HTTP: n.HTTP,
+		})
+	}
+	rate, _ := l.Settings.LinkRate.MarshalText() // never fails
+	for i, r := range p.Regions {
+		command := []string{l.Binary, RoleLink, "--rate", string(rate), "--delay", l.Delay.String(), "--control", p.Controls[i]}
+		for j, near := range r.Centers {
+			command = append(command, "--forward", near+"="+p.Centers[j].Link)
+		}
+		list = append(list, Process{Name: r.Name + "-link", Role: RoleLink, Region: r.Name, Command: command, HTTP: p.Controls[i]})
+	}
+	for i := range list {
+		list[i].Log = filepath.Join(l.Dir, list[i].Name+".log")
+		if ready(ctx, list[i]) {
+			return nil, fmt.Errorf("%s of the cluster in %s is still running", list[i].Name, l.Dir)
+		}
+	}
+	return list, Write(l.Dir, nodes)
+}
+
+// ports returns the addresses that the directory already has, or chooses some.
+func (l Local) ports(claims *claims) (p ports, err error) {
+	path := filepath.Join(l.Dir, portsFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if p, err = l.choosePorts(claims); err != nil {
+			return p, err
+		}
+		text, _ = json.Marshal(p) // plain strings
+		return p, os.WriteFile(path, text, 0o644)
+	}
+	if err == nil {
+		err = json.Unmarshal(text, &p)
+	}
+	if err == nil && (len(p.Regions) != l.Regions || len(p.Regions[0].Edges) != l.Edges || len(p.Centers) != l.Centers) {
+		err = fmt.Errorf("%s holds a cluster with other numbers of regions, edges or centers: give the same numbers, or another directory", l.Dir)
+	}
+	return p, err
+}
+
+func (l Local) choosePorts(claims *claims) (p ports, err error) {
+	free := func() (addr string) {
+		if err == nil {
+			addr, err = claims.free()
+		}
+		return addr
+	}
+	for range l.Centers {
+		p.Centers = append(p.Centers, Host{Peer: free(), Raft: free(), HTTP: free(), Link: free()})
+	}
+	for i := range l.Regions {
+		r := Region{Name: fmt.Sprintf("r%d", i+1)}
+		for range l.Edges {
+			r.Edges = append(r.Edges, Host{Peer: free(), Raft: free(), HTTP: free(), OTLPGRPC: free()})
+		}
+		for range l.Centers {
+			r.Centers = append(r.Centers, free())
+		}
+		p.Regions, p.Controls = append(p.Regions, r), append(p.Controls, free())
+	}
+	return p, err
+}

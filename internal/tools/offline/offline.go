@@ -1,0 +1,194 @@
+// Package offline fits a model to files, through the code that a region runs.
+package offline
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/model"
+	"tracefold/internal/model/stacks"
+	"tracefold/internal/span"
+	"tracefold/internal/span/otlpfile"
+	"tracefold/internal/span/record"
+)
+
+// maxProfileBytes is the size of the largest profile, decompressed.
+const maxProfileBytes = 256 << 20
+
+// Options say how files are read.
+type Options struct {
+	DropKeys []string // attributes to leave out
+	// Service names the service of the profiles. By default it is each file's name up to its first dot.
+	Service string
+}
+
+// Input is the spans and profiles of some files. A trace's spans may be anywhere
+// in them, so all are held in memory, in about 150 bytes each.
+type Input struct {
+	Profiles []Profile // without duplicates
+
+	options  Options
+	expander *record.Expander
+	spans    []compactSpan
+	arena    []byte
+	seen     map[xxh3.Uint128]bool // profiles
+	latest   int64                 // end of any span or profile
+}
+
+type compactSpan struct {
+	trace span.TraceID
+	dict  *record.Dict
+	rec   []byte
+}
+
+// Profile is one pprof file. One that has no time ends with the latest span or profile that has.
+type Profile struct {
+	stacks.Compacted
+	Pprof []byte // decompressed
+}
+
+// Read reads OTLP/JSON and pprof files, plain or gzipped, and tells them apart
+// by content. "-" is standard input.
+func Read(ctx context.Context, paths []string, options Options) (*Input, error) {
+	in := &Input{options: options, expander: record.NewExpander(options.DropKeys), seen: map[xxh3.Uint128]bool{}}
+	for _, path := range paths {
+		if err := in.readFile(ctx, path); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	if len(in.spans) == 0 && len(in.Profiles) == 0 {
+		return nil, errors.New("the input holds no spans and no profiles")
+	}
+	slices.SortStableFunc(in.spans, func(a, b compactSpan) int { return bytes.Compare(a.trace[:], b.trace[:]) })
+	for i := range in.Profiles {
+		in.Profiles[i].End = cmp.Or(in.Profiles[i].End, in.latest)
+	}
+	return in, nil
+}
+
+func (in *Input) readFile(ctx context.Context, path string) error {
+	f := os.Stdin
+	if path != "-" {
+		var err error
+		if f, err = os.Open(path); err != nil {
+			return errors.Unwrap(err) // the caller names the path
+		}
+		defer f.Close()
+	}
+	r := bufio.NewReader(f)
+	if magic, _ := r.Peek(2); string(magic) == "\x1f\x8b" {
+		unzipped, err := gzip.NewReader(r)
+		if err != nil {
+			return err
+		}
+		r = bufio.NewReader(unzipped)
+	}
+	head, err := r.Peek(64)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if isProtobuf(head) {
+		name, _, _ := strings.Cut(filepath.Base(path), ".")
+		return in.readProfile(r, cmp.Or(in.options.Service, name))
+	}
+	return in.readSpans(ctx, r)
+}
+
+// isProtobuf reports whether a file starts with control bytes that no text has, in UTF-8 or UTF-16.
+func isProtobuf(head []byte) bool {
+	return !bytes.HasPrefix(head, []byte("\xff\xfe")) && !bytes.HasPrefix(head, []byte("\xfe\xff")) &&
+		slices.ContainsFunc(head, func(b byte) bool { return b > 0 && b < '\t' })
+}
+
+func (in *Input) readSpans(ctx context.Context, r io.Reader) error {
+	for request, err := range otlpfile.ReadRequests(r) {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		if err := in.expander.Records(request, in.addSpan); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (in *Input) addSpan(trace span.TraceID, end int64, dict *record.Dict, rec []byte) {
+	if cap(in.arena)-len(in.arena) < len(rec) {
+		in.arena = make([]byte, 0, max(len(rec), 1<<20))
+	}
+	in.arena = append(in.arena, rec...)
+	in.spans = append(in.spans, compactSpan{trace, dict, in.arena[len(in.arena)-len(rec):]})
+	in.latest = max(in.latest, end)
+}
+
+func (in *Input) readProfile(r io.Reader, service string) error {
+	pprof, err := io.ReadAll(io.LimitReader(r, maxProfileBytes+1))
+	if err != nil {
+		return err
+	}
+	if len(pprof) > maxProfileBytes {
+		return fmt.Errorf("it is not OTLP/JSON, and a profile may have at most %d MiB", maxProfileBytes>>20)
+	}
+	c, err := stacks.Compact(pprof, stacks.Meta{Labels: map[string]string{"service_name": service}})
+	if errors.Is(err, stacks.ErrNotCPU) {
+		return err
+	} else if err != nil {
+		return fmt.Errorf("it is neither OTLP/JSON nor pprof: %w", err)
+	}
+	if id := xxh3.Hash128Seed(pprof, xxh3.HashString(service)); !in.seen[id] {
+		in.seen[id] = true
+		in.Profiles, in.latest = append(in.Profiles, Profile{c, pprof}), max(in.latest, c.End)
+	}
+	return nil
+}
+
+// Traces calls fn with each trace, and returns the number of duplicate spans that
+// it left out. The spans are valid only during the call.
+func (in *Input) Traces(fn func(span.TraceID, []span.Span)) (duplicates int) {
+	var spans []span.Span
+	var attrs []span.Attr
+	for rest := in.spans; len(rest) > 0; {
+		id, seen := rest[0].trace, map[uint64]bool{}
+		spans, attrs = spans[:0], attrs[:0]
+		for ; len(rest) > 0 && rest[0].trace == id; rest = rest[1:] {
+			var s span.Span
+			attrs = rest[0].dict.Span(rest[0].rec, &s, attrs)
+			if fingerprint := s.Fingerprint(id); seen[fingerprint] {
+				duplicates++
+			} else {
+				seen[fingerprint], spans = true, append(spans, s)
+			}
+		}
+		fn(id, spans)
+	}
+	return duplicates
+}
+
+// Spans is the number of spans that were read, duplicates included.
+func (in *Input) Spans() int { return len(in.spans) }
+
+// Fit returns the one model of the whole input, and the number of duplicate spans.
+// No date counts as a bad clock.
+func (in *Input) Fit(cfg model.Config, budget model.Budget) (file []byte, duplicates int, err error) {
+	f := model.NewFitter(cfg)
+	duplicates = in.Traces(func(id span.TraceID, spans []span.Span) { f.AddTrace(id, spans) })
+	for _, p := range in.Profiles {
+		if err := f.AddProfile(p.Body, p.End); err != nil {
+			return nil, 0, err
+		}
+	}
+	file, err = model.Finish(cfg, budget, f.Seal())
+	return file, duplicates, err
+}

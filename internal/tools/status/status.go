@@ -1,0 +1,150 @@
+// Package status prints how an installation is doing, from what a center or an
+// edge answers.
+package status
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"tracefold/internal/center/query"
+	"tracefold/internal/edge"
+	"tracefold/internal/link"
+	"tracefold/internal/node/access"
+)
+
+// recent is how far back windows are summed up.
+const recent = time.Hour
+
+// Center prints every region, as the center last heard of it.
+func Center(ctx context.Context, node access.Client, w io.Writer) error {
+	var answer struct {
+		Regions []query.Region
+		Windows []query.Window
+	}
+	for _, path := range []string{"regions", fmt.Sprint("windows?from=", time.Now().Add(-recent).Unix())} {
+		if err := node.GetJSON(ctx, "/tracefold/v1/"+path, &answer); err != nil {
+			return err
+		}
+	}
+	for _, r := range answer.Regions {
+		fmt.Fprintf(w, "Region %s\n", r.Name)
+		printWindows(w, slices.DeleteFunc(slices.Clone(answer.Windows), func(win query.Window) bool { return win.Region != r.Name }))
+		if r.Heartbeat == nil {
+			line(w, "link", "the region has never reported")
+			continue
+		}
+		beat := r.Heartbeat.Status
+		line(w, "link", "%s of %s, from %s to %s; last heard %s ago", rate(beat.UsedBitsPerSecond), rate(beat.BitsPerSecond),
+			beat.Shipper, r.Heartbeat.Center, since(r.Heartbeat.At))
+		var progress edge.Progress
+		if len(beat.Detail) > 0 {
+			if err := json.Unmarshal(beat.Detail, &progress); err != nil {
+				return err
+			}
+		}
+		printRegion(w, edge.Status{
+			Nodes: beat.Nodes, SpoolBytes: beat.SpoolBytes, SpoolLimit: beat.SpoolLimit, SpoolWindows: beat.SpoolWindows, Progress: progress,
+		})
+	}
+	return nil
+}
+
+// Edge prints a region as one of its nodes sees it, which needs no link.
+func Edge(ctx context.Context, node access.Client, w io.Writer) error {
+	var st edge.Status
+	if err := node.GetJSON(ctx, edge.StatusPath, &st); err != nil {
+		return err
+	}
+	fmt.Fprintf(w, "Region %s, seen from %s\n", st.Region, st.Node)
+	line(w, "windows", "committed until %s; last cut %s ago", st.NextWindow.Format(time.RFC3339), since(st.Time))
+	printRegion(w, st)
+	line(w, "disk", "%s of %s on this node", size(st.DiskBytes), size(st.DiskBudget))
+	return nil
+}
+
+func printWindows(w io.Writer, windows []query.Window) {
+	counts := map[string]int{}
+	var latest query.Window
+	for _, win := range windows {
+		counts[string(win.State)]++
+		if len(win.Incomplete) > 0 {
+			counts["incomplete"]++
+		}
+		if win.Coarsened {
+			counts["coarsened"]++
+		}
+		if win.AppliedAt != nil {
+			latest = win
+		}
+	}
+	var parts []string
+	for _, state := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprint(counts[state], " ", state))
+	}
+	line(w, "windows", "%s in the last hour", cmp.Or(strings.Join(parts, ", "), "none"))
+	if latest.AppliedAt != nil {
+		line(w, "latest", "ended %s ago, with %s spans in %s", since(latest.End), humanize.Comma(int64(latest.Spans)), size(latest.ModelBytes))
+	}
+}
+
+func printRegion(w io.Writer, st edge.Status) {
+	up := 0
+	var notes []string
+	for _, n := range st.Nodes {
+		if n.Up {
+			up++
+		}
+		if state := nodeState(n, st.Leader); state != "" {
+			notes = append(notes, "; "+n.Name+" "+state)
+		}
+	}
+	line(w, "nodes", "%d of %d up%s", up, len(st.Nodes), strings.Join(notes, ""))
+	if st.Copies == 1 {
+		line(w, "copies", "one only: losing this node's disk loses what is not yet delivered")
+	}
+	left := ""
+	if st.SpoolSeconds != nil {
+		left = fmt.Sprintf("; room for %s more", time.Duration(min(*st.SpoolSeconds, 1e9))*time.Second)
+	}
+	line(w, "spool", "%s of %s in %d windows%s", size(st.SpoolBytes), size(st.SpoolLimit), st.SpoolWindows, left)
+	sample := "there is no sample"
+	if st.Real.SampleOneIn > 0 {
+		sample = "the sample is 1 trace in " + humanize.Comma(st.Real.SampleOneIn)
+	}
+	line(w, "recall", "reaches back %s; %s", time.Duration(st.Real.RecallSeconds)*time.Second, sample)
+	if st.Pushback != "" {
+		line(w, "refusing", "%s", st.Pushback)
+	}
+	if st.Doubts > 0 {
+		line(w, "waiting", "for %d segments on nodes that are away; see `tracefold declare-lost`", st.Doubts)
+	}
+}
+
+func nodeState(n link.Node, leader string) string {
+	switch {
+	case !n.Up:
+		return "is away"
+	case n.Draining:
+		return "is draining"
+	case n.Name == leader:
+		return "leads"
+	}
+	return ""
+}
+
+func line(w io.Writer, label, format string, args ...any) {
+	fmt.Fprintf(w, "  %-9s %s\n", label, fmt.Sprintf(format, args...))
+}
+
+func size(bytes int64) string         { return humanize.Bytes(uint64(bytes)) }
+func rate(bits int64) string          { return humanize.SIWithDigits(float64(bits), 1, "bit/s") }
+func since(t time.Time) time.Duration { return time.Since(t).Round(time.Second) }
