@@ -177,7 +177,8 @@ func (s *session) pack() (*batch, error) {
 		file, err := s.spool.Model(s.ctx, it)
 		if errors.Is(err, store.ErrLost) {
 			slog.Error("every copy of a spooled model is lost; the center will show the window as lost", "window", it.Start)
-			headings, payloads = append(headings, heading{Entry: it.Entry, Lost: true}), append(payloads, nil)
+			headings = append(headings, heading{Entry: it.Entry, Lost: true})
+			payloads = append(payloads, nil)
 			continue
 		}
 		if err != nil && i == 0 {
@@ -193,7 +194,8 @@ func (s *session) pack() (*batch, error) {
 			}
 		}
 		if len(file) <= minBase || q.whole {
-			headings, payloads = append(headings, heading{Entry: it.Entry}), append(payloads, file)
+			headings = append(headings, heading{Entry: it.Entry})
+			payloads = append(payloads, file)
 		} else {
 			background.Do(func() { payloads = append(payloads, model.Diff(base, file)) })
 			headings = append(headings, heading{Entry: it.Entry, Base: baseHash})

@@ -58,7 +58,8 @@ func (s *Server) complete(ctx context.Context, region string, p *Parcel, base, n
 	if !in.await(ctx, 0, len(in.draft.Bytes), callLimit) {
 		return nil, errMissing
 	}
-	if p.LinkBytes += int64(rest.Bytes); !stalled.Load() {
+	p.LinkBytes += int64(rest.Bytes)
+	if !stalled.Load() {
 		p.Prepared = prepared
 	}
 	return in.draft.Bytes, nil

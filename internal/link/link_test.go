@@ -373,7 +373,7 @@ func TestLargeModelsCrossThroughFaults(t *testing.T) {
 	file := fragments(t, 40_000)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			run(t, farWAN(), slow, func(t *testing.T, r *rig) {
+			run(t, farWAN(), slow, func(_ *testing.T, r *rig) {
 				random := rand.New(rand.NewPCG(seed, 1))
 				for range 12 {
 					r.seal(file)

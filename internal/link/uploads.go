@@ -56,7 +56,8 @@ func (u *uploads) with(region, hash string, fn func(*partial)) {
 		u.byRegion = map[string][]*partial{}
 	}
 	p := u.take(region, hash)
-	if fn(p); len(p.chunks) == 0 {
+	fn(p)
+	if len(p.chunks) == 0 {
 		return
 	}
 	p.used = time.Now()

@@ -167,7 +167,8 @@ func (s server) edges(r *http.Request, f query.Filter) (any, error) {
 	}
 	rows := make([]Edge, len(result.Series))
 	for i, s := range result.Series {
-		if rows[i] = (Edge{s.Region, s.Service, s.Name, SpansOf(&s.Points[0].Value)}); callers {
+		rows[i] = Edge{s.Region, s.Service, s.Name, SpansOf(&s.Points[0].Value)}
+		if callers {
 			rows[i].Caller, rows[i].Callee = s.Name, s.Service
 		}
 	}

@@ -117,7 +117,8 @@ func (s server) export(w http.ResponseWriter, r *http.Request, f query.Filter) e
 	if err != nil && r.Header.Get("TE") != "trailers" {
 		panic(http.ErrAbortHandler) // the only way to tell a client that reads no trailers
 	}
-	if w.Header().Set(ResultTrailer, ResultOK); err != nil {
+	w.Header().Set(ResultTrailer, ResultOK)
+	if err != nil {
 		w.Header().Set(ResultTrailer, Printable(err.Error()))
 	}
 	return nil

@@ -104,7 +104,8 @@ func (r *Region) arrivals(parcels []link.Parcel) (arrivals []*arrival) {
 			deliveries.WithLabelValues(r.Name, "repeat").Inc()
 			continue
 		}
-		if arrivals = append(arrivals, a); !a.conflict {
+		arrivals = append(arrivals, a)
+		if !a.conflict {
 			next = p.End()
 		}
 	}

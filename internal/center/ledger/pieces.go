@@ -76,7 +76,8 @@ func (r *Region) around(rollups []*Rollup, from, to, joinsBefore time.Time) []Pi
 		}
 	}
 	for _, rec := range r.Records {
-		if add(rec, rec.Start); rec.Joins != nil && rec.End.Before(joinsBefore) {
+		add(rec, rec.Start)
+		if rec.Joins != nil && rec.End.Before(joinsBefore) {
 			add(rec.Joins, rec.End)
 		}
 	}

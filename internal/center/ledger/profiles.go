@@ -15,7 +15,8 @@ import (
 func (l *Ledger) judgeProfiles(ctx context.Context, r *Region, before []*arrival, m *model.Model, start time.Time) time.Time {
 	newest, err := m.JudgeProfiles(func(window time.Time) (earlier []*model.Model, failures error) {
 		add := func(m *model.Model, err error) {
-			if failures = errors.Join(failures, err); err == nil {
+			failures = errors.Join(failures, err)
+			if err == nil {
 				earlier = append(earlier, m)
 			}
 		}

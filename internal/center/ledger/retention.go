@@ -42,7 +42,8 @@ func (us uses) cutoff(limit int64) (t time.Time) {
 		slices.SortFunc(us, func(a, b use) int { return a.until.Compare(b.until) })
 	}
 	for i := 0; left > limit; i++ {
-		t, left = us[i].until, left-us[i].bytes
+		t = us[i].until
+		left -= us[i].bytes
 	}
 	return t
 }

@@ -93,11 +93,14 @@ func (l *Ledger) buildRollup(ctx context.Context, r *Region, u *Rollup, fence co
 		if err != nil {
 			return false, err
 		}
-		if sources, bytes = append(sources, source), bytes+int64(len(source.Data)); source.Model != nil {
+		sources = append(sources, source)
+		bytes += int64(len(source.Data))
+		if source.Model != nil {
 			bytes += p.Record.Model.Bytes / 16 // only its directories stay in memory
 		}
 		if bytes > rollupInput || i == len(pieces)-1 {
-			if background.Do(func() { file, err = addUp(sources, u.Start) }); err != nil {
+			background.Do(func() { file, err = addUp(sources, u.Start) })
+			if err != nil {
 				return false, err
 			}
 			sources, bytes = []sums.Source{{File: file, Keep: new(Piece).Keep}}, 0
@@ -108,7 +111,8 @@ func (l *Ledger) buildRollup(ctx context.Context, r *Region, u *Rollup, fence co
 
 // source opens a piece, and also returns the name of the file that that takes.
 func (l *Ledger) source(ctx context.Context, p Piece, profiles bool) (s sums.Source, name string, err error) {
-	if s.Keep = p.Keep; profiles && p.Record != nil {
+	s.Keep = p.Keep
+	if profiles && p.Record != nil {
 		s.Model, err = l.openModel(ctx, p.Record.Model)
 		return s, p.Record.Model.Name, err
 	}

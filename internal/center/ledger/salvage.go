@@ -56,7 +56,8 @@ func remainsOf(r *Region, orphans []store.Orphan, confirmed time.Time) []*remain
 		w := byHash[lab.Record.Hash]
 		if w == nil {
 			w = &remains{label: lab}
-			byHash[lab.Record.Hash], all = w, append(all, w)
+			byHash[lab.Record.Hash] = w
+			all = append(all, w)
 		}
 		if lab.Kind == sumsKind {
 			w.label, w.sums = lab, &o

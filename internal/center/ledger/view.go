@@ -154,7 +154,8 @@ func updateRecords(changes *map[string]*Record, name string, value []byte) error
 	if *changes == nil {
 		*changes = map[string]*Record{}
 	}
-	if (*changes)[name] = nil; value == nil {
+	(*changes)[name] = nil
+	if value == nil {
 		return nil
 	}
 	rec := &Record{name: name}
@@ -170,7 +171,8 @@ func (d *draft) finish() {
 	if len(d.windows) == 0 {
 		return
 	}
-	d.Records, d.lost = merged(d.Records, d.windows), nil
+	d.Records = merged(d.Records, d.windows)
+	d.lost = nil
 	for _, rec := range d.Records {
 		if rec.Lost != "" {
 			d.lost = append(d.lost, rec)
@@ -186,7 +188,8 @@ func merged(records []*Record, changes map[string]*Record) []*Record {
 	out := make([]*Record, 0, len(records)+len(changes))
 	for _, name := range slices.Sorted(maps.Keys(changes)) {
 		i, found := slices.BinarySearchFunc(records, name, func(r *Record, name string) int { return cmp.Compare(r.name, name) })
-		out, records = append(out, records[:i]...), records[i:]
+		out = append(out, records[:i]...)
+		records = records[i:]
 		if found {
 			records = records[1:]
 		}

@@ -149,7 +149,8 @@ func (r *Region) window(start, next time.Time) Window {
 func (r *Region) Gaps(from, to time.Time, models bool) []Range {
 	var gaps []Range
 	add := func(start, end time.Time, state State, reason string) {
-		if start, end = later(start, from), earlier(end, to); start.Before(end) {
+		start, end = later(start, from), earlier(end, to)
+		if start.Before(end) {
 			gaps = append(gaps, Range{r.Name, start, end, state, reason})
 		}
 	}

@@ -101,7 +101,8 @@ func (a *adder) addBlocks(blocks []block) error {
 		a.waiting += int64(len(b.rows))
 	}
 	err := a.usage.take(a.grown)
-	if a.grown = 0; err == nil && a.waiting > a.engine.limits.MemoryBytes/64 {
+	a.grown = 0
+	if err == nil && a.waiting > a.engine.limits.MemoryBytes/64 {
 		err = a.settle()
 	}
 	return err
@@ -206,7 +207,8 @@ func (a *adder) finish() ([]*Series, error) {
 		s := &Series{labels, make([]Point, len(t.steps))}
 		for i := range t.steps {
 			v, _ := a.rows.Finish(&t.steps[i].Sum) // it is settled
-			if s.Points[i].Value = *v; a.Step > 0 {
+			s.Points[i].Value = *v
+			if a.Step > 0 {
 				s.Points[i].Start = time.Unix(0, t.steps[i].start).UTC()
 			}
 		}

@@ -70,7 +70,8 @@ func (e *Engine) compare(ctx context.Context, f Filter, operation string, most i
 	return run(ctx, e, f, func(ctx context.Context, s *selection) (c comparison, err error) {
 		c = comparison{Comparison: attrs.NewComparison(), Coverage: s.coverage(true)}
 		chosen, models, err := s.sample(ctx, most)
-		if c.read, c.models = len(chosen), models; err != nil {
+		c.read, c.models = len(chosen), models
+		if err != nil {
 			return c, err
 		}
 		type attributes struct {

@@ -41,7 +41,8 @@ func (g *groupPaths) tickets() (all []ticket, bytes int64) {
 	for i, b := range g.Blocks {
 		t := ticket{groupPaths: g, block: &g.Blocks[i]}
 		for _, c := range b.Cells {
-			if bytes += cellBytes + binBytes*int64(len(c.Bins)); g.roles[c.Path] != top {
+			bytes += cellBytes + binBytes*int64(len(c.Bins))
+			if g.roles[c.Path] != top {
 				continue
 			}
 			for _, bin := range c.Bins {
@@ -82,7 +83,8 @@ func (l *lottery) draw() (wins []win) {
 	for i, t := range l.tickets {
 		share := t.trees(rate)
 		if luck += share / math.Ceil(share); luck >= 1 {
-			wins, luck = append(wins, win{t, uint32(math.Ceil(share)), float64(t.block.Pieces) / share, uint64(i), nil}), luck-1
+			wins = append(wins, win{t, uint32(math.Ceil(share)), float64(t.block.Pieces) / share, uint64(i), nil})
+			luck--
 		}
 	}
 	return wins
@@ -149,12 +151,14 @@ func (t *timer) time(ctx context.Context, l *lottery) error {
 
 func (t *timer) add(g *groupPaths, tree []regen.Timed, weight float64) {
 	t.trees++
-	t.ids, t.blame = append(t.ids[:0], make([]uint64, len(tree))...), append(t.blame[:0], make([]int64, len(tree))...)
+	t.ids = append(t.ids[:0], make([]uint64, len(tree))...)
+	t.blame = append(t.blame[:0], make([]int64, len(tree))...)
 	t.forest.Build(len(tree), func(i int) *span.Span { tree[i].Op = g.ops[tree[i].Path]; return &tree[i].Span })
 	t.forest.CriticalPath(0, func(i int32, nanos int64) { t.blame[i] = nanos })
 	for i, s := range slices.Backward(tree) {
 		// Until now it held the sum of its children's.
-		if t.ids[i] = shapeID(s.Op, g.Paths[s.Path].Status, t.ids[i]); i > 0 {
+		t.ids[i] = shapeID(s.Op, g.Paths[s.Path].Status, t.ids[i])
+		if i > 0 {
 			t.ids[t.forest.Parent(int32(i))] += t.ids[i]
 		}
 	}

@@ -54,7 +54,8 @@ func Models[T any](ctx context.Context, e *Engine, f Filter, begin func() T, add
 	state, err := run(ctx, e, f, func(ctx context.Context, s *selection) (T, error) {
 		state := begin()
 		all, _, err := s.sample(ctx, 0)
-		if coverage = s.coverage(true); err != nil {
+		coverage = s.coverage(true)
+		if err != nil {
 			return state, err
 		}
 		return state, e.each(ctx, s, all, func(m Model) error { return add(state, m) })
@@ -146,7 +147,8 @@ func spread(all []heldBy, most int) (chosen []heldBy) {
 	stride := total/uint64(most) + 1
 	for i, sum := 0, stride/2; i < len(all); i++ {
 		if sum += spans[i]; sum >= stride {
-			chosen, sum = append(chosen, all[i]), sum%stride
+			chosen = append(chosen, all[i])
+			sum %= stride
 		}
 	}
 	return chosen

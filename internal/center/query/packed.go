@@ -19,7 +19,8 @@ type packedSeries struct {
 func pack(series []*Series) *packedSeries {
 	p := new(packedSeries)
 	for _, s := range series {
-		p.labels, p.lengths = append(p.labels, s.Labels), append(p.lengths, len(s.Points))
+		p.labels = append(p.labels, s.Labels)
+		p.lengths = append(p.lengths, len(s.Points))
 		for _, point := range s.Points {
 			p.histograms, p.buckets = point.Durations.Append(p.histograms), p.buckets+len(point.Durations)
 			point.Durations = nil

@@ -33,13 +33,15 @@ func (p *Path) child(op *span.Op) *Path {
 			p.byOp = map[uint64]*Path{}
 		}
 		c = &Path{Op: op}
-		p.byOp[op.Hash], p.Children = c, append(p.Children, c)
+		p.byOp[op.Hash] = c
+		p.Children = append(p.Children, c)
 	}
 	return c
 }
 
 func (p *Path) count(n uint64, status span.Status) {
-	if p.Count += n; status == span.StatusError {
+	p.Count += n
+	if status == span.StatusError {
 		p.Errors += n
 	}
 }
@@ -47,7 +49,8 @@ func (p *Path) count(n uint64, status span.Status) {
 // addShape counts n trees of a shape under p.
 func (p *Path) addShape(s *Shape, n uint64, depth int) {
 	c := p.child(s.Op)
-	if c.count(n, s.Status); depth < maxPathDepth {
+	c.count(n, s.Status)
+	if depth < maxPathDepth {
 		for _, child := range s.Children {
 			c.addShape(child.Shape, n*uint64(child.Repeats), depth+1)
 		}
@@ -81,7 +84,8 @@ func (p *Path) addCells(g *groupPaths, scratch *hist.Dense) (bytes int64) {
 	var add func(parent *Path, i int32, depth int)
 	add = func(parent *Path, i int32, depth int) {
 		to, scale := parent.child(g.ops[i]), int(g.Habits[i].Scale)
-		if bytes -= bucketBytes * int64(cap(to.Durations)); to.Count == 0 {
+		bytes -= bucketBytes * int64(cap(to.Durations))
+		if to.Count == 0 {
 			bytes += pathBytes
 		}
 		for _, c := range cells[i] {

@@ -54,7 +54,8 @@ func (e *Engine) Profile(ctx context.Context, q ProfileQuery) (*Profile, error) 
 			if t.Type != p.Type {
 				continue
 			}
-			if p.Versions[t.Version] += t.Nanos; selected(t) {
+			p.Versions[t.Version] += t.Nanos
+			if selected(t) {
 				p.Add(t.Service, t.Series)
 				p.From, p.To = earliest(cmp.Or(p.From, t.From), t.From), latest(p.To, t.To)
 			}
@@ -76,7 +77,8 @@ func (e *Engine) profileTotals(ctx context.Context, s *selection) ([]sums.Profil
 		sum := sums.ProfileSum{}
 		var adding sync.Mutex
 		g, ctx := errgroup.WithContext(ctx)
-		if g.SetLimit(readers); s.Service == "" {
+		g.SetLimit(readers)
+		if s.Service == "" {
 			g.SetLimit(1) // each region's sum holds every service's profile
 		}
 		for i, sc := range s.scopes {

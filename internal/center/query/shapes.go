@@ -91,11 +91,13 @@ func (e *Engine) Shapes(ctx context.Context, q ShapeQuery) (*Shapes, error) {
 		result := &Shapes{Read: len(read), Models: models, Coverage: s.coverage(true)}
 		for s := range maps.Values(c.shapes) {
 			if s.trees > 0 {
-				result.Shapes, result.Trees = append(result.Shapes, Counted{Shape: s, Trees: s.trees}), result.Trees+s.trees
+				result.Shapes = append(result.Shapes, Counted{Shape: s, Trees: s.trees})
+				result.Trees += s.trees
 			}
 		}
 		slices.SortFunc(result.Shapes, func(a, b Counted) int { return cmp.Or(cmp.Compare(b.Trees, a.Trees), cmp.Compare(a.ID, b.ID)) })
-		if result.Distinct = len(result.Shapes); q.Limit > 0 {
+		result.Distinct = len(result.Shapes)
+		if q.Limit > 0 {
 			result.Shapes = result.Shapes[:min(q.Limit, result.Distinct)]
 		}
 		if q.Timed == nil {

@@ -48,7 +48,8 @@ func (u *usage) take(bytes int64) error {
 }
 
 func (u *usage) release() {
-	if u.engine.taken.Add(-u.bytes.Load()); u.turn != nil {
+	u.engine.taken.Add(-u.bytes.Load())
+	if u.turn != nil {
 		<-u.turn
 	}
 }

@@ -157,7 +157,8 @@ func (w *Window) gaveUp(index map[string]int, service, what string, bound float6
 		w.CoarsenedServices = append(w.CoarsenedServices, model.Coarsened{Service: service})
 	}
 	c := &w.CoarsenedServices[i]
-	if c.Error = max(c.Error, bound); !slices.Contains(c.GaveUp, what) {
+	c.Error = max(c.Error, bound)
+	if !slices.Contains(c.GaveUp, what) {
 		c.GaveUp = append(c.GaveUp, what)
 	}
 }

@@ -67,7 +67,8 @@ func encodeCallees(callees []model.Callee, base time.Time) (ends []byte) {
 			flags |= calleeClaims
 		}
 		ends = names.appendEnd(ends, c.Key, c.Service)
-		if ends = binary.AppendVarint(binary.AppendUvarint(ends, flags), c.Window.Sub(base).Milliseconds()); c.Claim != nil {
+		ends = binary.AppendVarint(binary.AppendUvarint(ends, flags), c.Window.Sub(base).Milliseconds())
+		if c.Claim != nil {
 			ends = c.Claim.Append(ends)
 		}
 	}
@@ -150,11 +151,13 @@ func (j *Joins) value(c call) *Value {
 
 func (j *Joins) add(l *Callees, c *callee, caller string) {
 	window, service := l.base.Add(time.Duration(c.window)*time.Millisecond), string(l.names[c.service])
-	if c.joined = true; caller == service || !j.Keep(window) {
+	c.joined = true
+	if caller == service || !j.Keep(window) {
 		return
 	}
 	v := j.value(call{window.UnixMilli(), caller, service})
-	if v.Count, v.Durations = v.Count+1, v.Durations.Add(c.bucket, 1); c.failed {
+	v.Count, v.Durations = v.Count+1, v.Durations.Add(c.bucket, 1)
+	if c.failed {
 		v.Errors++
 	}
 }

@@ -35,7 +35,8 @@ func (sum ProfileSum) Add(p Profile) {
 		sum[key] = pile
 	}
 	pile.Add(p.Service, p.Series)
-	pile.from, pile.to = min(pile.from, from), max(pile.to, to)
+	pile.from = min(pile.from, from)
+	pile.to = max(pile.to, to)
 }
 
 // AddModel adds a model's profiles of a service, or of all if that is empty, in the windows that are to be kept.

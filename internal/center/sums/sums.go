@@ -116,7 +116,8 @@ func (r *Row) Value(durations bool) *Value {
 	flags, v := in.Byte(), &r.value
 	v.Coarsened, v.MayBeLow = flags&flagCoarsened != 0, flags&flagMayBeLow != 0
 	v.Count, v.Errors, v.Error, v.Durations = in.Uvarint(), in.Uvarint(), float64(in.Uvarint())/errorUnit, v.Durations[:0]
-	if r.durations = r.encoded[len(r.encoded)-in.Len():]; durations {
+	r.durations = r.encoded[len(r.encoded)-in.Len():]
+	if durations {
 		v.Durations = hist.Read(in, v.Durations)
 	}
 	if in.Err() != nil {
@@ -145,7 +146,8 @@ type waiting struct {
 
 // Add adds a row to a sum, and its histogram if durations is set.
 func (a *Adder) Add(s *Sum, r *Row, durations bool) {
-	if s.value.Add(r.Value(false)); durations {
+	s.value.Add(r.Value(false))
+	if durations {
 		a.waiting = append(a.waiting, waiting{r.durations, s.last})
 		s.last = int32(len(a.waiting))
 	}

@@ -160,7 +160,9 @@ func FromModel(m *model.Model, start time.Time) (_ File, guide []byte, _ error) 
 		callees, callers = encodeCallees(ends.Callees, start), encodeCallers(ends.Callers)
 		return nil
 	})
-	f.Data, f.Callees, f.Callers = slices.Concat(f.Data, callees, callers), int64(len(callees)), int64(len(callers))
+	f.Data = slices.Concat(f.Data, callees, callers)
+	f.Callees = int64(len(callees))
+	f.Callers = int64(len(callers))
 	return f, guide, nil
 }
 

@@ -93,7 +93,8 @@ func rank(all []*ends) []*change {
 	compare := func(region string, regions ...*ends) {
 		var firsts, lasts []*period
 		for _, e := range regions {
-			firsts, lasts = append(firsts, e.first), append(lasts, e.last)
+			firsts = append(firsts, e.first)
+			lasts = append(lasts, e.last)
 		}
 		before, after := byService(firsts, judged), byService(lasts, judged)
 		for service := range after {
@@ -107,7 +108,8 @@ func rank(all []*ends) []*change {
 				continue
 			}
 			c := cmp.Or(changes[service], &change{Service: service, Regions: []string{}, Served: serves[service]})
-			if changes[service] = c; region != "" {
+			changes[service] = c
+			if region != "" {
 				c.Regions = append(c.Regions, region)
 			}
 			if len(c.Shifts) == 0 || found[0].Score > c.Shifts[0].Score {

@@ -101,7 +101,8 @@ func meanReported(regions []query.Region, gaps []ledger.Range, f query.Filter) f
 	var sum, n float64
 	for _, r := range regions {
 		if d := reported(r, gaps, f.From, f.To); d > 0 {
-			sum, n = sum+d.Seconds(), n+1
+			sum += d.Seconds()
+			n++
 		}
 	}
 	return sum / max(n, 1)

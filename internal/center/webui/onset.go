@@ -131,7 +131,8 @@ func outstanding(samples []sample, noise float64, steps int) (best run) {
 				t /= 2
 			}
 			if t > best.t {
-				if best = (run{samples[from].step, steps, t}); to < n {
+				best = run{samples[from].step, steps, t}
+				if to < n {
 					best.to = samples[to-1].step + 1
 				}
 			}

@@ -45,7 +45,8 @@ func outline(now, before *query.Path, trees, treesBefore uint64, most int) []pat
 		o.sum(before)
 	}
 	o.weights = nil
-	if o.sum(now); len(o.weights) > most {
+	o.sum(now)
+	if len(o.weights) > most {
 		slices.Sort(o.weights)
 		o.least = o.weights[len(o.weights)-most]
 	}
@@ -59,7 +60,8 @@ func (o *outliner) sum(p *query.Path) float64 {
 	for _, c := range p.Children {
 		total += o.sum(c)
 	}
-	o.critical[p], o.weights = total, append(o.weights, total)
+	o.critical[p] = total
+	o.weights = append(o.weights, total)
 	return total
 }
 

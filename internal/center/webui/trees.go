@@ -132,7 +132,8 @@ func (s *server) shapes(ctx context.Context, q query.ShapeQuery) (*query.Shapes,
 	}
 	largest, leastModels := uint64(1), 1
 	for _, w := range windows {
-		if largest = max(largest, w.Spans); w.Region != windows[0].Region {
+		largest = max(largest, w.Spans)
+		if w.Region != windows[0].Region {
 			leastModels = 2
 		}
 	}
@@ -172,7 +173,8 @@ func (s *server) busiest(ctx context.Context, q query.ShapeQuery) (f query.Filte
 	for _, series := range answer.Series {
 		for _, p := range series.Points {
 			if end := p.Start.Add(sq.Step); p.Count > most && !p.Start.Before(q.From) && !end.After(q.To) {
-				most, f = p.Count, query.Filter{From: p.Start, To: end, Regions: []string{series.Region}, Service: q.Service}
+				most = p.Count
+				f = query.Filter{From: p.Start, To: end, Regions: []string{series.Region}, Service: q.Service}
 			}
 		}
 	}

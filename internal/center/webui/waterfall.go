@@ -160,7 +160,8 @@ func (w *waterfall) arrange(bars []bar, spans []*span.Span) {
 	var todo []int32
 	for tree := range forest.Trees() {
 		top := tree[0]
-		todo, bars[top].Orphan = append(todo, top), spans[top].Parent != 0
+		todo = append(todo, top)
+		bars[top].Orphan = spans[top].Parent != 0
 		forest.CriticalPath(top, func(i int32, nanos int64) { bars[i].Critical = nanos })
 	}
 	slices.SortFunc(todo, func(a, b int32) int {
@@ -168,9 +169,11 @@ func (w *waterfall) arrange(bars []bar, spans []*span.Span) {
 	})
 	for len(todo) > 0 {
 		i := todo[len(todo)-1]
-		todo, w.Spans = todo[:len(todo)-1], append(w.Spans, bars[i])
+		todo = todo[:len(todo)-1]
+		w.Spans = append(w.Spans, bars[i])
 		for _, child := range slices.Backward(forest.Children(i)) {
-			todo, bars[child].Depth = append(todo, child), bars[i].Depth+1
+			todo = append(todo, child)
+			bars[child].Depth = bars[i].Depth + 1
 		}
 	}
 }
@@ -187,7 +190,8 @@ func (w *waterfall) sumUp() {
 			w.Errors++
 		}
 		if b.Orphan {
-			w.Fragments, w.Partial = w.Fragments+1, true
+			w.Fragments++
+			w.Partial = true
 		}
 		if !slices.Contains(w.Regions, b.Region) {
 			w.Regions = append(w.Regions, b.Region)

@@ -87,7 +87,9 @@ func (s *strip) add(w query.Window, step time.Duration, service, gaveUp string) 
 		s.Cells = append(s.Cells, cell{Start: w.Start, Marks: map[mark]int{}})
 	}
 	c := &s.Cells[len(s.Cells)-1]
-	c.End, c.Spans, c.ModelBytes = w.End, c.Spans+w.Spans, c.ModelBytes+w.ModelBytes
+	c.End = w.End
+	c.Spans += w.Spans
+	c.ModelBytes += w.ModelBytes
 	flag := func(m mark, reasons ...string) {
 		c.Marks[m]++
 		for _, reason := range reasons {
@@ -146,11 +148,13 @@ func (s *server) coarsening(ctx context.Context, f query.Filter, step time.Durat
 	services, what, bound := map[string][]string{}, map[string][]string{}, map[string]float64{}
 	for _, series := range answer.Series {
 		r := series.Region
-		if services[r], what[r] = append(services[r], series.Service), append(what[r], series.Name); c.steps[r] == nil {
+		services[r], what[r] = append(services[r], series.Service), append(what[r], series.Name)
+		if c.steps[r] == nil {
 			c.steps[r] = map[int64]bool{}
 		}
 		for _, p := range series.Points {
-			c.steps[r][p.Start.UnixNano()], bound[r] = true, max(bound[r], p.Error)
+			c.steps[r][p.Start.UnixNano()] = true
+			bound[r] = max(bound[r], p.Error)
 		}
 	}
 	for r := range services {

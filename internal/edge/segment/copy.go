@@ -161,7 +161,9 @@ func (c *localCopy) sync(f vfs.File, end int64) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.synced, c.state.Intact, c.state.Claim = synced, end, max(c.state.Claim, end)
+	c.synced = synced
+	c.state.Intact = end
+	c.state.Claim = max(c.state.Claim, end)
 	return nil
 }
 
@@ -260,7 +262,8 @@ func (c *localCopy) extend(from int64, runs iter.Seq2[[]byte, error]) error {
 		if err == nil {
 			err = c.write(f, end, run)
 		}
-		if failure = err; err != nil {
+		failure = err
+		if err != nil {
 			break
 		}
 		end += int64(len(run))

@@ -144,7 +144,8 @@ func readRuns(file io.ReaderAt, id ID, from, to int64) iter.Seq2[[]byte, error] 
 				if !yield(b[:n:n], nil) {
 					return
 				}
-				from, size = from+int64(n), readAhead
+				from += int64(n)
+				size = readAhead
 			case got == len(b) && hasHeader(id, from, b) && frameSize(b) > int64(got) && frameSize(b) <= to-from:
 				size = frameSize(b)
 			default:

@@ -168,7 +168,8 @@ func (k *Keeper) askAll(began time.Time) <-chan struct{} {
 			s, err := peer.CallJSON[statusRequest, status](ctx, k.peers, addr, statusPath, req)
 			k.mu.Lock()
 			defer k.mu.Unlock()
-			if n.asking = false; err == nil {
+			n.asking = false
+			if err == nil {
 				n.status, n.round, n.asked, n.arrived, n.heard = s, round, began, k.round, k.clock
 			}
 			if awaited {
@@ -255,7 +256,8 @@ func (k *Keeper) bounds(t *tracked) (synced, bound int64) {
 		if n.round != k.round {
 			c.Claim = unbounded
 		}
-		intact, claims = append(intact, c.Intact), append(claims, c.Claim)
+		intact = append(intact, c.Intact)
+		claims = append(claims, c.Claim)
 	}
 	return largest(intact, t.quorum()), largest(claims, t.quorum())
 }

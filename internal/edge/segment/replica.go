@@ -182,7 +182,8 @@ func (r *replica) confirm(length int64) error {
 		return errors.New("it confirmed what was not sent")
 	}
 	r.confirmed = length
-	if w.isolation.noteSync(time.Since(r.asked)); !r.local || r.s.quorum == 1 {
+	w.isolation.noteSync(time.Since(r.asked))
+	if !r.local || r.s.quorum == 1 {
 		w.isolation.hear(0)
 	}
 	if r.started {

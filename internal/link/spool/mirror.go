@@ -60,7 +60,8 @@ func (s *Spool) update(e coord.Entry) {
 		return
 	}
 	s.items = slices.Insert(s.items, i, it)
-	if s.bytes += it.Bytes(); it.Bytes() > 0 {
+	s.bytes += it.Bytes()
+	if it.Bytes() > 0 {
 		const kept = 10
 		s.recent = append(s.recent[max(len(s.recent)-kept+1, 0):], it.Bytes())
 	}

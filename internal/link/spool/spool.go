@@ -104,7 +104,8 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 		if it.Entry, err = Describe(w, s.window, h.First, h.Hash); err != nil {
 			return nil, err
 		}
-		if it.Sealer = s.sealer; h.Restored != restored.Rev && it.Restored.UnmarshalText(restored.Value) == nil {
+		it.Sealer = s.sealer
+		if h.Restored != restored.Rev && it.Restored.UnmarshalText(restored.Value) == nil {
 			h.Restored = restored.Rev
 		}
 		if ops, err = s.stage(ctx, ops, it); err != nil {

@@ -142,7 +142,9 @@ func (b *builder) lostAtIntake(k *sumKey, values []uint32) bool {
 // addDomains gives the table its members, resources and keys, without piles.
 func (b *builder) addDomains() {
 	values, keys := b.usedValues()
-	b.t.keys, b.sources, b.sumKeys = []key{resourceKey: {}}, [][]uint32{resourceKey: nil}, []uint32{resourceKey: resourceKey}
+	b.t.keys = []key{resourceKey: {}}
+	b.sources = [][]uint32{resourceKey: nil}
+	b.sumKeys = []uint32{resourceKey: resourceKey}
 	for _, id := range keys {
 		switch sk := &b.keys[id]; {
 		case sk.member:
@@ -191,7 +193,8 @@ func (b *builder) addEventKeys(id uint32, values []uint32) {
 func (b *builder) addKey(id uint32, values []uint32) {
 	d, sources := b.domain(&b.keys[id], values, len(b.t.keys))
 	b.t.keys = append(b.t.keys, key{domain: d, size: len(d.words)})
-	b.sources, b.sumKeys = append(b.sources, sources), append(b.sumKeys, id)
+	b.sources = append(b.sources, sources)
+	b.sumKeys = append(b.sumKeys, id)
 }
 
 // domain numbers some of a key's values, and returns which each number stands for.
@@ -213,7 +216,8 @@ func (b *builder) domain(sk *sumKey, values []uint32, number int) (domain, []uin
 	sources := []uint32{absent: nothing}
 	for _, n := range all {
 		b.places[n.id] = place{int32(number), uint32(len(d.words))}
-		d.words, sources = append(d.words, n.word), append(sources, n.id)
+		d.words = append(d.words, n.word)
+		sources = append(sources, n.id)
 	}
 	return d, sources
 }

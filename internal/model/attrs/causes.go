@@ -188,7 +188,8 @@ func (s *suspect) judge(inflation float64) bool {
 		} else { // a trace has fewer server spans in one service than others
 			evidence /= math.Sqrt(inflation)
 		}
-		if s.strength = max(s.strength, evidence); i%kinds != failed {
+		s.strength = max(s.strength, evidence)
+		if i%kinds != failed {
 			slow = max(slow, evidence)
 		}
 	}
@@ -202,7 +203,8 @@ func (s *suspect) judge(inflation float64) bool {
 func slowTogether(all []suspect) (group suspect, ok bool) {
 	for i := range all {
 		if s := &all[i]; s.excess(octaves) > 0.75*s.weight[octaves] && s.weight[octaves] > 0 {
-			group.key, group.values = s.key, append(group.values, s.values[0])
+			group.key = s.key
+			group.values = append(group.values, s.values[0])
 			group.weight[octaves] += s.weight[octaves]
 			group.variance[octaves] += s.variance[octaves]
 			group.observed[octaves] += s.excess(octaves)

@@ -208,7 +208,8 @@ func (c *codes) refit(l *layout, n *Node) {
 	steady := c.steady[c.bundles[l.bundle].from:c.bundles[l.bundle].to]
 	for j, p := range steady {
 		if i := bits.TrailingZeros64(rest); i < len(attrs) && attrs[i].Hash == p.Hash {
-			places, steady[j] = places|1<<i, attrs[i].Pair
+			places |= 1 << i
+			steady[j] = attrs[i].Pair
 		} else {
 			s := c.keys[p.KeyHash]
 			c.keys[p.KeyHash] = steadiness{s.tried, s.failed + 1}

@@ -74,7 +74,8 @@ func (c *counter) settle(g grid, rows, columns int, more func(row uint32)) grid 
 			more(r)
 		}
 		for _, column := range c.used[:c.nUsed] {
-			g, c.counts[column] = append(g, tally{r, column, c.counts[column]}), 0
+			g = append(g, tally{r, column, c.counts[column]})
+			c.counts[column] = 0
 		}
 		c.nUsed = 0
 	}
@@ -148,7 +149,8 @@ func (s *sum) sample(n int, rest *[]row) (sample []row) {
 			extra++
 		}
 		if wait--; rare || wait < 0 {
-			sample, wait = append(sample, r), step-1
+			sample = append(sample, r)
+			wait = step - 1
 		} else if rest != nil {
 			*rest = append(*rest, r)
 		}

@@ -178,7 +178,8 @@ func (d *Dealer) fill(at, first int32) uint32 {
 	} else if len(h.stakes) > 0 && (d.exact || s.up < 0 && s.next == 0) {
 		p = h.review(p, s.seat(), &d.rng)
 	}
-	if s.value = p.value; d.exact {
+	s.value = p.value
+	if d.exact {
 		h.take(p, s.seat())
 	}
 	return s.value
@@ -226,7 +227,8 @@ func (d *Dealer) chooseWish(top *slot) {
 		if h.group != d.groups {
 			h.group, h.needed = d.groups, 0
 		}
-		if h.needed++; s.next == 0 {
+		h.needed++
+		if s.next == 0 {
 			break
 		}
 	}

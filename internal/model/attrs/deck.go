@@ -56,7 +56,8 @@ func (d *deck) peek(r *rng) int {
 		if n < sum {
 			break
 		}
-		n, at = n-sum, at+blockCards
+		n -= sum
+		at += blockCards
 	}
 	for ; n >= d.cards[at].n; at++ {
 		n -= d.cards[at].n

@@ -112,8 +112,10 @@ func (d *decoder) domain() domain {
 			d.Fail("an attribute's word")
 			return out
 		}
-		out.name, out.pairs = p.Key, append(out.pairs, p)
-		next, context = next+gap+1, 2+min(gap, 1)
+		out.name = p.Key
+		out.pairs = append(out.pairs, p)
+		next = next + gap + 1
+		context = 2 + min(gap, 1)
 	}
 	if last := out.pairs[len(out.pairs)-1]; last == nil {
 		d.Fail("a key without values")
@@ -163,7 +165,10 @@ func (d *decoder) pile(dst []card, total uint32, size int) []card {
 		if left > 1 {
 			c.n = uint32(d.Below(countContext(previous, total, left), int(total)-1)) + 1
 		}
-		dst, next, previous, total = append(dst, c), c.value+1, c.n, total-c.n
+		dst = append(dst, c)
+		next = c.value + 1
+		previous = c.n
+		total -= c.n
 	}
 	return dst
 }
@@ -173,7 +178,8 @@ func (d *decoder) dependencies(key *key, k int) {
 		key.follow[place] = uint8(d.Below(colKeys.In(2), always+1))
 	}
 	if d.Bool(colKeys.In(3)) {
-		if key.given = d.Below(colRules, k); d.Err() != nil {
+		key.given = d.Below(colRules, k)
+		if d.Err() != nil {
 			return
 		}
 		key.rules = make([]pile, d.t.keys[key.given].size)
@@ -181,7 +187,8 @@ func (d *decoder) dependencies(key *key, k int) {
 			var next uint32
 			for range d.Count(colRules) {
 				c := card{next + uint32(d.Below(colRules.In(1), key.size-int(next))), d.number(colRules.In(2), maxRows) + 1}
-				key.rules[v], next = append(key.rules[v], c), c.value+1
+				key.rules[v] = append(key.rules[v], c)
+				next = c.value + 1
 			}
 		}
 	}
@@ -193,7 +200,8 @@ func (d *decoder) dependencies(key *key, k int) {
 func (d *decoder) cause(key *key, k int) (c cause) {
 	size := key.size
 	if k == resourceKey {
-		if c.member = d.Below(colCauses, len(d.t.members)); d.Err() != nil {
+		c.member = d.Below(colCauses, len(d.t.members))
+		if d.Err() != nil {
 			return c
 		}
 		size = len(d.t.members[c.member].pairs)

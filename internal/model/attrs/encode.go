@@ -93,7 +93,8 @@ func newEncoder(tables []*Table) *encoder {
 			u := e.usages[word]
 			if u == nil {
 				u = new(usage)
-				e.usages[word], e.words = u, append(e.words, word)
+				e.usages[word] = u
+				e.words = append(e.words, word)
 			}
 			u.users++
 		}
@@ -112,7 +113,8 @@ func newEncoder(tables []*Table) *encoder {
 	var plain float64
 	for i, word := range e.words {
 		u := e.usages[word]
-		if usages[i], u.place, u.price = u, i, float64(2+len(word)); i > 0 {
+		usages[i], u.place, u.price = u, i, float64(2+len(word))
+		if i > 0 {
 			u.price -= float64(text.Shared(e.words[i-1], word))
 		}
 		plain += u.price
@@ -126,7 +128,8 @@ func newEncoder(tables []*Table) *encoder {
 
 // encode returns a table's block, and its bytes with its share of the words.
 func (e *encoder) encode(t *Table) (block []byte, price int) {
-	if e.price = 0; len(t.keys) == 0 {
+	e.price = 0
+	if len(t.keys) == 0 {
 		return nil, 0
 	}
 	w := e.w
@@ -238,7 +241,9 @@ func (e *encoder) pile(p pile, total uint32, size int) {
 		if i < len(p)-1 {
 			e.w.Uint(countContext(previous, total, len(p)-i), uint64(c.n-1))
 		}
-		next, previous, total = c.value+1, c.n, total-c.n
+		next = c.value + 1
+		previous = c.n
+		total -= c.n
 	}
 }
 
@@ -247,7 +252,8 @@ func (e *encoder) dependencies(t *Table, k int) {
 	for _, level := range key.follow {
 		w.Uint(colKeys.In(2), uint64(level))
 	}
-	if w.Bool(colKeys.In(3), key.rules != nil); key.rules != nil {
+	w.Bool(colKeys.In(3), key.rules != nil)
+	if key.rules != nil {
 		w.Uint(colRules, uint64(key.given))
 		for _, p := range key.rules {
 			w.Count(colRules, len(p))

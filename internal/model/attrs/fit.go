@@ -118,7 +118,8 @@ func (f *Fitter) Add(nodes []Node) {
 		}
 		full := func() bool { return f.Bytes() > f.limit || len(f.codes.bundles) > maxBundles-2*batch }
 		if full() || f.stagedBytes() > min(mostStaged, f.limit/32) {
-			if f.flush(); full() {
+			f.flush()
+			if full() {
 				f.shed()
 			}
 		}
@@ -138,7 +139,9 @@ func (f *Fitter) layout(n *Node) *layout {
 	var known bool
 	if l.service, known = f.byID[n.Service]; !known {
 		l.service = uint32(len(f.services))
-		f.byID[n.Service], f.services, f.paces = l.service, append(f.services, service{}), append(f.paces, pace{})
+		f.byID[n.Service] = l.service
+		f.services = append(f.services, service{})
+		f.paces = append(f.paces, pace{})
 	}
 	f.codes.rebundle(l, n, f.codes.firstPlaces(n.Span.Attrs))
 	return l
@@ -189,7 +192,8 @@ func (f *Fitter) flush() {
 		if cap(s.tail)-len(s.tail) < len(row) {
 			f.extend(s, len(row))
 		}
-		s.tail, rest = append(s.tail, row...), rest[2+len(row):]
+		s.tail = append(s.tail, row...)
+		rest = rest[2+len(row):]
 	}
 	for _, d := range f.digests {
 		f.remainder(&f.services[d.service], d.key).add(d.value)
@@ -245,7 +249,9 @@ func (f *Fitter) extend(s *service, words int) {
 func (f *Fitter) load(service int) *workspace {
 	w, p := newWorkspace(), &f.paces[service]
 	w.load(&f.services[service], &f.codes)
-	w.traces, w.lost.thinned, p.traces = w.traces+uint64(p.traces), w.lost.thinned || p.thinned > 0, 0
+	w.traces += uint64(p.traces)
+	w.lost.thinned = w.lost.thinned || p.thinned > 0
+	p.traces = 0
 	return w
 }
 

@@ -128,7 +128,8 @@ func (k *keyState) setCauses(t *Table, number int) {
 	var shares [maxKeyCauses]float32
 	var present float32
 	for v, n := range k.counts()[1:] {
-		if present += float32(n); k.causeOf[v+1] >= 0 {
+		present += float32(n)
+		if k.causeOf[v+1] >= 0 {
 			shares[k.causeOf[v+1]] += float32(n)
 		}
 	}
@@ -232,7 +233,8 @@ func (h *hand) review(p pick, at seat, r *rng) pick {
 		plain, paced := q.chance(at.tilts[c.number])
 		lenience, behind := float32(4), 2*(paced-plain)
 		if c.strong { // the least change that turns a chance of c.share into paced
-			lenience, behind = 1, max(behind, paced-c.share)
+			lenience = 1
+			behind = max(behind, paced-c.share)
 		}
 		if p.from == &c.deck {
 			if r.float()*c.share > lenience*paced {
@@ -313,7 +315,8 @@ func (h *hand) take(p pick, at seat) {
 		q := s.cause.quota(at.cell)
 		if q.n > 0 {
 			plain, _ := q.chance(at.tilts[s.cause.number])
-			q.of, q.due = q.of-min(q.of, 1), q.due-plain
+			q.of -= min(q.of, 1)
+			q.due -= plain
 		}
 		if p.from != &s.cause.deck {
 			continue

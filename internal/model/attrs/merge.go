@@ -66,7 +66,8 @@ func (m *Merger) Prices() [][Rungs]int {
 	small := 0
 	for i, t := range m.tables {
 		block, bytes := e.encode(t)
-		m.blocks, m.prices[i][0] = append(m.blocks, block), bytes
+		m.blocks = append(m.blocks, block)
+		m.prices[i][0] = bytes
 		sampled := bytes < large && (small%every == 0 || bytes > 2*priced[0])
 		for rung := 1; rung < Rungs; rung++ {
 			if sampled || bytes >= large {

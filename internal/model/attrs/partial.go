@@ -39,7 +39,8 @@ func (s *sum) appendPartial(dst []byte) []byte {
 	for id := range s.values {
 		if v := &s.values[id]; !v.pruned {
 			values++
-			if s.valueOf[id] = values; v.key != resourceKey && s.keyOf[v.key] == 0 {
+			s.valueOf[id] = values
+			if v.key != resourceKey && s.keyOf[v.key] == 0 {
 				keys++
 				s.keyOf[v.key] = keys
 			}
@@ -52,8 +53,10 @@ func (s *sum) appendPartial(dst []byte) []byte {
 		if v.pruned {
 			continue
 		}
-		if dst = binary.AppendUvarint(dst, uint64(s.keyOf[v.key])); s.keyOf[v.key] > keys {
-			dst, keys = s.keys[v.key].append(dst), keys+1
+		dst = binary.AppendUvarint(dst, uint64(s.keyOf[v.key]))
+		if s.keyOf[v.key] > keys {
+			dst = s.keys[v.key].append(dst)
+			keys++
 		}
 		if v.key == resourceKey {
 			dst = s.appendList(dst, v.members)
@@ -72,7 +75,8 @@ func (s *sum) appendPartial(dst []byte) []byte {
 
 func (k *sumKey) append(dst []byte) []byte {
 	flags := memberFlag*bit(k.member) | manyFlag*bit(k.many) | sketchFlag*bit(k.remainder != sketch{}) | askedFlag*bit(k.asked != [2]uint64{})
-	if dst = append(codec.AppendBytes(dst, k.name), byte(flags)); flags&sketchFlag != 0 {
+	dst = append(codec.AppendBytes(dst, k.name), byte(flags))
+	if flags&sketchFlag != 0 {
 		dst = append(dst, k.remainder[:]...)
 	}
 	if flags&askedFlag != 0 {
@@ -150,7 +154,8 @@ func (s *sum) readList(r *codec.Reader, members bool) []uint32 {
 	s.listed = s.listed[:0]
 	for range r.Count() {
 		v := readID(r, s.valueOf)
-		if s.listed = append(s.listed, v); v != nothing && s.keys[s.values[v].key].member != members {
+		s.listed = append(s.listed, v)
+		if v != nothing && s.keys[s.values[v].key].member != members {
 			r.Fail("a resource's member")
 		}
 	}
@@ -163,7 +168,8 @@ func (s *sum) readKey(r *codec.Reader) {
 		id = s.key(name, flags&memberFlag != 0)
 	}
 	key := &s.keys[id]
-	if key.many = key.many || flags&manyFlag != 0; flags&sketchFlag != 0 {
+	key.many = key.many || flags&manyFlag != 0
+	if flags&sketchFlag != 0 {
 		key.remainder.merge(r.Take(len(sketch{})))
 	}
 	for place := 0; place < len(key.asked) && flags&askedFlag != 0; place++ {
@@ -218,7 +224,8 @@ func (g grid) read(r *codec.Reader, rows, columns []uint32) grid {
 	for n := r.Count(); n > 0; n = r.Count() {
 		for row := readID(r, rows); n > 0; n-- {
 			t := tally{row, readID(r, columns), uint32(r.Uvarint())}
-			if g = append(g, t); t.n == 0 {
+			g = append(g, t)
+			if t.n == 0 {
 				r.Fail("an empty tally")
 			}
 		}

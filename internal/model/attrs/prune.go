@@ -25,7 +25,8 @@ func (s *sum) prune(room int) {
 	}
 	byKey, uses := make([][]uint32, len(s.keys)), make([]uint64, len(s.keys))
 	for id, v := range s.values {
-		to[id], uses[v.key] = uint32(id), uses[v.key]+n[id]
+		to[id] = uint32(id)
+		uses[v.key] += n[id]
 		if !v.other && !steady[id] && s.keys[v.key].values > gatedValues {
 			byKey[v.key] = append(byKey[v.key], uint32(id))
 		}

@@ -172,7 +172,8 @@ func (h *holder) spread(odds, byQuota []float32) float32 {
 	for _, t := range h.cells {
 		o := odds[t.quota] * h.tilt
 		n := t.n * o / (1 + o)
-		if sum += n; byQuota != nil {
+		sum += n
+		if byQuota != nil {
 			byQuota[t.quota] += n
 		}
 	}

@@ -64,7 +64,8 @@ func (s *sum) appendRows(dst []byte) []byte {
 			hits, last := s.hits[from:min(from+maskBits, r.to)], last[from-r.from:]
 			var mask uint64
 			for i, v := range hits {
-				mask, last[i] = mask|uint64(bit(v != last[i]))<<(i%64), v
+				mask |= uint64(bit(v != last[i])) << (i % 64)
+				last[i] = v
 			}
 			for out.put(mask, uint(len(hits))); mask != 0; mask &= mask - 1 {
 				out.put(uint64(s.valueOf[hits[bits.TrailingZeros64(mask)]]), valueBits)

@@ -25,7 +25,8 @@ func (b *builder) cellScores(cell uint32) cellSum {
 	one := cellSum{n: 1}
 	one.scores[octaves] = float64(cell>>cellBits) / (1 << cellScale)
 	one.scores[inTail], one.scores[failed] = float64(bit(cell>>cellBits >= b.tail)), float64(cell&failedBit)
-	if one.squares = one.scores[octaves] * one.scores[octaves]; cell&serverBit != 0 {
+	one.squares = one.scores[octaves] * one.scores[octaves]
+	if cell&serverBit != 0 {
 		copy(one.scores[kinds:], one.scores[:kinds])
 	}
 	return one
@@ -101,7 +102,8 @@ func (b *builder) operations() (ops []operation) {
 			s.mean[at+octaves], s.variance[at+octaves] = mean, max(sum.squares/s.n-mean*mean, 0)
 			s.mean[at+inTail], s.variance[at+inTail] = tail, tail*(1-tail)
 		}
-		op.classes, op.failures.n = strata[op.first:c+1], op.failures.n+s.n
+		op.classes = strata[op.first : c+1]
+		op.failures.n += s.n
 		for at := failed; at < numScores; at += kinds { // only the last class has failures
 			rate := sum.scores[at] / op.failures.n
 			op.failures.mean[at], op.failures.variance[at] = rate, rate*(1-rate)

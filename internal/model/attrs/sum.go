@@ -132,7 +132,8 @@ func (s *sum) addList(values []uint32) (at stretch, hash uint64) {
 	at.from = uint32(len(s.lists))
 	for _, v := range values {
 		if v != nothing {
-			s.lists, hash = append(s.lists, v), hash+s.values[v].hash
+			s.lists = append(s.lists, v)
+			hash += s.values[v].hash
 		}
 	}
 	at.to = uint32(len(s.lists))

@@ -100,7 +100,8 @@ func (f *Forest) findParents() {
 	for i := range spans {
 		s := spans[i]
 		at, found := slices.BinarySearchFunc(f.byID, s.Parent, func(j int32, id uint64) int { return cmp.Compare(spans[j].ID, id) })
-		if f.parent[i] = -1; found && s.Parent != 0 {
+		f.parent[i] = -1
+		if found && s.Parent != 0 {
 			f.parent[i] = f.byID[at]
 		}
 	}
@@ -129,7 +130,8 @@ func (f *Forest) cutCycles() {
 	for i := range int32(len(f.spans)) {
 		path, at := f.order[:0], i
 		for ; at >= 0 && !f.seen[at]; at = f.parent[at] {
-			f.seen[at], path = true, append(path, at)
+			f.seen[at] = true
+			path = append(path, at)
 		}
 		if k := slices.Index(path, at); k >= 0 {
 			f.parent[slices.MinFunc(path[k:], func(a, b int32) int {
@@ -166,10 +168,13 @@ func (f *Forest) CriticalPath(top int32, blame func(i int32, nanos int64)) {
 		kept, cursor, own := todo[:base], p.end, p.end-p.start
 		for _, c := range todo[base:] {
 			if c.end <= cursor {
-				kept, cursor, own = append(kept, c), c.start, own-(c.end-c.start)
+				kept = append(kept, c)
+				cursor = c.start
+				own -= c.end - c.start
 			}
 		}
-		if todo = kept; own > 0 {
+		todo = kept
+		if own > 0 {
 			blame(p.span, own)
 		}
 	}

@@ -16,7 +16,8 @@ func (d *Dense) widen(lo, hi int) {
 	if d.hi == 0 {
 		d.lo = lo
 	}
-	d.lo, d.hi = min(d.lo, lo), max(d.hi, hi)
+	d.lo = min(d.lo, lo)
+	d.hi = max(d.hi, hi)
 }
 
 // Count adds to a bucket.
@@ -46,13 +47,15 @@ func (d *Dense) AddEncoded(b []byte) bool {
 		}
 		for ; n > 0 && at < len(b); n-- {
 			v := uint64(b[at])
-			if at++; v >= 0x80 {
+			at++
+			if v >= 0x80 {
 				v, at = uvarint(b, at-1)
 			}
 			count := v & 7
 			if count == 0 {
 				if at < len(b) && b[at] < 0x80 {
-					count, at = 8+uint64(b[at]), at+1
+					count = 8 + uint64(b[at])
+					at++
 				} else {
 					count, at = uvarint(b, at)
 					count += 8
@@ -64,7 +67,8 @@ func (d *Dense) AddEncoded(b []byte) bool {
 			d.counts[next] += count
 			next++
 		}
-		if d.hi = max(d.hi, int(next)); n > 0 || at > len(b) {
+		d.hi = max(d.hi, int(next))
+		if n > 0 || at > len(b) {
 			return false
 		}
 	}

@@ -88,7 +88,8 @@ func (h Histogram) Merge(other Histogram) Histogram {
 			i--
 		case i >= 0 && h[i].Index == other[j].Index:
 			h[to] = h[i]
-			i, j = i-1, j-1
+			i--
+			j--
 		default:
 			h[to] = other[j]
 			j--
@@ -125,7 +126,8 @@ func Read(r *codec.Reader, buf Histogram) Histogram {
 			r.Fail("bad histogram bucket")
 			return h[:0]
 		}
-		h, next = append(h, Bucket{uint16(index), count}), index+1
+		h = append(h, Bucket{uint16(index), count})
+		next = index + 1
 	}
 	return h
 }

@@ -129,7 +129,8 @@ func (f File) Rest() []byte {
 	}
 	rest, at := make([]byte, 0, size), 0
 	for _, s := range f.inOrder() {
-		rest, at = append(rest, f.Bytes[at:s.From]...), s.To
+		rest = append(rest, f.Bytes[at:s.From]...)
+		at = s.To
 	}
 	return append(rest, f.Bytes[at:]...)
 }
@@ -150,7 +151,8 @@ func plan(old, file File) (parts [][]change) {
 	room := 0
 	for _, s := range file.inOrder() {
 		if room <= 0 {
-			parts, room = append(parts, nil), max(total/maxParts+1, partBytes)
+			parts = append(parts, nil)
+			room = max(total/maxParts+1, partBytes)
 		}
 		room -= s.To - s.From
 		parts[len(parts)-1] = append(parts[len(parts)-1], change{Section: s, base: sections[s.Key] - 1})
@@ -186,10 +188,13 @@ func commonNames(parts [][]change) (common []string, places []int32) {
 			g := &c.gained[i]
 			n, seen := numbers[g.hash]
 			if !seen {
-				n, places = int32(len(places)), append(places, 0)
+				n = int32(len(places))
+				places = append(places, 0)
 				numbers[g.hash] = n
 			} else if places[n] == 0 && size+len(g.name) <= maxBytes {
-				places[n], repeated, size = 1, append(repeated, g), size+len(g.name)
+				places[n] = 1
+				repeated = append(repeated, g)
+				size += len(g.name)
 			}
 			g.number = n
 		}
@@ -227,7 +232,8 @@ func (c *change) write(w *entropy.Writer, places []int32) {
 			}
 		}
 		w.Uint(colSource.In(lastSource), uint64(source))
-		switch lastSource = int(source); source {
+		lastSource = int(source)
+		switch source {
 		case inCommon:
 			w.Uint(colCommon, uint64(at-lastCommon))
 			lastCommon = at

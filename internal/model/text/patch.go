@@ -35,7 +35,8 @@ func (d *Draft) Fill(offset int, b []byte) {
 	for i := first; i < len(d.gaps) && len(b) > 0; i++ {
 		g := d.gaps[i]
 		n := copy(d.Bytes[g.at+offset-g.inRest:g.at+g.size], b)
-		offset, b = offset+n, b[n:]
+		offset += n
+		b = b[n:]
 	}
 }
 
@@ -71,7 +72,8 @@ func Patch(old File, diff []byte, restBytes int) (*Draft, error) {
 	rest := 0
 	for _, list := range append(gaps, []gap{{at: int(end), size: int(size - end)}}) {
 		for _, g := range list {
-			d.gaps, rest = append(d.gaps, gap{g.at, g.size, rest}), rest+g.size
+			d.gaps = append(d.gaps, gap{g.at, g.size, rest})
+			rest += g.size
 		}
 	}
 	if rest != restBytes {
@@ -116,7 +118,8 @@ func readNames(r *entropy.Reader, names, had, common []string) []string {
 		case spelled:
 			last = last[:r.Below(colShared, len(last)+1)] + r.Text(colOwn)
 		case inCommon:
-			if at += r.Below(colCommon, len(common)-at); r.Err() == nil {
+			at += r.Below(colCommon, len(common)-at)
+			if r.Err() == nil {
 				last = common[at]
 			}
 		default:

@@ -39,7 +39,8 @@ func Append(dst []byte, names []string) []byte {
 	buf := buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
 	plain := AppendPlain((*buf)[:0], names)
-	if *buf = plain; len(plain) > 64 {
+	*buf = plain
+	if len(plain) > 64 {
 		if packed := compressor.EncodeAll(plain, append(dst, zstdForm)); len(packed)-len(dst) <= len(plain) {
 			return packed
 		}
@@ -113,7 +114,8 @@ func (d *Decoder) ReadPlain(r *codec.Reader) []string {
 			return nil
 		}
 		d.lengths[i], previous = lengths{int32(shared), int32(own)}, shared+own
-		total, owned = total+previous, owned+own
+		total += previous
+		owned += own
 	}
 	own := r.Take(int(owned))
 	if r.Err() != nil {
@@ -123,7 +125,8 @@ func (d *Decoder) ReadPlain(r *codec.Reader) []string {
 	text, last := d.text, ""
 	for i, l := range d.lengths {
 		start := len(text)
-		text, own = append(append(text, last[:l.shared]...), own[:l.own]...), own[l.own:]
+		text = append(append(text, last[:l.shared]...), own[:l.own]...)
+		own = own[l.own:]
 		// text has room for all, so it never moves, and no copy is needed.
 		last = unsafe.String(unsafe.SliceData(text[start:]), len(text)-start)
 		d.names[i] = last

@@ -154,7 +154,8 @@ func call[T any](ctx context.Context, c *client, try func(context.Context, *grpc
 				c.prefer(r.voter, first)
 				return r.value, r.err
 			}
-			err, failed = r.err, failed+1
+			err = r.err
+			failed++
 			next.Reset(hedgeAfter / 4 * time.Duration(min(failed/len(c.conns), 1)))
 		case <-giveUp:
 			failedTotal.Inc()

@@ -50,7 +50,8 @@ func NewMem(size int) *Mem {
 // Join adds a node, and returns once it is live. ID and Addr default to the name; a
 // different ID stands for a new disk. Ending ctx is a crash: the lease runs out 4 s later.
 func (m *Mem) Join(ctx context.Context, self Member) *Cluster {
-	self.ID, self.Addr = cmp.Or(self.ID, self.Name), cmp.Or(self.Addr, self.Name)
+	self.ID = cmp.Or(self.ID, self.Name)
+	self.Addr = cmp.Or(self.Addr, self.Name)
 	client := &memClient{Mem: m, name: self.Name}
 	c := newCluster(ctx, client, self, m.voters)
 	client.life = c.life

@@ -56,7 +56,8 @@ func (c *client) snapshot(ctx context.Context, key string, prefix bool) (entries
 		if err != nil {
 			return nil, 0, err
 		}
-		if entries = append(entries, p.entries...); rev == 0 {
+		entries = append(entries, p.entries...)
+		if rev == 0 {
 			rev = p.rev
 		}
 		if !p.more {
@@ -148,7 +149,8 @@ func deliver(events []*mvccpb.Event, rev *int64, fn func(bool, []Entry)) (err er
 				return err
 			}
 		}
-		if batch = append(batch, e); i == len(events)-1 || events[i+1].Kv.ModRevision != e.Rev {
+		batch = append(batch, e)
+		if i == len(events)-1 || events[i+1].Kv.ModRevision != e.Rev {
 			fn(false, batch)
 			batch, *rev = nil, e.Rev
 		}

@@ -57,14 +57,18 @@ func (n *node) serveReport(ctx context.Context, h hello) (report, error) {
 	n.mu.Lock()
 	n.self.Seen[h.Name] = max(n.self.Seen[h.Name], h.Beat)
 	r, server := n.self, n.server
-	if r.Seen = nil; h.Beat == 0 {
+	r.Seen = nil
+	if h.Beat == 0 {
 		r.Seen = maps.Clone(n.self.Seen)
 	}
 	n.mu.Unlock()
 	if r.Gone {
 		return r, errors.New("the node is stopping")
 	}
-	r.ID, r.Beat, r.Epoch, r.Trust = s.ID, s.Beat, s.Epoch, min(r.Trust, s.Trust)
+	r.ID = s.ID
+	r.Beat = s.Beat
+	r.Epoch = s.Epoch
+	r.Trust = min(r.Trust, s.Trust)
 	if server != nil {
 		server.describe(&r, n.majority())
 		r.Leading = r.Leading && (h.Beat != 0 || server.hasQuorum(ctx))
@@ -150,7 +154,8 @@ func (n *node) checkDisk(s survey) error {
 	slog.Warn("the disk is empty or an old copy, so the node takes a new identity", "node", n.Name, "disk_beat", old.Beat, "group_beat", seen)
 	return n.disk.update(func(s *state) {
 		s.renew()
-		s.Beat, s.Trust = seen+1, min(s.Trust, salvage)
+		s.Beat = seen + 1
+		s.Trust = min(s.Trust, salvage)
 	})
 }
 
@@ -165,7 +170,8 @@ func (n *node) beat(ctx context.Context) {
 		}
 		// Starting from the time keeps the beats rising even if everybody forgets them.
 		err := n.disk.update(func(s *state) {
-			if s.Seen = seen; s.Beat == 0 {
+			s.Seen = seen
+			if s.Beat == 0 {
 				s.Beat = time.Now().Unix()
 			}
 			s.Beat++

@@ -149,7 +149,8 @@ func (c *Cluster) keepAlive(s *session) {
 			slog.Warn("the node lost its lease, and starts a new session", "node", s.Name)
 			return
 		}
-		if pause = retryEvery; err != nil {
+		pause = retryEvery
+		if err != nil {
 			continue
 		}
 		pause = renewEvery

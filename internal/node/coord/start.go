@@ -136,7 +136,8 @@ func (n *node) join(ctx context.Context) error {
 	}
 	s := n.disk.get()
 	c.self.ID = s.ID
-	if c.join(!s.Joined); s.Joined || ctx.Err() != nil {
+	c.join(!s.Joined)
+	if s.Joined || ctx.Err() != nil {
 		return nil
 	}
 	return n.disk.update(func(s *state) { s.Joined = true })

@@ -41,10 +41,12 @@ func (c *client) takeSlot() (key string, serial []byte, release func()) {
 	defer c.mu.Unlock()
 	s := &c.slots
 	if len(s.free) == 0 {
-		s.free, s.made = append(s.free, s.made), s.made+1
+		s.free = append(s.free, s.made)
+		s.made++
 	}
 	slot := s.free[len(s.free)-1]
-	s.free, s.count = s.free[:len(s.free)-1], s.count+1
+	s.free = s.free[:len(s.free)-1]
+	s.count++
 	serial = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(s.run)), s.count)
 	return fmt.Sprintf("%s%s\x00%d", receiptPrefix, c.name, slot), serial, func() {
 		c.mu.Lock()

@@ -274,7 +274,8 @@ func (s survey) outvoted(name string, majority int) bool {
 	var own digest
 	counts := map[digest]int{}
 	for _, r := range s {
-		if counts[r.Digest]++; r.Name == name {
+		counts[r.Digest]++
+		if r.Name == name {
 			own = r.Digest
 		}
 	}

@@ -83,7 +83,8 @@ func (w *walk) keep(key, value extent, typ span.Type, n note) bool {
 		return false
 	}
 	hash := combine(keyHash+uint64(typ), xxh3.Hash(w.bytes(value)))
-	w.refs, w.attrs = append(w.refs, uint32(len(w.attrs))), append(w.attrs, attr{})
+	w.refs = append(w.refs, uint32(len(w.attrs)))
+	w.attrs = append(w.attrs, attr{})
 	a := &w.attrs[len(w.attrs)-1]
 	a.hash, a.keyHash, a.value, a.key, a.keyLen, a.typ, a.note = hash, keyHash, value, key.from, uint16(key.len()), typ, n
 	return true

@@ -137,9 +137,11 @@ func readBlocks(slice []byte, have Have) ([]block, error) {
 func (d *Decoder) dict(generation uint64) *Dict {
 	i := slices.IndexFunc(d.dicts, func(dict *Dict) bool { return dict.generation == generation })
 	if i < 0 {
-		d.dicts, d.idle = append(d.dicts, &Dict{generation: generation}), 0
+		d.dicts = append(d.dicts, &Dict{generation: generation})
+		d.idle = 0
 	} else if dict := d.dicts[i]; i < len(d.dicts)-1 {
-		d.dicts, d.idle = append(slices.Delete(d.dicts, i, i+1), dict), 0
+		d.dicts = append(slices.Delete(d.dicts, i, i+1), dict)
+		d.idle = 0
 	}
 	return d.dicts[len(d.dicts)-1]
 }

@@ -136,8 +136,11 @@ func (d *Dict) appendCoded(attrs []span.Attr, in cursor) ([]span.Attr, cursor) {
 	for pos+3 <= len(in) {
 		ref, end := uint64(in[pos]), pos+1
 		if ref >= 0x80 {
-			if ref, end = ref&0x7f|uint64(in[pos+1])<<7, pos+2; ref >= 0x4000 {
-				ref, end = ref&0x3fff|uint64(in[pos+2])<<14, pos+3
+			ref = ref&0x7f | uint64(in[pos+1])<<7
+			end = pos + 2
+			if ref >= 0x4000 {
+				ref = ref&0x3fff | uint64(in[pos+2])<<14
+				end = pos + 3
 			}
 		}
 		a := span.Attr{Pair: d.pairs[ref&1].get(ref >> 1)}
@@ -150,7 +153,8 @@ func (d *Dict) appendCoded(attrs []span.Attr, in cursor) ([]span.Attr, cursor) {
 			}
 			a.Digest = binary.LittleEndian.Uint32(in[end-4:])
 		}
-		attrs, pos = append(attrs, a), end
+		attrs = append(attrs, a)
+		pos = end
 	}
 	return attrs, in[pos:]
 }
@@ -172,7 +176,8 @@ type cursor []byte
 
 func (c *cursor) uvarint() (v uint64) {
 	for i, b := range *c {
-		if v |= uint64(b&0x7f) << (7 * uint(i) & 63); b < 0x80 {
+		v |= uint64(b&0x7f) << (7 * uint(i) & 63)
+		if b < 0x80 {
 			*c = (*c)[i+1:]
 			return v
 		}

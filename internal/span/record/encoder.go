@@ -85,7 +85,8 @@ func (e *Encoder) Append(dst []byte, b *Batch, fresh bool) []byte {
 // appendAt is Append at a time in Unix seconds, which must not run backwards.
 func (e *Encoder) appendAt(dst []byte, b *Batch, fresh bool, now int64) []byte {
 	e.policy.now = now
-	if e.frame++; fresh {
+	e.frame++
+	if fresh {
 		e.base = e.frame
 	}
 	e.plain = e.appendPlain(e.plain[:0], b)
@@ -104,7 +105,10 @@ func (e *Encoder) appendPlain(dst []byte, b *Batch) []byte {
 
 	dst = append(dst, 0, 0, 0, 0)
 	start := len(dst)
-	e.batch, e.definitions, e.records, e.starts = b, e.definitions[:0], e.records[:0], append(e.starts[:0], 0)
+	e.batch = b
+	e.definitions = e.definitions[:0]
+	e.records = e.records[:0]
+	e.starts = append(e.starts[:0], 0)
 	e.known = slices.Grow(e.known[:0], len(b.attrs))[:len(b.attrs)]
 	clear(e.known)
 	e.warm()
@@ -220,7 +224,8 @@ func (e *Encoder) appendAttrs(dst []byte, refs []uint32) []byte {
 // vary. A long trace changes its tag as it goes, so that its own values get codes.
 func (e *Encoder) follow(trace span.TraceID) {
 	const spansPerTag = 64
-	if e.run++; trace != e.trace {
+	e.run++
+	if trace != e.trace {
 		e.trace, e.run = trace, 0
 	}
 	e.tag = uint8(combine(binary.BigEndian.Uint64(trace[:])^binary.BigEndian.Uint64(trace[8:]), 0)>>56) + uint8(e.run/spansPerTag)
@@ -305,7 +310,8 @@ func (e *Encoder) define(kind entryKind, hash uint64, known *slot) uint64 {
 		if cost > min(e.free, s.quota) {
 			return 0
 		}
-		e.free, s.quota = e.free-cost, s.quota-cost
+		e.free -= cost
+		s.quota -= cost
 		e.codes[kind]++
 		code = e.codes[kind]
 		e.table.add(slot{hash, code, e.frame})

@@ -24,7 +24,8 @@ func (h Have) with(f Frames) Have {
 	var out Have
 	for _, g := range h {
 		if g.Generation == f.Generation && g.From <= f.To && f.From <= g.To {
-			f.From, f.To = min(f.From, g.From), max(f.To, g.To)
+			f.From = min(f.From, g.From)
+			f.To = max(f.To, g.To)
 		} else {
 			out = append(out, g)
 		}

@@ -115,7 +115,8 @@ func (w *walk) resourceSpans(start, end int) {
 		var num, from int
 		if num, from, pos = w.next(msgResourceSpans, pos, end); num == scopes {
 			first := len(w.spans)
-			if w.scopeSpans(g.serviceHash, from, pos); len(w.spans) > first {
+			w.scopeSpans(g.serviceHash, from, pos)
+			if len(w.spans) > first {
 				w.scopes = append(w.scopes, scopeOf{between(start, end), between(from, pos), between(first, len(w.spans))})
 			}
 		} else if num == fieldOldScopeSpans { // a second copy, for old receivers
@@ -124,7 +125,8 @@ func (w *walk) resourceSpans(start, end int) {
 			w.undo(m)
 		}
 	}
-	if g.spans.to = uint32(len(w.spans)); g.spans.len() > 0 {
+	g.spans.to = uint32(len(w.spans))
+	if g.spans.len() > 0 {
 		w.groups = append(w.groups, g)
 	} else {
 		w.undo(before)
@@ -256,13 +258,17 @@ func (w *walk) usualFields(s *parsedSpan, pos, end int) int {
 		case f[0] == 1<<3|2 && f[1] == 16 && len(f) >= 18:
 			s.trace, pos = span.TraceID(f[2:]), pos+18
 		case f[0] == 2<<3|2 && f[1] == 8 && len(f) >= 10:
-			s.id, pos = binary.BigEndian.Uint64(f[2:]), pos+10
+			s.id = binary.BigEndian.Uint64(f[2:])
+			pos += 10
 		case f[0] == 4<<3|2 && f[1] == 8 && len(f) >= 10:
-			s.parent, pos = binary.BigEndian.Uint64(f[2:]), pos+10
+			s.parent = binary.BigEndian.Uint64(f[2:])
+			pos += 10
 		case f[0] == 7<<3|1 && len(f) >= 9:
-			s.start, pos = binary.LittleEndian.Uint64(f[1:]), pos+9
+			s.start = binary.LittleEndian.Uint64(f[1:])
+			pos += 9
 		case f[0] == 8<<3|1 && len(f) >= 9:
-			s.end, pos = binary.LittleEndian.Uint64(f[1:]), pos+9
+			s.end = binary.LittleEndian.Uint64(f[1:])
+			pos += 9
 		default:
 			return pos
 		}

@@ -164,7 +164,9 @@ func (p *policy) judge(k *keyState, hash uint64, size int, trace uint8) verdict 
 		return admit
 	case k.values == MaxValuesPerKey:
 		p.grew(4 * (frequentSlots - len(k.seen)))
-		k.seen, k.frequent, k.values = nil, new([frequentSlots]candidate), k.values+1
+		k.seen = nil
+		k.frequent = new([frequentSlots]candidate)
+		k.values++
 		return omit
 	default:
 		*earlier, k.values, k.bytes = sighting, k.values+1, k.bytes+size
@@ -198,7 +200,8 @@ func (p *policy) newPeriod(k *keyState) {
 		k.since, k.values = p.now, 0
 		return
 	}
-	if p.grew(-4 * len(k.seen)); k.frequent != nil {
+	p.grew(-4 * len(k.seen))
+	if k.frequent != nil {
 		p.grew(-4 * frequentSlots)
 	}
 	// Values with codes do not come here, so a key of a few values would not be seen to repeat again.
@@ -231,7 +234,8 @@ func (c *candidate) vote(fingerprint uint16, trace uint8) verdict {
 	switch {
 	case c.fingerprint == fingerprint && c.count > 0:
 		if c.trace != trace && c.count < 2*frequentCount {
-			c.trace, c.count = trace, c.count+1
+			c.trace = trace
+			c.count++
 		}
 		if c.count >= frequentCount {
 			return admit

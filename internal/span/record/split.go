@@ -88,7 +88,8 @@ func (it *items) add(data []byte, hashed int, parts PartitionSet) error {
 			return errBadItem
 		}
 		if p, size := partitionOf(data[:hashed]), len(data)-len(rest); parts.Has(p) {
-			s.data, s.places = append(s.data, data[:size]...), append(s.places, place{uint32(p), uint32(size)})
+			s.data = append(s.data, data[:size]...)
+			s.places = append(s.places, place{uint32(p), uint32(size)})
 			it.ends[p+1] += size
 		}
 		data = rest
@@ -210,7 +211,8 @@ func openFrame(buf, frame []byte) (plain, profiles []byte, err error) {
 	if version := in.Byte(); version != frameVersion && in.Err() == nil {
 		return nil, nil, fmt.Errorf("%w: a frame has version %d and this build reads version %d", codec.ErrVersion, version, frameVersion)
 	}
-	if profiles = in.Take(int(in.Uint32())); in.Err() != nil {
+	profiles = in.Take(int(in.Uint32()))
+	if in.Err() != nil {
 		return nil, nil, in.Err()
 	}
 	plain, err = codec.ReadS2(buf, in.Take(in.Len()), maxPlainFrame)
@@ -285,7 +287,8 @@ func (r *run) addDefinitions(data []byte) error {
 			return
 		}
 		r.repeated = append(r.repeated, d.raw...)
-		r.earlier.From, r.earlier.To = min(r.earlier.From, d.earlier), max(r.earlier.To, d.earlier+1)
+		r.earlier.From = min(r.earlier.From, d.earlier)
+		r.earlier.To = max(r.earlier.To, d.earlier+1)
 	})
 }
 

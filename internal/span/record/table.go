@@ -39,7 +39,8 @@ func (t *table) find(hash uint64) *slot {
 func (t *table) add(s slot) {
 	if t.used++; 3*t.used > len(t.slots) {
 		old := t.slots
-		t.slots, t.shift = make([]slot, 2*len(old)), t.shift-1
+		t.slots = make([]slot, 2*len(old))
+		t.shift--
 		for _, s := range old {
 			if s.code != 0 {
 				*t.find(s.hash) = s

@@ -74,7 +74,8 @@ func (w *walk) nextLong(m *message, pos, end int) (num, from, to int) {
 		return w.malformed(m, pos, end, "has a bad field tag")
 	}
 	var want wire
-	if num, from = int(number), pos+n; num < len(m.fields) {
+	num, from = int(number), pos+n
+	if num < len(m.fields) {
 		want = m.fields[num]
 	} else if m == msgResourceSpans && num == fieldOldScopeSpans {
 		want = sized

@@ -32,12 +32,15 @@ func (c *claims) free() (string, error) {
 		if c.next == c.end {
 			first := lowestPort + rand.IntN(blocks)*blockPorts
 			if ln, err := listen(first); err == nil {
-				c.held, c.next, c.end = append(c.held, ln), first+1, first+blockPorts
+				c.held = append(c.held, ln)
+				c.next = first + 1
+				c.end = first + blockPorts
 			}
 			continue
 		}
 		ln, err := listen(c.next)
-		if c.next++; err == nil {
+		c.next++
+		if err == nil {
 			return ln.Addr().String(), ln.Close()
 		}
 	}

@@ -63,13 +63,20 @@ func joining(n config.Node, have []written) config.Node {
 	// The center is the group without a region.
 	if i := slices.IndexFunc(have, func(old written) bool { return old.Region == n.Region }); i >= 0 {
 		old := have[i].Node
-		old.Name, old.Zone, old.Peer, old.HTTP, old.OTLPGRPC, old.Link = n.Name, "", n.Peer, n.HTTP, n.OTLPGRPC, n.Link
+		old.Name = n.Name
+		old.Zone = ""
+		old.Peer = n.Peer
+		old.HTTP = n.HTTP
+		old.OTLPGRPC = n.OTLPGRPC
+		old.Link = n.Link
 		n.TLS.Serve = old.TLS.Serve
 		old.TLS, old.TokenFile, old.DataDir = n.TLS, n.TokenFile, n.DataDir
 		return old
 	}
 	for _, old := range have {
-		n.Window, n.Grace, n.TLS.Serve = old.Window, old.Grace, n.TLS.Serve || old.TLS.Serve
+		n.Window = old.Window
+		n.Grace = old.Grace
+		n.TLS.Serve = n.TLS.Serve || old.TLS.Serve
 		n.DropKeys = union(n.DropKeys, old.DropKeys)
 	}
 	return n

@@ -55,7 +55,10 @@ func (l Layout) Nodes() []config.Node {
 		edge := common
 		edge.Role, edge.Region, edge.Centers = pki.Edge, r.Name, r.Centers
 		edge.SampleOneIn, edge.RecallBytes, edge.ShardRate = s.SampleOneIn, s.RecallBytes, s.ShardRate
-		edge.LinkRate, edge.SpoolBytes, edge.DropKeys, edge.MaxError = s.LinkRate, s.SpoolBytes, s.DropKeys, s.MaxError
+		edge.LinkRate = s.LinkRate
+		edge.SpoolBytes = s.SpoolBytes
+		edge.DropKeys = s.DropKeys
+		edge.MaxError = s.MaxError
 		if r.Centers == nil {
 			for _, h := range l.Centers {
 				edge.Centers = append(edge.Centers, h.Link)

@@ -104,7 +104,8 @@ func (c *Center) parcels(region string, w spool.Window, length time.Duration, lo
 			add(spool.Window{Start: start, Model: empty})
 		}
 	}
-	if add(w); lost {
+	add(w)
+	if lost {
 		parcels[len(parcels)-1].Model = nil
 	}
 	return parcels
