@@ -101,7 +101,7 @@ func (e *Edge) Run(ctx context.Context) error {
 		run(e.watchDisk)
 		leader.Run(ctx, leader.Region{
 			Schedule: e.schedule, Budget: e.modelBudget, Voters: len(e.env.Config.Voters), SpoolFull: e.spoolFull,
-			Cluster: e.env.Cluster, Peer: e.env.Peer, View: e.view, Segments: e.segments, Merge: e.merge, Spool: e.spool,
+			Cluster: e.env.Cluster, Peer: e.env.Peer, View: e.view, Segments: e.segments, Merge: e.merge, Spool: e.spool, Store: e.env.Store,
 		})
 		return nil
 	})

@@ -7,6 +7,7 @@ import (
 
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/leader"
 	"tracefold/internal/node/config"
 )
@@ -102,7 +103,7 @@ func TestNodesReturnAfterLongerThanTheHorizon(t *testing.T) {
 		w.oracle.pace.Store(int64(20 * time.Second))
 		crashAll(w.edges[3:]...)
 		w.oracle.resend(w.oracle.recent(10 * time.Second))
-		time.Sleep(leader.Horizon + 5*time.Minute)
+		time.Sleep(cut.Horizon + 5*time.Minute)
 		w.settle()
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/vfs"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/leader"
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/coord"
@@ -101,7 +102,7 @@ func TestFingerprintsAndSegmentsAreDeleted(t *testing.T) {
 		time.Sleep(3 * time.Minute)
 		w.settle()
 		held := w.edges[0].edge.Load().Status().DiskBytes
-		time.Sleep(leader.Horizon + 15*time.Minute)
+		time.Sleep(cut.Horizon + 15*time.Minute)
 		if left := w.edges[0].edge.Load().Status().DiskBytes; left > held/10 {
 			w.t.Errorf("of %d bytes, %d are left: %v", held, left, w.edges[0].disk.Files())
 		}

@@ -18,6 +18,13 @@ const Every = time.Second
 // MaxLate is how long after its end a span can arrive and still count in its own window.
 const MaxLate = 24 * time.Hour
 
+// Horizon is how long, in time spent accepting data, a duplicate is recognised.
+// Fingerprints are kept a little longer, for the way from acknowledgement to cut.
+const (
+	Horizon          = 15 * time.Minute
+	KeepFingerprints = Horizon + time.Minute
+)
+
 // Cut makes a further stretch of each segment visible to the shards.
 type Cut struct {
 	Seq   uint64 `json:"seq"`

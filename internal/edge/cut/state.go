@@ -45,7 +45,7 @@ type Doubt struct {
 	After     uint64        `json:"after"`     // only a later cut can end it
 	// Unread, if set, is the offset from which some shard skipped the segment.
 	Unread *int64 `json:"unread,omitempty"`
-	// Deferred means that reading it again is of little use until nodes return.
+	// Deferred means that reading it again is of no use while a fingerprint file is away.
 	Deferred bool `json:"deferred,omitempty"`
 	Lost     bool `json:"lost,omitempty"` // the windows are marked for good
 }
@@ -55,6 +55,9 @@ type Fingerprints struct {
 	Window    int64             `json:"window"`
 	Accepting time.Duration     `json:"accepting"` // at the seal
 	Files     []FingerprintFile `json:"files"`
+	// Reach is how long before Accepting the oldest data arrived, if the window
+	// counted any that had been in doubt.
+	Reach time.Duration `json:"reach,omitempty"`
 }
 
 // FingerprintFile is one tenure's file.

@@ -38,7 +38,7 @@ func TestAgreesWithMapAcrossSealsAndRestarts(t *testing.T) {
 			if len(sent) > 0 && rng.IntN(4) == 0 {
 				k = sent[rng.IntN(len(sent))]
 			}
-			if got := x.Add(k.g, k.fp); (got == Duplicate) != seen[k] {
+			if got := x.Add(k.g, k.fp, 0); (got == Duplicate) != seen[k] {
 				t.Fatalf("window %d: Add(%v) = %v", w, k, got)
 			}
 			seen[k], sent = true, append(sent, k)
@@ -60,10 +60,10 @@ func TestFreshGroupsReadNothing(t *testing.T) {
 		reads++
 		return d.read(name, offset, size)
 	})
-	x.Add(GroupOf(0), 7)
+	x.Add(GroupOf(0), 7, 0)
 	x.SetFiles(1, []File{d.save(x.Seal(0))})
 	reads = 0
-	if x.Add(GroupOf(60e9), 8) != New || reads != 0 {
+	if x.Add(GroupOf(60e9), 8, 0) != New || reads != 0 {
 		t.Fatalf("a span of a later minute cost %d reads", reads)
 	}
 }
@@ -76,11 +76,11 @@ func TestUnreadableFileIsReported(t *testing.T) {
 	} {
 		d := disk{}
 		x := NewIndex(d.read)
-		x.Add(1, 7)
+		x.Add(1, 7, 0)
 		f := d.save(x.Seal(0))
 		damage(d)
 		x.SetFiles(1, []File{f})
-		x.Add(1, 7)
+		x.Add(1, 7, 0)
 		if x.Seal(1).Failure == nil {
 			t.Errorf("%s: no failure reported", name)
 		}
@@ -95,13 +95,13 @@ func TestAbsentFileLeavesOnlyItsGroupsUnknown(t *testing.T) {
 		}
 		return d.read(name, offset, size)
 	})
-	x.Add(1, 7)
+	x.Add(1, 7, 0)
 	files := []File{d.save(x.Seal(0))}
 	x.SetFiles(1, files)
-	got := []Verdict{x.Add(1, 7), x.Add(1, 8), x.Add(2, 9)}
+	got := []Verdict{x.Add(1, 7, 0), x.Add(1, 8, 0), x.Add(2, 9, 0)}
 	away = false
 	x.SetFiles(1, files)
-	got = append(got, x.Add(1, 7), x.Add(1, 8))
+	got = append(got, x.Add(1, 7, 0), x.Add(1, 8, 0))
 	if !slices.Equal(got, []Verdict{Unknown, Unknown, New, Duplicate, New}) || x.Seal(1).Failure != nil {
 		t.Fatal(got)
 	}

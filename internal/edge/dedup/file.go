@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"time"
 
 	"tracefold/internal/base/codec"
 )
@@ -23,6 +24,8 @@ type File struct {
 	Size      int64  `json:"size"`
 	// Groups has a bit for each group in the file, for when it cannot be read.
 	Groups []byte `json:"groups"`
+	// Until is the last time of arrival that the file answers for. It is not stored.
+	Until time.Duration `json:"-"`
 }
 
 // block locates the fingerprints of one group from first up to the next block's.

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
@@ -50,6 +51,7 @@ type Index struct {
 
 type file struct {
 	name   string
+	until  time.Duration
 	dir    directory
 	broken error
 }
@@ -78,9 +80,10 @@ func (x *Index) Warm(keys []Key) {
 	x.loaded = sum
 }
 
-// Add records a fingerprint in the open window, if it is New. A file that is
-// gone for good is taken not to hold it, and Sealed.Failure says so.
-func (x *Index) Add(g Group, fp uint64) Verdict {
+// Add records a fingerprint in the open window, if it is New. Arrival is the earliest
+// that it can have come, on the clock of File.Until. A file that is gone for good is
+// taken not to hold it, and Sealed.Failure says so.
+func (x *Index) Add(g Group, fp uint64, arrival time.Duration) Verdict {
 	fp = max(fp, 1) // zero marks an empty slot
 	for _, s := range x.sealed {
 		if s.set.tables[g].has(fp) {
@@ -89,6 +92,9 @@ func (x *Index) Add(g Group, fp uint64) Verdict {
 	}
 	var unread error
 	for _, s := range x.byGroup[g] {
+		if arrival > s.file.until {
+			continue
+		}
 		found, err := x.has(s, fp)
 		if found {
 			return Duplicate
@@ -171,7 +177,7 @@ func (s *Sealed) Len() int { return s.set.n }
 // from any goroutine.
 func (s *Sealed) Encode(name string) ([]byte, File) {
 	data, at := s.set.encode()
-	f := File{name, at, int64(len(data)), make([]byte, groups/8+1)}
+	f := File{Name: name, Directory: at, Size: int64(len(data)), Groups: make([]byte, groups/8+1)}
 	for g := range s.set.tables {
 		if s.set.tables[g].n > 0 {
 			f.Groups[g/8] |= 1 << (g % 8)
@@ -210,7 +216,7 @@ func (x *Index) SetFiles(next int64, files []File) {
 
 // openFile returns a broken file if the directory cannot be read.
 func (x *Index) openFile(loc File) *file {
-	f := &file{name: loc.Name}
+	f := &file{name: loc.Name, until: loc.Until}
 	data, err := x.read(loc.Name, loc.Directory, int(loc.Size-loc.Directory))
 	if err == nil {
 		f.dir, err = decodeDirectory(data)

@@ -16,13 +16,6 @@ import (
 	"tracefold/internal/node/store"
 )
 
-// Horizon is how long, in time spent accepting data, a duplicate is recognised.
-// Fingerprints are kept a little longer, for the way from acknowledgement to cut.
-const (
-	Horizon          = 15 * time.Minute
-	keepFingerprints = Horizon + time.Minute
-)
-
 // commit works out what committing the region's next window changes.
 type commit struct {
 	schedule cut.Schedule
@@ -184,7 +177,7 @@ func (c *commit) ops(results []shard.Result) []coord.Op {
 	for _, k := range c.done {
 		ops = append(ops, k.Delete())
 	}
-	added := cut.Fingerprints{Window: c.window, Accepting: c.seal.Accepting}
+	added := cut.Fingerprints{Window: c.window, Accepting: c.seal.Accepting, Reach: c.reach()}
 	for i, r := range results {
 		if r.Fingerprints != nil {
 			ops = append(ops, r.Stored.Op())
@@ -206,13 +199,27 @@ func (c *commit) ops(results []shard.Result) []coord.Op {
 	return ops
 }
 
+// reach returns the age of the oldest doubt whose data the window may have counted.
+// Another doubt of that time can hold the same spans, and may end much later.
+func (c *commit) reach() (age time.Duration) {
+	for _, k := range c.snap.Cuts {
+		for _, r := range k.Ranges {
+			if d, ok := c.snap.State.Doubts[r.Segment]; ok && k.Seq <= c.seal.Seq {
+				age = max(age, c.seal.Accepting-d.Accepting)
+			}
+		}
+	}
+	return age
+}
+
 // expired reports whether no data that is still to be counted can have arrived
 // within the horizon of f's.
 func (c *commit) expired(f *cut.Fingerprints) bool {
+	near := cut.KeepFingerprints + 2*(c.schedule.Window+c.schedule.Grace)
 	for _, d := range c.state.Doubts {
-		if (d.Accepting - f.Accepting).Abs() < keepFingerprints+2*(c.schedule.Window+c.schedule.Grace) {
+		if d.Accepting > f.Accepting-f.Reach-near && d.Accepting < f.Accepting+near {
 			return false
 		}
 	}
-	return c.snap.Cuts[len(c.done)].Accepting > f.Accepting+keepFingerprints
+	return c.snap.Cuts[len(c.done)].Accepting > f.Accepting+cut.KeepFingerprints
 }

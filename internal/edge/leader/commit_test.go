@@ -1,10 +1,12 @@
 package leader
 
 import (
+	"math"
 	"testing"
 	"time"
 
 	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/segment"
 	"tracefold/internal/edge/shard"
 )
 
@@ -20,5 +22,26 @@ func TestLossMarksEveryWindowThatALateSpanCanReach(t *testing.T) {
 		if n.From.After(now.Add(-24 * time.Hour)) {
 			t.Errorf("%q reaches back only to %v", n.Reason, n.From)
 		}
+	}
+}
+
+// Two segments of one time may hold the same span, and come back an hour apart.
+func TestFingerprintsOfReturnedDataOutliveTheDoubtsOfItsTime(t *testing.T) {
+	schedule := cut.Schedule{Window: time.Minute, Grace: 20 * time.Second}
+	commitAt := func(minute time.Duration, doubts map[segment.ID]cut.Doubt, ranges ...cut.Range) *commit {
+		start := minute * time.Minute
+		snap := &cut.Snapshot{State: &cut.State{Next: int64(start), Doubts: doubts}}
+		for i, at := range []time.Duration{start + time.Second, start + 80*time.Second} {
+			snap.Cuts = append(snap.Cuts, &cut.Cut{Seq: uint64(i + 1), Time: int64(at), Accepting: at, Unsure: []cut.Unsure{{Segment: "b", Since: math.MaxInt64}}})
+		}
+		snap.Cuts[0].Ranges = ranges
+		return newCommit(schedule, snap, nil)
+	}
+	old := cut.Doubt{Accepting: time.Minute}
+	returned := commitAt(30, map[segment.ID]cut.Doubt{"a": old, "b": old}, cut.Range{Segment: "a", To: 1})
+	files := &cut.Fingerprints{Accepting: returned.seal.Accepting, Reach: returned.reach()}
+	waiting := commitAt(90, map[segment.ID]cut.Doubt{"b": old})
+	if waiting.expired(files) || !commitAt(90, nil).expired(files) || !waiting.expired(&cut.Fingerprints{Accepting: files.Accepting}) {
+		t.Errorf("%+v must be kept just while the other segment is in doubt, and other windows' files must not", files)
 	}
 }

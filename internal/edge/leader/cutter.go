@@ -16,8 +16,8 @@ const (
 	// closeWait is how long a seal waits for a dead writer's segment to be
 	// closed, before the window goes out as incomplete.
 	closeWait = 10 * time.Second
-	// retryDeferred is how many cuts pass between tries while nodes are away.
-	retryDeferred = 180
+	// Over againCuts, what is cut again is held to half the fresh data plus againBytes.
+	againCuts, againBytes = 10, 8 << 20
 )
 
 // observation is what the leader learned of the region for one cut.
@@ -27,6 +27,7 @@ type observation struct {
 	segments []segment.State
 	uptime   time.Duration // of the node that has accepted data the longest
 	allLive  bool
+	fileAway bool // some fingerprint file has no live holder
 	refused  int64
 	pushback string
 	limit    int64 // for each node
@@ -46,11 +47,12 @@ func nextCut(snap *cut.Snapshot, obs observation) *cut.Cut {
 	slices.SortFunc(obs.segments, func(a, b segment.State) int {
 		return cmp.Or(cmp.Compare(a.Writer, b.Writer), cmp.Compare(a.Seq, b.Seq))
 	})
+	room := roomToCutAgain(snap)
 	for _, s := range obs.segments {
 		r := cut.Range{Segment: s.ID, Writer: s.Writer, Holders: s.Holders, From: offsets[s.ID], To: max(s.Length, offsets[s.ID])}
 		delete(offsets, s.ID)
-		if from, ok := owed(snap, s.ID, obs.allLive); ok && s.Readable >= r.To {
-			r.From, r.Again = from, true
+		if from, ok := owed(snap, s.ID, obs.fileAway); ok && s.Readable >= r.To && room > 0 {
+			r.From, r.Again, room = from, true, room-(r.To-from)
 		}
 		if u, ok := unsure(last, s.ID); ok {
 			r.Since = u.Since
@@ -106,13 +108,29 @@ func nodeLimit(snap *cut.Snapshot, limit int64, nodes int) int64 {
 	return max(int64(float64(limit)*float64(most)/float64(all)), 1)
 }
 
+// roomToCutAgain returns the bytes after which a cut takes no further segment again.
+// Many minutes of data can be owed, and all at once they would stall the region.
+func roomToCutAgain(snap *cut.Snapshot) int64 {
+	room := int64(againBytes)
+	for _, c := range snap.Cuts[max(len(snap.Cuts)-againCuts, 0):] {
+		for _, r := range c.Ranges {
+			if r.Again {
+				room -= r.To - r.From
+			} else {
+				room += (r.To - r.From) / 2
+			}
+		}
+	}
+	return room
+}
+
 // owed returns the offset from which a segment must be cut again, if it must.
-func owed(snap *cut.Snapshot, id segment.ID, allLive bool) (int64, bool) {
+func owed(snap *cut.Snapshot, id segment.ID, fileAway bool) (int64, bool) {
 	if snap.State == nil {
 		return 0, false
 	}
 	d := snap.State.Doubts[id]
-	if d.Unread == nil || cutAgain(snap.Cuts, id, d.After) || d.Deferred && !allLive && snap.Last().Seq < d.After+retryDeferred {
+	if d.Unread == nil || d.Deferred && fileAway || cutAgain(snap.Cuts, id, d.After) {
 		return 0, false
 	}
 	return *d.Unread, true

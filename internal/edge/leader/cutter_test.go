@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/segment"
 )
 
 func TestLeavingOutCutsDelaysNoSeal(t *testing.T) {
@@ -22,5 +23,27 @@ func TestLeavingOutCutsDelaysNoSeal(t *testing.T) {
 	}
 	if canWait(last, schedule, &cut.Cut{Since: last.Time, Time: at(166), Pushback: "the spool is full"}) {
 		t.Error("push-back was put off")
+	}
+}
+
+func TestOwedSegmentsAreCutAgainGraduallyOnceTheirFingerprintsAreBack(t *testing.T) {
+	const size = 20 << 20
+	snap := &cut.Snapshot{State: &cut.State{Base: map[segment.ID]int64{}, Doubts: map[segment.ID]cut.Doubt{}}, Cuts: []*cut.Cut{{}}}
+	obs := observation{fileAway: true}
+	for _, id := range []segment.ID{"a", "b", "c"} {
+		snap.State.Base[id], snap.State.Doubts[id] = size, cut.Doubt{Unread: new(int64), Deferred: true}
+		obs.segments = append(obs.segments, segment.State{ID: id, Length: size, Readable: size, Closed: true})
+	}
+	var again []uint64
+	for seq := range 400 {
+		obs.fileAway = seq < 299
+		c := nextCut(snap, obs)
+		for range c.Ranges {
+			again = append(again, c.Seq)
+		}
+		snap.Cuts = append(snap.Cuts, c)
+	}
+	if want := []uint64{300, 311, 322}; !slices.Equal(again, want) {
+		t.Errorf("cut again in %v, want %v", again, want)
 	}
 }

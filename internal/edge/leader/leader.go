@@ -21,6 +21,7 @@ import (
 	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
+	"tracefold/internal/node/store"
 )
 
 // Role is the leader's role among the members.
@@ -50,6 +51,7 @@ type Region struct {
 	Segments *segment.Node
 	Merge    *merge.Node
 	Spool    *spool.Spool
+	Store    *store.Store
 }
 
 // leader is one term of office.
@@ -180,7 +182,17 @@ func (l *leader) observe(ctx context.Context, snap *cut.Snapshot) (observation, 
 	obs.local, obs.uptime, obs.refused = census.at, census.uptime, l.refused
 	obs.pushback, obs.allLive = l.SpoolFull(), len(l.Cluster.Live()) == len(l.Cluster.Known())
 	obs.limit = nodeLimit(snap, census.limit, len(l.Cluster.Live()))
+	obs.fileAway = !obs.allLive && l.Store.Away(fingerprintFiles(snap))
 	return obs, nil
+}
+
+func fingerprintFiles(snap *cut.Snapshot) (names []string) {
+	for _, window := range snap.Fingerprints {
+		for _, f := range window.Files {
+			names = append(names, f.Name)
+		}
+	}
+	return names
 }
 
 // owners returns old with an owner for every partition, or nil if there is

@@ -45,6 +45,9 @@ type assembler struct {
 	now     int64 // the time of the cut being read
 	since   int64 // what is being read was acknowledged between this and now
 
+	accepting time.Duration // at now
+	lastAgain int64         // the time of the latest cut that had a segment again
+
 	pending *pending
 	// Each pending trace is in one of these queues, under the time of its last
 	// span. Entries under any other time are stale.
@@ -86,9 +89,12 @@ func (a *assembler) forLater(arrival, end int64) bool {
 }
 
 // begin starts a cut.
-func (a *assembler) begin(now int64) {
-	a.now = now
-	a.active = append(a.active, arrivals{time: now})
+func (a *assembler) begin(c *cut.Cut) {
+	a.now, a.accepting = c.Time, c.Accepting
+	if slices.ContainsFunc(c.Ranges, func(r cut.Range) bool { return r.Again }) {
+		a.lastAgain = c.Time
+	}
+	a.active = append(a.active, arrivals{time: c.Time})
 }
 
 // read adds all that a slice holds.
@@ -140,11 +146,20 @@ func (a *assembler) passProfile(p heldProfile) {
 
 // isNew reports whether to count something that came in a cut in (since, until].
 func (a *assembler) isNew(g dedup.Group, fingerprint uint64, since, until int64) bool {
-	verdict := a.index.Add(g, fingerprint)
+	verdict := a.index.Add(g, fingerprint, a.arrival(since))
 	if verdict == dedup.Unknown {
 		a.deferred[[2]int64{since, until}] = true
 	}
 	return verdict == dedup.New
+}
+
+// arrival returns the least that the region's Accepting can have been when data came,
+// given the earliest time of that. What was cut again can be of any age.
+func (a *assembler) arrival(since int64) time.Duration {
+	if since < a.lastAgain {
+		return 0
+	}
+	return a.accepting - time.Duration(a.now-since)
 }
 
 // each calls fn with the traces for which q is not stale.

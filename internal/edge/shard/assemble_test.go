@@ -66,7 +66,7 @@ func (r *rig) profile(body []byte, end int64) {
 func (r *rig) at(s int64, spans ...sent) {
 	for r.now < s {
 		r.now++
-		r.a.begin(epoch + r.now*second)
+		r.a.begin(&cut.Cut{Time: epoch + r.now*second})
 		r.a.since = r.a.now - second
 		if r.now == s && len(spans) > 0 {
 			r.feed(spans)

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/span"
 	"tracefold/internal/span/record"
 	"tracefold/internal/tools/workload"
@@ -66,7 +67,7 @@ func BenchmarkAssemble(b *testing.B) {
 			if i == warmUp {
 				gather, pass, out.spans = 0, 0, 0
 			}
-			a.begin(epoch + int64(i+1)*second)
+			a.begin(&cut.Cut{Time: epoch + int64(i+1)*second})
 			a.since = a.now - second
 			t0 := threadTime()
 			if err := a.read(decoder, slice); err != nil {

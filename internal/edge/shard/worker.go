@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/base/codec"
 	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
 	"tracefold/internal/edge/segment"
@@ -20,11 +21,10 @@ import (
 
 // When all holders of a fingerprint file are away, a worker waits for
 // fingerprintPatience. Then it leaves out the data that the file might hold, to
-// be cut again. That keeps segments on disk, so after deferFor it counts without
-// the file, and the windows are marked for good.
+// be cut again when they return. It waits anew only after forgetFailures without one.
 const (
 	fingerprintPatience = 10 * time.Second
-	deferFor            = 10 * time.Minute
+	forgetFailures      = 10 * time.Minute
 )
 
 // yieldCuts is how far a worker lets itself fall behind while the window that it has
@@ -77,7 +77,7 @@ func (w *worker) run(ctx context.Context, seq uint64) {
 			return
 		}
 		c, began := snap.Cut(seq), time.Now()
-		a.begin(c.Time)
+		a.begin(c)
 		p.waited = 0
 		p.ask(ctx, c, w.spread(snap, c))
 		skips, err := p.read(ctx, c, a)
@@ -151,6 +151,7 @@ func (w *worker) await(ctx context.Context, seq uint64) (*cut.Snapshot, error) {
 	for _, window := range snap.Fingerprints {
 		for _, f := range window.Files {
 			if overlap(f, w.tenure) {
+				f.Until = window.Accepting + cut.KeepFingerprints
 				files = append(files, f.File)
 			}
 		}
@@ -248,8 +249,8 @@ func (w *worker) deferredSkips() (skips []Skip) {
 	return skips
 }
 
-// fingerprintReader reads from the store. While a file's holders are away it
-// gives dedup.ErrLater, up to deferFor.
+// fingerprintReader reads from the store. It gives dedup.ErrLater for as long as
+// the file is not known to be lost.
 func (n *Node) fingerprintReader(ctx context.Context) dedup.ReadFunc {
 	var since, latest time.Time // of the present run of failures, in any files
 	return func(name string, offset int64, size int) ([]byte, error) {
@@ -257,20 +258,17 @@ func (n *Node) fingerprintReader(ctx context.Context) dedup.ReadFunc {
 			attempt, cancel := context.WithTimeout(ctx, fingerprintPatience)
 			data, err := n.store.ReadAt(attempt, name, offset, int64(size))
 			cancel()
-			if err == nil || errors.Is(err, store.ErrLost) {
+			if err == nil || errors.Is(err, store.ErrLost) || errors.Is(err, codec.ErrCorrupt) {
 				return data, err
 			}
-			if time.Since(latest) > deferFor+n.cfg.Schedule.Window {
+			if time.Since(latest) > forgetFailures+n.cfg.Schedule.Window {
 				since = time.Now()
 			}
 			if latest = time.Now(); latest.Sub(since) < fingerprintPatience && clock.Sleep(ctx, retryEvery) {
 				continue
 			}
 			slog.Warn("A fingerprint file cannot be read", "file", name, "error", err)
-			if latest.Sub(since) < deferFor {
-				err = dedup.ErrLater
-			}
-			return nil, err
+			return nil, dedup.ErrLater
 		}
 	}
 }

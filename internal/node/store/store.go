@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -146,6 +147,17 @@ func (s *Store) Stats() Stats {
 		}
 	}
 	return stats
+}
+
+// Away reports, from a cache, whether some of the named files has holders but no live one.
+func (s *Store) Away(names []string) bool {
+	g := s.group(nil)
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.ContainsFunc(names, func(name string) bool {
+		r := s.records[name]
+		return g.census(r).known > 0 && !slices.ContainsFunc(r.holders, func(id string) bool { return g.members[id].live })
+	})
 }
 
 func (s *Store) wait(ctx context.Context) error {
