@@ -70,7 +70,6 @@ type Shipper struct {
 
 	chunk    int // bytes
 	maxWidth int // chunks in flight
-	active   atomic.Pointer[session]
 }
 
 // NewShipper returns a shipper of sp, whose Run the caller runs too.
@@ -87,15 +86,6 @@ func NewShipper(sp *spool.Spool, cluster *coord.Cluster, network peer.Network, c
 	}
 	s.pacer = newPacer(bytesPerSecond, wireBytes(max(s.chunk, MaxLaneReply)+512))
 	return s
-}
-
-// Use returns the center that this node is shipping to, or "" if there is none,
-// and what the node put on the link in the last 10 s.
-func (s *Shipper) Use() (center string, bitsPerSecond int64) {
-	if active := s.active.Load(); active != nil {
-		center = active.addr
-	}
-	return center, s.pacer.bitsPerSecond()
 }
 
 // Run ships whenever this node holds the role, until ctx ends.
@@ -179,10 +169,8 @@ func (t *term) run(ctx context.Context) {
 // serve uses a session until something fails, and returns the cause.
 func (s *session) serve() error {
 	slog.Info("link session began", "center", s.addr)
-	s.active.Store(s)
 	connected.Set(1)
 	defer connected.Set(0)
-	defer s.active.Store(nil)
 
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.end(s.heartbeats()) })

@@ -110,15 +110,6 @@ func bit(set bool, b byte) byte {
 	return 0
 }
 
-// Len is about the bytes that Drain appends.
-func (l *Log) Len() int {
-	n := len(l.last)
-	for _, c := range l.chunks {
-		n += len(c)
-	}
-	return n
-}
-
 // Drain appends the log for Forest.Read, and empties it.
 func (l *Log) Drain(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(l.pieces)), uint64(l.spans))

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 )
 
 // The limits of one transaction.
@@ -47,11 +46,10 @@ type KV interface {
 
 // Op is one change in a transaction.
 type Op struct {
-	key    string
-	value  []byte // nil deletes
-	prefix bool
-	lease  leaseID
-	guard  []Cond
+	key   string
+	value []byte // nil deletes
+	lease leaseID
+	guard []Cond
 }
 
 // If returns op with one more condition, which its whole transaction takes on.
@@ -65,9 +63,6 @@ func Put(key string, value []byte) Op { return Op{key: key, value: append([]byte
 
 // Delete removes a key, if it exists.
 func Delete(key string) Op { return Op{key: key} }
-
-// DeletePrefix removes every key that starts with prefix.
-func DeletePrefix(prefix string) Op { return Op{key: prefix, prefix: true} }
 
 // Cond is a condition of a transaction.
 type Cond struct {
@@ -103,15 +98,11 @@ func validate(conds []Cond, ops []Op) error {
 		if op.value != nil {
 			i++ // the put itself
 		}
-		if i < len(puts) && op.covers(puts[i]) {
+		if i < len(puts) && puts[i] == op.key {
 			return fmt.Errorf("%w: it changes %q twice", ErrInvalid, puts[i])
 		}
 	}
 	return nil
-}
-
-func (op Op) covers(key string) bool {
-	return key == op.key || op.prefix && strings.HasPrefix(key, op.key)
 }
 
 type leaseID int64

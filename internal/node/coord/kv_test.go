@@ -29,8 +29,8 @@ var contract = map[string]func(t *testing.T, a, b *Cluster){
 		if list := must(a.List(t.Context(), "c/")); len(list) != 2 || list[1].Key != "c/l" || list[1].Rev != e.Rev {
 			t.Fatalf("list: %+v", list)
 		}
-		if !must(b.Txn(t.Context(), []Cond{fresh}, DeletePrefix("c/"), Delete("c/k"))) || len(must(a.List(t.Context(), "c/"))) != 0 {
-			t.Fatal("the prefix was not deleted")
+		if !must(b.Txn(t.Context(), []Cond{fresh}, Delete("c/l"), Delete("c/k"), Delete("c/k"))) || len(must(a.List(t.Context(), "c/"))) != 0 {
+			t.Fatal("the keys were not deleted")
 		}
 	},
 	"limits": func(t *testing.T, a, _ *Cluster) {
@@ -50,7 +50,7 @@ var contract = map[string]func(t *testing.T, a, b *Cluster){
 			t.Fatalf("listed %d of %d keys", len(list), len(ops))
 		}
 		for _, bad := range [][]Op{ops[:MaxOps+1], {Put("", nil)}, {ops[0], ops[0]}, {Delete("x"), Put("x", nil)},
-			{Put("x/y", nil), DeletePrefix("x/")}, {Put("x", make([]byte, MaxTxnBytes))}} {
+			{Put("x", make([]byte, MaxTxnBytes))}} {
 			if _, err := a.Txn(t.Context(), nil, bad...); !errors.Is(err, ErrInvalid) {
 				t.Errorf("a bad transaction of %d operations gave %v", len(bad), err)
 			}

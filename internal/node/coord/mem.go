@@ -87,18 +87,20 @@ func (m *Mem) SetFault(fault func(name string, applied bool) error) {
 	m.fault = fault
 }
 
-func (m *Mem) find(op Op) (found []Entry) {
-	if e, ok := m.entries[op.key]; ok && !op.prefix {
-		return []Entry{e.Entry}
-	}
-	if op.prefix {
-		for key, e := range m.entries {
-			if op.covers(key) {
-				found = append(found, e.Entry)
-			}
+// find returns the entry at key, or those under it.
+func (m *Mem) find(key string, prefix bool) (found []Entry) {
+	if !prefix {
+		if e, ok := m.entries[key]; ok {
+			return []Entry{e.Entry}
 		}
-		slices.SortFunc(found, func(a, b Entry) int { return strings.Compare(a.Key, b.Key) })
+		return nil
 	}
+	for _, e := range m.entries {
+		if strings.HasPrefix(e.Key, key) {
+			found = append(found, e.Entry)
+		}
+	}
+	slices.SortFunc(found, func(a, b Entry) int { return strings.Compare(a.Key, b.Key) })
 	return found
 }
 
@@ -110,7 +112,7 @@ func (m *Mem) apply(ops []Op) {
 			m.entries[op.key], changed = memEntry{e, op.lease}, append(changed, e)
 			continue
 		}
-		for _, e := range m.find(op) {
+		for _, e := range m.find(op.key, false) {
 			delete(m.entries, e.Key)
 			changed = append(changed, Entry{Key: e.Key, Rev: m.rev + 1})
 		}
@@ -137,7 +139,7 @@ func (m *Mem) expire(lease leaseID) {
 	m.leases[lease].Stop()
 	delete(m.leases, lease)
 	var ops []Op
-	for _, e := range m.find(DeletePrefix(ownPrefix)) {
+	for _, e := range m.find(ownPrefix, true) {
 		if m.entries[e.Key].lease == lease {
 			ops = append(ops, Delete(e.Key))
 		}
@@ -176,7 +178,7 @@ func (c *memClient) do(ctx context.Context, call func() error) error {
 
 func (c *memClient) read(ctx context.Context, key string, prefix bool) (entries []Entry, err error) {
 	err = c.do(ctx, func() error {
-		entries = c.find(Op{key: key, prefix: prefix})
+		entries = c.find(key, prefix)
 		return nil
 	})
 	return entries, err
@@ -229,7 +231,7 @@ func (c *memClient) watch(ctx context.Context, prefix string, fn func(bool, []En
 		var batches [][]Entry
 		err := c.do(ctx, func() error {
 			if all {
-				c.watchers[w], w.queue = true, [][]Entry{c.find(DeletePrefix(prefix))}
+				c.watchers[w], w.queue = true, [][]Entry{c.find(prefix, true)}
 			}
 			batches, w.queue = w.queue, nil
 			return nil

@@ -97,8 +97,8 @@ func request(op Op) *pb.RequestOp {
 	if op.value != nil {
 		return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: putRequest(op)}}
 	}
-	key, end := keyRange(op.key, op.prefix)
-	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: key, RangeEnd: end}}}
+	key, _ := keyRange(op.key, false)
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: key}}}
 }
 
 func keyRange(key string, prefix bool) (from, end []byte) {

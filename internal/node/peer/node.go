@@ -27,7 +27,6 @@ const handshakeTimeout = 10 * time.Second
 type Node struct {
 	network Network
 	creds   *pki.Credentials
-	mux     *http.ServeMux
 	client  *http.Client
 	life    context.Context // ends when serving does
 	stop    context.CancelFunc
@@ -45,7 +44,7 @@ func New(network Network, creds *pki.Credentials) *Node {
 	if _, simulated := network.(memHost); creds == nil && !simulated {
 		panic("peer: a real network needs credentials")
 	}
-	n := &Node{network: network, creds: creds, mux: http.NewServeMux(), turns: make(chan struct{}, bulkAnswers),
+	n := &Node{network: network, creds: creds, turns: make(chan struct{}, bulkAnswers),
 		calls: map[string]callHandler{}, streams: map[string]func(context.Context, net.Conn){}}
 	n.life, n.stop = context.WithCancel(context.Background())
 	n.client = &http.Client{Transport: &http.Transport{
@@ -56,12 +55,6 @@ func New(network Network, creds *pki.Credentials) *Node {
 	}}
 	return n
 }
-
-// Handle serves plain HTTP requests, with the patterns of http.ServeMux.
-func (n *Node) Handle(pattern string, h http.Handler) { n.mux.Handle(pattern, h) }
-
-// Client reaches other nodes' Handle routes at "http://" + addr + path. It adds the TLS itself.
-func (n *Node) Client() *http.Client { return n.client }
 
 // Start listens on addr, and serves in the background until ctx ends. Then it closes
 // every connection, in and out, for good.
@@ -134,7 +127,7 @@ func (n *Node) route(w http.ResponseWriter, r *http.Request) {
 	call, stream := n.handlers(r.URL.Path)
 	switch version := r.Header.Get(versionHeader); {
 	case call == nil && stream == nil:
-		n.mux.ServeHTTP(w, r)
+		http.NotFound(w, r)
 	case version != protocolVersion:
 		http.Error(w, "this node speaks peer protocol "+protocolVersion+", not "+version, http.StatusBadRequest)
 	case call != nil:

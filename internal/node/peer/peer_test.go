@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,7 +37,6 @@ func startNode(t testing.TB, network Network, a *pki.Authority, region, addr str
 		_, _ = conn.Write([]byte("hi"))
 		_, _ = io.Copy(conn, conn)
 	})
-	n.Handle("GET /plain", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTeapot) }))
 	if err := n.Start(t.Context(), addr); err != nil {
 		t.Fatal(err)
 	}
@@ -59,13 +57,6 @@ func exercise(t *testing.T, from *Node, addr string) {
 	big := bytes.Repeat([]byte("0123456"), 200_000)
 	if got := must(CallData(ctx, from, addr, "/repeat", 2, big)); !bytes.Equal(got, bytes.Repeat(big, 2)) {
 		t.Error("bulk bytes changed")
-	}
-	resp, err := from.Client().Get("http://" + addr + "/plain")
-	if err != nil {
-		t.Fatal(err)
-	}
-	if resp.Body.Close(); resp.StatusCode != http.StatusTeapot {
-		t.Errorf("plain HTTP gave %d", resp.StatusCode)
 	}
 	conn := must(from.DialStream(ctx, addr, "/echo")) // closed when the node stops
 	go func() { _, _ = conn.Write(big) }()

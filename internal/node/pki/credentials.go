@@ -104,9 +104,6 @@ func (c *Credentials) current() *keys {
 // Identity returns whom the certificate speaks for.
 func (c *Credentials) Identity() Identity { return identityOf(c.current().pair.Leaf) }
 
-// Expires returns the end of the certificate's life.
-func (c *Credentials) Expires() time.Time { return c.current().pair.Leaf.NotAfter }
-
 // Files returns what Load was given. It is zero for credentials in memory.
 func (c *Credentials) Files() Files { return c.files }
 

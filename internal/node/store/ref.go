@@ -48,9 +48,6 @@ func (r Ref) Op() coord.Op {
 // DeleteOp removes a name, and so the file's copies.
 func DeleteOp(name string) coord.Op { return coord.Delete(filePrefix + name) }
 
-// DeletePrefixOp removes every name that starts with prefix.
-func DeletePrefixOp(prefix string) coord.Op { return coord.DeletePrefix(filePrefix + prefix) }
-
 // record is what etcd holds for a name.
 type record struct {
 	Object

@@ -210,7 +210,7 @@ func TestUnnamedFilesAreCollected(t *testing.T) {
 		}
 		g.verify(3)
 		g.crash(2, 0)
-		g.commit(0, DeletePrefixOp("f"))
+		g.commit(0, DeleteOp("f0"), DeleteOp("f1"), DeleteOp("f2"))
 		g.start(2)
 		time.Sleep(16 * time.Minute)
 		if g.copiesOnDisk() != 0 || g.nodes[2].Bytes() != 0 {

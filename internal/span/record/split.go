@@ -292,15 +292,6 @@ func (r *run) addDefinitions(data []byte) error {
 	})
 }
 
-// Size is the memory that the range holds.
-func (r *Range) Size() int {
-	n := 0
-	for _, run := range r.runs {
-		n += cap(run.fresh) + cap(run.repeated) + len(run.spans.data) + len(run.profiles.data) + 16*Partitions
-	}
-	return n
-}
-
 // Append appends the slice for a decoder that owns parts and holds have.
 // Slices may be joined end to end. It is safe for concurrent use.
 func (r *Range) Append(dst []byte, parts PartitionSet, have Have) []byte {
