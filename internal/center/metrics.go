@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
 )
 
@@ -35,12 +36,7 @@ func regionGauge(name, help string) *prometheus.GaugeVec {
 }
 
 func (c *center) publishMetrics(ctx context.Context) {
-	for wait := time.Second; ; wait = publishInterval {
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
-			return
-		}
+	for wait := time.Second; clock.Sleep(ctx, wait); wait = publishInterval {
 		v := c.ledger.Cached()
 		models, sums := v.Bytes()
 		storedBytes.WithLabelValues("models").Set(float64(models))

@@ -1,4 +1,4 @@
-// Package clock holds the waiting that background loops share.
+// Package clock has what package time lacks: a sleep that a context ends, and the min and max of times.
 package clock
 
 import (
@@ -16,4 +16,20 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 	case <-time.After(d):
 	}
 	return ctx.Err() == nil
+}
+
+// Earlier returns the earlier of two times, or a if they are equal.
+func Earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+// Later returns the later of two times, or a if they are equal.
+func Later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/link/spool"
 )
 
@@ -30,7 +31,7 @@ func (b *booking) add(a *arrival) {
 		return
 	}
 	if b.head.Epoch == 0 {
-		b.head = Head{First: earlier(a.First, a.Start).UTC(), Epoch: 1}
+		b.head = Head{First: clock.Earlier(a.First, a.Start).UTC(), Epoch: 1}
 		b.head.Next = b.head.First
 		if a.First.Before(a.Start) {
 			b.breakChain(rec, "the center was rebuilt")
@@ -137,7 +138,7 @@ func (b *booking) note(name string, n spool.Note) {
 }
 
 func joined(a, b spool.Note) spool.Note {
-	return spool.Note{Reason: b.Reason, From: earlier(a.From, b.From), To: later(a.To, b.To)}
+	return spool.Note{Reason: b.Reason, From: clock.Earlier(a.From, b.From), To: clock.Later(a.To, b.To)}
 }
 
 // now is the time of applying. It rises from window to window though the

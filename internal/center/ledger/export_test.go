@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/base/codec"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
@@ -47,7 +48,7 @@ func (l *Ledger) Backdate(ctx context.Context, region string, starts []time.Time
 		if rec.Model, op, err = l.stageFile(ctx, "model", region, start, sums.File{Data: append(data, guide...)}); err != nil {
 			return err
 		}
-		c.ops, head.First = append(c.ops, op), earlier(head.First, start)
+		c.ops, head.First = append(c.ops, op), clock.Earlier(head.First, start)
 		c.put(kindWindow, timeName(start), rec)
 	}
 	c.put(kindHead, "", head)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
 	"tracefold/internal/model/regen"
@@ -43,12 +44,12 @@ func (v *View) Unjoined(r *Region, from, to time.Time) []Range {
 	start := r.Next
 	for _, other := range v.Regions {
 		if todo := r.unjoined(other); len(todo) > 0 {
-			start = earlier(start, todo[0].Start)
+			start = clock.Earlier(start, todo[0].Start)
 		} else {
-			start = earlier(start, other.Next)
+			start = clock.Earlier(start, other.Next)
 		}
 	}
-	start, end := later(Floor(later(start, r.First), r.Length), from), earlier(r.Next, to)
+	start, end := clock.Later(Floor(clock.Later(start, r.First), r.Length), from), clock.Earlier(r.Next, to)
 	if !start.Before(end) || !slices.ContainsFunc(r.Records[firstAfter(r.Records, start):], func(rec *Record) bool { return rec.Sums.Callees > 0 }) {
 		return nil
 	}
@@ -118,7 +119,7 @@ func (l *Ledger) joinModel(ctx context.Context, v *View, r *Region, rec *Record,
 		reach := regen.Reach(other == r) + rec.Length
 		from := rec.Start.Add(-reach)
 		if !fresh {
-			from = later(from, r.joined[other.Name])
+			from = clock.Later(from, r.joined[other.Name])
 		}
 		for _, near := range other.Records[firstAfter(other.Records, from):] {
 			if near.End.After(next[other.Name]) || near.Start.After(rec.Start.Add(reach)) {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/node/coord"
 )
 
@@ -40,10 +41,7 @@ func (l *Ledger) keep(ctx context.Context, fence coord.Cond) {
 func (l *Ledger) rest(ctx context.Context, rev int64) {
 	ctx, cancel := context.WithTimeout(ctx, keepInterval)
 	defer cancel()
-	select {
-	case <-time.After(keepInterval / 10):
-	case <-ctx.Done():
-	}
+	clock.Sleep(ctx, keepInterval/10)
 	for v := l.Cached(); v.rev == rev && ctx.Err() == nil; v = l.Cached() {
 		select {
 		case <-v.replaced:

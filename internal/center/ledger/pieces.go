@@ -3,6 +3,8 @@ package ledger
 import (
 	"slices"
 	"time"
+
+	"tracefold/internal/base/clock"
 )
 
 // rollupLengths are the lengths of roll-ups, the longest first.
@@ -39,7 +41,7 @@ func (r *Region) CallPieces(from, to time.Time, step time.Duration) []Piece {
 
 // ProfilePieces is Pieces for profiles. A piece is a roll-up of them, or else its Record's model.
 func (r *Region) ProfilePieces(from, to time.Time) []Piece {
-	from = later(from, r.horizon(true))
+	from = clock.Later(from, r.horizon(true))
 	pieces := r.around(r.cover(from, to, 0, true), from, to, time.Time{})
 	return slices.DeleteFunc(pieces, func(p Piece) bool { return p.Record != nil && p.Record.Model.Name == "" })
 }
@@ -47,7 +49,7 @@ func (r *Region) ProfilePieces(from, to time.Time) []Piece {
 // horizon returns the time before which the sums, or the models, have expired.
 func (r *Region) horizon(models bool) time.Time {
 	if models {
-		return later(r.Horizon.Sums, r.Horizon.Models)
+		return clock.Later(r.Horizon.Sums, r.Horizon.Models)
 	}
 	return r.Horizon.Sums
 }
@@ -100,7 +102,7 @@ func (r *Region) Holding(from, to time.Time) (records []*Record) {
 
 // cover returns, in order, the fewest roll-ups that cover the most of a range.
 func (r *Region) cover(from, to time.Time, step time.Duration, profiles bool) []*Rollup {
-	from, to = later(from, r.horizon(profiles)), earlier(to, r.Next)
+	from, to = clock.Later(from, r.horizon(profiles)), clock.Earlier(to, r.Next)
 	var all, chosen []*Rollup
 	for _, u := range r.rollups {
 		if u.Profiles == profiles && step%u.Length == 0 && !u.Start.Before(from) && !u.end().After(to) {

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/base/codec"
 	"tracefold/internal/link"
 	"tracefold/internal/link/spool"
@@ -150,9 +151,9 @@ func (r *Record) setShares(windows []model.WindowSummary) {
 
 // lastUse is the end of the last window that needs the record.
 func (r *Record) lastUse() time.Time {
-	end := later(r.End, r.Newest.Add(r.Length))
+	end := clock.Later(r.End, r.Newest.Add(r.Length))
 	if r.Joins != nil {
-		return later(end, r.Joins.lastUse())
+		return clock.Later(end, r.Joins.lastUse())
 	}
 	return end
 }
@@ -187,7 +188,7 @@ type notes []spool.Note
 
 func (ns notes) lastUse() (t time.Time) {
 	for _, n := range ns {
-		t = later(t, n.To)
+		t = clock.Later(t, n.To)
 	}
 	return t
 }
@@ -199,17 +200,3 @@ func Floor(t time.Time, d time.Duration) time.Time {
 
 // Ceil returns the first multiple of d since the Unix epoch that is not before t.
 func Ceil(t time.Time, d time.Duration) time.Time { return Floor(t.Add(d-1), d) }
-
-func later(a, b time.Time) time.Time {
-	if b.After(a) {
-		return b
-	}
-	return a
-}
-
-func earlier(a, b time.Time) time.Time {
-	if b.Before(a) {
-		return b
-	}
-	return a
-}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
 )
@@ -136,7 +137,7 @@ func (r *Region) lose(c *change, rec *Record) Record {
 // dropRollups deletes the roll-ups that may hold rec's data, of those that match.
 func (r *Region) dropRollups(c *change, rec *Record, match func(*Rollup) bool) {
 	for _, u := range r.rollups {
-		if match(u) && u.Start.Before(rec.lastUse()) && u.end().After(earlier(rec.Start, rec.Oldest)) {
+		if match(u) && u.Start.Before(rec.lastUse()) && u.end().After(clock.Earlier(rec.Start, rec.Oldest)) {
 			c.deleteRollup(u)
 		}
 	}

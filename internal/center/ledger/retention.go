@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
 )
@@ -83,17 +84,17 @@ func (l *Ledger) target(v *View, now time.Time) Horizon {
 	}
 	h := Horizon{
 		Models: models.cutoff(max(limit/2, limit-sums.total())),
-		Sums:   later(sums.cutoff(max(limit/2, limit-models.total())), records.cutoff(ledgerBytes)),
+		Sums:   clock.Later(sums.cutoff(max(limit/2, limit-models.total())), records.cutoff(ledgerBytes)),
 	}
 	var newest time.Time
 	for _, r := range v.Regions {
-		newest = later(newest, r.Next)
+		newest = clock.Later(newest, r.Next)
 	}
 	if l.cfg.RetainModels > 0 {
-		h.Models = later(h.Models, earlier(now, newest).Add(-l.cfg.RetainModels))
+		h.Models = clock.Later(h.Models, clock.Earlier(now, newest).Add(-l.cfg.RetainModels))
 	}
 	if l.cfg.RetainSums > 0 {
-		h.Sums = later(h.Sums, earlier(now, newest).Add(-l.cfg.RetainSums))
+		h.Sums = clock.Later(h.Sums, clock.Earlier(now, newest).Add(-l.cfg.RetainSums))
 	}
 	return h
 }
@@ -126,11 +127,11 @@ func (l *Ledger) expire(ctx context.Context, fence coord.Cond) (removed bool, er
 // that removes the files, and just far enough to hide all that they held.
 func (r *Region) expiry(target Horizon) (*change, Horizon) {
 	c, h := &change{region: r.Name}, r.Horizon
-	target.Sums, target.Models = later(target.Sums, h.Sums), later(target.Models, h.Models)
+	target.Sums, target.Models = clock.Later(target.Sums, h.Sums), clock.Later(target.Models, h.Models)
 	for kind, records := range map[string][]*Record{kindWindow: r.Records, kindConflict: r.Conflicts} {
 		left := expireBatch
 		for _, rec := range records {
-			if left == 0 || rec.Start.After(later(target.Sums, target.Models)) {
+			if left == 0 || rec.Start.After(clock.Later(target.Sums, target.Models)) {
 				break
 			}
 			switch until := rec.lastUse(); {
@@ -138,12 +139,12 @@ func (r *Region) expiry(target Horizon) (*change, Horizon) {
 				c.delete(kind, rec.name)
 				c.deleteFile(rec.Sums)
 				c.deleteFile(rec.joinsFile())
-				h.Sums = later(h.Sums, until)
+				h.Sums = clock.Later(h.Sums, until)
 			case !until.After(target.Models) && rec.Model.Name != "":
 				bare := *rec
 				bare.Model = File{}
 				c.put(kind, rec.name, &bare)
-				h.Models = later(h.Models, until)
+				h.Models = clock.Later(h.Models, until)
 			default:
 				continue
 			}
@@ -152,13 +153,13 @@ func (r *Region) expiry(target Horizon) (*change, Horizon) {
 		}
 	}
 	for _, u := range r.rollups {
-		moved, limit := &h.Sums, later(h.Sums, target.Sums)
+		moved, limit := &h.Sums, clock.Later(h.Sums, target.Sums)
 		if u.Profiles {
-			moved, limit = &h.Models, later(limit, later(h.Models, target.Models))
+			moved, limit = &h.Models, clock.Later(limit, clock.Later(h.Models, target.Models))
 		}
 		if u.Start.Before(limit) && len(c.ops) < coord.MaxOps-2*expireBatch {
 			c.deleteRollup(u)
-			*moved = later(*moved, u.Start.Add(r.Length)) // or it would be made again
+			*moved = clock.Later(*moved, u.Start.Add(r.Length)) // or it would be made again
 		}
 	}
 	for name, ns := range r.notes {

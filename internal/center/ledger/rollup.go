@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/background"
+	"tracefold/internal/base/clock"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
@@ -48,7 +49,7 @@ func (r *Region) dueRollup(profiles bool) *Rollup {
 		return nil
 	}
 	// The next model mostly has a few late spans, so wait for it.
-	from, to := later(Floor(r.First, time.Hour), r.horizon(profiles)), r.Next.Add(-r.Length)
+	from, to := clock.Later(Floor(r.First, time.Hour), r.horizon(profiles)), r.Next.Add(-r.Length)
 	for _, length := range slices.Backward(rollupLengths) {
 		counts := map[int64]int{} // of the models that add to each span
 		for _, rec := range r.Records {

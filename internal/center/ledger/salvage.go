@@ -52,7 +52,7 @@ func remainsOf(r *Region, orphans []store.Orphan, confirmed time.Time) []*remain
 		if format.UnwrapJSON(o.Label, &lab) != nil || lab.Region != r.Name || lab.Conflict {
 			continue
 		}
-		confirmed = later(confirmed, lab.Confirmed)
+		confirmed = clock.Later(confirmed, lab.Confirmed)
 		w := byHash[lab.Record.Hash]
 		if w == nil {
 			w = &remains{label: lab}
@@ -167,7 +167,7 @@ func (l *Ledger) tendOrphans(ctx context.Context) {
 func (r *Region) outlives(lab label) bool {
 	horizon, isSums := r.Horizon.Sums, lab.Kind == sumsKind
 	if !isSums {
-		horizon = later(horizon, r.Horizon.Models)
+		horizon = clock.Later(horizon, r.Horizon.Models)
 	}
 	same := func(rec *Record) bool {
 		return rec != nil && rec.Hash == lab.Record.Hash && (rec.Model.Name != "" || isSums && rec.Sums.Name != "")

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sort"
 	"time"
+
+	"tracefold/internal/base/clock"
 )
 
 // State is what became of a window.
@@ -98,7 +100,7 @@ func (r *Region) Windows(from, to, now time.Time) []Window {
 		next = first
 	}
 	var list []Window
-	for t := later(from, first); t.Before(earlier(to, later(next, now.Add(1)))); t = list[len(list)-1].End {
+	for t := clock.Later(from, first); t.Before(clock.Earlier(to, clock.Later(next, now.Add(1)))); t = list[len(list)-1].End {
 		list = append(list, r.window(t, next))
 	}
 	if len(list) == 0 {
@@ -132,10 +134,10 @@ func (r *Region) window(start, next time.Time) Window {
 	case rec == nil || start.Before(r.Horizon.Sums):
 		w.State = Expired
 		if start.Before(r.Horizon.Sums) { // windows may have had another length then
-			w.End = earlier(w.End, r.Horizon.Sums)
+			w.End = clock.Earlier(w.End, r.Horizon.Sums)
 		}
 	case rec.Lost != "":
-		w.State, w.End, w.Reason, w.Epoch = Lost, earlier(start.Add(rec.Length), rec.End), rec.Lost, rec.Epoch
+		w.State, w.End, w.Reason, w.Epoch = Lost, clock.Earlier(start.Add(rec.Length), rec.End), rec.Lost, rec.Epoch
 	default:
 		w.State, w.Start, w.End, w.Epoch = Applied, rec.Start, rec.End, rec.Epoch
 		w.ModelBytes, w.AppliedAt, w.BadClocks = rec.LinkBytes, &rec.AppliedAt, rec.BadClocks
@@ -149,7 +151,7 @@ func (r *Region) window(start, next time.Time) Window {
 func (r *Region) Gaps(from, to time.Time, models bool) []Range {
 	var gaps []Range
 	add := func(start, end time.Time, state State, reason string) {
-		start, end = later(start, from), earlier(end, to)
+		start, end = clock.Later(start, from), clock.Earlier(end, to)
 		if start.Before(end) {
 			gaps = append(gaps, Range{r.Name, start, end, state, reason})
 		}
@@ -160,14 +162,14 @@ func (r *Region) Gaps(from, to time.Time, models bool) []Range {
 	}
 	horizon := r.horizon(models)
 	if !horizon.IsZero() {
-		add(r.First.Add(-maxLate), earlier(horizon, r.Next), Expired, "")
+		add(r.First.Add(-maxLate), clock.Earlier(horizon, r.Next), Expired, "")
 	}
 	for _, rec := range r.lost[firstAfter(r.lost, from):] {
-		add(later(rec.Start, horizon), rec.End, Lost, rec.Lost)
+		add(clock.Later(rec.Start, horizon), rec.End, Lost, rec.Lost)
 	}
 	for _, rec := range r.Records {
 		if models && rec.ModelLost {
-			add(later(rec.Oldest, horizon), earlier(rec.Newest.Add(rec.Length), r.Next), Lost, "the center lost a model, and has only its sums")
+			add(clock.Later(rec.Oldest, horizon), clock.Earlier(rec.Newest.Add(rec.Length), r.Next), Lost, "the center lost a model, and has only its sums")
 		}
 	}
 	add(r.Next, to, Pending, "")
@@ -178,14 +180,14 @@ func (r *Region) Gaps(from, to time.Time, models bool) []Range {
 // Incomplete returns the runs of decided windows in an aligned range that may
 // lack data. Runs for different reasons may overlap each other, and lost windows.
 func (r *Region) Incomplete(from, to time.Time) []Range {
-	from, to = later(from, r.Horizon.Sums), earlier(to, r.Next)
+	from, to = clock.Later(from, r.Horizon.Sums), clock.Earlier(to, r.Next)
 	var runs []Range
 	for _, ns := range r.notes {
 		for _, n := range ns {
 			if !n.To.After(from) || !n.From.Before(to) {
 				continue
 			}
-			if start, end := r.Align(later(n.From, from), earlier(n.To, to)); start.Before(end) {
+			if start, end := r.Align(clock.Later(n.From, from), clock.Earlier(n.To, to)); start.Before(end) {
 				runs = append(runs, Range{r.Name, start.UTC(), end.UTC(), Applied, n.Reason})
 			}
 		}
@@ -200,7 +202,7 @@ func joinRuns(runs []Range) (joined []Range) {
 	last := map[string]int{}
 	for _, r := range runs {
 		if i, ok := last[r.Reason]; ok && r.Start.Before(joined[i].End) {
-			joined[i].End = later(joined[i].End, r.End)
+			joined[i].End = clock.Later(joined[i].End, r.End)
 			continue
 		}
 		last[r.Reason], joined = len(joined), append(joined, r)

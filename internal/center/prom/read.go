@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
 )
@@ -49,7 +50,7 @@ func (src *source) deliveredByAll(s *selector, regions []*ledger.Region) time.Ti
 	limit := time.Unix(1<<40, 0)
 	for _, r := range regions {
 		if next := src.delivered(s, r); (!s.keeps(labelRegion) || next.Before(r.Next)) && src.instant.IsZero() && src.onTime(r) {
-			limit = earlier(limit, next)
+			limit = clock.Earlier(limit, next)
 		}
 	}
 	return limit
@@ -70,7 +71,7 @@ func (src *source) stretches(s *selector, g *grid, r *ledger.Region, limit time.
 		switch s.mode {
 		case rate:
 			if st.known {
-				st.from = later(st.from, ledger.Floor(r.First, r.Length))
+				st.from = clock.Later(st.from, ledger.Floor(r.First, r.Length))
 			}
 			st.scale = 1 / (to.Sub(st.from) - missing(gaps, st.from, to)).Seconds()
 		case increase:
@@ -98,7 +99,7 @@ func (src *source) since(s *selector, to time.Time, r *ledger.Region) time.Time 
 // missing returns how much of a range is in gaps.
 func missing(gaps []ledger.Range, from, to time.Time) (d time.Duration) {
 	for _, gap := range gaps {
-		d += max(earlier(gap.End, to).Sub(later(gap.Start, from)), 0)
+		d += max(clock.Earlier(gap.End, to).Sub(clock.Later(gap.Start, from)), 0)
 	}
 	return d
 }

@@ -4,11 +4,11 @@ import (
 	"context"
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
 )
 
@@ -63,7 +63,7 @@ func (src *source) gauge(_ context.Context, s *selector, m *metric, g *grid, reg
 		from, to := ends[0].Add(-r.Length), ends[len(ends)-1]
 		bytes := g.bytes(len(s.gaugeStates(m)))
 		if r.Epoch > 0 {
-			bytes += windowBytes * max(int64(earlier(to, later(src.now, r.Next)).Sub(later(from, r.First))/r.Length), 0)
+			bytes += windowBytes * max(int64(clock.Earlier(to, clock.Later(src.now, r.Next)).Sub(clock.Later(from, r.First))/r.Length), 0)
 		}
 		if err := src.Take(bytes); err != nil {
 			return nil, err
@@ -80,18 +80,4 @@ func (src *source) gauge(_ context.Context, s *selector, m *metric, g *grid, reg
 		}
 	}
 	return all, nil
-}
-
-func earlier(a, b time.Time) time.Time {
-	if a.Before(b) {
-		return a
-	}
-	return b
-}
-
-func later(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/background"
+	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/node/store"
 )
@@ -139,11 +140,7 @@ func (e *Engine) selection(ctx context.Context, f Filter) (*selection, error) {
 	return s, nil
 }
 
-func clamp(t time.Time) time.Time { return latest(beginning, earliest(t, end)).UTC() }
-
-func latest(ts ...time.Time) time.Time { return slices.MaxFunc(ts, time.Time.Compare) }
-
-func earliest(ts ...time.Time) time.Time { return slices.MinFunc(ts, time.Time.Compare) }
+func clamp(t time.Time) time.Time { return clock.Later(beginning, clock.Earlier(t, end)).UTC() }
 
 // coverage is for an answer from sums, or with models, from the models themselves.
 func (s *selection) coverage(models bool) Coverage {
@@ -151,7 +148,7 @@ func (s *selection) coverage(models bool) Coverage {
 	for _, sc := range s.scopes {
 		to := sc.to
 		if s.To.IsZero() {
-			to = latest(ledger.Ceil(time.Now().UTC(), sc.Length), sc.Next)
+			to = clock.Later(ledger.Ceil(time.Now().UTC(), sc.Length), sc.Next)
 		}
 		c.Gaps = append(c.Gaps, sc.Gaps(sc.from, to, models)...)
 		c.Incomplete = append(c.Incomplete, sc.Incomplete(sc.from, to)...)

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/model"
 )
@@ -156,7 +157,7 @@ func spread(all []heldBy, most int) (chosen []heldBy) {
 
 // modelPieces returns the models that have data to show in the scope.
 func (sc scope) modelPieces() []ledger.Piece {
-	pieces := sc.Pieces(latest(sc.from, sc.Horizon.Models), sc.to, PerWindow)
+	pieces := sc.Pieces(clock.Later(sc.from, sc.Horizon.Models), sc.to, PerWindow)
 	return slices.DeleteFunc(pieces, func(p ledger.Piece) bool { return p.Record.Model.Name == "" })
 }
 

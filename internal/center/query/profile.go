@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model/stacks"
@@ -57,7 +58,7 @@ func (e *Engine) Profile(ctx context.Context, q ProfileQuery) (*Profile, error) 
 			p.Versions[t.Version] += t.Nanos
 			if selected(t) {
 				p.Add(t.Service, t.Series)
-				p.From, p.To = earliest(cmp.Or(p.From, t.From), t.From), latest(p.To, t.To)
+				p.From, p.To = clock.Earlier(cmp.Or(p.From, t.From), t.From), clock.Later(p.To, t.To)
 			}
 		}
 		return p, nil

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model/hist"
@@ -77,14 +78,14 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 func (s *selection) searchable() (state []byte) {
 	from, to, margin := end, beginning, joinReach
 	for _, sc := range s.scopes {
-		from, to, margin = earliest(from, sc.from), latest(to, sc.to), max(margin, joinReach+sc.Length)
+		from, to, margin = clock.Earlier(from, sc.from), clock.Later(to, sc.to), max(margin, joinReach+sc.Length)
 	}
 	for _, r := range s.view.Regions {
 		var last time.Time // no trace has a span past it
 		for _, rec := range r.Holding(r.Align(from.Add(-margin), to.Add(margin))) {
-			state, last = append(state, rec.Model.Name...), latest(last, rec.Newest.Add(rec.Length))
+			state, last = append(state, rec.Model.Name...), clock.Later(last, rec.Newest.Add(rec.Length))
 		}
-		state = fmt.Appendln(state, r.Name, r.Epoch, r.Horizon, earliest(r.Next, latest(last, to)))
+		state = fmt.Appendln(state, r.Name, r.Epoch, r.Horizon, clock.Earlier(r.Next, clock.Later(last, to)))
 	}
 	return state
 }

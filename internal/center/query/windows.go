@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
@@ -45,7 +46,7 @@ func (e *Engine) Regions(ctx context.Context) ([]Region, error) {
 		for i, r := range s.scopes {
 			regions[i] = Region{
 				Name: r.Name, Window: r.Length, First: r.First, Next: r.Next, Epoch: r.Epoch, Heartbeat: r.Pulse,
-				SumsFrom: r.Horizon.Sums, ModelsFrom: latest(r.Horizon.Models, r.Horizon.Sums),
+				SumsFrom: r.Horizon.Sums, ModelsFrom: clock.Later(r.Horizon.Models, r.Horizon.Sums),
 			}
 			for _, c := range r.Conflicts {
 				regions[i].Conflicts = append(regions[i].Conflicts, c.Start)
@@ -85,9 +86,9 @@ func (e *Engine) listWindows(ctx context.Context, f Filter, detail bool) ([]Wind
 		ends := []int{0} // of each region's windows
 		for _, sc := range s.scopes {
 			if reach := recentWindows * sc.Length; f.From.IsZero() && sc.Epoch > 0 {
-				sc.from, sc.to = earliest(sc.to, sc.Next).Add(-reach), earliest(sc.to, sc.Next.Add(reach))
+				sc.from, sc.to = clock.Earlier(sc.to, sc.Next).Add(-reach), clock.Earlier(sc.to, sc.Next.Add(reach))
 			}
-			length := earliest(sc.to, latest(now, sc.Next)).Sub(latest(sc.from, sc.First))
+			length := clock.Earlier(sc.to, clock.Later(now, sc.Next)).Sub(clock.Later(sc.from, sc.First))
 			if sc.Epoch > 0 && len(all)+int(length/sc.Length) > maxWindows {
 				return nil, fmt.Errorf("%w: the range has over %d windows", ErrLimit, maxWindows)
 			}

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/base/vfs"
 )
 
@@ -225,7 +226,7 @@ func (h *holder) setAside(file string) error {
 // scrub verifies the copies left by an earlier run, and then any that stays for
 // long, since nothing else reads two copies out of three.
 func (h *holder) scrub(ctx context.Context) {
-	for sleep(ctx, h.opts.Scrub/30, nil) {
+	for clock.Sleep(ctx, h.opts.Scrub/30) {
 		for id, c := range h.all() {
 			c.mu.Lock()
 			due := c.state.Final && time.Since(c.verified) >= h.opts.Scrub

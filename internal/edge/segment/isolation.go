@@ -1,6 +1,10 @@
 package segment
 
-import "time"
+import (
+	"time"
+
+	"tracefold/internal/base/clock"
+)
 
 // minPatience is long enough for a writer to leave two stalled holders.
 const minPatience = 400 * time.Millisecond
@@ -23,7 +27,7 @@ func (i *isolation) noteSync(d time.Duration) {
 // suspect says that a commit which was sent at the given time is synced only here.
 func (i *isolation) suspect(sent time.Time) {
 	if i.since.IsZero() {
-		i.since = later(sent, i.heard)
+		i.since = clock.Later(sent, i.heard)
 	}
 	if !i.certain && time.Since(i.since) > max(i.patience, minPatience) {
 		i.certain = true
@@ -33,7 +37,7 @@ func (i *isolation) suspect(sent time.Time) {
 
 // hear says that another node has spoken, and may next be silent for a while.
 func (i *isolation) hear(excused time.Duration) {
-	i.since, i.heard = time.Time{}, later(i.heard, time.Now().Add(excused))
+	i.since, i.heard = time.Time{}, clock.Later(i.heard, time.Now().Add(excused))
 	if i.certain {
 		i.certain, i.began = false, make(chan struct{})
 	}

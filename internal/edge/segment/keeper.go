@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
 )
@@ -220,7 +221,7 @@ func (k *Keeper) assess(t *tracked, began time.Time) State {
 	writer := k.node(t.Node)
 	acked, writing := writer.Writing[t.id]
 	if writing = writing && k.reachable(writer, t); writing {
-		t.length, t.covers = max(t.length, acked), later(t.covers, writer.asked)
+		t.length, t.covers = max(t.length, acked), clock.Later(t.covers, writer.asked)
 	}
 	synced, bound := t.Length, t.Length
 	if !t.Closed {
@@ -275,13 +276,6 @@ func (k *Keeper) rank(t *tracked) (holders []string, readable int64) {
 		return cmp.Or(cmp.Compare(has(b), has(a)), cmp.Compare(k.node(b).round, k.node(a).round))
 	})
 	return holders, max(0, has(holders[0]))
-}
-
-func later(a, b time.Time) time.Time {
-	if b.After(a) {
-		return b
-	}
-	return a
 }
 
 // Drop forgets closed segments, all of whose data is committed elsewhere or

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"tracefold/internal/base/clock"
 )
 
 // oracle knows which frames were acknowledged. It reads segments as a region's
@@ -95,7 +97,7 @@ func (o *oracle) send(p *process, padding int) error {
 
 func (o *oracle) lead(ctx context.Context, k *Keeper) {
 	reported := map[ID]int64{}
-	for ok := true; ok; ok = sleep(ctx, time.Second, nil) {
+	for ok := true; ok; ok = clock.Sleep(ctx, time.Second) {
 		began := time.Now()
 		states, err := k.Poll(ctx)
 		if err != nil {

@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
@@ -242,7 +243,7 @@ func (r *region) load(gap time.Duration, machines ...*machine) *traffic {
 	tr := &traffic{stop: func() { cancel(); appends.Wait() }}
 	for _, m := range machines {
 		appends.Go(func() {
-			for sleep(ctx, rand.N(2*gap), nil) {
+			for clock.Sleep(ctx, rand.N(2*gap)) {
 				if p := m.running(); p != nil {
 					appends.Go(func() { tr.note(time.Now(), r.oracle.send(p, rand.IntN(600))) })
 				}

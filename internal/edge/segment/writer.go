@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/node/coord"
 )
 
@@ -224,7 +225,7 @@ func (w *writer) leaveIfStalled(s *openSegment) {
 
 // supervise runs the writer's timeouts. When ctx ends it fails what still waits.
 func (w *writer) supervise(ctx context.Context) {
-	for sleep(ctx, lazyAfter, nil) {
+	for clock.Sleep(ctx, lazyAfter) {
 		w.refresh()
 		w.mu.Lock()
 		for _, s := range w.open {
