@@ -8,6 +8,7 @@ package span
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"time"
 
 	"github.com/zeebo/xxh3"
 )
@@ -51,6 +52,13 @@ const (
 	LocalParent
 	// BadClock means Start and End were moved so that End is the time of arrival.
 	BadClock
+)
+
+// A span counts in the window of its end, if that is at most MaxLate before its arrival and MaxEarly after.
+// Any other counts at its arrival, and has the flag BadClock.
+const (
+	MaxLate  = 24 * time.Hour
+	MaxEarly = 10 * time.Minute
 )
 
 // Span is one span of a trace. Times are Unix nanoseconds.

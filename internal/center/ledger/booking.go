@@ -8,6 +8,7 @@ import (
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/link/spool"
+	"tracefold/internal/span"
 )
 
 // maxNotes is the most notes kept under one ID. Past it the oldest are joined.
@@ -51,7 +52,7 @@ func (b *booking) add(a *arrival) {
 	if !a.Restored.IsZero() { // if the center went back as far, the chain shows nothing
 		b.note(rec.Hash, spool.Note{
 			Reason: fmt.Sprintf("the region started from copies of its data at %s, and what it acknowledged after they were made is lost", a.Restored.Format(time.RFC3339)),
-			From:   rec.Start.Add(-maxLate), To: a.Restored.Add(maxEarly),
+			From:   rec.Start.Add(-span.MaxLate), To: a.Restored.Add(span.MaxEarly),
 		})
 	}
 	b.head.Chain, b.head.Sealer = a.First.UTC(), a.Sealer
@@ -88,14 +89,14 @@ func (b *booking) breakChain(rec *Record, why string) {
 	}
 	b.note(rec.Hash, spool.Note{
 		Reason: fmt.Sprintf("%s before %s, and what was lost may have held some of its spans", why, rec.Start.Format(time.RFC3339)),
-		From:   b.head.Next.Add(-maxLate), To: rec.End.Add(maxEarly),
+		From:   b.head.Next.Add(-span.MaxLate), To: rec.End.Add(span.MaxEarly),
 	})
 }
 
 // restart records that the region may have lost its duplicate index, so a span that
 // is sent again may be in a model on each side of t.
 func (b *booking) restart(t time.Time) {
-	expired := func(old time.Time) bool { return old.Add(2 * maxLate).Before(b.before.Horizon.Sums) }
+	expired := func(old time.Time) bool { return old.Add(2 * span.MaxLate).Before(b.before.Horizon.Sums) }
 	b.head.Restarts = append(slices.DeleteFunc(slices.Clone(b.head.Restarts), expired), t)
 }
 

@@ -23,11 +23,6 @@ import (
 )
 
 const (
-	// A model can hold spans of windows from maxLate before its own to maxEarly
-	// after it. Any further off, they count at their time of arrival.
-	maxLate  = 24 * time.Hour
-	maxEarly = 10 * time.Minute
-
 	// maxBadClocks is the most services with a bad clock that a record names.
 	maxBadClocks = 100
 	// staging is the most windows of one delivery that are stored at once.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/span"
 )
 
 // State is what became of a window.
@@ -162,7 +163,7 @@ func (r *Region) Gaps(from, to time.Time, models bool) []Range {
 	}
 	horizon := r.horizon(models)
 	if !horizon.IsZero() {
-		add(r.First.Add(-maxLate), clock.Earlier(horizon, r.Next), Expired, "")
+		add(r.First.Add(-span.MaxLate), clock.Earlier(horizon, r.Next), Expired, "")
 	}
 	for _, rec := range r.lost[firstAfter(r.lost, from):] {
 		add(clock.Later(rec.Start, horizon), rec.End, Lost, rec.Lost)

@@ -15,9 +15,6 @@ import (
 // Every is the usual time between cuts.
 const Every = time.Second
 
-// MaxLate is how long after its end a span can arrive and still count in its own window.
-const MaxLate = 24 * time.Hour
-
 // Horizon is how long, in time spent accepting data, a duplicate is recognised.
 // Fingerprints are kept a little longer, for the way from acknowledgement to cut.
 const (

@@ -14,6 +14,7 @@ import (
 	"tracefold/internal/link/spool"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
+	"tracefold/internal/span"
 )
 
 // commit works out what committing the region's next window changes.
@@ -93,7 +94,7 @@ func (c *commit) noteOutages() {
 func (c *commit) noteResult(r shard.Result) {
 	if r.Blind {
 		// The spans that may count twice can be late or early.
-		c.note(fmt.Sprintf("fingerprints/%d", c.window), c.window-int64(cut.MaxLate), c.seal.Time,
+		c.note(fmt.Sprintf("fingerprints/%d", c.window), c.window-int64(span.MaxLate), c.seal.Time,
 			"part of the duplicate index was lost, so some spans may be counted twice")
 	}
 	for _, s := range r.Skipped {
@@ -142,7 +143,7 @@ func awayNote(id segment.ID) string { return "away/" + string(id) }
 
 // noteLost also marks the day before, as lost data may have held late spans.
 func (c *commit) noteLost(id segment.ID, d cut.Doubt) {
-	c.note(fmt.Sprintf("lost/%s/%d", id, c.window), d.From-int64(cut.MaxLate), d.To, "acknowledged data may have been lost with the nodes that held it")
+	c.note(fmt.Sprintf("lost/%s/%d", id, c.window), d.From-int64(span.MaxLate), d.To, "acknowledged data may have been lost with the nodes that held it")
 }
 
 // settleDoubts ends the doubts whose data is committed by now, or gone.

@@ -12,9 +12,8 @@ import (
 )
 
 const (
-	// A span dated outside these bounds of its arrival counts at its arrival.
-	maxAhead  = int64(10 * time.Minute)
-	maxBehind = int64(cut.MaxLate)
+	maxAhead  = int64(span.MaxEarly)
+	maxBehind = int64(span.MaxLate)
 
 	// maxTraceBytes of records, about 280,000 ordinary spans, are fitted as one piece.
 	maxTraceBytes = 16 << 20
