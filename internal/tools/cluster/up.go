@@ -5,13 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"sync"
 	"syscall"
 	"time"
+
+	"tracefold/internal/node/access"
 )
 
 const (
@@ -131,16 +132,12 @@ func (r *Running) AwaitReady(ctx context.Context, p Process) error {
 func ready(ctx context.Context, p Process) bool {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.HTTP+"/readyz", nil)
-	if err != nil {
-		return false
-	}
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := access.Client{URL: "http://" + p.HTTP}.Get(ctx, "/readyz", nil)
 	if err != nil {
 		return false
 	}
 	resp.Body.Close()
-	return resp.StatusCode == http.StatusOK
+	return true
 }
 
 // Stop ends the processes that r started, and waits for them.
