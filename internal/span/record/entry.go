@@ -2,6 +2,7 @@ package record
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -94,4 +95,33 @@ func readResource(content []byte) *span.Resource {
 		resource.Short, resource.Hash = true, ^resource.Hash
 	}
 	return resource
+}
+
+// definition is one entry of a dictionary, as a frame or a slice holds it.
+type definition struct {
+	earlier uint32 // the frame that last defined it, or 0
+	kind    entryKind
+	code    uint64
+	content []byte
+	raw     []byte // all of it
+}
+
+func eachDefinition(data []byte, fn func(*definition)) error {
+	in := codec.NewReader(data)
+	var d definition
+	for in.Len() > 0 {
+		start := len(data) - in.Len()
+		d.earlier = frameNumber(in)
+		id := in.Uvarint()
+		d.kind, d.code, d.content = entryKind(id%uint64(entryKinds)), id/uint64(entryKinds), in.Bytes()
+		if in.Err() != nil {
+			return in.Err()
+		}
+		if d.code > maxCodes {
+			return fmt.Errorf("%w: a definition has code %d", codec.ErrCorrupt, d.code)
+		}
+		d.raw = data[start : len(data)-in.Len()]
+		fn(&d)
+	}
+	return nil
 }

@@ -1,0 +1,122 @@
+package record
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sync"
+
+	"tracefold/internal/base/codec"
+)
+
+// items is traces or profiles. Each is a key of 16 bytes, a length and a body.
+type items struct {
+	data  []byte
+	ends  [Partitions + 1]int // partition p is data[ends[p]:ends[p+1]]
+	stage *stage              // until they are sorted
+}
+
+// stage holds items in the order they came.
+type stage struct {
+	data   []byte
+	places []place
+}
+
+type place struct{ partition, size uint32 }
+
+var stages = sync.Pool{New: func() any { return new(stage) }}
+
+const keyBytes = 16
+
+// nextItem splits off the body of the first item of data, which is nil if it is damaged.
+func nextItem(data []byte) (body, rest []byte) {
+	if len(data) <= keyBytes {
+		return nil, nil
+	}
+	return nextRecord(data[keyBytes:])
+}
+
+// nextRecord splits off the first bytes that come with their length. They start with
+// an end time, and are nil if they are damaged.
+func nextRecord(data []byte) (rec, rest []byte) {
+	size, n := binary.Uvarint(data)
+	if n <= 0 || size < 8 || size > uint64(len(data)-n) {
+		return nil, nil
+	}
+	end := n + int(size)
+	return data[n:end:end], data[end:]
+}
+
+var errBadItem = fmt.Errorf("%w: an item is cut short", codec.ErrCorrupt)
+
+// add stages the items of some partitions, which come from the first hashed
+// bytes of their keys.
+func (it *items) add(data []byte, hashed int, parts PartitionSet) error {
+	if it.stage == nil {
+		it.stage = stages.Get().(*stage)
+	}
+	s := it.stage
+	for len(data) > 0 {
+		rec, rest := nextItem(data)
+		if rec == nil {
+			return errBadItem
+		}
+		if p, size := partitionOf(data[:hashed]), len(data)-len(rest); parts.Has(p) {
+			s.data = append(s.data, data[:size]...)
+			s.places = append(s.places, place{uint32(p), uint32(size)})
+			it.ends[p+1] += size
+		}
+		data = rest
+	}
+	return nil
+}
+
+// sort orders the staged items by partition, and otherwise as they came.
+func (it *items) sort() {
+	s := it.stage
+	if s == nil {
+		return
+	}
+	for p := range Partitions {
+		it.ends[p+1] += it.ends[p]
+	}
+	it.data = make([]byte, len(s.data))
+	next, data := it.ends, s.data
+	for _, at := range s.places {
+		next[at.partition] += copy(it.data[next[at.partition]:], data[:at.size])
+		data = data[at.size:]
+	}
+	it.release()
+}
+
+func (it *items) release() {
+	if s := it.stage; s != nil {
+		s.data, s.places, it.stage = s.data[:0], s.places[:0], nil
+		stages.Put(s)
+	}
+}
+
+// size and append take items that are still staged to be all of parts.
+func (it *items) size(parts PartitionSet) (n int) {
+	if it.stage != nil {
+		return len(it.stage.data)
+	}
+	for p := range Partitions {
+		if parts.Has(p) {
+			n += it.ends[p+1] - it.ends[p]
+		}
+	}
+	return n
+}
+
+func (it *items) append(dst []byte, parts PartitionSet) []byte {
+	dst = binary.AppendUvarint(dst, uint64(it.size(parts)))
+	if it.stage != nil {
+		return append(dst, it.stage.data...)
+	}
+	for p := range Partitions {
+		if parts.Has(p) {
+			dst = append(dst, it.data[it.ends[p]:it.ends[p+1]]...)
+		}
+	}
+	return dst
+}
