@@ -22,7 +22,8 @@ func (q *quota) allows(limit int64) bool {
 	defer q.mu.Unlock()
 	now := time.Now()
 	q.balance = min(q.balance+float64(limit)*now.Sub(q.at).Seconds(), float64(limit)*quotaBurst.Seconds())
-	if q.at = now; limit == 0 {
+	q.at = now
+	if limit == 0 {
 		q.balance = 0
 	}
 	return q.balance >= 0

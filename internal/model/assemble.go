@@ -85,7 +85,8 @@ func (a *assembler) read(encoded [][]byte) error {
 			return err
 		}
 		body := a.readServices(codec.NewReader(content))
-		if bodies = append(bodies, body); len(body.accounts) > 0 {
+		bodies = append(bodies, body)
+		if len(body.accounts) > 0 {
 			accounts[rangeOf(xxh3.HashString(body.accounts[0].name))] = body.accounts
 		}
 	}
@@ -99,7 +100,8 @@ func (a *assembler) read(encoded [][]byte) error {
 		}
 	}
 	for _, b := range bodies {
-		if a.readTrees(b); b.Err() != nil {
+		a.readTrees(b)
+		if b.Err() != nil {
 			return b.Err()
 		}
 	}
@@ -114,7 +116,8 @@ func (a *assembler) readServices(r *codec.Reader) *body {
 	}
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		s := readAccount(r)
-		s.scale, b.accounts = min(s.scale, hist.FineScale), append(b.accounts, s)
+		s.scale = min(s.scale, hist.FineScale)
+		b.accounts = append(b.accounts, s)
 	}
 	a.bytes[0], a.bytes[1] = a.bytes[0]+r.Uvarint(), a.bytes[1]+r.Uvarint()
 	if sh := (shelf{r.Bytes(), r.Bytes()}); len(b.accounts) > 0 {
@@ -136,7 +139,8 @@ func (a *assembler) readTrees(b *body) {
 			if o == nil {
 				return
 			}
-			a.outlines, a.pieces = append(a.outlines, o), a.pieces+o.Pieces
+			a.outlines = append(a.outlines, o)
+			a.pieces += o.Pieces
 		}
 		a.chunks = append(a.chunks, chunkBody{groups, b.Bytes()})
 	}
@@ -175,7 +179,8 @@ func (a *assembler) file(outlines, links []byte) []byte {
 		index = put(binary.AppendUvarint(index, uint64(c.groups)), &blobs, c.block)
 	}
 	for r, sh := range a.shelves {
-		if index = put(index, &blobs, sh.directory); len(sh.directory) > 0 {
+		index = put(index, &blobs, sh.directory)
+		if len(sh.directory) > 0 {
 			index = binary.AppendUvarint(binary.AppendUvarint(index, uint64(a.shelfOps[r])), uint64(len(sh.blobs)))
 			blobs = append(blobs, sh.blobs...)
 		}
@@ -197,7 +202,8 @@ func (a *assembler) digest() *digest {
 			d.badClocks = append(d.badClocks, s.name)
 		}
 		if f := s.flag(a.refused.MayHave(hash) || a.refused != nil && s.name == names.OtherServices); len(f.gaveUp) > 0 {
-			flagged[s], d.flags = f, append(d.flags, f)
+			flagged[s] = f
+			d.flags = append(d.flags, f)
 		}
 	}
 	if len(flagged) > 0 {

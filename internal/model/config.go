@@ -56,9 +56,11 @@ type Config struct {
 }
 
 func (c Config) withDefaults() Config {
-	c.Window, c.MaxError = cmp.Or(c.Window, time.Minute), cmp.Or(c.MaxError, 0.05)
+	c.Window = cmp.Or(c.Window, time.Minute)
+	c.MaxError = cmp.Or(c.MaxError, 0.05)
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, 384<<20)
-	c.MaxOperations, c.MaxServices = cmp.Or(c.MaxOperations, 1<<14), cmp.Or(c.MaxServices, 1<<14)
+	c.MaxOperations = cmp.Or(c.MaxOperations, 1<<14)
+	c.MaxServices = cmp.Or(c.MaxServices, 1<<14)
 	return c
 }
 
@@ -107,7 +109,8 @@ func read(format codec.Format, b []byte, fn func(*codec.Reader)) error {
 
 func readAll(format codec.Format, body []byte, fn func(*codec.Reader)) error {
 	r := codec.NewReader(body)
-	if fn(r); r.Len() > 0 {
+	fn(r)
+	if r.Len() > 0 {
 		r.Fail("bytes past the end of a " + format.Name)
 	}
 	return r.Err()

@@ -91,7 +91,8 @@ func (f *Fitter) head(trace uint64, s *span.Span, i int32, claims map[uint32]*st
 func (f *Fitter) remember(trace uint64, spans []span.Span, piece []int32) {
 	top := piece[0]
 	linked := spans[top].Parent != 0
-	f.words, f.places[top] = tree.Resize(f.words, len(piece)), 0
+	f.words = tree.Resize(f.words, len(piece))
+	f.places[top] = 0
 	for _, i := range piece {
 		f.words[f.places[i]] = stitch.Word(spans[i].ID, f.records[i].Anchored || f.linker.Shadowed[i])
 		linked = linked || f.records[i].Anchored
@@ -100,7 +101,8 @@ func (f *Fitter) remember(trace uint64, spans []span.Span, piece []int32) {
 			slices.SortFunc(children, func(a, b int32) int { return cmp.Compare(f.hashes[a], f.hashes[b]) })
 		}
 		for _, c := range children {
-			f.places[c], next = next, next+int32(f.records[c].Size)
+			f.places[c] = next
+			next += int32(f.records[c].Size)
 		}
 	}
 	f.memory.Remember(trace, stitch.Claim{Window: f.windows[top], Entry: stitch.Entry(f.nodes[top].Op),

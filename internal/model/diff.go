@@ -46,7 +46,8 @@ func Patch(base, diff []byte) ([]byte, error) {
 	if err = cmp.Or(in.Err(), err); err != nil {
 		return nil, err
 	}
-	if draft.Fill(0, in.Take(in.Len())); codec.Checksum(draft.Bytes) != checksum {
+	draft.Fill(0, in.Take(in.Len()))
+	if codec.Checksum(draft.Bytes) != checksum {
 		return nil, fmt.Errorf("%w: the patched file's checksum does not match", codec.ErrCorrupt)
 	}
 	return draft.Bytes, nil

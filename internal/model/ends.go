@@ -69,7 +69,8 @@ func pathAt(g *group.Group, shape, node uint32) int32 {
 		for _, run := range g.Shapes[shape].Children {
 			size := g.Shapes[run.Shape].Size
 			if node < run.Count*size {
-				shape, node = run.Shape, node%size
+				shape = run.Shape
+				node %= size
 				break
 			}
 			node -= run.Count * size

@@ -131,7 +131,8 @@ func (f *Fitter) add(id span.TraceID, spans []span.Span) (notable Notable) {
 		entry := f.entry(top)
 		f.tops = f.tops.Add(f.records[top].Bucket>>(hist.FineScale-hist.Scale), 1)
 		reasons := f.judge(entry, piece)
-		head.Keep, notable = reasons&NotableShape != 0, notable|reasons
+		head.Keep = reasons&NotableShape != 0
+		notable |= reasons
 		if f.logged < f.cfg.MemoryBytes*3/8 {
 			f.log(f.route(entry, &f.records[top]), &head, piece)
 			f.remember(trace, spans, piece)
@@ -218,7 +219,8 @@ func (f *Fitter) log(to int, head *tree.Head, piece []int32) {
 // over ranges by duration, which costs few bytes, since blocks are split by duration too.
 func (f *Fitter) route(e *entryState, top *tree.Record) int {
 	const settled = 20_000
-	f.spans, e.spans = f.spans+uint64(top.Size), e.spans+uint64(top.Size)
+	f.spans += uint64(top.Size)
+	e.spans += uint64(top.Size)
 	switch {
 	case f.spans < settled || e.spans < f.spans/32:
 		return rangeOf(e.template)
@@ -285,7 +287,8 @@ func (f *Fitter) SealEach(order []int, fn func(r int, part []byte)) {
 			table = f.attrs.AppendPartial(table[:0], s.Hash)
 			b = codec.AppendBytes(b, table)
 			table = f.stacks.AppendPartial(table[:0], s.Name)
-			if b = codec.AppendBytes(b, table); s.Name == names.OtherServices {
+			b = codec.AppendBytes(b, table)
+			if s.Name == names.OtherServices {
 				b = codec.AppendBytes(b, []byte(f.names.Refused))
 			}
 		}
@@ -302,7 +305,8 @@ func (f *Fitter) refs() (refs [Ranges][]byte) {
 		ref = f.names.Entries[n].Ref().Append(ref[:0])
 		for ranges := f.ops[n].ranges; ranges != 0; ranges &= ranges - 1 {
 			r := bits.TrailingZeros64(ranges)
-			refs[r], next[r] = append(binary.AppendUvarint(refs[r], uint64(n+1-next[r])), ref...), n+1
+			refs[r] = append(binary.AppendUvarint(refs[r], uint64(n+1-next[r])), ref...)
+			next[r] = n + 1
 		}
 	}
 	return refs

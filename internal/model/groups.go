@@ -92,7 +92,8 @@ func (u *unpacker) decodeOutlines() error {
 	}
 	var pieces uint64
 	for _, o := range u.outlines {
-		u.firstPiece, pieces = append(u.firstPiece, uint32(pieces)), pieces+uint64(o.Pieces)
+		u.firstPiece = append(u.firstPiece, uint32(pieces))
+		pieces += uint64(o.Pieces)
 	}
 	if len(u.outlines) != u.groups || pieces > math.MaxInt32 {
 		return corrupt("groups that do not match the index")
@@ -102,7 +103,8 @@ func (u *unpacker) decodeOutlines() error {
 
 func (u *unpacker) decodeLinks() error {
 	b, err := u.load(u.linkBlob)
-	if u.links = new(stitch.Links); b != nil {
+	u.links = new(stitch.Links)
+	if b != nil {
 		u.links, err = stitch.Decode(b, u.usage)
 	}
 	if err == nil {
@@ -130,7 +132,8 @@ func (u *unpacker) decodeGroups(c chunk, r *entropy.Reader) (groups []*unpacked,
 		g := &unpacked{first: u.firstPiece[i], windows: decoded.Windows(nil)}
 		g.Group = Group{decoded, u.byPiece.Within(g.first, g.first+decoded.Pieces)}
 		plain = g.Links.Append(g.AppendPlain(plain[:0]))
-		g.packed, groups = compressor.EncodeAll(plain, nil), append(groups, g)
+		g.packed = compressor.EncodeAll(plain, nil)
+		groups = append(groups, g)
 	}
 	return groups, nil
 }

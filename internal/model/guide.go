@@ -216,7 +216,8 @@ func (m *Model) readGuide(f file, offset int64) (*guide, error) {
 		service := in.Text()
 		x.profiles[service] = in.blob()
 	}
-	if x.catalogBlob = in.blob(); len(x.pages) == 0 {
+	x.catalogBlob = in.blob()
+	if len(x.pages) == 0 {
 		in.Fail("a guide without pages")
 	}
 	m.held.Add(int64(64 * (len(x.pages) + len(x.profiles))))
@@ -247,13 +248,16 @@ func (w *guideWriter) add(g *unpacked, entry uint32, owners []*Service) {
 		l := w.byService[owners[p.Op]]
 		if l == nil {
 			l = new(groupList)
-			w.byService[owners[p.Op]], w.services = l, append(w.services, owners[p.Op])
+			w.byService[owners[p.Op]] = l
+			w.services = append(w.services, owners[p.Op])
 		}
 		if l.steps == nil || l.last != len(w.groups) {
-			l.steps, l.last = binary.AppendUvarint(l.steps, uint64(len(w.groups)-l.last)), len(w.groups)
+			l.steps = binary.AppendUvarint(l.steps, uint64(len(w.groups)-l.last))
+			l.last = len(w.groups)
 		}
 	}
-	w.groups, w.window = append(w.groups, g.packed), g.Window
+	w.groups = append(w.groups, g.packed)
+	w.window = g.Window
 }
 
 // pageEnds is about how many ends a page holds.

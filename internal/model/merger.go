@@ -96,7 +96,8 @@ func (m *Merger) add(r *codec.Reader) {
 	m.shardOps = ops
 	m.forest.Read(r, ops)
 	if table := codec.NewReader(r.Bytes()); table.Len() > 0 {
-		if m.flat.Merge(table, ops); table.Err() != nil {
+		m.flat.Merge(table, ops)
+		if table.Err() != nil {
 			r.Fail("bad flat rows")
 		}
 	}
@@ -150,7 +151,8 @@ func (m *Merger) Offer() []byte {
 		m.finest = m.countTrees(&plan{}, nil, m.offers)
 		for _, name := range slices.Sorted(maps.Keys(m.services)) {
 			s := m.services[name]
-			m.order, mine[s.hash] = append(m.order, s), true
+			m.order = append(m.order, s)
+			mine[s.hash] = true
 			m.offerService(s, offerOf(m.offers, s.hash))
 		}
 	}
@@ -181,7 +183,8 @@ func (m *Merger) offerService(s *owned, o *offer) {
 	o.names[1], o.flat[1] = min(o.names[0], entry+few*nameBytes), min(o.flat[0], few*flatBytes(o.spans/max(few, 1)))
 	o.text = [2]uint64{uint64(len(s.nameBlob)), min(uint64(len(s.nameBlob)), few*nameBytes)}
 	err := m.attrs.Add(s.attrs, s.named.Place)
-	if s.attrs = nil; err != nil {
+	s.attrs = nil
+	if err != nil {
 		m.err = fmt.Errorf("merge the attributes of %q: %w", s.Name, err)
 	}
 }
@@ -202,7 +205,8 @@ func nameBlob(ops []names.Counted) []byte {
 
 // Encode returns the range's body under a plan. It may be called again with the plan for a smaller budget.
 func (m *Merger) Encode(planned []byte) ([]byte, error) {
-	if m.Offer(); m.err != nil {
+	m.Offer()
+	if m.err != nil {
 		return nil, m.err
 	}
 	p, err := decodePlan(planned)

@@ -57,7 +57,8 @@ func (f *Fitter) judge(e *entryState, piece []int32) (n Notable) {
 		n |= NotableSlow
 	}
 	if e.shapes < notables && f.novel.before.has(op) && !f.novel.before.has(shape) && !f.novel.now.has(shape) {
-		n, e.shapes = n|NotableShape, e.shapes+1
+		n |= NotableShape
+		e.shapes++
 	}
 	e.slowest = max(e.slowest, top.Bucket)
 	f.novel.now.add(shape)

@@ -174,7 +174,8 @@ func (m *Model) readIndex(c *cursor) error {
 	bytes := map[string]int{"index": int(c.at)}
 	m.summary = Summary{Window: time.Duration(c.Uvarint()), Bytes: bytes}
 	summary := entropy.NewReader(c.Bytes())
-	if m.readSummary(summary); summary.Err() != nil || m.summary.Window <= 0 {
+	m.readSummary(summary)
+	if summary.Err() != nil || m.summary.Window <= 0 {
 		c.Fail("a bad summary")
 	}
 	bytes["attributes"], bytes["profiles"] = int(c.Uvarint()), int(c.Uvarint())
@@ -182,16 +183,21 @@ func (m *Model) readIndex(c *cursor) error {
 	bytes["paths"], bytes["links"], bytes["flat"] = int(m.outlineBlob.size), int(m.linkBlob.size), int(m.flatBlob.size)
 	for range c.Count() {
 		ch := chunk{first: m.groups, groups: c.number(), blob: c.blob()}
-		m.chunks, m.groups, bytes["trees"] = append(m.chunks, ch), m.groups+ch.groups, bytes["trees"]+int(ch.size)
+		m.chunks = append(m.chunks, ch)
+		m.groups += ch.groups
+		bytes["trees"] += int(ch.size)
 	}
 	for r := range m.shelves {
 		sh := &m.shelves[r]
-		if sh.firstOp, sh.directory = m.ops, c.blob(); sh.directory.size > 0 {
+		sh.firstOp, sh.directory = m.ops, c.blob()
+		if sh.directory.size > 0 {
 			sh.ops, sh.size = c.number(), c.skip()
 		}
-		m.ops, bytes["names"] = m.ops+sh.ops, bytes["names"]+int(sh.directory.size)
+		m.ops += sh.ops
+		bytes["names"] += int(sh.directory.size)
 	}
-	if m.bare = c.at; c.Len() > 0 {
+	m.bare = c.at
+	if c.Len() > 0 {
 		c.Fail("bytes past the end of an index")
 	}
 	return c.Err()
@@ -228,7 +234,8 @@ func (m *Model) verify() error {
 		if err != nil {
 			return err
 		}
-		if blobs = append(blobs, s.attrBlob, s.symbolBlob, s.stackBlob); s == s.shelf.services[0] {
+		blobs = append(blobs, s.attrBlob, s.symbolBlob, s.stackBlob)
+		if s == s.shelf.services[0] {
 			blobs = append(blobs, s.shelf.wordBlob)
 		}
 	}

@@ -39,7 +39,8 @@ func appendOffers(offers map[uint64]*offer, owned func(service uint64) bool) []b
 		for _, n := range slices.Concat(o.numbers()...) {
 			b = binary.AppendUvarint(b, n)
 		}
-		if b = append(b, bit(owned(service))); owned(service) {
+		b = append(b, bit(owned(service)))
+		if owned(service) {
 			b = o.folds[1].Append(o.folds[0].Append(o.stacks.Append(b)))
 		}
 	}
@@ -158,7 +159,8 @@ func newBid(service uint64, o *offer, weight stacks.Weight, cached float64) *bid
 	for i, s := range ladder {
 		b.cached[i] = cached * float64(o.text[bit(s.folded)]+o.words[s.attrs]+uint64(o.stacks.Symbols(s.stacks, weight)))
 		b.own[i] = float64(o.trees[s.trees]+o.names[bit(s.folded)]+o.attrs[s.attrs]+uint64(o.stacks.Bytes(s.stacks, weight))) - b.cached[i]
-		if b.whole[i] = float64(o.flat[bit(s.folded)]); !s.declared {
+		b.whole[i] = float64(o.flat[bit(s.folded)])
+		if !s.declared {
 			b.whole[i] *= 1.8
 		}
 	}
@@ -186,8 +188,11 @@ func (bs bids) total() size {
 	const emptyFile = 1000
 	var own, cached, whole, spans, flattened float64
 	for _, b := range bs {
-		own, cached, whole = own+b.own[b.step], cached+b.cached[b.step], whole+b.whole[b.step]
-		spans, flattened = spans+float64(b.spans), flattened+float64(b.flattened[ladder[b.step].trees])
+		own += b.own[b.step]
+		cached += b.cached[b.step]
+		whole += b.whole[b.step]
+		spans += float64(b.spans)
+		flattened += float64(b.flattened[ladder[b.step].trees])
 	}
 	// Flat rows grow slowly with the spans in them.
 	link := emptyFile + own + whole*math.Pow(flattened/max(spans, 1), 0.35)

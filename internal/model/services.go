@@ -25,7 +25,8 @@ func put(dst []byte, blobs *[]byte, blob []byte) []byte {
 }
 
 func reference(dst, blob []byte) []byte {
-	if dst = binary.AppendUvarint(dst, uint64(len(blob))); len(blob) == 0 {
+	dst = binary.AppendUvarint(dst, uint64(len(blob)))
+	if len(blob) == 0 {
 		return dst
 	}
 	return binary.LittleEndian.AppendUint32(dst, codec.Checksum(blob))
@@ -128,9 +129,11 @@ func (a *account) addProfiles(b stacks.Block) {
 	}
 	series, _ := stacks.Totals(b.Data) // it was encoded just now
 	for _, s := range series {
-		a.profileWindows, a.totals[1] = append(a.profileWindows, s.Window), a.totals[1]+s.Nanos
+		a.profileWindows = append(a.profileWindows, s.Window)
+		a.totals[1] += s.Nanos
 	}
-	if a.trimmed[1] = uint64(math.Round(b.Report.Trimmed * float64(a.totals[1]))); b.Report.Coarsened {
+	a.trimmed[1] = uint64(math.Round(b.Report.Trimmed * float64(a.totals[1])))
+	if b.Report.Coarsened {
 		a.gaveUp = append(a.gaveUp, GaveUpStacks)
 	}
 }

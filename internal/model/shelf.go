@@ -65,7 +65,8 @@ func (m *Model) shelf(r int) (*openShelf, error) {
 			n := min(c.Uvarint(), uint64(2*len(directory)))
 			s.kinds, s.attrBlob, s.symbolBlob, s.stackBlob = c.Take(int(n+1)/2), c.blob(), c.blob(), c.blob()
 			op += n
-			s.EndOp, sh.services = uint32(op), append(sh.services, s)
+			s.EndOp = uint32(op)
+			sh.services = append(sh.services, s)
 		}
 		if op != uint64(ref.firstOp+ref.ops) || c.at != c.end {
 			c.Fail("a directory that does not match the index")

@@ -20,7 +20,9 @@ func (m *Model) JudgeProfiles(earlier func(window time.Time) ([]*Model, error)) 
 	for i := range m.summary.Windows {
 		if w := &m.summary.Windows[i]; profiled[w.Start.UnixNano()] {
 			others, openErr := earlier(w.Start)
-			if newest, err = w.Start, cmp.Or(err, openErr); len(others) > 0 {
+			newest = w.Start
+			err = cmp.Or(err, openErr)
+			if len(others) > 0 {
 				err = cmp.Or(err, w.judgeProfiles(append(others, m)))
 			}
 		}

@@ -68,7 +68,8 @@ func (t *tally) settle(scratch *hist.Dense) hist.Histogram {
 
 func (t *tally) note(count uint64, scale int, status span.Status) {
 	t.count, t.errors = t.count+count, t.errors+count*uint64(bit(status == span.StatusError))
-	if t.error = max(t.error, MinError); scale < hist.FineScale {
+	t.error = max(t.error, MinError)
+	if scale < hist.FineScale {
 		t.error = max(t.error, errorAt(scale))
 	}
 }

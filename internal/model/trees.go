@@ -287,7 +287,9 @@ func (m *Merger) coarsenTrees(p *plan) *trees {
 		for service, cost := range t.services {
 			rung := ladder[p.of(service).step].trees
 			allowed := offerOf(m.offers, service).trees[rung]
-			if offered, taken = offered+allowed, taken+cost.bytes; rung > treesBanded && cost.bytes > allowed+allowed/4 {
+			offered += allowed
+			taken += cost.bytes
+			if rung > treesBanded && cost.bytes > allowed+allowed/4 {
 				over = append(over, service)
 			}
 		}

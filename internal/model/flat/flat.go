@@ -65,7 +65,8 @@ func Top(isFragment bool) int32 {
 func (t *Table) Add(key Key, bucket uint16, parent int32) int32 {
 	n := t.Row(key)
 	row := &t.Rows[n]
-	switch row.Durations = row.Durations.Add(bucket, 1); parent {
+	row.Durations = row.Durations.Add(bucket, 1)
+	switch parent {
 	case root:
 		row.Roots++
 	case fragment:

@@ -31,7 +31,8 @@ func (b *Builder) makeBlocks(g *Group, o Options) {
 	for rest := b.members; len(rest) > 0; {
 		n := blockLength(rest, limit)
 		order.sort(rest[:n])
-		g.Blocks, rest = append(g.Blocks, b.count(g, rest[:n])), rest[n:]
+		g.Blocks = append(g.Blocks, b.count(g, rest[:n]))
+		rest = rest[n:]
 	}
 }
 
@@ -144,14 +145,16 @@ func (b *Builder) count(g *Group, members []member) Block {
 	block.Roots = take(&b.runs, len(block.Roots))
 	slices.Sort(b.touched)
 	for _, p := range b.touched {
-		b.slots[p].at, block.Spans = block.Spans, block.Spans+b.slots[p].count
+		b.slots[p].at = block.Spans
+		block.Spans += b.slots[p].count
 	}
 	b.spans = tree.Resize(b.spans, int(block.Spans))
 	for m := range members {
 		for i, p := range members[m].paths {
 			n := &members[m].Nodes[i]
 			b.spans[b.slots[p].at] = uint32(n.Bucket)<<bucketShift | uint32(n.Place())<<16 | uint32(n.Hidden())<<8 | uint32(n.Gap)
-			if b.slots[p].at++; g.Habits[p].Parallel {
+			b.slots[p].at++
+			if g.Habits[p].Parallel {
 				time := durations[n.Bucket]
 				b.slots[p].time += time
 				b.slots[p].idle += max(time-wait(members[m].Nodes[i:]), 0)
@@ -167,7 +170,8 @@ func (b *Builder) count(g *Group, members []member) Block {
 		if g.HasIdle(&block.Cells[i]) {
 			block.Cells[i].Idle = levelOf(float64(s.idle / max(s.time, 1)))
 		}
-		if *s = (slot{}); g.Habits[p].Strays() {
+		*s = slot{}
+		if g.Habits[p].Strays() {
 			block.Cells[i].Octaves = take(&b.octaves, len(countOctaves(room(&b.octaves, octaves), spans)))
 		}
 	}
@@ -216,10 +220,12 @@ func countOctaves(dst []Octave, spans []uint32) []Octave {
 	for _, v := range spans {
 		o, place := &all[v>>shift], tree.Place(v>>16&7)
 		o.hidden += v >> 8 & 255
-		if o.places[place]++; place == tree.Ahead || place == tree.Async {
+		o.places[place]++
+		if place == tree.Ahead || place == tree.Async {
 			o.covered += v & 255
 		}
-		first, last = min(first, v>>shift), max(last, v>>shift)
+		first = min(first, v>>shift)
+		last = max(last, v>>shift)
 	}
 	for _, o := range all[first : last+1] {
 		if o.places != [tree.Places]uint32{} {
@@ -250,11 +256,13 @@ func (b *Builder) bin(bins []Bin, spans []uint32, shift uint8) []Bin {
 	lo, hi := spans[0], spans[0]
 	for _, v := range spans {
 		b.tally[v>>shift]++
-		lo, hi = min(lo, v), max(hi, v)
+		lo = min(lo, v)
+		hi = max(hi, v)
 	}
 	for v := lo >> shift; v <= hi>>shift; v++ {
 		if n := b.tally[v]; n > 0 {
-			bins, b.tally[v] = append(bins, Bin{uint16(v), n}), 0
+			bins = append(bins, Bin{uint16(v), n})
+			b.tally[v] = 0
 		}
 	}
 	return bins

@@ -77,10 +77,15 @@ func (b *Builder) Build(labels []tree.Label, pieces []*tree.Piece, o Options) *G
 	b.labels, b.members, b.paths = labels, slices.Grow(b.members[:0], len(pieces)), tree.Resize(b.paths, spans)
 	for free := b.paths; len(b.members) < len(pieces); {
 		p := pieces[len(b.members)]
-		b.members, free = append(b.members, member{Piece: p, paths: free[:len(p.Nodes)], top: p.Nodes[0].Bucket}), free[len(p.Nodes):]
+		b.members = append(b.members, member{Piece: p, paths: free[:len(p.Nodes)], top: p.Nodes[0].Bucket})
+		free = free[len(p.Nodes):]
 	}
 	g := &Group{Outline: &Outline{Window: pieces[0].Window, Fragment: pieces[0].Fragment, Pieces: uint32(len(pieces))}}
-	b.cells, b.bins, b.octaves, b.runs, g.Shapes = b.cells[:0], b.bins[:0], b.octaves[:0], b.runs[:0], b.shapeList[:0]
+	b.cells = b.cells[:0]
+	b.bins = b.bins[:0]
+	b.octaves = b.octaves[:0]
+	b.runs = b.runs[:0]
+	g.Shapes = b.shapeList[:0]
 	b.findPaths()
 	b.findOrder()
 	b.numberPaths(g, o.Scale)

@@ -91,10 +91,12 @@ func (c *Coder) places(cell *Cell, seen *[tree.Places]uint32) {
 		for place := tree.Place(tree.Places - 1); place > tree.Inside; place-- {
 			if habit.Distance[place] > 0 {
 				counts[place] = c.some(counts[place], left, seen[place], total)
-				left, total = left-counts[place], total-seen[place]
+				left -= counts[place]
+				total -= seen[place]
 			}
 		}
-		if counts[tree.Inside] = left; counts[tree.Ahead]+counts[tree.Async] > 0 {
+		counts[tree.Inside] = left
+		if counts[tree.Ahead]+counts[tree.Async] > 0 {
 			context := 2*min(log2(counts[tree.Ahead]+counts[tree.Async])-1, 3) + boolInt(counts[tree.Before]+counts[tree.Beyond] > 0)
 			o.Covered = uint8(c.below(colCovered.In(context), int(o.Covered), Whole+1))
 		}
@@ -130,7 +132,8 @@ func (c *Coder) some(part, whole, before, of uint32) uint32 {
 	if of == 0 {
 		context = 30 + min(log2(whole), 9)
 	}
-	if part = uint32(c.below(colPlaces.In(2*context+boolInt(whole == 1)), int(part), int(whole)+1)); most {
+	part = uint32(c.below(colPlaces.In(2*context+boolInt(whole == 1)), int(part), int(whole)+1))
+	if most {
 		return whole - part
 	}
 	return part
@@ -201,7 +204,8 @@ func (w *walk) both(bucket, middle int, lowHalf, highHalf, lowShare uint32) (low
 	lowShare = 1 + uint32(w.below(w.countColumn(), int(lowShare)-1, int(lowHalf)))
 	before := w.stride
 	low, near := w.half(bucket, middle, -1, lowHalf, lowHalf-lowShare)
-	if w.stride = before; lowHalf > 2 {
+	w.stride = before
+	if lowHalf > 2 {
 		w.stride = near
 	}
 	highShare = uint32(w.below(w.countColumn(), int(highShare), int(highHalf)+1))
@@ -219,7 +223,8 @@ func (w *walk) half(from, at, direction int, total, left uint32) (quartile int, 
 	quartile, near = from, 0.5/float32(max(total-left, 1))
 	for left > 0 && !w.failed() {
 		var bin Bin
-		if at += direction; !w.reading() {
+		at += direction
+		if !w.reading() {
 			bin = w.bins[at]
 		}
 		room := bucket
@@ -233,7 +238,8 @@ func (w *walk) half(from, at, direction int, total, left uint32) (quartile int, 
 		}
 		step := 1 + w.below(colStride.In(stage*densities+w.density()), direction*(int(bin.Bucket)-bucket)-1, room)
 		count := 1 + uint32(w.below(w.countColumn(), int(bin.Count)-1, int(left)))
-		if bucket += direction * step; w.reading() && !w.failed() {
+		bucket += direction * step
+		if w.reading() && !w.failed() {
 			w.bins = append(w.bins, Bin{uint16(bucket), count})
 		}
 		if 2*left > total {

@@ -81,7 +81,8 @@ func (s stream) guessed(right, wrong entropy.Column, g *guess, v, n int) int {
 	if history >= histories {
 		history = history%(histories/2) + histories/2
 	}
-	if g.history = history; s.failed() {
+	g.history = history
+	if s.failed() {
 		return 0
 	}
 	return v

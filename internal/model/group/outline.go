@@ -34,7 +34,11 @@ func ReadOutline(r *codec.Reader, ops []uint32) *Outline {
 		if label>>2 >= uint64(len(ops)) || ops[label>>2] == 0 || label&3 == 3 || int32(i) >= next || children > uint64(len(o.Paths))-uint64(next) {
 			break
 		}
-		p.Op, p.Status, p.Shift, p.First, p.End = ops[label>>2]-1, span.Status(label&3), shift, next, next+int32(children)
+		p.Op = ops[label>>2] - 1
+		p.Status = span.Status(label & 3)
+		p.Shift = shift
+		p.First = next
+		p.End = next + int32(children)
 		for ; next < p.End; next++ {
 			o.Paths[next].Parent = int32(i)
 		}
@@ -151,7 +155,8 @@ func (c *outlineCoder) children(o *Outline, p, first int32) {
 		}
 		child.Op, child.Parent = state.callees[chosen-1].op, p
 		c.variant(&child, &parent, chosen-1 == previous)
-		if previous = chosen - 1; c.reading() {
+		previous = chosen - 1
+		if c.reading() {
 			o.Paths = append(o.Paths, child)
 		}
 	}
@@ -179,7 +184,8 @@ func (c *outlineCoder) choose(context int, expected *int32, chosen, previous int
 		symbol = len(special) + int(chosen) - 1
 	}
 	symbol = c.below(colCallee.In(2*min(known, 3)+boolInt(*expected == 0)), symbol, len(special)+known)
-	if chosen = int32(symbol - len(special) + 1); symbol < len(special) {
+	chosen = int32(symbol - len(special) + 1)
+	if symbol < len(special) {
 		chosen = special[symbol]
 	}
 	if chosen != 0 && chosen != previous+1 {

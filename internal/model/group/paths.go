@@ -33,7 +33,8 @@ type mean struct {
 
 func (m *mean) add(v float32) {
 	if m.n < 1<<16 { // the sum stays precise
-		m.sum, m.n = m.sum+v, m.n+1
+		m.sum += v
+		m.n++
 	}
 }
 
@@ -96,7 +97,8 @@ func (b *Builder) walk(nodes []tree.Node, paths []uint32) {
 			call = n.Call()
 		}
 		previous = b.path(n, call, b.open[len(b.open)-1].path, previous)
-		if paths[i] = previous; n.Size() > 1 {
+		paths[i] = previous
+		if n.Size() > 1 {
 			b.open = append(b.open, ancestor{i + n.Size(), int32(previous)})
 		}
 		if i > 0 && n.Place() != tree.Inside { // two in three must fit
@@ -121,7 +123,8 @@ func (b *Builder) path(n *tree.Node, call uint32, parent int32, previous uint32)
 		b.drafts[previous].next = p
 	}
 	d := &b.drafts[p]
-	if d.finishes[n.Finish()]++; n.Place() != tree.Inside {
+	d.finishes[n.Finish()]++
+	if n.Place() != tree.Inside {
 		d.distance[n.Place()].add(float32(n.Gap))
 	}
 	if n.Place() == tree.Inside && !n.Repeats() {
@@ -135,7 +138,9 @@ func (b *Builder) sample(nodes []tree.Node, paths []uint32, i int) (needed bool)
 	last := uint32(0)
 	for c := i + 1; c < i+int(nodes[i].Size()); c += int(nodes[c].Size()) {
 		if d := &b.drafts[paths[c]]; d.sampled < samples && paths[c] != last {
-			d.sampled, d.fairUpTo, needed = d.sampled+1, uint32(len(b.families))+1, true
+			d.sampled++
+			d.fairUpTo = uint32(len(b.families)) + 1
+			needed = true
 		}
 		last = paths[c]
 	}
@@ -208,11 +213,14 @@ func (b *Builder) numberPaths(g *Group, scale func(op uint32) uint8) {
 		first[b.drafts[sorted[at]].parent] = at
 	}
 	queue, number := append(make([]uint32, 0, len(sorted)), 0), make([]uint32, len(sorted))
-	g.Paths, g.Habits, b.fairUpTo = make([]Path, len(sorted)), make([]Habit, len(sorted)), b.fairUpTo[:0]
+	g.Paths = make([]Path, len(sorted))
+	g.Habits = make([]Habit, len(sorted))
+	b.fairUpTo = b.fairUpTo[:0]
 	for p := range g.Paths {
 		d, path := queue[p], &g.Paths[p]
 		number[d], *path = uint32(p), b.drafts[d].path(b.labels, number)
-		path.First, b.fairUpTo = int32(len(queue)), append(b.fairUpTo, b.drafts[d].fairUpTo)
+		path.First = int32(len(queue))
+		b.fairUpTo = append(b.fairUpTo, b.drafts[d].fairUpTo)
 		for at := first[d]; at > 0 && at < len(sorted) && b.drafts[sorted[at]].parent == int32(d); at++ {
 			queue = append(queue, sorted[at])
 		}
@@ -332,7 +340,8 @@ func (b *Builder) findJunctions(g *Group) {
 			j.Chance[joined] = uint8(math.Round(Certain * float64(c[1]) / float64(c[0]+c[1])))
 		}
 		if h := &g.Habits[key>>32]; j.Chance != [2]uint8{} {
-			h.With, g.Habits[g.Paths[key>>32].Parent].Parallel = append(h.With, j), true
+			h.With = append(h.With, j)
+			g.Habits[g.Paths[key>>32].Parent].Parallel = true
 		}
 	}
 	for i := range g.Habits {

@@ -42,14 +42,16 @@ func number[T ~uint8 | ~uint32 | ~int32 | ~int64](p *plain, v *T) {
 // from codes a number that is usually at or a little above base.
 func (p *plain) from(base int32, v *int32) {
 	step := uint32(*v - base)
-	if number(p, &step); p.r != nil {
+	number(p, &step)
+	if p.r != nil {
 		*v = base + int32(step)
 	}
 }
 
 func (p *plain) flag(v *bool) {
 	n := uint8(boolInt(*v))
-	if number(p, &n); p.r != nil {
+	number(p, &n)
+	if p.r != nil {
 		*v = n == 1
 	}
 }
@@ -132,7 +134,8 @@ func (p *plain) cell(c *Cell) {
 	// A bin is its step times 4, plus its count if that is under 4. Any other count follows.
 	if bins, bucket := list(p, &c.Bins, &p.bins), uint16(0); p.r == nil {
 		for _, b := range bins {
-			if p.b = binary.AppendUvarint(p.b, uint64(b.Bucket-bucket)<<2|uint64(min(b.Count, 4)&3)); b.Count >= 4 {
+			p.b = binary.AppendUvarint(p.b, uint64(b.Bucket-bucket)<<2|uint64(min(b.Count, 4)&3))
+			if b.Count >= 4 {
 				p.b = binary.AppendUvarint(p.b, uint64(b.Count))
 			}
 			bucket = b.Bucket
@@ -141,7 +144,8 @@ func (p *plain) cell(c *Cell) {
 		for i := range bins {
 			v := p.r.Uvarint()
 			count := uint32(v & 3)
-			if bucket += uint16(v >> 2); count == 0 {
+			bucket += uint16(v >> 2)
+			if count == 0 {
 				count = uint32(p.r.Uvarint())
 			}
 			bins[i], c.Count = Bin{bucket, count}, c.Count+count

@@ -78,7 +78,8 @@ func (c *shapeCoder) roots(b *Block, left uint32) {
 		}
 		run.Count = 1 + uint32(c.below(colRootCount.In(context), int(run.Count)-1, int(uint64(left)-pieces)))
 		c.counts[number], previous = run.Count, run.Count
-		pieces, spans = pieces+uint64(run.Count), spans+uint64(run.Count)*uint64(c.g.Shapes[run.Shape].Size)
+		pieces += uint64(run.Count)
+		spans += uint64(run.Count) * uint64(c.g.Shapes[run.Shape].Size)
 		c.check(spans <= MaxSpans, "too large a block")
 	}
 	if c.reading() && c.check(pieces > 0, "an empty block") {
@@ -129,11 +130,13 @@ func (c *shapeCoder) define(p int32, shape uint32) uint32 {
 		run, state := &runs[i], &c.paths[child]
 		run.Shape = c.use(child, run.Shape)
 		run.Count = 1 + uint32(c.guessed(colRepsRight, colReps.In(int(state.repeats.value)), &state.repeats, int(run.Count)-1, MaxSpans))
-		size, next = size+uint64(run.Count)*uint64(c.g.Shapes[run.Shape].Size), &state.next
+		size += uint64(run.Count) * uint64(c.g.Shapes[run.Shape].Size)
+		next = &state.next
 		c.check(size <= MaxSpans, "too large a shape")
 	}
 	if c.reading() {
-		shape, c.g.Shapes = uint32(len(c.g.Shapes)), append(c.g.Shapes, Shape{runs, p, uint32(size)})
+		shape = uint32(len(c.g.Shapes))
+		c.g.Shapes = append(c.g.Shapes, Shape{runs, p, uint32(size)})
 	} else {
 		c.numbers[shape] = uint32(len(c.paths[p].shapes)) + 1
 	}
@@ -159,7 +162,8 @@ func (c *shapeCoder) findCells(b *Block) {
 	var paths []int32
 	for i := 0; i < len(c.reached); i++ {
 		shape, uses := &c.g.Shapes[c.reached[i]], c.uses[c.reached[i]]
-		if reach(shape.Children, uses); c.cellOf[shape.Path] == 0 {
+		reach(shape.Children, uses)
+		if c.cellOf[shape.Path] == 0 {
 			paths = append(paths, shape.Path)
 		}
 		c.cellOf[shape.Path] += uint32(uses)

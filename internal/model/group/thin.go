@@ -14,7 +14,8 @@ func (g *Group) Thin(b *Block, pieces uint32, unit func() float64) *Block {
 	uses, spans := make([]uint32, len(g.Shapes)), make([]uint32, len(g.Paths))
 	for _, run := range b.Roots {
 		if run.Count = trees(run.Count); run.Count > 0 {
-			thin.Roots, uses[run.Shape] = append(thin.Roots, run), uses[run.Shape]+run.Count
+			thin.Roots = append(thin.Roots, run)
+			uses[run.Shape] += run.Count
 		}
 	}
 	for i, s := range slices.Backward(g.Shapes) {
@@ -41,7 +42,8 @@ func thinCell(c Cell, count uint32, scale uint8, unit func() float64) Cell {
 		var kept uint32
 		for octave := bins[0].Bucket >> scale; len(bins) > 0 && bins[0].Bucket>>scale == octave; bins = bins[1:] {
 			if n := spans(bins[0].Count); n > 0 {
-				c.Bins, kept = append(c.Bins, Bin{bins[0].Bucket, n}), kept+n
+				c.Bins = append(c.Bins, Bin{bins[0].Bucket, n})
+				kept += n
 			}
 		}
 		if octaves != nil && kept > 0 {

@@ -67,7 +67,8 @@ func (f *Fold) Apply(ref Ref) uint64 {
 
 // Append appends the fold for ReadFold.
 func (f *Fold) Append(dst []byte) []byte {
-	if dst = append(dst, byte(f.Level)); f.Level < Overflow {
+	dst = append(dst, byte(f.Level))
+	if f.Level < Overflow {
 		return dst
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(f.Kept)))
@@ -114,7 +115,8 @@ func (s *Service) Merge(r *codec.Reader) {
 		hash, name, kind := r.Uint64(), r.Bytes(), readKind(r, r.Byte())
 		c := s.ops[hash]
 		if c.Op == nil {
-			if c.Op = span.NewOp(s.Name, string(name), kind); c.Hash != hash {
+			c.Op = span.NewOp(s.Name, string(name), kind)
+			if c.Hash != hash {
 				r.Fail("a name that does not match its hash")
 			}
 		}
@@ -172,7 +174,8 @@ func (s *Service) Apply(f Fold) *Folded {
 	all := make([]sent, 0, len(s.ops))
 	for hash, c := range s.ops {
 		if f.Level > Exact {
-			if c.Op = templateOf(c.Op); f.Apply(Ref{Template: c.Hash, Kind: c.Kind}) != c.Hash {
+			c.Op = templateOf(c.Op)
+			if f.Apply(Ref{Template: c.Hash, Kind: c.Kind}) != c.Hash {
 				c.Op = span.NewOp(s.Name, OtherOperations, c.Kind)
 			}
 		}

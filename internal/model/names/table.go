@@ -85,7 +85,8 @@ func NewTable(limits Limits) *Table {
 func (t *Table) Next() *Table {
 	next := NewTable(t.limits)
 	next.Entries = make([]Entry, 0, len(t.Entries))
-	next.slots, next.established = make([]slot, 1<<bits.Len(uint(2*len(t.Entries)+32))), map[uint64]bool{}
+	next.slots = make([]slot, 1<<bits.Len(uint(2*len(t.Entries)+32)))
+	next.established = map[uint64]bool{}
 	for _, s := range t.Services {
 		var spans uint64
 		for _, op := range s.ops {
@@ -150,7 +151,8 @@ func (t *Table) Owner(op *span.Op) *Owner {
 		return t.Owner(otherServices)
 	}
 	s := &Owner{Name: op.Service, Hash: op.ServiceHash}
-	t.owners[s.Hash], t.Services = s, append(t.Services, s)
+	t.owners[s.Hash] = s
+	t.Services = append(t.Services, s)
 	return s
 }
 

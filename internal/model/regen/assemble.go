@@ -120,7 +120,8 @@ func (e *engine) placeInWindows() {
 		if f.shift = end - s.End; f.parent >= 0 && f.shift > by && e.facts[f.parent].from < f.from {
 			e.facts[f.parent].shift = f.shift // so that its later siblings do not pile up at the window's start
 		}
-		s.Start, s.End = s.Start+f.shift, end
+		s.Start += f.shift
+		s.End = end
 		if s.Start < 0 && s.End >= 0 { // OTLP has no earlier time
 			s.Start = 0
 		}

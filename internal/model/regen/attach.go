@@ -59,7 +59,8 @@ func (e *engine) insert(fragments []attachment) {
 	for _, a := range fragments {
 		duration := spans[a.top].Duration()
 		offset := from + toInt(before+gap)
-		if before += float64(duration) + max(gap, 0); gap < 0 {
+		before += float64(duration) + max(gap, 0)
+		if gap < 0 {
 			offset = toInt((before - float64(duration)/2) / needed * float64(room-duration))
 		}
 		e.moveTo(a.top, max(offset, 0))
@@ -82,7 +83,8 @@ func (e *engine) eachGap(parent int32, fn func(child int32, from, length int64))
 // idleTime returns where a span's longest idle stretch starts, its length, and that of them all.
 func (e *engine) idleTime(parent int32) (start, longest, total int64) {
 	e.eachGap(parent, func(_ int32, from, length int64) {
-		if total += length; length > longest {
+		total += length
+		if length > longest {
 			start, longest = from, length
 		}
 	})

@@ -137,7 +137,8 @@ func (r *resolver) add(g *groupView) {
 	for b := range g.Blocks {
 		for _, run := range g.Blocks[b].Roots {
 			c, shape := &candidate{g, &g.Blocks[b], run.Shape, number, run.Count}, uint32(hashes[run.Shape])
-			r.candidates[shape], number = append(r.candidates[shape], c), number+run.Count
+			r.candidates[shape] = append(r.candidates[shape], c)
+			number += run.Count
 			own := func(number uint32, tag stitch.Tag) {
 				who, it := claimant{shape: shape, tag: tag}, choice{c, number}
 				r.linked[who], r.taken[it.piece()] = append(r.linked[who], it), true
@@ -227,14 +228,17 @@ func nodeOf(g *group.Group, hashes []uint64, shape, place uint32) (node uint32, 
 		children = children[:0]
 		offset := uint32(1)
 		for _, run := range g.Shapes[shape].Children {
-			children, offset = append(children, child{run, offset}), offset+run.Count*g.Shapes[run.Shape].Size
+			children = append(children, child{run, offset})
+			offset += run.Count * g.Shapes[run.Shape].Size
 		}
 		slices.SortFunc(children, func(a, b child) int { return cmp.Compare(hashes[a.Shape], hashes[b.Shape]) })
 		place--
 		for _, c := range children {
 			size := g.Shapes[c.Shape].Size
 			if place < c.Count*size {
-				shape, node, place = c.Shape, node+c.offset+place/size*size, place%size
+				shape = c.Shape
+				node = node + c.offset + place/size*size
+				place %= size
 				break
 			}
 			place -= c.Count * size

@@ -87,7 +87,8 @@ func (d *dealer) deal(g *group.Group, b *group.Block, seed uint64) *dealt {
 		}
 	}
 	for i := range b.Cells {
-		if d.repair(b.Cells[i].Path); g.HasIdle(&b.Cells[i]) {
+		d.repair(b.Cells[i].Path)
+		if g.HasIdle(&b.Cells[i]) {
 			d.fill(&b.Cells[i])
 		}
 		d.eachChild(b.Cells[i:], d.tiedLeaf, d.dealCell)
@@ -120,7 +121,8 @@ func (d *dealer) expand(b *group.Block) {
 		_, hi := hist.Bounds(c.Bins[len(c.Bins)-1].Bucket, int(d.g.Habits[c.Path].Scale))
 		d.hands[c.Path] = hand{from: at, to: at, width: widths[d.g.Habits[c.Path].Scale], longest: float32(hi),
 			owed: [2]uint8{uint8(d.next()), uint8(d.next())}}
-		if at += int32(c.Count); c.Bins[0].Bucket == 0 {
+		at += int32(c.Count)
+		if c.Bins[0].Bucket == 0 {
 			d.hands[c.Path].instants = float32(c.Bins[0].Count) / float32(c.Count)
 		}
 	}
@@ -202,7 +204,8 @@ func (d *dealer) eachChild(cells []group.Cell, test func(path int32) bool, fn fu
 
 // dealCell deals a cell whose children are dealt.
 func (d *dealer) dealCell(c *group.Cell) {
-	if d.dealCards(c); c.Octaves != nil && !d.g.Habits[c.Path].Skewed {
+	d.dealCards(c)
+	if c.Octaves != nil && !d.g.Habits[c.Path].Skewed {
 		d.dealPlaces(c)
 	}
 }
@@ -236,7 +239,8 @@ func (d *dealer) dealCards(c *group.Cell) {
 		for end := at + int32(bin.Count); at < end; at++ {
 			i := d.deck[at]
 			d.cards[at] = float32(lo)
-			if d.nodes[i].card = (card{lo: float32(lo), need: float32(lo), at: at, bucket: bin.Bucket}); !leaf {
+			d.nodes[i].card = card{lo: float32(lo), need: float32(lo), at: at, bucket: bin.Bucket}
+			if !leaf {
 				d.nodes[i].need = min(max(d.wait(i), float32(lo)), d.most(i))
 			}
 		}

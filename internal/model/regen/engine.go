@@ -165,7 +165,8 @@ func (e *engine) group(s *source, g int) *groupView {
 		read, weight := must(s.Model.Group(g)), 0
 		v = &groupView{Group: read.Group, groupKey: groupKey{s, g}, links: read.Links, first: []uint32{s.catalog().Groups[g].First}, windows: read.Windows(nil)}
 		for b, block := range v.Blocks {
-			v.first, weight = append(v.first, v.first[b]+block.Pieces), weight+4*len(block.Cells)
+			v.first = append(v.first, v.first[b]+block.Pieces)
+			weight += 4 * len(block.Cells)
 		}
 		for _, p := range v.Paths {
 			v.ops = append(v.ops, s.op(p.Op))

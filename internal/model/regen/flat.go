@@ -95,7 +95,8 @@ func (f *flatForest) sort(t *flat.Table, calls []flat.Call) []int {
 		for i := sort.Search(len(calls), func(i int) bool { return calls[i].Parent >= row }); i < len(calls) && calls[i].Parent == row; i++ {
 			visit(calls[i].Child)
 		}
-		finished[row], f.order = len(f.order), append(f.order, row)
+		finished[row] = len(f.order)
+		f.order = append(f.order, row)
 	}
 	for _, rootsOnly := range []bool{true, false} {
 		for i, row := range t.Rows {
@@ -151,7 +152,8 @@ func (f *flatForest) deal(e *engine, p piece) bool {
 			duration := spans[c].Duration()
 			share := (before + 1) / (total - float64(duration) + 2)
 			spans[c].Start = toInt(share * float64(max(spans[i].Duration()-duration, 0)))
-			spans[c].End, before = spans[c].Start+duration, before+float64(duration)
+			spans[c].End = spans[c].Start + duration
+			before += float64(duration)
 		}
 	}
 	return top.input == 1

@@ -14,7 +14,9 @@ func (d *dealer) fill(c *group.Cell) {
 	d.queue, d.work = d.queue[:0], 0
 	for _, i := range holders {
 		over := d.idle(i) - usual*d.nodes[i].lo
-		if excess, time = excess+over, time+d.nodes[i].lo; over > d.nodes[i].lo/16 {
+		excess += over
+		time += d.nodes[i].lo
+		if over > d.nodes[i].lo/16 {
 			d.queue = append(d.queue, i)
 		}
 	}

@@ -46,7 +46,8 @@ func (e *engine) parent(p piece) (piece, bool) {
 func (e *engine) anchor(from *source, key stitch.Key) (joint, bool) {
 	for _, s := range e.near(from) {
 		_, ends, err := s.Model.Ends(key)
-		if check(err); len(ends) > 0 && e.isTree(piece{s, ends[0].Piece}) {
+		check(err)
+		if len(ends) > 0 && e.isTree(piece{s, ends[0].Piece}) {
 			return joint{parent: piece{s, ends[0].Piece}, node: ends[0].Node}, true
 		}
 	}
@@ -84,7 +85,8 @@ func (e *engine) children(joints []joint, p piece, g *groupView) []joint {
 	for _, a := range g.links.Within(p.number, p.number+1).Anchors {
 		for _, s := range e.near(p.source) {
 			ends, _, err := s.Model.Ends(a.Key)
-			if check(err); len(ends) == 0 {
+			check(err)
+			if len(ends) == 0 {
 				continue
 			}
 			j, _ := e.anchor(s, a.Key)

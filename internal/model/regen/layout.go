@@ -15,7 +15,8 @@ func (d *dealer) layout() []dealtSpan {
 	for i := int32(len(spans)) - 1; i >= 0; i-- {
 		n := &d.nodes[i]
 		lo, hi := hist.Bounds(n.bucket, int(d.g.Habits[n.path].Scale))
-		if d.least[i] = lo; n.size > 1 {
+		d.least[i] = lo
+		if n.size > 1 {
 			d.least[i] = min(max(lo, toInt(d.extent(i, 0, func(c int32) int64 { return d.least[c] }))+int64(n.size)), hi)
 		}
 		spans[i] = dealtSpan{duration: max(d.least[i], min(lo+toInt(d.unit()*float64(hi-lo+1)), hi)), path: n.path, size: n.size}
@@ -70,7 +71,8 @@ func (d *dealer) arrange(i int32, spans []dealtSpan) {
 	var weights float64
 	for c := i + 1; c < end; c += spans[c].size {
 		n := &d.nodes[c]
-		if d.gaps[c] = group.Shares[d.g.Habits[n.path].Gap] * (0.6 + 0.8*d.unit()); n.link == opens && n.place.Awaited() {
+		d.gaps[c] = group.Shares[d.g.Habits[n.path].Gap] * (0.6 + 0.8*d.unit())
+		if n.link == opens && n.place.Awaited() {
 			weights += d.gaps[c]
 		}
 	}
@@ -85,7 +87,8 @@ func (d *dealer) arrange(i int32, spans []dealtSpan) {
 				plan.frontier += math.Floor(slack / max(weights*1.02, 1) * d.gaps[c])
 			}
 		}
-		if s.offset = toInt(plan.next(d.g, n, float64(s.duration))); n.place != tree.Inside {
+		s.offset = toInt(plan.next(d.g, n, float64(s.duration)))
+		if n.place != tree.Inside {
 			s.offset = d.outside(d.stray(n), s.offset, s.duration, room, slack)
 		}
 		switch {
@@ -95,7 +98,8 @@ func (d *dealer) arrange(i int32, spans []dealtSpan) {
 		case latest > room+1:
 			s.offset = max(latest-1-toInt(d.unit()*float64(min(s.duration, lasted))), room)
 		}
-		latest, lasted = max(latest, s.offset+s.duration), s.duration
+		latest = max(latest, s.offset+s.duration)
+		lasted = s.duration
 		if next := c + s.size; s.duration == 0 && s.offset < room && (n.link == joins || next < end && d.nodes[next].link == joins) {
 			d.placeInstant(n, s, spans[stage].offset)
 		}

@@ -172,7 +172,8 @@ func (d *dealer) tryLinks(parent int32, excess float32) float32 {
 
 func (d *dealer) enqueue(i int32, excess float32) {
 	if excess > 0 && !d.nodes[i].queued {
-		d.queue, d.nodes[i].queued = append(d.queue, i), true
+		d.queue = append(d.queue, i)
+		d.nodes[i].queued = true
 	}
 }
 

@@ -34,7 +34,8 @@ func (s *schedule[T]) next(g *group.Group, n *node, duration T) (start T) {
 	case repeats:
 		start = s.previous
 	}
-	if s.previous = start; n.place.Awaited() {
+	s.previous = start
+	if n.place.Awaited() {
 		s.previous += duration
 		s.frontier = max(s.frontier, s.previous)
 	}

@@ -64,7 +64,8 @@ const maxDepth = 64
 func (d *dealer) view(i int32, spans []dealtSpan) tree.View {
 	v, start := tree.View{To: spans[i].duration}, int64(0)
 	for depth := 0; d.nodes[i].up > 0 && depth < maxDepth && v.From < v.To; depth++ {
-		start, i = start-spans[i].offset, i-d.nodes[i].up
+		start -= spans[i].offset
+		i -= d.nodes[i].up
 		v = v.Within(tree.View{From: start, To: start + spans[i].duration})
 	}
 	return v
@@ -76,7 +77,8 @@ func (s *shifted) hidden() float32 {
 
 // displace starts a span of a skewed path according to its place.
 func (d *dealer) displace(s *shifted) {
-	if s.offset = s.inside; s.place != tree.Inside {
+	s.offset = s.inside
+	if s.place != tree.Inside {
 		s.offset = d.outside(d.stray(s.node), s.inside, s.duration, s.room, float64(max(s.room-s.duration, 0)))
 	}
 }
@@ -135,7 +137,8 @@ func (d *dealer) nudge(s *shifted, better func(float32) bool) {
 		goal += s.room - s.duration
 	}
 	before, offset, step := s.hidden(), s.offset, d.unit()
-	if s.offset += toInt(step * step * float64(goal-offset)); !better(s.hidden() - before) {
+	s.offset += toInt(step * step * float64(goal-offset))
+	if !better(s.hidden() - before) {
 		s.offset = offset
 	}
 }

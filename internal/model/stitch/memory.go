@@ -79,7 +79,8 @@ func (m *Memory) write(words []uint32) {
 			m.ring = m.ring[:cap(m.ring)]
 		}
 		n := copy(m.ring[at:], words)
-		words, m.end = words[n:], m.end+uint64(n)
+		words = words[n:]
+		m.end += uint64(n)
 	}
 }
 

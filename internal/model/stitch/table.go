@@ -59,7 +59,8 @@ func appendEnds(w *entropy.Writer, dst []byte, ends []End) []byte {
 		n, _ := slices.BinarySearchFunc(ends, (page+1)<<(KeyBits-pageBits), endsOfKey)
 		w.Count(colCount, n)
 		for _, e := range ends[:n] {
-			if w.Uint(colKey, uint64(e.Key-last.Key)); e.Key == last.Key {
+			w.Uint(colKey, uint64(e.Key-last.Key))
+			if e.Key == last.Key {
 				w.Uint(colPiece.In(1), uint64(e.Piece-last.Piece))
 			} else {
 				w.Uint(colPiece, uint64(e.Piece))
@@ -68,7 +69,8 @@ func appendEnds(w *entropy.Writer, dst []byte, ends []End) []byte {
 			w.Bits(colStamp, uint64(e.Stamp), stampBits)
 			last = e
 		}
-		dst, ends = codec.AppendBytes(dst, w.Finish(nil)), ends[n:]
+		dst = codec.AppendBytes(dst, w.Finish(nil))
+		ends = ends[n:]
 	}
 	return dst
 }
@@ -93,10 +95,12 @@ func writeClaims(w *entropy.Writer, claims []Claimed) {
 	var last Claimed
 	for _, c := range claims {
 		w.Uint(colClaim, uint64(c.Entry-last.Entry))
-		if w.Bool(colClaim.In(1), c.Shape == last.Shape); c.Shape != last.Shape {
+		w.Bool(colClaim.In(1), c.Shape == last.Shape)
+		if c.Shape != last.Shape {
 			w.Bits(colClaim, uint64(c.Shape), 32)
 		}
-		if w.Bool(colClaim.In(2), c.Tag == last.Tag); c.Tag != last.Tag {
+		w.Bool(colClaim.In(2), c.Tag == last.Tag)
+		if c.Tag != last.Tag {
 			w.Bits(colClaim, uint64(c.Tag), 16)
 		}
 		w.Bool(colClaim.In(4), c.Linked)
@@ -142,14 +146,16 @@ func Decode(b []byte, usage entropy.Usage) (*Links, error) {
 			break
 		}
 		for i := range n {
-			if *ends = append(*ends, readEnds(next(), Key(i)*(1<<KeyBits/Key(n)))...); page.Err() != nil {
+			*ends = append(*ends, readEnds(next(), Key(i)*(1<<KeyBits/Key(n)))...)
+			if page.Err() != nil {
 				return nil, page.Err()
 			}
 		}
 	}
 	for r.Len() > 0 {
 		window := r.Varint()
-		if l.Claims = append(l.Claims, readClaims(next(), window)...); page.Err() != nil {
+		l.Claims = append(l.Claims, readClaims(next(), window)...)
+		if page.Err() != nil {
 			return nil, page.Err()
 		}
 	}

@@ -144,7 +144,8 @@ func (f *Forest) Read(r *codec.Reader, ops []uint32) {
 				r.Fail("a bad span in a log")
 				return
 			}
-			if free[n] = node; node.Size() > 1 {
+			free[n] = node
+			if node.Size() > 1 {
 				ends = append(ends, n+node.Size())
 			}
 		}
@@ -176,7 +177,8 @@ func (f *Forest) takeTurns(nodes []Node) {
 	for i := range uint32(len(nodes)) {
 		end, parallel, children := i+nodes[i].Size(), false, 0
 		for c := i + 1; c < end; c += nodes[c].Size() {
-			parallel, children = parallel || nodes[c].With(), children+1
+			parallel = parallel || nodes[c].With()
+			children++
 		}
 		if children == 1 {
 			nodes[i+1].call |= nodes[i+1].cutTurn(&nodes[i])
@@ -187,16 +189,20 @@ func (f *Forest) takeTurns(nodes []Node) {
 		f.family++
 		now := turn{family: f.family}
 		for c := i + 1; c < end; c += nodes[c].Size() {
-			if now.child, now.number = now.child+1, 0; !nodes[c].With() {
+			now.child++
+			now.number = 0
+			if !nodes[c].With() {
 				now.stage++
 			}
 			last := &f.turns[f.Labels[nodes[c].Label()].Op]
 			if last.family == now.family {
-				if now.number = last.number; last.stage != now.stage && last.child+1 != now.child && !nodes[c].Repeats() {
+				now.number = last.number
+				if last.stage != now.stage && last.child+1 != now.child && !nodes[c].Repeats() {
 					now.number = min(now.number+1, maxTurn)
 				}
 			}
-			if nodes[c].call |= now.number; nodes[c].Bucket > 0 || last.family == now.family { // an instant may have run beside the next
+			nodes[c].call |= now.number
+			if nodes[c].Bucket > 0 || last.family == now.family { // an instant may have run beside the next
 				*last = now
 			}
 		}
@@ -221,7 +227,8 @@ func (f *Forest) readNode(r *codec.Reader, ops []uint32, p *Piece, at uint32) (N
 	n := Node{size: 1, flags: uint8(word&31 | word>>29<<5), Gap: uint8(word >> 8), Bucket: uint16(word >> 16 & 0x1fff)}
 	if word&flagSize != 0 {
 		size := r.Uvarint()
-		if n.size = uint32(size>>1) % (1 << sizeBits); size&1 == 1 {
+		n.size = uint32(size>>1) % (1 << sizeBits)
+		if size&1 == 1 {
 			n.size |= uint32(r.Byte()) << sizeBits
 		}
 	}

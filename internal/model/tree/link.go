@@ -38,10 +38,12 @@ func (l *Linker) Link(spans []span.Span) {
 	for i := range spans {
 		l.Parent[i] = *l.slot(spans[i].Parent) - 1
 	}
-	if l.Shadowed = nil; shared {
+	l.Shadowed = nil
+	if shared {
 		l.linkShared()
 	}
-	if l.walk(); len(l.Order) < len(spans) {
+	l.walk()
+	if len(l.Order) < len(spans) {
 		l.cutCycles()
 		l.walk()
 	}
@@ -57,7 +59,8 @@ func (l *Linker) Children(i int32) []int32 { return l.children[l.first[i+1]:l.fi
 // index fills the hash table, and reports whether any id is shared.
 func (l *Linker) index() (shared bool) {
 	size := bits.Len(uint(2 * len(l.spans)))
-	l.slots, l.shift = Resize(l.slots, 1<<size), 64-size
+	l.slots = Resize(l.slots, 1<<size)
+	l.shift = 64 - size
 	clear(l.slots)
 	for i := range l.spans {
 		if l.spans[i].ID == 0 {

@@ -98,17 +98,21 @@ func Time(spans []span.Span, parent *span.Span, children []int32, timings []Timi
 		s := &spans[c]
 		t := place(s, parent.Start, end)
 		if t.With = n > 0 && s.Start < frontier && frontier > parent.Start; t.With && t.Place.Awaited() && t.Place != Early {
-			if t.Gap, parallel = min(share(s.Start-previous, frontier-previous), Repeat-1), true; repeats(spans, children[:n], s) {
+			t.Gap, parallel = min(share(s.Start-previous, frontier-previous), Repeat-1), true
+			if repeats(spans, children[:n], s) {
 				t.Gap = Repeat
 			}
 		}
 		if finish := t.awaitedUntil(s, end); finish > frontier {
-			idle, frontier = idle-(finish-max(s.Start, frontier)), finish
+			idle -= finish - max(s.Start, frontier)
+			frontier = finish
 		}
 		if t.Place == Beyond {
 			t.With = n > 0 && s.Start < latest
 		}
-		previous, latest, timings[c] = s.Start, max(latest, s.End), t
+		previous = s.Start
+		latest = max(latest, s.End)
+		timings[c] = t
 	}
 	frontier = parent.Start
 	for _, c := range children {

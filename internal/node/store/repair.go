@@ -116,7 +116,8 @@ func (r *repairer) review() (tasks []task) {
 		} else {
 			// Success changes the record, which replaces this entry.
 			r.waiting[name] = wait{w.since, now.Add(retryAfter)}
-			tasks, bytes = append(tasks, t), bytes+t.Size
+			tasks = append(tasks, t)
+			bytes += t.Size
 		}
 		if len(tasks) == repairBatch || bytes > repairBytes {
 			break
@@ -129,7 +130,8 @@ func (r *repairer) plan(name string) (t task, delay time.Duration) {
 	r.mu.RLock()
 	rec, ok := r.records[name]
 	r.mu.RUnlock()
-	if t = (task{name: name, record: rec}); ok {
+	t = task{name: name, record: rec}
+	if ok {
 		t.action, delay = r.members.decide(rec, r.copies.has(rec.ID))
 	}
 	return t, delay

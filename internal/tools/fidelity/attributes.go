@@ -119,7 +119,8 @@ func (out figures) attributes(want, got *Tally) {
 			}
 			d := a.distance(w.spans, g.keys[key], g.spans)
 			worst.raise(d, func() string { return fmt.Sprintf("%s %q, %d values in %d spans", name, key, len(a.values), w.spans) })
-			if gated++; d > attributeValues.gate {
+			gated++
+			if d > attributeValues.gate {
 				past++
 			}
 		}

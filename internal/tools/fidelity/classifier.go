@@ -41,7 +41,8 @@ func (t *Tally) addExamples(tree []int32) {
 	e.trees++
 	for _, i := range tree {
 		at := e.seen
-		if e.seen++; at < maxExamples {
+		e.seen++
+		if at < maxExamples {
 			e.kept = append(e.kept, example{})
 		} else if at = mix(e.seen) % e.seen; at >= maxExamples {
 			continue
@@ -104,7 +105,8 @@ func (out figures) classify(want, got *Tally) {
 	var best []string
 	for range 3 {
 		f := slices.Index(gains[:], slices.Max(gains[:]))
-		best, gains[f] = append(best, featureNames[f]), -1
+		best = append(best, featureNames[f])
+		gains[f] = -1
 	}
 	out[classifier] = figure{areaUnderCurve(test), "by " + strings.Join(best, "; ")}
 }
@@ -154,7 +156,8 @@ func grow(train, test []*binned, depth int, gains *[features]float64) {
 		total = slope{total.g + g, total.h + h}
 		for f := 0; f < features && depth > 0; f++ {
 			b := &byBin[f][r.x[f]]
-			b.g, b.h = b.g+g, b.h+h
+			b.g += g
+			b.h += h
 		}
 	}
 	feature, limit, best := 0, 0, 0.0
@@ -197,7 +200,8 @@ func areaUnderCurve(rows []*binned) float64 {
 			tied[int(rows[0].label)]++
 		}
 		wins += tied[1] * (genuine + tied[0]/2)
-		genuine, regenerated = genuine+tied[0], regenerated+tied[1]
+		genuine += tied[0]
+		regenerated += tied[1]
 	}
 	if genuine*regenerated == 0 {
 		return 0.5

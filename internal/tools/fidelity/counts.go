@@ -55,7 +55,9 @@ func (out figures) counts(want, got *Tally) {
 	for k := range union(want.rows, got.rows) {
 		w, g := want.rows[k].orEmpty(), got.rows[k].orEmpty()
 		d, e := math.Abs(float64(w.count)-got.Scale*float64(g.count)), math.Abs(float64(w.errors)-got.Scale*float64(g.errors))
-		wrong, wrongErrors, errors = wrong+d, wrongErrors+e, errors+float64(w.errors)
+		wrong += d
+		wrongErrors += e
+		errors += float64(w.errors)
 		worstCount.raise(d, func() string { return want.describe(k) })
 		worstErrors.raise(e, func() string { return want.describe(k) })
 	}
@@ -100,7 +102,8 @@ func (out figures) percentiles(want, got *Tally) {
 		}
 		e := w.percentileError(got.rows[k].orEmpty())
 		worst.raise(e, func() string { return want.describe(k) })
-		if keys++; e > 0.05 {
+		keys++
+		if e > 0.05 {
 			past++
 		}
 	}
@@ -141,8 +144,10 @@ func (out figures) edges(want, got *Tally) {
 		if w.cut > 0 && (names[e.caller].service.flagged || names[e.callee].service.flagged) {
 			w.cut, off = 0, max(g-float64(w.whole+w.cut), 0) // a flag excuses missed joins
 		}
-		whole, cut = whole+float64(w.whole), cut+float64(w.cut)
-		wrongWhole, wrongCut = wrongWhole+short, wrongCut+off
+		whole += float64(w.whole)
+		cut += float64(w.cut)
+		wrongWhole += short
+		wrongCut += off
 		worstWhole.raise(short, where)
 		worstCut.raise(off, where)
 	}
@@ -164,7 +169,10 @@ func (out figures) shapes(want, got *Tally) {
 		g := got.Scale * float64(got.shapes[hash].whole+got.shapes[hash].cut)
 		m := max(float64(w.whole)-g, 0)
 		u := max(float64(w.whole+w.cut)-g, 0) - m
-		whole, cut, missing, unjoined = whole+float64(w.whole), cut+float64(w.cut), missing+m, unjoined+u
+		whole += float64(w.whole)
+		cut += float64(w.cut)
+		missing += m
+		unjoined += u
 		missingAt[w.top], unjoinedAt[w.top] = missingAt[w.top]+m, unjoinedAt[w.top]+u
 	}
 	if whole > 0 {

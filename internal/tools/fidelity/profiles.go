@@ -57,7 +57,8 @@ func (s *Stacks) Add(p *profile.Profile) error {
 	}
 	scale := int64(1)
 	if time < 0 {
-		if time, scale = count, p.Period; scale <= 0 {
+		time, scale = count, p.Period
+		if scale <= 0 {
 			scale = 10e6
 		}
 	}
@@ -70,7 +71,8 @@ func (s *Stacks) Add(p *profile.Profile) error {
 	}
 	for _, sample := range p.Sample {
 		nanos := sample.Value[time] * scale
-		s.samples, s.nanos = s.samples+sample.Value[count], s.nanos+nanos
+		s.samples += sample.Value[count]
+		s.nanos += nanos
 		var hash uint64
 		for i, l := range sample.Location {
 			for j, f := range frames[l] {
@@ -78,7 +80,8 @@ func (s *Stacks) Add(p *profile.Profile) error {
 					f.self += nanos
 				}
 				if f.lastSample != sample {
-					f.total, f.lastSample = f.total+nanos, sample
+					f.total += nanos
+					f.lastSample = sample
 				}
 				hash = mix(hash ^ f.hash)
 			}
@@ -136,7 +139,8 @@ type profileSeries struct {
 // region's window, share its CPU. Each profile in got stands for scale real ones.
 func (ps *ProfileScore) Add(group, service string, want, got *Stacks, scale float64) {
 	r := profileSeries{group: group, service: service, nanos: float64(want.nanos), samples: float64(want.samples)}
-	r.offNanos, r.offSamples = math.Abs(r.nanos-scale*float64(got.nanos)), math.Abs(r.samples-scale*float64(got.samples))
+	r.offNanos = math.Abs(r.nanos - scale*float64(got.nanos))
+	r.offSamples = math.Abs(r.samples - scale*float64(got.samples))
 	share := func(s *Stacks, nanos int64) float64 { return float64(nanos) / float64(max(s.nanos, 1)) }
 	for name := range union(want.functions, got.functions) {
 		var w, g function
@@ -167,7 +171,10 @@ func (out figures) profiles(ps *ProfileScore, flagged map[string]float64) {
 	groups := map[string]float64{}
 	for _, r := range ps.series {
 		groups[r.group] += r.nanos
-		sum.nanos, sum.samples, sum.offNanos, sum.offSamples = sum.nanos+r.nanos, sum.samples+r.samples, sum.offNanos+r.offNanos, sum.offSamples+r.offSamples
+		sum.nanos += r.nanos
+		sum.samples += r.samples
+		sum.offNanos += r.offNanos
+		sum.offSamples += r.offSamples
 	}
 	var totals, function, apart figure
 	for _, r := range ps.series {

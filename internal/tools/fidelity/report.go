@@ -111,7 +111,8 @@ func Compare(e Evidence) Report {
 	sampled := measureAll(Pair{e.Regenerated.Real, e.Sampled}, e.SampledProfiles, nil)
 	gated := all
 	if len(e.Flagged) > 0 {
-		if gated = measureAll(e.Unflagged, e.Profiles, e.Flagged); e.Regenerated.Real != nil {
+		gated = measureAll(e.Unflagged, e.Profiles, e.Flagged)
+		if e.Regenerated.Real != nil {
 			gated.declared(e.Regenerated.Real, e.Regenerated.Other, e.Flagged)
 		}
 	}
@@ -128,7 +129,8 @@ func Compare(e Evidence) Report {
 			row.Gate = &gate
 			row.Pass = row.Value == nil || m.atLeast && *row.Value >= gate || !m.atLeast && *row.Value <= gate
 		}
-		r.Rows, r.Pass = append(r.Rows, row), r.Pass && row.Pass
+		r.Rows = append(r.Rows, row)
+		r.Pass = r.Pass && row.Pass
 	}
 	return r
 }

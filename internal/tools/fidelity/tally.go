@@ -144,10 +144,12 @@ func (t *Tally) operation(s *Span) *operation {
 	op := t.ops[key]
 	if op == nil {
 		op = &operation{index: uint32(len(t.opList)), hash: xxh3.HashStringSeed(s.Region, key.op), service: t.service(s.Op.Service)}
-		if op.key = (rowKey{region: s.Region, service: s.Op.Service}); !op.service.flagged {
+		op.key = rowKey{region: s.Region, service: s.Op.Service}
+		if !op.service.flagged {
 			op.key.operation = s.Op.Name
 		}
-		t.ops[key], t.opList = op, append(t.opList, op)
+		t.ops[key] = op
+		t.opList = append(t.opList, op)
 	}
 	return op
 }

@@ -149,7 +149,8 @@ func (in *Input) readProfile(r io.Reader, service string) error {
 	}
 	if id := xxh3.Hash128Seed(pprof, xxh3.HashString(service)); !in.seen[id] {
 		in.seen[id] = true
-		in.Profiles, in.latest = append(in.Profiles, Profile{c, pprof}), max(in.latest, c.End)
+		in.Profiles = append(in.Profiles, Profile{c, pprof})
+		in.latest = max(in.latest, c.End)
 	}
 	return nil
 }

@@ -122,7 +122,8 @@ func (f Files) judgeFiles(ctx context.Context, in *offline.Input, result *Result
 	if err := cmp.Or(addAll(&sent, in.Profiles), addAll(&served, other.Profiles)); err != nil {
 		return nil, err
 	}
-	if c.SampledProfiles = nil; len(in.Profiles)+len(other.Profiles) > 0 {
+	c.SampledProfiles = nil
+	if len(in.Profiles)+len(other.Profiles) > 0 {
 		c.Evidence.Profiles.Add("", "all profiles", &sent, &served, 1)
 	}
 	return c, nil

@@ -133,7 +133,8 @@ func (f *regionFit) addTraces(ctx context.Context, s *shard, window int64) error
 	for _, p := range s.late[window] {
 		add(p.id, p.spans)
 	}
-	if delete(s.late, window); f.NoTraces || window >= f.end() {
+	delete(s.late, window)
+	if f.NoTraces || window >= f.end() {
 		return nil
 	}
 	c := cutter{window: int64(f.Model.Window)}

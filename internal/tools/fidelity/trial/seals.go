@@ -48,7 +48,8 @@ func (c *cutter) cut(t *workload.Trace, earliest int64) []piece {
 	})
 	for rest := c.arrivals; len(rest) > 0; {
 		p := c.next(t, rest, earliest)
-		c.pieces, rest = append(c.pieces, p), rest[len(p.spans):]
+		c.pieces = append(c.pieces, p)
+		rest = rest[len(p.spans):]
 	}
 	return c.pieces
 }

@@ -56,7 +56,8 @@ func (r *Result) describe(region string, m *model.Model, fileBytes, linkBytes in
 	for _, w := range m.Summary().Windows {
 		d.Spans += w.Spans
 		for _, c := range w.Coarsened {
-			services[c.Service], flagged[c.Service] = true, max(flagged[c.Service], c.Error)
+			services[c.Service] = true
+			flagged[c.Service] = max(flagged[c.Service], c.Error)
 			for _, what := range c.GaveUp {
 				if r.Flags == nil {
 					r.Flags = map[string][]string{}

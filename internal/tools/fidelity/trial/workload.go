@@ -62,7 +62,8 @@ func (w Workload) Run(ctx context.Context) (*Result, error) {
 				return nil, err
 			}
 			result.describe(regionName(region), m, len(file), len(model.Diff(previous, file)), flagged)
-			models[region], previous = append(models[region], m), file
+			models[region] = append(models[region], m)
+			previous = file
 		}
 		result.Spans, result.Profiles = result.Spans+f.spans.Load(), result.Profiles+f.profiles.Load()
 	}
