@@ -1,0 +1,79 @@
+package model
+
+import (
+	"sync"
+
+	"tracefold/internal/base/background"
+)
+
+// Link fits a region's successive models to what they take on the link, where Diff leaves
+// out the names and symbols that the center has. The zero value is ready, and safe for concurrent use.
+//
+// A plan expects the center to have the share of them that it had of the last models'. Those that are
+// new beyond that are paid for once, out of the half of the link that a budget leaves.
+type Link struct {
+	mu     sync.Mutex
+	base   []byte
+	missed float64 // by how much the cached share has lately been under usuallyCached
+}
+
+const usuallyCached = 0.95
+
+// Fit returns what build makes under the budget. If so many names are new that the
+// model would take more than twice the hard budget, it calls build once more, and charges for them.
+func (l *Link) Fit(budget Budget, build func(Budget) ([]byte, error)) ([]byte, error) {
+	l.mu.Lock()
+	base, missed := l.base, l.missed
+	l.mu.Unlock()
+	budget.cached = usuallyCached - missed
+	file, err := build(budget)
+	if err != nil {
+		return nil, err
+	}
+	first := file
+	measure := sync.OnceValues(func() (bytes int, cached float64) {
+		if int64(len(first)) <= budget.Soft { // it fits whatever is cached, so a diff is not worth its work
+			return len(first), usuallyCached
+		}
+		var names int
+		background.Do(func() { bytes, names = len(Diff(base, first)), nameBytes(first) })
+		return bytes, min(float64(len(first)-bytes)/float64(max(names, 1)), usuallyCached)
+	})
+	if int64(len(file)) > 2*budget.Hard {
+		if bytes, cached := measure(); int64(bytes) > 2*budget.Hard && cached < budget.cached {
+			budget.cached = cached
+			if file, err = build(budget); err != nil {
+				return nil, err
+			}
+		}
+	}
+	l.mu.Lock()
+	l.base = file
+	go func() { // only the next model waits for this
+		defer l.mu.Unlock()
+		if base != nil {
+			// It rises at once and falls by halves, so that the plans do not swing.
+			_, cached := measure()
+			l.missed = max(usuallyCached-cached, (missed+usuallyCached-cached)/2)
+		}
+	}()
+	return file, nil
+}
+
+// nameBytes returns the bytes of a file's names and symbols.
+func nameBytes(file []byte) (n int) {
+	texts, _ := textsOf(file)
+	for _, s := range texts.Sections {
+		n += s.To - s.From
+	}
+	return n
+}
+
+// Finish is Fit in one process.
+func (l *Link) Finish(cfg Config, budget Budget, parts ...[Ranges][]byte) ([]byte, error) {
+	build, err := mergeAll(cfg, parts)
+	if err != nil {
+		return nil, err
+	}
+	return l.Fit(budget, build)
+}
