@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/model/tree"
 	"tracefold/internal/span"
@@ -91,7 +92,7 @@ func (f *Fitter) head(trace uint64, s *span.Span, i int32, claims map[uint32]*st
 func (f *Fitter) remember(trace uint64, spans []span.Span, piece []int32) {
 	top := piece[0]
 	linked := spans[top].Parent != 0
-	f.words = tree.Resize(f.words, len(piece))
+	f.words = reuse.Resize(f.words, len(piece))
 	f.places[top] = 0
 	for _, i := range piece {
 		f.words[f.places[i]] = stitch.Word(spans[i].ID, f.records[i].Anchored || f.linker.Shadowed[i])

@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/attrs"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/hist"
@@ -148,8 +149,8 @@ func (f *Fitter) add(id span.TraceID, spans []span.Span) (notable Notable) {
 // describe fills in what each span says by itself.
 func (f *Fitter) describe(spans []span.Span) {
 	n := len(spans)
-	f.records, f.timings, f.nodes = tree.Resize(f.records, n), tree.Resize(f.timings, n), tree.Resize(f.nodes, n)
-	f.windows, f.hashes, f.places = tree.Resize(f.windows, n), tree.Resize(f.hashes, n), tree.Resize(f.places, n)
+	f.records, f.timings, f.nodes = reuse.Resize(f.records, n), reuse.Resize(f.timings, n), reuse.Resize(f.nodes, n)
+	f.windows, f.hashes, f.places = reuse.Resize(f.windows, n), reuse.Resize(f.hashes, n), reuse.Resize(f.places, n)
 	for i := range spans {
 		s := &spans[i]
 		name, op := f.names.Count(s.Op)
@@ -189,7 +190,7 @@ func (f *Fitter) measure(spans []span.Span) {
 
 // hide fills in how much of each span its ancestors cut off.
 func (f *Fitter) hide(spans []span.Span) {
-	f.views = tree.Resize(f.views, len(spans))
+	f.views = reuse.Resize(f.views, len(spans))
 	for _, i := range f.linker.Order {
 		s := &spans[i]
 		whole := tree.View{From: s.Start, To: s.Start + s.Duration()}

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
@@ -233,7 +234,7 @@ func (c *counter) flattenRare(pieces []*tree.Piece, rung treeRung, cost *treeCos
 			kept = append(kept, p)
 			continue
 		}
-		cost.gaveUp, parents = cost.gaveUp|lostShapes, tree.Resize(parents, len(p.Nodes))
+		cost.gaveUp, parents = cost.gaveUp|lostShapes, reuse.Resize(parents, len(p.Nodes))
 		c.flatten(p, parents)
 	}
 	return kept

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/calltree"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/hist"
@@ -151,8 +152,8 @@ func (t *timer) time(ctx context.Context, l *lottery) error {
 
 func (t *timer) add(g *groupPaths, tree []regen.Timed, weight float64) {
 	t.trees++
-	t.ids = append(t.ids[:0], make([]uint64, len(tree))...)
-	t.blame = append(t.blame[:0], make([]int64, len(tree))...)
+	t.ids = reuse.Zeroed(t.ids, len(tree))
+	t.blame = reuse.Zeroed(t.blame, len(tree))
 	t.forest.Build(len(tree), func(i int) *span.Span { tree[i].Op = g.ops[tree[i].Path]; return &tree[i].Span })
 	t.forest.CriticalPath(0, func(i int32, nanos int64) { t.blame[i] = nanos })
 	for i, s := range slices.Backward(tree) {

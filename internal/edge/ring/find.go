@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/span"
 	"tracefold/internal/span/exact"
@@ -136,7 +137,7 @@ func (f *finder) readBuckets(file *file, index vfs.File, fn func(int, []byte)) (
 	for i, count := range file.counts {
 		n := int(count) * entryBytes
 		if len(f.keys[i]) > 0 && n > 0 {
-			buf = slices.Grow(buf[:0], n+4)[:n+4]
+			buf = reuse.Resize(buf, n+4)
 			if _, err := index.ReadAt(buf, at); err != nil || le.Uint32(buf[n:]) != codec.Checksum(buf[:n]) {
 				failed = fmt.Errorf("%w: bucket %d of %s", codec.ErrCorrupt, i, file.name(indexSuffix))
 			} else {

@@ -2,7 +2,8 @@ package attrs
 
 import (
 	"math"
-	"slices"
+
+	"tracefold/internal/base/reuse"
 )
 
 // tally is a count in a row and a column of a grid.
@@ -35,17 +36,9 @@ type counter struct {
 	listed             []uint32 // for any list that is being made
 }
 
-func zeroed[T any](s []T, n int) []T {
-	s = resized(s, n)
-	clear(s)
-	return s
-}
-
-func resized[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
-
 // sortInto sorts items by a small key, and returns where the items of each key start.
 func sortInto[T any](dst, items []T, starts []uint32, keys int, key func(*T) uint32) []uint32 {
-	starts = zeroed(starts, keys+2)
+	starts = reuse.Zeroed(starts, keys+2)
 	for i := range items {
 		starts[key(&items[i])+2]++
 	}
@@ -62,9 +55,9 @@ func sortInto[T any](dst, items []T, starts []uint32, keys int, key func(*T) uin
 
 // settle returns g settled, with what more adds to each row, in g's memory. more may be nil.
 func (c *counter) settle(g grid, rows, columns int, more func(row uint32)) grid {
-	c.sorted = resized(c.sorted, len(g))
+	c.sorted = reuse.Resize(c.sorted, len(g))
 	c.starts = sortInto(c.sorted, g, c.starts, rows, func(t *tally) uint32 { return t.row })
-	c.counts, c.used = resized(c.counts, columns), resized(c.used, columns+1)
+	c.counts, c.used = reuse.Resize(c.counts, columns), reuse.Resize(c.used, columns+1)
 	g = g[:0]
 	for r := range uint32(rows) {
 		for _, t := range c.sorted[c.starts[r]:c.starts[r+1]] {
@@ -132,7 +125,7 @@ func (s *sum) count(spans []row) {
 }
 
 func (c *counter) sortSpans(spans []row, keys int, key func(*row) uint32) {
-	c.ordered = resized(c.ordered, len(spans))
+	c.ordered = reuse.Resize(c.ordered, len(spans))
 	c.spanStarts = sortInto(c.ordered, spans, c.spanStarts, keys, key)
 }
 

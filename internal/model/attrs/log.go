@@ -3,6 +3,7 @@ package attrs
 import (
 	"sync"
 
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/span"
 )
 
@@ -122,7 +123,7 @@ func (r *renaming) start(codes int) {
 	for _, code := range r.seen {
 		r.ids[code] = 0
 	}
-	r.ids, r.seen = resized(r.ids, codes), r.seen[:0]
+	r.ids, r.seen = reuse.Resize(r.ids, codes), r.seen[:0]
 }
 
 func (r *renaming) see(code uint32) {

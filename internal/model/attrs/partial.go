@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/span"
 )
 
@@ -34,7 +35,7 @@ func (s *sum) appendPartial(dst []byte) []byte {
 	flags := thinnedFlag*bit(s.lost.thinned) | lostKeysFlag*bit(s.lost.keys) | lostValuesFlag*bit(s.lost.values)
 	dst = appendNumbers(dst, uint64(flags), s.traces)
 	// Pruned values, and keys that have no others, get no numbers.
-	s.keyOf, s.valueOf = zeroed(s.keyOf, len(s.keys)), zeroed(s.valueOf, len(s.values))
+	s.keyOf, s.valueOf = reuse.Zeroed(s.keyOf, len(s.keys)), reuse.Zeroed(s.valueOf, len(s.values))
 	var keys, values uint32
 	for id := range s.values {
 		if v := &s.values[id]; !v.pruned {

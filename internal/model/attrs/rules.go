@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"tracefold/internal/base/reuse"
 )
 
 const (
@@ -64,7 +66,7 @@ func (b *builder) findRules(numbers [][]uint32) {
 	columns := make([]*column, len(order)) // by the keys' former places
 	var tried []*column
 	b.rows = b.sample(maxRows*2/3, nil)
-	b.columns = zeroed(b.columns, min(len(order), maxRuleKeys)*len(b.rows))
+	b.columns = reuse.Zeroed(b.columns, min(len(order), maxRuleKeys)*len(b.rows))
 	for at, k := range order {
 		keys[at] = b.t.keys[k]
 		if (k == resourceKey || priority[k] > 0) && at < maxRuleKeys {
@@ -161,7 +163,7 @@ func (b *builder) chooseGiven(c *column, earlier []*column) {
 // counts the distinct pairs, and values of that other key.
 func (b *builder) gain(all choices, given, of *column) (gain float64, pairs, sources int) {
 	from, size := given.values, uint32(of.key.size)
-	b.joint = resized(b.joint, given.key.size*(of.key.size+1))
+	b.joint = reuse.Resize(b.joint, given.key.size*(of.key.size+1))
 	single, joint := b.joint[:given.key.size], b.joint[given.key.size:]
 	for i := range all {
 		c := &all[i]

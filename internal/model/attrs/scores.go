@@ -1,5 +1,7 @@
 package attrs
 
+import "tracefold/internal/base/reuse"
+
 // The scores of a span, which a cause has higher than others like it. Each is
 // summed twice: over all spans, and over server spans, which a fault in the
 // service's own work does not dilute.
@@ -47,7 +49,7 @@ func (b *builder) sumCells() []cellSum {
 		one := b.cellScores(t.column)
 		bundles[t.row].add(&one, float64(t.n))
 	}
-	b.valueSums = zeroed(b.valueSums, len(b.values))
+	b.valueSums = reuse.Zeroed(b.valueSums, len(b.values))
 	for id := range bundles {
 		classes[b.classOf[id]].add(&bundles[id], 1)
 		for _, v := range b.list(b.bundles[id].steady) {

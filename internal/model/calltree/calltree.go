@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/span"
 )
 
@@ -41,8 +42,6 @@ func (f *Forest) Trees() iter.Seq[[]int32] {
 // Children returns a span's children, by start.
 func (f *Forest) Children(i int32) []int32 { return f.children[f.first[i]:f.first[i+1]] }
 
-func resize[T any](s []T, n int) []T { return append(s[:0], make([]T, n)...) }
-
 // Build replaces the trees with those of n spans, and reuses their memory.
 func (f *Forest) Build(n int, at func(i int) *span.Span) {
 	f.spans = f.spans[:0]
@@ -51,7 +50,7 @@ func (f *Forest) Build(n int, at func(i int) *span.Span) {
 	}
 	f.findParents()
 	f.cutCycles()
-	f.first, f.children = resize(f.first, n+2), resize(f.children, n)
+	f.first, f.children = reuse.Zeroed(f.first, n+2), reuse.Zeroed(f.children, n)
 	for _, p := range f.parent {
 		if p >= 0 {
 			f.first[p+2]++
@@ -86,7 +85,7 @@ func (f *Forest) Build(n int, at func(i int) *span.Span) {
 // in Zipkin, the server goes under the client, and children under the server.
 func (f *Forest) findParents() {
 	spans := f.spans
-	f.byID, f.parent = resize(f.byID, len(spans)), resize(f.parent, len(spans))
+	f.byID, f.parent = reuse.Zeroed(f.byID, len(spans)), reuse.Zeroed(f.parent, len(spans))
 	for i := range f.byID {
 		f.byID[i] = int32(i)
 	}
@@ -126,7 +125,7 @@ func claim(s *span.Span) int {
 
 // cutCycles makes the earliest span of each cycle the top of a tree.
 func (f *Forest) cutCycles() {
-	f.seen = resize(f.seen, len(f.spans))
+	f.seen = reuse.Zeroed(f.seen, len(f.spans))
 	for i := range int32(len(f.spans)) {
 		path, at := f.order[:0], i
 		for ; at >= 0 && !f.seen[at]; at = f.parent[at] {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/model/tree"
 )
@@ -26,7 +27,7 @@ func (b *Builder) makeBlocks(g *Group, o Options) {
 		return cmp.Compare(x.key<<16|uint64(x.top), y.key<<16|uint64(y.top))
 	})
 	order := newRootOrder(g, b.members)
-	b.slots = tree.Resize(b.slots, len(g.Paths))
+	b.slots = reuse.Resize(b.slots, len(g.Paths))
 	clear(b.slots)
 	for rest := b.members; len(rest) > 0; {
 		n := blockLength(rest, limit)
@@ -148,7 +149,7 @@ func (b *Builder) count(g *Group, members []member) Block {
 		b.slots[p].at = block.Spans
 		block.Spans += b.slots[p].count
 	}
-	b.spans = tree.Resize(b.spans, int(block.Spans))
+	b.spans = reuse.Resize(b.spans, int(block.Spans))
 	for m := range members {
 		for i, p := range members[m].paths {
 			n := &members[m].Nodes[i]
@@ -252,7 +253,7 @@ func (b *Builder) bin(bins []Bin, spans []uint32, shift uint8) []Bin {
 		}
 		return bins
 	}
-	b.tally = tree.Resize(b.tally, hist.FineBuckets)
+	b.tally = reuse.Resize(b.tally, hist.FineBuckets)
 	lo, hi := spans[0], spans[0]
 	for _, v := range spans {
 		b.tally[v>>shift]++

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/model/tree"
 )
@@ -74,7 +75,7 @@ func (b *Builder) Build(labels []tree.Label, pieces []*tree.Piece, o Options) *G
 	for _, p := range pieces {
 		spans += len(p.Nodes)
 	}
-	b.labels, b.members, b.paths = labels, slices.Grow(b.members[:0], len(pieces)), tree.Resize(b.paths, spans)
+	b.labels, b.members, b.paths = labels, slices.Grow(b.members[:0], len(pieces)), reuse.Resize(b.paths, spans)
 	for free := b.paths; len(b.members) < len(pieces); {
 		p := pieces[len(b.members)]
 		b.members = append(b.members, member{Piece: p, paths: free[:len(p.Nodes)], top: p.Nodes[0].Bucket})
@@ -116,7 +117,7 @@ func (b *Builder) shrink() {
 
 // Hash returns a hash of a piece's shape.
 func (b *Builder) Hash(p *tree.Piece) uint64 {
-	b.hashes = tree.Resize(b.hashes, len(p.Nodes))
+	b.hashes = reuse.Resize(b.hashes, len(p.Nodes))
 	for i := len(p.Nodes) - 1; i >= 0; i-- {
 		n := &p.Nodes[i]
 		sum := uint64(n.Call())
@@ -142,7 +143,7 @@ func (b *Builder) findShapes(g *Group) {
 
 // intern returns the shape of each span of the member that was hashed last.
 func (b *Builder) intern(g *Group, m *member) []uint32 {
-	b.shapes = tree.Resize(b.shapes, len(m.Nodes))
+	b.shapes = reuse.Resize(b.shapes, len(m.Nodes))
 	for i := len(m.Nodes) - 1; i >= 0; i-- {
 		key := b.hashes[i] + uint64(m.paths[i])
 		shape, ok := b.shapeOf[key]
@@ -200,7 +201,7 @@ func (b *Builder) link(g *Group, m *member, piece uint32, o Options) {
 
 // places returns where each of a member's spans comes in the preorder of its shape.
 func (b *Builder) places(m *member, shapes []uint32) []int32 {
-	places := tree.Resize(b.parents, len(m.Nodes))
+	places := reuse.Resize(b.parents, len(m.Nodes))
 	places[0] = 0
 	for i := range m.Nodes {
 		b.children = b.children[:0]

@@ -3,8 +3,8 @@ package group
 import (
 	"slices"
 
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/entropy"
-	"tracefold/internal/model/tree"
 )
 
 var (
@@ -40,7 +40,7 @@ type pathShapes struct {
 
 func (c *shapeCoder) reset(s stream, g *Group) {
 	c.stream, c.g, c.counts = s, g, c.counts[:0]
-	c.paths, c.numbers = tree.Resize(c.paths, len(g.Paths)), tree.Resize(c.numbers, len(g.Shapes))
+	c.paths, c.numbers = reuse.Resize(c.paths, len(g.Paths)), reuse.Resize(c.numbers, len(g.Shapes))
 	clear(c.numbers)
 	for p := range c.paths {
 		path := &g.Paths[p]

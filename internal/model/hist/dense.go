@@ -2,7 +2,8 @@ package hist
 
 import (
 	"encoding/binary"
-	"slices"
+
+	"tracefold/internal/base/reuse"
 )
 
 // Dense is scratch space for adding up histograms. It counts every bucket, so
@@ -90,7 +91,7 @@ func (d *Dense) Take(buf Histogram) Histogram {
 	for _, count := range counts {
 		n += int(min(count, 1))
 	}
-	h := slices.Grow(buf[:0], n+1)[:n+1]
+	h := reuse.Resize(buf, n+1)
 	n = 0
 	for i, count := range counts { // without a branch, which could not be predicted
 		h[n] = Bucket{uint16(d.lo + i), count}

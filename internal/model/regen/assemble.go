@@ -3,9 +3,9 @@ package regen
 import (
 	"math"
 
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/attrs"
 	"tracefold/internal/model/stitch"
-	"tracefold/internal/model/tree"
 	"tracefold/internal/span"
 )
 
@@ -129,7 +129,7 @@ func (e *engine) placeInWindows() {
 }
 
 func (e *engine) dealAttributes() {
-	e.targets = tree.Resize(e.targets, len(e.facts))
+	e.targets = reuse.Resize(e.targets, len(e.facts))
 	for i, f := range e.facts {
 		e.targets[i] = attrs.Target{Span: &e.trace.Spans[i].Span, Table: must(f.op.service.Attributes()), Parent: f.parent, Op: f.op.number}
 	}

@@ -3,6 +3,7 @@ package regen
 import (
 	"slices"
 
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/hist"
 )
@@ -37,7 +38,7 @@ func (d *dealer) fine(path int32, bin group.Bin) int {
 // go to the last of them. Two in one tree could hide behind each other as parallel
 // calls, where repair sees no fault, and another tree would be slow for no reason.
 func (d *dealer) spread(holders []int32, long uint32) {
-	d.served = append(d.served[:0], make([]bool, len(d.tops))...)
+	d.served = reuse.Zeroed(d.served, len(d.tops))
 	passed, at, spare := d.queue[:0], len(holders), int(long)-len(d.tops)
 	for _, i := range slices.Backward(holders) {
 		tree, _ := slices.BinarySearch(d.tops, i) // the one after its own, since it is no top

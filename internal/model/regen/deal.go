@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
@@ -109,8 +110,8 @@ func (d *dealer) deal(g *group.Group, b *group.Block, seed uint64) *dealt {
 
 // expand makes a node for each span, and draws the stages.
 func (d *dealer) expand(b *group.Block) {
-	d.nodes, d.deck = slices.Grow(d.nodes[:0], int(b.Spans)), tree.Resize(d.deck, int(b.Spans))
-	d.hands, d.cards = tree.Resize(d.hands, len(d.g.Paths)), tree.Resize(d.cards, int(b.Spans))
+	d.nodes, d.deck = slices.Grow(d.nodes[:0], int(b.Spans)), reuse.Resize(d.deck, int(b.Spans))
+	d.hands, d.cards = reuse.Resize(d.hands, len(d.g.Paths)), reuse.Resize(d.cards, int(b.Spans))
 	d.expandRuns(b.Roots)
 	d.tops = d.tops[:0]
 	for i := int32(0); int(i) < len(d.nodes); i += d.nodes[i].size {
@@ -283,7 +284,7 @@ func (d *dealer) sortKeys() []uint64 {
 		slices.Sort(d.keys)
 		return d.keys
 	}
-	d.spare = tree.Resize(d.spare, len(d.keys))
+	d.spare = reuse.Resize(d.spare, len(d.keys))
 	const digit = 11
 	for _, shift := range []int{63 - 2*digit, 63 - digit} {
 		var starts [1<<digit + 1]int32

@@ -3,6 +3,7 @@ package regen
 import (
 	"math"
 
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/model/tree"
@@ -11,7 +12,7 @@ import (
 // layout chooses each span's duration within its bucket, and its start within its parent.
 func (d *dealer) layout() []dealtSpan {
 	spans := make([]dealtSpan, len(d.nodes))
-	d.least, d.gaps = tree.Resize(d.least, len(d.nodes)), tree.Resize(d.gaps, len(d.nodes))
+	d.least, d.gaps = reuse.Resize(d.least, len(d.nodes)), reuse.Resize(d.gaps, len(d.nodes))
 	for i := int32(len(spans)) - 1; i >= 0; i-- {
 		n := &d.nodes[i]
 		lo, hi := hist.Bounds(n.bucket, int(d.g.Habits[n.path].Scale))

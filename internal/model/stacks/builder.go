@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"unsafe"
+
+	"tracefold/internal/base/reuse"
 )
 
 // builder adds up stacks or whole series, in time linear in their size, and
@@ -101,7 +103,7 @@ func (b *builder) addStack(frames []uint32, samples, nanos uint64) error {
 	if nanos == 0 {
 		return nil
 	}
-	b.path = resize(b.path, len(frames)+1)
+	b.path = reuse.Resize(b.path, len(frames)+1)
 	path, names, hash := b.path, b.byName.hashes, uint64(rootHash)
 	path[len(frames)] = hash
 	for i := len(frames) - 1; i >= 0; i-- {
@@ -141,7 +143,7 @@ func (b *builder) add(s *Series) {
 	b.nanos += s.Nanos
 	b.slack += s.slack
 	b.byName.reserve(len(s.names))
-	b.rank = resize(b.rank, len(s.names))
+	b.rank = reuse.Resize(b.rank, len(s.names))
 	for i, name := range s.names {
 		fn, isNew := b.name(name)
 		b.rank[i] = fn
@@ -155,7 +157,7 @@ func (b *builder) add(s *Series) {
 		sum.total += f.total
 	}
 	b.byPath.reserve(len(s.nodes))
-	b.path, b.a = resize(b.path, len(s.nodes)), resize(b.a, len(s.nodes))
+	b.path, b.a = reuse.Resize(b.path, len(s.nodes)), reuse.Resize(b.a, len(s.nodes))
 	path, open, rank, names := b.path, b.a, b.rank, b.byName.hashes // path and open are by depth
 	path[0], open[0] = rootHash, 0
 	for _, n := range s.nodes {
@@ -180,7 +182,7 @@ func (b *builder) series(s *Series) *Series {
 // sortNames gives t the names that are used, and sets b.rank. For each of the
 // builder's names it returns how many vertices have one that sorts before it.
 func (b *builder) sortNames(t *tree) (before []uint32) {
-	b.a, b.rank = resize(b.a, len(b.names)), resize(b.rank, len(b.names))
+	b.a, b.rank = reuse.Resize(b.a, len(b.names)), reuse.Resize(b.rank, len(b.names))
 	uses, anyFolded := b.a, false
 	clear(uses)
 	for _, v := range b.vertices[1:] {
@@ -194,7 +196,7 @@ func (b *builder) sortNames(t *tree) (before []uint32) {
 		}
 	}
 	sortByName(b.order, b.names, 0)
-	t.names, t.folded = resize(t.names, len(b.order)), t.folded[:0]
+	t.names, t.folded = reuse.Resize(t.names, len(b.order)), t.folded[:0]
 	var sum uint32
 	for i, k := range b.order {
 		t.names[i], b.rank[k.item] = b.names[k.item], uint32(i)
@@ -209,7 +211,7 @@ func (b *builder) sortNames(t *tree) (before []uint32) {
 // preorder lays the vertices out as a tree's nodes, by counting instead of comparing.
 func (b *builder) preorder(nodes []node, before []uint32) []node {
 	vertices := b.vertices
-	b.b, b.c = resize(b.b, len(vertices)), resize(b.c, 2*len(vertices))
+	b.b, b.c = reuse.Resize(b.b, len(vertices)), reuse.Resize(b.c, 2*len(vertices))
 	byName, place, size := b.b[:len(vertices)-1], b.c[:len(vertices)], b.c[len(vertices):]
 	clear(size) // of each subtree, less its top
 	for i := len(vertices) - 1; i > 0; i-- {
@@ -225,7 +227,7 @@ func (b *builder) preorder(nodes []node, before []uint32) []node {
 		*left -= size[i] + 1
 		size[i] = *left + 1 // now its distance from its parent
 	}
-	nodes = resize(nodes, len(vertices))
+	nodes = reuse.Resize(nodes, len(vertices))
 	nodes[0], place[0] = node{self: vertices[0].self, cut: vertices[0].cut}, 0
 	for i := 1; i < len(vertices); i++ {
 		v := &vertices[i]
@@ -235,6 +237,3 @@ func (b *builder) preorder(nodes []node, before []uint32) []node {
 	}
 	return nodes
 }
-
-// resize returns s with a length of n, and any content.
-func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }

@@ -1,6 +1,10 @@
 package stacks
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"tracefold/internal/base/reuse"
+)
 
 // index numbers 64-bit hashes 0, 1, 2... as they come. Equal hashes count as equal things.
 type index struct {
@@ -14,7 +18,7 @@ func (x *index) reset() { x.hashes, x.slots = x.hashes[:0], x.slots[:0] }
 // which also brings them into the cache before they are read at random.
 func (x *index) reserve(n int) {
 	if need := 3 * (len(x.hashes) + n); need > len(x.slots) {
-		x.slots = resize(x.slots, 1<<bits.Len(uint(need)))
+		x.slots = reuse.Resize(x.slots, 1<<bits.Len(uint(need)))
 		clear(x.slots)
 		for i, hash := range x.hashes {
 			*x.slot(hash) = uint32(i + 1)

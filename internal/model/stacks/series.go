@@ -18,6 +18,7 @@ import (
 	"sync"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/text"
 )
 
@@ -177,7 +178,7 @@ func (p *packer) unpack(s *Series, names *text.Decoder, packed []byte) error {
 	s.names = names.ReadPlain(plain)
 	s.Profiles, s.Samples, s.Nanos, s.slack = r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()
 	unit := r.Uvarint()
-	s.folded = resize(s.folded, r.Count())
+	s.folded = reuse.Resize(s.folded, r.Count())
 	for i := range s.folded {
 		s.folded[i] = times{r.Uvarint() * unit, r.Uvarint() * unit}
 	}
@@ -194,7 +195,7 @@ func readNodes(r *codec.Reader, t *tree, unit uint64) {
 	if r.Err() != nil {
 		return
 	}
-	t.nodes = resize(t.nodes, count)
+	t.nodes = reuse.Resize(t.nodes, count)
 	next, mask := uint32(0), uint64(1)<<(8*width)-1
 	for i := range t.nodes {
 		head := binary.LittleEndian.Uint64(heads[i*width:]) & mask

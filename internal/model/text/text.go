@@ -17,6 +17,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
 )
 
 // maxBytes is the most that the names of one list may add up to.
@@ -105,7 +106,7 @@ func AppendPlain(dst []byte, names []string) []byte {
 // ReadPlain reads what AppendPlain wrote.
 func (d *Decoder) ReadPlain(r *codec.Reader) []string {
 	n := r.Count()
-	d.lengths = slices.Grow(d.lengths[:0], n)[:n]
+	d.lengths = reuse.Resize(d.lengths, n)
 	var total, owned, previous uint64
 	for i := range d.lengths {
 		shared, own := r.Uvarint(), r.Uvarint()
@@ -121,7 +122,7 @@ func (d *Decoder) ReadPlain(r *codec.Reader) []string {
 	if r.Err() != nil {
 		return nil
 	}
-	d.names, d.text = slices.Grow(d.names[:0], n)[:n], slices.Grow(d.text[:0], int(total))
+	d.names, d.text = reuse.Resize(d.names, n), slices.Grow(d.text[:0], int(total))
 	text, last := d.text, ""
 	for i, l := range d.lengths {
 		start := len(text)

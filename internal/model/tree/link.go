@@ -10,6 +10,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/span"
 )
 
@@ -33,7 +34,7 @@ type Linker struct {
 // that client, and takes the id's children. Of other spans that share an id,
 // the earliest takes them. A cycle is cut above its earliest span.
 func (l *Linker) Link(spans []span.Span) {
-	l.spans, l.Parent = spans, Resize(l.Parent, len(spans))
+	l.spans, l.Parent = spans, reuse.Resize(l.Parent, len(spans))
 	shared := l.index()
 	for i := range spans {
 		l.Parent[i] = *l.slot(spans[i].Parent) - 1
@@ -50,16 +51,13 @@ func (l *Linker) Link(spans []span.Span) {
 	l.spans = nil
 }
 
-// Resize returns a slice of length n, with any contents, in the memory of s if that is enough.
-func Resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
-
 // Children returns a span's children, by start. The caller may reorder them.
 func (l *Linker) Children(i int32) []int32 { return l.children[l.first[i+1]:l.first[i+2]] }
 
 // index fills the hash table, and reports whether any id is shared.
 func (l *Linker) index() (shared bool) {
 	size := bits.Len(uint(2 * len(l.spans)))
-	l.slots = Resize(l.slots, 1<<size)
+	l.slots = reuse.Resize(l.slots, 1<<size)
 	l.shift = 64 - size
 	clear(l.slots)
 	for i := range l.spans {
@@ -122,7 +120,7 @@ func (l *Linker) linkShared() {
 // walk lists the children, and puts in Order every span that is under a top.
 func (l *Linker) walk() {
 	n := len(l.spans)
-	l.first, l.children = Resize(l.first, n+3), Resize(l.children, n)
+	l.first, l.children = reuse.Resize(l.first, n+3), reuse.Resize(l.children, n)
 	clear(l.first)
 	for _, p := range l.Parent {
 		l.first[p+3]++

@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/calltree"
 	"tracefold/internal/span"
 )
@@ -130,7 +131,7 @@ func (t *Tally) AddTrace(spans []Span) {
 	}
 	t.spans = spans
 	t.forest.Build(len(spans), func(i int) *span.Span { return &spans[i].Span })
-	t.hashes = append(t.hashes[:0], make([]uint64, len(spans))...)
+	t.hashes = reuse.Zeroed(t.hashes, len(spans))
 	for tree := range t.forest.Trees() {
 		t.addTree(tree)
 	}

@@ -1,0 +1,16 @@
+// Package reuse gives a slice another length in the memory that it has, for
+// scratch space that must not be allocated anew each time.
+package reuse
+
+import "slices"
+
+// Resize returns a slice of length n, in the memory of s if that is enough. Its
+// elements are whatever that memory held, and zero past it.
+func Resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
+
+// Zeroed is Resize with every element zero.
+func Zeroed[T any](s []T, n int) []T {
+	s = Resize(s, n)
+	clear(s)
+	return s
+}
