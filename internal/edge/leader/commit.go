@@ -168,6 +168,9 @@ func (c *commit) settleDoubts() {
 		if _, still := unsure(last, id); !still && d.Unread == nil {
 			delete(c.state.Doubts, id)
 			c.resolved = append(c.resolved, awayNote(id))
+			if tooOld := last.Time - int64(span.MaxLate); d.From < tooOld {
+				c.note("overdue/"+string(id), d.From, min(d.To, tooOld), "acknowledged data was away for over 24 hours, and counts at its return")
+			}
 		}
 	}
 }

@@ -45,3 +45,13 @@ func TestFingerprintsOfReturnedDataOutliveTheDoubtsOfItsTime(t *testing.T) {
 		t.Errorf("%+v must be kept just while the other segment is in doubt, and other windows' files must not", files)
 	}
 }
+
+func TestWindowsStayMarkedIfTheirDataReturnsTooLateToCountInThem(t *testing.T) {
+	for hours, marks := range map[time.Duration]int{23: 0, 25: 1} {
+		c := &commit{done: []*cut.Cut{{Seq: 1, Time: int64(hours * time.Hour)}}}
+		c.state.Doubts = map[segment.ID]cut.Doubt{"a": {To: int64(time.Minute)}}
+		if c.settleDoubts(); len(c.resolved) != 1 || len(c.notes) != marks {
+			t.Errorf("after %d hours: lifted %v, marked %v", hours, c.resolved, c.notes)
+		}
+	}
+}
