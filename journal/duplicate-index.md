@@ -41,13 +41,14 @@ three counted 201 spans of 198. It depended on where the store had happened to p
 A shard does not know the horizon's clock at an earlier time, but that clock never runs faster than the region's, which gives a safe
 bound. Data that is cut again is checked against every file that is kept.
 
-Waiting longer needed three more changes, all found by reading rather than by a failure:
+Waiting longer needed four more changes, all found by reading rather than by a failure:
 
 - Trying again every three minutes would have read up to 18 minutes of data each time. The leader now waits until every file has a live holder.
 - All of that data in one cut would stall the shards, so it is cut again at half the rate of fresh data.
 - Fingerprints were kept only for the time at which a doubt began. If two absent segments held the same span, and one came
   back over 16 minutes before the other, the file that recorded its counting had been deleted by then. A window's record now says how
-  far back its data reaches.
+  far back its data reaches. With that taken out, `TestCopiesOfASpanReturnAHorizonApart` counts the span twice, in a window that has no mark.
+- A span that waits for over 24 hours counts at its return. Its own window used to lose its mark then, and now keeps one.
 
 The cost is availability. Waiting is by whole segments, so with profiles in every cut the region keeps all segments of those minutes. A disk that is sized
 for normal running fills first, and the region pushes back until a node returns or an operator gives them up.

@@ -5,7 +5,7 @@
 //
 //	go test ./test/sim -run 'TestRandomFaults/seed=17$' -cpu 1 -count 20 -failfast -logs
 //
-// runs one seed again with the nodes' logs, and -seeds sets how many run.
+// runs one seed again with the nodes' logs, and -seeds and -first-seed choose which run.
 //
 // A seed fixes every span and profile and when it is first sent, and every fault,
 // its target and its times, whatever the system does. It does not fix the order of

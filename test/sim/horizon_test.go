@@ -7,18 +7,24 @@ import (
 	"time"
 
 	"tracefold/internal/base/vfs"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/leader"
 )
+
+// refuseWrites keeps the files of one directory off some machines.
+func refuseWrites(dir string, machines ...*machine) {
+	for _, m := range machines {
+		m.disk.SetFault(func(op vfs.Op, name string) error {
+			return errIf(op == vfs.OpWrite && strings.HasPrefix(name, dir), syscall.ENOSPC)
+		})
+	}
+}
 
 // takeAwayEveryFingerprint has the last three of six edges store all files, crashes them, and
 // sends everything again. It returns well past the horizon, when new data must no longer wait.
 func (w *world) takeAwayEveryFingerprint() {
 	stay, gone := w.edges[:3], w.edges[3:]
-	for _, m := range stay {
-		m.disk.SetFault(func(op vfs.Op, name string) error {
-			return errIf(op == vfs.OpWrite && strings.HasPrefix(name, "store/"), syscall.ENOSPC)
-		})
-	}
+	refuseWrites("store/", stay...)
 	time.Sleep(3 * time.Minute)
 	w.awaitSeal()
 	time.Sleep(20 * time.Second) // the spool is empty
@@ -69,6 +75,39 @@ func TestDeclaringFingerprintsLostEndsTheWait(t *testing.T) {
 		for _, m := range w.edges[3:] {
 			m.replaceDisk(vfs.NewMem())
 		}
+		w.settle()
+	})
+}
+
+// Two groups of nodes each take the same span and crash before it is read.
+func TestCopiesOfASpanReturnAHorizonApart(t *testing.T) {
+	simulate(t, 13, 7, minuteWindows, func(w *world) {
+		time.Sleep(2 * time.Minute)
+		w.oracle.finish()
+		w.oracle.senders.Wait()
+		s := &sentSpan{trace: 1 << 40, id: 1, name: "twice", start: time.Now(), end: time.Now()}
+		w.oracle.mu.Lock()
+		w.oracle.spans = append(w.oracle.spans, s)
+		w.oracle.mu.Unlock()
+		for _, pair := range [][]*machine{w.edges[3:5], w.edges[5:]} {
+			refuseWrites("segments/", w.edges...)
+			for _, m := range pair {
+				m.disk.SetFault(nil)
+			}
+			for try := 0; !w.oracle.offer(w.t.Context(), pair[0], []*sentSpan{s}); try++ {
+				if time.Sleep(time.Second); try == 100 {
+					w.t.Fatal("the pair does not take the span")
+				}
+			}
+			crashAll(pair...)
+		}
+		for _, m := range w.edges {
+			m.disk.SetFault(nil)
+		}
+		time.Sleep(cut.Horizon + 7*time.Minute)
+		w.edges[3].start()
+		w.edges[4].start()
+		time.Sleep(cut.Horizon + 5*time.Minute)
 		w.settle()
 	})
 }

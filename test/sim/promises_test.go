@@ -24,7 +24,7 @@ func (w *world) windowsNow() []window {
 }
 
 func TestOneFailureMarksNoWindow(t *testing.T) {
-	for seed := range uint64(*seeds / 4) {
+	for _, seed := range someSeeds(*seeds / 4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			defaults := func(c *config.Node) { c.Window, c.Grace = config.DefaultWindow, config.DefaultGrace }
 			simulate(t, seed, 3, defaults, func(w *world) {
@@ -126,7 +126,7 @@ func TestSpoolThenPushBack(t *testing.T) {
 }
 
 func TestAbsentHoldersMarkWindowsUntilTheyReturn(t *testing.T) {
-	for seed := range uint64(*seeds / 4) {
+	for _, seed := range someSeeds(*seeds / 4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			simulate(t, seed, 8, nil, func(w *world) {
 				time.Sleep(time.Minute)
@@ -146,7 +146,7 @@ func TestAbsentHoldersMarkWindowsUntilTheyReturn(t *testing.T) {
 }
 
 func TestLossPastTheCopiesIsNeverShownAsComplete(t *testing.T) {
-	for seed := range uint64(*seeds / 4) {
+	for _, seed := range someSeeds(*seeds / 4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			simulate(t, seed, 8, nil, func(w *world) {
 				w.oracle.lossy = true

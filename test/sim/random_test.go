@@ -25,9 +25,7 @@ var faults = map[string]func(w *world, m *machine){
 	},
 	"crash in a seal": func(w *world, m *machine) {
 		w.awaitSeal()
-		m.crashAtStep(w.rng.IntN(24), 3*time.Second)
-		w.pause(10 * time.Second)
-		m.start()
+		m.restartAtStep(w.rng.IntN(24))
 	},
 	"crash in a recovery": func(w *world, m *machine) {
 		m.crash()
@@ -119,9 +117,7 @@ var faults = map[string]func(w *world, m *machine){
 	},
 	"center crash in a delivery": func(w *world, _ *machine) {
 		w.awaitSeal()
-		w.center.crashAtStep(w.rng.IntN(16), 3*time.Second)
-		w.pause(10 * time.Second)
-		w.center.start()
+		w.center.restartAtStep(w.rng.IntN(16))
 	},
 }
 
@@ -176,7 +172,7 @@ func (w *world) randomFaults() {
 }
 
 func TestRandomFaults(t *testing.T) {
-	for seed := range uint64(*seeds) {
+	for _, seed := range someSeeds(*seeds) {
 		schedule := func(c *config.Node) {
 			if seed%7 == 6 { // several windows are open at once
 				c.Window, c.Grace = 4*time.Second, 10*time.Second
@@ -209,7 +205,7 @@ func TestASeedFixesTrafficAndFaults(t *testing.T) {
 
 // The last node leaves its group just as it finds that the others have lost their disks.
 func TestANodeStopsItsWorkWhateverItsPeersDo(t *testing.T) {
-	for seed := range uint64(*seeds / 4) {
+	for _, seed := range someSeeds(*seeds / 4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			simulate(t, seed, 3, nil, func(w *world) {
 				w.oracle.lossy = true

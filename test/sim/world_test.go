@@ -27,8 +27,9 @@ import (
 )
 
 var (
-	seeds = flag.Int("seeds", 40, "how many seeds each random test runs")
-	logs  = flag.Bool("logs", false, "print the faults and the nodes' logs")
+	seeds     = flag.Int("seeds", 50, "how many seeds each random test runs")
+	firstSeed = flag.Uint64("first-seed", 0, "the seed that they begin with")
+	logs      = flag.Bool("logs", false, "print the faults and the nodes' logs")
 )
 
 func TestMain(m *testing.M) {
@@ -36,6 +37,14 @@ func TestMain(m *testing.M) {
 		slog.SetDefault(slog.New(slog.DiscardHandler))
 	}
 	os.Exit(m.Run())
+}
+
+// someSeeds returns the first n seeds of this run.
+func someSeeds(n int) (list []uint64) {
+	for i := range uint64(n) {
+		list = append(list, *firstSeed+i)
+	}
+	return list
 }
 
 // world is one region and its center.
@@ -212,9 +221,8 @@ func crashAll(machines ...*machine) {
 }
 
 // crashAtStep cuts the power at the machine's nth step from now that changes its
-// disk or etcd, other than for segments, or else after within. It returns after within.
+// disk or etcd, other than for segments, or else after within.
 func (m *machine) crashAtStep(n int, within time.Duration) {
-	defer func(end time.Time) { time.Sleep(time.Until(end)) }(time.Now().Add(within))
 	var left atomic.Int64
 	left.Store(int64(n))
 	hit := make(chan struct{})
@@ -241,6 +249,17 @@ func (m *machine) crashAtStep(n int, within time.Duration) {
 	}
 	m.crash()
 	m.etcd.SetFault(nil)
+}
+
+// restartAtStep is crashAtStep within 3 s, and a start up to 10 s after the crash. When it
+// returns does not depend on when the step came, so a seed fixes the later faults.
+func (m *machine) restartAtStep(n int) {
+	latest := time.Now().Add(3 * time.Second)
+	m.crashAtStep(n, time.Until(latest))
+	spare := time.Until(latest)
+	m.w.pause(10 * time.Second)
+	m.start()
+	time.Sleep(spare)
 }
 
 // replaceDisk gives a machine that is down another disk, and so a new identity.
