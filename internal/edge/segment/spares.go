@@ -113,6 +113,9 @@ func (w *writer) addSpare(ctx context.Context, seq uint64, holders []coord.Membe
 func (w *writer) awaitStart(ctx context.Context, s *openSegment) {
 	deadline := time.Now().Add(startWait)
 	for s.ready() < s.alive() {
+		if w.misplaced(s) {
+			return
+		}
 		if !w.wait(ctx, deadline) {
 			break
 		}
@@ -122,6 +125,12 @@ func (w *writer) awaitStart(ctx context.Context, s *openSegment) {
 			w.suspect(r.holder)
 		}
 	}
+}
+
+// misplaced reports whether s needs a suspect for its quorum, while a new segment would not.
+func (w *writer) misplaced(s *openSegment) bool {
+	trusted := func(m coord.Member) bool { return w.penalty(m) == 0 }
+	return count(s.replicas, func(r *replica) bool { return trusted(r.holder) }) < s.quorum && count(w.live, trusted) >= s.quorum
 }
 
 // worstSpare prefers to lose the newest among equals: on slow disks the others

@@ -165,6 +165,9 @@ func (w *writer) suspect(m coord.Member) bool {
 	news := time.Since(w.suspects[m.ID]) >= suspectFor
 	w.suspects[m.ID] = time.Now()
 	signal(w.restock)
+	if news {
+		w.announce()
+	}
 	return news
 }
 

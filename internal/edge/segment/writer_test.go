@@ -108,6 +108,14 @@ func TestAcknowledgementsGoOnWithoutEtcd(t *testing.T) {
 	})
 }
 
+// Spares are placed at random. In a few runs of a hundred, both the one that is ready
+// and the one that is starting need a paused holder.
+func TestWriterLeavesTwoPausedHoldersWhateverTheRandomPlacement(t *testing.T) {
+	for range 100 {
+		TestWriterLeavesTwoPausedHolders(t)
+	}
+}
+
 func TestWriterLeavesTwoPausedHolders(t *testing.T) {
 	simulate(t, 6, Options{}, func(r *region) {
 		m := r.machines[0]
