@@ -36,9 +36,11 @@ type Lane struct {
 type LaneHandler func(ctx context.Context, region string, body []byte) (reply []byte, err error)
 
 func newLane(s *session) *Lane {
+	bytesPerSecond := float64(s.cfg.BitsPerSecond / 8)
+	burst := max(wireBytes(s.chunk), int(laneBurst.Seconds()*bytesPerSecond))
 	return &Lane{
 		s:     s,
-		share: rate.NewLimiter(rate.Limit(laneShare*float64(s.cfg.BitsPerSecond/8)), max(wireBytes(s.chunk), int(laneBurst.Seconds()*float64(s.cfg.BitsPerSecond/8)))),
+		share: rate.NewLimiter(rate.Limit(laneShare*bytesPerSecond), burst),
 		calls: make(chan struct{}, laneCalls),
 		turn:  make(chan struct{}, 1),
 	}

@@ -120,7 +120,9 @@ func (b *board) serveAsks(ctx context.Context, region string, _ []byte) ([]byte,
 	for poll := l.poll; poll == l.poll && ctx.Err() == nil; {
 		for _, k := range l.waiting {
 			if !k.sent && len(wanted) < maxAsks {
-				k.sent, asks.Numbers, wanted = true, append(asks.Numbers, k.number), append(wanted, exact.Piece{Trace: k.trace, Kinds: exact.Recalled})
+				k.sent = true
+				asks.Numbers = append(asks.Numbers, k.number)
+				wanted = append(wanted, exact.Piece{Trace: k.trace, Kinds: exact.Recalled})
 			}
 		}
 		if len(wanted) > 0 {

@@ -30,7 +30,13 @@ func (s *Server) Handler() http.Handler {
 	})
 	mux.HandleFunc("POST /ingest", s.serveIngest)
 	mux.HandleFunc("POST /push.v1.PusherService/Push", s.servePush)
-	for path, err := range map[string]error{"/v1development/profiles": errOTLPProfiles, "/v1/profiles": errOTLPProfiles, "/v1/metrics": errOtherSignal, "/v1/logs": errOtherSignal} {
+	refused := map[string]error{
+		"/v1development/profiles": errOTLPProfiles,
+		"/v1/profiles":            errOTLPProfiles,
+		"/v1/metrics":             errOtherSignal,
+		"/v1/logs":                errOtherSignal,
+	}
+	for path, err := range refused {
 		mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) { answerOTLP(w, r, err) })
 	}
 	return mux

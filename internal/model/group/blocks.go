@@ -77,14 +77,16 @@ func culprit(nodes []tree.Node) (i int) {
 }
 
 // blockLength returns how many members the next block takes. Those with one key are shared out evenly.
-func blockLength(members []member, limit int) (n int) {
-	total := 0
-	for i := 0; i < len(members) && members[i].key == members[0].key; i++ {
-		total += len(members[i].Nodes)
+func blockLength(members []member, limit int) int {
+	alike, total := 0, 0
+	for ; alike < len(members) && members[alike].key == members[0].key; alike++ {
+		total += len(members[alike].Nodes)
 	}
 	blocks := (total + limit - 1) / limit
-	for left := (total + blocks - 1) / blocks; n == 0 || n < len(members) && members[n].key == members[0].key && left > 0 && len(members[n].Nodes) < limit; n++ {
-		left -= len(members[n].Nodes)
+	share := (total + blocks - 1) / blocks
+	n, spans := 1, len(members[0].Nodes)
+	for ; n < alike && spans < share && len(members[n].Nodes) < limit; n++ {
+		spans += len(members[n].Nodes)
 	}
 	return n
 }

@@ -45,7 +45,12 @@ func (c *shapeCoder) reset(s stream, g *Group) {
 	for p := range c.paths {
 		path := &g.Paths[p]
 		more := path.Parent >= 0 && int32(p)+1 < g.Paths[path.Parent].End
-		c.paths[p] = pathShapes{shapes: c.paths[p].shapes[:0], first: guess{value: 1}, next: guess{value: int32(2 * boolInt(more))}, sub: guess{value: 1}}
+		c.paths[p] = pathShapes{
+			shapes: c.paths[p].shapes[:0],
+			first:  guess{value: 1},
+			next:   guess{value: int32(2 * boolInt(more))},
+			sub:    guess{value: 1},
+		}
 	}
 }
 

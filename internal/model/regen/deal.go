@@ -173,7 +173,8 @@ func (d *dealer) joins(path int32, after *node, last bool) bool {
 	if len(junctions) == 0 {
 		return false
 	}
-	i, ok := slices.BinarySearchFunc(junctions, group.After(path, after.path, last), func(j group.Junction, after int32) int { return cmp.Compare(j.After, after) })
+	name := group.After(path, after.path, last)
+	i, ok := slices.BinarySearchFunc(junctions, name, func(j group.Junction, name int32) int { return cmp.Compare(j.After, name) })
 	if !ok {
 		return false
 	}

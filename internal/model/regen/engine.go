@@ -108,8 +108,10 @@ func newEngine(ctx context.Context, sources []Source, seed uint64, exact bool) *
 		if len(summary.Windows) == 0 {
 			continue
 		}
-		s := &source{Source: src, seed: xxh3.HashStringSeed(src.Region, src.Model.ID()+stitch.Mix(seed)), ops: map[uint32]*opView{}, length: int64(summary.Window)}
-		s.id, s.home = uint32(s.seed), slices.MaxFunc(summary.Windows, func(a, b model.WindowSummary) int { return cmp.Compare(a.Spans, b.Spans) }).Start
+		busiest := slices.MaxFunc(summary.Windows, func(a, b model.WindowSummary) int { return cmp.Compare(a.Spans, b.Spans) })
+		s := &source{Source: src, home: busiest.Start, length: int64(summary.Window), ops: map[uint32]*opView{}}
+		s.seed = xxh3.HashStringSeed(src.Region, src.Model.ID()+stitch.Mix(seed))
+		s.id = uint32(s.seed)
 		e.sources = append(e.sources, s)
 	}
 	slices.SortFunc(e.sources, compareSources)
@@ -163,7 +165,8 @@ func (e *engine) group(s *source, g int) *groupView {
 	if !ok {
 		check(e.ctx.Err())
 		read, weight := must(s.Model.Group(g)), 0
-		v = &groupView{Group: read.Group, groupKey: groupKey{s, g}, links: read.Links, first: []uint32{s.catalog().Groups[g].First}, windows: read.Windows(nil)}
+		v = &groupView{Group: read.Group, groupKey: groupKey{s, g}, links: read.Links, windows: read.Windows(nil)}
+		v.first = []uint32{s.catalog().Groups[g].First}
 		for b, block := range v.Blocks {
 			v.first = append(v.first, v.first[b]+block.Pieces)
 			weight += 4 * len(block.Cells)

@@ -46,9 +46,15 @@ type block struct {
 	spans, profiles, definitions []byte
 }
 
-// Decode passes on each span and profile of a slice. rec and body point into
-// the slice; a copy of rec can be given to dict.Span at any later time.
-func (d *Decoder) Decode(slice []byte, onSpan func(trace span.TraceID, end int64, dict *Dict, rec []byte), onProfile func(identity uint64, end int64, body []byte)) error {
+// SpanFunc takes one span's record, which is valid only during the call. A copy of
+// it can be given to dict.Span at any later time.
+type SpanFunc func(trace span.TraceID, end int64, dict *Dict, rec []byte)
+
+// ProfileFunc takes one profile, whose body points into the slice.
+type ProfileFunc func(identity uint64, end int64, body []byte)
+
+// Decode passes on each span and profile of a slice.
+func (d *Decoder) Decode(slice []byte, onSpan SpanFunc, onProfile ProfileFunc) error {
 	blocks, err := readBlocks(slice, d.have)
 	if err != nil {
 		return err
@@ -76,7 +82,7 @@ func (d *Decoder) Decode(slice []byte, onSpan func(trace span.TraceID, end int64
 	return nil
 }
 
-func (d *Decoder) eachSpan(data []byte, dict *Dict, onSpan func(span.TraceID, int64, *Dict, []byte)) error {
+func (d *Decoder) eachSpan(data []byte, dict *Dict, onSpan SpanFunc) error {
 	var items [AheadTraces][]byte
 	for len(data) > 0 {
 		n := 0

@@ -33,7 +33,7 @@ func (x *Expander) Spans(request []byte, fn func(span.TraceID, *span.Span)) erro
 }
 
 // Records is Spans with each span left compact, as Decoder.Decode passes it on.
-func (x *Expander) Records(request []byte, fn func(trace span.TraceID, end int64, dict *Dict, rec []byte)) error {
+func (x *Expander) Records(request []byte, fn SpanFunc) error {
 	b, err := x.parser.Traces(request)
 	if err != nil {
 		return err

@@ -11,10 +11,16 @@ import (
 
 // featureNames says what the classifier sees of a span.
 var featureNames = [...]string{
-	"duration", "tree's duration", "share of the tree", "share of the parent", "start in the parent", "end in the parent",
-	"gap after the last sibling", "ratio to the last sibling", "time before the first child", "time after the last child",
-	"longest child's share", "children", "kind", "failed", "parent failed", "attributes", "attributes equal to the parent's",
-	"same resource as the parent", "same resource as the last sibling", "operation",
+	"duration", "tree's duration",
+	"share of the tree", "share of the parent",
+	"start in the parent", "end in the parent",
+	"gap after the last sibling", "ratio to the last sibling",
+	"time before the first child", "time after the last child",
+	"longest child's share", "children", "kind",
+	"failed", "parent failed",
+	"attributes", "attributes equal to the parent's",
+	"same resource as the parent", "same resource as the last sibling",
+	"operation",
 }
 
 const (
@@ -77,11 +83,17 @@ func (t *Tally) featuresOf(i int32, top *Span) [features]float32 {
 	sameResource := func(o *Span) float32 {
 		return is(s.Resource != nil && o.Resource != nil && s.Resource.Hash == o.Resource.Hash)
 	}
-	return [features]float32{
-		float32(s.Duration()), float32(top.Duration()), of(s.Duration(), top), of(s.Duration(), parent), of(s.Start-parent.Start, parent), of(parent.End-s.End, parent),
-		of(s.Start-sibling.End, parent), of(s.Duration(), sibling), of(firstStart-s.Start, s), of(s.End-lastEnd, s),
-		of(longest, s), float32(len(t.forest.Children(i))), float32(s.Op.Kind), is(s.Status == span.StatusError), is(parent.Status == span.StatusError), float32(len(s.Attrs)), float32(inherited),
-		sameResource(parent), sameResource(sibling), float32(t.opOf[i].hash >> 48),
+	return [features]float32{ // line by line as in featureNames
+		float32(s.Duration()), float32(top.Duration()),
+		of(s.Duration(), top), of(s.Duration(), parent),
+		of(s.Start-parent.Start, parent), of(parent.End-s.End, parent),
+		of(s.Start-sibling.End, parent), of(s.Duration(), sibling),
+		of(firstStart-s.Start, s), of(s.End-lastEnd, s),
+		of(longest, s), float32(len(t.forest.Children(i))), float32(s.Op.Kind),
+		is(s.Status == span.StatusError), is(parent.Status == span.StatusError),
+		float32(len(s.Attrs)), float32(inherited),
+		sameResource(parent), sameResource(sibling),
+		float32(t.opOf[i].hash >> 48),
 	}
 }
 
