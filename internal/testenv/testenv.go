@@ -1,4 +1,4 @@
-// Package testenv finds the programs and the public data that tests use.
+// Package testenv gives tests the programs and the public data that they use, and clocks for benchmarks.
 package testenv
 
 import (

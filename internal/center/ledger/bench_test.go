@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -25,6 +24,7 @@ import (
 	"tracefold/internal/center/webui"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/node"
+	"tracefold/internal/testenv"
 )
 
 var (
@@ -32,12 +32,6 @@ var (
 	length = flag.Duration("length", 5*time.Minute, "for how long")
 	quiet  = flag.Bool("quiet", false, "let no models arrive meanwhile, so that all the CPU time is the queries'")
 )
-
-func cpuTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
 
 // BenchmarkStoredHour stores an hour of the reference workload for each region on disk,
 // and serves it to bench/operators. Each minute, a model of every region arrives at once.
@@ -83,14 +77,14 @@ func deliver(b *testing.B, c *querytest.Center, region, minute int) {
 func storeHour(b *testing.B) *querytest.Center {
 	c := querytest.OnDisk(b, vfs.OS(b.TempDir()), ledger.Config{})
 	settle := func(what string, fn func() error) {
-		began, cpu := time.Now(), cpuTime()
+		began, cpu := time.Now(), testenv.CPUTime()
 		if err := fn(); err != nil {
 			b.Fatal(err)
 		}
 		for v, err := c.Ledger.View(b.Context()); err == nil && !v.Settled(); v = c.Ledger.Cached() {
 			time.Sleep(50 * time.Millisecond)
 		}
-		fmt.Printf("%s: %.1f s, and %.1f s of CPU\n", what, time.Since(began).Seconds(), (cpuTime() - cpu).Seconds())
+		fmt.Printf("%s: %.1f s, and %.1f s of CPU\n", what, time.Since(began).Seconds(), (testenv.CPUTime() - cpu).Seconds())
 	}
 	settle("applying and joining a minute of all regions", func() error {
 		for region := range regions {

@@ -8,7 +8,6 @@ import (
 	"net/url"
 	"slices"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
+	"tracefold/internal/testenv"
 	"tracefold/internal/tools/workload"
 )
 
@@ -47,12 +47,6 @@ func referenceMinute(start time.Time) (spans []span.Span, busiest, median string
 		}
 	}
 	return spans, busiest, median
-}
-
-func cpuTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // BenchmarkServiceHour graphs an hour of one service in 12 regions, over HTTP.
@@ -105,12 +99,12 @@ func operators(b *testing.B, address string) {
 	if err := ask(); err != nil {
 		b.Fatal(err)
 	}
-	first, cpu := time.Since(began), cpuTime()
+	first, cpu := time.Since(began), testenv.CPUTime()
 	for b.Loop() {
 		_ = ask()
 	}
 	b.ReportMetric(first.Seconds()*1e3, "first-ms")
-	b.ReportMetric((cpuTime()-cpu).Seconds()*1e3/float64(b.N), "cpu-ms/op")
+	b.ReportMetric((testenv.CPUTime()-cpu).Seconds()*1e3/float64(b.N), "cpu-ms/op")
 	var all sync.WaitGroup
 	began = time.Now()
 	for range 50 {

@@ -5,14 +5,13 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"syscall"
 	"testing"
-	"time"
 
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/query/querytest"
+	"tracefold/internal/testenv"
 	"tracefold/internal/tools/workload"
 )
 
@@ -62,12 +61,6 @@ func BenchmarkAlarms(b *testing.B) {
 	}
 }
 
-func cpuTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 // BenchmarkCriticalPaths compares the estimate from so many dealt spans with
 // dealing them all, by total variation distance over operations.
 func BenchmarkCriticalPaths(b *testing.B) {
@@ -75,9 +68,9 @@ func BenchmarkCriticalPaths(b *testing.B) {
 	for _, r := range []row{rows[0], rows[5], rows[30]} {
 		want, _ := criticalShares(s, r.Name, math.MaxInt)
 		for _, dealt := range []int{query.DefaultDealt / 4, query.DefaultDealt, 10 * query.DefaultDealt} {
-			before := cpuTime()
+			before := testenv.CPUTime()
 			got, _ := criticalShares(s, r.Name, dealt)
-			fmt.Printf("%-24s %9d spans, %7d dealt: %.3f, %d ms\n", r.Name, r.Count, dealt, shortfall(want, got), (cpuTime() - before).Milliseconds())
+			fmt.Printf("%-24s %9d spans, %7d dealt: %.3f, %d ms\n", r.Name, r.Count, dealt, shortfall(want, got), (testenv.CPUTime() - before).Milliseconds())
 		}
 	}
 }

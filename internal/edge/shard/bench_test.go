@@ -6,11 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"tracefold/internal/edge/cut"
 	"tracefold/internal/span"
 	"tracefold/internal/span/record"
+	"tracefold/internal/testenv"
 	"tracefold/internal/tools/workload"
 )
 
@@ -46,12 +45,6 @@ func (s *countingSink) doubt(span.TraceID) {}
 func (s *countingSink) trace(_ span.TraceID, spans []span.Span, _ bool) { s.spans += len(spans) }
 func (*countingSink) profile([]byte, int64)                             {}
 
-func threadTime() int64 {
-	var t unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t)
-	return t.Nano()
-}
-
 // BenchmarkAssemble takes the CPU time from slices to traces without duplicates, once
 // as many traces leave as come. Run it with -benchtime 1x.
 func BenchmarkAssemble(b *testing.B) {
@@ -69,13 +62,13 @@ func BenchmarkAssemble(b *testing.B) {
 			}
 			a.begin(&cut.Cut{Time: epoch + int64(i+1)*second})
 			a.since = a.now - second
-			t0 := threadTime()
+			t0 := int64(testenv.ThreadTime())
 			if err := a.read(decoder, slice); err != nil {
 				b.Fatal(err)
 			}
-			t1 := threadTime()
+			t1 := int64(testenv.ThreadTime())
 			a.passIdle()
-			gather, pass = gather+t1-t0, pass+threadTime()-t1
+			gather, pass = gather+t1-t0, pass+int64(testenv.ThreadTime())-t1
 		}
 		b.ReportMetric(float64(gather)/float64(out.spans), "gather-ns/span")
 		b.ReportMetric(float64(pass)/float64(out.spans), "pass-ns/span")

@@ -2,7 +2,6 @@ package supply
 
 import (
 	"context"
-	"syscall"
 	"testing"
 	"time"
 
@@ -15,14 +14,9 @@ import (
 	"tracefold/internal/span/exact"
 	"tracefold/internal/span/exact/exacttest"
 	"tracefold/internal/span/record"
+	"tracefold/internal/testenv"
 	"tracefold/internal/tools/workload"
 )
-
-func cpuTime() time.Duration {
-	var u syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u)
-	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
-}
 
 type request struct {
 	intake.Request
@@ -75,11 +69,11 @@ func BenchmarkNode(b *testing.B) {
 	for name, oneIn := range map[string]int{"ring": -1, "ring and 1 in 2048": 2048, "ring and 1 in 256": 256, "ring and 1 in 16": 16} {
 		b.Run(name, func(b *testing.B) {
 			const passes = 12
-			n, began, sample := start(b, oneIn), cpuTime(), 0
+			n, began, sample := start(b, oneIn), testenv.CPUTime(), 0
 			for range passes {
 				sample += feed(n)
 			}
-			b.ReportMetric(float64(cpuTime()-began)/float64(passes*spans), "cpu-ns/span")
+			b.ReportMetric(float64(testenv.CPUTime()-began)/float64(passes*spans), "cpu-ns/span")
 			b.ReportMetric(float64(sample)/float64(passes*spans), "link-B/span")
 		})
 	}
@@ -97,9 +91,9 @@ func BenchmarkNode(b *testing.B) {
 					}
 				}
 			}
-			began := cpuTime()
+			began := testenv.CPUTime()
 			found := n.ring.Find(b.Context(), search)
-			took := float64(cpuTime() - began)
+			took := float64(testenv.CPUTime() - began)
 			b.ReportMetric(took/float64(spans), "cpu-ns/span")
 			b.ReportMetric(took/float64(found.Walked), "cpu-ns/walked")
 			b.ReportMetric(float64(found.Walked)/float64(len(wanted)), "walked/trace")

@@ -7,13 +7,13 @@ import (
 	"maps"
 	"runtime"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
 	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/text"
 	"tracefold/internal/span"
+	"tracefold/internal/testenv"
 	"tracefold/internal/tools/workload"
 )
 
@@ -89,7 +89,7 @@ func BenchmarkMinute(b *testing.B) {
 		b.ReportMetric(float64(fitters[0].Bytes())/1e6, "fit-MB")
 		numbers, services := numberOps(ops)
 		runtime.GC()
-		start, size := cpuTime(), 0
+		start, size := testenv.CPUTime(), 0
 		parts := make([][][]byte, len(services))
 		for _, f := range fitters {
 			for i, service := range services {
@@ -97,18 +97,11 @@ func BenchmarkMinute(b *testing.B) {
 				parts[i], size = append(parts[i], part), size+len(part)
 			}
 		}
-		b.ReportMetric((cpuTime() - start).Seconds(), "seal-s")
+		b.ReportMetric((testenv.CPUTime() - start).Seconds(), "seal-s")
 		b.ReportMetric(float64(size)/1e6, "partial-MB")
 		runtime.GC()
 		mergeMinute(b, parts, numbers)
 	}
-}
-
-// cpuTime is that of the whole process, so it includes the collector's.
-func cpuTime() time.Duration {
-	var u syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u) // fails only on a bad argument
-	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
 }
 
 // fitMinute gives the fitters runs of traces in turn, and leaves out the time to make them.
@@ -143,7 +136,7 @@ func mergeMinute(b *testing.B, parts [][][]byte, numbers map[uint64]int) {
 	var spent time.Duration
 	usage := entropy.Usage{}
 	for r := range ranges {
-		start := cpuTime()
+		start := testenv.CPUTime()
 		var m Merger
 		for i := r; i < len(parts); i += ranges {
 			if err := m.Add(parts[i], func(op uint64) int { return numbers[op] }); err != nil {
@@ -152,7 +145,7 @@ func mergeMinute(b *testing.B, parts [][][]byte, numbers map[uint64]int) {
 		}
 		prices := m.Prices()
 		list, encoded, reports := m.Encode(make([]int, len(prices)))
-		spent += cpuTime() - start
+		spent += testenv.CPUTime() - start
 		words += len(text.Append(nil, list))
 		for i, block := range encoded {
 			for rung, bytes := range prices[i] {

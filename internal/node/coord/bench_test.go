@@ -4,16 +4,11 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"syscall"
 	"testing"
 	"time"
-)
 
-func cpuTime() time.Duration {
-	var u syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u)
-	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
-}
+	"tracefold/internal/testenv"
+)
 
 // BenchmarkUpkeep measures a whole group, in one process, under one 4 KiB write a
 // second. Use -benchtime 30x for 30 s.
@@ -28,12 +23,12 @@ func BenchmarkUpkeep(b *testing.B) {
 			}
 			g.start(names...)
 			time.Sleep(3 * time.Second)
-			began, before := time.Now(), cpuTime()
+			began, before := time.Now(), testenv.CPUTime()
 			for b.Loop() {
 				g.put("a", "cut", string(make([]byte, 4096)))
 				time.Sleep(time.Second)
 			}
-			b.ReportMetric(100*float64(cpuTime()-before)/float64(time.Since(began)), "%core")
+			b.ReportMetric(100*float64(testenv.CPUTime()-before)/float64(time.Since(began)), "%core")
 		})
 	}
 }

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"runtime"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/node/coord"
+	"tracefold/internal/testenv"
 )
 
 var (
@@ -18,20 +18,14 @@ var (
 	scaleFiles = flag.Int("files", 2000, "its files")
 )
 
-func cpuTime() time.Duration {
-	var u syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u)
-	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
-}
-
 // TestManyFiles checks that losing a disk moves only what was on it. With -v it
 // prints what each phase costs a node.
 func TestManyFiles(t *testing.T) {
 	simulate(t, strings.Repeat("a", *scaleNodes), func(g *sim) {
 		phase := func(name string, run func()) {
-			before := cpuTime()
+			before := testenv.CPUTime()
 			run()
-			g.t.Logf("%s: %v of CPU a node", name, (cpuTime()-before)/time.Duration(len(g.nodes)))
+			g.t.Logf("%s: %v of CPU a node", name, (testenv.CPUTime()-before)/time.Duration(len(g.nodes)))
 		}
 		phase("storing", func() {
 			var ops []coord.Op

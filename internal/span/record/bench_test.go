@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"go.opentelemetry.io/collector/pdata/ptrace"
-	"golang.org/x/sys/unix"
 
 	"tracefold/internal/span"
 	"tracefold/internal/span/otlpfile"
@@ -83,12 +82,6 @@ func benchPath(b *testing.B, requests [][]byte) {
 	}
 }
 
-func threadTime() int64 {
-	var t unix.Timespec
-	must(0, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t))
-	return t.Nano()
-}
-
 type totals struct {
 	parse, encode, cut, decode                     int64
 	spans, frameBytes, sliceBytes, definitionBytes int64
@@ -114,21 +107,21 @@ func (p *path) run(requests [][]byte) {
 	var attrs []span.Attr
 	for i := range requests {
 		request = append(request[:0], requests[i]...) // in the cache, as after decompression
-		t0 := threadTime()
+		t0 := int64(testenv.ThreadTime())
 		batch := must(p.parser.Traces(request))
-		t1, start := threadTime(), len(segment)
+		t1, start := int64(testenv.ThreadTime()), len(segment)
 		segment = p.encoder.Append(segment, batch, i == 0)
-		p.parse, p.encode = p.parse+t1-t0, p.encode+threadTime()-t1
+		p.parse, p.encode = p.parse+t1-t0, p.encode+int64(testenv.ThreadTime())-t1
 		p.spans, p.definitionBytes = p.spans+int64(batch.Spans()), p.definitionBytes+int64(len(p.encoder.definitions))
 		batch.Release()
 		if frames = append(frames, segment[start:]); len(segment) < 8<<20 && i < len(requests)-1 {
 			continue
 		}
-		t0 = threadTime()
+		t0 = int64(testenv.ThreadTime())
 		slice = must(AppendSlice(slice[:0], framesOf(frames...), AllPartitions(), p.decoder.Have()))
-		t1 = threadTime()
+		t1 = int64(testenv.ThreadTime())
 		must(0, p.decoder.Decode(slice, func(_ span.TraceID, _ int64, d *Dict, rec []byte) { attrs = d.Span(rec, &s, attrs[:0]) }, nil))
-		p.cut, p.decode = p.cut+t1-t0, p.decode+threadTime()-t1
+		p.cut, p.decode = p.cut+t1-t0, p.decode+int64(testenv.ThreadTime())-t1
 		p.frameBytes, p.sliceBytes = p.frameBytes+int64(len(segment)), p.sliceBytes+int64(len(slice))
 		segment, frames = segment[:0], frames[:0]
 	}
