@@ -69,11 +69,16 @@ func writeError(w http.ResponseWriter, err error) {
 	WriteJSON(w, status, Failure{err.Error()})
 }
 
-// WriteJSON answers with v.
+// WriteJSON answers with v, or with a Failure if JSON cannot hold v, as with a NaN.
 func WriteJSON(w http.ResponseWriter, status int, v any) {
+	body, err := json.Marshal(v)
+	if err != nil {
+		WriteJSON(w, http.StatusInternalServerError, Failure{"cannot write the answer: " + err.Error()})
+		return
+	}
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(v) // it fails only if the client has gone
+	_, _ = w.Write(append(body, '\n')) // the client may have gone
 }
 
 type server struct{ *query.Engine }
