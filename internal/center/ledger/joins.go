@@ -11,6 +11,7 @@ import (
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
 	"tracefold/internal/model/regen"
+	"tracefold/internal/model/stitch"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
 )
@@ -116,7 +117,7 @@ func (l *Ledger) joinModel(ctx context.Context, v *View, r *Region, rec *Record,
 	fresh := rec.End.After(r.joined[r.Name])
 	var callers []File
 	for _, other := range v.Regions {
-		reach := regen.Reach(other == r) + rec.Length
+		reach := stitch.Reach(other == r) + rec.Length
 		from := rec.Start.Add(-reach)
 		if !fresh {
 			from = clock.Later(from, r.joined[other.Name])
@@ -163,7 +164,7 @@ func (l *Ledger) joinClaims(ctx context.Context, r *Region, rec *Record, callees
 		windows[c.Window] = true
 	}
 	services := make([]string, len(callees.Claims))
-	for _, held := range r.Records[firstAfter(r.Records, rec.Start.Add(-regen.Reach(true))):firstAfter(r.Records, rec.End)] {
+	for _, held := range r.Records[firstAfter(r.Records, rec.Start.Add(-stitch.Reach(true))):firstAfter(r.Records, rec.End)] {
 		wanted := false
 		for share := range held.Shares(held.Oldest, held.Newest.Add(1)) {
 			wanted = wanted || windows[share.Window.UnixNano()/int64(held.Length)]

@@ -7,6 +7,7 @@ import (
 
 	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 	"tracefold/internal/span/record"
 )
@@ -274,7 +275,7 @@ func (a *assembler) pass(slot int32, onlyWhole bool) bool {
 // inherited reports whether an earlier tenure may have passed on some of a trace. What that took either
 // comes again as duplicates in the first grace, or came before this tenure's first window, and so had begun by then.
 func (a *assembler) inherited(t *pendingTrace, fresh []span.Span, duplicates bool) bool {
-	const reach = int64(15 * time.Minute) // of the center's joins
+	reach := int64(stitch.Reach(true))
 	if a.resumed == 0 || a.window > a.resumed+reach {
 		return false
 	}

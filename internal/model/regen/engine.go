@@ -90,14 +90,6 @@ type groupView struct {
 // The spans and bins that the caches hold, for whole trees and for fragments.
 var cacheLimits = [2]int{2 << 20, 12 << 20}
 
-// Reach returns how far apart in time two models may be and still have their pieces joined.
-func Reach(sameRegion bool) time.Duration {
-	if sameRegion {
-		return 15 * time.Minute
-	}
-	return 5 * time.Minute
-}
-
 func newEngine(ctx context.Context, sources []Source, seed uint64, exact bool) *engine {
 	e := &engine{ctx: ctx, attrs: attrs.NewDealer(exact), claims: map[entryKey]*resolved{}}
 	for i, limit := range cacheLimits {
@@ -127,7 +119,7 @@ func (e *engine) near(s *source) []*source {
 	if s.near == nil {
 		for _, other := range e.sources {
 			apart := other.home.Sub(s.home).Abs() - time.Duration(max(s.length, other.length))
-			if apart <= Reach(other.Region == s.Region) {
+			if apart <= stitch.Reach(other.Region == s.Region) {
 				s.near = append(s.near, other)
 			}
 		}

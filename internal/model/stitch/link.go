@@ -10,6 +10,7 @@ package stitch
 import (
 	"encoding/binary"
 	"math/bits"
+	"time"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/span"
@@ -18,6 +19,14 @@ import (
 // KeyBits is the length of a Key. In 12 full regions, 2.4 million fragments a minute are each compared
 // with 26 million anchors, so one meets a stranger's about every 13 days.
 const KeyBits = 60
+
+// Reach returns how far apart in time two models may be and still have their pieces joined.
+func Reach(sameRegion bool) time.Duration {
+	if sameRegion {
+		return 15 * time.Minute
+	}
+	return 5 * time.Minute
+}
 
 // Key is a hash of a trace id and a span id. Its low bits are the trace's Tag.
 type Key uint64
