@@ -119,7 +119,8 @@ func (a *assembler) readServices(r *codec.Reader) *body {
 		s.scale = min(s.scale, hist.FineScale)
 		b.accounts = append(b.accounts, s)
 	}
-	a.bytes[0], a.bytes[1] = a.bytes[0]+r.Uvarint(), a.bytes[1]+r.Uvarint()
+	a.bytes[ofAttrs] += r.Uvarint()
+	a.bytes[ofStacks] += r.Uvarint()
 	if sh := (shelf{r.Bytes(), r.Bytes()}); len(b.accounts) > 0 {
 		a.shelves[rangeOf(xxh3.HashString(b.accounts[0].name))] = sh
 	}
@@ -170,7 +171,7 @@ func (a *assembler) file(outlines, links []byte) []byte {
 	}
 	a.digest().write(w)
 	index := codec.AppendBytes(binary.AppendUvarint(nil, uint64(a.cfg.Window)), w.Finish(nil))
-	index = binary.AppendUvarint(binary.AppendUvarint(index, a.bytes[0]), a.bytes[1])
+	index = binary.AppendUvarint(binary.AppendUvarint(index, a.bytes[ofAttrs]), a.bytes[ofStacks])
 	for _, blob := range [][]byte{outlines, links, rows} {
 		index = put(index, &blobs, blob)
 	}
@@ -193,7 +194,8 @@ func (a *assembler) digest() *digest {
 	d, flagged := &digest{spans: maps.Clone(a.spans)}, map[*account]*flag{}
 	for hash, s := range a.byHash {
 		for i := range s.totals {
-			d.totals[i], d.trimmed[i] = d.totals[i]+s.totals[i], d.trimmed[i]+s.trimmed[i]
+			d.totals[i] += s.totals[i]
+			d.trimmed[i] += s.trimmed[i]
 		}
 		for _, window := range s.profileWindows {
 			d.spans[window] += 0

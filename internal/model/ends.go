@@ -43,7 +43,14 @@ func (e *Ends) add(g *unpacked, window time.Time, owners []*Service) {
 		if g.Fragment {
 			buckets := topBuckets(g.Group.Group, block)
 			callee := func(piece uint32, key stitch.Key, claim *stitch.Claim) {
-				e.Callees = append(e.Callees, Callee{key, claim, owners[top.Op].Name, window, top.Status == span.StatusError, buckets[piece-first]})
+				e.Callees = append(e.Callees, Callee{
+					Key:     key,
+					Claim:   claim,
+					Service: owners[top.Op].Name,
+					Window:  window,
+					Failed:  top.Status == span.StatusError,
+					Bucket:  buckets[piece-first],
+				})
 			}
 			for _, f := range links.Fragments {
 				callee(f.Piece, f.Key, nil)

@@ -32,6 +32,12 @@ func reference(dst, blob []byte) []byte {
 	return binary.LittleEndian.AppendUint32(dst, codec.Checksum(blob))
 }
 
+// The two parts of a service whose tails can be trimmed, as indexes.
+const (
+	ofAttrs = iota
+	ofStacks
+)
+
 // account is what a range tells Assemble about one of its services.
 type account struct {
 	name           string
@@ -46,7 +52,7 @@ type account struct {
 
 func (a *account) append(dst []byte) []byte {
 	dst = append(codec.AppendBytes(dst, a.name), a.marks, byte(a.scale))
-	for _, n := range []uint64{a.totals[0], a.totals[1], a.trimmed[0], a.trimmed[1], uint64(len(a.ops))} {
+	for _, n := range slices.Concat(a.totals[:], a.trimmed[:], []uint64{uint64(len(a.ops))}) {
 		dst = binary.AppendUvarint(dst, n)
 	}
 	for _, hash := range a.ops {
@@ -95,7 +101,7 @@ func (m *Merger) appendServices(dst []byte, p *plan) []byte {
 	for i, s := range m.order {
 		d, report := p.of(s.hash), reports[i]
 		a := account{name: s.Name, marks: s.marks, scale: m.scale(p, s.hash), gaveUp: slices.Clone(report.GaveUp)}
-		a.totals[0], a.trimmed[0] = report.Values, report.Trimmed
+		a.totals[ofAttrs], a.trimmed[ofAttrs] = report.Values, report.Trimmed
 		ops, blob := s.named.Ops, s.nameBlob
 		if ladder[d.step].folded {
 			ops = s.Apply(d.fold).Ops
@@ -130,9 +136,9 @@ func (a *account) addProfiles(b stacks.Block) {
 	series, _ := stacks.Totals(b.Data) // it was encoded just now
 	for _, s := range series {
 		a.profileWindows = append(a.profileWindows, s.Window)
-		a.totals[1] += s.Nanos
+		a.totals[ofStacks] += s.Nanos
 	}
-	a.trimmed[1] = uint64(math.Round(b.Report.Trimmed * float64(a.totals[1])))
+	a.trimmed[ofStacks] = uint64(math.Round(b.Report.Trimmed * float64(a.totals[ofStacks])))
 	if b.Report.Coarsened {
 		a.gaveUp = append(a.gaveUp, GaveUpStacks)
 	}

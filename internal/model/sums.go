@@ -175,8 +175,16 @@ func (m *Model) listSums(tallies map[flat.Key]*tally, fn func(Sum)) error {
 			return err
 		}
 		t := tallies[key]
-		fn(Sum{m.Start(key.Window), op, key.Status, t.count, t.settle(scratch), t.error, len(s.GaveUp) > 0,
-			slices.Contains(s.GaveUp, GaveUpNames) || slices.Contains(s.GaveUp, GaveUpServices)})
+		fn(Sum{
+			Window:    m.Start(key.Window),
+			Op:        op,
+			Status:    key.Status,
+			Count:     t.count,
+			Durations: t.settle(scratch),
+			Error:     t.error,
+			Coarsened: len(s.GaveUp) > 0,
+			MayBeLow:  slices.Contains(s.GaveUp, GaveUpNames) || slices.Contains(s.GaveUp, GaveUpServices),
+		})
 		*t = tally{}
 	}
 	return nil
@@ -233,7 +241,14 @@ func (m *Model) edgeReport(rows *flat.Table, owners []*Service, fn func(Edge)) r
 func (m *Model) listEdges(tallies map[edgeKey]*tally, fn func(Edge)) error {
 	edges, scratch := make([]Edge, 0, len(tallies)), new(hist.Dense)
 	for key, t := range tallies {
-		edges = append(edges, Edge{m.Start(key.window), key.caller.Name, key.callee.Name, t.count, t.errors, t.settle(scratch)})
+		edges = append(edges, Edge{
+			Window:    m.Start(key.window),
+			Caller:    key.caller.Name,
+			Callee:    key.callee.Name,
+			Count:     t.count,
+			Errors:    t.errors,
+			Durations: t.settle(scratch),
+		})
 	}
 	slices.SortFunc(edges, func(a, b Edge) int {
 		return cmp.Or(a.Window.Compare(b.Window), strings.Compare(a.Caller, b.Caller), strings.Compare(a.Callee, b.Callee))

@@ -100,5 +100,11 @@ type Op struct {
 // NewOp returns the operation with its hashes set.
 func NewOp(service, name string, kind Kind) *Op {
 	sh := xxh3.HashString(service)
-	return &Op{xxh3.HashStringSeed(name, sh+uint64(kind)), sh, service, name, kind}
+	return &Op{
+		Hash:        xxh3.HashStringSeed(name, sh+uint64(kind)),
+		ServiceHash: sh,
+		Service:     service,
+		Name:        name,
+		Kind:        kind,
+	}
 }

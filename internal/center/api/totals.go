@@ -33,7 +33,14 @@ func (s server) profiles(r *http.Request, f query.Filter) (any, error) {
 		return m.ProfileTotals(f.Service, func(service string, window time.Time, s *stacks.Series) {
 			if k := [3]string{m.Region, service, s.Type}; m.Keep(window) {
 				t := sum[k]
-				sum[k] = ProfileTotal{m.Region, service, s.Type, t.Profiles + s.Profiles, t.Samples + s.Samples, t.Nanos + s.Nanos}
+				sum[k] = ProfileTotal{
+					Region:   m.Region,
+					Service:  service,
+					Type:     s.Type,
+					Profiles: t.Profiles + s.Profiles,
+					Samples:  t.Samples + s.Samples,
+					Nanos:    t.Nanos + s.Nanos,
+				}
 			}
 		})
 	})

@@ -99,7 +99,13 @@ func (b *builder) removeSeen(rs ptrace.ResourceSpans) bool {
 	service := ServiceOf(rs.Resource())
 	rs.ScopeSpans().RemoveIf(func(ss ptrace.ScopeSpans) bool {
 		ss.Spans().RemoveIf(func(s ptrace.Span) bool {
-			key := identity{s.SpanID(), s.Kind(), service, s.StartTimestamp(), s.EndTimestamp()}
+			key := identity{
+				id:      s.SpanID(),
+				kind:    s.Kind(),
+				service: service,
+				start:   s.StartTimestamp(),
+				end:     s.EndTimestamp(),
+			}
 			seen := b.seen[key]
 			b.seen[key] = true
 			return seen

@@ -244,7 +244,13 @@ func (l *Ledger) stageFile(ctx context.Context, kind, region string, start time.
 // stageLabelled is stageFile, and stores lab with the file if that has an entry.
 func (l *Ledger) stageLabelled(ctx context.Context, kind string, lab label, f sums.File) (File, coord.Op, error) {
 	name := fmt.Sprintf("%s%d-%s", filePrefix(kind, lab.Region), lab.Record.Start.Unix(), rand.Text()[:12])
-	lab.Kind, lab.File = kind, File{name, int64(len(f.Data)), f.IndexBytes, f.Callees, f.Callers, 0}
+	lab.Kind, lab.File = kind, File{
+		Name:       name,
+		Bytes:      int64(len(f.Data)),
+		IndexBytes: f.IndexBytes,
+		Callees:    f.Callees,
+		Callers:    f.Callers,
+	}
 	var encoded []byte
 	if !lab.Entry.Start.IsZero() {
 		encoded = format.WrapJSON(lab)

@@ -154,7 +154,7 @@ func (r *Region) Gaps(from, to time.Time, models bool) []Range {
 	add := func(start, end time.Time, state State, reason string) {
 		start, end = clock.Later(start, from), clock.Earlier(end, to)
 		if start.Before(end) {
-			gaps = append(gaps, Range{r.Name, start, end, state, reason})
+			gaps = append(gaps, Range{Region: r.Name, Start: start, End: end, State: state, Reason: reason})
 		}
 	}
 	if r.Epoch == 0 {
@@ -189,7 +189,13 @@ func (r *Region) Incomplete(from, to time.Time) []Range {
 				continue
 			}
 			if start, end := r.Align(clock.Later(n.From, from), clock.Earlier(n.To, to)); start.Before(end) {
-				runs = append(runs, Range{r.Name, start.UTC(), end.UTC(), Applied, n.Reason})
+				runs = append(runs, Range{
+					Region: r.Name,
+					Start:  start.UTC(),
+					End:    end.UTC(),
+					State:  Applied,
+					Reason: n.Reason,
+				})
 			}
 		}
 	}

@@ -57,7 +57,7 @@ func (e *Engine) Causes(ctx context.Context, q CauseQuery) (*Causes, error) {
 			c.Baseline = baseline.Comparison
 		}
 	}
-	return &Causes{c.Failing(), c.Slow(), c.read, c.models, c.Coverage}, nil
+	return &Causes{Failing: c.Failing(), Slow: c.Slow(), Read: c.read, Models: c.models, Coverage: c.Coverage}, nil
 }
 
 type comparison struct {

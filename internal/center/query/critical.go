@@ -84,7 +84,12 @@ func (l *lottery) draw() (wins []win) {
 	for i, t := range l.tickets {
 		share := t.trees(rate)
 		if luck += share / math.Ceil(share); luck >= 1 {
-			wins = append(wins, win{t, uint32(math.Ceil(share)), float64(t.block.Pieces) / share, uint64(i), nil})
+			wins = append(wins, win{
+				ticket: t,
+				pieces: uint32(math.Ceil(share)),
+				weight: float64(t.block.Pieces) / share,
+				seed:   uint64(i),
+			})
 			luck--
 		}
 	}

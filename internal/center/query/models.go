@@ -94,7 +94,13 @@ func (e *Engine) each(ctx context.Context, s *selection, models []heldBy, add fu
 	for _, h := range models {
 		m, done, err := e.open(ctx, h.region, h.piece.Record)
 		if err == nil {
-			err = add(Model{m, h.region, h.piece.Record.Start, h.piece.Windows(), &s.usage})
+			err = add(Model{
+				Model:   m,
+				Region:  h.region,
+				Start:   h.piece.Record.Start,
+				windows: h.piece.Windows(),
+				usage:   &s.usage,
+			})
 			done()
 		}
 		if err != nil {

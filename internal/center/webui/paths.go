@@ -86,7 +86,13 @@ func (o *outliner) list(siblings []*query.Path, parent, parentBefore *query.Path
 func (o *outliner) timing(p, parent *query.Path, trees uint64) timing {
 	n := float64(trees)
 	return timing{
-		p.Count, p.Errors, share(p.Count, cmp.Or(parent.Count, trees)), p.Durations.Quantile(0.5), p.Durations.Quantile(0.99),
-		len(p.Durations) > 0, p.Critical / n, o.critical[p] / n,
+		Count:    p.Count,
+		Errors:   p.Errors,
+		Calls:    share(p.Count, cmp.Or(parent.Count, trees)),
+		P50:      p.Durations.Quantile(0.5),
+		P99:      p.Durations.Quantile(0.99),
+		Timed:    len(p.Durations) > 0,
+		Own:      p.Critical / n,
+		Critical: o.critical[p] / n,
 	}
 }

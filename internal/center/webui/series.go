@@ -131,7 +131,14 @@ type curve struct {
 
 func (l line) curve() curve {
 	column := func() []*float32 { return make([]*float32, len(l.steps)) }
-	c := curve{l.region, column(), column(), column(), column(), make([]bool, len(l.steps))}
+	c := curve{
+		Region:  l.region,
+		Rate:    column(),
+		Errors:  column(),
+		P50:     column(),
+		P99:     column(),
+		Partial: make([]bool, len(l.steps)),
+	}
 	for i, s := range l.steps {
 		if s.known {
 			c.Rate[i], c.Partial[i] = new(float32(s.rate)), s.partial

@@ -45,7 +45,14 @@ func censusOf(s *query.Shapes) census {
 	for _, top := range s.Paths.Children {
 		nanos += top.Durations.Sum()
 	}
-	return census{s.Trees, s.Distinct, s.Read, s.Models, s.Dealt, nanos / float64(max(s.Trees, 1))}
+	return census{
+		Trees:    s.Trees,
+		Distinct: s.Distinct,
+		Read:     s.Read,
+		Models:   s.Models,
+		Dealt:    s.Dealt,
+		Mean:     nanos / float64(max(s.Trees, 1)),
+	}
 }
 
 type shape struct {
@@ -114,8 +121,13 @@ func (s *server) compareTrees(ctx context.Context, q query.ShapeQuery, base *que
 	for _, one := range now.Shapes {
 		if one.Paths != nil {
 			t.Shapes = append(t.Shapes, shape{
-				fmt.Sprintf("%016x", one.ID), one.Spans, one.Trees, share(one.Trees, now.Trees), share(c.counts[one.ID], before.Trees),
-				c.isNew(one, now), outline(one.Paths, nil, one.Trees, 0, maxShapePaths),
+				ID:          fmt.Sprintf("%016x", one.ID),
+				Spans:       one.Spans,
+				Trees:       one.Trees,
+				Share:       share(one.Trees, now.Trees),
+				ShareBefore: share(c.counts[one.ID], before.Trees),
+				New:         c.isNew(one, now),
+				Paths:       outline(one.Paths, nil, one.Trees, 0, maxShapePaths),
 			})
 		}
 	}

@@ -37,7 +37,13 @@ type reason struct {
 
 func newReason(name string, grpc codes.Code, http int, connect string) *reason {
 	refusedRequests.WithLabelValues(name) // from zero, or an alert would miss the first
-	return &reason{name, grpc, http, connect, rate.Sometimes{Interval: 10 * time.Second}}
+	return &reason{
+		name:    name,
+		grpc:    grpc,
+		http:    http,
+		connect: connect,
+		log:     rate.Sometimes{Interval: 10 * time.Second},
+	}
 }
 
 // Only unavailable makes a sender try again. It is 503 and not 429, which the

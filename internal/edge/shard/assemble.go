@@ -129,7 +129,7 @@ func (a *assembler) addProfile(identity uint64, end int64, body []byte) {
 	if a.badClock(end) { // or no time at all
 		end = a.now
 	}
-	p := heldProfile{identity, end, a.since, a.now, body}
+	p := heldProfile{identity: identity, end: end, arrival: a.since, cut: a.now, body: body}
 	if a.forLater(p.arrival, p.end) && a.profileBytes < a.budget/2 {
 		p.body = slices.Clone(body)
 		a.profiles, a.profileBytes = append(a.profiles, p), a.profileBytes+len(body)

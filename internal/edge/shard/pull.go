@@ -39,7 +39,7 @@ type Skip struct {
 }
 
 func skipOf(c *cut.Cut, r cut.Range, deferred bool) Skip {
-	return Skip{r.Segment, r.From, cmp.Or(r.Since, c.Since), c.Time, deferred}
+	return Skip{Segment: r.Segment, From: r.From, Since: cmp.Or(r.Since, c.Since), Until: c.Time, Deferred: deferred}
 }
 
 // puller reads one tenure's slices of cuts.
@@ -196,7 +196,14 @@ func (p *puller) decode(ctx context.Context, r *pull, a *assembler) {
 
 // fetch sets r.slice from any holder, or r.err once its patience is out.
 func (p *puller) fetch(ctx context.Context, r *pull, definitions bool) {
-	req := sliceRequest{rangeKey{r.Segment, r.From, r.To}, r.cut, p.tenure.Partitions, r.writer.decoder.Have(), definitions, r.pick}
+	req := sliceRequest{
+		Range:       rangeKey{r.Segment, r.From, r.To},
+		Cut:         r.cut,
+		Partitions:  p.tenure.Partitions,
+		Have:        r.writer.decoder.Have(),
+		Definitions: definitions,
+		Pick:        r.pick,
+	}
 	giveUp := time.Now().Add(patience)
 	for timeout := firstTimeout; ; timeout = min(2*timeout, patience) {
 		r.err = errors.New("no holder is up")

@@ -266,7 +266,13 @@ func (t *Table) atRung(rung int) *Table {
 		return none
 	}
 	if rung > FirstFlagged {
-		t = &Table{t.classes, t.members, t.resources, slices.Clone(t.keys), t.lost}
+		t = &Table{
+			classes:   t.classes,
+			members:   t.members,
+			resources: t.resources,
+			keys:      slices.Clone(t.keys),
+			lost:      t.lost,
+		}
 		for k := range t.keys {
 			key := &t.keys[k]
 			t.lost.causes = t.lost.causes || len(key.causes) > 0

@@ -63,7 +63,7 @@ func (e *engine) addPiece(j joint, parent int32) bool {
 	g, spans := e.tree(p)
 	base, seed := int32(len(e.facts)), p.seed()
 	if parent >= 0 {
-		e.attached = append(e.attached, attachment{base, parent, g, j.group, j.lag})
+		e.attached = append(e.attached, attachment{top: base, parent: parent, group: g, above: j.group, lag: j.lag})
 	}
 	for i := range spans {
 		s := &spans[i]

@@ -108,7 +108,13 @@ func (s *source) holds(window int64) bool {
 }
 
 func (e *engine) newResolver(key entryKey) *resolver {
-	r := &resolver{map[uint32][]*candidate{}, map[*groupView][]uint64{}, map[claimant][]choice{}, map[claimant]choice{}, map[piece]bool{}}
+	r := &resolver{
+		candidates: map[uint32][]*candidate{},
+		hashes:     map[*groupView][]uint64{},
+		linked:     map[claimant][]choice{},
+		chosen:     map[claimant]choice{},
+		taken:      map[piece]bool{},
+	}
 	for _, s := range e.sources {
 		for _, g := range s.groupsOf(key) {
 			r.add(e.group(s, g))
@@ -136,7 +142,8 @@ func (r *resolver) add(g *groupView) {
 	number := g.first[0]
 	for b := range g.Blocks {
 		for _, run := range g.Blocks[b].Roots {
-			c, shape := &candidate{g, &g.Blocks[b], run.Shape, number, run.Count}, uint32(hashes[run.Shape])
+			c := &candidate{g: g, block: &g.Blocks[b], shape: run.Shape, first: number, count: run.Count}
+			shape := uint32(hashes[run.Shape])
 			r.candidates[shape] = append(r.candidates[shape], c)
 			number += run.Count
 			own := func(number uint32, tag stitch.Tag) {

@@ -44,7 +44,13 @@ func (d *dealer) gather(holders []int32, spans []dealtSpan, skewed bool) (strays
 	d.shifted = d.shifted[:0]
 	for _, i := range holders {
 		parent := i - d.nodes[i].up
-		s := shifted{&d.nodes[i], &spans[i], d.view(parent, spans), spans[parent].duration, spans[i].offset}
+		s := shifted{
+			node:      &d.nodes[i],
+			dealtSpan: &spans[i],
+			view:      d.view(parent, spans),
+			room:      spans[parent].duration,
+			inside:    spans[i].offset,
+		}
 		if skewed {
 			d.displace(&s)
 		}

@@ -103,7 +103,7 @@ func (m *Merger) Stacks(fn func(Stack)) {
 				hi, lo := bits.Mul64(nanos, s.Samples)
 				upTo, _ = bits.Div64(hi, lo, s.Nanos)
 			}
-			fn(Stack{g.service, g.version, frames, upTo - samples, n})
+			fn(Stack{Service: g.service, Version: g.version, Frames: frames, Samples: upTo - samples, Nanos: n})
 			samples = upTo
 		}
 		pieces := s.deal()

@@ -67,7 +67,8 @@ type pipe struct {
 func newPipe(from, to string) (near, far *pipe) {
 	a, b := &flow{}, &flow{}
 	open := func() <-chan struct{} { return nil }
-	return &pipe{a, b, address(from), address(to), open}, &pipe{b, a, address(to), address(from), open}
+	return &pipe{in: a, out: b, local: address(from), remote: address(to), blocked: open},
+		&pipe{in: b, out: a, local: address(to), remote: address(from), blocked: open}
 }
 
 func (p *pipe) Read(b []byte) (int, error) {

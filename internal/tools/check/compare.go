@@ -44,7 +44,7 @@ func (c *checker) checkOperations(ctx context.Context, start int64) error {
 	if w := c.find(start); w != nil && !c.OtherSenders {
 		c.judge(Counts, w.Spans == total, "%s: the list of windows says %d spans, and its operations add up to %d", c.place(start), w.Spans, total)
 	}
-	c.compare(start, view{Counts, Percentiles, &c.QueryError, rows, ""})
+	c.compare(start, view{counts: Counts, percentiles: Percentiles, worst: &c.QueryError, rows: rows})
 	return nil
 }
 

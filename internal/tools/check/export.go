@@ -75,7 +75,13 @@ func (c *checker) checkExport(ctx context.Context, starts []int64) error {
 		if err != nil {
 			return fmt.Errorf("exporting %s: %w", c.place(s.start), err)
 		}
-		c.compare(s.start, view{Regenerated, Regenerated, &c.RegeneratedError, rows, s.service})
+		c.compare(s.start, view{
+			counts:      Regenerated,
+			percentiles: Regenerated,
+			worst:       &c.RegeneratedError,
+			rows:        rows,
+			service:     s.service,
+		})
 	}
 	return nil
 }

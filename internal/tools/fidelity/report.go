@@ -118,7 +118,16 @@ func Compare(e Evidence) Report {
 	}
 	r := Report{Pass: true, FlaggedServices: len(e.Flagged)}
 	for _, m := range measures {
-		row := Row{m.id, strings.TrimSpace(m.name), gated.value(m), all.value(m), sampled.value(m), nil, true, strings.TrimSpace(gated[m].worst), m}
+		row := Row{
+			ID:       m.id,
+			Name:     strings.TrimSpace(m.name),
+			Value:    gated.value(m),
+			All:      all.value(m),
+			Sampling: sampled.value(m),
+			Pass:     true,
+			Worst:    strings.TrimSpace(gated[m].worst),
+			measure:  m,
+		}
 		if row.Value == nil && row.All == nil {
 			continue
 		}
