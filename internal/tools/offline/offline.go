@@ -32,6 +32,8 @@ type Options struct {
 	DropKeys []string // attributes to leave out
 	// Service names the service of the profiles. By default it is each file's name up to its first dot.
 	Service string
+	// OnRequest, if set, is called with each request of spans, as protobuf.
+	OnRequest func([]byte)
 }
 
 // Input is the spans and profiles of some files. A trace's spans may be anywhere
@@ -116,6 +118,9 @@ func (in *Input) readSpans(ctx context.Context, r io.Reader) error {
 	for request, err := range otlpfile.ReadRequests(r) {
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
+		}
+		if in.options.OnRequest != nil {
+			in.options.OnRequest(request)
 		}
 		if err := in.expander.Records(request, in.addSpan); err != nil {
 			return err

@@ -14,7 +14,6 @@ import (
 	"tracefold/internal/model"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
-	"tracefold/internal/span/otlpfile"
 	"tracefold/internal/tools/fidelity"
 	"tracefold/internal/tools/offline"
 )
@@ -41,7 +40,7 @@ func (f Files) Run(ctx context.Context) (*Result, error) {
 	if f.Regenerated != nil {
 		f.Read.DropKeys = append(slices.Clone(f.Read.DropKeys), "cloud.region") // the center overwrites it
 	}
-	in, err := offline.Read(ctx, f.Paths, f.Read)
+	in, err := readInput(ctx, f.Paths, f.Read)
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +53,7 @@ func (f Files) Run(ctx context.Context) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	eachTrace(in, func(id span.TraceID, spans []fidelity.Span) {
+	eachTrace(in.Input, func(id span.TraceID, spans []fidelity.Span) {
 		revealDigests(spans)
 		c.addReal(id, spans)
 	})
@@ -69,12 +68,12 @@ func (f Files) Run(ctx context.Context) (*Result, error) {
 	return result, nil
 }
 
-func (f Files) contest(in *offline.Input, result *Result, modelBytes int, flagged map[string]float64) *contest {
-	result.match(float64(modelBytes), float64(gzipped(f.Paths, in)))
+func (f Files) contest(in *input, result *Result, modelBytes int, flagged map[string]float64) *contest {
+	result.match(float64(modelBytes), float64(in.gzipped))
 	return newContest(result, fidelity.Options{Window: f.Model.Window, Causes: f.Causes}, flagged)
 }
 
-func (f Files) judgeModel(ctx context.Context, in *offline.Input, result *Result) (*contest, error) {
+func (f Files) judgeModel(ctx context.Context, in *input, result *Result) (*contest, error) {
 	file, _, err := in.Fit(f.Model, f.Budget)
 	if err != nil {
 		return nil, err
@@ -103,7 +102,7 @@ func (f Files) judgeModel(ctx context.Context, in *offline.Input, result *Result
 }
 
 // judgeFiles compares traces as usual, and all profiles as one.
-func (f Files) judgeFiles(ctx context.Context, in *offline.Input, result *Result) (*contest, error) {
+func (f Files) judgeFiles(ctx context.Context, in *input, result *Result) (*contest, error) {
 	other, err := offline.Read(ctx, f.Regenerated, f.Read)
 	if err != nil {
 		return nil, err
@@ -165,26 +164,30 @@ func revealDigests(spans []fidelity.Span) {
 	}
 }
 
-// gzipped is the size of the input as senders would send it.
-func gzipped(paths []string, in *offline.Input) (size int) {
+// input is the real traces and profiles.
+type input struct {
+	*offline.Input
+	gzipped int // their size as senders would send them
+}
+
+// readInput reads each file once, since it may be a pipe.
+func readInput(ctx context.Context, paths []string, options offline.Options) (_ *input, err error) {
+	in := new(input)
 	var buf bytes.Buffer
 	w := gzip.NewWriter(&buf)
-	add := func(request []byte) {
+	measure := func(request []byte) {
 		buf.Reset()
 		w.Reset(&buf)
 		_, _ = w.Write(request) // a Buffer cannot fail
 		_ = w.Close()
-		size += buf.Len()
+		in.gzipped += buf.Len()
+	}
+	options.OnRequest = measure
+	if in.Input, err = offline.Read(ctx, paths, options); err != nil {
+		return nil, err
 	}
 	for _, p := range in.Profiles {
-		add(p.Pprof)
+		measure(p.Pprof)
 	}
-	for _, path := range paths {
-		for request, err := range otlpfile.Requests(path) {
-			if err == nil { // a profile is no request
-				add(request)
-			}
-		}
-	}
-	return size
+	return in, nil
 }

@@ -1,6 +1,8 @@
 package trial
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -102,5 +104,34 @@ func TestWorkloadsKeepWhatMustBeExact(t *testing.T) {
 				t.Error(r)
 			}
 		})
+	}
+}
+
+func TestAPipeGivesTheSampleThatAFileDoes(t *testing.T) {
+	var lines []byte
+	for id := 1; id <= 50; id++ {
+		lines = fmt.Appendf(lines, `{"resourceSpans":[{"scopeSpans":[{"spans":[{"traceId":"%032x","spanId":"%016x",`+
+			`"name":"get","startTimeUnixNano":"1000","endTimeUnixNano":"2000"}]}]}]}`+"\n", id, id)
+	}
+	rateOf := func(path string) float64 {
+		r, err := Files{Paths: []string{path}, Model: model.Config{Window: time.Minute}}.Run(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		return r.SampleRate
+	}
+	file := filepath.Join(t.TempDir(), "traces.jsonl")
+	out, in, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func(stdin *os.File) { os.Stdin = stdin; out.Close() }(os.Stdin)
+	os.Stdin = out
+	_, err = in.Write(lines) // within the pipe's buffer
+	if err := errors.Join(err, in.Close(), os.WriteFile(file, lines, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if got, want := rateOf("-"), rateOf(file); got != want || want == 1 {
+		t.Errorf("the sample is %v of a pipe and %v of a file", got, want)
 	}
 }
