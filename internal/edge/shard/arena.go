@@ -41,7 +41,8 @@ func (a *arena) alloc() int32 {
 		return i
 	}
 	if a.made++; int(a.made) >= len(a.slabs)*slabChunks {
-		a.slabs, a.next = append(a.slabs, new([slabChunks]chunk)), append(a.next, make([]int32, slabChunks)...)
+		a.slabs = append(a.slabs, new([slabChunks]chunk))
+		a.next = append(a.next, make([]int32, slabChunks)...)
 	}
 	return a.made
 }
@@ -59,7 +60,8 @@ func (a *arena) append(c *chain, b []byte) {
 			c.tail = i
 		}
 		n := copy(a.at(c.tail)[at:], b)
-		c.size, b = c.size+n, b[n:]
+		c.size += n
+		b = b[n:]
 	}
 }
 

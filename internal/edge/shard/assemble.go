@@ -118,7 +118,8 @@ func (a *assembler) addSpan(id span.TraceID, end int64, dict *record.Dict, rec [
 		q := &a.active[len(a.active)-1]
 		q.slots = append(q.slots, slot)
 	}
-	t.first, t.firstEnd = min(t.first, a.since), min(t.firstEnd, end)
+	t.first = min(t.first, a.since)
+	t.firstEnd = min(t.firstEnd, end)
 	a.pending.add(t, dict, rec, moved)
 	if t.records.size > maxTraceBytes {
 		a.pass(slot, false)
@@ -132,7 +133,8 @@ func (a *assembler) addProfile(identity uint64, end int64, body []byte) {
 	p := heldProfile{identity: identity, end: end, arrival: a.since, cut: a.now, body: body}
 	if a.forLater(p.arrival, p.end) && a.profileBytes < a.budget/2 {
 		p.body = slices.Clone(body)
-		a.profiles, a.profileBytes = append(a.profiles, p), a.profileBytes+len(body)
+		a.profiles = append(a.profiles, p)
+		a.profileBytes += len(body)
 		return
 	}
 	a.passProfile(p)

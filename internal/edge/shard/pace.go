@@ -59,7 +59,8 @@ func (p *pace) backlog(snap *cut.Snapshot) []*cut.Cut {
 func (p *pace) read(snap *cut.Snapshot, c *cut.Cut) {
 	p.age()
 	p.speed += float64(c.Bytes()) / remember.Seconds()
-	if p.next = c.Seq + 1; c == snap.Last() {
+	p.next = c.Seq + 1
+	if c == snap.Last() {
 		p.allowance = 0
 	}
 }

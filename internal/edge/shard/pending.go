@@ -59,7 +59,8 @@ func (p *pending) slot(id span.TraceID) int32 {
 		if n := len(p.free) - 1; n >= 0 {
 			i, p.free = p.free[n], p.free[:n]
 		} else {
-			i, p.traces = int32(len(p.traces)), append(p.traces, pendingTrace{})
+			i = int32(len(p.traces))
+			p.traces = append(p.traces, pendingTrace{})
 		}
 		p.slots[id], p.traces[i].id = i, id
 	}
@@ -129,7 +130,8 @@ func (p *pending) expand(slot int32) (spans []span.Span, movedEnds []int64) {
 	p.scratch = p.arena.read(p.scratch[:0], p.traces[slot].records)
 	p.spans, p.attrs, p.moved = p.spans[:0], p.attrs[:0], p.moved[:0]
 	p.entries(func(d *dictSlot, movedEnd int64, rec []byte) {
-		p.spans, p.moved = append(p.spans, span.Span{}), append(p.moved, movedEnd)
+		p.spans = append(p.spans, span.Span{})
+		p.moved = append(p.moved, movedEnd)
 		p.attrs = d.dict.Span(rec, &p.spans[len(p.spans)-1], p.attrs)
 	})
 	return p.spans, p.moved

@@ -90,7 +90,8 @@ func (p *puller) ask(ctx context.Context, c *cut.Cut, spread time.Duration) {
 	for _, id := range c.Gone {
 		delete(p.unreadable, id)
 	}
-	if p.asked, p.rounds = c.Seq, rounds(c.Ranges); len(p.rounds) > 0 {
+	p.asked, p.rounds = c.Seq, rounds(c.Ranges)
+	if len(p.rounds) > 0 {
 		p.start(ctx, p.rounds[0], c.Seq, spread)
 	}
 }
@@ -108,7 +109,8 @@ func (p *puller) read(ctx context.Context, c *cut.Cut, a *assembler) ([]Skip, er
 			<-r.fetched
 			p.waited += time.Since(waiting)
 			a.since = cmp.Or(r.Since, c.Since)
-			if p.decode(ctx, r, a); ctx.Err() != nil {
+			p.decode(ctx, r, a)
+			if ctx.Err() != nil {
 				return nil, ctx.Err()
 			}
 			if r.err == nil {
@@ -183,7 +185,8 @@ func (p *puller) decode(ctx context.Context, r *pull, a *assembler) {
 	w := r.writer
 	if r.err = a.read(w.decoder, r.slice); errors.Is(r.err, record.ErrNeedDefinitions) {
 		w.decoder = record.NewDecoder()
-		if p.fetch(ctx, r, true); r.err == nil {
+		p.fetch(ctx, r, true)
+		if r.err == nil {
 			r.err = a.read(w.decoder, r.slice)
 		}
 	}

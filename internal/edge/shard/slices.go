@@ -100,7 +100,8 @@ func (s *splits) take(req sliceRequest, build func() (*record.Range, error)) *sp
 			return nil
 		}
 		sp = &split{sync.OnceValues(build), req.Cut, record.AllPartitions(), time.AfterFunc(keepSplit, func() { s.forget(key) })}
-		s.kept[key], s.bytes = sp, s.bytes+key.To-key.From
+		s.kept[key] = sp
+		s.bytes += key.To - key.From
 	}
 	for i := range sp.wanted {
 		sp.wanted[i] &^= req.Partitions[i]
