@@ -31,13 +31,16 @@ func (b *booking) add(a *arrival) {
 		b.noteReach(a, "the region sealed the window of %s a second time, and that model was not applied")
 		return
 	}
-	if b.head.Epoch == 0 {
+	switch {
+	case b.head.Epoch == 0:
 		b.head = Head{First: clock.Earlier(a.First, a.Start).UTC(), Epoch: 1}
 		b.head.Next = b.head.First
 		if a.First.Before(a.Start) {
 			b.breakChain(rec, "the center was rebuilt")
 		}
-	} else if a.Prev != b.head.Hash || !a.Start.Equal(b.head.Next) {
+	case a.Prev == b.head.Hash && a.Start.After(b.head.Next): // the region left out windows in which no span can count
+		b.loseUntil(rec, "the region was down")
+	case a.Prev != b.head.Hash || !a.Start.Equal(b.head.Next):
 		b.head.Epoch++
 		skipped := a.First.Equal(b.head.Chain) && a.Start.After(b.head.Next) // a restored region alone skips no window
 		if !skipped || a.Sealer != b.head.Sealer {                           // or the region may have been restored too
@@ -81,12 +84,17 @@ func (b *booking) add(a *arrival) {
 
 const lostModel = "the lost model of %s held some of its data"
 
-// breakChain records that rec does not follow the last window. Nobody knows what
-// was in between, so every window that it could have added to is incomplete.
-func (b *booking) breakChain(rec *Record, why string) {
+// loseUntil records any windows between the last one and rec as lost.
+func (b *booking) loseUntil(rec *Record, why string) {
 	if gap := b.head.Next; gap.Before(rec.Start) {
 		b.put(kindWindow, timeName(gap), &Record{Start: gap, End: rec.Start, Length: rec.Length, Epoch: b.head.Epoch, Lost: why})
 	}
+}
+
+// breakChain records that rec does not follow the last window. Nobody knows what
+// was in between, so every window that it could have added to is incomplete.
+func (b *booking) breakChain(rec *Record, why string) {
+	b.loseUntil(rec, why)
 	b.note(rec.Hash, spool.Note{
 		Reason: fmt.Sprintf("%s before %s, and what was lost may have held some of its spans", why, rec.Start.Format(time.RFC3339)),
 		From:   b.head.Next.Add(-span.MaxLate), To: rec.End.Add(span.MaxEarly),

@@ -83,7 +83,7 @@ func (c *commit) noteOutages() {
 		}
 	}
 	if down > cut.Every/10 {
-		c.noteWindow("down", fmt.Sprintf("the region was down for %.0f s", max(down.Seconds(), 1)))
+		c.noteWindow("down", downFor(down))
 	}
 	if refusing > 0 {
 		c.noteWindow("pushback", fmt.Sprintf("the region pushed back for %.0f s and refused %d requests: %s",

@@ -64,6 +64,9 @@ func (l *leader) commitWindows(ctx context.Context) {
 
 // commitWindow makes one attempt, with the owners of snap.
 func (l *leader) commitWindow(ctx context.Context, snap *cut.Snapshot, failedMerges *int) error {
+	if idle := idleWindows(l.Schedule, snap); len(idle) > 0 {
+		return l.commitIdle(ctx, snap, idle)
+	}
 	attempt, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() { // new owners, or a commit that was thought to have failed

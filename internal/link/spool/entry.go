@@ -25,6 +25,8 @@ type Window struct {
 	Model    []byte // a whole model file, also for an idle window
 	Notes    []Note
 	Resolved []string // IDs of earlier notes that no longer hold
+	// MaySkip allows a gap before the window. The center takes it for an outage, since the chain is whole.
+	MaySkip bool
 }
 
 // Entry describes a sealed window. The entries of a region form a hash chain.

@@ -77,8 +77,8 @@ func New(kv coord.KV, files *store.Store, region string, window time.Duration) *
 
 // Stage stores the windows' models and returns the operations that append the
 // windows to the spool, at most 2*len(windows)+1. Windows must follow each
-// other, and the last one committed, without a gap. The caller commits the
-// operations in one transaction, which must fail if another append has been
+// other, and the last one committed, without a gap unless they MaySkip. The caller
+// commits the operations in one transaction, which must fail if another append has been
 // committed since Stage was called.
 func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error) {
 	if len(windows) == 0 {
@@ -97,7 +97,7 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 	}
 	var ops []coord.Op
 	for _, w := range windows {
-		if !w.Start.Equal(h.Next) {
+		if w.Start.Before(h.Next) || w.Start.After(h.Next) && !w.MaySkip {
 			return nil, fmt.Errorf("cannot spool window %s: the next one is %s", w.Start.UTC(), h.Next)
 		}
 		it := &Item{Inline: w.Model}

@@ -1,0 +1,71 @@
+package leader
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"tracefold/internal/edge/cut"
+	"tracefold/internal/link/spool"
+	"tracefold/internal/model"
+	"tracefold/internal/span"
+)
+
+const (
+	// An outage of at least longOutage windows is committed without the shards, mostIdle windows at a time.
+	longOutage = 32
+	mostIdle   = 500
+)
+
+// idleWindows returns the next windows to commit, if they lie in a long outage. Their models are empty:
+// all cuts before them are committed, and later ones go into later models. It leaves out
+// the windows in which no span can ever count, so an outage of any length costs a day's at most.
+func idleWindows(schedule cut.Schedule, snap *cut.Snapshot) (windows []int64) {
+	back, next := snap.Cuts[0], snap.State.Next
+	end := schedule.Of(back.Since + int64(back.Down-schedule.Grace))
+	if end-next < longOutage*int64(schedule.Window) {
+		return nil
+	}
+	lastEarly, firstLate := back.Since+int64(span.MaxEarly), schedule.Of(back.Time-int64(span.MaxLate))
+	for ; next < end && len(windows) < mostIdle; next = schedule.End(next) {
+		if next > lastEarly {
+			next = max(next, firstLate)
+		}
+		windows = append(windows, next)
+	}
+	return windows
+}
+
+// commitIdle commits empty models. Every tenure is issued anew, since its worker is still at the first window.
+func (l *leader) commitIdle(ctx context.Context, snap *cut.Snapshot, windows []int64) error {
+	empty, err := model.Finish(model.Config{Window: l.Schedule.Window}, l.Budget())
+	if err != nil {
+		return err
+	}
+	st := *snap.State
+	st.Next, st.Tenures = l.Schedule.End(windows[len(windows)-1]), nil
+	for _, t := range snap.State.Tenures {
+		issue(&st, worker{node: t.Node, session: t.Session}, members(t.Partitions))
+	}
+	staged := make([]spool.Window, len(windows))
+	for i, w := range windows {
+		staged[i] = spool.Window{Start: time.Unix(0, w).UTC(), Model: empty, MaySkip: true}
+	}
+	from, to := time.Unix(0, snap.State.Next).UTC(), time.Unix(0, st.Next).UTC()
+	staged[0].Notes = []spool.Note{{ID: fmt.Sprint("down/", windows[0]), Reason: downFor(l.Schedule.Window), From: from, To: to}}
+	ops, err := l.Spool.Stage(ctx, staged...)
+	if err != nil {
+		return err
+	}
+	if err := l.write(ctx, snap, nil, append(ops, st.Put())); err != nil {
+		return err
+	}
+	slog.Info("Committed the empty windows of an outage", "from", from, "to", to)
+	_, err = l.View.Await(ctx, func(s *cut.Snapshot) bool { return s.StateRev != snap.StateRev })
+	return err
+}
+
+func downFor(d time.Duration) string {
+	return fmt.Sprintf("the region was down for %.0f s", max(d.Seconds(), 1))
+}
