@@ -86,7 +86,7 @@ func (e *Edge) Run(ctx context.Context) error {
 	run := func(fn func(context.Context)) { g.Go(func() error { fn(ctx); return nil }) }
 	g.Go(func() error { return e.view.Follow(ctx, e.env.Cluster) })
 	g.Go(func() error { return e.segments.Run(ctx) })
-	run(e.spool.Run)
+	g.Go(func() error { return e.spool.Run(ctx) })
 	run(e.real.Run)
 	g.Go(func() error {
 		snap, err := e.view.Await(ctx, func(*cut.Snapshot) bool { return true })

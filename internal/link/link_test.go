@@ -517,7 +517,7 @@ func TestTheCertificateNamesTheRegion(t *testing.T) {
 			g := w.NewGroup(id, 1, func(n *linktest.Node) {
 				sp := spool.New(n.Cluster, n.Store, "r1", time.Minute)
 				n.Value = sp
-				n.Tasks.Go(func() { sp.Run(n.Ctx) })
+				n.Tasks.Go(func() { _ = sp.Run(n.Ctx) })
 				n.Tasks.Go(func() {
 					link.NewShipper(sp, n.Cluster, w.Net.Host(n.Name), n.Creds, link.Config{Centers: r.cfg.Centers}).Run(n.Ctx)
 				})

@@ -56,7 +56,8 @@ type world struct {
 	edges   []*machine
 	center  *machine
 	oracle  *oracle
-	script  []string // the faults, with their times
+	script  []string    // the faults, with their times
+	mayStop atomic.Bool // nodes may stop by themselves
 }
 
 // machine is one node's hardware, and the process on it.
@@ -166,7 +167,9 @@ func (m *machine) start() {
 	env.Cluster, m.peer = m.member, env.Peer
 	go func() {
 		defer close(m.exited)
-		if err := env.Serve(m.serve); err != nil {
+		if err := env.Serve(m.serve); err != nil && m.w.mayStop.Load() {
+			slog.Error("SIM stop", "node", m.cfg.Name, "error", err)
+		} else if err != nil {
 			m.w.t.Errorf("%s stopped by itself: %v", m.cfg.Name, err)
 		}
 	}()

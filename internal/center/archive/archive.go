@@ -5,6 +5,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -138,6 +139,9 @@ func (v *view) apply(c coord.Entry, byName map[string]*entry) {
 	default:
 		if err := entryFormat.UnwrapJSON(c.Value, e); err != nil {
 			slog.Error("An entry of real traces cannot be read", "key", c.Key, "error", err)
+			if errors.Is(err, codec.ErrVersion) {
+				return // it is left for a later build
+			}
 			*e = entry{name: name, rev: c.Rev} // and is so old that it is deleted
 		}
 		byName[name] = e

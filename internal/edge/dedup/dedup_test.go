@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"tracefold/internal/testenv"
 )
 
 type disk map[string][]byte
@@ -103,6 +105,18 @@ func TestAbsentFileLeavesOnlyItsGroupsUnknown(t *testing.T) {
 	x.SetFiles(1, files)
 	got = append(got, x.Add(1, 7, 0), x.Add(1, 8, 0))
 	if !slices.Equal(got, []Verdict{Unknown, Unknown, New, Duplicate, New}) || x.Seal(1).Failure != nil {
+		t.Fatal(got)
+	}
+}
+
+func TestFileOfALaterFormatIsWaitedFor(t *testing.T) {
+	d := disk{}
+	x := NewIndex(d.read)
+	x.Add(1, 7, 0)
+	f := d.save(x.Seal(0))
+	copy(d["0"][f.Directory:], testenv.ShiftVersion(d["0"][f.Directory:], 1))
+	x.SetFiles(1, []File{f})
+	if got := x.Add(1, 7, 0); got != Unknown || x.Seal(1).Failure != nil {
 		t.Fatal(got)
 	}
 }

@@ -2,6 +2,7 @@ package dedup
 
 import (
 	"errors"
+	"log/slog"
 	"maps"
 	"math/bits"
 	"slices"
@@ -9,12 +10,17 @@ import (
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"tracefold/internal/base/codec"
 )
 
 const cachedBlocks = 2048 // 32 MiB
 
 // ErrLater is how a ReadFunc says that the file may become readable again.
 var ErrLater = errors.New("the fingerprint file cannot be read for now")
+
+// mayMend tells a file that is away, or that needs a later build, from one that is lost.
+func mayMend(err error) bool { return errors.Is(err, ErrLater) || errors.Is(err, codec.ErrVersion) }
 
 // Verdict is what an Index knows of a fingerprint.
 type Verdict uint8
@@ -23,7 +29,7 @@ type Verdict uint8
 const (
 	New Verdict = iota
 	Duplicate
-	// Unknown means that a file which could hold it gave ErrLater.
+	// Unknown means that a file which could hold it gave ErrLater, or is of a later format.
 	Unknown
 )
 
@@ -99,12 +105,12 @@ func (x *Index) Add(g Group, fp uint64, arrival time.Duration) Verdict {
 		if found {
 			return Duplicate
 		}
-		if err != nil && !errors.Is(unread, ErrLater) {
+		if err != nil && !mayMend(unread) {
 			unread = err
 		}
 	}
 	if unread != nil {
-		if errors.Is(unread, ErrLater) {
+		if mayMend(unread) {
 			return Unknown
 		}
 		x.failure = unread
@@ -220,6 +226,9 @@ func (x *Index) openFile(loc File) *file {
 	data, err := x.read(loc.Name, loc.Directory, int(loc.Size-loc.Directory))
 	if err == nil {
 		f.dir, err = decodeDirectory(data)
+	}
+	if errors.Is(err, codec.ErrVersion) {
+		slog.Error("Data waits for a build that can read a fingerprint file", "file", loc.Name, "error", err)
 	}
 	if err != nil {
 		f.broken, f.dir = err, directory{}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"tracefold/internal/base/codec"
 	"tracefold/internal/span/exact"
 )
 
@@ -155,17 +156,24 @@ func (r *Ring) load(ctx context.Context) {
 	}
 	for _, number := range listFiles(r.fs) {
 		f := &file{number: number}
-		sealed := f.readIndex(r.fs) == nil
 		r.next = number + 2
-		if !sealed {
-			if err := f.rebuild(ctx, r.fs, r.parser); ctx.Err() != nil {
-				r.cfg.Bytes = -1
-				return
-			} else if err != nil {
-				slog.Warn("A file of the recall ring cannot be read, and is dropped", "file", f.name(dataSuffix), "error", err)
-				_ = f.remove(r.fs) // the next run tries again
-				continue
-			}
+		err := f.readIndex(r.fs)
+		sealed := err == nil
+		if !sealed && !errors.Is(err, codec.ErrVersion) {
+			err = f.rebuild(ctx, r.fs, r.parser)
+		}
+		switch {
+		case ctx.Err() != nil:
+			r.cfg.Bytes = -1
+			return
+		case errors.Is(err, codec.ErrVersion):
+			slog.Warn("A file of the recall ring is left for a later build", "file", f.name(dataSuffix), "error", err)
+			continue
+		case err != nil:
+			slog.Warn("A file of the recall ring cannot be read, and is dropped", "file", f.name(dataSuffix), "error", err)
+			_ = f.remove(r.fs) // the next run tries again
+			continue
+		case !sealed:
 			f.seal(r.fs)
 		}
 		if number != follows {

@@ -19,7 +19,7 @@ func (w *World) NewRegion(name string, size int, window time.Duration, wan *WAN,
 		sp := spool.New(n.Cluster, n.Store, name, window)
 		shipper := link.NewShipper(sp, n.Cluster, wan.Over(w.Net.Host(n.Name)), n.Creds, cfg)
 		n.Value = sp
-		n.Tasks.Go(func() { sp.Run(n.Ctx) })
+		n.Tasks.Go(func() { _ = sp.Run(n.Ctx) })
 		n.Tasks.Go(func() { shipper.Run(n.Ctx) })
 	})}
 }

@@ -1,7 +1,10 @@
 package spool
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"strconv"
@@ -12,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"tracefold/internal/base/codec"
 	"tracefold/internal/node/coord"
 )
 
@@ -23,9 +27,12 @@ var (
 )
 
 // Run follows the spool's entries until ctx ends. Usage and After need it.
-func (s *Spool) Run(ctx context.Context) {
+// It fails on an entry of a later format, which must not be passed over.
+func (s *Spool) Run(ctx context.Context) (failure error) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	tasks.Go(func() { s.tendOrphans(ctx) })
 	s.kv.Watch(ctx, entryPrefix, func(all bool, changed []coord.Entry) {
 		s.mu.Lock()
@@ -34,16 +41,21 @@ func (s *Spool) Run(ctx context.Context) {
 			s.items, s.bytes = nil, 0
 		}
 		for _, e := range changed {
-			s.update(e)
+			failure = cmp.Or(failure, s.update(e))
+		}
+		if failure != nil {
+			s.items = nil
+			stop()
 		}
 		close(s.changed)
 		s.changed = make(chan struct{})
 		spoolBytes.Set(float64(s.bytes))
 		spoolWindows.Set(float64(len(s.items)))
 	})
+	return failure
 }
 
-func (s *Spool) update(e coord.Entry) {
+func (s *Spool) update(e coord.Entry) error {
 	start, _ := strconv.ParseInt(strings.TrimPrefix(e.Key, entryPrefix), 10, 64)
 	i, found := slices.BinarySearchFunc(s.items, time.Unix(0, start), compareStart)
 	if found {
@@ -51,13 +63,15 @@ func (s *Spool) update(e coord.Entry) {
 		s.items = slices.Delete(s.items, i, i+1)
 	}
 	if e.Value == nil {
-		return
+		return nil
 	}
 	it := new(Item)
-	if err := format.UnwrapJSON(e.Value, it); err != nil {
+	if err := format.UnwrapJSON(e.Value, it); errors.Is(err, codec.ErrVersion) {
+		return fmt.Errorf("read %s from etcd: %w", e.Key, err)
+	} else if err != nil {
 		// The center finds the break in the chain, and shows the window as lost.
 		slog.Error("skipping an unreadable spool entry", "key", e.Key, "err", err)
-		return
+		return nil
 	}
 	s.items = slices.Insert(s.items, i, it)
 	s.bytes += it.Bytes()
@@ -65,4 +79,5 @@ func (s *Spool) update(e coord.Entry) {
 		const kept = 10
 		s.recent = append(s.recent[max(len(s.recent)-kept+1, 0):], it.Bytes())
 	}
+	return nil
 }

@@ -21,7 +21,7 @@ func TestTheChainSurvivesPowerLossAndAnEmptySpool(t *testing.T) {
 		region := linktest.Region{Group: linktest.NewWorld(t).NewGroup(pki.Identity{Role: pki.Edge, Region: "r1", Name: "edge"}, 3, func(n *linktest.Node) {
 			sp := spool.New(n.Cluster, n.Store, "r1", time.Minute)
 			n.Value = sp
-			n.Tasks.Go(func() { sp.Run(n.Ctx) })
+			n.Tasks.Go(func() { _ = sp.Run(n.Ctx) })
 		})}
 		if !region.Seal(windows[:2]...) || region.Seal(windows[3]) || region.Seal(windows[1]) {
 			t.Fatal("only the next windows may be spooled")

@@ -74,8 +74,18 @@ func writeCopy(disk vfs.FS, o Object, content []byte) (err error) {
 }
 
 // readCopy returns n verified bytes at offset, which must lie within o. A read from
-// the first block checks the header too.
+// the first block checks the header too. A copy of another version is not damaged.
 func readCopy(disk vfs.FS, o Object, offset, n int64) ([]byte, error) {
+	b, err := readBlocks(disk, o, offset, n)
+	if errors.Is(err, codec.ErrCorrupt) {
+		if _, headerErr := readHeader(disk, o.ID); errors.Is(headerErr, codec.ErrVersion) {
+			return nil, fmt.Errorf("%s: %w", path(o.ID), headerErr)
+		}
+	}
+	return b, err
+}
+
+func readBlocks(disk vfs.FS, o Object, offset, n int64) ([]byte, error) {
 	f, err := disk.Open(path(o.ID))
 	if err != nil {
 		return nil, err

@@ -67,6 +67,7 @@ func (s *Store) readLabel(id uint64) (o Orphan, err error) {
 }
 
 // OwnOrphans returns the orphans on this node whose names start with one of prefixes.
+// A file whose record cannot be read is none, since it still has its name.
 func (s *Store) OwnOrphans(ctx context.Context, prefixes ...string) (list []Orphan, err error) {
 	select {
 	case <-s.searched:
@@ -77,7 +78,7 @@ func (s *Store) OwnOrphans(ctx context.Context, prefixes ...string) (list []Orph
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for id, o := range s.orphans {
-		if s.copies.has(id) && slices.ContainsFunc(prefixes, func(p string) bool { return strings.HasPrefix(o.Name, p) }) {
+		if s.copies.has(id) && !s.unreadable[o.Name] && slices.ContainsFunc(prefixes, func(p string) bool { return strings.HasPrefix(o.Name, p) }) {
 			o.Holders, o.Ticket = []string{self}, s.tickets.newest()
 			list = append(list, o)
 		}
