@@ -54,8 +54,13 @@ type system struct {
 // up starts a cluster that stops when the test ends. It fills in the directory, the binary, the window and the grace.
 func up(t *testing.T, local cluster.Local) *system {
 	t.Parallel()
-	local.Dir, local.Binary = t.TempDir(), binary
 	local.Settings.Window, local.Settings.Grace = window, grace
+	return start(t, local)
+}
+
+// start is up for a test that chooses its own window and grace.
+func start(t *testing.T, local cluster.Local) *system {
+	local.Dir, local.Binary = t.TempDir(), binary
 	if local.Settings.LinkRate == 0 {
 		local.Settings.LinkRate = config.DefaultLinkRate
 	}
