@@ -114,7 +114,8 @@ func (c *commit) noteUnsure(u cut.Unsure) {
 	}
 	d := c.doubt(u.Segment, u.Since, c.state.Next)
 	if u.Lost {
-		d.Lost, d.To = true, max(d.To, c.seal.Time)
+		d.Lost = true
+		d.To = max(d.To, c.seal.Time)
 		c.noteLost(u.Segment, d)
 	}
 	c.state.Doubts[u.Segment] = d
@@ -135,7 +136,9 @@ func (c *commit) doubt(id segment.ID, since, until int64) cut.Doubt {
 	if until > d.To {
 		c.note(awayNote(id), d.To, until, reason)
 	}
-	d.From, d.To, d.After = min(d.From, from), max(d.To, until), c.seal.Seq
+	d.From = min(d.From, from)
+	d.To = max(d.To, until)
+	d.After = c.seal.Seq
 	return d
 }
 

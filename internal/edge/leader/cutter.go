@@ -52,7 +52,9 @@ func nextCut(snap *cut.Snapshot, obs observation) *cut.Cut {
 		r := cut.Range{Segment: s.ID, Writer: s.Writer, Holders: s.Holders, From: offsets[s.ID], To: max(s.Length, offsets[s.ID])}
 		delete(offsets, s.ID)
 		if from, ok := owed(snap, s.ID, obs.fileAway); ok && s.Readable >= r.To && room > 0 {
-			r.From, r.Again, room = from, true, room-(r.To-from)
+			r.From = from
+			r.Again = true
+			room -= r.To - from
 		}
 		if u, ok := unsure(last, s.ID); ok {
 			r.Since = u.Since
@@ -99,7 +101,8 @@ func nodeLimit(snap *cut.Snapshot, limit int64, nodes int) int64 {
 	for _, c := range snap.Cuts[max(len(snap.Cuts)-latest, 0):] {
 		for _, r := range c.Ranges {
 			written[r.Writer] += r.To - r.From
-			all, most = all+r.To-r.From, max(most, written[r.Writer])
+			all = all + r.To - r.From
+			most = max(most, written[r.Writer])
 		}
 	}
 	if all == 0 {
