@@ -141,9 +141,9 @@ func (r *region) serve(n *linktest.Node, p *peer.Node, name string, o options, n
 		Lane: func(ctx context.Context, lane *link.Lane) { s.Ship(ctx, counted{lane, &r.bundle}) },
 	})
 	n.Value, r.spool = s, sp
-	for _, run := range []func(context.Context){s.Run, sp.Run, shipper.Run} {
-		n.Tasks.Go(func() { run(n.Ctx) })
-	}
+	n.Tasks.Go(func() { s.Run(n.Ctx) })
+	n.Tasks.Go(func() { _ = sp.Run(n.Ctx) }) // it fails only on a later format
+	n.Tasks.Go(func() { shipper.Run(n.Ctx) })
 }
 
 type counted struct {
