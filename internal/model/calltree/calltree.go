@@ -39,7 +39,7 @@ func (f *Forest) Trees() iter.Seq[[]int32] {
 	}
 }
 
-// Children returns a span's children, by start.
+// Children returns a span's children, by start and then by end.
 func (f *Forest) Children(i int32) []int32 { return f.children[f.first[i]:f.first[i+1]] }
 
 // Build replaces the trees with those of n spans, and reuses their memory.
@@ -74,7 +74,9 @@ func (f *Forest) Build(n int, at func(i int) *span.Span) {
 		f.order = append(f.order, int32(top))
 		for at := len(f.order) - 1; at < len(f.order); at++ {
 			children := f.Children(f.order[at])
-			slices.SortFunc(children, func(a, b int32) int { return cmp.Compare(f.spans[a].Start, f.spans[b].Start) })
+			slices.SortFunc(children, func(a, b int32) int {
+				return cmp.Or(cmp.Compare(f.spans[a].Start, f.spans[b].Start), cmp.Compare(f.spans[a].End, f.spans[b].End))
+			})
 			f.order = append(f.order, children...)
 		}
 	}

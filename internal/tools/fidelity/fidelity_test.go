@@ -312,3 +312,21 @@ func TestProfileMeasuresCatchTheirDamage(t *testing.T) {
 		}
 	}
 }
+
+func TestOverlapIgnoresTheOrderOfSpans(t *testing.T) {
+	at, op := epoch.UnixNano(), span.NewOp("s", "call", span.KindInternal)
+	var spans []Span
+	// A root, a call, an instant at its start, one within it, and one at its end.
+	for i, times := range [][2]int64{{0, 9}, {1, 5}, {1, 1}, {3, 3}, {5, 5}} {
+		s := span.Span{ID: uint64(i + 1), Parent: uint64(min(i, 1)), Start: at + times[0], End: at + times[1], Op: op, Resource: span.NewResource(nil)}
+		spans = append(spans, Span{Span: s})
+	}
+	for range 2 {
+		tally := NewTally(Options{Window: time.Hour})
+		tally.AddTrace(slices.Clone(spans))
+		if got := tally.timing.overlapping; got != 2 {
+			t.Errorf("%d siblings overlap, want the call and the instant within it", got)
+		}
+		slices.Reverse(spans)
+	}
+}
