@@ -82,6 +82,12 @@ type Habit struct {
 // Strays reports whether any span of the path is outside its parent.
 func (h *Habit) Strays() bool { return h.Distance != [tree.Places]uint8{} }
 
+// An instant amid a sibling neither opens nor ends a stage, so its Gap and Tie are free to say what it is.
+const amidTie, amidGap = 1, uint8(len(Shares) - 1)
+
+// Amid reports whether the path's instants lie strictly within a sibling. Other instants overlap none.
+func (h *Habit) Amid() bool { return h.Tie == amidTie && h.Gap == amidGap }
+
 // Run is a shape, repeated.
 type Run struct{ Shape, Count uint32 }
 

@@ -14,6 +14,7 @@ type draft struct {
 	key      uint64 // its parent and tree.Node.Call
 	label    uint32
 	status   span.Status
+	amid     bool   // see tree.Node.Amid
 	next     uint32 // the path of the span that last followed it in preorder
 	parent   int32
 	sampled  uint32
@@ -51,8 +52,8 @@ const samples = 96
 // family is a span with several children.
 type family struct{ member, node uint32 }
 
-// weight is how much a family's stages count. A coarse clock makes an instant of a short call,
-// which then seems to precede those that it ran beside. So such families only count if there are no others.
+// weight is how much some siblings' stages count. A coarse clock makes an instant of a short call,
+// which then seems to precede those that it ran beside. So they only count if there are no others.
 func weight(siblings []sibling) uint32 {
 	if slices.ContainsFunc(siblings, func(s sibling) bool { return s.instant }) {
 		return 1
@@ -118,7 +119,7 @@ func (b *Builder) path(n *tree.Node, call uint32, parent int32, previous uint32)
 		var ok bool
 		if p, ok = b.draftOf[key]; !ok {
 			p = uint32(len(b.drafts))
-			b.draftOf[key], b.drafts = p, append(b.drafts, draft{key: key, label: n.Label(), status: n.Status(), parent: parent, position: 0.5})
+			b.draftOf[key], b.drafts = p, append(b.drafts, draft{key: key, label: n.Label(), status: n.Status(), amid: n.Amid(), parent: parent, position: 0.5})
 		}
 		b.drafts[previous].next = p
 	}
@@ -254,6 +255,11 @@ func (d *draft) habit(scale uint8) Habit {
 	if tied := uint64(d.finishes[tree.Close] + d.finishes[tree.Last]); tied > uint64(d.finishes[tree.Behind]) {
 		h.Tie = 1 + uint8((8*uint64(d.finishes[tree.Last])+tied/2)/tied)
 	}
+	if d.amid {
+		h.Tie, h.Gap = amidTie, amidGap
+	} else if h.Amid() {
+		h.Gap--
+	}
 	return h
 }
 
@@ -296,15 +302,28 @@ func (b *Builder) findLoops(g *Group) {
 }
 
 // keepStages hands a family's stages out again in rising order. Siblings that came
-// in an unusual order then still show how many of them ran together.
+// in an unusual order then still show how many of them ran together. An instant takes
+// no part, and never breaks a stage: it shares a neighbour's if it lay in it, or if both neighbours do.
 func (b *Builder) keepStages(siblings []sibling) {
 	b.stages = b.stages[:0]
 	for _, s := range siblings {
-		b.stages = append(b.stages, s.stage)
+		if !s.instant {
+			b.stages = append(b.stages, s.stage)
+		}
 	}
 	slices.Sort(b.stages)
-	for i, stage := range b.stages {
-		siblings[i].stage = stage
+	rest, last := b.stages, uint32(0)
+	for i := range siblings {
+		switch s := &siblings[i]; {
+		case !s.instant:
+			s.stage, last, rest = rest[0], rest[0], rest[1:]
+		case len(rest) > 0 && rest[0] == last, s.stage == last:
+			s.stage = last
+		case len(rest) > 0 && s.stage == rest[0]:
+			last = s.stage
+		default:
+			s.stage = uint32(len(siblings) + 1 + i) // one of its own
+		}
 	}
 }
 
@@ -315,7 +334,7 @@ func (b *Builder) findJunctions(g *Group) {
 	for n, f := range b.families {
 		siblings := b.byPath(f)
 		b.keepStages(siblings)
-		joined, weight := 0, weight(siblings)
+		joined := 0
 		for i, s := range siblings[1:] {
 			if g.Repeats(int32(s.path), int32(siblings[i].path)) {
 				siblings[i+1].stage = siblings[i].stage
@@ -325,7 +344,7 @@ func (b *Builder) findJunctions(g *Group) {
 			with := boolInt(s.stage == siblings[i].stage)
 			if b.fair(n, s, siblings[i]) {
 				counts := b.junctions[key]
-				counts[joined][with] += weight
+				counts[joined][with] += weight(siblings[max(i-1, 0) : i+2])
 				b.junctions[key] = counts
 			}
 			joined = with

@@ -69,7 +69,6 @@ type hand struct {
 	from, to int32
 	width    float32 // a bucket's greatest duration over its least
 	longest  float32
-	instants float32  // the share of its cards that are 0
 	owed     [2]uint8 // see joins
 	mixed    bool     // chance decided some of its links
 	long     uint32   // its long cards, if it is a culprit; see findCulprits
@@ -123,9 +122,6 @@ func (d *dealer) expand(b *group.Block) {
 		d.hands[c.Path] = hand{from: at, to: at, width: widths[d.g.Habits[c.Path].Scale], longest: float32(hi),
 			owed: [2]uint8{uint8(d.next()), uint8(d.next())}}
 		at += int32(c.Count)
-		if c.Bins[0].Bucket == 0 {
-			d.hands[c.Path].instants = float32(c.Bins[0].Count) / float32(c.Count)
-		}
 	}
 	for i := range int32(len(d.nodes)) {
 		h := &d.hands[d.nodes[i].path]

@@ -79,6 +79,7 @@ func (d *dealer) arrange(i int32, spans []dealtSpan) {
 	}
 	slack := max(float64(room-int64(spans[i].size))-extent, 0)
 	var latest, lasted int64 // the end of the children so far, and the duration of the last
+	var instants bool
 	plan, stage := schedule[float64]{stagger: stagger}, i+1
 	for c := i + 1; c < end; c += spans[c].size {
 		n, s := &d.nodes[c], &spans[c]
@@ -101,21 +102,11 @@ func (d *dealer) arrange(i int32, spans []dealtSpan) {
 		}
 		latest = max(latest, s.offset+s.duration)
 		lasted = s.duration
-		if next := c + s.size; s.duration == 0 && s.offset < room && (n.link == joins || next < end && d.nodes[next].link == joins) {
-			d.placeInstant(n, s, spans[stage].offset)
-		}
+		instants = instants || s.duration == 0
 	}
 	d.settle(stage, end, toInt(plan.frontier), spans)
-}
-
-// placeInstant starts an instant in a stage of several spans. It overlaps a sibling only if it is strictly within it.
-// Where instants are few, the stages were learnt without them, and they go just before their stage.
-func (d *dealer) placeInstant(n *node, s *dealtSpan, stage int64) {
-	const many = 0.33
-	if d.unit() < float64(d.hands[n.path].instants/many) {
-		s.offset++
-	} else if n.place == tree.Inside {
-		s.offset = max(stage-1, 0)
+	if instants {
+		d.placeInstants(i, spans)
 	}
 }
 

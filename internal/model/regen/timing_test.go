@@ -83,6 +83,16 @@ func TestTimingGatesHoldInHardCases(t *testing.T) {
 				s.fanOut(0.8, 0.5, exact)
 			}
 		}},
+		"all clocks of milliseconds": {"overlapping", 0.01, func(s *script) { s.fanOut(1.5, 0.7, math.Floor) }},
+		"instants beside a long call": {"overlapping", 0.01, func(s *script) {
+			root, start := s.add("root", 0), s.Float64()
+			end := start + s.around(12, 0.3)
+			s.end(s.add("call", root), math.Floor(start), math.Floor(end))
+			for at := start; at < start+0.5; at += 0.15 {
+				s.end(s.add("cache", root), math.Floor(at), math.Floor(at+0.05))
+			}
+			s.end(root, math.Floor(start), math.Floor(end+0.1))
+		}},
 		"one slow call of several": {"critical_path", 0.03, func(s *script) { s.fanOut(10, 0.7, exact) }},
 	} {
 		s, f := &script{Rand: rand.New(rand.NewPCG(1, 2))}, model.NewFitter(model.Config{})

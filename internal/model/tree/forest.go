@@ -43,7 +43,16 @@ func (n *Node) Label() uint32 { return n.call >> turnBits }
 // Call is equal for siblings that have one label and status, that both have children
 // or neither, and that take the same turn. A parent with parallel calls may use an operation at several points,
 // each with other company, and each such point is a turn. See also cutTurn.
-func (n *Node) Call() uint32 { return n.call<<3 | min(n.Size()-1, 1)<<2 | uint32(n.Status()) }
+//
+// Leaves that take no time are set apart, and so is whatever is Amid. A coarse clock makes instants
+// of short calls, and those have other neighbours than the calls that it happens to tick in.
+func (n *Node) Call() uint32 {
+	instant := bit(n.Bucket == 0 && n.Size() == 1, 16) | bit(n.Amid(), 8)
+	return n.call<<5 | uint32(instant) | min(n.Size()-1, 1)<<2 | uint32(n.Status())
+}
+
+// Amid reports whether the span is an instant that lies strictly within a sibling.
+func (n *Node) Amid() bool { return n.Bucket == 0 && n.With() && n.Place() == Inside }
 
 // Status returns the span's status.
 func (n *Node) Status() span.Status { return span.Status(n.flags & 3) }
