@@ -222,7 +222,7 @@ func (s *account) flag(refused bool) *flag {
 		f.scale = hist.FineScale
 	}
 	for what, lost := range map[string]bool{GaveUpPrecision: f.scale < hist.FineScale, GaveUpServices: refused,
-		GaveUpLargeTraces: s.marks&markCut != 0, GaveUpShapes: s.marks&markFlat != 0, GaveUpJoins: s.marks&markUnjoined != 0} {
+		GaveUpLargeTraces: s.marks&markCut != 0, GaveUpShapes: s.marks&markFlat != 0, GaveUpJoins: unjoined(s.marks)} {
 		if lost {
 			f.gaveUp = append(f.gaveUp, what)
 		}

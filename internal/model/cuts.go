@@ -34,12 +34,25 @@ func (f *Fitter) anchor(trace uint64, spans []span.Span) {
 			r.Key, r.Stamp = stitch.KeyOf(trace, s.ID), stitch.StampOf(s.Start)
 			r.Anchored = calls || all || f.memory.Wanted(uint64(r.Key))
 		}
+		if p := f.linker.Parent[i]; p >= 0 && called(s) && (!caller(&spans[p]) || f.records[p].Size > r.Size+1 || f.linker.Shadowed[p]) {
+			f.mark(int32(i), markKeyless)
+		}
 	}
+}
+
+func (f *Fitter) mark(i int32, mark byte) { f.names.Entries[f.records[i].Op].Service.Marks |= mark }
+
+func caller(s *span.Span) bool { return s.Op.Kind == span.KindClient || s.Op.Kind == span.KindProducer }
+func called(s *span.Span) bool { return s.Op.Kind == span.KindServer || s.Op.Kind == span.KindConsumer }
+
+// unjoined reports whether a service's marks say that a lost shard may have left it a fragment.
+func unjoined(marks byte) bool {
+	return marks&markUnjoined != 0 || marks&markOrphan != 0 && marks&markKeyless != 0
 }
 
 // callsOut reports whether a span reaches something that may send spans of its own. A database does not.
 func callsOut(s *span.Span) bool {
-	if s.Op.Kind != span.KindClient && s.Op.Kind != span.KindProducer {
+	if !caller(s) {
 		return false
 	}
 	for i := len(s.Attrs) - 1; i >= 0; i-- {
@@ -76,14 +89,19 @@ func (f *Fitter) head(trace uint64, s *span.Span, i int32, claims map[uint32]*st
 		return h
 	}
 	if claim := claims[stitch.Word(s.Parent, false)]; claim != nil {
-		h.Claimed, h.Claim = true, *claim
-	} else {
-		h.Key, h.Stamp = stitch.KeyOf(trace, s.Parent), stitch.StampOf(s.Start)
-		f.memory.Want(trace, h.Key)
-		// The parent of a server or consumer is a caller that had no child, and so has an anchor anyway.
-		if kind := s.Op.Kind; kind != span.KindServer && kind != span.KindConsumer && f.memory.Wanted(uint64(doubted(trace))) {
-			f.names.Entries[f.records[i].Op].Service.Marks |= markUnjoined
+		if h.Claimed, h.Claim = true, *claim; called(s) {
+			f.mark(i, markKeyless)
 		}
+		return h
+	}
+	h.Key, h.Stamp = stitch.KeyOf(trace, s.Parent), stitch.StampOf(s.Start)
+	f.memory.Want(trace, h.Key)
+	switch {
+	case !f.memory.Wanted(uint64(doubted(trace))):
+	case called(s):
+		f.mark(i, markOrphan)
+	default:
+		f.mark(i, markUnjoined)
 	}
 	return h
 }

@@ -25,6 +25,8 @@ const (
 	markCut      // it has the most spans in a piece of a trace that passed the byte cap
 	markFlat     // a trace that it starts came when memory was full
 	markUnjoined // a fragment's parent may have been fitted by a shard that is gone
+	markOrphan   // the same of a server or consumer, which is joined anyway if its caller had an anchor
+	markKeyless  // some caller of its servers or consumers would have had none
 )
 
 // slowQuantile is where the slow pieces begin, which are kept in finer bands.
@@ -139,7 +141,7 @@ func (f *Fitter) add(id span.TraceID, spans []span.Span) (notable Notable) {
 			f.remember(trace, spans, piece)
 		} else {
 			f.flatten(&head, piece)
-			f.names.Entries[f.records[top].Op].Service.Marks |= markFlat
+			f.mark(top, markFlat)
 		}
 	}
 	clear(f.nodes)

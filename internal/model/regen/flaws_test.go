@@ -81,20 +81,29 @@ func TestFlawedAndCutTrees(t *testing.T) {
 func TestTreesCutByALostShardAreJoinedOrFlagged(t *testing.T) {
 	a, client := sp("a", 0, 1, 0, 0, 90), sp("client", span.KindClient, 2, 1, 10, 80)
 	server, local := sp("server", span.KindServer, 3, 2, 20, 70), sp("local", 0, 4, 1, 81, 82)
+	direct := sp("server", span.KindServer, 3, 1, 20, 70)
 	for name, test := range map[string]struct {
 		before, after []span.Span
+		usual         [][]span.Span // the pieces of another trace, after the loss
 		want          string
 		flagged       bool
 	}{
-		"a late parent":      {[]span.Span{local}, []span.Span{a}, ">a a>local", false},
-		"a late server":      {[]span.Span{a, client}, []span.Span{server}, ">a a>client client>server", false},
-		"a late local child": {[]span.Span{a}, []span.Span{local}, ">a | ?>local", true},
+		"a late parent": {[]span.Span{local}, []span.Span{a}, nil, ">a a>local", false},
+		"a late server": {[]span.Span{a, client}, []span.Span{server}, [][]span.Span{{a, client, server}},
+			">a a>client client>server | >a a>client client>server", false},
+		"a late server with no client":   {[]span.Span{a}, []span.Span{direct}, [][]span.Span{{a, direct}}, ">a | >a a>server | ?>server", true},
+		"and such servers are all late":  {[]span.Span{a}, []span.Span{direct}, [][]span.Span{{a}, {direct}}, ">a | >a a>server | ?>server", true},
+		"no client, but nothing was cut": {[]span.Span{a}, nil, [][]span.Span{{a, direct}}, ">a | >a a>server", false},
+		"a late local child":             {[]span.Span{a}, []span.Span{local}, nil, ">a | ?>local", true},
 	} {
 		cfg := model.Config{CrossRegion: true}
 		lost, next := model.NewFitter(cfg), model.NewFitter(cfg)
 		lost.AddTrace(span.TraceID{1}, test.before)
 		next.Doubt(span.TraceID{1})
 		next.AddTrace(span.TraceID{1}, test.after)
+		for _, piece := range test.usual {
+			next.AddTrace(span.TraceID{2}, piece)
+		}
 		sources := []regen.Source{seal(t, "r1", lost, model.Budget{}), seal(t, "r1", next, model.Budget{})}
 		flagged := len(sources[1].Model.Summary().Windows[0].Coarsened) > 0
 		if got := outline(traces(t, sources, regen.Query{})); got != test.want || flagged != test.flagged {
