@@ -35,5 +35,5 @@ The wrapper has always told an unknown version from a bad checksum, but its call
 | The recall ring | Cut the file off, or deleted it |
 
 Five were found by reading. The stored file's name was not: its code already kept files whose record it could not read, but only
-in one of the two places that delete. A test found it, by raising the version of one kind of record for 20 minutes, lowering it again, and
+in one of the two places that delete. A test found it, by raising the version of one kind of record for some minutes, lowering it again, and
 holding the center's answers against what had been sent.

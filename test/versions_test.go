@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	encoding "encoding/binary"
 	"io"
 	"net/http"
 	"os"
@@ -9,7 +10,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"tracefold/internal/base/codec"
 	"tracefold/internal/testenv"
 	"tracefold/internal/tools/cluster"
 )
@@ -92,4 +95,48 @@ func TestFilesOfALaterFormatAreRefusedAndKept(t *testing.T) {
 	s.upgrade(file, header(17))
 	s.requireRefusal(binary, "inspect", file)
 	s.requireRefusal(binary, "regenerate", file)
+}
+
+func TestFramesOfALaterFormatWait(t *testing.T) {
+	t.Parallel()
+	s, p := thaw(t)
+	edge := s.edges()[0]
+	paths, _ := filepath.Glob(edge.DataDir + "/segments/*.seg")
+	rewrite := func(by int) {
+		for _, path := range paths {
+			if file, err := os.ReadFile(path); err == nil { // an empty one may be gone
+				shiftFrames(file, by)
+				s.must(os.WriteFile(path, file, 0o600))
+			}
+		}
+	}
+	rewrite(1)
+	s.restart(s.centers()[0], edge)
+	s.awaitLog(edge, laterVersion)
+	s.awaitApplied(p)
+	if marks := s.rows("windows", period{p.To - 1, p.To}, "incomplete"); !strings.Contains(marks, "acknowledged data may be on nodes") {
+		t.Errorf("the last window is not marked as waiting: %s", marks)
+	}
+
+	// After a day the data counts at its return, so it is looked for in both places.
+	s.kill(edge)
+	rewrite(-1)
+	since := time.Now().Unix()
+	s.restart(edge)
+	eventually(t, "the profile that waited is counted", func() bool {
+		return s.rows("profiles", period{p.To - 1, p.To}, "samples")+s.rows("profiles", period{since, time.Now().Unix() + 1}, "samples") == "profiles 57\n"
+	})
+}
+
+// shiftFrames changes the version of each frame in a segment's file, and mends its checksums.
+func shiftFrames(file []byte, by int) {
+	le := encoding.LittleEndian
+	for rest := file[17:]; len(rest) > 0; {
+		payload := rest[12:][:le.Uint32(rest)]
+		mask := le.Uint32(rest[8:]) ^ codec.Checksum(rest[:8])
+		payload[0] += byte(by)
+		le.PutUint32(rest[4:], codec.Checksum(payload))
+		le.PutUint32(rest[8:], codec.Checksum(rest[:8])^mask)
+		rest = rest[12+len(payload):]
+	}
 }

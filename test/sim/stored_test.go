@@ -40,6 +40,8 @@ func TestReturnAfterYears(t *testing.T) {
 				w.t.Fatal("a resend was refused")
 			}
 		}
+		before, lateEnd := len(o.spans), back.Add(-23*time.Hour)
+		o.add(&sentSpan{trace: 1 << 40, id: 1, name: "queued", start: lateEnd.Add(-time.Second), end: lateEnd})
 		time.Sleep(3 * time.Minute)
 
 		windows := func(from, to time.Time) []window {
@@ -51,13 +53,19 @@ func TestReturnAfterYears(t *testing.T) {
 		for _, win := range windows(left.Add(-time.Hour), left.Add(span.MaxEarly)) {
 			acked += o.checkFinal(win)
 		}
-		if acked != len(o.spans) {
-			w.t.Errorf("the old windows have %d of %d spans", acked, len(o.spans))
+		if acked != before {
+			w.t.Errorf("the old windows have %d of %d spans", acked, before)
 		}
 		// Late spans can still come for the last day, and nothing can for the years before.
 		day := windows(back.Add(-span.MaxLate), back.Add(time.Minute))
-		if i := slices.IndexFunc(day, func(win window) bool { return win.State != "applied" || win.Spans > 0 }); i >= 0 {
-			w.t.Errorf("want the last day applied and empty, got %+v", day[i])
+		for _, win := range day {
+			want := 0
+			if win.Start.Equal(lateEnd.Truncate(time.Minute)) {
+				want = 1
+			}
+			if win.State != "applied" || win.Spans != want {
+				w.t.Fatalf("want it applied with %d spans: %+v", want, win)
+			}
 		}
 		if n := marked(day, "down for 60 s"); n < 1439 || marked(day, "restored") > 0 {
 			w.t.Errorf("%d of the last day's windows are marked as down; the first is %+v", n, day[0])
@@ -87,7 +95,9 @@ func TestRecordsOfALaterFormatAreKept(t *testing.T) {
 				}
 				w.mayStop.Store(true)
 				later := m.shiftVersions(prefix, nil, 1)
-				time.Sleep(20 * time.Minute)
+				if time.Sleep(3 * time.Minute); prefix == "store/file/" {
+					time.Sleep(17 * time.Minute) // copies without a name go within 15
+				}
 				if _, err := w.oracle.windows(); (err != nil) != strings.HasPrefix(prefix, "ledger") {
 					w.t.Errorf("the center answers: %v", err)
 				}

@@ -81,6 +81,7 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 		{"c1:7403", "c1:74030", "host:port"},
 		{"2.5 Mbit/s", "10kbit", "the least is 64kbit"},
 		{"spool_bytes", "---\nspool_bytes", "after a line"},
+		{"spool_bytes", "\tspool_bytes", "has tabs"},
 		{edgeFile, "", "empty"},
 	} {
 		if _, err := read(strings.Replace(edgeFile, c[0], c[1], 1)); err == nil || !strings.Contains(err.Error(), c[2]) {
