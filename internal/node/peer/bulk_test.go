@@ -27,7 +27,9 @@ func TestLargeAnswersTakeTurnsThatAStalledCallerCannotKeep(t *testing.T) {
 			t.Errorf("only %d answers began", sending.Load())
 		}
 		close(stalled)
-		if answers.Wait(); len(n.turns) != 0 {
+		answers.Wait()
+		synctest.Wait() // for the timers that are due at this very moment
+		if len(n.turns) != 0 {
 			t.Errorf("%d turns were never given back", len(n.turns))
 		}
 	})
