@@ -67,7 +67,7 @@ func (w *writer) plan() (holders []coord.Member, urgent bool) {
 			holders = append(holders, m)
 		}
 	}
-	return place(holders, w.live, copies, w.penalty), w.bestSpare() == nil
+	return place(holders, w.live, copies, w.penalty), !w.canFailOver()
 }
 
 // addSpare registers a segment and starts its copies, then retires the worst

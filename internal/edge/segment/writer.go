@@ -140,6 +140,12 @@ func (w *writer) bestSpare() (best *openSegment) {
 	return best
 }
 
+// canFailOver reports whether some spare has a quorum of holders that are not suspected.
+func (w *writer) canFailOver() bool {
+	next := w.bestSpare()
+	return next != nil && w.score(next) >= next.quorum
+}
+
 // score counts the holders of s that there is no reason to move away from.
 // Membership only ever guides such a choice: it is wrong too often, during an
 // election say, to end a stream that works.
@@ -220,7 +226,7 @@ func (w *writer) leaveIfStalled(s *openSegment) {
 			w.suspect(r.holder)
 		}
 	}
-	if next := w.bestSpare(); next != nil && w.score(next) >= next.quorum {
+	if w.canFailOver() {
 		w.stall = min(2*w.stall, replyTimeout)
 		s.giveUp()
 	}

@@ -389,3 +389,23 @@ func TestPauseOfEtcdFencesNoWriter(t *testing.T) {
 		}
 	})
 }
+
+// A holder is suspected when it fences one copy, although it may already hold a newer spare.
+func TestSparesOnSuspectsAloneAreReplacedUrgently(t *testing.T) {
+	simulate(t, 3, Options{}, func(r *region) {
+		r.mustSend(r.machines[0], 1)
+		time.Sleep(time.Second)
+		w := r.machines[0].running().writer
+		w.mu.Lock()
+		for _, m := range w.live {
+			if m.ID != w.cluster.Self().ID {
+				w.suspects[m.ID] = time.Now()
+			}
+		}
+		w.mu.Unlock()
+		if _, urgent := w.plan(); !urgent {
+			r.Error("a new spare may wait, though no spare can take over")
+		}
+		r.drain()
+	})
+}
