@@ -50,5 +50,11 @@ Waiting longer needed four more changes, all found by reading rather than by a f
   far back its data reaches. With that taken out, `TestCopiesOfASpanReturnAHorizonApart` counts the span twice, in a window that has no mark.
 - A span that waits for over 24 hours counts at its return. Its own window used to lose its mark then, and now keeps one.
 
+The first version of this had a fault of its own, which the same simulation showed in about one run in 40, and not in my first ten. I had assumed
+that a range is fresh unless its segment was unsure in the cut before. But when absent holders return, a segment can be measured one cut
+before it is closed, and closing adds a tail that only its writer had. That tail was 20 minutes old and had been sent again, yet it passed
+for fresh, skipped the old files, and counted twice with no mark. A segment that is in doubt or stuck now stays unsure, since its old time, until it is closed.
+`TestAnUnacknowledgedCopyTurnsUpAfterTheHorizon` failed ten times of ten without that.
+
 The cost is availability. Waiting is by whole segments, so with profiles in every cut the region keeps all segments of those minutes. A disk that is sized
 for normal running fills first, and the region pushes back until a node returns or an operator gives them up.

@@ -111,3 +111,37 @@ func TestCopiesOfASpanReturnAHorizonApart(t *testing.T) {
 		w.settle()
 	})
 }
+
+// The writer alone has the first copy, which its segment gains on being closed, some time after its holders are back.
+func TestAnUnacknowledgedCopyTurnsUpAfterTheHorizon(t *testing.T) {
+	simulate(t, 14, 5, minuteWindows, func(w *world) {
+		holders := w.edges[3:]
+		refuseWrites("segments/", w.edges[1:3]...)
+		time.Sleep(2 * time.Minute)
+		w.oracle.finish()
+		w.oracle.senders.Wait()
+		for trace := range uint64(2) {
+			spans := []*sentSpan{{trace: 1<<40 + trace, id: 1, name: "once", start: time.Now(), end: time.Now()}}
+			if trace == 1 {
+				for _, m := range holders {
+					m.isolate()
+				}
+				w.oracle.offer(w.t.Context(), w.edges[0], spans)
+				crashAll(holders...)
+				w.edges[1].disk.SetFault(nil)
+				w.edges[2].disk.SetFault(nil)
+			}
+			w.oracle.add(spans...)
+		}
+		time.Sleep(cut.Horizon + 5*time.Minute)
+		refuseWrites("segments/", w.edges...)
+		for _, m := range holders {
+			m.start()
+		}
+		time.Sleep(10 * time.Second)
+		for _, m := range w.edges {
+			m.disk.SetFault(nil)
+		}
+		w.settle()
+	})
+}

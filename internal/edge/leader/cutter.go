@@ -62,6 +62,9 @@ func nextCut(snap *cut.Snapshot, obs observation) *cut.Cut {
 		if r.To > r.From {
 			c.Ranges = append(c.Ranges, r)
 		}
+		if slowToClose(snap, s) {
+			s.Current, s.Covers = false, time.Time{}
+		}
 		if s.Lost || s.Away || !s.Closed && !s.Current {
 			c.Unsure = append(c.Unsure, cut.Unsure{Segment: s.ID, Since: accountedUntil(last, s, obs), Lost: s.Lost})
 		}
@@ -77,6 +80,16 @@ func nextCut(snap *cut.Snapshot, obs observation) *cut.Cut {
 		c.Accepting += min(gap, 2*cut.Every)
 	}
 	return c
+}
+
+// slowToClose reports whether s must stay unsure, since its old time, until it is closed. Its
+// tail was never acknowledged, so it was sent again then, and must not pass for fresh data.
+func slowToClose(snap *cut.Snapshot, s segment.State) bool {
+	if !s.Closing || snap.State == nil {
+		return false
+	}
+	_, doubted := snap.State.Doubts[s.ID]
+	return doubted || s.Stuck
 }
 
 // canWait reports whether c may be left out, so that its data goes into the next cut.

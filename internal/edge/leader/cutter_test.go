@@ -47,3 +47,20 @@ func TestOwedSegmentsAreCutAgainGraduallyOnceTheirFingerprintsAreBack(t *testing
 		t.Errorf("cut again in %v, want %v", again, want)
 	}
 }
+
+func TestTailThatALateCloseAddsKeepsItsAge(t *testing.T) {
+	const since = int64(time.Minute)
+	snap := &cut.Snapshot{
+		State: &cut.State{Doubts: map[segment.ID]cut.Doubt{"a": {}}},
+		Cuts:  []*cut.Cut{{Time: int64(time.Hour), Unsure: []cut.Unsure{{Segment: "a", Since: since}}}},
+	}
+	now := time.Now()
+	for _, s := range []segment.State{{Closing: true}, {Closed: true, Length: 9, Readable: 9}} {
+		s.ID, s.Current, s.Covers = "a", true, now
+		obs := observation{time: snap.Last().Time + int64(cut.Every), local: now, segments: []segment.State{s}}
+		snap.Cuts = append(snap.Cuts, nextCut(snap, obs))
+	}
+	if last := snap.Last(); len(last.Ranges) != 1 || last.Ranges[0].Since != since || len(last.Unsure) != 0 {
+		t.Errorf("%+v", last)
+	}
+}

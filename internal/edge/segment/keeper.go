@@ -103,7 +103,7 @@ func (k *Keeper) Poll(ctx context.Context) ([]State, error) {
 	var states []State
 	for _, t := range k.segments {
 		s := k.assess(t, began)
-		if s.Length > 0 || s.Lost || !s.Current {
+		if s.Length > 0 || s.Lost || s.Closing || !s.Current {
 			states = append(states, s)
 		}
 		k.tend(t)
@@ -242,6 +242,7 @@ func (k *Keeper) assess(t *tracked, began time.Time) State {
 	if s.Readable == s.Length {
 		t.readable = k.clock
 	}
+	s.Closing = !t.Closed && k.orphaned(t)
 	s.Stuck = !t.Closed && k.clock-t.tended >= k.opts.Patience
 	s.Away = t.Ruined || k.clock-t.readable >= k.opts.Patience || t.Lost && t.Length < t.length
 	return s

@@ -32,6 +32,9 @@ type State struct {
 	Readable int64
 	// Closed says that Length is final.
 	Closed bool
+	// Closing says that the writer is done, but Length is not final. Closing it can
+	// add bytes that were never acknowledged, even while Current is true.
+	Closing bool
 
 	// Current says that Length covers everything acknowledged before this Poll began.
 	Current bool
