@@ -123,6 +123,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot reach a majority of its voters."
 
+      - alert: TracefoldCertificateExpiring
+        expr: tracefold_certificate_expiry_seconds - time() < 60 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 60 days. Renew it with `tracefold init --renew`."
+
       - alert: TracefoldDamagedFiles
         expr: increase(tracefold_store_damaged_total[30m]) + increase(tracefold_segment_damaged_copies_total[30m]) > 0
         labels: {severity: warning}

@@ -34,3 +34,15 @@ tests:
           - {labels: '{alertname="TracefoldChainBroken"}', value: 1}
           - {labels: '{alertname="TracefoldDataRejected"}', value: 1}
           - {labels: '{alertname="TracefoldCenterUnscraped"}', value: 1}
+
+  - name: a certificate fires from 60 days before its end, until it is renewed at minute 10
+    interval: 1m
+    input_series:
+      - {series: 'tracefold_certificate_expiry_seconds{instance="e1"}', values: 5184300x9 157680000x5}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{instance="e1"}', exp_samples: []}
+      - eval_time: 6m
+        expr: count by (alertname) (ALERTS{instance="e1", alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="TracefoldCertificateExpiring"}', value: 1}
+      - {eval_time: 11m, expr: 'ALERTS{instance="e1"}', exp_samples: []}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"tracefold/internal/base/background"
@@ -44,6 +45,11 @@ func Run(ctx context.Context, cfg config.Node, serve func(context.Context, Env) 
 	if err != nil {
 		return err
 	}
+	expiry := prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tracefold_certificate_expiry_seconds", Help: "When this node's certificate expires, as Unix time."},
+		func() float64 { return float64(creds.Expiry().Unix()) })
+	prometheus.MustRegister(expiry)
+	defer prometheus.Unregister(expiry)
 	env := Env{Config: cfg, FS: vfs.OS(cfg.DataDir), Network: peer.TCP, Now: time.Now}
 	if err := env.size(); err != nil {
 		return err

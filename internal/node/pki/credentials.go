@@ -104,6 +104,9 @@ func (c *Credentials) current() *keys {
 // Identity returns whom the certificate speaks for.
 func (c *Credentials) Identity() Identity { return identityOf(c.current().pair.Leaf) }
 
+// Expiry returns when the certificate in use stops being valid.
+func (c *Credentials) Expiry() time.Time { return c.current().pair.Leaf.NotAfter }
+
 // Files returns what Load was given. It is zero for credentials in memory.
 func (c *Credentials) Files() Files { return c.files }
 

@@ -82,8 +82,14 @@ func TestRenewedFilesAreUsed(t *testing.T) {
 		if _, err := handshake(server, creds.ClientTLS(id)); err == nil {
 			t.Fatal("an expired certificate was accepted")
 		}
+		if left := time.Until(creds.Expiry()); left != -time.Hour {
+			t.Errorf("the old certificate has %v left", left)
+		}
 		issue()
 		time.Sleep(reloadEvery)
+		if left := time.Until(creds.Expiry()); left != nodeLife-reloadEvery {
+			t.Errorf("the new certificate has %v left", left)
+		}
 		must(handshake(server, creds.ClientTLS(id)))
 		_ = os.WriteFile(files.Key, nil, 0o600) // half-way through the next renewal
 		time.Sleep(reloadEvery)
