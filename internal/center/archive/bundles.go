@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"slices"
 	"sort"
 	"time"
 
@@ -107,6 +108,7 @@ func (a *Archive) retain(ctx context.Context, fence coord.Cond) {
 	}
 }
 
+// expired returns the oldest first, since one transaction may not hold them all.
 func (a *Archive) expired(v *view) (list []*entry) {
 	all := store.Capacity(a.cfg.NodeBytes, a.cluster.Size())
 	type room struct{ bytes, entries int64 }
@@ -126,5 +128,6 @@ func (a *Archive) expired(v *view) (list []*entry) {
 		}
 	}
 	storedBytes.Set(float64(total))
+	slices.Reverse(list)
 	return list
 }

@@ -3,6 +3,7 @@ package exact_test
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -17,6 +18,7 @@ import (
 	"tracefold/internal/edge/supply"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
+	"tracefold/internal/node/coord"
 	"tracefold/internal/span"
 	"tracefold/internal/span/exact"
 	"tracefold/internal/span/exact/exacttest"
@@ -251,6 +253,39 @@ func TestSearchAndRetention(t *testing.T) {
 		}
 		if time.Sleep(time.Hour); count(func(*archive.Query) {}) > 0 {
 			w.t.Error("traces outlived their age")
+		}
+	})
+}
+
+// More entries expire during the outage than one transaction can delete.
+func TestTheOldestTracesGoFirst(t *testing.T) {
+	o := usual
+	o.oneIn = -1
+	simulate(t, o, func(w *world) {
+		ids := w.play(time.Second, coord.MaxOps/2+50, 0, w.randomID)
+		time.Sleep(time.Minute)
+		for _, id := range ids {
+			w.recall(id)
+		}
+		for _, name := range w.centers.Names {
+			w.centers.Crash(name, 1)
+		}
+		time.Sleep(2 * time.Hour)
+		for _, name := range w.centers.Names {
+			w.centers.Start(name)
+		}
+		partly := false
+		for range 60 {
+			time.Sleep(time.Second)
+			_, first := w.archive().Stored(w.t.Context(), ids[0])
+			_, last := w.archive().Stored(w.t.Context(), ids[len(ids)-1])
+			if first == nil && errors.As(last, new(*archive.Miss)) {
+				w.t.Fatal("a new trace went before the oldest")
+			}
+			partly = partly || last == nil && errors.As(first, new(*archive.Miss))
+		}
+		if whole, _ := w.stored(ids); whole > 0 || !partly {
+			w.t.Errorf("%d traces outlived their age; deleted in several steps: %v", whole, partly)
 		}
 	})
 }
