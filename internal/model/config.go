@@ -48,6 +48,7 @@ type Config struct {
 	MaxError float64       // the declared error of percentiles; 0.05
 	// MemoryBytes bounds one Fitter; 384 MiB, which holds 20 million spans.
 	// Successive Fitters share a quarter as much again, for joining late spans.
+	// What is counted flat may take half as much again before the Fitter is Full.
 	MemoryBytes   int64
 	MaxOperations int // exact names per service; 16,384
 	MaxServices   int // 16,384

@@ -247,6 +247,10 @@ func (f *Fitter) flatten(head *tree.Head, piece []int32) {
 	}
 }
 
+// Full reports whether even the flat table has used up its memory. Counts are never
+// given up, so the Fitter still takes spans, and the caller must stem them.
+func (f *Fitter) Full() bool { return f.flat.Bytes() > f.cfg.MemoryBytes/2 }
+
 // AddProfile adds a body made by stacks.Compact, in the window of end (Unix nanoseconds).
 func (f *Fitter) AddProfile(body []byte, end int64) error {
 	service, err := stacks.ServiceOf(body)

@@ -133,6 +133,9 @@ func (n *Node) Progress() Progress {
 		}
 		p.Limit = cut.Tighter(p.Limit, w.pace.limit(snap))
 		w.mu.Unlock()
+		if w.full.Load() {
+			p.Limit = 1 // the least, as 0 is no limit
+		}
 		cores += float64(w.load.Load()) / float64(n.cfg.Schedule.Window)
 	}
 	measured := !slices.ContainsFunc(slices.Collect(maps.Values(n.workers)), func(w *worker) bool { return w.load.Load() == 0 })

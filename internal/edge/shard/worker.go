@@ -47,6 +47,7 @@ type worker struct {
 	busy      time.Duration
 
 	load atomic.Int64 // time busy in the last window
+	full atomic.Bool  // its fitter is, which stops intake until the seal
 
 	mu       sync.Mutex
 	pace     pace
@@ -103,6 +104,7 @@ func (w *worker) run(ctx context.Context, seq uint64) {
 			a.open()
 			w.busy = time.Since(opening)
 		}
+		w.full.Store(w.fitter.Full())
 		duplicateSpans.Add(float64(a.duplicates))
 		a.duplicates = 0
 		w.mu.Lock()

@@ -33,6 +33,13 @@ type Table struct {
 	Rows  []Row
 	Calls map[Call]uint64
 	index map[Key]uint32
+	room  int // the buckets that Add has allocated
+}
+
+// Bytes estimates the memory of a table that Add has filled.
+func (t *Table) Bytes() int64 {
+	const perRow, perCall, perBucket = 112, 32, 16
+	return int64(len(t.Rows)*perRow + len(t.Calls)*perCall + t.room*perBucket)
 }
 
 // Row returns the number of a key's row, which it adds if need be.
@@ -65,7 +72,9 @@ func Top(isFragment bool) int32 {
 func (t *Table) Add(key Key, bucket uint16, parent int32) int32 {
 	n := t.Row(key)
 	row := &t.Rows[n]
+	before := cap(row.Durations)
 	row.Durations = row.Durations.Add(bucket, 1)
+	t.room += cap(row.Durations) - before
 	switch parent {
 	case root:
 		row.Roots++
