@@ -52,7 +52,7 @@ Waiting longer needed four more changes, all found by reading rather than by a f
 
 The first version of this had a fault of its own, which the same simulation showed in about one run in 40, and not in my first ten. I had assumed
 that a range is fresh unless its segment was unsure in the cut before. But when absent holders return, a segment can be measured one cut
-before it is closed, and closing adds a tail that only its writer had. That tail was 20 minutes old and had been sent again, yet it passed
+before it is closed, and closing adds a tail that only one holder had. That tail was 20 minutes old and had been sent again, yet it passed
 for fresh, skipped the old files, and counted twice with no mark. A segment that is in doubt or stuck now stays unsure, since its old time, until it is closed.
 `TestAnUnacknowledgedCopyTurnsUpAfterTheHorizon` failed ten times of ten without that.
 
