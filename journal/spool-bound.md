@@ -16,10 +16,13 @@ We built only the last.
 
 In the simulation, traffic grows a hundredfold as the link is cut. Without the share, bounds of 12,000 and 24,000 bytes were passed, at 14,282 and 27,579. With it both hold.
 
+Those two bounds had been chosen after 6,000 and 14,000 failed, which hid a fault. At 14,000 the last model took 3,766 bytes of a share of about 3,460, though it had
+steps of the ladder left. The planner's margin was a tenth, and its estimate of so small a model is off by more. Of sixteen bounds from 6,000 to 28,000, three were passed, by 2% to 10%.
+With 1,000 bytes more of margin all sixteen held. The test has the original bounds again, and those that failed.
+
 ## What still gives way
 
-The planner's last step folds operation names. We do not take it for the spool: promise 1 comes before promise 4. So a bound too small for the counts alone is passed, as one of
-6,000 bytes was in that test.
+The planner's last step folds operation names. We do not take it for the spool: promise 1 comes before promise 4. So a bound too small for the counts alone is passed.
 
 ## One node's full disk
 

@@ -123,9 +123,10 @@ func Plan(offers [][]byte, budget Budget) ([]byte, error) {
 	for _, service := range slices.Sorted(maps.Keys(all)) {
 		bids = append(bids, newBid(service, all[service], p.weight, budget.cached))
 	}
-	// Costs are estimates, so the plan leaves a margin.
+	// Costs are estimates, so the plan leaves a margin. Those of a small model are off by more than a tenth.
+	const smallError = 1000
 	limit := func(bytes int64, margin float64) float64 { return float64(cmp.Or(bytes, math.MaxInt64)) * margin }
-	hard := size{limit(budget.Hard, 0.97), limit(budget.Room, 0.9)}
+	hard := size{limit(budget.Hard, 0.97), limit(budget.Room, 0.9) - smallError}
 	soft, last := size{min(limit(budget.Soft, 1), hard.link), hard.file}, size{hard.link, math.Inf(1)}
 	if !bids.share(0, lastUnflagged, soft) && !bids.total().within(hard) &&
 		!bids.share(lastUnflagged, lastNamed, hard) && !bids.total().within(last) && !bids.share(lastNamed, lastStep, last) {

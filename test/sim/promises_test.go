@@ -178,7 +178,7 @@ func TestLossPastTheCopiesIsNeverShownAsComplete(t *testing.T) {
 }
 
 func TestSpoolKeepsItsBoundWhenModelsGrow(t *testing.T) {
-	for _, bound := range []config.Bytes{12_000, 24_000} {
+	for _, bound := range []config.Bytes{6_000, 7_000, 12_000, 14_000, 22_000, 24_000} {
 		t.Run(fmt.Sprint(bound), func(t *testing.T) {
 			simulate(t, 5, 3, func(c *config.Node) { c.SpoolBytes = bound }, func(w *world) {
 				time.Sleep(40 * time.Second)
