@@ -189,7 +189,7 @@ func TestRungsShrinkAndFlagsTellTheTruth(t *testing.T) {
 		}
 		for service, r := range f.reports {
 			if lostValues := slices.Contains(r.GaveUp, "attribute values") || rung == Rungs-1; worst[service] > 0.02 && len(r.GaveUp) == 0 ||
-				lostValues && worst[service] < gatedLoss || rung < FirstFlagged && len(r.GaveUp) > 0 {
+				lostValues && worst[service] < 0.015 || rung < FirstFlagged && len(r.GaveUp) > 0 {
 				t.Errorf("rung %d: %s is off by %.3f and gave up %q", rung, service, worst[service], r.GaveUp)
 			}
 		}

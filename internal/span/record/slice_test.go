@@ -242,9 +242,14 @@ func FuzzFrame(f *testing.F) {
 		w.encoder.Append(nil, must(NewParser(nil).Traces(marshal(everything()))), true),
 		w.encoder.Append(nil, ProfileBatch(Profile{"a", 1, 10, []byte("one")}), true),
 	} {
+		// Split does not read records, so a damaged frame may fail later. An intact one must not.
+		slice := must(Split(framesOf(frame))).Append(nil, AllPartitions(), nil)
+		if err := NewDecoder().Decode(slice, func(span.TraceID, int64, *Dict, []byte) {}, func(uint64, int64, []byte) {}); err != nil {
+			f.Fatal(err)
+		}
 		f.Add(plainOfFrame(frame))
 		f.Add(frame)
-		f.Add(must(sliceFormat.Unwrap(must(Split(framesOf(frame))).Append(nil, AllPartitions(), nil)[4:])))
+		f.Add(must(sliceFormat.Unwrap(slice[4:])))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		decode := func(slice []byte) error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -328,5 +329,29 @@ func TestOverlapIgnoresTheOrderOfSpans(t *testing.T) {
 			t.Errorf("%d siblings overlap, want the call and the instant within it", got)
 		}
 		slices.Reverse(spans)
+	}
+}
+
+// Two siblings overlap if each starts before the other ends. So few ticks make many ties.
+func TestOverlapAgreesWithComparingEveryPair(t *testing.T) {
+	rng, at, op := rand.New(rand.NewPCG(1, 2)), epoch.UnixNano(), span.NewOp("s", "call", span.KindInternal)
+	for range 2000 {
+		spans := []Span{{Span: span.Span{ID: 1, Start: at, End: at + 9, Op: op, Resource: span.NewResource(nil)}}}
+		for id := range 2 + rng.Uint64N(4) {
+			s := spans[0]
+			s.ID, s.Parent, s.Start = id+2, 1, at+rng.Int64N(6)
+			s.End = s.Start + rng.Int64N(3)
+			spans = append(spans, s)
+		}
+		var want int64
+		for _, a := range spans[1:] {
+			if slices.ContainsFunc(spans[1:], func(b Span) bool { return a.ID != b.ID && a.Start < b.End && b.Start < a.End }) {
+				want++
+			}
+		}
+		tally := NewTally(Options{Window: time.Hour})
+		if tally.AddTrace(spans); tally.timing.overlapping != want {
+			t.Fatalf("%d siblings overlap, want %d: %+v", tally.timing.overlapping, want, spans)
+		}
 	}
 }
