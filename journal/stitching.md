@@ -70,6 +70,11 @@ For cuts within a service, storing the shard's memory with each commit would cos
 first grace would cost 6 bytes each, and so coarsen the window. But a trace that the old shard took has a span that began before the new
 one's first window, or that is replayed as a duplicate. Only those traces get anchors throughout, and their local fragments flag their service.
 
+A late server span was assumed to have an anchored caller, and so flagged nothing. That is wrong if the caller sends no client span. But the new shard
+cannot tell that fragment from a call from another region, and flagging them all would flag every service that is called across a border during a
+restart. So shards note two things for each service: that it had such a fragment, and that some call to it came from a parent that would have had no anchor. The
+service is flagged if any shards noted both (1eac5b8). A service whose only such call in a model is the cut one still gets no flag.
+
 ## Keys that collided
 
 Keys had 40 bits, chosen so that one fragment in 100,000 would meet a stranger's anchor, far inside the 1% gate. That was the wrong measure. On 8 regions

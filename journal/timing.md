@@ -164,11 +164,38 @@ The first two were wrong guesses here. They stayed, as they helped a little with
 -0.8 with all flaws, and -7.1 if all hosts have such clocks. The weights left a bias of up to +0.9 over 18 more seeds, because real instants come
 together in one family and ours are spread out. Now an instant overlaps only where instants are common (3661b04); the worst of those seeds went to +0.35.
 
+### When every clock counts milliseconds
+
+That left overlap 1.2 to 1.7 points short if all hosts had such clocks. The trials below are at 10,000 spans/s, with the workload's share of
+such hosts set to 1. I split the count into instants, their siblings, and families with no instant.
+
+| Tried, and not committed by itself | Result, in points |
+|---|---|
+| weigh each pair of siblings, not the family, and let no instant break a stage | -0.1 on one seed, but -2.3 on another, and +2.9 on astronomy-shop with its times cut to milliseconds |
+| no weights: learn the stages as they appear, and make every drawn link a real overlap | -4.4 to -6.8, and the critical path got worse (0.040) |
+| the first, with a path for instants that lie strictly within a sibling | -3.8 to -6.1 |
+
+The last should have been exact for instants, and was not. **The measure was wrong.** It sorted siblings by start alone, so an instant that starts in
+the same tick as a longer sibling overlapped it only if the input listed it second. The generator lists spans by their true start, which
+no model can know. The earlier rule, that an instant overlaps where instants are common, had been fitted to that accident. Now ties
+sort by end (64b2347), so two siblings overlap if each starts before the other ends. The gate is the same. The real share fell from 43.4% to 36.4%
+on one seed, and the old code turned out to be further off than I had thought, the other way.
+
+| By the corrected measure | Messy, seed 902 | Messy, seed 7 | astronomy-shop in milliseconds | Bytes of trees, reference at 100,000 spans/s |
+|---|---|---|---|---|
+| before | **+5.73** | **+3.89** | **+3.25** | 2.1 MB |
+| pairs, and a path for instants within a sibling | +0.14 | -0.06 | -0.67 | 2.1 MB |
+| and a path for all other instant leaves (0db0a67) | -0.08 | +0.14 | -0.60 | 2.3 MB |
+
+The second step is for a loop of 50 µs calls beside a long one, which was still 2.4 points short: the rare turn that a tick falls in always overlaps, but its card went to any turn. Guessing that
+an instant ran beside whatever starts in its tick overshot there (+1.6), and on the workload (+1.2). Paths are free in the format, and the mark for
+"within a sibling" is a gap and tie that such a span has no use for, so no format changed. With a tenth of the hosts, a model grows by about 1%.
+
 ## Still open
 
 - At 20,000 spans/s, a 25th of the reference rate, 29 seeds gave a TV of 0.018 to 0.030. There is little margin with so little traffic.
 - Late hosts add 0.003 to 0.007. A client's duration is dealt without regard to its fragment's. An anchor would have to carry a duration,
   and the dealer to know which tree has it; I did not build that.
-- If *every* host has a millisecond clock, besides all other flaws, overlap is 1.2 points short and the TV is 0.030, unflagged.
+- If *every* host has a millisecond clock, besides all other flaws, one seed at 10,000 spans/s has a TV just over 0.030, unflagged.
 - A classifier still tells regenerated spans from real ones by their gaps (AUC 0.6 on the workload, 0.8 on the
   captures), since a path keeps only its mean gap.
