@@ -190,12 +190,13 @@ on one seed, and the old code turned out to be further off than I had thought, t
 The second step is for a loop of 50 µs calls beside a long one, which was still 2.4 points short: the rare turn that a tick falls in always overlaps, but its card went to any turn. Guessing that
 an instant ran beside whatever starts in its tick overshot there (+1.6), and on the workload (+1.2). Paths are free in the format, and the mark for
 "within a sibling" is a gap and tie that such a span has no use for, so no format changed. With a tenth of the hosts, a model grows by about 1%.
+On three larger runs, two of them on fresh seeds, overlap was 0.11 to 0.13 points off.
 
 ## Still open
 
 - At 20,000 spans/s, a 25th of the reference rate, 29 seeds gave a TV of 0.018 to 0.030. There is little margin with so little traffic.
 - Late hosts add 0.003 to 0.007. A client's duration is dealt without regard to its fragment's. An anchor would have to carry a duration,
   and the dealer to know which tree has it; I did not build that.
-- If *every* host has a millisecond clock, besides all other flaws, one seed at 10,000 spans/s has a TV just over 0.030, unflagged.
+- If *every* host has a millisecond clock, besides all other flaws, one seed at 10,000 spans/s has a TV just over 0.030, unflagged. At 100,000 it has 0.024.
 - A classifier still tells regenerated spans from real ones by their gaps (AUC 0.6 on the workload, 0.8 on the
   captures), since a path keeps only its mean gap.
