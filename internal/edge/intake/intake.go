@@ -152,11 +152,19 @@ func (s *Server) store(ctx context.Context, c *call, decode decoder) error {
 	return nil
 }
 
+// longWait for a turn to decode makes it the edge's fault if the sender gives up.
+// A sender that hangs up sooner was not pushed back.
+const longWait = 100 * time.Millisecond
+
 func (s *Server) decode(ctx context.Context, c *call, decode decoder) (*record.Batch, error) {
+	began := time.Now()
 	select {
 	case s.decoding <- struct{}{}:
 		defer func() { <-s.decoding }()
 	case <-ctx.Done():
+		if time.Since(began) < longWait {
+			return nil, unavailable.errorf("not stored: %v", ctx.Err())
+		}
 		return nil, errBusy
 	}
 	body, err := c.decompress(c.encoding, c.wire, MaxRequestBytes)
