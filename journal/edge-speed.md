@@ -150,3 +150,27 @@ Three more were only reckoned:
 
 What remains is spread too thinly for tuning. A large gain would have to come from doing less: merging fewer bytes for each shard, as a region's
 partial models grow with its number of shards, or senders that use larger batches.
+
+# Against the baseline, after both rounds
+
+The baseline `f517b74` and `3cbd8a4` ran in turn on 22 cores of a 32-vCPU VM that ran nothing else, at 500,000 spans/s. The Collector ran beside
+every run on the other 10, so that both commits had the same neighbour. Each commit used its own `load` and `check`, and every check passed.
+
+| Round | Spans per CPU-second, baseline | `3cbd8a4` | Gain | The Collector beside each | Data age, s | Acknowledgement p99, ms | MB a window |
+|---|---|---|---|---|---|---|---|
+| 1 | 105,832 | 114,886 | 9% | 21,764; 20,685 | 109; 96 | 45; 42 | 17.6; 22.6 |
+| 2 | 103,142 | 126,091 | 22% | 21,489; 20,903 | 108; 94 | 34; 29 | 18.8; 19.3 |
+| 3 | 98,302 | 129,623 | 32% | 22,674; 20,316 | 111; 94 | 41; 34 | 19.4; 21.9 |
+
+By the medians the gain is 22%, and we are at 5.9 times the peer, from 4.9. The worst new run beats the best old one by 9%. Data is 14 s
+younger. The cost is in link bytes: the median model is 17% larger, though every run had another seed. Peak memory is the same. We did not
+measure which change gave what.
+
+The variants in [the manual](../docs/performance.md#variants) ran at `fe3133b`, two at a time. During them the VM's CPUs waited 330 to 600 s a
+run for the host's, against 5 to 170 s above, so their figures do not compare with the reference's. Three things went badly:
+
+- **Many profiles was again not carried**, now at 150,000 spans/s on 16 cores. The load fell 17 s behind, and 13,809 spans showed after their
+  window. The edges used 6.3 cores and acknowledged with a p99 of 119 ms, so I suspect the load's own making of profiles, but did not profile it.
+- **Twelve regions on one machine gave no result.** `bench/cluster.sh 12 10000` had not ended at the 340 s that I allowed, and I had kept its
+  output for the end, so I do not know how far it came. Two regions at 5,000 spans/s had passed.
+- **Regeneration did 621,000 to 682,000 spans/s on a core**, against a target of a million. One run on another VM of the same kind did 896,000.
