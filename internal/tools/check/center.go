@@ -28,8 +28,9 @@ type (
 		AppliedAt  time.Time `json:"applied_at"`
 	}
 	flagged struct {
-		Service string  `json:"service"`
-		Error   float64 `json:"error"`
+		GaveUp  []string `json:"gave_up"`
+		Service string   `json:"service"`
+		Error   float64  `json:"error"`
 	}
 	operation struct {
 		Region  string  `json:"region"`

@@ -158,7 +158,7 @@ func (c *checker) compareEdges(start int64, want map[key]edgeBounds, got map[key
 	}
 	for _, k := range slices.SortedFunc(maps.Keys(want), key.compare) {
 		_, callerFlagged := flagged[k.service]
-		if _, calleeFlagged := flagged[k.name]; callerFlagged || calleeFlagged || got[k].Coarsened {
+		if _, calleeFlagged := flagged[k.name]; callerFlagged || calleeFlagged || got[k].Coarsened && !c.DenyCoarsened {
 			continue
 		}
 		b, have := want[k], got[k].tally()
