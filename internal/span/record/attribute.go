@@ -138,18 +138,32 @@ func usualAttribute(a *attr, buf []byte, pos int) bool {
 	return true
 }
 
-// appendDistinct appends the items that stand for those of attrs that count: the first with each
-// key, each name of an event, and at most MaxSpanAttributes.
+// appendDistinct appends the items that stand for those of attrs that count: the first with each key, and
+// each name of an event. It keeps at most MaxSpanAttributes, among them all that bear on rows.
 func appendDistinct[T any](dst, items []T, b *Batch, attrs []text) []T {
+	room := MaxSpanAttributes // for the others
+	if len(attrs) > room {
+		onRows := map[uint64]bool{}
+		for i := range attrs {
+			if key := xxh3.Hash(b.key(b.read(&attrs[i]))); b.roles[key].onRows() {
+				onRows[key] = true
+			}
+		}
+		room -= len(onRows)
+	}
 	var filter [16]uint64
 	keys, ofEvents := make([]uint64, 0, 64), false
-	for i, n := 0, 0; i < len(attrs) && n < MaxSpanAttributes; i++ {
+	for i := range attrs {
 		a := b.read(&attrs[i])
 		key := xxh3.Hash(b.key(a))
+		other := len(attrs) <= MaxSpanAttributes || !b.roles[key].onRows()
+		if other && room == 0 {
+			continue
+		}
 		word, bit := &filter[key>>6&15], uint64(1)<<(key&63)
 		if ofEvents && a.note == madeEvent || *word&bit == 0 || !slices.Contains(keys, key) {
 			*word |= bit
-			dst, keys, n, ofEvents = append(dst, items[i]), append(keys, key), n+1, a.note == madeEvent
+			dst, keys, room, ofEvents = append(dst, items[i]), append(keys, key), room-int(one(other)), a.note == madeEvent
 		}
 	}
 	return dst

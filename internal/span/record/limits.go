@@ -20,7 +20,7 @@ const (
 	MaxNameBytes          = 1024     // a longer span name is shortened
 	MaxKeyBytes           = 256      // a longer key, service name or scope name is shortened
 	MaxValueBytes         = 64 << 10 // a longer value is opaque
-	MaxSpanAttributes     = 1024     // the rest are left out; also the most of a resource
+	MaxSpanAttributes     = 1024     // the rest are left out, but for what rows read; also the most of a resource
 	MaxEventNames         = 32       // distinct ones in a span; the rest are left out
 	MaxResourceBytes      = 16 << 10
 	maxInlineResourceSize = 1 << 10
