@@ -1,29 +1,39 @@
 # When a span with a bad clock arrived
 
-This fault is not mended.
-
 ## The problem
 
-A span with a bad clock should count at its arrival. The 20-minute fault mix failed on it with seeds 31337 and 48611:
+A span with a bad clock should count at its arrival. The 20-minute fault mix failed on it with seeds 31337, 48611 and 90217:
 
 ```sh
 go test ./test -run TestMixedFaults -timeout 40m -args -mix-for 20m -mix-seed 31337
 ```
 
-In three windows, one service with a bad clock had a few more spans than had arrived near that window: 8 and 11 wrong counts, of about
+In three windows, one service with a bad clock had a few more spans than had arrived near that window: 8 to 11 wrong counts, of about
 57,000 in each run. The service's total over all windows was right, so nothing was lost or counted twice. Each window was the one
-in which an outage of the region ended, and was marked for it. Seeds 51877 and 70211 passed on earlier code.
+in which an outage of the region ended.
 
-## The likely cause
+A record held no time of arrival. A shard knew only that data was acknowledged after one cut and by the next, and moved the span to the
+later cut. That is a good guess while cuts are frequent. Across an outage the two cuts are as far apart as the outage is long.
+`TestBadClocksCountAtTheirArrivalAcrossAnOutage` shows it in two seconds. Writing it turned up two more of the kind: a span 11 minutes early
+passed for a good one after an outage of two, and records that had been set aside counted when they were taken up again.
 
-This is from reading the code; no small test reproduces it yet. A record holds no time of arrival. A shard knows only that data was
-acknowledged after one cut and by the next, and moves the span to the later cut (`assembler.settle`). That is a good guess while cuts are
-frequent. Across an outage the two cuts are as far apart as the outage is long. 2a0b32d also takes the later cut.
+## Options
 
-## Options, none of them built
-
-| Option | Why not, or not yet |
+| Option | Why, or why not |
 |---|---|
-| Take the earlier cut | It moves the error to the spans that arrive just after the outage |
+| Take the earlier cut | Nodes accept data for 15 s without a cut, so it is wrong by up to that much |
 | Let `check` allow the window in which an outage ends | It weakens the test to fit the fault |
-| Have intake write its time into each frame | This is the fix. It changes a stored format, so it needs a version, frozen files and a run of the mix |
+| Have the cut say when each range was written | The writer knows, but the outage may have killed it |
+| Write the node's wall clock into each frame | One wrong clock would move spans, which nothing else allows |
+| **Write the region's time into each frame** | Chosen: 1 more byte a request, and the same on every replay |
+
+## The region's time at a node
+
+It is the time of the last cut that the node heard, plus what its monotonic clock has counted since. A node that was paused hears of old cuts
+when it wakes, so a new cut may set the estimate back only by a quarter of the time since the one before, and by 0.5 s at most. That is as fast as the region's time
+itself falls behind when the voters' clocks go back. A shard never takes a time later than the cut that holds the frame.
+
+The time is rounded down to a second, since windows end on whole seconds. So a second's frames still share one block of a slice, and the shard does nothing more for each span.
+
+The first try took 8 bytes, and failed `TestABusyRegionRecoversWithinThreeMinutes` four times of four. That test rations the shards in bytes, and its requests are tiny.
+So the time is in seconds, and takes the place of an empty list of profiles.

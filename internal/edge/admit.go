@@ -86,6 +86,7 @@ func (e *Edge) Append(ctx context.Context, t *intake.Ticket, b *record.Batch) er
 // store tells framed the batch's size, before it waits for the disks.
 func (e *Edge) store(ctx context.Context, b *record.Batch, framed func(size int)) error {
 	err := e.segments.Append(ctx, func(dst []byte, fresh bool) []byte {
+		b.Arrived = e.view.Current().Now()
 		out := e.encoder.Append(dst, b, fresh)
 		framed(len(out) - len(dst))
 		return out

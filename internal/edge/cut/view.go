@@ -24,12 +24,27 @@ type Snapshot struct {
 	// was already there when the node began to follow.
 	Heard time.Time
 
+	then     int64 // the region's time at Heard
 	loaded   bool
 	outdated chan struct{}
 }
 
 // Outdated is closed once there is a newer snapshot.
 func (s *Snapshot) Outdated() <-chan struct{} { return s.outdated }
+
+// Now is the region's time, once a cut has been heard. It owes nothing to this node's wall clock.
+func (s *Snapshot) Now() int64 { return s.then + int64(time.Since(s.Heard)) }
+
+// hear notes that a cut has just been made, or else that the news is late: a paused node hears of old cuts
+// when it wakes. So Now goes back only as fast as the region's time can fall behind.
+func (s *Snapshot) hear(c *Cut) {
+	now, then := time.Now(), c.Time
+	if !s.Heard.IsZero() {
+		passed := now.Sub(s.Heard)
+		then = max(then, s.then+int64(passed-min(passed, 2*Every)/4))
+	}
+	s.Heard, s.then = now, then
+}
 
 // Unchanged holds while the region's State is that of s.
 func (s *Snapshot) Unchanged() coord.Cond { return coord.Unchanged(stateKey, s.StateRev) }
@@ -121,7 +136,7 @@ func (v *View) Follow(ctx context.Context, kv coord.KV) error {
 	var failure error
 	kv.Watch(ctx, prefix, func(all bool, changed []coord.Entry) {
 		old := v.Current()
-		next := &Snapshot{Heard: old.Heard, loaded: true, outdated: make(chan struct{})}
+		next := &Snapshot{Heard: old.Heard, then: old.then, loaded: true, outdated: make(chan struct{})}
 		if !all {
 			next.State, next.StateRev = old.State, old.StateRev
 			next.Cuts, next.Fingerprints = slices.Clone(old.Cuts), slices.Clone(old.Fingerprints)
@@ -131,7 +146,7 @@ func (v *View) Follow(ctx context.Context, kv coord.KV) error {
 			return
 		}
 		if last := next.Last(); old.loaded && last != nil && (old.Last() == nil || old.Last().Seq != last.Seq) {
-			next.Heard = time.Now()
+			next.hear(last)
 		}
 		v.current.Store(next)
 		close(old.outdated)

@@ -21,22 +21,23 @@ type aside struct {
 }
 
 type asideGroup struct {
-	since  int64 // the earliest arrival
-	frames [][]byte
-	loose  record.Loose
+	since   int64 // the earliest that a record can have been acknowledged
+	arrived int64 // when one did, in the same window as all the others
+	frames  [][]byte
+	loose   record.Loose
 }
 
-// into returns where to put a record that arrived in a window, at the earliest at since.
-func (s *aside) into(window, since int64) *record.Loose {
+// into returns where to put a record that arrived in a window, and was acknowledged after since.
+func (s *aside) into(window, since, arrived int64) *record.Loose {
 	g := s.byWindow[window]
 	if g == nil {
-		if g = (&asideGroup{since: since}); s.byWindow == nil {
+		if g = (&asideGroup{since: since, arrived: arrived}); s.byWindow == nil {
 			s.byWindow = map[int64]*asideGroup{}
 		}
 		s.byWindow[window] = g
 	}
 	if g.since = min(g.since, since); g.loose.Size() > asideFrameBytes {
-		g.frames = append(g.frames, g.loose.Frame())
+		g.frames = append(g.frames, g.loose.Frame(g.arrived))
 		s.bytes += len(g.frames[len(g.frames)-1])
 	}
 	return &g.loose
@@ -46,7 +47,7 @@ func (s *aside) into(window, since int64) *record.Loose {
 func (s *aside) take() (file []byte, arrivals []int64) {
 	for _, window := range slices.Sorted(maps.Keys(s.byWindow)) {
 		g := s.byWindow[window]
-		for _, frame := range append(g.frames, g.loose.Frame()) {
+		for _, frame := range append(g.frames, g.loose.Frame(g.arrived)) {
 			file = codec.AppendBytes(binary.AppendVarint(file, g.since), frame)
 		}
 		arrivals = append(arrivals, g.since)
@@ -78,9 +79,7 @@ func (a *assembler) resume(file []byte, partitions record.PartitionSet) error {
 			return err
 		}
 		a.since, a.active = since, []arrivals{{time: a.now}}
-		err = record.NewDecoder().Runs(slice, a.addRuns, func(identity uint64, end int64, body []byte) {
-			a.passProfile(a.profile(identity, end, body))
-		})
+		err = a.decode(record.NewDecoder(), slice, a.passProfile)
 		if a.pass(a.waiting(a.active[0]), false); err != nil {
 			return err
 		}

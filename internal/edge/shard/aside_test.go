@@ -14,7 +14,7 @@ func TestRecordsWaitAsideWhileTheirFingerprintsAreAway(t *testing.T) {
 	r := newRig(t)
 	r.at(1, sent{1, 1, 0, 1})
 	r.at(30)
-	r.a.addProfile(7, epoch, []byte("counted"))
+	r.addProfile(7, epoch, []byte("counted"))
 	sealed := r.a.index.Seal(epoch)
 	sealed.MostProfiles = 1
 	data, file := sealed.Encode("f")
@@ -30,8 +30,8 @@ func TestRecordsWaitAsideWhileTheirFingerprintsAreAway(t *testing.T) {
 	r.want("w0:t1:1", "w0:counted@0")
 
 	r.at(31, sent{1, 1, 0, 1}, sent{2, 1, 0, 1}, sent{2, 2, 1, 31}) // a resend, and a trace with a late span
-	r.a.addProfile(7, epoch, []byte("counted"))
-	r.a.addProfile(8, epoch, []byte("new"))
+	r.addProfile(7, epoch, []byte("counted"))
+	r.addProfile(8, epoch, []byte("new"))
 	r.at(50)
 	r.want("w0:new@0", "w0:t2:1")
 	aside, arrivals := r.a.aside.take()

@@ -64,6 +64,14 @@ type assembler struct {
 // interval is when some data was acknowledged: after since, and by the cut at now.
 type interval struct{ since, now int64 }
 
+// around narrows i to the time of arrival in a frame, if that has one. Across an outage, cuts are far apart.
+func (i interval) around(arrived int64) interval {
+	if arrived == 0 {
+		return i
+	}
+	return interval{max(i.since, min(arrived, i.now)), min(arrived, i.now)}
+}
+
 // arrivals lists the traces that got spans at one time.
 type arrivals struct {
 	time  int64
@@ -73,7 +81,8 @@ type arrivals struct {
 type heldProfile struct {
 	identity uint64
 	end      int64
-	arrival  int64 // the earliest that it can have arrived
+	since    int64 // the earliest that it can have been acknowledged
+	arrived  int64
 	body     []byte
 }
 
@@ -94,18 +103,31 @@ func (a *assembler) begin(c *cut.Cut) {
 
 // read adds all that a slice holds.
 func (a *assembler) read(d *record.Decoder, slice []byte) error {
-	return d.Runs(slice, a.addRuns, a.addProfile)
+	return a.decode(d, slice, a.addProfile)
 }
 
-func (a *assembler) addRuns(dict *record.Dict, runs []record.Run) {
-	from, q := origin{dict, a.interval}, &a.active[len(a.active)-1]
+// decode adds a slice's spans, and gives its profiles to onProfile.
+func (a *assembler) decode(d *record.Decoder, slice []byte, onProfile func(heldProfile)) error {
+	return d.Runs(slice, func(dict *record.Dict, runs []record.Run) {
+		a.addRuns(origin{dict, a.around(d.Arrived())}, runs)
+	}, func(identity uint64, end int64, body []byte) {
+		p, came := heldProfile{identity: identity, end: end, since: a.since, body: body}, a.around(d.Arrived())
+		if p.arrived = came.now; came.badClock(end) { // or no time at all
+			p.end = came.now
+		}
+		onProfile(p)
+	})
+}
+
+func (a *assembler) addRuns(from origin, runs []record.Run) {
+	q := &a.active[len(a.active)-1]
 	hashes := a.pending.warm(runs)
 	for i := range runs {
 		run := &runs[i]
 		a.arrived += run.Spans()
 		end := run.Earliest
-		if a.badClock(end) {
-			end = a.now
+		if from.badClock(end) {
+			end = from.now
 		}
 		slot := a.pending.slot(run.Trace, hashes[i])
 		t := &a.pending.traces[slot]
@@ -122,26 +144,18 @@ func (a *assembler) addRuns(dict *record.Dict, runs []record.Run) {
 	}
 }
 
-func (a *assembler) profile(identity uint64, end int64, body []byte) heldProfile {
-	if a.badClock(end) { // or no time at all
-		end = a.now
-	}
-	return heldProfile{identity: identity, end: end, arrival: a.since, body: body}
-}
-
-func (a *assembler) addProfile(identity uint64, end int64, body []byte) {
-	p := a.profile(identity, end, body)
-	if a.forLater(p.arrival, p.end) && a.profileBytes < a.budget/2 {
-		p.body = slices.Clone(body)
+func (a *assembler) addProfile(p heldProfile) {
+	if a.forLater(p.since, p.end) && a.profileBytes < a.budget/2 {
+		p.body = slices.Clone(p.body)
 		a.profiles = append(a.profiles, p)
-		a.profileBytes += len(body)
+		a.profileBytes += len(p.body)
 		return
 	}
 	a.passProfile(p)
 }
 
 func (a *assembler) passProfile(p heldProfile) {
-	switch a.index.Add(dedup.Profiles, p.identity, a.arrival(p.arrival)) {
+	switch a.index.Add(dedup.Profiles, p.identity, a.arrival(p.since)) {
 	case dedup.New:
 		a.out.profile(p.body, p.end)
 	case dedup.Unknown:
@@ -150,13 +164,13 @@ func (a *assembler) passProfile(p heldProfile) {
 			a.out.profile(p.body, p.end)
 			return
 		}
-		a.setAside(p.arrival).AddProfile(record.Profile{Service: service, Identity: p.identity, End: p.end, Body: slices.Clone(p.body)})
+		a.setAside(p.since, p.arrived).AddProfile(record.Profile{Service: service, Identity: p.identity, End: p.end, Body: slices.Clone(p.body)})
 	case dedup.Duplicate:
 	}
 }
 
-func (a *assembler) setAside(since int64) *record.Loose {
-	return a.aside.into(a.schedule.Of(since), since)
+func (a *assembler) setAside(since, arrived int64) *record.Loose {
+	return a.aside.into(a.schedule.Of(arrived), since, arrived)
 }
 
 // arrival returns the least that the region's Accepting can have been when data came,
@@ -234,7 +248,7 @@ func (a *assembler) open() {
 		a.sort(q)
 	}
 	a.profiles = slices.DeleteFunc(a.profiles, func(p heldProfile) bool {
-		if a.forLater(p.arrival, p.end) {
+		if a.forLater(p.since, p.end) {
 			return false
 		}
 		a.profileBytes -= len(p.body)

@@ -33,6 +33,7 @@ type rig struct {
 	a       assembler
 	encoder *record.Encoder
 	now     int64
+	arrived int64    // the time in frames, if not 0
 	passed  []string // as "window:trace:spans"
 	spans   []span.Skeleton
 	pieces  int
@@ -104,11 +105,23 @@ func (r *rig) feed(spans []sent) {
 	must(err)
 	batch, err := record.NewParser(nil).Traces(request)
 	must(err)
+	r.add(batch)
+}
+
+func (r *rig) addProfile(identity uint64, end int64, body []byte) {
+	r.add(record.ProfileBatch(record.Profile{Identity: identity, End: end, Body: body}))
+}
+
+func (r *rig) add(batch *record.Batch) {
+	batch.Arrived = r.arrived
 	frame := r.encoder.Append(nil, batch, true)
-	split, err := record.Split(func(yield func([]byte, error) bool) { yield(frame, nil) })
-	must(err)
-	d := record.NewDecoder()
-	must(r.a.read(d, split.Append(nil, record.AllPartitions(), d.Have())))
+	slice, err := record.AppendSlice(nil, func(yield func([]byte, error) bool) { yield(frame, nil) }, record.AllPartitions(), nil)
+	if err == nil {
+		err = r.a.read(record.NewDecoder(), slice)
+	}
+	if err != nil {
+		r.t.Fatal(err)
+	}
 }
 
 func (r *rig) want(passed ...string) {
@@ -189,11 +202,11 @@ func TestBadClockCountsOnceAtArrival(t *testing.T) {
 func TestProfileWaitsForItsOwnWindow(t *testing.T) {
 	r := newRig(t)
 	r.at(62)
-	r.a.addProfile(1, epoch+59*second, []byte("a"))
-	r.a.addProfile(2, epoch+61*second, []byte("b"))
-	r.a.addProfile(3, 0, []byte("c"))
+	r.addProfile(1, epoch+59*second, []byte("a"))
+	r.addProfile(2, epoch+61*second, []byte("b"))
+	r.addProfile(3, 0, []byte("c"))
 	r.at(100)
-	r.a.addProfile(3, 0, []byte("c"))
+	r.addProfile(3, 0, []byte("c"))
 	r.want("w0:a@59", "w1:b@61", "w1:c@62")
 }
 

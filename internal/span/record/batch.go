@@ -24,6 +24,10 @@ import (
 // Batch is the spans of one request, or some profiles. It points into the
 // request, which must stay unchanged until Release.
 type Batch struct {
+	// Arrived is when the region took the batch, in Unix nanoseconds, or 0 if that is unknown.
+	// A frame rounds it down to a second, on which windows end too.
+	Arrived int64
+
 	buf      []byte
 	roles    roles
 	groups   []group

@@ -23,6 +23,8 @@ type Decoder struct {
 	have  Have
 	dicts []*Dict // the one used last comes last
 	idle  int     // slices since the one before it was used
+
+	arrived int64 // of the block that is being read
 }
 
 // NewDecoder returns a decoder that holds no definitions.
@@ -34,9 +36,13 @@ func (d *Decoder) Have() Have {
 	return slices.Clone(d.have[max(len(d.have)-most, 0):])
 }
 
+// Arrived is, during a call from Runs, the Batch.Arrived of what that call is given.
+func (d *Decoder) Arrived() int64 { return d.arrived }
+
 // block is one run of frames in a slice.
 type block struct {
 	Frames
+	arrived                      int64
 	spans, profiles, definitions []byte
 }
 
@@ -58,7 +64,7 @@ func (d *Decoder) Runs(slice []byte, onRuns RunsFunc, onProfile ProfileFunc) err
 		if err := eachDefinition(b.definitions, entryKinds, dict.define); err != nil {
 			return err
 		}
-		d.have = d.have.with(b.Frames)
+		d.have, d.arrived = d.have.with(b.Frames), b.arrived
 		if err := d.eachRun(b.spans, dict, onRuns); err != nil {
 			return err
 		}
@@ -113,7 +119,7 @@ func readBlocks(slice []byte, have Have) ([]block, error) {
 		for range in.Count() + 1 {
 			covered = have.covers(frames()) && covered
 		}
-		b := block{frames(), in.Bytes(), in.Bytes(), in.Take(in.Len())}
+		b := block{frames(), int64(in.Uint64()), in.Bytes(), in.Bytes(), in.Take(in.Len())}
 		if in.Err() != nil {
 			return nil, in.Err()
 		}

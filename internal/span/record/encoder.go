@@ -110,7 +110,7 @@ func (e *Encoder) appendAt(dst []byte, b *Batch, fresh bool, now int64) []byte {
 		e.values.undefine()
 		e.others.undefine()
 	}
-	dst = appendFrameHead(dst, b.profiles, e.generation, e.base, e.frame)
+	dst = appendFrameHead(dst, b.Arrived, b.profiles, e.generation, e.base, e.frame)
 	start := len(dst)
 	e.batch, e.definitions = b, e.definitions[:0]
 	for i := range b.groups {
@@ -129,8 +129,12 @@ func (e *Encoder) appendAt(dst []byte, b *Batch, fresh bool, now int64) []byte {
 }
 
 // appendFrameHead writes what comes before a frame's runs.
-func appendFrameHead(dst []byte, profiles []Profile, generation uint64, base, number uint32) []byte {
-	dst = binary.LittleEndian.AppendUint64(appendProfiles(append(dst, frameVersion), profiles), generation)
+func appendFrameHead(dst []byte, arrived int64, profiles []Profile, generation uint64, base, number uint32) []byte {
+	dst = binary.AppendUvarint(append(dst, frameVersion), uint64(arrived/int64(time.Second))<<1|uint64(min(len(profiles), 1)))
+	if len(profiles) > 0 {
+		dst = appendProfiles(dst, profiles)
+	}
+	dst = binary.LittleEndian.AppendUint64(dst, generation)
 	return append(binary.AppendUvarint(binary.AppendUvarint(dst, uint64(base)), uint64(number)), 0, 0, 0, 0)
 }
 

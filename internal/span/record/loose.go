@@ -81,9 +81,9 @@ func pairEntry(p *span.Pair) []byte {
 	return codec.AppendBytes(codec.AppendBytes([]byte{head}, p.Key), p.Value)
 }
 
-// Frame returns the frame, and empties l.
-func (l *Loose) Frame() []byte {
-	head := appendFrameHead(nil, l.profiles, 0, 1, 1)
+// Frame returns the frame, with a time like Batch.Arrived, and empties l.
+func (l *Loose) Frame(arrived int64) []byte {
+	head := appendFrameHead(nil, arrived, l.profiles, 0, 1, 1)
 	frame := appendFrameTail(append(head, l.runs...), len(head), l.definitions)
 	*l = Loose{}
 	return frame

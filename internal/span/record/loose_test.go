@@ -35,7 +35,7 @@ func TestALooseFrameGivesTheSameSpansWithNoDictionary(t *testing.T) {
 	}
 	want, _ := read(loose.AddSpan, frames...)
 	loose.AddProfile(Profile{"a", 1, 10, []byte("one")})
-	got, profiles := read(func(span.TraceID, *span.Span) {}, loose.Frame())
+	got, profiles := read(func(span.TraceID, *span.Span) {}, loose.Frame(0))
 	if len(want) < 200 || !reflect.DeepEqual(got, want) || !reflect.DeepEqual(profiles, []string{"one"}) || loose.Size() != 0 {
 		t.Errorf("%d spans came back as %d others, and the profile as %q", len(want), len(got), profiles)
 	}

@@ -155,7 +155,7 @@ func TestADefinitionIsSentToAReaderOnce(t *testing.T) {
 	}
 	r.read(t, segments[0], 0, 200)
 	second := must(Split(framesOf(framesIn(segments[1])...)))
-	if known, unknown := len(second.Append(nil, PartitionSet{}, r.Have())), len(second.Append(nil, PartitionSet{}, nil)); known > 40 || unknown < 3000 {
+	if known, unknown := len(second.Append(nil, PartitionSet{}, r.Have())), len(second.Append(nil, PartitionSet{}, nil)); known > 48 || unknown < 3000 {
 		t.Errorf("the second segment's definitions take %d bytes for a reader of the first, and %d for a new one", known, unknown)
 	}
 }

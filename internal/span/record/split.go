@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"tracefold/internal/base/codec"
 )
@@ -16,10 +17,11 @@ var sliceFormat = codec.Format{Name: "record slice", Magic: "TFRS", Version: 2}
 // Range is some frames of one segment, sorted by partition. It is immutable.
 type Range struct{ stretches []*stretch }
 
-// stretch is consecutive frames of one generation. It becomes one block of a slice.
+// stretch is consecutive frames of one generation and time of arrival. It becomes one block of a slice.
 type stretch struct {
 	Frames
 	*definitions
+	arrived         int64
 	base            uint32
 	earlier         Frames // the frames that last defined the repeated ones
 	spans, profiles items
@@ -71,12 +73,8 @@ func AppendSlice(dst []byte, frames iter.Seq2[[]byte, error], parts PartitionSet
 func gather(frames iter.Seq2[[]byte, error], parts PartitionSet) (*Range, error) {
 	r := new(Range)
 	for frame, err := range frames {
-		var plain, profiles []byte
 		if err == nil {
-			plain, profiles, err = openFrame(frame)
-		}
-		if err == nil {
-			err = r.add(plain, profiles, parts)
+			err = r.add(frame, parts)
 		}
 		if err != nil {
 			return nil, err
@@ -85,21 +83,31 @@ func gather(frames iter.Seq2[[]byte, error], parts PartitionSet) (*Range, error)
 	return r, nil
 }
 
-// openFrame returns what follows a frame's profiles, as today's version has it, and the profiles.
-func openFrame(frame []byte) (plain, profiles []byte, err error) {
+// openFrame returns a frame's time of arrival, its profiles, and what follows them as today's version has it.
+func openFrame(frame []byte) (arrived int64, profiles, plain []byte, err error) {
 	in := codec.NewReader(frame)
 	version := in.Byte()
 	if (version < 1 || version > frameVersion) && in.Err() == nil {
-		return nil, nil, fmt.Errorf("%w: a frame has version %d and this build reads 1 to %d", codec.ErrVersion, version, frameVersion)
+		return 0, nil, nil, fmt.Errorf("%w: a frame has version %d and this build reads 1 to %d", codec.ErrVersion, version, frameVersion)
 	}
-	profiles = in.Take(int(in.Uint32()))
+	head := uint64(1)
+	if version > 1 {
+		head = in.Uvarint()
+	}
+	if arrived = int64(head>>1) * int64(time.Second); head&1 != 0 {
+		profiles = in.Take(int(in.Uint32()))
+	}
 	if plain, err = in.Take(in.Len()), in.Err(); err == nil && version == 1 {
 		plain, err = translate(plain)
 	}
-	return plain, profiles, err
+	return arrived, profiles, plain, err
 }
 
-func (r *Range) add(plain, profiles []byte, parts PartitionSet) error {
+func (r *Range) add(frame []byte, parts PartitionSet) error {
+	arrived, profiles, plain, err := openFrame(frame)
+	if err != nil {
+		return err
+	}
 	in := codec.NewReader(plain)
 	generation, base, number := in.Uint64(), frameNumber(in), frameNumber(in)
 	spans := in.Take(int(in.Uint32()))
@@ -111,8 +119,8 @@ func (r *Range) add(plain, profiles []byte, parts PartitionSet) error {
 	if n := len(r.stretches); n > 0 {
 		last = r.stretches[n-1]
 	}
-	if last == nil || last.Generation != generation || last.To != number || last.base != base {
-		last = &stretch{Frames: Frames{generation, number, number}, base: base, earlier: Frames{generation, math.MaxUint32, 0}}
+	if last == nil || last.Generation != generation || last.To != number || last.base != base || last.arrived != arrived {
+		last = &stretch{Frames: Frames{generation, number, number}, arrived: arrived, base: base, earlier: Frames{generation, math.MaxUint32, 0}}
 		last.definitions = stagedDefinitions.Get().(*definitions)
 		r.stretches = append(r.stretches, last)
 	}
@@ -164,7 +172,7 @@ func (r *stretch) append(dst []byte, parts PartitionSet, have Have) []byte {
 	for _, f := range append(have, Frames{From: r.base, To: r.From}, r.Frames) {
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(f.From)), uint64(f.To))
 	}
-	dst = r.spans.append(dst, parts)
+	dst = r.spans.append(binary.LittleEndian.AppendUint64(dst, uint64(r.arrived)), parts)
 	dst = r.profiles.append(dst, parts)
 	if !have.covers(r.Frames) {
 		dst = r.appendDefinitions(dst, have)

@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+)
+
+// badClocks returns spans that the oracle expects to count now, each sent with a clock that is off by so much.
+func (o *oracle) badClocks(offs ...time.Duration) (spans []*sentSpan) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, off := range offs {
+		s := spanAt(len(o.spans), time.Now())
+		s.odd = func(out ptrace.Span) {
+			out.SetStartTimestamp(pcommon.NewTimestampFromTime(s.start.Add(off)))
+			out.SetEndTimestamp(pcommon.NewTimestampFromTime(s.end.Add(off)))
+		}
+		spans, o.spans = append(spans, s), append(o.spans, s)
+	}
+	return spans
+}
+
+const year = 365 * 24 * time.Hour
+
+// The spans are acknowledged after the last cut before an outage, so the cut that has them is made much later.
+func TestBadClocksCountAtTheirArrivalAcrossAnOutage(t *testing.T) {
+	outages := map[string]func(*world){
+		"partition":  func(w *world) { w.isolateAll(2 * time.Minute) },
+		"power loss": func(w *world) { crashAll(w.edges...); time.Sleep(2 * time.Minute) },
+	}
+	for name, outage := range outages {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 40, 3, nil, func(w *world) {
+				time.Sleep(time.Until(time.Now().Truncate(w.cfg.Window).Add(3*w.cfg.Window + 4500*time.Millisecond)))
+				w.edges[1].skew.Store(int64(-time.Hour))
+				// The last is no longer too early when the outage ends.
+				if !w.oracle.offer(w.t.Context(), w.edges[1], w.oracle.badClocks(year, -year, 11*time.Minute)) {
+					w.t.Fatal("the spans were refused")
+				}
+				outage(w)
+				w.settle()
+			})
+		})
+	}
+}
