@@ -58,6 +58,8 @@ type Fitter struct {
 	novel   novelty
 	refs    []byte // scratch
 
+	prepared int // how many services PrepareProfiles has passed
+
 	own    *span.Batch   // for AddTrace
 	batch  *span.Batch   // at hand
 	all    []values.Node // for each of its spans

@@ -106,3 +106,13 @@ func (s *Service) decodeProfiles() ([]*stacks.Series, error) {
 	}
 	return stacks.Decode(symbols, data, s.model.usage)
 }
+
+// PrepareProfiles does the seal's work on the profiles of a share of the services, from 0 to 1, and passes over
+// those that earlier calls took. It changes no result. Call it when most of the window's profiles have come.
+func (f *Fitter) PrepareProfiles(share float64) {
+	for all := f.names.Services; float64(f.prepared) < min(share, 1)*float64(len(all)); f.prepared++ {
+		f.atHand = all[f.prepared].Hash
+		f.stacks.Prepare(all[f.prepared].Name)
+	}
+	f.atHand = 0
+}

@@ -47,6 +47,13 @@ func (f *fit) drain(now int64) {
 	f.fitter.Drain(int(min(max(3*left*most, least), most)), func(slot int, data []byte) { f.add(slot).set(data) })
 }
 
+// prepare spreads the work on the window's profiles over most of the grace period. Nearly all have come by then.
+func (f *fit) prepare(now int64) {
+	s := f.cfg.Schedule
+	passed := float64(now-s.End(f.window)) / float64(max(s.Grace, 1))
+	f.fitter.PrepareProfiles((passed - 0.15) / 0.75)
+}
+
 func (f *fit) add(slot int) *chunk {
 	c := &chunk{made: make(chan struct{})}
 	f.chunks[slot] = append(f.chunks[slot], c)

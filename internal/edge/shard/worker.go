@@ -208,6 +208,7 @@ func (w *worker) read(ctx context.Context, act action) {
 	a.passIdle()
 	w.fit.drain(c.Time)
 	w.showChunks()
+	w.fit.prepare(c.Time)
 	w.busy += time.Since(began) - waited
 	if rate := w.node.cfg.Rate; rate > 0 {
 		w.working.rest()

@@ -36,10 +36,10 @@ func (t *Table) Encode(service string, rung int, region Weight) Block {
 	if s == nil {
 		return Block{}
 	}
-	if s.usual != nil && rung == 0 && s.weight.heavyPart(rung, region) == 0 {
-		return *s.usual
+	if s.finished != nil && rung == 0 && s.weight.heavyPart(rung, region) == 0 {
+		return s.finished.Block
 	}
-	return encode(t.weighed(service), rung, s.weight, region)
+	return encode(pruneAll(s.weighed(), rung, s.weight, region), s.weight, region)
 }
 
 type weighedSeries struct {
@@ -48,22 +48,33 @@ type weighedSeries struct {
 }
 
 // weighed returns a service's series, merged and ready for pruning.
-func (t *Table) weighed(service string) (all []weighedSeries) {
-	for key, p := range t.piles(service) {
-		s := p.series(key)
-		all = append(all, weighedSeries{s, s.weigh()})
+func (s *service) weighed() (all []weighedSeries) {
+	var merged []*Series
+	for key, p := range s.sorted() {
+		merged = append(merged, p.series(key))
+	}
+	if merged == nil {
+		merged = s.finished.series()
+	}
+	for _, one := range merged {
+		all = append(all, weighedSeries{one, one.weigh()})
 	}
 	return all
 }
 
-func encode(whole []weighedSeries, rung int, own, region Weight) Block {
-	var all []*Series
-	var names []string
+func pruneAll(whole []weighedSeries, rung int, own, region Weight) (all []*Series) {
 	for _, w := range whole {
 		s := *w.Series
 		s.tree = w.weighed.prune(w.weighed.limits(ladder[rung][own.class(s.Key, rung, region)]))
-		names, _, _ = mergeNames(names, s.names)
 		all = append(all, &s)
+	}
+	return all
+}
+
+func encode(all []*Series, own, region Weight) Block {
+	names := all[0].names
+	for _, s := range all[1:] {
+		names, _, _ = mergeNames(names, s.names)
 	}
 	data := binary.AppendUvarint(nil, uint64(len(all)))
 	w := writers.Get().(*entropy.Writer)

@@ -14,10 +14,12 @@ import (
 type builder struct {
 	profiles, samples, nanos, slack uint64
 
-	byName index
-	names  []string
-	folded []times // by name
-	text   []byte  // holds the last names that were copied; never overwritten
+	byName    index
+	names     []string
+	raw       bool     // the names are as they were sent: not normalized, and perhaps not distinct
+	countedAs []uint32 // by name: the name that it has once normalized
+	folded    []times  // by name
+	text      []byte   // holds the last names that were copied; never overwritten
 
 	byPath   index
 	vertices []vertex // a parent comes before its children; the first is the root
@@ -25,13 +27,16 @@ type builder struct {
 	// Scratch space.
 	path                 []uint64
 	order                []keyed
+	links                []link
 	rank, a, b, c        []uint32
 	plain, packed, spare []byte
 }
 
+type link struct{ parent, fn uint32 }
+
 type vertex struct {
-	parent, fn uint32
-	self, cut  uint64
+	link
+	self, cut uint64
 }
 
 var (
@@ -94,32 +99,39 @@ func (b *builder) release() {
 	}
 	b.byName.reset()
 	clear(b.names)
-	b.names, b.folded, b.text = b.names[:0], b.folded[:0], nil
+	b.names, b.countedAs, b.folded, b.text, b.raw = b.names[:0], b.countedAs[:0], b.folded[:0], nil, false
 	builders.Put(b)
 }
 
 // name returns the number of a name, which it keeps if it is new. There must be room in byName.
-func (b *builder) name(name string) (fn uint32, isNew bool) {
-	if fn = b.byName.add(maphash.String(nameSeed, name)); int(fn) < len(b.names) {
-		return fn, false
+func (b *builder) name(name string) uint32 {
+	fn := b.byName.add(maphash.String(nameSeed, name))
+	if int(fn) == len(b.names) {
+		b.keepName(name)
 	}
-	b.names = append(b.names, name)
-	b.folded = append(b.folded, times{})
-	return fn, true
+	return fn
 }
 
-// copyName is name for text that may change later.
-func (b *builder) copyName(name string) uint32 {
-	fn, isNew := b.name(name)
-	if !isNew {
-		return fn
-	}
+// keepName keeps the name of the next hash in byName.
+func (b *builder) keepName(name string) {
+	b.countedAs, b.names, b.folded = append(b.countedAs, uint32(len(b.names))), append(b.names, name), append(b.folded, times{})
+}
+
+// newName numbers a name without reading it. The builder is then raw.
+func (b *builder) newName(name string) uint32 {
+	fn := uint32(len(b.names))
+	b.byName.hashes = append(b.byName.hashes, maphash.Comparable(nameSeed, fn))
+	b.keepName(name)
+	return fn
+}
+
+// copyText returns a copy of text that may change later.
+func (b *builder) copyText(name string) string {
 	if len(name) > cap(b.text)-len(b.text) {
 		b.text = make([]byte, 0, max(len(name), min(2*cap(b.text), 32<<10), 4<<10))
 	}
 	b.text = append(b.text, name...)
-	b.names[fn] = unsafe.String(unsafe.SliceData(b.text[len(b.text)-len(name):]), len(name))
-	return fn
+	return unsafe.String(unsafe.SliceData(b.text[len(b.text)-len(name):]), len(name))
 }
 
 // places holds the frames of some locations, which have several if calls are inlined.
@@ -163,7 +175,7 @@ func (b *builder) addStack(hash uint64, stack []uint32, all *places, samples, na
 func (b *builder) child(parent, fn uint32, path uint64) uint32 {
 	at := b.byPath.add(path)
 	if int(at) == len(b.vertices) {
-		b.vertices = append(b.vertices, vertex{parent: parent, fn: fn})
+		b.vertices = append(b.vertices, vertex{link: link{parent, fn}})
 	}
 	return at
 }
@@ -177,7 +189,10 @@ func (b *builder) add(s *Series) {
 	b.byName.reserve(len(s.names))
 	b.rank = reuse.Resize(b.rank, len(s.names))
 	for i, name := range s.names {
-		b.rank[i] = b.copyName(name)
+		known := len(b.names)
+		if b.rank[i] = b.name(name); len(b.names) > known {
+			b.names[known] = b.copyText(name)
+		}
 	}
 	b.addFolded(s.folded, b.rank)
 	b.byPath.reserve(len(s.nodes))
@@ -209,6 +224,19 @@ func (b *builder) series(s *Series) *Series { return b.layOut(s, true) }
 
 // unsorted is series with the names in any order, which is enough for pruning and adding.
 func (b *builder) unsorted(s *Series) *Series { return b.layOut(s, false) }
+
+// sorted puts an unsorted series in order, in its own memory.
+func (s *Series) sorted() *Series {
+	b := newBuilder()
+	defer b.release()
+	b.names, b.folded, b.vertices = append(b.names, s.names...), reuse.Extend(append(b.folded, s.folded...), len(s.names)), b.vertices[:0]
+	b.c = s.parents(b.c)
+	for i, n := range s.nodes {
+		b.vertices = append(b.vertices, vertex{link{b.c[i], n.fn}, n.self, n.cut})
+	}
+	s.nodes = b.preorder(s.nodes, b.listNames(&s.tree, true))
+	return s
+}
 
 func (b *builder) layOut(s *Series, sorted bool) *Series {
 	s.Profiles, s.Samples, s.Nanos, s.slack = b.profiles, b.samples, b.nanos, b.slack

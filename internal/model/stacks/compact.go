@@ -1,6 +1,7 @@
 package stacks
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -81,7 +82,8 @@ func (r *record) add(typ string, b *builder) {
 }
 
 func (r *record) finish(end int64) Compacted {
-	return Compacted{bodyFormat.Wrap(make([]byte, 0, len(r.body)+codec.Overhead), r.body), r.service, end}
+	r.draft = bodyFormat.Wrap(r.draft[:0], r.body)
+	return Compacted{bytes.Clone(r.draft), r.service, end}
 }
 
 // ServiceOf returns the service of a Compacted's Body.

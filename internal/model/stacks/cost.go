@@ -61,38 +61,46 @@ const (
 
 // Cost returns what a service would take. It is zero if there are no profiles.
 func (t *Table) Cost(service string) Cost {
-	all := t.weighed(service)
-	if all == nil {
+	s := t.services[service]
+	if s == nil {
 		return Cost{}
 	}
-	c := Cost{Weight: t.services[service].weight}
-	var names []string
-	var used []uint16 // for each of names, a bit for each level that keeps it
-	for _, s := range all {
-		kept := c.addTree(s)
+	if s.finished == nil {
+		all := s.weighed()
+		s.finished = finish(all, pruneAll(all, 0, Weight{}, Weight{bytes: smallRegion + 1}), s.weight)
+	}
+	return s.finished.cost
+}
+
+// finish encodes what rung 0 keeps of a light service, and corrects the estimates for all by how well that compresses.
+func finish(all []weighedSeries, kept []*Series, weight Weight) *finished {
+	usual := &finished{Block: encode(kept, Weight{}, Weight{}), cost: Cost{Weight: weight}}
+	for _, s := range kept {
+		usual.slacks = append(usual.slacks, s.slack)
+	}
+	c := &usual.cost
+	names, used := all[0].names, c.addTree(all[0]) // for each name, a bit for each level that keeps it
+	for _, s := range all[1:] {
+		levels := c.addTree(s)
 		var fromOld, fromNew []uint32
-		names, fromOld, fromNew = mergeNames(names, s.weighed.names)
+		names, fromOld, fromNew = mergeNames(names, s.names)
 		merged := make([]uint16, len(names))
 		for i, to := range fromOld {
 			merged[to] = used[i]
 		}
 		for i, to := range fromNew {
-			merged[to] |= kept[i]
+			merged[to] |= levels[i]
 		}
 		used = merged
 	}
 	c.addNames(names, used)
-	// Most services end up light and at rung 0. So encode that now, keep it, and
-	// correct the estimates by how well this service compresses.
-	usual := encode(all, 0, Weight{}, Weight{bytes: smallRegion + 1})
-	t.services[service].usual = &usual
 	c.bytes.correct(len(usual.Data))
 	c.symbols.correct(len(usual.Symbols))
 	for i := range 2 * Rungs {
 		c.bytes[i/2][i%2] += c.symbols[i/2][i%2]
 	}
 	c.Weight.bytes = c.bytes[0][1]
-	return c
+	return usual
 }
 
 // correct scales estimates by how far the first is from its actual size. Smaller

@@ -57,7 +57,7 @@ func (d *dealer) findSubtrees() {
 		size[w.parent[i]] += size[i]
 	}
 	for i, n := range d.nodes {
-		if w.outermost[i] {
+		if w.own[i] > 0 {
 			d.under[n.fn] = append(d.under[n.fn], span{int32(i), int32(i) + size[i]})
 		}
 	}

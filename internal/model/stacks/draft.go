@@ -3,6 +3,8 @@ package stacks
 import (
 	"encoding/binary"
 	"fmt"
+	"hash/maphash"
+	"slices"
 	"unsafe"
 
 	"tracefold/internal/base/codec"
@@ -10,32 +12,47 @@ import (
 )
 
 // A draft is a series without its key, in the order in which a builder met its names and nodes.
-// Records, piles and partial tables hold drafts, so that only the names that reach a model are ever sorted.
-// journal/profile-drafts.md has the figures.
+// Records and piles hold drafts, so that only the names that reach a model are ever sorted.
+// Its nodes are in columns, so that no branch depends on a node's flags. journal/profile-drafts.md has the figures.
 
-// A node's head in a draft has hasSelf, hasCut and this flag, and then its function.
+// A node's four flags in a draft are hasSelf, hasCut and these.
 const (
-	hasParent     = 4 // other than the node before
-	draftFunction = 3
+	hasParent = 4 // other than the node before
+	hasName   = 8 // that an earlier node has too
 )
+
+// referenceBytes is the width of a node's or name's number, in a draft of so many nodes.
+func referenceBytes(nodes int) uint32 { return 2 + uint32(min(nodes>>16, 1)) }
+
+// nonzero is 1 or 0, without a branch.
+func nonzero(v uint64) uint32 { return uint32((v | -v) >> 63) }
 
 // appendDraft appends the builder's sum, pruned if it is past the limits of a series. It returns the number of nodes too.
 func (b *builder) appendDraft(dst []byte) (_ []byte, nodes int) {
 	if len(b.vertices) > maxNodes || len(b.names) > maxNames {
-		if s := b.unsorted(new(Series)); len(s.nodes) > maxNodes || len(s.names) > maxNames {
+		if s := b.normalized(); len(s.nodes) > maxNodes || len(s.names) > maxNames || b.raw {
 			return appendDraftOf(dst, s.fit(maxNodes, maxNames))
 		}
 	}
+	flags, references, used, timed := b.draftNodes()
 	unit, anyFolded := divisor(0), false
-	for _, v := range b.vertices {
-		unit = unit.with(v.self).with(v.cut)
+	for _, i := range timed {
+		unit = unit.with(b.vertices[i].self).with(b.vertices[i].cut)
 	}
-	for _, f := range b.folded {
-		unit, anyFolded = unit.with(f.self).with(f.total), anyFolded || f != times{}
+	for fn, f := range b.folded {
+		if f == (times{}) {
+			continue
+		}
+		if unit, anyFolded = unit.with(f.self).with(f.total), true; b.rank[fn] == 0 {
+			used = append(used, uint32(fn))
+		}
 	}
 	unit = max(unit, 1)
-	tree, used := b.draftNodes(b.spare[:0], uint64(unit))
-	for _, v := range [...]uint64{b.profiles, b.samples, b.nanos, b.slack, uint64(unit), uint64(len(used))} {
+	var raw uint64
+	if b.raw {
+		raw = 1
+	}
+	for _, v := range [...]uint64{b.profiles, b.samples, b.nanos, b.slack, uint64(unit), uint64(len(b.vertices)), raw, uint64(len(used))} {
 		dst = binary.AppendUvarint(dst, v)
 	}
 	text := b.plain[:0]
@@ -49,42 +66,62 @@ func (b *builder) appendDraft(dst []byte) (_ []byte, nodes int) {
 	for _, fn := range used {
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, b.folded[fn].self/uint64(unit)), b.folded[fn].total/uint64(unit))
 	}
-	b.plain, b.spare = text, tree
-	b.packed = codec.AppendS2(b.packed[:0], text)
-	return append(binary.AppendUvarint(codec.AppendBytes(dst, b.packed), uint64(len(b.vertices))), tree...), len(b.vertices)
-}
-
-// draftNodes appends the vertices, and returns the names that are used, in the order of their first use.
-func (b *builder) draftNodes(dst []byte, unit uint64) (_ []byte, used []uint32) {
-	b.rank = reuse.Zeroed(b.rank, len(b.names))
-	place, used := b.rank, b.a[:0] // by name, its place in used plus one
-	for i, v := range b.vertices {
-		head := min(v.self, 1)*hasSelf | min(v.cut, 1)*hasCut
-		if i > 0 {
-			head |= uint64(place[v.fn])<<draftFunction | uint64(min(uint32(i-1)-v.parent, 1))*hasParent
-			if place[v.fn] == 0 {
-				used = append(used, v.fn)
-				place[v.fn] = uint32(len(used))
+	b.plain, b.packed = text, codec.AppendS2(b.packed[:0], text)
+	dst = codec.AppendBytes(append(codec.AppendBytes(dst, b.packed), flags...), references)
+	for _, i := range timed {
+		for _, nanos := range [...]uint64{b.vertices[i].self, b.vertices[i].cut} {
+			if nanos > 0 {
+				dst = binary.AppendUvarint(dst, nanos/uint64(unit))
 			}
 		}
-		dst = binary.AppendUvarint(dst, head)
-		if head&hasParent != 0 {
-			dst = binary.AppendUvarint(dst, uint64(v.parent))
-		}
-		if v.self > 0 {
-			dst = binary.AppendUvarint(dst, v.self/unit)
-		}
-		if v.cut > 0 {
-			dst = binary.AppendUvarint(dst, v.cut/unit)
-		}
 	}
-	for fn, f := range b.folded {
-		if f != (times{}) && place[fn] == 0 {
-			used = append(used, uint32(fn))
-		}
+	return dst, len(b.vertices)
+}
+
+// normalized returns the sum with its names as they are counted, which pruning needs.
+func (b *builder) normalized() *Series {
+	s := b.unsorted(new(Series))
+	if !b.raw {
+		return s
 	}
-	b.a = used
-	return dst, used
+	for i, name := range s.names {
+		s.names[i] = Normalize(name)
+	}
+	merged := newBuilder()
+	defer merged.release()
+	merged.add(s)
+	return merged.unsorted(s)
+}
+
+// draftNodes returns two columns of a draft, the names that nodes use in the order of their first use, and the
+// vertices that have time. It sets b.rank to each name's place in used plus one.
+func (b *builder) draftNodes() (flags, references []byte, used, timed []uint32) {
+	n, width := len(b.vertices), referenceBytes(len(b.vertices))
+	b.rank, b.a, b.b = reuse.Zeroed(b.rank, len(b.names)), reuse.Resize(b.a, len(b.names)+1), reuse.Resize(b.b, n+1)
+	b.spare = reuse.Resize(b.spare, (n+1)/2+2*n*int(width)+4)
+	flags, references, used, timed = b.spare[:(n+1)/2], b.spare[(n+1)/2:], b.a, b.b
+	clear(flags)
+	var at, names, times uint32
+	for i, v := range b.vertices {
+		f := nonzero(v.self)*hasSelf | nonzero(v.cut)*hasCut
+		timed[times] = uint32(i)
+		times += (f + 3) / 4
+		if i > 0 {
+			place, jumps := b.rank[v.fn], nonzero(uint64(uint32(i-1)-v.parent))
+			known := nonzero(uint64(place))
+			used[names] = v.fn
+			names += 1 - known
+			b.rank[v.fn] = place | names&(known-1)
+			binary.LittleEndian.PutUint32(references[at:], v.parent)
+			at += jumps * width
+			binary.LittleEndian.PutUint32(references[at:], place)
+			at += known * width
+			f |= jumps*hasParent | known*hasName
+		}
+		flags[i/2] |= byte(f << (i & 1 * 4))
+	}
+	clear(references[at : at+4]) // lets the last be read as a word
+	return flags, references[:at+4], used[:names], timed[:times]
 }
 
 func appendDraftOf(dst []byte, s *Series) (_ []byte, nodes int) {
@@ -94,29 +131,42 @@ func appendDraftOf(dst []byte, s *Series) (_ []byte, nodes int) {
 	return b.appendDraft(dst)
 }
 
+// draftHead is what a draft says of itself before its names.
+type draftHead struct {
+	profiles, samples, nanos, slack, unit uint64
+	nodes, names                          int
+	raw                                   bool
+}
+
+func readDraftHead(r *codec.Reader) draftHead {
+	h := draftHead{profiles: r.Uvarint(), samples: r.Uvarint(), nanos: r.Uvarint(), slack: r.Uvarint(), unit: r.Uvarint()}
+	h.nodes, h.raw, h.names = int(min(r.Uvarint(), MaxStacks)), r.Byte() != 0, r.Count()
+	return h
+}
+
 // totalsOf returns a draft's series with all its time pruned. It does not read the tree.
 func totalsOf(draft []byte) (*Series, error) {
 	r := codec.NewReader(draft)
-	s := &Series{Profiles: r.Uvarint(), Samples: r.Uvarint(), Nanos: r.Uvarint()}
-	s.nodes, s.slack = []node{{cut: s.Nanos}}, s.Nanos
-	return s, r.Err()
+	h := readDraftHead(r)
+	return &Series{Profiles: h.profiles, Samples: h.samples, Nanos: h.nanos, tree: tree{nodes: []node{{cut: h.nanos}}, slack: h.nanos}}, r.Err()
 }
 
 // addDraft adds a draft, and keeps nothing of its memory. After an error the builder's sum means nothing.
 func (b *builder) addDraft(draft []byte) error {
 	r := codec.NewReader(draft)
-	profiles, samples, nanos, slack, unit := r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()
-	b.profiles, b.samples, b.nanos, b.slack = b.profiles+profiles, b.samples+samples, b.nanos+nanos, b.slack+slack
-	b.rank = reuse.Resize(b.rank, r.Count())
-	numbers := b.rank // each name's length, and then the builder's number
-	for i := range numbers {
-		numbers[i] = uint32(r.Uvarint())
+	h := readDraftHead(r)
+	b.profiles, b.samples, b.nanos, b.slack = b.profiles+h.profiles, b.samples+h.samples, b.nanos+h.nanos, b.slack+h.slack
+	b.c = reuse.Resize(b.c, h.names+1)
+	ends := b.c // of the names in their text, after a 0
+	ends[0] = 0
+	for i := range h.names {
+		ends[i+1] = min(ends[i]+uint32(min(r.Uvarint(), maxNameBytes)), maxNameBytes+1)
 	}
 	folded := make([]times, r.Count())
 	for i := range folded {
-		folded[i] = times{r.Uvarint() * unit, r.Uvarint() * unit}
+		folded[i] = times{r.Uvarint() * h.unit, r.Uvarint() * h.unit}
 	}
-	packed, count := r.Bytes(), r.Count()
+	packed, flags, references := r.Bytes(), r.Take((h.nodes+1)/2), r.Bytes()
 	if r.Err() != nil {
 		return r.Err()
 	}
@@ -124,77 +174,97 @@ func (b *builder) addDraft(draft []byte) error {
 	if err != nil {
 		return fmt.Errorf("a profile's names: %w", err)
 	}
-	b.plain = text
-	b.byName.reserve(len(numbers))
-	for i, size := range numbers {
-		if int(size) > len(text) {
-			return errBadDraft
-		}
-		numbers[i], text = b.copyName(unsafe.String(unsafe.SliceData(text), size)), text[size:]
-	}
-	if len(folded) > len(numbers) {
+	if b.plain = text; len(text) != int(ends[h.names]) || len(folded) > h.names || h.nodes == 0 {
 		return errBadDraft
 	}
+	numbers := b.addNames(unsafe.String(unsafe.SliceData(text), len(text)), ends, h.raw)
 	b.addFolded(folded, numbers)
-	if sum, ok := b.addNodes(r.Take(r.Len()), count, numbers, unit); !ok || sum != nanos {
+	if !b.addNodes(flags, references, h.nodes, numbers) || b.addTimes(flags, r, h.unit) != h.nanos || r.Len() > 0 {
 		return errBadDraft
 	}
-	return nil
+	return r.Err()
 }
 
 var errBadDraft = fmt.Errorf("%w: a profile's call tree", codec.ErrCorrupt)
 
-// addNodes reads what draftNodes wrote, and returns the nodes' time.
-func (b *builder) addNodes(tree []byte, count int, numbers []uint32, unit uint64) (sum uint64, ok bool) {
-	b.byPath.reserve(count)
-	b.a = reuse.Resize(b.a, count)
-	vertexOf, names := b.a, b.byName.hashes
-	var at uint32
-	var next int
-	var used uint64
-	for i := range vertexOf {
-		var head, v uint64
-		head, next = varint(tree, next)
-		if head&hasParent != 0 {
-			if v, next = varint(tree, next); v >= uint64(i) {
-				return 0, false
-			}
-			at = vertexOf[v]
-		}
-		if i > 0 {
-			place := head >> draftFunction
-			if place == 0 {
-				used++
-				place = used
-			}
-			if place > uint64(len(numbers)) {
-				return 0, false
-			}
-			fn := numbers[place-1]
-			at = b.child(at, fn, extend(b.byPath.hashes[at], names[fn]))
-		}
-		vertexOf[i] = at
-		if head&hasSelf != 0 {
-			v, next = varint(tree, next)
-			b.vertices[at].self += v * unit
-			sum += v * unit
-		}
-		if head&hasCut != 0 {
-			v, next = varint(tree, next)
-			b.vertices[at].cut += v * unit
-			sum += v * unit
+// addNames returns the builder's numbers for a draft's names. A raw name is normalized only the first time that it comes.
+func (b *builder) addNames(text string, ends []uint32, raw bool) []uint32 {
+	b.path, b.rank = reuse.Resize(b.path, len(ends)-1), reuse.Resize(b.rank, len(ends)-1)
+	hashes, numbers, first := b.path, b.rank, len(b.names)
+	for i := range hashes {
+		hashes[i] = maphash.String(nameSeed, text[ends[i]:ends[i+1]])
+	}
+	b.a = b.byName.addAll(hashes, numbers, b.a)
+	for _, i := range b.a {
+		b.keepName(b.copyText(text[ends[i]:ends[i+1]]))
+	}
+	if !raw {
+		return numbers
+	}
+	for fn := first; fn < first+len(b.a); fn++ {
+		if name := Normalize(b.names[fn]); name != b.names[fn] {
+			b.byName.reserve(1)
+			counted := b.name(name)
+			b.countedAs[fn] = counted
 		}
 	}
-	return sum, next == len(tree)
+	for i, fn := range numbers {
+		numbers[i] = b.countedAs[fn]
+	}
+	return numbers
 }
 
-// varint reads a number, and returns where the next starts. That is past the end of b if the number is cut short.
-func varint(b []byte, at int) (v uint64, next int) {
-	for shift := 0; at < len(b); shift += 7 {
-		v |= uint64(b[at]&0x7f) << (shift & 63)
-		if at++; b[at-1] < 0x80 {
-			return v, at
+// addNodes reads what draftNodes wrote, and sets b.b to each node's vertex.
+func (b *builder) addNodes(flags, references []byte, count int, numbers []uint32) bool {
+	b.path, b.links = reuse.Resize(b.path, count), reuse.Resize(b.links, count)
+	paths, links, names, width := b.path, b.links, b.byName.hashes, referenceBytes(count)
+	paths[0] = rootHash
+	mask := uint32(1)<<(8*width) - 1
+	var at, used uint32
+	for i := uint32(1); i < uint32(count); i++ {
+		f := uint32(flags[i/2]) >> (i & 1 * 4)
+		jumps, known := f/hasParent&1, f/hasName&1
+		second := at + jumps*width
+		if int(second)+4 > len(references) {
+			return false
 		}
+		used += 1 - known
+		parent := binary.LittleEndian.Uint32(references[at:])&mask&-jumps | (i-1)&(jumps-1)
+		place := binary.LittleEndian.Uint32(references[second:])&mask&-known | used&(known-1)
+		if at = second + known*width; parent >= i || place-1 >= uint32(len(numbers)) {
+			return false
+		}
+		fn := numbers[place-1]
+		paths[i], links[i] = extend(paths[parent], names[fn]), link{parent, fn}
 	}
-	return 0, len(b) + 1
+	b.b = reuse.Resize(b.b, count)
+	b.a = b.byPath.addAll(paths, b.b, b.a)
+	b.vertices = slices.Grow(b.vertices, len(b.a))
+	for _, i := range b.a {
+		b.vertices = append(b.vertices, vertex{link: link{b.b[links[i].parent], links[i].fn}})
+	}
+	return true
+}
+
+// addTimes reads the times of the nodes in b.b, and returns their sum.
+func (b *builder) addTimes(flags []byte, r *codec.Reader, unit uint64) (sum uint64) {
+	b.a = reuse.Resize(b.a, len(b.b)+1)
+	timed, n := b.a, uint32(0) // each is a vertex and two flags
+	for i, vertex := range b.b {
+		f := uint32(flags[i/2]) >> (i & 1 * 4) & (hasSelf | hasCut)
+		timed[n] = vertex<<2 | f
+		n += (f + 3) / 4
+	}
+	for _, t := range timed[:n] {
+		var self, cut uint64
+		if t&hasSelf != 0 {
+			self = r.Uvarint() * unit
+		}
+		if t&hasCut != 0 {
+			cut = r.Uvarint() * unit
+		}
+		v := &b.vertices[t>>2]
+		v.self, v.cut, sum = v.self+self, v.cut+cut, sum+self+cut
+	}
+	return sum
 }

@@ -1,7 +1,6 @@
 package stacks
 
 import (
-	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -45,7 +44,7 @@ func TestPruningAtTheShardKeepsWhatTheModelWould(t *testing.T) {
 		for rung := range Rungs {
 			got, direct := owner.Encode(service, rung, shard.all), shard.Encode(service, rung, shard.all)
 			checkBlock(t, tally, got, service == "heavy")
-			if !bytes.Equal(got.Data, direct.Data) || !bytes.Equal(got.Symbols, direct.Symbols) || got.Report.Coarsened != direct.Report.Coarsened {
+			if !sameBlock(got, direct) {
 				t.Errorf("%s at rung %d: %+v, and %+v without the shard's pruning", service, rung, got.Report, direct.Report)
 			}
 		}

@@ -48,7 +48,7 @@ func ParseFolded(folded []byte, meta Meta) (Compacted, error) {
 			fn, known := numbers[name]
 			if !known {
 				b.byName.reserve(1)
-				fn, _ = b.name(Normalize(name))
+				fn = b.name(Normalize(name))
 				numbers[name] = fn
 			}
 			frames = append(frames, fn)

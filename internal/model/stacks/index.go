@@ -2,6 +2,7 @@ package stacks
 
 import (
 	"math/bits"
+	"slices"
 
 	"tracefold/internal/base/reuse"
 )
@@ -43,4 +44,26 @@ func (x *index) add(hash uint64) uint32 {
 		*s = uint32(len(x.hashes))
 	}
 	return *s - 1
+}
+
+// addAll sets numbers to those of hashes, and returns the places of the ones that were new, in the memory of fresh.
+// Whether a hash is new takes no branch, since no predictor could know.
+func (x *index) addAll(hashes []uint64, numbers, fresh []uint32) []uint32 {
+	x.reserve(len(hashes))
+	first := uint32(len(x.hashes))
+	known, slots, n := slices.Grow(x.hashes, len(hashes)+1)[:len(x.hashes)+len(hashes)+1], x.slots, first
+	fresh = reuse.Resize(fresh, len(hashes)+1)
+	for i, hash := range hashes {
+		known[n], fresh[n-first] = hash, uint32(i)
+		for at := hash >> 32; ; at++ {
+			s := &slots[at&uint64(len(slots)-1)]
+			isNew := (*s - 1) >> 31
+			if number := *s - 1 + (n+1)&-isNew; known[number] == hash {
+				*s, numbers[i], n = number+1, number, n+isNew
+				break
+			}
+		}
+	}
+	x.hashes = known[:n]
+	return fresh[:n-first]
 }

@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"github.com/google/pprof/profile"
+
+	"tracefold/internal/base/reuse"
 )
 
 // Compact reduces an uncompressed pprof profile. It keeps the CPU and wall
@@ -20,6 +22,7 @@ func Compact(pprof []byte, meta Meta) (Compacted, error) {
 	}
 	p := parsers.Get().(*parser)
 	p.buf, p.builder = pprof, newBuilder()
+	p.raw = true
 	defer p.release()
 	p.split()
 	c := p.columns(meta)
@@ -105,6 +108,7 @@ type parser struct {
 // reusable is a parser's memory that needs no emptying.
 type reusable struct {
 	functionNames []uint32 // the builder's numbers, or unnamed
+	stringNames   []uint32 // by string: the builder's number plus one, or 0
 	places
 	stretches []stretch // by location
 	// Of one sample.
@@ -182,8 +186,7 @@ func (p *parser) splitShort(from uint32) uint32 {
 }
 
 func (p *parser) readFunctions() {
-	p.byName.reserve(len(p.tables[fieldFunction]))
-	p.functionNames = p.functionNames[:0]
+	p.functionNames, p.stringNames = p.functionNames[:0], reuse.Zeroed(p.stringNames, len(p.tables[fieldString]))
 	for i, message := range p.tables[fieldFunction] {
 		if p.err != nil {
 			return
@@ -193,18 +196,35 @@ func (p *parser) readFunctions() {
 			id = p.number(locations[i], 1) // Pyroscope's .NET profiler leaves out the ids, which are those of the locations
 		}
 		p.addID(&p.functions, id)
-		text, fn := p.text(name), uint32(unnamed)
-		if text == "" {
-			text = p.text(p.number(message, 3)) // the system name
-		}
-		if IsAnonymous(text) {
-			text = PlacedName(text, clean(p.text(p.number(message, 4)), maxName), int64(p.number(message, 5)))
-		}
-		if text != "" {
-			fn, _ = p.name(Normalize(text))
-		}
-		p.functionNames = append(p.functionNames, fn)
+		p.functionNames = append(p.functionNames, p.functionName(message, name))
 	}
+}
+
+// functionName knows a name by its place among the strings. The shard normalizes it, once for all of a service's profiles.
+func (p *parser) functionName(message extent, index uint64) uint32 {
+	text := p.text(index)
+	if text == "" {
+		index = p.number(message, 3) // the system name
+		text = p.text(index)
+	}
+	switch {
+	case text == "":
+		return unnamed
+	case IsAnonymous(text):
+		return p.madeName(PlacedName(text, clean(p.text(p.number(message, 4)), maxName), int64(p.number(message, 5))))
+	case p.stringNames[index] != 0:
+	case len(text) > maxName:
+		p.stringNames[index] = 1 + p.newName(clean(text, maxName))
+	default:
+		p.stringNames[index] = 1 + p.newName(text)
+	}
+	return p.stringNames[index] - 1
+}
+
+// madeName numbers a name that is not among the strings.
+func (p *parser) madeName(name string) uint32 {
+	p.byName.reserve(1)
+	return p.name(name)
 }
 
 // firstTwo returns a message's varint fields 1 and 2.
@@ -306,9 +326,7 @@ func (p *parser) readLocation(message extent) {
 	if i, ok := p.mappings.find(fields[2]); ok {
 		m = p.tables[fieldMapping][i]
 	}
-	p.byName.reserve(1)
-	fn, _ := p.name(Normalize(AddressName(fields[3], p.text(p.number(m, 5)), p.number(m, 2), p.number(m, 4))))
-	p.lines = append(p.lines, fn)
+	p.lines = append(p.lines, p.madeName(AddressName(fields[3], p.text(p.number(m, 5)), p.number(m, 2), p.number(m, 4))))
 }
 
 // ids finds the position of a table's entry by its id. Most writers number

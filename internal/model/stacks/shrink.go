@@ -14,6 +14,9 @@ const lightNodes = 1500
 // shrink frees a fifth of the table, by the least harmful means that is enough.
 func (t *Table) shrink() {
 	goal := t.limit * 4 / 5
+	for _, s := range t.services {
+		t.reopen(s)
+	}
 	t.mergePiles(goal, false)
 	if t.bytes > goal {
 		t.mergePiles(goal, true)

@@ -27,6 +27,7 @@ type Table struct {
 	services     map[string]*service
 	bytes, limit int64
 	spare        []byte
+	space        *workspace
 	all          Weight // of all services; its bytes count each one's largest draft
 }
 
@@ -34,8 +35,9 @@ type service struct {
 	piles    map[Key]*pile
 	versions map[Key]int // how many piles each window and type has
 	weight   Weight
-	largest  int    // of the drafts that it has had
-	usual    *Block // at rung 0 if it is light; kept from Cost until the service changes
+	largest  int // of the drafts that it was given
+	// finished is kept until the service changes. If it came by Merge, there are no piles.
+	finished *finished
 }
 
 // pile is one series as drafts that are not merged yet. They take a
@@ -72,50 +74,6 @@ func (t *Table) Add(service string, window int64, body []byte) error {
 	return t.addEntries(service, r, window)
 }
 
-var partialFormat = codec.Format{Name: "partial profile table", Magic: "TFpt", Version: 2}
-
-// smallDrafts is smallRegion in bytes of drafts, which take about half as much again as whole trees in a model.
-const smallDrafts = smallRegion * 3 / 2
-
-// AppendPartial appends what a model can use of a service, for another table's Merge. It appends nothing if there is nothing.
-//
-// All of a service's profiles must have come to this table. One that is light here is then lighter
-// in the region, so what no rung keeps of it is pruned at once, before it is sorted or sent.
-func (t *Table) AppendPartial(dst []byte, service string) []byte {
-	var entries, draft []byte
-	for key, p := range t.piles(service) {
-		if t.all.bytes > smallDrafts && !t.services[service].weight.isHeavy(key, t.all) {
-			s := p.unsorted()
-			w := s.weigh()
-			s.tree = w.prune(w.limits(ladder[0][0]))
-			draft, _ = appendDraftOf(draft[:0], s)
-			entries = appendEntry(entries, key, p.nanos, draft)
-			continue
-		}
-		if len(p.parts) > 1 {
-			t.merge(p)
-		}
-		entries = appendEntry(entries, key, p.nanos, p.parts[0])
-	}
-	if entries == nil {
-		return dst
-	}
-	return partialFormat.Wrap(dst, entries)
-}
-
-// Merge adds what AppendPartial made. Unless the table runs short of memory or
-// a service passes MaxVersions, the order of Add and Merge calls does not matter.
-func (t *Table) Merge(service string, partial []byte) error {
-	if len(partial) == 0 {
-		return nil
-	}
-	entries, err := partialFormat.Unwrap(partial)
-	if err != nil {
-		return err
-	}
-	return t.addEntries(service, codec.NewReader(entries), 0)
-}
-
 func appendEntry(dst []byte, key Key, nanos uint64, part []byte) []byte {
 	return codec.AppendBytes(binary.AppendUvarint(appendKey(dst, key), nanos), part)
 }
@@ -124,7 +82,7 @@ func readEntry(r *codec.Reader) (key Key, nanos uint64, draft []byte) {
 	return readKey(r), r.Uvarint(), r.Bytes()
 }
 
-func (t *Table) addEntries(service string, r *codec.Reader, window int64) error {
+func (t *Table) addEntries(name string, r *codec.Reader, window int64) error {
 	for r.Len() > 0 {
 		key, nanos, part := readEntry(r)
 		if r.Err() != nil {
@@ -138,17 +96,11 @@ func (t *Table) addEntries(service string, r *codec.Reader, window int64) error 
 			part, _ = appendDraftOf(nil, s)
 		}
 		key.Window += window
-		p := t.pile(service, key)
-		p.parts = append(p.parts, bytes.Clone(part))
-		p.bytes += int64(len(part))
-		p.nanos += nanos
-		p.service.weight.count(key, nanos)
+		s := t.service(name)
+		t.reopen(s)
+		s.weight.count(key, nanos)
 		t.all.count(key, nanos)
-		t.note(p, part)
-		t.bytes += int64(len(part))
-		if t.isDue(p) {
-			t.merge(p)
-		}
+		t.put(s, key, nanos, part)
 	}
 	if t.bytes > t.limit {
 		t.shrink()
@@ -156,16 +108,24 @@ func (t *Table) addEntries(service string, r *codec.Reader, window int64) error 
 	return r.Err()
 }
 
-// note keeps t.all.bytes up to date with a pile's new draft.
-func (t *Table) note(p *pile, draft []byte) {
-	if more := len(draft) - p.service.largest; more > 0 {
-		p.service.largest, t.all.bytes = len(draft), t.all.bytes+uint64(more)
+// put adds a copy of a draft to its pile.
+func (t *Table) put(s *service, key Key, nanos uint64, draft []byte) {
+	p := t.pile(s, key)
+	p.parts = append(p.parts, bytes.Clone(draft))
+	p.bytes += int64(len(draft))
+	p.nanos += nanos
+	if more := len(draft) - s.largest; more > 0 {
+		s.largest, t.all.bytes = len(draft), t.all.bytes+uint64(more)
+	}
+	t.bytes += int64(len(draft))
+	if s.finished = nil; t.isDue(p) {
+		t.merge(p)
 	}
 }
 
 // isDue reports whether to merge a pile. Waiting until it has grown by a factor
 // keeps the work linear. A larger factor saves work, and takes spare memory.
-// The few profiles of a service with one or two instances wait for the seal, and are read only once.
+// The few profiles of a service with one or two instances wait for Prepare, and are read only once.
 func (t *Table) isDue(p *pile) bool {
 	factor := int64(2)
 	if t.bytes < t.limit/2 {
@@ -174,14 +134,16 @@ func (t *Table) isDue(p *pile) bool {
 	return len(p.parts) > 12 && p.bytes > factor*int64(len(p.parts[0]))
 }
 
-// pile returns the pile that counts a key, making it if need be.
-func (t *Table) pile(name string, key Key) *pile {
-	s := t.services[name]
-	if s == nil {
-		s = &service{piles: map[Key]*pile{}, versions: map[Key]int{}}
-		t.services[name] = s
+// service returns a service, making it if need be.
+func (t *Table) service(name string) *service {
+	if t.services[name] == nil {
+		t.services[name] = &service{piles: map[Key]*pile{}, versions: map[Key]int{}}
 	}
-	s.usual = nil
+	return t.services[name]
+}
+
+// pile returns the pile that counts a key, making it if need be.
+func (t *Table) pile(s *service, key Key) *pile {
 	unversioned := key.unversioned()
 	if s.piles[key] == nil && s.versions[unversioned] >= MaxVersions {
 		key.Version = OtherVersions
@@ -194,13 +156,9 @@ func (t *Table) pile(name string, key Key) *pile {
 	return s.piles[key]
 }
 
-// piles yields a service's piles in the order of their keys.
-func (t *Table) piles(name string) iter.Seq2[Key, *pile] {
+// sorted yields a service's piles in the order of their keys.
+func (s *service) sorted() iter.Seq2[Key, *pile] {
 	return func(yield func(Key, *pile) bool) {
-		s := t.services[name]
-		if s == nil {
-			return
-		}
 		for _, key := range slices.SortedFunc(maps.Keys(s.piles), Key.compare) {
 			if !yield(key, s.piles[key]) {
 				return
@@ -209,9 +167,17 @@ func (t *Table) piles(name string) iter.Seq2[Key, *pile] {
 	}
 }
 
-// sum returns a builder that has all the parts. The caller must release it.
-func (p *pile) sum() *builder {
+// sum returns a builder that has all the parts, with its names after text while there is room. The caller must release it.
+func (p *pile) sum(text []byte) *builder {
+	var nodes, names int
+	for _, part := range p.parts {
+		h := readDraftHead(codec.NewReader(part))
+		nodes, names = nodes+h.nodes, names+h.names
+	}
 	b := newBuilder()
+	b.text = text
+	b.byPath.reserve(min(nodes, 1<<15))
+	b.byName.reserve(min(names, 1<<13))
 	for _, part := range p.parts {
 		if len(b.vertices) > 2*maxNodes || len(b.names) > 2*maxNames {
 			s := b.unsorted(new(Series)).fit(maxNodes, maxNames)
@@ -225,13 +191,13 @@ func (p *pile) sum() *builder {
 }
 
 func (p *pile) series(key Key) *Series {
-	b := p.sum()
+	b := p.sum(nil)
 	defer b.release()
 	return b.series(&Series{Key: key}).fit(maxNodes, maxNames)
 }
 
 func (p *pile) unsorted() *Series {
-	b := p.sum()
+	b := p.sum(nil)
 	defer b.release()
 	return b.unsorted(new(Series))
 }
@@ -243,7 +209,7 @@ func mustDecode(err error) {
 }
 
 // merge makes one part of a pile's parts.
-func (t *Table) merge(p *pile) { t.store(p, p.sum()) }
+func (t *Table) merge(p *pile) { t.store(p, t.workspace().sum(p)) }
 
 func (t *Table) replace(p *pile, s *Series) {
 	b := newBuilder()
@@ -257,5 +223,5 @@ func (t *Table) store(p *pile, b *builder) {
 	b.release()
 	t.bytes += int64(len(t.spare)) - p.bytes
 	p.parts, p.bytes = [][]byte{bytes.Clone(t.spare)}, int64(len(t.spare))
-	t.note(p, t.spare)
+	p.service.finished = nil
 }

@@ -216,7 +216,7 @@ func FuzzDecode(f *testing.F) {
 }
 
 func FuzzUnpack(f *testing.F) {
-	all := tableOf(f, 1<<20, randomFolded(rand.New(rand.NewPCG(1, 5)), 6, 40, newTally())).weighed("s")
+	all := tableOf(f, 1<<20, randomFolded(rand.New(rand.NewPCG(1, 5)), 6, 40, newTally())).services["s"].weighed()
 	f.Add(new(packer).pack(all[0].fit(20, 5)))
 	draft, _ := appendDraftOf(nil, all[0].fit(20, 5))
 	f.Add(draft)

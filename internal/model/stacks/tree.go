@@ -1,6 +1,11 @@
 package stacks
 
-import "strings"
+import (
+	"math/bits"
+	"strings"
+
+	"tracefold/internal/base/reuse"
+)
 
 // tree is a call tree. All its times are in nanoseconds. A tree is never
 // changed once it is built.
@@ -92,13 +97,14 @@ func mergeNames(a, b []string) (names []string, fromA, fromB []uint32) {
 	return names, fromA, fromB
 }
 
-// parents returns the index of each node's parent. The root's is 0.
-func (t *tree) parents() []int32 {
-	parents := make([]int32, len(t.nodes))
-	path := []int32{0}
-	for i, n := range t.nodes[1:] {
-		parents[i+1] = path[n.depth-1]
-		path = append(path[:n.depth], int32(i+1))
+// parents returns the index of each node's parent, in the memory of dst. The root's is 0.
+func (t *tree) parents(dst []uint32) []uint32 {
+	dst = reuse.Resize(dst, 2*len(t.nodes))
+	parents, path := dst[:len(t.nodes)], dst[len(t.nodes):] // path is by depth
+	parents[0], path[0] = 0, 0
+	for i := 1; i < len(t.nodes); i++ {
+		depth := t.nodes[i].depth
+		parents[i], path[depth] = path[depth-1], uint32(i)
 	}
 	return parents
 }
@@ -106,78 +112,92 @@ func (t *tree) parents() []int32 {
 // weighed is a tree with what pruning needs to know of each node.
 type weighed struct {
 	*tree
-	parent    []int32
-	total     []uint64 // of the node's subtree
-	outermost []bool   // no ancestor has the same function
+	parent []uint32
+	total  []uint64 // of the node's subtree
+	own    []uint64 // total, or 0 if an ancestor has the same function
+	// Scratch space.
+	a, b, c []uint32
+	times   []times
 }
 
-func (t *tree) weigh() *weighed {
-	w := &weighed{t, t.parents(), make([]uint64, len(t.nodes)), make([]bool, len(t.nodes))}
-	for i := len(t.nodes) - 1; i > 0; i-- {
-		w.total[i] += t.nodes[i].self + t.nodes[i].cut
-		w.total[w.parent[i]] += w.total[i]
+func (t *tree) weigh() *weighed { return new(weighed).weigh(t) }
+
+// weigh makes w that of t, in the memory that it has.
+func (w *weighed) weigh(t *tree) *weighed {
+	n := len(t.nodes)
+	w.tree, w.parent, w.total, w.own = t, t.parents(w.parent), reuse.Zeroed(w.total, n), reuse.Resize(w.own, n)
+	w.a, w.b = reuse.Zeroed(w.a, n), reuse.Zeroed(w.b, len(t.names))
+	total, below, covered := w.total, w.a, w.b // covered is by name: the last node under one that has it
+	for i := n - 1; i > 0; i-- {
+		parent := w.parent[i]
+		total[i] += t.nodes[i].self + t.nodes[i].cut
+		total[parent] += total[i]
+		below[parent] += below[i] + 1
 	}
-	w.total[0] += t.nodes[0].self + t.nodes[0].cut
-	onPath := make([]bool, len(t.names))
-	for i := 1; i < len(t.nodes); i++ {
-		for left := int32(i - 1); left != w.parent[i]; left = w.parent[left] {
-			if w.outermost[left] {
-				onPath[t.nodes[left].fn] = false
-			}
-		}
-		fn := t.nodes[i].fn
-		w.outermost[i], onPath[fn] = !onPath[fn], true
+	total[0] += t.nodes[0].self + t.nodes[0].cut
+	for i := 1; i < n; i++ {
+		last := &covered[t.nodes[i].fn]
+		w.own[i] = total[i] & -under(uint64(*last), uint64(i))
+		*last = max(*last, uint32(i)+below[i])
 	}
 	return w
 }
 
+// under is 1 if a < b and else 0, without a branch.
+func under(a, b uint64) uint64 {
+	_, borrow := bits.Sub64(a, b, 0)
+	return borrow
+}
+
 // timesUnder returns each function's time in folded branches and in the nodes
-// whose subtree weighs less than limit.
+// whose subtree weighs less than limit. The result is valid until the next call.
 func (w *weighed) timesUnder(limit uint64) []times {
-	out := make([]times, len(w.names))
-	copy(out, w.folded)
+	w.times = reuse.Zeroed(w.times, len(w.names))
+	copy(w.times, w.folded)
 	for i := 1; i < len(w.nodes); i++ {
-		if n := w.nodes[i]; w.total[i] < limit {
-			out[n.fn].self += n.self
-			if w.outermost[i] {
-				out[n.fn].total += w.total[i]
-			}
-		}
+		t, counts := &w.times[w.nodes[i].fn], -under(w.total[i], limit)
+		t.self += w.nodes[i].self & counts
+		t.total += w.own[i] & counts
 	}
-	return out
+	return w.times
 }
 
 // prune folds each branch that weighs less than minNode into its parent. Then
 // it forgets each function that has no node left and less than minFunction.
 func (w *weighed) prune(minNode, minFunction uint64) tree {
-	out := tree{nodes: []node{w.nodes[0]}}
-	moved := make([]int32, len(w.nodes)) // each node's new index, or -1
-	inTree := make([]bool, len(w.names))
+	w.a, w.b, w.c = reuse.Resize(w.a, len(w.nodes)+1), reuse.Zeroed(w.b, len(w.names)), reuse.Resize(w.c, len(w.names)+1)
+	nodes, n := w.a, uint64(1) // those that stay
+	nodes[0] = 0
 	for i := 1; i < len(w.nodes); i++ {
-		moved[i] = -1
-		switch parent := moved[w.parent[i]]; {
-		case parent < 0:
-		case w.total[i] < minNode:
-			out.nodes[parent].cut += w.total[i]
-		default:
-			moved[i], inTree[w.nodes[i].fn] = int32(len(out.nodes)), true
-			out.nodes = append(out.nodes, w.nodes[i])
+		nodes[n] = uint32(i)
+		n += 1 - under(w.total[i], minNode)
+	}
+	out, index := tree{nodes: make([]node, n)}, w.b
+	path := []uint32{0} // by depth, in out
+	for to, from := range nodes[:n] {
+		// All that a node had below it is cut, but for the children that stay.
+		v := w.nodes[from]
+		v.cut = w.total[from] - v.self
+		if out.nodes[to] = v; to > 0 {
+			out.nodes[path[v.depth-1]].cut -= w.total[from]
+			path, index[v.fn] = append(path[:v.depth], uint32(to)), 1
 		}
 	}
-	index := make([]uint32, len(w.names))
+	folded, names := w.timesUnder(minNode), w.c
 	var forgotten uint64
-	for fn, f := range w.timesUnder(minNode) {
-		if !inTree[fn] && f.total < max(minFunction, 1) {
-			forgotten = max(forgotten, f.total)
-			continue
-		}
-		index[fn] = uint32(len(out.names))
-		out.names, out.folded = append(out.names, w.names[fn]), append(out.folded, f)
+	n = 0
+	for fn, f := range folded {
+		forget := under(f.total, max(minFunction, 1)) &^ uint64(index[fn])
+		forgotten, names[n], index[fn] = max(forgotten, f.total&-forget), uint32(fn), uint32(n)
+		n += 1 - forget
+	}
+	out.names, out.folded, out.slack = make([]string, n), make([]times, n), w.slack+forgotten
+	for to, fn := range names[:n] {
+		out.names[to], out.folded[to] = w.names[fn], folded[fn]
 	}
 	for i := 1; i < len(out.nodes); i++ {
 		out.nodes[i].fn = index[out.nodes[i].fn]
 	}
-	out.slack = w.slack + forgotten
 	return out
 }
 

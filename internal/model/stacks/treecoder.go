@@ -81,7 +81,7 @@ func writeTree(w *entropy.Writer, t *tree, unit uint64, names []string) {
 		}
 	}
 	children := make([]int, len(t.nodes))
-	for _, parent := range t.parents()[1:] {
+	for _, parent := range t.parents(nil)[1:] {
 		children[parent]++
 	}
 	root := uint32(len(t.names))
