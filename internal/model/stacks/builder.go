@@ -18,7 +18,7 @@ type builder struct {
 	names     []string
 	raw       bool     // the names are as they were sent: not normalized, and perhaps not distinct
 	countedAs []uint32 // by name: the name that it has once normalized
-	folded    []times  // by name
+	folded    []times  // by name, as far as any has some
 	text      []byte   // holds the last names that were copied; never overwritten
 
 	byPath   index
@@ -107,21 +107,8 @@ func (b *builder) release() {
 func (b *builder) name(name string) uint32 {
 	fn := b.byName.add(maphash.String(nameSeed, name))
 	if int(fn) == len(b.names) {
-		b.keepName(name)
+		b.names = append(b.names, name)
 	}
-	return fn
-}
-
-// keepName keeps the name of the next hash in byName.
-func (b *builder) keepName(name string) {
-	b.countedAs, b.names, b.folded = append(b.countedAs, uint32(len(b.names))), append(b.names, name), append(b.folded, times{})
-}
-
-// newName numbers a name without reading it. The builder is then raw.
-func (b *builder) newName(name string) uint32 {
-	fn := uint32(len(b.names))
-	b.byName.hashes = append(b.byName.hashes, maphash.Comparable(nameSeed, fn))
-	b.keepName(name)
 	return fn
 }
 
@@ -212,6 +199,9 @@ func (b *builder) add(s *Series) {
 }
 
 func (b *builder) addFolded(folded []times, numbers []uint32) {
+	if len(folded) > 0 {
+		b.folded = reuse.Extend(b.folded, len(b.names))
+	}
 	for i, f := range folded {
 		sum := &b.folded[numbers[i]]
 		sum.self += f.self
@@ -229,7 +219,7 @@ func (b *builder) unsorted(s *Series) *Series { return b.layOut(s, false) }
 func (s *Series) sorted() *Series {
 	b := newBuilder()
 	defer b.release()
-	b.names, b.folded, b.vertices = append(b.names, s.names...), reuse.Extend(append(b.folded, s.folded...), len(s.names)), b.vertices[:0]
+	b.names, b.folded, b.vertices = append(b.names, s.names...), append(b.folded, s.folded...), b.vertices[:0]
 	b.c = s.parents(b.c)
 	for i, n := range s.nodes {
 		b.vertices = append(b.vertices, vertex{link{b.c[i], n.fn}, n.self, n.cut})
@@ -253,12 +243,17 @@ func (b *builder) listNames(t *tree, sorted bool) (before []uint32) {
 	for _, v := range b.vertices[1:] {
 		uses[v.fn]++
 	}
-	b.order = b.order[:0]
-	for fn, n := range uses {
-		if folded := b.folded[fn] != (times{}); n > 0 || folded {
-			b.order = append(b.order, keyed{item: uint32(fn)})
-			anyFolded = anyFolded || folded
+	b.order = reuse.Resize(b.order, len(uses)+1)
+	n := uint32(0)
+	for fn, count := range uses {
+		if fn < len(b.folded) && b.folded[fn] != (times{}) {
+			count, anyFolded = 1, true
 		}
+		b.order[n].item = uint32(fn)
+		n += nonzero(uint64(count))
+	}
+	if b.order = b.order[:n]; anyFolded {
+		b.folded = reuse.Extend(b.folded, len(b.names))
 	}
 	if sorted {
 		sortByName(b.order, b.names, 0)

@@ -59,7 +59,9 @@ func (b *builder) appendDraft(dst []byte) (_ []byte, nodes int) {
 	for _, fn := range used {
 		dst, text = binary.AppendUvarint(dst, uint64(len(b.names[fn]))), append(text, b.names[fn]...)
 	}
-	if !anyFolded {
+	if anyFolded {
+		b.folded = reuse.Extend(b.folded, len(b.names))
+	} else {
 		used = nil
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(used)))
@@ -196,17 +198,20 @@ func (b *builder) addNames(text string, ends []uint32, raw bool) []uint32 {
 	}
 	b.a = b.byName.addAll(hashes, numbers, b.a)
 	for _, i := range b.a {
-		b.keepName(b.copyText(text[ends[i]:ends[i+1]]))
+		b.names = append(b.names, b.copyText(text[ends[i]:ends[i+1]]))
 	}
 	if !raw {
 		return numbers
 	}
-	for fn := first; fn < first+len(b.a); fn++ {
-		if name := Normalize(b.names[fn]); name != b.names[fn] {
-			b.byName.reserve(1)
-			counted := b.name(name)
-			b.countedAs[fn] = counted
+	for fn := len(b.countedAs); fn < len(b.names); fn++ {
+		counted := uint32(fn)
+		if first <= fn && fn < first+len(b.a) {
+			if name := Normalize(b.names[fn]); name != b.names[fn] {
+				b.byName.reserve(1)
+				counted = b.name(name)
+			}
 		}
+		b.countedAs = append(b.countedAs, counted)
 	}
 	for i, fn := range numbers {
 		numbers[i] = b.countedAs[fn]

@@ -75,7 +75,8 @@ func TestAProfilePastTheLimitsIsNormalizedBeforeItIsPruned(t *testing.T) {
 	defer b.release()
 	b.raw = true
 	for i := range maxNames + 10 {
-		frames := []uint32{b.newName(fmt.Sprintf("$Proxy%d", i))}
+		b.byName.reserve(1)
+		frames := []uint32{b.name(fmt.Sprintf("$Proxy%d", i))}
 		must(0, b.addStack(b.stretchOf(frames).hash, []uint32{0}, &places{frames, []uint32{0, 1}}, 1, 1e7))
 	}
 	var rec record

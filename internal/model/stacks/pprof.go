@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"math/rand/v2"
 	"sync"
 	"unsafe"
 
@@ -108,7 +109,7 @@ type parser struct {
 // reusable is a parser's memory that needs no emptying.
 type reusable struct {
 	functionNames []uint32 // the builder's numbers, or unnamed
-	stringNames   []uint32 // by string: the builder's number plus one, or 0
+	stringHashes  []uint64 // random: they stand for a profile's strings, by place
 	places
 	stretches []stretch // by location
 	// Of one sample.
@@ -185,40 +186,53 @@ func (p *parser) splitShort(from uint32) uint32 {
 	return uint32(at)
 }
 
+// readFunctions numbers a name by its place among the strings, and does not read it.
+// The shard normalizes it, once for all of a service's profiles.
 func (p *parser) readFunctions() {
-	p.functionNames, p.stringNames = p.functionNames[:0], reuse.Zeroed(p.stringNames, len(p.tables[fieldString]))
-	for i, message := range p.tables[fieldFunction] {
+	texts, functions := p.tables[fieldString], p.tables[fieldFunction]
+	for len(p.stringHashes) < len(texts) {
+		p.stringHashes = append(p.stringHashes, rand.Uint64())
+	}
+	p.names, p.byName.hashes = reuse.Resize(p.names, len(texts)), append(p.byName.hashes, p.stringHashes[:len(texts)]...)
+	p.functionNames = reuse.Resize(p.functionNames, len(functions))
+	for i, message := range functions {
+		word := p.word(message.from)
+		id, n := shortField(word, 1<<3)
+		name, m := shortField(word>>(8*n&63), 2<<3)
+		if id == 0 || name == 0 || n+m > message.to-message.from {
+			id, name = p.number(message, 1), p.number(message, 2)
+		}
+		if locations := p.tables[fieldLocation]; id == 0 && len(locations) == len(functions) {
+			id = p.number(locations[i], 1) // Pyroscope's .NET profiler leaves out the ids, which are those of the locations
+		}
+		if !p.functions.next(id) {
+			p.addID(&p.functions, id)
+		}
+		if text := p.text(name); text != "" && len(text) <= maxName && !IsAnonymous(text) {
+			p.names[name], p.functionNames[i] = text, uint32(name)
+		} else {
+			p.functionNames[i] = p.unusualName(message, name)
+		}
 		if p.err != nil {
 			return
 		}
-		id, name := p.firstTwo(message)
-		if locations := p.tables[fieldLocation]; id == 0 && len(locations) == len(p.tables[fieldFunction]) {
-			id = p.number(locations[i], 1) // Pyroscope's .NET profiler leaves out the ids, which are those of the locations
-		}
-		p.addID(&p.functions, id)
-		p.functionNames = append(p.functionNames, p.functionName(message, name))
 	}
 }
 
-// functionName knows a name by its place among the strings. The shard normalizes it, once for all of a service's profiles.
-func (p *parser) functionName(message extent, index uint64) uint32 {
-	text := p.text(index)
-	if text == "" {
-		index = p.number(message, 3) // the system name
-		text = p.text(index)
+func (p *parser) unusualName(function extent, name uint64) uint32 {
+	if p.text(name) == "" {
+		name = p.number(function, 3) // the system name
 	}
+	text := p.text(name)
 	switch {
 	case text == "":
 		return unnamed
 	case IsAnonymous(text):
-		return p.madeName(PlacedName(text, clean(p.text(p.number(message, 4)), maxName), int64(p.number(message, 5))))
-	case p.stringNames[index] != 0:
-	case len(text) > maxName:
-		p.stringNames[index] = 1 + p.newName(clean(text, maxName))
-	default:
-		p.stringNames[index] = 1 + p.newName(text)
+		return p.madeName(PlacedName(text, clean(p.text(p.number(function, 4)), maxName), int64(p.number(function, 5))))
+	case p.names[name] == "":
+		p.names[name] = clean(text, maxName)
 	}
-	return p.stringNames[index] - 1
+	return uint32(name)
 }
 
 // madeName numbers a name that is not among the strings.
@@ -227,78 +241,63 @@ func (p *parser) madeName(name string) uint32 {
 	return p.name(name)
 }
 
-// firstTwo returns a message's varint fields 1 and 2.
-func (p *parser) firstTwo(message extent) (first, second uint64) {
-	word := p.word(message.from)
-	id, n := shortField(word, 1<<3)
-	if name, m := shortField(word>>(8*n&63), 2<<3); id != 0 && name != 0 && n+m <= message.to-message.from {
-		return id, name
-	}
-	for at := message.from; at < message.to && (first == 0 || second == 0); {
-		tag, value, next := p.field(at, message.to)
-		at = next
-		switch tag {
-		case 1 << 3:
-			first = value
-		case 2 << 3:
-			second = value
-		}
-	}
-	return first, second
-}
-
 // readLocations resolves each location to the names of its frames.
 func (p *parser) readLocations() {
 	for _, message := range p.tables[fieldMapping] {
 		p.addID(&p.mappings, p.number(message, 1))
 	}
-	p.lines, p.ends, p.stretches = p.lines[:0], append(p.ends[:0], 0), p.stretches[:0]
-	for _, message := range p.tables[fieldLocation] {
-		if p.err != nil {
-			return
-		}
-		from := len(p.lines)
-		if !p.readUsualLocation(message) {
-			p.readLocation(message)
-		}
-		p.ends, p.stretches = append(p.ends, uint32(len(p.lines))), append(p.stretches, p.stretchOf(p.lines[from:]))
+	locations := p.tables[fieldLocation]
+	p.lines, p.ends, p.stretches = p.lines[:0], reuse.Resize(p.ends, len(locations)+1), reuse.Resize(p.stretches, len(locations))
+	p.ends[0] = 0
+	for i := p.readUsualLocations(0); i < len(locations) && p.err == nil; i = p.readUsualLocations(i + 1) {
+		p.readLocation(locations[i])
+		p.ends[i+1], p.stretches[i] = uint32(len(p.lines)), p.stretchOf(p.lines[p.ends[i]:])
 	}
 }
 
-// readUsualLocation reads a location that has small ids, a name for each line, and its fields in the
-// order in which writers put them. If it is any other, it changes nothing and returns false.
-func (p *parser) readUsualLocation(message extent) bool {
-	id, n := shortField(p.word(message.from), 1<<3)
-	at, lines := message.from+n, p.lines
-	if mapping, n := shortField(p.word(at), 2<<3); mapping != 0 {
-		at += n
+// readUsualLocations reads locations from the i-th, and returns the first that it cannot. A usual one has small
+// ids, a name for each line, and its fields in the order in which writers put them.
+func (p *parser) readUsualLocations(i int) int {
+	if p.err != nil {
+		return i
 	}
-	if word := p.word(at); byte(word) == 3<<3 { // the address
-		ends := ^word & 0x8080808080808000
-		if ends == 0 {
-			return false
-		}
-		at += 1 + uint32(bits.TrailingZeros64(ends))/8
-	}
-	for at < message.to {
+	locations, functions, hashes := p.tables[fieldLocation], p.functionNames[:p.functions.inOrder], p.byName.hashes
+	for ; i < len(locations); i++ {
+		at, end, lines, frames := locations[i].from, locations[i].to, p.lines, noFrames
 		word := p.word(at)
-		if uint16(word)&0x80ff == 2<<3 { // Go puts the mapping last
+		id, n := shortField(word, 1<<3)
+		if at += n; uint16(word>>(8*n&63))&0x80ff == 2<<3 { // the mapping
 			at += 2
-			continue
 		}
-		size := uint32(byte(word >> 8))
-		function, n := shortField(word>>16, 1<<3)
-		if uint16(word)&0x80ff != 4<<3|sized || n > size || function-1 >= uint64(p.functions.inOrder) || p.functionNames[function-1] == unnamed {
-			return false
+		if word = p.word(at); byte(word) == 3<<3 { // the address
+			ends := ^word & 0x8080808080808000
+			if ends == 0 {
+				return i
+			}
+			at += 1 + uint32(bits.TrailingZeros64(ends))/8
 		}
-		at, lines = at+2+size, append(lines, p.functionNames[function-1])
+		for at < end {
+			if word = p.word(at); uint16(word)&0x80ff == 2<<3 { // Go puts the mapping last
+				at += 2
+				continue
+			}
+			size := uint32(byte(word >> 8))
+			function, n := shortField(word>>16, 1<<3)
+			if uint16(word)&0x80ff != 4<<3|sized || n > size || function-1 >= uint64(len(functions)) || functions[function-1] == unnamed {
+				return i
+			}
+			fn := functions[function-1]
+			at, lines, frames = at+2+size, append(lines, fn), frames.calledBy(stretch{hashes[fn], base, 1})
+		}
+		if at != end || frames.frames == 0 || id == 0 {
+			return i
+		}
+		if !p.locations.next(id) {
+			p.addID(&p.locations, id)
+		}
+		p.lines, p.ends[i+1], p.stretches[i] = lines, uint32(len(lines)), frames
 	}
-	if id == 0 || at != message.to || len(lines) == len(p.lines) {
-		return false
-	}
-	p.lines = lines
-	p.addID(&p.locations, id)
-	return true
+	return i
 }
 
 func (p *parser) readLocation(message extent) {
@@ -336,11 +335,20 @@ type ids struct {
 	others     map[uint64]int
 }
 
+// next adds an id if it goes on with 1, 2, 3...
+func (x *ids) next(id uint64) bool {
+	if x.n != x.inOrder || id != uint64(x.n+1) {
+		return false
+	}
+	x.n, x.inOrder = x.n+1, x.n+1
+	return true
+}
+
 func (p *parser) addID(x *ids, id uint64) {
-	if x.n++; x.n == x.inOrder+1 && id == uint64(x.n) {
-		x.inOrder++
+	if x.next(id) {
 		return
 	}
+	x.n++
 	if _, taken := x.find(id); taken {
 		p.malformed("two entries of one table have the same id")
 	}
