@@ -1,6 +1,7 @@
 package model
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -38,6 +39,7 @@ type assembler struct {
 	outlines  []*group.Outline
 	pieces    uint32
 	links     stitch.Links
+	reserve   reserveWriter
 	flat      flat.Table
 	spans     map[int64]uint64
 }
@@ -53,10 +55,9 @@ func Assemble(cfg Config, bodies [][]byte) (file, reserve []byte, _ error) {
 	if err := a.read(bodies); err != nil {
 		return nil, nil, fmt.Errorf("assemble a model: %w", err)
 	}
-	withheld := a.links.Withhold()
 	err := background.All(
 		func() error { return Guard(func() error { file = a.encode(); return nil }) },
-		func() error { return Guard(func() error { reserve = encodeReserve(withheld); return nil }) })
+		func() error { return Guard(func() error { reserve = a.reserve.file(); return nil }) })
 	return file, reserve, err
 }
 
@@ -163,6 +164,7 @@ func (a *assembler) readTrees(b *body) {
 		}
 		a.chunks = append(a.chunks, chunkBody{groups, b.Bytes()})
 	}
+	a.reserve.add(readWithheld(b.Reader), first)
 	a.links.Merge(b.Reader, first)
 	a.flat.Merge(b.Reader, rows)
 	for range b.Count() {
@@ -209,7 +211,7 @@ func (a *assembler) file(outlines, links []byte) []byte {
 		}
 	}
 	blobs[0], blobs[1] = header(fileFormat, index), index
-	return slices.Concat(blobs...)
+	return bytes.Join(blobs, nil)
 }
 
 // digest gathers what the summary says.

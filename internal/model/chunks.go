@@ -73,8 +73,7 @@ func (f *Fitter) chunk(slot int, slow, totals []byte) []byte {
 	}
 	refs = append(refs, 0)
 	f.refs, f.fresh[slot] = refs, f.fresh[slot][:0]
-	counts, trees := f.logs[slot].Take()
-	parts := [][]byte{slow, refs, counts, trees, totals}
+	parts := slices.Concat([][]byte{slow, refs}, f.logs[slot].Take(), [][]byte{totals})
 
 	var values [][]byte
 	if slot < Ranges {

@@ -90,10 +90,10 @@ func LinkBudget(bitsPerSecond int64, window time.Duration) Budget {
 }
 
 var (
-	partFormat  = codec.Format{Name: "partial model", Magic: "TFMP", Version: 3}
+	partFormat  = codec.Format{Name: "partial model", Magic: "TFMP", Version: 4}
 	offerFormat = codec.Format{Name: "model offer", Magic: "TFMO", Version: 2}
 	planFormat  = codec.Format{Name: "model plan", Magic: "TFML", Version: 2}
-	bodyFormat  = codec.Format{Name: "model body", Magic: "TFMB", Version: 3}
+	bodyFormat  = codec.Format{Name: "model body", Magic: "TFMB", Version: 4}
 	fileFormat  = codec.Format{Name: "model", Magic: "TFMD", Version: 3, Oldest: 2}
 )
 

@@ -22,22 +22,25 @@ func (f *Fitter) Doubt(id span.TraceID) {
 // doubted is the key that stands for every span of a trace.
 func doubted(trace uint64) stitch.Key { return stitch.Key(^trace) }
 
-// anchor marks the spans whose children may be in another piece: those that a
-// fragment waits for, and those that may have called another region.
-func (f *Fitter) anchor(trace uint64, spans []span.Skeleton) {
-	wanted := f.memory.Wanted(trace)
+// anchor finds the spans of a piece whose children may be in another: those that a fragment waits
+// for, and those that may have called another region. wanted is whether any waited for the trace.
+func (f *Fitter) anchor(trace uint64, wanted bool, spans []span.Skeleton, piece []int32) {
+	f.anchors = f.anchors[:0]
 	all := wanted && f.memory.Wanted(uint64(doubted(trace)))
-	for i := range spans {
+	for at, i := range piece {
 		s, r := &spans[i], &f.records[i]
-		if calls := f.cfg.CrossRegion && caller(s) && f.unanswered(spans, int32(i)) && f.callsOut(s); (calls || wanted) && !f.linker.Shadowed[int32(i)] {
-			r.Key, r.Stamp = stitch.KeyOf(trace, s.ID), stitch.AnchorStamp(s.Kind, s.Start, s.End)
-			waited := wanted && (all || f.memory.Wanted(uint64(r.Key)))
-			if r.Anchored = calls || waited; !waited && f.cfg.Withhold {
-				r.Key |= stitch.Withheld
+		if calls := f.cfg.CrossRegion && caller(s) && f.unanswered(spans, i) && f.callsOut(s); (calls || wanted) && !f.linker.Shadowed[i] {
+			key := stitch.KeyOf(trace, s.ID)
+			waited := wanted && (all || f.memory.Wanted(uint64(key)))
+			if !waited && f.cfg.Withhold {
+				key |= stitch.Withheld
+			}
+			if r.Anchored = calls || waited; r.Anchored {
+				f.anchors = append(f.anchors, stitch.End{Key: key, Stamp: stitch.AnchorStamp(s.Kind, s.Start, s.End), Node: uint32(at)})
 			}
 		}
 		if p := f.linker.Parent[i]; p >= 0 && called(s) && (!caller(&spans[p]) || f.records[p].Size > r.Size+1 || f.linker.Shadowed[p]) {
-			f.mark(int32(i), markKeyless)
+			f.mark(i, markKeyless)
 		}
 	}
 }
@@ -130,12 +133,11 @@ func (f *Fitter) head(trace uint64, s *span.Skeleton, i int32, claims map[uint32
 // remember keeps a piece's span ids, for children that come late.
 func (f *Fitter) remember(trace uint64, spans []span.Skeleton, head *tree.Head, piece []int32) {
 	top := piece[0]
-	linked := head.Fragment || len(head.Fosters) > 0
+	linked := head.Fragment || len(head.Anchors) > 0
 	f.words = reuse.Resize(f.words, len(piece))
 	f.places[top] = 0
 	for _, i := range piece {
 		f.words[f.places[i]] = stitch.Word(spans[i].ID, f.records[i].Anchored || f.linker.Shadowed[i])
-		linked = linked || f.records[i].Anchored
 		children, next := f.linker.Children(i), f.places[i]+1
 		if len(children) > 1 {
 			slices.SortFunc(children, func(a, b int32) int {

@@ -75,6 +75,7 @@ type Fitter struct {
 	hashes    []shapeHashes
 	places    []int32
 	words     []uint32
+	anchors   []stitch.End // of the piece at hand
 	nodes     []values.Node
 }
 
@@ -244,17 +245,18 @@ func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (notable Notable) {
 	f.measure(spans)
 	f.hide(spans)
 	f.values.Add(f.batch, trace, spans, f.nodes)
-	f.anchor(trace, spans)
-	claims := f.recall(trace, spans)
+	wanted, claims := f.memory.Wanted(trace), f.recall(trace, spans)
 	host, fosters := f.fosters(trace, spans, claims)
 	for rest := f.linker.Order; len(rest) > 0; {
 		top := rest[0]
 		piece := rest[:f.records[top].Size]
 		rest = rest[len(piece):]
 		head := f.head(trace, &spans[top], top, claims)
-		if top == host {
-			head.Fosters, head.Stamp = fosters, stitch.FragmentStamp(spans[top].Kind, spans[top].Start)
+		f.anchor(trace, wanted, spans, piece)
+		for i := 0; top == host && i < len(fosters); i++ {
+			f.anchors = append(f.anchors, stitch.End{Key: fosters[i], Stamp: stitch.FragmentStamp(spans[top].Kind, spans[top].Start)})
 		}
+		head.Anchors = f.anchors
 		entry := f.entry(top)
 		f.tops = f.tops.Add(hist.Round(hist.FineScale).Index(f.records[top].Bucket), 1)
 		reasons := f.judge(entry, piece)
@@ -314,6 +316,7 @@ func (f *Fitter) hide(spans []span.Skeleton) {
 		whole := tree.View{From: s.Start, To: s.Start + s.Duration()}
 		f.views[i] = whole
 		if p := f.linker.Parent[i]; p >= 0 {
+			f.records[i].Depth = f.records[p].Depth + 1
 			if f.timings[i].Place.Outlasts() {
 				f.timings[i].Outlast(spans, f.linker.Parent, i)
 			}
@@ -330,13 +333,7 @@ func (f *Fitter) hide(spans []span.Skeleton) {
 }
 
 func (f *Fitter) log(to int, head *tree.Head, piece []int32) {
-	f.logs[to].Begin(head)
-	f.logged += int64(4 + 8*len(head.Fosters))
-	for _, i := range piece {
-		r := &f.records[i]
-		r.Timing = f.timings[i]
-		f.logged += int64(f.logs[to].Add(r))
-	}
+	f.logged += int64(f.logs[to].Add(head, piece, f.records, f.timings))
 	for _, i := range piece { // apart, so that its cache misses overlap
 		f.name(f.records[i].Row, to)
 	}

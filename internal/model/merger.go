@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -34,12 +35,11 @@ type Merger struct {
 	released bool  // the trees and values that were read from Parts
 
 	// The trees of the range's entries, which may have spans of any service.
-	refs      []names.Ref   // by the range's own row numbers
-	numbers   reuse.Numbers // of rows, plus one
-	ops       reuse.Numbers // those of each operation's first row
-	shardRows []uint32      // by the numbers of the shard at hand: the range's plus one
-	forest    tree.Forest
-	flat      flat.Table
+	refs    []names.Ref   // by the range's own row numbers
+	numbers reuse.Numbers // of rows, plus one
+	ops     reuse.Numbers // those of each operation's first row
+	forest  tree.Forest
+	flat    flat.Table
 	// Sums over shards of their number of pieces, and of that times their slow bucket.
 	pieceSum, slowSum uint64
 
@@ -80,13 +80,14 @@ func NewMerger(cfg Config) *Merger {
 	return m
 }
 
-// maxRows is more than a shard ever has.
-const maxRows = 1 << 24
+// shardRows holds tables from the row numbers of one shard to those of a Merger plus one.
+var shardRows = sync.Pool{New: func() any { return new([]uint32) }}
 
 // Add adds all of one shard's chunks of the slot, in order. Any may be empty. It keeps them. After an error, Encode fails too.
 func (m *Merger) Add(parts ...[]byte) error {
-	m.shardRows = m.shardRows[:0]
-	m.forest.NextShard()
+	rows := shardRows.Get().(*[]uint32)
+	defer shardRows.Put(rows)
+	*rows = (*rows)[:0]
 	m.Parts = append(m.Parts, parts)
 	var logged [][]byte // values
 	var err error
@@ -95,7 +96,7 @@ func (m *Merger) Add(parts ...[]byte) error {
 			continue
 		}
 		err = read(partFormat, part, func(r *codec.Reader) {
-			m.add(r)
+			*rows = m.add(r, *rows)
 			for range r.Count() {
 				logged = append(logged, r.Bytes())
 			}
@@ -110,16 +111,16 @@ func (m *Merger) Add(parts ...[]byte) error {
 	return m.err
 }
 
-func (m *Merger) add(r *codec.Reader) {
+// add reads a chunk up to its values. It returns the shard's rows, with those that the chunk names.
+func (m *Merger) add(r *codec.Reader, rows []uint32) []uint32 {
 	pieces := r.Uvarint()
 	m.pieceSum, m.slowSum = m.pieceSum+pieces, m.slowSum+pieces*r.Uvarint()
-	rows, next := m.shardRows, uint64(0)
-	for step := r.Uvarint(); step > 0 && step < maxRows-next; step = r.Uvarint() {
+	next := uint64(0)
+	for step := r.Uvarint(); step > 0 && step < tree.MaxRows-next; step = r.Uvarint() {
 		next += step
 		rows = reuse.Extend(rows, int(next))
 		rows[next-1] = m.number(names.ReadRef(r)) + 1
 	}
-	m.shardRows = rows
 	m.forest.Read(r, rows)
 	if table := codec.NewReader(r.Bytes()); table.Len() > 0 {
 		m.flat.Merge(table, rows)
@@ -130,6 +131,7 @@ func (m *Merger) add(r *codec.Reader) {
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		m.addService(r)
 	}
+	return rows
 }
 
 // slow returns the fine bucket at which the region's slowest pieces begin.
@@ -170,7 +172,7 @@ func (m *Merger) Offer() []byte {
 	if m.offer != nil {
 		return m.offer
 	}
-	m.offers, m.payers, m.shardRows = map[uint64]*offer{}, map[uint64]uint64{}, nil
+	m.offers, m.payers = map[uint64]*offer{}, map[uint64]uint64{}
 	mine := map[uint64]bool{}
 	if m.err == nil {
 		m.finest = m.countTrees(&plan{}, nil, m.offers)
@@ -271,11 +273,14 @@ func (m *Merger) Encode(planned []byte) ([]byte, error) {
 		b = binary.LittleEndian.AppendUint64(b, ref.Row)
 	}
 	b = codec.AppendBytes(m.appendServices(b, p), []byte(m.refused))
-	return bodyFormat.Wrap(nil, t.append(b)), m.err
+	return bodyFormat.Join(b, t.encoded), m.err
 }
 
 // fold renames rows as planned, and reports whether any changed.
 func (m *Merger) fold(p *plan) (changed bool) {
+	if len(p.services) == 0 {
+		return false
+	}
 	renamed := make([]uint32, len(m.refs))
 	for n := range renamed {
 		renamed[n] = m.number(p.of(m.refs[n].Service).fold.Apply(m.refs[n]))

@@ -90,7 +90,9 @@ type decision struct {
 	fold names.Fold
 }
 
-func (p *plan) of(service uint64) *decision { return cmp.Or(p.services[service], &decision{}) }
+var untouched decision
+
+func (p *plan) of(service uint64) *decision { return cmp.Or(p.services[service], &untouched) }
 
 func (p *plan) encode() []byte {
 	b := p.weight.Append(binary.AppendUvarint(nil, p.limit))

@@ -1,12 +1,12 @@
 package model
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/bits"
 	"slices"
-	"sort"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model/stitch"
@@ -16,40 +16,105 @@ var reserveFormat = codec.Format{Name: "reserve of keys", Magic: "TFRK", Version
 
 const (
 	prefixBytes = stitch.PrefixBits / 8
-	lowBits     = stitch.KeyBits - stitch.PrefixBits
-	reservePage = 4096 // anchors
-	searchSlice = 8 * reservePage
+	tagBits     = 16
+	middleBits  = stitch.KeyBits - stitch.PrefixBits - tagBits // of a key, between its prefix and its tag
+	reservePage = 4096                                         // anchors
 )
 
+// An anchor's first number has, from the lowest bit: whether a piece and tag follow, the middle of its key,
+// whether the rest of its stamp follows, the low bits of that, and its node.
+const (
+	middleAt = 1
+	longAt   = middleAt + middleBits
+	stampAt  = longAt + 1
+	nodeAt   = stampAt + 5
+	lowStamp = 1 << (nodeAt - stampAt)
+)
+
+// withheld is one slot's part of a Reserve. Anchors stay in the order of their pieces, so that nothing
+// is sorted or read again on the way to the commit.
+type withheld struct {
+	prefixes, pages []byte
+	index           []byte // a reference to each page that is finished
+	from            int    // where the last page starts
+	last            stitch.End
+}
+
+func (w *withheld) reset() {
+	*w = withheld{prefixes: w.prefixes[:0], pages: w.pages[:0], index: w.index[:0]}
+}
+
+func (w *withheld) len() int { return len(w.prefixes) / prefixBytes }
+
+// add adds an anchor whose piece is not before the last one's.
+func (w *withheld) add(a stitch.End) {
+	w.prefixes = binary.LittleEndian.AppendUint64(w.prefixes, a.Key.Prefix())[:len(w.prefixes)+prefixBytes]
+	moved, long := a.Piece != w.last.Piece || a.Key.Tag() != w.last.Key.Tag(), a.Stamp >= lowStamp
+	b := binary.AppendUvarint(w.pages, uint64(bit(moved))|uint64(a.Key>>tagBits)%(1<<middleBits)<<middleAt|
+		uint64(bit(long))<<longAt|uint64(a.Stamp%lowStamp)<<stampAt|uint64(a.Node)<<nodeAt)
+	if moved {
+		b = binary.LittleEndian.AppendUint16(binary.AppendUvarint(b, uint64(a.Piece-w.last.Piece)), uint16(a.Key.Tag()))
+	}
+	if long {
+		b = (a.Stamp / lowStamp).Append(b)
+	}
+	if w.pages, w.last = b, a; w.len()%reservePage == 0 {
+		w.endPage()
+	}
+}
+
+func (w *withheld) endPage() {
+	if w.from < len(w.pages) {
+		w.index, w.from, w.last = reference(w.index, w.pages[w.from:]), len(w.pages), stitch.End{}
+	}
+}
+
+// parts returns what readWithheld reads.
+func (w *withheld) parts() [][]byte {
+	w.endPage()
+	return slices.Concat(sized(w.prefixes), sized(w.pages), sized(w.index))
+}
+
+func readWithheld(r *codec.Reader) *withheld {
+	return &withheld{prefixes: r.Bytes(), pages: r.Bytes(), index: r.Bytes()}
+}
+
+// reserveWriter joins the slots' parts of a Reserve.
+type reserveWriter struct {
+	prefixes, pages [][]byte
+	index           []byte
+}
+
+// add adds a part whose pieces are numbered from first.
+func (r *reserveWriter) add(w *withheld, first uint32) {
+	if w.len() > 0 {
+		r.prefixes, r.pages = append(r.prefixes, w.prefixes), append(r.pages, w.pages)
+		r.index = append(binary.AppendUvarint(binary.AppendUvarint(r.index, uint64(first)), uint64(w.len())), w.index...)
+	}
+}
+
+// file returns nil if there are no anchors.
+func (r *reserveWriter) file() []byte {
+	if r.index == nil {
+		return nil
+	}
+	index := append(reference(nil, r.prefixes...), r.index...)
+	return bytes.Join(slices.Concat([][]byte{header(reserveFormat, index), index}, r.prefixes, r.pages), nil)
+}
+
 // Reserve is the anchors that a model leaves out, since no fragment is known to want them. Its
-// region keeps it, and answers the center's asks from it. The file has all keys' prefixes in order,
+// region keeps it, and answers the center's asks from it. The file has all keys' prefixes,
 // and then the rest of each anchor in pages, so an ask that finds little reads little.
 type Reserve struct {
 	file
 	prefixes []byte
-	pages    []blob
+	pages    []anchorPage
 }
 
-// encodeReserve returns the file of some anchors, or nil if there are none. It sorts them.
-func encodeReserve(anchors []stitch.End) []byte {
-	if len(anchors) == 0 {
-		return nil
-	}
-	stitch.SortByKey(anchors)
-	b := make([]byte, 0, 14*len(anchors))
-	for _, a := range anchors {
-		b = binary.LittleEndian.AppendUint64(b, a.Key.Prefix())[:len(b)+prefixBytes]
-	}
-	index := reference(nil, b)
-	for page := range slices.Chunk(anchors, reservePage) {
-		from := len(b)
-		for _, a := range page {
-			b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(a.Key)%(1<<lowBits)), uint64(a.Piece))
-			b = a.Stamp.Append(binary.AppendUvarint(b, uint64(a.Node)))
-		}
-		index = reference(index, b[from:])
-	}
-	return slices.Concat(header(reserveFormat, index), index, b)
+type anchorPage struct {
+	blob
+	from, to   int    // its anchors
+	firstPiece uint32 // of its slot
 }
 
 // OpenReserve reads the prefixes in a file of that size.
@@ -60,65 +125,72 @@ func OpenReserve(size int64, read func(offset, n int64) ([]byte, error)) (*Reser
 		return nil, fmt.Errorf("open a reserve: %w", err)
 	}
 	in := &cursor{codec.NewReader(index), at, size}
-	r.prefixes, err = r.load(in.blob())
-	for in.Len() > 0 && in.Err() == nil {
-		r.pages = append(r.pages, in.blob())
+	if r.prefixes, err = r.load(in.blob()); err != nil {
+		return nil, err
 	}
-	if r.len() > len(r.pages)*reservePage {
-		in.Fail("a reserve that lacks pages")
+	from := 0
+	for in.Len() > 0 {
+		first := uint32(in.Uvarint())
+		for end := from + int(min(in.Uvarint(), uint64(size))); from < end && in.Err() == nil; from = min(from+reservePage, end) {
+			r.pages = append(r.pages, anchorPage{in.blob(), from, min(from+reservePage, end), first})
+		}
 	}
-	return r, cmp.Or(err, in.Err())
+	if from*prefixBytes != len(r.prefixes) {
+		in.Fail("a reserve whose pages do not match its keys")
+	}
+	return r, in.Err()
 }
 
 // Bytes is the memory that the reserve holds.
 func (r *Reserve) Bytes() int { return 200 + len(r.prefixes) }
-
-func (r *Reserve) len() int { return len(r.prefixes) / prefixBytes }
 
 func (r *Reserve) prefix(i int) uint64 {
 	b := r.prefixes[i*prefixBytes:][:prefixBytes]
 	return uint64(binary.LittleEndian.Uint32(b)) | uint64(b[4])<<32
 }
 
-// seek returns the first anchor whose prefix is at least p, which is not before from.
-// Prefixes are hashes, so the distance to p tells the place to within a few.
-func (r *Reserve) seek(from int, p uint64) int {
-	const near = 64
-	n := r.len()
-	if from == n || r.prefix(from) >= p {
-		return from
-	}
-	ahead, _ := bits.Mul64((p-r.prefix(from))<<(64-stitch.PrefixBits), uint64(n))
-	at := min(from+1+int(ahead), n)
-	for range near {
-		switch {
-		case at < n && r.prefix(at) < p:
-			at++
-		case r.prefix(at-1) >= p:
-			at--
-		default:
-			return at
-		}
-	}
-	return from + sort.Search(n-from, func(i int) bool { return r.prefix(from+i) >= p })
+// candidate is an anchor that may be asked for.
+type candidate struct {
+	prefix uint64
+	at     int
 }
 
-// find returns, in order, the anchors with a prefix that is asked for. All asks go through one slice of the prefixes before the next, while it is in the cache.
-func (r *Reserve) find(asks [][]byte) (hits []int, err error) {
-	readers := make([]*stitch.AskReader, len(asks))
-	for i, ask := range asks {
-		readers[i] = stitch.ReadAsk(ask)
+// candidates returns, in order of prefix, the anchors that are asked for and about one in 30 of the others.
+func (r *Reserve) candidates(asks [][]byte) (found []candidate) {
+	askBytes := 64
+	for _, ask := range asks {
+		askBytes += len(ask)
 	}
-	for from := 0; from < r.len(); from += searchSlice {
-		last := r.prefix(min(from+searchSlice, r.len()) - 1)
-		for _, ask := range readers {
-			for at := from; ask.Prefix <= last; ask.Next() {
-				for at = r.seek(at, ask.Prefix); at < r.len() && r.prefix(at) == ask.Prefix; at++ {
-					hits = append(hits, at)
-				}
-			}
-			err = cmp.Or(err, ask.Err())
+	width := min(bits.Len(uint(6*askBytes)), 28)
+	asked, shift := make([]uint64, 1<<width/64), stitch.PrefixBits-width
+	for _, ask := range asks {
+		for in := stitch.ReadAsk(ask); in.Prefix < 1<<stitch.PrefixBits; in.Next() {
+			asked[in.Prefix>>shift/64] |= 1 << (in.Prefix >> shift % 64)
 		}
+	}
+	for i := range len(r.prefixes) / prefixBytes {
+		if p := r.prefix(i); asked[p>>shift/64]>>(p>>shift%64)&1 == 1 {
+			found = append(found, candidate{p, i})
+		}
+	}
+	slices.SortFunc(found, func(a, b candidate) int { return cmp.Compare(a.prefix, b.prefix) })
+	return found
+}
+
+// find returns, in order, the anchors with a prefix that is asked for.
+func (r *Reserve) find(asks [][]byte) (hits []int, err error) {
+	candidates := r.candidates(asks)
+	for _, ask := range asks {
+		in := stitch.ReadAsk(ask)
+		for _, c := range candidates {
+			for in.Prefix < c.prefix {
+				in.Next()
+			}
+			if in.Prefix == c.prefix {
+				hits = append(hits, c.at)
+			}
+		}
+		err = cmp.Or(err, in.Err())
 	}
 	slices.Sort(hits)
 	return slices.Compact(hits), err
@@ -130,27 +202,41 @@ func (r *Reserve) Answer(asks ...[]byte) (anchors []stitch.End, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	var in *codec.Reader
-	next := 0 // the anchor that in is at
-	for _, hit := range hits {
-		if first := hit - hit%reservePage; first >= next {
-			page, err := r.load(r.pages[hit/reservePage])
-			if err != nil {
-				return nil, err
-			}
-			in, next = codec.NewReader(page), first
+	for _, p := range r.pages {
+		if len(hits) == 0 || hits[0] >= p.to {
+			continue
 		}
-		var a stitch.End
-		for ; next <= hit; next++ {
-			a = stitch.End{Key: stitch.Key(in.Uvarint()), Piece: uint32(in.Uvarint()), Node: uint32(in.Uvarint()), Stamp: stitch.ReadStamp(in)}
+		page, err := r.load(p.blob)
+		if err != nil {
+			return nil, err
+		}
+		in, a := codec.NewReader(page), stitch.End{Piece: p.firstPiece}
+		for at := p.from; len(hits) > 0 && hits[0] < p.to; at++ {
+			if a = readAnchor(in, a, r.prefix(at)); at == hits[0] {
+				anchors, hits = append(anchors, a), hits[1:]
+			}
 		}
 		if in.Err() != nil {
 			return nil, in.Err()
 		}
-		a.Key |= stitch.Key(r.prefix(hit) << lowBits)
-		anchors = append(anchors, a)
 	}
+	stitch.SortByKey(anchors)
 	return anchors, nil
+}
+
+// readAnchor reads what withheld.add wrote in a page.
+func readAnchor(in *codec.Reader, last stitch.End, prefix uint64) stitch.End {
+	v, tag := in.Uvarint(), stitch.Key(last.Key.Tag())
+	a := stitch.End{Piece: last.Piece, Node: uint32(v >> nodeAt), Stamp: stitch.Stamp(v>>stampAt) % lowStamp}
+	if v&1 == 1 {
+		a.Piece += uint32(in.Uvarint())
+		tag = stitch.Key(in.Byte()) | stitch.Key(in.Byte())<<8
+	}
+	if v>>longAt&1 == 1 {
+		a.Stamp += stitch.ReadStamp(in) * lowStamp
+	}
+	a.Key = stitch.Key(prefix<<middleBits|v>>middleAt%(1<<middleBits))<<tagBits | tag
+	return a
 }
 
 // Ask returns the stitch.Ask of the model's fragments.
@@ -168,7 +254,7 @@ func (m *Model) Ask() ([]byte, error) {
 
 // Exchange does in one process what a region and the center do with a reserve's file and some
 // asks. It returns the answered anchors, and the bytes that they would take on the link.
-func Exchange(reserve []byte, asks ...[]byte) (_ *Answered, bytes int, _ error) {
+func Exchange(reserve []byte, asks ...[]byte) (_ *Answered, size int, _ error) {
 	if reserve == nil {
 		return nil, 0, nil
 	}

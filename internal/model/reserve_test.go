@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tracefold/internal/base/codec"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
@@ -14,8 +15,29 @@ func randomAnchors(n int) []stitch.End {
 	random, anchors := rand.New(rand.NewPCG(1, 2)), make([]stitch.End, n)
 	for i := range anchors {
 		anchors[i] = stitch.End{Key: stitch.Key(random.Uint64N(1 << stitch.KeyBits)), Piece: uint32(i / 4), Node: uint32(i % 40), Stamp: stitch.Stamp(i % stitch.Dial)}
+		if i%4 > 0 {
+			anchors[i].Key = anchors[i].Key&^0xffff | anchors[i-1].Key&0xffff
+		}
+		if i%7 == 0 {
+			anchors[i].Stamp = stitch.AnchorStamp(span.KindProducer, random.Int64(), random.Int64())
+		}
 	}
 	return anchors
+}
+
+// encodeReserve returns the file of anchors in order of piece, as two slots would make it.
+func encodeReserve(anchors []stitch.End) []byte {
+	var file reserveWriter
+	for part := range slices.Chunk(anchors, len(anchors)*2/3) {
+		var w withheld
+		first := part[0].Piece
+		for _, a := range part {
+			a.Piece -= first
+			w.add(a)
+		}
+		file.add(readWithheld(codec.NewReader(slices.Concat(w.parts()...))), first)
+	}
+	return file.file()
 }
 
 // askFor returns an ask with every nth key of some anchors, and those anchors in order of key.
@@ -32,9 +54,9 @@ func askFor(anchors []stitch.End, nth int) (ask []byte, wanted []stitch.End) {
 }
 
 func TestAReserveAnswersWhatIsAsked(t *testing.T) {
-	all := randomAnchors(searchSlice + 5)
+	all := randomAnchors(8*reservePage + 5)
 	all[0].Key, all[1].Key = 0, 1<<stitch.KeyBits-1
-	file := encodeReserve(slices.Clone(all))
+	file := encodeReserve(all)
 	strangers := stitch.Ask([]stitch.Key{5 << 40, 7 << 50})
 	for _, nth := range []int{1, 2, 33, 5000} {
 		ask, wanted := askFor(all, nth)
@@ -96,10 +118,10 @@ func BenchmarkReserve(b *testing.B) {
 		wanted[i].Key = stitch.Key(stitch.Mix(uint64(i)) >> (64 - stitch.KeyBits))
 	}
 	strangers, _ := askFor(wanted, 1)
-	file := encodeReserve(slices.Clone(all))
+	file := encodeReserve(all)
 	b.Run("encode", func(b *testing.B) {
 		for b.Loop() {
-			encodeReserve(slices.Clone(all))
+			encodeReserve(all)
 		}
 		b.ReportMetric(float64(len(file))/1e6, "MB")
 	})

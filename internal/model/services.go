@@ -24,13 +24,20 @@ func put(dst []byte, blobs *[]byte, blob []byte) []byte {
 	return reference(dst, blob)
 }
 
-func reference(dst, blob []byte) []byte {
-	dst = binary.AppendUvarint(dst, uint64(len(blob)))
-	if len(blob) == 0 {
+// reference appends the length and checksum of a blob, which may be in parts.
+func reference(dst []byte, blob ...[]byte) []byte {
+	size := 0
+	for _, part := range blob {
+		size += len(part)
+	}
+	if dst = binary.AppendUvarint(dst, uint64(size)); size == 0 {
 		return dst
 	}
-	return binary.LittleEndian.AppendUint32(dst, codec.Checksum(blob))
+	return binary.LittleEndian.AppendUint32(dst, codec.Checksum(blob...))
 }
+
+// sized is codec.AppendBytes in parts, for what is large enough to be copied only once.
+func sized(b []byte) [][]byte { return [][]byte{binary.AppendUvarint(nil, uint64(len(b))), b} }
 
 // The two parts of a service whose tails can be trimmed, as indexes.
 const (

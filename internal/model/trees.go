@@ -1,9 +1,9 @@
 package model
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -24,12 +24,7 @@ const chunkBytes = 48 << 10
 
 // trees is one range's trees, counted and encoded.
 type trees struct {
-	chunks   []byte // each: its number of groups, their outlines, and its block
-	nChunks  int
-	pieces   uint32
-	links    stitch.Links
-	flat     *flat.Table
-	spans    map[int64]uint64     // by window, but for those in flat
+	encoded  []byte               // the end of a body
 	services map[uint64]*treeCost // by entry service or payer
 }
 
@@ -46,19 +41,15 @@ const (
 	lostJoins
 )
 
-// entry is what the pieces of one group agree in.
-type entry struct {
-	window   int64
-	label    uint32
-	call     uint32
-	fragment bool
-}
-
 // treeMemory is what one range's counter hands to the next.
 type treeMemory struct {
-	builder *group.Builder
-	writer  *entropy.Writer
-	coder   *group.Coder
+	builder  *group.Builder
+	writer   *entropy.Writer
+	coder    *group.Coder
+	chunks   []byte // each: its number of groups, their outlines, and its block
+	outlines []byte // of the chunk at hand
+	withheld withheld
+	sorter   entrySorter
 }
 
 var treeMemories = sync.Pool{New: func() any {
@@ -71,70 +62,88 @@ type counter struct {
 	*Merger
 	*trees
 	*treeMemory
-	scales   []uint8 // by row
-	offends  []bool  // by row; see offenders
-	outlines []byte
-	groups   int
-	windows  []int64
+	scales  []uint8 // by row
+	offends []bool  // by row; see offenders
+	groups  int     // in the chunk at hand
+	nChunks int
+	pieces  uint32
+	links   stitch.Links
+	flat    *flat.Table
+	spans   map[int64]uint64 // by window, but for those in flat
+	windows []int64
 }
 
 // countTrees counts the forest with each entry service at its planned rung plus
 // any extra. If offers is not nil, it adds what each rung would cost.
 func (m *Merger) countTrees(p *plan, extra map[uint64]treeRung, offers map[uint64]*offer) *trees {
-	t := &trees{flat: m.flat.Renamed(func(row uint32) uint32 { return row }), spans: map[int64]uint64{}, services: map[uint64]*treeCost{}}
-	c := &counter{Merger: m, trees: t, treeMemory: treeMemories.Get().(*treeMemory)}
-	for _, ref := range m.refs {
-		c.scales = append(c.scales, uint8(m.scale(p, ref.Service)))
+	t := &trees{services: map[uint64]*treeCost{}}
+	c := &counter{Merger: m, trees: t, treeMemory: treeMemories.Get().(*treeMemory), scales: make([]uint8, len(m.refs)),
+		flat: m.flat.Renamed(func(row uint32) uint32 { return row }), spans: map[int64]uint64{}}
+	c.chunks = c.chunks[:0]
+	c.withheld.reset()
+	for row := range m.refs {
+		c.scales[row] = uint8(m.scale(p, m.refs[row].Service))
 	}
 	if offers != nil {
 		c.offends = m.offenders()
 	}
-	entries := m.entries()
 	rung := func(service uint64) treeRung {
 		if isPlain(m.Plain, service) {
 			return treesNone
 		}
 		return ladder[p.of(service).step].trees + extra[service]
 	}
-	for _, e := range slices.SortedFunc(maps.Keys(entries), c.compare) {
-		pieces, service := *entries[e], c.ref(e).Service
-		if payer, ok := m.payers[c.ref(e).Template]; ok && offers == nil && rung(payer) != rung(service) {
+	entries := c.sorter.sort(m.forest.Pieces)
+	slices.SortFunc(entries, func(a, b []*tree.Piece) int { return c.compare(a[0], b[0]) })
+	for _, pieces := range entries {
+		ref := c.ref(&pieces[0].Nodes[0])
+		service := ref.Service
+		if payer, ok := m.payers[ref.Template]; ok && offers == nil && rung(payer) != rung(service) {
 			var calling []*tree.Piece
 			calling, pieces = c.split(pieces, payer)
 			c.count(calling, rung(payer), t.costOf(payer))
 		}
-		if g, bytes := c.count(pieces, rung(service), t.costOf(service)); offers != nil && g != nil {
+		if g, size := c.count(pieces, rung(service), t.costOf(service)); offers != nil && g != nil {
 			if payer, ok := c.payer(g); ok {
-				m.payers[c.ref(e).Template], service = payer, payer
+				m.payers[ref.Template], service = payer, payer
 			}
-			estimate(offerOf(offers, service), g, bytes-c.chargeOffenders(g, bytes, offers))
+			estimate(offerOf(offers, service), g, size-c.chargeOffenders(g, size, offers))
 		}
 	}
 	c.endChunk()
+	t.encoded = c.encode()
 	treeMemories.Put(c.treeMemory)
 	return t
 }
 
-// entries returns the pieces of each group.
-func (m *Merger) entries() map[entry]*[]*tree.Piece {
-	type recent struct {
-		entry
-		pieces *[]*tree.Piece
+// entrySorter finds the pieces of each group: those that agree in window, in being fragments, and in their top span's call.
+type entrySorter struct {
+	windows, entries reuse.Numbers
+	entryOf, sizes   []uint32
+	pieces           []*tree.Piece
+	groups           [][]*tree.Piece
+}
+
+// sort returns groups that are valid until its next call.
+func (s *entrySorter) sort(pieces []tree.Piece) [][]*tree.Piece {
+	s.windows.Reset(0)
+	s.entries.Reset(len(s.sizes))
+	s.entryOf, s.pieces, s.sizes, s.groups = reuse.Resize(s.entryOf, len(pieces)), reuse.Resize(s.pieces, len(pieces)), s.sizes[:0], s.groups[:0]
+	for i := range pieces {
+		p := &pieces[i]
+		window := s.windows.Add(uint64(p.Window), uint32(i)+1)
+		e := s.entries.Add(uint64(window)<<33|uint64(bit(p.Fragment))<<32|uint64(p.Nodes[0].Call()), uint32(len(s.sizes))+1) - 1
+		s.entryOf[i], s.sizes = e, reuse.Extend(s.sizes, int(e)+1)
+		s.sizes[e]++
 	}
-	entries, last := map[entry]*[]*tree.Piece{}, make([]recent, len(m.forest.Labels))
-	for i := range m.forest.Pieces {
-		piece := &m.forest.Pieces[i]
-		e := entry{piece.Window, piece.Nodes[0].Label(), piece.Nodes[0].Call(), piece.Fragment}
-		r := &last[e.label]
-		if r.pieces == nil || r.entry != e {
-			if entries[e] == nil {
-				entries[e] = new([]*tree.Piece)
-			}
-			*r = recent{e, entries[e]}
-		}
-		*r.pieces = append(*r.pieces, piece)
+	free := s.pieces
+	for _, size := range s.sizes {
+		s.groups, free = append(s.groups, free[:0:size]), free[size:]
 	}
-	return entries
+	for i, e := range s.entryOf {
+		s.groups[e] = append(s.groups[e], &pieces[i])
+	}
+	return s.groups
 }
 
 func (t *trees) costOf(service uint64) *treeCost {
@@ -178,11 +187,11 @@ func (m *Merger) offenders() []bool {
 
 // chargeOffenders moves to offenders the bytes that folding them should save in a group, and returns those.
 // That is most of the share of its paths that lie at or under their rows.
-func (c *counter) chargeOffenders(g *group.Group, bytes uint64, offers map[uint64]*offer) (moved uint64) {
+func (c *counter) chargeOffenders(g *group.Group, size uint64, offers map[uint64]*offer) (moved uint64) {
 	if !slices.ContainsFunc(g.Paths, func(p group.Path) bool { return c.offends[p.Row] }) {
 		return 0
 	}
-	payers, each := make([]*offer, len(g.Paths)), bytes*7/8/uint64(len(g.Paths))
+	payers, each := make([]*offer, len(g.Paths)), size*7/8/uint64(len(g.Paths))
 	for i, p := range g.Paths {
 		if p.Parent >= 0 {
 			payers[i] = payers[p.Parent]
@@ -200,7 +209,7 @@ func (c *counter) chargeOffenders(g *group.Group, bytes uint64, offers map[uint6
 // split returns the pieces that have a span of a service, and the rest.
 func (c *counter) split(pieces []*tree.Piece, service uint64) (with, without []*tree.Piece) {
 	for _, p := range pieces {
-		if slices.ContainsFunc(p.Nodes, func(n tree.Node) bool { return c.refs[c.forest.Labels[n.Label()].Row].Service == service }) {
+		if slices.ContainsFunc(p.Nodes, func(n tree.Node) bool { return c.ref(&n).Service == service }) {
 			with = append(with, p)
 		} else {
 			without = append(without, p)
@@ -209,21 +218,22 @@ func (c *counter) split(pieces []*tree.Piece, service uint64) (with, without []*
 	return with, without
 }
 
-func (c *counter) ref(e entry) *names.Ref { return &c.refs[c.forest.Labels[e.label].Row] }
+func (c *counter) ref(n *tree.Node) *names.Ref { return &c.refs[c.forest.Label(n).Row] }
 
-// compare puts groups that are alike side by side.
-func (c *counter) compare(a, b entry) int {
-	return cmp.Or(cmp.Compare(bit(a.fragment), bit(b.fragment)), cmp.Compare(c.ref(a).Service, c.ref(b).Service),
-		cmp.Compare(c.ref(a).Op, c.ref(b).Op), cmp.Compare(c.ref(a).Row, c.ref(b).Row), cmp.Compare(a.window, b.window), cmp.Compare(a.call, b.call))
+// compare puts groups that are alike side by side, given a piece of each.
+func (c *counter) compare(a, b *tree.Piece) int {
+	x, y := c.ref(&a.Nodes[0]), c.ref(&b.Nodes[0])
+	return cmp.Or(cmp.Compare(bit(a.Fragment), bit(b.Fragment)), cmp.Compare(x.Service, y.Service), cmp.Compare(x.Op, y.Op),
+		cmp.Compare(x.Row, y.Row), cmp.Compare(a.Window, b.Window), cmp.Compare(a.Nodes[0].Call(), b.Nodes[0].Call()))
 }
 
 // count encodes one entry's pieces, and returns the group, if any is left, and its bytes.
 func (c *counter) count(pieces []*tree.Piece, rung treeRung, cost *treeCost) (*group.Group, uint64) {
 	o := group.Options{Bands: rung == treesBanded, Slow: c.slow(), Scale: func(row uint32) uint8 { return c.scales[row] },
-		Links: &c.links, MaxTag: math.MaxUint16, FirstPiece: c.pieces}
+		Links: &c.links, Withhold: c.withheld.add, MaxTag: math.MaxUint16, FirstPiece: c.pieces}
 	if rung >= treesCommon {
 		o.MaxTag /= 8
-		if slices.ContainsFunc(pieces, func(p *tree.Piece) bool { return p.Cuts != nil }) {
+		if slices.ContainsFunc(pieces, (*tree.Piece).IsCut) {
 			cost.gaveUp |= lostJoins
 		}
 	}
@@ -240,13 +250,13 @@ func (c *counter) count(pieces []*tree.Piece, rung treeRung, cost *treeCost) (*g
 	g := c.builder.Build(&c.forest, pieces, o)
 	c.coder.Encode(g)
 	// An outline is encoded by Assemble, which takes about this much.
-	bytes := uint64(c.writer.Len() + c.links.Bytes() - before + 5 + len(g.Paths)*3/4)
-	c.outlines, c.groups, c.pieces, cost.bytes = g.Append(c.outlines), c.groups+1, c.pieces+g.Pieces, cost.bytes+bytes
+	size := uint64(c.writer.Len() + c.links.Bytes() - before + 5 + len(g.Paths)*3/4)
+	c.outlines, c.groups, c.pieces, cost.bytes = g.Append(c.outlines), c.groups+1, c.pieces+g.Pieces, cost.bytes+size
 	c.countSpans(g)
 	if c.writer.Len() >= chunkBytes {
 		c.endChunk()
 	}
-	return g, bytes
+	return g, size
 }
 
 func (c *counter) countSpans(g *group.Group) {
@@ -292,14 +302,14 @@ func (c *counter) flattenRare(pieces []*tree.Piece, rung treeRung, cost *treeCos
 }
 
 func (c *counter) flatten(p *tree.Piece, parents []int32) {
-	table := c.trees.flat
+	table := c.flat
 	parents[0] = flat.Top(p.Fragment)
 	for i := range p.Nodes {
 		n, window := &p.Nodes[i], p.Window
 		if i > 0 {
 			window = table.Cells[parents[i]].Window
 		}
-		label := c.forest.Labels[n.Label()]
+		label := c.forest.Label(n)
 		cell := table.Add(flat.Key{Window: window + label.Shift, Row: label.Row, Status: n.Status()}, n.Bucket, parents[i])
 		for child := i + 1; child < i+int(n.Size()); child += int(p.Nodes[child].Size()) {
 			parents[child] = cell
@@ -308,21 +318,21 @@ func (c *counter) flatten(p *tree.Piece, parents []int32) {
 }
 
 // estimate adds what a group would take at each rung, given its bytes at the first.
-func estimate(o *offer, g *group.Group, bytes uint64) {
+func estimate(o *offer, g *group.Group, size uint64) {
 	var weights [treeRungs]float64
 	g.Census(func(shape, trees uint32, failed bool) {
-		size := g.Shapes[shape].Size
+		spans := g.Shapes[shape].Size
 		for rung := range treeRungs {
 			if rung.keeps(trees, failed) {
-				weights[rung] += float64(size) * math.Sqrt(float64(trees))
+				weights[rung] += float64(spans) * math.Sqrt(float64(trees))
 			} else {
-				o.flattened[rung] += uint64(size) * uint64(trees)
+				o.flattened[rung] += uint64(spans) * uint64(trees)
 			}
 		}
 	})
 	// Cells grow with about the square root of their spans.
-	unbanded := float64(bytes) * (0.3 + 0.7/math.Sqrt(float64(len(g.Blocks))))
-	o.trees[treesBanded] += bytes
+	unbanded := float64(size) * (0.3 + 0.7/math.Sqrt(float64(len(g.Blocks))))
+	o.trees[treesBanded] += size
 	for rung := treesWhole; rung < treeRungs; rung++ {
 		o.trees[rung] += uint64(unbanded * math.Pow(weights[rung]/weights[treesBanded], 0.7))
 	}
@@ -354,15 +364,15 @@ func (m *Merger) coarsenTrees(p *plan) *trees {
 	}
 }
 
-func (t *trees) append(dst []byte) []byte {
-	dst = append(binary.AppendUvarint(dst, uint64(t.nChunks)), t.chunks...)
-	dst = binary.AppendUvarint(t.flat.Append(t.links.Append(dst)), uint64(len(t.spans)))
-	for window, spans := range t.spans {
-		dst = binary.AppendUvarint(binary.AppendVarint(dst, window), spans)
+// encode returns what assembler.readTrees reads.
+func (c *counter) encode() []byte {
+	b := binary.AppendUvarint(c.flat.Append(c.links.Append(nil)), uint64(len(c.spans)))
+	for window, spans := range c.spans {
+		b = binary.AppendUvarint(binary.AppendVarint(b, window), spans)
 	}
-	dst = binary.AppendUvarint(dst, uint64(len(t.services)))
-	for service, cost := range t.services {
-		dst = append(binary.LittleEndian.AppendUint64(dst, service), cost.gaveUp)
+	b = binary.AppendUvarint(b, uint64(len(c.trees.services)))
+	for service, cost := range c.trees.services {
+		b = append(binary.LittleEndian.AppendUint64(b, service), cost.gaveUp)
 	}
-	return dst
+	return bytes.Join(slices.Concat([][]byte{binary.AppendUvarint(nil, uint64(c.nChunks)), c.chunks}, c.withheld.parts(), [][]byte{b}), nil)
 }

@@ -44,9 +44,9 @@ func (s *Spool) Reserves(ctx context.Context) ([]Reserve, error) {
 	return list, err
 }
 
-// stageReserve appends the operations that keep a window's reserve, and evict the oldest to make room.
+// stageReserve returns the operations that keep a window's reserve, and evict the oldest to make room.
 // Keys never hold up counts, so one that does not fit is not kept. The center learns of either when it asks.
-func (s *Spool) stageReserve(ctx context.Context, ops []coord.Op, e Entry, w Window) ([]coord.Op, error) {
+func (s *Spool) stageReserve(ctx context.Context, e Entry, w Window) (ops []coord.Op, _ error) {
 	kept, err := s.Reserves(ctx)
 	if err != nil {
 		return nil, err

@@ -4,12 +4,15 @@
 package spool
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/node/coord"
@@ -111,15 +114,16 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 		if h.Restored != restored.Rev && it.Restored.UnmarshalText(restored.Value) == nil {
 			h.Restored = restored.Rev
 		}
-		if ops, err = s.stage(ctx, ops, it); err != nil {
+		var reserving errgroup.Group
+		var reserveOps []coord.Op
+		if it.Withheld {
+			reserving.Go(func() (err error) { reserveOps, err = s.stageReserve(ctx, it.Entry, w); return err })
+		}
+		ops, err = s.stage(ctx, ops, it)
+		if err = cmp.Or(err, reserving.Wait()); err != nil {
 			return nil, err
 		}
-		if it.Withheld {
-			if ops, err = s.stageReserve(ctx, ops, it.Entry, w); err != nil {
-				return nil, err
-			}
-		}
-		h.Next, h.Hash = it.End(), it.Hash()
+		ops, h.Next, h.Hash = append(ops, reserveOps...), it.End(), it.Hash()
 	}
 	return append(ops, coord.Put(headKey, format.WrapJSON(h))), nil
 }

@@ -31,6 +31,7 @@ type Builder struct {
 	shapeList []Shape
 
 	open      []ancestor
+	cuts      tree.Cuts
 	placeOf   []int32
 	votes     []int
 	siblings  []sibling // of all families
@@ -67,7 +68,9 @@ type Options struct {
 	Slow  uint16                 // from this fine bucket on, split them finely
 	Scale func(row uint32) uint8 // of a row's buckets
 	// Links takes the cut edges of traces up to MaxTag, with pieces numbered from FirstPiece.
+	// Withhold takes the anchors among them that are stitch.Withheld, without that mark.
 	Links      *stitch.Links
+	Withhold   func(stitch.End)
 	MaxTag     stitch.Tag
 	FirstPiece uint32
 }
@@ -103,8 +106,8 @@ func (b *Builder) Build(forest *tree.Forest, pieces []*tree.Piece, o Options) *G
 	b.findShapes(g)
 	b.makeBlocks(g, o)
 	for i := range b.members {
-		if b.members[i].Cuts != nil {
-			b.link(&b.members[i], o.FirstPiece+uint32(i), o)
+		if b.members[i].IsCut() {
+			b.link(&b.members[i], o.FirstPiece+uint32(i), &o)
 		}
 	}
 	b.shapeList = g.Shapes
@@ -186,20 +189,26 @@ func appendRun(runs []Run, shape uint32) []Run {
 }
 
 // link records a member's cut edges.
-func (b *Builder) link(m *member, piece uint32, o Options) {
-	switch c := m.Cuts; {
-	case c.Claim != nil && c.Claim.Tag <= o.MaxTag:
-		o.Links.Claims = append(o.Links.Claims, stitch.Claimed{Claim: *c.Claim, Piece: piece})
-	case c.Claim == nil && m.Fragment && c.Key.Tag() <= o.MaxTag:
+func (b *Builder) link(m *member, piece uint32, o *Options) {
+	c := &b.cuts
+	switch m.Cuts(c); {
+	case c.Claimed && c.Claim.Tag <= o.MaxTag:
+		o.Links.Claims = append(o.Links.Claims, stitch.Claimed{Claim: c.Claim, Piece: piece})
+	case !c.Claimed && m.Fragment && c.Key.Tag() <= o.MaxTag:
 		o.Links.Fragments = append(o.Links.Fragments, stitch.End{Key: c.Key, Stamp: c.Stamp, Piece: piece})
 	}
-	if len(m.Cuts.Anchors) == 0 {
+	if len(c.Anchors) == 0 {
 		return
 	}
 	places := b.places(m)
-	for _, a := range m.Cuts.Anchors {
-		if a.Key.Tag() <= o.MaxTag {
-			o.Links.AddAnchor(stitch.End{Key: a.Key, Stamp: a.Stamp, Piece: piece, Node: uint32(places[a.Node])})
+	for _, a := range c.Anchors {
+		switch a.Piece, a.Node = piece, uint32(places[a.Node]); {
+		case a.Key.Tag() > o.MaxTag:
+		case a.Key >= stitch.Withheld:
+			a.Key -= stitch.Withheld
+			o.Withhold(a)
+		default:
+			o.Links.Anchors = append(o.Links.Anchors, a)
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 // draft is a path while its group is being built.
 type draft struct {
 	key      uint64 // its parent and tree.Node.Call
-	label    uint32
+	label    tree.Label
 	status   span.Status
 	amid     bool   // see tree.Node.Amid
 	next     uint32 // the path of the span that last followed it in preorder
@@ -119,7 +119,7 @@ func (b *Builder) path(n *tree.Node, call uint32, parent int32, previous uint32)
 	}
 	if len(b.drafts) == 0 || b.drafts[p].key != key {
 		if p = b.draftOf.Add(key, uint32(len(b.drafts))+1) - 1; int(p) == len(b.drafts) {
-			b.drafts = append(b.drafts, draft{key: key, label: n.Label(), status: n.Status(), amid: n.Amid(), parent: parent, position: 0.5})
+			b.drafts = append(b.drafts, draft{key: key, label: b.forest.Label(n), status: n.Status(), amid: n.Amid(), parent: parent, position: 0.5})
 		}
 		b.drafts[previous].next = p
 	}
@@ -252,7 +252,7 @@ func (b *Builder) numberPaths(g *Group, scale func(row uint32) uint8) {
 }
 
 func (d *draft) path(f *tree.Forest, number []uint32) Path {
-	l := f.Labels[d.label]
+	l := d.label
 	p := Path{Row: l.Row, Operation: f.Ops[l.Row], Shift: l.Shift, Status: d.status, Parent: -1}
 	if d.parent >= 0 {
 		p.Parent = int32(number[d.parent])

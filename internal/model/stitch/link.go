@@ -32,7 +32,7 @@ func Reach(sameRegion bool) time.Duration {
 // Key is a hash of a trace id and a span id. Its low bits are the trace's Tag.
 type Key uint64
 
-// Withheld marks the Key of an anchor that no fragment is known to want, until its model is assembled.
+// Withheld marks the Key of an anchor that no fragment is known to want, until its piece is counted.
 const Withheld Key = 1 << KeyBits
 
 // KeyOf returns the key of a span, given the hash of its trace's id.
@@ -157,35 +157,10 @@ type Claimed struct {
 type Links struct {
 	Fragments, Anchors []End
 	Claims             []Claimed
-
-	withheld int // of the anchors that AddAnchor added
-}
-
-// AddAnchor adds an anchor, which Bytes leaves out if it is Withheld.
-func (l *Links) AddAnchor(a End) {
-	l.Anchors, l.withheld = append(l.Anchors, a), l.withheld+int(a.Key/Withheld)
-}
-
-// Withhold removes the anchors that are Withheld, and returns them without that mark.
-func (l *Links) Withhold() []End {
-	all, n := l.Anchors, 0
-	l.Anchors, l.withheld = nil, 0
-	for _, a := range all {
-		if a.Key < Withheld {
-			l.Anchors = append(l.Anchors, a)
-		} else {
-			a.Key -= Withheld
-			all[n] = a
-			n++
-		}
-	}
-	return all[:n]
 }
 
 // Bytes estimates what the links take in a file.
-func (l *Links) Bytes() int {
-	return 9*len(l.Fragments) + 10*(len(l.Anchors)-l.withheld) + 14*len(l.Claims)
-}
+func (l *Links) Bytes() int { return 9*len(l.Fragments) + 10*len(l.Anchors) + 14*len(l.Claims) }
 
 // Append appends the links for Merge.
 func (l *Links) Append(dst []byte) []byte {

@@ -3,6 +3,7 @@ package tree
 import (
 	"encoding/binary"
 
+	"tracefold/internal/base/codec"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
@@ -12,12 +13,17 @@ import (
 type Head struct {
 	Window   int64 // of the top span, as a number of windows since 1970
 	Fragment bool  // the top span lacks its parent
-	Claimed  bool  // and names it by Claim rather than Key
 	Keep     bool  // its shape is new, so it is among the last to be coarsened
-	Key      stitch.Key
-	Stamp    stitch.Stamp // of the top span, with Key or Fosters
-	Claim    stitch.Claim
-	Fosters  []stitch.Key // more anchors of the top span
+	Cuts
+}
+
+// Cuts are the ends of a piece's cut edges.
+type Cuts struct {
+	Claimed bool // a fragment names its parent by Claim rather than by Key and Stamp
+	Claim   stitch.Claim
+	Key     stitch.Key
+	Stamp   stitch.Stamp
+	Anchors []stitch.End // Node is a place in the piece's log
 }
 
 // The bits of a piece's first byte.
@@ -25,81 +31,86 @@ const (
 	headFragment = 1 << iota
 	headClaimed
 	headKeep
-	headFosters
+	headCuts
 )
 
-// The bits of a span's flags. The lowest two are its status, and the next two its finish.
+// A span's word has, from the lowest bit: its status, finish, With and place, which make the first byte; its gap; its bucket;
+// whether it has extras; its depth; and its row. The extras are its depth in full, its shift and its hidden share.
 const (
-	flagWith = 1 << (iota + 4)
-	flagSize // it has children, or is partly hidden
-	flagShift
-	flagAnchor
+	finishAt   = 2
+	withAt     = 4
+	placeAt    = 5
+	gapAt      = 8
+	bucketAt   = 16
+	extrasAt   = 29
+	depthAt    = 30
+	rowAt      = 40
+	wordDepths = 1 << (rowAt - depthAt)
+	wordBytes  = 8
 )
 
-// Record is what the log says about one span.
+// MaxRows is more than the number of any row in a log.
+const MaxRows = 1 << (64 - rowAt)
+
+// Record is what the log says about one span, besides its Timing.
 type Record struct {
-	Timing
-	Status   span.Status
-	Anchored bool
-	Bucket   uint16 // fine
+	Shift    int64 // the windows by which it ends after its parent
 	Row      uint32
 	Size     uint32 // of its subtree
-	Shift    int64  // the windows by which it ends after its parent
-	Key      stitch.Key
-	Stamp    stitch.Stamp // with Key
+	Depth    uint32
+	Bucket   uint16 // fine
+	Status   span.Status
+	Anchored bool
 }
 
 // Log is the pieces that one shard has for one slot.
 type Log struct {
-	data          []byte
-	pieces, spans int
-	window        int64
-	taken         bool
+	words  []byte // one for each span
+	rest   []byte // each piece's head, then its spans' extras
+	pieces int
+	window int64
+	taken  bool
 }
 
-const maxRecord = 64 // also of a head
-
-// Begin starts a piece. Add must follow for each of its spans, in preorder, with children by start.
-func (l *Log) Begin(h *Head) {
-	l.data = reuse.Reserve(l.data, maxRecord)
-	flags := bit(h.Fragment, headFragment) | bit(h.Claimed, headClaimed) | bit(h.Keep, headKeep) | bit(len(h.Fosters) > 0, headFosters)
-	b := binary.AppendVarint(append(l.data, flags), h.Window-l.window)
-	if h.Claimed {
-		b = h.Claim.Append(b)
-	} else if h.Fragment {
-		b = h.Stamp.Append(h.Key.Append(b))
-	}
-	if len(h.Fosters) > 0 {
-		b = binary.AppendUvarint(h.Stamp.Append(b), uint64(len(h.Fosters)))
-		for _, key := range h.Fosters {
-			b = key.Append(b)
+// Add appends a piece, and returns the bytes that it took. piece has the places of its spans
+// in records and timings, in preorder, with children by start.
+func (l *Log) Add(h *Head, piece []int32, records []Record, timings []Timing) int {
+	before, at := l.Pending(), len(l.words)
+	l.addHead(h)
+	l.words = reuse.Reserve(l.words, wordBytes*len(piece))[:at+wordBytes*len(piece)]
+	words := l.words[at:]
+	for n, i := range piece {
+		r, t := &records[i], &timings[i]
+		word := uint64(r.Status) | uint64(t.Finish)<<finishAt | uint64(bit(t.With, 1))<<withAt | uint64(t.Place)<<placeAt |
+			uint64(t.Gap)<<gapAt | uint64(r.Bucket)<<bucketAt | uint64(r.Depth%wordDepths)<<depthAt | uint64(r.Row)<<rowAt
+		if uint64(t.Hidden)|uint64(r.Shift)|uint64(r.Depth/wordDepths) != 0 {
+			word |= 1 << extrasAt
+			l.rest = append(binary.AppendVarint(binary.AppendUvarint(l.rest, uint64(r.Depth)), r.Shift), t.Hidden)
 		}
+		binary.LittleEndian.PutUint64(words[wordBytes*n:], word)
 	}
-	l.data, l.window = b, h.Window
 	l.pieces++
+	return l.Pending() - before
 }
 
-// Add appends a span, and returns the bytes that it took.
-func (l *Log) Add(r *Record) int {
-	l.data = reuse.Reserve(l.data, maxRecord)
-	flags := byte(r.Status) | byte(r.Finish)<<2 | bit(r.With, flagWith) | bit(r.Size > 1 || r.Hidden > 0, flagSize) |
-		bit(r.Shift != 0, flagShift) | bit(r.Anchored, flagAnchor)
-	before := len(l.data)
-	b := binary.AppendUvarint(append(l.data, flags, r.Gap, byte(r.Bucket), byte(r.Bucket>>8)|byte(r.Place)<<5), uint64(r.Row))
-	if r.Hidden > 0 {
-		b = append(binary.AppendUvarint(b, uint64(r.Size)<<1|1), r.Hidden)
-	} else if r.Size > 1 {
-		b = binary.AppendUvarint(b, uint64(r.Size)<<1)
+func (l *Log) addHead(h *Head) {
+	cut := h.Fragment || len(h.Anchors) > 0
+	flags := bit(h.Fragment, headFragment) | bit(h.Claimed, headClaimed) | bit(h.Keep, headKeep) | bit(cut, headCuts)
+	b := binary.AppendVarint(append(l.rest, flags), h.Window-l.window)
+	if cut {
+		b = codec.BeginSized(b)
+		start := len(b)
+		if h.Claimed {
+			b = h.Claim.Append(b)
+		} else if h.Fragment {
+			b = h.Stamp.Append(h.Key.Append(b))
+		}
+		for _, a := range h.Anchors {
+			b = binary.AppendUvarint(a.Stamp.Append(a.Key.Append(b)), uint64(a.Node))
+		}
+		b = codec.EndSized(b, start)
 	}
-	if r.Shift != 0 {
-		b = binary.AppendVarint(b, r.Shift)
-	}
-	if r.Anchored {
-		b = r.Stamp.Append(r.Key.Append(b))
-	}
-	l.data = b
-	l.spans++
-	return len(b) - before
+	l.rest, l.window = b, h.Window
 }
 
 func bit(set bool, b byte) byte {
@@ -112,12 +123,12 @@ func bit(set bool, b byte) byte {
 // Used reports whether the log has ever had a piece.
 func (l *Log) Used() bool { return l.taken || l.pieces > 0 }
 
-// Pending is how many bytes Take would return.
-func (l *Log) Pending() int { return len(l.data) }
+// Pending is about how many bytes Take would return.
+func (l *Log) Pending() int { return len(l.words) + len(l.rest) }
 
-// Take empties the log. Forest.Read reads its two results, one after the other. They are valid until the next Begin.
-func (l *Log) Take() (counts, pieces []byte) {
-	counts, pieces = binary.AppendUvarint(binary.AppendUvarint(nil, uint64(l.pieces)), uint64(l.spans)), l.data
-	*l = Log{data: l.data[:0], taken: l.Used()}
-	return counts, pieces
+// Take empties the log. Forest.Read reads its results, one after the other. They are valid until the next Add.
+func (l *Log) Take() [][]byte {
+	parts := [][]byte{binary.AppendUvarint(binary.AppendUvarint(nil, uint64(l.pieces)), uint64(len(l.words))), l.words, l.rest}
+	*l = Log{words: l.words[:0], rest: l.rest[:0], taken: l.Used()}
+	return parts
 }
