@@ -14,6 +14,13 @@
 // docs/formats/block.md describes the bytes.
 package entropy
 
+import (
+	"math/bits"
+	"slices"
+
+	"tracefold/internal/base/reuse"
+)
+
 // Column names one kind of value, such as "cells/count".
 type Column struct {
 	base, last uint32 // its first context's number, and its last context
@@ -42,7 +49,7 @@ func (c Column) In(context int) Column {
 // Usage is the bytes that each column takes, by name.
 type Usage map[string]float64
 
-// odds is the adaptive probability of one binary decision. The zero value is even.
+// odds is the adaptive probability of a flag. The zero value is even.
 type odds struct {
 	lean int16 // the probability of a one, in 1/65536, less a half
 	seen uint8
@@ -59,12 +66,8 @@ var rates = func() (r [256]int32) {
 	return r
 }()
 
-// one returns the probability of a one, in 1/65536. It stays 1/256 away from
-// certainty, which bounds how many decisions a byte can hold.
+// one returns the probability of a one, in 1/65536. It stays 1/256 away from certainty.
 func (o *odds) one() uint64 { return uint64(32768 + int32(o.lean) - int32(o.lean)>>7) }
-
-// decisionsPerByte is above what the floor in odds.one allows.
-const decisionsPerByte = 1500
 
 func (o *odds) learn(bit uint64) {
 	target := int32(bit)*65535 - 32768
@@ -72,33 +75,103 @@ func (o *odds) learn(bit uint64) {
 	o.seen += uint8((uint32(o.seen) - settled) >> 31) // while it is less, without a branch
 }
 
-// A number is coded as: is it 0, is it 1, is it short, its length in bits, and
-// the bits after the leading one. Of those, only a short number's first few are
-// modelled.
+// valuesPerByte is above what a byte can hold, as neither odds nor a tally comes nearer to certainty than 1/256.
+const valuesPerByte = 1500
+
+// A tally is the adaptive weights of 16 symbols. It has their running sums in lanes of 16 bits,
+// after a word of zeros, so that four additions count a symbol.
+type tally [5]uint64
+
 const (
-	shortLength  = 9
+	symbols = 16
+	lanes   = 0x0001_0001_0001_0001
+	// Each use of a symbol adds weight to its own. Once the total reaches mostWeight, all are halved and get floor added.
+	weight, mostWeight, floor = 40, 1 << 14, 3
+)
+
+func newTally(weights ...uint64) (t tally) {
+	var sum uint64
+	for s, w := range weights {
+		sum += w
+		t[1+s/4] |= sum << (s % 4 * 16)
+	}
+	return t
+}
+
+var floors = newTally(slices.Repeat([]uint64{floor}, symbols)...)
+
+// steps has what each symbol adds to a tally.
+var steps = func() (all [symbols]tally) {
+	for s := range all {
+		weights := make([]uint64, symbols)
+		weights[s] = weight
+		all[s] = newTally(weights...)
+	}
+	return all
+}()
+
+// below returns the weight of the symbols under s, which is at most 16.
+func (t *tally) below(s uint) uint64 { return t[(s+3)/4] >> ((s + 3) % 4 * 16) & 0xffff }
+
+func (t *tally) total() uint64 { return t[4] >> 48 }
+
+// find returns the symbol that holds a point under the total.
+func (t *tally) find(point uint64) uint {
+	const tops = lanes << 15
+	p := point*lanes | tops
+	return uint(bits.OnesCount64((p-t[1])&tops>>3 | (p-t[2])&tops>>2 | (p-t[3])&tops>>1 | (p-t[4])&tops))
+}
+
+func (t *tally) count(s uint) {
+	step := &steps[s%symbols]
+	t[1] += step[1]
+	t[2] += step[2]
+	t[3] += step[3]
+	t[4] += step[4]
+}
+
+func (t *tally) halve() {
+	for i := range t {
+		t[i] = t[i]>>1&(lanes*0x7fff) + floors[i]
+	}
+}
+
+// A number's first symbol is the number itself if that is under direct. The next few give its length in bits, and a second
+// symbol then has the bits after its leading one. The last says that it is longer, and more symbols give its length.
+// What is left of it is raw.
+const (
+	direct       = 8
 	modelledBits = 3
+	leastLength  = modelledBits + 1
+	long         = symbols - 1
+	longLength   = leastLength + long - direct
 )
 
-// context holds the odds of every decision in one context's numbers.
-type context struct{ odds [allOdds]odds }
+// context holds all that is learnt about one context's values.
+type context struct {
+	flag    odds
+	first   tally
+	leading [long - direct]tally
+	lengths [4]tally // each but for its last symbol, which leads to the next
+}
 
-// The places of a context's odds, the most used first.
-const (
-	isZero = iota
-	isOne
-	isShort
-	shortLengths
-	leading     = shortLengths + 8
-	longLengths = leading + 8<<modelledBits
-	allOdds     = longLengths + 64
-)
+// fresh is a context that has had no value.
+var fresh = func() (x context) {
+	x.first = newTally(14, 8, 5, 3, 3, 2, 2, 2, 5, 4, 3, 2, 2, 1, 1, 3)
+	for i := range x.leading {
+		x.leading[i] = newTally(96, 96, 96, 96, 96, 96, 96, 96, 1, 1, 1, 1, 1, 1, 1, 1)
+	}
+	for i := range x.lengths {
+		x.lengths[i] = newTally(slices.Repeat([]uint64{6}, symbols)...)
+	}
+	return x
+}()
 
 // contexts makes contexts on first use, and reuses their memory.
 type contexts struct {
 	byNumber []*context
 	used     []uint32
-	free     []*context
+	room     reuse.Slab[context]
 }
 
 func (cs *contexts) get(c Column) *context {
@@ -109,27 +182,15 @@ func (cs *contexts) get(c Column) *context {
 }
 
 func (cs *contexts) open(c Column) *context {
-	if len(cs.free) == 0 {
-		batch := make([]context, 16)
-		for i := range batch {
-			cs.free = append(cs.free, &batch[i])
-		}
-	}
-	x := cs.free[len(cs.free)-1]
-	cs.free = cs.free[:len(cs.free)-1]
-	cs.byNumber[c.base] = x
-	cs.used = append(cs.used, c.base)
+	x := &cs.room.Take(1)[0]
+	*x, cs.byNumber[c.base], cs.used = fresh, x, append(cs.used, c.base)
 	return x
 }
 
 func (cs *contexts) reset() {
 	for _, n := range cs.used {
-		*cs.byNumber[n] = context{}
-		cs.free = append(cs.free, cs.byNumber[n])
 		cs.byNumber[n] = nil
 	}
-	cs.used = cs.used[:0]
-	if len(cs.byNumber) != len(columnNames) {
-		cs.byNumber = make([]*context, len(columnNames))
-	}
+	cs.room.Reset()
+	cs.used, cs.byNumber = cs.used[:0], reuse.Extend(cs.byNumber, len(columnNames))
 }

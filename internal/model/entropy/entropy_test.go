@@ -91,6 +91,16 @@ func TestTheDensestBlockPassesTheCountLimit(t *testing.T) {
 			t.Error(r.Err())
 		}
 	}
+	for _, v := range []uint64{0, 3, 7} {
+		w := NewWriter()
+		w.Count(flags, n)
+		for range n {
+			w.Uint(numbers, v)
+		}
+		if r := NewReader(w.Finish(nil)); r.Count(flags) != n {
+			t.Error(r.Err())
+		}
+	}
 }
 
 func TestACountPastTheBlockFails(t *testing.T) {
@@ -112,7 +122,7 @@ func FuzzReader(f *testing.F) {
 		for n := 0; r.Err() == nil; n++ {
 			r.Uint(numbers)
 			r.Text(words)
-			if n > decisionsPerByte*(len(block)+16) {
+			if n > valuesPerByte*(len(block)+16) {
 				t.Fatal("the block never ends")
 			}
 		}

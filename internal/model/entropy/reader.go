@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"math/bits"
 
 	"tracefold/internal/base/codec"
 )
@@ -12,19 +13,20 @@ import (
 // callers check Err once, before they trust the results. A damaged block may
 // also decode into wrong values: check each index against its table.
 type Reader struct {
-	low, high, point uint64
-	coded            []byte
-	at               int // in coded; zeros follow its end
-	raw              []byte
-	rawAt            int // in bits
-	text             string
-	textAt           int
-	textWeight       float64 // bytes in the block per byte of text
-	items            uint64  // how many more Count may announce
-	contexts         contexts
-	usage            Usage
-	charged          float64 // the position up to which usage is counted
-	err              error
+	point, size uint64     // the range coder's interval, and the block's number from its start
+	old         *oldReader // nil unless the block is of the first form
+	coded       []byte
+	at          int // in coded; zeros follow its end
+	raw         []byte
+	rawAt       int // in bits
+	text        string
+	textAt      int
+	textWeight  float64 // bytes in the block per byte of text
+	items       uint64  // how many more Count may announce
+	contexts    contexts
+	usage       Usage
+	charged     float64 // the position up to which usage is counted
+	err         error
 }
 
 // NewReader returns a reader of a block. What it returns does not alias the block.
@@ -37,11 +39,14 @@ func NewReader(block []byte) *Reader {
 // Reset turns the reader to another block, reusing its memory.
 func (r *Reader) Reset(block []byte) {
 	in := codec.NewReader(block)
-	*r = Reader{high: math.MaxUint64, coded: in.Bytes(), raw: in.Bytes(), contexts: r.contexts}
+	*r = Reader{size: math.MaxUint64, coded: in.Bytes(), raw: in.Bytes(), contexts: r.contexts}
 	r.contexts.reset()
 	r.err = in.Err()
-	r.items = decisionsPerByte * uint64(len(r.coded)+8)
+	r.items = valuesPerByte * uint64(len(r.coded)+8)
 	r.point = r.word()<<32 | r.word()
+	if isOld(block) {
+		r.old = &oldReader{Reader: r, contexts: make([]*oldContext, len(columnNames))}
+	}
 	if in.Len() > 0 {
 		r.openText(in.Byte(), in.Take(in.Len()))
 	}
@@ -65,7 +70,7 @@ func (r *Reader) Measure(u Usage) { r.usage, r.charged = u, r.position() }
 
 // position is the number of bytes read.
 func (r *Reader) position() float64 {
-	return float64(r.at) + (float64(r.rawAt)-math.Log2(float64(r.high-r.low)+1))/8 + float64(r.textAt)*r.textWeight
+	return float64(r.at) + (float64(r.rawAt)-math.Log2(float64(r.size)+1))/8 + float64(r.textAt)*r.textWeight
 }
 
 func (r *Reader) charge(c Column) {
@@ -91,77 +96,92 @@ func (r *Reader) Fail(what string) {
 }
 
 func (r *Reader) word() uint64 {
-	var b [4]byte
-	if r.at < len(r.coded) {
-		copy(b[:], r.coded[r.at:])
-	} else if r.at >= len(r.coded)+8 {
+	if r.at += 4; r.at <= len(r.coded) {
+		return uint64(binary.BigEndian.Uint32(r.coded[r.at-4:]))
+	}
+	if r.at >= len(r.coded)+12 {
 		r.Fail("block cut short")
 	}
-	r.at += 4
+	var b [4]byte
+	copy(b[:], r.coded[min(r.at-4, len(r.coded)):])
 	return uint64(binary.BigEndian.Uint32(b[:]))
 }
 
-func (r *Reader) decide(o *odds) uint64 {
-	mid := r.low + (r.high-r.low)>>16*o.one()
-	var bit uint64
-	if r.point <= mid {
-		bit = 1
+func (r *Reader) shift() { r.point, r.size = r.point<<32|r.word(), r.size<<32 }
+
+func (r *Reader) symbol(t *tally) uint {
+	total := t.total()
+	unit := r.size / total
+	s := t.find(min(r.point/unit, total-1))
+	from := t.below(s)
+	r.point, r.size = r.point-unit*from, unit*(t.below(s+1)-from)
+	if t.count(s); total >= mostWeight {
+		t.halve()
 	}
-	mask := -bit
-	r.high ^= (r.high ^ mid) & mask
-	r.low ^= (r.low ^ (mid + 1)) &^ mask
-	o.learn(bit)
-	for (r.low^r.high)>>32 == 0 {
-		r.low <<= 32
-		r.high = r.high<<32 | math.MaxUint32
-		r.point = r.point<<32 | r.word()
+	if r.size < 1<<32 {
+		r.shift()
 	}
-	return bit
+	return s
 }
 
-func (r *Reader) tree(nodes []odds, n int) uint64 {
-	at := uint64(1)
-	for range n {
-		at = at<<1 | r.decide(&nodes[at])
+func (r *Reader) flag(o *odds) bool {
+	ones := r.size >> 16 * o.one()
+	_, bit := bits.Sub64(r.point, ones, 0)
+	r.point, r.size = r.point-ones&(bit-1), ones^(ones^(r.size-ones))&(bit-1)
+	if o.learn(bit); r.size < 1<<32 {
+		r.shift()
 	}
-	return at - 1<<n
+	return bit == 1
 }
 
 // Bool reads what Writer.Bool wrote.
-func (r *Reader) Bool(c Column) bool {
-	v := r.err == nil && r.decide(&r.contexts.get(c).odds[isZero]) == 1
+func (r *Reader) Bool(c Column) (v bool) {
+	switch {
+	case r.err != nil:
+	case r.old != nil:
+		v = r.old.flag(c)
+	default:
+		v = r.flag(&r.contexts.get(c).flag)
+	}
 	r.charge(c)
 	return v
 }
 
 // Uint reads what Writer.Uint wrote.
-func (r *Reader) Uint(c Column) uint64 {
-	if r.err != nil {
-		return 0
+func (r *Reader) Uint(c Column) (v uint64) {
+	switch {
+	case r.err != nil:
+	case r.old != nil:
+		v = r.old.number(c)
+	default:
+		x := r.contexts.get(c)
+		if v = uint64(r.symbol(&x.first)); v >= direct {
+			v = r.large(x, int(v))
+		}
 	}
-	v := r.number(r.contexts.get(c))
 	r.charge(c)
 	return v
 }
 
-func (r *Reader) number(x *context) uint64 {
-	if r.decide(&x.odds[isZero]) == 1 {
-		return 0
+// large reads the rest of a number, given its first symbol.
+func (r *Reader) large(x *context, first int) uint64 {
+	if first < long {
+		return uint64(direct+r.symbol(&x.leading[first-direct])%direct)<<(first-direct) | r.bits(first-direct)
 	}
-	if r.decide(&x.odds[isOne]) == 1 {
-		return 1
+	length := longLength
+	for i := 0; i < len(x.lengths) && length == longLength+i*long; i++ {
+		length += int(r.symbol(&x.lengths[i]))
 	}
-	if r.decide(&x.odds[isShort]) == 1 {
-		rest := int(r.tree(x.odds[shortLengths:], 3)) + 1
-		n := min(rest, modelledBits)
-		return (1<<n|r.tree(x.odds[leading+(rest-1)<<modelledBits:], n))<<(rest-n) | r.bits(rest-n)
-	}
-	rest := int(r.tree(x.odds[longLengths:], 6)) + shortLength
-	if rest > 63 {
+	return r.ofLength(length)
+}
+
+// ofLength reads the raw bits of a number after its leading one.
+func (r *Reader) ofLength(length int) uint64 {
+	if length > 64 {
 		r.Fail("number too long")
 		return 0
 	}
-	return 1<<rest | r.bits(rest)
+	return 1<<(length-1) | r.bits(length-1)
 }
 
 // Int reads what Writer.Int wrote.
@@ -206,6 +226,10 @@ func (r *Reader) bits(n int) (v uint64) {
 	}
 	if r.err != nil {
 		return 0
+	}
+	if at := r.rawAt >> 3; n <= 56 && at+8 <= len(r.raw) {
+		v, r.rawAt = binary.LittleEndian.Uint64(r.raw[at:])>>(r.rawAt&7)&(1<<n-1), r.rawAt+n
+		return v
 	}
 	for got := 0; got < n; {
 		k := min(8-r.rawAt&7, n-got)

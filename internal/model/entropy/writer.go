@@ -13,10 +13,11 @@ import (
 
 // Writer builds one block after another. It is not safe for concurrent use.
 type Writer struct {
-	low, high uint64 // the arithmetic coder's interval
+	low, size uint64 // the range coder's interval
+	carry     uint64 // out of low, into coded
 	coded     []byte
 	raw       []byte
-	pending   uint64 // raw bits that do not fill a byte yet
+	pending   uint64 // raw bits that do not fill four bytes yet
 	nPending  int
 	text      []byte
 	contexts  contexts
@@ -42,113 +43,79 @@ func Block(fn func(*Writer)) []byte {
 
 // Reset discards what was written.
 func (w *Writer) Reset() {
-	*w = Writer{high: math.MaxUint64, coded: w.coded[:0], raw: w.raw[:0], text: w.text[:0], contexts: w.contexts}
+	*w = Writer{size: math.MaxUint64, coded: w.coded[:0], raw: w.raw[:0], text: w.text[:0], contexts: w.contexts}
 	w.contexts.reset()
 }
 
 // Len is about the size of the block so far, with text counted uncompressed.
-func (w *Writer) Len() int { return len(w.coded) + len(w.raw) + len(w.text) + 4 }
+func (w *Writer) Len() int { return len(w.coded) + len(w.raw) + w.nPending/8 + len(w.text) + 4 }
 
-// decide narrows an interval. It is small enough to be inlined, so the interval stays in registers.
-func decide(low, high uint64, o *odds, bit uint64) (uint64, uint64) {
-	mid := low + (high-low)>>16*o.one()
-	return low ^ (low^(mid+1))&(bit-1), high ^ (high^mid)&-bit
+// narrow moves the interval's start up, and gives it a size.
+func (w *Writer) narrow(skip, size uint64) {
+	var carry uint64
+	w.low, carry = bits.Add64(w.low, skip, 0)
+	w.carry += carry
+	w.size = size
 }
 
-// settle writes the bytes in which the ends of an interval agree, and returns what is left of it.
-func (w *Writer) settle(low, high uint64) (uint64, uint64) {
-	for (low^high)>>32 == 0 {
-		w.coded = binary.BigEndian.AppendUint32(w.coded, uint32(low>>32))
-		low, high = low<<32, high<<32|math.MaxUint32
+// shift writes the interval's top 32 bits.
+func (w *Writer) shift() {
+	for i := len(w.coded) - 1; w.carry > 0; i-- {
+		if w.coded[i]++; w.coded[i] != 0 {
+			w.carry = 0
+		}
 	}
-	return low, high
+	w.coded = binary.BigEndian.AppendUint32(w.coded, uint32(w.low>>32))
+	w.low, w.size = w.low<<32, w.size<<32
 }
 
-// ask writes a decision and returns it.
-func (w *Writer) ask(o *odds, yes bool) bool {
+func (w *Writer) symbol(t *tally, s uint) {
+	total, from := t.total(), t.below(s)
+	unit := w.size / total
+	w.narrow(unit*from, unit*(t.below(s+1)-from))
+	if t.count(s); total >= mostWeight {
+		t.halve()
+	}
+	if w.size < 1<<32 {
+		w.shift()
+	}
+}
+
+// Bool writes a flag.
+func (w *Writer) Bool(c Column, v bool) {
 	var bit uint64
-	if yes {
+	if v {
 		bit = 1
 	}
-	w.low, w.high = decide(w.low, w.high, o, bit)
-	if o.learn(bit); (w.low^w.high)>>32 == 0 {
-		w.low, w.high = w.settle(w.low, w.high)
+	o := &w.contexts.get(c).flag
+	ones := w.size >> 16 * o.one()
+	w.narrow(ones&(bit-1), ones^(ones^(w.size-ones))&(bit-1))
+	if o.learn(bit); w.size < 1<<32 {
+		w.shift()
 	}
-	return yes
 }
 
-// Bool writes one decision.
-func (w *Writer) Bool(c Column, v bool) { w.ask(&w.contexts.get(c).odds[isZero], v) }
-
-// Uint writes a number. 0 and 1 are the fastest. Numbers under 16 are learnt
-// one by one, those under 512 to an eighth of an octave, the rest by octave.
+// Uint writes a number. Those under 8 are the fastest. Numbers under 16 are learnt
+// one by one, those under 1,024 to an eighth of an octave, the rest by octave.
 func (w *Writer) Uint(c Column, v uint64) {
-	x, low, high := w.contexts.get(c), w.low, w.high
-	// A number's decisions are a fixed path, so one loop takes them all, and only its end is hard to guess.
-	var steps []step
-	var rest int
-	if v < uint64(len(paths)) {
-		p := &paths[v]
-		steps, rest = p.steps[:p.n], int(p.rest)
-	} else {
-		steps, rest = appendPath(make([]step, 0, 3+6), v)
-	}
-	for _, s := range steps {
-		o, bit := &x.odds[s.node], uint64(s.bit)
-		low, high = decide(low, high, o, bit)
-		if o.learn(bit); (low^high)>>32 == 0 {
-			low, high = w.settle(low, high)
-		}
-	}
-	if w.low, w.high = low, high; rest > 0 {
-		w.Bits(c, v, rest)
-	}
-}
-
-// step is one decision: the place of its odds in a context, and its outcome.
-type step struct{ node, bit uint8 }
-
-// appendPath appends a number's decisions, and returns how many of its bits are left to be written raw.
-func appendPath(path []step, v uint64) (_ []step, rest int) {
-	ask := func(node int, yes bool) bool {
-		if path = append(path, step{node: uint8(node)}); yes {
-			path[len(path)-1].bit = 1
-		}
-		return yes
-	}
-	// tree takes the low n bits of v, each with odds that depend on those before.
-	tree := func(nodes int, v uint64, n int) {
-		for at := 1; n > 0; n-- {
-			bit := int(v >> (n - 1) & 1)
-			ask(nodes+at, bit == 1)
-			at = at<<1 | bit
-		}
-	}
-	if ask(isZero, v == 0) || ask(isOne, v == 1) {
-		return path, 0
+	x := w.contexts.get(c)
+	if v < direct {
+		w.symbol(&x.first, uint(v))
+		return
 	}
 	length := bits.Len64(v)
-	if rest = length - 1; !ask(isShort, length <= shortLength) {
-		tree(longLengths, uint64(length-shortLength-1), 6)
-		return path, rest
+	if length < longLength {
+		w.symbol(&x.first, uint(length-leastLength+direct))
+		w.symbol(&x.leading[length-leastLength], uint(v>>(length-leastLength))%direct)
+		w.bits(v, length-leastLength)
+		return
 	}
-	n := min(rest, modelledBits)
-	tree(shortLengths, uint64(length-2), 3)
-	tree(leading+(length-2)<<modelledBits, v>>(rest-n), n)
-	return path, rest - n
+	w.symbol(&x.first, long)
+	for i, more := 0, length-longLength; more >= 0; i, more = i+1, more-long {
+		w.symbol(&x.lengths[i], uint(min(more, long)))
+	}
+	w.Bits(c, v, length-1)
 }
-
-// paths has those of the short numbers.
-var paths = func() (all [1 << shortLength]struct {
-	steps   [3 + 3 + modelledBits]step
-	n, rest uint8
-}) {
-	for v := range all {
-		steps, rest := appendPath(all[v].steps[:0], uint64(v))
-		all[v].n, all[v].rest = uint8(len(steps)), uint8(rest)
-	}
-	return all
-}()
 
 // Int writes a signed number.
 func (w *Writer) Int(c Column, v int64) { w.Uint(c, uint64(v<<1^v>>63)) }
@@ -159,15 +126,15 @@ func (w *Writer) Count(c Column, n int) { w.Uint(c, uint64(n)) }
 
 // Bits writes the low n bits of v as they are, for hashes and other noise.
 func (w *Writer) Bits(_ Column, v uint64, n int) {
-	for n > 0 {
-		k := min(n, 32)
-		w.pending |= v & (1<<k - 1) << w.nPending
-		for w.nPending += k; w.nPending >= 8; w.nPending -= 8 {
-			w.raw = append(w.raw, byte(w.pending))
-			w.pending >>= 8
-		}
-		v >>= k
-		n -= k
+	w.bits(v, min(n, 32))
+	w.bits(v>>32, max(n-32, 0))
+}
+
+// bits takes at most 32.
+func (w *Writer) bits(v uint64, n int) {
+	w.pending |= v & (1<<(n&63) - 1) << (w.nPending & 63)
+	if w.nPending += n; w.nPending >= 32 {
+		w.raw, w.pending, w.nPending = binary.LittleEndian.AppendUint32(w.raw, uint32(w.pending)), w.pending>>32, w.nPending-32
 	}
 }
 
@@ -191,17 +158,19 @@ var compressor, decompressor = codec.Zstd(zstd.SpeedBetterCompression, 1<<20, ma
 // Finish appends the block to dst and resets the writer. A block does not
 // record its own length.
 func (w *Writer) Finish(dst []byte) []byte {
-	// The shortest bytes that lie in the interval once zeros follow them.
-	for n := 0; n <= 8; n++ {
-		if v := w.high &^ (math.MaxUint64 >> (8 * n)); v >= w.low {
-			w.coded = binary.BigEndian.AppendUint64(w.coded, v)[:len(w.coded)+n]
-			break
-		}
+	// The fewest bytes that lie in the interval once zeros follow them. Its size is at least 32 bits.
+	n, below := 0, uint64(math.MaxUint64)
+	for ; -w.low&below >= w.size; below >>= 8 {
+		n++
 	}
-	if w.nPending > 0 {
-		w.raw = append(w.raw, byte(w.pending))
-	}
-	dst = appendText(codec.AppendBytes(codec.AppendBytes(dst, w.coded), w.raw), w.text)
+	w.narrow(-w.low&below, 0)
+	w.shift()
+	w.coded = w.coded[:len(w.coded)-4+n]
+	w.raw = binary.LittleEndian.AppendUint32(w.raw, uint32(w.pending))[:len(w.raw)+(w.nPending+7)/8]
+
+	dst = binary.AppendUvarint(dst, uint64(len(w.coded)))
+	dst[len(dst)-1] |= 0x80 // see isOld
+	dst = appendText(codec.AppendBytes(append(append(dst, 0), w.coded...), w.raw), w.text)
 	w.Reset()
 	return dst
 }
