@@ -72,6 +72,9 @@ func (e *Edge) Admit(t *intake.Ticket) error {
 // Refused counts a request that was pushed back, which marks the window.
 func (e *Edge) Refused() { e.refused.Add(1) }
 
+// Encode prepares a batch for Append.
+func (e *Edge) Encode(b *record.Batch) error { return e.encoder.Encode(b) }
+
 // Append returns nil once the batch is durable. Any error is worth a retry.
 func (e *Edge) Append(ctx context.Context, t *intake.Ticket, b *record.Batch) error {
 	defer prometheus.NewTimer(appendSeconds).ObserveDuration()

@@ -32,7 +32,7 @@ type Edge struct {
 	schedule cut.Schedule
 	started  time.Time
 
-	encoder  *record.Encoder // under the segment writer's lock
+	encoder  *record.Encoder // it appends under the segment writer's lock
 	segments *segment.Node
 	view     *cut.View
 	shards   *shard.Node

@@ -61,6 +61,8 @@ type encodingSink struct {
 
 func (*encodingSink) Admit(*Ticket) error { return nil }
 
+func (s *encodingSink) Encode(b *record.Batch) error { return s.encoder.Encode(b) }
+
 func (s *encodingSink) Append(_ context.Context, _ *Ticket, b *record.Batch) error {
 	s.mu.Lock()
 	s.frame = s.encoder.Append(s.frame[:0], b, false)

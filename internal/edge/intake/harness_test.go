@@ -53,6 +53,8 @@ func newMemorySink() *memorySink {
 
 func (m *memorySink) Admit(*Ticket) error { return m.admit() }
 
+func (m *memorySink) Encode(b *record.Batch) error { return m.encoder.Encode(b) }
+
 func (m *memorySink) Append(_ context.Context, _ *Ticket, b *record.Batch) error {
 	if err := m.beforeAppend(); err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/memory"
+	"tracefold/internal/span"
 	"tracefold/internal/span/otlpfile"
 	"tracefold/internal/span/record"
 )
@@ -31,6 +32,8 @@ const (
 type Sink interface {
 	// Admit is asked before a request is read. An error pushes the sender back.
 	Admit(*Ticket) error
+	// Encode is record.Encoder.Encode, for each batch of spans before its Append.
+	Encode(*record.Batch) error
 	// Append returns nil once the batch is durable. After any error the sender
 	// is told to try again. It must not use the batch after it returns.
 	Append(context.Context, *Ticket, *record.Batch) error
@@ -58,6 +61,8 @@ type Config struct {
 	// OnBusy, if set, is called for each request that is pushed back for lack of
 	// memory. The Sink does not see those.
 	OnBusy func()
+	// Sampled, if set, chooses the traces that OnStored may extract.
+	Sampled func(span.TraceID) bool
 	// OnStored, if set, sees each request of spans after Append has succeeded and
 	// before the answer. It must not keep its arguments.
 	OnStored func(Request, *record.Batch)
@@ -93,8 +98,8 @@ func New(cfg Config, sink Sink) *Server {
 type call struct {
 	lease
 	encoding Encoding
-	wire     []byte // the body as it came
-	otlp     []byte // for spans: the request as plain protobuf
+	wire     []byte // the body as it came, or as plain protobuf if it was JSON or had attributes to drop
+	sent     int    // its size as it came
 	ignored  int    // profiles of other things than CPU
 }
 
@@ -164,17 +169,15 @@ func (s *Server) store(ctx context.Context, c *call, b *record.Batch) error {
 	}
 	acceptedSpans.Add(float64(b.Spans()))
 	acceptedProfiles.Add(float64(len(b.Profiles())))
-	acceptedBytes.Add(float64(len(c.wire)))
+	acceptedBytes.Add(float64(c.sent))
 	if s.cfg.OnStored != nil && b.Spans() > 0 {
-		if b.Scrub() {
-			c.encoding, c.wire = Identity, c.otlp
-		}
 		s.cfg.OnStored(Request{c.encoding, c.wire}, b)
 	}
 	return nil
 }
 
 func (c *call) decode(decode decoder) (*record.Batch, error) {
+	c.sent = len(c.wire)
 	body, err := c.decompress(c.encoding, c.wire, MaxRequestBytes)
 	if err != nil {
 		return nil, err
@@ -191,13 +194,23 @@ func (c *call) decode(decode decoder) (*record.Batch, error) {
 }
 
 func (s *Server) protobufTraces(c *call, body []byte) (*record.Batch, error) {
-	c.otlp = body
 	b, err := s.parser.Traces(body)
+	if err == nil {
+		if err = s.sink.Encode(b); err != nil {
+			b.Release()
+		}
+	}
 	switch {
 	case errors.Is(err, record.ErrLimit):
 		return nil, tooLarge.errorf("%v", err)
 	case err != nil:
 		return nil, malformed.errorf("%v", err)
+	}
+	if b.Scrub() {
+		c.encoding, c.wire = Identity, body
+	}
+	if b.Detach(func(id span.TraceID) bool { return s.cfg.Sampled != nil && s.cfg.Sampled(id) }) && c.encoding != Identity {
+		c.free(body)
 	}
 	return b, nil
 }

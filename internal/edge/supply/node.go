@@ -103,6 +103,9 @@ func (n *Node) Run(ctx context.Context) {
 	}
 }
 
+// Sampled is for intake.Config. It accepts every trace that the sample may want at any later time.
+func (n *Node) Sampled(id span.TraceID) bool { return n.least.Keeps(id) }
+
 // OnStored is for intake.Config. It waits for neither disk nor network.
 func (n *Node) OnStored(req intake.Request, b *record.Batch) {
 	n.ring.Add(req, b)

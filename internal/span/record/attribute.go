@@ -3,7 +3,6 @@ package record
 import (
 	"encoding/binary"
 	"math"
-	"math/bits"
 	"slices"
 	"unicode/utf8"
 
@@ -16,31 +15,22 @@ const resourceAttributeTag, spanAttributeTag = 1<<3 | 2, 9<<3 | 2
 
 // attributes takes the fields with a tag from pos on, for as long as their sizes have one byte, and
 // returns where it stopped. A wrong guess at a branch costs as much as two attributes, so the
-// short ones go through loops without one, which leave what is unusual to the next.
+// short ones go through a loop without one, which only hashes them.
 func (w *walk) attributes(tag byte, pos, end int) int {
 	for buf := w.buf[:end]; pos+2 <= end && buf[pos] == tag && w.err == nil; {
-		room, n := w.attrs[len(w.attrs):min(len(w.attrs)+64, cap(w.attrs))], 0
 		if w.dropLengths == 0 {
-			n, pos = hashShort(buf, pos, tag, room)
-		}
-		if n == 0 {
-			from, to := pos+2, pos+2+int(buf[pos+1])
-			if buf[pos+1] >= 0x80 || to > end {
+			var n int
+			n, pos = hashShort(buf[:min(end, len(w.buf)-2)], pos, uint64(tag), w.attrs[len(w.attrs):cap(w.attrs)])
+			if w.attrs = w.attrs[:len(w.attrs)+n]; pos+2 > end || buf[pos] != tag {
 				break
 			}
-			w.attribute(pos, from, to)
-			pos = to
-			continue
 		}
-		w.attrs = w.attrs[:len(w.attrs)+n]
-		for left := notStrings(buf, room[:n]); left != 0; left &= left - 1 {
-			var a attr
-			t := &room[n-1-bits.TrailingZeros64(left)]
-			if x := t.extent(); !usualAttribute(&a, buf[:x.to], int(x.from)) {
-				w.keyValue(&a, 0, int(x.from), int(x.to), 0)
-				*t = w.text(x, a.note)
-			}
+		from, to := pos+2, pos+2+int(buf[pos+1])
+		if buf[pos+1] >= 0x80 || to > end {
+			break
 		}
+		w.attribute(pos, from, to)
+		pos = to
 	}
 	return pos
 }
@@ -53,7 +43,7 @@ func (w *walk) attribute(field, from, to int) {
 		w.fail("%w: an attribute is over %d MiB", ErrLimit, maxTextBytes>>20+1)
 	case len(w.attrs) > MaxAttributes:
 		w.tooManyAttributes()
-	case usualAttribute(&a, w.buf[:to], from) && !w.drops(w.key(&a)), w.keyValue(&a, field, from, to, 0):
+	case w.dropLengths == 0, usualAttribute(&a, w.buf[:to], from) && !w.drops(w.key(&a)), w.keyValue(&a, field, from, to, 0):
 		w.attrs = append(w.attrs, w.text(between(from, to), a.note))
 	}
 }
@@ -91,7 +81,7 @@ const (
 	stringTag, boolTag, intTag, doubleTag = 1<<3 | 2, 2 << 3, 3 << 3, 4<<3 | 1
 )
 
-// read reads an attribute that the walk has checked.
+// read reads an attribute. If it is malformed, that is the batch's error.
 func (b *Batch) read(t *text) *attr { return b.readInto(new(attr), t) }
 
 func (b *Batch) readInto(a *attr, t *text) *attr {
@@ -99,9 +89,11 @@ func (b *Batch) readInto(a *attr, t *text) *attr {
 		a.value = x
 	} else if !usualAttribute(a, b.buf[:x.to], int(x.from)) {
 		w := walk{Batch: b, Parser: new(Parser)}
-		w.keyValue(a, 0, int(x.from), int(x.to), 0)
+		if w.keyValue(a, 0, int(x.from), int(x.to), 0); b.err != nil {
+			a.note = unkeepable
+		}
 	}
-	a.note = t.note()
+	a.note = max(a.note, t.note())
 	return a
 }
 

@@ -22,7 +22,7 @@ import (
 )
 
 // Batch is the spans of one request, or some profiles. It points into the
-// request, which must stay unchanged until Release.
+// request, which must stay unchanged until Detach or Release.
 type Batch struct {
 	// Arrived is when the region took the batch, in Unix nanoseconds, or 0 if that is unknown.
 	// A frame rounds it down to a second, on which windows end too.
@@ -35,9 +35,14 @@ type Batch struct {
 	spans    []parsedSpan
 	names    []text   // of the spans
 	attrs    []text   // of each resource, and then of its spans
+	pooled   *[]text  // where attrs came from
 	dropped  []extent // the fields that hold dropped keys
 	masked   []extent // the texts that would have become attributes with dropped keys
 	profiles []Profile
+	pieces   []piece // what Detach has set aside
+	err      error   // the first thing that is wrong with the request
+
+	encoded
 }
 
 // Profile is one profile to store.
@@ -70,6 +75,7 @@ type parsedSpan struct {
 	next    uint32 // a later span of the same trace and group, or 0
 	follows bool   // it is some span's next
 	again   bool   // an earlier span has its trace
+	kept    bool   // by Extract
 	kind    span.Kind
 }
 
@@ -133,7 +139,10 @@ func (b *Batch) key(a *attr) []byte {
 // maxPooled is the size past which a buffer is not kept for its next use.
 const maxPooled = 8 << 20
 
-var batches = sync.Pool{New: func() any { return new(Batch) }}
+var (
+	batches   = sync.Pool{New: func() any { return new(Batch) }}
+	textLists = sync.Pool{New: func() any { return new([]text) }}
+)
 
 // ProfileBatch returns a batch of profiles.
 func ProfileBatch(profiles ...Profile) *Batch { return &Batch{profiles: profiles} }
@@ -175,7 +184,10 @@ func (b *Batch) Profiles() []Profile { return b.profiles }
 
 // Size is the memory that the batch holds besides the request.
 func (b *Batch) Size() int {
-	n := sizeOf(b.groups) + sizeOf(b.scopes) + sizeOf(b.spans) + sizeOf(b.names) + sizeOf(b.attrs) + sizeOf(b.dropped) + sizeOf(b.masked)
+	n := sizeOf(b.groups) + sizeOf(b.scopes) + sizeOf(b.spans) + sizeOf(b.names) + sizeOf(b.attrs) + sizeOf(b.dropped) + sizeOf(b.masked) + cap(b.runs) + sizeOf(b.uses[kindPair])
+	for _, p := range b.pieces {
+		n += len(p.request)
+	}
 	for _, p := range b.profiles {
 		n += len(p.Body)
 	}
@@ -184,10 +196,22 @@ func (b *Batch) Size() int {
 
 func sizeOf[T any](s []T) int { return cap(s) * int(unsafe.Sizeof(s[0])) }
 
+func (b *Batch) dropRequest() {
+	if b.pooled != nil && sizeOf(b.attrs) <= maxPooled {
+		*b.pooled = b.attrs[:0]
+		textLists.Put(b.pooled)
+	}
+	b.buf, b.attrs, b.pooled = nil, nil, nil
+}
+
 // Release ends the use of the batch.
 func (b *Batch) Release() {
-	if b.profiles == nil && b.Size() <= maxPooled {
-		*b = Batch{groups: b.groups[:0], scopes: b.scopes[:0], spans: b.spans[:0], names: b.names[:0], attrs: b.attrs[:0], dropped: b.dropped[:0]}
+	if b.dropRequest(); b.profiles == nil && b.Size() <= maxPooled {
+		*b = Batch{groups: b.groups[:0], scopes: b.scopes[:0], spans: b.spans[:0], names: b.names[:0], dropped: b.dropped[:0],
+			encoded: encoded{runs: b.runs[:0], uses: b.uses}}
+		for kind := range b.uses {
+			b.uses[kind] = b.uses[kind][:0]
+		}
 		batches.Put(b)
 	}
 }

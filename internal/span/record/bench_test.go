@@ -78,7 +78,7 @@ func benchPath(b *testing.B, requests [][]byte) {
 			b.ReportMetric(float64(v)/float64(p.spans), name+"/span")
 		}
 		b.ReportMetric(float64(dictionaryBytes-p.encoder.free)/1e6, "dictionary-MB")
-		b.ReportMetric(float64(len(p.encoder.frames[kindShape])), "shapes")
+		b.ReportMetric(float64(len(p.encoder.entries.starts[kindShape])), "shapes")
 		b.ReportMetric(float64(p.encoder.policy.size)/1e6, "policy-MB")
 	}
 }
@@ -113,7 +113,7 @@ func (p *path) run(requests [][]byte) {
 		t1, start := int64(testenv.ThreadTime()), len(segment)
 		segment = p.encoder.Append(segment, batch, i == 0)
 		p.parse, p.encode = p.parse+t1-t0, p.encode+int64(testenv.ThreadTime())-t1
-		p.spans, p.definitionBytes = p.spans+int64(batch.Spans()), p.definitionBytes+int64(len(p.encoder.definitions))
+		p.spans, p.definitionBytes = p.spans+int64(batch.Spans()), p.definitionBytes+int64(len(segment)-start-len(batch.runs))
 		batch.Release()
 		if frames = append(frames, segment[start:]); len(segment) < 8<<20 && i < len(requests)-1 {
 			continue

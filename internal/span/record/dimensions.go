@@ -95,8 +95,8 @@ func (e *Encoder) fixRow(s *shapedSpan, needed word) {
 			e.words = append(e.words, w)
 			continue
 		}
-		i := e.uncoded[w.code()].attr
-		a, facts := b.read(&b.attrs[i]), w&^(isUncoded<<1-1)
+		i := e.uncoded[w.code()]
+		a, facts := b.read(&b.attrs[i]), w.facts()
 		hash, inline := b.attrs[i].hash, w|choiceLong<<choiceShift
 		switch {
 		case !b.role(a).needsWhole(a):
@@ -110,7 +110,7 @@ func (e *Encoder) fixRow(s *shapedSpan, needed word) {
 			continue
 		}
 		// What rows need gets codes, but leaves half of a service's quota to other values.
-		if w = e.values.find(hash).word; w&isDefined == 0 && (w != 0 || e.policy.current.quota > serviceQuota/2) {
+		if w = e.find(hash); w == 0 && e.service.quota > serviceQuota/2 {
 			w = e.definePair(hash, facts)
 		}
 		if w == 0 {

@@ -1,18 +1,14 @@
 package record
 
 import (
-	"encoding/binary"
 	"math/rand/v2"
+	"sync"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/base/codec"
 )
 
 const (
-	frameVersion = 2
-
 	// A dictionary stops growing at dictionaryBytes, counted as each entry's content plus
 	// entryOverhead. That keeps every code below maxCodes. Its shapes may take as much again.
 	dictionaryBytes = 96 << 20
@@ -27,49 +23,55 @@ const (
 	inlineResourceBytes = 16 << 20
 )
 
-// Encoder writes batches as frames. It is not safe for concurrent use.
+// Encoder writes batches as frames, in two parts that may run at the same time. Encode reads the
+// request, and knows nothing of segments. Append adds the definitions that its segment lacks.
 //
-// It takes the spans of one resource at a time through three steps: values.go finds a word for each
-// attribute, shape.go a shape for each span, and run.go writes what the shapes leave out.
+// Encode takes the spans of one resource at a time through three steps: values.go finds a word for
+// each attribute, shape.go a shape for each span, and run.go writes what the shapes leave out.
 type Encoder struct {
-	generation    uint64
-	started, ends time.Time
-	frame         uint32 // the number of the present frame in its generation, from 1
-	base          uint32 // the first such frame in the present segment
+	// Only for Append.
+	appended *generation // of the last frame
+	segments uint64      // so far
 
-	values           table                // pairs and keys, apart from the rest so that they stay in a cache
-	others           table                // operations, resources and shapes
-	frames           [entryKinds][]uint32 // by code, from 1: the frame that last defined the entry
-	resourceRows     []uint64             // by code, from 1: a hash of what a resource gives to rows
-	free, freeShapes int                  // dictionary bytes left
-	policy           *policy
-	seenShapes       *[1 << 18]uint16 // fingerprints of some that have no code
+	mu sync.Mutex
+	dictionary
+	scratch
 
 	groups  uint64 // so far; what is remembered for one group only is marked with it
 	runMark uint64 // differs for each run, and is added to what is in last
 	run     runWriter
-	keys    [64]knownKey
 	recent  [256]slot   // uncoded attributes, by their text and trace
 	last    [256]uint64 // by a key's tag, its last value in the run
-	loaded  uint64      // keeps early loads from being optimised away
-
-	scratch
 }
 
-// scratch is the memory for one frame.
+// dictionary is what Encode knows for one generation.
+type dictionary struct {
+	generation    *generation
+	started, ends time.Time
+
+	entries          entries
+	all              table    // of every entry; a service's own table is asked first
+	resourceRows     []uint64 // by code, from 1: a hash of what a resource gives to rows
+	free, freeShapes int      // bytes left
+	policy           *policy
+	seenShapes       *[1 << 18]uint16 // fingerprints of some that have no code
+}
+
+// scratch is the memory for one batch.
 type scratch struct {
-	batch       *Batch
-	definitions []byte
-	content     []byte // of one entry
+	batch   *Batch
+	content []byte // of one entry
 
 	// Of the present group.
 	group       *group
+	service     *service
 	resource    []byte // the reference to it
 	resourceRow uint64
 	spans       []shapedSpan
 	words       []word // of each attribute of the spans, and then of spans that were reworked
 	missed      []uint32
-	uncoded     []uncoded
+	uncoded     []uint32 // from 1, the places in the batch of attributes without a code
+	digests     []uint64 // of those, each mixed with its word
 	variables   []word
 	shapes      []byte // those that are written inline
 	distinct    []text
@@ -79,113 +81,94 @@ type scratch struct {
 func NewEncoder() *Encoder {
 	e := new(Encoder)
 	e.newGeneration(time.Now())
+	e.appended = e.generation
 	return e
 }
 
 func (e *Encoder) newGeneration(now time.Time) {
-	*e = Encoder{
-		generation: rand.Uint64(), started: now, ends: now.Add(generationAge + rand.N(generationAge)), base: 1,
-		values: newTable(), others: newTable(), free: dictionaryBytes, freeShapes: dictionaryBytes,
-		policy: newPolicy(), seenShapes: new([1 << 18]uint16),
+	e.dictionary = dictionary{
+		generation: &generation{id: rand.Uint64(), base: 1}, started: now, ends: now.Add(generationAge + rand.N(generationAge)),
+		all: newTable(), free: dictionaryBytes, freeShapes: dictionaryBytes, policy: newPolicy(), seenShapes: new([1 << 18]uint16),
 	}
 }
 
-// Append appends b's frame to dst. Every frame must go into the segment, in
-// order; fresh says that this one starts a new segment. A segment can be
-// decoded without any other. A batch may be appended again.
-func (e *Encoder) Append(dst []byte, b *Batch, fresh bool) []byte {
+// Encode prepares a batch for Append. It checks the attributes that the Parser left unchecked, and
+// fails as that does. It is safe for concurrent use.
+func (e *Encoder) Encode(b *Batch) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
 	now := time.Now()
 	if now.After(e.ends) || min(e.free, e.freeShapes) < serviceQuota && now.Sub(e.started) > fullGenerationAge {
 		e.newGeneration(now)
 	}
-	return e.appendAt(dst, b, fresh, e.started.Unix()+int64(now.Sub(e.started)/time.Second)) // monotonic
+	return e.encodeAt(b, e.started.Unix()+int64(now.Sub(e.started)/time.Second)) // monotonic
 }
 
-// appendAt is Append at a time in Unix seconds, which must not run backwards.
-func (e *Encoder) appendAt(dst []byte, b *Batch, fresh bool, now int64) []byte {
-	e.policy.now = now
-	e.frame++
-	if fresh {
-		e.base = e.frame
-		e.values.undefine()
-		e.others.undefine()
-	}
-	dst = appendFrameHead(dst, b.Arrived, b.profiles, e.generation, e.base, e.frame)
-	start := len(dst)
-	e.batch, e.definitions = b, e.definitions[:0]
+// encodeAt is Encode at a time in Unix seconds, which must not run backwards.
+func (e *Encoder) encodeAt(b *Batch, now int64) error {
+	e.policy.now, e.batch, e.service = now, b, nil
 	for i := range b.groups {
 		e.group, e.groups = &b.groups[i], e.groups+1
-		e.policy.use(e.group.serviceHash)
+		if s := e.policy.use(e.group.serviceHash); s != e.service {
+			e.service = s
+			s.warm(len(b.attrs) * e.group.spans.len() / len(b.spans))
+		}
 		e.findResource()
 		e.findWords()
 		e.findShapes()
-		dst = e.appendRuns(dst)
+		b.runs = e.appendRuns(b.runs)
 	}
-	dst = appendFrameTail(dst, start, e.definitions)
-	if e.batch, e.group = nil, nil; sizeOf(e.words)+sizeOf(e.spans)+sizeOf(e.definitions)+sizeOf(e.shapes) > maxPooled {
+	b.generation, b.entries = e.generation, e.entries
+	if e.batch, e.group = nil, nil; sizeOf(e.words)+sizeOf(e.spans)+sizeOf(e.shapes) > maxPooled {
 		e.scratch = scratch{}
 	}
-	return dst
-}
-
-// appendFrameHead writes what comes before a frame's runs.
-func appendFrameHead(dst []byte, arrived int64, profiles []Profile, generation uint64, base, number uint32) []byte {
-	dst = binary.AppendUvarint(append(dst, frameVersion), uint64(arrived/int64(time.Second))<<1|uint64(min(len(profiles), 1)))
-	if len(profiles) > 0 {
-		dst = appendProfiles(dst, profiles)
-	}
-	dst = binary.LittleEndian.AppendUint64(dst, generation)
-	return append(binary.AppendUvarint(binary.AppendUvarint(dst, uint64(base)), uint64(number)), 0, 0, 0, 0)
-}
-
-// appendFrameTail ends a frame whose runs are dst[start:].
-func appendFrameTail(dst []byte, start int, definitions []byte) []byte {
-	binary.LittleEndian.PutUint32(dst[start-4:], uint32(len(dst)-start))
-	return append(dst, definitions...)
-}
-
-// appendProfiles writes items like those of traces, with a key in place of the
-// trace id. A profile is packed already.
-func appendProfiles(dst []byte, profiles []Profile) []byte {
-	dst = append(dst, 0, 0, 0, 0)
-	start := len(dst)
-	for _, p := range profiles {
-		dst = binary.LittleEndian.AppendUint64(dst, xxh3.HashString(p.Service))
-		dst = binary.LittleEndian.AppendUint64(dst, p.Identity)
-		dst = binary.AppendUvarint(dst, uint64(8+len(p.Body)))
-		dst = append(binary.LittleEndian.AppendUint64(dst, uint64(p.End)), p.Body...)
-	}
-	binary.LittleEndian.PutUint32(dst[start-4:], uint32(len(dst)-start))
-	return dst
+	return b.err
 }
 
 // appendInline writes an entry where its code would be.
 func appendInline(dst, entry []byte) []byte { return codec.AppendBytes(append(dst, 0), entry) }
 
-// define puts e.content in the present frame's definitions, and returns its word. If it
-// is new, that has these facts, or is 0 for lack of room. known is its slot.
-func (e *Encoder) define(kind entryKind, known *slot, hash uint64, facts word) word {
-	w := known.word
-	if w != 0 {
-		known.word |= isDefined
-	} else {
-		table, free, quota := &e.others, &e.free, &e.policy.current.quota
-		if kind == kindShape {
-			free, quota = &e.freeShapes, &e.policy.current.shapeQuota
-		} else if kind <= kindOpaque {
-			table = &e.values
-		}
-		cost := len(e.content) + entryOverhead
-		if cost > min(*free, *quota) {
-			return 0
-		}
-		*free, *quota, e.frames[kind] = *free-cost, *quota-cost, append(e.frames[kind], 0)
-		if w = facts | word(len(e.frames[kind])); kind == kindPair {
-			w |= word(choiceOfCode(w.code())) << choiceShift
-		}
-		table.add(slot{hash, w | isDefined})
+// use notes that the batch's runs have a code.
+func (b *Batch) use(kind entryKind, code uint32) { b.uses[kind] = append(b.uses[kind], code) }
+
+// find returns the word of an entry, or 0.
+func (e *Encoder) find(hash uint64) word {
+	if w := e.service.table.find(hash).word; w != 0 {
+		return w
 	}
-	frame := &e.frames[kind][w.code()-1]
-	e.definitions, *frame = appendDefinition(e.definitions, &definition{*frame, kind, uint64(w.code()), e.content, nil}), e.frame
-	return w | isDefined
+	return e.findShared(hash)
+}
+
+// findShared is find for an entry that the service's table lacks.
+func (e *Encoder) findShared(hash uint64) word {
+	w := e.all.find(hash).word
+	if w != 0 {
+		e.policy.remember(hash, w)
+	}
+	return w
+}
+
+// define makes e.content an entry, unless there is one of that hash, and returns its word.
+// If it is new, that has these facts, or is 0 for lack of room.
+func (e *Encoder) define(kind entryKind, hash uint64, facts word) word {
+	if w := e.find(hash); w != 0 {
+		return w
+	}
+	free, quota := &e.free, &e.service.quota
+	if kind == kindShape {
+		free, quota = &e.freeShapes, &e.service.shapeQuota
+	}
+	cost := len(e.content) + entryOverhead
+	if cost > min(*free, *quota) {
+		return 0
+	}
+	*free, *quota = *free-cost, *quota-cost
+	w := facts | word(e.entries.add(kind, e.content))
+	if kind == kindPair {
+		w |= word(choiceOfCode(w.code())) << choiceShift
+	}
+	if e.all.add(slot{hash, w}); kind != kindOpaque { // findKey remembers more of a key
+		e.policy.remember(hash, w)
+	}
+	return w
 }

@@ -62,8 +62,11 @@ func (x *Expander) Runs(request []byte, fn RunsFunc) error {
 	if b.Spans() > 0 {
 		x.now = max(x.now, int64(b.spans[0].end/1e9))
 	}
-	x.frame = x.encoder.appendAt(x.frame[:0], b, false, x.now)
-	b.Release()
+	defer b.Release()
+	if err := x.encoder.encodeAt(b, x.now); err != nil {
+		return err
+	}
+	x.frame = x.encoder.Append(x.frame[:0], b, false)
 	r, err := Split(func(yield func([]byte, error) bool) { yield(x.frame, nil) })
 	if err != nil {
 		return err

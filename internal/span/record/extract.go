@@ -12,19 +12,52 @@ import (
 // scopeOf is one ScopeSpans message that has spans, and the ResourceSpans around it.
 type scopeOf struct{ resource, scope, spans extent }
 
+// piece is what Extract passes on.
+type piece struct {
+	trace   span.TraceID
+	request []byte
+}
+
+// Detach ends an encoded batch's use of its request, so that the next can have that memory while it is in the cache.
+// Extract then has only the traces that keep accepts here. It does nothing and returns false if those are large.
+func (b *Batch) Detach(keep func(span.TraceID) bool) bool {
+	room := len(b.buf) / 2
+	b.Extract(func(id span.TraceID) bool { return room >= 0 && keep(id) }, func(id span.TraceID, request []byte) {
+		b.pieces, room = append(b.pieces, piece{id, request}), room-len(request)
+	})
+	if room < 0 {
+		b.pieces = nil
+		return false
+	}
+	b.dropRequest()
+	return true
+}
+
 // Extract calls fn with the spans of the traces that keep accepts: once for each
 // trace and scope, as a request of its own. Spans, scopes and resources are copied
 // byte for byte, so call Scrub first. Requests can be concatenated.
 //
 // keep is asked again before each call of fn, and may by then refuse. fn owns its bytes.
 func (b *Batch) Extract(keep func(span.TraceID) bool, fn func(id span.TraceID, request []byte)) {
+	if b.buf == nil {
+		for _, p := range b.pieces {
+			if keep(p.trace) {
+				fn(p.trace, p.request)
+			}
+		}
+		return
+	}
 	var kept []*parsedSpan
 	var resource, scope []byte
 	var resourceOf extent
 	for _, sc := range b.scopes {
 		kept = kept[:0]
 		for i := sc.spans.from; i < sc.spans.to; i++ {
-			if s := &b.spans[i]; keep(s.trace) {
+			s := &b.spans[i]
+			if !s.follows {
+				s.kept = keep(s.trace)
+			}
+			if b.spans[s.next].kept = s.kept; s.kept { // the first span, if there is no next, is done with
 				kept = append(kept, s)
 			}
 		}

@@ -49,3 +49,51 @@ func TestExtractKeepsEveryFieldButDroppedKeys(t *testing.T) {
 		t.Errorf("want one span without the secret: %q", scrubbed)
 	}
 }
+
+func TestADetachedBatchNeedsNoRequest(t *testing.T) {
+	td := new(builder).traces("s", 40, func(i int, s ptrace.Span) {
+		s.SetTraceID([16]byte{byte(i % 10)})
+		s.Attributes().PutInt("n", int64(i))
+	})
+	for kept, detaches := range map[byte]bool{2: true, 9: false} {
+		keep := func(id span.TraceID) bool { return id[0] < kept }
+		request, e := marshal(td), NewEncoder()
+		want, b := extract(t, request, nil, keep), must(NewParser(nil).Traces(request))
+		if must(0, e.Encode(b)); b.Detach(keep) != detaches {
+			t.Fatalf("with %d traces of 10, it detaches: %v", kept, !detaches)
+		} else if detaches {
+			clear(request)
+		}
+		var got []byte
+		if b.Extract(keep, func(_ span.TraceID, request []byte) { got = append(got, request...) }); !bytes.Equal(got, want) || must(unmarshal(got)).SpanCount() != 4*int(kept) {
+			t.Errorf("got  %q\nwant %q", got, want)
+		}
+		for range 2 { // as after a segment was given up
+			var spans []plainSpan
+			slice := must(AppendSlice(nil, framesOf(e.Append(nil, b, true)), AllPartitions(), nil))
+			must(0, NewDecoder().Runs(slice, new(Spans).Each(func(id span.TraceID, s *span.Span) { spans = append(spans, plainOf(id, s)) }), nil))
+			compare(t, spans, oracle(td))
+		}
+	}
+}
+
+// Batches are appended in any order, also across generations, and some never are.
+func TestFramesNeedOnlyWhatWasAppended(t *testing.T) {
+	e, d, b := NewEncoder(), NewDecoder(), new(builder)
+	var sent []ptrace.Traces
+	var batches []*Batch
+	for i := range 6 {
+		if i == 3 {
+			e.newGeneration(e.started)
+		}
+		sent = append(sent, b.traces("s", 50, func(i int, s ptrace.Span) { s.Attributes().PutInt("n", int64(i%7)) }))
+		batches = append(batches, must(NewParser(nil).Traces(marshal(sent[i]))))
+		must(0, e.Encode(batches[i]))
+	}
+	for n, i := range []int{5, 2, 4, 1, 5} {
+		var spans []plainSpan
+		slice := must(AppendSlice(nil, framesOf(e.Append(nil, batches[i], n%3 == 0)), AllPartitions(), d.Have()))
+		must(0, d.Runs(slice, new(Spans).Each(func(id span.TraceID, s *span.Span) { spans = append(spans, plainOf(id, s)) }), nil))
+		compare(t, spans, oracle(sent[i]))
+	}
+}

@@ -39,23 +39,24 @@ func (p *Parser) drops(key []byte) bool {
 
 const keyServiceName = "service.name"
 
-// Traces walks an ExportTraceServiceRequest. It fails only on a request that
-// is malformed or past a limit, and would fail again.
+// Traces walks an ExportTraceServiceRequest. It fails only on a request that is malformed or past a limit,
+// and would fail again. Most attributes of spans are left to Encoder.Encode, which checks those that it does not know.
 func (p *Parser) Traces(request []byte) (*Batch, error) {
 	if len(request) > math.MaxInt32 {
 		return nil, fmt.Errorf("%w: the request is over 2 GiB", ErrLimit)
 	}
 	w := walk{Batch: batches.Get().(*Batch), Parser: p}
-	w.buf, w.Batch.roles = request, p.roles
+	w.buf, w.Batch.roles, w.pooled = request, p.roles, textLists.Get().(*[]text)
+	w.attrs = *w.pooled
 	for pos, end := 0, len(request); pos < end && w.err == nil; {
 		var num, from int
 		if num, from, pos = w.next(msgRequest, pos, end); num == 1 {
 			w.resourceSpans(from, pos)
 		}
 	}
-	if w.err != nil {
+	if err := w.err; err != nil {
 		w.Release()
-		return nil, w.err
+		return nil, err
 	}
 	w.linkTraces()
 	return w.Batch, nil
@@ -66,7 +67,6 @@ func (p *Parser) Traces(request []byte) (*Batch, error) {
 type walk struct {
 	*Batch
 	*Parser
-	err       error
 	scopeName text
 
 	// Of the present span.
@@ -103,6 +103,9 @@ func (w *walk) resourceSpans(start, end int) {
 			}
 		} else if num == fieldOldScopeSpans { // a second copy, for old receivers
 			w.scopeSpans(from, pos)
+			for _, t := range w.attrs[firstAttr:] {
+				w.read(&t)
+			}
 			w.undo(first, firstAttr)
 		}
 	}

@@ -198,9 +198,10 @@ func TestLimitsAndMalformedRequests(t *testing.T) {
 		{spanRequest(textField(4, "123")), "a span id has 3 bytes", false},
 		{spanRequest(textField(7, "12345678")), "the Span has field 7 with the wrong wire type", false},
 		{spanRequest(field(11, []byte{0x12, 5})), "the Event has field 2 cut short", false},
+		{spanRequest(field(9, textField(1, "a.key.of.some.size"), field(2, []byte{stringTag, 5}))), "the AnyValue has field 1 cut short", false},
 		{[]byte{0}, "at byte 0, the request has a bad field tag", false},
 	} {
-		_, err := NewParser(nil).Traces(c.request)
+		err := NewExpander(nil).Runs(c.request, func(*Dict, []Run) {})
 		if (err == nil) != (c.message == "") || err != nil && (!strings.Contains(err.Error(), c.message) || errors.Is(err, ErrLimit) != c.limit) {
 			t.Errorf("got %v, want %q", err, c.message)
 		}
@@ -276,7 +277,10 @@ func FuzzTraces(f *testing.F) {
 		pdataErr := req.UnmarshalProto(request)
 		scrubbed := bytes.Clone(request)
 		b, err := NewParser([]string{"secret", span.KeyStatusMessage, span.KeyScopeName}).Traces(scrubbed)
-		_, plainErr := NewParser(nil).Traces(request) // without keys to drop, it takes another path
+		plain, plainErr := NewParser(nil).Traces(request) // without keys to drop, it takes another path
+		if plainErr == nil {
+			plainErr = NewEncoder().Encode(plain)
+		}
 		switch {
 		case (err == nil) != (plainErr == nil) && !errors.Is(err, ErrLimit):
 			t.Fatalf("%v with keys to drop, and %v without", err, plainErr)

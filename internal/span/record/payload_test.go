@@ -11,7 +11,7 @@ func TestPayloadsOfManyServicesAreBounded(t *testing.T) {
 	kept := 0
 	for trace := range 100 {
 		for service := range uint64(services) {
-			if p.use(service); p.judge(p.key(1), random.Uint64(), payload, uint8(trace)) != omit {
+			if p.use(service); p.judge(p.state(1), random.Uint64(), payload, uint8(trace)) != omit {
 				kept += payload
 			}
 		}
@@ -21,7 +21,7 @@ func TestPayloadsOfManyServicesAreBounded(t *testing.T) {
 	}
 	p.use(0)
 	statement := random.Uint64()
-	if first, second := p.judge(p.key(2), statement, payload, 1), p.judge(p.key(2), statement, payload, 2); first != inline || second != admit {
+	if first, second := p.judge(p.state(2), statement, payload, 1), p.judge(p.state(2), statement, payload, 2); first != inline || second != admit {
 		t.Errorf("another key's long value got the verdicts %d and %d", first, second)
 	}
 }

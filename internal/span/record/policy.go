@@ -2,6 +2,8 @@ package record
 
 import (
 	"math"
+	"sync/atomic"
+	"unsafe"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
@@ -12,6 +14,7 @@ const (
 	// MaxValuesPerKey is how many new values of one key of one service are all
 	// kept in a period. Past it, only frequent ones are, until a period has fewer.
 	MaxValuesPerKey = 512
+	fewValues       = 100 // a key with no more is no identifier
 	periodSeconds   = 240
 	// MaxKeysPerService is how many keys of a service are judged one by one.
 	// The rest share one allowance of values.
@@ -33,7 +36,7 @@ const (
 
 	serviceQuota      = 2 << 20 // the share of a dictionary that one service may fill
 	serviceShapeQuota = 8 << 20
-	policyBytes       = 96 << 20 // of state, over all services
+	policyBytes       = 192 << 20 // of state, over all services
 )
 
 // verdict is what to do with a value.
@@ -53,6 +56,7 @@ type keyState struct {
 	since         int64    // when its period began
 	values, bytes int      // new in this period
 	repeated      bool
+	judged        bool                      // since it was last warmed
 	name          uint8                     // a hash of it
 	frequent      *[frequentSlots]candidate // once closed
 }
@@ -66,8 +70,10 @@ type candidate struct {
 
 // service is the state of one service.
 type service struct {
-	keys      map[uint64]*keyState
-	ops, rest keyState // of the operations' names, and of keys past MaxKeysPerService
+	table  table // of the entries that it uses, and of its keys
+	keys   []keyState
+	places map[uint64]word // in keys, by a key's hash
+	ops    keyState        // of the operations' names
 
 	quota         int // dictionary bytes left
 	resourceQuota int // of them, for whole resources
@@ -94,16 +100,42 @@ func newPolicy() *policy {
 }
 
 // use makes a service the current one.
-func (p *policy) use(serviceHash uint64) {
+func (p *policy) use(serviceHash uint64) *service {
 	for p.size > policyBytes {
 		_, old, _ := p.services.RemoveOldest()
 		p.size -= old.size
 	}
 	var ok bool
 	if p.current, ok = p.services.Get(serviceHash); !ok {
-		p.current = &service{keys: map[uint64]*keyState{}, quota: serviceQuota, resourceQuota: serviceQuota / 2, shapeQuota: serviceShapeQuota}
+		p.current = &service{
+			table: newTable(), keys: []keyState{restOfKeys: {}}, places: map[uint64]word{},
+			quota: serviceQuota, resourceQuota: serviceQuota / 2, shapeQuota: serviceShapeQuota,
+		}
 		p.services.Add(serviceHash, p.current)
-		p.grew(512)
+		p.grew(1024)
+	}
+	return p.current
+}
+
+// warm reads in order what so many attributes would wait for one line at a time.
+func (s *service) warm(attrs int) {
+	if len(s.table.slots) > 8*attrs {
+		return
+	}
+	warm(s.table.slots)
+	for i := range s.keys {
+		if k := &s.keys[i]; k.judged {
+			if k.judged = false; k.frequent != nil {
+				warm(k.frequent[:])
+			}
+			warm(k.seen)
+		}
+	}
+}
+
+func warm[T any](s []T) {
+	for p, at := unsafe.Pointer(unsafe.SliceData(s)), 0; at < sizeOf(s); at += 64 {
+		atomic.LoadUint32((*uint32)(unsafe.Add(p, at))) // which the compiler keeps
 	}
 }
 
@@ -112,19 +144,31 @@ func (p *policy) grew(bytes int) {
 	p.current.size += bytes
 }
 
-// key returns the state of a key of the current service.
-func (p *policy) key(keyHash uint64) *keyState {
+// remember adds to the current service's table.
+func (p *policy) remember(hash uint64, w word) {
+	t := &p.current.table
+	before := sizeOf(t.slots)
+	t.add(slot{hash, w})
+	p.grew(sizeOf(t.slots) - before)
+}
+
+// restOfKeys is the place of the state that keys past MaxKeysPerService share.
+const restOfKeys = 0
+
+// key returns the place of a key's state in the current service.
+func (p *policy) key(keyHash uint64) word {
 	s := p.current
-	if k := s.keys[keyHash]; k != nil {
-		return k
+	if s.places[keyHash] == restOfKeys && len(s.places) < MaxKeysPerService {
+		s.places[keyHash], s.keys = word(len(s.keys)), append(s.keys, keyState{name: uint8(keyHash)})
+		p.grew(96)
 	}
-	if len(s.keys) == MaxKeysPerService {
-		return &s.rest
-	}
-	k := &keyState{name: uint8(keyHash)}
-	s.keys[keyHash] = k
-	p.grew(96)
-	return k
+	return s.places[keyHash]
+}
+
+// state returns the state of a key of the current service.
+func (p *policy) state(keyHash uint64) *keyState {
+	place := p.key(keyHash)
+	return &p.current.keys[place]
 }
 
 // judge records that a trace has a value of size bytes. A value that repeats
@@ -133,7 +177,7 @@ func (p *policy) judge(k *keyState, hash uint64, size int, trace uint8) verdict 
 	if p.now-k.since >= periodSeconds {
 		p.newPeriod(k)
 	}
-	if k.frequent != nil {
+	if k.judged = true; k.frequent != nil {
 		c, fingerprint := &k.frequent[hash%frequentSlots], uint16(hash>>48)
 		if c.fingerprint != fingerprint {
 			k.values++

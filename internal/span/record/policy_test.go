@@ -64,8 +64,8 @@ func TestUniqueAndOversizedValuesAreOpaque(t *testing.T) {
 			digests[a.Digest] = true
 		}
 	}
-	if want := 20_000 - MaxValuesPerKey; len(digests) < want-3 || len(digests) > want || len(x.encoder.frames[kindPair]) > 2 {
-		t.Errorf("%d distinct digests, want %d; %d codes", len(digests), want, len(x.encoder.frames[kindPair]))
+	if want := 20_000 - MaxValuesPerKey; len(digests) < want-3 || len(digests) > want || len(x.encoder.entries.starts[kindPair]) > 2 {
+		t.Errorf("%d distinct digests, want %d; %d codes", len(digests), want, len(x.encoder.entries.starts[kindPair]))
 	}
 	spans = send(t, x, b, "large", 10, withValue(func(int) string { return strings.Repeat("x", MaxValueBytes+1) }))
 	if a, z := attrOf(spans[0], "k"), attrOf(spans[9], "k"); !a.Opaque || a != z {
@@ -115,7 +115,7 @@ func TestAValueThatRepeatsOnlyInItsTraceGetsNoCode(t *testing.T) {
 		s.SetTraceID([16]byte{byte(i / 10), byte(i / 2560)})
 		s.Attributes().PutInt("k", int64(i/10))
 	})
-	if n := len(x.encoder.frames[kindPair]); n > 2 {
+	if n := len(x.encoder.entries.starts[kindPair]); n > 2 {
 		t.Errorf("%d codes", n)
 	}
 }
@@ -126,7 +126,7 @@ func TestALongTraceGetsCodes(t *testing.T) {
 		s.SetTraceID([16]byte{1})
 		s.Attributes().PutInt("k", int64(i%10))
 	})
-	if codes := x.encoder.frames; len(codes[kindPair]) != 10 || len(codes[kindOp]) != 1 {
+	if codes := x.encoder.entries.starts; len(codes[kindPair]) != 10 || len(codes[kindOp]) != 1 {
 		t.Errorf("codes: %v", codes)
 	}
 }
@@ -210,9 +210,9 @@ func TestAnOffenderIsBoundedAndHarmsNoOtherService(t *testing.T) {
 			if attrs := last[0].Resource.Attrs; len(attrs) > 0 && (!attrs[0].Opaque || attrs[1].Value != "1.0" || last[0].Resource != last[499].Resource) {
 				t.Errorf("the resource became %+v %+v", attrs[0], attrs[1])
 			}
-			before := len(x.encoder.frames[kindPair])
+			before := len(x.encoder.entries.starts[kindPair])
 			got := values(send(t, x, b, "good", 3000, withValue(func(i int) string { return fmt.Sprint("v", i%300) })))
-			if coded := len(x.encoder.frames[kindPair]) - before; got[""] > 0 || coded != 300 {
+			if coded := len(x.encoder.entries.starts[kindPair]) - before; got[""] > 0 || coded != 300 {
 				t.Errorf("the other service has %d opaque values and %d codes", got[""], coded)
 			}
 		})
@@ -235,11 +235,11 @@ func TestAFullDictionaryCostsOnlyBytesAndIsReplaced(t *testing.T) {
 	for range 3 {
 		compare(t, expand(t, x, marshal(td)), oracle(td))
 	}
-	if x.encoder.values.used+x.encoder.others.used != 0 {
-		t.Errorf("%d entries", x.encoder.values.used+x.encoder.others.used)
+	if x.encoder.all.used != 0 {
+		t.Errorf("%d entries", x.encoder.all.used)
 	}
 	x.encoder.started = x.encoder.started.Add(-2 * fullGenerationAge)
-	if x.encoder.Append(nil, must(x.parser.Traces(marshal(td))), false); x.encoder.values.used+x.encoder.others.used == 0 {
+	if x.encoder.Append(nil, must(x.parser.Traces(marshal(td))), false); x.encoder.all.used == 0 {
 		t.Error("no new dictionary was started")
 	}
 }
@@ -249,7 +249,7 @@ func TestAMillionServicesAreBounded(t *testing.T) {
 	p := newPolicy()
 	for service := range uint64(1_000_000) {
 		p.use(service)
-		p.judge(p.key(1), service, 0, 0)
+		p.judge(p.state(1), service, 0, 0)
 	}
 	if p.size > policyBytes+1<<10 || p.services.Len() > 200_000 {
 		t.Errorf("%d bytes, %d services", p.size, p.services.Len())

@@ -18,6 +18,7 @@ func (e *Encoder) findResource() {
 	if int(w.code()) > len(e.resourceRows) {
 		e.resourceRows = append(e.resourceRows, e.resourceRow)
 	}
+	e.batch.use(kindResource, w.code())
 	e.resource, e.resourceRow = binary.AppendUvarint(e.resource[:0], uint64(w.code())), e.resourceRows[w.code()-1]
 }
 
@@ -30,35 +31,27 @@ func (e *Encoder) resourceWord() word {
 	for i := range attrs {
 		hash = combine(hash, attrs[i].hash)
 	}
-	known := e.others.find(hash)
-	if known.word&isDefined != 0 {
-		return known.word
+	if w := e.find(hash); w != 0 {
+		return w
 	}
-	s := e.policy.current
-	whole := known.word != 0 || s.resourceQuota > 0
+	whole := e.service.resourceQuota > 0
 	e.distinct = appendDistinct(e.distinct[:0], attrs, b, attrs)
-	if known.word == 0 {
-		for _, t := range e.distinct {
-			e.policy.judge(e.keyState(b.read(&t)), t.hash, 0, 0)
-		}
+	for _, t := range e.distinct {
+		e.policy.judge(e.keyState(b.read(&t)), t.hash, 0, 0)
 	}
-	e.setResource(whole, MaxResourceBytes)
-	if !whole {
+	if e.setResource(whole, MaxResourceBytes); whole {
+		e.service.resourceQuota -= len(e.content) + entryOverhead
+	} else {
 		hash = xxh3.Hash(e.content)
-		if known = e.others.find(hash); known.word&isDefined != 0 {
-			return known.word
-		}
-	} else if known.word == 0 {
-		s.resourceQuota -= len(e.content) + entryOverhead
 	}
-	w := e.define(kindResource, known, hash, 0)
+	w := e.define(kindResource, hash, 0)
 	if w == 0 {
 		e.setResource(whole, min(maxInlineResourceSize, inlineResourceBytes/len(b.spans)))
 	}
 	return w
 }
 
-func (e *Encoder) keyState(a *attr) *keyState { return e.policy.key(xxh3.Hash(e.batch.key(a))) }
+func (e *Encoder) keyState(a *attr) *keyState { return e.policy.state(xxh3.Hash(e.batch.key(a))) }
 
 // setResource puts in e.content those of e.distinct that fit in limit bytes, and then an empty entry if
 // one was left out or lost its value to its size. Those that bear on rows have the first claim to room.

@@ -3,6 +3,7 @@ package record
 import (
 	"encoding/binary"
 	"slices"
+	"unsafe"
 
 	"tracefold/internal/span"
 )
@@ -189,39 +190,38 @@ func (e *Encoder) appendRuns(dst []byte) []byte {
 // appendVariables writes up to choicesAtOnce variables.
 func (e *Encoder) appendVariables(dst []byte, variables []word) []byte {
 	start, choices, n := len(dst), uint64(0), len(variables)
+	uses := &e.batch.uses[kindPair]
 	for dst = appendLow(dst, 0, (n+3)/4); ; {
-		dst = slices.Grow(dst, len(variablesRoom{}))
-		var used int
-		variables, used, choices = e.putVariables((*variablesRoom)(dst[len(dst):cap(dst)]), variables, choices)
-		if dst = dst[:len(dst)+used]; len(variables) == 0 {
+		dst, *uses = slices.Grow(dst, choicesAtOnce*8), slices.Grow(*uses, choicesAtOnce)
+		var done, used, codes int
+		done, used, codes, choices = e.putVariables(variables, &dst[:len(dst)+1][len(dst)], &(*uses)[:len(*uses)+1][len(*uses)], choices)
+		if dst, *uses = dst[:len(dst)+used], (*uses)[:len(*uses)+codes]; done == len(variables) {
 			break
 		}
-		dst = e.batch.appendValue(appendLow(dst, inlineCode, 3), e.batch.read(&e.batch.attrs[e.uncoded[variables[0].code()].attr]))
-		variables = variables[1:]
+		dst = e.batch.appendValue(appendLow(dst, inlineCode, 3), e.batch.read(&e.batch.attrs[e.uncoded[variables[done].code()]]))
+		variables = variables[done+1:]
 	}
 	choices >>= (64 - 2*n) & 63
 	binary.LittleEndian.PutUint64(dst[start:start+8], load(dst[start:start+8])|choices)
 	return dst
 }
 
-type variablesRoom [256 + 8]byte
-
-// putVariables writes variables, without a branch, until one must go inline. It returns those that are left, and the
-// bytes that it used. It shifts each one's choice into the top of choices, that of the inline one too.
+// putVariables writes variables, without a branch, until one must go inline, and lists their codes in uses. It returns how many
+// variables, bytes and codes that made. It shifts each one's choice into the top of choices, that of the inline one too.
 //
 //go:noinline
-func (e *Encoder) putVariables(room *variablesRoom, variables []word, choices uint64) (left []word, used int, _ uint64) {
-	const inlined = isUncoded | choiceLong<<choiceShift
+func (e *Encoder) putVariables(variables []word, out *byte, uses *uint32, choices uint64) (done, used, codes int, _ uint64) {
 	for i, w := range variables {
-		last, marked := &e.last[w>>tagShift], uint64(w)+e.runMark
-		spelled := w & -word(one(*last != marked))
-		*last, choices = marked, choices>>2|uint64(spelled>>choiceShift)<<62
-		if spelled&inlined == inlined {
-			return variables[i:], used, choices
+		last, marked := &e.last[uint8(w>>tagShift)], uint64(w)+e.runMark
+		w &= -word(one(*last != marked))
+		*last, choices = marked, choices>>2|uint64(w)>>choiceShift<<choiceShift
+		if ^w&inlined == 0 {
+			return i, used, codes, choices
 		}
-		code, isDigest := uint64(w.code()), -(uint64(w/isUncoded) & 1)
-		binary.LittleEndian.PutUint64(room[uint8(used):], e.uncoded[code&isDigest].digest|code&^isDigest)
-		used += choiceBytes(spelled.choice())
+		*at(uses, codes) = w.code()
+		digest := *at(unsafe.SliceData(e.digests), w.code()&uint32(int64(w<<11)>>63))
+		binary.LittleEndian.PutUint64((*[8]byte)(unsafe.Pointer(at(out, used)))[:], uint64(w)^digest)
+		used, codes = used+choiceBytes(w.choice()), codes+int(w.choice()&1)
 	}
-	return nil, used, choices
+	return len(variables), used, codes, choices
 }

@@ -49,14 +49,13 @@ func (e *Encoder) findShapes() {
 		e.spans[i].words = extent{spans[i].attrs.from - first, spans[i].attrs.to - first}
 		e.identify(i)
 	}
-	for i := range e.spans { // only so that the waits for memory overlap
-		e.loaded += e.others.home(e.spans[i].id).hash
-	}
 	for i := range e.spans {
 		s := &e.spans[i]
-		w := e.others.find(s.id).word
-		if s.code = w.code(); w&isDefined == 0 || !s.codable {
-			e.writeShape(i, w != 0 && s.codable)
+		if s.code = e.service.table.find(s.id).word.code(); s.code == 0 || !s.codable {
+			e.writeShape(i)
+		}
+		if s.code != 0 {
+			e.batch.use(kindShape, s.code)
 		}
 	}
 }
@@ -66,7 +65,7 @@ func (e *Encoder) identify(i int) {
 	s, at := &e.spans[i], e.group.spans.from+uint32(i)
 	needs := &needed[e.batch.spans[at].kind&7]
 	s.id, s.fixed = e.batch.opHash(e.group, at)^e.resourceRow, needs[span.UseRoute|span.UsePeer]
-	if e.policy.current.shapeQuota > serviceShapeQuota/2 { // or else these may be no constants here
+	if e.service.shapeQuota > serviceShapeQuota/2 { // or else these may be no constants here
 		s.fixed |= isConstant
 	}
 	seed := s.id
@@ -77,37 +76,45 @@ func (e *Encoder) identify(i int) {
 	}
 }
 
-// divide adds a span's words to the id of its shape, and picks out its variables. It returns the union of the words.
+// divide adds a span's words to the id of its shape, and picks out its variables. It returns the union of what the shape has of them.
 func (e *Encoder) divide(s *shapedSpan) (all word) {
 	words, first := e.words[s.words.from:s.words.to], len(e.variables)
-	e.variables = slices.Grow(e.variables, len(words))
-	variables, n := e.variables[first:first+len(words)], 0
-	id, fixed, allFixed := s.id, s.fixed, word(0)
-	for _, w := range words {
-		variables[n] = w
-		isFixed := -word(one(w&fixed != 0))
-		id = fold(id^uint64(w&(isFixed|^word(1<<keyShift-1))), odd)
-		all, allFixed, n = all|w, allFixed|w&isFixed, n+1+int(isFixed)
-	}
+	e.variables = slices.Grow(e.variables, len(words)+1)
+	var n int
+	s.id, all, n = divide(words, &e.variables[:first+1][first], s.id, s.fixed)
 	e.variables = e.variables[:first+n]
-	s.id, s.variables, s.codable = id, between(first, first+n), allFixed&isUncoded|all&isKeyless == 0
+	s.variables, s.codable = between(first, first+n), all&(isUncoded|isKeyless) == 0
 	return all
 }
 
-// writeShape defines the shape of a span, or writes it to go inline. One that is known has no key twice.
-func (e *Encoder) writeShape(i int, known bool) {
+//go:noinline
+func divide(words []word, variables *word, id uint64, fixed word) (_ uint64, all word, n int) {
+	for _, w := range words {
+		*at(variables, n) = w
+		next, inShape := n+1, w&ofKey
+		if w&fixed != 0 {
+			next = n
+		}
+		if w&fixed != 0 {
+			inShape = w
+		}
+		id, all, n = fold(id^uint64(inShape), odd), all|inShape, next
+	}
+	return id, all, n
+}
+
+// writeShape defines the shape of a span, or writes it to go inline. One that is known has no key twice, so only here is that checked.
+func (e *Encoder) writeShape(i int) {
 	s, at := &e.spans[i], e.group.spans.from+uint32(i)
-	if attrs := e.batch.spans[at].attrs; !known {
-		n, words := len(e.words), e.words[attrs.from-e.firstAttr():attrs.to-e.firstAttr()]
-		if e.words = appendDistinct(e.words, words, e.batch, e.batch.attrs[attrs.from:attrs.to]); len(e.words)-n == len(words) {
-			e.words = e.words[:n]
-		} else {
-			s.words = between(n, len(e.words))
-			e.identify(i)
-			if w := e.others.find(s.id).word; w&isDefined != 0 && s.codable {
-				s.code = w.code()
-				return
-			}
+	attrs := e.batch.spans[at].attrs
+	n, words := len(e.words), e.words[attrs.from-e.firstAttr():attrs.to-e.firstAttr()]
+	if e.words = appendDistinct(e.words, words, e.batch, e.batch.attrs[attrs.from:attrs.to]); len(e.words)-n == len(words) {
+		e.words = e.words[:n]
+	} else {
+		s.words = between(n, len(e.words))
+		e.identify(i)
+		if s.code = e.service.table.find(s.id).word.code(); s.code != 0 && s.codable {
+			return
 		}
 	}
 	start := len(e.shapes)
@@ -117,25 +124,26 @@ func (e *Encoder) writeShape(i int, known bool) {
 	s.code, s.inline = 0, between(start, len(e.shapes))
 
 	// Most shapes that are rare come only once, and are not worth sending to every shard.
-	slot, seen, fingerprint := e.others.find(s.id), &e.seenShapes[s.id>>46], uint16(s.id)|1
-	if s.codable && opCoded && (slot.word != 0 || *seen == fingerprint) {
+	seen, fingerprint := &e.seenShapes[s.id>>46], uint16(s.id)|1
+	if s.codable && opCoded && *seen == fingerprint {
 		e.content = append(e.content[:0], e.shapes[start:]...)
-		s.code = e.define(kindShape, slot, s.id, 0).code()
+		s.code = e.define(kindShape, s.id, 0).code()
 	}
 	if *seen = fingerprint; s.code != 0 {
 		e.shapes = e.shapes[:start]
+	} else {
+		eachCode(e.shapes[start:], e.batch.use)
 	}
 }
 
 // appendOp writes the reference to a span's operation, and reports whether that is a code.
 func (e *Encoder) appendOp(dst []byte, at uint32, trace uint8) ([]byte, bool) {
 	hash := e.batch.opHash(e.group, at)
-	known := e.others.find(hash)
-	w := known.word
-	if w&isDefined == 0 {
+	w := e.service.table.find(hash).word
+	if w == 0 {
 		e.content = e.batch.appendOp(e.content[:0], e.group, at)
-		if w != 0 || e.policy.judge(&e.policy.current.ops, hash, 0, trace) == admit {
-			w = e.define(kindOp, known, hash, 0)
+		if e.policy.judge(&e.service.ops, hash, 0, trace) == admit {
+			w = e.define(kindOp, hash, 0)
 		}
 	}
 	if w == 0 {
@@ -153,7 +161,7 @@ func (e *Encoder) appendSlots(dst []byte, s *shapedSpan) []byte {
 		case w&isUncoded == 0:
 			dst = binary.AppendUvarint(dst, uint64(w.code())<<1)
 		default:
-			if a := e.batch.read(&e.batch.attrs[e.uncoded[w.code()].attr]); w.choice() == choiceRowText {
+			if a := e.batch.read(&e.batch.attrs[e.uncoded[w.code()]]); w.choice() == choiceRowText {
 				e.content = e.batch.appendRowText(e.content[:0], a)
 			} else {
 				e.content = e.batch.appendPair(e.content[:0], a, w&s.fixed == 0)
@@ -162,6 +170,20 @@ func (e *Encoder) appendSlots(dst []byte, s *shapedSpan) []byte {
 		}
 	}
 	return dst
+}
+
+// eachCode passes on the codes in a shape.
+func eachCode(shape []byte, fn func(entryKind, uint32)) {
+	for in, first := cursor(shape[1:]), true; len(in) > 0; first = false {
+		switch ref := uint32(in.uvarint()); {
+		case ref == 0:
+			in.sized()
+		case first:
+			fn(kindOp, ref)
+		default:
+			fn(entryKind(ref&1), ref>>1)
+		}
+	}
 }
 
 // shape is a shape as a reader holds it.

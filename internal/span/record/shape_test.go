@@ -105,13 +105,13 @@ func TestOddFormsMatchPdata(t *testing.T) {
 	}
 }
 
-// The quick check must pass only what the full one does, and both loops must give one hash.
+// Both loops must give one hash.
 func TestEveryChangeToAShortAttribute(t *testing.T) {
 	for _, size := range []int{leastShort, 17, 40, mostShort} {
 		key, value := textField(1, "key"), field(2, textField(1, strings.Repeat("v", size-9)))
 		for _, whole := range [][]byte{field(9, key, value), field(9, value, key)} {
 			var texts [1]text
-			if n, _ := hashShort(whole, 0, spanAttributeTag, texts[:]); n != 1 || notStrings(whole, texts[:]) != 0 {
+			if n, _ := hashShort(whole, 0, spanAttributeTag, texts[:]); n != 1 {
 				t.Fatalf("%q is not taken as usual", whole)
 			}
 			hashes := map[uint64]bool{}
@@ -121,8 +121,7 @@ func TestEveryChangeToAShortAttribute(t *testing.T) {
 					b.buf[i] = byte(c)
 					hashShort(b.buf, 0, spanAttributeTag, texts[:])
 					hashes[texts[0].hash] = true
-					var a attr
-					if texts[0] != b.text(texts[0].extent(), plain) || notStrings(b.buf, texts[:]) == 0 && (!usualAttribute(&a, b.buf, 2) || a.typ != span.TypeString) {
+					if texts[0] != b.text(texts[0].extent(), plain) {
 						t.Fatalf("%q", b.buf)
 					}
 				}
@@ -150,7 +149,7 @@ func TestLongRunsOfWideSpans(t *testing.T) {
 	r, x, b := rand.New(rand.NewPCG(1, 2)), NewExpander(nil), new(builder)
 	for round := range 6 {
 		if round == 3 { // new codes now take 3 bytes
-			x.encoder.frames[kindPair] = append(x.encoder.frames[kindPair], make([]uint32, 1<<16)...)
+			x.encoder.entries.starts[kindPair] = append(x.encoder.entries.starts[kindPair], make([]uint32, 1<<16)...)
 		}
 		exactly(t, x, b.traces("s", 600, func(i int, s ptrace.Span) {
 			var parent pcommon.SpanID
@@ -191,7 +190,7 @@ func TestOneShapeUnderTwoVersionsGivesTwoRows(t *testing.T) {
 		resourceOf(td).PutInt("pod", int64(i))
 		exactly(t, x, td)
 	}
-	if shapes := len(x.encoder.frames[kindShape]); shapes != 2 {
+	if shapes := len(x.encoder.entries.starts[kindShape]); shapes != 2 {
 		t.Errorf("%d shapes", shapes)
 	}
 }

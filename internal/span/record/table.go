@@ -2,40 +2,42 @@ package record
 
 import (
 	"math/rand/v2"
-	"sync/atomic"
 	"unsafe"
 
 	"tracefold/internal/span"
 )
 
-// word is all that writing a span needs to know of one attribute. Of other entries it has only the code, and isDefined.
+// word is all that writing a span needs to know of one attribute. Of other entries it has only the code.
 type word uint64
 
 const (
-	// The low bits are a code, or with isUncoded a place in Encoder.uncoded.
-	codeBits    = 22
-	choiceShift = codeBits // how a run spells the value out
+	codeBits = 24 // or with isUncoded, of a place in Encoder.uncoded
 
-	isUncoded  word = 1 << 24
-	isKeyless  word = 1 << 25 // its key has no code either
-	isDefined  word = 1 << 26 // in the present segment
-	isConstant word = 1 << 27 // its key usually has one value for each operation
+	// A variable's shape has these.
+	keyShift        = 24      // its key's code, or 0
+	useShift        = 44      // its key's span.Use
+	givesShift      = 49      // whether it gives a route, and a peer
+	isKeyless  word = 1 << 51 // its key has no code
+	ofKey           = isKeyless<<1 - 1<<keyShift
 
-	useShift   = 28 // its key's span.Use
-	givesShift = 33 // whether it gives a route, and a peer
-	keyShift   = 35 // its key's code
-	tagShift   = 56 // see keyTagOf
+	isUncoded   word = 1 << 52
+	isConstant  word = 1 << 53 // its key usually has one value for each operation
+	tagShift         = 54      // see keyTagOf
+	choiceShift      = 62      // how a run spells the value out
 
 	allUses = word(span.UseAlways<<1-1) << useShift
+	inlined = isUncoded | choiceLong<<choiceShift
 )
 
 func (w word) code() uint32    { return uint32(w) & (1<<codeBits - 1) }
-func (w word) choice() uint    { return uint(w) >> choiceShift & 3 }
-func (w word) key() uint32     { return uint32(w>>keyShift) & (1<<(tagShift-keyShift) - 1) }
+func (w word) choice() uint    { return uint(w >> choiceShift) }
+func (w word) key() uint32     { return uint32(w>>keyShift) & (1<<(useShift-keyShift) - 1) }
 func (w word) gives() span.Use { return span.Use(w>>givesShift) & (span.UseRoute | span.UsePeer) }
 
-// slot is what the writer knows of one dictionary entry. It keeps no strings:
-// a request that uses an entry also holds its content.
+// facts is a pair's word without what depends on its value.
+func (w word) facts() word { return w &^ (1<<codeBits - 1 | inlined) }
+
+// slot is what the writer knows of one dictionary entry.
 type slot struct {
 	hash uint64
 	word word // 0 in an empty slot
@@ -43,53 +45,45 @@ type slot struct {
 
 // table maps the hash of an entry to its slot, by open addressing.
 type table struct {
-	slots      []slot
-	shift      uint
-	multiplier uint64 // random, so that no sender can aim at one run of slots
-	used       int
+	slots []slot
+	used  int
 }
 
-func newTable() table {
-	const bits = 10
-	return table{slots: make([]slot, 1<<bits), shift: 64 - bits, multiplier: rand.Uint64() | 1}
-}
+// scatter is random, so that no sender can aim at one run of slots.
+var scatter = rand.Uint64() | 1
+
+func newTable() table { return table{slots: make([]slot, 16)} }
 
 // home is the first slot that may hold hash.
-func (t *table) home(hash uint64) *slot { return &t.slots[hash*t.multiplier>>(t.shift&63)] }
+func (t *table) home(hash uint64) *slot { return &t.slots[hash*scatter>>36&uint64(len(t.slots)-1)] }
 
 // find returns the slot of hash, or the empty one where it belongs.
 func (t *table) find(hash uint64) *slot {
-	for i := hash * t.multiplier >> (t.shift & 63); ; i++ {
+	for i := hash * scatter >> 36; ; i++ {
 		if s := &t.slots[i&uint64(len(t.slots)-1)]; s.hash == hash || s.word == 0 {
 			return s
 		}
 	}
 }
 
-// warm loads the slots that probe will. In a loop this short, many more waits for memory overlap.
-func (t *table) warm(attrs []text) {
-	slots, multiplier, shift := unsafe.Pointer(&t.slots[0]), t.multiplier, t.shift&63
-	load := func(a *text) { atomic.LoadUint64((*uint64)(unsafe.Add(slots, a.hash*multiplier>>shift*16))) } // which the compiler keeps
-	for ; len(attrs) >= 4; attrs = attrs[4:] {
-		load(&attrs[0])
-		load(&attrs[1])
-		load(&attrs[2])
-		load(&attrs[3])
+// probe sets the words of attributes, and lists the places of those that are not at home. It returns how many those
+// are. words and missed must be as long as attrs. It has no branch, so its waits for memory overlap.
+//
+//go:noinline
+func (t *table) probe(attrs []text, words *word, missed *uint32) (n int) {
+	slots, mask, multiplier := unsafe.Pointer(&t.slots[0]), uint64(len(t.slots)-1)*16, scatter
+	for i := range attrs {
+		hash := attrs[i].hash
+		s := (*slot)(unsafe.Add(slots, hash*multiplier>>32&mask))
+		*at(words, i), *at(missed, n) = s.word, uint32(i)
+		n += int(one(s.hash != hash))
 	}
+	return n
 }
 
-// probe sets the words of up to 64 attributes, and returns a bit for each that is not at home and defined.
-// It has no branch, so its waits for memory overlap.
-func (t *table) probe(attrs []text, words []word) (missed uint64) {
-	slots, multiplier, shift := t.slots, t.multiplier, t.shift&63
-	words = words[:len(attrs)]
-	for i := len(attrs) - 1; i >= 0; i-- {
-		hash := attrs[i].hash
-		s := slots[hash*multiplier>>shift]
-		words[i] = s.word
-		missed += missed + one(s.hash^hash|uint64(^s.word&isDefined) != 0)
-	}
-	return missed
+// at leaves the bounds to its caller.
+func at[T any, I int | uint32 | word](first *T, i I) *T {
+	return (*T)(unsafe.Add(unsafe.Pointer(first), uintptr(i)*unsafe.Sizeof(*first)))
 }
 
 // add stores a new slot. It invalidates the pointers that find has returned.
@@ -97,7 +91,6 @@ func (t *table) add(s slot) {
 	if t.used++; 5*t.used > 2*len(t.slots) {
 		old := t.slots
 		t.slots = make([]slot, 2*len(old))
-		t.shift--
 		for _, s := range old {
 			if s.word != 0 {
 				*t.find(s.hash) = s
@@ -105,11 +98,4 @@ func (t *table) add(s slot) {
 		}
 	}
 	*t.find(s.hash) = s
-}
-
-// undefine starts a segment.
-func (t *table) undefine() {
-	for i := range t.slots {
-		t.slots[i].word &^= isDefined
-	}
 }

@@ -299,3 +299,5 @@ func (u *Unpacker) addTemplate(s *shape, resource *span.Resource) {
 	u.templates = append(u.templates, variables...)
 	u.templates[start+templateCounts] = attrs | span.Value(len(variables))<<16
 }
+
+type variablesRoom [256 + 8]byte

@@ -2,28 +2,14 @@ package record
 
 import (
 	"encoding/binary"
-	"math/bits"
 	"unicode/utf8"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/span"
 )
-
-// uncoded is an attribute without a code, in the present group.
-type uncoded struct {
-	digest uint64
-	attr   uint32 // its place in the batch
-}
-
-// knownKey is a key and type in the present group.
-type knownKey struct {
-	hash, group uint64
-	facts       word // that all its values have
-	state       *keyState
-	asSent      bool // it is neither too long nor bad UTF-8
-}
 
 // firstAttr is where the attributes of the group's spans start in the batch.
 func (e *Encoder) firstAttr() uint32 { return e.group.attrs.to }
@@ -34,20 +20,8 @@ func (e *Encoder) findWords() {
 	spans := b.spans[e.group.spans.from:e.group.spans.to]
 	attrs := b.attrs[first:spans[len(spans)-1].attrs.to]
 	e.words, e.spans = reuse.Resize(e.words, len(attrs)), reuse.Resize(e.spans, len(spans))
-	e.uncoded = append(e.uncoded[:0], uncoded{})
-	e.values.warm(attrs)
-	missed := e.missed[:0]
-	for from := 0; from < len(attrs); from += 64 {
-		for set := e.values.probe(attrs[from:min(from+64, len(attrs))], e.words[from:]); set != 0; set &= set - 1 {
-			missed = append(missed, first+uint32(from+bits.TrailingZeros64(set)))
-		}
-	}
-	e.missed = missed
-	for _, i := range missed { // the request may have left the cache, and here the waits overlap
-		if x := b.attrs[i].extent(); x.len() > 0 {
-			e.loaded += uint64(b.buf[x.from] + b.buf[x.to-1])
-		}
-	}
+	e.missed, e.uncoded, e.digests = reuse.Resize(e.missed, len(attrs)), append(e.uncoded[:0], 0), append(e.digests[:0], 0)
+	missed := e.missed[:e.service.table.probe(attrs, unsafe.SliceData(e.words), unsafe.SliceData(e.missed))]
 	var trace, run uint64
 	for i := range spans {
 		// The tag tells most traces apart. A long trace changes it as it goes, so that its own values get codes.
@@ -55,8 +29,8 @@ func (e *Encoder) findWords() {
 		hash := traceHash(&spans[i].trace)
 		trace, run = hash, (run+1)&-one(hash == trace)
 		tag := uint8(trace>>56 + run/spansPerTag)
-		for e.spans[i].tag = tag; len(missed) > 0 && missed[0] < spans[i].attrs.to; missed = missed[1:] {
-			e.words[missed[0]-first] = e.findWord(missed[0], tag)
+		for e.spans[i].tag = tag; len(missed) > 0 && first+missed[0] < spans[i].attrs.to; missed = missed[1:] {
+			e.words[missed[0]] = e.findWord(first+missed[0], tag)
 		}
 	}
 }
@@ -68,22 +42,27 @@ func (e *Encoder) findWord(i uint32, trace uint8) word {
 	if recent.hash == again {
 		return recent.word
 	}
-	known := e.values.find(t.hash)
-	if known.word&isDefined != 0 {
-		home := e.values.home(t.hash)
-		*home, *known = *known, *home // so that the next probe finds it
-		return home.word
+	if table := &e.service.table; table.home(t.hash).word != 0 {
+		if known := table.find(t.hash); known.word != 0 {
+			home := table.home(t.hash)
+			*home, *known = *known, *home // so that the next probe finds it
+			return home.word
+		}
 	}
-	a, coded := b.read(t), known.word != 0
+	a := b.readInto(new(attr), t)
 	keyHash := xxh3.Hash(b.key(a))
-	k := e.findKey(a, keyHash, trace)
-	facts, v, hash := k.facts, admit, uint64(0)
+	key := e.findKey(a, keyHash, trace)
+	facts, k := key.facts(), &e.service.keys[key.code()]
 	if a.value.len() == 0 {
 		facts &^= 3 << givesShift
 	}
-	if !coded {
-		hash = e.pairHash(a, keyHash, k.asSent)
-		v = e.judge(a, k.state, hash, trace)
+	hash := e.pairHash(a, t, keyHash, key&isAsSent != 0)
+	v := e.judge(a, k, hash, trace)
+	// Another service may have given it a code. Ids never have one, and the look is a wait for memory.
+	if v == inline && k.values <= fewValues {
+		if w := e.findShared(t.hash); w != 0 {
+			return w
+		}
 	}
 	if v == admit {
 		e.content = b.appendPair(e.content[:0], a, false)
@@ -96,7 +75,7 @@ func (e *Encoder) findWord(i uint32, trace uint8) word {
 		choice = choiceDigest
 	}
 	*recent = slot{again, facts&^isConstant | isUncoded | choice<<choiceShift | word(len(e.uncoded))}
-	e.uncoded = append(e.uncoded, uncoded{span.Digest(hash), i})
+	e.uncoded, e.digests = append(e.uncoded, i), append(e.digests, span.Digest(hash)^uint64(recent.word))
 	return recent.word
 }
 
@@ -105,46 +84,46 @@ func (e *Encoder) definePair(hash uint64, facts word) word {
 	if facts&isKeyless != 0 {
 		return 0
 	}
-	return e.define(kindPair, e.values.find(hash), hash, facts)
+	return e.define(kindPair, hash, facts)
 }
 
-// findKey returns what is known of a's key, which it defines if it can.
-func (e *Encoder) findKey(a *attr, keyHash uint64, trace uint8) *knownKey {
+// isAsSent marks a key that is neither too long nor bad UTF-8.
+const isAsSent = isUncoded
+
+// findKey returns the facts that all values of a's key and type have, with the place of the key's state as the code.
+func (e *Encoder) findKey(a *attr, keyHash uint64, trace uint8) word {
 	hash := keyHash + (uint64(a.typ)+uint64(max(a.note, unkeepable))<<8)*odd // a made key has a code of its own
-	k := &e.keys[hash>>58]
-	if k.hash == hash && k.group == e.groups && k.facts&isKeyless == 0 {
-		return k
+	if w := e.service.table.find(^hash).word; w != 0 {
+		return w
 	}
-	key := e.batch.key(a)
-	*k = knownKey{hash, e.groups, 0, e.policy.key(keyHash), len(key) <= MaxKeyBytes && utf8.Valid(key)}
-	known := e.values.find(hash)
-	w := known.word
+	place, w := e.policy.key(keyHash), e.all.find(hash).word
 	// Keys past the cap may each be used once, so they must earn their codes.
-	if w&isDefined == 0 && (w != 0 || k.state != &e.policy.current.rest || e.policy.judge(k.state, hash, 0, trace) == admit) {
+	if w == 0 && (place != restOfKeys || e.policy.judge(&e.service.keys[place], hash, 0, trace) == admit) {
 		e.content = e.batch.appendPair(e.content[:0], a, true)
-		w = e.define(kindOpaque, known, hash, 0)
+		w = e.define(kindOpaque, hash, 0)
 	}
-	r, stored := e.batch.roles[keyHash], keyHash
-	if !k.asSent {
-		stored = xxh3.HashString(span.Shorten(string(key), MaxKeyBytes))
+	key, r := e.batch.key(a), e.batch.roles[keyHash]
+	facts := place | r.facts() | word(r.source.Gives(a.typ, 1)&(span.UseRoute|span.UsePeer))<<givesShift | word(w.code())<<keyShift
+	if len(key) <= MaxKeyBytes && utf8.Valid(key) {
+		facts |= isAsSent
+	} else {
+		keyHash = xxh3.HashString(span.Shorten(string(key), MaxKeyBytes))
 	}
-	k.facts = r.facts() | word(r.source.Gives(a.typ, 1)&(span.UseRoute|span.UsePeer))<<givesShift |
-		word(w.code())<<keyShift | word(keyTagOf(stored))<<tagShift
-	if w == 0 {
-		k.facts |= isKeyless
+	if facts |= word(keyTagOf(keyHash)) << tagShift; w == 0 {
+		return facts | isKeyless
 	}
-	return k
+	e.policy.remember(^hash, facts)
+	return facts
 }
 
 // pairHash returns the Hash that a's pair has, or would have if it were kept.
-func (e *Encoder) pairHash(a *attr, keyHash uint64, keyAsSent bool) uint64 {
+func (e *Encoder) pairHash(a *attr, t *text, keyHash uint64, keyAsSent bool) uint64 {
 	value := e.batch.bytes(a.value)
 	if a.typ == span.TypeInt {
 		v, _ := binary.Uvarint(value)
-		e.content = binary.LittleEndian.AppendUint64(e.content[:0], v)
-		value = e.content
+		value = binary.LittleEndian.AppendUint64(make([]byte, 0, 8), v)
 	}
-	if !a.keepable() || keyAsSent && a.note != madeScope && a.typ != span.TypeBool && (a.typ != span.TypeString || utf8.Valid(value)) {
+	if !a.keepable() || keyAsSent && a.note != madeScope && a.typ != span.TypeBool && (a.typ != span.TypeString || isShortASCII(e.batch.bytes(t.extent())) || utf8.Valid(value)) {
 		return span.PairHash(keyHash, a.typ, value)
 	}
 	e.content = e.batch.appendPair(e.content[:0], a, false)
@@ -160,7 +139,7 @@ func (e *Encoder) judge(a *attr, k *keyState, hash uint64, trace uint8) verdict 
 	}
 	size := a.value.len()
 	v := e.policy.judge(k, hash, size, trace)
-	if (size > veryLong || k.frequent != nil && size > long) && size+MaxKeyBytes+entryOverhead > min(e.free, e.policy.current.quota) {
+	if (size > veryLong || k.frequent != nil && size > long) && size+MaxKeyBytes+entryOverhead > min(e.free, e.service.quota) {
 		return omit
 	}
 	return v
