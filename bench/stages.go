@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"os"
 	"regexp"
 	"text/tabwriter"
@@ -54,16 +53,10 @@ func profileEdges(ctx context.Context, addrs []string, from, to time.Time) (*pro
 	g, ctx := errgroup.WithContext(ctx)
 	for i, addr := range addrs {
 		g.Go(func() error {
-			req, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", addr, to.Sub(from).Seconds()), nil)
-			if err != nil {
-				return err
+			body, err := get(ctx, fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", addr, to.Sub(from).Seconds()))
+			if err == nil {
+				profiles[i], err = profile.ParseData(body)
 			}
-			resp, err := http.DefaultClient.Do(req)
-			if err != nil {
-				return err
-			}
-			defer resp.Body.Close()
-			profiles[i], err = profile.Parse(resp.Body)
 			return err
 		})
 	}

@@ -3,9 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"log"
-	"net/http"
 	"time"
 )
 
@@ -48,18 +46,13 @@ func watchWindows(ctx context.Context, center string) *watcher {
 func (w *watcher) poll(ctx context.Context, center string) error {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, center+"/tracefold/v1/windows", nil)
+	body, err := get(ctx, center+"/tracefold/v1/windows")
 	if err != nil {
 		return err
 	}
-	resp, err := http.DefaultClient.Do(req)
-	if err != nil {
-		return err
-	}
-	defer resp.Body.Close()
 	var answer struct{ Windows []window }
-	if err := json.NewDecoder(resp.Body).Decode(&answer); err != nil {
-		return fmt.Errorf("%s: %w", resp.Status, err)
+	if err := json.Unmarshal(body, &answer); err != nil {
+		return err
 	}
 	for _, now := range answer.Windows {
 		if before, ok := w.applied[now.Start.Unix()]; ok && now.Spans > before.Spans {
