@@ -20,7 +20,7 @@ type regionCmd struct {
 	Grace          time.Duration `default:"20s" help:"How long after its end a window is sealed."`
 	Link           string        `default:"20mbit" help:"The link's rate."`
 	AllowCoarsened bool          `help:"Count a run with coarsened windows, as the blow-up variants and slow links need."`
-	NoGzip         bool          `help:"Send spans uncompressed."`
+	Compression    string        `help:"Of spans: gzip, zstd, snappy or none. The default is that of load."`
 	Profile        string        `type:"path" placeholder:"FILE" help:"Keep the edges' CPU profile, in which each sample has the label stage."`
 }
 
@@ -56,8 +56,11 @@ func (c *regionCmd) Run(ctx context.Context, o *options) error {
 		return err
 	})
 	g.Go(func() (err error) {
-		m, err = o.drive(measuring, edges, from, from.Add(o.measured()),
-			"--cluster", manifest, "--protocol", c.Protocol, fmt.Sprint("--no-gzip=", c.NoGzip), "--record", record)
+		flags := []any{"--cluster", manifest, "--protocol", c.Protocol, "--record", record}
+		if c.Compression != "" { // the first release lacks the flag
+			flags = append(flags, "--compression", c.Compression)
+		}
+		m, err = o.drive(measuring, edges, from, from.Add(o.measured()), flags...)
 		return err
 	})
 	if err := g.Wait(); err != nil {

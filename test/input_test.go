@@ -39,7 +39,7 @@ func TestRealCapturesAndProfiles(t *testing.T) {
 func TestEveryProtocolAndMessyTraffic(t *testing.T) {
 	s := up(t, cluster.Local{Regions: 2, Edges: 3, Centers: 1})
 	for protocol, variant := range map[load.Protocol]workload.Variant{load.GRPC: workload.Reference, load.HTTP: workload.Incident, load.JSON: workload.Fat} {
-		s.send(load.Config{Protocol: protocol, Duration: 2 * time.Second, NoGzip: protocol == load.HTTP,
+		s.send(load.Config{Protocol: protocol, Duration: 2 * time.Second, Compression: map[load.Protocol]string{load.GRPC: "zstd", load.HTTP: "none", load.JSON: "snappy"}[protocol],
 			Workload: workload.Config{Variant: variant, SpansPerSecond: 2000, Services: workload.SmallServices}})
 	}
 	s.send(load.Config{Duration: 2 * time.Second, Workload: workload.Config{Seed: 3, Variant: workload.Messy, SpansPerSecond: 5000, Services: 100}})

@@ -40,12 +40,13 @@ type loadCmd struct {
 	Part     int     `group:"Workload" help:"Send only this share of the traffic, from 0."`
 	Parts    int     `group:"Workload" default:"1" help:"How many processes share each region's traffic."`
 
-	Protocol   string        `group:"Senders" default:"grpc" enum:"grpc,http,json" help:"grpc, http or json."`
-	NoGzip     bool          `group:"Senders" help:"Do not compress spans."`
-	NoProfiles bool          `group:"Senders" help:"Send spans only."`
-	RetryFor   time.Duration `group:"Senders" default:"5m" help:"Give a request up after this long."`
-	InFlight   int           `group:"Senders" default:"2048" help:"Unanswered requests in a region at which the load falls behind."`
-	Client     clientFlags   `group:"Senders" embed:""`
+	Protocol    string        `group:"Senders" default:"grpc" enum:"grpc,http,json" help:"grpc, http or json."`
+	Compression string        `group:"Senders" xor:"compression" help:"Of spans: gzip, zstd, snappy or none. The default is gzip, or none for the direct variant."`
+	NoGzip      bool          `group:"Senders" xor:"compression" help:"The same as --compression none."`
+	NoProfiles  bool          `group:"Senders" help:"Send spans only."`
+	RetryFor    time.Duration `group:"Senders" default:"5m" help:"Give a request up after this long."`
+	InFlight    int           `group:"Senders" default:"2048" help:"Unanswered requests in a region at which the load falls behind."`
+	Client      clientFlags   `group:"Senders" embed:""`
 }
 
 func (c *loadCmd) Run(ctx context.Context) error {
@@ -104,7 +105,10 @@ func (c *loadCmd) describe(work workload.Config) error {
 
 func (c *loadCmd) config(work workload.Config) (cfg load.Config, err error) {
 	cfg = load.Config{Workload: work, Replay: c.Files, Duration: c.Duration, NoProfiles: c.NoProfiles, Protocol: load.Protocol(c.Protocol),
-		NoGzip: c.NoGzip, RetryFor: c.RetryFor, InFlight: c.InFlight, Security: load.Security{Token: c.Client.Token}}
+		Compression: c.Compression, RetryFor: c.RetryFor, InFlight: c.InFlight, Security: load.Security{Token: c.Client.Token}}
+	if c.NoGzip {
+		cfg.Compression = "none"
+	}
 	switch {
 	case c.Cluster != "":
 		cfg.Regions, _, err = load.ReadCluster(c.Cluster)

@@ -14,6 +14,8 @@ import (
 
 	"github.com/google/pprof/profile"
 	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/zstd"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"tracefold/internal/tools/load/sent"
@@ -27,7 +29,7 @@ const gzipLevel = 3
 type request struct {
 	sent.Request
 	body        []byte
-	gzipped     bool   // as a transfer encoding
+	encoding    string // its Content-Encoding
 	path        string // over HTTP; empty for gRPC
 	contentType string
 	sender      int // see workload.Batch.Sender
@@ -60,9 +62,21 @@ func (e *encoder) compress(b []byte) ([]byte, error) {
 	return e.zipped.Bytes(), err
 }
 
+const uncompressed = "none"
+
+var zstdEncoder, _ = zstd.NewWriter(nil) // it has no options to refuse
+
+// compressors return bytes that are valid until the next call.
+var compressors = map[string]func(*encoder, []byte) ([]byte, error){
+	"gzip":       (*encoder).compress,
+	"zstd":       func(_ *encoder, b []byte) ([]byte, error) { return zstdEncoder.EncodeAll(b, nil), nil },
+	"snappy":     func(_ *encoder, b []byte) ([]byte, error) { return snappy.Encode(nil, b), nil },
+	uncompressed: func(_ *encoder, b []byte) ([]byte, error) { return b, nil },
+}
+
 // spans makes a request from an OTLP protobuf.
 func (e *encoder) spans(body []byte, spans []sent.Span) (req *request, err error) {
-	req = &request{Request: sent.Request{Spans: spans}, gzipped: !e.NoGzip}
+	req = &request{Request: sent.Request{Spans: spans}}
 	switch e.Protocol {
 	case HTTP:
 		req.path, req.contentType = "/v1/traces", "application/x-protobuf"
@@ -76,9 +90,10 @@ func (e *encoder) spans(body []byte, spans []sent.Span) (req *request, err error
 			return nil, err
 		}
 	}
-	if req.gzipped {
-		body, err = e.compress(body)
+	if e.Compression != uncompressed {
+		req.encoding = e.Compression
 	}
+	body, err = compressors[e.Compression](e, body)
 	req.body = bytes.Clone(body)
 	return req, err
 }

@@ -54,10 +54,11 @@ type Config struct {
 	NoProfiles bool
 
 	Protocol Protocol
-	NoGzip   bool
-	Security Security
-	RetryFor time.Duration // before a request is given up; by default 5 minutes, as in a Collector
-	InFlight int           // requests in each region, past which the load falls behind; by default 2,048
+	// Compression of spans is gzip, zstd, snappy or none. The default is gzip, or none for the Direct variant.
+	Compression string
+	Security    Security
+	RetryFor    time.Duration // before a request is given up; by default 5 minutes, as in a Collector
+	InFlight    int           // requests in each region, past which the load falls behind; by default 2,048
 
 	Record   io.Writer    // receives the record, if not nil
 	OnSecond func(Second) // is called about once a second, if not nil
@@ -130,11 +131,16 @@ func (c *Config) prepare() error {
 	c.Protocol = cmp.Or(c.Protocol, GRPC)
 	c.RetryFor = cmp.Or(c.RetryFor, 5*time.Minute)
 	c.InFlight = cmp.Or(c.InFlight, 2048)
-	c.NoGzip = c.NoGzip || c.direct()
+	if c.Compression == "" && c.direct() {
+		c.Compression = uncompressed
+	}
+	c.Compression = cmp.Or(c.Compression, "gzip")
 	if len(c.Replay) > 0 {
 		c.Duration = cmp.Or(c.Duration, 10*time.Second)
 	}
 	switch {
+	case compressors[c.Compression] == nil:
+		return fmt.Errorf("unknown compression %q; use gzip, zstd, snappy or none", c.Compression)
 	case !slices.Contains([]Protocol{GRPC, HTTP, JSON}, c.Protocol):
 		return fmt.Errorf("unknown protocol %q; use grpc, http or json", c.Protocol)
 	case len(c.Regions) == 0:

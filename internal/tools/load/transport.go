@@ -71,9 +71,9 @@ func dial(cfg *Config, addresses Node) (*node, error) {
 	options := []grpc.DialOption{grpc.WithTransportCredentials(creds), grpc.WithNoProxy(), grpc.WithDefaultCallOptions(grpc.ForceCodecV2(rawCodec{})),
 		grpc.WithConnectParams(grpc.ConnectParams{MinConnectTimeout: attemptTimeout,
 			Backoff: backoff.Config{BaseDelay: 200 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second}})}
-	if !cfg.NoGzip {
+	if cfg.Compression != uncompressed {
 		//nolint:staticcheck // their replacement is global, and would reach an edge in the same binary
-		options = append(options, grpc.WithCompressor(alreadyGzipped{}), grpc.WithDecompressor(grpc.NewGZIPDecompressor()))
+		options = append(options, grpc.WithCompressor(alreadyCompressed(cfg.Compression)), grpc.WithDecompressor(grpc.NewGZIPDecompressor()))
 	}
 	if n.direct { // thousands of connections would hold gigabytes of buffers
 		options = append(options, grpc.WithReadBufferSize(0))
@@ -177,8 +177,8 @@ func (n *node) sendHTTP(ctx context.Context, req *request) error {
 		return &refusal{final: true, message: err.Error()}
 	}
 	post.Header.Set("Content-Type", req.contentType)
-	if req.gzipped {
-		post.Header.Set("Content-Encoding", "gzip")
+	if req.encoding != "" {
+		post.Header.Set("Content-Encoding", req.encoding)
 	}
 	if n.token != "" {
 		post.Header.Set("Authorization", "Bearer "+n.token)
@@ -230,11 +230,11 @@ func (rawCodec) Unmarshal(data mem.BufferSlice, v any) error {
 	return nil
 }
 
-// alreadyGzipped labels a message as gzip. Compressing beforehand keeps that time out of the acknowledgement's.
-type alreadyGzipped struct{}
+// alreadyCompressed labels a message with its compression. Compressing beforehand keeps that time out of the acknowledgement's.
+type alreadyCompressed string
 
-func (alreadyGzipped) Type() string { return "gzip" }
-func (alreadyGzipped) Do(w io.Writer, p []byte) error {
+func (c alreadyCompressed) Type() string { return string(c) }
+func (alreadyCompressed) Do(w io.Writer, p []byte) error {
 	_, err := w.Write(p)
 	return err
 }
