@@ -4,10 +4,7 @@ import (
 	"context"
 	"os"
 
-	"go.opentelemetry.io/collector/pdata/ptrace"
-
 	"tracefold/internal/model/regen"
-	"tracefold/internal/span/otlpfile"
 )
 
 func init() {
@@ -29,7 +26,7 @@ func (c *regenerateCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	out := regen.NewBatcher(512, func(td ptrace.Traces) error { return otlpfile.Write(os.Stdout, td) })
+	out := regen.NewBatcher(512, func(line []byte) error { _, err := os.Stdout.Write(line); return err })
 	q := regen.Query{Seed: c.Seed, Service: c.Service, Operation: c.Operation, Errors: c.Errors, Limit: int(c.Limit)}
 	if err := regen.Traces(ctx, []regen.Source{{Region: c.Region, Model: m}}, q, out.Add); err != nil {
 		return err

@@ -7,12 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"go.opentelemetry.io/collector/pdata/ptrace"
-
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
 	"tracefold/internal/model/regen"
-	"tracefold/internal/span/otlpfile"
 )
 
 const (
@@ -94,7 +91,7 @@ func (s server) export(w http.ResponseWriter, r *http.Request, f query.Filter) e
 	if err != nil {
 		return err
 	}
-	out := regen.NewBatcher(lineSpans, func(batch ptrace.Traces) error { return writeLine(w, batch) })
+	out := regen.NewBatcher(lineSpans, func(line []byte) error { return writeLine(w, line) })
 	begun := false
 	err = s.Export(r.Context(), q, func(c query.Coverage) {
 		begun = true
@@ -120,9 +117,10 @@ func (s server) export(w http.ResponseWriter, r *http.Request, f query.Filter) e
 }
 
 // writeLine writes one line of an export.
-func writeLine(w http.ResponseWriter, batch ptrace.Traces) error {
+func writeLine(w http.ResponseWriter, line []byte) error {
 	control := http.NewResponseController(w)
 	_ = control.SetWriteDeadline(time.Now().Add(stallLimit))
 	defer control.SetWriteDeadline(time.Time{}) //nolint:errcheck // not every writer has deadlines
-	return otlpfile.Write(w, batch)
+	_, err := w.Write(line)
+	return err
 }

@@ -2,6 +2,7 @@ package regen
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
@@ -28,53 +29,70 @@ const (
 
 // OTLP adds a trace to td. td shares no memory that the trace may reuse.
 func OTLP(t *Trace, td ptrace.Traces) {
-	r := newRequest(td)
+	resources, scopes := map[resourceID]ptrace.ScopeSpansSlice{}, map[scopeID]ptrace.SpanSlice{}
+	var p parts
 	for i := range t.Spans {
-		r.add(t, i)
-	}
-}
-
-// Batcher gathers traces into OTLP requests, in which each resource comes once.
-type Batcher struct {
-	request
-	size, spans int
-	send        func(ptrace.Traces) error
-}
-
-// NewBatcher returns a Batcher that calls send with requests of at most size
-// spans. A trace is split only if it is larger than that.
-func NewBatcher(size int, send func(ptrace.Traces) error) *Batcher {
-	return &Batcher{request: newRequest(ptrace.NewTraces()), size: size, send: send}
-}
-
-// Add adds a trace, and keeps nothing of it.
-func (b *Batcher) Add(t *Trace) error {
-	for i := range t.Spans {
-		if b.spans == b.size || i == 0 && b.spans+len(t.Spans) > b.size {
-			if err := b.Flush(); err != nil {
-				return err
-			}
+		s := &t.Spans[i]
+		p.split(s)
+		if _, ok := resources[p.scope.resourceID]; !ok {
+			rs := td.ResourceSpans().AppendEmpty()
+			setAll(rs.Resource().Attributes(), resourceOf(s, new(pairSet)))
+			resources[p.scope.resourceID] = rs.ScopeSpans()
 		}
-		b.add(t, i)
-		b.spans++
+		if _, ok := scopes[p.scope]; !ok {
+			scope := resources[p.scope.resourceID].AppendEmpty()
+			scope.Scope().SetName(p.scope.name)
+			scopes[p.scope] = scope.Spans()
+		}
+		p.set(scopes[p.scope].AppendEmpty(), t, s)
 	}
-	return nil
 }
 
-// Flush sends what is left.
-func (b *Batcher) Flush() error {
-	if b.spans == 0 {
-		return nil
+func (p *parts) set(out ptrace.Span, t *Trace, s *Span) {
+	out.SetTraceID(pcommon.TraceID(t.ID))
+	out.SetSpanID(spanID(s.ID))
+	out.SetParentSpanID(spanID(s.Parent))
+	out.SetName(s.Op.Name)
+	out.SetKind(ptrace.SpanKind(s.Op.Kind))
+	out.SetStartTimestamp(pcommon.Timestamp(max(s.Start, 0)))
+	out.SetEndTimestamp(pcommon.Timestamp(max(s.End, 0)))
+	out.Status().SetCode(ptrace.StatusCode(s.Status))
+	out.Status().SetMessage(p.message)
+	out.SetFlags(p.flags)
+	out.TraceState().FromRaw(p.state)
+	setAll(out.Attributes(), p.attributes.list)
+	for _, e := range p.events {
+		event := out.Events().AppendEmpty()
+		event.SetName(e.name)
+		event.SetTimestamp(out.EndTimestamp())
+		setAll(event.Attributes(), e.attributes)
 	}
-	td := b.td
-	b.request, b.spans = newRequest(ptrace.NewTraces()), 0
-	return b.send(td)
 }
 
-type request struct {
-	td        ptrace.Traces
-	resources map[resourceID]ptrace.ScopeSpansSlice
-	scopes    map[scopeID]ptrace.SpanSlice
+func setAll(m pcommon.Map, pairs []*span.Pair) {
+	m.EnsureCapacity(len(pairs))
+	for _, p := range pairs {
+		values.SetValue(m.PutEmpty(p.Key), p)
+	}
+}
+
+func spanID(id uint64) (b pcommon.SpanID) {
+	binary.BigEndian.PutUint64(b[:], id)
+	return b
+}
+
+// parts is what OTLP shows of a span beside its fields.
+type parts struct {
+	scope          scopeID
+	flags          uint32
+	state, message string
+	attributes     pairSet
+	events         []event // the model has no times for them, so they are at the span's end
+}
+
+type event struct {
+	name       string
+	attributes []*span.Pair
 }
 
 type resourceID struct {
@@ -84,118 +102,97 @@ type resourceID struct {
 
 type scopeID struct {
 	resourceID
-	name *span.Pair
+	name string
 }
 
-func newRequest(td ptrace.Traces) request {
-	return request{td, map[resourceID]ptrace.ScopeSpansSlice{}, map[scopeID]ptrace.SpanSlice{}}
-}
+var (
+	synthetic = span.NewPair(KeySynthetic, span.TypeBool, "\x01")
+	coarsened = span.NewPair(KeyCoarsened, span.TypeBool, "\x01")
+	fragment  = span.NewPair(KeyFragment, span.TypeBool, "\x01")
+	noRegion  = span.NewPair(keyRegion, span.TypeString, "local")
+)
 
-// scope returns the list that a span belongs in.
-func (r *request) scope(s *Span) ptrace.SpanSlice {
-	id := scopeID{resourceID: resourceID{service: s.Op.ServiceHash, region: s.Region}}
+// split sets p to the parts of a span. It turns back into a scope, events and a status message what intake made attributes of.
+func (p *parts) split(s *Span) {
+	*p = parts{attributes: pairSet{list: p.attributes.list[:0]}, events: p.events[:0]}
+	p.scope.service, p.scope.region = s.Op.ServiceHash, s.Region
 	if s.Resource != nil {
-		id.attributes = s.Resource.Hash
+		p.scope.attributes = s.Resource.Hash
 	}
-	for _, a := range s.Attrs {
-		if a.Key == span.KeyScopeName {
-			id.name = a.Pair
-		}
-	}
-	spans, ok := r.scopes[id]
-	if ok {
-		return spans
-	}
-	scopes, ok := r.resources[id.resourceID]
-	if !ok {
-		rs := r.td.ResourceSpans().AppendEmpty()
-		describe(rs.Resource().Attributes(), s)
-		scopes = rs.ScopeSpans()
-		r.resources[id.resourceID] = scopes
-	}
-	scope := scopes.AppendEmpty()
-	if id.name != nil {
-		scope.Scope().SetName(values.Text(id.name))
-	}
-	r.scopes[id] = scope.Spans()
-	return scope.Spans()
-}
-
-// describe fills in a span's resource. A span without a region keeps the cloud.region that it was sent with.
-func describe(m pcommon.Map, s *Span) {
-	m.PutStr(keyService, s.Op.Service)
-	m.PutStr(keyRegion, "local")
-	if s.Resource != nil {
-		for _, p := range s.Resource.Attrs {
-			values.SetValue(m.PutEmpty(p.Key), p)
-		}
-	}
-	if s.Region != "" {
-		m.PutStr(keyRegion, s.Region)
-	}
-	m.PutBool(KeySynthetic, true)
-}
-
-func spanID(id uint64) (b pcommon.SpanID) {
-	binary.BigEndian.PutUint64(b[:], id)
-	return b
-}
-
-func (r *request) add(t *Trace, i int) {
-	s := &t.Spans[i]
-	out := r.scope(s).AppendEmpty()
-	out.SetTraceID(pcommon.TraceID(t.ID))
-	out.SetSpanID(spanID(s.ID))
-	out.SetParentSpanID(spanID(s.Parent))
-	out.SetName(s.Op.Name)
-	out.SetKind(ptrace.SpanKind(s.Op.Kind))
-	out.SetStartTimestamp(pcommon.Timestamp(max(s.Start, 0)))
-	out.SetEndTimestamp(pcommon.Timestamp(max(s.End, 0)))
-	out.Status().SetCode(ptrace.StatusCode(s.Status))
 	switch {
 	case s.Flags&span.RemoteParent != 0:
-		out.SetFlags(knowsRemote | isRemote)
+		p.flags = knowsRemote | isRemote
 	case s.Flags&span.LocalParent != 0:
-		out.SetFlags(knowsRemote)
+		p.flags = knowsRemote
 	}
 	if s.Row != nil && s.Row.Value(span.DimSampling) != "" {
-		out.TraceState().FromRaw("ot=th:" + s.Row.Value(span.DimSampling))
+		p.state = "ot=th:" + s.Row.Value(span.DimSampling)
 	}
-	setAttributes(out, s.Attrs)
-	if s.Coarsened {
-		out.Attributes().PutBool(KeyCoarsened, true)
-	}
-	if s.Fragment {
-		out.Attributes().PutBool(KeyFragment, true)
-	}
-}
-
-// setAttributes also turns back into events and a status message what intake
-// made attributes of. The model has no times for events, so they are at the span's end.
-func setAttributes(out ptrace.Span, all []span.Attr) {
-	m := out.Attributes()
-	m.EnsureCapacity(len(all))
-	exception := m // where the exception's type goes
+	exception := -1 // the event that gets its type
 	var exceptionType *span.Pair
-	for _, a := range all {
+	for _, a := range s.Attrs {
 		switch a.Key {
 		case span.KeyScopeName:
+			p.scope.name = values.Text(a.Pair)
 		case span.KeyStatusMessage:
-			out.Status().SetMessage(values.Text(a.Pair))
+			p.message = values.Text(a.Pair)
 		case span.KeyExceptionType:
 			exceptionType = a.Pair
 		case span.KeyEventName:
-			event := out.Events().AppendEmpty()
-			event.SetName(values.Text(a.Pair))
-			event.SetTimestamp(out.EndTimestamp())
-			if event.Name() == "exception" {
-				exception = event.Attributes()
+			if p.events = append(p.events, event{name: values.Text(a.Pair)}); values.Text(a.Pair) == "exception" {
+				exception = len(p.events) - 1
 			}
 		default:
-			values.SetValue(m.PutEmpty(a.Key), a.Pair)
+			p.attributes.put(a.Pair)
 		}
 	}
-	if exceptionType != nil {
-		values.SetValue(exception.PutEmpty(span.KeyExceptionType), exceptionType)
+	if exceptionType != nil && exception >= 0 {
+		p.events[exception].attributes = []*span.Pair{exceptionType}
+	} else if exceptionType != nil {
+		p.attributes.put(exceptionType)
 	}
+	if s.Coarsened {
+		p.attributes.put(coarsened)
+	}
+	if s.Fragment {
+		p.attributes.put(fragment)
+	}
+}
+
+// resourceOf returns the attributes of a span's resource, in the memory of set. A span without a region keeps the cloud.region that it was sent with.
+func resourceOf(s *Span, set *pairSet) []*span.Pair {
+	*set = pairSet{list: set.list[:0]}
+	set.put(span.NewPair(keyService, span.TypeString, s.Op.Service))
+	set.put(noRegion)
+	if s.Resource != nil {
+		for _, p := range s.Resource.Attrs {
+			set.put(p)
+		}
+	}
+	if s.Region != "" {
+		set.put(span.NewPair(keyRegion, span.TypeString, s.Region))
+	}
+	set.put(synthetic)
+	return set.list
+}
+
+// pairSet is attributes of distinct keys. A later one takes the place of an earlier.
+type pairSet struct {
+	list []*span.Pair
+	seen [4]uint64 // a bit for each key, which few keys share
+}
+
+func (s *pairSet) put(p *span.Pair) {
+	bit := byte(len(p.Key) * 37)
+	if p.Key != "" {
+		bit += p.Key[len(p.Key)-1] + 11*p.Key[len(p.Key)/2]
+	}
+	if s.seen[bit/64]>>(bit%64)&1 != 0 {
+		if i := slices.IndexFunc(s.list, func(q *span.Pair) bool { return q.Key == p.Key }); i >= 0 {
+			s.list[i] = p
+			return
+		}
+	}
+	s.seen[bit/64] |= 1 << (bit % 64)
+	s.list = append(s.list, p)
 }

@@ -34,9 +34,10 @@ func TestOTLPMarksSpansAndRestoresTheirParts(t *testing.T) {
 
 func TestBatcherSplitsOnlyTracesThatAreTooLarge(t *testing.T) {
 	var got [][2]int
-	b := regen.NewBatcher(4, func(td ptrace.Traces) error {
+	b := regen.NewBatcher(4, func(line []byte) error {
+		td, err := new(ptrace.JSONUnmarshaler).UnmarshalTraces(line)
 		got = append(got, [2]int{td.SpanCount(), td.ResourceSpans().Len()})
-		return nil
+		return err
 	})
 	for _, n := range []int{1, 2, 3, 9} {
 		trace := regen.Trace{Spans: make([]regen.Span, n)}
