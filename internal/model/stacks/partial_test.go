@@ -87,3 +87,28 @@ func TestAProfilePastTheLimitsIsNormalizedBeforeItIsPruned(t *testing.T) {
 		t.Errorf("the proxies have %d of %d ns; %+v", got.self["$Proxy_"], got.nanos, block.Report)
 	}
 }
+
+// A service whose folded functions are all forgotten has cut time and no folded times.
+func TestFinishedBlocksOfAnyShapeDecode(t *testing.T) {
+	want, thin := newTally(), "main 100\n"
+	want.add([]string{"main"}, 100, 1e9)
+	for i := range 3000 {
+		thin += fmt.Sprintf("main;f%d 1\n", i)
+		want.add([]string{"main", fmt.Sprint("f", i)}, 1, 1e7)
+	}
+	check := func(want *tally, body []byte) {
+		owner := NewTable(1 << 30)
+		must(0, owner.Merge("s", lightShard(t, body).AppendPartial(nil, "s")))
+		for rung := range Rungs {
+			got := owner.Encode("s", rung, light)
+			if checkBlock(t, want, got, false); !sameBlock(got, tableOf(t, 1<<30, body).Encode("s", rung, light)) {
+				t.Fatalf("at rung %d the shard's block differs from an owner's", rung)
+			}
+		}
+	}
+	check(want, must(ParseFolded([]byte(thin), Meta{})).Body)
+	for seed := range uint64(60) {
+		r, want := rand.New(rand.NewPCG(seed, 4)), newTally()
+		check(want, randomFolded(r, 1<<r.IntN(20), r.IntN(1<<r.IntN(13)), want))
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/entropy"
 )
 
@@ -106,7 +107,7 @@ func writeTree(w *entropy.Writer, t *tree, unit uint64, names []string) {
 	if !anyCut {
 		return
 	}
-	for fn, f := range t.folded {
+	for fn, f := range reuse.Extend(t.folded, len(t.names)) {
 		total, self := f.total/unit, f.self/unit
 		w.Uint(colTotal.In(int(habits[fn].self)), total)
 		// 1 stands for "all of it", which is usual for a leaf function.
