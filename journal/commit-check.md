@@ -14,19 +14,42 @@ One minute of the reference workload without profiles: 30 million spans, a file 
 | Check | CPU | A span | Finds |
 |---|---|---|---|
 | Checksums and the summary | 4 ms | 0 | Spans lost or doubled before the encoder, and damage |
-| That, all names, paths and links, and 1 MiB of trees (**chosen**) | 1.2 to 1.5 s | 40 to 50 ns | Also any fault of a coder that is not rare, and every fault of counts in a small model |
+| That, all names, paths and links, and 1 MiB of trees (chosen at first) | 1.2 to 1.5 s | 40 to 50 ns | Also any fault of a coder that is not rare, and every fault of counts in a small model |
 | All trees, counts only (from the profile of the next row; not built) | about 6 s | 200 ns | Every fault of counts |
 | The center's own tally | 11.5 to 12.6 s | 400 ns | Whatever would stop the center |
 
 We built the last one first, guessing at 100 ns. It took an eighth of the edge's whole budget, and over 6 s of data age, on one node.
-The chosen check decodes every test's and small region's model whole, so the test suite has the strict check for free.
+The second decodes every test's and small region's model whole, so the test suite has the strict check for free.
 
-It leaves a hole: a rare fault of the tree coder in a large model passes. The center then refuses the model, and keeps refusing, since a mended decoder might read it. That
-stops the region's link, and in the end its intake. `pass_unreadable` is the way out: the center stores the file, shows the window as lost, and goes on. We did not make that
+It left a hole: a rare fault of the tree coder in a large model passed, and values of attributes were not decoded at all. The center then refused the model, and kept refusing, since a mended decoder might read it.
+That stopped the region's link, and in the end its intake. `pass_unreadable` was the way out: the center stores the file, shows the window as lost, and goes on. We did not make that
 automatic after some time, since a center that is merely older or broken would then give up good windows.
-Having each owner decode its own trees would close most of the hole at 150 ns a span and little delay, and is the next thing to try.
 
-Values of attributes and stacks are not decoded at all.
+## Letting the center be the check
+
+No check at the edge is both whole and cheap, but the center decodes every tree anyway. All that was missing was the raw data, 20 s after the commit.
+The same minute with profiles, a file of 46 MB, on a busy machine:
+
+| Option | At the edge | Why, or why not |
+|---|---|---|
+| The sample above | 2.0 CPU-s, 65 ns a span, before the commit | The hole |
+| Decode everything, at the leader or at each owner | 11.6 to 14 CPU-s, over 400 ns | A fifth of the edge's budget |
+| Keep a plain model beside each real one | Not built | It is a second encoding of every window, and would save only counts |
+| Undo the commit when the center refuses | Not built | It would have to restore cuts, files and the chain of hashes |
+| **Hold the segments, and cut them again when the center refuses** | The summary and the profiles' totals | Chosen |
+
+Cutting again is what already happens to a segment that a shard could not read. Deleting the window's fingerprints makes exactly its spans new again, since all others are in other windows' files.
+So a withdrawal is one transaction, and the spans come back as late ones. It costs about 20 s more of segments on disk, and 5 CPU-s at the center, which now also decodes values and stacks beside its sums.
+
+- **The center compared nothing.** A model that decoded to too few spans would have been applied. Entries now carry what the shards took.
+- **Only a refusal withdraws.** Our first design let the leader withdraw what it could not decode. But the model may be crossing the link just then, to a center of a later build that can read it.
+  That race is still possible between two centers of different builds; the center then marks the windows.
+- **A cut link.** Segments cannot wait for hours, so after two windows the leader decodes the model itself. On a 2-core node that is a tenth of a minute's CPU, at the worst moment, so a busy region takes only the sample.
+  What is left of the hole needs all three: a rare fault of a coder, a link that is down for two windows, and a region that is over 60% busy.
+- **Disk.** Two more windows of segments would double what they take, so nothing is held once a third of the budget is used. The leader then checks as if the link were cut.
+- **A window that took records from aside** cannot be made from its segments, and a plain one would fare no better a second time. Those are checked before the commit.
+
+The first time that the center decoded stacks, it found an encoder that had been wrong for a quarter of an hour.
 
 ## What to do with a window that fails
 

@@ -74,7 +74,8 @@ func New(env node.Env) *Edge {
 	e.spool = spool.New(env.Cluster, env.Store, cfg.Region, cfg.Window)
 	e.shipper = link.NewShipper(e.spool, env.Cluster, env.Network, env.Peer.Credentials(), link.Config{
 		Centers: cfg.Centers, BitsPerSecond: int64(cfg.LinkRate), SpoolLimit: e.spoolLimit(), Detail: e.detail, Answer: true,
-		Lane: func(ctx context.Context, lane *link.Lane) { e.real.Ship(ctx, lane) },
+		Withdraw: func(ctx context.Context, start time.Time) error { return leader.Withdraw(ctx, e.region(), start) },
+		Lane:     func(ctx context.Context, lane *link.Lane) { e.real.Ship(ctx, lane) },
 	})
 	leader.ServeReports(env.Peer, func() leader.Report {
 		return leader.Report{
@@ -107,11 +108,16 @@ func (e *Edge) Run(ctx context.Context) error {
 		run(e.shipper.Run)
 		run(e.watchDisk)
 		run(e.probe)
-		leader.Run(ctx, leader.Region{
-			Schedule: e.schedule, Budget: e.modelBudget, ReserveRoom: e.reserveRoom, Voters: len(e.env.Config.Voters), SpoolFull: e.spoolFull,
-			Cluster: e.env.Cluster, Peer: e.env.Peer, View: e.view, Segments: e.segments, Merge: e.merge, Spool: e.spool, Store: e.env.Store,
-		})
+		leader.Run(ctx, e.region())
 		return nil
 	})
 	return g.Wait()
+}
+
+func (e *Edge) region() leader.Region {
+	return leader.Region{
+		Schedule: e.schedule, Budget: e.modelBudget, ReserveRoom: e.reserveRoom, Voters: len(e.env.Config.Voters), SpoolFull: e.spoolFull,
+		DiskShort: func() bool { return e.diskUsed() > e.budget.data/3 },
+		Cluster:   e.env.Cluster, Peer: e.env.Peer, View: e.view, Segments: e.segments, Merge: e.merge, Spool: e.spool, Store: e.env.Store,
+	}
 }

@@ -109,7 +109,8 @@ func (s *session) ship() {
 func (s *session) skipTo(tip string) error {
 	items := s.spool.Oldest(2 * maxBatch)
 	i := slices.IndexFunc(items, func(it *spool.Item) bool { return it.Hash() == tip })
-	if i < 0 {
+	// Only a delivery shows whether the center took a model before it was withdrawn.
+	if i < 0 || slices.ContainsFunc(items[:i+1], func(it *spool.Item) bool { return it.Replaces != "" }) {
 		return nil
 	}
 	if items[i].Start.After(s.queue.cursor) {

@@ -55,6 +55,9 @@ type Config struct {
 	// Answer has the shipper answer the center's asks from the spool's reserves.
 	Answer bool
 
+	// Withdraw, if set, empties a spooled window that the center cannot read.
+	Withdraw func(ctx context.Context, start time.Time) error
+
 	// Lane, if set, runs while this node is the shipper and a center answers.
 	// It must return when ctx ends.
 	Lane func(ctx context.Context, lane *Lane)
@@ -154,9 +157,12 @@ func (t *term) run(ctx context.Context) {
 		}
 		err := s.serve()
 		next = slices.Index(t.cfg.Centers, s.addr)
-		switch {
+		switch u, unreadable := errors.AsType[Unreadable](err); {
 		case ctx.Err() != nil:
 			return
+		case unreadable:
+			t.withdraw(ctx, u.Start)
+			next++
 		case errors.Is(err, errElsewhere):
 			next++
 			continue
@@ -167,6 +173,19 @@ func (t *term) run(ctx context.Context) {
 			clock.Sleep(ctx, time.Second)
 		}
 		slog.Warn("link session ended", "center", s.addr, "err", err)
+	}
+}
+
+// withdraw tries to withdraw a window. The outcome may be unknown, so the spool is packed afresh if the entry has changed.
+func (t *term) withdraw(ctx context.Context, start time.Time) {
+	if t.cfg.Withdraw != nil {
+		if err := t.cfg.Withdraw(ctx, start); err != nil {
+			slog.Error("a model that the center cannot read stays in the spool", "window", start, "err", err)
+		}
+	}
+	clock.Sleep(ctx, time.Second)
+	if slices.ContainsFunc(t.spool.Oldest(2*maxBatch), func(it *spool.Item) bool { return it.Start.Equal(start) && it.Replaces != "" }) {
+		t.queue = queue{}
 	}
 }
 

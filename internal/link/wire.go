@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"tracefold/internal/base/codec"
 )
@@ -33,9 +34,10 @@ const (
 
 // The kinds of reply.
 const (
-	kindOK     byte = iota + 16 // body is the result
-	kindFailed                  // body is the reason
-	kindNoBase                  // the center lacks a model that the message refers to
+	kindOK         byte = iota + 16 // body is the result
+	kindFailed                      // body is the reason
+	kindNoBase                      // the center lacks a model that the message refers to
+	kindUnreadable                  // n is the start of a window whose model the center cannot read, and body the cause
 )
 
 // The routes of the link itself. Those of the lane start with lanePrefix.
@@ -46,6 +48,16 @@ const (
 )
 
 var errNoBase = errors.New("the center cannot rebuild a model from its difference")
+
+// Unreadable is how a Receiver refuses a window whose model does not decode to what the shards took.
+type Unreadable struct {
+	Start time.Time
+	Cause string
+}
+
+func (u Unreadable) Error() string {
+	return fmt.Sprintf("the model of %s cannot be read (see pass_unreadable): %s", u.Start.Format(time.RFC3339), u.Cause)
+}
 
 // refusal is an error that the center sent. The connection is still good.
 type refusal string
@@ -91,7 +103,9 @@ func readFrame(r io.Reader) (frame, error) {
 
 // replyOf and result carry a handler's return values across the link.
 func replyOf(body []byte, err error) frame {
-	switch {
+	switch u, unreadable := errors.AsType[Unreadable](err); {
+	case unreadable:
+		return frame{kind: kindUnreadable, n: uint64(u.Start.UnixNano()), body: fmt.Appendf(nil, "%.300s", u.Cause)}
 	case errors.Is(err, errNoBase):
 		return frame{kind: kindNoBase}
 	case err != nil:
@@ -106,6 +120,8 @@ func (f frame) result() ([]byte, error) {
 		return f.body, nil
 	case kindNoBase:
 		return nil, errNoBase
+	case kindUnreadable:
+		return nil, Unreadable{time.Unix(0, int64(f.n)).UTC(), string(f.body)}
 	}
 	return nil, refusal(f.body)
 }

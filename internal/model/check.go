@@ -2,6 +2,7 @@ package model
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -22,33 +23,37 @@ func (t *Totals) Add(o Totals) {
 	t.Spans, t.Errors, t.Samples = t.Spans+o.Spans, t.Errors+o.Errors, t.Samples+o.Samples
 }
 
-// checkedTreeBytes is the most of a file's trees that Check decodes. All of a large model's would
-// take as long as encoding them; journal/commit-check.md has the figures.
-const checkedTreeBytes = 1 << 20
+// Depth is about how many bytes of trees a check decodes, and as many of attributes and stacks. journal/commit-check.md has the costs.
+type Depth int64
 
-// Check returns an error unless a file opens and holds what was taken. It decodes all names, paths, links, flat
-// cells and profile totals, and the trees and stacks of a small model. Of a large one's it decodes some, chosen by the file's hash,
-// and otherwise goes by the spans that the encoder counted.
-func Check(file []byte, taken Totals) error {
+// The depths.
+const (
+	Shallow Depth = 0
+	Sampled Depth = 1 << 20
+	Whole   Depth = math.MaxInt64
+)
+
+// Check returns an error unless a file opens and holds what was taken. What it decodes is chosen by
+// the file's hash. If that is not all, it goes by the spans that the encoder counted.
+func Check(file []byte, taken Totals, depth Depth) error {
 	m, err := Open(file)
 	if err != nil {
 		return err
 	}
-	return m.check(taken, checkedTreeBytes)
+	return m.check(taken, depth)
 }
 
-func (m *Model) check(taken Totals, treeBytes int64) error {
+func (m *Model) check(taken Totals, depth Depth) error {
 	var held Totals
 	var summary uint64
 	for _, w := range m.summary.Windows {
 		summary += w.Spans
 	}
-	whole, err := m.countSpans(&held, treeBytes)
-	if err == nil {
-		err = m.ProfileTotals("", func(_ string, _ time.Time, s *stacks.Series) { held.Samples += s.Samples })
-	}
-	if err == nil {
-		err = m.decodeSomeProfiles(treeBytes)
+	whole, err := false, m.ProfileTotals("", func(_ string, _ time.Time, s *stacks.Series) { held.Samples += s.Samples })
+	if err == nil && depth > Shallow {
+		if whole, err = m.countSpans(&held, int64(depth)); err == nil {
+			err = m.DecodeDetails(depth)
+		}
 	}
 	if !whole && held.Spans <= taken.Spans && held.Errors <= taken.Errors {
 		held.Spans, held.Errors = summary, taken.Errors
@@ -101,8 +106,9 @@ func (m *Model) countSpans(t *Totals, treeBytes int64) (whole bool, _ error) {
 	return true, nil
 }
 
-// decodeSomeProfiles decodes about so many bytes of stacks and their names. The decoder checks that each tree adds up to its total.
-func (m *Model) decodeSomeProfiles(most int64) error {
+// DecodeDetails decodes attribute values and stacks, and keeps none. The decoder of stacks checks that each tree adds up to its total.
+func (m *Model) DecodeDetails(depth Depth) error {
+	most := int64(depth)
 	var all []*Service
 	for s, err := range m.services("") {
 		if err != nil {
@@ -111,7 +117,14 @@ func (m *Model) decodeSomeProfiles(most int64) error {
 		all = append(all, s)
 	}
 	for _, i := range rand.New(rand.NewPCG(m.id, 1)).Perm(len(all)) {
-		if s := all[i]; most > 0 && s.stackBlob.size > 0 {
+		s := all[i]
+		if most > 0 && s.attrBlob.size > 0 {
+			if _, err := s.decodeValues(); err != nil {
+				return fmt.Errorf("the attributes of %q: %w", s.Name, err)
+			}
+			most -= s.attrBlob.size
+		}
+		if most > 0 && s.stackBlob.size > 0 {
 			if _, err := s.decodeProfiles(); err != nil {
 				return fmt.Errorf("the profiles of %q: %w", s.Name, err)
 			}

@@ -33,14 +33,14 @@ func TestCheckFindsWhatAModelLacks(t *testing.T) {
 	for _, budget := range []model.Budget{{}, {Hard: 1}} {
 		file, err := model.Finish(model.Config{}, budget, parts)
 		if err == nil {
-			err = model.Check(file, taken)
+			err = model.Check(file, taken, model.Whole)
 		}
 		if err != nil {
 			t.Fatal(err)
 		}
 		for _, more := range []model.Totals{{Spans: 1}, {Errors: 1}, {Samples: 1}} {
 			more.Add(taken)
-			if err := model.Check(file, more); err == nil || !strings.Contains(err.Error(), "went in") {
+			if err := model.Check(file, more, model.Whole); err == nil || !strings.Contains(err.Error(), "went in") {
 				t.Errorf("%+v: %v", more, err)
 			}
 		}
@@ -54,7 +54,7 @@ func TestCheckFindsWhatAModelLacks(t *testing.T) {
 		}
 		damaged := slices.Clone(file)
 		damaged[len(damaged)/2]++
-		if model.Check(damaged, taken) == nil {
+		if model.Check(damaged, taken, model.Whole) == nil {
 			t.Error("a damaged model passes")
 		}
 	}

@@ -59,5 +59,5 @@ func CheckMiscoded(file []byte, service string, taken Totals) error {
 	}
 	data[len(data)-r.Len()]++
 	s.stackBlob.checksum = codec.Checksum(data)
-	return m.check(taken, checkedTreeBytes)
+	return m.check(taken, Sampled)
 }

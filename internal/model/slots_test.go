@@ -63,7 +63,7 @@ func fitInChunks(t *testing.T, drainAt int, slots ...int) (file []byte, chunks, 
 		file, _, err = model.Assemble(model.Config{}, bodies)
 	}
 	if err == nil {
-		err = model.Check(file, taken)
+		err = model.Check(file, taken, model.Whole)
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -75,30 +75,36 @@ func (m *Merger) encodeValues(p *plan) (_ values.Encoded, counted []*values.Coun
 // Values returns the service's attributes: a *values.Table, or an *attrs.Table in a model of version 2.
 // It numbers rows as Rows does.
 func (s *Service) Values() (values.Reader, error) {
-	const expansion = 40 // from encoded bytes to memory
-	m := s.model
 	return s.values.get(func() (values.Reader, error) {
-		words, err := s.shelf.words.get(func() (*values.Words, error) {
-			b, err := m.load(s.shelf.wordBlob)
-			if err != nil {
-				return nil, err
-			}
-			list, err := text.Decode(b)
-			m.held.Add(expansion * int64(len(b)))
-			return values.NewWords(list), err
-		})
-		if err != nil {
-			return nil, err
-		}
-		b, err := m.load(s.attrBlob)
-		if err != nil {
-			return nil, err
-		}
-		if m.held.Add(expansion * int64(len(b))); m.old {
-			return attrs.Decode(b, words, m.usage)
-		}
-		return values.Decode(slices.Concat(s.layout, b), words, m.usage)
+		s.model.held.Add(valuesExpansion * s.attrBlob.size)
+		return s.decodeValues()
 	})
+}
+
+const valuesExpansion = 40 // from encoded bytes to memory
+
+func (s *Service) decodeValues() (values.Reader, error) {
+	m := s.model
+	words, err := s.shelf.words.get(func() (*values.Words, error) {
+		b, err := m.load(s.shelf.wordBlob)
+		if err != nil {
+			return nil, err
+		}
+		list, err := text.Decode(b)
+		m.held.Add(valuesExpansion * int64(len(b)))
+		return values.NewWords(list), err
+	})
+	if err != nil {
+		return nil, err
+	}
+	b, err := m.load(s.attrBlob)
+	if err != nil {
+		return nil, err
+	}
+	if m.old {
+		return attrs.Decode(b, words, m.usage)
+	}
+	return values.Decode(slices.Concat(s.layout, b), words, m.usage)
 }
 
 // Values returns a service's attributes and its rows. Both are nil if the model has nothing of the service.

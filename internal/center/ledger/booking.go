@@ -36,7 +36,11 @@ func (b *booking) book(a *arrival) {
 	b.ops = append(b.ops, a.files...)
 	if a.conflict {
 		b.put(kindConflict, timeName(rec.Start)+"-"+rec.Hash, rec)
-		b.noteReach(a, "the region sealed the window of %s a second time, and that model was not applied")
+		reason := "the region sealed the window of %s a second time, and that model was not applied"
+		if overtaken(a.Parcel, b.before.Record(a.Start)) {
+			reason = "the model of %s was applied and also made again, so some spans may be counted twice"
+		}
+		b.noteReach(a, reason)
 		return
 	}
 	switch {
@@ -105,6 +109,14 @@ func (b *booking) mark(a *arrival) {
 	if b.head.Unread = nil; a.Version > 0 {
 		b.head.Unread = &a.Unread
 	}
+	// The entries that were spooled before a withdrawal do not know of it.
+	recounts := slices.DeleteFunc(append(slices.Clone(b.head.Recounts), a.Recount), func(r spool.Recount) bool { return !a.Start.Before(r.Until) })
+	for _, r := range recounts {
+		if unread := b.head.Unread; unread == nil || unread.IsZero() || r.Since.Before(*unread) {
+			b.head.Unread = &r.Since
+		}
+	}
+	b.head.Recounts = recounts
 }
 
 const lostModel = "the lost model of %s held some of its data"

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -124,8 +125,13 @@ func (l *Ledger) apply(ctx context.Context, r *Region, arrivals []*arrival) (n i
 func (r *Region) settled(p link.Parcel) bool {
 	hash := p.Hash()
 	rec := r.Record(p.Start)
-	return rec != nil && rec.Hash == hash || p.Oldest.IsZero() || p.Start.Before(r.Horizon.Sums) ||
+	return rec != nil && rec.Hash == hash && !overtaken(p, rec) || p.Oldest.IsZero() || p.Start.Before(r.Horizon.Sums) ||
 		slices.ContainsFunc(r.Conflicts, func(c *Record) bool { return c.Hash == hash })
+}
+
+// overtaken reports whether a model was applied after all, by another build, while its region withdrew it.
+func overtaken(p link.Parcel, rec *Record) bool {
+	return p.Replaces != "" && rec != nil && rec.Hash == p.Replaces && rec.Lost == "" && rec.ModelHash != p.ModelHash
 }
 
 // stage makes an arrival's record and stores its files.
@@ -153,8 +159,11 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 		}
 		m, file, guide, rec.ProfilesTo = d.model, d.sums, d.guide, d.profilesTo
 	}
+	if t := a.Taken; err == nil && !a.conflict && t.Spans > 0 && (file.Spans != t.Spans || file.Errors != t.Errors) {
+		err = fmt.Errorf("it holds %d spans and %d errors, but %d and %d went in", file.Spans, file.Errors, t.Spans, t.Errors)
+	}
 	if err != nil && (!l.cfg.PassUnreadable || ctx.Err() != nil) { // a confirmation would free the only other copies
-		return fmt.Errorf("the model of %s cannot be read, so it stays in the region's spool (see pass_unreadable): %w", rec.Start.Format(time.RFC3339), err)
+		return cmp.Or[error](ctx.Err(), link.Unreadable{Start: rec.Start, Cause: err.Error()})
 	}
 	if err != nil {
 		rec.Lost, summed = fmt.Sprintf("its model cannot be read: %v", err), false
@@ -216,7 +225,10 @@ func (l *Ledger) Prepare(ctx context.Context, region string, e spool.Entry, read
 // digest runs behind queries.
 func (l *Ledger) digest(ctx context.Context, r *Region, before []*arrival, m *model.Model, start time.Time) (d *digest, err error) {
 	d = &digest{after: r.Hash, model: m, profilesTo: l.judgeProfiles(ctx, r, before, m, start)}
-	background.Do(func() { d.sums, d.guide, err = sums.FromModel(m, start) })
+	err = background.All(func() (err error) {
+		d.sums, d.guide, err = sums.FromModel(m, start)
+		return err
+	}, func() error { return m.DecodeDetails(model.Whole) }) // the region can still make the model again
 	return d, err
 }
 

@@ -62,7 +62,8 @@ type Head struct {
 	Relearning time.Duration `json:",omitempty"`
 
 	// Unread is that of the last entry. It is nil if that was of version 1.
-	Unread *time.Time `json:",omitempty"`
+	Unread   *time.Time      `json:",omitempty"`
+	Recounts []spool.Recount `json:",omitempty"` // that entries to come may not know of
 }
 
 // Horizon is how far back a region's data is kept. Every change to existing

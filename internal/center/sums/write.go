@@ -20,7 +20,8 @@ type File struct {
 	IndexBytes int // how much of Data ReadIndex needs
 	// A model's sums end with the callees and then the callers of its cut calls, in so many bytes.
 	Callees, Callers int64
-	Decks            int64 // the bytes before those, which EncodeAnswers needs
+	Decks            int64  // the bytes before those, which EncodeAnswers needs
+	Spans, Errors    uint64 // in all, if it is from FromModel
 }
 
 // Only blocks with names, and past this size, are worth compressing.
@@ -172,12 +173,14 @@ func FromModel(m *model.Model, start time.Time) (_ File, guide []byte, err error
 	w, g := newWriter(start), newGraph()
 	spans := &spanTables{writer: w, brief: group{}, totals: group{}, operations: group{}}
 	var ends model.Ends
+	var count, failed uint64
 	if g.oldPeers, err = m.OldPeers(); err != nil {
 		return File{}, nil, err
 	}
 	finishGuide, err := m.Tally(func(s model.Sum) {
 		v := valueOf(s.Row, s.Count, s.Status == span.StatusError)
 		v.Durations, v.Error, v.Coarsened, v.MayBeLow = s.Durations, s.Error, s.Coarsened, s.MayBeLow
+		count, failed = count+v.Count, failed+v.Errors
 		spans.addSum(&s, v)
 		g.addSum(&s)
 	}, g.addEdge, &ends)
@@ -194,6 +197,7 @@ func FromModel(m *model.Model, start time.Time) (_ File, guide []byte, err error
 	}
 	var f File
 	err = background.All(func() (err error) { guide, err = finishGuide(); return err }, func() error { f = finish(w, g, &ends); return nil })
+	f.Spans, f.Errors = count, failed
 	return f, guide, err
 }
 

@@ -27,6 +27,7 @@ type State struct {
 	// Base is how much of each segment lies in the cuts before Replay.
 	Base    map[segment.ID]int64 `json:"base,omitempty"`
 	Skipped map[segment.ID]Skip  `json:"skipped,omitempty"`
+	Held    []Held               `json:"held,omitempty"`
 	Aside   []Aside              `json:"aside,omitempty"`
 	Plain   *Plain               `json:"plain,omitempty"`
 	Tenures []Tenure             `json:"tenures"` // every partition is in exactly one

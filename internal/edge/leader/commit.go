@@ -119,11 +119,16 @@ func (c *commit) updateSkips() {
 	}
 	for _, r := range c.results {
 		for _, s := range r.Skipped {
-			old := cmp.Or(skips[s.Segment], cut.Skip{From: s.From, Since: s.Since})
-			skips[s.Segment] = cut.Skip{From: min(old.From, s.From), Since: min(old.Since, s.Since)}
+			skipFrom(skips, s.Segment, cut.Skip{From: s.From, Since: s.Since})
 		}
 	}
 	c.state.Skipped = skips
+}
+
+// skipFrom widens a segment's skip to take in s.
+func skipFrom(skips map[segment.ID]cut.Skip, id segment.ID, s cut.Skip) {
+	old := cmp.Or(skips[id], s)
+	skips[id] = cut.Skip{From: min(old.From, s.From), Since: min(old.Since, s.Since)}
 }
 
 // note marks windows for good. Notes of one reason become one, so there are only ever a few.
@@ -243,10 +248,16 @@ func (c *commit) ops() []coord.Op {
 		if !coord.Fits(ops) {
 			break
 		}
-		ops = append(ops, f.Delete())
-		for _, file := range f.Files {
-			ops = append(ops, store.DeleteOp(file.Name))
-		}
+		ops = append(ops, deletion(f)...)
+	}
+	return ops
+}
+
+// deletion returns the removal of a window's fingerprints, with their files.
+func deletion(f *cut.Fingerprints) []coord.Op {
+	ops := []coord.Op{f.Delete()}
+	for _, file := range f.Files {
+		ops = append(ops, store.DeleteOp(file.Name))
 	}
 	return ops
 }
@@ -258,7 +269,11 @@ func (c *commit) expired() []*cut.Fingerprints {
 		return c.replay[0].Accepting <= f.Accepting+cut.KeepFingerprints
 	})
 	near := cut.KeepFingerprints + 2*(c.schedule.Window+c.schedule.Grace)
-	for _, since := range slices.Concat(waits(&c.state, c.seal, c.unproven), waited(c.replay)) {
+	pending := slices.Concat(waits(&c.state, c.seal, c.unproven), waited(c.replay))
+	for _, h := range c.state.Held {
+		pending = append(pending, h.Since)
+	}
+	for _, since := range pending {
 		// The fingerprints on each side of that time bound how long the region had accepted data by then.
 		least, most := time.Duration(0), c.seal.Accepting
 		i, _ := slices.BinarySearchFunc(all, since, func(f *cut.Fingerprints, t int64) int { return cmp.Compare(f.Window, t) })

@@ -139,8 +139,8 @@ func unsure(c *cut.Cut, id segment.ID) (cut.Unsure, bool) {
 	return c.Unsure[i], true
 }
 
-// spent returns the segments that nothing can need any more.
-func spent(snap *cut.Snapshot, segments []segment.State) (ids []segment.ID) {
+// spent returns the segments that nothing can need any more, given the last window that the center has confirmed.
+func spent(snap *cut.Snapshot, segments []segment.State, confirmed time.Time) (ids []segment.ID) {
 	if snap.State == nil {
 		return nil
 	}
@@ -153,7 +153,11 @@ func spent(snap *cut.Snapshot, segments []segment.State) (ids []segment.ID) {
 	sealed := cmp.Or(snap.Cut(snap.State.Sealed), new(cut.Cut))
 	for _, s := range segments {
 		_, skipped := snap.State.Skipped[s.ID]
-		committed := s.Closed && snap.State.Base[s.ID] >= s.Length && !replayed[s.ID] && !skipped
+		held := !s.Lost && slices.ContainsFunc(snap.State.Held, func(h cut.Held) bool {
+			_, has := h.From[s.ID]
+			return has && time.Unix(0, h.Window).After(confirmed)
+		})
+		committed := s.Closed && snap.State.Base[s.ID] >= s.Length && !replayed[s.ID] && !skipped && !held
 		if u, _ := unsure(sealed, s.ID); committed && !s.Lost || u.Lost && (committed || s.Away) { // a loss is marked first
 			ids = append(ids, s.ID)
 		}

@@ -37,6 +37,8 @@ type Region struct {
 	Voters      int
 	// SpoolFull says why the spool has no room for more data, or returns "".
 	SpoolFull func() string
+	// DiskShort reports whether segments should go as soon as they can.
+	DiskShort func() bool
 
 	Cluster  *coord.Cluster
 	Peer     *peer.Node
@@ -130,6 +132,7 @@ func (l *leader) observe(ctx context.Context) observation {
 		obs.snap = snap
 	}
 	obs.size, obs.live, obs.pushback = l.Cluster.Size(), len(l.Cluster.Live()), l.SpoolFull()
+	obs.confirmed = l.Spool.Confirmed()
 	obs.allLive = obs.live == len(l.Cluster.Known())
 	return obs
 }

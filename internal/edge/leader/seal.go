@@ -87,16 +87,24 @@ func (l *leader) commitWindow(ctx context.Context, snap *cut.Snapshot, merges *m
 		return errors.Join(context.Cause(attempt), err)
 	}
 
-	// The commit frees the raw data, so it waits for the check. Staging does not.
-	var taken model.Totals
+	// The commit waits for the checks. Staging does not.
+	w := spool.Window{Model: file, Reserve: reserve}
 	for _, r := range results {
-		taken.Add(r.Taken)
+		w.Taken.Add(r.Taken)
 	}
 	var checking errgroup.Group
-	checking.Go(func() error { return merges.Check(attempt, file, taken) })
-	c, ops, err := l.stageWindow(attempt, snap, file, reserve, results)
+	var held []cut.Held
+	var holds bool
+	checking.Go(func() (err error) {
+		held, holds, err = l.checkAndHold(attempt, snap.State, merges, w, results)
+		return err
+	})
+	c, ops, err := l.stageWindow(attempt, snap, w, results)
 	if err = cmp.Or(checking.Wait(), err); err != nil {
 		return errors.Join(context.Cause(attempt), err)
+	}
+	if c.state.Held = held; holds {
+		c.state.Held = append(held, c.held())
 	}
 	if err := l.write(ctx, snap, nil, append(ops, c.ops()...)); err != nil {
 		return err
@@ -108,12 +116,12 @@ func (l *leader) commitWindow(ctx context.Context, snap *cut.Snapshot, merges *m
 }
 
 // stageWindow stages a model in the spool, and returns its commit with the operations that name it there.
-func (l *leader) stageWindow(ctx context.Context, snap *cut.Snapshot, file, reserve []byte, results []shard.Result) (*commit, []coord.Op, error) {
+func (l *leader) stageWindow(ctx context.Context, snap *cut.Snapshot, w spool.Window, results []shard.Result) (*commit, []coord.Op, error) {
 	unproven, err := coord.Unproven(ctx, l.Cluster)
 	if err != nil {
 		return nil, nil, err
 	}
-	m, err := model.Open(file)
+	m, err := model.Open(w.Model)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -124,8 +132,8 @@ func (l *leader) stageWindow(ctx context.Context, snap *cut.Snapshot, file, rese
 			slog.Info("Moving partitions to even out the load", "tenures", len(c.state.Tenures), "before", len(snap.State.Tenures))
 		}
 	}
-	start := time.Unix(0, c.window).UTC()
-	ops, err := l.Spool.Stage(ctx, spool.Window{Start: start, Model: file, Reserve: reserve, ReserveRoom: l.ReserveRoom(), Marks: c.marks})
+	w.Start, w.ReserveRoom, w.Marks = time.Unix(0, c.window).UTC(), l.ReserveRoom(), c.marks
+	ops, err := l.Spool.Stage(ctx, w)
 	return c, ops, err
 }
 

@@ -57,8 +57,9 @@ type observation struct {
 	size, voters, live int // how many nodes
 	allLive            bool
 	census
-	segments []segment.State
-	pushback string
+	segments  []segment.State
+	pushback  string
+	confirmed time.Time // by the center
 }
 
 // action is what the leader does next. It writes owners and cut in one transaction.
@@ -103,7 +104,7 @@ func step(s state, obs observation) (state, action) {
 	// Windows end on whole seconds, so a cut just past one seals soonest.
 	act.next = cut.Every - time.Duration(now)%cut.Every + cut.Every/100
 	if act.owners != nil || !obs.allLive || obs.size <= manyNodes || !canWait(obs.snap.Last(), obs.schedule, c) {
-		act.cut, act.drop, s.refused = c, spent(obs.snap, obs.segments), obs.refused
+		act.cut, act.drop, s.refused = c, spent(obs.snap, obs.segments, obs.confirmed), obs.refused
 	}
 	return enter(cutting), act
 }

@@ -40,7 +40,7 @@ func TestTheSealLeavesOnlyTheLastChunksToFetch(t *testing.T) {
 
 		clear(r.asked)
 		file, _, err := r.merges.Model(r.t.Context(), shard.Manifest{Window: next, Shares: []shard.Share{share}}, model.Budget{})
-		if err != nil || model.Check(file, model.Totals{Spans: 600}) != nil {
+		if err != nil || model.Check(file, model.Totals{Spans: 600}, model.Whole) != nil {
 			r.t.Fatal("the model is wrong", err)
 		}
 		early := 0
@@ -84,7 +84,7 @@ func TestAnOwnerWithoutMemoryHoldsNoChunkAndCanStillCoarsen(t *testing.T) {
 		manifest, last := shard.Manifest{Window: window, Shares: []shard.Share{r.tenure(1, 500, 500)}}, 1<<30
 		for _, budget := range []model.Budget{{}, {Soft: 1, Hard: 1}} {
 			file, _, err := r.merges.Model(r.t.Context(), manifest, budget)
-			if err != nil || model.Check(file, model.Totals{Spans: 1000}) != nil || len(file) >= last {
+			if err != nil || model.Check(file, model.Totals{Spans: 1000}, model.Whole) != nil || len(file) >= last {
 				r.t.Fatalf("%+v gives %d bytes after %d: %v", budget, len(file), last, err)
 			}
 			if last = len(file); budget.Hard == 0 && r.fetchedAgain(1) > 0 {
@@ -108,7 +108,7 @@ func TestAnOwnerOverItsBudgetKeepsNoMergedSlot(t *testing.T) {
 			budget.Measure(1)
 		}
 		file, _, err := r.merges.Model(r.t.Context(), manifest, model.Budget{})
-		if err != nil || model.Check(file, model.Totals{Spans: 1000}) != nil || r.fetchedAgain(1) == 0 {
+		if err != nil || model.Check(file, model.Totals{Spans: 1000}, model.Whole) != nil || r.fetchedAgain(1) == 0 {
 			t.Errorf("%d chunks were fetched again: %v", r.fetchedAgain(1), err)
 		}
 	})

@@ -95,8 +95,8 @@ func (m *Merges) Model(ctx context.Context, manifest shard.Manifest, budget mode
 }
 
 // Check returns ErrBadWindow unless a file holds what the shards took.
-func (m *Merges) Check(ctx context.Context, file []byte, taken model.Totals) error {
-	_, err := m.node.compute(ctx, func() ([]byte, error) { return nil, model.Check(file, taken) })
+func (m *Merges) Check(ctx context.Context, file []byte, taken model.Totals, depth model.Depth) error {
+	_, err := m.node.compute(ctx, func() ([]byte, error) { return nil, model.Check(file, taken, depth) })
 	return err
 }
 

@@ -114,7 +114,7 @@ func (r *region) want(spans uint64, shares ...shard.Share) {
 	r.t.Helper()
 	file, err := r.model(shares...)
 	if err == nil {
-		err = r.merges.Check(r.t.Context(), file, model.Totals{Spans: spans})
+		err = r.merges.Check(r.t.Context(), file, model.Totals{Spans: spans}, model.Whole)
 	}
 	if err != nil {
 		r.t.Fatal(err)
@@ -201,7 +201,7 @@ func TestAMergeMayTakeAnyTime(t *testing.T) {
 		r.onChunk = func(shard.ChunkID) { time.Sleep(90 * time.Second) }
 		for try := 0; ; try++ { // as the leader does
 			file, err := r.model(share)
-			if err == nil && model.Check(file, model.Totals{Spans: 100}) == nil && time.Since(began) > 20*time.Minute {
+			if err == nil && model.Check(file, model.Totals{Spans: 100}, model.Whole) == nil && time.Since(began) > 20*time.Minute {
 				return
 			}
 			if err == nil || try == 3 {
@@ -228,7 +228,7 @@ func TestAMissingChunkIsNotABadWindow(t *testing.T) {
 func TestAModelThatLacksASpanIsABadWindow(t *testing.T) {
 	run(t, func(r *region) {
 		file, err := r.model(r.tenure(1, 100))
-		if err != nil || !errors.Is(r.merges.Check(r.t.Context(), file, model.Totals{Spans: 101}), ErrBadWindow) {
+		if err != nil || !errors.Is(r.merges.Check(r.t.Context(), file, model.Totals{Spans: 101}, model.Whole), ErrBadWindow) {
 			t.Error("it passes", err)
 		}
 	})

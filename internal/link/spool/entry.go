@@ -37,6 +37,7 @@ type Window struct {
 	// Reserve is the file of its model.Reserve, if any. ReserveRoom is the most bytes that all reserves may take.
 	Reserve     []byte
 	ReserveRoom int64
+	Taken       model.Totals // by the shards
 	Marks
 	// MaySkip allows a gap before the window. The center takes it for an outage, since the chain is whole.
 	MaySkip bool
@@ -61,6 +62,11 @@ type Entry struct {
 	// has data for. They are zero for an empty model.
 	Oldest time.Time `json:",omitzero"`
 	Newest time.Time `json:",omitzero"`
+	// Taken is what the model must hold, if it is not zero.
+	Taken model.Totals `json:",omitzero"`
+	// Replaces is the Hash that the entry had before its model was withdrawn, if it was.
+	Replaces string  `json:",omitempty"`
+	Recount  Recount `json:",omitzero"`
 
 	Marks
 	// Version is 0 in an entry of version 1, whose Marks are only Notes.
@@ -77,7 +83,7 @@ func Describe(w Window, length time.Duration, first time.Time, prev string) (Ent
 	}
 	e := Entry{
 		Start: w.Start.UTC(), Length: length, First: first.UTC(), Prev: prev,
-		ModelHash: Hash(w.Model), ModelBytes: int64(len(w.Model)), Withheld: w.Reserve != nil,
+		ModelHash: Hash(w.Model), ModelBytes: int64(len(w.Model)), Withheld: w.Reserve != nil, Taken: w.Taken,
 		Marks: Marks{Unread: w.Unread.UTC(), Forgotten: w.Forgotten.UTC()}, Version: format.Version,
 	}
 	if held := m.Summary().Windows; len(held) > 0 {
@@ -94,6 +100,9 @@ func (e *Entry) End() time.Time { return e.Start.Add(e.Length) }
 
 // Hash names the entry and, through Prev, all entries before it.
 func (e *Entry) Hash() string {
+	if e.Replaces != "" {
+		return e.Replaces
+	}
 	b := fmt.Appendf(nil, "%d %d %q %q %q", e.Start.UnixNano(), e.Length, e.Prev, e.ModelHash, e.Resolved)
 	for _, n := range e.Notes {
 		b = fmt.Appendf(b, " %q %q %d %d", n.ID, n.Reason, n.From.UnixNano(), n.To.UnixNano())

@@ -63,6 +63,7 @@ func (s *Spool) update(e coord.Entry) error {
 		s.items = slices.Delete(s.items, i, i+1)
 	}
 	if e.Value == nil {
+		s.confirmed = time.Unix(0, start)
 		return nil
 	}
 	it := new(Item)

@@ -66,11 +66,12 @@ type Spool struct {
 	window time.Duration
 	sealer string
 
-	mu      sync.Mutex
-	items   []*Item // by Start
-	bytes   int64
-	recent  []int64       // the Bytes of the latest windows with data, spooled or not
-	changed chan struct{} // closed when items changes
+	mu        sync.Mutex
+	items     []*Item // by Start
+	bytes     int64
+	confirmed time.Time
+	recent    []int64       // the Bytes of the latest windows with data, spooled or not
+	changed   chan struct{} // closed when items changes
 }
 
 // New returns the spool of a region whose windows have the given length.

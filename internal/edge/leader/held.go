@@ -1,0 +1,115 @@
+package leader
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/merge"
+	"tracefold/internal/edge/segment"
+	"tracefold/internal/edge/shard"
+	"tracefold/internal/link/spool"
+	"tracefold/internal/model"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/store"
+)
+
+// A model's raw data goes only once somebody has decoded the model. That is the center, or else the leader,
+// once the center is holdFor windows behind. Past busyLoad percent it decodes only a sample. See journal/commit-check.md.
+const holdFor, busyLoad = 2, 60
+
+// checkAndHold checks a new model, and returns what its commit must hold: of earlier
+// windows, and whether of this one. It holds nothing that it cannot use, or on a disk that is short.
+func (l *leader) checkAndHold(ctx context.Context, st *cut.State, merges *merge.Merges, w spool.Window, results []shard.Result) (earlier []cut.Held, holds bool, err error) {
+	depth := model.Whole
+	if last := l.View.Current().Last(); last.Load.Percent > busyLoad || l.Schedule.Seals(last.Time, l.Schedule.End(st.Next)) {
+		depth = model.Sampled
+	}
+	if earlier, err = l.stillHeld(ctx, st, merges, depth); err != nil {
+		return nil, false, err
+	}
+	resumed := slices.ContainsFunc(results, func(r shard.Result) bool { return len(r.Resumed) > 0 })
+	if holds = w.Taken != (model.Totals{}) && !resumed && (st.Plain == nil || !st.Plain.Whole) && !l.DiskShort(); holds {
+		depth = model.Shallow
+	}
+	return earlier, holds, merges.Check(ctx, w.Model, w.Taken, depth)
+}
+
+// held returns the raw data of the commit's model.
+func (c *commit) held() cut.Held {
+	h := cut.Held{Window: c.window, Since: c.seal.Time, From: map[segment.ID]int64{}}
+	for _, k := range c.snap.Cuts[:c.seal.Seq+1-c.snap.Cuts[0].Seq] {
+		for _, r := range k.Ranges {
+			if from, ok := h.From[r.Segment]; !ok || r.From < from {
+				h.From[r.Segment] = r.From
+			}
+			h.Since = min(h.Since, cmp.Or(r.Since, k.Since))
+		}
+	}
+	return h
+}
+
+func (l *leader) stillHeld(ctx context.Context, st *cut.State, merges *merge.Merges, depth model.Depth) (held []cut.Held, _ error) {
+	for _, h := range st.Held {
+		it, _, err := l.Spool.Find(ctx, time.Unix(0, h.Window))
+		if err != nil {
+			return nil, err
+		}
+		if it == nil { // confirmed
+			continue
+		}
+		if !h.Doubted && st.Next-h.Window >= holdFor*int64(l.Schedule.Window) {
+			file, err := l.Spool.Model(ctx, it)
+			if err == nil {
+				err = merges.Check(ctx, file, it.Taken, depth)
+			}
+			if h.Doubted = errors.Is(err, merge.ErrBadWindow); h.Doubted {
+				slog.Error("A spooled model cannot be decoded, so its raw data is kept", "window", it.Start, "error", err)
+			} else if err == nil || errors.Is(err, store.ErrLost) {
+				continue
+			}
+		}
+		held = append(held, h)
+	}
+	return held, nil
+}
+
+// Withdraw empties a spooled model that the center cannot decode, and has its raw data cut again as late data.
+// It fails if that is no longer held. Any node may call it, as it writes only over the State that it read.
+func Withdraw(ctx context.Context, r Region, start time.Time) error {
+	snap := r.View.Current()
+	i := slices.IndexFunc(snap.State.Held, func(h cut.Held) bool { return h.Window == start.UnixNano() })
+	it, unchanged, err := r.Spool.Find(ctx, start)
+	if i < 0 || it == nil {
+		return cmp.Or(err, errors.New("its raw data is gone"))
+	}
+	empty, err := model.Finish(model.Config{Window: r.Schedule.Window}, r.Budget())
+	if err != nil {
+		return err
+	}
+	st, h := *snap.State, snap.State.Held[i]
+	st.Held, st.Skipped = slices.Delete(slices.Clone(st.Held), i, i+1), map[segment.ID]cut.Skip{}
+	maps.Copy(st.Skipped, snap.State.Skipped)
+	for id, from := range h.From {
+		skipFrom(st.Skipped, id, cut.Skip{From: from, Since: h.Since})
+	}
+	// The data takes a while to be cut again. New tenures forget the fingerprints that they have in memory.
+	st.Plain = &cut.Plain{Window: r.Schedule.End(r.Schedule.Of(snap.Last().Time)), Whole: true}
+	reissue(&st, func(cut.Tenure) bool { return true })
+	ops := append(it.Withdraw(empty, spool.Recount{Since: time.Unix(0, h.Since).UTC(), Until: time.Unix(0, st.Next).UTC()}), st.Put())
+	for _, f := range snap.Fingerprints {
+		if f.Window == h.Window {
+			ops = append(ops, deletion(f)...)
+		}
+	}
+	if ok, err := r.Cluster.Txn(ctx, []coord.Cond{snap.Unchanged(), unchanged}, ops...); !ok {
+		return cmp.Or(err, errOutdated)
+	}
+	slog.Error("A model was withdrawn. Its spans will be counted again, with only counts and percentiles", "window", start)
+	return nil
+}

@@ -1,0 +1,47 @@
+package spool
+
+import (
+	"context"
+	"time"
+
+	"tracefold/internal/model"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/store"
+)
+
+// Recount says that later models will have the spans of one that was withdrawn.
+type Recount struct {
+	Since time.Time // the earliest arrival of its data
+	Until time.Time // the first window whose Unread allows for that data
+}
+
+// Find reads a window's item as it is now, and returns a condition that it stays so. The item is nil once it is confirmed.
+func (s *Spool) Find(ctx context.Context, start time.Time) (*Item, coord.Cond, error) {
+	it := &Item{Entry: Entry{Start: start}}
+	e, err := s.kv.Get(ctx, it.key())
+	if err == nil && e.Rev != 0 {
+		if err = format.UnwrapJSON(e.Value, it); err == nil {
+			return it, coord.Unchanged(e.Key, e.Rev), nil
+		}
+	}
+	return nil, coord.Cond{}, err
+}
+
+// Withdraw returns the operations that put an empty model in place of the item's. It keeps its place in the chain.
+func (it *Item) Withdraw(empty []byte, r Recount) []coord.Op {
+	next := Item{Entry: it.Entry, Inline: empty}
+	next.Replaces, next.Recount = it.Hash(), r
+	next.ModelHash, next.ModelBytes, next.Withheld, next.Taken = Hash(empty), int64(len(empty)), false, model.Totals{}
+	ops := []coord.Op{coord.Put(it.key(), format.WrapJSON(next))}
+	if it.File != "" {
+		ops = append(ops, store.DeleteOp(it.File))
+	}
+	return ops
+}
+
+// Confirmed returns the start of a window that the center is known to have, with all before it. It may be zero.
+func (s *Spool) Confirmed() time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.confirmed
+}

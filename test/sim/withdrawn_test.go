@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tracefold/internal/base/codec"
+	"tracefold/internal/link/spool"
+	"tracefold/internal/node/coord"
+)
+
+// spoilNextModel cuts the link, and makes the next model seem to lack a span. To the center and to
+// a later check, that looks like a fault of the encoder which the commit's own check has missed.
+func (w *world) spoilNextModel() (window time.Time) {
+	w.awaitSeal()
+	time.Sleep(w.cfg.Window / 2) // the spool is empty
+	w.cutLink()
+	time.Sleep(w.cfg.Window)
+	kv, format := w.edges[0].member.Load(), codec.Format{Magic: "TFSP", Version: 2}
+	entries, err := kv.List(w.t.Context(), "spool/entry/")
+	w.must(err)
+	var it spool.Item
+	w.must(format.UnwrapJSON(entries[0].Value, &it))
+	it.Taken.Spans++
+	_, err = kv.Txn(w.t.Context(), nil, coord.Put(entries[0].Key, format.WrapJSON(it)))
+	w.must(err)
+	return it.Start
+}
+
+func TestAModelThatTheCenterCannotReadIsMadeAgain(t *testing.T) {
+	// The longest cut outlasts the duplicate horizon.
+	for _, cut := range []time.Duration{0, 90 * time.Second, 20 * time.Minute} {
+		t.Run(fmt.Sprint("after ", cut), func(t *testing.T) {
+			simulate(t, 41, 3, minuteWindows, func(w *world) {
+				time.Sleep(3 * time.Minute)
+				counted := w.oracle.recent(time.Hour)
+				spoiled := w.spoilNextModel()
+				w.oracle.resend(counted)
+				w.oracle.pace.Store(int64(time.Second + cut/200))
+				time.Sleep(cut)
+				w.center.heal()
+				time.Sleep(4 * time.Minute)
+				windows := w.settle()
+				if !slices.ContainsFunc(windows, func(win window) bool { return win.Start.Equal(spoiled) && win.Coarsened }) {
+					w.t.Errorf("the window of %v was not made again, plain: %+v", spoiled, windows)
+				}
+				// Spans that are cut again past the horizon are checked, but marked as any so late would be.
+				if n := marked(windows, ""); n > marked(windows, "twice") || n > 0 && cut < spool.Horizon {
+					w.t.Error(windows)
+				}
+			})
+		})
+	}
+}
