@@ -209,8 +209,8 @@ voter, the ledger and the link's server, and looked for ways to lose, double or 
 | A center waits an hour before it expires history for space that another program took. A restart forgot the hour, and a full disk is a likely reason to restart | Reading | It starts from the room that it last reported |
 | `load --variant direct` failed against a real edge. It read the answer to an ignored heap profile as OTLP | The first minute on separate machines | It reads only answers to spans |
 
-Two small imprecisions remain. Refusals that a node makes between one leader's last cut and the next one's first are not counted, so a node that is short of memory for only those seconds marks nothing.
-And a request that is refused after its sender has given up still marks its window. That is our reading of one mark for 342 refusals that no sender saw, 20 s after a partition healed and TCP delivered what it had held.
+Refusals that a node made between one leader's last cut and the next one's first were not counted, so a node that was short of memory for only those seconds marked nothing.
+A node now tells a new leader of those since its last cut but one (`TestARefusalBetweenTwoLeadersMarksItsWindow`). One small imprecision remains: a request that is refused after its sender has given up still marks its window. That is our reading of one mark for 342 refusals that no sender saw, 20 s after a partition healed and TCP delivered what it had held.
 
 **The audit lacked the new promises.** It now sends two environments and throttled requests, and judges rows in queries and in regenerated traces. It also fails a mark that has no cause, since
 a system that marked every window would have passed every rule. `TestOneFailureAtATimeMarksAndRefusesNothing` kills the leader, cuts the link and restarts every edge in turn under that rule. None of this found a wrong answer on local processes.

@@ -69,9 +69,6 @@ func (e *Edge) Admit(t *intake.Ticket) error {
 	return err
 }
 
-// Refused counts a request that was pushed back, which marks the window.
-func (e *Edge) Refused() { e.refused.Add(1) }
-
 // Encode prepares a batch for Append.
 func (e *Edge) Encode(b *record.Batch) error { return e.encoder.Encode(b) }
 

@@ -5,7 +5,6 @@ package edge
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,7 +41,7 @@ type Edge struct {
 	real     *supply.Node
 
 	admission admission
-	refused   atomic.Int64
+	refusals  refusals
 	witness   *leader.Witness
 	stall     stall
 	meter     loadMeter
@@ -78,9 +77,10 @@ func New(env node.Env) *Edge {
 		Lane:     func(ctx context.Context, lane *link.Lane) { e.real.Ship(ctx, lane) },
 	})
 	leader.ServeReports(env.Peer, func() leader.Report {
+		refused, uncut := e.countRefusals(0)
 		return leader.Report{
 			Progress: e.shards.Progress(), Cores: background.Cores(),
-			Testimony: e.witness.Testify(), Uptime: time.Since(e.started), Refused: e.refused.Load(), Load: e.meter.load(),
+			Testimony: e.witness.Testify(), Refused: refused, Uncut: uncut, Load: e.meter.load(),
 		}
 	})
 	return e

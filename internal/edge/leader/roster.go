@@ -28,10 +28,10 @@ const (
 type Report struct {
 	shard.Progress
 	Testimony
-	Cores   int           `json:"cores"`
-	Uptime  time.Duration `json:"uptime"`  // since it began to accept data
-	Refused int64         `json:"refused"` // requests pushed back in that time
-	Load    cut.Load      `json:"load,omitzero"`
+	Cores   int      `json:"cores"`
+	Refused int64    `json:"refused"` // requests pushed back since it started
+	Uncut   int64    `json:"uncut"`   // the latest of those, which may be in no cut
+	Load    cut.Load `json:"load,omitzero"`
 }
 
 // ServeReports answers the leader, wherever it runs, with report.
@@ -71,8 +71,8 @@ type census struct {
 	failed  []shard.Failure
 }
 
-// poll asks every live node for its report, and sums them up as of a moment just past. sinceCut is the age of the last cut.
-func (r *roster) poll(ctx context.Context, at time.Time, sinceCut time.Duration) census {
+// poll asks every live node for its report, and sums them up as of a moment just past.
+func (r *roster) poll(ctx context.Context, at time.Time) census {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	var c census
@@ -88,8 +88,10 @@ func (r *roster) poll(ctx context.Context, at time.Time, sinceCut time.Duration)
 			if n.Voter {
 				c.voted = append(c.voted, Testimony{Clock: report.Clock - int64(time.Since(at)), Steady: report.Steady})
 			}
-			if n.answered || report.Uptime < sinceCut { // otherwise another leader has counted them
+			if n.answered {
 				r.refused += max(report.Refused-n.report.Refused, 0)
+			} else { // another leader has counted the rest
+				r.refused += report.Uncut
 			}
 			if n.stalls++; report.Stalled < stalledAfter {
 				n.stalls = 0

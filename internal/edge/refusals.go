@@ -1,0 +1,35 @@
+package edge
+
+import "sync"
+
+// refusals counts the requests that a node has pushed back.
+type refusals struct {
+	mu  sync.Mutex
+	all int64
+	// all, as it was before any refusal under the cut numbered last, and under the one before it.
+	last   uint64
+	before [2]int64
+}
+
+// count adds n, given the last cut that the node has heard of. It returns all so far, and those that no cut is sure to
+// have. A cut is heard some time after the leader asked for the count, so the refusals under the one before are among them.
+func (r *refusals) count(n int64, cut uint64) (all, uncut int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for range min(cut-min(cut, r.last), 2) {
+		r.before = [2]int64{r.all, r.before[0]}
+	}
+	r.last, r.all = max(r.last, cut), r.all+n
+	return r.all, r.all - r.before[1]
+}
+
+// Refused counts a request that was pushed back, which marks the window.
+func (e *Edge) Refused() { e.countRefusals(1) }
+
+func (e *Edge) countRefusals(n int64) (all, uncut int64) {
+	var seq uint64
+	if last := e.view.Current().Last(); last != nil {
+		seq = last.Seq
+	}
+	return e.refusals.count(n, seq)
+}
