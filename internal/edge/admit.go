@@ -18,7 +18,7 @@ import (
 var (
 	errNoCuts      = errors.New("this node is out of touch with its region")
 	errCannotStore = errors.New("this node cannot store data on two disks")
-	errBehind      = errors.New(cut.Behind)
+	errBehind      = intake.RegionWide(cut.Behind)
 	errDiskFull    = errors.New("this node's disk is full")
 	errDiskBudget  = errors.New("this node has used up its disk budget")
 )
@@ -55,7 +55,7 @@ func (e *Edge) Admit(t *intake.Ticket) error {
 	var err error
 	switch a, last := &e.admission, e.view.Current().Last(); {
 	case last.Pushback != "":
-		err = errors.New(last.Pushback)
+		err = intake.RegionWide(last.Pushback)
 	case a.full.Load():
 		err = errDiskFull
 	case a.overBudget.Load():

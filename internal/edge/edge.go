@@ -79,7 +79,7 @@ func New(env node.Env) *Edge {
 	leader.ServeReports(env.Peer, func() leader.Report {
 		refused, uncut := e.countRefusals(0)
 		return leader.Report{
-			Progress: e.shards.Progress(), Cores: background.Cores(),
+			Progress: e.shards.Progress(), Cores: background.Turns(),
 			Testimony: e.witness.Testify(), Refused: refused, Uncut: uncut, Load: e.meter.load(),
 		}
 	})

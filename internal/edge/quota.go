@@ -15,6 +15,8 @@ const (
 	quotaDepth = 4 * time.Second
 	// A sender with all the traffic needs a full bucket, and one with 2^-rungs of it an empty one.
 	rungs = 12
+	// A bucket holds brim times the highest level, as bytes run over only when nobody waits for them.
+	brim = 1.25
 	// A sender's bytes count half after usageHalfLife, and it is forgotten after forgetAfter.
 	usageHalfLife, forgetAfter = 10 * time.Second, time.Minute
 )
@@ -24,6 +26,7 @@ const (
 type quota struct {
 	mu              sync.Mutex
 	spans, profiles *bucket // nil while there is no limit
+	spare           float64 // what neither could hold, for the next burst
 	filled, faded   time.Time
 }
 
@@ -54,7 +57,7 @@ func (q *quota) admit(t *intake.Ticket, limit int64) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if limit == 0 {
-		q.spans, q.profiles = nil, nil
+		q.spans, q.profiles, q.spare = nil, nil, 0
 		return true
 	}
 	q.fill(float64(limit), time.Now())
@@ -77,11 +80,11 @@ func (q *quota) bucket(t *intake.Ticket) *bucket {
 func (q *quota) fill(limit float64, now time.Time) {
 	depth := limit / 2 * quotaDepth.Seconds()
 	if q.spans == nil {
-		q.spans, q.profiles, q.filled, q.faded = newBucket(depth), newBucket(depth), now, now
+		q.spans, q.profiles, q.filled, q.faded = newBucket(depth*brim), newBucket(depth*brim), now, now
 	}
 	s, p, bytes := q.spans, q.profiles, limit*now.Sub(q.filled).Seconds()
 	s.depth, p.depth, q.filled = depth, depth, now
-	s.add(p.add(bytes/2 + s.add(bytes/2)))
+	q.spare = min(s.add(p.add(bytes/2+s.add(bytes/2+q.spare))), limit*quotaDepth.Seconds())
 	if since := now.Sub(q.faded); since >= time.Second {
 		q.faded = now
 		for _, b := range []*bucket{s, p} {
@@ -94,10 +97,10 @@ func newBucket(balance float64) *bucket {
 	return &bucket{balance: balance, senders: map[string]*sender{}, services: map[uint64]*usage{}}
 }
 
-// add returns what does not fit. The bucket holds a little more than the highest level, as bytes run over only when nobody waits for them.
+// add returns what does not fit.
 func (b *bucket) add(bytes float64) (over float64) {
 	before := b.balance
-	b.balance = min(before+bytes, b.depth*1.25)
+	b.balance = min(before+bytes, b.depth*brim)
 	return min(before+bytes-b.balance, bytes)
 }
 

@@ -180,8 +180,31 @@ func TestAServiceThatCannotBeEncodedKeepsItsCounts(t *testing.T) {
 	}
 }
 
-// The senders offer 740 bytes a second, and the shards can read twice that. A backlog of 100 s then takes 100 s to clear.
+// offeredBytes returns what the senders of a seed add to the cuts in a second.
+func offeredBytes(t *testing.T, seed uint64) (rate float64) {
+	simulateNow(t, seed, 6, minuteWindows, func(w *world) {
+		const measure = 3 * time.Minute
+		time.Sleep(80 * time.Second)
+		ctx, cancel := context.WithTimeout(context.Background(), measure)
+		defer cancel()
+		view, sizes := cut.NewView(), map[uint64]int64{}
+		go view.Follow(ctx, w.edges[0].member.Load()) //nolint:errcheck // then nothing is counted
+		_, _ = view.Await(ctx, func(s *cut.Snapshot) bool { sizes[s.Last().Seq] = s.Last().Bytes(); return false })
+		for _, size := range sizes {
+			rate += float64(size) / float64(len(sizes))
+		}
+	})
+	return rate
+}
+
+// The shards can read 1.5 times what the senders offer. A backlog of 100 s then clears in time only if they never pause.
 func TestABusyRegionRecoversWithinThreeMinutes(t *testing.T) {
+	t.Parallel()
+	const seed = 25
+	offered := offeredBytes(t, seed)
+	if t.Logf("the senders offer %.0f bytes a second", offered); offered == 0 {
+		t.FailNow()
+	}
 	for name, fault := range map[string]func(*world){
 		"power loss": func(w *world) {
 			crashAll(w.edges...)
@@ -199,7 +222,7 @@ func TestABusyRegionRecoversWithinThreeMinutes(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			simulate(t, 25, 6, func(c *config.Node) { minuteWindows(c); c.ShardRate = 1480 }, func(w *world) {
+			simulate(t, seed, 6, func(c *config.Node) { minuteWindows(c); c.ShardRate = config.Bytes(1.5 * offered) }, func(w *world) {
 				time.Sleep(3 * time.Minute)
 				if windows := w.windowsNow(); marked(windows, "") > 0 {
 					w.t.Fatalf("before the fault: %+v", windows)

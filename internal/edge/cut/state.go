@@ -43,6 +43,9 @@ type Tenure struct {
 	Partitions record.PartitionSet `json:"partitions"`
 }
 
+// Share is the part of the region's traces that the tenure has.
+func (t Tenure) Share() float64 { return float64(t.Partitions.Len()) / record.Partitions }
+
 // Skip is where some shard left a segment unread. It is cut again from there.
 type Skip struct {
 	From  int64 `json:"from"`

@@ -89,7 +89,7 @@ func failure(err error, from string) *unary.Failure {
 		return nil
 	}
 	r := refuse(err, from)
-	f := &unary.Failure{Code: uint32(r.grpc), Message: r.message}
+	f := &unary.Failure{Code: uint32(r.grpc), Message: r.message, After: r.after}
 	if r.reason == unavailable {
 		details, _ := proto.Marshal(r.status().Proto()) // the message is valid UTF-8
 		hint, _ := proto.Marshal(retryInfo)

@@ -134,7 +134,7 @@ type body struct {
 	cutOff   func()       // makes read fail at once
 }
 
-// take runs one request from admission to storage. Its error is a *refusal.
+// take runs one request from admission to storage.
 func (s *Server) take(ctx context.Context, c *call, in body, decode decoder) (err error) {
 	if c.encoding, err = parseEncoding(in.encoding); err != nil {
 		return err
@@ -147,7 +147,7 @@ func (s *Server) take(ctx context.Context, c *call, in body, decode decoder) (er
 		return s.noteBusy(errBusy)
 	}
 	if err := s.sink.Admit(&c.ticket); err != nil {
-		return unavailable.errorf("%v", err)
+		return err
 	}
 	var b *record.Batch
 	if err = c.whileReading(in.read, in.cutOff); err == nil {

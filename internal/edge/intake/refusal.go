@@ -62,10 +62,17 @@ var (
 type refusal struct {
 	*reason
 	message string
+	after   time.Duration // how long the answer is held
 }
 
+// RegionWide is a Sink's reason to push back, which every node would give. The answer is held for a second. Senders
+// that try the next node at once would otherwise take the cores that the backlog needs (journal/flat-overload.md).
+type RegionWide string
+
+func (r RegionWide) Error() string { return string(r) }
+
 func (r *reason) errorf(format string, args ...any) error {
-	return &refusal{r, strings.ToValidUTF8(fmt.Sprintf(format, args...), "?")}
+	return &refusal{reason: r, message: strings.ToValidUTF8(fmt.Sprintf(format, args...), "?")}
 }
 
 func (r *refusal) Error() string { return r.message }
@@ -87,7 +94,10 @@ func errCutOff(err error) error {
 func refuse(err error, from string) *refusal {
 	r, ok := errors.AsType[*refusal](err)
 	if !ok {
-		r = &refusal{unavailable, err.Error()}
+		r = &refusal{reason: unavailable, message: err.Error()}
+	}
+	if _, ok := errors.AsType[RegionWide](err); ok {
+		r.after = time.Second
 	}
 	refusedRequests.WithLabelValues(r.name).Inc()
 	r.log.Do(func() { slog.Warn("refused a request", "reason", r.name, "from", from, "message", r.message) })

@@ -11,9 +11,9 @@ import (
 	"tracefold/internal/edge/segment"
 )
 
-// While no shard is againLag behind, each cut takes skipped segments again until it has againBytes of them.
+// A cut takes skipped segments again until againBytes of them are unread.
 // Many minutes of data can be skipped, and all at once they would stall the region.
-const againLag, againBytes = 3 * cut.Every, 32 << 20
+const againBytes = 32 << 20
 
 // nextCut returns the cut that follows those observed, given what the voters' clocks say.
 func nextCut(obs observation, now int64, steady time.Duration, refused int64) *cut.Cut {
@@ -34,13 +34,13 @@ func nextCut(obs observation, now int64, steady time.Duration, refused int64) *c
 	}
 
 	offsets := snap.Offsets(len(snap.Cuts))
-	var again int64
+	again := unreadAgain(snap, obs.lag)
 	for _, s := range obs.segments {
 		r := cut.Range{Segment: s.ID, Writer: s.Writer, Holders: s.Holders, From: offsets[s.ID], To: max(s.Length, offsets[s.ID])}
 		delete(offsets, s.ID)
 		before, wasUnsure := unsure(last, s.ID)
 		r.Since = before.Since
-		if skip, ok := toCutAgain(snap, s.ID); ok && s.Readable >= r.To && obs.lag < againLag && again < againBytes {
+		if skip, ok := toCutAgain(snap, s.ID); ok && s.Readable >= r.To && again < againBytes {
 			r.From, r.Since, r.Again = skip.From, min(skip.Since, cmp.Or(r.Since, skip.Since)), true
 			again += r.To - r.From
 		}
@@ -110,6 +110,18 @@ func nodeLimit(snap *cut.Snapshot, limit int64, nodes int) int64 {
 		all, most = int64(max(nodes, 1)), 1
 	}
 	return max(int64(float64(limit)*float64(most)/float64(all)), 1)
+}
+
+// unreadAgain returns the bytes that were cut again, and that a shard with that lag has yet to come to.
+func unreadAgain(snap *cut.Snapshot, lag time.Duration) (bytes int64) {
+	for _, c := range snap.Cuts {
+		for _, r := range c.Ranges {
+			if r.Again && time.Duration(snap.Last().Time-c.Since) < lag {
+				bytes += r.To - r.From
+			}
+		}
+	}
+	return bytes
 }
 
 // toCutAgain returns a segment's skip, unless a cut that no model has yet makes up for it.

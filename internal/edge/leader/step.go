@@ -132,7 +132,10 @@ var errFewClocks = errors.New("too few voters told the time")
 func owners(obs observation, c *cut.Cut) *cut.State {
 	st := *cmp.Or(obs.snap.State, &cut.State{Window: obs.schedule.Window, Next: obs.schedule.Of(c.Time), Replay: c.Seq})
 	keeps := func(session string) bool { return slices.Contains(obs.usable, session) }
-	kept := slices.ContainsFunc(st.Tenures, func(t cut.Tenure) bool { return keeps(t.Session) })
+	// After a power loss the old leases live on for a while, so only an owner that answers shows that the region runs.
+	kept := slices.ContainsFunc(obs.workers, func(w worker) bool {
+		return slices.ContainsFunc(st.Tenures, func(t cut.Tenure) bool { return t.Session == w.session })
+	})
 	if len(obs.workers) == 0 || !kept && len(obs.workers) < obs.size && obs.leading < gatherFor {
 		return nil
 	}

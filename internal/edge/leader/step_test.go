@@ -205,10 +205,10 @@ func TestSkippedSegmentsAreCutAgainAsFastAsShardsRead(t *testing.T) {
 			s.segment(id, segment.State{Closed: true, Current: true, Length: 20 << 20})
 			s.result.Skipped = append(s.result.Skipped, shard.Skip{Segment: id, Since: second(3)})
 		}
-		s.lag = againLag
+		s.lag = time.Minute
 		s.pass(26)
-		if n := len(s.snap.State.Skipped); n != 66 || len(s.ranges("0")) > 0 {
-			s.Errorf("%d are left, though a shard is behind", n)
+		if n := len(s.snap.State.Skipped); n != 66 || len(s.ranges("0")) != 1 || len(s.ranges("2")) > 0 {
+			s.Errorf("%d are left; a shard that is behind must have two to read, and no more", n)
 		}
 		s.lag = 0
 		s.pass(50)

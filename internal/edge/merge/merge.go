@@ -102,12 +102,13 @@ func (m *Merges) Check(ctx context.Context, file []byte, taken model.Totals, dep
 
 // compute runs model code in its turn. That reads no clock, disk or network, so a failure is the window's.
 func (n *Node) compute(ctx context.Context, fn func() ([]byte, error)) ([]byte, error) {
-	return background.Compute(ctx, n.cores, func() (out []byte, err error) {
-		if err := model.Guard(func() error { out, err = fn(); return err }); err != nil {
-			return nil, fmt.Errorf("%w: %s", ErrBadWindow, err.Error())
-		}
-		return out, nil
-	})
+	var out []byte
+	var failure error
+	err := background.With(ctx, background.Merging, func() { failure = model.Guard(func() (err error) { out, err = fn(); return err }) })
+	if failure != nil {
+		return nil, fmt.Errorf("%w: %s", ErrBadWindow, failure.Error())
+	}
+	return out, err
 }
 
 // lanes lists each owner once for each slot that it should work on at a time: one

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"tracefold/internal/base/background"
 	"tracefold/internal/base/memory"
 	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/shard"
@@ -53,9 +52,8 @@ func jobOf(m shard.Manifest, slot int) job {
 
 // Node is the owner of whatever slots it is asked for.
 type Node struct {
-	cfg   model.Config
-	peer  *peer.Node
-	cores background.Queue
+	cfg  model.Config
+	peer *peer.Node
 	// Fetching ahead has turns of its own, so that a shard that hangs then cannot hold up a merge.
 	fetches, ahead *semaphore.Weighted
 
@@ -80,7 +78,7 @@ type merged struct {
 // New returns a node that serves its peers, and holds as many of their chunks as its share of the budget allows.
 func New(cfg model.Config, p *peer.Node, budget *memory.Budget) *Node {
 	n := &Node{
-		cfg: cfg, peer: p, fetches: semaphore.NewWeighted(mostFetches), ahead: semaphore.NewWeighted(mostFetches / 2), cores: background.NewQueue(background.Cores()),
+		cfg: cfg, peer: p, fetches: semaphore.NewWeighted(mostFetches), ahead: semaphore.NewWeighted(mostFetches / 2),
 		held: map[shard.ChunkID][]byte{}, memory: budget.Open(memory.Merge), merged: map[slotID]*merged{},
 	}
 	n.workingBytes = n.memory.Sure()

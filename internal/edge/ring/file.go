@@ -165,7 +165,7 @@ func (f *file) seal(disk vfs.FS) {
 	if err != nil {
 		return
 	}
-	if _, err := index.Write(out); errors.Join(err, index.Close()) == nil {
+	if _, err := index.Write(out); errors.Join(err, index.Sync(), index.Close()) == nil {
 		f.buckets = nil
 	}
 }

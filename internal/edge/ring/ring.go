@@ -1,8 +1,8 @@
 // Package ring keeps the requests that a node acknowledged, as they came, in a
 // bounded ring of files on its own disk, and finds the spans of a trace in them.
 //
-// The ring is a convenience: it is neither synced nor replicated, and it drops
-// requests rather than wait for the disk. It remembers when it did.
+// The ring is a convenience: it is not replicated, and it drops requests rather than wait for the disk.
+// It remembers when it did. Only indexes are synced, as to rebuild them would slow a recovery.
 package ring
 
 import (

@@ -242,10 +242,12 @@ func (h *holder) scrub(ctx context.Context) {
 			if !due {
 				continue
 			}
+			began := time.Now()
 			_ = vfs.Evict(h.fs, c.path()) // or it would verify the page cache; verify reports a file that is gone
 			if err := c.exclusive(ctx, c.verify); err != nil && ctx.Err() == nil && !errors.Is(err, errRemoved) {
 				slog.Warn("cannot verify a segment's copy", "segment", id, "error", err)
 			}
+			clock.Sleep(ctx, 9*time.Since(began)) // after a restart all copies are due, and the replay needs the machine
 		}
 	}
 }

@@ -3,6 +3,8 @@ package shard
 import (
 	"math"
 	"time"
+
+	"tracefold/internal/edge/cut"
 )
 
 const (
@@ -20,6 +22,7 @@ type ceiling struct {
 	room         int64
 	bytes, spans float64 // sums over the cuts that were read, which fade
 	excess       float64 // bytes that came above the rate
+	seen         uint64  // the last cut that excess has
 }
 
 // read notes a cut, the worker's spans in it, and the memory that its windows are sure of.
@@ -37,9 +40,17 @@ func (c *ceiling) rate() float64 {
 	return float64(c.room) / spanBytes * c.bytes / c.spans / c.window.Seconds()
 }
 
-// came notes what the region took in some time, and reports whether a burst has used up its allowance.
-func (c *ceiling) came(bytes int64, in time.Duration) (over bool) {
-	most := c.rate() * c.window.Seconds() / burstPart
-	c.excess = min(max(c.excess+float64(bytes)-c.rate()*in.Seconds(), 0), most)
-	return c.excess > 0 && c.excess == most
+// limit returns the bytes a second that the region may take after the cuts of snap, or 0 if no burst has begun.
+func (c *ceiling) limit(snap *cut.Snapshot) int64 {
+	rate := c.rate()
+	most := rate * c.window.Seconds() / burstPart
+	for ; c.seen < snap.Last().Seq; c.seen++ {
+		if came := snap.Cut(c.seen + 1); came != nil {
+			c.excess = min(max(c.excess+float64(came.Bytes())-rate*time.Duration(came.Time-came.Since).Seconds(), 0), most)
+		}
+	}
+	if c.excess == 0 {
+		return 0
+	}
+	return int64(rate + (most-c.excess)/(2*cut.Every).Seconds())
 }

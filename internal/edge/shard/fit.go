@@ -14,7 +14,7 @@ import (
 type fit struct {
 	cfg     Config
 	plain   *cut.Plain
-	working *activity
+	breathe func() // called often in a long step
 	window  int64
 	fitter  *model.Fitter
 	result  Result
@@ -22,8 +22,8 @@ type fit struct {
 	load    []int      // by slot: the bytes of the last window's chunks
 }
 
-func newFit(cfg Config, st *cut.State, slots int, working *activity) *fit {
-	f := &fit{cfg: cfg, working: working, plain: st.Plain}
+func newFit(cfg Config, st *cut.State, slots int, breathe func()) *fit {
+	f := &fit{cfg: cfg, breathe: breathe, plain: st.Plain}
 	fitter := model.NewFitter(cfg.Model)
 	fitter.Spread(slots)
 	f.begin(st.Next, fitter)
@@ -71,7 +71,7 @@ func (f *fit) seal(publish func(chunks [][]*chunk, load []int)) {
 	next, load := f.fitter.Next(), make([]int, len(f.load))
 	f.fitter.SealEach(model.LargestFirst(f.load), func(slot int, data []byte) {
 		last[slot].set(data)
-		f.working.touch()
+		f.breathe()
 		for _, c := range f.chunks[slot] {
 			load[slot] += len(c.data)
 		}
@@ -81,7 +81,7 @@ func (f *fit) seal(publish func(chunks [][]*chunk, load []int)) {
 }
 
 func (f *fit) traces(b *span.Batch) {
-	f.working.touch() // one step can pass on very many
+	f.breathe() // one step can pass on very many
 	f.result.Taken.Spans += uint64(len(b.Spans))
 	for i := range b.Spans {
 		if b.Spans[i].Status == span.StatusError {

@@ -58,11 +58,12 @@ type Node struct {
 	mu      sync.Mutex
 	workers map[uint64]*worker // by tenure
 	lanes   int
+	pace    pace
 }
 
 // New returns a node that serves its peers at once, and works once it is Run.
 func New(cfg Config, cluster *coord.Cluster, p *peer.Node, s *store.Store, segments *segment.Node, view *cut.View) *Node {
-	n := &Node{cfg: cfg, cluster: cluster, peer: p, store: s, view: view, workers: map[uint64]*worker{}, lanes: 1}
+	n := &Node{cfg: cfg, cluster: cluster, peer: p, store: s, view: view, workers: map[uint64]*worker{}, lanes: 1, pace: pace{at: time.Now()}}
 	n.slicer = slicer{segments: segments, queue: background.NewQueue(background.Cores() / 2), splits: splits{kept: map[rangeKey]*split{}}}
 	peer.HandleBytes(p, slicePath, n.slicer.serve)
 	ServeChunks(p, n.chunk)
@@ -116,17 +117,13 @@ func (n *Node) sealed(ctx context.Context, tenure uint64, window int64) (*worker
 	return w, s, err
 }
 
-// short reports whether the node has more workers than cores for them, as after it took over from one that died,
-// and one of them is at work on a window.
-func (n *Node) short(window int64) bool {
+// note tells the pace of one step of a tenure's. c is the cut that it read, if any.
+func (n *Node) note(t cut.Tenure, c *cut.Cut, worked time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for _, w := range n.workers {
-		if len(n.workers) > n.cfg.MostLanes && w.window.Load() <= window && w.awaited.Load() == 0 {
-			return true
-		}
+	if n.pace.worked += worked / time.Duration(max(min(len(n.workers), background.Turns()), 1)); c != nil {
+		n.pace.read += float64(c.Bytes()) * t.Share()
 	}
-	return false
 }
 
 // Failure is a tenure whose worker has ended, as the model's code failed on its data.
@@ -137,11 +134,9 @@ type Failure struct {
 
 // Progress is how a node's workers are doing.
 type Progress struct {
-	// Lag is how far the slowest worker is behind the cuts. A new worker's replay
-	// does not count.
-	Lag   time.Duration `json:"lag,omitempty"`
+	Lag   time.Duration `json:"lag,omitempty"`   // how far the slowest worker is behind the cuts
 	Limit int64         `json:"limit,omitempty"` // if not 0, the most bytes a second that the region should take
-	Busy  float64       `json:"-"`               // the part of its time that the busiest worker needs
+	Busy  float64       `json:"-"`               // the part of their time that they need
 	Lanes int           `json:"lanes"`           // how many workers the node's load calls for
 	// Stalled is how long some worker has been at one step that should take moments.
 	Stalled time.Duration `json:"stalled,omitempty"`
@@ -154,14 +149,13 @@ func (n *Node) Progress() Progress {
 	defer n.mu.Unlock()
 	var p Progress
 	var cores float64
+	var b backlog
+	snap := n.view.Current()
 	for _, w := range n.workers {
 		w.mu.Lock()
-		snap := n.view.Current()
-		p.Limit = cut.Tighter(p.Limit, w.pace.limit(snap, w.awaited.Load() > 0 || w.outranked.Load(), time.Now()))
-		p.Busy = max(p.Busy, w.pace.load())
-		if backlog := w.pace.backlog(snap); len(backlog) > 0 {
-			p.Lag = max(p.Lag, time.Duration(snap.Last().Time-backlog[0].Since))
-		}
+		b.add(snap, w.next, w.tenure.Share())
+		b.awaits = b.awaits || w.awaited.Load() > 0
+		p.Limit = cut.Tighter(p.Limit, w.ceiling.limit(snap))
 		if w.failure != nil {
 			p.Failed = append(p.Failed, *w.failure)
 		}
@@ -172,6 +166,8 @@ func (n *Node) Progress() Progress {
 		}
 		cores += float64(w.load.Load()) / float64(n.cfg.Schedule.Window)
 	}
+	limit, busy := n.pace.limit(b, time.Now())
+	p.Limit, p.Busy, p.Lag = cut.Tighter(p.Limit, limit), busy, b.lag
 	measured := !slices.ContainsFunc(slices.Collect(maps.Values(n.workers)), func(w *worker) bool { return w.load.Load() == 0 })
 	// A change of lanes costs a replay, so the band in which they stay is wide.
 	if each := cores / float64(n.lanes); measured && (each > 0.7 || each < 0.2) {

@@ -14,6 +14,10 @@ import (
 type pacedRegion struct {
 	snap    *cut.Snapshot
 	pace    pace
+	ceiling ceiling
+	next    uint64
+	backlog backlog
+	load    float64
 	credit  int64 // bytes that the worker may still read
 	limit   int64
 	memory  int64 // for windows, if it is limited
@@ -28,8 +32,7 @@ func newPacedRegion(replay int) *pacedRegion {
 	for range replay + 1 {
 		r.cut(capacity / 2)
 	}
-	r.pace = newPace(r.snap, time.Now())
-	r.pace.ceiling.window = time.Minute
+	r.pace.at, r.next, r.ceiling = time.Now(), 1, ceiling{window: time.Minute, seen: r.snap.Last().Seq}
 	return r
 }
 
@@ -45,20 +48,21 @@ func (r *pacedRegion) run(seconds int, offered, speed int64) (mean, least int64)
 		taken := min(offered, cmp.Or(r.limit, offered))
 		mean, least = mean+taken, min(least, taken)
 		r.cut(taken)
-		r.snap.Last().Refused = offered - taken
 		r.credit += speed
-		for c := r.snap.Cut(r.pace.next); c != nil && c.Bytes() <= r.credit; c = r.snap.Cut(r.pace.next) {
+		for c := r.snap.Cut(r.next); c != nil && c.Bytes() <= r.credit; c = r.snap.Cut(r.next) {
 			r.credit -= c.Bytes()
-			r.pace.worked(time.Duration(c.Bytes()) * time.Second / time.Duration(max(speed, 1)))
+			r.pace.worked += time.Duration(c.Bytes()) * time.Second / time.Duration(max(speed, 1))
 			if r.memory > 0 {
-				r.pace.ceiling.read(c.Bytes(), int(c.Bytes()/50), r.memory)
+				r.ceiling.read(c.Bytes(), int(c.Bytes()/50), r.memory)
 			}
-			r.pace.read(r.snap, c, time.Now())
+			r.pace.read, r.next = r.pace.read+float64(c.Bytes()), r.next+1
 		}
-		if r.pace.unread(r.snap) == 0 {
+		r.backlog = backlog{awaits: r.waiting}
+		if r.backlog.add(r.snap, r.next, 1); r.backlog.cuts == 0 {
 			r.credit = 0
 		}
-		r.limit = r.pace.limit(r.snap, r.waiting, time.Now())
+		r.limit, r.load = r.pace.limit(r.backlog, time.Now())
+		r.limit = cut.Tighter(r.limit, r.ceiling.limit(r.snap))
 	}
 	return mean / int64(seconds), least
 }
@@ -71,10 +75,10 @@ func TestOverloadIsTakenAtTheSpeedOfTheShard(t *testing.T) {
 				t.Errorf("at %d times the capacity, one second took only %d", times, least)
 			}
 			mean, least := r.run(120, times*capacity, capacity)
-			if lag := r.pace.lag(r.snap); mean < 0.95*capacity || least < 0.8*capacity || lag > mostLag {
+			if lag := r.backlog.cuts; mean < 0.95*capacity || least < 0.8*capacity || lag > int(keep.Seconds())+2 {
 				t.Errorf("at %d times the capacity: a mean of %d, a least of %d, and %d cuts behind", times, mean, least, lag)
 			}
-			if _, least := r.run(20, capacity/2, capacity); least < capacity/2 || r.limit != 0 {
+			if _, least := r.run(40, capacity/2, capacity); least < capacity/2 || r.limit != 0 {
 				t.Errorf("after the load fell, a second took %d, and the limit is %d", least, r.limit)
 			}
 		})
@@ -98,8 +102,8 @@ func TestStuckShardStopsIntakeUntilItMoves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newPacedRegion(0)
 		r.run(60, capacity/2, capacity)
-		if _, least := r.run(mostLag, capacity/2, 0); least < capacity/2 {
-			t.Errorf("a pause of %d s was pushed back", mostLag)
+		if _, least := r.run(20, capacity/2, 0); least < capacity/2 {
+			t.Errorf("a pause of %d s was pushed back", 20)
 		}
 		if mean, _ := r.run(300, capacity/2, 0); mean > capacity/100 {
 			t.Errorf("%d bytes a second were taken with nothing read", mean)
@@ -132,7 +136,7 @@ func TestWaitingForAnAbsentNodeLimitsNothing(t *testing.T) {
 			t.Errorf("a second took only %d", min(least, after))
 		}
 		r.waiting = true
-		if _, least := r.run(2*(mostExcused+mostLag), capacity/2, 0); least > capacity/4 {
+		if _, least := r.run(100, capacity/2, 0); least > capacity/4 {
 			t.Errorf("a wait without end let %d bytes in each second", least)
 		}
 	})
@@ -164,7 +168,7 @@ func TestEveryMinuteOfAFloodTakesNearlyAllThatOneCoreCan(t *testing.T) {
 					t.Fatalf("at %d times, the minute from second %d took %d a second", times, from, sum/60)
 				}
 			}
-			if lag := r.pace.lag(r.snap); lag > 25 {
+			if lag := r.backlog.cuts; lag > int(keep.Seconds())+merge {
 				t.Errorf("at %d times, the shard ends %d cuts behind", times, lag)
 			}
 		})
@@ -174,8 +178,8 @@ func TestEveryMinuteOfAFloodTakesNearlyAllThatOneCoreCan(t *testing.T) {
 func TestLoadIsKnownBeforeAnyLag(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newPacedRegion(0)
-		if r.run(300, capacity*0.9, capacity); r.limit != 0 || r.pace.lag(r.snap) > 1 || math.Abs(r.pace.load()-0.9) > 0.03 {
-			t.Errorf("a load of %.2f, a lag of %d and a limit of %d", r.pace.load(), r.pace.lag(r.snap), r.limit)
+		if r.run(300, capacity*0.9, capacity); r.limit != 0 || r.backlog.cuts > 1 || math.Abs(r.load-0.9) > 0.03 {
+			t.Errorf("a load of %.2f, a lag of %d and a limit of %d", r.load, r.backlog.cuts, r.limit)
 		}
 	})
 }
@@ -194,7 +198,7 @@ func TestAShardWithCPUToSpareTakesWhatFitsItsMemory(t *testing.T) {
 				t.Errorf("minute %d took a mean of %d, and a least of %d", minute, mean, least)
 			}
 		}
-		if r.run(10, capacity/2, 5*capacity); r.limit != 0 {
+		if _, least := r.run(21, capacity/2, 5*capacity); least < capacity/2 || r.limit != 0 {
 			t.Errorf("after the load fell, the limit is %d", r.limit)
 		}
 	})

@@ -78,16 +78,18 @@ func (p *puller) ask(ctx context.Context, c pacedCut) {
 }
 
 // read feeds the cut that was asked for to the assembler. It returns what it
-// had to leave out, and how long it waited for slices.
-func (p *puller) read(ctx context.Context, c *cut.Cut, a *assembler) (skips []Skip, waited time.Duration) {
+// had to leave out.
+func (p *puller) read(ctx context.Context, c *cut.Cut, a *assembler) (skips []Skip) {
 	for i, round := range p.rounds {
 		if i > 0 {
 			p.start(ctx, round, c.Seq, 0)
 		}
 		for _, r := range round {
-			waiting := time.Now()
-			<-r.fetched
-			waited += time.Since(waiting)
+			select {
+			case <-r.fetched:
+			default:
+				p.offCore(ctx, func() { <-r.fetched })
+			}
 			a.since = cmp.Or(r.Since, c.Since)
 			p.decode(ctx, r, a)
 			if p.working.touch(); r.err != nil && ctx.Err() == nil {
@@ -97,7 +99,7 @@ func (p *puller) read(ctx context.Context, c *cut.Cut, a *assembler) (skips []Sk
 			}
 		}
 	}
-	return skips, waited
+	return skips
 }
 
 // start fetches ranges of different writers in the background. Each owner begins
@@ -158,7 +160,7 @@ func (p *puller) decode(ctx context.Context, r *pull, a *assembler) {
 	w := r.writer
 	if r.err = a.read(w.decoder, r.slice); errors.Is(r.err, record.ErrNeedDefinitions) {
 		w.decoder = record.NewDecoder()
-		p.fetch(ctx, r, true)
+		p.offCore(ctx, func() { p.fetch(ctx, r, true) })
 		if r.err == nil {
 			r.err = a.read(w.decoder, r.slice)
 		}

@@ -196,18 +196,24 @@ func (n *Node) serveResult(ctx context.Context, ref Ref) (Result, error) {
 	if time.Since(s.staged) < restage {
 		return s.result, nil
 	}
-	w.staging.begin()
 	defer w.staging.rest()
 	r, name := s.result, fmt.Sprintf("%d-%d-%s", ref.Window/1e9, ref.Tenure, rand.Text()[:8])
 	if s.fingerprints.Len() > 0 {
 		var data []byte
 		r.Fingerprints = new(dedup.File)
-		background.Do(func() { data, *r.Fingerprints = s.fingerprints.Encode("fingerprints/" + name) })
+		err := background.With(ctx, background.Due, func() {
+			w.staging.begin()
+			data, *r.Fingerprints = s.fingerprints.Encode("fingerprints/" + name)
+		})
+		if err != nil {
+			return Result{}, err
+		}
 		if r.Stored, err = n.store.Stage(ctx, r.Fingerprints.Name, data); err != nil {
 			return Result{}, err
 		}
 	}
 	if r.Aside != nil {
+		w.staging.begin()
 		r.Aside = new(*r.Aside)
 		r.Aside.Name = "aside/" + name
 		if r.StoredAside, err = n.store.Stage(ctx, r.Aside.Name, s.aside); err != nil {

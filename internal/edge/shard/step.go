@@ -7,9 +7,8 @@ import (
 	"tracefold/internal/edge/cut"
 )
 
-// restCuts is how far a worker lets itself fall behind while the window that it has
-// sealed is merged. That window sets the data age, and the next one can wait.
-const restCuts = 8
+// gentleCuts is how far a worker may be behind, as after a merge, and still spread its pulls.
+const gentleCuts = 12
 
 // phase is what a worker does next, once it may. docs/architecture.md has the diagram.
 type phase string
@@ -43,7 +42,6 @@ type observation struct {
 	missing     []string // the fingerprint files that could not be read
 	holdersAway bool     // one of them has no holder with a lease
 	full        bool     // the open window has no memory left
-	outranked   bool     // another worker needs the core, as it has yet to seal the window that is due
 	crowded     bool     // it has none until the window before is committed
 }
 
@@ -52,8 +50,7 @@ type verb string
 const (
 	stop   verb = "stop"   // the tenure has ended
 	wait   verb = "wait"   // for the next cut
-	rest   verb = "rest"   // while the window before is merged
-	block  verb = "block"  // as two sealed windows wait for their commit, or one needs the memory or the CPU
+	block  verb = "block"  // as two sealed windows wait for their commit, or one needs the memory
 	load   verb = "load"   // the fingerprint files, and let go of committed windows
 	read   verb = "read"   // a cut
 	resume verb = "resume" // a file
@@ -77,17 +74,9 @@ type pacedCut struct {
 
 func firstState(st *cut.State) state { return state{phase: reading, next: st.Replay, window: st.Next} }
 
-// rest is how many cuts a worker lets itself fall behind once it has sealed the window that is due.
-func (obs *observation) rest() uint64 {
-	if obs.outranked {
-		return restCuts + mostExcused
-	}
-	return restCuts
-}
-
-// step makes every decision on when to read, seal and rest. It does no I/O, and reads no clock.
+// step makes every decision on when to read and seal. It does no I/O, and reads no clock.
 func step(s state, obs observation) (state, action) {
-	st, last, schedule := obs.snap.State, obs.snap.Last(), obs.schedule
+	st, schedule := obs.snap.State, obs.schedule
 	returned := s.away && !obs.holdersAway
 	s.away = obs.holdersAway
 	switch {
@@ -96,10 +85,8 @@ func step(s state, obs observation) (state, action) {
 	case s.loaded != st.Next || returned:
 		s.loaded, s.tried = st.Next, nil
 		return s, action{verb: load}
-	case s.window > schedule.End(st.Next), s.window > st.Next && s.givesWay(obs):
+	case s.window > schedule.End(st.Next), s.window > st.Next && obs.crowded:
 		return s, action{verb: block}
-	case s.window > st.Next && last.Seq < s.next+obs.rest() && !schedule.Seals(last.Time, s.window):
-		return s, action{verb: rest}
 	}
 
 	after := func(usual phase) phase {
@@ -133,13 +120,6 @@ func step(s state, obs observation) (state, action) {
 	return s, act
 }
 
-// givesWay reports whether a worker that has sealed a window must leave the node to that window's commit. In a region
-// that is overloaded it reads only a quarter of the next. Otherwise the merges would fall behind, and no limit would know of it.
-func (s state) givesWay(obs observation) bool {
-	overloaded := obs.snap.Last().Limit > 0 && obs.schedule.Seals(s.time-int64(obs.schedule.Window/4), obs.snap.State.Next)
-	return obs.crowded || overloaded
-}
-
 // resumable returns a file with records of the tenure's that can be checked for duplicates by now, or nil.
 func (s state) resumable(obs observation) *cut.Aside {
 	for _, file := range obs.snap.State.Aside {
@@ -152,11 +132,11 @@ func (s state) resumable(obs observation) *cut.Aside {
 }
 
 // pace spreads a cut's pulls, since all at once they hold up acknowledgements. A worker that
-// has rested catches up at three cuts in the time of one. One that is further behind, or
+// is a little behind catches up at three cuts in the time of one. One that is further behind, or
 // that a seal is waiting for, goes as fast as it can.
 func (s state) pace(obs observation, c *cut.Cut) pacedCut {
 	last := obs.snap.Last()
-	if c == nil || last.Seq-c.Seq > restCuts+restCuts/2 || obs.schedule.Seals(last.Time, s.window) {
+	if c == nil || last.Seq-c.Seq > gentleCuts || obs.schedule.Seals(last.Time, s.window) {
 		return pacedCut{Cut: c}
 	}
 	length := min(time.Duration(c.Time-c.Since), 2*cut.Every)

@@ -43,7 +43,7 @@ func (s *script) commit() *script {
 func (s *script) want(actions string) {
 	s.t.Helper()
 	var got []string
-	for act := (action{}); act.verb != wait && act.verb != rest && act.verb != block && act.verb != stop && len(got) < 100; {
+	for act := (action{}); act.verb != wait && act.verb != block && act.verb != stop && len(got) < 100; {
 		previous, next := act.verb, s.state.next
 		s.state, act = step(s.state, s.obs)
 		text := string(act.verb)
@@ -65,19 +65,12 @@ func (s *script) want(actions string) {
 	}
 }
 
-func TestAWorkerRestsUntilItsWindowIsCommitted(t *testing.T) {
+func TestAWorkerReadsOnWhileItsWindowIsMerged(t *testing.T) {
 	s := newScript(t)
 	s.cuts(23).want("load, read 23, wait")
-	s.cuts(24).want("read 24, seal, rest")
-	s.cuts(26).want("rest")
-	s.commit().want("load, open, read 26, wait")
-}
-
-func TestARestEndsBeforeTheWorkerFallsBehind(t *testing.T) {
-	s := newScript(t)
-	s.cuts(24).want("load, read 24, seal, rest")
-	s.cuts(25 + restCuts).want("open, read 25, rest")
-	s.cuts(44).want("read 44, seal, block") // the next seal is pressing
+	s.cuts(24).want("read 24, seal, open, wait")
+	s.cuts(26).want("read 26, wait")
+	s.commit().want("load, wait")
 }
 
 func TestAWorkerWaitsForTheCommitWhoseMemoryItNeeds(t *testing.T) {
@@ -85,13 +78,6 @@ func TestAWorkerWaitsForTheCommitWhoseMemoryItNeeds(t *testing.T) {
 	s.obs.crowded = true
 	s.cuts(40).want("load, read 24, seal, block")
 	s.commit().want("load, open, read 40, wait")
-}
-
-func TestAnOverloadedWorkerDoesNotRunAheadOfTheMerge(t *testing.T) {
-	s := newScript(t).cuts(43)
-	s.obs.snap.Last().Limit = 1
-	s.want("load, read 24, seal, open, read 29, block")
-	s.commit().want("load, read 43, wait")
 }
 
 // KEEP in test/models/commit.pml: only a load lets go of chunks, and only a commit that is seen causes one.
@@ -113,7 +99,7 @@ func TestOneCutAfterAnOutageSealsSeveralWindows(t *testing.T) {
 // NEW_ID: a worker never carries on under another tenure, even with the same partitions on the same node.
 func TestAWorkerStopsWithItsTenure(t *testing.T) {
 	s := newScript(t)
-	s.cuts(24).want("load, read 24, seal, rest")
+	s.cuts(24).want("load, read 24, seal, open, wait")
 	s.obs.snap.State.Tenures = []cut.Tenure{{ID: 2, Partitions: s.obs.tenure.Partitions}}
 	s.commit().want("stop")
 }
@@ -163,15 +149,4 @@ func TestWhomToAskForARangeAndWhenToSkipIt(t *testing.T) {
 	if s.note("a1", true, now, now); round("a", "b") != "ab" {
 		t.Error("an answer does not end the silence")
 	}
-}
-
-func TestAWorkerLeavesItsCoreToOneThatHasYetToSeal(t *testing.T) {
-	s := newScript(t)
-	s.obs.outranked = true
-	s.cuts(24).want("load, read 24, seal, rest")
-	s.cuts(40).want("rest")
-	s.obs.outranked = false
-	s.want("open, read 32, rest")
-	s.obs.outranked = true
-	s.cuts(44).want("read 44, seal, block") // the next seal is pressing
 }

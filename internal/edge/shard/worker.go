@@ -38,24 +38,25 @@ type worker struct {
 	ended  chan struct{} // closed when run returns
 
 	// For the goroutine of run.
+	turn      background.Turn
 	accounts  accounts
 	puller    *puller
 	assembler assembler
 	fit       *fit
 	resumed   map[string]bool // the Aside files that it has read
 	unheard   bool            // the holders of one did not answer, so the rest wait for the next load
-	busy      time.Duration
-	worked    time.Duration // on a core, up to the last seal
+	waited    time.Duration   // in this step
+	busy      time.Duration   // in this window
+	worked    time.Duration   // on a core, up to the last seal
 
 	load             atomic.Int64 // time busy in the last window
 	full             atomic.Bool  // the open window is, which stops intake until the seal
 	awaited          atomic.Int32 // how many reads wait for a node that has failed to answer
-	window           atomic.Int64 // the first that it has not sealed
-	outranked        atomic.Bool  // see observation
 	working, staging activity
 
 	mu      sync.Mutex
-	pace    pace
+	next    uint64 // the first cut that is not read
+	ceiling ceiling
 	sealed  []*sealed // but not yet committed
 	open    openChunks
 	changed chan struct{} // closed and replaced at each seal, and when open changes
@@ -85,14 +86,12 @@ func (a *activity) stalled() time.Duration {
 func newWorker(ctx context.Context, n *Node, t cut.Tenure, snap *cut.Snapshot) *worker {
 	w := &worker{
 		node: n, tenure: t, ended: make(chan struct{}), resumed: map[string]bool{},
-		pace: newPace(snap, time.Now()), changed: make(chan struct{}),
+		next: snap.State.Replay, ceiling: ceiling{window: n.cfg.Schedule.Window, seen: snap.Last().Seq}, changed: make(chan struct{}),
 	}
-	w.pace.ceiling.window = n.cfg.Schedule.Window
 	cfg := n.cfg
 	cfg.Model.MemoryBytes = tableBytes(cfg.Model.MemoryBytes, t, snap.State)
-	w.window.Store(snap.State.Next)
 	w.accounts = openAccounts(cfg.Memory, t)
-	w.fit = newFit(cfg, snap.State, n.cluster.Size(), &w.working) // a slot for every node
+	w.fit = newFit(cfg, snap.State, n.cluster.Size(), func() { w.breathe(ctx) }) // a slot for every node
 	w.puller = &puller{worker: w, writers: map[string]*writer{}, silences: silences{}}
 	w.assembler = assembler{
 		schedule: n.cfg.Schedule, window: snap.State.Next,
@@ -109,11 +108,12 @@ func (w *worker) run(ctx context.Context, s state) {
 	defer close(w.ended)
 	defer w.accounts.close()
 	defer w.working.rest()
+	defer w.turn.Give()
 	err := model.Guard(func() error {
 		for act := (action{}); act.verb != stop && ctx.Err() == nil; {
+			w.takeTurn(ctx)
 			obs := w.observe()
 			s, act = step(s, obs)
-			w.working.begin()
 			w.do(ctx, act, obs.snap)
 		}
 		return nil
@@ -126,28 +126,57 @@ func (w *worker) run(ctx context.Context, s state) {
 	}
 }
 
+// takeTurn waits for a core, which is no sign of a stall.
+func (w *worker) takeTurn(ctx context.Context) {
+	urgency := background.Due
+	if w.fit.window > w.node.view.Current().State.Next {
+		urgency = background.Ahead
+	}
+	w.working.rest()
+	began := time.Now()
+	w.turn.Take(ctx, urgency)
+	w.waited += time.Since(began)
+	w.working.begin()
+}
+
+// breathe notes progress within a step, and lets more urgent work go first.
+func (w *worker) breathe(ctx context.Context) {
+	if w.working.touch(); w.turn.Outranked() {
+		w.takeTurn(ctx)
+	}
+}
+
+// offCore leaves the core to others while fn waits for a disk or another node.
+func (w *worker) offCore(ctx context.Context, fn func()) {
+	w.turn.Give()
+	began := time.Now()
+	fn()
+	w.waited += time.Since(began)
+	w.takeTurn(ctx)
+}
+
 func (w *worker) observe() observation {
 	snap, missing := w.node.view.Current(), w.assembler.index.Missing()
 	full, crowded := w.fitMemory()
 	w.full.Store(full)
-	due := snap.State.Next
-	outranked := w.window.Load() > due && w.node.short(due)
-	w.outranked.Store(outranked)
 	return observation{
 		schedule: w.node.cfg.Schedule, tenure: w.tenure, snap: snap, sinceCut: time.Since(snap.Heard),
-		missing: missing, holdersAway: len(missing) > 0 && w.node.store.Away(missing), full: full, crowded: crowded, outranked: outranked,
+		missing: missing, holdersAway: len(missing) > 0 && w.node.store.Away(missing), full: full, crowded: crowded,
 	}
 }
 
 func (w *worker) do(ctx context.Context, act action, snap *cut.Snapshot) {
 	began := time.Now()
+	w.waited = 0
 	switch act.verb {
-	case stop, wait, rest, block:
+	case stop, wait, block:
 		w.working.rest()
+		w.turn.Give()
 		select {
 		case <-snap.Outdated():
 		case <-ctx.Done():
 		}
+		return
 	case load:
 		w.loadFiles(snap)
 	case read:
@@ -156,19 +185,18 @@ func (w *worker) do(ctx context.Context, act action, snap *cut.Snapshot) {
 		w.resume(ctx, act.aside)
 	case seal:
 		w.seal()
-		w.window.Store(w.fit.window)
-		w.mu.Lock()
-		w.pace.worked(time.Since(began))
-		w.mu.Unlock()
-		w.busy += time.Since(began)
+	case open:
+		w.assembler.open()
+	}
+	worked := time.Since(began) - w.waited
+	w.node.note(w.tenure, act.cut.Cut, worked)
+	if w.busy += worked; act.verb == seal {
 		// Another lane is no help on a machine with no core to spare, and moving partitions loses what joins cut trees.
 		if worked, ok := background.Worked(); ok {
 			w.busy, w.worked = min(w.busy, worked-w.worked), worked
 		}
 		w.load.Store(int64(w.busy))
-	case open:
-		w.assembler.open()
-		w.busy = time.Since(began)
+		w.busy = 0
 	}
 }
 
@@ -197,7 +225,7 @@ func (w *worker) read(ctx context.Context, act action) {
 	a, p, c, began := &w.assembler, w.puller, act.cut.Cut, time.Now()
 	a.begin(c)
 	p.ask(ctx, act.cut)
-	skips, waited := p.read(ctx, c, a)
+	skips := p.read(ctx, c, a)
 	if ctx.Err() != nil {
 		return
 	}
@@ -209,18 +237,17 @@ func (w *worker) read(ctx context.Context, act action) {
 	w.fit.drain(c.Time)
 	w.showChunks()
 	w.fit.prepare(c.Time)
-	w.busy += time.Since(began) - waited
 	if rate := w.node.cfg.Rate; rate > 0 {
 		w.working.rest()
+		w.turn.Give()
 		clock.Sleep(ctx, time.Duration(c.Bytes())*time.Second/time.Duration(rate)-time.Since(began))
 	}
 	duplicateSpans.Add(float64(a.duplicates))
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.pace.ceiling.read(c.Bytes(), a.arrived, w.accounts.windows.Sure())
+	w.ceiling.read(c.Bytes(), a.arrived, w.accounts.windows.Sure())
 	a.arrived, a.duplicates = 0, 0
-	w.pace.worked(time.Since(began) - waited)
-	w.pace.read(w.node.view.Current(), c, time.Now())
+	w.next = c.Seq + 1
 }
 
 // resume reads the tenure's records in a file. If that fails for now, the file stays listed.
@@ -228,12 +255,16 @@ func (w *worker) resume(ctx context.Context, file *cut.Aside) {
 	if w.resumed[file.Name] || w.unheard || w.node.store.Away([]string{file.Name}) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	began := time.Now()
-	data, err := w.node.store.Get(ctx, file.Name)
-	w.unheard = err != nil && time.Since(began) > firstTimeout
-	if w.working.touch(); err == nil {
+	var data []byte
+	var err error
+	w.offCore(ctx, func() {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		began := time.Now()
+		data, err = w.node.store.Get(ctx, file.Name)
+		w.unheard = err != nil && time.Since(began) > firstTimeout
+	})
+	if err == nil {
 		// Those of other partitions are counted already, and their fingerprints may be gone.
 		err = w.assembler.resume(data, file.Partitions.Without(file.Partitions.Without(w.tenure.Partitions)))
 	}
@@ -298,7 +329,7 @@ func (w *worker) await(ctx context.Context, window int64) (*sealed, error) {
 func (w *worker) fingerprintReader(ctx context.Context) dedup.ReadFunc {
 	var since, latest time.Time // of the present run of failures, in any files
 	n := w.node
-	return func(name string, offset int64, size int) ([]byte, error) {
+	read := func(name string, offset int64, size int) ([]byte, error) {
 		if n.store.Away([]string{name}) {
 			return nil, dedup.ErrLater
 		}
@@ -321,5 +352,9 @@ func (w *worker) fingerprintReader(ctx context.Context) dedup.ReadFunc {
 			slog.Warn("A fingerprint file cannot be read", "file", name, "error", err)
 			return nil, dedup.ErrLater
 		}
+	}
+	return func(name string, offset int64, size int) (data []byte, err error) {
+		w.offCore(ctx, func() { data, err = read(name, offset, size) })
+		return data, err
 	}
 }

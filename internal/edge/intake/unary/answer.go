@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -20,6 +21,7 @@ type Failure struct {
 	Code    uint32
 	Message string
 	Binary  map[string][]byte // more trailers, whose names end in "-bin"
+	After   time.Duration     // it is held for about so long, which costs only a timer
 	http    int
 }
 
@@ -57,6 +59,13 @@ func (call *Call) answer(failure *Failure) {
 	c := call.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if failure != nil && failure.After > 0 && !call.cutOff {
+		call.cutOff = true // so its bytes are discarded
+		call.free()
+		const together = 100 * time.Millisecond // answers that are due at once share a write
+		time.AfterFunc(time.Until(time.Now().Add(failure.After).Round(together)), func() { call.answer(failure) })
+		return
+	}
 	for failure == nil && !call.abandoned && min(c.window, c.callWindow+call.granted) < Prefix {
 		c.changed.Wait()
 	}

@@ -1,0 +1,95 @@
+package background
+
+import (
+	"context"
+	"slices"
+	"sync"
+)
+
+// Urgency orders the work that waits for a turn. The least goes first.
+type Urgency int
+
+// The window that is due sets the data age, and its merge waits for its shards.
+const (
+	Due     Urgency = iota // a shard that has yet to seal that window
+	Merging                // that window
+	Ahead                  // a shard that has sealed it
+)
+
+// Turns returns how many computations of an edge run at once. They leave a quarter of the cores to acknowledgements:
+// a host or a control group pauses all threads of a machine that has no idle time (journal/no-burst.md).
+func Turns() int { return max(cores*3/4, 1) }
+
+var line struct {
+	sync.Mutex
+	held    int
+	waiting []*Turn // the most urgent first, and then in order of coming
+}
+
+// Turn is one goroutine's claim on a core. The zero value has none. Whoever has one must wait for no other work.
+type Turn struct {
+	urgency Urgency
+	held    bool
+	granted chan struct{}
+}
+
+// Take waits until all work that is at least as urgent has had a turn, or until ctx ends.
+func (t *Turn) Take(ctx context.Context, u Urgency) {
+	if !enabled.Load() {
+		return
+	}
+	line.Lock()
+	t.urgency = u
+	at := slices.IndexFunc(line.waiting, func(other *Turn) bool { return other.urgency > u })
+	if at < 0 {
+		at = len(line.waiting)
+	}
+	t.granted = make(chan struct{})
+	line.waiting = slices.Insert(line.waiting, at, t)
+	t.give()
+	line.Unlock()
+	select {
+	case <-t.granted:
+	case <-ctx.Done():
+		t.Give()
+	}
+}
+
+// Outranked reports whether more urgent work waits for t's turn. A long computation should then Take it again.
+func (t *Turn) Outranked() bool {
+	line.Lock()
+	defer line.Unlock()
+	return t.held && len(line.waiting) > 0 && line.waiting[0].urgency < t.urgency
+}
+
+// Give ends the turn, if t has it.
+func (t *Turn) Give() {
+	line.Lock()
+	defer line.Unlock()
+	line.waiting = slices.DeleteFunc(line.waiting, func(other *Turn) bool { return other == t })
+	t.give()
+}
+
+func (t *Turn) give() {
+	if t.held {
+		t.held = false
+		line.held--
+	}
+	for ; line.held < Turns() && len(line.waiting) > 0; line.waiting = line.waiting[1:] {
+		line.held++
+		line.waiting[0].held = true
+		close(line.waiting[0].granted)
+	}
+}
+
+// With is Do in a turn. It does not call fn if ctx ends first.
+func With(ctx context.Context, u Urgency, fn func()) error {
+	var t Turn
+	t.Take(ctx, u)
+	defer t.Give()
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	Do(fn)
+	return nil
+}

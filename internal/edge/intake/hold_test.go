@@ -1,0 +1,32 @@
+package intake
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+func TestARefusalOfTheWholeRegionIsHeld(t *testing.T) {
+	t.Parallel()
+	sink := newMemorySink()
+	sink.admit = func() error { return RegionWide("behind") }
+	e, body := start(t, Config{}, sink), asProtobuf(traces(10, 100))
+	inParallel(100, 100, func(i int) {
+		began := time.Now()
+		var err error
+		if i%2 == 0 {
+			if s := status.Convert(e.export(t.Context(), body)); s.Code() != codes.Unavailable || s.Message() != "behind" {
+				err = errors.New(s.String())
+			}
+		} else if r := e.post(tracesPath, typeProtobuf, body); r.code != http.StatusServiceUnavailable {
+			err = errors.New(http.StatusText(r.code))
+		}
+		if took := time.Since(began); err != nil || took < 900*time.Millisecond {
+			t.Errorf("request %d was refused after %v: %v", i, took, err)
+		}
+	})
+}
