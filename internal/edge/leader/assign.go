@@ -3,7 +3,6 @@ package leader
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/shard"
@@ -53,6 +52,10 @@ func adopt(st *cut.State, live func(session string) bool, workers []worker) bool
 			load[t.Session]++
 		}
 	}
+	// Each tenure learns all the dictionaries anew, so a replay is spread over only two nodes for each that is gone.
+	workers = slices.Clone(workers)
+	slices.SortStableFunc(workers, func(a, b worker) int { return cmp.Compare(load[a.session]*b.lanes, load[b.session]*a.lanes) })
+	workers = workers[:min(len(workers), (2*orphans.Len()*len(workers)-1)/record.Partitions+1)]
 	given := make([][]int, len(workers))
 	for _, p := range members(orphans) {
 		least := 0
@@ -106,22 +109,6 @@ func replaceFailed(st *cut.State, failed []shard.Failure) bool {
 		st.Plain = &p
 	}
 	return replaced
-}
-
-// worthBalancing weighs the replay that a balance costs, which grows with the time
-// since the seal. An overloaded region is never prompt, but needs a new node most.
-func worthBalancing(st *cut.State, workers []worker, sinceSeal time.Duration) bool {
-	const settled = 30 * time.Second
-	idle := slices.ContainsFunc(workers, func(w worker) bool {
-		var own int
-		for _, t := range st.Tenures {
-			if t.Session == w.session {
-				own += t.Partitions.Len()
-			}
-		}
-		return 2*own*len(workers) < record.Partitions // under half of an even share
-	})
-	return sinceSeal < settled || idle && sinceSeal < 2*settled
 }
 
 // balance gives each lane of workers one tenure, of sizes that differ by one at

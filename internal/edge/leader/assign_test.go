@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"tracefold/internal/edge/cut"
 	"tracefold/internal/span/record"
@@ -100,22 +99,12 @@ func TestAnIdleNodeDoesNotReplayAlone(t *testing.T) {
 	var st cut.State
 	adopt(&st, nil, workers[1:])
 	adopt(&st, func(session string) bool { return session != "5" }, workers[:5])
+	if added := st.Tenures[4:]; len(added) != 2 || !slices.ContainsFunc(added, func(t cut.Tenure) bool { return t.Session == "0" }) {
+		t.Errorf("the idle node and one other must replay: %+v", added)
+	}
 	for _, tenure := range st.Tenures[4:] {
-		if n := tenure.Partitions.Len(); n > 25 {
+		if n := tenure.Partitions.Len(); n > 32 {
 			t.Errorf("node %s replays %d of 51 partitions", tenure.Session, n)
 		}
-	}
-	if !worthBalancing(&st, workers[:5], 45*time.Second) {
-		t.Error("a late commit leaves it nearly idle")
-	}
-}
-
-func TestLateCommitBalancesOnlyForAnIdleNode(t *testing.T) {
-	old, added := worker{session: "old", lanes: 1}, worker{session: "added", lanes: 1}
-	var st cut.State
-	adopt(&st, func(string) bool { return true }, []worker{old})
-	const late = 45 * time.Second
-	if worthBalancing(&st, []worker{old}, late) || !worthBalancing(&st, []worker{old, added}, late) {
-		t.Error("a late commit must move partitions for a node without any, and for no less")
 	}
 }

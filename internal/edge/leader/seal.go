@@ -126,11 +126,8 @@ func (l *leader) stageWindow(ctx context.Context, snap *cut.Snapshot, w spool.Wi
 		return nil, nil, err
 	}
 	c := newCommit(l.Schedule, snap, results, m.Summary().Windows, unproven)
-	backlog := time.Duration(l.View.Current().Last().Time-l.Schedule.End(c.window)) - l.Schedule.Grace
-	if workers := l.roster.workers(); worthBalancing(&c.state, workers, backlog) {
-		if balance(&c.state, workers); c.state.Issued > snap.State.Issued {
-			slog.Info("Moving partitions to even out the load", "tenures", len(c.state.Tenures), "before", len(snap.State.Tenures))
-		}
+	if balance(&c.state, l.roster.workers()); c.state.Issued > snap.State.Issued {
+		slog.Info("Moving partitions to even out the load", "tenures", len(c.state.Tenures), "before", len(snap.State.Tenures))
 	}
 	w.Start, w.ReserveRoom, w.Marks = time.Unix(0, c.window).UTC(), l.ReserveRoom(), c.marks
 	ops, err := l.Spool.Stage(ctx, w)

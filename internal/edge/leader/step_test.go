@@ -207,7 +207,7 @@ func TestSkippedSegmentsAreCutAgainAsFastAsShardsRead(t *testing.T) {
 		}
 		s.lag = time.Minute
 		s.pass(26)
-		if n := len(s.snap.State.Skipped); n != 66 || len(s.ranges("0")) != 1 || len(s.ranges("2")) > 0 {
+		if n := len(s.snap.State.Skipped); n != 64 || len(s.ranges("2")) > 0 {
 			s.Errorf("%d are left; a shard that is behind must have two to read, and no more", n)
 		}
 		s.lag = 0

@@ -63,7 +63,7 @@ type Node struct {
 
 // New returns a node that serves its peers at once, and works once it is Run.
 func New(cfg Config, cluster *coord.Cluster, p *peer.Node, s *store.Store, segments *segment.Node, view *cut.View) *Node {
-	n := &Node{cfg: cfg, cluster: cluster, peer: p, store: s, view: view, workers: map[uint64]*worker{}, lanes: 1, pace: pace{at: time.Now()}}
+	n := &Node{cfg: cfg, cluster: cluster, peer: p, store: s, view: view, workers: map[uint64]*worker{}, lanes: 1, pace: pace{at: time.Now(), updated: time.Now()}}
 	n.slicer = slicer{segments: segments, queue: background.NewQueue(background.Cores() / 2), splits: splits{kept: map[rangeKey]*split{}}}
 	peer.HandleBytes(p, slicePath, n.slicer.serve)
 	ServeChunks(p, n.chunk)

@@ -14,7 +14,9 @@ const (
 	mostCuts, leastWork = 10, 15 * time.Second
 	// The limit steers the backlog to keep of work. It fills what is lacking within fill. It drains what is more within
 	// drain, which is long: to refuse below the node's speed only moves the backlog to the senders, who may drop it.
-	keep, fill, drain = 25 * time.Second, 10 * time.Second, 10 * time.Minute
+	keep, fill, drain = 25 * time.Second, 10 * time.Second, 15 * time.Minute
+	// A node that reads nothing for longer than any merge, or any wait for a silent node, stops intake.
+	mostStuck = patience + 10*time.Second
 )
 
 // backlog is what a node's workers have yet to read.
@@ -38,35 +40,29 @@ func (b *backlog) add(snap *cut.Snapshot, next uint64, share float64) {
 // pace works out how much data a node can keep up with. It outlasts tenures, so a replay
 // is judged by the work that it is. It does no I/O, and reads no clock.
 type pace struct {
-	// Since the last limit: the bytes of the node's partitions that were read, and the time on a core.
-	read   float64
-	worked time.Duration
-	at     time.Time
+	// Since the sums were last updated: the bytes of the node's partitions that were read, the time on a core, and the time behind.
+	read           float64
+	worked, behind time.Duration
+	updated, at    time.Time
 
-	bytes, busy float64       // sums of those, which fade over remember
-	stuck       time.Duration // for how long it has been behind, and read nothing
+	bytes, busy float64 // sums, which fade over remember
 }
 
 // limit returns the bytes a second that the region should take, or 0 for any number, and the part of its time that the node needs.
 func (p *pace) limit(b backlog, now time.Time) (limit int64, load float64) {
-	passed := now.Sub(p.at)
-	behind, most := b.cuts > 2, keep
-	if p.stuck += passed; !behind || p.read > 0 {
-		p.stuck = 0
+	behind, since := b.cuts > 2, now.Sub(p.updated)
+	if behind && !b.awaits {
+		p.behind += now.Sub(p.at) // whatever held it up: a merge, intake, or a commit elsewhere
 	}
-	if b.awaits {
-		most += patience
-	} else if behind {
-		p.worked = passed // whatever held it up: a merge, intake, or a commit elsewhere
-	}
-	// A node that is stuck stops intake. Its speed is kept for when it moves again.
-	if p.stuck > most && b.cuts > mostCuts {
-		p.worked, p.at = 0, now
+	switch p.at = now; {
+	case !behind || p.read > 0:
+		fade := math.Exp(-min(since, mostStuck).Seconds() / remember.Seconds())
+		p.bytes, p.busy = p.bytes*fade+p.read, p.busy*fade+max(p.worked, p.behind).Seconds()
+		p.read, p.worked, p.behind, p.updated = 0, 0, 0, now
+	case since > mostStuck && b.cuts > mostCuts:
+		p.behind = 0 // its speed is kept for when it moves again
 		return 1, 1
 	}
-	fade := math.Exp(-passed.Seconds() / remember.Seconds())
-	p.bytes, p.busy = p.bytes*fade+p.read, p.busy*fade+p.worked.Seconds()
-	p.read, p.worked, p.at = 0, 0, now
 	if load = min(p.busy/remember.Seconds(), 1); b.cuts <= mostCuts || p.busy < leastWork.Seconds() {
 		return 0, load
 	}

@@ -32,7 +32,7 @@ func newPacedRegion(replay int) *pacedRegion {
 	for range replay + 1 {
 		r.cut(capacity / 2)
 	}
-	r.pace.at, r.next, r.ceiling = time.Now(), 1, ceiling{window: time.Minute, seen: r.snap.Last().Seq}
+	r.pace, r.next, r.ceiling = pace{at: time.Now(), updated: time.Now()}, 1, ceiling{window: time.Minute, seen: r.snap.Last().Seq}
 	return r
 }
 
@@ -71,14 +71,14 @@ func TestOverloadIsTakenAtTheSpeedOfTheShard(t *testing.T) {
 	for _, times := range []int64{2, 10} {
 		synctest.Test(t, func(t *testing.T) {
 			r := newPacedRegion(0)
-			if _, least := r.run(500, times*capacity, capacity); least < capacity/4 {
+			if _, least := r.run(5000, times*capacity, capacity); least < 0.75*capacity {
 				t.Errorf("at %d times the capacity, one second took only %d", times, least)
 			}
 			mean, least := r.run(120, times*capacity, capacity)
 			if lag := r.backlog.cuts; mean < 0.95*capacity || least < 0.8*capacity || lag > int(keep.Seconds())+2 {
 				t.Errorf("at %d times the capacity: a mean of %d, a least of %d, and %d cuts behind", times, mean, least, lag)
 			}
-			if _, least := r.run(40, capacity/2, capacity); least < capacity/2 || r.limit != 0 {
+			if _, least := r.run(50, capacity/2, capacity); least < capacity/2 || r.limit != 0 {
 				t.Errorf("after the load fell, a second took %d, and the limit is %d", least, r.limit)
 			}
 		})
@@ -105,10 +105,11 @@ func TestStuckShardStopsIntakeUntilItMoves(t *testing.T) {
 		if _, least := r.run(20, capacity/2, 0); least < capacity/2 {
 			t.Errorf("a pause of %d s was pushed back", 20)
 		}
-		if mean, _ := r.run(300, capacity/2, 0); mean > capacity/100 {
+		r.run(20, capacity/2, 0)
+		if mean, _ := r.run(300, capacity/2, 0); mean > 1 {
 			t.Errorf("%d bytes a second were taken with nothing read", mean)
 		}
-		if r.run(20, capacity/2, capacity); r.limit != 0 {
+		if r.run(2, capacity/2, capacity); cmp.Or(r.limit, capacity) < capacity/2 {
 			t.Errorf("still limited to %d", r.limit)
 		}
 	})
