@@ -18,6 +18,7 @@ import (
 	"tracefold/internal/base/memory"
 	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/intake"
+	"tracefold/internal/edge/intake/http1"
 	"tracefold/internal/node"
 	"tracefold/internal/node/config"
 )
@@ -89,16 +90,18 @@ func (e *Edge) listen(ctx, stopping context.Context) error {
 	mux.Handle("/", door.Handler())
 	mux.Handle("GET "+StatusPath, env.MonitorGuard().Handler(http.HandlerFunc(e.serveStatus)))
 	g.Go(func() error {
-		ln, err := env.Listen(env.Config.HTTP)
+		ln, err := env.ListenOnBeat(env.Config.HTTP)
 		if err != nil {
 			return err
 		}
-		return node.ServeHTTP(ctx, ln, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		server := http1.Server{TLS: env.TLS("http/1.1"), MaxAge: node.ConnectionAge, StopWithin: node.StopWithin}
+		server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if stopping.Err() != nil { // to close an idle connection later could lose a request that is on its way
 				w.Header().Set("Connection", "close")
 			}
 			mux.ServeHTTP(w, r)
-		}))
+		})
+		return server.Serve(ctx, ln)
 	})
 	g.Go(func() error { return serveGRPC(ctx, env, door) })
 	return g.Wait()
@@ -132,7 +135,7 @@ func (e *Edge) awaitReady(ctx context.Context) {
 }
 
 func serveGRPC(ctx context.Context, env node.Env, door *intake.Server) error {
-	ln, err := env.ListenPlain(env.Config.OTLPGRPC)
+	ln, err := env.ListenOnBeat(env.Config.OTLPGRPC)
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"tracefold/internal/base/beat"
 	"tracefold/internal/base/memory"
 )
 
@@ -24,14 +25,22 @@ var (
 		Name: "tracefold_connections_evicted_total", Help: "Idle connections closed for lack of file descriptors or memory."})
 )
 
-// ListenPlain opens a public listener without TLS. Together, the public listeners
-// leave the node the memory and the file descriptors that it needs for its other work.
-func (e Env) ListenPlain(addr string) (net.Listener, error) {
+// ListenOnBeat opens a public listener without TLS, for package beat to serve.
+func (e Env) ListenOnBeat(addr string) (net.Listener, error) {
 	ln, err := e.Network.Listen(addr)
-	if err != nil || e.public == nil {
-		return ln, err
+	if err != nil {
+		return nil, err
 	}
-	return limitedListener{ln, e.public}, nil
+	return e.limit(beat.Listener{Listener: ln}), nil
+}
+
+// limit makes ln a public listener. Together, those leave the node the memory
+// and the file descriptors that it needs for its other work.
+func (e Env) limit(ln net.Listener) net.Listener {
+	if e.public == nil {
+		return ln
+	}
+	return limitedListener{ln, e.public}
 }
 
 // publicConnections returns the set for all of a process's public listeners.
@@ -150,9 +159,12 @@ func (c *connection) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-// CloseWrite lets net/http deliver an answer to a client that is still sending.
+// NetConn returns the connection that was accepted.
+func (c *connection) NetConn() net.Conn { return c.Conn }
+
+// CloseWrite lets an HTTP server deliver an answer to a client that is still sending.
 func (c *connection) CloseWrite() error {
-	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+	if tcp, ok := c.Conn.(interface{ CloseWrite() error }); ok {
 		return tcp.CloseWrite()
 	}
 	return nil

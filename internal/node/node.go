@@ -174,9 +174,13 @@ func (e Env) TLS(protocols ...string) *tls.Config {
 
 // Listen opens a public HTTP listener.
 func (e Env) Listen(addr string) (net.Listener, error) {
-	ln, err := e.ListenPlain(addr)
-	if settings := e.TLS("http/1.1"); err == nil && settings != nil {
+	ln, err := e.Network.Listen(addr)
+	if err != nil {
+		return nil, err
+	}
+	ln = e.limit(ln)
+	if settings := e.TLS("http/1.1"); settings != nil {
 		ln = tls.NewListener(ln, settings)
 	}
-	return ln, err
+	return ln, nil
 }

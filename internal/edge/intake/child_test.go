@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"os"
 	"os/exec"
 	"runtime/metrics"
@@ -19,7 +18,9 @@ import (
 	"testing"
 	"time"
 
+	"tracefold/internal/base/beat"
 	"tracefold/internal/base/memory"
+	"tracefold/internal/edge/intake/http1"
 	"tracefold/internal/span/record"
 )
 
@@ -81,8 +82,10 @@ func (c childConfig) serve() {
 	sink := &encodingSink{hold: c.Hold, encoder: record.NewEncoder()}
 	s := New(Config{Memory: memory.Fixed(cmp.Or(c.InFlightBytes, 256<<20))}, sink)
 	forGRPC, forHTTP := must(net.Listen("tcp", "127.0.0.1:0")), must(net.Listen("tcp", "127.0.0.1:0"))
-	go func() { _ = s.GRPC().Serve(context.Background(), forGRPC) }()
-	go func() { _ = http.Serve(forHTTP, s.Handler()) }()
+	go func() { _ = s.GRPC().Serve(context.Background(), beat.Listener{Listener: forGRPC}) }()
+	go func() {
+		_ = (&http1.Server{Handler: s.Handler()}).Serve(context.Background(), beat.Listener{Listener: forHTTP})
+	}()
 	fmt.Println(forGRPC.Addr(), forHTTP.Addr())
 	for in := bufio.NewScanner(os.Stdin); in.Scan(); {
 		var u syscall.Rusage

@@ -9,9 +9,9 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"sync"
 	"testing"
+	"time"
 
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
@@ -20,6 +20,8 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"tracefold/internal/base/beat"
+	"tracefold/internal/edge/intake/http1"
 	"tracefold/internal/edge/intake/unary"
 	"tracefold/internal/span"
 	"tracefold/internal/span/record"
@@ -80,23 +82,43 @@ func (m *memorySink) drain() (spans []span.Span, profiles []record.Profile) {
 // edge is a Server on loopback ports, with a gRPC client.
 type edge struct {
 	*Server
-	http *httptest.Server
+	http *web
 	addr string // of gRPC
 	conn *grpc.ClientConn
 }
 
 func start(t testing.TB, cfg Config, sink Sink) *edge {
 	e := &edge{Server: New(cfg, sink)}
-	e.http = httptest.NewServer(e.Handler())
+	e.http = serveHTTP(t, e.Handler())
 	e.addr = serveGRPC(t, e.GRPC())
 	e.conn = dial(t, e.addr)
 	t.Cleanup(e.http.Close)
 	return e
 }
 
+// web is like an httptest.Server.
+type web struct {
+	Listener net.Listener
+	URL      string
+	Close    func()
+	client   http.Client
+}
+
+func (w *web) Client() *http.Client { return &w.client }
+
+func serveHTTP(t testing.TB, h http.Handler) *web {
+	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	ctx, stop := context.WithCancel(t.Context())
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		_ = (&http1.Server{Handler: h, StopWithin: time.Second}).Serve(ctx, beat.Listener{Listener: l})
+	})
+	return &web{l, "http://" + l.Addr().String(), func() { stop(); serving.Wait() }, http.Client{Transport: new(http.Transport)}}
+}
+
 func serveGRPC(t testing.TB, g *unary.Server) string {
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
-	go func() { _ = g.Serve(t.Context(), l) }()
+	go func() { _ = g.Serve(t.Context(), beat.Listener{Listener: l}) }()
 	return l.Addr().String()
 }
 

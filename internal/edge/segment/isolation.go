@@ -30,7 +30,8 @@ func (i *isolation) noteSync(d time.Duration) {
 }
 
 // suspect says that a commit which was sent at the given time is synced only here, and by none of so many others.
-func (i *isolation) suspect(sent time.Time, others int) {
+// It reports whether that made the isolation certain.
+func (i *isolation) suspect(sent time.Time, others int) bool {
 	if i.since.IsZero() {
 		i.since = clock.Later(sent, i.heard)
 	}
@@ -38,10 +39,12 @@ func (i *isolation) suspect(sent time.Time, others int) {
 	if others == 1 {
 		least = lonePatience
 	}
-	if !i.certain && time.Since(i.since) > max(i.patience, least) {
-		i.certain = true
-		close(i.began)
+	if i.certain || time.Since(i.since) <= max(i.patience, least) {
+		return false
 	}
+	i.certain = true
+	close(i.began)
+	return true
 }
 
 // hear says that another node has spoken, and may next be silent for a while.

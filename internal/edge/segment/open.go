@@ -2,9 +2,12 @@ package segment
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"time"
+
+	"tracefold/internal/base/beat"
 )
 
 const (
@@ -24,6 +27,40 @@ type group struct {
 	sent time.Time
 	done chan struct{} // closed once err is set
 	err  error
+
+	waiters []*beat.Task
+	lastRun *beat.Run // the last that will have it released
+}
+
+// await parks t, which is one of the waiters, until the group is done or that is of no use.
+func (g *group) await(ctx context.Context, t *beat.Task, isolated <-chan struct{}) error {
+	for {
+		select {
+		case <-g.done:
+			return g.err
+		case <-isolated:
+			return ErrUnavailable
+		case <-ctx.Done():
+			return ctx.Err()
+		default:
+			t.Park()
+		}
+	}
+}
+
+// wake has the waiters look again, one after another.
+func (g *group) wake() {
+	run := new(beat.Run)
+	for _, t := range g.waiters {
+		run.Wake(t)
+	}
+	run.Start()
+}
+
+func (g *group) finish(err error) {
+	g.err = err
+	close(g.done)
+	g.wake()
 }
 
 // openSegment is a segment that this node writes: a spare, the active one, or a
@@ -49,6 +86,7 @@ type openSegment struct {
 	forming  *group
 	inFlight []*group
 	lastBeat time.Time
+	nextBeat time.Time // zero unless beat is set
 	beat     *time.Timer
 	hedge    *time.Timer
 }
@@ -84,17 +122,22 @@ func (s *openSegment) add(encode func(dst []byte, fresh bool) []byte) (*group, e
 	if offset == 0 {
 		s.first = time.Now()
 	}
-	g := s.forming
-	if g == nil {
-		g = &group{done: make(chan struct{})}
-		s.forming = g
-		if wait := s.w.opts.Beat - time.Since(s.lastBeat); wait > 0 {
-			s.after(&s.beat, wait, s.release)
-		} else {
-			s.release()
-		}
+	if s.forming == nil {
+		s.forming = &group{done: make(chan struct{})}
 	}
-	return g, nil
+	return s.forming, nil
+}
+
+// releaseAfter releases the forming group, once the last was released that long ago.
+func (s *openSegment) releaseAfter(d time.Duration) {
+	switch at := s.lastBeat.Add(d); {
+	case s.forming == nil:
+	case time.Until(at) <= 0:
+		s.release()
+	case s.nextBeat.IsZero() || at.Before(s.nextBeat):
+		s.nextBeat = at
+		s.after(&s.beat, time.Until(at), s.release)
+	}
 }
 
 // move gives buf room, in other memory, since streams may be sending from where it is.
@@ -130,6 +173,10 @@ func (s *openSegment) release() {
 		return
 	}
 	groupCommits.Inc()
+	if !s.nextBeat.IsZero() {
+		s.nextBeat = time.Time{}
+		s.beat.Stop()
+	}
 	s.forming, s.lastBeat, s.released = nil, time.Now(), s.end()
 	g.end, g.sent = s.released, s.lastBeat
 	if s.inFlight = append(s.inFlight, g); len(s.inFlight) == 1 {
@@ -160,7 +207,9 @@ func (s *openSegment) hedgeSlowGroups() {
 	s.hedge.Reset(hedgeAfter)
 	g := s.inFlight[0]
 	if slices.ContainsFunc(s.replicas, func(r *replica) bool { return r.local && r.confirmed >= g.end }) {
-		s.w.isolation.suspect(g.sent, count(s.replicas, func(r *replica) bool { return !r.local && !r.ended }))
+		if s.w.isolation.suspect(g.sent, count(s.replicas, func(r *replica) bool { return !r.local && !r.ended })) {
+			s.w.wakeAll()
+		}
 	}
 	s.w.leaveIfStalled(s)
 }
@@ -185,7 +234,7 @@ func (s *openSegment) advance() {
 	s.acked = acked
 	for len(s.inFlight) > 0 && s.inFlight[0].end <= acked {
 		s.w.noteLatency(time.Since(s.inFlight[0].sent))
-		close(s.inFlight[0].done)
+		s.inFlight[0].finish(nil)
 		s.inFlight = slices.Delete(s.inFlight, 0, 1)
 	}
 	if len(s.inFlight) == 0 {
@@ -205,8 +254,7 @@ func (s *openSegment) advance() {
 func (s *openSegment) giveUp() {
 	s.w.retire(s)
 	for _, g := range s.inFlight {
-		g.err = errRetry
-		close(g.done)
+		g.finish(errRetry)
 	}
 	s.inFlight = nil
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"tracefold/internal/base/beat"
 	"tracefold/internal/base/clock"
 	"tracefold/internal/node/coord"
 )
@@ -49,28 +50,23 @@ func newWriter(e *env) *writer {
 }
 
 func (w *writer) append(ctx context.Context, encode func([]byte, bool) []byte) error {
+	t, inRun := beat.Of(ctx)
+	defer context.AfterFunc(ctx, t.Wake)()
 	for range maxAttempts {
-		g, isolated, err := w.add(ctx, encode)
-		if err != nil {
+		g, isolated, err := w.add(ctx, encode, t, inRun)
+		if err == nil {
+			err = g.await(ctx, t, isolated)
+		}
+		if !errors.Is(err, errRetry) {
 			return err
-		}
-		select {
-		case <-g.done:
-		case <-isolated:
-			return ErrUnavailable
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		if !errors.Is(g.err, errRetry) {
-			return g.err
 		}
 		retries.Inc()
 	}
 	return ErrUnavailable
 }
 
-// add returns the frame's group, and a channel that is closed if waiting for it is of no use.
-func (w *writer) add(ctx context.Context, encode func([]byte, bool) []byte) (*group, <-chan struct{}, error) {
+// add returns the frame's group, which will wake t, and a channel that is closed if waiting for it is of no use.
+func (w *writer) add(ctx context.Context, encode func([]byte, bool) []byte, t *beat.Task, inRun bool) (*group, <-chan struct{}, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	// With nothing on its way, a frame goes out to show whether the holders answer again.
@@ -85,8 +81,23 @@ func (w *writer) add(ctx context.Context, encode func([]byte, bool) []byte) (*gr
 			return nil, nil, ErrUnavailable
 		}
 	}
-	g, err := w.active.add(encode)
-	return g, w.isolation.began, err
+	s := w.active
+	g, err := s.add(encode)
+	if err != nil {
+		return nil, nil, err
+	}
+	g.waiters = append(g.waiters, t)
+	if !inRun {
+		s.releaseAfter(w.opts.Beat)
+	} else if run := t.Run(); g.lastRun != run {
+		g.lastRun = run
+		run.Later(func() {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			s.releaseAfter(w.opts.Beat / 2) // runs come on a beat of their own, but for stragglers
+		})
+	}
+	return g, w.isolation.began, nil
 }
 
 // wait lets go of the lock until announce, and reports whether it is worth
@@ -102,6 +113,18 @@ func (w *writer) wait(ctx context.Context, deadline time.Time) bool {
 	w.mu.Unlock()
 	defer w.mu.Lock()
 	return sleep(ctx, time.Until(deadline), changed)
+}
+
+// wakeAll has every Append that waits for its group look again.
+func (w *writer) wakeAll() {
+	for _, s := range w.open {
+		for _, g := range s.inFlight {
+			g.wake()
+		}
+		if s.forming != nil {
+			s.forming.wake()
+		}
+	}
 }
 
 func (w *writer) announce() {

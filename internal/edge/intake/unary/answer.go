@@ -6,7 +6,6 @@ import (
 	"encoding/base64"
 	"net/http"
 	"net/url"
-	"runtime"
 	"strconv"
 	"strings"
 	"time"
@@ -67,18 +66,12 @@ func (call *Call) answer(failure *Failure) {
 		return
 	}
 	for failure == nil && !call.abandoned && min(c.window, c.callWindow+call.granted) < Prefix {
-		c.changed.Wait()
+		call.await()
 	}
 	first := c.out.Len() == 0
-	if call.finish(failure); !first {
-		return // whoever added to out will send it
+	if call.finish(failure); first { // or whoever added to out will send it
+		call.task.Run().Later(c.send) // with the other answers of the same commit
 	}
-	if len(c.calls) > 0 { // those of the same commit are about to be answered
-		c.mu.Unlock()
-		runtime.Gosched()
-		c.mu.Lock()
-	}
-	c.flush()
 }
 
 func (call *Call) finish(failure *Failure) {

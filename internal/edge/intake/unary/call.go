@@ -3,14 +3,14 @@ package unary
 import (
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"io"
 	"net/http"
 	"strings"
 	"sync"
-	"time"
 
 	"golang.org/x/net/http2"
+
+	"tracefold/internal/base/beat"
 )
 
 // Prefix is the size of what precedes a message: a flag for compression, and its length.
@@ -23,16 +23,16 @@ type Call struct {
 	Authorization string
 	From          string
 	TLS           *tls.ConnectionState // nil without TLS
-	// Context ends when the client gives up, or the call is answered.
+	// Context ends when the client gives up, or the call is answered. In the handler it has the handler's task.
 	Context context.Context //nolint:containedctx // as in an http.Request
 
-	conn    *conn
-	id      uint32
-	cancel  func()
-	handler Handler
+	conn   *conn
+	id     uint32
+	cancel func()
+	task   *beat.Task // the handler's
 
 	// The connection's lock guards the rest.
-	slow      *time.Timer // nil once the handler has started
+	waiting   bool // the handler waits for the client
 	buffer    *[Window]byte
 	held      []byte // in buffer: come, and not yet read
 	into      []byte // the rest of a Read that waits
@@ -62,23 +62,20 @@ func (c *conn) open(headers *http2.MetaHeadersFrame) error {
 	}
 	c.calls[call.id] = call
 	call.Context, call.cancel = context.WithCancel(context.Background())
+	var handler Handler
 	if failure == nil {
 		c.mu.Unlock()
-		call.handler, failure = c.server.Open(call)
+		handler, failure = c.server.Open(call)
 		c.mu.Lock()
 	}
-	switch {
-	case failure != nil:
+	if failure != nil {
 		call.finish(failure)
-	case call.ended:
-		c.server.start(call)
-	default:
-		call.slow = time.AfterFunc(slowCall, func() {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			call.wake()
-		})
+		return nil
 	}
+	c.reader.Go(func(t *beat.Task) { // its turn comes once all that has arrived is read
+		call.task, call.Context = t, t.Context(call.Context)
+		call.answer(handler())
+	})
 	return nil
 }
 
@@ -108,16 +105,20 @@ func (call *Call) parse(headers *http2.MetaHeadersFrame) *Failure {
 	return nil
 }
 
-// wake starts the handler, or has its Read look again. So that most calls wake one goroutine
-// once, that is put off until all of the call has come, unless it cannot without the handler.
+// await lets go of the connection's lock until wake. Only the handler calls it.
+func (call *Call) await() {
+	call.waiting = true
+	call.conn.mu.Unlock()
+	call.task.Park()
+	call.conn.mu.Lock()
+	call.waiting = false
+}
+
+// wake has a handler that waits for the client look again.
 func (call *Call) wake() {
-	if call.slow == nil {
-		call.conn.changed.Broadcast()
-		return
+	if call.waiting {
+		call.conn.reader.Run().Wake(call.task)
 	}
-	call.slow.Stop()
-	call.slow = nil
-	call.conn.server.start(call)
 }
 
 // receive takes a frame's data, which used size of the window.
@@ -145,8 +146,7 @@ func (call *Call) receive(data []byte, size int, last bool) {
 		call.held = append(call.held, data...)
 	}
 	call.ended = last
-	large := call.slow != nil && len(call.held) >= Prefix && binary.BigEndian.Uint32(call.held[1:]) > uint32(c.firstWindow-Prefix)
-	if last || large || waited && len(call.into) == 0 {
+	if last || waited && len(call.into) == 0 {
 		call.wake()
 	}
 }
@@ -171,7 +171,7 @@ func (call *Call) Read(b []byte) (int, error) {
 			call.grant(len(call.into) + Window - call.window)
 			c.flush()
 		} else {
-			c.changed.Wait()
+			call.await()
 		}
 	}
 	n, call.into = len(b)-len(call.into), nil
@@ -196,7 +196,7 @@ func (call *Call) CutOff() {
 	call.conn.mu.Lock()
 	defer call.conn.mu.Unlock()
 	call.cutOff = true
-	call.conn.changed.Broadcast()
+	call.wake()
 }
 
 // abandon ends a call that the client no longer waits for.

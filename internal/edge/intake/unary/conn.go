@@ -14,12 +14,14 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
+	"tracefold/internal/base/beat"
 	"tracefold/internal/base/clock"
 )
 
 // conn is one client's connection. Whoever has frames to send adds them to out and calls flush.
 type conn struct {
 	server *Server
+	reader *beat.Task
 	socket net.Conn
 	wire   net.Conn // the socket, or TLS over it
 	from   string
@@ -27,7 +29,6 @@ type conn struct {
 	framer *http2.Framer // its writes go to out, and cannot fail
 
 	mu         sync.Mutex
-	changed    sync.Cond // a call's bytes, a window or the end has come
 	calls      map[uint32]*Call
 	lastID     uint32
 	consumed   int   // of our window
@@ -41,6 +42,7 @@ type conn struct {
 	unacknowledged     int // settings of ours
 	pushedBack         time.Time
 	ponged             time.Time // when the last ping was answered, or will be
+	probed             bool
 }
 
 type stage int
@@ -58,10 +60,10 @@ var farewell = [8]byte{'f', 'a', 'r', 'e', 'w', 'e', 'l', 'l'}
 
 const notHTTP2 = "HTTP/1.1 505 HTTP Version Not Supported\r\nConnection: close\r\n\r\nThis port takes gRPC. Send HTTP to the node's HTTP port.\n"
 
-func (s *Server) serve(ctx context.Context, socket net.Conn) {
-	c := &conn{server: s, socket: socket, wire: socket, from: socket.RemoteAddr().String(),
+func (s *Server) serve(ctx context.Context, t *beat.Task, socket net.Conn) {
+	c := &conn{server: s, reader: t, socket: socket, wire: socket, from: socket.RemoteAddr().String(),
 		calls: map[uint32]*Call{}, window: Window, callWindow: Window, firstWindow: Window, asked: Window, unacknowledged: 1}
-	c.changed.L = &c.mu
+	beat.Attach(socket, t, c.betweenCalls)
 	defer c.close()
 	defer context.AfterFunc(ctx, func() {
 		time.AfterFunc(s.StopWithin, func() { socket.Close() })
@@ -87,6 +89,18 @@ func (s *Server) serve(ctx context.Context, socket net.Conn) {
 		_ = c.framer.WriteGoAway(c.lastID, http2.ErrCode(code), nil)
 		c.flush()
 	}
+}
+
+// betweenCalls reports whether the client has sent all that it has begun.
+func (c *conn) betweenCalls() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, call := range c.calls {
+		if !call.ended {
+			return false
+		}
+	}
+	return c.stage == serving
 }
 
 func (c *conn) greet(ctx context.Context) error {
@@ -174,11 +188,11 @@ func (c *conn) control(frame http2.Frame) error {
 		} else if call != nil {
 			call.granted += int64(f.Increment)
 		}
-		c.changed.Broadcast()
+		c.wakeAll()
 	case *http2.SettingsFrame:
 		if size, ok := f.Value(http2.SettingInitialWindowSize); ok {
 			c.callWindow = int64(size)
-			c.changed.Broadcast()
+			c.wakeAll()
 		}
 		if f.IsAck() {
 			c.settingsAcknowledged()
@@ -197,11 +211,24 @@ func (c *conn) control(frame http2.Frame) error {
 	return nil
 }
 
-// pong answers a ping, at most once in pongEvery. grpc-go's client pings with each answer
-// that it gets, to measure a bandwidth that they never use, unless a ping is unanswered.
+func (c *conn) wakeAll() {
+	for _, call := range c.calls {
+		call.wake()
+	}
+}
+
+// goProbe is the ping with which grpc-go's client measures a bandwidth that it never uses. It does not wait for the answer.
+var goProbe = [8]byte{2, 4, 16, 16, 9, 14, 7, 7}
+
+// pong answers a ping, at most once in pongEvery. Clients probe the bandwidth with each
+// answer that they get, unless a probe is unanswered.
 func (c *conn) pong(data [8]byte) {
 	wait := pongEvery - time.Since(c.ponged)
-	if wait <= 0 || wait > pongEvery { // or another ping waits already
+	switch {
+	case data == goProbe && !c.probed:
+		c.probed = true // so that the first is its last
+		return
+	case wait <= 0 || wait > pongEvery: // or another ping waits already
 		c.ponged = clock.Later(c.ponged, time.Now())
 		_ = c.framer.WritePing(true, data)
 		return
@@ -268,6 +295,13 @@ func (c *conn) flush() {
 		c.spare.Reset()
 		c.flushing = false
 	}
+}
+
+// send flushes, for one who does not hold the lock.
+func (c *conn) send() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.flush()
 }
 
 // warn tells the client to go elsewhere. Once it has answered the ping, no call is on its way.

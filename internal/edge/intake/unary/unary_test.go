@@ -25,6 +25,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"tracefold/internal/base/beat"
 )
 
 func must[T any](v T, err error) T {
@@ -61,7 +63,7 @@ func start(t testing.TB, maxAge func() time.Duration, got func(*Call, []byte) *F
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	var serving sync.WaitGroup
-	serving.Go(func() { must(0, f.Serve(ctx, ln)) })
+	serving.Go(func() { must(0, f.Serve(ctx, beat.Listener{Listener: ln})) })
 	f.stop = func() { cancel(); serving.Wait() }
 	t.Cleanup(func() {
 		if f.stop(); f.open.Load() != 0 {

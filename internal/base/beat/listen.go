@@ -1,0 +1,58 @@
+package beat
+
+import (
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"tracefold/internal/base/clock"
+)
+
+// Listener accepts connections that a task can read on the beat. That takes TCP on Linux: others are as they were.
+// Their reads are buffered, and they hold no buffer while they are idle.
+type Listener struct{ net.Listener }
+
+// Accept implements net.Listener.
+func (l Listener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		return adopt(tcp)
+	}
+	return conn, err
+}
+
+// Attach says that only t reads conn from now on, and parks when it must wait. If between says that it is between two
+// messages, it waits for a beat. Otherwise it is woken by the next bytes, which the sender may have been holding back.
+// conn is a Listener's, or has that as its NetConn.
+func Attach(conn net.Conn, t *Task, between func() bool) {
+	switch c := conn.(type) {
+	case interface{ attach(*Task, func() bool) }:
+		c.attach(t, between)
+	case interface{ NetConn() net.Conn }:
+		Attach(c.NetConn(), t, between)
+	}
+}
+
+// Serve runs serve as a task for each connection of ln. It returns when ln fails or ctx ends, which
+// ends the context of serve too, and all tasks have returned. It closes ln.
+func Serve(ctx context.Context, ln net.Listener, serve func(context.Context, *Task, net.Conn)) error {
+	tasks := &crew{idle: make(chan *Task, mostIdle)}
+	defer tasks.disband()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	context.AfterFunc(ctx, func() { ln.Close() })
+	for {
+		conn, err := ln.Accept()
+		switch {
+		case err == nil:
+			(&Run{over: true}).add(tasks.newTask(func(t *Task) { serve(ctx, t, conn) }))
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default: // such as a lack of file descriptors
+			clock.Sleep(ctx, 50*time.Millisecond)
+		}
+	}
+}

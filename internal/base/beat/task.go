@@ -1,0 +1,231 @@
+// Package beat does the work of many connections in one burst on each beat.
+//
+// Waking a thread costs as much as decoding a hundred spans, and Go wakes one whenever a goroutine
+// hands work to another. So a Listener's connections are read only once in a Period, and they and their
+// requests are Tasks, which take turns on one thread without the scheduler (journal/carrying.md).
+package beat
+
+import (
+	"context"
+	"iter"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// Period is the time from one beat to the next.
+	Period = 15 * time.Millisecond
+	// patience is how long the tasks of a Run wait for each other.
+	patience = 10 * time.Millisecond
+	// mostIdle is how many finished tasks are kept, as their stacks have grown already.
+	mostIdle = 512
+)
+
+// Task is a coroutine. It may block like a goroutine, but then it holds up its Run for a while, so
+// where it usually waits it calls Park.
+type Task struct {
+	state atomic.Int32
+	run   atomic.Pointer[Run]
+
+	crew   *crew
+	fn     func(*Task) // nil once it has returned
+	resume func() (struct{}, bool)
+	yield  func(struct{}) bool
+	stop   func()
+
+	signal chan struct{} // only in the stand-in for a goroutine
+}
+
+const (
+	running = iota // or waiting for its turn, or idle
+	woken          // while it was running
+	parked
+)
+
+// crew is the tasks of one listener.
+type crew struct {
+	busy sync.WaitGroup
+	idle chan *Task
+}
+
+// disband waits for all tasks to return.
+func (c *crew) disband() {
+	for c.busy.Wait(); len(c.idle) > 0; {
+		(<-c.idle).stop()
+	}
+}
+
+func (c *crew) newTask(fn func(*Task)) (t *Task) {
+	c.busy.Add(1)
+	select {
+	case t = <-c.idle:
+	default:
+		t = &Task{crew: c}
+		t.resume, t.stop = iter.Pull(func(yield func(struct{}) bool) {
+			t.yield = yield
+			for more := true; more; more = yield(struct{}{}) {
+				t.fn(t)
+				t.fn = nil
+			}
+		})
+	}
+	t.fn = fn
+	return t
+}
+
+// standIn lets a goroutine Park.
+func standIn() *Task {
+	t := &Task{signal: make(chan struct{}, 1)}
+	t.run.Store(&Run{over: true})
+	return t
+}
+
+type taskKey struct{}
+
+// Context returns ctx with the task in it. Only the task itself may use that for Of.
+func (t *Task) Context(ctx context.Context) context.Context {
+	return context.WithValue(ctx, taskKey{}, t)
+}
+
+// Of returns the task of ctx. If there is none, it returns false and a stand-in for the calling goroutine.
+func Of(ctx context.Context) (*Task, bool) {
+	if t, ok := ctx.Value(taskKey{}).(*Task); ok {
+		return t, true
+	}
+	return standIn(), false
+}
+
+// Park lets other tasks run. It returns once t has been woken since it last returned, and perhaps sooner.
+func (t *Task) Park() {
+	if t.signal != nil {
+		<-t.signal
+	} else {
+		t.yield(struct{}{})
+	}
+}
+
+// Run returns the run that t is in, or last was in.
+func (t *Task) Run() *Run { return t.run.Load() }
+
+// Go adds a new task to t's run.
+func (t *Task) Go(fn func(*Task)) { t.Run().add(t.crew.newTask(fn)) }
+
+// Wake has t return from Park, in a run of its own.
+func (t *Task) Wake() {
+	var r Run
+	r.Wake(t)
+	r.Start()
+}
+
+// step runs t until it parks or returns.
+func (t *Task) step() {
+	for t.resume(); t.fn != nil; t.resume() {
+		if t.state.CompareAndSwap(running, parked) {
+			return
+		}
+		t.state.Store(running)
+	}
+	defer t.crew.busy.Done()
+	select {
+	case t.crew.idle <- t:
+	default:
+		t.stop()
+	}
+}
+
+// Run is tasks that take turns. When they have taken too long, because there is work for more cores or because
+// one is blocked, the run is over: each gets a goroutine, as does whatever is added later.
+// The zero value is ready to be filled.
+type Run struct {
+	mu    sync.Mutex
+	tasks []*Task
+	later []func()
+	over  bool
+}
+
+// Wake has t return from Park, in this run unless it is in one already.
+func (r *Run) Wake(t *Task) {
+	if t.signal != nil {
+		select {
+		case t.signal <- struct{}{}:
+		default:
+		}
+		return
+	}
+	for !t.state.CompareAndSwap(running, woken) && t.state.Load() != woken {
+		if t.state.CompareAndSwap(parked, running) {
+			r.add(t)
+			return
+		}
+	}
+}
+
+func (r *Run) add(t *Task) {
+	t.run.Store(r)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.over {
+		go t.step()
+	} else {
+		r.tasks = append(r.tasks, t)
+	}
+}
+
+// Later has fn called once every task has had its turn, to finish at once what several of them began.
+func (r *Run) Later(fn func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.over {
+		go fn()
+	} else {
+		r.later = append(r.later, fn)
+	}
+}
+
+// Start begins the run, and does not wait for it.
+func (r *Run) Start() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.over = len(r.tasks) == 0; !r.over {
+		go func() {
+			defer time.AfterFunc(patience, r.scatter).Stop()
+			for r.next() {
+			}
+		}()
+	}
+}
+
+// next gives one turn, and reports whether there was any to give.
+func (r *Run) next() bool {
+	r.mu.Lock()
+	switch {
+	case len(r.tasks) > 0:
+		t := r.tasks[0]
+		r.tasks = r.tasks[1:]
+		r.mu.Unlock()
+		t.step()
+	case len(r.later) > 0:
+		fn := r.later[0]
+		r.later = r.later[1:]
+		r.mu.Unlock()
+		fn()
+	default:
+		r.tasks, r.later, r.over = nil, nil, true
+		r.mu.Unlock()
+		return false
+	}
+	return true
+}
+
+func (r *Run) scatter() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, t := range r.tasks {
+		go t.step()
+	}
+	for _, fn := range r.later {
+		go fn()
+	}
+	r.tasks, r.later, r.over = nil, nil, true
+}

@@ -1,0 +1,188 @@
+// Package http1 serves HTTP/1.1 as tasks of package beat, for handlers whose answers are small enough to hold.
+//
+// Package net/http parses the requests and formats the answers. Its server is not used, since it wakes
+// threads several times for each request (journal/carrying.md). Unlike that, this one does
+// not end a request's context when its client hangs up.
+package http1
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"runtime/debug"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+
+	"tracefold/internal/base/beat"
+)
+
+const (
+	headersWithin = 10 * time.Second // and a handshake
+	idleFor       = 2 * time.Minute
+	stalledFor    = 30 * time.Second // a client that reads nothing
+	lingerFor     = 500 * time.Millisecond
+	maxUnread     = 256 << 10 // of a body, past which its connection is not used again
+)
+
+// Server is safe to Serve on several listeners.
+type Server struct {
+	Handler http.Handler
+	// TLS may be nil.
+	TLS *tls.Config
+	// MaxAge, if set, says after how long a new connection's client is asked to make another.
+	MaxAge func() time.Duration
+	// StopWithin is how long requests may take to finish when serving ends.
+	StopWithin time.Duration
+}
+
+// Serve returns when ln fails or ctx ends, and all requests have finished. It closes ln.
+func (s *Server) Serve(ctx context.Context, ln net.Listener) error {
+	return beat.Serve(ctx, ln, s.serve)
+}
+
+// conn is one client's connection.
+type conn struct {
+	*Server
+	socket net.Conn
+	wire   net.Conn // the socket, or TLS over it
+	from   string
+	state  *tls.ConnectionState
+	limit  io.LimitedReader // of wire
+	in     *bufio.Reader    // of limit
+	idle   atomic.Bool      // between two requests
+}
+
+func (s *Server) serve(serving context.Context, t *beat.Task, socket net.Conn) {
+	c := &conn{Server: s, socket: socket, wire: socket, from: socket.RemoteAddr().String()}
+	beat.Attach(socket, t, c.idle.Load)
+	ctx, cancel := context.WithCancel(t.Context(context.Background()))
+	end := func() { cancel(); socket.Close() }
+	defer end()
+	defer context.AfterFunc(serving, func() {
+		if time.AfterFunc(s.StopWithin, end); c.idle.Load() {
+			_ = socket.SetReadDeadline(time.Now().Add(2 * beat.Period)) // a request may be waiting for its beat
+		}
+	})()
+	defer func() {
+		if cause := recover(); cause != nil {
+			slog.Error("a request's handler panicked", "from", c.from, "cause", cause, "stack", string(debug.Stack()))
+		}
+	}()
+	_ = socket.SetDeadline(time.Now().Add(headersWithin)) // if it is closed, reading fails too
+	if c.shakeHands() != nil {
+		return
+	}
+	c.limit.R, c.in = c.wire, bufio.NewReader(&c.limit)
+	var expiry time.Time
+	if s.MaxAge != nil {
+		expiry = time.Now().Add(s.MaxAge())
+	}
+	for c.awaitRequest(serving) {
+		last := func() bool { return serving.Err() != nil || s.MaxAge != nil && time.Now().After(expiry) }
+		if !c.serveRequest(ctx, last) {
+			c.linger()
+			return
+		}
+		_ = socket.SetReadDeadline(time.Now().Add(idleFor))
+	}
+}
+
+func (c *conn) shakeHands() error {
+	if c.TLS == nil {
+		return nil
+	}
+	secure := tls.Server(c.socket, c.TLS)
+	err := secure.Handshake()
+	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+		c.refuse(http.StatusBadRequest, "Client sent an HTTP request to an HTTPS server.")
+		c.linger()
+	}
+	c.wire, c.state = secure, new(secure.ConnectionState())
+	return err
+}
+
+// awaitRequest reports whether one has begun.
+func (c *conn) awaitRequest(serving context.Context) bool {
+	c.idle.Store(true)
+	defer c.idle.Store(false)
+	for c.limit.N = http.DefaultMaxHeaderBytes; serving.Err() == nil; _, _ = c.in.Discard(1) {
+		if first, err := c.in.Peek(1); err != nil || first[0] != '\r' && first[0] != '\n' { // some clients send those after a body
+			return err == nil
+		}
+	}
+	return false
+}
+
+// serveRequest reports whether the connection can take another, which it cannot if last says so in the end.
+func (c *conn) serveRequest(ctx context.Context, last func() bool) bool {
+	_ = c.socket.SetReadDeadline(time.Now().Add(headersWithin))
+	r, err := http.ReadRequest(c.in)
+	if _, broken := errors.AsType[*net.OpError](err); broken {
+		return false
+	} else if status := c.check(r, err); status != http.StatusOK {
+		c.refuse(status, http.StatusText(status))
+		return false
+	}
+	_ = c.socket.SetReadDeadline(time.Time{})
+	c.limit.N = math.MaxInt64
+	in := &body{conn: c, from: r.Body, unasked: r.Header.Get("Expect") != "" && r.ProtoAtLeast(1, 1) && r.ContentLength != 0}
+	r = r.WithContext(ctx)
+	r.Body, r.RemoteAddr, r.TLS = io.NopCloser(in), c.from, c.state
+	w := &answer{conn: c, header: http.Header{}}
+	c.Handler.ServeHTTP(w, r)
+	again := !r.Close && r.ProtoAtLeast(1, 1) && w.header.Get("Connection") != "close" && !last() && in.finish()
+	return w.send(r, again) == nil && again
+}
+
+// check returns the status that a request deserves before any handler sees it.
+func (c *conn) check(r *http.Request, err error) int {
+	switch {
+	case err != nil && c.limit.N == 0:
+		return http.StatusRequestHeaderFieldsTooLarge
+	case err != nil, r.Host == "" && r.ProtoAtLeast(1, 1), !httpguts.ValidHostHeader(r.Host):
+		return http.StatusBadRequest
+	case r.ProtoMajor != 1:
+		return http.StatusHTTPVersionNotSupported
+	}
+	for name := range r.Header {
+		if !httpguts.ValidHeaderFieldName(name) {
+			return http.StatusBadRequest
+		}
+	}
+	if expect := r.Header.Get("Expect"); expect != "" && !strings.EqualFold(expect, "100-continue") {
+		return http.StatusExpectationFailed
+	}
+	return http.StatusOK
+}
+
+func (c *conn) refuse(status int, message string) {
+	w := &answer{conn: c, header: http.Header{}}
+	http.Error(w, message, status)
+	_ = w.send(nil, false) // the connection ends either way
+}
+
+func (c *conn) write(b []byte) error {
+	_ = c.socket.SetWriteDeadline(time.Now().Add(stalledFor))
+	_, err := c.wire.Write(b)
+	return err
+}
+
+// linger gives the client time to close first, as closing on unread bytes could discard its answer.
+func (c *conn) linger() {
+	for _, layer := range []net.Conn{c.wire, c.socket} {
+		if half, ok := layer.(interface{ CloseWrite() error }); ok {
+			_ = half.CloseWrite()
+		}
+	}
+	_ = c.socket.SetReadDeadline(time.Now().Add(lingerFor))
+	_, _ = io.Copy(io.Discard, c.socket)
+}
