@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/hex"
 	"slices"
@@ -104,7 +105,7 @@ func FuzzStream(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if got, err := readAppend(r, to.ID, 0, func(n int) []byte { return make([]byte, n) }); err == nil && (len(got) == 0 || !bytes.Contains(b, got)) {
+		if got, err := (remoteFeed{ReadWriter: bufio.NewReadWriter(bufio.NewReader(r), nil), id: to.ID}).receive(0, func(n int) []byte { return make([]byte, n) }); err == nil && (len(got) == 0 || !bytes.Contains(b, got)) {
 			t.Errorf("received %x", got)
 		}
 	})

@@ -66,7 +66,7 @@ func New(fs vfs.FS, cluster *coord.Cluster, peers *peer.Node, opts Options) *Nod
 	n := &Node{env: &env{cluster: cluster, peers: peers, opts: opts.withDefaults()}}
 	n.life, n.stop = context.WithCancel(context.Background())
 	n.holder = newHolder(fs, n.opts)
-	n.writer = newWriter(n.env)
+	n.writer = newWriter(n.env, n.hold)
 	n.handle()
 	return n
 }

@@ -106,6 +106,12 @@ func (s *openSegment) canFinish() bool {
 // run carries the stream until the replica ends.
 func (r *replica) run(ctx context.Context) {
 	w := r.s.w
+	if r.local {
+		go w.hold(w.life, target{r.s.id, r.holder.ID}, localFeed{r, ctx}) // which a disk that hangs may keep for good
+		<-ctx.Done()
+		r.finish(ctx.Err())
+		return
+	}
 	conn, err := w.peers.DialStream(ctx, r.holder.Addr, streamPath)
 	if err == nil {
 		defer conn.Close()
@@ -128,21 +134,46 @@ func (r *replica) send(ctx context.Context, conn net.Conn) error {
 		return err
 	}
 	for {
+		frames, end, err := r.await(ctx)
+		if frames == nil {
+			return err
+		}
+		if err := writeAppend(conn, end, frames); err != nil {
+			return err
+		}
+	}
+}
+
+// await returns the next frames to send and where they end, or nil if there will be no more.
+func (r *replica) await(ctx context.Context) (frames []byte, end int64, _ error) {
+	for done := false; len(frames) == 0 && !done; frames, end, done = r.next() {
 		select {
 		case <-r.wake:
 		case <-ctx.Done():
-			return ctx.Err()
-		}
-		frames, end, done := r.next()
-		if done {
-			return nil
-		}
-		if len(frames) > 0 {
-			if err := writeAppend(conn, end, frames); err != nil {
-				return err
-			}
+			return nil, 0, ctx.Err()
 		}
 	}
+	return frames, end, nil
+}
+
+// localFeed is the stream to the writer's own node, which needs no connection.
+type localFeed struct {
+	*replica
+	life context.Context // ends with the replica
+}
+
+func (l localFeed) receive(_ int64, extend func(n int) []byte) ([]byte, error) {
+	frames, _, err := l.await(l.life)
+	if frames == nil {
+		l.finish(err)
+		return nil, io.EOF
+	}
+	return append(extend(len(frames))[:0], frames...), nil
+}
+
+func (l localFeed) Close() error {
+	l.finish(io.EOF)
+	return nil
 }
 
 func (r *replica) next() (frames []byte, end int64, done bool) {

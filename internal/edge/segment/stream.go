@@ -51,8 +51,27 @@ func writeAppend(w io.Writer, end int64, frames []byte) error {
 	return peer.Write(w, appendMark(nil, streamFormat, end), frames)
 }
 
-// readAppend receives and verifies the frames that follow offset, in memory that extend gives.
-func readAppend(r io.Reader, id ID, offset int64, extend func(n int) []byte) ([]byte, error) {
+// feed is a holder's end of a stream. Any error but codec.ErrCorrupt only says that the stream has ended.
+type feed interface {
+	io.Closer
+	confirm(length int64) error
+	// receive waits for the frames that follow offset, and returns them in memory that extend gives.
+	receive(offset int64, extend func(n int) []byte) ([]byte, error)
+}
+
+// remoteFeed comes from another node's writer.
+type remoteFeed struct {
+	io.ReadWriter
+	io.Closer
+	id ID
+}
+
+func (r remoteFeed) confirm(length int64) error {
+	_, err := r.Write(appendMark(nil, streamFormat, length))
+	return err
+}
+
+func (r remoteFeed) receive(offset int64, extend func(n int) []byte) ([]byte, error) {
 	end, err := readMark(r, streamFormat)
 	if err != nil {
 		return nil, err
@@ -64,19 +83,24 @@ func readAppend(r io.Reader, id ID, offset int64, extend func(n int) []byte) ([]
 	if _, err := io.ReadFull(r, frames); err != nil {
 		return nil, err
 	}
-	if intactPrefix(id, offset, frames) != len(frames) {
+	if intactPrefix(r.id, offset, frames) != len(frames) {
 		return nil, fmt.Errorf("%w: a bad frame after offset %d", codec.ErrCorrupt, offset)
 	}
 	return frames, nil
 }
 
-// serveStream holds one copy for its writer. The copy is final when the stream
-// ends, for whatever reason.
 func (n *Node) serveStream(ctx context.Context, conn net.Conn) {
-	defer conn.Close()
 	defer context.AfterFunc(n.life, func() { conn.Close() })()
-	t, err := readHello(conn)
-	if err != nil || n.admit(ctx, t) != nil {
+	if t, err := readHello(conn); err == nil {
+		n.hold(ctx, t, remoteFeed{conn, conn, t.ID})
+	}
+}
+
+// hold keeps one copy for its writer. The copy is final when the stream
+// ends, for whatever reason.
+func (n *Node) hold(ctx context.Context, t target, stream feed) {
+	defer stream.Close()
+	if n.admit(ctx, t) != nil {
 		return
 	}
 	c, fresh := n.holder.add(t.ID)
@@ -92,10 +116,10 @@ func (n *Node) serveStream(ctx context.Context, conn net.Conn) {
 			return nil
 		})
 	}()
-	f, err := n.startCopy(ctx, c, conn)
+	f, err := n.startCopy(ctx, c, stream)
 	if err == nil {
 		defer f.Close()
-		err = n.receive(ctx, c, f, conn)
+		err = n.receive(ctx, c, f, stream)
 	}
 	if err != nil && n.life.Err() == nil && !errors.Is(err, errFinal) {
 		slog.Warn("stopped holding a segment", "segment", t.ID, "error", err)
@@ -104,7 +128,7 @@ func (n *Node) serveStream(ctx context.Context, conn net.Conn) {
 
 // startCopy checks the record only now that c is listed. So a Keeper that found
 // no copy to fence had fenced the record before this read.
-func (n *Node) startCopy(ctx context.Context, c *localCopy, conn net.Conn) (f vfs.File, err error) {
+func (n *Node) startCopy(ctx context.Context, c *localCopy, stream feed) (f vfs.File, err error) {
 	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
 	defer cancel()
 	if err := n.holder.room(startRoom); err != nil {
@@ -120,7 +144,7 @@ func (n *Node) startCopy(ctx context.Context, c *localCopy, conn net.Conn) (f vf
 	err = c.exclusive(ctx, func() error {
 		c.mu.Lock()
 		final := c.state.Final
-		c.stream = conn
+		c.stream = stream
 		c.mu.Unlock()
 		if final {
 			return errFinal
@@ -132,15 +156,14 @@ func (n *Node) startCopy(ctx context.Context, c *localCopy, conn net.Conn) (f vf
 }
 
 // receive confirms the copy's length, first 0 and then after each append. It
-// returns nil when the connection ends.
-func (n *Node) receive(ctx context.Context, c *localCopy, f vfs.File, conn net.Conn) error {
-	var frames, reply []byte
+// returns nil when the stream ends.
+func (n *Node) receive(ctx context.Context, c *localCopy, f vfs.File, stream feed) error {
+	var frames []byte
 	out := vfs.NewAppender(f, appendMark(nil, fileFormat, 0))
 	for length := int64(0); ; length += int64(len(frames)) {
-		reply = appendMark(reply[:0], streamFormat, length)
-		_, err := conn.Write(reply)
+		err := stream.confirm(length)
 		if err == nil {
-			frames, err = readAppend(conn, c.id, length, out.Extend)
+			frames, err = stream.receive(length, out.Extend)
 		}
 		if errors.Is(err, codec.ErrCorrupt) {
 			return err

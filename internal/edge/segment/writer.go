@@ -26,6 +26,7 @@ const (
 // is old, large or worse placed.
 type writer struct {
 	*env
+	hold    func(context.Context, target, feed) // a copy on this node
 	name    string
 	restock chan struct{}
 
@@ -41,9 +42,9 @@ type writer struct {
 	isolation isolation
 }
 
-func newWriter(e *env) *writer {
+func newWriter(e *env, hold func(context.Context, target, feed)) *writer {
 	return &writer{
-		env: e, name: e.epochPrefix() + strings.ToLower(rand.Text()[:12]), restock: make(chan struct{}, 1),
+		env: e, hold: hold, name: e.epochPrefix() + strings.ToLower(rand.Text()[:12]), restock: make(chan struct{}, 1),
 		open: map[ID]*openSegment{}, suspects: map[string]time.Time{}, stall: minStall,
 		isolation: isolation{began: make(chan struct{})},
 	}

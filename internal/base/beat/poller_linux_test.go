@@ -1,0 +1,27 @@
+package beat
+
+import (
+	"net"
+	"testing"
+	"time"
+)
+
+func TestATrickleIsReadOncePerBeat(t *testing.T) {
+	began := time.Now()
+	client := connect(t, func() bool { return true }, func(conn net.Conn) {
+		reads := 0
+		for b := make([]byte, 1000); ; reads++ {
+			if _, err := conn.Read(b); err != nil {
+				break
+			}
+		}
+		if beats := int(time.Since(began) / Period); reads > beats+2 {
+			t.Errorf("%d reads in %d beats", reads, beats)
+		}
+	})
+	for range 200 {
+		must(client.Write([]byte{1}))
+		time.Sleep(time.Millisecond)
+	}
+	client.Close()
+}
