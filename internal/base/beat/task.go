@@ -105,6 +105,17 @@ func (t *Task) Park() {
 	}
 }
 
+// Sleep parks the task of ctx for d, or until ctx ends.
+func Sleep(ctx context.Context, d time.Duration) {
+	t, _ := Of(ctx)
+	ctx, cancel := context.WithTimeout(ctx, d)
+	defer cancel()
+	defer context.AfterFunc(ctx, t.Wake)()
+	for ctx.Err() == nil {
+		t.Park()
+	}
+}
+
 // Run returns the run that t is in, or last was in.
 func (t *Task) Run() *Run { return t.run.Load() }
 

@@ -13,7 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
-	"tracefold/internal/base/clock"
+	"tracefold/internal/base/beat"
 )
 
 const (
@@ -99,7 +99,7 @@ func refuseHTTP(w http.ResponseWriter, r *http.Request, err error, contentType s
 		}
 		_, _ = io.CopyN(io.Discard, r.Body, most)
 	}
-	clock.Sleep(r.Context(), ref.after)
+	beat.Sleep(r.Context(), ref.after)
 	switch ref.reason {
 	case unavailable:
 		w.Header().Set("Retry-After", strconv.Itoa(int(retryAfter.Seconds())))

@@ -91,12 +91,12 @@ func (s *Server) serve(ctx context.Context, t *beat.Task, socket net.Conn) {
 	}
 }
 
-// betweenCalls reports whether the client has sent all that it has begun.
+// betweenCalls reports whether the client has sent all that a handler waits for.
 func (c *conn) betweenCalls() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, call := range c.calls {
-		if !call.ended {
+		if !call.ended && !call.cutOff {
 			return false
 		}
 	}
