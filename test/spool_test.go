@@ -58,7 +58,7 @@ func (s *system) collector(target cluster.Process) string {
 func TestLinkCutUntilTheSpoolIsFull(t *testing.T) {
 	const bound = 1600 << 10 // about eight windows
 	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1, Settings: config.Node{SpoolBytes: bound}})
-	record := s.audited(audit.Config{Collector: s.collector(s.edges()[0])}, func(a *audit.Audit) {
+	record := s.audited(audit.Config{Terms: audit.Terms{MayCoarsen: true}, Collector: s.collector(s.edges()[0])}, func(a *audit.Audit) {
 		s.link("r1", "cut")
 		for end := time.Now().Add(4 * time.Minute); !a.PushedBack() && time.Now().Before(end); {
 			time.Sleep(time.Second)

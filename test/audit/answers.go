@@ -76,6 +76,9 @@ func (j *judge) bounds(p Poll, a Answer) (must, may map[string][]*Item) {
 func (j *judge) checkAnswer(p Poll, a Answer) {
 	must, may := j.bounds(p, a)
 	exact := p.Final && !j.MayLose
+	if a.Withheld > 0 && !j.MayCoarsen {
+		j.fail(NothingInvented, "%s: %v: %d spans have lost the value of their row, with no cause", p.Center, a, a.Withheld)
+	}
 	if len(a.Invented) > 0 {
 		j.fail(NothingInvented, "%s: %v: %d times, as in: %s", p.Center, a, len(a.Invented), a.Invented[0])
 	}

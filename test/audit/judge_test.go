@@ -210,12 +210,13 @@ func TestDoctoredHistories(t *testing.T) {
 
 func TestDoctoredRows(t *testing.T) {
 	judgeEach(t, map[string]damage{
-		"a span in another row":          {NeverMore, func(r *Record) { r.Items[0].Dimensions.Status = throttled }},
-		"a row is short":                 {NeverLess, func(r *Record) { r.row(0, rowsView).Count-- }},
-		"a regenerated row is short":     {NothingLost, func(r *Record) { r.row(final, exportRowsView).Count-- }},
-		"a row's p99 is 6% off":          {BoundedError, func(r *Record) { r.row(0, rowsView).P99 = 63600 * time.Microsecond }},
-		"a regenerated row's p50 off":    {BoundedError, func(r *Record) { r.row(0, exportRowsView).P50 /= 2 }},
-		"a call that its row never made": {NothingInvented, func(r *Record) { r.answer(1, 0, exportRowsView).Invented = []string{"a call"} }},
+		"a span in another row":                  {NeverMore, func(r *Record) { r.Items[0].Dimensions.Status = throttled }},
+		"a row is short":                         {NeverLess, func(r *Record) { r.row(0, rowsView).Count-- }},
+		"a regenerated row is short":             {NothingLost, func(r *Record) { r.row(final, exportRowsView).Count-- }},
+		"a row's p99 is 6% off":                  {BoundedError, func(r *Record) { r.row(0, rowsView).P99 = 63600 * time.Microsecond }},
+		"a regenerated row's p50 off":            {BoundedError, func(r *Record) { r.row(0, exportRowsView).P50 /= 2 }},
+		"a value that is given up with no cause": {NothingInvented, func(r *Record) { r.answer(1, 0, exportRowsView).Withheld = 1 }},
+		"a call that its row never made":         {NothingInvented, func(r *Record) { r.answer(1, 0, exportRowsView).Invented = []string{"a call"} }},
 	})
 }
 

@@ -26,6 +26,8 @@ type Terms struct {
 	MayLose bool
 	// Gentle says that only a link or one node at a time fails, with capacity to spare. That may mark and refuse nothing.
 	Gentle bool
+	// MayCoarsen says that the spool or the link is too small, so that models may give up attribute values.
+	MayCoarsen bool
 }
 
 // Record is all that was sent and answered.
@@ -131,6 +133,7 @@ type Answer struct {
 	Gaps            []Run    `json:"gaps"`
 	Incomplete      []Run    `json:"incomplete"`
 	Invented        []string `json:",omitempty"` // regenerated values and calls that no span of their row had
+	Withheld        int      `json:",omitempty"` // regenerated spans that lack a value, and say that they are coarsened
 }
 
 // Row is one operation of an answer.

@@ -74,8 +74,8 @@ type regenerated struct {
 	coarsened  bool // it says so, and may then withhold its pool
 }
 
-// inventions returns how spans break the laws.
-func inventions(spans []regenerated) (broken []string) {
+// inventions returns how spans break the laws, and how many only withhold their pool and say so.
+func inventions(spans []regenerated) (broken []string, withheld int) {
 	type place struct {
 		trace pcommon.TraceID
 		id    pcommon.SpanID
@@ -86,13 +86,16 @@ func inventions(spans []regenerated) (broken []string) {
 	}
 	for _, sp := range spans {
 		own := sp.Dimensions
-		withheld := sp.coarsened && (sp.pool == "" || sp.pool == "[tracefold: other string]")
-		if sp.pool != own.pool() && (sp.pool != "" || own != dimensions{}) && !withheld {
+		switch {
+		case sp.pool == own.pool() || sp.pool == "" && own == dimensions{}:
+		case sp.coarsened && (sp.pool == "" || sp.pool == "[tracefold: other string]"):
+			withheld++
+		default:
 			broken = append(broken, fmt.Sprintf("%s has the pool %q", own.row(sp.Operation), sp.pool))
 		}
 		if caller, ok := rows[place{sp.trace, sp.parent}]; ok && (caller.Status == throttled || caller.Environment != own.Environment) {
 			broken = append(broken, fmt.Sprintf("%s is called by %s", own.row(sp.Operation), caller.row("a span")))
 		}
 	}
-	return broken
+	return broken, withheld
 }

@@ -169,7 +169,8 @@ func (a Answer) readExport(body []byte) ([]Answer, error) {
 	}
 	rows := a
 	a.Rows = measureEach(byName)
-	rows.View, rows.Rows, rows.Invented = exportRowsView, measureEach(byRow), inventions(spans)
+	rows.View, rows.Rows = exportRowsView, measureEach(byRow)
+	rows.Invented, rows.Withheld = inventions(spans)
 	return []Answer{a, rows}, err
 }
 

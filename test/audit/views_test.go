@@ -78,7 +78,8 @@ func TestInventionsAreFound(t *testing.T) {
 		"by a span (staging, 429)":      {row(1, 0, "staging", throttled), row(2, 1, "staging", "200")},
 		"by a span (production, 200)":   {row(1, 0, "production", "200"), row(2, 1, "staging", "200")},
 	} {
-		if got := strings.Join(inventions(spans), "; "); !strings.Contains(got, want) || want == "" && got != "" {
+		broken, withheld := inventions(spans)
+		if got := strings.Join(broken, "; "); !strings.Contains(got, want) || want == "" && (got != "" || withheld != 1) {
 			t.Errorf("want %q, got %q", want, got)
 		}
 	}

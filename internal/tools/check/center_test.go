@@ -37,6 +37,7 @@ type naiveCenter struct {
 	extraSamples int64               // in every pprof
 	elsewhere    []window            // of other regions
 	versions     [2]string           // of every span, in queries and in exports
+	unknown      bool                // it says that it does not know all dimensions
 	edges        []joinedEdge
 	joiningFor   int // answers in which no call is joined yet
 }
@@ -123,7 +124,7 @@ func (c *naiveCenter) operations(from, to int64) (rows []operation) {
 		at := func(percent float64) float64 {
 			return float64(spans[int(math.Ceil(percent*float64(len(spans))/100))-1].duration)
 		}
-		o := operation{Region: "r1", Service: k.service, Name: k.operation, Dimensions: map[string]string{"service.version": c.versions[0]}, Count: int64(len(spans)), P50: at(50), P99: at(99)}
+		o := operation{Region: "r1", Service: k.service, Name: k.operation, Dimensions: map[string]string{"service.version": c.versions[0]}, Unknown: c.unknown, Count: int64(len(spans)), P50: at(50), P99: at(99)}
 		for _, s := range spans {
 			if s.failed {
 				o.Errors++

@@ -145,6 +145,8 @@ func TestVerdicts(t *testing.T) {
 		{"the version that was sent", func(s *scene) { s.version("2", "2", "2") }, nil, "ok    " + Rows},
 		{"another version in queries", func(s *scene) { s.version("2", "1", "2") }, []string{Rows}, ""},
 		{"no version in regenerated traces", func(s *scene) { s.version("2", "2", "") }, []string{Rows}, ""},
+		{"a version that the center does not know", func(s *scene) { s.version("2", "", ""); s.unknown = true }, nil, "upper bounds"},
+		{"another version beside unknown dimensions", func(s *scene) { s.version("2", "1", ""); s.unknown = true }, []string{Rows}, ""},
 
 		{"a skipped window", func(s *scene) { s.windows = slices.Delete(s.windows, 1, 2) }, []string{Order}, "skipped"},
 		{"a repeated window", func(s *scene) { s.windows = slices.Insert(s.windows, 1, s.windows[1]) }, []string{Order}, "repeated"},

@@ -65,7 +65,7 @@ func (c *checker) checkRows(ctx context.Context, start int64) error {
 	for _, o := range answer.Operations {
 		if w := c.want.windows[start]; o.Unknown && !c.DenyCoarsened {
 			if len(w.unsplit) == 0 {
-				c.note("%s does not know the dimensions of some services, such as %s, so their rows were not compared", c.place(start), o.Service)
+				c.note("%s does not know the dimensions of some services, such as %s, so their rows were held only to totals and upper bounds", c.place(start), o.Service)
 			}
 			w.unsplit[o.Service] = true
 		}
@@ -94,11 +94,16 @@ func (c *checker) compare(start int64, v view) {
 		}
 	}
 	for _, service := range slices.Sorted(maps.Keys(byService)) {
-		if v.service != "" && service != v.service || v.split && w.unsplit[service] {
+		if v.service != "" && service != v.service {
 			continue
 		}
 		keys := byService[service]
 		declared, isFlagged := flagged[service]
+		if v.split && w.unsplit[service] {
+			c.compareTotals(start, v, keys)
+			c.compareKnown(start, v, keys)
+			continue
+		}
 		// A folded service shows names that nobody sent, and promises only its totals.
 		if isFlagged && slices.ContainsFunc(keys, func(k key) bool { return w.cell(k) == nil }) {
 			c.compareTotals(start, v, keys)
@@ -159,6 +164,30 @@ func (c *checker) compareTotals(start int64, v view, keys []key) {
 		got.count, got.errors = got.count+v.rows[k].count, got.errors+v.rows[k].errors
 	}
 	c.compareCounts(start, v, whole(keys[0].service, "(all operations)"), boundsOf(cells...), got)
+}
+
+// compareKnown holds each row of a service that lacks some dimensions to the rows that were sent and could be in it.
+func (c *checker) compareKnown(start int64, v view, keys []key) {
+	sentRows := map[string][]key{}
+	for _, k := range keys {
+		if c.want.windows[start].cell(k) != nil {
+			sentRows[k.operation] = append(sentRows[k.operation], k)
+		}
+	}
+	fits := func(shown, sent string) bool { return shown == "" || shown == sent }
+	for _, k := range keys {
+		if v.rows[k].count == 0 || sentRows[k.operation] == nil { // or its name is folded too
+			continue
+		}
+		var cells []*cell
+		for _, s := range sentRows[k.operation] {
+			if fits(k.row.Environment, s.row.Environment) && fits(k.row.Version, s.row.Version) && fits(k.row.HTTPStatus, s.row.HTTPStatus) {
+				cells = append(cells, c.want.windows[start].cell(s))
+			}
+		}
+		b := boundsOf(cells...)
+		c.compareCounts(start, v, k, bounds{mayGood: b.mustGood + b.mayGood, mayFail: b.mustFail + b.mayFail}, v.rows[k])
+	}
 }
 
 // rank is the index of a nearest-rank percentile among n sorted values.

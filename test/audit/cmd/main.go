@@ -29,6 +29,7 @@ type runCommand struct {
 	MaxError    float64           `default:"0.011" help:"The most that p50 and p99 may be off."`
 	MayLose     bool              `help:"More will fail than the copies cover."`
 	Gentle      bool              `help:"Only a link or one node at a time will fail, so nothing may be marked or refused."`
+	MayCoarsen  bool              `help:"The spool or the link is too small for whole models."`
 	Duration    time.Duration     `default:"10m" help:"How long to send, unless interrupted."`
 	Wait        time.Duration     `default:"5m" help:"How long to wait for the last windows."`
 	Record      string            `required:"" placeholder:"FILE" help:"Where to save the record, as gzipped JSON."`
@@ -36,7 +37,7 @@ type runCommand struct {
 
 func (c runCommand) Run() error {
 	cfg := audit.Config{Centers: c.Center, QueryToken: c.QueryToken,
-		Terms: audit.Terms{Window: c.Window, Grace: c.Grace, MaxError: c.MaxError, MayLose: c.MayLose, Gentle: c.Gentle}}
+		Terms: audit.Terms{Window: c.Window, Grace: c.Grace, MaxError: c.MaxError, MayLose: c.MayLose, Gentle: c.Gentle, MayCoarsen: c.MayCoarsen}}
 	for _, edge := range c.Edge {
 		region, host, ok := strings.Cut(edge, "=")
 		if !ok {
