@@ -75,7 +75,7 @@ func (e *Edge) Encode(b *record.Batch) error { return e.encoder.Encode(b) }
 // Append returns nil once the batch is durable. Any error is worth a retry.
 func (e *Edge) Append(ctx context.Context, t *intake.Ticket, b *record.Batch) error {
 	defer prometheus.NewTimer(appendSeconds).ObserveDuration()
-	if err := e.admission.backfill.admit(b, e.env.Now(), e.schedule.Window, e.env.Cluster.Size()); err != nil {
+	if err := e.admission.backfill.admit(b, time.Unix(0, e.view.Current().Now()), e.schedule.Window, e.env.Cluster.Size()); err != nil {
 		e.Refused()
 		return err
 	}
