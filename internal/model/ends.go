@@ -55,6 +55,14 @@ func (m *Model) Callers(anchors []stitch.End) ([]Caller, error) {
 	return ends.Callers, nil
 }
 
+func joinEnds(all []Ends) Ends {
+	callers, callees := make([][]Caller, len(all)), make([][]Callee, len(all))
+	for i, e := range all {
+		callers[i], callees[i] = e.Callers, e.Callees
+	}
+	return Ends{slices.Concat(callers...), slices.Concat(callees...)}
+}
+
 // add finds the ends in a group.
 func (e *Ends) add(rows graph, g *unpacked, open []bool) {
 	first, top := g.first, rows.end(g.key(0))

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -20,23 +21,19 @@ func (m *Model) CompareGuide() error {
 	if err != nil {
 		return err
 	}
+	number := 0
 	for _, c := range m.chunks {
-		groups, err := u.decode(c)
-		if err != nil {
-			return err
-		}
-		for i, want := range groups {
-			got, err := m.Group(c.first + i)
-			if err != nil {
-				return err
+		text := func(g *Group) string { return fmt.Sprint(*g.Outline, g.Habits, g.Shapes, g.Blocks, g.Links) }
+		decodeErr := u.each(c, func(want *unpacked) {
+			got, readErr := m.Group(number)
+			if err = cmp.Or(err, readErr); err == nil && text(got) != text(&want.Group) {
+				err = fmt.Errorf("group %d differs: does group/plain.go have every field?", number)
 			}
-			text := func(g *Group) string { return fmt.Sprint(*g.Outline, g.Habits, g.Shapes, g.Blocks, g.Links) }
-			if text(got) != text(&want.Group) {
-				return fmt.Errorf("group %d differs: does group/plain.go have every field?", c.first+i)
-			}
-		}
+			number++
+		})
+		err = cmp.Or(err, decodeErr)
 	}
-	return nil
+	return err
 }
 
 // CheckLarge checks a file as if it were too large to decode whole.

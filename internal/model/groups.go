@@ -1,8 +1,8 @@
 package model
 
 import (
-	"encoding/binary"
 	"errors"
+	"iter"
 	"math"
 	"sync"
 	"time"
@@ -27,7 +27,6 @@ type unpacked struct {
 	Group
 	first   uint32  // piece
 	windows []int64 // by path
-	packed  []byte  // for the guide
 }
 
 // unpacker decodes a model's chunks.
@@ -39,52 +38,53 @@ type unpacker struct {
 	byPiece    *stitch.Links
 }
 
-// unpack calls visit with each group, in order, and returns what finishes the guide. Chunks are decoded ahead, on all cores.
-func (g graph) unpack(cells *flat.Table, visit func(*unpacked)) (guide func() ([]byte, error), _ error) {
+// unpack decodes chunks on all cores, calls visit with each, and returns what finishes the guide.
+// visit must range over all of the groups, each of which is valid until the next.
+func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, groups iter.Seq[*unpacked])) (guide func() ([]byte, error), _ error) {
 	var u *unpacker
 	var places *placer
 	err := background.All(func() (err error) { u, err = g.newUnpacker(); return err }, func() (err error) { places, err = newPlacer(g); return err })
 	if err != nil {
 		return nil, err
 	}
-	var ahead []func() ([]*unpacked, error)
+	pack := func(number int) (*packedChunk, error) {
+		r, err := u.block(g.chunks[number].blob) // which may wait for the link, so not in a turn
+		if err != nil {
+			return nil, err
+		}
+		packed := packedChunks.Get().(*packedChunk)
+		packed.reset(compress)
+		background.InTurn(func() {
+			visit(number, func(yield func(*unpacked) bool) {
+				err = u.decode(g.chunks[number], r, func(each *unpacked) {
+					packed.add(each, places)
+					yield(each)
+				})
+			})
+		})
+		return packed, err
+	}
+	var ahead []func() (*packedChunk, error)
 	var decoders sync.WaitGroup
 	defer decoders.Wait() // so that none reads the file after an error
-	w := guideWriter{byService: map[*Service]*groupList{}}
-	addToGuide := func(groups []*unpacked) error {
-		for _, each := range groups {
-			if !g.old {
-				each.packed = places.append(each.packed, each.Group.Group)
-			}
-			w.add(each, stitch.Entry(g.rows[each.Paths[0].Row].Op, g.old), g.owners)
-		}
-		return nil
-	}
-	for todo := g.chunks; len(todo)+len(ahead) > 0; ahead = ahead[1:] {
-		for ; len(todo) > 0 && len(ahead) < min(background.Cores(), 8)+1; todo = todo[1:] {
-			c, done := todo[0], make(chan error, 1)
-			var groups []*unpacked
-			ahead = append(ahead, func() ([]*unpacked, error) { err := <-done; return groups, err })
+	w := guideWriter{graph: g, places: places, byService: map[uint32]*groupList{}}
+	for next := 0; next < len(g.chunks) || len(ahead) > 0; ahead = ahead[1:] {
+		for ; next < len(g.chunks) && len(ahead) < 2*min(background.Cores(), 8); next++ {
+			number, done := next, make(chan error, 1)
+			var packed *packedChunk
+			ahead = append(ahead, func() (*packedChunk, error) { err := <-done; return packed, err })
 			decoders.Go(func() {
 				var err error
-				groups, err = u.decode(c)
+				packed, err = pack(number)
 				done <- err
 			})
 		}
-		groups, err := ahead[0]()
+		packed, err := ahead[0]()
 		if err != nil {
 			return nil, err
 		}
-		err = background.All(func() error { return addToGuide(groups) }, func() error {
-			for _, each := range groups {
-				visit(each)
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
-		ahead[0] = nil
+		w.add(packed)
+		packedChunks.Put(packed)
 	}
 	return func() ([]byte, error) {
 		profiles, err := g.largeProfiles()
@@ -157,34 +157,28 @@ func (u *unpacker) decodeLinks() error {
 	return err
 }
 
-func (u *unpacker) decode(c chunk) (groups []*unpacked, _ error) {
-	r, err := u.block(c.blob) // which may wait for the link, so not in a turn
-	if err == nil {
-		background.InTurn(func() { groups, err = u.decodeGroups(c, r) })
-	}
-	return groups, err
-}
-
-func (u *unpacker) decodeGroups(c chunk, r *entropy.Reader) (groups []*unpacked, _ error) {
-	decoder := group.NewDecoder(r, u.old)
-	var plain, packed []byte
+// decode calls fn with each of a chunk's groups, which is valid only during the call.
+func (u *unpacker) decode(c chunk, r *entropy.Reader, fn func(*unpacked)) error {
+	decoder, each := group.NewDecoder(r, u.old), new(unpacked)
 	for i := c.first; i < c.first+c.groups; i++ {
 		decoded, err := decoder.Decode(u.outlines[i])
 		if err != nil {
-			return nil, err
+			return err
 		}
-		g := &unpacked{first: u.firstPiece[i], windows: decoded.Windows(nil)}
-		g.Group = Group{Group: decoded, Links: u.byPiece.Within(g.first, g.first+decoded.Pieces)}
-		plain = g.Links.Append(g.AppendPlain(plain[:0]))
-		packed = compressor.EncodeAll(plain, packed[:0])
-		g.packed = make([]byte, 0, len(packed)+8+5*len(g.Paths)) // with room for its places
-		if !u.old {
-			g.packed = binary.AppendUvarint(g.packed, uint64(len(packed)))
-		}
-		g.packed = append(g.packed, packed...)
-		groups = append(groups, g)
+		each.first, each.windows = u.firstPiece[i], decoded.Windows(each.windows)
+		each.Group = Group{Group: decoded, Links: u.byPiece.Within(each.first, each.first+decoded.Pieces)}
+		fn(each)
 	}
-	return groups, nil
+	return nil
+}
+
+// each is decode for a chunk that is not loaded yet.
+func (u *unpacker) each(c chunk, fn func(*unpacked)) error {
+	r, err := u.block(c.blob)
+	if err != nil {
+		return err
+	}
+	return u.decode(c, r, fn)
 }
 
 // Flat returns the spans whose trees were given up.
@@ -225,7 +219,7 @@ func (m *Model) Usage() (entropy.Usage, error) {
 	}
 	u, err := fresh.newUnpacker()
 	for i := 0; err == nil && i < len(m.chunks); i++ {
-		_, err = u.decode(m.chunks[i])
+		err = u.each(m.chunks[i], func(*unpacked) {})
 	}
 	fresh.usage["names"] -= fresh.usage["rows"]
 	return fresh.usage, err

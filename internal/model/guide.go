@@ -2,6 +2,7 @@ package model
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -17,7 +18,7 @@ import (
 // means decoding many. Its guide has them again in a form made for reading: each
 // group by itself, found by service or piece, and the links in pages by key.
 // Large profiles are there again too. The center stores it after the model.
-// For a bare model it is made on first use.
+// For a bare model it is made on first use, and is not compressed.
 
 var guideFormat = codec.Format{Name: "model's guide", Magic: "TFMG", Version: 1}
 
@@ -131,7 +132,7 @@ func (m *Model) Group(g int) (*Group, error) {
 	if !m.old {
 		b = places.Bytes()
 	}
-	if err == nil {
+	if err == nil && m.bare < m.size {
 		b, err = decompressor.DecodeAll(b, nil)
 	}
 	if err != nil {
@@ -196,8 +197,18 @@ func (f file) readLinks(at blob, held *atomic.Int64) (*stitch.Links, error) {
 }
 
 // Guide makes the model's guide. See Tally.
-func (m *Model) Guide() ([]byte, error) {
-	finish, err := m.Tally(nil, nil, nil)
+func (m *Model) Guide() ([]byte, error) { return m.makeGuide(true) }
+
+func (m *Model) makeGuide(compress bool) ([]byte, error) {
+	g, err := m.graph()
+	if err != nil {
+		return nil, err
+	}
+	cells, err := m.Flat()
+	if err != nil {
+		return nil, err
+	}
+	finish, err := g.unpack(cells, compress, func(_ int, groups iter.Seq[*unpacked]) { groups(func(*unpacked) bool { return true }) })
 	if err != nil {
 		return nil, err
 	}
@@ -209,7 +220,7 @@ func (m *Model) openGuide() (*guide, error) {
 		if m.bare < m.size {
 			return m.readGuide(m.file, m.bare)
 		}
-		b, err := m.Guide()
+		b, err := m.makeGuide(false)
 		if err != nil {
 			return nil, err
 		}

@@ -4,18 +4,56 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/model/group"
 	"tracefold/internal/model/stitch"
 )
 
-// guideWriter makes a guide from a model's groups, which come in order.
+// packedChunk is a chunk's groups as the guide holds them, but for what depends on the chunks before.
+type packedChunk struct {
+	compress    bool
+	groups      []packedGroup
+	data, plain []byte
+	seats
+}
+
+type packedGroup struct {
+	*group.Outline
+	oldest, newest int64 // windows
+	end            int   // in data
+}
+
+var packedChunks = sync.Pool{New: func() any { return new(packedChunk) }}
+
+func (c *packedChunk) reset(compress bool) {
+	c.compress, c.groups, c.data, c.paths, c.counts = compress, c.groups[:0], c.data[:0], c.paths[:0], c.counts[:0]
+}
+
+func (c *packedChunk) add(g *unpacked, places *placer) {
+	if c.compress {
+		c.plain = g.Links.Append(g.AppendPlain(c.plain[:0]))
+		c.data = compressor.EncodeAll(c.plain, c.data)
+	} else {
+		c.data = g.Links.Append(g.AppendPlain(c.data))
+	}
+	c.groups = append(c.groups, packedGroup{g.Outline, slices.Min(g.windows), slices.Max(g.windows), len(c.data)})
+	if !g.Old {
+		places.count(&c.seats, g.Group.Group)
+	}
+}
+
+// guideWriter makes a guide from a model's chunks, which come in order.
 type guideWriter struct {
+	graph
+	places    *placer
 	headings  []byte
-	groups    [][]byte
+	chunks    [][]byte
+	groups    int
 	window    int64
-	byService map[*Service]*groupList
-	services  []*Service // in order of first use
+	byService map[uint32]*groupList // by its FirstRow
+	services  []uint32              // in order of first use
 }
 
 type groupList struct {
@@ -23,26 +61,45 @@ type groupList struct {
 	last  int
 }
 
-func (w *guideWriter) add(g *unpacked, entry uint32, owners []*Service) {
-	for _, v := range []int64{g.Window - w.window, slices.Min(g.windows) - g.Window, slices.Max(g.windows) - g.Window} {
+func (w *guideWriter) add(c *packedChunk) {
+	out, paths, from := make([]byte, 0, len(c.data)+4*len(c.groups)+4*len(c.paths)), c.paths, 0
+	for _, g := range c.groups {
+		start := len(out)
+		if w.old {
+			out = append(out, c.data[from:g.end]...)
+		} else {
+			out = codec.AppendBytes(out, c.data[from:g.end])
+			for _, at := range paths[:len(g.Paths)] {
+				out = at.take(out, c.counts[at.from:at.to])
+			}
+			paths = paths[len(g.Paths):]
+		}
+		from = g.end
+		w.list(g, out[start:])
+	}
+	w.chunks = append(w.chunks, out)
+}
+
+// list adds a group to the catalog.
+func (w *guideWriter) list(g packedGroup, stored []byte) {
+	for _, v := range [...]int64{g.Window - w.window, g.oldest - g.Window, g.newest - g.Window} {
 		w.headings = binary.AppendVarint(w.headings, v)
 	}
+	entry := stitch.Entry(w.rows[g.Paths[0].Row].Op, w.old)
 	w.headings = binary.LittleEndian.AppendUint32(binary.AppendUvarint(w.headings, uint64(g.Pieces)), entry)
-	w.headings = reference(append(w.headings, bit(g.Fragment)), g.packed)
+	w.headings = reference(append(w.headings, bit(g.Fragment)), stored)
 	for _, p := range g.Paths {
-		l := w.byService[owners[p.Row]]
+		service := w.facts[p.Row].service
+		l := w.byService[service]
 		if l == nil {
 			l = new(groupList)
-			w.byService[owners[p.Row]] = l
-			w.services = append(w.services, owners[p.Row])
+			w.byService[service], w.services = l, append(w.services, service)
 		}
-		if l.steps == nil || l.last != len(w.groups) {
-			l.steps = binary.AppendUvarint(l.steps, uint64(len(w.groups)-l.last))
-			l.last = len(w.groups)
+		if l.steps == nil || l.last != w.groups {
+			l.steps, l.last = binary.AppendUvarint(l.steps, uint64(w.groups-l.last)), w.groups
 		}
 	}
-	w.groups = append(w.groups, g.packed)
-	w.window = g.Window
+	w.groups, w.window = w.groups+1, g.Window
 }
 
 // pageEnds is about how many ends a page holds.
@@ -65,12 +122,12 @@ func (w *guideWriter) finish(links *stitch.Links, profiles []quickProfiles, last
 	for _, blob := range last {
 		index = put(index, &blobs, blob)
 	}
-	catalog := append(binary.AppendUvarint(nil, uint64(len(w.groups))), w.headings...)
+	catalog := append(binary.AppendUvarint(nil, uint64(w.groups)), w.headings...)
 	for _, s := range w.services {
-		catalog = codec.AppendBytes(binary.AppendUvarint(catalog, uint64(s.FirstRow)), w.byService[s].steps)
+		catalog = codec.AppendBytes(binary.AppendUvarint(catalog, uint64(s)), w.byService[s].steps)
 	}
 	index = put(index, &blobs, catalog)
-	return bytes.Join(append([][]byte{header(guideFormat, index), index, blobs}, w.groups...), nil)
+	return bytes.Join(append([][]byte{header(guideFormat, index), index, blobs}, w.chunks...), nil)
 }
 
 // shift removes and returns the elements at a list's start that are wanted.

@@ -141,9 +141,13 @@ func CountBands(counts []uint32, g *group.Group, c *group.Cell, layout *values.L
 type placer struct {
 	services map[*Service]*placed
 	rows     []placedRow
-	callers  []values.Caller
-	paths    []placedPath
-	counts   []uint32
+}
+
+// seats is how many spans some groups' paths have in each band.
+type seats struct {
+	paths   []placedPath
+	counts  []uint32
+	callers []values.Caller // scratch
 }
 
 type placed struct {
@@ -183,29 +187,25 @@ func newPlacer(g graph) (*placer, error) {
 	return p, nil
 }
 
-// append appends the places of a group's paths.
-func (p *placer) append(dst []byte, g *group.Group) []byte {
-	p.paths, p.counts = p.paths[:0], p.counts[:0]
-	p.callers = append(p.callers[:0], 0) // the top has none
+// count adds a group's paths to s. It changes nothing of p, so chunks can be counted side by side.
+func (p *placer) count(s *seats, g *group.Group) {
+	first := len(s.paths)
+	s.callers = append(s.callers[:0], 0) // the top has none
 	for _, path := range g.Paths {
 		row := &p.rows[path.Row]
-		at := placedPath{placed: row.placed, from: len(p.counts)}
-		at.class = at.ClassAmong(int(row.classes[path.Status]), int(row.classes[path.Status+1]), p.callers[path.Parent+1])
-		p.callers = append(p.callers, row.caller)
-		p.counts = append(p.counts, make([]uint32, max(at.Bands(at.class), 1))...)
-		at.to = len(p.counts)
-		p.paths = append(p.paths, at)
+		at := placedPath{placed: row.placed, from: len(s.counts)}
+		at.class = at.ClassAmong(int(row.classes[path.Status]), int(row.classes[path.Status+1]), s.callers[path.Parent+1])
+		s.callers = append(s.callers, row.caller)
+		s.counts = append(s.counts, make([]uint32, max(at.Bands(at.class), 1))...)
+		at.to = len(s.counts)
+		s.paths = append(s.paths, at)
 	}
 	for _, b := range g.Blocks {
 		for i := range b.Cells {
-			at := &p.paths[b.Cells[i].Path]
-			CountBands(p.counts[at.from:at.to], g, &b.Cells[i], at.Layout, at.class)
+			at := &s.paths[first+int(b.Cells[i].Path)]
+			CountBands(s.counts[at.from:at.to], g, &b.Cells[i], at.Layout, at.class)
 		}
 	}
-	for _, at := range p.paths {
-		dst = at.take(dst, p.counts[at.from:at.to])
-	}
-	return dst
 }
 
 // take takes ordinals for a path's spans, and appends 0 if they need none, the first plus 2 if

@@ -39,16 +39,6 @@ func deckOf(e model.End) uint64 {
 	return stitch.Mix(stitch.Mix(e.Row.Hash+uint64(e.Status)) + uint64(e.Window.UnixMilli()))
 }
 
-func (g *graph) decks() decks {
-	all := decks{}
-	for end, s := range g.senders {
-		if s.open != nil {
-			all[deckOf(end)] = &deck{target: s.target, durations: s.open}
-		}
-	}
-	return all
-}
-
 // deal returns the next duration. Steps of about the golden ratio spread any number of them evenly, and come to each once.
 func (d *deck) deal() uint16 {
 	if d.ends == nil {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"tracefold/internal/base/codec"
 	"tracefold/internal/model"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
@@ -61,13 +62,15 @@ type call struct {
 }
 
 // calls is rows in the making.
-type calls map[call]*Value
+type calls map[call]*pile
 
 func (cs calls) add(c call, v *Value) {
-	if cs[c] == nil {
-		cs[c] = new(Value)
+	p := cs[c]
+	if p == nil {
+		p = new(pile)
+		cs[c] = p
 	}
-	cs[c].Add(v)
+	p.add(v)
 }
 
 // addOpen adds open calls, which v has as their callers saw them.
@@ -82,65 +85,101 @@ func (cs calls) addOpen(c call, v Value, callerSide bool) {
 	cs.add(c, &v)
 }
 
-func (cs calls) write(w *writer) {
-	for _, c := range slices.SortedFunc(maps.Keys(cs), func(a, b call) int {
-		return cmp.Or(cmp.Compare(a.window, b.window), a.from.compare(b.from), a.to.compare(b.to), cmp.Compare(a.more, b.more), cmp.Compare(a.marks, b.marks))
-	}) {
-		k := Key{Name: c.to.name, Dimensions: c.more, Kind: c.to.kind, Marks: c.marks | c.from.unknown | c.to.unknown}
+// callRow is a row of Calls and of Callers, with its value encoded.
+type callRow struct {
+	caller string
+	window time.Time
+	Key
+	value []byte
+}
+
+// rows returns the calls in order.
+func (cs calls) rows(scratch *scratch) []callRow {
+	rows := make([]callRow, 0, len(cs))
+	order := slices.AppendSeq(make([]call, 0, len(cs)), maps.Keys(cs))
+	slices.SortFunc(order, func(a, b call) int {
+		if order := cmp.Or(cmp.Compare(a.window, b.window), a.from.compare(b.from), a.to.compare(b.to)); order != 0 {
+			return order
+		}
+		return cmp.Or(cmp.Compare(a.more, b.more), cmp.Compare(a.marks, b.marks))
+	})
+	for _, c := range order {
+		k := Key{Name: c.to.name, Kind: c.to.kind, Marks: c.marks | c.from.unknown | c.to.unknown}
 		if c.from.kind == ToTopic {
 			k.Kind = FromTopic
 		}
-		for key, value := range c.from.where.All() {
-			k.Dimensions = k.Dimensions.With(AtCaller+key, value)
-		}
-		for key, value := range c.to.where.All() {
-			k.Dimensions = k.Dimensions.With(AtCallee+key, value)
-		}
-		w.addCall(c.from.name, time.UnixMilli(c.window), k, cs[c])
+		k.Dimensions = scratch.callDimensions(c)
+		scratch.value = appendValue(scratch.value[:0], cs[c].sum(scratch))
+		rows = append(rows, callRow{c.from.name, time.UnixMilli(c.window), k, slices.Clone(scratch.value)})
 	}
+	return rows
 }
 
-func (w *writer) addCall(caller string, window time.Time, k Key, v *Value) {
-	w.add(Calls, caller, window, k, v)
-	callee := k.Name
-	k.Name = caller
-	w.add(Callers, callee, window, k, v)
+func (s *scratch) callDimensions(c call) Dimensions {
+	key := [...]Dimensions{c.more, c.from.where, c.to.where}
+	if key != s.lastEnds {
+		s.lastEnds, s.lastCall = key, c.more
+		for key, value := range c.from.where.All() {
+			s.lastCall = s.lastCall.With(AtCaller+key, value)
+		}
+		for key, value := range c.to.where.All() {
+			s.lastCall = s.lastCall.With(AtCallee+key, value)
+		}
+	}
+	return s.lastCall
+}
+
+func (w *writer) addCall(r callRow) {
+	rows, callee := w.rowsOf(r.caller), w.rowsOf(r.Name)
+	rows[Calls] = codec.AppendBytes(appendKey(rows[Calls], r.window.Sub(w.base), r.Key), r.value)
+	r.Name = r.caller
+	callee[Callers] = codec.AppendBytes(appendKey(callee[Callers], r.window.Sub(w.base), r.Key), r.value)
 }
 
 func (n node) compare(other node) int {
-	if n == other {
-		return 0
+	if order := strings.Compare(n.name, other.name); order != 0 {
+		return order
 	}
-	return cmp.Or(cmp.Compare(n.name, other.name), cmp.Compare(n.kind, other.kind), cmp.Compare(n.where, other.where), cmp.Compare(n.unknown, other.unknown))
+	return cmp.Or(cmp.Compare(n.kind, other.kind), cmp.Compare(n.where, other.where), cmp.Compare(n.unknown, other.unknown))
 }
 
-// graph turns a model's edges into calls. One goroutine may add sums while another adds edges.
+// graph turns the edges from one service into calls.
 //
 // A call is counted from its callee's span. An open call has none in its piece, so it is counted from
 // its caller's, for the callee that it most likely meant. If Joins finds the real one, it withdraws that.
 type graph struct {
-	senders   map[model.End]*sender
-	coarsened map[*span.Row]float64 // the bound on percentiles
-	services  map[string]bool
-	consumes  map[[2]string]bool // a service has consumer spans of a topic
-
+	services map[string]bool          // of the whole model
 	oldPeers map[*span.Row]*span.Pair // nil for a model with dimensions
 
-	calls   calls
-	nodes   map[*span.Row]node
-	callees map[model.End]map[node]uint64 // of each sender; the zero node has the open calls
+	coarsened map[*span.Row]float64 // the bound on percentiles
+	consumes  map[string]bool       // the topics of which it has consumer spans
+	senders   []sender
+	senderOf  map[model.End]int
+	calls     calls
+	rows      map[*span.Row]*rowNode
 	// meant is the one service that answers a way of calling, or the zero node if several do.
 	meant map[way]node
 }
 
+// rowNode is what a call says of a row.
+type rowNode struct {
+	node
+	sampling Dimensions
+}
+
 // sender is the client or producer spans of one row, status and window.
 type sender struct {
+	model.End
 	count     uint64
 	durations hist.Histogram
 	error     float64
+	callees   []callee
+}
 
-	target node           // of the open calls, if any
-	open   hist.Histogram // their share of the durations
+// callee is a node that answered so many of a sender's calls. The zero node has the open ones.
+type callee struct {
+	*node
+	count uint64
 }
 
 // way is how a service calls another. An empty operation stands for any.
@@ -151,52 +190,63 @@ type way struct {
 
 func newGraph() *graph {
 	return &graph{
-		senders: map[model.End]*sender{}, coarsened: map[*span.Row]float64{},
-		services: map[string]bool{}, consumes: map[[2]string]bool{}, meant: map[way]node{},
-		calls: calls{}, nodes: map[*span.Row]node{nil: {}}, callees: map[model.End]map[node]uint64{},
+		coarsened: map[*span.Row]float64{}, consumes: map[string]bool{}, senderOf: map[model.End]int{},
+		calls: calls{}, rows: map[*span.Row]*rowNode{}, meant: map[way]node{},
 	}
 }
 
+// next makes g ready for another service. It keeps coarsened.
+func (g *graph) next() {
+	g.senders = g.senders[:0]
+	clear(g.consumes)
+	clear(g.senderOf)
+	clear(g.calls)
+	clear(g.rows)
+	clear(g.meant)
+}
+
 func (g *graph) addSum(s *model.Sum) {
-	g.services[s.Op.Service] = true
 	if s.Op.Kind == span.KindConsumer {
-		g.consumes[[2]string{s.Op.Service, s.Row.Value(span.DimTopic)}] = true
+		g.consumes[s.Row.Value(span.DimTopic)] = true
 	}
 	if s.CallsCoarsened {
 		g.coarsened[s.Row] = max(g.coarsened[s.Row], s.Error)
 	}
 	if s.Op.Kind.Calls() {
-		g.senders[model.End{Row: s.Row, Status: s.Status, Window: s.Window}] = &sender{count: s.Count, durations: s.Durations, error: s.Error}
+		end := model.End{Row: s.Row, Status: s.Status, Window: s.Window}
+		g.senderOf[end], g.senders = len(g.senders), append(g.senders, sender{End: end, count: s.Count, durations: s.Durations, error: s.Error})
 	}
 }
 
+// addEdge adds an edge, once all sums are in.
 func (g *graph) addEdge(e model.Edge) {
-	from, to := g.node(e.From.Row), g.node(e.To.Row)
+	from, to := g.node(e.From.Row).node, g.node(e.To.Row)
 	if e.From.Row == nil {
 		from = node{name: e.To.Row.Value(span.DimTopic), kind: ToTopic}
-	} else if e.From.Row.Op.Kind.Calls() {
-		callees := g.callees[e.From]
-		if callees == nil {
-			callees = map[node]uint64{}
-			g.callees[e.From] = callees
-		}
-		if callees[to] += e.Count; e.To.Row != nil && callees[to] == e.Count {
-			g.learn(e.From.Row, from, to)
+	} else if i, ok := g.senderOf[e.From]; ok {
+		s := &g.senders[i]
+		// Edges come in order of row, so those to one node mostly come together.
+		if n := len(s.callees); n > 0 && *s.callees[n-1].node == to.node {
+			s.callees[n-1].count += e.Count
+		} else if s.callees = append(s.callees, callee{&to.node, e.Count}); e.To.Row != nil {
+			g.learn(e.From.Row, from, to.node)
 		}
 	}
 	if from.name != "" && e.To.Row != nil {
 		marks := failure(callFailed(e.From), e.To.Status == span.StatusError)
-		v := valueOf(e.To.Row, e.Count, e.To.Status == span.StatusError || marks != 0)
+		v := valueOf(to.sampling, e.Count, e.To.Status == span.StatusError || marks != 0)
 		v.Durations, v.Error, v.Coarsened = e.Durations, e.Error, e.Coarsened
-		g.calls.add(call{e.To.Window.UnixMilli(), from, to, dimensionsOf(e.To.Row, span.DimSampling), marks}, &v)
+		g.calls.add(call{e.To.Window.UnixMilli(), from, to.node, to.sampling, marks}, &v)
 	}
 }
 
-func (g *graph) node(row *span.Row) node {
-	n, ok := g.nodes[row]
-	if !ok {
-		n = nodeOf(row)
-		g.nodes[row] = n
+func (g *graph) node(row *span.Row) *rowNode {
+	n := g.rows[row]
+	if n == nil {
+		if n = new(rowNode); row != nil {
+			*n = rowNode{nodeOf(row), dimensionsOf(row, span.DimSampling)}
+		}
+		g.rows[row] = n
 	}
 	return n
 }
@@ -220,12 +270,13 @@ func failure(caller, callee bool) Marks {
 	return 0
 }
 
-// count adds the callers' spans, once all sums and edges are in, and returns all calls.
-func (g *graph) count() calls {
-	for end, s := range g.senders {
-		g.countSender(end, g.node(end.Row), s)
+// count adds the callers' spans, once all sums and edges are in. It adds to open a deck for each sender with open calls.
+func (g *graph) count(open decks) {
+	for i := range g.senders {
+		if d := g.countSender(&g.senders[i]); d != nil {
+			open[deckOf(g.senders[i].End)] = d
+		}
 	}
-	return g.calls
 }
 
 // peer returns a row's value of a dimension that names what it calls.
@@ -287,10 +338,12 @@ func (g *graph) target(row *span.Row, caller node) node {
 
 // countSender adds a row's calls as it saw them. A model does not keep which of a row's
 // durations belong to which callee, so several share them in proportion.
-func (g *graph) countSender(end model.End, from node, s *sender) {
-	cs, c := g.calls, call{window: end.Window.UnixMilli(), from: from, more: dimensionsOf(end.Row, span.DimSampling)}
+func (g *graph) countSender(s *sender) (open *deck) {
+	end, own := s.End, g.node(s.Row)
+	from := own.node
+	cs, c := g.calls, call{window: end.Window.UnixMilli(), from: from, more: own.sampling}
 	value := func(count uint64, durations hist.Histogram) *Value {
-		v := valueOf(end.Row, count, callFailed(end))
+		v := valueOf(own.sampling, count, callFailed(end))
 		v.Durations, v.Error = durations, s.error
 		return g.flag(&v, end.Row)
 	}
@@ -298,35 +351,53 @@ func (g *graph) countSender(end model.End, from node, s *sender) {
 		c.to = node{name: g.peer(end.Row, span.DimTopic), kind: ToTopic}
 	}
 	switch does := end.Row.Value(span.DimMessaging); {
-	case does == "receive" && !g.consumes[[2]string{from.name, c.to.name}]:
+	case does == "receive" && !g.consumes[c.to.name]:
 		cs.add(call{c.window, c.to, from, c.more, 0}, value(s.count, s.durations))
-		return
+		return nil
 	case does == "receive", does == "settle":
-		return
+		return nil
 	case c.to.name != "":
 		cs.add(c, value(s.count, s.durations))
-		return
+		return nil
 	}
-	callees := g.callees[end]
-	var answers uint64 // more than the spans if one has several children
-	for _, n := range callees {
-		answers += n
-	}
-	open, rest, left := callees[node{}], slices.Clone(s.durations), s.count
-	for _, to := range slices.SortedFunc(maps.Keys(callees), node.compare) { // the open calls first
-		n := min(callees[to], left)
-		if to.name != "" && answers > s.count {
-			n = min((callees[to]*(s.count-open)+answers-open-1)/(answers-open), left)
+	callees := s.callees[:0] // the open calls first
+	slices.SortFunc(s.callees, func(a, b callee) int { return a.compare(*b.node) })
+	var answers, unanswered uint64 // the first is more than the spans if one has several children
+	for _, to := range s.callees {
+		if answers += to.count; to.name == "" {
+			unanswered += to.count
 		}
-		share := evenShare(rest, n, left)
-		rest, left = without(rest, share), left-n
-		if to.name != "" {
-			cs.add(call{c.window, from, to, c.more, CallerSide}, value(n, share))
-		} else if s.open, s.target = share, g.target(end.Row, from); s.target.name != "" {
-			c.to = s.target
+		if n := len(callees); n > 0 && *callees[n-1].node == *to.node {
+			callees[n-1].count += to.count
+		} else {
+			callees = append(callees, to)
+		}
+	}
+	rest, left := s.durations, s.count
+	for _, to := range callees {
+		n := min(to.count, left)
+		if to.name != "" && answers > s.count {
+			n = min((to.count*(s.count-unanswered)+answers-unanswered-1)/(answers-unanswered), left)
+		}
+		share := rest
+		if n == left {
+			rest = nil
+		} else {
+			share = evenShare(rest, n, left)
+			rest = without(slices.Clone(rest), share)
+		}
+		if left -= n; to.name != "" {
+			cs.add(call{c.window, from, *to.node, c.more, CallerSide}, value(n, share))
+			continue
+		}
+		if c.to = g.target(end.Row, from); c.to.name != "" {
 			cs.addOpen(c, *value(n, share), true)
 		}
+		if len(share) > 0 {
+			open = &deck{target: c.to, durations: slices.Clone(share)}
+		}
 	}
+	return open
 }
 
 // evenShare returns n of the durations in h, which has so many in all, at even ranks.

@@ -83,7 +83,9 @@ func (j *Joins) Finish(start time.Time) (File, []time.Time, error) {
 	for c := range j.calls {
 		windows[c.window] = time.UnixMilli(c.window).UTC()
 	}
-	j.calls.write(w)
+	for _, r := range j.calls.rows(new(scratch)) {
+		w.addCall(r)
+	}
 	if f := j.earlier; f.Data != nil {
 		x, err := f.index()
 		for i := 0; err == nil && i < x.Len(); i++ {
@@ -91,7 +93,7 @@ func (j *Joins) Finish(start time.Time) (File, []time.Time, error) {
 			if rows, err = Unpack(f.Data[x.Offset(Calls, i):x.Offset(Calls, i+1)]); err == nil {
 				err = x.Scan(rows, new(Row), func(time.Time) bool { return true }, func(r *Row) {
 					windows[r.Window.UnixMilli()] = r.Window
-					w.addCall(x.Service(i), r.Window, r.Key(), r.Value(true))
+					w.addCall(callRow{x.Service(i), r.Window, r.Key(), appendValue(nil, r.Value(true))})
 				})
 			}
 		}

@@ -142,9 +142,17 @@ const (
 const errorUnit = 1e6
 
 func appendRow(dst []byte, window time.Duration, k Key, v *Value) []byte {
+	var scratch [2048]byte
+	return codec.AppendBytes(appendKey(dst, window, k), appendValue(scratch[:0], v))
+}
+
+func appendKey(dst []byte, window time.Duration, k Key) []byte {
 	dst = binary.AppendVarint(dst, window.Milliseconds())
 	dst = append(codec.AppendBytes(dst, k.Name), byte(k.Kind), byte(k.Status), byte(k.Marks))
-	dst = codec.AppendBytes(dst, string(k.Dimensions))
+	return codec.AppendBytes(dst, string(k.Dimensions))
+}
+
+func appendValue(dst []byte, v *Value) []byte {
 	var flags byte
 	if v.Coarsened {
 		flags |= flagCoarsened
@@ -155,11 +163,8 @@ func appendRow(dst []byte, window time.Duration, k Key, v *Value) []byte {
 	if v.Sampled {
 		flags |= flagSampled
 	}
-	var scratch [1024]byte
-	value := binary.AppendUvarint(append(scratch[:0], flags), v.Count)
-	value = binary.AppendUvarint(value, v.Errors)
-	value = binary.AppendUvarint(value, uint64(math.Round(v.Error*errorUnit)))
-	return codec.AppendBytes(dst, v.Durations.Append(value))
+	dst = binary.AppendUvarint(binary.AppendUvarint(append(dst, flags), v.Count), v.Errors)
+	return v.Durations.Append(binary.AppendUvarint(dst, uint64(math.Round(v.Error*errorUnit))))
 }
 
 // Row is a row as Scan finds it. It is valid until the callback returns.

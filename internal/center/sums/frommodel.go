@@ -1,0 +1,239 @@
+package sums
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tracefold/internal/base/background"
+	"tracefold/internal/base/reuse"
+	"tracefold/internal/model"
+	"tracefold/internal/model/hist"
+	"tracefold/internal/span"
+)
+
+// FromModel makes the sums of the model of the window at start, and in the same pass its guide.
+// Each service is added up by itself, so its tables stay in a cache and all cores can work.
+func FromModel(m *model.Model, start time.Time) (f File, guide []byte, err error) {
+	oldPeers, err := m.OldPeers()
+	if err != nil {
+		return File{}, nil, err
+	}
+	tally, err := m.Tally()
+	if err != nil {
+		return File{}, nil, err
+	}
+	err = background.All(func() (err error) { guide, err = tally.Guide(); return err }, func() error {
+		w := newWriter(start)
+		for _, held := range m.Summary().Windows {
+			for _, c := range held.Coarsened {
+				for _, what := range c.GaveUp {
+					w.add(GaveUp, c.Service, held.Start, Key{Name: what}, &Value{Error: c.Error, Coarsened: true})
+				}
+			}
+		}
+		f = w.addTally(tally, oldPeers)
+		return nil
+	})
+	return f, guide, err
+}
+
+// addTally adds a model's spans and calls, and finishes the file.
+func (w *writer) addTally(tally *model.Tally, oldPeers map[*span.Row]*span.Pair) File {
+	names := map[string]bool{}
+	blocks, rows := make([]*[tables][]byte, len(tally.Services)), make([][]callRow, len(tally.Services))
+	for i, s := range tally.Services {
+		names[s.Name], blocks[i] = true, w.rowsOf(s.Name)
+	}
+	workers := make([]*serviceAdder, background.Cores())
+	_ = background.Each(len(tally.Services), func(worker, i int) error {
+		if workers[worker] == nil {
+			workers[worker] = newServiceAdder(tally, w.base)
+			workers[worker].services, workers[worker].oldPeers = names, oldPeers
+		}
+		rows[i] = workers[worker].add(tally.Services[i], blocks[i])
+		return nil
+	})
+	for _, t := range spanTables {
+		w.packed[t] = true
+	}
+	g, open := newGraph(), decks{}
+	for _, a := range workers {
+		if a != nil {
+			maps.Copy(w.dimensions, a.dimensions)
+			maps.Copy(g.coarsened, a.coarsened)
+			maps.Copy(open, a.open)
+		}
+	}
+	var encodedDecks, callees, callers []byte
+	_ = background.All(func() error {
+		all := slices.Concat(rows...)
+		slices.SortStableFunc(all, func(a, b callRow) int { return a.window.Compare(b.window) })
+		for _, r := range all {
+			w.addCall(r)
+		}
+		return nil
+	}, func() error {
+		callees = g.encodeCallees(tally.Ends.Callees)
+		return nil
+	}, func() error {
+		callers = g.encodeCallers(tally.Ends.Callers, open)
+		encodedDecks = open.encode()
+		return nil
+	})
+	f := w.finish(encodedDecks, callees, callers)
+	f.Decks, f.Callees, f.Callers = int64(len(encodedDecks)), int64(len(callees)), int64(len(callers))
+	return f
+}
+
+// spanTables is the tables that a service's own spans fill.
+var spanTables = [...]Table{Rows, Operations, Totals, Brief}
+
+// serviceAdder adds up one service after another.
+type serviceAdder struct {
+	*graph
+	adder      model.Adder
+	base       time.Time
+	dimensions map[string]bool // see Index
+	open       decks
+
+	// Of the service and window at hand.
+	window time.Time
+	rows   [tables][]byte
+	groups [tables]group
+	scratch
+}
+
+func newServiceAdder(tally *model.Tally, base time.Time) *serviceAdder {
+	return &serviceAdder{graph: newGraph(), adder: model.Adder{Tally: tally}, base: base, dimensions: map[string]bool{}, open: decks{}}
+}
+
+// add sets a service's blocks of the spanTables, and returns its calls.
+func (a *serviceAdder) add(s *model.Service, blocks *[tables][]byte) []callRow {
+	a.next()
+	a.adder.Add(s, func(s model.Sum) { a.addSpans(&s); a.addSum(&s) }, a.addEdge)
+	a.flush()
+	for _, t := range spanTables {
+		blocks[t], a.rows[t] = blockOf(t, a.rows[t]), a.rows[t][:0]
+	}
+	a.count(a.open)
+	return a.calls.rows(&a.scratch)
+}
+
+func (a *serviceAdder) addSpans(s *model.Sum) {
+	if !s.Window.Equal(a.window) {
+		a.flush()
+		a.window = s.Window
+	}
+	k := Key{Name: s.Op.Name, Dimensions: dimensionsOf(s.Row, span.DimSampling), Kind: s.Op.Kind, Status: s.Status}
+	v := valueOf(k.Dimensions, s.Count, s.Status == span.StatusError)
+	v.Durations, v.Error, v.Coarsened, v.MayBeLow = s.Durations, s.Error, s.Coarsened, s.MayBeLow
+	if s.Nested {
+		k.Marks = Nested
+	}
+	brief := Key{Dimensions: k.Dimensions, Kind: k.Brief()}
+	if k.Served() && refused(s.Row) {
+		brief.Marks = Refused
+	}
+	for _, p := range s.Row.Dimensions {
+		if !slices.Contains(DefaultDimensions, p.Key) {
+			a.dimensions[p.Key] = true
+		}
+	}
+	whole := Key{k.Name, dimensionsOf(s.Row), k.Kind, k.Status, k.Marks | brief.Marks | unknown(s.Row)}
+	a.rows[Rows] = appendRow(a.rows[Rows], a.window.Sub(a.base), whole, &v)
+	a.groups[Operations].add(k, &v)
+	k.Name, v.MayBeLow = "", false // folding keeps a service's totals exact
+	a.groups[Totals].add(k, &v)
+	a.groups[Brief].add(brief, &v)
+}
+
+// flush writes the window's groups, and empties them.
+func (a *serviceAdder) flush() {
+	for _, t := range spanTables {
+		g := &a.groups[t]
+		slices.SortFunc(g.piles, func(x, y keyedPile) int { return compareKeys(x.Key, y.Key) })
+		for i := range g.piles {
+			a.rows[t] = appendRow(a.rows[t], a.window.Sub(a.base), g.piles[i].Key, g.piles[i].sum(&a.scratch))
+		}
+		g.piles = g.piles[:0]
+		clear(g.places)
+	}
+}
+
+func unknown(row *span.Row) Marks {
+	if row.Unknown {
+		return Unknown
+	}
+	return 0
+}
+
+// valueOf returns so many spans of a sampling threshold, without their durations.
+func valueOf(sampling Dimensions, count uint64, failed bool) Value {
+	v := Value{Count: count, Sampled: sampling != "" && sampling.Weight() > 1}
+	if failed {
+		v.Errors = count
+	}
+	return v
+}
+
+// group adds up the values of one table, service and window.
+type group struct {
+	piles  []keyedPile
+	places map[Key]int
+}
+
+type keyedPile struct {
+	Key
+	pile
+}
+
+func (g *group) add(k Key, v *Value) {
+	at, ok := g.places[k]
+	if !ok {
+		if at = len(g.piles); g.places == nil {
+			g.places = map[Key]int{}
+		}
+		g.places[k], g.piles = at, reuse.Resize(g.piles, at+1)
+		g.piles[at] = keyedPile{k, pile{parts: g.piles[at].parts[:0]}}
+	}
+	g.piles[at].add(v)
+}
+
+// pile is some values. Their histograms wait, to be added up all at once.
+type pile struct {
+	value Value
+	parts []hist.Histogram
+}
+
+// add keeps v's histogram.
+func (p *pile) add(v *Value) {
+	rest := *v
+	if rest.Durations = nil; len(v.Durations) > 0 {
+		p.parts = append(p.parts, v.Durations)
+	}
+	p.value.Add(&rest)
+}
+
+// scratch is memory for writing rows.
+type scratch struct {
+	dense     hist.Dense
+	durations hist.Histogram
+	value     []byte
+	lastEnds  [3]Dimensions // of which callDimensions made lastCall
+	lastCall  Dimensions
+}
+
+// sum returns the pile's sum, which is valid until s is used again.
+func (p *pile) sum(s *scratch) *Value {
+	if len(p.parts) == 1 {
+		p.value.Durations = p.parts[0]
+		return &p.value
+	}
+	for _, h := range p.parts {
+		s.dense.Add(h)
+	}
+	s.durations = s.dense.Take(s.durations)
+	p.value.Durations = s.durations
+	return &p.value
+}

@@ -1,0 +1,196 @@
+package model
+
+import (
+	"cmp"
+	"slices"
+
+	"tracefold/internal/base/reuse"
+	"tracefold/internal/model/flat"
+	"tracefold/internal/model/hist"
+	"tracefold/internal/span"
+)
+
+// A note is some spans that count in a Sum, an Edge or both: mostly those of one path of a group.
+// Nothing is looked up while groups are decoded. Their notes are sorted by row afterwards, and added up a service at a time.
+type note struct {
+	own, caller flat.Key // either is noRow if its edge lacks that end
+	count       uint64
+	from, to    uint32 // in its noteLog's bins
+	scale       uint8
+	inSum       bool
+	nested      bool
+	inEdge      bool
+}
+
+// noteLog is the notes of a chunk, or of the flat cells.
+type noteLog struct {
+	notes []note
+	bins  []uint32 // a bucket of a Histogram, above countBits of its count. If those are 0, the count follows.
+}
+
+const countBits = 19
+
+func appendBin(bins []uint32, index uint16, count uint32) []uint32 {
+	if count-1 < 1<<countBits-1 {
+		return append(bins, uint32(index)<<countBits|count)
+	}
+	return append(bins, uint32(index)<<countBits, count)
+}
+
+// noRow is the missing end of an edge.
+var noRow = flat.Key{Row: 1<<32 - 1}
+
+// edgeRow is the row under which a note's edge is listed: that of its caller, if it has one.
+func (n *note) edgeRow() uint32 {
+	if n.caller == noRow {
+		return n.own.Row
+	}
+	return n.caller.Row
+}
+
+// noter adds groups to a log.
+type noter struct {
+	graph
+	noteLog
+	byPath [][]uint32
+}
+
+func (w *noter) add(u *unpacked, open []bool) {
+	w.byPath = reuse.Resize(w.byPath, len(u.Paths))
+	first := len(w.notes)
+	for i, p := range u.Paths {
+		n := note{own: u.key(i), caller: noRow, scale: u.Habits[i].Scale, inSum: true, nested: w.nested(u.Paths, i)}
+		if p.Parent >= 0 && w.crosses(u.Paths[p.Parent].Row, p.Row) {
+			n.caller, n.inEdge = u.key(int(p.Parent)), true
+		} else {
+			n.inEdge = w.facts[p.Row].kind == span.KindConsumer && (i > 0 || !u.Fragment) && !n.nested
+		}
+		w.notes, w.byPath[i] = append(w.notes, n), w.byPath[i][:0]
+	}
+	notes := w.notes[first:]
+	for _, b := range u.Blocks {
+		for i := range b.Cells {
+			c := &b.Cells[i]
+			grid, bins := u.Grid(c.Path), w.byPath[c.Path]
+			for _, bin := range c.Bins {
+				bins = appendBin(bins, grid.Index(bin.Bucket), bin.Count)
+			}
+			w.byPath[c.Path] = bins
+			notes[c.Path].count += uint64(c.Count)
+		}
+	}
+	for i, bins := range w.byPath {
+		w.bins = append(w.bins, bins...)
+		notes[i].from, notes[i].to = uint32(len(w.bins)-len(bins)), uint32(len(w.bins))
+	}
+	w.addOpen(u, open)
+}
+
+func (w *noter) addOpen(u *unpacked, open []bool) {
+	if !slices.Contains(open, true) {
+		return
+	}
+	calls := make([]uint64, len(u.Paths))
+	for i, uses := range u.Uses() {
+		calls[u.Shapes[i].Path] += uses * uint64(bit(open[i]))
+	}
+	for path, n := range calls {
+		if n > 0 {
+			w.notes = append(w.notes, note{own: noRow, caller: u.key(path), count: n, scale: hist.FineScale, inEdge: true})
+		}
+	}
+}
+
+// noteFlat returns the notes of the spans whose trees were given up. Their edges have no durations.
+func (g graph) noteFlat(cells *flat.Table) (l noteLog) {
+	edge := func(caller, own flat.Key, count uint64, grid hist.Grid) {
+		l.notes = append(l.notes, note{own: own, caller: caller, count: count, scale: uint8(grid.Scale), inEdge: true})
+	}
+	taken := make([]uint64, len(cells.Cells))
+	for call, n := range cells.Calls {
+		parent, child := &cells.Cells[call.Parent], &cells.Cells[call.Child]
+		if g.crosses(parent.Row, child.Row) {
+			edge(parent.Key, child.Key, n, child.Grid)
+		}
+		if g.takes(parent.Row, child.Row) {
+			taken[call.Parent] += n
+		}
+	}
+	for i, c := range cells.Cells {
+		from, n := len(l.bins), c.Durations.Count()
+		for _, b := range c.Durations {
+			l.bins = appendBin(l.bins, c.Grid.Index(b.Index), uint32(b.Count))
+		}
+		l.notes = append(l.notes, note{own: c.Key, count: n, from: uint32(from), to: uint32(len(l.bins)), scale: uint8(c.Grid.Scale), inSum: true})
+		if kind := g.facts[c.Row].kind; kind.Calls() && n > taken[i] {
+			edge(c.Key, noRow, n-taken[i], c.Grid)
+		} else if kind == span.KindConsumer && c.Roots > 0 {
+			edge(noRow, c.Key, c.Roots, c.Grid)
+		}
+	}
+	return l
+}
+
+// noteIndex lists some of the notes of all logs by row.
+type noteIndex struct {
+	logs   []noteLog
+	starts []uint32 // by row, in places; and their end
+	places []notePlace
+}
+
+type notePlace struct{ log, note uint32 }
+
+// indexNotes lists each note under the row that rowOf gives, if it gives one.
+func indexNotes(logs []noteLog, rows int, rowOf func(*note) (uint32, bool)) noteIndex {
+	x := noteIndex{logs: logs, starts: make([]uint32, rows+2)}
+	each := func(fn func(row uint32, at notePlace)) {
+		for l, log := range logs {
+			for i := range log.notes {
+				if row, ok := rowOf(&log.notes[i]); ok {
+					fn(row, notePlace{uint32(l), uint32(i)})
+				}
+			}
+		}
+	}
+	each(func(row uint32, _ notePlace) { x.starts[row+2]++ })
+	for row := range rows {
+		x.starts[row+2] += x.starts[row+1]
+	}
+	x.places = make([]notePlace, x.starts[rows+1])
+	each(func(row uint32, at notePlace) { x.places[x.starts[row+1]] = at; x.starts[row+1]++ })
+	return x
+}
+
+// found is a note with its bins.
+type found struct {
+	note
+	bins []uint32
+}
+
+// runs returns a service's notes, in the memory of buf, and appends to runs each stretch of them that compare equal.
+func (x *noteIndex) runs(s *Service, buf []found, runs [][]found, compare func(a, b found) int) ([]found, [][]found) {
+	first := x.starts[s.FirstRow]
+	buf = reuse.Resize(buf, int(x.starts[s.EndRow]-first))
+	for i, at := range x.places[first:x.starts[s.EndRow]] { // a loop of its own, so that the cache misses overlap
+		log := &x.logs[at.log]
+		n := &log.notes[at.note]
+		buf[i] = found{*n, log.bins[n.from:n.to]}
+	}
+	for row := s.FirstRow; row < s.EndRow; row++ {
+		notes := buf[x.starts[row]-first : x.starts[row+1]-first]
+		slices.SortFunc(notes, compare)
+		for from, to := 0, 1; to <= len(notes); to++ {
+			if to == len(notes) || compare(notes[from], notes[to]) != 0 {
+				runs, from = append(runs, notes[from:to]), to
+			}
+		}
+	}
+	return buf, runs
+}
+
+func compareKeys(a, b flat.Key) int {
+	if a.Window != b.Window {
+		return cmp.Compare(a.Window, b.Window)
+	}
+	return cmp.Compare(uint64(a.Row)<<8|uint64(a.Status), uint64(b.Row)<<8|uint64(b.Status))
+}
