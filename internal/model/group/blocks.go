@@ -2,6 +2,7 @@ package group
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -27,7 +28,9 @@ func (b *Builder) makeBlocks(g *Group, o Options) {
 	b.sort(b.members)
 	order := newRootOrder(g, b.members)
 	b.slots = reuse.Resize(b.slots, len(g.Paths))
-	clear(b.slots)
+	for p := range b.slots {
+		b.slots[p] = slot{parallel: g.Habits[p].Parallel}
+	}
 	for rest := b.members; len(rest) > 0; {
 		n := blockLength(rest, limit)
 		order.number(rest[:n])
@@ -41,12 +44,12 @@ func (b *Builder) makeBlocks(g *Group, o Options) {
 // among the region's slowest. Those, and any that are slow for their entry, are
 // also keyed by their culprit, so that a block does not mix different causes.
 func (b *Builder) findBands(slowest uint16) {
-	b.buckets = b.buckets[:0]
+	b.tops = b.tops[:0]
 	for i := 0; i < len(b.members); i += 1 + len(b.members)/256 {
-		b.buckets = append(b.buckets, b.members[i].top)
+		b.tops = append(b.tops, b.members[i].top)
 	}
-	slices.Sort(b.buckets)
-	slow := b.buckets[len(b.buckets)/2] + octave
+	slices.Sort(b.tops)
+	slow := b.tops[len(b.tops)/2] + octave
 	for i := range b.members {
 		m := &b.members[i]
 		bucket := m.top
@@ -156,39 +159,28 @@ func (b *Builder) sort(members []member) {
 type slot struct {
 	count      uint32
 	at         uint32  // where its next bucket goes
-	time, idle float32 // if its children may be parallel
+	time, idle float32 // if parallel
+	parallel   bool    // see Habit
 }
 
 func (b *Builder) count(g *Group, members []member) Block {
 	block := Block{Pieces: uint32(len(members)), Roots: room(&b.runs, len(members))}
-	b.touched = b.touched[:0]
+	slots, touched := b.slots, b.set.upTo(len(b.slots))
 	for m := range members {
 		block.Roots = appendRun(block.Roots, members[m].shape)
 		for _, p := range members[m].paths {
-			s := &b.slots[p]
-			if s.count++; s.count == 1 {
-				b.touched = append(b.touched, int32(p))
-			}
+			slots[p].count++
+			touched.add(p)
 		}
 	}
-	block.Roots = take(&b.runs, len(block.Roots))
-	slices.Sort(b.touched)
-	for _, p := range b.touched {
-		b.slots[p].at = block.Spans
-		block.Spans += b.slots[p].count
+	block.Roots, b.touched = take(&b.runs, len(block.Roots)), b.touched[:0]
+	for p := range touched.drain {
+		slots[p].at, b.touched = block.Spans, append(b.touched, int32(p))
+		block.Spans += slots[p].count
 	}
 	b.spans = reuse.Resize(b.spans, int(block.Spans))
 	for m := range members {
-		for i, p := range members[m].paths {
-			n := &members[m].Nodes[i]
-			b.spans[b.slots[p].at] = uint32(n.Bucket)<<bucketShift | uint32(n.Place())<<16 | uint32(n.Hidden())<<8 | uint32(n.Gap)
-			b.slots[p].at++
-			if g.Habits[p].Parallel {
-				time := durations[n.Bucket]
-				b.slots[p].time += time
-				b.slots[p].idle += max(time-wait(members[m].Nodes[i:]), 0)
-			}
-		}
+		b.gather(members[m].Nodes, members[m].paths)
 	}
 	block.Cells = take(&b.cells, len(b.touched))
 	for i, p := range b.touched {
@@ -199,9 +191,9 @@ func (b *Builder) count(g *Group, members []member) Block {
 		if g.HasIdle(&block.Cells[i]) {
 			block.Cells[i].Idle = levelOf(float64(s.idle / max(s.time, 1)))
 		}
-		*s = slot{}
+		*s = slot{parallel: s.parallel}
 		if g.Habits[p].Strays() {
-			block.Cells[i].Octaves = take(&b.octaves, len(countOctaves(room(&b.octaves, octaves), spans)))
+			block.Cells[i].Octaves = take(&b.octaves, len(b.countOctaves(room(&b.octaves, octaves), spans)))
 		}
 		if g.Habits[p].Hangs {
 			block.Cells[i].Past = b.countPast(&block.Cells[i], spans, bucketShift+hist.FineScale-g.Habits[p].Scale)
@@ -211,6 +203,24 @@ func (b *Builder) count(g *Group, members []member) Block {
 		}
 	}
 	return block
+}
+
+// gather puts each span of a piece with the others of its path.
+func (b *Builder) gather(nodes []tree.Node, paths []uint32) {
+	b.parallel = reuse.Resize(b.parallel, len(nodes))
+	slots, spans, parallel, found := b.slots, b.spans, b.parallel, 0
+	for i, p := range paths {
+		n, s := &nodes[i], &slots[p]
+		spans[s.at] = uint32(n.Bucket)<<bucketShift | uint32(n.Place())<<16 | uint32(n.Hidden())<<8 | uint32(n.Gap)
+		s.at++
+		parallel[found] = uint32(i)
+		found += boolInt(s.parallel)
+	}
+	for _, i := range parallel[:found] {
+		time, s := durations[nodes[i].Bucket], &slots[paths[i]]
+		s.time += time
+		s.idle += max(time-wait(nodes[i:]), 0)
+	}
 }
 
 // durations has the least duration of each fine bucket.
@@ -245,15 +255,16 @@ const bucketShift = 19 // in Builder.spans
 
 const octaves = hist.FineBuckets / octave
 
-func countOctaves(dst []Octave, spans []uint32) []Octave {
+type octaveSums struct {
+	places          [tree.Places]uint32
+	covered, hidden uint32
+}
+
+func (b *Builder) countOctaves(dst []Octave, spans []uint32) []Octave {
 	const shift = bucketShift + hist.FineScale
-	var all [octaves]struct {
-		places          [tree.Places]uint32
-		covered, hidden uint32
-	}
 	first, last := spans[0]>>shift, spans[0]>>shift
 	for _, v := range spans {
-		o, place := &all[v>>shift], tree.Place(v>>16&7)
+		o, place := &b.byOctave[v>>shift], tree.Place(v>>16&7)
 		o.hidden += v >> 8 & 255
 		o.places[place]++
 		if place == tree.Ahead || place == tree.Async {
@@ -262,8 +273,9 @@ func countOctaves(dst []Octave, spans []uint32) []Octave {
 		first = min(first, v>>shift)
 		last = max(last, v>>shift)
 	}
-	for _, o := range all[first : last+1] {
-		if o.places != [tree.Places]uint32{} {
+	all := b.byOctave[first : last+1]
+	for i := range all {
+		if o := &all[i]; o.places != [tree.Places]uint32{} {
 			mean := o.covered / max(o.places[tree.Ahead]+o.places[tree.Async], 1)
 			counted := Octave{Places: o.places, Covered: uint8((mean*Whole + 127) / 255)}
 			if counted.Movable() {
@@ -272,6 +284,7 @@ func countOctaves(dst []Octave, spans []uint32) []Octave {
 			dst = append(dst, counted)
 		}
 	}
+	clear(all)
 	return dst
 }
 
@@ -288,28 +301,23 @@ func (b *Builder) waits(spans []uint32) []Bin {
 
 // bin counts spans by their top bits, into the empty bins.
 func (b *Builder) bin(bins []Bin, spans []uint32, shift uint8) []Bin {
-	if len(spans) <= 12 {
-		slices.Sort(spans)
-		for _, v := range spans {
-			if n := len(bins); n == 0 || bins[n-1].Bucket != uint16(v>>shift) {
-				bins = append(bins, Bin{Bucket: uint16(v >> shift)})
-			}
-			bins[len(bins)-1].Count++
-		}
+	switch len(spans) {
+	case 0:
 		return bins
+	case 1:
+		return append(bins, Bin{uint16(spans[0] >> shift), 1})
 	}
-	b.tally = reuse.Resize(b.tally, hist.FineBuckets)
-	lo, hi := spans[0], spans[0]
+	lo, hi := uint32(math.MaxUint32), uint32(0)
 	for _, v := range spans {
-		b.tally[v>>shift]++
-		lo = min(lo, v)
-		hi = max(hi, v)
+		v >>= shift % 32
+		b.tally[v]++
+		set(b.buckets[:]).add(v)
+		lo, hi = min(lo, v), max(hi, v)
 	}
-	for v := lo >> shift; v <= hi>>shift; v++ {
-		if n := b.tally[v]; n > 0 {
-			bins = append(bins, Bin{uint16(v), n})
-			b.tally[v] = 0
-		}
+	for v := range set(b.buckets[lo/64 : hi/64+1]).drain {
+		v += int(lo &^ 63)
+		bins = append(bins, Bin{uint16(v), b.tally[v]})
+		b.tally[v] = 0
 	}
 	return bins
 }

@@ -1,10 +1,11 @@
 package group
 
 import (
-	"cmp"
+	"math/bits"
 	"slices"
 
 	"tracefold/internal/base/reuse"
+	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/model/tree"
 )
@@ -16,12 +17,14 @@ type Builder struct {
 	paths   []uint32 // of all members' spans
 
 	drafts     []draft
-	draftOf    reuse.Numbers // each plus one, like shapeOf
+	standings  []standing    // by draft
+	outsides   []outside     // the first is empty
+	draftOf    reuse.Numbers // but for the top
 	families   []family
-	fairUpTo   []uint32 // by path; see draft
+	fairUpTo   []uint32 // by path; see standing
 	junctionOf reuse.Numbers
 	junctions  []junctionCounts
-	shapeOf    reuse.Numbers
+	shapeOf    reuse.Numbers // each plus one
 
 	// The arenas of the group.
 	cells     []Cell
@@ -30,36 +33,42 @@ type Builder struct {
 	runs      []Run
 	shapeList []Shape
 
-	open      []ancestor
-	cuts      tree.Cuts
-	placeOf   []int32
-	votes     []int
-	siblings  []sibling // of all families
-	positions []float32
-	numbers   []uint32
-	pathList  []Path
-	habits    []Habit
-	stages    []uint32
-	hashes    []uint64
-	shapes    []uint32
-	children  []uint64
-	slots     []slot
-	touched   []int32
-	spans     []uint32 // each as bucket, place, hidden share and gap
-	buckets   []uint16
-	tally     []uint32
-	keys      []uint64
-	sorted    []member
-	sums      []uint64
+	set                set // empty between uses, like buckets
+	buckets            [hist.FineBuckets/64 + 1]uint64
+	byOctave           [octaves]octaveSums
+	tally              [hist.FineBuckets]uint32
+	cuts               tree.Cuts
+	anchors            []stitch.End // of all members
+	placeOf, lastChild []uint32
+	family             []child
+	votes              []int
+	siblings           []sibling // of all families
+	positions          []float32
+	numbers            []uint32
+	pathList           []Path
+	habits             []Habit
+	stages             []uint32
+	hashes             []uint64
+	shapes             []uint32
+	children           []uint64
+	slots              []slot
+	touched            []int32
+	parallel           []uint32
+	spans              []uint32 // each as bucket, place, hidden share and gap
+	tops               []uint16
+	keys               []uint64
+	sorted             []member
+	sums               []uint64
 }
 
 // member is a piece of the group that is being built.
 type member struct {
 	*tree.Piece
-	paths []uint32 // by span
-	shape uint32
-	top   uint16 // its top span's bucket
-	key   uint64 // pieces with one key may share a block
+	paths                  []uint32 // by span
+	shape                  uint32
+	top                    uint16 // its top span's bucket
+	firstAnchor, endAnchor uint32 // in Builder.anchors
+	key                    uint64 // pieces with one key may share a block
 }
 
 // Options say how finely a group is kept.
@@ -98,6 +107,7 @@ func (b *Builder) Build(forest *tree.Forest, pieces []*tree.Piece, o Options) *G
 	b.bins = b.bins[:0]
 	b.octaves = b.octaves[:0]
 	b.runs = b.runs[:0]
+	b.anchors = b.anchors[:0]
 	g.Shapes = b.shapeList[:0]
 	b.findPaths()
 	b.findOrder()
@@ -106,8 +116,8 @@ func (b *Builder) Build(forest *tree.Forest, pieces []*tree.Piece, o Options) *G
 	b.findShapes(g)
 	b.makeBlocks(g, o)
 	for i := range b.members {
-		if b.members[i].IsCut() {
-			b.link(&b.members[i], o.FirstPiece+uint32(i), &o)
+		if m := &b.members[i]; g.Fragment || m.endAnchor > 0 {
+			b.link(m, o.FirstPiece+uint32(i), &o)
 		}
 	}
 	b.shapeList = g.Shapes
@@ -134,7 +144,9 @@ func (b *Builder) hash(m *member) uint64 {
 	sums[len(nodes)] = 0
 	for i := len(nodes) - 1; i >= 0; i-- {
 		after := sums[i+int(nodes[i].Size())]
-		hashes[i] = stitch.Mix(uint64(paths[i]) + sums[i+1] - after)
+		x := uint64(paths[i])*0x9e3779b97f4a7c15 + sums[i+1] - after
+		high, low := bits.Mul64(x^0xd1342543de82ef95, bits.RotateLeft64(x, 32)^0xaf251af3b0f025b5)
+		hashes[i] = high ^ low
 		sums[i] = hashes[i] + after
 	}
 	return hashes[0]
@@ -148,6 +160,9 @@ func (b *Builder) findShapes(g *Group) {
 			m.shape = known - 1
 		} else {
 			m.shape = b.intern(g, m)[0]
+		}
+		if m.IsCut() {
+			b.findAnchors(m)
 		}
 	}
 }
@@ -186,64 +201,4 @@ func appendRun(runs []Run, shape uint32) []Run {
 		return runs
 	}
 	return append(runs, Run{shape, 1})
-}
-
-// link records a member's cut edges.
-func (b *Builder) link(m *member, piece uint32, o *Options) {
-	c := &b.cuts
-	switch m.Cuts(c); {
-	case c.Claimed && c.Claim.Tag <= o.MaxTag:
-		o.Links.Claims = append(o.Links.Claims, stitch.Claimed{Claim: c.Claim, Piece: piece})
-	case !c.Claimed && m.Fragment && c.Key.Tag() <= o.MaxTag:
-		o.Links.Fragments = append(o.Links.Fragments, stitch.End{Key: c.Key, Stamp: c.Stamp, Piece: piece})
-	}
-	if len(c.Anchors) == 0 {
-		return
-	}
-	places := b.places(m)
-	for _, a := range c.Anchors {
-		switch a.Piece, a.Node = piece, uint32(places[a.Node]); {
-		case a.Key.Tag() > o.MaxTag:
-		case a.Key >= stitch.Withheld:
-			a.Key -= stitch.Withheld
-			o.Withhold(a)
-		default:
-			o.Links.Anchors = append(o.Links.Anchors, a)
-		}
-	}
-}
-
-// places returns where each of a member's spans comes in the preorder of its shape.
-func (b *Builder) places(m *member) []int32 {
-	b.placeOf = reuse.Resize(b.placeOf, len(m.Nodes))
-	places, hashed := b.placeOf, false
-	places[0] = 0
-	compare := func(x, y uint64) int {
-		if m.paths[x] != m.paths[y] || m.Nodes[x].Size() == 1 {
-			return cmp.Compare(m.paths[x], m.paths[y])
-		}
-		if !hashed {
-			_, hashed = b.hash(m), true
-		}
-		return cmp.Compare(b.shapeOf.Find(b.hashes[x]), b.shapeOf.Find(b.hashes[y]))
-	}
-	for i := range m.Nodes {
-		size := int(m.Nodes[i].Size())
-		if size == 1 {
-			continue
-		}
-		children, rising := b.children[:0], true
-		for c := i + 1; c < i+size; c += int(m.Nodes[c].Size()) {
-			rising = rising && (c == i+1 || m.paths[children[len(children)-1]] < m.paths[c])
-			children = append(children, uint64(c))
-		}
-		if b.children = children; !rising {
-			slices.SortStableFunc(children, compare)
-		}
-		next := places[i] + 1
-		for _, c := range children {
-			places[c], next = next, next+int32(m.Nodes[c].Size())
-		}
-	}
-	return places
 }

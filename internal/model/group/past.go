@@ -3,9 +3,7 @@ package group
 import (
 	"iter"
 
-	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/entropy"
-	"tracefold/internal/model/hist"
 	"tracefold/internal/model/tree"
 )
 
@@ -55,7 +53,6 @@ func (b *Builder) countPast(c *Cell, spans []uint32, shift uint8) []Bin {
 	if total == c.Count {
 		return take(&b.bins, len(append(past, Bin{Count: total})))
 	}
-	b.tally = reuse.Resize(b.tally, hist.FineBuckets)
 	for _, v := range spans {
 		b.tally[v>>shift] += v >> 8 & tree.PastTop
 	}

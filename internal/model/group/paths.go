@@ -7,26 +7,41 @@ import (
 
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/tree"
-	"tracefold/internal/span"
 )
 
-// draft is a path while its group is being built.
+// draft is a path while its group is being built. What every span needs of it fills one cache line.
 type draft struct {
 	key      uint64 // its parent and tree.Node.Call
-	label    tree.Label
-	status   span.Status
-	amid     bool   // see tree.Node.Amid
 	next     uint32 // the path of the span that last followed it in preorder
-	parent   int32
 	sampled  uint32
-	fairUpTo uint32  // the families from this one on were sampled for the sake of other paths
-	position float32 // among its siblings, from 0 to 1
-	moved    mean
-	gap      [2]mean           // when it opens a stage, and when it joins one
-	distance [tree.Places]mean // when it is outside
-	skewed   int32             // votes of those that are outside; see Habit
+	gaps     [2]gapSum // when it opens a stage, and when it joins one
 	finishes [tree.Last + 1]uint32
+	first    *tree.Node
+	outside  uint32 // its place in Builder.outsides, or 0
+	parent   int32
+}
+
+// gapSum has a count in its low half and a sum in its high one.
+type gapSum uint64
+
+const mostGaps = 1 << 24
+
+func (s gapSum) or(otherwise float32) float32 {
+	return (&mean{float32(s >> 32), uint32(s)}).or(otherwise)
+}
+
+// outside is what a path's spans that are not inside their parents have in common.
+type outside struct {
+	distance [tree.Places]mean
+	skewed   int32                 // votes; see Habit
 	outlasts [tree.Last + 1]uint32 // the finishes of those that outlast their parents
+}
+
+// standing is where a draft comes among its siblings.
+type standing struct {
+	fairUpTo uint32  // the families from this one on were sampled for the sake of other paths
+	position float32 // from 0 to 1
+	moved    mean
 }
 
 type mean struct {
@@ -66,76 +81,74 @@ func weight(siblings []sibling) uint32 {
 // A tree that is alone in its group has nothing to share cells with. Up to this size, each of its spans gets a path of its own.
 const exactSpans = 2048
 
-// ancestor is a span whose subtree, up to end, is being walked.
-type ancestor struct {
-	end  uint32
-	path int32
-}
-
 // findPaths gives every span a draft path, and samples families.
 func (b *Builder) findPaths() {
-	b.draftOf.Reset(min(len(b.paths), 256))
-	b.drafts, b.families, b.siblings = b.drafts[:0], b.families[:0], b.siblings[:0]
+	b.draftOf.Reset(min(len(b.paths), 512))
+	b.drafts, b.standings, b.families, b.siblings = b.drafts[:0], b.standings[:0], b.families[:0], b.siblings[:0]
+	b.outsides = append(b.outsides[:0], outside{})
 	for m := range b.members {
 		nodes, paths := b.members[m].Nodes, b.members[m].paths
-		b.walk(nodes, paths)
-		for i := range nodes {
-			if nodes[i].Size() > 2 && nodes[i+1].Size() < nodes[i].Size()-1 && b.sample(nodes, paths, i) {
+		wanted := b.set.upTo(len(nodes))
+		b.walk(nodes, paths, wanted)
+		for i := range wanted.drain {
+			if b.sample(nodes, paths, i) {
 				b.addFamily(nodes[i:], paths[i:])
 			}
 		}
 	}
 }
 
-// walk gives each span of one piece its path.
-func (b *Builder) walk(nodes []tree.Node, paths []uint32) {
-	alone, previous := len(b.members) == 1 && len(nodes) <= exactSpans, uint32(0)
-	b.open = append(b.open[:0], ancestor{math.MaxUint32, -1})
-	for i := range uint32(len(nodes)) {
-		for b.open[len(b.open)-1].end <= i {
-			b.open = b.open[:len(b.open)-1]
-		}
+// walk gives each span of one piece its path, and adds to wanted the spans whose families may be worth sampling.
+func (b *Builder) walk(nodes []tree.Node, paths []uint32, wanted set) {
+	alone, p := len(b.members) == 1 && len(nodes) <= exactSpans, uint32(0)
+	if len(b.drafts) == 0 {
+		b.addDraft(0, &nodes[0], -1)
+	}
+	paths[0] = 0
+	for i := uint32(1); int(i) < len(nodes); i++ {
 		n, call := &nodes[i], i
 		if !alone {
 			call = n.Call()
 		}
-		previous = b.path(n, call, b.open[len(b.open)-1].path, previous)
-		paths[i] = previous
-		if n.Size() > 1 {
-			b.open = append(b.open, ancestor{i + n.Size(), int32(previous)})
+		before, parent := p, i-n.Up
+		key := uint64(paths[parent]+1)<<32 | uint64(call)
+		if p = b.drafts[p].next; b.drafts[p].key != key {
+			if p = b.draftOf.Add(key, uint32(len(b.drafts))); int(p) == len(b.drafts) {
+				b.addDraft(key, n, int32(paths[parent]))
+			}
+			b.drafts[before].next = p
 		}
-		if i > 0 && n.Place() != tree.Inside { // two in three must fit
-			fits := nodes[i-1].Size() == n.Size()+1 && n.Bucket <= nodes[i-1].Bucket
-			b.drafts[previous].skewed += int32(3*boolInt(fits) - 2)
+		paths[i] = p
+		d := &b.drafts[p]
+		wanted[parent/64] |= uint64(boolInt(d.sampled < samples)&boolInt(nodes[parent].Size() > n.Size()+1)) << (parent % 64)
+		if n.Place() != tree.Inside {
+			b.addOutside(d, nodes, i)
+			continue
 		}
+		d.finishes[n.Finish()]++
+		gap := &d.gaps[boolInt(n.With())]
+		*gap += (gapSum(n.Gap)<<32 | 1) & -gapSum(boolInt(!n.Repeats())&boolInt(uint32(*gap) < mostGaps))
 	}
 }
 
-func (b *Builder) path(n *tree.Node, call uint32, parent int32, previous uint32) uint32 {
-	key := uint64(parent+1)<<32 | uint64(call)
-	var p uint32
-	if parent >= 0 {
-		p = b.drafts[previous].next
+func (b *Builder) addDraft(key uint64, first *tree.Node, parent int32) {
+	b.drafts, b.standings = append(b.drafts, draft{key: key, first: first, parent: parent}), append(b.standings, standing{position: 0.5})
+}
+
+// addOutside counts span i, which is not inside its parent.
+func (b *Builder) addOutside(d *draft, nodes []tree.Node, i uint32) {
+	if d.outside == 0 {
+		d.outside, b.outsides = uint32(len(b.outsides)), append(b.outsides, outside{})
 	}
-	if len(b.drafts) == 0 || b.drafts[p].key != key {
-		if p = b.draftOf.Add(key, uint32(len(b.drafts))+1) - 1; int(p) == len(b.drafts) {
-			b.drafts = append(b.drafts, draft{key: key, label: b.forest.Label(n), status: n.Status(), amid: n.Amid(), parent: parent, position: 0.5})
-		}
-		b.drafts[previous].next = p
-	}
-	d := &b.drafts[p]
+	n, o := &nodes[i], &b.outsides[d.outside]
 	if n.Place().Outlasts() {
-		d.outlasts[n.Finish()]++
+		o.outlasts[n.Finish()]++
 	} else {
 		d.finishes[n.Finish()]++
 	}
-	if n.Place() != tree.Inside {
-		d.distance[n.Place()].add(float32(n.Distance()))
-	}
-	if n.Place() == tree.Inside && !n.Repeats() {
-		d.gap[boolInt(n.With())].add(float32(n.Gap))
-	}
-	return p
+	o.distance[n.Place()].add(float32(n.Distance()))
+	fits := nodes[i-1].Size() == n.Size()+1 && n.Bucket <= nodes[i-1].Bucket
+	o.skewed += int32(3*boolInt(fits) - 2) // two in three must
 }
 
 // sample reports whether a family has a path that needs more samples.
@@ -144,7 +157,7 @@ func (b *Builder) sample(nodes []tree.Node, paths []uint32, i int) (needed bool)
 	for c := i + 1; c < i+int(nodes[i].Size()); c += int(nodes[c].Size()) {
 		if d := &b.drafts[paths[c]]; d.sampled < samples && paths[c] != last {
 			d.sampled++
-			d.fairUpTo = uint32(len(b.families)) + 1
+			b.standings[paths[c]].fairUpTo = uint32(len(b.families)) + 1
 			needed = true
 		}
 		last = paths[c]
@@ -183,16 +196,18 @@ func (b *Builder) findOrder() {
 				if round == 0 {
 					positions = append(positions, (float32(i)+0.5)/float32(len(siblings)))
 				} else {
-					positions = append(positions, b.drafts[s.path].position)
+					positions = append(positions, b.standings[s.path].position)
 				}
 			}
-			slices.Sort(positions)
+			if round > 0 {
+				slices.Sort(positions)
+			}
 			for i, s := range siblings {
-				b.drafts[s.path].moved.add(positions[i])
+				b.standings[s.path].moved.add(positions[i])
 			}
 		}
-		for i := range b.drafts {
-			d := &b.drafts[i]
+		for i := range b.standings {
+			d := &b.standings[i]
 			if round == 0 {
 				d.position = d.moved.or(d.position)
 			} else {
@@ -226,18 +241,18 @@ func (b *Builder) numberPaths(g *Group, scale func(row uint32) uint8) {
 		for to < n && b.drafts[sorted[to]].parent == b.drafts[sorted[from]].parent {
 			to++
 		}
-		slices.SortStableFunc(sorted[from:to], func(i, j uint32) int { return cmp.Compare(b.drafts[i].position, b.drafts[j].position) })
+		slices.SortStableFunc(sorted[from:to], func(i, j uint32) int { return cmp.Compare(b.standings[i].position, b.standings[j].position) })
 	}
 	b.fairUpTo = b.fairUpTo[:0]
 	for p := range g.Paths {
 		d, path := queue[p], &g.Paths[p]
 		number[d], *path = uint32(p), b.drafts[d].path(b.forest, number)
 		path.First = int32(len(queue))
-		b.fairUpTo = append(b.fairUpTo, b.drafts[d].fairUpTo)
+		b.fairUpTo = append(b.fairUpTo, b.standings[d].fairUpTo)
 		for at := first[d]; at > 0 && int(at) < n && b.drafts[sorted[at]].parent == int32(d); at++ {
 			queue = append(queue, sorted[at])
 		}
-		path.End, g.Habits[p] = int32(len(queue)), b.drafts[d].habit(scale(path.Row))
+		path.End, g.Habits[p] = int32(len(queue)), b.drafts[d].habit(&b.outsides[b.drafts[d].outside], scale(path.Row))
 		g.Habits[p].Hangs = g.hangs(int32(p))
 	}
 	for i, d := range b.paths {
@@ -252,18 +267,18 @@ func (b *Builder) numberPaths(g *Group, scale func(row uint32) uint8) {
 }
 
 func (d *draft) path(f *tree.Forest, number []uint32) Path {
-	l := d.label
-	p := Path{Row: l.Row, Operation: f.Ops[l.Row], Shift: l.Shift, Status: d.status, Parent: -1}
+	l := f.Label(d.first)
+	p := Path{Row: l.Row, Operation: f.Ops[l.Row], Shift: l.Shift, Status: d.first.Status(), Parent: -1}
 	if d.parent >= 0 {
 		p.Parent = int32(number[d.parent])
 	}
 	return p
 }
 
-func (d *draft) habit(scale uint8) Habit {
-	h := Habit{Gap: level(d.gap[0].or(d.gap[1].or(64))), Offset: level(d.gap[1].or(0)), Scale: scale, Skewed: d.skewed > 0}
-	for place, m := range d.distance {
-		switch {
+func (d *draft) habit(out *outside, scale uint8) Habit {
+	h := Habit{Gap: level(d.gaps[0].or(d.gaps[1].or(64))), Offset: level(d.gaps[1].or(0)), Scale: scale, Skewed: out.skewed > 0}
+	for place := 0; d.outside > 0 && place < tree.Places; place++ {
+		switch m := &out.distance[place]; {
 		case m.n == 0:
 		case !tree.Place(place).Measured():
 			h.Distance[place] = 1
@@ -274,7 +289,7 @@ func (d *draft) habit(scale uint8) Habit {
 	if tied := uint64(d.finishes[tree.Close] + d.finishes[tree.Last]); tied > uint64(d.finishes[tree.Behind]) {
 		h.Tie = 1 + uint8((8*uint64(d.finishes[tree.Last])+tied/2)/tied)
 	}
-	switch o := &d.outlasts; {
+	switch o := &out.outlasts; {
 	case o[tree.Queued] > 0:
 		h.Queued = true
 	case o[tree.HeldNear] > 4*(o[tree.Alone]+o[tree.HeldFar]):
@@ -282,7 +297,7 @@ func (d *draft) habit(scale uint8) Habit {
 	case o[tree.HeldNear]+o[tree.HeldFar] > 4*o[tree.Alone]:
 		h.Held = tree.HeldFar
 	}
-	if d.amid {
+	if d.first.Amid() {
 		h.Tie, h.Gap = amidTie, amidGap
 	} else if h.Amid() {
 		h.Gap--
