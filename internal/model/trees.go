@@ -19,8 +19,8 @@ import (
 	"tracefold/internal/span"
 )
 
-// chunkBytes is the size at which a chunk ends. The center decodes chunks in parallel; ten times the size saves 0.5%.
-const chunkBytes = 48 << 10
+// chunkBytes is the size at which a chunk ends. The center decodes chunks in parallel; one for each slot would save 0.4%.
+const chunkBytes = 160 << 10
 
 // trees is one range's trees, counted and encoded.
 type trees struct {

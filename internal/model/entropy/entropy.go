@@ -17,6 +17,7 @@ package entropy
 import (
 	"math/bits"
 	"slices"
+	"unsafe"
 
 	"tracefold/internal/base/reuse"
 )
@@ -78,9 +79,11 @@ func (o *odds) learn(bit uint64) {
 // valuesPerByte is above what a byte can hold, as neither odds nor a tally comes nearer to certainty than 1/256.
 const valuesPerByte = 1500
 
-// A tally is the adaptive weights of 16 symbols. It has their running sums in lanes of 16 bits,
-// after a word of zeros, so that four additions count a symbol.
-type tally [5]uint64
+// A tally is the adaptive weights of 16 symbols. It has their running sums after four
+// zeros, which are also words of four lanes, so that four additions count a symbol.
+type tally [1 + symbols/4]uint64
+
+func (t *tally) sums() *[4 + symbols]uint16 { return (*[4 + symbols]uint16)(unsafe.Pointer(t)) }
 
 const (
 	symbols = 16
@@ -89,31 +92,32 @@ const (
 	weight, mostWeight, floor = 40, 1 << 14, 3
 )
 
-func newTally(weights ...uint64) (t tally) {
-	var sum uint64
+func newTally(weights ...uint16) (t tally) {
 	for s, w := range weights {
-		sum += w
-		t[1+s/4] |= sum << (s % 4 * 16)
+		t.sums()[4+s] = t.sums()[3+s] + w
 	}
 	return t
 }
 
-var floors = newTally(slices.Repeat([]uint64{floor}, symbols)...)
+var floors = newTally(slices.Repeat([]uint16{floor}, symbols)...)
 
 // steps has what each symbol adds to a tally.
 var steps = func() (all [symbols]tally) {
 	for s := range all {
-		weights := make([]uint64, symbols)
+		weights := make([]uint16, symbols)
 		weights[s] = weight
 		all[s] = newTally(weights...)
 	}
 	return all
 }()
 
-// below returns the weight of the symbols under s, which is at most 16.
-func (t *tally) below(s uint) uint64 { return t[(s+3)/4] >> ((s + 3) % 4 * 16) & 0xffff }
+// bounds returns the weight of the symbols under s, and its own.
+func (t *tally) bounds(s uint) (below, own uint64) {
+	sums := t.sums()
+	return uint64(sums[3+s%symbols]), uint64(sums[4+s%symbols] - sums[3+s%symbols])
+}
 
-func (t *tally) total() uint64 { return t[4] >> 48 }
+func (t *tally) total() uint64 { return uint64(t.sums()[3+symbols]) }
 
 // find returns the symbol that holds a point under the total.
 func (t *tally) find(point uint64) uint {
@@ -162,7 +166,7 @@ var fresh = func() (x context) {
 		x.leading[i] = newTally(96, 96, 96, 96, 96, 96, 96, 96, 1, 1, 1, 1, 1, 1, 1, 1)
 	}
 	for i := range x.lengths {
-		x.lengths[i] = newTally(slices.Repeat([]uint64{6}, symbols)...)
+		x.lengths[i] = newTally(slices.Repeat([]uint16{6}, symbols)...)
 	}
 	return x
 }()

@@ -113,8 +113,8 @@ func (r *Reader) symbol(t *tally) uint {
 	total := t.total()
 	unit := r.size / total
 	s := t.find(min(r.point/unit, total-1))
-	from := t.below(s)
-	r.point, r.size = r.point-unit*from, unit*(t.below(s+1)-from)
+	below, own := t.bounds(s)
+	r.point, r.size = r.point-unit*below, unit*own
 	if t.count(s); total >= mostWeight {
 		t.halve()
 	}

@@ -70,9 +70,10 @@ func (w *Writer) shift() {
 }
 
 func (w *Writer) symbol(t *tally, s uint) {
-	total, from := t.total(), t.below(s)
+	total := t.total()
 	unit := w.size / total
-	w.narrow(unit*from, unit*(t.below(s+1)-from))
+	below, own := t.bounds(s)
+	w.narrow(unit*below, unit*own)
 	if t.count(s); total >= mostWeight {
 		t.halve()
 	}
@@ -126,8 +127,11 @@ func (w *Writer) Count(c Column, n int) { w.Uint(c, uint64(n)) }
 
 // Bits writes the low n bits of v as they are, for hashes and other noise.
 func (w *Writer) Bits(_ Column, v uint64, n int) {
-	w.bits(v, min(n, 32))
-	w.bits(v>>32, max(n-32, 0))
+	if n > 32 {
+		w.bits(v, 32)
+		v, n = v>>32, n-32
+	}
+	w.bits(v, n)
 }
 
 // bits takes at most 32.

@@ -25,33 +25,38 @@ type Coder struct {
 	leastWait uint8 // of the last cell with Waits
 	stream
 	ops        reuse.Numbers // by operation and status: the place in precedents, plus one
-	precedents []*precedent
-	room       reuse.Slab[precedent]
+	precedents []precedent
+	usual      [2]pace // of all operations; see precedent
 	old        bool
+	oldOps     []oldCell // like precedents
 
 	// Of the group at hand.
-	g      *Group
-	states []pathState
-	shapes shapeCoder
-	free   []Bin
+	g        *Group
+	states   []pathState
+	oldPaths []oldCell
+	shapes   shapeCoder
+	free     []Bin
 
 	// Of the last histogram that was coded by itself.
-	lone      cellState
-	loneScale int
+	lone, loneScale int
 }
 
 // precedent is what an operation's last path in the chunk was like.
 type precedent struct {
+	paces [2]pace // without children, and with
 	habit Habit
-	cell  cellState
 	known bool
 }
 
 type pathState struct {
-	*precedent
-	cell   cellState
-	places [tree.Places]uint32
-	idle   Level
+	pace
+	precedent uint32
+	// The time that its children in the block at hand take: in their stage so far, and in the others.
+	stage, before float32
+	joined        bool  // the last of them shares a stage with the next
+	past          uint8 // of its last cell; see Coder.past
+	idle          Level
+	places        [tree.Places]uint32
 }
 
 // NewEncoder returns a Coder that writes a chunk to w.
@@ -67,8 +72,8 @@ func NewDecoder(r *entropy.Reader, old bool) *Coder {
 // Reset has the Coder begin another chunk, and returns it.
 func (c *Coder) Reset() *Coder {
 	c.ops.Reset(len(c.precedents))
-	c.room.Reset()
-	c.precedents, c.leastWait, c.lone, c.loneScale = c.precedents[:0], 0, cellState{}, 0
+	c.precedents, c.oldOps = c.precedents[:0], nil
+	c.usual, c.leastWait, c.lone, c.loneScale = [2]pace{unknown, unknown}, 0, 0, 0
 	return c
 }
 
@@ -87,11 +92,13 @@ func (c *Coder) group(g *Group) {
 	for p := range g.Paths {
 		at := int(c.ops.Add(uint64(g.Paths[p].Operation)<<2|uint64(g.Paths[p].Status), uint32(len(c.precedents))+1))
 		if at > len(c.precedents) {
-			c.precedents = append(c.precedents, &c.room.Zeroed(1)[0])
+			c.precedents = append(c.precedents, precedent{})
 		}
-		op := c.precedents[at-1]
-		c.states = append(c.states, pathState{precedent: op})
-		c.habit(int32(p), op)
+		c.states = append(c.states, pathState{precedent: uint32(at - 1)})
+		c.habit(int32(p), &c.precedents[at-1])
+	}
+	if c.old {
+		c.oldOps, c.oldPaths = reuse.Extend(c.oldOps, len(c.precedents)), reuse.Zeroed(c.oldPaths, len(g.Paths))
 	}
 	c.shapes.reset(c.stream, g)
 	for i, left := 0, g.Pieces; left > 0 && !c.failed(); i++ {

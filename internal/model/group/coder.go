@@ -63,27 +63,42 @@ func (s stream) int(c entropy.Column, v int64) int64 {
 
 // guess predicts that a number will be what it has usually been.
 type guess struct {
-	value   int32
-	history uint8 // a leading 1, then a bit for each of the last few times: was it wrong?
+	value int32
+	wrong uint16 // how often it has been, in 4,096ths
+	uses  uint8  // that wrong rests on
 }
 
-const histories = 32
+const guessDoubts = 8
 
-// guessed codes a number under n: whether g is right, and if not, the number.
-func (s stream) guessed(right, wrong entropy.Column, g *guess, v, n int) int {
-	history := max(g.history, 1) << 1
-	if s.bool(right.In(int(g.history)), v == int(g.value)) {
-		v = int(g.value)
-		s.check(v < n, "a guess out of range")
-	} else if v, history = s.below(wrong, v, n), history|1; g.history <= 1 || g.history&1 == 1 {
-		g.value = int32(v)
+// doubt is a context that is higher if the guess is more likely to be wrong.
+func (g *guess) doubt() int {
+	return min(max(halfLog2(uint32(g.wrong+newness[g.uses])/128)-1, 0), guessDoubts-1)
+}
+
+var newness = func() (t [256]uint16) {
+	for uses := range t {
+		t[uses] = uint16(1400 / (uses + 1))
 	}
-	if history >= histories {
-		history = history%(histories/2) + histories/2
+	return t
+}()
+
+// guessed codes a number under n, as 0 if g is right.
+func (s stream) guessed(c entropy.Column, g *guess, v, n int) int {
+	const memory = 100
+	guess := int(g.value)
+	code := s.below(c, (v+boolInt(v < guess))*boolInt(v != guess), n)
+	if s.reading() {
+		if v = code - boolInt(code <= guess); code == 0 {
+			v = guess
+		}
+		if !s.check(v < n, "a guess out of range") {
+			return 0
+		}
 	}
-	g.history = history
-	if s.failed() {
-		return 0
+	g.uses = min(g.uses+1, memory)
+	g.wrong = uint16(int32(g.wrong) + (4096*int32(min(code, 1))-int32(g.wrong))/int32(g.uses+1))
+	if g.wrong >= 2048 {
+		g.value, g.wrong = int32(v), 1800-800*uint16(boolInt(g.uses == 1))
 	}
 	return v
 }

@@ -7,21 +7,22 @@ import (
 	"tracefold/internal/model/entropy"
 )
 
+const stepContexts = 4 * 3 * 2 * 2
+
 var (
 	colRootRuns  = entropy.NewColumn("shapes/roots", 2*12)
 	colRootStep  = entropy.NewColumn("shapes/roots", 12)
 	colRootCount = entropy.NewColumn("shapes/counts", 2*24)
-	colStepRight = entropy.NewColumn("shapes/children", histories)
-	colStep      = entropy.NewColumn("shapes/children", 6)
-	colSubRight  = entropy.NewColumn("shapes/subtrees", histories)
-	colSub       = entropy.NewColumn("shapes/subtrees", 16)
-	colRepsRight = entropy.NewColumn("shapes/repeats", histories)
-	colReps      = entropy.NewColumn("shapes/repeats", 4)
+	colFirstStep = entropy.NewColumn("shapes/children", stepContexts*4)
+	colStep      = entropy.NewColumn("shapes/children", stepContexts*guessDoubts)
+	colSubtree   = entropy.NewColumn("shapes/subtrees", 8*6*3)
+	colRepeats   = entropy.NewColumn("shapes/repeats", 3*guessDoubts)
 )
 
 // shapeCoder codes each shape where it is first used, and later by its number within its path.
 type shapeCoder struct {
 	stream
+	old     bool
 	g       *Group
 	paths   []pathShapes
 	numbers []uint32 // when writing, by shape: its number plus one
@@ -34,12 +35,14 @@ type shapeCoder struct {
 }
 
 type pathShapes struct {
-	shapes                    []uint32
+	shapes                    []uint32 // when reading
+	defined, uses             uint32
+	leaf                      bool
 	first, next, sub, repeats guess
 }
 
 func (c *shapeCoder) reset(s stream, g *Group) {
-	c.stream, c.g, c.counts = s, g, c.counts[:0]
+	c.stream, c.old, c.g, c.counts = s, g.Old, g, c.counts[:0]
 	c.paths, c.numbers = reuse.Resize(c.paths, len(g.Paths)), reuse.Resize(c.numbers, len(g.Shapes))
 	clear(c.numbers)
 	for p := range c.paths {
@@ -47,6 +50,7 @@ func (c *shapeCoder) reset(s stream, g *Group) {
 		more := path.Parent >= 0 && int32(p)+1 < g.Paths[path.Parent].End
 		c.paths[p] = pathShapes{
 			shapes: c.paths[p].shapes[:0],
+			leaf:   path.First == path.End,
 			first:  guess{value: 1},
 			next:   guess{value: int32(2 * boolInt(more))},
 			sub:    guess{value: 1},
@@ -60,7 +64,7 @@ func (c *shapeCoder) roots(b *Block, left uint32) {
 	for known < len(b.Roots) && c.numbers[b.Roots[known].Shape] > 0 {
 		known++
 	}
-	known = c.below(colRootRuns.In(min(log2(uint32(len(top.shapes))), 11)), known, len(top.shapes)+1)
+	known = c.below(colRootRuns.In(min(log2(top.defined), 11)), known, int(top.defined)+1)
 	fresh := c.count(colRootRuns.In(12+log2(uint32(known))), len(b.Roots)-known)
 	if c.reading() {
 		b.Roots = make([]Run, known+fresh)
@@ -73,10 +77,12 @@ func (c *shapeCoder) roots(b *Block, left uint32) {
 			if !c.reading() {
 				step = int(c.numbers[run.Shape]) - 2 - number
 			}
-			room := len(top.shapes) - 1 - number
+			room := int(top.defined) - 1 - number
 			step = c.below(colRootStep.In(log2(uint32(room/(known-i)))), step, room-(known-i-1))
 			number += 1 + step
-			run.Shape, context = top.shapes[number], min(halfLog2(min(c.counts[number], 2*previous)), 23)
+			if context = min(halfLog2(min(c.counts[number], 2*previous)), 23); c.reading() {
+				run.Shape = top.shapes[number]
+			}
 		} else {
 			run.Shape, number = c.define(0, run.Shape), len(c.counts)
 			c.counts = append(c.counts, 0)
@@ -93,22 +99,30 @@ func (c *shapeCoder) roots(b *Block, left uint32) {
 	}
 }
 
-// use codes which of a path's shapes a run has.
-func (c *shapeCoder) use(p int32, shape uint32) uint32 {
+// use codes which of a path's shapes a run has, and reports whether that is a new one. need is 2 if
+// nothing else could make the parent's shape new, 1 if nothing has so far, and else 0.
+func (c *shapeCoder) use(p int32, shape uint32, need int) (_ uint32, fresh bool) {
 	state, number := &c.paths[p], 0
-	if leaf := c.g.Paths[p].First == c.g.Paths[p].End; leaf && len(state.shapes) > 0 {
-		return state.shapes[0]
-	}
-	if n := len(state.shapes); n > 0 {
+	switch n := int(state.defined); {
+	case n == 0:
+	case state.leaf:
+		number = 1
+	case c.old:
+		number = c.oldGuess(colOldSubRight, colOldSub.In(log2(uint32(n))), &state.sub, n+1)
+	default:
 		if !c.reading() {
 			number = int(c.numbers[shape])
 		}
-		number = c.guessed(colSubRight, colSub.In(log2(uint32(n))), &state.sub, number, n+1)
+		usual := min(halfLog2(2*state.uses/uint32(n))-2, 5) // how often a shape has come
+		number = c.below(colSubtree.In((min(log2(uint32(n))-1, 7)*6+usual)*3+need), number, n+1)
 	}
-	if number > 0 {
-		return state.shapes[number-1]
+	if state.uses++; number == 0 {
+		return c.define(p, shape), true
 	}
-	return c.define(p, shape)
+	if c.reading() {
+		shape = state.shapes[number-1]
+	}
+	return shape, false
 }
 
 // define codes a new shape of a path. Each run gives its path as a step from the
@@ -119,34 +133,60 @@ func (c *shapeCoder) define(p int32, shape uint32) uint32 {
 	if !c.reading() {
 		runs = c.g.Shapes[shape].Children
 	}
+	need := 1 + boolInt(path.End-path.First == 1)
 	for i, child, next := 0, path.First, &c.paths[p].first; path.First < path.End && !c.failed(); i++ {
 		step := 0
 		if !c.reading() && i < len(runs) {
 			step = int(c.g.Shapes[runs[i].Shape].Path-child) + 1
 		}
-		room := int(path.End-child) + 1
-		if step = c.guessed(colStepRight, colStep.In(room-2), next, step, room); step == 0 {
+		if step = c.step(next, step, child, path.End); step == 0 {
 			break
 		}
 		if c.reading() {
 			runs = append(runs, Run{})
 		}
 		child += int32(step) - 1
-		run, state := &runs[i], &c.paths[child]
-		run.Shape = c.use(child, run.Shape)
-		run.Count = 1 + uint32(c.guessed(colRepsRight, colReps.In(int(state.repeats.value)), &state.repeats, int(run.Count)-1, MaxSpans))
-		size += uint64(run.Count) * uint64(c.g.Shapes[run.Shape].Size)
-		next = &state.next
-		c.check(size <= MaxSpans, "too large a shape")
+		run, state, fresh := &runs[i], &c.paths[child], false
+		if run.Shape, fresh = c.use(child, run.Shape, need); fresh {
+			need = 0
+		}
+		run.Count = 1 + uint32(c.repeats(&state.repeats, int(run.Count)-1))
+		if next = &state.next; c.reading() {
+			size += uint64(run.Count) * uint64(c.g.Shapes[run.Shape].Size)
+			c.check(size <= MaxSpans, "too large a shape")
+		}
 	}
-	if c.reading() {
+	if c.paths[p].defined++; c.reading() {
 		shape = uint32(len(c.g.Shapes))
 		c.g.Shapes = append(c.g.Shapes, Shape{runs, p, uint32(size)})
+		c.paths[p].shapes = append(c.paths[p].shapes, shape)
 	} else {
-		c.numbers[shape] = uint32(len(c.paths[p].shapes)) + 1
+		c.numbers[shape] = c.paths[p].defined
 	}
-	c.paths[p].shapes = append(c.paths[p].shapes, shape)
 	return shape
+}
+
+// step codes a step from one child's path to another's before end.
+func (c *shapeCoder) step(g *guess, step int, from, end int32) int {
+	room := int(end-from) + 1
+	if c.old {
+		return c.oldGuess(colOldStepRight, colOldStep.In(room-2), g, room)
+	}
+	// A path that has had no shape is due for one. The paths of one operation mostly stand in for each other.
+	to := from + max(g.value, 1) - 1
+	unused, rival := g.value > 0 && c.paths[to].uses == 0, to+1 < end && c.g.Paths[to+1].Operation == c.g.Paths[to].Operation
+	context := ((min(int(g.value), 3)*3+min(room-2, 2))*2+boolInt(unused))*2 + boolInt(rival)
+	if g.uses == 0 {
+		return c.guessed(colFirstStep.In(4*context+min(log2(c.g.Pieces)-1, 3)), g, step, room)
+	}
+	return c.guessed(colStep.In(guessDoubts*context+g.doubt()), g, step, room)
+}
+
+func (c *shapeCoder) repeats(g *guess, n int) int {
+	if c.old {
+		return c.oldGuess(colOldRepeatsRight, colOldRepeats.In(int(g.value)), g, MaxSpans)
+	}
+	return c.guessed(colRepeats.In(guessDoubts*min(int(g.value), 2)+g.doubt()), g, n, MaxSpans)
 }
 
 // findCells gives a block an empty cell for each path that its shapes use.
