@@ -9,10 +9,10 @@ import (
 	"tracefold/internal/base/codec"
 )
 
-// A file is a run of blocks and then a directory; see docs/formats/fingerprints.md.
+// A file is runs of blocks and then a directory; see docs/formats/fingerprints.md.
 var (
 	blockFormat     = codec.Format{Name: "fingerprint block", Magic: "TFFB", Version: 1}
-	directoryFormat = codec.Format{Name: "fingerprint directory", Magic: "TFFD", Version: 1}
+	directoryFormat = codec.Format{Name: "fingerprint directory", Magic: "TFFD", Version: 2, Oldest: 1}
 )
 
 const blockEntries = 2048
@@ -38,31 +38,67 @@ type block struct {
 	size   int
 }
 
-// directory lists each group's blocks in rising order.
-type directory map[Group][]block
+// directory lists each group's runs of blocks. Those of a run are in rising order.
+type directory map[Group][][]block
 
-// Encode returns the file's content, and a File that names it. It may be called from any goroutine.
-func (s *Sealed) Encode(name string) ([]byte, File) {
-	data, f := make([]byte, 0, 7*s.set.n), File{Name: name, Groups: make([]byte, groups/8+1)}
-	var dir, body []byte
-	s.set.sorted(func(g Group, sorted []uint64) {
-		f.Groups[g/8] |= 1 << (g % 8)
+// endOfRun takes the place of a group in a stored directory.
+const endOfRun = groups
+
+// draft is the runs of a file that have been made so far.
+type draft struct {
+	pages       int // of the set, that it has
+	blocks, dir []byte
+	groups      [groups/8 + 1]byte
+	profiles    []uint64
+}
+
+// addRun adds the first n fingerprints of a set, but for the pages that the draft has.
+func (d *draft) addRun(pages []*page, n int) {
+	const bytesEach = 7
+	var body []byte
+	n -= d.pages * pageKeys
+	if cap(d.blocks)-len(d.blocks) < bytesEach*n {
+		d.blocks = append(make([]byte, 0, len(d.blocks)+bytesEach*(n+n/4)), d.blocks...)
+	}
+	sorted(pages[d.pages:], n, func(g Group, sorted []uint64) {
+		d.groups[g/8] |= 1 << (g % 8)
 		for fps := range slices.Chunk(sorted, blockEntries) {
 			body = appendBlock(body[:0], fps)
-			data = blockFormat.Wrap(data, body)
-			dir = binary.AppendUvarint(dir, uint64(g))
-			dir = binary.LittleEndian.AppendUint64(dir, fps[0])
-			dir = binary.AppendUvarint(dir, uint64(len(body)+codec.Overhead))
+			d.blocks = blockFormat.Wrap(d.blocks, body)
+			d.dir = binary.LittleEndian.AppendUint64(binary.AppendUvarint(d.dir, uint64(g)), fps[0])
+			d.dir = binary.AppendUvarint(d.dir, uint64(len(body)+codec.Overhead))
 		}
-		if g == Profiles && len(sorted) <= s.MostProfiles {
-			for _, fp := range sorted {
-				f.Profiles = binary.LittleEndian.AppendUint64(f.Profiles, fp)
-			}
+		if g == Profiles {
+			d.profiles = append(d.profiles, sorted...)
 		}
 	})
-	f.Directory, data = int64(len(data)), directoryFormat.Wrap(data, dir)
-	f.Size = int64(len(data))
-	return data, f
+	d.pages, d.dir = len(pages), binary.AppendUvarint(d.dir, endOfRun)
+}
+
+// Prepare does most of Sealed.Encode's work ahead of the seal, once a window. It changes no verdict.
+func (x *Index) Prepare() {
+	const least = 16 // pages, for a second run to be worth the reads that it may cost
+	if s := x.sets[len(x.sets)-1]; s.draft.pages == 0 && s.n/pageKeys >= least {
+		s.draft.addRun(s.pages[:s.n/pageKeys], s.n/pageKeys*pageKeys)
+	}
+}
+
+// Encode returns the file's content, which must not be changed, and a File that names it.
+// It may be called from any one goroutine at a time.
+func (s *Sealed) Encode(name string) ([]byte, File) {
+	if s.data == nil {
+		d := s.set.draft
+		d.addRun(s.set.pages, s.set.n)
+		s.data = directoryFormat.Wrap(d.blocks, d.dir)
+		s.file = File{Directory: int64(len(d.blocks)), Size: int64(len(s.data)), Groups: slices.Clone(d.groups[:])}
+		if slices.Sort(d.profiles); len(d.profiles) <= s.MostProfiles {
+			for _, fp := range d.profiles {
+				s.file.Profiles = binary.LittleEndian.AppendUint64(s.file.Profiles, fp)
+			}
+		}
+	}
+	s.file.Name = name
+	return s.data, s.file
 }
 
 // appendBlock writes the gaps between sorted fingerprints, each in as many
@@ -119,17 +155,25 @@ func decodeDirectory(b []byte) (directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	dir := directory{}
+	dir, begun := directory{}, map[Group]bool{}
 	var offset int64
 	r := codec.NewReader(body)
 	for r.Len() > 0 {
-		g, first, size := r.Uvarint(), r.Uint64(), r.Uvarint()
-		if g >= groups || size > 16*blockEntries {
+		n := r.Uvarint()
+		if n == endOfRun {
+			clear(begun)
+			continue
+		}
+		g, first, size := Group(n), r.Uint64(), r.Uvarint()
+		if n >= groups || size > 16*blockEntries {
 			r.Fail("bad fingerprint directory entry")
 			break
 		}
-		dir[Group(g)] = append(dir[Group(g)], block{first, offset, int(size)})
-		offset += int64(size)
+		if !begun[g] {
+			begun[g], dir[g] = true, append(dir[g], nil)
+		}
+		run := &dir[g][len(dir[g])-1]
+		*run, offset = append(*run, block{first, offset, int(size)}), offset+int64(size)
 	}
 	return dir, r.Err()
 }

@@ -64,7 +64,7 @@ type file struct {
 	profiles []uint64 // sorted, if the File had them
 }
 
-// section is one group of one file.
+// section is one group of one run of a file.
 type section struct {
 	file   *file
 	blocks []block // nil stands for file.profiles
@@ -221,7 +221,9 @@ type Sealed struct {
 	// MostProfiles is the most fingerprints that Encode puts in File.Profiles.
 	MostProfiles int
 
-	set *set
+	set  *set
+	data []byte // once it is encoded
+	file File
 }
 
 // Len is the number of fingerprints.
@@ -242,7 +244,7 @@ func (x *Index) Seal(window int64) *Sealed {
 func (x *Index) Bytes() (open, sealed int64) {
 	for _, s := range x.sets {
 		sealed += open
-		open = int64(len(s.pages)*pageKeys*10 + len(s.traces.slots)*16 + len(s.index.slots)*8)
+		open = int64(len(s.pages)*pageKeys*10 + len(s.traces.slots)*16 + len(s.index.slots)*8 + cap(s.draft.blocks))
 	}
 	return open, sealed
 }
@@ -261,8 +263,10 @@ func (x *Index) SetFiles(next int64, files []File) {
 			f = x.openFile(loc)
 		}
 		x.files[loc.Name] = f
-		for g, blocks := range f.dir {
-			x.byGroup[g] = append(x.byGroup[g], section{f, blocks})
+		for g, runs := range f.dir {
+			for _, blocks := range runs {
+				x.byGroup[g] = append(x.byGroup[g], section{f, blocks})
+			}
 		}
 	}
 }
@@ -281,12 +285,12 @@ func (x *Index) openFile(loc File) *file {
 		f.broken, f.dir = err, directory{}
 		for g := range min(groups, 8*len(loc.Groups)) {
 			if loc.Groups[g/8]>>(g%8)&1 != 0 {
-				f.dir[Group(g)] = []block{{}}
+				f.dir[Group(g)] = [][]block{{{}}}
 			}
 		}
 	}
 	for fp := range slices.Chunk(loc.Profiles[:len(loc.Profiles)/8*8], 8) {
-		f.profiles, f.dir[Profiles] = append(f.profiles, binary.LittleEndian.Uint64(fp)), nil
+		f.profiles, f.dir[Profiles] = append(f.profiles, binary.LittleEndian.Uint64(fp)), [][]block{nil}
 	}
 	return f
 }

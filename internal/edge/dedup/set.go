@@ -37,6 +37,7 @@ type set struct {
 	n      int
 	traces table[stretch]  // by the hash of a trace's id: its first spans, or none once they are indexed
 	index  table[struct{}] // by Key.hash
+	draft  draft
 }
 
 const pageKeys = 1 << 12
@@ -81,14 +82,14 @@ func (p *page) bucket(i int) int {
 	return int(p.groups[i])<<bucketBits + int(p.fingerprints[i]>>(64-bucketBits))
 }
 
-// sorted calls fn with each group that has fingerprints, and those in rising order. They are valid only during the call.
-// It sorts a few groups at a time, so as to need little memory.
-func (s *set) sorted(fn func(g Group, fingerprints []uint64)) {
+// sorted calls fn with each group that has fingerprints among the first n of some pages, and those in rising order.
+// They are valid only during the call. It sorts a few groups at a time, so as to need little memory.
+func sorted(pages []*page, n int, fn func(g Group, fingerprints []uint64)) {
 	starts := make([]int, groups<<bucketBits+1)
-	lowest, highest := make([]Group, len(s.pages)), make([]Group, len(s.pages))
-	for n, p := range s.pages {
-		used := p.groups[:min(s.n-n*pageKeys, pageKeys)]
-		lowest[n], highest[n] = slices.Min(used), slices.Max(used)
+	lowest, highest := make([]Group, len(pages)), make([]Group, len(pages))
+	for k, p := range pages {
+		used := p.groups[:min(n-k*pageKeys, pageKeys)]
+		lowest[k], highest[k] = slices.Min(used), slices.Max(used)
 		for i := range used {
 			starts[p.bucket(i)+1]++
 		}
@@ -101,14 +102,17 @@ func (s *set) sorted(fn func(g Group, fingerprints []uint64)) {
 	var some []uint64
 	var sorter sorter
 	for from, to := Group(0), Group(0); from < groups; from = to {
-		for to++; to < groups && start(to+1)-start(from) <= s.n/4; {
+		for to++; to < groups && start(to+1)-start(from) <= n/4; {
 			to++
 		}
 		base := start(from)
 		some = reuse.Resize(some, start(to)-base)
-		for n, p := range s.pages {
-			for i := 0; i < min(s.n-n*pageKeys, pageKeys) && lowest[n] < to && highest[n] >= from; i++ {
-				if p.groups[i]-from < to-from {
+		for k, p := range pages {
+			if lowest[k] >= to || highest[k] < from {
+				continue
+			}
+			for i, g := range p.groups[:min(n-k*pageKeys, pageKeys)] {
+				if g-from < to-from {
 					at := &next[p.bucket(i)]
 					some[*at-base] = p.fingerprints[i]
 					*at++

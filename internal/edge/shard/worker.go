@@ -237,6 +237,9 @@ func (w *worker) read(ctx context.Context, act action) {
 	w.fit.drain(c.Time)
 	w.showChunks()
 	w.fit.prepare(c.Time)
+	if s := a.schedule; c.Time >= s.End(a.window)+int64(s.Grace)*3/4 { // by when few traces are left
+		a.index.Prepare()
+	}
 	if rate := w.node.cfg.Rate; rate > 0 {
 		w.working.rest()
 		w.turn.Give()

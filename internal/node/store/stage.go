@@ -1,11 +1,11 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -25,7 +25,7 @@ type putRequest struct {
 // Stage copies data to this node and two others, and returns once two have synced
 // it (one, in a group of one). A node that fails or is slow is replaced by the next.
 // The file must be named with Ref.Op within 10 minutes. If disks are full, the error
-// is syscall.ENOSPC.
+// is syscall.ENOSPC. data must not be changed afterwards, as the last copy may still be on its way.
 func (s *Store) Stage(ctx context.Context, name string, data []byte) (Ref, error) {
 	return s.StageLabelled(ctx, name, data, nil)
 }
@@ -42,7 +42,9 @@ func (s *Store) StageLabelled(ctx context.Context, name string, data, label []by
 	if err := s.wait(ctx); err != nil {
 		return Ref{}, err
 	}
-	data = slices.Concat(data, label) // the last copy is still being sent when we return
+	if label != nil {
+		data = bytes.Join([][]byte{data, label}, nil)
+	}
 	s.mu.RLock()
 	ref := Ref{Name: name, Object: Object{rand.Uint64(), int64(len(data)), xxh3.Hash(data), int64(len(label))}, Ticket: s.tickets.newest()}
 	s.mu.RUnlock()

@@ -1,0 +1,29 @@
+package dedup
+
+import (
+	"math/rand/v2"
+	"testing"
+)
+
+func TestAFileHasWhatCameBeforeAndAfterItWasPrepared(t *testing.T) {
+	rng, d := rand.New(rand.NewPCG(1, 2)), disk{}
+	x, keys := NewIndex(d.read), make([]Key, 100_000)
+	for i := range keys {
+		keys[i] = Key{[]Group{3, 4, Profiles}[rng.IntN(3)], rng.Uint64()}
+		if x.Add(keys[i].Group, keys[i].Fingerprint, 0); i%30_000 == 0 {
+			x.Prepare()
+		}
+	}
+	for _, mostProfiles := range []int{0, len(keys)} {
+		sealed := &Sealed{set: x.sets[0], MostProfiles: mostProfiles}
+		next := NewIndex(d.read)
+		if next.SetFiles(1, []File{d.save(sealed)}); len(next.byGroup[3]) != 2 {
+			t.Fatalf("%d runs", len(next.byGroup[3]))
+		}
+		for _, k := range keys {
+			if next.Add(k.Group, k.Fingerprint, 0) != Duplicate || next.Add(k.Group, k.Fingerprint+1, 0) != New {
+				t.Fatalf("%v or its neighbour is misjudged", k)
+			}
+		}
+	}
+}
