@@ -2,6 +2,7 @@ package model
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -51,7 +52,7 @@ func (f *Fitter) unanswered(spans []span.Skeleton, i int32) bool {
 		!slices.ContainsFunc(f.linker.Children(i), func(c int32) bool { return called(&spans[c]) || spans[c].Service != spans[i].Service })
 }
 
-func (f *Fitter) mark(i int32, mark byte) { f.names.Entries[f.records[i].Row].Service.Marks |= mark }
+func (f *Fitter) mark(i int32, mark byte) { f.names.Service(f.records[i].Row).Marks |= mark }
 
 func caller(s *span.Skeleton) bool { return s.Kind == span.KindClient || s.Kind == span.KindProducer }
 func called(s *span.Skeleton) bool { return s.Kind == span.KindServer || s.Kind == span.KindConsumer }
@@ -133,26 +134,38 @@ func (f *Fitter) head(trace uint64, s *span.Skeleton, i int32, claims map[uint32
 // remember keeps a piece's span ids, for children that come late.
 func (f *Fitter) remember(trace uint64, spans []span.Skeleton, head *tree.Head, piece []int32) {
 	top := piece[0]
-	linked := head.Fragment || len(head.Anchors) > 0
 	f.words = reuse.Resize(f.words, len(piece))
 	f.places[top] = 0
 	for _, i := range piece {
-		f.words[f.places[i]] = stitch.Word(spans[i].ID, f.records[i].Anchored || f.linker.Shadowed[i])
-		children, next := f.linker.Children(i), f.places[i]+1
-		if len(children) > 1 {
-			slices.SortFunc(children, func(a, b int32) int {
-				if x, y := f.hashes[a].sketch, f.hashes[b].sketch; x != y {
-					return cmp.Compare(x, y)
-				}
-				return cmp.Compare(f.hashes[a].exact, f.hashes[b].exact)
-			})
-		}
-		for _, c := range children {
-			f.places[c] = next
-			next += int32(f.records[c].Size)
-		}
+		f.words[f.places[i]] = stitch.Word(spans[i].ID, f.records[i].Anchored || f.linker.Shadowed != nil && f.linker.Shadowed[i])
+		f.place(f.linker.Children(i), f.places[i]+1)
 	}
 	f.memory.Remember(trace, stitch.Claim{Window: f.windows[top], Entry: f.entry(top).claimed,
 		Shape: uint32(f.hashes[top].exact), Sketch: uint32(f.hashes[top].sketch % (1 << stitch.SketchBits)),
-		Bucket: f.records[top].Bucket, Linked: linked}, f.words)
+		Bucket: f.records[top].Bucket, Linked: head.Fragment || len(head.Anchors) > 0}, f.words)
+}
+
+// place gives siblings their places from next on, in the order of stitch.Claim.Node. It may reorder them.
+func (f *Fitter) place(siblings []int32, next int32) {
+	const few = 8
+	if len(siblings) > few {
+		slices.SortFunc(siblings, func(a, b int32) int {
+			return cmp.Or(cmp.Compare(f.hashes[a].sketch, f.hashes[b].sketch), cmp.Compare(f.hashes[a].exact, f.hashes[b].exact))
+		})
+		for _, c := range siblings {
+			f.places[c], next = next, next+int32(f.records[c].Size)
+		}
+		return
+	}
+	// Comparing each with each has no branch that the hashes decide.
+	for n, c := range siblings {
+		own, size, at := f.hashes[c], int32(f.records[c].Size), next
+		for _, d := range siblings[:n] {
+			_, before := bits.Sub64(own.exact, f.hashes[d].exact, 0)
+			_, before = bits.Sub64(own.sketch, f.hashes[d].sketch, before)
+			f.places[d] += size & -int32(before)
+			at += int32(f.records[d].Size) & (int32(before) - 1)
+		}
+		f.places[c] = at
+	}
 }

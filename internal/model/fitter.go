@@ -2,6 +2,7 @@ package model
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -43,6 +44,7 @@ type Fitter struct {
 	names   *names.Table
 	epoch   uint64 // of the catalog that numbers sent
 	sent    []sentRow
+	serial  uint16                 // tells this window from the last ones; never 0
 	rows    []rowState             // by entry of names
 	entries map[uint64]*entryState // by operation
 	logs    []tree.Log             // by slot
@@ -82,11 +84,12 @@ type Fitter struct {
 // shapeHashes are those of a subtree. See stitch.Claim.
 type shapeHashes struct{ exact, sketch uint64 }
 
-// sentRow is the row that one of a catalog's is counted under in this window, if it has come.
+// sentRow is the row that one of a catalog's was last counted under.
 type sentRow struct {
 	hash, service uint64
 	number        uint32
-	known         bool
+	window        uint16 // Fitter.serial
+	own           bool   // the row is not folded
 }
 
 // rowState is what a Fitter keeps for each row.
@@ -102,7 +105,7 @@ func NewFitter(cfg Config) *Fitter {
 }
 
 func newFitter(cfg Config, table *names.Table, memory *stitch.Memory, log *values.Log) *Fitter {
-	return &Fitter{cfg: cfg, names: table, memory: memory, entries: map[uint64]*entryState{}, logs: make([]tree.Log, Ranges), fresh: make([][]uint32, Ranges),
+	return &Fitter{cfg: cfg, serial: 1, names: table, memory: memory, entries: map[uint64]*entryState{}, logs: make([]tree.Log, Ranges), fresh: make([][]uint32, Ranges),
 		values: log, stacks: stacks.NewTable(cfg.MemoryBytes / 4)}
 }
 
@@ -110,9 +113,13 @@ func newFitter(cfg Config, table *names.Table, memory *stitch.Memory, log *value
 // to join late spans. After it, f only takes Seal, which may run beside the new Fitter.
 func (f *Fitter) Next() *Fitter {
 	next := newFitter(f.cfg, f.names.Next(), f.memory, f.values.Next())
-	next.novel.before, next.rows = f.novel.now, make([]rowState, 0, len(f.rows))
+	next.novel.before = f.novel.now
 	next.own, next.sent = f.own, f.sent[:0]
+	if next.names.Epoch == f.names.Epoch && f.serial < math.MaxUint16 {
+		next.epoch, next.sent, next.serial = f.epoch, f.sent, f.serial+1
+	}
 	next.Spread(f.Slots())
+	next.makeRoom()
 	return next
 }
 
@@ -200,9 +207,10 @@ func (f *Fitter) number() {
 	for i := range b.Spans {
 		s := &b.Spans[i]
 		row := &f.sent[s.Row]
-		if !row.known {
+		if row.window != f.serial && (!row.own || !f.names.Again(row.number)) {
 			*row = f.admit(b.Row(s.Row))
 		}
+		row.window = f.serial
 		f.names.Count(row.number)
 		n := &f.all[i]
 		n.Service, n.Row, n.Number, n.Caller, n.Bucket, n.Status = row.service, row.hash, row.number, 0, hist.Fine(s.Duration()), s.Status
@@ -210,7 +218,7 @@ func (f *Fitter) number() {
 			n.Status = span.StatusUnset
 		}
 		if s.Flags&span.BadClock != 0 {
-			f.names.Entries[row.number].Service.Marks |= markBadClock
+			f.names.Service(row.number).Marks |= markBadClock
 		}
 	}
 }
@@ -218,9 +226,15 @@ func (f *Fitter) number() {
 func (f *Fitter) admit(row *span.Row) sentRow {
 	f.atHand = row.Op.ServiceHash
 	n := f.names.Number(row)
-	f.atHand, row = 0, f.names.Entries[n].Row
-	f.rows, f.named = reuse.Extend(f.rows, int(n)+1), reuse.Extend(f.named, (int(n)+1)*f.stride())
-	return sentRow{row.Hash, row.Op.ServiceHash, n, true}
+	ref := &f.names.Entries[n].Ref
+	f.atHand = 0
+	f.makeRoom()
+	return sentRow{hash: ref.Row, service: ref.Service, number: n, own: ref.Row == row.Hash}
+}
+
+// makeRoom gives each entry of names its place in the Fitter's own tables.
+func (f *Fitter) makeRoom() {
+	f.rows, f.named = reuse.Extend(f.rows, len(f.names.Entries)), reuse.Extend(f.named, len(f.names.Entries)*f.stride())
 }
 
 // markLargest flags the service with the most spans in a piece of a trace, and not those that only call it.
@@ -228,7 +242,7 @@ func (f *Fitter) markLargest() {
 	var largest *names.Owner
 	counts := map[*names.Owner]int{}
 	for i := range f.nodes {
-		s := f.names.Entries[f.nodes[i].Number].Service
+		s := f.names.Service(f.nodes[i].Number)
 		if counts[s]++; counts[s] > counts[largest] {
 			largest = s
 		}

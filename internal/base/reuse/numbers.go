@@ -30,6 +30,9 @@ func (t *Numbers) entry(key uint64) *numbered {
 	}
 }
 
+// Len is the number of keys.
+func (t *Numbers) Len() int { return t.n }
+
 // Find returns a key's number, or 0.
 func (t *Numbers) Find(key uint64) uint32 { return t.entry(key).number }
 

@@ -10,14 +10,16 @@ type Memory struct {
 	maxWanted            int
 	maybe                []uint64 // a bit for each of both, which spares most looks at them
 
-	ring  []uint32 // pieces: a header, then a word for each span
-	size  uint64   // what ring grows to; a power of two
-	end   uint64   // words ever written
-	heads []uint64 // by trace: where the last piece starts, plus one
+	ring  []*ringPage // pieces: a header, then a word for each span
+	size  uint64      // what ring grows to; a power of two
+	end   uint64      // words ever written
+	heads []uint64    // by trace: where the last piece starts, plus one
 
 	credit uint64 // the words that Recall may read
 	warmed uint64 // keeps Warm's loads from being optimized away
 }
+
+type ringPage [1024]uint32
 
 // The words of a piece's header.
 const (
@@ -92,14 +94,18 @@ func (m *Memory) Remember(trace uint64, piece Claim, words []uint32) {
 	m.write(words)
 }
 
+// from returns the ring from a word to the end of its page.
+func (m *Memory) from(word uint64) []uint32 {
+	const pageWords = uint64(len(ringPage{}))
+	return m.ring[word&(m.size-1)/pageWords][word%pageWords:]
+}
+
 func (m *Memory) write(words []uint32) {
 	for len(words) > 0 {
-		at := m.end & (m.size - 1)
-		if m.end < m.size && at == uint64(len(m.ring)) {
-			m.ring = append(make([]uint32, 0, min(max(4*at, 1024), m.size)), m.ring...)
-			m.ring = m.ring[:cap(m.ring)]
+		if m.end < m.size && m.end == uint64(len(m.ring)*len(ringPage{})) {
+			m.ring = append(m.ring, new(ringPage))
 		}
-		n := copy(m.ring[at:], words)
+		n := copy(m.from(m.end), words)
 		words = words[n:]
 		m.end += uint64(n)
 	}
@@ -115,7 +121,7 @@ const (
 func (m *Memory) Recall(trace uint64, fn func(word uint32, claim Claim)) {
 	next, left := m.heads[trace%uint64(len(m.heads))], freeWords+m.credit
 	defer func() { m.credit = min(m.credit, left) }()
-	at := func(i uint32) uint32 { return m.ring[(next-1+uint64(i))&(m.size-1)] }
+	at := func(i uint32) uint32 { return m.from(next - 1 + uint64(i))[0] }
 	for next > 0 && m.end-(next-1) <= m.size && left >= headerWords {
 		left -= headerWords
 		if n := uint64(at(wordSpans)); at(wordTrace) == uint32(trace>>32) && n <= left {

@@ -26,9 +26,16 @@ type Linker struct {
 	spans    []span.Skeleton
 	slots    []int32 // a hash table of span ids: an index plus one
 	shift    int
-	first    []int32 // where the children of span i start in children, at i+1
+	families []family // that of span i at i+1, after the tops
+	next     []int32  // by span: its next sibling, or -1
 	children []int32
 	stack    []int32
+}
+
+// family is a span's children.
+type family struct {
+	first     int32 // or -1
+	size, end int32 // in Linker.children
 }
 
 // Link links spans with any flaws. LinkShared says what becomes of shared ids. A cycle is cut above its earliest span.
@@ -51,11 +58,14 @@ func (l *Linker) Link(spans []span.Skeleton) {
 }
 
 // Children returns a span's children, by start. The caller may reorder them.
-func (l *Linker) Children(i int32) []int32 { return l.children[l.first[i+1]:l.first[i+2]] }
+func (l *Linker) Children(i int32) []int32 {
+	f := &l.families[i+1]
+	return l.children[f.end-f.size : f.end]
+}
 
 // index fills the hash table, and reports whether any id is shared.
 func (l *Linker) index() (shared bool) {
-	size := bits.Len(uint(4 * len(l.spans)))
+	size := bits.Len(uint(8 * len(l.spans)))
 	l.slots = reuse.Resize(l.slots, 1<<size)
 	l.shift = 64 - size
 	clear(l.slots)
@@ -103,35 +113,53 @@ func (l *Linker) linkShared() {
 	}
 }
 
-// walk lists the children, and puts in Order every span that is under a top.
+// walk lists the children, and puts in Order every span that is under a top. Its
+// loops avoid branches on the shape of the tree, which no CPU could guess.
 func (l *Linker) walk() {
 	n := len(l.spans)
-	l.first, l.children = reuse.Resize(l.first, n+3), reuse.Resize(l.children, n)
-	clear(l.first)
-	for _, p := range l.Parent {
-		l.first[p+3]++
+	l.families, l.next, l.children = reuse.Resize(l.families, n+1), reuse.Resize(l.next, n), reuse.Resize(l.children, n)
+	l.Order, l.stack = reuse.Resize(l.Order, n), reuse.Resize(l.stack, n+2)
+	families, next, stack := l.families, l.next, l.stack
+	for i := range families {
+		families[i] = family{first: -1}
 	}
-	for i := 1; i < len(l.first); i++ {
-		l.first[i] += l.first[i-1]
+	// Siblings mostly come in order of start. Those that do not are sorted when all are known.
+	unsorted, found := l.Order, 0
+	for i := n - 1; i >= 0; i-- {
+		f := &families[l.Parent[i]+1]
+		later := int32(bit(l.spans[i].Start >= l.spans[max(f.first, 0)].Start, 1)) &^ (f.first >> 31) &^ f.end
+		unsorted[found], f.end, found = l.Parent[i]+1, f.end|later, found+int(later)
+		next[i], f.first, f.size = f.first, int32(i), f.size+1
 	}
-	for i, p := range l.Parent {
-		l.children[l.first[p+2]] = int32(i)
-		l.first[p+2]++
+	for _, at := range unsorted[:found] {
+		l.relink(&families[at])
 	}
-	l.Order, l.stack = l.Order[:0], append(l.stack[:0], -1)
-	for len(l.stack) > 0 {
-		i := l.stack[len(l.stack)-1]
-		l.stack = l.stack[:len(l.stack)-1]
-		if i >= 0 {
-			l.Order = append(l.Order, i)
-		}
-		children := l.Children(i)
-		if len(children) > 1 {
-			l.sort(children)
-		}
-		for c := len(children) - 1; c >= 0; c-- {
-			l.stack = append(l.stack, children[c])
-		}
+
+	order, listed, depth := l.Order[:0], families[0].size, int(min(families[0].size, 1))
+	families[0].end, stack[0] = 0, families[0].first
+	for depth > 0 {
+		i := stack[depth-1]
+		own, parents := &families[i+1], &families[l.Parent[i]+1]
+		order, l.children[parents.end], parents.end = append(order, i), i, parents.end+1
+		own.end, listed = listed, listed+own.size
+		stack[depth-1] = next[i]
+		depth += int(next[i] >> 31)
+		stack[depth] = own.first
+		depth += 1 + int(own.first>>31)
+	}
+	l.Order = order
+}
+
+// relink puts a family in order of start.
+func (l *Linker) relink(f *family) {
+	siblings := l.children[:0]
+	for c := f.first; c >= 0; c = l.next[c] {
+		siblings = append(siblings, c)
+	}
+	l.sort(siblings)
+	f.first = -1
+	for _, c := range slices.Backward(siblings) {
+		l.next[c], f.first = f.first, c
 	}
 }
 
