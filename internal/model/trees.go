@@ -191,7 +191,7 @@ func (c *counter) chargeOffenders(g *group.Group, size uint64, offers map[uint64
 	if !slices.ContainsFunc(g.Paths, func(p group.Path) bool { return c.offends[p.Row] }) {
 		return 0
 	}
-	payers, each := make([]*offer, len(g.Paths)), size*7/8/uint64(len(g.Paths))
+	payers, paid := make([]*offer, len(g.Paths)), uint64(0)
 	for i, p := range g.Paths {
 		if p.Parent >= 0 {
 			payers[i] = payers[p.Parent]
@@ -200,7 +200,9 @@ func (c *counter) chargeOffenders(g *group.Group, size uint64, offers map[uint64
 			payers[i] = offerOf(offers, c.refs[p.Row].Service)
 		}
 		if payers[i] != nil {
-			payers[i].crowding, moved = payers[i].crowding+each, moved+each
+			paid++
+			due := size * 7 / 8 * paid / uint64(len(g.Paths))
+			payers[i].crowding, moved = payers[i].crowding+due-moved, due
 		}
 	}
 	return moved
