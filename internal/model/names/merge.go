@@ -6,7 +6,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/span"
 )
 
@@ -30,9 +33,9 @@ type Service struct {
 	Name string
 
 	rows   []Counted
-	places map[uint64]int // in rows, by hash
-	ops    map[uint64]*span.Op
-	pairs  map[uint64]*span.Pair
+	places reuse.Numbers // in rows, by hash, plus one
+	ops    interner[*span.Op]
+	pairs  interner[*span.Pair]
 	rules  rules
 	// The shards that turned names away, and for each operation how many of those had it.
 	overflowed int
@@ -43,33 +46,32 @@ type Service struct {
 
 // Merge adds what Table.AppendService wrote.
 func (s *Service) Merge(r *codec.Reader) {
-	if s.places == nil {
-		s.places, s.ops, s.pairs, s.had = map[uint64]int{}, map[uint64]*span.Op{}, map[uint64]*span.Pair{}, map[uint64]int{}
-		s.rules = newRules()
+	if s.had == nil {
+		s.had, s.rules = map[uint64]int{}, newRules()
 	}
 	s.rules.merge(r)
 	overflowed := r.Byte() == 1
 	s.overflowed += int(bit(overflowed))
-	var ops []*span.Op
-	var pairs, dimensions []*span.Pair
-	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		op := readNumbered(r, &ops, func() *span.Op {
-			op := span.NewOp(s.Name, r.Text(), readKind(r, r.Byte()))
-			if overflowed {
-				s.had[op.Hash]++
-			}
-			return intern(s.ops, op.Hash, op)
+	rows := r.Count()
+	s.places.Grow(rows)
+	s.ops.begin(rows / 2)
+	s.pairs.begin(rows / 4)
+	var dimensions []*span.Pair
+	for ; rows > 0 && r.Err() == nil; rows-- {
+		op, first := s.ops.read(r, func(name, kind []byte) *span.Op {
+			return span.NewOp(s.Name, string(name), readKind(r, codec.NewReader(kind).Byte()))
 		})
+		if first && overflowed {
+			s.had[op.Hash]++
+		}
 		dimensions = dimensions[:0]
 		for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-			dimensions = append(dimensions, readNumbered(r, &pairs, func() *span.Pair {
-				p := span.NewPair(r.Text(), span.TypeString, r.Text())
-				return intern(s.pairs, p.Hash, p)
-			}))
+			p, _ := s.pairs.read(r, func(key, value []byte) *span.Pair { return span.NewPair(string(key), span.TypeString, string(value)) })
+			dimensions = append(dimensions, p)
 		}
 		hash, count := op.Hash+r.Uint64(), r.Uvarint()
-		at, ok := s.places[hash]
-		if !ok {
+		at := int(s.places.Add(hash, uint32(len(s.rows))+1)) - 1
+		if at == len(s.rows) {
 			row := span.NewRow(op, slices.Clone(dimensions))
 			if count&1 == 1 {
 				row = span.NewUnknownRow(op, row.Dimensions)
@@ -77,27 +79,38 @@ func (s *Service) Merge(r *codec.Reader) {
 			if row.Hash != hash {
 				r.Fail("a row that does not match its hash")
 			}
-			at = len(s.rows)
-			s.places[hash], s.rows = at, append(s.rows, Counted{Row: row})
+			s.rows = append(reuse.Reserve(s.rows, rows), Counted{Row: row})
 		}
 		s.rows[at].Count += count >> 1
 	}
 }
 
-// readNumbered reads a thing's place in known. A new one follows its place.
-func readNumbered[T any](r *codec.Reader, known *[]T, read func() T) T {
-	if at := r.Uvarint(); at < uint64(len(*known)) {
-		return (*known)[at]
-	}
-	*known = append(*known, read())
-	return (*known)[len(*known)-1]
+// interner has one of each operation, or of each pair, that any shard has sent.
+type interner[T any] struct {
+	all     []T
+	places  reuse.Numbers // in all, plus one
+	ofShard []T           // in the order of the shard at hand
 }
 
-func intern[T any](known map[uint64]*T, hash uint64, v *T) *T {
-	if known[hash] == nil {
-		known[hash] = v
+// begin turns to another shard, which may have so many.
+func (in *interner[T]) begin(n int) {
+	in.places.Grow(n)
+	in.ofShard = in.ofShard[:0]
+}
+
+// read reads a place among the shard's, and reports whether that is new. Then two texts follow, which make the thing.
+func (in *interner[T]) read(r *codec.Reader, of func(a, b []byte) T) (_ T, first bool) {
+	if at := r.Uvarint(); at < uint64(len(in.ofShard)) {
+		return in.ofShard[at], false
 	}
-	return known[hash]
+	texts := r.Peek()
+	a, b := r.Bytes(), r.Bytes()
+	at := int(in.places.Add(xxh3.Hash(texts[:len(texts)-r.Len()]), uint32(len(in.all))+1)) - 1
+	if at == len(in.all) {
+		in.all = append(in.all, of(a, b))
+	}
+	in.ofShard = append(in.ofShard, in.all[at])
+	return in.all[at], true
 }
 
 // Loss says what folding did to an operation's counts. Zero means that they are exact.
@@ -117,7 +130,7 @@ type Folded struct {
 	ops     operations
 	others  [Kinds]*span.Op
 	rows    []Counted
-	places  map[uint64]int
+	places  reuse.Numbers // in rows, plus one, by the hashes that shards sent
 }
 
 // Fold returns the service's rows at a level, under a cap on names. No Merge may follow it.
@@ -141,7 +154,7 @@ func (s *Service) Fold(level Level, limit int) *Folded {
 			f.describeRules()
 		}
 	case Bare:
-		f.from, f.to, f.bare = nil, nil, len(s.pairs) > 0
+		f.from, f.to, f.bare = nil, nil, len(s.pairs.all) > 0
 	case Few:
 		if len(f.ops) > FewNames {
 			f.overflow(min(FewNames, limit), 1)
@@ -229,45 +242,49 @@ func (f *Folded) row(row *span.Row) *span.Row {
 
 // Rows returns the rows in order of name, kind and dimensions.
 func (f *Folded) Rows() []Counted {
-	if f.places != nil {
+	if f.rows != nil {
 		return f.rows
 	}
-	sent := slices.Clone(f.service.rows)
-	order := make([]int, len(sent))
-	for i := range sent {
-		sent[i].Row, order[i] = f.row(sent[i].Row), i
+	ops, sent := f.ops, f.service.rows
+	if f.bare || len(f.other) > 0 {
+		ops = gather(sent, f.row)
 	}
-	slices.SortFunc(order, func(i, j int) int { return compareRows(sent[i].Row, sent[j].Row) })
-	f.places = make(map[uint64]int, len(sent))
-	for _, i := range order {
-		if n := len(f.rows); n == 0 || f.rows[n-1].Hash != sent[i].Hash {
-			f.rows = append(f.rows, Counted{Row: sent[i].Row})
-		}
-		f.rows[len(f.rows)-1].Count += sent[i].Count
-		f.places[f.service.rows[i].Hash] = len(f.rows) - 1
+	f.rows = make([]Counted, 0, len(sent))
+	for _, op := range slices.SortedFunc(maps.Values(ops), func(a, b *operation) int {
+		return cmp.Or(strings.Compare(a.Name, b.Name), cmp.Compare(a.Kind, b.Kind))
+	}) {
+		f.rows = append(f.rows, op.rows...)
+		slices.SortFunc(f.rows[len(f.rows)-len(op.rows):], compareRows)
+	}
+	f.places.Reset(len(sent))
+	for i, row := range f.rows {
+		f.places.Add(row.Hash, uint32(i)+1)
+	}
+	for i := 0; i < len(sent) && !f.Empty(); i++ {
+		f.places.Add(sent[i].Hash, f.places.Find(f.row(sent[i].Row).Hash))
 	}
 	return f.rows
 }
 
-func compareRows(a, b *span.Row) int {
-	if a.Op.Hash != b.Op.Hash {
-		return cmp.Or(strings.Compare(a.Op.Name, b.Op.Name), cmp.Compare(a.Op.Kind, b.Op.Kind))
+// compareRows is for those of one operation.
+func compareRows(a, b Counted) int {
+	return cmp.Or(cmp.Compare(bit(a.Unknown), bit(b.Unknown)), slices.CompareFunc(a.Dimensions, b.Dimensions, comparePairs))
+}
+
+func comparePairs(a, b *span.Pair) int {
+	if a == b {
+		return 0
 	}
-	return cmp.Or(cmp.Compare(bit(a.Unknown), bit(b.Unknown)), slices.CompareFunc(a.Dimensions, b.Dimensions, func(x, y *span.Pair) int {
-		if x == y {
-			return 0
-		}
-		return cmp.Or(strings.Compare(x.Key, y.Key), strings.Compare(x.Value, y.Value))
-	}))
+	if a.KeyHash != b.KeyHash {
+		return strings.Compare(a.Key, b.Key)
+	}
+	return strings.Compare(a.Value, b.Value)
 }
 
 // Place returns the place in Rows of a row that a shard sent, or -1.
 func (f *Folded) Place(hash uint64) int {
 	f.Rows()
-	if place, ok := f.places[hash]; ok {
-		return place
-	}
-	return -1
+	return int(f.places.Find(hash)) - 1
 }
 
 // Counts calls fn with the spans of each row, and returns the number of names. It is quicker than Rows, and

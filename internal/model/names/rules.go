@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/span"
 )
 
@@ -79,21 +80,32 @@ type operations map[uint64]*operation
 
 // gather adds up rows under the rules, with the names that name gives.
 func (r rules) gather(rows []Counted, name func(*span.Op) *span.Op) operations {
-	ops, places := operations{}, make(map[uint64]int, len(rows))
+	return gather(rows, func(row *span.Row) *span.Row { return r.row(row, name(row.Op)) })
+}
+
+// gather adds up rows under those that fold gives.
+func gather(rows []Counted, fold func(*span.Row) *span.Row) operations {
+	var places, opPlaces reuse.Numbers
+	places.Reset(len(rows))
+	opPlaces.Reset(len(rows) / 2)
+	distinct, opOf, sizes := make([]Counted, 0, len(rows)), make([]uint32, 0, len(rows)), make([]int, 0, len(rows))
 	for _, c := range rows {
-		row := r.row(c.Row, name(c.Op))
-		op := ops[row.Op.Hash]
-		if op == nil {
-			op = &operation{Op: row.Op}
-			ops[op.Hash] = op
+		row := fold(c.Row)
+		at := int(places.Add(row.Hash, uint32(len(distinct))+1)) - 1
+		if at == len(distinct) {
+			op := opPlaces.Add(row.Op.Hash, uint32(len(sizes))+1) - 1
+			distinct, opOf, sizes = append(distinct, Counted{Row: row}), append(opOf, op), reuse.Extend(sizes, int(op)+1)
+			sizes[op]++
 		}
-		at, ok := places[row.Hash]
-		if !ok {
-			at = len(op.rows)
-			places[row.Hash], op.rows = at, append(op.rows, Counted{Row: row})
+		distinct[at].Count += c.Count
+	}
+	ops, list, free := make(operations, len(sizes)), make([]operation, len(sizes)), make([]Counted, len(distinct))
+	for i, c := range distinct {
+		op := &list[opOf[i]]
+		if size := sizes[opOf[i]]; op.Op == nil {
+			op.Op, op.rows, free, ops[c.Op.Hash] = c.Op, free[:0:size], free[size:], op
 		}
-		op.rows[at].Count += c.Count
-		op.spans += c.Count
+		op.rows, op.spans = append(op.rows, c), op.spans+c.Count
 	}
 	return ops
 }

@@ -3,11 +3,11 @@ package names
 import (
 	"encoding/binary"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/text"
 	"tracefold/internal/span"
@@ -58,34 +58,89 @@ const fewValues = 32
 
 func keyContext(k int) int { return min(k, keyContexts-1) }
 
-// wordOf returns firstWord or otherWords if a value is that part of a name, or else listed.
-func wordOf(name, value string) int {
-	switch first, others, _ := strings.Cut(name, " "); value {
-	case first:
+// words are the two parts of a name.
+type words struct{ first, others string }
+
+func wordsOf(name string) (w words) {
+	w.first, w.others, _ = strings.Cut(name, " ")
+	return w
+}
+
+// code returns firstWord or otherWords if a value is that part, or else listed.
+func (w words) code(value string) int {
+	switch value {
+	case w.first:
 		return firstWord
-	case others:
+	case w.others:
 		return otherWords
 	}
 	return listed
 }
 
+// rowWriter has the columns of a service's rows.
+type rowWriter struct {
+	*entropy.Writer
+	columns []column
+	pairs   []codedPair
+	places  reuse.Numbers // in pairs, plus one
+}
+
+type codedPair struct {
+	*span.Pair
+	column, code int // code is absent if it is only ever a part of its operation's name
+}
+
+func newRowWriter(rows []Counted) *rowWriter {
+	w := &rowWriter{}
+	w.places.Reset(len(rows) / 2)
+	for _, row := range rows {
+		name := wordsOf(row.Op.Name)
+		for _, p := range row.Dimensions {
+			at := int(w.places.Add(p.Hash, uint32(len(w.pairs))+1)) - 1
+			if at == len(w.pairs) {
+				w.pairs = append(w.pairs, codedPair{Pair: p})
+			}
+			if name.code(p.Value) == listed {
+				w.pairs[at].code = listed
+			}
+		}
+	}
+	sorted := make([]*codedPair, len(w.pairs))
+	for i := range sorted {
+		sorted[i] = &w.pairs[i]
+	}
+	slices.SortFunc(sorted, func(a, b *codedPair) int { return comparePairs(a.Pair, b.Pair) })
+	for _, p := range sorted {
+		if n := len(w.columns); n == 0 || w.columns[n-1].key != p.Key {
+			w.columns = append(w.columns, column{key: p.Key})
+		}
+		if p.column = len(w.columns) - 1; p.code == listed {
+			c := &w.columns[p.column]
+			p.code, c.values = listed+len(c.values), append(c.values, p.Value)
+		}
+	}
+	return w
+}
+
 // Store encodes the rows.
 func (f *Folded) Store() *Stored {
-	rows := f.Rows()
-	s, columns := &Stored{Rows: len(rows)}, columnsOf(rows)
+	s, w := &Stored{Rows: len(f.Rows())}, newRowWriter(f.Rows())
 	var values []string
-	for _, c := range columns {
+	for _, c := range w.columns {
 		key := string(codec.AppendBytes(nil, c.key))
 		values = append(values, key)
 		for _, value := range c.values {
 			values = append(values, key+value)
 		}
 	}
-	s.Values, s.block = text.Append(nil, values), entropy.Block(func(w *entropy.Writer) { f.storeRows(w, s, columns) })
+	s.Values, s.block = text.Append(nil, values), entropy.Block(func(block *entropy.Writer) {
+		w.Writer = block
+		f.storeRows(w, s)
+	})
 	return s
 }
 
-func (f *Folded) storeRows(w *entropy.Writer, s *Stored, columns []column) {
+func (f *Folded) storeRows(w *rowWriter, s *Stored) {
 	var names []string
 	for rows := f.Rows(); len(rows) > 0; s.Ops++ {
 		op, n := rows[0].Op, 1
@@ -103,42 +158,24 @@ func (f *Folded) storeRows(w *entropy.Writer, s *Stored, columns []column) {
 		w.Count(colRows.In(int(op.Kind)), n-1)
 		w.Uint(colLoss, uint64(f.Loss(op)))
 		for i, row := range rows[:n] {
-			writeRow(w, row.Row, columns, i == 0)
+			w.row(row.Row, i == 0)
 		}
 		rows = rows[n:]
 	}
 	s.Names = text.Append(nil, names)
 }
 
-func columnsOf(rows []Counted) (columns []column) {
-	values := map[string]map[string]bool{}
-	for _, row := range rows {
-		for _, p := range row.Dimensions {
-			if values[p.Key] == nil {
-				values[p.Key] = map[string]bool{}
-			}
-			if wordOf(row.Op.Name, p.Value) == listed {
-				values[p.Key][p.Value] = true
-			}
-		}
-	}
-	for _, key := range slices.Sorted(maps.Keys(values)) {
-		columns = append(columns, column{key: key, values: slices.Sorted(maps.Keys(values[key]))})
-	}
-	return columns
-}
-
-func writeRow(w *entropy.Writer, row *span.Row, columns []column, first bool) {
+func (w *rowWriter) row(row *span.Row, first bool) {
 	w.Bool(colUnknown, row.Unknown)
-	rest, changed := row.Dimensions, false
-	for k := range columns {
-		c, code := &columns[k], absent
-		if len(rest) > 0 && rest[0].Key == c.key {
-			if code = wordOf(row.Op.Name, rest[0].Value); code == listed {
-				at, _ := slices.BinarySearch(c.values, rest[0].Value)
-				code += at
+	rest, name, changed := row.Dimensions, wordsOf(row.Op.Name), false
+	for k := range w.columns {
+		c, code := &w.columns[k], absent
+		if len(rest) > 0 {
+			if p := &w.pairs[w.places.Find(rest[0].Hash)-1]; p.column == k {
+				if code, rest = name.code(p.Value), rest[1:]; code == listed {
+					code = p.code
+				}
 			}
-			rest = rest[1:]
 		}
 		if !first {
 			w.Bool(c.changes(k, changed), code != c.last)

@@ -293,7 +293,7 @@ func (t *Table) AppendService(dst []byte, s *Owner) []byte {
 	for _, n := range s.entries {
 		c := t.counted(n)
 		if number(&ops, c.Op.Hash) {
-			dst = append(codec.AppendBytes(dst, c.Op.Name), byte(c.Op.Kind))
+			dst = codec.AppendBytes(codec.AppendBytes(dst, c.Op.Name), []byte{byte(c.Op.Kind)})
 		}
 		dst = binary.AppendUvarint(dst, uint64(len(c.Dimensions)))
 		for _, p := range c.Dimensions {
