@@ -22,6 +22,7 @@ func (f *Fitter) SealEach(order []int, fn func(slot int, part []byte)) {
 	for _, s := range f.names.Services {
 		services[rangeOf(s.Hash)] = append(services[rangeOf(s.Hash)], s)
 	}
+	f.values.Flush()
 	var b, table []byte
 	slow := binary.AppendUvarint(binary.AppendUvarint(nil, f.tops.Count()), uint64(hist.Fine(f.tops.Quantile(slowQuantile))))
 	for _, slot := range order {
@@ -75,13 +76,9 @@ func (f *Fitter) chunk(slot int, slow, totals []byte) []byte {
 	f.refs, f.fresh[slot] = refs, f.fresh[slot][:0]
 	parts := slices.Concat([][]byte{slow, refs}, f.logs[slot].Take(), [][]byte{totals})
 
-	var values [][]byte
+	var values []byte
 	if slot < Ranges {
 		values = f.values.Take(slot)
 	}
-	parts = append(parts, binary.AppendUvarint(nil, uint64(len(values))))
-	for _, chunk := range values {
-		parts = append(parts, binary.AppendUvarint(nil, uint64(len(chunk))), chunk)
-	}
-	return partFormat.Join(parts...)
+	return partFormat.Join(append(parts, binary.AppendUvarint(nil, uint64(len(values))), values)...)
 }

@@ -30,7 +30,7 @@ func (f *Fitter) anchor(trace uint64, wanted bool, spans []span.Skeleton, piece 
 	all := wanted && f.memory.Wanted(uint64(doubted(trace)))
 	for at, i := range piece {
 		s, r := &spans[i], &f.records[i]
-		if calls := f.cfg.CrossRegion && caller(s) && f.unanswered(spans, i) && f.callsOut(s); (calls || wanted) && !f.linker.Shadowed[i] {
+		if calls := f.cfg.CrossRegion && caller(s) && !s.Database && f.unanswered(spans, i); (calls || wanted) && !f.linker.Shadowed[i] {
 			key := stitch.KeyOf(trace, s.ID)
 			waited := wanted && (all || f.memory.Wanted(uint64(key)))
 			if !waited && f.cfg.Withhold {
@@ -60,15 +60,6 @@ func called(s *span.Skeleton) bool { return s.Kind == span.KindServer || s.Kind 
 // unjoined reports whether a service's marks say that a lost shard may have left it a fragment.
 func unjoined(marks byte) bool {
 	return marks&markUnjoined != 0 || marks&markOrphan != 0 && marks&markKeyless != 0
-}
-
-// callsOut reports whether a caller reaches something that may send spans of its own. A database does not.
-func (f *Fitter) callsOut(s *span.Skeleton) bool {
-	var facts span.Value
-	for _, v := range f.batch.ValuesOf(s) {
-		facts |= v
-	}
-	return !facts.Database()
 }
 
 // recall returns the claims of the trace's fragments on earlier pieces, by the parent's stitch.Word.

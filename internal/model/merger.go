@@ -97,9 +97,7 @@ func (m *Merger) Add(parts ...[]byte) error {
 		}
 		err = read(partFormat, part, func(r *codec.Reader) {
 			*rows = m.add(r, *rows)
-			for range r.Count() {
-				logged = append(logged, r.Bytes())
-			}
+			logged = append(logged, r.Bytes())
 		})
 	}
 	if err == nil && m.err == nil {

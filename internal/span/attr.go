@@ -3,6 +3,7 @@ package span
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 )
@@ -61,6 +62,9 @@ func NewOpaquePair(key string, t Type) *Pair {
 	p.Hash, p.Opaque = ^p.Hash, true
 	return p
 }
+
+// OfDatabase reports whether the key is one of those that describe a call to a database.
+func (p *Pair) OfDatabase() bool { return strings.HasPrefix(p.Key, "db.") }
 
 // Attr is one attribute of one span.
 type Attr struct {

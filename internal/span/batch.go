@@ -2,6 +2,7 @@ package span
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -12,14 +13,12 @@ type Skeleton struct {
 	ID, Parent  uint64
 	Start, End  int64
 	Op, Service uint64 // hashes
-	Row         uint32 // its number in the batch's Catalog
-	// Batch.Values has, from First on, so many Values: the resource and then the attributes.
-	// The digests of the opaque ones follow.
-	First  uint32
-	Values uint16
-	Kind   Kind
-	Status Status
-	Flags  Flags
+	Row, Form   uint32 // their numbers in the batch's Catalog
+	First       uint32 // in Batch.Variables: its resource, and then the variables of its form
+	Kind        Kind
+	Status      Status
+	Flags       Flags
+	Database    bool // it has a key that starts with "db."
 }
 
 // Skeleton returns the span's skeleton, without a row or values.
@@ -75,12 +74,27 @@ const BatchSpans = 128
 // In a short loop over many spans, the waits for memory overlap.
 type Batch struct {
 	Catalog
-	Traces []Trace
-	Spans  []Skeleton
-	Values []Value
+	Traces    []Trace
+	Spans     []Skeleton
+	Variables []Variable
 
 	limit int64
 }
+
+// Variable is what one span has for a variable of its form: a Value, or only a digest.
+type Variable uint64
+
+// OpaqueVariable returns the Variable that has only a digest.
+func OpaqueVariable(digest uint64) Variable { return Variable(digest<<(64-DigestBits) | 1) }
+
+// Opaque reports whether there is only a digest.
+func (v Variable) Opaque() bool { return v&1 != 0 }
+
+// Digest returns that of an opaque Variable.
+func (v Variable) Digest() uint64 { return uint64(v) >> (64 - DigestBits) }
+
+// Number is that of the Value, or 0 if there is only a digest.
+func (v Variable) Number() uint32 { return uint32(v >> 1 & (v&1 - 1)) }
 
 // Trace is the spans of a Batch that have one trace id.
 type Trace struct {
@@ -95,8 +109,8 @@ func NewBatch(catalogBytes int64) *Batch { return &Batch{Catalog: newCatalog(), 
 // Reset empties the batch. Its Catalog stays, unless that is full.
 func (b *Batch) Reset() {
 	const keep = 1 << 16 // spans; room for a giant trace is given back
-	if b.Traces, b.Spans, b.Values = b.Traces[:0], b.Spans[:0], b.Values[:0]; cap(b.Spans) > keep {
-		b.Spans, b.Values = nil, nil
+	if b.Traces, b.Spans, b.Variables = b.Traces[:0], b.Spans[:0], b.Variables[:0]; cap(b.Spans) > keep {
+		b.Spans, b.Variables = nil, nil
 	}
 	if b.bytes > b.limit {
 		b.Catalog = newCatalog()
@@ -131,23 +145,6 @@ func (b *Batch) Keep(test func(t *Trace, i int) bool) (removed int) {
 	return removed
 }
 
-// ValuesOf returns a span's resource, and then its attributes.
-func (b *Batch) ValuesOf(s *Skeleton) []Value { return b.Values[s.First:][:s.Values] }
-
-// AppendDigest appends to a Batch's Values the digest of an opaque one.
-func AppendDigest(values []Value, digest uint64) []Value {
-	return append(values, Value(digest), Value(digest>>32))
-}
-
-// Digest returns the digest of the opaque value at a position of ValuesOf(s).
-func (b *Batch) Digest(s *Skeleton, position int) uint64 {
-	at := s.First + uint32(s.Values)
-	for _, v := range b.ValuesOf(s)[:position] {
-		at += 2 * uint32(v&valueOpaque)
-	}
-	return uint64(b.Values[at]) | uint64(b.Values[at+1])<<32
-}
-
 var noResource = NewResource(nil)
 
 // AddTrace adds a trace of whole spans. That is for tools and tests: it looks up each attribute.
@@ -162,28 +159,35 @@ func (b *Batch) AddTrace(id TraceID, spans []Span) {
 		if resource == nil {
 			resource = noResource
 		}
-		flat.Row, flat.First, flat.Values = b.NumberRow(row), uint32(len(b.Values)), uint16(1+len(attrs))
-		b.Spans, b.Values = append(b.Spans, flat), append(b.Values, b.NumberResource(resource))
+		flat.Row, flat.First = b.NumberRow(row), uint32(len(b.Variables))
+		b.Variables = append(b.Variables, Variable(b.NumberResource(resource)))
 		for _, a := range attrs {
-			b.Values = append(b.Values, b.NumberPair(a.Pair))
-		}
-		for _, a := range attrs {
-			if a.Opaque {
-				b.Values = AppendDigest(b.Values, a.Digest)
+			v := OpaqueVariable(a.Digest)
+			if !a.Opaque {
+				v = Variable(b.NumberPair(a.Pair))
 			}
+			b.Variables = append(b.Variables, v)
 		}
+		flat.Form = b.numberKeys(row, attrs)
+		flat.Database = slices.ContainsFunc(attrs, func(a Attr) bool { return a.OfDatabase() })
+		b.Spans = append(b.Spans, flat)
 	}
 }
 
 // Expand returns a whole span, which does not point into the batch.
 func (b *Batch) Expand(s *Skeleton) Span {
-	row, values := b.Row(s.Row), b.ValuesOf(s)
-	attrs := make([]Attr, len(values)-1)
-	for i, v := range values[1:] {
-		if attrs[i].Pair = b.Pair(v); v.Opaque() {
-			attrs[i].Digest = b.Digest(s, i+1)
+	row, form, at := b.Row(s.Row), b.Form(s.Form), s.First
+	attrs := make([]Attr, len(form))
+	for i, v := range form {
+		if v.Opaque() {
+			if at++; b.Variables[at].Opaque() {
+				attrs[i].Digest = b.Variables[at].Digest()
+			} else {
+				v = Value(b.Variables[at])
+			}
 		}
+		attrs[i].Pair = b.Pair(v)
 	}
 	return Span{ID: s.ID, Parent: s.Parent, Start: s.Start, End: s.End, Op: row.Op, Row: row,
-		Resource: b.Resource(values[0]), Attrs: attrs, Status: s.Status, Flags: s.Flags}
+		Resource: b.Resource(Value(b.Variables[s.First])), Attrs: attrs, Status: s.Status, Flags: s.Flags}
 }

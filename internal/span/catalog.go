@@ -1,32 +1,36 @@
 package span
 
 import (
-	"strings"
+	"math/bits"
 	"sync/atomic"
 
 	"tracefold/internal/base/reuse"
 )
 
-// Value is a pair or a resource by its number in a Catalog. Its two lowest bits are facts
-// that would otherwise cost a look at the pair. It is never 0.
+// Value is a pair or a resource by its number in a Catalog. Its lowest bit says that it is an Opaque pair. It is never 0.
 type Value uint32
 
-const (
-	valueOpaque = 1 << iota
-	valueDatabase
-	valueShift = iota
-)
-
 // Number is the value's place in its Catalog, from 1.
-func (v Value) Number() uint32 { return uint32(v) >> valueShift }
+func (v Value) Number() uint32 { return uint32(v) >> 1 }
 
 // Opaque reports whether the value is an Opaque pair.
-func (v Value) Opaque() bool { return v&valueOpaque != 0 }
+func (v Value) Opaque() bool { return v&1 != 0 }
 
-// Database reports whether the value's key starts with "db.".
-func (v Value) Database() bool { return v&valueDatabase != 0 }
+// Form is the attributes that some spans of one row have, in order. An opaque one is a variable:
+// each span has its own value of that key. The others are fixed, and cost nothing for each span.
+type Form []Value
 
-// Catalog numbers rows, pairs and resources in the order that it meets them, so that tables about
+// Variable returns the opaque pair of one of the variables, which count from 0.
+func (f Form) Variable(n int) Value {
+	for _, v := range f {
+		if n -= int(v & 1); n < 0 {
+			return v
+		}
+	}
+	return 0
+}
+
+// Catalog numbers rows, pairs, resources and forms in the order that it meets them, so that tables about
 // them can be plain arrays. A look-up here is slow: do it for each entry of a dictionary, not for each span.
 type Catalog struct {
 	// Epoch changes when the numbers start anew. No two catalogs have the same.
@@ -34,9 +38,14 @@ type Catalog struct {
 
 	rows         []*Row
 	values       []catalogValue
+	forms        []uint32 // where each ends in attrs
+	attrs        []Value
+	formNumbers  reuse.Numbers // of those that numberKeys made
 	rowNumbers   reuse.Numbers
-	valueNumbers reuse.Numbers // of Values
-	bytes        int64         // that it keeps alive, roughly
+	valueNumbers reuse.Numbers               // of Values
+	keyNumbers   reuse.Numbers               // places in free, from 1
+	free         []struct{ from, to uint32 } // the numbers that each key has reserved
+	bytes        int64                       // that it keeps alive, roughly
 }
 
 type catalogValue struct {
@@ -45,12 +54,14 @@ type catalogValue struct {
 }
 
 // entryBytes is the memory that a row or a pair takes, besides its text.
-const entryBytes = 160
+const entryBytes = 128
 
 var epochs atomic.Uint64
 
 func newCatalog() Catalog {
-	c := Catalog{Epoch: epochs.Add(1), rows: []*Row{nil}, values: []catalogValue{{}}}
+	c := Catalog{Epoch: epochs.Add(1), rows: []*Row{nil}, values: []catalogValue{{}}, forms: []uint32{0}}
+	c.formNumbers.Reset(0)
+	c.keyNumbers.Reset(0)
 	c.rowNumbers.Reset(0)
 	c.valueNumbers.Reset(0)
 	return c
@@ -79,13 +90,7 @@ func (c *Catalog) NumberRow(r *Row) uint32 {
 func (c *Catalog) NumberPair(p *Pair) Value {
 	v := Value(c.valueNumbers.Find(p.Hash))
 	if v == 0 {
-		if p.Opaque {
-			v |= valueOpaque
-		}
-		if strings.HasPrefix(p.Key, "db.") {
-			v |= valueDatabase
-		}
-		v = c.add(p.Hash, v, catalogValue{pair: p}, p)
+		v = c.add(p.Hash, p.KeyHash, catalogValue{pair: p}, p)
 	}
 	return v
 }
@@ -98,7 +103,7 @@ func (c *Catalog) NumberText(opaque Value, value []byte) Value {
 	if v == 0 {
 		p := *key
 		p.Hash, p.Value, p.Opaque, p.source = hash, string(value), false, sources[p.Key]
-		v = c.add(hash, opaque&valueDatabase, catalogValue{pair: &p}, &p)
+		v = c.add(hash, p.KeyHash, catalogValue{pair: &p}, &p)
 	}
 	return v
 }
@@ -116,15 +121,60 @@ func (c *Catalog) NumberResource(r *Resource) Value {
 	return v
 }
 
-func (c *Catalog) add(hash uint64, facts Value, entry catalogValue, pairs ...*Pair) Value {
-	v := Value(len(c.values))<<valueShift | facts
+// add numbers a value. Those of one key are neighbours, so that tables
+// about a key's values take few cache lines, and their differences few bytes.
+func (c *Catalog) add(hash, key uint64, entry catalogValue, pairs ...*Pair) Value {
+	const early, large, small = 1 << 15, 128, 8
+	at := c.keyNumbers.Add(key, uint32(len(c.free)+1)) - 1
+	c.free = reuse.Extend(c.free, int(at)+1)
+	free := &c.free[at]
+	if free.from == free.to {
+		size := small
+		if len(c.values) < early {
+			size = large
+		}
+		free.from, c.values = uint32(len(c.values)), reuse.Reserve(c.values, size)[:len(c.values)+size]
+		free.to, c.bytes = uint32(len(c.values)), c.bytes+32*int64(size)
+	}
+	v := Value(free.from) << 1
+	if entry.pair != nil && entry.pair.Opaque {
+		v++
+	}
+	c.values[free.from], free.from = entry, free.from+1
 	c.valueNumbers.Add(hash, uint32(v))
-	c.values = append(c.values, entry)
 	for _, p := range pairs {
 		c.bytes += int64(entryBytes + len(p.Key) + len(p.Value))
 	}
 	return v
 }
+
+// AddForm returns the number of a new form, from 1.
+func (c *Catalog) AddForm(attrs Form) uint32 {
+	const formBytes = 200 // in the tables that others keep of it
+	c.attrs = append(reuse.Reserve(c.attrs, len(attrs)), attrs...)
+	c.forms, c.bytes = append(c.forms, uint32(len(c.attrs))), c.bytes+formBytes+8*int64(len(attrs))
+	return uint32(len(c.forms) - 1)
+}
+
+// numberKeys returns the number of the form in which all these attributes are variables.
+func (c *Catalog) numberKeys(row *Row, attrs []Attr) uint32 {
+	hash := row.Hash
+	for _, a := range attrs {
+		hash = bits.RotateLeft64(hash*0x9e3779b97f4a7c15, 29) + a.KeyHash + uint64(a.Type)
+	}
+	n := c.formNumbers.Add(hash, uint32(len(c.forms)))
+	if int(n) == len(c.forms) {
+		keys := make([]Value, len(attrs))
+		for i, a := range attrs {
+			keys[i] = c.NumberPair(NewOpaquePair(a.Key, a.Type))
+		}
+		c.AddForm(keys)
+	}
+	return n
+}
+
+// Form returns the form that has a number.
+func (c *Catalog) Form(number uint32) Form { return c.attrs[c.forms[number-1]:c.forms[number]] }
 
 // Row returns the row that has a number.
 func (c *Catalog) Row(number uint32) *Row { return c.rows[number] }

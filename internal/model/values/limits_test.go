@@ -334,7 +334,8 @@ func slot() (shards [][][]byte, place func(uint64) values.Place) {
 				span.Attr{Pair: span.NewOpaquePair("id", span.TypeInt), Digest: uint64(i)})
 			logTrace(l, b, t[:1], []values.Node{{Row: s.Op.Hash, Number: uint32(s.Op.Name[2]), Caller: values.Caller(i % 2)}})
 		}
-		shards = append(shards, l.Take(0))
+		l.Flush()
+		shards = append(shards, [][]byte{l.Take(0)})
 	}
 	op := span.NewOp("shop", "op", span.KindServer)
 	return shards, func(row uint64) values.Place { return values.Place{Row: int(row % 7), Op: op} }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"unsafe"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/reuse"
@@ -24,18 +25,30 @@ type Node struct {
 const (
 	tagValue    = iota // a code and its word
 	tagResource        // a code, whether the resource is Short, and its words
-	tagRow             // service, row and status, which take the next tag
+	tagForm            // service, row, status and attributes, which take the next tag
+	tagDigest          // of a variable in a form's next page
 	tagStop            // a service whose further spans are left out
-	firstRowTag
+	tagRenew           // codes and forms start anew
+	tagPadding         // ends a chunk
+	firstFormTag
 )
 
-// A span's record starts with its duration's bucket and these bits.
+// A span's head is its duration's bucket and these bits.
 const (
 	newTraceOfRow = 1 << (10 + iota)
 	newTraceOfService
-	newCaller
-	newLength
 )
+
+// The columns of a page. One for each variable follows.
+const (
+	pageHead = iota
+	pageCaller
+	pageResource
+	pageVariables
+)
+
+// A page is written out at pageSpans, or sooner if that would be over pageCells.
+const pageSpans, pageCells = 32, 1024
 
 const (
 	maxAttrs = span.MaxAttrs
@@ -45,8 +58,8 @@ const (
 	recurringTraces = 8
 )
 
-// Log is one shard's values of one window. It counts nothing: each span becomes a short
-// record, in its slot's chunks, of what differs from the last span of its row.
+// Log is one shard's values of one window. It counts nothing. The spans of each form and status
+// fill a page, which then goes to its slot's chunks as columns of codes. A value's code is its number in the catalog.
 // It is not safe for concurrent use.
 type Log struct {
 	id           uint64 // the hash of the trace at hand
@@ -54,7 +67,7 @@ type Log struct {
 	slots        []slot
 	services     []logService
 	byHash       map[uint64]uint32 // of services
-	trace, codes uint32
+	trace, used  uint32
 	epoch        uint64             // of the catalog
 	wasNamed     map[uint64]*keySet // by service: named in the last window
 
@@ -63,63 +76,65 @@ type Log struct {
 
 // logMemory is what one window's Log hands to the next.
 type logMemory struct {
-	places []uint32     // in states, by Node.Number and status; 0 is none
-	states []span.Value // for each row and status: the words below, and then its last span's values
-	known  []known      // by a value's Number
-
-	warming []uint32
-	touched span.Value // keeps loads from being optimized away
+	pages   [span.StatusError + 1][]page // by status and form
+	cells   []uint32                     // of pages, span by span
+	defined []uint64                     // by code: a bit for each slot that has its definition
+	known   []known                      // by code
+	touched uint32                       // keeps loads from being optimized away
 }
 
-// The words of a row's state.
-const (
-	stateService = iota
-	stateTag
-	stateTrace
-	stateCaller
-	stateNamings // its service's, when it last had a span
-	stateLength
-	stateRoom // for values. One is 0 if the next span must give it anyway
-	stateWords
-)
+// page is the spans of a form and status that are not written out yet.
+type page struct {
+	at          uint32 // in cells. One span before it has the keys of its variables
+	spans, room uint8
+	width       uint16
+	service     uint32
+	tag         uint32 // 0 before its first span
+	trace       uint32 // the last that it had
+	// A bit for each of the first variables: its key is known to be named; its digests are known not to be wanted.
+	named, quiet uint32
+	namings      uint32 // its service's, when quiet was set
+}
 
-// known is what a Log has said of a value.
+// known is what a Log has seen of a pair.
 type known struct {
-	slots             uint64 // a bit for each that has its definition
-	code              uint32 // as a uvarint. Values get codes as they come, so the usual ones have short ones
-	key               uint16 // of a pair; see keySet
+	key               uint32 // see keySet
 	traces, lastTrace uint8
 }
 
 // keySet is a set of keys by some bits of their hashes. It may seem to hold others too.
-type keySet [16]uint64
+type keySet [keySetBits / 64]uint64
 
-func (s *keySet) has(key uint16) bool { return s[key/64%16]>>(key%64)&1 != 0 }
+const keySetBits = 1024
+
+func (s *keySet) has(key uint32) bool { return s[key/64%16]>>(key%64)&1 != 0 }
+
+func (s *keySet) add(key uint32) { s[key/64%16] |= 1 << (key % 64) }
 
 // slot is what has not been taken yet.
 type slot struct {
-	definitions, records []byte
-	rows                 uint32
+	records []byte
+	forms   uint32
 }
 
 type logService struct {
 	hash    uint64
 	bytes   int64
 	trace   uint32
-	namings span.Value // how many of its opaque keys have come to be named
+	namings uint32 // how many of its opaque keys have come to be named
 	slot    uint8
 	stopped bool
 	opaque  []opaqueKey
-	named   keySet // those with a recurring value
+	named   *keySet // those with a recurring value
 }
 
 // opaqueKey is a key of which intake left out some values. A digest is logged only if the
 // owner can use it: to count a value with its named uses, or as one of a sample.
 type opaqueKey struct {
-	code, traces uint32
-	key          uint16
-	wasNamed     bool
-	sampled      *[16]uint64 // a bit for each of those traces, by its id. One that comes in many pieces must not make its values seem to recur
+	traces   uint32
+	key      uint32
+	wasNamed bool
+	sampled  *[16]uint64 // a bit for each of those traces, by its id. One that comes in many pieces must not make its values seem to recur
 }
 
 // NewLog returns a Log that puts a service in the slot of its hash modulo slots, which are 64 at most. Near its limit
@@ -127,16 +142,25 @@ type opaqueKey struct {
 func NewLog(slots int, limit int64) *Log { return newLog(slots, limit, new(logMemory)) }
 
 func newLog(slots int, limit int64, m *logMemory) *Log {
-	m.places, m.states, m.known = m.places[:0], append(m.states[:0], 0), m.known[:0]
+	m.reset()
 	return &Log{limit: limit, slots: make([]slot, slots), byHash: map[uint64]uint32{}, wasNamed: map[uint64]*keySet{}, logMemory: m}
 }
 
-// Next returns an empty Log for the next window. After it, l only takes Take.
+func (m *logMemory) reset() {
+	for status := range m.pages {
+		m.pages[status] = m.pages[status][:0]
+	}
+	m.cells, m.defined, m.known = append(m.cells[:0], 0), append(m.defined[:0], 1<<64-1), m.known[:0]
+}
+
+// Next returns an empty Log for the next window. After it, l only takes Flush and Take.
 func (l *Log) Next() *Log {
+	l.Flush()
 	next := newLog(len(l.slots), l.limit, l.logMemory)
 	for i := range l.services {
-		next.wasNamed[l.services[i].hash] = new(l.services[i].named)
+		next.wasNamed[l.services[i].hash] = l.services[i].named
 	}
+	l.logMemory = new(logMemory)
 	return next
 }
 
@@ -147,69 +171,122 @@ func (l *Log) Bytes() int64 { return l.bytes }
 func (l *Log) SetLimit(bytes int64) { l.limit = bytes }
 
 // Used is how many values have been defined.
-func (l *Log) Used() int { return int(l.codes) }
+func (l *Log) Used() int { return int(l.used) }
 
 // Pending is how many bytes Take would return.
-func (l *Log) Pending(slot int) int {
-	return len(l.slots[slot].definitions) + len(l.slots[slot].records)
+func (l *Log) Pending(slot int) int { return len(l.slots[slot].records) }
+
+// Flush writes out the pages that are not full. It must come before each slot's last Take.
+func (l *Log) Flush() {
+	for _, pages := range l.pages {
+		for i := range pages {
+			if pages[i].spans > 0 {
+				l.write(&pages[i])
+			}
+		}
+	}
 }
 
 // Take removes and returns what a slot has gained since the last call, which is valid until the next Add.
 // The owner needs all of a slot's chunks, in order.
-func (l *Log) Take(slot int) (chunks [][]byte) {
+func (l *Log) Take(slot int) (chunk []byte) {
 	s := &l.slots[slot]
-	chunks, s.definitions, s.records = [][]byte{s.definitions, s.records}, s.definitions[:0], s.records[:0]
-	return chunks
+	if len(s.records) == 0 {
+		return nil
+	}
+	chunk = append(append(s.records, tagPadding, padding), make([]byte, padding)...)
+	s.records = chunk[:0]
+	return chunk
 }
 
 // Begin must come before the traces of a batch are added. nodes has one for each of its spans.
 // It loads what they will need in short loops, in which the cache misses overlap.
 func (l *Log) Begin(b *span.Batch, nodes []Node) {
 	if l.epoch != b.Epoch {
-		l.epoch, l.known = b.Epoch, l.known[:0]
-		for _, at := range l.places {
-			if at != 0 {
-				clear(l.states[at+stateWords:][:l.states[at+stateRoom]])
-			}
-		}
+		l.renew(b.Epoch)
 	}
-	l.known, l.warming = reuse.Extend(l.known, b.Catalog.Values()), l.warming[:0]
+	l.defined, l.known = reuse.Extend(l.defined, b.Values()), reuse.Extend(l.known, b.Values())
+	var sum uint32
 	for i := range nodes {
-		if at := nodes[i].place(); at < len(l.places) {
-			l.warming = append(l.warming, l.places[at])
+		pages, form := &l.pages[nodes[i].Status], int(b.Spans[i].Form)
+		if form >= len(*pages) {
+			*pages = reuse.Extend(*pages, form+1)
 		}
+		sum += (*pages)[form].at
 	}
-	var sum span.Value
-	for _, at := range l.warming {
-		sum += l.states[at] + l.states[min(int(at)+stateWords+12, len(l.states)-1)]
+	for i := range nodes {
+		p := &l.pages[nodes[i].Status][b.Spans[i].Form]
+		sum += l.cells[min(int(p.at)+int(p.spans+1)*int(p.width), len(l.cells)-1)]
 	}
-	for _, at := range l.warming {
-		if at != 0 {
-			s := &l.services[l.states[at+stateService]]
-			sum += s.namings + span.Value(s.named[7]+s.named[15])
-		}
+	for _, v := range b.Variables {
+		sum += uint32(l.defined[v.Number()])
 	}
 	l.touched = sum
+}
+
+// renew lets go of all that has the numbers of an earlier catalog.
+func (l *Log) renew(epoch uint64) {
+	l.Flush()
+	l.reset()
+	l.epoch = epoch
+	for i := range l.slots {
+		if s := &l.slots[i]; s.forms > 0 {
+			s.records, s.forms = append(s.records, tagRenew, 0), 0
+		}
+	}
 }
 
 // Add adds the spans of one trace, in any order. id is a hash of the trace's.
 func (l *Log) Add(b *span.Batch, id uint64, spans []span.Skeleton, nodes []Node) {
 	l.trace, l.id = l.trace+1, id
 	for i := range nodes {
-		n, sp, at := &nodes[i], &spans[i], uint32(0)
-		if place := n.place(); place < len(l.places) {
-			at = l.places[place]
+		n, sp := &nodes[i], &spans[i]
+		p := &l.pages[n.Status][sp.Form]
+		if p.tag == 0 && !l.open(b, p, sp, n) {
+			continue
 		}
-		if at == 0 || l.states[at+stateRoom] < span.Value(sp.Values) {
-			if at = l.makeRoom(n, at, int(sp.Values)); at == 0 {
-				continue
+		s := &l.services[p.service]
+		if !l.takes(s) {
+			continue
+		}
+		if p.spans == p.room {
+			l.makeRoom(p)
+		}
+		cells := l.cells[int(p.at)+int(p.spans)*int(p.width):][:p.width]
+		cells[pageCaller] = uint32(n.Caller)
+		cells[pageHead] = uint32(int(n.Bucket>>(hist.FineScale-scale)) | bit(p.trace != l.trace)*newTraceOfRow | bit(s.trace != l.trace)*newTraceOfService)
+		p.trace, s.trace = l.trace, l.trace
+		variables := b.Variables[sp.First:][:p.width-pageResource]
+		opaque, defined := copyCodes(cells[pageResource:], variables, l.defined)
+		if defined>>(s.slot&63)&1 == 0 {
+			for _, v := range variables {
+				l.define(b, s, span.Value(v.Number()<<1))
 			}
 		}
-		l.add(b, sp, n, l.states[at:])
+		if p.namings != s.namings { // a digest may be wanted that was not
+			p.namings, p.quiet = s.namings, 0
+		}
+		for watched := ^(opaque&p.quiet | ^opaque&p.named); watched != 0; watched &= watched - 1 {
+			l.watch(b, p, sp, bits.TrailingZeros32(watched))
+		}
+		for variable := 32; variable < len(variables)-1; variable++ {
+			l.watch(b, p, sp, variable)
+		}
+		p.spans++
 	}
 }
 
-func (n *Node) place() int { return 3*int(n.Number) + int(n.Status) }
+// copyCodes gives cells the codes of a resource and of the variables after it. It returns
+// a bit for each of the first variables that is opaque, and for each slot that has all the codes.
+func copyCodes(cells []uint32, variables []span.Variable, defined []uint64) (opaque uint32, slots uint64) {
+	cells, slots = cells[:len(variables)], 1<<64-1
+	var all uint64
+	for i := len(variables) - 1; i >= 0; i-- {
+		code := variables[i].Number()
+		cells[i], all, slots = code, 2*all+uint64(variables[i]&1), slots&defined[code]
+	}
+	return uint32(all >> 1), slots
+}
 
 // takes reports whether a service has not yet had its share of memory.
 func (l *Log) takes(s *logService) bool {
@@ -221,144 +298,106 @@ func (l *Log) takes(s *logService) bool {
 
 func (l *Log) stop(s *logService) {
 	s.stopped = true
-	l.endDefinition(s, binary.LittleEndian.AppendUint64(l.beginDefinition(s, tagStop), s.hash))
+	l.end(s, binary.LittleEndian.AppendUint64(l.begin(s, tagStop), s.hash))
 }
 
-// makeRoom gives a row a state with room for so many values, in place of the one at old. It returns where that is, or 0 if its service has stopped.
-func (l *Log) makeRoom(n *Node, old uint32, values int) (at uint32) {
+// open defines a form and status, unless its service has stopped.
+func (l *Log) open(b *span.Batch, p *page, sp *span.Skeleton, n *Node) bool {
 	service, ok := l.byHash[n.Service]
 	if !ok {
 		service = uint32(len(l.services))
-		l.byHash[n.Service], l.services = service, append(l.services, logService{hash: n.Service, slot: uint8(n.Service % uint64(len(l.slots)))})
+		l.byHash[n.Service] = service
+		l.services = append(l.services, logService{hash: n.Service, slot: uint8(n.Service % uint64(len(l.slots))), named: new(keySet)})
 	}
-	s := &l.services[service]
+	s, form, variables := &l.services[service], b.Form(sp.Form), 0
 	if !l.takes(s) {
-		return 0
+		return false
 	}
-	room := values + values/4
-	at, l.places = uint32(len(l.states)), reuse.Extend(l.places, n.place()+1)
-	l.places[n.place()], l.states = at, reuse.Extend(l.states, len(l.states)+stateWords+room)
-	state := l.states[at:]
-	l.charge(s, 4*len(state)+3*4)
-	if old != 0 {
-		copy(state, l.states[old:][:stateWords+l.states[old+stateRoom]])
-	} else {
-		state[stateService], state[stateTag], state[stateLength] = span.Value(service), span.Value(firstRowTag+l.slots[s.slot].rows), 1
-		l.slots[s.slot].rows++
-		b := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(l.beginDefinition(s, tagRow), n.Service), n.Row)
-		l.endDefinition(s, append(b, byte(n.Status)))
+	for _, v := range form {
+		if l.define(b, s, v); v.Opaque() {
+			variables++
+		} else if key := l.known[v.Number()].key; !s.named.has(key) {
+			s.name(key)
+		}
 	}
-	state[stateRoom] = span.Value(room)
-	return at
+	body := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(l.begin(s, tagForm), n.Service), n.Row)
+	body = append(body, byte(n.Status))
+	for _, v := range form {
+		body = binary.AppendUvarint(body, uint64(v))
+	}
+	l.end(s, body)
+	l.charge(s, int(unsafe.Sizeof(*p)))
+	*p = page{width: uint16(pageVariables + variables), service: service, tag: firstFormTag + l.slots[s.slot].forms, named: ^uint32(0) << variables}
+	l.slots[s.slot].forms++
+	keys := l.allot(p, 2)[:pageVariables]
+	for _, v := range form {
+		if v.Opaque() {
+			keys = append(keys, l.known[v.Number()].key)
+		}
+	}
+	return true
 }
 
-// add appends a span's record: its row's tag, its length and its body.
-func (l *Log) add(b *span.Batch, sp *span.Skeleton, n *Node, state []span.Value) {
-	words := (*[stateWords]span.Value)(state)
-	s := &l.services[words[stateService]]
-	if !l.takes(s) {
+// makeRoom moves a full page to more cells, or else writes it out.
+func (l *Log) makeRoom(p *page) {
+	width := int(p.width)
+	room := min(4*int(p.room), pageSpans, max(pageCells/width, 4))
+	if room == int(p.room) {
+		l.write(p)
 		return
 	}
-	values, trace, to := b.ValuesOf(sp), span.Value(l.trace), &l.slots[s.slot]
-	last := state[stateWords:][:len(values)]
-	to.records = reuse.Reserve(to.records, 32+13*len(values)) // as if each value had a digest and the longest code
-	rec := to.records[len(to.records):cap(to.records)]
+	was := l.cells[int(p.at)-width:][:int(1+p.spans)*width]
+	copy(l.allot(p, room), was)
+}
 
-	start := putUvarint(rec, uint32(words[stateTag])) + 1
-	otherCaller := bit(words[stateCaller] != span.Value(n.Caller))
-	head := int(n.Bucket>>(hist.FineScale-scale)) | bit(words[stateTrace] != trace)*newTraceOfRow | bit(s.trace != l.trace)*newTraceOfService | otherCaller*newCaller
-	words[stateTrace], s.trace, words[stateCaller] = trace, l.trace, span.Value(n.Caller)
-	binary.LittleEndian.PutUint32(rec[start+2:], uint32(n.Caller))
-	at := start + 2 + 4*otherCaller
-	if was := int(words[stateLength]); was != len(values) {
-		at, head, words[stateLength] = at+putUvarint(rec[at:], uint32(len(values)-1)), head|newLength, span.Value(len(values))
-		clear(last[min(was, len(last)):])
-	}
-	binary.LittleEndian.PutUint16(rec[start:], uint16(head))
-	if words[stateNamings] != s.namings { // a digest may be wanted that was not
-		words[stateNamings] = s.namings
-		clear(last)
-	}
+// allot gives a page new cells, and returns them with those of its keys.
+func (l *Log) allot(p *page, room int) []uint32 {
+	at, size := len(l.cells), (1+room)*int(p.width)
+	l.cells = reuse.Reserve(l.cells, size)[:at+size]
+	p.at, p.room = uint32(at+int(p.width)), uint8(room)
+	l.charge(&l.services[p.service], 4*size)
+	return l.cells[at:]
+}
 
-	// A bit for each value says that its code follows.
-	mask := at
-	at += (len(values) + 7) / 8
-	for from := 0; from < len(values); from += 64 {
-		changed := replace(last[from:], values[from:min(from+64, len(values))])
-		if from == 0 {
-			binary.LittleEndian.PutUint64(rec[mask:], changed)
+// write empties a page into a record.
+func (l *Log) write(p *page) {
+	s, width := &l.services[p.service], int(p.width)
+	cells := l.cells[p.at:][:int(p.spans)*width]
+	body := append(reuse.Reserve(l.begin(s, p.tag), 4*len(cells)+5*width+16), p.spans)
+	for column := range width {
+		body = appendColumn(body, cells[column:], width)
+	}
+	l.end(s, body)
+	p.spans = 0
+}
+
+// watch looks at a variable of a span whose key may not be named yet, or whose digest may be wanted.
+func (l *Log) watch(b *span.Batch, p *page, sp *span.Skeleton, variable int) {
+	s, v := &l.services[p.service], b.Variables[int(sp.First)+1+variable]
+	if !v.Opaque() {
+		if k := &l.known[v.Number()]; s.named.has(k.key) {
+			p.named |= 1 << variable
+		} else if k.traces < recurringTraces {
+			k.traces, k.lastTrace = k.traces+uint8(bit(k.lastTrace != uint8(l.trace))), uint8(l.trace)
 		} else {
-			copy(rec[mask+from/8:mask+(len(values)+7)/8], binary.LittleEndian.AppendUint64(make([]byte, 0, 8), changed))
+			s.name(k.key)
 		}
-		for ; changed != 0; changed &= changed - 1 {
-			i := from + bits.TrailingZeros64(changed)
-			k := &l.known[values[i].Number()]
-			if k.slots>>(s.slot&63)&1 == 0 {
-				l.define(b, s, values[i])
-			}
-			if values[i].Opaque() {
-				at += l.putDigest(rec[at:], b, sp, i, s, &last[i])
-			} else if k.traces < recurringTraces || !s.named.has(k.key) {
-				l.name(s, k)
-			}
-			binary.LittleEndian.PutUint32(rec[at:], k.code)
-			at += (bits.Len32(k.code) + 7) / 8
-		}
-	}
-	before := len(to.records)
-	to.records = codec.EndSized(to.records[:before+at], before+start)
-	l.charge(s, len(to.records)-before)
-}
-
-// putDigest writes the digest of a span's value at a position, if that is wanted. It clears last if the row's next span may need one.
-func (l *Log) putDigest(dst []byte, b *span.Batch, sp *span.Skeleton, position int, s *logService, last *span.Value) (size int) {
-	wanted, ever := l.wantsDigest(s, &l.known[last.Number()])
-	if ever {
-		*last = 0
-	}
-	if !wanted {
-		return 0
-	}
-	digest := b.Digest(sp, position)
-	if digest == 0 {
-		return 0
-	}
-	binary.LittleEndian.PutUint64(dst, digest<<8) // after a code of 0
-	return 1 + span.DigestBits/8
-}
-
-// replace copies up to 64 values to last, and returns a bit for each that was another there.
-func replace(last, values []span.Value) (changed uint64) {
-	last = last[:len(values)]
-	for i := len(values) - 1; i >= 0; i-- {
-		changed, last[i] = 2*changed+uint64(bit(last[i] != values[i])), values[i]
-	}
-	return changed
-}
-
-// putUvarint is binary.PutUvarint without branches on the length, which no CPU can guess. It needs room for 8 bytes.
-func putUvarint(dst []byte, x uint32) int {
-	v, size := uint64(x), int(uvarintSizes[bits.Len32(x)])
-	v = v&0x7f | v<<1&0x7f00 | v<<2&0x7f0000 | v<<3&0x7f000000 | v<<4&0x7f00000000
-	binary.LittleEndian.PutUint64(dst, v|0x80808080>>((40-8*size)&63))
-	return size
-}
-
-var uvarintSizes = func() (t [33]uint8) {
-	for length := range t {
-		t[length] = uint8(max(length+6, 7) / 7)
-	}
-	return t
-}()
-
-// name notes that a service had a value by name.
-func (l *Log) name(s *logService, k *known) {
-	if k.traces < recurringTraces {
-		k.traces, k.lastTrace = k.traces+uint8(bit(k.lastTrace != uint8(l.trace))), uint8(l.trace)
 		return
 	}
-	s.named[k.key/64%16] |= 1 << (k.key % 64)
-	if slices.ContainsFunc(s.opaque, func(o opaqueKey) bool { return o.key == k.key }) {
+	wanted, ever := l.wantsDigest(s, l.cells[int(p.at)-int(p.width)+pageVariables+variable])
+	if !ever {
+		p.quiet |= 1 << variable
+	}
+	if wanted && v.Digest() != 0 {
+		body := binary.LittleEndian.AppendUint32(l.begin(s, tagDigest), p.tag)
+		l.end(s, binary.LittleEndian.AppendUint64(body, v.Digest()<<16|uint64(variable)<<5|uint64(p.spans)))
+	}
+}
+
+// name notes that a key has a recurring value.
+func (s *logService) name(key uint32) {
+	s.named.add(key)
+	if slices.ContainsFunc(s.opaque, func(o opaqueKey) bool { return (o.key^key)%keySetBits == 0 }) {
 		s.namings++
 	}
 }
@@ -374,12 +413,12 @@ func (o *opaqueKey) sample(id uint64) bool {
 }
 
 // wantsDigest says whether this use of an opaque value needs its digest, and whether any may before its key is named.
-func (l *Log) wantsDigest(s *logService, k *known) (wanted, ever bool) {
-	if s.named.has(k.key) {
+func (l *Log) wantsDigest(s *logService, key uint32) (wanted, ever bool) {
+	if s.named.has(key) {
 		return true, true
 	}
 	for i := range s.opaque {
-		if o := &s.opaque[i]; o.code == k.code {
+		if o := &s.opaque[i]; o.key == key {
 			if o.wasNamed || o.traces == sampledTraces {
 				return o.wasNamed, o.wasNamed
 			}
@@ -388,47 +427,47 @@ func (l *Log) wantsDigest(s *logService, k *known) (wanted, ever bool) {
 	}
 	const mostKeys = 32 // the others always have their digests
 	if was := l.wasNamed[s.hash]; len(s.opaque) < mostKeys {
-		s.opaque = append(s.opaque, opaqueKey{k.code, 0, k.key, was != nil && was.has(k.key), new([16]uint64)})
+		s.opaque = append(s.opaque, opaqueKey{0, key, was != nil && was.has(key), new([16]uint64)})
 		s.opaque[len(s.opaque)-1].sample(l.id)
 	}
 	return true, true
 }
 
-// define tells a service's slot what a value's code stands for.
+// define tells a service's slot what a value's code stands for, unless it knows.
 func (l *Log) define(b *span.Batch, s *logService, v span.Value) {
-	k := &l.known[v.Number()]
-	var encoded [8]byte
-	if k.slots == 0 {
-		l.codes++
-		putUvarint(encoded[:], l.codes)
-		k.code = binary.LittleEndian.Uint32(encoded[:])
+	if l.defined[v.Number()]>>(s.slot&63)&1 == 0 {
+		l.spell(b, s, v)
 	}
-	binary.LittleEndian.PutUint32(encoded[:], k.code)
-	code, _ := binary.Uvarint(encoded[:])
-	k.slots |= 1 << s.slot
+}
+
+func (l *Log) spell(b *span.Batch, s *logService, v span.Value) {
+	code := v.Number()
+	l.used += uint32(bit(l.defined[code] == 0))
+	l.defined[code] |= 1 << s.slot
 	if p := b.Pair(v); p != nil {
-		k.key = uint16(p.KeyHash % (64 * uint64(len(keySet{}))))
-		l.endDefinition(s, appendWord(binary.LittleEndian.AppendUint32(l.beginDefinition(s, tagValue), uint32(code)), p))
+		l.known[code].key = uint32(p.KeyHash)
+		l.end(s, appendWord(binary.LittleEndian.AppendUint32(l.begin(s, tagValue), code), p))
 		return
 	}
 	r := b.Resource(v)
-	body := append(binary.LittleEndian.AppendUint32(l.beginDefinition(s, tagResource), uint32(code)), byte(bit(r.Short)))
+	body := append(binary.LittleEndian.AppendUint32(l.begin(s, tagResource), code), byte(bit(r.Short)))
 	for _, p := range r.Attrs {
 		body = codec.EndSized(appendWord(codec.BeginSized(body), p), len(body)+1)
 	}
-	l.endDefinition(s, body)
+	l.end(s, body)
 }
 
-// beginDefinition returns a slot's definitions with the start of another, for its body to be appended to.
-func (l *Log) beginDefinition(s *logService, tag byte) []byte {
-	return codec.BeginSized(append(reuse.Reserve(l.slots[s.slot].definitions, 256), tag))
+// begin returns a slot's records with the start of another, for its body to be appended to.
+func (l *Log) begin(s *logService, tag uint32) []byte {
+	return codec.BeginSized(binary.AppendUvarint(reuse.Reserve(l.slots[s.slot].records, 256), uint64(tag)))
 }
 
-func (l *Log) endDefinition(s *logService, all []byte) {
+func (l *Log) end(s *logService, all []byte) {
 	to := &l.slots[s.slot]
-	before := len(to.definitions)
-	to.definitions = codec.EndSized(all, before+2)
-	l.charge(s, len(to.definitions)-before)
+	before := len(to.records)
+	_, n := binary.Uvarint(all[before:])
+	to.records = codec.EndSized(all, before+n+1)
+	l.charge(s, len(to.records)-before)
 }
 
 func (l *Log) charge(s *logService, bytes int) {

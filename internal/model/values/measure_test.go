@@ -73,11 +73,9 @@ func BenchmarkMinute(b *testing.B) {
 			var o values.Owner
 			var counted []*values.Counted
 			for _, l := range logs {
-				chunks := l.Take(int(slot))
-				for _, chunk := range chunks {
-					chunkBytes += len(chunk)
-				}
-				check(b, o.Add(chunks))
+				chunk := l.Take(int(slot))
+				chunkBytes += len(chunk)
+				check(b, o.Add([][]byte{chunk}))
 			}
 			for service := range services {
 				if service%slots == slot {
@@ -139,6 +137,9 @@ func logMinute(g *workload.Generator, logs []*values.Log) (rows []*span.Row, spa
 		shard := traces / 100 % len(logs)
 		logTrace(logs[shard], batches[shard], tr, nodes)
 		traces, spans = traces+1, spans+float64(len(nodes))
+	}
+	for _, l := range logs {
+		l.Flush()
 	}
 	slices.SortFunc(rows, func(x, y *span.Row) int { return strings.Compare(x.Op.Name, y.Op.Name) })
 	return rows, spans

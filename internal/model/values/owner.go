@@ -1,10 +1,8 @@
 package values
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"math/bits"
 	"slices"
 	"sync"
@@ -28,9 +26,8 @@ type Owner struct {
 
 // memory is what one Owner hands to the next.
 type memory struct {
-	records     reuse.Slab[byte]
-	definitions []definition // of the shard at hand
-	values      []value      // after none
+	shardMemory
+	values []value // after none
 	// byDigest has each value under its hash's digest, or if another has taken that, under its hash.
 	byDigest reuse.Numbers
 }
@@ -41,6 +38,7 @@ var memories = sync.Pool{New: func() any { return new(memory) }}
 func (o *Owner) Release() {
 	if o.memory != nil {
 		clear(o.values)
+		o.pages.Clear() // so that it does not keep the chunks alive
 		memories.Put(o.memory)
 	}
 	*o = Owner{}
@@ -55,15 +53,6 @@ type logged struct {
 	stopped  bool
 }
 
-// segment is one shard's records of one row and status, each after its length.
-type segment struct {
-	row     uint64
-	status  span.Status
-	spans   int
-	records []byte
-	codes   *dictionary // the place in Owner.values of each of the shard's
-}
-
 // value is a pair or a whole resource.
 type value struct {
 	hash          uint64
@@ -75,128 +64,12 @@ type value struct {
 	opaque, short bool // the latter of a resource
 }
 
-// Add takes one shard's chunks of the slot, in order, and sorts their records by row. It keeps none of them.
-func (o *Owner) Add(chunks [][]byte) error {
-	if o.services == nil {
-		o.services, o.memory, o.byName = map[uint64]*logged{}, memories.Get().(*memory), [2]map[string]*key{{}, {}}
-		o.values = reuse.Zeroed(o.values, none+1)
-		o.records.Reset()
-		o.byDigest.Reset(1 << 8)
-	}
-	type shardRow struct {
-		definition []byte
-		spans, end int
-	}
-	var rows []shardRow
-	definitions := o.definitions[:0]
-	defer func() { o.definitions = definitions; clear(definitions) }()
-	for _, chunk := range chunks {
-		for at := 0; at < len(chunk); {
-			tag, sized, body, end := split(chunk, at)
-			switch at = end; {
-			case end > len(chunk):
-				return errChunk
-			case tag-firstRowTag < uint64(len(rows)):
-				r := &rows[tag-firstRowTag]
-				r.spans, r.end = r.spans+1, r.end+end-sized
-			case tag <= tagResource && end-body > 4:
-				definitions = append(definitions, definition{binary.LittleEndian.Uint32(chunk[body:]), tag == tagResource, chunk[body+4 : end]})
-			case tag == tagRow && end-body == 17 && chunk[end-1] <= byte(span.StatusError):
-				rows = append(rows, shardRow{definition: chunk[body:end]})
-			case tag == tagStop && end-body == 8:
-				o.service(chunk[body:]).stopped = true
-			default:
-				return errChunk
-			}
-		}
-	}
-	codes, err := o.define(definitions)
-	if err != nil {
-		return err
-	}
-	// Each row has padding after it, so that most records can be copied as a fixed size.
-	next := make([][]byte, len(rows))
-	for i, r := range rows {
-		if s := o.service(r.definition); r.spans > 0 {
-			next[i] = o.records.Take(r.end + padding)[:0]
-			s.segments = append(s.segments, segment{binary.LittleEndian.Uint64(r.definition[8:]), span.Status(r.definition[16]), r.spans, next[i][:r.end], codes})
-		}
-	}
-	for _, chunk := range chunks {
-		sortRecords(next, chunk)
-	}
-	return nil
-}
-
-// sortRecords appends each span's record to those of its row.
-func sortRecords(rows [][]byte, chunk []byte) {
-	for at := 0; at < len(chunk); {
-		tag, sized, _, end := split(chunk, at)
-		if at = end; tag < firstRowTag {
-			continue
-		}
-		row := &rows[tag-firstRowTag]
-		room := (*row)[len(*row):cap(*row)]
-		if *row = (*row)[:len(*row)+end-sized]; end-sized <= padding && sized+padding <= len(chunk) {
-			for i := 0; i < padding; i += 16 { // which takes no call
-				*(*[16]byte)(room[i:]) = [16]byte(chunk[sized+i:])
-			}
-		} else {
-			copy(room, chunk[sized:end])
-		}
-	}
-}
-
-var errChunk = fmt.Errorf("%w: a chunk of values", codec.ErrCorrupt)
-
-// split returns the tag of the record at a place, and the places of its length, its body and its end. That may be past the chunk's.
-func split(chunk []byte, at int) (tag uint64, sized, body, end int) {
-	if at+4 <= len(chunk) { // usually the tag has one or two bytes, and the length one
-		word := uint64(binary.LittleEndian.Uint32(chunk[at:]))
-		more := word >> 7 & 1
-		if rest := word >> (8 * more); rest&0x8080 == 0 {
-			sized = at + 1 + int(more)
-			return word&0x7f | rest&0x7f<<7&-more, sized, sized + 1, sized + 1 + int(rest>>8&0x7f)
-		}
-	}
-	tag, n := binary.Uvarint(chunk[at:])
-	sized = at + max(n, 0)
-	size, m := binary.Uvarint(chunk[sized:])
-	if n <= 0 || n > 5 || m <= 0 || m > 5 {
-		return 0, 0, 0, len(chunk) + 1
-	}
-	return tag, sized, sized + m, sized + m + int(size)
-}
-
 func (o *Owner) service(record []byte) *logged {
 	hash := binary.LittleEndian.Uint64(record)
 	if o.services[hash] == nil {
 		o.services[hash] = &logged{}
 	}
 	return o.services[hash]
-}
-
-// define returns the places in o.values of a shard's codes.
-func (o *Owner) define(definitions []definition) (*dictionary, error) {
-	codes := newDictionary(definitions)
-	if codes == nil {
-		return nil, errChunk
-	}
-	o.maybe = nil
-	for _, d := range definitions {
-		var id uint32
-		if d.resource {
-			id = o.internResource(d.body)
-		} else {
-			id = o.intern(d.body, false)
-		}
-		if id == 0 {
-			return nil, errChunk
-		}
-		at, _ := codes.place(uint64(d.code))
-		codes.ids[at] = id
-	}
-	return codes, nil
 }
 
 // place returns the place in o.values of the value with a hash, and whether it is new and must be filled in.
@@ -400,16 +273,16 @@ type row struct {
 	Place
 	status   span.Status
 	spans    int
-	segments []segment
+	segments []*segment
 	pieces   []piece // if they were kept
 }
 
 // arrange groups segments by row and status, in order.
 func (b *builder) arrange(segments []segment, place func(uint64) Place) {
 	places, order := make([]Place, len(segments)), make([]uint64, 0, len(segments))
-	for i, s := range segments {
-		if places[i] = place(s.row); places[i].Row >= 0 {
-			order = append(order, uint64(places[i].Row)<<34|uint64(s.status)<<32|uint64(i))
+	for i := range segments {
+		if places[i] = place(segments[i].row); places[i].Row >= 0 {
+			order = append(order, uint64(places[i].Row)<<34|uint64(segments[i].status)<<32|uint64(i))
 		}
 	}
 	slices.Sort(order)
@@ -417,12 +290,11 @@ func (b *builder) arrange(segments []segment, place func(uint64) Place) {
 	for from, to := 0, 0; from < len(order); from = to {
 		r := row{Place: places[uint32(order[from])], status: segments[uint32(order[from])].status}
 		for ; to < len(order) && order[to]>>32 == order[from]>>32; to++ {
-			b.segments[to] = segments[uint32(order[to])]
+			b.segments[to] = &segments[uint32(order[to])]
 			r.spans += b.segments[to].spans
 		}
 		r.segments = b.segments[from:to]
-		// So that the order of shards changes nothing.
-		slices.SortFunc(r.segments, func(x, y segment) int { return cmp.Or(x.spans-y.spans, bytes.Compare(x.records, y.records)) })
+		slices.SortStableFunc(r.segments, func(x, y *segment) int { return cmp.Compare(x.order, y.order) })
 		b.rows = append(b.rows, r)
 	}
 }

@@ -2,11 +2,8 @@ package values
 
 import (
 	"encoding/binary"
-	"math/bits"
 
-	"tracefold/internal/base/codec"
 	"tracefold/internal/base/reuse"
-	"tracefold/internal/span"
 )
 
 // pieceSpans is the most spans that are read at once. Their values then stay in the processor's first two caches.
@@ -21,7 +18,7 @@ type piece struct {
 	traces, firstTraces int
 }
 
-// strip is what a piece's spans have at one position of their records: the resource, or some attribute.
+// strip is what a piece's spans have at one position of their forms: the resource, or some attribute.
 type strip struct {
 	value uint32   // of them all, unless there are cells
 	cells []uint32 // by span
@@ -32,6 +29,7 @@ type pieceMemory struct {
 	buckets reuse.Slab[uint16]
 	cells   reuse.Slab[uint32]
 	strips  reuse.Slab[strip]
+	touched byte // keeps loads from being optimized away
 }
 
 func (m *pieceMemory) reset() {
@@ -40,155 +38,145 @@ func (m *pieceMemory) reset() {
 	m.strips.Reset()
 }
 
-// reader reads a row's records.
+// reader reads a row's pages.
 type reader struct {
-	segments []segment // that are not begun
-	segment            // the rest of the one at hand
-	caller   uint32
-	length   int // the positions of the last record
-
-	// By position and span: the value that begins there, or 0. It is all 0 between pieces.
-	changes []uint32
-	changed [maxAttrs + 1]bool
-	last    [maxAttrs + 1]uint32
-	digests []digestAt
+	segments []*segment // the first is the one at hand
+	page     int        // its next
+	span     uint32     // the first of that page
+	digests  int        // how many of its digests are read
 }
 
-type digestAt struct {
-	digest uint64
-	change int
-}
-
-// stride is a little more than pieceSpans, so that a span's changes do not compete for one set of the cache.
-const stride = pieceSpans + 16
-
-func (r *reader) begin(segments []segment) {
-	r.segments, r.segment, r.length = segments, segment{}, 0
-}
-
-// read reads the next n spans, and reports whether their records were whole.
+// read reads whole pages until it has so many spans, and reports whether they were sound.
 // It calls opaque, if set, for each digest that no shard has a value for.
-func (r *reader) read(o *Owner, n int, m *pieceMemory, opaque func(k *key, digest uint64)) (p piece, ok bool) {
-	p.buckets, p.callers, r.digests = m.buckets.Take(n), m.cells.Take(n), r.digests[:0]
-	carried, width := r.length, r.length
-	for i := range n {
-		if r.spans == 0 {
-			r.segment, r.segments, r.caller = r.segments[0], r.segments[1:], 0
-			r.resize(0, i)
-			r.resize(1, i)
+func (r *reader) read(o *Owner, least int, m *pieceMemory, opaque func(k *key, digest uint64)) (p piece, ok bool) {
+	n, width := 0, 0
+	for rest, page := r.segments, r.page; n < least && len(rest) > 0; rest, page = rest[1:], 0 {
+		for width = max(width, len(rest[0].form)); n < least && page < len(rest[0].pages); page++ {
+			in := rest[0].pages[page]
+			n += int(in[0])
+			for at := 64; at < len(in); at += 64 { // so that the waits for memory overlap
+				m.touched += in[at]
+			}
 		}
-		head, ok := r.record(i)
-		if !ok {
+	}
+	p.buckets, p.callers, p.strips = m.buckets.Take(n), m.cells.Take(n), m.strips.Zeroed(1+width)
+	for from := 0; from < n; {
+		s := r.segments[0]
+		page := s.pages[r.page]
+		to := from + int(page[0])
+		if !p.readPage(s, page[1:cap(page)], from, to, m) {
 			return p, false
 		}
-		p.buckets[i], p.callers[i], width = head%newTraceOfRow, r.caller, max(width, r.length)
-		p.traces += int(head / newTraceOfRow & 1)
-		p.firstTraces += int(head / newTraceOfService & 1)
-	}
-	for _, d := range r.digests {
-		id := &r.changes[d.change]
-		if k := o.values[*id].key; k == nil {
-			continue
-		} else if named := o.named(d.digest); named != 0 && o.values[named].key == k {
-			*id = named
-		} else if opaque != nil {
-			opaque(k, d.digest)
+		for ; r.digests < len(s.digests) && s.digests[r.digests].span-r.span < uint32(to-from); r.digests++ {
+			d := &s.digests[r.digests]
+			p.name(o, s, d, from+int(d.span-r.span), to, m, opaque)
 		}
-	}
-	p.strips = m.strips.Take(width)
-	for position := range p.strips {
-		p.strips[position] = r.strip(position, carried, n, m)
+		if r.page, r.span, from = r.page+1, r.span+uint32(to-from), to; r.page == len(s.pages) {
+			*r = reader{segments: r.segments[1:]}
+		}
 	}
 	return p, true
 }
 
-// resize gives span i a number of positions.
-func (r *reader) resize(length, i int) {
-	if need := length * stride; need > len(r.changes) {
-		r.changes = append(r.changes, make([]uint32, need-len(r.changes))...)
+// readPage reads the spans from one place of the piece up to another.
+func (p *piece) readPage(s *segment, in []byte, from, to int, m *pieceMemory) bool {
+	n := to - from
+	heads, in := cutColumn(in, n)
+	callers, in := cutColumn(in, n)
+	if in == nil {
+		return false
 	}
-	for position := min(length, r.length); position < max(length, r.length); position++ {
-		r.changes[position*stride+i], r.changed[position] = none, true
+	for i := range n {
+		head := heads.at(i)
+		p.buckets[from+i], p.callers[from+i] = uint16(min(head%newTraceOfRow, buckets-1)), callers.at(i)
+		p.traces += int(head / newTraceOfRow & 1)
+		p.firstTraces += int(head / newTraceOfService & 1)
 	}
-	r.length = length
-}
-
-// record notes the changes in the next record, which is that of span i, and returns its head.
-// It reads eight bytes at a time, and so up to padding past the record.
-func (r *reader) record(i int) (head uint16, ok bool) {
-	b := r.records[:cap(r.records)]
-	size, at := codec.WordUvarint(binary.LittleEndian.Uint64(b)) // Owner.Add has checked it
-	end := at + int(size)
-	r.records, r.spans = r.records[end:], r.spans-1
-	word := binary.LittleEndian.Uint64(b[at:])
-	head, at = uint16(word), at+2
-	if head&newCaller != 0 {
-		r.caller, at = uint32(word>>16), at+4
-	}
-	if head&newLength != 0 {
-		attrs, n := codec.WordUvarint(binary.LittleEndian.Uint64(b[at:]))
-		r.resize(int(min(attrs, maxAttrs))+1, i)
-		at += n
-	}
-	const maskBits = 56
-	mask, codes, changes := at, r.codes, r.changes
-	if at += (r.length + 7) / 8; at > end {
-		return 0, false
-	}
-	for first := 0; first < r.length; first += maskBits {
-		for m := binary.LittleEndian.Uint64(b[mask+first/8:]) & (1<<min(r.length-first, maskBits) - 1); m != 0; m &= m - 1 {
-			position := first + bits.TrailingZeros64(m)
-			if word = binary.LittleEndian.Uint64(b[at:]); byte(word) == 0 {
-				r.digests = append(r.digests, digestAt{word >> 8 % (1 << span.DigestBits), position*stride + i})
-				at += 1 + span.DigestBits/8
-				word = binary.LittleEndian.Uint64(b[at:])
+	for position := range p.strips {
+		attr, strip := uint32(2*none), &p.strips[position]
+		if position == 0 {
+			attr = 1 // the resource is a variable without a key
+		} else if position <= len(s.form) {
+			attr = s.form[position-1]
+		}
+		id := attr / 2
+		if attr%2 == 1 {
+			var c packed
+			if c, in = cutColumn(in, n); in == nil {
+				return false
 			}
-			code, n := codec.WordUvarint(word)
-			place, has := codes.place(code)
-			if at += n; at > end || has == 0 {
-				return 0, false
+			if c.size > 0 {
+				if !s.codes.translate(p.open(strip, from, m)[from:to], &c, id) {
+					return false
+				}
+				strip.value = strip.cells[0]
+				continue
 			}
-			changes[position*stride+i], r.changed[position] = codes.ids[place], true
+			if c.least > 0 {
+				id = *s.codes.of(c.least)
+			}
+		}
+		switch {
+		case id == 0:
+			return false
+		case from == 0:
+			strip.value = id
+		case strip.cells != nil || strip.value != id:
+			fill(p.open(strip, from, m)[from:to], id)
 		}
 	}
-	return head, head%newTraceOfRow < buckets
+	return true
 }
 
-// padding is how far past its last record a segment's memory must reach.
-const padding = 48
+// open returns a strip's cells, and makes them if need be, given how many spans it has so far.
+func (p *piece) open(s *strip, spans int, m *pieceMemory) []uint32 {
+	if s.cells == nil {
+		s.cells = m.cells.Take(len(p.buckets))
+		fill(s.cells[:spans], s.value)
+	}
+	return s.cells
+}
 
-// strip turns a position's changes into values, and clears them. carried is the length of the record before the piece.
-func (r *reader) strip(position, carried, n int, m *pieceMemory) strip {
-	value := r.last[position]
-	if position >= carried {
-		value = none
+func fill(cells []uint32, v uint32) {
+	for i := range cells {
+		cells[i] = v
 	}
-	if !r.changed[position] {
-		return strip{value: value}
+}
+
+// translate gives cells the places of a column's values, or opaque for a code of 0. It reports whether all are known.
+func (d *dictionary) translate(cells []uint32, c *packed, opaque uint32) bool {
+	blocks, ids, data, least := d.blocks, d.ids, c.data, uint32(1)
+	ids[blockCodes] = opaque
+	for i := range cells {
+		code := c.least + binary.LittleEndian.Uint32(data[i*c.size:])&c.mask
+		id := ids[blocks[min(int(code/blockCodes), len(blocks)-1)]+code%blockCodes]
+		cells[i], least = id, min(least, id)
 	}
-	changes := r.changes[position*stride:][:n]
-	if changes[0] != 0 {
-		value = changes[0]
-	}
-	s, differ := strip{value: value}, uint32(0)
-	for i, id := range changes {
-		if id != 0 {
-			value = id
+	return least > 0
+}
+
+// name gives a span the value of a digest, if any shard had that. The piece has so many spans so far.
+func (p *piece) name(o *Owner, s *segment, d *digestAt, at, spans int, m *pieceMemory, opaque func(k *key, digest uint64)) {
+	position := 0
+	for left := int(d.variable); left >= 0; position++ {
+		if position == len(s.form) {
+			return
 		}
-		changes[i], differ = value, differ|(value^s.value)
+		left -= int(s.form[position] % 2)
 	}
-	if differ != 0 {
-		s.cells = m.cells.Clone(changes)
+	if k := o.values[s.form[position-1]/2].key; k == nil {
+		return
+	} else if named := o.named(d.digest); named != 0 && o.values[named].key == k {
+		p.open(&p.strips[position], spans, m)[at] = named
+	} else if opaque != nil {
+		opaque(k, d.digest)
 	}
-	clear(changes)
-	r.last[position], r.changed[position] = value, false
-	return s
 }
 
 // keptCells is how many values of a service are kept from its survey for its count. Rows past that are read twice.
 const keptCells = 4 << 20
 
-// pieces calls fn with each piece of a row and the place of its first span. It reports whether their records were whole.
+// pieces calls fn with each piece of a row and the place of its first span. It reports whether their pages were sound.
 func (b *builder) pieces(r *row, opaque func(*key, uint64), fn func(p *piece, from int)) bool {
 	from := 0
 	if r.pieces != nil {
@@ -198,16 +186,17 @@ func (b *builder) pieces(r *row, opaque func(*key, uint64), fn func(p *piece, fr
 		}
 		return true
 	}
-	left := (r.spans + pieceSpans - 1) / pieceSpans
-	kept := b.pieceList.Take(left)[:0]
-	for b.reader.begin(r.segments); left > 0; left-- {
+	const most = pieceSpans - pageSpans // so that whole pages fit
+	left := (r.spans + most - 1) / most
+	kept, in := b.pieceList.Take(left)[:0], reader{segments: r.segments}
+	for ; from < r.spans; left-- {
 		m := &b.kept
 		if opaque == nil || m.cells.Lent() > keptCells {
 			m, kept = &b.passing, nil
 			m.reset()
 		}
 		var ok bool
-		if b.piece, ok = b.reader.read(b.Owner, (r.spans-from)/left, m, opaque); !ok {
+		if b.piece, ok = in.read(b.Owner, (r.spans-from+left-1)/left, m, opaque); !ok {
 			return false
 		}
 		b.lostValues = b.lostValues || len(b.piece.strips) > maxAttrs // a span is full, so intake may have left some out

@@ -52,11 +52,10 @@ type builder struct {
 // scratch is the memory that one service hands to the next.
 type scratch struct {
 	rows     []row
-	segments []segment
+	segments []*segment
 	used     []used // from 1
 	suspects reuse.Slab[suspect]
 
-	reader        reader
 	piece         piece
 	pieceList     reuse.Slab[piece]
 	kept, passing pieceMemory
@@ -115,7 +114,6 @@ func (b *builder) end() {
 	b.forget()
 	clear(b.segments) // so that it does not keep the slot alive
 	clear(b.used)
-	b.reader.begin(nil)
 	scratches.Put(b.scratch)
 }
 

@@ -16,35 +16,44 @@ type Unpacker struct {
 	catalog uint64 // the batch's Epoch
 	epoch   uint64 // changes whenever numbers and templates start anew
 
-	templates []span.Value
-	byShape   reuse.Numbers // where a template starts, by a hash of the shape and of what the resource gives to rows
+	templates []template    // from 1
+	byShape   reuse.Numbers // templates, by a hash of the shape and of what the resource gives to rows
+	moreTags  []uint8       // those that templates have no room for
+	tags      [choicesAtOnce]uint8
 	inline    shape
-	last      [256]variable // by a key's tag
+	form      []span.Value
+	last      [256]span.Variable // by a key's tag
+
+	dicts    [256]*Dict
+	lastDict uint8
+	lookedUp int // of the batch's variables
 
 	runs   []addedRun
 	data   []byte
-	starts []uint32   // by span: of its template, or 0
-	loaded span.Value // keeps early loads from being optimised away
+	starts []uint32 // by span: its template, or 0
+	loaded uint32   // keeps early loads from being optimised away
 }
 
-// A template is a shape in the numbers of a catalog: these fields, a Value for each attribute,
-// and then each variable's place among those, with its key's tag above 16 bits.
-const (
-	templateRow     = iota
-	templateOp      // 2 fields
-	_               //
-	templateService // 2 fields
-	_               //
-	templateCounts  // of attributes, and above 16 bits of variables
-	templateFacts   // the span.Kind, and above 8 bits the span.Status that stands for an unset one
-	templateFields
+// template is a shape in the numbers of a catalog. It fills one cache line.
+type template struct {
+	op, service uint64
+	row, form   uint32
+	more        uint32 // its place in Unpacker.moreTags
+	variables   uint16
+	kind        span.Kind
+	facts       uint8                // see below
+	tags        [choicesAtOnce]uint8 // of its first variables' keys
+}
 
-	mostTemplateFields = 32 << 20
+const (
+	templateDatabase = 1
+	templateFailed   = uint8(span.StatusError) // stands for an unset status
 )
 
 // numbers has what an Unpacker calls a dictionary's entries, by code. 0 is not known yet.
 type numbers struct {
 	epoch     uint64
+	place     uint8 // in Unpacker.dicts, if that has it
 	pairs     []span.Value
 	resources []span.Value
 	templates []uint32
@@ -54,11 +63,6 @@ type addedRun struct {
 	dict     *Dict
 	from, to int // in data
 	first    int // in the batch's spans
-}
-
-type variable struct {
-	value  span.Value
-	digest uint64
 }
 
 // Bytes is the memory that u holds.
@@ -75,18 +79,18 @@ var unpackerEpochs atomic.Uint64
 
 // Finish fills in the spans that were added.
 func (u *Unpacker) Finish(b *span.Batch) {
-	if u.batch = b; u.catalog != b.Epoch || len(u.templates) > mostTemplateFields {
+	if u.batch = b; u.catalog != b.Epoch {
 		u.catalog, u.epoch = b.Epoch, unpackerEpochs.Add(1)
 		u.byShape.Reset(0)
-		u.templates = reuse.Zeroed(u.templates, templateFields)
+		u.templates, u.moreTags = reuse.Zeroed(u.templates, 1), u.moreTags[:0]
 		for i := range u.last { // only a damaged run reads these
-			u.last[i].value = b.NumberPair(unknownPairs[0])
+			u.last[i] = span.OpaqueVariable(0)
 		}
 	}
 	u.starts = u.starts[:0]
 	for _, r := range u.runs {
 		if r.dict.epoch != u.epoch {
-			r.dict.numbers = numbers{epoch: u.epoch, pairs: []span.Value{b.NumberPair(unknownPairs[0])}}
+			r.dict.numbers = numbers{epoch: u.epoch}
 		}
 		heads, templates := u.data[r.from+runPrefix:][:4*int(u.data[r.from+runPrefix-1])], r.dict.templates
 		for ; len(heads) >= 4; heads = heads[4:] {
@@ -97,16 +101,17 @@ func (u *Unpacker) Finish(b *span.Batch) {
 			u.starts = append(u.starts, start)
 		}
 	}
-	end := uint32(len(u.templates) - 1)
 	for _, start := range u.starts {
-		u.loaded += u.templates[start] + u.templates[min(start+15, end)] + u.templates[min(start+30, end)]
+		u.loaded += u.templates[start].row
 	}
 	// A damaged run may lead past its end, by at most one group of variables.
 	u.data = reuse.Resize(slices.Grow(u.data, runSlack), len(u.data)+runSlack)
 	starts := u.starts
+	u.dicts[0], u.lookedUp = noDict, len(b.Variables)
 	for i := range u.runs {
 		starts = u.unpack(&u.runs[i], starts)
 	}
+	u.lookUp()
 	clear(u.runs)
 	if u.runs, u.data = u.runs[:0], u.data[:0]; cap(u.data) > maxPooled {
 		u.runs, u.data, u.starts = nil, nil, nil
@@ -130,7 +135,7 @@ func (u *Unpacker) unpack(r *addedRun, starts []uint32) []uint32 {
 	in := cursor(data[r.from+runPrefix+n*columnBytes : r.to])
 	ofResource := in
 	resource := u.resource(r.dict, &in)
-	at, parent := r.to-len(in), uint64(0)
+	at, parent, dict := r.to-len(in), uint64(0), u.place(r.dict)<<dictShift
 	for i, start := range starts[:n] {
 		head, rest := binary.LittleEndian.Uint32(heads[4*i:]), (*[40]byte)(data[at:])
 		where := int(head >> headParentShift)
@@ -146,98 +151,124 @@ func (u *Unpacker) unpack(r *addedRun, starts []uint32) []uint32 {
 			at = r.to - len(in)
 		}
 
-		t, s := (*[templateFields]span.Value)(u.templates[start:]), &b.Spans[r.first+i]
-		status, attrs := span.Status(head>>headStatusShift&3), int(uint16(t[templateCounts]))
+		t, s := &u.templates[start], &b.Spans[r.first+i]
+		status, first := span.Status(head>>headStatusShift&3), len(b.Variables)
 		s.ID, s.Parent, s.Start, s.End = load(ids[8*i:]), parent, int64(end-duration), int64(end)
-		s.Op, s.Service = uint64(t[templateOp])|uint64(t[templateOp+1])<<32, uint64(t[templateService])|uint64(t[templateService+1])<<32
-		s.Row, s.First, s.Values = uint32(t[templateRow]), uint32(len(b.Values)), uint16(1+attrs)
-		s.Kind, s.Flags = span.Kind(t[templateFacts]), span.Flags(head>>headFlagShift&3)
-		s.Status = min(status|span.Status(t[templateFacts]>>8)&-span.Status(one(status == span.StatusUnset)), span.StatusError)
+		s.Op, s.Service, s.Row, s.Form, s.First = t.op, t.service, t.row, t.form, uint32(first)
+		s.Kind, s.Flags, s.Database = t.kind, span.Flags(head>>headFlagShift&3), t.facts&templateDatabase != 0
+		s.Status = min(status|span.Status(t.facts&templateFailed)&-span.Status(one(status == span.StatusUnset)), span.StatusError)
 
-		values := u.templates[int(start)+templateFields:]
-		b.Values = append(append(slices.Grow(b.Values, 1+len(spanValues{})), resource), values[:attrs]...)
-		for variables := values[attrs:][:t[templateCounts]>>16]; len(variables) > 0; {
-			some := variables[:min(len(variables), choicesAtOnce)]
-			at, variables = min(u.variables(r, int(s.First)+1, some, at), r.to), variables[len(some):]
+		b.Variables = slices.Grow(b.Variables, 1+int(t.variables)+choicesAtOnce)[:first+1+int(t.variables)]
+		b.Variables[first] = span.Variable(resource)
+		for done, tags := 0, &t.tags; done < int(t.variables); done += choicesAtOnce {
+			if done > 0 {
+				tags = u.laterTags(t, done)
+			}
+			v := variableReader{load(data[at:]), dict, tags, (*[choicesAtOnce]span.Variable)(b.Variables[first+1+done : cap(b.Variables)]), 0, min(int(t.variables)-done, choicesAtOnce)}
+			for at += (v.end + 3) / 4; ; v.next++ {
+				if at += v.read(&u.last, (*variablesRoom)(data[at:])); v.next == v.end {
+					break
+				}
+				in = data[min(at+choiceBytes(choiceLong), r.to):r.to]
+				value := span.Variable(b.NumberText(b.Form(t.form).Variable(done+v.next), in.sized()))
+				v.out[v.next], u.last[tags[v.next]], v.choices, at = value, value, v.choices>>2, r.to-len(in)
+			}
+			at = min(at, r.to)
 		}
 	}
 	return starts[n:]
 }
 
-// variables reads up to choicesAtOnce variables into the span whose attributes are last in
-// the batch's Values, from first on, and appends their digests. It returns where they end.
-func (u *Unpacker) variables(r *addedRun, first int, variables []span.Value, at int) int {
-	b := u.batch
-	v := variableReader{choices: load(u.data[at:]), digests: uint(len(b.Values) - first)}
-	at += (len(variables) + 3) / 4
-	for values := (*spanValues)(b.Values[first:cap(b.Values)]); ; variables = variables[1:] {
-		var used int
-		variables, used = v.read(u, (*variablesRoom)(u.data[at:]), r.dict.numbers.pairs, variables, values)
-		if at += used; len(variables) == 0 {
-			b.Values = b.Values[:first+int(v.digests)]
-			return at
+// A variable with a code is first read as that code in these bits, under the place of its dictionary in Unpacker.dicts.
+const codeShift, dictShift = 32, 56
+
+// place returns a dictionary's place in dicts.
+func (u *Unpacker) place(d *Dict) uint64 {
+	if u.dicts[d.place] != d {
+		if u.lastDict == 255 {
+			u.lookUp()
 		}
-		size, place := choiceBytes(uint(v.choices)), &values[uint16(variables[0])]
-		*place, at = u.pair(r, load(u.data[at:])&low[size], *place, at+size)
-		u.last[uint8(variables[0]>>16)], v.choices = variable{value: *place}, v.choices>>2
+		u.lastDict++
+		u.dicts[u.lastDict], d.place = d, u.lastDict
 	}
+	return uint64(d.place)
 }
 
-// spanValues is room for a span's attributes, and then their digests.
-type spanValues [4 * span.MaxAttrs]span.Value
+// lookUp gives the variables that have codes their values. In this short loop, the waits for rare codes overlap.
+func (u *Unpacker) lookUp() {
+	variables := u.batch.Variables[u.lookedUp:]
+	for i, v := range variables {
+		coded := v >> codeShift << codeShift & (v&1 - 1)
+		d, code := u.dicts[coded>>dictShift], uint64(coded>>codeShift&inlineCode)
+		if code >= uint64(len(d.numbers.pairs)) || uint64(d.numbers.pairs[code])|one(coded == 0) == 0 {
+			variables[i] = span.Variable(u.pair(d, code))
+		} else {
+			variables[i] = v ^ coded | span.Variable(d.numbers.pairs[code])
+		}
+	}
+	clear(u.dicts[1 : int(u.lastDict)+1])
+	u.lookedUp, u.lastDict = len(u.batch.Variables), 0
+}
 
+// noDict is that of the variables that need no look-up.
+var noDict = &Dict{numbers: numbers{pairs: []span.Value{0}}}
+
+// laterTags returns the tags of a template's variables from one on.
+func (u *Unpacker) laterTags(t *template, from int) *[choicesAtOnce]uint8 {
+	copy(u.tags[:], u.moreTags[int(t.more)+from-choicesAtOnce:])
+	return &u.tags
+}
+
+// variableReader reads a group of a span's variables.
 type variableReader struct {
-	choices uint64
-	digests uint // where the next goes
+	choices, dict uint64
+	tags          *[choicesAtOnce]uint8
+	out           *[choicesAtOnce]span.Variable
+	next, end     int
 }
 
-// read reads variables, without a branch, until one has a code that pairs lacks. It returns those that are left, and the bytes that it used.
+// read reads variables, without a branch, until one is inline. It returns the bytes that it used.
 //
 //go:noinline
-func (v *variableReader) read(u *Unpacker, in *variablesRoom, pairs, variables []span.Value, values *spanValues) (left []span.Value, used int) {
-	const places = uint(len(values)) - 1
-	for i, at := range variables {
-		how := &readings[v.choices&3]
-		x := load(in[uint8(used):])
-		code := x & how.code
-		if code >= uint64(len(pairs)) || pairs[code] == 0 {
-			return variables[i:], used
+func (v *variableReader) read(last *[256]span.Variable, in *variablesRoom) (used int) {
+	choices, i := v.choices, v.next
+	for ; i < v.end; i++ {
+		how := &readings[choices&3]
+		x := load(in[uint8(used):]) * how.shift & how.bits
+		if x == inlineCode<<codeShift && how.size == 3 {
+			break
 		}
-		place, last := &values[uint(at)&places], &u.last[uint8(at>>16)]
-		value, digest := pairs[code]&span.Value(how.coded)|*place&span.Value(how.digest)|last.value&span.Value(how.same), x&how.digest|last.digest&how.same
-		*place, last.value, last.digest = value, value, digest
-		values[v.digests&places], values[(v.digests+1)&places] = span.Value(digest), span.Value(digest>>32)
-		v.choices, v.digests, used = v.choices>>2, v.digests+2*uint(one(value.Opaque())), used+how.size
+		before := &last[v.tags[i&(choicesAtOnce-1)]]
+		value := span.Variable(x|v.dict&how.coded|how.opaque) | *before&how.same
+		v.out[i&(choicesAtOnce-1)], *before = value, value
+		choices, used = choices>>2, used+how.size
 	}
-	return nil, used
+	v.choices, v.next = choices, i
+	return used
 }
 
-// readings has masks that pick out what each choice takes.
+// readings has the factors and masks that pick out what each choice takes.
 var readings = [4]struct {
-	code, coded, digest, same uint64
-	size                      int
+	shift, bits, coded, opaque uint64
+	same                       span.Variable
+	size                       int
 }{
 	choiceSame:   {same: 1<<64 - 1},
-	choiceShort:  {code: 1<<16 - 1, coded: 1<<64 - 1, size: choiceBytes(choiceShort)},
-	choiceDigest: {digest: 1<<span.DigestBits - 1, size: choiceBytes(choiceDigest)},
-	choiceLong:   {code: 1<<24 - 1, coded: 1<<64 - 1, size: choiceBytes(choiceLong)},
+	choiceShort:  {shift: 1 << codeShift, bits: (1<<16 - 1) << codeShift, coded: 1<<64 - 1, size: choiceBytes(choiceShort)},
+	choiceDigest: {shift: 1 << (64 - span.DigestBits), bits: 1<<64 - 1, opaque: uint64(span.OpaqueVariable(0)), size: choiceBytes(choiceDigest)},
+	choiceLong:   {shift: 1 << codeShift, bits: (1<<24 - 1) << codeShift, coded: 1<<64 - 1, size: choiceBytes(choiceLong)},
 }
 
-// pair numbers a variable that is inline at a place in the data, or is the first with its code. It returns where that ends.
-func (u *Unpacker) pair(r *addedRun, code uint64, key span.Value, at int) (span.Value, int) {
-	if code == inlineCode {
-		in := cursor(u.data[min(at, r.to):r.to])
-		value := u.batch.NumberText(key, in.sized())
-		return value, r.to - len(in)
-	}
+// pair numbers the first variable that has a code.
+func (u *Unpacker) pair(d *Dict, code uint64) span.Value {
 	code = min(code, maxCodes)
-	p, n := r.dict.pairs[kindPair].get(code), &r.dict.numbers
+	p, n := d.pairs[kindPair].get(code), &d.numbers
 	if p == nil || p.Opaque {
 		p = unknownPairs[0]
 	}
 	n.pairs = reuse.Extend(n.pairs, int(code)+1)
 	n.pairs[code] = u.batch.NumberPair(p)
-	return n.pairs[code], at
+	return n.pairs[code]
 }
 
 // resource reads the reference to a resource.
@@ -256,7 +287,7 @@ func (u *Unpacker) resource(d *Dict, in *cursor) span.Value {
 	return value
 }
 
-// template returns where the template of a shape starts, which it reads from in if the code is 0.
+// template returns the number of a shape's template, which it reads from in if the code is 0.
 // A writer uses one code only with resources that give the same to rows.
 func (u *Unpacker) template(d *Dict, code uint32, in *cursor, ofResource cursor) uint32 {
 	s := &u.inline
@@ -279,25 +310,21 @@ func (u *Unpacker) template(d *Dict, code uint32, in *cursor, ofResource cursor)
 
 func (u *Unpacker) addTemplate(s *shape, resource *span.Resource) {
 	row, failed := s.derive(resource)
-	start := len(u.templates)
-	u.templates = append(u.templates, []span.Value{
-		templateRow: span.Value(u.batch.NumberRow(row)),
-		templateOp:  span.Value(s.op.Hash), span.Value(s.op.Hash >> 32),
-		templateService: span.Value(s.op.ServiceHash), span.Value(s.op.ServiceHash >> 32),
-		templateFacts: span.Value(s.op.Kind) | span.Value(one(failed))*span.Value(span.StatusError)<<8,
-	}...)
-	variables, attrs := make([]span.Value, 0, 64), span.Value(0)
+	t := template{op: s.op.Hash, service: s.op.ServiceHash, row: u.batch.NumberRow(row), more: uint32(len(u.moreTags)), kind: s.op.Kind, facts: templateFailed * uint8(one(failed))}
+	u.form = u.form[:0]
 	for _, p := range s.pairs {
-		if p.Hidden || attrs == span.MaxAttrs {
+		if p.Hidden || len(u.form) == span.MaxAttrs {
 			continue
 		}
-		if p.Opaque {
-			variables = append(variables, attrs|span.Value(keyTagOf(p.KeyHash))<<16)
+		if p.Opaque && t.variables < choicesAtOnce {
+			t.tags[t.variables] = keyTagOf(p.KeyHash)
+		} else if p.Opaque {
+			u.moreTags = append(u.moreTags, keyTagOf(p.KeyHash))
 		}
-		u.templates, attrs = append(u.templates, u.batch.NumberPair(p)), attrs+1
+		u.form, t.variables, t.facts = append(u.form, u.batch.NumberPair(p)), t.variables+uint16(one(p.Opaque)), t.facts|templateDatabase*uint8(one(p.OfDatabase()))
 	}
-	u.templates = append(u.templates, variables...)
-	u.templates[start+templateCounts] = attrs | span.Value(len(variables))<<16
+	t.form = u.batch.AddForm(u.form)
+	u.templates = append(reuse.Reserve(u.templates, 1), t)
 }
 
 type variablesRoom [256 + 8]byte
