@@ -76,9 +76,13 @@ func (f *Fitter) chunk(slot int, slow, totals []byte) []byte {
 	f.refs, f.fresh[slot] = refs, f.fresh[slot][:0]
 	parts := slices.Concat([][]byte{slow, refs}, f.logs[slot].Take(), [][]byte{totals})
 
-	var values []byte
+	var values [][]byte
 	if slot < Ranges {
 		values = f.values.Take(slot)
 	}
-	return partFormat.Join(append(parts, binary.AppendUvarint(nil, uint64(len(values))), values)...)
+	size := 0
+	for _, part := range values {
+		size += len(part)
+	}
+	return partFormat.Join(append(append(parts, binary.AppendUvarint(nil, uint64(size))), values...)...)
 }

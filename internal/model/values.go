@@ -3,7 +3,6 @@ package model
 import (
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"slices"
 
 	"tracefold/internal/base/codec"
@@ -24,17 +23,12 @@ func (m *Merger) countValues(s *owned, p *plan, folded values.Services) *values.
 	step := ladder[p.of(s.hash).step]
 	named := s.Fold(step.fold, m.cfg.MaxOperations)
 	rows := named.Rows()
-	counted, err := m.values.Count(s.hash, step.attrs, folded, func(row uint64) (at values.Place) {
+	return m.values.Count(s.hash, step.attrs, folded, func(row uint64) (at values.Place) {
 		if at.Row = named.Place(row); at.Row >= 0 {
 			at.Op = rows[at.Row].Op
 		}
 		return at
 	})
-	if err != nil {
-		m.err = fmt.Errorf("count the attributes of %q: %w", s.Name, err)
-		return &values.Counted{}
-	}
-	return counted
 }
 
 func (m *Merger) offerValues() {

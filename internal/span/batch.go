@@ -81,21 +81,6 @@ type Batch struct {
 	limit int64
 }
 
-// Variable is what one span has for a variable of its form: a Value, or only a digest.
-type Variable uint64
-
-// OpaqueVariable returns the Variable that has only a digest.
-func OpaqueVariable(digest uint64) Variable { return Variable(digest<<(64-DigestBits) | 1) }
-
-// Opaque reports whether there is only a digest.
-func (v Variable) Opaque() bool { return v&1 != 0 }
-
-// Digest returns that of an opaque Variable.
-func (v Variable) Digest() uint64 { return uint64(v) >> (64 - DigestBits) }
-
-// Number is that of the Value, or 0 if there is only a digest.
-func (v Variable) Number() uint32 { return uint32(v >> 1 & (v&1 - 1)) }
-
 // Trace is the spans of a Batch that have one trace id.
 type Trace struct {
 	ID       TraceID
@@ -112,7 +97,7 @@ func (b *Batch) Reset() {
 	if b.Traces, b.Spans, b.Variables = b.Traces[:0], b.Spans[:0], b.Variables[:0]; cap(b.Spans) > keep {
 		b.Spans, b.Variables = nil, nil
 	}
-	if b.bytes > b.limit {
+	if b.bytes > b.limit || b.Values() > MaxValues/2 {
 		b.Catalog = newCatalog()
 	}
 }
@@ -160,11 +145,11 @@ func (b *Batch) AddTrace(id TraceID, spans []Span) {
 			resource = noResource
 		}
 		flat.Row, flat.First = b.NumberRow(row), uint32(len(b.Variables))
-		b.Variables = append(b.Variables, Variable(b.NumberResource(resource)))
+		b.Variables = append(b.Variables, Numbered(b.NumberResource(resource)))
 		for _, a := range attrs {
 			v := OpaqueVariable(a.Digest)
 			if !a.Opaque {
-				v = Variable(b.NumberPair(a.Pair))
+				v = b.Variable(b.NumberPair(a.Pair))
 			}
 			b.Variables = append(b.Variables, v)
 		}
@@ -183,11 +168,11 @@ func (b *Batch) Expand(s *Skeleton) Span {
 			if at++; b.Variables[at].Opaque() {
 				attrs[i].Digest = b.Variables[at].Digest()
 			} else {
-				v = Value(b.Variables[at])
+				v = b.Variables[at].Value()
 			}
 		}
 		attrs[i].Pair = b.Pair(v)
 	}
 	return Span{ID: s.ID, Parent: s.Parent, Start: s.Start, End: s.End, Op: row.Op, Row: row,
-		Resource: b.Resource(Value(b.Variables[s.First])), Attrs: attrs, Status: s.Status, Flags: s.Flags}
+		Resource: b.Resource(b.Variables[s.First].Value()), Attrs: attrs, Status: s.Status, Flags: s.Flags}
 }

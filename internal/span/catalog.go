@@ -42,24 +42,25 @@ type Catalog struct {
 	attrs        []Value
 	formNumbers  reuse.Numbers // of those that numberKeys made
 	rowNumbers   reuse.Numbers
-	valueNumbers reuse.Numbers               // of Values
-	keyNumbers   reuse.Numbers               // places in free, from 1
-	free         []struct{ from, to uint32 } // the numbers that each key has reserved
-	bytes        int64                       // that it keeps alive, roughly
+	valueNumbers reuse.Numbers // of Values
+	keyNumbers   reuse.Numbers // for aliases
+	aliases      []uint8       // how many each of those keys has given, from 1
+	bytes        int64         // that it keeps alive, roughly
 }
 
 type catalogValue struct {
 	pair     *Pair
 	resource *Resource
+	variable Variable // once it has been one
 }
 
 // entryBytes is the memory that a row or a pair takes, besides its text.
-const entryBytes = 128
+const entryBytes = 160
 
 var epochs atomic.Uint64
 
 func newCatalog() Catalog {
-	c := Catalog{Epoch: epochs.Add(1), rows: []*Row{nil}, values: []catalogValue{{}}, forms: []uint32{0}}
+	c := Catalog{Epoch: epochs.Add(1), rows: []*Row{nil}, values: []catalogValue{{}}, forms: []uint32{0}, aliases: []uint8{0}}
 	c.formNumbers.Reset(0)
 	c.keyNumbers.Reset(0)
 	c.rowNumbers.Reset(0)
@@ -90,7 +91,7 @@ func (c *Catalog) NumberRow(r *Row) uint32 {
 func (c *Catalog) NumberPair(p *Pair) Value {
 	v := Value(c.valueNumbers.Find(p.Hash))
 	if v == 0 {
-		v = c.add(p.Hash, p.KeyHash, catalogValue{pair: p}, p)
+		v = c.add(p.Hash, catalogValue{pair: p}, p)
 	}
 	return v
 }
@@ -103,7 +104,7 @@ func (c *Catalog) NumberText(opaque Value, value []byte) Value {
 	if v == 0 {
 		p := *key
 		p.Hash, p.Value, p.Opaque, p.source = hash, string(value), false, sources[p.Key]
-		v = c.add(hash, p.KeyHash, catalogValue{pair: &p}, &p)
+		v = c.add(hash, catalogValue{pair: &p}, &p)
 	}
 	return v
 }
@@ -116,32 +117,18 @@ func (c *Catalog) NumberResource(r *Resource) Value {
 	}
 	v := Value(c.valueNumbers.Find(hash))
 	if v == 0 {
-		v = c.add(hash, 0, catalogValue{resource: r}, r.Attrs...)
+		v = c.add(hash, catalogValue{resource: r}, r.Attrs...)
 	}
 	return v
 }
 
-// add numbers a value. Those of one key are neighbours, so that tables
-// about a key's values take few cache lines, and their differences few bytes.
-func (c *Catalog) add(hash, key uint64, entry catalogValue, pairs ...*Pair) Value {
-	const early, large, small = 1 << 15, 128, 8
-	at := c.keyNumbers.Add(key, uint32(len(c.free)+1)) - 1
-	c.free = reuse.Extend(c.free, int(at)+1)
-	free := &c.free[at]
-	if free.from == free.to {
-		size := small
-		if len(c.values) < early {
-			size = large
-		}
-		free.from, c.values = uint32(len(c.values)), reuse.Reserve(c.values, size)[:len(c.values)+size]
-		free.to, c.bytes = uint32(len(c.values)), c.bytes+32*int64(size)
-	}
-	v := Value(free.from) << 1
+func (c *Catalog) add(hash uint64, entry catalogValue, pairs ...*Pair) Value {
+	v := Value(len(c.values)) << 1
 	if entry.pair != nil && entry.pair.Opaque {
 		v++
 	}
-	c.values[free.from], free.from = entry, free.from+1
 	c.valueNumbers.Add(hash, uint32(v))
+	c.values = append(reuse.Reserve(c.values, 1), entry)
 	for _, p := range pairs {
 		c.bytes += int64(entryBytes + len(p.Key) + len(p.Value))
 	}

@@ -14,14 +14,6 @@ type Slab[T any] struct {
 // Reset takes back all that was lent.
 func (s *Slab[T]) Reset() { s.page, s.free, s.lent = 0, nil, 0 }
 
-// Clear is Reset, and zeroes all the memory, so that it keeps nothing alive.
-func (s *Slab[T]) Clear() {
-	for _, page := range s.pages[:s.page] {
-		clear(page)
-	}
-	s.Reset()
-}
-
 // Lent is how many elements were taken since the last Reset.
 func (s *Slab[T]) Lent() int { return s.lent }
 

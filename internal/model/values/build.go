@@ -35,7 +35,6 @@ func (b *builder) count() {
 	t := b.t
 	f := &filler{builder: b, trees: newBundler(t)}
 	b.numberResources(f.trees)
-	b.cards[none] = card{column: maxColumns}
 	b.ties = [maxColumns][maxColumns]tie{}
 	t.markCauses()
 	clear(b.durations[:len(t.causes)])
@@ -109,21 +108,25 @@ type cells struct {
 	values []uint32
 }
 
-// filler turns a row's pieces into columns.
+// filler turns a row's segments into columns.
 type filler struct {
 	*builder
 	trees *bundler
 	spans
 	n int
-	// By column. One has no cells as long as its spans so far have one value. The last is for none.
-	cells   [maxColumns + 1][]uint32
-	same    [maxColumns + 1]struct{ value, spans uint32 }
-	bundled []uint64 // of the piece at hand: a pair, and a span that has it
+	// By column. One has no cells as long as its spans so far have one value.
+	cells   [maxColumns][]uint32
+	same    [maxColumns]struct{ value, spans uint32 }
+	bundled []uint64 // of the segment at hand: a pair, and a span that has it
 }
 
 func (f *filler) fill(r *row) *spans {
-	f.n, f.spans = r.spans, spans{fixed: f.fixed[:0], varying: f.varying[:0], buckets: f.buckets[:0], callers: f.room.Take(r.spans)[:0]}
-	f.pieces(r, nil, f.add)
+	f.n, f.spans = r.spans, spans{fixed: f.fixed[:0], varying: f.varying[:0], buckets: reuse.Resize(f.buckets, r.spans), callers: f.room.Take(r.spans), traces: r.traces}
+	from := 0
+	for _, s := range r.segments {
+		f.add(s, from)
+		from += s.spans
+	}
 	for column := range f.t.columns {
 		if same := f.same[column]; int(same.spans) == f.n && same.value != absent {
 			f.fixed = append(f.fixed, fixed{column, same.value})
@@ -136,7 +139,6 @@ func (f *filler) fill(r *row) *spans {
 		}
 		f.cells[column], f.same[column].value, f.same[column].spans = nil, absent, 0
 	}
-	f.cells[maxColumns] = nil
 	return &f.spans
 }
 
@@ -153,26 +155,30 @@ func (f *filler) open(column uint32) []uint32 {
 	return f.cells[column]
 }
 
-func (f *filler) add(p *piece, from int) {
-	n := len(p.buckets)
-	f.buckets, f.callers, f.spans.traces = append(f.buckets, p.buckets...), append(f.callers, p.callers...), f.spans.traces+p.traces
-	for _, s := range p.strips {
-		c := f.cards[s.value]
-		switch same := &f.same[c.column]; {
-		case s.cells != nil:
-			f.scatter(s.cells, from)
-		case s.value == none:
-		case c.column == eventColumn || c.column == rareColumn:
-			for i := range n {
-				f.bundled = append(f.bundled, uint64(c.value-1)<<32|uint64(from+i))
+func (f *filler) add(s *segment, from int) {
+	buckets, callers := f.buckets[from:][:s.spans], f.callers[from:][:s.spans]
+	for i := range buckets {
+		buckets[i], callers[i] = uint16(s.cells[i*s.width+headCell]%newTraceOfRow), s.cells[i*s.width+callerCell]
+	}
+	f.addCells(s, resourceColumn, resourceCell, from)
+	for _, a := range s.attrs {
+		switch column := uint32(f.keys[a.key].column); {
+		case column < bundles:
+			for i := range s.spans {
+				id := a.id
+				if a.cell > 0 {
+					id = s.cells[i*s.width+a.cell]
+				}
+				if c := f.cards[id]; c.column == column && column != resourceColumn {
+					f.bundled = append(f.bundled, uint64(c.value-1)<<32|uint64(from+i))
+				}
 			}
-		case f.cells[c.column] == nil && int(same.spans) == from && (from == 0 || same.value == c.value):
-			same.value, same.spans = c.value, same.spans+uint32(n)
+		case len(f.t.columns[column].values) == 2:
+			f.addSame(card{column, 1}, from, s.spans)
+		case a.cell == 0:
+			f.addSame(f.cards[a.id], from, s.spans)
 		default:
-			cells := f.open(c.column)[from:][:n]
-			for i := range cells {
-				cells[i] = c.value
-			}
+			f.addCells(s, column, a.cell, from)
 		}
 	}
 	slices.Sort(f.bundled)
@@ -191,22 +197,24 @@ func (f *filler) add(p *piece, from int) {
 	f.bundled = f.bundled[:0]
 }
 
-// scatter puts a strip's values in their columns, which are mostly one.
-func (f *filler) scatter(ids []uint32, from int) {
-	cards := f.cards
-	for i := 0; i < len(ids); {
-		c := cards[ids[i]]
-		if c.column == eventColumn || c.column == rareColumn {
-			f.bundled, i = append(f.bundled, uint64(c.value-1)<<32|uint64(from+i)), i+1
-			continue
-		}
-		for cells := f.open(c.column)[from:][:len(ids)]; i < len(ids); i++ {
-			next := cards[ids[i]]
-			if next.column != c.column {
-				break
-			}
-			cells[i] = next.value
-		}
+// addSame gives n spans one value.
+func (f *filler) addSame(c card, from, n int) {
+	if same := &f.same[c.column]; f.cells[c.column] == nil && int(same.spans) == from && (from == 0 || same.value == c.value) {
+		same.value, same.spans = c.value, same.spans+uint32(n)
+		return
+	}
+	cells := f.open(c.column)[from:][:n]
+	for i := range cells {
+		cells[i] = c.value
+	}
+}
+
+// addCells gives a segment's spans their values of a column.
+func (f *filler) addCells(s *segment, column uint32, cell, from int) {
+	ids, cards, width, cells := s.cells[cell:], f.cards, s.width, f.open(column)[from:][:s.spans]
+	for i := range cells {
+		c := cards[ids[i*width]]
+		cells[i] = c.value & -uint32(bit(c.column == column)) // only a damaged chunk has another's
 	}
 }
 

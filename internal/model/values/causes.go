@@ -22,50 +22,56 @@ const (
 	doubtfulSpans = 1024
 )
 
-// tally is some spans' number, and their sums of whether they are among the slowest of their row, and of their logs.
-type tally struct{ counts, logs uint64 }
+// tally is some spans' number, how many are among the slowest of their row, and the sum of their logs.
+type tally uint64
 
-func (t tally) spans() uint32 { return uint32(t.counts) }
-func (t tally) tail() uint32  { return uint32(t.counts >> 32) }
+// groupSpans is the most spans that a tally holds.
+const tallyBits, groupSpans = 18, 1<<18 - 1
+
+func tallyOf(log uint32, tail bool) tally {
+	return 1 | tally(bit(tail))<<tallyBits | tally(log)<<(2*tallyBits)
+}
+
+func (t tally) spans() uint32    { return uint32(t) & groupSpans }
+func (t tally) tail() uint32     { return uint32(t>>tallyBits) & groupSpans }
+func (t tally) octaves() float64 { return float64(uint32(t>>(2*tallyBits))) / perOctave }
 
 // logs has the logarithm of each bucket's duration, in parts of an octave.
 var logs = func() (t [newTraceOfRow]uint32) {
 	for bucket := range buckets {
-		t[bucket] = uint32(math.Round(perOctave * math.Log2(float64(grid.Value(uint16(bucket)))+1)))
+		t[bucket] = min(uint32(math.Round(perOctave*math.Log2(float64(grid.Value(uint16(bucket)))+1))), 64*perOctave-1)
 	}
 	return t
 }()
 
-const perOctave = 1 << 12
+const perOctave = 16
 
-// sum is a tally of all spans of an operation and status, in octaves, and with the squares of those.
-type sum struct{ n, octaves, squares, tail float64 }
+// tail returns the log past which a span is among the slowest of a row.
+func (r *row) tail() uint32 {
+	var n, all, squares uint64
+	for _, s := range r.segments {
+		for i, step := 0, s.width*(1+r.spans>>10); i < len(s.cells); i += step {
+			x := uint64(logs[s.cells[i+headCell]%newTraceOfRow])
+			n, all, squares = n+1, all+x, squares+x*x
+		}
+	}
+	mean := float64(all) / float64(n)
+	return uint32(mean + 1.65*math.Sqrt(max(float64(squares)/float64(n)-mean*mean, 0)))
+}
 
-// add adds a piece's spans, and gives each its own tally. It returns that of them all.
-func (s *sum) add(durations []uint16, each []tally) (all tally) {
-	var squares uint64
-	for _, bucket := range durations {
-		x := uint64(logs[bucket%newTraceOfRow])
-		all.logs, squares = all.logs+x, squares+x*x
-	}
-	n := float64(len(durations))
-	mean := float64(all.logs) / n
-	tail := uint64(mean + 1.65*math.Sqrt(max(float64(squares)/n-mean*mean, 0)))
-	for i, bucket := range durations {
-		x := uint64(logs[bucket%newTraceOfRow])
-		each[i] = tally{1 | uint64(bit(x > tail))<<32, x}
-		all.counts += each[i].counts
-	}
-	*s = sum{s.n + n, s.octaves + float64(all.logs)/perOctave, s.squares + float64(squares)/(perOctave*perOctave), s.tail + float64(all.tail())}
-	return all
+// sum is the tally of a group, which is the spans of an operation and status or some of them, and the squares of their logs.
+type sum struct {
+	tally
+	squares uint64
 }
 
 // norm is what is usual for the spans of a sum.
 type norm struct{ n, perOther, mean, variance, tail float64 }
 
 func (s *sum) norm() norm {
-	mean := s.octaves / s.n
-	return norm{s.n, 1 / max(s.n-1, 1), mean, max(s.squares/s.n-mean*mean, 0), s.tail / s.n}
+	n := float64(s.spans())
+	mean := s.octaves() / n
+	return norm{n, 1 / max(n-1, 1), mean, max(float64(s.squares)/(perOctave*perOctave)/n-mean*mean, 0), float64(s.tail()) / n}
 }
 
 // The scores that a cause has higher than others like it. Each is summed over all spans,
@@ -101,7 +107,7 @@ func (s *suspect) weigh(here tally, all *norm, server bool) {
 	if weight <= 0 {
 		return
 	}
-	slower := score{float64(here.logs)/perOctave - n*all.mean, weight * all.variance, weight}
+	slower := score{here.octaves() - n*all.mean, weight * all.variance, weight}
 	slowest := score{float64(here.tail()) - n*all.tail, weight * all.tail * (1 - all.tail), weight}
 	for i := 0; i < kinds || server && i < 2*kinds; i += kinds {
 		s.scores[i+octaves].add(slower)

@@ -1,12 +1,9 @@
 package values
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/bits"
-
-	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/reuse"
@@ -16,215 +13,274 @@ import (
 
 // segment is one shard's spans of one form and status.
 type segment struct {
-	row     uint64
-	status  span.Status
-	spans   int
-	form    []uint32 // twice each attribute's place in Owner.values, plus 1 for a variable
-	pages   [][]byte // each has the rest of its chunk as capacity
-	digests []digestAt
-	codes   *dictionary
-	order   uint64 // among those of its row, whichever shard was added first
+	row          uint64
+	order        uint64 // among those of its row, whichever shard was added first
+	status       span.Status
+	spans, width int
+	attrs        []attr
+	cells        []uint32 // span by span
 }
 
-type digestAt struct {
-	digest         uint64
-	span, variable uint32
+// A span's cells are these. The resource and the variables are places in Owner.values.
+const (
+	headCell = iota
+	callerCell
+	resourceCell
+	variableCells
+)
+
+// attr is an attribute of a form.
+type attr struct {
+	id, key uint32 // places in Owner.values and Owner.keys. That of a variable is opaque
+	cell    int    // 0 if it is fixed
 }
 
-// shardMemory is what segments are made of.
-type shardMemory struct {
-	forms   reuse.Slab[uint32]
-	pages   reuse.Slab[[]byte]
-	digests reuse.Slab[digestAt]
-
-	// What the shard at hand has logged since its codes began.
-	shard       uint64 // a hash of how it began
-	definitions []definition
-	formList    []loggedForm
-	pageList    []ofForm[[]byte]
-	digestList  []ofForm[digestAt]
+// constant returns the value that all spans have in a cell, or 0.
+func (s *segment) constant(cell int) uint32 {
+	for i := cell + s.width; i < len(s.cells); i += s.width {
+		if s.cells[i] != s.cells[cell] {
+			return 0
+		}
+	}
+	return s.cells[cell]
 }
 
-// definition says what a code stands for.
-type definition struct {
-	code     uint32
-	resource bool
-	body     []byte
+// digested is a cell for which a shard logged a digest.
+type digested struct {
+	cell   *uint32
+	digest uint64
 }
 
-type loggedForm struct {
+// shardReader reads one shard's chunks of a slot.
+type shardReader struct {
+	*Owner
+	chunks   [][]byte // the records that are not read yet
+	segments []*segment
+
+	// Since the shard's codes began.
+	codes     reuse.Numbers // of their places in Owner.values
+	aliases   [1 << 16]uint32
+	defined   []uint16 // of those
+	forms     []formReader
+	variables []variable
+	someAttrs []attr
+}
+
+// formReader is where a form's next span goes, and what its last had.
+type formReader struct {
+	cells            []uint32
+	first, variables uint32 // in shardReader.variables
+	caller, resource uint32
+	numbered         [remembered]uint32
+	*formOwner
+}
+
+type formOwner struct {
 	segment
-	body           []byte
-	pages, digests int
+	service *logged
 }
 
-type ofForm[T any] struct {
-	form uint64
-	item T
+type variable struct {
+	opaque, key uint32
+	aliases     uint16 // where its key's begin
 }
-
-const formPrefix = 17 // service, row and status
 
 var errChunk = fmt.Errorf("%w: a chunk of values", codec.ErrCorrupt)
 
-// Add takes one shard's chunks of the slot, in order. It reads their pages where they lie, so they must not change until Release.
+// Add takes one shard's chunks of the slot, in order, and sorts their spans by form. It keeps none of them.
 func (o *Owner) Add(chunks [][]byte) error {
 	if o.services == nil {
-		o.services, o.memory, o.byName = map[uint64]*logged{}, memories.Get().(*memory), [2]map[string]*key{{}, {}}
-		o.values = reuse.Zeroed(o.values, none+1)
-		o.shardMemory.forms.Reset()
-		o.digests.Reset()
-		o.byDigest.Reset(1 << 8)
+		o.begin()
 	}
-	defer o.dropLists()
-	o.shard = 0
+	r := &o.reader
+	r.Owner, r.chunks, r.segments, o.maybe = o, nil, r.segments[:0], nil
+	r.renew()
+	var definitions [][]byte
 	for _, chunk := range chunks {
-		o.shard = cmp.Or(o.shard, xxh3.Hash(chunk[:min(len(chunk), 1<<12)])*uint64(min(len(chunk), 1)))
-		for at := 0; at < len(chunk); {
-			tag, body, end := split(chunk, at)
-			if at = end; end > len(chunk) || !o.record(tag, chunk[body:end:len(chunk)]) {
+		if in := codec.NewReader(chunk); in.Len() > 0 {
+			if definitions, r.chunks = append(definitions, in.Bytes()), append(r.chunks, in.Peek()); in.Err() != nil || in.Len() < padding {
 				return errChunk
 			}
 		}
 	}
-	if !o.addSegments() {
+	for _, list := range definitions {
+		for in := codec.NewReader(list); in.Len() > 0; {
+			if tag, body := in.Byte(), in.Bytes(); in.Err() != nil || !r.define(tag, body) {
+				return errChunk
+			}
+		}
+	}
+	var shard uint64
+	for _, s := range r.segments {
+		for i := 0; i < min(len(s.cells), 4*s.width); i += s.width {
+			shard += stitch.Mix(s.order + uint64(s.cells[i+headCell]))
+		}
+	}
+	for _, s := range r.segments {
+		s.order = s.order<<32 | shard>>32
+	}
+	if r.chunks = nil; len(r.forms) > 0 {
 		return errChunk
 	}
 	return nil
 }
 
-// record takes a record, and reports whether it is sound.
-func (o *Owner) record(tag uint64, body []byte) bool {
-	switch form := tag - firstFormTag; {
-	case form < uint64(len(o.formList)) && len(body) > 0 && body[0]-1 < pageSpans:
-		f := &o.formList[form]
-		f.spans, f.pages = f.spans+int(body[0]), f.pages+1
-		o.pageList = append(o.pageList, ofForm[[]byte]{form, body})
-	case tag <= tagResource && len(body) > 4:
-		o.definitions = append(o.definitions, definition{binary.LittleEndian.Uint32(body), tag == tagResource, body[4:]})
+func (r *shardReader) renew() {
+	for _, alias := range r.defined {
+		r.aliases[alias] = 0
+	}
+	r.codes.Reset(1 << 10)
+	r.defined, r.forms, r.variables = r.defined[:0], r.forms[:0], r.variables[:0]
+}
+
+// define takes a definition, and reports whether it is sound.
+func (r *shardReader) define(tag byte, body []byte) bool {
+	const formPrefix = 17 // service, row and status
+	var id uint32
+	switch {
+	case tag == tagValue && len(body) > 5:
+		if id = r.intern(body[5:], false); id != 0 {
+			r.values[id].keyNumber = body[4]
+		}
+	case tag == tagResource && len(body) > 4:
+		id = r.internResource(body[4:])
+	case tag == tagAlias && len(body) > 2:
+		alias := binary.LittleEndian.Uint16(body)
+		r.aliases[alias], r.defined = r.intern(body[2:], false), append(r.defined, alias)
+		return r.aliases[alias] != 0
 	case tag == tagForm && len(body) >= formPrefix && body[formPrefix-1] <= byte(span.StatusError):
-		o.formList = append(o.formList, loggedForm{body: body})
-	case tag == tagDigest && len(body) == 12:
-		form, word := uint64(binary.LittleEndian.Uint32(body))-firstFormTag, binary.LittleEndian.Uint64(body[4:])
-		if form >= uint64(len(o.formList)) {
+		f := &r.formList.Take(1)[0]
+		*f = formOwner{segment{row: binary.LittleEndian.Uint64(body[8:]), status: span.Status(body[formPrefix-1])}, r.service(body)}
+		return r.addForm(f, body[formPrefix:])
+	case tag == tagStop && len(body) == 8:
+		r.service(body).stopped = true
+		return true
+	case tag == tagCounts:
+		defer r.renew()
+		return r.readSpans(codec.NewReader(body))
+	}
+	return id != 0 && r.codes.Add(uint64(binary.LittleEndian.Uint32(body)), id) == id
+}
+
+func (r *shardReader) addForm(f *formOwner, codes []byte) bool {
+	attrs, first := r.someAttrs[:0], len(r.variables)
+	for f.width, f.order = variableCells, f.row; len(codes) > 0; {
+		code, size := binary.Uvarint(codes)
+		id := r.codes.Find(uint64(span.Value(code).Number()))
+		v := &r.values[id]
+		if size <= 0 || v.key == nil || len(attrs) == maxAttrs {
 			return false
 		}
-		f := &o.formList[form]
-		f.digests++
-		o.digestList = append(o.digestList, ofForm[digestAt]{form, digestAt{word >> 16, uint32(f.spans) + uint32(word%pageSpans), uint32(uint16(word)) / pageSpans}})
-	case tag == tagStop && len(body) == 8:
-		o.service(body).stopped = true
-	case tag == tagRenew:
-		defer o.dropLists()
-		return o.addSegments()
-	default:
-		return tag == tagPadding
+		a := attr{id: id, key: v.key.number}
+		if v.opaque {
+			a.cell, f.width = f.width, f.width+1
+			r.variables = append(r.variables, variable{id, a.key, uint16(v.keyNumber) << 8})
+		}
+		attrs, codes, f.order = append(attrs, a), codes[size:], bits.RotateLeft64(f.order, 7)+v.hash
 	}
+	f.attrs, f.order, r.someAttrs = r.attrs.Clone(attrs), stitch.Mix(f.order), attrs
+	r.forms = append(r.forms, formReader{first: uint32(first), variables: uint32(f.width - variableCells), formOwner: f})
 	return true
 }
 
-func (m *shardMemory) dropLists() {
-	clear(m.definitions)
-	clear(m.formList)
-	clear(m.pageList)
-	m.definitions, m.formList, m.pageList, m.digestList = m.definitions[:0], m.formList[:0], m.pageList[:0], m.digestList[:0]
-}
-
-// addSegments gives each service its segments of the lists, and reports whether those are sound.
-func (o *Owner) addSegments() bool {
-	codes := o.define(o.definitions)
-	if codes == nil {
-		return false
+// readSpans reads the records of the forms, given how many each has, and reports whether they are sound.
+func (r *shardReader) readSpans(counts *codec.Reader) bool {
+	spans, bytes := 0, 0
+	for _, chunk := range r.chunks {
+		bytes += len(chunk)
 	}
-	for i := range o.formList {
-		f := &o.formList[i]
-		f.segment.pages, f.segment.digests = o.pages.Take(f.pages)[:0], o.digests.Take(f.digests)[:0]
-	}
-	for _, p := range o.pageList {
-		s := &o.formList[p.form].segment
-		s.pages = append(s.pages, p.item)
-	}
-	for _, d := range o.digestList {
-		s := &o.formList[d.form].segment
-		s.digests = append(s.digests, d.item)
-	}
-	var attrs [maxAttrs]uint32
-	for i := range o.formList {
-		f, n, hash := &o.formList[i], 0, uint64(0)
-		for in := f.body[formPrefix:]; len(in) > 0; n++ {
-			v, size := binary.Uvarint(in)
-			if size <= 0 || n == maxAttrs || v >= 2*maxCode {
-				return false
-			}
-			in, attrs[n] = in[size:], *codes.of(uint32(v / 2))
-			if attrs[n] == 0 {
-				return false
-			}
-			attrs[n], hash = 2*attrs[n]+uint32(v%2), bits.RotateLeft64(hash, 7)+o.values[attrs[n]].hash
+	for i := range r.forms {
+		f := &r.forms[i]
+		f.spans = int(min(counts.Uvarint(), uint64(bytes)))
+		if spans, bytes = spans+f.spans, bytes-f.spans*f.width; bytes < 0 || f.spans == 0 {
+			return false
 		}
-		f.row, f.status, f.form, f.codes = binary.LittleEndian.Uint64(f.body[8:]), span.Status(f.body[formPrefix-1]), o.forms.Clone(attrs[:n]), codes
-		f.order = stitch.Mix(hash+f.row)<<32 | o.shard>>32
-		if s := o.service(f.body); f.spans > 0 {
-			s.segments = append(s.segments, f.segment)
+		f.cells = r.cells.Take(f.spans * f.width)
+		f.segment.cells, f.service.segments, r.segments = f.cells, append(f.service.segments, &f.segment), append(r.segments, &f.segment)
+	}
+	for spans > 0 {
+		if len(r.chunks) == 0 {
+			return false
+		}
+		in := r.chunks[0]
+		for ; len(in) > padding && spans > 0; spans-- {
+			in = r.readSpan(in)
+		}
+		if r.chunks[0] = in; len(in) < padding {
+			return false
+		} else if spans > 0 {
+			r.chunks = r.chunks[1:]
 		}
 	}
 	return true
 }
 
-// split returns the tag of the record at a place, and the places of its body and its end. That may be past the chunk's.
-func split(chunk []byte, at int) (tag uint64, body, end int) {
-	tag, n := binary.Uvarint(chunk[at:])
-	at += max(n, 0)
-	size, m := binary.Uvarint(chunk[at:])
-	if n <= 0 || m <= 0 || m > 5 {
-		return 0, 0, len(chunk) + 1
-	}
-	return tag, at + m, at + m + int(size)
-}
-
-// dictionary has the place in Owner.values of each of a shard's codes, or 0. A slot knows
-// few of those, so it has only the blocks of codes in which it knows any.
-type dictionary struct {
-	blocks []uint32 // where each begins in ids, and then one that is empty
-	ids    []uint32
-}
-
-const blockCodes = 32
-
-// maxCode is more than a shard has memory for.
-const maxCode = 1 << 28
-
-// define returns the dictionary of some definitions, or nil if any is damaged.
-func (o *Owner) define(definitions []definition) *dictionary {
-	var most uint32
-	for i := range definitions {
-		most = max(most, definitions[i].code)
-	}
-	if most >= maxCode {
+// readSpan reads a record, and returns what follows it, or nil if it is damaged.
+func (r *shardReader) readSpan(in []byte) []byte {
+	number, at := codec.WordUvarint(binary.LittleEndian.Uint64(in))
+	if number >= uint64(len(r.forms)) {
 		return nil
 	}
-	d, size := &dictionary{blocks: o.forms.Zeroed(int(most/blockCodes) + 2)}, uint32(2*blockCodes)
-	d.blocks[0] = blockCodes
-	for i := range definitions {
-		if block := &d.blocks[definitions[i].code/blockCodes]; *block == 0 {
-			*block, size = size, size+blockCodes
+	f, word := &r.forms[number], binary.LittleEndian.Uint64(in[at:])
+	head, variables := uint32(uint16(word)), r.variables[f.first:][:f.variables]
+	otherCaller, otherResource := head/newCaller&1, head/newResource&1
+	f.caller ^= (f.caller ^ uint32(word>>16)) & -otherCaller
+	at += 2 + 4*int(otherCaller)
+	f.resource ^= (f.resource ^ binary.LittleEndian.Uint32(in[at:])%span.MaxValues) & -otherResource
+	in = in[at+3*int(otherResource):]
+	resource := r.codes.Find(uint64(f.resource))
+	if len(f.cells) == 0 || len(in) < len(variables)+padding || head%newTraceOfRow >= buckets || resource == 0 {
+		return nil
+	}
+	cells := f.cells[:variableCells+len(variables)]
+	cells[headCell], cells[callerCell], cells[resourceCell], f.cells = head, f.caller, resource, f.cells[len(cells):]
+	cells, bytes, in := cells[variableCells:], in, in[len(variables):]
+	readAliases(cells, bytes, variables, &r.aliases)
+
+	for from := 0; from < len(variables); from += 8 {
+		for long := uint(highBits(binary.LittleEndian.Uint64(bytes[from:]))) & (1<<min(len(variables)-from, 8) - 1); long != 0; long &= long - 1 {
+			i := from + bits.TrailingZeros(long)
+			switch word := binary.LittleEndian.Uint64(in); bytes[i] {
+			case span.BySize:
+				cells[i], in = r.size(r.keys[variables[i].key], uint16(word)), in[2:]
+			case withDigest:
+				f.service.digests, in = append(f.service.digests, digested{&cells[i], word % (1 << span.DigestBits)}), in[span.DigestBits/8:]
+			case span.ByNumber:
+				f.numbered[i%remembered], in = r.codes.Find(word%span.MaxValues), in[3:]
+				fallthrough
+			default:
+				cells[i] = f.numbered[i%remembered]
+			}
+			if cells[i] == 0 || len(in) < padding {
+				return nil
+			}
 		}
 	}
-	d.ids, o.maybe = o.forms.Zeroed(int(size)), nil
-	for _, def := range definitions {
-		id := d.of(def.code)
-		if def.resource {
-			*id = o.internResource(def.body)
-		} else {
-			*id = o.intern(def.body, false)
-		}
-		if *id == 0 {
-			return nil
-		}
-	}
-	return d
+	return in
 }
 
-func (d *dictionary) of(code uint32) *uint32 {
-	return &d.ids[d.blocks[min(int(code/blockCodes), len(d.blocks)-1)]+code%blockCodes]
+// readAliases gives each cell the value of its alias, or else its variable's opaque one.
+func readAliases(cells []uint32, bytes []byte, variables []variable, aliases *[1 << 16]uint32) {
+	cells, bytes = cells[:len(variables)], bytes[:len(variables)]
+	for i := range variables {
+		id, opaque := aliases[variables[i].aliases|uint16(bytes[i])], variables[i].opaque
+		if id == 0 {
+			id = opaque
+		}
+		cells[i] = id
+	}
+}
+
+// size returns the place in o.values of a key's integer.
+func (o *Owner) size(k *key, n uint16) uint32 {
+	if int(n) >= len(k.sizes) || k.sizes[n] == 0 {
+		o.addSize(k, n)
+	}
+	return k.sizes[n]
+}
+
+func (o *Owner) addSize(k *key, n uint16) {
+	var room [128]byte
+	k.sizes = reuse.Extend(k.sizes, int(n)+1)
+	k.sizes[n] = o.intern(binary.BigEndian.AppendUint64(append(codec.AppendBytes(room[:0], k.name), byte(span.TypeInt)), uint64(n)), false)
 }

@@ -335,7 +335,7 @@ func slot() (shards [][][]byte, place func(uint64) values.Place) {
 			logTrace(l, b, t[:1], []values.Node{{Row: s.Op.Hash, Number: uint32(s.Op.Name[2]), Caller: values.Caller(i % 2)}})
 		}
 		l.Flush()
-		shards = append(shards, [][]byte{l.Take(0)})
+		shards = append(shards, [][]byte{slices.Concat(l.Take(0)...)})
 	}
 	op := span.NewOp("shop", "op", span.KindServer)
 	return shards, func(row uint64) values.Place { return values.Place{Row: int(row % 7), Op: op} }
@@ -348,10 +348,7 @@ func encode(shards [][][]byte, place func(uint64) values.Place, rung int) (*valu
 			return nil, nil, nil, err
 		}
 	}
-	c, err := o.Count(0, rung, values.Services{}, place)
-	if err != nil {
-		return nil, nil, nil, err
-	}
+	c := o.Count(0, rung, values.Services{}, place)
 	e := values.Encode([]*values.Counted{c})
 	words, err := text.Decode(e.Words)
 	return c, words, e.Blocks[0], err

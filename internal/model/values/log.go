@@ -21,34 +21,31 @@ type Node struct {
 	Status       span.Status
 }
 
-// The tags that begin records.
+// The tags that begin a chunk's definitions.
 const (
-	tagValue    = iota // a code and its word
+	tagValue    = iota // a code, the KeyNumber of an opaque one, and its word
 	tagResource        // a code, whether the resource is Short, and its words
-	tagForm            // service, row, status and attributes, which take the next tag
-	tagDigest          // of a variable in a form's next page
+	tagAlias           // an alias and its word
+	tagForm            // service, row, status and attributes, which take the next number
 	tagStop            // a service whose further spans are left out
-	tagRenew           // codes and forms start anew
-	tagPadding         // ends a chunk
-	firstFormTag
+	tagCounts          // each form's spans. Then codes, aliases and forms start anew
 )
 
 // A span's head is its duration's bucket and these bits.
 const (
 	newTraceOfRow = 1 << (10 + iota)
 	newTraceOfService
+	newCaller
+	newResource
 )
 
-// The columns of a page. One for each variable follows.
+// A variable's byte may also be one of these. The first has its digest.
 const (
-	pageHead = iota
-	pageCaller
-	pageResource
-	pageVariables
+	withDigest = span.BySize + 1 + iota
+	asBefore   // the last that its form had by number, among those that are equal modulo remembered
 )
 
-// A page is written out at pageSpans, or sooner if that would be over pageCells.
-const pageSpans, pageCells = 32, 1024
+const remembered = 4
 
 const (
 	maxAttrs = span.MaxAttrs
@@ -58,8 +55,8 @@ const (
 	recurringTraces = 8
 )
 
-// Log is one shard's values of one window. It counts nothing. The spans of each form and status
-// fill a page, which then goes to its slot's chunks as columns of codes. A value's code is its number in the catalog.
+// Log is one shard's values of one window. It counts nothing: each span becomes a record in its slot's
+// chunks, with a byte for each variable of its form. A value's code is its number in the catalog.
 // It is not safe for concurrent use.
 type Log struct {
 	id           uint64 // the hash of the trace at hand
@@ -76,29 +73,33 @@ type Log struct {
 
 // logMemory is what one window's Log hands to the next.
 type logMemory struct {
-	pages   [span.StatusError + 1][]page // by status and form
-	cells   []uint32                     // of pages, span by span
-	defined []uint64                     // by code: a bit for each slot that has its definition
-	known   []known                      // by code
-	touched uint32                       // keeps loads from being optimized away
+	forms   [span.StatusError + 1][]formState // by status and the catalog's number
+	keys    []uint32                          // of their variables
+	known   []known                           // by code
+	aliases [1 << 16]uint64                   // a bit for each slot that has the definition
+	touched uint32                            // keeps loads from being optimized away
 }
 
-// page is the spans of a form and status that are not written out yet.
-type page struct {
-	at          uint32 // in cells. One span before it has the keys of its variables
-	spans, room uint8
-	width       uint16
-	service     uint32
-	tag         uint32 // 0 before its first span
-	trace       uint32 // the last that it had
+// formState is what a Log knows of a form and status. It fills one cache line.
+type formState struct {
+	spans, number, service uint32 // the number is its slot's
+	keys, variables        uint32 // where they begin, and how many
 	// A bit for each of the first variables: its key is known to be named; its digests are known not to be wanted.
 	named, quiet uint32
 	namings      uint32 // its service's, when quiet was set
+
+	// What it last had.
+	trace    uint32
+	caller   Caller
+	resource span.Value
+	numbered [remembered]span.Value
+	_        uint32
 }
 
-// known is what a Log has seen of a pair.
+// known is what a Log has said and seen of a value.
 type known struct {
-	key               uint32 // see keySet
+	slots             uint64 // a bit for each that has its definition
+	key               uint32 // of a pair; see keySet
 	traces, lastTrace uint8
 }
 
@@ -113,8 +114,8 @@ func (s *keySet) add(key uint32) { s[key/64%16] |= 1 << (key % 64) }
 
 // slot is what has not been taken yet.
 type slot struct {
-	records []byte
-	forms   uint32
+	definitions, records []byte
+	counts               []uint32 // one for each form; Flush fills them in
 }
 
 type logService struct {
@@ -147,10 +148,16 @@ func newLog(slots int, limit int64, m *logMemory) *Log {
 }
 
 func (m *logMemory) reset() {
-	for status := range m.pages {
-		m.pages[status] = m.pages[status][:0]
+	for status := range m.forms {
+		m.forms[status] = m.forms[status][:0]
 	}
-	m.cells, m.defined, m.known = append(m.cells[:0], 0), append(m.defined[:0], 1<<64-1), m.known[:0]
+	if len(m.known) > 0 {
+		clear(m.aliases[:])
+	}
+	m.keys, m.known = m.keys[:0], m.known[:0]
+	for _, how := range []int{span.ByDigest, span.ByNumber, span.BySize} {
+		m.aliases[how] = 1<<64 - 1
+	}
 }
 
 // Next returns an empty Log for the next window. After it, l only takes Flush and Take.
@@ -160,7 +167,7 @@ func (l *Log) Next() *Log {
 	for i := range l.services {
 		next.wasNamed[l.services[i].hash] = l.services[i].named
 	}
-	l.logMemory = new(logMemory)
+	l.logMemory = nil
 	return next
 }
 
@@ -173,67 +180,67 @@ func (l *Log) SetLimit(bytes int64) { l.limit = bytes }
 // Used is how many values have been defined.
 func (l *Log) Used() int { return int(l.used) }
 
-// Pending is how many bytes Take would return.
-func (l *Log) Pending(slot int) int { return len(l.slots[slot].records) }
+// Pending is about how many bytes Take would return.
+func (l *Log) Pending(slot int) int {
+	return len(l.slots[slot].definitions) + len(l.slots[slot].records)
+}
 
-// Flush writes out the pages that are not full. It must come before each slot's last Take.
+// Flush must come before each slot's last Take. It says how many spans each form has had, and forgets the forms and values.
 func (l *Log) Flush() {
-	for _, pages := range l.pages {
-		for i := range pages {
-			if pages[i].spans > 0 {
-				l.write(&pages[i])
+	if l.logMemory == nil {
+		return
+	}
+	for _, forms := range l.forms {
+		for i := range forms {
+			if f := &forms[i]; f.spans > 0 {
+				l.slots[l.services[f.service].slot].counts[f.number] = f.spans
 			}
 		}
 	}
+	for i := range l.slots {
+		if s := &l.slots[i]; len(s.counts) > 0 {
+			body := s.begin(tagCounts)
+			for _, n := range s.counts {
+				body = binary.AppendUvarint(body, uint64(n))
+			}
+			l.bytes, s.counts = l.bytes+int64(s.end(body)), s.counts[:0]
+		}
+	}
+	l.reset()
 }
 
-// Take removes and returns what a slot has gained since the last call, which is valid until the next Add.
-// The owner needs all of a slot's chunks, in order.
-func (l *Log) Take(slot int) (chunk []byte) {
+// Take removes and returns what a slot has gained since the last call, in parts that make one chunk.
+// They are valid until the next Add. The owner needs all of a slot's chunks, in order.
+func (l *Log) Take(slot int) (parts [][]byte) {
 	s := &l.slots[slot]
-	if len(s.records) == 0 {
-		return nil
+	if l.Pending(slot) > 0 {
+		parts = [][]byte{binary.AppendUvarint(nil, uint64(len(s.definitions))), s.definitions, s.records, make([]byte, padding)}
 	}
-	chunk = append(append(s.records, tagPadding, padding), make([]byte, padding)...)
-	s.records = chunk[:0]
-	return chunk
+	s.definitions, s.records = s.definitions[:0], s.records[:0]
+	return parts
 }
+
+// padding ends a chunk, so that any field can be read as a word.
+const padding = 16
 
 // Begin must come before the traces of a batch are added. nodes has one for each of its spans.
-// It loads what they will need in short loops, in which the cache misses overlap.
+// It loads what they will need in a short loop, in which the cache misses overlap.
 func (l *Log) Begin(b *span.Batch, nodes []Node) {
 	if l.epoch != b.Epoch {
-		l.renew(b.Epoch)
+		l.Flush()
+		l.epoch = b.Epoch
 	}
-	l.defined, l.known = reuse.Extend(l.defined, b.Values()), reuse.Extend(l.known, b.Values())
+	l.known = reuse.Extend(l.known, b.Values())
 	var sum uint32
 	for i := range nodes {
-		pages, form := &l.pages[nodes[i].Status], int(b.Spans[i].Form)
-		if form >= len(*pages) {
-			*pages = reuse.Extend(*pages, form+1)
+		sp := &b.Spans[i]
+		forms := &l.forms[nodes[i].Status]
+		if int(sp.Form) >= len(*forms) {
+			*forms = reuse.Extend(*forms, int(sp.Form)+1)
 		}
-		sum += (*pages)[form].at
-	}
-	for i := range nodes {
-		p := &l.pages[nodes[i].Status][b.Spans[i].Form]
-		sum += l.cells[min(int(p.at)+int(p.spans+1)*int(p.width), len(l.cells)-1)]
-	}
-	for _, v := range b.Variables {
-		sum += uint32(l.defined[v.Number()])
+		sum += (*forms)[sp.Form].spans + uint32(l.known[b.Variables[sp.First].Value().Number()].slots)
 	}
 	l.touched = sum
-}
-
-// renew lets go of all that has the numbers of an earlier catalog.
-func (l *Log) renew(epoch uint64) {
-	l.Flush()
-	l.reset()
-	l.epoch = epoch
-	for i := range l.slots {
-		if s := &l.slots[i]; s.forms > 0 {
-			s.records, s.forms = append(s.records, tagRenew, 0), 0
-		}
-	}
 }
 
 // Add adds the spans of one trace, in any order. id is a hash of the trace's.
@@ -241,51 +248,84 @@ func (l *Log) Add(b *span.Batch, id uint64, spans []span.Skeleton, nodes []Node)
 	l.trace, l.id = l.trace+1, id
 	for i := range nodes {
 		n, sp := &nodes[i], &spans[i]
-		p := &l.pages[n.Status][sp.Form]
-		if p.tag == 0 && !l.open(b, p, sp, n) {
-			continue
+		if f := &l.forms[n.Status][sp.Form]; f.spans > 0 && l.takes(&l.services[f.service]) || f.spans == 0 && l.open(b, f, sp, n) {
+			l.add(b, f, b.Variables[sp.First:][:1+f.variables], n)
 		}
-		s := &l.services[p.service]
-		if !l.takes(s) {
-			continue
-		}
-		if p.spans == p.room {
-			l.makeRoom(p)
-		}
-		cells := l.cells[int(p.at)+int(p.spans)*int(p.width):][:p.width]
-		cells[pageCaller] = uint32(n.Caller)
-		cells[pageHead] = uint32(int(n.Bucket>>(hist.FineScale-scale)) | bit(p.trace != l.trace)*newTraceOfRow | bit(s.trace != l.trace)*newTraceOfService)
-		p.trace, s.trace = l.trace, l.trace
-		variables := b.Variables[sp.First:][:p.width-pageResource]
-		opaque, defined := copyCodes(cells[pageResource:], variables, l.defined)
-		if defined>>(s.slot&63)&1 == 0 {
-			for _, v := range variables {
-				l.define(b, s, span.Value(v.Number()<<1))
-			}
-		}
-		if p.namings != s.namings { // a digest may be wanted that was not
-			p.namings, p.quiet = s.namings, 0
-		}
-		for watched := ^(opaque&p.quiet | ^opaque&p.named); watched != 0; watched &= watched - 1 {
-			l.watch(b, p, sp, bits.TrailingZeros32(watched))
-		}
-		for variable := 32; variable < len(variables)-1; variable++ {
-			l.watch(b, p, sp, variable)
-		}
-		p.spans++
 	}
 }
 
-// copyCodes gives cells the codes of a resource and of the variables after it. It returns
-// a bit for each of the first variables that is opaque, and for each slot that has all the codes.
-func copyCodes(cells []uint32, variables []span.Variable, defined []uint64) (opaque uint32, slots uint64) {
-	cells, slots = cells[:len(variables)], 1<<64-1
-	var all uint64
-	for i := len(variables) - 1; i >= 0; i-- {
-		code := variables[i].Number()
-		cells[i], all, slots = code, 2*all+uint64(variables[i]&1), slots&defined[code]
+// add appends a span's record, given its resource and variables.
+func (l *Log) add(b *span.Batch, f *formState, variables []span.Variable, n *Node) {
+	s, resource := &l.services[f.service], variables[0].Value()
+	to, variables := &l.slots[s.slot], variables[1:]
+	to.records = reuse.Reserve(to.records, 32+7*len(variables)) // as if each had a digest
+	rec := to.records[len(to.records):cap(to.records)]
+
+	l.define(b, s, resource)
+	otherCaller, otherResource := bit(f.caller != n.Caller), bit(f.resource != resource)
+	head := int(n.Bucket>>(hist.FineScale-scale)) | bit(f.trace != l.trace)*newTraceOfRow | bit(s.trace != l.trace)*newTraceOfService |
+		otherCaller*newCaller | otherResource*newResource
+	f.spans, f.trace, s.trace, f.caller, f.resource = f.spans+1, l.trace, l.trace, n.Caller, resource
+	at := putUvarint(rec, f.number)
+	binary.LittleEndian.PutUint64(rec[at:], uint64(head)|uint64(n.Caller)<<16)
+	at += 2 + 4*otherCaller
+	binary.LittleEndian.PutUint32(rec[at:], resource.Number())
+	at += 3 * otherResource
+
+	bytes := rec[at:]
+	if at += len(variables); putBytes(bytes, variables, &l.aliases)>>(s.slot&63)&1 == 0 {
+		l.defineAliases(b, s, variables)
 	}
-	return uint32(all >> 1), slots
+	if f.namings != s.namings { // a digest may be wanted that was not
+		f.namings, f.quiet = s.namings, 0
+	}
+	for from := 0; from < len(variables); from += 8 {
+		word := binary.LittleEndian.Uint64(bytes[from:])
+		opaque, long := highBits(^(word&^highs + ^highs | word)), highBits(word)
+		watched := ^(opaque&uint8(f.quiet>>from) | ^opaque&uint8(f.named>>from))
+		for todo := uint(watched|long) & (1<<min(len(variables)-from, 8) - 1); todo != 0; todo &= todo - 1 {
+			i := bits.TrailingZeros(todo)
+			v, how := variables[from+i], &bytes[from+i]
+			if watched>>i&1 == 1 && l.watch(f, from+i, v) {
+				binary.LittleEndian.PutUint64(rec[at:], v.Digest())
+				*how, at = withDigest, at+span.DigestBits/8
+			} else if last := &f.numbered[i%remembered]; *how == span.BySize {
+				binary.LittleEndian.PutUint16(rec[at:], v.Size())
+				at += 2
+			} else if *how == span.ByNumber && *last == v.Value() {
+				*how = asBefore
+			} else if *how == span.ByNumber {
+				l.define(b, s, v.Value())
+				binary.LittleEndian.PutUint32(rec[at:], v.Value().Number())
+				*last, at = v.Value(), at+3
+			}
+		}
+	}
+	to.records = to.records[:len(to.records)+at]
+	l.charge(s, at)
+}
+
+// highs has the high bit of each byte.
+const highs uint64 = 0x8080808080808080
+
+// highBits returns the high bit of each of a word's bytes.
+func highBits(word uint64) uint8 { return uint8(word & highs * 0x02040810204081 >> 56) }
+
+// putBytes writes each variable's byte, and returns a bit for each slot that has all their aliases.
+func putBytes(dst []byte, variables []span.Variable, aliases *[1 << 16]uint64) (slots uint64) {
+	dst, slots = dst[:len(variables)], 1<<64-1
+	for i, v := range variables {
+		dst[i], slots = byte(v), slots&aliases[v.Alias()]
+	}
+	return slots
+}
+
+// putUvarint is binary.PutUvarint without branches on the length, which no CPU can guess. It needs room for 8 bytes.
+func putUvarint(dst []byte, x uint32) int {
+	v, size := uint64(x), (bits.Len32(x|1)+6)/7
+	v = v&0x7f | v<<1&0x7f00 | v<<2&0x7f0000 | v<<3&0x7f000000 | v<<4&0x7f00000000
+	binary.LittleEndian.PutUint64(dst, v|0x80808080>>((40-8*size)&63))
+	return size
 }
 
 // takes reports whether a service has not yet had its share of memory.
@@ -298,100 +338,57 @@ func (l *Log) takes(s *logService) bool {
 
 func (l *Log) stop(s *logService) {
 	s.stopped = true
-	l.end(s, binary.LittleEndian.AppendUint64(l.begin(s, tagStop), s.hash))
+	to := &l.slots[s.slot]
+	l.charge(s, to.end(binary.LittleEndian.AppendUint64(to.begin(tagStop), s.hash)))
 }
 
 // open defines a form and status, unless its service has stopped.
-func (l *Log) open(b *span.Batch, p *page, sp *span.Skeleton, n *Node) bool {
+func (l *Log) open(b *span.Batch, f *formState, sp *span.Skeleton, n *Node) bool {
 	service, ok := l.byHash[n.Service]
 	if !ok {
 		service = uint32(len(l.services))
 		l.byHash[n.Service] = service
 		l.services = append(l.services, logService{hash: n.Service, slot: uint8(n.Service % uint64(len(l.slots))), named: new(keySet)})
 	}
-	s, form, variables := &l.services[service], b.Form(sp.Form), 0
+	s, form := &l.services[service], b.Form(sp.Form)
 	if !l.takes(s) {
 		return false
 	}
+	to := &l.slots[s.slot]
+	*f = formState{number: uint32(len(to.counts)), service: service, keys: uint32(len(l.keys))}
 	for _, v := range form {
 		if l.define(b, s, v); v.Opaque() {
-			variables++
+			l.keys = append(l.keys, l.known[v.Number()].key)
+			f.named, f.variables = f.named|uint32(bit(s.named.has(l.known[v.Number()].key)))<<f.variables, f.variables+1
 		} else if key := l.known[v.Number()].key; !s.named.has(key) {
 			s.name(key)
 		}
 	}
-	body := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(l.begin(s, tagForm), n.Service), n.Row)
-	body = append(body, byte(n.Status))
+	body := append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(to.begin(tagForm), n.Service), n.Row), byte(n.Status))
 	for _, v := range form {
 		body = binary.AppendUvarint(body, uint64(v))
 	}
-	l.end(s, body)
-	l.charge(s, int(unsafe.Sizeof(*p)))
-	*p = page{width: uint16(pageVariables + variables), service: service, tag: firstFormTag + l.slots[s.slot].forms, named: ^uint32(0) << variables}
-	l.slots[s.slot].forms++
-	keys := l.allot(p, 2)[:pageVariables]
-	for _, v := range form {
-		if v.Opaque() {
-			keys = append(keys, l.known[v.Number()].key)
-		}
-	}
+	to.counts = append(to.counts, 0)
+	l.charge(s, to.end(body)+int(unsafe.Sizeof(*f))+4*int(f.variables))
 	return true
 }
 
-// makeRoom moves a full page to more cells, or else writes it out.
-func (l *Log) makeRoom(p *page) {
-	width := int(p.width)
-	room := min(4*int(p.room), pageSpans, max(pageCells/width, 4))
-	if room == int(p.room) {
-		l.write(p)
-		return
+// watch looks at a span's variable whose key may not be named yet, or whose digest may be wanted. It reports whether that is.
+func (l *Log) watch(f *formState, variable int, v span.Variable) bool {
+	s, key := &l.services[f.service], l.keys[int(f.keys)+variable]
+	if v.Opaque() {
+		wanted, ever := l.wantsDigest(s, key)
+		f.quiet |= uint32(bit(!ever)) << variable
+		return wanted && v.Digest() != 0
 	}
-	was := l.cells[int(p.at)-width:][:int(1+p.spans)*width]
-	copy(l.allot(p, room), was)
-}
-
-// allot gives a page new cells, and returns them with those of its keys.
-func (l *Log) allot(p *page, room int) []uint32 {
-	at, size := len(l.cells), (1+room)*int(p.width)
-	l.cells = reuse.Reserve(l.cells, size)[:at+size]
-	p.at, p.room = uint32(at+int(p.width)), uint8(room)
-	l.charge(&l.services[p.service], 4*size)
-	return l.cells[at:]
-}
-
-// write empties a page into a record.
-func (l *Log) write(p *page) {
-	s, width := &l.services[p.service], int(p.width)
-	cells := l.cells[p.at:][:int(p.spans)*width]
-	body := append(reuse.Reserve(l.begin(s, p.tag), 4*len(cells)+5*width+16), p.spans)
-	for column := range width {
-		body = appendColumn(body, cells[column:], width)
+	if s.named.has(key) {
+		f.named |= 1 << variable
+	} else if k := &l.known[v.Value().Number()]; k.traces < recurringTraces {
+		k.traces, k.lastTrace = k.traces+uint8(bit(k.lastTrace != uint8(l.trace))), uint8(l.trace)
+	} else {
+		s.name(key)
 	}
-	l.end(s, body)
-	p.spans = 0
-}
-
-// watch looks at a variable of a span whose key may not be named yet, or whose digest may be wanted.
-func (l *Log) watch(b *span.Batch, p *page, sp *span.Skeleton, variable int) {
-	s, v := &l.services[p.service], b.Variables[int(sp.First)+1+variable]
-	if !v.Opaque() {
-		if k := &l.known[v.Number()]; s.named.has(k.key) {
-			p.named |= 1 << variable
-		} else if k.traces < recurringTraces {
-			k.traces, k.lastTrace = k.traces+uint8(bit(k.lastTrace != uint8(l.trace))), uint8(l.trace)
-		} else {
-			s.name(k.key)
-		}
-		return
-	}
-	wanted, ever := l.wantsDigest(s, l.cells[int(p.at)-int(p.width)+pageVariables+variable])
-	if !ever {
-		p.quiet |= 1 << variable
-	}
-	if wanted && v.Digest() != 0 {
-		body := binary.LittleEndian.AppendUint32(l.begin(s, tagDigest), p.tag)
-		l.end(s, binary.LittleEndian.AppendUint64(body, v.Digest()<<16|uint64(variable)<<5|uint64(p.spans)))
-	}
+	return false
 }
 
 // name notes that a key has a recurring value.
@@ -435,39 +432,49 @@ func (l *Log) wantsDigest(s *logService, key uint32) (wanted, ever bool) {
 
 // define tells a service's slot what a value's code stands for, unless it knows.
 func (l *Log) define(b *span.Batch, s *logService, v span.Value) {
-	if l.defined[v.Number()]>>(s.slot&63)&1 == 0 {
+	if l.known[v.Number()].slots>>(s.slot&63)&1 == 0 {
 		l.spell(b, s, v)
 	}
 }
 
 func (l *Log) spell(b *span.Batch, s *logService, v span.Value) {
-	code := v.Number()
-	l.used += uint32(bit(l.defined[code] == 0))
-	l.defined[code] |= 1 << s.slot
+	k, to := &l.known[v.Number()], &l.slots[s.slot]
+	l.used, k.slots = l.used+uint32(bit(k.slots == 0)), k.slots|1<<s.slot
 	if p := b.Pair(v); p != nil {
-		l.known[code].key = uint32(p.KeyHash)
-		l.end(s, appendWord(binary.LittleEndian.AppendUint32(l.begin(s, tagValue), code), p))
+		body := append(binary.LittleEndian.AppendUint32(to.begin(tagValue), v.Number()), 0)
+		if k.key = uint32(p.KeyHash); p.Opaque {
+			body[len(body)-1] = b.KeyNumber(p)
+		}
+		l.charge(s, to.end(appendWord(body, p)))
 		return
 	}
 	r := b.Resource(v)
-	body := append(binary.LittleEndian.AppendUint32(l.begin(s, tagResource), code), byte(bit(r.Short)))
+	body := append(binary.LittleEndian.AppendUint32(to.begin(tagResource), v.Number()), byte(bit(r.Short)))
 	for _, p := range r.Attrs {
 		body = codec.EndSized(appendWord(codec.BeginSized(body), p), len(body)+1)
 	}
-	l.end(s, body)
+	l.charge(s, to.end(body))
 }
 
-// begin returns a slot's records with the start of another, for its body to be appended to.
-func (l *Log) begin(s *logService, tag uint32) []byte {
-	return codec.BeginSized(binary.AppendUvarint(reuse.Reserve(l.slots[s.slot].records, 256), uint64(tag)))
+func (l *Log) defineAliases(b *span.Batch, s *logService, variables []span.Variable) {
+	for _, v := range variables {
+		if slots, to := &l.aliases[v.Alias()], &l.slots[s.slot]; *slots>>s.slot&1 == 0 {
+			*slots |= 1 << s.slot
+			l.charge(s, to.end(appendWord(binary.LittleEndian.AppendUint16(to.begin(tagAlias), v.Alias()), b.Pair(v.Value()))))
+		}
+	}
 }
 
-func (l *Log) end(s *logService, all []byte) {
-	to := &l.slots[s.slot]
-	before := len(to.records)
-	_, n := binary.Uvarint(all[before:])
-	to.records = codec.EndSized(all, before+n+1)
-	l.charge(s, len(to.records)-before)
+// begin returns a slot's definitions with the start of another, for its body to be appended to.
+func (s *slot) begin(tag byte) []byte {
+	return codec.BeginSized(append(reuse.Reserve(s.definitions, 256), tag))
+}
+
+// end takes what begin's result has become, and returns the definition's size.
+func (s *slot) end(all []byte) int {
+	before := len(s.definitions)
+	s.definitions = codec.EndSized(all, before+2)
+	return len(s.definitions) - before
 }
 
 func (l *Log) charge(s *logService, bytes int) {

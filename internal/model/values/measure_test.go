@@ -73,15 +73,13 @@ func BenchmarkMinute(b *testing.B) {
 			var o values.Owner
 			var counted []*values.Counted
 			for _, l := range logs {
-				chunk := l.Take(int(slot))
+				chunk := slices.Concat(l.Take(int(slot))...)
 				chunkBytes += len(chunk)
 				check(b, o.Add([][]byte{chunk}))
 			}
 			for service := range services {
 				if service%slots == slot {
-					c, err := o.Count(service, 0, values.Services{}, func(row uint64) values.Place { return places[row] })
-					check(b, err)
-					counted = append(counted, c)
+					counted = append(counted, o.Count(service, 0, values.Services{}, func(row uint64) values.Place { return places[row] }))
 				}
 			}
 			e := values.Encode(counted)

@@ -21,35 +21,46 @@ type Owner struct {
 	services map[uint64]*logged
 	*memory
 	byName [2]map[string]*key // of spans, and of resources
-	maybe  []uint64           // a bit for each value's digest, by its low bits, which spares most looks at byDigest
+	keys   []*key
+	maybe  []uint64 // a bit for each value's digest, by its low bits, which spares most looks at byDigest
 }
 
 // memory is what one Owner hands to the next.
 type memory struct {
-	shardMemory
-	values []value // after none
+	reader   shardReader
+	formList reuse.Slab[formOwner]
+	attrs    reuse.Slab[attr]
+	cells    reuse.Slab[uint32]
+	values   []value // from 1
 	// byDigest has each value under its hash's digest, or if another has taken that, under its hash.
 	byDigest reuse.Numbers
 }
 
 var memories = sync.Pool{New: func() any { return new(memory) }}
 
+func (o *Owner) begin() {
+	o.services, o.memory, o.byName = map[uint64]*logged{}, memories.Get().(*memory), [2]map[string]*key{{}, {}}
+	o.values = reuse.Zeroed(o.values, 1)
+	o.formList.Reset()
+	o.attrs.Reset()
+	o.cells.Reset()
+	o.byDigest.Reset(1 << 13)
+}
+
 // Release empties the Owner. What it has counted stays valid.
 func (o *Owner) Release() {
 	if o.memory != nil {
 		clear(o.values)
-		o.pages.Clear() // so that it does not keep the chunks alive
+		o.reader.Owner = nil
 		memories.Put(o.memory)
 	}
 	*o = Owner{}
 }
 
-// none is the value of a position that a span lacks. No value is 0.
-const none = 1
-
 // logged is what the shards logged of one service.
 type logged struct {
-	segments []segment
+	segments []*segment
+	digests  []digested
 	stopped  bool
 }
 
@@ -61,7 +72,8 @@ type value struct {
 	members       []uint32 // of a resource
 	used          uint32   // its place among those of the service at hand
 	typ           span.Type
-	opaque, short bool // the latter of a resource
+	keyNumber     uint8 // of an opaque one, on the shard that was added last
+	opaque, short bool  // the latter of a resource
 }
 
 func (o *Owner) service(record []byte) *logged {
@@ -109,13 +121,14 @@ func (o *Owner) intern(word []byte, resource bool) uint32 {
 	}
 	k := o.byName[bit(resource)][string(name)]
 	if k == nil {
-		k = &key{name: string(name), hash: xxh3.Hash(name), resource: resource}
-		o.byName[bit(resource)][k.name] = k
+		k = &key{name: string(name), hash: xxh3.Hash(name), resource: resource, number: uint32(len(o.keys))}
+		o.byName[bit(resource)][k.name], o.keys = k, append(o.keys, k)
 	}
 	// That of a span's named value is its pair's.
 	id, fresh := o.place(span.PairHash(k.hash+uint64(bit(opaque)<<8|bit(resource)<<9), typ, text))
 	if v := &o.values[id]; fresh {
 		v.word, v.key, v.typ, v.opaque = string(word), k, typ, opaque
+		k.inSlot++
 	}
 	return id
 }
@@ -175,10 +188,10 @@ func (c *Counted) Serves(rung int) bool { return c.same[rung] || c.Values == 0 }
 
 // Count counts a service's values. It may be called again, for another rung or other places.
 // It does not tell apart the callers in the folded services, whose rows will have other hashes. After a panic the Owner is of no use.
-func (o *Owner) Count(service uint64, rung int, folded Services, place func(row uint64) Place) (*Counted, error) {
+func (o *Owner) Count(service uint64, rung int, folded Services, place func(row uint64) Place) *Counted {
 	s := o.services[service]
 	if s == nil {
-		return &Counted{}, nil
+		return &Counted{}
 	}
 	if o.maybe == nil {
 		o.index()
@@ -187,10 +200,7 @@ func (o *Owner) Count(service uint64, rung int, folded Services, place func(row 
 	b.begin()
 	b.t.partial = s.stopped
 	b.arrange(s.segments, place)
-	if !b.survey() {
-		b.forget()
-		return nil, errChunk
-	}
+	b.survey(s.digests)
 	c := &Counted{}
 	for _, k := range b.usedKeys {
 		c.Values += k.uses
@@ -200,7 +210,7 @@ func (o *Owner) Count(service uint64, rung int, folded Services, place func(row 
 			c.GaveUp = []string{GaveUpAll}
 		}
 		b.end()
-		return c, nil
+		return c
 	}
 	b.findCauses()
 	b.number(c)
@@ -215,7 +225,7 @@ func (o *Owner) Count(service uint64, rung int, folded Services, place func(row 
 		}
 	}
 	slices.Sort(c.GaveUp)
-	return c, nil
+	return c
 }
 
 // Encoded is a slot's values.
@@ -274,11 +284,11 @@ type row struct {
 	status   span.Status
 	spans    int
 	segments []*segment
-	pieces   []piece // if they were kept
+	traces   int
 }
 
 // arrange groups segments by row and status, in order.
-func (b *builder) arrange(segments []segment, place func(uint64) Place) {
+func (b *builder) arrange(segments []*segment, place func(uint64) Place) {
 	places, order := make([]Place, len(segments)), make([]uint64, 0, len(segments))
 	for i := range segments {
 		if places[i] = place(segments[i].row); places[i].Row >= 0 {
@@ -290,7 +300,7 @@ func (b *builder) arrange(segments []segment, place func(uint64) Place) {
 	for from, to := 0, 0; from < len(order); from = to {
 		r := row{Place: places[uint32(order[from])], status: segments[uint32(order[from])].status}
 		for ; to < len(order) && order[to]>>32 == order[from]>>32; to++ {
-			b.segments[to] = &segments[uint32(order[to])]
+			b.segments[to] = segments[uint32(order[to])]
 			r.spans += b.segments[to].spans
 		}
 		r.segments = b.segments[from:to]

@@ -2,6 +2,7 @@ package values
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"strings"
 	"sync"
@@ -56,17 +57,14 @@ type scratch struct {
 	used     []used // from 1
 	suspects reuse.Slab[suspect]
 
-	piece         piece
-	pieceList     reuse.Slab[piece]
-	kept, passing pieceMemory
-
 	// By place in Owner.values.
-	tallies []tally // all zero between groups
+	tallies []tally  // all zero between groups
+	uses    []uint32 // all zero between services
 	cards   []card
 	inGroup []uint32 // those with a tally
+	inRow   []*key
 	inOp    []uint32 // of used: those that the operation at hand has
-	weights [pieceSpans]tally
-	touched uint32 // keeps loads from being optimized away
+	touched uint32   // keeps loads from being optimized away
 
 	joiner
 	classMemory
@@ -93,9 +91,8 @@ const alwaysSuspect, leastSuspect = 256, 8
 func (b *builder) begin() {
 	b.rows, b.used = b.rows[:0], append(b.used[:0], used{})
 	b.tallies, b.cards = reuse.Resize(b.tallies, len(b.values)), reuse.Resize(b.cards, len(b.values))
-	b.pieceList.Reset()
+	b.uses = reuse.Resize(b.uses, len(b.values))
 	b.suspects.Reset()
-	b.kept.reset()
 	b.resetClasses()
 }
 
@@ -105,7 +102,10 @@ func (b *builder) forget() {
 		b.values[b.used[i].id].used = 0
 	}
 	for _, k := range b.usedKeys {
-		k.keyStats = keyStats{}
+		for _, id := range k.rare {
+			b.uses[id], b.tallies[id] = 0, 0
+		}
+		k.keyStats = keyStats{values: k.values[:0], rare: k.rare[:0], digests: k.digests[:0]}
 	}
 }
 
@@ -114,6 +114,7 @@ func (b *builder) end() {
 	b.forget()
 	clear(b.segments) // so that it does not keep the slot alive
 	clear(b.used)
+	clear(b.inRow[:cap(b.inRow)])
 	scratches.Put(b.scratch)
 }
 
@@ -121,21 +122,30 @@ func (b *builder) end() {
 type key struct {
 	name     string
 	hash     uint64
+	number   uint32   // its place in Owner.keys
+	inSlot   int      // how many values it has there
+	sizes    []uint32 // by integer: its place in Owner.values, or 0
 	resource bool
 	keyStats
 }
 
 // keyStats is what is known of a key in the service at hand.
 type keyStats struct {
-	values       []uint32
+	listed bool // in usedKeys
+	values []uint32
+	// The places in Owner.values of those that are too rare to be weighed, or to be kept of an id. They are not in values.
+	rare         []uint32
+	rareUses     uint64
+	types        uint8 // a bit for each that its values may have
 	uses, opaque uint64
 	// Of its opaque uses, how many came with a digest, and the first few distinct digests.
 	digested uint64
 	digests  []uint64
-	// Of the pieces of several traces that begin with it: how many, and in how many it is constant.
-	rows, constant int
-	column         int
-	kept           []uint32
+	// Of the rows of several traces that have it: how many, and in how many it is constant. A large row counts as several.
+	rows, constant  int
+	inRow, rowValue uint32 // the spans of the row at hand that have it, and the value of them all or 0
+	column          int
+	kept            []uint32
 }
 
 func (k *key) note(digest uint64) {
@@ -147,8 +157,18 @@ func (k *key) note(digest uint64) {
 // specific reports whether the key's values go with the row, as a route's or a statement's do.
 func (k *key) specific() bool { return k.rows > 0 && 5*k.constant >= 4*k.rows }
 
-// survey reads the service once, for its values' uses and scores. It reports whether its records were whole.
-func (b *builder) survey() bool {
+// survey reads the service once, for its values' uses and scores.
+func (b *builder) survey(digests []digested) {
+	for _, d := range digests {
+		if v := &b.values[*d.cell]; !v.opaque {
+			continue // it was named when the service was counted before
+		} else if named := b.named(d.digest); named != 0 && b.values[named].key == v.key {
+			*d.cell = named
+		} else {
+			b.list(v.key).note(d.digest)
+		}
+	}
+	b.findRare()
 	// Spans are compared with others of their operation and status, so that a dimension can be a cause.
 	for rest := b.rows; len(rest) > 0; {
 		n := 1
@@ -160,70 +180,192 @@ func (b *builder) survey() bool {
 		for status := range span.StatusError + 1 {
 			var all sum
 			for i := range rest[:n] {
-				if rest[i].status == status && !b.pieces(&rest[i], (*key).note, func(p *piece, _ int) { b.surveyPiece(p, &all) }) {
-					return false
+				if rest[i].status == status {
+					b.surveyRow(&rest[i], &all)
+					op[bit(status == span.StatusError)] += float64(rest[i].spans)
 				}
 			}
-			b.closeGroup(all, status == span.StatusError)
-			op[bit(status == span.StatusError)] += all.n
+			b.closeGroup(&all, status == span.StatusError)
 		}
 		for _, at := range b.inOp {
 			b.used[at].weighFailures(op, b.server)
 		}
 		rest, b.inOp = rest[n:], b.inOp[:0]
 	}
-	return true
-}
-
-func (b *builder) surveyPiece(p *piece, all *sum) {
-	weights := b.weights[:len(p.buckets)]
-	whole := all.add(p.buckets, weights)
-	b.spans, b.traces = b.spans+uint64(len(weights)), b.traces+uint64(p.firstTraces)
-	for _, s := range p.strips {
-		if s.cells == nil {
-			b.tally(s.value, whole)
-		} else {
-			b.inGroup = tallyCells(b.tallies, b.inGroup, s.cells, weights)
+	b.usedKeys = slices.DeleteFunc(b.usedKeys, func(k *key) bool { // such as one that only has digests of rows without a place
+		if k.uses == 0 {
+			k.keyStats = keyStats{}
 		}
-		if v := &b.values[s.value]; v.key != nil && p.traces > 1 && (!v.opaque || s.cells != nil) {
-			v.key.rows, v.key.constant = v.key.rows+1, v.key.constant+bit(s.cells == nil)
+		return k.uses == 0
+	})
+	for _, k := range b.usedKeys {
+		if len(k.rare) > 0 && (k.specific() || b.keepsMany(k) || bits.OnesCount8(k.types) > 1) {
+			for _, id := range k.rare {
+				v := &b.used[b.use(id)]
+				v.uses, v.groups, b.uses[id], b.tallies[id] = uint64(b.uses[id]), b.uses[id], 0, 0
+			}
+			k.rare, k.rareUses = k.rare[:0], 0
 		}
 	}
+}
+
+// list adds a key to those that are used.
+func (b *builder) list(k *key) *key {
+	if !k.listed {
+		k.listed, b.usedKeys = true, append(b.usedKeys, k)
+	}
+	return k
+}
+
+// findRare counts the values of the keys that have many, and sets the rare ones aside. Most of a service's values are such.
+// Their tallies are never 0, so no group lists them.
+func (b *builder) findRare() {
+	const never = 1 << 31 // among an opaque value's uses
+	for _, s := range b.segments {
+		for _, a := range s.attrs {
+			k := b.keys[a.key]
+			if k.inSlot <= alwaysSuspect {
+				continue
+			}
+			b.list(k).rareUses += uint64(s.spans)
+			if b.uses[a.id] == 0 {
+				k.rare, k.types = append(k.rare, a.id), k.types|1<<b.values[a.id].typ
+			}
+			if a.cell == 0 {
+				b.uses[a.id] += uint32(s.spans)
+			} else {
+				b.uses[a.id] |= never
+				k.rare = countCells(b.uses, k.rare, s.cells[a.cell:], s.width)
+			}
+		}
+	}
+	for _, k := range b.usedKeys {
+		all, least, first := k.rare, (k.rareUses+399)/400, alwaysSuspect
+		if len(all) > alwaysSuspect && b.measures(k) {
+			first = 0
+		}
+		k.rare, k.rareUses = all[:0], 0
+		for i, id := range all {
+			if uses := uint64(b.uses[id]); i >= first && uses < least {
+				k.rare, k.rareUses, b.tallies[id] = append(k.rare, id), k.rareUses+uses, 1
+			} else {
+				b.uses[id] = 0
+			}
+		}
+		k.uses = k.rareUses
+	}
+}
+
+// countCells counts every stride-th cell, and appends those that had no uses, without a branch.
+func countCells(uses, fresh, cells []uint32, stride int) []uint32 {
+	n := len(fresh)
+	fresh = reuse.Reserve(fresh, len(cells))
+	fresh = fresh[:cap(fresh)]
+	for i := 0; i < len(cells); i += stride {
+		id := cells[i]
+		fresh[n] = id
+		n += bit(uses[id] == 0)
+		uses[id]++
+	}
+	return fresh[:n]
+}
+
+func (b *builder) surveyRow(r *row, all *sum) {
+	tail := r.tail()
+	for _, s := range r.segments {
+		for cells := s.cells; len(cells) > 0; {
+			if all.spans() == groupSpans {
+				b.closeGroup(all, r.status == span.StatusError)
+			}
+			n := min(len(cells), s.width*int(min(groupSpans-all.spans(), 1<<10)))
+			whole := b.tallySpans(r, cells[:n], s.width, tail, all)
+			for _, a := range s.attrs {
+				if a.cell == 0 {
+					b.tally(a.id, whole)
+				}
+			}
+			cells = cells[n:]
+		}
+		b.lostValues = b.lostValues || len(s.attrs) == maxAttrs // a span is full, so intake may have left some out
+	}
+	if b.spans += uint64(r.spans); r.traces > 1 {
+		b.findConstants(r)
+	}
+}
+
+// tallySpans adds some spans of a row to the tallies of their resources and variables, and to a sum. It returns the tally of them all.
+func (b *builder) tallySpans(r *row, cells []uint32, width int, tail uint32, all *sum) (whole tally) {
+	n, heads := len(b.inGroup), uint64(0)
+	inGroup := slices.Grow(b.inGroup, len(cells))[:n+len(cells)]
+	for ; len(cells) > 0; cells = cells[width:] {
+		head := cells[headCell]
+		log := logs[head%newTraceOfRow]
+		one := tallyOf(log, log > tail)
+		whole, all.squares, heads = whole+one, all.squares+uint64(log*log), heads+uint64(head/newTraceOfRow&1)+uint64(head/newTraceOfService&1)<<32
+		n = tallyCells(b.tallies, inGroup, n, cells[resourceCell:width], one)
+	}
+	b.inGroup, r.traces, b.traces, all.tally = inGroup[:n], r.traces+int(uint32(heads)), b.traces+heads>>32, all.tally+whole
+	return whole
+}
+
+// tallyCells is builder.tally for each cell, without a branch. It returns how many of inGroup are then in use.
+func tallyCells(tallies []tally, inGroup []uint32, n int, cells []uint32, add tally) int {
+	for _, id := range cells {
+		t := tallies[id]
+		inGroup[n], tallies[id] = id, t+add
+		n += bit(t == 0)
+	}
+	return n
 }
 
 func (b *builder) tally(id uint32, add tally) {
-	t := &b.tallies[id]
-	if t.counts == 0 {
+	if b.tallies[id] == 0 {
 		b.inGroup = append(b.inGroup, id)
 	}
-	*t = tally{t.counts + add.counts, t.logs + add.logs}
+	b.tallies[id] += add
 }
 
-// tallyCells is builder.tally for each span, without a branch.
-func tallyCells(tallies []tally, inGroup, cells []uint32, weights []tally) []uint32 {
-	n := len(inGroup)
-	inGroup, weights = slices.Grow(inGroup, len(cells))[:n+len(cells)], weights[:len(cells)]
-	for i, id := range cells {
-		t := &tallies[id]
-		inGroup[n] = id
-		n += bit(t.counts == 0)
-		*t = tally{t.counts + weights[i].counts, t.logs + weights[i].logs}
+// findConstants notes which keys have one value in a row.
+func (b *builder) findConstants(r *row) {
+	keys := b.inRow[:0]
+	for _, s := range r.segments {
+		for _, a := range s.attrs {
+			k, id := b.keys[a.key], a.id
+			if k.inRow > 0 && k.rowValue == 0 {
+				continue
+			}
+			if a.cell > 0 {
+				if id = s.constant(a.cell); id == a.id {
+					continue // all are opaque
+				}
+			}
+			if k.inRow == 0 {
+				keys, k.rowValue = append(keys, k), id
+			}
+			k.inRow, k.rowValue = k.inRow+uint32(s.spans), id*uint32(bit(id == k.rowValue))
+		}
 	}
-	return inGroup[:n]
+	weight := 1 + r.spans>>10
+	for _, k := range keys {
+		k.rows, k.constant, k.inRow = k.rows+weight, k.constant+weight*bit(k.rowValue != 0 && int(k.inRow) == r.spans), 0
+	}
+	b.inRow = keys
 }
 
 // closeGroup adds what the values had in one operation and status to what they have in all.
-func (b *builder) closeGroup(all sum, failed bool) {
+func (b *builder) closeGroup(all *sum, failed bool) {
+	if all.tally == 0 {
+		return
+	}
 	norm := all.norm()
+	*all = sum{}
 	for _, id := range b.inGroup { // apart, so that the cache misses overlap
 		b.touched += b.values[id].used
 	}
 	for i := 0; i < len(b.inGroup); i++ { // it grows by the members of resources
 		id := b.inGroup[i]
 		t := b.tallies[id]
-		if b.tallies[id] = (tally{}); id == none {
-			continue
-		}
+		b.tallies[id] = 0
 		at := b.use(id)
 		v := &b.used[at]
 		v.uses += uint64(t.spans())
@@ -259,14 +401,14 @@ func (b *builder) use(id uint32) uint32 {
 	v.used, b.used = uint32(len(b.used)), append(b.used, used{value: v, id: id})
 	if k := v.key; k == nil {
 		b.resources, b.lostValues = append(b.resources, v.used), b.lostValues || v.short
-	} else if k.values = append(k.values, v.used); len(k.values) == 1 {
-		b.usedKeys = append(b.usedKeys, k)
+	} else {
+		b.list(k).values, k.types = append(k.values, v.used), k.types|1<<v.typ
 	}
 	return v.used
 }
 
 // distinct is the number of a key's values, but counts few of those that intake made opaque.
-func (k *key) distinct() int { return len(k.values) - bit(k.opaque > 0) + len(k.digests) }
+func (k *key) distinct() int { return len(k.values) + len(k.rare) - bit(k.opaque > 0) + len(k.digests) }
 
 // gated reports whether a key surely has no more than gatedValues values.
 func (k *key) gated() bool { return k.distinct() <= gatedValues && (k.opaque == 0 || k.digested > 0) }
@@ -295,7 +437,7 @@ func (b *builder) keepsMany(k *key) bool {
 func (b *builder) measures(k *key) bool {
 	switch k.name[strings.LastIndexAny(k.name, "._-")+1:] {
 	case "size", "length", "bytes", "duration", "latency", "time", "seconds", "ms", "us", "ns":
-		return b.used[k.values[0]].typ == span.TypeInt || b.used[k.values[0]].typ == span.TypeDouble
+		return k.types&(1<<span.TypeInt|1<<span.TypeDouble) != 0
 	}
 	return false
 }
@@ -377,10 +519,14 @@ func (b *builder) number(c *Counted) {
 			t.columns[k.column].specific = k.specific()
 		}
 		t.keys = append(t.keys, key)
+		first *= uint32(bit(k.column >= bundles))
 		for _, at := range k.values {
 			if v := &b.used[at]; int(v.id) < len(b.cards) { // or else it is a new placeholder
-				b.cards[v.id] = card{uint32(k.column), v.number - first*uint32(bit(k.column >= bundles))}
+				b.cards[v.id] = card{uint32(k.column), v.number - first}
 			}
+		}
+		for _, id := range k.rare { // which are all of one type
+			b.cards[id] = card{uint32(k.column), others[bits.TrailingZeros8(k.types)] - first}
 		}
 	}
 	for _, s := range b.found {
@@ -414,8 +560,11 @@ func (b *builder) trim(k *key, c *Counted) (kept []uint32) {
 			named = append(named, id)
 		}
 	}
+	if len(k.rare) > 0 {
+		others[bits.TrailingZeros8(k.types)] = true
+	}
 	b.rank(k, named)
-	n, lost := b.keeps(k, named, b.policy), uint64(0)
+	n, lost := b.keeps(k, named, b.policy), k.rareUses
 	for i, id := range named {
 		if v := &b.used[id]; i < n || v.chosen {
 			kept = append(kept, id)

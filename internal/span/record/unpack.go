@@ -2,6 +2,7 @@ package record
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
 	"sync/atomic"
 
@@ -19,14 +20,11 @@ type Unpacker struct {
 	templates []template    // from 1
 	byShape   reuse.Numbers // templates, by a hash of the shape and of what the resource gives to rows
 	moreTags  []uint8       // those that templates have no room for
-	tags      [choicesAtOnce]uint8
 	inline    shape
 	form      []span.Value
-	last      [256]span.Variable // by a key's tag
-
-	dicts    [256]*Dict
-	lastDict uint8
-	lookedUp int // of the batch's variables
+	reader    variableReader
+	pending   []pendingGroup
+	places    []pendingPlace
 
 	runs   []addedRun
 	data   []byte
@@ -53,8 +51,8 @@ const (
 // numbers has what an Unpacker calls a dictionary's entries, by code. 0 is not known yet.
 type numbers struct {
 	epoch     uint64
-	place     uint8 // in Unpacker.dicts, if that has it
-	pairs     []span.Value
+	pairs     []span.Variable
+	usual     *usual
 	resources []span.Value
 	templates []uint32
 }
@@ -62,6 +60,7 @@ type numbers struct {
 type addedRun struct {
 	dict     *Dict
 	from, to int // in data
+	pending  int // where its groups end in Unpacker.pending
 	first    int // in the batch's spans
 }
 
@@ -70,7 +69,7 @@ func (u *Unpacker) Bytes() int { return sizeOf(u.templates)*3/2 + cap(u.data) }
 
 // Add appends a run's spans to a batch. They are blank until Finish.
 func (u *Unpacker) Add(b *span.Batch, dict *Dict, data []byte) {
-	u.runs = append(u.runs, addedRun{dict, len(u.data), len(u.data) + len(data), len(b.Spans)})
+	u.runs = append(u.runs, addedRun{dict: dict, from: len(u.data), to: len(u.data) + len(data), first: len(b.Spans)})
 	u.data = append(u.data, data...)
 	b.Spans = slices.Grow(b.Spans, maxRunSpans)[:len(b.Spans)+int(data[runPrefix-1])]
 }
@@ -82,15 +81,13 @@ func (u *Unpacker) Finish(b *span.Batch) {
 	if u.batch = b; u.catalog != b.Epoch {
 		u.catalog, u.epoch = b.Epoch, unpackerEpochs.Add(1)
 		u.byShape.Reset(0)
+		u.reader = variableReader{} // a damaged run may read its last values
 		u.templates, u.moreTags = reuse.Zeroed(u.templates, 1), u.moreTags[:0]
-		for i := range u.last { // only a damaged run reads these
-			u.last[i] = span.OpaqueVariable(0)
-		}
 	}
 	u.starts = u.starts[:0]
 	for _, r := range u.runs {
 		if r.dict.epoch != u.epoch {
-			r.dict.numbers = numbers{epoch: u.epoch}
+			r.dict.numbers = numbers{epoch: u.epoch, pairs: make([]span.Variable, 1), usual: new(usual)}
 		}
 		heads, templates := u.data[r.from+runPrefix:][:4*int(u.data[r.from+runPrefix-1])], r.dict.templates
 		for ; len(heads) >= 4; heads = heads[4:] {
@@ -107,14 +104,13 @@ func (u *Unpacker) Finish(b *span.Batch) {
 	// A damaged run may lead past its end, by at most one group of variables.
 	u.data = reuse.Resize(slices.Grow(u.data, runSlack), len(u.data)+runSlack)
 	starts := u.starts
-	u.dicts[0], u.lookedUp = noDict, len(b.Variables)
 	for i := range u.runs {
 		starts = u.unpack(&u.runs[i], starts)
 	}
 	u.lookUp()
 	clear(u.runs)
 	if u.runs, u.data = u.runs[:0], u.data[:0]; cap(u.data) > maxPooled {
-		u.runs, u.data, u.starts = nil, nil, nil
+		u.runs, u.data, u.starts, u.pending, u.places = nil, nil, nil, nil, nil
 	}
 }
 
@@ -135,7 +131,7 @@ func (u *Unpacker) unpack(r *addedRun, starts []uint32) []uint32 {
 	in := cursor(data[r.from+runPrefix+n*columnBytes : r.to])
 	ofResource := in
 	resource := u.resource(r.dict, &in)
-	at, parent, dict := r.to-len(in), uint64(0), u.place(r.dict)<<dictShift
+	at, parent := r.to-len(in), uint64(0)
 	for i, start := range starts[:n] {
 		head, rest := binary.LittleEndian.Uint32(heads[4*i:]), (*[40]byte)(data[at:])
 		where := int(head >> headParentShift)
@@ -159,116 +155,139 @@ func (u *Unpacker) unpack(r *addedRun, starts []uint32) []uint32 {
 		s.Status = min(status|span.Status(t.facts&templateFailed)&-span.Status(one(status == span.StatusUnset)), span.StatusError)
 
 		b.Variables = slices.Grow(b.Variables, 1+int(t.variables)+choicesAtOnce)[:first+1+int(t.variables)]
-		b.Variables[first] = span.Variable(resource)
-		for done, tags := 0, &t.tags; done < int(t.variables); done += choicesAtOnce {
-			if done > 0 {
-				tags = u.laterTags(t, done)
-			}
-			v := variableReader{load(data[at:]), dict, tags, (*[choicesAtOnce]span.Variable)(b.Variables[first+1+done : cap(b.Variables)]), 0, min(int(t.variables)-done, choicesAtOnce)}
-			for at += (v.end + 3) / 4; ; v.next++ {
-				if at += v.read(&u.last, (*variablesRoom)(data[at:])); v.next == v.end {
-					break
-				}
-				in = data[min(at+choiceBytes(choiceLong), r.to):r.to]
-				value := span.Variable(b.NumberText(b.Form(t.form).Variable(done+v.next), in.sized()))
-				v.out[v.next], u.last[tags[v.next]], v.choices, at = value, value, v.choices>>2, r.to-len(in)
-			}
-			at = min(at, r.to)
-		}
+		b.Variables[first] = span.Numbered(resource)
+		at = u.variables(r, t, first+1, at)
 	}
+	r.pending = len(u.pending)
 	return starts[n:]
 }
 
-// A variable with a code is first read as that code in these bits, under the place of its dictionary in Unpacker.dicts.
-const codeShift, dictShift = 32, 56
-
-// place returns a dictionary's place in dicts.
-func (u *Unpacker) place(d *Dict) uint64 {
-	if u.dicts[d.place] != d {
-		if u.lastDict == 255 {
-			u.lookUp()
+// variables reads a span's variables into the batch's, from first on. It returns where they end.
+func (u *Unpacker) variables(r *addedRun, t *template, first, at int) int {
+	b, v := u.batch, &u.reader
+	for done := 0; done < int(t.variables); done += choicesAtOnce {
+		if v.tags = t.tags; done > 0 {
+			copy(v.tags[:], u.moreTags[int(t.more)+done-choicesAtOnce:])
 		}
-		u.lastDict++
-		u.dicts[u.lastDict], d.place = d, u.lastDict
+		out := (*[choicesAtOnce]span.Variable)(b.Variables[first+done : cap(b.Variables)])
+		v.choices, v.next, v.end, v.pending = load(u.data[at:]), 0, min(int(t.variables)-done, choicesAtOnce), 0
+		for at += (v.end + 3) / 4; ; v.next++ {
+			if at += v.read((*variablesRoom)(u.data[at:]), out, r.dict.usual); v.next == v.end {
+				break
+			}
+			in := cursor(u.data[min(at+choiceBytes(choiceLong), r.to):r.to])
+			out[v.next] = b.Variable(b.NumberText(b.Form(t.form).Variable(done+v.next), in.sized()))
+			v.last[v.tags[v.next]], v.choices, v.pending, at = out[v.next], v.choices>>2, 2*v.pending, r.to-len(in)
+		}
+		if at = min(at, r.to); v.pending != 0 {
+			u.pending = append(u.pending, pendingGroup{uint32(first + done + v.end - 1), v.pending})
+		}
 	}
-	return uint64(d.place)
+	return at
 }
 
-// lookUp gives the variables that have codes their values. In this short loop, the waits for rare codes overlap.
+// A variable whose code is not among the usual is first read as that code, above a byte that no finished one has.
+const pendingMark = 0xff
+
+// pendingGroup has a bit for each such variable, counting back from one of the batch's.
+type pendingGroup struct{ last, bits uint32 }
+
+// usual has the variables that have aliases, each at its code's remainder and with the rest of that code. It stays in the cache.
+type usual [usualCodes]span.Variable
+
+const usualCodes = 1 << 11
+
+func usualTag(code uint64) uint16 { return uint16(code/usualCodes) + 1 }
+
+// lookUp finishes the pending variables. They are rare values, so it first loads them in a short loop, in which the waits overlap.
 func (u *Unpacker) lookUp() {
-	variables := u.batch.Variables[u.lookedUp:]
-	for i, v := range variables {
-		coded := v >> codeShift << codeShift & (v&1 - 1)
-		d, code := u.dicts[coded>>dictShift], uint64(coded>>codeShift&inlineCode)
-		if code >= uint64(len(d.numbers.pairs)) || uint64(d.numbers.pairs[code])|one(coded == 0) == 0 {
-			variables[i] = span.Variable(u.pair(d, code))
-		} else {
-			variables[i] = v ^ coded | span.Variable(d.numbers.pairs[code])
+	variables, places, from := u.batch.Variables, u.places[:0], 0
+	for i := range u.runs {
+		r := &u.runs[i]
+		for _, g := range u.pending[from:r.pending] {
+			for set := g.bits; set != 0; set &= set - 1 {
+				places = append(places, pendingPlace{&variables[int(g.last)-bits.TrailingZeros32(set)], r.dict})
+			}
+		}
+		from = r.pending
+	}
+	var sum span.Variable
+	for _, p := range places {
+		sum += p.dict.numbers.pairs[min(int(*p.variable>>32), len(p.dict.numbers.pairs)-1)]
+	}
+	for _, p := range places {
+		code, n := uint64(*p.variable>>32), &p.dict.numbers
+		if code >= uint64(len(n.pairs)) || n.pairs[code] == 0 {
+			code = u.pair(p.dict, code)
+		}
+		if *p.variable = n.pairs[code]; uint8(*p.variable) < span.ByNumber && code > 0 {
+			n.usual[code%usualCodes] = *p.variable | span.Variable(usualTag(code))<<16
 		}
 	}
-	clear(u.dicts[1 : int(u.lastDict)+1])
-	u.lookedUp, u.lastDict = len(u.batch.Variables), 0
+	clear(places)
+	u.loaded, u.pending, u.places = u.loaded+uint32(sum), u.pending[:0], places
 }
 
-// noDict is that of the variables that need no look-up.
-var noDict = &Dict{numbers: numbers{pairs: []span.Value{0}}}
-
-// laterTags returns the tags of a template's variables from one on.
-func (u *Unpacker) laterTags(t *template, from int) *[choicesAtOnce]uint8 {
-	copy(u.tags[:], u.moreTags[int(t.more)+from-choicesAtOnce:])
-	return &u.tags
+type pendingPlace struct {
+	variable *span.Variable
+	dict     *Dict
 }
 
 // variableReader reads a group of a span's variables.
 type variableReader struct {
-	choices, dict uint64
-	tags          *[choicesAtOnce]uint8
-	out           *[choicesAtOnce]span.Variable
-	next, end     int
+	last      [256]span.Variable // by a key's tag
+	tags      [choicesAtOnce]uint8
+	choices   uint64
+	next, end int
+	pending   uint32
 }
 
 // read reads variables, without a branch, until one is inline. It returns the bytes that it used.
 //
 //go:noinline
-func (v *variableReader) read(last *[256]span.Variable, in *variablesRoom) (used int) {
-	choices, i := v.choices, v.next
-	for ; i < v.end; i++ {
+func (v *variableReader) read(in *variablesRoom, out *[choicesAtOnce]span.Variable, known *usual) (used int) {
+	choices, pending, i := v.choices, v.pending, v.next
+	for _, _, _ = in[0], out[0], known[0]; i < v.end; i++ {
 		how := &readings[choices&3]
-		x := load(in[uint8(used):]) * how.shift & how.bits
-		if x == inlineCode<<codeShift && how.size == 3 {
+		x := load(in[uint8(used):])
+		code := x & how.code
+		if code == inlineCode {
 			break
 		}
-		before := &last[v.tags[i&(choicesAtOnce-1)]]
-		value := span.Variable(x|v.dict&how.coded|how.opaque) | *before&how.same
-		v.out[i&(choicesAtOnce-1)], *before = value, value
-		choices, used = choices>>2, used+how.size
+		before := &v.last[v.tags[i&(choicesAtOnce-1)]]
+		value := span.OpaqueVariable(x)&how.digest | *before&how.same | span.Variable(code<<32) | how.mark
+		found := known[code%usualCodes]
+		value ^= (value ^ found) & -span.Variable(one(uint16(found>>16) == usualTag(code)))
+		out[i&(choicesAtOnce-1)], *before = value, value
+		choices, used, pending = choices>>2, used+how.size, 2*pending+uint32(one(uint8(value) == pendingMark))
 	}
-	v.choices, v.next = choices, i
+	v.choices, v.pending, v.next = choices, pending, i
 	return used
 }
 
-// readings has the factors and masks that pick out what each choice takes.
+// readings has masks that pick out what each choice takes.
 var readings = [4]struct {
-	shift, bits, coded, opaque uint64
-	same                       span.Variable
-	size                       int
+	code               uint64
+	digest, same, mark span.Variable
+	size               int
+	_                  [3]uint64
 }{
 	choiceSame:   {same: 1<<64 - 1},
-	choiceShort:  {shift: 1 << codeShift, bits: (1<<16 - 1) << codeShift, coded: 1<<64 - 1, size: choiceBytes(choiceShort)},
-	choiceDigest: {shift: 1 << (64 - span.DigestBits), bits: 1<<64 - 1, opaque: uint64(span.OpaqueVariable(0)), size: choiceBytes(choiceDigest)},
-	choiceLong:   {shift: 1 << codeShift, bits: (1<<24 - 1) << codeShift, coded: 1<<64 - 1, size: choiceBytes(choiceLong)},
+	choiceShort:  {code: 1<<16 - 1, mark: pendingMark, size: choiceBytes(choiceShort)},
+	choiceDigest: {digest: 1<<64 - 1, size: choiceBytes(choiceDigest)},
+	choiceLong:   {code: 1<<24 - 1, mark: pendingMark, size: choiceBytes(choiceLong)},
 }
 
-// pair numbers the first variable that has a code.
-func (u *Unpacker) pair(d *Dict, code uint64) span.Value {
+// pair numbers the first variable that has a code, and returns that code or, if it is too large, another.
+func (u *Unpacker) pair(d *Dict, code uint64) uint64 {
 	code = min(code, maxCodes)
 	p, n := d.pairs[kindPair].get(code), &d.numbers
 	if p == nil || p.Opaque {
 		p = unknownPairs[0]
 	}
 	n.pairs = reuse.Extend(n.pairs, int(code)+1)
-	n.pairs[code] = u.batch.NumberPair(p)
-	return n.pairs[code]
+	n.pairs[code] = u.batch.Variable(u.batch.NumberPair(p))
+	return code
 }
 
 // resource reads the reference to a resource.
