@@ -80,10 +80,12 @@ func (q *quota) bucket(t *intake.Ticket) *bucket {
 func (q *quota) fill(limit float64, now time.Time) {
 	depth := limit / 2 * quotaDepth.Seconds()
 	if q.spans == nil {
-		q.spans, q.profiles, q.filled, q.faded = newBucket(depth*brim), newBucket(depth*brim), now, now
+		q.spans, q.profiles, q.filled, q.faded = newBucket(depth), newBucket(depth), now, now
 	}
 	s, p, bytes := q.spans, q.profiles, limit*now.Sub(q.filled).Seconds()
-	s.depth, p.depth, q.filled = depth, depth, now
+	s.resize(depth)
+	p.resize(depth)
+	q.filled = now
 	q.spare = min(s.add(p.add(bytes/2+s.add(bytes/2+q.spare))), limit*quotaDepth.Seconds())
 	if since := now.Sub(q.faded); since >= time.Second {
 		q.faded = now
@@ -93,8 +95,13 @@ func (q *quota) fill(limit float64, now time.Time) {
 	}
 }
 
-func newBucket(balance float64) *bucket {
-	return &bucket{balance: balance, senders: map[string]*sender{}, services: map[uint64]*usage{}}
+func newBucket(depth float64) *bucket {
+	return &bucket{balance: depth * brim, depth: depth, senders: map[string]*sender{}, services: map[uint64]*usage{}}
+}
+
+// resize keeps the bucket as full as it was. Otherwise a limit that rises would leave all senders below their levels.
+func (b *bucket) resize(depth float64) {
+	b.balance, b.depth = max(b.balance, 0)*depth/b.depth+min(b.balance, 0), depth
 }
 
 // add returns what does not fit.

@@ -94,3 +94,17 @@ func TestADebtEndsWithItsLimit(t *testing.T) {
 		t.Error("a debt must hold under a limit, and end with it")
 	}
 }
+
+func TestALoadBelowAChangingLimitIsNeverRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var q quota
+		for ms := range 20_000 {
+			time.Sleep(time.Millisecond)
+			ticket, limit := &intake.Ticket{From: "10.0.0.1:1"}, int64(quotaLimit*(1+ms/1000%3*2))
+			if !q.admit(ticket, limit) {
+				t.Fatalf("refused after %d ms", ms)
+			}
+			q.settle(ticket, 0, quotaLimit*0.8/1000)
+		}
+	})
+}

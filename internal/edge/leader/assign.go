@@ -14,6 +14,7 @@ type worker struct {
 	node, session, addr string
 	cores               int
 	lanes               int // how many tenures it wants, as each runs on one core
+	load                int // how near it is to its limit, in percent
 }
 
 func members(s record.PartitionSet) (list []int) {
@@ -37,40 +38,41 @@ func issue(st *cut.State, w worker, partitions []int) {
 	st.Tenures = append(st.Tenures, t)
 }
 
-// replayWeight is how many partitions that a node has read already weigh as much as one that it must replay.
-// The next commit waits for the longest replay, so not even an idle node should get them all.
-const replayWeight = 4
-
-// adopt spreads the partitions that have no live owner over workers, which is
+// adopt gives the partitions that have no live owner to some of workers, which is
 // not empty, as new tenures. Other tenures stay. It reports whether st changed.
 func adopt(st *cut.State, live func(session string) bool, workers []worker) bool {
-	st.Tenures = slices.DeleteFunc(slices.Clone(st.Tenures), func(t cut.Tenure) bool { return !live(t.Session) })
-	orphans, load := record.AllPartitions(), map[string]int{}
-	for _, t := range st.Tenures {
-		for _, p := range members(t.Partitions) {
-			orphans.Remove(p)
-			load[t.Session]++
-		}
+	var orphans, ends []int // by the tenure that they had, and where each tenure's end
+	owned := map[string]int{}
+	if len(st.Tenures) == 0 {
+		orphans = members(record.AllPartitions())
 	}
-	// Each tenure learns all the dictionaries anew, so a replay is spread over only two nodes for each that is gone.
-	workers = slices.Clone(workers)
-	slices.SortStableFunc(workers, func(a, b worker) int { return cmp.Compare(load[a.session]*b.lanes, load[b.session]*a.lanes) })
-	workers = workers[:min(len(workers), (2*orphans.Len()*len(workers)-1)/record.Partitions+1)]
-	given := make([][]int, len(workers))
-	for _, p := range members(orphans) {
-		least := 0
-		for i, w := range workers {
-			if load[w.session]*workers[least].lanes < load[workers[least].session]*w.lanes {
-				least = i
-			}
+	st.Tenures = slices.DeleteFunc(slices.Clone(st.Tenures), func(t cut.Tenure) bool {
+		if live(t.Session) {
+			owned[t.Session] += t.Partitions.Len()
+			return false
 		}
-		given[least] = append(given[least], p)
-		load[workers[least].session] += replayWeight
-	}
+		orphans = append(orphans, members(t.Partitions)...)
+		ends = append(ends, len(orphans))
+		return true
+	})
+	// The commit waits for the longest replay. But each tenure learns all the dictionaries anew, so only two
+	// nodes replay for each that is gone: those with the fewest partitions, and the most time to spare.
+	n := len(orphans)
+	burden := func(w worker) int { return owned[w.session] * (100 + w.load) / w.lanes }
+	workers = slices.SortedStableFunc(slices.Values(workers), func(a, b worker) int { return burden(a) - burden(b) })
+	gone := float64(n*len(workers)) / record.Partitions
+	workers = workers[:min(max(int(2*gone+0.75), 1), len(workers))]
+	from := 0
 	for i, w := range workers {
-		issue(st, w, given[i])
+		to := n * (i + 1) / len(workers)
+		// A shard reads the fingerprints of every tenure that it has a partition of, so those stay whole where they can.
+		if near := slices.IndexFunc(ends, func(end int) bool { return max(end-to, to-end) < n/len(workers)/8 }); near >= 0 && to < n {
+			to = ends[near]
+		}
+		issue(st, w, orphans[from:to])
+		from = to
 	}
-	return !orphans.Empty()
+	return n > 0
 }
 
 // reissue gives the chosen tenures new ids, so that their workers start again. It reports whether there were any.

@@ -108,3 +108,33 @@ func TestAnIdleNodeDoesNotReplayAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFastestNodesReplay(t *testing.T) {
+	var workers []worker
+	for i, load := range []int{40, 70, 30, 60, 35, 50} {
+		workers = append(workers, worker{session: fmt.Sprint(i), lanes: 1, load: load})
+	}
+	var st cut.State
+	adopt(&st, nil, workers)
+	adopt(&st, func(session string) bool { return session != "5" }, workers[:5])
+	if added := st.Tenures[5:]; len(added) != 2 || added[0].Session != "2" || added[1].Session != "4" {
+		t.Errorf("%+v", added)
+	}
+}
+
+func TestARestartKeepsEachTenuresPartitionsTogether(t *testing.T) {
+	workers := func(life string) (list []worker) {
+		for i := range 6 {
+			list = append(list, worker{session: fmt.Sprint(life, i), lanes: 1})
+		}
+		return list
+	}
+	var st cut.State
+	adopt(&st, nil, workers("first")[:1])
+	balance(&st, workers("first"))
+	before := st.Tenures
+	adopt(&st, func(string) bool { return false }, workers("second"))
+	if !slices.EqualFunc(before, st.Tenures, func(a, b cut.Tenure) bool { return a.Partitions == b.Partitions }) {
+		t.Errorf("%+v became %+v", before, st.Tenures)
+	}
+}

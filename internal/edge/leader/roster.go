@@ -166,7 +166,7 @@ func (r *roster) workers() []worker {
 		if n == nil || !n.answered || !n.usable() {
 			continue
 		}
-		if w := (worker{m.Name, m.Session, m.Addr, n.report.Cores, max(n.report.Lanes, 1)}); m.Draining {
+		if w := (worker{m.Name, m.Session, m.Addr, n.report.Cores, max(n.report.Lanes, 1), n.report.Load.Percent}); m.Draining {
 			draining = append(draining, w)
 		} else {
 			ready = append(ready, w)

@@ -10,7 +10,7 @@ import (
 const (
 	// remember is the time over which a node's speed is averaged. It spans a seal.
 	remember = time.Minute
-	// A node sets a limit while it is over mostCuts behind, if it has worked for leastWork lately, so that its speed is known.
+	// A node sets a limit while its backlog is over mostCuts and half of keep, if it has worked for leastWork lately, so that its speed is known.
 	mostCuts, leastWork = 10, 15 * time.Second
 	// The limit steers the backlog to keep of work. It fills what is lacking within fill. It drains what is more within
 	// drain, which is long: to refuse below the node's speed only moves the backlog to the senders, who may drop it.
@@ -63,13 +63,10 @@ func (p *pace) limit(b backlog, now time.Time) (limit int64, load float64) {
 		p.behind = 0 // its speed is kept for when it moves again
 		return 1, 1
 	}
-	if load = min(p.busy/remember.Seconds(), 1); b.cuts <= mostCuts || p.busy < leastWork.Seconds() {
-		return 0, load
-	}
 	speed := p.bytes / p.busy
 	lacking := speed*keep.Seconds() - b.bytes
-	if lacking < b.bytes {
-		load = 1
+	if b.cuts <= mostCuts || p.busy < leastWork.Seconds() || lacking > b.bytes {
+		return 0, min(p.busy/remember.Seconds(), 1)
 	}
-	return int64(max((speed+max(lacking/fill.Seconds(), lacking/drain.Seconds()))/b.share, 1)), load
+	return int64(max((speed+max(lacking/fill.Seconds(), lacking/drain.Seconds()))/b.share, 1)), 1
 }
