@@ -23,6 +23,9 @@ const (
 	suffix    = ".seg"
 	// keptDirectory has the copies whose records may have been lost. Only an operator deletes them.
 	keptDirectory = "segments.kept"
+
+	// No disk takes ample bytes in ampleFor, so one with that much to spare is not asked again sooner.
+	ample, ampleFor = 4 << 30, 250 * time.Millisecond
 )
 
 var (
@@ -38,12 +41,15 @@ type holder struct {
 	bytes  atomic.Int64
 	recent atomic.Int64 // bytes that the copies remember
 
+	started time.Time
+	roomy   atomic.Int64 // for how long after started the disk is known to have room
+
 	mu     sync.Mutex
 	copies map[ID]*localCopy
 }
 
 func newHolder(fs vfs.FS, opts Options) *holder {
-	return &holder{fs: fs, opts: opts, loaded: make(chan struct{}), copies: map[ID]*localCopy{}}
+	return &holder{fs: fs, opts: opts, started: time.Now(), loaded: make(chan struct{}), copies: map[ID]*localCopy{}}
 }
 
 // load takes over the files of earlier runs. They are all final.
@@ -109,12 +115,15 @@ func (h *holder) room(more int64) error {
 	if h.bytes.Load()+more > h.opts.MaxBytes {
 		return errFull
 	}
-	if h.opts.Reserve == 0 {
+	if h.opts.Reserve == 0 || time.Since(h.started) < time.Duration(h.roomy.Load()) {
 		return nil
 	}
 	free, _, err := h.fs.Space()
 	if err == nil && free-more < h.opts.Reserve {
 		return errFull
+	}
+	if err == nil && free-more > h.opts.Reserve+ample {
+		h.roomy.Store(int64(time.Since(h.started) + ampleFor))
 	}
 	return err
 }
