@@ -107,3 +107,12 @@ func NewResource(attrs []*Pair) *Resource {
 
 // RowHash is equal for resources that give their spans the same rows.
 func (r *Resource) RowHash() uint64 { return r.rowHash }
+
+// Measures reports whether a key's numbers are sizes or times. In a busy service those recur as a customer's number does, and only the name tells them apart.
+func Measures(key string) bool {
+	switch key[strings.LastIndexAny(key, "._-")+1:] {
+	case "size", "length", "bytes", "duration", "latency", "time", "seconds", "ms", "us", "ns":
+		return true
+	}
+	return false
+}

@@ -433,13 +433,8 @@ func (b *builder) keepsMany(k *key) bool {
 	return k.resource || b.recurs(k) && 2*k.opaque <= k.uses && !b.measures(k)
 }
 
-// measures reports whether a key's values are sizes or times. In a busy service those recur as a customer's number does, and only the name tells them apart.
 func (b *builder) measures(k *key) bool {
-	switch k.name[strings.LastIndexAny(k.name, "._-")+1:] {
-	case "size", "length", "bytes", "duration", "latency", "time", "seconds", "ms", "us", "ns":
-		return k.types&(1<<span.TypeInt|1<<span.TypeDouble) != 0
-	}
-	return false
+	return k.types&(1<<span.TypeInt|1<<span.TypeDouble) != 0 && span.Measures(k.name)
 }
 
 // leastOfID is the uses that a value of an id must have. Only one that stands out is worth its bytes.

@@ -10,6 +10,7 @@ package record
 import (
 	"encoding/binary"
 	"iter"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -39,8 +40,10 @@ type Batch struct {
 	dropped  []extent // the fields that hold dropped keys
 	masked   []extent // the texts that would have become attributes with dropped keys
 	profiles []Profile
-	pieces   []piece // what Detach has set aside
-	err      error   // the first thing that is wrong with the request
+	traces   []span.TraceID // most of them once
+	earliest uint64         // of the spans' ends
+	pieces   []piece        // what Detach has set aside
+	err      error          // the first thing that is wrong with the request
 
 	encoded
 }
@@ -74,7 +77,6 @@ type parsedSpan struct {
 	raw     extent // the Span message
 	next    uint32 // a later span of the same trace and group, or 0
 	follows bool   // it is some span's next
-	again   bool   // an earlier span has its trace
 	kept    bool   // by Extract
 	kind    span.Kind
 }
@@ -165,6 +167,9 @@ func (b *Batch) Service() uint64 {
 func (b *Batch) EndingBetween(from, to time.Time) iter.Seq2[uint64, int64] {
 	return func(yield func(uint64, int64) bool) {
 		first, length := uint64(from.UnixNano()), uint64(to.Sub(from))
+		if b.earliest >= uint64(to.UnixNano()) {
+			return
+		}
 		for _, g := range b.groups {
 			for i := g.spans.from; i < g.spans.to; i++ {
 				if end := b.spans[i].end; end-first < length && !yield(b.opHash(&g, i), int64(end)) {
@@ -184,7 +189,7 @@ func (b *Batch) Profiles() []Profile { return b.profiles }
 
 // Size is the memory that the batch holds besides the request.
 func (b *Batch) Size() int {
-	n := sizeOf(b.groups) + sizeOf(b.scopes) + sizeOf(b.spans) + sizeOf(b.names) + sizeOf(b.attrs) + sizeOf(b.dropped) + sizeOf(b.masked) + cap(b.runs) + sizeOf(b.uses[kindPair])
+	n := sizeOf(b.groups) + sizeOf(b.scopes) + sizeOf(b.spans) + sizeOf(b.names) + sizeOf(b.traces) + sizeOf(b.attrs) + sizeOf(b.dropped) + sizeOf(b.masked) + cap(b.runs) + sizeOf(b.uses[kindPair])
 	for _, p := range b.pieces {
 		n += len(p.request)
 	}
@@ -207,7 +212,7 @@ func (b *Batch) dropRequest() {
 // Release ends the use of the batch.
 func (b *Batch) Release() {
 	if b.dropRequest(); b.profiles == nil && b.Size() <= maxPooled {
-		*b = Batch{groups: b.groups[:0], scopes: b.scopes[:0], spans: b.spans[:0], names: b.names[:0], dropped: b.dropped[:0],
+		*b = Batch{groups: b.groups[:0], scopes: b.scopes[:0], spans: b.spans[:0], names: b.names[:0], traces: b.traces[:0], dropped: b.dropped[:0],
 			encoded: encoded{runs: b.runs[:0], uses: b.uses}}
 		for kind := range b.uses {
 			b.uses[kind] = b.uses[kind][:0]
@@ -243,19 +248,23 @@ func blank(field []byte) {
 	field[len(head)+width-1] &^= 0x80
 }
 
-// linkTraces chains the spans of each trace in each group, in order. A trace may get several chains.
+// linkTraces chains the spans of each trace in each group, in order, and lists the traces. A trace may get several chains.
 func (b *Batch) linkTraces() {
 	var latest [2048]uint32 // by a trace's hash: its last span so far, plus 1
+	earliest := uint64(math.MaxUint64)
 	for _, g := range b.groups {
 		for i := g.spans.from; i < g.spans.to; i++ {
 			s := &b.spans[i]
 			last := &latest[traceHash(&s.trace)>>53]
-			if s.again = *last != 0 && b.spans[*last-1].trace == s.trace; s.again && *last > g.spans.from {
+			if *last == 0 || b.spans[*last-1].trace != s.trace {
+				b.traces = append(b.traces, s.trace)
+			} else if *last > g.spans.from {
 				b.spans[*last-1].next, s.follows = i, true
 			}
-			*last = i + 1
+			*last, earliest = i+1, min(earliest, s.end)
 		}
 	}
+	b.earliest = earliest
 }
 
 // traceHash tells most traces apart by its top bits, whichever bytes of their ids vary.
@@ -264,12 +273,4 @@ func traceHash(id *span.TraceID) uint64 {
 }
 
 // Traces yields the id of each trace, most of them once.
-func (b *Batch) Traces() iter.Seq[span.TraceID] {
-	return func(yield func(span.TraceID) bool) {
-		for i := range b.spans {
-			if s := &b.spans[i]; !s.again && !yield(s.trace) {
-				return
-			}
-		}
-	}
-}
+func (b *Batch) Traces() iter.Seq[span.TraceID] { return slices.Values(b.traces) }

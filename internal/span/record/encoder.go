@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
 )
 
 const (
@@ -32,6 +33,8 @@ type Encoder struct {
 	// Only for Append.
 	appended *generation // of the last frame
 	segments uint64      // so far
+	lacking  []uint32
+	loaded   uint32 // keeps early loads from being optimised away
 
 	mu sync.Mutex
 	dictionary
@@ -39,9 +42,10 @@ type Encoder struct {
 
 	groups  uint64 // so far; what is remembered for one group only is marked with it
 	runMark uint64 // differs for each run, and is added to what is in last
+	touched byte   // like loaded
 	run     runWriter
-	recent  [256]slot   // uncoded attributes, by their text and trace
-	last    [256]uint64 // by a key's tag, its last value in the run
+	recent  [256]sighting // of attributes that missed, by their text
+	last    [256]uint64   // by a key's tag, its last value in the run
 }
 
 // dictionary is what Encode knows for one generation.
@@ -50,9 +54,10 @@ type dictionary struct {
 	started, ends time.Time
 
 	entries          entries
-	all              table    // of every entry; a service's own table is asked first
-	resourceRows     []uint64 // by code, from 1: a hash of what a resource gives to rows
-	free, freeShapes int      // bytes left
+	all              table      // of every entry; a service's own table is asked first
+	keys             []keyCodes // by a key's code
+	resourceRows     []uint64   // by code, from 1: a hash of what a resource gives to rows
+	free, freeShapes int        // bytes left
 	policy           *policy
 	seenShapes       *[1 << 18]uint16 // fingerprints of some that have no code
 }
@@ -69,7 +74,8 @@ type scratch struct {
 	resourceRow uint64
 	spans       []shapedSpan
 	words       []word // of each attribute of the spans, and then of spans that were reworked
-	missed      []uint32
+	missed      []miss
+	repeats     []repeat
 	uncoded     []uint32 // from 1, the places in the batch of attributes without a code
 	digests     []uint64 // of those, each mixed with its word
 	variables   []word
@@ -88,7 +94,7 @@ func NewEncoder() *Encoder {
 func (e *Encoder) newGeneration(now time.Time) {
 	e.dictionary = dictionary{
 		generation: &generation{id: rand.Uint64(), base: 1}, started: now, ends: now.Add(generationAge + rand.N(generationAge)),
-		all: newTable(), free: dictionaryBytes, freeShapes: dictionaryBytes, policy: newPolicy(), seenShapes: new([1 << 18]uint16),
+		keys: []keyCodes{{}}, all: newTable(1 << 10), free: dictionaryBytes, freeShapes: dictionaryBytes, policy: newPolicy(), seenShapes: new([1 << 18]uint16),
 	}
 }
 
@@ -159,16 +165,42 @@ func (e *Encoder) define(kind entryKind, hash uint64, facts word) word {
 		free, quota = &e.freeShapes, &e.service.shapeQuota
 	}
 	cost := len(e.content) + entryOverhead
-	if cost > min(*free, *quota) {
+	if cost > min(*free, *quota) || len(e.entries.starts[kind])+2*codesAtOnce > maxCodes {
 		return 0
 	}
 	*free, *quota = *free-cost, *quota-cost
-	w := facts | word(e.entries.add(kind, e.content))
-	if kind == kindPair {
-		w |= word(choiceOfCode(w.code())) << choiceShift
+	w := facts | word(len(e.entries.starts[kind])+1)
+	switch kind {
+	case kindPair:
+		code := e.keys[facts.key()].next(&e.entries.starts[kind])
+		w = facts | word(code) | word(choiceOfCode(code))<<choiceShift
+	case kindOpaque:
+		e.keys = reuse.Extend(e.keys, int(w.code())+1)
 	}
+	e.entries.set(kind, w.code(), e.content)
 	if e.all.add(slot{hash, w}); kind != kindOpaque { // findKey remembers more of a key
 		e.policy.remember(hash, w)
 	}
 	return w
+}
+
+// keyCodes gives out the codes of one key's pairs. Those of a key with many are neighbours, and so is what readers hold of them.
+type keyCodes struct {
+	given, last uint32
+	// A value that is new to one service may have a code from another. Each look for one is a wait
+	// for memory, so they are rationed: ids never have one.
+	looks uint32
+}
+
+const codesAtOnce = 16
+
+func (k *keyCodes) next(starts *[]uint32) uint32 {
+	switch k.last++; {
+	case k.given < codesAtOnce:
+		k.last = uint32(len(*starts) + 1)
+	case k.given%codesAtOnce == 0:
+		k.last, *starts = uint32(len(*starts)+1), reuse.Extend(*starts, len(*starts)+codesAtOnce)
+	}
+	k.given, k.looks = k.given+1, k.looks+4
+	return k.last
 }

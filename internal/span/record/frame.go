@@ -18,11 +18,10 @@ type entries struct {
 	starts   [entryKinds][]uint32 // by code, from 1
 }
 
-// add returns the code of a new entry.
-func (d *entries) add(kind entryKind, content []byte) uint32 {
-	d.starts[kind] = append(d.starts[kind], uint32(len(d.contents)))
+func (d *entries) set(kind entryKind, code uint32, content []byte) {
+	d.starts[kind] = reuse.Extend(d.starts[kind], int(code))
+	d.starts[kind][code-1] = uint32(len(d.contents))
 	d.contents = codec.AppendBytes(reuse.Reserve(d.contents, len(content)+binary.MaxVarintLen32), content)
-	return uint32(len(d.starts[kind]))
 }
 
 // encoded is a batch's spans in the codes of a dictionary. It does not point into the request.
@@ -67,10 +66,18 @@ func (e *Encoder) Append(dst []byte, b *Batch, fresh bool) []byte {
 		g.frames[kind], g.defined[kind] = reuse.Extend(g.frames[kind], len(starts)+1), reuse.Extend(g.defined[kind], len(starts)/64+1)
 	}
 	for kind, codes := range b.uses {
+		kind := entryKind(kind)
+		e.lacking = e.lacking[:0]
 		for _, code := range codes {
-			if !g.has(entryKind(kind), code) {
-				dst = g.define(dst, &b.entries, entryKind(kind), code)
+			if !g.has(kind, code) {
+				e.lacking = append(e.lacking, code)
 			}
+		}
+		for _, code := range e.lacking { // in a loop this short, the waits for memory overlap
+			e.loaded += g.frames[kind][code] + uint32(b.entries.contents[b.entries.starts[kind][code-1]])
+		}
+		for _, code := range e.lacking {
+			dst = g.define(dst, &b.entries, kind, code)
 		}
 	}
 	return dst
@@ -80,15 +87,16 @@ func (g *generation) has(kind entryKind, code uint32) bool {
 	return g.defined[kind][code/64]>>(code%64)&1 != 0
 }
 
-// define appends the definition of an entry, after those that it needs.
+// define appends the definition of an entry, after those that it needs, unless the segment has it.
 func (g *generation) define(dst []byte, d *entries, kind entryKind, code uint32) []byte {
+	if g.has(kind, code) {
+		return dst
+	}
 	in := cursor(d.contents[d.starts[kind][code-1]:])
 	content := in.sized()
 	if kind == kindShape {
 		eachCode(content, func(kind entryKind, code uint32) {
-			if !g.has(kind, code) {
-				dst = g.define(dst, d, kind, code)
-			}
+			dst = g.define(dst, d, kind, code)
 		})
 	}
 	dst = appendDefinition(dst, &definition{g.frames[kind][code], kind, uint64(code), content, nil})

@@ -39,28 +39,34 @@ func (b *Batch) text(x extent, n note) text {
 	return t
 }
 
-// hashShort is Batch.text for the short fields with a tag that are next in buf, as many as fit in texts. It returns
+// hashShort is Batch.text for the short fields with a tag that are next in buf, one fewer than fit in texts at most. It returns
 // how many there were, and where they end. It may read 2 bytes past buf. Nearly all of a request passes here.
 //
 //go:noinline
 func hashShort(buf []byte, pos int, tag uint64, texts []text) (n, end int) {
+	if len(texts) == 0 {
+		return 0, pos
+	}
 	base := unsafe.Pointer(unsafe.SliceData(buf))
-	for ; n < len(texts); n++ {
-		size := bits.RotateLeft64(uint64(binary.LittleEndian.Uint16((*[2]byte)(unsafe.Add(base, pos))[:]))^tag, -8)
-		if size-leastShort > mostShort-leastShort || pos+2+int(size) > len(buf) {
+	p, t := unsafe.Add(base, pos), &texts[0]
+	for stop, last := uintptr(base)+uintptr(len(buf)), &texts[len(texts)-1]; t != last; t = at(t, 1) {
+		size := bits.RotateLeft64(uint64(binary.LittleEndian.Uint16((*[2]byte)(p)[:]))^tag, -8)
+		if size-leastShort > mostShort-leastShort || uintptr(p)+2+uintptr(size) > stop {
 			break
 		}
-		t, p, step := &texts[n], unsafe.Add(base, pos+2), stepOf(size)
-		t.from, t.sized, pos = uint32(pos+2), uint32(size), pos+2+int(size)
-		t.hash = window(window(window(window(size^odd, p, 0), p, step), p, size-16-step), p, size-16)
+		t.from, t.sized = uint32(uintptr(p)+2-uintptr(base)), uint32(size)
+		step := stepOf(size)
+		hash := window(window(size^odd, p, 2), p, 2+int(step))
+		p = unsafe.Add(p, 2+size)
+		t.hash = window(window(hash, p, -16-int(step)), p, -16)
 	}
-	return n, pos
+	return int((uintptr(unsafe.Pointer(t)) - uintptr(unsafe.Pointer(&texts[0]))) / unsafe.Sizeof(*t)), int(uintptr(p) - uintptr(base))
 }
 
 func stepOf(size uint64) uint64 { return (size - 14) * 43 >> 7 }
 
 // window adds 16 bytes to a hash.
-func window(hash uint64, p unsafe.Pointer, at uint64) uint64 {
+func window[I int | uint64](hash uint64, p unsafe.Pointer, at I) uint64 {
 	m := (*[16]byte)(unsafe.Add(p, at))
 	high, low := bits.Mul64(binary.LittleEndian.Uint64(m[:])^0xb4c1f37a95e2680d, binary.LittleEndian.Uint64(m[8:])^hash)
 	return high ^ low

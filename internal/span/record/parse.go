@@ -242,40 +242,54 @@ func (w *walk) span(pos, end int) {
 // usual sizes, and returns where it stopped.
 func (w *walk) usualFields(s *parsedSpan, name *extent, pos, end int) int {
 	for {
-		switch f := w.buf[pos:end]; {
-		case len(f) < 2:
-			return pos
-		case f[0] == spanAttributeTag:
-			from := pos
-			if pos = w.attributes(spanAttributeTag, pos, end); pos == from {
-				return pos
-			}
-		case f[0] == 5<<3|2 && f[1] < 0x80 && int(f[1])+2 <= len(f):
-			*name = between(pos+2, pos+2+int(f[1]))
-			pos = int(name.to)
-		case f[0] == 6<<3 && f[1] <= byte(span.KindConsumer):
-			s.kind, pos = span.Kind(f[1]), pos+2
-		case f[0] == 15<<3|2 && f[1] == 0: // an empty status
-			pos += 2
-		case f[0] == 16<<3|5 && f[1] == 1 && len(f) >= 6:
-			s.flags, pos = parentFlags(binary.LittleEndian.Uint32(f[2:])), pos+6
-		case f[0] == 1<<3|2 && f[1] == 16 && len(f) >= 18:
-			s.trace, pos = span.TraceID(f[2:]), pos+18
-		case f[0] == 2<<3|2 && f[1] == 8 && len(f) >= 10:
-			s.id = binary.BigEndian.Uint64(f[2:])
-			pos += 10
-		case f[0] == 4<<3|2 && f[1] == 8 && len(f) >= 10:
-			s.parent = binary.BigEndian.Uint64(f[2:])
-			pos += 10
-		case f[0] == 7<<3|1 && len(f) >= 9:
-			s.start = binary.LittleEndian.Uint64(f[1:])
-			pos += 9
-		case f[0] == 8<<3|1 && len(f) >= 9:
-			s.end = binary.LittleEndian.Uint64(f[1:])
-			pos += 9
-		default:
+		if pos+2 > end || pos+18 > len(w.buf) {
 			return pos
 		}
+		f, next := (*[18]byte)(w.buf[pos:]), pos
+		switch size := int(f[1]); f[0] >> 3 {
+		case 1:
+			if f[0] == 1<<3|2 && size == 16 && pos+18 <= end {
+				s.trace, next = span.TraceID(f[2:]), pos+18
+			}
+		case 2:
+			if f[0] == 2<<3|2 && size == 8 && pos+10 <= end {
+				s.id, next = binary.BigEndian.Uint64(f[2:]), pos+10
+			}
+		case 4:
+			if f[0] == 4<<3|2 && size == 8 && pos+10 <= end {
+				s.parent, next = binary.BigEndian.Uint64(f[2:]), pos+10
+			}
+		case 5:
+			if f[0] == 5<<3|2 && size < 0x80 && pos+2+size <= end {
+				*name, next = between(pos+2, pos+2+size), pos+2+size
+			}
+		case 6:
+			if f[0] == 6<<3 && size <= int(span.KindConsumer) {
+				s.kind, next = span.Kind(size), pos+2
+			}
+		case 7:
+			if f[0] == 7<<3|1 && pos+9 <= end {
+				s.start, next = load(f[1:]), pos+9
+			}
+		case 8:
+			if f[0] == 8<<3|1 && pos+9 <= end {
+				s.end, next = load(f[1:]), pos+9
+			}
+		case 9:
+			next = w.attributes(spanAttributeTag, pos, end)
+		case 15:
+			if f[0] == 15<<3|2 && size == 0 { // an empty status
+				next = pos + 2
+			}
+		case 16:
+			if f[0] == 16<<3|5 && size == 1 && pos+6 <= end {
+				s.flags, next = parentFlags(binary.LittleEndian.Uint32(f[2:])), pos+6
+			}
+		}
+		if next == pos {
+			return pos
+		}
+		pos = next
 	}
 }
 

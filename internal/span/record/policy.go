@@ -1,11 +1,8 @@
 package record
 
 import (
-	"math"
 	"sync/atomic"
 	"unsafe"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
 // The policy decides what becomes of a value that the dictionary lacks.
@@ -14,7 +11,6 @@ const (
 	// MaxValuesPerKey is how many new values of one key of one service are all
 	// kept in a period. Past it, only frequent ones are, until a period has fewer.
 	MaxValuesPerKey = 512
-	fewValues       = 100 // a key with no more is no identifier
 	periodSeconds   = 240
 	// MaxKeysPerService is how many keys of a service are judged one by one.
 	// The rest share one allowance of values.
@@ -36,7 +32,7 @@ const (
 
 	serviceQuota      = 2 << 20 // the share of a dictionary that one service may fill
 	serviceShapeQuota = 8 << 20
-	policyBytes       = 192 << 20 // of state, over all services
+	policyBytes       = 256 << 20 // of state, over all services
 )
 
 // verdict is what to do with a value.
@@ -56,6 +52,7 @@ type keyState struct {
 	since         int64    // when its period began
 	values, bytes int      // new in this period
 	repeated      bool
+	measures      bool                      // sizes recur by chance, and a model keeps only those that stand out
 	judged        bool                      // since it was last warmed
 	name          uint8                     // a hash of it
 	frequent      *[frequentSlots]candidate // once closed
@@ -84,37 +81,35 @@ type service struct {
 // policy holds the services that were seen lately. To forget one is harmless:
 // its keys open again.
 type policy struct {
-	services *simplelru.LRU[uint64, *service]
-	size     int
-	current  *service
-	now      int64 // Unix seconds
+	services, idle map[uint64]*service // the idle are forgotten when the others fill half of policyBytes
+	size           int                 // of services
+	current        *service
+	now            int64 // Unix seconds
 
 	since      int64    // when the period of unrepeated began
 	unrepeated int      // bytes of long values
 	byName     [256]int // the same, by keyState.name
 }
 
-func newPolicy() *policy {
-	services, _ := simplelru.NewLRU[uint64, *service](math.MaxInt, nil) // fails only on a size of zero
-	return &policy{services: services}
-}
+func newPolicy() *policy { return &policy{services: map[uint64]*service{}} }
 
 // use makes a service the current one.
 func (p *policy) use(serviceHash uint64) *service {
-	for p.size > policyBytes {
-		_, old, _ := p.services.RemoveOldest()
-		p.size -= old.size
+	if p.size > policyBytes/2 {
+		p.services, p.idle, p.size = map[uint64]*service{}, p.services, 0
 	}
-	var ok bool
-	if p.current, ok = p.services.Get(serviceHash); !ok {
-		p.current = &service{
-			table: newTable(), keys: []keyState{restOfKeys: {}}, places: map[uint64]word{},
-			quota: serviceQuota, resourceQuota: serviceQuota / 2, shapeQuota: serviceShapeQuota,
+	s := p.services[serviceHash]
+	if s == nil {
+		if s = p.idle[serviceHash]; s == nil {
+			s = &service{
+				table: newTable(16), keys: []keyState{restOfKeys: {}}, places: map[uint64]word{},
+				quota: serviceQuota, resourceQuota: serviceQuota / 2, shapeQuota: serviceShapeQuota, size: 1536,
+			}
 		}
-		p.services.Add(serviceHash, p.current)
-		p.grew(1024)
+		p.services[serviceHash], p.size = s, p.size+s.size
 	}
-	return p.current
+	p.current = s
+	return s
 }
 
 // warm reads in order what so many attributes would wait for one line at a time.
@@ -123,6 +118,7 @@ func (s *service) warm(attrs int) {
 		return
 	}
 	warm(s.table.slots)
+	warm(s.table.crowded)
 	for i := range s.keys {
 		if k := &s.keys[i]; k.judged {
 			if k.judged = false; k.frequent != nil {
@@ -182,7 +178,7 @@ func (p *policy) judge(k *keyState, hash uint64, size int, trace uint8) verdict 
 		if c.fingerprint != fingerprint {
 			k.values++
 		}
-		return c.vote(fingerprint, trace)
+		return c.vote(fingerprint, trace, frequentCount<<one(k.measures))
 	}
 	if 2*k.values >= len(k.seen) && k.values < MaxValuesPerKey {
 		p.grew(4 * k.grow())
@@ -236,7 +232,7 @@ func (p *policy) newPeriod(k *keyState) {
 		p.grew(-4 * frequentSlots)
 	}
 	// Values with codes do not come here, so a key of a few values would not be seen to repeat again.
-	*k = keyState{since: p.now, name: k.name, repeated: k.repeated && k.values <= MaxValuesPerKey/4}
+	*k = keyState{since: p.now, name: k.name, measures: k.measures, repeated: k.repeated && k.values <= MaxValuesPerKey/4}
 }
 
 // find returns the sighting of the same value, or the empty place for it.
@@ -261,14 +257,14 @@ func (k *keyState) grow() int {
 }
 
 // vote is the majority vote of Boyer and Moore, in one slot.
-func (c *candidate) vote(fingerprint uint16, trace uint8) verdict {
+func (c *candidate) vote(fingerprint uint16, trace, needed uint8) verdict {
 	switch {
 	case c.fingerprint == fingerprint && c.count > 0:
-		if c.trace != trace && c.count < 2*frequentCount {
+		if c.trace != trace && c.count < 2*needed {
 			c.trace = trace
 			c.count++
 		}
-		if c.count >= frequentCount {
+		if c.count >= needed {
 			return admit
 		}
 	case c.count > 1:

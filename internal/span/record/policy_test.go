@@ -33,6 +33,13 @@ func values(spans []span.Span) map[string]int {
 	return counts
 }
 
+func pairCodes(x *Expander) (n int) {
+	for _, k := range x.encoder.keys {
+		n += int(k.given)
+	}
+	return n
+}
+
 func TestEveryValueOfAKeyWithFewIsKept(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 2))
 	x, b := NewExpander(nil), new(builder)
@@ -210,9 +217,9 @@ func TestAnOffenderIsBoundedAndHarmsNoOtherService(t *testing.T) {
 			if attrs := last[0].Resource.Attrs; len(attrs) > 0 && (!attrs[0].Opaque || attrs[1].Value != "1.0" || last[0].Resource != last[499].Resource) {
 				t.Errorf("the resource became %+v %+v", attrs[0], attrs[1])
 			}
-			before := len(x.encoder.entries.starts[kindPair])
+			before := pairCodes(x)
 			got := values(send(t, x, b, "good", 3000, withValue(func(i int) string { return fmt.Sprint("v", i%300) })))
-			if coded := len(x.encoder.entries.starts[kindPair]) - before; got[""] > 0 || coded != 300 {
+			if coded := pairCodes(x) - before; got[""] > 0 || coded != 300 {
 				t.Errorf("the other service has %d opaque values and %d codes", got[""], coded)
 			}
 		})
@@ -251,7 +258,7 @@ func TestAMillionServicesAreBounded(t *testing.T) {
 		p.use(service)
 		p.judge(p.state(1), service, 0, 0)
 	}
-	if p.size > policyBytes+1<<10 || p.services.Len() > 200_000 {
-		t.Errorf("%d bytes, %d services", p.size, p.services.Len())
+	if p.size > policyBytes/2+2<<10 || len(p.services)+len(p.idle) > 200_000 {
+		t.Errorf("%d bytes, %d services", p.size, len(p.services)+len(p.idle))
 	}
 }

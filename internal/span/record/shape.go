@@ -43,10 +43,8 @@ var needed = func() (of [8][4]word) {
 
 // findShapes gives each span of the group its shape and its variables.
 func (e *Encoder) findShapes() {
-	first, spans := e.firstAttr(), e.batch.spans[e.group.spans.from:e.group.spans.to]
 	e.variables, e.shapes = e.variables[:0], e.shapes[:0]
-	for i := range spans {
-		e.spans[i].words = extent{spans[i].attrs.from - first, spans[i].attrs.to - first}
+	for i := range e.spans {
 		e.identify(i)
 	}
 	for i := range e.spans {

@@ -110,7 +110,7 @@ func TestEveryChangeToAShortAttribute(t *testing.T) {
 	for _, size := range []int{leastShort, 17, 40, mostShort} {
 		key, value := textField(1, "key"), field(2, textField(1, strings.Repeat("v", size-9)))
 		for _, whole := range [][]byte{field(9, key, value), field(9, value, key)} {
-			var texts [1]text
+			var texts [2]text
 			if n, _ := hashShort(whole, 0, spanAttributeTag, texts[:]); n != 1 {
 				t.Fatalf("%q is not taken as usual", whole)
 			}

@@ -45,37 +45,57 @@ type slot struct {
 
 // table maps the hash of an entry to its slot, by open addressing.
 type table struct {
-	slots []slot
-	used  int
+	slots   []slot
+	crowded []uint64 // a bit for each slot that is the home of an entry which is elsewhere
+	used    int
 }
 
 // scatter is random, so that no sender can aim at one run of slots.
 var scatter = rand.Uint64() | 1
 
-func newTable() table { return table{slots: make([]slot, 16)} }
+func newTable(slots int) table {
+	return table{slots: make([]slot, slots), crowded: make([]uint64, slots/64+1)}
+}
 
 // home is the first slot that may hold hash.
-func (t *table) home(hash uint64) *slot { return &t.slots[hash*scatter>>36&uint64(len(t.slots)-1)] }
+func (t *table) home(hash uint64) uint64 { return hash * scatter >> 36 & uint64(len(t.slots)-1) }
 
 // find returns the slot of hash, or the empty one where it belongs.
 func (t *table) find(hash uint64) *slot {
-	for i := hash * scatter >> 36; ; i++ {
-		if s := &t.slots[i&uint64(len(t.slots)-1)]; s.hash == hash || s.word == 0 {
+	for i := t.home(hash); ; i = (i + 1) & uint64(len(t.slots)-1) {
+		if s := &t.slots[i]; s.hash == hash || s.word == 0 {
 			return s
 		}
 	}
 }
 
-// probe sets the words of attributes, and lists the places of those that are not at home. It returns how many those
-// are. words and missed must be as long as attrs. It has no branch, so its waits for memory overlap.
+// bringHome returns the word of an entry that probe missed, or 0. The next probe will find it.
+func (t *table) bringHome(hash uint64) word {
+	i := t.home(hash)
+	home := &t.slots[i]
+	if home.hash != hash {
+		if t.crowded[i/64]>>(i%64)&1 == 0 {
+			return 0
+		}
+		s := t.find(hash)
+		if s.word == 0 {
+			return 0
+		}
+		*home, *s = *s, *home
+	}
+	return home.word
+}
+
+// probe sets the words of attributes, and lists in missed each that is not at home, as a number that counts from next. It returns
+// how many those are. words and missed must be as long as attrs. It has no branch, so its waits for memory overlap.
 //
 //go:noinline
-func (t *table) probe(attrs []text, words *word, missed *uint32) (n int) {
-	slots, mask, multiplier := unsafe.Pointer(&t.slots[0]), uint64(len(t.slots)-1)*16, scatter
+func (t *table) probe(attrs []text, words *word, missed *miss, next miss) (n int) {
+	slots, mask, multiplier := unsafe.Pointer(unsafe.SliceData(t.slots)), uint64(len(t.slots)-1)*16, scatter
 	for i := range attrs {
 		hash := attrs[i].hash
 		s := (*slot)(unsafe.Add(slots, hash*multiplier>>32&mask))
-		*at(words, i), *at(missed, n) = s.word, uint32(i)
+		*at(words, i), *at(missed, n) = s.word, next+miss(i)
 		n += int(one(s.hash != hash))
 	}
 	return n
@@ -88,14 +108,16 @@ func at[T any, I int | uint32 | word](first *T, i I) *T {
 
 // add stores a new slot. It invalidates the pointers that find has returned.
 func (t *table) add(s slot) {
-	if t.used++; 5*t.used > 2*len(t.slots) {
+	if 5*t.used >= 2*len(t.slots) {
 		old := t.slots
-		t.slots = make([]slot, 2*len(old))
+		*t = newTable(2 * len(old))
 		for _, s := range old {
 			if s.word != 0 {
-				*t.find(s.hash) = s
+				t.add(s)
 			}
 		}
 	}
-	*t.find(s.hash) = s
+	i := t.home(s.hash)
+	t.crowded[i/64] |= one(t.slots[i].word != 0) << (i % 64)
+	*t.find(s.hash), t.used = s, t.used+1
 }

@@ -14,40 +14,70 @@ import (
 // firstAttr is where the attributes of the group's spans start in the batch.
 func (e *Encoder) firstAttr() uint32 { return e.group.attrs.to }
 
+// miss is the place in the batch of an attribute that a probe missed, with its span's tag in the top byte.
+type miss uint32
+
+func (m miss) attr() uint32 { return uint32(m) & (1<<24 - 1) }
+
+// repeat is a miss whose text an earlier one of its trace had.
+type repeat struct{ miss, earlier miss }
+
+type sighting struct {
+	hash uint64 // of a text, its group and its trace
+	miss miss
+}
+
 // findWords gives each attribute of the group's spans its word, and each span its tag.
 func (e *Encoder) findWords() {
 	b, first := e.batch, e.firstAttr()
 	spans := b.spans[e.group.spans.from:e.group.spans.to]
-	attrs := b.attrs[first:spans[len(spans)-1].attrs.to]
-	e.words, e.spans = reuse.Resize(e.words, len(attrs)), reuse.Resize(e.spans, len(spans))
-	e.missed, e.uncoded, e.digests = reuse.Resize(e.missed, len(attrs)), append(e.uncoded[:0], 0), append(e.digests[:0], 0)
-	missed := e.missed[:e.service.table.probe(attrs, unsafe.SliceData(e.words), unsafe.SliceData(e.missed))]
+	attrs := int(spans[len(spans)-1].attrs.to - first)
+	e.words, e.spans, e.missed = reuse.Resize(e.words, attrs+1), reuse.Resize(e.spans, len(spans)), reuse.Resize(e.missed, attrs+1)
+	e.uncoded, e.digests = append(e.uncoded[:0], 0), append(e.digests[:0], 0)
 	var trace, run uint64
+	n := 0
 	for i := range spans {
 		// The tag tells most traces apart. A long trace changes it as it goes, so that its own values get codes.
 		const spansPerTag = 64
-		hash := traceHash(&spans[i].trace)
+		hash, own := traceHash(&spans[i].trace), spans[i].attrs
 		trace, run = hash, (run+1)&-one(hash == trace)
 		tag := uint8(trace>>56 + run/spansPerTag)
-		for e.spans[i].tag = tag; len(missed) > 0 && first+missed[0] < spans[i].attrs.to; missed = missed[1:] {
-			e.words[missed[0]] = e.findWord(first+missed[0], tag)
+		e.spans[i].tag, e.spans[i].words = tag, extent{own.from - first, own.to - first}
+		n += e.service.table.probe(b.attrs[own.from:own.to], &e.words[own.from-first], &e.missed[n], miss(tag)<<24|miss(own.from))
+	}
+	missed, repeats := e.withoutRepeats(e.missed[:n])
+	for _, m := range missed { // the request may have left the cache, and here the waits overlap
+		if x := b.attrs[m.attr()].extent(); x.len() > 0 {
+			e.touched += b.buf[x.from] + b.buf[x.to-1]
 		}
 	}
+	for _, m := range missed {
+		e.words[m.attr()-first] = e.findWord(m.attr(), uint8(m>>24))
+	}
+	for _, r := range repeats {
+		e.words[r.miss.attr()-first] = e.words[r.earlier.attr()-first]
+	}
+}
+
+// withoutRepeats takes the repeats out of a list, without a branch. A user's id, for one, is in each span of its trace.
+func (e *Encoder) withoutRepeats(missed []miss) ([]miss, []repeat) {
+	e.repeats = reuse.Resize(e.repeats, len(missed))
+	attrs, repeats, mark, n := unsafe.SliceData(e.batch.attrs), unsafe.SliceData(e.repeats), e.groups*odd, 0
+	for i, m := range missed {
+		hash := at(attrs, m.attr()).hash + uint64(m>>24)
+		last := &e.recent[uint8(hash)]
+		*at(repeats, i-n), *at(unsafe.SliceData(missed), n) = repeat{m, last.miss}, m
+		n += int(one(last.hash != hash+mark))
+		*last = sighting{hash + mark, m}
+	}
+	return missed[:n], e.repeats[:len(missed)-n]
 }
 
 // findWord returns the word of an attribute that the probe missed.
 func (e *Encoder) findWord(i uint32, trace uint8) word {
 	b, t := e.batch, &e.batch.attrs[i]
-	recent, again := &e.recent[uint8(t.hash)], t.hash+(e.groups<<8+uint64(trace))*odd
-	if recent.hash == again {
-		return recent.word
-	}
-	if table := &e.service.table; table.home(t.hash).word != 0 {
-		if known := table.find(t.hash); known.word != 0 {
-			home := table.home(t.hash)
-			*home, *known = *known, *home // so that the next probe finds it
-			return home.word
-		}
+	if w := e.service.table.bringHome(t.hash); w != 0 {
+		return w
 	}
 	a := b.readInto(new(attr), t)
 	keyHash := xxh3.Hash(b.key(a))
@@ -58,11 +88,12 @@ func (e *Encoder) findWord(i uint32, trace uint8) word {
 	}
 	hash := e.pairHash(a, t, keyHash, key&isAsSent != 0)
 	v := e.judge(a, k, hash, trace)
-	// Another service may have given it a code. Ids never have one, and the look is a wait for memory.
-	if v == inline && k.values <= fewValues {
+	if codes := &e.keys[facts.key()]; v == inline && codes.looks > 0 && codes.given < MaxValuesPerKey {
 		if w := e.findShared(t.hash); w != 0 {
+			codes.looks++
 			return w
 		}
+		codes.looks--
 	}
 	if v == admit {
 		e.content = b.appendPair(e.content[:0], a, false)
@@ -74,9 +105,9 @@ func (e *Encoder) findWord(i uint32, trace uint8) word {
 	if v == omit {
 		choice = choiceDigest
 	}
-	*recent = slot{again, facts&^isConstant | isUncoded | choice<<choiceShift | word(len(e.uncoded))}
-	e.uncoded, e.digests = append(e.uncoded, i), append(e.digests, span.Digest(hash)^uint64(recent.word))
-	return recent.word
+	w := facts&^isConstant | isUncoded | choice<<choiceShift | word(len(e.uncoded))
+	e.uncoded, e.digests = append(e.uncoded, i), append(e.digests, span.Digest(hash)^uint64(w))
+	return w
 }
 
 // definePair defines e.content, and returns its word or 0.
@@ -103,6 +134,7 @@ func (e *Encoder) findKey(a *attr, keyHash uint64, trace uint8) word {
 		w = e.define(kindOpaque, hash, 0)
 	}
 	key, r := e.batch.key(a), e.batch.roles[keyHash]
+	e.service.keys[place].measures = place != restOfKeys && (a.typ == span.TypeInt || a.typ == span.TypeDouble) && span.Measures(string(key))
 	facts := place | r.facts() | word(r.source.Gives(a.typ, 1)&(span.UseRoute|span.UsePeer))<<givesShift | word(w.code())<<keyShift
 	if len(key) <= MaxKeyBytes && utf8.Valid(key) {
 		facts |= isAsSent
