@@ -70,6 +70,7 @@ func New(env node.Env) *Edge {
 		Rate: int64(cfg.ShardRate),
 	}, env.Cluster, env.Peer, env.Store, e.segments, e.view)
 	e.merge = merge.New(models, env.Peer, env.Memory)
+	e.merge.Own = e.shards.Chunk
 	e.spool = spool.New(env.Cluster, env.Store, cfg.Region, cfg.Window)
 	e.shipper = link.NewShipper(e.spool, env.Cluster, env.Network, env.Peer.Credentials(), link.Config{
 		Centers: cfg.Centers, BitsPerSecond: int64(cfg.LinkRate), SpoolLimit: e.spoolLimit(), Detail: e.detail, Answer: true,

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -81,11 +80,11 @@ func NewMerger(cfg Config) *Merger {
 }
 
 // shardRows holds tables from the row numbers of one shard to those of a Merger plus one.
-var shardRows = sync.Pool{New: func() any { return new([]uint32) }}
+var shardRows reuse.Pool[[]uint32]
 
 // Add adds all of one shard's chunks of the slot, in order. Any may be empty. It keeps them. After an error, Encode fails too.
 func (m *Merger) Add(parts ...[]byte) error {
-	rows := shardRows.Get().(*[]uint32)
+	rows := shardRows.Get()
 	defer shardRows.Put(rows)
 	*rows = (*rows)[:0]
 	m.Parts = append(m.Parts, parts)

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
-	"sync"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/reuse"
@@ -43,7 +42,7 @@ const (
 
 // treeMemory is what one range's counter hands to the next.
 type treeMemory struct {
-	builder  *group.Builder
+	builder  group.Builder
 	writer   *entropy.Writer
 	coder    *group.Coder
 	chunks   []byte // each: its number of groups, their outlines, and its block
@@ -52,10 +51,18 @@ type treeMemory struct {
 	sorter   entrySorter
 }
 
-var treeMemories = sync.Pool{New: func() any {
-	w := entropy.NewWriter()
-	return &treeMemory{builder: group.NewBuilder(), writer: w, coder: group.NewEncoder(w)}
-}}
+var treeMemories reuse.Pool[treeMemory]
+
+// reset readies a treeMemory that is new or was used.
+func (t *treeMemory) reset() *treeMemory {
+	if t.writer == nil {
+		t.writer = entropy.NewWriter()
+		t.coder = group.NewEncoder(t.writer)
+	}
+	t.chunks = t.chunks[:0]
+	t.withheld.reset()
+	return t
+}
 
 // counter makes a range's trees.
 type counter struct {
@@ -77,10 +84,8 @@ type counter struct {
 // any extra. If offers is not nil, it adds what each rung would cost.
 func (m *Merger) countTrees(p *plan, extra map[uint64]treeRung, offers map[uint64]*offer) *trees {
 	t := &trees{services: map[uint64]*treeCost{}}
-	c := &counter{Merger: m, trees: t, treeMemory: treeMemories.Get().(*treeMemory), scales: make([]uint8, len(m.refs)),
+	c := &counter{Merger: m, trees: t, treeMemory: treeMemories.Get().reset(), scales: make([]uint8, len(m.refs)),
 		flat: m.flat.Renamed(func(row uint32) uint32 { return row }), spans: map[int64]uint64{}}
-	c.chunks = c.chunks[:0]
-	c.withheld.reset()
 	for row := range m.refs {
 		c.scales[row] = uint8(m.scale(p, m.refs[row].Service))
 	}
@@ -157,11 +162,14 @@ func (t *trees) costOf(service uint64) *treeCost {
 // The trees that reach it count against it, so that it cannot get its callers coarsened.
 func (c *counter) payer(g *group.Group) (service uint64, ok bool) {
 	const many = 256
-	if len(g.Shapes) < many {
+	shapes := 0
+	for i := range g.Shapes {
+		shapes += int(bit(g.Shapes[i].Path == 0))
+	}
+	if shapes < many {
 		return 0, false
 	}
-	made, shapes := map[uint64]int{}, 0
-	g.Census(func(uint32, uint32, bool) { shapes++ })
+	made := map[uint64]int{}
 	g.Origins(func(row uint32) { made[c.refs[row].Service]++ })
 	for service, n := range made {
 		if n >= many && 4*n > 3*shapes {

@@ -52,6 +52,9 @@ func jobOf(m shard.Manifest, slot int) job {
 
 // Node is the owner of whatever slots it is asked for.
 type Node struct {
+	// Own, if set, returns a chunk of this node's shards, which spares copying it.
+	Own func(context.Context, shard.ChunkID) ([]byte, error)
+
 	cfg  model.Config
 	peer *peer.Node
 	// Fetching ahead has turns of its own, so that a shard that hangs then cannot hold up a merge.
@@ -265,6 +268,9 @@ func (n *Node) gather(ctx context.Context, j job) ([][][]byte, error) {
 }
 
 func (n *Node) chunk(ctx context.Context, addr string, id shard.ChunkID) ([]byte, error) {
+	if addr == n.peer.Addr() && n.Own != nil {
+		return n.Own(ctx, id)
+	}
 	n.mu.Lock()
 	data, ok := n.held[id]
 	n.mu.Unlock()

@@ -66,7 +66,7 @@ func New(cfg Config, cluster *coord.Cluster, p *peer.Node, s *store.Store, segme
 	n := &Node{cfg: cfg, cluster: cluster, peer: p, store: s, view: view, workers: map[uint64]*worker{}, lanes: 1, pace: pace{at: time.Now(), updated: time.Now()}}
 	n.slicer = slicer{segments: segments, queue: background.NewQueue(background.Cores() / 2), splits: splits{kept: map[rangeKey]*split{}}}
 	peer.HandleBytes(p, slicePath, n.slicer.serve)
-	ServeChunks(p, n.chunk)
+	ServeChunks(p, n.Chunk)
 	ServeMore(p, n.awaitMore)
 	peer.HandleJSON(p, sharePath, n.serveShare)
 	peer.HandleJSON(p, resultPath, n.serveResult)

@@ -152,7 +152,8 @@ func ServeChunks(n *peer.Node, get func(context.Context, ChunkID) ([]byte, error
 	})
 }
 
-func (n *Node) chunk(ctx context.Context, id ChunkID) ([]byte, error) {
+// Chunk returns a chunk of one of the node's tenures, once it exists. It must not be changed.
+func (n *Node) Chunk(ctx context.Context, id ChunkID) ([]byte, error) {
 	if c := n.openChunk(id); c != nil {
 		return c.data, nil
 	}

@@ -10,7 +10,7 @@ import (
 	"tracefold/internal/model/tree"
 )
 
-// Builder makes groups, and reuses its memory from one to the next.
+// Builder makes groups, and reuses its memory from one to the next. The zero value is ready.
 type Builder struct {
 	forest  *tree.Forest
 	members []member
@@ -84,11 +84,6 @@ type Options struct {
 	FirstPiece uint32
 }
 
-// NewBuilder returns a Builder.
-func NewBuilder() *Builder {
-	return &Builder{}
-}
-
 // Build counts pieces that agree in window, in being fragments, and in their top
 // span's Call. The group is valid until the next Build.
 func (b *Builder) Build(forest *tree.Forest, pieces []*tree.Piece, o Options) *Group {
@@ -153,7 +148,7 @@ func (b *Builder) hash(m *member) uint64 {
 }
 
 func (b *Builder) findShapes(g *Group) {
-	b.shapeOf.Reset(len(b.drafts))
+	b.shapeOf.Reset(len(b.drafts) + min(2*len(b.drafts), len(b.paths)/8))
 	for i := range b.members {
 		m := &b.members[i]
 		if known := b.shapeOf.Find(b.hash(m)); known > 0 {

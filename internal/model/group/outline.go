@@ -66,11 +66,12 @@ var (
 // bits only when it differs from the last time.
 type outlineCoder struct {
 	stream
-	ops   []opState
-	first []uint32    // see EncodeOutlines
-	ranks [][2]uint32 // by row, and whether it failed: its place among those met, plus one
-	last  Outline
-	root  uint32
+	ops    []opState
+	first  []uint32    // see EncodeOutlines
+	ranks  [][2]uint32 // by row, and whether it failed: its place among those met, plus one
+	last   Outline
+	root   uint32
+	loaded uint32 // keeps loads from being optimized away
 }
 
 type opState struct {
@@ -99,14 +100,25 @@ func EncodeOutlines(w *entropy.Writer, outlines []*Outline, first []uint32) {
 	for op := range uint32(len(first) - 1) {
 		ops = append(ops, slices.Repeat([]uint32{op}, int(first[op+1]-first[op]))...)
 	}
+	w.Count(colGroup, len(outlines))
 	for _, o := range outlines {
 		for i := range o.Paths {
 			o.Paths[i].Operation = ops[o.Paths[i].Row]
 		}
-	}
-	w.Count(colGroup, len(outlines))
-	for _, o := range outlines {
+		c.warm(o)
 		c.outline(o)
+	}
+}
+
+// warm loads what writing an outline will need. In these short loops the cache misses overlap.
+func (c *outlineCoder) warm(o *Outline) {
+	for _, p := range o.Paths {
+		c.loaded += c.first[p.Operation] + c.ranks[p.Row][0] + uint32(c.ops[p.Operation].first) + uint32(len(c.ops[p.Operation].met[1]))
+	}
+	for _, p := range o.Paths {
+		if callees := c.ops[p.Operation].callees; len(callees) > 0 {
+			c.loaded += callees[0].op
+		}
 	}
 }
 
@@ -247,7 +259,9 @@ func (c *outlineCoder) row(p, before *Path) {
 	}
 	rank = (from + c.below(colKnown.In(4*min(log2(uint32(n))-1, 7)+2*failed+boolInt(from > 0)), (rank-from+n)%n, n)) % n
 	if rank > 0 {
-		p.Row = (*met)[rank-1]
+		if c.reading() {
+			p.Row = (*met)[rank-1]
+		}
 		return
 	}
 	p.Row = first + uint32(c.below(colRow.In(2*min(log2(uint32(rows-1))-1, 7)+failed), int(p.Row-first), rows))

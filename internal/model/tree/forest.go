@@ -3,7 +3,6 @@ package tree
 import (
 	"encoding/binary"
 	"slices"
-	"sync"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/reuse"
@@ -63,7 +62,7 @@ type memory struct {
 	parallel []uint32 // the parents of spans that are With
 }
 
-var memories = sync.Pool{New: func() any { return new(memory) }}
+var memories reuse.Pool[memory]
 
 // Release empties the forest but for Ops, and hands its memory to the next.
 func (f *Forest) Release() {
@@ -112,7 +111,7 @@ func (f *Forest) Relabel(replace func(row uint32) uint32) {
 func (f *Forest) Read(r *codec.Reader, rows []uint32) {
 	pieces, words := r.Count(), r.Bytes()
 	if f.memory == nil {
-		f.memory = memories.Get().(*memory)
+		f.memory = memories.Get()
 		f.Pieces = f.pieces
 	}
 	f.Pieces, f.turns = reuse.Reserve(f.Pieces, pieces), reuse.Extend(f.turns, len(f.Ops))
