@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"tracefold/internal/model/group"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/span"
 )
@@ -85,21 +84,15 @@ func (m *Model) countSpans(t *Totals, treeBytes int64) (whole bool, _ error) {
 			return false, nil
 		}
 		c := m.chunks[i]
-		r, err := m.block(c.blob)
-		if err != nil {
-			return false, err
-		}
-		decoder := group.NewDecoder(r, m.old)
-		for _, outline := range u.outlines[c.first : c.first+c.groups] {
-			g, err := decoder.Decode(outline)
-			if err != nil {
-				return false, err
-			}
+		err := u.each(c, func(g *unpacked) {
 			for _, b := range g.Blocks {
 				for _, cell := range b.Cells {
 					add(uint64(cell.Count), g.Paths[cell.Path].Status)
 				}
 			}
+		})
+		if err != nil {
+			return false, err
 		}
 		treeBytes -= c.size
 	}

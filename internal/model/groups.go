@@ -36,6 +36,7 @@ type unpacker struct {
 	firstPiece []uint32 // by group
 	links      *stitch.Links
 	byPiece    *stitch.Links
+	decoders   sync.Pool // of *chunkDecoder
 }
 
 // unpack decodes chunks on all cores, calls visit with each, and returns what finishes the guide.
@@ -48,7 +49,7 @@ func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, gr
 		return nil, err
 	}
 	pack := func(number int) (*packedChunk, error) {
-		r, err := u.block(g.chunks[number].blob) // which may wait for the link, so not in a turn
+		data, err := u.load(g.chunks[number].blob) // which may wait for the link, so not in a turn
 		if err != nil {
 			return nil, err
 		}
@@ -56,7 +57,7 @@ func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, gr
 		packed.reset(compress)
 		background.InTurn(func() {
 			visit(number, func(yield func(*unpacked) bool) {
-				err = u.decode(g.chunks[number], r, func(each *unpacked) {
+				err = u.decode(g.chunks[number], data, func(each *unpacked) {
 					packed.add(each, places)
 					yield(each)
 				})
@@ -158,8 +159,15 @@ func (u *unpacker) decodeLinks() error {
 }
 
 // decode calls fn with each of a chunk's groups, which is valid only during the call.
-func (u *unpacker) decode(c chunk, r *entropy.Reader, fn func(*unpacked)) error {
-	decoder, each := group.NewDecoder(r, u.old), new(unpacked)
+func (u *unpacker) decode(c chunk, data []byte, fn func(*unpacked)) error {
+	d, ok := u.decoders.Get().(*chunkDecoder)
+	if !ok {
+		d = new(chunkDecoder)
+		d.coder = group.NewDecoder(&d.reader, u.old)
+	}
+	d.reader.Reset(data)
+	d.reader.Measure(u.usage)
+	decoder, each := d.coder.Reset(), &d.group
 	for i := c.first; i < c.first+c.groups; i++ {
 		decoded, err := decoder.Decode(u.outlines[i])
 		if err != nil {
@@ -169,16 +177,23 @@ func (u *unpacker) decode(c chunk, r *entropy.Reader, fn func(*unpacked)) error 
 		each.Group = Group{Group: decoded, Links: u.byPiece.Within(each.first, each.first+decoded.Pieces)}
 		fn(each)
 	}
+	u.decoders.Put(d)
 	return nil
+}
+
+type chunkDecoder struct {
+	reader entropy.Reader
+	coder  *group.Coder
+	group  unpacked
 }
 
 // each is decode for a chunk that is not loaded yet.
 func (u *unpacker) each(c chunk, fn func(*unpacked)) error {
-	r, err := u.block(c.blob)
+	data, err := u.load(c.blob)
 	if err != nil {
 		return err
 	}
-	return u.decode(c, r, fn)
+	return u.decode(c, data, fn)
 }
 
 // Flat returns the spans whose trees were given up.

@@ -51,6 +51,9 @@ func (c *Coder) timing(cell *Cell) {
 // places codes the places of a cell's spans, octave by octave. seen is about what the path has had lately.
 func (c *Coder) places(cell *Cell, seen *[tree.Places]uint32) {
 	habit := &c.g.Habits[cell.Path]
+	if c.reading() {
+		cell.Octaves = c.read.octaves.Take(min(len(cell.Bins), 64))[:0]
+	}
 	for i, bins := 0, cell.Bins; len(bins) > 0; i++ {
 		var left, total uint32
 		for first := bins[0].Bucket; len(bins) > 0 && bins[0].Bucket>>habit.Scale == first>>habit.Scale; bins = bins[1:] {

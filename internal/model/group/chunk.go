@@ -36,9 +36,17 @@ type Coder struct {
 	oldPaths []oldCell
 	shapes   shapeCoder
 	free     []Bin
+	read     decoded
 
 	// Of the last histogram that was coded by itself.
 	lone, loneScale int
+}
+
+// decoded is the memory of the last group that was read.
+type decoded struct {
+	Group
+	junctions reuse.Slab[Junction]
+	octaves   reuse.Slab[Octave]
 }
 
 // precedent is what an operation's last path in the chunk was like.
@@ -80,9 +88,13 @@ func (c *Coder) Reset() *Coder {
 // Encode writes a group, but for its outline.
 func (c *Coder) Encode(g *Group) { c.group(g) }
 
-// Decode reads the next group.
+// Decode reads the next group, which is valid until the next call.
 func (c *Coder) Decode(o *Outline) (*Group, error) {
-	g := &Group{Outline: o, Habits: make([]Habit, len(o.Paths)), Old: c.old}
+	g := &c.read.Group
+	*g = Group{Outline: o, Habits: reuse.Zeroed(g.Habits, len(o.Paths)), Shapes: g.Shapes[:0], Blocks: g.Blocks[:0], Old: c.old}
+	c.read.junctions.Reset()
+	c.read.octaves.Reset()
+	c.free = c.free[:0]
 	c.group(g)
 	return g, c.r.Err()
 }
@@ -168,7 +180,7 @@ func (c *Coder) junctions(h *Habit, p, first int32, op *precedent) {
 	}
 	n := c.count(colJunctions.In(context), len(h.With))
 	if c.reading() && n > 0 {
-		h.With = make([]Junction, n)
+		h.With = c.read.junctions.Zeroed(n)
 	}
 	for i, from := n-1, p+1; i >= 0 && c.check(from >= first, "too many junctions"); i-- {
 		j := &h.With[i]

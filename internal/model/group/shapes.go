@@ -32,10 +32,16 @@ type shapeCoder struct {
 	uses    []uint64
 	reached []uint32
 	cellOf  []uint32
+	used    []int32 // paths
+
+	// Of the group that is read.
+	runs  reuse.Slab[Run]
+	cells reuse.Slab[Cell]
 }
 
 type pathShapes struct {
 	shapes                    []uint32 // when reading
+	runs                      []Run    // of the shape that is read
 	defined, uses             uint32
 	leaf                      bool
 	first, next, sub, repeats guess
@@ -45,11 +51,14 @@ func (c *shapeCoder) reset(s stream, g *Group) {
 	c.stream, c.old, c.g, c.counts = s, g.Old, g, c.counts[:0]
 	c.paths, c.numbers = reuse.Resize(c.paths, len(g.Paths)), reuse.Resize(c.numbers, len(g.Shapes))
 	clear(c.numbers)
+	c.runs.Reset()
+	c.cells.Reset()
 	for p := range c.paths {
 		path := &g.Paths[p]
 		more := path.Parent >= 0 && int32(p)+1 < g.Paths[path.Parent].End
 		c.paths[p] = pathShapes{
 			shapes: c.paths[p].shapes[:0],
+			runs:   c.paths[p].runs,
 			leaf:   path.First == path.End,
 			first:  guess{value: 1},
 			next:   guess{value: int32(2 * boolInt(more))},
@@ -67,7 +76,7 @@ func (c *shapeCoder) roots(b *Block, left uint32) {
 	known = c.below(colRootRuns.In(min(log2(top.defined), 11)), known, int(top.defined)+1)
 	fresh := c.count(colRootRuns.In(12+log2(uint32(known))), len(b.Roots)-known)
 	if c.reading() {
-		b.Roots = make([]Run, known+fresh)
+		b.Roots = c.runs.Zeroed(known + fresh)
 	}
 	var pieces, spans uint64
 	number, step, previous := -1, 0, left
@@ -129,7 +138,7 @@ func (c *shapeCoder) use(p int32, shape uint32, need int) (_ uint32, fresh bool)
 // run before, plus one; a step of 0 ends the list.
 func (c *shapeCoder) define(p int32, shape uint32) uint32 {
 	path, size := &c.g.Paths[p], uint64(1)
-	var runs []Run
+	runs := c.paths[p].runs[:0]
 	if !c.reading() {
 		runs = c.g.Shapes[shape].Children
 	}
@@ -158,7 +167,7 @@ func (c *shapeCoder) define(p int32, shape uint32) uint32 {
 	}
 	if c.paths[p].defined++; c.reading() {
 		shape = uint32(len(c.g.Shapes))
-		c.g.Shapes = append(c.g.Shapes, Shape{runs, p, uint32(size)})
+		c.g.Shapes, c.paths[p].runs = append(c.g.Shapes, Shape{c.runs.Clone(runs), p, uint32(size)}), runs
 		c.paths[p].shapes = append(c.paths[p].shapes, shape)
 	} else {
 		c.numbers[shape] = c.paths[p].defined
@@ -204,7 +213,7 @@ func (c *shapeCoder) findCells(b *Block) {
 		}
 	}
 	reach(b.Roots, 1)
-	var paths []int32
+	paths := c.used[:0]
 	for i := 0; i < len(c.reached); i++ {
 		shape, uses := &c.g.Shapes[c.reached[i]], c.uses[c.reached[i]]
 		reach(shape.Children, uses)
@@ -215,7 +224,7 @@ func (c *shapeCoder) findCells(b *Block) {
 		c.uses[c.reached[i]] = 0
 	}
 	slices.Sort(paths)
-	b.Cells = make([]Cell, len(paths))
+	b.Cells, c.used = c.cells.Take(len(paths)), paths
 	for i, p := range paths {
 		b.Cells[i], c.cellOf[p] = Cell{Path: p, Count: c.cellOf[p]}, 0
 	}
