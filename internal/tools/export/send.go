@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"go.opentelemetry.io/collector/pdata/ptrace"
 	"go.opentelemetry.io/otel/exporters/otlp/otlptrace"
 	"go.opentelemetry.io/otel/exporters/otlp/otlptrace/otlptracegrpc"
 	"go.opentelemetry.io/otel/exporters/otlp/otlptrace/otlptracehttp"
@@ -71,22 +70,22 @@ func (e Endpoint) Send(ctx context.Context, lines io.Reader) (spans int, err err
 		return 0, err
 	}
 	defer client.Stop(ctx) //nolint:errcheck // nothing is buffered
-	for td, err := range otlpfile.Read(lines) {
-		if err != nil {
-			return spans, err
-		}
-		encoded, err := new(ptrace.ProtoMarshaler).MarshalTraces(td)
-		if err != nil {
-			return spans, err
-		}
+	for request, err := range otlpfile.ReadRequests(lines) {
 		var data tracepb.TracesData
-		if err := proto.Unmarshal(encoded, &data); err != nil {
+		if err == nil {
+			err = proto.Unmarshal(request, &data)
+		}
+		if err != nil {
 			return spans, err
 		}
 		if err := client.UploadTraces(ctx, data.ResourceSpans); err != nil {
 			return spans, fmt.Errorf("send to %s, after %d spans: %w", e.URL, spans, err)
 		}
-		spans += td.SpanCount()
+		for _, resource := range data.ResourceSpans {
+			for _, scope := range resource.ScopeSpans {
+				spans += len(scope.Spans)
+			}
+		}
 	}
 	return spans, nil
 }
