@@ -58,11 +58,13 @@ func (w *writer) addTally(tally *model.Tally, oldPeers map[*span.Row]*span.Pair)
 		w.packed[t] = true
 	}
 	g, open := newGraph(), decks{}
+	var spans, failed uint64
 	for _, a := range workers {
 		if a != nil {
 			maps.Copy(w.dimensions, a.dimensions)
 			maps.Copy(g.coarsened, a.coarsened)
 			maps.Copy(open, a.open)
+			spans, failed = spans+a.spans, failed+a.failed
 		}
 	}
 	var encodedDecks, callees, callers []byte
@@ -83,6 +85,7 @@ func (w *writer) addTally(tally *model.Tally, oldPeers map[*span.Row]*span.Pair)
 	})
 	f := w.finish(encodedDecks, callees, callers)
 	f.Decks, f.Callees, f.Callers = int64(len(encodedDecks)), int64(len(callees)), int64(len(callers))
+	f.Spans, f.Errors = spans, failed
 	return f
 }
 
@@ -92,10 +95,11 @@ var spanTables = [...]Table{Rows, Operations, Totals, Brief}
 // serviceAdder adds up one service after another.
 type serviceAdder struct {
 	*graph
-	adder      model.Adder
-	base       time.Time
-	dimensions map[string]bool // see Index
-	open       decks
+	adder         model.Adder
+	base          time.Time
+	dimensions    map[string]bool // see Index
+	open          decks
+	spans, failed uint64
 
 	// Of the service and window at hand.
 	window time.Time
@@ -128,6 +132,7 @@ func (a *serviceAdder) addSpans(s *model.Sum) {
 	k := Key{Name: s.Op.Name, Dimensions: dimensionsOf(s.Row, span.DimSampling), Kind: s.Op.Kind, Status: s.Status}
 	v := valueOf(k.Dimensions, s.Count, s.Status == span.StatusError)
 	v.Durations, v.Error, v.Coarsened, v.MayBeLow = s.Durations, s.Error, s.Coarsened, s.MayBeLow
+	a.spans, a.failed = a.spans+v.Count, a.failed+v.Errors
 	if s.Nested {
 		k.Marks = Nested
 	}
