@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/stitch"
 )
 
@@ -144,56 +145,69 @@ func OpenReserve(size int64, read func(offset, n int64) ([]byte, error)) (*Reser
 // Bytes is the memory that the reserve holds.
 func (r *Reserve) Bytes() int { return 200 + len(r.prefixes) }
 
-func (r *Reserve) prefix(i int) uint64 {
-	b := r.prefixes[i*prefixBytes:][:prefixBytes]
-	return uint64(binary.LittleEndian.Uint32(b)) | uint64(b[4])<<32
+func (r *Reserve) prefix(i int) uint64 { return prefixIn(r.prefixes[i*prefixBytes:]) }
+
+func prefixIn(b []byte) uint64 { return uint64(b[4])<<32 | uint64(binary.LittleEndian.Uint32(b)) }
+
+// sieve has a bit for each value of some bits of a prefix. It passes those that were added, and about one in 30 of the others.
+type sieve struct {
+	words []uint64
+	shift uint8
 }
 
-// candidate is an anchor that may be asked for.
-type candidate struct {
-	prefix uint64
-	at     int
+// newSieve returns one for so many prefixes, which goes by their top or their low bits.
+func newSieve(prefixes int, top bool) sieve {
+	width := min(bits.Len(uint(20*prefixes+64)), 28)
+	return sieve{make([]uint64, 1<<width/64), uint8(stitch.PrefixBits-width) * bit(top)}
 }
 
-// candidates returns, in order of prefix, the anchors that are asked for and about one in 30 of the others.
-func (r *Reserve) candidates(asks [][]byte) (found []candidate) {
-	askBytes := 64
-	for _, ask := range asks {
-		askBytes += len(ask)
-	}
-	width := min(bits.Len(uint(6*askBytes)), 28)
-	asked, shift := make([]uint64, 1<<width/64), stitch.PrefixBits-width
-	for _, ask := range asks {
-		for in := stitch.ReadAsk(ask); in.Prefix < 1<<stitch.PrefixBits; in.Next() {
-			asked[in.Prefix>>shift/64] |= 1 << (in.Prefix >> shift % 64)
-		}
-	}
-	for i := range len(r.prefixes) / prefixBytes {
-		if p := r.prefix(i); asked[p>>shift/64]>>(p>>shift%64)&1 == 1 {
-			found = append(found, candidate{p, i})
-		}
-	}
-	slices.SortFunc(found, func(a, b candidate) int { return cmp.Compare(a.prefix, b.prefix) })
-	return found
+func (s sieve) word(prefix uint64) *uint64 {
+	return &s.words[prefix>>(s.shift%64)/64&uint64(len(s.words)-1)]
 }
+func (s sieve) add(prefix uint64)         { *s.word(prefix) |= 1 << (prefix >> (s.shift % 64) % 64) }
+func (s sieve) passes(prefix uint64) bool { return *s.word(prefix)>>(prefix>>(s.shift%64)%64)&1 == 1 }
 
-// find returns, in order, the anchors with a prefix that is asked for.
-func (r *Reserve) find(asks [][]byte) (hits []int, err error) {
-	candidates := r.candidates(asks)
+// eachPrefix calls fn with all that some asks have.
+func eachPrefix(asks [][]byte, fn func(uint64)) (err error) {
 	for _, ask := range asks {
 		in := stitch.ReadAsk(ask)
-		for _, c := range candidates {
-			for in.Prefix < c.prefix {
-				in.Next()
-			}
-			if in.Prefix == c.prefix {
-				hits = append(hits, c.at)
-			}
+		for ; in.Prefix < 1<<stitch.PrefixBits; in.Next() {
+			fn(in.Prefix)
 		}
 		err = cmp.Or(err, in.Err())
 	}
-	slices.Sort(hits)
-	return slices.Compact(hits), err
+	return err
+}
+
+// find returns, in order, the anchors with a prefix that is asked for. Both sides are millions and
+// few match, so each is sifted by the other, and only what is left is compared.
+func (r *Reserve) find(asks [][]byte) (hits []int, _ error) {
+	const askBytes = 3 // for each prefix, at least
+	size := 0
+	for _, ask := range asks {
+		size += len(ask)
+	}
+	asked := newSieve(size/askBytes, true)
+	if err := eachPrefix(asks, asked.add); err != nil {
+		return nil, err
+	}
+	for i, b := 0, r.prefixes; len(b) >= prefixBytes; i, b = i+1, b[prefixBytes:] {
+		if asked.passes(prefixIn(b)) {
+			hits = append(hits, i)
+		}
+	}
+	held := newSieve(len(hits), false)
+	for _, i := range hits {
+		held.add(r.prefix(i))
+	}
+	var wanted reuse.Numbers
+	wanted.Reset(0)
+	err := eachPrefix(asks, func(prefix uint64) {
+		if held.passes(prefix) {
+			wanted.Add(prefix, 1)
+		}
+	})
+	return slices.DeleteFunc(hits, func(i int) bool { return wanted.Find(r.prefix(i)) == 0 }), err
 }
 
 // Answer returns the anchors that any of the asks may mean, in order of key. See stitch.Ask.

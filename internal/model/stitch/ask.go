@@ -41,6 +41,9 @@ func ReadAsk(ask []byte) *AskReader {
 func (r *AskReader) Next() {
 	if r.Len() == 0 || r.Err() != nil {
 		r.Prefix = 1 << PrefixBits
+	} else if b := r.Peek(); len(b) >= 3 && b[2] < 0x80 { // most steps of a large ask
+		r.Prefix += uint64(b[0]) | uint64(b[1])<<8 | uint64(b[2])<<16
+		r.Take(3)
 	} else {
 		r.Prefix += uint64(r.Byte()) | uint64(r.Byte())<<8 | r.Uvarint()<<16
 	}
