@@ -68,7 +68,7 @@ func TestACenterThatSharesItsDiskKeepsApplying(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, disk := linktest.NewWorld(t), vfs.NewMem()
 		disk.SetCapacity(capacity)
-		takeSpace(t, disk, capacity*6/10)
+		takeSpace(t, disk, capacity*85/100)
 		_, stop := onDisk(t, w, coord.NewMem(1), disk)
 		defer stop()
 		applyWindows(t, w, 100)

@@ -103,3 +103,11 @@ func TestDenseAddsEncodedHistogramsAsMergeDoes(t *testing.T) {
 		}
 	}
 }
+
+func TestTinyDurationsKeepTheBound(t *testing.T) {
+	for _, v := range []int64{71, 267} {
+		if got := Value(Index(v)); math.Abs(float64(got-v)) > 0.011*float64(v) {
+			t.Errorf("%d ns comes back as %d", v, got)
+		}
+	}
+}
