@@ -37,3 +37,19 @@ The time is rounded down to a second, since windows end on whole seconds. So a s
 
 The first try took 8 bytes, and failed `TestABusyRegionRecoversWithinThreeMinutes` four times of four. That test rations the shards in bytes, and its requests are tiny.
 So the time is in seconds, and takes the place of an empty list of profiles.
+
+## Resends past the horizon
+
+A good span that is resent after its fingerprint has expired falls in an old window, which is how the center knows to mark it. A bad one fell in a fresh window, unmarked.
+
+| Option | Why, or why not |
+|---|---|
+| Mark every window that has a bad clock | One broken host would mark a region for good |
+| Keep the fingerprints of such spans for longer | Any bound on them is passed by one busy host, and then the same choice comes back |
+| Keep the newest forgotten time of each service | Two hosts with different errors would mark each other's spans |
+| **Keep the stretch of times that each resource's forgotten spans had** | Chosen. A clock that runs never returns to that stretch, so only a resend, or a clock that was set back, marks a window |
+
+It costs nothing for good spans, and about 130 bytes in etcd for each bad clock and window. Two cases stay unmarked. A clock that stands still, as when a sender
+leaves out its times, shows nothing either way. And a span that was too early at first may be resent so late that it has become a good one.
+
+No horizon can prevent such resends altogether. Fingerprints take about 6 bytes a span, so a day of them at 500,000 spans/s would be 260 GB, in three copies.

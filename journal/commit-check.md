@@ -39,7 +39,8 @@ The same minute with profiles, a file of 46 MB, on a busy machine:
 | **Hold the segments, and cut them again when the center refuses** | The summary and the profiles' totals | Chosen |
 
 Cutting again is what already happens to a segment that a shard could not read. Deleting the window's fingerprints makes exactly its spans new again, since all others are in other windows' files.
-So a withdrawal is one transaction, and the spans come back as late ones. It costs about 20 s more of segments on disk, and 5 CPU-s at the center, which now also decodes values and stacks beside its sums.
+So a withdrawal is one transaction, and the spans come back as late ones. It costs about 20 s more of segments on disk, and about 1.5 CPU-s at the center, which now also decodes all stacks and 1 MiB of values.
+We first had it decode all values. That took 4.3 CPU-s of its 30, and its CPU is on the path of data age. So a rare fault of the values' coder in a large model still passes; it costs that service's regenerated traces for the window, and no count.
 
 - **The center compared nothing.** A model that decoded to too few spans would have been applied. Entries now carry what the shards took.
 - **Only a refusal withdraws.** Our first design let the leader withdraw what it could not decode. But the model may be crossing the link just then, to a center of a later build that can read it.

@@ -51,7 +51,7 @@ func (m *Model) check(taken Totals, depth Depth) error {
 	whole, err := false, m.ProfileTotals("", func(_ string, _ time.Time, s *stacks.Series) { held.Samples += s.Samples })
 	if err == nil && depth > Shallow {
 		if whole, err = m.countSpans(&held, int64(depth)); err == nil {
-			err = m.DecodeDetails(depth)
+			err = m.DecodeDetails(depth, depth)
 		}
 	}
 	if !whole && held.Spans <= taken.Spans && held.Errors <= taken.Errors {
@@ -100,8 +100,7 @@ func (m *Model) countSpans(t *Totals, treeBytes int64) (whole bool, _ error) {
 }
 
 // DecodeDetails decodes attribute values and stacks, and keeps none. The decoder of stacks checks that each tree adds up to its total.
-func (m *Model) DecodeDetails(depth Depth) error {
-	most := int64(depth)
+func (m *Model) DecodeDetails(values, stacks Depth) error {
 	var all []*Service
 	for s, err := range m.services("") {
 		if err != nil {
@@ -111,17 +110,17 @@ func (m *Model) DecodeDetails(depth Depth) error {
 	}
 	for _, i := range rand.New(rand.NewPCG(m.id, 1)).Perm(len(all)) {
 		s := all[i]
-		if most > 0 && s.attrBlob.size > 0 {
+		if values > 0 && s.attrBlob.size > 0 {
 			if _, err := s.decodeValues(); err != nil {
 				return fmt.Errorf("the attributes of %q: %w", s.Name, err)
 			}
-			most -= s.attrBlob.size
+			values -= Depth(s.attrBlob.size)
 		}
-		if most > 0 && s.stackBlob.size > 0 {
+		if stacks > 0 && s.stackBlob.size > 0 {
 			if _, err := s.decodeProfiles(); err != nil {
 				return fmt.Errorf("the profiles of %q: %w", s.Name, err)
 			}
-			most -= s.stackBlob.size + s.symbolBlob.size
+			stacks -= Depth(s.stackBlob.size + s.symbolBlob.size)
 		}
 	}
 	return nil

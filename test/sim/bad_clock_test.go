@@ -6,6 +6,8 @@ import (
 
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"tracefold/internal/link/spool"
 )
 
 // badClocks returns spans that the oracle expects to count now, each sent with a clock that is off by so much.
@@ -45,4 +47,25 @@ func TestBadClocksCountAtTheirArrivalAcrossAnOutage(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestABadClockThatIsResentPastTheHorizonMarksItsWindow(t *testing.T) {
+	simulate(t, 43, 3, minuteWindows, func(w *world) {
+		w.oracle.lossy = true
+		w.oracle.finish()
+		var first []*sentSpan
+		for range (spool.Horizon + 5*time.Minute) / (20 * time.Second) { // two clocks run on, which marks nothing
+			time.Sleep(20 * time.Second)
+			spans := w.oracle.badClocks(year, -year)
+			if w.oracle.resend(spans); first == nil {
+				first = spans
+			}
+		}
+		time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(90 * time.Second)))
+		w.oracle.resend(first)
+		again := w.oracle.badClocks(0, 0) // stand for the second copies
+		if windows := w.settle(); !w.windowAt(again[0].end).marked("twice") || marked(windows[1:], "") != 1 {
+			w.t.Error(windows)
+		}
+	})
 }

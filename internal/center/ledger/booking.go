@@ -92,9 +92,9 @@ func (b *booking) mark(a *arrival) {
 	if !rec.Oldest.IsZero() && rec.Oldest.Before(a.Forgotten) {
 		rec.Forgotten = a.Forgotten
 	}
-	// Spans with a bad clock count at their arrival, so no restart keeps a resend from the first copy.
-	if b.head.Relearning > 0 && len(rec.BadClocks) > 0 {
-		b.note(rec.Hash, spool.Note{Reason: uncheckedReason, From: rec.Start, To: rec.lastUse()})
+	// Data with a bad clock counts at its arrival, so no restart keeps a resend from the first copy.
+	if b.head.Relearning > 0 && (a.BadClocks || len(rec.BadClocks) > 0) {
+		b.note(rec.Hash, spool.Note{Reason: spool.Unchecked, From: rec.Start, To: rec.lastUse()})
 	}
 	if len(a.Notes) == 0 { // the region accepted data throughout
 		b.head.Relearning = max(b.head.Relearning-rec.Length, 0)

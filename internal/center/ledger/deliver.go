@@ -228,7 +228,7 @@ func (l *Ledger) digest(ctx context.Context, r *Region, before []*arrival, m *mo
 	err = background.All(func() (err error) {
 		d.sums, d.guide, err = sums.FromModel(m, start)
 		return err
-	}, func() error { return m.DecodeDetails(model.Whole) }) // the region can still make the model again
+	}, func() error { return m.DecodeDetails(model.Sampled, model.Whole) }) // the region can still make the model again
 	return d, err
 }
 

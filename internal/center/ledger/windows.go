@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/link/spool"
 	"tracefold/internal/span"
 )
 
@@ -178,11 +179,8 @@ func (r *Region) Gaps(from, to time.Time, models bool) []Range {
 	return gaps
 }
 
-// The reasons for marks that no note holds. Version 1 kept the first in notes, which the next later entry replaces.
-const (
-	unreadReason    = "acknowledged data may be on nodes that were away at the seal"
-	uncheckedReason = "it took data that could not be checked for duplicates, so some spans may be counted twice"
-)
+// unreadReason is for a mark that no note holds. Version 1 kept it in notes, which the next later entry replaces.
+const unreadReason = "acknowledged data may be on nodes that were away at the seal"
 
 // Incomplete returns the runs of decided windows in an aligned range that may lack data, or
 // have some twice. Runs for different reasons may overlap each other, and lost windows.
@@ -209,7 +207,7 @@ func (r *Region) Incomplete(from, to time.Time) []Range {
 	}
 	for _, rec := range r.unchecked {
 		for share := range r.shares(rec, from, clock.Earlier(to, rec.Forgotten)) {
-			mark(share.Window, share.Window.Add(rec.Length), uncheckedReason)
+			mark(share.Window, share.Window.Add(rec.Length), spool.Unchecked)
 		}
 	}
 	slices.SortFunc(runs, compareRanges)

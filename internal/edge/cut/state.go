@@ -24,6 +24,8 @@ type State struct {
 	Sealed uint64 `json:"sealed,omitempty"`
 	// Forgotten is the time before which some spans are past the duplicate horizon.
 	Forgotten int64 `json:"forgotten,omitempty"`
+	// ForgottenClocks is likewise for data with bad clocks.
+	ForgottenClocks []Reading `json:"forgotten_clocks,omitempty"`
 	// Base is how much of each segment lies in the cuts before Replay.
 	Base    map[segment.ID]int64 `json:"base,omitempty"`
 	Skipped map[segment.ID]Skip  `json:"skipped,omitempty"`
@@ -58,6 +60,7 @@ type Fingerprints struct {
 	Accepting time.Duration     `json:"accepting"` // at the seal
 	Newest    int64             `json:"newest"`    // the last window that the model has data for
 	Files     []FingerprintFile `json:"files"`
+	BadClocks []Reading         `json:"bad_clocks,omitempty"`
 	// Reach is how long before Accepting the oldest data arrived, if the window
 	// counted any that had waited.
 	Reach time.Duration `json:"reach,omitempty"`

@@ -216,13 +216,29 @@ func (c *commit) markForgotten() {
 	for _, f := range c.snap.Fingerprints {
 		if c.seal.Accepting > f.Accepting+cut.KeepFingerprints {
 			c.state.Forgotten = max(c.state.Forgotten, c.schedule.End(f.Newest))
+			c.state.ForgottenClocks = cut.JoinReadings(f.BadClocks, c.state.ForgottenClocks)
 		}
 	}
+	c.markBadClocks()
 	if slices.ContainsFunc(c.results, func(r shard.Result) bool { return r.Blind }) {
 		c.marks.Forgotten = time.Unix(0, c.schedule.End(c.added.Newest))
 	} else if c.state.Forgotten > 0 {
 		c.marks.Forgotten = time.Unix(0, c.state.Forgotten)
 	}
+}
+
+// markBadClocks marks the windows in which a bad clock has repeated a forgotten time.
+func (c *commit) markBadClocks() {
+	c.state.ForgottenClocks = slices.DeleteFunc(slices.Clone(c.state.ForgottenClocks), func(r cut.Reading) bool { return r.Arrived.To < c.window-int64(span.MaxLate) })
+	for _, result := range c.results {
+		c.added.BadClocks = cut.JoinReadings(c.added.BadClocks, result.BadClocks)
+		for _, r := range result.BadClocks {
+			if slices.ContainsFunc(c.state.ForgottenClocks, r.Repeats) {
+				c.note(r.Arrived.From, r.Arrived.To+1, spool.Unchecked)
+			}
+		}
+	}
+	c.marks.BadClocks = len(c.added.BadClocks) > 0
 }
 
 // ops returns the writes of the commit, all but the spool's. Those that cannot wait are three for

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
 	"tracefold/internal/model/stacks"
@@ -55,7 +57,8 @@ type assembler struct {
 	profiles     []heldProfile
 	profileBytes int
 
-	aside aside // what the index could not judge
+	badClocks cut.Readings // of what the open window counts at its arrival
+	aside     aside        // what the index could not judge
 
 	passing
 	arrived, duplicates int // spans, since the worker last took these counts
@@ -79,11 +82,11 @@ type arrivals struct {
 }
 
 type heldProfile struct {
-	identity uint64
-	end      int64
-	since    int64 // the earliest that it can have been acknowledged
-	arrived  int64
-	body     []byte
+	identity  uint64
+	end, sent int64 // as it counts, and as it came
+	since     int64 // the earliest that it can have been acknowledged
+	arrived   int64
+	body      []byte
 }
 
 // badClock goes by the arrival, so data that has waited for days still counts in its own window.
@@ -111,7 +114,7 @@ func (a *assembler) decode(d *record.Decoder, slice []byte, onProfile func(heldP
 	return d.Runs(slice, func(dict *record.Dict, runs []record.Run) {
 		a.addRuns(origin{dict, a.around(d.Arrived())}, runs)
 	}, func(identity uint64, end int64, body []byte) {
-		p, came := heldProfile{identity: identity, end: end, since: a.since, body: body}, a.around(d.Arrived())
+		p, came := heldProfile{identity: identity, end: end, sent: end, since: a.since, body: body}, a.around(d.Arrived())
 		if p.arrived = came.now; came.badClock(end) { // or no time at all
 			p.end = came.now
 		}
@@ -157,6 +160,10 @@ func (a *assembler) addProfile(p heldProfile) {
 func (a *assembler) passProfile(p heldProfile) {
 	switch a.index.Add(dedup.Profiles, p.identity, a.arrival(p.since)) {
 	case dedup.New:
+		if p.end != p.sent {
+			service, _ := stacks.ServiceOf(p.body) // the sink reports a failure
+			a.noteBadClock(xxh3.HashString(service), p.sent, p.end)
+		}
 		a.out.profile(p.body, p.end)
 	case dedup.Unknown:
 		service, err := stacks.ServiceOf(p.body)
@@ -164,9 +171,16 @@ func (a *assembler) passProfile(p heldProfile) {
 			a.out.profile(p.body, p.end)
 			return
 		}
-		a.setAside(p.since, p.arrived).AddProfile(record.Profile{Service: service, Identity: p.identity, End: p.end, Body: slices.Clone(p.body)})
+		a.setAside(p.since, p.arrived).AddProfile(record.Profile{Service: service, Identity: p.identity, End: p.sent, Body: slices.Clone(p.body)})
 	case dedup.Duplicate:
 	}
+}
+
+func (a *assembler) noteBadClock(clock uint64, end, arrived int64) {
+	if a.badClocks == nil {
+		a.badClocks = cut.Readings{}
+	}
+	a.badClocks.Add(cut.Reading{Clock: clock, Ends: cut.Period{From: end, To: end}, Arrived: cut.Period{From: arrived, To: arrived}})
 }
 
 func (a *assembler) setAside(since, arrived int64) *record.Loose {

@@ -125,6 +125,7 @@ func (a *assembler) settle(t *span.Trace, first int64, runs []unpackedRun) {
 			switch s := &spans[i]; verdicts[i] {
 			case dedup.New:
 				if s.MendStart(); r.source.badClock(s.End) {
+					a.noteBadClock(a.batch.Resource(a.batch.Variables[s.First].Value()).Hash, s.End, r.source.now)
 					s.Start, s.End, s.Flags = r.source.now-s.Duration(), r.source.now, s.Flags|span.BadClock
 				}
 			case dedup.Duplicate:

@@ -99,12 +99,13 @@ type Ref struct {
 
 // Result is what must be committed along with a tenure's chunks.
 type Result struct {
-	Taken        model.Totals `json:"taken"`        // what the chunks hold
-	Fingerprints *dedup.File  `json:"fingerprints"` // nil if there are none
-	Stored       store.Ref    `json:"stored"`       // that file, staged
-	Blind        bool         `json:"blind"`        // duplicates may have been counted
-	Skipped      []Skip       `json:"skipped"`
-	Unreadable   int          `json:"unreadable"` // acknowledged profiles that are in no model
+	Taken        model.Totals  `json:"taken"`        // what the chunks hold
+	Fingerprints *dedup.File   `json:"fingerprints"` // nil if there are none
+	Stored       store.Ref     `json:"stored"`       // that file, staged
+	Blind        bool          `json:"blind"`        // duplicates may have been counted
+	BadClocks    []cut.Reading `json:"bad_clocks"`
+	Skipped      []Skip        `json:"skipped"`
+	Unreadable   int           `json:"unreadable"` // acknowledged profiles that are in no model
 
 	Aside       *cut.Aside `json:"aside"`        // nil if nothing was set aside
 	StoredAside store.Ref  `json:"stored_aside"` // that file, staged

@@ -292,6 +292,7 @@ func (w *worker) seal() {
 	s := &sealed{window: a.window, fingerprints: a.index.Seal(a.window), result: w.fit.result}
 	s.fingerprints.MostProfiles = mostProfiles * w.tenure.Partitions.Len() / record.Partitions
 	s.result.Blind = s.fingerprints.Failure != nil
+	s.result.BadClocks, a.badClocks = a.badClocks.List(), nil
 	if file, arrivals := a.aside.take(); file != nil {
 		s.aside, s.result.Aside = file, &cut.Aside{Partitions: w.tenure.Partitions, Arrivals: arrivals, Awaits: s.fingerprints.Awaits}
 	}

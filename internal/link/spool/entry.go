@@ -20,6 +20,9 @@ type Note struct {
 	From, To time.Time
 }
 
+// Unchecked is the reason for the mark on windows that may count a resend twice.
+const Unchecked = "it took data that could not be checked for duplicates, so some spans may be counted twice"
+
 // Marks is what a model cannot vouch for.
 type Marks struct {
 	Notes []Note `json:",omitempty"`
@@ -28,6 +31,8 @@ type Marks struct {
 	Unread time.Time `json:",omitzero"`
 	// Forgotten is the time before which spans could not be checked for duplicates.
 	Forgotten time.Time `json:",omitzero"`
+	// BadClocks says that some spans or profiles count at their arrival.
+	BadClocks bool `json:",omitempty"`
 }
 
 // Window is what one seal delivers.
@@ -84,7 +89,7 @@ func Describe(w Window, length time.Duration, first time.Time, prev string) (Ent
 	e := Entry{
 		Start: w.Start.UTC(), Length: length, First: first.UTC(), Prev: prev,
 		ModelHash: Hash(w.Model), ModelBytes: int64(len(w.Model)), Withheld: w.Reserve != nil, Taken: w.Taken,
-		Marks: Marks{Unread: w.Unread.UTC(), Forgotten: w.Forgotten.UTC()}, Version: format.Version,
+		Marks: Marks{Unread: w.Unread.UTC(), Forgotten: w.Forgotten.UTC(), BadClocks: w.BadClocks}, Version: format.Version,
 	}
 	if held := m.Summary().Windows; len(held) > 0 {
 		e.Oldest, e.Newest = held[0].Start.UTC(), held[len(held)-1].Start.UTC()
