@@ -37,7 +37,7 @@ func (f *Fitter) anchor(trace uint64, wanted bool, spans []span.Skeleton, piece 
 				key |= stitch.Withheld
 			}
 			if r.Anchored = calls || waited; r.Anchored {
-				f.anchors = append(f.anchors, stitch.End{Key: key, Stamp: stitch.AnchorStamp(s.Kind, s.Start, s.End), Node: uint32(at)})
+				f.anchors = append(f.anchors, stitch.End{Key: key, Stamp: stitch.AnchorStamp(s.Kind, s.End), Node: uint32(at)})
 			}
 		}
 		if p := f.linker.Parent[i]; p >= 0 && called(s) && (!caller(&spans[p]) || f.records[p].Size > r.Size+1 || f.linker.Shadowed[p]) {
@@ -110,7 +110,7 @@ func (f *Fitter) head(trace uint64, s *span.Skeleton, i int32, claims map[uint32
 		}
 		return h
 	}
-	h.Key, h.Stamp = stitch.KeyOf(trace, s.Parent), stitch.FragmentStamp(s.Kind, s.Start)
+	h.Key, h.Stamp = stitch.KeyOf(trace, s.Parent), stitch.FragmentStamp(s.Kind, s.Start, s.End)
 	f.memory.Want(trace, h.Key)
 	switch {
 	case !f.memory.Wanted(uint64(doubted(trace))):

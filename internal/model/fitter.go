@@ -268,7 +268,7 @@ func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (notable Notable) {
 		head := f.head(trace, &spans[top], top, claims)
 		f.anchor(trace, wanted, spans, piece)
 		for i := 0; top == host && i < len(fosters); i++ {
-			f.anchors = append(f.anchors, stitch.End{Key: fosters[i], Stamp: stitch.FragmentStamp(spans[top].Kind, spans[top].Start)})
+			f.anchors = append(f.anchors, stitch.End{Key: fosters[i], Stamp: stitch.AnchorStamp(spans[top].Kind, spans[top].End)})
 		}
 		head.Anchors = f.anchors
 		entry := f.entry(top)

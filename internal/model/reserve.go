@@ -28,7 +28,7 @@ const (
 	middleAt = 1
 	longAt   = middleAt + middleBits
 	stampAt  = longAt + 1
-	nodeAt   = stampAt + 5
+	nodeAt   = stampAt + stitch.DialBits
 	lowStamp = 1 << (nodeAt - stampAt)
 )
 

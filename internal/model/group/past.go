@@ -25,12 +25,12 @@ func (g *Group) hangs(path int32) bool {
 	return parent > 0 && (g.Habits[parent].Hangs || trails(&g.Habits[parent]) || trails(&g.Habits[path]))
 }
 
-// tiers yields each tier's bins and its number of spans, from the slowest down. Each has at least half as many as all above it.
+// tiers yields each tier's bins and its number of spans, from the slowest down. Each has at least an eighth as many as all above it.
 func (c *Cell) tiers() iter.Seq2[[]Bin, uint32] {
 	return func(yield func([]Bin, uint32) bool) {
 		var above, size uint32
 		for i, end := len(c.Bins)-1, len(c.Bins); i >= 0; i-- {
-			if size += c.Bins[i].Count; 2*size >= above || i == 0 {
+			if size += c.Bins[i].Count; 8*size >= above || i == 0 {
 				if !yield(c.Bins[i:end], size) {
 					return
 				}

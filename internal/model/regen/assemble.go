@@ -1,8 +1,6 @@
 package regen
 
 import (
-	"math"
-
 	"tracefold/internal/model/attrs"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
@@ -15,6 +13,8 @@ type assembly struct {
 	facts    []fact // by span
 	joints   []joint
 	attached []attachment
+	shifts   []shifts // by span
+	drifts   []int64  // by span: how far its clock seems ahead of the top's
 	attrs    []span.Attr
 	targets  []attrs.Target // of a model of version 2
 }
@@ -23,25 +23,14 @@ type assembly struct {
 type fact struct {
 	op       *opView
 	from, to int64 // its window
-	shift    int64 // by which its children move
 	parent   int32
 	size     int32 // of its subtree within its piece
-	hold     hold
 	// Its block, or its flat cell and input, and its place among the spans of that.
 	dealt *dealt
 	flat  *flatCell
 	input uint32
 	place uint64
 }
-
-// hold is how firmly a span keeps its time in the trace, when not all fit their windows.
-type hold uint8
-
-const (
-	usual  hold = iota
-	queued      // it is a consumer, or above one: a move would change a wait. It gives way last.
-	adrift      // it or an ancestor lies wholly outside its parent, at a distance that is a guess. It gives way first.
-)
 
 // assemble makes the trace under a top piece, without attributes. It is valid until the next call.
 func (e *engine) assemble(top piece) *Trace {
@@ -118,67 +107,4 @@ func (e *engine) addSpan(src *source, f fact, s span.Span) {
 	}
 	s.End += s.Start
 	e.trace.Spans, e.facts = append(e.trace.Spans, Span{Span: s, Region: src.Region, Coarsened: f.op.coarsened}), append(e.facts, f)
-}
-
-// placeInWindows moves the trace to a time at which each span ends in its own
-// window. If there is none, the spans that do not fit move further, with their subtrees. See hold for which those are.
-func (e *engine) placeInWindows() {
-	spans := e.trace.Spans
-	lo, hi := int64(math.MinInt64), int64(math.MaxInt64)
-	for i := range spans {
-		s, f := &spans[i], &e.facts[i]
-		if p := f.parent; p >= 0 {
-			if e.facts[p].hold == adrift || s.Op.Kind != span.KindConsumer && (s.End < 0 || s.Start > spans[p].Duration()) {
-				f.hold = adrift
-			}
-			e.moveTo(int32(i), spans[p].Start+s.Start)
-		}
-		for up := int32(i); s.Op.Kind == span.KindConsumer && up >= 0 && e.facts[up].hold == usual; up = e.facts[up].parent {
-			e.facts[up].hold = queued
-		}
-	}
-	for _, rank := range [...]hold{queued, usual, adrift} {
-		lo, hi = e.narrow(lo, hi, rank)
-	}
-	shift := lo + int64(stitch.Mix(e.seed)%max(uint64(hi-lo), 1))
-	for i := range spans {
-		s, f, by := &spans[i], &e.facts[i], shift
-		if f.parent >= 0 {
-			by = e.facts[f.parent].shift
-		}
-		end := max(min(s.End+by, f.to-1), f.from)
-		if f.shift = end - s.End; f.parent >= 0 && f.shift > by && e.facts[f.parent].from < f.from {
-			e.facts[f.parent].shift = f.shift // so that its later siblings do not pile up at the window's start
-		}
-		s.Start += f.shift
-		s.End = end
-		if s.Start < 0 && s.End >= 0 { // OTLP has no earlier time
-			s.Start = 0
-		}
-	}
-}
-
-// narrow returns the part of the shifts [lo, hi) that puts the spans of one hold in their windows.
-// If some span cannot be, it is the one shift that brings it nearest, so that it need move little.
-func (e *engine) narrow(lo, hi int64, rank hold) (int64, int64) {
-	var early, late bool
-	for i := range e.facts {
-		f, end := &e.facts[i], e.trace.Spans[i].End
-		switch from, to := f.from-end, f.to-end; {
-		case f.hold != rank:
-		case from >= hi:
-			early = true
-		case to <= lo:
-			late = true
-		default:
-			lo, hi = max(lo, from), min(hi, to)
-		}
-	}
-	switch {
-	case early == late || rank == adrift:
-		return lo, hi
-	case early:
-		return hi - 1, hi
-	}
-	return lo, lo + 1
 }

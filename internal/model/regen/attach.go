@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
@@ -33,6 +34,9 @@ func (e *engine) attachAll() {
 			e.displace(a)
 		}
 		rest = rest[n:]
+	}
+	if len(e.attached) > 0 {
+		e.cancelSkews()
 	}
 }
 
@@ -107,23 +111,28 @@ func (e *engine) closeUp(parent int32, keep int64, scale float64, idle int64) {
 	})
 }
 
-// displace starts a consumer its wait after its producer, and a call whose stamps show a skewed
-// clock where they say. Any other call within a region is outside
-// its parent as often as like calls in the two groups are, but only slightly, since
-// a guess should not cut it off the critical path.
+// displace starts a consumer its wait after its producer, and a call where its stamps say, if that is outside its parent.
+// Any other call within a region is outside its parent as often as like calls in the two groups are,
+// but only slightly, since a guess should not cut it off the critical path.
 func (e *engine) displace(a attachment) {
 	p, s := &e.trace.Spans[a.parent], &e.trace.Spans[a.top]
+	guess := e.facts[a.top].from - e.facts[a.parent].from
+	if a.lag.Old {
+		guess = 0
+	}
+	lag, known := a.lag.Near(guess)
 	if s.Op.Kind == span.KindConsumer && p.Op.Kind == span.KindProducer {
-		wait := int64(1)
-		if a.lag.Queued {
-			wait = a.lag.Wait
+		if !a.lag.Exact {
+			lag = 1
 		}
-		e.moveTo(a.top, p.Duration()+wait)
+		e.moveTo(a.top, p.Duration()+lag)
 		return
 	}
-	if offset, ok := skewed(a.lag, p.Duration()-s.Duration()); ok && (p.Region != s.Region || p.Op.ServiceHash != s.Op.ServiceHash) {
-		e.moveTo(a.top, offset)
-		return
+	if known && remote(s, p) {
+		if offset, ok := byStamps(lag, a.lag.Old, s, p); ok {
+			e.moveTo(a.top, offset)
+			return
+		}
 	}
 	if p.Region != s.Region || p.Op.ServiceHash == s.Op.ServiceHash {
 		return
@@ -137,17 +146,46 @@ func (e *engine) displace(a attachment) {
 	}
 }
 
-// skewed returns a fragment's offset if its lag rules out that it lies within a parent
-// that is longer by slack. A lag is off by up to a tick, and its shorter way round is taken.
-func skewed(lag stitch.Lag, slack int64) (offset int64, ok bool) {
-	ticks := int64(lag.Ticks)
-	if ticks == stitch.Dial-1 || (ticks-1)*stitch.Tick <= max(slack, 0) {
-		return 0, false
+// remote reports whether a span may have another clock than its parent.
+func remote(s, parent *Span) bool {
+	return parent.Op.ServiceHash != s.Op.ServiceHash || parent.Region != s.Region
+}
+
+// byStamps returns a fragment's offset if its lag, or its duration, rules out that it lies within its parent.
+func byStamps(lag int64, old bool, s, parent *Span) (offset int64, ok bool) {
+	slack := parent.Duration() - s.Duration()
+	switch {
+	case old:
+		return lag, lag < -stitch.Tick || lag > max(slack, 0)+stitch.Tick
+	case s.Op.Kind == span.KindConsumer:
+		return parent.Duration() + lag, lag < -parent.Duration()-stitch.Tick || lag > stitch.Tick
+	case slack < 0 && parent.Status == span.StatusError && max(slack+lag, -slack-lag) < s.Duration()/2+stitch.Tick:
+		return 0, false // the parent gave up on it
+	case lag < -max(slack, 0)-stitch.Tick || lag > stitch.Tick:
+		return slack + lag, true
 	}
-	if ticks > stitch.Dial/2 {
-		ticks -= stitch.Dial
+	// It ended with its parent. If it is too long, that is because their durations were dealt apart.
+	return slack, slack < 0
+}
+
+// cancelSkews undoes a large skew at the next call that seems skewed the other way, as few clocks are far off. Within
+// the top piece the counts of past.go see to that. Across a cut, one distance is a guess, or the two are rounded apart.
+func (e *engine) cancelSkews() {
+	spans := e.trace.Spans
+	e.drifts = reuse.Zeroed(e.drifts, len(spans))
+	for i := int32(1); int(i) < len(spans); i++ {
+		s, p := &spans[i], e.facts[i].parent
+		drift := e.drifts[p]
+		if adrift(s, &spans[p]) && remote(s, &spans[p]) {
+			own := s.Start - (spans[p].Duration()-s.Duration())/2
+			if i >= e.facts[0].size && drift != 0 && own < 0 != (drift < 0) && max(own, -own, drift, -drift) > stitch.Tick {
+				e.moveTo(i, s.Start-own-drift)
+				own = -drift
+			}
+			drift += own
+		}
+		e.drifts[i] = drift
 	}
-	return ticks * stitch.Tick, true
 }
 
 // callsNear returns where the group's calls between services lie, in the octave nearest to one. It is nil if there are none.

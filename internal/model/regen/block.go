@@ -19,7 +19,7 @@ type Blocks struct {
 
 // Deal calls fn with each tree of a block, in preorder. The tree is reused after fn returns.
 func (b *Blocks) Deal(g *group.Group, block *group.Block, seed uint64, fn func([]Timed)) {
-	d := b.dealer.deal(g, block, seed)
+	d := b.dealer.deal(g, block, nil, seed)
 	for _, top := range d.tops {
 		t := b.tree[:0]
 		for i, s := range d.spans[top : top+d.spans[top].size] {

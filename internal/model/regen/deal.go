@@ -29,11 +29,10 @@ type dealtSpan struct {
 // node is a span while it is being dealt. Its first child follows it, and its next sibling is size further on.
 type node struct {
 	card
+	load
 	path, size int32
 	shape      uint32
-	tail       float32 // see setTail
-	far        bool    // its parent need not hold its tail
-	up         int32   // how far back its parent is
+	up         int32 // how far back its parent is
 	link       link
 	follows    bool // it is a leaf that is tied to a sibling with children
 	queued     bool // for repair
@@ -50,9 +49,18 @@ type card struct {
 	covered uint8 // see group.Octave
 }
 
+// load is what follows from a span's card and its children; see refresh.
+type load struct {
+	wait    float32 // the least time for which it must wait for its children
+	overrun float32 // by which that is more than hi
+	idle    float32 // by which it is less than lo, if its cell keeps that
+	tail    float32 // see setTail
+	far     bool    // its parent need not hold its tail
+}
+
 // swap trades the cards of two spans of one shape, whose subtrees will follow.
 func (n *node) swap(other *node) {
-	n.card, other.card, n.tail, other.tail, n.far, other.far = other.card, n.card, other.tail, n.tail, other.far, n.far
+	n.card, other.card, n.load, other.load = other.card, n.card, other.load, n.load
 }
 
 // dealer deals blocks, and reuses its memory from one to the next.
@@ -69,15 +77,16 @@ type dealer struct {
 
 	keys, spare []uint64
 	queue       []int32
-	served      []bool // see spread
-	work        int    // children visited
+	work        int // children visited
 	least       []int64
 	gaps        []float64
 	shifted     []shifted
 	endings     []ending
 	tiers       []tier
-	berths      []berth
-	toll        float32 // see cost
+	tierAt      []int32 // by place in the deck
+	former      []formerSpan
+	stale       []bool
+	mender
 }
 
 // hand is a cell's part of the deck.
@@ -85,32 +94,34 @@ type hand struct {
 	from, to int32
 	longest  float32
 	owed     [2]uint8 // see joins
+	follows  bool     // some of its spans do
 	mixed    bool     // chance decided some of its links
-	long     uint32   // its long cards, if it is a culprit; see findCulprits
+	// If its spans are parallel: their usual idle share, and by how much their idle time is above that.
+	parallel    bool
+	usual, idle float32
 }
 
 // deal gives every span of a block one of its cell's durations, so that all are
 // used exactly once, and children fit their parents as well as it can find.
-func (d *dealer) deal(g *group.Group, b *group.Block, seed uint64) *dealt {
+// slow is the group's slowBuckets, or nil if it does not matter which spans end after their top.
+func (d *dealer) deal(g *group.Group, b *group.Block, slow []uint16, seed uint64) *dealt {
 	d.g, d.random, d.salt = g, random(stitch.Mix(seed)), seed
 	d.tails = slices.ContainsFunc(g.Habits, func(h group.Habit) bool { return h.Held != tree.Alone })
 	d.expand(b)
-	d.findCulprits(b)
 	for i := len(b.Cells) - 1; i >= 0; i-- {
 		if c := &b.Cells[i]; !d.tiedLeaf(c.Path) {
 			d.eachChild(b.Cells[i:], d.tiedLeaf, d.dealCell)
 			d.dealCell(c)
-			for round := 0; round < resortRounds && d.resort(b.Cells[i:]); round++ {
-				d.dealCell(c)
+			if p := &g.Paths[c.Path]; p.First < p.End {
+				d.weigh(c)
 			}
 		}
 	}
+	d.repair()
 	for i := range b.Cells {
-		d.mend(b.Cells[i:])
-		if g.HasIdle(&b.Cells[i]) {
-			d.fill(&b.Cells[i])
+		if c := &b.Cells[i]; d.hands[c.Path].follows { // its leaders may have other cards now
+			d.dealCell(c)
 		}
-		d.eachChild(b.Cells[i:], d.tiedLeaf, d.dealCell)
 	}
 	out := &dealt{spans: d.layout(), tops: slices.Clone(d.tops)}
 	for i := range b.Cells {
@@ -118,7 +129,9 @@ func (d *dealer) deal(g *group.Group, b *group.Block, seed uint64) *dealt {
 		d.rejoin(&b.Cells[i], out.spans)
 		d.dealWaits(&b.Cells[i], out.spans)
 	}
-	d.meetPast(b, out.spans)
+	if slow != nil {
+		d.meetPast(b, slow, out.spans)
+	}
 	rest := out.tops
 	for _, run := range b.Roots {
 		slices.SortFunc(rest[:run.Count], func(x, y int32) int {
@@ -243,9 +256,6 @@ func (d *dealer) dealCards(c *group.Cell) {
 			holders[at] = int32(key)
 		}
 	}
-	if h.long > 0 && h.long < c.Count {
-		d.spread(holders, h.long)
-	}
 	at := h.from
 	for _, bin := range c.Bins {
 		lo, hi := d.g.Grid(c.Path).Bounds(bin.Bucket)
@@ -253,12 +263,6 @@ func (d *dealer) dealCards(c *group.Cell) {
 			i := d.deck[at]
 			d.cards[at] = float32(lo)
 			d.nodes[i].card = card{lo: float32(lo), hi: float32(hi) * 0.99999, need: float32(lo), at: at, bucket: bin.Bucket}
-			if !leaf {
-				d.nodes[i].need = min(max(d.wait(i), float32(lo)), d.most(i))
-			}
-			if !leaf && d.tails {
-				d.setTail(i)
-			}
 		}
 	}
 }
@@ -270,7 +274,7 @@ func (d *dealer) leader(i int32) float32 {
 	const nearby = 8 // so that a wide family costs little
 	for c, n := parent+1, 0; c < parent+d.nodes[parent].size && n < nearby; c, n = c+d.nodes[c].size, n+1 {
 		if s := &d.nodes[c]; d.g.Habits[s.path].Tie > 0 && !d.tiedLeaf(s.path) {
-			d.nodes[i].follows = true
+			d.nodes[i].follows, d.hands[d.nodes[i].path].follows = true, true
 			return s.lo + 1
 		}
 	}

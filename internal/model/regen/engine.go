@@ -87,6 +87,7 @@ type groupView struct {
 	first   []uint32     // the number of each block's first piece, and of the piece after the last
 	ops     []*opView
 	windows []int64
+	slow    []uint16 // see slowBuckets
 	claims  *resolved
 	places  [][]model.Place
 	cursors map[int32]*cursor
@@ -201,7 +202,10 @@ func (e *engine) block(p piece) (*dealt, int32) {
 	d, ok := blocks.Get(key)
 	if !ok {
 		check(e.ctx.Err())
-		d = e.dealer.deal(g.Group, &g.Blocks[b], p.source.seed+uint64(g.first[b]))
+		if g.slow == nil {
+			g.slow = slowBuckets(g.Group)
+		}
+		d = e.dealer.deal(g.Group, &g.Blocks[b], g.slow, p.source.seed+uint64(g.first[b]))
 		d.group, d.block = g, b
 		blocks.Add(key, d, len(d.spans)+8)
 		e.spans += len(d.spans)

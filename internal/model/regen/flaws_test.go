@@ -218,7 +218,7 @@ func TestSlowParallelCallsAreSpreadOverTraces(t *testing.T) {
 }
 
 func TestACallToAnotherRegionKeepsItsClocksSkew(t *testing.T) {
-	for _, skew := range []int64{0, -20, 20, -1500, -500, 500, 1500} {
+	for _, skew := range []int64{0, -20, 20, -9000, -2500, -1500, -500, 500, 1500, 2500, 40_000} {
 		for start := int64(10_000); start < 15_000; start += 370 {
 			var sources []regen.Source
 			for region, s := range []span.Span{
@@ -236,6 +236,41 @@ func TestACallToAnotherRegionKeepsItsClocksSkew(t *testing.T) {
 			if inside != (max(skew, -skew) < 40) || max(off, -off) > 135 {
 				t.Errorf("a skew of %d ms at %d ms: inside is %v, and the server starts %d ms off", skew, start, inside, off)
 			}
+		}
+	}
+}
+
+// The server's clock is seconds off, and those of its caller and its callee agree.
+func TestASkewAcrossACutIsUndoneByTheNextCall(t *testing.T) {
+	for _, skew := range []int64{-2900, -2200, -1100, 1100, 2900} {
+		near, far := model.NewFitter(model.Config{CrossRegion: true}), model.NewFitter(model.Config{CrossRegion: true})
+		for i := range int64(50) {
+			at := 10_000 + 370*i
+			near.AddTrace(span.TraceID{byte(i)}, []span.Span{sp("client", span.KindClient, 1, 0, at, at+100)})
+			callee := sp("callee", span.KindServer, 3, 2, at+45, at+55)
+			callee.Op = span.NewOp("other", "callee", span.KindServer)
+			far.AddTrace(span.TraceID{byte(i)}, []span.Span{sp("server", span.KindServer, 2, 1, at+40+skew, at+60+skew), callee})
+		}
+		for _, tr := range traces(t, []regen.Source{seal(t, "r1", near, model.Budget{}), seal(t, "r2", far, model.Budget{})}, regen.Query{}) {
+			if client, callee := tr.Spans[0], tr.Spans[2]; callee.Start < client.Start || callee.End > client.End {
+				t.Fatalf("with a skew of %d ms, the callee starts %d ms after the client", skew, (callee.Start-client.Start)/1e6)
+			}
+		}
+	}
+}
+
+// Neither model knows which of a cell's durations went with the other's.
+func TestACallToAnotherRegionEndsByItsRoot(t *testing.T) {
+	near, far := model.NewFitter(model.Config{CrossRegion: true}), model.NewFitter(model.Config{CrossRegion: true})
+	for i := range int64(200) {
+		takes := 10 + i%40
+		near.AddTrace(span.TraceID{byte(i)}, []span.Span{sp("root", span.KindServer, 1, 0, 1000, 1070),
+			sp("client", span.KindClient, 2, 1, 1065-takes, 1069)})
+		far.AddTrace(span.TraceID{byte(i)}, []span.Span{sp("server", span.KindServer, 3, 2, 1067-takes, 1067)})
+	}
+	for _, tr := range traces(t, []regen.Source{seal(t, "r1", near, model.Budget{}), seal(t, "r2", far, model.Budget{})}, regen.Query{}) {
+		if client, server := tr.Spans[1], tr.Spans[2]; server.End > client.End {
+			t.Fatalf("a server ends %d ms after its client", (server.End-client.End)/1e6)
 		}
 	}
 }

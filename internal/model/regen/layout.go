@@ -14,13 +14,7 @@ func (d *dealer) layout() []dealtSpan {
 	spans := make([]dealtSpan, len(d.nodes))
 	d.least, d.gaps = reuse.Resize(d.least, len(d.nodes)), reuse.Resize(d.gaps, len(d.nodes))
 	for i := int32(len(spans)) - 1; i >= 0; i-- {
-		n := &d.nodes[i]
-		lo, hi := d.g.Grid(n.path).Bounds(n.bucket)
-		d.least[i] = lo
-		if n.size > 1 {
-			d.least[i] = min(max(lo, toInt(d.extent(i, 0, func(c int32) int64 { return d.least[c] }))+int64(n.size)), hi)
-		}
-		spans[i] = dealtSpan{duration: max(d.least[i], min(lo+toInt(d.unit()*float64(hi-lo+1)), hi)), path: n.path, size: n.size}
+		d.size(i, spans)
 	}
 	for i := range int32(len(spans)) {
 		if spans[i].size > 1 {
@@ -28,6 +22,17 @@ func (d *dealer) layout() []dealtSpan {
 		}
 	}
 	return spans
+}
+
+// size chooses a span's duration, once its children have theirs.
+func (d *dealer) size(i int32, spans []dealtSpan) {
+	n := &d.nodes[i]
+	lo, hi := d.g.Grid(n.path).Bounds(n.bucket)
+	d.least[i] = lo
+	if n.size > 1 {
+		d.least[i] = min(max(lo, toInt(d.extent(i, 0, func(c int32) int64 { return d.least[c] }))+int64(n.size)), hi)
+	}
+	spans[i] = dealtSpan{spans[i].offset, max(d.least[i], min(lo+toInt(d.unit()*float64(hi-lo+1)), hi)), n.path, n.size}
 }
 
 // toInt converts nanoseconds, which a sum of absurd durations can take out of range.
@@ -76,7 +81,8 @@ func (d *dealer) arrange(i int32, spans []dealtSpan) {
 	var weights float64
 	for c := i + 1; c < end; c += spans[c].size {
 		n := &d.nodes[c]
-		d.gaps[c] = group.Shares[d.g.Habits[n.path].Gap] * (0.6 + 0.8*d.unit())
+		own := random(d.salt<<32 + uint64(c)) // the same whenever the family is arranged
+		d.gaps[c] = group.Shares[d.g.Habits[n.path].Gap] * (0.6 + 0.8*own.unit())
 		if n.link == opens && n.place.Awaited() {
 			weights += d.gaps[c]
 		}

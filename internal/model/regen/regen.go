@@ -1,8 +1,8 @@
 // Package regen deals traces out of models.
 //
-// A block of trees is dealt at once (deal.go, repair.go, layout.go). Pieces are
-// then joined across models (join.go), placed in their windows and given
-// values (assemble.go, values.go). search.go and tags.go decide which blocks a query needs.
+// A block of trees is dealt at once (deal.go, repair.go, layout.go, past.go). Pieces are
+// then joined across models (join.go, assemble.go), placed in their windows and given
+// values (windows.go, values.go). search.go and tags.go decide which blocks a query needs.
 package regen
 
 import (

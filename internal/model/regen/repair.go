@@ -2,174 +2,277 @@ package regen
 
 import (
 	"math"
-	"sort"
+	"slices"
 
 	"tracefold/internal/model/group"
 )
 
+// Cards that are dealt from the bottom up leave misfits: spans that their children overrun, and
+// spans with parallel calls that are too idle, since their long calls hide behind others elsewhere.
+// The real trees show that a deal without any exists. Repair looks for one by simulated annealing:
+// it trades cards within cells, and keeps a trade that costs less, or while it is hot, not much more.
+// The cost is the time by which spans misfit, and a toll for each overrun. See journal/timing.md.
+
 const (
-	// A cell's repair may visit its spans' children this many times over.
-	repairWork = 60
-	// below weighs the overrun of a child, which the repair of its own cell may still remove.
-	below = 0.5
-	// tries is how many trades a span tries in a row.
-	tries = 4
+	// As shares of the block's mean tree: the heat at the start, and the toll at the start and at the end.
+	// A low toll lets overruns spread until they find room, and a high one gathers what is left in a few spans.
+	firstHeat, firstToll, lastToll = 0.03, 0.01, 0.1
+	// How many spans a repair may visit: for each misfit, for each span of the block, and in all.
+	misfitWork, spanWork, blockWork = 3000, 400, 30 << 20
+	// rivals is how many partners are drawn for one trade.
+	rivals = 4
+	// The chances that a misfit itself trades, rather than one of its children; that it then leaves its children as they are;
+	// that a trade takes all matching descendants along; and that a partner is any span of the cell.
+	ownChance, aloneChance, allChance, anyChance = 0.4, 0.7, 0.4, 0.3
 )
 
-// mend makes the children of the first of the cells fit. It first makes the overruns small, and then few.
-func (d *dealer) mend(cells []group.Cell) {
-	for range resortRounds {
-		if !d.resort(cells) {
-			break
-		}
-	}
-	d.toll = 0
-	if h := &d.hands[cells[0].Path]; !d.repair(cells[0].Path) {
-		for _, i := range d.queue {
-			d.nodes[i].queued = false
-		}
-		d.toll = 1 + d.cards[(h.from+h.to)/2]/10
-		d.repair(cells[0].Path)
-	}
+// mender is the state of a repair.
+type mender struct {
+	toll   float32 // in nanoseconds
+	change float32 // of the cost, by the trade on trial
+	undo   []formerNode
+	twins  [][2]int32 // see trade
 }
 
-// cost is how bad an overrun is. Without a toll, one large overrun is worse than many small ones. With one, it is better.
-func (d *dealer) cost(overrun float32) float32 {
-	if d.toll == 0 || overrun == 0 {
-		return overrun * overrun
-	}
-	return float32(math.Sqrt(float64(overrun + d.toll)))
+type formerNode struct {
+	node
+	index int32
 }
 
-// repair trades the cards of a cell's children until each span can hold its
-// children, or its allowance of work runs out. A trade may pass part of an overrun
-// on to another span, or down to a child; cells are repaired from the top down.
-// It reports false if it leaves overruns, whose spans are then in d.queue.
-func (d *dealer) repair(path int32) bool {
-	h := &d.hands[path]
-	if p := &d.g.Paths[path]; p.First == p.End || h.to-h.from < 2 && d.nodes[d.deck[h.from]].size < 4 {
-		return true
+// repair trades cards until no misfit is left, or its allowance of work runs out.
+func (d *dealer) repair() {
+	d.queue = d.queue[:0]
+	for i := range int32(len(d.nodes)) {
+		d.enqueue(i)
 	}
-	d.queue, d.work = d.queue[:0], 0
-	for _, i := range d.deck[h.from:h.to] {
-		d.enqueue(i, d.excess(i))
-	}
-	limit := d.work * repairWork
-	for failures := 0; len(d.queue) > 0 && d.work < limit && failures < 16*len(d.queue); {
+	mean := 1 + d.time(0)/float32(len(d.tops))
+	limit := min(misfitWork*len(d.queue), spanWork*len(d.nodes), blockWork)
+	for d.work = 0; len(d.queue) > 0 && d.work < limit; {
 		at := d.below(len(d.queue))
-		i := d.queue[at]
-		excess := d.excess(i)
-		failures++
-		for try := 0; excess > 0 && try < tries; try++ {
-			if now := d.tryLinks(i, d.try(i, excess)); now < excess {
-				excess, failures = now, 0
-			}
-		}
-		if excess == 0 {
+		if i := d.queue[at]; d.misfit(i) != 0 {
+			done := float32(d.work) / float32(limit)
+			d.toll = mean * (firstToll + done*(lastToll-firstToll))
+			d.try(i, d.allowance(mean*firstHeat*(1-done)))
+		} else {
 			d.queue[at], d.nodes[i].queued = d.queue[len(d.queue)-1], false
 			d.queue = d.queue[:len(d.queue)-1]
 		}
 	}
-	return len(d.queue) == 0
 }
 
-// wait is the least time that a span must wait for its children.
-func (d *dealer) wait(i int32) float32 {
-	var s schedule[float32]
-	var held float32
-	for c, end := i+1, i+d.nodes[i].size; c < end; c += d.nodes[c].size {
-		held = max(held, s.next(d.g, &d.nodes[c], d.binding(&d.nodes[c]))+d.heldTail(&d.nodes[c]))
-		d.work++
+// allowance draws how much a trade may cost at some heat.
+func (r *random) allowance(heat float32) float32 { return heat * float32(-math.Log(1-r.unit())) }
+
+// time returns the sum of a cell's cards.
+func (d *dealer) time(path int32) (sum float32) {
+	for _, lo := range d.cards[d.hands[path].from:d.hands[path].to] {
+		sum += lo
 	}
-	return max(s.frontier, held)
+	return sum
 }
 
-// binding is how much of a child must lie within its parent.
-func (d *dealer) binding(n *node) float32 {
-	if n.follows || !n.place.Awaited() {
+// weigh finds the loads of a cell's spans, once they and their children have cards.
+func (d *dealer) weigh(c *group.Cell) {
+	h := &d.hands[c.Path]
+	if h.parallel = d.g.HasIdle(c); h.parallel {
+		h.usual = c.Idle.Share()
+		h.idle = -h.usual * d.time(c.Path)
+	}
+	for _, i := range d.deck[h.from:h.to] {
+		d.refresh(i)
+	}
+}
+
+// misfit is how much too long a span's children take, or if negative, too short.
+func (d *dealer) misfit(i int32) float32 {
+	n := &d.nodes[i]
+	if h := &d.hands[n.path]; h.idle > 0 && n.idle > (h.usual+1.0/16)*n.lo {
+		return h.usual*n.lo - n.idle
+	}
+	return n.overrun
+}
+
+func (d *dealer) enqueue(i int32) {
+	if n := &d.nodes[i]; !n.queued && n.overrun+n.idle > 0 && d.misfit(i) != 0 {
+		d.queue, n.queued = append(d.queue, i), true
+	}
+}
+
+func (d *dealer) cost(overrun float32) float32 {
+	if overrun <= 0 {
 		return 0
 	}
-	return n.need
+	return overrun + d.toll
 }
 
-// excess is the least by which a span's children overrun it.
-func (d *dealer) excess(i int32) float32 { return max(d.wait(i)-d.most(i), 0) }
+// try makes one trade for a misfit, and takes it back if it costs more than allowed.
+func (d *dealer) try(i int32, allowed float32) {
+	if d.begin(); !d.propose(i, allowed) {
+		d.takeBack()
+		return
+	}
+	for _, pair := range d.twins {
+		d.swapBelow(pair[0], pair[1])
+		for k := range d.nodes[pair[0]].size {
+			d.enqueue(pair[0] + k)
+			d.enqueue(pair[1] + k)
+		}
+	}
+	for k := range d.undo {
+		changed := d.undo[k].index
+		d.deck[d.nodes[changed].at] = changed
+		d.enqueue(changed)
+	}
+}
 
-func (d *dealer) most(i int32) float32 { return d.nodes[i].hi }
+// begin starts a trade on trial.
+func (d *dealer) begin() { d.undo, d.twins, d.change, d.work = d.undo[:0], d.twins[:0], 0, d.work+4 }
+
+func (d *dealer) takeBack() {
+	for k := len(d.undo) - 1; k >= 0; k-- {
+		former := &d.undo[k]
+		d.hands[former.path].idle += former.idle - d.nodes[former.index].idle
+		d.nodes[former.index] = former.node
+	}
+}
+
+// propose gives a misfit or one of its children another card, and reports whether that costs less than allowed.
+func (d *dealer) propose(i int32, allowed float32) bool {
+	mover, by := i, d.misfit(i)
+	if d.unit() >= ownChance {
+		mover, by = d.pickChild(i), -by
+		if n := &d.nodes[mover]; by < 0 && d.hands[n.path].mixed && n.link == opens && n.up > 1 && d.below(3) == 0 {
+			return d.tradeLinks(mover) && d.change < allowed
+		}
+	}
+	long, short := d.pickPair(mover, by, mover == i)
+	if long == short {
+		return false
+	}
+	if mover == i && d.unit() < aloneChance {
+		d.tradeCards(long, short)
+	} else {
+		d.trade(long, short, d.unit() < allChance)
+	}
+	return d.settleAbove(long, short, allowed)
+}
+
+// settleAbove follows a trade up, and reports whether it costs less than allowed. While it does not,
+// and the longer card overruns its new parent, the parents trade too.
+func (d *dealer) settleAbove(long, short int32, allowed float32) bool {
+	for d.refreshAbove(long, short); d.change >= allowed; d.refreshAbove(long, short) {
+		if d.nodes[long].up == 0 {
+			return false
+		}
+		long, short = long-d.nodes[long].up, short-d.nodes[short].up
+		if d.nodes[short].overrun == 0 || d.nodes[long].lo <= d.nodes[short].lo {
+			return false
+		}
+		d.tradeCards(long, short)
+	}
+	return true
+}
 
 // pickChild draws one of a span's children, in proportion to how much it binds.
 func (d *dealer) pickChild(i int32) (child int32) {
 	var total float32
 	end := i + d.nodes[i].size
 	for c := i + 1; c < end; c += d.nodes[c].size {
-		total += d.binding(&d.nodes[c])
+		total += d.nodes[c].binding()
 	}
 	total *= float32(d.unit())
 	for c := i + 1; c < end && total >= 0; c += d.nodes[c].size {
-		child, total = c, total-d.binding(&d.nodes[c])
+		child, total = c, total-d.nodes[c].binding()
 	}
 	return child
 }
 
-// pickPartner draws a span of the same cell whose card is shorter by about the excess, or returns -1.
-func (d *dealer) pickPartner(child int32, excess float32) int32 {
-	n := &d.nodes[child]
-	shorter := d.deck[d.hands[n.path].from:n.at]
-	if len(shorter) == 0 {
-		return -1
+// pickPair returns a span and a partner from its cell whose card differs by about so much, the one with the longer card first.
+// Of a few that are drawn, it is the most promising. If alone, the two will keep their children's cards.
+func (d *dealer) pickPair(i int32, by float32, alone bool) (long, short int32) {
+	n := &d.nodes[i]
+	from, to := d.hands[n.path].from, n.at
+	if by > 0 {
+		from, to = n.at+1, d.hands[n.path].to
 	}
-	target := n.lo - min(excess, n.lo-d.cards[d.hands[n.path].from])*float32(0.2+1.6*d.unit())
-	at := d.upTo(d.hands[n.path].from, n.at, target)
-	if at < 4 {
-		return shorter[d.below(len(shorter))]
-	}
-	return shorter[at-1-d.below(min(at, 4+len(shorter)/32))]
-}
-
-// upTo returns how many of the cards in a stretch of the deck are at most that long.
-func (d *dealer) upTo(from, to int32, most float32) int {
-	cards := d.cards[from:to]
-	return sort.Search(len(cards), func(k int) bool { return cards[k] > most })
-}
-
-// try trades the card of one of a span's children, and keeps the trade if it
-// lessens the cost of the overruns. It returns the span's excess.
-func (d *dealer) try(parent int32, excess float32) float32 {
-	child := d.pickChild(parent)
-	partner := d.pickPartner(child, excess)
-	if partner < 0 || partner-d.nodes[partner].up == parent {
-		return excess
-	}
-	other, a, b := partner-d.nodes[partner].up, &d.nodes[child], &d.nodes[partner]
-	twins, cardA, cardB := a.shape == b.shape, a.card, b.card
-	before, after := d.cost(excess)+d.cost(d.excess(other)), float32(0)
-	if twins {
-		a.swap(b)
-	} else {
-		waitA, waitB := d.wait(child), d.wait(partner)
-		before += below * (d.cost(max(waitA-d.most(child), 0)) + d.cost(max(waitB-d.most(partner), 0)))
-		a.card, b.card = b.card, a.card
-		after = below * (d.cost(max(waitA-d.most(child), 0)) + d.cost(max(waitB-d.most(partner), 0)))
-		a.need, b.need = min(max(waitA, a.lo), d.most(child)), min(max(waitB, b.lo), d.most(partner))
-	}
-	now, passed := d.excess(parent), d.excess(other)
-	if after+d.cost(now)+d.cost(passed) >= before {
-		if twins {
-			a.swap(b)
+	cards, least := d.cards[from:to], float32(math.MaxFloat32)
+	const near = 2
+	first, _ := slices.BinarySearch(cards, n.lo+min(by/2, 2*by))
+	last, _ := slices.BinarySearch(cards, n.lo+max(by/2, 2*by))
+	first, last = max(first-near, 0), min(last+near, len(cards))
+	for range min(rivals, len(cards)) {
+		at := first + d.below(last-first)
+		if d.unit() < anyChance {
+			at = d.below(len(cards))
 		}
-		a.card, b.card = cardA, cardB
-		return excess
+		x, y := i, d.deck[int(from)+at]
+		if by > 0 {
+			x, y = y, x
+		}
+		var guess float32
+		a, b := &d.nodes[x], &d.nodes[y]
+		if n.up > 0 {
+			p, q, gain := &d.nodes[x-a.up], &d.nodes[y-b.up], a.need-b.need
+			guess = d.cost(p.wait-gain-p.hi) + d.cost(q.wait+gain-q.hi) - d.cost(p.overrun) - d.cost(q.overrun)
+		}
+		if alone {
+			guess += d.cost(a.wait-b.hi) + d.cost(b.wait-a.hi) - d.cost(a.overrun) - d.cost(b.overrun)
+		}
+		if d.work++; guess < least {
+			long, short, least = x, y, guess
+		}
+		if alone == (by < 0) { // for idleness, which the guess leaves out
+			break
+		}
 	}
-	d.traded(child, partner)
-	d.enqueue(other, passed)
-	return now
+	return long, short
 }
 
-// traded records that two spans have swapped cards. If they have one shape they trade whole subtrees, which already fit.
-func (d *dealer) traded(i, j int32) {
+// edit returns a node that the trade on trial will change.
+func (d *dealer) edit(i int32) *node {
+	d.undo = append(d.undo, formerNode{d.nodes[i], i})
+	return &d.nodes[i]
+}
+
+func (d *dealer) tradeCards(i, j int32) {
+	a, b := d.edit(i), d.edit(j)
+	a.card, b.card = b.card, a.card
+	d.refresh(i)
+	d.refresh(j)
+}
+
+// trade swaps two spans' cards, and those of their matching descendants: all, or those that the first has no room for any more.
+// Twins, which have one shape, swap whole subtrees. That changes no cost within them, so it is put off until the trade is kept.
+func (d *dealer) trade(i, j int32, all bool) {
+	d.work += 2
 	a, b := &d.nodes[i], &d.nodes[j]
-	d.deck[a.at], d.deck[b.at] = i, j
-	for k := int32(1); a.shape == b.shape && k < a.size; k++ {
+	if a.shape == b.shape {
+		d.edit(i).swap(d.edit(j))
+		if a.size > 1 {
+			d.twins = append(d.twins, [2]int32{i, j})
+		}
+		return
+	}
+	overrun := a.wait - b.hi
+	for x, y := i+1, j+1; x < i+a.size && y < j+b.size && (all || overrun > 0); d.work++ {
+		p, q := &d.nodes[x], &d.nodes[y]
+		if gain := p.binding() - q.binding(); p.path == q.path && !p.follows && (all || 4*gain > overrun) {
+			d.trade(x, y, all)
+			overrun -= gain
+		}
+		if p.path <= q.path {
+			x += p.size
+		}
+		if q.path <= p.path {
+			y += q.size
+		}
+	}
+	d.tradeCards(i, j)
+}
+
+// swapBelow swaps the descendants of two twins.
+func (d *dealer) swapBelow(i, j int32) {
+	for k := int32(1); k < d.nodes[i].size; k++ {
 		x, y := &d.nodes[i+k], &d.nodes[j+k]
 		x.swap(y)
 		x.link, y.link, x.follows, y.follows = y.link, x.link, y.follows, x.follows
@@ -177,37 +280,59 @@ func (d *dealer) traded(i, j int32) {
 	}
 }
 
-// tryLinks lets one of a span's children join the stage before it, in return for
-// another of its cell that opens one. It returns the span's excess.
-func (d *dealer) tryLinks(parent int32, excess float32) float32 {
-	if excess == 0 {
-		return 0
-	}
-	child := d.pickChild(parent)
-	a, h := &d.nodes[child], &d.hands[d.nodes[child].path]
-	if !h.mixed || a.link != opens || a.up == 1 {
-		return excess
-	}
+// tradeLinks lets a span join the stage before it, if another of its cell, drawn at random, can open one in return.
+func (d *dealer) tradeLinks(i int32) bool {
+	h := &d.hands[d.nodes[i].path]
 	partner := d.deck[h.from+int32(d.below(int(h.to-h.from)))]
-	b := &d.nodes[partner]
-	if b.link != joins {
-		return excess
+	if d.nodes[partner].link != joins {
+		return false
 	}
-	other := partner - b.up
-	before := d.cost(excess) + d.cost(d.excess(other))
-	a.link, b.link = joins, opens
-	now, passed := d.excess(parent), d.excess(other)
-	if d.cost(now)+d.cost(passed) >= before {
-		a.link, b.link = opens, joins
-		return excess
-	}
-	d.enqueue(other, passed)
-	return now
+	d.edit(i).link, d.edit(partner).link = joins, opens
+	d.refreshAbove(i, partner)
+	return true
 }
 
-func (d *dealer) enqueue(i int32, excess float32) {
-	if excess > 0 && !d.nodes[i].queued {
-		d.queue = append(d.queue, i)
-		d.nodes[i].queued = true
+// refreshAbove refreshes the ancestors of two spans of one cell, as far up as anything changes.
+func (d *dealer) refreshAbove(i, j int32) {
+	for _, at := range [...]int32{i, j} {
+		for changed := true; changed && d.nodes[at].up > 0; changed = d.refresh(at) {
+			at -= d.nodes[at].up
+			d.edit(at)
+		}
 	}
+}
+
+// refresh works out what follows from a span's card and its children, and adds to d.change. It reports whether that concerns its parent.
+func (d *dealer) refresh(i int32) bool {
+	n := &d.nodes[i]
+	need, tail, overrun := n.need, n.tail, n.overrun
+	var s schedule[float32]
+	var held float32
+	for c, end := i+1, i+n.size; c < end; c += d.nodes[c].size {
+		child := &d.nodes[c]
+		if start := s.next(d.g, child, child.binding()); child.tail > 0 {
+			held = max(held, start+d.heldTail(child))
+		}
+		d.work++
+	}
+	if d.tails {
+		d.setTail(i)
+	}
+	n.wait = max(s.frontier, held)
+	n.need, n.overrun = max(min(n.wait, n.hi), n.lo), max(n.wait-max(n.hi, n.lo), 0)
+	d.change += d.cost(n.overrun) - d.cost(overrun)
+	if h := &d.hands[n.path]; h.parallel {
+		idle := max(n.lo-n.wait, 0)
+		d.change += max(h.idle+idle-n.idle, 0) - max(h.idle, 0)
+		h.idle, n.idle = h.idle+idle-n.idle, idle
+	}
+	return n.need != need || n.tail != tail
+}
+
+// binding is how much of a span must lie within its parent.
+func (n *node) binding() float32 {
+	if n.follows || !n.place.Awaited() {
+		return 0
+	}
+	return n.need
 }

@@ -181,8 +181,8 @@ func TestTimingGatesHoldInHardCases(t *testing.T) {
 			s.end(producer, 25_003, 25_004)
 			s.end(consumer, 35_004, 35_005)
 		}},
-		// Their durations are dealt apart, so some consumers must be moved. That may add a duration to a wait, but not most of a window.
-		"every consumer ends just after its root, and in the next window": {"queue_wait", 5, func(s *script) {
+		// Their durations are dealt apart, so some consumers must be moved.
+		"every consumer ends just after its root, and in the next window": {"queue_wait", 0.10, func(s *script) {
 			root, wait, takes := s.add("root", 0), 100+s.Float64(), s.around(300, 0.3)
 			producer := s.add("send", root)
 			consumer := s.add("process", producer)
@@ -192,8 +192,7 @@ func TestTimingGatesHoldInHardCases(t *testing.T) {
 			s.end(producer, start-1, start)
 			s.end(consumer, start+wait, 30_001)
 		}},
-		// This holds only the gate for small captures; see journal/timing.md.
-		"parents with no time of their own": {"outside", 0.03, func(s *script) { s.relay("abcd", 0, 0) }},
+		"parents with no time of their own": {"outside", 0.01, func(s *script) { s.relay("abcd", 0, 0) }},
 		"starts rounded down to milliseconds": {"overlapping", 0.01, func(s *script) {
 			root, start := s.add("root", 0), s.Float64()
 			end := start + 0.1 + s.around(4, 0.5)
@@ -203,8 +202,12 @@ func TestTimingGatesHoldInHardCases(t *testing.T) {
 		}},
 		"one slow call of several": {"critical_path", 0.03, func(s *script) { s.fanOut(10, 0.7, exact) }},
 	} {
-		if row := judgeScript(t, c.write)[c.measure]; *row.Value > c.gate {
-			t.Errorf("%s: %s is %.3f: %s", name, row.Name, *row.Value, row.Worst)
-		}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			row := judgeScript(t, c.write)[c.measure]
+			if t.Logf("%s is %.4f: %s", row.Name, *row.Value, row.Worst); *row.Value > c.gate {
+				t.Errorf("the gate is %g", c.gate)
+			}
+		})
 	}
 }

@@ -8,43 +8,51 @@ import (
 	"tracefold/internal/span"
 )
 
-// Stamp is when one end of a cut edge started by its own host's clock, in Ticks
-// on a dial that goes round in 4.3 s. The two ends' stamps show whether their
-// clocks disagree by more than a call takes, which neither model can know alone.
+// Stamp is when one end of a cut edge ended by its own host's clock, or for a consumer, when it
+// started. The two ends' stamps show whether their clocks disagree by more than a call takes,
+// and whether the fragment outlasts its parent, which neither model can know alone.
 //
-// That of a producer or consumer also has a bit that says so, and above it the time at which the
-// message was sent or taken, in steps of 66 µs on a dial that goes round in 73 minutes.
+// Its low bits count Ticks, on a dial that goes round in 137 s. That of a producer or consumer
+// has a bit that says so, and above it the steps of 66 µs within the tick, and the dial's turns in 73 minutes.
 type Stamp uint32
 
 const (
 	// Tick is a Stamp's unit in nanoseconds, about 134 ms.
 	Tick     = 1 << tickBits
 	tickBits = 27
-	// Dial is the number of different ticks.
-	Dial     = 1 << dialBits
-	dialBits = 5
+	// DialBits is the size of a stamp that has only ticks.
+	DialBits = 10
+	dial     = 1 << DialBits
 
-	message     = Stamp(Dial)
-	messageBits = 32 - dialBits - 1
+	message     = Stamp(dial)
 	stepBits    = 16
+	turnBits    = 5
+	steps       = 1 << (tickBits - stepBits) // in a tick
+	messageBits = tickBits - stepBits + turnBits
+
+	// In a model of version 2, a stamp is the tick of a start, on a dial of 4.3 s.
+	oldStamp    = Stamp(1 << 31)
+	oldDialBits = 5
 )
 
 var colStamp = entropy.NewColumn("links/stamp", 2)
 
 // AnchorStamp returns the stamp of a parent. Times are in Unix nanoseconds.
-func AnchorStamp(kind span.Kind, start, end int64) Stamp {
-	return stamp(start, kind == span.KindProducer, end)
-}
+func AnchorStamp(kind span.Kind, end int64) Stamp { return stamp(end, kind == span.KindProducer) }
 
 // FragmentStamp returns the stamp of a fragment's top span.
-func FragmentStamp(kind span.Kind, start int64) Stamp {
-	return stamp(start, kind == span.KindConsumer, start)
+func FragmentStamp(kind span.Kind, start, end int64) Stamp {
+	if kind == span.KindConsumer {
+		return stamp(start, true)
+	}
+	return stamp(end, false)
 }
 
-func stamp(start int64, isMessage bool, at int64) Stamp {
-	s := Stamp(start>>tickBits) % Dial
+func stamp(at int64, isMessage bool) Stamp {
+	s := Stamp(at>>tickBits) % dial
 	if isMessage {
-		s |= message | Stamp(at>>stepBits)<<(dialBits+1)
+		turn := Stamp(at>>(tickBits+DialBits)) % (1 << turnBits)
+		s |= message | (turn*steps+Stamp(at>>stepBits)%steps)<<(DialBits+1)
 	}
 	return s
 }
@@ -56,31 +64,53 @@ func (s Stamp) Append(dst []byte) []byte { return binary.AppendUvarint(dst, uint
 func ReadStamp(r *codec.Reader) Stamp { return Stamp(r.Uvarint()) }
 
 func (s Stamp) encode(w *entropy.Writer) {
-	w.Bits(colStamp, uint64(s%Dial), dialBits)
+	w.Bits(colStamp, uint64(s%dial), DialBits)
 	if w.Bool(colStamp.In(1), s&message != 0); s&message != 0 {
-		w.Bits(colStamp, uint64(s>>(dialBits+1)), messageBits)
+		w.Bits(colStamp, uint64(s>>(DialBits+1)), messageBits)
 	}
 }
 
 // decodeStamp reads what encode wrote, or if old is set, the stamp of a model of version 2.
 func decodeStamp(r *entropy.Reader, old bool) Stamp {
-	s := Stamp(r.Bits(colStamp, dialBits))
-	if !old && r.Bool(colStamp.In(1)) {
-		s |= message | Stamp(r.Bits(colStamp, messageBits))<<(dialBits+1)
+	if old {
+		return oldStamp | Stamp(r.Bits(colStamp, oldDialBits))
+	}
+	s := Stamp(r.Bits(colStamp, DialBits))
+	if r.Bool(colStamp.In(1)) {
+		s |= message | Stamp(r.Bits(colStamp, messageBits))<<(DialBits+1)
 	}
 	return s
 }
 
-// Lag is what the stamps of a cut edge say together. The zero Lag says nothing.
+// Lag is the time from an anchor's stamp to its fragment's, but for whole turns of their dial. The zero Lag says nothing.
 type Lag struct {
-	Wait   int64 // nanoseconds from the producer's end to the consumer's start, if Queued
-	Ticks  uint8 // from the parent's start forwards to the fragment's
-	Queued bool
+	time, turn int64
+	Exact      bool // it is a wait from a producer to its consumer. Any other is off by up to a Tick.
+	Old        bool // it is from start to start
 }
 
 // Since returns the lag of a fragment with this stamp after an anchor with the other.
 func (s Stamp) Since(other Stamp) Lag {
-	const below = dialBits + 1
-	steps := int32((s>>below-other>>below)<<below) >> below
-	return Lag{Wait: int64(steps) << stepBits, Ticks: uint8((s - other) % Dial), Queued: s&other&message != 0}
+	ticks := (int64(s%dial) - int64(other%dial)) * Tick
+	rest := func(s Stamp) int64 {
+		above := int64(s >> (DialBits + 1))
+		return above%steps<<stepBits + above/steps*dial*Tick
+	}
+	switch {
+	case s&other&oldStamp != 0:
+		return Lag{time: ticks, turn: Tick << oldDialBits, Old: true}
+	case (s|other)&oldStamp != 0:
+		return Lag{}
+	case s&other&message != 0:
+		return Lag{time: ticks + rest(s) - rest(other), turn: dial * Tick << turnBits, Exact: true}
+	}
+	return Lag{time: ticks, turn: dial * Tick}
+}
+
+// Near returns the nanoseconds of the lag that are nearest to a guess, and false if it says nothing.
+func (l Lag) Near(guess int64) (int64, bool) {
+	if l.turn == 0 {
+		return 0, false
+	}
+	return guess + (l.time-guess+l.turn/2)&(l.turn-1) - l.turn/2, true
 }

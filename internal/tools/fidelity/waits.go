@@ -20,6 +20,8 @@ const (
 // ending is a span's duration, which is negated if the span ends after its tree's root.
 type ending float32
 
+func (e ending) duration() ending { return max(e, -e) }
+
 func (t *Tally) addWaits(tree []int32) {
 	root := &t.spans[tree[0]]
 	for _, i := range tree[1:] {
@@ -37,15 +39,27 @@ func (t *Tally) addWaits(tree []int32) {
 }
 
 // outlasting is the share of an operation's slow spans that end after their root.
+// Coarse clocks give many spans one duration. If only some of those are slow, each counts in part.
 func (op *operation) outlasting() float64 {
-	slices.SortFunc(op.endings, func(a, b ending) int { return cmp.Compare(max(b, -b), max(a, -a)) })
-	slow, late := op.endings[:len(op.endings)*slowPercent/100], 0.0
-	for _, e := range slow {
-		if e < 0 {
-			late++
+	slices.SortFunc(op.endings, func(a, b ending) int { return cmp.Compare(b.duration(), a.duration()) })
+	slow := len(op.endings) * slowPercent / 100
+	if slow == 0 {
+		return 0
+	}
+	var above, tied, lateAbove, lateTied float64
+	for _, e := range op.endings {
+		late := 0.0
+		if math.Signbit(float64(e)) {
+			late = 1
+		}
+		switch least := op.endings[slow-1].duration(); {
+		case e.duration() > least:
+			above, lateAbove = above+1, lateAbove+late
+		case e.duration() == least:
+			tied, lateTied = tied+1, lateTied+late
 		}
 	}
-	return late / float64(max(len(slow), 1))
+	return (lateAbove + lateTied*(float64(slow)-above)/tied) / float64(slow)
 }
 
 func (out figures) waits(want, got *Tally) {
