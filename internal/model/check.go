@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tracefold/internal/base/background"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/span"
 )
@@ -108,20 +109,23 @@ func (m *Model) DecodeDetails(values, stacks Depth) error {
 		}
 		all = append(all, s)
 	}
+	ofValues, ofStacks := make([]bool, len(all)), make([]bool, len(all))
 	for _, i := range rand.New(rand.NewPCG(m.id, 1)).Perm(len(all)) {
 		s := all[i]
-		if values > 0 && s.attrBlob.size > 0 {
-			if _, err := s.decodeValues(); err != nil {
-				return fmt.Errorf("the attributes of %q: %w", s.Name, err)
-			}
-			values -= Depth(s.attrBlob.size)
-		}
-		if stacks > 0 && s.stackBlob.size > 0 {
-			if _, err := s.decodeProfiles(); err != nil {
-				return fmt.Errorf("the profiles of %q: %w", s.Name, err)
-			}
-			stacks -= Depth(s.stackBlob.size + s.symbolBlob.size)
-		}
+		ofValues[i], ofStacks[i] = values > 0 && s.attrBlob.size > 0, stacks > 0 && s.stackBlob.size > 0
+		values, stacks = values-Depth(s.attrBlob.size), stacks-Depth(s.stackBlob.size+s.symbolBlob.size)
 	}
-	return nil
+	return background.Each(len(all), func(_, i int) error { // in the file's order, to keep up with a link
+		if ofValues[i] {
+			if _, err := all[i].decodeValues(); err != nil {
+				return fmt.Errorf("the attributes of %q: %w", all[i].Name, err)
+			}
+		}
+		if ofStacks[i] {
+			if _, err := all[i].decodeProfiles(); err != nil {
+				return fmt.Errorf("the profiles of %q: %w", all[i].Name, err)
+			}
+		}
+		return nil
+	})
 }

@@ -12,11 +12,14 @@ import (
 // window. If some of them come late or early, only the center knows the true share.
 
 // JudgeProfiles flags, in m's Summary, the services whose stacks fail their gate once m is
-// added to the earlier models with profiles of the same window. m must not be in use.
+// added to the earlier models with profiles of the same window. Nothing may read those flags meanwhile.
 // It returns the newest window that m has profiles of.
 func (m *Model) JudgeProfiles(earlier func(window time.Time) ([]*Model, error)) (newest time.Time, _ error) {
 	profiled := map[int64]bool{}
 	err := m.ProfileTotals("", func(_ string, window time.Time, _ *stacks.Series) { profiled[window.UnixNano()] = true })
+	if err != nil {
+		return newest, err
+	}
 	for i := range m.summary.Windows {
 		if w := &m.summary.Windows[i]; profiled[w.Start.UnixNano()] {
 			others, openErr := earlier(w.Start)

@@ -13,18 +13,32 @@ import (
 )
 
 // FromModel makes the sums of the model of the window at start, and in the same pass its guide.
-// Each service is added up by itself, so its tables stay in a cache and all cores can work.
-func FromModel(m *model.Model, start time.Time) (f File, guide []byte, err error) {
-	oldPeers, err := m.OldPeers()
+func FromModel(m *model.Model, start time.Time) (_ File, guide []byte, _ error) {
+	finish, guide, err := Begin(m, start)
 	if err != nil {
 		return File{}, nil, err
+	}
+	return finish(), guide, nil
+}
+
+// Begin is FromModel but for a quick last step, which alone reads the flags in the model's Summary.
+// It reads the file from the start, so it can work while that comes.
+func Begin(m *model.Model, start time.Time) (finish func() File, guide []byte, _ error) {
+	oldPeers, err := m.OldPeers()
+	if err != nil {
+		return nil, nil, err
 	}
 	tally, err := m.Tally()
 	if err != nil {
-		return File{}, nil, err
+		return nil, nil, err
 	}
+	w := newWriter(start)
+	var open, callees, callers []byte
 	err = background.All(func() (err error) { guide, err = tally.Guide(); return err }, func() error {
-		w := newWriter(start)
+		open, callees, callers = w.addTally(tally, oldPeers)
+		return nil
+	})
+	return func() File {
 		for _, held := range m.Summary().Windows {
 			for _, c := range held.Coarsened {
 				for _, what := range c.GaveUp {
@@ -32,14 +46,16 @@ func FromModel(m *model.Model, start time.Time) (f File, guide []byte, err error
 				}
 			}
 		}
-		f = w.addTally(tally, oldPeers)
-		return nil
-	})
-	return f, guide, err
+		f := w.finish(open, callees, callers)
+		f.Decks, f.Callees, f.Callers = int64(len(open)), int64(len(callees)), int64(len(callers))
+		f.Spans, f.Errors = w.spans, w.failed
+		return f
+	}, guide, err
 }
 
-// addTally adds a model's spans and calls, and finishes the file.
-func (w *writer) addTally(tally *model.Tally, oldPeers map[*span.Row]*span.Pair) File {
+// addTally adds a model's spans and calls, and returns the parts that follow the blocks.
+// Each service is added up by itself, so its tables stay in a cache and all cores can work.
+func (w *writer) addTally(tally *model.Tally, oldPeers map[*span.Row]*span.Pair) (encodedDecks, callees, callers []byte) {
 	names := map[string]bool{}
 	blocks, rows := make([]*[tables][]byte, len(tally.Services)), make([][]callRow, len(tally.Services))
 	for i, s := range tally.Services {
@@ -58,22 +74,21 @@ func (w *writer) addTally(tally *model.Tally, oldPeers map[*span.Row]*span.Pair)
 		w.packed[t] = true
 	}
 	g, open := newGraph(), decks{}
-	var spans, failed uint64
 	for _, a := range workers {
 		if a != nil {
 			maps.Copy(w.dimensions, a.dimensions)
 			maps.Copy(g.coarsened, a.coarsened)
 			maps.Copy(open, a.open)
-			spans, failed = spans+a.spans, failed+a.failed
+			w.spans, w.failed = w.spans+a.spans, w.failed+a.failed
 		}
 	}
-	var encodedDecks, callees, callers []byte
 	_ = background.All(func() error {
 		all := slices.Concat(rows...)
 		slices.SortStableFunc(all, func(a, b callRow) int { return a.window.Compare(b.window) })
 		for _, r := range all {
 			w.addCall(r)
 		}
+		w.pack(Calls, Callers)
 		return nil
 	}, func() error {
 		callees = g.encodeCallees(tally.Ends.Callees)
@@ -83,10 +98,7 @@ func (w *writer) addTally(tally *model.Tally, oldPeers map[*span.Row]*span.Pair)
 		encodedDecks = open.encode()
 		return nil
 	})
-	f := w.finish(encodedDecks, callees, callers)
-	f.Decks, f.Callees, f.Callers = int64(len(encodedDecks)), int64(len(callees)), int64(len(callers))
-	f.Spans, f.Errors = spans, failed
-	return f
+	return encodedDecks, callees, callers
 }
 
 // spanTables is the tables that a service's own spans fill.

@@ -30,6 +30,8 @@ const compressFrom = 256
 
 // writer gathers the encoded rows of each service.
 type writer struct {
+	spans, failed uint64 // of a model
+
 	base       time.Time
 	services   map[string]*[tables][]byte
 	dimensions map[string]bool // see Index
@@ -65,17 +67,20 @@ func blockOf(t Table, rows []byte) []byte {
 	return nil
 }
 
+// pack turns the rows of some tables into blocks. Nothing more may be added to those.
+func (w *writer) pack(some ...Table) {
+	all := slices.Collect(maps.Values(w.services))
+	for _, t := range some {
+		if !w.packed[t] {
+			_ = background.Each(len(all), func(_, i int) error { all[i][t] = blockOf(t, all[i][t]); return nil })
+		}
+		w.packed[t] = true
+	}
+}
+
 // finish returns the file, with some bytes after its blocks.
 func (w *writer) finish(after ...[]byte) File {
 	names := slices.Sorted(maps.Keys(w.services))
-	_ = background.Each(len(names), func(_, i int) error {
-		for t, rows := range w.services[names[i]] {
-			if !w.packed[t] {
-				w.services[names[i]][t] = blockOf(Table(t), rows)
-			}
-		}
-		return nil
-	})
 	index := binary.AppendVarint(nil, w.base.UnixMilli())
 	for _, list := range [][]string{slices.Sorted(maps.Keys(w.dimensions)), names} {
 		index = binary.AppendUvarint(index, uint64(len(list)))
@@ -85,6 +90,7 @@ func (w *writer) finish(after ...[]byte) File {
 	}
 	blocks := [][]byte{nil}
 	for t := range tables {
+		w.pack(t)
 		for _, name := range names {
 			blocks = append(blocks, w.services[name][t])
 			index = binary.AppendUvarint(index, uint64(len(w.services[name][t])))
