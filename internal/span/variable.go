@@ -61,8 +61,9 @@ func (c *Catalog) Variable(v Value) Variable {
 	p := entry.pair
 	entry.variable = Numbered(v)
 	if key := c.KeyNumber(p); key != 0 && c.aliases[key] < maxAlias {
+		// Each key starts elsewhere, or the first values of all would compete for one set of the cache.
+		entry.variable = Variable(v)<<32 | Variable(key)<<8 | (1 + (Variable(c.aliases[key])+16*Variable(key))%maxAlias)
 		c.aliases[key]++
-		entry.variable = Variable(v)<<32 | Variable(key)<<8 | Variable(c.aliases[key])
 	} else if p.Type == TypeInt && len(p.Value) == 8 {
 		if n := binary.LittleEndian.Uint64([]byte(p.Value)); n < 1<<16 {
 			entry.variable = Variable(v)<<32 | Variable(n)<<16 | BySize

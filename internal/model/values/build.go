@@ -167,7 +167,7 @@ func (f *filler) add(s *segment, from int) {
 			for i := range s.spans {
 				id := a.id
 				if a.cell > 0 {
-					id = s.cells[i*s.width+a.cell]
+					id = s.cells[i*s.width+int(a.cell)]
 				}
 				if c := f.cards[id]; c.column == column && column != resourceColumn {
 					f.bundled = append(f.bundled, uint64(c.value-1)<<32|uint64(from+i))
@@ -210,7 +210,7 @@ func (f *filler) addSame(c card, from, n int) {
 }
 
 // addCells gives a segment's spans their values of a column.
-func (f *filler) addCells(s *segment, column uint32, cell, from int) {
+func (f *filler) addCells(s *segment, column, cell uint32, from int) {
 	ids, cards, width, cells := s.cells[cell:], f.cards, s.width, f.open(column)[from:][:s.spans]
 	for i := range cells {
 		c := cards[ids[i*width]]

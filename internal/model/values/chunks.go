@@ -32,12 +32,12 @@ const (
 // attr is an attribute of a form.
 type attr struct {
 	id, key uint32 // places in Owner.values and Owner.keys. That of a variable is opaque
-	cell    int    // 0 if it is fixed
+	cell    uint32 // 0 if it is fixed
 }
 
 // constant returns the value that all spans have in a cell, or 0.
-func (s *segment) constant(cell int) uint32 {
-	for i := cell + s.width; i < len(s.cells); i += s.width {
+func (s *segment) constant(cell uint32) uint32 {
+	for i := int(cell) + s.width; i < len(s.cells); i += s.width {
 		if s.cells[i] != s.cells[cell] {
 			return 0
 		}
@@ -49,6 +49,7 @@ func (s *segment) constant(cell int) uint32 {
 type digested struct {
 	cell   *uint32
 	digest uint64
+	opaque uint32 // what it has unless that is known
 }
 
 // shardReader reads one shard's chunks of a slot.
@@ -173,7 +174,7 @@ func (r *shardReader) addForm(f *formOwner, codes []byte) bool {
 		}
 		a := attr{id: id, key: v.key.number}
 		if v.opaque {
-			a.cell, f.width = f.width, f.width+1
+			a.cell, f.width = uint32(f.width), f.width+1
 			r.variables = append(r.variables, variable{id, a.key, uint16(v.keyNumber) << 8})
 		}
 		attrs, codes, f.order = append(attrs, a), codes[size:], bits.RotateLeft64(f.order, 7)+v.hash
@@ -229,22 +230,27 @@ func (r *shardReader) readSpan(in []byte) []byte {
 	f.resource ^= (f.resource ^ binary.LittleEndian.Uint32(in[at:])%span.MaxValues) & -otherResource
 	in = in[at+3*int(otherResource):]
 	resource := r.codes.Find(uint64(f.resource))
-	if len(f.cells) == 0 || len(in) < len(variables)+padding || head%newTraceOfRow >= buckets || resource == 0 {
+	if len(f.cells) == 0 || head%newTraceOfRow >= buckets || resource == 0 {
 		return nil
 	}
 	cells := f.cells[:variableCells+len(variables)]
 	cells[headCell], cells[callerCell], cells[resourceCell], f.cells = head, f.caller, resource, f.cells[len(cells):]
-	cells, bytes, in := cells[variableCells:], in, in[len(variables):]
-	readAliases(cells, bytes, variables, &r.aliases)
-
-	for from := 0; from < len(variables); from += 8 {
-		for long := uint(highBits(binary.LittleEndian.Uint64(bytes[from:]))) & (1<<min(len(variables)-from, 8) - 1); long != 0; long &= long - 1 {
-			i := from + bits.TrailingZeros(long)
-			switch word := binary.LittleEndian.Uint64(in); bytes[i] {
+	for cells = cells[variableCells:]; len(variables) > 0; {
+		n := min(len(variables), 8)
+		if len(in) < n+padding {
+			return nil
+		}
+		bytes := binary.LittleEndian.Uint64(in)
+		readAliases(cells, bytes, variables[:n], &r.aliases)
+		in = in[n:]
+		for long := uint(highBits(bytes)) & (1<<n - 1); long != 0; long &= long - 1 {
+			i := bits.TrailingZeros(long)
+			switch word := binary.LittleEndian.Uint64(in); byte(bytes >> (8 * i & 63)) {
 			case span.BySize:
 				cells[i], in = r.size(r.keys[variables[i].key], uint16(word)), in[2:]
 			case withDigest:
-				f.service.digests, in = append(f.service.digests, digested{&cells[i], word % (1 << span.DigestBits)}), in[span.DigestBits/8:]
+				f.service.digests = append(f.service.digests, digested{&cells[i], word % (1 << span.DigestBits), variables[i].opaque})
+				in = in[span.DigestBits/8:]
 			case span.ByNumber:
 				f.numbered[i%remembered], in = r.codes.Find(word%span.MaxValues), in[3:]
 				fallthrough
@@ -255,19 +261,20 @@ func (r *shardReader) readSpan(in []byte) []byte {
 				return nil
 			}
 		}
+		cells, variables = cells[n:], variables[n:]
 	}
 	return in
 }
 
 // readAliases gives each cell the value of its alias, or else its variable's opaque one.
-func readAliases(cells []uint32, bytes []byte, variables []variable, aliases *[1 << 16]uint32) {
-	cells, bytes = cells[:len(variables)], bytes[:len(variables)]
+func readAliases(cells []uint32, bytes uint64, variables []variable, aliases *[1 << 16]uint32) {
+	cells = cells[:len(variables)]
 	for i := range variables {
-		id, opaque := aliases[variables[i].aliases|uint16(bytes[i])], variables[i].opaque
+		id, opaque := aliases[variables[i].aliases|uint16(byte(bytes))], variables[i].opaque
 		if id == 0 {
 			id = opaque
 		}
-		cells[i] = id
+		cells[i], bytes = id, bytes>>8
 	}
 }
 

@@ -224,7 +224,7 @@ func (l *Log) Take(slot int) (parts [][]byte) {
 const padding = 16
 
 // Begin must come before the traces of a batch are added. nodes has one for each of its spans.
-// It loads what they will need in a short loop, in which the cache misses overlap.
+// It loads what they will need in short loops, in which the cache misses overlap.
 func (l *Log) Begin(b *span.Batch, nodes []Node) {
 	if l.epoch != b.Epoch {
 		l.Flush()
@@ -239,6 +239,11 @@ func (l *Log) Begin(b *span.Batch, nodes []Node) {
 			*forms = reuse.Extend(*forms, int(sp.Form)+1)
 		}
 		sum += (*forms)[sp.Form].spans + uint32(l.known[b.Variables[sp.First].Value().Number()].slots)
+	}
+	for i := range nodes {
+		if f := &l.forms[nodes[i].Status][b.Spans[i].Form]; int(f.service) < len(l.services) {
+			sum += l.services[f.service].trace
+		}
 	}
 	l.touched = sum
 }
@@ -272,29 +277,33 @@ func (l *Log) add(b *span.Batch, f *formState, variables []span.Variable, n *Nod
 	binary.LittleEndian.PutUint32(rec[at:], resource.Number())
 	at += 3 * otherResource
 
-	bytes := rec[at:]
-	if at += len(variables); putBytes(bytes, variables, &l.aliases)>>(s.slot&63)&1 == 0 {
-		l.defineAliases(b, s, variables)
-	}
 	if f.namings != s.namings { // a digest may be wanted that was not
 		f.namings, f.quiet = s.namings, 0
 	}
 	for from := 0; from < len(variables); from += 8 {
-		word := binary.LittleEndian.Uint64(bytes[from:])
+		some := variables[from:min(from+8, len(variables))]
+		word, slots := bytesOf(some, &l.aliases)
+		if slots>>(s.slot&63)&1 == 0 {
+			l.defineAliases(b, s, some)
+		}
+		bytes := rec[at:][:8]
+		binary.LittleEndian.PutUint64(bytes, word)
+		at += len(some)
 		opaque, long := highBits(^(word&^highs + ^highs | word)), highBits(word)
 		watched := ^(opaque&uint8(f.quiet>>from) | ^opaque&uint8(f.named>>from))
-		for todo := uint(watched|long) & (1<<min(len(variables)-from, 8) - 1); todo != 0; todo &= todo - 1 {
+		for todo := uint(watched|long) & (1<<len(some) - 1); todo != 0; todo &= todo - 1 {
 			i := bits.TrailingZeros(todo)
-			v, how := variables[from+i], &bytes[from+i]
-			if watched>>i&1 == 1 && l.watch(f, from+i, v) {
+			switch v, last := some[i], &f.numbered[i%remembered]; {
+			case watched>>i&1 == 1 && l.watch(f, from+i, v):
 				binary.LittleEndian.PutUint64(rec[at:], v.Digest())
-				*how, at = withDigest, at+span.DigestBits/8
-			} else if last := &f.numbered[i%remembered]; *how == span.BySize {
+				bytes[i], at = withDigest, at+span.DigestBits/8
+			case byte(v) == span.BySize:
 				binary.LittleEndian.PutUint16(rec[at:], v.Size())
 				at += 2
-			} else if *how == span.ByNumber && *last == v.Value() {
-				*how = asBefore
-			} else if *how == span.ByNumber {
+			case byte(v) != span.ByNumber:
+			case *last == v.Value():
+				bytes[i] = asBefore
+			default:
 				l.define(b, s, v.Value())
 				binary.LittleEndian.PutUint32(rec[at:], v.Value().Number())
 				*last, at = v.Value(), at+3
@@ -311,13 +320,13 @@ const highs uint64 = 0x8080808080808080
 // highBits returns the high bit of each of a word's bytes.
 func highBits(word uint64) uint8 { return uint8(word & highs * 0x02040810204081 >> 56) }
 
-// putBytes writes each variable's byte, and returns a bit for each slot that has all their aliases.
-func putBytes(dst []byte, variables []span.Variable, aliases *[1 << 16]uint64) (slots uint64) {
-	dst, slots = dst[:len(variables)], 1<<64-1
-	for i, v := range variables {
-		dst[i], slots = byte(v), slots&aliases[v.Alias()]
+// bytesOf returns the bytes of up to eight variables, and a bit for each slot that has all their aliases.
+func bytesOf(variables []span.Variable, aliases *[1 << 16]uint64) (word, slots uint64) {
+	slots = 1<<64 - 1
+	for _, v := range slices.Backward(variables) {
+		word, slots = word<<8|uint64(byte(v)), slots&aliases[v.Alias()]
 	}
-	return slots
+	return word, slots
 }
 
 // putUvarint is binary.PutUvarint without branches on the length, which no CPU can guess. It needs room for 8 bytes.

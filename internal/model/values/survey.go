@@ -160,12 +160,10 @@ func (k *key) specific() bool { return k.rows > 0 && 5*k.constant >= 4*k.rows }
 // survey reads the service once, for its values' uses and scores.
 func (b *builder) survey(digests []digested) {
 	for _, d := range digests {
-		if v := &b.values[*d.cell]; !v.opaque {
-			continue // it was named when the service was counted before
-		} else if named := b.named(d.digest); named != 0 && b.values[named].key == v.key {
+		if k, named := b.values[d.opaque].key, b.named(d.digest); named != 0 && b.values[named].key == k {
 			*d.cell = named
 		} else {
-			b.list(v.key).note(d.digest)
+			b.list(k).note(d.digest)
 		}
 	}
 	b.findRare()
@@ -221,7 +219,15 @@ func (b *builder) list(k *key) *key {
 // Their tallies are never 0, so no group lists them.
 func (b *builder) findRare() {
 	const never = 1 << 31 // among an opaque value's uses
-	for _, s := range b.segments {
+	for i, s := range b.segments {
+		if i%32 == 0 { // so that the cache misses overlap
+			for _, next := range b.segments[i:min(i+32, len(b.segments))] {
+				b.touched += next.cells[0] + next.cells[len(next.cells)-1]
+				for j := 0; j < len(next.attrs); j += 5 {
+					b.touched += next.attrs[j].id
+				}
+			}
+		}
 		for _, a := range s.attrs {
 			k := b.keys[a.key]
 			if k.inSlot <= alwaysSuspect {
