@@ -3,6 +3,7 @@ package span
 import (
 	"math/bits"
 	"sync/atomic"
+	"unsafe"
 
 	"tracefold/internal/base/reuse"
 )
@@ -38,6 +39,9 @@ type Catalog struct {
 
 	rows         []*Row
 	values       []catalogValue
+	pairs        []*Pair
+	resources    []*Resource
+	texts        [][]byte // pages, which only grow
 	forms        []uint32 // where each ends in attrs
 	attrs        []Value
 	formNumbers  reuse.Numbers // of those that numberKeys made
@@ -48,11 +52,23 @@ type Catalog struct {
 	bytes        int64         // that it keeps alive, roughly
 }
 
+// catalogValue has no pointer, as there are millions, and most are texts that came once.
 type catalogValue struct {
-	pair     *Pair
-	resource *Resource
 	variable Variable // once it has been one
+	text     textPlace
+	place    uint32 // in Catalog.pairs or resources; for a text, that of its opaque pair
+	form     uint8
 }
+
+// The forms of a catalogValue.
+const (
+	isPair = iota + 1
+	isText
+	isResource
+)
+
+// textPlace is where a text lies in Catalog.texts.
+type textPlace struct{ page, from, to uint32 }
 
 // entryBytes is the memory that a row or a pair takes, besides its text.
 const entryBytes = 160
@@ -91,22 +107,27 @@ func (c *Catalog) NumberRow(r *Row) uint32 {
 func (c *Catalog) NumberPair(p *Pair) Value {
 	v := Value(c.valueNumbers.Find(p.Hash))
 	if v == 0 {
-		v = c.add(p.Hash, catalogValue{pair: p}, p)
+		v = c.add(p.Hash, catalogValue{form: isPair, place: uint32(len(c.pairs))}, p.Opaque)
+		c.pairs, c.bytes = append(c.pairs, p), c.bytes+p.bytes()
 	}
 	return v
 }
 
 // NumberText returns the Value of the pair that has an opaque one's key and type, and this value.
 func (c *Catalog) NumberText(opaque Value, value []byte) Value {
-	key := c.Pair(opaque)
-	hash := PairHash(key.KeyHash, key.Type, value)
-	v := Value(c.valueNumbers.Find(hash))
-	if v == 0 {
-		p := *key
-		p.Hash, p.Value, p.Opaque, p.source = hash, string(value), false, sources[p.Key]
-		v = c.add(hash, catalogValue{pair: &p}, &p)
+	const pageBytes = 64 << 10
+	place := c.values[opaque.Number()].place
+	hash := PairHash(c.pairs[place].KeyHash, c.pairs[place].Type, value)
+	if v := Value(c.valueNumbers.Find(hash)); v != 0 {
+		return v
 	}
-	return v
+	if n := len(c.texts); n == 0 || len(c.texts[n-1])+len(value) > cap(c.texts[n-1]) {
+		c.texts = append(c.texts, make([]byte, 0, max(pageBytes, len(value))))
+	}
+	page := &c.texts[len(c.texts)-1]
+	text := textPlace{uint32(len(c.texts) - 1), uint32(len(*page)), uint32(len(*page) + len(value))}
+	*page, c.bytes = append(*page, value...), c.bytes+entryBytes+int64(len(value))
+	return c.add(hash, catalogValue{form: isText, place: place, text: text}, false)
 }
 
 // NumberResource returns the Value of a resource.
@@ -117,23 +138,25 @@ func (c *Catalog) NumberResource(r *Resource) Value {
 	}
 	v := Value(c.valueNumbers.Find(hash))
 	if v == 0 {
-		v = c.add(hash, catalogValue{resource: r}, r.Attrs...)
+		v, c.resources = c.add(hash, catalogValue{form: isResource, place: uint32(len(c.resources))}, false), append(c.resources, r)
+		for _, p := range r.Attrs {
+			c.bytes += p.bytes()
+		}
 	}
 	return v
 }
 
-func (c *Catalog) add(hash uint64, entry catalogValue, pairs ...*Pair) Value {
+func (c *Catalog) add(hash uint64, entry catalogValue, opaque bool) Value {
 	v := Value(len(c.values)) << 1
-	if entry.pair != nil && entry.pair.Opaque {
+	if opaque {
 		v++
 	}
 	c.valueNumbers.Add(hash, uint32(v))
 	c.values = append(reuse.Reserve(c.values, 1), entry)
-	for _, p := range pairs {
-		c.bytes += int64(entryBytes + len(p.Key) + len(p.Value))
-	}
 	return v
 }
+
+func (p *Pair) bytes() int64 { return int64(entryBytes + len(p.Key) + len(p.Value)) }
 
 // AddForm returns the number of a new form, from 1.
 func (c *Catalog) AddForm(attrs Form) uint32 {
@@ -167,7 +190,32 @@ func (c *Catalog) Form(number uint32) Form { return c.attrs[c.forms[number-1]:c.
 func (c *Catalog) Row(number uint32) *Row { return c.rows[number] }
 
 // Pair returns a value's pair, or nil if it is a resource.
-func (c *Catalog) Pair(v Value) *Pair { return c.values[v.Number()].pair }
+func (c *Catalog) Pair(v Value) *Pair {
+	switch entry := &c.values[v.Number()]; entry.form {
+	case isPair:
+		return c.pairs[entry.place]
+	case isText:
+		p := c.pair(entry)
+		p.Hash, p.source = PairHash(p.KeyHash, p.Type, []byte(p.Value)), sources[p.Key]
+		return &p
+	}
+	return nil
+}
+
+// pair returns the key, type and value of a pair or a text.
+func (c *Catalog) pair(entry *catalogValue) Pair {
+	p := *c.pairs[entry.place]
+	if entry.form == isText {
+		text := c.texts[entry.text.page][entry.text.from:entry.text.to]
+		p.Value, p.Opaque = unsafe.String(unsafe.SliceData(text), len(text)), false
+	}
+	return p
+}
 
 // Resource returns a value's resource, or nil if it is a pair.
-func (c *Catalog) Resource(v Value) *Resource { return c.values[v.Number()].resource }
+func (c *Catalog) Resource(v Value) *Resource {
+	if entry := &c.values[v.Number()]; entry.form == isResource {
+		return c.resources[entry.place]
+	}
+	return nil
+}

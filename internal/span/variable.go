@@ -58,9 +58,9 @@ func (c *Catalog) Variable(v Value) Variable {
 	if entry.variable != 0 {
 		return entry.variable
 	}
-	p := entry.pair
+	p := c.pair(entry)
 	entry.variable = Numbered(v)
-	if key := c.KeyNumber(p); key != 0 && c.aliases[key] < maxAlias {
+	if key := c.KeyNumber(&p); key != 0 && c.aliases[key] < maxAlias {
 		// Each key starts elsewhere, or the first values of all would compete for one set of the cache.
 		entry.variable = Variable(v)<<32 | Variable(key)<<8 | (1 + (Variable(c.aliases[key])+16*Variable(key))%maxAlias)
 		c.aliases[key]++

@@ -95,6 +95,10 @@ func repeats(spans []span.Skeleton, earlier []int32, s *span.Skeleton) bool {
 // Time sets the timing of a parent's children, which must be in order of start.
 func Time(spans []span.Skeleton, parent *span.Skeleton, children []int32, timings []Timing) {
 	end := parent.Start + parent.Duration()
+	if s := &spans[children[0]]; len(children) == 1 && s.Start >= parent.Start && s.Start+s.Duration() <= end { // the most usual
+		timings[children[0]] = Timing{Gap: share(s.Start-parent.Start, parent.Duration()-s.Duration())}
+		return
+	}
 	frontier, previous, idle, parallel := parent.Start, parent.Start, parent.Duration(), false
 	latest := parent.Start
 	for n, c := range children {
