@@ -29,6 +29,8 @@ type File struct {
 	Profiles []byte `json:"profiles,omitempty"`
 	// Until is the last time of arrival that the file answers for. It is not stored.
 	Until time.Duration `json:"-"`
+	// Own is the window, if this Index made the file of it. It is not stored either.
+	Own *int64 `json:"-"`
 }
 
 // block locates the fingerprints of one group from first up to the next block's.

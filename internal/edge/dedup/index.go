@@ -62,6 +62,9 @@ type file struct {
 	dir      directory
 	broken   error
 	profiles []uint64 // sorted, if the File had them
+	// traces is those of the set that the newest file was made of. The next window's first spans are
+	// in its groups, and nearly all of them are of other traces.
+	traces *table[stretch]
 }
 
 // section is one group of one run of a file.
@@ -108,7 +111,7 @@ func (x *Index) AddTrace(trace uint64, keys []Key, distinct bool, arrival time.D
 		if again && slices.ContainsFunc(x.sets, func(s *set) bool { return s.index.find(k.hash()) != nil }) {
 			verdicts[i] = Duplicate
 		} else if len(x.byGroup[k.Group]) > 0 {
-			verdicts[i] = x.inFiles(k, arrival)
+			verdicts[i] = x.inFiles(trace, k, arrival)
 		}
 		if verdicts[i] != New {
 			continue
@@ -125,10 +128,10 @@ func (x *Index) AddTrace(trace uint64, keys []Key, distinct bool, arrival time.D
 	return open.n - from
 }
 
-func (x *Index) inFiles(k Key, arrival time.Duration) Verdict {
+func (x *Index) inFiles(trace uint64, k Key, arrival time.Duration) Verdict {
 	var unread *file
 	for _, s := range x.byGroup[k.Group] {
-		if arrival > s.file.until {
+		if arrival > s.file.until || s.file.traces != nil && s.file.traces.find(trace) == nil {
 			continue
 		}
 		found, err := x.has(s, k.Fingerprint)
@@ -246,14 +249,22 @@ func (x *Index) Bytes() (open, sealed int64) {
 		sealed += open
 		open = int64(len(s.pages)*pageKeys*10 + len(s.traces.slots)*16 + len(s.index.slots)*8 + cap(s.draft.blocks))
 	}
+	for _, f := range x.files {
+		if f.traces != nil {
+			sealed += int64(len(f.traces.slots) * 16)
+		}
+	}
 	return open, sealed
 }
 
 // SetFiles says that files hold all that must be remembered of the windows
 // before next. Files that could not be read are tried again.
 func (x *Index) SetFiles(next int64, files []File) {
-	open := x.sets[len(x.sets)-1]
-	x.sets = slices.DeleteFunc(x.sets, func(s *set) bool { return s != open && s.window < next })
+	open, committed := x.sets[len(x.sets)-1], (*set)(nil)
+	for x.sets[0] != open && x.sets[0].window < next {
+		committed = x.sets[0]
+		x.sets = slices.Delete(x.sets, 0, 1)
+	}
 	old := x.files
 	x.files, x.byGroup = make(map[string]*file, len(files)), [groups][]section{}
 	maps.DeleteFunc(old, func(_ string, f *file) bool { return f.broken != nil })
@@ -261,6 +272,11 @@ func (x *Index) SetFiles(next int64, files []File) {
 		f := old[loc.Name]
 		if f == nil {
 			f = x.openFile(loc)
+		}
+		if committed != nil {
+			if f.traces = nil; loc.Own != nil && *loc.Own == committed.window {
+				f.traces = new(committed.traces)
+			}
 		}
 		x.files[loc.Name] = f
 		for g, runs := range f.dir {

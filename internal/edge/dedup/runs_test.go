@@ -27,3 +27,21 @@ func TestAFileHasWhatCameBeforeAndAfterItWasPrepared(t *testing.T) {
 		}
 	}
 }
+
+func TestNewTracesAreNotLookedForInTheIndexsOwnFile(t *testing.T) {
+	d, reads := disk{}, 0
+	x := NewIndex(func(name string, offset int64, size int) ([]byte, error) {
+		reads++
+		return d.read(name, offset, size)
+	})
+	x.Add(1, 7, 0)
+	f := d.save(x.Seal(5))
+	f.Own = new(int64(5))
+	x.SetFiles(6, []File{f})
+	if reads = 0; x.Add(1, 8, 0) != New || reads != 0 {
+		t.Errorf("a new trace cost %d reads", reads)
+	}
+	if x.Add(1, 7, 0) != Duplicate {
+		t.Error("a resend was taken as new")
+	}
+}

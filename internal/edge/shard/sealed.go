@@ -188,6 +188,11 @@ func (n *Node) serveShare(ctx context.Context, ref Ref) (Share, error) {
 	return share, nil
 }
 
+const fingerprintsDir = "fingerprints/"
+
+// filePrefix begins the names of the files that a tenure makes of a window.
+func filePrefix(window int64, tenure uint64) string { return fmt.Sprintf("%d-%d-", window/1e9, tenure) }
+
 func (n *Node) serveResult(ctx context.Context, ref Ref) (Result, error) {
 	w, s, err := n.sealed(ctx, ref.Tenure, ref.Window)
 	if err != nil {
@@ -199,13 +204,13 @@ func (n *Node) serveResult(ctx context.Context, ref Ref) (Result, error) {
 		return s.result, nil
 	}
 	defer w.staging.rest()
-	r, name := s.result, fmt.Sprintf("%d-%d-%s", ref.Window/1e9, ref.Tenure, rand.Text()[:8])
+	r, name := s.result, filePrefix(ref.Window, ref.Tenure)+rand.Text()[:8]
 	if s.fingerprints.Len() > 0 {
 		var data []byte
 		r.Fingerprints = new(dedup.File)
 		err := background.With(ctx, background.Due, func() {
 			w.staging.begin()
-			data, *r.Fingerprints = s.fingerprints.Encode("fingerprints/" + name)
+			data, *r.Fingerprints = s.fingerprints.Encode(fingerprintsDir + name)
 		})
 		if err != nil {
 			return Result{}, err

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -214,6 +215,9 @@ func (w *worker) loadFiles(snap *cut.Snapshot) {
 		for _, f := range window.Files {
 			if f.Partitions.Overlaps(w.tenure.Partitions) {
 				f.Until = window.Accepting + cut.KeepFingerprints
+				if strings.HasPrefix(f.Name, fingerprintsDir+filePrefix(window.Window, w.tenure.ID)) {
+					f.Own = &window.Window
+				}
 				files = append(files, f.File)
 			}
 		}
