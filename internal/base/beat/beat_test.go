@@ -64,8 +64,23 @@ func TestABlockedTaskHoldsUpOthersOnlyBriefly(t *testing.T) {
 			others.Wait()
 			<-later
 		}, other, other)
-		if waited := time.Since(began); waited != patience {
+		if waited := time.Since(began); waited != 2*helpAfter {
 			t.Errorf("they waited %v", waited)
+		}
+	})
+}
+
+func TestALongRunGetsHelpAndLaterStillComesLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		var took time.Duration
+		work := func(*Task) { time.Sleep(time.Millisecond) }
+		inRun(append(slices.Repeat([]func(*Task){work}, 16), func(t *Task) {
+			t.Run().Later(func() { took = time.Since(began) })
+		})...)
+		synctest.Wait()
+		if want := 10 * time.Millisecond; took != want { // 6 alone, 6 by two, and 4 by four
+			t.Errorf("it took %v", took)
 		}
 	})
 }

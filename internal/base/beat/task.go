@@ -16,8 +16,9 @@ import (
 const (
 	// Period is the time from one beat to the next.
 	Period = 15 * time.Millisecond
-	// patience is how long the tasks of a Run wait for each other.
-	patience = 10 * time.Millisecond
+	// A Run gets a second goroutine after helpAfter, and four in all after half as long again.
+	// After twice as long, its tasks wait for each other no more.
+	helpAfter = 6 * time.Millisecond
 	// mostIdle is how many finished tasks are kept, as their stacks have grown already.
 	mostIdle = 512
 )
@@ -149,10 +150,13 @@ func (t *Task) step() {
 // one is blocked, the run is over: each gets a goroutine, as does whatever is added later.
 // The zero value is ready to be filled.
 type Run struct {
-	mu    sync.Mutex
-	tasks []*Task
-	later []func()
-	over  bool
+	mu      sync.Mutex
+	tasks   []*Task
+	later   []func()
+	over    bool
+	runners int // goroutines that give turns
+	helps   int // times that it was late
+	timer   *time.Timer
 }
 
 // Wake has t return from Park, in this run unless it is in one already.
@@ -199,39 +203,44 @@ func (r *Run) Start() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.over = len(r.tasks) == 0; !r.over {
-		go func() {
-			defer time.AfterFunc(patience, r.scatter).Stop()
-			for r.next() {
-			}
-		}()
+		r.runners, r.timer = 1, time.AfterFunc(helpAfter, r.help)
+		go r.giveTurns()
 	}
 }
 
-// next gives one turn, and reports whether there was any to give.
-func (r *Run) next() bool {
-	r.mu.Lock()
-	switch {
-	case len(r.tasks) > 0:
-		t := r.tasks[0]
-		r.tasks = r.tasks[1:]
-		r.mu.Unlock()
-		t.step()
-	case len(r.later) > 0:
-		fn := r.later[0]
-		r.later = r.later[1:]
-		r.mu.Unlock()
-		fn()
-	default:
-		r.tasks, r.later, r.over = nil, nil, true
-		r.mu.Unlock()
-		return false
-	}
-	return true
-}
-
-func (r *Run) scatter() {
+// giveTurns leaves what is for later to the last runner.
+func (r *Run) giveTurns() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	for len(r.tasks) > 0 || len(r.later) > 0 && r.runners == 1 {
+		var turn func()
+		if len(r.tasks) > 0 {
+			turn, r.tasks = r.tasks[0].step, r.tasks[1:]
+		} else {
+			turn, r.later = r.later[0], r.later[1:]
+		}
+		r.mu.Unlock()
+		turn()
+		r.mu.Lock()
+	}
+	if r.runners--; r.runners == 0 {
+		r.tasks, r.later, r.over = nil, nil, true
+		r.timer.Stop()
+	}
+}
+
+// help is called while the run is late.
+func (r *Run) help() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.helps++; r.helps <= 2 && !r.over {
+		for range min(r.helps, len(r.tasks)) {
+			r.runners++
+			go r.giveTurns()
+		}
+		r.timer.Reset(helpAfter / 2)
+		return
+	}
 	for _, t := range r.tasks {
 		go t.step()
 	}

@@ -25,7 +25,7 @@ func (s *Server) openGRPC(in *unary.Call) (unary.Handler, *unary.Failure) {
 	}
 	var c *call
 	if err == nil {
-		c, err = s.open(callBytes + unary.Window)
+		c, err = s.open(callBytes + in.Holds)
 	}
 	if err != nil {
 		return nil, failure(err, in.From)
@@ -56,7 +56,7 @@ func (s *Server) method(name string) (decoder, error) {
 }
 
 // readMessage reads the one message of a unary call.
-func (c *call) readMessage(in io.Reader) error {
+func (c *call) readMessage(in *unary.Call) error {
 	var prefix [unary.Prefix]byte
 	if n, err := io.ReadFull(in, prefix[:]); n == 0 && errors.Is(err, io.EOF) {
 		return malformed.errorf("the call has no message")
@@ -69,18 +69,24 @@ func (c *call) readMessage(in io.Reader) error {
 		return malformed.errorf("the message is marked as compressed, and the call has no grpc-encoding")
 	}
 	size := int64(binary.BigEndian.Uint32(prefix[1:]))
-	if err := c.readAll(io.LimitReader(in, size), size); err != nil {
+	if size > MaxRequestBytes {
+		return errTooLarge
+	}
+	rest, whole := in.Rest()
+	if whole {
+		c.wire = rest
+	} else if err := c.readAll(io.LimitReader(in, size), size); err != nil {
 		return err
 	}
 	if int64(len(c.wire)) < size {
 		return errCutOff(io.ErrUnexpectedEOF)
 	}
-	if n, err := in.Read(prefix[:1]); n > 0 {
+	if n, err := in.Read(prefix[:1]); n > 0 || int64(len(c.wire)) > size {
 		return malformed.errorf("the call has more than one message")
 	} else if !errors.Is(err, io.EOF) {
 		return errCutOff(err)
 	}
-	return c.charge(-unary.Window)
+	return c.charge(cap(rest) - in.Holds)
 }
 
 // failure is nil if err is. A refusal that is worth a retry has the trailer that Python's exporter reads its hint from.

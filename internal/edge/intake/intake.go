@@ -240,7 +240,7 @@ func (c *call) readAll(r io.Reader, size int64) error {
 	if size >= 0 {
 		most = int(size) + 1 // so that the end shows without another buffer
 	}
-	for room := 64 << 10; ; room = min(4*room, most) {
+	for room := 64 << 10; ; room = min(max(4*room, 1<<20), most) {
 		buf, err := c.buffer(min(room, most))
 		if err != nil {
 			return err

@@ -83,7 +83,7 @@ func (call *Call) finish(failure *Failure) {
 	if call.abandoned {
 		return
 	}
-	c.adaptWindow(failure)
+	c.adaptWindow(failure, call.received)
 	last := okTrailers
 	if failure != nil {
 		last = failure.encode()

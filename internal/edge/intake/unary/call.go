@@ -3,7 +3,9 @@ package unary
 import (
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"io"
+	"math/bits"
 	"net/http"
 	"strings"
 	"sync"
@@ -23,6 +25,8 @@ type Call struct {
 	Authorization string
 	From          string
 	TLS           *tls.ConnectionState // nil without TLS
+	// Holds is the most of its bytes that the server keeps for the handler.
+	Holds int
 	// Context ends when the client gives up, or the call is answered. In the handler it has the handler's task.
 	Context context.Context //nolint:containedctx // as in an http.Request
 
@@ -33,17 +37,19 @@ type Call struct {
 
 	// The connection's lock guards the rest.
 	waiting   bool // the handler waits for the client
-	buffer    *[Window]byte
+	buffer    *[]byte
 	held      []byte // in buffer: come, and not yet read
 	into      []byte // the rest of a Read that waits
-	window    int    // what the client may still send
-	granted   int64  // to us, besides the connection's callWindow
-	ended     bool   // by the client
-	abandoned bool   // so nothing is sent
+	received  int
+	window    int   // what the client may still send
+	granted   int64 // to us, besides the connection's callWindow
+	ended     bool  // by the client
+	abandoned bool  // so nothing is sent
 	cutOff    bool
 }
 
-var buffers = sync.Pool{New: func() any { return new([Window]byte) }}
+// buffers has a pool for each power of two.
+var buffers [32]sync.Pool
 
 // open starts a call.
 func (c *conn) open(headers *http2.MetaHeadersFrame) error {
@@ -55,7 +61,7 @@ func (c *conn) open(headers *http2.MetaHeadersFrame) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	defer c.flush()
-	c.lastID, call.window = call.id, c.firstWindow
+	c.lastID, call.window, call.Holds = call.id, c.firstWindow, max(c.firstWindow, Window)
 	if c.stage >= draining || len(c.calls) >= maxCalls {
 		c.reset(call.id, http2.ErrCodeRefusedStream)
 		return nil
@@ -137,18 +143,43 @@ func (call *Call) receive(data []byte, size int, last bool) {
 	waited := len(call.into) > 0
 	n := copy(call.into, data)
 	if call.into, data = call.into[n:], data[n:]; len(data) > 0 && !call.cutOff {
-		if call.buffer == nil {
-			call.buffer = buffers.Get().(*[Window]byte)
-			call.held = call.buffer[:0]
-		} else if len(data) > cap(call.held)-len(call.held) {
-			call.held = append(call.buffer[:0], call.held...)
-		}
-		call.held = append(call.held, data...)
+		call.hold(data)
 	}
+	call.received += size
 	call.ended = last
 	if last || waited && len(call.into) == 0 {
 		call.wake()
 	}
+}
+
+// hold keeps data for the handler, in memory that suits the length of the message.
+func (call *Call) hold(data []byte) {
+	if need := len(call.held) + len(data); need > cap(call.held) {
+		size := call.Holds
+		if call.received == 0 && len(data) >= Prefix {
+			size = min(size, Prefix+int(binary.BigEndian.Uint32(data[1:])))
+		}
+		class := bits.Len(uint(max(size, need) - 1))
+		buffer, ok := buffers[class].Get().(*[]byte)
+		if !ok {
+			buffer = new(make([]byte, 1<<class))
+		}
+		held := append((*buffer)[:0], call.held...)
+		call.free()
+		call.buffer, call.held = buffer, held
+	}
+	call.held = append(call.held, data...)
+}
+
+// Rest returns all that is left of the call without a copy, if all of it has come. The
+// bytes are the handler's until it returns, and take as much memory as their capacity.
+func (call *Call) Rest() (rest []byte, ok bool) {
+	call.conn.mu.Lock()
+	defer call.conn.mu.Unlock()
+	if call.ended {
+		rest, call.held = call.held, nil
+	}
+	return rest, call.ended
 }
 
 func (call *Call) grant(n int) {
@@ -162,7 +193,7 @@ func (call *Call) Read(b []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	n := copy(b, call.held)
-	if call.held = call.held[n:]; len(call.held) == 0 {
+	if call.held = call.held[n:]; n > 0 && len(call.held) == 0 {
 		call.free()
 	}
 	call.into = b[n:]
@@ -186,7 +217,7 @@ func (call *Call) Read(b []byte) (int, error) {
 
 func (call *Call) free() {
 	if call.buffer != nil {
-		buffers.Put(call.buffer)
+		buffers[bits.Len(uint(len(*call.buffer)-1))].Put(call.buffer)
 	}
 	call.buffer, call.held = nil, nil
 }

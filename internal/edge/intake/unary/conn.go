@@ -91,16 +91,20 @@ func (s *Server) serve(ctx context.Context, t *beat.Task, socket net.Conn) {
 	}
 }
 
-// betweenCalls reports whether the client has sent all that a handler waits for.
+// arriving reports whether a handler waits for more of its call.
+func (c *conn) arriving() bool {
+	for _, call := range c.calls {
+		if !call.ended && !call.cutOff {
+			return true
+		}
+	}
+	return false
+}
+
 func (c *conn) betweenCalls() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, call := range c.calls {
-		if !call.ended && !call.cutOff {
-			return false
-		}
-	}
-	return c.stage == serving
+	return c.stage == serving && !c.arriving()
 }
 
 func (c *conn) greet(ctx context.Context) error {

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// Window is the most of a call's bytes that the server holds for its handler. It is HTTP/2's default.
+	// Window is how many of a call's bytes a new client may send unasked. It is HTTP/2's default.
 	Window = 1<<16 - 1
 
 	maxCalls       = 256 // on one connection

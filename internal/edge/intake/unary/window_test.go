@@ -1,7 +1,9 @@
 package unary
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -78,4 +80,31 @@ func TestRefusedBodiesStayWithTheirSender(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestLargeCallsComeWholeAfterTheFirst(t *testing.T) {
+	f := start(t, nil, nil)
+	holds := make(chan int, 1)
+	f.Open = func(call *Call) (Handler, *Failure) {
+		return func() *Failure {
+			defer func() { holds <- call.Holds }()
+			for call.Method == "/whole/M" && call.Context.Err() == nil { // it asks for nothing
+				if rest, whole := call.Rest(); whole && bytes.HasSuffix(rest, pattern(300_000)) {
+					return nil
+				}
+				time.Sleep(time.Millisecond)
+			}
+			_, _ = io.Copy(io.Discard, call)
+			return nil
+		}, nil
+	}
+	send := f.client(t)
+	for _, c := range []struct {
+		method      string
+		size, holds int
+	}{{"/a/M", 2 * wideWindow, Window}, {"/a/M", 300_000, Window}, {"/whole/M", 300_000, 1<<19 - 1}} {
+		if err := send(c.method, pattern(c.size)); err != nil || <-holds != c.holds {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
 }

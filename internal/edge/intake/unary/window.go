@@ -1,6 +1,7 @@
 package unary
 
 import (
+	"math/bits"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -12,19 +13,30 @@ const (
 	narrowWindow = 2 << 10
 	narrowFor    = 10 * time.Second
 
+	// A client of larger calls than Window may send up to wideWindow of each, so that they too come whole on one beat.
+	wideWindow = 1<<20 - 1
+
 	unavailable = 14 // gRPC's code
 )
 
-// adaptWindow is told of each answer.
-func (c *conn) adaptWindow(failure *Failure) {
+// adaptWindow is told of each answer, and how many bytes its call had.
+func (c *conn) adaptWindow(failure *Failure, size int) {
 	switch {
 	case failure != nil && failure.Code == unavailable:
 		c.pushedBack = time.Now()
 		c.askWindow(narrowWindow)
-	case c.asked != Window && time.Since(c.pushedBack) > narrowFor:
-		c.askWindow(Window)
-		c.setWindow(Window) // the client may use it before we see its acknowledgement
+	case c.asked == narrowWindow:
+		if time.Since(c.pushedBack) > narrowFor {
+			c.widen(Window)
+		}
+	case failure == nil && size > c.asked && size <= wideWindow && !c.arriving(): // whose handlers gave memory for less
+		c.widen(1<<bits.Len(uint(size)) - 1)
 	}
+}
+
+func (c *conn) widen(size int) {
+	c.askWindow(size)
+	c.setWindow(max(size, c.firstWindow)) // the client may use it before we see its acknowledgement
 }
 
 func (c *conn) askWindow(size int) {
