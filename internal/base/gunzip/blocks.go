@@ -88,8 +88,8 @@ func (f *inflater) block() bool {
 		return false
 	}
 	f.lit.fill(f.first[:], &firstEntries, isRare)
-	f.lit.fill(f.second[:isLength], &literalEntries, 0)
-	f.dist.fill(f.second[isLength:], &distanceEntries, isRare)
+	f.lit.fill(f.second[:distances], &literalEntries, 0)
+	f.dist.fill(f.second[distances:], &distanceEntries, isRare)
 	for i, lengths := range [][]uint8{lengths[257:literals], lengths[literals:]} {
 		for s, n := range lengths {
 			f.extras[32*i+s] = extras[32*i+s] + uint64(n)*0x101
@@ -116,14 +116,14 @@ func (f *inflater) readLengths(buf []uint8, count int) []uint8 {
 	if !f.dist.init(own[:]) {
 		return nil
 	}
-	f.dist.fill(table[:], &literalEntries, 255<<24)
+	f.dist.fill(table[:], &literalEntries, 255<<8)
 	for i := 0; i <= count; {
 		if i == count {
 			return buf[:count]
 		}
 		e := table[f.peek()&127]
 		f.pos += int(e & 63)
-		switch s := uint8(e >> 24); {
+		switch s := uint8(e >> 8); {
 		case s < 16:
 			buf[i], i = s, i+1
 		case s == 16 && i > 0:
@@ -167,7 +167,10 @@ func (c *code) init(lengths []uint8) bool {
 // decode returns the symbol that b starts with and its length, or else 287, which is never valid.
 func (c *code) decode(b uint64) (symbol, n int) {
 	v := int(bits.Reverse16(uint16(b)) >> 1)
-	for n = 1; n < 16; n++ {
+	if n = 1; v >= c.limit[rootBits] { // as for most that the tables lack
+		n = rootBits + 1
+	}
+	for ; n < 16; n++ {
 		if v < c.limit[n] {
 			return int(c.sorted[c.offset[n]+v>>(15-n)]), n
 		}
@@ -182,7 +185,7 @@ func (c *code) fill(table []uint32, entries *[288]uint32, other uint32) {
 		copy(table[1<<(n-1):1<<n], table)
 		for v := c.limit[n-1]; v < c.limit[n]; v += 1 << (15 - n) {
 			e := entries[c.sorted[c.offset[n]+v>>(15-n)]]
-			table[bits.Reverse16(uint16(v<<1))] = e + uint32(n)*(e/oneSymbol&1)
+			table[bits.Reverse16(uint16(v<<1))] = e + uint32(n)*min(e^other, 1)
 		}
 	}
 }

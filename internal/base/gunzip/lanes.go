@@ -17,29 +17,39 @@ const (
 	window    = 8 << 10 // bytes of input in one round
 	burst     = 16      // steps of each lane between checks
 	laneRoom  = 10_800  // symbols, or matches
-	rootMask  = 1<<11 - 1
+	rootBits  = 11
+	rootMask  = 1<<rootBits - 1
 )
 
-// A table's entry has the bits to consume in its low byte, these flags, and the symbol in its top byte.
+// A table's entry has the bits to consume in its low byte, the symbol in the next, and these. The sum of a step's entries moves its lane.
 const (
-	isLength  = 1 << 11 // also where the distances start in the second table
-	oneSymbol = 1 << 16
-	isRare    = 1 << 20 // a long code, the end of the block, or an error
+	isRare    = 64      // a long code, the end of the block, or an error
+	mostBits  = 57      // that one load is sure to have
+	oneSymbol = 1 << 24 // not in the first table, whose every entry is one
+	isLength  = 1 << 27 // the top half of an entry is where the next is in the second table
 	advance   = 3*oneSymbol | 63
+	distances = isLength >> 16
 )
 
 // cursor is a lane's place in the input, in symbols and in matches, in 16 bits each.
 type cursor uint64
 
+const symbolShift, matchShift = 24, 40
+
 func (c cursor) bit() int    { return int(uint16(c)) }
-func (c cursor) symbol() int { return int(uint32(c) >> 16) }
-func (c cursor) match() int  { return int(uint16(c >> 32)) }
+func (c cursor) symbol() int { return int(uint16(c >> symbolShift)) }
+func (c cursor) match() int  { return int(uint16(c >> matchShift)) }
+
+// after returns where a lane is after entries with this sum.
+func (c cursor) after(sum uint32) cursor {
+	return c + cursor(sum&advance) + oneSymbol + cursor(sum&isLength)*(1<<matchShift/isLength)
+}
 
 // tables is sized so that no index from a cursor needs a check.
 type tables struct {
 	lanes   [8]cursor
-	first   [isLength]uint32
-	second  [2 * isLength]uint32 // only literals, where any other code is a step of nothing; then distances
+	first   [rootMask + 1]uint32
+	second  [2 * distances]uint32 // only literals, where any other code is a step of nothing; then distances
 	extras  [512]uint64
 	in      [window + 8]byte
 	symbols [1<<16 + 64]byte // literals, and two for each match
@@ -51,18 +61,18 @@ type tables struct {
 var firstEntries, literalEntries, distanceEntries, extras = func() (first, literal, distance [288]uint32, extras [64]uint64) {
 	for s := range first {
 		if first[s], distance[s] = isRare, isRare; s < 256 {
-			first[s], literal[s] = uint32(s<<24|oneSymbol), uint32(s<<24|oneSymbol)
+			first[s], literal[s] = uint32(s<<8), uint32(s<<8|oneSymbol)
 		}
 	}
 	for s, least := 0, 3; s < 28; s++ {
 		n := max(s/4-1, 0)
-		first[257+s], extras[s] = uint32(s<<24|isLength|oneSymbol|n), uint64(least<<32|(1<<n-1)<<16|n<<8)
+		first[257+s], extras[s] = uint32(s<<8|isLength|n), uint64(least<<32|(1<<n-1)<<16|n<<8)
 		least += 1 << n
 	}
-	first[285], extras[28] = 28<<24|isLength|oneSymbol, 258<<32
+	first[285], extras[28] = 28<<8|isLength, 258<<32
 	for s, least := 0, 1; s < 30; s++ {
 		n := max(s/2-1, 0)
-		distance[s], extras[32+s] = uint32((32+s)<<24|oneSymbol|n), uint64(least<<32|(1<<n-1)<<16|n<<8)
+		distance[s], extras[32+s] = uint32((32+s)<<8|oneSymbol|n), uint64(least<<32|(1<<n-1)<<16|n<<8)
 		least += 1 << n
 	}
 	return first, literal, distance, extras
@@ -75,7 +85,7 @@ func (f *inflater) round() bool {
 	size := min(laneBits, end/n)
 	var starts, ends [laneCount]cursor
 	for i := range n {
-		starts[i] = cursor(start+i*size) | cursor(i*laneRoom)<<16 | cursor(i*laneRoom)<<32
+		starts[i] = cursor(start+i*size) | cursor(i*laneRoom)<<symbolShift | cursor(i*laneRoom)<<matchShift
 	}
 	for active := copy(f.lanes[:], starts[:n]); active > 0; {
 		before, still := f.lanes, 0
@@ -90,7 +100,7 @@ func (f *inflater) round() bool {
 			if ends[i] = c; c == before[j] && c == f.rare(c) { // the later lanes are past the block's end
 				n = i + 1
 				break
-			} else if c.bit() < min((i+1)*size+overlap, end) && c.symbol()%laneRoom < laneRoom-4*burst {
+			} else if c.bit() < min((i+1)*size+overlap, end) && c.symbol()%laneRoom < laneRoom-5*burst {
 				f.lanes[still], still = c, still+1
 			}
 		}
@@ -118,7 +128,7 @@ func (t *tables) load(c cursor) uint64 {
 	return binary.LittleEndian.Uint64(t.in[uint32(c)>>3&(window-1):]) >> (c & 7)
 }
 
-// stepsGo moves each lane by three literals, or by a match and a literal, left times. It stops at a rare code.
+// stepsGo moves each lane by four literals, or by a match and two, left times. It stops at a rare code.
 func stepsGo(t *tables, active, left int) (_, lane int) {
 	for _ = t.lanes[active-1]; left > 0; left-- {
 		for i := range active {
@@ -127,15 +137,16 @@ func stepsGo(t *tables, active, left int) (_, lane int) {
 			b := t.load(c)
 			e1 := t.first[b&rootMask]
 			b >>= e1 & 63
-			table := uint64(e1 & isLength)
-			e2 := t.second[b&rootMask+table]
-			e3 := t.second[b>>(e2&63)&rootMask]
-			sum, at := e1+e2+e3, c.symbol()
-			if sum&(3*isRare) != 0 {
+			e2 := t.second[b&rootMask+uint64(e1>>16&distances)]
+			b >>= e2 & 63
+			e3 := t.second[b&rootMask]
+			e4 := t.second[b>>(e3&63)&rootMask]
+			sum, out := e1+e2+e3+e4, (*[4]byte)(t.symbols[c.symbol():])
+			if uint8(sum) > mostBits {
 				return left, i
 			}
-			t.symbols[at], t.symbols[at+1], t.symbols[at+2] = byte(e1>>24), byte(e2>>24), byte(e3>>24)
-			t.lanes[i] = c + cursor(sum&advance) + cursor(table<<21)
+			out[0], out[1], out[2], out[3] = byte(e1>>8), byte(e2>>8), byte(e3>>8), byte(e4>>8)
+			t.lanes[i] = c.after(sum)
 		}
 	}
 	return 0, 0
@@ -145,16 +156,25 @@ func stepsGo(t *tables, active, left int) (_, lane int) {
 func (f *inflater) rare(c cursor) cursor {
 	b, out := f.load(c), f.symbols[c.symbol():]
 	f.matches[c.match()] = c
-	s, n := f.lit.decode(b)
-	e := firstEntries[s] + uint32(n)
-	if out[0] = byte(s - 257*(s>>8)); e&isLength != 0 {
-		s, n = f.dist.decode(b >> (e & 63))
-		out[1], e = byte(32+s), e+distanceEntries[s]+uint32(n)
+	e := f.lit.entry(f.first[b&rootMask], b, &firstEntries)
+	if out[0] = byte(e >> 8); e&isLength != 0 {
+		b >>= e & 63
+		d := f.dist.entry(f.second[distances+b&rootMask], b, &distanceEntries)
+		out[1], e = byte(d>>8), e+d
 	}
-	if e&isRare != 0 {
+	if uint8(e) > mostBits {
 		return c
 	}
-	return c + cursor(e&advance) + cursor(e&isLength)<<21
+	return c.after(e)
+}
+
+// entry returns what a table has for b, or would have if it held long codes.
+func (c *code) entry(inTable uint32, b uint64, entries *[288]uint32) uint32 {
+	if inTable != isRare {
+		return inTable
+	}
+	s, n := c.decode(b)
+	return entries[s] + uint32(n)
 }
 
 // write appends to the output what a lane decoded between two places.
