@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tracefold/internal/base/codec"
-	"tracefold/internal/base/reuse"
 )
 
 const (
@@ -165,42 +164,28 @@ func (e *Encoder) define(kind entryKind, hash uint64, facts word) word {
 		free, quota = &e.freeShapes, &e.service.shapeQuota
 	}
 	cost := len(e.content) + entryOverhead
-	if cost > min(*free, *quota) || len(e.entries.starts[kind])+2*codesAtOnce > maxCodes {
+	if cost > min(*free, *quota) {
 		return 0
 	}
 	*free, *quota = *free-cost, *quota-cost
-	w := facts | word(len(e.entries.starts[kind])+1)
+	w := facts | word(e.entries.add(kind, e.content))
 	switch kind {
 	case kindPair:
-		code := e.keys[facts.key()].next(&e.entries.starts[kind])
-		w = facts | word(code) | word(choiceOfCode(code))<<choiceShift
+		k := &e.keys[facts.key()]
+		k.given, k.looks, w = k.given+1, k.looks+4, w|word(choiceOfCode(w.code()))<<choiceShift
 	case kindOpaque:
-		e.keys = reuse.Extend(e.keys, int(w.code())+1)
+		e.keys = append(e.keys, keyCodes{})
 	}
-	e.entries.set(kind, w.code(), e.content)
 	if e.all.add(slot{hash, w}); kind != kindOpaque { // findKey remembers more of a key
 		e.policy.remember(hash, w)
 	}
 	return w
 }
 
-// keyCodes gives out the codes of one key's pairs. Those of a key with many are neighbours, and so is what readers hold of them.
+// keyCodes is how many codes a key's pairs have.
 type keyCodes struct {
-	given, last uint32
+	given uint32
 	// A value that is new to one service may have a code from another. Each look for one is a wait
 	// for memory, so they are rationed: ids never have one.
 	looks uint32
-}
-
-const codesAtOnce = 16
-
-func (k *keyCodes) next(starts *[]uint32) uint32 {
-	switch k.last++; {
-	case k.given < codesAtOnce:
-		k.last = uint32(len(*starts) + 1)
-	case k.given%codesAtOnce == 0:
-		k.last, *starts = uint32(len(*starts)+1), reuse.Extend(*starts, len(*starts)+codesAtOnce)
-	}
-	k.given, k.looks = k.given+1, k.looks+4
-	return k.last
 }

@@ -18,10 +18,11 @@ type entries struct {
 	starts   [entryKinds][]uint32 // by code, from 1
 }
 
-func (d *entries) set(kind entryKind, code uint32, content []byte) {
-	d.starts[kind] = reuse.Extend(d.starts[kind], int(code))
-	d.starts[kind][code-1] = uint32(len(d.contents))
+// add returns the code of a new entry.
+func (d *entries) add(kind entryKind, content []byte) uint32 {
+	d.starts[kind] = append(d.starts[kind], uint32(len(d.contents)))
 	d.contents = codec.AppendBytes(reuse.Reserve(d.contents, len(content)+binary.MaxVarintLen32), content)
+	return uint32(len(d.starts[kind]))
 }
 
 // encoded is a batch's spans in the codes of a dictionary. It does not point into the request.

@@ -33,13 +33,6 @@ func values(spans []span.Span) map[string]int {
 	return counts
 }
 
-func pairCodes(x *Expander) (n int) {
-	for _, k := range x.encoder.keys {
-		n += int(k.given)
-	}
-	return n
-}
-
 func TestEveryValueOfAKeyWithFewIsKept(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 2))
 	x, b := NewExpander(nil), new(builder)
@@ -217,9 +210,9 @@ func TestAnOffenderIsBoundedAndHarmsNoOtherService(t *testing.T) {
 			if attrs := last[0].Resource.Attrs; len(attrs) > 0 && (!attrs[0].Opaque || attrs[1].Value != "1.0" || last[0].Resource != last[499].Resource) {
 				t.Errorf("the resource became %+v %+v", attrs[0], attrs[1])
 			}
-			before := pairCodes(x)
+			before := len(x.encoder.entries.starts[kindPair])
 			got := values(send(t, x, b, "good", 3000, withValue(func(i int) string { return fmt.Sprint("v", i%300) })))
-			if coded := pairCodes(x) - before; got[""] > 0 || coded != 300 {
+			if coded := len(x.encoder.entries.starts[kindPair]) - before; got[""] > 0 || coded != 300 {
 				t.Errorf("the other service has %d opaque values and %d codes", got[""], coded)
 			}
 		})
