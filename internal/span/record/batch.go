@@ -157,7 +157,7 @@ func (b *Batch) Service() uint64 {
 	if len(b.profiles) > 0 && !slices.ContainsFunc(b.profiles, func(p Profile) bool { return p.Service != b.profiles[0].Service }) {
 		return xxh3.HashString(b.profiles[0].Service)
 	}
-	if len(b.groups) > 0 && !slices.ContainsFunc(b.groups, func(g group) bool { return g.serviceHash != b.groups[0].serviceHash }) {
+	if len(b.groups) > 0 && !slices.ContainsFunc(b.groups, b.groups[0].differs) {
 		return b.groups[0].serviceHash
 	}
 	return 0
@@ -179,6 +179,17 @@ func (b *Batch) EndingBetween(from, to time.Time) iter.Seq2[uint64, int64] {
 		}
 	}
 }
+
+// attrsOfService is how many attributes follow from a group on, until one of another service.
+func (b *Batch) attrsOfService(at int) int {
+	first, end := &b.groups[at], len(b.attrs)
+	if i := slices.IndexFunc(b.groups[at:], first.differs); i >= 0 {
+		end = int(b.groups[at+i].attrs.from)
+	}
+	return end - int(first.attrs.from)
+}
+
+func (g *group) differs(other group) bool { return g.serviceHash != other.serviceHash }
 
 func (b *Batch) opHash(g *group, i uint32) uint64 {
 	return combine(g.serviceHash+uint64(b.spans[i].kind), b.names[i].hash)

@@ -40,11 +40,10 @@ type Encoder struct {
 	scratch
 
 	groups  uint64 // so far; what is remembered for one group only is marked with it
-	runMark uint64 // differs for each run, and is added to what is in last
 	touched byte   // like loaded
 	run     runWriter
 	recent  [256]sighting // of attributes that missed, by their text
-	last    [256]uint64   // by a key's tag, its last value in the run
+	putter  putter
 }
 
 // dictionary is what Encode knows for one generation.
@@ -71,12 +70,13 @@ type scratch struct {
 	service     *service
 	resource    []byte // the reference to it
 	resourceRow uint64
+	fixed       word // for every span
 	spans       []shapedSpan
 	words       []word // of each attribute of the spans, and then of spans that were reworked
 	missed      []miss
 	repeats     []repeat
 	uncoded     []uint32 // from 1, the places in the batch of attributes without a code
-	digests     []uint64 // of those, each mixed with its word
+	digests     []uint64 // of those, after 0 for an id
 	variables   []word
 	shapes      []byte // those that are written inline
 	distinct    []text
@@ -116,7 +116,7 @@ func (e *Encoder) encodeAt(b *Batch, now int64) error {
 		e.group, e.groups = &b.groups[i], e.groups+1
 		if s := e.policy.use(e.group.serviceHash); s != e.service {
 			e.service = s
-			s.warm(len(b.attrs) * e.group.spans.len() / len(b.spans))
+			s.warm(b.attrsOfService(i))
 		}
 		e.findResource()
 		e.findWords()

@@ -60,7 +60,7 @@ func hashShort(buf []byte, pos int, tag uint64, texts []text) (n, end int) {
 		p = unsafe.Add(p, 2+size)
 		t.hash = window(window(hash, p, -16-int(step)), p, -16)
 	}
-	return int((uintptr(unsafe.Pointer(t)) - uintptr(unsafe.Pointer(&texts[0]))) / unsafe.Sizeof(*t)), int(uintptr(p) - uintptr(base))
+	return distance(&texts[0], t), int(uintptr(p) - uintptr(base))
 }
 
 func stepOf(size uint64) uint64 { return (size - 14) * 43 >> 7 }

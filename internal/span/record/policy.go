@@ -178,7 +178,9 @@ func (p *policy) judge(k *keyState, hash uint64, size int, trace uint8) verdict 
 		if c.fingerprint != fingerprint {
 			k.values++
 		}
-		return c.vote(fingerprint, trace, frequentCount<<one(k.measures))
+		v := c.vote(fingerprint, trace, frequentCount<<one(k.measures))
+		k.repeated = k.repeated || v == admit
+		return v
 	}
 	if 2*k.values >= len(k.seen) && k.values < MaxValuesPerKey {
 		p.grew(4 * k.grow())

@@ -57,6 +57,7 @@ func TestEveryValueOfAKeyWithFewIsKept(t *testing.T) {
 
 func TestUniqueAndOversizedValuesAreOpaque(t *testing.T) {
 	x, b := NewExpander(nil), new(builder)
+	send(t, x, b, "ids", 2, withValue(func(int) string { return "none" }))
 	spans := send(t, x, b, "ids", 20_000, withValue(func(i int) string { return fmt.Sprint("id", i) }))
 	digests := map[uint64]bool{}
 	for _, s := range spans {
@@ -64,7 +65,7 @@ func TestUniqueAndOversizedValuesAreOpaque(t *testing.T) {
 			digests[a.Digest] = true
 		}
 	}
-	if want := 20_000 - MaxValuesPerKey; len(digests) < want-3 || len(digests) > want || len(x.encoder.entries.starts[kindPair]) > 2 {
+	if want := 20_001 - MaxValuesPerKey; len(digests) < want-3 || len(digests) > want || len(x.encoder.entries.starts[kindPair]) > 2 {
 		t.Errorf("%d distinct digests, want %d; %d codes", len(digests), want, len(x.encoder.entries.starts[kindPair]))
 	}
 	spans = send(t, x, b, "large", 10, withValue(func(int) string { return strings.Repeat("x", MaxValueBytes+1) }))
@@ -74,6 +75,26 @@ func TestUniqueAndOversizedValuesAreOpaque(t *testing.T) {
 	spans = send(t, x, b, "bodies", 1000, withValue(func(i int) string { return fmt.Sprintf("%04000d", i) }))
 	if kept := 1000 - values(spans)[""]; kept*4000 > unrepeatedBytes {
 		t.Errorf("%d long unique values were kept", kept)
+	}
+}
+
+func TestAnIDHasNoDigestUntilOneOfItsValuesRecurs(t *testing.T) {
+	x, b, unique := NewExpander(nil), new(builder), withValue(func(i int) string { return fmt.Sprint("id", i) })
+	digests := func() (n int) {
+		for _, s := range send(t, x, b, "s", 1000, unique) {
+			if a := attrOf(s, "k"); !a.Opaque {
+				t.Fatalf("%q was kept", a.Value)
+			} else if a.Digest != 0 {
+				n++
+			}
+		}
+		return n
+	}
+	send(t, x, b, "s", MaxValuesPerKey+1, unique)
+	before := digests()
+	hot := values(send(t, x, b, "s", 20, withValue(func(int) string { return "none" })))["none"]
+	if after := digests(); before != 0 || hot < 20-frequentCount || after != 1000 {
+		t.Errorf("%d digests, then %d uses of a frequent value were kept, then %d digests", before, hot, after)
 	}
 }
 

@@ -164,13 +164,16 @@ func appendLow(dst []byte, v uint64, bytes int) []byte {
 // appendRuns writes the spans of the present group.
 func (e *Encoder) appendRuns(dst []byte) []byte {
 	spans, first, w := e.batch.spans, e.group.spans.from, &e.run
+	uses := slices.Grow(e.batch.uses[kindPair], len(e.variables)+1)
+	start := &uses[:len(uses)+1][len(uses)]
+	e.putter.sizes, e.putter.digests, e.putter.used = choiceSizes, &e.digests[0], start
 	for i := first; i < e.group.spans.to; i++ {
 		for next, more := i, !spans[i].follows; more; {
 			at := next
 			for w.spans = w.spans[:0]; more && len(w.spans) < maxRunSpans; more = next != 0 {
 				w.spans, next = append(w.spans, &spans[next].skeleton), spans[next].next
 			}
-			dst, e.runMark = w.begin(dst, &spans[i].trace, e.resource), e.runMark+odd
+			dst, e.putter.mark = w.begin(dst, &spans[i].trace, e.resource), e.putter.mark+odd
 			for j := range w.spans {
 				s := &e.spans[at-first]
 				if dst, at = w.appendSpan(dst, j, s.code), spans[at].next; s.code == 0 {
@@ -184,44 +187,55 @@ func (e *Encoder) appendRuns(dst []byte) []byte {
 		}
 	}
 	clear(w.spans[:cap(w.spans)])
+	e.batch.uses[kindPair] = uses[:len(uses)+distance(start, e.putter.used)]
 	return dst
 }
 
 // appendVariables writes up to choicesAtOnce variables.
 func (e *Encoder) appendVariables(dst []byte, variables []word) []byte {
-	start, choices, n := len(dst), uint64(0), len(variables)
-	uses := &e.batch.uses[kindPair]
-	for dst = appendLow(dst, 0, (n+3)/4); ; {
-		dst, *uses = slices.Grow(dst, choicesAtOnce*8), slices.Grow(*uses, choicesAtOnce)
-		var done, used, codes int
-		done, used, codes, choices = e.putVariables(variables, &dst[:len(dst)+1][len(dst)], &(*uses)[:len(*uses)+1][len(*uses)], choices)
-		if dst, *uses = dst[:len(dst)+used], (*uses)[:len(*uses)+codes]; done == len(variables) {
+	start, n, p := len(dst), len(variables), &e.putter
+	for dst = appendLow(dst, 0, (n+3)/4); ; variables = variables[1:] {
+		dst = slices.Grow(dst, choicesAtOnce*8)
+		done, used := p.put(variables, &dst[:len(dst)+1][len(dst)])
+		if dst, variables = dst[:len(dst)+used], variables[done:]; len(variables) == 0 {
 			break
 		}
-		dst = e.batch.appendValue(appendLow(dst, inlineCode, 3), e.batch.read(&e.batch.attrs[e.uncoded[variables[done].code()]]))
-		variables = variables[done+1:]
+		dst = e.batch.appendValue(appendLow(dst, inlineCode, 3), e.batch.read(&e.batch.attrs[e.uncoded[variables[0].code()]]))
 	}
-	choices >>= (64 - 2*n) & 63
-	binary.LittleEndian.PutUint64(dst[start:start+8], load(dst[start:start+8])|choices)
+	binary.LittleEndian.PutUint64(dst[start:start+8], load(dst[start:start+8])|p.choices>>((64-2*n)&63))
 	return dst
 }
 
-// putVariables writes variables, without a branch, until one must go inline, and lists their codes in uses. It returns how many
-// variables, bytes and codes that made. It shifts each one's choice into the top of choices, that of the inline one too.
+// putter spells out the variables of one group.
+type putter struct {
+	last    [256]word // by a key's tag: its last value, plus mark
+	mark    word      // differs for each run
+	sizes   [4]uint8  // choiceSizes, where put needs no further register for it
+	choices uint64    // the latest at the top
+	digests *uint64
+	used    *uint32 // the next code is listed here
+}
+
+// put writes variables until one must go inline, and takes that one's choice too. It returns how many it wrote, and their bytes.
 //
 //go:noinline
-func (e *Encoder) putVariables(variables []word, out *byte, uses *uint32, choices uint64) (done, used, codes int, _ uint64) {
-	for i, w := range variables {
-		last, marked := &e.last[uint8(w>>tagShift)], uint64(w)+e.runMark
+func (p *putter) put(variables []word, out *byte) (done, size int) {
+	choices, used := p.choices, p.used
+	for ; done < len(variables); done++ {
+		w := variables[done]
+		last, marked := &p.last[uint8(w>>tagShift)], w+p.mark
 		w &= -word(one(*last != marked))
-		*last, choices = marked, choices>>2|uint64(w)>>choiceShift<<choiceShift
-		if ^w&inlined == 0 {
-			return i, used, codes, choices
+		choice, bytes := uint64(w>>choiceShift), uint64(w)
+		*last, *used, choices = marked, w.code(), choices>>2|choice<<choiceShift
+		if w&isUncoded != 0 {
+			if choice == choiceLong {
+				break
+			}
+			bytes = *at(p.digests, w.code())
 		}
-		*at(uses, codes) = w.code()
-		digest := *at(unsafe.SliceData(e.digests), w.code()&uint32(int64(w<<11)>>63))
-		binary.LittleEndian.PutUint64((*[8]byte)(unsafe.Pointer(at(out, used)))[:], uint64(w)^digest)
-		used, codes = used+choiceBytes(w.choice()), codes+int(w.choice()&1)
+		binary.LittleEndian.PutUint64((*[8]byte)(unsafe.Pointer(at(out, size)))[:], bytes)
+		size, used = size+int(p.sizes[choice]), at(used, uint32(choice&1))
 	}
-	return len(variables), used, codes, choices
+	p.choices, p.used = choices, used
+	return done, size
 }

@@ -43,7 +43,10 @@ var needed = func() (of [8][4]word) {
 
 // findShapes gives each span of the group its shape and its variables.
 func (e *Encoder) findShapes() {
-	e.variables, e.shapes = e.variables[:0], e.shapes[:0]
+	e.variables, e.shapes, e.fixed = e.variables[:0], e.shapes[:0], 0
+	if e.service.shapeQuota > serviceShapeQuota/2 { // or else these may be no constants here
+		e.fixed = isConstant
+	}
 	for i := range e.spans {
 		e.identify(i)
 	}
@@ -61,36 +64,30 @@ func (e *Encoder) findShapes() {
 // identify sets the id of a span's shape, and its variables.
 func (e *Encoder) identify(i int) {
 	s, at := &e.spans[i], e.group.spans.from+uint32(i)
-	needs := &needed[e.batch.spans[at].kind&7]
-	s.id, s.fixed = e.batch.opHash(e.group, at)^e.resourceRow, needs[span.UseRoute|span.UsePeer]
-	if e.service.shapeQuota > serviceShapeQuota/2 { // or else these may be no constants here
-		s.fixed |= isConstant
-	}
-	seed := s.id
-	if all := e.divide(s); !s.codable || all&needs[all.gives()]&^s.fixed != 0 {
-		s.id, s.fixed, e.variables = seed, s.fixed|needs[all.gives()], e.variables[:s.variables.from]
+	needs, first := &needed[e.batch.spans[at].kind&7], len(e.variables)
+	s.fixed = e.fixed | needs[span.UseRoute|span.UsePeer]
+	for reworked := false; ; reworked = true {
+		words := e.words[s.words.from:s.words.to]
+		variables := slices.Grow(e.variables, len(words)+1)
+		id, all, n := divide(words, &variables[:first+1][first], e.batch.opHash(e.group, at)^e.resourceRow, s.fixed)
+		s.id, s.variables, s.codable = id, between(first, first+n), all&(isUncoded|isKeyless) == 0
+		if reworked || s.codable && all&needs[all.gives()]&^s.fixed == 0 {
+			e.variables = variables[:first+n]
+			return
+		}
+		s.fixed |= needs[all.gives()]
 		e.fixRow(s, needs[all.gives()])
-		e.divide(s)
 	}
 }
 
-// divide adds a span's words to the id of its shape, and picks out its variables. It returns the union of what the shape has of them.
-func (e *Encoder) divide(s *shapedSpan) (all word) {
-	words, first := e.words[s.words.from:s.words.to], len(e.variables)
-	e.variables = slices.Grow(e.variables, len(words)+1)
-	var n int
-	s.id, all, n = divide(words, &e.variables[:first+1][first], s.id, s.fixed)
-	e.variables = e.variables[:first+n]
-	s.variables, s.codable = between(first, first+n), all&(isUncoded|isKeyless) == 0
-	return all
-}
-
+// divide adds a span's words to the id of its shape, and picks out its n variables. It returns the union of what the shape has of them.
+//
 //go:noinline
 func divide(words []word, variables *word, id uint64, fixed word) (_ uint64, all word, n int) {
 	for _, w := range words {
 		*at(variables, n) = w
 		next, inShape := n+1, w&ofKey
-		if w&fixed != 0 {
+		if w&fixed != 0 { // each of these becomes a move without a branch
 			next = n
 		}
 		if w&fixed != 0 {

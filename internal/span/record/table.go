@@ -101,6 +101,11 @@ func (t *table) probe(attrs []text, words *word, missed *miss, next miss) (n int
 	return n
 }
 
+// distance is how many elements lie from one to a later one.
+func distance[T any](from, to *T) int {
+	return int((uintptr(unsafe.Pointer(to)) - uintptr(unsafe.Pointer(from))) / unsafe.Sizeof(*from))
+}
+
 // at leaves the bounds to its caller.
 func at[T any, I int | uint32 | word](first *T, i I) *T {
 	return (*T)(unsafe.Add(unsafe.Pointer(first), uintptr(i)*unsafe.Sizeof(*first)))

@@ -86,8 +86,15 @@ func (e *Encoder) findWord(i uint32, trace uint8) word {
 	if a.value.len() == 0 {
 		facts &^= 3 << givesShift
 	}
-	hash := e.pairHash(a, t, keyHash, key&isAsSent != 0)
+	hash, closed := t.hash, k.frequent != nil
+	if !closed { // a value counts once, however it is written
+		hash = e.pairHash(a, t, keyHash, key&isAsSent != 0)
+	}
 	v := e.judge(a, k, hash, trace)
+	if closed && v == omit && !k.repeated && facts&(allUses|isKeyless) == 0 && a.keepable() {
+		// It is an id. No writer will name it, so a digest would match nothing.
+		return facts&^isConstant | isUncoded | choiceDigest<<choiceShift
+	}
 	if codes := &e.keys[facts.key()]; v == inline && codes.looks > 0 && codes.given < MaxValuesPerKey {
 		if w := e.findShared(t.hash); w != 0 {
 			codes.looks++
@@ -103,10 +110,12 @@ func (e *Encoder) findWord(i uint32, trace uint8) word {
 	}
 	choice := word(choiceLong)
 	if v == omit {
-		choice = choiceDigest
+		if choice = choiceDigest; closed {
+			hash = e.pairHash(a, t, keyHash, key&isAsSent != 0)
+		}
 	}
 	w := facts&^isConstant | isUncoded | choice<<choiceShift | word(len(e.uncoded))
-	e.uncoded, e.digests = append(e.uncoded, i), append(e.digests, span.Digest(hash)^uint64(w))
+	e.uncoded, e.digests = append(e.uncoded, i), append(e.digests, span.Digest(hash))
 	return w
 }
 
