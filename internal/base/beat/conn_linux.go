@@ -8,7 +8,6 @@ import (
 	"os"
 	"sync"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -70,17 +69,13 @@ func (c *conn) fail(op string, err error) error {
 	return &net.OpError{Op: op, Net: "tcp", Source: c.local, Addr: c.remote, Err: err}
 }
 
-// transfer reads or writes once, unless the connection is closed or w's deadline has passed. The
-// system call is raw since it never blocks, and an ordinary one may wake the runtime's monitor.
-func (c *conn) transfer(w *waiter, call uintptr, b []byte) (int, error) {
+// transfer reads or writes once, unless the connection is closed or w's deadline has passed. It never waits.
+func (c *conn) transfer(w *waiter, call func(int, []byte) (int, error), b []byte) (int, error) {
 	if err := c.ended(w); err != nil {
 		return 0, err
 	}
-	n, _, errno := unix.RawSyscall6(call, uintptr(c.fd), uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)), unix.MSG_NOSIGNAL, 0, 0)
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(n), nil
+	n, err := call(c.fd, b)
+	return max(n, 0), err
 }
 
 func (c *conn) ended(w *waiter) error {
@@ -119,7 +114,7 @@ func (c *conn) fill() error {
 			c.wait(&c.reader, c.task, events)
 		}
 		buffer := buffers.Get().(*[readSize]byte)
-		n, err := c.transfer(&c.reader, unix.SYS_RECVFROM, buffer[:])
+		n, err := c.transfer(&c.reader, unix.Read, buffer[:])
 		if c.drained = n < readSize; n > 0 {
 			c.buffer, c.in = buffer, buffer[:n]
 			return nil
@@ -138,7 +133,7 @@ func (c *conn) Write(b []byte) (sent int, _ error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for sent < len(b) {
-		n, err := c.transfer(&c.writer, unix.SYS_SENDTO, b[sent:])
+		n, err := c.transfer(&c.writer, unix.Write, b[sent:])
 		if sent += n; errors.Is(err, unix.EAGAIN) {
 			c.wait(&c.writer, nil, unix.EPOLLOUT)
 		} else if err != nil {
