@@ -25,13 +25,13 @@ import (
 type Merger struct {
 	// Plain, if set, chooses plain services by their hash.
 	Plain func(service uint64) bool
-	// Parts is what was added, by shard. Offer lets go of the trees and values that it has read from them,
+	// Parts is what was added, by shard. Offer lets go of the trees, names and values that it has read from them,
 	// and only a plan that coarsens something reads them again. So they may be taken away until Encode asks for them.
 	Parts [][][]byte
 
 	cfg      Config
 	err      error // of a part that was half added
-	released bool  // the trees and values that were read from Parts
+	released bool  // the trees, names and values that were read from Parts
 
 	// The trees of the range's entries, which may have spans of any service.
 	refs    []names.Ref   // by the range's own row numbers
@@ -66,8 +66,14 @@ type owned struct {
 	hash  uint64
 	marks uint8
 
-	stored [names.Levels]*names.Stored // once it is needed
-	values *values.Counted             // at step 0
+	stored [names.Levels]*storedRows // once they are needed
+	values *values.Counted           // at step 0
+}
+
+// storedRows is a service's rows at one level, as its shelf and its account have them.
+type storedRows struct {
+	*names.Stored
+	account account
 }
 
 // NewMerger returns an empty Merger.
@@ -178,6 +184,7 @@ func (m *Merger) Offer() []byte {
 			m.order = append(m.order, s)
 			mine[s.hash] = true
 			m.offerService(s, offerOf(m.offers, s.hash))
+			s.Service = names.Service{Name: name}
 		}
 	}
 	m.offerValues()
@@ -188,7 +195,7 @@ func (m *Merger) Offer() []byte {
 	return m.offer
 }
 
-// reload reads the trees and values again, if Offer has let go of them.
+// reload reads the trees, names and values again, if Offer has let go of them.
 func (m *Merger) reload() {
 	if !m.released {
 		return
@@ -197,6 +204,11 @@ func (m *Merger) reload() {
 	fresh.Plain = m.Plain
 	for _, parts := range m.Parts {
 		m.err = cmp.Or(m.err, fresh.Add(parts...))
+	}
+	for name, s := range fresh.services {
+		if own := m.services[name]; own != nil {
+			own.Service = s.Service
+		}
 	}
 	fresh.forest.Ops = m.forest.Ops
 	m.forest, m.values, m.released = fresh.forest, fresh.values, false
@@ -234,13 +246,14 @@ func flatBytes(spans uint64) uint64 {
 }
 
 // stored returns a service's rows at a level, encoded.
-func (m *Merger) stored(s *owned, level names.Level) *names.Stored {
-	folded := s.Fold(level, m.cfg.MaxOperations)
-	if folded == s.Fold(names.Capped, m.cfg.MaxOperations) {
+func (m *Merger) stored(s *owned, level names.Level) *storedRows {
+	if level > names.Capped && s.Fold(level, m.cfg.MaxOperations) == s.Fold(names.Capped, m.cfg.MaxOperations) {
 		level = names.Capped
 	}
 	if s.stored[level] == nil {
-		s.stored[level] = folded.Store()
+		folded := s.Fold(level, m.cfg.MaxOperations)
+		s.stored[level] = &storedRows{Stored: folded.Store()}
+		s.stored[level].account.addRows(folded)
 	}
 	return s.stored[level]
 }

@@ -117,12 +117,13 @@ func (m *Merger) appendServices(dst []byte, p *plan) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(m.order)))
 	for i, s := range m.order {
 		d, report := p.of(s.hash), reports[i]
-		a := account{name: s.Name, marks: s.marks, scale: m.scale(p, s.hash), gaveUp: slices.Clone(report.GaveUp)}
+		rows := m.stored(s, ladder[d.step].fold)
+		a := rows.account
+		a.name, a.marks, a.scale, a.gaveUp = s.Name, s.marks, m.scale(p, s.hash), slices.Concat(report.GaveUp, a.gaveUp)
 		a.totals[ofAttrs], a.trimmed[ofAttrs] = report.Values, report.Trimmed
-		a.addRows(s.Fold(ladder[d.step].fold, m.cfg.MaxOperations))
 		profiles := m.stacks.Encode(s.Name, ladder[d.step].stacks, p.weight)
 		a.addProfiles(profiles)
-		sh.directory = m.stored(s, ladder[d.step].fold).Append(sh.directory)
+		sh.directory = rows.Append(sh.directory)
 		layout, body := values.Halves(attrs.Blocks[i])
 		sh.directory = codec.AppendBytes(sh.directory, layout)
 		for _, blob := range [][]byte{body, profiles.Symbols, profiles.Data} {
@@ -136,6 +137,7 @@ func (m *Merger) appendServices(dst []byte, p *plan) []byte {
 
 func (a *account) addRows(f *names.Folded) {
 	rows := f.Rows()
+	a.rows = make([]uint64, 0, len(rows))
 	for i, row := range rows {
 		if i == 0 || row.Op.Hash != rows[i-1].Op.Hash {
 			a.ops = append(a.ops, uint64(i))
