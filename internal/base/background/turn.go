@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 )
 
 // Urgency orders the work that waits for a turn. The least goes first.
@@ -23,14 +24,29 @@ func Turns() int { return max(cores*3/4, 1) }
 var line struct {
 	sync.Mutex
 	held    int
+	usage   Usage
 	waiting []*Turn // the most urgent first, and then in order of coming
 }
 
-// Turn is one goroutine's claim on a core. The zero value has none. Whoever has one must wait for no other work.
+// Usage is how long turns have been held, and how much of that their threads had a core.
+type Usage struct{ Held, OnCore time.Duration }
+
+// Used returns the usage since the last call. It stays zero where it is not known.
+func Used() (u Usage) {
+	line.Lock()
+	defer line.Unlock()
+	u, line.usage = line.usage, Usage{}
+	return u
+}
+
+// Turn is a claim on a core, for a function that Do runs. The zero value has none. Whoever has one must wait for no other work.
 type Turn struct {
 	urgency Urgency
 	held    bool
 	granted chan struct{}
+
+	since  time.Time     // when its usage was last counted
+	onCore time.Duration // the thread's, by then
 }
 
 // Take waits until all work that is at least as urgent has had a turn, or until ctx ends.
@@ -50,6 +66,8 @@ func (t *Turn) Take(ctx context.Context, u Urgency) {
 	line.Unlock()
 	select {
 	case <-t.granted:
+		t.since = time.Now()
+		t.onCore, _ = threadTime()
 	case <-ctx.Done():
 		t.Give()
 	}
@@ -59,6 +77,9 @@ func (t *Turn) Take(ctx context.Context, u Urgency) {
 func (t *Turn) Outranked() bool {
 	line.Lock()
 	defer line.Unlock()
+	if t.held && time.Since(t.since) > time.Second/10 {
+		t.count()
+	}
 	return t.held && len(line.waiting) > 0 && line.waiting[0].urgency < t.urgency
 }
 
@@ -70,9 +91,18 @@ func (t *Turn) Give() {
 	t.give()
 }
 
+func (t *Turn) count() {
+	if onCore, ok := threadTime(); ok && !t.since.IsZero() {
+		line.usage.Held += time.Since(t.since)
+		line.usage.OnCore += onCore - t.onCore
+		t.since, t.onCore = time.Now(), onCore
+	}
+}
+
 func (t *Turn) give() {
 	if t.held {
-		t.held = false
+		t.count()
+		t.held, t.since = false, time.Time{}
 		line.held--
 	}
 	for ; line.held < Turns() && len(line.waiting) > 0; line.waiting = line.waiting[1:] {
@@ -83,13 +113,14 @@ func (t *Turn) give() {
 }
 
 // With is Do in a turn. It does not call fn if ctx ends first.
-func With(ctx context.Context, u Urgency, fn func()) error {
-	var t Turn
-	t.Take(ctx, u)
-	defer t.Give()
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	Do(fn)
-	return nil
+func With(ctx context.Context, u Urgency, fn func()) (err error) {
+	Do(func() {
+		var t Turn
+		t.Take(ctx, u)
+		defer t.Give()
+		if err = ctx.Err(); err == nil {
+			fn()
+		}
+	})
+	return err
 }

@@ -166,7 +166,7 @@ func (n *Node) Progress() Progress {
 		}
 		cores += float64(w.load.Load()) / float64(n.cfg.Schedule.Window)
 	}
-	limit, busy := n.pace.limit(b, time.Now())
+	limit, busy := n.pace.limit(b, background.Used(), time.Now())
 	p.Limit, p.Busy, p.Lag = cut.Tighter(p.Limit, limit), busy, b.lag
 	measured := !slices.ContainsFunc(slices.Collect(maps.Values(n.workers)), func(w *worker) bool { return w.load.Load() == 0 })
 	// A change of lanes costs a replay, so the band in which they stay is wide.

@@ -4,18 +4,21 @@ import (
 	"math"
 	"time"
 
+	"tracefold/internal/base/background"
 	"tracefold/internal/edge/cut"
 )
 
 const (
 	// remember is the time over which a node's speed is averaged. It spans a seal.
 	remember = time.Minute
+	// lately is the same for its share of a core.
+	lately = 8 * time.Second
 	// A node sets a limit while its backlog is over mostCuts and half of keep, if it has worked for leastWork lately, so that its speed is known.
 	mostCuts, leastWork = 10, 15 * time.Second
 	// The limit steers the backlog to keep of work. It fills what is lacking within fill. It drains what is more within
 	// drain, which is long: to refuse below the node's speed only moves the backlog to the senders, who may drop it.
 	keep, fill, drain = 25 * time.Second, 10 * time.Second, 15 * time.Minute
-	// A node that reads nothing for longer than any merge, or any wait for a silent node, stops intake.
+	// A node that neither reads nor merges for longer than any wait for a silent node stops intake.
 	mostStuck = patience + 10*time.Second
 )
 
@@ -37,36 +40,55 @@ func (b *backlog) add(snap *cut.Snapshot, next uint64, share float64) {
 	}
 }
 
+// average is the ratio of two sums that fade.
+type average struct{ sum, seconds float64 }
+
+func (a *average) add(sum float64, in, passed, over time.Duration) {
+	fade := math.Exp(-passed.Seconds() / over.Seconds())
+	a.sum, a.seconds = a.sum*fade+sum, a.seconds*fade+in.Seconds()
+}
+
+func (a *average) value() float64 { return a.sum / a.seconds }
+
 // pace works out how much data a node can keep up with. It outlasts tenures, so a replay
 // is judged by the work that it is. It does no I/O, and reads no clock.
 type pace struct {
-	// Since the sums were last updated: the bytes of the node's partitions that were read, the time on a core, and the time behind.
+	// Since speed was last updated: the bytes of the node's partitions that were read, the time at work, and the time behind.
 	read           float64
 	worked, behind time.Duration
+	used           background.Usage
 	updated, at    time.Time
 
-	bytes, busy float64 // sums, which fade over remember
+	speed average // bytes a second
+	// The part of a core that a turn had in that time, and has now. Intake comes first, so what it takes slows the shards
+	// at once, while speed shows that only after a whole merge. A limit that went by speed alone would swing.
+	core, coreNow average
 }
 
 // limit returns the bytes a second that the region should take, or 0 for any number, and the part of its time that the node needs.
-func (p *pace) limit(b backlog, now time.Time) (limit int64, load float64) {
+func (p *pace) limit(b backlog, used background.Usage, now time.Time) (limit int64, load float64) {
 	behind, since := b.cuts > 2, now.Sub(p.updated)
 	if behind && !b.awaits {
 		p.behind += now.Sub(p.at) // whatever held it up: a merge, intake, or a commit elsewhere
 	}
-	switch p.at = now; {
+	p.coreNow.add(used.OnCore.Seconds(), used.Held, used.Held, lately)
+	p.used.OnCore, p.used.Held, p.at = p.used.OnCore+used.OnCore, p.used.Held+used.Held, now
+	switch {
 	case !behind || p.read > 0:
-		fade := math.Exp(-min(since, mostStuck).Seconds() / remember.Seconds())
-		p.bytes, p.busy = p.bytes*fade+p.read, p.busy*fade+max(p.worked, p.behind).Seconds()
-		p.read, p.worked, p.behind, p.updated = 0, 0, 0, now
-	case since > mostStuck && b.cuts > mostCuts:
+		p.speed.add(p.read, max(p.worked, p.behind), min(since, mostStuck), remember)
+		p.core.add(p.used.OnCore.Seconds(), p.used.Held, min(since, mostStuck), remember)
+		p.read, p.worked, p.behind, p.used, p.updated = 0, 0, 0, background.Usage{}, now
+	case since-p.used.Held > mostStuck && b.cuts > mostCuts:
 		p.behind = 0 // its speed is kept for when it moves again
 		return 1, 1
 	}
-	speed := p.bytes / p.busy
+	speed := p.speed.value()
+	if p.core.sum > 0 {
+		speed *= p.coreNow.value() / p.core.value()
+	}
 	lacking := speed*keep.Seconds() - b.bytes
-	if b.cuts <= mostCuts || p.busy < leastWork.Seconds() || lacking > b.bytes {
-		return 0, min(p.busy/remember.Seconds(), 1)
+	if b.cuts <= mostCuts || p.speed.seconds < leastWork.Seconds() || lacking > b.bytes {
+		return 0, min(p.speed.seconds/remember.Seconds(), 1)
 	}
 	return int64(max((speed+max(lacking/fill.Seconds(), lacking/drain.Seconds()))/b.share, 1)), 1
 }

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tracefold/internal/base/background"
 	"tracefold/internal/edge/cut"
 )
 
@@ -18,7 +19,8 @@ type pacedRegion struct {
 	next    uint64
 	backlog backlog
 	load    float64
-	credit  int64 // bytes that the worker may still read
+	used    background.Usage // in each second
+	credit  int64            // bytes that the worker may still read
 	limit   int64
 	memory  int64 // for windows, if it is limited
 	waiting bool  // for an absent node
@@ -61,7 +63,7 @@ func (r *pacedRegion) run(seconds int, offered, speed int64) (mean, least int64)
 		if r.backlog.add(r.snap, r.next, 1); r.backlog.cuts == 0 {
 			r.credit = 0
 		}
-		r.limit, r.load = r.pace.limit(r.backlog, time.Now())
+		r.limit, r.load = r.pace.limit(r.backlog, r.used, time.Now())
 		r.limit = cut.Tighter(r.limit, r.ceiling.limit(r.snap))
 	}
 	return mean / int64(seconds), least
@@ -217,4 +219,37 @@ func TestLongMergesDoNotMakeTheLimitSwing(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Intake has two thirds of the cores at capacity, and takes what it wants. Each window's merge costs as much as reading it,
+// and comes only when the shard has got that far, so a limit that is too high shows in the shard's speed a minute later.
+func TestIntakeThatStarvesTheShardDoesNotMakeTheLimitSwing(t *testing.T) {
+	for _, times := range []int64{2, 4} {
+		synctest.Test(t, func(t *testing.T) {
+			const cores, intakeCost, readCost = 1.8, 1.2 / capacity, 0.3 / capacity
+			r := newPacedRegion(0)
+			var merge, window, minute float64 // seconds of a core to do, and to do at the next seal
+			for second := range 1200 {
+				offered := int64(capacity / 2)
+				if second >= 120 {
+					offered = min(times*capacity, 1.4*capacity) // all that the cores can take
+				}
+				core := min(cores-intakeCost*float64(min(offered, cmp.Or(r.limit, offered))), 1)
+				r.used = background.Usage{Held: time.Second, OnCore: time.Duration(core * 1e9)}
+				merged, before := min(merge, core), r.next
+				took, _ := r.run(1, offered, int64((core-merged)/readCost))
+				for merge -= merged; before < r.next; before++ {
+					if window += readCost * float64(r.snap.Cut(before).Bytes()); before%60 == 0 {
+						merge, window = merge+window, 0
+					}
+				}
+				if minute += float64(took); second%60 == 59 {
+					if t.Log(second/60, minute/60, r.backlog.cuts); second > 120 && minute < 0.9*60*capacity {
+						t.Errorf("at %d times, minute %d took %.0f a second", times, second/60, minute/60)
+					}
+					minute = 0
+				}
+			}
+		})
+	}
 }
