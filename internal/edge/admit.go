@@ -60,7 +60,7 @@ func (e *Edge) Admit(t *intake.Ticket) error {
 		err = errDiskFull
 	case a.overBudget.Load():
 		err = errDiskBudget
-	case !a.quota.admit(t, last.Limit):
+	case !a.quota.admit(t, last.LimitOf(e.env.Config.Name)):
 		err = errBehind
 	}
 	if err != nil {

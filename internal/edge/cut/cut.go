@@ -43,9 +43,11 @@ type Cut struct {
 
 	Pushback string `json:"pushback,omitempty"` // why intake must refuse data until the next cut
 	// Limit, if not 0, is the bytes a second that each node may add to its segments until the next cut.
-	Limit   int64 `json:"limit,omitempty"`
-	Refused int64 `json:"refused,omitempty"` // requests, since the cut before
-	Load    Load  `json:"load,omitzero"`     // of the node that is nearest its limit
+	Limit int64 `json:"limit,omitempty"`
+	// Slow has the nodes, by name, that may add only some percent of that, as their shards need the cores.
+	Slow    map[string]int64 `json:"slow,omitempty"`
+	Refused int64            `json:"refused,omitempty"` // requests, since the cut before
+	Load    Load             `json:"load,omitzero"`     // of the node that is nearest its limit
 }
 
 // Load is how near a node is to its limit.
@@ -74,6 +76,14 @@ const Behind = "the region is behind with the data that it has accepted"
 
 // Tighter returns the lower of two limits, of which 0 is none.
 func Tighter(a, b int64) int64 { return cmp.Or(min(a, b), a, b) }
+
+// LimitOf returns a node's limit, of which 0 is none.
+func (c *Cut) LimitOf(node string) int64 {
+	if percent, ok := c.Slow[node]; ok {
+		return max(c.Limit*percent/100, 1)
+	}
+	return c.Limit
+}
 
 // Refusal says why the region as a whole refused requests at the time of c, or returns "".
 func (c *Cut) Refusal() string {

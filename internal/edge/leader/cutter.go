@@ -24,8 +24,9 @@ func nextCut(obs observation, now int64, steady time.Duration, refused int64) *c
 	}
 	c := &cut.Cut{
 		Seq: last.Seq + 1, Since: last.Time, Time: regionTime(now, last.Time, elapsed), Accepting: last.Accepting,
-		Pushback: obs.pushback, Limit: nodeLimit(snap, obs.limit, obs.live), Refused: refused, Load: obs.load,
+		Pushback: obs.pushback, Refused: refused, Load: obs.load,
 	}
+	c.Limit, c.Slow = nodeLimits(snap, obs.limits, obs.live)
 	c.Ahead = time.Duration(c.Time - now)
 	recordEvidence(c, last, obs.stored, steady)
 	unbroken := c.Proves() && !slices.ContainsFunc(c.Up, func(p cut.Period) bool { return p.From > last.Proven })
@@ -88,28 +89,6 @@ func recordEvidence(c, last *cut.Cut, stored []Stretch, steady time.Duration) {
 		}
 		c.Proven = p.To
 	}
-}
-
-// nodeLimit turns a limit for the region into one for each node. Senders may
-// favour some nodes, so it goes by the busiest writer's share of the latest cuts.
-func nodeLimit(snap *cut.Snapshot, limit int64, nodes int) int64 {
-	if limit == 0 {
-		return 0
-	}
-	const latest = 5
-	var all, most int64
-	written := map[string]int64{}
-	for _, c := range snap.Cuts[max(len(snap.Cuts)-latest, 0):] {
-		for _, r := range c.Ranges {
-			written[r.Writer] += r.To - r.From
-			all = all + r.To - r.From
-			most = max(most, written[r.Writer])
-		}
-	}
-	if all == 0 {
-		all, most = int64(max(nodes, 1)), 1
-	}
-	return max(int64(float64(limit)*float64(most)/float64(all)), 1)
 }
 
 // unreadAgain returns the bytes that were cut again, and that a shard with that lag has yet to come to.

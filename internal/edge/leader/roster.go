@@ -60,13 +60,13 @@ type node struct {
 
 // census sums up the nodes' reports. Clocks and ages are as of one moment.
 type census struct {
-	voted   []Testimony   // of the voters that answered
-	stored  []Stretch     // of all nodes
-	limit   int64         // the lowest
-	lag     time.Duration // the longest
-	load    cut.Load      // the highest
-	refused int64         // in this term
-	usable  []string      // the sessions that may keep their partitions
+	voted   []Testimony      // of the voters that answered
+	stored  []Stretch        // of all nodes
+	limits  map[string]int64 // by name, of the nodes that have set one
+	lag     time.Duration    // the longest
+	load    cut.Load         // the highest
+	refused int64            // in this term
+	usable  []string         // the sessions that may keep their partitions
 	workers []worker
 	failed  []shard.Failure
 }
@@ -75,7 +75,7 @@ type census struct {
 func (r *roster) poll(ctx context.Context, at time.Time) census {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	var c census
+	c := census{limits: map[string]int64{}}
 	var wg sync.WaitGroup
 	for _, n := range r.refresh() {
 		wg.Go(func() {
@@ -116,7 +116,10 @@ func (r *roster) poll(ctx context.Context, at time.Time) census {
 				c.load = n.report.Load
 			}
 			c.failed = append(c.failed, n.report.Failed...)
-			c.limit, c.lag, c.usable = cut.Tighter(c.limit, n.report.Limit), max(c.lag, n.report.Lag), append(c.usable, session)
+			if n.report.Limit > 0 {
+				c.limits[n.Name] = n.report.Limit
+			}
+			c.lag, c.usable = max(c.lag, n.report.Lag), append(c.usable, session)
 		}
 	}
 	c.refused = r.refused

@@ -1,0 +1,28 @@
+package leader
+
+import (
+	"testing"
+
+	"tracefold/internal/edge/cut"
+)
+
+func TestTheSlowestNodeTakesFewerRequestsOnceSomeAreRefused(t *testing.T) {
+	for _, c := range []struct {
+		refused int64
+		limits  map[string]int64
+		want    [3]int64
+	}{
+		{1, nil, [3]int64{}},
+		{0, map[string]int64{"a": 900}, [3]int64{300, 300, 300}},
+		{1, map[string]int64{"a": 900}, [3]int64{180, 360, 360}},
+		{1, map[string]int64{"a": 900, "b": 1350, "c": 5000}, [3]int64{200, 300, 400}},
+		{1, map[string]int64{"a": 900, "b": 900, "c": 900}, [3]int64{300, 300, 300}},
+		{1, map[string]int64{"a": 1}, [3]int64{1, 1, 1}},
+	} {
+		var next cut.Cut
+		next.Limit, next.Slow = nodeLimits(&cut.Snapshot{Cuts: []*cut.Cut{{Limit: 1, Refused: c.refused}}}, c.limits, 3)
+		if got := [3]int64{next.LimitOf("a"), next.LimitOf("b"), next.LimitOf("c")}; got != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
