@@ -15,6 +15,7 @@ import (
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/model/tree"
+	"tracefold/internal/model/values"
 	"tracefold/internal/span"
 )
 
@@ -67,6 +68,7 @@ type opView struct {
 	service           *model.Service
 	number            int32 // within the service
 	coarsened, folded bool
+	values            values.Reader // see table
 }
 
 type groupKey struct {
@@ -90,7 +92,8 @@ type groupView struct {
 	slow    []uint16 // see slowBuckets
 	claims  *resolved
 	places  [][]model.Place
-	cursors map[int32]*cursor
+	cursors []cursor                        // by path
+	hands   []int32                         // by path; scratch for seatAll
 	calls   map[uint16]*[tree.Places]uint32 // see callsNear
 }
 
@@ -142,7 +145,7 @@ func (s *source) op(number uint32) *opView {
 	if v == nil {
 		row, service, err := s.Model.Row(number)
 		check(err)
-		v = &opView{row.Op, s, row, service, int32(number - service.FirstRow), service.TracesCoarsened(number), service.Folded(number)}
+		v = &opView{row.Op, s, row, service, int32(number - service.FirstRow), service.TracesCoarsened(number), service.Folded(number), nil}
 		s.ops[number] = v
 	}
 	return v
@@ -171,7 +174,7 @@ func (e *engine) group(s *source, g int) *groupView {
 			}
 		}
 		v = &groupView{Group: read.Group, groupKey: groupKey{s, g}, links: read.Links, windows: read.Windows(nil),
-			places: read.Places, cursors: map[int32]*cursor{}}
+			places: read.Places}
 		v.first = []uint32{s.catalog().Groups[g].First}
 		for b, block := range v.Blocks {
 			v.first = append(v.first, v.first[b]+block.Pieces)

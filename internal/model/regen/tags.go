@@ -109,7 +109,7 @@ func (s *search) cellHasTags(g *groupView, block int, c *group.Cell) bool {
 	if !v.Some || op.table().Bands(class) == 0 {
 		return v.Some
 	}
-	first := g.ordinals(c.Path, class, block)
+	first := g.ordinals(nil, c.Path, class, block)
 	counts := make([]uint32, len(first))
 	model.CountBands(counts, g.Group, c, &op.table().Layout, class)
 	for band, n := range counts {

@@ -1,7 +1,6 @@
 package regen
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 
@@ -22,20 +21,26 @@ type seat struct {
 
 // seating is the hands of a dealt block. Each path has one, which is made when it is first needed.
 type seating struct {
-	seats []int32 // by span
-	paths map[int32]*pathHand
+	seats []seated   // by span
+	hands []pathHand // by cell
 }
 
+type seated struct{ hand, seat int32 }
+
 type pathHand struct {
-	spans []int32
-	seats []values.Seat
-	class int
+	spans       []int32
+	seats       []values.Seat
+	class       int
+	path, above int32 // the hand of its parent, or -1
 	*values.Hand
 }
 
 // table returns the values of a row's service, or nil if its model is of version 2.
 func (v *opView) table() *values.Table {
-	t, _ := must(v.service.Values()).(*values.Table)
+	if v.values == nil {
+		v.values = must(v.service.Values())
+	}
+	t, _ := v.values.(*values.Table)
 	return t
 }
 
@@ -56,23 +61,28 @@ type cursor struct {
 	next  []uint32
 }
 
-// ordinals returns the first ordinal in each band of a path's spans in a block.
-func (g *groupView) ordinals(path int32, class, block int) []uint32 {
-	layout, c := &g.ops[path].table().Layout, g.cursors[path]
-	if c == nil || c.block > block {
-		c = &cursor{next: make([]uint32, max(layout.Bands(class), 1))}
+// ordinals returns the first ordinal in each band of a path's spans in a block, in the memory of buf.
+func (g *groupView) ordinals(buf []uint32, path int32, class, block int) []uint32 {
+	g.cursors = reuse.Extend(g.cursors, len(g.Paths))
+	layout, c := &g.ops[path].table().Layout, &g.cursors[path]
+	if c.next == nil || c.block > block {
+		*c = cursor{next: reuse.Zeroed(c.next, max(layout.Bands(class), 1))}
 		for _, p := range g.places[path] {
 			c.next[min(int(p.Band), len(c.next)-1)] = p.First
 		}
-		g.cursors[path] = c
 	}
 	for ; c.block < block; c.block++ {
 		cells := g.Blocks[c.block].Cells
-		if at, ok := slices.BinarySearchFunc(cells, path, func(c group.Cell, path int32) int { return cmp.Compare(c.Path, path) }); ok {
+		if at := cellOf(cells, path); at < len(cells) && cells[at].Path == path {
 			model.CountBands(c.next, g.Group, &cells[at], layout, class)
 		}
 	}
-	return slices.Clone(c.next)
+	return append(buf[:0], c.next...)
+}
+
+// cellOf returns where a path's cell is, or would be.
+func cellOf(cells []group.Cell, path int32) int {
+	return sort.Search(min(len(cells), int(path)), func(i int) bool { return cells[i].Path >= path })
 }
 
 // seat returns the seat of one of the block's spans.
@@ -80,43 +90,47 @@ func (d *dealt) seat(i int32) seat {
 	if d.seats == nil {
 		d.seatAll()
 	}
-	h := d.hand(d.spans[i].path)
-	return seat{h.Hand, d.seats[i], h.class, h.seats[d.seats[i]].Band}
+	at := d.seats[i]
+	h := &d.hands[at.hand]
+	if h.Hand == nil {
+		d.dealHand(at.hand)
+	}
+	return seat{h.Hand, at.seat, h.class, h.seats[at.seat].Band}
 }
 
 func (d *dealt) seatAll() {
-	cells := d.group.Blocks[d.block].Cells
-	d.seats, d.paths = make([]int32, len(d.spans)), make(map[int32]*pathHand, len(cells))
-	hands, spans, seats := make([]pathHand, len(cells)), make([]int32, len(d.spans)), make([]values.Seat, len(d.spans))
-	for i, c := range cells {
-		hands[i] = pathHand{spans: spans[:0:c.Count], seats: seats[:0:c.Count]}
-		d.paths[c.Path], spans, seats = &hands[i], spans[c.Count:], seats[c.Count:]
+	g, cells := d.group, d.group.Blocks[d.block].Cells
+	d.seats, d.hands, g.hands = make([]seated, len(d.spans)), make([]pathHand, len(cells)), reuse.Extend(g.hands, len(g.Paths))
+	spans, seats := make([]int32, len(d.spans)), make([]values.Seat, len(d.spans))
+	for i := range cells {
+		c, h := &cells[i], &d.hands[i]
+		*h = pathHand{spans: spans[:0:c.Count], seats: seats[:0:c.Count], path: c.Path, above: -1}
+		if g.hands[c.Path], spans, seats = int32(i), spans[c.Count:], seats[c.Count:]; c.Path > 0 {
+			h.above = g.hands[g.Paths[c.Path].Parent]
+		}
 	}
-	var above []int32
-	for i := range int32(len(d.spans)) {
-		for len(above) > 0 && above[len(above)-1]+d.spans[above[len(above)-1]].size <= i {
-			above = above[:len(above)-1]
+	for i := range d.spans { // in preorder, so a span's parent has the last seat of its hand
+		at := g.hands[d.spans[i].path]
+		h, s := &d.hands[at], values.Seat{}
+		if h.above >= 0 {
+			s.Parent = int32(len(d.hands[h.above].spans) - 1)
 		}
-		h, s := d.paths[d.spans[i].path], values.Seat{}
-		if len(above) > 0 {
-			s.Parent = d.seats[above[len(above)-1]]
-		}
-		d.seats[i], above = int32(len(h.spans)), append(above, i)
-		h.spans, h.seats = append(h.spans, i), append(h.seats, s)
+		d.seats[i] = seated{at, int32(len(h.spans))}
+		h.spans, h.seats = append(h.spans, int32(i)), append(h.seats, s)
 	}
 }
 
-// hand deals a path's hand, after those of its ancestors.
-func (d *dealt) hand(path int32) *pathHand {
-	g := d.group
-	var todo []int32 // not by recursion, since a trace may be very deep
-	for p := path; p >= 0 && d.paths[p].Hand == nil; p = g.Paths[p].Parent {
-		todo = append(todo, p)
+// dealHand deals a hand, after those of its ancestors.
+func (d *dealt) dealHand(hand int32) {
+	g, todo, next := d.group, make([]int32, 0, 32), make([]uint32, 0, 32)
+	for ; hand >= 0 && d.hands[hand].Hand == nil; hand = d.hands[hand].above { // not by recursion, since a trace may be very deep
+		todo = append(todo, hand)
 	}
-	for _, p := range slices.Backward(todo) {
-		h, t := d.paths[p], g.ops[p].table()
+	for _, hand := range slices.Backward(todo) {
+		h := &d.hands[hand]
+		p, t := h.path, g.ops[h.path].table()
 		if h.class = g.class(p); t.Bands(h.class) > 0 {
-			next, grid := g.ordinals(p, h.class, d.block), g.Grid(p)
+			next, grid := g.ordinals(next, p, h.class, d.block), g.Grid(p)
 			for j, i := range h.spans {
 				s := &h.seats[j]
 				if len(next) > 1 {
@@ -128,12 +142,11 @@ func (d *dealt) hand(path int32) *pathHand {
 			}
 		}
 		var above *values.Hand
-		if parent := g.Paths[p].Parent; parent >= 0 {
-			above = d.paths[parent].Hand
+		if h.above >= 0 {
+			above = d.hands[h.above].Hand
 		}
 		h.Hand = t.Deal(h.class, h.seats, above)
 	}
-	return d.paths[path]
 }
 
 // flatSeats is some of an input's spans in a flat cell, which have consecutive ordinals.

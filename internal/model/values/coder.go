@@ -159,7 +159,11 @@ func (t *Table) describe() {
 	for i := range t.columns {
 		col := &t.columns[i]
 		col.hash, col.hashes = uint64(i), make([]uint64, len(col.values))
+		col.only = make([]*span.Pair, len(col.values))
 		for v, places := range col.values {
+			if len(places) == 1 {
+				col.only[v] = t.pairs[places[0]]
+			}
 			var pairs []*span.Pair
 			for _, p := range places {
 				col.hashes[v] += t.pairs[p].Hash
@@ -176,6 +180,12 @@ func (t *Table) describe() {
 		}
 		col.hash = stitch.Mix(col.hash)
 		col.ratios = [2]float64{ratioOf(col.hash), ratioOf(stitch.Mix(col.hash))}
+	}
+	for i := range t.classes {
+		c := &t.classes[i]
+		for j := range c.factors {
+			c.factors[j].shuffle = t.columns[c.factors[j].columns[0]].shuffle(c.spans(), 0)
+		}
 	}
 }
 

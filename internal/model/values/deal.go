@@ -5,8 +5,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"tracefold/internal/base/reuse"
-	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
 
@@ -19,32 +17,64 @@ type Seat struct {
 
 // Hand is the values of some spans of one class, seat by seat.
 type Hand struct {
-	table *Table
-	class *Class
-	cards [][]int32 // by factor and seat
+	table      *Table
+	class      *Class
+	cards      [][]int32 // by factor and seat
+	columnBits uint64    // a bit for the hash of each of its columns, once a hand below has asked
 }
 
 // Deal returns the cards that some places have. Among those seats, it gives
 // a card to one whose parent has the same values, wherever it can. above may be nil.
 func (t *Table) Deal(class int, seats []Seat, above *Hand) *Hand {
 	if class < 0 {
-		return &Hand{table: t, class: &Class{}}
+		return &Hand{table: t, class: noClass}
 	}
 	h := &Hand{table: t, class: &t.classes[class]}
 	h.cards = make([][]int32, len(h.class.factors))
 	room := make([]int32, len(h.cards)*len(seats))
+	s := dealings.Get().(*dealing)
+	defer dealings.Put(s)
+	s.firsts = s.firsts[:0]
+	for band, first := 0, uint32(0); band < len(h.class.bands); band++ {
+		s.firsts, first = append(s.firsts, first), first+h.class.bands[band].n
+	}
 	for i := range h.cards {
-		f := &h.class.factors[i]
-		d := t.deck(h.class, f)
-		h.cards[i], room = room[:len(seats)], room[len(seats):]
-		for j, s := range seats {
-			h.cards[i][j] = d.card(s.Band, s.Ordinal)
+		f, cards := &h.class.factors[i], room[i*len(seats):][:len(seats)]
+		if h.cards[i] = cards; f.quotas == nil {
+			for j, seat := range seats {
+				cards[j] = f.cardAt(f.shuffle.of(s.firsts[seat.Band] + seat.Ordinal))
+			}
+		} else {
+			d := t.deck(h.class, f)
+			for j, seat := range seats {
+				cards[j] = d.card(seat.Band, seat.Ordinal)
+			}
 		}
-		if above != nil && len(seats) > 1 {
-			h.follow(f, h.cards[i], seats, above)
+		if above != nil && slices.ContainsFunc(cards, func(card int32) bool { return card != cards[0] }) {
+			s.follow(h, f, cards, seats, above)
 		}
 	}
 	return h
+}
+
+var noClass = new(Class)
+
+// cardAt returns the card at a place of a factor without quotas.
+func (f *factor) cardAt(place uint32) int32 {
+	p := 0
+	for ; place >= f.piles[p].spans; p++ {
+		place -= f.piles[p].spans
+	}
+	return f.piles[p].cardAt(place)
+}
+
+// cardAt searches without branches, since places are shuffled.
+func (p *pile) cardAt(place uint32) int32 {
+	at := 0
+	for n := len(p.ends); n > 1; n -= n / 2 {
+		at += n / 2 & int((int64(p.ends[at+n/2-1])-int64(place)-1)>>63)
+	}
+	return p.cards[at]
 }
 
 // deck says which card of a factor each place has.
@@ -61,9 +91,6 @@ type deck struct {
 
 func (t *Table) deck(c *Class, f *factor) *deck {
 	d := &deck{factor: f, bands: c.bands, lead: &t.columns[f.columns[0]], at: -1}
-	if f.quotas == nil {
-		d.shuffle = d.lead.shuffle(c.spans(), 0)
-	}
 	for i := 0; i < len(f.piles) && f.quotas != nil; i++ {
 		d.ofPile = append(d.ofPile, d.lead.shuffle(f.piles[i].spans, 1))
 	}
@@ -90,24 +117,18 @@ func (d *deck) card(band int, ordinal uint32) int32 {
 	if band != d.at {
 		d.turn(band)
 	}
-	var p int
-	var place uint32
 	if d.quotas == nil {
-		for place = d.shuffle.of(d.before[0] + ordinal); place >= d.piles[p].spans; p++ {
-			place -= d.piles[p].spans
-		}
-	} else {
-		for place = d.shuffle.of(ordinal); place >= d.band(band)[p]; p++ {
-			place -= d.band(band)[p]
-		}
-		place = d.ofPile[p].of(d.before[p] + place)
+		return d.cardAt(d.factor.shuffle.of(d.before[0] + ordinal))
 	}
-	at, _ := slices.BinarySearch(d.piles[p].ends, place+1)
-	return d.piles[p].cards[at]
+	p, place := 0, d.shuffle.of(ordinal)
+	for ; place >= d.band(band)[p]; p++ {
+		place -= d.band(band)[p]
+	}
+	return d.piles[p].cardAt(d.ofPile[p].of(d.before[p] + place))
 }
 
 // shuffle is an order of the numbers below n, in which any stretch is spread evenly. Past n it repeats.
-type shuffle struct{ n, stride, phase uint64 }
+type shuffle struct{ n, stride, phase uint32 }
 
 // ratioOf returns a continued fraction with small terms, which is far from any simple ratio.
 func ratioOf(salt uint64) (ratio float64) {
@@ -119,14 +140,17 @@ func ratioOf(salt uint64) (ratio float64) {
 
 // shuffle returns one of a column's two shuffles, which are the same in every service.
 func (col *column) shuffle(n uint32, which int) shuffle {
-	s := shuffle{n: uint64(n), stride: uint64(math.Round(col.ratios[which] * float64(n)))}
-	for s.phase, _ = bits.Mul64(col.hash<<(32*which), s.n); gcd(s.stride, s.n) != 1; {
-		s.stride++
+	stride := uint64(math.Round(col.ratios[which] * float64(n)))
+	for gcd(stride, uint64(n)) != 1 {
+		stride++
 	}
-	return s
+	phase, _ := bits.Mul64(col.hash<<(32*which), uint64(n))
+	return shuffle{n, uint32(stride), uint32(phase)}
 }
 
-func (s shuffle) of(i uint32) uint32 { return uint32((uint64(i)*s.stride + s.phase) % s.n) }
+func (s shuffle) of(i uint32) uint32 {
+	return uint32((uint64(i)*uint64(s.stride) + uint64(s.phase)) % uint64(s.n))
+}
 
 func gcd(a, b uint64) uint64 {
 	for b != 0 {
@@ -135,142 +159,36 @@ func gcd(a, b uint64) uint64 {
 	return a
 }
 
-// follow exchanges a factor's cards among the seats, so that as many as it can have their parents'
-// values: first in all the columns that both have, then in the first of those.
-func (h *Hand) follow(f *factor, cards []int32, seats []Seat, above *Hand) {
-	var shared []int
-	var theirs []func(seat int32) uint64
-	for j, column := range f.columns {
-		if get := above.column(h.table.columns[column].hash); get != nil {
-			shared, theirs = append(shared, j), append(theirs, get)
-		}
-	}
-	// A card stays in its band if that has quotas.
-	apart := func(seat int32) uint64 { return uint64(seats[seat].Band * bit(f.quotas != nil)) }
-	open := make([]int32, len(seats)) // the seats whose cards may still go elsewhere
-	for i := range open {
-		open[i] = int32(i)
-	}
-	for _, width := range []int{len(shared), 1}[:min(len(shared), 2)] {
-		wish := func(seat int32) uint64 {
-			key := apart(seat)
-			for _, get := range theirs[:width] {
-				key = stitch.Mix(key + get(seats[seat].Parent))
-			}
-			return key
-		}
-		face := func(seat int32) uint64 {
-			key := apart(seat)
-			for _, j := range shared[:width] {
-				key = stitch.Mix(key + h.table.columns[f.columns[j]].hashes[f.card(int(cards[seat]))[j]])
-			}
-			return key
-		}
-		open = exchange(open, cards, wish, face, apart)
-	}
-}
-
-// exchange gives each open seat a card whose face is its wish, while there is one, and
-// the other cards to the other seats of their bands. It returns those seats.
-func exchange(open, cards []int32, wish, face, band func(seat int32) uint64) (rest []int32) {
-	var faces, bands stacks
-	faces.keys.Reset(0)
-	bands.keys.Reset(0)
-	held := make([]int32, len(open))
-	for i, seat := range open {
-		held[i] = cards[seat]
-		faces.push(face(seat), len(open))
-	}
-	taken := make([]bool, len(open))
-	for _, seat := range open {
-		if i := faces.pop(wish(seat)); i >= 0 {
-			cards[seat], taken[i] = held[i], true
-		} else {
-			rest = append(rest, seat)
-		}
-	}
-	spare := held[:0]
-	for i, seat := range open {
-		if !taken[i] {
-			spare = append(spare, held[i])
-			bands.push(band(seat), len(rest))
-		}
-	}
-	for _, seat := range rest {
-		cards[seat] = spare[bands.pop(band(seat))]
-	}
-	return rest
-}
-
-// stacks sorts the numbers from 0 up onto a stack for each key.
-type stacks struct {
-	keys        reuse.Numbers
-	tops, under []int32
-}
-
-func (s *stacks) push(key uint64, room int) {
-	code := s.keys.Add(key, uint32(len(s.tops)+1))
-	if int(code) > len(s.tops) {
-		s.tops = append(s.tops, -1)
-	}
-	s.under = append(slices.Grow(s.under, room-len(s.under)), s.tops[code-1])
-	s.tops[code-1] = int32(len(s.under) - 1)
-}
-
-// pop returns the last number of a key that is left, or -1.
-func (s *stacks) pop(key uint64) int32 {
-	code := s.keys.Find(key)
-	if code == 0 || s.tops[code-1] < 0 {
-		return -1
-	}
-	top := s.tops[code-1]
-	s.tops[code-1] = s.under[top]
-	return top
-}
-
-// column returns what gives each seat's value of a column as a hash, or nil if the class lacks the column.
-func (h *Hand) column(hash uint64) func(seat int32) uint64 {
-	for _, f := range h.class.fixed {
-		if col := &h.table.columns[f.column]; col.hash == hash {
-			return func(int32) uint64 { return col.hashes[f.value] }
-		}
-	}
-	for i := range h.class.factors {
-		f := &h.class.factors[i]
-		for j, column := range f.columns {
-			if col := &h.table.columns[column]; col.hash == hash {
-				return func(seat int32) uint64 { return col.hashes[f.card(int(h.cards[i][seat]))[j]] }
-			}
-		}
-	}
-	return nil
-}
-
 // Fill gives a span the resource and attributes of a seat. It appends those to room, and returns that.
 // A placeholder is an Opaque pair.
 func (h *Hand) Fill(seat int32, s *span.Span, room []span.Attr) []span.Attr {
 	t, first := h.table, len(room)
 	s.Resource = noResource
-	add := func(column int, value uint32) {
-		if column == resourceColumn {
-			s.Resource = t.resources[value]
-			return
-		}
-		for _, p := range t.columns[column].values[value] {
-			room = append(room, span.Attr{Pair: t.pairs[p]})
-		}
-	}
 	for _, f := range h.class.fixed {
-		add(f.column, f.value)
+		room = t.give(s, room, f.column, f.value)
 	}
 	for i := range h.class.factors {
 		f := &h.class.factors[i]
 		for j, v := range f.card(int(h.cards[i][seat])) {
-			add(f.columns[j], v)
+			room = t.give(s, room, f.columns[j], v)
 		}
 	}
 	if s.Attrs = nil; len(room) > first {
 		s.Attrs = room[first:len(room):len(room)]
+	}
+	return room
+}
+
+func (t *Table) give(s *span.Span, room []span.Attr, column int, value uint32) []span.Attr {
+	switch col := &t.columns[column]; {
+	case column == resourceColumn:
+		s.Resource = t.resources[value]
+	case col.only[value] != nil:
+		return append(room, span.Attr{Pair: col.only[value]})
+	default:
+		for _, p := range col.values[value] {
+			room = append(room, span.Attr{Pair: t.pairs[p]})
+		}
 	}
 	return room
 }

@@ -51,6 +51,8 @@ type factor struct {
 	// several bands, quotas has the spans of each pile in each band, band by band.
 	piles  []pile
 	quotas []uint32
+
+	shuffle shuffle // of all its places, if it has no quotas. Only a reader has it.
 }
 
 type pile struct {
@@ -100,10 +102,11 @@ type column struct {
 	specific bool
 	given    int
 
-	hash   uint64     // the same in every service
-	hashes []uint64   // by value, likewise
-	ratios [2]float64 // for shuffling its factors' places, and those in their piles
-	causes []uint16   // by value: a bit for each cause that it has
+	hash   uint64       // the same in every service
+	hashes []uint64     // by value, likewise
+	only   []*span.Pair // by value: its pair, if it has just one
+	ratios [2]float64   // for shuffling its factors' places, and those in their piles
+	causes []uint16     // by value: a bit for each cause that it has
 }
 
 type cause struct {

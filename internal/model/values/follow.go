@@ -1,0 +1,169 @@
+package values
+
+import (
+	"slices"
+	"sync"
+
+	"tracefold/internal/base/reuse"
+	"tracefold/internal/model/stitch"
+)
+
+// dealing is the scratch space of Deal. Most hands have a few seats, so allocating it would cost more than dealing.
+type dealing struct {
+	firsts []uint32 // by band: the spans of those before
+
+	own, theirs   []shown // the columns that a factor shares with the hand above
+	open          []int32 // the seats whose cards may still go elsewhere
+	wishes, faces []uint64
+	held          []int32
+	stacks
+}
+
+var dealings = sync.Pool{New: func() any { return new(dealing) }}
+
+// shown is where a hand has its values of a column.
+type shown struct {
+	hashes []uint64 // by value
+	cards  []int32  // by seat; nil if all have the first of hashes
+	values []uint32 // by card, a stride apart
+	stride int
+}
+
+// at returns a seat's value as a hash.
+func (c *shown) at(seat int32) uint64 {
+	if c.cards == nil {
+		return c.hashes[0]
+	}
+	return c.hashes[c.values[int(c.cards[seat])*c.stride]]
+}
+
+func (h *Hand) show(f *factor, j int, cards []int32) shown {
+	col := &h.table.columns[f.columns[j]]
+	return shown{col.hashes, cards, f.values[j:], len(f.columns)}
+}
+
+// column returns the hand's column that has a hash, if there is one.
+func (h *Hand) column(hash uint64) (_ shown, ok bool) {
+	if h.columnBits == 0 {
+		h.columnBits = 1
+		for _, f := range h.class.fixed {
+			h.columnBits |= 1 << (h.table.columns[f.column].hash % 64)
+		}
+		for i := range h.class.factors {
+			for _, column := range h.class.factors[i].columns {
+				h.columnBits |= 1 << (h.table.columns[column].hash % 64)
+			}
+		}
+	}
+	if h.columnBits>>(hash%64)&1 == 0 {
+		return shown{}, false
+	}
+	for _, f := range h.class.fixed {
+		if col := &h.table.columns[f.column]; col.hash == hash {
+			return shown{hashes: col.hashes[f.value:]}, true
+		}
+	}
+	for i := range h.class.factors {
+		f := &h.class.factors[i]
+		if j := slices.IndexFunc(f.columns, func(column int) bool { return h.table.columns[column].hash == hash }); j >= 0 {
+			return h.show(f, j, h.cards[i]), true
+		}
+	}
+	return shown{}, false
+}
+
+// follow exchanges a factor's cards among the seats, so that as many as it can have their parents'
+// values: first in all the columns that both have, then in the first of those.
+func (s *dealing) follow(h *Hand, f *factor, cards []int32, seats []Seat, above *Hand) {
+	s.own, s.theirs = s.own[:0], s.theirs[:0]
+	for j, column := range f.columns {
+		if theirs, ok := above.column(h.table.columns[column].hash); ok {
+			s.own, s.theirs = append(s.own, h.show(f, j, cards)), append(s.theirs, theirs)
+		}
+	}
+	if len(s.own) == 0 {
+		return
+	}
+	s.open = reuse.Resize(s.open, len(seats))
+	for i := range s.open {
+		s.open[i] = int32(i)
+	}
+	apart := bit(f.quotas != nil) // a card stays in its band if that has quotas
+	for _, width := range []int{len(s.own), 1}[:min(len(s.own), 2)] {
+		s.wishes, s.faces = reuse.Resize(s.wishes, len(s.open)), reuse.Resize(s.faces, len(s.open))
+		for i, seat := range s.open {
+			wish := uint64(seats[seat].Band * apart)
+			face := wish
+			for j := range width {
+				wish, face = stitch.Mix(wish+s.theirs[j].at(seats[seat].Parent)), stitch.Mix(face+s.own[j].at(seat))
+			}
+			s.wishes[i], s.faces[i] = wish, face
+		}
+		s.exchange(cards, seats, apart)
+	}
+	clear(s.own) // so that the pool keeps no table
+	clear(s.theirs)
+}
+
+// exchange gives each open seat a card whose face is its wish, while there is one, and
+// the other cards to the other seats of their bands. Only those stay open.
+func (s *dealing) exchange(cards []int32, seats []Seat, apart int) {
+	s.held = reuse.Resize(s.held, len(s.open))
+	s.reset(len(s.open))
+	for i, seat := range s.open {
+		s.held[i] = cards[seat]
+		s.push(s.faces[i], i)
+	}
+	const taken = -1
+	rest := 0
+	for i, seat := range s.open {
+		s.faces[i] = uint64(seats[seat].Band * apart) // of the card that it held
+		if from := s.pop(s.wishes[i]); from >= 0 {
+			cards[seat], s.held[from] = s.held[from], taken
+		} else {
+			s.open[rest], rest = seat, rest+1
+		}
+	}
+	s.open = s.open[:rest]
+	s.reset(rest)
+	for i, card := range s.held {
+		if card != taken {
+			s.push(s.faces[i], i)
+		}
+	}
+	for _, seat := range s.open {
+		cards[seat] = s.held[s.pop(uint64(seats[seat].Band*apart))]
+	}
+}
+
+// stacks sorts rising numbers onto a stack for each key.
+type stacks struct {
+	keys        reuse.Numbers
+	tops, under []int32
+}
+
+// reset makes room for so many keys.
+func (s *stacks) reset(keys int) {
+	s.keys.Reset(keys)
+	s.tops = s.tops[:0]
+}
+
+func (s *stacks) push(key uint64, number int) {
+	code := s.keys.Add(key, uint32(len(s.tops)+1))
+	if int(code) > len(s.tops) {
+		s.tops = append(s.tops, -1)
+	}
+	s.under = reuse.Resize(s.under, number+1)
+	s.under[number], s.tops[code-1] = s.tops[code-1], int32(number)
+}
+
+// pop returns the last number of a key that is left, or -1.
+func (s *stacks) pop(key uint64) int32 {
+	code := s.keys.Find(key)
+	if code == 0 || s.tops[code-1] < 0 {
+		return -1
+	}
+	top := s.tops[code-1]
+	s.tops[code-1] = s.under[top]
+	return top
+}
