@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -114,7 +115,7 @@ func (c *conn) fill() error {
 			c.wait(&c.reader, c.task, events)
 		}
 		buffer := buffers.Get().(*[readSize]byte)
-		n, err := c.transfer(&c.reader, unix.Read, buffer[:])
+		n, err := c.transfer(&c.reader, syscall.Read, buffer[:])
 		if c.drained = n < readSize; n > 0 {
 			c.buffer, c.in = buffer, buffer[:n]
 			return nil
@@ -133,7 +134,7 @@ func (c *conn) Write(b []byte) (sent int, _ error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for sent < len(b) {
-		n, err := c.transfer(&c.writer, unix.Write, b[sent:])
+		n, err := c.transfer(&c.writer, syscall.Write, b[sent:])
 		if sent += n; errors.Is(err, unix.EAGAIN) {
 			c.wait(&c.writer, nil, unix.EPOLLOUT)
 		} else if err != nil {

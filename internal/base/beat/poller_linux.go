@@ -14,20 +14,21 @@ type poller struct {
 	all    int // an epoll set of every connection, which is looked at on the beat
 	urgent int // one of those that cannot wait for it, which Go's poller watches
 	file   *os.File
+	next   *Run
 
 	mu     sync.Mutex
 	conns  map[int32]*conn
 	events [1024]unix.EpollEvent
 }
 
-// thePoller runs for the rest of the process's life. It has no beat while nothing comes.
+// thePoller runs for the rest of the process's life.
 var thePoller = sync.OnceValues(func() (*poller, error) {
 	all, allErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	urgent, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err = errors.Join(allErr, err); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(unix.SetNonblock(urgent, true), watch(urgent, unix.EPOLL_CTL_ADD, all, unix.EPOLLIN|unix.EPOLLONESHOT)); err != nil {
+	if err := errors.Join(unix.SetNonblock(urgent, true), watch(urgent, unix.EPOLL_CTL_ADD, all, unix.EPOLLONESHOT)); err != nil {
 		return nil, err
 	}
 	p := &poller{all: all, urgent: urgent, file: os.NewFile(uintptr(urgent), "epoll"), conns: map[int32]*conn{}}
@@ -39,44 +40,54 @@ func watch(set, op, fd int, events uint32) error {
 	return unix.EpollCtl(set, op, fd, &unix.EpollEvent{Events: events, Fd: int32(fd)})
 }
 
+// run has no beat while nothing comes. The next bytes then begin one at once.
 func (p *poller) run() {
-	file, _ := p.file.SyscallConn() // it is open
 	for {
-		var due bool
-		run := new(Run)
-		timeout := file.Read(func(uintptr) bool {
-			var n int
-			n, due = p.wake(p.urgent, run)
-			return n > 0
-		})
-		if due || timeout != nil {
-			var next time.Time
-			if n, _ := p.wake(p.all, run); n > 0 {
-				next = time.Now().Add(Period)
-			} else { // the next bytes begin a beat
-				_ = watch(p.urgent, unix.EPOLL_CTL_MOD, p.all, unix.EPOLLIN|unix.EPOLLONESHOT) // both are open
-			}
-			_ = p.file.SetReadDeadline(next)
+		_ = watch(p.urgent, unix.EPOLL_CTL_MOD, p.all, unix.EPOLLIN|unix.EPOLLONESHOT) // both are open
+		_ = p.file.SetReadDeadline(time.Time{})
+		p.next = new(Run)
+		p.awaitUrgent()
+		p.wake(p.all)
+		for p.next.Start(); p.beat(); {
 		}
-		run.Start()
 	}
 }
 
-// wake adds to run those who wait for a set's ready connections. It returns the
-// number of events, and whether one was for the set of all.
-func (p *poller) wake(set int, run *Run) (total int, due bool) {
+// beat makes one run of all that comes in a Period, and reports whether anything did.
+func (p *poller) beat() bool {
+	end, events := time.Now().Add(Period), 0
+	p.next = new(Run)
+	for _, before := range [...]time.Duration{early, 0} {
+		_ = p.file.SetReadDeadline(end.Add(-before))
+		for ; p.awaitUrgent(); events++ {
+			p.next.start(true)
+		}
+		events += p.wake(p.all)
+		p.next.start(before > 0)
+	}
+	return events > 0
+}
+
+// awaitUrgent returns false at the file's deadline.
+func (p *poller) awaitUrgent() bool {
+	file, _ := p.file.SyscallConn() // it is open
+	return file.Read(func(uintptr) bool { return p.wake(p.urgent) > 0 }) == nil
+}
+
+// wake adds to the next run those who wait for a set's ready connections, and returns the number of events.
+func (p *poller) wake(set int) (total int) {
+	p.next = p.next.orNew()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for n := len(p.events); n == len(p.events) && total <= len(p.conns); total += n {
 		n, _ = unix.EpollWait(set, p.events[:], 0) // which no signal interrupts
 		for _, e := range p.events[:max(n, 0)] {
 			if c := p.conns[e.Fd]; c != nil {
-				c.ready(run)
+				c.ready(p.next)
 			}
-			due = due || int(e.Fd) == p.all
 		}
 	}
-	return total, due
+	return total
 }
 
 func (p *poller) add(c *conn) error {

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestATrickleIsReadOncePerBeat(t *testing.T) {
+func TestATrickleIsReadTwiceABeat(t *testing.T) {
 	began := time.Now()
 	client := connect(t, func() bool { return true }, func(conn net.Conn) {
 		reads := 0
@@ -15,7 +15,7 @@ func TestATrickleIsReadOncePerBeat(t *testing.T) {
 				break
 			}
 		}
-		if beats := int(time.Since(began) / Period); reads > beats+2 {
+		if beats := int(time.Since(began) / Period); reads > 2*beats+3 {
 			t.Errorf("%d reads in %d beats", reads, beats)
 		}
 	})

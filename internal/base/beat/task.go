@@ -1,7 +1,7 @@
 // Package beat does the work of many connections in one burst on each beat.
 //
 // Waking a thread costs as much as decoding a hundred spans, and Go wakes one whenever a goroutine
-// hands work to another. So a Listener's connections are read only once in a Period, and they and their
+// hands work to another. So a Listener's connections are read only twice in a Period, and they and their
 // requests are Tasks, which take turns on one thread without the scheduler (journal/carrying.md).
 package beat
 
@@ -16,6 +16,8 @@ import (
 const (
 	// Period is the time from one beat to the next.
 	Period = 15 * time.Millisecond
+	// Connections are also read this long before each beat, so that little is left to do on it.
+	early = 5 * time.Millisecond
 	// A Run gets a second goroutine after helpAfter, and four in all after half as long again.
 	// After twice as long, its tasks wait for each other no more.
 	helpAfter = 6 * time.Millisecond
@@ -154,8 +156,9 @@ type Run struct {
 	tasks   []*Task
 	later   []func()
 	over    bool
-	runners int // goroutines that give turns
-	helps   int // times that it was late
+	held    bool // more tasks are to come before later
+	runners int  // goroutines that give turns
+	helps   int  // times that it was late
 	timer   *time.Timer
 }
 
@@ -188,6 +191,7 @@ func (r *Run) add(t *Task) {
 }
 
 // Later has fn called once every task has had its turn, to finish at once what several of them began.
+// For the tasks that connections wake, that is on the next beat.
 func (r *Run) Later(fn func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -198,21 +202,42 @@ func (r *Run) Later(fn func()) {
 	}
 }
 
-// Start begins the run, and does not wait for it.
-func (r *Run) Start() {
+// orNew returns r, or a new run if it is over.
+func (r *Run) orNew() *Run {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.over = len(r.tasks) == 0; !r.over {
-		r.runners, r.timer = 1, time.AfterFunc(helpAfter, r.help)
-		go r.giveTurns()
+	if r.over {
+		return new(Run)
 	}
+	return r
+}
+
+// Start begins the run, and does not wait for it.
+func (r *Run) Start() { r.start(false) }
+
+// start gives the tasks their turns. If held, more are to come, and it will be called again.
+func (r *Run) start(held bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch r.held = held; {
+	case r.runners > 0:
+	case r.hasTurn():
+		r.runners, r.helps, r.timer = 1, 0, time.AfterFunc(helpAfter, r.help)
+		go r.giveTurns()
+	case !held:
+		r.over = true
+	}
+}
+
+func (r *Run) hasTurn() bool {
+	return len(r.tasks) > 0 || len(r.later) > 0 && r.runners <= 1 && !r.held
 }
 
 // giveTurns leaves what is for later to the last runner.
 func (r *Run) giveTurns() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for len(r.tasks) > 0 || len(r.later) > 0 && r.runners == 1 {
+	for r.hasTurn() {
 		var turn func()
 		if len(r.tasks) > 0 {
 			turn, r.tasks = r.tasks[0].step, r.tasks[1:]
@@ -224,7 +249,7 @@ func (r *Run) giveTurns() {
 		r.mu.Lock()
 	}
 	if r.runners--; r.runners == 0 {
-		r.tasks, r.later, r.over = nil, nil, true
+		r.over = r.over || !r.held
 		r.timer.Stop()
 	}
 }
@@ -233,7 +258,10 @@ func (r *Run) giveTurns() {
 func (r *Run) help() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.helps++; r.helps <= 2 && !r.over {
+	if r.runners == 0 {
+		return
+	}
+	if r.helps++; r.helps <= 2 {
 		for range min(r.helps, len(r.tasks)) {
 			r.runners++
 			go r.giveTurns()

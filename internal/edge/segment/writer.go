@@ -88,14 +88,14 @@ func (w *writer) add(ctx context.Context, encode func([]byte, bool) []byte, t *b
 		return nil, nil, err
 	}
 	g.waiters = append(g.waiters, t)
-	if !inRun {
+	if !inRun || time.Since(s.lastBeat) > 2*w.opts.Beat {
 		s.releaseAfter(w.opts.Beat)
 	} else if run := t.Run(); g.lastRun != run {
 		g.lastRun = run
 		run.Later(func() {
 			w.mu.Lock()
 			defer w.mu.Unlock()
-			s.releaseAfter(w.opts.Beat / 2) // runs come on a beat of their own, but for stragglers
+			s.releaseAfter(w.opts.Beat / 2) // runs come on a beat of their own, unless they take too long
 		})
 	}
 	return g, w.isolation.began, nil
