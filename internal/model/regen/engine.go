@@ -40,13 +40,15 @@ type engine struct {
 // source is a Source with what has been worked out about it.
 type source struct {
 	Source
-	id     uint32
-	seed   uint64
-	home   time.Time // its busiest window
-	length int64     // of a window
-	near   []*source // those that its pieces may join
-	ops    map[uint32]*opView
-	flat   *flatForest
+	id        uint32
+	seed      uint64
+	home      time.Time // its busiest window
+	length    int64     // of a window
+	near      []*source // those that its pieces may join
+	ops       map[uint32]*opView
+	flat      *flatForest
+	spans     uint64
+	agreement agreement
 	// The groups of each key, once a claim needs them.
 	entries map[entryKey][]int
 }
@@ -114,6 +116,9 @@ func newEngine(ctx context.Context, sources []Source, seed uint64, exact bool) *
 		s := &source{Source: src, home: busiest.Start, length: int64(summary.Window), ops: map[uint32]*opView{}}
 		s.seed = xxh3.HashStringSeed(src.Region, src.Model.ID()+stitch.Mix(seed))
 		s.id = uint32(s.seed)
+		for _, w := range summary.Windows {
+			s.spans += w.Spans
+		}
 		e.sources = append(e.sources, s)
 		e.noteRenamed(s)
 	}

@@ -273,7 +273,7 @@ func (s *search) mayPass(p piece) bool {
 	}
 	d, top := s.block(p)
 	for i := top; i < top+d.spans[top].size; i++ {
-		if sp := &d.spans[i]; s.passes(d.group.ops[sp.path], d.group.Paths[sp.path].Status, sp.duration, func() seat { return d.seat(i) }) {
+		if sp := &d.spans[i]; s.passes(d.group.ops[sp.path], d.group.Paths[sp.path].Status, sp.duration, func() seat { return s.seat(d, i) }) {
 			return true
 		}
 	}

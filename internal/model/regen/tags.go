@@ -106,7 +106,7 @@ func (s *search) cellHasTags(g *groupView, block int, c *group.Cell) bool {
 	}
 	class := g.class(c.Path)
 	v := s.verdict(op, class)
-	if !v.Some || op.table().Bands(class) == 0 {
+	if !v.Some || op.table().Bands(class) == 0 || g.source.agrees() { // whose cards may be anywhere
 		return v.Some
 	}
 	first := g.ordinals(nil, c.Path, class, block)

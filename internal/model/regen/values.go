@@ -141,8 +141,12 @@ func (d *dealt) dealHand(hand int32) {
 				next[s.Band]++
 			}
 		}
+		if g.source.agreement != nil {
+			h.Hand = t.Hand(h.class, g.source.agreement[[2]uint32{g.first[d.block], uint32(p)}])
+			continue
+		}
 		var above *values.Hand
-		if h.above >= 0 {
+		if h.above >= 0 && !g.source.agrees() {
 			above = d.hands[h.above].Hand
 		}
 		h.Hand = t.Deal(h.class, h.seats, above)
@@ -218,7 +222,7 @@ func (f *flatForest) seatFlat(op *opView, key flat.Key) {
 func (e *engine) seatOf(i int) seat {
 	f := &e.facts[i]
 	if f.dealt != nil {
-		return f.dealt.seat(int32(f.place))
+		return e.seat(f.dealt, int32(f.place))
 	}
 	if f.flat.seats == nil {
 		f.op.source.flat.seatFlat(f.op, f.flat.class())
