@@ -105,7 +105,7 @@ func (b *Batch) Reset() {
 // Prune is Reset at the end of a window that used so many of the Catalog's values. If that is few, the numbers start
 // anew: first sightings of ids would otherwise fill the Catalog. That is seldom, as every row must then be derived again.
 func (b *Batch) Prune(used int) {
-	if b.Reset(); b.Catalog.Values() > 8*used+1<<16 {
+	if b.Reset(); b.Catalog.Values() > 8*used+4*len(b.forms)+1<<16 {
 		b.Catalog = newCatalog()
 	}
 }

@@ -186,17 +186,21 @@ func (r *shardReader) addForm(f *formOwner, codes []byte) bool {
 
 // readSpans reads the records of the forms, given how many each has, and reports whether they are sound.
 func (r *shardReader) readSpans(counts *codec.Reader) bool {
-	spans, bytes := 0, 0
+	spans, cells, bytes := 0, 0, 0
 	for _, chunk := range r.chunks {
 		bytes += len(chunk)
 	}
 	for i := range r.forms {
 		f := &r.forms[i]
 		f.spans = int(min(counts.Uvarint(), uint64(bytes)))
-		if spans, bytes = spans+f.spans, bytes-f.spans*f.width; bytes < 0 || f.spans == 0 {
+		if spans, cells = spans+f.spans, cells+f.spans*f.width; cells > bytes || f.spans == 0 {
 			return false
 		}
-		f.cells = r.cells.Take(f.spans * f.width)
+	}
+	room := r.cells.Take(cells)
+	for i := range r.forms {
+		f := &r.forms[i]
+		f.cells, room = room[:f.spans*f.width], room[f.spans*f.width:]
 		f.segment.cells, f.service.segments, r.segments = f.cells, append(f.service.segments, &f.segment), append(r.segments, &f.segment)
 	}
 	for spans > 0 {

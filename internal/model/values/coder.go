@@ -98,12 +98,9 @@ func each[T any](c *coder, col entropy.Column, list *[]T, fn func(i int, v *T)) 
 	}
 }
 
-func (t *Table) encode(w *entropy.Writer) (layout, body []byte) {
-	c := &coder{w: w, t: t}
-	c.layout(&t.Layout)
-	layout = w.Finish(nil)
-	c.body()
-	return layout, w.Finish(nil)
+func (t *Table) encode() (layout, body []byte) {
+	return entropy.Block(func(w *entropy.Writer) { (&coder{w: w, t: t}).layout(&t.Layout) }),
+		entropy.Block(func(w *entropy.Writer) { (&coder{w: w, t: t}).body() })
 }
 
 var readers = sync.Pool{New: func() any { return entropy.NewReader(nil) }}

@@ -282,7 +282,7 @@ func (l *Log) add(b *span.Batch, f *formState, variables []span.Variable, n *Nod
 	}
 	for from := 0; from < len(variables); from += 8 {
 		some := variables[from:min(from+8, len(variables))]
-		word, slots := bytesOf(some, &l.aliases)
+		word, slots, blank := bytesOf(some, &l.aliases)
 		if slots>>(s.slot&63)&1 == 0 {
 			l.defineAliases(b, s, some)
 		}
@@ -290,7 +290,7 @@ func (l *Log) add(b *span.Batch, f *formState, variables []span.Variable, n *Nod
 		binary.LittleEndian.PutUint64(bytes, word)
 		at += len(some)
 		opaque, long := highBits(^(word&^highs + ^highs | word)), highBits(word)
-		watched := ^(opaque&uint8(f.quiet>>from) | ^opaque&uint8(f.named>>from))
+		watched := ^(blank | opaque&uint8(f.quiet>>from) | ^opaque&uint8(f.named>>from))
 		for todo := uint(watched|long) & (1<<len(some) - 1); todo != 0; todo &= todo - 1 {
 			i := bits.TrailingZeros(todo)
 			switch v, last := some[i], &f.numbered[i%remembered]; {
@@ -320,13 +320,13 @@ const highs uint64 = 0x8080808080808080
 // highBits returns the high bit of each of a word's bytes.
 func highBits(word uint64) uint8 { return uint8(word & highs * 0x02040810204081 >> 56) }
 
-// bytesOf returns the bytes of up to eight variables, and a bit for each slot that has all their aliases.
-func bytesOf(variables []span.Variable, aliases *[1 << 16]uint64) (word, slots uint64) {
+// bytesOf returns the bytes of up to eight variables, a bit for each slot that has all their aliases, and for each variable without even a digest.
+func bytesOf(variables []span.Variable, aliases *[1 << 16]uint64) (word, slots uint64, blank uint8) {
 	slots = 1<<64 - 1
 	for _, v := range slices.Backward(variables) {
-		word, slots = word<<8|uint64(byte(v)), slots&aliases[v.Alias()]
+		word, slots, blank = word<<8|uint64(byte(v)), slots&aliases[v.Alias()], 2*blank+uint8(bit(v == 0))
 	}
-	return word, slots
+	return word, slots, blank
 }
 
 // putUvarint is binary.PutUvarint without branches on the length, which no CPU can guess. It needs room for 8 bytes.
@@ -384,18 +384,18 @@ func (l *Log) open(b *span.Batch, f *formState, sp *span.Skeleton, n *Node) bool
 
 // watch looks at a span's variable whose key may not be named yet, or whose digest may be wanted. It reports whether that is.
 func (l *Log) watch(f *formState, variable int, v span.Variable) bool {
-	s, key := &l.services[f.service], l.keys[int(f.keys)+variable]
+	s := &l.services[f.service]
 	if v.Opaque() {
-		wanted, ever := l.wantsDigest(s, key)
+		wanted, ever := l.wantsDigest(s, l.keys[int(f.keys)+variable])
 		f.quiet |= uint32(bit(!ever)) << variable
-		return wanted && v.Digest() != 0
+		return wanted
 	}
-	if s.named.has(key) {
+	if k := &l.known[v.Value().Number()]; s.named.has(k.key) {
 		f.named |= 1 << variable
-	} else if k := &l.known[v.Value().Number()]; k.traces < recurringTraces {
+	} else if k.traces < recurringTraces {
 		k.traces, k.lastTrace = k.traces+uint8(bit(k.lastTrace != uint8(l.trace))), uint8(l.trace)
 	} else {
-		s.name(key)
+		s.name(k.key)
 	}
 	return false
 }
@@ -468,8 +468,9 @@ func (l *Log) spell(b *span.Batch, s *logService, v span.Value) {
 func (l *Log) defineAliases(b *span.Batch, s *logService, variables []span.Variable) {
 	for _, v := range variables {
 		if slots, to := &l.aliases[v.Alias()], &l.slots[s.slot]; *slots>>s.slot&1 == 0 {
-			*slots |= 1 << s.slot
-			l.charge(s, to.end(appendWord(binary.LittleEndian.AppendUint16(to.begin(tagAlias), v.Alias()), b.Pair(v.Value()))))
+			p := b.Pair(v.Value())
+			*slots, l.known[v.Value().Number()].key = *slots|1<<s.slot, uint32(p.KeyHash)
+			l.charge(s, to.end(appendWord(binary.LittleEndian.AppendUint16(to.begin(tagAlias), v.Alias()), p)))
 		}
 	}
 }

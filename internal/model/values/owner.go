@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
-	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -36,10 +35,10 @@ type memory struct {
 	byDigest reuse.Numbers
 }
 
-var memories = sync.Pool{New: func() any { return new(memory) }}
+var memories reuse.Pool[memory]
 
 func (o *Owner) begin() {
-	o.services, o.memory, o.byName = map[uint64]*logged{}, memories.Get().(*memory), [2]map[string]*key{{}, {}}
+	o.services, o.memory, o.byName = map[uint64]*logged{}, memories.Get(), [2]map[string]*key{{}, {}}
 	o.values = reuse.Zeroed(o.values, 1)
 	o.formList.Reset()
 	o.attrs.Reset()
@@ -196,7 +195,7 @@ func (o *Owner) Count(service uint64, rung int, folded Services, place func(row 
 	if o.maybe == nil {
 		o.index()
 	}
-	b := &builder{Owner: o, scratch: scratches.Get().(*scratch), policy: policies[min(rung, len(policies)-1)], t: &Table{}, folded: folded}
+	b := &builder{Owner: o, scratch: scratches.Get(), policy: policies[min(rung, len(policies)-1)], t: &Table{}, folded: folded}
 	b.begin()
 	b.t.partial = s.stopped
 	b.arrange(s.segments, place)
@@ -215,7 +214,7 @@ func (o *Owner) Count(service uint64, rung int, folded Services, place func(row 
 	b.findCauses()
 	b.number(c)
 	b.count()
-	c.layout, c.body = b.t.encode(b.w)
+	c.layout, c.body = b.t.encode()
 	b.estimate(c)
 	b.end()
 	c.Callers = b.callersUsed

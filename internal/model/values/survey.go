@@ -5,10 +5,8 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
-	"sync"
 
 	"tracefold/internal/base/reuse"
-	"tracefold/internal/model/entropy"
 	"tracefold/internal/span"
 )
 
@@ -69,10 +67,9 @@ type scratch struct {
 	joiner
 	classMemory
 	durations [maxCauses][2][buckets]uint32 // of all of a cause's spans, and of its server spans
-	w         *entropy.Writer
 }
 
-var scratches = sync.Pool{New: func() any { return &scratch{w: entropy.NewWriter()} }}
+var scratches reuse.Pool[scratch]
 
 // used is a value of the service at hand.
 type used struct {
