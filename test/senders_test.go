@@ -25,7 +25,7 @@ import (
 
 // bareSender sends one span a request to one edge, and like some SDKs never tries again.
 type bareSender struct {
-	edge cluster.Process
+	url  string
 	http *http.Client
 	grpc *grpc.ClientConn
 }
@@ -34,7 +34,7 @@ func (s *system) bareSender(edge cluster.Process) *bareSender {
 	conn, err := grpc.NewClient(edge.OTLPGRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	s.must(err)
 	s.t.Cleanup(func() { conn.Close() })
-	return &bareSender{edge, &http.Client{Transport: new(http.Transport), Timeout: 20 * time.Second}, conn}
+	return &bareSender{"http://" + edge.HTTP, &http.Client{Transport: new(http.Transport), Timeout: 20 * time.Second}, conn}
 }
 
 // send sends a span over each protocol.
@@ -49,7 +49,7 @@ func (b *bareSender) send(ctx context.Context) error {
 		return r
 	}
 	body, _ := request().MarshalProto()
-	resp, err := b.http.Post("http://"+b.edge.HTTP+"/v1/traces", "application/x-protobuf", bytes.NewReader(body))
+	resp, err := b.http.Post(b.url+"/v1/traces", "application/x-protobuf", bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
@@ -63,7 +63,7 @@ func (b *bareSender) send(ctx context.Context) error {
 }
 
 func (b *bareSender) ready() bool {
-	resp, err := b.http.Get("http://" + b.edge.HTTP + "/readyz")
+	resp, err := b.http.Get(b.url + "/readyz")
 	return err == nil && resp.Body.Close() == nil && resp.StatusCode == http.StatusOK
 }
 
