@@ -68,8 +68,11 @@ func (e *Edge) listen(ctx, stopping context.Context) error {
 	env := e.env
 	ctx, closePorts := context.WithCancel(ctx)
 	defer closePorts()
+	senders := new(drain)
 	defer context.AfterFunc(stopping, func() {
-		clock.Sleep(ctx, cmp.Or(env.Config.StopDelay, defaultStopDelay))
+		if delay := cmp.Or(env.Config.StopDelay, defaultStopDelay); delay > 0 && clock.Sleep(ctx, delay) {
+			senders.await(ctx)
+		}
 		e.finishSeal(ctx)
 		closePorts()
 	})()
@@ -98,12 +101,15 @@ func (e *Edge) listen(ctx, stopping context.Context) error {
 		server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if stopping.Err() != nil { // to close an idle connection later could lose a request that is on its way
 				w.Header().Set("Connection", "close")
+				if r.Method == http.MethodPost {
+					senders.note()
+				}
 			}
 			mux.ServeHTTP(w, r)
 		})
 		return server.Serve(ctx, ln)
 	})
-	g.Go(func() error { return serveGRPC(ctx, env, door) })
+	g.Go(func() error { return serveGRPC(ctx, env, door, senders) })
 	return g.Wait()
 }
 
@@ -134,14 +140,14 @@ func (e *Edge) awaitReady(ctx context.Context) {
 	}
 }
 
-func serveGRPC(ctx context.Context, env node.Env, door *intake.Server) error {
+func serveGRPC(ctx context.Context, env node.Env, door *intake.Server, senders *drain) error {
 	ln, err := env.ListenOnBeat(env.Config.OTLPGRPC)
 	if err != nil {
 		return err
 	}
 	server := door.GRPC()
 	server.TLS, server.StopWithin, server.MaxAge = env.TLS("h2"), node.StopWithin, node.ConnectionAge
-	return server.Serve(ctx, ln)
+	return server.Serve(ctx, notingListener{ln, senders})
 }
 
 func (e *Edge) serveStatus(w http.ResponseWriter, _ *http.Request) {
