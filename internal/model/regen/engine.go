@@ -206,19 +206,34 @@ func (e *engine) groupOf(p piece) *groupView {
 func (e *engine) block(p piece) (*dealt, int32) {
 	g := e.groupOf(p)
 	b := sort.Search(len(g.Blocks), func(b int) bool { return g.first[b+1] > p.number })
-	key, blocks := blockKey{g.groupKey, b}, e.blocks[bit(g.Fragment)]
-	d, ok := blocks.Get(key)
+	d, ok := e.blocks[bit(g.Fragment)].Get(blockKey{g.groupKey, b})
 	if !ok {
-		check(e.ctx.Err())
-		if g.slow == nil {
-			g.slow = slowBuckets(g.Group)
-		}
-		d = e.dealer.deal(g.Group, &g.Blocks[b], g.slow, p.source.seed+uint64(g.first[b]))
-		d.group, d.block = g, b
-		blocks.Add(key, d, len(d.spans)+8)
-		e.spans += len(d.spans)
+		g.prepare()
+		d = g.deal(&e.dealer, b)
+		e.keep(d, g, b)
 	}
 	return d, d.tops[p.number-g.first[b]]
+}
+
+// prepare must come before deal.
+func (g *groupView) prepare() {
+	if g.slow == nil {
+		g.slow = slowBuckets(g.Group)
+	}
+}
+
+func (g *groupView) deal(with *dealer, block int) *dealt {
+	d := with.deal(g.Group, &g.Blocks[block], g.slow, g.source.seed+uint64(g.first[block]))
+	d.group, d.block = g, block
+	return d
+}
+
+// keep puts a dealt block in its cache.
+func (e *engine) keep(d *dealt, g *groupView, block int) {
+	check(e.ctx.Err())
+	d.group = g
+	e.blocks[bit(g.Fragment)].Add(blockKey{g.groupKey, block}, d, len(d.spans)+8)
+	e.spans += len(d.spans)
 }
 
 func bit(set bool) int {

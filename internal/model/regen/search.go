@@ -2,6 +2,7 @@ package regen
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 
@@ -170,8 +171,8 @@ func (s *search) all() {
 
 // emitAll emits the source's wanted blocks of whole trees, with the tops that lie among them. It returns the other tops.
 func (sc *scope) emitAll(tops []uint32) []uint32 {
-	emit := func(stretches []stretch) {
-		for _, st := range stretches {
+	emit := func(stretches iter.Seq[stretch]) {
+		for st := range stretches {
 			for ; len(tops) > 0 && tops[0] < st.to; tops = tops[1:] {
 				if tops[0] < st.from {
 					sc.emit(piece{sc.src, tops[0]})
@@ -182,12 +183,8 @@ func (sc *scope) emitAll(tops []uint32) []uint32 {
 			}
 		}
 	}
-	for _, g := range sc.groups {
-		if !sc.src.catalog().Groups[g].Fragment {
-			emit(sc.blocks(g))
-		}
-	}
-	emit(sc.flatTops())
+	emit(sc.dealAhead())
+	emit(slices.Values(sc.flatTops()))
 	return tops
 }
 

@@ -1,0 +1,116 @@
+package regen
+
+import (
+	"iter"
+	"slices"
+	"sync"
+
+	"tracefold/internal/base/background"
+)
+
+// Dealing a block and its values is three quarters of regeneration, and needs no other block.
+// So a search for all traces has other cores deal the blocks that come next.
+
+// aheadSpans and aheadBlocks bound what waits, dealt or not.
+const aheadSpans, aheadBlocks = 1 << 19, 256
+
+// job is a block that is dealt ahead. dealt stays nil if that fails.
+type job struct {
+	stretch
+	shared *groupView
+	view   groupView // a copy, since the search goes on changing its own
+	block  int
+	values bool
+
+	dealt *dealt
+	done  chan struct{}
+}
+
+// dealAhead yields the wanted blocks of whole trees in order, each when the engine has it.
+func (sc *scope) dealAhead() iter.Seq[stretch] {
+	return func(yield func(stretch) bool) {
+		jobs := make(chan *job, aheadBlocks)
+		var workers sync.WaitGroup
+		defer workers.Wait()
+		defer func() {
+			close(jobs)
+			for range jobs { // those that no worker has taken
+			}
+		}()
+		for range min(background.Cores(), 8) {
+			workers.Go(func() { background.Do(func() { work(jobs) }) })
+		}
+		var waiting []*job
+		spans := 0
+		next := func() bool {
+			j := waiting[0]
+			waiting[0], waiting, spans = nil, waiting[1:], spans-int(j.spans)
+			if <-j.done; j.dealt != nil {
+				sc.keep(j.dealt, j.shared, j.block)
+			}
+			return yield(j.stretch)
+		}
+		for _, g := range sc.groups {
+			if sc.src.catalog().Groups[g].Fragment {
+				continue
+			}
+			for _, j := range sc.jobs(g) {
+				for len(waiting) == aheadBlocks || spans > aheadSpans {
+					if !next() {
+						return
+					}
+				}
+				waiting, spans = append(waiting, j), spans+int(j.spans)
+				jobs <- j
+			}
+		}
+		for len(waiting) > 0 && next() {
+		}
+	}
+}
+
+// jobs returns one for each of a group's wanted blocks.
+func (sc *scope) jobs(group int) (all []*job) {
+	blocks := sc.blocks(group)
+	if len(blocks) == 0 {
+		return nil
+	}
+	g := sc.group(sc.src, group)
+	g.prepare()
+	// This also loads every table, so that workers only read.
+	values := !sc.Bare && !slices.ContainsFunc(g.ops, func(op *opView) bool { return op.table() == nil })
+	for _, st := range blocks {
+		block, _ := slices.BinarySearch(g.first, st.from)
+		all = append(all, &job{stretch: st, shared: g, view: *g, block: block, values: values, done: make(chan struct{})})
+	}
+	return all
+}
+
+func work(jobs <-chan *job) {
+	var d dealer
+	var view groupView // it keeps its cursors from one block of a group to the next
+	for j := range jobs {
+		if view.Group != j.view.Group {
+			view = j.view
+			view.cursors, view.hands = nil, nil
+		}
+		j.run(&d, &view)
+	}
+}
+
+func (j *job) run(d *dealer, view *groupView) {
+	defer close(j.done)
+	defer func() {
+		if recover() != nil { // the search will deal the block itself, and fail where that can be handled
+			*d, *view = dealer{}, groupView{}
+		}
+	}()
+	out := view.deal(d, j.block)
+	if j.values {
+		out.seatAll()
+		for hand := range out.hands {
+			out.dealHand(int32(hand))
+		}
+	}
+	j.dealt = out
+}
