@@ -85,7 +85,7 @@ func TestALongRunGetsHelpAndLaterStillComesLast(t *testing.T) {
 	})
 }
 
-func TestNoWakeIsLost(t *testing.T) {
+func TestNoWakeIsLost(*testing.T) {
 	count := func(t *Task) {
 		var n atomic.Int64
 		for want := range int64(2000) {
@@ -121,8 +121,8 @@ func TestBytesComeWholeWhetherOrNotTheyWaitForTheBeat(t *testing.T) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(want)
 	client := connect(t, func() bool { return rand.N(2) == 0 }, func(conn net.Conn) { must(io.Copy(conn, conn)) })
 	go func() {
-		for rest, n := want, 0; len(rest) > 0; rest = rest[n:] {
-			n = must(client.Write(rest[:min(len(rest), 1+rand.N(1<<rand.N(21)))]))
+		for rest := want; len(rest) > 0; {
+			rest = rest[must(client.Write(rest[:min(len(rest), 1+rand.N(1<<rand.N(21)))])):]
 		}
 		must(0, client.CloseWrite())
 	}()

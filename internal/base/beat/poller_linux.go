@@ -48,7 +48,9 @@ func (p *poller) run() {
 		p.next = new(Run)
 		p.awaitUrgent()
 		p.wake(p.all)
-		for p.next.Start(); p.beat(); {
+		p.next.Start()
+		for busy := true; busy; {
+			busy = p.beat()
 		}
 	}
 }

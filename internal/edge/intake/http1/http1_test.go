@@ -138,7 +138,7 @@ func FuzzAgainstNetHTTP(f *testing.F) {
 
 func TestAnOldConnectionIsClosedWithAnAnswer(t *testing.T) {
 	addr, _ := start(t, &Server{Handler: echo, MaxAge: func() time.Duration { return 0 }})
-	resp := must(http.Head("http://" + addr))
+	resp := must(http.Head("http://" + addr)) //nolint:bodyclose // it is, below
 	if resp.Body.Close(); resp.StatusCode != http.StatusOK || !resp.Close {
 		t.Errorf("got %+v", resp)
 	}
@@ -170,7 +170,7 @@ func TestTLS(t *testing.T) {
 		fmt.Fprint(w, r.TLS.HandshakeComplete)
 	})})
 	for scheme, want := range map[string]string{"https://": "true", "http://": "to an HTTPS server"} {
-		resp := must(certified.Client().Get(scheme + addr))
+		resp := must(certified.Client().Get(scheme + addr)) //nolint:bodyclose // it is, below
 		got := string(must(io.ReadAll(resp.Body)))
 		if resp.Body.Close(); !strings.Contains(got, want) {
 			t.Errorf("%s gave %q", scheme, got)

@@ -164,7 +164,7 @@ func (call *Call) hold(data []byte) {
 		if !ok {
 			buffer = new(make([]byte, 1<<class))
 		}
-		held := append((*buffer)[:0], call.held...)
+		held := (*buffer)[:copy(*buffer, call.held)]
 		call.free()
 		call.buffer, call.held = buffer, held
 	}
