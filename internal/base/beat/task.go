@@ -87,6 +87,7 @@ func standIn() *Task {
 type taskKey struct{}
 
 // Context returns ctx with the task in it. Only the task itself may use that for Of.
+// Whoever ends ctx must wake the task.
 func (t *Task) Context(ctx context.Context) context.Context {
 	return context.WithValue(ctx, taskKey{}, t)
 }
@@ -123,7 +124,11 @@ func Sleep(ctx context.Context, d time.Duration) {
 func (t *Task) Run() *Run { return t.run.Load() }
 
 // Go adds a new task to t's run.
-func (t *Task) Go(fn func(*Task)) { t.Run().add(t.crew.newTask(fn)) }
+func (t *Task) Go(fn func(*Task)) *Task {
+	child := t.crew.newTask(fn)
+	t.Run().add(child)
+	return child
+}
 
 // Wake has t return from Park, in a run of its own.
 func (t *Task) Wake() {

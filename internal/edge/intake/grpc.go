@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -15,7 +14,9 @@ import (
 const pushMethod = "/push.v1.PusherService/Push"
 
 // GRPC returns a server for OTLP traces and for push.v1.
-func (s *Server) GRPC() *unary.Server { return &unary.Server{Open: s.openGRPC} }
+func (s *Server) GRPC() *unary.Server {
+	return &unary.Server{Open: s.openGRPC, ArriveWithin: requestTimeout}
+}
 
 // openGRPC charges for a call's window before any of its bytes are held.
 func (s *Server) openGRPC(in *unary.Call) (unary.Handler, *unary.Failure) {
@@ -32,14 +33,9 @@ func (s *Server) openGRPC(in *unary.Call) (unary.Handler, *unary.Failure) {
 	}
 	return func() *unary.Failure {
 		defer c.release()
-		ctx, cancel := context.WithTimeout(in.Context, requestTimeout)
-		defer cancel()
-		read := func() error {
-			defer context.AfterFunc(ctx, in.CutOff)()
-			return c.readMessage(in)
-		}
+		read := func() error { return c.readMessage(in) }
 		ticket := Ticket{From: in.From, Profiles: in.Method == pushMethod}
-		return failure(s.take(ctx, c, body{ticket, in.Encoding, read, in.CutOff}, decode), in.From)
+		return failure(s.take(in.Context, c, body{ticket, in.Encoding, read, in.CutOff}, decode), in.From)
 	}, nil
 }
 

@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -64,15 +63,13 @@ func (s *Server) takeHTTP(w http.ResponseWriter, r *http.Request, choose func(*h
 	if err != nil {
 		return 0, err
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
-	defer cancel()
 	limitReading(w)
 	c, err := s.open(callBytes)
 	if err != nil {
 		return 0, err
 	}
 	defer c.release()
-	err = s.take(ctx, c, body{
+	err = s.take(r.Context(), c, body{
 		ticket:   Ticket{From: r.RemoteAddr, Profiles: r.URL.Path != tracesPath},
 		encoding: r.Header.Get("Content-Encoding"),
 		read:     func() error { return c.readAll(r.Body, r.ContentLength) },

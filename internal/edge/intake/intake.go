@@ -22,7 +22,7 @@ const (
 	// MaxRequestBytes limits a request, both before and after decompression.
 	MaxRequestBytes = 64 << 20
 
-	// requestTimeout ends a request whose sender or sink has stalled.
+	// requestTimeout ends a request whose sender has stalled.
 	requestTimeout = 30 * time.Second
 	// retryAfter spreads an SDK's six tries over its 10 s. With a longer hint than the time that it has left, it drops the batch.
 	retryAfter = 2 * time.Second
@@ -35,7 +35,7 @@ type Sink interface {
 	// Encode is record.Encoder.Encode, for each batch of spans before its Append.
 	Encode(*record.Batch) error
 	// Append returns nil once the batch is durable. After any error the sender
-	// is told to try again. It must not use the batch after it returns.
+	// is told to try again, so it must not wait for good. It must not use the batch after it returns.
 	Append(context.Context, *Ticket, *record.Batch) error
 }
 

@@ -52,7 +52,9 @@ func newWriter(e *env, hold func(context.Context, target, feed)) *writer {
 
 func (w *writer) append(ctx context.Context, encode func([]byte, bool) []byte) error {
 	t, inRun := beat.Of(ctx)
-	defer context.AfterFunc(ctx, t.Wake)()
+	if !inRun {
+		defer context.AfterFunc(ctx, t.Wake)()
+	}
 	for range maxAttempts {
 		g, isolated, err := w.add(ctx, encode, t, inRun)
 		if err == nil {

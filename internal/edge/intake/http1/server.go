@@ -65,7 +65,7 @@ func (s *Server) serve(serving context.Context, t *beat.Task, socket net.Conn) {
 	c := &conn{Server: s, socket: socket, wire: socket, from: socket.RemoteAddr().String()}
 	beat.Attach(socket, t, c.idle.Load)
 	ctx, cancel := context.WithCancel(t.Context(context.Background()))
-	end := func() { cancel(); socket.Close() }
+	end := func() { cancel(); socket.Close(); t.Wake() }
 	defer end()
 	defer context.AfterFunc(serving, func() {
 		if time.AfterFunc(s.StopWithin, end); c.idle.Load() {

@@ -78,6 +78,9 @@ func (call *Call) finish(failure *Failure) {
 	c := call.conn
 	delete(c.calls, call.id)
 	call.cancel()
+	if call.stalled != nil {
+		call.stalled.Stop()
+	}
 	call.free()
 	c.closeIfDrained()
 	if call.abandoned {

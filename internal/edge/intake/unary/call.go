@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/net/http2"
 
@@ -36,7 +37,8 @@ type Call struct {
 	task   *beat.Task // the handler's
 
 	// The connection's lock guards the rest.
-	waiting   bool // the handler waits for the client
+	waiting   bool        // the handler waits for the client
+	stalled   *time.Timer // from the first such wait
 	buffer    *[]byte
 	held      []byte // in buffer: come, and not yet read
 	into      []byte // the rest of a Read that waits
@@ -78,8 +80,8 @@ func (c *conn) open(headers *http2.MetaHeadersFrame) error {
 		call.finish(failure)
 		return nil
 	}
-	c.reader.Go(func(t *beat.Task) { // its turn comes once all that has arrived is read
-		call.task, call.Context = t, t.Context(call.Context)
+	call.task = c.reader.Go(func(t *beat.Task) { // its turn comes once all that has arrived is read
+		call.Context = t.Context(call.Context)
 		call.answer(handler())
 	})
 	return nil
@@ -113,6 +115,9 @@ func (call *Call) parse(headers *http2.MetaHeadersFrame) *Failure {
 
 // await lets go of the connection's lock until wake. Only the handler calls it.
 func (call *Call) await() {
+	if within := call.conn.server.ArriveWithin; call.stalled == nil && within > 0 {
+		call.stalled = time.AfterFunc(within, call.CutOff)
+	}
 	call.waiting = true
 	call.conn.mu.Unlock()
 	call.task.Park()
@@ -234,5 +239,5 @@ func (call *Call) CutOff() {
 func (call *Call) abandon() {
 	call.abandoned, call.cutOff = true, true
 	call.cancel()
-	call.wake()
+	call.conn.reader.Run().Wake(call.task) // whatever it waits for
 }

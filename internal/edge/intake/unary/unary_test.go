@@ -313,3 +313,19 @@ func FuzzConnection(f *testing.F) {
 		}
 	})
 }
+
+func TestACallThatStopsArrivingIsCutOff(t *testing.T) {
+	ln := must(net.Listen("tcp", "127.0.0.1:0"))
+	server := Server{ArriveWithin: 50 * time.Millisecond, Open: func(call *Call) (Handler, *Failure) {
+		return func() *Failure {
+			_, err := io.ReadAll(call)
+			return &Failure{Code: uint32(status.FromContextError(err).Code())}
+		}, nil
+	}}
+	go func() { _ = server.Serve(t.Context(), beat.Listener{Listener: ln}) }()
+	r := (&fixture{addr: ln.Addr().String()}).raw(t)
+	r.open(1)
+	if got := r.next(); got != "status 1" {
+		t.Errorf("got %s", got)
+	}
+}
