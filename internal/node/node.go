@@ -62,7 +62,7 @@ func Run(ctx context.Context, cfg config.Node, serve func(context.Context, Env) 
 		return err
 	}
 	if cfg.Role == pki.Edge {
-		background.Enable(6) // at a seal, merges and the storing of fingerprints run beside the shard
+		background.Enable(max(3-background.Cores(), 1)) // turns leave one free; more would only lengthen the queue behind a collection
 	} else {
 		background.Enable(background.Cores() + 4) // for decoding models, and for those that tally them or roll up
 	}
