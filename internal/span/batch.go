@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/base/reuse"
 )
 
 // Skeleton is a Span with numbers in place of pointers. It fills one cache line.
@@ -79,6 +81,7 @@ type Batch struct {
 	Variables []Variable
 
 	limit int64
+	pairs []*Pair // scratch
 }
 
 // Trace is the spans of a Batch that have one trace id.
@@ -103,9 +106,9 @@ func (b *Batch) Reset() {
 }
 
 // Prune is Reset at the end of a window that used so many of the Catalog's values. If that is few, the numbers start
-// anew: first sightings of ids would otherwise fill the Catalog. That is seldom, as every row must then be derived again.
+// anew: first sightings of ids would otherwise fill the Catalog. The more forms it has, the longer that waits, as all must then be derived again.
 func (b *Batch) Prune(used int) {
-	if b.Reset(); b.Catalog.Values() > 8*used+4*len(b.forms)+1<<16 {
+	if b.Reset(); b.Values() > 8*used+4*len(b.forms)+1<<16 {
 		b.Catalog = newCatalog()
 	}
 }
@@ -151,12 +154,27 @@ func (b *Batch) AddTrace(id TraceID, spans []Span) {
 			if !a.Opaque {
 				v = b.Variable(b.NumberPair(a.Pair))
 			}
-			b.Variables = append(b.Variables, v)
+			b.Variables, b.pairs = append(b.Variables, v), append(b.pairs, a.Pair)
 		}
-		flat.Form = b.numberKeys(row, attrs)
+		flat.Form, b.pairs = b.numberKeys(flat.Row, b.pairs), b.pairs[:0]
 		flat.Database = slices.ContainsFunc(attrs, func(a Attr) bool { return a.OfDatabase() })
 		b.Spans = append(b.Spans, flat)
 	}
+}
+
+// Loosen makes variables of all the attributes of the span whose variables are last. Spans
+// that would each have a form of their own then share one.
+func (b *Batch) Loosen(s *Skeleton) {
+	form, next := b.Form(s.Form), len(b.Variables)-1
+	b.Variables, b.pairs = reuse.Extend(b.Variables, int(s.First)+1+len(form)), reuse.Resize(b.pairs, len(form))
+	for i, v := range slices.Backward(form) {
+		if b.pairs[i] = b.Pair(v); v.Opaque() {
+			b.Variables[int(s.First)+1+i], next = b.Variables[next], next-1
+		} else {
+			b.Variables[int(s.First)+1+i] = b.Variable(v)
+		}
+	}
+	s.Form, b.pairs = b.numberKeys(s.Row, b.pairs), b.pairs[:0]
 }
 
 // Expand returns a whole span, which does not point into the batch.

@@ -21,8 +21,8 @@ func TestABatchGivesBackItsSpansAcrossAPrune(t *testing.T) {
 	if b.Prune(ids); b.Epoch != epoch {
 		t.Error("a catalog that was all used was pruned")
 	}
-	if b.Prune(10); b.Epoch == epoch || b.Catalog.Values() != 1 {
-		t.Errorf("%d values are kept for 10", b.Catalog.Values())
+	if b.Prune(10); b.Epoch == epoch || b.Values() != 1 {
+		t.Errorf("%d values are kept for 10", b.Values())
 	}
 	if b.AddTrace(TraceID{}, []Span{made(7)}); !reflect.DeepEqual(b.Expand(&b.Spans[0]), made(7)) {
 		t.Errorf("got %+v", b.Expand(&b.Spans[0]))

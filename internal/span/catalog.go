@@ -166,17 +166,17 @@ func (c *Catalog) AddForm(attrs Form) uint32 {
 	return uint32(len(c.forms) - 1)
 }
 
-// numberKeys returns the number of the form in which all these attributes are variables.
-func (c *Catalog) numberKeys(row *Row, attrs []Attr) uint32 {
-	hash := row.Hash
-	for _, a := range attrs {
-		hash = bits.RotateLeft64(hash*0x9e3779b97f4a7c15, 29) + a.KeyHash + uint64(a.Type)
+// numberKeys returns the number of a row's form in which all these attributes are variables.
+func (c *Catalog) numberKeys(row uint32, attrs []*Pair) uint32 {
+	hash := uint64(row)
+	for _, p := range attrs {
+		hash = bits.RotateLeft64(hash*0x9e3779b97f4a7c15, 29) + p.KeyHash + uint64(p.Type)
 	}
 	n := c.formNumbers.Add(hash, uint32(len(c.forms)))
 	if int(n) == len(c.forms) {
 		keys := make([]Value, len(attrs))
-		for i, a := range attrs {
-			keys[i] = c.NumberPair(NewOpaquePair(a.Key, a.Type))
+		for i, p := range attrs {
+			keys[i] = c.NumberPair(NewOpaquePair(p.Key, p.Type))
 		}
 		c.AddForm(keys)
 	}

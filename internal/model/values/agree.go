@@ -194,7 +194,8 @@ func (x *trader) collect(m *market) (trees [][]int32) {
 	places, from := make([]int32, len(m.wishes)), 0
 	for i, w := range m.wishes {
 		h := &x.holdings[w.holding]
-		s, hash, pile := seeker{holding: w.holding, band: h.band}, uint64(0), uint16(0)
+		s, pile := seeker{holding: w.holding, band: h.band}, uint16(0)
+		var hash uint64
 		if f := h.factor; f == nil {
 			hash = m.fixed[w.at]
 		} else if s.card, hash = *h.card, h.table.columns[f.columns[w.at]].hashes[f.card(int(*h.card))[w.at]]; f.quotas != nil {

@@ -169,7 +169,7 @@ func (r *shardReader) addForm(f *formOwner, codes []byte) bool {
 		code, size := binary.Uvarint(codes)
 		id := r.codes.Find(uint64(span.Value(code).Number()))
 		v := &r.values[id]
-		if size <= 0 || v.key == nil || len(attrs) == maxAttrs {
+		if size <= 0 || v.key == nil || len(attrs) == span.MaxAttrs {
 			return false
 		}
 		a := attr{id: id, key: v.key.number}

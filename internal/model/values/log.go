@@ -3,7 +3,6 @@ package values
 import (
 	"encoding/binary"
 	"math/bits"
-	"slices"
 	"unsafe"
 
 	"tracefold/internal/base/codec"
@@ -46,14 +45,6 @@ const (
 )
 
 const remembered = 4
-
-const (
-	maxAttrs = span.MaxAttrs
-	// sampledTraces is how many digests of a key tell whether it has more than gatedValues values.
-	sampledTraces = 255
-	// A value that comes by name in so many traces may be kept. Fewer are first sightings of ids.
-	recurringTraces = 8
-)
 
 // Log is one shard's values of one window. It counts nothing: each span becomes a record in its slot's
 // chunks, with a byte for each variable of its form. A value's code is its number in the catalog.
@@ -103,15 +94,6 @@ type known struct {
 	traces, lastTrace uint8
 }
 
-// keySet is a set of keys by some bits of their hashes. It may seem to hold others too.
-type keySet [keySetBits / 64]uint64
-
-const keySetBits = 1024
-
-func (s *keySet) has(key uint32) bool { return s[key/64%16]>>(key%64)&1 != 0 }
-
-func (s *keySet) add(key uint32) { s[key/64%16] |= 1 << (key % 64) }
-
 // slot is what has not been taken yet.
 type slot struct {
 	definitions, records []byte
@@ -127,15 +109,6 @@ type logService struct {
 	stopped bool
 	opaque  []opaqueKey
 	named   *keySet // those with a recurring value
-}
-
-// opaqueKey is a key of which intake left out some values. A digest is logged only if the
-// owner can use it: to count a value with its named uses, or as one of a sample.
-type opaqueKey struct {
-	traces   uint32
-	key      uint32
-	wasNamed bool
-	sampled  *[16]uint64 // a bit for each of those traces, by its id. One that comes in many pieces must not make its values seem to recur
 }
 
 // NewLog returns a Log that puts a service in the slot of its hash modulo slots, which are 64 at most. Near its limit
@@ -323,7 +296,8 @@ func highBits(word uint64) uint8 { return uint8(word & highs * 0x02040810204081 
 // bytesOf returns the bytes of up to eight variables, a bit for each slot that has all their aliases, and for each variable without even a digest.
 func bytesOf(variables []span.Variable, aliases *[1 << 16]uint64) (word, slots uint64, blank uint8) {
 	slots = 1<<64 - 1
-	for _, v := range slices.Backward(variables) {
+	for i := len(variables) - 1; i >= 0; i-- {
+		v := variables[i]
 		word, slots, blank = word<<8|uint64(byte(v)), slots&aliases[v.Alias()], 2*blank+uint8(bit(v == 0))
 	}
 	return word, slots, blank
@@ -380,63 +354,6 @@ func (l *Log) open(b *span.Batch, f *formState, sp *span.Skeleton, n *Node) bool
 	to.counts = append(to.counts, 0)
 	l.charge(s, to.end(body)+int(unsafe.Sizeof(*f))+4*int(f.variables))
 	return true
-}
-
-// watch looks at a span's variable whose key may not be named yet, or whose digest may be wanted. It reports whether that is.
-func (l *Log) watch(f *formState, variable int, v span.Variable) bool {
-	s := &l.services[f.service]
-	if v.Opaque() {
-		wanted, ever := l.wantsDigest(s, l.keys[int(f.keys)+variable])
-		f.quiet |= uint32(bit(!ever)) << variable
-		return wanted
-	}
-	if k := &l.known[v.Value().Number()]; s.named.has(k.key) {
-		f.named |= 1 << variable
-	} else if k.traces < recurringTraces {
-		k.traces, k.lastTrace = k.traces+uint8(bit(k.lastTrace != uint8(l.trace))), uint8(l.trace)
-	} else {
-		s.name(k.key)
-	}
-	return false
-}
-
-// name notes that a key has a recurring value.
-func (s *logService) name(key uint32) {
-	s.named.add(key)
-	if slices.ContainsFunc(s.opaque, func(o opaqueKey) bool { return (o.key^key)%keySetBits == 0 }) {
-		s.namings++
-	}
-}
-
-// sample adds a trace to the sample, unless it seems to be there.
-func (o *opaqueKey) sample(id uint64) bool {
-	word, mask := &o.sampled[id>>60], uint64(1)<<(id%64)
-	if *word&mask != 0 {
-		return false
-	}
-	*word, o.traces = *word|mask, o.traces+1
-	return true
-}
-
-// wantsDigest says whether this use of an opaque value needs its digest, and whether any may before its key is named.
-func (l *Log) wantsDigest(s *logService, key uint32) (wanted, ever bool) {
-	if s.named.has(key) {
-		return true, true
-	}
-	for i := range s.opaque {
-		if o := &s.opaque[i]; o.key == key {
-			if o.wasNamed || o.traces == sampledTraces {
-				return o.wasNamed, o.wasNamed
-			}
-			return o.sample(l.id), true
-		}
-	}
-	const mostKeys = 32 // the others always have their digests
-	if was := l.wasNamed[s.hash]; len(s.opaque) < mostKeys {
-		s.opaque = append(s.opaque, opaqueKey{0, key, was != nil && was.has(key), new([16]uint64)})
-		s.opaque[len(s.opaque)-1].sample(l.id)
-	}
-	return true, true
 }
 
 // define tells a service's slot what a value's code stands for, unless it knows.

@@ -11,14 +11,14 @@
 //
 // In the order of a span's way, the files are:
 //
-//	log                 a shard appends each span to the chunks of its slot
-//	owner, dictionary   the slot's owner sorts them by row,
-//	pieces              and reads a thousand at a time into columns
-//	survey, causes      it learns which values to keep, and which are causes,
+//	log, digests        a shard appends each span to the chunks of its slot
+//	chunks, owner       the slot's owner sorts them by form
+//	survey, causes,     it learns which values are causes, and which to keep,
+//	keep
 //	build, join,        and counts a Table
 //	counter, bands
 //	coder, split, words a Table as bytes
-//	deal                values for regenerated spans
+//	deal, follow, agree values for regenerated spans
 //	search, compare     what queries read
 //
 // docs/formats/attributes.md describes the bytes.

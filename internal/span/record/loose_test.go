@@ -40,3 +40,26 @@ func TestALooseFrameGivesTheSameSpansWithNoDictionary(t *testing.T) {
 		t.Errorf("%d spans came back as %d others, and the profile as %q", len(want), len(got), profiles)
 	}
 }
+
+// Frames of version 1 are alike: each span has a shape of its own. A form for each would fill a shard's room for values.
+func TestSpansWithShapesOfTheirOwnShareAForm(t *testing.T) {
+	var loose Loose
+	op := span.NewOp("s", "op", span.KindServer)
+	for i := range 100 {
+		loose.AddSpan(span.TraceID{1}, &span.Span{Op: op, Row: span.NewRow(op, nil), Resource: span.NewResource(nil), Attrs: []span.Attr{
+			{Pair: span.NewPair("a", span.TypeString, fmt.Sprint(i))}, {Pair: span.NewOpaquePair("b", span.TypeInt), Digest: 7}}})
+	}
+	var u Unpacker
+	b := span.NewBatch(1 << 20)
+	must(0, NewDecoder().Runs(must(AppendSlice(nil, framesOf(loose.Frame(0)), AllPartitions(), nil)), func(d *Dict, runs []Run) {
+		for _, run := range runs {
+			u.Add(b, d, run.Data)
+		}
+		u.Finish(b)
+	}, nil))
+	for i := range 100 {
+		if s := b.Expand(&b.Spans[i]); b.Spans[i].Form != b.Spans[0].Form || s.Attrs[0].Value != fmt.Sprint(i) || s.Attrs[1].Digest != 7 {
+			t.Fatalf("span %d has form %d, and %+v", i, b.Spans[i].Form, s.Attrs)
+		}
+	}
+}

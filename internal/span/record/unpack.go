@@ -2,7 +2,6 @@ package record
 
 import (
 	"encoding/binary"
-	"math/bits"
 	"slices"
 	"sync/atomic"
 
@@ -23,8 +22,7 @@ type Unpacker struct {
 	inline    shape
 	form      []span.Value
 	reader    variableReader
-	pending   []pendingGroup
-	places    []pendingPlace
+	pending   []uint32 // places in the batch's variables
 
 	runs   []addedRun
 	data   []byte
@@ -60,7 +58,6 @@ type numbers struct {
 type addedRun struct {
 	dict     *Dict
 	from, to int // in data
-	pending  int // where its groups end in Unpacker.pending
 	first    int // in the batch's spans
 }
 
@@ -103,14 +100,15 @@ func (u *Unpacker) Finish(b *span.Batch) {
 	}
 	// A damaged run may lead past its end, by at most one group of variables.
 	u.data = reuse.Resize(slices.Grow(u.data, runSlack), len(u.data)+runSlack)
-	starts := u.starts
+	starts, first := u.starts, len(b.Variables)
 	for i := range u.runs {
+		u.reader.mark = span.Variable(i)<<pendingRunShift | pendingMark
 		starts = u.unpack(&u.runs[i], starts)
 	}
-	u.lookUp()
+	u.lookUp(b.Variables[first:])
 	clear(u.runs)
 	if u.runs, u.data = u.runs[:0], u.data[:0]; cap(u.data) > maxPooled {
-		u.runs, u.data, u.starts, u.pending, u.places = nil, nil, nil, nil, nil
+		u.runs, u.data, u.starts, u.pending = nil, nil, nil, nil
 	}
 }
 
@@ -156,138 +154,11 @@ func (u *Unpacker) unpack(r *addedRun, starts []uint32) []uint32 {
 
 		b.Variables = slices.Grow(b.Variables, 1+int(t.variables)+choicesAtOnce)[:first+1+int(t.variables)]
 		b.Variables[first] = span.Numbered(resource)
-		at = u.variables(r, t, first+1, at)
+		if at = u.variables(r, t, first+1, at); n == 1 && head&(1<<headShapeBits-1) == 0 {
+			b.Loosen(s) // in an old frame, or one that was set aside, such a shape has all of the span's values
+		}
 	}
-	r.pending = len(u.pending)
 	return starts[n:]
-}
-
-// variables reads a span's variables into the batch's, from first on. It returns where they end.
-func (u *Unpacker) variables(r *addedRun, t *template, first, at int) int {
-	b, v := u.batch, &u.reader
-	for done := 0; done < int(t.variables); done += choicesAtOnce {
-		if v.tags = t.tags; done > 0 {
-			copy(v.tags[:], u.moreTags[int(t.more)+done-choicesAtOnce:])
-		}
-		out := (*[choicesAtOnce]span.Variable)(b.Variables[first+done : cap(b.Variables)])
-		v.choices, v.next, v.end, v.pending = load(u.data[at:]), 0, min(int(t.variables)-done, choicesAtOnce), 0
-		for at += (v.end + 3) / 4; ; v.next++ {
-			if at += v.read((*variablesRoom)(u.data[at:]), out, r.dict.usual); v.next == v.end {
-				break
-			}
-			in := cursor(u.data[min(at+choiceBytes(choiceLong), r.to):r.to])
-			out[v.next] = b.Variable(b.NumberText(b.Form(t.form).Variable(done+v.next), in.sized()))
-			v.last[v.tags[v.next]], v.choices, v.pending, at = out[v.next], v.choices>>2, 2*v.pending, r.to-len(in)
-		}
-		if at = min(at, r.to); v.pending != 0 {
-			u.pending = append(u.pending, pendingGroup{uint32(first + done + v.end - 1), v.pending})
-		}
-	}
-	return at
-}
-
-// A variable whose code is not among the usual is first read as that code, above a byte that no finished one has.
-const pendingMark = 0xff
-
-// pendingGroup has a bit for each such variable, counting back from one of the batch's.
-type pendingGroup struct{ last, bits uint32 }
-
-// usual has the variables that have aliases, each at its code's remainder and with the rest of that code. It stays in the cache.
-type usual [usualCodes]span.Variable
-
-const usualCodes = 1 << 11
-
-func usualTag(code uint64) uint16 { return uint16(code/usualCodes) + 1 }
-
-// lookUp finishes the pending variables. They are rare values, so it first loads them in a short loop, in which the waits overlap.
-func (u *Unpacker) lookUp() {
-	variables, places, from := u.batch.Variables, u.places[:0], 0
-	for i := range u.runs {
-		r := &u.runs[i]
-		for _, g := range u.pending[from:r.pending] {
-			for set := g.bits; set != 0; set &= set - 1 {
-				places = append(places, pendingPlace{&variables[int(g.last)-bits.TrailingZeros32(set)], r.dict})
-			}
-		}
-		from = r.pending
-	}
-	var sum span.Variable
-	for _, p := range places {
-		sum += p.dict.numbers.pairs[min(int(*p.variable>>32), len(p.dict.numbers.pairs)-1)]
-	}
-	for _, p := range places {
-		code, n := uint64(*p.variable>>32), &p.dict.numbers
-		if code >= uint64(len(n.pairs)) || n.pairs[code] == 0 {
-			code = u.pair(p.dict, code)
-		}
-		if *p.variable = n.pairs[code]; uint8(*p.variable) < span.ByNumber && code > 0 {
-			n.usual[code%usualCodes] = *p.variable | span.Variable(usualTag(code))<<16
-		}
-	}
-	clear(places)
-	u.loaded, u.pending, u.places = u.loaded+uint32(sum), u.pending[:0], places
-}
-
-type pendingPlace struct {
-	variable *span.Variable
-	dict     *Dict
-}
-
-// variableReader reads a group of a span's variables.
-type variableReader struct {
-	last      [256]span.Variable // by a key's tag
-	tags      [choicesAtOnce]uint8
-	choices   uint64
-	next, end int
-	pending   uint32
-}
-
-// read reads variables, without a branch, until one is inline. It returns the bytes that it used.
-//
-//go:noinline
-func (v *variableReader) read(in *variablesRoom, out *[choicesAtOnce]span.Variable, known *usual) (used int) {
-	choices, pending, i := v.choices, v.pending, v.next
-	for _, _, _ = in[0], out[0], known[0]; i < v.end; i++ {
-		how := &readings[choices&3]
-		x := load(in[uint8(used):])
-		code := x & how.code
-		if code == inlineCode {
-			break
-		}
-		before := &v.last[v.tags[i&(choicesAtOnce-1)]]
-		value := span.OpaqueVariable(x)&how.digest | *before&how.same | span.Variable(code<<32) | how.mark
-		found := known[code%usualCodes]
-		value ^= (value ^ found) & -span.Variable(one(uint16(found>>16) == usualTag(code)))
-		out[i&(choicesAtOnce-1)], *before = value, value
-		choices, used, pending = choices>>2, used+how.size, 2*pending+uint32(one(uint8(value) == pendingMark))
-	}
-	v.choices, v.pending, v.next = choices, pending, i
-	return used
-}
-
-// readings has masks that pick out what each choice takes.
-var readings = [4]struct {
-	code               uint64
-	digest, same, mark span.Variable
-	size               int
-	_                  [3]uint64
-}{
-	choiceSame:   {same: 1<<64 - 1},
-	choiceShort:  {code: 1<<16 - 1, mark: pendingMark, size: choiceBytes(choiceShort)},
-	choiceDigest: {digest: 1<<64 - 1, size: choiceBytes(choiceDigest)},
-	choiceLong:   {code: 1<<24 - 1, mark: pendingMark, size: choiceBytes(choiceLong)},
-}
-
-// pair numbers the first variable that has a code, and returns that code or, if it is too large, another.
-func (u *Unpacker) pair(d *Dict, code uint64) uint64 {
-	code = min(code, maxCodes)
-	p, n := d.pairs[kindPair].get(code), &d.numbers
-	if p == nil || p.Opaque {
-		p = unknownPairs[0]
-	}
-	n.pairs = reuse.Extend(n.pairs, int(code)+1)
-	n.pairs[code] = u.batch.Variable(u.batch.NumberPair(p))
-	return code
 }
 
 // resource reads the reference to a resource.
