@@ -171,6 +171,11 @@ func (f *Fitter) Add(b *span.Batch, onNotable func(span.TraceID, []span.Skeleton
 		for from := t.From; from < t.To; from += maxTrace {
 			to := min(from+maxTrace, t.To)
 			f.skeletons, f.nodes = b.Spans[from:to], f.all[from:to]
+			var parents []int32
+			if t.HasParents && to-from == t.To-t.From {
+				parents = b.Parents[from:to]
+			}
+			f.linker.Link(f.skeletons, parents)
 			if why := f.add(t.ID, f.skeletons); why != 0 && onNotable != nil {
 				onNotable(t.ID, f.skeletons, why)
 			}
@@ -252,7 +257,6 @@ func (f *Fitter) markLargest() {
 
 func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (notable Notable) {
 	trace := xxh3.Hash(id[:])
-	f.linker.Link(spans)
 	if f.describe(spans); f.addPlain(spans) {
 		return 0
 	}

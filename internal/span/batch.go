@@ -79,6 +79,7 @@ type Batch struct {
 	Traces    []Trace
 	Spans     []Skeleton
 	Variables []Variable
+	Parents   []int32 // by span of a trace that HasParents: a place among the trace's spans, or -1
 
 	limit int64
 	pairs []*Pair // scratch
@@ -86,9 +87,10 @@ type Batch struct {
 
 // Trace is the spans of a Batch that have one trace id.
 type Trace struct {
-	ID       TraceID
-	From, To int  // in Batch.Spans
-	Piece    bool // the trace was too large to gather, and this is a part of it
+	ID         TraceID
+	From, To   int  // in Batch.Spans
+	Piece      bool // the trace was too large to gather, and this is a part of it
+	HasParents bool
 }
 
 // NewBatch returns an empty batch, whose Catalog keeps about so many bytes alive at most.
@@ -125,7 +127,8 @@ func (b *Batch) Keep(test func(t *Trace, i int) bool) (removed int) {
 				n++
 			}
 		}
-		if t.From, t.To = from, n; n > from {
+		if t.HasParents = t.HasParents && n == t.To; n > from {
+			t.From, t.To = from, n
 			traces = append(traces, *t)
 		}
 	}

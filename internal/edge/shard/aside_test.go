@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tracefold/internal/edge/dedup"
-	"tracefold/internal/span"
 	"tracefold/internal/span/record"
 )
 
@@ -54,26 +53,5 @@ func TestRecordsWaitAsideWhileTheirFingerprintsAreAway(t *testing.T) {
 	r.want("w0:t2:1")
 	if last := r.spans[len(r.spans)-1]; last.ID != 1 || last.End != epoch+second || r.a.duplicates != 1 {
 		t.Errorf("it counted %+v, with %d duplicates", last, r.a.duplicates)
-	}
-}
-
-// These ids all had one home slot under the multiplier that the table used to have.
-func TestPatternedSpanIDsDoNotCollide(t *testing.T) {
-	const inverse = 0xf1de83e19937733d // of 0x9e3779b97f4a7c15
-	spans := make([]span.Skeleton, 20_000)
-	for i := range spans {
-		spans[i].ID = uint64(i+1) * inverse
-	}
-	var a assembler
-	a.whole(spans)
-	longest, run := 0, 0
-	for _, id := range a.ids {
-		if run++; id == 0 {
-			run = 0
-		}
-		longest = max(longest, run)
-	}
-	if longest > 500 {
-		t.Errorf("a look-up may probe %d slots", longest)
 	}
 }

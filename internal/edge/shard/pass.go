@@ -2,8 +2,6 @@ package shard
 
 import (
 	"cmp"
-	"math/bits"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -11,6 +9,7 @@ import (
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/edge/dedup"
 	"tracefold/internal/model/stitch"
+	"tracefold/internal/model/tree"
 	"tracefold/internal/span"
 	"tracefold/internal/span/record"
 )
@@ -23,7 +22,7 @@ type passing struct {
 	runs     []unpackedRun
 	keys     []dedup.Key     // by span
 	verdicts []dedup.Verdict // by span
-	ids      []uint64        // scratch
+	linker   tree.Linker
 }
 
 // waits stands for a verdict on the spans of a trace that stays pending.
@@ -49,7 +48,8 @@ func (a *assembler) pass(slots []int32, onlyWhole bool) (orphans []int32) {
 			for n < len(runs) && runs[n].to <= t.To {
 				n++
 			}
-			if whole, distinct := a.whole(b.Spans[t.From:t.To]); onlyWhole && !whole {
+			whole, distinct := a.linker.FindParents(b.Spans[t.From:t.To], b.Parents[t.From:t.To])
+			if t.HasParents = distinct; onlyWhole && !whole {
 				orphans = append(orphans, l.slot)
 				for i := t.From; i < t.To; i++ {
 					a.verdicts[i] = waits
@@ -107,6 +107,7 @@ func (a *assembler) unpack() {
 		b.Traces = append(b.Traces, span.Trace{ID: a.pending.traces[l.slot].id, From: from, To: len(b.Spans), Piece: len(l.runs) > maxTraceBytes})
 	}
 	a.unpacker.Finish(b)
+	b.Parents = reuse.Resize(b.Parents, len(b.Spans))
 	a.keys, a.verdicts = reuse.Resize(a.keys, len(b.Spans)), reuse.Resize(a.verdicts, len(b.Spans))
 	for _, t := range b.Traces {
 		a.hashes = append(a.hashes, xxh3.Hash(t.ID[:]))
@@ -156,32 +157,4 @@ func (a *assembler) inherited(first int64, spans []span.Skeleton, verdicts []ded
 		}
 	}
 	return false
-}
-
-// idSeed keeps senders from choosing span ids that collide.
-var idSeed = rand.Uint64()
-
-// whole reports whether every span's parent is among spans, and whether they all have different ids.
-func (a *assembler) whole(spans []span.Skeleton) (whole, distinct bool) {
-	width := bits.Len(uint(8 * len(spans)))
-	a.ids = reuse.Zeroed(a.ids, 1<<width)
-	ids := a.ids
-	find := func(id uint64) *uint64 {
-		i := stitch.Mix(id^idSeed) >> ((64 - width) & 63)
-		for ids[i] != id && ids[i] != 0 {
-			i = (i + 1) & uint64(len(ids)-1)
-		}
-		return &ids[i]
-	}
-	distinct = true
-	for i := range spans {
-		slot := find(spans[i].ID)
-		distinct, *slot = distinct && *slot != spans[i].ID, spans[i].ID
-	}
-	for i := range spans {
-		if parent := spans[i].Parent; *find(parent) != parent {
-			return false, distinct
-		}
-	}
-	return true, distinct
 }

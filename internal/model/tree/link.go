@@ -26,6 +26,7 @@ type Linker struct {
 	spans    []span.Skeleton
 	slots    []int32 // a hash table of span ids: an index plus one
 	shift    int
+	shared   bool     // any id is
 	families []family // that of span i at i+1, after the tops
 	next     []int32  // by span: its next sibling, or -1
 	children []int32
@@ -38,15 +39,29 @@ type family struct {
 	size, end int32 // in Linker.children
 }
 
-// Link links spans with any flaws. LinkShared says what becomes of shared ids. A cycle is cut above its earliest span.
-func (l *Linker) Link(spans []span.Skeleton) {
-	l.spans, l.Parent = spans, reuse.Resize(l.Parent, len(spans))
-	shared := l.index()
+// FindParents sets each span's parent by its id alone, or -1. It reports whether
+// none that has a parent lacks it, and whether all have ids and those differ.
+func (l *Linker) FindParents(spans []span.Skeleton, parents []int32) (whole, distinct bool) {
+	l.spans = spans
+	shared, unnamed := l.index()
+	var lacking uint64
 	for i := range spans {
-		l.Parent[i] = *l.slot(spans[i].Parent) - 1
+		parents[i] = *l.slot(spans[i].Parent) - 1
+		lacking |= spans[i].Parent & uint64(int64(parents[i]>>31))
 	}
-	l.Shadowed = nil
-	if shared {
+	l.spans, l.shared = nil, shared
+	return lacking == 0, !shared && !unnamed
+}
+
+// Link links spans with any flaws. LinkShared says what becomes of shared ids. A cycle is cut above its earliest span.
+// parents is nil, or what FindParents has set for spans that are distinct.
+func (l *Linker) Link(spans []span.Skeleton, parents []int32) {
+	l.Parent, l.Shadowed, l.shared = append(l.Parent[:0], parents...), nil, false
+	if parents == nil {
+		l.Parent = reuse.Resize(l.Parent, len(spans))
+		l.FindParents(spans, l.Parent)
+	}
+	if l.spans = spans; l.shared {
 		l.linkShared()
 	}
 	l.walk()
@@ -63,14 +78,15 @@ func (l *Linker) Children(i int32) []int32 {
 	return l.children[f.end-f.size : f.end]
 }
 
-// index fills the hash table, and reports whether any id is shared.
-func (l *Linker) index() (shared bool) {
+// index fills the hash table, and reports whether any id is shared, and whether any is missing.
+func (l *Linker) index() (shared, unnamed bool) {
 	size := bits.Len(uint(8 * len(l.spans)))
 	l.slots = reuse.Resize(l.slots, 1<<size)
 	l.shift = 64 - size
 	clear(l.slots)
 	for i := range l.spans {
 		if l.spans[i].ID == 0 {
+			unnamed = true
 			continue
 		}
 		slot := l.slot(l.spans[i].ID)
@@ -79,7 +95,7 @@ func (l *Linker) index() (shared bool) {
 			*slot = int32(i) + 1
 		}
 	}
-	return shared
+	return shared, unnamed
 }
 
 // seed keeps any pattern of ids from colliding.

@@ -15,7 +15,7 @@ func TestPatternedIDsDoNotCollide(t *testing.T) {
 			spans[i] = span.Skeleton{ID: uint64(i+1) * step, Parent: uint64(i) * step}
 		}
 		var l Linker
-		l.Link(spans)
+		l.Link(spans, nil)
 		run, longest := 0, 0
 		for _, slot := range l.slots {
 			run = (run + 1) * min(int(slot), 1)
