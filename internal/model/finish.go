@@ -1,5 +1,7 @@
 package model
 
+import "tracefold/internal/base/background"
+
 // Finish merges, plans, encodes and assembles in one process. The file keeps within
 // the hard budget unless the counts alone take more.
 func Finish(cfg Config, budget Budget, parts ...[Ranges][]byte) ([]byte, error) {
@@ -21,14 +23,18 @@ func Finish(cfg Config, budget Budget, parts ...[Ranges][]byte) ([]byte, error) 
 // mergeAll merges every range, and returns what makes a model of them. That sets reserve too.
 func mergeAll(cfg Config, parts [][Ranges][]byte, reserve *[]byte) (build func(Budget) ([]byte, error), _ error) {
 	mergers, offers := make([]*Merger, Ranges), make([][]byte, Ranges)
-	for r := range mergers {
+	err := background.Each(Ranges, func(_, r int) error {
 		mergers[r] = NewMerger(cfg)
 		for _, p := range parts {
 			if err := mergers[r].Add(p[r]); err != nil {
-				return nil, err
+				return err
 			}
 		}
 		offers[r] = mergers[r].Offer()
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	return func(budget Budget) ([]byte, error) {
 		plan, err := Plan(offers, budget)

@@ -7,6 +7,7 @@ package otlpfile
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,8 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace/ptraceotlp"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"tracefold/internal/base/background"
 )
 
 // Requests yields the requests of the named files in order, as protobuf that the
@@ -91,27 +94,70 @@ func ReadRequests(r io.Reader) iter.Seq2[[]byte, error] {
 	}
 }
 
+// readText finds requests on one core and converts them on the others, ahead of the caller.
+// If that stops early, one more read of text may be under way.
 func readText(text io.Reader, yield func([]byte, error) bool) {
+	type result struct {
+		request []byte
+		err     error
+	}
+	results, stop := make(chan chan result, min(background.Cores(), 4)), make(chan struct{})
+	defer close(stop)
+	go func() {
+		defer close(results)
+		findObjects(text, func(object []byte, line int, err error) bool {
+			next := make(chan result, 1)
+			convert := func() {
+				var request []byte
+				if err == nil {
+					if request, err = toProto(object); err != nil {
+						err = fmt.Errorf("line %d: %w", line, err)
+					}
+				}
+				next <- result{request, err}
+			}
+			if len(object) > largeObject {
+				convert()
+			} else {
+				object = bytes.Clone(object)
+				go convert()
+			}
+			select {
+			case results <- next:
+				return true
+			case <-stop:
+				return false
+			}
+		})
+	}()
+	for next := range results {
+		if r := <-next; !yield(r.request, r.err) || r.err != nil {
+			return
+		}
+	}
+}
+
+// largeObject is the size from which a copy is not worth its memory.
+const largeObject = 16 << 20
+
+// findObjects calls fn with each top-level object of a text, which is valid during the call, or else with an error.
+func findObjects(text io.Reader, fn func(object []byte, line int, err error) bool) {
 	s := newSplitter()
 	lines := bufio.NewScanner(text)
 	lines.Buffer(make([]byte, 1<<20), MaxRequestBytes)
 	lines.Split(s.split)
 	for lines.Scan() {
-		request, err := toProto(lines.Bytes())
-		if err != nil {
-			err = fmt.Errorf("line %d: %w", s.start, err)
-		}
-		if !yield(request, err) || err != nil {
+		if !fn(lines.Bytes(), s.start, nil) {
 			return
 		}
 	}
 	switch err := lines.Err(); {
 	case errors.Is(err, bufio.ErrTooLong):
-		yield(nil, fmt.Errorf("line %d: a request is over %d MiB", s.line, MaxRequestBytes>>20))
+		fn(nil, 0, fmt.Errorf("line %d: a request is over %d MiB", s.line, MaxRequestBytes>>20))
 	case errors.Is(err, io.ErrUnexpectedEOF):
-		yield(nil, fmt.Errorf("line %d: the compressed data is cut short", s.line))
+		fn(nil, 0, fmt.Errorf("line %d: the compressed data is cut short", s.line))
 	case err != nil:
-		yield(nil, err)
+		fn(nil, 0, err)
 	}
 }
 
