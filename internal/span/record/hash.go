@@ -23,17 +23,20 @@ func one(b bool) uint64 {
 	return 0
 }
 
-// A text is short if it has leastShort to mostShort bytes. Four windows of
-// 16 bytes then overlap as they must, so that no branch depends on its size.
-const leastShort, mostShort = 16, 64
+// A text is short if it fills a window of 16 bytes, and its size takes one byte. Its last window overlaps the one before.
+const leastShort, mostShort = 16, 127
 
 func (b *Batch) text(x extent, n note) text {
 	t, size := text{from: x.from, sized: uint32(min(x.len(), maxTextBytes)) | uint32(n)<<sizeBits}, uint64(x.len())
 	if data := b.bytes(x); size-leastShort > mostShort-leastShort {
 		t.hash = xxh3.Hash(data)
 	} else {
-		p, step := unsafe.Pointer(&data[0]), stepOf(size)
-		t.hash = window(window(window(window(size^odd, p, 0), p, step), p, size-16-step), p, size-16)
+		p := unsafe.Pointer(&data[0])
+		t.hash = window(size^odd, p, 0)
+		for end := uint64(32); end < size; end += 16 {
+			t.hash = window(t.hash, p, end-16)
+		}
+		t.hash = window(t.hash, p, size-16)
 	}
 	t.hash += uint64(n) * odd
 	return t
@@ -55,35 +58,20 @@ func hashShort(buf []byte, pos int, tag uint64, texts []text) (n, end int) {
 			break
 		}
 		t.from, t.sized = uint32(uintptr(p)+2-uintptr(base)), uint32(size)
-		step := stepOf(size)
-		hash := window(window(size^odd, p, 2), p, 2+int(step))
-		p = unsafe.Add(p, 2+size)
-		t.hash = window(window(hash, p, -16-int(step)), p, -16)
+		hash := window(size^odd, p, 2)
+		for end := uint64(32); end < size; end += 16 {
+			hash = window(hash, p, 2+end-16)
+		}
+		t.hash, p = window(hash, p, 2+size-16), unsafe.Add(p, 2+size)
 	}
 	return distance(&texts[0], t), int(uintptr(p) - uintptr(base))
 }
 
-func stepOf(size uint64) uint64 { return (size - 14) * 43 >> 7 }
-
 // window adds 16 bytes to a hash.
-func window[I int | uint64](hash uint64, p unsafe.Pointer, at I) uint64 {
+func window(hash uint64, p unsafe.Pointer, at uint64) uint64 {
 	m := (*[16]byte)(unsafe.Add(p, at))
 	high, low := bits.Mul64(binary.LittleEndian.Uint64(m[:])^0xb4c1f37a95e2680d, binary.LittleEndian.Uint64(m[8:])^hash)
 	return high ^ low
-}
-
-// isShortASCII reports whether a text is short, and all ASCII.
-func isShortASCII(data []byte) bool {
-	size := uint64(len(data))
-	if size-leastShort > mostShort-leastShort {
-		return false
-	}
-	union := func(at uint64) uint64 {
-		m := (*[16]byte)(unsafe.Add(unsafe.Pointer(&data[0]), at))
-		return load(m[:]) | load(m[8:])
-	}
-	step := stepOf(size)
-	return (union(0)|union(step)|union(size-16-step)|union(size-16))&0x8080808080808080 == 0
 }
 
 func load(b []byte) uint64 { return binary.LittleEndian.Uint64(b) }

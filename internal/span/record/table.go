@@ -113,7 +113,7 @@ func at[T any, I int | uint32 | word](first *T, i I) *T {
 
 // add stores a new slot. It invalidates the pointers that find has returned.
 func (t *table) add(s slot) {
-	if 5*t.used >= 2*len(t.slots) {
+	if 5*t.used >= 3*len(t.slots) {
 		old := t.slots
 		*t = newTable(2 * len(old))
 		for _, s := range old {

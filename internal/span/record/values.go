@@ -88,7 +88,7 @@ func (e *Encoder) findWord(i uint32, trace uint8) word {
 	}
 	hash, closed := t.hash, k.frequent != nil
 	if !closed { // a value counts once, however it is written
-		hash = e.pairHash(a, t, keyHash, key&isAsSent != 0)
+		hash = e.pairHash(a, keyHash, key&isAsSent != 0)
 	}
 	v := e.judge(a, k, hash, trace)
 	if closed && v == omit && !k.repeated && facts&(allUses|isKeyless) == 0 && a.keepable() {
@@ -111,7 +111,7 @@ func (e *Encoder) findWord(i uint32, trace uint8) word {
 	choice := word(choiceLong)
 	if v == omit {
 		if choice = choiceDigest; closed {
-			hash = e.pairHash(a, t, keyHash, key&isAsSent != 0)
+			hash = e.pairHash(a, keyHash, key&isAsSent != 0)
 		}
 	}
 	w := facts&^isConstant | isUncoded | choice<<choiceShift | word(len(e.uncoded))
@@ -158,13 +158,13 @@ func (e *Encoder) findKey(a *attr, keyHash uint64, trace uint8) word {
 }
 
 // pairHash returns the Hash that a's pair has, or would have if it were kept.
-func (e *Encoder) pairHash(a *attr, t *text, keyHash uint64, keyAsSent bool) uint64 {
+func (e *Encoder) pairHash(a *attr, keyHash uint64, keyAsSent bool) uint64 {
 	value := e.batch.bytes(a.value)
 	if a.typ == span.TypeInt {
 		v, _ := binary.Uvarint(value)
 		value = binary.LittleEndian.AppendUint64(make([]byte, 0, 8), v)
 	}
-	if !a.keepable() || keyAsSent && a.note != madeScope && a.typ != span.TypeBool && (a.typ != span.TypeString || isShortASCII(e.batch.bytes(t.extent())) || utf8.Valid(value)) {
+	if !a.keepable() || keyAsSent && a.note != madeScope && a.typ != span.TypeBool && (a.typ != span.TypeString || utf8.Valid(value)) {
 		return span.PairHash(keyHash, a.typ, value)
 	}
 	e.content = e.batch.appendPair(e.content[:0], a, false)
