@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -62,6 +63,7 @@ func (s *slicer) appendSlice(ctx context.Context, dst []byte, req sliceRequest) 
 		})
 	}
 	if sp == nil {
+		dst = slices.Grow(dst, int(min(max(key.To-key.From, 0), 64<<20))*min(req.Partitions.Len()*9/8+4, record.Partitions)/record.Partitions) // about its share
 		return background.Compute(ctx, s.queue, func() ([]byte, error) { return record.AppendSlice(dst, frames, req.Partitions, req.Have) })
 	}
 	r, err := sp.get()

@@ -1,7 +1,6 @@
 package record
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -42,8 +41,9 @@ func (d *Decoder) Arrived() int64 { return d.arrived }
 // block is one run of frames in a slice.
 type block struct {
 	Frames
-	arrived                      int64
-	spans, profiles, definitions []byte
+	arrived     int64
+	sections    [itemKinds][][]byte
+	definitions []byte
 }
 
 // ProfileFunc takes one profile, whose body points into the slice.
@@ -65,27 +65,20 @@ func (d *Decoder) Runs(slice []byte, onRuns RunsFunc, onProfile ProfileFunc) err
 			return err
 		}
 		d.have, d.arrived = d.have.with(b.Frames), b.arrived
-		if err := d.eachRun(b.spans, dict, onRuns); err != nil {
+		if err := errors.Join(d.eachRun(b.sections[ofSpans], dict, onRuns), eachProfile(b.sections[ofProfiles], onProfile)); err != nil {
 			return err
-		}
-		for data := b.profiles; len(data) > 0; {
-			rec, rest := nextItem(data)
-			if rec == nil {
-				return errBadItem
-			}
-			onProfile(binary.LittleEndian.Uint64(data[8:]), int64(binary.LittleEndian.Uint64(rec)), rec[8:])
-			data = rest
 		}
 	}
 	d.forgetOld()
 	return nil
 }
 
-func (d *Decoder) eachRun(data []byte, dict *Dict, onRuns RunsFunc) error {
+func (d *Decoder) eachRun(sections [][]byte, dict *Dict, onRuns RunsFunc) error {
 	const most = 128 // at once, so that they stay in the cache
 	defer func() { clear(d.runs[:cap(d.runs)]) }()
-	for len(data) > 0 {
-		for d.runs = d.runs[:0]; len(d.runs) < most && len(data) > 0; {
+	d.runs = d.runs[:0]
+	for _, data := range sections {
+		for len(data) > 0 {
 			records, rest := nextItem(data)
 			if records == nil {
 				return errBadItem
@@ -93,9 +86,28 @@ func (d *Decoder) eachRun(data []byte, dict *Dict, onRuns RunsFunc) error {
 			if len(records) < runPrefix || len(records) < runPrefix+columnBytes*int(records[runPrefix-1]) {
 				return errBadRecord
 			}
-			d.runs, data = append(d.runs, Run{span.TraceID(data), int64(load(records)), records}), rest
+			if d.runs, data = append(d.runs, Run{span.TraceID(data), int64(load(records)), records}), rest; len(d.runs) == most {
+				onRuns(dict, d.runs)
+				d.runs = d.runs[:0]
+			}
 		}
+	}
+	if len(d.runs) > 0 {
 		onRuns(dict, d.runs)
+	}
+	return nil
+}
+
+func eachProfile(sections [][]byte, onProfile ProfileFunc) error {
+	for _, data := range sections {
+		for len(data) > 0 {
+			rec, rest := nextItem(data)
+			if rec == nil {
+				return errBadItem
+			}
+			onProfile(load(data[8:]), int64(load(rec)), rec[8:])
+			data = rest
+		}
 	}
 	return nil
 }
@@ -114,12 +126,16 @@ func readBlocks(slice []byte, have Have) ([]block, error) {
 			return nil, err
 		}
 		in := codec.NewReader(body)
+		var b block
+		for kind := itemKind(in.Byte()); kind < itemKinds && in.Err() == nil; kind = itemKind(in.Byte()) {
+			b.sections[kind] = append(b.sections[kind], in.Take(int(in.Uint32())))
+		}
 		generation, covered := in.Uint64(), true
 		frames := func() Frames { return Frames{generation, frameNumber(in), frameNumber(in)} }
 		for range in.Count() + 1 {
 			covered = have.covers(frames()) && covered
 		}
-		b := block{frames(), int64(in.Uint64()), in.Bytes(), in.Bytes(), in.Take(in.Len())}
+		b.Frames, b.arrived, b.definitions = frames(), int64(in.Uint64()), in.Take(in.Len())
 		if in.Err() != nil {
 			return nil, in.Err()
 		}

@@ -3,9 +3,17 @@ package record
 import (
 	"encoding/binary"
 	"fmt"
-	"sync"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
+)
+
+type itemKind uint8
+
+const (
+	ofSpans itemKind = iota
+	ofProfiles
+	itemKinds
 )
 
 // items is traces or profiles. Each is a key of 16 bytes, a length and a body.
@@ -23,7 +31,7 @@ type stage struct {
 
 type place struct{ partition, size uint32 }
 
-var stages = sync.Pool{New: func() any { return new(stage) }}
+var stages reuse.Pool[stage]
 
 const keyBytes = 16
 
@@ -48,26 +56,31 @@ func nextRecord(data []byte) (rec, rest []byte) {
 
 var errBadItem = fmt.Errorf("%w: an item is cut short", codec.ErrCorrupt)
 
-// add stages the items of some partitions, which come from the first hashed
-// bytes of their keys.
-func (it *items) add(data []byte, hashed int, parts PartitionSet) error {
-	if it.stage == nil {
-		it.stage = stages.Get().(*stage)
-	}
-	s := it.stage
+// eachItem passes on each item with its partition.
+func eachItem(data []byte, kind itemKind, fn func(partition int, item []byte)) error {
+	hashed := [itemKinds]int{ofSpans: keyBytes, ofProfiles: 8}[kind] // a profile goes by its service alone
 	for len(data) > 0 {
 		rec, rest := nextItem(data)
 		if rec == nil {
 			return errBadItem
 		}
-		if p, size := partitionOf(data[:hashed]), len(data)-len(rest); parts.Has(p) {
-			s.data = append(s.data, data[:size]...)
-			s.places = append(s.places, place{uint32(p), uint32(size)})
-			it.ends[p+1] += size
-		}
+		fn(partitionOf(data[:hashed]), data[:len(data)-len(rest)])
 		data = rest
 	}
 	return nil
+}
+
+// add stages some items.
+func (it *items) add(data []byte, kind itemKind) error {
+	if it.stage == nil {
+		it.stage = stages.Get()
+	}
+	s := it.stage
+	s.data = append(reuse.Reserve(s.data, len(data)), data...)
+	return eachItem(data, kind, func(p int, item []byte) {
+		s.places = append(s.places, place{uint32(p), uint32(len(item))})
+		it.ends[p+1] += len(item)
+	})
 }
 
 // sort orders the staged items by partition, and otherwise as they came.
@@ -85,21 +98,11 @@ func (it *items) sort() {
 		next[at.partition] += copy(it.data[next[at.partition]:], data[:at.size])
 		data = data[at.size:]
 	}
-	it.release()
+	s.data, s.places, it.stage = s.data[:0], s.places[:0], nil
+	stages.Put(s)
 }
 
-func (it *items) release() {
-	if s := it.stage; s != nil {
-		s.data, s.places, it.stage = s.data[:0], s.places[:0], nil
-		stages.Put(s)
-	}
-}
-
-// size and append take items that are still staged to be all of parts.
 func (it *items) size(parts PartitionSet) (n int) {
-	if it.stage != nil {
-		return len(it.stage.data)
-	}
 	for p := range Partitions {
 		if parts.Has(p) {
 			n += it.ends[p+1] - it.ends[p]
@@ -109,10 +112,6 @@ func (it *items) size(parts PartitionSet) (n int) {
 }
 
 func (it *items) append(dst []byte, parts PartitionSet) []byte {
-	dst = binary.AppendUvarint(dst, uint64(it.size(parts)))
-	if it.stage != nil {
-		return append(dst, it.stage.data...)
-	}
 	for p := range Partitions {
 		if parts.Has(p) {
 			dst = append(dst, it.data[it.ends[p]:it.ends[p+1]]...)

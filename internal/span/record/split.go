@@ -6,7 +6,6 @@ import (
 	"iter"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"tracefold/internal/base/codec"
@@ -20,67 +19,85 @@ type Range struct{ stretches []*stretch }
 // stretch is consecutive frames of one generation and time of arrival. It becomes one block of a slice.
 type stretch struct {
 	Frames
-	*definitions
 	arrived         int64
 	base            uint32
+	fresh, repeated []byte // the definitions of new entries, and of entries that an earlier segment had
 	earlier         Frames // the frames that last defined the repeated ones
-	spans, profiles items
-}
-
-// definitions holds those of new entries, and of entries that an earlier segment had.
-type definitions struct{ fresh, repeated []byte }
-
-var stagedDefinitions = sync.Pool{New: func() any { return new(definitions) }}
-
-func (d *definitions) recycle() {
-	d.fresh, d.repeated = d.fresh[:0], d.repeated[:0]
-	stagedDefinitions.Put(d)
+	items           [itemKinds]items
 }
 
 // Split sorts consecutive frames of one segment. It does not keep their bytes.
 func Split(frames iter.Seq2[[]byte, error]) (*Range, error) {
-	r, err := gather(frames, AllPartitions())
-	if err != nil {
-		return nil, err
-	}
-	for _, stretch := range r.stretches {
-		stretch.spans.sort()
-		stretch.profiles.sort()
-		staged := stretch.definitions
-		stretch.definitions = &definitions{slices.Clone(staged.fresh), slices.Clone(staged.repeated)}
-		staged.recycle()
-	}
-	return r, nil
+	r := new(Range)
+	err := eachStretch(frames, nil,
+		func(s *stretch, kind itemKind, data []byte) error { return s.items[kind].add(data, kind) },
+		func(s *stretch) {
+			s.items[ofSpans].sort()
+			s.items[ofProfiles].sort()
+			r.stretches = append(r.stretches, s)
+		})
+	return r, err
 }
 
-// AppendSlice appends one decoder's slice of frames. It sorts nothing, so it is
+// AppendSlice appends one decoder's slice of frames. It copies each item once, so it is
 // cheaper than Split where there are few decoders.
 func AppendSlice(dst []byte, frames iter.Seq2[[]byte, error], parts PartitionSet, have Have) ([]byte, error) {
-	r, err := gather(frames, parts)
+	w := blockWriter{dst: dst}
+	err := eachStretch(frames, have, func(_ *stretch, kind itemKind, data []byte) error {
+		if parts.Empty() {
+			return nil
+		}
+		w.section(kind)
+		return eachItem(data, kind, func(partition int, item []byte) {
+			if parts.Has(partition) {
+				w.dst = append(w.dst, item...)
+			}
+		})
+	}, func(s *stretch) { w.end(s, have) })
 	if err != nil {
 		return dst, err
 	}
-	dst = r.Append(dst, parts, have)
-	for _, stretch := range r.stretches {
-		stretch.spans.release()
-		stretch.profiles.release()
-		stretch.recycle()
-	}
-	return dst, nil
+	return w.dst, nil
 }
 
-// gather returns a range whose items, those of parts, are staged.
-func gather(frames iter.Seq2[[]byte, error], parts PartitionSet) (*Range, error) {
-	r := new(Range)
+// eachStretch passes on the items of each frame, and each stretch once it has ended. It leaves out definitions that have makes needless.
+func eachStretch(frames iter.Seq2[[]byte, error], have Have, onItems func(*stretch, itemKind, []byte) error, onEnd func(*stretch)) error {
+	var s *stretch
 	for frame, err := range frames {
-		if err == nil {
-			err = r.add(frame, parts)
+		if err != nil {
+			return err
+		}
+		arrived, profiles, plain, err := openFrame(frame)
+		if err != nil {
+			return err
+		}
+		in := codec.NewReader(plain)
+		generation, base, number := in.Uint64(), frameNumber(in), frameNumber(in)
+		spans := in.Take(int(in.Uint32()))
+		if in.Err() != nil {
+			return in.Err()
+		}
+		if s == nil || s.Generation != generation || s.To != number || s.base != base || s.arrived != arrived {
+			if s != nil {
+				onEnd(s)
+			}
+			s = &stretch{Frames: Frames{generation, number, number}, arrived: arrived, base: base, earlier: Frames{generation, math.MaxUint32, 0}}
+		}
+		s.To++
+		err = s.addDefinitions(in.Take(in.Len()), have)
+		for kind, data := range [itemKinds][]byte{ofSpans: spans, ofProfiles: profiles} {
+			if err == nil && len(data) > 0 {
+				err = onItems(s, itemKind(kind), data)
+			}
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return r, nil
+	if s != nil {
+		onEnd(s)
+	}
+	return nil
 }
 
 // openFrame returns a frame's time of arrival, its profiles, and what follows them as today's version has it.
@@ -103,84 +120,74 @@ func openFrame(frame []byte) (arrived int64, profiles, plain []byte, err error) 
 	return arrived, profiles, plain, err
 }
 
-func (r *Range) add(frame []byte, parts PartitionSet) error {
-	arrived, profiles, plain, err := openFrame(frame)
-	if err != nil {
-		return err
-	}
-	in := codec.NewReader(plain)
-	generation, base, number := in.Uint64(), frameNumber(in), frameNumber(in)
-	spans := in.Take(int(in.Uint32()))
-	defined := in.Take(in.Len())
-	if in.Err() != nil {
-		return in.Err()
-	}
-	var last *stretch
-	if n := len(r.stretches); n > 0 {
-		last = r.stretches[n-1]
-	}
-	if last == nil || last.Generation != generation || last.To != number || last.base != base || last.arrived != arrived {
-		last = &stretch{Frames: Frames{generation, number, number}, arrived: arrived, base: base, earlier: Frames{generation, math.MaxUint32, 0}}
-		last.definitions = stagedDefinitions.Get().(*definitions)
-		r.stretches = append(r.stretches, last)
-	}
-	last.To++
-	if err := last.addDefinitions(defined); err != nil || parts.Empty() {
-		return err
-	}
-	if err := last.spans.add(spans, keyBytes, parts); err != nil || len(profiles) == 0 {
-		return err
-	}
-	return last.profiles.add(profiles, 8, parts) // by service alone
-}
-
 func frameNumber(in *codec.Reader) uint32 { return uint32(in.Uvarint()) }
 
-func (r *stretch) addDefinitions(data []byte) error {
-	if len(data) == 0 {
-		return nil
-	}
+func (r *stretch) addDefinitions(data []byte, have Have) error {
 	return eachDefinition(data, entryKinds, func(d *definition) {
 		if d.earlier == 0 {
 			r.fresh = append(r.fresh, d.raw...)
-			return
+		} else if !have.covers(Frames{r.Generation, d.earlier, d.earlier + 1}) {
+			r.repeated = append(r.repeated, d.raw...)
+			r.earlier.From, r.earlier.To = min(r.earlier.From, d.earlier), max(r.earlier.To, d.earlier+1)
 		}
-		r.repeated = append(r.repeated, d.raw...)
-		r.earlier.From = min(r.earlier.From, d.earlier)
-		r.earlier.To = max(r.earlier.To, d.earlier+1)
 	})
 }
 
 // Append appends the slice for a decoder that owns parts and holds have.
 // Slices may be joined end to end. It is safe for concurrent use.
 func (r *Range) Append(dst []byte, parts PartitionSet, have Have) []byte {
-	for _, stretch := range r.stretches {
-		dst = stretch.append(dst, parts, have)
+	w := blockWriter{dst: dst}
+	for _, s := range r.stretches {
+		sizes := [itemKinds]int{s.items[ofSpans].size(parts), s.items[ofProfiles].size(parts)}
+		w.dst = slices.Grow(w.dst, 256+len(s.fresh)+sizes[ofSpans]+sizes[ofProfiles])
+		for kind := range itemKinds {
+			if sizes[kind] > 0 {
+				w.section(kind)
+				w.dst = s.items[kind].append(w.dst, parts)
+			}
+		}
+		w.end(s, have)
 	}
-	return dst
+	return w.dst
 }
 
-func (r *stretch) append(dst []byte, parts PartitionSet, have Have) []byte {
-	have = slices.DeleteFunc(slices.Clone(have), func(f Frames) bool { return f.Generation != r.Generation })
-	dst = slices.Grow(dst, 256+len(r.fresh)+r.spans.size(parts)+r.profiles.size(parts))
-	start := len(dst) + 4
-	dst = append(dst, make([]byte, 4+codec.Overhead-4)...) // the block's length, then Wrap's magic and version
-	body := len(dst)
+// blockWriter writes the blocks of a slice. Their items come first, so that those can be appended as frames are read.
+type blockWriter struct {
+	dst          []byte
+	block, items int // where the present block and its present section start, after their lengths; or 0
+	kind         itemKind
+}
 
-	dst = binary.LittleEndian.AppendUint64(dst, r.Generation)
-	dst = binary.AppendUvarint(dst, uint64(len(have)))
-	for _, f := range append(have, Frames{From: r.base, To: r.From}, r.Frames) {
+// section is called before items of a kind are appended to dst. With itemKinds it ends the sections.
+func (w *blockWriter) section(kind itemKind) {
+	if w.block == 0 {
+		w.block = len(w.dst) + 4
+		w.dst = append(w.dst, make([]byte, codec.Overhead)...) // the length, then Wrap's magic and version
+	} else if kind == w.kind {
+		return
+	} else {
+		binary.LittleEndian.PutUint32(w.dst[w.items-4:], uint32(len(w.dst)-w.items))
+	}
+	if w.dst, w.kind = append(w.dst, byte(kind)), kind; kind != itemKinds {
+		w.dst = append(w.dst, 0, 0, 0, 0)
+		w.items = len(w.dst)
+	}
+}
+
+// end ends the block of a stretch.
+func (w *blockWriter) end(s *stretch, have Have) {
+	w.section(itemKinds)
+	have = slices.DeleteFunc(slices.Clone(have), func(f Frames) bool { return f.Generation != s.Generation })
+	dst := binary.AppendUvarint(binary.LittleEndian.AppendUint64(w.dst, s.Generation), uint64(len(have)))
+	for _, f := range append(have, Frames{From: s.base, To: s.From}, s.Frames) {
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(f.From)), uint64(f.To))
 	}
-	dst = r.spans.append(binary.LittleEndian.AppendUint64(dst, uint64(r.arrived)), parts)
-	dst = r.profiles.append(dst, parts)
-	if !have.covers(r.Frames) {
-		dst = r.appendDefinitions(dst, have)
+	if dst = binary.LittleEndian.AppendUint64(dst, uint64(s.arrived)); !have.covers(s.Frames) {
+		dst = s.appendDefinitions(dst, have)
 	}
-
-	dst = sliceFormat.Wrap(dst[:start], dst[body:]) // in place
-	binary.LittleEndian.PutUint32(dst[start-4:], uint32(len(dst)-start))
-	return dst
+	dst = sliceFormat.Wrap(dst[:w.block], dst[w.block+codec.Overhead-4:]) // in place
+	binary.LittleEndian.PutUint32(dst[w.block-4:], uint32(len(dst)-w.block))
+	w.dst, w.block = dst, 0
 }
 
 func (r *stretch) appendDefinitions(dst []byte, have Have) []byte {
