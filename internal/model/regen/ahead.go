@@ -78,7 +78,7 @@ func (sc *scope) jobs(group int) (all []*job) {
 	g := sc.group(sc.src, group)
 	g.prepare()
 	// This also loads every table, so that workers only read.
-	values := !sc.Bare && !slices.ContainsFunc(g.ops, func(op *opView) bool { return op.table() == nil })
+	values := !sc.Bare && !sc.src.agrees() && !slices.ContainsFunc(g.ops, func(op *opView) bool { return op.table() == nil })
 	for _, st := range blocks {
 		block, _ := slices.BinarySearch(g.first, st.from)
 		all = append(all, &job{stretch: st, shared: g, view: *g, block: block, values: values, done: make(chan struct{})})
