@@ -26,9 +26,9 @@ func tuneHeap(ctx context.Context, bytes int64) {
 	}
 }
 
-// holdHeapSteady lets the heap grow by 1 GiB over the most that was live in recent
-// collections, not in the last one. What is live swings with each window, and Go
-// would give memory back to the system only to fault it in again within a minute.
+// holdHeapSteady gives the heap as much room as the most that was live in recent collections, not in
+// the last one, from 256 MiB up to 1 GiB. What is live swings with each window, and Go would give
+// memory back to the system only to fault it in again within a minute.
 // A collection costs by what has pointers, so a heap with more than that of them gets as much room.
 func holdHeapSteady(ctx context.Context) {
 	const remember = 150 // seconds
@@ -39,7 +39,7 @@ func holdHeapSteady(ctx context.Context) {
 		live := max(sample[0].Value.Uint64(), 1)
 		recent[second%remember] = live
 		most := slices.Max(recent[:])
-		goal := most + max(min(3*most, 1<<30), min(most, sample[1].Value.Uint64()))
+		goal := most + max(min(3*most, 256<<20), min(most, max(1<<30, sample[1].Value.Uint64())))
 		if want := int(100*goal/live) - 100; want != percent {
 			percent = want
 			debug.SetGCPercent(percent)
