@@ -21,7 +21,7 @@ var agreements = struct {
 }{Cache: lru.New[uint64, agreement](16 * mostAgreed)}
 
 // agrees reports whether a source's values are dealt all at once.
-func (s *source) agrees() bool { return s.spans <= mostAgreed }
+func (s *source) agrees() bool { return s.spans <= mostAgreed && !s.AsLarge }
 
 // seat returns the seat of a span of a block.
 func (e *engine) seat(d *dealt, i int32) seat {

@@ -25,6 +25,9 @@ type Source struct {
 	Region   string
 	Model    *model.Model
 	Answered *model.Answered // may be nil
+	// AsLarge deals a small model's values as a large one's are, which is quicker, but its spans then agree less
+	// on them. It changes the traces, so only tests set it. See journal/agreement.md.
+	AsLarge bool
 }
 
 // Query selects the traces that have a span which passes every filter. A zero field does not filter.

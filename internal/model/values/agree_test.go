@@ -10,7 +10,17 @@ import (
 	"tracefold/internal/tools/workload"
 )
 
-func TestTheSpansOfATraceAgreeInASmallModel(t *testing.T) {
+func TestASmallModel(t *testing.T) {
+	asSmall = true
+	defer func() { asSmall = false }()
+	t.Run("the spans of a trace agree", theSpansOfATraceAgree)
+	t.Run("a search finds a tenant's traces whole", aSearchFindsATenantsTraces)
+	t.Run("an id means one trace", TestAnIDMeansOneTrace)
+	t.Run("a query stays under its caller", TestAQueryStaysUnderItsCaller)
+	t.Run("a cause keeps its latency", TestAPlantedCauseKeepsItsErrorsAndLatencyAndRanksFirst)
+}
+
+func theSpansOfATraceAgree(t *testing.T) {
 	_, sent := generate(workload.Config{Seed: 5, SpansPerSecond: 500, Variant: workload.Incident, Services: 30})
 	f := fit(t, sent, fitOptions{shards: 2})
 	dealt := f.export()
@@ -21,7 +31,7 @@ func TestTheSpansOfATraceAgreeInASmallModel(t *testing.T) {
 }
 
 // The cards of a small model are not where their places say, which a search must not rely on.
-func TestASearchFindsEveryTraceOfATenantWhole(t *testing.T) {
+func aSearchFindsATenantsTraces(t *testing.T) {
 	sent := repeat(3000, func(rng *rand.Rand, _ int) trace {
 		tenant := rng.IntN(60)
 		tr := trace{made(rng, "front", fmt.Sprint("op", rng.IntN(20)), 50, str("tenant", tenant), str("luck", rng.IntN(30)))}

@@ -102,7 +102,10 @@ func fit(tb testing.TB, traces []trace, o fitOptions) fitted {
 	return fitted{m, tb}
 }
 
-func (f fitted) sources() []regen.Source { return []regen.Source{{Model: f.Model}} }
+// asSmall is set while a test deals its models' values all at once. The others deal them as in a busy region.
+var asSmall bool
+
+func (f fitted) sources() []regen.Source { return []regen.Source{{Model: f.Model, AsLarge: !asSmall}} }
 
 func plain(t *regen.Trace) (out trace) {
 	for _, s := range t.Clone().Spans {
