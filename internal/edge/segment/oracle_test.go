@@ -78,8 +78,12 @@ func (o *oracle) find(match func(State) bool) (State, bool) {
 
 // send appends a frame: its number, that of the frame before it, and padding.
 func (o *oracle) send(p *process, padding int) error {
+	return o.sendIn(context.Background(), p, padding)
+}
+
+func (o *oracle) sendIn(ctx context.Context, p *process, padding int) error {
 	number := locked(o, func() uint64 { o.frames++; return o.frames })
-	err := p.Append(context.Background(), func(dst []byte, fresh bool) []byte {
+	err := p.Append(ctx, func(dst []byte, fresh bool) []byte {
 		if fresh {
 			p.last = 0
 		}
