@@ -108,8 +108,11 @@ func (s *Service) decodeProfiles() ([]*stacks.Series, error) {
 }
 
 // PrepareProfiles does the seal's work on the profiles of a share of the services, from 0 to 1, and passes over
-// those that earlier calls took. It changes no result. Call it when most of the window's profiles have come.
+// those that earlier calls took. It changes no result. Call it about once a second: while profiles still come, it waits, as its work would be lost.
 func (f *Fitter) PrepareProfiles(share float64) {
+	if !f.stacks.Settled() {
+		return
+	}
 	for all := f.names.Services; float64(f.prepared) < min(share, 1)*float64(len(all)); f.prepared++ {
 		f.atHand = all[f.prepared].Hash
 		f.stacks.Prepare(all[f.prepared].Name)

@@ -51,7 +51,7 @@ func (f *fit) drain(now int64) {
 func (f *fit) prepare(now int64) {
 	s := f.cfg.Schedule
 	passed := float64(now-s.End(f.window)) / float64(max(s.Grace, 1))
-	f.fitter.PrepareProfiles((passed - 0.15) / 0.75)
+	f.fitter.PrepareProfiles((passed - 0.1) / 0.8)
 }
 
 func (f *fit) add(slot int) *chunk {

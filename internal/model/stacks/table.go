@@ -26,6 +26,7 @@ type Table struct {
 
 	services     map[string]*service
 	bytes, limit int64
+	added        int // see Settled
 	spare        []byte
 	space        *workspace
 	all          Weight // of all services; its bytes count each one's largest draft
@@ -62,6 +63,13 @@ func NewTable(memoryBytes int64) *Table {
 // Bytes is about the memory in use.
 func (t *Table) Bytes() int64 { return t.bytes }
 
+// Settled reports whether few profiles have come since the last call: no more than a fiftieth of the services got one.
+func (t *Table) Settled() bool {
+	added := t.added
+	t.added = 0
+	return added <= len(t.services)/50
+}
+
 // Services returns the services that have profiles, sorted.
 func (t *Table) Services() []string { return slices.Sorted(maps.Keys(t.services)) }
 
@@ -71,6 +79,7 @@ func (t *Table) Add(service string, window int64, body []byte) error {
 	if err != nil {
 		return err
 	}
+	t.added++
 	return t.addEntries(service, r, window)
 }
 
