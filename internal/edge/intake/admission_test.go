@@ -39,7 +39,7 @@ func TestAFloodOfLargeRequestsStaysUnderAMemoryCap(t *testing.T) {
 	server := startChild(t, childConfig{InFlightBytes: budget, Hold: 300 * time.Millisecond}, "GOMAXPROCS=2")
 	conns := map[Encoding]*grpc.ClientConn{
 		Identity: dial(t, server.grpcAddr),
-		Gzip:     dial(t, server.grpcAddr, grpc.WithCompressor(alreadyGzip{})), //nolint:staticcheck // the newer way is global
+		Gzip:     dial(t, server.grpcAddr, grpc.WithCompressor(compressed(Gzip))), //nolint:staticcheck // the newer way is global
 	}
 	var acknowledged, pushedBack atomic.Int64
 	send := func(i int) {

@@ -18,8 +18,8 @@ import (
 
 var serverProfile = flag.String("serverprofile", "", "write the CPU profile of the benchmarks' server to this file")
 
-// gzipRequests is what one of five edges gets from a reference region.
-func gzipRequests(variant workload.Variant, d time.Duration, convert func([]byte) []byte) (requests [][]byte) {
+// benchRequests is what one of five edges gets from a reference region.
+func benchRequests(variant workload.Variant, d time.Duration, e Encoding, convert func([]byte) []byte) (requests [][]byte) {
 	from := time.Unix(1_800_000_000, 0)
 	var enc workload.Encoder
 	n := 0
@@ -28,7 +28,7 @@ func gzipRequests(variant workload.Variant, d time.Duration, convert func([]byte
 			requests = append(requests, enc.Append(nil, b))
 		}
 	}
-	inParallel(4, len(requests), func(i int) { requests[i] = compress(Gzip, convert(requests[i])) })
+	inParallel(4, len(requests), func(i int) { requests[i] = compress(e, convert(requests[i])) })
 	return requests
 }
 
@@ -45,11 +45,11 @@ func inParallel(workers, n int, fn func(i int)) {
 	wg.Wait()
 }
 
-// alreadyGzip lets a gRPC client send bytes that were compressed beforehand.
-type alreadyGzip struct{}
+// compressed lets a gRPC client send bytes that were compressed beforehand.
+type compressed Encoding
 
-func (alreadyGzip) Type() string                   { return "gzip" }
-func (alreadyGzip) Do(w io.Writer, b []byte) error { _, err := w.Write(b); return err }
+func (c compressed) Type() string                 { return Encoding(c).String() }
+func (compressed) Do(w io.Writer, b []byte) error { _, err := w.Write(b); return err }
 
 // BenchmarkServer measures the CPU of a one-core server, from the socket to the
 // frame, with 8 requests in flight. The first half of the traffic warms it up.
@@ -58,26 +58,29 @@ func BenchmarkServer(b *testing.B) {
 	for _, c := range []struct {
 		variant   workload.Variant
 		transport string
+		encoding  Encoding
 		traffic   time.Duration
 	}{
-		{workload.Reference, "grpc", 20 * time.Second}, {workload.Reference, "http", 20 * time.Second},
-		{workload.SmallBatches, "grpc", 20 * time.Second}, {workload.SmallBatches, "http", 20 * time.Second},
-		{workload.Fat, "grpc", 6 * time.Second}, {workload.Reference, "json", 6 * time.Second},
+		{workload.Reference, "grpc", Gzip, 20 * time.Second}, {workload.Reference, "http", Gzip, 20 * time.Second},
+		{workload.SmallBatches, "grpc", Gzip, 20 * time.Second}, {workload.SmallBatches, "http", Gzip, 20 * time.Second},
+		{workload.Fat, "grpc", Gzip, 6 * time.Second}, {workload.Reference, "json", Gzip, 6 * time.Second},
+		{workload.Reference, "grpc", Zstd, 20 * time.Second}, {workload.Reference, "grpc", Snappy, 20 * time.Second},
+		{workload.Reference, "http", Identity, 20 * time.Second}, {workload.Direct, "http", Identity, 30 * time.Second},
 	} {
-		b.Run(string(c.variant)+"/"+c.transport, func(b *testing.B) {
+		b.Run(string(c.variant)+"/"+c.transport+"/"+c.encoding.String(), func(b *testing.B) {
 			contentType, convert := typeProtobuf, func(r []byte) []byte { return r }
 			if c.transport == "json" {
 				contentType, convert = typeJSON, func(r []byte) []byte { return asJSON(must(new(ptrace.ProtoUnmarshaler).UnmarshalTraces(r))) }
 			}
-			requests := gzipRequests(c.variant, c.traffic, convert)
+			requests := benchRequests(c.variant, c.traffic, c.encoding, convert)
 			for b.Loop() {
 				server := startChild(b, childConfig{Profile: *serverProfile}, "GOMAXPROCS=1")
-				conn := dial(b, server.grpcAddr, grpc.WithCompressor(alreadyGzip{})) //nolint:staticcheck // the newer way is global
+				conn := dial(b, server.grpcAddr, grpc.WithCompressor(compressed(c.encoding))) //nolint:staticcheck // the newer way is global
 				client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 8}}
 				send := func(i int) {
 					if c.transport == "grpc" {
 						must(0, conn.Invoke(b.Context(), exportMethod, requests[i], nil))
-					} else if r := post(client, server.url, bytes.NewReader(requests[i]), "Content-Type", contentType, "Content-Encoding", "gzip"); r.code != http.StatusOK {
+					} else if r := post(client, server.url, bytes.NewReader(requests[i]), "Content-Type", contentType, "Content-Encoding", c.encoding.String()); r.code != http.StatusOK {
 						b.Errorf("answer: %+v", r)
 					}
 				}

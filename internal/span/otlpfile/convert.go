@@ -196,15 +196,26 @@ func (c *converter) value(f *field) error {
 	return c.number(f)
 }
 
-// usualAttribute converts a KeyValue if it is a short string, written as nearly all senders do.
+// usualAttribute converts a KeyValue if it is a short string or a natural number, written as nearly all senders do.
 func (c *converter) usualAttribute() bool {
-	const keyTag, valueTag = 1<<3 | 2, 2<<3 | 2
+	const keyTag, valueTag, intTag = 1<<3 | 2, 2<<3 | 2, 3 << 3
 	in, start := &c.in, c.in.pos
-	if in.literal(`{"key":"`) {
-		if key, ok := in.plain(); ok && in.literal(`,"value":{"stringValue":"`) {
-			if value, ok := in.plain(); ok && len(key)+len(value)+6 < 0x80 && in.literal("}}") {
-				out := append(append(c.out, byte(len(key)+len(value)+6), keyTag, byte(len(key))), key...)
+	if !in.literal(`{"key":"`) {
+		return false
+	}
+	key, ok := in.plain()
+	isString := ok && in.literal(`,"value":{"stringValue":"`)
+	if isString || ok && in.literal(`,"value":{"intValue":"`) {
+		if value, ok := in.plain(); ok && len(key)+len(value)+6 < 0x80 && in.literal("}}") {
+			out := append(append(c.out, byte(len(key)+len(value)+6), keyTag, byte(len(key))), key...)
+			if isString {
 				c.out = append(append(out, valueTag, byte(len(value)+2), stringTag, byte(len(value))), value...)
+				return true
+			}
+			if n, ok := parseDigits(value); ok && n <= math.MaxInt64 {
+				size := protowire.SizeVarint(n)
+				out[len(c.out)] = byte(len(key) + size + 5)
+				c.out = binary.AppendUvarint(append(out, valueTag, byte(1+size), intTag), n)
 				return true
 			}
 		}
@@ -320,8 +331,22 @@ func parseNumber(f *field, text []byte) (bits uint64, ok bool) {
 	return size, ok && size <= most
 }
 
+// parseDigits takes 1 to 19 digits, which cannot overflow.
+func parseDigits(text []byte) (v uint64, ok bool) {
+	for _, c := range text {
+		if c-'0' > 9 {
+			return 0, false
+		}
+		v = 10*v + uint64(c-'0')
+	}
+	return v, len(text) > 0 && len(text) < 20
+}
+
 // parseWhole also takes a whole number that is written with a fraction or an exponent.
 func parseWhole(text []byte) (uint64, bool) {
+	if v, ok := parseDigits(text); ok {
+		return v, true
+	}
 	if v, err := strconv.ParseUint(string(text), 10, 64); err == nil || len(text) > 64 {
 		return v, err == nil
 	}

@@ -22,9 +22,11 @@ type piece struct {
 // Extract then has only the traces that keep accepts here. It does nothing and returns false if those are large.
 func (b *Batch) Detach(keep func(span.TraceID) bool) bool {
 	room := len(b.buf) / 2
-	b.Extract(func(id span.TraceID) bool { return room >= 0 && keep(id) }, func(id span.TraceID, request []byte) {
-		b.pieces, room = append(b.pieces, piece{id, request}), room-len(request)
-	})
+	if slices.ContainsFunc(b.traces, keep) {
+		b.Extract(func(id span.TraceID) bool { return room >= 0 && keep(id) }, func(id span.TraceID, request []byte) {
+			b.pieces, room = append(b.pieces, piece{id, request}), room-len(request)
+		})
+	}
 	if room < 0 {
 		b.pieces = nil
 		return false

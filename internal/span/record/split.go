@@ -160,12 +160,13 @@ type blockWriter struct {
 
 // section is called before items of a kind are appended to dst. With itemKinds it ends the sections.
 func (w *blockWriter) section(kind itemKind) {
-	if w.block == 0 {
+	switch {
+	case w.block == 0:
 		w.block = len(w.dst) + 4
 		w.dst = append(w.dst, make([]byte, codec.Overhead)...) // the length, then Wrap's magic and version
-	} else if kind == w.kind {
+	case kind == w.kind:
 		return
-	} else {
+	default:
 		binary.LittleEndian.PutUint32(w.dst[w.items-4:], uint32(len(w.dst)-w.items))
 	}
 	if w.dst, w.kind = append(w.dst, byte(kind)), kind; kind != itemKinds {
