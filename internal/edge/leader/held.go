@@ -23,6 +23,9 @@ import (
 // once the center is holdFor windows behind. Past busyLoad percent it decodes only a sample. See journal/commit-check.md.
 const holdFor, busyLoad = 2, 60
 
+// readSpooled is how long a commit waits for an earlier model. If its holders are silent, the next commit tries again.
+const readSpooled = 5 * time.Second
+
 // checkAndHold checks a new model, and returns what its commit must hold: of earlier
 // windows, and whether of this one. It holds nothing that it cannot use, or on a disk that is short.
 func (l *leader) checkAndHold(ctx context.Context, st *cut.State, merges *merge.Merges, w spool.Window, results []shard.Result) (earlier []cut.Held, holds bool, err error) {
@@ -55,6 +58,7 @@ func (c *commit) held() cut.Held {
 }
 
 func (l *leader) stillHeld(ctx context.Context, st *cut.State, merges *merge.Merges, depth model.Depth) (held []cut.Held, _ error) {
+	silent := false
 	for _, h := range st.Held {
 		it, _, err := l.Spool.Find(ctx, time.Unix(0, h.Window))
 		if err != nil {
@@ -63,16 +67,18 @@ func (l *leader) stillHeld(ctx context.Context, st *cut.State, merges *merge.Mer
 		if it == nil { // confirmed
 			continue
 		}
-		if !h.Doubted && st.Next-h.Window >= holdFor*int64(l.Schedule.Window) {
-			file, err := l.Spool.Model(ctx, it)
-			if err == nil {
+		if !h.Doubted && !silent && st.Next-h.Window >= holdFor*int64(l.Schedule.Window) {
+			reading, cancel := context.WithTimeout(ctx, readSpooled)
+			file, err := l.Spool.Model(reading, it)
+			if cancel(); err == nil {
 				err = merges.Check(ctx, file, it.Taken, depth)
 			}
 			if h.Doubted = errors.Is(err, merge.ErrBadWindow); h.Doubted {
 				slog.Error("A spooled model cannot be decoded, so its raw data is kept", "window", it.Start, "error", err)
-			} else if err == nil || errors.Is(err, store.ErrLost) {
+			} else if err == nil || errors.Is(err, store.ErrLost) || l.DiskShort() {
 				continue
 			}
+			silent = !h.Doubted
 		}
 		held = append(held, h)
 	}

@@ -104,7 +104,7 @@ func (l *leader) commitWindow(ctx context.Context, snap *cut.Snapshot, merges *m
 		return errors.Join(context.Cause(attempt), err)
 	}
 	if c.state.Held = held; holds {
-		c.state.Held = append(held, c.held())
+		c.state.Held = append(c.state.Held, c.held())
 	}
 	if err := l.write(ctx, snap, nil, append(ops, c.ops()...)); err != nil {
 		return err
