@@ -89,3 +89,18 @@ An earlier run of the second row refused 77 requests in two restarts, and lost t
 
 The remaining errors were HTTP connections that ended without an answer. A sender with a period of 5 s can miss a delay of 5 s and come just as its connection is closed, so the delay
 is now 7 s. That was not measured at this size.
+
+`TestAStormOfReconnectsLosesNothing` is that experiment, with client certificates, on a machine whose load was 55 to 105:
+
+```sh
+go test -c -o storm.test ./test && cd test
+GOMAXPROCS=1 ../storm.test -test.cpu 8 -test.run AStormOf -test.v -storm-senders 7500
+```
+
+| | Failed, of about 120,000 requests in each run | What they were |
+|---|---|---|
+| A delay of 7 s | 719 and 2; none in a run without `GOMAXPROCS=1` | Resets as the third edge closed its ports. It had yet to accept or greet senders that the second had sent away |
+| And ports stay open until no sender has come for 1.5 s | 0, 0 and 183 | The stopping edge took two busy holders for being cut off |
+| And a node that still hears cuts waits 2 s for its holders | 0, 69, 0 and 0 | Resets again, at a load of 132: senders were still coming when the 5 s were up |
+
+The last costs a node that really is cut off up to 1.1 s more before it sends its senders elsewhere.

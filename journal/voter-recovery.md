@@ -45,8 +45,9 @@ A pair cannot tell a destroyed third from one that holds what a rolled-back disk
 down whom it did not hear and where its log ended. Every node remembers the furthest commit that it saw, and compares. We extended the model, but only after writing the code: each of its four new clauses has a counterexample without it.
 It also showed that a pair must take its term from the clock, as the code did and the model did not.
 
-A returning voter's uncommitted tail does not count as evidence: a deposed leader nearly always has one, and each would mark a day for good. What only the returning voter has is kept, but not counted. That would need its
-fingerprints merged with those of a history that went on without it.
+A returning voter's uncommitted tail does not count as evidence: a deposed leader nearly always has one, and each would mark a day for good. What only the returning voter has is kept, but not counted. We looked again at counting it as late data.
+Most of it is in models, whose raw spans are deleted. Those models overlap what the pair counted, by its own replay and by resends, and a model cannot be checked against fingerprints.
+So adding them would trade a window that is marked as short for one that is too high by an unknown amount. It takes three faults at once, one of them a rollback that leaves no sign.
 
 Copies are now found by the inode and creation time of the state file, which is replaced every 2 s. The lock file, which we used before, survives a restore by `rsync`.
 

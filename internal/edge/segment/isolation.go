@@ -9,9 +9,9 @@ import (
 const (
 	// minPatience is long enough for a writer to leave two stalled holders.
 	minPatience = 400 * time.Millisecond
-	// lonePatience is for the only other holder. Its silence says little of the network,
-	// and senders would find no node that is better off.
-	lonePatience = 2 * time.Second
+	// busyPatience is for holders that are more likely busy than out of reach: there is only one,
+	// or the node still hears from its region. Senders would find no node that is better off.
+	busyPatience = 2 * time.Second
 )
 
 // isolation notices that a writer hears from no other node, so that its senders
@@ -29,15 +29,15 @@ func (i *isolation) noteSync(d time.Duration) {
 	i.patience = max(4*d, i.patience-i.patience/16)
 }
 
-// suspect says that a commit which was sent at the given time is synced only here, and by none of so many others.
+// suspect says that a commit which was sent at the given time is synced only here.
 // It reports whether that made the isolation certain.
-func (i *isolation) suspect(sent time.Time, others int) bool {
+func (i *isolation) suspect(sent time.Time, busy bool) bool {
 	if i.since.IsZero() {
 		i.since = clock.Later(sent, i.heard)
 	}
 	least := minPatience
-	if others == 1 {
-		least = lonePatience
+	if busy {
+		least = busyPatience
 	}
 	if i.certain || time.Since(i.since) <= max(i.patience, least) {
 		return false

@@ -27,6 +27,8 @@ type Options struct {
 	MaxBytes  int64         // the node takes no appends while its copies fill this much: no limit
 	Reserve   int64         // nor while its disk has less than this free: none
 	Remember  int64         // the most bytes of new frames that are read from memory: 64 MiB
+	// InTouch reports whether the node has just heard from its region in some other way: never.
+	InTouch func() bool
 }
 
 func (o Options) withDefaults() Options {
@@ -37,6 +39,9 @@ func (o Options) withDefaults() Options {
 	o.Scrub = cmp.Or(o.Scrub, 5*time.Minute)
 	o.MaxBytes = cmp.Or(o.MaxBytes, unbounded)
 	o.Remember = cmp.Or(o.Remember, 64<<20)
+	if o.InTouch == nil {
+		o.InTouch = func() bool { return false }
+	}
 	return o
 }
 

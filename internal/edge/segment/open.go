@@ -207,7 +207,8 @@ func (s *openSegment) hedgeSlowGroups() {
 	s.hedge.Reset(hedgeAfter)
 	g := s.inFlight[0]
 	if slices.ContainsFunc(s.replicas, func(r *replica) bool { return r.local && r.confirmed >= g.end }) {
-		if s.w.isolation.suspect(g.sent, count(s.replicas, func(r *replica) bool { return !r.local && !r.ended })) {
+		lone := count(s.replicas, func(r *replica) bool { return !r.local && !r.ended }) == 1
+		if s.w.isolation.suspect(g.sent, lone || s.w.opts.InTouch()) {
 			s.w.wakeAll()
 		}
 	}
