@@ -67,6 +67,8 @@ nor the calls that close a cycle, so those spans took ordinals in the wrong band
 
 ## Not mended: the spans of a trace disagree on the tenant
 
+(It was later [mended for small models](agreement.md).)
+
 | On the incident workload, 200 services | Tenant | Pod |
 |---|---|---|
 | Trading cards within a block, as today | 37% | 65% |

@@ -54,7 +54,7 @@ In `TestScatteredResendsReadEachBlockOnce` that is 2,800 reads and not 6,600; th
 
 ## Values
 
-The record is what it was: what differs from the row's last span. The row's state is now one or two cache lines of numbers, and the comparison has no branch.
+(This was later [replaced](values-once.md).) The record is what it was: what differs from the row's last span. The row's state is now one or two cache lines of numbers, and the comparison has no branch.
 
 | Change | Result |
 |---|---|
