@@ -29,7 +29,7 @@ and each cost three cache misses: for the writer's code, for whether its slot ha
 The spans of each form filled a page of up to 32 at the shard, which went out as columns of fixed width. The owner read those in place, with no sort and no varints. **It gained nothing at either end.**
 
 - A page's state and its next cell are two misses, just as the row's last span was. Writing the columns then cost 50.
-- Most forms have a few spans on each shard, so there were 1.4 million pages, and the owner paid for each position of each page.
+- Most forms have a few spans on each shard, so there were about 1.4 million pages, and the owner paid for each position of each page.
 - Numbering a key's values side by side gave columns of one byte, and no time.
 
 I had counted work for each value and forgotten the work for each form. The commit is "Log values as pages of columns".
@@ -39,7 +39,7 @@ I had counted work for each value and forgotten the work for each form. The comm
 | Change | What it gained |
 |---|---|
 | A shape's fixed values are named once for each *form*, and a span has only its variables | With the next two, a third of the logging |
-| A key's first 127 values have aliases of one byte. The record has that byte for each variable, and nothing is compared | The tables that every span reads are 10 kB |
+| A key's first 127 values have aliases of one byte. The record has that byte for each variable, and nothing is compared | Every span then reads the same few cache lines |
 | An integer under 65,536 goes as it is | No definition, and no look-up of one |
 | Aliased codes are kept in a table of 16 kB for each writer. The others are looked up after the batch, in a loop of their own | 70, against looking all up after the batch. That in turn was no better than looking them up one by one |
 | The shard ends by saying how many spans each form had, so the owner reads each record once, into its form's matrix | With the next, 70 |
@@ -66,7 +66,7 @@ A frame of version 1 has all of a span's values in its shape. A form for each su
 | Count at the shard | Causes and combinations are known only once all shards' spans are together |
 | Fill the matrices as chunks arrive | It would move a third of the owner's work ahead of the seal, but hold 1.4 GB in the region until then. **So the seal has only got a fifth cheaper** |
 
-What is left is flat, and about half of it is for each form, class or card, and not for each span. Next we would try cells of 16 bits, since reading records into cold matrices is the largest step, at 100 to 150.
+What is left is flat, and we reckon that half of it is for each form, class or card, and not for each span. Next we would try cells of 16 bits, since reading records into cold matrices is the largest step, at 100 to 150.
 
 ## Bytes
 
