@@ -47,7 +47,7 @@ We first had it decode all values. That took 4.3 CPU-s of its 30, and its CPU is
   That race is still possible between two centers of different builds; the center then marks the windows.
 - **A cut link.** Segments cannot wait for hours, so after two windows the leader decodes the model itself. On a 2-core node that is a tenth of a minute's CPU, at the worst moment, so a busy region takes only the sample.
   What is left of the hole needs all three: a rare fault of a coder, a link that is down for two windows, and a region that is over 60% busy.
-- **Disk.** Two more windows of segments would double what they take, so nothing is held once a third of the budget is used. The leader then checks as if the link were cut.
+- **Disk.** Two more windows of segments would double what they take, so nothing is held once a third of the budget is used. The leader then takes the sample before the commit, as it used to. Decoding everything there added 7 to 10 s of data age on 2-core machines, whose 8 GiB disks are always that full at the reference load.
 - **A window that took records from aside** cannot be made from its segments, and a plain one would fare no better a second time. Those are checked before the commit.
 
 The first time that the center decoded stacks, it found an encoder that had been wrong for a quarter of an hour.

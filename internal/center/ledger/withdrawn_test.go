@@ -24,7 +24,7 @@ func (c center) withdrawn(p link.Parcel, until int) link.Parcel {
 func TestAWithdrawnModelMarksItsWindowsUntilTheRegionKnowsOfIt(t *testing.T) {
 	run(t, ledger.Config{}, func(t *testing.T, c center) {
 		parcels := c.chain(0, "a", c.window(0, 0), c.window(1, 1), c.window(2, 0))
-		parcels[0].Taken.Spans, parcels[1].Taken.Spans = 2, 1
+		parcels[0].Taken.Spans, parcels[1].Taken.Spans = 3, 2
 		if u, _ := errors.AsType[link.Unreadable](c.Ledger.Deliver(t.Context(), "r1", parcels)); !u.Start.Equal(at(0)) {
 			t.Fatalf("a model that lacks a span: %v", u)
 		}

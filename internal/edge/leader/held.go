@@ -37,6 +37,7 @@ func (l *leader) checkAndHold(ctx context.Context, st *cut.State, merges *merge.
 		return nil, false, err
 	}
 	resumed := slices.ContainsFunc(results, func(r shard.Result) bool { return len(r.Resumed) > 0 })
+	depth = model.Sampled // this check adds to the data's age
 	if holds = w.Taken != (model.Totals{}) && !resumed && (st.Plain == nil || !st.Plain.Whole) && !l.DiskShort(); holds {
 		depth = model.Shallow
 	}
