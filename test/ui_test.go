@@ -46,8 +46,7 @@ func TestOperatorFindsThePlantedCause(t *testing.T) {
 	s := up(t, local)
 	const half = 8 * window
 	onset := time.Now().Add(half + window).Truncate(window)
-	// The tenant only doubles its service's errors. In about 1 draw of 100 that is dated late or missed, so the time of day must not choose the draw.
-	cfg := workload.Config{Seed: 2, Variant: workload.Incident, Onset: onset, Origin: onset, SpansPerSecond: 5000, Regions: 2, Services: workload.SmallServices}
+	cfg := workload.Config{Seed: 2, Variant: workload.Incident, Onset: onset, SpansPerSecond: 5000, Regions: 2, Services: workload.SmallServices}
 	causes := workload.New(cfg).Causes()
 	canary, zone, tenant := causes[0], causes[1], causes[2]
 	s.send(load.Config{Workload: cfg, Duration: time.Until(onset.Add(half))})

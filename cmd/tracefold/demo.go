@@ -19,7 +19,7 @@ func init() {
 }
 
 type demoCmd struct {
-	Rate     float64       `default:"2000" help:"Spans a second in each region."`
+	Rate     float64       `default:"5000" help:"Spans a second in each region."`
 	Incident time.Duration `default:"1m" help:"How long after the start an incident begins."`
 }
 

@@ -146,8 +146,8 @@ export interface Change {
   service: string;
   /** If it shows only there. */
   operation?: string;
-  /** That shifts is about, if it shows only there. */
-  version?: string;
+  /** The value that shifts is about, if it shows only there. */
+  cause?: { key: string; value: string };
   start: Time;
   /** Whether it may have begun well before start. */
   roughly?: boolean;

@@ -20,7 +20,7 @@ type change struct {
 	Operation string    `json:"operation,omitempty"` // if it shows only there
 	Served    bool      `json:"served"`              // it is about requests served, as there are some
 	Start     time.Time `json:"start"`
-	Version   string    `json:"version,omitempty"` // that Shifts is about, if it shows only there
+	Cause     cause     `json:"cause,omitzero"` // the value that Shifts is about, if it shows only there
 	// Roughly means that windows before Start were not read, or not delivered. It began after Base.
 	Roughly bool      `json:"roughly,omitempty"`
 	End     time.Time `json:"end,omitzero"` // if it is over
@@ -148,7 +148,7 @@ func reckon(q query.SumsQuery, work func()) {
 }
 
 // requests returns each subject's tracks, with their findings.
-func (s *server) requests(ctx context.Context, histories []*history, q query.SumsQuery) (_ map[subject][]*track, err error) {
+func (s *server) requests(ctx context.Context, histories []*history, q query.SumsQuery) (map[subject][]*track, error) {
 	serves := map[string]bool{}
 	reckon(q, func() {
 		for _, h := range histories {
@@ -176,13 +176,15 @@ func (s *server) requests(ctx context.Context, histories []*history, q query.Sum
 		})
 		found := map[subject][]finding{}
 		for who, t := range tracks {
-			if t.found, err = s.blameVersions(ctx, h.delivery, q, who, t.found); err != nil {
-				return nil, err
-			}
 			found[who], all[who] = t.found, append(all[who], t)
 		}
 		if h.version != "" {
 			s.findings.Add(h.version, found)
+		}
+	}
+	for who, tracks := range all {
+		if err := s.blameValues(ctx, q, who, tracks); err != nil {
+			return nil, err
 		}
 	}
 	return all, nil
@@ -198,7 +200,9 @@ func changesOf(who subject, tracks []*track, all []delivery, asked interval) (ch
 	if len(tracks) > 1 {
 		sums = together(tracks).findings()
 		found = append(found, slices.DeleteFunc(slices.Clone(sums), func(sum finding) bool {
-			return sum.mere() || slices.ContainsFunc(found, func(f finding) bool { return f.measure == sum.measure && f.overlaps(sum) })
+			return sum.mere() || slices.ContainsFunc(found, func(f finding) bool {
+				return (f.measure == sum.measure || f.dated && sum.Measure == errorShare) && f.overlaps(sum)
+			})
 		})...)
 	}
 	if !who.served {
@@ -207,7 +211,7 @@ func changesOf(who subject, tracks []*track, all []delivery, asked interval) (ch
 	slices.SortStableFunc(found, func(a, b finding) int { return cmp.Compare(b.harm, a.harm) })
 	for rest := found; len(rest) > 0; {
 		lead := rest[0]
-		c := &change{Service: who.service, Operation: who.operation, Version: lead.version, Served: who.served, Region: lead.region, harm: lead.harm}
+		c := &change{Service: who.service, Operation: who.operation, Cause: lead.cause, Served: who.served, Region: lead.region, harm: lead.harm}
 		var group []finding
 		rest = slices.DeleteFunc(slices.Clone(rest), func(f finding) bool {
 			if f.accompanies(lead) {
@@ -215,16 +219,7 @@ func changesOf(who subject, tracks []*track, all []delivery, asked interval) (ch
 			}
 			return f.accompanies(lead)
 		})
-		c.describe(group, tracks)
-		// The worst region may be so because chance hid its first windows. The sum of all may show those.
-		for _, sum := range sums {
-			start := sum.starts[sum.first]
-			near := lead.starts[lead.first].Sub(start) <= leastBefore*lead.window
-			if near && start.Before(c.Start) && sum.overlaps(lead) && !sum.mere() && !c.Roughly {
-				c.Start, group = start, append(group, sum)
-			}
-		}
-		c.Base = usualBefore(group, found)
+		c.describe(group, found, sums, tracks)
 		// One that lasted until its region fell silent may last still.
 		if c.seen.After(asked.From) || lead.over == 0 && lead.last == len(lead.starts)-1 {
 			c.Unknown = c.unknown(all, tracks, asked.To)
@@ -250,36 +245,62 @@ func withoutNewInstrumentation(found []finding) []finding {
 func (f finding) end() time.Time { return f.starts[f.last].Add(f.window) }
 
 func (f finding) overlaps(o finding) bool {
-	return f.starts[f.first].Before(o.end()) && o.starts[o.first].Before(f.end())
+	return f.start().Before(o.end()) && o.start().Before(f.end())
 }
 
 // accompanies reports whether two findings are one change: they may have begun together, and both last or are over.
 func (f finding) accompanies(o finding) bool {
 	slack := max(f.window, o.window)
 	return (f.over == 0) == (o.over == 0) &&
-		!f.starts[f.before].After(o.starts[o.first].Add(slack)) && !o.starts[o.before].After(f.starts[f.first].Add(slack))
+		!f.starts[f.before].After(o.start().Add(slack)) && !o.starts[o.before].After(f.start().Add(slack))
 }
 
-// describe fills in a change from its findings, of which the first is the worst.
-func (c *change) describe(group []finding, tracks []*track) {
-	lead := group[0]
-	c.Start, c.Roughly = lead.starts[lead.first], lead.starts[lead.first].Sub(lead.starts[lead.before]) > lead.window
+func (f finding) start() time.Time { return f.starts[f.first] }
+
+// roughly reports whether windows just before the finding were not read.
+func (f finding) roughly() bool { return f.start().Sub(f.starts[f.before]) > f.window }
+
+// earliest returns the finding that dates a change: the first that a value has dated, or else its worst, unless another shows it sooner.
+func earliest(group, sums []finding) finding {
+	lead, first := group[0], group[0]
 	for _, f := range group {
-		if f.region == lead.region && f.first == lead.before && !c.Roughly { // a high percentile shows it a window before the median
-			c.Start = f.starts[f.first]
+		if f.dated && (!first.dated || f.start().Before(first.start())) {
+			first = f
 		}
+	}
+	if first.dated || lead.roughly() {
+		return first
+	}
+	for _, f := range group {
+		if f.region == lead.region && f.first == lead.before { // a high percentile shows it a window before the median
+			first = f
+		}
+	}
+	// The worst region may be so because chance hid its first windows. The sum of all may show those.
+	for _, sum := range sums {
+		near := lead.start().Sub(sum.start()) <= leastBefore*lead.window
+		if near && sum.start().Before(first.start()) && sum.overlaps(lead) && !sum.mere() {
+			first = sum
+		}
+	}
+	return first
+}
+
+// describe fills in a change from a group of the subject's findings, of which the first is the worst. sums are those of all regions together.
+func (c *change) describe(group, found, sums []finding, tracks []*track) {
+	lead, first := group[0], earliest(group, sums)
+	c.Start, c.Roughly, c.Base = first.start(), first.roughly(), usualBefore(append(slices.Clip(group), first), found)
+	for _, f := range group {
 		if c.seen = clock.Later(c.seen, f.end()); f.over > 0 {
 			c.End = clock.Later(c.End, f.starts[f.over])
 		}
-		if f.region == lead.region && f.version == lead.version && (!f.isLatency() || !slices.ContainsFunc(c.Shifts, shift.isLatency)) {
+		if f.region == lead.region && f.cause == lead.cause && (!f.isLatency() || !slices.ContainsFunc(c.Shifts, shift.isLatency)) {
 			c.Shifts = append(c.Shifts, f.shift)
 		}
 	}
 	c.Regions = []string{}
 	for _, t := range tracks {
-		from, _ := slices.BinarySearchFunc(t.starts, c.Start, time.Time.Compare)
-		to, _ := slices.BinarySearchFunc(t.starts, c.seen, time.Time.Compare)
-		if slices.ContainsFunc(group, func(f finding) bool { return f.region == t.region }) || c.Region != "" && t.shows(lead, from, to) {
+		if slices.ContainsFunc(group, func(f finding) bool { return f.region == t.region }) || c.Region != "" && t.shows(lead, t.index(c.Start), t.index(c.seen)) {
 			c.Regions = append(c.Regions, t.region)
 		}
 	}

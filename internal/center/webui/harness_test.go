@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
 	"tracefold/internal/model/stacks"
+	"tracefold/internal/span"
 	"tracefold/internal/tools/workload"
 )
 
@@ -70,12 +72,15 @@ func get[T any](s *site, path string) (answer T) {
 	return answer
 }
 
-// fit models one minute of a region's workload, with the profiles of one service.
-func fit(t testing.TB, g *workload.Generator, region, minute int, profiled string) spool.Window {
+// fit models one minute of a region's workload, with the profiles of one service. If any services are named, it keeps only their spans.
+func fit(t testing.TB, g *workload.Generator, region, minute int, profiled string, only ...string) spool.Window {
 	cfg := model.Config{MemoryBytes: 1 << 30}
 	f := model.NewFitter(cfg)
 	for trace := range g.Traces(region, at(minute), at(minute+1)) {
-		f.AddTrace(trace.ID, trace.Spans)
+		spans := slices.DeleteFunc(trace.Spans, func(s span.Span) bool { return only != nil && !slices.Contains(only, s.Op.Service) })
+		if len(spans) > 0 {
+			f.AddTrace(trace.ID, spans)
+		}
 	}
 	for p := range g.Profiles(region, at(minute), at(minute+1)) {
 		if p.Service != profiled {

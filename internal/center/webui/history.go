@@ -13,7 +13,6 @@ import (
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
 	"tracefold/internal/model/hist"
-	"tracefold/internal/span"
 )
 
 // A change is looked for in a region's history, which ends where the range does but may begin
@@ -81,7 +80,6 @@ func readingOf(v *tally, refused uint64) reading {
 // subject is what has a history: a service or one of its operations, and of that the requests served or the other spans.
 type subject struct {
 	service, operation string
-	version            string // only while versions are told apart
 	served             bool
 }
 
@@ -156,7 +154,7 @@ func (s *server) readWindows(ctx context.Context, q query.SumsQuery, from time.T
 	}
 	tallies, refused := map[cell]*tally{}, map[cell]uint64{}
 	for i, p := range points {
-		c := cell{subject{p.Service, p.Name, p.Dimensions.Value(span.DimVersion), p.Kind.Serves()}, min(max(int(p.start.Sub(from)/length), 0), n-1)}
+		c := cell{subject{p.Service, p.Name, p.Kind.Serves()}, min(max(int(p.start.Sub(from)/length), 0), n-1)}
 		if p.Refused {
 			refused[c] = p.Count
 		}
@@ -176,6 +174,7 @@ func (s *server) readWindows(ctx context.Context, q query.SumsQuery, from time.T
 // track is one subject's readings in one region, or with no region, in all together.
 type track struct {
 	region   string
+	epoch    int
 	window   time.Duration
 	starts   []time.Time
 	readings []reading
@@ -194,7 +193,7 @@ func (h *history) tracks(serves map[string]bool) map[subject]*track {
 			t := all[who]
 			if t == nil {
 				n, _ := slices.BinarySearchFunc(h.starts, h.Next.Add(-h.late[who.service]), time.Time.Compare)
-				t = &track{region: h.Name, window: h.Window, starts: h.starts[:n], readings: make([]reading, n)}
+				t = &track{region: h.Name, epoch: h.Epoch, window: h.Window, starts: h.starts[:n], readings: make([]reading, n)}
 				all[who] = t
 			}
 			if i < len(t.readings) {

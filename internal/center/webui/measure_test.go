@@ -25,6 +25,7 @@ var (
 	services = flag.Int("services", 2100, "the benchmarks' services")
 	regions  = flag.Int("regions", 1, "how many regions deliver the same models")
 	minutes  = flag.Int("minutes", 20, "how many windows each delivers; the incident begins halfway")
+	draws    = flag.Int("draws", 256, "of the traffic")
 	seed     = flag.Uint64("seed", 1, "of the benchmarks' workload")
 )
 
@@ -67,6 +68,33 @@ func BenchmarkAlarms(b *testing.B) {
 			fmt.Printf("%s=%s: rank %d, %v\n", c.Key, c.Value, 1+slices.IndexFunc(changes, func(x change) bool { return x.Service == c.Service }), own[c.Service].Shifts)
 		}
 	}
+}
+
+// BenchmarkOnsets counts how many windows off each planted cause is dated, over so many draws
+// of the traffic. Each minute has as many spans as 5 s of -rate, so with -rate 5000, -seed 2 is test/ui_test.go and -seed 1 the demo.
+func BenchmarkOnsets(b *testing.B) {
+	off := map[string]int{}
+	for draw := range *draws {
+		from := draw * *minutes // the time decides the draw
+		onset, to := from+*minutes/2, from+*minutes
+		g := workload.New(workload.Config{Seed: *seed, Variant: workload.Incident, SpansPerSecond: *spanRate / 12, Regions: 2,
+			Services: workload.SmallServices, Onset: at(onset)})
+		s, causes := newSite(b), g.Causes()
+		for minute := from; minute < to; minute++ {
+			for region, name := range []string{"r1", "r2"} {
+				s.Deliver(name, fit(b, g, region, minute, "", causes[0].Service, causes[1].Service, causes[2].Service))
+			}
+		}
+		for i, name := range []string{"canary", "zone", "tenant"} {
+			result := name + " not found"
+			if found := s.changes(from, to, "service", causes[i].Service); len(found) > 0 {
+				result = fmt.Sprintf("%s %+d", name, int(found[0].Start.Sub(at(onset))/time.Minute))
+			}
+			off[result]++
+		}
+		off["listed before"] += len(s.changes(from, onset))
+	}
+	fmt.Println(off)
 }
 
 // BenchmarkCriticalPaths compares the estimate from so many dealt spans with

@@ -14,26 +14,26 @@ type measure struct {
 	noise func(value float64) float64
 	// harm is about the share of requests that a run hurts, or 0 if it does not matter.
 	harm func(usual, run samples, window float64) (shift, float64)
-	// hint means that it takes little evidence, and that its findings only say where to look. See blameVersions.
+	// hint means that it takes little evidence, and that its findings only say where to look. See blameValues.
 	hint bool
 }
 
 // measures are all that are judged.
 var measures = func() []measure {
 	all := []measure{
-		shareMeasure(errorShare, moreErrors, 1, func(r *reading) float32 { return r.errors }),
-		shareMeasure(refusedShare, moreRefused, 0.5, func(r *reading) float32 { return r.refused }),
+		shareMeasure(errorShare, moreErrors, leastEvidence, 1, func(r *reading) float32 { return r.errors }),
+		shareMeasure(refusedShare, moreRefused, leastEvidence, 0.5, func(r *reading) float32 { return r.refused }),
 		trafficMeasure(-1), trafficMeasure(1),
 	}
 	for i := range percentiles {
 		all = append(all, latencyMeasure(i))
 	}
-	hint := shareMeasure(errorShare, threshold{1.1, 0}, 1, func(r *reading) float32 { return r.errors })
+	hint := shareMeasure(errorShare, threshold{1.1, 0}, hintEvidence, 1, func(r *reading) float32 { return r.errors })
 	hint.hint = true
 	return append(all, hint)
 }()
 
-func shareMeasure(name string, least threshold, gravity float64, of func(*reading) float32) measure {
+func shareMeasure(name string, least threshold, evidence, gravity float64, of func(*reading) float32) measure {
 	return measure{
 		sample: func(r *reading) sample {
 			return sample{value: float64(of(r)) / float64(max(r.count, 1)), weight: float64(r.received)}
@@ -42,7 +42,7 @@ func shareMeasure(name string, least threshold, gravity float64, of func(*readin
 		harm: func(usual, run samples, _ float64) (shift, float64) {
 			before, _ := usual.mean()
 			after, _ := run.mean()
-			if !least.passed(before, after) || !bearOut(usual, run, after-before) {
+			if !least.passed(before, after) || support(usual, run, after-before) < evidence {
 				return shift{}, 0
 			}
 			return shift{name, before, after}, gravity * (after - before)
@@ -92,7 +92,7 @@ func latencyMeasure(i int) measure {
 			least := run.median(func(s sample) float64 { return s.value - margin(s.below, run) })
 			most := usual.median(func(s sample) float64 { return s.value + margin(s.above, usual) })
 			// Requests of one burst take alike, so a percentile needs several times the evidence of a share.
-			if least <= most || !bearOut(usual, run, (1-p.q)/4) || !slower.passed(before, after) {
+			if least <= most || support(usual, run, (1-p.q)/4) < leastEvidence || !slower.passed(before, after) {
 				return shift{}, 0
 			}
 			return shift{p.name, before, after}, (1 - p.q) * (1 - before/after) / 2

@@ -20,7 +20,7 @@ const (
 	// edgeT is for the window next to a change, and for its end.
 	edgeT = 4
 	// leastEvidence is how many bursts of requests must bear a change out, or would have in the usual time.
-	leastEvidence = 10
+	leastEvidence, hintEvidence = 10, 2
 	// mostRuns is how many changes one measure may have. A series with more is noisy.
 	mostRuns = 3
 )
@@ -67,9 +67,9 @@ func (all samples) bursts() (sum float64) {
 	return sum
 }
 
-// bearOut reports whether both sides have enough requests to show something that a share of them do.
-func bearOut(usual, run samples, share float64) bool {
-	return min(usual.bursts(), run.bursts())*share >= leastEvidence
+// support is how many bursts of requests the smaller side has to show something that a share of them do.
+func support(usual, run samples, share float64) float64 {
+	return min(usual.bursts(), run.bursts()) * share
 }
 
 func (all samples) median(of func(sample) float64) float64 {
@@ -200,9 +200,11 @@ type finding struct {
 	*track
 	measure *measure
 	shift
-	harm    float64
-	rise    float64 // of its samples
-	version string  // if the shift is about one version alone
+	harm  float64
+	rise  float64 // of its samples
+	t     float64 // by how many standard errors they rose
+	cause cause   // if the shift is about one value alone
+	dated bool    // a value's own samples gave its times
 	// These are windows of the track. before is the last usual one, and over the first usual one again, or 0.
 	before, first, last, over int
 }
@@ -219,7 +221,7 @@ func (t *track) findings() (found []finding) {
 				continue
 			}
 			f := finding{track: t, measure: m, before: all[from-1].window, first: run[0].window, last: all[len(all)-1].window}
-			f.rise = rise(usual, run)
+			f.rise, f.t = rise(usual, run), m.t(usual.variance(), usual, run)
 			f.shift, f.harm = m.harm(usual, run, t.window.Seconds())
 			// It is over if several usual windows follow, or fewer that differ from it by clearly more than either varies.
 			if later := usual[usual.from(all[to-1].window):]; len(later) >= leastAfter || len(later) > 0 && m.t(max(usual.variance(), run.jitter()), later, run) >= edgeT {

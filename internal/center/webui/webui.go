@@ -36,14 +36,16 @@ const callTreesAtOnce = 8
 type handler = func(*http.Request, query.Filter) (any, error)
 
 type server struct {
-	engine    *query.Engine
-	archive   *archive.Archive
-	periods   *memo[period]                             // with 2,100 services, each is about 2 MB
-	readings  *memo[[][]entry]                          // and each of these 170 kB
-	findings  *lru.Cache[string, map[subject][]finding] // by the version of a history
-	overviews *memo[any]
-	summaries *memo[any]
-	callTrees *memo[*trees]
+	engine       *query.Engine
+	archive      *archive.Archive
+	periods      *memo[period]                             // with 2,100 services, each is about 2 MB
+	readings     *memo[[][]entry]                          // and each of these 170 kB
+	findings     *lru.Cache[string, map[subject][]finding] // by the version of a history
+	suspects     *memo[cause]
+	valueSamples *memo[sample]
+	overviews    *memo[any]
+	summaries    *memo[any]
+	callTrees    *memo[*trees]
 
 	needsModels bool // see ofModels
 }
@@ -60,8 +62,8 @@ func Mount(mux *http.ServeMux, e *query.Engine, a *archive.Archive) {
 	}
 	findings, _ := lru.New[string, map[subject][]finding](64) // the size is positive
 	s := &server{
-		findings: findings,
-		engine:   e, archive: a, periods: newMemo[period](32, 4), readings: newMemo[[][]entry](2048, 4),
+		findings: findings, suspects: newMemo[cause](4096, 4), valueSamples: newMemo[sample](1<<16, 4),
+		engine: e, archive: a, periods: newMemo[period](32, 4), readings: newMemo[[][]entry](2048, 4),
 		overviews: newMemo[any](16, 4), summaries: newMemo[any](256, 16), callTrees: newMemo[*trees](32, callTreesAtOnce),
 	}
 	for name, route := range map[string]handler{

@@ -172,13 +172,9 @@ func (p *plan) reaches(region int) bool {
 
 // plans visits this part's traces that start in a tick and may reach a region.
 func (g *Generator) plans(region int, at int64, visit func(plan)) {
-	draw := at
-	if !g.cfg.Origin.IsZero() {
-		draw -= tickOf(g.cfg.Origin)
-	}
 	for home := range g.cfg.Regions {
 		for i, f := range g.flows {
-			base := hash(g.salt, uint64(home), uint64(i), uint64(draw))
+			base := hash(g.salt, uint64(home), uint64(i), uint64(at))
 			n := int(f.perTick + unit(base))
 			if f.everyTicks > 0 && at%f.everyTicks == f.everyTicks/6 {
 				n = 1

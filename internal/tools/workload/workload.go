@@ -69,8 +69,6 @@ type Config struct {
 	Part, Parts int
 	// Onset is when the causes of Incident begin. Zero means always.
 	Onset time.Time
-	// Origin, if set, replaces the Unix epoch in the draws, so that runs at different times have the same traffic and ids.
-	Origin time.Time
 }
 
 func (c Config) withDefaults() Config {

@@ -43,7 +43,7 @@ export function What({ change: c }: { change: Change }) {
       <Shifts shifts={c.shifts} />
       <span class="muted">
         {c.region && c.regions.length > 1 && `in ${c.region} `}
-        {c.version && `in version ${c.version} `}
+        {c.cause && `where ${c.cause.key} = ${c.cause.value} `}
         {c.operation ? `of ${c.operation}` : !c.served && "of all its spans"}
       </span>
     </>

@@ -36,11 +36,46 @@ func TestAFailingCanaryIsListed(t *testing.T) {
 				if c.want == "" && len(found) == 0 {
 					continue
 				}
-				if len(found) != 1 || found[0].Version != c.want || !found[0].Start.Equal(at(6)) || !found[0].End.IsZero() || !near(found[0].Shifts[0].After, 0.4, 0.2) {
+				if len(found) != 1 || found[0].Cause.Value != c.want || !found[0].Start.Equal(at(6)) || !found[0].End.IsZero() || !near(found[0].Shifts[0].After, 0.4, 0.2) {
 					t.Errorf("the changes are %+v", found)
 				}
 			}
 		})
+	}
+}
+
+// Chance hides the first minutes of a tenant's trouble in its service's errors, and all of it in the second region's.
+func TestAFailingTenantDatesItsServicesChange(t *testing.T) {
+	tenant := func(name string, rate, failing float64) flow {
+		return flow{Service: "shop", Operation: "GET /", PerSecond: rate, Takes: ms, Failing: failing, Attrs: map[string]string{"tenant": name}}
+	}
+	for name, rate := range map[string]float64{"a rise that matters": 6, "a slight rise": 2.2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t)
+			for region, until := range map[string]float64{"r1": 11, "r2": never} {
+				s.play(region, 20, func(m float64) []flow {
+					return []flow{tenant("large", 150, when(m, 8, until, 0.02-0.28*rate/150, 0.02)), tenant("small", rate, when(m, 8, never, 0.3, 0.02))}
+				})
+			}
+			for _, found := range [][]change{s.changes(0, 20), s.changes(0, 20, "service", "shop")} {
+				if len(found) != 1 || !found[0].Start.Equal(at(8)) || !found[0].End.IsZero() || len(found[0].Regions) != 2 || found[0].Base.To.After(at(8)) {
+					t.Errorf("the changes are %+v", found)
+				}
+			}
+		})
+	}
+}
+
+// The worst region's first two minutes of trouble look usual, and each other region's rise is too slight to show alone.
+func TestAllRegionsTogetherDateAChange(t *testing.T) {
+	s := newSite(t)
+	s.play("r0", 20, func(m float64) []flow { return shop(40, ms, when(m, 12, never, 0.06, 0.02)) })
+	for region := range 11 {
+		s.play(fmt.Sprint("r", region+1), 20, func(m float64) []flow { return shop(40, ms, when(m, 10, never, 0.0245, 0.02)) })
+	}
+	if found := s.changes(0, 20); len(found) != 1 || found[0].Region != "r0" || !found[0].Start.Equal(at(10)) || found[0].Base.To.After(at(10)) {
+		t.Errorf("the changes are %+v", found)
 	}
 }
 
@@ -63,7 +98,7 @@ func TestACanaryIsOverOnlyWhenItStopsFailing(t *testing.T) {
 					version("v2", when(m, 0, c.runsUntil, 1.0, 0), when(m, 6, c.failsUntil, 0.4, 0.004)),
 				}
 			})
-			if found := s.changes(0, 19); len(found) != 1 || found[0].Version != "v2" || !found[0].End.Equal(c.end) {
+			if found := s.changes(0, 19); len(found) != 1 || found[0].Cause != (cause{"service.version", "v2"}) || !found[0].End.Equal(c.end) {
 				t.Errorf("the changes are %+v", found)
 			}
 		})
