@@ -96,6 +96,9 @@ func AllSources() iter.Seq2[string, Source] { return maps.All(sources) }
 // IsSource reports whether AllSources has the key.
 func IsSource(key string) bool { return sources[key] != 0 }
 
+// UseOf returns the use of an attribute's key, or none if it is no source.
+func UseOf(key string) Use { return sources[key].Use() }
+
 // DimensionOf returns the default dimension that an attribute, by its new or old name, gives its value
 // to. It returns any other key as it is.
 func DimensionOf(key string) string {

@@ -42,12 +42,12 @@ func showRow(s *span.Span) {
 		}
 		// The placeholder of a path or a URL gets the part that the row knows. Any other source is its dimension.
 		p, other := *a.Pair, values.Text(a.Pair)
-		switch server := s.Op.Kind == span.KindServer && route != ""; {
-		case server && (a.Key == "url.path" || a.Key == "http.target"):
+		switch use, server := span.UseOf(a.Key), s.Op.Kind == span.KindServer && route != ""; {
+		case server && use == span.UsePath:
 			p.Value, shown[span.DimRoute] = route+"?"+other, true
-		case server && (a.Key == "url.full" || a.Key == "http.url"):
+		case server && use == span.UseURL:
 			p.Value, shown[span.DimRoute] = other+"://"+route, true
-		case peer != "" && (a.Key == "url.full" || a.Key == "http.url"):
+		case peer != "" && use == span.UseURL:
 			p.Value, shown[span.DimPeer] = other+"://"+peer, true
 		default:
 			p = *cmp.Or(missing(a.Pair), a.Pair)
