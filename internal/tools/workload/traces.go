@@ -32,6 +32,12 @@ func (g *Generator) Traces(region int, from, to time.Time) iter.Seq[*Trace] {
 		for at, last := tickOf(from), tickOf(to); at < last && more; at++ {
 			g.plans(region, at, func(p plan) {
 				events := sim.run(p)
+				c.traces = 1
+				for i := range events {
+					if events[i].linked {
+						c.traces++
+					}
+				}
 				for i := range events {
 					if more && (i == 0 || events[i].linked) && c.collect(g, events[i:], region) {
 						more = yield(&c.Trace)
@@ -56,6 +62,7 @@ type collector struct {
 	Trace
 	attrs   []span.Attr
 	scratch []byte
+	traces  int // that the request at hand starts
 }
 
 func (c *collector) add(p *span.Pair) { c.attrs = append(c.attrs, span.Attr{Pair: p}) }
@@ -67,6 +74,10 @@ func (c *collector) constants(d *description) {
 }
 
 func (c *collector) unique(key *span.Pair, v []byte) {
+	if key == userField.opaque && c.traces >= 3 { // intake names a value that so many traces have
+		c.add(text(key.Key, string(v)))
+		return
+	}
 	c.attrs = append(c.attrs, span.Attr{Pair: key, Digest: span.Digest(xxh3.Hash(v))})
 }
 
