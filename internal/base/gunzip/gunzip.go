@@ -12,20 +12,21 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
 )
 
 // Slack is the room that the fast path needs after its output, since its copies run over.
 const Slack = 512
 
 var (
-	inflaters = sync.Pool{New: func() any { return new(inflater) }}
+	inflaters reuse.Pool[inflater]
 	readers   = sync.Pool{New: func() any { return new(gzip.Reader) }}
 )
 
 // Into decompresses all members of src into dst, and returns their size. It may
 // write to any of dst, and returns io.ErrShortBuffer if that is not enough.
 func Into(dst, src []byte) (int, error) {
-	f := inflaters.Get().(*inflater)
+	f := inflaters.Get()
 	defer inflaters.Put(f)
 	if n, ok := f.member(dst, src); ok {
 		return n, nil

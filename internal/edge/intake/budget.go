@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/memory"
+	"tracefold/internal/base/reuse"
 )
 
 // callBytes is what a request costs before it has a body: its goroutine, its
@@ -154,12 +155,12 @@ func (l *lease) buffer(n int) ([]byte, error) {
 	if err := l.charge(n); err != nil {
 		return nil, err
 	}
-	var buf *[]byte
+	buf := new([]byte)
 	if class < len(pools) {
-		buf, _ = pools[class].Get().(*[]byte)
+		buf = pools[class].Get()
 	}
-	if buf == nil {
-		buf = new(make([]byte, n))
+	if *buf == nil {
+		*buf = make([]byte, n)
 	}
 	l.buffers = append(l.buffers, buf)
 	return *buf, nil
@@ -175,8 +176,8 @@ func (l *lease) free(buf []byte) {
 	}
 }
 
-// pools holds buffers of each power of two up to 8 MiB.
-var pools [24]sync.Pool
+// pools holds buffers of each power of two up to 8 MiB. The last one that was freed is the likeliest to be in a cache.
+var pools [24]reuse.Pool[[]byte]
 
 func putBuffer(buf *[]byte) {
 	if class := bits.Len(uint(len(*buf) - 1)); class < len(pools) {

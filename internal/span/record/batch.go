@@ -12,13 +12,13 @@ import (
 	"iter"
 	"math"
 	"slices"
-	"sync"
 	"time"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/span"
 )
 
@@ -142,8 +142,8 @@ func (b *Batch) key(a *attr) []byte {
 const maxPooled = 8 << 20
 
 var (
-	batches   = sync.Pool{New: func() any { return new(Batch) }}
-	textLists = sync.Pool{New: func() any { return new([]text) }}
+	batches   reuse.Pool[Batch]
+	textLists reuse.Pool[[]text]
 )
 
 // ProfileBatch returns a batch of profiles.

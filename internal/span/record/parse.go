@@ -45,8 +45,8 @@ func (p *Parser) Traces(request []byte) (*Batch, error) {
 	if len(request) > math.MaxInt32 {
 		return nil, fmt.Errorf("%w: the request is over 2 GiB", ErrLimit)
 	}
-	w := walk{Batch: batches.Get().(*Batch), Parser: p}
-	w.buf, w.Batch.roles, w.pooled = request, p.roles, textLists.Get().(*[]text)
+	w := walk{Batch: batches.Get(), Parser: p}
+	w.buf, w.Batch.roles, w.pooled = request, p.roles, textLists.Get()
 	w.attrs = *w.pooled
 	for pos, end := 0, len(request); pos < end && w.err == nil; {
 		var num, from int
