@@ -68,13 +68,20 @@ const TempSuffix = ".tmp"
 // WriteAtomic durably replaces the file name with the parts, joined. After a crash
 // it holds the old or the new content. Calls for one name must not overlap.
 func WriteAtomic(fs FS, name string, parts ...[]byte) error {
+	return Replace(fs, name, func(f File) error { return writeParts(f, parts) })
+}
+
+// Replace is WriteAtomic for what write puts in a new file.
+func Replace(fs FS, name string, write func(File) error) error {
 	temp := name + TempSuffix
 	f, err := fs.Create(temp)
 	if err != nil {
 		return err
 	}
-	err = errors.Join(writeAndSync(f, parts), f.Close())
-	if err == nil {
+	if err = write(f); err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err == nil {
 		err = fs.Rename(temp, name)
 	}
 	if err != nil {
@@ -84,14 +91,14 @@ func WriteAtomic(fs FS, name string, parts ...[]byte) error {
 	return fs.SyncDir(path.Dir(name))
 }
 
-// syncEvery bounds what one sync of a large file takes, as the syncs of other files wait behind it.
-const syncEvery = 1 << 20
+// SyncEvery bounds what one sync of a large file takes, as the syncs of other files wait behind it.
+const SyncEvery = 1 << 20
 
-func writeAndSync(f File, parts [][]byte) error {
+func writeParts(f File, parts [][]byte) error {
 	for _, part := range parts {
-		for piece := range slices.Chunk(part, syncEvery) {
+		for piece := range slices.Chunk(part, SyncEvery) {
 			_, err := f.Write(piece)
-			if err == nil && len(piece) == syncEvery {
+			if err == nil && len(piece) == SyncEvery {
 				err = f.Sync()
 			}
 			if err != nil {
@@ -99,7 +106,7 @@ func writeAndSync(f File, parts [][]byte) error {
 			}
 		}
 	}
-	return f.Sync()
+	return nil
 }
 
 // ReadFile returns a whole file.

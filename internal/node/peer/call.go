@@ -1,8 +1,10 @@
 package peer
 
 import (
+	"bufio"
 	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"tracefold/internal/base/codec"
 )
@@ -23,6 +26,8 @@ const (
 
 	// MaxMessage is the most bytes of one request or answer.
 	MaxMessage = 1 << 30
+
+	stalledFor = 10 * time.Second
 )
 
 // Error is a failure that the other node reported, so that node is alive.
@@ -54,20 +59,36 @@ func codeOf(err error) string {
 
 func remote(err error) *Error { return &Error{err.Error(), codeOf(err)} }
 
-type callHandler func(ctx context.Context, request, data []byte) ([]byte, error)
+// callHandler reads data, which has size bytes, as it comes.
+type callHandler func(ctx context.Context, request []byte, data io.Reader, size int64) ([]byte, error)
 
-// HandleData serves CallData at path. fn owns data, and its context ends when the
-// caller gives up.
-func HandleData[Req any](n *Node, path string, fn func(ctx context.Context, req Req, data []byte) ([]byte, error)) {
+func handle[Req any](n *Node, path string, fn func(context.Context, Req, io.Reader, int64) ([]byte, error)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.calls[path] = func(ctx context.Context, request, data []byte) ([]byte, error) {
+	n.calls[path] = func(ctx context.Context, request []byte, data io.Reader, size int64) ([]byte, error) {
 		var req Req
 		if err := json.Unmarshal(request, &req); err != nil {
 			return nil, err
 		}
-		return fn(ctx, req, data)
+		return fn(ctx, req, data, size)
 	}
+}
+
+// HandleData serves CallData at path. fn owns data, and its context ends when the
+// caller gives up.
+func HandleData[Req any](n *Node, path string, fn func(ctx context.Context, req Req, data []byte) ([]byte, error)) {
+	handle(n, path, func(ctx context.Context, req Req, from io.Reader, size int64) ([]byte, error) {
+		data, err := readBody(from, size)
+		if err != nil {
+			return nil, err
+		}
+		return fn(ctx, req, data)
+	})
+}
+
+// HandleUpload is HandleData for data that is too large to hold. Reading it fails if the caller stalls.
+func HandleUpload[Req any](n *Node, path string, fn func(ctx context.Context, req Req, data io.Reader) ([]byte, error)) {
+	handle(n, path, func(ctx context.Context, req Req, data io.Reader, _ int64) ([]byte, error) { return fn(ctx, req, data) })
 }
 
 // HandleBytes serves CallBytes at path.
@@ -130,7 +151,7 @@ func (n *Node) callSelf(ctx context.Context, handler callHandler, request, data 
 	done := make(chan error, 1)
 	data = bytes.Clone(data)
 	go func() {
-		b, err := handler(ctx, request, data)
+		b, err := handler(ctx, request, bytes.NewReader(data), int64(len(data)))
 		answer = bytes.Clone(b)
 		done <- err
 	}()
@@ -191,10 +212,7 @@ func readBody(r io.Reader, length int64) ([]byte, error) {
 }
 
 func (n *Node) serveCall(w http.ResponseWriter, r *http.Request, handler callHandler) {
-	body, err := readBody(r.Body, r.ContentLength)
-	if err == nil {
-		body, err = handler.decode(r.Context(), body)
-	}
+	body, err := handler.decode(r.Context(), arrival{r.Body, http.NewResponseController(w)}, r.ContentLength)
 	if err != nil {
 		w.Header().Set(causeHeader, codeOf(err))
 		http.Error(w, err.Error(), http.StatusInternalServerError)
@@ -210,11 +228,29 @@ func (n *Node) serveCall(w http.ResponseWriter, r *http.Request, handler callHan
 	})
 }
 
-func (h callHandler) decode(ctx context.Context, body []byte) ([]byte, error) {
-	r := codec.NewReader(body)
-	request := r.Bytes()
-	if r.Err() != nil {
-		return nil, r.Err()
+// decode reads all of body even if the handler does not, or the caller might not get to read the answer.
+func (h callHandler) decode(ctx context.Context, body io.Reader, size int64) ([]byte, error) {
+	r := bufio.NewReaderSize(body, 16)
+	defer func() { _, _ = r.WriteTo(io.Discard) }()
+	length, err := binary.ReadUvarint(r)
+	if err != nil || length > uint64(size) {
+		return nil, errors.Join(err, errors.New("a call does not start with its request"))
 	}
-	return h(ctx, request, r.Take(r.Len()))
+	request, err := readBody(r, int64(length))
+	if err != nil {
+		return nil, err
+	}
+	return h(ctx, request, r, size-int64(len(binary.AppendUvarint(nil, length))+len(request)))
+}
+
+// arrival is a call's body, which fails once its caller has sent nothing for stalledFor.
+type arrival struct {
+	io.Reader
+	conn *http.ResponseController
+}
+
+func (a arrival) Read(b []byte) (int, error) {
+	_ = a.conn.SetReadDeadline(time.Now().Add(stalledFor)) // if it is closed, reading fails too
+	defer func() { _ = a.conn.SetReadDeadline(time.Time{}) }()
+	return a.Reader.Read(b)
 }

@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tracefold/internal/base/codec"
 	"tracefold/internal/node/pki"
 )
 
@@ -84,6 +83,32 @@ func TestCallsAndStreams(t *testing.T) {
 	})
 }
 
+func TestAnUploadMayBeRefusedUnreadAndFailsIfItStalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, a := NewMem(), must(pki.NewAuthority())
+		n, other := startNode(t, m.Host("a"), a, "r1", "a:1"), startNode(t, m.Host("b"), a, "r1", "b:1")
+		failed := make(chan error, 1)
+		HandleUpload(other, "/put", func(_ context.Context, refuse bool, data io.Reader) ([]byte, error) {
+			if !refuse {
+				m.Cut("a", "b")
+				_, err := io.Copy(io.Discard, data)
+				failed <- err
+			}
+			return nil, errOdd
+		})
+		big := make([]byte, 8<<20)
+		if _, err := CallData(t.Context(), n, "b:1", "/put", true, big); !errors.Is(err, errOdd) {
+			t.Errorf("the refusal came as %v", err)
+		}
+		began := time.Now()
+		go func() { _, _ = CallData(t.Context(), n, "b:1", "/put", false, big) }()
+		if err := <-failed; err == nil || time.Since(began) > stalledFor+time.Second {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+		m.Heal()
+	})
+}
+
 func TestCutHoldsBytesBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, a := NewMem(), must(pki.NewAuthority())
@@ -109,9 +134,12 @@ func TestCutHoldsBytesBack(t *testing.T) {
 
 func FuzzCallBody(f *testing.F) {
 	f.Add([]byte("\x011data"))
-	echo := callHandler(func(_ context.Context, request, data []byte) ([]byte, error) { return append(request, data...), nil })
+	echo := callHandler(func(_ context.Context, request []byte, data io.Reader, size int64) ([]byte, error) {
+		rest, err := readBody(data, size)
+		return append(request, rest...), err
+	})
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if got, err := echo.decode(t.Context(), body); !errors.Is(err, codec.ErrCorrupt) && !bytes.HasSuffix(body, got) {
+		if got, err := echo.decode(t.Context(), bytes.NewReader(body), int64(len(body))); err == nil && !bytes.HasSuffix(body, got) {
 			t.Fatalf("%q decoded as %q, %v", body, got, err)
 		}
 	})

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -10,8 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-
-	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/vfs"
@@ -115,9 +114,9 @@ func (c *copies) claim(id uint64) (release func()) {
 }
 
 // write makes a durable copy, unless there is one.
-func (c *copies) write(o Object, t Ticket, content []byte) error {
-	if int64(len(content)) != o.Size || xxh3.Hash(content) != o.Sum {
-		return fmt.Errorf("%w: the content does not match its checksum", codec.ErrCorrupt)
+func (c *copies) write(o Object, t Ticket, content io.Reader) error {
+	if !o.valid() {
+		return fmt.Errorf("%w: no file has that size", codec.ErrCorrupt)
 	}
 	defer c.claim(o.ID)()
 	if c.has(o.ID) {

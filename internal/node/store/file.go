@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"syscall"
 
+	"github.com/zeebo/xxh3"
+
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/vfs"
@@ -68,8 +70,33 @@ func (o Object) appendSums(dst []byte, block int64, content []byte) []byte {
 	return dst
 }
 
-func writeCopy(disk vfs.FS, o Object, content []byte) (err error) {
-	background.Do(func() { err = vfs.WriteAtomic(disk, path(o.ID), o.appendSums(o.header(), 0, content), content) })
+// writeCopy takes the content a piece at a time, and makes no file if that is not o's.
+func writeCopy(disk vfs.FS, o Object, content io.Reader) (err error) {
+	background.Do(func() { err = vfs.Replace(disk, path(o.ID), func(f vfs.File) error { return fill(f, o, content) }) })
+	return err
+}
+
+func fill(f vfs.File, o Object, content io.Reader) error {
+	head, hash, buffer := o.header(), xxh3.New(), make([]byte, min(o.Size, vfs.SyncEvery))
+	for at := int64(0); at < o.Size; at += vfs.SyncEvery {
+		piece := buffer[:min(o.Size-at, vfs.SyncEvery)]
+		if _, err := io.ReadFull(content, piece); err != nil {
+			return fmt.Errorf("receiving the content: %w", err)
+		}
+		_, _ = hash.Write(piece) // which never fails
+		head = o.appendSums(head, at/blockSize, piece)
+		_, err := f.WriteAt(piece, o.contentOffset()+at)
+		if err == nil && len(piece) == vfs.SyncEvery {
+			err = f.Sync()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if more, _ := content.Read(make([]byte, 1)); more > 0 || hash.Sum64() != o.Sum {
+		return fmt.Errorf("%w: the content does not match its checksum", codec.ErrCorrupt)
+	}
+	_, err := f.WriteAt(head, 0)
 	return err
 }
 

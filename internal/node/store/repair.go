@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -181,7 +182,7 @@ func (r *repairer) obtain(ctx context.Context, t task) error {
 		return err
 	}
 	fetchedTotal.Inc()
-	return r.copies.write(t.Object, Ticket{}, content)
+	return r.copies.write(t.Object, Ticket{}, bytes.NewReader(content))
 }
 
 // commit changes the tasks' records. If another node got to one first, it goes on by halves.

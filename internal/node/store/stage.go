@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"time"
 
@@ -54,7 +55,7 @@ func (s *Store) StageLabelled(ctx context.Context, name string, data, label []by
 	targets := s.group(nil).targets(ref.ID)
 	holders, err := hedge(ctx, targets, wantedCopies, need, 5*patience(ref.Size), func(m coord.Member) (string, error) {
 		if m.ID == s.cluster.Self().ID {
-			return m.ID, s.copies.write(req.Object, req.Ticket, data)
+			return m.ID, s.copies.write(req.Object, req.Ticket, bytes.NewReader(data))
 		}
 		ctx, cancel := context.WithTimeout(s.life, timeout(ref.Size))
 		defer cancel()
@@ -70,7 +71,7 @@ func (s *Store) StageLabelled(ctx context.Context, name string, data, label []by
 
 // servePut answers with the ID of the disk that took the copy, which is not the one
 // the caller meant if this node has just been replaced.
-func (s *Store) servePut(ctx context.Context, req putRequest, data []byte) ([]byte, error) {
+func (s *Store) servePut(ctx context.Context, req putRequest, data io.Reader) ([]byte, error) {
 	if err := s.wait(ctx); err != nil {
 		return nil, err
 	}

@@ -82,7 +82,7 @@ func New(disk vfs.FS, cluster *coord.Cluster, node *peer.Node) *Store {
 		searched: make(chan struct{}), started: time.Now(), orphans: map[uint64]Orphan{},
 		records: map[string]record{}, named: map[uint64]bool{}, dirty: map[string]time.Time{}, unreadable: map[string]bool{}}
 	s.life, s.stop = context.WithCancel(context.Background())
-	peer.HandleData(node, putPath, s.servePut)
+	peer.HandleUpload(node, putPath, s.servePut)
 	peer.HandleBytes(node, readPath, s.serveRead)
 	peer.HandleJSON(node, orphansPath, func(ctx context.Context, prefixes []string) ([]Orphan, error) { return s.OwnOrphans(ctx, prefixes...) })
 	return s

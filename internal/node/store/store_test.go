@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/node/coord"
 )
@@ -324,7 +326,8 @@ func FuzzDamagedCopy(f *testing.F) {
 	f.Add(uint16(20000), uint16(headerSize+4), []byte{0, 0, 0, 0})
 	f.Fuzz(func(t *testing.T, size, offset uint16, damage []byte) {
 		disk, o, want := vfs.NewMem(), Object{ID: 7, Size: int64(size)}, content(int(size))
-		if err := errors.Join(disk.MkdirAll(dir), writeCopy(disk, o, want)); err != nil {
+		o.Sum = xxh3.Hash(want)
+		if err := errors.Join(disk.MkdirAll(dir), writeCopy(disk, o, bytes.NewReader(want))); err != nil {
 			t.Fatal(err)
 		}
 		must(must(disk.Append(path(o.ID))).WriteAt(damage, int64(offset)))
