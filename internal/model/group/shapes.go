@@ -155,8 +155,9 @@ func (c *shapeCoder) define(p int32, shape uint32) uint32 {
 			runs = append(runs, Run{})
 		}
 		child += int32(step) - 1
-		run, state, fresh := &runs[i], &c.paths[child], false
-		if run.Shape, fresh = c.use(child, run.Shape, need); fresh {
+		run, state := &runs[i], &c.paths[child]
+		used, fresh := c.use(child, run.Shape, need)
+		if run.Shape = used; fresh {
 			need = 0
 		}
 		run.Count = 1 + uint32(c.repeats(&state.repeats, int(run.Count)-1))
