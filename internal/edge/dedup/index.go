@@ -274,7 +274,8 @@ func (x *Index) SetFiles(next int64, files []File) {
 			f = x.openFile(loc)
 		}
 		if committed != nil {
-			if f.traces = nil; loc.Own != nil && *loc.Own == committed.window {
+			const most = 1 << 20 // slots; more are not worth their memory
+			if f.traces = nil; loc.Own != nil && *loc.Own == committed.window && len(committed.traces.slots) <= most {
 				f.traces = new(committed.traces)
 			}
 		}

@@ -144,15 +144,44 @@ func (b *Builder) sort(members []member) {
 		return
 	}
 	// Numbers are sorted several times as fast.
-	b.keys, b.sorted = b.keys[:0], append(b.sorted[:0], members...)
+	b.keys = b.keys[:0]
 	for i := range members {
 		b.keys = append(b.keys, (members[i].key<<topBits|uint64(members[i].top))<<placeBits|uint64(i))
 	}
-	slices.Sort(b.keys)
+	if slices.IsSorted(b.keys) {
+		return
+	}
+	b.sortKeys(placeBits, bits.Len64(all)+topBits+placeBits)
+	b.sorted = append(b.sorted[:0], members...)
 	for i, key := range b.keys {
 		members[i] = b.sorted[key&(1<<placeBits-1)]
 	}
 	clear(b.sorted)
+}
+
+// sortKeys sorts keys that are in order of their bits under from, and have none from to on.
+func (b *Builder) sortKeys(from, to int) {
+	const digit = 9
+	if len(b.keys) < 1<<digit {
+		slices.Sort(b.keys)
+		return
+	}
+	for b.spareKeys = reuse.Resize(b.spareKeys, len(b.keys)); from < to; from += digit {
+		var next [1 << digit]uint32
+		for _, key := range b.keys {
+			next[key>>from%(1<<digit)]++
+		}
+		var sum uint32
+		for d, n := range next {
+			next[d], sum = sum, sum+n
+		}
+		for _, key := range b.keys {
+			at := &next[key>>from%(1<<digit)]
+			b.spareKeys[*at] = key
+			*at++
+		}
+		b.keys, b.spareKeys = b.spareKeys, b.keys
+	}
 }
 
 // slot gathers one path's spans in one block.

@@ -56,7 +56,7 @@ type Builder struct {
 	parallel           []uint32
 	spans              []uint32 // each as bucket, place, hidden share and gap
 	tops               []uint16
-	keys               []uint64
+	keys, spareKeys    []uint64
 	sorted             []member
 	sums               []uint64
 }
