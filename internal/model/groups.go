@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/background"
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
@@ -36,7 +37,7 @@ type unpacker struct {
 	firstPiece []uint32 // by group
 	links      *stitch.Links
 	byPiece    *stitch.Links
-	decoders   sync.Pool // of *chunkDecoder
+	decoders   reuse.Pool[chunkDecoder]
 }
 
 // unpack decodes chunks on all cores, calls visit with each, and returns what finishes the guide.
@@ -53,7 +54,7 @@ func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, gr
 		if err != nil {
 			return nil, err
 		}
-		packed := packedChunks.Get().(*packedChunk)
+		packed := packedChunks.Get()
 		packed.reset(compress)
 		background.InTurn(func() {
 			visit(number, func(yield func(*unpacked) bool) {
@@ -160,9 +161,8 @@ func (u *unpacker) decodeLinks() error {
 
 // decode calls fn with each of a chunk's groups, which is valid only during the call.
 func (u *unpacker) decode(c chunk, data []byte, fn func(*unpacked)) error {
-	d, ok := u.decoders.Get().(*chunkDecoder)
-	if !ok {
-		d = new(chunkDecoder)
+	d := u.decoders.Get()
+	if d.coder == nil {
 		d.coder = group.NewDecoder(&d.reader, u.old)
 	}
 	d.reader.Reset(data)

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
-	"sync"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/stitch"
 )
@@ -25,7 +25,7 @@ type packedGroup struct {
 	end            int   // in data
 }
 
-var packedChunks = sync.Pool{New: func() any { return new(packedChunk) }}
+var packedChunks reuse.Pool[packedChunk]
 
 func (c *packedChunk) reset(compress bool) {
 	c.compress, c.groups, c.data, c.paths, c.counts = compress, c.groups[:0], c.data[:0], c.paths[:0], c.counts[:0]

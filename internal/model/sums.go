@@ -3,7 +3,6 @@ package model
 import (
 	"iter"
 	"slices"
-	"sync"
 	"time"
 
 	"tracefold/internal/base/background"
@@ -50,11 +49,11 @@ func (m *Model) Tally() (*Tally, error) {
 	}
 	logs, ends := make([]noteLog, len(m.chunks)+1), make([]Ends, len(m.chunks))
 	t := &Tally{graph: g, Services: slices.Compact(slices.Clone(g.owners))}
-	noters := sync.Pool{New: func() any { return &noter{graph: g} }}
+	var noters reuse.Pool[noter]
 	t.Guide, err = g.unpack(cells, true, func(chunk int, groups iter.Seq[*unpacked]) {
-		w := noters.Get().(*noter)
+		w := noters.Get()
 		defer noters.Put(w)
-		w.notes, w.bins = w.notes[:0], w.bins[:0]
+		w.graph, w.notes, w.bins = g, w.notes[:0], w.bins[:0]
 		for u := range groups {
 			open := g.open(u.Group.Group)
 			w.add(u, open)

@@ -34,7 +34,8 @@ func (sc *scope) dealAhead() iter.Seq[stretch] {
 		defer workers.Wait()
 		defer func() {
 			close(jobs)
-			for range jobs { // those that no worker has taken
+			for len(jobs) > 0 { // so that no worker takes them
+				<-jobs
 			}
 		}()
 		for range min(background.Cores(), 8) {
@@ -64,7 +65,8 @@ func (sc *scope) dealAhead() iter.Seq[stretch] {
 				jobs <- j
 			}
 		}
-		for len(waiting) > 0 && next() {
+		for more := true; more && len(waiting) > 0; {
+			more = next()
 		}
 	}
 }
@@ -77,8 +79,7 @@ func (sc *scope) jobs(group int) (all []*job) {
 	}
 	g := sc.group(sc.src, group)
 	g.prepare()
-	// This also loads every table, so that workers only read.
-	values := !sc.Bare && !sc.src.agrees() && !slices.ContainsFunc(g.ops, func(op *opView) bool { return op.table() == nil })
+	values := !sc.Bare && !sc.src.agrees()
 	for _, st := range blocks {
 		block, _ := slices.BinarySearch(g.first, st.from)
 		all = append(all, &job{stretch: st, shared: g, view: *g, block: block, values: values, done: make(chan struct{})})
@@ -106,7 +107,7 @@ func (j *job) run(d *dealer, view *groupView) {
 		}
 	}()
 	out := view.deal(d, j.block)
-	if j.values {
+	if j.values && !slices.ContainsFunc(view.ops, func(op *opView) bool { return op.table() == nil }) {
 		out.seatAll()
 		for hand := range out.hands {
 			out.dealHand(int32(hand))

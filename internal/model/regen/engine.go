@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -70,7 +71,7 @@ type opView struct {
 	service           *model.Service
 	number            int32 // within the service
 	coarsened, folded bool
-	values            values.Reader // see table
+	values            atomic.Pointer[values.Table] // see table
 }
 
 type groupKey struct {
@@ -150,7 +151,10 @@ func (s *source) op(number uint32) *opView {
 	if v == nil {
 		row, service, err := s.Model.Row(number)
 		check(err)
-		v = &opView{row.Op, s, row, service, int32(number - service.FirstRow), service.TracesCoarsened(number), service.Folded(number), nil}
+		v = &opView{
+			Op: row.Op, source: s, row: row, service: service, number: int32(number - service.FirstRow),
+			coarsened: service.TracesCoarsened(number), folded: service.Folded(number),
+		}
 		s.ops[number] = v
 	}
 	return v

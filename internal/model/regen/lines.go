@@ -79,8 +79,8 @@ func (b *Batcher) scopeOf(s *Span) *jsonScope {
 	}
 	i := len(b.scopes)
 	b.scope[id], b.scopes, b.resources[r].scopes = i, reuse.Resize(b.scopes, i+1), append(b.resources[r].scopes, i)
-	text := append(b.scopes[i].text[:0], `{"scope":{`...)
-	b.scopes[i].text = append(closed(appendText(text, `"name":`, id.name), '}'), `,"spans":[`...)
+	text := appendText(append(b.scopes[i].text[:0], `{"scope":{`...), `"name":`, id.name)
+	b.scopes[i].text = append(closed(text, '}'), `,"spans":[`...)
 	return &b.scopes[i]
 }
 
@@ -89,7 +89,8 @@ func (b *Batcher) Flush() error {
 	if b.spans == 0 {
 		return nil
 	}
-	line := append(b.line[:0], `{"resourceSpans":[`...)
+	line := b.line[:0]
+	line = append(line, `{"resourceSpans":[`...)
 	for _, r := range b.resources {
 		line = append(line, r.head...)
 		for _, i := range r.scopes {

@@ -37,10 +37,11 @@ type pathHand struct {
 
 // table returns the values of a row's service, or nil if its model is of version 2.
 func (v *opView) table() *values.Table {
-	if v.values == nil {
-		v.values = must(v.service.Values())
+	t := v.values.Load()
+	if t == nil {
+		t, _ = must(v.service.Values()).(*values.Table)
+		v.values.Store(t)
 	}
-	t, _ := v.values.(*values.Table)
 	return t
 }
 

@@ -3,7 +3,6 @@ package stacks
 import (
 	"hash/maphash"
 	"slices"
-	"sync"
 	"unsafe"
 
 	"tracefold/internal/base/reuse"
@@ -41,7 +40,7 @@ type vertex struct {
 
 var (
 	nameSeed = maphash.MakeSeed()
-	builders = sync.Pool{New: func() any { return new(builder) }}
+	builders reuse.Pool[builder]
 )
 
 // maxPooled is the most names and nodes whose memory is kept for reuse.
@@ -79,7 +78,7 @@ func (b *builder) stretchOf(frames []uint32) stretch {
 }
 
 func newBuilder() *builder {
-	b := builders.Get().(*builder)
+	b := builders.Get()
 	b.dropStacks(0)
 	return b
 }

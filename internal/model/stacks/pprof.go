@@ -6,7 +6,6 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
-	"sync"
 	"unsafe"
 
 	"github.com/google/pprof/profile"
@@ -21,7 +20,7 @@ func Compact(pprof []byte, meta Meta) (Compacted, error) {
 	if len(pprof) > math.MaxInt32 {
 		return Compacted{}, errTooManyStacks
 	}
-	p := parsers.Get().(*parser)
+	p := parsers.Get()
 	p.buf, p.builder = pprof, newBuilder()
 	p.raw = true
 	defer p.release()
@@ -73,7 +72,7 @@ func compactDropping(pprof []byte, patternBytes int, meta Meta) (Compacted, erro
 	return Compact(dropped.Bytes(), meta)
 }
 
-var parsers = sync.Pool{New: func() any { return new(parser) }}
+var parsers reuse.Pool[parser]
 
 // The fields of pprof's Profile message.
 const (

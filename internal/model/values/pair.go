@@ -31,7 +31,10 @@ func Value(p *span.Pair) pcommon.Value {
 
 // Text returns a pair's value as text, or a placeholder if it is opaque.
 func Text(p *span.Pair) string {
-	if p.Type == span.TypeString && !p.Opaque {
+	switch {
+	case p.Opaque:
+		return cmp.Or(p.Value, placeholders[p.Type]) // regeneration may know a part of it
+	case p.Type == span.TypeString:
 		return p.Value
 	}
 	return Value(p).AsString()
@@ -40,10 +43,8 @@ func Text(p *span.Pair) string {
 // SetValue sets an empty dst to Value(p).
 func SetValue(dst pcommon.Value, p *span.Pair) {
 	switch {
-	case p.Opaque:
-		dst.SetStr(cmp.Or(p.Value, placeholders[p.Type])) // regeneration may know a part of it
-	case p.Type == span.TypeString:
-		dst.SetStr(p.Value)
+	case p.Opaque || p.Type == span.TypeString:
+		dst.SetStr(Text(p))
 	case p.Type == span.TypeInt:
 		dst.SetInt(int64(binary.LittleEndian.Uint64([]byte(p.Value))))
 	case p.Type == span.TypeDouble:
