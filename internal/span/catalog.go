@@ -115,7 +115,7 @@ func (c *Catalog) NumberPair(p *Pair) Value {
 
 // NumberText returns the Value of the pair that has an opaque one's key and type, and this value.
 func (c *Catalog) NumberText(opaque Value, value []byte) Value {
-	const pageBytes = 64 << 10
+	const pageBytes, textBytes = 64 << 10, 80
 	place := c.values[opaque.Number()].place
 	hash := PairHash(c.pairs[place].KeyHash, c.pairs[place].Type, value)
 	if v := Value(c.valueNumbers.Find(hash)); v != 0 {
@@ -126,7 +126,7 @@ func (c *Catalog) NumberText(opaque Value, value []byte) Value {
 	}
 	page := &c.texts[len(c.texts)-1]
 	text := textPlace{uint32(len(c.texts) - 1), uint32(len(*page)), uint32(len(*page) + len(value))}
-	*page, c.bytes = append(*page, value...), c.bytes+entryBytes+int64(len(value))
+	*page, c.bytes = append(*page, value...), c.bytes+textBytes+int64(len(value))
 	return c.add(hash, catalogValue{form: isText, place: place, text: text}, false)
 }
 

@@ -96,7 +96,7 @@ func newWorker(ctx context.Context, n *Node, t cut.Tenure, snap *cut.Snapshot) *
 	w.puller = &puller{worker: w, writers: map[string]*writer{}, silences: silences{}}
 	w.assembler = assembler{
 		schedule: n.cfg.Schedule, window: snap.State.Next,
-		index: dedup.NewIndex(w.fingerprintReader(ctx)), pending: newPending(), batch: span.NewBatch(cfg.Model.MemoryBytes / 3), out: w.fit,
+		index: dedup.NewIndex(w.fingerprintReader(ctx)), pending: newPending(), batch: span.NewBatch(cfg.Model.MemoryBytes / 2), out: w.fit,
 	}
 	if slices.ContainsFunc(snap.Fingerprints, func(f *cut.Fingerprints) bool { return len(f.Files) > 0 }) {
 		w.assembler.resumed = snap.State.Next
