@@ -65,7 +65,7 @@ grpc-go's client pings after each answer to measure bandwidth, which was a secon
 connection now answers four a second. That went in with the reuse of segments' memory and the smaller heap below. Together they took a region from
 5,010, 5,074, 5,103 and 5,155 ns a span to 4,580 to 4,853 in six runs, and its writes from 3,950 a second to 2,970. (Two more of the former were a machine's first, and took 7,200.)
 
-net/http takes about 100 ns a span, for profiles, and stays.
+net/http took about 100 ns a span, for profiles, and stayed [until the beat](beat.md).
 
 ## The runtime
 
@@ -101,8 +101,7 @@ other two, so a short stall of the one remaining holder looked like being cut of
 
 ## Not done
 
-- **Reading sockets on a beat.** The kernel gained 130 to 260 ns by it. It takes a poller of our own, and adds a beat to each round of flow control.
-  It is what we would try next, with the local copy written without its pipe.
+- **Reading sockets on a beat** came [later](beat.md).
 - **A longer beat.** 20 ms would save a quarter of the syncs, but separate machines have no latency to spare.
 - **Fewer sockets and watches in large regions.** Every shard reads from every writer and needs every cut, so both grow with the square of the nodes
   whatever the transport. At 80 edges that is 330 sockets a node, and 1 MB/s from etcd. HTTP/2 between nodes would about halve the sockets.

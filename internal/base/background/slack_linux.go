@@ -11,7 +11,7 @@ import (
 )
 
 // RelaxTimers spares most of the short sleeps with which Go's runtime polls, which are half of a busy
-// node's thread switches (journal/carrying.md):
+// node's thread switches (journal/carrying.md and beat.md):
 //
 //   - The kernel may end each of the process's sleeps up to a millisecond late.
 //   - The runtime's monitor looks every 10 ms. Usually it sleeps while the process is idle, and starts again at every 20 µs.

@@ -2,7 +2,7 @@
 //
 // Waking a thread costs as much as decoding a hundred spans, and Go wakes one whenever a goroutine
 // hands work to another. So a Listener's connections are read only twice in a Period, and they and their
-// requests are Tasks, which take turns on one thread without the scheduler (journal/carrying.md).
+// requests are Tasks, which take turns on one thread without the scheduler (journal/beat.md).
 package beat
 
 import (

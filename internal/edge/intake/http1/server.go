@@ -1,7 +1,7 @@
 // Package http1 serves HTTP/1.1 as tasks of package beat, for handlers whose answers are small enough to hold.
 //
 // Package net/http parses the requests and formats the answers. Its server is not used, since it wakes
-// threads several times for each request (journal/carrying.md). Unlike that, this one does
+// threads several times for each request (journal/beat.md). Unlike that, this one does
 // not end a request's context when its client hangs up.
 package http1
 
