@@ -18,9 +18,9 @@ type keySet [keySetBits / 64]uint64
 
 const keySetBits = 1024
 
-func (s *keySet) has(key uint32) bool { return s[key/64%16]>>(key%64)&1 != 0 }
+func (s *keySet) has(key uint32) bool { return s[key%keySetBits/64]>>(key%64)&1 != 0 }
 
-func (s *keySet) add(key uint32) { s[key/64%16] |= 1 << (key % 64) }
+func (s *keySet) add(key uint32) { s[key%keySetBits/64] |= 1 << (key % 64) }
 
 // opaqueKey is a key of which intake left out some values. A digest is logged only if the
 // owner can use it: to count a value with its named uses, or as one of a sample.

@@ -63,7 +63,7 @@ type used struct {
 	chosen   bool   // as a cause
 }
 
-// Past the first alwaysSuspect values of a key, one is only weighed once it has leastSuspect uses, and the share of one that stands out.
+// Past the first alwaysSuspect values of a key, one is only weighed if it has the share of one that stands out, and once it has leastSuspect uses.
 const alwaysSuspect, leastSuspect = 256, 8
 
 func (b *builder) begin() {
@@ -243,7 +243,7 @@ func (b *builder) findRare() {
 // countCells counts every stride-th cell, and appends those that had no uses, without a branch.
 func countCells(uses, fresh, cells []uint32, stride int) []uint32 {
 	n := len(fresh)
-	fresh = reuse.Reserve(fresh, len(cells))
+	fresh = reuse.Reserve(fresh, min(len(cells)/stride, len(uses))+2)
 	fresh = fresh[:cap(fresh)]
 	for i := 0; i < len(cells); i += stride {
 		id := cells[i]
