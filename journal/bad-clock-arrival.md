@@ -38,6 +38,8 @@ The time is rounded down to a second, since windows end on whole seconds. So a s
 The first try took 8 bytes, and failed `TestABusyRegionRecoversWithinThreeMinutes` four times of four. That test rations the shards in bytes, and its requests are tiny.
 So the time is in seconds, and takes the place of an empty list of profiles.
 
+With this, all three seeds pass.
+
 ## Resends past the horizon
 
 A good span that is resent after its fingerprint has expired falls in an old window, which is how the center knows to mark it. A bad one fell in a fresh window, unmarked.

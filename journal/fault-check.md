@@ -257,3 +257,12 @@ The region had stopped pushing back before that half was due. A second `load` wi
 
 Both times the load ended about 90 s after the last fault, with the region still pushing back. So neither run shows that push-back ends within 180 s, and the next should keep sending for that long.
 A commit after a fault still takes 23 to 74 s, about half of it the replay, while the refused senders keep trying every node. A shard that kept a checkpoint within its window would have less to replay; we have not built that.
+
+## Holding the tests to the release
+
+We ran the tests of the release's faults on the release itself, changed only in names and types. One passed there: the test of a center that shares its disk ended 100 windows before that build would have stalled. Its other files now take 85% of the disk, not 60.
+
+Two rules had been loosened, and are strict again. The audit lets a flagged span lack its row's value only where a test makes the spool too small. And `check` no longer skips a service whose dimensions are unknown:
+it compares the totals, and holds each queried row to those that could be in it. We first applied that bound to regenerated spans too, which failed the upgrade: an old model counted versions by service, so its regenerated spans can have one that their operation never had.
+
+The mix with seed 90217 had also damaged three of the center's disks a minute apart, and some files lost every copy. A node that finds one damaged copy now checks its whole disk at once.

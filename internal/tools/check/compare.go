@@ -22,6 +22,7 @@ type view struct {
 	counts, percentiles string // the verdicts that it adds to
 	worst               *float64
 	rows                map[key]row
+	queried             bool   // it is not of regenerated spans
 	split               bool   // its keys are
 	service             string // the only one that it shows, if not empty
 }
@@ -46,7 +47,7 @@ func (c *checker) checkOperations(ctx context.Context, start int64) error {
 	if w := c.find(start); w != nil && !c.OtherSenders {
 		c.judge(Counts, w.Spans == total, "%s: the list of windows says %d spans, and its operations add up to %d", c.place(start), w.Spans, total)
 	}
-	c.compare(start, view{counts: Counts, percentiles: Percentiles, worst: &c.QueryError, rows: rows})
+	c.compare(start, view{counts: Counts, percentiles: Percentiles, worst: &c.QueryError, rows: rows, queried: true})
 	return nil
 }
 
@@ -73,7 +74,7 @@ func (c *checker) checkRows(ctx context.Context, start int64) error {
 		k := whole(o.Service, o.Name).in(sent.Row{Environment: d[span.DimEnvironment], Version: d[span.DimVersion], HTTPStatus: d[span.DimHTTPStatus]})
 		rows[k] = row{rows[k].count + o.Count, rows[k].errors + o.Errors, o.P50, o.P99}
 	}
-	c.compare(start, view{counts: Rows, percentiles: Rows, worst: &c.QueryError, rows: rows, split: true})
+	c.compare(start, view{counts: Rows, percentiles: Rows, worst: &c.QueryError, rows: rows, split: true, queried: true})
 	return nil
 }
 
@@ -100,8 +101,10 @@ func (c *checker) compare(start int64, v view) {
 		keys := byService[service]
 		declared, isFlagged := flagged[service]
 		if v.split && w.unsplit[service] {
-			c.compareTotals(start, v, keys)
-			c.compareKnown(start, v, keys)
+			// In regenerated spans, a dimension that the row lacks is dealt like any other attribute.
+			if c.compareTotals(start, v, keys); v.queried {
+				c.compareKnown(start, v, keys)
+			}
 			continue
 		}
 		// A folded service shows names that nobody sent, and promises only its totals.
