@@ -54,3 +54,16 @@ func TestAModelThatTheCenterCannotReadIsMadeAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestRandomFaultsWhileAModelIsMadeAgain(t *testing.T) {
+	for _, seed := range someSeeds(*seeds / 16) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			simulate(t, seed, 4, nil, func(w *world) {
+				time.Sleep(time.Minute)
+				w.spoilNextModel()
+				time.AfterFunc(time.Duration(15+seed%16)*time.Second, w.center.heal) // around the first fault
+				w.randomFaults()
+			})
+		})
+	}
+}
