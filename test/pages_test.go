@@ -155,11 +155,19 @@ func rollout(m float64) []flow {
 func TestPagesOfARollout(t *testing.T) {
 	s := newStage(t)
 	s.Play("r1", s.start, 0, played, rollout)
-	s.resize(1280, 1000)
 	s.visit("service?service=cart")
 	s.sees("#card-time", "prices", "GET /price")
 	s.sees("#card-stacks", "cart.validate")
+	// A chart draws its labels on a canvas, so they are counted as a resize draws them again.
+	s.until(`(window.times = new Map(), CanvasRenderingContext2D.prototype.fillText = new Proxy(CanvasRenderingContext2D.prototype.fillText, {
+		apply: (draw, on, args) => (/^\d\d:\d\d/.test(args[0]) && times.set(on, (times.get(on) ?? new Set()).add(args[0])), draw.apply(on, args)) })) && "counting"`)
+	s.resize(1280, 1000)
+	if fewest := s.until(`times.size >= 4 && String(Math.min(9, ...[...times.values()].map((labels) => labels.size)))`); fewest < "3" {
+		t.Errorf("a chart has %s labels of times", fewest)
+	}
 	s.picture("rollout-service")
+	s.visit("service?service=cart&operation=GET+/cart")
+	s.sees("#card-stacks", "cart.validate", "In the whole service")
 
 	s.click("nav a", "Call trees")
 	s.click("#shapes .choice a", "New (1)")

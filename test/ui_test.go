@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
 	"github.com/dustin/go-humanize"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
@@ -125,9 +126,13 @@ func (s *system) post(region int, id pcommon.TraceID, text string) {
 	sp.SetStartTimestamp(pcommon.NewTimestampFromTime(time.Now().Add(-time.Second)))
 	sp.SetEndTimestamp(pcommon.NewTimestampFromTime(time.Now()))
 	sp.Status().SetCode(ptrace.StatusCodeError)
-	sp.Status().SetMessage(text)
+	sp.Status().SetMessage("message-of-" + text)
 	sp.Attributes().PutStr(text, text)
 	sp.Events().AppendEmpty().SetName(text)
+	exception := sp.Events().AppendEmpty()
+	exception.SetName("exception")
+	exception.Attributes().PutStr("exception.type", "ExceptionOf"+text)
+	rs.Resource().Attributes().PutStr("k8s.pod.name", "pod-of-"+text)
 	body, _ := new(ptrace.ProtoMarshaler).MarshalTraces(td) // it cannot fail
 	edge := "http://" + s.regions[region].Nodes[0].HTTP
 	s.accepted(http.Post(edge+"/v1/traces", "application/x-protobuf", bytes.NewReader(body)))
@@ -176,6 +181,12 @@ func TestPagesWithNoDataOddNamesAndAGap(t *testing.T) {
 	b.sees("#span", name+name)
 	if b.count("#markup") > 0 {
 		t.Error("a span's text became markup")
+	}
+	for text, rows := range map[string]int{"message-of": 1, "ExceptionOf": 1, "pod-of": 1, "nothing-of": 0} {
+		b.open(s.center + "/trace?id=" + id.String())
+		b.text("#waterfall .span-row:not(.head)")
+		act(b, "find", chromedp.SendKeys(chromedp.CSS("main input[type=search]"), text+"\t"))
+		b.until(fmt.Sprintf(`new Promise((done) => setTimeout(() => done(document.querySelectorAll("#waterfall .span-row:not(.head)").length === %d && "found"), 100))`, rows))
 	}
 	b.open(s.center + "/trace?id=abc123")
 	b.sees("[role=alert]", "r1", "r2")
