@@ -192,6 +192,15 @@ func TestALongRootKeepsItsEarlyChildrenApart(t *testing.T) {
 	}
 }
 
+// The late call's place in the server is a guess, which its window rules out.
+func TestACallThatDoesNotFitItsWindowMovesNoAncestor(t *testing.T) {
+	got := arrive(t, []span.Span{sp("root", 0, 1, 0, 59_000, 61_100), sp("client", 0, 2, 1, 59_001, 61_001), sp("server", 0, 3, 2, 59_002, 68_000)},
+		[]span.Span{sp("call", 0, 4, 3, 59_100, 59_110)})
+	if spans := got[0].Spans; len(spans) != 4 || spans[2].Start < spans[1].Start {
+		t.Errorf("got %+v", spans)
+	}
+}
+
 // Four calls run side by side, and one of them makes a trace slow. Two long calls in one trace would leave another with none.
 func TestSlowParallelCallsAreSpreadOverTraces(t *testing.T) {
 	f := model.NewFitter(model.Config{})

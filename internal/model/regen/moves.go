@@ -108,14 +108,21 @@ func (d *dealer) movable(i int32) bool {
 	return h.Strays() && n.up == 1 && d.nodes[i-1].size == n.size+1
 }
 
-// tradePositions looks for another span of a child's cell whose wait or skew would take span i across. Places are counted by octave.
+// tradePositions looks for another span of a child's cell whose wait or skew would take span i across.
 func (d *dealer) tradePositions(i, child int32, spans []dealtSpan) bool {
 	n := &d.nodes[child]
 	h, scale := &d.hands[n.path], d.g.Habits[n.path].Scale
-	for range 2 * pastTries {
-		other := d.deck[h.from+int32(d.below(int(h.to-h.from)))]
+	from, to := h.from, h.to
+	if !d.g.Habits[n.path].Queued { // places are counted by octave
+		octave := func(k int32, of uint16) int { return cmp.Compare(d.nodes[k].bucket>>scale, of) }
+		first, _ := slices.BinarySearchFunc(d.deck[from:to], n.bucket>>scale, octave)
+		end, _ := slices.BinarySearchFunc(d.deck[from:to], n.bucket>>scale+1, octave)
+		from, to = from+int32(first), from+int32(end)
+	}
+	for range min(2*pastTries, 2*(to-from-1)) {
+		other := d.deck[from+int32(d.below(int(to-from)))]
 		o := &d.nodes[other]
-		if d.work++; !d.movable(other) || o.place != n.place && o.bucket>>scale != n.bucket>>scale {
+		if d.work++; !d.movable(other) {
 			continue
 		}
 		by, ok := d.toLieLike(child, other, spans)

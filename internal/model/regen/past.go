@@ -14,8 +14,16 @@ import (
 
 // tier is the spans of one cell with like durations.
 type tier struct {
+	// sum is the tier that adds up the slow ones of its operation, or 0. What cannot be met in one cell is made up in another.
+	sum    int32
 	excess int32   // of those that are past, over the real count
 	weight float32 // of its squared excess: 1 if they are slow for their operation, and else less
+}
+
+// add changes the excess by one either way, and returns the cost.
+func (t *tier) add(step int32) float32 {
+	t.excess += step
+	return t.weight * float32(2*step*t.excess-1)
 }
 
 // ending is where a span ends.
@@ -120,6 +128,7 @@ func (d *dealer) findTiers(b *group.Block, slow []uint16, spans []dealtSpan) boo
 	for i := range int32(len(spans)) {
 		d.endings[i] = d.ending(i, spans)
 	}
+	sums := map[uint32]int32{}
 	for _, c := range b.Cells {
 		if !d.g.Habits[c.Path].Hangs {
 			continue
@@ -128,18 +137,23 @@ func (d *dealer) findTiers(b *group.Block, slow []uint16, spans []dealtSpan) boo
 		if counts == nil {
 			counts = []group.Bin{{}}
 		}
+		operation := d.g.Paths[c.Path].Operation
+		if sums[operation] == 0 {
+			sums[operation], d.tiers = int32(len(d.tiers)), append(d.tiers, tier{weight: 1})
+		}
 		for _, bin := range counts {
-			t := tier{-int32(bin.Count), quickWeight}
+			t := tier{excess: -int32(bin.Count), weight: quickWeight}
 			for ; at >= d.hands[c.Path].from && d.nodes[d.deck[at]].bucket >= bin.Bucket; at-- {
 				d.tierAt[at], t.excess = int32(len(d.tiers)), t.excess+int32(bit(d.endings[d.deck[at]].past > 0))
 				if fine(d.g, c.Path, d.nodes[d.deck[at]].bucket) >= slow[c.Path] {
-					t.weight = 1
+					t.weight, t.sum = 1, sums[operation]
 				}
 			}
 			d.tiers = append(d.tiers, t)
+			d.tiers[t.sum].excess += t.excess
 		}
 	}
-	return slices.ContainsFunc(d.tiers, func(t tier) bool { return t.excess != 0 })
+	return slices.ContainsFunc(d.tiers, func(t tier) bool { return t.weight > 0 && t.excess != 0 })
 }
 
 // ending works out a span's, once its parent has one.
@@ -158,8 +172,7 @@ func (d *dealer) tierOf(i int32) *tier { return &d.tiers[d.tierAt[d.endings[i].a
 func (d *dealer) setEnding(i int32, now ending) (cost float32) {
 	count := func(step int32) {
 		if t := d.tierOf(i); d.endings[i].past > 0 {
-			cost += t.weight * float32(2*step*t.excess+1)
-			t.excess += step
+			cost += t.add(step) + d.tiers[t.sum].add(step)
 		}
 	}
 	if was := &d.endings[i]; was.at == now.at && was.past > 0 == (now.past > 0) {

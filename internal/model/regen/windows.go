@@ -6,23 +6,23 @@ import (
 	"tracefold/internal/span"
 )
 
-// shifts are the moves [lo, hi) that would put a span, and those below it that can go along, in their windows.
+// shifts are the moves [lo, hi) that would put a span, and others that go along, in their windows.
 type shifts struct {
 	lo, hi int64
 	pull   int   // how many more of those that cannot go along would need a later move than an earlier one
-	head   int32 // itself or the nearest ancestor that is the top, or adrift
+	adrift bool  // it or an ancestor is
 	by     int64 // the move of its children
 }
 
-// join narrows the shifts to those of a span below, if any are left then.
-func (s *shifts) join(below *shifts) {
+// join narrows the shifts to those of another span, if any are left then.
+func (s *shifts) join(other *shifts) {
 	switch {
-	case below.lo >= s.hi:
+	case other.lo >= s.hi:
 		s.pull++
-	case below.hi <= s.lo:
+	case other.hi <= s.lo:
 		s.pull--
 	default:
-		s.lo, s.hi, s.pull = max(s.lo, below.lo), min(s.hi, below.hi), s.pull+below.pull
+		s.lo, s.hi, s.pull = max(s.lo, other.lo), min(s.hi, other.hi), s.pull+other.pull
 	}
 }
 
@@ -31,31 +31,30 @@ func adrift(s, parent *Span) bool {
 	return s.Op.Kind != span.KindConsumer && (s.End < 0 || s.Start > parent.Duration())
 }
 
-// placeInWindows moves the trace to a time at which each span ends in its own window. If there is none, subtrees
-// move further, each as a whole and as little as it can: first those that are adrift, and then the ones just under
-// the spans at which two demands meet. So a consumer takes its producer along, and keeps its wait.
+// placeInWindows moves the trace to a time at which each span ends in its own window. If there is none, the later spans
+// in the tree give way, and before them those that are adrift. They move with their subtrees, as little
+// as they can. A consumer takes its producer along, and so keeps its wait.
 func (e *engine) placeInWindows() {
 	spans := e.trace.Spans
 	e.shifts = reuse.Resize(e.shifts, len(spans))
 	all := e.shifts
 	for i := range int32(len(spans)) {
-		s, f, head := &spans[i], &e.facts[i], i
-		if p := f.parent; p >= 0 {
-			if !adrift(s, &spans[p]) {
-				head = all[p].head
-			}
+		s, f, p := &spans[i], &e.facts[i], e.facts[i].parent
+		loose := p >= 0 && (all[p].adrift || adrift(s, &spans[p]))
+		if p >= 0 {
 			e.moveTo(i, spans[p].Start+s.Start)
 		}
-		all[i] = shifts{lo: f.from - s.End, hi: f.to - s.End, head: head}
-	}
-	for i := int32(len(spans)) - 1; i > 0; i-- {
-		if all[i].head != i {
-			all[e.facts[i].parent].join(&all[i])
+		if all[i] = (shifts{lo: f.from - s.End, hi: f.to - s.End, adrift: loose}); p >= 0 && s.Op.Kind == span.KindConsumer {
+			all[p].join(&all[i])
 		}
 	}
-	for i := int32(len(spans)) - 1; i > 0; i-- {
-		if all[i].head == i {
-			all[all[e.facts[i].parent].head].join(&all[i])
+	for _, loose := range [...]bool{false, true} {
+		for i := 1; i < len(all); i++ {
+			if pull := all[0].pull; all[i].adrift == loose {
+				if all[0].join(&all[i]); loose { // its distance is a guess, so it need not be near
+					all[0].pull = pull
+				}
+			}
 		}
 	}
 	by := all[0].lo + int64(stitch.Mix(e.seed)%max(uint64(all[0].hi-all[0].lo), 1))
