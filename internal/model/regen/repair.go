@@ -86,8 +86,9 @@ func (d *dealer) weigh(c *group.Cell) {
 // misfit is how much too long a span's children take, or if negative, too short.
 func (d *dealer) misfit(i int32) float32 {
 	n := &d.nodes[i]
-	if h := &d.hands[n.path]; h.idle > 0 && n.idle > (h.usual+1.0/16)*n.lo {
-		return h.usual*n.lo - n.idle
+	h := &d.hands[n.path]
+	if idle := n.idle - h.usual*n.lo; idle > n.lo/16 && idle < 2*h.idle { // its cell would be nearer to the truth without
+		return -idle
 	}
 	return n.overrun
 }

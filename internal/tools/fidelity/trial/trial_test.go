@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -84,6 +85,7 @@ func TestWorkloadsKeepWhatMustBeExact(t *testing.T) {
 		flagged bool
 	}{
 		"incident":  {workload.Incident, 10_000, 20e6, false}, // enough for the canary to have hundreds of spans
+		"fleet":     {workload.Fleet, 2000, 20e6, false},
 		"messy":     {workload.Messy, 2000, 20e6, false},
 		"slow link": {workload.Reference, 2000, 60e3, true},
 	} {
@@ -96,10 +98,9 @@ func TestWorkloadsKeepWhatMustBeExact(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			// The gates on timing are distances between samples, and are set for far more traffic than this.
-			failed := slices.DeleteFunc(r.Failed(), func(id string) bool {
-				return slices.Contains([]string{"outside", "overlapping", "critical_path", "critical_path_slow"}, id)
-			})
+			// Critical paths are distances between samples, and their gates are set for far more traffic than this.
+			failed := slices.DeleteFunc(r.Failed(), func(id string) bool { return strings.HasPrefix(id, "critical_path") })
+			t.Log(r)
 			if len(failed) > 0 || (r.FlaggedServices > 0) != c.flagged || r.Spans < 100_000 || r.Profiles == 0 {
 				t.Error(r)
 			}
