@@ -79,7 +79,7 @@ I expected the first version to reach the prototype's speed. It was no faster th
 A fifth of the writer's time is still the wait for its 2 MB table, at about three lines a span. That a filter and prefetching gain nothing, while a smaller table does, suggests that
 page walks are the cost and not cache lines: a request touches nearly all 512 pages. These VMs have no counters to confirm it. The rest of the profile is flat.
 
-Next we would try slots of 8 bytes, and codes of one byte that count within a key, which would save 3 bytes a span.
+[The second attempt](tables-by-service.md) gave each service a table.
 
 ## A fault that review found
 
