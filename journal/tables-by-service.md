@@ -13,13 +13,13 @@ Gains are ns a span on the reference workload, each from runs side by side on a 
 
 | Change | Gain | Cost |
 |---|---|---|
-| **An attribute is checked only when the dictionary lacks it.** A hit was checked when it was added | 80 off the walk | The parser alone no longer proves a request valid |
+| **An attribute is checked only when the dictionary lacks it.** A hit was checked when it was added | 80 off the walk, with a shorter hash | The parser alone no longer proves a request valid |
 | **A table for each service**, read in order before its probes, in front of the writer's one table. With the next two lines, which were built together | 95 to 145 off encoding | 40 MB for 2,100 services. A value that another service has a code for is inline once more often: 1.5 bytes |
-| **The writer keeps its entries' contents.** Defining one again in a new segment is a copy, so encoding knows nothing of segments | | 5 MB or so |
-| The loops that probe, divide and spell out were rewritten until the compiler spilled nothing: 20, 42 and 50 instructions an attribute became about 16, 20 and 35 | | More `unsafe` |
+| **The writer keeps its entries' contents.** Defining one again in a new segment is a copy, so encoding knows nothing of segments | | 10 MB, by estimate |
+| The loops that probe, divide and spell out were rewritten until the compiler spilled nothing: 20, 42 and 50 instructions an attribute became about 16, 20 and 38 | | More `unsafe` |
 | **A request is encoded in its turn to be decoded**, and its inflated bytes are freed before the wait for disks. Under the segment's lock only a copy remains | Inflating fell from 597 to 431 in whole edges, one run each. Later runs gave 407 to 560, so much of that may be the machine | The sample's traces are copied out first, at the highest rate that it can have |
 | **An id has no digest.** A key that closed without one repeat is never named by any writer, so its digests matched nothing. Now it is a zero once in each run | 30, and 300 on fat spans; 4 bytes | If a value does start to recur, its first uses are not counted, and the counts say so |
-| A size must lead its slot twice as long to get a code. Before, 2,700 sizes got codes by chance, and doubled most tables | 15 to 30 | |
+| A size must lead its slot twice as long to get a code. Before, 2,700 sizes got codes by chance, and filled the tables | About 25, with a plain map in place of the list of services by last use | |
 | Four literals in each step of the inflater's lanes, not three | 25 | |
 | A holder appends a slice's items as it reads frames, with no copy between | 7, and the garbage of staging | |
 
@@ -49,7 +49,8 @@ a third of the requests of a sixth of the services for 120 s, with a new segment
 JSON's first figure includes converting it, with today's converter in both later columns. `2a0b32d` made no shapes, and left rows to the shard.
 An uncompressed request also costs 220 to 460 in all builds, which the recall ring spends on compressing it.
 
-In whole edges the two stages took 597 + 1,285 before and 510 + 774 after, in one run each while other work shared the machine's cores.
+In whole edges the two stages took 597 + 1,285 before, and 510 + 774 and 455 + 773 after, in single runs while other work shared the machine.
+**In a writer's first 20 s nothing is gained**, since every service is still filling its table: `BenchmarkServer` took 1,450 to 1,740 before and 1,550 to 1,620 after.
 
 ## What failed
 
@@ -76,7 +77,7 @@ In whole edges the two stages took 597 + 1,285 before and 510 + 774 after, in on
 ## What is left
 
 I guessed that the record was bound by its 2 MB table, and then that it was bound by a few hot loops. Neither held: of 600 ns, hashing takes 80, the three loops 105, and no other function over 30.
-It is about 4,500 instructions a span, counted from the listings and scaled by time, on a core that runs 3 a cycle while its sibling is busy. The kernel's 480 was measured beside 590 for the library's inflater, which takes 684 here, so
+By our estimate it is 4,500 instructions a span, on a core that runs 3 a cycle while its sibling is busy. The kernel's 480 was measured beside 590 for the library's inflater, which takes 684 here, so
 on this scale it is about 550. We are near that on the reference workload, and have no kernel for the other senders.
 
 To halve it again, one routine in assembly would have to take a usual span from its bytes to its shape and variables. We reckon 200 for that, at the price of having the walk written twice.
