@@ -68,3 +68,19 @@ func TestALateCallCountsThoughFoldingHidItsCallersRow(t *testing.T) {
 		s.rows("edges?service=shop", "shop bank: 0/12 9-9ms")
 	})
 }
+
+func TestEachConsumerOfAMessageCountsOnce(t *testing.T) {
+	const topic = " messaging.destination.name=orders"
+	withSite(t, func(s *site) {
+		s.send(10, "shop send producer 2ms"+topic, "mail process consumer 5ms"+topic)
+		for _, trace := range s.pending["r1"] {
+			lagging := trace.Spans[1]
+			lagging.ID, lagging.Op = 99, span.NewOp("audit", "process", span.KindConsumer)
+			lagging.Derive()
+			trace.Spans = []span.Span{lagging}
+			s.pending["late"] = append(s.pending["late"], trace)
+		}
+		s.deliverApart(model.Config{CrossRegion: true})
+		s.promQL(`sum by (client, server) (increase(traces_service_graph_request_total[2m]))`, "shop audit 10", "shop mail 10", "shop orders 10")
+	})
+}

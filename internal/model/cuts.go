@@ -24,13 +24,13 @@ func (f *Fitter) Doubt(id span.TraceID) {
 func doubted(trace uint64) stitch.Key { return stitch.Key(^trace) }
 
 // anchor finds the spans of a piece whose children may be in another: those that a fragment waits
-// for, and those that may have called another region. wanted is whether any waited for the trace.
+// for, those that may have called another region, and producers, as a message may have more consumers. wanted is whether any waited for the trace.
 func (f *Fitter) anchor(trace uint64, wanted bool, spans []span.Skeleton, piece []int32) {
 	f.anchors = f.anchors[:0]
 	all := wanted && f.memory.Wanted(uint64(doubted(trace)))
 	for at, i := range piece {
 		s, r := &spans[i], &f.records[i]
-		if calls := f.cfg.CrossRegion && caller(s) && !s.Database && f.unanswered(spans, i); (calls || wanted) && !f.linker.Shadowed[i] {
+		if calls := f.cfg.CrossRegion && caller(s) && !s.Database && (s.Kind == span.KindProducer || f.unanswered(spans, i)); (calls || wanted) && !f.linker.Shadowed[i] {
 			key := stitch.KeyOf(trace, s.ID)
 			waited := wanted && (all || f.memory.Wanted(uint64(key)))
 			if !waited && f.cfg.Withhold {

@@ -140,8 +140,9 @@ func (m *Model) Group(g int) (*Group, error) {
 	}
 	in := codec.NewReader(b)
 	read := &Group{Group: group.ReadPlain(in, m.old)}
-	read.Links.Merge(in, 0)
-	if !m.old && in.Err() == nil {
+	if read.Links.Merge(in, 0); m.old {
+		read.Links.MarkOld()
+	} else if in.Err() == nil {
 		read.Places = readPlaces(places, len(read.Paths))
 	}
 	return read, cmp.Or(in.Err(), places.Err())
@@ -154,7 +155,13 @@ func (m *Model) Ends(key stitch.Key) (fragments, anchors []stitch.End, _ error) 
 		return nil, nil, err
 	}
 	page := &x.pages[pageOf(key, len(x.pages))]
-	l, err := page.links.get(func() (*stitch.Links, error) { return x.readLinks(page.blob, &m.held) })
+	l, err := page.links.get(func() (*stitch.Links, error) {
+		l, err := x.readLinks(page.blob, &m.held)
+		if m.old {
+			l.MarkOld()
+		}
+		return l, err
+	})
 	if err != nil {
 		return nil, nil, err
 	}

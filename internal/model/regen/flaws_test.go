@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tracefold/internal/model"
 	"tracefold/internal/model/regen"
@@ -340,6 +341,23 @@ func TestAConsumerInAnotherModelKeepsItsWait(t *testing.T) {
 		}
 		if off := got[0].Spans[1].Start - got[0].Spans[0].End - wait*1e6; max(off, -off) > 100_000 {
 			t.Errorf("a wait of %d ms is %d ns off", wait, off)
+		}
+	}
+}
+
+// One consumer takes the message at once, and another lags: in the same region, or in another.
+func TestASecondConsumerKeepsItsWait(t *testing.T) {
+	for _, region := range []string{"r1", "r2"} {
+		first := model.NewFitter(model.Config{CrossRegion: true})
+		first.AddTrace(span.TraceID{1}, []span.Span{sp("send", span.KindProducer, 1, 0, 20_000, 20_040), sp("quick", span.KindConsumer, 2, 1, 20_050, 20_060)})
+		second := map[string]*model.Fitter{"r1": first.Next(), "r2": model.NewFitter(model.Config{CrossRegion: true})}[region]
+		second.AddTrace(span.TraceID{1}, []span.Span{sp("lagging", span.KindConsumer, 3, 1, 50_040, 50_050)})
+		got := traces(t, []regen.Source{seal(t, "r1", first, model.Budget{}), seal(t, region, second, model.Budget{})}, regen.Query{})
+		if len(got) != 1 {
+			t.Fatalf("%s: got %s", region, outline(got))
+		}
+		if wait := time.Duration(got[0].Spans[2].Start - got[0].Spans[0].End); (wait - 30*time.Second).Abs() > time.Millisecond {
+			t.Errorf("%s: it waits %v", region, wait)
 		}
 	}
 }

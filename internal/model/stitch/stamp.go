@@ -82,6 +82,15 @@ func decodeStamp(r *entropy.Reader, old bool) Stamp {
 	return s
 }
 
+// MarkOld says that the links are those of a model of version 2. The guides that were stored with one do not.
+func (l *Links) MarkOld() {
+	for _, ends := range [][]End{l.Fragments, l.Anchors} {
+		for i := range ends {
+			ends[i].Stamp |= oldStamp
+		}
+	}
+}
+
 // Lag is the time from an anchor's stamp to its fragment's, but for whole turns of their dial. The zero Lag says nothing.
 type Lag struct {
 	time, turn int64
