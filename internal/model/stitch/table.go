@@ -3,7 +3,6 @@ package stitch
 import (
 	"cmp"
 	"encoding/binary"
-	"math/bits"
 	"slices"
 	"sort"
 
@@ -13,20 +12,18 @@ import (
 
 var (
 	colCount  = entropy.NewColumn("links/count", 1)
-	colKey    = entropy.NewColumn("links/key", 2)
-	colPiece  = entropy.NewColumn("links/piece", 3)
+	colKey    = entropy.NewColumn("links/key", 4)
+	colPiece  = entropy.NewColumn("links/piece", 4)
 	colNode   = entropy.NewColumn("links/node", 3)
 	colClaim  = entropy.NewColumn("links/claim", 5)
 	endsOfKey = func(e End, k Key) int { return cmp.Compare(e.Key, k) }
 )
 
-// pageEnds is about how many ends a page holds.
-const pageEnds = 1024
-
 // Encode appends the links as a file holds them. It sorts them.
 func (l *Links) Encode(dst []byte) []byte {
 	w := entropy.NewWriter()
-	dst = appendEnds(w, appendEnds(w, dst, l.Fragments), l.Anchors)
+	l.writeEnds(w)
+	dst = codec.AppendBytes(dst, w.Finish(nil))
 	slices.SortFunc(l.Claims, func(a, b Claimed) int {
 		return cmp.Or(cmp.Compare(a.Window, b.Window), cmp.Compare(a.Entry, b.Entry), cmp.Compare(a.Shape, b.Shape),
 			cmp.Compare(a.Bucket, b.Bucket), cmp.Compare(a.Piece, b.Piece))
@@ -41,47 +38,6 @@ func (l *Links) Encode(dst []byte) []byte {
 		rest = rest[n:]
 	}
 	return dst
-}
-
-// appendEnds writes ends in order of key, in 2^n pages by the key's top n bits.
-func appendEnds(w *entropy.Writer, dst []byte, ends []End) []byte {
-	SortByKey(ends)
-	pageBits := bits.Len(uint(len(ends) / pageEnds))
-	dst = binary.AppendUvarint(dst, 1<<pageBits)
-	for page := range Key(1) << pageBits {
-		last := End{Key: page << (KeyBits - pageBits)}
-		n, _ := slices.BinarySearchFunc(ends, (page+1)<<(KeyBits-pageBits), endsOfKey)
-		w.Count(colCount, n)
-		for _, e := range ends[:n] {
-			w.Uint(colKey, uint64(e.Key-last.Key))
-			if e.Key == last.Key {
-				w.Uint(colPiece.In(1), uint64(e.Piece-last.Piece))
-			} else {
-				w.Uint(colPiece, uint64(e.Piece))
-			}
-			w.Uint(colNode, uint64(e.Node))
-			e.Stamp.encode(w)
-			last = e
-		}
-		dst = codec.AppendBytes(dst, w.Finish(nil))
-		ends = ends[n:]
-	}
-	return dst
-}
-
-func readEnds(r *entropy.Reader, first Key, old bool) []End {
-	ends, last := make([]End, r.Count(colCount)), End{Key: first}
-	for i := range ends {
-		if step := Key(r.Uint(colKey)); step == 0 {
-			last.Piece += uint32(r.Uint(colPiece.In(1)))
-		} else {
-			last.Key, last.Piece = last.Key+step, uint32(r.Uint(colPiece))
-		}
-		last.Node = uint32(r.Uint(colNode))
-		last.Stamp = decodeStamp(r, old)
-		ends[i] = last
-	}
-	return ends
 }
 
 func writeClaims(w *entropy.Writer, claims []Claimed) {
@@ -137,18 +93,14 @@ func Decode(b []byte, old bool, usage entropy.Usage) (*Links, error) {
 		page.Measure(usage)
 		return page
 	}
-	for _, ends := range []*[]End{&l.Fragments, &l.Anchors} {
-		n := r.Count()
-		if bits.OnesCount(uint(n)) != 1 {
-			r.Fail("a bad number of pages")
-			break
-		}
-		for i := range n {
-			*ends = append(*ends, readEnds(next(), Key(i)*(1<<KeyBits/Key(n)), old)...)
-			if page.Err() != nil {
-				return nil, page.Err()
-			}
-		}
+	if old {
+		l.Fragments = readOldEnds(r, next)
+		l.Anchors = readOldEnds(r, next)
+	} else {
+		l.readEnds(next())
+	}
+	if page.Err() != nil {
+		return nil, page.Err()
 	}
 	for r.Len() > 0 {
 		window := r.Varint()
