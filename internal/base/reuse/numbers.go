@@ -62,5 +62,8 @@ func (t *Numbers) Grow(n int) {
 			*t.entry(e.key) = e
 		}
 	}
-	t.n = held
+	const mostSpare = 1 << 16 // a larger table seldom grows through the same sizes again
+	if t.n = held; cap(t.spare) > mostSpare {
+		t.spare = nil
+	}
 }

@@ -253,7 +253,7 @@ func (r *shardReader) readSpan(in []byte) []byte {
 			case span.BySize:
 				cells[i], in = r.size(r.keys[variables[i].key], uint16(word)), in[2:]
 			case withDigest:
-				f.service.digests = append(f.service.digests, digested{&cells[i], word % (1 << span.DigestBits), variables[i].opaque})
+				f.service.digests = append(reuse.Reserve(f.service.digests, 1), digested{&cells[i], word % (1 << span.DigestBits), variables[i].opaque})
 				in = in[span.DigestBits/8:]
 			case span.ByNumber:
 				f.numbered[i%remembered], in = r.codes.Find(word%span.MaxValues), in[3:]
