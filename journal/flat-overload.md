@@ -77,7 +77,30 @@ With an age of 0.3 s, Node's exporter used 68 connections for 153,600 spans and 
 so 15,000 senders make 55 handshakes a second. After a restart under 2,400 direct senders, an edge had 14 connections, 110 after 3 minutes and 928 after 5. None of 168,000 requests was given up,
 but 146 attempts failed, the last with a reset connection. We did not find out whether that was at the restart or at a renewal.
 
-## CPU quotas
+## On separate machines
 
-The default memory and the load follow a control group's quota. Its pauses are not mended: a node runs more threads than it has cores, so a seal uses the quota up early in each period.
-Binding the process to as many cores would end that. We left it, as two nodes on one host could pick the same cores, and we had no control group to measure it in.
+The pace above has been [replaced](quick-recovery.md#the-pace), and [turns](no-burst.md) keep a seal within a control group's quota. These runs are of three 2-core VMs, which carry about 500,000 spans/s of the reference workload.
+Each began with two minutes at 280,000. Figures are thousands of spans a second, by minute.
+
+| Senders | Offered | Taken |
+|---|---|---|
+| Give up after a round of the nodes | 560 | 561, 438, 482 |
+| The same | 1,120 | 190, 231 |
+| Retry, with 6,144 requests in flight | 840 | 487, 350, 344 |
+| The same, with 12,288 | 1,680 | 238, 187 |
+| Retry, with ten times the profiles, from a cold start | 300 | 129, 159, 131, 143, 157, 139, 129, and 680 to 880 profiles a second |
+
+**The target is met for profiles, in that nothing decays, and missed for spans: a region takes 70% of its capacity at 1.7 times, and 40% at over twice.** The shards were never idle. A span had become three to four times as dear.
+A refused batch is lost or comes a minute late, so most traces are in pieces. Each piece waits for the seal, is a tree of its own and has keys to be joined by: models grew from 22 to 57 MB.
+No quota mends that. We would next try two things.
+
+- **Answer late instead of refusing.** Senders with a bounded number of requests would slow down and stay in order. It only works while that number is under 3 s of the region's rate, and windows would need a mark for it.
+- **Keep only counts and percentiles** in a window in which most requests were refused. Its trees are of little use.
+
+What did help:
+
+| Change | Why | What it gained |
+|---|---|---|
+| A refusal that every node would give is held for a second | One cost 60 µs in the edge and as much in the tunnel. A sender tries the next node at once, and an HTTP body has crossed before it can be refused | With ten times the profiles, eight edges had taken 102,000 spans/s. Three now take 140,000, with cheaper profiles too. Not measured by itself |
+| The speed is corrected by the share of a core that turns get now | Intake that is 15% too high halves the shard's share, and that showed only after the next merge. Intake then stopped for 20 s | No stop in any later run. In the model of `pace_test.go` the worst minute goes from 89% to over 90 |
+| Under push-back, slow nodes take fewer requests | One node was 107 s behind and the others 47, with idle time | Lags of 9 to 43 s in the next run. Not measured by itself |

@@ -42,7 +42,7 @@ It needs four such reports in a row, since a node that was only paused reports t
 
 Shards that can read a multiple *m* of the load clear a backlog of *B* seconds in *B* / (*m* - 1), and the region pushes back until about then. The backlog is the replay, up to 80 s, and all that
 senders queued during the outage. We first wrote the test of the 180 s with *m* = 1.5. After a minute without power (*B* = 100 s) push-back ended at 213 s, with the shards never idle; arithmetic gives 205.
-With segments away for five minutes it ended at 196 s. No rule for the quota can do much better, so the test now has *m* = 2. That is a weaker test: **a region above about 60% of its shards' speed misses the 180 s**, and `docs/architecture.md` states the limit.
+With segments away for five minutes it ended at 196 s. We thought that no rule for the quota could do much better, and weakened the test to *m* = 2. But a region need not push back while its backlog shrinks, and the test is [at 1.5 again](quick-recovery.md#the-test-at-15-times).
 
 That test also found a fault of ours. After a power loss a copy's header is one sync behind, so every holder said that it lacked the last range. The old 25 s of patience had hidden that.
 Skipping at once marked a day of windows for three minutes. A holder now scans such a copy before it answers.
