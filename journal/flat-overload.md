@@ -79,8 +79,8 @@ but 146 attempts failed, the last with a reset connection. We did not find out w
 
 ## On separate machines
 
-The pace above has been [replaced](quick-recovery.md#the-pace), and [turns](no-burst.md) keep a seal within a control group's quota. These runs are of three 2-core VMs, which carry about 500,000 spans/s of the reference workload.
-Each began with two minutes at 280,000. Figures are thousands of spans a second, by minute.
+The pace above has been [replaced](quick-recovery.md#the-pace), and [turns](no-burst.md) keep a seal within a control group's quota. These runs are of three 2-core VMs, which carry about 500,000 spans/s of the reference workload, to judge by the first row.
+Those of spans began with two minutes at 280,000. Figures are thousands of spans a second, by minute.
 
 | Senders | Offered | Taken |
 |---|---|---|
@@ -88,9 +88,9 @@ Each began with two minutes at 280,000. Figures are thousands of spans a second,
 | The same | 1,120 | 190, 231 |
 | Retry, with 6,144 requests in flight | 840 | 487, 350, 344 |
 | The same, with 12,288 | 1,680 | 238, 187 |
-| Retry, with ten times the profiles, from a cold start | 300 | 129, 159, 131, 143, 157, 139, 129, and 680 to 880 profiles a second |
+| Retry, with ten times the profiles, from a cold start | 300 | 159, 131, 143, 157, 139, 129, and 680 to 880 profiles a second |
 
-**The target is met for profiles, in that nothing decays, and missed for spans: a region takes 70% of its capacity at 1.7 times, and 40% at over twice.** The shards were never idle. A span had become three to four times as dear.
+With many profiles nothing decays, though we did not measure that capacity. **For spans the target is missed: a region takes 70% of its capacity at 1.7 times, and 40% at over twice.** The shards were never idle. A span had become three to four times as dear.
 A refused batch is lost or comes a minute late, so most traces are in pieces. Each piece waits for the seal, is a tree of its own and has keys to be joined by: models grew from 22 to 57 MB.
 No quota mends that. We would next try two things.
 

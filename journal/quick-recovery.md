@@ -5,7 +5,7 @@ a pause, a power loss, a pause, a split in halves and a power loss. Their hosts 
 
 ## The problem
 
-At 951f1e9 one edge's death made the region push back for 45 s. After the seven faults it took 60,000 to 96,000 spans/s in most minutes, and still did 3.5 minutes
+At 951f1e9 one edge's death made the region push back for 40 s. After the seven faults it took 60,000 to 96,000 spans/s in most minutes, and still did 3.5 minutes
 after the last. We logged each machine's CPU and each shard's stack every second, and took profiles. We had expected replays that start again. There were five other causes.
 
 | Cause | Evidence | Mend |
@@ -18,7 +18,7 @@ after the last. We logged each machine's CPU and each shard's stack every second
 
 ## The pace
 
-The old one had twelve constants, an allowance for replays, three ways to guess a speed, and timers to end the limit. Each had mended one run.
+The old one had a dozen constants, an allowance for replays, three ways to guess a speed, and timers to end the limit. Each had mended one run.
 It drained a backlog by refusing up to half of what the shards could read. That frees no work: it moves the backlog to the senders, whose retries cost CPU and cut traces.
 
 The new limit is a function of the backlog and the speed, with no state of being limited, and it stays near the speed. So a load that the region can read is not refused, however long the replay.
