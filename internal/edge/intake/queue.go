@@ -9,8 +9,9 @@ import (
 const (
 	// mostWait is the longest queue that a request may join. Senders give up after 5 to 10 s, and the work would be wasted.
 	mostWait = 2 * time.Second
-	// longWait for a turn makes it the edge's fault if the sender gives up. One that hangs up sooner was not pushed back.
-	longWait = 100 * time.Millisecond
+	// longWait for a turn makes it the edge's fault if the sender gives up. One that hangs up sooner was not pushed back,
+	// as when a node that was paused or cut off finds hundreds of requests that were sent elsewhere long ago.
+	longWait = mostWait / 2
 )
 
 // queue has a place for each request that is being decoded. That bounds the memory that is in use

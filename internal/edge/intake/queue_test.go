@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -47,5 +48,23 @@ func TestAFloodOfProfilesIsRefusedUnreadAndDelaysNoSpan(t *testing.T) {
 		if all.Wait(); read.Load() != taken.Load() || taken.Load() < 1000 {
 			t.Errorf("%d requests were read, and %d taken", read.Load(), taken.Load())
 		}
+	})
+}
+
+// A node that was paused finds many requests at once, and then that their senders have left.
+func TestRequestsThatWereGivenUpLongAgoAreNoPushBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQueue(1)
+		ctx, cancel := context.WithTimeout(t.Context(), 400*time.Millisecond)
+		defer cancel()
+		var all sync.WaitGroup
+		for range 500 {
+			all.Go(func() {
+				if err := q.run(ctx, func() error { time.Sleep(time.Millisecond); return nil }); errors.Is(err, errBusy) {
+					t.Error(err)
+				}
+			})
+		}
+		all.Wait()
 	})
 }

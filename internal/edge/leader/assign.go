@@ -13,8 +13,8 @@ import (
 type worker struct {
 	node, session, addr string
 	cores               int
-	lanes               int // how many tenures it wants, as each runs on one core
-	load                int // how near it is to its limit, in percent
+	lanes               int     // how many tenures it wants, as each runs on one core
+	busy                float64 // the part of their time that its shards need
 }
 
 func members(s record.PartitionSet) (list []int) {
@@ -58,8 +58,8 @@ func adopt(st *cut.State, live func(session string) bool, workers []worker) bool
 	// The commit waits for the longest replay. But each tenure learns all the dictionaries anew, so only two
 	// nodes replay for each that is gone: those with the fewest partitions, and the most time to spare.
 	n := len(orphans)
-	burden := func(w worker) int { return owned[w.session] * (100 + w.load) / w.lanes }
-	workers = slices.SortedStableFunc(slices.Values(workers), func(a, b worker) int { return burden(a) - burden(b) })
+	burden := func(w worker) float64 { return float64(owned[w.session]) * (w.busy + 0.1) / float64(w.lanes) }
+	workers = slices.SortedStableFunc(slices.Values(workers), func(a, b worker) int { return cmp.Compare(burden(a), burden(b)) })
 	gone := float64(n*len(workers)) / record.Partitions
 	workers = workers[:min(max(int(2*gone+0.75), 1), len(workers))]
 	from := 0

@@ -111,8 +111,8 @@ func TestAnIdleNodeDoesNotReplayAlone(t *testing.T) {
 
 func TestTheFastestNodesReplay(t *testing.T) {
 	var workers []worker
-	for i, load := range []int{40, 70, 30, 60, 35, 50} {
-		workers = append(workers, worker{session: fmt.Sprint(i), lanes: 1, load: load})
+	for i, busy := range []float64{0.4, 0.7, 0.3, 0.6, 0.35, 0.5} {
+		workers = append(workers, worker{session: fmt.Sprint(i), lanes: 1, busy: busy})
 	}
 	var st cut.State
 	adopt(&st, nil, workers)

@@ -169,7 +169,7 @@ func (r *roster) workers() []worker {
 		if n == nil || !n.answered || !n.usable() {
 			continue
 		}
-		if w := (worker{m.Name, m.Session, m.Addr, n.report.Cores, max(n.report.Lanes, 1), n.report.Load.Percent}); m.Draining {
+		if w := (worker{m.Name, m.Session, m.Addr, n.report.Cores, max(n.report.Lanes, 1), n.report.Busy}); m.Draining {
 			draining = append(draining, w)
 		} else {
 			ready = append(ready, w)

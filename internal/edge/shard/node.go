@@ -136,7 +136,7 @@ type Failure struct {
 type Progress struct {
 	Lag   time.Duration `json:"lag,omitempty"`   // how far the slowest worker is behind the cuts
 	Limit int64         `json:"limit,omitempty"` // if not 0, the most bytes a second that the region should take
-	Busy  float64       `json:"-"`               // the part of their time that they need
+	Busy  float64       `json:"busy,omitempty"`  // the part of their time that they need
 	Lanes int           `json:"lanes"`           // how many workers the node's load calls for
 	// Stalled is how long some worker has been at one step that should take moments.
 	Stalled time.Duration `json:"stalled,omitempty"`
