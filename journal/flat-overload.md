@@ -86,8 +86,8 @@ Those of spans began with two minutes at 280,000. Figures are thousands of spans
 |---|---|---|
 | Give up after a round of the nodes | 560 | 561, 438, 482 |
 | The same | 1,120 | 190, 231 |
-| Retry, with 6,144 requests in flight | 840 | 487, 350, 344 |
-| The same, with 12,288 | 1,680 | 238, 187 |
+| Retry, with 6,144 requests in flight | 840 | 487, 350, 344; in a later run 656, 473, 380, 369 |
+| The same, with 12,288 | 1,680 | 238, 187; and 236, 219 |
 | Retry, with ten times the profiles, from a cold start | 300 | 159, 131, 143, 157, 139, 129, and 680 to 880 profiles a second |
 
 With many profiles nothing decays, though we did not measure that capacity. **For spans the target is missed: a region takes 70% of its capacity at 1.7 times, and 40% at over twice.** The shards were never idle. A span had become three to four times as dear.
