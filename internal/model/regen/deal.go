@@ -126,7 +126,11 @@ func (d *dealer) deal(g *group.Group, b *group.Block, slow []uint16, seed uint64
 	out := &dealt{spans: d.layout(), tops: slices.Clone(d.tops)}
 	for i := range b.Cells {
 		d.shift(&b.Cells[i], out.spans)
-		d.rejoin(&b.Cells[i], out.spans)
+		if h := &d.hands[b.Cells[i].Path]; b.Cells[i].Octaves != nil {
+			for _, holder := range d.deck[h.from:h.to] {
+				d.rejoin(holder, out.spans)
+			}
+		}
 		d.dealWaits(&b.Cells[i], out.spans)
 	}
 	if slow != nil {

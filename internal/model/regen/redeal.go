@@ -119,6 +119,9 @@ func (d *dealer) retimeTree(top int32, spans []dealtSpan) (cost float32) {
 		}
 		if cost += d.setEnding(i, d.ending(i, spans)); n.size > 1 && (d.stale[k] || s.duration != was.duration) {
 			d.arrange(i, spans)
+			for c := i + 1; c < i+n.size; c += spans[c].size {
+				d.rejoin(c, spans)
+			}
 		}
 	}
 	return cost

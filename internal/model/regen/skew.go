@@ -43,28 +43,23 @@ func (d *dealer) shift(c *group.Cell, spans []dealtSpan) {
 const wideFamily = 256
 
 // rejoin keeps a span that ends after its parent beside the siblings that it started with, by moving those later.
-func (d *dealer) rejoin(c *group.Cell, spans []dealtSpan) {
-	if c.Octaves == nil || d.g.Habits[c.Path].With == nil {
+func (d *dealer) rejoin(i int32, spans []dealtSpan) {
+	n := &d.nodes[i]
+	if n.link != joins || n.place != tree.Late && n.place != tree.Async || n.up > wideFamily {
 		return
 	}
-	for _, i := range d.deck[d.hands[c.Path].from:d.hands[c.Path].to] {
-		n := &d.nodes[i]
-		if n.link != joins || n.place != tree.Late && n.place != tree.Async || n.up > wideFamily {
-			continue
+	parent := i - n.up
+	stage, latest := parent+1, int64(0)
+	for s := parent + 1; s < i; s += spans[s].size {
+		if d.nodes[s].link == opens {
+			stage = s
 		}
-		parent := i - n.up
-		stage, latest := parent+1, int64(0)
-		for s := parent + 1; s < i; s += spans[s].size {
-			if d.nodes[s].link == opens {
-				stage = s
-			}
-			latest = max(latest, spans[s].offset+spans[s].duration)
-		}
-		by := min(spans[i].offset+1, spans[parent].duration) - latest
-		for s := stage; s < i && by > 0; s += spans[s].size {
-			if d.nodes[s].place == tree.Inside {
-				spans[s].offset += by
-			}
+		latest = max(latest, spans[s].offset+spans[s].duration)
+	}
+	by := min(spans[i].offset+1, spans[parent].duration) - latest
+	for s := stage; s < i && by > 0; s += spans[s].size {
+		if d.nodes[s].place == tree.Inside {
+			spans[s].offset += by
 		}
 	}
 }
