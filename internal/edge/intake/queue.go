@@ -44,8 +44,9 @@ func (q *queue) run(ctx context.Context, fn func() error) error {
 	}
 	began = time.Now()
 	defer func() {
-		const stall = mostWait / 8 // one pause of the process says little of the next request
-		q.usual.Add((int64(min(time.Since(began), stall)) - q.usual.Load()) / 64)
+		usual := time.Duration(q.usual.Load())
+		most := min(16*usual+5*time.Millisecond, mostWait/8) // one pause of the process says little of the next request
+		q.usual.Add(int64(min(time.Since(began), most)-usual) / 64)
 		<-q.places
 	}()
 	return fn()

@@ -68,3 +68,17 @@ func TestRequestsThatWereGivenUpLongAgoAreNoPushBack(t *testing.T) {
 		all.Wait()
 	})
 }
+
+func TestAPauseDoesNotMakeTheQueueSeemLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQueue(1)
+		decode := func(d time.Duration) { _ = q.run(t.Context(), func() error { time.Sleep(d); return nil }) }
+		for range 500 {
+			decode(time.Millisecond)
+		}
+		decode(3 * time.Second)
+		if q.waiting.Store(1000); q.tooLong() {
+			t.Errorf("a second of requests is refused, as one is thought to take %v", time.Duration(q.usual.Load()))
+		}
+	})
+}
