@@ -50,6 +50,8 @@ and among few services most are over 0.5%. It then sends whole trees, as before.
 
 ## What was not built
 
+[A later attempt](profile-blocks.md) built the first of these after all.
+
 **Encoding at the shard, and no partial tables.** The shard knows neither the rung nor the region's total, so the owner would have to decode
 the block again whenever either differed from the guess. `(other)` gathers services from all shards, so the merge would stay too.
 What would go is one small draft's packing and reading, which we estimate at 30 µs a profile.

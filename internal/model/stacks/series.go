@@ -3,8 +3,8 @@
 // ancestors, and what each function spent in them is kept beside the tree, so
 // pruning changes no function's self or total time.
 //
-//	Compact, ParseFolded  ->  Table.Add  ->  AppendPartial, Merge  ->  Encode  ->  Decode  ->  Merger
-//	       intake               shard              the seal             model file        center
+//	Compact, ParseFolded  ->  Table.Add, Prepare  ->  AppendPartial, Merge  ->  Encode  ->  Decode  ->  Merger
+//	       intake                   shard                   the seal             model file        center
 //
 // docs/formats/stacks.md describes the bytes.
 package stacks
