@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -88,10 +89,12 @@ func (b *Batch) readInto(a *attr, t *text) *attr {
 	if x := t.extent(); t.note() >= madeScope {
 		a.value = x
 	} else if !usualAttribute(a, b.buf[:x.to], int(x.from)) {
-		w := walk{Batch: b, Parser: new(Parser)}
+		w, earlier := walk{Batch: b, Parser: new(Parser)}, b.err
+		b.err = nil // it would stop the walk, and even a refused batch adds what it reads to the dictionary
 		if w.keyValue(a, 0, int(x.from), int(x.to), 0); b.err != nil {
 			a.note = unkeepable
 		}
+		b.err = cmp.Or(earlier, b.err)
 	}
 	a.note = max(a.note, t.note())
 	return a
