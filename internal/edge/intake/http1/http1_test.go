@@ -108,6 +108,7 @@ func TestAnswersAreThoseOfNetHTTP(t *testing.T) {
 	for _, text := range append(slices.Clone(conversations),
 		post+"Content-Length: 2097152\r\n\r\n"+large+get,
 		"POST /unread HTTP/1.1\r\nHost: h\r\nContent-Length: 2097152\r\n\r\n"+large+get,
+		"OPTIONS * HTTP/1.1\r\nHost: h\r\n\r\n"+get,
 		post+"Long: "+large+"\r\n\r\n"+get,
 	) {
 		if got, want := exchange(ours, text), exchange(theirs.Listener.Addr().String(), text); !slices.Equal(got, want) {

@@ -138,7 +138,9 @@ func (c *conn) serveRequest(ctx context.Context, last func() bool) bool {
 	r = r.WithContext(ctx)
 	r.Body, r.RemoteAddr, r.TLS = io.NopCloser(in), c.from, c.state
 	w := &answer{conn: c, header: http.Header{}}
-	c.Handler.ServeHTTP(w, r)
+	if r.Method != http.MethodOptions || r.RequestURI != "*" { // with which balancers check that a server is up
+		c.Handler.ServeHTTP(w, r)
+	}
 	again := !r.Close && r.ProtoAtLeast(1, 1) && w.header.Get("Connection") != "close" && !last() && in.finish()
 	return w.send(r, again) == nil && again
 }
