@@ -34,3 +34,21 @@ Two details were chosen on purpose:
 - `inspect` gets bytes by column from the reader's position, so a block stores nothing for it.
 
 Text is not modelled. It goes to zstd, or to lists of names that the link can leave out.
+
+## One symbol for a number
+
+The coder was 150 to 190 ns a span of an edge's CPU, all of it after the seal. A number took up to nine decisions, each waiting for the one before, and a loop whose end no CPU could guess.
+
+A number under 8 is now one symbol of 16, and one under 1,024 is two. A context keeps the running sums of its 16 weights in four words, so counting a symbol is four additions, and finding one is four subtractions and a count of bits.
+
+| | Decisions | Symbols |
+|---|---|---|
+| Write, in ns on a busy machine | 47 | 12 |
+| Read | 62 | 28 |
+| A reference minute without profiles, in bytes | 22,732,000 | 22,697,000 |
+
+Tables that are stored with each chunk would be quicker still. We did not build them: small blocks would need the adaptive coder anyway.
+
+The first weights added up to 3.3 uses and cost 1% more in the small blocks of values, which have many constants. They now add up to 1.5. The rate of forgetting made no difference.
+
+The old form is still read. A block says which it has by a needless byte in its first varint, so no caller has to know.

@@ -69,6 +69,26 @@ A center that loses its etcd can likewise join only the last 17 minutes again.
 - Each answer rewrites a model's files, so a round for each region's delivery would have cost 12 times over. Rounds now wait for the regions that are about to deliver.
 - Searching took 24 ms an ask, mostly cache misses and the entropy coder. Guessing the place from the key gained nothing by itself. Plain bytes (8% larger) gave 19 ms, and taking all asks through one slice of the reserve at a time gave 8.
 
+## A reserve that is never sorted
+
+The figure above for making a reserve was of the sort alone. In a whole window the leader also read 6 million anchors out of the slots' bodies into a growing list, and assembling took 1.7 to 4.3 s. The reserve was then staged after the model.
+
+Owners now write their anchors as finished pages, in order of piece, and the leader only joins them and stages the file beside the model.
+
+| Fleet | Sorted by key | In order of piece |
+|---|---|---|
+| The file | 85 MB | 60 |
+| Bodies sent to the leader | 131 MB | 108 |
+| Assembling | 1.7 s | 0.5 |
+| Searching it for one ask; for twelve | 8 ms; about 100 | 57; 214, on a busy machine |
+
+So a region that is alone gains all of it, and one of twelve gives some back, off the seal. A search sifts the keys through a bit set of the asks, and the asks through one of the keys that passed. Sorting those keys instead took 63 and 276 ms.
+
+## Ends in order of piece
+
+In one region of twelve, a tenth of the traces are fragments, and over half of those are fostered by an anchor of the same model. Both ends had the key, and each a piece of 21 bits.
+Ends are now in order of piece, which makes that nearly free, and a fostered fragment follows its anchor without a key. The links of a real window at 20,000 spans/s went from 115 to 70 kB, which is about 1.1 MB at the full rate.
+
 ## Broken traces
 
 We hoped that this would also stop push-back from inflating models. It helps by a third. A reference minute of 20,000 spans/s, with 56% of each service's seconds dropped:
