@@ -1,20 +1,47 @@
 package regen
 
 import (
+	"cmp"
+	"slices"
+	"sort"
+
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/tree"
 )
 
 // dealPlaces says which spans lie outside their parents. Within an octave, any may.
+// But under the top, those that end after it do so by their places, so each tier gets as many of those as it had.
 func (d *dealer) dealPlaces(c *group.Cell) {
-	holders := d.deck[d.hands[c.Path].from:]
-	for _, o := range c.Octaves {
-		for ; o.Places != [tree.Places]uint32{}; holders = holders[1:] {
-			n := &d.nodes[holders[0]]
-			n.place, n.covered = d.place(&o.Places), o.Covered
+	holders, tiers := d.deck[d.hands[c.Path].from:d.hands[c.Path].to], c.Past
+	if d.g.Paths[c.Path].Parent > 0 {
+		tiers = nil
+	}
+	var size, past int // what is left of the tier at hand
+	for _, o := range slices.Backward(c.Octaves) {
+		for ; o.Places != [tree.Places]uint32{}; holders = holders[:len(holders)-1] {
+			for ; size == 0 && len(tiers) > 0; tiers = tiers[1:] {
+				past, size = int(tiers[0].Count), len(holders)-sort.Search(len(holders), func(k int) bool { return d.nodes[holders[k]].bucket >= tiers[0].Bucket })
+			}
+			choices := o.Places
+			if size > 0 {
+				choices = cmp.Or(trailing(choices, d.below(size) < past), choices)
+			}
+			n := &d.nodes[holders[len(holders)-1]]
+			n.place, n.covered = d.place(&choices), o.Covered
 			o.Places[n.place]--
+			size, past = max(size-1, 0), past-bit(trails(n.place))
 		}
 	}
+}
+
+func trails(p tree.Place) bool { return p == tree.Late || p.Outlasts() }
+
+// trailing keeps the counts of the places that end after the parent, or those of the others.
+func trailing(counts [tree.Places]uint32, after bool) [tree.Places]uint32 {
+	for p := range tree.Place(tree.Places) {
+		counts[p] *= uint32(bit(trails(p) == after))
+	}
+	return counts
 }
 
 // place draws a place in proportion to its count.

@@ -200,6 +200,16 @@ func TestTimingGatesHoldInHardCases(t *testing.T) {
 			s.end(s.add("handler", root), 0, end-start+0.05*s.NormFloat64())
 			s.end(root, 0, end-start)
 		}},
+		"the slowest handlers end just after their root": {"after_root", 0.05, func(s *script) {
+			root, takes := s.add("root", 0), 4.3+3.9*s.Float64() // within one octave
+			end := takes + 1.1
+			if takes > 7.9 {
+				end = takes + 0.9
+			}
+			s.end(s.add("middleware", root), 0, 0.5)
+			s.end(s.add("handler", root), 1, 1+takes)
+			s.end(root, 0, end)
+		}},
 		"one slow call of several": {"critical_path", 0.03, func(s *script) { s.fanOut(10, 0.7, exact) }},
 	} {
 		t.Run(name, func(t *testing.T) {
