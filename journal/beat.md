@@ -31,7 +31,7 @@ Three edges on 12 cores of a 32-vCPU AMD EPYC VM whose other cores were busy, ov
 
 | Change | Gain, ns a span | Cost |
 |---|---|---|
-| Senders are read on a beat, and requests are coroutines | About 170 on reference, against the cost of inflating and the walk in the same runs; most of the gain on small batches | 650 lines; 1 ms of latency; Linux only |
+| Senders are read on a beat, and requests are coroutines | About 170 on reference, against the cost of inflating and the walk in the same runs; most of the gain on small batches | 690 lines, and 260 for HTTP; 1 ms of latency; Linux only |
 | The monitor looks every 10 ms | 120 in its own samples, and about as much that no sample showed | 100 wake-ups a second on an idle edge; a line in the log |
 | Calls of up to 1 MiB come whole, and one commit a beat | 1,030 without compression, where syncs fell from 692 to 417 a second | A call is charged its window until it is read |
 | No timer or context for a call that has come whole | 150 in the profile of small batches | The 30 s limit is now on arriving only. The writer has its own |
@@ -55,10 +55,10 @@ Go's poller wakes for every packet, whether or not anyone reads. So the sockets 
 It read once a beat, so a commit waited for all the decoding of 15 ms. The median acknowledgement went from 14 to 19 ms on one machine, and from 21 to 31 ms on separate 2-core ones.
 A request that came in pieces, or was over HTTP/2's 64 KiB, missed the commit and got one of its own: 450 to 690 syncs a second, against 400.
 
-Now senders are also read 5 ms before the beat, and late pieces join the next beat's run. The median is 14.5 ms, with 412 syncs. The extra reading costs about 60 ns.
+Now senders are also read 5 ms before the beat, and late pieces join the next beat's run. The median is 14.5 ms, with 412 syncs. We estimate the extra reading at 60 ns.
 
 An SDK's default request is uncompressed and larger than 64 KiB, so it needed a round trip for its window. A connection's window now grows to its largest call.
-grpc-go's first probe of the bandwidth is never answered, which ends its pings; on a connection with one request in 3 s, they were half of the reads and writes.
+grpc-go's first probe of the bandwidth is never answered, which ends its pings. A connection with few requests had one for each answer.
 
 ### The monitor
 
