@@ -80,7 +80,7 @@ func (b *board) ask(ctx context.Context, req askRequest) ([]byte, error) {
 	case answer := <-k.answer:
 		return answer, nil
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return nil, errSilent
 	}
 }
 

@@ -24,7 +24,7 @@ const (
 
 var errNoCenter = errors.New("its link is down, or ends at a center node that cannot be reached")
 
-var errSilent = errors.New("it did not answer in time: its link is down or busy, or the trace is large. What it still sends is kept, so ask again")
+var errSilent = peer.Sentinel("archive/silent", "it did not answer in time: its link is down or busy, or the trace is large. What it still sends is kept, so ask again")
 
 // reply is one region's answer to a recall.
 type reply struct {
@@ -112,7 +112,7 @@ func (a *Archive) askRegion(ctx context.Context, region string, id span.TraceID)
 			return r
 		case errors.Is(r.err, errBusy):
 			failed.err = errBusy
-		case errors.Is(r.err, context.DeadlineExceeded):
+		case errors.Is(r.err, errSilent), errors.Is(r.err, context.DeadlineExceeded): // at either end
 			failed.err = errSilent
 		case !errors.Is(r.err, errNotHere) && errors.Is(failed.err, errNotHere):
 			failed.err = errNoCenter

@@ -106,6 +106,7 @@ func TestAnUploadMayBeRefusedUnreadAndFailsIfItStalls(t *testing.T) {
 			t.Errorf("after %v: %v", time.Since(began), err)
 		}
 		m.Heal()
+		time.Sleep(time.Minute) // net/http lingers on a connection that it closes
 	})
 }
 
