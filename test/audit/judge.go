@@ -25,6 +25,7 @@ const (
 	LiveNodesAccept Rule = "one failure makes no other node refuse"
 	NothingInvented Rule = "a regenerated span has only its row's values, and makes only its row's calls"
 	OnlyRetryable   Rule = "good data gets no final error"
+	Recovers        Rule = "180 s after the last fault all is counted, and push-back has ended"
 	CarriesOn       Rule = "the system carries on, and answers as documented"
 	clockSlack           = 2 * time.Second // between this machine's clock and the region's, and a cut's delay
 	shortestOutage       = 5 * time.Second // that must be marked
@@ -78,6 +79,7 @@ func Judge(r *Record) []Violation {
 		}
 	}
 	j.checkRefusals()
+	j.checkRecovery()
 	j.checkHistory()
 	j.checkSameness()
 	j.checkRecalls()

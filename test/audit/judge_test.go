@@ -276,7 +276,7 @@ func judgeEach(t *testing.T, damages map[string]damage) {
 
 func TestDataAge(t *testing.T) {
 	// The first span is acknowledged at second 0, and first seen at second 92.
-	if got := honest().ages()[cell{region: "r1", start: origin.UnixNano()}]; got != 92*time.Second {
+	if got := honest().ages(time.Time{})[cell{region: "r1", start: origin.UnixNano()}]; got != 92*time.Second {
 		t.Errorf("the worst age is %v", got)
 	}
 }

@@ -39,6 +39,8 @@ type Record struct {
 	Recalls  []Recall
 	// Restores are the times at which the center was stopped, to be rebuilt or restored. Answers may go back there.
 	Restores []time.Time
+	// LastFault is when the last fault ended, if that is known and recovery is to be timed.
+	LastFault time.Time `json:",omitzero"`
 	// Problems are broken promises that were plain at once, such as a malformed answer.
 	Problems []string
 }

@@ -44,6 +44,13 @@ func Report(r *Record, violations []Violation) string {
 
 // writeEnding gives the times to hold against that of the last fault.
 func (r *Record) writeEnding(b *strings.Builder) {
+	if !r.LastFault.IsZero() {
+		var worst time.Duration
+		for _, age := range r.ages(r.LastFault) {
+			worst = max(worst, age)
+		}
+		fmt.Fprintf(b, "The last fault ended at %s. From then on no span waited over %v to show\n", clock(r.LastFault), worst.Round(time.Second))
+	}
 	for _, try := range slices.Backward(r.Attempts) {
 		if try.Outcome == Refused {
 			fmt.Fprintf(b, "The last refusal was at %s\n", clock(try.End))
@@ -103,7 +110,7 @@ func (r *Record) writeWindows(b *strings.Builder) {
 			refused[at]++
 		}
 	}
-	ages := r.ages()
+	ages := r.ages(time.Time{})
 	table := tabwriter.NewWriter(b, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "region\twindow\tstate\tspans\tack p99\tslowest\trefused\tworst age\tincomplete")
 	for _, w := range r.Polls[len(r.Polls)-1].Windows {
@@ -118,13 +125,13 @@ func (r *Record) writeWindows(b *strings.Builder) {
 }
 
 // ages returns each window's worst data age: from a span's acknowledgement, or its end if later, to the first answer
-// with enough spans to include it. Polling adds up to a second or two.
-func (r *Record) ages() map[cell]time.Duration {
+// with enough spans to include it. Time before since does not count. Polling adds up to a second or two.
+func (r *Record) ages(since time.Time) map[cell]time.Duration {
 	ready := map[cell][]time.Time{}
 	for at, items := range r.index() {
 		for _, item := range items {
 			if !item.Acked.IsZero() {
-				ready[at] = append(ready[at], slices.MaxFunc([]time.Time{item.Acked, item.End}, time.Time.Compare))
+				ready[at] = append(ready[at], slices.MaxFunc([]time.Time{item.Acked, item.End, since}, time.Time.Compare))
 			}
 		}
 		slices.SortFunc(ready[at], time.Time.Compare)

@@ -68,7 +68,8 @@ func (c runCommand) Run() error {
 }
 
 type judgeCommand struct {
-	Record *os.File `arg:"" help:"A saved record."`
+	Record    *os.File  `arg:"" help:"A saved record."`
+	LastFault time.Time `placeholder:"RFC3339" help:"When the last fault ended. The region must have recovered 180 s later."`
 }
 
 func (c judgeCommand) Run() error {
@@ -80,6 +81,7 @@ func (c judgeCommand) Run() error {
 	if err := json.NewDecoder(packed).Decode(&record); err != nil {
 		return err
 	}
+	record.LastFault = c.LastFault
 	return judge(&record)
 }
 
