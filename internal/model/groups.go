@@ -75,11 +75,7 @@ func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, gr
 			number, done := next, make(chan error, 1)
 			var packed *packedChunk
 			ahead = append(ahead, func() (*packedChunk, error) { err := <-done; return packed, err })
-			decoders.Go(func() {
-				var err error
-				packed, err = pack(number)
-				done <- err
-			})
+			decoders.Go(func() { done <- Guard(func() (err error) { packed, err = pack(number); return err }) })
 		}
 		packed, err := ahead[0]()
 		if err != nil {

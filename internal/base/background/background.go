@@ -8,8 +8,10 @@ package background
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -35,20 +37,13 @@ func Enable(spare int) {
 }
 
 // Do runs fn on a thread of low priority, and waits for it. Goroutines that fn
-// starts have the usual priority. fn should share no lock with urgent work.
+// starts have the usual priority. fn should share no lock with urgent work. Its panic becomes the caller's.
 func Do(fn func()) {
 	if !enabled.Load() {
 		fn()
 		return
 	}
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		runtime.LockOSThread() // for good, as only root may raise its priority again
-		lowerThread()
-		fn()
-	}()
-	<-done
+	_ = All(func() error { fn(); return nil })
 }
 
 // Worked returns how long the function that Do runs has had a core, which leaves out its waits for one.
@@ -73,13 +68,26 @@ func InTurn(fn func()) {
 // All runs some functions side by side, each as Do does, and returns an error of theirs.
 func All(fns ...func() error) error {
 	var all errgroup.Group
+	var fault atomic.Pointer[string]
 	for _, fn := range fns {
-		all.Go(func() (err error) {
-			Do(func() { err = fn() })
-			return err
+		all.Go(func() error {
+			defer func() {
+				if r := recover(); r != nil {
+					fault.Store(new(fmt.Sprintf("%v\n%s", r, debug.Stack())))
+				}
+			}()
+			if enabled.Load() {
+				runtime.LockOSThread() // for good, as only root may raise its priority again
+				lowerThread()
+			}
+			return fn()
 		})
 	}
-	return all.Wait()
+	err := all.Wait()
+	if text := fault.Load(); text != nil {
+		panic(*text)
+	}
+	return err
 }
 
 // Queue lets only so many computations run at once. Each holds one of Go's

@@ -225,20 +225,22 @@ func (l *Ledger) Prepare(ctx context.Context, region string, e spool.Entry, read
 // digest runs behind queries. Its steps run side by side, as each may wait for another part of the model to cross the link.
 func (l *Ledger) digest(ctx context.Context, r *Region, before []*arrival, m *model.Model, start time.Time) (*digest, error) {
 	d := &digest{after: r.Hash, model: m}
-	var finish func() sums.File
-	err := background.All(func() (err error) {
-		finish, d.guide, err = sums.Begin(m, start)
+	return d, model.Guard(func() error {
+		var finish func() sums.File
+		err := background.All(func() (err error) {
+			finish, d.guide, err = sums.Begin(m, start)
+			return err
+		}, func() error {
+			return m.DecodeDetails(model.Sampled, model.Whole) // the region can still make the model again
+		}, func() error {
+			d.profilesTo = l.judgeProfiles(ctx, r, before, m, start)
+			return nil
+		})
+		if err == nil {
+			d.sums = finish()
+		}
 		return err
-	}, func() error {
-		return m.DecodeDetails(model.Sampled, model.Whole) // the region can still make the model again
-	}, func() error {
-		d.profilesTo = l.judgeProfiles(ctx, r, before, m, start)
-		return nil
 	})
-	if err == nil {
-		d.sums = finish()
-	}
-	return d, err
 }
 
 // open opens the model of rec's window.
