@@ -287,7 +287,9 @@ func (c *commit) expired() []*cut.Fingerprints {
 	near := cut.KeepFingerprints + 2*(c.schedule.Window+c.schedule.Grace)
 	pending := slices.Concat(waits(&c.state, c.seal, c.unproven), waited(c.replay))
 	for _, h := range c.state.Held {
-		pending = append(pending, h.Since)
+		for _, skip := range h.Segments {
+			pending = append(pending, skip.Since)
+		}
 	}
 	for _, since := range pending {
 		// The fingerprints on each side of that time bound how long the region had accepted data by then.

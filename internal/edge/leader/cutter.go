@@ -145,7 +145,7 @@ func spent(snap *cut.Snapshot, segments []segment.State, confirmed time.Time) (i
 	for _, s := range segments {
 		_, skipped := snap.State.Skipped[s.ID]
 		held := !s.Lost && slices.ContainsFunc(snap.State.Held, func(h cut.Held) bool {
-			_, has := h.From[s.ID]
+			_, has := h.Segments[s.ID]
 			return has && time.Unix(0, h.Window).After(confirmed)
 		})
 		committed := s.Closed && snap.State.Base[s.ID] >= s.Length && !replayed[s.ID] && !skipped && !held

@@ -46,13 +46,10 @@ func (l *leader) checkAndHold(ctx context.Context, st *cut.State, merges *merge.
 
 // held returns the raw data of the commit's model.
 func (c *commit) held() cut.Held {
-	h := cut.Held{Window: c.window, Since: c.seal.Time, From: map[segment.ID]int64{}}
+	h := cut.Held{Window: c.window, Segments: map[segment.ID]cut.Skip{}}
 	for _, k := range c.snap.Cuts[:c.seal.Seq+1-c.snap.Cuts[0].Seq] {
 		for _, r := range k.Ranges {
-			if from, ok := h.From[r.Segment]; !ok || r.From < from {
-				h.From[r.Segment] = r.From
-			}
-			h.Since = min(h.Since, cmp.Or(r.Since, k.Since))
+			skipFrom(h.Segments, r.Segment, cut.Skip{From: r.From, Since: cmp.Or(r.Since, k.Since)})
 		}
 	}
 	return h
@@ -89,7 +86,10 @@ func (l *leader) stillHeld(ctx context.Context, st *cut.State, merges *merge.Mer
 // Withdraw empties a spooled model that the center cannot decode, and has its raw data cut again as late data.
 // It fails if that is no longer held. Any node may call it, as it writes only over the State that it read.
 func Withdraw(ctx context.Context, r Region, start time.Time) error {
-	snap := r.View.Current()
+	snap, err := r.View.Await(ctx, func(s *cut.Snapshot) bool { return s.State != nil })
+	if err != nil {
+		return err
+	}
 	i := slices.IndexFunc(snap.State.Held, func(h cut.Held) bool { return h.Window == start.UnixNano() })
 	it, unchanged, err := r.Spool.Find(ctx, start)
 	if i < 0 || it == nil {
@@ -102,13 +102,15 @@ func Withdraw(ctx context.Context, r Region, start time.Time) error {
 	st, h := *snap.State, snap.State.Held[i]
 	st.Held, st.Skipped = slices.Delete(slices.Clone(st.Held), i, i+1), map[segment.ID]cut.Skip{}
 	maps.Copy(st.Skipped, snap.State.Skipped)
-	for id, from := range h.From {
-		skipFrom(st.Skipped, id, cut.Skip{From: from, Since: h.Since})
+	since := st.Next
+	for id, skip := range h.Segments {
+		skipFrom(st.Skipped, id, skip)
+		since = min(since, skip.Since)
 	}
 	// The data takes a while to be cut again. New tenures forget the fingerprints that they have in memory.
 	st.Plain = &cut.Plain{Window: r.Schedule.End(r.Schedule.Of(snap.Last().Time)), Whole: true}
 	reissue(&st, func(cut.Tenure) bool { return true })
-	ops := append(it.Withdraw(empty, spool.Recount{Since: time.Unix(0, h.Since).UTC(), Until: time.Unix(0, st.Next).UTC()}), st.Put())
+	ops := append(it.Withdraw(empty, spool.Recount{Since: time.Unix(0, since).UTC(), Until: time.Unix(0, st.Next).UTC()}), st.Put())
 	for _, f := range snap.Fingerprints {
 		if f.Window == h.Window {
 			ops = append(ops, deletion(f)...)
