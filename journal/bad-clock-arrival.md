@@ -33,6 +33,9 @@ It is the time of the last cut that the node heard, plus what its monotonic cloc
 when it wakes, so a new cut may set the estimate back only by a quarter of the time since the one before, and by 0.5 s at most. That is as fast as the region's time
 itself falls behind when the voters' clocks go back. A shard never takes a time later than the cut that holds the frame.
 
+A monotonic clock does not count a sleep. So for 10 s after a region's machines woke, their frames had the time before the sleep, and good spans
+passed for early ones and were moved there. A node whose wall clock has just jumped ahead now writes no time, and the shard goes by the cuts.
+
 The time is rounded down to a second, since windows end on whole seconds. So a second's frames still share one block of a slice, and the shard does nothing more for each span.
 
 The first try took 8 bytes, and failed `TestABusyRegionRecoversWithinThreeMinutes` four times of four. That test rations the shards in bytes, and its requests are tiny.

@@ -86,7 +86,9 @@ func (e *Edge) Append(ctx context.Context, t *intake.Ticket, b *record.Batch) er
 // store tells framed the batch's size, before it waits for the disks.
 func (e *Edge) store(ctx context.Context, b *record.Batch, framed func(size int)) error {
 	err := e.segments.Append(ctx, func(dst []byte, fresh bool) []byte {
-		b.Arrived = e.view.Current().Now()
+		if b.Arrived = e.view.Current().Now(); e.witness.MayHaveSlept() {
+			b.Arrived = 0
+		}
 		out := e.encoder.Append(dst, b, fresh)
 		framed(len(out) - len(dst))
 		return out

@@ -69,3 +69,22 @@ func TestABadClockThatIsResentPastTheHorizonMarksItsWindow(t *testing.T) {
 		}
 	})
 }
+
+// When machines wake, their wall clocks have jumped and their monotonic ones have not. They take data before the next cut.
+func TestGoodClocksAreNotTakenForBadOnesAfterASleep(t *testing.T) {
+	simulate(t, 44, 3, minuteWindows, func(w *world) {
+		const slept = 11 * time.Minute
+		time.Sleep(150 * time.Second)
+		w.oracle.finish()
+		for _, m := range w.edges {
+			m.skew.Store(int64(slept))
+		}
+		for n := range 15 {
+			w.oracle.add(spanAt(n, time.Now().Add(slept)))
+			time.Sleep(time.Second)
+		}
+		stepClocks(w.edges, slept, 3*time.Minute)
+		time.Sleep(4 * slept) // the oracle's clock did not jump
+		w.settle()
+	})
+}

@@ -46,6 +46,7 @@ type Witness struct {
 	// origin is what the wall clock says of began, as far as that is believed.
 	origin       int64
 	left, jumped time.Time // when the clock left the origin, and when it last did so for good
+	ahead        bool      // which way that was
 }
 
 // NewWitness returns the witness of a node with that wall clock.
@@ -74,6 +75,15 @@ func (w *Witness) Idle() time.Duration {
 	return time.Since(w.runs[len(w.runs)-1][1])
 }
 
+// MayHaveSlept reports whether the wall clock has just jumped ahead. The monotonic clock does not count a sleep,
+// so until a cut records the jump, the node cannot tell the region's time.
+func (w *Witness) MayHaveSlept() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	gained := time.Duration(w.wall().UnixNano()-w.origin) - time.Since(w.began)
+	return gained > leastJump || w.ahead && time.Since(w.jumped) < Silence
+}
+
 // Testify returns what the node can show now.
 func (w *Witness) Testify() Testimony {
 	w.mu.Lock()
@@ -85,7 +95,7 @@ func (w *Witness) Testify() Testimony {
 	case w.left.IsZero():
 		w.left = now
 	case now.Sub(w.left) >= believeAfter:
-		w.origin, w.left, w.jumped = origin, time.Time{}, w.left
+		w.origin, w.left, w.jumped, w.ahead = origin, time.Time{}, w.left, origin > w.origin
 	}
 	if !w.left.IsZero() {
 		t.Steady = 0
