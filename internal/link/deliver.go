@@ -127,7 +127,7 @@ func (s *session) confirm(items []*spool.Item) error {
 		if err == nil {
 			break
 		}
-		if !clock.Sleep(s.ctx, leaseCheck) {
+		if errors.Is(err, spool.ErrChanged) || !clock.Sleep(s.ctx, leaseCheck) {
 			return err
 		}
 	}

@@ -166,6 +166,9 @@ func (t *term) run(ctx context.Context) {
 		case errors.Is(err, errElsewhere):
 			next++
 			continue
+		case errors.Is(err, spool.ErrChanged):
+			t.queue = queue{}
+			clock.Sleep(ctx, time.Second)
 		case errors.Is(err, errNoBase):
 			t.queue = queue{whole: true}
 		case errors.As(err, new(refusal)):

@@ -66,7 +66,7 @@ func (s *Spool) update(e coord.Entry) error {
 		s.confirmed = time.Unix(0, start)
 		return nil
 	}
-	it := new(Item)
+	it := &Item{rev: e.Rev}
 	if err := format.UnwrapJSON(e.Value, it); errors.Is(err, codec.ErrVersion) {
 		return fmt.Errorf("read %s from etcd: %w", e.Key, err)
 	} else if err != nil {

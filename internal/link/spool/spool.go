@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -38,6 +39,7 @@ type Item struct {
 	Entry
 	File   string `json:",omitempty"` // the model's name in the store
 	Inline []byte `json:",omitempty"` // or the model itself
+	rev    int64  // of its entry, as Run saw it
 }
 
 // Bytes is what the window counts for against the spool's bound. One without data counts
@@ -160,17 +162,30 @@ func (s *Spool) Model(ctx context.Context, it *Item) ([]byte, error) {
 	return s.files.Get(ctx, it.File)
 }
 
-// Confirm removes items that the center has made durable. Removing one twice is harmless.
+// ErrChanged says that items are out of date. If a model was withdrawn, the center has yet to learn of that.
+var ErrChanged = errors.New("the spool has changed since it was read")
+
+// Confirm removes items that the center has made durable. Removing them twice is harmless.
 func (s *Spool) Confirm(ctx context.Context, items []*Item) error {
-	pieces := make([][]coord.Op, len(items))
-	for i, it := range items {
-		pieces[i] = []coord.Op{coord.Delete(it.key())}
-		if it.File != "" {
-			pieces[i] = append(pieces[i], store.DeleteOp(it.File))
+	for some := range slices.Chunk(items, coord.BatchOps/2) {
+		var conds []coord.Cond
+		var ops []coord.Op
+		for _, it := range some {
+			conds, ops = append(conds, coord.Unchanged(it.key(), it.rev)), append(ops, coord.Delete(it.key()))
+			if it.File != "" {
+				ops = append(ops, store.DeleteOp(it.File))
+			}
+		}
+		if ok, err := s.kv.Txn(ctx, conds, ops...); err != nil {
+			return err
+		} else if ok {
+			continue
+		}
+		if last, _, err := s.Find(ctx, some[len(some)-1].Start); err != nil || last != nil {
+			return cmp.Or(err, ErrChanged)
 		}
 	}
-	_, err := coord.Split(ctx, s.kv, nil, pieces)
-	return err
+	return nil
 }
 
 // Usage returns the size of one copy of the spool and the number of windows in
