@@ -51,6 +51,9 @@ Smaller changes, none of which was timed alone in a running edge:
 | A catalog may take half of the tables' memory, not a third | Fleet filled 512 MB within two windows, and an 8 GiB machine had 256. Each new start cost the shard about 250 ns a span |
 | A heap under 1 GiB doubles, and no longer gets 1 GiB of room | At 100,000 spans/s an edge peaked at 1,765 MiB and then 1,523, against the first release's 1,553. By arithmetic it collects up to twice as often there |
 
+Memory is still over the first release's on two variants at that rate: 2.6 GiB against 1.8 on `hot`, whose traces mostly have one span, and 2.1 against 1.6 on `cardinality`.
+On `hot`, each trace costs a cell of 256 bytes, a slot among the window's traces, and at its owner a piece and a member.
+
 ## Wrong guesses
 
 - **That removing branches and passes would halve a shard.** Linking without guessable branches took the same 28 to 36 ns. What is left is 10 to 30 ns each for a dozen steps, and misses on rows, traces and cells.

@@ -58,12 +58,12 @@ func (c *Coder) durations(cell *Cell) {
 		own = float32(bucketOf(max(time-wait, time/64)))
 	}
 	if p.cells > 0 {
-		p.doubt += (min(float32(max(centre-expected, expected-centre))/share, 200) - p.doubt) / 8
+		p.doubt += float32((min(float32(max(centre-expected, expected-centre))/share, 200) - p.doubt) / 8)
 	}
 	p.cells = min(p.cells+weight, memory)
 	p.own += float32((own-p.own)*weight) / p.cells
-	usual.own += (own - usual.own) / memory
-	usual.spread += (p.spread - usual.spread) / memory
+	usual.own += float32((own - usual.own) / memory)
+	usual.spread += float32((p.spread - usual.spread) / memory)
 	*ofOp = *p
 	detached := habit.Distance[tree.Async]|habit.Distance[tree.Beyond] > 0 && !habit.Skewed && cell.Count < 4
 	if parent := c.g.Paths[cell.Path].Parent; parent >= 0 && !habit.Queued && !detached {
