@@ -1,11 +1,11 @@
-# The writer's second attempt: tables by service, and no digest for an id
+# The writer's second attempt: tables by service
 
 ## The problem
 
 After [shapes and runs](shapes-and-runs.md), a running edge spent 546 ns a span on inflating and 1,153 on the walk and the record. The aim was 900 for both,
 and twice the speed of `2a0b32d` for every sender.
 
-**Both aims were missed.** The walk and the record are 30% cheaper, inflating 7%, and a frame has 51 bytes a span where it had 54. Only JSON reached twice.
+**Both aims were missed.** The walk and the record are 30% cheaper, inflating 7%, and a frame is no smaller. Only JSON reached twice.
 
 ## What was kept
 
@@ -18,7 +18,6 @@ Gains are ns a span on the reference workload, each from runs side by side on a 
 | **The writer keeps its entries' contents.** Defining one again in a new segment is a copy, so encoding knows nothing of segments | | 10 MB, by estimate |
 | The loops that probe, divide and spell out were rewritten until the compiler spilled nothing: 20, 42 and 50 instructions an attribute became about 16, 20 and 38 | | More `unsafe` |
 | **A request is encoded in its turn to be decoded**, and its inflated bytes are freed before the wait for disks. Under the segment's lock only a copy remains | Inflating fell from 597 to 431 in whole edges, one run each. Later runs gave 407 to 560, so much of that may be the machine | The sample's traces are copied out first, at the highest rate that it can have |
-| **An id has no digest.** A key that closed without one repeat is never named by any writer, so its digests matched nothing. Now it is a zero once in each run | 30, and 300 on fat spans; 4 bytes | If a value does start to recur, its first uses are not counted, and the counts say so |
 | A size must lead its slot twice as long to get a code. Before, 2,700 sizes got codes by chance, and filled the tables | About 25, with a plain map in place of the list of services by last use | |
 | Four literals in each step of the inflater's lanes, not three | 25 | |
 | A holder appends a slice's items as it reads frames, with no copy between | 7, and the garbage of staging | |
@@ -56,6 +55,7 @@ In whole edges the two stages took 597 + 1,285 before, and 510 + 774 and 455 + 7
 
 | Idea | Result |
 |---|---|
+| **No digest for an id**, which is a key that closed without one repeat. We guessed that no writer would ever name its values | It gained 30, 300 on fat spans, and 4 bytes, and the results above include that. But an id can turn into one hot value, as when a client retries one order. On three edges, 3,000 uses after 6,000 ids regenerated as 2,974 and 26 placeholders, where `2a0b32d` was exact. With digests they are 3,000 again |
 | Hashing with AES, in assembly: 28 instructions an attribute for 58 | 25 off the walk. The loop waits for each attribute's size before it can find the next, and for the request's bytes |
 | Huge pages for the writer's tables | No gain |
 | Linking a request's traces without a branch | 10 worse |

@@ -69,7 +69,7 @@ func (p *Pair) OfDatabase() bool { return strings.HasPrefix(p.Key, "db.") }
 // Attr is one attribute of one span.
 type Attr struct {
 	*Pair
-	Digest uint64 // if Opaque, the Digest of the pair that it stands for, or 0 for an id
+	Digest uint64 // if Opaque, the Digest of the pair that it stands for
 }
 
 // DigestBits is the size of a digest. Among a million values that were left out, one has the

@@ -119,7 +119,6 @@ func TestAnOpaqueValueHasTheDigestOfItsPair(t *testing.T) {
 	} {
 		fill := func(i int, s ptrace.Span) { must(0, s.Attributes().FromRaw(attributes{"k": value(i)})) }
 		x, b := NewExpander(nil), new(builder)
-		send(t, x, b, "s", 2, func(_ int, s ptrace.Span) { fill(-1, s) }) // or else the key is an id's
 		send(t, x, b, "s", 2*MaxValuesPerKey, fill)
 		again := *b
 		opaque, named := send(t, x, b, "s", 1, fill)[0].Attrs[0], send(t, NewExpander(nil), &again, "s", 1, fill)[0].Attrs[0]

@@ -76,7 +76,7 @@ type scratch struct {
 	missed      []miss
 	repeats     []repeat
 	uncoded     []uint32 // from 1, the places in the batch of attributes without a code
-	digests     []uint64 // of those, after 0 for an id
+	digests     []uint64 // of those
 	variables   []word
 	shapes      []byte // those that are written inline
 	distinct    []text

@@ -178,9 +178,7 @@ func (p *policy) judge(k *keyState, hash uint64, size int, trace uint8) verdict 
 		if c.fingerprint != fingerprint {
 			k.values++
 		}
-		v := c.vote(fingerprint, trace, frequentCount<<one(k.measures))
-		k.repeated = k.repeated || v == admit
-		return v
+		return c.vote(fingerprint, trace, frequentCount<<one(k.measures))
 	}
 	if 2*k.values >= len(k.seen) && k.values < MaxValuesPerKey {
 		p.grew(4 * k.grow())

@@ -57,7 +57,6 @@ func TestEveryValueOfAKeyWithFewIsKept(t *testing.T) {
 
 func TestUniqueAndOversizedValuesAreOpaque(t *testing.T) {
 	x, b := NewExpander(nil), new(builder)
-	send(t, x, b, "ids", 2, withValue(func(int) string { return "none" }))
 	spans := send(t, x, b, "ids", 20_000, withValue(func(i int) string { return fmt.Sprint("id", i) }))
 	digests := map[uint64]bool{}
 	for _, s := range spans {
@@ -65,7 +64,7 @@ func TestUniqueAndOversizedValuesAreOpaque(t *testing.T) {
 			digests[a.Digest] = true
 		}
 	}
-	if want := 20_001 - MaxValuesPerKey; len(digests) < want-3 || len(digests) > want || len(x.encoder.entries.starts[kindPair]) > 2 {
+	if want := 20_000 - MaxValuesPerKey; len(digests) < want-3 || len(digests) > want || len(x.encoder.entries.starts[kindPair]) > 2 {
 		t.Errorf("%d distinct digests, want %d; %d codes", len(digests), want, len(x.encoder.entries.starts[kindPair]))
 	}
 	spans = send(t, x, b, "large", 10, withValue(func(int) string { return strings.Repeat("x", MaxValueBytes+1) }))
@@ -78,23 +77,17 @@ func TestUniqueAndOversizedValuesAreOpaque(t *testing.T) {
 	}
 }
 
-func TestAnIDHasNoDigestUntilOneOfItsValuesRecurs(t *testing.T) {
-	x, b, unique := NewExpander(nil), new(builder), withValue(func(i int) string { return fmt.Sprint("id", i) })
-	digests := func() (n int) {
-		for _, s := range send(t, x, b, "s", 1000, unique) {
-			if a := attrOf(s, "k"); !a.Opaque {
-				t.Fatalf("%q was kept", a.Value)
-			} else if a.Digest != 0 {
-				n++
-			}
+func TestEveryUseOfAValueThatFollowsIDsCanBeCounted(t *testing.T) {
+	x, b := NewExpander(nil), new(builder)
+	send(t, x, b, "s", 2*MaxValuesPerKey, withValue(func(i int) string { return fmt.Sprint("id", i) }))
+	spans, want := send(t, x, b, "s", 1000, withValue(func(int) string { return "hot" })), span.NewPair("k", span.TypeString, "hot")
+	for _, s := range spans {
+		if a := attrOf(s, "k"); a.Hash != want.Hash && a.Digest != span.Digest(want.Hash) {
+			t.Fatalf("a use has the value %q and the digest %x", a.Value, a.Digest)
 		}
-		return n
 	}
-	send(t, x, b, "s", MaxValuesPerKey+1, unique)
-	before := digests()
-	hot := values(send(t, x, b, "s", 20, withValue(func(int) string { return "none" })))["none"]
-	if after := digests(); before != 0 || hot < 20-frequentCount || after != 1000 {
-		t.Errorf("%d digests, then %d uses of a frequent value were kept, then %d digests", before, hot, after)
+	if named := values(spans)["hot"]; named < 950 {
+		t.Errorf("%d uses have the value", named)
 	}
 }
 

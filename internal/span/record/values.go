@@ -91,10 +91,6 @@ func (e *Encoder) findWord(i uint32, trace uint8) word {
 		hash = e.pairHash(a, keyHash, key&isAsSent != 0)
 	}
 	v := e.judge(a, k, hash, trace)
-	if closed && v == omit && !k.repeated && facts&(allUses|isKeyless) == 0 && a.keepable() {
-		// It is an id. No writer will name it, so a digest would match nothing.
-		return facts&^isConstant | isUncoded | choiceDigest<<choiceShift
-	}
 	if codes := &e.keys[facts.key()]; v == inline && codes.looks > 0 && codes.given < MaxValuesPerKey {
 		if w := e.findShared(t.hash); w != 0 {
 			codes.looks++

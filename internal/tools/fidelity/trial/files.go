@@ -158,8 +158,7 @@ func revealDigests(spans []fidelity.Span) {
 	for _, s := range spans {
 		for i, a := range s.Attrs {
 			if a.Opaque {
-				digest := cmp.Or(a.Digest, span.Digest(s.ID*0x9e3779b97f4a7c15)) // an id has none
-				s.Attrs[i].Pair = &span.Pair{Hash: digest << (64 - span.DigestBits), Key: a.Key}
+				s.Attrs[i].Pair = &span.Pair{Hash: a.Digest << (64 - span.DigestBits), Key: a.Key}
 			}
 		}
 	}
