@@ -23,6 +23,7 @@ It drained a backlog by refusing up to half of what the shards could read. That 
 
 The new limit is a function of the backlog and the speed, with no state of being limited, and it stays near the speed. So a load that the region can read is not refused, however long the replay.
 The cost is data age under lasting overload: it keeps 25 s of backlog, not 10, and drains more than that only over many minutes.
+The limit begins only at 10 cuts, so a sudden flood overshoots. In the pace's own test, a warm shard falls 25 s behind at twice its capacity, 42 s at 4 times and 108 s at 10 times, and is back at 25 s after 9 and 12 minutes.
 
 | Tried | Outcome |
 |---|---|

@@ -73,8 +73,11 @@ func TestOverloadIsTakenAtTheSpeedOfTheShard(t *testing.T) {
 	for _, times := range []int64{2, 10} {
 		synctest.Test(t, func(t *testing.T) {
 			r := newPacedRegion(0)
-			if _, least := r.run(5000, times*capacity, capacity); least < 0.75*capacity {
-				t.Errorf("at %d times the capacity, one second took only %d", times, least)
+			// What comes before the limit begins drains slowly.
+			_, first := r.run(500, times*capacity, capacity)
+			lag := r.backlog.cuts
+			if _, least := r.run(1000, times*capacity, capacity); min(first, least) < 0.75*capacity || lag > 13*int(times) {
+				t.Errorf("at %d times the capacity, one second took only %d, and it was %d cuts behind", times, min(first, least), lag)
 			}
 			mean, least := r.run(120, times*capacity, capacity)
 			if lag := r.backlog.cuts; mean < 0.95*capacity || least < 0.8*capacity || lag > int(keep.Seconds())+2 {
@@ -113,6 +116,9 @@ func TestStuckShardStopsIntakeUntilItMoves(t *testing.T) {
 		}
 		if r.run(2, capacity/2, capacity); cmp.Or(r.limit, capacity) < capacity/2 {
 			t.Errorf("still limited to %d", r.limit)
+		}
+		if r.run(18, capacity/2, capacity); r.limit != 0 {
+			t.Errorf("after 20 s the limit is %d", r.limit)
 		}
 	})
 }
