@@ -67,3 +67,17 @@ func TestRandomFaultsWhileAModelIsMadeAgain(t *testing.T) {
 		})
 	}
 }
+
+// The shipper passes over such an entry, so it is never confirmed.
+func TestADamagedEntryOfAHeldModelStopsNoCommit(t *testing.T) {
+	simulate(t, 45, 3, minuteWindows, func(w *world) {
+		w.oracle.lossy = true
+		time.Sleep(3 * time.Minute)
+		key := fmt.Sprintf("spool/entry/%020d", w.spoilNextModel().UnixNano())
+		_, err := w.edges[0].member.Load().Txn(w.t.Context(), nil, coord.Put(key, []byte("damaged")))
+		w.must(err)
+		w.center.heal()
+		time.Sleep(4 * time.Minute)
+		w.settle()
+	})
+}

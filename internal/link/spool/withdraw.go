@@ -2,8 +2,10 @@ package spool
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"tracefold/internal/base/codec"
 	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
@@ -15,13 +17,16 @@ type Recount struct {
 	Until time.Time // the first window whose Unread allows for that data
 }
 
-// Find reads a window's item as it is now, and returns a condition that it stays so. The item is nil once it is confirmed.
+// Find reads a window's item as it is now, and returns a condition that it stays so.
+// The item is nil once it is confirmed, or if its entry is damaged, as that is never sent.
 func (s *Spool) Find(ctx context.Context, start time.Time) (*Item, coord.Cond, error) {
 	it := &Item{Entry: Entry{Start: start}}
 	e, err := s.kv.Get(ctx, it.key())
 	if err == nil && e.Rev != 0 {
 		if err = format.UnwrapJSON(e.Value, it); err == nil {
 			return it, coord.Unchanged(e.Key, e.Rev), nil
+		} else if !errors.Is(err, codec.ErrVersion) {
+			err = nil
 		}
 	}
 	return nil, coord.Cond{}, err
