@@ -60,18 +60,34 @@ Now senders are also read 5 ms before the beat, and late pieces join the next be
 An SDK's default request is uncompressed and larger than 64 KiB, so it needed a round trip for its window. A connection's window now grows to its largest call.
 grpc-go's first probe of the bandwidth is never answered, which ends its pings. A connection with few requests had one for each answer.
 
+### HTTP
+
+net/http's server cannot run its connections as coroutines, so `intake/http1` takes its place on an edge, and keeps its parser. Replacing a library had to save 5% of the whole edge.
+These runs alternated, and count the whole edge but for the seal:
+
+| ns a span | net/http | `http1` |
+|---|---|---|
+| Reference over HTTP | 5,020, 4,686 | 4,413, 3,955 |
+| Small batches over HTTP, at 300,000 spans/s | 10,499, 8,845 | 7,378 |
+
+It is fuzzed against net/http, and was tried with curl and with Python's and Node's clients. It does not notice a sender that hangs up after its request, so that request is stored.
+The wider gRPC windows were tried with grpc-go and grpc-js, and not with Python's or Java's.
+
 ### The monitor
 
 With a timer slack of 1 ms it still woke 700 times a second in each process. It backs off to 10 ms only after 50 quiet rounds, and starts afresh whenever the process has been idle.
 A larger slack for that one thread needs `CAP_SYS_NICE`. But it never sleeps while the scheduler is traced, so we ask for a trace every 24 days.
 This leans on the runtime's code, not on a promise. If a release changes it, an edge only gets slower.
 
+A goroutine that waits for the disk now keeps its processor for up to 20 ms. With only four processors, a usual second's p99 was 41 and 35 ms, against 35 and 29 with the quick monitor.
+`GODEBUG=schedtrace=0` brings that back. We have not compared the two on separate small machines.
+
 ## What gained nothing
 
 | Idea | Result |
 |---|---|
 | A beat of 22 ms | 1,652 ns against 1,624, and 6 ms more latency. A commit's fixed cost is smaller than we had thought |
-| Four processors; two cores for each edge | 1,841 and 1,617; 1,738 and 1,530; against 1,756 and 1,765. Within the noise |
+| Four processors; two cores for each edge | 1,841 and 1,617; 1,738 and 1,530; against 1,756 and 1,765. Within the noise. With four processors, both runs had a p99 of 380 ms, which two later ones did not repeat |
 | `fallocate`, with or without the size; `fdatasync`; `O_DSYNC` | 363 to 377 µs for a synced write of 120 KiB, against 380, and as many waits. Recycled files took 285, and are [still ruled out](carrying.md#the-disk) |
 | Raw system calls on senders' sockets | Not needed once the monitor stays awake, and the race detector does not understand them |
 
