@@ -5,7 +5,7 @@
 A window's data was 105 s old at the center on reference, 115 on fleet, and 120 on six 2-core machines. The aim is 100 s. Window and grace take 80, and the link 0.4 s for each MB.
 That leaves about 6 s for the seal, the merge, the check, the spool and the center. We also meant to halve the CPU of everything from a slice to the model that is not a value or a stack.
 
-**Both aims are missed.** The owners' work on trees and names fell by a third on reference and by 45% on fleet, but the shards' only by a tenth, and a commit on small machines still takes 7 to 11 s.
+**Reference only just reaches 100 s, fleet does not, and the CPU is not halved.** The owners' work on trees and names fell by a third on reference and by 45% on fleet, but the shards' only by a tenth, and a commit on small machines still takes 7 to 11 s.
 
 ## Where the seconds went
 
@@ -22,6 +22,8 @@ From the leader's and the center's logs. The first three columns are one run eac
 Fleet's early run already has the new reserve and coder. The [check](commit-check.md) and the center's part changed at the same time, and those gains are theirs.
 
 **The merge is as long as its CPU over the cores that are free.** On fleet that was 30 CPU-seconds, of which values were 60%. No wait in it was worth removing once the reserve was mended.
+
+With all changes, one run of reference on those 12 cores committed its first whole window in 6.1 s, and the center had it at an age of 98 s. The window before, whose names were all new, took 102 s. Fleet's late run took 107 s.
 
 ## What each change gained
 
