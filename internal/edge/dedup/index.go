@@ -179,7 +179,7 @@ func (x *Index) has(s section, fp uint64) (bool, error) {
 	fps, ok := x.cache.Get(b)
 	if !ok {
 		if s.file.broken == nil {
-			fps, s.file.broken = x.load(s.file.name, b)
+			fps, s.file.broken = x.load(s.file.name, s.blocks, i-1)
 		}
 		if s.file.broken != nil {
 			return false, s.file.broken
@@ -206,12 +206,28 @@ func contains(fps []uint64, fp uint64) bool {
 	return fps[i] == fp
 }
 
-func (x *Index) load(name string, b *block) ([]uint64, error) {
-	data, err := x.read(name, b.offset, b.size)
+// load returns one of a section's blocks, and caches its neighbours. A replay needs them all, and each read is a round trip.
+func (x *Index) load(name string, blocks []block, wanted int) ([]uint64, error) {
+	const together = 16
+	first := wanted / together * together
+	near := blocks[first:min(first+together, len(blocks))]
+	from, last := near[0].offset, near[len(near)-1]
+	data, err := x.read(name, from, int(last.offset-from)+last.size)
 	if err != nil {
 		return nil, err
 	}
-	return decodeBlock(data, b.first)
+	decode := func(b *block) ([]uint64, error) {
+		start := min(int(b.offset-from), len(data))
+		return decodeBlock(data[start:min(start+b.size, len(data))], b.first)
+	}
+	for i := range near {
+		if b := &near[i]; first+i != wanted && !x.cache.Contains(b) {
+			if fps, err := decode(b); err == nil { // damage matters only once the block is wanted
+				x.cache.Add(b, fps)
+			}
+		}
+	}
+	return decode(&blocks[wanted])
 }
 
 // Sealed is the fingerprints of one window that takes no more.
