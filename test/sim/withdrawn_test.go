@@ -8,6 +8,7 @@ import (
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/link/spool"
+	"tracefold/internal/node/config"
 	"tracefold/internal/node/coord"
 )
 
@@ -58,7 +59,8 @@ func TestAModelThatTheCenterCannotReadIsMadeAgain(t *testing.T) {
 func TestRandomFaultsWhileAModelIsMadeAgain(t *testing.T) {
 	for _, seed := range someSeeds(*seeds / 16) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			simulate(t, seed, 4, nil, func(w *world) {
+			// The link must be seen to be down before the commit, or the shipper has the entry as it was.
+			simulate(t, seed, 4, func(c *config.Node) { c.Window = 20 * time.Second }, func(w *world) {
 				time.Sleep(time.Minute)
 				w.spoilNextModel()
 				time.AfterFunc(time.Duration(15+seed%16)*time.Second, w.center.heal) // around the first fault
