@@ -72,7 +72,7 @@ func (s *server) lookCloser(ctx context.Context, f query.Filter, slight finding,
 		if err != nil || !guess.blame(suspect, own) {
 			return false, err
 		}
-		guess.track.adopt(guess)
+		guess.adopt(guess)
 		return true, nil
 	}
 	slight.track = tracks[slices.IndexFunc(tracks, func(t *track) bool { return t.region == slight.region })] // it may be from an earlier request

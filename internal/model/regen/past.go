@@ -2,6 +2,7 @@ package regen
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"tracefold/internal/base/reuse"
@@ -128,7 +129,11 @@ func (d *dealer) findTiers(b *group.Block, slow []uint16, spans []dealtSpan) boo
 	for i := range int32(len(spans)) {
 		d.endings[i] = d.ending(i, spans)
 	}
-	sums := map[uint32]int32{}
+	sums, long := map[uint32]int32{}, float32(math.MaxFloat32)
+	// A busy entry's slow trees may have a group to themselves, so in a block of like trees the long spans count as slow too.
+	if d.cards[len(d.tops)-1] < 2*d.cards[0] {
+		long = d.cards[0] / 4
+	}
 	for _, c := range b.Cells {
 		if !d.g.Habits[c.Path].Hangs {
 			continue
@@ -145,7 +150,7 @@ func (d *dealer) findTiers(b *group.Block, slow []uint16, spans []dealtSpan) boo
 			t := tier{excess: -int32(bin.Count), weight: quickWeight}
 			for ; at >= d.hands[c.Path].from && d.nodes[d.deck[at]].bucket >= bin.Bucket; at-- {
 				d.tierAt[at], t.excess = int32(len(d.tiers)), t.excess+int32(bit(d.endings[d.deck[at]].past > 0))
-				if fine(d.g, c.Path, d.nodes[d.deck[at]].bucket) >= slow[c.Path] {
+				if fine(d.g, c.Path, d.nodes[d.deck[at]].bucket) >= slow[c.Path] || d.cards[at] > long {
 					t.weight, t.sum = 1, sums[operation]
 				}
 			}

@@ -21,11 +21,11 @@ type formerSpan struct {
 // redeal looks for a trade of cards that helps the tiers of past.go and makes no misfit. It is
 // one of span i or an ancestor with a span on the other side of its top's end, or one of the top with another.
 func (d *dealer) redeal(i int32, heat float32, spans []dealtSpan) {
-	line := append(d.queue[:0], i)
-	for at := i; d.nodes[at].up > 0 && len(line) < maxDepth; line = append(line, at) {
+	d.queue = append(d.queue[:0], i)
+	for at := i; d.nodes[at].up > 0 && len(d.queue) < maxDepth; d.queue = append(d.queue, at) {
 		at -= d.nodes[at].up
 	}
-	d.queue = line
+	line := d.queue
 	for range redealTries {
 		long := line[max(min(d.below(len(line)+4)-2, len(line)-1), 0)] // the two ends have the best chances
 		short := d.opposite(long, d.endings[i].past > 0)

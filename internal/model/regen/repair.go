@@ -58,6 +58,7 @@ func (d *dealer) repair() {
 			d.queue = d.queue[:len(d.queue)-1]
 		}
 	}
+	d.toll = mean * lastToll // for later trades
 }
 
 // allowance draws how much a trade may cost at some heat.
