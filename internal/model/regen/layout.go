@@ -90,7 +90,7 @@ func (d *dealer) arrange(i int32, spans []dealtSpan) {
 	slack := max(float64(room-int64(spans[i].size))-extent, 0)
 	var latest, lasted int64 // the end of the children so far, and the duration of the last
 	var instants, overrun bool
-	plan, stage := schedule[float64]{stagger: stagger}, i+1
+	plan, stage := schedule[float64]{stagger: stagger, frontier: -d.headStart(i, extent, spans)}, i+1
 	for c := i + 1; c < end; c += spans[c].size {
 		n, s := &d.nodes[c], &spans[c]
 		if n.link == opens {
@@ -121,6 +121,21 @@ func (d *dealer) arrange(i int32, spans []dealtSpan) {
 	if instants {
 		d.placeInstants(i, spans)
 	}
+}
+
+// headStart returns how long before a span its first child should start, if they do not all fit and that one alone would then
+// stick out. That reads as a clock that is a little off, while a last child that sticks out claims work after the answer.
+func (d *dealer) headStart(i int32, extent float64, spans []dealtSpan) float64 {
+	over, second := extent+float64(spans[i].size-1)-float64(spans[i].duration), i+1+spans[i+1].size
+	if extent <= float64(spans[i].duration) || over >= float64(spans[i+1].duration) || d.nodes[i+1].tail > 0 {
+		return 0
+	}
+	for c := i + 1; c < i+spans[i].size; c += spans[c].size {
+		if d.nodes[c].place != tree.Inside || c == second && d.nodes[c].link != opens {
+			return 0
+		}
+	}
+	return over
 }
 
 // settle decides which of a stage's tied spans ends last, and returns the stage's new end.
