@@ -110,6 +110,8 @@ func (d *dealer) retimeTree(top int32, spans []dealtSpan) (cost float32) {
 		room := former[k-n.up].duration
 		switch place := tree.PlaceOf(was.offset, was.duration, room); {
 		case n.up == 0:
+		case d.g.Habits[n.path].Skewed && n.lo > d.nodes[i-n.up].hi && (n.at != was.at || d.stale[k-n.up]):
+			cost += barred // only its clock puts it outside, so it must fit
 		case place >= tree.Before != (n.place >= tree.Before):
 			cost += barred * float32(bit(n.at != was.at))
 		case place == tree.Beyond:
