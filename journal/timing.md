@@ -235,7 +235,7 @@ on. And the sum of squares prefers many small overruns, while the gate counts th
 | a second pass over the whole block | no change |
 
 What is left is mostly in blocks of 4 to 64 trees, where few subtrees have one shape. A script of four nested spans with 20 µs of their own went from 15.0 points to 2.1,
-which **misses the gate of 1**; its test holds it to the 3 of small captures. Ten times the search did not help.
+which missed the gate of 1. Ten times the search did not help. [Annealing](annealing.md) has since replaced these steps.
 
 Regenerating went from 255,000 to 245,000 spans/s with this and the next section's changes (`BenchmarkTraces`, one run each on a busy machine). A reference minute at 30,000 spans/s stayed at 4.9 MB.
 
@@ -278,7 +278,7 @@ Points off at `--services 200`, seed 9101 in one region and 9102 in three. Each 
 Trading waits was the plan, and did nothing: waits are short beside the work. Regenerating took 2% longer, before the last step (`BenchmarkTraces`, one run each on a busy machine).
 We also pulled a child that overruns back into its parent, over its siblings. That took fleet's critical path from 0.027 to 0.049, and was dropped.
 
-On fresh seeds, three of eight runs still miss, at 7.3 to 7.8. Six times the search did not help the two that we tried.
+On fresh seeds, three of eight runs still miss, at 7.3 to 7.8. Six times the search did not help the two that we tried. See [after the root](after-the-root.md) for what did.
 
 ## Spans that do not fit their windows
 
@@ -286,14 +286,16 @@ A trace is moved to a time at which each span ends in its own window. If there w
 lengthened a wait by 27 s. And a consumer that had to end 25 ms later, in the next window, was pushed by 50 s. Now consumers choose first and guesses last, and the trace lies as near as it can to what does not fit.
 One topic's p99 on fleet at 100,000 spans/s went from 222% off to under 4.5%; the order alone had not changed it.
 
+That still pushed a consumer when two of them in one trace wanted different times: 47% off on fleet in three regions (seed 77105). A consumer now takes its producer along, which makes
+one span stick out and keeps every wait. That run went to 4.3%, messy in three regions from 11.2% to 4.2%, and the script of consumers that end just past a window from 310% to 1.9%.
+At first each span took along all the children that it could. One late call at a guessed place then moved a 9 s server by 7 s, and one operation's slow spans after the root were 53 points off.
+
+A topic's second consumer had no wait at all if it lagged into a later model, as only producers with no consumer had keys. No workload has such a topic; we found it by reading. Every producer now has a key.
+
 ## Still open
 
-- **Slow spans that end after the root** miss on fleet and on messy across regions. On the seeds that we looked into, fleet's were children that overrun a full parent, or spans under consumers whose shapes are too varied to trade, and messy's were fragments
-  under a skewed clock, which stamps place only to 134 ms. The counts are of one piece, so they say nothing of those.
-- Like consumers that end on both sides of a window's end are dealt apart, so some are still pushed by about a duration.
-- At 20,000 spans/s, a 25th of the reference rate, 29 seeds gave a TV of 0.018 to 0.030. There is little margin with so little traffic.
-- Late hosts add 0.003 to 0.007. A client's duration is dealt without regard to its fragment's. An anchor would have to carry a duration,
-  and the dealer to know which tree has it; I did not build that.
-- If *every* host has a millisecond clock, besides all other flaws, one seed at 10,000 spans/s has a TV just over 0.030, unflagged. At 100,000 it has 0.024.
+- Late hosts add 0.003 to 0.007 to the critical path's TV. A client's duration is dealt without regard to its fragment's. An anchor would have to carry a duration, and a block's deal would depend on
+  answers that come later, so that a trace id would change its meaning. It was not built.
+- If *every* host has a millisecond clock, besides all other flaws, one seed at 10,000 spans/s had a TV just over 0.030 before annealing, unflagged. It was not run again.
 - A classifier still tells regenerated spans from real ones by their gaps (AUC 0.6 on the workload, 0.8 on the
   captures), since a path keeps only its mean gap.

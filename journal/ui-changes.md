@@ -84,6 +84,25 @@ Four of those at each factor are one true burst of traffic. The services that th
 
 A new version has no usual time, so it is compared with its service's. On seed 7, whose service fails 2.4% of its requests anyway, the canary took over 4 minutes to show.
 
+### Any value, not only a version
+
+A tenant that takes its service's errors from 1.1% to 2.4% was dated over a window late, or missed, in 3 of 256 draws. We had called that a limit of statistical power, and fixed the browser test's draw.
+But the evidence was in the model: the tenant's own errors go from 2% to 27%. So a hint now asks which value goes with the failures, as the Attributes page does, and reads that value's counts window by window, in every region.
+One mechanism serves canaries and tenants. It also dates a rise that the service shows by itself, unless that is beyond 16 standard errors.
+
+The tenant's service, over fresh draws (`-bench Onsets`):
+
+| | Draws | To the window | One off | More | Not found |
+|---|---|---|---|---|---|
+| The demo at 2,000 spans/s, before | 24 | 11 | 7 | 2 | 4 |
+| By value, with the version's 10.5 standard errors | 24 | 12 | 6 | 2 | 4 |
+| 7, steady for three windows, and a hint needs 2 bursts, not 10 | 12 | 10 | 0 | 1 | 1 |
+| And a baseline from well before the hint, at 5,000 spans/s | 48 | 48 | 0 | 0 | 0 |
+| The browser test's traffic | 64 | 64 | 0 | 0 | 0 |
+
+A late hint's baseline had held the trouble, so the tenant counted as standing, and its plan was followed in its place. The last two rows' rate is higher too; the demo now sends that.
+The demo's canary, which was never listed at the lower rate, is in 38 of 48 draws within a minute. With no incident, none of 2,099 services was listed (seed 8, not tuned on).
+
 Judging every service after one of 12 regions delivers took 1.4 s on a busy machine (`-bench Judging`), with the other regions' findings kept.
 
 ## Cards
