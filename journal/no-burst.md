@@ -38,5 +38,6 @@ Two made no clear difference. With one, a minute's p99 was 65 to 128 ms, against
 ## Where it stands
 
 Under a quota of two cores on 4-core machines, the kernel paused a node in 1 to 2% of its periods, and a minute's p99 was 36 to 56 ms. The tunnels had the other cores there.
-On 2-core machines **the 50 ms are missed**; [performance](../docs/performance.md#separate-machines) has the figures. A quiet second's p99 is already 45 to 65 ms, as an acknowledgement waits for a beat and crosses
+On six 2-core machines **the 50 ms are missed**: a minute's p99 was 51 to 93 ms in the last two short runs, and 112 to 667 on six others, of which one lost a third of a core to its host. Data age was 97 to 100 s, and 100 to 106.
+A quiet second's p99 is already 35 to 50 ms, as an acknowledgement waits for a beat and crosses
 the tunnel four times. One busy host among six is in half of all acknowledgements' paths. We would next make less garbage in the merge, and send each copy to the two fastest peers.

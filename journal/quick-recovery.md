@@ -39,6 +39,19 @@ The limit begins only at 10 cuts, so a sudden flood overshoots. In the pace's ow
 | The pace, turns, and the chores | 172,000 to 351,000 | Still pushing back at 300 s, with three nodes idle at first |
 | Also two nodes for a replay, and evening out at every commit | 298,000 or more, but for the minute without power | No refusals to speak of after 15 s; commits on time after 100 s |
 
+## The plan of 32 faults
+
+At b391c50 the whole plan ran, with the load going on for four minutes after it. [Its figures](../docs/faults.md#figures) met the 180 s. It showed three more faults, mended since.
+
+| Fault | Mend |
+|---|---|
+| A node that came back was nearly idle for 45 s of its replay, and the region pushed back. Its partitions came from five tenures, so it needed thousands of blocks of their fingerprints, each a round trip. We inferred that from its CPU | Sixteen blocks a read. A like return at 500,000 spans/s then sealed 1 s late and refused nothing |
+| A replaying node took fewer requests, and its own refusals kept that so for a minute after the region had room | Only while the region is at its limit |
+| A node that resumed found hundreds of requests whose senders had left, and marked the window for them | Only a wait of a second counts, and a pause no longer inflates the queue's estimate. That these were the causes is by reading |
+
+With the leader of six stopped 5 s before a seal at 500,000 spans/s, data age was 132 s, as a slow machine was chosen to replay. The measure had been mostly memory. By the shards' own time it was 117 s, and nothing was refused.
+First attempts at live nodes had a p99 of 222 ms in that minute, and **454** in the next, when all tenures were evened out.
+
 ## The test at 1.5 times
 
 The simulation's test had been weakened to shards that read twice the load. Its constant for the load had also gone stale as records grew, so it now measures that first.
@@ -49,4 +62,4 @@ At 1.5 times it passes: a backlog that is being read faster than it grows no lon
 Partitions stay even, whatever the machines' speeds. To move them costs a replay and the joins of cut trees, and a host's speed changed faster than that would pay.
 Speed decides who merges, who replays, and under push-back who takes requests.
 
-Late spans are looked up one block of fingerprints at a time, in every file of a tenure that had any of the partitions. That was a tenth of the shards' time with senders minutes behind.
+A late span is looked up in the file of every tenure that had any of the shard's partitions, not only its own. Files that were sorted by partition would end that.
