@@ -68,6 +68,7 @@ func (e *Edge) listen(ctx, stopping context.Context) error {
 	env := e.env
 	ctx, closePorts := context.WithCancel(ctx)
 	defer closePorts()
+	g, ctx := errgroup.WithContext(ctx)
 	senders := new(drain)
 	defer context.AfterFunc(stopping, func() {
 		if delay := cmp.Or(env.Config.StopDelay, defaultStopDelay); delay > 0 && clock.Sleep(ctx, delay) {
@@ -76,7 +77,6 @@ func (e *Edge) listen(ctx, stopping context.Context) error {
 		e.finishSeal(ctx)
 		closePorts()
 	})()
-	g, ctx := errgroup.WithContext(ctx)
 
 	guard, requests := env.Guard(), env.Memory.Open(memory.Requests)
 	defer requests.Close()
