@@ -93,7 +93,7 @@ func NewEncoder() *Encoder {
 func (e *Encoder) newGeneration(now time.Time) {
 	e.dictionary = dictionary{
 		generation: &generation{id: rand.Uint64(), base: 1}, started: now, ends: now.Add(generationAge + rand.N(generationAge)),
-		keys: []keyCodes{{}}, all: newTable(1 << 10), free: dictionaryBytes, freeShapes: dictionaryBytes, policy: newPolicy(), seenShapes: new([1 << 18]uint16),
+		keys: []keyCodes{{}}, all: newTable(1<<10, rand.Uint64()|1), free: dictionaryBytes, freeShapes: dictionaryBytes, policy: newPolicy(), seenShapes: new([1 << 18]uint16),
 	}
 }
 

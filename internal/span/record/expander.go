@@ -16,7 +16,9 @@ type Expander struct {
 
 // NewExpander returns an expander that drops the attributes with these keys, and makes dimensions of those that follow.
 func NewExpander(dropKeys []string, dimensions ...string) *Expander {
-	return &Expander{parser: NewParser(dropKeys, dimensions...), encoder: NewEncoder(), decoder: NewDecoder()}
+	x := &Expander{parser: NewParser(dropKeys, dimensions...), encoder: NewEncoder(), decoder: NewDecoder()}
+	x.encoder.policy.scatter = odd // it has a say in which rare values are kept, and the same files must give the same model
+	return x
 }
 
 // Spans passes on each span of a protobuf request: those of one trace in their

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"math/rand/v2"
 	"sync/atomic"
 	"unsafe"
 )
@@ -84,14 +85,17 @@ type policy struct {
 	services, idle map[uint64]*service // the idle are forgotten when the others fill half of policyBytes
 	size           int                 // of services
 	current        *service
-	now            int64 // Unix seconds
+	now            int64  // Unix seconds
+	scatter        uint64 // of the tables; random, so that no sender can aim at one run of slots
 
 	since      int64    // when the period of unrepeated began
 	unrepeated int      // bytes of long values
 	byName     [256]int // the same, by keyState.name
 }
 
-func newPolicy() *policy { return &policy{services: map[uint64]*service{}} }
+func newPolicy() *policy {
+	return &policy{services: map[uint64]*service{}, scatter: rand.Uint64() | 1}
+}
 
 // use makes a service the current one.
 func (p *policy) use(serviceHash uint64) *service {
@@ -102,7 +106,7 @@ func (p *policy) use(serviceHash uint64) *service {
 	if s == nil {
 		if s = p.idle[serviceHash]; s == nil {
 			s = &service{
-				table: newTable(16), keys: []keyState{restOfKeys: {}}, places: map[uint64]word{},
+				table: newTable(16, p.scatter), keys: []keyState{restOfKeys: {}}, places: map[uint64]word{},
 				quota: serviceQuota, resourceQuota: serviceQuota / 2, shapeQuota: serviceShapeQuota, size: 1536,
 			}
 		}

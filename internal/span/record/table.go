@@ -1,7 +1,6 @@
 package record
 
 import (
-	"math/rand/v2"
 	"unsafe"
 
 	"tracefold/internal/span"
@@ -48,17 +47,15 @@ type table struct {
 	slots   []slot
 	crowded []uint64 // a bit for each slot that is the home of an entry which is elsewhere
 	used    int
+	scatter uint64 // odd; it decides the homes
 }
 
-// scatter is random, so that no sender can aim at one run of slots.
-var scatter = rand.Uint64() | 1
-
-func newTable(slots int) table {
-	return table{slots: make([]slot, slots), crowded: make([]uint64, slots/64+1)}
+func newTable(slots int, scatter uint64) table {
+	return table{slots: make([]slot, slots), crowded: make([]uint64, slots/64+1), scatter: scatter}
 }
 
 // home is the first slot that may hold hash.
-func (t *table) home(hash uint64) uint64 { return hash * scatter >> 36 & uint64(len(t.slots)-1) }
+func (t *table) home(hash uint64) uint64 { return hash * t.scatter >> 36 & uint64(len(t.slots)-1) }
 
 // find returns the slot of hash, or the empty one where it belongs.
 func (t *table) find(hash uint64) *slot {
@@ -91,7 +88,7 @@ func (t *table) bringHome(hash uint64) word {
 //
 //go:noinline
 func (t *table) probe(attrs []text, words *word, missed *miss, next miss) (n int) {
-	slots, mask, multiplier := unsafe.Pointer(unsafe.SliceData(t.slots)), uint64(len(t.slots)-1)*16, scatter
+	slots, mask, multiplier := unsafe.Pointer(unsafe.SliceData(t.slots)), uint64(len(t.slots)-1)*16, t.scatter
 	for i := range attrs {
 		hash := attrs[i].hash
 		s := (*slot)(unsafe.Add(slots, hash*multiplier>>32&mask))
@@ -115,7 +112,7 @@ func at[T any, I int | uint32 | word](first *T, i I) *T {
 func (t *table) add(s slot) {
 	if 5*t.used >= 3*len(t.slots) {
 		old := t.slots
-		*t = newTable(2 * len(old))
+		*t = newTable(2*len(old), t.scatter)
 		for _, s := range old {
 			if s.word != 0 {
 				t.add(s)
