@@ -113,11 +113,13 @@ func BenchmarkCriticalPaths(b *testing.B) {
 
 // BenchmarkJudging is the overview's work after one of 12 regions delivers, but for reading that window.
 func BenchmarkJudging(b *testing.B) {
-	s, random := &server{}, rand.New(rand.NewPCG(1, 1))
+	center, random := newSite(b), rand.New(rand.NewPCG(1, 1))
+	s := &server{engine: center.Engine, suspects: newMemo[cause](4096, 4)}
 	s.findings, _ = lru.New[string, map[subject][]finding](64)
 	var histories []*history
 	for region := range 12 {
-		h := &history{delivery: delivery{Region: query.Region{Name: fmt.Sprint(region), Window: time.Minute, Next: at(95)}}, version: fmt.Sprint(region)}
+		center.play(fmt.Sprint("r", region), 1, quiet)
+		h := &history{delivery: delivery{Region: query.Region{Name: fmt.Sprint("r", region), Window: time.Minute, Next: at(95)}}, version: fmt.Sprint(region)}
 		for minute := range 95 {
 			var entries []entry
 			for service := range *services {
@@ -140,6 +142,7 @@ func BenchmarkJudging(b *testing.B) {
 		return all
 	}
 	requests()
+	b.Log(s.suspects.entries.Len(), "services get a closer look, which finds no models here")
 	for b.Loop() {
 		histories[0].version += "+"
 		for who, tracks := range requests() {
