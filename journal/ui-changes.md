@@ -99,8 +99,9 @@ The tenant's service, over fresh draws (`-bench Onsets`):
 | 7, steady for three windows, and a hint needs 2 bursts, not 10 | 12 | 10 | 0 | 1 | 1 |
 | And a baseline from well before the hint, at 5,000 spans/s | 48 | 48 | 0 | 0 | 0 |
 | The browser test's traffic | 256 | 253 | 0 | 0 | 3 |
+| And hints from the sum of regions; half the draws were new | 512 | 512 | 0 | 0 | 0 |
 
-A late hint's baseline had held the trouble, so the tenant counted as standing, and its plan was followed in its place. The last two rows' rate is higher too; the demo now sends that.
+A late hint's baseline had held the trouble, so the tenant counted as standing, and its plan was followed in its place. The last three rows' rate is higher too; the demo now sends that.
 The demo's canary, which was never listed at the lower rate, is in 38 of 48 draws within a minute. With no incident, none of 2,099 services was listed (seed 8, not tuned on).
 
 Judging every service after one of 12 regions delivers took 1.4 s on a busy machine (`-bench Judging`), with the other regions' findings kept.

@@ -39,15 +39,14 @@ func (s *server) blameValues(ctx context.Context, q query.SumsQuery, who subject
 	if f.Service = who.service; who.served {
 		f.Kind = cmp.Or(f.Kind, query.Served)
 	}
-	for _, t := range tracks {
-		for _, slight := range t.found {
-			explained := func(o finding) bool { return o.dated && o.overlaps(slight) }
-			isClear := func(o finding) bool {
-				return o.Measure == errorShare && o.t >= clearT && !o.measure.hint && o.overlaps(slight)
-			}
-			if slight.Measure != errorShare || !whole || slices.ContainsFunc(t.found, explained) || slices.ContainsFunc(t.found, isClear) {
-				continue
-			}
+	for _, slight := range errorRises(tracks) {
+		// A value may have explained it meanwhile.
+		settled := func(t *track) bool {
+			return cmp.Or(slight.region, t.region) == t.region && slices.ContainsFunc(t.found, func(o finding) bool {
+				return o.Measure == errorShare && o.overlaps(slight) && (o.dated || o.t >= clearT && !o.measure.hint)
+			})
+		}
+		if whole && !slices.ContainsFunc(tracks, settled) {
 			if err := s.lookCloser(ctx, f, slight, tracks); err != nil {
 				return err
 			}
@@ -61,36 +60,50 @@ func (s *server) blameValues(ctx context.Context, q query.SumsQuery, who subject
 	return nil
 }
 
-// lookCloser follows the likeliest cause of a finding in its region, and if that bears it out, in the others.
+// errorRises returns the findings about errors in each region, and then the hints of all together.
+func errorRises(tracks []*track) (found []finding) {
+	for _, t := range tracks {
+		found = append(found, t.found...)
+	}
+	if len(tracks) > 1 {
+		found = append(found, together(tracks).findingsOf(measures[len(measures)-1:])...)
+	}
+	return slices.DeleteFunc(found, func(f finding) bool { return f.Measure != errorShare })
+}
+
+// lookCloser follows the likeliest cause of a finding. That of one region must bear out there, before the others are read.
 func (s *server) lookCloser(ctx context.Context, f query.Filter, slight finding, tracks []*track) error {
-	suspect, err := s.suspect(ctx, f, slight)
-	if err != nil || suspect == (cause{}) {
-		return err
-	}
-	follow := func(guess finding) (bool, error) {
-		own, err := s.samplesOf(ctx, f, suspect, guess.track, max(guess.first-lookWindows, 0))
-		if err != nil || !guess.blame(suspect, own) {
-			return false, err
-		}
-		guess.adopt(guess)
-		return true, nil
-	}
-	slight.track = tracks[slices.IndexFunc(tracks, func(t *track) bool { return t.region == slight.region })] // it may be from an earlier request
-	if ok, err := follow(slight); !ok {
-		return err
-	}
+	var guesses []finding
 	for _, t := range tracks {
 		guess := finding{track: t, measure: slight.measure, first: t.index(slight.start()), last: t.index(slight.end()) - 1}
 		if guess.over = guess.last + 1; slight.over == 0 || guess.over == len(t.starts) {
 			guess.last, guess.over = len(t.starts)-1, 0
 		}
-		if t != slight.track && guess.first <= guess.last {
-			if _, err := follow(guess); err != nil {
-				return err
-			}
+		if cmp.Or(slight.region, t.region) == t.region {
+			guess.rise = slight.rise
+		}
+		switch {
+		case guess.first < leastBefore || guess.first > guess.last:
+		case t.region == slight.region:
+			guesses = slices.Insert(guesses, 0, guess)
+		default:
+			guesses = append(guesses, guess)
 		}
 	}
-	return nil
+	if len(guesses) == 0 {
+		return nil
+	}
+	suspect, err := s.suspect(ctx, f, guesses[0])
+	for i := 0; i < len(guesses) && err == nil && suspect != (cause{}); i++ {
+		var own samples
+		guess := guesses[i]
+		if own, err = s.samplesOf(ctx, f, suspect, guess.track, max(guess.first-lookWindows, 0)); err == nil && guess.blame(suspect, own) {
+			guess.adopt(guess)
+		} else if guess.region == slight.region {
+			break
+		}
+	}
+	return err
 }
 
 // index returns that of the first window from a time on.

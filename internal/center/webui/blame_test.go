@@ -44,11 +44,12 @@ func TestAFailingCanaryIsListed(t *testing.T) {
 	}
 }
 
+func tenant(name string, rate, failing float64) flow {
+	return flow{Service: "shop", Operation: "GET /", PerSecond: rate, Takes: ms, Failing: failing, Attrs: map[string]string{"tenant": name}}
+}
+
 // Chance hides the first minutes of a tenant's trouble in its service's errors, and all of it in the second region's.
 func TestAFailingTenantDatesItsServicesChange(t *testing.T) {
-	tenant := func(name string, rate, failing float64) flow {
-		return flow{Service: "shop", Operation: "GET /", PerSecond: rate, Takes: ms, Failing: failing, Attrs: map[string]string{"tenant": name}}
-	}
 	for name, rate := range map[string]float64{"a rise that matters": 6, "a slight rise": 2.2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -64,6 +65,20 @@ func TestAFailingTenantDatesItsServicesChange(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAllRegionsTogetherLeadToAFailingTenant(t *testing.T) {
+	s := newSite(t)
+	for region := range 8 {
+		s.play(fmt.Sprint("r", region), 16, func(m float64) []flow {
+			// The other tenant's errors vary more than the small one adds, but the regions' add up to a steady rate.
+			swing := 0.008 * float64(1-2*((int(m)+region)%2))
+			return []flow{tenant("large", 30, 0.02+swing), tenant("small", 0.4, when(m, 8, never, 0.3, 0.02))}
+		})
+	}
+	if found := s.changes(0, 16); len(found) != 1 || found[0].Cause.Value != "small" || !found[0].Start.Equal(at(8)) {
+		t.Errorf("the changes are %+v", found)
 	}
 }
 

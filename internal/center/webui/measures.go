@@ -18,7 +18,7 @@ type measure struct {
 	hint bool
 }
 
-// measures are all that are judged.
+// measures are all that are judged. The last is the one hint.
 var measures = func() []measure {
 	all := []measure{
 		shareMeasure(errorShare, moreErrors, leastEvidence, 1, func(r *reading) float32 { return r.errors }),

@@ -210,9 +210,11 @@ type finding struct {
 }
 
 // findings returns a track's changes.
-func (t *track) findings() (found []finding) {
-	for i := range measures {
-		m := &measures[i]
+func (t *track) findings() []finding { return t.findingsOf(measures) }
+
+func (t *track) findingsOf(some []measure) (found []finding) {
+	for i := range some {
+		m := &some[i]
 		all := m.samples(t)
 		runs, usual := m.runs(all, t.window.Seconds(), mostRuns)
 		for _, run := range runs {
