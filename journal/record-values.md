@@ -67,8 +67,9 @@ under 100 values too. So the values must also recur, in 2.5 traces each. Spans w
 
 That flagged the quiet consumers of the fleet workload: one request sends several messages, each starts a linked trace, and all have its user's id.
 Four trials with windows of 10 s had 22 such flags, at 2.6 to 10 traces a value, and a running cluster had none on one of those seeds. The trial's stand-in for intake left out every
-user's id, while a real edge names one that it has had in three traces. The stand-in now does too. Three edges can still each leave an id out twice, so it takes 6 traces a value.
+user's id, while a real edge names one that it has had in three traces. The stand-in now does too.
 
-12 would also cover six edges, but then a closed key that now has 50 values in 500 traces went unflagged. The share of values that come once would not tell: a fixed fan-out has none.
+Three edges can still each leave an id out twice, which is flagged. For a while the rule asked for 6 traces a value. But 20 true values in 6 traces each look just the same, and then missed
+their gate with no flag, which is the worse fault. The share of values that come once would not tell: a fixed fan-out has none.
 A bit from intake that says why it left a value out would be exact, but is on the path of every attribute, and was not built.
-The rule misses a key whose few opaque values each come under 6 times in a window.
+The rule misses a key whose few opaque values each come once or twice in a window.

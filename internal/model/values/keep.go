@@ -34,18 +34,17 @@ func (k *key) gated() bool { return k.distinct() <= gatedValues && (k.opaque == 
 
 // recurs reports whether a key's values come in several traces each, as those of an id do not.
 func (b *builder) recurs(k *key) bool {
-	return b.often(k.uses-k.opaque+k.digested, k.distinct(), 2.5)
+	return b.often(k.uses-k.opaque+k.digested, k.distinct())
 }
 
 // opaqueRecur is recurs for the values that intake left out. An id may be on every span of its trace, so uses are scaled to traces.
-// It is also in each trace that its request's messages start, and each of three edges leaves it out of two.
 func (b *builder) opaqueRecur(k *key) bool {
-	return b.often(min(k.digested, k.opaque*b.traces/k.uses), len(k.digests), 6)
+	return b.often(min(k.digested, k.opaque*b.traces/k.uses), len(k.digests))
 }
 
-// often reports whether so many values with so many uses come in so many traces each.
-func (b *builder) often(uses uint64, values int, each float64) bool {
-	return float64(min(uses, b.traces)) >= 3+each*float64(values)
+// often reports whether so many values with so many uses recur.
+func (b *builder) often(uses uint64, values int) bool {
+	return float64(min(uses, b.traces)) >= 3+2.5*float64(values)
 }
 
 // keepsMany reports whether a key with more than gatedValues values is neither an id nor a measurement.

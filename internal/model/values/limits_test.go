@@ -458,15 +458,15 @@ func logTrace(l *values.Log, b *span.Batch, spans []span.Span, nodes []values.No
 	l.Add(b, b.Spans[0].ID, b.Spans, nodes)
 }
 
-// Each request's messages start six traces, which all have its user's id. No edge gets enough of them to name it.
-func TestAnIDInLinkedTracesRaisesNoFlag(t *testing.T) {
+// Twenty values come in six traces each, and no edge gets enough of them to name one.
+func TestValuesThatEveryEdgeLeftOutAreFlagged(t *testing.T) {
 	var sent []trace
 	for edge := range 3 {
 		x := record.NewExpander(nil)
 		throughIntake(t, x, 1000, 3000, func(i int) string { return fmt.Sprint("earlier", max(i, 1010)) }) // it names the first
 		sent = append(sent, throughIntake(t, x, 40*edge, 40*edge+40, func(i int) string { return fmt.Sprint("user", i%40/2) })...)
 	}
-	if gaveUp := fit(t, sent, fitOptions{shards: 3}).gaveUp()[record.UnknownService]; len(gaveUp) > 0 {
+	if gaveUp := fit(t, sent, fitOptions{shards: 3}).gaveUp()[record.UnknownService]; len(gaveUp) == 0 {
 		t.Errorf("it gave up %q", gaveUp)
 	}
 }
