@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
 	"tracefold/internal/span"
@@ -82,5 +83,27 @@ func TestEachConsumerOfAMessageCountsOnce(t *testing.T) {
 		}
 		s.deliverApart(model.Config{CrossRegion: true})
 		s.promQL(`sum by (client, server) (increase(traces_service_graph_request_total[2m]))`, "shop audit 10", "shop mail 10", "shop orders 10")
+	})
+}
+
+// Each callee's model is joined in a step of its own, and only the first may withdraw the open call.
+func TestAMirroredCallHidesNoOtherCall(t *testing.T) {
+	const call = "shop pay client 30ms server.address=bank"
+	withSite(t, func(s *site) {
+		s.send(30, call, "bank charge server 20ms")
+		s.send(10, call, "bank charge server 20ms @r2")
+		s.send(5, call) // these never arrive
+		var mirrored []querytest.Trace
+		for _, trace := range s.pending["r2"] {
+			copied := trace.Spans[0]
+			copied.ID, copied.Op = 99, span.NewOp("shadow", "charge", span.KindServer)
+			copied.Derive()
+			mirrored = append(mirrored, querytest.Trace{ID: trace.ID, Spans: []span.Span{copied}})
+		}
+		window := s.window
+		s.deliver("r1", "r2")
+		s.window, s.pending["r3"] = window, mirrored
+		s.deliver("r3")
+		s.promQL(`sum by (client, server) (increase(traces_service_graph_request_total[1m]))`, "shop bank 45", "shop shadow 10")
 	})
 }

@@ -169,16 +169,17 @@ func (l *Ledger) joinModel(ctx context.Context, v *View, r *Region, rec *Record,
 	fresh := rec.End.After(r.joined[r.Name])
 	own, answers := sync.OnceValues(func() (cutCalls, error) { return l.readEnds(ctx, rec) }), sync.OnceValues(func() (*sums.Ends, error) { return l.readAnswers(ctx, rec) })
 	calls.Keep = func(window time.Time) bool { return !r.Apart(rec.Start, window) }
+	firstNew, skipped := int64(r.taken[r.Name])+1, fresh
 	for _, other := range v.Regions {
 		callerRegion := other.Name
 		if other == r {
 			callerRegion = ""
 		}
-		for _, near := range within(other.Records, rec.Start.Add(-r.reach(other)), clock.Earlier(next[other.Name], rec.Start.Add(r.reach(other)+1))) {
+		for _, near := range r.near(rec, other, next) {
 			// The first answer of each that is new to the pair. A model's own callers count as answer 0.
 			var firstOurs, firstTheirs int64
 			if !fresh && !near.End.After(r.joined[other.Name]) {
-				firstOurs, firstTheirs = int64(r.taken[r.Name])+1, int64(r.taken[other.Name])+1
+				firstOurs, firstTheirs = firstNew, int64(r.taken[other.Name])+1
 			}
 			called, calling := int64(near.LastAnswer) >= firstTheirs && rec.asks(), int64(rec.LastAnswer) >= firstOurs && near.asks()
 			if !called && !calling {
@@ -194,7 +195,11 @@ func (l *Ledger) joinModel(ctx context.Context, v *View, r *Region, rec *Record,
 			}
 			if err == nil && calling {
 				var answered *sums.Ends
-				if answered, err = answers(); err == nil {
+				answered, err = answers()
+				if err == nil && !skipped && firstOurs == 0 && (ours.callers.Meets(theirs.callees, firstNew) || answered.Meets(theirs.callees, firstNew)) {
+					skipped, err = true, l.skipAnswered(ctx, v, r, rec, firstNew, ours.callers, answered)
+				}
+				if err == nil {
 					err = cmp.Or(calls.Answered(ours.callers, theirs.callees, firstOurs), calls.Answered(answered, theirs.callees, firstOurs))
 				}
 			}
@@ -211,6 +216,28 @@ func (l *Ledger) joinModel(ctx context.Context, v *View, r *Region, rec *Record,
 		return err
 	}
 	return l.joinClaims(ctx, r, rec, ours.callees, calls)
+}
+
+// near returns the records of other whose ends may join rec's.
+func (r *Region) near(rec *Record, other *Region, upTo joinedUpTo) []*Record {
+	return within(other.Records, rec.Start.Add(-r.reach(other)), clock.Earlier(upTo[other.Name], rec.Start.Add(r.reach(other)+1)))
+}
+
+// skipAnswered leaves out those of rec's callers that earlier steps withdrew. A call that is mirrored has callees
+// in several models, and to withdraw it for each would hide other calls.
+func (l *Ledger) skipAnswered(ctx context.Context, v *View, r *Region, rec *Record, firstNew int64, callers ...*sums.Ends) error {
+	for _, other := range v.Regions {
+		for _, near := range r.near(rec, other, r.joined) {
+			theirs, err := l.readEnds(ctx, near)
+			if err != nil {
+				return err
+			}
+			for _, ours := range callers {
+				ours.Skip(theirs.callees, firstNew)
+			}
+		}
+	}
+	return nil
 }
 
 type cutCalls struct{ callees, callers *sums.Ends }

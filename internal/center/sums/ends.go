@@ -233,27 +233,56 @@ func (l *Ends) end(b []byte) (*side, uint16, error) {
 	return l.sides[n], hist.FromCode(bucket), nil
 }
 
-// match calls fn with each of l's ends that it has not joined before, and the first in other with its key.
-// It leaves out the pairs that were all there before the answer with the number first.
-func (l *Ends) match(other *Ends, first int64, fn func(own, theirs *side, bucket uint16)) error {
+// shared returns each of l's keyed ends that it has not joined before, and the first in other with its key.
+func (l *Ends) shared(other *Ends) iter.Seq2[int, int] {
 	if l.joined == nil {
 		l.joined = make([]bool, len(l.keyed)/endBytes)
 	}
-	for i, j, n := 0, 0, len(other.keyed)/endBytes; i < len(l.joined) && j < n; {
-		switch key, theirs := l.key(i), other.key(j); {
-		case theirs < key:
-			j++
-			continue
-		case theirs == key && !l.joined[i] && max(l.number(i), other.number(j)) >= first:
-			a, bucket, err := l.end(l.keyed[i*endBytes:])
-			b, _, otherErr := other.end(other.keyed[j*endBytes:])
-			if err != nil || otherErr != nil {
-				return cmp.Or(err, otherErr)
+	return func(yield func(int, int) bool) {
+		for i, j, n := 0, 0, len(other.keyed)/endBytes; i < len(l.joined) && j < n; {
+			switch key, theirs := l.key(i), other.key(j); {
+			case theirs < key:
+				j++
+				continue
+			case theirs == key && !l.joined[i] && !yield(i, j):
+				return
 			}
-			l.joined[i] = true
-			fn(a, b, bucket)
+			i++
 		}
-		i++
+	}
+}
+
+// Meets reports whether other has the key of an end that came before the answer with the number first.
+func (l *Ends) Meets(other *Ends, first int64) bool {
+	for i := range l.shared(other) {
+		if l.number(i) < first {
+			return true
+		}
+	}
+	return false
+}
+
+// Skip takes all such ends for joined.
+func (l *Ends) Skip(other *Ends, first int64) {
+	for i := range l.shared(other) {
+		l.joined[i] = l.number(i) < first
+	}
+}
+
+// match joins the shared ends, and calls fn with each pair.
+// It leaves out the pairs that were all there before the answer with the number first.
+func (l *Ends) match(other *Ends, first int64, fn func(own, theirs *side, bucket uint16)) error {
+	for i, j := range l.shared(other) {
+		if max(l.number(i), other.number(j)) < first {
+			continue
+		}
+		a, bucket, err := l.end(l.keyed[i*endBytes:])
+		b, _, otherErr := other.end(other.keyed[j*endBytes:])
+		if err != nil || otherErr != nil {
+			return cmp.Or(err, otherErr)
+		}
+		l.joined[i] = true
+		fn(a, b, bucket)
 	}
 	return nil
 }
