@@ -40,7 +40,7 @@ func (f *Fitter) anchor(trace uint64, wanted bool, spans []span.Skeleton, piece 
 				f.anchors = append(f.anchors, stitch.End{Key: key, Stamp: stitch.AnchorStamp(s.Kind, s.End), Node: uint32(at)})
 			}
 		}
-		if p := f.linker.Parent[i]; p >= 0 && called(s) && (!caller(&spans[p]) || f.records[p].Size > r.Size+1 || f.linker.Shadowed[p]) {
+		if p := f.linker.Parent[i]; p >= 0 && called(s) && (!caller(&spans[p]) || spans[p].Database || f.records[p].Size > r.Size+1 || f.linker.Shadowed[p]) {
 			f.mark(i, markKeyless)
 		}
 	}

@@ -84,7 +84,8 @@ func TestFlawedAndCutTrees(t *testing.T) {
 func TestTreesCutByALostShardAreJoinedOrFlagged(t *testing.T) {
 	a, client := sp("a", 0, 1, 0, 0, 90), sp("client", span.KindClient, 2, 1, 10, 80)
 	server, local := sp("server", span.KindServer, 3, 2, 20, 70), sp("local", 0, 4, 1, 81, 82)
-	direct := sp("server", span.KindServer, 3, 1, 20, 70)
+	direct, query := sp("server", span.KindServer, 3, 1, 20, 70), client
+	query.Attrs = []span.Attr{{Pair: span.NewPair("db.system.name", span.TypeString, "etcd")}}
 	for name, test := range map[string]struct {
 		before, after []span.Span
 		usual         [][]span.Span // the pieces of another trace, after the loss
@@ -94,6 +95,8 @@ func TestTreesCutByALostShardAreJoinedOrFlagged(t *testing.T) {
 		"a late parent": {[]span.Span{local}, []span.Span{a}, nil, ">a a>local", false},
 		"a late server": {[]span.Span{a, client}, []span.Span{server}, [][]span.Span{{a, client, server}},
 			">a a>client client>server | >a a>client client>server", false},
+		"a late server that is a database": {[]span.Span{a, query}, []span.Span{server}, [][]span.Span{{a, query, server}},
+			">a a>client | >a a>client client>server | ?>server", true},
 		"a late server with no client":   {[]span.Span{a}, []span.Span{direct}, [][]span.Span{{a, direct}}, ">a | >a a>server | ?>server", true},
 		"and such servers are all late":  {[]span.Span{a}, []span.Span{direct}, [][]span.Span{{a}, {direct}}, ">a | >a a>server | ?>server", true},
 		"no client, but nothing was cut": {[]span.Span{a}, nil, [][]span.Span{{a, direct}}, ">a | >a a>server", false},
