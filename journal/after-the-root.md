@@ -36,5 +36,8 @@ The gate asks for more than the right distribution. On messy in three regions (s
 - **Cut trees.** Neither piece knows when the other's top ends, so their spans fall on either side by chance: an rms of 0.7 on messy. The counts would have to be of the joined trace, which no region sees.
 - A slow span under a host that is seconds off needs that skew, and its callees the opposite one. No move changes both at once.
 - In a very wide tree one trade costs so much that the search ends early.
+- Servers whose callers timed out are slid to meet the counts, by up to a second, and the caller is then blamed for that time. On fleet (seed 91102) the slowest 1% of critical paths has a TV of 0.060; it was 0.080 before all this.
+  Forbidding the slide gave 0.031, but took this gate from 2.9 points to 15.5, and allowing an eighth of the caller's time gave 0.032 and 11.7. Neither was committed. The example that we read
+  had an overrun that repair had left, so the slide seems to hide those.
 
-So messy, and more rarely the others, still miss by up to a point or two on an operation with 100 to 300 slow spans. [The docs](../docs/fidelity.md#results) have the runs.
+So 5 of 20 runs on fresh seeds still miss, by up to 3.3 points, and fleet most often. Two of its seeds went from 10.0 and 8.9 points to 2.9 and 7.1. [The docs](../docs/fidelity.md#results) have the runs.
