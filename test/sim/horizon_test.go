@@ -145,3 +145,27 @@ func TestAnUnacknowledgedCopyTurnsUpAfterTheHorizon(t *testing.T) {
 		w.settle()
 	})
 }
+
+// Each minute, every earlier window gets a late span, and two bad clocks run on. The audit sends such traffic.
+func TestOnlySpansPastTheHorizonMarkTheirWindows(t *testing.T) {
+	simulate(t, 15, 3, minuteWindows, func(w *world) {
+		w.oracle.lossy = true
+		w.oracle.finish()
+		began := time.Now().Truncate(time.Minute).Add(90 * time.Second)
+		var last time.Time
+		for minute := range 23 {
+			last = began.Add(time.Duration(minute) * time.Minute)
+			time.Sleep(time.Until(last))
+			w.oracle.resend(w.oracle.badClocks(-48*time.Hour, 3*time.Hour))
+			for late := range minute + 1 {
+				w.oracle.add(spanAt(1000*(minute+1)+late, last.Add(-time.Duration(late)*time.Minute)))
+			}
+		}
+		for _, win := range w.settle()[1:] {
+			latest := last.Sub(win.Start.Add(30 * time.Second))
+			if latest <= spool.Horizon && win.marked("") || latest > spool.Horizon+2*time.Minute && !win.marked("twice") {
+				t.Errorf("%v took spans up to %v late", win, latest)
+			}
+		}
+	})
+}
