@@ -10,7 +10,7 @@ import (
 	"tracefold/test/audit"
 )
 
-// The first outage is the one that TestMixedFaults found with the seed 51877, twenty minutes in the making:
+// The first outage is the one that TestMixedFaults found with the seed 51877:
 // most voters die for 9 s, and what stays up cannot store.
 func TestShortOutagesAreMarked(t *testing.T) {
 	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})

@@ -20,15 +20,26 @@ var (
 
 // TestMixedFaults draws faults for the region, the center and the link at the same time.
 // Both the audit and the load send late spans, and spans with bad clocks.
-func TestMixedFaults(t *testing.T) {
+func TestMixedFaults(t *testing.T) { mix{seed: *mixSeed, lasts: *mixFor}.run(t) }
+
+// This seed's tenth fault among the edges kills two voters for 9 s, which once marked no window.
+func TestTheMixOfSeed51877(t *testing.T) { mix{seed: 51877, skip: 9, lasts: 20 * time.Second}.run(t) }
+
+type mix struct {
+	seed  uint64
+	skip  int // of each group's first faults
+	lasts time.Duration
+}
+
+func (m mix) run(t *testing.T) {
 	s := up(t, cluster.Local{Regions: 1, Edges: 4, Centers: 3, Delay: 75 * time.Millisecond})
 	s.variant = workload.Messy
 	s.audited(audit.Config{}, func(*audit.Audit) {
-		end := time.Now().Add(*mixFor)
+		end := time.Now().Add(m.lasts)
 		var wg sync.WaitGroup
-		wg.Go(func() { s.harass(s.edges(), 1, end) })
-		wg.Go(func() { s.harass(s.centers(), 2, end) })
-		for draw := rand.New(rand.NewPCG(*mixSeed, 3)); time.Now().Before(end); time.Sleep(upTo(draw, 4*window)) {
+		wg.Go(func() { s.harass(s.edges(), m, 1, end) })
+		wg.Go(func() { s.harass(s.centers(), m, 2, end) })
+		for draw := rand.New(rand.NewPCG(m.seed, 3)); time.Now().Before(end); time.Sleep(upTo(draw, 4*window)) {
 			s.link("r1", "cut")
 			time.Sleep(upTo(draw, 2*window))
 			s.link("r1", "heal")
@@ -41,15 +52,39 @@ func upTo(draw *rand.Rand, d time.Duration) time.Duration {
 	return time.Duration(draw.Int64N(int64(d)))
 }
 
+type drawnFault struct {
+	kind                 string
+	victims              []cluster.Process
+	away, rest, stopping time.Duration
+}
+
+func drawFault(draw *rand.Rand, group []cluster.Process) (f drawnFault) {
+	f.victims = []cluster.Process{group[draw.IntN(len(group))]}
+	f.kind = []string{"kill", "pause", "kill two", "kill all", "wipe", "roll back", "damage", "stop"}[draw.IntN(8)]
+	f.away, f.rest = upTo(draw, 3*window), upTo(draw, 2*window)
+	switch f.kind {
+	case "kill two":
+		first := draw.IntN(len(group) - 1)
+		f.victims = group[first : first+2]
+	case "kill all":
+		f.victims = group
+	case "stop":
+		f.stopping = upTo(draw, time.Second)
+	}
+	return f
+}
+
 // harass fails nodes of one group until end. The next fault often hits the last one's recovery, but
 // after a disk is lost its copies get time to be replaced, as the promises cover one lost disk at a time.
-func (s *system) harass(group []cluster.Process, stream uint64, end time.Time) {
-	draw, between := rand.New(rand.NewPCG(*mixSeed, stream)), rand.New(rand.NewPCG(*mixSeed, 10+stream))
+func (s *system) harass(group []cluster.Process, m mix, stream uint64, end time.Time) {
+	draw, between := rand.New(rand.NewPCG(m.seed, stream)), rand.New(rand.NewPCG(m.seed, 10+stream))
+	for range m.skip {
+		drawFault(draw, group)
+	}
 	for time.Now().Before(end) {
 		s.strikeWholeGroup(group, between)
-		victims := []cluster.Process{group[draw.IntN(len(group))]}
-		fault := []string{"kill", "pause", "kill two", "kill all", "wipe", "roll back", "damage", "stop"}[draw.IntN(8)]
-		away, rest := upTo(draw, 3*window), upTo(draw, 2*window)
+		f := drawFault(draw, group)
+		fault, victims, away, rest := f.kind, f.victims, f.away, f.rest
 		s.t.Log(time.Now().UTC().Format(time.TimeOnly), fault, victims[0].Name, "for", away.Round(time.Second))
 		if fault == "pause" {
 			s.pause(away, victims...)
@@ -57,14 +92,9 @@ func (s *system) harass(group []cluster.Process, stream uint64, end time.Time) {
 			continue
 		}
 		switch fault {
-		case "kill two":
-			first := draw.IntN(len(group) - 1)
-			victims = group[first : first+2]
-		case "kill all":
-			victims = group
 		case "stop":
 			s.must(s.Signal(victims[0], syscall.SIGTERM))
-			time.Sleep(upTo(draw, time.Second)) // the kill may catch it shutting down
+			time.Sleep(f.stopping) // the kill may catch it shutting down
 		case "roll back":
 			s.kill(victims...)
 			restore := s.backUp(victims...)
