@@ -178,7 +178,21 @@ The same run showed that recovery has too little room. After the region lost pow
 
 At d3c1c1e the local 20-minute mix with a fresh seed, 51877, **failed**. Two of three voters were killed for 9 s, and the two edges that were left took nothing for 9.8 s.
 Three windows were listed as complete. No count was wrong. By our reading, a gap between cuts counts as an outage only past 15 s, or when every node has restarted, since a running node is assumed to
-keep accepting; and an append that fails or hangs is not counted as a refusal. This is not fixed. Nodes should report the time during which they could not store, and the leader mark what all of them share.
+keep accepting; and an append that fails or hangs is not counted as a refusal. Windows are now [unmarked only on evidence](marks-on-evidence.md).
+
+The seed does not decide whether the region stops, which by our reading depends on where the open segments are. Run again on the first release for 200 s, it drew the same fault, the region went on accepting, and the test passed.
+So `TestShortOutagesAreMarked` forces the outage on three edges, and `TestTheMixOfSeed51877` runs the seed's own draws from that fault on.
+
+## Marks for duplicates that nobody had asked for
+
+After 23 minutes of the 32 faults, the first five or six windows said that some spans may count twice. We suspected the new mark for resends with bad clocks, but that marks the window of arrival, never an old one.
+The audit itself is the cause: 1% of its traces end anywhere between the run's start and now. From minute 17 on, some are later than their window's fingerprints are kept, and the region cannot tell them from resends. So the mark is due.
+`TestOnlySpansPastTheHorizonMarkTheirWindows` sends such traffic for 23 minutes with no fault. It marks exactly the six windows that took spans 17 minutes late or more.
+
+## A mirrored call hid others
+
+The docs listed as a limit that a client span with callees in several models was withdrawn from the open calls once for each. The withdrawals are subtracted from the whole edge, so 45 real calls read as 35, with no mark.
+Remembering which callers were withdrawn would have added to the ledger's records. Reading every earlier model's ends at each step would have multiplied the reads. A step now reads them only when a new model answers a caller that was known before.
 
 ## Flags on the real captures
 
