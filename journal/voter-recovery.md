@@ -61,6 +61,8 @@ of the rule that a lone opener admits only its guests, which needs a rollback in
 - **Waiting for a voter that answers but cannot write.** Raft went on without it, but an opening needs its pledge. A held voter now proves its disk every 2 s, or counts as absent.
 - **Defragmenting at the start.** It needed room for a whole copy just when there was none, and never ran in a rolling restart, since a joiner gets the leader's file. The leader now does it before admitting, if there is room.
 - **Trusting the resolver.** With the first of two name servers silent, each lookup takes 5 s and etcd dials for 2. A restarted voter had not joined after 40 s. Passing over the silent server, it joins in 7 s.
+  The resolver learns only from a lookup that outlasts the 5 s, as those of peer calls do. The first test on real processes gave names to the raft addresses alone, and the voter had not joined after 3 minutes. That is not mended.
+  `TestAVoterRejoinsThoughTheFirstNameServerIsSilent` has names throughout, as `init` writes them, and fails on the first release.
 - **Waiting for etcd's `ReadyNotify`.** With 100,000 names, restarts averaged 3.2 s. Timing each step showed most
   at about 0.6 s and some at 7 s, which is etcd's request timeout. Our reading is that the member's own announcement reaches it inside the
   snapshot, so the wait for it never ends. A linearizable read proves the same thing, and the mean fell to 0.7 s.
