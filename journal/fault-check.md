@@ -259,7 +259,7 @@ The cost is more tenures, 18 instead of 8, each with its own dictionaries. The w
 
 ### The second run: right, and still too slow
 
-The figures for dfa5b77 are in [faults](../docs/faults.md#figures). The run departed from the plan in one way. A machine of another test froze and held up our commands, so the second half began 300 s late.
+The run at dfa5b77 departed from the plan in one way. A machine of another test froze and held up our commands, so the second half began 300 s late.
 The region had stopped pushing back before that half was due. A second `load` with the same seed took over when the first ended, which dropped the first one's backlog of nearly two minutes, and so eased the rest.
 
 | | 40dfdde | dfa5b77 |
@@ -280,3 +280,28 @@ Two rules had been loosened, and are strict again. The audit lets a flagged span
 it compares the totals, and holds each queried row to those that could be in it. We first applied that bound to regenerated spans too, which failed the upgrade: an old model counted versions by service, so its regenerated spans can have one that their operation never had.
 
 The mix with seed 90217 had also damaged three of the center's disks a minute apart, and some files lost every copy. A node that finds one damaged copy now checks its whole disk at once.
+
+## The whole plan, with recovery judged
+
+Two runs had ended without showing whether push-back ends in 180 s, and the audit had passed both, since it only reported times. It now has a rule for that, `Recovers`,
+which also fails a record whose clients stopped too soon. It was written before this run. Of the other promises that were new, none can be provoked from outside; the audit's README lists them.
+
+At d04f86d the plan ran with its halves 600 s apart, and the load went on for 257 s after it. [Every promise held](../docs/faults.md#figures). The link's delay was lifted for `check`, once the last window was applied.
+
+| | dfa5b77 | d04f86d |
+|---|---|---|
+| From a seal to its commit, after a fault | 23 to 74 s | 18 to 63 s |
+| Push-back | 8 minutes, until the load ended | 40 s |
+| All was counted, after the last fault | 170 s, and the load had stopped | 117 s, under load |
+| Worst data age | 235 s | 217 s |
+
+What is still wrong or surprising:
+
+- **The worst age is not the link's.** Late spans were acknowledged while a voter was paused, and the region split in halves soon after. They came a model later than usual, and that
+  commit was 63 s late. Their windows said that data may be on absent nodes, and the mark went. The cut of the link cost 185 s.
+- **A quiet window takes 101 to 117 s** at 300,000 spans/s. Its commit takes 7 to 11 s, and 19 MB then took 11 to 28 s to cross a lossy link and be applied.
+- **The power loss caused almost no push-back.** 27 of the 40 s came with the edge faults minutes later, and 12 after the pause of the region. Once it had power it took over 700,000 spans/s, and had the senders' queues in 20 s.
+- **`a node was short of memory or disk`** marked the window after the power loss. It was the bound on requests in progress, which refused 62 of the 2,048 that came at once.
+- **Six windows say that some spans may count twice.** None did. The audit sends spans as late as the run is old, so from its 17th minute some are past the horizon.
+- **A false warning.** `A fingerprint file cannot be read` was logged 91 times, always for a read that was cancelled. It is not mended.
+- The audit's own services are flagged for their cut trees in most windows, since it sends parts of traces minutes late. So its rule on joins has little to judge in such a run, and `check` does that.
