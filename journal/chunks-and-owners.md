@@ -37,3 +37,18 @@ The loads differ too much to say what each change gains by itself.
 deaths that is as long as a replay and a merge. The log showed gaps of 1.1 s, of which the leader slept 0.5 s; it no longer does. A node that is told to stop now makes that gap itself.
 
 Nodes that are killed faster than that still put off the commit. Committing a dead shard's chunks, if the owners happen to have them all, would help a little. It needs the commit to replace that shard's successors too, which is a change to the model, and we left it.
+
+### On 40 edges
+
+The case that began this: the 35 edges that come last are restarted in turn, each 1 s after the last is ready. 40 edges share 8 cores, with windows of 20 s, a grace of 10 s and `load --rate 15000`.
+One run each, on a busy machine (load 70 to 160), whose other work reached those cores too. The times are of the windows that were sealed during the restarts.
+
+| Build, signal | The restarts took | Seconds from seal to commit | To the center | Windows marked for push-back |
+|---|---|---|---|---|
+| First release, SIGTERM | 93 s | 48 to 101 | 59 to 126 | 3 |
+| 5cd6c29, SIGTERM | 525 s | 3 to 6 | 9 to 20 | none |
+| The same, with no `stop_delay` | 105 s | 3 to 10 | 10 to 24 | none |
+| 5cd6c29, SIGKILL | 83 s | **35 to 83** | **63 to 110** | 2 |
+
+The window before the restarts took 3 to 10 s to its commit in each run, so an orderly restart now costs nothing that we could measure, also at the old pace. `check` found every count right in all four runs.
+A kill every 2.4 s still holds up all commits until it ends.
