@@ -181,7 +181,7 @@ Three windows were listed as complete. No count was wrong. By our reading, a gap
 keep accepting; and an append that fails or hangs is not counted as a refusal. Windows are now [unmarked only on evidence](marks-on-evidence.md).
 
 The seed does not decide whether the region stops, which by our reading depends on where the open segments are. Run again on the first release for 200 s, it drew the same fault, the region went on accepting, and the test passed.
-So `TestShortOutagesAreMarked` forces the outage on three edges, and `TestTheMixOfSeed51877` runs the seed's own draws from that fault on.
+So `TestShortOutagesAreMarked` forces the outage on three edges, and `TestTheMixOfSeed51877` runs the seed's own draws from that fault on. The whole 20 minutes passed at 5cd6c29.
 
 ## Marks for duplicates that nobody had asked for
 
