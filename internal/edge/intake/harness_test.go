@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -85,11 +86,18 @@ type edge struct {
 	http *web
 	addr string // of gRPC
 	conn *grpc.ClientConn
+
+	httpBegun      atomic.Int32 // requests that reached the handler
+	stallsAnswered atomic.Int32 // those of stallGRPC
 }
 
 func start(t testing.TB, cfg Config, sink Sink) *edge {
 	e := &edge{Server: New(cfg, sink)}
-	e.http = serveHTTP(t, e.Handler())
+	handler := e.Handler()
+	e.http = serveHTTP(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		e.httpBegun.Add(1)
+		handler.ServeHTTP(w, r)
+	}))
 	e.addr = serveGRPC(t, e.GRPC())
 	e.conn = dial(t, e.addr)
 	t.Cleanup(e.http.Close)

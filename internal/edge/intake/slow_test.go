@@ -40,6 +40,7 @@ func stallGRPC(t *testing.T, e *edge, size, sent int) func() string {
 	go func() {
 		defer body.Close()
 		answered <- post(&http.Client{Transport: transport}, "http://"+e.addr+exportMethod, body, "Content-Type", "application/grpc")
+		e.stallsAnswered.Add(1)
 	}()
 	t.Cleanup(func() { rest.Close(); transport.CloseIdleConnections() })
 	_, _ = rest.Write(append(binary.BigEndian.AppendUint32([]byte{0}, uint32(size)), make([]byte, sent)...)) // it may have been refused
@@ -47,6 +48,21 @@ func stallGRPC(t *testing.T, e *edge, size, sent int) func() string {
 		rest.Close()
 		return "status " + (<-answered).header.Get("Grpc-Status")
 	}
+}
+
+// awaitStalls waits until the server has begun n stalled requests of one protocol. A request's time
+// counts from then, which on a busy machine is well after it was sent.
+func (e *edge) awaitStalls(t *testing.T, n int) {
+	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		answered := int(e.stallsAnswered.Load())
+		e.budget.mu.Lock()
+		reading := e.budget.reading.Len()
+		e.budget.mu.Unlock()
+		if int(e.httpBegun.Load()) >= n || answered+reading >= n {
+			return
+		}
+	}
+	t.Fatal("the server has not begun every slow request")
 }
 
 func TestSlowSendersLockNobodyOut(t *testing.T) {
@@ -63,6 +79,7 @@ func TestSlowSendersLockNobodyOut(t *testing.T) {
 				for range min(4*limit/sent, 200) {
 					answers = append(answers, c.stall(t, e, size, sent))
 				}
+				e.awaitStalls(t, len(answers))
 				time.Sleep(2 * slowAfter)
 				for _, spans := range []int{10, 1000, 8000} {
 					request := asProtobuf(traces(spans, 400))
