@@ -1,17 +1,17 @@
-# Towards the roofline: 1.3 times, where the aim was 2.5
+# Towards the roofline: 1.6 times, where the aim was 2.5
 
 ## The problem
 
 [Tuning](edge-speed.md) had stopped at a flat profile and about 8,700 ns of an edge's CPU a span. Flat is not near the limit, so we wrote a kernel for each stage, gave each a budget,
-and rebuilt the stages. The aim was 3,300 ns. **We reached 6,700 on the reference workload and 7,400 on fleet, and only inflating is within its budget.**
-[Performance](../docs/performance.md#one-machine) has every run. This entry ties together those of the stages.
+and rebuilt the stages. The aim was 3,300 ns. **A first attempt at each stage reached 6,700 on the reference workload, and [a second](#the-second-attempt) 4,900.**
+[Performance](../docs/performance.md#one-machine) has today's runs. This entry ties together those of the stages.
 
 ## The limits
 
 The kernels were a separate program, which did each stage's work on a captured reference minute: 2,260 ns in all, and 1,550 on an idle machine. They kept no promise under faults.
 The hardware's bound of 640 ns is an estimate, from counted bytes, symbols, fields and system calls at measured unit prices. A budget is the kernel plus our guess at what it left out.
 
-## Where the time went
+## The first attempt
 
 Medians of three runs on an idle machine, on the reference workload, in ns a span. The last column is from each stage's own entry. Most of those figures are from a busy machine, so they do not add up to the difference.
 
@@ -42,7 +42,7 @@ These runs followed the work, one each, at load averages of 70 to 200. **None ca
 | `64ceaa2`, catching up at 578,000 spans/s | 430 | 1,129 | 2,021 | 506 | 1,542 | 639 | 6,268 |
 | `e087c94`, at only 151,000 spans/s | 475 | 1,065 | 3,747 | 2,024 | 2,719 | 2,022 | 12,050 |
 
-## What is left
+## What the first attempt left
 
 One idle run of `dfa5b77`. Each sample goes to the innermost package of ours on its stack, with the system calls and copies that it made.
 
@@ -67,7 +67,7 @@ So the profile is flat again. A value is hashed and coded by a writer, decoded a
   It was also another design, which counts on arrival and keeps a span's row and tree apart. The stage takes 2,285.
 - **That a stage's benchmark predicts a running edge.** Profiles take 271 ns alone and 642 there. We think that the stages evict each other's tables; these VMs have no counters to show it.
 
-## What to try next
+## What we then meant to try
 
 Even with gathering, counting and merging for nothing, an edge would take 4,400 ns. So no one redesign reaches 3,300. The gains here are estimates.
 
@@ -82,4 +82,58 @@ Even with gathering, counting and merging for nothing, an edge would take 4,400 
 Together those would give 5,700 at best. To go further, a value must be handled once and not three times, as in the kernel, whose writer sends each batch straight to its service's owner.
 That needs its own answer to duplicates and to an owner's death, which is why we did not build it.
 
-Not measured: a run of 20 windows with the duplicate index full, the variants at their full size, and the Collector beside today's code.
+At `dfa5b77` fleet took 7,444 ns, data age was 106 and 115 s, and eight variants were 1.21 to 1.37 times as fast as `2a0b32d`.
+
+## The second attempt
+
+Each stage got a different design. The figures are ns a span on the reference workload, from one kind of idle machine on different hosts. `2a0b32d` took 8,786 beside the first column and 7,555 to 8,508
+beside the last, so up to a seventh of the difference may be the host.
+
+| Stage | `dfa5b77` | `5cd6c29` | Budget | The change; its entry has what each part gained by itself |
+|---|---|---|---|---|
+| Inflate | 546 | 516, 555 | 600 | Four literals in each step of a lane, which does not show here |
+| Walk and record | 1,153 | 820, 851 | 650 | [A table for each service](tables-by-service.md) |
+| Gather to merge | 2,285 | 1,852, 1,766 | 500 | [A byte for each variable](values-once.md), and [fewer passes and a new coder](short-seal.md) |
+| Profiles | 642 | 473, 459 | 300 | [Blocks encoded at the shard](profile-blocks.md) |
+| Sockets, disks, scheduler | 1,338 | 866, 878 | 1,050 | [Senders read on a beat](beat.md) |
+| etcd and the collector | 319 | 172, 153 | 200 | Less garbage, and texts in pages |
+| In no stage | 401 | 197, 189 | 0 | [A slower monitor thread](beat.md) |
+| All | 6,717 | 4,897, 4,850 | 3,300 | |
+
+It also took 9 s off the reference workload's data age, and 13 s off fleet's.
+
+### What gained nothing
+
+Whole edges at `951f1e9`, in three alternating pairs on an idle machine.
+
+| Tried | With | Without |
+|---|---|---|
+| Profile-guided optimization, from a profile of the same code | 6,448; 6,530; 6,200 | 6,896; 6,382; 6,316 |
+| `GODEBUG=asyncpreemptoff=1` | 6,503; 6,577; 6,226 | 6,878; 6,352; 6,271 |
+
+We had taken the 250 ns under `runtime.asyncPreempt` in a busy machine's profile for a cost of its own. Turning preemption off did not bring them back.
+Keeping no digest of an id saved 30 ns, and was undone: a frequent value that followed ids regenerated 2,974 times of 3,000.
+
+Halfway, the benchmarks of values and trees had gained about a quarter, and the running stage 2%. A profile showed 400 ns in `memmove` and 110 in zeroing. Copying slices and chunks once,
+and reusing their memory, brought those to 180 and 50. **Count the bytes that a running edge touches before its instructions.**
+
+### What is left
+
+| ns a span, by the innermost package of ours | Reference | Fleet |
+|---|---|---|
+| `span/record` | 1,013 | 1,063 |
+| `gunzip`, for spans and profiles | 682 | 701 |
+| `values` | 615 | 720 |
+| `segment`, `batched`, `beat`, `peer`, `vfs` | 590 | 609 |
+| `group`, `tree`, `model` | 422 | 505 |
+| `codec` | 182 | 195 |
+| `stacks` | 176 | 152 |
+| `shard`, `dedup` | 159 | 169 |
+
+By function, in the other run: the inflater's two loops 500, system calls 360, `memmove` 183, gzip's checksum 88, and nothing else over 65.
+
+Gathering to merging is 1,300 ns over its budget, and all other stages together are under 300 over theirs. So the goal now rests on that one stage, and two attempts within its design gave 1,800.
+We would next count less: store with each tree the values that all its spans share, which would also cut fleet's bytes and [make a large model's spans agree](agreement.md) on their tenant.
+By our estimate that gains up to 350 ns. The rest needs the kernel's design, which counts on arrival at the service's owner. Neither is built.
+
+Not measured: a third round that counts, 20 windows beside `2a0b32d`, the variants at their full size or against rooflines of their own, and the Collector beside today's code.
