@@ -100,7 +100,32 @@ Two windows each. `check` passed, but for the data ages in bold, and nothing was
 
 ## Small regions after the redesign
 
-The figures for dfa5b77 are in [performance](../docs/performance.md#separate-machines). Before it we ran the reference load on six edges for five minutes at a time.
+At dfa5b77, each region had a 4-core center behind a link of 20 Mbit/s and 150 ms.
+
+**No run met its targets for time.** In each, `check` found every acknowledged span and profile counted once, no call missing, and p50 and p99 within 1.1%. It failed each on data age.
+
+| Workload | Edges | Windows | Spans a second, offered and taken | Acknowledgement p99, worst minute | Worst data age | Edge CPU a span | MB a window | Peak memory |
+|---|---|---|---|---|---|---|---|---|
+| Target | | | all | 50 ms; 100 on four | 100 s | | 30 | |
+| reference | 6 | 20 | 500,000; all | **1.3 s** | **120 s** | 8,900 ns | 22; 25 at first | 3.4 GiB |
+| reference | 4 | 20 | 500,000; **378,000** | **21 s** | **143 s** | 10,300 ns | 22 to 29 | 3.5 GiB |
+| fleet | 6 | 20 | 500,000; **372,000** | **27 s** | **155 s** | 14,000 ns | 25 to **34** | 3.5 GiB |
+| direct, without TLS | 8 | 10 | 300,000; all | **214 ms**; **59 to 85** after the first | **106 s** | 13,700 ns | 15; 19 at first | 2.4 GiB |
+| many-profiles | 8 | 10 | 500,000; **102,000** | **over 1 minute** | **159 s** | 48,000 ns | 15 to 23 | 2.5 GiB |
+
+- Six edges carry the reference load, but not smoothly. The best minute's p99 was 102 ms. Seven windows were marked, for 3 to 90 requests that a busy edge refused.
+- Acknowledgements are slowest while a window is merged. A commit took 12 to 23 s on six edges, and 28 to 51 s in the runs on four and with fleet.
+- The three runs that did not take their load pushed back from their first minutes on, and their times include the retries. Four edges took 272,000 to 485,000 spans/s by the minute.
+  With many profiles, the tunnels took more CPU than the edges, and one window had one service flagged.
+
+One of the six edges was destroyed at the full reference load, twice. Both times the five others pushed back in the next minutes, and hundreds of services were flagged in some windows.
+
+| Destroyed | Worst data age; the target is 120 s | Acknowledgement p99 of first attempts; the target is 250 ms |
+|---|---|---|
+| The leader, 5 s before a seal | **164 s**. `check` found every count right | **3.0 s** |
+| Another edge, 2 s after a seal | **184 s**, by its window's times. Counts were not checked | Not measured |
+
+Before it we ran the reference load on six edges for five minutes at a time.
 
 | Commit | Outcome | Edge CPU a span | A commit takes |
 |---|---|---|---|
@@ -124,3 +149,44 @@ Four edges offered 750,000 spans/s took 436, 510, 172, 143 and 401 thousand by t
 
 **The load's own machines failed twice.** One froze for seven minutes, commands and all, just after the first death's replay had ended. `check` then also failed that run for outages that only the frozen sender saw.
 Another stopped answering after the run with the second death, so that record was never checked.
+
+## Small regions and twelve of them, at d04f86d
+
+The figures are in [performance](../docs/performance.md#separate-machines). All the runs overlapped in time, on up to 176 VMs whose hosts we could not choose.
+Seeds were 61201 (reference on six), 61202 (fleet), 61203 (four edges), 61204 (overload), 61205 (twelve regions), 61206 (many profiles) and 61209 (direct).
+
+| Against dfa5b77 | Then | Now |
+|---|---|---|
+| Reference on six: worst minute's p99; worst age; windows marked; CPU a span | 1.3 s; 120 s; 7; 8,900 ns | 253 ms; 107 s; 0; 7,200 ns |
+| Reference on four: spans/s taken | 378,000 | **322,000** |
+| Fleet on six: spans/s taken; worst age | 372,000; 155 s | 410,000; **205 s** |
+| Many profiles on eight: spans/s taken | 102,000 | 208,000 |
+| Direct on eight: worst minute's p99; worst age | 214 ms; 106 s | **590 ms**; 97 s |
+| The leader destroyed before a seal: worst age | 164 s, with hundreds of services flagged | 152 s, with no mark or flag |
+
+Each is one run on other hosts, so small differences mean little. Spans taken, in thousands a second, by minute:
+
+| Run | |
+|---|---|
+| Fleet on six | 495, 495, 495, 495, 494, 464, 526, 424, 375, 385, 429, 486, 303, 392, 251, 338, 332, 362, 308, 359 |
+| Reference on four | 479, 399, 373, 281, 315, 311, 319, 340, 287, 291, 256, 298, 334, 307, 302, 339, 277, 295, 315, 326 |
+| Many profiles on eight | 265, 196, 183, 195, 203, 200, 203, 193, 220, 226 |
+
+Reference on six had a p99, in ms by minute, of 135, 128, 101, 96, 113, 116, 89, 253, 123, 125, 100, 108, 228, 116, 111, 124, 133, 103, 87 and 89. That is the worse of its two load machines.
+
+**A region that falls behind stays behind.** Fleet's commits took 16 to 26 s for five windows. The sixth took 51 s, and nearly all later ones about a minute. That began while we were starting 124 more VMs, which may have shared its hosts.
+A span then cost 12,000 ns, so the region had less capacity than the load it had just carried. Four edges did the same from their first minutes. We take the cause to be [broken traces](flat-overload.md#on-separate-machines), and would try the two remedies there.
+Senders that give up make it worst: at 1,680,000 spans/s three edges took about 80,000, against about 230,000 from senders that retry in an earlier run.
+
+**Data age on six edges is the commit and the link.** After the 80 s of window and grace, a commit took 9 to 15 s and the rest 11 to 12. With twelve regions the median was 120 s.
+Their commits took about 15 s and their models were 4 MB larger, which explains about a third of the difference. We suspect the center, which applies twelve models at once beside the queries, but did not time it.
+
+**`load` stalls a few minutes after an edge dies.** Four of the six load machines that sent to a dead edge stopped after 3.5 to 5.5 minutes, with their cores in the kernel. The other two had only three minutes left to run. No other load machine stalled.
+One process held 12 GB when it answered again, so we suspect that requests to the silent node are kept after they time out. The two failures at dfa5b77 also followed a death. It is not mended.
+
+**`--parts` divides traces, not senders.** Each part of the direct variant has a connection for every instance. At 500,000 spans/s in three parts, each ran out of its 20,000 files.
+At 300,000 in nine parts, which ask for 135,000 connections, the load's machines were saturated and the region pushed back; no edge stopped or passed 2.5 GiB. We dropped both starts, and ran one process.
+
+**`check` is slow through the link.** It took 25 to 30 s a window alone, and one to two minutes with ten regions checked at once. We ran out of machine time before any but one had finished. Run it beside the center.
+
+Not run: a second death in the same region, a rolling restart, overload at a measured capacity, and sizes between four and six edges or above six for fleet.
