@@ -305,3 +305,11 @@ What is still wrong or surprising:
 - **Six windows say that some spans may count twice.** None did. The audit sends spans as late as the run is old, so from its 17th minute some are past the horizon.
 - **A false warning.** `A fingerprint file cannot be read` was logged 91 times, always for a read that was cancelled. It is not mended.
 - The audit's own services are flagged for their cut trees in most windows, since it sends parts of traces minutes late. So its rule on joins has little to judge in such a run, and `check` does that.
+
+### After the last fixes
+
+At 1d6cc0e there was time for the plan from its second 356 on, 22 faults, on other machines, with 204 s of load after them. The tool that injects faults reported an error for the last cut of a center, so that fault may not have struck.
+Every promise held again, but push-back came to 92 s.
+
+**The region took nothing for 11 s, starting 13 s after the last fault.** Two edges had failed in turn while one window waited, and it was committed 106 s after its seal. Intake came back 6 s after that commit.
+By our reading this is the rule that a node which has neither read nor merged for 35 s allows nothing. The windows are marked, and the nodes logged the stall. It is not mended: every failure still starts a replay from the last commit, and a checkpoint within the window would shorten that.
