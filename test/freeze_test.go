@@ -24,15 +24,17 @@ import (
 	"tracefold/internal/tools/workload"
 )
 
-var freeze = flag.Bool("freeze", false, "write "+frozen+" anew, with -run Frozen")
+var freeze = flag.String("freeze", "", "freeze this build's data under the name of this release, with -run Frozen")
+
+func freezeDir() string { return "testdata/frozen-" + *freeze + "/" }
 
 // TestFrozenDataIsWritten runs before the other tests of frozen data, which then write their answers.
 func TestFrozenDataIsWritten(t *testing.T) {
-	if !*freeze {
+	if *freeze == "" {
 		t.Skip("only with -freeze")
 	}
-	s := upFrozen(t, 1)
-	s.must(os.MkdirAll(frozen, 0o755))
+	s, dir := upFrozen(t, 1), freezeDir()
+	s.must(os.Mkdir(dir, 0o755)) // never over a release's data
 	nodes := append(s.edges(), s.centers()...)
 	const step = int64(frozenWindow / time.Second)
 	first := time.Now().Truncate(frozenWindow).Add(frozenWindow)
@@ -58,10 +60,10 @@ func TestFrozenDataIsWritten(t *testing.T) {
 	}
 	s.kill(nodes...)
 	for _, n := range nodes {
-		s.must(pack(n.DataDir, frozen+n.Role+".tar.zst"))
+		s.must(pack(n.DataDir, dir+n.Role+".tar.zst"))
 	}
 	text, _ := json.Marshal(p) // two numbers
-	s.must(os.WriteFile(frozen+"period.json", append(text, '\n'), 0o644))
+	s.must(os.WriteFile(dir+"period.json", append(text, '\n'), 0o644))
 
 	// The cluster carries on, and is held against what was sent.
 	s.link("r1", "heal")
@@ -73,12 +75,12 @@ func TestFrozenDataIsWritten(t *testing.T) {
 	if s.must(err); !result.Passed {
 		t.Fatal(result)
 	}
-	s.golden("region.golden", true, func() string { return s.answers(p) })
+	s.golden(dir+"region.golden", true, func() string { return s.answers(p) })
 
 	traces, cpu := filepath.Join(t.TempDir(), "traces.jsonl"), filepath.Join(t.TempDir(), "batch.pprof")
 	s.must(os.WriteFile(traces, s.export(p.From, p.To), 0o644))
 	s.must(os.WriteFile(cpu, []byte(fetch(t, s.center+"/tracefold/v1/profile?"+p.query())), 0o644))
-	s.run("fit", traces, cpu, "--window", frozenWindow.String(), "--out", frozen+"file.model")
+	s.run("fit", traces, cpu, "--window", frozenWindow.String(), "--out", dir+"file.model")
 }
 
 func (s *system) underSmallLoad(d time.Duration, beside func()) {

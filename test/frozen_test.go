@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -22,8 +23,23 @@ import (
 	"tracefold/internal/tools/cluster"
 )
 
-// frozen holds data that an earlier build wrote. Every build must read it alike, on any date.
+// frozen holds data that the first release wrote.
 const frozen = "testdata/frozen/"
+
+// eachFrozen runs a test on the data of each release. Every build must read it alike, on any date.
+func eachFrozen(t *testing.T, test func(t *testing.T, dir string)) {
+	t.Parallel()
+	dirs := []string{frozen, "testdata/frozen-2416ff7/"}
+	if *freeze != "" {
+		dirs = []string{freezeDir()}
+	}
+	for _, dir := range dirs {
+		t.Run(path.Base(dir), func(t *testing.T) {
+			t.Parallel()
+			test(t, dir)
+		})
+	}
+}
 
 const frozenWindow = 20 * time.Second
 
@@ -44,8 +60,8 @@ func upFrozen(t *testing.T, edges int) *system {
 }
 
 // thaw returns a cluster whose edge and center are stopped, with the frozen data directories.
-func thaw(t *testing.T) (*system, period) {
-	return thawFrom(t, frozen, 1, func(n cluster.Process) string { return n.Role })
+func thaw(t *testing.T, dir string) (*system, period) {
+	return thawFrom(t, dir, 1, func(n cluster.Process) string { return n.Role })
 }
 
 func thawFrom(t *testing.T, dir string, edges int, file func(cluster.Process) string) (s *system, p period) {
@@ -61,11 +77,12 @@ func thawFrom(t *testing.T, dir string, edges int, file func(cluster.Process) st
 	return s, p
 }
 
-func TestFrozenDirectories(t *testing.T) {
-	t.Parallel()
-	s, p := thaw(t)
+func TestFrozenDirectories(t *testing.T) { eachFrozen(t, testFrozenDirectories) }
+
+func testFrozenDirectories(t *testing.T, dir string) {
+	s, p := thaw(t, dir)
 	s.restart(s.centers()...)
-	s.golden("center.golden", *freeze, func() string { return s.answers(p) + s.realTraces(p) })
+	s.golden(dir+"center.golden", *freeze != "", func() string { return s.answers(p) + s.realTraces(p) })
 	var stored archive.List
 	s.get(archive.Path+"?limit=1000&"+p.query(), &stored)
 
@@ -88,16 +105,17 @@ func TestFrozenDirectories(t *testing.T) {
 	if got := s.rows("operations", today, "service", "operation", "count"); got != "operations today new 1\n" {
 		t.Errorf("want only the new span today, got:\n%s", got)
 	}
-	s.golden("region.golden", false, func() string { return s.answers(p) })
+	s.golden(dir+"region.golden", false, func() string { return s.answers(p) })
 }
 
-func TestFrozenModel(t *testing.T) {
-	t.Parallel()
+func TestFrozenModel(t *testing.T) { eachFrozen(t, testFrozenModel) }
+
+func testFrozenModel(t *testing.T, dir string) {
 	s := &system{t: t}
-	s.golden("model.golden", *freeze, func() string {
+	s.golden(dir+"model.golden", *freeze != "", func() string {
 		var inspected struct{ Windows json.RawMessage }
-		s.must(json.Unmarshal([]byte(s.run("inspect", "--json", frozen+"file.model")), &inspected))
-		return fmt.Sprintf("%s\n%s", bytes.Join(bytes.Fields(inspected.Windows), nil), s.census([]byte(s.run("regenerate", frozen+"file.model"))))
+		s.must(json.Unmarshal([]byte(s.run("inspect", "--json", dir+"file.model")), &inspected))
+		return fmt.Sprintf("%s\n%s", bytes.Join(bytes.Fields(inspected.Windows), nil), s.census([]byte(s.run("regenerate", dir+"file.model"))))
 	})
 }
 
@@ -117,9 +135,9 @@ func (s *system) golden(name string, write bool, answer func() string) {
 	s.t.Helper()
 	if write {
 		time.Sleep(5 * time.Second)
-		s.must(os.WriteFile(frozen+name, []byte(answer()), 0o644))
+		s.must(os.WriteFile(name, []byte(answer()), 0o644))
 	}
-	want, err := os.ReadFile(frozen + name)
+	want, err := os.ReadFile(name)
 	s.must(err)
 	got := answer()
 	for end := time.Now().Add(time.Minute); got != string(want) && time.Now().Before(end); got = answer() {

@@ -60,7 +60,7 @@ func (s *system) awaitLog(n cluster.Process, text string) {
 // Records in etcd have their test in package sim.
 func TestFilesOfALaterFormatAreRefusedAndKept(t *testing.T) {
 	t.Parallel()
-	s, p := thaw(t)
+	s, p := thaw(t, frozen)
 	edge, center := s.edges()[0], s.centers()[0]
 
 	kept := s.upgrade(center.DataDir+"/store/????????????????", header(41))
@@ -99,7 +99,7 @@ func TestFilesOfALaterFormatAreRefusedAndKept(t *testing.T) {
 
 func TestFramesOfALaterFormatWait(t *testing.T) {
 	t.Parallel()
-	s, p := thaw(t)
+	s, p := thaw(t, frozen)
 	edge := s.edges()[0]
 	paths, _ := filepath.Glob(edge.DataDir + "/segments/*.seg")
 	rewrite := func(by int) {
