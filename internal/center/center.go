@@ -3,9 +3,7 @@
 package center
 
 import (
-	"cmp"
 	"context"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,15 +14,6 @@ import (
 	"tracefold/internal/node"
 )
 
-// The ages up to which data is kept, unless the disk's budget is reached first.
-const (
-	defaultRetainModels = 48 * time.Hour
-	defaultRetainSums   = 14 * 24 * time.Hour
-)
-
-// realShare is the percentage of a disk that real traces may take.
-const realShare = 5
-
 // center is one running node of the center.
 type center struct {
 	node.Env
@@ -32,6 +21,7 @@ type center struct {
 	engine  *query.Engine
 	link    *link.Server
 	archive *archive.Archive
+	offered chan struct{} // closed once this run has told the others its offer
 }
 
 // Serve runs a center node until ctx ends.
@@ -59,19 +49,14 @@ func Serve(ctx context.Context, env node.Env) error {
 // newCenter puts a node's parts together, without starting them.
 func newCenter(env node.Env) *center {
 	cfg := env.Config
-	retainModels := cmp.Or(cfg.RetainModels, defaultRetainModels)
-	c := &center{Env: env}
+	c := &center{Env: env, offered: make(chan struct{})}
 	c.ledger = ledger.New(env.Cluster, env.Store, ledger.Config{
-		Regions: cfg.Regions, Window: cfg.Window, NodeBytes: dataBytes(int64(cfg.DiskBytes)),
-		PassUnreadable: cfg.PassUnreadable,
-		RetainModels:   retainModels, RetainSums: cmp.Or(cfg.RetainSums, max(defaultRetainSums, retainModels)),
+		Regions: cfg.Regions, Window: cfg.Window, PassUnreadable: cfg.PassUnreadable, Limits: c.ledgerLimits,
 	})
 	c.engine = query.New(c.ledger, env.Store, query.Limits{MemoryBytes: int64(cfg.MemoryBytes) / 4, CacheBytes: int64(cfg.MemoryBytes) / 4})
 	c.link = link.NewServer(env.Peer.Credentials(), c.ledger)
 	c.link.HandleAsks(c.ledger)
-	c.archive = archive.New(archive.Config{
-		NodeBytes: int64(cfg.DiskBytes) / 100 * realShare, Retain: retainModels, Regions: c.regionNames,
-	}, env.Cluster, env.Store, env.Peer, c.link)
+	c.archive = archive.New(archive.Config{Limits: c.archiveLimits, Regions: c.regionNames}, env.Cluster, env.Store, env.Peer, c.link)
 	return c
 }
 
@@ -81,7 +66,3 @@ func (c *center) regionNames() (names []string) {
 	}
 	return names
 }
-
-// dataBytes is the part of a disk for models and sums. The rest is for etcd, and
-// for files that are staged or wait to be deleted.
-func dataBytes(disk int64) int64 { return max(disk/2, disk/10*8-1<<30) }

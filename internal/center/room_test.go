@@ -26,14 +26,18 @@ const capacity = 4 << 20
 
 // onDisk runs a center of one node until the returned function is called.
 func onDisk(t *testing.T, w *linktest.World, group *coord.Mem, disk *vfs.Mem) (kv coord.KV, stop func()) {
+	return runCenter(t, w, group, disk, config.Node{Name: "center", DiskBytes: capacity})
+}
+
+func runCenter(t *testing.T, w *linktest.World, group *coord.Mem, disk vfs.FS, cfg config.Node) (kv coord.KV, stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	host := w.Net.Host("center")
+	host := w.Net.Host(cfg.Name)
+	cfg.Role, cfg.HTTP, cfg.Link, cfg.Token = pki.Center, cfg.Name+":80", cfg.Name+":link", "secret"
 	env := node.Env{
-		Config: config.Node{Role: pki.Center, HTTP: "center:80", Link: "center:link", Token: "secret", DiskBytes: capacity},
-		FS:     disk, Network: host, Cluster: group.Join(ctx, coord.Member{Name: "center", ID: "center"}),
-		Peer: peer.New(host, w.Credentials(pki.Identity{Role: pki.Center, Name: "center"})),
+		Config: cfg, FS: disk, Network: host, Cluster: group.Join(ctx, coord.Member{Name: cfg.Name, ID: cfg.Name, Addr: cfg.Name + ":1"}),
+		Peer: peer.New(host, w.Credentials(pki.Identity{Role: pki.Center, Name: cfg.Name})),
 	}
-	if err := env.Peer.Start(ctx, "center"); err != nil {
+	if err := env.Peer.Start(ctx, cfg.Name+":1"); err != nil {
 		t.Fatal(err)
 	}
 	var running sync.WaitGroup

@@ -20,7 +20,7 @@ func startCenters(w *linktest.World) *linktest.Group {
 		if err != nil {
 			w.T.Fatal(err)
 		}
-		books := ledger.New(n.Cluster, n.Store, ledger.Config{Window: time.Minute, RetainModels: time.Hour, RetainSums: time.Hour, NodeBytes: 1 << 40})
+		books := ledger.New(n.Cluster, n.Store, ledger.Config{Window: time.Minute})
 		n.Value = books
 		n.Tasks.Go(func() { books.Run(n.Ctx) })
 		n.Tasks.Go(func() { _ = link.NewServer(n.Creds, books).Serve(n.Ctx, l) })

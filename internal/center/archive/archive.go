@@ -41,9 +41,10 @@ var entryFormat = codec.Format{Name: "entry of real traces", Magic: "TFXE", Vers
 
 // Config sets up an Archive.
 type Config struct {
-	NodeBytes int64           // of one node's disk
-	Retain    time.Duration   // the age at which traces go, if there is room until then
-	Regions   func() []string // all that the center knows of
+	// Limits is asked before each expiry, for the most bytes, counting each file once, and for the time
+	// before which traces are too old. Nothing expires while it fails.
+	Limits  func(context.Context) (bytes int64, oldest time.Time, err error)
+	Regions func() []string // all that the center knows of
 }
 
 // Lanes is a link.Server.

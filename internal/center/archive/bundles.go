@@ -93,8 +93,12 @@ func (v *view) level() (l exact.Level) {
 // retain deletes what is past its age or its room, until ctx ends.
 func (a *Archive) retain(ctx context.Context, fence coord.Cond) {
 	for clock.Sleep(ctx, retainEvery) {
+		bytes, oldest, err := a.cfg.Limits(ctx)
+		if err != nil {
+			continue // the ledger's keeper logs it
+		}
 		var ops []coord.Op
-		for _, e := range a.expired(a.view.Load()) {
+		for _, e := range a.view.Load().expired(bytes, oldest) {
 			if coord.Fits(ops) {
 				ops = append(ops, coord.Delete(entryKey+e.name), store.DeleteOp(e.file()))
 			}
@@ -109,8 +113,7 @@ func (a *Archive) retain(ctx context.Context, fence coord.Cond) {
 }
 
 // expired returns the oldest first, since one transaction may not hold them all.
-func (a *Archive) expired(v *view) (list []*entry) {
-	all := store.Capacity(a.cfg.NodeBytes, a.cluster.Size())
+func (v *view) expired(all int64, oldest time.Time) (list []*entry) {
 	type room struct{ bytes, entries int64 }
 	recalls := room{all / recallPart, maxEntries / recallPart}
 	bundles := room{all - recalls.bytes, maxEntries - recalls.entries}
@@ -123,7 +126,7 @@ func (a *Archive) expired(v *view) (list []*entry) {
 		r.bytes -= e.Bytes
 		r.entries--
 		total += e.Bytes
-		if r.bytes < 0 || r.entries < 0 || time.Since(time.Unix(0, e.At)) > a.cfg.Retain {
+		if r.bytes < 0 || r.entries < 0 || time.Unix(0, e.At).Before(oldest) {
 			list = append(list, e)
 		}
 	}

@@ -29,10 +29,8 @@ type Config struct {
 	Regions []string
 	Window  time.Duration
 
-	// Data goes when it is older than its age, or when all of it together takes
-	// more than NodeBytes on a node. Zero means no limit.
-	RetainModels, RetainSums time.Duration
-	NodeBytes                int64
+	// Limits is asked before each expiry. Nothing expires while it fails, or if it is nil.
+	Limits func(context.Context) (Limits, error)
 
 	// PassUnreadable has a model that cannot be decoded stored, and its window shown as lost, so that its region
 	// can go on. It is off, since a mended build could apply the model. Turn it on if the region's spool will
@@ -42,11 +40,10 @@ type Config struct {
 
 // Ledger is one center node's handle on the ledger. It implements link.Receiver and link.Asker.
 type Ledger struct {
-	cfg       Config
-	cluster   *coord.Cluster
-	files     *store.Store
-	view      atomic.Pointer[View]
-	nodeBytes atomic.Int64
+	cfg     Config
+	cluster *coord.Cluster
+	files   *store.Store
+	view    atomic.Pointer[View]
 	// summing has a slot for each model that is being decoded. One keeps about three cores busy.
 	// Those that are still crossing a link have slots of their own, as a link can be slow.
 	summing, crossing chan struct{}
@@ -63,12 +60,8 @@ func New(cluster *coord.Cluster, files *store.Store, cfg Config) *Ledger {
 	empty := emptyView(cfg)
 	empty.rev = -1
 	l.view.Store(empty)
-	l.SetNodeBytes(cfg.NodeBytes)
 	return l
 }
-
-// SetNodeBytes replaces Config.NodeBytes.
-func (l *Ledger) SetNodeBytes(n int64) { l.nodeBytes.Store(n) }
 
 // Run follows the ledger until ctx ends. On one node at a time it also makes
 // roll-ups and removes what has expired.

@@ -313,7 +313,7 @@ func TestARegionThatNeverReportedIsVisible(t *testing.T) {
 }
 
 func TestRetentionByAge(t *testing.T) {
-	run(t, ledger.Config{RetainModels: 2 * time.Minute, RetainSums: 4 * time.Minute}, func(t *testing.T, c center) {
+	run(t, querytest.Within(ledger.Limits{RetainModels: 2 * time.Minute, RetainSums: 4 * time.Minute}), func(t *testing.T, c center) {
 		parcels := c.chain(0, "a", c.window(0, 0), c.window(1, 1, 2), c.window(2, 2), c.window(3, 3), c.window(4, 4), c.window(5, 0, 5))
 		c.send(parcels...)
 		// However far the clock runs, ages count from the newest window.
@@ -389,7 +389,7 @@ func TestRollUpsNeverChangeAnAnswer(t *testing.T) {
 
 func TestRetentionBySize(t *testing.T) {
 	const limit = 40_000
-	run(t, ledger.Config{NodeBytes: limit}, func(t *testing.T, c center) {
+	run(t, querytest.Within(ledger.Limits{Bytes: limit}), func(t *testing.T, c center) {
 		traffic := querytest.NewTraffic(t, 4, at(0), time.Minute, 150, 5)
 		for i, w := range traffic.Windows {
 			c.Deliver("r1", w)

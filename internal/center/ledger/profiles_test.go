@@ -9,6 +9,7 @@ import (
 
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
+	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
 	"tracefold/internal/model/stacks"
@@ -61,7 +62,7 @@ func (c center) expectProfile(n, files int) {
 }
 
 func TestRollUpsOfProfilesGoWithTheirModels(t *testing.T) {
-	run(t, ledger.Config{RetainModels: 25 * time.Minute}, func(t *testing.T, c center) {
+	run(t, querytest.Within(ledger.Limits{RetainModels: 25 * time.Minute}), func(t *testing.T, c center) {
 		time.Sleep(time.Hour)
 		for i := range 23 {
 			c.Deliver("r1", c.profiled(i))

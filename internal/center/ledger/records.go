@@ -115,6 +115,9 @@ type Record struct {
 	Newest time.Time `json:",omitzero"`
 	Packed []byte    `json:",omitempty"`
 
+	// Trimmed means that the window has expired, and Sums has only the early spans that it brought for later ones.
+	Trimmed bool `json:",omitempty"`
+
 	// Forgotten is the entry's, if the model has data from before it.
 	Forgotten time.Time `json:",omitzero"`
 
@@ -175,6 +178,18 @@ func (r *Record) lastUse() time.Time {
 		return clock.Later(end, r.Joins.lastUse())
 	}
 	return end
+}
+
+func (r *Record) files() []File {
+	return []File{r.Model, r.Sums, r.joinsFile(), r.Anchors, r.Answers}
+}
+
+// due is the time up to which a region's windows expire with the record.
+func (r *Record) due() time.Time {
+	if r.Trimmed {
+		return r.lastUse()
+	}
+	return clock.Earlier(r.lastUse(), r.End.Add(r.Length))
 }
 
 // Rollup is the sums of the windows that start in [Start, Start+Length), from

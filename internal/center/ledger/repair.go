@@ -44,7 +44,7 @@ func (l *Ledger) findLosses(ctx context.Context, _ coord.Cond) (more bool, err e
 	for _, r := range l.Cached().Regions {
 		var files []File
 		for _, rec := range slices.Concat(r.Records, r.Conflicts) {
-			files = append(files, rec.Model, rec.Sums, rec.joinsFile(), rec.Anchors, rec.Answers)
+			files = append(files, rec.files()...)
 		}
 		for _, u := range r.rollups {
 			files = append(files, u.Sums)

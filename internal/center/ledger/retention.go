@@ -1,14 +1,16 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
+	"syscall"
 	"time"
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/node/coord"
-	"tracefold/internal/node/store"
 )
 
 const (
@@ -17,7 +19,16 @@ const (
 	ledgerBytes = 256 << 20
 	// recordBytes is what a record counts for, besides its lists.
 	recordBytes = 1024
+	// silence is how long after its last heartbeat a region may lose its newest window.
+	silence = time.Hour
 )
+
+// Limits say when data goes: when it is older than its age, or when all of it together takes more than Bytes,
+// counting each file once. Zero means no limit.
+type Limits struct {
+	RetainModels, RetainSums time.Duration
+	Bytes                    int64
+}
 
 // use is bytes that can be freed once nothing before a time is shown.
 type use struct {
@@ -50,7 +61,7 @@ func (us uses) cutoff(limit int64) (t time.Time) {
 func (v *View) uses() (models, sums, records uses) {
 	for _, r := range v.Regions {
 		for _, rec := range slices.Concat(r.Records, r.Conflicts) {
-			until := rec.lastUse()
+			until := rec.due()
 			models, sums = append(models, use{until, rec.Model.stored() + rec.Anchors.Bytes}), append(sums, use{until, rec.Sums.stored() + rec.Answers.Bytes + rec.joinsFile().Bytes})
 			records = append(records, use{until, int64(recordBytes + 2*len(rec.Packed) + 32*len(rec.BadClocks))})
 		}
@@ -71,43 +82,49 @@ func (v *View) Bytes() (models, sums int64) {
 	return m.total(), s.total()
 }
 
-// target returns the horizon that brings v within its limits. Models and sums
-// each have half of the bytes, and what the other leaves. Ages count from the
-// newest window if that is before now, so one wrong clock expires nothing.
-func (l *Ledger) target(v *View, now time.Time) Horizon {
-	models, sums, records := v.uses()
-	limit := int64(math.MaxInt64)
-	if n := l.nodeBytes.Load(); n > 0 {
-		limit = store.Capacity(n, l.cluster.Size())
-	}
-	h := Horizon{
-		Models: models.cutoff(max(limit/2, limit-sums.total())),
-		Sums:   clock.Later(sums.cutoff(max(limit/2, limit-models.total())), records.cutoff(ledgerBytes)),
-	}
+// Present returns the time from which ages count. That is the end of the newest window
+// if it is before now, so one wrong clock expires nothing.
+func (v *View) Present() time.Time {
 	var newest time.Time
 	for _, r := range v.Regions {
 		newest = clock.Later(newest, r.Next)
 	}
-	if l.cfg.RetainModels > 0 {
-		h.Models = clock.Later(h.Models, clock.Earlier(now, newest).Add(-l.cfg.RetainModels))
+	return clock.Earlier(time.Now(), newest)
+}
+
+// target returns the horizon that brings v within its limits. Models and sums
+// each have half of the bytes, and what the other leaves.
+func (v *View) target(limits Limits) Horizon {
+	models, sums, records := v.uses()
+	limit := cmp.Or(limits.Bytes, math.MaxInt64)
+	h := Horizon{
+		Models: models.cutoff(max(limit/2, limit-sums.total())),
+		Sums:   clock.Later(sums.cutoff(max(limit/2, limit-models.total())), records.cutoff(ledgerBytes)),
 	}
-	if l.cfg.RetainSums > 0 {
-		h.Sums = clock.Later(h.Sums, clock.Earlier(now, newest).Add(-l.cfg.RetainSums))
+	if limits.RetainModels > 0 {
+		h.Models = clock.Later(h.Models, v.Present().Add(-limits.RetainModels))
+	}
+	if limits.RetainSums > 0 {
+		h.Sums = clock.Later(h.Sums, v.Present().Add(-limits.RetainSums))
 	}
 	return h
 }
 
 // expire removes a batch from each region, and reports whether it removed any.
 // It works on the cached view: the transactions fail if that is stale.
-func (l *Ledger) expire(ctx context.Context, fence coord.Cond) (removed bool, err error) {
-	v := l.Cached()
-	if v.err != nil {
-		return false, v.err
+func (l *Ledger) expire(ctx context.Context, fence coord.Cond) (removed bool, failures error) {
+	if l.cfg.Limits == nil {
+		return false, nil
 	}
-	target := l.target(v, time.Now())
+	limits, err := l.cfg.Limits(ctx)
+	v := l.Cached()
+	if err = cmp.Or(err, v.err); err != nil {
+		return false, err
+	}
+	target := v.target(limits)
 	for _, r := range v.Regions {
-		c, h := r.expiry(target)
-		if len(c.ops) == 0 {
+		c, h, err := l.expiry(ctx, r, target)
+		if failures = errors.Join(failures, err); len(c.ops) == 0 {
 			continue
 		}
 		if _, err := l.edit(ctx, r, c, h, fence, r.sameHead()); err != nil {
@@ -118,36 +135,54 @@ func (l *Ledger) expire(ctx context.Context, fence coord.Cond) (removed bool, er
 	if removed {
 		_, err = l.View(ctx)
 	}
-	return removed, err
+	return removed, errors.Join(failures, err)
 }
 
-// expiry returns a step towards target. The horizon moves in the transaction
-// that removes the files, and just far enough to hide all that they held.
-func (r *Region) expiry(target Horizon) (*change, Horizon) {
-	c, h := &change{region: r.Name}, r.Horizon
+// keptFrom returns the time that the region's horizon never passes. No window expires before it is applied.
+// The newest stays while the region is heard, as the next model comes as a difference from it.
+func (r *Region) keptFrom() time.Time {
+	if r.Pulse != nil && time.Since(r.Pulse.At) < silence {
+		return r.Next.Add(-r.Length)
+	}
+	return r.Next
+}
+
+// expiry returns a step towards target. The horizon moves in the transaction that removes the files.
+// A record that cannot be trimmed now is left out of the step, and gives an error beside it.
+func (l *Ledger) expiry(ctx context.Context, r *Region, target Horizon) (_ *change, _ Horizon, failures error) {
+	c, h, keptFrom, trims := &change{region: r.Name}, r.Horizon, r.keptFrom(), 0
 	target.Sums, target.Models = clock.Later(target.Sums, h.Sums), clock.Later(target.Models, h.Models)
 	for kind, records := range map[string][]*Record{kindWindow: r.Records, kindConflict: r.Conflicts} {
 		for _, rec := range records {
-			if !coord.Fits(c.ops) || rec.Start.After(clock.Later(target.Sums, target.Models)) {
+			if !coord.Fits(c.ops) || trims == trimBatch || rec.End.After(keptFrom) || rec.Start.After(clock.Later(target.Sums, target.Models)) {
 				break
 			}
-			switch until := rec.lastUse(); {
-			case !until.After(target.Sums):
-				c.delete(kind, rec.name)
-				c.deleteFile(rec.Sums)
-				c.deleteFile(rec.joinsFile())
-				c.deleteFile(rec.Answers)
+			switch until := clock.Earlier(rec.due(), keptFrom); {
+			case !rec.due().After(target.Sums):
+				if rec.Trimmed && rec.due().After(until) { // there is no room even for this
+					until = h.Sums
+				}
+				var kept *Record
+				early := kind == kindWindow && rec.lastUse().After(clock.Later(until, h.Sums))
+				if early && rec.lastUse().After(target.Sums) {
+					trims++
+					var err error
+					if kept, err = l.trim(ctx, c, rec, clock.Later(until, h.Sums)); err != nil && !errors.Is(err, syscall.ENOSPC) {
+						failures = errors.Join(failures, err)
+						continue
+					}
+				}
+				c.replace(kind, rec, kept)
+				if early && kept == nil {
+					c.put(kindNotes, "early-"+rec.name, notes{{Reason: earlySumsGone, From: clock.Later(until, rec.Oldest), To: rec.lastUse()}})
+				}
 				h.Sums = clock.Later(h.Sums, until)
-			case !until.After(target.Models) && rec.Model.Name != "":
+			case !rec.due().After(target.Models) && rec.Model.Name != "":
 				bare := *rec
 				bare.Model, bare.Anchors = File{}, File{}
-				c.put(kind, rec.name, &bare)
+				c.replace(kind, rec, &bare)
 				h.Models = clock.Later(h.Models, until)
-			default:
-				continue
 			}
-			c.deleteFile(rec.Model)
-			c.deleteFile(rec.Anchors)
 		}
 	}
 	for _, u := range r.rollups {
@@ -155,9 +190,9 @@ func (r *Region) expiry(target Horizon) (*change, Horizon) {
 		if u.Profiles {
 			moved, limit = &h.Models, clock.Later(limit, clock.Later(h.Models, target.Models))
 		}
-		if u.Start.Before(limit) && coord.Fits(c.ops) {
+		if u.Start.Before(clock.Earlier(limit, keptFrom)) && coord.Fits(c.ops) {
 			c.deleteRollup(u)
-			*moved = clock.Later(*moved, u.Start.Add(r.Length)) // or it would be made again
+			*moved = clock.Later(*moved, Floor(u.Start, r.Length).Add(r.Length)) // or it would be made again
 		}
 	}
 	for name, ns := range r.notes {
@@ -165,5 +200,20 @@ func (r *Region) expiry(target Horizon) (*change, Horizon) {
 			c.delete(kindNotes, name)
 		}
 	}
-	return c, h
+	return c, h, failures
+}
+
+// replace puts a record in place of old, or none, and deletes the files that only old names.
+func (c *change) replace(kind string, old, rec *Record) {
+	if rec == nil {
+		c.delete(kind, old.name)
+		rec = new(Record)
+	} else {
+		c.put(kind, old.name, rec)
+	}
+	for _, f := range old.files() {
+		if !slices.Contains(rec.files(), f) {
+			c.deleteFile(f)
+		}
+	}
 }

@@ -49,7 +49,7 @@ func TestTheLedgerIsRebuiltFromItsFiles(t *testing.T) {
 }
 
 func TestSumsThatOutlivedTheirModelsAreRecovered(t *testing.T) {
-	cfg := ledger.Config{RetainModels: 2 * time.Minute}
+	cfg := querytest.Within(ledger.Limits{RetainModels: 2 * time.Minute})
 	run(t, cfg, func(t *testing.T, c center) {
 		parcels := c.chain(0, "a", c.window(0, 0, 0), c.window(1, 1), c.window(2, 2), c.window(3, 3), c.window(4, 4))
 		c.send(parcels[:4]...)

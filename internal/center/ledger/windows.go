@@ -174,6 +174,9 @@ func (r *Region) Gaps(from, to time.Time, models bool) []Range {
 			add(clock.Later(rec.Oldest, horizon), clock.Earlier(rec.Newest.Add(rec.Length), r.Next), Lost, "the center lost a model, and has only its sums")
 		}
 	}
+	if models {
+		gaps = append(gaps, r.earlyGaps(clock.Later(from, horizon), to)...)
+	}
 	add(r.Next, to, Pending, "")
 	slices.SortStableFunc(gaps, compareRanges)
 	return gaps

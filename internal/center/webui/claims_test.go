@@ -477,7 +477,7 @@ func TestEachRareValueIsFoundOrSaidToBeUnknown(t *testing.T) {
 }
 
 func TestAWindowWithoutItsModelIsAGapInAnAttributesChart(t *testing.T) {
-	s := siteOf(t, querytest.New(t, ledger.Config{RetainModels: 10 * time.Minute}))
+	s := siteOf(t, querytest.New(t, querytest.Within(ledger.Limits{RetainModels: 10 * time.Minute})))
 	start := time.Now().Truncate(time.Minute).Add(-20 * time.Minute)
 	s.Play("r1", start, 0, 20, func(float64) []flow {
 		return []flow{{Service: "shop", Operation: "GET /", PerSecond: 1, Takes: ms, Attrs: map[string]string{"tenant": "a"}}}

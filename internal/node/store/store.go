@@ -116,6 +116,15 @@ func (s *Store) Run(ctx context.Context) error {
 // Bytes returns the size of this node's copies.
 func (s *Store) Bytes() int64 { bytes, _ := s.copies.usage(); return bytes }
 
+// Room returns what this node's copies take and what is free on its disk. It waits until the copies are listed.
+func (s *Store) Room(ctx context.Context) (int64, error) {
+	if err := s.wait(ctx); err != nil {
+		return 0, err
+	}
+	free, _, err := s.copies.disk.Space()
+	return free + s.Bytes(), err
+}
+
 // Capacity returns how many bytes of files, each counted once, a group of so many
 // nodes can keep if each node gives them nodeBytes.
 func Capacity(nodeBytes int64, nodes int) int64 {

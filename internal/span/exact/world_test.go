@@ -108,7 +108,8 @@ func simulate(t *testing.T, o options, scenario func(*world)) {
 		w := &world{t: t, rng: rand.New(rand.NewPCG(1, 2)), regions: map[string]*region{}}
 		w.centers = lw.NewGroup(pki.Identity{Role: pki.Center, Name: "c"}, 3, func(n *linktest.Node) {
 			server := link.NewServer(n.Creds, &w.shelf)
-			a := archive.New(archive.Config{NodeBytes: o.center, Retain: time.Hour, Regions: func() []string { return []string{"r1", "r2"} }},
+			limits := func(context.Context) (int64, time.Time, error) { return o.center, time.Now().Add(-time.Hour), nil }
+			a := archive.New(archive.Config{Limits: limits, Regions: func() []string { return []string{"r1", "r2"} }},
 				n.Cluster, n.Store, port(lw, n), server)
 			ln, err := lw.Net.Host(n.Name).Listen(n.Name + ":link")
 			if err != nil {

@@ -37,6 +37,11 @@ func New(t testing.TB, cfg ledger.Config) *Center {
 	return OnDisk(t, vfs.NewMem(), cfg)
 }
 
+// Within returns the settings of a ledger with fixed limits.
+func Within(limits ledger.Limits) ledger.Config {
+	return ledger.Config{Limits: func(context.Context) (ledger.Limits, error) { return limits, nil }}
+}
+
 // OnDisk is New with the center's files on disk.
 func OnDisk(t testing.TB, disk vfs.FS, cfg ledger.Config) *Center {
 	t.Helper()

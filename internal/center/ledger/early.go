@@ -1,0 +1,85 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"tracefold/internal/center/sums"
+	"tracefold/internal/model"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/store"
+)
+
+// A model may have early spans, which end in windows after its own. It expires with its own window all the
+// same, or one fast clock would make the center choose between never freeing it and hiding the present.
+// The sums of those later windows are small, and stay in a record that is Trimmed.
+
+const (
+	earlyModelGone = "spans that came early were in a model that has expired"
+	earlySumsGone  = "spans that came early have expired"
+	// trimBatch is the most records of a region that one step trims.
+	trimBatch = 4
+)
+
+// trim returns rec with only its sums of the windows from first on. The caller deletes the files of rec.
+func (l *Ledger) trim(ctx context.Context, c *change, rec *Record, first time.Time) (*Record, error) {
+	var staged []coord.Op // c gets none if it fails
+	kept := Record{name: rec.name, Start: rec.Start, End: rec.End, Length: rec.Length, Epoch: rec.Epoch, Hash: rec.Hash, Trimmed: true}
+	var later []model.WindowSummary
+	for share := range rec.Shares(first, rec.lastUse()) {
+		w := model.WindowSummary{Start: share.Window, Spans: share.Spans}
+		if share.Coarsened {
+			w.Coarsened = make([]model.Coarsened, 1)
+		}
+		later = append(later, w)
+	}
+	if len(later) > 0 {
+		data, err := l.files.Get(ctx, rec.Sums.Name)
+		if errors.Is(err, store.ErrLost) {
+			return nil, errors.Join(err, l.Repair(ctx, c.region, rec.Sums.Name))
+		} else if err != nil {
+			return nil, err
+		}
+		f := rec.Sums
+		file, err := sums.From(sums.File{Data: data, IndexBytes: f.IndexBytes, Callees: f.Callees, Callers: f.Callers, Decks: f.Decks}, first)
+		if err != nil {
+			return nil, err
+		}
+		stored, op, err := l.stageFile(ctx, "early", c.region, rec.Start, file)
+		if err != nil {
+			return nil, err
+		}
+		kept.Sums, staged = stored, []coord.Op{op}
+		kept.setShares(later)
+	}
+	if rec.Joins != nil && rec.Joins.lastUse().After(first) {
+		var err error
+		if kept.Joins, err = l.trim(ctx, c, rec.Joins, first); err != nil {
+			return nil, err
+		}
+	}
+	c.ops = append(c.ops, staged...)
+	return &kept, nil
+}
+
+// earlyGaps returns the runs of windows in an aligned range that lack some traces or profiles, since their model has expired.
+func (r *Region) earlyGaps(from, to time.Time) (gaps []Range) {
+	var windows []time.Time
+	for _, rec := range r.Records[:firstAfter(r.Records, r.horizon(true))] {
+		if rec.Model.Name == "" && !rec.ModelLost {
+			for share := range r.shares(rec, from, to) {
+				windows = append(windows, share.Window)
+			}
+		}
+	}
+	slices.SortFunc(windows, time.Time.Compare)
+	for _, w := range windows {
+		if len(gaps) == 0 || w.After(gaps[len(gaps)-1].End) {
+			gaps = append(gaps, Range{Region: r.Name, Start: w, State: Expired, Reason: earlyModelGone})
+		}
+		gaps[len(gaps)-1].End = w.Add(r.Length)
+	}
+	return gaps
+}
