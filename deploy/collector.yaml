@@ -31,9 +31,10 @@ exporters:
       sizer: bytes
       queue_size: 1073741824
       batch:
-        sizer: items
-        min_size: 512
-        max_size: 4096
+        # No request of this size can pass an edge's limits on bytes, spans or attributes.
+        sizer: bytes
+        min_size: 250000
+        max_size: 12000000
         flush_timeout: 1s
 
 extensions:

@@ -90,6 +90,13 @@ func (c *initCmd) write() error {
 	if err != nil {
 		return err
 	}
+	rekeyed, err := layout.AddKeys(c.Dir) // first, as new nodes take their group's
+	if err != nil {
+		return err
+	}
+	if len(rekeyed) > 0 {
+		fmt.Printf("The %s of these nodes now has the keys; copy it again, and restart them one at a time: %s\n", cluster.ConfigFile, strings.Join(rekeyed, ", "))
+	}
 	nodes, err := cluster.Missing(c.Dir, layout.Nodes())
 	if err != nil {
 		return err

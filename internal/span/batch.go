@@ -53,6 +53,19 @@ func (s *Skeleton) mendStart() {
 // Fingerprint is equal for a span and its duplicates. It is stored, so it must
 // never change, and it must be taken before a bad clock is corrected.
 func (s *Skeleton) Fingerprint(trace TraceID) uint64 {
+	if s.LacksIDs(trace) { // times alone do not tell such spans apart
+		return s.hash(trace, s.Op+uint64(s.Status))
+	}
+	return s.FingerprintByIDs(trace)
+}
+
+// LacksIDs reports whether the span has no id, or its trace has none.
+func (s *Skeleton) LacksIDs(trace TraceID) bool { return s.ID == 0 || trace == (TraceID{}) }
+
+// FingerprintByIDs is the fingerprint of a span that has ids. The first release gave it to all.
+func (s *Skeleton) FingerprintByIDs(trace TraceID) uint64 { return s.hash(trace, 0) }
+
+func (s *Skeleton) hash(trace TraceID, seed uint64) uint64 {
 	var b [49]byte
 	copy(b[:], trace[:])
 	binary.LittleEndian.PutUint64(b[16:], s.ID)
@@ -60,10 +73,7 @@ func (s *Skeleton) Fingerprint(trace TraceID) uint64 {
 	binary.LittleEndian.PutUint64(b[32:], uint64(s.End))
 	binary.LittleEndian.PutUint64(b[40:], s.Service)
 	b[48] = byte(s.Kind)
-	if s.ID == 0 || trace == (TraceID{}) { // times alone do not tell such spans apart
-		return xxh3.HashSeed(b[:], s.Op+uint64(s.Status))
-	}
-	return xxh3.Hash(b[:])
+	return xxh3.HashSeed(b[:], seed)
 }
 
 // MaxAttrs is how many attributes of one span a Batch keeps. Intake passes on fewer.

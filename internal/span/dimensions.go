@@ -2,7 +2,6 @@ package span
 
 import (
 	"cmp"
-	"fmt"
 	"iter"
 	"maps"
 	"net"
@@ -14,25 +13,6 @@ import (
 
 // MaxDimensionBytes is the length past which a dimension's value is shortened.
 const MaxDimensionBytes = 256
-
-// CheckDimensions says what is wrong with the keys that an operator adds as dimensions, given those that are dropped.
-func CheckDimensions(added, dropped []string) error {
-	const most = 16
-	if len(added) > most {
-		return fmt.Errorf("%d dimensions are added, and the most is %d", len(added), most)
-	}
-	for _, key := range added {
-		switch {
-		case key == "" || key != strings.TrimSpace(key) || key != Shorten(key, MaxDimensionBytes):
-			return fmt.Errorf("the dimension %.80q is not an attribute's key: use up to %d bytes, with no space at either end", key, MaxDimensionBytes)
-		case key == "service.name" || key == KeyEventName:
-			return fmt.Errorf("%s cannot be added as a dimension", key)
-		case slices.Contains(dropped, key):
-			return fmt.Errorf("%q is both dropped and a dimension", key)
-		}
-	}
-	return nil
-}
 
 // Source numbers the attribute keys that the default dimensions read, from 1.
 type Source uint8
@@ -159,19 +139,40 @@ func (p *Pair) gives() Use { return p.source.Gives(p.Type, len(p.Value)) }
 // RowText returns all that a row takes from the pair. Intake stores it in a hidden pair,
 // beside a value that it leaves out.
 func (p *Pair) RowText() string {
-	text := p.Text()
+	text := p.textUpTo(4 * MaxDimensionBytes)
 	if reduce := reducers[p.source]; reduce != nil && !p.Added && !p.Hidden {
 		text = reduce(text)
 	}
 	return Shorten(text, MaxDimensionBytes)
 }
 
-// facts is the pairs that bear on one span's row, by source.
-type facts [64]*Pair
+// table is the pairs of a span, or of its resource, that bear on its row, by source.
+type table [64]*Pair
 
-func (f *facts) get(r reading) string {
+// facts is a span's table, and then its resource's.
+type facts [2]table
+
+// first returns what the span says, or else its resource.
+func (f *facts) first(says func(*table) string) string {
+	if text := says(&f[0]); text != "" {
+		return text
+	}
+	return says(&f[1])
+}
+
+// get returns the first of some readings that the span has, or else its resource.
+func (f *facts) get(readings ...reading) string {
+	return f.first(func(t *table) (text string) {
+		for i := 0; i < len(readings) && text == ""; i++ {
+			text = t.get(readings[i])
+		}
+		return text
+	})
+}
+
+func (t *table) get(r reading) string {
 	for _, s := range r {
-		if p := f[s]; p != nil {
+		if p := t[s]; p != nil {
 			text := p.RowText()
 			if reducers[s] != nil && p.Added {
 				text = reducers[s](text)
@@ -196,7 +197,7 @@ func DeriveRow(op *Op, resource *Resource, attrs []*Pair) (row *Row, failed bool
 		have, failed = have|p.gives(), failed || p.tellsFailure()
 	}
 	needed := have.Needed(op.Kind)
-	take := func(pairs []*Pair) {
+	take := func(t *table, pairs []*Pair) {
 		for _, p := range pairs {
 			switch {
 			case !p.Added && needed&p.source.Use() == 0:
@@ -204,16 +205,16 @@ func DeriveRow(op *Op, resource *Resource, attrs []*Pair) (row *Row, failed bool
 				lacks = append(lacks, p.Key)
 			default:
 				lacks = slices.DeleteFunc(lacks, func(key string) bool { return key == p.Key })
-				if f[p.source] = p; p.Added {
+				if t[p.source] = p; p.Added {
 					added = append(added, p)
 				}
 			}
 		}
 	}
 	if resource != nil {
-		take(resource.rowPairs)
+		take(&f[1], resource.rowPairs)
 	}
-	take(attrs)
+	take(&f[0], attrs)
 	set := func(key, value string) {
 		if value != "" && !slices.ContainsFunc(dimensions, func(p *Pair) bool { return p.Key == key }) {
 			dimensions = append(dimensions, dimensionPair(key, Shorten(value, MaxDimensionBytes)))
@@ -235,25 +236,32 @@ func (f *facts) defaults(kind Kind, set func(key, value string)) {
 	set(DimEnvironment, f.get(environment))
 	set(DimVersion, f.get(version))
 	set(DimMethod, f.get(method))
-	set(DimRoute, f.get(route))
+	if kind != KindServer {
+		set(DimRoute, f.get(route))
+	}
 	set(DimHTTPStatus, f.get(httpStatus))
 	set(DimRPCStatus, f.get(rpcStatus))
 	set(DimError, f.get(errorType))
 	set(DimSampling, f.get(sampling))
-	_, host, urlPath := splitURL(f.get(url))
 	switch calls := kind == KindClient || kind == KindProducer; {
 	case kind == KindServer:
-		set(DimRoute, cmp.Or(f.get(path), urlPath))
-	case (calls || kind == KindConsumer) && f.get(topic)+f.get(broker) != "":
-		set(DimTopic, cmp.Or(f.get(topic), f.get(broker)))
+		set(DimRoute, f.first(func(t *table) string {
+			_, _, urlPath := splitURL(t.get(url))
+			return cmp.Or(t.get(route), t.get(path), urlPath)
+		}))
+	case (calls || kind == KindConsumer) && f.get(topic, broker) != "":
+		set(DimTopic, f.get(topic, broker))
 		if kind == KindClient {
 			set(DimMessaging, f.get(messaging))
 		}
-	case kind == KindClient && f.get(database)+f.get(dbSystem) != "":
-		set(DimDatabase, cmp.Or(f.get(database), f.get(dbSystem)))
+	case kind == KindClient && f.get(database, dbSystem) != "":
+		set(DimDatabase, f.get(database, dbSystem))
 		set(DimDBSystem, f.get(dbSystem))
 	case calls:
-		name := cmp.Or(f.get(peer), peerName(host))
+		name := f.first(func(t *table) string {
+			_, host, _ := splitURL(t.get(url))
+			return cmp.Or(t.get(peer), peerName(host))
+		})
 		if _, err := strconv.ParseUint(f.get(port), 10, 16); err == nil && isAddress(name) {
 			name = net.JoinHostPort(name, f.get(port))
 		}
@@ -264,7 +272,7 @@ func (f *facts) defaults(kind Kind, set func(key, value string)) {
 // tellsFailure reads the tags of proxies and of OpenTracing, which set no status: error=true, or a 5xx code as
 // text. An OpenTelemetry SDK sends the code as a number, and a status that it leaves unset is meant.
 func (p *Pair) tellsFailure() bool {
-	return p.source == errorTag[0] && p.Text() == "true" ||
+	return p.source == errorTag[0] && p.textUpTo(len("true")) == "true" ||
 		slices.Contains(httpStatus, p.source) && p.Type == TypeString && len(p.Value) == 3 && p.Value[0] == '5'
 }
 

@@ -28,48 +28,68 @@ func Shorten(s string, limit int) string {
 
 // Text returns the value as a label shows it. An array's elements are joined by commas.
 // Maps, bytes and opaque values have no text.
-func (p *Pair) Text() string {
+func (p *Pair) Text() string { return p.textUpTo(math.MaxInt) }
+
+// textUpTo is Text, but ends an array with a digest of the whole once its text has passed limit.
+// The text of a number can be thirty times as long as the number.
+func (p *Pair) textUpTo(limit int) string {
+	if p.Type != TypeOther {
+		return scalarText(p.Type, p.Value)
+	}
+	var text []byte
+	for typ, value := range p.elements {
+		if len(text) > limit {
+			return fmt.Sprintf("%s%016x", text, xxh3.HashString(p.Value))
+		}
+		text = append(append(text, scalarText(typ, value)...), ',')
+	}
+	return string(text[:max(len(text)-1, 0)])
+}
+
+func scalarText(typ Type, value string) string {
 	switch {
-	case p.Type == TypeString:
-		return p.Value
-	case p.Type == TypeBool && len(p.Value) == 1:
-		return strconv.FormatBool(p.Value[0] != 0)
-	case p.Type == TypeInt && len(p.Value) == 8:
-		return strconv.FormatInt(int64(binary.LittleEndian.Uint64([]byte(p.Value))), 10)
-	case p.Type == TypeDouble && len(p.Value) == 8:
-		return strconv.FormatFloat(math.Float64frombits(binary.LittleEndian.Uint64([]byte(p.Value))), 'f', -1, 64)
+	case typ == TypeString:
+		return value
+	case typ == TypeBool && len(value) == 1:
+		return strconv.FormatBool(value[0] != 0)
+	case typ == TypeInt && len(value) == 8:
+		return strconv.FormatInt(int64(binary.LittleEndian.Uint64([]byte(value))), 10)
+	case typ == TypeDouble && len(value) == 8:
+		return strconv.FormatFloat(math.Float64frombits(binary.LittleEndian.Uint64([]byte(value))), 'f', -1, 64)
 	}
-	var texts []string
-	for _, element := range p.Elements() {
-		texts = append(texts, element.Text())
-	}
-	return strings.Join(texts, ",")
+	return ""
 }
 
 // Elements returns the strings, numbers and booleans in an array, each under the array's key.
 func (p *Pair) Elements() (elements []*Pair) {
+	for typ, value := range p.elements {
+		elements = append(elements, NewPair(p.Key, typ, value))
+	}
+	return elements
+}
+
+func (p *Pair) elements(yield func(Type, string) bool) {
 	const arrayField = 5 // of an AnyValue
 	if p.Type != TypeOther {
-		return nil
+		return
 	}
 	number, array, _ := nextField([]byte(p.Value))
-	for number == arrayField && len(array) > 0 {
+	for more := number == arrayField; more && len(array) > 0; {
 		var element []byte
 		_, element, array = nextField(array)
 		field, value, _ := nextField(element)
 		integer, _ := binary.Uvarint(value)
 		switch field {
 		case 1:
-			elements = append(elements, NewPair(p.Key, TypeString, string(value)))
+			more = yield(TypeString, string(value))
 		case 2:
-			elements = append(elements, NewPair(p.Key, TypeBool, string([]byte{byte(min(integer, 1))})))
+			more = yield(TypeBool, string([]byte{byte(min(integer, 1))}))
 		case 3:
-			elements = append(elements, NewPair(p.Key, TypeInt, string(binary.LittleEndian.AppendUint64(nil, integer))))
+			more = yield(TypeInt, string(binary.LittleEndian.AppendUint64(nil, integer)))
 		case 4:
-			elements = append(elements, NewPair(p.Key, TypeDouble, string(value)))
+			more = yield(TypeDouble, string(value))
 		}
 	}
-	return elements
 }
 
 // nextField splits off the first field of a protobuf message. Its number is 0 if there is none.

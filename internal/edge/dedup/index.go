@@ -128,6 +128,15 @@ func (x *Index) AddTrace(trace uint64, keys []Key, distinct bool, arrival time.D
 	return open.n - from
 }
 
+// Find is Add's verdict, and records nothing. It is for the fingerprint that an earlier release would have taken.
+func (x *Index) Find(k Key, arrival time.Duration) Verdict {
+	k.Fingerprint = max(k.Fingerprint, 1)
+	if slices.ContainsFunc(x.sets, func(s *set) bool { return s.recall(k.Fingerprint) && s.index.find(k.hash()) != nil }) {
+		return Duplicate
+	}
+	return x.inFiles(k.Fingerprint, k, arrival)
+}
+
 func (x *Index) inFiles(trace uint64, k Key, arrival time.Duration) Verdict {
 	var unread *file
 	for _, s := range x.byGroup[k.Group] {

@@ -113,12 +113,19 @@ func gzipSize(src []byte) uint64 {
 	return min(uint64(binary.LittleEndian.Uint32(src[len(src)-4:])), bestRatio*uint64(len(src))) + gunzip.Slack
 }
 
-func unzlib(dst, src []byte) (int, error) {
-	r, err := zlib.NewReader(bytes.NewBuffer(src))
-	if err != nil {
-		return 0, err
+// unzlib reads streams until src ends, as the others do.
+func unzlib(dst, src []byte) (n int, _ error) {
+	for in := bytes.NewBuffer(src); in.Len() > 0; {
+		r, err := zlib.NewReader(in)
+		if err != nil {
+			return 0, err
+		}
+		more, err := codec.ReadInto(dst[n:], r)
+		if n += more; err != nil {
+			return 0, err
+		}
 	}
-	return codec.ReadInto(dst, r)
+	return n, nil
 }
 
 // isSnappyStream tells snappy's two forms apart. Collectors send either under the one name.

@@ -63,6 +63,9 @@ func (s *Server) takeHTTP(w http.ResponseWriter, r *http.Request, choose func(*h
 	if err != nil {
 		return 0, err
 	}
+	if r.ContentLength == 0 && r.Header.Get("Content-Length") == "" { // whatever follows the headers would pass for nothing
+		return 0, malformed.errorf("the request does not say how long it is: give Content-Length, or send chunks with HTTP/1.1")
+	}
 	limitReading(w)
 	c, err := s.open(callBytes)
 	if err != nil {

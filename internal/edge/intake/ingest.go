@@ -122,11 +122,11 @@ func parseName(name string) (app string, labels map[string]string, err error) {
 	return strings.TrimSpace(app), labels, nil
 }
 
-// parseTime reads a Unix time, whose unit shows in its number of digits. An
-// absent or relative time is 0.
+// parseTime reads a Unix time, whose unit shows in its number of digits. An absent one
+// is 0. A relative one, such as "now", is refused: a resend could not be told from the next profile.
 func parseTime(query url.Values, field string) (int64, error) {
 	text := query.Get(field)
-	if text == "" || strings.HasPrefix(text, "now") {
+	if text == "" {
 		return 0, nil
 	}
 	whole, fraction, _ := strings.Cut(text, ".")

@@ -9,6 +9,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"log/slog"
+	"runtime/debug"
 	"time"
 
 	"tracefold/internal/base/background"
@@ -100,7 +102,8 @@ type call struct {
 	encoding Encoding
 	wire     []byte // the body as it came, or as plain protobuf if it was JSON or had attributes to drop
 	sent     int    // its size as it came
-	ignored  int    // profiles of other things than CPU
+	dropKeys []string
+	ignored  int // profiles of other things than CPU
 }
 
 // A decoder makes a batch of a decompressed body.
@@ -115,7 +118,7 @@ func (s *Server) allowed(authorization string, state *tls.ConnectionState) error
 
 // open starts a request that holds so many bytes before it has a body. Unless it fails, the call must be released.
 func (s *Server) open(bytes int) (*call, error) {
-	c := &call{lease: lease{budget: s.budget}}
+	c := &call{lease: lease{budget: s.budget}, dropKeys: s.cfg.DropKeys}
 	return c, s.noteBusy(c.charge(bytes))
 }
 
@@ -134,8 +137,14 @@ type body struct {
 	cutOff   func()       // makes read fail at once
 }
 
-// take runs one request from admission to storage.
+// take runs one request from admission to storage. A panic ends only that request.
 func (s *Server) take(ctx context.Context, c *call, in body, decode decoder) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			slog.Error("A request made the edge fail, which is a bug", "from", in.ticket.From, "cause", cause, "stack", string(debug.Stack()))
+			err = unavailable.errorf("not stored: the edge failed on this request, and its log says why")
+		}
+	}()
 	if c.encoding, err = parseEncoding(in.encoding); err != nil {
 		return err
 	}

@@ -48,7 +48,7 @@ type upload struct {
 }
 
 // add compacts a profile. Its identity is its push id or else its content,
-// within its scope: hosts that send equal labels for one second all count.
+// within its scope: hosts that send equal labels for one second all count. A shard adds the rest: see stacks.Fingerprint.
 // Its end is 0 if nothing says when it was, so that a resend has the same end.
 func (g *gathered) add(u upload) error {
 	switch {
@@ -73,7 +73,7 @@ func (g *gathered) add(u upload) error {
 	case bytes.HasPrefix(data, []byte("FLR\x00")):
 		return errJFR
 	}
-	c, err := u.compact(data, u.meta)
+	c, err := u.compact(data, u.meta.Without(g.dropKeys))
 	if errors.Is(err, stacks.ErrNotCPU) {
 		return g.ignore()
 	} else if err != nil {

@@ -101,7 +101,7 @@ func TestEachWayToSendAProfile(t *testing.T) {
 		{"raw pprof", "/ingest?name=app{service_name=cart}&format=pprof", "application/octet-stream", cpu, "cart@ 1800000010 2s"},
 		{"folded, from curl", "/ingest?name=app.cpu{}&until=1800000030123&sampleRate=50", "application/x-www-form-urlencoded", folded, "app@ 1800000030 1s"},
 		{"folded and gzipped", "/ingest?name=app&format=folded&until=1800000030.5", "", compress(Gzip, folded), "app@ 1800000030 500ms"},
-		{"folded, with no time", "/ingest?name=app&from=now-10s&until=now", "", folded, "app@ 0 500ms"},
+		{"folded, with no time", "/ingest?name=app", "", folded, "app@ 0 500ms"},
 		{"folded memory", "/ingest?name=app.alloc_space{}&until=1800000030", "", folded, ""},
 		{"folded wall time", "/ingest?name=app.wall&until=1800000030", "", folded, "app@ 1800000030 500ms of wall"},
 		{"folded Java locks", "/ingest?name=app.lock_count", "", folded, ""},

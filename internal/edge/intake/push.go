@@ -2,6 +2,7 @@ package intake
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/VictoriaMetrics/easyproto"
 
 	"tracefold/internal/model/stacks"
+	"tracefold/internal/span/otlpfile"
 	"tracefold/internal/span/record"
 )
 
@@ -39,8 +41,8 @@ func pushedJSON(c *call, body []byte) (*record.Batch, error) {
 			Labels  []struct{ Name, Value string }
 			Samples []struct {
 				ID         string
-				RawProfile []byte
-				ProtoName  []byte `json:"raw_profile"`
+				RawProfile string
+				ProtoName  string `json:"raw_profile"`
 			}
 		}
 	}
@@ -56,8 +58,12 @@ func pushedJSON(c *call, body []byte) (*record.Batch, error) {
 			label.AppendString(2, l.Value)
 		}
 		for _, s := range series.Samples {
+			profile, err := otlpfile.AppendBase64(nil, []byte(cmp.Or(s.RawProfile, s.ProtoName)))
+			if err != nil {
+				return nil, notPush(err)
+			}
 			sample := out.AppendMessage(2)
-			sample.AppendBytes(1, append(s.RawProfile, s.ProtoName...))
+			sample.AppendBytes(1, profile)
 			sample.AppendString(2, s.ID)
 		}
 	}

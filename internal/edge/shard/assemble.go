@@ -158,7 +158,12 @@ func (a *assembler) addProfile(p heldProfile) {
 }
 
 func (a *assembler) passProfile(p heldProfile) {
-	switch a.index.Add(dedup.Profiles, p.identity, a.arrival(p.since)) {
+	// Releases up to 2416ff7 took the identity alone for the fingerprint.
+	verdict := a.index.Find(dedup.Key{Group: dedup.Profiles, Fingerprint: p.identity}, a.arrival(p.since))
+	if verdict == dedup.New {
+		verdict = a.index.Add(dedup.Profiles, stacks.Fingerprint(p.identity, p.sent, p.body), a.arrival(p.since))
+	}
+	switch verdict {
 	case dedup.New:
 		if p.end != p.sent {
 			service, _ := stacks.ServiceOf(p.body) // the sink reports a failure

@@ -57,6 +57,7 @@ func (a *assembler) pass(slots []int32, onlyWhole bool) (orphans []int32) {
 			} else {
 				first := a.pending.traces[l.slot].first
 				fresh += a.index.AddTrace(a.hashes[k], a.keys[t.From:t.To], distinct, a.arrival(first), a.verdicts[t.From:t.To])
+				fresh -= a.countedByFirstRelease(t, first)
 				a.settle(t, first, runs[:n])
 				a.pending.remove(l)
 			}
@@ -70,6 +71,19 @@ func (a *assembler) pass(slots []int32, onlyWhole bool) (orphans []int32) {
 		}
 	}
 	return orphans
+}
+
+// countedByFirstRelease takes for duplicates a trace's new spans without ids that 2a0b32d
+// counted under the fingerprint that it gave them. It returns how many.
+func (a *assembler) countedByFirstRelease(t *span.Trace, first int64) (n int) {
+	for i := t.From; i < t.To; i++ {
+		if s := &a.batch.Spans[i]; s.LacksIDs(t.ID) && a.verdicts[i] == dedup.New &&
+			a.index.Find(dedup.Key{Group: a.keys[i].Group, Fingerprint: s.FingerprintByIDs(t.ID)}, a.arrival(first)) == dedup.Duplicate {
+			a.verdicts[i] = dedup.Duplicate
+			n++
+		}
+	}
+	return n
 }
 
 // lateLast moves the traces that must be looked for in files to the end, in order of time. Resends

@@ -70,7 +70,7 @@ type record struct {
 func (r *record) begin(meta Meta) {
 	l := meta.Labels
 	r.service = clean(cmp.Or(l["service_name"], l["service.name"], UnknownService), maxLabel)
-	r.version = clean(cmp.Or(l["version"], l["service_version"], l["service.version"]), maxLabel)
+	r.version = clean(meta.version(), maxLabel)
 	r.body = codec.AppendBytes(r.body[:0], r.service)
 }
 

@@ -61,6 +61,9 @@ func compactDropping(pprof []byte, patternBytes int, meta Meta) (Compacted, erro
 	}
 	p, err := profile.ParseUncompressed(pprof)
 	if err == nil {
+		err = p.CheckValid()
+	}
+	if err == nil {
 		err = p.RemoveUninteresting()
 	}
 	if err != nil {

@@ -73,9 +73,12 @@ func (n Node) Check() error {
 		p.need(n.LinkRate == 0 || n.LinkRate >= MinLinkRate, "link_rate is %d bit/s: the least is %dkbit", n.LinkRate, MinLinkRate/1000)
 		p.need(n.SpoolBytes == 0 || n.SpoolBytes >= minSpoolBytes, "spool_bytes is %d: the open windows need at least %d", n.SpoolBytes, minSpoolBytes)
 		p.need(n.MaxError == 0 || n.MaxError >= model.MinError && n.MaxError < 1, "max_error is %v: use a share from %v, such as 0.05", n.MaxError, model.MinError)
-		p = append(p, span.CheckDimensions(n.Dimensions, n.DropKeys))
+		dropped, err := span.DroppedKeys(n.DropKeys)
+		p.need(err == nil, "drop_keys: %v", err)
+		p = append(p, span.CheckDimensions(n.Dimensions, dropped))
 	case pki.Center:
 		p.address("link", n.Link)
+		p.need(len(n.DropKeys) == 0, "drop_keys does nothing on a center: give it to every edge")
 	default:
 		p.need(false, "role is %q: use edge or center", n.Role)
 	}

@@ -16,6 +16,8 @@ import (
 	"go.yaml.in/yaml/v3"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"tracefold/internal/span"
 )
 
 // Node configures an edge or a center. Load makes its paths absolute.
@@ -139,7 +141,11 @@ func load(path string) (Node, error) {
 			return n, err
 		}
 	}
-	return n, n.Check()
+	if err := n.Check(); err != nil {
+		return n, err
+	}
+	n.DropKeys, err = span.DroppedKeys(n.DropKeys)
+	return n, err
 }
 
 // ReadTokens returns the bearer tokens in a file, one a line.

@@ -113,6 +113,9 @@ func (c *converter) request() error {
 // spanKey matches the keys that spans have in any JSON form, also within a quoted string.
 var spanKey = regexp.MustCompile(`(?i)(^|")(span_?id|trace_?id|resource_?spans|start_?time_?unix_?nano)(\\*"|$)`)
 
+// startKey matches the one of those that a span's own unknown fields, such as references to other spans, do not have.
+var startKey = regexp.MustCompile(`(?i)"start_?time_?unix_?nano\\*"`)
+
 // member converts one member of an object. An unknown one is ignored, unless spans would be lost with it.
 func (c *converter) member(m *message, name []byte) error {
 	if f := m.field(name); f != nil {
@@ -122,7 +125,7 @@ func (c *converter) member(m *message, name []byte) error {
 	if err != nil {
 		return cause{fmt.Errorf("an unknown field is malformed or nested too deep: %w", err)}
 	}
-	if m.aboveSpans && (spanKey.Match(name) || spanKey.Match(raw)) {
+	if m.outsideSpan && (spanKey.Match(name) || spanKey.Match(raw)) || !m.outsideSpan && startKey.Match(raw) {
 		return cause{fmt.Errorf("it has %.100q, and spans belong in \"resourceSpans\", \"scopeSpans\" and \"spans\"", name)}
 	}
 	return nil
@@ -136,7 +139,7 @@ func (c *converter) field(f *field) (err error) {
 	switch {
 	case c.in.peek() == 'n' && c.in.literal("null"):
 	case f.repeated:
-		err = c.in.list('[', ']', func() error { return c.value(f) })
+		err = c.in.list('[', ']', func() error { return c.element(f) })
 	case f.loose && (f.kind != protoreflect.StringKind || c.in.peek() != '"'):
 		err = c.looseValue(f)
 	default:
@@ -149,6 +152,17 @@ func (c *converter) field(f *field) (err error) {
 		return err
 	}
 	return cause{fmt.Errorf("in %q: %w", f.name, err)}
+}
+
+// element converts one of an array's. A null is left out, but keeps its place among an attribute's values.
+func (c *converter) element(f *field) error {
+	if c.in.peek() != 'n' || !c.in.literal("null") {
+		return c.value(f)
+	}
+	if f.message != nil && f.message.isValue {
+		c.out = append(binary.AppendUvarint(c.out, f.tag), 0)
+	}
+	return nil
 }
 
 // The tags of an AnyValue.
@@ -254,10 +268,8 @@ func (c *converter) bytes(idBytes int) error {
 	start := len(c.out)
 	switch {
 	case err != nil || len(text) == 0:
-	case idBytes == 0 && bytes.ContainsAny(text, "-_"):
-		c.out, err = base64.RawURLEncoding.AppendDecode(c.out, bytes.TrimRight(text, "=\r\n"))
 	case idBytes == 0:
-		c.out, err = base64.RawStdEncoding.AppendDecode(c.out, bytes.TrimRight(text, "=\r\n"))
+		c.out, err = AppendBase64(c.out, text)
 	case len(text) == base64.StdEncoding.EncodedLen(idBytes) && text[len(text)-1] == '=': // as Tempo writes ids
 		if c.out, err = base64.StdEncoding.AppendDecode(c.out, text); err == nil && len(c.out)-start != idBytes {
 			err = fmt.Errorf("%q is not %d bytes", text, idBytes)
@@ -269,6 +281,15 @@ func (c *converter) bytes(idBytes int) error {
 	}
 	c.out = codec.EndSized(c.out, start)
 	return err
+}
+
+// AppendBase64 decodes the bytes of protobuf's JSON form, which allows either alphabet, padded or not.
+func AppendBase64(dst, text []byte) ([]byte, error) {
+	alphabet := base64.RawStdEncoding
+	if bytes.ContainsAny(text, "-_") {
+		alphabet = base64.RawURLEncoding
+	}
+	return alphabet.AppendDecode(dst, bytes.TrimRight(text, "=\r\n"))
 }
 
 // number converts a number, a string that holds one, or the name of an enum's value.
@@ -316,11 +337,7 @@ func parseNumber(f *field, text []byte) (bits uint64, ok bool) {
 		least, most = 0, math.MaxUint32
 	case protoreflect.EnumKind:
 		if len(text) > 0 && text[0] >= 'A' {
-			value := f.enum.Values().ByName(protoreflect.Name(text))
-			if value == nil {
-				return 0, false
-			}
-			return uint64(value.Number()), true
+			return enumNumber(f.enum.Values(), string(text)), true
 		}
 	}
 	digits, negative := bytes.CutPrefix(text, []byte("-"))
@@ -329,6 +346,17 @@ func parseNumber(f *field, text []byte) (bits uint64, ok bool) {
 		return -size, ok && size <= -uint64(least)
 	}
 	return size, ok && size <= most
+}
+
+// enumNumber takes a value's name, or its last word in any case. An undefined one is zero, as an undefined number becomes.
+func enumNumber(values protoreflect.EnumValueDescriptors, name string) uint64 {
+	for i := range values.Len() {
+		full := string(values.Get(i).Name())
+		if strings.EqualFold(name, full) || strings.EqualFold(name, full[strings.LastIndexByte(full, '_')+1:]) {
+			return uint64(values.Get(i).Number())
+		}
+	}
+	return 0
 }
 
 // parseDigits takes 1 to 19 digits, which cannot overflow.

@@ -136,7 +136,7 @@ func TestBadJSONNamesTheField(t *testing.T) {
 		inSpan(`"endTimeUnixNano":-1`):                            `in "endTimeUnixNano": "-1" is not a valid fixed64`,
 		inSpan(`"endTimeUnixNano":18446744073709551616`):          "not a valid fixed64",
 		inSpan(`"flags":4294967296`):                              "not a valid fixed32",
-		inSpan(`"kind":"SERVER"`):                                 "not a valid enum",
+		inSpan(`"kind":"1.5"`):                                    "not a valid enum",
 		inSpan(`"name":7`):                                        `in "name"`,
 		inSpan(`"name":"a",`):                                     "expected a string",
 		inSpan(`"name":"a" "kind":1`):                             "expected , or }",

@@ -1,6 +1,8 @@
 package otlpfile
 
 import (
+	"slices"
+
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -9,7 +11,8 @@ import (
 // message is what the converter needs of an OTLP message's descriptor.
 type message struct {
 	fields      []field
-	aboveSpans  bool // spans are somewhere within it
+	outsideSpan bool // it is no span, and no part of one
+	isValue     bool
 	isAttribute bool
 }
 
@@ -67,7 +70,8 @@ func describe(d protoreflect.MessageDescriptor, all map[protoreflect.Name]*messa
 	if m := all[d.Name()]; m != nil {
 		return m
 	}
-	m := &message{isAttribute: d.Name() == "KeyValue", aboveSpans: d.Name() == "TracesData" || d.Name() == "ResourceSpans" || d.Name() == "ScopeSpans"}
+	m := &message{isAttribute: d.Name() == "KeyValue", isValue: d.Name() == "AnyValue"}
+	m.outsideSpan = slices.Contains([]protoreflect.Name{"TracesData", "ResourceSpans", "Resource", "ScopeSpans", "InstrumentationScope"}, d.Name())
 	all[d.Name()] = m
 	var others []field
 	for i := range d.Fields().Len() {

@@ -36,6 +36,9 @@ func (w *walk) attributes(tag byte, pos, end int) int {
 	return pos
 }
 
+// minTooDeep is the fewest bytes of a value that is nested too deep. A longer one is checked at once, so that Scrub cuts it.
+const minTooDeep = 4 * MaxNesting
+
 // attribute takes the KeyValue in [from, to) of the field that starts at field, unless its key is dropped.
 func (w *walk) attribute(field, from, to int) {
 	var a attr
@@ -44,7 +47,7 @@ func (w *walk) attribute(field, from, to int) {
 		w.fail("%w: an attribute is over %d MiB", ErrLimit, maxTextBytes>>20+1)
 	case len(w.attrs) > MaxAttributes:
 		w.tooManyAttributes()
-	case w.dropLengths == 0, usualAttribute(&a, w.buf[:to], from) && !w.drops(w.key(&a)), w.keyValue(&a, field, from, to, 0):
+	case w.dropLengths == 0 && to-from < minTooDeep, usualAttribute(&a, w.buf[:to], from) && !w.drops(w.key(&a)), w.keyValue(&a, field, from, to, 0):
 		w.attrs = append(w.attrs, w.text(between(from, to), a.note))
 	}
 }
@@ -211,10 +214,20 @@ func (w *walk) anyValue(a *attr, pos, end, depth int) {
 			a.typ, a.value, a.note = scalarTypes[num], between(from, pos), plain
 		case 5, 6, 7, 8:
 			a.typ, a.value, a.note = span.TypeOther, between(field, pos), plain
-			if num <= 6 && !w.list(num == 6, from, pos, depth+1) {
+			if num <= 6 && depth == MaxNesting {
+				w.cutDeep(between(from, pos))
+				a.note = unkeepable
+			} else if num <= 6 && !w.list(num == 6, from, pos, depth+1) {
 				a.note = unkeepable
 			}
 		}
+	}
+}
+
+// cutDeep has Scrub empty a list that is nested too deep. It may hold dropped keys, and could overflow a reader's stack.
+func (w *walk) cutDeep(list extent) {
+	if list.len() >= minBlank { // a shorter one holds no key
+		w.drop(list)
 	}
 }
 
@@ -222,9 +235,6 @@ var scalarTypes = [...]span.Type{1: span.TypeString, span.TypeBool, span.TypeInt
 
 // list validates an array or a map, and reports whether it can be kept as it came.
 func (w *walk) list(isMap bool, pos, end, depth int) bool {
-	if depth > MaxNesting {
-		w.fail("%w: an attribute's value is nested more than %d deep", ErrLimit, MaxNesting)
-	}
 	keepable, dropped := true, len(w.dropped)
 	for pos < end && w.err == nil {
 		var num, from int

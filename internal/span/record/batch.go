@@ -246,7 +246,9 @@ func (b *Batch) Scrub() bool {
 	return len(b.dropped)+len(b.masked) > 0
 }
 
-// blank overwrites a field of at least 5 bytes with an unknown one of equal size.
+const minBlank = 5
+
+// blank overwrites at least minBlank bytes of fields with an unknown one of equal size.
 func blank(field []byte) {
 	const unknownField = 100
 	clear(field)

@@ -103,7 +103,11 @@ func (e *Encoder) Encode(b *Batch) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	now := time.Now()
-	if now.After(e.ends) || min(e.free, e.freeShapes) < serviceQuota && now.Sub(e.started) > fullGenerationAge {
+	failed := e.batch != nil // a panic left the last one half done
+	if failed {
+		e.scratch = scratch{}
+	}
+	if failed || now.After(e.ends) || min(e.free, e.freeShapes) < serviceQuota && now.Sub(e.started) > fullGenerationAge {
 		e.newGeneration(now)
 	}
 	return e.encodeAt(b, e.started.Unix()+int64(now.Sub(e.started)/time.Second)) // monotonic

@@ -12,7 +12,6 @@ import (
 const (
 	MaxSpans      = 250_000   // in a request
 	MaxAttributes = 2_000_000 // in a request
-	MaxNesting    = 32        // of arrays and maps in one value
 )
 
 // Past these limits a span is still counted, and loses detail.
@@ -20,6 +19,7 @@ const (
 	MaxNameBytes          = 1024     // a longer span name is shortened
 	MaxKeyBytes           = 256      // a longer key, service name or scope name is shortened
 	MaxValueBytes         = 64 << 10 // a longer value is opaque
+	MaxNesting            = 32       // of arrays and maps; a deeper value is opaque, and loses its deeper part in real traces
 	MaxSpanAttributes     = 1024     // the rest are left out, but for what rows read; also the most of a resource
 	MaxEventNames         = 32       // distinct ones in a span; the rest are left out
 	MaxResourceBytes      = 16 << 10

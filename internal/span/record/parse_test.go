@@ -189,7 +189,7 @@ func TestLimitsAndMalformedRequests(t *testing.T) {
 		limit   bool
 	}{
 		{nested(MaxNesting), "", false},
-		{nested(MaxNesting + 1), "nested more than 32 deep", true},
+		{nested(MaxNesting + 1), "", false},
 		{repeated(MaxSpans, nil), "", false},
 		{repeated(MaxSpans+1, nil), "over 250000 spans", true},
 		{repeated(MaxAttributes/1000, wide), "", false},

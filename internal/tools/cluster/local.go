@@ -66,6 +66,9 @@ func (l Local) prepare(ctx context.Context, claims *Claims) ([]Process, error) {
 			return nil, fmt.Errorf("%s of the cluster in %s is still running", list[i].Name, l.Dir)
 		}
 	}
+	if err := keepKeys(l.Dir, nodes); err != nil {
+		return nil, err
+	}
 	return list, Write(l.Dir, nodes)
 }
 

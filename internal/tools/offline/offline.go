@@ -68,6 +68,10 @@ type Profile struct {
 // Read reads files of traces and pprof files, plain or compressed, and tells them apart
 // by content. "-" is standard input.
 func Read(ctx context.Context, paths []string, options Options) (*Input, error) {
+	var err error
+	if options.DropKeys, err = span.DroppedKeys(options.DropKeys); err != nil {
+		return nil, err
+	}
 	if err := span.CheckDimensions(options.Dimensions, options.DropKeys); err != nil {
 		return nil, err
 	}
