@@ -1,4 +1,4 @@
-// Package testenv gives tests the programs and the public data that they use, and clocks for benchmarks.
+// Package testenv gives tests the programs and the public data that they use, clocks for benchmarks, and the mark for known bugs.
 package testenv
 
 import (
