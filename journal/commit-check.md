@@ -70,3 +70,7 @@ A shard cannot carry on after a panic, nor start again under its old name, since
 A deferred `Put` returns a half-used coder to its pool during a panic. Two collections empty the pools, which is crude, but is done in one place.
 
 If the plain model fails too, the region keeps the raw data and pushes back. Going on would mean dropping acknowledged data.
+
+## No more samples
+
+A sender could reach the hole that the sample left, so every check that frees raw data is now whole. See [A5](bugs/A5-raw-data-freed-unproven.md).

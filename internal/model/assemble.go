@@ -18,6 +18,7 @@ import (
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/model/names"
+	"tracefold/internal/model/stacks"
 	"tracefold/internal/model/stitch"
 )
 
@@ -219,8 +220,7 @@ func (a *assembler) digest() *digest {
 	d, flagged := &digest{spans: maps.Clone(a.spans)}, map[*account]*flag{}
 	for hash, s := range a.byHash {
 		for i := range s.totals {
-			d.totals[i] += s.totals[i]
-			d.trimmed[i] += s.trimmed[i]
+			d.totals[i], d.trimmed[i] = stacks.Plus(d.totals[i], s.totals[i]), stacks.Plus(d.trimmed[i], s.trimmed[i])
 		}
 		for _, window := range s.profileWindows {
 			d.spans[window] += 0

@@ -45,8 +45,8 @@ func TestCheckFindsWhatAModelLacks(t *testing.T) {
 			}
 		}
 		for more, sound := range map[model.Totals]bool{{}: true, {Spans: 1}: false, {Samples: 1}: false} {
-			if more.Add(taken); (model.CheckLarge(file, more) == nil) != sound {
-				t.Errorf("as a large model, against %+v: %v", more, model.CheckLarge(file, more))
+			if more.Add(taken); (model.Check(file, more, model.Shallow) == nil) != sound {
+				t.Errorf("shallowly, against %+v: %v", more, model.Check(file, more, model.Shallow))
 			}
 		}
 		if err := model.CheckMiscoded(slices.Clone(file), stacks.UnknownService, taken); err == nil || !strings.Contains(err.Error(), "call tree") {

@@ -36,15 +36,6 @@ func (m *Model) CompareGuide() error {
 	return err
 }
 
-// CheckLarge checks a file as if it were too large to decode whole.
-func CheckLarge(file []byte, taken Totals) error {
-	m, err := Open(file)
-	if err != nil {
-		return err
-	}
-	return m.check(taken, 1)
-}
-
 // CheckMiscoded checks a file as if its encoder had written a wrong time, with a right checksum, for the one series of a service.
 func CheckMiscoded(file []byte, service string, taken Totals) error {
 	m, _ := Open(file)
@@ -56,5 +47,5 @@ func CheckMiscoded(file []byte, service string, taken Totals) error {
 	}
 	data[len(data)-r.Len()]++
 	s.stackBlob.checksum = codec.Checksum(data)
-	return m.check(taken, Sampled)
+	return m.check(taken, Whole)
 }

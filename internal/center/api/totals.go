@@ -38,13 +38,16 @@ func (s server) profiles(r *http.Request, f query.Filter) (any, error) {
 					Service:  service,
 					Type:     s.Type,
 					Profiles: t.Profiles + s.Profiles,
-					Samples:  t.Samples + s.Samples,
-					Nanos:    t.Nanos + s.Nanos,
+					Samples:  stacks.Plus(t.Samples, s.Samples),
+					Nanos:    stacks.Plus(t.Nanos, s.Nanos),
 				}
 			}
 		})
 	})
 	rows := slices.AppendSeq([]ProfileTotal{}, maps.Values(sum))
+	if slices.ContainsFunc(rows, func(t ProfileTotal) bool { return max(t.Samples, t.Nanos) == stacks.Full }) {
+		return nil, query.ErrTooMuchTime
+	}
 	slices.SortFunc(rows, func(a, b ProfileTotal) int {
 		return cmp.Or(cmp.Compare(a.Region, b.Region), cmp.Compare(a.Service, b.Service), cmp.Compare(a.Type, b.Type))
 	})

@@ -231,7 +231,7 @@ func (l *Ledger) digest(ctx context.Context, r *Region, before []*arrival, m *mo
 			finish, d.guide, err = sums.Begin(m, start)
 			return err
 		}, func() error {
-			return m.DecodeDetails(model.Sampled, model.Whole) // the region can still make the model again
+			return m.DecodeDetails() // the region can still make the model again
 		}, func() error {
 			d.profilesTo = l.judgeProfiles(ctx, r, before, m, start)
 			return nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +16,9 @@ import (
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model/stacks"
 )
+
+// ErrTooMuchTime is an ErrLimit for profiles whose total has no room in the answer.
+var ErrTooMuchTime = fmt.Errorf("%w: the profiles add up to more time than an answer can hold; ask for a shorter range, or another service", ErrLimit)
 
 // ProfileQuery selects profiles. A zero field does not filter.
 type ProfileQuery struct {
@@ -54,12 +58,16 @@ func (e *Engine) profile(ctx context.Context, s *selection, q ProfileQuery) (*Pr
 		!slices.ContainsFunc(totals, func(t sums.Profile) bool { return selected(t) && t.Type == stacks.CPU }) {
 		p.Type = stacks.Wall
 	}
+	var nanos, samples uint64
 	for _, t := range totals {
 		if t.Type != p.Type {
 			continue
 		}
-		p.Versions[t.Version] += t.Nanos
+		p.Versions[t.Version] = stacks.Plus(p.Versions[t.Version], t.Nanos)
 		if selected(t) {
+			if nanos, samples = stacks.Plus(nanos, t.Nanos), stacks.Plus(samples, t.Samples); max(nanos, samples) > math.MaxInt64 { // as in pprof
+				return nil, ErrTooMuchTime
+			}
 			p.Add(t.Service, t.Series)
 			p.From, p.To = clock.Earlier(cmp.Or(p.From, t.From), t.From), clock.Later(p.To, t.To)
 		}

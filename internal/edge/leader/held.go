@@ -19,9 +19,9 @@ import (
 	"tracefold/internal/node/store"
 )
 
-// A model's raw data goes only once somebody has decoded the model. That is the center, or else the leader,
-// once the center is holdFor windows behind. Past busyLoad percent it decodes only a sample. See journal/commit-check.md.
-const holdFor, busyLoad = 2, 60
+// A model's raw data goes only once somebody has decoded all of the model. That is the center, or else
+// the leader, once the center is holdFor windows behind. See journal/commit-check.md.
+const holdFor = 2
 
 // readSpooled is how long a commit waits for an earlier model. If its holders are silent, the next commit tries again.
 const readSpooled = 5 * time.Second
@@ -29,15 +29,11 @@ const readSpooled = 5 * time.Second
 // checkAndHold checks a new model, and returns what its commit must hold: of earlier
 // windows, and whether of this one. It holds nothing that it cannot use, or on a disk that is short.
 func (l *leader) checkAndHold(ctx context.Context, st *cut.State, merges *merge.Merges, w spool.Window, results []shard.Result) (earlier []cut.Held, holds bool, err error) {
-	depth := model.Whole
-	if last := l.View.Current().Last(); last.Load.Percent > busyLoad || l.Schedule.Seals(last.Time, l.Schedule.End(st.Next)) {
-		depth = model.Sampled
-	}
-	if earlier, err = l.stillHeld(ctx, st, merges, depth); err != nil {
+	if earlier, err = l.stillHeld(ctx, st, merges); err != nil {
 		return nil, false, err
 	}
 	resumed := slices.ContainsFunc(results, func(r shard.Result) bool { return len(r.Resumed) > 0 })
-	depth = model.Sampled // this check adds to the data's age
+	depth := model.Whole // this check adds to the data's age
 	if holds = w.Taken != (model.Totals{}) && !resumed && (st.Plain == nil || !st.Plain.Whole) && !l.DiskShort(); holds {
 		depth = model.Shallow
 	}
@@ -55,7 +51,7 @@ func (c *commit) held() cut.Held {
 	return h
 }
 
-func (l *leader) stillHeld(ctx context.Context, st *cut.State, merges *merge.Merges, depth model.Depth) (held []cut.Held, _ error) {
+func (l *leader) stillHeld(ctx context.Context, st *cut.State, merges *merge.Merges) (held []cut.Held, _ error) {
 	silent := false
 	for _, h := range st.Held {
 		it, _, err := l.Spool.Find(ctx, time.Unix(0, h.Window))
@@ -69,14 +65,14 @@ func (l *leader) stillHeld(ctx context.Context, st *cut.State, merges *merge.Mer
 			reading, cancel := context.WithTimeout(ctx, readSpooled)
 			file, err := l.Spool.Model(reading, it)
 			if cancel(); err == nil {
-				err = merges.Check(ctx, file, it.Taken, depth)
+				err = merges.Check(ctx, file, it.Taken, model.Whole)
 			}
 			if h.Doubted = errors.Is(err, merge.ErrBadWindow); h.Doubted {
 				slog.Error("A spooled model cannot be decoded, so its raw data is kept", "window", it.Start, "error", err)
-			} else if err == nil || errors.Is(err, store.ErrLost) || l.DiskShort() {
+			} else if err == nil {
 				continue
 			}
-			silent = !h.Doubted
+			silent = !h.Doubted && !errors.Is(err, store.ErrLost)
 		}
 		held = append(held, h)
 	}

@@ -103,5 +103,5 @@ func (f *fit) profile(body []byte, end int64) {
 		f.result.Unreadable++
 		return
 	}
-	f.result.Taken.Samples += samples
+	f.result.Taken.Add(model.Totals{Samples: samples})
 }

@@ -171,7 +171,7 @@ func (b *builder) add(s *Series) {
 	b.profiles += s.Profiles
 	b.samples += s.Samples
 	b.nanos += s.Nanos
-	b.slack += s.slack
+	b.slack = Plus(b.slack, s.slack)
 	b.byName.reserve(len(s.names))
 	b.rank = reuse.Resize(b.rank, len(s.names))
 	for i, name := range s.names {

@@ -150,14 +150,14 @@ func readDraftHead(r *codec.Reader) draftHead {
 func totalsOf(draft []byte) (*Series, error) {
 	r := codec.NewReader(draft)
 	h := readDraftHead(r)
-	return &Series{Profiles: h.profiles, Samples: h.samples, Nanos: h.nanos, tree: tree{nodes: []node{{cut: h.nanos}}, slack: h.nanos}}, r.Err()
+	return stackless(h.profiles, total{h.nanos, h.samples}), r.Err()
 }
 
 // addDraft adds a draft, and keeps nothing of its memory. After an error the builder's sum means nothing.
 func (b *builder) addDraft(draft []byte) error {
 	r := codec.NewReader(draft)
 	h := readDraftHead(r)
-	b.profiles, b.samples, b.nanos, b.slack = b.profiles+h.profiles, b.samples+h.samples, b.nanos+h.nanos, b.slack+h.slack
+	b.profiles, b.samples, b.nanos, b.slack = b.profiles+h.profiles, b.samples+h.samples, b.nanos+h.nanos, Plus(b.slack, h.slack)
 	b.c = reuse.Resize(b.c, h.names+1)
 	ends := b.c // of the names in their text, after a 0
 	ends[0] = 0

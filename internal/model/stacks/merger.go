@@ -23,6 +23,7 @@ type Merger struct {
 type group struct {
 	service, version string
 	period           uint64 // 0 if samples differ in length
+	part             int    // the next is begun when a total would pass Full
 }
 
 // NewMerger returns an empty merger.
@@ -35,15 +36,21 @@ func (m *Merger) Add(service string, s *Series) {
 		g.period = s.Nanos / s.Samples
 	}
 	m.typ = s.Type
+	more := total{s.Nanos, s.Samples}
+	for m.groups[g] != nil && !m.groups[g].holds(more) {
+		g.part++
+	}
 	if m.groups[g] == nil {
 		m.groups[g] = &sum{series: s}
 	} else {
 		m.groups[g].add(s)
 	}
+	m.groups[g].take(more)
 }
 
 // sum is a series, or else a builder that has it and others.
 type sum struct {
+	total
 	series  *Series
 	builder *builder
 }
@@ -68,7 +75,7 @@ func (m *sum) result() *Series {
 
 func (m *Merger) each(fn func(group, *Series)) {
 	for _, g := range slices.SortedFunc(maps.Keys(m.groups), func(a, b group) int {
-		return cmp.Or(cmp.Compare(a.service, b.service), cmp.Compare(a.version, b.version), cmp.Compare(a.period, b.period))
+		return cmp.Or(cmp.Compare(a.service, b.service), cmp.Compare(a.version, b.version), cmp.Compare(a.period, b.period), a.part-b.part)
 	}) {
 		fn(g, m.groups[g].result())
 	}

@@ -34,7 +34,8 @@ type Table struct {
 
 type service struct {
 	piles    map[Key]*pile
-	versions map[Key]int // how many piles each window and type has
+	versions map[Key]int   // how many piles each window and type has
+	totals   map[Key]total // by window and type
 	weight   Weight
 	largest  int // of the drafts that it was given
 	// finished is kept until the service changes. If it came by Merge, there are no piles.
@@ -119,6 +120,7 @@ func (t *Table) addEntries(name string, r *codec.Reader, window int64) error {
 
 // put adds a copy of a draft to its pile.
 func (t *Table) put(s *service, key Key, nanos uint64, draft []byte) {
+	key, nanos, draft = s.admit(key, nanos, draft)
 	p := t.pile(s, key)
 	p.parts = append(p.parts, bytes.Clone(draft))
 	p.bytes += int64(len(draft))
@@ -146,7 +148,7 @@ func (t *Table) isDue(p *pile) bool {
 // service returns a service, making it if need be.
 func (t *Table) service(name string) *service {
 	if t.services[name] == nil {
-		t.services[name] = &service{piles: map[Key]*pile{}, versions: map[Key]int{}}
+		t.services[name] = &service{piles: map[Key]*pile{}, versions: map[Key]int{}, totals: map[Key]total{}}
 	}
 	return t.services[name]
 }

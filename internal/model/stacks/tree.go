@@ -191,7 +191,7 @@ func (w *weighed) prune(minNode, minFunction uint64) tree {
 		forgotten, names[n], index[fn] = max(forgotten, f.total&-forget), uint32(fn), uint32(n)
 		n += 1 - forget
 	}
-	out.names, out.folded, out.slack = make([]string, n), make([]times, n), w.slack+forgotten
+	out.names, out.folded, out.slack = make([]string, n), make([]times, n), Plus(w.slack, forgotten)
 	for to, fn := range names[:n] {
 		out.names[to], out.folded[to] = w.names[fn], folded[fn]
 	}

@@ -27,7 +27,7 @@ func (w *Weight) count(key Key, nanos uint64) {
 	if w.nanos == nil {
 		w.nanos = map[Key]uint64{}
 	}
-	w.nanos[key.unversioned()] += nanos
+	w.nanos[key.unversioned()] = Plus(w.nanos[key.unversioned()], nanos)
 }
 
 // Append appends w for ReadWeight.
@@ -69,8 +69,7 @@ func (w Weight) class(key Key, rung int, region Weight) int {
 func (w Weight) heavyPart(rung int, region Weight) float64 {
 	var heavy, all uint64
 	for key, nanos := range w.nanos {
-		heavy += nanos * uint64(w.class(key, rung, region))
-		all += nanos
+		heavy, all = Plus(heavy, nanos*uint64(w.class(key, rung, region))), Plus(all, nanos)
 	}
 	return float64(heavy) / float64(max(all, 1))
 }
