@@ -1,22 +1,22 @@
 package coord
 
 import (
-	"cmp"
-	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"runtime/debug"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	etcddb "go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
@@ -32,15 +32,49 @@ type raftLog struct {
 	members        int // how many of them vote, at the least
 }
 
+// errUnread marks a failure to read, which says nothing about the data.
+var errUnread = errors.New("cannot read etcd's data")
+
 // inspect reads all of a stopped etcd's data. etcd itself answers most damage by
-// ending the process, and overlooks some.
+// ending the process, and overlooks some. It also reports a failed read as damage or
+// as absence, so a finding counts only if it repeats after every byte could be read.
 func inspect(dir string) (log raftLog, err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // the database is mapped
-	defer func() {
-		if p := recover(); p != nil {
-			err = fmt.Errorf("unreadable: %v", p)
+	try := func() (err error) { log, err = inspectOnce(dir); return err }
+	if faultsAsErrors(try) == nil {
+		return log, nil
+	}
+	if err := readThrough(dir); err != nil {
+		return raftLog{}, fmt.Errorf("%w: %w", errUnread, err)
+	}
+	err = faultsAsErrors(try)
+	for _, passing := range []error{syscall.EIO, syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE, syscall.ESTALE, fs.ErrPermission, bolterrors.ErrTimeout} {
+		if errors.Is(err, passing) {
+			return raftLog{}, fmt.Errorf("%w: %w", errUnread, err)
 		}
-	}()
+	}
+	return log, err
+}
+
+// readThrough reads every file under dir, which need not exist.
+func readThrough(dir string) error {
+	if !exists(dir) {
+		return nil
+	}
+	return fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		f, err := os.Open(filepath.Join(dir, path))
+		if err != nil {
+			return err
+		}
+		defer f.Close()
+		_, err = io.Copy(io.Discard, f)
+		return err
+	})
+}
+
+func inspectOnce(dir string) (log raftLog, err error) {
 	if !wal.Exist(datadir.ToWALDir(dir)) {
 		return log, errNoData
 	}
@@ -49,11 +83,15 @@ func inspect(dir string) (log raftLog, err error) {
 		return log, fmt.Errorf("the log: %w", err)
 	}
 	_ = w.Close() // it was only read
-	applied, members, err := inspectDatabase(datadir.ToBackendFileName(dir))
-	if err == nil && applied > w.end.Index {
+	db, err := inspectDatabase(datadir.ToBackendFileName(dir))
+	if err != nil {
+		return log, fmt.Errorf("%s: %w", datadir.ToBackendFileName(dir), err)
+	}
+	applied := db.applied
+	if applied > w.end.Index {
 		err = fmt.Errorf("the log ends at %d, but %d was applied", w.end.Index, applied)
 	}
-	log = raftLog{end: w.end, members: members}
+	log = raftLog{end: w.end, members: db.members}
 	for _, e := range w.entries {
 		if e.GetIndex() <= max(applied, w.hard.GetCommit()) {
 			log.committed = position{Term: e.GetTerm(), Index: e.GetIndex()}
@@ -125,44 +163,27 @@ func commitAll(dir string, term uint64) error {
 	return errors.Join(err, w.Close()) // Close syncs
 }
 
-// inspectDatabase returns the index of the last entry applied, and how many members vote.
-func inspectDatabase(path string) (applied uint64, members int, err error) {
+func inspectDatabase(path string) (d *checked, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
 	db, err := bolt.Open(path, 0o600, &bolt.Options{ReadOnly: true, Timeout: time.Second})
 	if err != nil {
-		return 0, 0, err
+		return nil, err
 	}
 	defer db.Close()
-	err = db.View(func(tx *bolt.Tx) error {
-		if b := tx.Bucket(schema.Meta.Name()).Get(schema.MetaConsistentIndexKeyName); b != nil {
-			applied = binary.BigEndian.Uint64(b)
-		}
-		damage := tx.Bucket(schema.Members.Name()).ForEach(func(_, value []byte) error {
-			var m membership.Member
-			err := json.Unmarshal(value, &m)
-			if !m.IsLearner {
-				members++
-			}
+	err = db.View(func(tx *bolt.Tx) (err error) {
+		size := uint64(db.Info().PageSize)
+		all := pages{file, size, uint64(tx.Size()) / size, map[uint64]bool{}}
+		if err := all.tree(uint64(tx.Cursor().Bucket().Root()), nil, nil); err != nil {
 			return err
+		}
+		d, err = checkDatabase(func(b etcddb.Bucket, visit func(key, value []byte) error) error {
+			return tx.Bucket(b.Name()).ForEach(visit)
 		})
-		if err := cmp.Or(damage, tx.Bucket(schema.Key.Name()).ForEach(inspectRevision)); err != nil {
-			return err
-		}
-		for err := range tx.Check() {
-			damage = err
-		}
-		return damage
-	})
-	return applied, members, err
-}
-
-func inspectRevision(key, value []byte) error {
-	var kv mvccpb.KeyValue
-	if err := proto.Unmarshal(value, &kv); err != nil || mvcc.IsTombstone(key) {
 		return err
-	}
-	if mvcc.BytesToRev(key).Main != kv.ModRevision {
-		return fmt.Errorf("%q is filed under the wrong revision", kv.Key)
-	}
-	_, err := entryOf(&kv)
-	return err
+	})
+	return d, err
 }

@@ -39,7 +39,8 @@ type report struct {
 	Beat      int64
 	Seen      map[string]int64 // only if the asker is starting
 	Saw       position         // the furthest that it, or any node that asked, has seen committed
-	Stuck     bool             // it is held, and its disk is full, failing or hung, so it counts as absent
+	Stuck     bool             // it is held, and its disk is full, failing or hung or its last opening failed, so it counts as absent
+	Unread    bool             // it is stuck because reads of its etcd data fail
 	Forced    bool             // the operator has told it to stop waiting
 	Gone      bool             `json:"-"`
 
@@ -64,7 +65,7 @@ func (n *node) report() report {
 	s := n.disk.get()
 	n.mu.Lock()
 	r, server, testified := n.self, n.server, n.testified != 0
-	r.Stuck = r.Phase == held && time.Since(n.wrote) > deadlockWait
+	r.Stuck = r.Phase == held && (r.Unread || time.Since(n.wrote) > deadlockWait || time.Now().Before(n.givesWay))
 	n.mu.Unlock()
 	r.Seen, r.ID, r.Beat, r.Saw = nil, s.ID, s.Beat, later(r.Saw, s.Saw)
 	r.Epoch, r.Pledged, r.Trust, r.Old, r.Copied = s.Epoch, s.Pledged, min(r.Trust, s.Trust), s.Old, s.Copied

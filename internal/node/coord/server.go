@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -46,14 +46,11 @@ type server struct {
 	etcd *embed.Etcd
 	grpc *grpc.Server
 
+	digest atomic.Pointer[digest] // the last at a multiple of compareEvery
+	stop   context.CancelFunc     // of what watches over etcd
+
 	admitting sync.Mutex
 	admitted  time.Time
-}
-
-// digest is etcd's hash of the revisions that its last compaction went through.
-type digest struct {
-	From, To int64
-	Hash     uint32
 }
 
 func raftURL(addr string) url.URL { return url.URL{Scheme: "https", Host: addr} }
@@ -98,9 +95,6 @@ func (n *node) etcdConfig() *embed.Config {
 
 func (n *node) startServer(cfg *embed.Config) error {
 	e, err := embed.StartEtcd(cfg)
-	if errors.Is(err, syscall.EADDRINUSE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
-		return fmt.Errorf("%w etcd: %w", errFatal, err)
-	}
 	if err != nil {
 		return fmt.Errorf("starting etcd: %w", err)
 	}
@@ -117,16 +111,33 @@ func (n *node) startServer(cfg *embed.Config) error {
 			<-ctx.Done()
 		}
 	})
+	watching, stop := context.WithCancel(context.Background())
 	n.mu.Lock()
-	n.server = s
+	n.server, s.stop = s, stop
 	n.mu.Unlock()
+	go n.audit(watching, s)
+	go s.handOverIfStuck(watching)
 	go func() {
 		<-e.Server.StopNotify()
-		if n.running() == s { // it was removed, or it called a member that has been replaced
-			n.cluster.end(fmt.Errorf("%w: its etcd is no longer a member", ErrRejoin))
-		}
+		n.failed(s, errors.New("its etcd is no longer a member")) // it was removed, or it called a member that has been replaced
 	}()
 	return nil
+}
+
+// failed ends the membership, unless s was stopped on purpose.
+func (n *node) failed(s *server, why error) {
+	if n.running() == s {
+		n.cluster.end(fmt.Errorf("%w: %w", ErrRejoin, why))
+	}
+}
+
+// tryRaftPort keeps a voter that could never run etcd from taking part in an opening.
+func (n *node) tryRaftPort() error {
+	l, err := net.Listen("tcp", bindAddr(n.Voters[n.index].RaftAddr))
+	if err != nil {
+		return fmt.Errorf("%w etcd: %w", errFatal, err)
+	}
+	return l.Close()
 }
 
 type notifyingConn struct {
@@ -156,6 +167,7 @@ func (n *node) stopServer() {
 	if n.Restart != nil { // the other voters may be waiting for this one's log
 		defer time.AfterFunc(stopTimeout, func() { n.Restart(errors.New("etcd does not stop")) }).Stop()
 	}
+	s.stop()
 	s.grpc.Stop()
 	// Handing over the lead saves an election, but etcd would wait 7 s for a dead successor.
 	handedOver := make(chan struct{})
@@ -185,9 +197,8 @@ func (s *server) describe(r *report, majority int) {
 	r.Serving = member && r.Led && voting >= majority
 	r.Applied = position{Opening: r.Log.Opening, Term: etcd.Term()} // the term first, which errs low
 	r.Applied.Index = etcd.AppliedIndex()
-	if hashes := etcd.KV().HashStorage().Hashes(); len(hashes) > 0 {
-		h := hashes[len(hashes)-1]
-		r.Digest = digest{h.CompactRevision, h.Revision, h.Hash}
+	if d := s.digest.Load(); d != nil {
+		r.Digest = *d
 	}
 }
 
@@ -241,6 +252,9 @@ func (n *node) serveAdmit(ctx context.Context, app application) (admission, erro
 	// Two learners that start together wait for each other's version until a timeout.
 	if time.Since(s.admitted) < 3*time.Second && slices.ContainsFunc(members, func(m *membership.Member) bool { return m.IsLearner }) {
 		return admission{}, errors.New("another voter is joining")
+	}
+	if err := n.verify(s); err != nil {
+		return admission{}, err
 	}
 	list := []string{v.Name + "=" + u.String()}
 	for _, m := range members {

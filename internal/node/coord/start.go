@@ -53,6 +53,8 @@ type node struct {
 	voter     voter
 	catchUps  int
 	committed position // by the log that it started with
+	inspected time.Time
+	unread    error // why that inspection could not read the log
 
 	entering sync.Mutex // held while a voter pledges, joins or opens
 
@@ -60,6 +62,7 @@ type node struct {
 	self           report            // the fields that do not come from the disk or the server
 	server         *server           // nil unless this node's etcd runs
 	wrote          time.Time         // when a held voter's disk last had room, and took a write
+	givesWay       time.Time         // until when it counts as absent, after an opening that failed
 	epoch, opening int64             // of the group that this run has joined, or 0
 	testified      int64             // the opening that it has last compared its memory with
 	watched        map[string]report // each voter's last report since it joined

@@ -46,6 +46,7 @@ type state struct {
 	Copied    bool              // it is the former
 	Seat      string            // its raft address and the voters' names, when it joined
 	Joining   bool              // its log is the one set aside, if there is one
+	Starting  bool              // it has begun an opening, and its etcd has not run since
 	Unwritten map[string][]byte `json:",omitempty"` // see account
 }
 

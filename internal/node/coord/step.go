@@ -239,12 +239,12 @@ func (s survey) best() report {
 
 func (r report) sound() bool { return r.Trust == sound }
 
-// outvoted reports whether a majority computed another digest than name did, for the same revisions.
+// outvoted reports whether a majority computed another digest than name did, at the same revision.
 func (s survey) outvoted(name string, majority int) bool {
 	own, _ := s.find(name)
 	return s.any(func(r report) bool {
 		d := r.Digest
-		return d != own.Digest && d.From == own.Digest.From && d.To == own.Digest.To &&
+		return d != own.Digest && d.Rev == own.Digest.Rev && r.Log.Opening == own.Log.Opening &&
 			len(s.where(func(other report) bool { return other.Digest == d })) >= majority
 	})
 }

@@ -20,12 +20,17 @@ import (
 const (
 	pledgePath      = "/coord/pledge"
 	stopWaitingPath = "/coord/stop-waiting"
+
+	giveWayFor = 3 * turnUpWait
 )
 
 // startVoter returns once this node's etcd runs as a voting member.
 func (n *node) startVoter(ctx context.Context) error {
 	if creds := n.Peer.Credentials(); creds == nil || creds.Files() == (pki.Files{}) {
 		return errors.New("a voter needs its certificates in files")
+	}
+	if err := n.tryRaftPort(); err != nil {
+		return err
 	}
 	n.self.Seen = map[string]int64{}
 	maps.Copy(n.self.Seen, n.disk.get().Seen)
@@ -55,8 +60,11 @@ func (n *node) hold() error {
 		return err
 	}
 	s, trust := n.disk.get(), sound
+	var unread error
 	log, err := inspect(n.disk.etcdDir())
 	switch {
+	case errors.Is(err, errUnread) && !n.report().Forced:
+		trust, unread = useless, err
 	case err != nil:
 		trust = useless
 		if !errors.Is(err, errNoData) {
@@ -71,7 +79,11 @@ func (n *node) hold() error {
 	if err == nil && s.Saw.Opening == s.Opening { // what it committed while it led alone does not count
 		n.committed = log.committed
 	}
-	n.self.Phase, n.self.Guests = held, nil
+	if n.inspected = time.Now(); s.Starting && len(n.Voters) > 1 {
+		slog.Warn("its last try to start the group failed, so this voter lets the others try first", "node", n.Name)
+		n.givesWay = n.inspected.Add(giveWayFor)
+	}
+	n.self.Phase, n.self.Guests, n.self.Unread, n.unread = held, nil, unread != nil, unread
 	n.self.Log, n.self.Members, n.self.Trust = log.end, log.members, trust
 	return nil
 }
@@ -95,6 +107,9 @@ func (n *node) enter(ctx context.Context) error {
 		return err
 	}
 	a := n.decide(s)
+	if a.verb == wait && n.unread != nil {
+		return n.readAgain(s)
+	}
 	if a.verb == wait {
 		return errors.New(a.why)
 	}
@@ -114,6 +129,19 @@ func (n *node) enter(ctx context.Context) error {
 	}
 	n.belongTo(n.report())
 	return nil
+}
+
+// readAgain is the step of a voter that could not read its data, and has no leader to copy.
+// Only the operator can say that the data is gone.
+func (n *node) readAgain(s survey) error {
+	why := fmt.Errorf("%w; if that is gone for good, run `tracefold stop-waiting`", n.unread)
+	if time.Since(n.inspected) < beatEvery {
+		return why
+	}
+	n.mu.Lock()
+	n.self.Forced = n.self.Forced || s.any(func(r report) bool { return r.Forced })
+	n.mu.Unlock()
+	return cmp.Or(n.hold(), why)
 }
 
 // tryDisk proves now and then that this voter could keep a pledge, and run etcd.
@@ -146,11 +174,12 @@ func (n *node) adopt(epoch, number int64, unwritten map[string][]byte) error {
 	err := n.disk.update(func(s *state) {
 		s.Epoch, s.Opening, s.Seat, s.Unwritten = epoch, number, n.seat(), unwritten
 		s.Trust, s.Old, s.Copied, s.Joining = sound, false, false, false
+		s.Starting = n.running() == nil // a log that is to lead is adopted before etcd starts on it
 	})
 	if err == nil {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		n.self.Trust, n.self.Log = sound, position{Opening: number}
+		n.self.Trust, n.self.Log, n.self.Unread = sound, position{Opening: number}, false
 	}
 	return err
 }
@@ -184,6 +213,9 @@ func (n *node) follow(ctx context.Context, a action) error {
 		return err
 	}
 	if err := n.catchUp(ctx, false); err != nil {
+		return err
+	}
+	if err := n.verify(n.running()); err != nil {
 		return err
 	}
 	if err := n.adopt(ad.Epoch, ad.Opening, nil); err != nil {
@@ -266,7 +298,7 @@ func (n *node) open(ctx context.Context, a action) error {
 	if err := cmp.Or(s.readdress(ctx), s.writeAccount(ctx, unwritten)); err != nil {
 		return err
 	}
-	if err := n.disk.update(func(s *state) { s.Unwritten = nil }); err != nil {
+	if err := n.disk.update(func(s *state) { s.Unwritten, s.Starting = nil, false }); err != nil {
 		return err
 	}
 	n.disk.shrink(s)
@@ -287,7 +319,7 @@ func (n *node) supervise(s survey) {
 }
 
 func (n *node) serveStopWaiting(ctx context.Context, _ struct{}) (unheard []string, err error) {
-	s, v := n.survey(ctx).where(func(r report) bool { return !r.Stuck }), n.newVoter()
+	s, v := n.survey(ctx).where(func(r report) bool { return !r.Stuck || r.Unread }), n.newVoter()
 	switch {
 	case n.report().Phase != held || s.any(func(r report) bool { return r.Leading }):
 		return nil, errors.New("it is not waiting for other voters")
