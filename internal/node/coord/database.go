@@ -128,7 +128,7 @@ func (d *checked) setting(key, value []byte) (err error) {
 		d.compacted = mvcc.BytesToRev(value).Main
 	case string(schema.MetaConfStateName):
 		err = json.Unmarshal(value, new(raftpb.ConfState))
-	case string(schema.ClusterClusterVersionKeyName), string(schema.MetaStorageVersionName):
+	case string(schema.ClusterClusterVersionKeyName):
 		_, err = semver.NewVersion(string(value))
 	}
 	if err != nil {
