@@ -43,13 +43,17 @@ func TestKnownIssuesAgree(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	open, tested := map[string]bool{}, map[string]bool{}
+	seen, open, tested := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	files, err := filepath.Glob(filepath.Join(root, "journal/bugs/*-*.md"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, path := range files {
 		id, _, _ := strings.Cut(filepath.Base(path), "-")
+		if seen[id] {
+			t.Errorf("%s has two files in journal/bugs", id)
+		}
+		seen[id] = true
 		_, status, ok := strings.Cut(read(t, path), "**Status:** ")
 		if !ok {
 			t.Errorf("%s has no line that begins with **Status:**", path)

@@ -1,6 +1,7 @@
 package testenv
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -51,6 +52,11 @@ func runAlone(t *testing.T, limit time.Duration) (verdict, output string) {
 		levels[i] = "^" + regexp.QuoteMeta(name) + "$"
 	}
 	child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.timeout="+limit.String(), "-test.run="+strings.Join(levels, "/"))
+	flag.Visit(func(f *flag.Flag) {
+		if !strings.HasPrefix(f.Name, "test.") {
+			child.Args = append(child.Args, "-"+f.Name+"="+f.Value.String())
+		}
+	})
 	child.Env = append(os.Environ(), strictSwitch+"=1", "TMPDIR="+t.TempDir())
 	// A test that panics leaves its own children behind, so they get a group that can be ended.
 	child.SysProcAttr, child.WaitDelay = &syscall.SysProcAttr{Setpgid: true}, time.Second

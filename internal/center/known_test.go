@@ -1,0 +1,148 @@
+package center_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"tracefold/internal/center/query"
+	"tracefold/internal/center/query/querytest"
+	"tracefold/internal/link/spool"
+	"tracefold/internal/span"
+	"tracefold/internal/testenv"
+)
+
+// graph returns the values of a query's only series at the end of each window since from, and its warnings.
+func (s *site) graph(expr string, from time.Time) (values []float64, warnings []string) {
+	var answer struct {
+		Warnings []string
+		Data     struct {
+			Result []struct{ Values [][2]json.Number }
+		}
+	}
+	s.get(fmt.Sprintf("/api/v1/query_range?query=%s&start=%d&end=%d&step=60", url.QueryEscape(expr), from.Unix()+60, s.window.Unix()), http.StatusOK, &answer)
+	if len(answer.Data.Result) != 1 {
+		s.t.Fatalf("%s has %d series", expr, len(answer.Data.Result))
+	}
+	for _, point := range answer.Data.Result[0].Values {
+		value, _ := strconv.ParseFloat(point[1].String(), 64)
+		values = append(values, value)
+	}
+	return values, answer.Warnings
+}
+
+func TestOneCallIsOneEdge(t *testing.T) {
+	testenv.KnownBug(t, "F12")
+	const topic, db = " messaging.destination.name=orders", " db.namespace=bank"
+	for name, chain := range map[string][]string{
+		"a producer over a client":      {"shop publish producer 9ms" + topic, "shop send client 5ms" + topic},
+		"a client over a client":        {"shop find client 9ms" + db, "shop SELECT client 5ms" + db},
+		"a database that sends a trace": {"shop SELECT client 9ms" + db, "bank query server 5ms"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withSite(t, func(s *site) {
+				s.send(10, chain...)
+				s.deliver("r1")
+				s.promQL(`sum by (client) (increase(traces_service_graph_request_total[1m]))`, "shop 10")
+			})
+		})
+	}
+}
+
+func TestEachCalleeOfOneOperationKeepsItsOwnLatency(t *testing.T) {
+	testenv.KnownBug(t, "F13")
+	withSite(t, func(s *site) {
+		s.send(100, "shop POST client 30ms", "quick charge server 20ms")
+		s.send(100, "shop POST client 900ms", "slow charge server 800ms")
+		s.deliver("r1")
+		s.rows("edges?service=shop",
+			"shop quick: 0/100 20-20ms, calls 0/100, client 0/100 30-30ms", "shop slow: 0/100 800-800ms, calls 0/100, client 0/100 900-900ms")
+	})
+}
+
+func TestAGraphDoesNotDipWhereSomeSpansAreLate(t *testing.T) {
+	testenv.KnownBug(t, "G9")
+	withSite(t, func(s *site) {
+		began := s.window
+		for window := range 8 { // each window has 100 spans, of which 15 come with the next
+			s.send(85, "shop GET server 5ms")
+			if window > 0 {
+				s.window = s.window.Add(-time.Minute)
+				s.send(15, "shop GET server 5ms")
+				s.window = s.window.Add(time.Minute)
+			}
+			s.deliver("r1")
+		}
+		if values, warnings := s.graph(`sum(increase(`+spans+`[1m]))`, began); slices.Min(values) < 100 && len(warnings) == 0 {
+			t.Errorf("steady traffic is drawn as %v, with no warning", values)
+		}
+	})
+}
+
+func TestAPeerIsItsHostAndPort(t *testing.T) {
+	testenv.KnownBug(t, "H4")
+	for name, c := range map[string]struct {
+		peers [2]string
+		want  string
+	}{
+		"two ports of an IPv6 address": {[2]string{"server.address=[2001:db8::b] server.port=8080", "server.address=[2001:db8::b] server.port=9090"}, "2"},
+		"one port, written two ways":   {[2]string{"server.address=pay.test:443", "server.address=pay.test server.port=443"}, "1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withSite(t, func(s *site) {
+				for _, peer := range c.peers {
+					s.send(10, "shop pay client 30ms "+peer)
+				}
+				s.deliver("r1")
+				s.promQL(`count(sum by (server) (increase(traces_service_graph_request_total[1m])))`, c.want)
+			})
+		})
+	}
+}
+
+func TestEveryQuantileIsWithinItsBoundOrWarns(t *testing.T) {
+	testenv.KnownBug(t, "H7")
+	withSite(t, func(s *site) {
+		began := s.window
+		for ms := 100; ms < 110; ms++ {
+			s.send(100, fmt.Sprintf("shop op%c server %dms", 'a'+ms-100, ms))
+		}
+		s.deliver("r1")
+		for ms := 100; ms < 110; ms++ {
+			// The product keeps the engine from handing the quantile to the read.
+			values, warnings := s.graph(fmt.Sprintf(`histogram_quantile(0.99, 1 * sum by (le) (rate(traces_span_metrics_duration_milliseconds_bucket{span_name="op%c"}[1m])))`, 'a'+ms-100), began)
+			if math.Abs(values[0]/float64(ms)-1) > 0.011 && len(warnings) == 0 {
+				t.Errorf("every span took %d ms, and p99 is %.1f", ms, values[0])
+			}
+		}
+	})
+}
+
+func TestABurstStaysInItsPartOfTheWindow(t *testing.T) {
+	testenv.KnownBug(t, "H9")
+	withSite(t, func(s *site) {
+		var traces []querytest.Trace
+		for i := range 600 { // all calls of the first 20 s fail, and no others
+			status := span.StatusOK
+			if i < 200 {
+				status = span.StatusError
+			}
+			traces = append(traces, querytest.Call(uint64(i+1), "pay", s.window.Add(time.Duration(i)*100*time.Millisecond), time.Millisecond, status))
+		}
+		s.Deliver("r1", spool.Window{Start: s.window, Model: querytest.Fit(s.t, time.Minute, traces...)})
+		f := query.Filter{Service: "back", From: s.window.Add(30 * time.Second), To: s.window.Add(time.Minute)}
+		found, err := s.Search(s.t.Context(), query.TraceQuery{Filter: f, Errors: true, Limit: 200})
+		if err != nil {
+			s.t.Fatal(err)
+		}
+		if len(found.Traces) > 0 && len(found.Unknown) == 0 {
+			t.Errorf("no call failed in the last 30 s, and a search of them finds %d, with no warning", len(found.Traces))
+		}
+	})
+}

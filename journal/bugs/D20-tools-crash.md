@@ -1,0 +1,11 @@
+# D20: `regenerate` panics, and `load` swells
+
+**Status:** open.
+
+**Found by** an independent test of the clients and connectors, run by a model; also a model's reading of this journal ([scale](../scale.md)).
+
+**How it shows.** `fit` wrote the model, and `regenerate` ended with `index out of range [-1]`. `load` reached 12 GB a few minutes after an edge fell silent.
+
+**Cause.** The window's end overflows (`model/regen/windows.go`). The cause in `load` is unknown.
+
+**Tests.** Expected to fail: the script `clients/regenerate_panics` in `test/cases`. No test shows the swelling of `load`.

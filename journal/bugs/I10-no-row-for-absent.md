@@ -1,0 +1,11 @@
+# I10: By value has no row for spans without the key
+
+**Status:** open.
+
+**Found by** an independent test of the UI in a browser, run by a model.
+
+**How it shows.** It showed four healthy rows, with 30 of 649 errors.
+
+**Cause.** The rows of an attribute are made from its values' counts alone (`center/webui/attributes.go`).
+
+**Tests.** Expected to fail: `TestByValueHasARowForSpansWithoutTheKey` in `internal/center/webui`.

@@ -1,0 +1,11 @@
+# I12: a stopped service has a rate
+
+**Status:** open.
+
+**Found by** an independent test of the UI in a browser, run by a model.
+
+**How it shows.** A service of 40/s showed 7.83/s, and 2.24/s after 14 minutes.
+
+**Cause.** The mean since the change includes the window in which it stopped.
+
+**Tests.** Expected to fail: `TestAStoppedServiceHasNoRate` in `internal/center/webui`.

@@ -1,0 +1,11 @@
+# I14: a pasted line opens another trace
+
+**Status:** open.
+
+**Found by** an independent test of the UI in a browser, run by a model.
+
+**How it shows.** An unknown `trace_id` beside a linked one opens the linked trace. A trace id of 31 digits beside a span id looks up the span id.
+
+**Cause.** The center returns the first of the ids that it finds. The page knows only ids of 16 or 32 digits (`ui/src/ids.ts`).
+
+**Tests.** Expected to fail: `TestAPastedTraceIDThatLacksItsLeadingZeroIsLookedUp` in `test`. No test shows the linked id.

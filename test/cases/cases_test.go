@@ -1,0 +1,124 @@
+// Package cases holds scripts that show open bugs on real processes. They are long and need root and Python,
+// so they run only when asked:
+//
+//	go test ./test/cases -v -timeout 0 -parallel 4 -cases [-run /far_join]
+//
+// The script run, beside this file, runs them without Go's tests, and with --control leaves out their triggers.
+package cases
+
+import (
+	"flag"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tracefold/internal/testenv"
+)
+
+var asked = flag.Bool("cases", false, "run the scripts")
+
+// When a bug is fixed and has an ordinary test, delete its rows and their scripts.
+var cases = []struct{ bugs, script string }{
+	{bugs: "A7", script: "disks/lost_state_loses_segments.py"},
+	{bugs: "A9", script: "faults/aside_never_read.py"},
+	{bugs: "A11", script: "operator/kept_missing.py"},
+	{bugs: "B6", script: "disks/flip_wedges_start.py"},
+	{bugs: "B6", script: "disks/bad_voter_wedges_start.py"},
+	{bugs: "B7", script: "disks/flip_crashes_every_start.py"},
+	{bugs: "B8", script: "operator/restore_unnoticed.py"},
+	{bugs: "D7", script: "center/joins_never_commit.py"},
+	{bugs: "D7", script: "center/joins_never_commit_after_cut.py"},
+	{bugs: "D8", script: "disks/full_disk_stops_group.py"},
+	{bugs: "D8", script: "disks/full_center_stops_answering.py"},
+	{bugs: "D9", script: "faults/marked_for_ever.py"},
+	{bugs: "D11", script: "faults/leader_cut_from_two.py"},
+	{bugs: "D12", script: "stress/search_cut_trace.py"},
+	{bugs: "D12", script: "answers/late_children_of_busy_operation.py"},
+	{bugs: "D12", script: "answers/promql_no_timeout.py"},
+	{bugs: "D13", script: "answers/huge_trace_memory.py"},
+	{bugs: "D16", script: "disks/bad_sector_blocks_spool.py"},
+	{bugs: "D16", script: "disks/deleted_directory_never_mends.py"},
+	{bugs: "D17", script: "center/spool_all_on_leader.py"},
+	{bugs: "D17", script: "operator/spool_alert.py"},
+	{bugs: "D19", script: "disks/failed_sync_leaks_segments.py"},
+	{bugs: "D20", script: "clients/regenerate_panics.py"},
+	{bugs: "F8", script: "answers/far_join.py"},
+	{bugs: "F8", script: "stress/backfill_breaks_joins.py"},
+	{bugs: "F8", script: "answers/stale_search.py"},
+	{bugs: "F10", script: "stress/forgotten_parents.py"},
+	{bugs: "F11", script: "center/late_callee_unjoined.py"},
+	{bugs: "F11", script: "center/calls_lost_after_short_cut.py"},
+	{bugs: "G6", script: "answers/search_unmodelled_tag.py"},
+	{bugs: "G6", script: "answers/search_early_clock.py"},
+	{bugs: "G6", script: "answers/search_late_values.py"},
+	{bugs: "G7", script: "review/exemplar_of_long_trace.py"},
+	{bugs: "G7", script: "review/sample_end_clipped.py"},
+	{bugs: "G7", script: "review/recall_hides_notes.py"},
+	{bugs: "G7", script: "review/recall_clock_ahead.py"},
+	{bugs: "G7", script: "review/departed_node_forgotten.py"},
+	{bugs: "G7", script: "review/ring_file_deleted.py"},
+	{bugs: "G7", script: "answers/exemplar_not_whole.py"},
+	{bugs: "G8", script: "answers/monitor_outage_zero.py"},
+	{bugs: "G8", script: "answers/profile_no_flag.py"},
+	{bugs: "H3", script: "clients/profile_nanos_wrap.py"},
+	{bugs: "H3", script: "answers/estimate_rounding.py"},
+	{bugs: "H5", script: "review/idless_spans_one_trace.py"},
+	{bugs: "J2", script: "clients/export_grpc_too_large.py"},
+	{bugs: "J2", script: "clients/fit_collector_protobuf.py"},
+	{bugs: "J2", script: "clients/jaeger_v3_bad_utf8.py"},
+}
+
+func TestCases(t *testing.T) {
+	if !*asked {
+		t.Skip("the scripts run only with -cases")
+	}
+	for _, c := range cases {
+		t.Run(strings.TrimSuffix(path.Base(c.script), ".py"), func(t *testing.T) {
+			t.Parallel()
+			testenv.KnownBugWithin(t, 2*time.Hour, c.bugs) // run has its own limit
+			cmd := exec.CommandContext(t.Context(), "test/cases/run", c.script)
+			cmd.Dir = "../.."
+			out, err := cmd.CombinedOutput()
+			if strings.Contains("\n"+string(out), "\nBUG ") {
+				t.Errorf("%s", out)
+			} else if err != nil {
+				t.Skipf("the script gave no verdict: %v\n%s", err, out)
+			}
+		})
+	}
+}
+
+func TestEveryScriptHasItsRow(t *testing.T) {
+	scripts, err := filepath.Glob("*/*.py")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range cases {
+		if _, err := os.Stat(c.script); err != nil {
+			t.Error(err)
+		}
+		scripts = slices.DeleteFunc(scripts, func(s string) bool { return s == c.script })
+	}
+	for _, s := range scripts {
+		if path.Base(s) != "lib.py" {
+			t.Errorf("%s has no row", s)
+		}
+	}
+}
+
+// This is a run of docs/fidelity.md. It takes over a minute of CPU.
+func TestTheMessyWorkloadMeetsItsTimingGates(t *testing.T) {
+	if !*asked {
+		t.Skip("it runs only with -cases")
+	}
+	testenv.KnownBugWithin(t, time.Hour, "H6")
+	cmd := exec.CommandContext(t.Context(), "go", "run", "tracefold/cmd/tracefold", "fidelity", "--workload", "messy", "--seed", "91104", "--rate", "30000", "--services", "400")
+	if out, err := cmd.CombinedOutput(); err != nil {
+		t.Errorf("%s", out)
+	}
+}
