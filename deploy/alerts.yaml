@@ -16,8 +16,9 @@ groups:
         annotations:
           summary: "No heartbeat from {{ $labels.region }}: its link is cut, or it is down."
 
+      # The center's figure stands still while the link is cut, so the edges' own counts too.
       - alert: TracefoldSpoolFilling
-        expr: max by (region) (tracefold_region_spool_bytes / tracefold_region_spool_limit_bytes) > 0.5
+        expr: max by (region) (tracefold_edge_spool_used_ratio or tracefold_region_spool_bytes / tracefold_region_spool_limit_bytes) > 0.5
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -155,6 +156,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 60 days. Renew it with `tracefold init --renew`."
+
+      - alert: TracefoldCopiesShort
+        expr: max by (job, region) (tracefold_store_short_files) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Stored files of {{ $labels.job }} {{ $labels.region }} are short of a copy. Replace no machine until they are not."
 
       - alert: TracefoldDamagedFiles
         expr: increase(tracefold_store_damaged_total[30m]) + increase(tracefold_segment_damaged_copies_total[30m]) > 0

@@ -23,6 +23,7 @@ type Progress struct {
 	Load       cut.Load  `json:"load,omitzero"` // of the node that is nearest its limit
 	Pushback   string    `json:"pushback,omitempty"`
 	Awaited    int       `json:"segments_in_doubt,omitempty"` // that a model has gone without, and files of records set aside
+	ShortFiles int       `json:"short_files,omitempty"`       // stored files that lack a copy
 	Stalled    string    `json:"stalled,omitempty"`           // why the region makes no progress
 	// SpoolSeconds is how long the spool could go on filling. It is absent until
 	// there is a model to judge by.
@@ -44,7 +45,7 @@ type Status struct {
 }
 
 func (e *Edge) progress() Progress {
-	p := Progress{Copies: min(e.env.Cluster.Size(), 2), Real: e.real.Status(), Stalled: e.stall.reason()}
+	p := Progress{Copies: min(e.env.Cluster.Size(), 2), Real: e.real.Status(), ShortFiles: e.env.Store.Short(), Stalled: e.stall.reason()}
 	if m, ok := e.env.Cluster.Holder(leader.Role); ok {
 		p.Leader = m.Name
 	}

@@ -133,6 +133,8 @@ func (s *session) confirm(items []*spool.Item) error {
 	}
 	s.queue.drop(items[len(items)-1].Start)
 	s.patience.Store(int64(minPatience))
+	s.gaveWay.Store(0)
+	s.moved()
 	shippedWindows.Add(float64(len(items)))
 	return nil
 }

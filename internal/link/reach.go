@@ -30,8 +30,7 @@ func (t *term) reach(ctx context.Context, start int) *session {
 	defer close(f.done)
 	centers := t.cfg.Centers
 	preferred := centers[start%len(centers)]
-	// Handshakes may take a tenth of the link.
-	interval := max(probeInterval, time.Duration(10*handshakeBytes*8*int64(time.Second)/t.cfg.BitsPerSecond))
+	interval := t.probeEvery()
 
 	s := f.try(ctx, preferred, interval, "")
 	for i := start + 1; s == nil && ctx.Err() == nil; i++ {
@@ -45,6 +44,11 @@ func (t *term) reach(ctx context.Context, start int) *session {
 		return better
 	}
 	return s
+}
+
+// probeEvery lets handshakes take a tenth of the link.
+func (s *Shipper) probeEvery() time.Duration {
+	return max(probeInterval, time.Duration(10*handshakeBytes*8*int64(time.Second)/s.cfg.BitsPerSecond))
 }
 
 // try starts a probe of addr, then waits for the answer to any probe so far, or

@@ -118,7 +118,7 @@ func (s *Server) serveConn(ctx context.Context, raw net.Conn) {
 	if !ok {
 		return
 	}
-	defer s.creds.CloseIfWithdrawn(&state, raw)()
+	defer s.creds.CloseIfWithdrawn(ctx, &state, raw)()
 	region := sender.Region
 	for {
 		_ = c.SetDeadline(time.Now().Add(2 * idleLimit))

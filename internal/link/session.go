@@ -3,6 +3,7 @@ package link
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -18,6 +19,8 @@ const (
 	// callLimit is how long the center may work on one message.
 	callLimit = time.Minute
 )
+
+var errWithdrawn = errors.New("the center node's certificate has been withdrawn")
 
 // session is the shipper's connections to one center. When its context ends
 // they are all closed, and what they have not sent is discarded.
@@ -74,6 +77,9 @@ func (s *session) send(req []byte, cost int, limit time.Duration) ([]byte, time.
 	if err == nil {
 		err = s.awaitLease(s.ctx)
 	}
+	if err == nil && s.creds.Withdrawn(new(c.tls.ConnectionState())) {
+		err = errWithdrawn
+	}
 	began := time.Now()
 	var reply frame
 	if err == nil {
@@ -90,6 +96,9 @@ func (s *session) send(req []byte, cost int, limit time.Duration) ([]byte, time.
 	s.idle = append(s.idle, c)
 	s.mu.Unlock()
 	body, err := reply.result()
+	if err == nil {
+		s.lastAnswer.Store(new(time.Now()))
+	}
 	return body, time.Since(began), err
 }
 

@@ -24,6 +24,8 @@ import (
 )
 
 const (
+	shipperRole = "shipper"
+
 	// A shipper writes only within leaseTrust of having checked that it holds
 	// the role, and a new one first waits for handOver. So the two never write
 	// together, and the pause makes up for what the old one left in flight.
@@ -73,6 +75,7 @@ type Shipper struct {
 	creds   *pki.Credentials
 	pacer   *pacer
 	moves   *rate.Limiter // on a center's advice; they are bounded since the better node may be out of reach
+	gaveWay atomic.Int64  // times since this node last had a window confirmed
 
 	chunk    int // bytes
 	maxWidth int // chunks in flight
@@ -96,16 +99,47 @@ func NewShipper(sp *spool.Spool, cluster *coord.Cluster, network peer.Network, c
 
 // Run ships whenever this node holds the role, until ctx ends.
 func (s *Shipper) Run(ctx context.Context) {
-	s.cluster.Lead(ctx, "shipper", func(ctx context.Context, fence coord.Cond) {
-		t := &term{Shipper: s, answerer: newAnswerer(ctx, s.spool)}
-		t.patience.Store(int64(minPatience))
-		var checks sync.WaitGroup
-		defer checks.Wait()
-		checks.Go(func() { t.checkLease(ctx, fence) })
+	if len(s.cfg.Centers) == 0 {
+		slog.Error("no center is configured, so windows stay in the spool")
+		<-ctx.Done()
+		return
+	}
+	var offering sync.WaitGroup
+	defer offering.Wait()
+	offering.Go(func() { s.offerRelief(ctx) })
+	for passed := int64(0); ctx.Err() == nil && s.cluster.Context().Err() == nil; clock.Sleep(ctx, standBack) {
+		standing, leave := context.WithCancel(ctx)
+		s.cluster.Lead(standing, shipperRole, func(ctx context.Context, fence coord.Cond) {
+			if s.meantForAnother(ctx, &passed) {
+				leave()
+			} else {
+				s.hold(ctx, fence)
+			}
+		})
+		leave()
+	}
+}
+
+// hold ships until ctx ends or another node can do better.
+func (s *Shipper) hold(ctx context.Context, fence coord.Cond) {
+	ctx, end := context.WithCancel(ctx)
+	t := s.newTerm(ctx)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { t.checkLease(ctx, fence) })
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
 		if clock.Sleep(ctx, handOver) {
 			t.run(ctx)
 		}
-	})
+	}()
+	t.awaitRelief(ctx, fence)
+	end()
+	tasks.Wait()
+	select {
+	case <-ended:
+	case <-time.After(handOver): // it waits for a disk, and can send nothing more
+	}
 }
 
 // term is one spell as the shipper.
@@ -115,6 +149,16 @@ type term struct {
 	answerer *answerer
 	trusted  atomic.Pointer[time.Time] // until when the role is surely ours
 	patience atomic.Int64              // how long a center may be silent
+
+	lastAnswer, lastMoved atomic.Pointer[time.Time] // see trouble
+}
+
+func (s *Shipper) newTerm(ctx context.Context) *term {
+	t := &term{Shipper: s, answerer: newAnswerer(ctx, s.spool)}
+	t.patience.Store(int64(minPatience))
+	t.lastAnswer.Store(new(time.Now()))
+	t.moved()
+	return t
 }
 
 func (t *term) checkLease(ctx context.Context, fence coord.Cond) {
@@ -144,11 +188,6 @@ func (t *term) awaitLease(ctx context.Context) error {
 
 // run holds one session after another. Regions start at different centers.
 func (t *term) run(ctx context.Context) {
-	if len(t.cfg.Centers) == 0 {
-		slog.Error("no center is configured, so windows stay in the spool")
-		<-ctx.Done()
-		return
-	}
 	next := int(xxh3.HashString(t.creds.Identity().Region) % uint64(len(t.cfg.Centers)))
 	for ctx.Err() == nil {
 		s := t.reach(ctx, next)

@@ -97,6 +97,8 @@ func (s *session) sendChunk(sending *sync.WaitGroup, f frame) error {
 		_, took, err := s.send(req, cost, s.chunkLimit())
 		if err != nil {
 			s.end(err)
+		} else {
+			s.moved()
 		}
 		s.freeSlot(took)
 	})

@@ -1,39 +1,43 @@
 package node
 
 import (
+	"context"
 	"log/slog"
+	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"tracefold/internal/base/clock"
 	"tracefold/internal/node/access"
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/pki"
 )
 
-// tokensLast is how long a token file's content is used before it is read again.
-const tokensLast = 5 * time.Second
-
 // Guard returns who may send data to an edge, or query a center. config.Node.Check
 // has made sure that it admits everyone only on loopback.
 func (e Env) Guard() access.Guard {
 	if e.Config.Role == pki.Edge {
-		return e.guard(e.Config.TokenFile, e.Config.Token, pki.Sender)
+		return e.guard(e.Config.Token, e.tokens, pki.Sender)
 	}
-	return e.guard(e.Config.TokenFile, e.Config.Token, pki.Operator)
+	return e.guard(e.Config.Token, e.tokens, pki.Operator)
 }
 
 // MonitorGuard returns who may see the node's own metrics, profiles and status.
 func (e Env) MonitorGuard() access.Guard {
 	if e.Config.MonitorTokenFile == "" {
-		return e.guard(e.Config.TokenFile, e.Config.Token, pki.Operator)
+		return e.guard(e.Config.Token, e.tokens, pki.Operator)
 	}
-	return e.guard(e.Config.MonitorTokenFile, e.Config.MonitorToken, pki.Operator)
+	return e.guard(e.Config.MonitorToken, e.monitorTokens, pki.Operator)
 }
 
-func (e Env) guard(file, tokens, role string) (g access.Guard) {
-	if tokens != "" {
-		g.Tokens = followTokens(file, tokens)
+// guard takes the configured tokens, or those of their file if it is followed.
+func (e Env) guard(configured string, followed func() []string, role string) (g access.Guard) {
+	if g.Tokens = followed; followed == nil && configured != "" {
+		g.Tokens = func() []string { return strings.Fields(configured) }
 	}
 	if e.Config.TLS.Serve {
 		g.Roles, g.Creds = []string{role}, e.Peer.Credentials()
@@ -41,23 +45,28 @@ func (e Env) guard(file, tokens, role string) (g access.Guard) {
 	return g
 }
 
-// followTokens returns the tokens that a file holds now, or else those that it held last.
-func followTokens(file, first string) func() []string {
+// followTokens returns the tokens that a file holds, and reads it again each second until ctx ends. It is nil without a file.
+// A file that cannot be read changes nothing. One that is empty or malformed ends the tokens that are no longer in it, once it
+// has been so twice: it may just be half written, and senders drop what is refused.
+func followTokens(ctx context.Context, file, first string) func() []string {
+	if file == "" {
+		return nil
+	}
 	var tokens atomic.Pointer[[]string]
-	var due atomic.Int64 // since start
-	start := time.Now()
-	read := func() {
-		if text, err := config.ReadTokens(file); err == nil {
-			tokens.Store(new(strings.Fields(text)))
-		} else {
-			slog.Warn("keeping the tokens loaded earlier", "err", err)
-		}
-	}
 	tokens.Store(new(strings.Fields(first)))
-	return func() []string {
-		if now, at := time.Since(start), due.Load(); file != "" && int64(now) >= at && due.CompareAndSwap(at, int64(now+tokensLast)) {
-			read()
+	go func() {
+		complain := rate.Sometimes{Interval: time.Minute}
+		for flawed := false; clock.Sleep(ctx, time.Second); {
+			text, err := config.ReadTokens(file)
+			if err == nil {
+				tokens.Store(new(strings.Fields(text)))
+			} else if raw, readErr := os.ReadFile(file); flawed && readErr == nil {
+				tokens.Store(new(slices.DeleteFunc(slices.Clone(*tokens.Load()), func(t string) bool { return !strings.Contains(string(raw), t) })))
+			}
+			if flawed = err != nil; flawed {
+				complain.Do(func() { slog.Warn("No new token can be read", "err", err) })
+			}
 		}
-		return *tokens.Load()
-	}
+	}()
+	return func() []string { return *tokens.Load() }
 }

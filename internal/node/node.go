@@ -42,6 +42,8 @@ type Env struct {
 	Cores   float64          // that the process may use; 0 if that is not known
 
 	public *connections // nil for no limit
+	// What the token files hold now. They outlive a rejoin, and are nil if no file is followed.
+	tokens, monitorTokens func() []string
 }
 
 // Run joins the group of cfg and runs serve until ctx ends or serve fails. If
@@ -58,6 +60,7 @@ func Run(ctx context.Context, cfg config.Node, serve func(context.Context, Env) 
 	prometheus.MustRegister(expiry)
 	defer prometheus.Unregister(expiry)
 	env := Env{Config: cfg, FS: vfs.OS(cfg.DataDir), Network: peer.TCP, Now: time.Now}
+	env.tokens, env.monitorTokens = followTokens(ctx, cfg.TokenFile, cfg.Token), followTokens(ctx, cfg.MonitorTokenFile, cfg.MonitorToken)
 	if err := env.size(); err != nil {
 		return err
 	}

@@ -106,7 +106,7 @@ type server struct{ *query.Engine }
 
 func (s server) regions(r *http.Request, _ query.Filter) (any, error) {
 	regions, err := s.Regions(r.Context())
-	return map[string]any{"regions": regions}, err
+	return map[string]any{"regions": regions, "short_files": s.ShortFiles()}, err
 }
 
 func (s server) windows(r *http.Request, f query.Filter) (any, error) {

@@ -64,6 +64,9 @@ func New(l *ledger.Ledger, files *store.Store, limits Limits) *Engine {
 	}
 }
 
+// ShortFiles returns how many of the center's stored files lack a copy.
+func (e *Engine) ShortFiles() int { return e.files.Short() }
+
 // Filter selects data. A zero field does not filter.
 type Filter struct {
 	// From and To select the windows that overlap [From, To), whole.

@@ -111,11 +111,9 @@ func TestABodyOfUnstatedLengthIsRefused(t *testing.T) {
 		conn := must(net.Dial("tcp", e.http.Listener.Addr().String()))
 		version, rest, _ := strings.Cut(rest, "\r\n")
 		must(fmt.Fprintf(conn, "POST /v1/traces HTTP/1.%s\r\nHost: edge\r\nContent-Type: %s\r\n%s", version, typeProtobuf, rest))
-		resp := must(http.ReadResponse(bufio.NewReader(conn), nil))
-		if resp.StatusCode != http.StatusBadRequest {
-			t.Errorf("HTTP/1.%s: answered %s", version, resp.Status)
+		if line := must(bufio.NewReader(conn).ReadString('\n')); !strings.Contains(line, " 400 ") {
+			t.Errorf("HTTP/1.%s: answered %s", version, line)
 		}
-		resp.Body.Close()
 		conn.Close()
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/span/exact"
+	"tracefold/internal/span/record"
 )
 
 const (
@@ -185,7 +186,7 @@ func (c *courier) collect(ctx context.Context) collected {
 			got.lapses = append(got.lapses, exact.Lapse{From: h.From - held, To: h.From, Why: "node " + r.member.Name + " started"})
 		}
 		got.pool.raise(h.Level)
-		got.pool.add(r.pieces...)
+		got.pool.add(c.withoutDropped(r.pieces)...)
 		got.from = min(got.from, h.From)
 		got.spans += h.Spans
 		got.tokens[id] = h.Token
@@ -199,6 +200,26 @@ func (c *courier) collect(ctx context.Context) collected {
 	got.lapses = slices.DeleteFunc(append(got.lapses, c.roll.departed(got.from)...), func(l exact.Lapse) bool { return l.To < l.From })
 	c.reach.Store(max(reach, 1))
 	return got
+}
+
+// withoutDropped removes the dropped keys from pieces that may have waited, on a neighbour, since before a key was added.
+func (c *courier) withoutDropped(pieces []exact.Piece) []exact.Piece {
+	if len(c.cfg.Ring.DropKeys) == 0 {
+		return pieces
+	}
+	parser := record.NewParser(c.cfg.Ring.DropKeys)
+	pieces = slices.Clone(pieces)
+	for i := range pieces {
+		p := &pieces[i]
+		p.OTLP = slices.Clone(p.OTLP) // this node's own pool may still have the bytes
+		if b, err := parser.Traces(p.OTLP); err == nil {
+			b.Scrub()
+			b.Release()
+		} else {
+			p.OTLP, p.Marks = nil, exact.Cut
+		}
+	}
+	return pieces
 }
 
 // fit raises a pool's level until it takes at most half of what the sample has

@@ -15,6 +15,8 @@ func socketOf(conn any) *batched.Conn {
 		return socketOf(c.Conn)
 	case bufferedConn:
 		return socketOf(c.Conn)
+	case watchedConn:
+		return socketOf(c.Conn)
 	case abruptTLS:
 		return socketOf(c.Conn)
 	case *tls.Conn:

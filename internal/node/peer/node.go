@@ -170,7 +170,7 @@ func (n *Node) dial(ctx context.Context, addr string, forCalls bool) (net.Conn, 
 		_ = conn.Close()
 		return nil, err
 	}
-	return abruptTLS{secure}, nil
+	return watchedConn{abruptTLS{secure}, n.creds.CloseIfWithdrawn(n.life, new(secure.ConnectionState()), conn)}, nil
 }
 
 // own makes conn close when the node stops.
@@ -185,6 +185,17 @@ type ownedConn struct {
 
 func (c ownedConn) Close() error {
 	c.release()
+	return c.Conn.Close()
+}
+
+// watchedConn ends if the other end's certificate is withdrawn.
+type watchedConn struct {
+	net.Conn
+	stopWatching func()
+}
+
+func (c watchedConn) Close() error {
+	c.stopWatching()
 	return c.Conn.Close()
 }
 

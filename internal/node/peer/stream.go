@@ -80,7 +80,7 @@ func (n *Node) serveStream(w http.ResponseWriter, handler func(context.Context, 
 	}
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = abruptTLS{secure}
-		defer n.creds.CloseIfWithdrawn(new(secure.ConnectionState()), conn)()
+		defer n.creds.CloseIfWithdrawn(n.life, new(secure.ConnectionState()), conn)()
 	}
 	_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\n\r\n")
 	if errors.Join(err, conn.SetDeadline(time.Time{})) != nil {

@@ -98,13 +98,14 @@ func (c *Credentials) Withdrawn(state *tls.ConnectionState) bool {
 	return c != nil && state != nil && len(state.PeerCertificates) > 0 && c.current().withdrawn.has(state.PeerCertificates[0])
 }
 
-// CloseIfWithdrawn watches a long-lived connection until stop is called.
-func (c *Credentials) CloseIfWithdrawn(state *tls.ConnectionState, conn io.Closer) (stop func()) {
-	ctx, stop := context.WithCancel(context.Background())
+// CloseIfWithdrawn watches a long-lived connection until ctx ends or stop is called.
+func (c *Credentials) CloseIfWithdrawn(ctx context.Context, state *tls.ConnectionState, conn io.Closer) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
 	go func() {
 		for state != nil && clock.Sleep(ctx, reloadEvery) {
 			if c.Withdrawn(state) {
 				_ = conn.Close() // its user sees that
+				return
 			}
 		}
 	}()

@@ -19,6 +19,8 @@ import (
 // copies is the inventory of this node's disk. A copy is listed once it is durable.
 type copies struct {
 	disk vfs.FS
+	// What load found: no copy, and fillingFile.
+	startedEmpty, filling bool
 
 	mu    sync.Mutex
 	held  map[uint64]held
@@ -46,10 +48,13 @@ func (c *copies) load() error {
 		if id, err := strconv.ParseUint(f.Name, 16, 64); err == nil {
 			c.held[id] = held{size: f.Size}
 			c.bytes += f.Size
+		} else if dir+"/"+f.Name == fillingFile {
+			c.filling = true
 		} else if strings.HasSuffix(f.Name, vfs.TempSuffix) {
 			_ = c.disk.Remove(dir + "/" + f.Name) // the next start tries again
 		}
 	}
+	c.startedEmpty = len(c.held) == 0
 	// A process that was killed may have left names that are not durable yet.
 	return errors.Join(err, c.disk.SyncDir(dir))
 }

@@ -52,7 +52,8 @@ var (
 
 // Store is one node's part of the group's store. It is safe for concurrent use.
 type Store struct {
-	damaged atomic.Bool // a read found damage since the last hasty scrub began
+	damaged        atomic.Bool  // a read found damage since the last hasty scrub began
+	lacking, short atomic.Int64 // see Filled and Short
 
 	cluster *coord.Cluster
 	node    *peer.Node
@@ -65,8 +66,9 @@ type Store struct {
 	started  time.Time
 
 	mu      sync.RWMutex
-	records map[string]record // by name
-	named   map[uint64]bool   // by object
+	records map[string]record    // by name
+	named   map[uint64]bool      // by object
+	fresh   map[uint64]time.Time // by object: when it was named, if that was lately
 	tickets tickets
 	dirty   map[string]time.Time // names to review, and since when
 	deleted []uint64             // objects whose names went
@@ -81,6 +83,8 @@ func New(disk vfs.FS, cluster *coord.Cluster, node *peer.Node) *Store {
 	s := &Store{cluster: cluster, node: node, copies: newCopies(disk), ready: make(chan struct{}),
 		searched: make(chan struct{}), started: time.Now(), orphans: map[uint64]Orphan{},
 		records: map[string]record{}, named: map[uint64]bool{}, dirty: map[string]time.Time{}, unreadable: map[string]bool{}}
+	s.fresh = map[uint64]time.Time{}
+	s.lacking.Store(-1)
 	s.life, s.stop = context.WithCancel(context.Background())
 	peer.HandleUpload(node, putPath, s.servePut)
 	peer.HandleBytes(node, readPath, s.serveRead)
@@ -105,6 +109,7 @@ func (s *Store) Run(ctx context.Context) error {
 	if s.wait(ctx) == nil {
 		tasks.Go(func() { s.cluster.Lead(ctx, "store-tickets", s.rotateTickets) })
 		tasks.Go(s.findOrphans)
+		tasks.Go(func() { s.watchHealth(ctx) })
 		tasks.Go(func() { s.repair(ctx) })
 		tasks.Go(func() { s.collect(ctx) })
 		tasks.Go(func() { s.scrub(ctx) })
@@ -225,6 +230,9 @@ func (s *Store) observeName(name string, e coord.Entry) {
 			slog.Error("unreadable store record", "name", name, "err", err)
 			s.unreadable[name] = true
 			return
+		}
+		if r.ID != old.ID && s.lacking.Load() >= 0 {
+			s.fresh[r.ID] = time.Now()
 		}
 		s.records[name], s.named[r.ID], s.dirty[name] = r, true, time.Now()
 		delete(s.orphans, r.ID)

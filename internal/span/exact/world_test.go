@@ -1,6 +1,7 @@
 package exact_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -51,6 +52,7 @@ type region struct {
 type options struct {
 	bits, ring, center int64
 	oneIn              int
+	dropKeys           *[]string // for the nodes that start from now on
 }
 
 var usual = options{bits: 20e6, ring: 64 << 20, center: 1 << 30, oneIn: 4}
@@ -134,7 +136,7 @@ func simulate(t *testing.T, o options, scenario func(*world)) {
 func (r *region) serve(n *linktest.Node, p *peer.Node, name string, o options, network peer.Network) {
 	sp := spool.New(n.Cluster, n.Store, name, time.Minute)
 	s := supply.New(supply.Config{
-		Ring: ring.Config{Bytes: o.ring}, OneIn: o.oneIn, Window: time.Minute, BitsPerSecond: o.bits,
+		Ring: ring.Config{Bytes: o.ring, DropKeys: *cmp.Or(o.dropKeys, new([]string))}, OneIn: o.oneIn, Window: time.Minute, BitsPerSecond: o.bits,
 		Spooled: func() bool { _, windows := sp.Usage(); return windows > 0 },
 	}, n.Disk, n.Cluster, p)
 	shipper := link.NewShipper(sp, n.Cluster, network, n.Creds, link.Config{

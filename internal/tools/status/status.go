@@ -27,13 +27,18 @@ const recent = time.Hour
 // Center prints every region, as the center last heard of it.
 func Center(ctx context.Context, node access.Client, w io.Writer) error {
 	var answer struct {
-		Regions []query.Region
-		Windows []query.Window
+		Regions    []query.Region
+		Windows    []query.Window
+		ShortFiles int `json:"short_files"`
 	}
 	for _, path := range []string{"regions", fmt.Sprint("windows?from=", time.Now().Add(-recent).Unix())} {
 		if err := node.GetJSON(ctx, "/tracefold/v1/"+path, &answer); err != nil {
 			return err
 		}
+	}
+	if answer.ShortFiles > 0 {
+		fmt.Fprintln(w, "The center")
+		printShort(w, answer.ShortFiles)
 	}
 	for _, r := range answer.Regions {
 		fmt.Fprintf(w, "Region %s\n", r.Name)
@@ -114,6 +119,9 @@ func printRegion(w io.Writer, st edge.Status) {
 	if st.Copies == 1 {
 		line(w, "copies", "one only: losing this node's disk loses what is not yet delivered")
 	}
+	if st.ShortFiles > 0 {
+		printShort(w, st.ShortFiles)
+	}
 	left := ""
 	if st.SpoolSeconds != nil {
 		left = fmt.Sprintf("; room for %s more", time.Duration(min(*st.SpoolSeconds, 1e9))*time.Second)
@@ -133,6 +141,10 @@ func printRegion(w io.Writer, st edge.Status) {
 	if st.Awaited > 0 {
 		line(w, "waiting", "for %d segments on nodes that are away; see `tracefold declare-lost`", st.Awaited)
 	}
+}
+
+func printShort(w io.Writer, files int) {
+	line(w, "copies", "%d stored files are short of a copy: replace no machine until this line is gone", files)
 }
 
 func nodeState(n link.Node, leader string) string {

@@ -1,0 +1,124 @@
+package link
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"tracefold/internal/base/clock"
+	"tracefold/internal/node/coord"
+)
+
+// The shipper keeps its role by progress. One that makes none asks for relief, the other nodes try the
+// center, and the first that gets an answer takes over. So a cut of the whole link moves nothing.
+
+const (
+	// reliefKey is empty while the shipper asks, and then has the name of the node that offers.
+	reliefKey = "link/relief"
+
+	unreachedLimit = 15 * time.Second // without an answer from any center
+	stuckLimit     = callLimit        // with answers, while no window moves; it doubles until one is confirmed
+	// lastChance is how long after an offer the shipper may still get through, as when the link has just healed.
+	lastChance = 5 * time.Second
+	// standBack is how long a node leaves the role to the one that offered.
+	standBack = 10 * time.Second
+)
+
+// moved notes that a window has come further.
+func (t *term) moved() { t.lastMoved.Store(new(time.Now())) }
+
+// trouble says why the shipper makes no progress, or is empty.
+func (t *term) trouble() string {
+	if _, waiting := t.spool.Usage(); waiting == 0 {
+		t.moved()
+	}
+	switch {
+	case time.Since(*t.lastAnswer.Load()) > max(unreachedLimit, time.Duration(t.patience.Load())):
+		t.moved() // windows get their time anew once a center answers
+		return "it reaches no center"
+	case time.Since(*t.lastMoved.Load()) > stuckLimit<<min(t.gaveWay.Load(), 4):
+		return "its windows do not move"
+	}
+	return ""
+}
+
+// awaitRelief returns when this node should give up the role, or ctx ends.
+func (t *term) awaitRelief(ctx context.Context, fence coord.Cond) {
+	asked := true // an earlier shipper may have
+	write := func(op coord.Op) bool {
+		done, _ := t.cluster.Txn(ctx, []coord.Cond{fence}, op) // it is tried again
+		return done
+	}
+	for own := false; clock.Sleep(ctx, time.Second); {
+		switch why := t.trouble(); {
+		case why == "" && asked:
+			asked, own = !write(coord.Delete(reliefKey)), false
+		case why != "" && !own:
+			asked, own = true, write(coord.Put(reliefKey, []byte{}))
+		case why != "":
+			e, err := t.cluster.Get(ctx, reliefKey)
+			if err == nil && len(e.Value) > 0 && clock.Sleep(ctx, lastChance) && t.trouble() != "" {
+				slog.Warn("The shipper gives way to a node that reaches the center", "because", why, "to", string(e.Value))
+				t.gaveWay.Add(1)
+				return
+			}
+		}
+	}
+}
+
+// offerRelief tries the center whenever the shipper asks, until ctx ends.
+func (s *Shipper) offerRelief(ctx context.Context) {
+	asks := make(chan int64, 1) // the latest revision of an open ask, or 0
+	go s.cluster.Watch(ctx, reliefKey, func(_ bool, changed []coord.Entry) {
+		var rev int64
+		if n := len(changed); n > 0 && changed[n-1].Value != nil && len(changed[n-1].Value) == 0 {
+			rev = changed[n-1].Rev
+		}
+		select {
+		case <-asks:
+		default:
+		}
+		asks <- rev
+	})
+	var turn <-chan time.Time
+	for ask, next := int64(0), 0; ; next++ {
+		select {
+		case <-ctx.Done():
+			return
+		case ask = <-asks:
+		case <-turn:
+			if s.answers(ctx, s.cfg.Centers[next%len(s.cfg.Centers)]) {
+				_, _ = s.cluster.Txn(ctx, []coord.Cond{coord.Unchanged(reliefKey, ask)}, coord.Put(reliefKey, []byte(s.cluster.Self().Name))) // the next turn tries again
+			}
+		}
+		if turn = nil; ask != 0 { // together the nodes try a quarter as often as the shipper
+			mean := 4 * s.probeEvery() * time.Duration(max(s.cluster.Size()-1, 1))
+			turn = time.After(mean/2 + rand.N(mean+1))
+		}
+	}
+}
+
+// answers reports whether a center takes a heartbeat from this node, which is not the shipper.
+func (s *Shipper) answers(ctx context.Context, addr string) bool {
+	if holder, _ := s.cluster.Holder(shipperRole); holder.Name == s.cluster.Self().Name {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, minPatience)
+	defer cancel()
+	t := s.newTerm(ctx)
+	t.trusted.Store(new(time.Now().Add(minPatience)))
+	_, _, err := t.newSession(ctx, addr).heartbeat()
+	return err == nil
+}
+
+// meantForAnother reports whether another node has offered to take the role. It does so once for each offer,
+// in case that node has died since.
+func (s *Shipper) meantForAnother(ctx context.Context, passed *int64) bool {
+	e, err := s.cluster.Get(ctx, reliefKey)
+	if err != nil || len(e.Value) == 0 || string(e.Value) == s.cluster.Self().Name || e.Rev == *passed {
+		return false
+	}
+	*passed = e.Rev
+	return true
+}

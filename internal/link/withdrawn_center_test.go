@@ -1,0 +1,55 @@
+package link_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tracefold/internal/link"
+	"tracefold/internal/link/linktest"
+	"tracefold/internal/link/spool"
+	"tracefold/internal/node/pki"
+)
+
+func TestNothingIsSentToAWithdrawnCenter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, got := linktest.NewWorld(t), &receiver{t: t, got: map[string][]link.Parcel{}}
+		must := func(err error) {
+			if t.Helper(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		onDisk := func(id pki.Identity) (*pki.Credentials, pki.Files, string) {
+			bundle, err := w.Authority.Issue(id, nil)
+			must(err)
+			dir := t.TempDir()
+			files, err := bundle.Save(dir, "node")
+			must(err)
+			creds, err := pki.Load(files.CA, files.Cert, files.Key)
+			must(err)
+			return creds, files, dir
+		}
+		center, stolen, _ := onDisk(pki.Identity{Role: pki.Center, Name: "center"})
+		id := pki.Identity{Role: pki.Edge, Region: "r1", Name: "r1"}
+		edge, _, dir := onDisk(id)
+		l, err := w.Net.Host("center").Listen("center:link")
+		must(err)
+		go func() { _ = link.NewServer(center, got).Serve(t.Context(), l) }()
+		region := linktest.Region{Group: w.NewGroup(id, 1, func(n *linktest.Node) {
+			sp := spool.New(n.Cluster, n.Store, "r1", time.Minute)
+			n.Value = sp
+			n.Tasks.Go(func() { _ = sp.Run(n.Ctx) })
+			n.Tasks.Go(func() {
+				link.NewShipper(sp, n.Cluster, w.Net.Host(n.Name), edge, link.Config{Centers: []string{"center:link"}, BitsPerSecond: 20e6}).Run(n.Ctx)
+			})
+		})}
+		region.Seal(spool.Window{Start: epoch, Model: noise(t, 1, 1000)})
+		region.Drain(time.Minute)
+		must(w.Authority.Withdraw(dir, []string{stolen.Cert}))
+		time.Sleep(6 * time.Second)
+		region.Seal(spool.Window{Start: epoch.Add(time.Minute), Model: noise(t, 2, 1000)})
+		if time.Sleep(time.Minute); len(got.parcels("r1")) != 1 {
+			t.Errorf("the center got %d windows", len(got.parcels("r1")))
+		}
+	})
+}
