@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -151,6 +152,32 @@ func TestTheSmallestSpoolKeepsItsBound(t *testing.T) {
 		time.Sleep(time.Minute)
 		if status := w.edges[0].edge.Load().Status(); status.SpoolBytes > bound {
 			w.t.Errorf("the spool has %d bytes, past its bound of %d", status.SpoolBytes, bound)
+		}
+	})
+}
+
+func TestAKeyThatIsDroppedDuringACutStaysInItsRegion(t *testing.T) {
+	t.Parallel()
+	testenv.KnownBug(t, "E2")
+	quietly(t, 67, func(w *world) {
+		w.cutLink()
+		s := spanAt(1, time.Now())
+		w.oracle.add(s)
+		time.Sleep(3 * time.Minute)
+		if win := w.windowAt(s.end); win.State != "pending" {
+			w.t.Fatalf("%+v crossed the cut link", win)
+		}
+		crashAll(w.edges...)
+		for _, m := range w.edges {
+			m.cfg.DropKeys = []string{"tenant"}
+			m.start()
+		}
+		w.center.heal()
+		time.Sleep(3 * time.Minute)
+		w.requireOnce(s)
+		export, err := w.oracle.fetch("export?" + w.oracle.rangeOf(w.windowAt(s.end)))
+		if w.must(err); bytes.Contains(export, []byte(`"tenant"`)) {
+			w.t.Errorf("the center has the key: %s", export)
 		}
 	})
 }
