@@ -90,11 +90,11 @@ func LinkBudget(bitsPerSecond int64, window time.Duration) Budget {
 }
 
 var (
-	partFormat  = codec.Format{Name: "partial model", Magic: "TFMP", Version: 4}
+	partFormat  = codec.Format{Name: "partial model", Magic: "TFMP", Version: 5}
 	offerFormat = codec.Format{Name: "model offer", Magic: "TFMO", Version: 2}
 	planFormat  = codec.Format{Name: "model plan", Magic: "TFML", Version: 2}
 	bodyFormat  = codec.Format{Name: "model body", Magic: "TFMB", Version: 4}
-	fileFormat  = codec.Format{Name: "model", Magic: "TFMD", Version: 3, Oldest: 2}
+	fileFormat  = codec.Format{Name: "model", Magic: "TFMD", Version: 4, Oldest: 2}
 )
 
 // read unwraps b and reads all of it with fn.

@@ -23,27 +23,51 @@ func (f *Fitter) Doubt(id span.TraceID) {
 // doubted is the key that stands for every span of a trace.
 func doubted(trace uint64) stitch.Key { return stitch.Key(^trace) }
 
-// anchor finds the spans of a piece whose children may be in another: those that a fragment waits
-// for, those that may have called another region, and producers, as a message may have more consumers. wanted is whether any waited for the trace.
+// anchor finds the spans of a piece whose children may be in another: those that a fragment
+// waits for, and those that keyed finds. wanted is whether any waited for the trace.
 func (f *Fitter) anchor(trace uint64, wanted bool, spans []span.Skeleton, piece []int32) {
 	f.anchors = f.anchors[:0]
 	all := wanted && f.memory.Wanted(uint64(doubted(trace)))
 	for at, i := range piece {
 		s, r := &spans[i], &f.records[i]
-		if calls := f.cfg.CrossRegion && caller(s) && !s.Database && (s.Kind == span.KindProducer || f.unanswered(spans, i)); (calls || wanted) && !f.linker.Shadowed[i] {
+		f.keys[i] = f.keyed(spans, i)
+		if (f.keys[i] || wanted) && (!f.linker.Shadowed[i] || f.keys[i] && f.hasTwin(spans, i)) {
 			key := stitch.KeyOf(trace, s.ID)
 			waited := wanted && (all || f.memory.Wanted(uint64(key)))
 			if !waited && f.cfg.Withhold {
 				key |= stitch.Withheld
 			}
-			if r.Anchored = calls || waited; r.Anchored {
+			if f.keys[i] || waited {
 				f.anchors = append(f.anchors, stitch.End{Key: key, Stamp: stitch.AnchorStamp(s.Kind, s.End), Node: uint32(at)})
 			}
+			// A claim needs no reserve, and serves as well once the call is answered.
+			r.Anchored = waited || f.keys[i] && (s.Kind != span.KindClient || f.unanswered(spans, i))
 		}
-		if p := f.linker.Parent[i]; p >= 0 && called(s) && (!caller(&spans[p]) || spans[p].Database || f.records[p].Size > r.Size+1 || f.linker.Shadowed[p]) {
+		if p := f.linker.Parent[i]; p >= 0 && called(s) && !f.keys[p] {
 			f.mark(i, markKeyless)
 		}
 	}
+}
+
+// keyed reports whether a span gets an anchor though no fragment is known to want it. Any client or producer may
+// have called another region, even if a span here has answered it. So may the spans under it that serve nothing, such as its
+// attempts. The same goes for those at the top of a fragment, which may be under such a span.
+func (f *Fitter) keyed(spans []span.Skeleton, i int32) bool {
+	s, p := &spans[i], f.linker.Parent[i]
+	switch {
+	case !f.cfg.CrossRegion || called(s) || s.Database:
+		return false
+	case caller(s):
+		return true
+	case p < 0:
+		return s.Parent != 0
+	}
+	return f.keys[p] && spans[p].Service == s.Service
+}
+
+// hasTwin reports whether a span has a child that shares its id.
+func (f *Fitter) hasTwin(spans []span.Skeleton, i int32) bool {
+	return slices.ContainsFunc(f.linker.Children(i), func(c int32) bool { return spans[c].ID == spans[i].ID })
 }
 
 // unanswered reports whether no child took a span's call. Those of a connection's set-up do not.
@@ -104,13 +128,17 @@ func (f *Fitter) head(trace uint64, s *span.Skeleton, i int32, claims map[uint32
 	if !h.Fragment {
 		return h
 	}
+	h.Stamp = stitch.FragmentStamp(s.Kind, s.Start, s.End)
+	if h.Twinned = f.cfg.CrossRegion && s.Kind == span.KindServer && s.ID != 0; h.Twinned {
+		h.Twin = stitch.KeyOf(trace, s.ID)
+	}
 	if claim := claims[stitch.Word(s.Parent, false)]; claim != nil {
 		if h.Claimed, h.Claim = true, *claim; called(s) {
 			f.mark(i, markKeyless)
 		}
 		return h
 	}
-	h.Key, h.Stamp = stitch.KeyOf(trace, s.Parent), stitch.FragmentStamp(s.Kind, s.Start, s.End)
+	h.Key = stitch.KeyOf(trace, s.Parent)
 	f.memory.Want(trace, h.Key)
 	switch {
 	case !f.memory.Wanted(uint64(doubted(trace))):

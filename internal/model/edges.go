@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/background"
+	"tracefold/internal/model/call"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/hist"
@@ -20,8 +21,8 @@ type End struct {
 
 // Edge is the calls from one row to a row of another service, within one piece of a model.
 //
-// Without a From.Row, it is consumer spans that no other service called. Without a To.Row, it
-// is open calls: client or producer spans under which the piece has no span that took the call.
+// Without a From.Row, it is consumer spans that no other service called in the piece. Without a To.Row, it
+// is open calls: client or producer spans that the piece has no answer to. A join may take either back.
 type Edge struct {
 	From, To  End
 	Count     uint64
@@ -43,11 +44,10 @@ type graph struct {
 	facts  []rowFacts
 }
 
-// rowFacts is what each path needs of its row, in few enough bytes to stay in a cache.
+// rowFacts is what each path needs of its row.
 type rowFacts struct {
-	service             uint32 // its FirstRow
-	kind                span.Kind
-	takesAny, coarsened bool // see takes, and Service.CallsCoarsened
+	call.Span
+	coarsened bool // see Service.CallsCoarsened
 }
 
 func (m *Model) graph() (graph, error) {
@@ -66,9 +66,9 @@ func (m *Model) graph() (graph, error) {
 	return g, background.Each(len(services), func(_, i int) error {
 		s := services[i]
 		for j, row := range s.rows.value {
-			n, kind := s.FirstRow+uint32(j), row.Op.Kind
+			n := s.FirstRow + uint32(j)
 			g.rows[n], g.owners[n] = row, s
-			g.facts[n] = rowFacts{s.FirstRow, kind, kind.Serves() || kind.Calls() && namesPeer(row), s.CallsCoarsened(n)}
+			g.facts[n] = rowFacts{call.Of(row), s.CallsCoarsened(n)}
 		}
 		return nil
 	})
@@ -83,46 +83,37 @@ func (g graph) end(k flat.Key) End {
 
 func (g graph) coarsened(k flat.Key) bool { return k != noRow && g.facts[k.Row].coarsened }
 
-func (g graph) crosses(parent, child uint32) bool {
-	return g.facts[parent].service != g.facts[child].service
+func (g graph) span(row uint32) *call.Span { return &g.facts[row].Span }
+
+func namesPeer(row *span.Row) bool { return call.Of(row).Target != call.None }
+
+// verdicts is what package call says of a group's spans.
+type verdicts struct {
+	open, taken []bool         // by shape: its top span is an open call; a span under it took its call
+	entered     []call.Serving // by path
 }
 
-// takes reports whether a child takes its parent's call: it is in another service, serves it, or names a peer itself.
-// The spans of a connection's set-up do not.
-func (g graph) takes(parent, child uint32) bool {
-	return g.crosses(parent, child) || g.facts[child].takesAny
-}
-
-func namesPeer(row *span.Row) bool {
-	return slices.ContainsFunc(row.Dimensions, func(p *span.Pair) bool {
-		return p.Key == span.DimPeer || p.Key == span.DimDatabase || p.Key == span.DimTopic
-	})
-}
-
-// nested reports whether a path serves a request that a span of the same kind and service above it already serves.
-func (g graph) nested(paths []group.Path, path int) bool {
-	own := paths[path].Row
-	return g.facts[own].kind.Nested(func(yield func(span.Kind) bool) {
-		for p := paths[path].Parent; p >= 0 && !g.crosses(paths[p].Row, own) && yield(g.facts[paths[p].Row].kind); {
-			p = paths[p].Parent
-		}
-	})
-}
-
-// open returns whether the top span of each shape is an open call.
-func (g graph) open(trees *group.Group) []bool {
-	taken, open := make([]bool, len(trees.Shapes)), make([]bool, len(trees.Shapes))
-	for i, s := range trees.Shapes {
-		p := &trees.Paths[s.Path]
-		taken[i] = slices.ContainsFunc(s.Children, func(run group.Run) bool {
-			return taken[run.Shape] || g.takes(p.Row, trees.Paths[trees.Shapes[run.Shape].Path].Row)
-		})
-		if open[i] = !taken[i] && g.facts[p.Row].kind.Calls(); open[i] && p.Parent >= 0 {
-			above := trees.Paths[p.Parent].Row // a call that is part of its parent's is not one more
-			open[i] = !g.facts[above].kind.Calls() || g.takes(above, p.Row)
+func (g graph) judge(trees *group.Group) verdicts {
+	v := verdicts{make([]bool, len(trees.Shapes)), make([]bool, len(trees.Shapes)), make([]call.Serving, len(trees.Paths))}
+	spanOf := func(path int32) *call.Span { return g.span(trees.Paths[path].Row) }
+	for i, p := range trees.Paths {
+		if p.Parent >= 0 {
+			parent := spanOf(p.Parent)
+			v.entered[i] = v.entered[p.Parent].With(parent.Kind).Enter(parent, g.span(p.Row))
+		} else if trees.Fragment {
+			v.entered[i] = call.Exposed
 		}
 	}
-	return open
+	for i, s := range trees.Shapes {
+		own, above := spanOf(s.Path), trees.Paths[s.Path].Parent
+		v.open[i] = own.Kind.Calls() && (above < 0 || !call.PartOf(spanOf(above), own))
+		for _, run := range s.Children {
+			child := spanOf(trees.Shapes[run.Shape].Path)
+			v.taken[i] = v.taken[i] || v.taken[run.Shape] || call.Takes(own, child)
+			v.open[i] = v.open[i] && !call.Answers(own, child, v.taken[run.Shape])
+		}
+	}
+	return v
 }
 
 func (u *unpacked) key(path int) flat.Key {

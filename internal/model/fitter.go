@@ -76,6 +76,7 @@ type Fitter struct {
 	windows   []int64
 	hashes    []shapeHashes
 	places    []int32
+	keys      []bool // see keyed
 	words     []uint32
 	anchors   []stitch.End // of the piece at hand
 	nodes     []values.Node
@@ -295,7 +296,7 @@ func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (notable Notable) {
 func (f *Fitter) describe(spans []span.Skeleton) {
 	n := len(spans)
 	f.records, f.timings, f.hashes = reuse.Resize(f.records, n), reuse.Zeroed(f.timings, n), reuse.Zeroed(f.hashes, n)
-	f.windows, f.places = reuse.Resize(f.windows, n), reuse.Resize(f.places, n)
+	f.windows, f.places, f.keys = reuse.Resize(f.windows, n), reuse.Resize(f.places, n), reuse.Resize(f.keys, n)
 	for i := range spans {
 		node := &f.nodes[i]
 		f.records[i] = tree.Record{Row: node.Number, Bucket: node.Bucket, Status: node.Status, Size: 1}

@@ -89,7 +89,7 @@ func (w *guideWriter) list(g packedGroup, stored []byte) {
 	w.headings = binary.LittleEndian.AppendUint32(binary.AppendUvarint(w.headings, uint64(g.Pieces)), entry)
 	w.headings = reference(append(w.headings, bit(g.Fragment)), stored)
 	for _, p := range g.Paths {
-		service := w.facts[p.Row].service
+		service := w.owners[p.Row].FirstRow
 		l := w.byService[service]
 		if l == nil {
 			l = new(groupList)

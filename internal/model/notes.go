@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tracefold/internal/base/reuse"
+	"tracefold/internal/model/call"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
@@ -55,15 +56,16 @@ type noter struct {
 	byPath [][]uint32
 }
 
-func (w *noter) add(u *unpacked, open []bool) {
+func (w *noter) add(u *unpacked, v verdicts) {
 	w.byPath = reuse.Resize(w.byPath, len(u.Paths))
 	first := len(w.notes)
 	for i, p := range u.Paths {
-		n := note{own: u.key(i), caller: noRow, scale: u.Habits[i].Scale, inSum: true, nested: w.nested(u.Paths, i)}
-		if p.Parent >= 0 && w.crosses(u.Paths[p.Parent].Row, p.Row) {
+		own := w.span(p.Row)
+		n := note{own: u.key(i), caller: noRow, scale: u.Habits[i].Scale, inSum: true, nested: v.entered[i].Nests(own.Kind)}
+		if p.Parent >= 0 && call.Crosses(w.span(u.Paths[p.Parent].Row), own) {
 			n.caller, n.inEdge = u.key(int(p.Parent)), true
 		} else {
-			n.inEdge = w.facts[p.Row].kind == span.KindConsumer && (i > 0 || !u.Fragment) && !n.nested
+			n.inEdge = own.Kind == span.KindConsumer && !n.nested
 		}
 		w.notes, w.byPath[i] = append(w.notes, n), w.byPath[i][:0]
 	}
@@ -83,7 +85,7 @@ func (w *noter) add(u *unpacked, open []bool) {
 		w.bins = append(w.bins, bins...)
 		notes[i].from, notes[i].to = uint32(len(w.bins)-len(bins)), uint32(len(w.bins))
 	}
-	w.addOpen(u, open)
+	w.addOpen(u, v.open)
 }
 
 func (w *noter) addOpen(u *unpacked, open []bool) {
@@ -106,14 +108,19 @@ func (g graph) noteFlat(cells *flat.Table) (l noteLog) {
 	edge := func(caller, own flat.Key, count uint64, grid hist.Grid) {
 		l.notes = append(l.notes, note{own: own, caller: caller, count: count, scale: uint8(grid.Scale), inEdge: true})
 	}
-	taken := make([]uint64, len(cells.Cells))
-	for call, n := range cells.Calls {
-		parent, child := &cells.Cells[call.Parent], &cells.Cells[call.Child]
-		if g.crosses(parent.Row, child.Row) {
+	settled := make([]uint64, len(cells.Cells)) // the spans that are no open calls, and no consumers without a caller
+	for pair, n := range cells.Calls {
+		parent, child := &cells.Cells[pair.Parent], &cells.Cells[pair.Child]
+		above, own := g.span(parent.Row), g.span(child.Row)
+		if call.Crosses(above, own) {
 			edge(parent.Key, child.Key, n, child.Grid)
 		}
-		if g.takes(parent.Row, child.Row) {
-			taken[call.Parent] += n
+		if above.Kind.Calls() && call.Answers(above, own, false) {
+			settled[pair.Parent] += n
+		}
+		if own.Kind.Calls() && call.PartOf(above, own) ||
+			own.Kind.Serves() && (call.Crosses(above, own) || call.Serving(0).With(above.Kind).Nests(own.Kind)) {
+			settled[pair.Child] += n
 		}
 	}
 	for i, c := range cells.Cells {
@@ -122,10 +129,10 @@ func (g graph) noteFlat(cells *flat.Table) (l noteLog) {
 			l.bins = appendBin(l.bins, c.Grid.Index(b.Index), uint32(b.Count))
 		}
 		l.notes = append(l.notes, note{own: c.Key, count: n, from: uint32(from), to: uint32(len(l.bins)), scale: uint8(c.Grid.Scale), inSum: true})
-		if kind := g.facts[c.Row].kind; kind.Calls() && n > taken[i] {
-			edge(c.Key, noRow, n-taken[i], c.Grid)
-		} else if kind == span.KindConsumer && c.Roots > 0 {
-			edge(noRow, c.Key, c.Roots, c.Grid)
+		if kind := g.facts[c.Row].Kind; kind.Calls() && n > settled[i] {
+			edge(c.Key, noRow, n-settled[i], c.Grid)
+		} else if kind == span.KindConsumer && n > settled[i] {
+			edge(noRow, c.Key, n-settled[i], c.Grid)
 		}
 	}
 	return l

@@ -55,9 +55,9 @@ func (m *Model) Tally() (*Tally, error) {
 		defer noters.Put(w)
 		w.graph, w.notes, w.bins = g, w.notes[:0], w.bins[:0]
 		for u := range groups {
-			open := g.open(u.Group.Group)
-			w.add(u, open)
-			ends[chunk].add(g, u, open)
+			v := g.judge(u.Group.Group)
+			w.add(u, v)
+			ends[chunk].add(g, u, v)
 		}
 		logs[chunk] = noteLog{slices.Clone(w.notes), slices.Clone(w.bins)}
 	})

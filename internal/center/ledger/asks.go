@@ -173,10 +173,10 @@ func (l *Ledger) Ask(ctx context.Context, region string, window time.Time) ([]by
 		return nil, err
 	}
 	var keys []stitch.Key
-	for key := range ends.callees.Keys() {
+	for key := range ends.Callees.Keys() {
 		keys = append(keys, key)
 	}
-	ask := stitch.Ask(keys)
+	ask := stitch.Ask(slices.Compact(keys))
 	l.asks.Add(name, ask, len(ask)+100)
 	return ask, nil
 }
@@ -320,7 +320,7 @@ func (l *Ledger) answerFiles(ctx context.Context, rec *Record, anchors []stitch.
 	}
 	background.Do(func() {
 		files = [][]byte{model.EncodeAnswered(anchors), nil}
-		var callers []model.Caller
+		var callers []model.Cut
 		if callers, err = m.Callers(anchors); err == nil {
 			files[1], err = sums.EncodeAnswers(callers, decks, numbers)
 		}

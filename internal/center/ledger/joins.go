@@ -1,15 +1,14 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/base/lru"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
 	"tracefold/internal/model/regen"
@@ -19,12 +18,16 @@ import (
 )
 
 // A call that a seal or a region's border cut has its callee in one model and
-// its caller in another. The keeper joins each pair of models once, and files
-// the calls with the callee's region, on the record that is then its newest. The caller's
-// region, which had counted them as open calls, withdraws those in the same way.
+// its caller in another. For each region, the keeper takes in every model's ends once, and
+// files what they change in that region's sums on the record that is then its newest.
 
-// joinBatch is the most new models of each region that one step joins.
-const joinBatch = 8
+const (
+	// One step takes in at most so many new models of each region, and no more once it has so many bytes of their ends.
+	joinBatch      = 8
+	joinBatchBytes = 8 << 20
+	// joinCacheBytes holds the ends that a step has read, as it may need a model's several times.
+	joinCacheBytes = 64 << 20
+)
 
 // joinedUpTo says how far a region's ends have been joined: those of its models
 // before its own time, with the ends of each region's models before that one's.
@@ -32,11 +35,14 @@ type joinedUpTo map[string]time.Time
 
 func (r *Record) hasEnds() bool { return r.Sums.Callers+r.Sums.Callees > 0 || r.Withheld }
 
+func (r *Record) endBytes() int64 { return r.Sums.Callers + r.Sums.Callees + r.Answers.Bytes }
+
 // unjoined returns the records of other from which r has cut calls to take in.
 func (r *Region) unjoined(other *Region) (records []*Record) {
+	var bytes int64
 	for _, rec := range other.Records[firstAfter(other.Records, r.joined[other.Name]):] {
 		if rec.hasEnds() {
-			if records = append(records, rec); len(records) == joinBatch {
+			if records, bytes = append(records, rec), bytes+rec.endBytes(); len(records) == joinBatch || bytes > joinBatchBytes {
 				break
 			}
 		}
@@ -98,62 +104,104 @@ func (l *Ledger) join(ctx context.Context, fence coord.Cond) (more bool, err err
 	return more, err
 }
 
+// joinsHost returns the record that takes the region's joins now, if any. Roll-ups have those of all earlier ones.
+func (r *Region) joinsHost() *Record {
+	if n := len(r.Records); n > 0 && r.Records[n-1].Lost == "" && r.Records[n-1].End.Equal(r.Next) {
+		return r.Records[n-1]
+	}
+	return nil
+}
+
 func (v *View) dueJoin(r *Region) bool {
-	n := len(r.Records)
-	return n > 0 && r.Records[n-1].Lost == "" && r.Records[n-1].End.Equal(r.Next) &&
-		slices.ContainsFunc(v.Regions, func(other *Region) bool { _, due := r.firstUnjoined(other); return due })
+	return r.joinsHost() != nil && slices.ContainsFunc(v.Regions, func(other *Region) bool { _, due := r.firstUnjoined(other); return due })
 }
 
 func (l *Ledger) joinRegion(ctx context.Context, v *View, r *Region, fence coord.Cond) error {
-	newest := r.Records[len(r.Records)-1]
-	next, taken, since := joinedUpTo{}, map[string]uint32{}, r.Next
+	next, taken := joinedUpTo{}, map[string]uint32{}
 	maps.Copy(next, r.joined)
 	for _, other := range v.Regions {
 		if todo := r.unjoined(other); len(todo) > 0 {
 			next[other.Name] = todo[len(todo)-1].End
 		}
-		if first, due := r.firstUnjoined(other); due {
-			since = clock.Earlier(since, first)
-		}
 		taken[other.Name] = other.asked.Answers
 	}
-	var calls sums.Joins
-	for _, rec := range within(r.Records, since.Add(-r.reach(r)), next[r.Name]) {
-		if rec.hasEnds() && rec.Length == newest.Length {
-			if err := l.joinModel(ctx, v, r, rec, next, &calls); err != nil {
-				return ignoreReplaced(err)
-			}
-		}
+	joins, err := sums.Join(l.parties(ctx, v, r, next))
+	if err != nil {
+		return ignoreReplaced(err)
 	}
-	c, joins := &change{region: r.Name}, newest.Joins
-	if !calls.Empty() {
-		var err error
-		if joins, err = l.stageJoins(ctx, c, newest, &calls); err != nil {
-			return err
-		}
-	}
-	c.put(kindJoined, "", next)
-	c.put(kindTaken, "", taken)
-	// Roll-ups, expiry and answers may have moved on meanwhile, which does no harm unless they changed the newest record's joins.
+	// The step stands whatever came meanwhile, unless another keeper's did. It goes on the record that is the newest by now.
+	var staged change
+	var host, made *Record
 	for {
 		latest, err := l.region(ctx, r.Name)
 		if err != nil {
 			return err
 		}
-		host, step := latest.Record(newest.Start), *c
-		if host == nil || host.Lost != "" || host.joinsFile() != newest.joinsFile() || latest.headRev != r.headRev {
+		now := latest.joinsHost()
+		if now == nil || !maps.EqualFunc(latest.joined, r.joined, time.Time.Equal) || !maps.Equal(latest.taken, r.taken) {
 			return nil
 		}
-		changed := *host
-		changed.Joins = joins
-		step.put(kindWindow, host.name, &changed)
-		if done, err := l.edit(ctx, latest, &step, latest.Horizon, fence, r.sameHead()); done || err != nil {
+		if host == nil || now.name != host.name || now.joinsFile() != host.joinsFile() {
+			if staged, host, made = (change{region: r.Name}), now, now.Joins; !joins.Empty() {
+				if made, err = l.stageJoins(ctx, &staged, host, joins); err != nil {
+					return err
+				}
+			}
+		}
+		step, changed := change{r.Name, slices.Clone(staged.ops)}, *now
+		changed.Joins = made
+		step.put(kindJoined, "", next)
+		step.put(kindTaken, "", taken)
+		step.put(kindWindow, now.name, &changed)
+		if done, err := l.edit(ctx, latest, &step, latest.Horizon, fence, latest.sameHead()); done || err != nil {
 			return err
 		}
-		if now, err := l.region(ctx, r.Name); err != nil || now.horizonRev == latest.horizonRev {
-			return err // it was the fence or the head
+		if again, err := l.region(ctx, r.Name); err != nil || again.horizonRev == latest.horizonRev && again.headRev == latest.headRev {
+			return err // it was the fence
 		}
 	}
+}
+
+// parties returns the models that a step of r may need, if it takes in those up to next.
+func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next joinedUpTo) (parties []*sums.Party) {
+	first, cache := r.Next, lru.New[*Record, sums.Cuts](joinCacheBytes)
+	for _, other := range v.Regions {
+		if since, due := r.firstUnjoined(other); due {
+			first = clock.Earlier(first, since)
+		}
+	}
+	const hops = 3 // from a new end to its caller, to that one's other callees, and to their other callers
+	for _, other := range v.Regions {
+		for _, rec := range within(other.Records, first.Add(-hops*r.reach(r)), next[other.Name]) {
+			if !rec.hasEnds() || other == r && rec.Length != r.Length {
+				continue
+			}
+			p := &sums.Party{Start: rec.Start, Reach: r.reach(other), LastAnswer: rec.LastAnswer}
+			if !rec.End.After(r.joined[other.Name]) {
+				p.FirstNew = r.taken[other.Name] + 1
+			}
+			p.Read = func() (cuts sums.Cuts, err error) {
+				cuts, ok := cache.Get(rec)
+				if ok {
+					return cuts, nil
+				}
+				if cuts, err = l.readEnds(ctx, rec); err == nil {
+					cuts.Answers, err = l.readAnswers(ctx, rec)
+				}
+				if err == nil {
+					cache.Add(rec, cuts, int(rec.endBytes()))
+				}
+				return cuts, err
+			}
+			if other != r {
+				p.Region = other.Name
+			}
+			p.Keep = func(window time.Time) bool { return !r.Apart(rec.Start, window) }
+			p.Claimed = func(claims []stitch.Claim) ([]model.Cut, error) { return l.claimed(ctx, r, rec, claims) }
+			parties = append(parties, p)
+		}
+	}
+	return parties
 }
 
 // ignoreReplaced drops the error of reading a file that an answer has just replaced. The next step reads the new one.
@@ -164,103 +212,25 @@ func ignoreReplaced(err error) error {
 	return err
 }
 
-// joinModel joins rec's ends with those that are new to it, up to next.
-func (l *Ledger) joinModel(ctx context.Context, v *View, r *Region, rec *Record, next joinedUpTo, calls *sums.Joins) error {
-	fresh := rec.End.After(r.joined[r.Name])
-	own, answers := sync.OnceValues(func() (cutCalls, error) { return l.readEnds(ctx, rec) }), sync.OnceValues(func() (*sums.Ends, error) { return l.readAnswers(ctx, rec) })
-	calls.Keep = func(window time.Time) bool { return !r.Apart(rec.Start, window) }
-	firstNew, skipped := int64(r.taken[r.Name])+1, fresh
-	for _, other := range v.Regions {
-		callerRegion := other.Name
-		if other == r {
-			callerRegion = ""
-		}
-		for _, near := range r.near(rec, other, next) {
-			// The first answer of each that is new to the pair. A model's own callers count as answer 0.
-			var firstOurs, firstTheirs int64
-			if !fresh && !near.End.After(r.joined[other.Name]) {
-				firstOurs, firstTheirs = firstNew, int64(r.taken[other.Name])+1
-			}
-			called, calling := int64(near.LastAnswer) >= firstTheirs && rec.asks(), int64(rec.LastAnswer) >= firstOurs && near.asks()
-			if !called && !calling {
-				continue
-			}
-			ours, err := own()
-			theirs, theirErr := l.readEnds(ctx, near)
-			if err = cmp.Or(err, theirErr); err == nil && called {
-				var answered *sums.Ends
-				if answered, err = l.readAnswers(ctx, near); err == nil {
-					err = cmp.Or(calls.Called(ours.callees, theirs.callers, firstTheirs, callerRegion), calls.Called(ours.callees, answered, firstTheirs, callerRegion))
-				}
-			}
-			if err == nil && calling {
-				var answered *sums.Ends
-				answered, err = answers()
-				if err == nil && !skipped && firstOurs == 0 && (ours.callers.Meets(theirs.callees, firstNew) || answered.Meets(theirs.callees, firstNew)) {
-					skipped, err = true, l.skipAnswered(ctx, v, r, rec, firstNew, ours.callers, answered)
-				}
-				if err == nil {
-					err = cmp.Or(calls.Answered(ours.callers, theirs.callees, firstOurs), calls.Answered(answered, theirs.callees, firstOurs))
-				}
-			}
-			if err != nil {
-				return err
-			}
-		}
-	}
-	if !fresh {
-		return nil
-	}
-	ours, err := own()
-	if err != nil || len(ours.callees.Claims) == 0 {
-		return err
-	}
-	return l.joinClaims(ctx, r, rec, ours.callees, calls)
-}
-
-// near returns the records of other whose ends may join rec's.
-func (r *Region) near(rec *Record, other *Region, upTo joinedUpTo) []*Record {
-	return within(other.Records, rec.Start.Add(-r.reach(other)), clock.Earlier(upTo[other.Name], rec.Start.Add(r.reach(other)+1)))
-}
-
-// skipAnswered leaves out those of rec's callers that earlier steps withdrew. A call that is mirrored has callees
-// in several models, and to withdraw it for each would hide other calls.
-func (l *Ledger) skipAnswered(ctx context.Context, v *View, r *Region, rec *Record, firstNew int64, callers ...*sums.Ends) error {
-	for _, other := range v.Regions {
-		for _, near := range r.near(rec, other, r.joined) {
-			theirs, err := l.readEnds(ctx, near)
-			if err != nil {
-				return err
-			}
-			for _, ours := range callers {
-				ours.Skip(theirs.callees, firstNew)
-			}
-		}
-	}
-	return nil
-}
-
-type cutCalls struct{ callees, callers *sums.Ends }
-
-func (l *Ledger) readEnds(ctx context.Context, rec *Record) (c cutCalls, err error) {
+func (l *Ledger) readEnds(ctx context.Context, rec *Record) (c sums.Cuts, err error) {
 	var b []byte
 	f := rec.Sums
 	if f.Callers+f.Callees > 0 {
 		b, err = l.files.ReadAt(ctx, f.Name, f.Bytes-f.Callers-f.Callees, f.Callers+f.Callees)
 	}
 	if err == nil {
-		c.callees, c.callers, err = sums.ReadEnds(b, int(f.Callees), rec.Start)
+		c, err = sums.ReadEnds(b, int(f.Callees), rec.Start)
 	}
 	return c, err
 }
 
-// joinClaims adds the callees that describe their parents, which are in their own model or an earlier one.
-func (l *Ledger) joinClaims(ctx context.Context, r *Region, rec *Record, callees *sums.Ends, calls *sums.Joins) error {
+// claimed returns the parents that some of rec's fragments describe, which are in their own model or an earlier one.
+func (l *Ledger) claimed(ctx context.Context, r *Region, rec *Record, claims []stitch.Claim) ([]model.Cut, error) {
 	windows := map[int64]bool{}
-	for _, c := range callees.Claims {
+	for _, c := range claims {
 		windows[c.Window] = true
 	}
-	callers := make([]model.End, len(callees.Claims))
+	callers := make([]model.Cut, len(claims))
 	for _, held := range r.Records[firstAfter(r.Records, rec.Start.Add(-stitch.Reach(true))):firstAfter(r.Records, rec.End)] {
 		wanted := false
 		for share := range held.Shares(held.Oldest, held.Newest.Add(1)) {
@@ -271,17 +241,18 @@ func (l *Ledger) joinClaims(ctx context.Context, r *Region, rec *Record, callees
 		}
 		m, err := l.openModel(ctx, held.Model)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if err := regen.Callers(ctx, m, callees.Claims, callers); err != nil {
-			return err
+		if err := regen.Callers(ctx, m, claims, callers); err != nil {
+			return nil, err
 		}
 	}
-	return calls.Claimed(callees, callers)
+	return callers, nil
 }
 
-// stageJoins returns host's Joins with more calls.
-func (l *Ledger) stageJoins(ctx context.Context, c *change, host *Record, calls *sums.Joins) (*Record, error) {
+// stageJoins returns host's Joins with more changes.
+func (l *Ledger) stageJoins(ctx context.Context, c *change, host *Record, more *sums.Joins) (*Record, error) {
+	var earlier sums.File
 	if old := host.Joins; old != nil {
 		data, err := l.files.Get(ctx, old.Sums.Name)
 		if errors.Is(err, store.ErrLost) {
@@ -290,10 +261,10 @@ func (l *Ledger) stageJoins(ctx context.Context, c *change, host *Record, calls 
 		if err != nil {
 			return nil, err
 		}
-		calls.Merge(sums.File{Data: data, IndexBytes: old.Sums.IndexBytes})
+		earlier = sums.File{Data: data, IndexBytes: old.Sums.IndexBytes}
 		c.deleteFile(old.Sums)
 	}
-	file, windows, err := calls.Finish(host.Start)
+	file, windows, err := more.Finish(host.Start, earlier)
 	if err != nil {
 		return nil, err
 	}

@@ -50,6 +50,8 @@ type Ledger struct {
 
 	asking chan struct{}              // held while asks is used
 	asks   *lru.Cache[string, []byte] // by the key of their record
+
+	learning learning
 }
 
 // New returns a ledger, which works while Run does.

@@ -34,8 +34,8 @@ func (r *Region) Pieces(from, to time.Time, step time.Duration) []Piece {
 	return r.pieces(from, to, step, time.Time{})
 }
 
-// CallPieces is Pieces for the calls between services, of which some are joined from two models.
-func (r *Region) CallPieces(from, to time.Time, step time.Duration) []Piece {
+// JoinedPieces is Pieces with what joins have changed: the calls between models, and which spans are nested.
+func (r *Region) JoinedPieces(from, to time.Time, step time.Duration) []Piece {
 	return r.pieces(from, to, step, r.Next.Add(1))
 }
 
@@ -47,8 +47,8 @@ func (r *Region) ProfilePieces(from, to time.Time) []Piece {
 }
 
 // Brought returns what the models of the windows in [first, end) add to the windows shown
-// in an aligned range. With calls, that includes those joined while each was the newest.
-func (r *Region) Brought(first, end, from, to time.Time, calls bool) (pieces []Piece) {
+// in an aligned range. That includes what was joined while each was the newest.
+func (r *Region) Brought(first, end, from, to time.Time) (pieces []Piece) {
 	add := func(rec *Record) {
 		var windows []time.Time
 		for share := range r.shares(rec, from, to) {
@@ -59,7 +59,7 @@ func (r *Region) Brought(first, end, from, to time.Time, calls bool) (pieces []P
 		}
 	}
 	for _, rec := range r.Records[firstAfter(r.Records, first):firstAfter(r.Records, clock.Later(first, end))] {
-		if add(rec); calls && rec.Joins != nil {
+		if add(rec); rec.Joins != nil {
 			add(rec.Joins)
 		}
 	}

@@ -281,9 +281,7 @@ func (a *adder) finish() ([]*Series, error) {
 			s := byLabels[sh.Labels]
 			if s == nil {
 				s = &Series{sh.Labels, make([]Point, 0, len(t.steps))}
-				if all = append(all, s); a.Weighted || a.calls() { // or no other share has its labels
-					byLabels[sh.Labels] = s
-				}
+				all, byLabels[sh.Labels] = append(all, s), s
 			}
 			for i := range t.steps {
 				v, _ := a.rows.Finish(&t.steps[i].Sum) // it is settled

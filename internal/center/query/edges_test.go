@@ -127,7 +127,7 @@ func TestEdgesCountCallsAcrossRegionsAndSeals(t *testing.T) {
 					}
 				}
 			}
-			if r := c.Ledger.Cached().Region("r0"); !slices.ContainsFunc(r.CallPieces(at(-60), at(60), 0), func(p ledger.Piece) bool { return p.Record == nil }) {
+			if r := c.Ledger.Cached().Region("r0"); !slices.ContainsFunc(r.JoinedPieces(at(-60), at(60), 0), func(p ledger.Piece) bool { return p.Record == nil }) {
 				t.Error("no roll-up was read")
 			}
 		})

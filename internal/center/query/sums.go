@@ -209,13 +209,10 @@ func (e *Engine) series(ctx context.Context, s *selection, q SumsQuery) ([]*Seri
 func (e *Engine) addUp(ctx context.Context, q SumsQuery, scopes []scope, u *usage) ([]*Series, error) {
 	pieces := make([][]ledger.Piece, len(scopes))
 	for i, sc := range scopes {
-		switch {
-		case !q.ModelsTo.IsZero():
-			pieces[i] = sc.Brought(q.ModelsFrom, q.ModelsTo, sc.from, sc.to, q.calls())
-		case q.calls():
-			pieces[i] = sc.CallPieces(sc.from, sc.to, q.Step)
-		default:
-			pieces[i] = sc.Pieces(sc.from, sc.to, q.Step)
+		if q.ModelsTo.IsZero() {
+			pieces[i] = sc.JoinedPieces(sc.from, sc.to, q.Step)
+		} else {
+			pieces[i] = sc.Brought(q.ModelsFrom, q.ModelsTo, sc.from, sc.to)
 		}
 	}
 	run := func(fn func()) { fn() }

@@ -3,7 +3,6 @@ package sums
 import (
 	"cmp"
 	"encoding/binary"
-	"maps"
 	"math"
 	"math/big"
 	"slices"
@@ -88,64 +87,26 @@ func readDecks(b []byte) (decks, error) {
 	return ds, cmp.Or(err, in.Err())
 }
 
-// encodeCallers returns a list of callers. Open calls are dealt their durations in the order in which they come.
-func (g *graph) encodeCallers(callers []model.Caller, ds decks) []byte {
-	type dealt struct {
-		key    stitch.Key
-		side   uint32
-		bucket uint16
-	}
-	type like struct {
-		model.End
-		open bool
-	}
-	type kind struct {
-		side uint32
-		deck *deck
-	}
-	w, kinds, ends := new(endWriter), map[like]kind{}, make([]dealt, len(callers))
-	for i, c := range callers {
-		k, ok := kinds[like{c.End, c.Open}]
-		if !ok {
-			s := g.sideOf(c.End, callFailed(c.End))
-			if c.Coarsened {
-				s.flags |= sideCoarsened
-			}
-			if d := ds[deckOf(c.End)]; c.Open && d != nil {
-				s.flags, s.target, k.deck = s.flags|sideOpen, d.target, d
-			}
-			k.side = w.number(s)
-			kinds[like{c.End, c.Open}] = k
-		}
-		if ends[i] = (dealt{key: c.Key, side: k.side}); k.deck != nil {
-			ends[i].bucket = k.deck.deal()
-		}
-	}
-	slices.SortFunc(ends, func(a, b dealt) int { return cmp.Compare(a.key, b.key) })
-	for _, e := range ends {
-		w.add(e.key, nil, e.side, e.bucket)
-	}
-	return w.finish()
-}
-
 // EncodeAnswers returns the list of all callers that have come out of a model's reserve, given the model's
 // File.Decks and the number of the answer that brought each key. Those of earlier answers keep their durations.
-func EncodeAnswers(callers []model.Caller, encodedDecks []byte, numbers map[stitch.Key]uint32) ([]byte, error) {
+func EncodeAnswers(callers []model.Cut, encodedDecks []byte, numbers map[stitch.Key]uint32) ([]byte, error) {
 	ds, err := readDecks(encodedDecks)
 	if err != nil {
 		return nil, err
 	}
-	slices.SortFunc(callers, func(a, b model.Caller) int { return cmp.Compare(a.Key, b.Key) })
-	b, byNumber := binary.AppendUvarint(nil, uint64(len(callers))), map[uint32][]model.Caller{}
-	for _, c := range callers {
-		n := numbers[c.Key]
-		b, byNumber[n] = binary.LittleEndian.AppendUint32(b, n), append(byNumber[n], c)
+	slices.SortStableFunc(callers, func(a, b model.Cut) int {
+		return cmp.Or(cmp.Compare(numbers[a.Key], numbers[b.Key]), cmp.Compare(a.Key, b.Key))
+	})
+	list := new(graph).encodeEnds(callers, ds)
+	l, err := readEnds(list, false, time.Time{})
+	if err != nil {
+		return nil, err
 	}
-	callers = callers[:0]
-	for _, n := range slices.Sorted(maps.Keys(byNumber)) {
-		callers = append(callers, byNumber[n]...)
+	b := binary.AppendUvarint(nil, uint64(l.keyed.len()))
+	for key := range l.Keys() {
+		b = binary.LittleEndian.AppendUint32(b, numbers[key])
 	}
-	return answersFormat.Wrap(nil, append(b, new(graph).encodeCallers(callers, ds)...)), nil
+	return answersFormat.Wrap(nil, append(b, list...)), nil
 }
 
 // ReadAnswers decodes what EncodeAnswers wrote, or nothing.
@@ -160,7 +121,7 @@ func ReadAnswers(b []byte) (*Ends, error) {
 	in := codec.NewReader(body)
 	numbers := in.Take(4 * in.Count())
 	l, err := readEnds(in.Take(in.Len()), false, time.Time{})
-	if err == nil && len(l.keyed)/endBytes != len(numbers)/4 {
+	if err == nil && l.keyed.len() != len(numbers)/4 {
 		err = codec.ErrCorrupt
 	}
 	if err != nil {

@@ -14,7 +14,7 @@ import (
 
 // FromModel makes the sums of the model of the window at start, and in the same pass its guide.
 func FromModel(m *model.Model, start time.Time) (_ File, guide []byte, _ error) {
-	finish, guide, err := Begin(m, start)
+	finish, guide, err := Begin(m, start, nil)
 	if err != nil {
 		return File{}, nil, err
 	}
@@ -23,7 +23,7 @@ func FromModel(m *model.Model, start time.Time) (_ File, guide []byte, _ error) 
 
 // Begin is FromModel but for a quick last step, which alone reads the flags in the model's Summary.
 // It reads the file from the start, so it can work while that comes.
-func Begin(m *model.Model, start time.Time) (finish func() File, guide []byte, _ error) {
+func Begin(m *model.Model, start time.Time, known *Known) (finish func() File, guide []byte, _ error) {
 	oldPeers, err := m.OldPeers()
 	if err != nil {
 		return nil, nil, err
@@ -35,7 +35,7 @@ func Begin(m *model.Model, start time.Time) (finish func() File, guide []byte, _
 	w := newWriter(start)
 	var open, callees, callers []byte
 	err = background.All(func() (err error) { guide, err = tally.Guide(); return err }, func() error {
-		open, callees, callers = w.addTally(tally, oldPeers)
+		open, callees, callers = w.addTally(tally, oldPeers, known)
 		return nil
 	})
 	return func() File {
@@ -55,7 +55,7 @@ func Begin(m *model.Model, start time.Time) (finish func() File, guide []byte, _
 
 // addTally adds a model's spans and calls, and returns the parts that follow the blocks.
 // Each service is added up by itself, so its tables stay in a cache and all cores can work.
-func (w *writer) addTally(tally *model.Tally, oldPeers map[*span.Row]*span.Pair) (encodedDecks, callees, callers []byte) {
+func (w *writer) addTally(tally *model.Tally, oldPeers map[*span.Row]*span.Pair, known *Known) (encodedDecks, callees, callers []byte) {
 	names := map[string]bool{}
 	blocks, rows := make([]*[tables][]byte, len(tally.Services)), make([][]callRow, len(tally.Services))
 	for i, s := range tally.Services {
@@ -65,7 +65,7 @@ func (w *writer) addTally(tally *model.Tally, oldPeers map[*span.Row]*span.Pair)
 	_ = background.Each(len(tally.Services), func(worker, i int) error {
 		if workers[worker] == nil {
 			workers[worker] = newServiceAdder(tally, w.base)
-			workers[worker].services, workers[worker].oldPeers = names, oldPeers
+			workers[worker].services, workers[worker].oldPeers, workers[worker].known = names, oldPeers, known
 		}
 		rows[i] = workers[worker].add(tally.Services[i], blocks[i])
 		return nil
@@ -91,10 +91,7 @@ func (w *writer) addTally(tally *model.Tally, oldPeers map[*span.Row]*span.Pair)
 		w.pack(Calls, Callers)
 		return nil
 	}, func() error {
-		callees = g.encodeCallees(tally.Ends.Callees)
-		return nil
-	}, func() error {
-		callers = g.encodeCallers(tally.Ends.Callers, open)
+		callees, callers = g.encodeEnds(tally.Ends.Callees, open), g.encodeEnds(tally.Ends.Callers, open)
 		encodedDecks = open.encode()
 		return nil
 	})
@@ -133,6 +130,7 @@ func (a *serviceAdder) add(s *model.Service, blocks *[tables][]byte) []callRow {
 		blocks[t], a.rows[t] = blockOf(t, a.rows[t]), a.rows[t][:0]
 	}
 	a.count(a.open)
+	a.answerers.each(&a.scratch, func(_ string, k Key) { blocks[Answerers] = appendRow(blocks[Answerers], 0, k, new(Value)) })
 	return a.calls.rows(&a.scratch)
 }
 
@@ -141,28 +139,41 @@ func (a *serviceAdder) addSpans(s *model.Sum) {
 		a.flush()
 		a.window = s.Window
 	}
-	k := Key{Name: s.Op.Name, Dimensions: dimensionsOf(s.Row, span.DimSampling), Kind: s.Op.Kind, Status: s.Status}
-	v := valueOf(k.Dimensions, s.Count, s.Status == span.StatusError)
+	sampling := dimensionsOf(s.Row, span.DimSampling)
+	v := valueOf(sampling, s.Count, s.Status == span.StatusError)
 	v.Durations, v.Error, v.Coarsened, v.MayBeLow = s.Durations, s.Error, s.Coarsened, s.MayBeLow
 	a.spans, a.failed = a.spans+v.Count, a.failed+v.Errors
-	if s.Nested {
-		k.Marks = Nested
-	}
-	brief := Key{Dimensions: k.Dimensions, Kind: k.Brief()}
-	if k.Served() && refused(s.Row) {
-		brief.Marks = Refused
-	}
 	for _, p := range s.Row.Dimensions {
 		if !slices.Contains(DefaultDimensions, p.Key) {
 			a.dimensions[p.Key] = true
 		}
 	}
-	whole := Key{k.Name, dimensionsOf(s.Row), k.Kind, k.Status, k.Marks | brief.Marks | unknown(s.Row)}
-	a.rows[Rows] = appendRow(a.rows[Rows], a.window.Sub(a.base), whole, &v)
-	a.groups[Operations].add(k, &v)
-	k.Name, v.MayBeLow = "", false // folding keeps a service's totals exact
-	a.groups[Totals].add(k, &v)
-	a.groups[Brief].add(brief, &v)
+	keys := spanKeys(rowKey(s.Row, s.Status), sampling, s.Nested)
+	a.rows[Rows] = appendRow(a.rows[Rows], a.window.Sub(a.base), keys[0], &v)
+	a.groups[Operations].add(keys[1], &v)
+	v.MayBeLow = false // folding keeps a service's totals exact
+	a.groups[Totals].add(keys[2], &v)
+	a.groups[Brief].add(keys[3], &v)
+}
+
+// rowKey returns the key in the table Rows of a row's spans that are not nested.
+func rowKey(row *span.Row, status span.Status) Key {
+	k := Key{row.Op.Name, dimensionsOf(row), row.Op.Kind, status, unknown(row)}
+	if k.Served() && refused(row) {
+		k.Marks |= Refused
+	}
+	return k
+}
+
+// spanKeys returns the keys of some spans in each of the spanTables, given their rowKey.
+func spanKeys(row Key, sampling Dimensions, nested bool) [len(spanTables)]Key {
+	if nested {
+		row.Marks = row.Marks&^Refused | Nested
+	}
+	operation := Key{row.Name, sampling, row.Kind, row.Status, row.Marks & Nested}
+	total := operation
+	total.Name = ""
+	return [...]Key{row, operation, total, {Dimensions: sampling, Kind: row.Brief(), Marks: row.Marks & Refused}}
 }
 
 // flush writes the window's groups, and empties them.

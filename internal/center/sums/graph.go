@@ -53,18 +53,25 @@ func nodeOf(row *span.Row) node {
 	return node{row.Op.Service, ToService, dimensionsOf(row, EndDimensions...), unknown(row)}
 }
 
-// call is a row of Calls and of Callers.
-type call struct {
+// edge is a row of Calls and of Callers.
+type edge struct {
 	window   int64 // in Unix milliseconds
 	from, to node
 	more     Dimensions // the sampling threshold and the CallerRegion
 	marks    Marks
 }
 
-// calls is rows in the making.
-type calls map[call]*pile
+func (e edge) compare(other edge) int {
+	if order := cmp.Or(cmp.Compare(e.window, other.window), e.from.compare(other.from), e.to.compare(other.to)); order != 0 {
+		return order
+	}
+	return cmp.Or(cmp.Compare(e.more, other.more), cmp.Compare(e.marks, other.marks))
+}
 
-func (cs calls) add(c call, v *Value) {
+// calls is rows in the making.
+type calls map[edge]*pile
+
+func (cs calls) add(c edge, v *Value) {
 	p := cs[c]
 	if p == nil {
 		p = new(pile)
@@ -74,7 +81,7 @@ func (cs calls) add(c call, v *Value) {
 }
 
 // addOpen adds open calls, which v has as their callers saw them.
-func (cs calls) addOpen(c call, v Value, callerSide bool) {
+func (cs calls) addOpen(c edge, v Value, callerSide bool) {
 	if c.to.kind == ToService {
 		if side := c; callerSide {
 			side.marks |= CallerSide
@@ -96,14 +103,7 @@ type callRow struct {
 // rows returns the calls in order.
 func (cs calls) rows(scratch *scratch) []callRow {
 	rows := make([]callRow, 0, len(cs))
-	order := slices.AppendSeq(make([]call, 0, len(cs)), maps.Keys(cs))
-	slices.SortFunc(order, func(a, b call) int {
-		if order := cmp.Or(cmp.Compare(a.window, b.window), a.from.compare(b.from), a.to.compare(b.to)); order != 0 {
-			return order
-		}
-		return cmp.Or(cmp.Compare(a.more, b.more), cmp.Compare(a.marks, b.marks))
-	})
-	for _, c := range order {
+	for _, c := range slices.SortedFunc(maps.Keys(cs), edge.compare) {
 		k := Key{Name: c.to.name, Kind: c.to.kind, Marks: c.marks | c.from.unknown | c.to.unknown}
 		if c.from.kind == ToTopic {
 			k.Kind = FromTopic
@@ -115,7 +115,7 @@ func (cs calls) rows(scratch *scratch) []callRow {
 	return rows
 }
 
-func (s *scratch) callDimensions(c call) Dimensions {
+func (s *scratch) callDimensions(c edge) Dimensions {
 	key := [...]Dimensions{c.more, c.from.where, c.to.where}
 	if key != s.lastEnds {
 		s.lastEnds, s.lastCall = key, c.more
@@ -150,6 +150,7 @@ func (n node) compare(other node) int {
 type graph struct {
 	services map[string]bool          // of the whole model
 	oldPeers map[*span.Row]*span.Pair // nil for a model with dimensions
+	known    *Known
 
 	coarsened map[*span.Row]float64 // the bound on percentiles
 	consumes  map[string]bool       // the topics of which it has consumer spans
@@ -158,7 +159,8 @@ type graph struct {
 	calls     calls
 	rows      map[*span.Row]*rowNode
 	// meant is the one service that answers a way of calling, or the zero node if several do.
-	meant map[way]node
+	meant     map[way]node
+	answerers answerers
 }
 
 // rowNode is what a call says of a row.
@@ -191,7 +193,7 @@ type way struct {
 func newGraph() *graph {
 	return &graph{
 		coarsened: map[*span.Row]float64{}, consumes: map[string]bool{}, senderOf: map[model.End]int{},
-		calls: calls{}, rows: map[*span.Row]*rowNode{}, meant: map[way]node{},
+		calls: calls{}, rows: map[*span.Row]*rowNode{}, meant: map[way]node{}, answerers: answerers{},
 	}
 }
 
@@ -203,6 +205,7 @@ func (g *graph) next() {
 	clear(g.calls)
 	clear(g.rows)
 	clear(g.meant)
+	clear(g.answerers)
 }
 
 func (g *graph) addSum(s *model.Sum) {
@@ -236,7 +239,7 @@ func (g *graph) addEdge(e model.Edge) {
 		marks := failure(callFailed(e.From), e.To.Status == span.StatusError)
 		v := valueOf(to.sampling, e.Count, e.To.Status == span.StatusError || marks != 0)
 		v.Durations, v.Error, v.Coarsened = e.Durations, e.Error, e.Coarsened
-		g.calls.add(call{e.To.Window.UnixMilli(), from, to.node, to.sampling, marks}, &v)
+		g.calls.add(edge{e.To.Window.UnixMilli(), from, to.node, to.sampling, marks}, &v)
 	}
 }
 
@@ -298,25 +301,36 @@ func (g *graph) ways(row *span.Row, caller node) []way {
 }
 
 func (g *graph) learn(row *span.Row, from, to node) {
+	g.answerers.add(from, to, g.peer(row, span.DimPeer))
 	for _, w := range g.ways(row, from) {
-		switch before, ok := g.meant[w]; {
-		case !ok:
-			g.meant[w] = to
-		case before.name != to.name:
-			g.meant[w] = node{}
-		case before.where != to.where: // one name in several places
-			g.meant[w] = node{name: to.name, unknown: Unknown}
-		case before != to:
-			to.unknown = Unknown
+		if before, ok := g.meant[w]; ok {
+			g.meant[w] = before.or(to)
+		} else {
 			g.meant[w] = to
 		}
 	}
 }
 
+// or returns what is known of a callee that is either of two.
+func (n node) or(other node) node {
+	switch {
+	case n.name != other.name:
+		return node{}
+	case n.where != other.where: // one name in several places
+		return node{name: n.name, unknown: Unknown}
+	}
+	n.unknown |= other.unknown
+	return n
+}
+
 // target returns the callee that a row's open calls most likely meant, or the zero node.
 func (g *graph) target(row *span.Row, caller node) node {
 	for _, w := range g.ways(row, caller) {
-		if to := g.meant[w]; to.name != "" {
+		to, answered := g.meant[w]
+		if !answered && w.operation == "" {
+			to = g.known.meant(caller, w.peer)
+		}
+		if to.name != "" {
 			return to
 		}
 	}
@@ -330,7 +344,7 @@ func (g *graph) target(row *span.Row, caller node) node {
 		return node{name: OtherPeers, kind: ToHost}
 	case peer == "" || service == caller.name:
 		return node{}
-	case g.services[service]:
+	case g.services[service] || g.known.isService(service):
 		return node{name: service}
 	}
 	return node{name: peer, kind: ToHost}
@@ -341,7 +355,7 @@ func (g *graph) target(row *span.Row, caller node) node {
 func (g *graph) countSender(s *sender) (open *deck) {
 	end, own := s.End, g.node(s.Row)
 	from := own.node
-	cs, c := g.calls, call{window: end.Window.UnixMilli(), from: from, more: own.sampling}
+	cs, c := g.calls, edge{window: end.Window.UnixMilli(), from: from, more: own.sampling}
 	value := func(count uint64, durations hist.Histogram) *Value {
 		v := valueOf(own.sampling, count, callFailed(end))
 		v.Durations, v.Error = durations, s.error
@@ -352,13 +366,17 @@ func (g *graph) countSender(s *sender) (open *deck) {
 	}
 	switch does := end.Row.Value(span.DimMessaging); {
 	case does == "receive" && !g.consumes[c.to.name]:
-		cs.add(call{c.window, c.to, from, c.more, 0}, value(s.count, s.durations))
+		cs.add(edge{c.window, c.to, from, c.more, 0}, value(s.count, s.durations))
 		return nil
 	case does == "receive", does == "settle":
 		return nil
-	case c.to.name != "":
+	case c.to.name != "" && g.oldPeers != nil: // its rows did not show which calls are part of others
 		cs.add(c, value(s.count, s.durations))
 		return nil
+	case c.to.name != "": // other services' spans under these are calls of their own
+		s.callees = slices.DeleteFunc(s.callees, func(to callee) bool { return to.name != "" && (c.to.kind != ToDatabase || to.name != c.to.name) })
+	default:
+		c.to = g.target(end.Row, from)
 	}
 	callees := s.callees[:0] // the open calls first
 	slices.SortFunc(s.callees, func(a, b callee) int { return a.compare(*b.node) })
@@ -380,6 +398,9 @@ func (g *graph) countSender(s *sender) (open *deck) {
 			n = min((to.count*(s.count-unanswered)+answers-unanswered-1)/(answers-unanswered), left)
 		}
 		share := rest
+		if n == 0 {
+			continue
+		}
 		if n == left {
 			rest = nil
 		} else {
@@ -387,10 +408,10 @@ func (g *graph) countSender(s *sender) (open *deck) {
 			rest = without(slices.Clone(rest), share)
 		}
 		if left -= n; to.name != "" {
-			cs.add(call{c.window, from, *to.node, c.more, CallerSide}, value(n, share))
+			cs.add(edge{c.window, from, *to.node, c.more, CallerSide}, value(n, share))
 			continue
 		}
-		if c.to = g.target(end.Row, from); c.to.name != "" {
+		if c.to.name != "" {
 			cs.addOpen(c, *value(n, share), true)
 		}
 		if len(share) > 0 {

@@ -2,7 +2,6 @@ package sums
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -61,18 +60,17 @@ func TestVersion3RollsUpAsRowsWithUnknownDimensionsBesideNewOnes(t *testing.T) {
 }
 
 func TestCutCallsOfVersion1AreJoined(t *testing.T) {
-	var callees, callers [2]*Ends
-	for i, f := range oldFiles(t) {
-		var err error
-		if callees[i], callers[i], err = ReadEnds(f.Data[int64(len(f.Data))-f.Callees-f.Callers:], int(f.Callees), start); err != nil {
-			t.Fatal(err)
-		}
+	var parties []*Party
+	for _, f := range oldFiles(t) {
+		parties = append(parties, &Party{Keep: func(time.Time) bool { return true }, Read: func() (Cuts, error) {
+			return ReadEnds(f.Data[int64(len(f.Data))-f.Callees-f.Callers:], int(f.Callees), start)
+		}})
 	}
-	joins := Joins{Keep: func(time.Time) bool { return true }}
-	if err := errors.Join(joins.Called(callees[1], callers[0], 0, ""), joins.Answered(callers[0], callees[1], 0)); err != nil {
+	joins, err := Join(parties)
+	if err != nil {
 		t.Fatal(err)
 	}
-	file, _, err := joins.Finish(start)
+	file, _, err := joins.Finish(start, File{})
 	if got := rowsOf(t, file, Calls, "front"); err != nil || !slices.Equal(got, []string{`back "" unknown=true 3/6 10ms`}) {
 		t.Errorf("got %q, %v", got, err)
 	}

@@ -17,7 +17,7 @@ import (
 	"tracefold/internal/span"
 )
 
-var format = codec.Format{Name: "sums file", Magic: "TFSM", Version: 4, Oldest: 3}
+var format = codec.Format{Name: "sums file", Magic: "TFSM", Version: 5, Oldest: 3}
 
 // Table is one kind of row. Every table is indexed by service.
 type Table int
@@ -32,6 +32,7 @@ const (
 	Brief                   // empty: as Totals, with the Kind of Key.Brief and no Status
 	Profiles                // only in a roll-up of profiles, and not for Scan
 	Rows                    // the operation, with all its dimensions
+	Answerers               // a service that has answered this one at the peer in its dimensions; the row has no spans
 	tables
 )
 
@@ -55,7 +56,7 @@ const (
 	Nested                         // see model.Sum
 	Refused                        // in Brief and Rows: requests that were turned away
 	CallerSide                     // in Calls and Callers: not calls, but the callers' spans
-	Withdrawn                      // open calls to subtract, since their callees were found
+	Withdrawn                      // spans or calls to subtract, since a join found that they count otherwise
 	Open                           // calls to a service that are counted from the caller's span
 	CallerFailed                   // calls that failed, though the callee's span did not
 )
@@ -276,7 +277,9 @@ func ReadIndex(b []byte) (*Index, error) {
 	x := &Index{base: time.UnixMilli(in.Varint()).UTC(), old: codec.VersionOf(b) == 3}
 	stored := Rows
 	if !x.old {
-		stored = tables
+		if stored = tables; codec.VersionOf(b) == 4 {
+			stored = Answerers
+		}
 		for range in.Count() {
 			x.Dimensions = append(x.Dimensions, string(in.Bytes()))
 		}
@@ -325,7 +328,7 @@ func (x *Index) Offset(t Table, i int) int64 {
 	if x.old && t == Rows {
 		t = Operations
 	}
-	return int64(x.offsets[int(t)*x.Len()+i])
+	return int64(x.offsets[min(int(t)*x.Len()+i, len(x.offsets)-1)]) // an older file lacks the last tables
 }
 
 // How a block is stored, in its first byte. A block without rows has no bytes.

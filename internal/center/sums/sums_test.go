@@ -70,26 +70,29 @@ func FuzzFile(f *testing.F) {
 
 func FuzzEnds(f *testing.F) {
 	a, b := span.NewRow(span.NewOp("a", "call", span.KindClient), nil), span.NewRow(span.NewOp("b", "get", span.KindServer), nil)
+	caller, top := model.Cut{Key: 7, End: model.End{Row: a, Window: start}}, model.Facts{Role: model.Top}
 	callee := model.End{Row: b, Window: start}
-	callees, _ := endsFormat.Unwrap(newGraph().encodeCallees([]model.Callee{{Key: 7, End: callee}, {Claim: &stitch.Claim{}, End: callee}}))
-	callers, _ := endsFormat.Unwrap(newGraph().encodeCallers([]model.Caller{{Key: 7, End: model.End{Row: a, Window: start}}}, nil))
-	f.Add(callees, callers, false)
-	f.Add(callees, callers, true)
-	f.Fuzz(func(t *testing.T, calleeBody, callerBody []byte, old bool) {
+	callees, _ := endsFormat.Unwrap(newGraph().encodeEnds([]model.Cut{{Key: 7, End: callee, Facts: top, Group: 1 << 32}, {Claim: &stitch.Claim{}, End: callee, Facts: top}}, nil))
+	callers, _ := endsFormat.Unwrap(newGraph().encodeEnds([]model.Cut{caller}, nil))
+	for age := range endsFormat.Version {
+		f.Add(callees, callers, age)
+	}
+	f.Fuzz(func(t *testing.T, calleeBody, callerBody []byte, age byte) {
 		version := endsFormat
-		if old {
-			version.Version = version.Oldest
-		}
+		version.Version -= age % version.Version
 		first := version.Wrap(nil, calleeBody)
-		callees, callers, err := ReadEnds(version.Wrap(first, callerBody), len(first), start)
-		joins := Joins{Keep: start.Equal}
-		if err != nil || joins.Called(callees, callers, 0, "r2") != nil || joins.Answered(callers, callees, 0) != nil ||
-			joins.Claimed(callees, slices.Repeat([]model.End{{Row: a}}, len(callees.Claims))) != nil {
+		joins, err := Join([]*Party{{
+			Keep: start.Equal,
+			Read: func() (Cuts, error) { return ReadEnds(version.Wrap(first, callerBody), len(first), start) },
+			Claimed: func(claims []stitch.Claim) ([]model.Cut, error) {
+				return slices.Repeat([]model.Cut{caller}, len(claims)), nil
+			},
+		}})
+		if err != nil {
 			return
 		}
-		file, _, _ := joins.Finish(start)
-		joins.Merge(file)
-		if _, _, err := joins.Finish(start); err != nil {
+		file, _, _ := joins.Finish(start, File{})
+		if _, _, err := joins.Finish(start, file); err != nil {
 			t.Error(err)
 		}
 	})

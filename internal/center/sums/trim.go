@@ -8,11 +8,19 @@ func From(f File, first time.Time) (File, error) {
 	if err != nil {
 		return File{}, err
 	}
-	w, row := newWriter(x.base), new(Row)
+	w := newWriter(x.base)
+	if err := w.copy(f, x, func(window time.Time) bool { return !window.Before(first) }); err != nil {
+		return File{}, err
+	}
+	return w.finish(), nil
+}
+
+// copy adds a file's rows of the windows that are to be kept.
+func (w *writer) copy(f File, x *Index, keep func(window time.Time) bool) error {
 	for _, key := range x.Dimensions {
 		w.dimensions[key] = true
 	}
-	keep := func(window time.Time) bool { return !window.Before(first) }
+	row := new(Row)
 	for t := range tables {
 		for i := range x.Len() {
 			rows, err := Unpack(f.Data[x.Offset(t, i):x.Offset(t, i+1)])
@@ -20,9 +28,9 @@ func From(f File, first time.Time) (File, error) {
 				err = x.Scan(rows, row, keep, func(r *Row) { w.add(t, x.Service(i), r.Window, r.Key(), r.Value(true)) })
 			}
 			if err != nil {
-				return File{}, err
+				return err
 			}
 		}
 	}
-	return w.finish(), nil
+	return nil
 }

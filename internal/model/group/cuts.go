@@ -71,6 +71,9 @@ func (b *Builder) link(m *member, piece uint32, o *Options) {
 		case !c.Claimed && c.Key.Tag() <= o.MaxTag:
 			o.Links.Fragments = append(o.Links.Fragments, stitch.End{Key: c.Key, Stamp: c.Stamp, Piece: piece})
 		}
+		if c.Twinned && c.Twin.Tag() <= o.MaxTag {
+			o.Links.Fragments = append(o.Links.Fragments, stitch.End{Key: c.Twin, Stamp: c.Stamp, Piece: piece, Node: stitch.Twin})
+		}
 	}
 	for _, a := range b.anchors[m.firstAnchor:m.endAnchor] {
 		switch a.Piece = piece; {

@@ -2,8 +2,12 @@ package regen
 
 import (
 	"cmp"
+	"slices"
+	"sort"
 
+	"tracefold/internal/model/call"
 	"tracefold/internal/model/stitch"
+	"tracefold/internal/span"
 )
 
 // joint is a fragment under a span of another piece.
@@ -33,11 +37,10 @@ func (e *engine) parent(p piece) (piece, bool) {
 	if p.number >= flatPiece {
 		return piece{}, false
 	}
-	links := e.groupOf(p).links.Within(p.number, p.number+1)
-	if ends := links.Fragments; len(ends) > 0 {
-		j, ok := e.anchor(p.source, ends[0].Key)
-		return j.parent, ok && (j.parent != p || !j.fostered)
+	if j, ok := e.keyed(p); ok {
+		return j.parent, j.parent != p || !j.fostered
 	}
+	links := e.groupOf(p).links.Within(p.number, p.number+1)
 	if claims := links.Claims; len(claims) > 0 {
 		parent, ok := e.resolve(e.entryKey(p.source.Region, claims[0].Window, claims[0].Entry)).parents[p]
 		return parent, ok
@@ -54,20 +57,63 @@ func (e *engine) unsure(p piece) bool {
 	return len(claims) > 0 && e.resolve(e.entryKey(p.source.Region, claims[0].Window, claims[0].Entry)).unsure[p]
 }
 
-// anchor returns the span that a fragment's key names, or else the one that fosters it, as seen from a source. Of several, it is the first.
-func (e *engine) anchor(from *source, key stitch.Key) (joint, bool) {
-	for _, named := range [...]stitch.Key{key, key.Foster()} {
-		for _, s := range e.near(from) {
-			_, ends, err := s.Model.Ends(named)
-			if check(err); len(ends) == 0 && named == key {
-				ends = must(s.Answered.WithKeys(key, key))
-			}
-			if len(ends) > 0 && e.isTree(piece{s, ends[0].Piece}) {
-				return joint{parent: piece{s, ends[0].Piece}, node: ends[0].Node, key: key, fostered: named != key}, true
-			}
+// keyed returns the joint that a fragment's keys make: with a client that shares its id, or else
+// with the span that has its parent's id, or else with the one that fosters it.
+func (e *engine) keyed(p piece) (joint, bool) {
+	for _, end := range slices.Backward(e.groupOf(p).links.Within(p.number, p.number+1).Fragments) {
+		j, ok := e.anchor(p, end, end.Key)
+		if !ok && end.Node != stitch.Twin {
+			j, ok = e.anchor(p, end, end.Key.Foster())
+		}
+		if ok {
+			return j, true
 		}
 	}
 	return joint{}, false
+}
+
+// anchor returns the joint of a fragment's end with the likeliest span that has a key. Of equals, it is the first.
+func (e *engine) anchor(p piece, end stitch.End, named stitch.Key) (joint, bool) {
+	var found []joint
+	for _, s := range e.near(p.source) {
+		_, anchors, err := s.Model.Ends(named)
+		if check(err); named == end.Key {
+			anchors = slices.Concat(anchors, must(s.Answered.WithKeys(named, named)))
+		}
+		for _, a := range anchors {
+			j := joint{parent: piece{s, a.Piece}, node: a.Node, child: p, lag: end.Stamp.Since(a.Stamp), key: end.Key, fostered: named != end.Key}
+			if e.isTree(j.parent) && (end.Node != stitch.Twin || e.opAt(j.parent, j.node).Kind == span.KindClient) {
+				found = append(found, j)
+			}
+		}
+	}
+	if len(found) == 0 {
+		return joint{}, false
+	}
+	rank := func(j joint) int {
+		holder, child := e.opAt(j.parent, j.node), e.opAt(p, 0)
+		return call.Rank(holder.Kind, child.Kind, holder.Service != child.Service)
+	}
+	return slices.MinFunc(found, func(a, b joint) int { return rank(a) - rank(b) }), true
+}
+
+// opAt returns the operation at a place in a piece, or that of its top if it has no such place.
+func (e *engine) opAt(p piece, node uint32) *opView {
+	g := e.groupOf(p)
+	b := sort.Search(len(g.Blocks), func(b int) bool { return g.first[b+1] > p.number })
+	path, next := int32(0), g.first[b]
+	for _, run := range g.Blocks[b].Roots {
+		if next += run.Count; p.number >= next {
+			continue
+		}
+		if node < g.Shapes[run.Shape].Size {
+			for _, shape := range g.Descend(run.Shape, node) {
+				path = g.Shapes[shape].Path
+			}
+		}
+		break
+	}
+	return g.ops[path]
 }
 
 func (e *engine) isTree(p piece) bool { return p.number < flatPiece && e.has(p) }
@@ -107,8 +153,10 @@ func (e *engine) children(joints []joint, p piece, g *groupView) []joint {
 	if g.claims == nil {
 		g.claims = e.resolve(e.entryKey(p.source.Region, g.Window, g.entry()))
 	}
-	if len(g.claims.children) > 0 {
-		joints = append(joints, g.claims.children[p]...)
+	for _, j := range g.claims.children[p] {
+		if _, twinned := e.keyed(j.child); !twinned {
+			joints = append(joints, j)
+		}
 	}
 	return joints
 }
@@ -118,13 +166,12 @@ func (e *engine) anchored(joints []joint, p piece, a stitch.End, key stitch.Key)
 	for _, s := range e.near(p.source) {
 		ends, _, err := s.Model.Ends(key)
 		check(err)
-		if len(ends) == 0 {
-			continue
-		}
-		j, _ := e.anchor(s, key)
-		for _, end := range ends {
-			if j.child = (piece{s, end.Piece}); j.parent == p && j.node == a.Node && j.fostered == (key != a.Key) && j.child != p && e.isTree(j.child) {
-				j.lag = end.Stamp.Since(a.Stamp)
+		for i, end := range ends {
+			child := piece{s, end.Piece}
+			if child == p || !e.isTree(child) || i > 0 && ends[i-1].Piece == end.Piece { // the two ends of a span that is its own parent
+				continue
+			}
+			if j, ok := e.keyed(child); ok && j.parent == p && j.node == a.Node && j.key == key && j.fostered == (key != a.Key) {
 				joints = append(joints, j)
 			}
 		}
@@ -134,7 +181,7 @@ func (e *engine) anchored(joints []joint, p piece, a stitch.End, key stitch.Key)
 
 // lostParent returns an id for a fragment's missing parent, which it shares with its siblings.
 func (e *engine) lostParent(top piece, key stitch.Key) uint64 {
-	if own := e.groupOf(top).links.Within(top.number, top.number+1).Fragments; len(own) > 0 {
+	if own := e.groupOf(top).links.Within(top.number, top.number+1).Fragments; len(own) > 0 && own[0].Node != stitch.Twin {
 		key ^= own[0].Key
 	}
 	return stitch.Mix(e.seed-1+uint64(key)) | 1

@@ -60,10 +60,8 @@ func (c *endCoder) read(r *entropy.Reader, steps entropy.Column) End {
 	return e
 }
 
-// writeEnds writes the ends in order of piece. A fragment that one of the anchors fosters follows that, without a key.
+// writeEnds writes the ends, which are in order of key, in order of piece. A fragment that one of the anchors fosters follows that, without a key.
 func (l *Links) writeEnds(w *entropy.Writer) {
-	SortByKey(l.Fragments)
-	SortByKey(l.Anchors)
 	anchors, fostered := byPiece(l.Anchors), make([]bool, len(l.Fragments))
 	wards := make([][]End, len(anchors))
 	for i, a := range anchors {
@@ -116,6 +114,25 @@ func (l *Links) readEnds(r *entropy.Reader) {
 	}
 	SortByKey(l.Fragments)
 	SortByKey(l.Anchors)
+}
+
+// writeTwins writes the second ends of some fragments, whose first ends predict their tags and stamps.
+func writeTwins(w *entropy.Writer, twins, first []End) {
+	c := endCoder{fragments: byPiece(first)}
+	w.Count(colCount, len(twins))
+	for _, f := range byPiece(twins) {
+		c.write(w, colPiece, f)
+	}
+}
+
+func (l *Links) readTwins(r *entropy.Reader) {
+	c := endCoder{fragments: byPiece(l.Fragments)}
+	for n := r.Count(colCount); n > 0 && r.Err() == nil; n-- {
+		f := c.read(r, colPiece)
+		f.Node = Twin
+		l.Fragments = append(l.Fragments, f)
+	}
+	SortByKey(l.Fragments)
 }
 
 // readOldEnds reads those of a model of version 2: in order of key, in 2^n pages by the key's top n bits. It stops at a bad page.

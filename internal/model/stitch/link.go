@@ -139,11 +139,15 @@ func bit(set bool) uint32 {
 	return 0
 }
 
+// Twin is the Node of a fragment's second end, whose key is that of its top span's own id. A server span may
+// share its client's id and parent, as in Zipkin. So if a client has that key, it is the parent, whatever the first end names.
+const Twin = 1
+
 // End is one end of a cut edge. Pieces are numbered through the whole model.
 type End struct {
 	Key   Key
 	Piece uint32
-	Node  uint32 // an anchor's place in its piece, in the preorder of its shape
+	Node  uint32 // an anchor's place in its piece, in the preorder of its shape; for a fragment, 0 or Twin
 	Stamp Stamp  // of the anchor, or of the fragment's top span
 }
 

@@ -3,6 +3,7 @@ package stitch
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sort"
 
@@ -19,11 +20,28 @@ var (
 	endsOfKey = func(e End, k Key) int { return cmp.Compare(e.Key, k) }
 )
 
+// twinsPage stands in the place of a window of claims, before the page of twins.
+const twinsPage = math.MinInt64
+
 // Encode appends the links as a file holds them. It sorts them.
 func (l *Links) Encode(dst []byte) []byte {
-	w := entropy.NewWriter()
-	l.writeEnds(w)
+	SortByKey(l.Fragments)
+	SortByKey(l.Anchors)
+	w, first := entropy.NewWriter(), Links{Anchors: l.Anchors}
+	var twins []End
+	for _, f := range l.Fragments {
+		if f.Node == Twin {
+			twins = append(twins, f)
+		} else {
+			first.Fragments = append(first.Fragments, f)
+		}
+	}
+	first.writeEnds(w)
 	dst = codec.AppendBytes(dst, w.Finish(nil))
+	if len(twins) > 0 {
+		writeTwins(w, twins, first.Fragments)
+		dst = codec.AppendBytes(binary.AppendVarint(dst, twinsPage), w.Finish(nil))
+	}
 	slices.SortFunc(l.Claims, func(a, b Claimed) int {
 		return cmp.Or(cmp.Compare(a.Window, b.Window), cmp.Compare(a.Entry, b.Entry), cmp.Compare(a.Shape, b.Shape),
 			cmp.Compare(a.Bucket, b.Bucket), cmp.Compare(a.Piece, b.Piece))
@@ -103,8 +121,11 @@ func Decode(b []byte, old bool, usage entropy.Usage) (*Links, error) {
 		return nil, page.Err()
 	}
 	for r.Len() > 0 {
-		window := r.Varint()
-		l.Claims = append(l.Claims, readClaims(next(), window, old)...)
+		if window := r.Varint(); window == twinsPage {
+			l.readTwins(next())
+		} else {
+			l.Claims = append(l.Claims, readClaims(next(), window, old)...)
+		}
 		if page.Err() != nil {
 			return nil, page.Err()
 		}

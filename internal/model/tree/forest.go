@@ -13,10 +13,10 @@ import (
 
 // Piece is a tree, or a fragment of one.
 type Piece struct {
-	Nodes                   []Node // in preorder, with children by start
-	Window                  int64
-	cuts                    []byte // as in the log
-	Fragment, Keep, claimed bool
+	Nodes                            []Node // in preorder, with children by start
+	Window                           int64
+	cuts                             []byte // as in the log
+	Fragment, Keep, claimed, twinned bool
 }
 
 // IsCut reports whether the piece has any cut edge.
@@ -29,6 +29,9 @@ func (p *Piece) Cuts(c *Cuts) {
 		c.Claim = stitch.ReadClaim(r)
 	} else if p.Fragment {
 		c.Key, c.Stamp = stitch.ReadKey(r), stitch.ReadStamp(r)
+	}
+	if c.Twinned = p.twinned; c.Twinned {
+		c.Twin, c.Stamp = stitch.ReadKey(r), stitch.ReadStamp(r)
 	}
 	for r.Len() > 0 {
 		a := stitch.End{Key: stitch.ReadKey(r), Stamp: stitch.ReadStamp(r), Node: uint32(r.Uvarint())}
@@ -120,7 +123,7 @@ func (f *Forest) Read(r *codec.Reader, rows []uint32) {
 	for window := int64(0); sound && pieces > 0 && len(free) > 0; pieces-- {
 		flags := r.Byte()
 		window += r.Varint()
-		p := Piece{Window: window, Fragment: flags&headFragment != 0, Keep: flags&headKeep != 0, claimed: flags&headClaimed != 0}
+		p := Piece{Window: window, Fragment: flags&headFragment != 0, Keep: flags&headKeep != 0, claimed: flags&headClaimed != 0, twinned: flags&headTwinned != 0}
 		if flags&headCuts != 0 {
 			p.cuts = r.Bytes()
 		}

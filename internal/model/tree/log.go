@@ -23,6 +23,8 @@ type Cuts struct {
 	Claim   stitch.Claim
 	Key     stitch.Key
 	Stamp   stitch.Stamp
+	Twinned bool // it also has a Twin, with the same Stamp; see stitch.Twin
+	Twin    stitch.Key
 	Anchors []stitch.End // Node is a place in the piece's log
 }
 
@@ -32,6 +34,7 @@ const (
 	headClaimed
 	headKeep
 	headCuts
+	headTwinned
 )
 
 // A span's word has, from the lowest bit: its status, finish, With and place, which make the first byte; its gap; its bucket;
@@ -95,7 +98,7 @@ func (l *Log) Add(h *Head, piece []int32, records []Record, timings []Timing) in
 
 func (l *Log) addHead(h *Head) {
 	cut := h.Fragment || len(h.Anchors) > 0
-	flags := bit(h.Fragment, headFragment) | bit(h.Claimed, headClaimed) | bit(h.Keep, headKeep) | bit(cut, headCuts)
+	flags := bit(h.Fragment, headFragment) | bit(h.Claimed, headClaimed) | bit(h.Keep, headKeep) | bit(cut, headCuts) | bit(h.Twinned, headTwinned)
 	b := binary.AppendVarint(append(l.rest, flags), h.Window-l.window)
 	if cut {
 		b = codec.BeginSized(b)
@@ -104,6 +107,9 @@ func (l *Log) addHead(h *Head) {
 			b = h.Claim.Append(b)
 		} else if h.Fragment {
 			b = h.Stamp.Append(h.Key.Append(b))
+		}
+		if h.Twinned {
+			b = h.Stamp.Append(h.Twin.Append(b))
 		}
 		for _, a := range h.Anchors {
 			b = binary.AppendUvarint(a.Stamp.Append(a.Key.Append(b)), uint64(a.Node))

@@ -5,12 +5,13 @@ import (
 	"slices"
 	"sort"
 
+	"tracefold/internal/model/call"
 	"tracefold/internal/span"
 )
 
 // LinkShared sets the parents that ids leave open, in a trace in which spans share ids.
 //
-// A server with the id and the parent of a client goes under that client, and takes its children, as in Zipkin.
+// A server with the id and the parent of a client goes under that client, and takes its children but for the client's own, as in Zipkin.
 // Programs that seed their random numbers repeat ids too. Of the spans with its parent's id, a span then goes under the nearest in time.
 func LinkShared(parents []int32, spans []span.Skeleton) {
 	s := sharers{spans, map[uint64][]int32{}}
@@ -37,11 +38,15 @@ func LinkShared(parents []int32, spans []span.Skeleton) {
 			parents[i] = client
 		} else if id := spans[i].Parent; len(s.byID[id]) > 1 {
 			parents[i] = s.nearest(i, id, func(*span.Skeleton) bool { return true })
-			if server, ok := served[parents[i]]; ok {
+			if server, ok := served[parents[i]]; ok && rank(&spans[server], &spans[i]) <= rank(&spans[parents[i]], &spans[i]) {
 				parents[i] = server
 			}
 		}
 	}
+}
+
+func rank(holder, child *span.Skeleton) int {
+	return call.Rank(holder.Kind, child.Kind, holder.Service != child.Service)
 }
 
 // sharers is a trace's spans by id, in order of start.

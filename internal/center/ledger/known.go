@@ -1,0 +1,71 @@
+package ledger
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"tracefold/internal/base/clock"
+	"tracefold/internal/center/sums"
+)
+
+const (
+	// knownFor is how long after a callee's last span the calls that it does not answer still count for it.
+	knownFor = 24 * time.Hour
+	// learnLimit is the longest that a model waits for what other sums say.
+	learnLimit = 10 * time.Second
+)
+
+// learning keeps a sums.Known in step with the ledger. Each node has its own, and makes it again when it starts.
+type learning struct {
+	sync.Mutex
+	sums.Known
+	read map[string]bool // the files that it has taken in
+}
+
+// learn returns what the sums of all regions say of callees. A file that cannot be read is left for the next call, as the next window's mostly says the same.
+func (l *Ledger) learn(ctx context.Context) *sums.Known {
+	ctx, cancel := context.WithTimeout(ctx, learnLimit)
+	defer cancel()
+	k, read := &l.learning, map[string]bool{}
+	k.Lock()
+	defer k.Unlock()
+	var newest time.Time
+	regions := l.Cached().Regions
+	for _, r := range regions {
+		newest = clock.Later(newest, r.Next)
+	}
+	for _, r := range regions {
+		for _, p := range r.JoinedPieces(Floor(clock.Later(newest.Add(-knownFor), r.First), time.Hour), r.Next, 0) {
+			if read[p.Sums.Name] = k.read[p.Sums.Name]; read[p.Sums.Name] || ctx.Err() != nil {
+				continue
+			}
+			err := l.learnFrom(ctx, p.Sums)
+			if read[p.Sums.Name] = err == nil; ignoreReplaced(err) != nil {
+				slog.Warn("cannot read which services answer calls", "file", p.Sums.Name, "err", err)
+			}
+		}
+	}
+	k.read = read
+	k.Forget(newest.Add(-knownFor - time.Hour))
+	return &k.Known
+}
+
+func (l *Ledger) learnFrom(ctx context.Context, f File) error {
+	b, err := l.files.ReadAt(ctx, f.Name, 0, int64(f.IndexBytes))
+	if err != nil {
+		return err
+	}
+	x, err := sums.ReadIndex(b)
+	if err != nil {
+		return err
+	}
+	var table []byte
+	if from, to := x.Offset(sums.Answerers, 0), x.Offset(sums.Answerers, x.Len()); from < to {
+		if table, err = l.files.ReadAt(ctx, f.Name, from, to-from); err != nil {
+			return err
+		}
+	}
+	return l.learning.Learn(x, table)
+}

@@ -1,0 +1,255 @@
+package sums
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tracefold/internal/model"
+	"tracefold/internal/model/stitch"
+)
+
+// Cuts is all the ends of one model.
+type Cuts struct{ Callees, Callers, Answers *Ends }
+
+func (c Cuts) lists() [3]*Ends { return [...]*Ends{c.Callees, c.Callers, c.Answers} }
+
+// Party is a model in a step of one region's joins.
+type Party struct {
+	Region string // empty for the region whose step it is
+	Start  time.Time
+	// Reach is how far from the start of one of that region's models this one may start, and be joined with it.
+	Reach time.Duration
+	// FirstNew is the first answer that no earlier step took in. The ends that came with the model count as answer 0.
+	FirstNew, LastAnswer uint32
+	Read                 func() (Cuts, error)
+
+	// The rest is only for the region's own models.
+
+	// Keep reports whether its spans of a window count.
+	Keep func(window time.Time) bool
+	// Claimed returns the parent that each of some claims describes. One that is not found has no Row.
+	Claimed func([]stitch.Claim) ([]model.Cut, error)
+
+	order    int
+	wanted   bool            // it is in reach of a model that has a gathered end
+	found    bool            // it has one itself
+	searched int             // how many of the batches it has been searched for
+	groups   map[uint64]bool // those that have been gathered
+}
+
+func (p *Party) own() bool { return p.Region == "" }
+
+func (p *Party) hasNew() bool { return p.FirstNew <= p.LastAnswer }
+
+// near reports whether p is in reach of one of the region's own models.
+func (p *Party) near(own *Party) bool { return p.Start.Sub(own.Start).Abs() <= p.Reach }
+
+// end is a model.Cut as a step has gathered it.
+type end struct {
+	*side
+	party  *Party
+	key    stitch.Key
+	group  uint64
+	bucket uint16
+	isNew  bool
+	parent *end // of a fragment with a claim, if it was found
+}
+
+// gathering finds the ends that the new ones bear on: those with their keys and, in the region's
+// own models, those in the groups of these, and so on. It reads a model at a time, and keeps only what it finds.
+type gathering struct {
+	parties []*Party
+	batches [][]stitch.Key // each in order; no key is in two
+	seen    map[stitch.Key]bool
+	next    []stitch.Key
+	ends    []*end
+}
+
+func gather(parties []*Party) ([]*end, error) {
+	g := &gathering{parties: parties, seen: map[stitch.Key]bool{}}
+	for i, p := range parties {
+		p.order, p.groups = i, map[uint64]bool{}
+	}
+	if err := g.begin(); err != nil {
+		return nil, err
+	}
+	for _, own := range []bool{true, false} { // other regions' ends lead no further, so each of their models is read once
+		for more := true; more; {
+			if more = false; len(g.next) > 0 {
+				slices.Sort(g.next)
+				g.batches, g.next = append(g.batches, g.next), nil
+			}
+			for _, p := range parties {
+				if p.own() == own && p.wanted && p.searched < len(g.batches) {
+					if err := g.search(p); err != nil {
+						return nil, err
+					}
+					more = true
+				}
+			}
+		}
+	}
+	return g.ends, nil
+}
+
+// begin wants the region's new keys, and those of its keys that are new in another region.
+func (g *gathering) begin() error {
+	theirs := map[*Party][]stitch.Key{}
+	for _, p := range g.parties {
+		if !p.hasNew() {
+			continue
+		}
+		cuts, err := p.Read()
+		if err != nil {
+			return err
+		}
+		var keys []stitch.Key
+		for _, l := range cuts.lists() {
+			for key, number := range l.Keys() {
+				if number >= p.FirstNew {
+					keys = append(keys, key)
+				}
+			}
+		}
+		if !p.own() {
+			slices.Sort(keys)
+			theirs[p] = slices.Compact(keys)
+			continue
+		}
+		for _, key := range keys {
+			g.want(key)
+		}
+		groups := map[uint64]bool{}
+		for i := 0; p.FirstNew == 0 && i < len(cuts.Callees.Claims); i++ {
+			groups[cuts.Callees.claimed.group(i)] = true
+		}
+		if err := g.follow(p, cuts, groups); err != nil {
+			return err
+		}
+		g.spread(p)
+	}
+	return g.probe(theirs)
+}
+
+func (g *gathering) probe(theirs map[*Party][]stitch.Key) error {
+	for _, p := range g.parties {
+		var near [][]stitch.Key
+		for other, keys := range theirs {
+			if p.own() && other.near(p) {
+				near = append(near, keys)
+			}
+		}
+		if len(near) == 0 {
+			continue
+		}
+		cuts, err := p.Read()
+		if err != nil {
+			return err
+		}
+		for _, l := range cuts.lists() {
+			for _, keys := range near {
+				for i := range l.keyed.with(keys) {
+					g.want(l.keyed.key(i))
+					g.spread(p)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (g *gathering) want(key stitch.Key) {
+	if !g.seen[key] {
+		g.seen[key], g.next = true, append(g.next, key)
+	}
+}
+
+// spread wants the models in reach of one of the region's own.
+func (g *gathering) spread(own *Party) {
+	for i := 0; !own.found && i < len(g.parties); i++ {
+		g.parties[i].wanted = g.parties[i].wanted || g.parties[i].near(own)
+	}
+	own.found = true
+}
+
+// search gathers a model's ends with the keys that it has not been searched for.
+func (g *gathering) search(p *Party) error {
+	cuts, err := p.Read()
+	if err != nil {
+		return err
+	}
+	groups := map[uint64]bool{}
+	for _, l := range cuts.lists() {
+		for _, keys := range g.batches[p.searched:] {
+			for i := range l.keyed.with(keys) {
+				e, err := l.end(l.keyed, i)
+				if err != nil {
+					return err
+				}
+				e.party, e.isNew = p, l.number(i) >= p.FirstNew
+				if g.ends = append(g.ends, e); p.own() && !p.groups[e.group] {
+					groups[e.group] = true
+					g.spread(p)
+				}
+			}
+		}
+	}
+	p.searched = len(g.batches)
+	return g.follow(p, cuts, groups)
+}
+
+// follow wants the keys of some of a model's groups, and gathers their ends that have claims.
+func (g *gathering) follow(p *Party, cuts Cuts, groups map[uint64]bool) error {
+	if len(groups) == 0 {
+		return nil
+	}
+	for group := range groups {
+		p.groups[group] = true
+	}
+	for _, l := range cuts.lists() {
+		for i := range l.keyed.len() {
+			if groups[l.keyed.group(i)] {
+				g.want(l.keyed.key(i))
+			}
+		}
+	}
+	var tops []*end
+	var claims []stitch.Claim
+	for i, claim := range cuts.Callees.Claims {
+		if !groups[cuts.Callees.claimed.group(i)] {
+			continue
+		}
+		e, err := cuts.Callees.end(cuts.Callees.claimed, i)
+		if err != nil {
+			return err
+		}
+		e.party, e.isNew, e.key = p, p.FirstNew == 0, noKey
+		if g.ends = append(g.ends, e); e.Role == model.Top {
+			tops, claims = append(tops, e), append(claims, claim)
+		}
+	}
+	if len(claims) == 0 {
+		return nil
+	}
+	parents, err := p.Claimed(claims)
+	made := map[model.Cut]*end{}
+	for i, c := range parents {
+		if made[c] == nil && c.Row != nil {
+			made[c] = &end{side: new(new(graph).sideOf(c)), party: p, group: noGroup}
+		}
+		tops[i].parent = made[c]
+	}
+	return err
+}
+
+// What an end has if a claim stands for it.
+const (
+	noKey   = stitch.Withheld
+	noGroup = 1<<64 - 1
+)
+
+// compareEnds is an order that does not depend on when ends were found.
+func compareEnds(a, b *end) int {
+	return cmp.Or(cmp.Compare(a.party.order, b.party.order), cmp.Compare(a.group, b.group), cmp.Compare(a.key, b.key), cmp.Compare(a.Role, b.Role))
+}

@@ -1,0 +1,93 @@
+package sums
+
+import (
+	"encoding/binary"
+	"math"
+
+	"tracefold/internal/base/codec"
+	"tracefold/internal/model"
+	"tracefold/internal/model/call"
+	"tracefold/internal/model/hist"
+	"tracefold/internal/span"
+)
+
+// side is what many ends of cut calls have in common.
+type side struct {
+	node
+	model.Facts
+	Span     call.Span
+	window   int64 // in Unix milliseconds
+	sampling Dimensions
+	failed   bool   // for a caller, its call did
+	error    uint64 // the bound on percentiles, in errorUnit
+	target   node   // for which an open call is counted, if any
+	row      Key    // of a Top or Inner that serves; see spanKeys
+}
+
+// The flags of a stored side.
+const (
+	sideFailed = 1 << iota
+	sideCoarsened
+	sideOpen
+	sideTakes
+)
+
+func (g *graph) sideOf(c model.Cut) side {
+	v := g.flag(new(Value), c.Row)
+	s := side{
+		node: nodeOf(c.Row), Facts: c.Facts, Span: call.Of(c.Row), window: c.Window.UnixMilli(), sampling: dimensionsOf(c.Row, span.DimSampling),
+		failed: callFailed(c.End), error: uint64(math.Round(v.Error * errorUnit)),
+	}
+	if s.Coarsened = s.Coarsened || v.Coarsened; c.Role == model.Top || c.Role == model.Inner {
+		if s.failed = c.Status == span.StatusError; s.Span.Kind.Serves() {
+			s.row = rowKey(c.Row, c.Status)
+		}
+	}
+	return s
+}
+
+// value returns one span of a side.
+func (s *side) value(bucket uint16) Value {
+	v := valueOf(s.sampling, 1, s.failed)
+	v.Durations, v.Error, v.Coarsened = hist.Histogram{{Index: bucket, Count: 1}}, float64(s.error)/errorUnit, s.Coarsened
+	return v
+}
+
+func (n node) append(dst []byte) []byte {
+	return append(codec.AppendBytes(codec.AppendBytes(dst, n.name), string(n.where)), byte(n.kind), byte(n.unknown))
+}
+
+func readNode(in *codec.Reader) node {
+	return node{name: string(in.Bytes()), where: Dimensions(in.Bytes()), kind: span.Kind(in.Byte()), unknown: Marks(in.Byte()) & Unknown}
+}
+
+func (s *side) append(dst []byte) []byte {
+	var flags byte
+	for i, set := range [...]bool{s.failed, s.Coarsened, s.Open, s.Takes} {
+		if set {
+			flags |= 1 << i
+		}
+	}
+	dst = codec.AppendBytes(binary.AppendVarint(s.node.append(dst), s.window), string(s.sampling))
+	dst = s.target.append(binary.AppendUvarint(append(dst, flags), s.error))
+	dst = binary.AppendUvarint(append(dst, byte(s.Role), byte(s.Serving), byte(s.Span.Kind), byte(s.Span.Target)), uint64(s.Place))
+	dst = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(dst, s.Span.To), s.row.Name), string(s.row.Dimensions))
+	return append(dst, byte(s.row.Status), byte(s.row.Marks))
+}
+
+// readOldSide reads as much of a side as a list of version 2 has.
+func readOldSide(in *codec.Reader) *side {
+	s := &side{node: readNode(in), window: in.Varint(), sampling: Dimensions(in.Bytes())}
+	flags := in.Byte()
+	s.failed, s.Coarsened, s.Open, s.Takes = flags&sideFailed != 0, flags&sideCoarsened != 0, flags&sideOpen != 0, flags&sideTakes != 0
+	s.error, s.target = in.Uvarint(), readNode(in)
+	return s
+}
+
+func readSide(in *codec.Reader) *side {
+	s := readOldSide(in)
+	s.Role, s.Serving, s.Span.Kind, s.Span.Target = model.Role(in.Byte()), call.Serving(in.Byte()), span.Kind(in.Byte()), call.Target(in.Byte())
+	s.Place, s.Span.Service, s.Span.To = uint32(in.Uvarint()), s.name, string(in.Bytes())
+	s.row = Key{string(in.Bytes()), Dimensions(in.Bytes()), s.Span.Kind, span.Status(in.Byte()), Marks(in.Byte())}
+	return s
+}
