@@ -79,9 +79,30 @@ func IsSource(key string) bool { return sources[key] != 0 }
 // UseOf returns the use of an attribute's key, or none if it is no source.
 func UseOf(key string) Use { return sources[key].Use() }
 
-// DimensionOf returns the default dimension that an attribute, by its new or old name, gives its value
-// to. It returns any other key as it is.
+// standIns are attributes of another meaning, which a dimension reads only in some spans or when it lacks its own.
+var standIns = []string{KeyExceptionType, "server.address", "net.peer.name", "http.host"}
+
+// DimensionOf returns the default dimension of which key is another name. It returns any other key as it is.
 func DimensionOf(key string) string {
+	if slices.Contains(standIns, key) {
+		return key
+	}
+	return Feeds(key)
+}
+
+// AsDimension returns a filter on an attribute as one on DimensionOf its key, whose values may be written otherwise.
+func AsDimension(key, value string) (dimension, itsValue string) {
+	if reduce := reducers[sources[key]]; reduce != nil && DimensionOf(key) == DimRPCStatus {
+		value = reduce(value)
+	}
+	return DimensionOf(key), value
+}
+
+// IsOwnValue reports whether a row that has this dimension had it from the attribute of the same key, if its span had that.
+func IsOwnValue(key string) bool { return key != DimTopic && key != DimPeer }
+
+// Feeds returns the default dimension that an attribute may give its value to, or else its key.
+func Feeds(key string) string {
 	for dimension, r := range map[string]reading{
 		DimEnvironment: environment, DimMethod: method, DimHTTPStatus: httpStatus, DimRPCStatus: rpcStatus, DimError: errorType,
 		DimPeer: peer, DimDatabase: database, DimDBSystem: dbSystem, DimTopic: topic, DimMessaging: messaging,

@@ -293,8 +293,9 @@ func (q *search) matches(t *trace) bool {
 			tags = append(tags, l.Fields...)
 		}
 		for key, value := range q.tags {
+			dimension, want := span.AsDimension(key, value)
 			if slices.ContainsFunc(tags, func(t tag) bool { return t.Key == key && (value == "" || slices.Contains(t.texts, value)) }) ||
-				value != "" && archive.Dimension(at.resource, at.span, query.DimensionKey(key)) == value {
+				value != "" && archive.Dimension(at.resource, at.span, dimension) == want {
 				has++
 			}
 		}

@@ -45,14 +45,14 @@ func ParseFilter(v url.Values) (f Filter, err error) {
 			continue
 		}
 		key, value, ok := strings.Cut(text, "=")
-		key = DimensionKey(key)
+		key, value = span.AsDimension(strings.TrimSpace(key), strings.TrimSpace(value))
 		if _, twice := f.Dimensions[key]; !ok || key == "" || twice {
 			return f, fmt.Errorf("%w: write where like %s=429, once for each key", ErrInvalid, span.DimHTTPStatus)
 		}
 		if f.Dimensions == nil {
 			f.Dimensions = map[string]string{}
 		}
-		f.Dimensions[key] = strings.TrimSpace(value)
+		f.Dimensions[key] = value
 	}
 	for _, list := range v["region"] {
 		f.Regions = append(f.Regions, strings.FieldsFunc(list, func(r rune) bool { return r == ',' || r == ' ' })...)

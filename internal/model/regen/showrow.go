@@ -20,7 +20,7 @@ func showRow(s *span.Span) {
 		if !p.Opaque {
 			return nil
 		}
-		dimension := span.DimensionOf(p.Key)
+		dimension := span.Feeds(p.Key)
 		if value := s.Row.Value(dimension); value != "" && again.Row.Value(dimension) != value {
 			shown[dimension] = true
 			return span.NewPair(p.Key, span.TypeString, value)

@@ -26,9 +26,9 @@ func (s *search) tagged(op *opView) *tagged {
 	if t == nil {
 		t = &tagged{verdicts: map[int]*values.Verdict{}}
 		for _, tag := range s.Tags {
-			if value := op.row.Value(span.DimensionOf(tag.Key)); value == "" || value != tag.Value {
+			if key, value := span.AsDimension(tag.Key, tag.Value); value == "" || value != op.row.Value(key) {
 				own := op.row.Value(tag.Key) // which may be an array's elements, joined
-				t.tags, t.never = append(t.tags, tag), t.never || own != "" && len(tag.Value) < span.MaxDimensionBytes && !strings.Contains(own, tag.Value)
+				t.tags, t.never = append(t.tags, tag), t.never || own != "" && span.IsOwnValue(tag.Key) && len(tag.Value) < span.MaxDimensionBytes && !strings.Contains(own, tag.Value)
 			}
 		}
 		s.byRow[op] = t
