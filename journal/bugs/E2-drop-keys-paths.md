@@ -12,4 +12,4 @@
 
 **Cost.** One more walk of the sample, if any key is dropped.
 
-**Tests.** `TestADroppedKeyIsNoProfilesVersion` in `internal/edge/intake`, and `TestAKeyThatIsDroppedDuringACutStaysOutOfTheWaitingSample` in `internal/span/exact`; the case `operator/drop_keys_profile`.
+**Tests.** `TestADroppedKeyIsNoProfilesVersion` in `internal/edge/intake`, and `TestAKeyThatIsDroppedDuringACutStaysOutOfTheWaitingSample` in `internal/span/exact`; the case `operator/drop_keys_profile`. What is open shows in `TestAKeyThatIsDroppedDuringACutStaysInItsRegion` in `test/sim`.
