@@ -37,6 +37,18 @@ func (f remoteFlags) with(ctx context.Context, role string, fn func(context.Cont
 	return fn(ctx, remote)
 }
 
+// remove is with for a step of removing a node. A voter's seat stays, which the operator must know.
+func (f remoteFlags) remove(ctx context.Context, name string, step func(context.Context, node.Remote) error) error {
+	return f.with(ctx, "", func(ctx context.Context, r node.Remote) error {
+		err := step(ctx, r)
+		if err == nil && r.IsVoter(name) {
+			fmt.Printf("%s is still a voter. While it is away the group has one voter less to spare, and shows it as down. "+
+				"Start another machine under its name, or change `voters` as docs/coordination.md says.\n", name)
+		}
+		return err
+	})
+}
+
 type drainCmd struct {
 	Remote remoteFlags `embed:""`
 	Node   string      `arg:"" help:"The node's name."`
@@ -44,7 +56,10 @@ type drainCmd struct {
 }
 
 func (c *drainCmd) Run(ctx context.Context) error {
-	return c.Remote.with(ctx, "", func(ctx context.Context, r node.Remote) error { return r.Drain(ctx, c.Node, !c.Undo) })
+	if c.Undo {
+		return c.Remote.with(ctx, "", func(ctx context.Context, r node.Remote) error { return r.Drain(ctx, c.Node, false) })
+	}
+	return c.Remote.remove(ctx, c.Node, func(ctx context.Context, r node.Remote) error { return r.Drain(ctx, c.Node, true) })
 }
 
 type forgetCmd struct {
@@ -54,12 +69,10 @@ type forgetCmd struct {
 }
 
 func (c *forgetCmd) Run(ctx context.Context) error {
-	return c.Remote.with(ctx, "", func(ctx context.Context, r node.Remote) error {
-		if c.Undo {
-			return r.Readmit(ctx, c.Node)
-		}
-		return r.Forget(ctx, c.Node)
-	})
+	if c.Undo {
+		return c.Remote.with(ctx, "", func(ctx context.Context, r node.Remote) error { return r.Readmit(ctx, c.Node) })
+	}
+	return c.Remote.remove(ctx, c.Node, func(ctx context.Context, r node.Remote) error { return r.Forget(ctx, c.Node) })
 }
 
 type stopWaitingCmd struct {

@@ -114,5 +114,5 @@ func (e *Edge) publishMetrics() {
 	for use, bytes := range e.env.Memory.Held() {
 		memoryGauge.WithLabelValues(memory.Use(use).String()).Set(float64(bytes))
 	}
-	nodesAwayGauge.Set(float64(e.env.Cluster.Size() - len(e.env.Cluster.Live())))
+	nodesAwayGauge.Set(float64(max(e.env.Cluster.Size(), len(s.Nodes)) - len(e.env.Cluster.Live())))
 }

@@ -79,6 +79,7 @@ func (s *Shipper) status() Status {
 		Shipper: s.cluster.Self().Name, SpoolLimit: s.cfg.SpoolLimit, Size: s.cluster.Size(),
 		BitsPerSecond: s.cfg.BitsPerSecond, UsedBitsPerSecond: s.pacer.bitsPerSecond(), Nodes: Nodes(s.cluster),
 	}
+	st.Size = max(st.Size, len(st.Nodes))
 	st.SpoolBytes, st.SpoolWindows = s.spool.Usage()
 	if s.cfg.Detail != nil {
 		st.Detail = s.cfg.Detail()
@@ -86,13 +87,18 @@ func (s *Shipper) status() Status {
 	return st
 }
 
-// Nodes describes the members of a cluster.
+// Nodes describes the members of a cluster. A voter that is no member shows as away.
 func Nodes(cluster *coord.Cluster) []Node {
 	var nodes []Node
 	live := cluster.Live()
 	for _, m := range cluster.Known() {
 		up := slices.ContainsFunc(live, func(l coord.Member) bool { return l.ID == m.ID })
 		nodes = append(nodes, Node{Name: m.Name, Zone: m.Zone, Up: up, Voter: m.Voter, Draining: m.Draining})
+	}
+	for _, v := range cluster.Voters() {
+		if !slices.ContainsFunc(nodes, func(n Node) bool { return n.Name == v.Name }) {
+			nodes = append(nodes, Node{Name: v.Name, Voter: true})
+		}
 	}
 	return nodes
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/coord"
@@ -52,6 +53,11 @@ type Remote struct {
 func Dial(cfg config.Node) (Remote, error) {
 	creds, err := credentials(cfg)
 	return Remote{peer.New(peer.TCP, creds), cfg.Peer, voters(cfg)}, err
+}
+
+// IsVoter reports whether the node's configuration lists name among the voters.
+func (r Remote) IsVoter(name string) bool {
+	return slices.ContainsFunc(r.voters, func(v coord.Voter) bool { return v.Name == name })
 }
 
 // Drain moves partitions and copies off a member, or lets them return.

@@ -34,7 +34,8 @@ type Member struct {
 	Addr     string // of its peer port
 	Zone     string
 	Voter    bool
-	Draining bool // it should be given no new work or copies
+	Settings string `json:",omitempty"` // see Config
+	Draining bool   // it should be given no new work or copies
 }
 
 // Cluster is one node's membership of its group. It is safe for concurrent use.

@@ -31,6 +31,7 @@ type group struct {
 	network   *peer.Mem
 	voters    []Voter
 	refused   chan error // if set, gets the errors of nodes that cannot start
+	settings  string     // that nodes are started with
 
 	mu    sync.Mutex
 	nodes map[string]*process
@@ -100,7 +101,7 @@ func (g *group) launch(names ...string) {
 		var tasks, serving sync.WaitGroup
 		serving.Go(func() { _ = node.Serve(peerCtx, name+":1") })
 		p := &process{stop: func() { stopPeer(); serving.Wait(); cancel(); tasks.Wait() }} // no farewell, as in a crash
-		cfg := Config{Name: name, Dir: g.dataDir(name), Addr: name + ":1", Voters: slices.Clone(g.voters), Peer: node, Keep: []string{"segments"}}
+		cfg := Config{Name: name, Dir: g.dataDir(name), Addr: name + ":1", Voters: slices.Clone(g.voters), Peer: node, Keep: []string{"segments"}, Settings: g.settings}
 		tasks.Go(func() {
 			for ctx.Err() == nil {
 				c, err := Start(ctx, cfg)

@@ -26,6 +26,14 @@ type hello struct {
 	Name string
 	Beat int64 // 0 while the asker is starting
 	Saw  position
+	origin
+
+	// Only while the asker is starting.
+	Voters []Voter `json:",omitempty"`
+	Voted  bool    // its disk has been a voter's
+	Offer  *report `json:",omitempty"` // of a former voter
+
+	at time.Time // when it arrived
 }
 
 // report is a voter's account of itself. It comes from outside etcd, so it is
@@ -44,7 +52,17 @@ type report struct {
 	Forced    bool             // the operator has told it to stop waiting
 	Gone      bool             `json:"-"`
 
+	// About its configuration.
+	Addr, Settings string
+	Voters         []Voter
+	Outgrew        []string // the list that Voters stands in for
+
 	// About its disk. See state.
+	origin
+	Former         []string // the voters that wrote its log, if those are not the present ones
+	Intact         bool     // it would be sound among them
+	Outlived       bool
+	Current        time.Time
 	Epoch, Pledged int64
 	Trust          trust
 	Old, Copied    bool
@@ -69,6 +87,10 @@ func (n *node) report() report {
 	n.mu.Unlock()
 	r.Seen, r.ID, r.Beat, r.Saw = nil, s.ID, s.Beat, later(r.Saw, s.Saw)
 	r.Epoch, r.Pledged, r.Trust, r.Old, r.Copied = s.Epoch, s.Pledged, min(r.Trust, s.Trust), s.Old, s.Copied
+	r.origin, r.Intact, r.Outlived, r.Current = n.origin(), r.Intact && s.Trust == sound, s.Outlived, s.Current
+	if s.Grown != nil {
+		r.Outgrew = s.Grown.From
+	}
 	if server == nil || r.Phase < opening {
 		return r
 	}
@@ -84,7 +106,11 @@ func (n *node) report() report {
 
 func (n *node) serveReport(ctx context.Context, h hello) (report, error) {
 	n.mu.Lock()
-	n.self.Seen[h.Name], n.self.Saw = max(n.self.Seen[h.Name], h.Beat), later(n.self.Saw, h.Saw)
+	if !h.strange(n.disk.get().Group) {
+		n.self.Seen[h.Name], n.self.Saw = max(n.self.Seen[h.Name], h.Beat), later(n.self.Saw, h.Saw)
+	}
+	h.at = time.Now()
+	n.asked[h.Name] = h
 	seen, server := maps.Clone(n.self.Seen), n.server
 	n.mu.Unlock()
 	r := n.report()
@@ -97,22 +123,40 @@ func (n *node) serveReport(ctx context.Context, h hello) (report, error) {
 	return r, nil
 }
 
+// askers returns what the nodes that are starting have just said.
+func (n *node) askers() []hello {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	maps.DeleteFunc(n.asked, func(_ string, h hello) bool { return h.Voters == nil || time.Since(h.at) > 3*surveyTimeout })
+	return slices.Collect(maps.Values(n.asked))
+}
+
+var errOtherVoters = errors.New("voters must be the same on every node")
+
 // ask gets one voter's report. Once this node has joined, a report that contradicts
 // what it has relied on ends its membership.
 func (n *node) ask(ctx context.Context, v Voter) (report, error) {
 	s := n.disk.get()
-	h := hello{Name: n.Name, Saw: s.Saw}
+	h := hello{Name: n.Name, Saw: s.Saw, origin: n.origin()}
 	n.mu.Lock()
 	epoch, opening, last := n.epoch, n.opening, n.watched[v.Name]
 	n.mu.Unlock()
 	if epoch != 0 {
 		h.Beat = s.Beat
+	} else if h.Voters, h.Voted = n.Voters, s.Seat != ""; h.Voted && n.index < 0 {
+		h.Offer = new(n.report())
 	}
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	r, err := peer.CallJSON[hello, report](ctx, n.Peer, n.addrOf(v), reportPath, h)
 	if err == nil && r.Name != v.Name {
 		err = fmt.Errorf("%s is node %q, not %q", v.Addr, r.Name, v.Name)
+	}
+	if own := names(n.Voters); err == nil && !slices.Equal(names(r.Voters), own) {
+		if slices.Equal(r.Outgrew, own) {
+			n.grow(r.Voters)
+		}
+		err = fmt.Errorf("%w, but %s has %v and this node %v", errOtherVoters, v.Name, names(r.Voters), own)
 	}
 	if err != nil || epoch == 0 || !r.Serving {
 		return r, err
@@ -143,23 +187,44 @@ func (n *node) addrOf(v Voter) string {
 	return v.Addr
 }
 
+// survey asks every voter. It leaves out those with another list of voters, and others' directories from elsewhere.
 func (n *node) survey(ctx context.Context) survey {
-	s := make(survey, len(n.Voters))
+	all, failures := make(survey, len(n.Voters)), make([]error, len(n.Voters))
 	var asks sync.WaitGroup
 	for i, v := range n.Voters {
 		asks.Go(func() {
-			if r, err := n.ask(ctx, v); err == nil {
-				s[i] = r
+			var r report
+			if r, failures[i] = n.ask(ctx, v); failures[i] == nil {
+				all[i] = r
 			}
 		})
 	}
 	asks.Wait()
-	return slices.DeleteFunc(s, func(r report) bool { return r.Name == "" })
+	var s survey
+	group, ignored := all.group(n.majority()), ""
+	for i, r := range all {
+		switch {
+		case errors.Is(failures[i], errOtherVoters):
+			ignored += "; " + failures[i].Error()
+		case failures[i] != nil:
+		case r.Name != n.Name && r.strange(group):
+			ignored += "; " + r.Name + " has the directory of another group"
+		default:
+			s = append(s, r)
+		}
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.ignored = ignored
+	return s
 }
 
 // checkDisk takes a new identity if a voter has seen this node further on than its
 // disk is. It also learns what they have seen of the others.
 func (n *node) checkDisk(s survey) error {
+	if err := n.checkOrigin(s); err != nil {
+		return err
+	}
 	if n.index >= 0 {
 		n.mu.Lock()
 		for _, r := range s {
@@ -198,7 +263,7 @@ func (n *node) beat(ctx context.Context) {
 		}
 		// Starting from the time keeps the beats rising even if everybody forgets them.
 		err := n.disk.update(func(s *state) {
-			s.Seen = seen
+			s.Seen, s.Authority = seen, n.Peer.Credentials().Issuer()
 			if s.Beat == 0 {
 				s.Beat = time.Now().Unix()
 			}
@@ -208,7 +273,9 @@ func (n *node) beat(ctx context.Context) {
 					s.Saw = later(s.Saw, r.Applied)
 				}
 			}
-			if self, _ := last.find(n.Name); self.Serving {
+			self, answered := last.find(n.Name)
+			s.Outlived = answered && !self.Led && len(last) < n.majority()
+			if self.Serving {
 				s.Current = time.Now().Add(-beatEvery)
 			}
 		})
@@ -216,7 +283,8 @@ func (n *node) beat(ctx context.Context) {
 			slog.Error("the disk is failing or full", "err", err)
 		}
 		failing = err != nil
-		if last = n.survey(ctx); n.index >= 0 {
+		last = n.survey(ctx)
+		if n.keepSettings(last); n.index >= 0 {
 			n.supervise(last)
 		}
 	}

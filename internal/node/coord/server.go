@@ -229,10 +229,10 @@ type application struct {
 
 // admission is what a voter needs to start as a learner.
 type admission struct {
-	Epoch, Opening int64
-	Members        string // as etcd's --initial-cluster
-	Bytes          int64  // of the database
-	Openings       []openingRecord
+	Group, Epoch, Opening int64
+	Members               string // as etcd's --initial-cluster
+	Bytes                 int64  // of the database
+	Openings              []openingRecord
 }
 
 // serveAdmit replaces the member of a held voter with a new learner.
@@ -269,7 +269,7 @@ func (n *node) serveAdmit(ctx context.Context, app application) (admission, erro
 	learner := membership.NewMemberAsLearner("", types.URLs{u}, newID(v.Name), nil)
 	_, err = etcd.AddMember(ctx, *learner)
 	s.admitted = time.Now()
-	return admission{self.Epoch, self.Log.Opening, strings.Join(list, ","), etcd.Backend().Size(), decodeOpenings(openings)}, err
+	return admission{self.Group, self.Epoch, self.Log.Opening, strings.Join(list, ","), etcd.Backend().Size(), decodeOpenings(openings)}, err
 }
 
 // catchUp waits until this member has a leader and has applied the log. With promote, it then has a learner made a voter.

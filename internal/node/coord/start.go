@@ -29,6 +29,8 @@ type Config struct {
 	Addr       string // its peer port, as the others reach it
 	// Voters is the same on every node. This node is one if its name is listed.
 	Voters []Voter
+	// Settings describes, for people, whatever else must be the same on every member.
+	Settings string
 	// Peer must be serving already. A voter's credentials must come from pki.Load.
 	Peer *peer.Node
 	// Restart starts the process anew, and does not return. Without it, a failure
@@ -66,6 +68,9 @@ type node struct {
 	epoch, opening int64             // of the group that this run has joined, or 0
 	testified      int64             // the opening that it has last compared its memory with
 	watched        map[string]report // each voter's last report since it joined
+	asked          map[string]hello  // by each node that is starting
+	awaited        []string          // the former voters that it waits for
+	ignored        string            // which answers of the last survey did not count, and why
 }
 
 // Start joins the group, and returns once this node is live in it. It waits for as
@@ -95,10 +100,15 @@ func start(ctx context.Context, cfg Config) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &node{Config: cfg, disk: d, watched: map[string]report{}}
+	if cfg.Voters, err = d.voters(cfg.Voters); err != nil {
+		d.close()
+		return nil, err
+	}
+	n := &node{Config: cfg, disk: d, watched: map[string]report{}, asked: map[string]hello{}}
+	n.voter = n.newVoter()
 	n.index = slices.IndexFunc(cfg.Voters, func(v Voter) bool { return v.Name == cfg.Name })
-	n.self = report{Name: cfg.Name, Run: newID(cfg.Name), FirstBeat: d.get().Beat}
-	c := newCluster(ctx, nil, Member{Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone, Voter: n.index >= 0}, len(cfg.Voters))
+	n.self = report{Name: cfg.Name, Run: newID(cfg.Name), FirstBeat: d.get().Beat, Addr: cfg.Addr, Voters: cfg.Voters, Settings: cfg.Settings}
+	c := newCluster(ctx, nil, Member{Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone, Voter: n.index >= 0, Settings: cfg.Settings}, len(cfg.Voters))
 	n.cluster, c.node = c, n
 
 	err = n.join(c.life)
@@ -139,6 +149,9 @@ func (n *node) join(ctx context.Context) error {
 	if err := n.patiently(ctx, func() error { return n.checkWelcome(ctx) }); err != nil {
 		return err
 	}
+	if err := n.patiently(ctx, func() error { return n.checkSettings(ctx) }); err != nil {
+		return err
+	}
 	var record Entry
 	if err := n.patiently(ctx, func() (err error) { record, err = c.Get(ctx, knownPrefix+n.Name); return err }); err != nil {
 		return err
@@ -173,6 +186,9 @@ func (n *node) checkWelcome(ctx context.Context) error {
 // awaitGroup is how a node that is no voter enters: it waits for etcd to serve.
 func (n *node) awaitGroup(ctx context.Context) error {
 	return n.patiently(ctx, func() error {
+		if err := n.offerLog(); err != nil {
+			return err
+		}
 		s := n.survey(ctx)
 		if err := n.checkDisk(s); err != nil {
 			return err
@@ -180,6 +196,9 @@ func (n *node) awaitGroup(ctx context.Context) error {
 		i := slices.IndexFunc(s, func(r report) bool { return r.Serving })
 		if i < 0 || len(s) < n.majority() {
 			return fmt.Errorf("%d of %d voters answer, and they have no quorum", len(s), len(n.Voters))
+		}
+		if err := n.enrol(s[i].Group); err != nil {
+			return err
 		}
 		n.belongTo(s[i])
 		return nil
@@ -218,6 +237,9 @@ func (n *node) patiently(ctx context.Context, step func() error) error {
 		if !clock.Sleep(ctx, retryEvery/2) {
 			return ctx.Err()
 		}
+		n.mu.Lock()
+		err = fmt.Errorf("%w%s", err, n.ignored)
+		n.mu.Unlock()
 		if time.Now().After(patient) && n.Waiting != nil {
 			n.Waiting(err)
 		}

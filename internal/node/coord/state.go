@@ -1,6 +1,7 @@
 package coord
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,9 +20,12 @@ import (
 	"tracefold/internal/base/vfs"
 )
 
-const stateFile = "state"
+const (
+	stateFile = "state"
+	lockFile  = "lock"
+)
 
-var stateFormat = codec.Format{Name: "node state", Magic: "TFNS", Version: 1}
+var stateFormat = codec.Format{Name: "node state", Magic: "TFNS", Version: 2, Oldest: 1}
 
 // state is what a node knows about its own disk.
 type state struct {
@@ -35,12 +39,17 @@ type state struct {
 	Former string   // the ID that it last joined with, if that was replaced
 	Birth  string   // of the state file itself, and so wrong in a copy
 
+	Group     int64   // the number of the opening that began its group, or that first ran this format
+	Authority string  // which signed its certificate when it last was a member
+	Grown     *growth `json:",omitempty"`
+
 	// The rest is for voters.
 	Seen      map[string]int64 // the highest Beat of each node
 	Epoch     int64            // see Cluster.Epoch
 	Opening   int64            // which the etcd data belongs to
 	Pledged   int64            // it joins no opening before this one
 	Current   time.Time        `json:",omitzero"` // when its etcd last had a leader
+	Outlived  bool             // when it last ran, it had no leader and too few voters answered to elect one
 	Trust     trust
 	Old       bool              // the directory is copied or provably old, and has not caught up
 	Copied    bool              // it is the former
@@ -87,8 +96,8 @@ func decodeState(b []byte) (s state, err error) {
 
 // disk is the locked directory of this package.
 type disk struct {
-	dir  string
-	lock *fileutil.LockedFile
+	dir   string
+	locks []*fileutil.LockedFile
 
 	writing sync.Mutex
 	saved   atomic.Pointer[state] // readers never wait for a slow disk
@@ -98,16 +107,34 @@ func openDisk(dir, name string) (*disk, error) {
 	if err := vfs.OS(dir).MkdirAll("."); err != nil {
 		return nil, err
 	}
-	lock, err := fileutil.TryLockFile(filepath.Join(dir, "lock"), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, fmt.Errorf("%s may be in use by another process: %w", dir, err)
+	d := &disk{dir: dir}
+	if err := d.lock(lockFile); err != nil {
+		return nil, err
 	}
-	d := &disk{dir: dir, lock: lock}
 	if err := d.load(name); err != nil {
 		d.close()
 		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, stateFile), err)
 	}
 	return d, nil
+}
+
+func (d *disk) lock(name string) error {
+	lock, err := fileutil.TryLockFile(filepath.Join(d.dir, name), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return fmt.Errorf("%s may be in use by another process: %w", d.dir, err)
+	}
+	d.locks = append(d.locks, lock)
+	return nil
+}
+
+// upgrade rewrites the state of an earlier release, which then refuses the directory. The first
+// recorded the lock file's birth, so that file is replaced: its state, put back, must show as a copy.
+func (d *disk) upgrade() error {
+	temp := lockFile + vfs.TempSuffix
+	if err := cmp.Or(d.update(func(*state) {}), d.lock(temp)); err != nil {
+		return err
+	}
+	return os.Rename(filepath.Join(d.dir, temp), filepath.Join(d.dir, lockFile))
 }
 
 func (d *disk) load(name string) error {
@@ -129,7 +156,7 @@ func (d *disk) load(name string) error {
 		return fmt.Errorf("this is the disk of node %q, not of %q", s.Name, name)
 	}
 	own, ownErr := birth(filepath.Join(d.dir, stateFile))
-	lock, lockErr := birth(filepath.Join(d.dir, "lock")) // which the first release recorded
+	lock, lockErr := birth(filepath.Join(d.dir, lockFile)) // which the first release recorded
 	if err := errors.Join(ownErr, lockErr); err != nil {
 		return err
 	}
@@ -139,6 +166,11 @@ func (d *disk) load(name string) error {
 	}
 	s.Opening = max(s.Opening, s.Epoch) // the first release has only epochs
 	s.Pledged = max(s.Pledged, s.Opening)
+	if s.Group == 0 {
+		if err := d.upgrade(); err != nil {
+			return err
+		}
+	}
 	return vfs.OS(d.dir).SyncDir(".") // a killed process may have left the rename unsynced
 }
 
@@ -171,4 +203,8 @@ func (d *disk) save(s *state) (err error) {
 	return vfs.WriteAtomic(vfs.OS(d.dir), stateFile, s.encode())
 }
 
-func (d *disk) close() { _ = d.lock.Close() }
+func (d *disk) close() {
+	for _, lock := range d.locks {
+		_ = lock.Close()
+	}
+}

@@ -48,6 +48,7 @@ const (
 	wait  verb = iota
 	join       // copy the log of action.leader
 	open       // take the pledges of action.with, and start the group from this voter's log
+	fetch      // take over the log of the former voter in action.with
 	leave      // stop etcd and be held
 )
 
@@ -57,6 +58,11 @@ type action struct {
 	leader string
 	with   survey // this voter included
 	number int64  // of the opening
+
+	// The voters that wrote the log to be opened, and those of them that answered.
+	group   []string
+	heard   survey
+	awaited []string // of wait: the former voters that have yet to answer
 }
 
 // voter is what step remembers between surveys.
@@ -120,7 +126,7 @@ func (v voter) enter(self report, s, ready survey, now time.Time) action {
 		return action{why: best.Name + " has the best log, and is to start the group"}
 	}
 	// The clock keeps the number rising even if every disk has gone back.
-	return action{verb: open, with: ready, number: max(s.pledged()+1, s.saw().Opening+1, now.UnixMilli())}
+	return action{verb: open, with: ready, group: v.group, heard: ready, number: max(s.pledged()+1, s.saw().Opening+1, now.UnixMilli())}
 }
 
 // admits reports whether r is a leader that v may join. One that is alone has no quorum
@@ -144,6 +150,8 @@ func (v voter) objection(s survey, saw position) string {
 	}
 	var why string
 	switch best := s.best(); {
+	case s.mixed():
+		why = "the disks come from different groups"
 	case len(sound) < v.majority():
 		why = "the disk of " + s.where(func(r report) bool { return !r.sound() }).names() + " is empty, damaged, copied or old"
 	case best.Log.compare(saw) < 0:
@@ -236,6 +244,8 @@ func (s survey) best() report {
 		return cmp.Or(a.Log.compare(b.Log), cmp.Compare(a.Trust, b.Trust), cmp.Compare(b.Name, a.Name))
 	})
 }
+
+func (r report) usable() bool { return r.Trust != useless }
 
 func (r report) sound() bool { return r.Trust == sound }
 

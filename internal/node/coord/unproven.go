@@ -71,14 +71,15 @@ func (o openingRecord) loss(reason string) (key string, value []byte) {
 
 // account returns the epoch of an opening, and the keys that it must write before anyone joins.
 func (n *node) account(a action) (epoch int64, keys map[string][]byte) {
-	best, unheard := a.with.best(), n.voter.unheard(a.with)
+	wrote := voter{group: a.group}
+	best, unheard := a.with.best(), wrote.unheard(a.heard)
 	if best.Trust == useless {
 		return a.number, nil
 	}
 	keys = map[string][]byte{}
 	maps.Copy(keys, n.disk.get().Unwritten) // from an opening that a crash cut short
 	epoch = best.Epoch
-	if len(a.with.where(report.sound)) < n.majority() {
+	if len(a.heard.where(report.sound)) < wrote.majority() {
 		slog.Warn("too few voters have sound data, so the group starts a new epoch from the best log, which is this node's", "node", n.Name)
 		epoch = a.number
 	} else if len(unheard) == 0 && best.Log.compare(a.with.saw()) >= 0 {
@@ -88,12 +89,12 @@ func (n *node) account(a action) (epoch int64, keys map[string][]byte) {
 	if o.Since.IsZero() {
 		o.Since = time.Now()
 	}
-	usable := a.with.where(func(r report) bool { return r.Trust != useless })
+	usable := a.heard.where(report.usable)
 	whole := usable.where(func(r report) bool { return !r.Old })
 	if !usable.any(func(r report) bool { return !r.Copied }) {
 		slog.Warn("the group starts from copies of its voters' directories, which may be out of date")
 		o.Marked, keys[RestoredKey] = true, []byte(time.Now().UTC().Format(time.RFC3339Nano))
-	} else if len(whole) < n.majority() {
+	} else if len(whole) < wrote.majority() {
 		key, value := o.loss("most voters' disks were absent, empty, damaged or old when they started again, so acknowledged data may be lost")
 		o.Marked, keys[key] = true, value
 	}
@@ -176,7 +177,11 @@ func (n *node) testify(ctx context.Context) (lost bool, err error) {
 		}
 	}
 	if _, err = n.cluster.Txn(ctx, nil, ops...); err == nil {
-		err = n.disk.update(func(s *state) { s.Saw = later(s.Saw, position{Opening: opening}) })
+		err = n.disk.update(func(s *state) {
+			if s.Saw = later(s.Saw, position{Opening: opening}); n.index < 0 {
+				s.Seat = "" // the voters have no more use for its log
+			}
+		})
 	}
 	if err == nil {
 		n.mu.Lock()

@@ -34,7 +34,6 @@ func (n *node) startVoter(ctx context.Context) error {
 	}
 	n.self.Seen = map[string]int64{}
 	maps.Copy(n.self.Seen, n.disk.get().Seen)
-	n.voter = n.newVoter()
 	if err := n.hold(); err != nil {
 		return err
 	}
@@ -70,7 +69,7 @@ func (n *node) hold() error {
 		if !errors.Is(err, errNoData) {
 			slog.Warn("the etcd data is damaged, and will not be used", "node", n.Name, "err", err)
 		}
-	case s.Seat != n.seat():
+	case n.index < 0 || s.Seat != n.seat():
 		trust = suspect
 	}
 	log.end.Opening, log.committed.Opening = s.Opening, s.Opening
@@ -84,6 +83,10 @@ func (n *node) hold() error {
 		n.givesWay = n.inspected.Add(giveWayFor)
 	}
 	n.self.Phase, n.self.Guests, n.self.Unread, n.unread = held, nil, unread != nil, unread
+	n.self.Intact, n.self.Former = err == nil, nil
+	if former := seatedWith(s.Seat); len(former) > 0 && !slices.Equal(former, names(n.Voters)) {
+		n.self.Former = former
+	}
 	n.self.Log, n.self.Members, n.self.Trust = log.end, log.members, trust
 	return nil
 }
@@ -93,7 +96,12 @@ func (n *node) decide(s survey) (a action) {
 	if _, ok := s.find(n.Name); !ok {
 		return action{why: "this voter does not answer itself"}
 	}
-	n.voter, a = step(n.voter, s, time.Now())
+	if n.voter, a = step(n.voter, s, time.Now()); a.verb == open {
+		a = n.voter.consultFormer(a, n.offers(), time.Now())
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.awaited = a.awaited
 	return a
 }
 
@@ -115,10 +123,7 @@ func (n *node) enter(ctx context.Context) error {
 	}
 	n.entering.Lock()
 	defer n.entering.Unlock()
-	carryOut := n.follow
-	if a.verb == open {
-		carryOut = n.open
-	}
+	carryOut := map[verb]func(context.Context, action) error{join: n.follow, open: n.open, fetch: n.fetch}[a.verb]
 	if err := carryOut(ctx, a); err != nil {
 		if n.report().Phase != held {
 			if err := n.hold(); err != nil {
@@ -160,7 +165,7 @@ func (n *node) tryDisk() error {
 
 // seat is what etcd's membership, inside the data, assumes of the configuration.
 func (n *node) seat() string {
-	return fmt.Sprint(n.Voters[n.index].RaftAddr, slices.Sorted(slices.Values(n.voter.group)))
+	return fmt.Sprint(n.Voters[n.index].RaftAddr, names(n.Voters))
 }
 
 func (n *node) setPhase(p phase) {
@@ -170,10 +175,10 @@ func (n *node) setPhase(p phase) {
 }
 
 // adopt makes the etcd data, which has caught up or is to lead, this voter's sound log.
-func (n *node) adopt(epoch, number int64, unwritten map[string][]byte) error {
+func (n *node) adopt(group, epoch, number int64, unwritten map[string][]byte) error {
 	err := n.disk.update(func(s *state) {
-		s.Epoch, s.Opening, s.Seat, s.Unwritten = epoch, number, n.seat(), unwritten
-		s.Trust, s.Old, s.Copied, s.Joining = sound, false, false, false
+		s.Group, s.Epoch, s.Opening, s.Seat, s.Unwritten = group, epoch, number, n.seat(), unwritten
+		s.Trust, s.Old, s.Copied, s.Joining, s.Outlived = sound, false, false, false, false
 		s.Starting = n.running() == nil // a log that is to lead is adopted before etcd starts on it
 	})
 	if err == nil {
@@ -197,6 +202,9 @@ func (n *node) follow(ctx context.Context, a action) error {
 	if err != nil {
 		return err
 	}
+	if err := n.enrol(ad.Group); err != nil {
+		return err
+	}
 	if _, err := n.keepIfPassedOver(ad.Openings); err != nil {
 		return err
 	}
@@ -218,7 +226,7 @@ func (n *node) follow(ctx context.Context, a action) error {
 	if err := n.verify(n.running()); err != nil {
 		return err
 	}
-	if err := n.adopt(ad.Epoch, ad.Opening, nil); err != nil {
+	if err := n.adopt(ad.Group, ad.Epoch, ad.Opening, nil); err != nil {
 		return err
 	}
 	if err := cmp.Or(os.RemoveAll(n.disk.asideDir()), n.catchUp(ctx, true)); err != nil {
@@ -279,11 +287,11 @@ func (n *node) open(ctx context.Context, a action) error {
 	var err error
 	if cfg.ForceNewCluster {
 		// The state goes first, so that no log ranks as this opening's without its account.
-		if err = n.adopt(epoch, a.number, unwritten); err == nil {
+		if err = n.adopt(cmp.Or(self.Group, a.number), epoch, a.number, unwritten); err == nil {
 			err = commitAll(n.disk.etcdDir(), uint64(a.number))
 		}
 	} else if err = n.disk.setDamagedAside(); err == nil {
-		err = n.adopt(epoch, a.number, unwritten)
+		err = n.adopt(a.number, epoch, a.number, unwritten)
 	}
 	if err != nil {
 		return err
@@ -315,6 +323,8 @@ func (n *node) supervise(s survey) {
 	} else if s.outvoted(n.Name, n.majority()) {
 		err := n.disk.update(func(s *state) { s.Trust = useless })
 		n.cluster.end(errors.Join(fmt.Errorf("%w: its etcd data differs from the other voters'", ErrRejoin), err))
+	} else {
+		n.growIfAsked()
 	}
 }
 
@@ -329,7 +339,7 @@ func (n *node) serveStopWaiting(ctx context.Context, _ struct{}) (unheard []stri
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.self.Forced = true
-	return v.unheard(s), nil
+	return append(v.unheard(s), n.awaited...), nil
 }
 
 // StopWaiting lets a majority of voters start the group from the best of their logs, although

@@ -40,8 +40,8 @@ func existing(dir string) (nodes []written, err error) {
 }
 
 // Missing returns the nodes that dir does not have yet. One that joins a group
-// takes that group's voters and settings, which may have been edited. A new
-// region takes the window and grace of the others, and their protections.
+// takes that group's voters and settings, which may have been edited, but a lone
+// voter gets company. A new region takes the window and grace of the others, and their protections.
 func Missing(dir string, nodes []config.Node) (missing []config.Node, err error) {
 	have, err := existing(dir)
 	if err != nil {
@@ -64,6 +64,7 @@ func joining(n config.Node, have []written) config.Node {
 	if i := slices.IndexFunc(have, func(old written) bool { return old.Region == n.Region }); i >= 0 {
 		old := have[i].Node
 		old.Name = n.Name
+		old.Voters = grown(old.Voters, n.Voters)
 		old.Zone = ""
 		old.Peer = n.Peer
 		old.HTTP = n.HTTP
@@ -86,7 +87,17 @@ func joining(n config.Node, have []written) config.Node {
 	return n
 }
 
-// Introduce tells the nodes under dir of the regions and centers among added,
+// grown returns the voters of a group that has some, and would have others if it were new.
+// The nodes themselves go from one voter to more while they run, and in no other case.
+func grown(have, ideal []config.Voter) []config.Voter {
+	if len(have) > 1 || len(ideal) == 1 {
+		return have
+	}
+	others := slices.DeleteFunc(slices.Clone(ideal), func(v config.Voter) bool { return v.Name == have[0].Name })
+	return slices.Concat(have, others)[:len(ideal)]
+}
+
+// Introduce tells the nodes under dir of the regions, centers and voters among added,
 // which are written already. It returns the other nodes whose files changed.
 func Introduce(dir string, added []config.Node) (changed []string, err error) {
 	all, err := existing(dir)
@@ -116,6 +127,11 @@ func Introduce(dir string, added []config.Node) (changed []string, err error) {
 		}
 		if list := union(n.Centers, links); n.Role == pki.Edge && len(list) > len(n.Centers) {
 			edits["centers"] = list
+		}
+		for _, a := range added {
+			if a.Region == n.Region && len(a.Voters) > len(n.Voters) {
+				edits["voters"] = a.Voters
+			}
 		}
 		for key, value := range edits {
 			if err := config.Set(filepath.Join(n.home, ConfigFile), key, value); err != nil {

@@ -102,9 +102,15 @@ func printWindows(w io.Writer, windows []query.Window) {
 }
 
 func printRegion(w io.Writer, st edge.Status) {
-	up := 0
-	var notes []string
+	up, voters := 0, 0
+	var notes, voting []string
 	for _, n := range st.Nodes {
+		if n.Voter {
+			voters++
+		}
+		if n.Voter && n.Up {
+			voting = append(voting, n.Name)
+		}
 		if n.Up {
 			up++
 		}
@@ -113,6 +119,9 @@ func printRegion(w io.Writer, st edge.Status) {
 		}
 	}
 	line(w, "nodes", "%d of %d up%s", up, len(st.Nodes), strings.Join(notes, ""))
+	if len(st.Nodes) > 1 && len(voting) == voters/2+1 {
+		line(w, "voters", "none to spare: the region depends on %s", strings.Join(voting, " and "))
+	}
 	if l := st.Load; l.Node != "" {
 		line(w, "load", "%d%% of the limit, by the %s of %s", l.Percent, strings.Replace(l.Of, "cpu", "CPU", 1), l.Node)
 	}

@@ -1,0 +1,96 @@
+package coord
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+)
+
+// Every installation has the same names for its nodes, and openings are numbered by the clock.
+// So a directory also records where it comes from, and one from elsewhere has no say.
+
+// origin is where a node's directory comes from.
+type origin struct {
+	Group  int64 // see state
+	Latest int64 // the last opening that it knows of
+	Alien  bool  // it was last used under another authority than the node's present one
+}
+
+func (n *node) origin() origin {
+	s := n.disk.get()
+	return origin{s.Group, max(s.Opening, s.Saw.Opening), s.Authority != "" && s.Authority != n.Peer.Credentials().Issuer()}
+}
+
+// outside reports whether the directory is known not to come from group. One of an
+// earlier release names no group, but cannot have seen an opening after this group's first.
+func (o origin) outside(group int64) bool {
+	return group != 0 && o.Group != group && (o.Group != 0 || o.Latest > group)
+}
+
+// strange reports whether the directory has no say among voters that agree on group, which is 0 if they do not.
+func (o origin) strange(group int64) bool { return o.outside(group) || group == 0 && o.Alien }
+
+// group returns the group that serves, or else the one whose data a majority of voters hold, or else 0.
+func (s survey) group(majority int) (group int64) {
+	holders := map[int64]int{}
+	for _, r := range s {
+		if r.Serving {
+			return r.Group
+		}
+		if r.Trust != useless && r.Group != 0 {
+			if holders[r.Group]++; holders[r.Group] >= majority {
+				group = r.Group
+			}
+		}
+	}
+	return group
+}
+
+// mixed reports whether the logs come from more than one group, and so cannot be compared.
+func (s survey) mixed() bool {
+	usable := s.where(report.usable)
+	return usable.any(func(r report) bool { return usable.any(func(other report) bool { return other.outside(r.Group) }) })
+}
+
+// checkOrigin returns nil once this node's directory may be used with the voters of a survey.
+func (n *node) checkOrigin(s survey) error {
+	switch group := s.group(n.majority()); {
+	case !n.origin().strange(group):
+		return nil
+	case group == 0:
+		return fmt.Errorf("%s was last used under another authority, and counts only once most voters have data from the same group; if it is the wrong directory, empty it", n.Dir)
+	default:
+		return cmp.Or(n.enrol(group), errors.New("its directory was from before the group started anew"))
+	}
+}
+
+// enrol makes the directory one of group. It may come from before the group was rebuilt,
+// and then keeps its etcd data where nothing deletes it. Another installation's is refused.
+func (n *node) enrol(group int64) error {
+	o := n.origin()
+	if !o.outside(group) {
+		return n.disk.update(func(s *state) { s.Group = group })
+	}
+	if o.Alien || o.Group == 0 {
+		return fmt.Errorf("%w: %s holds the data of another installation than the other voters'; give this node its own directory, or an empty one", errFatal, n.Dir)
+	}
+	if to := filepath.Join(n.Dir, "kept", fmt.Sprint(o.Group)); n.report().usable() && exists(n.disk.etcdDir()) && !exists(to) {
+		slog.Error("the group has started anew without this node's etcd data, which is kept", "node", n.Name, "in", to)
+		if err := linkAll(n.Dir, []string{"coord/etcd"}, to); err != nil {
+			return err
+		}
+	}
+	err := n.disk.update(func(s *state) {
+		s.renew()
+		*s = state{Name: s.Name, ID: s.ID, Former: s.Former, Beat: s.Beat, Grown: s.Grown, Group: group}
+	})
+	if err == nil {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		clear(n.self.Seen)
+		n.committed, n.self.Saw, n.self.Log = position{}, position{}, position{}
+	}
+	return err
+}
