@@ -66,7 +66,7 @@ func (n *node) keepDigest(ctx context.Context, s *server, db etcddb.Backend) err
 		due = time.Tick(history)
 	}
 	for db == s.etcd.Server.Backend() {
-		storeDigest(db, d.digest)
+		storeDigest(db, storedDigest{d.digest, s.etcd.Server.AppliedIndex()})
 		select {
 		case <-ctx.Done():
 			return nil
@@ -91,7 +91,7 @@ func (n *node) keepDigest(ctx context.Context, s *server, db etcddb.Backend) err
 }
 
 // storeDigest reaches the disk with the changes that d sums up, or after them.
-func storeDigest(db etcddb.Backend, d digest) {
+func storeDigest(db etcddb.Backend, d storedDigest) {
 	tx := db.BatchTx()
 	tx.LockOutsideApply()
 	defer tx.Unlock()

@@ -40,6 +40,7 @@ type client struct {
 	name  string
 	life  context.Context
 	conns []*grpc.ClientConn // by voter
+	lone  *disk              // this node's, if it is the only voter
 
 	mu        sync.Mutex
 	preferred int
@@ -52,6 +53,9 @@ func newClient(n *node) (*client, error) {
 	c := &client{name: n.Name, life: n.cluster.life, preferred: n.index}
 	if n.index < 0 {
 		c.preferred = rand.IntN(len(n.Voters))
+	}
+	if n.index >= 0 && len(n.Voters) == 1 {
+		c.lone = n.disk
 	}
 	c.tenure, c.endTenure = context.WithCancel(c.life)
 	for _, v := range n.Voters {

@@ -202,3 +202,26 @@ func (g *group) leaderFirst() []string {
 	})
 	return names
 }
+
+// After a power loss the database is behind the log. A flip in its index would have etcd skip the rest.
+func TestADatabaseThatClaimsMoreThanItAppliedIsDamaged(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, "a")
+	g.start("a")
+	g.put("a", "k", "first")
+	g.stop("a")
+	behind, dir := must(os.ReadFile(g.coordDir("a", database))), g.coordDir("a", "etcd")
+	g.start("a")
+	g.put("a", "k", "second")
+	g.stop("a")
+	g.damage("a", database, func([]byte) []byte { return behind })
+	log := must(inspect(dir))
+	g.edit("a", schema.Meta, func(tx etcddb.BatchTx, key, _ []byte) {
+		if bytes.Equal(key, schema.MetaConsistentIndexKeyName) {
+			tx.UnsafePut(schema.Meta, key, binary.BigEndian.AppendUint64(nil, log.end.Index))
+		}
+	})
+	if _, err := inspect(dir); err == nil {
+		t.Fatal("not noticed")
+	}
+}

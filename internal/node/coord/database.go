@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"strings"
 
 	"github.com/coreos/go-semver/semver"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/lease/leasepb"
@@ -32,6 +34,12 @@ const digestKey = "tracefoldDigest"
 type digest struct {
 	Rev int64
 	Sum uint64
+}
+
+// storedDigest is the value of digestKey.
+type storedDigest struct {
+	digest
+	Applied uint64 // an entry of the log that had been applied by then
 }
 
 // contents is what a digest is kept from.
@@ -67,8 +75,9 @@ type checked struct {
 	applied   uint64 // the index of the last entry of the log
 	members   int    // how many of them vote
 	compacted int64
-	stored    digest // zero if no voter has written one
+	stored    storedDigest // zero if no voter has written one
 	leases    map[int64]bool
+	receipts  map[string]string
 }
 
 // eachRecord visits a bucket of a stopped etcd's file, or of a running one's.
@@ -87,7 +96,7 @@ func faultsAsErrors(read func() error) (err error) {
 
 // checkDatabase reads every record that etcd needs.
 func checkDatabase(each eachRecord) (*checked, error) {
-	d := &checked{contents: contents{keys: map[string]keySum{}}, leases: map[int64]bool{}}
+	d := &checked{contents: contents{keys: map[string]keySum{}}, leases: map[int64]bool{}, receipts: map[string]string{}}
 	err := cmp.Or(each(schema.Meta, d.setting), each(schema.Cluster, d.setting), each(schema.Members, d.member), each(schema.Lease, d.lease))
 	if err != nil {
 		return nil, err
@@ -170,6 +179,21 @@ func (d *checked) revision(key, value []byte) error {
 	if d.change(rev, &kv, deleted); deleted {
 		return nil
 	}
-	_, err := entryOf(&kv)
+	e, err := entryOf(&kv)
+	if strings.HasPrefix(e.Key, receiptPrefix) {
+		d.receipts[e.Key] = string(e.Value)
+	}
 	return err
+}
+
+// skipped reports whether the database claims to have applied a transaction that left no receipt in it.
+// The digest cannot show that, as it may be a little older than the index of the last entry applied.
+func (d *checked) skipped(e *raftpb.Entry) bool {
+	var request pb.InternalRaftRequest
+	if d.stored.Applied == 0 || e.GetIndex() <= d.stored.Applied || e.GetIndex() > d.applied ||
+		e.GetType() != raftpb.EntryNormal || proto.Unmarshal(e.GetData(), &request) != nil {
+		return false
+	}
+	key, serial, ok := receiptOf(request.GetTxn())
+	return ok && d.receipts[key] <= serial
 }

@@ -96,6 +96,9 @@ func inspectOnce(dir string) (log raftLog, err error) {
 		if e.GetIndex() <= max(applied, w.hard.GetCommit()) {
 			log.committed = position{Term: e.GetTerm(), Index: e.GetIndex()}
 		}
+		if db.skipped(e) {
+			err = fmt.Errorf("entry %d of the log counts as applied, but was not", e.GetIndex())
+		}
 		if e.GetIndex() > applied && e.GetType() == raftpb.EntryConfChange {
 			log.members-- // it may remove one
 		}

@@ -20,6 +20,7 @@ const (
 	ballastBytes  = 32 << 20 // given up once the disk is full
 	headroomBytes = 8 << 20  // allocated past the end of the database, for the moments until then
 	startBytes    = 24 << 20 // what etcd needs free to start
+	leastBytes    = 1 << 20  // what it needs free for its next snapshot
 	slackBytes    = 64 << 20 // how much of its database may be unused
 )
 
@@ -40,6 +41,15 @@ func (d *disk) keepRoom() error {
 		return nil
 	}
 	return fmt.Errorf("the disk is full: etcd needs %d MiB free in %s", startBytes>>20, d.dir)
+}
+
+// exhausted reports whether the disk is full, although the ballast has been given up.
+func (d *disk) exhausted() bool {
+	free := func() bool {
+		free, _, err := vfs.OS(d.dir).Space()
+		return err != nil || free > leastBytes
+	}
+	return !free() && (d.keepRoom() != nil || !free())
 }
 
 // reserve is keepRoom for a running etcd. It does what it can.

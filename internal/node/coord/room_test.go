@@ -11,16 +11,22 @@ import (
 	"tracefold/internal/testenv"
 )
 
-// Half of the database is unused, and the disk has no room for a copy of the other half.
-// It runs alone: under the race detector it moves so much memory that, on two cores, other tests starve it.
-func TestARestartOnANearlyFullDisk(t *testing.T) {
+// onSmallDisk returns a group of one voter, and its directory.
+func onSmallDisk(t *testing.T, size string) (*group, string) {
 	g := newGroup(t, "a")
 	dir := g.dataDir("a")
 	check(t, os.Mkdir(dir, 0o700))
-	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=900m", "tmpfs", dir).CombinedOutput(); err != nil {
+	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size="+size, "tmpfs", dir).CombinedOutput(); err != nil {
 		testenv.Lacks(t, "cannot mount a small disk: %v: %s", err, out)
 	}
 	t.Cleanup(func() { check(t, exec.Command("umount", "--lazy", dir).Run()) })
+	return g, dir
+}
+
+// Half of the database is unused, and the disk has no room for a copy of the other half.
+// It runs alone: under the race detector it moves so much memory that, on two cores, other tests starve it.
+func TestARestartOnANearlyFullDisk(t *testing.T) {
+	g, dir := onSmallDisk(t, "900m")
 	g.start("a")
 	const half = 80 // MiB
 	for i := range 2 * half {
@@ -52,4 +58,26 @@ func TestAVoterThatCannotWriteDoesNotHoldUpTheStart(t *testing.T) {
 	check(t, os.RemoveAll(filepath.Join(g.dataDir("a"), "coord", stateFile+vfs.TempSuffix)))
 	g.expect("a", "k", "first")
 	g.expectUnproven("a", 0, 0)
+}
+
+// Another program takes every byte that comes free, the ballast too.
+func TestALoneVoterOnAFullDiskGoesOnAnswering(t *testing.T) {
+	t.Parallel()
+	g, dir := onSmallDisk(t, "300m")
+	g.start("a")
+	g.put("a", "k", "first")
+	filler := filepath.Join(dir, "filler")
+	file := must(os.Create(filler))
+	eventually(t, "the ballast is taken too", func() bool {
+		gone := !exists(g.coordDir("a", "ballast"))
+		_, _ = file.Write(make([]byte, 300<<20)) // until the disk is full
+		return gone
+	})
+	check(t, file.Close())
+	for range 1100 { // past etcd's next snapshot
+		_, _ = g.node("a").Txn(t.Context(), nil, Put("tick", nil))
+	}
+	g.expect("a", "k", "first")
+	check(t, os.Remove(filler))
+	g.put("a", "k", "second")
 }

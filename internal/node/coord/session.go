@@ -135,6 +135,19 @@ func (c *Cluster) register(first bool) (*session, error) {
 
 func (p presence) put(key string) Op { return Op{key: key, value: encode(p), lease: p.Lease} }
 
+// hears reports whether etcd's answers arrive. A node that is unsure of its lease has stopped acting
+// in its roles, so renewals that reach etcd unanswered would keep those from everybody.
+func (c *Cluster) hears(s *session) bool {
+	c.mu.Lock()
+	sure := s.sure
+	c.mu.Unlock()
+	if sure.Err() == nil {
+		return true
+	}
+	_, err := c.Get(c.life, livePrefix+s.Name)
+	return err == nil
+}
+
 // keepAlive renews s until it is lost or the node leaves.
 func (c *Cluster) keepAlive(s *session) {
 	defer func() {
@@ -143,6 +156,10 @@ func (c *Cluster) keepAlive(s *session) {
 		s.close()
 	}()
 	for pause := renewEvery; clock.Sleep(c.life, pause); {
+		if !c.hears(s) {
+			pause = retryEvery
+			continue
+		}
 		sent := time.Now()
 		err := c.backend.renew(c.life, s.Lease)
 		if errors.Is(err, errLeaseLost) {

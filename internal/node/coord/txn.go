@@ -6,6 +6,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
+	"syscall"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -57,6 +60,9 @@ func (c *client) takeSlot() (key string, serial []byte, release func()) {
 }
 
 func (c *client) txn(ctx context.Context, conds []Cond, ops []Op) (int64, error) {
+	if c.lone != nil && c.lone.exhausted() { // a failed write would stop etcd, and so the group's reads too
+		return 0, fmt.Errorf("etcd takes no more writes: %w", syscall.ENOSPC)
+	}
 	key, serial, release := c.takeSlot()
 	defer release()
 	applied, refused := Put(key, append(bytes.Clone(serial), 1)), Put(key, append(bytes.Clone(serial), 0))
@@ -90,6 +96,16 @@ func (c *client) txn(ctx context.Context, conds []Cond, ops []Op) (int64, error)
 		}
 		return 0, errors.New("another process has joined under this node's name")
 	})
+}
+
+// receiptOf returns the key and serial of the receipt that a transaction is sure to leave. One with a lease can fail without.
+func receiptOf(once *pb.TxnRequest) (key, serial string, ok bool) {
+	if len(once.GetCompare()) != 1 || len(once.Failure) == 0 {
+		return "", "", false
+	}
+	leased := slices.ContainsFunc(once.Failure[0].GetRequestTxn().GetSuccess(), func(op *pb.RequestOp) bool { return op.GetRequestPut().GetLease() != 0 })
+	key = string(once.Compare[0].Key)
+	return key, string(once.Compare[0].GetValue()), !leased && strings.HasPrefix(key, receiptPrefix)
 }
 
 func putRequest(op Op) *pb.PutRequest {
