@@ -1,11 +1,15 @@
-# A11: `stop-waiting` with empty voters keeps nothing
+# A11: a start by empty voters deleted the third voter's etcd data
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent test of the operator's tools, run by a model.
 
-**How it shows.** Two centers came back empty and were told to stop waiting. The third returned intact, and the only copy of the ledger was deleted.
+**How it showed.** After `stop-waiting`, the third voter returned, and the only copy of the old ledger was gone.
 
-**Cause.** An opening from empty disks leaves no record (`node/coord/unproven.go`), so the returning voter does not see that it was passed over.
+**Cause.** An opening from empty disks wrote no record, so the returning voter saw nothing to keep.
 
-**Tests.** Expected to fail: the script `operator/kept_missing` in `test/cases`.
+**Fix.** Such an opening begins a new group ([B2](B2-foreign-directory.md)), and a voter from another group links its etcd data under `kept/`.
+
+**Cost.** That space, until an operator deletes it.
+
+**Tests.** `TestAStartByEmptyVotersKeepsTheThirdsData` in `internal/node/coord`.

@@ -1,11 +1,15 @@
-# B6: a voter that fails after opening keeps the others from starting
+# B6: a voter that could not run etcd kept the others from starting
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent test of disk faults, run by a model.
 
-**How it shows.** The voter with the best log had a flipped bit, or its raft port was taken. Under a supervisor it came back every 2 s, and the region took nothing.
+**How it showed.** It opened the group, died, and was back within 2 s, for ever. `stop-waiting` reported success and changed nothing.
 
-**Cause.** It records its opening as sound before etcd has started (`node/coord/voter.go`), so it outranks the others, and each return resets their wait.
+**Cause.** Its log ranked first from its first try on, and each new pledge began the wait of the others again.
 
-**Tests.** Expected to fail: the scripts `disks/flip_wedges_start` and `disks/bad_voter_wedges_start` in `test/cases`.
+**Fix.** A voter notes on its disk that it has begun an opening. If that is still there when it is next held, it counts as absent for 15 s. It tries its raft port before it answers anybody, and the check at the start reads leases and versions too.
+
+**Cost.** If the others cannot start without it, a kill in the middle of an opening costs 15 s.
+
+**Tests.** `TestAVoterWhoseOpeningFailsGivesWay` in `internal/node/coord`.

@@ -1,11 +1,17 @@
-# B7: a flipped bit crashes a voter
+# B7: a flipped bit crashed a voter at every start
 
-**Status:** open.
+**Status:** fixed at the start; open for a running voter.
 
-**Found by** an independent test of disk faults, run by a model; also a model's reading of this journal ([voter-recovery](../voter-recovery.md)).
+**Found by** an independent test of disk faults, run by a model.
 
-**How it shows.** A bit in a branch page gave `fatal error: fault` 90 times in 90 s. The log did not name the file.
+**How it showed.** "fatal error: fault" in the check at the start, 90 times in 90 s.
 
-**Cause.** The check at the start guards one goroutine against faults, and bbolt reads the mapped file in others (`node/coord/inspect.go`).
+**Cause.** bbolt's check follows pointers in goroutines of its own, where a fault cannot be recovered.
 
-**Tests.** Expected to fail: the script `disks/flip_crashes_every_start` in `test/cases`. No test shows the crash of a running voter.
+**Fix.** The pages are checked by plain reads with bounds, and bbolt's check is not used. What is left: damage to the pages of a running voter can still end the process inside etcd. Its supervisor then starts it, and it rejoins.
+
+**Cost.** About 80 lines that know the layout of a page.
+
+**What went wrong.** Checking bounds first and then calling bbolt's check is not enough: by reading, its goroutine goes on with a closed transaction after a key that is out of order.
+
+**Tests.** `TestNoFlipInAPageGoesUnnoticed` in `internal/node/coord`. No test shows the crash of a running voter.

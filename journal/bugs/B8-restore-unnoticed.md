@@ -1,11 +1,15 @@
-# B8: a restore of both ends is not noticed
+# B8: a restore of both ends was not noticed
 
-**Status:** open.
+**Status:** fixed for copied files; open for snapshots of every device.
 
 **Found by** an independent test of the operator's tools, run by a model; also a model's reading of this journal ([lost-names](../lost-names.md)).
 
-**How it shows.** A window that had shown 580 spans showed 480, unmarked.
+**How it showed.** A window that had shown 580 spans showed 480, unmarked.
 
-**Cause.** A restore is told by the creation times of files (`node/coord/state.go`). The first release's lock file still passes, and snapshots keep all such times.
+**Cause.** A restore is told by the creation time of a file. The first release recorded that of the lock file, which a restore in place leaves alone.
 
-**Tests.** Expected to fail: the script `operator/restore_unnoticed` in `test/cases`. No test shows device snapshots.
+**Fix.** The upgrade replaces the lock file. What is left: snapshots of every device of both ends keep all such times, and no node remembers more. To them that is a power cut, so only a witness outside the installation could tell.
+
+**Cost.** None.
+
+**Tests.** `TestAStateOfTheFirstReleaseThatIsPutBackIsACopy` in `internal/node/coord`. No test shows device snapshots.

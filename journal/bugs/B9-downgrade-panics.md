@@ -1,11 +1,15 @@
-# B9: an older build panics after a downgrade
+# B9: an older build panicked after a downgrade
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a model, in the review that made the list of known bugs.
 
-**How it shows.** It was seen once. The documents promise a refusal that names the version.
+**How it showed.** It was seen once. The documents promise a refusal that names the version.
 
-**Cause.** Unknown. The older build seems to read something whose version did not change.
+**Cause.** The older build got past its start, since the first file that it reads had kept its version. What it then read was not found.
 
-**Tests.** None. It was not shown again: that needs an older build and a downgrade of real processes, which was not tried.
+**Fix.** The node's state has version 2, and is rewritten at the first start. Both earlier releases read it before anything else, and refuse the directory.
+
+**Cost.** A directory cannot go back once this build has started on it.
+
+**Tests.** `TestFilesOfALaterFormatAreRefusedAndKept` in `test` shows the refusal of a later state. Both earlier builds were also started by hand on an upgraded directory.

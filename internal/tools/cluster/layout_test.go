@@ -32,6 +32,9 @@ func TestAddedNodesJoinTheGroupAsItIs(t *testing.T) {
 		if err == nil {
 			err = Write(dir, missing)
 		}
+		if err == nil {
+			_, err = Introduce(dir, missing)
+		}
 		if err != nil {
 			t.Fatal(err)
 		}
