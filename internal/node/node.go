@@ -131,13 +131,18 @@ func (e Env) join(ctx context.Context, serve func(context.Context, Env) error) e
 	room := &waitingRoom{env: e}
 	group := coord.Config{Name: cfg.Name, Zone: cfg.Zone, Dir: cfg.DataDir, Addr: cfg.Peer, Peer: e.Peer, Voters: voters(cfg),
 		Restart: func(reason error) { restart(ctx, reason) }, Waiting: room.wait}
-	if cfg.Role == pki.Edge { // the center keeps its nameless files by itself
+	if cfg.Role == pki.Edge { // the center keeps its nameless files by itself, and takes each region's window from its models
 		group.Keep = []string{"segments", "store"}
+		group.Settings = fmt.Sprintf("window %s and grace %s", cfg.Window, cfg.Grace)
 	}
 	var err error
 	e.Cluster, err = coord.Start(member, group)
 	if room.close(); err != nil {
 		return err
+	}
+	e.Config.Voters = nil // the group may have outgrown the file's list
+	for _, v := range e.Cluster.Voters() {
+		e.Config.Voters = append(e.Config.Voters, config.Voter{Name: v.Name, Peer: v.Addr, Raft: v.RaftAddr})
 	}
 	slog.Info("Joined the group", "id", e.Cluster.Self().ID)
 	defer restartIfStuck(ctx, e.Cluster.Context())()
