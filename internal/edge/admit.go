@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/intake"
 	"tracefold/internal/edge/leader"
+	"tracefold/internal/edge/segment"
 	"tracefold/internal/span/record"
 )
 
@@ -28,7 +30,8 @@ type admission struct {
 	quota            quota
 	backfill         backfill
 	full, overBudget atomic.Bool
-	probeFailed      atomic.Bool // and no append has completed since
+	room             atomic.Int64 // the bytes that are left before either
+	probeFailed      atomic.Bool  // and no append has completed since
 }
 
 // Ready says why the node cannot take data, for a cause that other nodes may not have.
@@ -47,26 +50,34 @@ func (e *Edge) inTouch() bool {
 	return !heard.IsZero() && time.Since(heard) <= leader.Silence
 }
 
-// Admit says why a request must be refused for now, or returns nil.
+// Admit says why a request must be refused for now, or returns nil. If it would be
+// taken as a resend, which only its content shows, the refusal is left in the ticket for Append.
 func (e *Edge) Admit(t *intake.Ticket) error {
-	if !e.inTouch() {
-		return errNoCuts // not the region's push-back: to senders this node is down
+	t.Admitted = time.Now()
+	switch { // not the region's push-back: to senders this node is down
+	case e.pauses.stale(t.Admitted):
+		return errStale
+	case !e.inTouch():
+		return errNoCuts
 	}
-	var err error
-	switch a, last := &e.admission, e.view.Current().Last(); {
+	a, snap := &e.admission, e.view.Current()
+	last := snap.Last()
+	switch {
 	case last.Pushback != "":
-		err = intake.RegionWide(last.Pushback)
-	case a.full.Load():
-		err = errDiskFull
-	case a.overBudget.Load():
-		err = errDiskBudget
-	case !a.quota.admit(t, last.LimitOf(e.env.Config.Name)):
-		err = errBehind
-	}
-	if err != nil {
 		e.Refused()
+		return intake.RegionWide(last.Pushback)
+	case a.full.Load():
+		t.Refusal = errDiskFull
+	case a.overBudget.Load():
+		t.Refusal = errDiskBudget
+	case !a.quota.admit(t, last.LimitOf(e.env.Config.Name)):
+		t.Refusal = errBehind
 	}
-	return err
+	if t.Refusal != nil && last.Limit > 0 && (snap.HorizonWaits() || !e.resends.affordable()) {
+		e.Refused()
+		return t.Refusal
+	}
+	return nil
 }
 
 // Encode prepares a batch for Append.
@@ -74,18 +85,25 @@ func (e *Edge) Encode(b *record.Batch) error { return e.encoder.Encode(b) }
 
 // Append returns nil once the batch is durable. Any error is worth a retry.
 func (e *Edge) Append(ctx context.Context, t *intake.Ticket, b *record.Batch) error {
-	defer prometheus.NewTimer(appendSeconds).ObserveDuration()
-	if err := e.admission.backfill.admit(b, time.Unix(0, e.view.Current().Now()), e.schedule.Window, e.env.Cluster.Size()); err != nil {
-		e.Refused()
-		return err
+	snap, refusal := e.view.Current(), t.Refusal
+	if refusal == nil {
+		refusal = e.admission.backfill.admit(b, time.Unix(0, snap.Now()), e.schedule.Window, e.env.Cluster.Size())
 	}
+	if refusal != nil && !e.resends.known(ctx, snap, b) {
+		e.Refused()
+		return refusal
+	}
+	defer prometheus.NewTimer(appendSeconds).ObserveDuration()
 	service := b.Service()
-	return e.store(ctx, b, func(size int) { e.admission.quota.settle(t, service, size) })
+	return e.store(ctx, cmp.Or(t.Admitted, time.Now()), b, func(size int) { e.admission.quota.settle(t, service, size) })
 }
 
-// store tells framed the batch's size, before it waits for the disks.
-func (e *Edge) store(ctx context.Context, b *record.Batch, framed func(size int)) error {
+// store takes a batch that came at some time. It tells framed the batch's size, before it waits for the disks.
+func (e *Edge) store(ctx context.Context, came time.Time, b *record.Batch, framed func(size int)) error {
 	err := e.segments.Append(ctx, func(dst []byte, fresh bool) []byte {
+		if e.pauses.stale(came) { // asked for each segment that is tried, as the node may be paused in between
+			return nil
+		}
 		if b.Arrived = e.view.Current().Now(); e.witness.MayHaveSlept() {
 			b.Arrived = 0
 		}
@@ -93,6 +111,9 @@ func (e *Edge) store(ctx context.Context, b *record.Batch, framed func(size int)
 		framed(len(out) - len(dst))
 		return out
 	})
+	if errors.Is(err, segment.ErrWithdrawn) {
+		return errStale
+	}
 	if err == nil {
 		e.witness.Stored()
 		e.admission.probeFailed.Store(false)
@@ -101,16 +122,16 @@ func (e *Edge) store(ctx context.Context, b *record.Batch, framed func(size int)
 }
 
 // probe appends an empty batch whenever the node is idle, since only a completed append shows that the
-// region could accept data. It goes on past the disk budget: that keeps the duplicate horizon
+// region could accept data. It goes on while the node is short of disk: that keeps the duplicate horizon
 // running, without which fingerprints would never be freed.
 func (e *Edge) probe(ctx context.Context) {
 	const check = leader.ProbeEvery / 4
 	for clock.Sleep(ctx, max(leader.ProbeEvery-e.witness.Idle(), check)) {
-		if e.witness.Idle() < leader.ProbeEvery-check || !e.inTouch() || e.view.Current().Last().Pushback != "" || e.admission.full.Load() {
+		if e.pauses.stale(time.Now()) || e.witness.Idle() < leader.ProbeEvery-check || !e.inTouch() || e.view.Current().Last().Pushback != "" {
 			continue
 		}
 		attempt, cancel := context.WithTimeout(ctx, 2*cut.Lapse)
-		if e.store(attempt, new(record.Batch), func(int) {}) != nil && e.witness.Idle() > cut.Lapse {
+		if e.store(attempt, time.Now(), new(record.Batch), func(int) {}) != nil && e.witness.Idle() > cut.Lapse {
 			e.admission.probeFailed.Store(true)
 		}
 		cancel()
@@ -123,7 +144,11 @@ func (e *Edge) watchDisk(ctx context.Context) {
 	for tick := time.Tick(time.Second); ; {
 		free, _, err := e.env.FS.Space()
 		e.admission.full.Store(err == nil && free < e.budget.reserve)
-		e.admission.overBudget.Store(e.diskUsed() > e.budget.data)
+		room := e.budget.data - e.diskUsed()
+		if e.admission.overBudget.Store(room < 0); err == nil {
+			room = min(room, free-e.budget.reserve)
+		}
+		e.admission.room.Store(room)
 		e.watchProgress()
 		e.measureLoad()
 		e.publishMetrics()

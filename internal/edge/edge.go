@@ -41,6 +41,8 @@ type Edge struct {
 	real     *supply.Node
 
 	admission admission
+	resends   resends
+	pauses    pauses
 	refusals  refusals
 	witness   *leader.Witness
 	stall     stall
@@ -53,6 +55,7 @@ func New(env node.Env) *Edge {
 	e := &Edge{
 		env: env, budget: newBudget(cfg), schedule: cut.Schedule{Window: cfg.Window, Grace: cfg.Grace},
 		started: time.Now(), encoder: record.NewEncoder(), view: cut.NewView(), witness: leader.NewWitness(env.Now),
+		resends: newResends(env.Store), pauses: pauses{wall: env.Now},
 	}
 	// Copies from other writers go on a little past the point at which this node pushes back.
 	e.segments = segment.New(env.FS, env.Cluster, env.Peer, segment.Options{
@@ -82,7 +85,7 @@ func New(env node.Env) *Edge {
 		refused, uncut := e.countRefusals(0)
 		return leader.Report{
 			Progress: e.shards.Progress(), Cores: background.Turns(),
-			Testimony: e.witness.Testify(), Refused: refused, Uncut: uncut, Load: e.meter.load(),
+			Testimony: e.witness.Testify(), Refused: refused, Uncut: uncut, Load: e.meter.load(), Room: e.admission.room.Load(),
 		}
 	})
 	return e

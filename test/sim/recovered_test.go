@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -65,9 +66,9 @@ func (o *oracle) checkRecovered(windows []window) {
 	t, cfg := o.w.t, o.w.cfg
 	t.Helper()
 	for _, m := range o.w.edges {
-		if e := m.edge.Load(); e == nil {
+		if e, ticket := m.edge.Load(), new(intake.Ticket); e == nil {
 			t.Errorf("%s does not run", m.cfg.Name)
-		} else if err := e.Admit(new(intake.Ticket)); err != nil {
+		} else if err := cmp.Or(e.Admit(ticket), ticket.Refusal); err != nil {
 			t.Errorf("%s still refuses: %v", m.cfg.Name, err)
 		} else if why := e.Status().Stalled; why != "" {
 			t.Errorf("%s is still stalled: %s", m.cfg.Name, why)

@@ -27,7 +27,7 @@ type Cut struct {
 	Seq   uint64 `json:"seq"`
 	Since int64  `json:"since"` // the time of the cut before
 	Time  int64  `json:"time"`  // above Since; the time of arrival of all that the cut holds
-	// Accepting is how long the region has accepted data since its first cut.
+	// Accepting is for how long since its first cut the region would have taken a resend.
 	// The duplicate horizon runs on this clock.
 	Accepting time.Duration `json:"accepting"`
 	// Up is the new evidence that the region could store data, in order. It begins no earlier than

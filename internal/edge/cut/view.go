@@ -65,6 +65,12 @@ func (s *Snapshot) Last() *Cut {
 	return s.Cuts[len(s.Cuts)-1]
 }
 
+// HorizonWaits reports whether the duplicate horizon stood still in the last cut.
+func (s *Snapshot) HorizonWaits() bool {
+	n := len(s.Cuts)
+	return n > 1 && s.Cuts[n-1].Accepting == s.Cuts[n-2].Accepting
+}
+
 // Offsets returns how much of each segment is cut, up to and including the
 // first n of s.Cuts.
 func (s *Snapshot) Offsets(n int) map[segment.ID]int64 {

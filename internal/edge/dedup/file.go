@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"sort"
 	"time"
 
 	"tracefold/internal/base/codec"
@@ -31,6 +32,30 @@ type File struct {
 	Until time.Duration `json:"-"`
 	// Own is the window, if this Index made the file of it. It is not stored either.
 	Own *int64 `json:"-"`
+}
+
+// has reports whether the file has fingerprints of a group.
+func (f File) has(g Group) bool { return int(g/8) < len(f.Groups) && f.Groups[g/8]>>(g%8)&1 != 0 }
+
+// profiles decodes f.Profiles.
+func (f File) profiles() (sorted []uint64) {
+	for fp := range slices.Chunk(f.Profiles[:len(f.Profiles)/8*8], 8) {
+		sorted = append(sorted, binary.LittleEndian.Uint64(fp))
+	}
+	return sorted
+}
+
+func (f File) readDirectory(read ReadFunc) (directory, error) {
+	data, err := read(f.Name, f.Directory, int(f.Size-f.Directory))
+	if err != nil {
+		return nil, err
+	}
+	return decodeDirectory(data)
+}
+
+// blockOf returns the one of a run's blocks that may hold a fingerprint, or -1.
+func blockOf(run []block, fp uint64) int {
+	return sort.Search(len(run), func(i int) bool { return run[i].first > fp }) - 1
 }
 
 // block locates the fingerprints of one group from first up to the next block's.

@@ -1,13 +1,11 @@
 package dedup
 
 import (
-	"encoding/binary"
 	"errors"
 	"log/slog"
 	"maps"
 	"math/bits"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -180,15 +178,15 @@ func (x *Index) has(s section, fp uint64) (bool, error) {
 	if s.blocks == nil {
 		return contains(s.file.profiles, fp), nil
 	}
-	i := sort.Search(len(s.blocks), func(i int) bool { return s.blocks[i].first > fp })
-	if i == 0 {
+	i := blockOf(s.blocks, fp)
+	if i < 0 {
 		return false, nil
 	}
-	b := &s.blocks[i-1]
+	b := &s.blocks[i]
 	fps, ok := x.cache.Get(b)
 	if !ok {
 		if s.file.broken == nil {
-			fps, s.file.broken = x.load(s.file.name, s.blocks, i-1)
+			fps, s.file.broken = x.load(s.file.name, s.blocks, i)
 		}
 		if s.file.broken != nil {
 			return false, s.file.broken
@@ -315,24 +313,21 @@ func (x *Index) SetFiles(next int64, files []File) {
 
 // openFile returns a broken file if the directory cannot be read.
 func (x *Index) openFile(loc File) *file {
-	f := &file{name: loc.Name, until: loc.Until}
-	data, err := x.read(loc.Name, loc.Directory, int(loc.Size-loc.Directory))
-	if err == nil {
-		f.dir, err = decodeDirectory(data)
-	}
+	dir, err := loc.readDirectory(x.read)
+	f := &file{name: loc.Name, until: loc.Until, dir: dir, profiles: loc.profiles()}
 	if errors.Is(err, codec.ErrVersion) {
 		slog.Error("Data waits for a build that can read a fingerprint file", "file", loc.Name, "error", err)
 	}
 	if err != nil {
 		f.broken, f.dir = err, directory{}
-		for g := range min(groups, 8*len(loc.Groups)) {
-			if loc.Groups[g/8]>>(g%8)&1 != 0 {
-				f.dir[Group(g)] = [][]block{{{}}}
+		for g := range Group(groups) {
+			if loc.has(g) {
+				f.dir[g] = [][]block{{{}}}
 			}
 		}
 	}
-	for fp := range slices.Chunk(loc.Profiles[:len(loc.Profiles)/8*8], 8) {
-		f.profiles, f.dir[Profiles] = append(f.profiles, binary.LittleEndian.Uint64(fp)), [][]block{nil}
+	if f.profiles != nil {
+		f.dir[Profiles] = [][]block{nil}
 	}
 	return f
 }

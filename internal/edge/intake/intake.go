@@ -45,7 +45,11 @@ type Sink interface {
 type Ticket struct {
 	From     string // the sender's host and port
 	Profiles bool
-	Paid     float64 // for the Sink's own use
+
+	// For the Sink's own use.
+	Paid     float64
+	Admitted time.Time
+	Refusal  error // what the request gets once it is read, unless it is a resend
 }
 
 // Config sets up a Server. The zero value is usable.
@@ -174,6 +178,9 @@ func (s *Server) store(ctx context.Context, c *call, b *record.Batch) error {
 		return nil
 	}
 	if err := s.sink.Append(ctx, &c.ticket, b); err != nil {
+		if c.ticket.Refusal != nil {
+			return err
+		}
 		return unavailable.errorf("not stored: %v", err)
 	}
 	acceptedSpans.Add(float64(b.Spans()))

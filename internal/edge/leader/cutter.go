@@ -29,8 +29,7 @@ func nextCut(obs observation, now int64, steady time.Duration, refused int64) *c
 	c.Limit, c.Slow = nodeLimits(snap, obs.limits, obs.live)
 	c.Ahead = time.Duration(c.Time - now)
 	recordEvidence(c, last, obs.stored, steady)
-	unbroken := c.Proves() && !slices.ContainsFunc(c.Up, func(p cut.Period) bool { return p.From > last.Proven })
-	if unbroken && last.Pushback == "" && (c.Refused == 0 || last.Limit == 0) {
+	if horizonRuns(obs, last, c) {
 		c.Accepting += min(time.Duration(c.Time-c.Since), 2*cut.Every)
 	}
 

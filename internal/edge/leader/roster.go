@@ -22,6 +22,8 @@ const (
 	shunFor = 5 * time.Minute
 	// So does one whose shard has been at one step for this long, which is more than a shard waits for any other node.
 	stalledAfter = 40 * time.Second
+	// noLimit is more than any disk has, and can still be multiplied.
+	noLimit = 1 << 50
 )
 
 // Report is what each node tells the leader for every cut.
@@ -32,6 +34,7 @@ type Report struct {
 	Refused int64    `json:"refused"` // requests pushed back since it started
 	Uncut   int64    `json:"uncut"`   // the latest of those, which may be in no cut
 	Load    cut.Load `json:"load,omitzero"`
+	Room    int64    `json:"room"` // the bytes that its disk takes before it pushes back
 }
 
 // ServeReports answers the leader, wherever it runs, with report.
@@ -65,6 +68,7 @@ type census struct {
 	limits  map[string]int64 // by name, of the nodes that have set one
 	lag     time.Duration    // the longest
 	load    cut.Load         // the highest
+	room    int64            // the least
 	refused int64            // in this term
 	usable  []string         // the sessions that may keep their partitions
 	workers []worker
@@ -75,7 +79,7 @@ type census struct {
 func (r *roster) poll(ctx context.Context, at time.Time) census {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	c := census{limits: map[string]int64{}}
+	c := census{limits: map[string]int64{}, room: noLimit}
 	var wg sync.WaitGroup
 	for _, n := range r.refresh() {
 		wg.Go(func() {
@@ -114,6 +118,9 @@ func (r *roster) poll(ctx context.Context, at time.Time) census {
 		if n.usable() {
 			if n.report.Load.Percent > c.load.Percent {
 				c.load = n.report.Load
+			}
+			if n.answered {
+				c.room = min(c.room, n.report.Room)
 			}
 			c.failed = append(c.failed, n.report.Failed...)
 			if n.report.Limit > 0 {

@@ -116,7 +116,7 @@ func (e *env) spawn(task func(context.Context)) {
 // not keep dst. fresh is true for the first frame of a segment. Each frame
 // follows the one encoded before it in the same segment, unless it is fresh.
 // If the segment fails, encode is called again for another, and both frames
-// may be kept.
+// may be kept. encode may return nil to give up.
 func (n *Node) Append(ctx context.Context, encode func(dst []byte, fresh bool) []byte) error {
 	return n.writer.append(ctx, encode)
 }

@@ -21,6 +21,9 @@ const (
 
 var errRetry = errors.New("the segment failed")
 
+// ErrWithdrawn is what Append returns if its encode gave no frame.
+var ErrWithdrawn = errors.New("the frame was withdrawn")
+
 // group is the frames of one commit.
 type group struct {
 	end  int64
@@ -106,14 +109,18 @@ func (s *openSegment) add(encode func(dst []byte, fresh bool) []byte) (*group, e
 		s.move()
 	}
 	start, offset := len(s.buf), s.end()
+	withdrawn := false
 	defer func() {
 		// Later frames may rely on this one, so if it is refused or encode
 		// panics, the segment ends.
-		if s.end() == offset {
+		if s.end() == offset && !withdrawn {
 			s.w.retire(s)
 		}
 	}()
 	buf := encode(append(s.buf, make([]byte, frameHeader)...), offset == 0)
+	if withdrawn = buf == nil; withdrawn {
+		return nil, ErrWithdrawn
+	}
 	if len(buf)-start-frameHeader > MaxFrame {
 		return nil, errors.New("a frame may have at most 256 MiB")
 	}

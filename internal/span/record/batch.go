@@ -42,8 +42,9 @@ type Batch struct {
 	profiles []Profile
 	traces   []span.TraceID // most of them once
 	earliest uint64         // of the spans' ends
-	pieces   []piece        // what Detach has set aside
-	err      error          // the first thing that is wrong with the request
+	sampled  []sampled
+	pieces   []piece // what Detach has set aside
+	err      error   // the first thing that is wrong with the request
 
 	encoded
 }

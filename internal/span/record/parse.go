@@ -59,6 +59,7 @@ func (p *Parser) Traces(request []byte) (*Batch, error) {
 		return nil, err
 	}
 	w.linkTraces()
+	w.keepSamples()
 	return w.Batch, nil
 }
 

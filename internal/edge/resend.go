@@ -1,0 +1,85 @@
+package edge
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"tracefold/internal/base/background"
+	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/dedup"
+	"tracefold/internal/model/stacks"
+	"tracefold/internal/node/store"
+	"tracefold/internal/span/record"
+)
+
+// Fingerprints must expire while a region refuses data, or they would fill its disks for good. A sender that missed
+// an answer must not be kept waiting until its own have gone. So a node that refuses takes resends all the same.
+const (
+	// siftSpans is how many spans a second, for each core, a node reads past its quota. That is about a tenth of a core.
+	siftSpans = 10_000
+	// A request and a profile cost about as much as so many spans.
+	requestSpans, profileSpans = 20, 500
+	// lookUpWithin is how long a request waits for the fingerprint files.
+	lookUpWithin = 2 * time.Second
+)
+
+// resends tells the requests that a region has counted already.
+type resends struct {
+	store  *store.Store
+	finder *dedup.Finder
+	effort *rate.Limiter // in spans
+}
+
+func newResends(s *store.Store) resends {
+	spans := siftSpans * background.Cores()
+	return resends{s, dedup.NewFinder(), rate.NewLimiter(rate.Limit(spans), spans)}
+}
+
+// affordable reports whether a node whose cores are needed elsewhere may read one more request.
+func (r resends) affordable() bool { return r.effort.Tokens() > 0 }
+
+// known reports whether at least half of a batch's samples are in committed windows.
+func (r resends) known(ctx context.Context, snap *cut.Snapshot, b *record.Batch) bool {
+	r.effort.ReserveN(time.Now(), min(requestSpans+b.Spans()+profileSpans*len(b.Profiles()), r.effort.Burst()))
+	ctx, cancel := context.WithTimeout(ctx, lookUpWithin)
+	defer cancel()
+	balance := 0
+	vote := func(partition int, g dedup.Group, fingerprints ...uint64) {
+		if balance--; slices.ContainsFunc(fingerprints, func(fp uint64) bool {
+			return r.counted(ctx, snap, partition, dedup.Key{Group: g, Fingerprint: fp})
+		}) {
+			balance += 2
+		}
+	}
+	for _, s := range b.Samples() {
+		vote(s.Partition, dedup.GroupOf(s.End), s.Fingerprints...)
+	}
+	for _, p := range b.SampleProfiles() {
+		vote(p.Partition(), dedup.Profiles, stacks.Fingerprint(p.Identity, p.End, p.Body))
+	}
+	return balance >= 0
+}
+
+// counted passes over a file that cannot be read. The sender will ask again.
+func (r resends) counted(ctx context.Context, snap *cut.Snapshot, partition int, k dedup.Key) bool {
+	read := func(name string, offset int64, size int) ([]byte, error) {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		return r.store.ReadAt(ctx, name, offset, int64(size))
+	}
+	for _, window := range snap.Fingerprints {
+		for _, f := range window.Files {
+			if !f.Partitions.Has(partition) {
+				continue
+			}
+			if found, _ := r.finder.Has(read, f.File, k); found {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,73 @@
+package record
+
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"tracefold/internal/span"
+)
+
+// samples is how many spans or profiles stand for a batch.
+const samples = 4
+
+// Sample is what it takes to look one span up among those that a region has counted.
+type Sample struct {
+	Partition int
+	End       int64
+	// Fingerprints has two for a span without ids or a status, which its attributes may make a failed one.
+	Fingerprints []uint64
+}
+
+// sampled is a span that stands for its batch, and its operation as the dictionary has it.
+type sampled struct {
+	at uint32
+	op []byte
+}
+
+// spread returns the places of the samples among n things, from the first to the last.
+func spread(n int) (places []int) {
+	for i, most := 0, min(n, samples); i < most; i++ {
+		places = append(places, i*(n-1)/max(most-1, 1))
+	}
+	return places
+}
+
+// keepSamples copies what Samples needs of the request.
+func (b *Batch) keepSamples() {
+	g := 0
+	for _, at := range spread(len(b.spans)) {
+		for b.groups[g].spans.to <= uint32(at) {
+			g++
+		}
+		b.sampled = append(b.sampled, sampled{uint32(at), b.appendOp(nil, &b.groups[g], uint32(at))})
+	}
+}
+
+// Samples returns a few of the batch's spans, which are the same each time that a request is sent.
+func (b *Batch) Samples() (list []Sample) {
+	for _, k := range b.sampled {
+		p, op := &b.spans[k.at], readOp(k.op)
+		s := span.Skeleton{ID: p.id, Start: int64(p.start), End: int64(p.end), Op: op.Hash, Service: op.ServiceHash, Kind: op.Kind, Status: p.status}
+		sample := Sample{partitionOf(p.trace[:]), s.End, []uint64{s.Fingerprint(p.trace)}}
+		if s.LacksIDs(p.trace) && s.Status == span.StatusUnset {
+			s.Status = span.StatusError
+			sample.Fingerprints = append(sample.Fingerprints, s.Fingerprint(p.trace))
+		}
+		list = append(list, sample)
+	}
+	return list
+}
+
+// SampleProfiles is Samples for the batch's profiles.
+func (b *Batch) SampleProfiles() (list []Profile) {
+	for _, at := range spread(len(b.profiles)) {
+		list = append(list, b.profiles[at])
+	}
+	return list
+}
+
+// Partition returns the partition that the profile is in.
+func (p Profile) Partition() int {
+	return partitionOf(binary.LittleEndian.AppendUint64(nil, xxh3.HashString(p.Service)))
+}
