@@ -6,6 +6,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
+	"log"
 	"os"
 	"os/signal"
 	"runtime/debug"
@@ -15,8 +17,11 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+	"google.golang.org/grpc/grpclog"
 
 	"tracefold/internal/base/background"
+	"tracefold/internal/base/logs"
+	"tracefold/internal/node/pki"
 	"tracefold/internal/tools/cluster"
 )
 
@@ -77,7 +82,13 @@ func main() {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)...)
-	cli.FatalIfErrorf(cli.Run())
+	if role := cli.Selected().Name; role == pki.Edge || role == pki.Center {
+		log.SetOutput(logs.Stderr) // which slog writes to
+		grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, logs.Stderr))
+	}
+	err := cli.Run()
+	logs.Stderr.Flush()
+	cli.FatalIfErrorf(err)
 }
 
 // printResult writes v to standard output, as text or as one line of JSON.

@@ -143,10 +143,11 @@ func (e *Edge) diskUsed() int64 { return e.segments.Bytes() + e.env.Store.Bytes(
 func (e *Edge) watchDisk(ctx context.Context) {
 	for tick := time.Tick(time.Second); ; {
 		free, _, err := e.env.FS.Space()
-		e.admission.full.Store(err == nil && free < e.budget.reserve)
+		free -= e.budget.keepFree(e.segments.Bytes())
+		e.admission.full.Store(err == nil && free < 0)
 		room := e.budget.data - e.diskUsed()
 		if e.admission.overBudget.Store(room < 0); err == nil {
-			room = min(room, free-e.budget.reserve)
+			room = min(room, free)
 		}
 		e.admission.room.Store(room)
 		e.watchProgress()

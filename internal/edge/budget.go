@@ -43,3 +43,7 @@ func newBudget(cfg config.Node) budget {
 		link: model.LinkBudget(int64(cfg.LinkRate), cfg.Window),
 	}
 }
+
+// keepFree returns the free space below which intake pushes back. Segments go only once their fingerprints
+// are stored, which take up to a third as much, so a disk with less could never be freed.
+func (b budget) keepFree(segments int64) int64 { return max(b.reserve, b.reserve/4*3+segments/3) }

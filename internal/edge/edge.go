@@ -55,8 +55,9 @@ func New(env node.Env) *Edge {
 	e := &Edge{
 		env: env, budget: newBudget(cfg), schedule: cut.Schedule{Window: cfg.Window, Grace: cfg.Grace},
 		started: time.Now(), encoder: record.NewEncoder(), view: cut.NewView(), witness: leader.NewWitness(env.Now),
-		resends: newResends(env.Store), pauses: pauses{wall: env.Now},
+		resends: newResends(env.Store),
 	}
+	e.pauses.view = e.view
 	// Copies from other writers go on a little past the point at which this node pushes back.
 	e.segments = segment.New(env.FS, env.Cluster, env.Peer, segment.Options{
 		MaxBytes: e.budget.data, Reserve: e.budget.reserve / 4 * 3, Remember: e.budget.frames,

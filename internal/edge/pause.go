@@ -4,6 +4,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"tracefold/internal/edge/cut"
 )
 
 const (
@@ -18,22 +20,27 @@ var errStale = errors.New("this node was paused, and the request may be too old"
 
 // pauses notices when a process has been stopped, or its machine has slept, for longer than staleAfter.
 type pauses struct {
-	wall func() time.Time // which alone counts a sleep
+	view *cut.View
 
-	mu             sync.Mutex
-	last, lastWall time.Time // of the last call
-	ended          time.Time
+	mu sync.Mutex
+	// Of the last call. Only the region's time shows a sleep, as a wall clock may just have been set.
+	last   time.Time
+	region int64 // 0 if no cut had been heard
+	ended  time.Time
 }
 
 // lastEnded returns when the last such pause ended. It must be called every few seconds.
 func (p *pauses) lastEnded() time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	now, wall := time.Now(), p.wall().Round(0)
-	if !p.last.IsZero() && max(now.Sub(p.last), wall.Sub(p.lastWall)) > staleAfter {
+	now, region := time.Now(), int64(0)
+	if snap := p.view.Current(); !snap.Heard.IsZero() {
+		region = snap.Now()
+	}
+	if !p.last.IsZero() && now.Sub(p.last) > staleAfter || p.region != 0 && time.Duration(region-p.region) > staleAfter {
 		p.ended = now
 	}
-	p.last, p.lastWall = now, wall
+	p.last, p.region = now, region
 	return p.ended
 }
 

@@ -8,6 +8,8 @@ import (
 	"runtime/pprof"
 	"syscall"
 	"time"
+
+	"tracefold/internal/base/logs"
 )
 
 // leaveWithin is how long a node that has left its group may take to stop its work.
@@ -19,11 +21,13 @@ var errStuck = errors.New("the node's work did not stop when it left its group; 
 // start. It is for failures that leave locks held. Once ctx has ended it exits instead.
 func restart(ctx context.Context, reason error) {
 	slog.Error("The node must start again", "reason", reason)
+	logs.Stderr.Flush()
 	self, err := os.Executable()
 	if err == nil && ctx.Err() == nil {
 		err = syscall.Exec(self, os.Args, os.Environ())
 	}
 	slog.Error("The node ends instead", "reason", errors.Join(err, context.Cause(ctx)))
+	logs.Stderr.Flush()
 	os.Exit(1)
 }
 
@@ -36,7 +40,7 @@ func restartIfStuck(ctx, membership context.Context) (done func()) {
 		select {
 		case <-stopped:
 		case <-time.After(leaveWithin):
-			_ = pprof.Lookup("goroutine").WriteTo(os.Stderr, 1) // there is nowhere else to write
+			_ = pprof.Lookup("goroutine").WriteTo(logs.Stderr, 1) // which never fails
 			restart(ctx, errStuck)
 		}
 	})

@@ -182,31 +182,32 @@ func (c *commit) markPushback() {
 	}
 }
 
-// markLosses also marks the day before each, as lost data may have held late spans.
+// markLosses marks every window in which lost data could have counted, as it may have held late spans and early ones.
 func (c *commit) markLosses(aside []int64) {
-	const lost, late = "acknowledged data may have been lost with the nodes that held it", int64(span.MaxLate)
+	const lost = "acknowledged data may have been lost with the nodes that held it"
+	arrivedBetween := func(from, to int64, reason string) { c.note(from-int64(span.MaxLate), to+int64(span.MaxEarly), reason) }
 	for _, since := range aside {
-		c.note(since-late, c.seal.Time, lost)
+		arrivedBetween(since, c.seal.Time, lost)
 	}
 	for _, u := range c.seal.Unsure {
 		if u.Lost {
-			c.note(u.Since-late, c.seal.Time, lost)
+			arrivedBetween(u.Since, c.seal.Time, lost)
 		}
 	}
 	offsets := c.snap.Offsets(len(c.snap.Cuts))
 	maps.DeleteFunc(c.state.Skipped, func(id segment.ID, skip cut.Skip) bool {
 		_, exists := offsets[id]
 		if !exists {
-			c.note(skip.Since-late, c.seal.Time, lost)
+			arrivedBetween(skip.Since, c.seal.Time, lost)
 		}
 		return !exists
 	})
 	if slices.ContainsFunc(c.results, func(r shard.Result) bool { return r.Unreadable > 0 }) {
-		c.note(c.window-late, c.seal.Time, "acknowledged profiles could not be read")
+		arrivedBetween(c.window, c.seal.Time, "acknowledged profiles could not be read")
 	}
 	for _, s := range c.unproven {
 		if !s.Until.IsZero() {
-			c.note(s.Since.UnixNano()-late, s.Until.Add(span.MaxEarly).UnixNano(), s.Reason)
+			arrivedBetween(s.Since.UnixNano(), s.Until.UnixNano(), s.Reason)
 		}
 	}
 }

@@ -40,8 +40,12 @@ func nextCut(obs observation, now int64, steady time.Duration, refused int64) *c
 		delete(offsets, s.ID)
 		before, wasUnsure := unsure(last, s.ID)
 		r.Since = before.Since
-		if skip, ok := toCutAgain(snap, s.ID); ok && s.Readable >= r.To && again < againBytes {
-			r.From, r.Since, r.Again = skip.From, min(skip.Since, cmp.Or(r.Since, skip.Since)), true
+		end := r.To
+		if s.Lost { // cuts may have named more than is left
+			end = s.Length
+		}
+		if skip, ok := toCutAgain(snap, s.ID); ok && skip.From < end && s.Readable >= end && again < againBytes {
+			r.From, r.To, r.Since, r.Again = skip.From, end, min(skip.Since, cmp.Or(r.Since, skip.Since)), true
 			again += r.To - r.From
 		}
 		if r.To > r.From {
@@ -142,7 +146,8 @@ func spent(snap *cut.Snapshot, segments []segment.State, confirmed time.Time) (i
 	}
 	sealed := cmp.Or(snap.Cut(snap.State.Sealed), new(cut.Cut))
 	for _, s := range segments {
-		_, skipped := snap.State.Skipped[s.ID]
+		skip, skipped := snap.State.Skipped[s.ID]
+		skipped = skipped && (!s.Lost || skip.From < s.Length)
 		held := !s.Lost && slices.ContainsFunc(snap.State.Held, func(h cut.Held) bool {
 			_, has := h.Segments[s.ID]
 			return has && time.Unix(0, h.Window).After(confirmed)

@@ -57,6 +57,8 @@ type leader struct {
 	roster *roster
 	link   model.Link
 	began  time.Time
+
+	cutting, committing chore
 }
 
 // Run stands for election, and leads whenever it wins, until ctx ends.
@@ -68,6 +70,8 @@ func Run(ctx context.Context, r Region) {
 		}
 		return Lost{}, errors.New("this node does not lead the region")
 	})
+	var tasks sync.WaitGroup // a term does not wait for its own, which may hang, and can write nothing once it is over
+	defer tasks.Wait()
 	for ctx.Err() == nil {
 		standing, resign := context.WithCancel(ctx)
 		r.Cluster.Lead(standing, Role, func(ctx context.Context, fence coord.Cond) {
@@ -76,24 +80,33 @@ func Run(ctx context.Context, r Region) {
 			l.roster = &roster{cluster: r.Cluster, peer: r.Peer}
 			inOffice.Store(l)
 			defer inOffice.Store(nil)
-			l.run(ctx)
+			l.run(ctx, &tasks)
 		})
 		resign()
 		clock.Sleep(ctx, cut.Every) // leaves the role to others
 	}
 }
 
-// run observes, steps and acts, until ctx ends or the leader resigns.
-func (l *leader) run(ctx context.Context) {
+// run leads until ctx ends, or the leader resigns or is stuck.
+func (l *leader) run(ctx context.Context, tasks *sync.WaitGroup) {
 	slog.Info("Leading the region")
 	ctx, stop := context.WithCancel(ctx)
-	var wg sync.WaitGroup
-	defer wg.Wait()
 	defer stop()
 	l.roster.refresh()
-	wg.Go(func() { l.commitWindows(ctx) })
+	tasks.Go(func() { l.commitWindows(ctx) })
+	tasks.Go(func() {
+		defer stop()
+		l.makeCuts(ctx)
+	})
+	if err := l.watch(ctx); err != nil {
+		slog.Error("The leader is "+string(resigned), "error", err)
+	}
+}
 
+// makeCuts observes, steps and acts, until ctx ends or the leader resigns.
+func (l *leader) makeCuts(ctx context.Context) {
 	for s, wait := (state{phase: cutting}), time.Duration(0); s.phase != resigned && clock.Sleep(ctx, wait); {
+		l.cutting.begin(stuckAfter)
 		round, cancel := context.WithTimeout(ctx, resignAfter/2)
 		obs := l.observe(round)
 		next, act := step(s, obs)
@@ -101,6 +114,7 @@ func (l *leader) run(ctx context.Context) {
 			next, act = step(s, observation{at: obs.at, err: err})
 		}
 		cancel()
+		l.cutting.end()
 		if next.phase != s.phase && next.phase != cutting && !errors.Is(act.why, errOutdated) && ctx.Err() == nil {
 			slog.Info("The leader is "+string(next.phase), "error", act.why)
 		}

@@ -71,6 +71,7 @@ type census struct {
 	room    int64            // the least
 	refused int64            // in this term
 	usable  []string         // the sessions that may keep their partitions
+	silent  int              // how many live nodes have long not answered
 	workers []worker
 	failed  []shard.Failure
 }
@@ -114,6 +115,9 @@ func (r *roster) poll(ctx context.Context, at time.Time) census {
 	for session, n := range r.nodes { // an overloaded node may miss a round, so its last report counts
 		for _, s := range n.report.Stored {
 			c.stored = append(c.stored, Stretch{s.First + at.Sub(n.since), s.Last + at.Sub(n.since)})
+		}
+		if time.Since(n.since) >= unreachableAfter {
+			c.silent++
 		}
 		if n.usable() {
 			if n.report.Load.Percent > c.load.Percent {

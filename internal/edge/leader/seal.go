@@ -54,7 +54,13 @@ func (l *leader) commitWindows(ctx context.Context) {
 				continue
 			}
 			if errors.Is(err, merge.ErrBadWindow) {
+				l.committing.end()
 				err = l.replayPlain(ctx, snap, err)
+			}
+			if errors.Is(err, errOutdated) || errors.Is(err, errWait) || errors.Is(err, merge.ErrBadWindow) {
+				l.committing.end() // another leader would do no better
+			} else {
+				l.beginCommit(snap)
 			}
 			if !errors.Is(err, errOutdated) && !errors.Is(err, errWait) && ctx.Err() == nil {
 				slog.Warn("A window could not be committed yet", "window", time.Unix(0, window).UTC(), "error", err)
@@ -66,12 +72,14 @@ func (l *leader) commitWindows(ctx context.Context) {
 				return
 			}
 		}
+		l.committing.end()
 	}
 }
 
 // commitWindow makes one attempt, with the owners of snap.
 func (l *leader) commitWindow(ctx context.Context, snap *cut.Snapshot, merges *merge.Merges) error {
 	if idle := idleWindows(l.Schedule, snap); len(idle) > 0 {
+		l.beginCommit(snap)
 		return l.commitIdle(ctx, snap, idle)
 	}
 	attempt, cancel := context.WithCancelCause(ctx)
@@ -86,6 +94,8 @@ func (l *leader) commitWindow(ctx context.Context, snap *cut.Snapshot, merges *m
 	if err != nil {
 		return errors.Join(context.Cause(attempt), err)
 	}
+
+	l.beginCommit(snap)
 
 	// The commit waits for the checks. Staging does not.
 	w := spool.Window{Model: file, Reserve: reserve}

@@ -68,7 +68,7 @@ type action struct {
 	cut    *cut.Cut
 	drop   []segment.ID
 	next   time.Duration // from the observation to the next
-	why    error         // of failing
+	why    error         // of failing or resigning
 }
 
 // step makes every decision on cuts and owners. It does no I/O, and reads no clock.
@@ -94,6 +94,9 @@ func step(s state, obs observation) (state, action) {
 	}
 
 	c := nextCut(obs, now, steady, obs.refused-s.refused)
+	if act.why = cutOff(obs, c); act.why != nil {
+		return enter(resigned), act
+	}
 	act.owners = owners(obs, c)
 	switch {
 	case obs.snap.State == nil && act.owners == nil:

@@ -226,6 +226,9 @@ func (k *Keeper) assess(t *tracked, began time.Time) State {
 	if !t.Closed {
 		synced, bound = k.bounds(t)
 	}
+	if t.Lost { // what is left counts, under this Keeper as under the next
+		t.length = t.Length
+	}
 	if t.length = max(t.length, synced); t.length >= bound {
 		t.covers = began
 	}
@@ -243,7 +246,7 @@ func (k *Keeper) assess(t *tracked, began time.Time) State {
 	}
 	s.Closing = !t.Closed && k.orphaned(t)
 	s.Stuck = !t.Closed && k.clock-t.tended >= k.opts.Patience
-	s.Away = t.Ruined || k.clock-t.readable >= k.opts.Patience || t.Lost && t.Length < t.length
+	s.Away = t.Ruined || k.clock-t.readable >= k.opts.Patience
 	return s
 }
 

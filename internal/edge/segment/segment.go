@@ -25,8 +25,8 @@ type State struct {
 	Holders []string // Member.ID, best to read from first
 
 	// Length is a frame boundary up to which the segment was synced on two
-	// nodes. It never shrinks within one Keeper. A new Keeper may report less
-	// than its predecessor did until Current is true, and for good if Lost.
+	// nodes. It shrinks only to what is left of a Lost segment. A new Keeper
+	// may also report less than its predecessor did, until Current is true.
 	Length int64
 	// Readable is how much of Length a reachable holder has intact.
 	Readable int64

@@ -41,6 +41,7 @@ type observation struct {
 
 	missing     []string // the fingerprint files that could not be read
 	holdersAway bool     // one of them has no holder with a lease
+	passOver    []string // the Aside files that it has read already, or that have no holder with a lease
 	full        bool     // the open window has no memory left
 	crowded     bool     // it has none until the window before is committed
 }
@@ -100,7 +101,7 @@ func step(s state, obs observation) (state, action) {
 		s.phase, s.window = opening, schedule.End(s.window)
 		return s, action{verb: seal}
 	case opening:
-		s.phase = after(reading)
+		s.phase = after(resuming) // with short windows every cut seals one
 		return s, action{verb: open}
 	case resuming:
 		s.phase = reading
@@ -124,7 +125,7 @@ func step(s state, obs observation) (state, action) {
 func (s state) resumable(obs observation) *cut.Aside {
 	for _, file := range obs.snap.State.Aside {
 		waits := slices.ContainsFunc(file.Awaits, func(name string) bool { return slices.Contains(obs.missing, name) })
-		if !waits && !obs.full && file.Partitions.Overlaps(obs.tenure.Partitions) && !slices.Contains(s.tried, file.Name) {
+		if !waits && !obs.full && file.Partitions.Overlaps(obs.tenure.Partitions) && !slices.Contains(s.tried, file.Name) && !slices.Contains(obs.passOver, file.Name) {
 			return &file
 		}
 	}

@@ -160,9 +160,15 @@ func (w *worker) observe() observation {
 	snap, missing := w.node.view.Current(), w.assembler.index.Missing()
 	full, crowded := w.fitMemory()
 	w.full.Store(full)
+	var passOver []string
+	for _, f := range snap.State.Aside {
+		if w.resumed[f.Name] || w.node.store.Away([]string{f.Name}) {
+			passOver = append(passOver, f.Name)
+		}
+	}
 	return observation{
 		schedule: w.node.cfg.Schedule, tenure: w.tenure, snap: snap, sinceCut: time.Since(snap.Heard),
-		missing: missing, holdersAway: len(missing) > 0 && w.node.store.Away(missing), full: full, crowded: crowded,
+		missing: missing, holdersAway: len(missing) > 0 && w.node.store.Away(missing), passOver: passOver, full: full, crowded: crowded,
 	}
 }
 
@@ -259,7 +265,7 @@ func (w *worker) read(ctx context.Context, act action) {
 
 // resume reads the tenure's records in a file. If that fails for now, the file stays listed.
 func (w *worker) resume(ctx context.Context, file *cut.Aside) {
-	if w.resumed[file.Name] || w.unheard || w.node.store.Away([]string{file.Name}) {
+	if w.unheard {
 		return
 	}
 	var data []byte

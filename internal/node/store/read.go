@@ -83,19 +83,7 @@ func (s *Store) read(ctx context.Context, req readRequest, holders []string) ([]
 func (s *Store) readOwn(ctx context.Context, req readRequest) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience(req.Length))
 	defer cancel()
-	var b []byte
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		b, err = s.serveRead(ctx, req)
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return b, err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+	return onDisk(ctx, func() ([]byte, error) { return s.serveRead(ctx, req) })
 }
 
 // search reads without the caches. If no holder delivers, it asks every live node,

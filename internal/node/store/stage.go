@@ -54,11 +54,11 @@ func (s *Store) StageLabelled(ctx context.Context, name string, data, label []by
 	req := putRequest{ref.Object, ref.Ticket}
 	targets := s.group(nil).targets(ref.ID)
 	holders, err := hedge(ctx, targets, wantedCopies, need, 5*patience(ref.Size), func(m coord.Member) (string, error) {
-		if m.ID == s.cluster.Self().ID {
-			return m.ID, s.copies.write(req.Object, req.Ticket, bytes.NewReader(data))
-		}
 		ctx, cancel := context.WithTimeout(s.life, timeout(ref.Size))
 		defer cancel()
+		if m.ID == s.cluster.Self().ID {
+			return onDisk(ctx, func() (string, error) { return m.ID, s.copies.write(req.Object, req.Ticket, bytes.NewReader(data)) })
+		}
 		id, err := peer.CallData(ctx, s.node, m.Addr, putPath, req, data)
 		return string(id), err
 	})
@@ -86,6 +86,23 @@ func patience(size int64) time.Duration {
 // timeout is when a transfer of size bytes is given up.
 func timeout(size int64) time.Duration {
 	return 10*time.Second + time.Duration(size)*time.Microsecond
+}
+
+// onDisk runs a call to this node's disk, which nothing can interrupt, and stops waiting for it when ctx ends.
+func onDisk[T any](ctx context.Context, call func() (T, error)) (T, error) {
+	var value, none T
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		value, err = call()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return value, err
+	case <-ctx.Done():
+		return none, fmt.Errorf("this node's disk does not answer: %w", ctx.Err())
+	}
 }
 
 // hedge runs call on the first width nodes at once, and on one more after each

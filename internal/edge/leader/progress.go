@@ -1,0 +1,70 @@
+package leader
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tracefold/internal/base/clock"
+	"tracefold/internal/edge/cut"
+)
+
+// A leader keeps its role by progress, not by its lease. One that is in the way gives the role up.
+// The cause may be one that no leader can mend, so each tries for as long as all before it have.
+const (
+	// stuckAfter is how long a leader may take over a round of cutting, or over its own part of a commit.
+	stuckAfter = 40 * time.Second
+	// outOfReach is how long data may be on live nodes that do not answer the leader.
+	outOfReach = 20 * time.Second
+	// mostPatience is the longest that a leader tries, since work is also late after an outage.
+	mostPatience = 3 * stuckAfter
+)
+
+// chore is work that only the leader does. It is safe for concurrent use.
+type chore struct{ due atomic.Pointer[time.Time] }
+
+// begin sets when the work must be done, unless it has begun already.
+func (c *chore) begin(within time.Duration) { c.due.CompareAndSwap(nil, new(time.Now().Add(within))) }
+
+func (c *chore) end() { c.due.Store(nil) }
+
+func (c *chore) overdue() bool {
+	due := c.due.Load()
+	return due != nil && time.Now().After(*due)
+}
+
+// watch returns once ctx ends, or else says which chore is overdue. It waits for nothing that those wait for.
+func (l *leader) watch(ctx context.Context) error {
+	for clock.Sleep(ctx, cut.Every) {
+		switch {
+		case l.cutting.overdue():
+			return fmt.Errorf("a round of cutting has taken over %s", stuckAfter)
+		case l.committing.overdue():
+			return fmt.Errorf("it has failed to commit a sealed window for over %s", stuckAfter)
+		}
+	}
+	return nil
+}
+
+// beginCommit starts the time for the leader's own part of committing the next window of snap: all but
+// the first wait for the shards and the merge, which have limits of their own.
+func (l *leader) beginCommit(snap *cut.Snapshot) {
+	sealed := l.Schedule.End(snap.State.Next) + int64(l.Schedule.Grace)
+	earlier := time.Duration(snap.Last().Time-sealed) - time.Since(l.began) // how long the leaders before had
+	l.committing.begin(min(max(stuckAfter, earlier), mostPatience))
+}
+
+// cutOff says why another node should lead, if data waits while live nodes do not answer this one.
+// It lets a window that is sealed be committed first, so that commits go on even if no node reaches all.
+func cutOff(obs observation, c *cut.Cut) error {
+	waits := slices.ContainsFunc(c.Unsure, func(u cut.Unsure) bool {
+		age := time.Duration(c.Time - u.Since)
+		return !u.Lost && age >= outOfReach && obs.leading >= max(outOfReach, min(age/2, mostPatience))
+	})
+	if st := obs.snap.State; !waits || obs.silent == 0 || st == nil || obs.schedule.Seals(c.Since, st.Next) {
+		return nil
+	}
+	return fmt.Errorf("data waits, and %d live nodes do not answer it", obs.silent)
+}

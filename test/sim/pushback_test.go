@@ -1,0 +1,135 @@
+package sim
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"tracefold/internal/base/vfs"
+	"tracefold/internal/edge/intake"
+	"tracefold/internal/edge/leader"
+	"tracefold/internal/link/spool"
+	"tracefold/internal/node/config"
+	"tracefold/internal/span/record"
+)
+
+// newSpans returns n spans that end now, and that the oracle knows.
+func (o *oracle) newSpans(n int) []*sentSpan {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for range n {
+		o.spans = append(o.spans, spanAt(len(o.spans), time.Now()))
+	}
+	return o.spans[len(o.spans)-n : len(o.spans) : len(o.spans)]
+}
+
+// fillDisks sends spans until no edge has taken any for three minutes.
+func (w *world) fillDisks() {
+	for i, taken := 0, time.Now(); time.Since(taken) < 3*time.Minute; i++ {
+		if w.oracle.offer(w.t.Context(), w.edges[i%len(w.edges)], w.oracle.newSpans(1)) {
+			w.oracle.offer(w.t.Context(), w.edges[i%len(w.edges)], w.oracle.newSpans(1000))
+			taken = time.Now()
+		}
+		time.Sleep(time.Second)
+	}
+}
+
+// retryUntilTaken fails the test unless some edge takes the batch within d.
+func (w *world) retryUntilTaken(what string, d time.Duration, batch func() []*sentSpan) {
+	w.t.Helper()
+	for i, began := 0, time.Now(); !w.oracle.offer(w.t.Context(), w.edges[i%len(w.edges)], batch()); i++ {
+		if time.Sleep(5 * time.Second); time.Since(began) > d {
+			w.t.Fatalf("%s is still refused after %s: %+v", what, d, w.edges[0].edge.Load().Status())
+		}
+	}
+}
+
+func TestFingerprintsThatFillTheDisksExpireAndAResendIsTakenMeanwhile(t *testing.T) {
+	const size = 1 << 20
+	for name, budget := range map[string]config.Bytes{"the budget": size, "the free space": 2 * size} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 50, 3, func(c *config.Node) { c.DiskBytes, c.RecallBytes = budget, 1 }, func(w *world) {
+				w.oracle.finish()
+				for _, m := range w.edges {
+					m.disk.SetCapacity(size)
+				}
+				time.Sleep(time.Minute)
+				unanswered := w.oracle.newSpans(100)
+				w.oracle.resend(unanswered)
+				w.fillDisks()
+				w.retryUntilTaken("a resend", time.Minute, func() []*sentSpan { return unanswered })
+				w.retryUntilTaken("new data", spool.Horizon+2*time.Minute, func() []*sentSpan { return w.oracle.newSpans(1) })
+				time.Sleep(5 * time.Minute)
+				w.oracle.resend(w.oracle.newSpans(1))
+				w.settle()
+			})
+		})
+	}
+}
+
+func TestARequestThatHasWaitedPastTheHorizonIsNotStored(t *testing.T) {
+	simulate(t, 51, 3, minuteWindows, func(w *world) {
+		time.Sleep(2 * time.Minute)
+		w.oracle.finish()
+		spans, paused, ticket := w.oracle.newSpans(10), w.edges[0].edge.Load(), new(intake.Ticket)
+		w.must(paused.Admit(ticket))
+		w.oracle.resend(spans)
+		time.Sleep(spool.Horizon + 5*time.Minute)
+		batch, err := record.NewParser(nil).Traces(marshal(spans))
+		w.must(err)
+		if paused.Append(w.t.Context(), ticket, batch) == nil {
+			w.t.Error("it was stored")
+		}
+		w.oracle.resend(w.oracle.newSpans(1))
+		w.settle()
+	})
+}
+
+func TestCommitsGoOnAfterAFailedWriteWhileTheLeadersDiskHangs(t *testing.T) {
+	simulate(t, 52, 3, minuteWindows, func(w *world) {
+		time.Sleep(3 * time.Minute)
+		hung, mended := w.holder(leader.Role), make(chan struct{})
+		defer w.settle()
+		defer close(mended)
+		hung.disk.SetFault(func(op vfs.Op, name string) error {
+			if op == vfs.OpWrite && strings.HasPrefix(name, "store/") {
+				<-mended
+			}
+			return nil
+		})
+		second := w.edges[0]
+		if second == hung {
+			second = w.edges[1]
+		}
+		second.disk.SetFault(func(op vfs.Op, name string) error {
+			return errIf(op == vfs.OpWrite && strings.HasPrefix(name, "store/"), syscall.ENOSPC)
+		})
+		time.Sleep(100 * time.Second)
+		second.disk.SetFault(nil)
+		time.Sleep(recovery)
+		w.requireFresh(2 * time.Minute)
+	})
+}
+
+func TestALeaderThatIsCutOffFromTwoEdgesGivesWay(t *testing.T) {
+	simulate(t, 53, 5, minuteWindows, func(w *world) {
+		time.Sleep(3 * time.Minute)
+		for w.holder(leader.Role).cfg.Name > w.edges[2].cfg.Name {
+			w.holder(leader.Role).rejoin()
+			time.Sleep(30 * time.Second)
+		}
+		first := w.holder(leader.Role)
+		for _, m := range w.edges[3:] {
+			w.network.Cut(first.cfg.Name, m.cfg.Name)
+			w.network.Cut(m.cfg.Name, first.cfg.Name)
+		}
+		time.Sleep(recovery)
+		if w.holder(leader.Role) == first {
+			w.t.Error("it still leads")
+		}
+		w.requireFresh(recovery)
+		w.network.Heal()
+		w.settle()
+	})
+}
