@@ -1,11 +1,15 @@
-# A9: with 1 s windows, spans that were set aside are never counted
+# A9: with windows of 1 s, spans that were set aside were never counted
 
-**Status:** open.
+**Status:** fixed.
 
-**Found by** an independent test of faults in a region, run by a model.
+**Found by** an independent test of faults, run by a model.
 
-**How it shows.** Four edges of seven were away for 15 s. Four minutes after their return, 2,927 of 3,486 spans were counted.
+**How it showed.** Four minutes after four edges returned, 2,927 of 3,486 spans were counted.
 
-**Cause.** A shard reads such files only after a cut that seals no window (`edge/shard/step.go`), and at 1 s every cut seals one.
+**Cause.** A shard read such a file only after a cut that sealed no window, and every cut sealed one.
 
-**Tests.** Expected to fail: the script `faults/aside_never_read` in `test/cases`.
+**Fix.** It also reads one after opening a window. It passes over files that it has read or whose holders are away, which with a commit after each cut would use up every turn.
+
+**Cost.** None.
+
+**Tests.** `TestRecordsAreResumedThoughEveryCutSealsAWindow` in `internal/edge/shard`; the case `faults/aside_never_read`.
