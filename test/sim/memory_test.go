@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"testing"
@@ -37,7 +38,8 @@ func TestAShardOutOfMemoryPushesBackUntilItsSeal(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		for _, m := range w.edges {
-			if err := m.edge.Load().Admit(new(intake.Ticket)); err != nil {
+			ticket := new(intake.Ticket)
+			if err := cmp.Or(m.edge.Load().Admit(ticket), ticket.Refusal); err != nil {
 				w.t.Errorf("after the seal, %s refuses: %v", m.cfg.Name, err)
 			}
 		}
