@@ -15,6 +15,7 @@ type worker struct {
 	cores               int
 	lanes               int     // how many tenures it wants, as each runs on one core
 	busy                float64 // the part of their time that its shards need
+	restarts            int     // lately
 }
 
 func members(s record.PartitionSet) (list []int) {
@@ -59,8 +60,9 @@ func adopt(st *cut.State, live func(session string) bool, workers []worker) bool
 	// nodes replay for each that is gone: those with the fewest partitions, and the most time to spare.
 	n := len(orphans)
 	burden := func(w worker) float64 { return float64(owned[w.session]) * (w.busy + 0.1) / float64(w.lanes) }
-	workers = slices.SortedStableFunc(slices.Values(workers), func(a, b worker) int { return cmp.Compare(burden(a), burden(b)) })
 	gone := float64(n*len(workers)) / record.Partitions
+	workers = steady(workers)
+	slices.SortStableFunc(workers, func(a, b worker) int { return cmp.Compare(burden(a), burden(b)) })
 	workers = workers[:min(max(int(2*gone+0.75), 1), len(workers))]
 	from := 0
 	for i, w := range workers {
@@ -73,6 +75,14 @@ func adopt(st *cut.State, live func(session string) bool, workers []worker) bool
 		from = to
 	}
 	return n > 0
+}
+
+// steady returns the workers that can be expected to live through a replay. A node that keeps crashing has no partitions
+// after each start, and would else always get the next. When nodes restart in turn, none is two restarts ahead of most.
+func steady(workers []worker) []worker {
+	sorted := slices.SortedFunc(slices.Values(workers), func(a, b worker) int { return cmp.Compare(a.restarts, b.restarts) })
+	usual := sorted[(len(sorted)-1)/2].restarts
+	return slices.DeleteFunc(slices.Clone(workers), func(w worker) bool { return w.restarts >= usual+2 })
 }
 
 // reissue gives the chosen tenures new ids, so that their workers start again. It reports whether there were any.

@@ -77,7 +77,7 @@ func Run(ctx context.Context, r Region) {
 		r.Cluster.Lead(standing, Role, func(ctx context.Context, fence coord.Cond) {
 			defer resign()
 			l := &leader{Region: r, fence: fence, keeper: r.Segments.Keeper(fence), began: time.Now()}
-			l.roster = &roster{cluster: r.Cluster, peer: r.Peer}
+			l.roster = &roster{cluster: r.Cluster, peer: r.Peer, starts: map[string][]time.Time{}}
 			inOffice.Store(l)
 			defer inOffice.Store(nil)
 			l.run(ctx, &tasks)

@@ -48,8 +48,9 @@ type roster struct {
 	peer    *peer.Node
 
 	mu      sync.Mutex
-	nodes   map[string]*node // by session
-	refused int64            // requests, in this term
+	nodes   map[string]*node       // by session
+	starts  map[string][]time.Time // by name: when its latest sessions were first seen
+	refused int64                  // requests, in this term
 }
 
 type node struct {
@@ -147,6 +148,10 @@ func (r *roster) refresh() (list []*node) {
 		n := old[m.Session]
 		if n == nil {
 			n = &node{since: time.Now()}
+			r.starts[m.Name] = append(r.starts[m.Name], n.since)
+		}
+		for starts := r.starts; len(starts[m.Name]) > 1 && time.Since(starts[m.Name][1]) > shunFor; {
+			starts[m.Name] = starts[m.Name][1:]
 		}
 		n.Member, r.nodes[m.Session] = m, n
 		list = append(list, n)
@@ -180,7 +185,7 @@ func (r *roster) workers() []worker {
 		if n == nil || !n.answered || !n.usable() {
 			continue
 		}
-		if w := (worker{m.Name, m.Session, m.Addr, n.report.Cores, max(n.report.Lanes, 1), n.report.Busy}); m.Draining {
+		if w := (worker{m.Name, m.Session, m.Addr, n.report.Cores, max(n.report.Lanes, 1), n.report.Busy, max(len(r.starts[m.Name])-1, 0)}); m.Draining {
 			draining = append(draining, w)
 		} else {
 			ready = append(ready, w)
