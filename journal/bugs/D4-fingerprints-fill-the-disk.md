@@ -1,6 +1,6 @@
 # D4: fingerprints filled the disks, and never expired
 
-**Status:** fixed, but for the length of one refusal (see the cost).
+**Status:** partly fixed. Every refusal ends, but one can outlast 180 s (see the cost).
 
 **Found by** an independent review of the design, run by a model.
 
@@ -14,4 +14,4 @@
 
 **Tried and rejected.** Neither was built. Freeing the oldest fingerprints early would end that refusal at once, but a resend within the horizon would count twice. It becomes safe once a digest of each request outlasts them. Holding intake to the rate that the disks can keep would refuse short bursts that fit.
 
-**Tests.** `TestFingerprintsThatFillTheDisksExpireAndAResendIsTakenMeanwhile` in `test/sim`, `TestTheHorizonWaitsForTheQuotaOnlyWhileThereIsRoom` in `internal/edge/leader`; the cases `review/full_disk_deadlock` and `review/overload_fills_disk`.
+**Tests.** `TestFingerprintsThatFillTheDisksExpireAndAResendIsTakenMeanwhile` in `test/sim`, `TestTheHorizonWaitsForTheQuotaOnlyWhileThereIsRoom` in `internal/edge/leader`; the cases `review/full_disk_deadlock` and `review/overload_fills_disk`. Expected to fail: `TestPushBackEndsSoonAfterABurstHasFilledTheDisks` in `test/sim`.

@@ -25,11 +25,8 @@ var asked = flag.Bool("cases", false, "run the scripts")
 // When a bug is fixed and has an ordinary test, delete its rows and their scripts.
 var cases = []struct{ bugs, script string }{
 	{bugs: "A7", script: "disks/lost_state_loses_segments.py"},
-	{bugs: "A9", script: "faults/aside_never_read.py"},
 	{bugs: "D7", script: "center/joins_never_commit.py"},
 	{bugs: "D7", script: "center/joins_never_commit_after_cut.py"},
-	{bugs: "D9", script: "faults/marked_for_ever.py"},
-	{bugs: "D11", script: "faults/leader_cut_from_two.py"},
 	{bugs: "D12", script: "stress/search_cut_trace.py"},
 	{bugs: "D12", script: "answers/late_children_of_busy_operation.py"},
 	{bugs: "D12", script: "answers/promql_no_timeout.py"},

@@ -9,6 +9,7 @@ import (
 	"tracefold/internal/link/spool"
 	"tracefold/internal/node/config"
 	"tracefold/internal/span/record"
+	"tracefold/internal/testenv"
 )
 
 // newSpans returns n spans that end now, and that the oracle knows.
@@ -63,6 +64,20 @@ func TestFingerprintsThatFillTheDisksExpireAndAResendIsTakenMeanwhile(t *testing
 			})
 		})
 	}
+}
+
+func TestPushBackEndsSoonAfterABurstHasFilledTheDisks(t *testing.T) {
+	t.Parallel()
+	testenv.KnownBug(t, "D4")
+	simulateNow(t, 50, 3, func(c *config.Node) { c.DiskBytes, c.RecallBytes = 1<<20, 1 }, func(w *world) {
+		w.oracle.finish()
+		time.Sleep(time.Minute)
+		for i := range 300 {
+			w.oracle.offer(w.t.Context(), w.edges[i%len(w.edges)], w.oracle.newSpans(1000))
+			time.Sleep(time.Second)
+		}
+		w.retryUntilTaken("new data", recovery, func() []*sentSpan { return w.oracle.newSpans(1) })
+	})
 }
 
 func TestARequestThatHasWaitedPastTheHorizonIsNotStored(t *testing.T) {
