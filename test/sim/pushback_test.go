@@ -76,7 +76,12 @@ func TestPushBackEndsSoonAfterABurstHasFilledTheDisks(t *testing.T) {
 			w.oracle.offer(w.t.Context(), w.edges[i%len(w.edges)], w.oracle.newSpans(1000))
 			time.Sleep(time.Second)
 		}
-		w.retryUntilTaken("new data", recovery, func() []*sentSpan { return w.oracle.newSpans(1) })
+		time.Sleep(recovery)
+		for i := range 300 { // the disks have room for this rate
+			if time.Sleep(time.Second); !w.oracle.offer(w.t.Context(), w.edges[i%len(w.edges)], w.oracle.newSpans(50)) {
+				w.t.Fatalf("it refuses %d s past the time for recovery", i)
+			}
+		}
 	})
 }
 
