@@ -75,6 +75,15 @@ func (i interval) around(arrived int64) interval {
 	return interval{max(i.since, min(arrived, i.now)), min(arrived, i.now)}
 }
 
+// arrival is the time for a frame that is set aside, or 0 if i is too long to give one.
+// Its end would then make data that waited for over a day pass for that of a bad clock.
+func (i interval) arrival() int64 {
+	if i.now-i.since > maxAhead {
+		return 0
+	}
+	return i.now
+}
+
 // arrivals lists the traces that got spans at one time.
 type arrivals struct {
 	time  int64
@@ -115,7 +124,7 @@ func (a *assembler) decode(d *record.Decoder, slice []byte, onProfile func(heldP
 		a.addRuns(origin{dict, a.around(d.Arrived())}, runs)
 	}, func(identity uint64, end int64, body []byte) {
 		p, came := heldProfile{identity: identity, end: end, sent: end, since: a.since, body: body}, a.around(d.Arrived())
-		if p.arrived = came.now; came.badClock(end) { // or no time at all
+		if p.arrived = came.arrival(); came.badClock(end) { // or no time at all
 			p.end = came.now
 		}
 		onProfile(p)
