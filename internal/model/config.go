@@ -46,7 +46,11 @@ type Config struct {
 	// MemoryBytes bounds one Fitter; 384 MiB, which holds 20 million spans.
 	// Successive Fitters share a quarter as much again, for joining late spans.
 	// What is counted flat may take half as much again before the Fitter is Full.
-	MemoryBytes   int64
+	MemoryBytes int64
+	// SlotBytes is a Fitter's part of the memory of each slot's owner; all of it. See Share.
+	SlotBytes int64
+	// Coarser is how often a Merger's bounds are divided by four.
+	Coarser       int
 	MaxOperations int // exact names per service; 65,536. A service may have four times as many rows
 	MaxServices   int // 16,384
 	// CrossRegion keeps the keys that let the center join calls to other regions, and calls whose shard was lost.
@@ -54,14 +58,32 @@ type Config struct {
 	CrossRegion, Withhold bool
 }
 
+const defaultMemory = 384 << 20
+
 func (c Config) withDefaults() Config {
 	c.Window = cmp.Or(c.Window, time.Minute)
 	c.MaxError = cmp.Or(c.MaxError, 0.05)
-	c.MemoryBytes = cmp.Or(c.MemoryBytes, 384<<20)
+	c.MemoryBytes = cmp.Or(c.MemoryBytes, defaultMemory)
+	c.SlotBytes = cmp.Or(c.SlotBytes, c.mergeBytes())
 	c.MaxOperations = cmp.Or(c.MaxOperations, 1<<16)
 	c.MaxServices = cmp.Or(c.MaxServices, 1<<14)
 	return c
 }
+
+// mergeBytes is the unit of a Merger's bounds. docs/model.md lists them.
+func (c Config) mergeBytes() int64 {
+	const least = 64 << 20
+	return max(cmp.Or(c.MemoryBytes, defaultMemory), least) >> (2 * c.Coarser)
+}
+
+// Share returns the Config of a Fitter that has a share of its region's traces, so that the chunks of all of them fit one owner.
+func (c Config) Share(share float64) Config {
+	c.SlotBytes = int64(float64(c.mergeBytes()) * max(share, 1.0/64)) // a small share still has to name its rows and values
+	return c
+}
+
+// MaxPaths is the Budget.Paths that a node of this Config can assemble and check.
+func (c Config) MaxPaths() int64 { return c.mergeBytes() / 64 }
 
 // declaredScale is the lowest scale that keeps the declared error.
 func (c Config) declaredScale() (scale int) {
@@ -79,6 +101,8 @@ type Budget struct {
 	Hard int64 // past it, services are coarsened and flagged
 	// Room is a Hard for the file, for which names and the declared error are never given up.
 	Room int64
+	// Paths is how many call paths the model may have. They take few bytes of the file, and much memory of whoever reads it.
+	Paths int64
 
 	cached float64 // the share of names and symbols that Soft and Hard do not count; see Link
 }
@@ -91,8 +115,8 @@ func LinkBudget(bitsPerSecond int64, window time.Duration) Budget {
 
 var (
 	partFormat  = codec.Format{Name: "partial model", Magic: "TFMP", Version: 5}
-	offerFormat = codec.Format{Name: "model offer", Magic: "TFMO", Version: 2}
-	planFormat  = codec.Format{Name: "model plan", Magic: "TFML", Version: 2}
+	offerFormat = codec.Format{Name: "model offer", Magic: "TFMO", Version: 3}
+	planFormat  = codec.Format{Name: "model plan", Magic: "TFML", Version: 3}
 	bodyFormat  = codec.Format{Name: "model body", Magic: "TFMB", Version: 4}
 	fileFormat  = codec.Format{Name: "model", Magic: "TFMD", Version: 4, Oldest: 2}
 )

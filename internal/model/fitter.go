@@ -60,6 +60,8 @@ type Fitter struct {
 	novel   novelty
 	refs    []byte // scratch
 
+	slotLimit int64 // the bytes of trees past which a slot's pieces go to another
+
 	prepared int // how many services PrepareProfiles has passed
 
 	own    *span.Batch   // for AddTrace
@@ -106,7 +108,8 @@ func NewFitter(cfg Config) *Fitter {
 }
 
 func newFitter(cfg Config, table *names.Table, memory *stitch.Memory, log *values.Log) *Fitter {
-	return &Fitter{cfg: cfg, serial: 1, names: table, memory: memory, entries: map[uint64]*entryState{}, logs: make([]tree.Log, Ranges), fresh: make([][]uint32, Ranges),
+	log.LimitSlots(cfg.SlotBytes / 4 * 5)
+	return &Fitter{cfg: cfg, serial: 1, slotLimit: cfg.SlotBytes / 8, names: table, memory: memory, entries: map[uint64]*entryState{}, logs: make([]tree.Log, Ranges), fresh: make([][]uint32, Ranges),
 		values: log, stacks: stacks.NewTable(cfg.MemoryBytes / 4)}
 }
 
@@ -372,7 +375,19 @@ func (f *Fitter) route(e *entryState, top *tree.Record) int {
 	default:
 		key += uint64(top.Bucket >> (hist.FineScale - 3))
 	}
-	return int(key % uint64(len(f.logs)))
+	return f.withRoom(int(key % uint64(len(f.logs))))
+}
+
+// withRoom returns the first slot from some on whose owner has room for more trees. If none has, they all get more.
+func (f *Fitter) withRoom(slot int) int {
+	for ; ; f.slotLimit *= 2 {
+		for range f.logs {
+			if f.logs[slot].Bytes() <= f.slotLimit {
+				return slot
+			}
+			slot = (slot + 1) % len(f.logs)
+		}
+	}
 }
 
 // flatRange is the range that takes what shards could not log.

@@ -26,6 +26,9 @@ func (r treeRung) keeps(count uint32, failed bool) bool {
 	return r < treesNone && count >= least[r][bit(failed)]
 }
 
+// fewerShapes returns the next rung that gives up shapes.
+func (r treeRung) fewerShapes() treeRung { return max(r+1, treesRepeated) }
+
 // step is one step of the ladder that a service goes down when bytes are short.
 type step struct {
 	attrs, stacks int

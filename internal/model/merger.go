@@ -79,7 +79,7 @@ type storedRows struct {
 // NewMerger returns an empty Merger.
 func NewMerger(cfg Config) *Merger {
 	cfg = cfg.withDefaults()
-	m := &Merger{cfg: cfg, services: map[string]*owned{}, stacks: stacks.NewTable(cfg.MemoryBytes / 8)}
+	m := &Merger{cfg: cfg, services: map[string]*owned{}, stacks: stacks.NewTable(cfg.MemoryBytes / 8), values: values.NewOwner(cfg.mergeBytes() / 2)}
 	m.numbers.Reset(0)
 	m.ops.Reset(0)
 	return m
@@ -272,7 +272,7 @@ func (m *Merger) Encode(planned []byte) ([]byte, error) {
 		return nil, ErrNoParts
 	}
 	t := m.finest
-	if m.fold(p) || slices.ContainsFunc(m.refs, func(ref names.Ref) bool { return ladder[p.of(ref.Service).step].trees > treesBanded }) {
+	if m.fold(p) || slices.ContainsFunc(m.refs, func(ref names.Ref) bool { return p.of(ref.Service).trees() > treesBanded }) {
 		m.reload()
 		t, m.finest = m.coarsenTrees(p), nil
 	} else if t == nil {

@@ -19,6 +19,7 @@ import (
 // own entries, and the rest for its own services, so offers add up.
 type offer struct {
 	trees, flattened [treeRungs]uint64 // flattened is in spans
+	paths            [treeRungs]uint64 // of those trees
 	spans            uint64            // of the service's own
 	crowding         uint64            // what its offending rows add to the trees of any entry, and trees leaves out
 	// At each level of folding. text is the part of names that the link caches, and flat is if all its spans were.
@@ -30,7 +31,7 @@ type offer struct {
 }
 
 func (o *offer) numbers() [][]uint64 {
-	return [][]uint64{o.trees[:], o.flattened[:], o.names[:], o.text[:], o.flat[:], o.attrs[:], o.words[:]}
+	return [][]uint64{o.trees[:], o.flattened[:], o.paths[:], o.names[:], o.text[:], o.flat[:], o.attrs[:], o.words[:]}
 }
 
 func appendOffers(offers map[uint64]*offer, owned func(service uint64) bool) []byte {
@@ -86,9 +87,12 @@ type plan struct {
 }
 
 type decision struct {
-	step int
-	fold names.Fold
+	step  int
+	least treeRung // the rung of its trees whatever the step, for the sake of Budget.Paths
+	fold  names.Fold
 }
+
+func (d *decision) trees() treeRung { return max(ladder[d.step].trees, d.least) }
 
 var untouched decision
 
@@ -99,7 +103,7 @@ func (p *plan) encode() []byte {
 	b = binary.AppendUvarint(b, uint64(len(p.services)))
 	for _, service := range slices.Sorted(maps.Keys(p.services)) {
 		d := p.services[service]
-		b = d.fold.Append(append(binary.LittleEndian.AppendUint64(b, service), byte(d.step)))
+		b = d.fold.Append(append(binary.LittleEndian.AppendUint64(b, service), byte(d.step), byte(d.least)))
 	}
 	return planFormat.Wrap(nil, b)
 }
@@ -110,7 +114,7 @@ func decodePlan(b []byte) (*plan, error) {
 		p.limit, p.weight = r.Uvarint(), stacks.ReadWeight(r)
 		for range r.Count() {
 			service := r.Uint64()
-			p.services[service] = &decision{min(int(r.Byte()), lastStep), names.ReadFold(r)}
+			p.services[service] = &decision{min(int(r.Byte()), lastStep), min(treeRung(r.Byte()), treesNone), names.ReadFold(r)}
 		}
 	})
 }
@@ -130,8 +134,9 @@ func Plan(offers [][]byte, budget Budget) ([]byte, error) {
 		p.weight.Add(o.stacks.Weight)
 	}
 	var bids bids
+	least := boundPaths(all, budget.Paths)
 	for _, service := range slices.Sorted(maps.Keys(all)) {
-		bids = append(bids, newBid(service, all[service], p.weight, budget.cached))
+		bids = append(bids, newBid(service, all[service], least[service], p.weight, budget.cached))
 	}
 	// Costs are estimates, so the plan leaves a margin. Those of a small model are off by more than a tenth.
 	const smallError = 1000
@@ -144,11 +149,27 @@ func Plan(offers [][]byte, budget Budget) ([]byte, error) {
 		p.limit = uint64(budget.Hard) + uint64(total.file-total.link)
 	}
 	for _, b := range bids {
-		if d := (decision{b.step, b.folds[ladder[b.step].fold]}); d.step > 0 || !d.fold.Empty() {
+		if d := (decision{b.step, b.least, b.folds[ladder[b.step].fold]}); d.step > 0 || d.least > 0 || !d.fold.Empty() {
 			p.services[b.service] = &d
 		}
 	}
 	return p.encode(), nil
+}
+
+// boundPaths returns the rungs that keep a model within so many paths, unless that is 0. The service with the most gives way first.
+func boundPaths(offers map[uint64]*offer, most int64) map[uint64]treeRung {
+	rungs, total := map[uint64]treeRung{}, int64(0)
+	paths := func(service uint64) int64 { return int64(offers[service].paths[rungs[service]]) }
+	for service := range offers {
+		total += paths(service)
+	}
+	for services := slices.Sorted(maps.Keys(offers)); most > 0 && total > most; {
+		largest := slices.MaxFunc(services, func(a, b uint64) int { return cmp.Compare(paths(a), paths(b)) })
+		total -= paths(largest)
+		rungs[largest] = rungs[largest].fewerShapes()
+		total += paths(largest)
+	}
+	return rungs
 }
 
 // size is bytes on the link and in the file.
@@ -163,13 +184,14 @@ type bid struct {
 	own, whole [len(ladder)]float64 // without its flat rows, and its flat rows if all its spans were in them
 	cached     [len(ladder)]float64 // what the file has besides, and the link does not carry
 	step       int
+	least      treeRung // see decision
 }
 
-func newBid(service uint64, o *offer, weight stacks.Weight, cached float64) *bid {
-	b := &bid{offer: o, service: service}
+func newBid(service uint64, o *offer, least treeRung, weight stacks.Weight, cached float64) *bid {
+	b := &bid{offer: o, service: service, least: least}
 	for i, s := range ladder {
 		b.cached[i] = cached * float64(o.text[s.fold]+o.words[s.attrs]+uint64(o.stacks.Symbols(s.stacks, weight)))
-		b.own[i] = float64(o.trees[s.trees]+o.names[s.fold]+o.attrs[s.attrs]+uint64(o.stacks.Bytes(s.stacks, weight))) - b.cached[i]
+		b.own[i] = float64(o.trees[max(s.trees, least)]+o.names[s.fold]+o.attrs[s.attrs]+uint64(o.stacks.Bytes(s.stacks, weight))) - b.cached[i]
 		b.whole[i] = float64(o.flat[s.fold])
 		if s.fold == names.Capped {
 			b.own[i] += float64(o.crowding)
@@ -224,7 +246,7 @@ func (bs bids) total() size {
 		cached += b.cached[b.step]
 		whole += b.whole[b.step]
 		spans += float64(b.spans)
-		flattened += float64(b.flattened[ladder[b.step].trees])
+		flattened += float64(b.flattened[max(ladder[b.step].trees, b.least)])
 	}
 	// Flat rows grow slowly with the spans in them.
 	link := emptyFile + own + whole*math.Pow(flattened/max(spans, 1), 0.35)

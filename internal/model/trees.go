@@ -78,6 +78,8 @@ type counter struct {
 	flat    *flat.Table
 	spans   map[int64]uint64 // by window, but for those in flat
 	windows []int64
+
+	flattened uint64 // spans of the entry at hand
 }
 
 // countTrees counts the forest with each entry service at its planned rung plus
@@ -96,7 +98,7 @@ func (m *Merger) countTrees(p *plan, extra map[uint64]treeRung, offers map[uint6
 		if isPlain(m.Plain, service) {
 			return treesNone
 		}
-		return ladder[p.of(service).step].trees + extra[service]
+		return p.of(service).trees() + extra[service]
 	}
 	entries := c.sorter.sort(m.forest.Pieces)
 	slices.SortFunc(entries, func(a, b []*tree.Piece) int { return c.compare(a[0], b[0]) })
@@ -108,7 +110,12 @@ func (m *Merger) countTrees(p *plan, extra map[uint64]treeRung, offers map[uint6
 			calling, pieces = c.split(pieces, payer)
 			c.count(calling, rung(payer), t.costOf(payer))
 		}
-		if g, size := c.count(pieces, rung(service), t.costOf(service)); offers != nil && g != nil {
+		c.flattened = 0
+		g, size := c.count(pieces, rung(service), t.costOf(service))
+		for r := treesBanded; offers != nil && c.flattened > 0 && r < treeRungs; r++ {
+			offerOf(offers, service).flattened[r] += c.flattened
+		}
+		if offers != nil && g != nil {
 			if payer, ok := c.payer(g); ok {
 				m.payers[ref.Template], service = payer, payer
 			}
@@ -238,9 +245,10 @@ func (c *counter) compare(a, b *tree.Piece) int {
 }
 
 // count encodes one entry's pieces, and returns the group, if any is left, and its bytes.
+// If that would take too much memory, it goes down the rungs until it does not.
 func (c *counter) count(pieces []*tree.Piece, rung treeRung, cost *treeCost) (*group.Group, uint64) {
 	o := group.Options{Bands: rung == treesBanded, Slow: c.slow(), Scale: func(row uint32) uint8 { return c.scales[row] },
-		Links: &c.links, Withhold: c.withheld.add, MaxTag: math.MaxUint16, FirstPiece: c.pieces}
+		Links: &c.links, Withhold: c.withheld.add, MaxTag: math.MaxUint16, FirstPiece: c.pieces, MaxBytes: c.cfg.mergeBytes()}
 	if rung >= treesCommon {
 		o.MaxTag /= 8
 		if slices.ContainsFunc(pieces, (*tree.Piece).IsCut) {
@@ -253,11 +261,14 @@ func (c *counter) count(pieces []*tree.Piece, rung treeRung, cost *treeCost) (*g
 	if len(pieces) == 0 {
 		return nil, 0
 	}
+	before := c.writer.Len() + c.links.Bytes()
+	g := c.builder.Build(&c.forest, pieces, o)
+	if g == nil {
+		return c.count(pieces, rung.fewerShapes(), cost)
+	}
 	if !o.Bands && len(pieces) > 1 {
 		cost.gaveUp |= lostBands
 	}
-	before := c.writer.Len() + c.links.Bytes()
-	g := c.builder.Build(&c.forest, pieces, o)
 	c.coder.Encode(g)
 	// An outline is encoded by Assemble, which takes about this much.
 	size := uint64(c.writer.Len() + c.links.Bytes() - before + 5 + len(g.Paths)*3/4)
@@ -313,6 +324,7 @@ func (c *counter) flattenRare(pieces []*tree.Piece, rung treeRung, cost *treeCos
 
 func (c *counter) flatten(p *tree.Piece, parents []int32) {
 	table := c.flat
+	c.flattened += uint64(len(p.Nodes))
 	parents[0] = flat.Top(p.Fragment)
 	for i := range p.Nodes {
 		n, window := &p.Nodes[i], p.Window
@@ -330,16 +342,21 @@ func (c *counter) flatten(p *tree.Piece, parents []int32) {
 // estimate adds what a group would take at each rung, given its bytes at the first.
 func estimate(o *offer, g *group.Group, size uint64) {
 	var weights [treeRungs]float64
+	var kept [treeRungs]uint64 // the spans of one tree of each shape
 	g.Census(func(shape, trees uint32, failed bool) {
 		spans := g.Shapes[shape].Size
 		for rung := range treeRungs {
 			if rung.keeps(trees, failed) {
 				weights[rung] += float64(spans) * math.Sqrt(float64(trees))
+				kept[rung] += uint64(spans)
 			} else {
 				o.flattened[rung] += uint64(spans) * uint64(trees)
 			}
 		}
 	})
+	for rung, spans := range kept {
+		o.paths[rung] += min(spans, uint64(len(g.Paths)))
+	}
 	// Cells grow with about the square root of their spans.
 	unbanded := float64(size) * (0.3 + 0.7/math.Sqrt(float64(len(g.Blocks))))
 	o.trees[treesBanded] += size
@@ -357,7 +374,7 @@ func (m *Merger) coarsenTrees(p *plan) *trees {
 		var offered, taken uint64
 		var over []uint64
 		for service, cost := range t.services {
-			rung := ladder[p.of(service).step].trees
+			rung := p.of(service).trees()
 			allowed := offerOf(m.offers, service).trees[rung]
 			offered += allowed
 			taken += cost.bytes

@@ -59,6 +59,7 @@ type leader struct {
 	began  time.Time
 
 	cutting, committing chore
+	first               firstMerge
 }
 
 // Run stands for election, and leads whenever it wins, until ctx ends.

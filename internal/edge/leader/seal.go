@@ -106,7 +106,9 @@ func (l *leader) commitWindow(ctx context.Context, snap *cut.Snapshot, merges *m
 	var held []cut.Held
 	var holds bool
 	checking.Go(func() (err error) {
-		held, holds, err = l.checkAndHold(attempt, snap.State, merges, w, results)
+		if held, holds, err = l.checkAndHold(attempt, snap.State, merges, w, results); err == nil {
+			l.endMerge(attempt)
+		}
 		return err
 	})
 	c, ops, err := l.stageWindow(attempt, snap, w, results)
@@ -186,6 +188,9 @@ func (l *leader) gather(ctx context.Context, st *cut.State, merges *merge.Merges
 		return nil, nil, nil, err
 	}
 	note(&steps.sealed)
+	if err = l.beginMerge(ctx, st.Next, merges); err != nil {
+		return nil, nil, nil, err
+	}
 	g, both := errgroup.WithContext(ctx)
 	g.Go(func() (err error) {
 		defer note(&steps.stored)

@@ -45,11 +45,13 @@ type Merges struct {
 	node   *Node
 	owners func() []Owner
 
-	window   int64
-	patience time.Duration
+	window    int64
+	patience  time.Duration
+	inherited int // see Inherit
 
-	mu     sync.Mutex
-	placed map[int]string // by slot: the last owner to be asked
+	mu      sync.Mutex
+	placed  map[int]string // by slot: the last owner to be asked
+	strikes map[int]int    // by slot, in this window
 }
 
 // Merges returns a maker of models. owners lists the nodes that are up at the time of each call.
@@ -59,14 +61,15 @@ func (n *Node) Merges(owners func() []Owner) *Merges {
 
 // Model returns the file of the chunks that a manifest names, and that of its model.Reserve.
 func (m *Merges) Model(ctx context.Context, manifest shard.Manifest, budget model.Budget) (file, reserve []byte, _ error) {
-	if manifest.Window != m.window || m.patience == 0 {
-		m.window, m.patience = manifest.Window, firstPatience
-	}
+	m.turnTo(manifest.Window)
+	cfg := m.node.cfg
+	cfg.Coarser = coarser(m.inherited)
+	budget.Paths = cfg.MaxPaths()
 	a := &attempt{Merges: m, load: manifest.Load(), failed: map[string]bool{}}
 	offers, bodies := make([][]byte, len(a.load)), make([][]byte, len(a.load))
 
 	err := a.spread(ctx, true, func(ctx context.Context, addr string, slot int) (err error) {
-		offers[slot], err = peer.CallBytes(ctx, m.node.peer, addr, offerPath, jobOf(manifest, slot))
+		offers[slot], err = peer.CallBytes(ctx, m.node.peer, addr, offerPath, jobOf(manifest, slot, m.coarser(slot)))
 		return err
 	})
 	if err != nil {
@@ -77,7 +80,7 @@ func (m *Merges) Model(ctx context.Context, manifest shard.Manifest, budget mode
 		return nil, nil, err
 	}
 	err = a.spread(ctx, false, func(ctx context.Context, addr string, slot int) (err error) {
-		bodies[slot], err = peer.CallData(ctx, m.node.peer, addr, encodePath, jobOf(manifest, slot), plan)
+		bodies[slot], err = peer.CallData(ctx, m.node.peer, addr, encodePath, jobOf(manifest, slot, m.coarser(slot)), plan)
 		return err
 	})
 	if err != nil {

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -27,6 +28,7 @@ const (
 type job struct {
 	slotID
 	Sources []source `json:"sources"`
+	Coarser int      `json:"coarser,omitempty"` // see model.Config
 }
 
 type slotID struct {
@@ -40,8 +42,8 @@ type source struct {
 	Chunks int    `json:"chunks"`
 }
 
-func jobOf(m shard.Manifest, slot int) job {
-	j := job{slotID: slotID{m.Window, slot}}
+func jobOf(m shard.Manifest, slot, coarser int) job {
+	j := job{slotID: slotID{m.Window, slot}, Coarser: coarser}
 	for _, s := range m.Shares {
 		if slot < len(s.Chunks) {
 			j.Sources = append(j.Sources, source{s.Addr, s.Tenure, s.Chunks[slot]})
@@ -192,8 +194,9 @@ func (n *Node) serve(ctx context.Context, j job, plan []byte) ([]byte, error) {
 		return nil, ctx.Err()
 	}
 
-	if m.slot == nil || !slices.Equal(m.sources, j.Sources) {
+	if m.slot == nil || !slices.Equal(m.sources, j.Sources) || m.slot.cfg.Coarser != j.Coarser {
 		m.sources, m.slot = j.Sources, &slot{cfg: n.cfg, id: j.slotID}
+		m.slot.cfg.Coarser = j.Coarser
 	}
 	s := m.slot
 	if plan != nil {
@@ -209,12 +212,13 @@ func (n *Node) serve(ctx context.Context, j job, plan []byte) ([]byte, error) {
 	}
 	chunks, err := n.gather(ctx, j)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", errNoChunks, err)
 	}
 	var bytes int64
 	for _, data := range slices.Concat(chunks...) {
 		bytes += expansion * int64(len(data))
 	}
+	s.allPlain = j.Coarser >= plainAt && bytes > expansion*smallSlot
 	turn := min(bytes, n.workingBytes) // a larger slot is merged alone
 	if err := n.working.Acquire(ctx, turn); err != nil {
 		return nil, err

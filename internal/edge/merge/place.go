@@ -51,13 +51,14 @@ func (a *attempt) spread(ctx context.Context, first bool, call func(ctx context.
 			slot, callCtx := a.take(ctx, addr, addrs, first)
 			round.Go(func() {
 				for ; callCtx != nil; slot, callCtx = a.take(ctx, addr, addrs, first) {
+					began := time.Now()
 					err := call(callCtx, addr, slot)
 					if errors.Is(err, ErrBadWindow) {
 						stop(err)
 					} else if err != nil {
 						err = cmp.Or(context.Cause(callCtx), err)
 					}
-					a.finish(slot, err)
+					a.finish(slot, err, err != nil && ctx.Err() == nil && isStrike(err, time.Since(began)))
 				}
 			})
 		}
@@ -92,9 +93,12 @@ func (a *attempt) take(ctx context.Context, addr string, live []string, steal bo
 	return slot, ctx
 }
 
-func (a *attempt) finish(slot int, err error) {
+func (a *attempt) finish(slot int, err error, strike bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if strike {
+		a.strikes[slot]++
+	}
 	a.running[slot](nil)
 	delete(a.running, slot)
 	if owner := a.placed[slot]; err != nil {

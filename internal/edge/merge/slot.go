@@ -15,10 +15,11 @@ const mostTries = 40
 
 // slot is what has been made of one slot's chunks. It keeps none of those.
 type slot struct {
-	cfg    model.Config
-	id     slotID
-	merger *model.Merger
-	plain  map[uint64]bool // the services that keep only counts and percentiles
+	cfg      model.Config
+	id       slotID
+	merger   *model.Merger
+	plain    map[uint64]bool // the services that keep only counts and percentiles
+	allPlain bool
 }
 
 // again is answer for a slot that has been offered, and returns nil if it needs the chunks once more.
@@ -43,7 +44,7 @@ func (s *slot) answer(plan []byte, chunks [][][]byte) (out []byte, _ error) {
 		}
 		return err
 	}
-	chosen := func(service uint64) bool { return s.plain[service] }
+	chosen := func(service uint64) bool { return s.allPlain || s.plain[service] }
 	cause := try(chosen)
 	if cause == nil {
 		return out, nil

@@ -90,6 +90,7 @@ func newWorker(ctx context.Context, n *Node, t cut.Tenure, snap *cut.Snapshot) *
 		next: snap.State.Replay, ceiling: ceiling{window: n.cfg.Schedule.Window, seen: snap.Last().Seq}, changed: make(chan struct{}),
 	}
 	cfg := n.cfg
+	cfg.Model = cfg.Model.Share(t.Share())
 	cfg.Model.MemoryBytes = tableBytes(cfg.Model.MemoryBytes, t, snap.State)
 	w.accounts = openAccounts(cfg.Memory, t)
 	w.fit = newFit(cfg, snap.State, n.cluster.Size(), func() { w.breathe(ctx) }) // a slot for every node

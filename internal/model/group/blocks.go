@@ -31,7 +31,7 @@ func (b *Builder) makeBlocks(g *Group, o Options) {
 	for p := range b.slots {
 		b.slots[p] = slot{parallel: g.Habits[p].Parallel}
 	}
-	for rest := b.members; len(rest) > 0; {
+	for rest := b.members; len(rest) > 0 && b.left >= 0; {
 		n := blockLength(rest, limit)
 		order.number(rest[:n])
 		b.sort(rest[:n])
@@ -212,6 +212,7 @@ func (b *Builder) count(g *Group, members []member) Block {
 		b.gather(members[m].Nodes, members[m].paths)
 	}
 	block.Cells = take(&b.cells, len(b.touched))
+	b.left -= cellCost * int64(len(b.touched))
 	for i, p := range b.touched {
 		s := &b.slots[p]
 		spans := b.spans[s.at-s.count : s.at]

@@ -1,6 +1,8 @@
 package group
 
 import (
+	"cmp"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -15,6 +17,7 @@ type Builder struct {
 	forest  *tree.Forest
 	members []member
 	paths   []uint32 // of all members' spans
+	left    int64    // of Options.MaxBytes. The work stops once it is negative
 
 	drafts     []draft
 	standings  []standing    // by draft
@@ -61,6 +64,9 @@ type Builder struct {
 	sums               []uint64
 }
 
+// About the memory that each of these takes until its group is encoded.
+const pathCost, shapeCost, cellCost = 500, 80, 120
+
 // member is a piece of the group that is being built.
 type member struct {
 	*tree.Piece
@@ -82,10 +88,11 @@ type Options struct {
 	Withhold   func(stitch.End)
 	MaxTag     stitch.Tag
 	FirstPiece uint32
+	MaxBytes   int64 // of memory for paths, shapes and cells, unless 0
 }
 
 // Build counts pieces that agree in window, in being fragments, and in their top
-// span's Call. The group is valid until the next Build.
+// span's Call. The group is valid until the next Build. It is nil, and has added no links, if it would pass o.MaxBytes.
 func (b *Builder) Build(forest *tree.Forest, pieces []*tree.Piece, o Options) *Group {
 	spans := 0
 	for _, p := range pieces {
@@ -104,20 +111,26 @@ func (b *Builder) Build(forest *tree.Forest, pieces []*tree.Piece, o Options) *G
 	b.runs = b.runs[:0]
 	b.anchors = b.anchors[:0]
 	g.Shapes = b.shapeList[:0]
-	b.findPaths()
+	defer func() {
+		b.shapeList, b.forest = g.Shapes, nil
+		clear(b.members)
+	}()
+	b.left = cmp.Or(o.MaxBytes, math.MaxInt64)
+	if b.findPaths(); b.left < 0 {
+		return nil
+	}
 	b.findOrder()
 	b.numberPaths(g, o.Scale)
 	b.findJunctions(g)
 	b.findShapes(g)
-	b.makeBlocks(g, o)
+	if b.makeBlocks(g, o); b.left < 0 {
+		return nil
+	}
 	for i := range b.members {
 		if m := &b.members[i]; g.Fragment || m.endAnchor > 0 {
 			b.link(m, o.FirstPiece+uint32(i), &o)
 		}
 	}
-	b.shapeList = g.Shapes
-	b.forest = nil
-	clear(b.members)
 	return g
 }
 
@@ -149,7 +162,7 @@ func (b *Builder) hash(m *member) uint64 {
 
 func (b *Builder) findShapes(g *Group) {
 	b.shapeOf.Reset(len(b.drafts) + min(2*len(b.drafts), len(b.paths)/8))
-	for i := range b.members {
+	for i := 0; i < len(b.members) && b.left >= 0; i++ {
 		m := &b.members[i]
 		if known := b.shapeOf.Find(b.hash(m)); known > 0 {
 			m.shape = known - 1
@@ -169,6 +182,7 @@ func (b *Builder) intern(g *Group, m *member) []uint32 {
 		shape := b.shapeOf.Add(b.hashes[i], uint32(len(g.Shapes))+1) - 1
 		if int(shape) == len(g.Shapes) {
 			g.Shapes = append(g.Shapes, b.newShape(m, i))
+			b.left -= shapeCost
 		}
 		b.shapes[i] = shape
 	}

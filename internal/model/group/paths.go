@@ -86,7 +86,7 @@ func (b *Builder) findPaths() {
 	b.draftOf.Reset(min(len(b.paths), 512))
 	b.drafts, b.standings, b.families, b.siblings = b.drafts[:0], b.standings[:0], b.families[:0], b.siblings[:0]
 	b.outsides = append(b.outsides[:0], outside{})
-	for m := range b.members {
+	for m := 0; m < len(b.members) && b.left >= 0; m++ {
 		nodes, paths := b.members[m].Nodes, b.members[m].paths
 		wanted := b.set.upTo(len(nodes))
 		b.walk(nodes, paths, wanted)
@@ -133,6 +133,7 @@ func (b *Builder) walk(nodes []tree.Node, paths []uint32, wanted set) {
 
 func (b *Builder) addDraft(key uint64, first *tree.Node, parent int32) {
 	b.drafts, b.standings = append(b.drafts, draft{key: key, first: first, parent: parent}), append(b.standings, standing{position: 0.5})
+	b.left -= pathCost
 }
 
 // addOutside counts span i, which is not inside its parent.

@@ -72,7 +72,7 @@ type Log struct {
 	rest   []byte // each piece's head, then its spans' extras
 	pieces int
 	window int64
-	taken  bool
+	taken  int64 // bytes
 }
 
 // Add appends a piece, and returns the bytes that it took. piece has the places of its spans
@@ -127,7 +127,10 @@ func bit(set bool, b byte) byte {
 }
 
 // Used reports whether the log has ever had a piece.
-func (l *Log) Used() bool { return l.taken || l.pieces > 0 }
+func (l *Log) Used() bool { return l.Bytes() > 0 }
+
+// Bytes is about what the log has had in all.
+func (l *Log) Bytes() int64 { return l.taken + int64(l.Pending()) }
 
 // Pending is about how many bytes Take would return.
 func (l *Log) Pending() int { return len(l.words) + len(l.rest) }
@@ -135,6 +138,6 @@ func (l *Log) Pending() int { return len(l.words) + len(l.rest) }
 // Take empties the log. Forest.Read reads its results, one after the other. They are valid until the next Add.
 func (l *Log) Take() [][]byte {
 	parts := [][]byte{binary.AppendUvarint(binary.AppendUvarint(nil, uint64(l.pieces)), uint64(len(l.words))), l.words, l.rest}
-	*l = Log{words: l.words[:0], rest: l.rest[:0], taken: l.Used()}
+	*l = Log{words: l.words[:0], rest: l.rest[:0], taken: l.Bytes()}
 	return parts
 }

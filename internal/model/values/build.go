@@ -30,10 +30,10 @@ func (m *classMemory) resetClasses() {
 	m.bands.Reset()
 }
 
-// count makes the service's classes.
-func (b *builder) count() {
+// count makes the service's classes. It gives up, and reports so, if its sets of pairs take more than some bytes.
+func (b *builder) count(bytes int64) bool {
 	t := b.t
-	f := &filler{builder: b, trees: newBundler(t)}
+	f := &filler{builder: b, trees: newBundler(t, bytes)}
 	b.numberResources(f.trees)
 	b.ties = [maxColumns][maxColumns]tie{}
 	t.markCauses()
@@ -50,7 +50,11 @@ func (b *builder) count() {
 		r, from := &b.rows[uint32(key)], len(b.classes)
 		b.room.Reset()
 		b.server = r.Op.Kind == span.KindServer
-		b.divide(Class{row: r.Row, status: r.status}, f.fill(r))
+		filled := f.fill(r)
+		if f.trees.full() {
+			return false
+		}
+		b.divide(Class{row: r.Row, status: r.status}, filled)
 		made[uint32(key)] = [2]int{from, len(b.classes)}
 	}
 	all := len(b.classes)
@@ -67,6 +71,7 @@ func (b *builder) count() {
 		}
 	}
 	b.widenBands()
+	return true
 }
 
 // numberResources gives each resource its card. Those that differ only in trimmed values share one.
@@ -124,8 +129,12 @@ func (f *filler) fill(r *row) *spans {
 	f.n, f.spans = r.spans, spans{fixed: f.fixed[:0], varying: f.varying[:0], buckets: reuse.Resize(f.buckets, r.spans), callers: f.room.Take(r.spans), traces: r.traces}
 	from := 0
 	for _, s := range r.segments {
-		f.add(s, from)
-		from += s.spans
+		const stretch = 1 << 12 // which bounds bundled
+		for part := *s; len(part.cells) > 0 && !f.trees.full(); part.cells = part.cells[part.spans*s.width:] {
+			part.spans = min(len(part.cells)/s.width, stretch)
+			f.add(&part, from)
+			from += part.spans
+		}
 	}
 	for column := range f.t.columns {
 		if same := f.same[column]; int(same.spans) == f.n && same.value != absent {
@@ -224,11 +233,14 @@ type bundler struct {
 	nodes    [][2]uint32 // each one's parent and last pair; node 0 is empty
 	children map[[2]uint32]uint32
 	values   map[uint32]uint32 // by node
+	bytes    int64             // that it may take
 }
 
-func newBundler(t *Table) *bundler {
-	return &bundler{t, make([][2]uint32, 1), map[[2]uint32]uint32{}, map[uint32]uint32{0: absent}}
+func newBundler(t *Table, bytes int64) *bundler {
+	return &bundler{t, make([][2]uint32, 1), map[[2]uint32]uint32{}, map[uint32]uint32{0: absent}, bytes}
 }
+
+func (x *bundler) full() bool { return int64(len(x.nodes)-1)*nodeCost > x.bytes }
 
 // add returns the set that has one more pair. Pairs must come in order.
 func (x *bundler) add(node, pair uint32) uint32 {

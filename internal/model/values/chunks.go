@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"slices"
+	"unsafe"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/reuse"
@@ -59,12 +61,20 @@ type shardReader struct {
 	segments []*segment
 
 	// Since the shard's codes began.
-	codes     reuse.Numbers // of their places in Owner.values
+	codes     reuse.Numbers // of their places in spelled
+	spelled   []spelling    // from 1
 	aliases   [1 << 16]uint32
 	defined   []uint16 // of those
 	forms     []formReader
 	variables []variable
 	someAttrs []attr
+}
+
+// spelling is the definition of a code. It is read when a service that has room first uses it.
+type spelling struct {
+	body []byte
+	id   uint32 // its place in Owner.values
+	tag  byte
 }
 
 // formReader is where a form's next span goes, and what its last had.
@@ -73,7 +83,7 @@ type formReader struct {
 	first, variables uint32 // in shardReader.variables
 	caller, resource uint32
 	numbered         [remembered]uint32
-	*formOwner
+	*formOwner       // nil if its spans are passed over
 }
 
 type formOwner struct {
@@ -131,27 +141,25 @@ func (r *shardReader) renew() {
 		r.aliases[alias] = 0
 	}
 	r.codes.Reset(1 << 10)
+	clear(r.spelled) // so that it keeps no chunk alive
+	r.spelled = reuse.Zeroed(r.spelled, 1)
 	r.defined, r.forms, r.variables = r.defined[:0], r.forms[:0], r.variables[:0]
 }
 
 // define takes a definition, and reports whether it is sound.
 func (r *shardReader) define(tag byte, body []byte) bool {
 	const formPrefix = 17 // service, row and status
-	var id uint32
 	switch {
-	case tag == tagValue && len(body) > 5:
-		if id = r.intern(body[5:], false); id != 0 {
-			r.values[id].keyNumber = body[4]
-		}
-	case tag == tagResource && len(body) > 4:
-		id = r.internResource(body[4:])
+	case tag == tagValue && len(body) > 5, tag == tagResource && len(body) > 4:
+		at := uint32(len(r.spelled))
+		r.spelled = append(r.spelled, spelling{body: body, tag: tag})
+		return r.codes.Add(uint64(binary.LittleEndian.Uint32(body)), at) == at
 	case tag == tagAlias && len(body) > 2:
 		alias := binary.LittleEndian.Uint16(body)
 		r.aliases[alias], r.defined = r.intern(body[2:], false), append(r.defined, alias)
 		return r.aliases[alias] != 0
 	case tag == tagForm && len(body) >= formPrefix && body[formPrefix-1] <= byte(span.StatusError):
-		f := &r.formList.Take(1)[0]
-		*f = formOwner{segment{row: binary.LittleEndian.Uint64(body[8:]), status: span.Status(body[formPrefix-1])}, r.service(body)}
+		f := formOwner{segment{row: binary.LittleEndian.Uint64(body[8:]), status: span.Status(body[formPrefix-1])}, r.service(body)}
 		return r.addForm(f, body[formPrefix:])
 	case tag == tagStop && len(body) == 8:
 		r.service(body).stopped = true
@@ -160,16 +168,48 @@ func (r *shardReader) define(tag byte, body []byte) bool {
 		defer r.renew()
 		return r.readSpans(codec.NewReader(body))
 	}
-	return id != 0 && r.codes.Add(uint64(binary.LittleEndian.Uint32(body)), id) == id
+	return false
 }
 
-func (r *shardReader) addForm(f *formOwner, codes []byte) bool {
-	attrs, first := r.someAttrs[:0], len(r.variables)
+// value returns the place in Owner.values of a code that a service uses, or 0 if it is damaged.
+func (r *shardReader) value(code uint64, user *logged) uint32 {
+	s := &r.spelled[r.codes.Find(code)]
+	if s.id != 0 || s.body == nil {
+		return s.id
+	}
+	before := r.interned
+	if s.tag == tagResource {
+		s.id = r.internResource(s.body[4:])
+	} else if s.id = r.intern(s.body[5:], false); s.id != 0 {
+		r.values[s.id].keyNumber = s.body[4]
+	}
+	r.charge(user, before)
+	return s.id
+}
+
+// charge has a service pay for what was interned since some time, and sheds it if that is too much.
+func (r *shardReader) charge(s *logged, before int64) {
+	if r.words.take(&s.words, r.interned-before); r.words.left(s.words) < 0 {
+		s.shed = true
+	}
+}
+
+// addForm reads a form's attributes. Of one that there is no room for, it only counts the variables, so that its spans can be passed over.
+func (r *shardReader) addForm(f formOwner, codes []byte) bool {
+	attrs, first, variables, s := r.someAttrs[:0], len(r.variables), uint32(0), f.service
+	wanted := r.spans.left(s.spans) > 0
 	for f.width, f.order = variableCells, f.row; len(codes) > 0; {
 		code, size := binary.Uvarint(codes)
-		id := r.codes.Find(uint64(span.Value(code).Number()))
+		if size <= 0 || len(attrs) == span.MaxAttrs {
+			return false
+		}
+		codes, variables = codes[size:], variables+uint32(bit(span.Value(code).Opaque()))
+		if !wanted || s.shed {
+			continue
+		}
+		id := r.value(uint64(span.Value(code).Number()), s)
 		v := &r.values[id]
-		if size <= 0 || v.key == nil || len(attrs) == span.MaxAttrs {
+		if v.key == nil || v.opaque != span.Value(code).Opaque() {
 			return false
 		}
 		a := attr{id: id, key: v.key.number}
@@ -177,31 +217,45 @@ func (r *shardReader) addForm(f *formOwner, codes []byte) bool {
 			a.cell, f.width = uint32(f.width), f.width+1
 			r.variables = append(r.variables, variable{id, a.key, uint16(v.keyNumber) << 8})
 		}
-		attrs, codes, f.order = append(attrs, a), codes[size:], bits.RotateLeft64(f.order, 7)+v.hash
+		attrs, f.order = append(attrs, a), bits.RotateLeft64(f.order, 7)+v.hash
 	}
-	f.attrs, f.order, r.someAttrs = r.attrs.Clone(attrs), stitch.Mix(f.order), attrs
-	r.forms = append(r.forms, formReader{first: uint32(first), variables: uint32(f.width - variableCells), formOwner: f})
+	form := formReader{first: uint32(first), variables: variables}
+	if r.someAttrs = attrs; wanted && !s.shed {
+		f.attrs, f.order, form.formOwner = r.attrs.Clone(attrs), stitch.Mix(f.order), &r.formList.Take(1)[0]
+		*form.formOwner = f
+		r.spans.take(&s.spans, formCost+attrCost*int64(len(attrs)))
+	} else {
+		s.stopped = true
+	}
+	r.forms = append(r.forms, form)
 	return true
 }
 
 // readSpans reads the records of the forms, given how many each has, and reports whether they are sound.
 func (r *shardReader) readSpans(counts *codec.Reader) bool {
-	spans, cells, bytes := 0, 0, 0
+	spans, cells, least, bytes := 0, 0, 0, 0
 	for _, chunk := range r.chunks {
 		bytes += len(chunk)
 	}
 	for i := range r.forms {
-		f := &r.forms[i]
-		f.spans = int(min(counts.Uvarint(), uint64(bytes)))
-		if spans, cells = spans+f.spans, cells+f.spans*f.width; cells > bytes || f.spans == 0 {
+		f, n := &r.forms[i], int(min(counts.Uvarint(), uint64(bytes)))
+		if spans, least = spans+n, least+n*(variableCells+int(f.variables)); least > bytes || n == 0 {
 			return false
 		}
+		if f.formOwner == nil || f.service.shed {
+			continue
+		}
+		s, cost := f.service, spanCost(&f.segment)
+		f.spans = int(min(int64(n), max(r.spans.left(s.spans), 0)/cost))
+		r.spans.take(&s.spans, int64(f.spans)*cost)
+		cells, s.stopped = cells+f.spans*f.width, s.stopped || f.spans < n
 	}
 	room := r.cells.Take(cells)
 	for i := range r.forms {
-		f := &r.forms[i]
-		f.cells, room = room[:f.spans*f.width], room[f.spans*f.width:]
-		f.segment.cells, f.service.segments, r.segments = f.cells, append(f.service.segments, &f.segment), append(r.segments, &f.segment)
+		if f := &r.forms[i]; f.formOwner != nil && f.spans > 0 {
+			f.cells, room = room[:f.spans*f.width], room[f.spans*f.width:]
+			f.segment.cells, f.service.segments, r.segments = f.cells, append(f.service.segments, &f.segment), append(r.segments, &f.segment)
+		}
 	}
 	for spans > 0 {
 		if len(r.chunks) == 0 {
@@ -217,7 +271,7 @@ func (r *shardReader) readSpans(counts *codec.Reader) bool {
 			r.chunks = r.chunks[1:]
 		}
 	}
-	return true
+	return !slices.ContainsFunc(r.forms, func(f formReader) bool { return len(f.cells) > 0 && !f.service.shed })
 }
 
 // readSpan reads a record, and returns what follows it, or nil if it is damaged.
@@ -227,14 +281,17 @@ func (r *shardReader) readSpan(in []byte) []byte {
 		return nil
 	}
 	f, word := &r.forms[number], binary.LittleEndian.Uint64(in[at:])
-	head, variables := uint32(uint16(word)), r.variables[f.first:][:f.variables]
+	head := uint32(uint16(word))
 	otherCaller, otherResource := head/newCaller&1, head/newResource&1
 	f.caller ^= (f.caller ^ uint32(word>>16)) & -otherCaller
 	at += 2 + 4*int(otherCaller)
 	f.resource ^= (f.resource ^ binary.LittleEndian.Uint32(in[at:])%span.MaxValues) & -otherResource
 	in = in[at+3*int(otherResource):]
-	resource := r.codes.Find(uint64(f.resource))
-	if len(f.cells) == 0 || head%newTraceOfRow >= buckets || resource == 0 {
+	if len(f.cells) == 0 || f.service.shed {
+		return skipVariables(in, int(f.variables))
+	}
+	resource, variables := r.value(uint64(f.resource), f.service), r.variables[f.first:][:f.variables]
+	if head%newTraceOfRow >= buckets || resource == 0 {
 		return nil
 	}
 	cells := f.cells[:variableCells+len(variables)]
@@ -251,12 +308,13 @@ func (r *shardReader) readSpan(in []byte) []byte {
 			i := bits.TrailingZeros(long)
 			switch word := binary.LittleEndian.Uint64(in); byte(bytes >> (8 * i & 63)) {
 			case span.BySize:
-				cells[i], in = r.size(r.keys[variables[i].key], uint16(word)), in[2:]
+				cells[i], in = r.size(r.keys[variables[i].key], uint16(word), f.service), in[2:]
 			case withDigest:
 				f.service.digests = append(reuse.Reserve(f.service.digests, 1), digested{&cells[i], word % (1 << span.DigestBits), variables[i].opaque})
+				r.spans.take(&f.service.spans, int64(unsafe.Sizeof(digested{})))
 				in = in[span.DigestBits/8:]
 			case span.ByNumber:
-				f.numbered[i%remembered], in = r.codes.Find(word%span.MaxValues), in[3:]
+				f.numbered[i%remembered], in = r.value(word%span.MaxValues, f.service), in[3:]
 				fallthrough
 			default:
 				cells[i] = f.numbered[i%remembered]
@@ -266,6 +324,21 @@ func (r *shardReader) readSpan(in []byte) []byte {
 			}
 		}
 		cells, variables = cells[n:], variables[n:]
+	}
+	return in
+}
+
+// skipVariables returns what follows so many variables of a record, or nil if it is damaged.
+func skipVariables(in []byte, variables int) []byte {
+	for ; variables > 0 && len(in) >= padding; variables -= 8 {
+		size := min(variables, 8)
+		for _, how := range in[:size] {
+			size += 2*bit(how == span.BySize) + 3*bit(how == span.ByNumber) + span.DigestBits/8*bit(how == withDigest)
+		}
+		in = in[min(size, len(in)):]
+	}
+	if len(in) < padding {
+		return nil
 	}
 	return in
 }
@@ -282,16 +355,19 @@ func readAliases(cells []uint32, bytes uint64, variables []variable, aliases *[1
 	}
 }
 
-// size returns the place in o.values of a key's integer.
-func (o *Owner) size(k *key, n uint16) uint32 {
+// size returns the place in Owner.values of a key's integer, which a service uses.
+func (r *shardReader) size(k *key, n uint16, user *logged) uint32 {
 	if int(n) >= len(k.sizes) || k.sizes[n] == 0 {
-		o.addSize(k, n)
+		before := r.interned
+		r.addSize(k, n)
+		r.charge(user, before)
 	}
 	return k.sizes[n]
 }
 
 func (o *Owner) addSize(k *key, n uint16) {
 	var room [128]byte
+	o.interned += 4 * int64(max(int(n)+1-len(k.sizes), 0))
 	k.sizes = reuse.Extend(k.sizes, int(n)+1)
 	k.sizes[n] = o.intern(binary.BigEndian.AppendUint64(append(codec.AppendBytes(room[:0], k.name), byte(span.TypeInt)), uint64(n)), false)
 }

@@ -97,7 +97,8 @@ type known struct {
 // slot is what has not been taken yet.
 type slot struct {
 	definitions, records []byte
-	counts               []uint32 // one for each form; Flush fills them in
+	counts               []uint32  // one for each form; Flush fills them in
+	sent                 allowance // of all its chunks
 }
 
 type logService struct {
@@ -149,6 +150,13 @@ func (l *Log) Bytes() int64 { return l.bytes }
 
 // SetLimit replaces the limit that NewLog was given.
 func (l *Log) SetLimit(bytes int64) { l.limit = bytes }
+
+// LimitSlots has the Log leave out the further spans of a service, too, when it has its part of so many bytes in its slot.
+func (l *Log) LimitSlots(bytes int64) {
+	for i := range l.slots {
+		l.slots[i].sent.limit = bytes
+	}
+}
 
 // Used is how many values have been defined.
 func (l *Log) Used() int { return int(l.used) }
@@ -313,7 +321,7 @@ func putUvarint(dst []byte, x uint32) int {
 
 // takes reports whether a service has not yet had its share of memory.
 func (l *Log) takes(s *logService) bool {
-	if s.bytes > l.limit-l.bytes && !s.stopped {
+	if !s.stopped && (s.bytes > l.limit-l.bytes || l.slots[s.slot].sent.left(s.bytes) < 0) {
 		l.stop(s)
 	}
 	return !s.stopped
@@ -405,6 +413,6 @@ func (s *slot) end(all []byte) int {
 }
 
 func (l *Log) charge(s *logService, bytes int) {
-	s.bytes += int64(bytes)
+	l.slots[s.slot].sent.take(&s.bytes, int64(bytes))
 	l.bytes += int64(bytes)
 }

@@ -15,13 +15,22 @@ import (
 	"tracefold/internal/span"
 )
 
-// Owner counts and encodes the services of one slot. The zero value is empty. It is not safe for concurrent use.
+// Owner counts and encodes the services of one slot. The zero value is empty, and has no limit. It is not safe for concurrent use.
 type Owner struct {
+	// A service that passes its part of words keeps no values. One that passes its part of spans has the rest left out.
+	words, spans allowance
+	interned     int64 // the cost of all keys and values
+
 	services map[uint64]*logged
 	*memory
 	byName [2]map[string]*key // of spans, and of resources
 	keys   []*key
 	maybe  []uint64 // a bit for each value's digest, by its low bits, which spares most looks at byDigest
+}
+
+// NewOwner returns an empty Owner that takes about so much memory for keys and values, and four times that for spans.
+func NewOwner(wordBytes int64) Owner {
+	return Owner{words: allowance{limit: wordBytes}, spans: allowance{limit: 4 * wordBytes}}
 }
 
 // memory is what one Owner hands to the next.
@@ -60,7 +69,10 @@ func (o *Owner) Release() {
 type logged struct {
 	segments []*segment
 	digests  []digested
-	stopped  bool
+	stopped  bool // some spans are left out
+	shed     bool // all are
+
+	words, spans int64 // what it has of each allowance
 }
 
 // value is a pair or a whole resource.
@@ -91,6 +103,7 @@ func (o *Owner) place(hash uint64) (id uint32, fresh bool) {
 	}
 	if id == next {
 		o.values = append(o.values, value{hash: hash})
+		o.interned += valueCost
 	}
 	return id, id == next
 }
@@ -122,12 +135,14 @@ func (o *Owner) intern(word []byte, resource bool) uint32 {
 	if k == nil {
 		k = &key{name: string(name), hash: xxh3.Hash(name), resource: resource, number: uint32(len(o.keys))}
 		o.byName[bit(resource)][k.name], o.keys = k, append(o.keys, k)
+		o.interned += keyCost
 	}
 	// That of a span's named value is its pair's.
 	id, fresh := o.place(span.PairHash(k.hash+uint64(bit(opaque)<<8|bit(resource)<<9), typ, text))
 	if v := &o.values[id]; fresh {
 		v.word, v.key, v.typ, v.opaque = string(word), k, typ, opaque
 		k.inSlot++
+		o.interned += int64(len(word))
 	}
 	return id
 }
@@ -145,6 +160,7 @@ func (o *Owner) internResource(record []byte) uint32 {
 	if r.Err() != nil || slices.Contains(members, 0) {
 		return 0
 	}
+	o.interned += attrCost * int64(len(members))
 	o.values[id].short, o.values[id].members = short, members
 	return id
 }
@@ -192,6 +208,9 @@ func (o *Owner) Count(service uint64, rung int, folded Services, place func(row 
 	if s == nil {
 		return &Counted{}
 	}
+	if s.shed {
+		return &Counted{GaveUp: []string{GaveUpAll}}
+	}
 	if o.maybe == nil {
 		o.index()
 	}
@@ -213,7 +232,10 @@ func (o *Owner) Count(service uint64, rung int, folded Services, place func(row 
 	}
 	b.findCauses()
 	b.number(c)
-	b.count()
+	if !b.count(o.words.left(s.words)) {
+		b.end()
+		return &Counted{GaveUp: []string{GaveUpAll}, Values: c.Values, Trimmed: c.Values}
+	}
 	c.layout, c.body = b.t.encode()
 	b.estimate(c)
 	b.end()
