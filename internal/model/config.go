@@ -72,7 +72,7 @@ func (c Config) withDefaults() Config {
 
 // mergeBytes is the unit of a Merger's bounds. docs/model.md lists them.
 func (c Config) mergeBytes() int64 {
-	const least = 64 << 20
+	const least = 128 << 20
 	return max(cmp.Or(c.MemoryBytes, defaultMemory), least) >> (2 * c.Coarser)
 }
 

@@ -13,8 +13,8 @@ import (
 	"tracefold/internal/span"
 )
 
-// tight gives a Merger its lowest bounds.
-var tight = model.Config{MemoryBytes: 64 << 20}
+// tight has a Merger work in 64 MiB.
+var tight = model.Config{MemoryBytes: 256 << 20, Coarser: 1}
 
 // neighbour is a service of the same slot as "cart".
 var neighbour = func() string {

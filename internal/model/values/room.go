@@ -17,7 +17,7 @@ func (a *allowance) take(own *int64, bytes int64) { *own, a.taken = *own+bytes, 
 // About what these take of an Owner's memory until their service is counted. A chunk says each in far fewer bytes.
 const (
 	keyCost   = 2000
-	valueCost = 200
+	valueCost = 150
 	formCost  = 250
 	attrCost  = 12  // of a form
 	nodeCost  = 100 // of a bundler
