@@ -111,9 +111,7 @@ const byRow = query.ByRegion | query.ByService | query.ByName
 
 func (s server) operations(r *http.Request, f query.Filter) (any, error) {
 	q := query.SumsQuery{Filter: f, By: byRow, ByDimensions: byParam(r), MatchKey: r.Form.Get("operation")}
-	if q.MatchKey != "" {
-		q.MatchName = func(name string) bool { return name == r.Form.Get("operation") }
-	}
+	q.Named(r.Form.Get("operation"))
 	if i := slices.Index(q.ByDimensions, "kind"); i >= 0 {
 		q.By, q.ByDimensions = q.By|query.ByKind|query.ByNested, slices.Delete(q.ByDimensions, i, i+1)
 	}

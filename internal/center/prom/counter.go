@@ -102,7 +102,9 @@ func (s *selector) labels(m *metric, rows *rows, key query.Labels) *labels.Build
 // setAsideUnjudged removes the spans that a filter can neither take nor refuse. Beside them, no match does not mean zero.
 func (src *source) setAsideUnjudged(g group, tracks []*track) []*track {
 	return slices.DeleteFunc(tracks, func(tr *track) bool {
-		if tr.Unjudged && len(tr.points) > 0 {
+		if tr.Folded && len(tr.points) > 0 {
+			src.note(&src.warnings, query.FoldedAway)
+		} else if tr.Unjudged && len(tr.points) > 0 {
 			src.note(&src.warnings, query.Unjudged)
 			for i, st := range g.list {
 				at, _ := slices.BinarySearchFunc(tr.points, st.from, func(p query.Point, t time.Time) int { return p.Start.Compare(t) })
@@ -168,7 +170,7 @@ func (t *table) warnOfFlags() {
 		t.note(&t.warnings, fmt.Sprintf("some of these spans are coarsened: their durations are within %.1f%%", 100*t.worstError))
 	}
 	if t.mayBeLow {
-		t.note(&t.warnings, "some operations may be short of spans that were counted under a folded name")
+		t.note(&t.warnings, query.FoldedAway)
 	}
 }
 

@@ -147,6 +147,9 @@ func (src *source) rows(ctx context.Context, s *selector, m *metric) (*rows, err
 	}
 	r := s.services(m)
 	r.MatchName, r.MatchDimensions, r.MatchKey = s.matchers.test(r.name), map[string]func(string) bool{}, fmt.Sprint("rows", r.service, s.matchers)
+	if name := s.matchers.only(r.name); name != "" && r.MatchName(name) {
+		r.Named(name)
+	}
 	r.CountsOnly, r.Weighted = m.measure == calls || m.measure == failures, m.weighted
 	r.CallerSide, r.CalleeSide = m.callerSide, m.edges && m.kind == "histogram" && !m.callerSide
 	if s.matchers.test(r.kind) != nil || s.matchers.test(labelStatus) != nil { // or a smaller table will do

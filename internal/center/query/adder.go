@@ -50,13 +50,14 @@ type adder struct {
 	lastTally *tally
 	rows      sums.Adder
 	waiting   int64 // bytes of the blocks that rows keeps
+	short     map[stepOf]*shortfall
 	grown     int64 // bytes not yet counted in usage
 }
 
 func newAdder(e *Engine, q SumsQuery, u *usage) *adder {
 	return &adder{
 		SumsQuery: q, engine: e, usage: u, series: map[share]*tally{}, targets: map[[2]string]targets{},
-		filters: q.filters(), byOrigin: q.callerRegions != nil || slices.Contains(q.keys(), sums.CallerRegion),
+		short: map[stepOf]*shortfall{}, filters: q.filters(), byOrigin: q.callerRegions != nil || slices.Contains(q.keys(), sums.CallerRegion),
 	}
 }
 
@@ -69,6 +70,9 @@ func (a *adder) addAll(ctx context.Context, scopes []scope, pieces [][]ledger.Pi
 		for j := range pieces[i] {
 			all = append(all, heldBy{sc.Name, &pieces[i][j]})
 		}
+	}
+	if err := a.noteFolds(ctx, all); err != nil {
+		return nil, err
 	}
 	// Each reader takes a run of one service's blocks. Many services' blocks are too large to read ahead.
 	const run = 8
@@ -152,8 +156,13 @@ func (a *adder) open(region, service string) func(*sums.Row) {
 
 // takes applies the filters that are not about dimensions.
 func (a *adder) takes(k sums.Key) bool {
+	return (a.MatchName == nil || a.MatchName(k.Name)) && a.takesSpans(k)
+}
+
+// takesSpans is takes whatever the name.
+func (a *adder) takesSpans(k sums.Key) bool {
 	switch {
-	case a.MatchName != nil && !a.MatchName(k.Name), a.MatchSpan != nil && !a.MatchSpan(k.Kind, k.Status):
+	case a.MatchSpan != nil && !a.MatchSpan(k.Kind, k.Status):
 		return false
 	case !a.calls():
 		return a.TakesKind(k.Kind, k.Served()) && (a.MatchNested == nil || a.MatchNested(k.Marks&sums.Nested != 0))
@@ -229,12 +238,25 @@ func (a *adder) labels(region, service string, k sums.Key) Labels {
 	return l
 }
 
-func (a *adder) add(t *tally, r *sums.Row) {
-	var start int64
+// startOf returns the start of a window's step.
+func (a *adder) startOf(window time.Time) (start int64) {
 	if a.Step > 0 {
-		start = r.Window.UnixNano()
+		start = window.UnixNano()
 		start -= (start%int64(a.Step) + int64(a.Step)) % int64(a.Step)
 	}
+	return start
+}
+
+// timeOf returns a step's start as a Point has it.
+func (a *adder) timeOf(start int64) time.Time {
+	if a.Step == 0 {
+		return time.Time{}
+	}
+	return time.Unix(0, start).UTC()
+}
+
+func (a *adder) add(t *tally, r *sums.Row) {
+	start := a.startOf(r.Window)
 	at := func(i int) bool { return i < len(t.steps) && t.steps[i].start == start }
 	if at(t.last + 1) {
 		t.last++
@@ -288,11 +310,7 @@ func (a *adder) finish() ([]*Series, error) {
 				if sh.excused {
 					v.Errors = 0
 				}
-				var start time.Time
-				if a.Step > 0 {
-					start = time.Unix(0, t.steps[i].start).UTC()
-				}
-				s.add(start, v, sh.times)
+				s.add(a.timeOf(t.steps[i].start), v, sh.times)
 			}
 		}
 	}
@@ -305,7 +323,7 @@ func (a *adder) finish() ([]*Series, error) {
 		}
 		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Status, b.Status), cmp.Compare(a.Dimensions, b.Dimensions), cmp.Compare(a.flags(), b.flags()))
 	})
-	return slices.DeleteFunc(all, func(s *Series) bool { return len(s.Points) == 0 }), nil
+	return a.flagFolds(slices.DeleteFunc(all, func(s *Series) bool { return len(s.Points) == 0 })), nil
 }
 
 func (l *Labels) flags() (bits int) {

@@ -28,6 +28,10 @@ func (e *Engine) Export(ctx context.Context, q TraceQuery, begin func(Coverage),
 		}
 		coverage.Incomplete = judged.Incomplete
 	}
+	folded, err := s.foldedAway(ctx, q.Operation)
+	if coverage.Incomplete = append(coverage.Incomplete, folded...); err != nil {
+		return err
+	}
 	select {
 	case e.exports <- struct{}{}:
 		defer func() { <-e.exports }()

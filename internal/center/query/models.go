@@ -56,8 +56,13 @@ func Models[T any](ctx context.Context, e *Engine, f Filter, begin func() T, add
 	var coverage Coverage
 	state, err := run(ctx, e, f, func(ctx context.Context, s *selection) (T, error) {
 		state := begin()
+		folded, err := s.foldedAway(ctx, "")
+		if err != nil {
+			return state, err
+		}
 		all, _, err := s.sample(ctx, 0)
 		coverage = s.coverage(true)
+		coverage.Incomplete = append(coverage.Incomplete, folded...)
 		if err != nil {
 			return state, err
 		}

@@ -53,6 +53,10 @@ func (e *Engine) profile(ctx context.Context, s *selection, q ProfileQuery) (*Pr
 		return nil, err
 	}
 	p := &Profile{Merger: stacks.NewMerger(), Type: cmp.Or(q.Type, stacks.CPU), Versions: map[string]uint64{}, Coverage: s.coverage(true)}
+	folded, err := s.foldedAway(ctx, "")
+	if p.Incomplete = append(p.Incomplete, folded...); err != nil {
+		return nil, err
+	}
 	selected := func(t sums.Profile) bool { return q.Version == "" || t.Version == q.Version }
 	if q.Type == "" && slices.ContainsFunc(totals, selected) &&
 		!slices.ContainsFunc(totals, func(t sums.Profile) bool { return selected(t) && t.Type == stacks.CPU }) {

@@ -45,6 +45,8 @@ type Labels struct {
 	Unknown bool
 	// Unjudged is such rows, which a filter can neither take nor refuse. It has no other label but the Region. Engine.Sums reports it as Incomplete.
 	Unjudged bool
+	// Folded is an Unjudged series with no spans, for the steps in which those asked for may be under another name.
+	Folded bool
 }
 
 // SumsQuery asks for counts and duration histograms.
@@ -91,6 +93,7 @@ type SumsQuery struct {
 	Unshared bool
 
 	callerRegions []string
+	name          string // see Named
 }
 
 func (q *SumsQuery) calls() bool { return q.Table == sums.Calls || q.Table == sums.Callers }
@@ -140,7 +143,9 @@ func (e *Engine) Sums(ctx context.Context, q SumsQuery) (*Sums, error) {
 		}
 		series, err := e.series(ctx, s, q)
 		for _, found := range series {
-			if found.Unjudged {
+			if found.Folded {
+				answer.Incomplete = append(answer.Incomplete, s.folded(found, q.Step)...)
+			} else if found.Unjudged {
 				answer.Incomplete = append(answer.Incomplete, s.unjudged(found, q.Step)...)
 			} else {
 				answer.Series = append(answer.Series, found)

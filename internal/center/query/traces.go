@@ -61,6 +61,11 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 			return nil, err
 		}
 		f := &search{Engine: e, selection: s, q: q, seen: map[span.TraceID]bool{}}
+		if folded, err := s.foldedAway(ctx, q.Operation); err != nil {
+			return nil, err
+		} else if len(folded) > 0 {
+			f.unknown = []string{FoldedAway}
+		}
 		if q.Match != nil {
 			err := s.compute(ctx, func() error { return f.run(ctx) })
 			return &Traces{f.found, f.unknown, s.coverage(true)}, err

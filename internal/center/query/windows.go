@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
+	"tracefold/internal/model/names"
 )
 
 const (
@@ -121,13 +123,23 @@ func (e *Engine) detail(ctx context.Context, sc scope, service string, list []Wi
 		if !slices.ContainsFunc(p.Windows(), func(t time.Time) bool { return at(t).Coarsened }) {
 			continue
 		}
-		err := s.scan(ctx, &p, func(service string) func(*sums.Row) {
+		x, err := e.index(ctx, sc.Name, p.Sums)
+		if err != nil {
+			return err
+		}
+		if s.service = service; service != "" && !x.Has(service) {
+			s.service = names.OtherServices // whose flag is then the service's
+		}
+		err = s.scan(ctx, &p, func(flagged string) func(*sums.Row) {
 			return func(r *sums.Row) {
+				if s.service != service && string(r.Name) != model.GaveUpServices {
+					return
+				}
 				w := at(r.Window)
 				if named[w] == nil {
 					named[w] = map[string]int{}
 				}
-				w.gaveUp(named[w], service, string(r.Name), r.Value(false).Error)
+				w.gaveUp(named[w], cmp.Or(service, flagged), string(r.Name), r.Value(false).Error)
 			}
 		})
 		if err != nil {
@@ -140,7 +152,7 @@ func (e *Engine) detail(ctx context.Context, sc scope, service string, list []Wi
 	for i := range list {
 		list[i].Spans, list[i].Coarsened = 0, len(list[i].CoarsenedServices) > 0
 	}
-	s.table = sums.Brief
+	s.table, s.service = sums.Brief, service
 	count := func(r *sums.Row) { at(r.Window).Spans += r.Value(false).Count }
 	for _, p := range pieces {
 		if err := s.scan(ctx, &p, func(string) func(*sums.Row) { return count }); err != nil {

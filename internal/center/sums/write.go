@@ -134,12 +134,17 @@ func RollUp(sources []Source, start time.Time) (File, error) {
 	}
 	adder := new(Adder)
 	for service := range services {
+		short, err := shortfallOf(sources, indexes, service)
+		if err != nil {
+			return File{}, err
+		}
 		for _, t := range []Table{Totals, Operations, Calls, Callers, GaveUp, Brief, Rows, Answerers} {
 			g, err := addUp(sources, indexes, t, service, adder)
 			if err != nil {
 				return File{}, err
 			}
 			for _, k := range slices.SortedFunc(maps.Keys(g), compareKeys) {
+				g[k].MayBeLow = g[k].MayBeLow || short.touches(t, k)
 				w.add(t, service, start, k, g[k])
 			}
 		}
@@ -152,11 +157,7 @@ func addUp(sources []Source, indexes []*Index, t Table, service string, adder *A
 	defer adder.Reset()
 	byKey, byID, g, row := map[Key]*Sum{}, map[string]*Sum{}, map[Key]*Value{}, new(Row)
 	for i, x := range indexes {
-		j, ok := x.Find(service)
-		if !ok {
-			continue
-		}
-		rows, err := Unpack(sources[i].Data[x.Offset(t, j):x.Offset(t, j+1)])
+		rows, err := sources[i].rows(x, t, service)
 		if err != nil {
 			return nil, err
 		}

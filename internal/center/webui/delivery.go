@@ -104,19 +104,16 @@ func (s *server) ofModels() *server {
 const filling = "the service's spans usually come late, so more are to come"
 
 // coverage also has the windows that are incomplete for one service alone: those that are
-// still filling, and those with spans that a filter on dimensions cannot judge.
+// still filling, those that folded it away, and those with spans that a filter on dimensions cannot judge.
 func (s *server) coverage(ctx context.Context, f query.Filter, regions []query.Region) (query.Coverage, error) {
-	c, err := s.engine.Coverage(ctx, f)
-	if err != nil || f.Service == "" {
-		return c, err
+	if f.Service == "" {
+		return s.engine.Coverage(ctx, f)
 	}
-	if len(f.Dimensions) > 0 {
-		answer, err := s.engine.Sums(ctx, query.SumsQuery{Filter: f, By: query.ByRegion, Step: stepFor(f, regions), CountsOnly: true})
-		if err != nil {
-			return c, err
-		}
-		c = answer.Coverage
+	answer, err := s.engine.Sums(ctx, query.SumsQuery{Filter: f, By: query.ByRegion, Step: stepFor(f, regions), CountsOnly: true})
+	if err != nil {
+		return query.Coverage{}, err
 	}
+	c := answer.Coverage
 	if s.needsModels {
 		windows, err := s.engine.States(ctx, f)
 		if err != nil {

@@ -38,9 +38,7 @@ func roleOf(l query.Labels) string {
 // serviceQuery reads which of a service's spans a page is about.
 func serviceQuery(r *http.Request, f query.Filter) (query.SumsQuery, error) {
 	q, role := query.SumsQuery{Filter: f}, cmp.Or(r.Form.Get("role"), allSpans)
-	if operation := r.Form.Get("operation"); operation != "" {
-		q.MatchName = func(name string) bool { return name == operation }
-	}
+	q.Named(r.Form.Get("operation"))
 	q.MatchKey = fmt.Sprintf("ui %t %q", role == madeSpans, r.Form.Get("operation"))
 	switch {
 	case f.Service == "":

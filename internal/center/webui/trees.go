@@ -171,9 +171,7 @@ func (s *server) ration(ctx context.Context, q *query.ShapeQuery) (only []string
 // countsOf asks how many spans each region has that may be the tops of q's trees.
 func countsOf(q query.ShapeQuery, step time.Duration) query.SumsQuery {
 	counts := query.SumsQuery{Filter: q.Filter, By: query.ByRegion, Step: step, CountsOnly: true}
-	if q.Operation != "" {
-		counts.MatchName = func(name string) bool { return name == q.Operation }
-	}
+	counts.Named(q.Operation)
 	return counts
 }
 

@@ -74,7 +74,9 @@ func (s *server) windows(r *http.Request, f query.Filter) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	own := slices.DeleteFunc(coverage.Incomplete, func(run ledger.Range) bool { return run.Reason != query.Unjudged && run.Reason != filling })
+	own := slices.DeleteFunc(coverage.Incomplete, func(run ledger.Range) bool {
+		return run.Reason != query.Unjudged && run.Reason != query.FoldedAway && run.Reason != filling
+	})
 	var strips []*strip
 	for i, w := range windows {
 		for _, run := range own {

@@ -1,0 +1,232 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"tracefold/internal/base/clock"
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/sums"
+	"tracefold/internal/model/names"
+	"tracefold/internal/span"
+)
+
+// FoldedAway is the reason why an answer lacks some spans. See sums.Catch.
+const FoldedAway = "some of these spans may be counted under a folded name"
+
+// Named has q take only one name, unless that is empty.
+func (q *SumsQuery) Named(name string) {
+	if q.name = name; name != "" {
+		q.MatchName = func(other string) bool { return other == name }
+	}
+}
+
+// stepOf is one step of one region, and of one service if the answer tells those apart.
+type stepOf struct {
+	region, service string
+	start           int64
+}
+
+// absences counts some files with catches, and how many of those vouch for each name.
+type absences struct {
+	files int
+	own   map[string]int
+}
+
+func (a *absences) add(own iter.Seq[string]) {
+	if a.files++; a.own == nil {
+		a.own = map[string]int{}
+	}
+	for name := range own {
+		a.own[name]++
+	}
+}
+
+func (a *absences) of(name string) bool { return a.own[name] < a.files }
+
+// shortfall is what the files of one step folded away.
+type shortfall struct {
+	services, operations absences
+	templates            map[string]bool
+	refused              bool // the filters refused a catch that may have spans which they take
+}
+
+func (a *adder) shortfall(at stepOf) *shortfall {
+	if a.short[at] == nil {
+		a.short[at] = &shortfall{templates: map[string]bool{}}
+	}
+	return a.short[at]
+}
+
+// noteFolds reads what the pieces folded away of the services and names that the query selects or tells apart.
+func (a *adder) noteFolds(ctx context.Context, pieces []heldBy) error {
+	if a.Table == sums.GaveUp {
+		return nil
+	}
+	byService := a.Service != "" || a.MatchService != nil || a.By&ByService != 0
+	byName := !a.calls() && (a.MatchName != nil || a.By&ByName != 0)
+	for _, h := range pieces {
+		s := &scanner{Engine: a.engine, region: h.region, table: sums.GaveUp, service: names.OtherServices}
+		var err error
+		if byService && a.Service != names.OtherServices {
+			err = s.blocks(ctx, h.piece, func(x *sums.Index, _ string, rows []byte) error { return a.noteServices(h, x, rows) })
+		}
+		if s.service, s.match = a.Service, a.MatchService; err == nil && byName {
+			err = s.blocks(ctx, h.piece, func(_ *sums.Index, service string, gaveUp []byte) error {
+				if !sums.FoldsNames(gaveUp) {
+					return nil
+				}
+				s := &scanner{Engine: a.engine, region: h.region, table: a.Table, service: service}
+				return s.blocks(ctx, h.piece, func(x *sums.Index, _ string, rows []byte) error { return a.noteNames(h, x, service, rows) })
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// noteServices takes the rows in GaveUp of names.OtherServices.
+func (a *adder) noteServices(h heldBy, x *sums.Index, rows []byte) error {
+	if a.Service != "" && x.Has(a.Service) {
+		return nil
+	}
+	steps := map[stepOf]bool{}
+	err := x.Scan(rows, new(sums.Row), h.piece.Keep, func(r *sums.Row) { steps[stepOf{h.region, "", a.startOf(r.Window)}] = true })
+	var own []string
+	for i := 0; i < x.Len() && a.Service == "" && a.By&ByService != 0; i++ {
+		if x.Has(x.Service(i)) {
+			own = append(own, x.Service(i))
+		}
+	}
+	for at := range steps {
+		s := a.shortfall(at)
+		s.refused = s.refused || a.Service != "" || a.MatchService != nil && !a.MatchService(names.OtherServices)
+		s.services.add(slices.Values(own))
+	}
+	return err
+}
+
+func (a *adder) noteNames(h heldBy, x *sums.Index, service string, rows []byte) error {
+	f, err := x.Folds(rows, h.piece.Keep)
+	if a.By&ByService == 0 {
+		service = ""
+	}
+	others := map[*shortfall]bool{}
+	for _, c := range f.Catches {
+		if !a.takesSpans(c.Key) || !a.mayTake(h.region, c.Key) || a.name != "" && (f.Own[a.name] || !c.Takes(a.name)) {
+			continue
+		}
+		s := a.shortfall(stepOf{h.region, service, a.startOf(c.Window)})
+		if s.refused = s.refused || a.MatchName != nil && !a.MatchName(c.Name); c.Name == names.OtherOperations {
+			others[s] = true
+		} else {
+			s.templates[c.Name] = true
+		}
+	}
+	for s := range others {
+		s.operations.add(maps.Keys(f.Own))
+	}
+	return err
+}
+
+// mayTake reports whether the filters on dimensions take a row, or cannot judge it.
+func (a *adder) mayTake(region string, k sums.Key) bool {
+	for key, takes := range a.filters {
+		if value, known := a.dimension(region, k, key); known && !takes(value) {
+			return false
+		}
+	}
+	return true
+}
+
+// lacks reports whether a series may lack spans that a step folded away.
+func (a *adder) lacks(l *Labels, s *shortfall) bool {
+	service := a.By&ByService != 0 && l.Service != names.OtherServices && s.services.of(l.Service)
+	if a.By&ByName == 0 || a.calls() {
+		return service || s.refused && (a.By&ByService == 0 || s.services.files == 0)
+	}
+	template := span.Template(l.Name)
+	return service || a.Service != "" && s.services.files > 0 ||
+		l.Name != names.OtherOperations && s.operations.of(l.Name) || template != l.Name && s.templates[template]
+}
+
+// flagFolds flags the points that may be low. For the steps in which a whole point may be missing, it adds a Folded series.
+func (a *adder) flagFolds(all []*Series) []*Series {
+	byService, unseen := map[string][]stepOf{}, map[stepOf]bool{}
+	for at, s := range a.short {
+		if byService[at.service] = append(byService[at.service], at); s.refused {
+			unseen[stepOf{at.region, "", at.start}] = true
+		}
+	}
+	for i := 0; i < len(all) && len(a.short) > 0; i++ {
+		s, steps := all[i], byService[""]
+		if s.Service != "" {
+			steps = slices.Concat(steps, byService[s.Service])
+		}
+		for _, at := range steps {
+			if s.Unjudged || !a.lacks(&s.Labels, a.short[at]) {
+				continue
+			}
+			if i, ok := slices.BinarySearchFunc(s.Points, a.timeOf(at.start), func(p Point, t time.Time) int { return p.Start.Compare(t) }); ok {
+				s.Points[i].MayBeLow = true
+			} else {
+				unseen[stepOf{at.region, "", at.start}] = true
+			}
+		}
+	}
+	for _, at := range slices.SortedFunc(maps.Keys(unseen), func(x, y stepOf) int { return cmp.Or(cmp.Compare(x.region, y.region), cmp.Compare(x.start, y.start)) }) {
+		labels := Labels{Region: at.region, Unjudged: true, Folded: true}
+		if len(all) == 0 || all[len(all)-1].Labels != labels {
+			all = append(all, &Series{Labels: labels})
+		}
+		all[len(all)-1].Points = append(all[len(all)-1].Points, Point{Start: a.timeOf(at.start)})
+	}
+	return all
+}
+
+// folded returns the runs of windows of a Folded series.
+func (s *selection) folded(found *Series, step time.Duration) (runs []ledger.Range) {
+	r := s.view.Region(found.Region)
+	for _, p := range found.Points {
+		from, to := p.Start, p.Start.Add(max(step, r.Length))
+		if step == 0 {
+			from, to = r.Align(clock.Later(clamp(s.From), r.First), clock.Earlier(clamp(cmp.Or(s.To, end)), r.Next))
+		}
+		if n := len(runs); n > 0 && runs[n-1].End.Equal(from) {
+			runs[n-1].End = to
+		} else {
+			runs = append(runs, ledger.Range{Region: r.Name, Start: from, End: to, State: ledger.Applied, Reason: FoldedAway})
+		}
+	}
+	return runs
+}
+
+// foldedAway returns the runs in which the selected service, or an operation if one is named, may be under another name.
+// It is for the answers that come from models.
+func (s *selection) foldedAway(ctx context.Context, operation string) (runs []ledger.Range, _ error) {
+	if s.Service == "" && operation == "" {
+		return nil, nil
+	}
+	q := SumsQuery{Filter: Filter{Service: s.Service, Kind: s.Kind}, By: ByRegion, CountsOnly: true, MatchKey: "folds " + operation}
+	if q.Named(operation); operation == "" {
+		q.Kind = ""
+	}
+	own := &selection{Filter: s.Filter, view: s.view, scopes: s.scopes, usage: usage{engine: s.engine}} // which takes a turn of its own
+	defer own.release()
+	series, err := s.engine.series(ctx, own, q)
+	for _, found := range series {
+		if len(runs) > 0 && runs[len(runs)-1].Region == found.Region {
+			continue
+		}
+		if found.Folded || found.Points[0].MayBeLow {
+			runs = append(runs, s.folded(found, 0)...)
+		}
+	}
+	return runs, err
+}
