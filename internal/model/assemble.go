@@ -65,6 +65,7 @@ func Assemble(cfg Config, bodies [][]byte) (file, reserve []byte, _ error) {
 func (a *assembler) encode() []byte {
 	for _, c := range a.flat.Cells {
 		a.spans[c.Window] += c.Durations.Count()
+		a.owners[c.Row].flat = true
 	}
 	var outlines, links []byte
 	if w := entropy.NewWriter(); len(a.outlines) > 0 {
@@ -247,7 +248,8 @@ func (s *account) flag(refused bool) *flag {
 		f.scale = hist.FineScale
 	}
 	for what, lost := range map[string]bool{GaveUpPrecision: f.scale < hist.FineScale, GaveUpServices: refused,
-		GaveUpLargeTraces: s.marks&markCut != 0, GaveUpShapes: s.marks&markFlat != 0, GaveUpJoins: unjoined(s.marks)} {
+		GaveUpLargeTraces: s.marks&markCut != 0, GaveUpShapes: s.flat,
+		GaveUpCallerKeys: s.marks&markCallerKeys != 0, GaveUpCalleeKeys: s.marks&markCalleeKeys != 0, GaveUpJoins: unjoined(s.marks)} {
 		if lost {
 			f.gaveUp = append(f.gaveUp, what)
 		}

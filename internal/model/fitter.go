@@ -20,13 +20,14 @@ import (
 
 // What a shard notes about a service.
 const (
-	markBadClock = 1 << iota
-	markCut      // it has the most spans in a piece of a trace that passed the byte cap
-	markFlat     // a trace that it starts came when memory was full
-	markUnjoined // a fragment's parent may have been fitted by a shard that is gone
-	markOrphan   // the same of a server or consumer, which is joined anyway if its caller had an anchor
-	markKeyless  // some caller of its servers or consumers would have had none
-	markPlain    // see plain.go
+	markBadClock   = 1 << iota
+	markCut        // it has the most spans in a piece of a trace that passed the byte cap
+	markCallerKeys // a span of it that was counted flat had an anchor
+	markCalleeKeys // or was the top of a fragment
+	markUnjoined   // a fragment's parent may have been fitted by a shard that is gone
+	markOrphan     // the same of a server or consumer, which is joined anyway if its caller had an anchor
+	markKeyless    // some caller of its servers or consumers would have had none
+	markPlain      // see plain.go
 )
 
 // slowQuantile is where the slow pieces begin, which are kept in finer bands.
@@ -289,7 +290,6 @@ func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (notable Notable) {
 			f.remember(trace, spans, &head, piece)
 		} else {
 			f.flatten(&head, piece)
-			f.mark(top, markFlat)
 		}
 	}
 	return notable
@@ -400,7 +400,12 @@ func (f *Fitter) flatten(head *tree.Head, piece []int32) {
 			parent = f.places[p]
 		}
 		f.places[i] = f.flat.Add(flat.Key{Window: f.windows[i], Row: r.Row, Status: r.Status}, r.Bucket, parent)
-		f.name(r.Row, flatRange)
+		if f.name(r.Row, flatRange); parent == flat.Top(true) {
+			f.mark(i, markCalleeKeys)
+		}
+		if r.Anchored {
+			f.mark(i, markCallerKeys)
+		}
 	}
 }
 

@@ -13,6 +13,8 @@ const (
 	GaveUpPrecision   = "duration precision"
 	GaveUpShapes      = "rare shapes"
 	GaveUpJoins       = "joins of cut trees"
+	GaveUpCallerKeys  = "keys of its calls"
+	GaveUpCalleeKeys  = "keys of calls to it"
 	GaveUpLargeTraces = "very large traces"
 	GaveUpDimensions  = "dimensions"
 	GaveUpIDs         = "ids in operation names"
@@ -40,7 +42,7 @@ func (s *Service) SumsCoarsened(row uint32) bool {
 // CallsCoarsened reports whether the counts or percentiles of the calls that a row makes or gets are flagged.
 func (s *Service) CallsCoarsened(row uint32) bool {
 	r := s.rows.value[row-s.FirstRow]
-	return s.gaveUp(GaveUpServices, GaveUpPrecision, GaveUpShapes, GaveUpJoins, GaveUpLargeTraces) ||
+	return s.gaveUp(GaveUpServices, GaveUpPrecision, GaveUpShapes, GaveUpJoins, GaveUpCallerKeys, GaveUpCalleeKeys, GaveUpLargeTraces) ||
 		!s.model.old && r.Unknown && r.Op.Kind.Calls() && !namesPeer(r)
 }
 

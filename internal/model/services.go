@@ -51,6 +51,7 @@ type account struct {
 	rows           []uint64 // hashes, in order
 	ops            []uint64 // the place in rows of each operation's first
 	marks          uint8
+	flat           bool // some of its spans are, whoever started their trees; Assemble sets it
 	scale          int
 	gaveUp         []string
 	profileWindows []int64

@@ -24,7 +24,7 @@ const chunkBytes = 160 << 10
 // trees is one range's trees, counted and encoded.
 type trees struct {
 	encoded  []byte               // the end of a body
-	services map[uint64]*treeCost // by entry service or payer
+	services map[uint64]*treeCost // bytes are by entry service or payer
 }
 
 type treeCost struct {
@@ -32,12 +32,13 @@ type treeCost struct {
 	gaveUp uint8 // a bit for each of treeLosses
 }
 
-var treeLosses = [...]string{GaveUpBands, GaveUpShapes, GaveUpJoins}
+var treeLosses = [...]string{GaveUpBands, GaveUpJoins, GaveUpCallerKeys, GaveUpCalleeKeys}
 
 const (
 	lostBands = 1 << iota
-	lostShapes
 	lostJoins
+	lostCallerKeys
+	lostCalleeKeys
 )
 
 // treeMemory is what one range's counter hands to the next.
@@ -78,6 +79,7 @@ type counter struct {
 	flat    *flat.Table
 	spans   map[int64]uint64 // by window, but for those in flat
 	windows []int64
+	cuts    tree.Cuts
 
 	flattened uint64 // spans of the entry at hand
 }
@@ -251,12 +253,13 @@ func (c *counter) count(pieces []*tree.Piece, rung treeRung, cost *treeCost) (*g
 		Links: &c.links, Withhold: c.withheld.add, MaxTag: math.MaxUint16, FirstPiece: c.pieces, MaxBytes: c.cfg.mergeBytes()}
 	if rung >= treesCommon {
 		o.MaxTag /= 8
-		if slices.ContainsFunc(pieces, (*tree.Piece).IsCut) {
-			cost.gaveUp |= lostJoins
+		for _, p := range pieces {
+			cost.gaveUp |= lostJoins * bit(p.IsCut())
+			c.loseKeys(p)
 		}
 	}
 	if rung >= treesRepeated {
-		pieces = c.flattenRare(pieces, rung, cost)
+		pieces = c.flattenRare(pieces, rung)
 	}
 	if len(pieces) == 0 {
 		return nil, 0
@@ -303,7 +306,7 @@ func (c *counter) endChunk() {
 }
 
 // flattenRare counts flat the pieces whose shapes the rung does not keep, and returns the others.
-func (c *counter) flattenRare(pieces []*tree.Piece, rung treeRung, cost *treeCost) (kept []*tree.Piece) {
+func (c *counter) flattenRare(pieces []*tree.Piece, rung treeRung) (kept []*tree.Piece) {
 	hashes, counts := make([]uint64, len(pieces)), map[uint64]uint32{}
 	for i, p := range pieces {
 		hashes[i] = c.builder.Hash(p)
@@ -316,10 +319,24 @@ func (c *counter) flattenRare(pieces []*tree.Piece, rung treeRung, cost *treeCos
 			kept = append(kept, p)
 			continue
 		}
-		cost.gaveUp, parents = cost.gaveUp|lostShapes, reuse.Resize(parents, len(p.Nodes))
+		parents = reuse.Resize(parents, len(p.Nodes))
+		c.loseKeys(p)
 		c.flatten(p, parents)
 	}
 	return kept
+}
+
+// loseKeys flags the services at a piece's ends of its cut edges.
+func (c *counter) loseKeys(p *tree.Piece) {
+	if !p.IsCut() {
+		return
+	}
+	if p.Cuts(&c.cuts); p.Fragment {
+		c.costOf(c.ref(&p.Nodes[0]).Service).gaveUp |= lostCalleeKeys
+	}
+	for _, a := range c.cuts.Anchors {
+		c.costOf(c.ref(&p.Nodes[a.Node]).Service).gaveUp |= lostCallerKeys
+	}
 }
 
 func (c *counter) flatten(p *tree.Piece, parents []int32) {

@@ -102,8 +102,8 @@ func (s *selector) labels(m *metric, rows *rows, key query.Labels) *labels.Build
 // setAsideUnjudged removes the spans that a filter can neither take nor refuse. Beside them, no match does not mean zero.
 func (src *source) setAsideUnjudged(g group, tracks []*track) []*track {
 	return slices.DeleteFunc(tracks, func(tr *track) bool {
-		if tr.Folded && len(tr.points) > 0 {
-			src.note(&src.warnings, query.FoldedAway)
+		if tr.Lacks != "" && len(tr.points) > 0 {
+			src.note(&src.warnings, tr.Lacks)
 		} else if tr.Unjudged && len(tr.points) > 0 {
 			src.note(&src.warnings, query.Unjudged)
 			for i, st := range g.list {

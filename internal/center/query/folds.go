@@ -156,7 +156,7 @@ func (a *adder) lacks(l *Labels, s *shortfall) bool {
 		l.Name != names.OtherOperations && s.operations.of(l.Name) || template != l.Name && s.templates[template]
 }
 
-// flagFolds flags the points that may be low. For the steps in which a whole point may be missing, it adds a Folded series.
+// flagFolds flags the points that may be low. For the steps in which a whole point may be missing, it adds a series that Lacks it.
 func (a *adder) flagFolds(all []*Series) []*Series {
 	byService, unseen := map[string][]stepOf{}, map[stepOf]bool{}
 	for at, s := range a.short {
@@ -180,8 +180,13 @@ func (a *adder) flagFolds(all []*Series) []*Series {
 			}
 		}
 	}
-	for _, at := range slices.SortedFunc(maps.Keys(unseen), func(x, y stepOf) int { return cmp.Or(cmp.Compare(x.region, y.region), cmp.Compare(x.start, y.start)) }) {
-		labels := Labels{Region: at.region, Unjudged: true, Folded: true}
+	return append(all, a.lacking(unseen, FoldedAway)...)
+}
+
+// lacking returns, for each region of some steps, a series that Lacks something in them.
+func (a *adder) lacking(steps map[stepOf]bool, reason string) (all []*Series) {
+	for _, at := range slices.SortedFunc(maps.Keys(steps), func(x, y stepOf) int { return cmp.Or(cmp.Compare(x.region, y.region), cmp.Compare(x.start, y.start)) }) {
+		labels := Labels{Region: at.region, Unjudged: true, Lacks: reason}
 		if len(all) == 0 || all[len(all)-1].Labels != labels {
 			all = append(all, &Series{Labels: labels})
 		}
@@ -190,8 +195,8 @@ func (a *adder) flagFolds(all []*Series) []*Series {
 	return all
 }
 
-// folded returns the runs of windows of a Folded series.
-func (s *selection) folded(found *Series, step time.Duration) (runs []ledger.Range) {
+// runsOf returns the runs of windows of a series, as incomplete for a reason.
+func (s *selection) runsOf(found *Series, step time.Duration, reason string) (runs []ledger.Range) {
 	r := s.view.Region(found.Region)
 	for _, p := range found.Points {
 		from, to := p.Start, p.Start.Add(max(step, r.Length))
@@ -201,7 +206,7 @@ func (s *selection) folded(found *Series, step time.Duration) (runs []ledger.Ran
 		if n := len(runs); n > 0 && runs[n-1].End.Equal(from) {
 			runs[n-1].End = to
 		} else {
-			runs = append(runs, ledger.Range{Region: r.Name, Start: from, End: to, State: ledger.Applied, Reason: FoldedAway})
+			runs = append(runs, ledger.Range{Region: r.Name, Start: from, End: to, State: ledger.Applied, Reason: reason})
 		}
 	}
 	return runs
@@ -224,8 +229,8 @@ func (s *selection) foldedAway(ctx context.Context, operation string) (runs []le
 		if len(runs) > 0 && runs[len(runs)-1].Region == found.Region {
 			continue
 		}
-		if found.Folded || found.Points[0].MayBeLow {
-			runs = append(runs, s.folded(found, 0)...)
+		if found.Lacks != "" || found.Points[0].MayBeLow {
+			runs = append(runs, s.runsOf(found, 0, FoldedAway)...)
 		}
 	}
 	return runs, err

@@ -45,8 +45,8 @@ type Labels struct {
 	Unknown bool
 	// Unjudged is such rows, which a filter can neither take nor refuse. It has no other label but the Region. Engine.Sums reports it as Incomplete.
 	Unjudged bool
-	// Folded is an Unjudged series with no spans, for the steps in which those asked for may be under another name.
-	Folded bool
+	// Lacks, if set, is why the answer may be short in the steps of this series, which is Unjudged and has no spans.
+	Lacks string
 }
 
 // SumsQuery asks for counts and duration histograms.
@@ -143,8 +143,8 @@ func (e *Engine) Sums(ctx context.Context, q SumsQuery) (*Sums, error) {
 		}
 		series, err := e.series(ctx, s, q)
 		for _, found := range series {
-			if found.Folded {
-				answer.Incomplete = append(answer.Incomplete, s.folded(found, q.Step)...)
+			if found.Lacks != "" {
+				answer.Incomplete = append(answer.Incomplete, s.runsOf(found, q.Step, found.Lacks)...)
 			} else if found.Unjudged {
 				answer.Incomplete = append(answer.Incomplete, s.unjudged(found, q.Step)...)
 			} else {
@@ -202,10 +202,14 @@ func (e *Engine) series(ctx context.Context, s *selection, q SumsQuery) ([]*Seri
 			return err
 		})
 	}
+	var lost []*Series
+	if q.calls() {
+		g.Go(func() (err error) { lost, err = e.lostKeys(ctx, s, q); return err })
+	}
 	if err := g.Wait(); err != nil {
 		return nil, err
 	}
-	return slices.Concat(found...), nil
+	return append(slices.Concat(found...), lost...), nil
 }
 
 // addUp answers q for some regions together. During an incident many operators
