@@ -63,9 +63,15 @@ func Assemble(cfg Config, bodies [][]byte) (file, reserve []byte, _ error) {
 }
 
 func (a *assembler) encode() []byte {
-	for _, c := range a.flat.Cells {
+	for i, irregular := range a.flat.Irregular() { // whoever started their trees
+		c := &a.flat.Cells[i]
 		a.spans[c.Window] += c.Durations.Count()
-		a.owners[c.Row].flat = true
+		if irregular {
+			a.owners[c.Row].lose(GaveUpShapes)
+		}
+		if c.Fragments > 0 {
+			a.owners[c.Row].lose(GaveUpCalleeKeys)
+		}
 	}
 	var outlines, links []byte
 	if w := entropy.NewWriter(); len(a.outlines) > 0 {
@@ -176,8 +182,8 @@ func (a *assembler) readTrees(b *body) {
 	for range b.Count() {
 		s, losses := a.byHash[b.Uint64()], b.Byte()
 		for i, what := range treeLosses {
-			if s != nil && losses>>i&1 == 1 && !slices.Contains(s.gaveUp, what) {
-				s.gaveUp = append(s.gaveUp, what)
+			if s != nil && losses>>i&1 == 1 {
+				s.lose(what)
 			}
 		}
 	}
@@ -248,8 +254,8 @@ func (s *account) flag(refused bool) *flag {
 		f.scale = hist.FineScale
 	}
 	for what, lost := range map[string]bool{GaveUpPrecision: f.scale < hist.FineScale, GaveUpServices: refused,
-		GaveUpLargeTraces: s.marks&markCut != 0, GaveUpShapes: s.flat,
-		GaveUpCallerKeys: s.marks&markCallerKeys != 0, GaveUpCalleeKeys: s.marks&markCalleeKeys != 0, GaveUpJoins: unjoined(s.marks)} {
+		GaveUpLargeTraces: s.marks&markCut != 0, GaveUpShapes: s.marks&markFlat != 0,
+		GaveUpCallerKeys: s.marks&markCallerKeys != 0, GaveUpJoins: unjoined(s.marks)} {
 		if lost {
 			f.gaveUp = append(f.gaveUp, what)
 		}

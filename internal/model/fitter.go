@@ -22,8 +22,8 @@ import (
 const (
 	markBadClock   = 1 << iota
 	markCut        // it has the most spans in a piece of a trace that passed the byte cap
+	markFlat       // a trace that it starts came when memory was full
 	markCallerKeys // a span of it that was counted flat had an anchor
-	markCalleeKeys // or was the top of a fragment
 	markUnjoined   // a fragment's parent may have been fitted by a shard that is gone
 	markOrphan     // the same of a server or consumer, which is joined anyway if its caller had an anchor
 	markKeyless    // some caller of its servers or consumers would have had none
@@ -289,7 +289,9 @@ func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (notable Notable) {
 			f.log(f.route(entry, &f.records[top]), &head, piece)
 			f.remember(trace, spans, &head, piece)
 		} else {
+			f.flat.Begin()
 			f.flatten(&head, piece)
+			f.mark(top, markFlat)
 		}
 	}
 	return notable
@@ -400,8 +402,8 @@ func (f *Fitter) flatten(head *tree.Head, piece []int32) {
 			parent = f.places[p]
 		}
 		f.places[i] = f.flat.Add(flat.Key{Window: f.windows[i], Row: r.Row, Status: r.Status}, r.Bucket, parent)
-		if f.name(r.Row, flatRange); parent == flat.Top(true) {
-			f.mark(i, markCalleeKeys)
+		if f.name(r.Row, flatRange); parent >= 0 {
+			f.flat.Sibling(f.linker.Parent[i], parent, f.places[i])
 		}
 		if r.Anchored {
 			f.mark(i, markCallerKeys)

@@ -228,7 +228,8 @@ func TestOnlyTheOffenderIsCoarsened(t *testing.T) {
 	_, full := finish(t, model.Config{}, model.Budget{}, parts...)
 	m, _ := finish(t, model.Config{}, model.Budget{Hard: int64(len(full)) * 85 / 100}, parts...)
 	checkFlags(t, m, sent)
-	if flags := flagged(m); len(flags) != 1 || flags[offender] == nil {
+	// A service that it calls has spans in the trees that it gave up.
+	if flags := flagged(m); len(flags) != 2 || flags[offender] == nil || !slices.Equal(flags["document-scorer"], []string{model.GaveUpShapes}) {
 		t.Errorf("flagged %v", flags)
 	}
 }

@@ -38,6 +38,7 @@ func (f *Fitter) addPlain(spans []span.Skeleton) bool {
 	if f.Plain == nil || slices.ContainsFunc(spans, func(s span.Skeleton) bool { return !f.Plain(s.Service) }) {
 		return false
 	}
+	f.flat.Begin()
 	for at, i := range f.linker.Order {
 		f.records[i].Anchored = f.cfg.CrossRegion && spans[i].Kind.Calls() && !spans[i].Database && len(f.linker.Children(i)) == 0
 		f.flatten(&tree.Head{Fragment: spans[i].Parent != 0}, f.linker.Order[at:at+1])

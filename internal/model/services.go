@@ -51,12 +51,17 @@ type account struct {
 	rows           []uint64 // hashes, in order
 	ops            []uint64 // the place in rows of each operation's first
 	marks          uint8
-	flat           bool // some of its spans are, whoever started their trees; Assemble sets it
 	scale          int
 	gaveUp         []string
 	profileWindows []int64
 	// Attribute values and CPU nanoseconds, and how many of each were trimmed.
 	totals, trimmed [2]uint64
+}
+
+func (a *account) lose(what string) {
+	if !slices.Contains(a.gaveUp, what) {
+		a.gaveUp = append(a.gaveUp, what)
+	}
 }
 
 func (a *account) append(dst []byte) []byte {
@@ -146,8 +151,8 @@ func (a *account) addRows(f *names.Folded) {
 		a.rows = append(a.rows, row.Hash)
 		loss := f.Loss(row.Op)
 		for what, lost := range [...]bool{loss == names.Merged, loss&names.MayBeLow != 0, row.Unknown && row.Op.Service != names.OtherServices} {
-			if what := [...]string{GaveUpIDs, GaveUpNames, GaveUpDimensions}[what]; lost && !slices.Contains(a.gaveUp, what) {
-				a.gaveUp = append(a.gaveUp, what)
+			if lost {
+				a.lose([...]string{GaveUpIDs, GaveUpNames, GaveUpDimensions}[what])
 			}
 		}
 	}

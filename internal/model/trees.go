@@ -32,10 +32,11 @@ type treeCost struct {
 	gaveUp uint8 // a bit for each of treeLosses
 }
 
-var treeLosses = [...]string{GaveUpBands, GaveUpJoins, GaveUpCallerKeys, GaveUpCalleeKeys}
+var treeLosses = [...]string{GaveUpBands, GaveUpShapes, GaveUpJoins, GaveUpCallerKeys, GaveUpCalleeKeys}
 
 const (
 	lostBands = 1 << iota
+	lostShapes
 	lostJoins
 	lostCallerKeys
 	lostCalleeKeys
@@ -259,7 +260,7 @@ func (c *counter) count(pieces []*tree.Piece, rung treeRung, cost *treeCost) (*g
 		}
 	}
 	if rung >= treesRepeated {
-		pieces = c.flattenRare(pieces, rung)
+		pieces = c.flattenRare(pieces, rung, cost)
 	}
 	if len(pieces) == 0 {
 		return nil, 0
@@ -306,7 +307,7 @@ func (c *counter) endChunk() {
 }
 
 // flattenRare counts flat the pieces whose shapes the rung does not keep, and returns the others.
-func (c *counter) flattenRare(pieces []*tree.Piece, rung treeRung) (kept []*tree.Piece) {
+func (c *counter) flattenRare(pieces []*tree.Piece, rung treeRung, cost *treeCost) (kept []*tree.Piece) {
 	hashes, counts := make([]uint64, len(pieces)), map[uint64]uint32{}
 	for i, p := range pieces {
 		hashes[i] = c.builder.Hash(p)
@@ -319,7 +320,7 @@ func (c *counter) flattenRare(pieces []*tree.Piece, rung treeRung) (kept []*tree
 			kept = append(kept, p)
 			continue
 		}
-		parents = reuse.Resize(parents, len(p.Nodes))
+		cost.gaveUp, parents = cost.gaveUp|lostShapes, reuse.Resize(parents, len(p.Nodes))
 		c.loseKeys(p)
 		c.flatten(p, parents)
 	}
@@ -342,6 +343,7 @@ func (c *counter) loseKeys(p *tree.Piece) {
 func (c *counter) flatten(p *tree.Piece, parents []int32) {
 	table := c.flat
 	c.flattened += uint64(len(p.Nodes))
+	table.Begin()
 	parents[0] = flat.Top(p.Fragment)
 	for i := range p.Nodes {
 		n, window := &p.Nodes[i], p.Window
@@ -350,6 +352,9 @@ func (c *counter) flatten(p *tree.Piece, parents []int32) {
 		}
 		label := c.forest.Label(n)
 		cell := table.Add(flat.Key{Window: window + label.Shift, Row: label.Row, Status: n.Status()}, n.Bucket, parents[i])
+		if i > 0 {
+			table.Sibling(int32(i)-int32(n.Up), parents[i], cell)
+		}
 		for child := i + 1; child < i+int(n.Size()); child += int(p.Nodes[child].Size()) {
 			parents[child] = cell
 		}

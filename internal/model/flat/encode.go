@@ -58,12 +58,7 @@ func (t *Table) Encode(w *entropy.Writer, scale func(row uint32) int) {
 	}
 }
 
-func same(a, b uint32) int {
-	if a == b {
-		return 1
-	}
-	return 0
-}
+func same(a, b uint32) int { return bit(a == b) }
 
 func lower(bins []group.Bin, h hist.Histogram, shift int) []group.Bin {
 	for _, b := range h {

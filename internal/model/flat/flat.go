@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
 )
@@ -23,6 +24,7 @@ type Cell struct {
 	Durations        hist.Histogram // with the buckets of Grid
 	Grid             hist.Grid
 	Roots, Fragments uint64 // the spans that have no parent, and that lack theirs
+	Repeats          bool   // some span has several children in one cell. It is not in the model's file
 }
 
 // Call is the spans of one cell whose parents are in another.
@@ -34,6 +36,8 @@ type Table struct {
 	Calls map[Call]uint64
 	index map[Key]uint32
 	room  int // the buckets that Add has allocated
+
+	families reuse.Numbers // of the piece at hand: each span's number with the cells of its children
 }
 
 // Bytes estimates the memory of a table that Add has filled.
@@ -68,6 +72,29 @@ func Top(isFragment bool) int32 {
 	return root
 }
 
+// Begin must come before the spans of each piece. With Sibling, it keeps Cell.Repeats.
+func (t *Table) Begin() { t.families.Reset(0) }
+
+// Sibling notes that a span of the piece, which is in one cell and has some number, has a child in another.
+func (t *Table) Sibling(number, parent, child int32) {
+	before := t.families.Len()
+	t.families.Add(uint64(number)<<32|uint64(child), 1)
+	t.Cells[parent].Repeats = t.Cells[parent].Repeats || t.families.Len() == before
+}
+
+// Irregular returns for each cell whether its spans may differ in their children. Those of the others regenerate with the children that they had.
+func (t *Table) Irregular() []bool {
+	irregular := make([]bool, len(t.Cells))
+	spans := make([]uint64, len(t.Cells))
+	for i, c := range t.Cells {
+		spans[i] = c.Durations.Count()
+	}
+	for call, n := range t.Calls {
+		irregular[call.Parent] = irregular[call.Parent] || t.Cells[call.Parent].Repeats || n != spans[call.Parent]
+	}
+	return irregular
+}
+
 // Add counts a span with a fine bucket, under its parent's cell or Top. It returns the span's cell.
 func (t *Table) Add(key Key, bucket uint16, parent int32) int32 {
 	n := t.Cell(key)
@@ -91,6 +118,7 @@ func (t *Table) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(t.Cells)))
 	for _, cell := range t.Cells {
 		dst = binary.AppendUvarint(binary.AppendVarint(dst, cell.Window), uint64(cell.Row)<<2|uint64(cell.Status))
+		dst = append(dst, byte(bit(cell.Repeats)))
 		dst = cell.Durations.Append(binary.AppendUvarint(binary.AppendUvarint(dst, cell.Roots), cell.Fragments))
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(t.Calls)))
@@ -106,12 +134,12 @@ func (t *Table) Merge(r *codec.Reader, rows []uint32) {
 	unplaced := make([]uint64, len(cells)) // spans that no parent accounts for yet
 	var h hist.Histogram
 	for i := range cells {
-		window, label, roots, fragments := r.Varint(), r.Uvarint(), r.Uvarint(), r.Uvarint()
+		window, label, repeats, roots, fragments := r.Varint(), r.Uvarint(), r.Byte() == 1, r.Uvarint(), r.Uvarint()
 		if h = hist.Read(r, h); label>>2 >= uint64(len(rows)) || rows[label>>2] == 0 || label&3 == 3 || len(h) == 0 {
 			r.Fail("a bad cell")
 			return
 		}
-		cells[i] = t.add(Key{window, rows[label>>2] - 1, span.Status(label & 3)}, h, roots, fragments)
+		cells[i] = t.add(Cell{Key: Key{window, rows[label>>2] - 1, span.Status(label & 3)}, Durations: h, Roots: roots, Fragments: fragments, Repeats: repeats})
 		unplaced[i] = h.Count() - roots - fragments
 	}
 	for range r.Count() {
@@ -134,17 +162,27 @@ func (t *Table) Merge(r *codec.Reader, rows []uint32) {
 func (t *Table) Renamed(rename func(row uint32) uint32) *Table {
 	out, cells := &Table{}, make([]uint32, len(t.Cells))
 	for i, cell := range t.Cells {
-		cells[i] = out.add(Key{cell.Window, rename(cell.Row), cell.Status}, cell.Durations, cell.Roots, cell.Fragments)
+		cell.Row = rename(cell.Row)
+		cells[i] = out.add(cell)
 	}
 	for call, n := range t.Calls {
-		out.Calls[Call{cells[call.Parent], cells[call.Child]}] += n
+		call = Call{cells[call.Parent], cells[call.Child]}
+		out.Cells[call.Parent].Repeats = out.Cells[call.Parent].Repeats || out.Calls[call] > 0 // two children may have become alike
+		out.Calls[call] += n
 	}
 	return out
 }
 
-func (t *Table) add(key Key, durations hist.Histogram, roots, fragments uint64) uint32 {
-	n := t.Cell(key)
-	cell := &t.Cells[n]
-	cell.Durations, cell.Roots, cell.Fragments = cell.Durations.Merge(durations), cell.Roots+roots, cell.Fragments+fragments
+func (t *Table) add(more Cell) uint32 {
+	n := t.Cell(more.Key)
+	c := &t.Cells[n]
+	c.Durations, c.Roots, c.Fragments, c.Repeats = c.Durations.Merge(more.Durations), c.Roots+more.Roots, c.Fragments+more.Fragments, c.Repeats || more.Repeats
 	return n
+}
+
+func bit(set bool) int {
+	if set {
+		return 1
+	}
+	return 0
 }

@@ -106,5 +106,5 @@ func (e *engine) addSpan(src *source, f fact, s span.Span) {
 		}
 	}
 	s.End += s.Start
-	e.trace.Spans, e.facts = append(e.trace.Spans, Span{Span: s, Region: src.Region, Coarsened: f.op.coarsened}), append(e.facts, f)
+	e.trace.Spans, e.facts = append(e.trace.Spans, Span{Span: s, Region: src.Region, Coarsened: f.op.coarsened || f.flat != nil}), append(e.facts, f)
 }

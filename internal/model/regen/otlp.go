@@ -14,7 +14,7 @@ import (
 // The attributes that mark regenerated spans.
 const (
 	KeySynthetic = "tracefold.synthetic" // on every resource
-	KeyCoarsened = "tracefold.coarsened" // on the spans of a flagged service
+	KeyCoarsened = "tracefold.coarsened" // see Span.Coarsened
 	KeyFragment  = "tracefold.fragment"  // on a top span whose parent no model holds
 
 	keyService = "service.name"

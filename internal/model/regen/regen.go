@@ -54,7 +54,7 @@ type Query struct {
 type Span struct {
 	span.Span
 	Region    string
-	Coarsened bool // the model gave up something of its row, or of its service's traces
+	Coarsened bool // the model gave up something of its row, of its service's traces, or of its own tree
 	Fragment  bool // no source holds its parent
 }
 

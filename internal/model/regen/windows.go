@@ -68,7 +68,7 @@ func (e *engine) placeInWindows() {
 		if f.parent >= 0 {
 			by = all[f.parent].by
 		}
-		if own.by = max(min(by, own.hi-1), own.lo); own.by > by && e.facts[f.parent].from < f.from {
+		if own.by = max(min(by, own.hi-1), own.lo); own.by > by && f.parent >= 0 && e.facts[f.parent].from < f.from {
 			all[f.parent].by = own.by // so that its later siblings do not pile up at the window's start
 		}
 		s.Start, s.End = s.Start+own.by, s.End+own.by
