@@ -26,7 +26,7 @@ type End struct {
 type Edge struct {
 	From, To  End
 	Count     uint64
-	Durations hist.Histogram // of the callee's spans, but for those whose shapes were given up
+	Durations hist.Histogram // of the callee's spans
 	Error     float64        // the bound on their percentiles
 	Coarsened bool           // as Sum.CallsCoarsened of either row
 }

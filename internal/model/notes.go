@@ -21,6 +21,7 @@ type note struct {
 	inSum       bool
 	nested      bool
 	inEdge      bool
+	guessed     bool // its count or durations are dealt from a flat cell
 }
 
 // noteLog is the notes of a chunk, or of the flat cells.
@@ -101,41 +102,6 @@ func (w *noter) addOpen(u *unpacked, open []bool) {
 			w.notes = append(w.notes, note{own: noRow, caller: u.key(path), count: n, scale: hist.FineScale, inEdge: true})
 		}
 	}
-}
-
-// noteFlat returns the notes of the spans whose trees were given up. Their edges have no durations.
-func (g graph) noteFlat(cells *flat.Table) (l noteLog) {
-	edge := func(caller, own flat.Key, count uint64, grid hist.Grid) {
-		l.notes = append(l.notes, note{own: own, caller: caller, count: count, scale: uint8(grid.Scale), inEdge: true})
-	}
-	settled := make([]uint64, len(cells.Cells)) // the spans that are no open calls, and no consumers without a caller
-	for pair, n := range cells.Calls {
-		parent, child := &cells.Cells[pair.Parent], &cells.Cells[pair.Child]
-		above, own := g.span(parent.Row), g.span(child.Row)
-		if call.Crosses(above, own) {
-			edge(parent.Key, child.Key, n, child.Grid)
-		}
-		if above.Kind.Calls() && call.Answers(above, own, false) {
-			settled[pair.Parent] += n
-		}
-		if own.Kind.Calls() && call.PartOf(above, own) ||
-			own.Kind.Serves() && (call.Crosses(above, own) || call.Serving(0).With(above.Kind).Nests(own.Kind)) {
-			settled[pair.Child] += n
-		}
-	}
-	for i, c := range cells.Cells {
-		from, n := len(l.bins), c.Durations.Count()
-		for _, b := range c.Durations {
-			l.bins = appendBin(l.bins, c.Grid.Index(b.Index), uint32(b.Count))
-		}
-		l.notes = append(l.notes, note{own: c.Key, count: n, from: uint32(from), to: uint32(len(l.bins)), scale: uint8(c.Grid.Scale), inSum: true})
-		if kind := g.facts[c.Row].Kind; kind.Calls() && n > settled[i] {
-			edge(c.Key, noRow, n-settled[i], c.Grid)
-		} else if kind == span.KindConsumer && n > settled[i] {
-			edge(noRow, c.Key, n-settled[i], c.Grid)
-		}
-	}
-	return l
 }
 
 // noteIndex lists some of the notes of all logs by row.

@@ -113,7 +113,7 @@ func (a *Adder) addSums(s *Service, fn func(Sum)) {
 		row := a.rows[key.Row]
 		sum := Sum{
 			Window: a.Start(key.Window), Op: row.Op, Row: row, Status: key.Status, Nested: run[0].nested,
-			Coarsened: s.SumsCoarsened(key.Row), CallsCoarsened: a.coarsened(key), MayBeLow: s.MayBeLow(key.Row),
+			Coarsened: s.SumsCoarsened(key.Row) || guessed(run), CallsCoarsened: a.coarsened(key), MayBeLow: s.MayBeLow(key.Row),
 		}
 		sum.Count, sum.Durations, sum.Error = a.total(run)
 		fn(sum)
@@ -129,10 +129,14 @@ func (a *Adder) addEdges(s *Service, fn func(Edge)) {
 	})
 	for _, run := range a.runs {
 		from, to := run[0].caller, run[0].own
-		e := Edge{From: a.end(from), To: a.end(to), Coarsened: a.coarsened(from) || a.coarsened(to)}
+		e := Edge{From: a.end(from), To: a.end(to), Coarsened: a.coarsened(from) || a.coarsened(to) || guessed(run)}
 		e.Count, e.Durations, e.Error = a.total(run)
 		fn(e)
 	}
+}
+
+func guessed(notes []found) bool {
+	return slices.ContainsFunc(notes, func(n found) bool { return n.guessed })
 }
 
 // total adds up some notes.

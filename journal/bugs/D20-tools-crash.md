@@ -1,6 +1,6 @@
 # D20: `regenerate` panics, and `load` swells
 
-**Status:** open.
+**Status:** the panic is fixed. The swelling of `load` is open.
 
 **Found by** an independent test of the clients and connectors, run by a model; also a model's reading of this journal ([scale](../scale.md)).
 
@@ -8,4 +8,6 @@
 
 **Cause.** The window's end overflows (`model/regen/windows.go`). The cause in `load` is unknown.
 
-**Tests.** Expected to fail: the script `clients/regenerate_panics` in `test/cases`. No test shows the swelling of `load`.
+**Fix.** The last window ends where time does, and a root is never asked for its parent.
+
+**Tests.** `TestASpanThatEndsAtTheLastNanosecondRegenerates`. No test shows the swelling of `load`.

@@ -1,6 +1,6 @@
 # H3: totals wrap, and estimates are rounded
 
-**Status:** open.
+**Status:** the wrap is fixed with [A5](A5-raw-data-freed-unproven.md). The rounding is open.
 
 **Found by** an independent test of the clients and connectors, run by a model, and another of the center's answers.
 
@@ -8,4 +8,4 @@
 
 **Cause.** The sum of nanoseconds has no bound. Each step of each series is rounded to whole spans (`center/sums/sums.go`).
 
-**Tests.** Expected to fail: the scripts `clients/profile_nanos_wrap` and `answers/estimate_rounding` in `test/cases`.
+**Tests.** Expected to fail: the script `answers/estimate_rounding` in `test/cases`.

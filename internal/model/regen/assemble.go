@@ -1,6 +1,7 @@
 package regen
 
 import (
+	"math"
 	"tracefold/internal/model/attrs"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
@@ -94,9 +95,14 @@ func (e *engine) addPiece(j joint, parent int32) bool {
 	return g.Fragment
 }
 
+// end returns the end of a window. The last one ends early, where time does.
+func (s *source) end(window int64) int64 {
+	return min(window*s.length, math.MaxInt64-s.length) + s.length
+}
+
 // addSpan appends a span. f.from is its window's number, s.ID a seed, s.Start its offset and s.End its duration.
 func (e *engine) addSpan(src *source, f fact, s span.Span) {
-	f.from, f.to = f.from*src.length, (f.from+1)*src.length
+	f.from, f.to = f.from*src.length, src.end(f.from)
 	s.ID, s.Op, s.Row = stitch.Mix(s.ID)|1, f.op.Op, f.op.row
 	if f.parent >= 0 {
 		p := &e.trace.Spans[f.parent]

@@ -75,13 +75,13 @@ func (sc *scope) open() bool {
 	}
 	catalog := sc.src.catalog()
 	sc.groups = slices.DeleteFunc(catalog.With(service), func(g int) bool {
-		return catalog.Groups[g].Oldest*sc.src.length >= sc.to || (catalog.Groups[g].Newest+1)*sc.src.length <= sc.from
+		return catalog.Groups[g].Oldest*sc.src.length >= sc.to || sc.src.end(catalog.Groups[g].Newest) <= sc.from
 	})
 	return true
 }
 
 func (sc *scope) inRange(window int64) bool {
-	return window*sc.src.length < sc.to && (window+1)*sc.src.length > sc.from
+	return window*sc.src.length < sc.to && sc.src.end(window) > sc.from
 }
 
 func (sc *scope) wantsOp(op uint32, status span.Status, window int64) bool {

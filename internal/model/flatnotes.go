@@ -1,0 +1,118 @@
+package model
+
+import (
+	"cmp"
+	"maps"
+	"math/bits"
+	"slices"
+
+	"tracefold/internal/model/call"
+	"tracefold/internal/model/flat"
+	"tracefold/internal/model/hist"
+	"tracefold/internal/span"
+)
+
+// noteFlat returns the notes of the spans whose trees were given up. A cell does not say which
+// of its durations came under which caller, so a note that has only some of them is dealt its share.
+func (g graph) noteFlat(cells *flat.Table) (l noteLog) {
+	add := func(n note, c *flat.Cell, from hist.Histogram) {
+		n.from, n.scale = uint32(len(l.bins)), uint8(c.Grid.Scale)
+		if from != nil {
+			n.guessed = n.guessed || n.count < c.Durations.Count() && len(c.Durations) > 1
+			deal(from, n.count, func(index uint16, count uint64) { l.bins = appendBin(l.bins, c.Grid.Index(index), uint32(count)) })
+		}
+		if n.to = uint32(len(l.bins)); n.count > 0 {
+			l.notes = append(l.notes, n)
+		}
+	}
+	pairs := slices.SortedFunc(maps.Keys(cells.Calls), func(a, b flat.Call) int {
+		return cmp.Or(cmp.Compare(a.Parent, b.Parent), cmp.Compare(a.Child, b.Child))
+	})
+	undealt := make([]hist.Histogram, len(cells.Cells))
+	for i, c := range cells.Cells {
+		undealt[i] = slices.Clone(c.Durations)
+	}
+	settled := make([]uint64, len(cells.Cells)) // the spans that are no open calls, and no consumers without a caller
+	for _, pair := range pairs {
+		parent, child, n := &cells.Cells[pair.Parent], &cells.Cells[pair.Child], cells.Calls[pair]
+		above, own := g.span(parent.Row), g.span(child.Row)
+		if call.Crosses(above, own) {
+			add(note{own: child.Key, caller: parent.Key, count: n, inEdge: true}, child, undealt[pair.Child])
+		}
+		if above.Kind.Calls() && call.Answers(above, own, false) {
+			settled[pair.Parent] += n
+		}
+		if own.Kind.Calls() && call.PartOf(above, own) || own.Kind.Serves() && call.Crosses(above, own) {
+			settled[pair.Child] += n
+		}
+	}
+	nested, unsure := g.nestFlat(cells, pairs)
+	for i := range cells.Cells {
+		c := &cells.Cells[i]
+		n, all := c.Durations.Count(), slices.Clone(c.Durations)
+		add(note{own: c.Key, count: nested[i], inSum: true, nested: true, guessed: unsure[i]}, c, all)
+		add(note{own: c.Key, count: n - nested[i], inSum: true, guessed: unsure[i]}, c, all)
+		if kind, open := g.facts[c.Row].Kind, n-min(n, settled[i]+nested[i]); kind.Calls() {
+			add(note{own: noRow, caller: c.Key, count: open, inEdge: true}, c, nil)
+		} else if kind == span.KindConsumer {
+			add(note{own: c.Key, caller: noRow, count: open, inEdge: true, guessed: unsure[i]}, c, undealt[i])
+		}
+	}
+	return l
+}
+
+// deal takes n durations out of a histogram, evenly by rank, and calls fn with each bucket that gave any.
+func deal(h hist.Histogram, n uint64, fn func(index uint16, count uint64)) {
+	all, seen, dealt := h.Count(), uint64(0), uint64(0)
+	for i := 0; i < len(h) && dealt < n; i++ {
+		seen += h[i].Count
+		hi, lo := bits.Mul64(seen, n)
+		upTo, rest := bits.Div64(hi, lo, all)
+		if count := upTo + uint64(bit(2*rest >= all)) - dealt; count > 0 {
+			fn(h[i].Index, count)
+			h[i].Count, dealt = h[i].Count-count, dealt+count
+		}
+	}
+}
+
+// nestFlat returns how many of each cell's spans are nested, and whether that is a guess. It is one where a span
+// between them and a server comes both under a server and under none. pairs is the calls, in order of parent.
+func (g graph) nestFlat(cells *flat.Table, pairs []flat.Call) (nested []uint64, unsure []bool) {
+	nested, unsure = make([]uint64, len(cells.Cells)), make([]bool, len(cells.Cells))
+	spanOf := func(cell uint32) *call.Span { return g.span(cells.Cells[cell].Row) }
+	enter := func(s call.Serving, pair flat.Call) call.Serving {
+		return s.With(spanOf(pair.Parent).Kind).Enter(spanOf(pair.Parent), spanOf(pair.Child))
+	}
+	// Every Serving that each cell's spans may have entered.
+	type entry struct {
+		cell    uint32
+		serving call.Serving
+	}
+	entered, todo := make([][]call.Serving, len(cells.Cells)), []entry(nil)
+	reach := func(e entry) {
+		if !slices.Contains(entered[e.cell], e.serving) {
+			entered[e.cell], todo = append(entered[e.cell], e.serving), append(todo, e)
+		}
+	}
+	for i, c := range cells.Cells {
+		if c.Roots+c.Fragments > 0 {
+			reach(entry{cell: uint32(i)})
+		}
+	}
+	for ; len(todo) > 0; todo = todo[1:] {
+		e := todo[0]
+		at, _ := slices.BinarySearchFunc(pairs, e.cell, func(p flat.Call, cell uint32) int { return cmp.Compare(p.Parent, cell) })
+		for ; at < len(pairs) && pairs[at].Parent == e.cell; at++ {
+			reach(entry{pairs[at].Child, enter(e.serving, pairs[at])})
+		}
+	}
+	for _, pair := range pairs {
+		ways, nesting := uint64(len(entered[pair.Parent])), uint64(0)
+		for _, s := range entered[pair.Parent] {
+			nesting += uint64(bit(enter(s, pair).Nests(spanOf(pair.Child).Kind)))
+		}
+		nested[pair.Child] += cells.Calls[pair] * nesting / max(ways, 1)
+		unsure[pair.Child] = unsure[pair.Child] || 0 < nesting && nesting < ways
+	}
+	return nested, unsure
+}
