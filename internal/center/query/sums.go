@@ -143,11 +143,12 @@ func (e *Engine) Sums(ctx context.Context, q SumsQuery) (*Sums, error) {
 		}
 		series, err := e.series(ctx, s, q)
 		for _, found := range series {
-			if found.Lacks != "" {
+			switch {
+			case found.Lacks != "":
 				answer.Incomplete = append(answer.Incomplete, s.runsOf(found, q.Step, found.Lacks)...)
-			} else if found.Unjudged {
+			case found.Unjudged:
 				answer.Incomplete = append(answer.Incomplete, s.unjudged(found, q.Step)...)
-			} else {
+			default:
 				answer.Series = append(answer.Series, found)
 			}
 		}

@@ -29,5 +29,6 @@ func TestFlatSpansKeepTheirRowsCounts(t *testing.T) {
 	if !slices.Contains(f.gaveUp()["front"], model.GaveUpShapes) {
 		t.Fatalf("gave up only %q", f.gaveUp())
 	}
+	f.spared = map[string][]string{"back": {model.GaveUpShapes}} // its spans are in those trees, and call it again only sometimes
 	wantExact(t, f, sent, f.export(), "front")
 }

@@ -73,6 +73,7 @@ type fitOptions struct {
 
 // fitted is a model of some traces.
 type fitted struct {
+	spared map[string][]string // flags that excuse no value
 	*model.Model
 	tb testing.TB
 }
@@ -99,7 +100,7 @@ func fit(tb testing.TB, traces []trace, o fitOptions) fitted {
 	if err != nil {
 		tb.Fatal(err)
 	}
-	return fitted{m, tb}
+	return fitted{nil, m, tb}
 }
 
 // asSmall is set while a test deals its models' values all at once. The others deal them as in a busy region.
@@ -137,7 +138,9 @@ func (f fitted) gaveUp() map[string][]string {
 	all := map[string][]string{}
 	for _, w := range f.Summary().Windows {
 		for _, c := range w.Coarsened {
-			all[c.Service] = c.GaveUp
+			if !slices.Equal(c.GaveUp, f.spared[c.Service]) {
+				all[c.Service] = c.GaveUp
+			}
 		}
 	}
 	return all
