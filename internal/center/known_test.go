@@ -37,24 +37,6 @@ func (s *site) graph(expr string, from time.Time) (values []float64, warnings []
 	return values, answer.Warnings
 }
 
-func TestOneCallIsOneEdge(t *testing.T) {
-	testenv.KnownBug(t, "F12")
-	const topic, db = " messaging.destination.name=orders", " db.namespace=bank"
-	for name, chain := range map[string][]string{
-		"a producer over a client":      {"shop publish producer 9ms" + topic, "shop send client 5ms" + topic},
-		"a client over a client":        {"shop find client 9ms" + db, "shop SELECT client 5ms" + db},
-		"a database that sends a trace": {"shop SELECT client 9ms" + db, "bank query server 5ms"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			withSite(t, func(s *site) {
-				s.send(10, chain...)
-				s.deliver("r1")
-				s.promQL(`sum by (client) (increase(traces_service_graph_request_total[1m]))`, "shop 10")
-			})
-		})
-	}
-}
-
 func TestEachCalleeOfOneOperationKeepsItsOwnLatency(t *testing.T) {
 	testenv.KnownBug(t, "F13")
 	withSite(t, func(s *site) {
@@ -83,27 +65,6 @@ func TestAGraphDoesNotDipWhereSomeSpansAreLate(t *testing.T) {
 			t.Errorf("steady traffic is drawn as %v, with no warning", values)
 		}
 	})
-}
-
-func TestAPeerIsItsHostAndPort(t *testing.T) {
-	testenv.KnownBug(t, "H4")
-	for name, c := range map[string]struct {
-		peers [2]string
-		want  string
-	}{
-		"two ports of an IPv6 address": {[2]string{"server.address=[2001:db8::b] server.port=8080", "server.address=[2001:db8::b] server.port=9090"}, "2"},
-		"one port, written two ways":   {[2]string{"server.address=pay.test:443", "server.address=pay.test server.port=443"}, "1"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			withSite(t, func(s *site) {
-				for _, peer := range c.peers {
-					s.send(10, "shop pay client 30ms "+peer)
-				}
-				s.deliver("r1")
-				s.promQL(`count(sum by (server) (increase(traces_service_graph_request_total[1m])))`, c.want)
-			})
-		})
-	}
 }
 
 func TestEveryQuantileIsWithinItsBoundOrWarns(t *testing.T) {

@@ -87,19 +87,23 @@ func (g graph) span(row uint32) *call.Span { return &g.facts[row].Span }
 
 func namesPeer(row *span.Row) bool { return call.Of(row).Target != call.None }
 
-// verdicts is what package call says of a group's spans.
-type verdicts struct {
+// Verdicts is what package call says of a group's spans.
+type Verdicts struct {
 	open, taken []bool         // by shape: its top span is an open call; a span under it took its call
 	entered     []call.Serving // by path
 }
 
-func (g graph) judge(trees *group.Group) verdicts {
-	v := verdicts{make([]bool, len(trees.Shapes)), make([]bool, len(trees.Shapes)), make([]call.Serving, len(trees.Paths))}
-	spanOf := func(path int32) *call.Span { return g.span(trees.Paths[path].Row) }
+func (g graph) judge(trees *group.Group) Verdicts {
+	return Judge(trees, func(path int32) *call.Span { return g.span(trees.Paths[path].Row) })
+}
+
+// Judge applies package call to a group, given the span of each path.
+func Judge(trees *group.Group, spanOf func(path int32) *call.Span) Verdicts {
+	v := Verdicts{make([]bool, len(trees.Shapes)), make([]bool, len(trees.Shapes)), make([]call.Serving, len(trees.Paths))}
 	for i, p := range trees.Paths {
 		if p.Parent >= 0 {
 			parent := spanOf(p.Parent)
-			v.entered[i] = v.entered[p.Parent].With(parent.Kind).Enter(parent, g.span(p.Row))
+			v.entered[i] = v.entered[p.Parent].With(parent.Kind).Enter(parent, spanOf(int32(i)))
 		} else if trees.Fragment {
 			v.entered[i] = call.Exposed
 		}
@@ -114,6 +118,11 @@ func (g graph) judge(trees *group.Group) verdicts {
 		}
 	}
 	return v
+}
+
+// AsParent returns the Facts of a span of a kind that has a child in another piece.
+func (v Verdicts) AsParent(shape uint32, path int32, kind span.Kind) Facts {
+	return Facts{Open: v.open[shape], Serving: v.entered[path].With(kind)}
 }
 
 func (u *unpacked) key(path int) flat.Key {

@@ -83,8 +83,8 @@ func joinEnds(all []Ends) Ends {
 }
 
 // add finds the ends in a group.
-func (e *Ends) add(rows graph, g *unpacked, v verdicts) {
-	f, first := &endFinder{Ends: e, graph: rows, unpacked: g, verdicts: v}, g.first
+func (e *Ends) add(rows graph, g *unpacked, v Verdicts) {
+	f, first := &endFinder{Ends: e, graph: rows, unpacked: g, Verdicts: v}, g.first
 	for b := range g.Blocks {
 		block := &g.Blocks[b]
 		links, base := g.Links.Within(first, first+block.Pieces), first
@@ -120,7 +120,7 @@ type endFinder struct {
 	*Ends
 	graph    graph
 	unpacked *unpacked
-	verdicts
+	Verdicts
 	cells map[int32]*dealing // of the block at hand, by path
 	chain []ancestor         // scratch
 }
@@ -155,8 +155,7 @@ func (f *endFinder) addAnchor(a stitch.End, root uint32) {
 		reach--
 	}
 	own := f.chain[len(f.chain)-1].shape
-	anchor := f.as(Cut{Key: a.Key}, Anchor, own)
-	anchor.Open, anchor.Serving = f.open[own], f.entered[f.path(own)].With(f.span(own).Kind)
+	anchor := f.as(Cut{Key: a.Key, Facts: f.AsParent(own, f.path(own), f.span(own).Kind)}, Anchor, own)
 	anchor.Takes = reach == 0 && f.unpacked.Fragment && !f.span(root).TakesAny()
 	above := slices.DeleteFunc(f.chain[reach:len(f.chain)-1], func(s ancestor) bool { return !f.open[s.shape] || f.span(s.shape).Stores() })
 	from := a.Node

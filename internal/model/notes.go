@@ -57,7 +57,7 @@ type noter struct {
 	byPath [][]uint32
 }
 
-func (w *noter) add(u *unpacked, v verdicts) {
+func (w *noter) add(u *unpacked, v Verdicts) {
 	w.byPath = reuse.Resize(w.byPath, len(u.Paths))
 	first := len(w.notes)
 	for i, p := range u.Paths {

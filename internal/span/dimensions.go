@@ -58,16 +58,18 @@ var (
 	httpStatus  = read(nil, DimHTTPStatus, "http.status_code")
 	rpcStatus   = slices.Concat(read(nil, DimRPCStatus), read(grpcCodeName, "rpc.grpc.status_code", "grpc.status_code"),
 		read(strings.ToUpper, "rpc.connect_rpc.error_code"), read(nil, "rpc.jsonrpc.error_code"))
-	errorType = read(nil, DimError, KeyExceptionType)
-	errorTag  = read(nil, "error")
-	peer      = slices.Concat(read(nil, "service.peer.name", DimPeer, "server.address", "net.peer.name"), read(peerName, "http.host"))
-	port      = read(nil, "server.port", "net.peer.port")
-	database  = read(nil, DimDatabase, "db.name")
-	dbSystem  = read(nil, DimDBSystem, "db.system")
-	broker    = read(nil, "messaging.system")
-	topic     = slices.Concat(read(nil, "messaging.destination.template"), read(foldTopic, DimTopic, "messaging.source.name", "messaging.destination"))
-	messaging = read(nil, DimMessaging, "messaging.operation")
-	sampling  = read(nil, DimSampling)
+	errorType   = read(nil, DimError, KeyExceptionType)
+	errorTag    = read(nil, "error")
+	peerService = read(nil, "service.peer.name", DimPeer)
+	peerHost    = slices.Concat(read(nil, "server.address", "net.peer.name"), read(peerName, "http.host"))
+	peer        = slices.Concat(peerService, peerHost)
+	port        = read(nil, "server.port", "net.peer.port")
+	database    = read(nil, DimDatabase, "db.name")
+	dbSystem    = read(nil, DimDBSystem, "db.system")
+	broker      = read(nil, "messaging.system")
+	topic       = slices.Concat(read(nil, "messaging.destination.template"), read(foldTopic, DimTopic, "messaging.source.name", "messaging.destination"))
+	messaging   = read(nil, DimMessaging, "messaging.operation")
+	sampling    = read(nil, DimSampling)
 )
 
 // AllSources yields each attribute key that the default dimensions read.
@@ -281,7 +283,7 @@ func (f *facts) defaults(kind Kind, set func(key, value string)) {
 	case calls:
 		name := f.first(func(t *table) string {
 			_, host, _ := splitURL(t.get(url))
-			return cmp.Or(t.get(peer), peerName(host))
+			return cmp.Or(t.get(peerService), peerName(cmp.Or(t.get(peerHost), host)))
 		})
 		if _, err := strconv.ParseUint(f.get(port), 10, 16); err == nil && isAddress(name) {
 			name = net.JoinHostPort(name, f.get(port))
@@ -326,8 +328,8 @@ func splitURL(url string) (scheme, host, rest string) {
 
 // peerName drops the port of a host that has a name. Peers at one address, such as sidecars, differ only by theirs.
 func peerName(host string) string {
-	name, _, err := net.SplitHostPort(host)
-	if err != nil {
+	name, port, err := net.SplitHostPort(host)
+	if err != nil || strings.Trim(port, "0123456789") != "" {
 		return strings.Trim(host, "[]")
 	}
 	if isAddress(name) {

@@ -1,11 +1,15 @@
-# H4: peers are merged or split
+# H4: peers were merged or split
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a model, in the review that made the list of known bugs.
 
-**How it shows.** `[2001:db8::b]` with the ports 8080 and 9090 gives one edge. `pay.test:443` beside `pay.test` with the port 443 gives two.
+**How it showed.** `[2001:db8::b]` with the ports 8080 and 9090 gave one edge. `pay.test:443` beside `pay.test` with the port 443 gave two.
 
-**Cause.** Not traced. The address seems to be taken as written, without being split into host and port.
+**Cause.** Only `http.host` and URLs were split into host and port.
 
-**Tests.** Expected to fail: `TestAPeerIsItsHostAndPort` in `internal/center`.
+**Fix.** `server.address` and `net.peer.name` are too.
+
+**Cost.** A peer that was `host:port` is `host` from the upgrade on.
+
+**Tests.** `TestAPeerIsItsHostAndPort` in `internal/center`.

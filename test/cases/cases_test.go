@@ -25,8 +25,6 @@ var asked = flag.Bool("cases", false, "run the scripts")
 // When a bug is fixed and has an ordinary test, delete its rows and their scripts.
 var cases = []struct{ bugs, script string }{
 	{bugs: "A7", script: "disks/lost_state_loses_segments.py"},
-	{bugs: "D7", script: "center/joins_never_commit.py"},
-	{bugs: "D7", script: "center/joins_never_commit_after_cut.py"},
 	{bugs: "D12", script: "stress/search_cut_trace.py"},
 	{bugs: "D12", script: "answers/late_children_of_busy_operation.py"},
 	{bugs: "D12", script: "answers/promql_no_timeout.py"},

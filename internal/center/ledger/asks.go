@@ -309,8 +309,7 @@ func (l *Ledger) answerFiles(ctx context.Context, rec *Record, anchors []stitch.
 		}
 		anchors = append(anchors, all...)
 	}
-	f := rec.Sums
-	decks, err := l.files.ReadAt(ctx, f.Name, f.Bytes-f.Callers-f.Callees-f.Decks, f.Decks)
+	decks, err := l.readDecks(ctx, rec)
 	if err != nil {
 		return nil, err
 	}

@@ -197,7 +197,7 @@ func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next joinedUpT
 				p.Region = other.Name
 			}
 			p.Keep = func(window time.Time) bool { return !r.Apart(rec.Start, window) }
-			p.Claimed = func(claims []stitch.Claim) ([]model.Cut, error) { return l.claimed(ctx, r, rec, claims) }
+			p.Claimed = func(claims *sums.Claims) error { return l.claimed(ctx, r, rec, claims) }
 			parties = append(parties, p)
 		}
 	}
@@ -224,13 +224,12 @@ func (l *Ledger) readEnds(ctx context.Context, rec *Record) (c sums.Cuts, err er
 	return c, err
 }
 
-// claimed returns the parents that some of rec's fragments describe, which are in their own model or an earlier one.
-func (l *Ledger) claimed(ctx context.Context, r *Region, rec *Record, claims []stitch.Claim) ([]model.Cut, error) {
+// claimed finds the parents that some of rec's fragments describe, which are in their own model or an earlier one.
+func (l *Ledger) claimed(ctx context.Context, r *Region, rec *Record, claims *sums.Claims) error {
 	windows := map[int64]bool{}
-	for _, c := range claims {
+	for _, c := range claims.List {
 		windows[c.Window] = true
 	}
-	callers := make([]model.Cut, len(claims))
 	for _, held := range r.Records[firstAfter(r.Records, rec.Start.Add(-stitch.Reach(true))):firstAfter(r.Records, rec.End)] {
 		wanted := false
 		for share := range held.Shares(held.Oldest, held.Newest.Add(1)) {
@@ -241,13 +240,22 @@ func (l *Ledger) claimed(ctx context.Context, r *Region, rec *Record, claims []s
 		}
 		m, err := l.openModel(ctx, held.Model)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if err := regen.Callers(ctx, m, claims, callers); err != nil {
-			return nil, err
+		parents := make([]model.Cut, len(claims.List))
+		if err := regen.Callers(ctx, m, claims.List, parents); err != nil {
+			return err
+		}
+		if err := claims.Found(parents, func() ([]byte, error) { return l.readDecks(ctx, held) }); err != nil {
+			return err
 		}
 	}
-	return callers, nil
+	return nil
+}
+
+func (l *Ledger) readDecks(ctx context.Context, rec *Record) ([]byte, error) {
+	f := rec.Sums
+	return l.files.ReadAt(ctx, f.Name, f.Bytes-f.Callers-f.Callees-f.Decks, f.Decks)
 }
 
 // stageJoins returns host's Joins with more changes.

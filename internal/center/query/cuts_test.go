@@ -136,7 +136,11 @@ func (s *story) publish(parent *drawn) {
 func (s *story) call(parent *drawn) {
 	service, level := parent.Op.Service, parent.level+1+s.IntN(storyServices-1-parent.level)
 	callee, answers, kind := fmt.Sprint("s", level), []int{0, 1, 1, 1, 2}[s.IntN(5)], sums.ToService
+	style := s.IntN(4)
 	peer := []string{callee, callee + ".internal"}[s.IntN(2)]
+	if style == 1 { // until all of such a trace has come, the center may take a later callee for the one at this address
+		peer = callee
+	}
 	if answers == 0 && s.sometimes(2) {
 		if peer, callee = "down", "down"; s.sometimes(2) {
 			peer, callee, kind = "bank.example", "bank.example", sums.ToHost
@@ -149,7 +153,7 @@ func (s *story) call(parent *drawn) {
 	if s.sometimes(3) { // the connection's set-up
 		s.span(d, service, []span.Kind{span.KindInternal, span.KindClient}[s.IntN(2)])
 	}
-	for style := s.IntN(4); answers > 0; answers-- {
+	for ; answers > 0; answers-- {
 		caller := d
 		if style == 0 { // an attempt
 			caller = s.span(d, service, span.KindInternal)

@@ -38,8 +38,14 @@ func deckOf(e model.End) uint64 {
 	return stitch.Mix(stitch.Mix(e.Row.Hash+uint64(e.Status)) + uint64(e.Window.UnixMilli()))
 }
 
-// deal returns the next duration. Steps of about the golden ratio spread any number of them evenly, and come to each once.
+// deal returns the next duration.
 func (d *deck) deal() uint16 {
+	d.dealt++
+	return d.card(d.dealt - 1)
+}
+
+// card returns the nth duration. Steps of about the golden ratio spread any number of them evenly, and come to each once.
+func (d *deck) card(n uint64) uint16 {
 	if d.ends == nil {
 		var count uint64
 		for _, b := range d.durations {
@@ -52,8 +58,7 @@ func (d *deck) deal() uint16 {
 		}
 	}
 	count := max(d.ends[len(d.ends)-1], 1)
-	rank := (count/2 + d.dealt*d.step) % count
-	d.dealt++
+	rank := (count/2 + n*d.step) % count
 	return d.durations[sort.Search(len(d.ends)-1, func(i int) bool { return d.ends[i] > rank })].Index
 }
 

@@ -78,11 +78,10 @@ func (g *graph) encodeEnds(cuts []model.Cut, ds decks) []byte {
 		c := &cuts[i]
 		k, ok := kinds[like{c.End, c.Facts}]
 		if !ok {
-			s := g.sideOf(*c)
-			if d := ds[deckOf(c.End)]; c.Open && d != nil {
-				s.target, k.deck = d.target, d
+			s := g.sideOf(*c, ds)
+			if s.Open {
+				k.deck = ds[deckOf(c.End)]
 			}
-			s.Open = k.deck != nil
 			k.side = w.number(s)
 			kinds[like{c.End, c.Facts}] = k
 		}

@@ -130,7 +130,7 @@ func (a *serviceAdder) add(s *model.Service, blocks *[tables][]byte) []callRow {
 		blocks[t], a.rows[t] = blockOf(t, a.rows[t]), a.rows[t][:0]
 	}
 	a.count(a.open)
-	a.answerers.each(&a.scratch, func(_ string, k Key) { blocks[Answerers] = appendRow(blocks[Answerers], 0, k, new(Value)) })
+	a.answerers.each(&a.scratch, func(_ string, k Key, v *Value) { blocks[Answerers] = appendRow(blocks[Answerers], 0, k, v) })
 	return a.calls.rows(&a.scratch)
 }
 

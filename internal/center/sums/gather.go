@@ -28,8 +28,8 @@ type Party struct {
 
 	// Keep reports whether its spans of a window count.
 	Keep func(window time.Time) bool
-	// Claimed returns the parent that each of some claims describes. One that is not found has no Row.
-	Claimed func([]stitch.Claim) ([]model.Cut, error)
+	// Claimed finds the parents that some claims describe.
+	Claimed func(*Claims) error
 
 	order    int
 	wanted   bool            // it is in reach of a model that has a gathered end
@@ -232,22 +232,16 @@ func (g *gathering) follow(p *Party, cuts Cuts, groups map[uint64]bool) error {
 	if len(claims) == 0 {
 		return nil
 	}
-	parents, err := p.Claimed(claims)
-	made := map[model.Cut]*end{}
-	for i, c := range parents {
-		if made[c] == nil && c.Row != nil {
-			made[c] = &end{side: new(new(graph).sideOf(c)), party: p, group: noGroup}
-		}
-		tops[i].parent = made[c]
+	found := &Claims{List: claims, party: p, parents: make([]*end, len(claims))}
+	err := p.Claimed(found)
+	for i, top := range tops {
+		top.parent = found.parents[i]
 	}
 	return err
 }
 
-// What an end has if a claim stands for it.
-const (
-	noKey   = stitch.Withheld
-	noGroup = 1<<64 - 1
-)
+// noKey is the key of an end that a claim stands for.
+const noKey = stitch.Withheld
 
 // compareEnds is an order that does not depend on when ends were found.
 func compareEnds(a, b *end) int {

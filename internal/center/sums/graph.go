@@ -210,7 +210,9 @@ func (g *graph) next() {
 
 func (g *graph) addSum(s *model.Sum) {
 	if s.Op.Kind == span.KindConsumer {
-		g.consumes[s.Row.Value(span.DimTopic)] = true
+		topic := s.Row.Value(span.DimTopic)
+		g.consumes[topic] = true
+		g.answerers.add(node{name: s.Op.Service}, node{name: topic, kind: ToTopic}, topic, 0)
 	}
 	if s.CallsCoarsened {
 		g.coarsened[s.Row] = max(g.coarsened[s.Row], s.Error)
@@ -301,7 +303,7 @@ func (g *graph) ways(row *span.Row, caller node) []way {
 }
 
 func (g *graph) learn(row *span.Row, from, to node) {
-	g.answerers.add(from, to, g.peer(row, span.DimPeer))
+	g.answerers.add(from, to, g.peer(row, span.DimPeer), 0)
 	for _, w := range g.ways(row, from) {
 		if before, ok := g.meant[w]; ok {
 			g.meant[w] = before.or(to)
@@ -326,11 +328,7 @@ func (n node) or(other node) node {
 // target returns the callee that a row's open calls most likely meant, or the zero node.
 func (g *graph) target(row *span.Row, caller node) node {
 	for _, w := range g.ways(row, caller) {
-		to, answered := g.meant[w]
-		if !answered && w.operation == "" {
-			to = g.known.meant(caller, w.peer)
-		}
-		if to.name != "" {
+		if to := g.meant[w]; to.name != "" {
 			return to
 		}
 	}
@@ -339,12 +337,16 @@ func (g *graph) target(row *span.Row, caller node) node {
 	if name, _, _ := strings.Cut(service, "."); strings.Contains(service+".", ".svc.") { // as Kubernetes names it
 		service = name
 	}
-	switch {
+	_, several := g.meant[way{caller, "", peer}]
+	named := g.services[service] || g.known.isService(service)
+	switch earlier := g.known.meant(caller, peer); {
+	case earlier.name != "" && !several && (!named || earlier.name == service):
+		return earlier
 	case peer == "" && row.Unknown && g.oldPeers == nil:
 		return node{name: OtherPeers, kind: ToHost}
 	case peer == "" || service == caller.name:
 		return node{}
-	case g.services[service] || g.known.isService(service):
+	case named:
 		return node{name: service}
 	}
 	return node{name: peer, kind: ToHost}
@@ -365,7 +367,7 @@ func (g *graph) countSender(s *sender) (open *deck) {
 		c.to = node{name: g.peer(end.Row, span.DimTopic), kind: ToTopic}
 	}
 	switch does := end.Row.Value(span.DimMessaging); {
-	case does == "receive" && !g.consumes[c.to.name]:
+	case does == "receive" && !g.consumes[c.to.name] && !g.known.consumes(from.name, c.to.name):
 		cs.add(edge{c.window, c.to, from, c.more, 0}, value(s.count, s.durations))
 		return nil
 	case does == "receive", does == "settle":

@@ -175,10 +175,7 @@ func (s *settling) answer(e *end, taken bool) {
 		if !a.party.own() || !holds(a, e) {
 			continue
 		}
-		var by *end
-		if a.Span.Kind.Calls() && call.Crosses(&a.Span, &e.Span) {
-			by = e
-		}
+		by := answerer(a, e)
 		if a.Open && call.Answers(&a.Span, &e.Span, taken) {
 			s.close(a, by)
 		}
@@ -197,6 +194,14 @@ func (s *settling) answer(e *end, taken bool) {
 	}
 }
 
+// answerer returns a child if its parent's span is the caller's side of it, and else nil.
+func answerer(parent, child *end) *end {
+	if parent.Span.Kind.Calls() && call.Crosses(&parent.Span, &child.Span) {
+		return child
+	}
+	return nil
+}
+
 // close withdraws an open call once, however many spans answer it.
 func (s *settling) close(open, by *end) {
 	if id := (openCall{open.id(), open.Place}); !s.closed[id] {
@@ -209,6 +214,9 @@ func (s *settling) place(f *fragment) {
 	parent, top := &f.parent.Span, &f.top.Span
 	if call.Crosses(parent, top) {
 		s.corrections[correction{called, f.top, f.parent}] = true
+	}
+	if f.parent == f.top.parent && f.parent.Open && call.Answers(parent, top, f.top.Takes) { // by a claim, which answer does not see
+		s.close(f.parent, answerer(f.parent, f.top))
 	}
 	if f.open != nil && call.PartOf(parent, top) {
 		s.close(f.open, nil)
@@ -250,8 +258,8 @@ func (j *Joins) add(c correction, undo Marks) {
 		if v.Coarsened = v.Coarsened || caller.Coarsened; caller.failed {
 			v.Errors = 1
 		}
-		if undo == 0 && caller.Span.Target == call.Peer {
-			j.answerers.add(caller.node, e.node, caller.Span.To)
+		if caller.Span.Target == call.Peer {
+			j.answerers.add(caller.node, e.node, caller.Span.To, undo)
 		}
 		j.calls.add(edge{e.window, caller.node, e.node, e.sampling.With(CallerRegion, caller.party.Region), failure(caller.failed, e.failed) | undo}, &v)
 	case nested:
@@ -294,7 +302,7 @@ func (j *Joins) Finish(start time.Time, earlier File) (File, []time.Time, error)
 		note(time.UnixMilli(r.window))
 		w.add(r.table, r.service, time.UnixMilli(r.window), r.Key, j.spans[r].sum(scratch))
 	}
-	j.answerers.each(scratch, func(caller string, k Key) { w.add(Answerers, caller, start, k, new(Value)) })
+	j.answerers.each(scratch, func(caller string, k Key, v *Value) { w.add(Answerers, caller, start, k, v) })
 	if earlier.Data != nil {
 		x, err := earlier.index()
 		if err == nil {

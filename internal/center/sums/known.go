@@ -13,7 +13,7 @@ import (
 // maxKnown bounds the services, and the ways of calling, that a Known holds.
 const maxKnown = 1 << 18
 
-// Known is what other models have shown of whom a call means: which names are services, and who answered at each peer.
+// Known is what other models have shown of whom a call means: which names are services, who answered at each peer, and who has consumer spans for a topic.
 // A callee that is down, or in another region, is not in its callers' model. The zero value and nil know nothing. It is safe for concurrent use.
 type Known struct {
 	mu       sync.RWMutex
@@ -34,24 +34,42 @@ func (k *Known) Learn(x *Index, table []byte) error {
 		if x.Offset(Brief, i) < x.Offset(Brief, i+1) {
 			see(k.services, service, at)
 		}
+		calls := map[Key]int64{}
 		rows, err := Unpack(table[x.Offset(Answerers, i)-first : x.Offset(Answerers, i+1)-first])
 		if err == nil {
 			err = x.Scan(rows, row, func(time.Time) bool { return true }, func(r *Row) {
-				key := r.Key()
-				w := way{caller: node{name: service, where: key.Dimensions.under(AtCaller)}, peer: key.Dimensions.Value(span.DimPeer)}
-				if k.answers[w] == nil && len(k.answers) < maxKnown {
-					k.answers[w] = map[node]time.Time{}
+				key, n := r.Key(), int64(r.Value(false).Count)
+				if key.Marks&Withdrawn != 0 {
+					key.Marks, n = key.Marks^Withdrawn, -n
 				}
-				if k.answers[w] != nil {
-					see(k.answers[w], node{name: key.Name, where: key.Dimensions.under(AtCallee), unknown: key.Marks & Unknown}, at)
-				}
+				calls[key] += n
 			})
 		}
 		if err != nil {
 			return err
 		}
+		for key, n := range calls {
+			k.note(service, key, n > 0, at)
+		}
 	}
 	return nil
+}
+
+// note takes in a row of the table Answerers. One that does not stand was a join that a likelier parent undid.
+func (k *Known) note(service string, key Key, stands bool, at time.Time) {
+	w := way{caller: node{name: service, where: key.Dimensions.under(AtCaller)}, peer: key.Dimensions.Value(span.DimPeer)}
+	if key.Kind == ToTopic {
+		w = consuming(service, key.Name)
+	}
+	callee := node{name: key.Name, where: key.Dimensions.under(AtCallee), unknown: key.Marks & Unknown}
+	switch {
+	case !stands:
+		delete(k.answers[w], callee)
+	case k.answers[w] != nil:
+		see(k.answers[w], callee, at)
+	case len(k.answers) < maxKnown:
+		k.answers[w] = map[node]time.Time{callee: at}
+	}
 }
 
 func see[K comparable](seen map[K]time.Time, key K, at time.Time) {
@@ -78,6 +96,21 @@ func (k *Known) isService(name string) bool {
 	k.mu.RLock()
 	defer k.mu.RUnlock()
 	return !k.services[name].IsZero()
+}
+
+// consuming is the way under which a service's consumer spans for a topic are noted.
+func consuming(service, topic string) way {
+	return way{caller: node{name: service, kind: FromTopic}, peer: topic}
+}
+
+// consumes reports whether a service has had consumer spans for a topic.
+func (k *Known) consumes(service, topic string) bool {
+	if k == nil {
+		return false
+	}
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	return k.answers[consuming(service, topic)] != nil
 }
 
 // meant returns the one service that has answered a caller at a peer, or the zero node.
@@ -108,17 +141,17 @@ func (d Dimensions) under(prefix string) (found Dimensions) {
 }
 
 // answerers is rows of the table Answerers in the making.
-type answerers map[edge]bool
+type answerers map[edge]uint64
 
-func (as answerers) add(from, to node, peer string) {
+func (as answerers) add(from, to node, peer string, marks Marks) {
 	if peer != "" {
-		as[edge{from: from, to: to, more: Dimensions("").With(span.DimPeer, peer)}] = true
+		as[edge{from: from, to: to, more: Dimensions("").With(span.DimPeer, peer), marks: marks}]++
 	}
 }
 
-// each calls fn with the caller and the key of each row, in order.
-func (as answerers) each(s *scratch, fn func(caller string, k Key)) {
+// each calls fn with each row and its caller, in order.
+func (as answerers) each(s *scratch, fn func(caller string, k Key, v *Value)) {
 	for _, e := range slices.SortedFunc(maps.Keys(as), edge.compare) {
-		fn(e.from.name, Key{Name: e.to.name, Dimensions: s.callDimensions(e), Marks: e.to.unknown})
+		fn(e.from.name, Key{Name: e.to.name, Kind: e.to.kind, Dimensions: s.callDimensions(e), Marks: e.marks | e.to.unknown}, &Value{Count: as[e]})
 	}
 }

@@ -32,11 +32,16 @@ const (
 	sideTakes
 )
 
-func (g *graph) sideOf(c model.Cut) side {
+// sideOf returns a cut's side. It is an open call only if it was counted as one, and so has a deck.
+func (g *graph) sideOf(c model.Cut, ds decks) side {
 	v := g.flag(new(Value), c.Row)
 	s := side{
 		node: nodeOf(c.Row), Facts: c.Facts, Span: call.Of(c.Row), window: c.Window.UnixMilli(), sampling: dimensionsOf(c.Row, span.DimSampling),
 		failed: callFailed(c.End), error: uint64(math.Round(v.Error * errorUnit)),
+	}
+	d := ds[deckOf(c.End)]
+	if s.Open = c.Open && d != nil; s.Open {
+		s.target = d.target
 	}
 	if s.Coarsened = s.Coarsened || v.Coarsened; c.Role == model.Top || c.Role == model.Inner {
 		if s.failed = c.Status == span.StatusError; s.Span.Kind.Serves() {

@@ -32,7 +32,7 @@ const (
 	Brief                   // empty: as Totals, with the Kind of Key.Brief and no Status
 	Profiles                // only in a roll-up of profiles, and not for Scan
 	Rows                    // the operation, with all its dimensions
-	Answerers               // a service that has answered this one at the peer in its dimensions; the row has no spans
+	Answerers               // a service that has answered this one at the peer in its dimensions, or a topic that it consumes; its count only says whether it stands
 	tables
 )
 

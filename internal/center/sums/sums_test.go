@@ -82,11 +82,9 @@ func FuzzEnds(f *testing.F) {
 		version.Version -= age % version.Version
 		first := version.Wrap(nil, calleeBody)
 		joins, err := Join([]*Party{{
-			Keep: start.Equal,
-			Read: func() (Cuts, error) { return ReadEnds(version.Wrap(first, callerBody), len(first), start) },
-			Claimed: func(claims []stitch.Claim) ([]model.Cut, error) {
-				return slices.Repeat([]model.Cut{caller}, len(claims)), nil
-			},
+			Keep:    start.Equal,
+			Read:    func() (Cuts, error) { return ReadEnds(version.Wrap(first, callerBody), len(first), start) },
+			Claimed: func(cs *Claims) error { return cs.Found(slices.Repeat([]model.Cut{caller}, len(cs.List)), nil) },
 		}})
 		if err != nil {
 			return

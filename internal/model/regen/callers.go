@@ -9,7 +9,7 @@ import (
 	"tracefold/internal/span"
 )
 
-// Callers sets callers[i] to the row, status and Serving of the span that claims[i] describes, if m holds it.
+// Callers sets callers[i] to the span that claims[i] describes, if m holds it.
 // If folding left several rows that it may have, only its service, kind and status are right, and its row is Unknown.
 func Callers(ctx context.Context, m *model.Model, claims []stitch.Claim, callers []model.Cut) (err error) {
 	defer catch(&err)
@@ -19,14 +19,17 @@ func Callers(ctx context.Context, m *model.Model, claims []stitch.Claim, callers
 		wanted[key] = append(wanted[key], i)
 	}
 	for key, numbers := range wanted {
-		r := e.newResolver(key)
+		r, verdicts := e.newResolver(key), map[*groupView]model.Verdicts{}
 		for _, i := range numbers {
 			if fitting, rough := r.fitting(claims[i]); len(fitting) > 0 {
 				g := fitting[0].g
 				if at, found, sure := r.locate(claims[i], fitting, rough); found {
-					callers[i] = model.Cut{End: model.End{Row: g.ops[at.path].row, Status: g.Paths[at.path].Status}, Facts: model.Facts{Serving: g.serving(at.path)}}
+					if _, ok := verdicts[g]; !ok {
+						verdicts[g] = g.judge()
+					}
+					callers[i] = g.describe(verdicts[g], fitting[0].shape, at)
 					if !sure {
-						callers[i].Row = &span.Row{Op: g.ops[at.path].Op, Unknown: true}
+						callers[i].Row, callers[i].Open = &span.Row{Op: g.ops[at.path].Op, Unknown: true}, false
 					}
 				}
 			}
@@ -35,11 +38,20 @@ func Callers(ctx context.Context, m *model.Model, claims []stitch.Claim, callers
 	return nil
 }
 
-func (g *groupView) serving(path int32) call.Serving {
-	var entered call.Serving
-	own := call.Of(g.ops[path].row)
-	if p := g.Paths[path].Parent; p >= 0 {
-		entered = g.serving(p).Enter(new(call.Of(g.ops[p].row)), &own)
+// describe returns a span of a shape as a parent.
+func (g *groupView) describe(v model.Verdicts, root uint32, at spot) model.Cut {
+	shape := root
+	for _, below := range g.Descend(root, at.node) {
+		shape = below
 	}
-	return entered.With(own.Kind)
+	op := g.ops[at.path]
+	return model.Cut{End: model.End{Row: op.row, Status: g.Paths[at.path].Status, Window: g.source.Model.Start(g.windows[at.path])}, Facts: v.AsParent(shape, at.path, op.Kind)}
+}
+
+func (g *groupView) judge() model.Verdicts {
+	spans := make([]call.Span, len(g.ops))
+	for i, op := range g.ops {
+		spans[i] = call.Of(op.row)
+	}
+	return model.Judge(g.Group, func(path int32) *call.Span { return &spans[path] })
 }
