@@ -85,7 +85,7 @@ func New(env node.Env) *Edge {
 	leader.ServeReports(env.Peer, func() leader.Report {
 		refused, uncut := e.countRefusals(0)
 		return leader.Report{
-			Progress: e.shards.Progress(), Cores: background.Turns(),
+			Progress: e.shards.Progress(), Cores: background.Turns(), Heard: e.view.Current().Seq(),
 			Testimony: e.witness.Testify(), Refused: refused, Uncut: uncut, Load: e.meter.load(), Room: e.admission.room.Load(),
 		}
 	})

@@ -27,9 +27,5 @@ func (r *refusals) count(n int64, cut uint64) (all, uncut int64) {
 func (e *Edge) Refused() { e.countRefusals(1) }
 
 func (e *Edge) countRefusals(n int64) (all, uncut int64) {
-	var seq uint64
-	if last := e.view.Current().Last(); last != nil {
-		seq = last.Seq
-	}
-	return e.refusals.count(n, seq)
+	return e.refusals.count(n, e.view.Current().Seq())
 }

@@ -288,7 +288,9 @@ func TestANodeWhoseShardIsStuckLosesItsPartitions(t *testing.T) {
 		view, stuck := cut.NewView(), w.edges[3]
 		go func() { _ = view.Follow(w.edges[0].member.Load().Context(), w.edges[0].member.Load()) }()
 		holds := func(stalled time.Duration) bool {
-			leader.ServeReports(stuck.peer, func() leader.Report { return leader.Report{Progress: shard.Progress{Stalled: stalled}} })
+			leader.ServeReports(stuck.peer, func() leader.Report {
+				return leader.Report{Progress: shard.Progress{Stalled: stalled}, Heard: view.Current().Seq()}
+			})
 			time.Sleep(10 * time.Second)
 			return slices.ContainsFunc(view.Current().State.Tenures, func(t cut.Tenure) bool { return t.Node == stuck.cfg.Name })
 		}

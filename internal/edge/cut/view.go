@@ -65,6 +65,14 @@ func (s *Snapshot) Last() *Cut {
 	return s.Cuts[len(s.Cuts)-1]
 }
 
+// Seq returns the number of the latest cut, or 0.
+func (s *Snapshot) Seq() uint64 {
+	if last := s.Last(); last != nil {
+		return last.Seq
+	}
+	return 0
+}
+
 // HorizonWaits reports whether the duplicate horizon stood still in the last cut.
 func (s *Snapshot) HorizonWaits() bool {
 	n := len(s.Cuts)

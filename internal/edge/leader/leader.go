@@ -141,7 +141,7 @@ func (l *leader) observe(ctx context.Context) observation {
 	}
 	var wg sync.WaitGroup
 	wg.Go(func() { obs.segments, obs.err = l.keeper.Poll(ctx) })
-	obs.census = l.roster.poll(ctx, obs.at)
+	obs.census = l.roster.poll(ctx, obs.at, obs.snap.Seq())
 	wg.Wait()
 	if snap := l.View.Current(); snap.Last() == obs.snap.Last() { // a window may have been committed meanwhile
 		obs.snap = snap

@@ -16,8 +16,8 @@ import (
 const (
 	reportPath    = "/leader/report"
 	reportTimeout = 400 * time.Millisecond
-	// A node that holds its lease but has not answered for this long loses its partitions.
-	unreachableAfter = 8 * time.Second
+	// A node that holds its lease loses its partitions if for this long it has not answered, or has not heard of the last mostUnheard cuts.
+	unreachableAfter, mostUnheard = 8 * time.Second, 5
 	// A node that keeps a seal failing gets no partitions for this long.
 	shunFor = 5 * time.Minute
 	// So does one whose shard has been at one step for this long, which is more than a shard waits for any other node.
@@ -30,6 +30,7 @@ const (
 type Report struct {
 	shard.Progress
 	Testimony
+	Heard   uint64   `json:"heard"` // the last cut that it knows of
 	Cores   int      `json:"cores"`
 	Refused int64    `json:"refused"` // requests pushed back since it started
 	Uncut   int64    `json:"uncut"`   // the latest of those, which may be in no cut
@@ -57,6 +58,7 @@ type node struct {
 	coord.Member
 	report   Report
 	since    time.Time // when it last answered, or was first seen
+	inTouch  time.Time // when it last knew of the latest cuts, or was first seen
 	answered bool      // ever
 	stalls   int       // reports in a row that were past stalledAfter
 	shunned  time.Time
@@ -77,8 +79,8 @@ type census struct {
 	failed  []shard.Failure
 }
 
-// poll asks every live node for its report, and sums them up as of a moment just past.
-func (r *roster) poll(ctx context.Context, at time.Time) census {
+// poll asks every live node for its report, and sums them up as of a moment just past, at which last was the latest cut.
+func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	c := census{limits: map[string]int64{}, room: noLimit}
@@ -103,6 +105,9 @@ func (r *roster) poll(ctx context.Context, at time.Time) census {
 				n.stalls = 0
 			}
 			n.report, n.since, n.answered = report, time.Now(), true
+			if report.Heard+mostUnheard >= last { // its shards would else wait for a cut, and report no lag
+				n.inTouch = n.since
+			}
 		})
 	}
 	wg.Wait()
@@ -147,7 +152,7 @@ func (r *roster) refresh() (list []*node) {
 	for _, m := range r.cluster.Live() {
 		n := old[m.Session]
 		if n == nil {
-			n = &node{since: time.Now()}
+			n = &node{since: time.Now(), inTouch: time.Now()}
 			r.starts[m.Name] = append(r.starts[m.Name], n.since)
 		}
 		for starts := r.starts; len(starts[m.Name]) > 1 && time.Since(starts[m.Name][1]) > shunFor; {
@@ -171,7 +176,7 @@ func (r *roster) owner(session string) (coord.Member, bool) {
 }
 
 func (n *node) usable() bool {
-	return time.Since(n.since) < unreachableAfter && time.Since(n.shunned) > shunFor
+	return time.Since(n.inTouch) < unreachableAfter && time.Since(n.shunned) > shunFor
 }
 
 // workers returns the nodes that can take new work, by name. Draining nodes
