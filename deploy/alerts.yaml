@@ -31,7 +31,7 @@ groups:
           summary: "{{ $labels.region }} has lost windows."
 
       - alert: TracefoldChainBroken
-        expr: max by (region) (tracefold_region_epoch) > max by (region) (min_over_time(tracefold_region_epoch[30m]) > 0)
+        expr: max by (region) (changes((tracefold_region_epoch > 0)[30m:15s])) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.region }} began a new epoch: it or the center was restored or rebuilt."
@@ -74,6 +74,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.region }} refuses new data. `tracefold status` says why."
+
+      - alert: TracefoldEdgeRefusing
+        expr: tracefold_edge_refusing == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses new data for lack of disk. `tracefold status --edge` says why."
 
       - alert: TracefoldRegionStalled
         expr: max by (region) (tracefold_edge_stalled) == 1

@@ -34,6 +34,17 @@ type admission struct {
 	probeFailed      atomic.Bool  // and no append has completed since
 }
 
+// lacksDisk says why the node's disk takes no new data, or returns nil.
+func (a *admission) lacksDisk() error {
+	switch {
+	case a.full.Load():
+		return errDiskFull
+	case a.overBudget.Load():
+		return errDiskBudget
+	}
+	return nil
+}
+
 // Ready says why the node cannot take data, for a cause that other nodes may not have.
 func (e *Edge) Ready(context.Context) error {
 	switch {
@@ -62,15 +73,11 @@ func (e *Edge) Admit(t *intake.Ticket) error {
 	}
 	a, snap := &e.admission, e.view.Current()
 	last := snap.Last()
-	switch {
-	case last.Pushback != "":
+	if last.Pushback != "" {
 		e.Refused()
 		return intake.RegionWide(last.Pushback)
-	case a.full.Load():
-		t.Refusal = errDiskFull
-	case a.overBudget.Load():
-		t.Refusal = errDiskBudget
-	case !a.quota.admit(t, last.LimitOf(e.env.Config.Name)):
+	}
+	if t.Refusal = a.lacksDisk(); t.Refusal == nil && !a.quota.admit(t, last.LimitOf(e.env.Config.Name)) {
 		t.Refusal = errBehind
 	}
 	if t.Refusal != nil && last.Limit > 0 && (snap.HorizonWaits() || !e.resends.affordable()) {

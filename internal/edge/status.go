@@ -41,6 +41,7 @@ type Status struct {
 	SpoolWindows int         `json:"spool_windows"`
 	DiskBytes    int64       `json:"disk_bytes"`
 	DiskBudget   int64       `json:"disk_budget_bytes"`
+	Refusing     string      `json:"refusing,omitempty"` // why this node alone takes no new data
 	Progress
 }
 
@@ -72,6 +73,9 @@ func (e *Edge) Status() Status {
 		SpoolLimit: e.spoolLimit(), DiskBytes: e.diskUsed(), DiskBudget: e.budget.data, Progress: e.progress(),
 	}
 	s.SpoolBytes, s.SpoolWindows = e.spool.Usage()
+	if err := e.admission.lacksDisk(); err != nil {
+		s.Refusing = err.Error()
+	}
 	return s
 }
 
@@ -93,6 +97,7 @@ var appendSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 
 var (
 	pushbackGauge   = gauge("edge_pushback", "1 while the region pushes back.")
+	refusingGauge   = gauge("edge_refusing", "1 while this node takes no new data for lack of disk.")
 	stalledGauge    = gauge("edge_stalled", "1 while the region makes no cuts, stores nothing or commits no window.")
 	awaitedGauge    = gauge("edge_segments_in_doubt", "Segments that keep windows incomplete.")
 	lagGauge        = gauge("edge_shard_lag_seconds", "How far this node's shards are behind the cuts.")
@@ -105,6 +110,7 @@ var (
 func (e *Edge) publishMetrics() {
 	s := e.Status()
 	pushbackGauge.Set(float64(min(len(s.Pushback), 1)))
+	refusingGauge.Set(float64(min(len(s.Refusing), 1)))
 	stalledGauge.Set(float64(min(len(s.Stalled), 1)))
 	awaitedGauge.Set(float64(s.Awaited))
 	lagGauge.Set(e.shards.Progress().Lag.Seconds())

@@ -37,7 +37,10 @@ func TestTokensFollowTheirFile(t *testing.T) {
 		step("", time.Second, "new", "other") // an editor is writing it
 		step("new\nother\n", time.Second, "new", "other")
 		step("missing", time.Minute, "new", "other")
-		step("new # with a remark\n", 2*time.Second, "new")
+		step("new # not other\n", 2*time.Second, "new")
+		step("# new\nother\n", time.Second, "other")
+		step("# other\n", 2*time.Second)
+		step("new", time.Second, "new")
 		step("", 2*time.Second)
 	})
 }

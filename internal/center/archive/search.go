@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"tracefold/internal/center/query"
@@ -43,10 +44,11 @@ func (a *Archive) Search(ctx context.Context, q Query) (*Results, error) {
 		return nil, err
 	}
 	s := &search{reading: r, Query: q, seen: map[span.TraceID]bool{}, failed: r.unread}
-	for _, e := range slices.Backward(r.view.entries) {
-		if len(s.found) < q.Limit && s.bytes < searchBytes && ctx.Err() == nil && s.promising(e) {
-			s.file(ctx, e)
-		}
+	files := slices.DeleteFunc(slices.Clone(r.view.entries), func(e *entry) bool { return !s.promising(e) })
+	slices.Reverse(files)
+	slices.SortStableFunc(files, func(x, y *entry) int { return cmp.Compare(y.LastEnd, x.LastEnd) }) // they arrive in any order
+	for i := 0; i < len(files) && s.goesOn(ctx, files[i].LastEnd); i++ {
+		s.file(ctx, files[i])
 	}
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
@@ -58,15 +60,24 @@ type search struct {
 	*reading
 	Query
 	seen   map[span.TraceID]bool
-	found  []*Trace
+	found  []*Trace // the newest so far, in order
+	short  bool     // it ended early
 	bytes  int
 	failed int // files
 }
 
+// goesOn reports whether to read a trace that has a span with this end, and so starts no later.
+func (s *search) goesOn(ctx context.Context, end int64) bool {
+	if len(s.found) == s.Limit && end <= s.found[s.Limit-1].Start.UnixNano() {
+		return false
+	}
+	s.short = s.bytes >= searchBytes
+	return !s.short && ctx.Err() == nil
+}
+
 func (s *search) results() *Results {
-	slices.SortStableFunc(s.found, func(x, y *Trace) int { return y.Start.Compare(x.Start) })
 	notes := unreadNotes(s.failed)
-	if len(s.found) < s.Limit && s.bytes >= searchBytes {
+	if s.short {
 		notes = append(notes, "the traces are large, so the search ended early")
 	}
 	if i := slices.IndexFunc(s.view.entries, func(e *entry) bool { return e.Bundle != nil }); i >= 0 && len(s.found) < s.Limit {
@@ -117,14 +128,15 @@ func (s *search) file(ctx context.Context, e *entry) {
 		return
 	}
 	for _, row := range s.matches(ix) {
-		if s.seen[row.trace] || len(s.found) >= s.Limit || s.bytes >= searchBytes || ctx.Err() != nil {
+		if s.seen[row.trace] || !s.goesOn(ctx, row.spans[0].end) {
 			continue
 		}
 		s.seen[row.trace] = true
 		t, bytes, unread := s.trace(ctx, row.trace)
 		s.failed = max(s.failed, unread)
 		if t != nil && s.takesTrace(t) {
-			s.found = append(s.found, t)
+			at := sort.Search(len(s.found), func(i int) bool { return s.found[i].Start.Before(t.Start) })
+			s.found = slices.Insert(s.found, at, t)[:min(len(s.found)+1, s.Limit)]
 			s.bytes += bytes
 		}
 	}

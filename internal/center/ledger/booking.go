@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -48,6 +49,7 @@ func (b *booking) book(a *arrival) {
 		b.head = Head{First: clock.Earlier(a.First, a.Start).UTC(), Epoch: 1}
 		b.head.Next = b.head.First
 		if a.First.Before(a.Start) {
+			b.head.Epoch++
 			b.breakChain(rec, "the center was rebuilt")
 		}
 	case a.Prev == b.head.Hash && a.Start.After(b.head.Next): // the region left out windows in which no span can count
@@ -64,11 +66,11 @@ func (b *booking) book(a *arrival) {
 			b.breakChain(rec, "the region was rebuilt or restored from a backup")
 		}
 	}
-	if !a.Restored.IsZero() { // if the center went back as far, the chain shows nothing
-		b.head.Relearning = relearn
+	if !a.Restored.IsZero() && !a.Restored.Equal(b.head.Restored) { // the chain may show nothing
+		b.head.Restored, b.head.Relearning = a.Restored, relearn
 		b.note(rec.Hash, spool.Note{
 			Reason: fmt.Sprintf("the region started from copies of its data at %s, and what it acknowledged after they were made is lost", a.Restored.Format(time.RFC3339)),
-			From:   rec.Start.Add(-span.MaxLate), To: a.Restored.Add(span.MaxEarly),
+			From:   cmp.Or(a.RestoredFrom, rec.Start).Add(-span.MaxLate), To: a.Restored.Add(span.MaxEarly),
 		})
 	}
 	b.head.Chain, b.head.Sealer = a.First.UTC(), a.Sealer

@@ -306,7 +306,7 @@ func TestARegionThatNeverReportedIsVisible(t *testing.T) {
 		if err != nil || len(coverage.Gaps) != 1 || coverage.Gaps[0].State != ledger.Pending || !coverage.Gaps[0].Start.Equal(at(-5)) {
 			t.Errorf("%+v, %v", coverage, err)
 		}
-		if w := c.windows(-5, 5); len(w) != 1 || w[0].State != ledger.Pending || c.region().Epoch != 0 {
+		if w := c.windows(-5, 5); len(w) != 6 || w[0].State != ledger.Pending || w[5].State != ledger.Pending || c.region().Epoch != 0 {
 			t.Errorf("%+v", w)
 		}
 	})

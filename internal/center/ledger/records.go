@@ -58,6 +58,8 @@ type Head struct {
 	// Restarts is the windows from which the region may not have known what it
 	// had counted, in order. No model adds to a window across one.
 	Restarts []time.Time `json:",omitempty"`
+	// Restored is the last time at which the region said that it had started from a backup.
+	Restored time.Time `json:",omitzero"`
 	// Relearning is how much longer the region must accept data, before no resend can be of a time before the last of those.
 	Relearning time.Duration `json:",omitempty"`
 

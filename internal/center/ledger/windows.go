@@ -93,12 +93,18 @@ func (r *Region) shares(rec *Record, from, to time.Time) iter.Seq[Share] {
 	}
 }
 
+// undelivered is the most past windows that are listed of a region that never delivered.
+const undelivered = 20_000
+
 // Windows lists the region's windows in an aligned range, from its first to the
-// one that is open at the time now. A region that never delivered has only that one.
+// one that is open at the time now. For a region that never delivered,
+// a range that has no start has only that one.
 func (r *Region) Windows(from, to, now time.Time) []Window {
 	first, next := r.First, r.Next
 	if r.Epoch == 0 {
-		first = Floor(now, r.Length)
+		if first = Floor(now, r.Length); from.Unix() > 0 {
+			first = first.Add(-undelivered * r.Length)
+		}
 		next = first
 	}
 	var list []Window

@@ -54,12 +54,8 @@ func (l *leader) commitIdle(ctx context.Context, snap *cut.Snapshot, windows []i
 	}
 	back := snap.Cuts[0] // all that it holds is still unread
 	unread := time.Unix(0, slices.Min(append(waits(&st, back, unproven), back.Since)))
-	staged := make([]spool.Window, len(windows))
-	for i, w := range windows {
-		staged[i] = spool.Window{Start: time.Unix(0, w).UTC(), Model: empty, Marks: spool.Marks{Unread: unread}, MaySkip: true}
-	}
+	staged := idleEntries(l.Schedule, windows, empty, unread)
 	from, to := time.Unix(0, snap.State.Next).UTC(), time.Unix(0, st.Next).UTC()
-	staged[0].Notes = []spool.Note{{Reason: downFor(l.Schedule.Window), From: from, To: to}}
 	ops, err := l.Spool.Stage(ctx, staged...)
 	if err != nil {
 		return err
@@ -70,6 +66,16 @@ func (l *leader) commitIdle(ctx context.Context, snap *cut.Snapshot, windows []i
 	slog.Info("Committed the empty windows of an outage", "from", from, "to", to)
 	l.awaitChange(ctx, snap)
 	return ctx.Err()
+}
+
+// idleEntries gives each window its own mark. After a restore the center has the first few already, and drops them.
+func idleEntries(schedule cut.Schedule, windows []int64, empty []byte, unread time.Time) []spool.Window {
+	staged := make([]spool.Window, len(windows))
+	for i, w := range windows {
+		down := spool.Note{Reason: downFor(schedule.Window), From: time.Unix(0, w).UTC(), To: time.Unix(0, schedule.End(w)).UTC()}
+		staged[i] = spool.Window{Start: down.From, Model: empty, Marks: spool.Marks{Notes: []spool.Note{down}, Unread: unread}, MaySkip: true}
+	}
+	return staged
 }
 
 func downFor(d time.Duration) string {

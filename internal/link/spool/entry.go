@@ -57,8 +57,9 @@ type Entry struct {
 	// Sealer names the run of the node that sealed the window. No run outlives a restore
 	// from a backup, so there was none between two entries that have the same.
 	Sealer string `json:",omitempty"`
-	// Restored is when the region started from a backup, in the first entry since.
-	Restored time.Time `json:",omitzero"`
+	// Restored is when the region started from a backup, and RestoredFrom the first window that it sealed then. They are in
+	// every entry up to the first that starts after Restored, since the center drops any that it has already.
+	Restored, RestoredFrom time.Time `json:",omitzero"`
 
 	ModelHash  string
 	ModelBytes int64

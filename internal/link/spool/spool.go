@@ -58,6 +58,8 @@ type head struct {
 	First, Next time.Time
 	Hash        string
 	Restored    int64 `json:",omitempty"` // the revision of coord.RestoredKey that an entry has reported
+	// Those of the entries, until one is sure to be new to the center.
+	RestoredAt, RestoredFrom time.Time `json:",omitzero"`
 }
 
 // Spool is one node's handle on its region's spool.
@@ -114,8 +116,11 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 			return nil, err
 		}
 		it.Sealer = s.sealer
-		if h.Restored != restored.Rev && it.Restored.UnmarshalText(restored.Value) == nil {
-			h.Restored = restored.Rev
+		if h.Restored != restored.Rev && h.RestoredAt.UnmarshalText(restored.Value) == nil {
+			h.Restored, h.RestoredFrom = restored.Rev, cmp.Or(h.RestoredFrom, it.Start)
+		}
+		if it.Restored, it.RestoredFrom = h.RestoredAt, h.RestoredFrom; it.Start.After(h.RestoredAt) {
+			h.RestoredAt, h.RestoredFrom = time.Time{}, time.Time{}
 		}
 		var reserving errgroup.Group
 		var reserveOps []coord.Op

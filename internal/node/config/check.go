@@ -20,6 +20,9 @@ var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
 var dnsPattern = regexp.MustCompile(`^[A-Za-z0-9_-]+(\.[A-Za-z0-9_-]+)*$`)
 
+// minBudget is over any count of gigabytes that was typed without its unit.
+const minBudget = 128 << 10
+
 // problems gathers what is wrong with a configuration.
 type problems []error
 
@@ -59,6 +62,12 @@ func (n Node) Check() error {
 	}
 	p.need(n.Window >= time.Second && n.Window <= 10*time.Minute && n.Window%time.Second == 0,
 		"window is %s: use whole seconds from 1s to 10m", n.Window)
+	for key, size := range map[string]Bytes{"disk_bytes": n.DiskBytes, "memory_bytes": n.MemoryBytes} {
+		p.need(size == 0 || size >= minBudget, "%s is only %d bytes: give a unit, as in %dGiB", key, size, size)
+	}
+	for key, age := range map[string]time.Duration{"retain_models": n.RetainModels, "retain_sums": n.RetainSums} {
+		p.need(age == 0 || age >= time.Second, "%s is %s: give an age, such as 8760h for a year", key, age)
+	}
 	p.need(n.Grace >= 0 && n.Grace <= 5*time.Minute, "grace is %s: use 0s to 5m", n.Grace)
 
 	public := [][2]string{{"http", n.HTTP}}

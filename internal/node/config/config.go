@@ -148,7 +148,7 @@ func load(path string) (Node, error) {
 	return n, err
 }
 
-// ReadTokens returns the bearer tokens in a file, one a line.
+// ReadTokens returns the bearer tokens in a file, one a line. A line that starts with # has none.
 func ReadTokens(path string) (string, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
@@ -159,7 +159,7 @@ func ReadTokens(path string) (string, error) {
 	}
 	var tokens []string
 	for line := range strings.Lines(string(text)) {
-		if token := TrimToken(line); token != "" {
+		if token := TrimToken(line); token != "" && token[0] != '#' {
 			tokens = append(tokens, token)
 		}
 	}

@@ -44,3 +44,12 @@ func TestKeysThatWouldDoNothingAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestSlipsThatWouldDeleteHistoryAreRefused(t *testing.T) {
+	for _, line := range []string{"disk_bytes: 500", "memory_bytes: 4096", "retain_models: -1s", "retain_sums: -1h"} {
+		key, _, _ := strings.Cut(line, ":")
+		if _, err := loadWith(t, line); err == nil || !strings.Contains(err.Error(), key) {
+			t.Errorf("%s: %v", line, err)
+		}
+	}
+}

@@ -141,8 +141,8 @@ func printRegion(w io.Writer, st edge.Status) {
 		sample = "the sample is 1 trace in " + humanize.Comma(st.Real.SampleOneIn)
 	}
 	line(w, "recall", "reaches back %s; %s", time.Duration(st.Real.RecallSeconds)*time.Second, sample)
-	if st.Pushback != "" {
-		line(w, "refusing", "%s", st.Pushback)
+	if why := cmp.Or(st.Pushback, st.Refusing); why != "" {
+		line(w, "refusing", "%s", why)
 	}
 	if st.Stalled != "" {
 		line(w, "stalled", "%s", st.Stalled)

@@ -1,0 +1,26 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"tracefold/internal/center/ledger"
+)
+
+func TestARebuiltCenterCountsItsBreak(t *testing.T) {
+	run(t, ledger.Config{}, func(t *testing.T, c center) {
+		c.send(c.chain(0, "a", c.window(0, 0), c.window(1, 1))[1])
+		if epoch := c.region().Epoch; epoch != 2 {
+			t.Errorf("the epoch is %d", epoch)
+		}
+	})
+}
+
+func TestARegionThatNeverDeliveredIsPendingThroughout(t *testing.T) {
+	run(t, ledger.Config{Regions: []string{"r1"}}, func(t *testing.T, c center) {
+		time.Sleep(10 * time.Minute)
+		if list := c.windows(2, 5); len(list) != 3 || list[0].State != ledger.Pending || !list[0].Start.Equal(at(2)) {
+			t.Errorf("%+v", list)
+		}
+	})
+}

@@ -1,0 +1,15 @@
+# E8: a token that was commented out stayed valid
+
+**Status:** fixed.
+
+**Found by** a second independent test of the operator's tools, run by a model.
+
+**How it showed.** After its line became `# OLDTOKEN`, the token still got 200. A line `#` made `#` a token.
+
+**Cause.** The space made the whole file malformed, which kept the earlier tokens. The fix of E5 would have kept it too, as its text was still in the file.
+
+**Fix.** A line that starts with `#` is a remark, and remarks keep no token alive.
+
+**Cost.** A token cannot start with `#`.
+
+**Tests.** `TestTokensFollowTheirFile` in `internal/node`.
