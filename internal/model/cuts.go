@@ -65,6 +65,31 @@ func (f *Fitter) keyed(spans []span.Skeleton, i int32) bool {
 	return f.keys[p] && spans[p].Service == s.Service
 }
 
+// detachTwins makes a fragment of each server span that seems to be called by a span which is no client, but has the id of
+// one in an earlier piece. That is its client, as in Zipkin, and the span that it seems to be under is the client's parent.
+func (f *Fitter) detachTwins(trace uint64, spans []span.Skeleton) {
+	if !f.cfg.CrossRegion || !f.memory.Wanted(trace) { // the client would have waited for its parent
+		return
+	}
+	suspects := map[uint32]int32{}
+	for i, p := range f.linker.Parent {
+		if s := &spans[i]; p >= 0 && s.Kind == span.KindServer && !caller(&spans[p]) && spans[p].Service != s.Service {
+			suspects[stitch.Word(s.ID, true)] = int32(i)
+		}
+	}
+	if len(suspects) == 0 {
+		return
+	}
+	var twins []int32
+	f.memory.RecallAll(trace, func(word uint32, _ stitch.Claim) {
+		if i, ok := suspects[word|1]; ok {
+			twins = append(twins, i)
+			f.memory.Want(trace, stitch.KeyOf(trace, spans[i].Parent))
+		}
+	})
+	f.linker.Detach(spans, twins)
+}
+
 // hasTwin reports whether a span has a child that shares its id.
 func (f *Fitter) hasTwin(spans []span.Skeleton, i int32) bool {
 	return slices.ContainsFunc(f.linker.Children(i), func(c int32) bool { return spans[c].ID == spans[i].ID })

@@ -262,6 +262,7 @@ func (f *Fitter) markLargest() {
 
 func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (notable Notable) {
 	trace := xxh3.Hash(id[:])
+	f.detachTwins(trace, spans)
 	if f.describe(spans); f.addPlain(spans) {
 		return 0
 	}

@@ -8,10 +8,10 @@
 
 **Cause.** Shared ids were linked only within a piece. A server's fragment named its client's parent.
 
-**Fix.** Such a fragment also has the key of its own id, and a client with that key comes before the parent, in the sums and in regeneration. A client's own children, such as `tcp.connect`, no longer go under the server.
+**Fix.** Such a fragment also has the key of its own id, and a client with that key comes before the parent, in the sums and in regeneration. A shard also parts a server from its client's parent if it remembers the client. A client's own children, such as `tcp.connect`, no longer go under the server.
 
 **Cost.** Models of version 4. For a minute of the reference load at 100,000 spans a second, the model is 10.95 MB where it was 10.76, and its ask 261 kB where it was 141.
 
-**Considered, or wrong at first.** Nothing in a span says that its id is shared, so three cases would need a key for every server span, and are left. A client with no parent is not joined with its server, though its call counts by its peer. A server that is fitted with its client's parent but without the client goes under that parent, and the call counts twice. A span that is fitted with a client that shares its parent's id, but without that parent, goes under the client. The property test keeps clear of these.
+**Considered, or wrong at first.** Nothing in a span says that its id is shared, so three cases would need a key for every server span, and are left. A client with no parent is not joined with its server, though its call counts by its peer. A server that is fitted with its client's parent before the client comes goes under that parent, and the call counts twice. A span that is fitted with a client that shares its parent's id, but without that parent, goes under the client. The property test keeps clear of these.
 
 **Tests.** `TestNoAnswerDependsOnWhereATraceWasCut` in `internal/center/query`.

@@ -44,6 +44,7 @@ type drawn struct {
 	span.Span
 	region, level int
 	with          *drawn // it is in that span's piece wherever the trace is cut
+	notAfter      *drawn // it comes no later than that span
 	client        *drawn // the one whose id it shares
 	late          int    // in windows
 }
@@ -161,7 +162,7 @@ func (s *story) call(parent *drawn) {
 		server := s.span(caller, callee, span.KindServer)
 		server.level, server.region = level, s.IntN(3)
 		if style == 1 && answers == 1 && s.spans[len(s.spans)-2] == d { // as in Zipkin
-			server.ID, server.Parent, server.client, d.with = d.ID, d.Parent, d, parent
+			server.ID, server.Parent, server.client, d.notAfter = d.ID, d.Parent, d, parent
 			if parent.client != nil && parent.client.region == server.region {
 				server.region = (server.region + 1) % 3
 			}
@@ -180,9 +181,12 @@ func drawTraces(t *testing.T, seed uint64, cut bool) (windows [3][]spool.Window,
 	end := func(n, first int) {
 		var spans [3][minutes][]span.Span
 		for _, d := range s.spans {
-			if d.with != nil {
+			switch {
+			case d.with != nil:
 				d.late = d.with.late
-			} else if cut && first > 0 {
+			case d.notAfter != nil:
+				d.late = lateness.IntN(d.notAfter.late + 1)
+			case cut && first > 0:
 				d.late = lateness.IntN(3)
 			}
 			d.Start, d.End = d.Start-int64(1-first)*60e9, d.End-int64(1-first)*60e9

@@ -119,6 +119,15 @@ const (
 
 // Recall calls fn for the remembered spans of a trace that have no anchor, in the newest pieces first.
 func (m *Memory) Recall(trace uint64, fn func(word uint32, claim Claim)) {
+	m.RecallAll(trace, func(word uint32, claim Claim) {
+		if word&1 == 0 {
+			fn(word, claim)
+		}
+	})
+}
+
+// RecallAll is Recall for spans with anchors too.
+func (m *Memory) RecallAll(trace uint64, fn func(word uint32, claim Claim)) {
 	next, left := m.heads[trace%uint64(len(m.heads))], freeWords+m.credit
 	defer func() { m.credit = min(m.credit, left) }()
 	at := func(i uint32) uint32 { return m.from(next - 1 + uint64(i))[0] }
@@ -128,9 +137,7 @@ func (m *Memory) Recall(trace uint64, fn func(word uint32, claim Claim)) {
 			c := Claim{Window: int64(at(wordWindowHigh))<<32 | int64(at(wordWindowLow)), Entry: at(wordEntry),
 				Shape: at(wordShape), Sketch: at(wordSketch), Bucket: uint16(at(wordBucket)), Linked: at(wordBucket)>>16 == 1, Tag: tagOf(trace)}
 			for left -= n; uint64(c.Node) < n; c.Node++ {
-				if w := at(headerWords + c.Node); w&1 == 0 {
-					fn(w, c)
-				}
+				fn(at(headerWords+c.Node), c)
 			}
 		}
 		if at(wordBack) == 0 {

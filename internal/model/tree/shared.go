@@ -45,6 +45,16 @@ func LinkShared(parents []int32, spans []span.Skeleton) {
 	}
 }
 
+// Detach makes some of the spans that were just linked the tops of pieces.
+func (l *Linker) Detach(spans []span.Skeleton, tops []int32) {
+	for _, i := range tops {
+		l.Parent[i] = -1
+	}
+	l.spans = spans
+	l.walk()
+	l.spans = nil
+}
+
 func rank(holder, child *span.Skeleton) int {
 	return call.Rank(holder.Kind, child.Kind, holder.Service != child.Service)
 }
