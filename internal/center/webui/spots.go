@@ -22,7 +22,8 @@ type spot struct {
 type place struct {
 	Service   string `json:"service"`
 	Operation string `json:"operation"`
-	// Waiting means that it calls something which sends no spans here, so the time is not the service's own work.
+	// Waiting means that it is a call. Whatever of that no callee's span covers is not the service's own work:
+	// the callee is in another region, never answered or sends no spans, or the time went on the way.
 	Waiting bool `json:"waiting,omitempty"`
 }
 
@@ -34,7 +35,7 @@ func spots(now, before *query.Shapes) []*spot {
 	walk = func(parent, parentBefore *query.Path, add func(*spot, *query.Path, bool)) {
 		for _, p := range parent.Children {
 			was := parentBefore.Child(p.Op)
-			waiting := len(p.Children) == 0 && roleOf(query.Labels{Kind: p.Op.Kind}) == madeSpans
+			waiting := roleOf(query.Labels{Kind: p.Op.Kind}) == madeSpans
 			rose := parentBefore != nil && grew(pathTally(cmp.Or(was, &query.Path{}), cmp.Or(parentBefore.Count, before.Trees)), pathTally(p, cmp.Or(parent.Count, now.Trees)))
 			for _, key := range []place{{p.Op.Service, "", waiting}, {p.Op.Service, p.Op.Name, waiting}} {
 				all[key] = cmp.Or(all[key], &spot{place: key})
