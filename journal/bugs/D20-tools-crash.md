@@ -1,6 +1,6 @@
 # D20: `regenerate` panics, and `load` swells
 
-**Status:** the panic is fixed. The swelling of `load` is open.
+**Status:** open for the swelling of `load`. The panic is fixed.
 
 **Found by** an independent test of the clients and connectors, run by a model; also a model's reading of this journal ([scale](../scale.md)).
 

@@ -1,6 +1,6 @@
 # H3: totals wrap, and estimates are rounded
 
-**Status:** the wrap is fixed with [A5](A5-raw-data-freed-unproven.md). The rounding is open.
+**Status:** open for the rounding. The wrap is fixed with [A5](A5-raw-data-freed-unproven.md).
 
 **Found by** an independent test of the clients and connectors, run by a model, and another of the center's answers.
 

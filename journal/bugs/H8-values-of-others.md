@@ -1,6 +1,6 @@
 # H8: regenerated spans get values that are not theirs
 
-**Status:** open.
+**Status:** open for models of version 2, and fixed for a shard that has no room.
 
 **Found by** a model's reading of the documents and the tests.
 
@@ -8,4 +8,9 @@
 
 **Cause.** Spans whose values were not counted are dealt those of earlier ones. Models of version 2 did not count values by operation.
 
-**Tests.** Expected to fail: `TestSpansThatFoundNoRoomGetNoValuesOfOthers` in `internal/model/values`. No test shows models of version 2.
+**Fix.** In a table that did not count every span, every class has ordinals, and a span past its band's count gets no values. Such tables trade no cards, so each value comes as often as it was counted.
+A window that was applied before this change can still repeat a value that was constant in its row, as its guide has no ordinals for it.
+
+**What is left.** A model of version 2 does not say which operation had a value, and what it stored must give the same answers.
+
+**Tests.** `TestSpansThatFoundNoRoomGetNoValuesOfOthers` in `internal/model/values`. No test shows models of version 2.

@@ -45,6 +45,9 @@ func (e *engine) agree(s *source) {
 			d, _ := e.block(piece{s, first})
 			for k, top := range d.tops {
 				for i := top; i < top+d.spans[top].size; i++ {
+					if view.ops[d.spans[i].path].table().Partial() {
+						continue
+					}
 					at := d.seat(i)
 					spans = append(spans, values.Sitter{Hand: at.hand, Band: at.band, Seat: at.seat, Tree: int32(first) + int32(k)})
 					if at.seat == 0 {

@@ -96,6 +96,9 @@ func (d *dealt) seat(i int32) seat {
 	if h.Hand == nil {
 		d.dealHand(at.hand)
 	}
+	if t, s := d.group.ops[h.path].table(), h.seats[at.seat]; t.Partial() && h.class >= 0 && s.Ordinal >= t.Spans(h.class, s.Band) {
+		return seat{hand: t.Deal(-1, nil, nil), class: -1}
+	}
 	return seat{h.Hand, at.seat, h.class, h.seats[at.seat].Band}
 }
 
@@ -142,12 +145,12 @@ func (d *dealt) dealHand(hand int32) {
 				next[s.Band]++
 			}
 		}
-		if g.source.agreement != nil {
+		if g.source.agreement != nil && !t.Partial() { // or cards would be traded to seats that show none
 			h.Hand = t.Hand(h.class, g.source.agreement[[2]uint32{g.first[d.block], uint32(p)}])
 			continue
 		}
 		var above *values.Hand
-		if h.above >= 0 && !g.source.agrees() {
+		if h.above >= 0 && !g.source.agrees() && !t.Partial() {
 			above = d.hands[h.above].Hand
 		}
 		h.Hand = t.Deal(h.class, h.seats, above)
@@ -163,7 +166,7 @@ type flatSeats struct {
 
 // seatFlat gives the spans of a row and status in all flat cells the ordinals that the trees have left. A flat cell knows neither
 // which durations came under which caller, nor the callers that close a cycle. So a span takes an ordinal of its own class and band
-// while there are any, then of its class, and then any of the row's. Each is then taken once.
+// while there are any, then of its class, and then any of the row's. Each is then taken once. A span that is left has no values.
 func (f *flatForest) seatFlat(op *opView, key flat.Key) {
 	t := op.table()
 	from, to := t.Classes(int(op.number), key.Status)
@@ -215,7 +218,6 @@ func (f *flatForest) seatFlat(op *opView, key flat.Key) {
 	}
 	for i := range wishes {
 		grantAny(&wishes[i], from, to)
-		*wishes[i].seats = append(*wishes[i].seats, wishes[i].flatSeats) // any that are left, whose values were not counted
 	}
 }
 

@@ -31,7 +31,6 @@ func TestTheSpansOfATraceAgreeInABusyWindow(t *testing.T) {
 }
 
 func TestSpansThatFoundNoRoomGetNoValuesOfOthers(t *testing.T) {
-	testenv.KnownBug(t, "H8")
 	const n = 60_000
 	sent := repeat(n, func(rng *rand.Rand, i int) trace {
 		s := made(rng, "shop", "GET /", 5, str("tenant", []string{"early", "late"}[2*i/n]))

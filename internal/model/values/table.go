@@ -152,13 +152,16 @@ func (c *Class) compare(other *Class) int {
 	return cmp.Or(c.row-other.row, cmp.Compare(c.status, other.status), cmp.Compare(c.caller, other.caller))
 }
 
-// Bands returns the number of a class's bands, or 0 if its spans need no places, as they are all alike.
+// Bands returns the number of a class's bands, or 0 if its spans need no places, as they are all alike and all counted.
 func (l *Layout) Bands(class int) int {
-	if class < 0 || !l.classes[class].varies {
+	if class < 0 || !l.classes[class].varies && !l.partial {
 		return 0
 	}
 	return len(l.classes[class].bands)
 }
+
+// Partial reports whether some spans' values were not counted. Those spans have the ordinals past their bands' Spans, and get no values.
+func (l *Layout) Partial() bool { return l.partial }
 
 // FirstBand returns the place of a class's first band among those of all classes, which AllBands counts. Each class has one at least.
 func (l *Layout) FirstBand(class int) int { return l.classes[class].before }
