@@ -144,11 +144,15 @@ func (f *Fitter) Slots() int { return len(f.logs) }
 // stride is how many elements of named a row has.
 func (f *Fitter) stride() int { return (len(f.logs) + 63) / 64 }
 
+// rowCost is the bytes of a log that take as much of an owner's memory as a row that it names.
+const rowCost = 64
+
 // name notes that a slot's log has a row.
 func (f *Fitter) name(row uint32, slot int) {
 	if word := &f.named[int(row)*f.stride()+slot/64]; *word>>(slot%64)&1 == 0 {
 		*word |= 1 << (slot % 64)
 		f.fresh[slot] = append(f.fresh[slot], row)
+		f.logs[slot].Charge(rowCost)
 	}
 }
 

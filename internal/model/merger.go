@@ -60,6 +60,9 @@ type Merger struct {
 // ErrNoParts means that Encode needs the Merger's Parts. It can be called again with them.
 var ErrNoParts = errors.New("the plan needs the parts that were merged")
 
+// nameCost is about the memory that a name takes of its owner.
+const nameCost = 1000
+
 // owned is a service of the range.
 type owned struct {
 	names.Service
@@ -159,6 +162,7 @@ func (m *Merger) addService(r *codec.Reader) {
 	if m.stacks.TotalsOnly = isPlain(m.Plain, s.hash); m.stacks.TotalsOnly {
 		s.marks |= markPlain
 	}
+	s.Bound(int(m.cfg.mergeBytes()/nameCost), m.cfg.MaxOperations)
 	s.Merge(r)
 	if part := r.Bytes(); len(part) > 0 {
 		if err := m.stacks.Merge(name, part); err != nil {

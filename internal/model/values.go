@@ -20,6 +20,9 @@ func (m *Merger) countValues(s *owned, p *plan, folded values.Services) *values.
 	if s.marks&markPlain != 0 {
 		return &values.Counted{}
 	}
+	if s.Closed() {
+		return &values.Counted{GaveUp: []string{values.GaveUpAll}}
+	}
 	step := ladder[p.of(s.hash).step]
 	named := s.Fold(step.fold, m.cfg.MaxOperations)
 	rows := named.Rows()

@@ -41,6 +41,7 @@ type Service struct {
 	overflowed int
 	had        map[uint64]int
 
+	closure
 	levels [Levels]*Folded
 }
 
@@ -49,20 +50,21 @@ func (s *Service) Merge(r *codec.Reader) {
 	if s.had == nil {
 		s.had, s.rules = map[uint64]int{}, newRules()
 	}
-	s.rules.merge(r)
+	s.mergeRules(r)
 	overflowed := r.Byte() == 1
 	s.overflowed += int(bit(overflowed))
 	rows := r.Count()
 	s.places.Grow(rows)
-	s.ops.begin(rows / 2)
-	s.pairs.begin(rows / 4)
+	s.ops.begin(rows/2, s.known != nil)
+	s.pairs.begin(rows/4, s.bare)
 	var dimensions []*span.Pair
+	counted := map[uint64]bool{} // in had
 	for ; rows > 0 && r.Err() == nil; rows-- {
 		op, first := s.ops.read(r, func(name, kind []byte) *span.Op {
-			return span.NewOp(s.Name, string(name), readKind(r, codec.NewReader(kind).Byte()))
+			return s.admit(span.NewOp(s.Name, string(name), readKind(r, codec.NewReader(kind).Byte())))
 		})
-		if first && overflowed {
-			s.had[op.Hash]++
+		if first && overflowed && !counted[op.Hash] {
+			s.had[op.Hash], counted[op.Hash] = s.had[op.Hash]+1, true
 		}
 		dimensions = dimensions[:0]
 		for n := r.Count(); n > 0 && r.Err() == nil; n-- {
@@ -70,6 +72,9 @@ func (s *Service) Merge(r *codec.Reader) {
 			dimensions = append(dimensions, p)
 		}
 		hash, count := op.Hash+r.Uint64(), r.Uvarint()
+		if s.bare && len(dimensions) > 0 {
+			dimensions, hash, count = nil, op.Hash+span.UnknownHash, count|1
+		}
 		at := int(s.places.Add(hash, uint32(len(s.rows))+1)) - 1
 		if at == len(s.rows) {
 			row := span.NewRow(op, slices.Clone(dimensions))
@@ -90,12 +95,13 @@ type interner[T any] struct {
 	all     []T
 	places  reuse.Numbers // in all, plus one
 	ofShard []T           // in the order of the shard at hand
+	closed  bool          // it keeps no new ones
 }
 
 // begin turns to another shard, which may have so many.
-func (in *interner[T]) begin(n int) {
+func (in *interner[T]) begin(n int, closed bool) {
 	in.places.Grow(n)
-	in.ofShard = in.ofShard[:0]
+	in.ofShard, in.closed = in.ofShard[:0], closed
 }
 
 // read reads a place among the shard's, and reports whether that is new. Then two texts follow, which make the thing.
@@ -105,7 +111,12 @@ func (in *interner[T]) read(r *codec.Reader, of func(a, b []byte) T) (_ T, first
 	}
 	texts := r.Peek()
 	a, b := r.Bytes(), r.Bytes()
-	at := int(in.places.Add(xxh3.Hash(texts[:len(texts)-r.Len()]), uint32(len(in.all))+1)) - 1
+	hash := xxh3.Hash(texts[:len(texts)-r.Len()])
+	if in.closed && in.places.Find(hash) == 0 {
+		in.ofShard = append(in.ofShard, of(a, b))
+		return in.ofShard[len(in.ofShard)-1], true
+	}
+	at := int(in.places.Add(hash, uint32(len(in.all))+1)) - 1
 	if at == len(in.all) {
 		in.all = append(in.all, of(a, b))
 	}
@@ -166,15 +177,17 @@ func (s *Service) Fold(level Level, limit int) *Folded {
 
 func (f *Folded) cap(limit int) {
 	rows := f.service.rows
-	if f.ops = f.rules.gather(rows, f.name); len(f.ops) > limit {
+	if f.ops = f.rules.gather(rows, f.name); len(f.ops) > limit && f.service.known == nil {
 		f.rules.capNames(f.ops, limit)
 		f.ops = f.rules.gather(rows, f.name)
 	}
-	if len(f.ops) > limit {
+	if len(f.ops) > limit || f.service.spilled {
 		f.overflow(limit, 2)
 		f.ops = f.rules.gather(rows, f.name)
 	}
-	f.rules.capRows(f.ops, rowsPerName*limit)
+	if f.bare = f.service.bare; !f.bare {
+		f.rules.capRows(f.ops, rowsPerName*limit)
+	}
 	f.describeRules()
 }
 
@@ -207,7 +220,7 @@ func (f *Folded) name(op *span.Op) *span.Op {
 // describeRules puts the rules in the Fold. The rows that join their operation's most usual one need no mention.
 func (f *Folded) describeRules() {
 	f.templates, f.from, f.to = slices.Sorted(maps.Keys(f.rules.templates)), nil, nil
-	if len(f.rules.dropped) == 0 {
+	if len(f.rules.dropped) == 0 || f.bare {
 		return
 	}
 	type move struct{ op, from, to uint64 }

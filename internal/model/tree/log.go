@@ -132,6 +132,9 @@ func (l *Log) Used() bool { return l.Bytes() > 0 }
 // Bytes is about what the log has had in all.
 func (l *Log) Bytes() int64 { return l.taken + int64(l.Pending()) }
 
+// Charge adds to Bytes.
+func (l *Log) Charge(bytes int64) { l.taken += bytes }
+
 // Pending is about how many bytes Take would return.
 func (l *Log) Pending() int { return len(l.words) + len(l.rest) }
 
