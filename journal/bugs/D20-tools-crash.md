@@ -10,4 +10,4 @@
 
 **Fix.** The last window ends where time does, and a root is never asked for its parent.
 
-**Tests.** `TestASpanThatEndsAtTheLastNanosecondRegenerates`. No test shows the swelling of `load`.
+**Tests.** None shows the swelling of `load`. `TestASpanThatEndsAtTheLastNanosecondRegenerates` shows the fix.

@@ -13,4 +13,4 @@ A window that was applied before this change can still repeat a value that was c
 
 **What is left.** A model of version 2 does not say which operation had a value, and what it stored must give the same answers.
 
-**Tests.** `TestSpansThatFoundNoRoomGetNoValuesOfOthers` in `internal/model/values`. No test shows models of version 2.
+**Tests.** None shows models of version 2. `TestSpansThatFoundNoRoomGetNoValuesOfOthers` in `internal/model/values` shows the fix.
