@@ -12,6 +12,6 @@
 
 **Cost.** A map of all keys in each voter, one small write with each change, and a read of the whole database at each check. Data of earlier releases has no digest until it has run once.
 
-**What went wrong.** Comparing stopped voters' databases needs a majority, which a start by two lacks. A digest in the state file would not match a backup of a running node. The first check called etcd's empty storage version damage; the tests passed, and only their log showed it.
+**What went wrong.** Comparing stopped voters' databases needs a majority, which a start by two lacks. A digest in the state file would not match a backup of a running node. The first check called etcd's empty storage version damage; the tests passed, and only their log showed it. A new test also showed an older fault: a joining voter whose leader had gone kept the group from starting for a minute, as a learner never forgets its leader. It now asks the voters.
 
-**Tests.** `TestALeadersDamageIsNotCopied`, `TestAVoterThatLacksARecordDoesNotOpenTheGroup` and `TestADatabaseThatClaimsMoreThanItAppliedIsDamaged` in `internal/node/coord`.
+**Tests.** `TestALeadersDamageIsNotCopied`, `TestALeaderWithADamagedPageAdmitsNobody`, `TestAVoterThatLacksARecordDoesNotOpenTheGroup` and `TestADatabaseThatClaimsMoreThanItAppliedIsDamaged` in `internal/node/coord`.

@@ -1,6 +1,6 @@
 # B7: a flipped bit crashed a voter at every start
 
-**Status:** fixed at the start; open for a running voter.
+**Status:** partly fixed: it is open for a running voter.
 
 **Found by** an independent test of disk faults, run by a model.
 
@@ -14,4 +14,4 @@
 
 **What went wrong.** Checking bounds first and then calling bbolt's check is not enough: by reading, its goroutine goes on with a closed transaction after a key that is out of order.
 
-**Tests.** `TestNoFlipInAPageGoesUnnoticed` in `internal/node/coord`. No test shows the crash of a running voter.
+**Tests.** None shows the crash of a running voter, which comes whenever etcd next touches the page. `TestNoFlipInAPageGoesUnnoticed` in `internal/node/coord` shows the check at the start.

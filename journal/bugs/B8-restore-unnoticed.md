@@ -1,6 +1,6 @@
 # B8: a restore of both ends was not noticed
 
-**Status:** fixed for copied files; open for snapshots of every device.
+**Status:** partly fixed: it is open for snapshots of every device.
 
 **Found by** an independent test of the operator's tools, run by a model; also a model's reading of this journal ([lost-names](../lost-names.md)).
 
@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestAStateOfTheFirstReleaseThatIsPutBackIsACopy` in `internal/node/coord`. No test shows device snapshots.
+**Tests.** `TestAStateOfTheFirstReleaseThatIsPutBackIsACopy` in `internal/node/coord`. Expected to fail: `TestASnapshotOfEveryDeviceIsNoticed`.

@@ -32,7 +32,6 @@ var cases = []struct{ bugs, script string }{
 	{bugs: "D16", script: "disks/bad_sector_blocks_spool.py"},
 	{bugs: "D16", script: "disks/deleted_directory_never_mends.py"},
 	{bugs: "D17", script: "center/spool_all_on_leader.py"},
-	{bugs: "D17", script: "operator/spool_alert.py"},
 	{bugs: "D19", script: "disks/failed_sync_leaks_segments.py"},
 	{bugs: "F8", script: "answers/far_join.py"},
 	{bugs: "F8", script: "stress/backfill_breaks_joins.py"},

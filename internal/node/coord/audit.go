@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	etcddb "go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 )
 
@@ -28,12 +30,39 @@ func checkRunning(db etcddb.Backend) (d *checked, err error) {
 	return d, err
 }
 
-// verify ends the membership unless the database is whole. What is then left on the disk is for inspect to judge.
+// checkPages checks the structure of a leader's file, which a voter that copies it must be able to open.
+func (n *node) checkPages(s *server) error {
+	file, err := os.Open(datadir.ToBackendFileName(n.disk.etcdDir()))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	// No commit comes between the two, so the read keeps these pages from being used again.
+	db := s.etcd.Server.Backend()
+	db.BatchTx().LockOutsideApply()
+	read := db.ConcurrentReadTx()
+	defer read.RUnlock()
+	all, root, err := pagesOf(file)
+	if db.BatchTx().Unlock(); err != nil {
+		return err
+	}
+	if err = faultsAsErrors(func() error { return all.tree(root, nil, nil) }); err != nil {
+		n.damaged(s, err)
+	}
+	return err
+}
+
+// damaged ends the membership. What is then left on the disk is for inspect to judge.
+func (n *node) damaged(s *server, err error) {
+	n.failed(s, fmt.Errorf("its etcd data is damaged: %w", err))
+}
+
+// verify ends the membership unless the database is whole.
 func (n *node) verify(s *server) error {
 	db := s.etcd.Server.Backend()
 	_, err := checkRunning(db)
 	if err != nil && db == s.etcd.Server.Backend() {
-		n.failed(s, fmt.Errorf("its etcd data is damaged: %w", err))
+		n.damaged(s, err)
 	}
 	return err
 }
@@ -44,7 +73,7 @@ func (n *node) audit(ctx context.Context, s *server) {
 		// A leader's copy takes the place of the database, which is then closed.
 		db := s.etcd.Server.Backend()
 		if err := faultsAsErrors(func() error { return n.keepDigest(ctx, s, db) }); err != nil && db == s.etcd.Server.Backend() {
-			n.failed(s, fmt.Errorf("its etcd data is damaged: %w", err))
+			n.damaged(s, err)
 			return
 		}
 	}

@@ -2,12 +2,14 @@ package coord
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -116,20 +118,24 @@ func TestAVoterThatLacksARecordDoesNotOpenTheGroup(t *testing.T) {
 	}
 }
 
+// rot changes the file of a running voter's database, between two of its commits.
+func (g *group) rot(name string, change func([]byte)) {
+	db, path := g.server(name).etcd.Server.Backend(), g.coordDir(name, database)
+	db.ForceCommit()
+	db.BatchTx().LockOutsideApply()
+	defer db.BatchTx().Unlock()
+	b, file := must(os.ReadFile(path)), must(os.OpenFile(path, os.O_WRONLY, 0))
+	change(b)
+	must(file.WriteAt(b, 0))
+	check(g.t, file.Close())
+}
+
 func TestALeadersDamageIsNotCopied(t *testing.T) {
 	g := three(t)
 	g.age("d")
 	names := g.leaderFirst()
 	g.stop(names[1])
-	path := g.coordDir(names[0], database)
-	g.server(names[0]).etcd.Server.Backend().ForceCommit()
-	b, file := must(os.ReadFile(path)), must(os.OpenFile(path, os.O_WRONLY, 0))
-	for at := range b {
-		if bytes.HasPrefix(b[at:], []byte("first")) {
-			must(file.WriteAt([]byte("g"), int64(at)))
-		}
-	}
-	check(t, file.Close())
+	g.rot(names[0], func(b []byte) { copy(b, flipValue(b)) })
 	g.start(names[1])
 	g.stop(names[1])
 	if _, err := inspect(g.coordDir(names[1], "etcd")); err != nil {
@@ -223,5 +229,47 @@ func TestADatabaseThatClaimsMoreThanItAppliedIsDamaged(t *testing.T) {
 	})
 	if _, err := inspect(dir); err == nil {
 		t.Fatal("not noticed")
+	}
+}
+
+// etcd does not notice this until it frees the page, but a voter that opened a copy would crash.
+func TestALeaderWithADamagedPageAdmitsNobody(t *testing.T) {
+	g := three(t)
+	var cold []Op // so many that etcd never rewrites the page of the one in the middle
+	for i := range 40 {
+		cold = append(cold, Put(fmt.Sprint("cold/", i), make([]byte, 16<<10)))
+	}
+	eventually(t, "they are written", func() bool {
+		_, err := g.node("d").Txn(t.Context(), []Cond{Unchanged("cold/0", 0)}, cold...)
+		return err == nil
+	})
+	names := g.leaderFirst()
+	leader := g.node(names[0]).node
+	g.expect(names[0], "k", "first")
+	g.stop(names[1])
+	g.rot(names[0], func(b []byte) {
+		size := os.Getpagesize()
+		page := bytes.Index(b, []byte("cold/20")) / size
+		for binary.NativeEndian.Uint64(b[page*size:]) != uint64(page) {
+			page--
+		}
+		b[page*size+15] ^= 0x40 // its number of further pages
+	})
+	voter := g.voters[slices.IndexFunc(g.voters, func(v Voter) bool { return v.Name == names[1] })]
+	if _, err := leader.serveAdmit(t.Context(), application{Voter: voter}); err == nil {
+		t.Fatal("it admitted a voter")
+	}
+	g.start(names[1])
+	g.expect(names[0], "k", "first")
+}
+
+func TestALearnerNoticesThatItsLeaderHasGone(t *testing.T) {
+	g := three(t)
+	c := g.learner()
+	defer c.disk.close()
+	defer c.stopServer()
+	g.stop("a", "b")
+	if err := c.catchUp(t.Context(), true); err == nil || errors.Is(err, context.DeadlineExceeded) {
+		t.Fatal(err)
 	}
 }

@@ -140,9 +140,9 @@ func TestAStateFileThatIsPutBackIsACopy(t *testing.T) {
 	d.close()
 }
 
-// The learner's log is as good as any once it has caught up, although it was never promoted.
-func TestALearnersLogCanOpenTheGroup(t *testing.T) {
-	g := three(t)
+// learner has c catch up with one more write, and returns it without having it promoted.
+func (g *group) learner() *node {
+	t := g.t
 	b := g.node("b").node
 	g.stop("d", "c")
 	var ad admission
@@ -163,6 +163,13 @@ func TestALearnersLogCanOpenTheGroup(t *testing.T) {
 	check(t, c.startServer(cfg))
 	g.put("a", "k", "second")
 	check(t, c.catchUp(t.Context(), false))
+	return c
+}
+
+// The learner's log is as good as any once it has caught up, although it was never promoted.
+func TestALearnersLogCanOpenTheGroup(t *testing.T) {
+	g := three(t)
+	c := g.learner()
 	check(t, c.disk.update(func(s *state) { s.Joining = false }))
 	c.stopServer()
 	c.disk.close()

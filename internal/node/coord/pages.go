@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 )
 
@@ -22,6 +23,22 @@ type pages struct {
 	file        io.ReaderAt
 	size, count uint64 // of a page, and of pages
 	seen        map[uint64]bool
+}
+
+// pagesOf returns the pages of the file's latest commit, and its root.
+func pagesOf(file io.ReaderAt) (p pages, root uint64, err error) {
+	order, latest := binary.NativeEndian, uint64(0)
+	p = pages{file: file, seen: map[uint64]bool{}}
+	for _, at := range []int{0, os.Getpagesize()} {
+		var meta [80]byte
+		if _, err := file.ReadAt(meta[:], int64(at)); err != nil {
+			return p, 0, err
+		}
+		if commit := order.Uint64(meta[64:]); commit >= latest {
+			latest, p.size, p.count, root = commit, uint64(order.Uint32(meta[24:])), order.Uint64(meta[56:]), order.Uint64(meta[32:])
+		}
+	}
+	return p, root, nil
 }
 
 // tree checks a page and all below it. Its keys begin at from, and stay below end unless that is nil.

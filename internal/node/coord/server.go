@@ -253,6 +253,9 @@ func (n *node) serveAdmit(ctx context.Context, app application) (admission, erro
 	if time.Since(s.admitted) < 3*time.Second && slices.ContainsFunc(members, func(m *membership.Member) bool { return m.IsLearner }) {
 		return admission{}, errors.New("another voter is joining")
 	}
+	if err := n.checkPages(s); err != nil {
+		return admission{}, err
+	}
 	if err := n.verify(s); err != nil {
 		return admission{}, err
 	}
@@ -281,10 +284,11 @@ func (n *node) catchUp(ctx context.Context, promote bool) error {
 	s := n.running()
 	etcd := s.etcd.Server
 	for heard := time.Now(); clock.Sleep(ctx, 20*time.Millisecond); {
-		if etcd.Lead() != 0 {
+		if time.Since(heard) > turnUpWait {
+			if !n.led(ctx, s) {
+				return errors.New("the leader went away while this voter caught up")
+			}
 			heard = time.Now()
-		} else if time.Since(heard) > turnUpWait {
-			return errors.New("the leader went away while this voter caught up")
 		}
 		// Not ReadyNotify, which comes 7 s late if the member's announcement arrives inside a snapshot.
 		if etcd.Lead() == 0 || !s.hasQuorum(ctx) {
@@ -298,6 +302,12 @@ func (n *node) catchUp(ctx context.Context, promote bool) error {
 		cancel()
 	}
 	return fmt.Errorf("catching up with etcd: %w", ctx.Err())
+}
+
+// led reports whether this member has a leader. A learner never calls an election, and so never forgets one that has gone.
+func (n *node) led(ctx context.Context, s *server) bool {
+	etcd := s.etcd.Server
+	return etcd.Leader() == etcd.MemberID() || etcd.Lead() != 0 && n.survey(ctx).any(func(r report) bool { return r.Led })
 }
 
 // readdress tells etcd this member's address, which differs if the data comes from another host.
