@@ -8,4 +8,4 @@
 
 **Cause.** Assembling a refused trace and matching claims are quadratic, and seldom look at the context (`model/regen`). Prometheus's engine looks once a series, and steps times range has no bound.
 
-**Tests.** Expected to fail: the scripts `stress/search_cut_trace`, `answers/late_children_of_busy_operation` and `answers/promql_no_timeout` in `test/cases`.
+**Tests.** Expected to fail: the scripts `stress/search_cut_trace` and `answers/promql_no_timeout` in `test/cases`.

@@ -26,7 +26,6 @@ var asked = flag.Bool("cases", false, "run the scripts")
 var cases = []struct{ bugs, script string }{
 	{bugs: "A7", script: "disks/lost_state_loses_segments.py"},
 	{bugs: "D12", script: "stress/search_cut_trace.py"},
-	{bugs: "D12", script: "answers/late_children_of_busy_operation.py"},
 	{bugs: "D12", script: "answers/promql_no_timeout.py"},
 	{bugs: "D13", script: "answers/huge_trace_memory.py"},
 	{bugs: "D16", script: "disks/bad_sector_blocks_spool.py"},

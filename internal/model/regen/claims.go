@@ -61,9 +61,10 @@ type candidate struct {
 	count uint32
 }
 
-// claimant is what the claims of one trace on one piece agree in.
+// claimant is what the claims on one piece agree in.
 type claimant struct {
 	shape  uint32
+	name   uint32
 	tag    stitch.Tag
 	bucket uint16
 }
@@ -72,10 +73,11 @@ type claimant struct {
 type resolver struct {
 	byShape, bySketch map[uint32][]*candidate // the latter only if they have a folded row
 	views             map[*groupView][]shapeView
-	linked            map[linkKey][]uint32 // the pieces with links of their own
+	linked            map[linkKey][]uint32 // the pieces with links of their own that no name has taken, in order
 	chosen            map[claimant]choice
-	taken             map[piece]bool // linked or chosen
-	unsure            map[piece]bool // see resolved
+	taken             map[piece]bool    // linked or chosen
+	unsure            map[piece]bool    // see resolved
+	steps             map[choice]uint32 // how far around a piece all are taken
 }
 
 type linkKey struct {
@@ -86,6 +88,7 @@ type linkKey struct {
 type choice struct {
 	*candidate
 	number uint32
+	linked bool // it was recognized by its links
 }
 
 func (c choice) piece() piece { return piece{c.g.source, c.number} }
@@ -100,7 +103,10 @@ func (e *engine) resolve(key entryKey) *resolved {
 		if s.Region != key.region {
 			continue
 		}
-		for _, c := range must(s.Model.Claims(key.window, key.first, key.last)) {
+		for i, c := range must(s.Model.Claims(key.window, key.first, key.last)) {
+			if i%1024 == 0 {
+				check(e.ctx.Err())
+			}
 			if r == nil {
 				r = e.newResolver(key)
 				out = &resolved{map[piece]piece{}, map[piece][]joint{}, r.unsure}
@@ -151,6 +157,7 @@ func (e *engine) newResolver(key entryKey) *resolver {
 		chosen:   map[claimant]choice{},
 		taken:    map[piece]bool{},
 		unsure:   map[piece]bool{},
+		steps:    map[choice]uint32{},
 	}
 	for _, s := range e.sources {
 		for _, g := range e.groupsOf(s, key) {
@@ -193,6 +200,10 @@ func (r *resolver) findLinked() {
 			}
 		}
 	}
+	for key, numbers := range r.linked {
+		slices.Sort(numbers)
+		r.linked[key] = slices.Compact(numbers)
+	}
 }
 
 // fitting returns the candidates of a claim's shape. If there are none, it returns those that folding may have made of it, which are rough.
@@ -229,11 +240,13 @@ func (r *resolver) locate(claim stitch.Claim, candidates []*candidate, rough boo
 
 func (r *resolver) join(c stitch.Claim, child piece) (joint, bool) {
 	fitting, rough := r.fitting(c)
-	who := claimant{c.Shape, c.Tag, c.Bucket}
+	who := claimant{c.Shape, c.Name, c.Tag, c.Bucket}
 	chosen, ok := r.chosen[who]
 	if c.Linked && !ok {
-		if chosen, ok = r.recognize(c, fitting); ok {
-			fitting = nil
+		if chosen, ok = r.recognize(c, fitting); ok && c.Name != 0 { // the piece is this name's alone
+			key := linkKey{chosen.candidate, c.Tag}
+			at, _ := slices.BinarySearch(r.linked[key], chosen.number)
+			r.chosen[who], r.linked[key] = chosen, slices.Delete(r.linked[key], at, at+1)
 		}
 	}
 	if !ok { // a piece's only links may be anchors that nobody asked for
@@ -244,7 +257,7 @@ func (r *resolver) join(c stitch.Claim, child piece) (joint, bool) {
 	if !ok {
 		return joint{}, false
 	}
-	if !rough {
+	if !rough || chosen.linked {
 		fitting = nil
 	}
 	at, found, sure := r.locate(c, append([]*candidate{chosen.candidate}, fitting...), rough)
@@ -256,10 +269,15 @@ func (r *resolver) join(c stitch.Claim, child piece) (joint, bool) {
 func (r *resolver) recognize(claim stitch.Claim, fitting []*candidate) (best choice, ok bool) {
 	least := math.Inf(1)
 	for _, c := range fitting {
-		for _, number := range r.linked[linkKey{c, claim.Tag}] {
-			rank, found := c.rank(claim.Bucket)
+		numbers := r.linked[linkKey{c, claim.Tag}]
+		if len(numbers) == 0 {
+			continue
+		}
+		rank, found := c.rank(claim.Bucket)
+		at, _ := slices.BinarySearch(numbers, c.first+uint32(rank*float64(c.count)))
+		for _, number := range numbers[max(at-1, 0):min(at+1, len(numbers))] {
 			if off := math.Abs(rank-(float64(number-c.first)+0.5)/float64(c.count)) + float64(bit(!found)); off < least {
-				best, least, ok = choice{c, number}, off, true
+				best, least, ok = choice{c, number, true}, off, true
 			}
 		}
 	}
@@ -271,10 +289,15 @@ func (r *resolver) choose(claim stitch.Claim, fitting []*candidate) (choice, boo
 	for _, exact := range []bool{true, false} {
 		for _, c := range fitting {
 			rank, found := c.rank(claim.Bucket)
+			if found != exact {
+				continue
+			}
 			at := uint32(rank * float64(c.count-1))
-			for k := uint32(0); k < c.count && found == exact; k++ {
+			start := choice{candidate: c, number: c.first + at}
+			for k := r.steps[start]; k < c.count; k++ {
+				r.steps[start] = k + 1
 				// Steps of 0, -1, +1, -2 and so on.
-				if it := (choice{c, c.first + (at+c.count+(k+1)/2*(1-k%2*2))%c.count}); !r.taken[it.piece()] {
+				if it := (choice{candidate: c, number: c.first + (at+c.count+(k+1)/2*(1-k%2*2))%c.count}); !r.taken[it.piece()] {
 					return it, true
 				}
 			}

@@ -105,16 +105,29 @@ type Claim struct {
 	Node   uint32 // the span's place in preorder, with children in order of their sketches and hashes
 	Bucket uint16 // the top span's fine bucket
 	Tag    Tag
+	// Name is a hash of the ids of the trace and the top span. With the Tag, it tells
+	// whether two claims mean the same piece. It is 0 only in models before version 4.
+	Name   uint32
 	Linked bool // the piece is a fragment or has an anchor, so its own links carry the Tag
 }
 
-const hasSketch = 1 << 31
+// Flags in the word of a claim's entry.
+const (
+	hasSketch = 1 << 31
+	hasName   = 1 << 30
+)
+
+// nameOf returns a Claim's Name, given the Word of its piece's top span.
+func nameOf(trace uint64, top uint32) uint32 { return max(uint32(Mix(Mix(uint64(top))^trace)), 1) }
 
 // Append appends the claim for ReadClaim.
 func (c Claim) Append(dst []byte) []byte {
-	dst = binary.LittleEndian.AppendUint32(binary.AppendVarint(dst, c.Window), c.Entry|hasSketch*bit(c.Sketch != 0))
+	dst = binary.LittleEndian.AppendUint32(binary.AppendVarint(dst, c.Window), c.Entry|hasSketch*bit(c.Sketch != 0)|hasName*bit(c.Name != 0))
 	if c.Sketch != 0 {
 		dst = binary.LittleEndian.AppendUint32(dst, c.Sketch)
+	}
+	if c.Name != 0 {
+		dst = binary.LittleEndian.AppendUint32(dst, c.Name)
 	}
 	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint32(dst, c.Shape), uint64(c.Node)<<1|uint64(bit(c.Linked)))
 	return binary.LittleEndian.AppendUint32(dst, uint32(c.Bucket)<<16|uint32(c.Tag))
@@ -125,6 +138,9 @@ func ReadClaim(r *codec.Reader) Claim {
 	c := Claim{Window: r.Varint(), Entry: r.Uint32()}
 	if c.Entry >= hasSketch {
 		c.Entry, c.Sketch = c.Entry-hasSketch, r.Uint32()
+	}
+	if c.Entry >= hasName {
+		c.Entry, c.Name = c.Entry-hasName, r.Uint32()
 	}
 	c.Shape = r.Uint32()
 	node, word := r.Uvarint(), r.Uint32()
@@ -164,7 +180,7 @@ type Links struct {
 }
 
 // Bytes estimates what the links take in a file.
-func (l *Links) Bytes() int { return 9*len(l.Fragments) + 10*len(l.Anchors) + 14*len(l.Claims) }
+func (l *Links) Bytes() int { return 9*len(l.Fragments) + 10*len(l.Anchors) + 18*len(l.Claims) }
 
 // Append appends the links for Merge.
 func (l *Links) Append(dst []byte) []byte {

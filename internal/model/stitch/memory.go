@@ -135,7 +135,7 @@ func (m *Memory) RecallAll(trace uint64, fn func(word uint32, claim Claim)) {
 		left -= headerWords
 		if n := uint64(at(wordSpans)); at(wordTrace) == uint32(trace>>32) && n <= left {
 			c := Claim{Window: int64(at(wordWindowHigh))<<32 | int64(at(wordWindowLow)), Entry: at(wordEntry),
-				Shape: at(wordShape), Sketch: at(wordSketch), Bucket: uint16(at(wordBucket)), Linked: at(wordBucket)>>16 == 1, Tag: tagOf(trace)}
+				Shape: at(wordShape), Sketch: at(wordSketch), Bucket: uint16(at(wordBucket)), Linked: at(wordBucket)>>16 == 1, Tag: tagOf(trace), Name: nameOf(trace, at(headerWords))}
 			for left -= n; uint64(c.Node) < n; c.Node++ {
 				fn(at(headerWords+c.Node), c)
 			}

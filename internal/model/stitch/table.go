@@ -17,11 +17,15 @@ var (
 	colPiece  = entropy.NewColumn("links/piece", 4)
 	colNode   = entropy.NewColumn("links/node", 3)
 	colClaim  = entropy.NewColumn("links/claim", 5)
+	colName   = entropy.NewColumn("links/name", 2)
 	endsOfKey = func(e End, k Key) int { return cmp.Compare(e.Key, k) }
 )
 
-// twinsPage stands in the place of a window of claims, before the page of twins.
-const twinsPage = math.MinInt64
+// These stand in the place of a window of claims, before the page of twins and that of the claims' names.
+const (
+	twinsPage = math.MinInt64 + iota
+	namesPage
+)
 
 // Encode appends the links as a file holds them. It sorts them.
 func (l *Links) Encode(dst []byte) []byte {
@@ -55,7 +59,31 @@ func (l *Links) Encode(dst []byte) []byte {
 		dst = codec.AppendBytes(binary.AppendVarint(dst, rest[0].Window), w.Finish(nil))
 		rest = rest[n:]
 	}
+	if slices.ContainsFunc(l.Claims, func(c Claimed) bool { return c.Name != 0 }) {
+		writeNames(w, l.Claims)
+		dst = codec.AppendBytes(binary.AppendVarint(dst, namesPage), w.Finish(nil))
+	}
 	return dst
+}
+
+func writeNames(w *entropy.Writer, claims []Claimed) {
+	var last uint32
+	for _, c := range claims {
+		if w.Bool(colName.In(1), c.Name == last); c.Name != last {
+			w.Bits(colName, uint64(c.Name), 32)
+		}
+		last = c.Name
+	}
+}
+
+func readNames(r *entropy.Reader, claims []Claimed) {
+	var last uint32
+	for i := range claims {
+		if !r.Bool(colName.In(1)) {
+			last = uint32(r.Bits(colName, 32))
+		}
+		claims[i].Name = last
+	}
 }
 
 func writeClaims(w *entropy.Writer, claims []Claimed) {
@@ -121,9 +149,12 @@ func Decode(b []byte, old bool, usage entropy.Usage) (*Links, error) {
 		return nil, page.Err()
 	}
 	for r.Len() > 0 {
-		if window := r.Varint(); window == twinsPage {
+		switch window := r.Varint(); window {
+		case twinsPage:
 			l.readTwins(next())
-		} else {
+		case namesPage:
+			readNames(next(), l.Claims)
+		default:
 			l.Claims = append(l.Claims, readClaims(next(), window, old)...)
 		}
 		if page.Err() != nil {
