@@ -18,7 +18,7 @@ func TestMemoryKeepsTheNewestPiecesInItsBytes(t *testing.T) {
 		m.Want(Mix(n), KeyOf(Mix(n), 7))
 	}
 	for n := uint64(traces - 100); n < traces; n++ {
-		want := Claim{Window: -int64(n), Shape: uint32(n), Node: 1, Linked: true, Tag: KeyOf(Mix(n), 7).Tag()}
+		want := Claim{Window: -int64(n), Shape: uint32(n), Node: 1, Linked: true, Tag: KeyOf(Mix(n), 7).Tag(), Name: nameOf(Mix(n), Word(1, true))}
 		if got := recalled(m, Mix(n)); len(got) != 1 || got[0] != want || !m.Wanted(uint64(KeyOf(Mix(n), 7))) {
 			t.Fatalf("trace %d: got %+v", n, got)
 		}
