@@ -76,11 +76,14 @@ func (s *session) watchSilence() error {
 
 func (s *Shipper) status() Status {
 	st := Status{
-		Shipper: s.cluster.Self().Name, SpoolLimit: s.cfg.SpoolLimit, Size: s.cluster.Size(),
+		Shipper: s.cluster.Self().Name, Size: s.cluster.Size(),
 		BitsPerSecond: s.cfg.BitsPerSecond, UsedBitsPerSecond: s.pacer.bitsPerSecond(), Nodes: Nodes(s.cluster),
 	}
 	st.Size = max(st.Size, len(st.Nodes))
 	st.SpoolBytes, st.SpoolWindows = s.spool.Usage()
+	if s.cfg.SpoolLimit != nil {
+		st.SpoolLimit = s.cfg.SpoolLimit()
+	}
 	if s.cfg.Detail != nil {
 		st.Detail = s.cfg.Detail()
 	}

@@ -554,7 +554,7 @@ func TestTheCertificateNamesTheRegion(t *testing.T) {
 
 func TestHeartbeatShowsTheRegion(t *testing.T) {
 	cfg := slow
-	cfg.SpoolLimit = 1 << 30
+	cfg.SpoolLimit = func() int64 { return 1 << 30 }
 	run(t, farWAN(), cfg, func(t *testing.T, r *rig) {
 		down := r.Names[(slices.Index(r.Names, r.Shipper())+1)%3]
 		r.seal(noise(t, 0, 1_000_000))

@@ -49,9 +49,9 @@ type Config struct {
 	Centers       []string
 	BitsPerSecond int64
 
-	// SpoolLimit, and what Detail returns, are passed on in the heartbeat.
-	// Detail is optional, is called every two seconds, and must be quick and small.
-	SpoolLimit int64
+	// What SpoolLimit and Detail return is passed on in the heartbeat.
+	// They are optional, are called every two seconds, and must be quick and small.
+	SpoolLimit func() int64
 	Detail     func() json.RawMessage
 
 	// Answer has the shipper answer the center's asks from the spool's reserves.

@@ -25,12 +25,12 @@ var asked = flag.Bool("cases", false, "run the scripts")
 // When a bug is fixed and has an ordinary test, delete its rows and their scripts.
 var cases = []struct{ bugs, script string }{
 	{bugs: "A7", script: "disks/lost_state_loses_segments.py"},
+	{bugs: "A14", script: "operator/salvage_drops_calls.py"},
 	{bugs: "D12", script: "stress/search_cut_trace.py"},
 	{bugs: "D12", script: "answers/promql_no_timeout.py"},
 	{bugs: "D13", script: "answers/huge_trace_memory.py"},
 	{bugs: "D16", script: "disks/bad_sector_blocks_spool.py"},
 	{bugs: "D16", script: "disks/deleted_directory_never_mends.py"},
-	{bugs: "D17", script: "center/spool_all_on_leader.py"},
 	{bugs: "D19", script: "disks/failed_sync_leaks_segments.py"},
 	{bugs: "F8", script: "answers/far_join.py"},
 	{bugs: "F8", script: "stress/backfill_breaks_joins.py"},
@@ -50,11 +50,14 @@ var cases = []struct{ bugs, script string }{
 	{bugs: "G7", script: "answers/exemplar_not_whole.py"},
 	{bugs: "G8", script: "answers/monitor_outage_zero.py"},
 	{bugs: "G8", script: "answers/profile_no_flag.py"},
+	{bugs: "G15", script: "operator/window_changed.py"},
 	{bugs: "H3", script: "answers/estimate_rounding.py"},
 	{bugs: "H5", script: "review/idless_spans_one_trace.py"},
+	{bugs: "H11", script: "clients/idle_samples_dealt.py"},
 	{bugs: "J2", script: "clients/export_grpc_too_large.py"},
 	{bugs: "J2", script: "clients/fit_collector_protobuf.py"},
 	{bugs: "J2", script: "clients/jaeger_v3_bad_utf8.py"},
+	{bugs: "J7", script: "clients/caps_exact.py"},
 }
 
 func TestCases(t *testing.T) {

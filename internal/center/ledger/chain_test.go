@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/query/querytest"
 )
 
 func TestARebuiltCenterCountsItsBreak(t *testing.T) {
@@ -21,6 +22,20 @@ func TestARegionThatNeverDeliveredIsPendingThroughout(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 		if list := c.windows(2, 5); len(list) != 3 || list[0].State != ledger.Pending || !list[0].Start.Equal(at(2)) {
 			t.Errorf("%+v", list)
+		}
+	})
+}
+
+func TestAnEmptyWindowIsSalvagedAfterTheModelsExpire(t *testing.T) {
+	cfg := querytest.Within(ledger.Limits{RetainModels: time.Minute})
+	run(t, cfg, func(t *testing.T, c center) {
+		parcels := c.chain(0, "a", c.window(0, 0), c.window(1), c.window(2, 1, 2), c.window(3, 3), c.window(4, 4), c.window(5, 5))
+		c.send(parcels[:5]...)
+		time.Sleep(time.Hour)
+		c = c.withoutEtcd(cfg)
+		c.send(parcels[5])
+		if c.expect("1 1 1 1 1 1"); c.region().Epoch != 1 {
+			t.Errorf("the chain broke: %+v", c.region())
 		}
 	})
 }

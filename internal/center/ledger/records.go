@@ -182,6 +182,10 @@ func (r *Record) lastUse() time.Time {
 	return end
 }
 
+// empty reports whether an applied window's model holds nothing. It then has no sums, so
+// the model is kept as long as those would be: it is all from which the window could be salvaged.
+func (r *Record) empty() bool { return r.Epoch > 0 && r.Lost == "" && r.Sums.Name == "" }
+
 func (r *Record) files() []File {
 	return []File{r.Model, r.Sums, r.joinsFile(), r.Anchors, r.Answers}
 }

@@ -62,6 +62,9 @@ func (v *View) uses() (models, sums, records uses) {
 	for _, r := range v.Regions {
 		for _, rec := range slices.Concat(r.Records, r.Conflicts) {
 			until := rec.due()
+			if rec.empty() {
+				rec = &Record{Sums: rec.Model, Joins: rec.Joins} // it goes with the sums
+			}
 			models, sums = append(models, use{until, rec.Model.stored() + rec.Anchors.Bytes}), append(sums, use{until, rec.Sums.stored() + rec.Answers.Bytes + rec.joinsFile().Bytes})
 			records = append(records, use{until, int64(recordBytes + 2*len(rec.Packed) + 32*len(rec.BadClocks))})
 		}
@@ -177,7 +180,7 @@ func (l *Ledger) expiry(ctx context.Context, r *Region, target Horizon) (_ *chan
 					c.put(kindNotes, "early-"+rec.name, notes{{Reason: earlySumsGone, From: clock.Later(until, rec.Oldest), To: rec.lastUse()}})
 				}
 				h.Sums = clock.Later(h.Sums, until)
-			case !rec.due().After(target.Models) && rec.Model.Name != "":
+			case !rec.due().After(target.Models) && rec.Model.Name != "" && !rec.empty():
 				bare := *rec
 				bare.Model, bare.Anchors = File{}, File{}
 				c.replace(kind, rec, &bare)

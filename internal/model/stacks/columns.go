@@ -8,7 +8,7 @@ import (
 
 // columns says how to read a sample's values.
 type columns struct {
-	count  int       // the column of sample counts, or -1
+	count  [2]int    // by typeIndex, the column of sample counts, or -1
 	time   [2]int    // by typeIndex, the column that gives time
 	scale  [2]uint64 // nanoseconds per unit of that column; 0 if the profile lacks the type
 	period uint64    // nanoseconds per sample
@@ -36,7 +36,7 @@ func (p *parser) valueType(message extent) (name, unit string) {
 }
 
 func (p *parser) columns(meta Meta) columns {
-	c := columns{count: -1, period: meta.period()}
+	c := columns{count: [2]int{-1, -1}, period: meta.period()}
 	periodName, periodUnit := p.valueType(p.periodType)
 	if int64(p.numbers[fieldPeriod]) > 0 && nanosPer[periodUnit] > 0 {
 		c.period = product(p.numbers[fieldPeriod], nanosPer[periodUnit])
@@ -48,6 +48,7 @@ func (p *parser) columns(meta Meta) columns {
 	countType := timeType(periodName)
 	preferred := strings.ToLower(p.text(p.numbers[fieldDefaultType]))
 	var names []string
+	shared := -1 // the column of counts that names no type
 	for i, message := range p.tables[fieldSampleType] {
 		name, unit := p.valueType(message)
 		t := timeType(name)
@@ -64,22 +65,33 @@ func (p *parser) columns(meta Meta) columns {
 			if c.scale[t] == 0 || name == preferred {
 				c.time[t], c.scale[t] = i, nanosPer[unit]
 			}
-		case c.count >= 0:
 		case t >= 0 && (unit == "count" || unit == "samples"):
-			c.count, countType = i, t
-		case name == "samples" || name == "sample":
-			c.count = i
+			if c.count[t] < 0 {
+				c.count[t] = i
+			}
+		case shared < 0 && (name == "samples" || name == "sample"):
+			shared = i
 		}
 		if len(names) < 8 {
 			names = append(names, clean(name, 32))
 		}
 	}
+	for t, count := range c.count {
+		if c.scale[t] == 0 && count >= 0 {
+			c.time[t], c.scale[t] = count, c.period
+		}
+	}
 	if c.scale == [2]uint64{} {
-		if c.count < 0 || countType < 0 {
+		if shared < 0 || countType < 0 {
 			p.fail(fmt.Errorf("%w: its sample types are %q", ErrNotCPU, names))
 		}
 		t := max(countType, 0)
-		c.time[t], c.scale[t] = c.count, c.period
+		c.time[t], c.scale[t] = shared, c.period
+	}
+	for t := range c.count {
+		if c.count[t] < 0 {
+			c.count[t] = shared
+		}
 	}
 	return c
 }
@@ -87,8 +99,8 @@ func (p *parser) columns(meta Meta) columns {
 // read returns a sample's count, and its time of one type. A negative value comes out huge.
 func (c *columns) read(values []uint64, typ int) (samples, nanos uint64) {
 	time := func(t int) uint64 { return product(values[c.time[t]], c.scale[t]) }
-	if c.count >= 0 {
-		return values[c.count], time(typ)
+	if c.count[typ] >= 0 {
+		return values[c.count[typ]], time(typ)
 	}
 	if c.period <= 1 { // it stands for none, so the number of samples is not known
 		return 0, time(typ)

@@ -57,6 +57,9 @@ func TestSampleTypes(t *testing.T) {
 		want []total
 	}{
 		"Go": {oneSample(10, []int64{3, 30}, "samples/count", "cpu/nanoseconds", "cpu/nanoseconds"), []total{{CPU, 3, 30}}},
+		"a count for each type": {oneSample(10, []int64{1, 10, 9, 90}, "cpu-samples/count", "cpu-time/nanoseconds", "wall-samples/count", "wall-time/nanoseconds", "cpu/nanoseconds"),
+			[]total{{CPU, 1, 10}, {Wall, 9, 90}}},
+		"only a count for each type": {oneSample(10, []int64{1, 9}, "cpu-samples/count", "wall-samples/count", "cpu/nanoseconds"), []total{{CPU, 1, 10}, {Wall, 9, 90}}},
 		"Node, wall and CPU": {oneSample(10, []int64{3, 31, 7}, "samples/count", "wall/nanoseconds", "cpu/nanoseconds", "wall/nanoseconds"),
 			[]total{{CPU, 3, 7}, {Wall, 3, 31}}},
 		"microseconds":              {oneSample(10, []int64{3, 30}, "sample/count", "wall/microseconds", "wall/microseconds"), []total{{Wall, 3, 30_000}}},

@@ -79,16 +79,12 @@ func (g group) census(r record) (c census) {
 	return c
 }
 
-// targets orders the live nodes for a new file: this one first, and draining ones last.
+// targets orders the live nodes for a new file, with draining ones last. This node has no special
+// place, or the one that stores most of a group's files would keep them all.
 func (g group) targets(object uint64) []coord.Member {
-	var nodes []coord.Member
-	var taken []string
-	if !g.self.Draining {
-		nodes, taken = []coord.Member{g.self}, []string{g.self.ID}
-	}
-	nodes = append(nodes, g.candidates(object, taken)...)
+	nodes := g.candidates(object, nil)
 	for _, m := range g.live {
-		if m.Draining && !slices.Contains(taken, m.ID) {
+		if m.Draining {
 			nodes = append(nodes, m)
 		}
 	}
