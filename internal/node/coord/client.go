@@ -18,13 +18,15 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
 )
 
 const (
 	callTimeout     = 5 * time.Second
 	hedgeAfter      = 250 * time.Millisecond
 	farewellTimeout = 300 * time.Millisecond
-	window          = 4 << 20 // fixed, which spares gRPC a ping after each message
+	pingAfter       = 10 * time.Second // of silence; gRPC allows no less
+	window          = 4 << 20          // fixed, which spares gRPC a ping after each message
 )
 
 var (
@@ -59,13 +61,7 @@ func newClient(n *node) (*client, error) {
 	}
 	c.tenure, c.endTenure = context.WithCancel(c.life)
 	for _, v := range n.Voters {
-		conn, err := grpc.NewClient("passthrough:///etcd",
-			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return n.dialEtcd(ctx, v) }),
-			grpc.WithTransportCredentials(insecure.NewCredentials()), // the peer stream has the TLS
-			grpc.WithConnectParams(grpc.ConnectParams{MinConnectTimeout: 2 * time.Second,
-				Backoff: backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, MaxDelay: 500 * time.Millisecond}}),
-			grpc.WithStaticStreamWindowSize(window), grpc.WithStaticConnWindowSize(window),
-			grpc.WithIdleTimeout(0), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+		conn, err := connect(func(ctx context.Context, _ string) (net.Conn, error) { return n.dialEtcd(ctx, v) })
 		if err != nil {
 			c.close(nil)
 			return nil, err
@@ -74,6 +70,18 @@ func newClient(n *node) (*client, error) {
 		c.conns = append(c.conns, conn)
 	}
 	return c, nil
+}
+
+// connect returns a connection to one voter's etcd, which dials again whenever it must.
+func connect(dial func(context.Context, string) (net.Conn, error)) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///etcd", grpc.WithContextDialer(dial),
+		grpc.WithTransportCredentials(insecure.NewCredentials()), // the peer stream has the TLS
+		grpc.WithConnectParams(grpc.ConnectParams{MinConnectTimeout: 2 * time.Second,
+			Backoff: backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, MaxDelay: 500 * time.Millisecond}}),
+		// TCP's keep-alive does not run while data is unacknowledged, and its own limit is 15 minutes.
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingAfter, Timeout: callTimeout, PermitWithoutStream: true}),
+		grpc.WithStaticStreamWindowSize(window), grpc.WithStaticConnWindowSize(window),
+		grpc.WithIdleTimeout(0), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
 }
 
 // dialEtcd connects only to an etcd that continues the history this node knows.

@@ -20,6 +20,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/node/peer"
@@ -98,7 +99,8 @@ func (n *node) startServer(cfg *embed.Config) error {
 	if err != nil {
 		return fmt.Errorf("starting etcd: %w", err)
 	}
-	s := &server{etcd: e, grpc: v3rpc.Server(e.Server, nil, nil, grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(window))}
+	s := &server{etcd: e, grpc: v3rpc.Server(e.Server, nil, nil, grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(window),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingAfter / 2, PermitWithoutStream: true}))}
 	queue := peer.NewQueue(n.Addr)
 	go func() { _ = s.grpc.Serve(queue) }() // ends with stopServer
 	n.Peer.HandleStream(etcdPath, func(ctx context.Context, conn net.Conn) {

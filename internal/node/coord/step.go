@@ -73,6 +73,7 @@ type voter struct {
 	since       time.Time            // of the last sign that waiting helps
 	heard, held int                  // the most so far
 	pledged     int64                // the highest so far
+	stranded    int                  // surveys in a row in which a majority ran, and none had a leader
 	ran         map[string]time.Time // when each was last heard to run its etcd, unless it was held since
 }
 
@@ -98,6 +99,10 @@ func step(v voter, s survey, now time.Time) (voter, action) {
 		}
 	}
 	maps.DeleteFunc(v.ran, func(_ string, at time.Time) bool { return now.Sub(at) > deadlockWait })
+	running := s.where(func(r report) bool { return r.Phase == voting })
+	if v.stranded++; len(running) < v.majority() || s.any(func(r report) bool { return r.Led }) {
+		v.stranded = 0
+	}
 	if self.Phase == held {
 		return v, v.enter(self, s, ready, now)
 	}
@@ -178,6 +183,8 @@ func (v voter) stay(self report, s, ready survey, waited time.Duration) action {
 		return action{verb: leave, why: "a voter has pledged itself to a later start of the group"}
 	case len(ready) > 0 && mayOpen && waited >= patience:
 		return action{verb: leave, why: "the group has no quorum without " + ready.names() + ", so it must start again"}
+	case mayOpen && v.stranded > int(deadlockWait/beatEvery): // etcd takes minutes to give up a dead connection
+		return action{verb: leave, why: "the voters hear each other but elect no leader, so the group must start again"}
 	}
 	return action{}
 }
