@@ -1,8 +1,10 @@
 package test
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"tracefold/internal/node/config"
@@ -38,4 +40,17 @@ func TestASecondClusterUpKeepsItsKeys(t *testing.T) {
 		running.Stop()
 	}
 	s.wantKeys(filepath.Join(local.Dir, "r1-edge-1"), "a")
+}
+
+func TestAddedNodesKeepTheirGroupsDataDirectory(t *testing.T) {
+	t.Parallel()
+	for _, data := range []string{"/srv/tf", "data"} {
+		s, dir := &system{t: t}, t.TempDir()
+		s.run("init", "--dir", dir, "--center", "127.0.0.1", "--region", "r1=127.0.0.2", "--data-dir", data)
+		s.run("init", "--dir", dir, "--center", "127.0.0.1", "--region", "r1=127.0.0.2,127.0.0.3,127.0.0.4")
+		text, err := os.ReadFile(filepath.Join(dir, "r1-edge-3", cluster.ConfigFile))
+		if s.must(err); !strings.Contains(string(text), "data_dir: "+data+"\n") {
+			t.Errorf("want the data in %s:\n%s", data, text)
+		}
+	}
 }

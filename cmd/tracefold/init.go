@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -21,7 +22,7 @@ type initCmd struct {
 	Dir      string        `required:"" help:"Where to write. It gets one directory for each node, to copy to that host."`
 	Center   []string      `placeholder:"HOST,..." help:"The center's hosts: one, or three or more."`
 	Region   []string      `sep:"none" placeholder:"NAME=HOST,..." help:"A region and its edge hosts. Repeat it for each region."`
-	DataDir  string        `default:"/var/lib/tracefold" help:"Where each node keeps its data."`
+	DataDir  string        `help:"Where each node keeps its data (default: as its group does, or /var/lib/tracefold)."`
 	ServeTLS *bool         `name:"serve-tls" negatable:"" help:"Put ingest and queries behind TLS. That is the default, unless every host is loopback."`
 	Shared   []string      `name:"shared-name" sep:"none" placeholder:"REGION=NAME" help:"A DNS name for all edges of a region, or with center=NAME for the center, to put in their certificates."`
 	Renew    bool          `xor:"only" help:"Only replace the certificates of the nodes and clients in --dir."`
@@ -126,7 +127,7 @@ func (c *initCmd) layout() (l cluster.Layout, err error) {
 		return l, errors.New("give --center and at least one --region, or --renew, --withdraw or --shared-name")
 	}
 	l.Settings = c.Settings.settings()
-	l.Settings.DataDir = c.DataDir
+	l.Settings.DataDir = cmp.Or(c.DataDir, cluster.DefaultDataDir)
 	seen := map[string]bool{}
 	hosts := func(names []string, http string) (list []cluster.Host) {
 		for _, name := range names {

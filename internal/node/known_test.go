@@ -27,7 +27,6 @@ func TestASendersTokenDoesNotReadANodesProfiles(t *testing.T) {
 }
 
 func TestANodeThatWaitsToJoinSaysWhenToRetry(t *testing.T) {
-	testenv.KnownBug(t, "J4")
 	network := peer.NewMem()
 	room := waitingRoom{env: Env{Config: config.Node{Role: pki.Edge, HTTP: "edge:1"}, Network: network.Host("edge")}}
 	room.wait(errors.New("no quorum"))

@@ -34,6 +34,7 @@ func (w *waitingRoom) wait(reason error) {
 	}
 	mux := w.env.Routes(func(context.Context) error { return *w.reason.Load() })
 	mux.HandleFunc("/", func(answer http.ResponseWriter, _ *http.Request) {
+		answer.Header().Set("Retry-After", "2")
 		http.Error(answer, (*w.reason.Load()).Error(), http.StatusServiceUnavailable)
 	})
 	var ctx context.Context

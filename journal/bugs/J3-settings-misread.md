@@ -1,6 +1,6 @@
 # J3: settings are misread, or their errors name no key
 
-**Status:** open.
+**Status:** partly fixed: errors name their key, a typed zero is obeyed or refused, and nodes that `init` adds take their group's `data_dir`. Open: the line of a bare `NaN`, and a new host in a dead one's place.
 
 **Found by** a model's reading of the documents and the tests.
 
@@ -8,4 +8,4 @@
 
 **Cause.** Zero stands for the default, and YAML cuts 0.01 to 0 (`node/config/config.go`). `init` takes `data_dir` from its flag's default, not from the group.
 
-**Tests.** Expected to fail: `TestASettingWorksOrItsErrorNamesIt` in `internal/node/config`. No test shows `init`, and the `NaN`.
+**Tests.** None shows what is open. `TestASettingWorksOrItsErrorNamesIt` in `internal/node/config` and `TestAddedNodesKeepTheirGroupsDataDirectory` in `test` show the rest.

@@ -1,6 +1,6 @@
 # J4: some requests fail in a rolling restart
 
-**Status:** open.
+**Status:** partly fixed: a node that waits to join gives a retry hint. The failures in a rolling restart, and with idle connections, are open.
 
 **Found by** a model's reading of this journal ([intake-admission](../intake-admission.md)), and a later test.
 
@@ -8,4 +8,4 @@
 
 **Cause.** `node/waiting.go` sets no `Retry-After`. The rest is unexplained.
 
-**Tests.** Expected to fail: `TestANodeThatWaitsToJoinSaysWhenToRetry` in `internal/node`. No test shows the restart and the descriptors.
+**Tests.** None shows what is open. `TestANodeThatWaitsToJoinSaysWhenToRetry` in `internal/node` shows the hint.

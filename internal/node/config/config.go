@@ -110,6 +110,8 @@ func load(path string) (Node, error) {
 	dec.KnownFields(true)
 	if err := dec.Decode(&n); errors.Is(err, io.EOF) {
 		return n, errors.New("the file is empty")
+	} else if ofKey := n.settle(text); ofKey != nil {
+		return n, ofKey
 	} else if err != nil && bytes.Contains(text, []byte("\n\t")) {
 		return n, fmt.Errorf("%w; YAML is indented with spaces, and this file has tabs", err)
 	} else if err != nil {

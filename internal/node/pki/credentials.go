@@ -95,6 +95,11 @@ func (c *Credentials) current() *keys {
 	}
 	c.loaded = time.Now()
 	k, err := c.files.load()
+	// A withdrawal holds whatever becomes of the files, and waits for no renewal that is half done.
+	list, _ := readWithdrawn(c.files.Withdrawn()) // load has reported a failure
+	kept := *c.keys
+	kept.withdrawn = kept.withdrawn.with(list)
+	c.keys = &kept
 	if err == nil && !identityOf(k.pair.Leaf).SameGroup(identityOf(c.keys.pair.Leaf)) {
 		err = fmt.Errorf("%s is now for the %v", c.files.Cert, identityOf(k.pair.Leaf))
 	}
@@ -102,7 +107,7 @@ func (c *Credentials) current() *keys {
 		slog.Warn("keeping the certificate loaded earlier", "err", err)
 		return c.keys
 	}
-	c.keys = k
+	k.withdrawn, c.keys = kept.withdrawn, k
 	return k
 }
 

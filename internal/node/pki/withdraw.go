@@ -44,6 +44,13 @@ func (w withdrawn) has(cert *x509.Certificate) bool {
 	return slices.ContainsFunc(w, func(e x509.RevocationListEntry) bool { return e.SerialNumber.Cmp(cert.SerialNumber) == 0 })
 }
 
+// with returns w and the entries of other that it lacks.
+func (w withdrawn) with(other withdrawn) withdrawn {
+	return slices.Concat(w, slices.DeleteFunc(slices.Clone(other), func(e x509.RevocationListEntry) bool {
+		return w.has(&x509.Certificate{SerialNumber: e.SerialNumber})
+	}))
+}
+
 // Withdraw adds the certificates in the given files to the list in dir, where the
 // authority is saved. It writes the whole list there, and into each of the other directories.
 func (a *Authority) Withdraw(dir string, files []string, others ...string) error {

@@ -20,6 +20,9 @@ type written struct {
 
 // existing returns the nodes under dir, which need not exist.
 func existing(dir string) (nodes []written, err error) {
+	if dir, err = filepath.Abs(dir); err != nil {
+		return nil, err
+	}
 	entries, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -71,7 +74,12 @@ func joining(n config.Node, have []written) config.Node {
 		old.OTLPGRPC = n.OTLPGRPC
 		old.Link = n.Link
 		n.TLS.Serve = old.TLS.Serve
-		old.TLS, old.TokenFile, old.DataDir = n.TLS, n.TokenFile, n.DataDir
+		if inHome, err := filepath.Rel(have[i].home, old.DataDir); n.DataDir != DefaultDataDir {
+			old.DataDir = n.DataDir
+		} else if err == nil && filepath.IsLocal(inHome) {
+			old.DataDir = inHome // as it was written
+		}
+		old.TLS, old.TokenFile = n.TLS, n.TokenFile
 		if old.MonitorTokenFile != "" {
 			old.MonitorTokenFile = n.MonitorTokenFile
 		}

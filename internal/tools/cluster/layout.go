@@ -12,6 +12,9 @@ import (
 // ConfigFile is the name of each node's configuration, in its own directory.
 const ConfigFile = "node.yaml"
 
+// DefaultDataDir is where a node keeps its data, unless it or its group is given another place.
+const DefaultDataDir = "/var/lib/tracefold"
+
 // Host is the addresses of one node. Those that its role lacks are ignored.
 type Host struct {
 	Peer, Raft, HTTP, OTLPGRPC, Link string

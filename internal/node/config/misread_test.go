@@ -6,12 +6,9 @@ import (
 	"reflect"
 	"strings"
 	"testing"
-
-	"tracefold/internal/testenv"
 )
 
 func TestASettingWorksOrItsErrorNamesIt(t *testing.T) {
-	testenv.KnownBug(t, "J3")
 	path := filepath.Join(t.TempDir(), "node.yaml")
 	with := func(line string) (Node, error) {
 		if err := os.WriteFile(path, []byte(edgeFile+line+"\n"), 0o600); err != nil {

@@ -5,12 +5,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"tracefold/internal/testenv"
 )
 
 func TestAWithdrawalOutlivesItsFile(t *testing.T) {
-	testenv.KnownBug(t, "E4")
 	synctest.Test(t, func(t *testing.T) {
 		dir, authority := t.TempDir(), must(NewAuthority())
 		own, other := Identity{Role: Center, Name: "c1"}, Identity{Role: Center, Name: "c2"}
