@@ -10,7 +10,7 @@
 
 **Fix.** The rules are in `model/call`, and both use them. An end now carries what they need of its span and its piece. A step of the joins gathers the ends that its new ones bear on, settles them with and without those, and files the difference. So the order in which ends come does not matter, and a join can be undone.
 
-**Cost.** Lists of cut calls of version 3. For a minute of the reference load at 100,000 spans a second they take 2.8 MB where they took 0.9, and its sums 19.2 MB where they took 16.2. A step holds the ends that it gathered, and up to 64 MiB of lists. Its time with twelve full regions was not measured.
+**Cost.** Lists of cut calls of version 3. For a minute of the reference load at 100,000 spans a second they take 2.8 MB where they took 0.9, and its sums 19.2 MB where they took 16.2. A step holds the ends that it gathered, and up to 64 MiB of lists. With 137 such models in reach, of which 12 were new, one region's step took 1.2 CPU-s, without the disk. At five times that rate, twelve steps would fill a core, so up to four regions take theirs side by side. Twelve full regions were not run.
 
 **Considered, or wrong at first.** Following chains of pieces through other regions would have had each region's step read every list several times, so chains are followed only within a region. A chain also ends at a parent that was found by a claim.
 

@@ -53,7 +53,7 @@ func referenceModel(region, minute int) ([]byte, error) {
 	if file, err := os.ReadFile(path); err == nil {
 		return file, nil
 	}
-	cfg := model.Config{MemoryBytes: 1 << 30, CrossRegion: true}
+	cfg := model.Config{MemoryBytes: 1 << 30, CrossRegion: true, Withhold: true}
 	f := model.NewFitter(cfg)
 	if minute >= lastMinute-1 {
 		for t := range generator().Traces(region, minuteAt(minute), minuteAt(minute+1)) {

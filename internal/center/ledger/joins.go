@@ -5,8 +5,12 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"tracefold/internal/base/background"
 	"tracefold/internal/base/clock"
 	"tracefold/internal/base/lru"
 	"tracefold/internal/center/sums"
@@ -27,6 +31,8 @@ const (
 	joinBatchBytes = 8 << 20
 	// joinCacheBytes holds the ends that a step has read, as it may need a model's several times.
 	joinCacheBytes = 64 << 20
+	// joinsAtOnce is the most regions that take a step side by side.
+	joinsAtOnce = 4
 )
 
 // joinedUpTo says how far a region's ends have been joined: those of its models
@@ -88,20 +94,26 @@ func (v *View) Unjoined(r *Region, from, to time.Time) (runs []Range) {
 }
 
 // join takes a step for each region, and reports whether there was any to take.
+// Twelve full regions need more than one core for that.
 func (l *Ledger) join(ctx context.Context, fence coord.Cond) (more bool, err error) {
+	var steps errgroup.Group
+	steps.SetLimit(min(max(background.Cores()/2, 1), joinsAtOnce))
+	var took atomic.Bool
 	for _, cached := range l.Cached().Regions {
 		if !l.Cached().dueJoin(cached) {
 			continue
 		}
-		v, viewErr := l.View(ctx)
-		if viewErr != nil {
-			return false, viewErr
-		}
-		if r := v.Region(cached.Name); v.dueJoin(r) {
-			more, err = true, errors.Join(err, l.joinRegion(ctx, v, r, fence))
-		}
+		steps.Go(func() error {
+			v, err := l.View(ctx)
+			if err != nil || !v.dueJoin(v.Region(cached.Name)) {
+				return err
+			}
+			took.Store(true)
+			return l.joinRegion(ctx, v, v.Region(cached.Name), fence)
+		})
 	}
-	return more, err
+	err = steps.Wait()
+	return took.Load(), err
 }
 
 // joinsHost returns the record that takes the region's joins now, if any. Roll-ups have those of all earlier ones.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
+	"math/bits"
 	"slices"
 	"sort"
 	"time"
@@ -131,29 +132,26 @@ func (p packedEnds) group(i int) uint64 {
 
 // with yields each end that has one of some keys, which are in order. Either list may be far the longer.
 func (p packedEnds) with(keys []stitch.Key) iter.Seq[int] {
+	const far = 64 // times as long
 	return func(yield func(int) bool) {
 		for i, j, n := 0, 0, p.len(); i < n && j < len(keys); {
 			switch own, wanted := p.key(i), keys[j]; {
-			case own < wanted:
-				i = gallop(i, n, func(i int) bool { return p.key(i) >= wanted })
-			case own > wanted:
-				j = gallop(j, len(keys), func(j int) bool { return keys[j] >= own })
-			case !yield(i):
-				return
-			default:
+			case own == wanted:
+				if !yield(i) {
+					return
+				}
 				i++
+			case n > far*len(keys) && own < wanted:
+				i += sort.Search(n-i, func(step int) bool { return p.key(i+step) >= wanted })
+			case len(keys) > far*n && own > wanted:
+				step, _ := slices.BinarySearch(keys[j:], own)
+				j += step
+			default: // with no branch that the keys decide
+				_, less := bits.Sub64(uint64(own), uint64(wanted), 0)
+				i, j = i+int(less), j+1-int(less)
 			}
 		}
 	}
-}
-
-// gallop is sort.Search in (from, to), and is quick if the result is near from.
-func gallop(from, to int, reached func(int) bool) int {
-	step := 1
-	for ; from+step < to && !reached(from+step); step *= 2 {
-		from += step
-	}
-	return from + 1 + sort.Search(min(step, to-from)-1, func(i int) bool { return reached(from + 1 + i) })
 }
 
 // number returns that of the answer which brought a keyed end, or 0 if it came with its model.

@@ -82,7 +82,7 @@ func BenchmarkWindow(b *testing.B) {
 	defer runtime.UnlockOSThread()
 	for b.Loop() {
 		a := &newRig(nil).a
-		f := newFit(Config{Schedule: a.schedule, Model: model.Config{CrossRegion: true, MemoryBytes: 1 << 30}}, &cut.State{Next: epoch}, benchWriters, func() {})
+		f := newFit(Config{Schedule: a.schedule, Model: model.Config{CrossRegion: true, Withhold: true, MemoryBytes: 1 << 30}}, &cut.State{Next: epoch}, benchWriters, func() {})
 		a.out = f
 		decoders := [benchWriters]*record.Decoder{record.NewDecoder(), record.NewDecoder(), record.NewDecoder()}
 		spent, last := map[string]time.Duration{}, testenv.ThreadTime()
