@@ -11,7 +11,7 @@ import (
 
 // Export calls fn with every trace that q selects, however long that takes. It
 // leaves out the spans outside q's windows and regions, so that adjoining exports
-// give each span once. The trace is reused after fn returns.
+// give each span once. The span that selects a trace may be among those. The trace is reused after fn returns.
 //
 // Before the first trace it tells begin what the answer will lack.
 func (e *Engine) Export(ctx context.Context, q TraceQuery, begin func(Coverage), fn func(*regen.Trace) error) error {
@@ -69,5 +69,6 @@ func (e *Engine) export(ctx context.Context, s *selection, q TraceQuery, windows
 		}
 		return fn(&shown)
 	}
-	return e.withSources(ctx, s.view, rq.From, rq.To, true, func(sources []regen.Source) error { return regen.Traces(ctx, sources, rq, clip) })
+	_, err := e.withSources(ctx, s.view, rq.From, rq.To, true, func(sources []regen.Source) error { return regen.Traces(ctx, sources, rq, clip) })
+	return err
 }

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model/hist"
@@ -23,9 +22,6 @@ const (
 	DefaultTraces = 20
 	MaxTraces     = 10_000
 )
-
-// joinReach is how far from a range, at least, the rest of a trace is looked for.
-const joinReach = 30 * time.Second
 
 // TraceQuery selects the traces that have a span which passes every filter.
 // A zero field does not filter.
@@ -71,15 +67,13 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 			return &Traces{f.found, f.unknown, s.coverage(true)}, err
 		}
 		// Operators who ask the same of the same models share one search.
-		question := fmt.Sprintf("search %q %q %q %d %d %t %d %t %q %q %q", s.searchable(), q.Service, q.Operation, q.MinDuration, q.MaxDuration, q.Errors, q.Limit, q.Bare,
+		question := fmt.Sprintf("search %q %q %d %d %t %d %t %q %q %q", q.Service, q.Operation, q.MinDuration, q.MaxDuration, q.Errors, q.Limit, q.Bare,
 			q.Tags, q.Dimensions, q.Kind)
 		for _, sc := range s.scopes {
 			question += fmt.Sprintf(" %q %d %d", sc.Name, sc.from.Unix(), sc.to.Unix())
+			f.asked.add(sc.from, sc.to)
 		}
-		shared, err := cached(ctx, e.answers, answerKey(question, nil), func() (Traces, int64, error) {
-			err := f.run(ctx)
-			return Traces{Traces: f.found, Unknown: f.unknown}, s.bytes.Load(), err
-		})
+		shared, err := f.shared(ctx, question)
 		found := make([]*regen.Trace, len(shared.Traces))
 		for i, t := range shared.Traces {
 			found[i] = t.Clone()
@@ -88,21 +82,26 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 	})
 }
 
-// searchable names all of the ledger that a search depends on, in any region,
-// so that windows which arrive far from its range do not change it.
-func (s *selection) searchable() (state []byte) {
-	from, to, margin := end, beginning, joinReach
-	for _, sc := range s.scopes {
-		from, to, margin = clock.Earlier(from, sc.from), clock.Later(to, sc.to), max(margin, joinReach+sc.Length)
-	}
-	for _, r := range s.view.Regions {
-		var last time.Time // no trace has a span past it
-		for _, rec := range r.Holding(r.Align(from.Add(-margin), to.Add(margin))) {
-			state, last = append(state, rec.Model.Name...), clock.Later(last, rec.Newest.Add(rec.Length))
+// searched is the answer to a search, and what it was made from.
+type searched struct {
+	Traces
+	extent
+	state string // around the extent
+}
+
+// shared runs a search, unless an answer is cached whose models and joins are still the latest.
+func (f *search) shared(ctx context.Context, question string) (Traces, error) {
+	for state := around(f.view, f.asked); ; {
+		question += state
+		answer, err := cached(ctx, f.answers, answerKey(question, nil), func() (searched, int64, error) {
+			err := f.run(ctx)
+			return searched{Traces{Traces: f.found, Unknown: f.unknown}, f.asked, around(f.view, f.asked)}, f.bytes.Load(), err
+		})
+		// Its traces may have led beyond its range.
+		if state = around(f.view, answer.extent); err != nil || state == answer.state {
+			return answer.Traces, err
 		}
-		state = fmt.Appendln(state, r.Name, r.Epoch, r.Horizon, clock.Earlier(r.Next, clock.Later(last, to)))
 	}
-	return state
 }
 
 // held is a window, and the models of the selected regions that have data for it.
@@ -145,39 +144,11 @@ func (s *selection) windows() []*held {
 	return slices.SortedFunc(maps.Values(byStart), func(a, b *held) int { return a.from.Compare(b.from) })
 }
 
-// withSources calls fn with the models of all regions that have data in a range
-// or next to it, since a trace may go on there. No region may restart within the range. See openAnswered for whole.
-func (e *Engine) withSources(ctx context.Context, v *ledger.View, from, to time.Time, whole bool, fn func([]regen.Source) error) error {
-	var sources []regen.Source
-	for _, r := range v.Regions {
-		for _, rec := range r.Holding(r.Align(from.Add(-joinReach), to.Add(joinReach))) {
-			if r.Apart(rec.Start, from) {
-				continue
-			}
-			m, done, err := e.open(ctx, r.Name, rec)
-			if err != nil {
-				return err
-			}
-			defer done()
-			answered, done, err := e.openAnswered(ctx, r.Name, rec, whole)
-			if err != nil {
-				return err
-			}
-			defer done()
-			sources = append(sources, regen.Source{Region: r.Name, Model: m, Answered: answered})
-		}
-	}
-	return fn(sources)
-}
-
 // regen returns the query for part of its range.
 func (q TraceQuery) regen(from, to time.Time, unknown func(reason string)) regen.Query {
 	rq := regen.Query{
-		From: from, To: to, Service: q.Service, Operation: q.Operation,
+		From: from, To: to, Regions: q.Regions, Service: q.Service, Operation: q.Operation,
 		MinDuration: q.MinDuration, MaxDuration: q.MaxDuration, Errors: q.Errors, Unnested: q.Kind == Served, Match: q.Match, Bare: q.Bare,
-	}
-	if len(q.Regions) == 1 {
-		rq.Region = q.Regions[0]
 	}
 	for _, key := range slices.Sorted(maps.Keys(q.Tags)) {
 		rq.Tags = append(rq.Tags, values.Tag{Key: key, Value: q.Tags[key]})
@@ -227,6 +198,7 @@ type search struct {
 	seen    map[span.TraceID]bool
 	found   []*regen.Trace
 	unknown []string
+	asked   extent // see withSources
 }
 
 func (f *search) run(ctx context.Context) error {
@@ -250,7 +222,9 @@ func (f *search) window(ctx context.Context, w *held) error {
 		}
 	})
 	rq.Limit, rq.Match = f.q.Limit-len(f.found), f.wanted
-	return f.withSources(ctx, f.view, w.from, w.to, false, func(sources []regen.Source) error { return regen.Traces(ctx, sources, rq, f.keep) })
+	asked, err := f.withSources(ctx, f.view, w.from, w.to, false, func(sources []regen.Source) error { return regen.Traces(ctx, sources, rq, f.keep) })
+	f.asked.add(asked.from, asked.to)
+	return err
 }
 
 func (f *search) keep(t *regen.Trace) error {
@@ -312,7 +286,7 @@ func (e *Engine) Lookup(ctx context.Context, id span.TraceID) (*regen.Trace, err
 		}
 		if windows := s.windows(); len(windows) > 0 {
 			var t *regen.Trace
-			err := e.withSources(ctx, s.view, windows[0].from, windows[0].to, false, func(sources []regen.Source) (err error) {
+			_, err := e.withSources(ctx, s.view, windows[0].from, windows[0].to, false, func(sources []regen.Source) (err error) {
 				t, err = regen.Lookup(ctx, sources, id, 0)
 				return err
 			})

@@ -71,6 +71,7 @@ func (p piece) seed() uint64 { return stitch.Mix(p.source.seed ^ uint64(p.number
 
 // addPiece appends the spans of a joint's child under a parent, and queues its own joints. It reports whether it is a fragment.
 func (e *engine) addPiece(j joint, parent int32) bool {
+	e.step()
 	p := j.child
 	d, top := e.block(p)
 	g, spans := d.group, d.spans[top:top+d.spans[top].size]

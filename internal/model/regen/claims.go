@@ -21,6 +21,7 @@ type entryKey struct {
 // entryKey returns the key of an entry. If its service's names were folded, claims
 // have the names from before, so the key has all the entries of the service.
 func (e *engine) entryKey(region string, window int64, entry uint32) entryKey {
+	e.holders(region, window) // which notes the services that were renamed
 	if service := serviceKey(region, window, entry); e.renamed[service] {
 		return service
 	}
@@ -31,11 +32,14 @@ func serviceKey(region string, window int64, entry uint32) entryKey {
 	return entryKey{region, window, entry &^ stitch.EntryNames, entry | stitch.EntryNames}
 }
 
-func (e *engine) noteRenamed(s *source) {
+func (e *engine) noteRenamed(s *source, window int64) {
 	for _, w := range s.Model.Summary().Windows {
+		if w.Start.UnixNano() != window*s.length {
+			continue
+		}
 		for _, c := range w.Coarsened {
 			if slices.Contains(c.GaveUp, model.GaveUpIDs) || slices.Contains(c.GaveUp, model.GaveUpNames) {
-				e.renamed[serviceKey(s.Region, w.Start.UnixNano()/s.length, stitch.Entry(span.NewOp(c.Service, "", 0), false))] = true
+				e.renamed[serviceKey(s.Region, window, stitch.Entry(span.NewOp(c.Service, "", 0), false))] = true
 			}
 		}
 	}
@@ -99,15 +103,9 @@ func (e *engine) resolve(key entryKey) *resolved {
 	}
 	var r *resolver
 	out := noClaims
-	for _, s := range e.sources {
-		if s.Region != key.region {
-			continue
-		}
-		for i, c := range must(s.Model.Claims(key.window, key.first, key.last)) {
-			if i%1024 == 0 {
-				check(e.ctx.Err())
-			}
-			if r == nil {
+	for _, s := range e.claimers(key.region, key.window) {
+		for _, c := range must(s.Model.Claims(key.window, key.first, key.last)) {
+			if e.step(); r == nil {
 				r = e.newResolver(key)
 				out = &resolved{map[piece]piece{}, map[piece][]joint{}, r.unsure}
 				r.findLinked()
@@ -118,34 +116,23 @@ func (e *engine) resolve(key entryKey) *resolved {
 			}
 		}
 	}
-	if out != noClaims {
-		e.claims[key] = out
-	}
+	e.claims[key] = out
 	return out
 }
 
-// groupsOf returns a source's groups of a key.
+// groupsOf returns a holder's groups of a key.
 func (e *engine) groupsOf(s *source, key entryKey) []int {
-	if s.Region != key.region || !s.holds(key.window) {
-		return nil
-	}
-	if s.entries == nil {
-		s.entries = map[entryKey][]int{}
+	if s.entries[key.window] == nil {
+		entries := map[entryKey][]int{}
 		for g, h := range s.catalog().Groups {
-			at := e.entryKey(s.Region, h.Window, h.Entry)
-			s.entries[at] = append(s.entries[at], g)
+			if h.Window == key.window {
+				at := e.entryKey(s.Region, h.Window, h.Entry)
+				entries[at] = append(entries[at], g)
+			}
 		}
+		s.entries[key.window] = entries
 	}
-	return s.entries[key]
-}
-
-func (s *source) holds(window int64) bool {
-	for _, w := range s.Model.Summary().Windows {
-		if w.Start.UnixNano() == window*s.length {
-			return true
-		}
-	}
-	return false
+	return s.entries[key.window][key]
 }
 
 func (e *engine) newResolver(key entryKey) *resolver {
@@ -159,7 +146,7 @@ func (e *engine) newResolver(key entryKey) *resolver {
 		unsure:   map[piece]bool{},
 		steps:    map[choice]uint32{},
 	}
-	for _, s := range e.sources {
+	for _, s := range e.holders(key.region, key.window) {
 		for _, g := range e.groupsOf(s, key) {
 			r.add(e.group(s, g))
 		}

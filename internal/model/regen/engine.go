@@ -1,14 +1,10 @@
 package regen
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"sort"
 	"sync/atomic"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/base/lru"
 	"tracefold/internal/model"
@@ -22,10 +18,16 @@ import (
 
 // engine is the state of one call.
 type engine struct {
-	ctx     context.Context
-	sources []*source
-	dealer  dealer
-	old     *attrs.Dealer
+	ctx       context.Context
+	steps     int
+	querySeed uint64
+	sources   []*source // those that the call began with
+	shelf     Shelf
+	met       map[sourceKey]*source
+	held      map[windowKey][]*source
+
+	dealer dealer
+	old    *attrs.Dealer
 
 	// Whole trees are mostly read in order, and fragments at random.
 	groups [2]*lru.Cache[groupKey, *groupView]
@@ -50,8 +52,8 @@ type source struct {
 	flat      *flatForest
 	spans     uint64
 	agreement agreement
-	// The groups of each key, once a claim needs them.
-	entries map[entryKey][]int
+	// The groups of each key, by window, once a claim needs them.
+	entries map[int64]map[entryKey][]int
 }
 
 // piece is a tree or fragment of a source.
@@ -104,44 +106,23 @@ type groupView struct {
 var cacheLimits = [2]int{2 << 20, 12 << 20}
 
 func newEngine(ctx context.Context, sources []Source, seed uint64, exact bool) *engine {
-	e := &engine{ctx: ctx, old: attrs.NewDealer(exact), claims: map[entryKey]*resolved{}, renamed: map[entryKey]bool{}}
+	e := &engine{ctx: ctx, querySeed: seed, old: attrs.NewDealer(exact), met: map[sourceKey]*source{}, held: map[windowKey][]*source{},
+		claims: map[entryKey]*resolved{}, renamed: map[entryKey]bool{}}
 	for i, limit := range cacheLimits {
 		e.groups[i], e.blocks[i] = lru.New[groupKey, *groupView](limit), lru.New[blockKey, *dealt](limit)
 	}
-	for _, src := range sources {
-		summary := src.Model.Summary()
-		if len(summary.Windows) == 0 {
-			continue
-		}
-		busiest := slices.MaxFunc(summary.Windows, func(a, b model.WindowSummary) int { return cmp.Compare(a.Spans, b.Spans) })
-		s := &source{Source: src, home: busiest.Start, length: int64(summary.Window), ops: map[uint32]*opView{}}
-		s.seed = xxh3.HashStringSeed(src.Region, src.Model.ID()+stitch.Mix(seed))
-		s.id = uint32(s.seed)
-		for _, w := range summary.Windows {
-			s.spans += w.Spans
-		}
-		e.sources = append(e.sources, s)
-		e.noteRenamed(s)
+	e.sources = e.meet(sources)
+	if e.shelf = given(e.sources); len(sources) > 0 && sources[0].Shelf != nil {
+		e.shelf = sources[0].Shelf
 	}
-	slices.SortFunc(e.sources, compareSources)
 	return e
 }
 
-func compareSources(a, b *source) int {
-	return cmp.Or(a.home.Compare(b.home), cmp.Compare(a.Region, b.Region), cmp.Compare(a.Model.ID(), b.Model.ID()))
-}
-
-// near returns the sources whose pieces may join those of s, itself included.
-func (e *engine) near(s *source) []*source {
-	if s.near == nil {
-		for _, other := range e.sources {
-			apart := other.home.Sub(s.home).Abs() - time.Duration(max(s.length, other.length))
-			if apart <= stitch.Reach(other.Region == s.Region) {
-				s.near = append(s.near, other)
-			}
-		}
+// step is called for each small piece of work, and ends the call soon after its context.
+func (e *engine) step() {
+	if e.steps++; e.steps%256 == 0 {
+		check(e.ctx.Err())
 	}
-	return s.near
 }
 
 func (s *source) catalog() *model.Catalog { return must(s.Model.Catalog()) }
@@ -209,7 +190,7 @@ func (e *engine) groupOf(p piece) *groupView {
 // block returns the dealt block of a piece, and the place of its top span there.
 func (e *engine) block(p piece) (*dealt, int32) {
 	g := e.groupOf(p)
-	b := sort.Search(len(g.Blocks), func(b int) bool { return g.first[b+1] > p.number })
+	b := g.blockOf(p)
 	d, ok := e.blocks[bit(g.Fragment)].Get(blockKey{g.groupKey, b})
 	if !ok {
 		g.prepare()
@@ -217,6 +198,10 @@ func (e *engine) block(p piece) (*dealt, int32) {
 		e.keep(d, g, b)
 	}
 	return d, d.tops[p.number-g.first[b]]
+}
+
+func (g *groupView) blockOf(p piece) int {
+	return sort.Search(len(g.Blocks), func(b int) bool { return g.first[b+1] > p.number })
 }
 
 // prepare must come before deal.

@@ -19,12 +19,13 @@ import (
 	"tracefold/internal/span"
 )
 
-// Source is one model of one region. To join cut trees, pass every region's
-// models that hold spans of the range, and those just before and after.
+// Source is one model of one region.
 type Source struct {
 	Region   string
 	Model    *model.Model
 	Answered *model.Answered // may be nil
+	// Shelf, which is the same for all sources of a call, finds the other pieces of cut trees. If it is nil, only the call's sources are joined.
+	Shelf Shelf
 	// AsLarge deals a small model's values as a large one's are, which is quicker, but its spans then agree less
 	// on them. It changes the traces, so only tests set it. See journal/agreement.md.
 	AsLarge bool
@@ -33,7 +34,7 @@ type Source struct {
 // Query selects the traces that have a span which passes every filter. A zero field does not filter.
 type Query struct {
 	From, To                 time.Time // the span's end is in [From, To)
-	Region                   string
+	Regions                  []string  // it is in one of them
 	Service, Operation       string
 	MinDuration, MaxDuration time.Duration
 	Errors                   bool                 // the span failed
@@ -43,7 +44,8 @@ type Query struct {
 	// Unknown is told why spans that are left out may have had the Tags.
 	Unknown func(reason string)
 	Match   func(*Trace) bool // a last filter
-	// Clip leaves out the spans that fail From, To or Region, so that adjoining queries give each span once.
+	// Clip leaves out the spans that fail From, To or Regions. The span that passes the other filters
+	// may be among those, so that adjoining queries add up to one. It is for queries without a Limit.
 	Clip  bool
 	Bare  bool   // leaves out attributes and resources, which take half of a search's time
 	Limit int    // the most traces; they are then spread over entry operations and durations

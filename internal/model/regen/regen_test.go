@@ -152,7 +152,7 @@ func TestAdjoiningQueriesGiveEachSpanOnce(t *testing.T) {
 	s := fit(t, workload.Messy, model.Budget{}, true)
 	var queries []regen.Query
 	for _, region := range []string{"0", "1", "2"} {
-		queries = append(queries, regen.Query{To: epoch, Region: region, Clip: true}, regen.Query{From: epoch, Region: region, Clip: true})
+		queries = append(queries, regen.Query{To: epoch, Regions: []string{region}, Clip: true}, regen.Query{From: epoch, Regions: []string{region}, Clip: true})
 	}
 	requirePass(t, s.judge(t, queries...), "counts", "errors", "percentiles")
 }
@@ -188,7 +188,7 @@ func TestSearchesFindWhatAFullScanFinds(t *testing.T) {
 		deep := slices.MaxFunc(all, func(a, b *regen.Trace) int { return len(a.Spans) - len(b.Spans) }).Spans
 		op := deep[len(deep)-1].Op
 		for _, q := range []regen.Query{
-			{Service: op.Service, Operation: op.Name, Region: "1"},
+			{Service: op.Service, Operation: op.Name, Regions: []string{"1"}},
 			{Service: op.Service, Errors: true, To: epoch},
 			{MinDuration: 200 * time.Millisecond, MaxDuration: 300 * time.Millisecond},
 		} {
@@ -208,7 +208,7 @@ func TestSearchesFindWhatAFullScanFinds(t *testing.T) {
 func selects(q regen.Query, s regen.Span) bool {
 	d := time.Duration(s.Duration())
 	return (q.Service == "" || s.Op.Service == q.Service) && (q.Operation == "" || s.Op.Name == q.Operation) &&
-		(q.Region == "" || s.Region == q.Region) && (!q.Errors || s.Status == span.StatusError) &&
+		(q.Regions == nil || slices.Contains(q.Regions, s.Region)) && (!q.Errors || s.Status == span.StatusError) &&
 		(q.To.IsZero() || s.End < q.To.UnixNano()) && d >= q.MinDuration && (q.MaxDuration == 0 || d <= q.MaxDuration)
 }
 

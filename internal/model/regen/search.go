@@ -3,6 +3,7 @@ package regen
 import (
 	"cmp"
 	"iter"
+	"maps"
 	"math"
 	"slices"
 
@@ -19,8 +20,10 @@ type search struct {
 	Query
 	fn          func(*Trace) error
 	from, to    int64
-	least, most int64 // duration
-	seen        map[piece]bool
+	least, most int64          // duration
+	seen        map[piece]bool // the tops that a sample has tried
+	bySource    map[*source]*scope
+	wanted      map[blockKey]bool // see mayMatch
 	found       int
 	byRow       map[*opView]*tagged
 	searches    map[*values.Table]*values.Search
@@ -28,6 +31,7 @@ type search struct {
 
 func newSearch(e *engine, q Query, fn func(*Trace) error) *search {
 	s := &search{engine: e, Query: q, fn: fn, from: math.MinInt64, to: math.MaxInt64, seen: map[piece]bool{},
+		bySource: map[*source]*scope{}, wanted: map[blockKey]bool{},
 		byRow: map[*opView]*tagged{}, searches: map[*values.Table]*values.Search{},
 		least: int64(q.MinDuration), most: int64(cmp.Or(q.MaxDuration, math.MaxInt64))}
 	if !q.From.IsZero() {
@@ -48,16 +52,28 @@ type scope struct {
 	groups         []int // those that may have a span that the query wants
 }
 
-// scopes returns the sources that may have a span that the query wants.
-func (s *search) scopes() (scopes []*scope) {
-	for _, src := range s.sources {
-		sc := &scope{search: s, src: src, endOp: math.MaxUint32}
+func (s *search) scopeOf(src *source) *scope {
+	sc := s.bySource[src]
+	if sc == nil {
+		sc = &scope{search: s, src: src, endOp: math.MaxUint32}
 		for _, w := range src.Model.Summary().Windows {
 			if sc.inRange(w.Start.UnixNano() / src.length) {
 				sc.spans += w.Spans
 			}
 		}
-		if sc.spans > 0 && (s.Region == "" || s.Region == src.Region) {
+		s.bySource[src] = sc
+	}
+	return sc
+}
+
+func (s *search) inRegions(region string) bool {
+	return len(s.Regions) == 0 || slices.Contains(s.Regions, region)
+}
+
+// scopes returns the sources that have spans in the query's range and regions.
+func (s *search) scopes() (scopes []*scope) {
+	for _, src := range s.sources {
+		if sc := s.scopeOf(src); sc.spans > 0 && s.inRegions(src.Region) {
 			scopes = append(scopes, sc)
 		}
 	}
@@ -74,10 +90,12 @@ func (sc *scope) open() bool {
 		sc.firstOp, sc.endOp = service.FirstRow, service.EndRow
 	}
 	catalog := sc.src.catalog()
-	sc.groups = slices.DeleteFunc(catalog.With(service), func(g int) bool {
-		return catalog.Groups[g].Oldest*sc.src.length >= sc.to || sc.src.end(catalog.Groups[g].Newest) <= sc.from
-	})
+	sc.groups = slices.DeleteFunc(catalog.With(service), func(g int) bool { return !sc.overlaps(&catalog.Groups[g]) })
 	return true
+}
+
+func (sc *scope) overlaps(h *model.Heading) bool {
+	return h.Oldest*sc.src.length < sc.to && sc.src.end(h.Newest) > sc.from
 }
 
 func (sc *scope) inRange(window int64) bool {
@@ -85,7 +103,7 @@ func (sc *scope) inRange(window int64) bool {
 }
 
 func (sc *scope) wantsOp(op uint32, status span.Status, window int64) bool {
-	return op >= sc.firstOp && op < sc.endOp && (!sc.Errors || status == span.StatusError) && sc.inRange(window) &&
+	return op >= sc.firstOp && op < sc.endOp && (!sc.Errors || status == span.StatusError) && (sc.Clip && sc.filtered() || sc.inRange(window)) &&
 		(sc.Operation == "" || sc.src.op(op).Name == sc.Operation) && (sc.Rows == nil || sc.Rows(sc.src.op(op).row))
 }
 
@@ -139,32 +157,50 @@ func (sc *scope) flatTops() (tops []stretch) {
 	return tops
 }
 
-// all emits every trace. It first finds the tops above the wanted fragments, so
+// all emits every trace. It first finds the tops above the wanted cut pieces, so
 // that it can then deal each block of whole trees once, in order.
 func (s *search) all() {
-	scopes := slices.DeleteFunc(s.scopes(), func(sc *scope) bool { return !sc.open() })
-	above := map[*source][]uint32{}
-	for _, sc := range scopes {
-		for _, g := range sc.groups {
-			if !sc.src.catalog().Groups[g].Fragment {
-				continue
-			}
-			for _, st := range sc.blocks(g) {
-				for number := st.from; number < st.to; number++ {
-					top := s.top(piece{sc.src, number})
-					above[top.source] = append(above[top.source], top.number)
-				}
-			}
+	across, above, opened := s.Clip && s.filtered(), map[*source][]uint32{}, map[*source]*scope{}
+	climb := func(p piece) {
+		s.step()
+		top := s.top(p)
+		above[top.source] = append(above[top.source], top.number)
+	}
+	for _, sc := range s.scopes() {
+		if sc.open() {
+			opened[sc.src] = sc
+		}
+		if across {
+			sc.cutPieces(climb)
+		} else {
+			sc.fragments(climb)
 		}
 	}
-	for _, src := range s.sources {
+	for src := range opened {
+		above[src] = slices.Clip(above[src]) // so that it is listed
+	}
+	for _, src := range slices.SortedFunc(maps.Keys(above), compareSources) {
 		slices.Sort(above[src])
-		tops := slices.Compact(above[src])
-		if i := slices.IndexFunc(scopes, func(sc *scope) bool { return sc.src == src }); i >= 0 {
-			tops = scopes[i].emitAll(tops)
+		tops := slices.DeleteFunc(slices.Compact(above[src]), func(number uint32) bool { return across && !s.mayMatch(piece{src, number}) })
+		if sc := opened[src]; sc != nil {
+			tops = sc.emitAll(tops)
 		}
 		for _, number := range tops {
 			s.emit(piece{src, number})
+		}
+	}
+}
+
+// fragments calls fn with each fragment of the blocks that may have a span that the query wants.
+func (sc *scope) fragments(fn func(piece)) {
+	for _, g := range sc.groups {
+		if !sc.src.catalog().Groups[g].Fragment {
+			continue
+		}
+		for _, st := range sc.blocks(g) {
+			for number := st.from; number < st.to; number++ {
+				fn(piece{sc.src, number})
+			}
 		}
 	}
 }
@@ -254,11 +290,12 @@ func (s *search) emitSome(r *random, st stretch, enough int) {
 	n := uint64(st.to - st.from)
 	for k, start := uint64(0), r.next()%n; k < n && s.found < enough; k++ {
 		p := piece{st.source, st.from + uint32((start+k*stride)%n)}
-		if !s.mayPass(p) {
+		if s.step(); !s.mayPass(p) {
 			continue
 		}
-		if top := s.top(p); !s.seen[top] && s.emit(top) {
+		if top := s.top(p); !s.seen[top] {
 			s.seen[top] = true
+			s.emit(top)
 		}
 	}
 }
@@ -300,7 +337,7 @@ func (s *search) passes(op *opView, status span.Status, duration int64, find fun
 }
 
 func (s *search) shows(sp *Span) bool {
-	return sp.End >= s.from && sp.End < s.to && (s.Region == "" || sp.Region == s.Region)
+	return sp.End >= s.from && sp.End < s.to && s.inRegions(sp.Region)
 }
 
 // nested reports whether a span of the trace at hand is span.Kind.Nested.
@@ -314,15 +351,16 @@ func (s *search) nested(i int) bool {
 }
 
 // emit passes on the trace under a top, if the query selects it.
-func (s *search) emit(top piece) bool {
-	if top.number%1024 == 0 {
-		check(s.ctx.Err())
-	}
+func (s *search) emit(top piece) {
+	s.step()
 	t, wanted, dealt := s.assemble(top), false, false
+	if s.Clip && !slices.ContainsFunc(t.Spans, func(sp Span) bool { return s.shows(&sp) }) {
+		return
+	}
 	for i := 0; i < len(t.Spans) && !wanted; i++ {
 		sp := &t.Spans[i]
 		op := s.facts[i].op
-		wanted = s.shows(sp) && s.passes(op, sp.Status, sp.Duration(), func() seat { return s.seatOf(i) }) && (!s.Unnested || !s.nested(i))
+		wanted = (s.Clip || s.shows(sp)) && s.passes(op, sp.Status, sp.Duration(), func() seat { return s.seatOf(i) }) && (!s.Unnested || !s.nested(i))
 		if wanted && len(s.Tags) > 0 && op.table() == nil {
 			if !dealt {
 				s.dealValues()
@@ -331,18 +369,17 @@ func (s *search) emit(top piece) bool {
 		}
 	}
 	if !wanted {
-		return false
+		return
 	}
 	if !s.Bare && !dealt {
 		s.dealValues()
 	}
 	if s.Match != nil && !s.Match(t) {
-		return false
+		return
 	}
 	if s.Clip {
 		t.Spans = slices.DeleteFunc(t.Spans, func(sp Span) bool { return !s.shows(&sp) })
 	}
 	s.found++
 	check(s.fn(t))
-	return true
 }
