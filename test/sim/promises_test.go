@@ -13,6 +13,7 @@ import (
 	"tracefold/internal/link/spool"
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/coord"
+	"tracefold/internal/span"
 )
 
 func marked(windows []window, reason string) int {
@@ -175,6 +176,10 @@ func TestLossPastTheCopiesIsNeverShownAsComplete(t *testing.T) {
 					m.start()
 				}
 				time.Sleep(2 * time.Minute)
+				if windows := w.windowsNow(); marked(windows, "away") > 0 {
+					w.t.Errorf("still waiting after the nodes were replaced: %v", windows)
+				}
+				time.Sleep(span.MaxEarly) // the lost data may have had spans that early
 				windows := w.settle()
 				if last := windows[len(windows)-1]; marked(windows, "lost") == 0 || last.marked("acknowledged") {
 					w.t.Error(windows)
