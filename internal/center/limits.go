@@ -40,8 +40,8 @@ func (c *center) offerOf(ctx context.Context, name string) (o offer, told bool, 
 	return o, true, err
 }
 
-// agreed returns what the whole center keeps, and how many nodes it has. Expiry cannot be undone, so no single
-// node causes any: the ages are the longest that any node offers, and the sizes are those that most do not exceed.
+// agreed returns what the whole center keeps, and how many nodes it has. Expiry cannot be undone, so no node that the others
+// can do without causes any: the ages are the longest that any node offers, and the sizes are those that most have.
 func (c *center) agreed(ctx context.Context) (all offer, nodes int, err error) {
 	select {
 	case <-c.offered:
@@ -71,7 +71,7 @@ func (c *center) agreed(ctx context.Context) (all offer, nodes int, err error) {
 	}
 	slices.Sort(disks)
 	slices.Sort(rooms)
-	all.Disk, all.Room = disks[nodes/2], rooms[nodes/2]
+	all.Disk, all.Room = disks[(nodes-1)/2], rooms[(nodes-1)/2]
 	return all, nodes, nil
 }
 

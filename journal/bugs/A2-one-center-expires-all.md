@@ -12,4 +12,6 @@
 
 **Cost.** A few reads of etcd before each expiry. A shorter age waits for every node, so a dead one must be forgotten first. One new key for each node, which 2416ff7 ignores.
 
+**Found in the fix,** by an independent test of it, run by a model. It first took the larger of two nodes' rooms. A group of two needs both disks, so the smaller filled and the center stopped. `TestACenterOfTwoKeepsWithinTheSmallerDisk` shows that.
+
 **Tests.** `TestOneNodesSettingsExpireNothing` in `internal/center`. Its two ages fail on 2416ff7; the size is a race there, which the case `operator/small_center_expires` shows.

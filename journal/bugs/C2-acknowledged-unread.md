@@ -14,4 +14,6 @@
 
 **Considered, or wrong at first.** Within a span, any `spanId` in an unknown field is too wide a sign, since references to other spans have one. A start time is the sign there.
 
+**Found in the fix,** by an independent test of it, run by a model. A push in JSON still got 200 with its profile in an unknown field. `TestPushedProfilesInTheWrongPlaceAreRefused` shows that it is now refused.
+
 **Tests.** `TestSpansInTheWrongPlaceAreRefused`, `TestEveryStreamOfABodyCounts` and `TestABodyOfUnstatedLengthIsRefused` in `internal/edge/intake`; the case `clients/acknowledged_unread`.

@@ -1,6 +1,6 @@
 # F6: Zipkin's shared ids lost calls across regions, and counted twice across a cut
 
-**Status:** fixed, but for three cases that the spans at hand cannot show.
+**Status:** partly fixed: three cases that the spans at hand cannot show are open.
 
 **Found by** an independent test of the center's answers, run by a model.
 
@@ -14,4 +14,4 @@
 
 **Considered, or wrong at first.** Nothing in a span says that its id is shared, so three cases would need a key for every server span, and are left. A client with no parent is not joined with its server, though its call counts by its peer. A server that is fitted with its client's parent before the client comes goes under that parent, and the call counts twice. A span that is fitted with a client that shares its parent's id, but without that parent, goes under the client. The property test keeps clear of these.
 
-**Tests.** `TestNoAnswerDependsOnWhereATraceWasCut` in `internal/center/query`.
+**Tests.** `TestNoAnswerDependsOnWhereATraceWasCut` in `internal/center/query`. Expected to fail, for the first open case: `TestARootClientThatSharesItsIDIsJoined` in `internal/center`.

@@ -14,4 +14,6 @@
 
 **Considered, or wrong at first.** Taking every unknown name as zero would turn `"code": "ERROR"` from a refusal into a silent success. So a name's last word is taken too.
 
+**Found in the fix,** by an independent test of it, run by a model. `StatusCode.ERROR` and early OTLP's names, such as `STATUS_CODE_DEADLINE_EXCEEDED`, then counted as successes. They are now errors.
+
 **Tests.** `TestOneOddValueInJSONCostsNoSpan` and `TestAPushTakesAnyBase64` in `internal/edge/intake`; the cases `clients/json_odd_value_costs_batch` and `clients/push_json_base64`.

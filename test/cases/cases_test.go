@@ -26,6 +26,7 @@ var asked = flag.Bool("cases", false, "run the scripts")
 var cases = []struct{ bugs, script string }{
 	{bugs: "A7", script: "disks/lost_state_loses_segments.py"},
 	{bugs: "A14", script: "operator/salvage_drops_calls.py"},
+	{bugs: "C12", script: "clients/collector_one_large_span.py"},
 	{bugs: "D12", script: "stress/search_cut_trace.py"},
 	{bugs: "D12", script: "answers/promql_no_timeout.py"},
 	{bugs: "D13", script: "answers/huge_trace_memory.py"},

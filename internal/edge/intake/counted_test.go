@@ -90,6 +90,15 @@ func TestSpansInTheWrongPlaceAreRefused(t *testing.T) {
 	}
 }
 
+func TestPushedProfilesInTheWrongPlaceAreRefused(t *testing.T) {
+	e, one := start(t, Config{}, newMemorySink()), fmt.Sprintf(`{"rawProfile":%q}`, base64.StdEncoding.EncodeToString(cpuProfile(1e9)))
+	for _, body := range []string{`{"series":[{"sample":[` + one + `]}]}`, `{"series":[` + one + `]}`, `{"samples":[` + one + `]}`, one} {
+		if r := e.post(pushPath, typeJSON, []byte(body)); r.code != http.StatusBadRequest {
+			t.Errorf("%.40s: answered %+v", body, r)
+		}
+	}
+}
+
 func TestEveryStreamOfABodyCounts(t *testing.T) {
 	sink := newMemorySink()
 	e := start(t, Config{}, sink)
@@ -122,7 +131,10 @@ func TestOneOddValueInJSONCostsNoSpan(t *testing.T) {
 	sink := newMemorySink()
 	e := start(t, Config{}, sink)
 	for more, want := range map[string]string{
-		`,"kind":"SPAN_KIND_NEW","status":{"code":"STATUS_CODE_UNKNOWN_ERROR"}`:                             fmt.Sprint(span.Kind(0), span.Status(0)),
+		`,"kind":"SPAN_KIND_NEW","status":{"code":"STATUS_CODE_NEW"}`:                                       fmt.Sprint(span.Kind(0), span.Status(0)),
+		`,"status":{"code":"STATUS_CODE_UNKNOWN_ERROR"}`:                                                    fmt.Sprint(span.Kind(0), span.StatusError),
+		`,"status":{"code":"STATUS_CODE_DEADLINE_EXCEEDED"}`:                                                fmt.Sprint(span.Kind(0), span.StatusError),
+		`,"kind":"SpanKind.CLIENT","status":{"code":"StatusCode.ERROR"}`:                                    fmt.Sprint(span.KindClient, span.StatusError),
 		`,"kind":"server","status":{"code":"ERROR"}`:                                                        fmt.Sprint(span.KindServer, span.StatusError),
 		`,"events":[null],"attributes":[null,{"key":"k","value":{"arrayValue":{"values":[null,{},null]}}}]`: fmt.Sprint(span.Kind(0), span.Status(0)),
 	} {

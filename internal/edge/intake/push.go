@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -50,6 +51,7 @@ func pushedJSON(c *call, body []byte) (*record.Batch, error) {
 		return nil, notPush(err)
 	}
 	var m easyproto.Marshaler
+	unread := bytes.Count(body, []byte(`"rawProfile"`)) + bytes.Count(body, []byte(`"raw_profile"`))
 	for _, series := range request.Series {
 		out := m.MessageMarshaler().AppendMessage(1)
 		for _, l := range series.Labels {
@@ -57,6 +59,7 @@ func pushedJSON(c *call, body []byte) (*record.Batch, error) {
 			label.AppendString(1, l.Name)
 			label.AppendString(2, l.Value)
 		}
+		unread -= len(series.Samples)
 		for _, s := range series.Samples {
 			profile, err := otlpfile.AppendBase64(nil, []byte(cmp.Or(s.RawProfile, s.ProtoName)))
 			if err != nil {
@@ -66,6 +69,9 @@ func pushedJSON(c *call, body []byte) (*record.Batch, error) {
 			sample.AppendBytes(1, profile)
 			sample.AppendString(2, s.ID)
 		}
+	}
+	if unread > 0 { // unknown fields are ignored, but not with a profile in them
+		return nil, notPush(errors.New(`profiles belong in "series", "samples" and "rawProfile"`))
 	}
 	buf, err := c.buffer(len(body))
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -348,11 +349,17 @@ func parseNumber(f *field, text []byte) (bits uint64, ok bool) {
 	return size, ok && size <= most
 }
 
-// enumNumber takes a value's name, or its last word in any case. An undefined one is zero, as an undefined number becomes.
+// enumNumber goes by a name's last word, in any case. Early OTLP had gRPC's codes as statuses, which are errors
+// but for OK. Any other name is zero, as an undefined number becomes.
 func enumNumber(values protoreflect.EnumValueDescriptors, name string) uint64 {
+	lastWord := func(name string) string { return name[strings.LastIndexAny(name, "_. ")+1:] }
+	name = strings.ToUpper(name)
+	var code codes.Code
+	if code.UnmarshalJSON([]byte(strconv.Quote(strings.TrimPrefix(name, "STATUS_CODE_")))) == nil && code != codes.OK {
+		name = "ERROR"
+	}
 	for i := range values.Len() {
-		full := string(values.Get(i).Name())
-		if strings.EqualFold(name, full) || strings.EqualFold(name, full[strings.LastIndexByte(full, '_')+1:]) {
+		if lastWord(name) == lastWord(string(values.Get(i).Name())) {
 			return uint64(values.Get(i).Number())
 		}
 	}
