@@ -86,12 +86,12 @@ func TestOneNodesSettingsExpireNothing(t *testing.T) {
 func TestACenterOfTwoKeepsWithinTheSmallerDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, group := linktest.NewWorld(t), coord.NewMem(1)
-		for name, size := range map[string]int64{"center": 100 * capacity, "small": capacity} {
+		for name, size := range map[string]int64{"center": 100 * capacity, "small": capacity / 4} {
 			disk := vfs.NewMem()
 			disk.SetCapacity(size)
 			_, stop := runCenter(t, w, group, disk, config.Node{Name: name, DiskBytes: config.Bytes(size)})
 			defer stop()
 		}
-		applyWindows(t, w, 200)
+		applyWindows(t, w, 100)
 	})
 }
