@@ -47,14 +47,15 @@ func (c *exportCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer stream.Close()
+	warn := func(warning string) { fmt.Fprintln(os.Stderr, "warning:", warning) }
 	for _, warning := range stream.Warnings {
-		fmt.Fprintln(os.Stderr, "warning:", warning)
+		warn(warning)
 	}
 	if c.Endpoint == "" {
 		_, err := io.Copy(os.Stdout, stream)
 		return err
 	}
-	spans, err := export.Endpoint{URL: c.Endpoint, Headers: c.Header}.Send(ctx, stream)
+	spans, err := export.Endpoint{URL: c.Endpoint, Headers: c.Header, Warn: warn}.Send(ctx, stream)
 	if err == nil {
 		fmt.Fprintf(os.Stderr, "sent %d spans to %s\n", spans, c.Endpoint)
 	}

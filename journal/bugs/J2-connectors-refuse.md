@@ -1,11 +1,13 @@
 # J2: three connectors fail on good data
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent test of the clients and connectors, run by a model.
 
-**How it shows.** The receiver refuses the export as too large. `fit` says that the file is neither OTLP/JSON nor pprof. A value that was cut inside a character comes back as its raw byte.
+**How it showed.** The receiver refused the export as too large. `fit` said that the file was neither OTLP/JSON nor pprof. A value that was cut inside a character came back as its raw byte.
 
-**Cause.** Exports are batched by spans and not by bytes. `fit` expects a resource's fields in rising order (`span/otlpfile/form.go`). `center/jaeger/v3.go` does not repair text.
+**Cause.** Exports were batched by spans and not by bytes. `fit` expected a resource's fields in rising order. Jaeger's v3 API did not repair text.
 
-**Tests.** Expected to fail: the scripts `clients/export_grpc_too_large`, `clients/fit_collector_protobuf` and `clients/jaeger_v3_bad_utf8` in `test/cases`.
+**Fix.** `export` halves a request until it is within gRPC's default of 4 MiB. A resource may begin with any of its fields. v3 repairs text as the other routes do.
+
+**Tests.** `TestLargeSpansAreSentInRequestsThatAReceiverTakes`, `TestARequestThatBeginsWithItsSchemaIsProtobuf` and `TestV3RepairsTextThatIsNotUTF8`.

@@ -1,7 +1,7 @@
 // Package cases holds scripts that show open bugs on real processes. They are long and need root and Python,
 // so they run only when asked:
 //
-//	go test ./test/cases -v -timeout 0 -parallel 4 -cases [-run /far_join]
+//	go test ./test/cases -v -timeout 0 -parallel 4 -cases [-run /promql_no_timeout]
 //
 // The script run, beside this file, runs them without Go's tests, and with --control leaves out their triggers.
 package cases
@@ -27,18 +27,13 @@ var cases = []struct{ bugs, script string }{
 	{bugs: "A7", script: "disks/lost_state_loses_segments.py"},
 	{bugs: "A14", script: "operator/salvage_drops_calls.py"},
 	{bugs: "C12", script: "clients/collector_one_large_span.py"},
-	{bugs: "D12", script: "stress/search_cut_trace.py"},
 	{bugs: "D12", script: "answers/promql_no_timeout.py"},
-	{bugs: "D13", script: "answers/huge_trace_memory.py"},
 	{bugs: "D16", script: "disks/bad_sector_blocks_spool.py"},
 	{bugs: "D16", script: "disks/deleted_directory_never_mends.py"},
 	{bugs: "D19", script: "disks/failed_sync_leaks_segments.py"},
 	{bugs: "F10", script: "stress/forgotten_parents.py"},
 	{bugs: "F11", script: "center/late_callee_unjoined.py"},
 	{bugs: "F11", script: "center/calls_lost_after_short_cut.py"},
-	{bugs: "G6", script: "answers/search_unmodelled_tag.py"},
-	{bugs: "G6", script: "answers/search_early_clock.py"},
-	{bugs: "G6", script: "answers/search_late_values.py"},
 	{bugs: "G7", script: "review/exemplar_of_long_trace.py"},
 	{bugs: "G7", script: "review/sample_end_clipped.py"},
 	{bugs: "G7", script: "review/recall_hides_notes.py"},
@@ -52,9 +47,6 @@ var cases = []struct{ bugs, script string }{
 	{bugs: "H3", script: "answers/estimate_rounding.py"},
 	{bugs: "H5", script: "review/idless_spans_one_trace.py"},
 	{bugs: "H11", script: "clients/idle_samples_dealt.py"},
-	{bugs: "J2", script: "clients/export_grpc_too_large.py"},
-	{bugs: "J2", script: "clients/fit_collector_protobuf.py"},
-	{bugs: "J2", script: "clients/jaeger_v3_bad_utf8.py"},
 	{bugs: "J7", script: "clients/caps_exact.py"},
 }
 

@@ -165,6 +165,9 @@ func (s *server) find(r *request, q search) ([]*trace, error) {
 			q.Regions = []string{region}
 		}
 	}
+	if service, ok := q.tags["service.name"]; ok && (service == "" || q.Service == "" || q.Service == service) {
+		q.Service = cmp.Or(q.take("service.name"), q.Service)
+	}
 	if q.tags["error"] == "true" {
 		q.Errors = q.take("error") != ""
 	}

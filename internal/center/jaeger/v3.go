@@ -1,6 +1,7 @@
 package jaeger
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -98,7 +99,7 @@ func otlp(r *request, traces ...*trace) (any, error) {
 		}
 	}
 	text, err := new(ptrace.JSONMarshaler).MarshalTraces(all)
-	return map[string]json.RawMessage{"result": text}, err
+	return map[string]json.RawMessage{"result": bytes.ToValidUTF8(text, []byte("\ufffd"))}, err
 }
 
 type summary struct {

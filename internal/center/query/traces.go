@@ -23,6 +23,12 @@ const (
 	MaxTraces     = 10_000
 )
 
+// What a span with the usual attributes takes while it is held, and on its way to a client.
+const heldSpanBytes, shownSpanBytes = 500, 5000
+
+// Unfinished is why a search may find nothing in the newest window.
+const Unfinished = "some traces run on into a window that is not delivered yet, and were left out"
+
 // TraceQuery selects the traces that have a span which passes every filter.
 // A zero field does not filter.
 type TraceQuery struct {
@@ -47,7 +53,7 @@ type Traces struct {
 }
 
 // Search regenerates whole traces, from the newest windows first. It leaves out
-// a trace until all its windows are delivered.
+// a trace that runs on into the next window until that is delivered.
 func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 	if q.Limit = cmp.Or(q.Limit, DefaultTraces); q.Limit < 0 || q.Limit > MaxTraces {
 		return nil, fmt.Errorf("%w: the limit is %d; a search returns 1 to %d traces, and export any number", ErrInvalid, q.Limit, MaxTraces)
@@ -198,6 +204,7 @@ type search struct {
 	seen    map[span.TraceID]bool
 	found   []*regen.Trace
 	unknown []string
+	waiting bool   // a trace was left out as Unfinished
 	asked   extent // see withSources
 }
 
@@ -209,6 +216,9 @@ func (f *search) run(ctx context.Context) error {
 		}
 		err = f.window(ctx, w)
 	}
+	if f.waiting && len(f.found) == 0 {
+		f.doubt(Unfinished)
+	}
 	return err
 }
 
@@ -216,33 +226,44 @@ func (f *search) window(ctx context.Context, w *held) error {
 	if ok, err := f.promising(ctx, w); !ok || err != nil {
 		return err
 	}
-	rq := f.q.regen(w.from, w.to, func(reason string) {
-		if !slices.Contains(f.unknown, reason) {
-			f.unknown = append(f.unknown, reason)
-		}
-	})
-	rq.Limit, rq.Match = f.q.Limit-len(f.found), f.wanted
+	rq := f.q.regen(w.from, w.to, f.doubt)
+	rq.WholeFrom, rq.WholeTo = f.scopes[0].from, f.scopes[0].to
+	rq.Limit, rq.Match = f.q.Limit-len(f.found), func(t *regen.Trace) bool { return f.wanted(w, t) }
 	asked, err := f.withSources(ctx, f.view, w.from, w.to, false, func(sources []regen.Source) error { return regen.Traces(ctx, sources, rq, f.keep) })
 	f.asked.add(asked.from, asked.to)
 	return err
 }
 
-func (f *search) keep(t *regen.Trace) error {
-	const spanBytes = 500 // with the usual attributes
-	f.seen[t.ID], f.found = true, append(f.found, t.Clone())
-	return f.take(int64(len(t.Spans)) * spanBytes)
+func (f *search) doubt(reason string) {
+	if !slices.Contains(f.unknown, reason) {
+		f.unknown = append(f.unknown, reason)
+	}
 }
 
-func (f *search) wanted(t *regen.Trace) bool {
-	shown := false
+func (f *search) keep(t *regen.Trace) error {
+	f.seen[t.ID], f.found = true, append(f.found, t.Clone())
+	return f.take(int64(len(t.Spans)) * heldSpanBytes)
+}
+
+// wanted judges a trace of a window. One that runs on past the window waits for the next, which may have more of it.
+// It does not wait for later ones: such a span has a fast clock.
+func (f *search) wanted(w *held, t *regen.Trace) bool {
+	shown, waits := false, false
 	for i := range t.Spans {
 		sp := &t.Spans[i]
-		if sp.End >= f.view.Region(sp.Region).Next.UnixNano() {
-			return false
-		}
+		waits = waits || min(sp.End, w.to.UnixNano()) >= f.view.Region(sp.Region).Next.UnixNano()
 		shown = shown || f.shows(sp) && (f.q.Service == "" || sp.Op.Service == f.q.Service)
 	}
-	return shown && !f.seen[t.ID] && (f.q.Match == nil || f.q.Match(t))
+	switch {
+	case !shown || f.seen[t.ID]:
+	case waits:
+		f.waiting = true
+	case !f.q.Bare && int64(len(t.Spans))*shownSpanBytes > f.limits.MemoryBytes:
+		f.doubt(fmt.Sprintf("trace %s has %d spans, which is too many for this center's memory, and was left out; export has it", t.ID, len(t.Spans)))
+	default:
+		return f.q.Match == nil || f.q.Match(t)
+	}
+	return false
 }
 
 // promising asks the sums whether a window has a span that the search could want.
@@ -290,6 +311,9 @@ func (e *Engine) Lookup(ctx context.Context, id span.TraceID) (*regen.Trace, err
 				t, err = regen.Lookup(ctx, sources, id, 0)
 				return err
 			})
+			if err == nil && int64(len(t.Spans))*shownSpanBytes > e.limits.MemoryBytes {
+				return nil, fmt.Errorf("%w: the trace has %d spans, which is too many for this center's memory; export has it", ErrLimit, len(t.Spans))
+			}
 			if !errors.Is(err, regen.ErrNotFound) {
 				return t, err
 			}

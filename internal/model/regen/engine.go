@@ -24,7 +24,8 @@ type engine struct {
 	sources   []*source // those that the call began with
 	shelf     Shelf
 	met       map[sourceKey]*source
-	held      map[windowKey][]*source
+	held      map[windowKey][]*source // see holders
+	claiming  map[windowKey][]*source // see claimers
 
 	dealer dealer
 	old    *attrs.Dealer
@@ -106,7 +107,7 @@ type groupView struct {
 var cacheLimits = [2]int{2 << 20, 12 << 20}
 
 func newEngine(ctx context.Context, sources []Source, seed uint64, exact bool) *engine {
-	e := &engine{ctx: ctx, querySeed: seed, old: attrs.NewDealer(exact), met: map[sourceKey]*source{}, held: map[windowKey][]*source{},
+	e := &engine{ctx: ctx, querySeed: seed, old: attrs.NewDealer(exact), met: map[sourceKey]*source{}, held: map[windowKey][]*source{}, claiming: map[windowKey][]*source{},
 		claims: map[entryKey]*resolved{}, renamed: map[entryKey]bool{}}
 	for i, limit := range cacheLimits {
 		e.groups[i], e.blocks[i] = lru.New[groupKey, *groupView](limit), lru.New[blockKey, *dealt](limit)

@@ -41,6 +41,8 @@ type Query struct {
 	Unnested                 bool                 // it is not span.Kind.Nested
 	Rows                     func(*span.Row) bool // of the span
 	Tags                     []values.Tag         // the span has them all, and the model can vouch for that
+	// WholeFrom and WholeTo are the range of the search that this query is a part of.
+	WholeFrom, WholeTo time.Time
 	// Unknown is told why spans that are left out may have had the Tags.
 	Unknown func(reason string)
 	Match   func(*Trace) bool // a last filter

@@ -25,13 +25,14 @@ type search struct {
 	bySource    map[*source]*scope
 	wanted      map[blockKey]bool // see mayMatch
 	found       int
+	windows     map[*model.Service]map[uint32][]int64 // see rowWindows
 	byRow       map[*opView]*tagged
 	searches    map[*values.Table]*values.Search
 }
 
 func newSearch(e *engine, q Query, fn func(*Trace) error) *search {
 	s := &search{engine: e, Query: q, fn: fn, from: math.MinInt64, to: math.MaxInt64, seen: map[piece]bool{},
-		bySource: map[*source]*scope{}, wanted: map[blockKey]bool{},
+		bySource: map[*source]*scope{}, wanted: map[blockKey]bool{}, windows: map[*model.Service]map[uint32][]int64{},
 		byRow: map[*opView]*tagged{}, searches: map[*values.Table]*values.Search{},
 		least: int64(q.MinDuration), most: int64(cmp.Or(q.MaxDuration, math.MaxInt64))}
 	if !q.From.IsZero() {

@@ -2,6 +2,7 @@ package regen
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -112,14 +113,19 @@ func (e *engine) holders(region string, window int64) []*source {
 }
 
 // claimers returns the sources that may have claims on a window's pieces.
-func (e *engine) claimers(region string, window int64) (found []*source) {
-	for _, holder := range e.holders(region, window) {
-		for _, s := range e.near(holder) {
-			if s.Region == region && !slices.Contains(found, s) {
-				found = append(found, s)
+func (e *engine) claimers(region string, window int64) []*source {
+	found, ok := e.claiming[windowKey{region, window}]
+	if !ok {
+		all := map[*source]bool{}
+		for _, holder := range e.holders(region, window) {
+			for _, s := range e.near(holder) {
+				if s.Region == region {
+					all[s] = true
+				}
 			}
 		}
+		found = slices.SortedFunc(maps.Keys(all), compareSources)
+		e.claiming[windowKey{region, window}] = found
 	}
-	slices.SortFunc(found, compareSources)
 	return found
 }

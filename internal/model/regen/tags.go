@@ -55,6 +55,9 @@ func (s *search) verdict(op *opView, class int) *values.Verdict {
 			s.searches[table] = table.Search(s.least, s.most)
 		}
 		v = s.searches[table].Judge(class, t.tags)
+		if v.Unknown == "" && s.Unknown != nil && v.Dealt() && s.mixesWindows(op) {
+			v.Unknown = UnknownWindow
+		}
 	}
 	if t.verdicts[class] = v; v.Unknown != "" && s.Unknown != nil {
 		s.Unknown(v.Unknown)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"tracefold/internal/span"
 )
@@ -103,7 +104,10 @@ func (s *Search) Judge(class int, tags []Tag) *Verdict {
 			continue
 		}
 		if len(factors) == 0 && everywhere == lacks {
-			return v
+			if !s.notModelled(c, tag.Key) {
+				return v
+			}
+			everywhere = mayHave
 		}
 		if everywhere == mayHave || slices.ContainsFunc(factors, func(f located) bool { return slices.Contains(f.cards, mayHave) }) {
 			unkept = UnknownValue(tag.Key)
@@ -138,6 +142,25 @@ func (s *Search) Judge(class int, tags []Tag) *Verdict {
 	}
 	return v
 }
+
+const keyScopeVersion = "otel.scope.version"
+
+// notModelled reports whether a class's spans may have had a key where models keep none: on their scope,
+// or on their events. A key that the service has on spans or resources is not looked for on events, unless it is an exception's.
+func (s *Search) notModelled(c *Class, key string) bool {
+	if key == keyScopeVersion {
+		return true
+	}
+	ofSpans := slices.ContainsFunc(s.table.keys, func(k tableKey) bool { return s.table.pairs[k.first].Key == key })
+	if key == span.KeyEventName || key == span.KeyExceptionType || ofSpans && !strings.HasPrefix(key, "exception.") {
+		return false
+	}
+	everywhere, factors := s.locate(c, Tag{Key: span.KeyEventName})
+	return everywhere != lacks || len(factors) > 0
+}
+
+// Dealt reports whether only some of the class's spans match, so that which ones is by chance.
+func (v *Verdict) Dealt() bool { return v.Some && v.deck != nil }
 
 type located struct {
 	factor int

@@ -52,8 +52,8 @@ func Open(r io.Reader) (io.Reader, Form, error) {
 }
 
 func formOf(head []byte) Form {
-	const firstField, secondField = 1<<3 | 2, 2<<3 | 2 // as messages; a pprof's first has numbers in it
-	control := func(b byte) bool { return b > 0 && b < '\t' || b == secondField }
+	const firstField, secondField, thirdField = 1<<3 | 2, 2<<3 | 2, 3<<3 | 2 // as messages; a pprof's first has numbers in it
+	control := func(b byte) bool { return b > 0 && b < '\t' || b == secondField || b == thirdField }
 	switch {
 	case bytes.HasPrefix(head, []byte("\xff\xfe")) || bytes.HasPrefix(head, []byte("\xfe\xff")):
 		return Text
@@ -62,7 +62,7 @@ func formOf(head []byte) Form {
 	case !slices.ContainsFunc(head, control):
 		return Text
 	}
-	if _, n := binary.Uvarint(head[1:]); head[0] == firstField && n > 0 && n+1 < len(head) && (head[n+1] == firstField || head[n+1] == secondField) {
+	if _, n := binary.Uvarint(head[1:]); head[0] == firstField && n > 0 && n+1 < len(head) && slices.Contains([]byte{firstField, secondField, thirdField}, head[n+1]) {
 		return Protobuf
 	}
 	return OtherBinary

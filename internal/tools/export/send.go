@@ -27,6 +27,7 @@ type Endpoint struct {
 	// a bare host:port for OTLP/gRPC.
 	URL     string
 	Headers map[string]string
+	Warn    func(string) // is told the endpoint's first warning; it may be nil
 }
 
 func (e Endpoint) client() (otlptrace.Client, error) {
@@ -60,6 +61,11 @@ func (e Endpoint) client() (otlptrace.Client, error) {
 	return nil, fmt.Errorf("the endpoint's scheme is %q: use http, https, grpc or grpcs", u.Scheme)
 }
 
+// onlyWarns reports whether an upload's error is a partial success that rejects nothing. The library keeps that error's type to itself.
+func onlyWarns(err error) bool {
+	return strings.HasPrefix(err.Error(), "OTLP partial success: ") && strings.HasSuffix(err.Error(), " (0 spans rejected)")
+}
+
 // Send sends OTLP/JSON lines to the endpoint, and returns how many spans it took.
 func (e Endpoint) Send(ctx context.Context, lines io.Reader) (spans int, err error) {
 	client, err := e.client()
@@ -70,6 +76,7 @@ func (e Endpoint) Send(ctx context.Context, lines io.Reader) (spans int, err err
 		return 0, err
 	}
 	defer client.Stop(ctx) //nolint:errcheck // nothing is buffered
+	warned := false
 	for request, err := range otlpfile.ReadRequests(lines) {
 		var data tracepb.TracesData
 		if err == nil {
@@ -78,13 +85,14 @@ func (e Endpoint) Send(ctx context.Context, lines io.Reader) (spans int, err err
 		if err != nil {
 			return spans, err
 		}
-		if err := client.UploadTraces(ctx, data.ResourceSpans); err != nil {
-			return spans, fmt.Errorf("send to %s, after %d spans: %w", e.URL, spans, err)
-		}
-		for _, resource := range data.ResourceSpans {
-			for _, scope := range resource.ScopeSpans {
-				spans += len(scope.Spans)
+		for _, part := range split(data.ResourceSpans) {
+			if err := client.UploadTraces(ctx, part); err != nil && !onlyWarns(err) {
+				return spans, fmt.Errorf("send to %s, after %d spans: %w", e.URL, spans, err)
+			} else if err != nil && !warned && e.Warn != nil {
+				e.Warn(err.Error())
+				warned = true
 			}
+			spans += countSpans(part)
 		}
 	}
 	return spans, nil
