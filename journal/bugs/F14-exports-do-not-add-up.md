@@ -12,5 +12,6 @@ With no filter, 20 long jobs were 40 traces in two adjoining exports.
 **Fix.** The filter judges the whole trace, and the range only decides which of its spans are written. So a filtered export follows the links of each cut piece in its range (`model/regen/across.go`).
 
 **Cost.** It reads every group of its range, where it read only its service's. It still deals only the blocks of traces that may match.
+On a small, heavily cut workload, one service's export went from 0.2 s to 6 s, which is nearly the time of all services. Most of that is looking up keys.
 
 **Tests.** `TestATraceIsTheSameInEverySearchLookUpAndExport`.

@@ -13,7 +13,8 @@ wherever it is met, through any chain of joins. Two models are near if their sea
 
 A wider fixed margin was rejected: a chain of queues passes any margin.
 
-**Cost.** By arithmetic, with 12 regions and default windows, a key is looked for in 178 models where it was 36, and their links stay in memory for the query. That was not timed.
+**Cost.** By arithmetic, with 12 regions and default windows, a key is looked for in 178 models where it was 36, and their links stay in memory for the query. That scale was not timed.
+On a small, heavily cut workload of three regions, timed roughly on a busy machine, warm searches and exports took twice as long.
 A cached search is made again at each window until its range is about 17 minutes old.
 
 **Tests.** `TestATraceIsTheSameInEverySearchLookUpAndExport`, `TestABacklogDoesNotCutLiveTraces`, `TestACachedSearchSeesKeysThatComeLater` and `TestACachedSearchSeesPiecesThatComeFarFromItsRange`.
