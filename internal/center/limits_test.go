@@ -86,7 +86,7 @@ func TestOneNodesSettingsExpireNothing(t *testing.T) {
 func TestACenterOfTwoKeepsWithinTheSmallerDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, group := linktest.NewWorld(t), coord.NewMem(1)
-		for name, size := range map[string]int64{"center": 100 * capacity, "small": capacity / 4} {
+		for name, size := range map[string]int64{"center": 100 * capacity, "small": capacity / 16} {
 			disk := vfs.NewMem()
 			disk.SetCapacity(size)
 			_, stop := runCenter(t, w, group, disk, config.Node{Name: name, DiskBytes: config.Bytes(size)})
