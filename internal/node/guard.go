@@ -1,11 +1,8 @@
 package node
 
 import (
-	"bytes"
 	"context"
 	"log/slog"
-	"os"
-	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -47,10 +44,8 @@ func (e Env) guard(configured string, followed func() []string, role string) (g 
 	return g
 }
 
-var remarks = regexp.MustCompile(`(?m)(^|\s)#.*`)
-
 // followTokens returns the tokens that a file holds, and reads it again each second until ctx ends. It is nil without a file.
-// A file that cannot be read changes nothing. One that is empty or malformed ends the tokens that are no longer in it, once it
+// A file that cannot be read changes nothing. One that is empty or malformed ends the tokens that begin no line of it, once it
 // has been so twice: it may just be half written, and senders drop what is refused.
 func followTokens(ctx context.Context, file, first string) func() []string {
 	if file == "" {
@@ -64,9 +59,10 @@ func followTokens(ctx context.Context, file, first string) func() []string {
 			text, err := config.ReadTokens(file)
 			if err == nil {
 				tokens.Store(new(strings.Fields(text)))
-			} else if raw, readErr := os.ReadFile(file); flawed && readErr == nil {
-				raw = remarks.ReplaceAll(raw, nil)
-				tokens.Store(new(slices.DeleteFunc(slices.Clone(*tokens.Load()), func(t string) bool { return !bytes.Contains(raw, []byte(t)) })))
+			} else if lines, readErr := config.TokenLines(file); flawed && readErr == nil {
+				tokens.Store(new(slices.DeleteFunc(slices.Clone(*tokens.Load()), func(token string) bool {
+					return !slices.ContainsFunc(lines, func(line string) bool { return strings.HasPrefix(line+" ", token+" ") })
+				})))
 			}
 			if flawed = err != nil; flawed {
 				complain.Do(func() { slog.Warn("No new token can be read", "err", err) })

@@ -39,7 +39,7 @@ func TestTokensFollowTheirFile(t *testing.T) {
 		step("missing", time.Minute, "new", "other")
 		step("new # not other\n", 2*time.Second, "new")
 		step("# new\nother\n", time.Second, "other")
-		step("# other\n", 2*time.Second)
+		step("\ufeff# other\n// other\nother2 # new\n", 2*time.Second)
 		step("new", time.Second, "new")
 		step("", 2*time.Second)
 	})

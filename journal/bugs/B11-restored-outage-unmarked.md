@@ -12,4 +12,6 @@
 
 **Cost.** One more record in the center's etcd for each window of a long outage.
 
+**Found in the fix,** by an independent test of it, run by a model. Each window's mark was a run of its own, and 40 of them crowded out every other warning. Runs that adjoin are now joined (`TestAdjoiningMarksOfOneReasonAreOneRun`).
+
 **Tests.** `TestEachWindowOfAnOutageHasItsOwnMark` in `internal/edge/leader`, which needs the new function. The finder's script fails on 2416ff7.

@@ -10,7 +10,7 @@
 
 **Fix.** The shard's fingerprint adds the profile's end and stacks to the identity (`stacks.Fingerprint`). It also looks for the bare identity, which only released builds recorded, so a replay or a resend across the upgrade counts once. A relative time is refused with 400.
 
-**Cost.** Senders of `from=now-10s` must give Unix times. A sender with one fixed id is still taken for a resend until the old build's fingerprint of that id expires, about 15 minutes after the upgrade.
+**Cost.** Senders of `from=now-10s` must give Unix times. See also C13.
 
 **Considered, or wrong at first.** Changing the identity at intake would have needed a new frame format, to carry the old one too. Resolving `now` on arrival would count each resend again.
 

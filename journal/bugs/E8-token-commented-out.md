@@ -12,4 +12,6 @@
 
 **Cost.** A token cannot start with `#`.
 
+**Found in the fix,** by an independent test of it, run by a model. In a malformed file, a token stayed valid if its text was anywhere, as in `// OLD`. It must now begin a line.
+
 **Tests.** `TestTokensFollowTheirFile` in `internal/node`.

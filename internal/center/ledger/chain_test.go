@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/query"
 	"tracefold/internal/center/query/querytest"
+	"tracefold/internal/link/spool"
 )
 
 func TestARebuiltCenterCountsItsBreak(t *testing.T) {
@@ -36,6 +38,20 @@ func TestAnEmptyWindowIsSalvagedAfterTheModelsExpire(t *testing.T) {
 		c.send(parcels[5])
 		if c.expect("1 1 1 1 1 1"); c.region().Epoch != 1 {
 			t.Errorf("the chain broke: %+v", c.region())
+		}
+	})
+}
+
+func TestAdjoiningMarksOfOneReasonAreOneRun(t *testing.T) {
+	run(t, ledger.Config{}, func(t *testing.T, c center) {
+		var windows []spool.Window
+		for i := range 50 {
+			windows = append(windows, c.window(i))
+			windows[i].Notes = []spool.Note{{Reason: "the region was down", From: at(i), To: at(i + 1)}}
+		}
+		c.send(c.chain(0, "", windows...)...)
+		if coverage, err := c.Coverage(t.Context(), query.Filter{From: at(0), To: at(50)}); err != nil || len(coverage.Incomplete) != 1 {
+			t.Errorf("%d runs, %v", len(coverage.Incomplete), err)
 		}
 	})
 }

@@ -223,12 +223,12 @@ func (r *Region) Incomplete(from, to time.Time) []Range {
 	return joinRuns(runs)
 }
 
-// joinRuns makes one of sorted runs that overlap and have the same reason. Views show
+// joinRuns makes one of sorted runs that overlap or adjoin, and have the same reason. Views show
 // only the first few, so repeats of one reason would hide the others.
 func joinRuns(runs []Range) (joined []Range) {
 	last := map[string]int{}
 	for _, r := range runs {
-		if i, ok := last[r.Reason]; ok && r.Start.Before(joined[i].End) {
+		if i, ok := last[r.Reason]; ok && !r.Start.After(joined[i].End) {
 			joined[i].End = clock.Later(joined[i].End, r.End)
 			continue
 		}

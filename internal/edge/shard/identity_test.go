@@ -10,6 +10,7 @@ import (
 	"tracefold/internal/edge/dedup"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/span/record"
+	"tracefold/internal/testenv"
 )
 
 func folded(t *testing.T, text, version string) []byte {
@@ -63,4 +64,17 @@ func TestASpanWithoutIDsThatTheFirstReleaseCountedIsADuplicate(t *testing.T) {
 	r.at(3, sent{end: 1}, sent{end: 2})
 	r.at(80)
 	r.want("w0:t0:1")
+}
+
+func TestANewProfileWithAnIDThatAReleaseCountedCounts(t *testing.T) {
+	testenv.KnownBug(t, "C13")
+	r := newRig(t)
+	r.commitBefore(dedup.Profiles, 7)
+	r.at(300)
+	if r.addProfile(7, epoch+300*second, folded(t, "main 1", "")); len(r.passed)+len(r.a.profiles) != 1 {
+		t.Fatal("it was not taken")
+	}
+	if r.at(400); len(r.passed) != 1 {
+		t.Error("it does not count")
+	}
 }

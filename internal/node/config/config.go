@@ -150,25 +150,33 @@ func load(path string) (Node, error) {
 	return n, err
 }
 
-// ReadTokens returns the bearer tokens in a file, one a line. A line that starts with # has none.
+// ReadTokens returns the bearer tokens in a file, one a line.
 func ReadTokens(path string) (string, error) {
-	text, err := os.ReadFile(path)
+	tokens, err := TokenLines(path)
 	if err != nil {
 		return "", err
-	}
-	if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text); err != nil {
-		return "", fmt.Errorf("%s: %w", path, err)
-	}
-	var tokens []string
-	for line := range strings.Lines(string(text)) {
-		if token := TrimToken(line); token != "" && token[0] != '#' {
-			tokens = append(tokens, token)
-		}
 	}
 	if len(tokens) == 0 || strings.ContainsFunc(strings.Join(tokens, ""), func(r rune) bool { return r <= ' ' || r > '~' }) {
 		return "", fmt.Errorf("%s must hold one token of printable ASCII on each line", path)
 	}
 	return strings.Join(tokens, "\n"), nil
+}
+
+// TokenLines returns the lines of a token file, but for those that are blank or start with #.
+func TokenLines(path string) (lines []string, _ error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	for line := range strings.Lines(string(text)) {
+		if line = TrimToken(line); line != "" && line[0] != '#' {
+			lines = append(lines, line)
+		}
+	}
+	return lines, nil
 }
 
 // TrimToken removes the white space and byte order mark around a token.
