@@ -31,6 +31,7 @@ var cases = []struct{ bugs, script string }{
 	{bugs: "D16", script: "disks/bad_sector_blocks_spool.py"},
 	{bugs: "D16", script: "disks/deleted_directory_never_mends.py"},
 	{bugs: "D19", script: "disks/failed_sync_leaks_segments.py"},
+	{bugs: "D27", script: "operator/shipper_on_bad_path.py"},
 	{bugs: "F10", script: "stress/forgotten_parents.py"},
 	{bugs: "F11", script: "center/late_callee_unjoined.py"},
 	{bugs: "F11", script: "center/calls_lost_after_short_cut.py"},

@@ -146,7 +146,7 @@ func TestAwayIsNotLost(t *testing.T) {
 			g.crash(i, 0)
 		}
 		expect(ErrAway)
-		backup := g.nodes[0].disk.Clone()
+		backup := g.nodes[holders[0]].disk.Clone()
 		g.replace(holders[0], vfs.NewMem())
 		g.replace(holders[1], vfs.NewMem())
 		time.Sleep(time.Hour)
@@ -155,7 +155,7 @@ func TestAwayIsNotLost(t *testing.T) {
 			g.t.Fatal(err)
 		}
 		expect(ErrLost)
-		g.replace(0, backup) // an old disk is still good for what it holds
+		g.replace(holders[0], backup) // an old disk is still good for what it holds
 		expect(nil)
 		time.Sleep(time.Minute)
 		g.verify(3)
