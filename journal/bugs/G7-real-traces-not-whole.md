@@ -1,11 +1,29 @@
 # G7: real traces lack spans and say that they are whole
 
-**Status:** open.
+**Status:** fixed, but for later work that leaves no sign (below).
 
 **Found by** an independent review of the design, by a model, and a test of the center's answers.
 
-**How it shows.** There are seven ways, each with a script. In one, 5 of 12 exemplars had three of their six spans.
+**How it showed.** In seven ways. In one, 5 of 12 exemplars had three of their six spans.
 
-**Cause.** A trace counts as whole unless a doubt is on record. Doubts are judged by the spans' own times, are stored once, and are partly only in memory (`center/archive/notes.go`).
+**Cause.** A trace counted as whole unless a doubt was on record. Doubts were judged by the spans' own times, were stored once, and were partly only in memory.
 
-**Tests.** Expected to fail: the scripts `review/exemplar_of_long_trace`, `review/sample_end_clipped`, `review/recall_hides_notes`, `review/recall_clock_ahead`, `review/departed_node_forgotten`, `review/ring_file_deleted` and `answers/exemplar_not_whole` in `test/cases`.
+**Fix.** Every piece carries its time of arrival. At each read the center works out which times the trace needs, and whether one way covers them in every region.
+
+| Way | Now |
+|---|---|
+| Other regions searched for an exemplar only since the chooser's part began | They search their whole rings |
+| A sampled trace's end was clipped to its first bundle; a sender's clock was ahead | Each span's end is checked against its own arrival |
+| A stored recall kept the notes that it had then | It stores when it asked, and each region's lapses |
+| That a node had left was only in memory | The roster is in the region's etcd |
+| A deleted ring file passed for an expired one | It is a lapse, unless the ring's reach has passed it |
+| A consumer ran after the exemplar was fetched | A producer without a child gives a note to all that was fetched once |
+
+**Costs.** `TFXM` and `TFXE` have version 2, and `TFXR` is new. A piece takes 8 more bytes before compression. A round of exemplars reads the wanted buckets of every index
+in the ring; that was not timed. An exemplar whose spans came over 15 s late can have a note though it is whole, as has one whose consumer starts a trace of its own.
+
+**Left.** Work that ends over 15 s after every known span, and is not the first consumer of a producer, leaves no sign in a stored trace. Nor does a consumer in a sampled trace,
+until the round that brings it. To note these would be to note every trace. Exemplars stored by earlier builds do not say how far back they were searched,
+and nodes that left before the upgrade are not in the roster.
+
+**Tests.** `internal/span/exact/whole_test.go`, and `TestFilesDeletedUnderARunningRingLeaveALapse` in `internal/edge/ring`. Each failed without the fix.

@@ -37,7 +37,7 @@ const (
 	cachedIndexes = 128
 )
 
-var entryFormat = codec.Format{Name: "entry of real traces", Magic: "TFXE", Version: 1}
+var entryFormat = codec.Format{Name: "entry of real traces", Magic: "TFXE", Version: 2, Oldest: 1}
 
 // Config sets up an Archive.
 type Config struct {
@@ -70,7 +70,8 @@ type entry struct {
 	At     int64 // when it was stored
 	Region string
 	Bundle *exact.Bundle // nil for a recall, which has no Region either
-	Notes  []string      // of a recall
+	Recall *recall       `json:",omitempty"` // nil for a late answer, and in version 1
+	Notes  []string      // of a recall without Recall
 	layout
 
 	name string

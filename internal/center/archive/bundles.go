@@ -3,7 +3,6 @@ package archive
 import (
 	"context"
 	"log/slog"
-	"math"
 	"slices"
 	"sort"
 	"time"
@@ -55,7 +54,7 @@ func (a *Archive) servePlan(ctx context.Context, region string, body []byte) ([]
 	if own := v.bundles[region]; req.Cursor == 0 && len(own) > 0 {
 		req.Cursor = own[len(own)-1].Bundle.Completed
 	}
-	plan := exact.Plan{Level: v.level(), Since: math.MaxInt64, Cursor: v.rev}
+	plan := exact.Plan{Level: v.level(), Cursor: v.rev}
 	var follow []exact.Piece
 	for _, e := range v.entries[sort.Search(len(v.entries), func(i int) bool { return v.entries[i].rev > req.Cursor }):] {
 		if e.Region == region || e.Chosen == 0 || time.Since(time.Unix(0, e.At)) > recent {
@@ -73,11 +72,10 @@ func (a *Archive) servePlan(ctx context.Context, region string, body []byte) ([]
 		for _, r := range ix.rows {
 			if r.chosen && len(follow) < planTraces {
 				follow = append(follow, exact.Piece{Trace: r.trace, Kinds: r.kinds & exact.Exemplar, Marks: exact.Follows})
-				plan.Since = min(plan.Since, r.start())
 			}
 		}
 	}
-	return exact.PackPlain(plan, follow), nil
+	return exact.PackWanted(plan, follow), nil
 }
 
 // level returns the lowest level that every region can afford.

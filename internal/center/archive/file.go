@@ -74,14 +74,6 @@ type spanRow struct {
 	end, duration int64
 }
 
-func (r *row) start() int64 {
-	start := int64(math.MaxInt64)
-	for _, s := range r.spans {
-		start = min(start, s.end-s.duration)
-	}
-	return start
-}
-
 // encodeFile returns no bytes if there are no pieces.
 func encodeFile(parts []regionPieces) (data []byte, l layout) {
 	var ix index

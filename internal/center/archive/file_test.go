@@ -18,7 +18,7 @@ import (
 func someFile() ([]byte, layout) {
 	var pieces []exact.Piece
 	for i := range 40 {
-		s := exacttest.Span{Trace: span.TraceID{byte(i % 20)}, ID: uint64(i + 1), End: time.Unix(int64(100+i), 0), Payload: make([]byte, 20<<10)}
+		s := exacttest.Span{Trace: span.TraceID{byte(i % 20), 1}, ID: uint64(i + 1), End: time.Unix(int64(100+i), 0), Payload: make([]byte, 20<<10)}
 		pieces = append(pieces, exact.Piece{Trace: s.Trace, Kinds: exact.Sample, OTLP: exacttest.Request("s", s)})
 	}
 	return encodeFile([]regionPieces{{"r1", pieces}})
@@ -34,7 +34,7 @@ func TestEachTraceIsInOneBlock(t *testing.T) {
 	for _, r := range ix.rows {
 		pieces, err := exact.Unpack(data[r.offset:r.offset+r.bytes], new(any))
 		b := newBuilder(r.trace)
-		if b.add(r.region, pieces); err != nil || b.trace().Spans != 2 || len(r.spans) != 2 || !d.mayHave(r.trace) {
+		if b.add(r.region, pieces, interval{}); err != nil || b.trace().Spans != 2 || len(r.spans) != 2 || !d.mayHave(r.trace) {
 			t.Errorf("trace %s: %v", r.trace, err)
 		}
 	}

@@ -2,14 +2,20 @@ package archive
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
+
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"tracefold/internal/span/exact"
 )
 
 // A trace can have come in several ways: sampled, as an exemplar, or recalled.
-// Each way has its doubts about the trace being whole.
+// Each way covers some times of arrival in each region, and has a doubt for each
+// time that the trace needs and it does not cover. Doubts are worked out at each
+// read, since what a trace needs grows with the spans that are known.
 
 // way is how some of a trace came.
 type way struct {
@@ -19,6 +25,9 @@ type way struct {
 
 // seam is how far one bundle may start after the last one ended, with nothing missing.
 const seam = int64(5 * time.Second)
+
+// overdue is how old a region's last bundle may be while its sample counts as up to date.
+const overdue = time.Minute
 
 // setNotes gives t the doubts of all its ways, unless one has none.
 func (t *Trace) setNotes(ways []way, cut exact.Kinds, unread int) {
@@ -49,17 +58,42 @@ func unreadNotes(files int) []string {
 	return []string{fmt.Sprintf("%d of the center's files of real traces cannot be read now", files)}
 }
 
-// arrivals is the time in which a trace's spans ended, or else came.
-type arrivals struct{ start, end int64 }
+// interval is a time in Unix nanoseconds, by the nodes' clocks.
+type interval struct{ start, end int64 }
 
-func (t *Trace) arrivals() arrivals {
-	return arrivals{t.Start.UnixNano(), t.Start.Add(t.Duration).UnixNano()}
+// need is the time in which a trace ran. Its spans arrive in that time, or up to exact.Lag later.
+type need struct {
+	interval
+	open bool // it sent a message for which it has no consumer, so it may go on at any time
+}
+
+// need takes a span's own end only if that fits its arrival. Otherwise the span
+// was late or its sender's clock is wrong, and it allows for both.
+func (b *builder) need() need {
+	n := need{interval: interval{math.MaxInt64, math.MinInt64}}
+	parents := map[pcommon.SpanID]bool{}
+	for key, s := range b.seen {
+		start, end := int64(key.start), int64(key.end)
+		if end > s.arrived || end < s.arrived-int64(exact.Lag) {
+			start, end = min(start, s.arrived-max(end-start, 0)), s.arrived
+		}
+		n.start, n.end = min(n.start, start, end), max(n.end, end)
+		parents[s.parent] = true
+	}
+	for key := range b.seen {
+		n.open = n.open || key.kind == ptrace.SpanKindProducer && !parents[key.id]
+	}
+	return n
+}
+
+func always(why string) exact.Lapse {
+	return exact.Lapse{From: math.MinInt64 / 2, To: math.MaxInt64, Why: why}
 }
 
 // doubts appends the lapses of a region that concern a trace of some kinds.
-func (t arrivals) doubts(list []string, region string, lapses []exact.Lapse, kinds exact.Kinds) []string {
+func (n need) doubts(list []string, region string, lapses []exact.Lapse, kinds exact.Kinds) []string {
 	for _, l := range lapses {
-		if (l.Kinds == 0 || l.Kinds&kinds != 0) && l.Touches(t.start, t.end) {
+		if (l.Kinds == 0 || l.Kinds&kinds != 0) && l.Touches(n.start, n.end) {
 			if note := region + ": " + l.Why; !slices.Contains(list, note) {
 				list = append(list, note)
 			}
@@ -68,23 +102,45 @@ func (t arrivals) doubts(list []string, region string, lapses []exact.Lapse, kin
 	return list
 }
 
+// recallDoubts returns what a recall did not cover.
+func (n need) recallDoubts(c *recall, regions []string) (doubts []string) {
+	for _, region := range regions {
+		lapses, asked := c.Lapses[region]
+		if !asked {
+			lapses = []exact.Lapse{always("it was not asked when this trace was recalled")}
+		}
+		doubts = n.doubts(doubts, region, lapses, exact.Recalled)
+	}
+	if c.Asked < n.end+int64(exact.Lag) {
+		doubts = append(doubts, "it was recalled just after its end, when more spans may have been on their way")
+	}
+	return doubts
+}
+
 // storedWays returns the ways in which a trace came into some entries.
-func (a *Archive) storedWays(v *view, t *Trace, sources []source) (ways []way) {
-	when := t.arrivals()
+func (a *Archive) storedWays(v *view, when need, t *Trace, sources []source) (ways []way) {
 	var sampled bool
 	var chosen *entry
+	var later []string // the doubts of every way that looked only once
+	if when.open {
+		later = []string{"a message that it sent may have been consumed since its spans were fetched"}
+	}
+	regions := a.regions()
 	for _, s := range sources {
-		if b := s.Bundle; b == nil {
-			ways = append(ways, way{exact.Recalled, s.Notes})
-		} else if s.kinds&exact.Sample != 0 { // in case its clock is wrong
-			sampled, when = true, arrivals{min(when.start, b.To), min(max(when.end, b.From), b.To)}
+		switch {
+		case s.Recall != nil:
+			ways = append(ways, way{exact.Recalled, append(when.recallDoubts(s.Recall, regions), later...)})
+		case s.Bundle == nil:
+			ways = append(ways, way{exact.Recalled, slices.Concat(s.Notes, when.recallDoubts(&recall{Asked: s.At}, nil), later)})
+		case s.kinds&exact.Sample != 0:
+			sampled = true
 		}
 		if s.chosen {
 			chosen = s.entry
 		}
 	}
-	sample, exemplar := way{kinds: exact.Sample}, way{kinds: exact.Exemplar}
-	for _, region := range a.regions() {
+	sample, exemplar := way{kinds: exact.Sample}, way{exact.Exemplar, later}
+	for _, region := range regions {
 		if sampled {
 			sample.doubts = when.doubts(sample.doubts, region, sampleLapses(v.bundles[region], t, when), exact.Sample)
 		}
@@ -104,7 +160,7 @@ func (a *Archive) storedWays(v *view, t *Trace, sources []source) (ways []way) {
 }
 
 // sampleLapses returns the times for which a region's bundles may lack t's spans.
-func sampleLapses(bundles []*entry, t *Trace, when arrivals) (lapses []exact.Lapse) {
+func sampleLapses(bundles []*entry, t *Trace, when need) (lapses []exact.Lapse) {
 	var covered int64
 	for _, e := range bundles {
 		b := e.Bundle
@@ -119,22 +175,25 @@ func sampleLapses(bundles []*entry, t *Trace, when arrivals) (lapses []exact.Lap
 		lapses = append(lapses, b.Lapses...)
 		covered = max(covered, b.To)
 	}
-	return append(lapses, exact.Lapse{From: covered, To: when.end, Why: "its sample for this time has not all come yet"})
+	rest := exact.Lapse{From: covered, To: math.MaxInt64, Why: "its sample for this time has not all come yet"}
+	if when.open && time.Since(time.Unix(0, covered)) > overdue {
+		rest = always(rest.Why)
+	}
+	return append(lapses, rest)
 }
 
 // exemplarLapses returns the times for which a region may have left out its spans of the exemplars of chosen.
-func exemplarLapses(bundles []*entry, chosen *entry, when arrivals) []exact.Lapse {
-	always := func(why string) []exact.Lapse { return []exact.Lapse{{From: when.start, To: when.end, Why: why}} }
+func exemplarLapses(bundles []*entry, chosen *entry, when need) []exact.Lapse {
 	i := slices.IndexFunc(bundles, func(e *entry) bool {
 		return e == chosen || e.Region != chosen.Region && e.Bundle.Completed >= chosen.rev
 	})
 	switch {
 	case i < 0:
-		return always("it has not yet been searched for this exemplar")
+		return []exact.Lapse{always("it has not yet been searched for this exemplar")}
 	case bundles[i].At-chosen.At > int64(recent):
-		return always("it was out of reach when this exemplar was chosen")
+		return []exact.Lapse{always("it was out of reach when this exemplar was chosen")}
 	case bundles[i].Bundle.To < when.end+int64(exact.Lag):
-		return append(always("it was searched just after the trace's end, when more spans may have been on their way"), bundles[i].Bundle.Lapses...)
+		return append([]exact.Lapse{always("it was searched just after the trace's end, when more spans may have been on their way")}, bundles[i].Bundle.Lapses...)
 	}
 	return bundles[i].Bundle.Lapses
 }

@@ -129,7 +129,11 @@ func (a *Archive) addRow(ctx context.Context, b *builder, e *entry, row *row) er
 		return err
 	}
 	pieces, err := exact.Unpack(block, new(any))
-	b.add(row.region, pieces)
+	came := interval{0, e.At}
+	if e.Bundle != nil && row.kinds&exact.Sample != 0 {
+		came = interval{e.Bundle.From, e.Bundle.To}
+	}
+	b.add(row.region, pieces, came)
 	return err
 }
 
@@ -138,7 +142,7 @@ func (r *reading) trace(ctx context.Context, id span.TraceID) (t *Trace, bytes, 
 	b := newBuilder(id)
 	sources, unread := r.gather(ctx, b)
 	if t = b.trace(); t != nil {
-		t.setNotes(r.storedWays(r.view, t, sources), b.cut, unread)
+		t.setNotes(r.storedWays(r.view, b.need(), t, sources), b.cut, unread)
 	}
 	return t, b.bytes, unread
 }

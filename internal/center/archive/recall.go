@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -36,6 +35,9 @@ type reply struct {
 // Get asks every region for a trace, and returns within 5 s what they and the
 // center have of it, or a *Miss. What it recalls is stored.
 func (a *Archive) Get(ctx context.Context, id span.TraceID) (*Trace, error) {
+	if id == (span.TraceID{}) {
+		return nil, &Miss{id, []Reason{{centerName, "an id of zeros names no trace"}}}
+	}
 	began := time.Now()
 	limited, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()
@@ -60,7 +62,7 @@ func (a *Archive) Get(ctx context.Context, id span.TraceID) (*Trace, error) {
 	stored, kinds := len(b.seen), b.kinds
 	var parts []regionPieces
 	for _, reply := range replies {
-		b.add(reply.region, reply.pieces)
+		b.add(reply.region, reply.pieces, interval{0, time.Now().UnixNano()})
 		parts = append(parts, reply.regionPieces)
 	}
 	t := b.trace()
@@ -70,15 +72,17 @@ func (a *Archive) Get(ctx context.Context, id span.TraceID) (*Trace, error) {
 	case t == nil:
 		return nil, miss(id, r.notStored(id, unread), replies)
 	}
-	recalled := way{exact.Recalled, recallDoubts(t, replies, began)}
+	need := b.need()
+	asked := recallOf(replies, began, need.start)
+	recalled := way{exact.Recalled, need.recallDoubts(asked, regions)}
 	if t.Spans > stored {
-		a.keep(ctx, recalled.doubts, parts)
+		a.keep(ctx, asked, parts)
 	} else {
 		t.Kinds = kinds
 	}
 	ways := []way{recalled}
 	if err == nil {
-		ways = append(ways, a.storedWays(r.view, t, sources)...)
+		ways = append(ways, a.storedWays(r.view, need, t, sources)...)
 	}
 	if len(recalled.doubts) == 0 {
 		unread = 0 // the regions had all of it
@@ -121,29 +125,44 @@ func (a *Archive) askRegion(ctx context.Context, region string, id span.TraceID)
 	return failed
 }
 
-func recallDoubts(t *Trace, replies []reply, at time.Time) (doubts []string) {
-	when := t.arrivals()
+// recall is what one recall covered: in each of its regions, all that arrived before Asked, but for the lapses.
+type recall struct {
+	Asked  int64
+	Lapses map[string][]exact.Lapse
+}
+
+// recallOf folds each region's lapses that end before start into one, which keeps an entry small.
+func recallOf(replies []reply, asked time.Time, start int64) *recall {
+	c := &recall{asked.UnixNano(), map[string][]exact.Lapse{}}
 	for _, r := range replies {
-		doubts = when.doubts(doubts, r.region, r.lapses, exact.Recalled)
-		if r.err != nil {
-			doubts = append(doubts, r.region+": "+r.err.Error())
+		var lapses []exact.Lapse
+		var early exact.Lapse
+		for _, l := range r.lapses {
+			if l.To >= start {
+				lapses = append(lapses, l)
+			} else if l.To > early.To {
+				early.To, early.Why = l.To, l.Why
+			}
 		}
+		if early.To > 0 {
+			lapses = append(lapses, early)
+		}
+		if r.err != nil {
+			lapses = append(lapses, always(r.err.Error()))
+		}
+		c.Lapses[r.region] = lapses
 	}
-	if at.Before(time.Unix(0, when.end).Add(exact.Lag)) {
-		doubts = append(doubts, "it was recalled just after its end, when more spans may have been on their way")
-	}
-	return doubts
+	return c
 }
 
 // keep stores a recalled trace. It does not wait long, since the caller has the trace.
-func (a *Archive) keep(ctx context.Context, doubts []string, parts []regionPieces) {
+func (a *Archive) keep(ctx context.Context, asked *recall, parts []regionPieces) {
 	done := make(chan struct{})
-	doubts = slices.Clone(doubts)
 	go func() {
 		defer close(done)
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), searchLimit)
 		defer cancel()
-		if err := a.put(ctx, &entry{Notes: doubts}, parts); err != nil {
+		if err := a.put(ctx, &entry{Recall: asked}, parts); err != nil {
 			slog.Warn("A recalled trace was not stored", "error", err)
 		}
 	}()

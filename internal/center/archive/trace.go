@@ -2,6 +2,7 @@ package archive
 
 import (
 	"cmp"
+	"fmt"
 	"iter"
 	"math"
 	"slices"
@@ -56,6 +57,13 @@ type identity struct {
 	kind       ptrace.SpanKind
 	service    string
 	start, end pcommon.Timestamp
+	content    string // of a span without an id
+}
+
+// sighting is what the notes need of a span, besides its identity.
+type sighting struct {
+	parent  pcommon.SpanID
+	arrived int64 // of its first copy
 }
 
 // builder puts a trace together.
@@ -63,18 +71,18 @@ type builder struct {
 	id    span.TraceID
 	kinds exact.Kinds
 	parts []Part
-	seen  map[identity]bool
+	seen  map[identity]sighting
 	// cut has the kinds under which spans were left out.
 	cut   exact.Kinds
 	bytes int
 }
 
-func newBuilder(id span.TraceID) *builder { return &builder{id: id, seen: map[identity]bool{}} }
+func newBuilder(id span.TraceID) *builder { return &builder{id: id, seen: map[identity]sighting{}} }
 
-// add takes the spans of the trace that are new.
-func (b *builder) add(region string, pieces []exact.Piece) {
+// add takes the spans of the trace that are new. Pieces that do not say when they arrived did so in came.
+func (b *builder) add(region string, pieces []exact.Piece, came interval) {
 	for _, p := range pieces {
-		if p.Trace != b.id {
+		if p.Trace != b.id || b.id == (span.TraceID{}) { // spans without a trace id make no trace
 			continue
 		}
 		td, whole := decode(p)
@@ -83,7 +91,11 @@ func (b *builder) add(region string, pieces []exact.Piece) {
 		if !whole {
 			b.cut |= p.Kinds
 		}
-		td.ResourceSpans().RemoveIf(b.removeSeen)
+		within := came
+		if p.Arrived != 0 {
+			within = interval{p.Arrived, p.Arrived}
+		}
+		td.ResourceSpans().RemoveIf(func(rs ptrace.ResourceSpans) bool { return b.removeSeen(rs, within) })
 		if td.ResourceSpans().Len() == 0 {
 			continue
 		}
@@ -96,7 +108,7 @@ func (b *builder) add(region string, pieces []exact.Piece) {
 }
 
 // removeSeen removes duplicates, and reports whether nothing is left.
-func (b *builder) removeSeen(rs ptrace.ResourceSpans) bool {
+func (b *builder) removeSeen(rs ptrace.ResourceSpans, came interval) bool {
 	service := ServiceOf(rs.Resource())
 	rs.ScopeSpans().RemoveIf(func(ss ptrace.ScopeSpans) bool {
 		ss.Spans().RemoveIf(func(s ptrace.Span) bool {
@@ -107,8 +119,14 @@ func (b *builder) removeSeen(rs ptrace.ResourceSpans) bool {
 				start:   s.StartTimestamp(),
 				end:     s.EndTimestamp(),
 			}
-			seen := b.seen[key]
-			b.seen[key] = true
+			if key.id.IsEmpty() {
+				key.content = fmt.Sprintf("%q %d %s %q", s.Name(), s.Status().Code(), s.ParentSpanID(), s.Attributes().AsRaw())
+			}
+			arrived := min(max(int64(key.end), came.start), came.end)
+			first, seen := b.seen[key]
+			if !seen || arrived < first.arrived {
+				b.seen[key] = sighting{s.ParentSpanID(), arrived}
+			}
 			return seen
 		})
 		return ss.Spans().Len() == 0

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 
 	"tracefold/internal/base/codec"
@@ -21,7 +20,6 @@ const spanBytes = 1024
 // Search says what to find.
 type Search struct {
 	Traces []span.TraceID
-	Since  int64 // requests that came earlier may be left out
 	// A trace is Cut once it has TraceBytes, and every further one once all have Bytes.
 	TraceBytes, Bytes int
 }
@@ -50,12 +48,12 @@ func (r *Ring) Find(ctx context.Context, s Search) Found {
 		f.taken[id] = 0
 		f.keys[key>>56] = append(f.keys[key>>56], uint32(key))
 	}
-	for _, file := range slices.Backward(r.snapshot(s.Since)) {
+	for _, file := range slices.Backward(r.snapshot()) {
 		switch err := f.file(ctx, &file); {
 		case ctx.Err() != nil:
 			f.found.Lapses = append(f.found.Lapses, exact.Lapse{From: 1, To: file.last, Why: "had no time to search its whole ring"})
 			return f.result()
-		case err != nil && !errors.Is(err, fs.ErrNotExist): // that one has just left the ring
+		case err != nil:
 			f.found.Lapses = append(f.found.Lapses, exact.Lapse{From: file.first, To: file.last, Why: "cannot read part of its ring"})
 		}
 	}
@@ -63,16 +61,15 @@ func (r *Ring) Find(ctx context.Context, s Search) Found {
 }
 
 // snapshot returns the files as they are now. Writes only append to what it shares.
-func (r *Ring) snapshot(since int64) (list []file) {
+func (r *Ring) snapshot() (list []file) {
 	r.disk.Lock()
 	defer r.disk.Unlock()
 	for _, f := range r.files {
-		if c := *f; f.last >= since {
-			if f.buckets != nil {
-				c.buckets = new(*f.buckets)
-			}
-			list = append(list, c)
+		c := *f
+		if f.buckets != nil {
+			c.buckets = new(*f.buckets)
 		}
+		list = append(list, c)
 	}
 	return list
 }
@@ -89,7 +86,8 @@ type finder struct {
 func (f *finder) result() Found {
 	since, lapses := f.Reach()
 	f.found.Since = since
-	f.found.Lapses = append(f.found.Lapses, lapses...)
+	// A file that has just left the ring is not missing.
+	f.found.Lapses = append(slices.DeleteFunc(f.found.Lapses, func(l exact.Lapse) bool { return l.To <= since }), lapses...)
 	return f.found
 }
 
@@ -157,12 +155,13 @@ func (f *finder) record(data vfs.File, offset, size int64) error {
 	return walkRecord(body, f.parser, func(b *record.Batch, inflated int) {
 		f.found.Walked += max(b.Spans(), inflated/spanBytes)
 		b.Scrub()
-		b.Extract(func(id span.TraceID) bool { _, ok := f.taken[id]; return ok }, f.take)
+		b.Extract(func(id span.TraceID) bool { _, ok := f.taken[id]; return ok },
+			func(id span.TraceID, otlp []byte) { f.take(id, otlp, arrivalOf(body)) })
 	})
 }
 
-func (f *finder) take(id span.TraceID, otlp []byte) {
-	p := exact.Piece{Trace: id, OTLP: otlp}
+func (f *finder) take(id span.TraceID, otlp []byte, arrived int64) {
+	p := exact.Piece{Trace: id, OTLP: otlp, Arrived: arrived}
 	if f.taken[id] += len(otlp); f.taken[id] > f.TraceBytes || f.total+len(otlp) > f.Bytes {
 		p.OTLP, p.Marks = nil, exact.Cut
 		delete(f.taken, id)

@@ -127,8 +127,8 @@ func (c *courier) round(ctx context.Context, lane Caller) error {
 	if c.least == exact.None {
 		bundle.Want = 0 // which does not stop the other regions
 	}
-	exemplars, lapses := c.fetch(ctx, got.candidates, follow, plan.Since)
-	bundle.Lapses = fewer(append(bundle.Lapses, lapses...))
+	exemplars, lapses := c.fetch(ctx, got.candidates, follow)
+	bundle.Lapses = append(fewer(bundle.Lapses), lapses...)
 
 	body := exact.Join(bundle, sample, exemplars)
 	if _, err := lane.Bulk(exact.RouteBundle, body); err != nil {
@@ -141,18 +141,13 @@ func (c *courier) round(ctx context.Context, lane Caller) error {
 
 // askPlan returns the center's plan, and all the exemplars that it names.
 func askPlan(lane Caller) (plan exact.Plan, follow []exact.Piece, err error) {
-	since := int64(math.MaxInt64)
 	for i := 0; i == 0 || plan.More && i < maxPlans; i++ {
 		pieces, err := call(lane, exact.RoutePlan, exact.PackPlain(exact.PlanRequest{Cursor: plan.Cursor}, nil), &plan)
 		if err != nil {
 			return plan, nil, err
 		}
-		if len(pieces) > 0 {
-			follow = append(follow, pieces...)
-			since = min(since, plan.Since)
-		}
+		follow = append(follow, pieces...)
 	}
-	plan.Since = since
 	return plan, follow, nil
 }
 

@@ -12,18 +12,17 @@ import (
 
 // fetch returns, compressed, the region's spans of as many candidates as it can
 // afford, and of the exemplars that other regions chose.
-func (c *courier) fetch(ctx context.Context, candidates []candidate, wanted []exact.Piece, since int64) ([]byte, []exact.Lapse) {
+func (c *courier) fetch(ctx context.Context, candidates []candidate, wanted []exact.Piece) ([]byte, []exact.Lapse) {
 	affordable := min(c.walks.left/c.walksEach, c.exemplars.left/2/c.bytesEach, exemplarRate*min(c.period, longestPeriod).Seconds())
 	picks := c.ripe(c.chooser.choose(candidates, int(math.Ceil(affordable))))
 	for _, p := range picks {
 		wanted = append(wanted, exact.Piece{Trace: p.Trace, Kinds: p.Kinds})
-		since = min(since, p.Start)
 	}
 	if len(wanted) == 0 {
 		return nil, nil
 	}
-	since = min(since, c.last.Add(-c.cfg.Window).UnixNano()) - int64(exact.Lag) // a sender's clock may be ahead
-	found := c.find(ctx, wanted, search{Since: since, TraceBytes: traceBytes})
+	// Any part of a trace may be much older than the one that was notable, so the whole rings are searched.
+	found := c.find(ctx, wanted, search{TraceBytes: traceBytes})
 	exact.SortPieces(found.pieces)
 	packed := exact.Compress(found.pieces)
 	for float64(len(packed)) > max(c.exemplars.left, 0) && len(found.pieces) > 0 {
@@ -35,12 +34,10 @@ func (c *courier) fetch(ctx context.Context, candidates []candidate, wanted []ex
 		c.walksEach = (c.walksEach+float64(found.walked)/n)/2 + 1
 		c.bytesEach = (c.bytesEach+float64(len(packed))/n)/2 + 1
 	}
-	lapses := slices.DeleteFunc(found.lapses, func(l exact.Lapse) bool { return l.To < since })
-	for i := range lapses {
-		lapses[i].From = max(lapses[i].From, since)
-		lapses[i].Kinds = exact.Exemplar
+	for i := range found.lapses {
+		found.lapses[i].Kinds = exact.Exemplar
 	}
-	return packed, lapses
+	return packed, found.lapses
 }
 
 // pick is an exemplar that is not yet fetched.

@@ -79,6 +79,7 @@ func New(cfg Config, fs vfs.FS, cluster *coord.Cluster, p *peer.Node) *Node {
 		cfg: cfg, least: exact.LevelOf(cmp.Or(cfg.OneIn, DefaultOneIn)), cluster: cluster, peer: p, ring: ring.New(fs, cfg.Ring),
 		started: time.Now().UnixNano(), searching: make(chan struct{}, searches), sampled: make(chan struct{}, 1), fresh: newPool(0, poolBytes),
 	}
+	n.roll.cluster = cluster
 	n.courier = newCourier(n)
 	n.begin(n.least, n.started)
 	peer.HandleBytes(p, collectPath, n.serveCollect)
@@ -93,14 +94,7 @@ func (n *Node) Run(ctx context.Context) {
 	defer wg.Wait()
 	wg.Go(func() { n.ring.Run(ctx) })
 	wg.Go(func() { n.mirror(ctx) })
-	for ctx.Err() == nil {
-		changed := n.cluster.Changed()
-		n.roll.update(n.cluster.Known())
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-	}
+	n.roll.run(ctx)
 }
 
 // Sampled is for intake.Config. It accepts every trace that the sample may want at any later time.
@@ -114,7 +108,7 @@ func (n *Node) OnStored(req intake.Request, b *record.Batch) {
 	b.Extract(func(id span.TraceID) bool { return level.Keeps(id) && n.wants(id) }, func(id span.TraceID, otlp []byte) {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		piece := exact.Piece{Trace: id, Kinds: exact.Sample, OTLP: otlp}
+		piece := exact.Piece{Trace: id, Kinds: exact.Sample, OTLP: otlp, Arrived: time.Now().UnixNano()}
 		n.open.add(piece)
 		n.fresh.add(piece)
 		select {
@@ -178,7 +172,6 @@ func (n *Node) serveCollect(_ context.Context, c collection) ([]byte, error) {
 // search asks a node for what its ring has of some traces.
 type search struct {
 	IDs               []byte // 16 bytes each
-	Since             int64
 	TraceBytes, Bytes int
 	Within            time.Duration
 }
@@ -199,7 +192,7 @@ func (n *Node) serveFind(ctx context.Context, s search) ([]byte, error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	want := ring.Search{Since: s.Since, TraceBytes: s.TraceBytes, Bytes: s.Bytes}
+	want := ring.Search{TraceBytes: s.TraceBytes, Bytes: s.Bytes}
 	for id := range slices.Chunk(s.IDs[:len(s.IDs)&^15], 16) {
 		want.Traces = append(want.Traces, span.TraceID(id))
 	}

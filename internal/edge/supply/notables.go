@@ -45,7 +45,7 @@ type notables struct {
 
 // OnNotable is for shard.Config.
 func (n *Node) OnNotable(id span.TraceID, spans []span.Skeleton, why model.Notable) {
-	if len(spans) > maxExemplarSpans {
+	if len(spans) > maxExemplarSpans || id == (span.TraceID{}) {
 		return
 	}
 	top, failed := &spans[0], (*span.Skeleton)(nil)

@@ -34,7 +34,10 @@ func LevelOf(n int) Level {
 // Keeps reports whether a trace is in the sample. It goes by a hash of the id, since samplers
 // upstream have picked by the id's own bits, some keeping the low ids and some the high ones.
 // The seed sets it apart from the hash that picks a partition.
-func (l Level) Keeps(id span.TraceID) bool { return l.passes(xxh3.HashSeed(id[:], 1)) }
+// Spans without a trace id make no trace.
+func (l Level) Keeps(id span.TraceID) bool {
+	return id != span.TraceID{} && l.passes(xxh3.HashSeed(id[:], 1))
+}
 
 // passes reports whether the low 56 bits of r start with l ones.
 func (l Level) passes(r uint64) bool { return Level(bits.LeadingZeros64(^(r << 8))) >= l }
@@ -53,6 +56,8 @@ type Piece struct {
 	Kinds Kinds
 	Marks Marks
 	OTLP  []byte // an ExportTraceServiceRequest; may be empty if the piece is Cut
+	// Arrived is when a node took the spans, in Unix nanoseconds. It is zero in messages of version 1.
+	Arrived int64
 }
 
 // Marks are facts about a piece.
@@ -62,6 +67,7 @@ type Marks uint8
 const (
 	Cut     Marks = 1 << iota // the trace had more spans, which were left out
 	Follows                   // another region chose the exemplar
+	timed                     // only in a message: Arrived follows
 )
 
 // Lapse is a time of arrival, in Unix nanoseconds, for which spans may be missing.
@@ -104,7 +110,6 @@ type PlanRequest struct{ Cursor int64 }
 // which it should add its spans. Those are in its pieces, which have no spans.
 type Plan struct {
 	Level  Level
-	Since  int64 // no exemplar began earlier
 	Cursor int64
 	More   bool // ask again from Cursor
 }
@@ -124,7 +129,8 @@ type Answer struct {
 const MaxRawBytes = 128 << 20
 
 var (
-	messageFormat            = codec.Format{Name: "message of real traces", Magic: "TFXM", Version: 1}
+	messageFormat            = codec.Format{Name: "message of real traces", Magic: "TFXM", Version: 2, Oldest: 1}
+	wantedFormat             = codec.Format{Name: messageFormat.Name, Magic: messageFormat.Magic, Version: 1}
 	compressor, decompressor = codec.Zstd(zstd.SpeedDefault, 1<<20, MaxRawBytes)
 )
 
@@ -156,6 +162,12 @@ func PackPlain(header any, pieces []Piece) []byte {
 	return messageFormat.Wrap(nil, appendPieces(append(packHeader(header), 0), pieces))
 }
 
+// PackWanted is PackPlain for the center's replies, whose pieces only name traces.
+// They are of version 1, since regions are upgraded after the center.
+func PackWanted(header any, wanted []Piece) []byte {
+	return wantedFormat.Wrap(nil, appendPieces(append(packHeader(header), 0), wanted))
+}
+
 func packHeader(header any) []byte {
 	text, _ := json.Marshal(header) // plain fields
 	return codec.AppendBytes(nil, text)
@@ -164,7 +176,13 @@ func packHeader(header any) []byte {
 func appendPieces(dst []byte, pieces []Piece) []byte {
 	dst = slices.Grow(dst, Size(pieces))
 	for _, p := range pieces {
-		dst = codec.AppendBytes(append(append(dst, p.Trace[:]...), byte(p.Kinds), byte(p.Marks)), p.OTLP)
+		dst = append(append(dst, p.Trace[:]...), byte(p.Kinds))
+		if p.Arrived == 0 {
+			dst = append(dst, byte(p.Marks))
+		} else {
+			dst = binary.LittleEndian.AppendUint64(append(dst, byte(p.Marks|timed)), uint64(p.Arrived))
+		}
+		dst = codec.AppendBytes(dst, p.OTLP)
 	}
 	return dst
 }
@@ -172,7 +190,7 @@ func appendPieces(dst []byte, pieces []Piece) []byte {
 // Size bounds the bytes of pieces, in memory and in a message.
 func Size(pieces []Piece) (n int) {
 	for _, p := range pieces {
-		n += len(p.OTLP) + 48
+		n += len(p.OTLP) + 56
 	}
 	return n
 }
@@ -199,7 +217,11 @@ func Unpack(message []byte, header any) ([]Piece, error) {
 	for in = codec.NewReader(body); in.Len() > 0 && in.Err() == nil; {
 		var p Piece
 		copy(p.Trace[:], in.Take(len(p.Trace)))
-		p.Kinds, p.Marks, p.OTLP = Kinds(in.Byte()), Marks(in.Byte()), in.Bytes()
+		p.Kinds, p.Marks = Kinds(in.Byte()), Marks(in.Byte())
+		if p.Marks&timed != 0 {
+			p.Marks, p.Arrived = p.Marks&^timed, int64(in.Uint64())
+		}
+		p.OTLP = in.Bytes()
 		pieces = append(pieces, p)
 	}
 	return pieces, in.Err()
