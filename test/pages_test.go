@@ -237,7 +237,8 @@ func TestPagesThatSearch(t *testing.T) {
 
 	const id, other = "feed0af7651916cd43dd8448eb211c80", "00feed00111111112222222233333333"
 	for line, want := range map[string]string{
-		"request=" + other + " trace_id=" + id:                                      id + " then " + other,
+		"request=" + other + " trace_id=" + id:                                      id,
+		"request=" + other + " linked=" + id:                                        other + " then " + id,
 		"GET /x?h=" + url.QueryEscape("traceparent: 00-"+id+"-b7ad6b7169203331-01"): id,
 		"X-Amzn-Trace-Id: Root=1-feed0af7-651916cd43dd8448eb211c80;Sampled=1":       "1-feed0af7-651916cd43dd8448eb211c80",
 		`{"span_id":"00f067aa0ba902b7","traceId":"feed6b7169203331"}`:               "feed6b7169203331",
@@ -246,6 +247,9 @@ func TestPagesThatSearch(t *testing.T) {
 		s.search(line, "Trace")
 		s.awaits("[role=alert]", "for "+want)
 	}
+	s.search("trace_id="+other+" linked="+id, "Trace")
+	s.awaits("[role=alert]", "for "+other)
+	s.lacks("[role=alert]", id)
 	s.search(id, "Trace")
 	s.awaits("[role=alert]", "for "+id)
 	asked := s.recalls.Load()

@@ -216,6 +216,8 @@ export interface Census {
   models: number;
   dealt: number;
   mean_ns: number;
+  /** Whether all but trees is weighted by sampling rates. */
+  estimated: boolean;
 }
 
 export interface Shape {
@@ -246,6 +248,8 @@ export interface CallTrees {
   paths: Path[];
   spots: Spot[];
   shapes: Shape[];
+  /** How many shapes are new. Only the most frequent are among shapes. */
+  new: number;
   /** The regions that were read, if not all were. */
   only?: string[];
   without: string[];
@@ -262,6 +266,10 @@ export interface Finding {
   errors: number;
   error_rate: number;
   usual_error_rate: number;
+  /** Whether its share and rates are weighted by sampling rates. */
+  estimated?: boolean;
+  /** Whether its figures are of all spans, and not only of the page's role. */
+  all_spans?: boolean;
   slowdown?: number;
   p99_ns?: number;
   evidence: number;
@@ -305,7 +313,7 @@ export interface Answers {
   profile: Profile;
   real: { traces: TraceSummary[]; notes: string[] };
   status: Status;
-  windows: { strips: Strip[] };
+  windows: { strips: Strip[]; calls: { region: string; start: Time; end: Time; reason?: string }[] };
   services: { rows: Row[]; without: string[] };
   traces: { traces: TraceSummary[]; notes: string[] };
   trace: Trace;

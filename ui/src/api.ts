@@ -26,12 +26,19 @@ export interface Answer<T> {
 /** Answers are kept for going back, and for the parts of a page that ask the same. */
 const kept = new Map<string, { answer: Promise<unknown>; stop: AbortController; waiting: number; done: boolean }>();
 const keptAnswers = 40;
+/** After this long a request is given up, so that a live page asks again. */
+const deadlineSeconds = 120;
 
 function ask<T>(url: string, key: string): { answer: Promise<T>; leave: () => void } {
   let entry = kept.get(key);
   if (!entry) {
     const stop = new AbortController();
-    const made = { answer: get(url, stop.signal), stop, waiting: 0, done: false };
+    const made = {
+      answer: get(url, AbortSignal.any([stop.signal, AbortSignal.timeout(deadlineSeconds * 1000)])),
+      stop,
+      waiting: 0,
+      done: false,
+    };
     made.answer.then(
       () => (made.done = true),
       () => kept.get(key) === made && kept.delete(key),
@@ -49,35 +56,41 @@ function ask<T>(url: string, key: string): { answer: Promise<T>; leave: () => vo
   return { answer: shared.answer as Promise<T>, leave };
 }
 
-let busy = 0;
+/** When each answer that is on its way was asked for. */
+const waits = new Set<{ since: number }>();
 
 /** Whether any answer is on its way. A live page waits for that, or a slow query would never finish. */
-export const isBusy = () => busy > 0;
+export const isBusy = () => waits.size > 0;
 
-/** Fetches a route, unless params is undefined. With once, new windows do not make it fetch again. */
+/** Seconds that the slowest of those answers has taken so far. */
+export const longestWait = () => Math.max(0, ...[...waits].map((w) => (performance.now() - w.since) / 1000));
+
+/** Fetches a route, unless params is undefined. With once, only windows that come late make it fetch again. */
 export function useApi<R extends keyof Answers>(
   route: R,
   params: Params | undefined,
   once = false,
 ): Answer<Answers[R]> {
-  const { stamp, refreshes } = useView();
+  const { stamp, refreshes, backlog } = useView();
   const url = params && route + encode(params);
-  const key = `${url} ${once ? refreshes : stamp}`;
+  const key = `${url} ${once ? refreshes : stamp} ${params?.to ? backlog : ""}`;
   const [state, setState] = useState<{ key: string; question?: string; data?: Answers[R]; error?: string }>();
   useEffect(() => {
     if (!url) return;
     const question = `${location.search} ${refreshes}`;
     let wanted = true;
     const { answer, leave } = ask<Answers[R]>(url, key);
-    busy++;
+    const wait = { since: performance.now() };
+    waits.add(wait);
     void answer
       .then(
         (data) => wanted && setState({ key, data, question }),
         (e: Error) => wanted && setState({ key, error: e.message }),
       )
-      .finally(() => busy--);
+      .finally(() => waits.delete(wait));
     return () => {
       wanted = false;
+      waits.delete(wait);
       leave();
     };
   }, [url, key, refreshes]);

@@ -1,7 +1,7 @@
 import { render, type FunctionComponent } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
 import type { Status } from "./answers";
-import { get, isBusy } from "./api";
+import { get, isBusy, longestWait } from "./api";
 import { clock, seconds } from "./format";
 import { AttributesPage } from "./pages/attributes";
 import { Overview } from "./pages/overview";
@@ -14,7 +14,7 @@ import { ValuesPage } from "./pages/values";
 import { Header } from "./parts/header";
 import { Notice } from "./parts/panel";
 import { page, param, useNavigation, visit, type Page } from "./url";
-import { deliveries, rangeProblem, ViewContext, viewOf } from "./view";
+import { backlog, deliveries, rangeProblem, ViewContext, viewOf } from "./view";
 import "uplot/dist/uPlot.min.css";
 import "./style.css";
 
@@ -31,6 +31,8 @@ const pages: Record<Page, { title: string; Body: FunctionComponent; live?: boole
 };
 
 const pollSeconds = 3;
+/** Seconds that an answer may take before the page says that it waits. */
+const slowSeconds = 15;
 
 interface Heard {
   status?: Status;
@@ -66,10 +68,12 @@ function Shell({ status, error, silence }: Heard & { status: Status }) {
   const [refreshes, setRefreshes] = useState(0);
   const place = [page(), refreshes, ...["service", "last", "from", "to", "region"].map(param)].join("\n");
   const anchor = useRef({ status, place });
-  const { window } = viewOf(status, status, 0);
+  const { window, last, to } = viewOf(status, status, 0);
   const waited = seconds(status.now) - seconds(anchor.current.status.now);
   const delivered = deliveries(status) !== deliveries(anchor.current.status);
-  if (place !== anchor.current.place || (live && !isBusy() && waited >= (delivered ? window / 4 : window))) {
+  const filled = !last && delivered && backlog(status, to) !== backlog(anchor.current.status, to);
+  const due = filled || (live && waited >= (delivered ? window / 4 : window));
+  if (place !== anchor.current.place || (due && !isBusy())) {
     anchor.current = { status, place };
   }
   const view = { ...viewOf(status, anchor.current.status, refreshes), silence };
@@ -86,6 +90,12 @@ function Shell({ status, error, silence }: Heard & { status: Status }) {
         {error && (
           <Notice level="bad">
             {error} What you see is from {clock(seconds(status.now))} or before.
+          </Notice>
+        )}
+        {!error && longestWait() > slowSeconds && (
+          <Notice level="warn">
+            The center has not answered a request for {Math.round(longestWait())} s. What you see is from{" "}
+            {clock(seconds(anchor.current.status.now))} or before.
           </Notice>
         )}
         {problem && (

@@ -24,6 +24,8 @@ export interface View extends Range {
   last: string;
   /** Changes when answers are to be fetched again. */
   stamp: string;
+  /** Changes when a region that is behind delivers more of the range. */
+  backlog: string;
   /** How often the operator has asked for that. */
   refreshes: number;
 }
@@ -60,10 +62,17 @@ export function viewOf(status: Status, anchor: Status, refreshes: number): View 
   const end = Math.ceil(seconds(anchor.now) / window) * window;
   const [from, to] = [time(param("from")), param("to") ? time(param("to")) : end];
   if (from < to) {
-    return { ...common, last: "", from: Math.floor(from / window) * window, to: Math.ceil(to / window) * window };
+    const range = { from: Math.floor(from / window) * window, to: Math.ceil(to / window) * window };
+    return { ...common, ...range, last: "", backlog: backlog(anchor, range.to) };
   }
   const last = length(param("last")) ? param("last") : (presets.find((p) => length(p) >= 60 * window) ?? "24h");
-  return { ...common, last, from: Math.max(0, end - Math.ceil(length(last) / window) * window), to: end };
+  return {
+    ...common,
+    last,
+    backlog: backlog(anchor, end),
+    from: Math.max(0, end - Math.ceil(length(last) / window) * window),
+    to: end,
+  };
 }
 
 /** Says what is wrong with the URL's range, if viewOf could not use it. */
@@ -76,6 +85,10 @@ export function rangeProblem(view: View): string {
 
 /** Changes whenever a region delivers. */
 export const deliveries = (status: Status) => status.regions.map((r) => r.next).join();
+
+/** How far each region has come that is late, and has not delivered up to a time. */
+export const backlog = ({ regions, now }: Status, to: number) =>
+  regions.map((r) => (r.next && seconds(r.next) < to && freshness(r, seconds(now)).late ? r.next : "")).join();
 
 export const ViewContext = createContext<View | undefined>(undefined);
 
@@ -95,6 +108,9 @@ export const subject = (range: Range) => ({
 const delivery = 50;
 /** Seconds without a heartbeat after which a link counts as silent. */
 const patience = 20;
+
+/** Whether the window that starts at a time should have been delivered by now. */
+export const overdue = (start: number, { now, window }: View) => now - start > window + delivery;
 
 export function freshness(region: Region, now: number) {
   const age = region.next ? now - seconds(region.next) : Infinity;

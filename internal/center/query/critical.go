@@ -47,7 +47,7 @@ func (g *groupPaths) tickets() (all []ticket, bytes int64) {
 				continue
 			}
 			for _, bin := range c.Bins {
-				t.merit += float64(bin.Count) * float64(1+g.Grid(c.Path).Value(bin.Bucket))
+				t.merit += g.weights[c.Path] * float64(bin.Count) * float64(1+g.Grid(c.Path).Value(bin.Bucket))
 			}
 		}
 		if t.merit /= math.Sqrt(t.cost()); t.merit > 0 {
@@ -136,7 +136,7 @@ func (t *timer) time(ctx context.Context, l *lottery) error {
 	}, func(run []win) error {
 		for _, w := range run {
 			for rest := w.spans; len(rest) > 0; rest = rest[rest[0].Size:] {
-				t.add(w.groupPaths, rest[:rest[0].Size], w.weight)
+				t.add(w.groupPaths, rest[:rest[0].Size], w.weight*w.weights[rest[0].Path])
 			}
 		}
 		return nil

@@ -2,6 +2,8 @@ package query
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"tracefold/internal/center/ledger"
@@ -21,28 +23,47 @@ const (
 // So much of a region's last windows is still filling. Unless q is ByService, all are one, with no name.
 func (n *Snapshot) Lateness(ctx context.Context, r *ledger.Region, q SumsQuery) (map[string]time.Duration, error) {
 	q.Step, q.CountsOnly = PerWindow, true
-	var usual map[string]time.Duration
-	for i := range max(lateModels, lateFor/r.Length) {
+	needed := int(max(lateModels, lateFor/r.Length))
+	usual, witnesses := map[string]time.Duration{}, map[string]int{}
+	open := true // only outages were read, so any service may yet prove late
+	undecided := func(service string) bool { return witnesses[service] < needed && (open || usual[service] > 0) }
+	for i := range time.Duration(needed) + LateReach/r.Length {
 		q.To = r.Next.Add(-i * r.Length)
 		q.From, q.ModelsFrom, q.ModelsTo = ledger.Floor(q.To.Add(-r.Length-LateReach), r.Length), q.To.Add(-r.Length), q.To
 		series, err := n.Sums(ctx, []*ledger.Region{r}, q)
 		if err != nil {
 			return nil, err
 		}
+		// That a service is nearly or wholly absent from the model of an outage says nothing of it.
+		outage := slices.ContainsFunc(r.Windows(q.ModelsFrom, q.ModelsTo, r.Next), func(w ledger.Window) bool {
+			return w.State == ledger.Lost || len(w.Incomplete) > 0
+		})
 		found := map[string]time.Duration{}
 		for _, each := range series {
-			late := q.ModelsFrom.Sub(lateWindow(each.Points, q.ModelsFrom))
-			if i > 0 {
-				late = min(late, usual[each.Service])
+			var spans uint64
+			for _, p := range each.Points {
+				spans += p.Count
 			}
-			if late > 0 {
-				found[each.Service] = late
+			if undecided(each.Service) && (!outage || spans >= lateSpans) {
+				found[each.Service] = q.ModelsFrom.Sub(lateWindow(each.Points, q.ModelsFrom))
 			}
 		}
-		if usual = found; len(usual) == 0 {
+		for service := range usual {
+			if _, ok := found[service]; !ok && !outage && undecided(service) {
+				found[service] = 0
+			}
+		}
+		for service, late := range found {
+			if witnesses[service]++; witnesses[service] > 1 {
+				late = min(late, usual[service])
+			}
+			usual[service] = late
+		}
+		if open = open && outage; !open && !slices.ContainsFunc(slices.Collect(maps.Keys(usual)), undecided) {
 			break
 		}
 	}
+	maps.DeleteFunc(usual, func(service string, late time.Duration) bool { return late <= 0 || witnesses[service] < needed })
 	return usual, nil
 }
 

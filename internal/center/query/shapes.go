@@ -43,7 +43,8 @@ type Shape struct {
 	Spans    uint64
 	Children []Child // shapes are shared, so do not change them
 
-	trees uint64
+	trees    uint64
+	weighted float64
 }
 
 // Child is a subtree, repeated.
@@ -56,7 +57,8 @@ type Child struct {
 type Counted struct {
 	*Shape
 	Trees uint64
-	Paths *Path // if asked for; its Durations are those of the trees that were dealt
+	Share float64 // of all trees, each weighted by its top span's sampling rate
+	Paths *Path   // if asked for; its Durations are those of the trees that were dealt
 }
 
 // Shapes is the answer to a ShapeQuery.
@@ -66,7 +68,9 @@ type Shapes struct {
 	Distinct int
 	// Read is how many of the range's Models were read. If it is all, counts are exact.
 	Read, Models int
-	// Paths merges the trees of all shapes. Its critical paths come from Dealt of them.
+	// Sampled means that some trees stand for several.
+	Sampled bool
+	// Paths merges the trees of all shapes, weighted. Its critical paths come from Dealt of them.
 	Paths *Path
 	Dealt int
 	Coverage
@@ -91,14 +95,13 @@ func (e *Engine) Shapes(ctx context.Context, q ShapeQuery) (*Shapes, error) {
 		if err != nil {
 			return nil, err
 		}
-		result := &Shapes{Read: len(read), Models: models, Coverage: s.coverage(true)}
+		result := &Shapes{Read: len(read), Models: models, Sampled: c.weighted > float64(c.trees), Trees: c.trees, Coverage: s.coverage(true)}
 		for s := range maps.Values(c.shapes) {
 			if s.trees > 0 {
-				result.Shapes = append(result.Shapes, Counted{Shape: s, Trees: s.trees})
-				result.Trees += s.trees
+				result.Shapes = append(result.Shapes, Counted{Shape: s, Trees: s.trees, Share: s.weighted / c.weighted})
 			}
 		}
-		slices.SortFunc(result.Shapes, func(a, b Counted) int { return cmp.Or(cmp.Compare(b.Trees, a.Trees), cmp.Compare(a.ID, b.ID)) })
+		slices.SortFunc(result.Shapes, func(a, b Counted) int { return cmp.Or(cmp.Compare(b.Share, a.Share), cmp.Compare(a.ID, b.ID)) })
 		result.Distinct = len(result.Shapes)
 		if q.Limit > 0 {
 			result.Shapes = result.Shapes[:min(q.Limit, result.Distinct)]
@@ -151,6 +154,10 @@ type census struct {
 	paths   *Path
 	lottery *lottery
 	scratch hist.Dense
+
+	trees    uint64
+	weighted float64
+	rounding rounding
 }
 
 func (c *census) time(ctx context.Context, result *Shapes) error {
@@ -201,7 +208,7 @@ func (c *census) read(m Model, service *model.Service, number int) (*found, erro
 	if err != nil {
 		return nil, err
 	}
-	g, windows := &groupPaths{read.Group, make([]role, len(read.Paths)), make([]*span.Op, len(read.Paths))}, read.Windows(nil)
+	g, windows := &groupPaths{read.Group, make([]role, len(read.Paths)), make([]*span.Op, len(read.Paths)), make([]float64, len(read.Paths))}, read.Windows(nil)
 	own := func(path int32) bool {
 		return path >= 0 && service.FirstRow <= g.Paths[path].Row && g.Paths[path].Row < service.EndRow
 	}
@@ -217,7 +224,7 @@ func (c *census) read(m Model, service *model.Service, number int) (*found, erro
 		g.ops[i] = row.Op
 		entry := !own(p.Parent) || c.Operation != "" && !under
 		if own(int32(i)) && entry && m.Keep(m.Model.Start(windows[i])) && c.takes(row) {
-			g.roles[i] = top
+			g.roles[i], g.weights[i] = top, row.Weight()
 		} else if under {
 			g.roles[i] = below
 		}
@@ -260,14 +267,16 @@ func (c *census) addGroup(m Model, g *found) (err error) {
 			return err
 		}
 		if g.roles[s.Path] == top {
-			made[i].trees += trees[i]
+			weighted := g.weights[s.Path] * float64(trees[i])
+			made[i].trees, made[i].weighted = made[i].trees+trees[i], made[i].weighted+weighted
+			c.trees, c.weighted = c.trees+trees[i], c.weighted+weighted
 		}
 	}
 	if c.Timed == nil {
 		return nil
 	}
 	c.lottery.tickets = append(c.lottery.tickets, g.tickets...)
-	return m.Take(c.paths.addCells(g.groupPaths, &c.scratch))
+	return m.Take(c.paths.addCells(g.groupPaths, &c.scratch, &c.rounding))
 }
 
 // shapeID names a shape, given the sum of its children's ids.

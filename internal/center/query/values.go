@@ -25,6 +25,7 @@ type ModelValues struct {
 	Start  time.Time // of the window that it was sealed for
 	// Values is by text. Values that were not kept are under their placeholder.
 	Values map[string]ValueCount
+	Absent ValueCount // the spans without the key
 	Exact  bool
 }
 
@@ -52,7 +53,15 @@ func (e *Engine) ValueCounts(ctx context.Context, f Filter, operation, key strin
 		if err != nil {
 			return err
 		}
-		found := ModelValues{m.Region, m.Start, map[string]ValueCount{}, true}
+		found := ModelValues{m.Region, m.Start, map[string]ValueCount{}, ValueCount{}, true}
+		totals := make([][2]uint64, len(rows)) // the spans that did not fail, and that did
+		if r != nil && key != "" {
+			r.Tally(func(row int, status span.Status, p *span.Pair, _ bool, spans float64) {
+				if p == nil && row < len(totals) {
+					totals[row][failed(status)] += uint64(spans)
+				}
+			})
+		}
 		for i, row := range rows {
 			takes, judged := f.takesRow(row)
 			if cmp.Or(operation, row.Op.Name) != row.Op.Name || !takes && judged {
@@ -60,15 +69,8 @@ func (e *Engine) ValueCounts(ctx context.Context, f Filter, operation, key strin
 			}
 			counts, exact := r.Counts(i, key)
 			found.Exact = found.Exact && exact && judged
-			for _, c := range counts {
-				n := found.Values[values.Text(c.Pair)]
-				n.Spans, n.Weighted, n.Opaque = n.Spans+c.Spans, n.Weighted+row.Weight()*float64(c.Spans), c.Opaque
-				if c.Status == span.StatusError {
-					n.Errors, n.WeightedErrors = n.Errors+c.Spans, n.WeightedErrors+row.Weight()*float64(c.Spans)
-				}
-				if judged {
-					found.Values[values.Text(c.Pair)] = n
-				}
+			if judged {
+				found.add(counts, totals[i], row.Weight())
 			}
 		}
 		if r != nil {
@@ -85,4 +87,24 @@ func (e *Engine) ValueCounts(ctx context.Context, f Filter, operation, key strin
 	}
 	all.Keys, all.Coverage = slices.Sorted(maps.Keys(keys)), coverage
 	return all, nil
+}
+
+func failed(status span.Status) int {
+	if status == span.StatusError {
+		return 1
+	}
+	return 0
+}
+
+// add adds one row's counts. The rest of its spans, which are given by whether they failed, lack the key.
+func (m *ModelValues) add(counts []values.Count, rest [2]uint64, weight float64) {
+	plus := func(n ValueCount, spans, errors uint64, opaque bool) ValueCount {
+		return ValueCount{n.Spans + spans, n.Errors + errors, n.Weighted + weight*float64(spans), n.WeightedErrors + weight*float64(errors), opaque}
+	}
+	for _, c := range counts {
+		i, value := failed(c.Status), values.Text(c.Pair)
+		m.Values[value] = plus(m.Values[value], c.Spans, uint64(i)*c.Spans, c.Opaque)
+		rest[i] -= min(rest[i], c.Spans) // a span may have several values
+	}
+	m.Absent = plus(m.Absent, rest[0]+rest[1], rest[1], false)
 }

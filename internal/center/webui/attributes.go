@@ -1,6 +1,7 @@
 package webui
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
+	"tracefold/internal/model/values"
 	"tracefold/internal/span"
 )
 
@@ -24,14 +26,45 @@ func (s *server) attributes(r *http.Request, f query.Filter) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.Form.Get("role") == servedSpans && r.Form.Get("operation") != "" { // the name may also be that of calls made
-		f.Kind = query.Served
+	role, q := cmp.Or(r.Form.Get("role"), servedSpans), query.CauseQuery{Filter: f, Operation: r.Form.Get("operation"), Baseline: base, Models: maxAttributeModels}
+	served := &query.Causes{}
+	if role == servedSpans {
+		if served, err = s.engine.Causes(r.Context(), ofServed(q)); err != nil {
+			return nil, err
+		}
 	}
-	c, err := s.engine.Causes(r.Context(), query.CauseQuery{Filter: f, Operation: r.Form.Get("operation"), Baseline: base, Models: maxAttributeModels})
-	if err != nil {
-		return nil, err
+	all := served
+	if role != servedSpans || q.Operation == "" { // a value of the calls made may be the cause too
+		if all, err = s.engine.Causes(r.Context(), q); err != nil {
+			return nil, err
+		}
 	}
-	return map[string]any{"failing": first(c.Failing, maxFindings), "slow": first(c.Slow, maxFindings), "read": c.Read, "models": c.Models}, nil
+	failing := []suspect{}
+	for _, f := range first(served.Failing, maxFindings) {
+		failing = append(failing, suspect{Finding: f})
+	}
+	for _, f := range first(all.Failing, maxFindings) {
+		if !slices.ContainsFunc(served.Failing, func(o values.Finding) bool { return o.Key == f.Key && o.Value == f.Value && o.Resource == f.Resource }) {
+			failing = append(failing, suspect{f, role != allSpans})
+		}
+	}
+	slices.SortStableFunc(failing, func(a, b suspect) int { return a.Tier() - b.Tier() })
+	return map[string]any{"failing": first(failing, maxFindings), "slow": first(all.Slow, maxFindings), "read": all.Read, "models": all.Models}, nil
+}
+
+// suspect is a value that goes with failures.
+type suspect struct {
+	values.Finding
+	AllSpans bool `json:"all_spans,omitempty"` // its figures are of all spans, and not only of the page's role
+}
+
+// ofServed narrows a query and its baseline to the requests served.
+func ofServed(q query.CauseQuery) query.CauseQuery {
+	if q.Kind = query.Served; q.Baseline != nil {
+		q.Baseline = new(*q.Baseline)
+		q.Baseline.Kind = query.Served
+	}
+	return q
 }
 
 // attributeKeys reads them from each region's last window with spans of the service, in the last step that has any.
@@ -83,7 +116,7 @@ func (a *attribute) points(ctx context.Context, q query.SumsQuery) (all []point,
 			if !m.Exact {
 				a.inexact.Store(true)
 			}
-			for value, n := range m.Values {
+			count := func(value string, n query.ValueCount) {
 				if n.Opaque { // a value that other models keep may be among these
 					a.inexact.Store(true)
 				}
@@ -96,6 +129,12 @@ func (a *attribute) points(ctx context.Context, q query.SumsQuery) (all []point,
 				}
 				weighted := sums.Value{Count: uint64(math.Round(n.Weighted)), Errors: uint64(math.Round(n.WeightedErrors)), Sampled: n.Weighted > float64(n.Spans)}
 				all[index[c]].add(&tally{Value: weighted, received: n.Spans, failed: n.Errors})
+			}
+			for value, n := range m.Values {
+				count(value, n)
+			}
+			if m.Absent.Spans > 0 {
+				count("", m.Absent) // as for a dimension
 			}
 		}
 	}

@@ -467,7 +467,7 @@ func TestEachRareValueIsFoundOrSaidToBeUnknown(t *testing.T) {
 		return get[answer](s, route("traces", 0, 1, "service", "shop", "key", key, "value", value))
 	}
 	for i := range 21 {
-		if got := search("tenant", fmt.Sprint("t", i, " ")); len(got.Traces) != when(float64(i), 0, 20, 1, 0) || len(got.Notes) > 0 {
+		if got := search("tenant", fmt.Sprint("t", i)); len(got.Traces) != when(float64(i), 0, 20, 1, 0) || len(got.Notes) > 0 {
 			t.Errorf("tenant %d: %+v", i, got)
 		}
 	}

@@ -12,7 +12,6 @@ import (
 )
 
 const (
-	maxFunctions = 300
 	// leastFrame is the share under which a frame is folded into its parent. It is half a pixel, unzoomed.
 	leastFrame = 0.0003
 	// maxFrameDepth keeps JSON nested no deeper than parsers allow.
@@ -111,7 +110,7 @@ func (s *server) profile(r *http.Request, f query.Filter) (any, error) {
 	delete(versions, "")
 	all := functions(now.Merger, before.Merger, root)
 	return flame{
-		Type: now.Type, Root: root, Functions: first(all, maxFunctions), Hot: hottest(all, root, before, now),
+		Type: now.Type, Root: root, Functions: list(all), Hot: hottest(all, root, before, now),
 		Cores: now.cores, CoresBefore: before.cores, Versions: list(slices.Sorted(maps.Keys(versions))), Without: p.without,
 	}, nil
 }

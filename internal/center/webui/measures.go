@@ -16,6 +16,16 @@ type measure struct {
 	harm func(usual, run samples, window float64) (shift, float64)
 	// hint means that it takes little evidence, and that its findings only say where to look. See blameValues.
 	hint bool
+	// early means that one usual window will do, as in a service that has just started. Few ask for much more evidence.
+	early bool
+}
+
+// leastUsual is how many usual windows must precede a change.
+func (m *measure) leastUsual() int {
+	if m.early {
+		return 1
+	}
+	return leastBefore
 }
 
 // measures are all that are judged. The last is the one hint.
@@ -25,6 +35,7 @@ var measures = func() []measure {
 		shareMeasure(refusedShare, moreRefused, leastEvidence, 0.5, func(r *reading) float32 { return r.refused }),
 		trafficMeasure(-1), trafficMeasure(1),
 	}
+	all[0].early = true
 	for i := range percentiles {
 		all = append(all, latencyMeasure(i))
 	}
@@ -65,6 +76,8 @@ func trafficMeasure(sign float64) measure {
 			if n < leastWindows || high < ratio*low || max(usual.bursts()/m, run.bursts()/n)*n < leastBursts || high-low < step*math.Sqrt(usual.variance()) {
 				return shift{}, 0
 			}
+			// The windows in which it began and ended have some of both rates.
+			after = run[1:].median(func(s sample) float64 { return s.value })
 			s := shift{traffic, math.Abs(before) / window, math.Abs(after) / window}
 			if sign > 0 {
 				return s, moreErrors.difference / 10 // it hurts nobody by itself

@@ -87,7 +87,7 @@ func (m *measure) samples(t *track) (all samples) {
 	if first != 0 {
 		first++
 	}
-	size := t.burstSize()
+	size := t.burstSize(first)
 	for i := first; i < len(t.readings); i++ {
 		if s := m.sample(&t.readings[i]); s.weight > 0 {
 			s.window, s.bursts = i, float64(t.readings[i].received)/size
@@ -98,11 +98,11 @@ func (m *measure) samples(t *track) (all samples) {
 }
 
 // burstSize estimates how many requests come together, as from one caller's loop, and so fail or are slow together.
-// It is by how much their number varies from one window to the next, beyond chance.
-func (t *track) burstSize() float64 {
+// It is by how much their number varies from one window to the next, beyond chance, once the subject has begun.
+func (t *track) burstSize(first int) float64 {
 	const most = 40 // past that, it is more likely the traffic itself that varies
 	var squares, sum float64
-	for i := 1; i < len(t.readings); i++ {
+	for i := first + 1; i < len(t.readings); i++ {
 		a, b := float64(t.readings[i-1].received), float64(t.readings[i].received)
 		squares, sum = squares+(a-b)*(a-b), sum+a+b
 	}
@@ -124,14 +124,14 @@ func (m *measure) runs(all samples, window float64, most int) (runs []samples, u
 	}
 	from, to := highest(all)
 	// Trouble begins and ends within a window, which then has only some of it.
-	if from > leastBefore && m.t(all[:from-1].variance(), all[:from-1], all[from-1:from]) >= edgeT {
+	if from > m.leastUsual() && m.t(all[:from-1].variance(), all[:from-1], all[from-1:from]) >= edgeT {
 		from--
 	}
-	if from >= leastBefore && to < len(all) && m.t(all[:from].variance(), all[:from], all[to:to+1]) >= edgeT {
+	if from >= m.leastUsual() && to < len(all) && m.t(all[:from].variance(), all[:from], all[to:to+1]) >= edgeT {
 		to++
 	}
 	run, rest := all[from:to], slices.Concat(all[:from], all[to:])
-	if len(run) == 0 || len(rest) < leastBefore {
+	if len(run) == 0 || len(rest) < m.leastUsual() {
 		return nil, all
 	}
 	runs, usual = m.runs(rest, window, most-1)
@@ -219,7 +219,7 @@ func (t *track) findingsOf(some []measure) (found []finding) {
 		runs, usual := m.runs(all, t.window.Seconds(), mostRuns)
 		for _, run := range runs {
 			from, to := all.from(run[0].window), all.from(run[len(run)-1].window+1)
-			if usual.from(run[0].window) < leastBefore {
+			if usual.from(run[0].window) < min(leastBefore, max(len(usual), m.leastUsual())) {
 				continue
 			}
 			f := finding{track: t, measure: m, before: all[from-1].window, first: run[0].window, last: all[len(all)-1].window}

@@ -30,27 +30,27 @@ type place struct {
 // spots returns the operations with the most critical time. Each service's
 // totals come first, as spots without an operation.
 func spots(now, before *query.Shapes) []*spot {
-	all := map[place]*spot{}
+	all, trees, treesBefore := map[place]*spot{}, now.Paths.Trees(), before.Paths.Trees()
 	var walk func(p, was *query.Path, add func(*spot, *query.Path, bool))
 	walk = func(parent, parentBefore *query.Path, add func(*spot, *query.Path, bool)) {
 		for _, p := range parent.Children {
 			was := parentBefore.Child(p.Op)
 			waiting := roleOf(query.Labels{Kind: p.Op.Kind}) == madeSpans
-			rose := parentBefore != nil && grew(pathTally(cmp.Or(was, &query.Path{}), cmp.Or(parentBefore.Count, before.Trees)), pathTally(p, cmp.Or(parent.Count, now.Trees)))
+			rose := parentBefore != nil && grew(pathTally(cmp.Or(was, &query.Path{}), cmp.Or(parentBefore.Count, treesBefore)), pathTally(p, cmp.Or(parent.Count, trees)))
 			for _, key := range []place{{p.Op.Service, "", waiting}, {p.Op.Service, p.Op.Name, waiting}} {
 				all[key] = cmp.Or(all[key], &spot{place: key})
 				add(all[key], p, rose)
 			}
 			if was == nil && rose { // all that is below a new call is new
-				was = &query.Path{Count: p.Count}
+				was = &query.Path{Count: p.Count, Received: p.Received}
 			}
 			walk(p, was, add)
 		}
 	}
 	walk(now.Paths, before.Paths, func(s *spot, p *query.Path, rose bool) {
-		s.Now, s.Grew = s.Now+p.Critical/float64(now.Trees), s.Grew || rose
+		s.Now, s.Grew = s.Now+p.Critical/float64(trees), s.Grew || rose
 	})
-	walk(before.Paths, nil, func(s *spot, p *query.Path, _ bool) { s.Before += p.Critical / float64(before.Trees) })
+	walk(before.Paths, nil, func(s *spot, p *query.Path, _ bool) { s.Before += p.Critical / float64(treesBefore) })
 	sorted := slices.SortedFunc(maps.Values(all), func(a, b *spot) int {
 		return cmp.Or(cmp.Compare(max(b.Now, b.Before), max(a.Now, a.Before)), cmp.Compare(a.Service, b.Service), cmp.Compare(a.Operation, b.Operation))
 	})

@@ -23,7 +23,7 @@ const maxFound = 200
 
 // traceQuery reads a search, which is the same for real and for regenerated traces.
 func traceQuery(r *http.Request, f query.Filter) (archive.Query, error) {
-	for _, name := range []string{"operation", "key", "value", "limit"} {
+	for _, name := range []string{"operation", "key", "limit"} { // a value may have spaces at its ends
 		r.Form.Set(name, strings.TrimSpace(r.Form.Get(name)))
 	}
 	for _, name := range []string{"min_duration", "max_duration"} { // as pages show them
@@ -147,6 +147,9 @@ func (s *server) trace(r *http.Request, _ query.Filter) (_ any, miss error) {
 	for _, id := range first(r.Form["id"], maxIDs) {
 		w, err := s.waterfall(r.Context(), id)
 		if err == nil {
+			if miss != nil {
+				w.Notes = append(w.Notes, fmt.Sprintf("This is another id of the text that you pasted. The likeliest, %s, was not found: %v", r.Form.Get("id"), miss))
+			}
 			return w, nil
 		}
 		miss = cmp.Or(miss, err)

@@ -27,6 +27,7 @@ type trees struct {
 	Paths  []path  `json:"paths"`
 	Spots  []*spot `json:"spots"`
 	Shapes []shape `json:"shapes"`
+	New    int     `json:"new"` // how many shapes are, of which Shapes may have only the most frequent
 	// Only is the regions that were read, if there are too many to read all. Without is as in pairing.
 	Only    []string `json:"only,omitempty"`
 	Without []string `json:"without"`
@@ -40,6 +41,8 @@ type census struct {
 	Models   int     `json:"models"`
 	Dealt    int     `json:"dealt"`
 	Mean     float64 `json:"mean_ns"`
+	// Estimated means that all but Trees count a sampled tree as all those that it stands for.
+	Estimated bool `json:"estimated"`
 }
 
 func censusOf(s *query.Shapes) census {
@@ -48,12 +51,13 @@ func censusOf(s *query.Shapes) census {
 		nanos += top.Durations.Sum()
 	}
 	return census{
-		Trees:    s.Trees,
-		Distinct: s.Distinct,
-		Read:     s.Read,
-		Models:   s.Models,
-		Dealt:    s.Dealt,
-		Mean:     nanos / float64(max(s.Trees, 1)),
+		Trees:     s.Trees,
+		Distinct:  s.Distinct,
+		Read:      s.Read,
+		Models:    s.Models,
+		Dealt:     s.Dealt,
+		Mean:      nanos / float64(max(s.Paths.Trees(), 1)),
+		Estimated: s.Sampled,
 	}
 }
 
@@ -99,7 +103,7 @@ func (s *server) trees(r *http.Request, f query.Filter) (any, error) {
 
 func (s *server) compareTrees(ctx context.Context, t *trees, q query.ShapeQuery, base *query.Filter) error {
 	before, was := &query.Shapes{Paths: &query.Path{}}, q
-	c := comparison{counts: map[uint64]uint64{}}
+	c := comparison{shares: map[uint64]float64{}}
 	var baseline errgroup.Group // beside the range itself
 	if base != nil {
 		was.Filter, was.Timed = rangeOf(*base).in(q.Filter), func(*query.Shapes) []int { return nil }
@@ -109,7 +113,7 @@ func (s *server) compareTrees(ctx context.Context, t *trees, q query.ShapeQuery,
 			}
 			t.Before, c.trees = new(censusOf(before)), before.Trees
 			for _, one := range before.Shapes {
-				c.counts[one.ID] = one.Trees
+				c.shares[one.ID] = one.Share
 			}
 			return nil
 		})
@@ -123,15 +127,18 @@ func (s *server) compareTrees(ctx context.Context, t *trees, q query.ShapeQuery,
 		return err
 	}
 	t.Now, t.Spots, t.Shapes = censusOf(now), spots(now, before), []shape{}
-	t.Paths = outline(now.Paths, before.Paths, now.Trees, before.Trees, maxPaths)
+	t.Paths = outline(now.Paths, before.Paths, now.Paths.Trees(), before.Paths.Trees(), maxPaths)
 	for _, one := range now.Shapes {
+		if c.isNew(one, now) {
+			t.New++
+		}
 		if one.Paths != nil {
 			t.Shapes = append(t.Shapes, shape{
 				ID:          fmt.Sprintf("%016x", one.ID),
 				Spans:       one.Spans,
 				Trees:       one.Trees,
-				Share:       share(one.Trees, now.Trees),
-				ShareBefore: share(c.counts[one.ID], before.Trees),
+				Share:       one.Share,
+				ShareBefore: c.shares[one.ID],
 				New:         c.isNew(one, now),
 				Paths:       outline(one.Paths, nil, one.Trees, 0, maxShapePaths),
 			})
@@ -218,14 +225,14 @@ func (s *server) busiest(ctx context.Context, q query.ShapeQuery) (f query.Filte
 
 // comparison is the baseline's trees, by shape and in all.
 type comparison struct {
-	counts map[uint64]uint64
+	shares map[uint64]float64
 	trees  uint64
 }
 
 // isNew is false for a shape so rare that the baseline could well lack it by chance.
 func (c comparison) isNew(s query.Counted, all *query.Shapes) bool {
 	const odds = 1e-4
-	return c.counts[s.ID] == 0 && math.Pow(share(all.Trees, all.Trees+c.trees), float64(s.Trees)) < odds
+	return c.shares[s.ID] == 0 && math.Pow(share(all.Trees, all.Trees+c.trees), float64(s.Trees)) < odds
 }
 
 // notable picks the shapes to show.
@@ -240,7 +247,7 @@ func (c comparison) notable(all *query.Shapes) []int {
 	}
 	fresh := slices.DeleteFunc(slices.Clone(order), func(i int) bool { return !c.isNew(all.Shapes[i], all) })
 	moved := func(i int) float64 {
-		return math.Abs(share(all.Shapes[i].Trees, all.Trees) - share(c.counts[all.Shapes[i].ID], c.trees))
+		return math.Abs(all.Shapes[i].Share - c.shares[all.Shapes[i].ID])
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(moved(b), moved(a)) })
 	chosen = slices.Concat(chosen, first(fresh, maxShapes), first(order, maxShapes))

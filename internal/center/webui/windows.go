@@ -74,6 +74,10 @@ func (s *server) windows(r *http.Request, f query.Filter) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	calls, err := s.lackingCalls(r.Context(), f, coverage)
+	if err != nil {
+		return nil, err
+	}
 	own := slices.DeleteFunc(coverage.Incomplete, func(run ledger.Range) bool {
 		return run.Reason != query.Unjudged && run.Reason != query.FoldedAway && run.Reason != filling
 	})
@@ -92,7 +96,30 @@ func (s *server) windows(r *http.Request, f query.Filter) (any, error) {
 		}
 		strips[len(strips)-1].add(w, step, f.Service, c.reasons[w.Region])
 	}
-	return map[string]any{"strips": list(strips)}, nil
+	return map[string]any{"strips": list(strips), "calls": list(calls)}, nil
+}
+
+// lackingCalls returns the runs in which a service's calls may lack some, beyond what its own spans lack.
+// A call has two ends, and the other may be in a region that the page is not about.
+func (s *server) lackingCalls(ctx context.Context, f query.Filter, own query.Coverage) (runs []ledger.Range, _ error) {
+	if f.Service == "" {
+		return nil, nil
+	}
+	for _, table := range []sums.Table{sums.Calls, sums.Callers} {
+		q := s.splitCalls(f, table).SumsQuery
+		q.CountsOnly = true
+		answer, err := s.engine.Sums(ctx, q)
+		if err != nil {
+			return nil, err
+		}
+		for _, run := range answer.Incomplete {
+			known := func(o ledger.Range) bool { return o.Region == run.Region && o.Reason == run.Reason }
+			if !slices.ContainsFunc(own.Incomplete, known) && !slices.Contains(runs, run) {
+				runs = append(runs, run)
+			}
+		}
+	}
+	return runs, nil
 }
 
 func (s *strip) add(w query.Window, step time.Duration, service, gaveUp string) {

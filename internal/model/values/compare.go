@@ -24,6 +24,8 @@ type Finding struct {
 	// ErrorRate is that of the value's spans, and UsualErrorRate that of all spans of the same operations.
 	ErrorRate      float64 `json:"error_rate"`
 	UsualErrorRate float64 `json:"usual_error_rate"`
+	// Estimated means that Share and the rates count sampled spans as all those that they stand for.
+	Estimated bool `json:"estimated,omitempty"`
 	// Only from Slow, over the models in which the value was slow: how many times
 	// as long its spans took as others of their operations, and their p99 to 5%.
 	Slowdown float64 `json:"slowdown,omitempty"`
@@ -38,7 +40,8 @@ type Comparison struct {
 	// Baseline, if set, is the same service at an earlier time.
 	Baseline *Comparison
 
-	spans   float64
+	spans   float64 // weighted
+	sampled bool
 	values  map[comparedID]*compared
 	choices map[comparedID]int // about how many values each key has
 }
@@ -50,8 +53,10 @@ type comparedID struct {
 
 type compared struct {
 	pair *span.Pair
-	// Its spans and errors, and the errors that it would have by chance.
-	spans, errors, expected, variance float64
+	// Its spans and errors, and the errors that it would have by chance, all weighted by sampling rates.
+	spans, errors, expected float64
+	// These are by whether a span failed: those received, and their part in the variance of errors if each weighed 1.
+	received, variance [2]float64
 
 	slowEvidence, slowSpans, slowOctaves float64
 	durations                            hist.Histogram
@@ -75,8 +80,9 @@ func (c *Comparison) Add(r Reader, rows []*span.Row, wanted func(*span.Row) bool
 	}
 	r.Tally(func(row int, status span.Status, p *span.Pair, _ bool, spans float64) {
 		if p == nil && row < len(of) && of[row] != nil {
-			of[row][bit(status == span.StatusError)] += spans
-			c.spans += spans
+			weight := rows[row].Weight()
+			of[row][bit(status == span.StatusError)] += weight * spans
+			c.spans, c.sampled = c.spans+weight*spans, c.sampled || weight > 1
 		}
 	})
 	r.Tally(func(row int, status span.Status, p *span.Pair, resource bool, spans float64) {
@@ -86,10 +92,13 @@ func (c *Comparison) Add(r Reader, rows []*span.Row, wanted func(*span.Row) bool
 		v := c.value(p, resource)
 		if row < len(of) && of[row] != nil {
 			rate := of[row][1] / (of[row][0] + of[row][1])
+			v.received[bit(status == span.StatusError)] += spans
+			spans *= rows[row].Weight()
 			v.spans += spans
 			v.errors += spans * float64(bit(status == span.StatusError))
 			v.expected += spans * rate
-			v.variance += spans * rate * (1 - rate)
+			v.variance[0] += spans * (1 - rate) * rate * rate
+			v.variance[1] += spans * rate * (1 - rate) * (1 - rate)
 		}
 	})
 	for _, cause := range r.Causes() {
@@ -117,7 +126,9 @@ func (c *Comparison) value(p *span.Pair, resource bool) *compared {
 func (c *Comparison) Failing() []Finding {
 	return c.rank(func(v *compared, f *Finding) float64 {
 		if v.errors >= 1.1*v.expected {
-			f.Evidence = surprise(v.errors-v.expected, v.variance, 1)
+			// Certainty rests on the spans received, so the excess is in units of one failure's weight.
+			passed, failed := max((v.spans-v.errors)/max(v.received[0], 1), 1), max(v.errors/max(v.received[1], 1), 1)
+			f.Evidence = surprise((v.errors-v.expected)/failed, (passed*v.variance[0]+failed*v.variance[1])/(failed*failed), 1)
 		}
 		return (v.errors - v.expected) / v.spans
 	})
@@ -133,8 +144,8 @@ func (c *Comparison) Slow() []Finding {
 	})
 }
 
-// tier puts new findings before standing ones, and symptoms last.
-func (f *Finding) tier() int {
+// Tier puts new findings before standing ones, and symptoms last.
+func (f *Finding) Tier() int {
 	switch {
 	case f.Symptom:
 		return 2
@@ -161,13 +172,13 @@ func (c *Comparison) rank(judge func(*compared, *Finding) float64) []Finding {
 			f.Standing = effect < 2*judge(c.Baseline.values[id], &before) && before.Evidence >= leastEvidence/2
 		}
 		f.Key, f.Value, f.Resource, f.Symptom = v.pair.Key, Text(v.pair), id.resource, isSymptom(v.pair.Key)
-		f.Spans, f.Errors = uint64(math.Round(v.spans)), uint64(math.Round(v.errors))
+		f.Spans, f.Errors, f.Estimated = uint64(math.Round(v.received[0]+v.received[1])), uint64(math.Round(v.received[1])), c.sampled
 		f.Share, f.ErrorRate, f.UsualErrorRate = v.spans/c.spans, v.errors/v.spans, v.expected/v.spans
 		all = append(all, ranked{f, c.choices[comparedID{v.pair.KeyHash, id.resource}]})
 	}
 	slices.SortFunc(all, func(a, b ranked) int {
 		// Of two values that mark the same spans, the broader key is the likelier cause.
-		return cmp.Or(a.tier()-b.tier(), cmp.Compare(float32(b.Evidence), float32(a.Evidence)), cmp.Compare(a.choices, b.choices),
+		return cmp.Or(a.Tier()-b.Tier(), cmp.Compare(float32(b.Evidence), float32(a.Evidence)), cmp.Compare(a.choices, b.choices),
 			cmp.Compare(a.Key, b.Key), cmp.Compare(a.Value, b.Value))
 	})
 	findings := make([]Finding, len(all))

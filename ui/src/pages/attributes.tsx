@@ -2,13 +2,16 @@ import type { Answers, Finding, Shift } from "../answers";
 import { useApi } from "../api";
 import { duration, percent, whole } from "../format";
 import { Await, Badge, Empty, Meter, Name, Panel } from "../parts/panel";
-import { isLatency } from "../parts/stats";
-import { caption, compared, Subject, type Comparison } from "../parts/subject";
+import { aboutEstimates, isLatency } from "../parts/stats";
+import { caption, compared, Subject, tracesOf, type Comparison } from "../parts/subject";
 import { Table, type Column } from "../parts/table";
-import { link, param, type Params } from "../url";
+import { param, type Params } from "../url";
 
 /** Selects the spans that a finding is about. */
 export const findingFilter = (f: Finding): Params => ({ key: f.key, value: f.value, errors: f.slowdown ? "" : 1 });
+
+/** Shows one of a finding's shares, marked if it is an estimate. */
+export const weighted = (f: Finding, share: number) => (f.estimated ? "≈ " : "") + percent(share);
 
 /** Thousands of values are tried, and the spans of a burst share many, so chance reaches this far. */
 const weak = (f: Finding) => f.evidence < 25;
@@ -27,13 +30,20 @@ export const AttributesPage = () => <Subject>{(c) => <Findings c={c} />}</Subjec
 function Findings({ c }: { c: Comparison }) {
   const answer = useApi("attributes", compared(c));
   const { read = 0, models = 0 } = answer.data ?? {};
+  const sampled = c.series.data?.estimated;
   const note = caption(c) + (read < models ? ` · from ${read} of its ${models} models` : "");
   return (
     <>
-      <Panel id="failing" title="What is different about the failing spans" note={note}>
+      <Panel
+        id="failing"
+        title="What is different about the failing spans"
+        note={note}
+        tools={sampled && <Badge kind="sampled" title={aboutEstimates} />}
+      >
         <Await answer={answer}>
           {({ failing }) => (
             <Ranking
+              c={c}
               findings={failing}
               none={
                 models ? "No value goes with errors more than chance would." : "No window of this range has a model."
@@ -45,14 +55,14 @@ function Findings({ c }: { c: Comparison }) {
                   by: (f) => f.error_rate,
                   cell: (f) => (
                     <Meter level="bad" share={f.symptom ? 0 : f.error_rate}>
-                      {percent(f.error_rate)}
+                      {weighted(f, f.error_rate)}
                     </Meter>
                   ),
                 },
                 {
                   title: "Usual",
                   hint: "Of all spans of the same operations",
-                  cell: (f) => percent(f.usual_error_rate),
+                  cell: (f) => weighted(f, f.usual_error_rate),
                 },
               ]}
             />
@@ -62,11 +72,16 @@ function Findings({ c }: { c: Comparison }) {
       <Panel
         id="slow"
         title="What is different about the slow spans"
-        note={note + (param("operation") ? " · all operations" : "")}
+        note={
+          note +
+          (param("operation") ? " · all operations" : " · all spans") +
+          (sampled ? " · times are of the spans received, not weighted" : "")
+        }
       >
         <Await answer={answer}>
           {({ slow }) => (
             <Ranking
+              c={c}
               findings={slow}
               none={
                 models ? "No value goes with slowness more than chance would." : "No window of this range has a model."
@@ -92,7 +107,17 @@ function Findings({ c }: { c: Comparison }) {
   );
 }
 
-function Ranking({ findings, columns, none }: { findings: Finding[]; columns: Column<Finding>[]; none: string }) {
+function Ranking({
+  c,
+  findings,
+  columns,
+  none,
+}: {
+  c: Comparison;
+  findings: Finding[];
+  columns: Column<Finding>[];
+  none: string;
+}) {
   if (findings.length === 0) return <Empty>{none}</Empty>;
   const most = Math.max(...findings.filter((f) => !f.symptom).map((f) => f.evidence), 100);
   return (
@@ -105,10 +130,15 @@ function Ranking({ findings, columns, none }: { findings: Finding[]; columns: Co
           kind: "name",
           cell: (f) => (
             <span class="line">
-              <a href={link("traces", findingFilter(f))}>
+              <a href={tracesOf(c, findingFilter(f))}>
                 <Name service={f.key} name={`= ${f.value}`} />
               </a>
               {f.symptom && <Badge kind="symptom" title="It restates the outcome, so it ranks last" />}
+              {f.all_spans && (
+                <Badge kind="pending" title="Its figures also count the service's other spans">
+                  all spans
+                </Badge>
+              )}
               {weak(f) && !f.symptom && <Badge kind="weak" title="It may well be chance" />}
               {f.standing && (
                 <Badge kind="pending" title="It stood out about as much in the baseline">
@@ -119,7 +149,7 @@ function Ranking({ findings, columns, none }: { findings: Finding[]; columns: Co
           ),
         },
         { title: "Spans", by: (f) => f.spans, cell: (f) => whole(f.spans) },
-        { title: "Share", hint: "Of all spans", by: (f) => f.share, cell: (f) => percent(f.share) },
+        { title: "Share", hint: "Of all spans", by: (f) => f.share, cell: (f) => weighted(f, f.share) },
         ...columns,
         {
           title: "Evidence",

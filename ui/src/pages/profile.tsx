@@ -8,15 +8,14 @@ import { lacking } from "../parts/stats";
 import { caption, compared, Subject, within, type Comparison } from "../parts/subject";
 import { Table } from "../parts/table";
 import { encode, go, here, param } from "../url";
-import { useView } from "../view";
 
-export const ProfilePage = () => <Subject>{(c) => <Profiles c={c} />}</Subject>;
+/** A version may have run on either side of a change, so choosing one sets that aside. */
+export const ProfilePage = () => (
+  <Subject unsplit={!!(param("version") || param("base_version"))}>{(c) => <Profiles c={c} />}</Subject>
+);
 
-function Profiles({ c: given }: { c: Comparison }) {
+function Profiles({ c }: { c: Comparison }) {
   const [version, other, type, find] = [param("version"), param("base_version"), param("type"), param("find")];
-  // A version may have run on either side of a change, so choosing one sets that aside.
-  const { from, to } = useView();
-  const c = (version || other) && given.since ? { ...given, focus: { from, to }, base: undefined, region: "" } : given;
   const answer = useApi("profile", { ...compared(c), operation: "", version, base_version: other, type });
   const download = encode({ ...within(c, c.focus), operation: "", role: "", where: "", version, type });
   const versions = (name: string, label: string, none: string) => (

@@ -182,7 +182,7 @@ function Breakdown({ c, id, by, title, href, keep }: BreakdownProps) {
       id={id}
       title={title}
       note={note.filter(Boolean).join(" · ")}
-      tools={rows.length > 12 && <Filter what={`${by}s`} text={filter} set={setFilter} />}
+      tools={(rows.length > 12 || filter) && <Filter what={`${by}s`} text={filter} set={setFilter} />}
     >
       <Await answer={answer}>
         {() =>

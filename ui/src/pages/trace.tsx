@@ -25,7 +25,7 @@ const detailsOf = (s: Span, trace: Trace): Detail[] => [
 /** Whether a span is one that the search which led here asked for. */
 function sought(trace: Trace): (s: Span) => boolean {
   const given = ["service", "operation", "key", "value", "errors", "min_duration", "max_duration"].map((name) =>
-    param(name).trim(),
+    name === "value" ? param(name) : param(name).trim(),
   );
   const [service, operation, key, value, errors, least = "", most = ""] = given;
   return (s) =>
@@ -44,7 +44,10 @@ function Waterfall({ trace }: { trace: Trace }) {
   const [shown, setShown] = useState(1000);
   useEffect(() => document.querySelector(".span-row.selected")?.scrollIntoView({ block: "nearest" }), []);
   const isSought = sought(trace);
-  const chosen = param("span") ? spans.find((s) => s.id === param("span")) : undefined;
+  // Zipkin gives a client's span and its server's one id.
+  const withID = (id: string) => spans.filter((s) => s.id === id);
+  const chosen = param("span") ? withID(param("span"))[Number(param("nth"))] : undefined;
+  const choose = (s: Span) => go(here({ span: s.id, nth: withID(s.id).indexOf(s) || "" }), true);
   const open = chosen ?? spans.filter(isSought).sort((a, b) => b.duration_ns - a.duration_ns)[0] ?? spans[0]!;
   const matches = matcher(search);
   const rows = search
@@ -99,6 +102,7 @@ function Waterfall({ trace }: { trace: Trace }) {
               <SpanRow
                 span={spans[i]!}
                 total={trace.duration_ns}
+                choose={() => choose(spans[i]!)}
                 state={spans[i] === open ? "selected" : isSought(spans[i]!) ? "sought" : ""}
                 fold={<Fold lines={spans} at={i} folded={folded} toggle={() => setFolded(toggled(folded, i))} />}
               />
@@ -120,15 +124,16 @@ interface RowProps {
   span: Span;
   total: number;
   state: string;
+  choose: () => void;
   fold: ComponentChildren;
 }
 
-function SpanRow({ span, total, state, fold }: RowProps) {
+function SpanRow({ span, total, state, choose, fold }: RowProps) {
   const share = (ns: number) => (100 * ns) / Math.max(total, 1);
   const [left, width] = [share(span.start_ns), share(span.duration_ns)];
   const label = left + width < 85 ? { left: `${left + width}%` } : { right: `${left > 15 ? 100 - left : 0}%` };
   return (
-    <div class={`span-row ${state}`} onClick={() => go(here({ span: span.id }), true)}>
+    <div class={`span-row ${state}`} onClick={choose}>
       <span class="line" style={{ paddingLeft: `${Math.min(span.depth, 24) * 10}px` }}>
         {fold}
         {span.failed && <Badge kind="error" />} {span.orphan && <Badge kind="incomplete">no parent</Badge>}{" "}

@@ -42,6 +42,9 @@ function Results() {
           <Await answer={real}>
             {({ traces, notes }) => (
               <>
+                {param("shape") && (
+                  <Notice level="info">These may have any shape: only regenerated traces are searched by it.</Notice>
+                )}
                 {notes.map((note) => (
                   <Notice level="warn">{note}</Notice>
                 ))}
@@ -102,7 +105,9 @@ function Results() {
 function Filters() {
   const submit = (e: Event) => {
     e.preventDefault();
-    go(here({ errors: "", ...(Object.fromEntries(new FormData(e.currentTarget as HTMLFormElement)) as Params) }));
+    const typed = Object.fromEntries(new FormData(e.currentTarget as HTMLFormElement)) as Record<string, string>;
+    // Spaces around a typed value are a slip, but those of one that a link gave are part of it.
+    go(here({ errors: "", ...typed, value: typed.value === param("value") ? typed.value : typed.value?.trim() }));
   };
   const field = (name: string, label: string, size: number, placeholder = "") => (
     <label>

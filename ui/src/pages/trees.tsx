@@ -4,10 +4,10 @@ import { useApi } from "../api";
 import { amount, duration, errorRate, few, percent, plural, signed, whole } from "../format";
 import { Fold, toggled, unfolded } from "../parts/fold";
 import { Await, Badge, Choice, Empty, Meter, Name, Notice, Panel } from "../parts/panel";
-import { Figure, lacking } from "../parts/stats";
-import { caption, compared, linkTo, Subject, type Comparison } from "../parts/subject";
+import { aboutEstimates, Figure, lacking } from "../parts/stats";
+import { caption, compared, linkTo, Subject, tracesOf, type Comparison } from "../parts/subject";
 import { Table } from "../parts/table";
-import { between, here, link, param } from "../url";
+import { between, here, param } from "../url";
 
 export const TreesPage = () => <Subject>{(c) => <Trees c={c} />}</Subject>;
 
@@ -42,6 +42,11 @@ function Trees({ c }: { c: Comparison }) {
                 </>
               )}
               .{" "}
+              {(t.now.estimated || before?.estimated) && (
+                <Badge kind="sampled" title={aboutEstimates}>
+                  estimated
+                </Badge>
+              )}{" "}
               <span class="muted">
                 From {basis(t.now)}
                 {before && `, against ${basis(before)}`}
@@ -71,7 +76,12 @@ function Trees({ c }: { c: Comparison }) {
               title="Call tree"
               note="All shapes merged. Critical paths are averages over all requests. A call to another region counts as waiting in the caller."
             >
-              <PathTable paths={t.paths} compare={!!before} c={c} />
+              <PathTable
+                key={t.paths.map((p) => [p.depth, p.service, p.operation]).join()}
+                paths={t.paths}
+                compare={!!before}
+                c={c}
+              />
             </Panel>
             <Shapes trees={t} compare={!!before} c={c} />
           </>
@@ -235,13 +245,14 @@ function Shapes({ trees, compare, c }: { trees: CallTrees; compare: boolean; c: 
   const chosen = shapes.find((s) => s.id === param("shape")) ?? shapes[0];
   const top = (s: Shape) => s.paths[0]!;
   const time = (s: Shape, q: "p50_ns" | "p99_ns") => (top(s).now.timed ? duration(top(s).now[q]) : "–");
-  const fresh = trees.shapes.filter((s) => s.new).length;
+  const listed = trees.shapes.filter((s) => s.new).length;
+  const cut = listed < trees.new ? ` · ${listed} of the ${whole(trees.new)} new ones are listed` : "";
   return (
     <Panel
       id="shapes"
       title="Shapes"
-      note={`The most frequent${compare ? ", new and changed" : ""} of ${whole(trees.now.distinct)}`}
-      tools={compare && <Choice name="shapes" options={{ "": "All", new: `New (${fresh})` }} />}
+      note={`The most frequent${compare ? ", new and changed" : ""} of ${whole(trees.now.distinct)}${cut}`}
+      tools={compare && <Choice name="shapes" options={{ "": "All", new: `New (${whole(trees.new)})` }} />}
     >
       {!chosen ? (
         <Empty>No shape is new, beyond rare ones that the baseline may lack by chance.</Empty>
@@ -291,7 +302,7 @@ function Shapes({ trees, compare, c }: { trees: CallTrees; compare: boolean; c: 
             The chosen shape: {plural(chosen.trees, "request")}
             {!top(chosen).now.timed && <span class="muted">. None was regenerated, so it has no times.</span>}{" "}
             <a
-              href={link("traces", {
+              href={tracesOf(c, {
                 ...between(c.focus.from, c.focus.to),
                 operation: top(chosen).operation,
                 shape: chosen.id,

@@ -5,10 +5,10 @@ import { duration, percent, rate } from "../format";
 import { linesOf, palette, Plot, useTimeline, type Column } from "../parts/chart";
 import { Await, Empty, Name, Notice, Panel } from "../parts/panel";
 import { Flags, lacking, statsColumns } from "../parts/stats";
-import { caption, compared, Roles, Subject, type Comparison } from "../parts/subject";
+import { caption, compared, Roles, Subject, tracesOf, type Comparison } from "../parts/subject";
 import { Table } from "../parts/table";
 import { withValue } from "../parts/where";
-import { here, link, param } from "../url";
+import { here, param } from "../url";
 import { useView } from "../view";
 
 export const ValuesPage = () => <Subject>{(c) => <Values c={c} />}</Subject>;
@@ -59,7 +59,7 @@ const label = (value: string) => value || "(none)";
 
 function ByValue({ c, name, v }: { c: Comparison; name: string; v: Answers["values"] }) {
   const timeline = useTimeline(v, c.since);
-  if (v.rows.length === 0)
+  if (v.rows.every((r) => !v.dimension && !r.name))
     return (
       <Empty>
         No such spans have {name} in {caption(c)}.
@@ -78,14 +78,14 @@ function ByValue({ c, name, v }: { c: Comparison; name: string; v: Answers["valu
   );
   const cell = (r: Row) => (
     <span class="line">
-      {r.role ? (
-        <span class="muted">(not known)</span>
+      {r.role || (!v.dimension && !r.name) ? (
+        <span class="muted">{r.role ? "(not known)" : label("")}</span>
       ) : (
         <a
           href={
             v.dimension
               ? here({ ...withValue(name, r.name), since: c.since })
-              : link("traces", { key: name, value: r.name })
+              : tracesOf(c, { key: name, value: r.name })
           }
           title={v.dimension ? "Keep only these spans" : "Show traces"}
         >

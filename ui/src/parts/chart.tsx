@@ -185,7 +185,15 @@ function options(props: PlotProps, width: number, hover: (at?: { step: number; y
 }
 
 /** Dragging zooms. A click splits the range there, unless click is given. */
-export function Plot(props: PlotProps) {
+export function Plot(newest: PlotProps) {
+  // New data makes a new chart, which would lose where a drag began. So it waits for the button's release.
+  const [held, setHeld] = useState<PlotProps>();
+  const hold = (e: MouseEvent) => {
+    if (e.button !== 0) return;
+    setHeld(newest);
+    addEventListener("mouseup", () => setTimeout(() => setHeld(undefined)), { once: true });
+  };
+  const props = held ?? newest;
   const { id, title, timeline, lines, show, describe, hint } = props;
   const { box, width } = useWidth();
   const [at, setAt] = useState<{ step: number; y: number }>();
@@ -217,7 +225,7 @@ export function Plot(props: PlotProps) {
           {start ? (step > 60 ? period({ from: start, to: start + step }) : clock(start)) : hint}
         </span>
       </figcaption>
-      <div ref={box} class="plot" role="img" aria-label={`${title} over time`} />
+      <div ref={box} onMouseDown={hold} class="plot" role="img" aria-label={`${title} over time`} />
       <div class="legend">
         {start && <Missing timeline={timeline} at={start} />}
         {describe
@@ -291,7 +299,7 @@ export function HeatMap({ series, timeline, open }: HeatProps) {
       ticks={Array.from({ length: 12 }, (_, i) => 10 ** (i + 3)).filter((t) => t >= edges[0]! && t <= edges.at(-1)!)}
       paint={paint}
       describe={(i, ns) =>
-        series.total.rate[i] == null
+        series.total.rate[i] == null || (series.total.partial[i] && !series.total.rate[i])
           ? "no data"
           : `${whole(heat.counts[i]?.[rowAt(ns)] ?? 0)} spans of ${duration(edges[rowAt(ns)]!)} to ${duration(edges[rowAt(ns) + 1]!)}`
       }

@@ -1,9 +1,9 @@
 // Which windows of a range have data, and how good it is.
-import type { Cell, Mark, Note, Strip } from "../answers";
+import type { Answers, Cell, Mark, Note, Strip } from "../answers";
 import { useApi } from "../api";
 import { bytes, clock, few, period, plural, seconds, whole } from "../format";
 import { between, here, param } from "../url";
-import { chosenRegions, freshness, scope, useView, type Range, type View } from "../view";
+import { chosenRegions, freshness, overdue, scope, useView, type Range, type View } from "../view";
 import { Badge, Notice } from "./panel";
 
 /** What each mark means, the worst first. */
@@ -99,15 +99,45 @@ function Windows({ range, label = "This range", quiet }: Parameters<typeof Cover
       </div>
     );
   const found = warnings(data.strips, view);
-  if (found.length === 0)
+  // The newest calls always wait for their other ends, so those count only when late.
+  const calls = data.calls.filter((run) => overdue(seconds(run.start) + view.window, view));
+  if (found.length === 0 && calls.length === 0)
     return quiet ? null : <div class="coverage muted">{complete(data.strips, range, label, view.regions.length)}</div>;
+  return (
+    <>
+      {found.length > 0 && <Warnings found={found} label={label} />}
+      {calls.length > 0 && <LackingCalls runs={calls} label={label} />}
+    </>
+  );
+}
+
+function LackingCalls({ runs, label }: { runs: Answers["windows"]["calls"]; label: string }) {
+  return (
+    <Notice level="warn">
+      {label} may lack callers and callees in {few([...new Set(runs.map((run) => run.region))])} ({extent(runs)}):{" "}
+      {few([...new Set(runs.map((run) => run.reason ?? ""))])}.
+    </Notice>
+  );
+}
+
+/** The times that some runs cover. Those that are apart stay apart. */
+function extent(runs: { start: string; end: string }[]): string {
+  const merged: Range[] = [];
+  for (const run of runs.map(rangeOf).sort((a, b) => a.from - b.from)) {
+    const last = merged.at(-1);
+    if (last && run.from <= last.to) last.to = Math.max(last.to, run.to);
+    else merged.push(run);
+  }
+  return few(merged.map(period));
+}
+
+function Warnings({ found, label }: { found: ReturnType<typeof warnings>; label: string }) {
   const regionsWith = (m: Mark) => [...new Set(found.filter((n) => n.mark === m).map((n) => n.region))];
-  const extent = (m: Mark) => {
-    const ranges = found.filter((n) => n.mark === m).map(rangeOf);
-    const from = ranges.reduce((t, r) => Math.min(t, r.from), Infinity);
+  const when = (m: Mark) => {
+    const runs = found.filter((n) => n.mark === m);
     return m === "pending"
-      ? `since ${clock(from)}`
-      : period({ from, to: ranges.reduce((t, r) => Math.max(t, r.to), 0) });
+      ? `since ${clock(runs.reduce((t, n) => Math.min(t, seconds(n.start)), Infinity))}`
+      : extent(runs);
   };
   return (
     <details class="coverage notice warn">
@@ -117,7 +147,7 @@ function Windows({ range, label = "This range", quiet }: Parameters<typeof Cover
           .filter((m) => regionsWith(m).length)
           .map((m) => (
             <span class="spaced">
-              <Badge kind={m} title={marks[m]} /> in {few(regionsWith(m))} <span class="muted">({extent(m)})</span>
+              <Badge kind={m} title={marks[m]} /> in {few(regionsWith(m))} <span class="muted">({when(m)})</span>
             </span>
           ))}
       </summary>

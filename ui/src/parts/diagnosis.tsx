@@ -4,18 +4,18 @@ import { useRef } from "preact/hooks";
 import type { CallTrees, Finding, Row, Spot } from "../answers";
 import { useApi, type Answer } from "../api";
 import { clock, duration, few, percent, plural, seconds, signed } from "../format";
-import { findingFilter, leading } from "../pages/attributes";
+import { findingFilter, leading, weighted } from "../pages/attributes";
 import { here, link, param, params } from "../url";
 import { useView } from "../view";
 import { Name } from "./panel";
 import { byHarm, isLatency, Shifts, What, When, Where } from "./stats";
-import { caption, compared, within, type Comparison } from "./subject";
+import { caption, compared, tracesOf, within, type Comparison } from "./subject";
 import { Origin } from "./tracelist";
 
 /** These answers read whole models, so they do not follow each new window. */
 function useSteady(c: Comparison): Comparison {
   const view = useView();
-  const question = [location.search, c.since, c.change?.end, c.region, view.refreshes].join();
+  const question = [location.search, c.since, c.change?.end, c.region, view.refreshes, view.backlog].join();
   const kept = useRef({ question, c });
   const outgrown = c.focus.to - kept.current.c.focus.to > Math.min(300, (c.focus.to - c.focus.from) / 4);
   if (!c.loading && (question !== kept.current.question || outgrown)) kept.current = { question, c };
@@ -31,7 +31,7 @@ export function Diagnosis({ comparison }: { comparison: Comparison }) {
       <Began c={comparison} />
       {c.base && <Operation c={c} />}
       <Card id="value" title="Attribute value" href={link("attributes")} answer={{ ...attributes, data: findings }}>
-        {([f, other]) => (f ? <Value f={f} other={other} /> : <span class="muted">No value stands out.</span>)}
+        {([f, other]) => (f ? <Value f={f} other={other} /> : <Nothing c={c}>No value stands out.</Nothing>)}
       </Card>
       {c.base && (!c.change || c.change.shifts.some(isLatency)) && <Time c={c} />}
       {c.base && <Stacks c={c} />}
@@ -62,14 +62,32 @@ function Card<T>({ id, title, href, answer: { data, error, loading, outdated }, 
   );
 }
 
+/** Says that nothing was found, but not of the regions that delivered too little to say. */
+function Nothing({ c, children }: { c: Comparison; children: ComponentChildren }) {
+  const all = useView().regions.map((r) => r.name);
+  const regions = c.region ? c.region.split(",") : all;
+  const unknown = regions.filter((name) => c.changes.data?.unknown.includes(name));
+  if (unknown.length === 0) return <span class="muted">{children}</span>;
+  return (
+    <span class="muted">
+      Unknown in {few(unknown)}, which delivered too little.
+      {(unknown.length < regions.length ||
+        c.series.data?.regions.some((r) => regions.includes(r.name) && r.rate.some(Boolean))) && (
+        <> In what came: {children}</>
+      )}
+    </span>
+  );
+}
+
 const Long = ({ name }: { name: string }) => (
   <b>
     <Name name={name} />
   </b>
 );
 
-function Began({ c: { change, changes, since } }: { c: Comparison }) {
+function Began({ c: { change: chosen, changes, since } }: { c: Comparison }) {
   const { data, error } = changes;
+  const change = chosen ?? (since ? undefined : data?.changes[0]); // another baseline does not undo a change
   const others = data?.changes.filter((other) => other !== change).slice(0, 2) ?? [];
   return (
     <div id="card-when" class={change && !change.end ? "panel card alarm" : "panel card"}>
@@ -126,12 +144,15 @@ function Operation({ c }: { c: Comparison }) {
             </span>
           </>
         ) : (
-          <span class="muted">None by itself clearly fails more or is slower.</span>
+          <Nothing c={c}>None by itself clearly fails more or is slower.</Nothing>
         )
       }
     </Card>
   );
 }
+
+/** Under this, a value stands out by its slowest spans alone. */
+const clearlySlower = 1.25;
 
 function Value({ f, other }: { f: Finding; other?: Finding }) {
   return (
@@ -140,16 +161,19 @@ function Value({ f, other }: { f: Finding; other?: Finding }) {
         {f.key} = {f.value}
       </b>
       <span>
-        {f.slowdown ? (
+        {f.slowdown && f.slowdown < clearlySlower ? (
+          <span>Some are slow{!!f.p99_ns && `: p99 ${duration(f.p99_ns)}`}</span>
+        ) : f.slowdown ? (
           <span>
             <b class="up">{f.slowdown.toFixed(1)}×</b> as slow as the rest
           </span>
         ) : (
           <span>
-            <b class="up">{percent(f.error_rate)}</b> fail, against {percent(f.usual_error_rate)}
+            <b class="up">{weighted(f, f.error_rate)}</b> {f.all_spans && "of all its spans "}fail, against{" "}
+            {weighted(f, f.usual_error_rate)}
           </span>
         )}
-        <span class="muted"> · {percent(f.share)} of spans</span>
+        <span class="muted"> · {weighted(f, f.share)} of spans</span>
       </span>
       {other && (other.key !== f.key || other.value !== f.value) && (
         <span class="muted cut" title={`${other.key} = ${other.value}`}>
@@ -179,7 +203,7 @@ function Time({ c }: { c: Comparison }) {
     <Card id="time" title="Where the time went" href={link("trees", { operation })} answer={answer}>
       {(trees) => {
         const found = culprit(trees);
-        if (!found) return <span class="muted">No one place clearly takes longer.</span>;
+        if (!found) return <Nothing c={c}>No one place clearly takes longer.</Nothing>;
         const { service, operation, own, waiting } = found;
         const [works, waits] = [own >= waiting / 3, waiting >= own / 3];
         const name = service === param("service") ? "This service itself" : service;
@@ -216,7 +240,7 @@ function Stacks({ c }: { c: Comparison }) {
             {(param("operation") || params("where").length > 0) && <span class="muted">In the whole service.</span>}
           </>
         ) : (
-          <span class="muted">{root.value && root.before ? "None clearly did." : "No profiles to compare."}</span>
+          <Nothing c={c}>{root.value && root.before ? "None clearly did." : "No profiles to compare."}</Nothing>
         )
       }
     </Card>
@@ -227,7 +251,7 @@ function RealTrace({ c, finding, ready }: { c: Comparison; finding?: Finding; re
   const filter = finding ? findingFilter(finding) : {};
   const answer = useApi("real", ready ? { ...within(c, c.focus), ...filter, limit: 5 } : undefined, true);
   const trace = answer.data?.traces.toSorted((a, b) => b.duration_ns - a.duration_ns)[0];
-  const href = trace ? link("trace", { ...filter, id: trace.id }) : link("traces", filter);
+  const href = trace ? link("trace", { ...filter, id: trace.id }) : tracesOf(c, filter);
   return (
     <Card
       id="trace"

@@ -2,7 +2,7 @@ import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { useApi } from "../api";
 import { traceIDs } from "../ids";
 import { about, go, link } from "../url";
-import { scope, useView } from "../view";
+import { useView } from "../view";
 
 /** Whether a name has every word of a search. */
 export function matcher(search: string): (name: string) => boolean {
@@ -27,7 +27,7 @@ export function Search() {
   const input = useRef<HTMLInputElement>(null);
   const view = useView();
   const [entered, setEntered] = useState(false);
-  const { data, error } = useApi("services", open ? scope(view) : undefined);
+  const { data, error } = useApi("services", open ? { from: view.from, to: view.to } : undefined);
   const names = (data?.rows ?? []).toSorted((a, b) => b.count - a.count).map((r) => r.name);
   // Only a long id can be told from part of a name before the names have come.
   const ready = !!(data ?? error) || (traceIDs(text.trim())[0]?.length ?? 0) >= 16;

@@ -88,14 +88,24 @@ const tabs: [Page, string][] = [
   ["traces", "Traces"],
 ];
 
-export function Subject({ children }: { children: (c: Comparison) => ComponentChildren }) {
+interface SubjectProps {
+  /** Whether the page is about the whole range, even if that has a change. */
+  unsplit?: boolean;
+  children: (c: Comparison) => ComponentChildren;
+}
+
+export function Subject({ unsplit, children }: SubjectProps) {
   const view = useView();
   const [service, operation] = [param("service"), param("operation")];
   const asked = service ? { ...subject(view), role: param("role") } : undefined;
   const series = useApi("series", asked);
   const changes = useApi("changes", asked);
   if (!service) return <Empty>Choose a service in the search box, or on the overview.</Empty>;
-  const c = compare(view, series, changes);
+  const split = compare(view, series, changes);
+  const c =
+    unsplit && split.since
+      ? { series, changes, loading: split.loading, focus: { from: view.from, to: view.to } }
+      : split;
   const absent = series.data?.total.rate.every((rate) => !rate);
   return (
     <>
@@ -106,7 +116,7 @@ export function Subject({ children }: { children: (c: Comparison) => ComponentCh
             {operation} ✕
           </a>
         )}
-        <Dimensions />
+        <Dimensions role={series.data?.role} />
       </div>
       <nav aria-busy={c.loading}>
         {tabs.map(([to, label]) => (
@@ -119,6 +129,7 @@ export function Subject({ children }: { children: (c: Comparison) => ComponentCh
       </nav>
       <Coverage range={view} quiet={absent !== false} />
       {c.base && c.base.to <= view.from && <Coverage range={c.base} label="The baseline" quiet />}
+      {c.base && !c.change && absent === false && <EmptyBaseline c={c} base={c.base} />}
       {absent && (
         <Notice level="warn">
           No such spans of this service in the delivered windows of {period(view)}.{" "}
@@ -134,6 +145,12 @@ export function Subject({ children }: { children: (c: Comparison) => ComponentCh
       )}
     </>
   );
+}
+
+function EmptyBaseline({ c, base }: { c: Comparison; base: Range }) {
+  const { data, loading } = useApi("breakdown", { ...within(c, base), by: "region" }, true);
+  if (loading || data?.total.count !== 0) return null;
+  return <Notice level="warn">The baseline, {period(base)}, has no such spans of this service to compare with.</Notice>;
 }
 
 function Baseline({ focus, base, since, change, changes, region }: Comparison) {
@@ -161,6 +178,10 @@ function Baseline({ focus, base, since, change, changes, region }: Comparison) {
 
 /** Says what a table is about. */
 export const caption = (c: Comparison) => period(c.focus) + (c.region ? ` in ${few(c.region.split(","))}` : "");
+
+/** A link to the traces behind a figure, in the regions that it is about. */
+export const tracesOf = ({ region }: Comparison, filter: Params) =>
+  link("traces", { ...filter, ...(region && { region }) });
 
 /** A link to another service or operation, split at the same moment. */
 export const linkTo = (c: Comparison, service: string, operation = "", more: Params = {}) =>

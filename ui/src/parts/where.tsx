@@ -2,7 +2,7 @@
 import { useApi } from "../api";
 import { whole } from "../format";
 import { here, param, params } from "../url";
-import { scope, useView } from "../view";
+import { subject, useView } from "../view";
 import { Menu } from "./header";
 import { Await, Empty } from "./panel";
 
@@ -11,7 +11,7 @@ export const withValue = (key: string, value: string) => ({
   where: [...params("where").filter((w) => !w.startsWith(`${key}=`)), `${key}=${value}`],
 });
 
-export function Dimensions() {
+export function Dimensions({ role }: { role?: string }) {
   const chosen = params("where");
   return (
     <>
@@ -23,16 +23,16 @@ export function Dimensions() {
       ))}
       {param("service") && (
         <Menu id="where" label="Filter">
-          <Choices />
+          <Choices role={role} />
         </Menu>
       )}
     </>
   );
 }
 
-function Choices() {
+function Choices({ role }: { role?: string }) {
   return (
-    <Await answer={useApi("keys", { ...scope(useView()), service: param("service") })}>
+    <Await answer={useApi("keys", { ...subject(useView()), role })}>
       {({ dimensions }) =>
         dimensions.length === 0 ? (
           <Empty>These spans have no dimensions.</Empty>
