@@ -1,6 +1,6 @@
 # I10: By value has no row for spans without the key
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent test of the UI in a browser, run by a model.
 
@@ -8,4 +8,6 @@
 
 **Cause.** The rows of an attribute are made from its values' counts alone (`center/webui/attributes.go`).
 
-**Tests.** Expected to fail: `TestByValueHasARowForSpansWithoutTheKey` in `internal/center/webui`.
+**Fix.** A row's spans beyond those that have a value make the row "(none)". Where spans have several values of the key, as with events, that row can be low.
+
+**Tests.** `TestByValueHasARowForSpansWithoutTheKey`.

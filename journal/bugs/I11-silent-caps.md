@@ -1,6 +1,6 @@
 # I11: lists are cut in silence
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent test of the UI in a browser, run by a model.
 
@@ -8,4 +8,6 @@
 
 **Cause.** The center cuts both lists, and the page counts and filters what it got.
 
-**Tests.** Expected to fail: `TestPagesCountAllNewShapes` in `test`. No test shows the functions.
+**Fix.** The center counts all new shapes, and the page says how many it lists. A profile comes with all its functions, which makes the answer larger.
+
+**Tests.** `TestPagesCountAllNewShapes`, `TestAProfileHasAllItsFunctions`.

@@ -1,6 +1,6 @@
 # I12: a stopped service has a rate
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent test of the UI in a browser, run by a model.
 
@@ -8,4 +8,6 @@
 
 **Cause.** The mean since the change includes the window in which it stopped.
 
-**Tests.** Expected to fail: `TestAStoppedServiceHasNoRate` in `internal/center/webui`.
+**Fix.** The rate after a change is the median of its windows after the first.
+
+**Tests.** `TestAStoppedServiceHasNoRate`.

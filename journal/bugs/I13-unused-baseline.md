@@ -1,6 +1,6 @@
 # I13: Profile names a baseline that it does not use
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent test of the UI in a browser, run by a model.
 
@@ -8,4 +8,6 @@
 
 **Cause.** The page sets the comparison aside after the heading was drawn from it (`ui/src/pages/profile.tsx`).
 
-**Tests.** Expected to fail: `TestAProfileNamesOnlyABaselineThatItUses` in `test`.
+**Fix.** The comparison is set aside before the heading is drawn.
+
+**Tests.** `TestAProfileNamesOnlyABaselineThatItUses`.

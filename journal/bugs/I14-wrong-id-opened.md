@@ -1,6 +1,6 @@
 # I14: a pasted line opens another trace
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent test of the UI in a browser, run by a model.
 
@@ -8,4 +8,6 @@
 
 **Cause.** The center returns the first of the ids that it finds. The page knows only ids of 16 or 32 digits (`ui/src/ids.ts`).
 
-**Tests.** Expected to fail: `TestAPastedTraceIDThatLacksItsLeadingZeroIsLookedUp` in `test`. No test shows the linked id.
+**Fix.** If a line calls some ids a trace's, only those are tried, and they may lack leading zeros. A trace that is not the first id tried says so.
+
+**Tests.** `TestAPastedTraceIDThatLacksItsLeadingZeroIsLookedUp`, `TestPagesThatSearch`. No test shows the note.

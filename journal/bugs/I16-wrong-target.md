@@ -1,11 +1,13 @@
 # I16: a drag or a click hits something else
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent test of the UI in a browser, run by a model.
 
 **How it shows.** Seven of 32 drags gave a shorter range. A click on a Zipkin server span showed its client's details.
 
-**Cause.** The page finds the chosen span by its id (`ui/src/pages/trace.tsx`). The drag is not traced.
+**Cause.** The page finds the chosen span by its id (`ui/src/pages/trace.tsx`).
 
-**Tests.** Expected to fail: `TestAClickOpensASpanThatSharesItsID` in `test`. No test shows the drag, which is a race.
+**Fix.** A link names a span by its id and its place among those with that id. New data makes a new chart, which loses where a drag began, so a chart now keeps its data while the button is down.
+
+**Tests.** `TestAClickOpensASpanThatSharesItsID`. No test shows the drag: its cause was read from the code.

@@ -1,6 +1,6 @@
 # I2: Attributes and Call trees ignore sampling weights
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent test of the UI in a browser, run by a model.
 
@@ -8,4 +8,6 @@
 
 **Cause.** Both work on the spans received.
 
-**Tests.** Expected to fail: `TestAttributesWeighSampledSpans` in `internal/center/webui`. No test shows Call trees.
+**Fix.** Attributes weighs each row by its sampling rate, and judges the weighted excess of failures by the spans received, so a tenant that is only sampled otherwise is no cause. Call trees weigh each tree by its top span. Both are marked. The slowdown and p99 of a slow value are worked out at the edge, without weights, and the page says so.
+
+**Tests.** `TestAttributesWeighSampledSpans`, `TestCallTreesWeighSampledTrees`, `TestAValueThatIsOnlySampledOtherwiseIsNoCause`.

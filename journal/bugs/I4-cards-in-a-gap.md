@@ -1,6 +1,6 @@
 # I4: cards make claims about a gap
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent test of the UI in a browser, run by a model.
 
@@ -8,4 +8,6 @@
 
 **Cause.** An empty answer is shown as a finding, and cards do not fetch again when windows come (`ui/src/parts/diagnosis.tsx`).
 
-**Tests.** Expected to fail: `TestCardsClaimNothingOfAGap` in `test`. No test shows the stale cards after the heal.
+**Fix.** A card that finds nothing names the regions in which that is unknown. Cards, and any page with a fixed range, fetch again when a region that was behind delivers more of the range.
+
+**Tests.** `TestCardsClaimNothingOfAGap`, `TestPagesFetchAgainWhenAGapFills`.

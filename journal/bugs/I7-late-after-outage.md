@@ -1,6 +1,6 @@
 # I7: late spans read as zero after an outage
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent test of the UI in a browser, run by a model.
 
@@ -8,4 +8,6 @@
 
 **Cause.** `Lateness` wants each of the last models to be late, and the outage's are empty (`center/query/lateness.go`).
 
-**Tests.** Expected to fail: `TestLateSpansAreStillFillingAfterAnOutage` in `internal/center/webui`.
+**Fix.** A service that is nearly or wholly absent from a lost or incomplete window's model is judged by the models before it. Late spans that an outage loses still mark only the outage's own windows.
+
+**Tests.** `TestLateSpansAreStillFillingAfterAnOutage`.

@@ -1,6 +1,6 @@
 # I9: two pages give two error rates
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent test of the UI in a browser, run by a model.
 
@@ -8,4 +8,6 @@
 
 **Cause.** Attributes counts all of a service's spans, and By value the requests served (`center/webui/attributes.go`).
 
-**Tests.** Expected to fail: `TestAttributesAndByValueGiveOneErrorRate` in `internal/center/webui`. No test shows the card.
+**Fix.** Attributes compares the requests served. Values that stand out only among all spans follow, marked, since a database's shard may be the cause. That reads the models twice. A card gives a value whose mean is under 1.25 times the rest's by its p99, and not in red.
+
+**Tests.** `TestAttributesAndByValueGiveOneErrorRate`, `TestAValueOfTheCallsMadeIsStillACause`. No test shows the card.

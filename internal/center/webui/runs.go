@@ -135,7 +135,8 @@ func (m *measure) runs(all samples, window float64, most int) (runs []samples, u
 		return nil, all
 	}
 	runs, usual = m.runs(rest, window, most-1)
-	least := max(leastT, 4+15/float64(len(usual))) // few windows tell little of the noise
+	// Few windows tell little of the noise. Where there are very few, the run's own jitter tells as much as some.
+	least := max(leastT, 4+15/float64(max(len(usual), min(len(run)-2, leastBefore))))
 	if m.hint {
 		least = hintT
 	}
