@@ -228,15 +228,19 @@ func (v *View) missed(r *Region, reply *link.Reply, gone []time.Time) []Range {
 				from = clock.Later(from, reply.From[other.Name])
 			}
 			for _, rec := range within(other.Records, from, clock.Earlier(reply.To[other.Name], window.Add(promised+1))) {
-				at := slices.IndexFunc(missed, func(m Range) bool {
-					return m.Region == other.Name && !m.Start.After(rec.End.Add(r.reach(r))) && !m.End.Before(rec.Start.Add(-r.reach(r)))
-				})
-				switch {
-				case !rec.asks():
-				case at >= 0:
-					missed[at].Start, missed[at].End = clock.Earlier(missed[at].Start, rec.Start), clock.Later(missed[at].End, rec.End)
-				default:
-					missed = append(missed, Range{other.Name, rec.Start, rec.End, Applied, "calls from " + r.Name + " may be missing, as it no longer had their keys"})
+				if !rec.asks() {
+					continue
+				}
+				for share := range rec.Shares(rec.Oldest, rec.lastUse()) { // late spans count in their own windows
+					start, end := share.Window, share.Window.Add(rec.Length)
+					at := slices.IndexFunc(missed, func(m Range) bool {
+						return m.Region == other.Name && !m.Start.After(end.Add(r.reach(r))) && !m.End.Before(start.Add(-r.reach(r)))
+					})
+					if at >= 0 {
+						missed[at].Start, missed[at].End = clock.Earlier(missed[at].Start, start), clock.Later(missed[at].End, end)
+					} else {
+						missed = append(missed, Range{other.Name, start, end, Applied, "calls from " + r.Name + " may be missing, as it no longer had their keys"})
+					}
 				}
 			}
 		}

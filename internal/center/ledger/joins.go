@@ -70,29 +70,6 @@ func (r *Region) firstUnjoined(other *Region) (time.Time, bool) {
 	return clock.Earlier(todo[0].Start, todo[len(todo)-1].Start), true
 }
 
-// Unjoined returns runs of r's windows in an aligned range whose calls may lack some. The first, if
-// any, waits for a model that is not delivered or not joined yet. The rest wait for nothing.
-func (v *View) Unjoined(r *Region, from, to time.Time) (runs []Range) {
-	start := r.Next
-	for _, other := range v.Regions {
-		first, _ := r.firstUnjoined(other)
-		start = clock.Earlier(start, first)
-		if first, due := v.unanswered(other); due {
-			start = clock.Earlier(start, first)
-		}
-		for _, m := range other.asked.Missed {
-			if m.Start, m.End = clock.Later(m.Start, from), clock.Earlier(m.End, to); m.Region == r.Name && m.Start.Before(m.End) {
-				runs = append(runs, m)
-			}
-		}
-	}
-	start, end := clock.Later(Floor(clock.Later(start, r.First), r.Length), from), clock.Earlier(r.Next, to)
-	if !start.Before(end) || !slices.ContainsFunc(r.Records[firstAfter(r.Records, start):], (*Record).hasEnds) {
-		return runs
-	}
-	return slices.Insert(runs, 0, Range{r.Name, start, end, Applied, "calls from windows that are not delivered or not joined yet may be missing"})
-}
-
 // join takes a step for each region, and reports whether there was any to take.
 // Twelve full regions need more than one core for that.
 func (l *Ledger) join(ctx context.Context, fence coord.Cond) (more bool, err error) {
@@ -293,7 +270,7 @@ func (l *Ledger) stageJoins(ctx context.Context, c *change, host *Record, more *
 		shares[i].Start = w
 	}
 	stored, op, err := l.stageFile(ctx, "joins", c.region, host.Start, file)
-	joins := &Record{Start: host.Start, End: host.End, Length: host.Length, Sums: stored}
+	joins := &Record{Start: host.Start, End: host.End, Length: host.Length, Sums: stored, AppliedAt: time.Now().UTC()}
 	joins.setShares(shares)
 	c.ops = append(c.ops, op)
 	return joins, err

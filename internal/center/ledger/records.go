@@ -134,6 +134,7 @@ type Record struct {
 	LastAnswer uint32 `json:",omitempty"`
 
 	// Joins has the Sums and the windows of the cut calls that were joined while this was the newest record.
+	// Its AppliedAt is when the last of them were.
 	Joins *Record `json:",omitempty"`
 
 	name string // in its key; names sort by Start

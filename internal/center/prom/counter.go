@@ -147,7 +147,7 @@ func (t *table) add(g group, tr *track) error {
 		for len(hours) > 0 && hours[0].Start.Before(st.since) {
 			hours = hours[1:]
 		}
-		if sum.count > 0 || st.known && len(hours) > 0 && hours[0].Start.Before(st.until) {
+		if sum.count > 0 || sum.errors > 0 || st.known && len(hours) > 0 && hours[0].Start.Before(st.until) {
 			grown += cells[st.slot].add(t.m, sum, st.scale)
 		}
 	}

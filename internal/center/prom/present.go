@@ -40,8 +40,8 @@ func (src *source) onTime(r *ledger.Region) bool { return r.Epoch > 0 && !src.ov
 // joined returns the end of the region's windows that have their calls from every
 // region. Once those are overdue, it is the end of all that were delivered.
 func (src *source) joined(r *ledger.Region) time.Time {
-	if runs := src.Unjoined(r, r.First, r.Next); len(runs) > 0 && !src.overdue(r, runs[0].Start) {
-		return runs[0].Start
+	if joined := src.Joined(r); !src.overdue(r, joined) {
+		return joined
 	}
 	return r.Next
 }
@@ -126,15 +126,14 @@ func (src *source) byDelivery(s *selector, r *ledger.Region) (from, to time.Time
 	if r.Epoch == 0 || !src.onTime(r) && seen.Equal(r.Next) { // it is not catching up either
 		return from, to, false
 	}
-	for _, other := range src.Regions {
-		if next := other.NextAt(lastRun); s.readsEdges() && other.Epoch > 0 && !src.cfg.overdue(lastRun, next, r.Length) {
-			seen = clock.Earlier(seen, ledger.Floor(next, r.Length)) // that run waited for its calls
-		}
+	var healed bool
+	if s.readsEdges() {
+		seen, healed = src.seenCalls(r, lastRun)
 	}
 	to = clock.Earlier(ledger.Ceil(src.instant, r.Length), delivered)
 	from = to.Add(-s.windows(r))
 	// A question about a window that has just arrived gets exactly that, unless the one before was held up.
-	missed := seen.Before(from) && (src.instant.After(delivered) || delay(r, from) > delay(r, to)+slowDelivery)
+	missed := seen.Before(from) && (src.instant.After(delivered) || healed || delay(r, from) > delay(r, to)+slowDelivery)
 	if missed {
 		from = seen
 	}
@@ -143,6 +142,27 @@ func (src *source) byDelivery(s *selector, r *ledger.Region) (from, to time.Time
 			r.Name, from.Format(time.RFC3339), to.Format(time.RFC3339)))
 	}
 	return from, to, ok
+}
+
+// seenCalls returns the end of the region's windows of whose models a run at lastRun saw all the
+// calls. It also reports whether a region that was overdue around then has delivered since.
+func (src *source) seenCalls(r *ledger.Region, lastRun time.Time) (seen time.Time, healed bool) {
+	seen = clock.Earlier(r.NextAt(lastRun), r.JoinedSince(lastRun))
+	asked := lastRun.Add(-max(src.now.Sub(src.instant), 0)) // a ruler with a delay of its own reaches those calls that much later
+	for _, other := range src.Regions {
+		if other.Epoch == 0 {
+			continue
+		}
+		if next := other.NextAt(lastRun); !src.cfg.overdue(lastRun, next, r.Length) {
+			seen = clock.Earlier(seen, ledger.Floor(next, r.Length)) // that run waited for its calls
+		}
+		next := other.NextAt(asked)
+		healed = healed || next.Before(other.Next) && src.cfg.overdue(asked, next, r.Length)
+	}
+	if healed {
+		seen = clock.Earlier(seen, r.JoinedSince(asked))
+	}
+	return seen, healed
 }
 
 // delay returns how long the window that ends at a time took to be applied.

@@ -347,7 +347,7 @@ func (s *Series) add(start time.Time, v *sums.Value, times float64) {
 			return
 		}
 	}
-	if s.Points[i].AddTimes(v, times); times < 0 && s.Points[i].Count == 0 {
+	if s.Points[i].AddTimes(v, times); times < 0 && s.Points[i].Count == 0 && s.Points[i].Errors == 0 {
 		s.Points = slices.Delete(s.Points, i, i+1)
 	}
 }

@@ -44,5 +44,8 @@ func (n *Snapshot) Unjoined(r *ledger.Region, from, to time.Time) []ledger.Range
 	return n.s.view.Unjoined(r, from, to)
 }
 
+// Joined is ledger.View.Joined.
+func (n *Snapshot) Joined(r *ledger.Region) time.Time { return n.s.view.Joined(r) }
+
 // Take counts memory that the answer keeps, and fails past the query's limit.
 func (n *Snapshot) Take(bytes int64) error { return n.s.take(bytes) }

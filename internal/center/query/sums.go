@@ -133,12 +133,16 @@ func (e *Engine) Sums(ctx context.Context, q SumsQuery) (*Sums, error) {
 			return nil, err
 		}
 		q, answer := q, &Sums{Coverage: s.coverage(false)}
+		ofCallers := q.Table == sums.Calls && q.Service != "" && len(q.Regions) > 0
 		for _, sc := range s.scopes {
 			if q.calls() {
 				answer.Incomplete = append(answer.Incomplete, s.view.Unjoined(sc.Region, sc.from, sc.to)...)
 			}
+			if ofCallers {
+				answer.Incomplete = append(answer.Incomplete, s.view.Elsewhere(sc.Region, sc.from, sc.to)...)
+			}
 		}
-		if q.Table == sums.Calls && q.Service != "" && len(q.Regions) > 0 {
+		if ofCallers {
 			s.widenToCallees(&q)
 		}
 		series, err := e.series(ctx, s, q)

@@ -112,7 +112,7 @@ func (v *Value) AddTimes(other *Value, times float64) {
 		return
 	}
 	v.Count -= min(scaled.Count, v.Count)
-	v.Errors = min(v.Errors-min(scaled.Errors, v.Errors), v.Count)
+	v.Errors -= min(scaled.Errors, v.Errors) // more than Count may be left of a change, as when a join finds that a call failed
 	v.Durations = without(v.Durations, scaled.Durations)
 }
 

@@ -1,0 +1,127 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"tracefold/internal/base/clock"
+)
+
+// A call needs the windows of both its ends, so what one region lacks, the calls of every region with cut ends may lack.
+
+const notJoinedYet = "calls from windows that are not delivered or not joined yet may be missing"
+
+// Joined returns the end of r's windows whose calls wait for no model to be delivered or joined.
+func (v *View) Joined(r *Region) time.Time {
+	start := r.Next
+	for _, other := range v.Regions {
+		first, _ := r.firstUnjoined(other)
+		start = clock.Earlier(start, first)
+		if first, due := v.unanswered(other); due {
+			start = clock.Earlier(start, first)
+		}
+	}
+	start = Floor(clock.Later(start, r.First), r.Length)
+	if !slices.ContainsFunc(r.Records[firstAfter(r.Records, start):], (*Record).hasEnds) {
+		return r.Next
+	}
+	return start
+}
+
+// Unjoined returns the runs of r's windows in an aligned range that may lack some calls, to r or from it.
+func (v *View) Unjoined(r *Region, from, to time.Time) (runs []Range) {
+	if start, end := clock.Later(v.Joined(r), from), clock.Earlier(r.Next, to); start.Before(end) {
+		runs = append(runs, Range{r.Name, start, end, Applied, notJoinedYet})
+	}
+	var causes []Range
+	for _, other := range v.Regions {
+		for _, m := range other.asked.Missed {
+			if m.Start, m.End = clock.Later(m.Start, from), clock.Earlier(m.End, to); !m.Start.Before(m.End) {
+				continue
+			}
+			if m.Region == r.Name {
+				runs = append(runs, m)
+			} else if other == r {
+				causes = append(causes, Range{Start: m.Start, End: m.End, Reason: "calls to " + m.Region + " may be missing, as this region no longer had their keys"})
+			}
+		}
+		causes = append(causes, r.lossesOf(other, from, to)...)
+	}
+	return append(runs, r.withEnds(causes, from, to)...)
+}
+
+// lossesOf returns the times around a range at which other may have lost an end of r's calls. The two ends may be in adjoining windows.
+func (r *Region) lossesOf(other *Region, from, to time.Time) (losses []Range) {
+	from, to = other.Align(from.Add(-r.Length), to.Add(r.Length))
+	add := func(run Range, state string) {
+		losses = append(losses, Range{Start: run.Start.Add(-r.Length), End: run.End.Add(r.Length), Reason: "calls may be missing, as windows of " + other.Name + " are " + state})
+	}
+	for _, gap := range other.Gaps(from, to, false) {
+		if gap.State == Lost {
+			add(gap, "lost")
+		}
+	}
+	if other != r {
+		for _, run := range other.Incomplete(from, to) {
+			add(run, "incomplete")
+		}
+	}
+	return losses
+}
+
+// withEnds returns those of r's windows in an aligned range that some causes overlap, and that a model with cut ends adds to.
+func (r *Region) withEnds(causes []Range, from, to time.Time) (runs []Range) {
+	if len(causes) == 0 {
+		return nil
+	}
+	var windows []time.Time
+	for _, rec := range r.Records {
+		if rec.hasEnds() {
+			for share := range r.shares(rec, from, to) {
+				windows = append(windows, share.Window)
+			}
+		}
+	}
+	slices.SortFunc(windows, time.Time.Compare)
+	for _, c := range causes {
+		first, _ := slices.BinarySearchFunc(windows, Floor(c.Start, r.Length), time.Time.Compare)
+		if end, _ := slices.BinarySearchFunc(windows, c.End, time.Time.Compare); first < end {
+			runs = append(runs, Range{r.Name, windows[first], windows[end-1].Add(r.Length), Applied, c.Reason})
+		}
+	}
+	slices.SortFunc(runs, compareRanges)
+	return joinRuns(runs)
+}
+
+// Elsewhere returns the runs of r's windows in an aligned range whose calls other regions, in which they are kept, do not hold yet or any more.
+func (v *View) Elsewhere(r *Region, from, to time.Time) []Range {
+	var causes []Range
+	for _, other := range v.Regions {
+		if other == r || other.Epoch == 0 {
+			continue
+		}
+		if first, due := other.firstUnjoined(r); due {
+			causes = append(causes, Range{Start: first, End: r.Next, Reason: notJoinedYet})
+		}
+		for _, gap := range other.Gaps(from, to, false) {
+			if gap.State == Expired {
+				causes = append(causes, Range{Start: gap.Start, End: gap.End, Reason: "calls to " + other.Name + " may be missing, as its windows have expired"})
+			}
+		}
+	}
+	return r.withEnds(causes, from, clock.Earlier(to, v.Joined(r)))
+}
+
+// JoinedSince returns the start of the first of r's records whose Joins have changed after a time, or Next.
+func (r *Region) JoinedSince(t time.Time) time.Time {
+	first := r.Next
+	for _, rec := range slices.Backward(r.Records) {
+		if rec.Joins != nil && rec.Joins.AppliedAt.After(t) {
+			first = rec.Start
+		}
+		if rec.Lost == "" && !rec.AppliedAt.After(t) { // it was the newest then
+			break
+		}
+	}
+	return first
+}
