@@ -28,7 +28,7 @@ func Mount(mux *http.ServeMux, e *query.Engine) {
 		"profiles":   JSON(s.profiles).Only(),
 		"export":     Handler(s.export).Only(TraceParameters...),
 	} {
-		mux.Handle("GET /tracefold/v1/"+route, h)
+		mux.Handle("GET /tracefold/v1/"+route, h.OwnKeys(e))
 	}
 }
 
@@ -61,6 +61,17 @@ func (h Handler) Only(more ...string) Handler {
 				list := strings.Replace(strings.Join(known, ", "), "where", "where=DIMENSION=VALUE", 1)
 				return fmt.Errorf("%w: there is no parameter %.80q; this route takes %s", query.ErrInvalid, name, list)
 			}
+		}
+		return h(w, r, f)
+	}
+}
+
+// OwnKeys returns h with its filter as query.Engine.WithOwnKeys has it.
+func (h Handler) OwnKeys(e *query.Engine) Handler {
+	return func(w http.ResponseWriter, r *http.Request, f query.Filter) error {
+		f, err := e.WithOwnKeys(r.Context(), f, r.Form)
+		if err != nil {
+			return err
 		}
 		return h(w, r, f)
 	}

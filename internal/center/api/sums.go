@@ -80,9 +80,9 @@ func groupOf(l query.Labels) Group {
 }
 
 // byParam reads by, which may be repeated or hold a list with commas.
-func byParam(r *http.Request) (keys []string) {
+func byParam(r *http.Request, dimensions []string) (keys []string) {
 	for key := range strings.SplitSeq(strings.Join(r.Form["by"], ","), ",") {
-		if key = query.DimensionKey(key); key != "" && !slices.Contains(keys, key) {
+		if key = query.DimensionKey(key, dimensions); key != "" && !slices.Contains(keys, key) {
 			keys = append(keys, key)
 		}
 	}
@@ -110,10 +110,19 @@ type Operations struct {
 const byRow = query.ByRegion | query.ByService | query.ByName
 
 func (s server) operations(r *http.Request, f query.Filter) (any, error) {
-	q := query.SumsQuery{Filter: f, By: byRow, ByDimensions: byParam(r), MatchKey: r.Form.Get("operation")}
+	var dimensions []string
+	if r.Form.Has("by") {
+		var err error
+		if dimensions, err = s.Dimensions(r.Context(), f); err != nil {
+			return nil, err
+		}
+	}
+	q := query.SumsQuery{Filter: f, By: byRow, ByDimensions: byParam(r, dimensions), MatchKey: r.Form.Get("operation")}
 	q.Named(r.Form.Get("operation"))
 	if i := slices.Index(q.ByDimensions, "kind"); i >= 0 {
-		q.By, q.ByDimensions = q.By|query.ByKind|query.ByNested, slices.Delete(q.ByDimensions, i, i+1)
+		if q.By |= query.ByKind | query.ByNested; !slices.Contains(dimensions, "kind") { // an added key of that name splits the rows too
+			q.ByDimensions = slices.Delete(q.ByDimensions, i, i+1)
+		}
 	}
 	totals, coverage, err := s.totals(r.Context(), q)
 	rows := make([]Operation, len(totals))
@@ -169,7 +178,7 @@ func (s server) edges(r *http.Request, f query.Filter) (any, error) {
 	if err := cmp.Or(callersErr, peersErr); err != nil {
 		return nil, err
 	}
-	q := query.SumsQuery{Filter: f, Table: sums.Calls, By: byRow | query.ByKind, ByDimensions: byParam(r), Peers: peers, AsPeer: peers && f.Service == ""}
+	q := query.SumsQuery{Filter: f, Table: sums.Calls, By: byRow | query.ByKind, ByDimensions: byParam(r, nil), Peers: peers, AsPeer: peers && f.Service == ""}
 	if callers {
 		q.Table = sums.Callers
 	}

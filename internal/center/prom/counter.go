@@ -148,7 +148,7 @@ func (t *table) add(g group, tr *track) error {
 			hours = hours[1:]
 		}
 		if sum.count > 0 || sum.errors > 0 || st.known && len(hours) > 0 && hours[0].Start.Before(st.until) {
-			grown += cells[st.slot].add(t.m, sum, st.scale)
+			grown += cells[st.slot].add(t.m, sum, st.scale*max(tr.Weight, 1))
 		}
 	}
 	return t.Take(int64(grown))
@@ -159,7 +159,7 @@ func (t *table) warnOfFlags() {
 		t.note(&t.warnings, "some of these calls are coarsened: see tracefold_window_coarsened")
 	}
 	if t.unknown && !t.s.keeps(anyLabel) {
-		t.note(&t.warnings, "some spans lack a label that they are grouped by, since their dimensions were folded, or were stored before there were any")
+		t.note(&t.warnings, "some spans lack a label that they are grouped by, since their dimensions were folded, or did not yet include it")
 	}
 	if t.sampled && t.m.weighted {
 		t.note(&t.infos, Estimate)

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/strutil"
 
 	"tracefold/internal/center/query"
@@ -75,24 +76,57 @@ func (src *source) dimensions(ctx context.Context, s *selector, m *metric) (dime
 		return callDimensions, nil
 	}
 	all, needsOwn := defaultDimensions.with(nil), s.keeps(anyLabel)
+	maps.Copy(all, src.older)
 	for _, label := range src.named {
-		if key := otherNames[label]; key != "" {
-			all[label] = key
-		}
 		needsOwn = needsOwn || all[label] == "" && !slices.Contains(fixedLabels, label)
 	}
-	if needsOwn && src.keys == nil {
-		var err error
-		if src.keys, err = src.Dimensions(ctx, src.earliest); err != nil {
+	if needsOwn {
+		if err := src.findKeys(ctx); err != nil {
 			return nil, err
 		}
 	}
-	for _, key := range src.keys {
-		if otherNames[labelOf(key)] != "" {
-			delete(all, labelOf(key)) // an operator's own key comes first
+	return all.with(src.keys), nil
+}
+
+func (src *source) findKeys(ctx context.Context) (err error) {
+	if src.keys == nil {
+		src.keys, err = src.Dimensions(ctx, src.earliest)
+	}
+	return err
+}
+
+// findOlder sets src.older. It has an expression that drops a dimension's label drop all its names, since a series has each.
+func (src *source) findOlder(ctx context.Context, e parser.Expr) error {
+	src.older = dimensions{}
+	for _, label := range src.named {
+		if otherNames[label] == "" {
+			continue
+		}
+		if err := src.findKeys(ctx); err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(src.keys, func(key string) bool { return labelOf(key) == label }) { // an operator's own key comes first
+			src.older[label] = otherNames[label]
 		}
 	}
-	return all.with(src.keys), nil
+	allNames := func(dropped []string) []string {
+		all := slices.Clone(dropped)
+		for older, key := range src.older {
+			if slices.ContainsFunc(dropped, func(label string) bool { return label == labelOf(key) || src.older[label] == key }) {
+				all = append(all, older, labelOf(key))
+			}
+		}
+		return all
+	}
+	parser.Inspect(e, func(node parser.Node, _ []parser.Node) error {
+		if n, ok := node.(*parser.AggregateExpr); ok && n.Without {
+			n.Grouping = allNames(n.Grouping)
+		} else if n, ok := node.(*parser.BinaryExpr); ok && n.VectorMatching != nil && !n.VectorMatching.On {
+			n.VectorMatching.MatchingLabels = allNames(n.VectorMatching.MatchingLabels)
+		}
+		return nil
+	})
+	return nil
 }
 
 // anyLabel is one that no query can name.
@@ -150,7 +184,9 @@ func (src *source) rows(ctx context.Context, s *selector, m *metric) (*rows, err
 	if name := s.matchers.only(r.name); name != "" && r.MatchName(name) {
 		r.Named(name)
 	}
-	r.CountsOnly, r.Weighted = m.measure == calls || m.measure == failures, m.weighted
+	if r.CountsOnly = m.measure == calls || m.measure == failures; m.weighted {
+		r.By |= query.ByWeight
+	}
 	r.CallerSide, r.CalleeSide = m.callerSide, m.edges && m.kind == "histogram" && !m.callerSide
 	if s.matchers.test(r.kind) != nil || s.matchers.test(labelStatus) != nil { // or a smaller table will do
 		r.MatchSpan = func(k span.Kind, status span.Status) bool {
@@ -181,7 +217,7 @@ func (src *source) rows(ctx context.Context, s *selector, m *metric) (*rows, err
 
 // series returns the labels of the series that a row adds to. Some differences have no label.
 func (r *rows) series(l query.Labels) query.Labels {
-	if l.Unknown = false; r.edges && l.Kind == sums.FromTopic {
+	if l.Unknown, l.Weight = false, 0; r.edges && l.Kind == sums.FromTopic {
 		l.Kind = sums.ToTopic
 	}
 	return l

@@ -71,7 +71,7 @@ type plan struct {
 	subqueries []*parser.SubqueryExpr // around the expression that is being rewritten
 }
 
-// namedLabels returns the labels that an expression filters, groups or joins by.
+// namedLabels returns the labels that an expression filters, groups or joins by, or copies.
 func namedLabels(e parser.Expr) (names []string) {
 	parser.Inspect(e, func(node parser.Node, _ []parser.Node) error {
 		switch n := node.(type) {
@@ -79,6 +79,10 @@ func namedLabels(e parser.Expr) (names []string) {
 			names = append(names, matchers(n.LabelMatchers).names()...)
 		case *parser.AggregateExpr:
 			names = append(names, n.Grouping...)
+		case *parser.Call:
+			if n.Func.Name == "label_replace" || n.Func.Name == "label_join" {
+				names = append(names, sourceLabels(n)...)
+			}
 		case *parser.BinaryExpr:
 			if n.VectorMatching != nil {
 				names = slices.Concat(names, n.VectorMatching.MatchingLabels, n.VectorMatching.Include)
@@ -86,6 +90,20 @@ func namedLabels(e parser.Expr) (names []string) {
 		}
 		return nil
 	})
+	return names
+}
+
+// sourceLabels returns the labels that label_replace or label_join reads.
+func sourceLabels(call *parser.Call) (names []string) {
+	args := call.Args[3:]
+	if call.Func.Name == "label_replace" {
+		args = args[:1]
+	}
+	for _, arg := range args {
+		if text, ok := unwrap(arg).(*parser.StringLiteral); ok {
+			names = append(names, text.Val)
+		}
+	}
 	return names
 }
 

@@ -108,8 +108,13 @@ func (s *Server) prepare(ctx context.Context, src *source, q Query) (prepared pr
 		return nil, err
 	}
 	src.plan, src.graph = plan{named: namedLabels(statement.Expr)}, q.Step > 0
-	src.rewrite(&statement.Expr)
 	earliest, _ := promql.FindMinMaxTime(statement)
+	src.earliest = time.UnixMilli(earliest).UTC()
+	if err := src.findOlder(ctx, statement.Expr); err != nil {
+		return nil, err
+	}
+	src.rewrite(&statement.Expr)
+	earliest, _ = promql.FindMinMaxTime(statement) // without the ranges of rates
 	src.earliest = time.UnixMilli(earliest).UTC()
 	for _, sel := range src.selectors {
 		if err := cmp.Or(src.checkLabels(ctx, sel), src.findFilled(ctx, sel, statement.End.Add(-min(sel.offset, 0)))); err != nil {

@@ -32,7 +32,8 @@ type source struct {
 	// earliest is the first time at which the query evaluates a selector.
 	earliest time.Time
 
-	keys []string // of all dimensions, once they are needed
+	keys  []string   // of all dimensions, once they are needed
+	older dimensions // those of otherNames that the query names
 
 	err error // of the first read that failed
 

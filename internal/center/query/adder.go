@@ -45,7 +45,7 @@ type adder struct {
 	filters   map[string]func(value string) bool // by dimension
 	byOrigin  bool                               // the caller's region matters
 	series    map[share]*tally
-	targets   map[[2]string]targets // by region, with byOrigin, and service
+	targets   map[[3]string]targets // by region, with byOrigin, service, and what the file implies
 	last      share
 	lastTally *tally
 	rows      sums.Adder
@@ -56,7 +56,7 @@ type adder struct {
 
 func newAdder(e *Engine, q SumsQuery, u *usage) *adder {
 	return &adder{
-		SumsQuery: q, engine: e, usage: u, series: map[share]*tally{}, targets: map[[2]string]targets{},
+		SumsQuery: q, engine: e, usage: u, series: map[share]*tally{}, targets: map[[3]string]targets{},
 		short: map[stepOf]*shortfall{}, filters: q.filters(), byOrigin: q.callerRegions != nil || slices.Contains(q.keys(), sums.CallerRegion),
 	}
 }
@@ -113,7 +113,7 @@ func (a *adder) read(ctx context.Context, pieces []heldBy) (blocks []block, err 
 func (a *adder) addBlocks(blocks []block) error {
 	var row sums.Row
 	for _, b := range blocks {
-		if err := b.Scan(b.rows, &row, b.piece.Keep, a.open(b.region, b.service)); err != nil {
+		if err := b.Scan(b.rows, &row, b.piece.Keep, a.open(b.region, b.service, b.Implied())); err != nil {
 			return err
 		}
 		a.waiting += int64(len(b.rows))
@@ -126,17 +126,21 @@ func (a *adder) addBlocks(blocks []block) error {
 	return err
 }
 
-func (a *adder) open(region, service string) func(*sums.Row) {
+func (a *adder) open(region, service string, implied sums.Dimensions) func(*sums.Row) {
 	if a.By&ByService == 0 {
 		service = ""
 	}
 	if !a.byOrigin {
 		region = ""
 	}
-	known := a.targets[[2]string{region, service}]
+	if a.Table != sums.Rows {
+		implied = ""
+	}
+	at := [...]string{region, service, string(implied)}
+	known := a.targets[at]
 	if known == nil {
 		known = targets{}
-		a.targets[[2]string{region, service}] = known
+		a.targets[at] = known
 	}
 	return func(r *sums.Row) {
 		s, ok := known[string(r.ID())]
@@ -144,7 +148,9 @@ func (a *adder) open(region, service string) func(*sums.Row) {
 			if a.calls() && r.Kind == sums.ToService && a.CallerSide != (r.Marks&sums.CallerSide != 0) {
 				return // the other view of the same calls
 			}
-			s = a.target(region, service, r.Key())
+			k := r.Key()
+			k.Dimensions += implied
+			s = a.target(region, service, k)
 			known[string(r.ID())] = s
 			a.grown += targetBytes + int64(len(r.ID()))
 		}
@@ -197,6 +203,8 @@ func (a *adder) target(region, service string, k sums.Key) *tally {
 	}
 	if a.Weighted {
 		s.times = k.Dimensions.Weight()
+	} else if a.By&ByWeight != 0 && judged {
+		s.Weight = k.Dimensions.Weight()
 	}
 	if k.Marks&sums.Withdrawn != 0 {
 		s.times = -s.times
@@ -295,6 +303,7 @@ func (a *adder) finish() ([]*Series, error) {
 		return nil, err
 	}
 	all, byLabels := make([]*Series, 0, len(a.series)), map[Labels]*Series{}
+	excess := a.excess()
 	for _, withdrawn := range []bool{false, true} {
 		for sh, t := range a.series {
 			if sh.times < 0 != withdrawn {
@@ -310,7 +319,9 @@ func (a *adder) finish() ([]*Series, error) {
 				if sh.excused {
 					v.Errors = 0
 				}
-				s.add(a.timeOf(t.steps[i].start), v, sh.times)
+				over := max(excess[sh.Labels], 1)
+				v.MayBeLow = v.MayBeLow || over > 1
+				s.add(a.timeOf(t.steps[i].start), v, sh.times/over)
 			}
 		}
 	}
@@ -321,9 +332,28 @@ func (a *adder) finish() ([]*Series, error) {
 		if a.Name != b.Name {
 			return cmp.Compare(a.Name, b.Name)
 		}
-		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Status, b.Status), cmp.Compare(a.Dimensions, b.Dimensions), cmp.Compare(a.flags(), b.flags()))
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Status, b.Status), cmp.Compare(a.Dimensions, b.Dimensions), cmp.Compare(a.flags(), b.flags()),
+			cmp.Compare(a.Weight, b.Weight))
 	})
 	return a.flagFolds(slices.DeleteFunc(all, func(s *Series) bool { return len(s.Points) == 0 })), nil
+}
+
+// maxEstimate is the most that a weighted series counts. One that would pass it is scaled down whole, which keeps its shares and percentiles.
+const maxEstimate = 1 << 62
+
+// excess returns how many times maxEstimate each series has, if the query is weighted.
+func (a *adder) excess() map[Labels]float64 {
+	if !a.Weighted {
+		return nil
+	}
+	excess := map[Labels]float64{}
+	for sh, t := range a.series {
+		for i := range t.steps {
+			v, _ := a.rows.Finish(&t.steps[i].Sum) // it is settled
+			excess[sh.Labels] += max(sh.times, 0) * float64(v.Count) / maxEstimate
+		}
+	}
+	return excess
 }
 
 func (l *Labels) flags() (bits int) {

@@ -29,8 +29,13 @@ func (f *Filter) TakesKind(k span.Kind, served bool) bool {
 	return f.Kind == "" || f.Kind == Served && served || int(k) < len(KindNames) && f.Kind == KindNames[k]
 }
 
-// DimensionKey returns the key of the dimension that an attribute's name stands for, or else the name.
-func DimensionKey(name string) string { return span.DimensionOf(strings.TrimSpace(name)) }
+// DimensionKey returns an attribute's name if it is among some dimensions, or else the key of the one that it stands for, or else the name.
+func DimensionKey(name string, dimensions []string) string {
+	if name = strings.TrimSpace(name); slices.Contains(dimensions, name) {
+		return name
+	}
+	return span.DimensionOf(name)
+}
 
 // Dimensions returns the keys that a query may filter and group by: the default
 // ones, and the operators' own that the range or the last day has. They are sorted.
@@ -57,7 +62,7 @@ func (s *selection) dimensions(ctx context.Context, from, to time.Time) ([]strin
 		}
 	}
 	slices.Sort(keys)
-	return slices.Compact(keys), nil
+	return slices.DeleteFunc(slices.Compact(keys), func(key string) bool { return key == span.DimAdded }), nil
 }
 
 // keys returns the dimensions that q filters or groups by.
@@ -113,11 +118,11 @@ func (q *SumsQuery) dimension(region string, k sums.Key, key string) (value stri
 		key = sums.AtCallee + key
 	}
 	value = k.Dimensions.Value(key)
-	return value, value != "" || k.Marks&sums.Unknown == 0
+	return value, value != "" || k.Marks&sums.Unknown == 0 && (q.calls() || sums.SplitBy(k.Dimensions.Value(span.DimAdded), key))
 }
 
 // Unjudged is the reason why an answer lacks some spans.
-const Unjudged = "the filter cannot be applied to spans whose dimensions were folded, or were stored before there were any"
+const Unjudged = "the filter cannot be applied to spans whose dimensions were folded, or did not yet include its key"
 
 func (s *selection) unjudged(found *Series, step time.Duration) (runs []ledger.Range) {
 	for _, sc := range s.scopes {

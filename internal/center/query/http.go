@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -40,19 +41,8 @@ func ParseTime(s string) (time.Time, error) {
 // and may be repeated; and region, which may be repeated or hold a list with commas.
 func ParseFilter(v url.Values) (f Filter, err error) {
 	f.Service, f.Kind = v.Get("service"), strings.ToLower(v.Get("kind"))
-	for _, text := range v["where"] {
-		if text == "" {
-			continue
-		}
-		key, value, ok := strings.Cut(text, "=")
-		key, value = span.AsDimension(strings.TrimSpace(key), strings.TrimSpace(value))
-		if _, twice := f.Dimensions[key]; !ok || key == "" || twice {
-			return f, fmt.Errorf("%w: write where like %s=429, once for each key", ErrInvalid, span.DimHTTPStatus)
-		}
-		if f.Dimensions == nil {
-			f.Dimensions = map[string]string{}
-		}
-		f.Dimensions[key] = value
+	if f.Dimensions, err = parseWhere(v, nil); err != nil {
+		return f, err
 	}
 	for _, list := range v["region"] {
 		f.Regions = append(f.Regions, strings.FieldsFunc(list, func(r rune) bool { return r == ',' || r == ' ' })...)
@@ -65,6 +55,42 @@ func ParseFilter(v url.Values) (f Filter, err error) {
 		}
 	}
 	return f, nil
+}
+
+// parseWhere reads the parameter where. A key that is not among some dimensions may stand for a default one.
+func parseWhere(v url.Values, dimensions []string) (where map[string]string, _ error) {
+	for _, text := range v["where"] {
+		if text == "" {
+			continue
+		}
+		key, value, ok := strings.Cut(text, "=")
+		if key, value = strings.TrimSpace(key), strings.TrimSpace(value); !slices.Contains(dimensions, key) {
+			key, value = span.AsDimension(key, value)
+		}
+		if _, twice := where[key]; !ok || key == "" || twice {
+			return nil, fmt.Errorf("%w: write where like %s=429, once for each key", ErrInvalid, span.DimHTTPStatus)
+		}
+		if where == nil {
+			where = map[string]string{}
+		}
+		where[key] = value
+	}
+	return where, nil
+}
+
+// WithOwnKeys returns what ParseFilter gave for v, but with the keys that operators added read as themselves, even if they are other names of default ones.
+func (e *Engine) WithOwnKeys(ctx context.Context, f Filter, v url.Values) (Filter, error) {
+	if !slices.ContainsFunc(v["where"], func(text string) bool {
+		key, _, _ := strings.Cut(text, "=")
+		return DimensionKey(key, nil) != strings.TrimSpace(key)
+	}) {
+		return f, nil
+	}
+	dimensions, err := e.Dimensions(ctx, f)
+	if err == nil {
+		f.Dimensions, err = parseWhere(v, dimensions)
+	}
+	return f, err
 }
 
 // HTTPStatus returns the status code for an error of this package.

@@ -28,6 +28,7 @@ const (
 	ByServed // the Kind is that of sums.Key.Brief
 	ByNested
 	ByRefused
+	ByWeight // for a caller that weights sampled spans itself, without rounding
 )
 
 // PerWindow is the Step that gives a point for each window.
@@ -41,7 +42,8 @@ type Labels struct {
 	Status          span.Status
 	Dimensions      sums.Dimensions // those of ByDimensions
 	Nested, Refused bool            // see sums.Marks
-	// Unknown means that the rows are old or folded, so that a dimension which is not listed may have had any value.
+	Weight          float64         // how many spans each stands for
+	// Unknown means that the rows are old or folded, or were not split by a key, so that a dimension which is not listed may have had any value.
 	Unknown bool
 	// Unjudged is such rows, which a filter can neither take nor refuse. It has no other label but the Region. Engine.Sums reports it as Incomplete.
 	Unjudged bool

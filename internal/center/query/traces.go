@@ -176,15 +176,18 @@ func (f *Filter) takesRow(row *span.Row) (takes, judged bool) {
 	if !f.TakesKind(row.Op.Kind, row.Op.Kind.Serves()) {
 		return false, true
 	}
-	judged = true
+	takes, judged = true, true
 	for key, want := range f.Dimensions {
-		if value := row.Value(key); value == "" && row.Unknown {
-			judged = false
-		} else if value != want {
+		switch value, added := row.Value(key), row.Value(span.DimAdded); {
+		case value == "" && !row.Unknown && added == "" && !sums.SplitBy("", key): // only its model's sums know whether it was split by the key
+			takes, judged = takes && want == "", false
+		case value == "" && (row.Unknown || !sums.SplitBy(added, key)):
+			takes, judged = false, false
+		case value != want:
 			return false, true
 		}
 	}
-	return judged, judged
+	return takes, judged
 }
 
 // shows reports whether a span is in a window that the selection shows.

@@ -77,6 +77,20 @@ func (d Dimensions) Value(key string) string {
 	return ""
 }
 
+// SplitBy reports whether a row with some value of span.DimAdded was split by a key, so that it has the key if its spans did.
+func SplitBy(added, key string) bool {
+	return slices.Contains(DefaultDimensions, key) || span.ListHas(added, key)
+}
+
+// Implied returns what to append to the Dimensions in a file's table Rows. A file from before
+// span.DimAdded is taken to have split all its rows by the keys that any of them has.
+func (x *Index) Implied() Dimensions {
+	if slices.Contains(x.Dimensions, span.DimAdded) {
+		return ""
+	}
+	return Dimensions("").With(span.DimAdded, span.AddedList(x.Dimensions))
+}
+
 // Weight returns how many spans each of a row's stands for, by the sampling threshold that they state.
 func (d Dimensions) Weight() float64 { return span.Weight(d.Value(span.DimSampling)) }
 

@@ -13,6 +13,7 @@ import (
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model"
+	"tracefold/internal/span"
 )
 
 // File is a whole sums file.
@@ -130,7 +131,9 @@ func RollUp(sources []Source, start time.Time) (File, error) {
 		for _, key := range x.Dimensions {
 			w.dimensions[key] = true
 		}
-		indexes[i] = x
+		if indexes[i] = x; len(x.Dimensions) > 0 {
+			w.dimensions[span.DimAdded] = true
+		}
 	}
 	adder := new(Adder)
 	for service := range services {
@@ -155,8 +158,16 @@ func RollUp(sources []Source, start time.Time) (File, error) {
 // addUp adds the sources' rows of one table and service.
 func addUp(sources []Source, indexes []*Index, t Table, service string, adder *Adder) (_ map[Key]*Value, err error) {
 	defer adder.Reset()
-	byKey, byID, g, row := map[Key]*Sum{}, map[string]*Sum{}, map[Key]*Value{}, new(Row)
+	byKey, byImplied, g, row := map[Key]*Sum{}, map[Dimensions]map[string]*Sum{}, map[Key]*Value{}, new(Row)
 	for i, x := range indexes {
+		var implied Dimensions
+		if t == Rows {
+			implied = x.Implied()
+		}
+		if byImplied[implied] == nil {
+			byImplied[implied] = map[string]*Sum{}
+		}
+		byID := byImplied[implied]
 		rows, err := sources[i].rows(x, t, service)
 		if err != nil {
 			return nil, err
@@ -165,6 +176,7 @@ func addUp(sources []Source, indexes []*Index, t Table, service string, adder *A
 			sum := byID[string(r.ID())]
 			if sum == nil {
 				k := r.Key()
+				k.Dimensions += implied
 				sum = cmp.Or(byKey[k], new(Sum))
 				byKey[k], byID[string(r.ID())] = sum, sum
 			}

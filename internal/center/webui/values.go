@@ -59,7 +59,7 @@ func (s *server) keys(r *http.Request, f query.Filter) (any, error) {
 		}
 	}
 	attributes, err := s.attributeKeys(r.Context(), f)
-	attributes = slices.DeleteFunc(attributes, func(key string) bool { return slices.Contains(q.ByDimensions, query.DimensionKey(key)) })
+	attributes = slices.DeleteFunc(attributes, func(key string) bool { return slices.Contains(q.ByDimensions, query.DimensionKey(key, q.ByDimensions)) })
 	return map[string]any{"dimensions": all, "attributes": list(attributes)}, err
 }
 
@@ -97,7 +97,7 @@ func (s *server) values(r *http.Request, f query.Filter) (any, error) {
 	}
 	other := &attribute{engine: s.engine, operation: r.Form.Get("operation"), key: key}
 	v, by := byValue{Curves: []curve{}}, split{q, other.points, func(l query.Labels) rowKey { return rowKey{Name: l.Name} }}
-	if key = query.DimensionKey(key); slices.Contains(dimensions, key) {
+	if key = query.DimensionKey(key, dimensions); slices.Contains(dimensions, key) {
 		q.ByDimensions = []string{key}
 		v.Dimension, by = true, split{q, s.points, func(l query.Labels) rowKey {
 			if l.Unknown {

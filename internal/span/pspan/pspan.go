@@ -46,6 +46,9 @@ func Row(op *span.Op, resource pcommon.Resource, s ptrace.Span, added []string) 
 		add(span.DimSampling, pcommon.NewValueStr(state[from:to]))
 	}
 	addAll(s.Attributes())
+	if p := span.AddedPair(added); p != nil {
+		out.Attrs = append(out.Attrs, span.Attr{Pair: p})
+	}
 	out.Derive()
 	return out.Row, out.Status
 }

@@ -31,6 +31,7 @@ type Batch struct {
 
 	buf      []byte
 	roles    roles
+	added    []byte // as in Parser
 	groups   []group
 	scopes   []scopeOf
 	spans    []parsedSpan

@@ -36,7 +36,9 @@ func head(trace span.TraceID, s *span.Span) string {
 func rowText(r *span.Row) string {
 	var parts []string
 	for _, p := range r.Dimensions {
-		parts = append(parts, p.Key+"="+p.Value)
+		if p.Key != span.DimAdded {
+			parts = append(parts, p.Key+"="+p.Value)
+		}
 	}
 	if r.Unknown {
 		parts = append(parts, "unknown")

@@ -16,6 +16,7 @@ import (
 // Parser validates requests. It is safe for concurrent use.
 type Parser struct {
 	roles       roles
+	added       []byte // the entry of span.AddedPair, if any
 	dropKeys    map[string]bool
 	dropLengths uint64 // bit n%64 is set if a dropped key has n bytes
 }
@@ -24,6 +25,10 @@ type Parser struct {
 // wherever they are. The service's name cannot be dropped. It makes dimensions of the keys that follow.
 func NewParser(dropKeys []string, dimensions ...string) *Parser {
 	p := &Parser{roles: newRoles(dimensions), dropKeys: map[string]bool{}}
+	if added := span.AddedPair(dimensions); added != nil {
+		p.added = pairEntry(added)
+		p.added[0] |= hiddenBit
+	}
 	for _, key := range dropKeys {
 		if key != "" && key != keyServiceName {
 			p.dropKeys[key] = true
@@ -46,7 +51,7 @@ func (p *Parser) Traces(request []byte) (*Batch, error) {
 		return nil, fmt.Errorf("%w: the request is over 2 GiB", ErrLimit)
 	}
 	w := walk{Batch: batches.Get(), Parser: p}
-	w.buf, w.Batch.roles, w.pooled = request, p.roles, textLists.Get()
+	w.buf, w.Batch.roles, w.Batch.added, w.pooled = request, p.roles, p.added, textLists.Get()
 	w.attrs = *w.pooled
 	for pos, end := 0, len(request); pos < end && w.err == nil; {
 		var num, from int

@@ -76,6 +76,9 @@ func (e *Encoder) setResource(whole bool, limit int) {
 			unknownRow = !put(func(dst []byte) []byte { return b.appendRowText(dst, a) }) || unknownRow
 		}
 	}
+	if b.added != nil {
+		unknownRow = !put(func(dst []byte) []byte { return append(dst, b.added...) }) || unknownRow
+	}
 	e.resourceRow = xxh3.Hash(e.content) + one(unknownRow)
 	for _, t := range e.distinct {
 		a := b.read(&t)
