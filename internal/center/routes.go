@@ -13,11 +13,11 @@ import (
 // handler serves the node's own routes, and behind the guard all that operators use.
 func (c *center) handler() http.Handler {
 	routes := http.NewServeMux()
-	c.archive.Mount(routes)
 	api.Mount(routes, c.engine)
 	webui.Mount(routes, c.engine, c.archive)
 	metrics := prom.New(c.engine, prom.Config{Window: c.Config.Window, Grace: c.Config.Grace, MaxSamples: int(c.Config.MemoryBytes / 512)})
 	metrics.Mount(routes)
+	c.archive.Mount(routes, c.engine, metrics.Unheard)
 	jaeger.Mount(routes, c.engine, c.archive, metrics)
 
 	mux := c.Routes(func(ctx context.Context) error {

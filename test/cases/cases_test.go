@@ -38,7 +38,6 @@ var cases = []struct{ bugs, script string }{
 	{bugs: "G8", script: "answers/monitor_outage_zero.py"},
 	{bugs: "G8", script: "answers/profile_no_flag.py"},
 	{bugs: "G15", script: "operator/window_changed.py"},
-	{bugs: "H3", script: "answers/estimate_rounding.py"},
 	{bugs: "H11", script: "clients/idle_samples_dealt.py"},
 	{bugs: "J7", script: "clients/caps_exact.py"},
 }

@@ -42,7 +42,7 @@ func TestEachTraceIsInOneBlock(t *testing.T) {
 
 func TestBadParametersAreRefused(t *testing.T) {
 	mux := http.NewServeMux()
-	new(Archive).Mount(mux)
+	new(Archive).Mount(mux, nil, nil)
 	for _, rest := range []string{"?kind=fast", "?limit=x", "?limit=1001", "?from=2&to=1", "/xyz", "/1?recall=maybe", "/1?format=xml"} {
 		w := httptest.NewRecorder()
 		if mux.ServeHTTP(w, httptest.NewRequest(http.MethodGet, Path+rest, nil)); w.Code != http.StatusBadRequest {

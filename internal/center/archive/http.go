@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,9 +20,13 @@ import (
 // Path lists real traces. With a slash and an id it gives one.
 const Path = "/tracefold/v1/real/traces"
 
+// Unheard returns a note for each time that a filter selects, and of which a region may not have sent its traces.
+type Unheard func(context.Context, query.Filter) ([]string, error)
+
 // Mount adds the routes to mux.
-func (a *Archive) Mount(mux *http.ServeMux) {
-	mux.Handle("GET "+Path, api.JSON(a.serveSearch).Only(append([]string{"limit"}, api.TraceParameters...)...))
+func (a *Archive) Mount(mux *http.ServeMux, e *query.Engine, unheard Unheard) {
+	search := func(r *http.Request, f query.Filter) (any, error) { return a.serveSearch(r, f, unheard) }
+	mux.Handle("GET "+Path, api.JSON(search).OwnKeys(e).Only(append([]string{"limit"}, api.TraceParameters...)...))
 	mux.Handle("GET "+Path+"/{id}", api.Handler(a.serveTrace))
 }
 
@@ -56,7 +61,7 @@ func ParseQuery(r *http.Request, f query.Filter) (Query, error) {
 	return q, nil
 }
 
-func (a *Archive) serveSearch(r *http.Request, f query.Filter) (any, error) {
+func (a *Archive) serveSearch(r *http.Request, f query.Filter, unheard Unheard) (any, error) {
 	q, err := ParseQuery(r, f)
 	if err != nil {
 		return nil, err
@@ -65,7 +70,11 @@ func (a *Archive) serveSearch(r *http.Request, f query.Filter) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	list := List{[]Listed{}, append([]string{}, found.Notes...)}
+	gaps, err := unheard(r.Context(), f)
+	if err != nil {
+		return nil, err
+	}
+	list := List{[]Listed{}, append(append([]string{}, gaps...), found.Notes...)}
 	for _, t := range found.Traces {
 		list.Traces = append(list.Traces, Listed{t.Summary, t.Notes})
 	}

@@ -15,7 +15,6 @@ import (
 
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/archive"
-	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/prom"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
@@ -148,20 +147,6 @@ func (s *server) recent(ctx context.Context) (query.Filter, error) {
 		}
 	}
 	return query.Filter{From: last.Add(-listed).Truncate(time.Hour)}, err
-}
-
-// unusualGaps leaves out the windows that are on their ordinary way. A pending gap starts where the region's deliveries stopped.
-func (s *server) unusualGaps(ctx context.Context, gaps []ledger.Range) (unusual []ledger.Range, _ error) {
-	regions, err := s.data.Regions(ctx)
-	for _, gap := range gaps {
-		if i := slices.IndexFunc(regions, func(r query.Region) bool { return r.Name == gap.Region }); i >= 0 && gap.State == ledger.Pending {
-			if gap.Start = regions[i].Next; !s.metrics.Overdue(gap.Start, regions[i].Window) {
-				continue
-			}
-		}
-		unusual = append(unusual, gap)
-	}
-	return unusual, err
 }
 
 func (s *server) services(ctx context.Context) ([]string, error) {

@@ -105,7 +105,7 @@ func (s *server) blind(r *request, q prom.Query) (map[string][]ledger.Range, err
 	if err != nil {
 		return nil, err
 	}
-	gaps, err := s.unusualGaps(r.Context(), coverage.Gaps)
+	gaps, err := s.metrics.UnusualGaps(r.Context(), coverage.Gaps)
 	blind, services := map[string][]ledger.Range{}, r.Form["service"]
 	for i := 0; i < len(gaps) && err == nil; i++ {
 		var near *query.Sums

@@ -189,6 +189,13 @@ func (s *server) find(r *request, q search) ([]*trace, error) {
 	if synthetic != "false" {
 		both.Go(func() (err error) { made, madeNotes, unsure, err = s.findRegenerated(ctx, q); return err })
 	}
+	if synthetic == "false" { // otherwise the other half names the gaps
+		both.Go(func() (err error) {
+			madeNotes, err = s.metrics.Unheard(ctx, q.Filter)
+			unsure = len(madeNotes) > 0
+			return err
+		})
+	}
 	if err := both.Wait(); err != nil {
 		return nil, err
 	}
@@ -264,7 +271,7 @@ func (s *server) findRegenerated(ctx context.Context, q search) (found []*trace,
 		return nil, nil, false, err
 	}
 	found, notes = convert(result.Traces, fromModel)
-	gaps, err := s.unusualGaps(ctx, result.Gaps)
+	gaps, err := s.metrics.UnusualGaps(ctx, result.Gaps)
 	return found, slices.Concat(notes, result.Unknown, api.Warnings(result.Coverage)), len(gaps)+len(result.Unknown) > 0, err
 }
 

@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/center/api"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
 )
@@ -21,11 +23,31 @@ const (
 	slowDelivery = 5 * time.Second
 )
 
-// Overdue reports whether a window that is not delivered should have been by now.
-func (s *Server) Overdue(start time.Time, length time.Duration) bool {
-	return s.cfg.overdue(time.Now(), start, length)
+// UnusualGaps leaves out the windows that are on their ordinary way. A pending gap starts where the region's deliveries stopped.
+func (s *Server) UnusualGaps(ctx context.Context, gaps []ledger.Range) (unusual []ledger.Range, _ error) {
+	regions, err := s.data.Regions(ctx)
+	for _, gap := range gaps {
+		if i := slices.IndexFunc(regions, func(r query.Region) bool { return r.Name == gap.Region }); i >= 0 && gap.State == ledger.Pending {
+			if gap.Start = regions[i].Next; !s.cfg.overdue(time.Now(), gap.Start, regions[i].Window) {
+				continue
+			}
+		}
+		unusual = append(unusual, gap)
+	}
+	return unusual, err
 }
 
+// Unheard returns a line for each run of a filter's windows that is lost or overdue. Real traces come over the same link, so the center may lack theirs.
+func (s *Server) Unheard(ctx context.Context, f query.Filter) ([]string, error) {
+	coverage, err := s.data.Coverage(ctx, f)
+	if err != nil {
+		return nil, err
+	}
+	gaps, err := s.UnusualGaps(ctx, slices.DeleteFunc(coverage.Gaps, func(gap ledger.Range) bool { return gap.State == ledger.Expired }))
+	return api.Warnings(query.Coverage{Gaps: gaps}), err
+}
+
+// overdue reports whether a window that is not delivered should have been by now.
 func (c Config) overdue(now, start time.Time, length time.Duration) bool {
 	return now.Sub(start) > 2*length+3*c.Grace
 }
