@@ -6,13 +6,10 @@ import (
 	"io"
 	"io/fs"
 	"iter"
-	"log/slog"
 	"path"
 	"sync"
-	"syscall"
 	"time"
 
-	"tracefold/internal/base/codec"
 	"tracefold/internal/base/vfs"
 )
 
@@ -21,11 +18,23 @@ import (
 type copyState struct {
 	// Intact is a frame boundary up to which the copy is synced and not known to be damaged.
 	Intact int64 `json:"i,omitempty"`
-	// Claim is at least as much as the holder ever confirmed. Intact <= Claim.
-	Claim int64 `json:"c,omitempty"`
+	// Claim is at least as much as the holder ever confirmed, as far as End shows. Intact <= Claim.
+	Claim int64  `json:"c,omitempty"`
+	End   ending `json:"e,omitempty"`
+	// Unread says that an I/O error hides what follows Intact. It may be sound.
+	Unread bool `json:"u,omitempty"`
 	// Final says that the copy will never take another append.
 	Final bool `json:"f,omitempty"`
 }
+
+// ending says whether a copy still ends where its holder last confirmed. After a restart only the file can tell.
+type ending int
+
+const (
+	endMissing ending = iota // there is no file, it has no header, or it is shorter than its header says
+	endTorn                  // a crash in a write leaves it so, but so does the loss of its last second
+	endProven                // this process wrote it, or it ends in a trailer, or it is a bare header
+)
 
 // localCopy is one segment's file on this node. Its header or its trailer holds
 // the synced length, which is never too high: a bad frame below it is damage.
@@ -38,6 +47,8 @@ type localCopy struct {
 	turn      chan struct{} // held while the file changes; unlike mu, across I/O
 	size      int64         // of the file
 	recovered bool          // found at start-up, and not yet scanned
+	loaded    bool          // if recovered: its header and trailer have been read
+	hidden    int64         // what state.Intact was before an I/O error
 	removed   bool
 	marked    time.Time // when the header was written
 
@@ -103,39 +114,12 @@ func (c *localCopy) finish() {
 	}
 }
 
-// load reads the header of a file left by an earlier run.
-func (c *localCopy) load() error {
-	f, err := c.h.fs.Open(c.path())
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	size, err := f.Size()
-	if err != nil {
-		return err
-	}
-	c.grow(size)
-	synced, err := readMark(io.NewSectionReader(f, 0, markSize), fileFormat)
-	if errors.Is(err, codec.ErrVersion) {
-		return err
-	}
-	if t, ok := readTrailer(f, c.id, size); ok {
-		synced = max(synced, t.from)
-	}
-	c.recovered = true // with a bad header, synced is 0 and the frames decide
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.synced, c.verified = synced, time.Time{}
-	c.state = copyState{Claim: max(c.synced, size-markSize), Final: true}
-	if c.synced <= size-markSize {
-		c.state.Intact = c.synced
-	}
-	return nil
-}
-
 // create makes the file, with a durable name and header.
 func (c *localCopy) create() (vfs.File, error) {
 	f, err := c.h.fs.Create(c.path())
+	if errors.Is(err, fs.ErrNotExist) && c.h.fs.MkdirAll(directory) == nil { // it was deleted
+		f, err = c.h.fs.Create(c.path())
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -215,11 +199,6 @@ func (c *localCopy) append(f vfs.File, out *vfs.Appender, frames []byte) error {
 	return nil
 }
 
-// isDamage tells an error that shows bytes to be gone from one that may pass.
-func isDamage(err error) bool {
-	return errors.Is(err, codec.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
-}
-
 // read yields the verified frames in [from, to).
 func (c *localCopy) read(from, to int64) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
@@ -234,55 +213,6 @@ func (c *localCopy) read(from, to int64) iter.Seq2[[]byte, error] {
 		defer f.Close()
 		readRuns(f, c.id, from, to)(yield)
 	}
-}
-
-// verify reads the whole copy and brings its state up to date. A damaged copy
-// becomes final.
-func (c *localCopy) verify() error {
-	state, synced := c.snapshot()
-	end, intact := state.Intact, int64(0)
-	if c.recovered {
-		end = state.Claim
-	}
-	for run, err := range c.read(0, end) {
-		if err != nil && !isDamage(err) {
-			return err
-		}
-		intact += int64(len(run))
-	}
-	if intact < min(end, synced) {
-		slog.Warn("a segment's copy is damaged", "segment", c.id, "offset", intact, "synced", synced)
-		damagedCopies.Inc()
-		c.finish()
-	}
-	if intact > synced {
-		// The header lags after a power loss, so these frames may have been confirmed.
-		if err := c.extend(synced, c.read(synced, intact)); err != nil {
-			return err
-		}
-	}
-	torn := c.recovered && intact >= synced && c.tornAt(intact, end)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if torn {
-		c.state.Claim = intact
-	}
-	c.recovered, c.state.Intact, c.verified = false, intact, time.Now()
-	return nil
-}
-
-// tornAt reports whether what follows the intact frames was certainly never synced.
-func (c *localCopy) tornAt(intact, end int64) bool {
-	f, err := c.h.fs.Open(c.path())
-	if err != nil {
-		return false
-	}
-	defer f.Close()
-	if t, ok := readTrailer(f, c.id, c.size); ok && intact >= t.to { // a later write would have replaced it
-		return true
-	}
-	torn, err := isTorn(f, c.id, intact, end)
-	return torn && err == nil
 }
 
 // extend writes runs of frames from an offset up to which the copy is intact,

@@ -97,7 +97,7 @@ func TestARealFileIsReadWhileItGrows(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if got := recovered(t, disk); got != (copyState{c.synced, c.synced, true}) {
+	if got := recovered(t, disk); got != (copyState{Intact: c.synced, Claim: c.synced, End: endProven, Final: true}) {
 		t.Errorf("confirmed %d, recovered %+v", c.synced, got)
 	}
 }

@@ -29,7 +29,7 @@ const (
 var (
 	fileFormat   = codec.Format{Name: "segment file", Magic: "TFSG", Version: 1}
 	streamFormat = codec.Format{Name: "segment stream", Magic: "TFSS", Version: 1}
-	recordFormat = codec.Format{Name: "segment record", Magic: "TFSE", Version: 1}
+	recordFormat = codec.Format{Name: "segment record", Magic: "TFSE", Version: 2, Oldest: 1}
 )
 
 // appendMark appends an offset: a file's header, or a message on a stream.
@@ -71,15 +71,15 @@ func (t trailer) bytes(id ID) []byte {
 }
 
 // readTrailer reports whether a file of that size ends in a trailer.
-func readTrailer(file io.ReaderAt, id ID, size int64) (trailer, bool) {
+func readTrailer(file io.ReaderAt, id ID, size int64) (trailer, bool, error) {
 	b := make([]byte, trailerSize)
 	if size < markSize+trailerSize {
-		return trailer{}, false
+		return trailer{}, false, nil
 	} else if _, err := file.ReadAt(b, size-trailerSize); err != nil {
-		return trailer{}, false
+		return trailer{}, false, err
 	}
 	t := trailer{int64(binary.LittleEndian.Uint64(b)), int64(binary.LittleEndian.Uint64(b[trailerSize/2:]))}
-	return t, bytes.Equal(b, t.bytes(id)[frameHeader:])
+	return t, bytes.Equal(b, t.bytes(id)[frameHeader:]), nil
 }
 
 // headerSum ties a frame's length and checksum to its place, so that neither

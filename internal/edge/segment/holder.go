@@ -67,7 +67,7 @@ func (h *holder) load() error {
 			continue
 		}
 		c, _ := h.add(ID(id))
-		if err := c.exclusive(context.Background(), c.load); err != nil {
+		if err := c.exclusive(context.Background(), func() error { return c.takeOver(file.Size) }); err != nil {
 			return fmt.Errorf("load segment %s: %w", id, err)
 		}
 	}
@@ -145,7 +145,7 @@ func (h *holder) runs(ctx context.Context, id ID, from, to int64) iter.Seq2[[]by
 		remembered, since, done := c.recall(from, to)
 		defer done()
 		for run, err := range c.read(from, since) {
-			if state, _ := c.snapshot(); isDamage(err) && from < state.Intact {
+			if state, _ := c.snapshot(); err != nil && from < state.Intact {
 				err = errors.Join(err, c.exclusive(ctx, c.verify))
 			}
 			if !yield(run, err) || err != nil {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -40,6 +39,8 @@ type Keeper struct {
 	nodes    map[string]*watched
 	segments map[ID]*tracked
 	repairs  int // under way
+	// inherited has the segments of earlier epochs that etcd has listed in this one.
+	inherited map[ID]bool
 }
 
 // watched is a member, or was one.
@@ -72,7 +73,7 @@ type tracked struct {
 // Keeper returns a Keeper whose writes to etcd are conditioned on fence. It
 // works only while it is polled and n runs, so it needs no stopping.
 func (n *Node) Keeper(fence coord.Cond) *Keeper {
-	return &Keeper{env: n.env, fence: fence, nodes: map[string]*watched{}, segments: map[ID]*tracked{}}
+	return &Keeper{env: n.env, fence: fence, nodes: map[string]*watched{}, segments: map[ID]*tracked{}, inherited: map[ID]bool{}}
 }
 
 // Poll returns every registered segment that may hold data, by writer and then
@@ -124,6 +125,9 @@ func (k *Keeper) track(began time.Time, entries []coord.Entry) error {
 		if t == nil {
 			// It was not registered, so held nothing, when the last Poll began.
 			t = &tracked{id: id, round: k.round, tended: k.clock, readable: k.clock, covers: k.polled}
+			if !k.ofThisEpoch(id) {
+				k.inherited[id] = true
+			}
 		}
 		if t.rev != e.Rev {
 			r, err := parseRecord(e)
@@ -156,7 +160,7 @@ func (k *Keeper) askAll(began time.Time) <-chan struct{} {
 		if n.asking || n.known != k.clock || n.Addr == "" {
 			continue
 		}
-		req, addr, round := statusRequest{Holder: n.ID, Dropped: k.dropped(n)}, n.Addr, k.round
+		req, addr, round := k.question(n), n.Addr, k.round
 		n.asking = true
 		awaited := !k.silent(n)
 		if awaited {
@@ -195,13 +199,20 @@ func (k *Keeper) node(id string) *watched {
 	return n
 }
 
-// dropped returns the copies that n had before etcd was last read, and that
+// question names the copies that n had before etcd was last read, and that
 // etcd does not list. A copy is made only after its segment is registered.
-func (k *Keeper) dropped(n *watched) []ID {
-	if n.arrived >= k.round {
-		return nil
+func (k *Keeper) question(n *watched) statusRequest {
+	req := statusRequest{Holder: n.ID}
+	for id := range n.Copies {
+		switch {
+		case n.arrived >= k.round || k.segments[id] != nil:
+		case k.ofThisEpoch(id) || k.inherited[id]:
+			req.Dropped = append(req.Dropped, id)
+		default: // etcd may have lost its record, so its spans may be in no model
+			req.Unlisted = append(req.Unlisted, id)
+		}
 	}
-	return slices.DeleteFunc(slices.Collect(maps.Keys(n.Copies)), func(id ID) bool { return k.segments[id] != nil })
+	return req
 }
 
 func (k *Keeper) silent(n *watched) bool { return k.clock-n.heard >= silentFor }
@@ -253,17 +264,16 @@ func (k *Keeper) assess(t *tracked, began time.Time) State {
 // bounds returns how much of an open segment is known to be synced on a quorum,
 // and the most that can have been acknowledged before this round.
 func (k *Keeper) bounds(t *tracked) (synced, bound int64) {
-	var intact, claims []int64
+	var intact []int64
+	answers := map[string]copyState{}
 	for _, id := range t.Holders {
 		n := k.node(id)
-		c := n.Copies[t.id]
-		if n.round != k.round {
-			c.Claim = unbounded
+		intact = append(intact, n.Copies[t.id].Intact)
+		if n.round == k.round {
+			answers[id] = n.Copies[t.id]
 		}
-		intact = append(intact, c.Intact)
-		claims = append(claims, c.Claim)
 	}
-	return largest(intact, t.quorum()), largest(claims, t.quorum())
+	return largest(intact, t.quorum()), t.ackedAtMost(answers, endProven)
 }
 
 // rank orders t's holders for a reader, and returns how much the best one has.

@@ -280,26 +280,29 @@ func TestDamagedCopiesRepairEachOther(t *testing.T) {
 	})
 }
 
-// The writer is down, the lazy holder is behind, and the other one's copy ends
+// The writer's disk is replaced, the lazy holder is behind, and the other one's copy ends
 // in a bad frame. If that frame was never synced, the segment can be closed.
 // If it was, closing it there would lose acknowledged frames.
 func TestTornTailIsToldFromDamage(t *testing.T) {
 	for _, damaged := range []bool{false, true} {
 		simulate(t, 3, Options{}, func(r *region) {
 			id, holders := r.written(r.machines[1])
-			holders[0].kill()
+			holders[0].destroy()
 			holders[1].cutPower(0) // the header lags the last frame
 			f, err := holders[1].disk.Append(holders[1].file(id))
 			if err != nil {
 				r.Fatal(err)
 			}
 			if damaged {
+				r.oracle.allowLoss()
 				holders[1].disk.Flip(holders[1].file(id), markSize+11*(frameHeader+116)-1) // the last frame's last byte
 			} else if _, err := f.Write(make([]byte, 40)); err != nil {
 				r.Fatal(err)
 			}
 			holders[1].start()
-			if s := r.awaitState(35*time.Second, id, "settled", func(s State) bool { return s.Closed || s.Stuck }); s.Stuck != damaged {
+			r.awaitState(35*time.Second, id, "stuck while the writer may return", func(s State) bool { return s.Stuck })
+			holders[0].start()
+			if s := r.awaitState(25*time.Second, id, "closed", closed); s.Lost != damaged {
 				r.Errorf("damaged is %v: %+v", damaged, s)
 			}
 			r.drain()

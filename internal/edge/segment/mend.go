@@ -34,6 +34,8 @@ type mend struct {
 	copies   map[string]copyState // theirs
 	gone     []string             // holders that will never answer
 	others   []coord.Member       // nodes that could take a copy
+	strays   []coord.Member       // those of the others that have one
+	unheard  bool                 // a stray has not answered
 	least    int                  // copies without which it cannot be closed
 }
 
@@ -78,7 +80,7 @@ func (k *Keeper) needsRepair(t *tracked) bool {
 		}
 	}
 	if good == 0 {
-		return awaited == 0 && t.Length > 0
+		return (awaited == 0 || len(k.strays(t)) > 0) && t.Length > 0
 	}
 	return t.Abandoned || good+briefly < copies && len(k.candidates(t)) > 0
 }
@@ -94,10 +96,21 @@ func (k *Keeper) candidates(t *tracked) []coord.Member {
 	return members
 }
 
+// strays returns the nodes that have a copy of t and are not its holders, as after a change of identity.
+func (k *Keeper) strays(t *tracked) []coord.Member {
+	var members []coord.Member
+	for id, n := range k.nodes {
+		if k.reachable(n, t) && n.Copies[t.id].Claim > 0 && !slices.Contains(t.Holders, id) {
+			members = append(members, n.Member)
+		}
+	}
+	return members
+}
+
 func (k *Keeper) start(t *tracked, work func(*mend, context.Context) error) {
 	m := &mend{
 		env: k.env, fence: k.fence, record: t.record, id: t.id, reported: t.length,
-		copies: map[string]copyState{}, others: k.candidates(t), least: min(t.quorum(), k.cluster.Size()),
+		copies: map[string]copyState{}, others: k.candidates(t), strays: k.strays(t), least: min(t.quorum(), k.cluster.Size()),
 	}
 	for _, id := range t.Holders {
 		switch n := k.node(id); {
@@ -131,8 +144,28 @@ func (k *Keeper) start(t *tracked, work func(*mend, context.Context) error) {
 	})
 }
 
-// awaited reports whether a holder that did not answer may yet do so.
-func (m *mend) awaited() bool { return len(m.present)+len(m.gone) < len(m.Holders) }
+// awaited reports whether a holder that did not answer, or could not read its copy, may yet do so.
+func (m *mend) awaited() bool {
+	unread := slices.ContainsFunc(m.present, func(h coord.Member) bool { return m.copies[h.ID].Unread })
+	return len(m.present)+len(m.gone) < len(m.Holders) || (unread || m.unheard) && !m.Abandoned
+}
+
+// adopt makes holders of the strays, so that their copies count.
+func (m *mend) adopt(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
+	defer cancel()
+	for _, h := range m.strays {
+		if c, err := m.fenceCopy(ctx, h); err == nil {
+			m.present, m.Holders, m.copies[h.ID] = append(m.present, h), append(slices.Clone(m.Holders), h.ID), c
+		} else {
+			m.unheard = true
+		}
+	}
+}
+
+func (m *mend) fenceCopy(ctx context.Context, h coord.Member) (copyState, error) {
+	return peer.CallJSON[target, copyState](ctx, m.peers, h.Addr, fencePath, target{m.id, h.ID})
+}
 
 // hopeless returns nil if what spread could not find is gone for good.
 func (m *mend) hopeless(ctx context.Context, spread error) error {
@@ -155,24 +188,18 @@ func (m *mend) close(ctx context.Context) error {
 	if err := m.fenceAll(ctx); err != nil {
 		return err
 	}
-	// An acknowledged frame is in the claims of a quorum, and those cannot grow now.
-	var claims []int64
-	for _, id := range m.Holders {
-		c, answered := m.copies[id]
-		if !answered {
-			c.Claim = unbounded
-		}
-		claims = append(claims, c.Claim)
-	}
-	bound := max(largest(claims, m.quorum()), m.reported)
+	// The claims cannot grow now. A torn end is believed only once no other holder can tell more.
+	bound := max(m.ackedAtMost(m.copies, endTorn), m.reported)
+	proven := m.ackedAtMost(m.copies, endProven)
 	if bound == unbounded && m.awaited() {
 		return errAwaited
 	}
+	m.adopt(ctx)
 	length := m.longest()
 	if bound != unbounded {
 		length = max(length, bound)
 	}
-	err := m.spread(ctx, length, m.least)
+	err := m.spread(ctx, length, m.least) // so that what is there counts, even if the rest is awaited
 	if kept := m.longest(); kept < bound {
 		if err := m.hopeless(ctx, err); err != nil {
 			return err
@@ -180,6 +207,11 @@ func (m *mend) close(ctx context.Context) error {
 		slog.Error("acknowledged data may be lost", "segment", m.id, "kept", kept, "holders gone", m.gone)
 		m.Lost = true
 		return m.closeAt(ctx, kept)
+	}
+	if length < proven {
+		if err := m.hopeless(ctx, nil); err != nil {
+			return err
+		}
 	}
 	if length > 0 && len(m.having(length)) < m.least && !m.Abandoned {
 		return cmp.Or(err, errAwaited)
@@ -191,7 +223,9 @@ func (m *mend) close(ctx context.Context) error {
 // and they are equal. It needs no fence.
 func (m *mend) agreed() (int64, bool) {
 	length := m.longest()
-	same := count(m.Holders, func(id string) bool { return m.copies[id] == copyState{length, length, true} })
+	same := count(m.Holders, func(id string) bool {
+		return m.copies[id] == copyState{Intact: length, Claim: length, End: endProven, Final: true}
+	})
 	return length, same == len(m.Holders) && length >= m.reported
 }
 
@@ -225,9 +259,7 @@ func (m *mend) fenceAll(ctx context.Context) error {
 	states, errs := make([]copyState, len(m.present)), make([]error, len(m.present))
 	var wg sync.WaitGroup
 	for i, h := range m.present {
-		wg.Go(func() {
-			states[i], errs[i] = peer.CallJSON[target, copyState](ctx, m.peers, h.Addr, fencePath, target{m.id, h.ID})
-		})
+		wg.Go(func() { states[i], errs[i] = m.fenceCopy(ctx, h) })
 	}
 	wg.Wait()
 	asked := m.present
@@ -285,7 +317,9 @@ func (m *mend) fill(ctx context.Context, h coord.Member, length int64) error {
 	defer cancel()
 	req := fillRequest{target: target{m.id, h.ID}, Length: length, Closing: !m.Closed}
 	for _, s := range m.present {
-		req.Sources = append(req.Sources, source{s.ID, s.Addr})
+		if !m.Abandoned || !m.copies[s.ID].Unread {
+			req.Sources = append(req.Sources, source{s.ID, s.Addr})
+		}
 	}
 	c, err := peer.CallJSON[fillRequest, copyState](ctx, m.peers, h.Addr, fillPath, req)
 	if err != nil {
@@ -313,6 +347,7 @@ func (m *mend) closeAt(ctx context.Context, length int64) error {
 // holder that is away stays listed, since it may return with its copy.
 func (m *mend) repair(ctx context.Context) error {
 	before := len(m.Holders)
+	m.adopt(ctx)
 	err := m.spread(ctx, m.Length, copies)
 	if len(m.having(m.Length)) == 0 {
 		if err := m.hopeless(ctx, err); err != nil {

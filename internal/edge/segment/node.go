@@ -6,6 +6,7 @@ import (
 	"errors"
 	"iter"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -99,6 +100,8 @@ func (e *env) shutDown() {
 
 // epochPrefix begins the ID of every segment that is registered in the group's present epoch.
 func (e *env) epochPrefix() string { return strconv.FormatInt(e.cluster.Epoch(), 36) + "_" }
+
+func (e *env) ofThisEpoch(id ID) bool { return strings.HasPrefix(string(id), e.epochPrefix()) }
 
 // spawn runs task in the background, unless Run has ended. Run waits for it.
 func (e *env) spawn(task func(context.Context)) {

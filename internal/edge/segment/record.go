@@ -17,13 +17,15 @@ const (
 	quorum    = 2 // synced copies that acknowledge a frame
 )
 
-// record is a segment's entry in etcd. The writer creates it, and from then on
-// only the Keeper changes it.
+// record is a segment's entry in etcd. The writer creates it, each holder adds itself
+// to Started, and otherwise only the Keeper changes it.
 type record struct {
 	Writer  string   `json:"writer"`
 	Seq     uint64   `json:"seq"`
 	Node    string   `json:"node"` // the writer's Member.ID
 	Holders []string `json:"holders"`
+	// Started has the holders that may have confirmed frames. So one whose file is gone cannot pass for one that never had it.
+	Started []string `json:"started,omitempty"`
 
 	Fenced    bool  `json:"fenced,omitempty"` // no holder may start a copy for the writer
 	Closed    bool  `json:"closed,omitempty"`
@@ -39,6 +41,20 @@ func (r record) id() ID { return ID(fmt.Sprintf("%s-%d", r.Writer, r.Seq)) }
 
 // quorum is how many holders acknowledge a frame of the segment while it is open.
 func (r record) quorum() int { return min(quorum, len(r.Holders)) }
+
+// ackedAtMost bounds what was acknowledged of an open segment, since such a frame is in the claims
+// of a quorum. It takes the holders that answered, and believes the claims whose End is at least trusted.
+func (r record) ackedAtMost(answers map[string]copyState, trusted ending) int64 {
+	var claims []int64
+	for _, id := range r.Holders {
+		c, answered := answers[id]
+		if !answered || c.End < trusted && slices.Contains(r.Started, id) {
+			c.Claim = unbounded
+		}
+		claims = append(claims, c.Claim)
+	}
+	return largest(claims, r.quorum())
+}
 
 func recordKey(id ID) string { return keyPrefix + string(id) }
 

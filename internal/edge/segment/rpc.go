@@ -21,8 +21,9 @@ const (
 )
 
 type statusRequest struct {
-	Holder  string `json:"holder"`
-	Dropped []ID   `json:"dropped,omitempty"` // copies to delete
+	Holder   string `json:"holder"`
+	Dropped  []ID   `json:"dropped,omitempty"`  // copies to delete
+	Unlisted []ID   `json:"unlisted,omitempty"` // copies to move to keptDirectory
 }
 
 // status is what one node writes and holds.
@@ -46,7 +47,7 @@ type fillRequest struct {
 }
 
 // readRequest asks for one run of frames. The answer is empty if the node has
-// no intact frame at From.
+// no intact frame at From, and an error if it cannot tell.
 type readRequest struct {
 	target
 	From int64 `json:"from"`
@@ -79,8 +80,11 @@ func (n *Node) serveStatus(ctx context.Context, req statusRequest) (status, erro
 	if err := n.admit(ctx, target{Holder: req.Holder}); err != nil {
 		return status{}, err
 	}
-	if len(req.Dropped) > 0 {
-		n.spawn(func(ctx context.Context) { n.removeAll(ctx, req.Dropped) })
+	if len(req.Dropped)+len(req.Unlisted) > 0 {
+		n.spawn(func(ctx context.Context) {
+			n.removeAll(ctx, req.Dropped, false)
+			n.removeAll(ctx, req.Unlisted, true)
+		})
 	}
 	s := status{Writing: n.writer.lengths(), Copies: map[ID]copyState{}}
 	for id, c := range n.holder.all() {
@@ -90,12 +94,10 @@ func (n *Node) serveStatus(ctx context.Context, req statusRequest) (status, erro
 }
 
 // removeAll gives up on a busy copy soon, as the Keeper will ask again.
-func (n *Node) removeAll(ctx context.Context, ids []ID) {
+func (n *Node) removeAll(ctx context.Context, ids []ID, keep bool) {
 	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
 	defer cancel()
 	for _, id := range ids {
-		// After etcd has lost data, a missing record does not prove that the spans are in a model.
-		keep := !strings.HasPrefix(string(id), n.epochPrefix())
 		if err := n.holder.remove(ctx, id, keep); err != nil && ctx.Err() == nil && !errors.Is(err, errRemoved) {
 			slog.Warn("cannot delete a segment's copy", "segment", id, "error", err)
 		}

@@ -126,25 +126,22 @@ func (n *Node) hold(ctx context.Context, t target, stream feed) {
 	}
 }
 
-// startCopy checks the record only now that c is listed. So a Keeper that found
-// no copy to fence had fenced the record before this read.
+// startCopy makes the file and then has the record say so, unless that is fenced.
+// So a Keeper that has fenced the record knows every holder that can have confirmed a frame.
 func (n *Node) startCopy(ctx context.Context, c *localCopy, stream feed) (f vfs.File, err error) {
 	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
 	defer cancel()
 	if err := n.holder.room(startRoom); err != nil {
 		return nil, err
 	}
-	r, err := getRecord(ctx, n.cluster, c.id)
-	if errors.Is(err, errNoRecord) || r.Fenced || r.Closed {
-		return nil, errFinal
-	}
+	r, err := n.unfenced(ctx, c.id)
 	if err != nil {
 		return nil, err
 	}
 	err = c.exclusive(ctx, func() error {
 		c.mu.Lock()
 		final := c.state.Final
-		c.stream = stream
+		c.stream, c.state.End = stream, endProven
 		c.mu.Unlock()
 		if final {
 			return errFinal
@@ -152,7 +149,37 @@ func (n *Node) startCopy(ctx context.Context, c *localCopy, stream feed) (f vfs.
 		f, err = c.create()
 		return err
 	})
-	return f, err
+	if err != nil {
+		return nil, err
+	}
+	if err := n.noteStarted(ctx, r); err != nil {
+		f.Close()
+		return nil, err
+	}
+	return f, nil
+}
+
+// unfenced returns the record of a segment of which a copy may still start.
+func (n *Node) unfenced(ctx context.Context, id ID) (record, error) {
+	r, err := getRecord(ctx, n.cluster, id)
+	if errors.Is(err, errNoRecord) || r.Fenced || r.Closed {
+		return r, errFinal
+	}
+	return r, err
+}
+
+// noteStarted adds this node to r.Started. The other holders are doing the same.
+func (n *Node) noteStarted(ctx context.Context, r record) error {
+	for {
+		r.Started = append(r.Started, n.cluster.Self().ID)
+		err := r.put(ctx, n.cluster)
+		if !errors.Is(err, errChanged) {
+			return err
+		}
+		if r, err = n.unfenced(ctx, r.id()); err != nil {
+			return err
+		}
+	}
 }
 
 // receive confirms the copy's length, first 0 and then after each append. It

@@ -1,0 +1,140 @@
+package segment
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"io/fs"
+	"log/slog"
+	"syscall"
+	"time"
+
+	"tracefold/internal/base/codec"
+)
+
+// isDamage tells an error that shows bytes to be gone from one that may pass, as an I/O error may.
+func isDamage(err error) bool {
+	return errors.Is(err, codec.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+}
+
+// unlessDamage returns err if it leaves open what the file holds.
+func unlessDamage(err error) error {
+	if isDamage(err) {
+		return nil
+	}
+	return err
+}
+
+// takeOver starts from a file left by an earlier run. It fails only if that is of another version.
+func (c *localCopy) takeOver(size int64) error {
+	c.grow(size)
+	c.recovered = true
+	c.mu.Lock()
+	c.state, c.verified = copyState{Claim: max(size-markSize, 0), Final: true}, time.Time{}
+	c.mu.Unlock()
+	if err := c.load(); errors.Is(err, codec.ErrVersion) {
+		return err
+	}
+	return nil // verify tries again
+}
+
+// load reads the header and the trailer of a recovered file, unless it has done so.
+func (c *localCopy) load() error {
+	if !c.recovered || c.loaded {
+		return nil
+	}
+	f, err := c.h.fs.Open(c.path())
+	if err != nil {
+		return unlessDamage(err)
+	}
+	defer f.Close()
+	synced, headerErr := readMark(io.NewSectionReader(f, 0, markSize), fileFormat) // if it is bad, the frames decide
+	t, ends, trailerErr := readTrailer(f, c.id, c.size)
+	if err := cmp.Or(unlessDamage(headerErr), unlessDamage(trailerErr)); err != nil {
+		return err
+	}
+	c.loaded = true
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.synced = max(c.synced, synced)
+	switch {
+	case ends:
+		c.synced, c.state.End = max(c.synced, t.from), endProven
+	case headerErr != nil || synced > c.size-markSize:
+		c.state.End = endMissing
+	case c.size == markSize:
+		c.state.End = endProven
+	default:
+		c.state.End = endTorn
+	}
+	c.state.Claim = max(c.state.Claim, c.synced)
+	if c.synced <= c.size-markSize {
+		c.state.Intact = c.synced
+	}
+	return nil
+}
+
+// verify reads the whole copy and brings its state up to date. A copy that is
+// damaged or unread becomes final, and the Keeper has it rewritten from another.
+func (c *localCopy) verify() error {
+	unread := c.load()
+	state, synced := c.snapshot()
+	sound := max(state.Intact, c.hidden)
+	end, intact := sound, int64(0)
+	if c.recovered {
+		end = state.Claim
+	}
+	for run, err := range c.read(0, end) {
+		unread = cmp.Or(unread, unlessDamage(err))
+		intact += int64(len(run))
+	}
+	torn := false
+	if unread == nil && c.recovered && synced <= intact && intact < end {
+		torn, unread = c.tornAt(intact, end)
+	}
+	if unread != nil && !errors.Is(unread, syscall.EIO) { // it says nothing of the disk
+		return unread
+	}
+	if intact < min(end, synced) {
+		c.finish()
+	}
+	if unread != nil && !state.Unread {
+		slog.Warn("cannot read a segment's copy", "segment", c.id, "offset", intact, "error", unread)
+	} else if unread == nil && intact < min(end, synced) {
+		slog.Warn("a segment's copy is damaged", "segment", c.id, "offset", intact, "synced", synced)
+		damagedCopies.Inc()
+	}
+	if intact > synced {
+		// The header lags after a power loss, so these frames may have been confirmed.
+		if err := c.extend(synced, c.read(synced, intact)); err != nil {
+			return err
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if torn {
+		c.state.Claim = intact
+	}
+	c.state.Intact, c.state.Unread = intact, unread != nil
+	if unread != nil {
+		c.hidden, c.verified = sound, time.Time{}
+	} else {
+		c.recovered, c.hidden, c.verified = false, 0, time.Now()
+	}
+	return nil
+}
+
+// tornAt reports whether what follows the intact frames was never synced, if the file has lost nothing.
+func (c *localCopy) tornAt(intact, end int64) (bool, error) {
+	f, err := c.h.fs.Open(c.path())
+	if err != nil {
+		return false, unlessDamage(err)
+	}
+	defer f.Close()
+	t, ends, err := readTrailer(f, c.id, c.size)
+	if err != nil || ends && intact >= t.to { // a later write would have replaced it
+		return err == nil, unlessDamage(err)
+	}
+	torn, err := isTorn(f, c.id, intact, end)
+	return torn, unlessDamage(err)
+}
