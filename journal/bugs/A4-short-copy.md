@@ -27,8 +27,6 @@
 | `segment/keeper.go`, `Drop` | Deletes a record | It is closed, and the leader has committed or marked all of it |
 | `question`, and `holder.remove` | Deletes a copy | Its record existed in this epoch, and a later read of etcd lacks it. Any other is moved to `segments.kept` |
 | `segment/copy.go`, `extend` | Overwrites a copy | Frames that are verified for that offset |
-| `store/read.go`, `serveRead` | Deletes a copy | A checksum fails, or the file is short or absent |
-| `store/scrub.go` | Deletes a copy that gives an I/O error | The whole file was just read elsewhere |
 | `store/read.go`, `search` | Lost | Every listed member and every live one denies a copy, and the record did not change meanwhile |
 | `store/repair.go` | Deletes a surplus copy | Enough live holders are listed, each after its sync |
 | `store/store.go`, `collect` | Deletes a copy | Its name was seen to go, or its ticket expired without one; never an orphan |

@@ -13,3 +13,19 @@
 **Cost.** A lone voter with a lasting bad sector now waits for `stop-waiting`, where it started empty.
 
 **Tests.** `TestAFailedReadIsNoDamage` in `internal/node/coord`.
+
+## In segments: read errors that passed made intact segments lost
+
+**Found by** an independent test of disk faults, run by a model.
+
+**How it showed.** Edges restarted, and for 8 s their reads of segments failed. Every segment was declared lost within those seconds, with 8,860 of a window's 10,840 spans.
+
+**Cause.** `isDamage` took EIO for proof that bytes were gone. An error in reading a header or a trailer passed for a bad one.
+
+**Fix.** A copy that gives an I/O error is *unread* (`edge/segment/verify.go`). It is rewritten from another if there is one, and read again otherwise. While a holder is unread, the segment is Away or Stuck, and never Lost.
+
+**Cost.** A real bad sector in the last copy waits for `tracefold declare-lost`. Its windows are marked meanwhile.
+
+**Considered.** Patience before Lost would only move the limit from 8 s to another.
+
+**Tests.** `TestReadErrorsThatPassLoseNothing` and `TestAnOperatorCanGiveUpACopyThatNeverReads` in `internal/edge/segment`; the case `disks/passing_read_error_loses_spans`.

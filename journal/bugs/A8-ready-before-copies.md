@@ -15,3 +15,5 @@
 **Considered, or wrong at first.** Failing readiness whenever any file is short would take every node out of the balancer when all disks are full. A mark for a finished disk was the first design; a mark for an unfinished one leaves nothing behind, and does not hold up an upgrade.
 
 **Tests.** `TestAReplacedNodeIsFilledOnlyOnceItHasItsCopies` in `internal/node/store`, which needs the new method; the case `operator/replace_in_turn`, which fails on 2416ff7.
+
+**See also** A17: replacing edges in turn loses the spans of open windows.

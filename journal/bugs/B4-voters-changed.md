@@ -13,3 +13,5 @@
 **Cost.** Shrinking to a voter that did not stop last now waits until another former voter starts, or for `stop-waiting`. What only the other disks have cannot be had otherwise.
 
 **Tests.** `TestNewVotersTakeTheLogOfAFormerOne`, `TestAVoterThatWasLeftBehindWaitsForTheFormerOnes` and `TestTheOperatorCanGiveUpTheFormerVoters` in `internal/node/coord`. The model in `test/models` has no change of voters.
+
+**See also** B14: an old log opens a changed group.

@@ -13,3 +13,5 @@
 **Cost.** The group starts again once as it grows. No other node takes a removed voter's seat by itself, and a group that an earlier release grew keeps one voter until its list is changed; `status` says so.
 
 **Tests.** `TestALoneVoterTakesOnMoreWhileItRuns` in `internal/node/coord`, `TestAGroupOfOneGrowsItsVoters` in `internal/tools/cluster`, and `TestAForgottenVoterShowsAsAway` in `test`.
+
+**See also** B13: a grown group's first voter opens a second group after it loses its disk.

@@ -15,3 +15,5 @@
 **Considered, or wrong at first.** Deciding at query time would have mended old windows too, but a Kubernetes name or an address is in another block than its service. The property test found that with Zipkin's ids a join can show a wrong callee at a peer for a while. So an undone join is unlearned, and a peer that names a service comes first. Until it is undone, unanswered calls to such an address count for the host; the test's calls with shared ids name their service.
 
 **Tests.** `TestTheCallsToACalleeThatIsDownCountForIt`, `TestACalleeThatHasNeverAnsweredIsKnownByItsName` and `TestAMessageCountsOnceThoughItIsProcessedInALaterModel` in `internal/center`; `TestNoAnswerDependsOnWhereATraceWasCut` in `internal/center/query`.
+
+**See also** F19: an internal span between client and callee hides failed calls.

@@ -15,3 +15,5 @@
 **Considered, or wrong at first.** Following chains of pieces through other regions would have had each region's step read every list several times, so chains are followed only within a region. A chain also ends at a parent that was found by a claim.
 
 **Tests.** `TestNoAnswerDependsOnWhereATraceWasCut` in `internal/center/query`, which passed on the seeds 1 to 3 and 1000 to 1059. It lets an export leave one span in 300 without its parent: a claim cannot tell two like pieces of one trace apart. The counts must be exact.
+
+**See also** F16: a client's set-up span doubles its call and hides its failure.

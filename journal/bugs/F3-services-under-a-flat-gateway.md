@@ -15,3 +15,5 @@
 **Considered, or wrong at first.** Flagging every service with a flat span was simpler, but flagged a caller whose spans all have the same one child, which regenerate rightly.
 
 **Tests.** `TestServicesUnderAFlatGatewayAreRightOrFlagged` and `TestCallsWhoseKeysWereGivenUpAreMarkedAtBothEnds`. `TestOnlyTheOffenderIsCoarsened` now expects `rare shapes` on a callee of the offender too, which has 1,271 flat spans there.
+
+**See also** F17: counts under a flat service depend on the cut.

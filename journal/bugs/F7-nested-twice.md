@@ -13,3 +13,5 @@
 **Cost.** Queries of spans read up to twice as many files where there is no roll-up. The span counts as served until the join, a second or two after both models. Stored windows keep their old answer.
 
 **Tests.** `TestNoAnswerDependsOnWhereATraceWasCut` in `internal/center/query`.
+
+**See also** F17: counts under a flat service depend on the cut.

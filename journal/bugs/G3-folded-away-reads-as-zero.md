@@ -15,3 +15,5 @@
 **Considered, or wrong at first.** Shipping the shards' filter of refused services would clear idle services too, but takes 128 KiB and a new format. Reading each model under a roll-up would be exact for old ones too, but a service that always folds would make long ranges read thousands of files.
 
 **Tests.** `TestWhatWasFoldedAwayIsMarkedAndNothingElse`.
+
+**See also** G18: a coarsened service loses its edge from a topic.

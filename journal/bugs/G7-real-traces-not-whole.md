@@ -1,6 +1,6 @@
 # G7: real traces lack spans and say that they are whole
 
-**Status:** fixed, but for later work that leaves no sign (below).
+**Status:** partly fixed. Later work that leaves no sign is left (below).
 
 **Found by** an independent review of the design, by a model, and a test of the center's answers.
 
@@ -26,4 +26,4 @@ in the ring; that was not timed. An exemplar whose spans came over 15 s late can
 until the round that brings it. To note these would be to note every trace. Exemplars stored by earlier builds do not say how far back they were searched,
 and nodes that left before the upgrade are not in the roster.
 
-**Tests.** `internal/span/exact/whole_test.go`, and `TestFilesDeletedUnderARunningRingLeaveALapse` in `internal/edge/ring`. Each failed without the fix.
+**Tests.** None for what is left. For the fix, `internal/span/exact/whole_test.go`, and `TestFilesDeletedUnderARunningRingLeaveALapse` in `internal/edge/ring`. Each failed without the fix.

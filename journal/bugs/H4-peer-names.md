@@ -13,3 +13,5 @@
 **Cost.** A peer that was `host:port` is `host` from the upgrade on.
 
 **Tests.** `TestAPeerIsItsHostAndPort` in `internal/center`.
+
+**See also** F16: a client's set-up span doubles its call and hides its failure.
