@@ -39,6 +39,7 @@ func (s *Server) UnusualGaps(ctx context.Context, gaps []ledger.Range) (unusual 
 
 // Unheard returns a line for each run of a filter's windows that is lost or overdue. Real traces come over the same link, so the center may lack theirs.
 func (s *Server) Unheard(ctx context.Context, f query.Filter) ([]string, error) {
+	f.Kind = "" // of a real trace, not of a span
 	coverage, err := s.data.Coverage(ctx, f)
 	if err != nil {
 		return nil, err
