@@ -88,7 +88,7 @@ func (e *Edge) listen(ctx, stopping context.Context) error {
 		if stopping.Err() != nil {
 			return errStopping
 		}
-		return e.Ready(ctx)
+		return cmp.Or(e.Ready(ctx), e.segments.Filled())
 	})
 	mux.Handle("/", door.Handler())
 	mux.Handle("GET "+StatusPath, env.MonitorGuard().Handler(http.HandlerFunc(e.serveStatus)))

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tracefold/internal/base/vfs"
@@ -64,6 +65,7 @@ type Node struct {
 	*env
 	writer *writer
 	holder *holder
+	short  atomic.Int64 // see Filled; -1 until it is known
 }
 
 // New returns a Node that keeps its copies in the directory "segments" of fs,
@@ -73,6 +75,7 @@ func New(fs vfs.FS, cluster *coord.Cluster, peers *peer.Node, opts Options) *Nod
 	n.life, n.stop = context.WithCancel(context.Background())
 	n.holder = newHolder(fs, n.opts)
 	n.writer = newWriter(n.env, n.hold)
+	n.short.Store(-1)
 	n.handle()
 	return n
 }
@@ -84,6 +87,8 @@ func (n *Node) Run(ctx context.Context) error {
 	if err := n.holder.load(); err != nil {
 		return err
 	}
+	startedEmpty := n.Bytes() == 0
+	n.spawn(func(ctx context.Context) { n.catchUp(ctx, startedEmpty) })
 	n.spawn(n.writer.stock)
 	n.spawn(n.writer.supervise)
 	n.spawn(n.holder.scrub)
