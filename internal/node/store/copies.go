@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/vfs"
@@ -21,6 +22,7 @@ type copies struct {
 	disk vfs.FS
 	// What load found: no copy, and fillingFile.
 	startedEmpty, filling bool
+	damaged               atomic.Bool // damage was met since the last hasty scrub began
 
 	mu    sync.Mutex
 	held  map[uint64]held
@@ -131,7 +133,11 @@ func (c *copies) write(o Object, t Ticket, content io.Reader) error {
 		return err
 	}
 	if err := writeCopy(c.disk, o, content); err != nil {
-		_ = c.disk.Remove(path(o.ID)) // it exists if only the directory's sync failed
+		_ = c.disk.Remove(path(o.ID))       // it exists if only the directory's sync failed
+		if errors.Is(err, fs.ErrNotExist) { // the directory was deleted, with every copy; the next write works
+			c.damaged.Store(true)
+			err = errors.Join(err, c.disk.MkdirAll(dir))
+		}
 		return err
 	}
 	c.mu.Lock()

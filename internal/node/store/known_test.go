@@ -3,19 +3,16 @@ package store
 import (
 	"testing"
 	"time"
-
-	"tracefold/internal/testenv"
 )
 
 func TestAFileOutlivesDamageToItsCopiesMinutesApart(t *testing.T) {
-	testenv.KnownBug(t, "A13")
 	simulate(t, "abc", func(g *sim) {
 		time.Sleep(30 * time.Second)
 		ref := g.put(0, "f", 100)
 		for _, n := range g.nodes {
 			time.Sleep(90 * time.Second)
 			if !n.disk.Flip(path(ref.ID), ref.contentOffset()) {
-				g.t.Skip("a node has no copy")
+				g.t.Fatal("a node has no copy")
 			}
 		}
 		if _, err := g.nodes[0].Get(g.t.Context(), "f"); err != nil {

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"tracefold/internal/node/coord"
@@ -170,6 +171,7 @@ func (s *Store) fetch(ctx context.Context, req readRequest, nodes []coord.Member
 }
 
 // serveRead reads the local copy. One that proves ruined is deleted, and so repaired.
+// One with a bad sector is denied but kept, and is served again if it ever reads.
 func (s *Store) serveRead(ctx context.Context, req readRequest) ([]byte, error) {
 	if req != newReadRequest(req.Name, req.Object, req.Offset, req.Length) || min(req.Offset, req.Length) < 0 || req.Size > MaxSize {
 		return nil, errors.New("the range lies outside the file")
@@ -181,6 +183,11 @@ func (s *Store) serveRead(ctx context.Context, req readRequest) ([]byte, error) 
 		return nil, errNoCopy
 	}
 	b, err := readCopy(s.copies.disk, req.Object, req.Offset, req.Length)
+	if s.failing.note(req, errors.Is(err, syscall.EIO)) && s.failing.diskWorks(s.copies.disk) {
+		if b, err = readCopy(s.copies.disk, req.Object, req.Offset, req.Length); errors.Is(err, syscall.EIO) {
+			return nil, fmt.Errorf("%w: a bad sector: %w", errNoCopy, err)
+		}
+	}
 	if !ruined(err) {
 		return b, err
 	}
@@ -190,7 +197,7 @@ func (s *Store) serveRead(ctx context.Context, req readRequest) ([]byte, error) 
 
 func (s *Store) condemn(name string, object uint64, why error) {
 	if s.copies.remove(object) {
-		s.damaged.Store(true)
+		s.copies.damaged.Store(true)
 		slog.Warn("a stored copy is damaged, and will be replaced", "name", name, "err", why)
 		damagedTotal.Inc()
 		s.mu.Lock()

@@ -171,7 +171,7 @@ func (r *repairer) prepare(ctx context.Context, t *task) (err error) {
 // obtain makes sure of a sound local copy.
 func (r *repairer) obtain(ctx context.Context, t task) error {
 	req := newReadRequest(t.name, t.Object, 0, t.Size)
-	if _, err := r.serveRead(ctx, req); !errors.Is(err, errNoCopy) {
+	if _, err := r.serveRead(ctx, req); !errors.Is(err, errNoCopy) || r.copies.has(t.ID) {
 		return err
 	}
 	if err := checkRoom(r.copies.disk, t.diskSize()); err != nil {
@@ -181,8 +181,10 @@ func (r *repairer) obtain(ctx context.Context, t task) error {
 	if err != nil {
 		return err
 	}
-	fetchedTotal.Inc()
-	return r.copies.write(t.Object, Ticket{}, bytes.NewReader(content))
+	if err = r.copies.write(t.Object, Ticket{}, bytes.NewReader(content)); err == nil {
+		fetchedTotal.Inc()
+	}
+	return err
 }
 
 // commit changes the tasks' records. If another node got to one first, it goes on by halves.

@@ -13,7 +13,7 @@ import (
 
 const (
 	scrubFirst   = 20 * time.Second // after a start
-	scrubRest    = 5 * time.Minute  // between passes
+	scrubRest    = time.Minute      // between passes
 	scrubChunk   = 1 << 20
 	scrubPerByte = 500 * time.Nanosecond // 2 MB/s
 	scrubPerRead = 20 * time.Millisecond
@@ -26,9 +26,9 @@ const (
 // Until then the damaged copies count as sound, and another disk's fault could take the last one.
 func (s *Store) scrub(ctx context.Context) {
 	for rest := scrubFirst; s.restScrub(ctx, rest); rest = scrubRest {
-		hasty := s.damaged.Swap(false)
+		hasty := s.copies.damaged.Swap(false)
 		for name, o := range s.localFiles() {
-			if !hasty && s.damaged.Load() {
+			if !hasty && s.copies.damaged.Load() {
 				break
 			}
 			switch err := s.scrubFile(ctx, name, o, hasty); {
@@ -36,7 +36,7 @@ func (s *Store) scrub(ctx context.Context) {
 				return
 			case errors.Is(err, syscall.EIO) && s.readable(ctx, name):
 				s.condemn(name, o.ID, err)
-			case err != nil && !errors.Is(err, errNoCopy):
+			case errors.Is(err, syscall.EIO), err != nil && !errors.Is(err, errNoCopy):
 				slog.Warn("cannot read a stored copy", "name", name, "err", err)
 			}
 		}
@@ -45,7 +45,7 @@ func (s *Store) scrub(ctx context.Context) {
 
 // restScrub waits for d, or until damage is found. It reports false if ctx ends.
 func (s *Store) restScrub(ctx context.Context, d time.Duration) bool {
-	for end := time.Now().Add(d); time.Now().Before(end) && !s.damaged.Load(); {
+	for end := time.Now().Add(d); time.Now().Before(end) && !s.copies.damaged.Load(); {
 		if !clock.Sleep(ctx, time.Second) {
 			break
 		}

@@ -52,12 +52,12 @@ var (
 
 // Store is one node's part of the group's store. It is safe for concurrent use.
 type Store struct {
-	damaged        atomic.Bool  // a read found damage since the last hasty scrub began
 	lacking, short atomic.Int64 // see Filled and Short
 
 	cluster *coord.Cluster
 	node    *peer.Node
 	copies  *copies
+	failing failingReads
 
 	life     context.Context // ends with Run
 	stop     context.CancelFunc

@@ -1,0 +1,60 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"sync"
+	"time"
+
+	"tracefold/internal/base/vfs"
+)
+
+const (
+	// A read counts as a bad sector once it has failed for badAfter, with tries at most badGap apart.
+	badAfter, badGap = 5 * time.Minute, time.Minute
+
+	probeFile = dir + "/probe" + vfs.TempSuffix
+)
+
+// failingReads tells a bad sector from I/O errors that pass. Its zero value is ready to use.
+type failingReads struct {
+	mu    sync.Mutex
+	reads map[readRequest]failing
+
+	probing sync.Mutex
+}
+
+type failing struct{ first, last time.Time }
+
+// note records whether a read failed, and reports whether it has done nothing else for badAfter.
+func (f *failingReads) note(req readRequest, failed bool) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !failed {
+		delete(f.reads, req)
+		return false
+	}
+	maps.DeleteFunc(f.reads, func(_ readRequest, r failing) bool { return time.Since(r.last) > badGap })
+	r, ok := f.reads[req]
+	if r.last = time.Now(); !ok {
+		r.first = r.last
+	}
+	if f.reads == nil {
+		f.reads = map[readRequest]failing{}
+	}
+	f.reads[req] = r
+	return r.last.Sub(r.first) >= badAfter
+}
+
+// diskWorks reports whether a new file can be written, and read back from the device.
+func (f *failingReads) diskWorks(disk vfs.FS) bool {
+	f.probing.Lock()
+	defer f.probing.Unlock()
+	want := bytes.Repeat([]byte{1}, blockSize)
+	if errors.Join(vfs.WriteAtomic(disk, probeFile, want), vfs.Evict(disk, probeFile)) != nil {
+		return false
+	}
+	got, err := vfs.ReadFile(disk, probeFile)
+	return errors.Join(err, disk.Remove(probeFile)) == nil && bytes.Equal(got, want)
+}
