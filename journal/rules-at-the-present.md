@@ -44,4 +44,4 @@ the pending minute. Now the query's end is moved before it is evaluated, so no e
 Lateness is measured, not configured: the last three models say which share of a service's spans came for older windows. Taking the least of the three keeps one backlog from
 holding a graph back. It needs 10 late spans in each, since with 2,100 services some small one is always late by chance. We first took 5% as late, and held back every graph. The audit, which asks for
 single windows while a tenth of its spans are late, then found applied windows with no value. Now it takes a fifth, for a minute at least, and only a graph that reaches the present is held back.
-So a service with less, or with under 10 late spans a minute can still dip at the edge.
+A service with less then dipped at the edge, so the fifth is gone again ([G9](bugs/G9-graphs-dip.md)). One with under 10 late spans a minute still can.

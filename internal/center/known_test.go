@@ -49,7 +49,6 @@ func TestEachCalleeOfOneOperationKeepsItsOwnLatency(t *testing.T) {
 }
 
 func TestAGraphDoesNotDipWhereSomeSpansAreLate(t *testing.T) {
-	testenv.KnownBug(t, "G9")
 	withSite(t, func(s *site) {
 		began := s.window
 		for window := range 8 { // each window has 100 spans, of which 15 come with the next
@@ -68,7 +67,6 @@ func TestAGraphDoesNotDipWhereSomeSpansAreLate(t *testing.T) {
 }
 
 func TestEveryQuantileIsWithinItsBoundOrWarns(t *testing.T) {
-	testenv.KnownBug(t, "H7")
 	withSite(t, func(s *site) {
 		began := s.window
 		for ms := 100; ms < 110; ms++ {

@@ -1,6 +1,6 @@
 # A7: intact segments are never read again
 
-**Status:** open.
+**Status:** partly fixed: copies under a node's new id count, and the case `disks/lost_state_loses_segments` passes.
 
 **Found by** an independent test of disk faults, run by a model; also a model's reading of this journal ([lost-names](../lost-names.md), [voter-recovery](../voter-recovery.md)).
 
@@ -8,4 +8,4 @@
 
 **Cause.** Segments are reached only through their records in etcd, under the id that their holder had. Nothing reads a segment that has lost either.
 
-**Tests.** Expected to fail: `TestSegmentsOutliveTheRegionsEtcd` in `test/sim`; the script `disks/lost_state_loses_segments` in `test/cases`. No test shows the start by two voters.
+**Tests.** Expected to fail: `TestSegmentsOutliveTheRegionsEtcd` in `test/sim`. No test shows the start by two voters.

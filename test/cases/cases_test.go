@@ -24,16 +24,11 @@ var asked = flag.Bool("cases", false, "run the scripts")
 
 // When a bug is fixed and has an ordinary test, delete its rows and their scripts.
 var cases = []struct{ bugs, script string }{
-	{bugs: "A7", script: "disks/lost_state_loses_segments.py"},
 	{bugs: "A14", script: "operator/salvage_drops_calls.py"},
-	{bugs: "A17", script: "operator/replace_edges_in_turn.py"},
 	{bugs: "B12", script: "voters/former_voters_return.py"},
 	{bugs: "B13", script: "voters/grown_voter_wiped.py"},
 	{bugs: "B14", script: "voters/cut_off_voter_outlives.py"},
 	{bugs: "C12", script: "clients/collector_one_large_span.py"},
-	{bugs: "D12", script: "answers/promql_no_timeout.py"},
-	{bugs: "D16", script: "disks/bad_sector_blocks_spool.py"},
-	{bugs: "D16", script: "disks/deleted_directory_never_mends.py"},
 	{bugs: "D19", script: "disks/failed_sync_leaks_segments.py"},
 	{bugs: "D27", script: "operator/shipper_on_bad_path.py"},
 	{bugs: "F10", script: "stress/forgotten_parents.py"},
@@ -47,7 +42,6 @@ var cases = []struct{ bugs, script string }{
 	{bugs: "F21", script: "calls/receive_counts_twice.py"},
 	{bugs: "G8", script: "answers/monitor_outage_zero.py"},
 	{bugs: "G8", script: "answers/profile_no_flag.py"},
-	{bugs: "G15", script: "operator/window_changed.py"},
 	{bugs: "G17", script: "voters/change_marks_a_day.py"},
 	{bugs: "G18", script: "calls/folded_topic_edge_zero.py"},
 	{bugs: "H11", script: "clients/idle_samples_dealt.py"},

@@ -53,7 +53,29 @@ type Range struct {
 
 // Align widens a range to whole windows.
 func (r *Region) Align(from, to time.Time) (time.Time, time.Time) {
-	return Floor(from, r.Length), Ceil(to, r.Length)
+	return Floor(from, r.lengthAt(from)), r.End(to)
+}
+
+// End returns the first end of a window at or after t.
+func (r *Region) End(t time.Time) time.Time { return Ceil(t, r.lengthAt(t.Add(-1))) }
+
+// lengthAt returns the length of the window that holds t. A region that is rebuilt may take another.
+func (r *Region) lengthAt(t time.Time) time.Duration {
+	if i := firstAfter(r.Records, t); i < len(r.Records) {
+		return r.Records[i].Length
+	}
+	return r.Length
+}
+
+// Lengths returns those that the region's windows have had in a range, some more than once.
+func (r *Region) Lengths(from, to time.Time) []time.Duration {
+	lengths := []time.Duration{r.lengthAt(to.Add(-1))}
+	for _, restart := range r.Restarts {
+		if restart.After(from) && restart.Before(to) {
+			lengths = append(lengths, r.lengthAt(restart.Add(-1)))
+		}
+	}
+	return lengths
 }
 
 // Record returns the record of the window that holds t, or nil.

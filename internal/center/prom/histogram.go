@@ -17,6 +17,8 @@ import (
 	"tracefold/internal/model/hist"
 )
 
+const perOctave = 1 << hist.Scale
+
 // bucketValues is hist.Value of every bucket, in nanoseconds.
 var bucketValues = func() (values [hist.FineBuckets]float64) {
 	for i := range values {
@@ -65,7 +67,6 @@ func (s *spread) quantile(q float64) float64 {
 // native returns s in a unit. A unit is not a power of two nanoseconds, so its
 // buckets are up to 0.7% off ours, and each of ours goes to the nearest.
 func (s *spread) native(unit time.Duration) *histogram.FloatHistogram {
-	const perOctave = 1 << hist.Scale
 	h := &histogram.FloatHistogram{Schema: hist.Scale}
 	first := int(hist.Whole(uint16(s.first)))
 	var counts []float64
@@ -81,7 +82,7 @@ func (s *spread) native(unit time.Duration) *histogram.FloatHistogram {
 		h.ZeroCount, first, counts = counts[0], 1, counts[1:]
 	}
 	if len(counts) > 0 {
-		offset := first - 2*perOctave + 1 - int(math.Round(perOctave*math.Log2(float64(unit))))
+		offset := first - 2*perOctave + 1 - nativeShift(unit)
 		h.PositiveSpans = []histogram.Span{{Offset: int32(offset), Length: uint32(len(counts))}}
 		h.PositiveBuckets = counts
 	}
@@ -96,15 +97,25 @@ type bound struct {
 }
 
 // Every classic histogram has the same bounds, or they could not be added up: 0,
-// 16 to the octave from 64 ns to 4.9 hours, and infinity.
-var classicBounds = map[time.Duration][]bound{time.Second: fixedBounds(time.Second), time.Millisecond: fixedBounds(time.Millisecond)}
+// 16 to the octave from 64 ns to 4.9 hours, and infinity. A fine one has 32, not rounded to whole nanoseconds.
+var classicBounds, fineBounds = fixedBounds(false), fixedBounds(true)
 
-func fixedBounds(unit time.Duration) []bound {
+func fixedBounds(fine bool) map[time.Duration][]bound {
+	return map[time.Duration][]bound{time.Second: boundsIn(time.Second, fine), time.Millisecond: boundsIn(time.Millisecond, fine)}
+}
+
+func boundsIn(unit time.Duration, fine bool) []bound {
 	bounds := []bound{{"0", 0, 1}}
 	grid := hist.Exponential(hist.Scale - 1)
+	if fine {
+		grid = hist.Exponential(hist.Scale)
+	}
 	for b := grid.Of(1 << 6); b <= grid.Of(1<<44); b++ {
 		_, hi := grid.Bounds(b)
 		limit := float64(hi) / float64(unit)
+		if fine {
+			limit = math.Exp2(float64(b+1)/perOctave-2) / float64(unit)
+		}
 		bounds = append(bounds, bound{strconv.FormatFloat(limit, 'g', -1, 64), limit, int(hist.Index(hi)) + 1})
 	}
 	return append(bounds, bound{"+Inf", math.Inf(1), hist.FineBuckets})
@@ -117,6 +128,9 @@ var unescape = strings.NewReplacer(`\`, "", "[", "", "]", "")
 // bounds returns those that a selector wants, in rising order: the fixed ones, and any that
 // it names. One that it spells in two ways, as in le=~"1|1.0", is still one bucket.
 func (s *selector) bounds(m *metric) []bound {
+	if s.fine {
+		return fineBounds[m.unit]
+	}
 	bounds := slices.Clone(classicBounds[m.unit])
 	for _, matcher := range s.matchers {
 		if matcher.Name != labelBound {

@@ -1,7 +1,6 @@
 package prom
 
 import (
-	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -40,6 +39,8 @@ type selector struct {
 	keep func(label string) bool
 	// quantile, if set, turns each histogram into a number.
 	quantile *float64
+	// fine means that the engine takes a quantile of the series, so a classic histogram needs all our buckets.
+	fine bool
 	// positive means that the query drops zeros, so idle series need not be found.
 	positive bool
 
@@ -219,35 +220,11 @@ func (p *plan) rate(e *parser.Expr, call *parser.Call) *selector {
 }
 
 func (p *plan) call(e *parser.Expr, n *parser.Call) {
-	if n.Func.Name != "histogram_quantile" {
-		for i := range n.Args {
-			p.rewrite(&n.Args[i])
-		}
+	if n.Func.Name == "histogram_quantile" {
+		p.quantile(e, n)
 		return
 	}
-	p.rewrite(&n.Args[0])
-	q, literal := unwrap(n.Args[0]).(*parser.NumberLiteral)
-	s := p.selector(&n.Args[1])
-	switch {
-	case s == nil:
-		p.rewrite(&n.Args[1])
-	case literal && q.Val >= 0 && q.Val <= 1 && s.isHistogram():
-		s.quantile, *e = &q.Val, n.Args[1]
-		return
+	for i := range n.Args {
+		p.rewrite(&n.Args[i])
 	}
-	// Where a rank falls between two buckets, the engine may take the higher one,
-	// however far off. The nearest rank is in the lower.
-	n.Args[0] = &parser.BinaryExpr{Op: parser.MUL, LHS: n.Args[0], RHS: &parser.NumberLiteral{Val: belowTies}}
-}
-
-// belowTies moves a rank down by more than rounding errors, and by less than one span.
-var belowTies = 1 - math.Ldexp(1, -40)
-
-// isHistogram reports whether the series make up whole histograms.
-func (s *selector) isHistogram() bool {
-	if len(s.metrics) != 1 {
-		return false
-	}
-	m := s.metrics[0].measure
-	return m == native || m == classic && s.keeps(labelBound) && s.matchers.test(labelBound) == nil
 }

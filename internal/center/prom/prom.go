@@ -13,14 +13,15 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
+	"golang.org/x/sync/semaphore"
 
 	"tracefold/internal/center/query"
 )
 
 const (
 	maxNotes = 40
-	// maxRunning is how many queries run at once. More wait.
-	maxRunning = 8
+	// maxRunning is how many queries run at once, and maxGraphs how many of them may be graphs, so that rules have room. More wait.
+	maxRunning, maxGraphs = 8, 6
 )
 
 // Config is what a Server needs to know of the node.
@@ -33,16 +34,16 @@ type Config struct {
 
 // Server answers queries. It is safe for concurrent use.
 type Server struct {
-	cfg     Config
-	data    *query.Engine
-	engine  *promql.Engine
-	parser  parser.Parser
-	running chan struct{}
+	cfg             Config
+	data            *query.Engine
+	engine          *promql.Engine
+	parser          parser.Parser
+	running, graphs *semaphore.Weighted
 }
 
 // New returns a server of what data holds.
 func New(data *query.Engine, cfg Config) *Server {
-	s := &Server{cfg: cfg, data: data, parser: parser.NewParser(parser.Options{}), running: make(chan struct{}, maxRunning)}
+	s := &Server{cfg: cfg, data: data, parser: parser.NewParser(parser.Options{}), running: semaphore.NewWeighted(maxRunning), graphs: semaphore.NewWeighted(maxGraphs)}
 	s.engine = promql.NewEngine(promql.EngineOpts{
 		Parser: s.parser, MaxSamples: cmp.Or(cfg.MaxSamples, 5_000_000), EnableAtModifier: true, EnableNegativeOffset: true,
 		Timeout: day, LookbackDelta: time.Millisecond, // package query limits the time
@@ -72,17 +73,21 @@ func (s *Server) Run(ctx context.Context, q Query) (*Result, error) {
 	if err := q.check(); err != nil {
 		return nil, err
 	}
-	return read(ctx, s, func(ctx context.Context, src *source) (*Result, error) { return s.evaluate(ctx, src, q) })
+	evaluate := func(ctx context.Context, src *source) (*Result, error) { return s.evaluate(ctx, src, q) }
+	if q.Step > 0 {
+		return read(ctx, s, evaluate, s.graphs)
+	}
+	return read(ctx, s, evaluate)
 }
 
-// read calls fn with a source, when it is the query's turn.
-func read[T any](ctx context.Context, s *Server, fn func(context.Context, *source) (T, error)) (T, error) {
+// read calls fn with a source, when it is the query's turn in each of queues and among all queries.
+func read[T any](ctx context.Context, s *Server, fn func(context.Context, *source) (T, error), queues ...*semaphore.Weighted) (T, error) {
 	return query.Read(ctx, s.data, func(ctx context.Context, snapshot *query.Snapshot) (T, error) {
-		select {
-		case s.running <- struct{}{}:
-			defer func() { <-s.running }()
-		case <-ctx.Done():
-			return *new(T), ctx.Err()
+		for _, queue := range append(queues, s.running) {
+			if err := queue.Acquire(ctx, 1); err != nil {
+				return *new(T), err
+			}
+			defer queue.Release(1)
 		}
 		return fn(ctx, &source{Querier: storage.NoopQuerier(), Snapshot: snapshot, cfg: s.cfg, now: time.Now().UTC()})
 	})
@@ -135,7 +140,7 @@ func (s *Server) evaluate(ctx context.Context, src *source, q Query) (*Result, e
 	if err != nil {
 		return nil, err
 	}
-	result := prepared.Exec(ctx)
+	result := execute(ctx, prepared)
 	var tooMany promql.ErrTooManySamples
 	switch {
 	case src.err != nil:

@@ -351,22 +351,22 @@ func TestQuantilesOfEveryFormAreWithinTheDeclaredError(t *testing.T) {
 	for _, form := range []struct {
 		histogram string
 		unit      time.Duration
-		error     float64
 	}{
-		{"sum by (span_name) (rate(" + native + "[5m]))", time.Second, 0.011},
-		{"sum by (span_name, le) (rate(" + classic + "[5m]))", time.Millisecond, 0.011},
-		{"sum by (span_name) (" + native + ")", time.Second, 0.011},
+		{"sum by (span_name) (rate(" + native + "[5m]))", time.Second},
+		{"sum by (span_name, le) (rate(" + classic + "[5m]))", time.Millisecond},
+		{"sum by (span_name) (" + native + ")", time.Second},
 		// These are the engine's own quantiles.
-		{"sum by (span_name) (rate(" + native + "[5m]) * 1)", time.Second, 0.029},
-		{"sum by (span_name) (rate(traces_span_metrics_duration_milliseconds{service_name='back'}[5m])) * 1", time.Millisecond, 0.029},
-		{"sum by (span_name, le) (rate(" + classic + "[5m]) * 1)", time.Millisecond, 0.045},
+		{"sum by (span_name) (rate(" + native + "[5m]) * 1)", time.Second},
+		{"sum by (span_name) (rate(traces_span_metrics_duration_milliseconds{service_name='back'}[5m])) * 1", time.Millisecond},
+		{"sum by (span_name, le) (rate(" + classic + "[5m]) * 1)", time.Millisecond},
+		{"sum by (span_name, le) (max_over_time(rate(" + classic + "[5m])[1m:1m]))", time.Millisecond},
 	} {
-		for _, percent := range []int{50, 99} {
-			v := c.vector(fmt.Sprintf("histogram_quantile(0.%d, %s)", percent, form.histogram), c.at(1))
+		for _, percent := range []int{0, 25, 50, 99, 100} {
+			v := c.vector(fmt.Sprintf("histogram_quantile(%g, %s)", float64(percent)/100, form.histogram), c.at(1))
 			for _, s := range v {
 				sent := durations[string(s.Metric["span_name"])]
-				want, got := float64(sent[(percent*len(sent)+99)/100-1]), float64(s.Value)*float64(form.unit)
-				if !(math.Abs(got-want) <= form.error*want) || len(s.Metric) != 1 {
+				want, got := float64(sent[max((percent*len(sent)+99)/100-1, 0)]), float64(s.Value)*float64(form.unit)
+				if !(math.Abs(got-want) <= 0.011*want) || len(s.Metric) != 1 {
 					t.Errorf("%s: p%d of %s is %.0f ns, want %.0f", form.histogram, percent, s.Metric, got, want)
 				}
 			}

@@ -100,9 +100,10 @@ func (src *source) reachesAhead(s *selector, r *ledger.Region, end time.Time) bo
 // start at the midnight before the earliest window that it can show, so it never sees a reset.
 func (src *source) since(s *selector, to time.Time, r *ledger.Region) time.Time {
 	if s.mode != total {
-		return to.Add(-s.windows(r))
+		from, _ := r.Align(to.Add(-s.windows(r)), to)
+		return from
 	}
-	first := ledger.Ceil(src.earliest, r.Length).Add(-r.Length)
+	first, _ := r.Align(src.earliest.Add(-1), to)
 	var back time.Duration
 	for _, other := range src.selectors {
 		if _, reads := other.filled[r]; reads {

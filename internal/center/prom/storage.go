@@ -144,7 +144,7 @@ func (src *source) ends(s *selector, g *grid, r *ledger.Region) []time.Time {
 	}
 	ends := make([]time.Time, len(g.slots))
 	for i, t := range g.slots {
-		ends[i] = ledger.Ceil(t, r.Length).Add(-back)
+		ends[i] = r.End(t).Add(-back)
 	}
 	return ends
 }

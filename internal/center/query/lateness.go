@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// A service is late if at least lateShare and lateSpans of its spans were, in each of the last lateModels
+	// A service is late if over tailShare and at least lateSpans of its spans were, in each of the last lateModels
 	// models and in all of the last lateFor. A backlog after an outage is briefer.
-	lateModels, lateFor, lateShare, lateSpans = 3, time.Minute, 0.2, 10
+	lateModels, lateFor, lateSpans = 3, time.Minute, 10
 	// tailShare of a late service's spans may be later still than its lateness.
 	tailShare = 0.02
 	// LateReach is the most lateness that is looked for.
@@ -76,7 +76,7 @@ func lateWindow(points []Point, own time.Time) time.Time {
 		}
 	}
 	for _, p := range points {
-		if seen += float64(p.Count); seen > tailShare*all && late >= max(lateSpans, lateShare*all) {
+		if seen += float64(p.Count); seen > tailShare*all && late >= lateSpans {
 			return p.Start
 		}
 	}

@@ -39,6 +39,8 @@ type Region struct {
 	// Conflicts is the windows for which a second model is kept but not applied.
 	Conflicts []time.Time   `json:"conflicts,omitempty"`
 	Heartbeat *ledger.Pulse `json:"heartbeat"` // nil if there never was one
+	// Lengths is ledger.Region.Lengths. Window is only the newest.
+	Lengths func(from, to time.Time) []time.Duration `json:"-"`
 }
 
 // Regions returns every region that is configured or has reported, by name.
@@ -47,7 +49,7 @@ func (e *Engine) Regions(ctx context.Context) ([]Region, error) {
 		regions := make([]Region, len(s.scopes))
 		for i, r := range s.scopes {
 			regions[i] = Region{
-				Name: r.Name, Window: r.Length, First: r.First, Next: r.Next, Epoch: r.Epoch, Heartbeat: r.Pulse,
+				Name: r.Name, Window: r.Length, First: r.First, Next: r.Next, Epoch: r.Epoch, Heartbeat: r.Pulse, Lengths: r.Lengths,
 				SumsFrom: r.Horizon.Sums, ModelsFrom: clock.Later(r.Horizon.Models, r.Horizon.Sums),
 			}
 			for _, c := range r.Conflicts {

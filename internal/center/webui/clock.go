@@ -35,7 +35,9 @@ func (s *server) allRegions(ctx context.Context) ([]query.Region, error) {
 func stepFor(f query.Filter, regions []query.Region) time.Duration {
 	unit := time.Duration(0)
 	for _, r := range regions {
-		unit = lcm(unit, r.Window)
+		for _, length := range r.Lengths(f.From, f.To) {
+			unit = lcm(unit, length)
+		}
 	}
 	if unit == 0 {
 		unit = time.Minute

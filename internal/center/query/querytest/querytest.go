@@ -76,6 +76,13 @@ func (c *Center) Lose(region string, w spool.Window) {
 	c.deliver(region, w, true)
 }
 
+// Rebuild has a region begin a new chain with its next window, as after the loss of all its disks.
+func (c *Center) Rebuild(region string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.last, region)
+}
+
 func (c *Center) deliver(region string, w spool.Window, lost bool) {
 	c.t.Helper()
 	m, err := model.Open(w.Model)

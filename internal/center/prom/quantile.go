@@ -1,0 +1,110 @@
+package prom
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
+)
+
+// A quantile that cannot be folded into a read is left to the engine, which interpolates within a bucket.
+// So it is given our own buckets, and its answer only chooses one. The value is that bucket's middle.
+
+var (
+	// belowTies moves a rank down by more than rounding errors, and by less than one span.
+	belowTies = 1 - math.Ldexp(1, -40)
+
+	// Where a rank falls between two buckets, the engine may take the higher one, however far off.
+	// The nearest rank is in the lower. That of 0 is in the first.
+	nearestRank = define("nearest_rank", parser.ValueTypeScalar, func(q float64, _ []promql.Vector) float64 {
+		if q == 0 {
+			return 1e-9
+		}
+		return q * belowTies
+	})
+
+	// The further arguments are the nanoseconds in a unit of the buckets' bounds, and in one of the answer.
+	bucketMiddle = define("bucket_middle", parser.ValueTypeVector, func(v float64, units []promql.Vector) float64 {
+		if v <= 0 || math.IsInf(v, 0) {
+			return v
+		}
+		const rounding = 1e-11
+		bucket := math.Ceil(perOctave*math.Log2(v*units[0][0].F) - rounding)
+		return math.Exp2((bucket-0.5)/perOctave) / units[1][0].F
+	})
+)
+
+// define gives the engine a function of each value of its first argument. No query can name it.
+func define(name string, result parser.ValueType, f func(float64, []promql.Vector) float64) func(...parser.Expr) parser.Expr {
+	promql.FunctionCalls[name] = func(args []promql.Vector, _ promql.Matrix, _ parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+		for _, sample := range args[0] {
+			sample.F = f(sample.F, args[1:])
+			h.Out = append(h.Out, sample)
+		}
+		return h.Out, nil
+	}
+	return func(args ...parser.Expr) parser.Expr {
+		return &parser.Call{Func: &parser.Function{Name: name, ReturnType: result}, Args: args}
+	}
+}
+
+// quantile rewrites a call of histogram_quantile.
+func (p *plan) quantile(e *parser.Expr, n *parser.Call) {
+	p.rewrite(&n.Args[0])
+	q, literal := unwrap(n.Args[0]).(*parser.NumberLiteral)
+	before := len(p.selectors)
+	s := p.selector(&n.Args[1])
+	switch {
+	case s == nil:
+		p.rewrite(&n.Args[1])
+	case literal && q.Val >= 0 && q.Val <= 1 && s.isHistogram():
+		s.quantile, *e = &q.Val, n.Args[1]
+		return
+	}
+	n.Args[0] = nearestRank(n.Args[0])
+	m := commonHistogram(p.selectors[before:])
+	if m == nil {
+		return
+	}
+	for _, s := range p.selectors[before:] {
+		s.fine = true
+	}
+	bounds := float64(m.unit)
+	if m.measure == native {
+		bounds = math.Exp2(float64(nativeShift(m.unit)) / perOctave)
+	}
+	*e = bucketMiddle(n, &parser.NumberLiteral{Val: bounds}, &parser.NumberLiteral{Val: float64(m.unit)})
+}
+
+// commonHistogram returns one of the histograms that selectors read, if all have the same buckets and none chooses among them.
+func commonHistogram(selectors []*selector) (common *metric) {
+	for _, s := range selectors {
+		for _, m := range s.metrics {
+			if m.measure != native && m.measure != classic {
+				continue
+			}
+			if slices.Contains(s.matchers.names(), labelBound) || common != nil && (m.measure != common.measure || m.unit != common.unit) {
+				return nil
+			}
+			common = m
+		}
+	}
+	return common
+}
+
+// nativeShift is how many buckets a native histogram in a unit lies below one in nanoseconds.
+func nativeShift(unit time.Duration) int {
+	return int(math.Round(perOctave * math.Log2(float64(unit))))
+}
+
+// isHistogram reports whether the series make up whole histograms.
+func (s *selector) isHistogram() bool {
+	if len(s.metrics) != 1 {
+		return false
+	}
+	m := s.metrics[0].measure
+	return m == native || m == classic && s.keeps(labelBound) && s.matchers.test(labelBound) == nil
+}
