@@ -25,16 +25,18 @@ exporters:
       initial_interval: 1s
       max_interval: 10s
       max_elapsed_time: 0s # for ever
-    # Batching is in the queue. The batch processor would answer before it has stored.
+    # There is no batch processor, which would answer before it has stored.
     sending_queue:
       storage: file_storage
       sizer: bytes
       queue_size: 1073741824
+      num_consumers: 32
+      # Requests are split by their spans, and never merged, so none grows past an edge's limits.
+      # A limit in bytes here would drop any span that is larger, after it has been confirmed.
       batch:
-        # No request of this size can pass an edge's limits on bytes, spans or attributes.
-        sizer: bytes
-        min_size: 250000
-        max_size: 12000000
+        sizer: items
+        min_size: 0
+        max_size: 1024
         flush_timeout: 1s
 
 extensions:

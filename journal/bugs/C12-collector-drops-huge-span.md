@@ -1,13 +1,18 @@
-# C12: the shipped Collector drops a single span of over 12 MB
+# C12: the shipped Collector dropped a single span of over 12 MB
 
-**Status:** open. The fix of C3 caused it, and stays, since the old bug cost other services' spans.
+**Status:** fixed. The fix of C3 had caused it.
 
 **Found by** an independent test of that fix, run by a model.
 
-**How it shows.** The Collector confirms a span of 12 to 20 MB over HTTP, logs that it drops it, and sends its neighbours. Nothing is marked.
+**How it showed.** The Collector confirmed a span of 12 to 20 MB over HTTP, logged that it dropped it, and sent its neighbours. Nothing was marked.
 
-**Cause.** The Collector bounds a batch by bytes or by count, and not by both. Past 12 MB a batch could have more spans than an edge takes.
+**Cause.** The Collector bounds a batch by bytes or by count, and not by both. A bound in bytes drops a span that is larger. A bound by count lets merged spans grow past any size.
 
-**Considered.** Lowering the receiver's limit to 12 MB would make the refusal loud, but would also refuse requests of many large spans, which now count.
+**Fix.** It no longer merges requests, and splits them at 1,024 spans. So no request is larger than the 20 MiB that its receiver takes.
 
-**Tests.** Expected to fail: the script `clients/collector_one_large_span` in `test/cases`.
+**Cost.** Senders' small requests stay small, and those cost an edge about three times the CPU for each span. One request can still be past an edge's limits: it takes
+over 2,000,000 attributes of about 10 bytes each in 1,024 spans.
+
+**Considered.** Lowering the receiver's limit to 12 MB would refuse requests of many large spans, which count. Raising an edge's limits would raise the memory that one request can take.
+
+**Tests.** `TestTheCollectorPassesOnTheLargestSpanThatItConfirms` in `test`, `TestTheShippedCollectorsBatchesPassNoLimit` in `internal/edge/intake`.

@@ -8,7 +8,7 @@
 
 **Cause.** The Collector batched by count, with no bound in bytes, and the edge refused a whole request for one deep value.
 
-**Fix.** Batches are of at most 12 MB, which can pass none of an edge's limits. A deep value is opaque. Its deeper part is blanked in the stored request, since it could hide a dropped key or overflow a reader's stack.
+**Fix.** Batches were bounded at 12 MB, and are now [not merged at all](C12-collector-drops-huge-span.md). A deep value is opaque. Its deeper part is blanked in the stored request, since it could hide a dropped key or overflow a reader's stack.
 
 **Cost.** Attributes of 128 bytes or more are walked once more. The Collector drops a single span of over 12 MB, by itself.
 

@@ -28,7 +28,6 @@ var cases = []struct{ bugs, script string }{
 	{bugs: "B12", script: "voters/former_voters_return.py"},
 	{bugs: "B13", script: "voters/grown_voter_wiped.py"},
 	{bugs: "B14", script: "voters/cut_off_voter_outlives.py"},
-	{bugs: "C12", script: "clients/collector_one_large_span.py"},
 	{bugs: "D19", script: "disks/failed_sync_leaks_segments.py"},
 	{bugs: "D27", script: "operator/shipper_on_bad_path.py"},
 	{bugs: "F10", script: "stress/forgotten_parents.py"},

@@ -16,15 +16,16 @@ func TestTheShippedCollectorsBatchesPassNoLimit(t *testing.T) {
 			Queue struct {
 				Batch struct {
 					Sizer string
-					Most  int `yaml:"max_size"`
+					Least *int `yaml:"min_size"`
+					Most  int  `yaml:"max_size"`
 				}
 			} `yaml:"sending_queue"`
 		}
 	}
 	must(0, yaml.Unmarshal(must(os.ReadFile("../../../deploy/collector.yaml")), &file))
-	const leastSpan, leastAttribute, largestAttribute = 48, 7, 16 << 20 // bytes, with ids and times, and with a key and a value
+	// Merged spans have no bound in bytes, and a bound in bytes drops a span that is larger.
 	b := file.Exporters["otlp_grpc"].Queue.Batch
-	if b.Sizer != "bytes" || b.Most == 0 || b.Most > min(MaxRequestBytes, largestAttribute, record.MaxSpans*leastSpan, record.MaxAttributes*leastAttribute) {
+	if b.Sizer != "items" || b.Least == nil || *b.Least > 0 || b.Most == 0 || b.Most > min(record.MaxSpans, record.MaxAttributes/record.MaxSpanAttributes) {
 		t.Errorf("%+v", b)
 	}
 }
