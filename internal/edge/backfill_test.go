@@ -53,3 +53,28 @@ func TestBackfillIsPacedAndLiveSpansAreNot(t *testing.T) {
 		}
 	}
 }
+
+// Each request has more cells than a model takes, so this is the slowest that a backfill can go.
+func TestAScatteredBackfillEnds(t *testing.T) {
+	const nodes, requests = backfillCells / 10, 20
+	var f backfill
+	began := time.Unix(1_800_000_000, 0)
+	for i := range requests {
+		var spans []exacttest.Span
+		for cell := range 50 {
+			spans = append(spans, exacttest.Span{ID: 1, Name: "op", End: began.Add(-time.Duration(20+cell*requests+i) * time.Minute)})
+		}
+		b, err := record.NewParser(nil).Traces(exacttest.Request("shop", spans...))
+		if err != nil {
+			t.Fatal(err)
+		}
+		now := began.Add(time.Duration(i) * time.Minute)
+		if i > 0 && f.admit(b, now.Add(-time.Minute), time.Minute, nodes) == nil {
+			t.Errorf("request %d was not paced", i)
+		}
+		if err := f.admit(b, now, time.Minute, nodes); err != nil {
+			t.Errorf("request %d was refused by the next model too: %v", i, err)
+		}
+		b.Release()
+	}
+}

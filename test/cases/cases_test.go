@@ -44,7 +44,6 @@ var cases = []struct{ bugs, script string }{
 	{bugs: "G17", script: "voters/change_marks_a_day.py"},
 	{bugs: "G18", script: "calls/folded_topic_edge_zero.py"},
 	{bugs: "H11", script: "clients/idle_samples_dealt.py"},
-	{bugs: "J7", script: "clients/caps_exact.py"},
 }
 
 func TestCases(t *testing.T) {

@@ -116,3 +116,6 @@ func (l *Ledger) Share(ctx context.Context, from, to string) error {
 	}
 	return err
 }
+
+// Keep does the keeper's work under a fence of the test's choice.
+func (l *Ledger) Keep(ctx context.Context, fence coord.Cond) { l.keep(ctx, fence) }

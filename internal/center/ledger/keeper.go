@@ -29,12 +29,18 @@ func (l *Ledger) keep(ctx context.Context, fence coord.Cond) {
 				if err != nil && ctx.Err() == nil {
 					slog.Warn("cannot "+name, "err", err)
 				}
-				if err != nil || !more {
+				if err != nil || !more || !l.movedPast(ctx, rev) {
 					l.rest(ctx, rev)
 				}
 			}
 		})
 	}
+}
+
+// movedPast reports whether the ledger has changed since rev. A step that changed nothing would do the same again at once.
+func (l *Ledger) movedPast(ctx context.Context, rev int64) bool {
+	v, err := l.View(ctx)
+	return err == nil && v.rev > rev
 }
 
 // rest waits a moment, and then until the ledger has moved past rev, up to keepInterval.

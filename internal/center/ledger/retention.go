@@ -10,13 +10,14 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/node/config"
 	"tracefold/internal/node/coord"
 )
 
 const (
 	// ledgerBytes bounds the records themselves, which are in etcd and in every
-	// node's memory. It is about 250,000 windows.
-	ledgerBytes = 256 << 20
+	// node's memory.
+	ledgerBytes = config.MaxWindows * recordBytes
 	// recordBytes is what a record counts for, besides its lists.
 	recordBytes = 1024
 	// silence is how long after its last heartbeat a region may lose its newest window.

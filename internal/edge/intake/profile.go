@@ -74,9 +74,12 @@ func (g *gathered) add(u upload) error {
 		return errJFR
 	}
 	c, err := u.compact(data, u.meta.Without(g.dropKeys))
-	if errors.Is(err, stacks.ErrNotCPU) {
+	switch {
+	case errors.Is(err, stacks.ErrNotCPU):
 		return g.ignore()
-	} else if err != nil {
+	case errors.Is(err, stacks.ErrTooLarge):
+		return tooLarge.errorf("%v", err)
+	case err != nil:
 		return malformed.errorf("%v", err)
 	}
 	if len(u.id) > 0 {

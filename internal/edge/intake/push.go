@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/VictoriaMetrics/easyproto"
+	"github.com/go-faster/jx"
 
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/span/otlpfile"
@@ -29,55 +30,96 @@ func pushedProfiles(c *call, body []byte) (*record.Batch, error) {
 	return record.ProfileBatch(g.profiles...), nil
 }
 
-// maxJSONValues bounds the memory that decoding a push in JSON takes.
+// maxJSONValues bounds the series of a push in JSON, and the values of each. It has room for the most profiles and labels.
 const maxJSONValues = 60 * MaxPushedProfiles
 
 // pushedJSON decodes a PushRequest in protobuf's JSON form.
 func pushedJSON(c *call, body []byte) (*record.Batch, error) {
-	if bytes.Count(body, []byte(","))+bytes.Count(body, []byte("{")) > maxJSONValues {
-		return nil, tooLarge.errorf("the request has too many labels or profiles for JSON: send fewer, or use %s", typeConnect)
-	}
-	var request struct {
-		Series []struct {
-			Labels  []struct{ Name, Value string }
-			Samples []struct {
-				ID         string
-				RawProfile string
-				ProtoName  string `json:"raw_profile"`
-			}
-		}
-	}
-	if err := json.Unmarshal(body, &request); err != nil {
-		return nil, notPush(err)
-	}
-	var m easyproto.Marshaler
-	unread := bytes.Count(body, []byte(`"rawProfile"`)) + bytes.Count(body, []byte(`"raw_profile"`))
-	for _, series := range request.Series {
-		out := m.MessageMarshaler().AppendMessage(1)
-		for _, l := range series.Labels {
-			label := out.AppendMessage(1)
-			label.AppendString(1, l.Name)
-			label.AppendString(2, l.Value)
-		}
-		unread -= len(series.Samples)
-		for _, s := range series.Samples {
-			profile, err := otlpfile.AppendBase64(nil, []byte(cmp.Or(s.RawProfile, s.ProtoName)))
-			if err != nil {
-				return nil, notPush(err)
-			}
-			sample := out.AppendMessage(2)
-			sample.AppendBytes(1, profile)
-			sample.AppendString(2, s.ID)
-		}
-	}
-	if unread > 0 { // unknown fields are ignored, but not with a profile in them
-		return nil, notPush(errors.New(`profiles belong in "series", "samples" and "rawProfile"`))
-	}
 	buf, err := c.buffer(len(body))
 	if err != nil {
 		return nil, err
 	}
-	return pushedProfiles(c, m.Marshal(buf[:0]))
+	g := gathered{call: c}
+	unread := bytes.Count(body, []byte(`"rawProfile"`)) + bytes.Count(body, []byte(`"raw_profile"`))
+	var seen int
+	request := struct{ Series eachElement }{func(text []byte) error {
+		if seen++; seen > maxJSONValues {
+			return tooLarge.errorf("the request has too many series for its limit of %d profiles", MaxPushedProfiles)
+		}
+		series, profiles, err := seriesFromJSON(buf[:0], text)
+		if unread -= profiles; err != nil {
+			return err
+		}
+		return g.addSeries(series)
+	}}
+	if err := json.Unmarshal(body, &request); err != nil {
+		if failed, ok := errors.AsType[elementError](err); ok {
+			return nil, failed.error
+		}
+		return nil, notPush(err)
+	}
+	if unread > 0 { // unknown fields are ignored, but not with a profile in them
+		return nil, notPush(errors.New(`profiles belong in "series", "samples" and "rawProfile"`))
+	}
+	return record.ProfileBatch(g.profiles...), nil
+}
+
+// eachElement decodes a JSON array by a call for each element, so that only one is in memory.
+type eachElement func([]byte) error
+
+// elementError is what such a call returned.
+type elementError struct{ error }
+
+func (fn eachElement) UnmarshalJSON(array []byte) error {
+	d := jx.DecodeBytes(array)
+	if d.Next() == jx.Null {
+		return nil
+	}
+	return d.Arr(func(d *jx.Decoder) error {
+		element, err := d.Raw()
+		if err != nil {
+			return err
+		}
+		if err := fn(element); err != nil {
+			return elementError{err}
+		}
+		return nil
+	})
+}
+
+// seriesFromJSON appends a RawProfileSeries in protobuf to dst, and says how many profiles it has.
+func seriesFromJSON(dst, text []byte) (_ []byte, profiles int, _ error) {
+	if bytes.Count(text, []byte(","))+bytes.Count(text, []byte("{")) > maxJSONValues {
+		return nil, 0, tooLarge.errorf("a series has over %d labels or %d profiles", MaxLabels, MaxPushedProfiles)
+	}
+	var series struct {
+		Labels  []struct{ Name, Value string }
+		Samples []struct {
+			ID         string
+			RawProfile string
+			ProtoName  string `json:"raw_profile"`
+		}
+	}
+	if err := json.Unmarshal(text, &series); err != nil {
+		return nil, 0, notPush(err)
+	}
+	var m easyproto.Marshaler
+	out := m.MessageMarshaler()
+	for _, l := range series.Labels {
+		label := out.AppendMessage(1)
+		label.AppendString(1, l.Name)
+		label.AppendString(2, l.Value)
+	}
+	for _, s := range series.Samples {
+		profile, err := otlpfile.AppendBase64(nil, []byte(cmp.Or(s.RawProfile, s.ProtoName)))
+		if err != nil {
+			return nil, 0, notPush(err)
+		}
+		sample := out.AppendMessage(2)
+		sample.AppendBytes(1, profile)
+		sample.AppendString(2, s.ID)
+	}
+	return m.Marshal(dst), len(series.Samples), nil
 }
 
 func (g *gathered) addSeries(series []byte) error {

@@ -51,7 +51,7 @@ func newReason(name string, grpc codes.Code, http int, connect string) *reason {
 var (
 	unavailable     = newReason("unavailable", codes.Unavailable, http.StatusServiceUnavailable, "unavailable")
 	malformed       = newReason("malformed", codes.InvalidArgument, http.StatusBadRequest, "invalid_argument")
-	tooLarge        = newReason("too_large", codes.ResourceExhausted, http.StatusRequestEntityTooLarge, "resource_exhausted")
+	tooLarge        = newReason("too_large", codes.ResourceExhausted, http.StatusRequestEntityTooLarge, "invalid_argument") // Connect's senders retry resource_exhausted
 	unsupported     = newReason("unsupported", codes.Unimplemented, http.StatusUnsupportedMediaType, "unimplemented")
 	wrongMethod     = newReason("wrong_method", codes.Unimplemented, http.StatusMethodNotAllowed, "unimplemented")
 	unknownSignal   = newReason("unknown_signal", codes.Unimplemented, http.StatusNotFound, "unimplemented")

@@ -19,14 +19,17 @@ var ErrNotCPU = errors.New("the profile measures neither CPU nor wall time")
 const (
 	MaxStacks = 1 << 20 // and nodes, functions, locations, mappings and strings, each
 	MaxFrames = 4 << 20 // in all its stacks together
-	MaxTime   = 1 << 48 // nanoseconds, about 78 hours; and samples
+	MaxTime   = 1 << 54 // nanoseconds, about 208 days, as of a million goroutines for 18 s; and samples
 )
 
+// ErrTooLarge is matched by the error for a profile past MaxStacks or MaxFrames.
+var ErrTooLarge = errors.New("the profile is too large")
+
 var (
-	errTooManyStacks = fmt.Errorf("the profile has more than %d stacks, or entries in one of its tables", MaxStacks)
-	errTooManyNodes  = fmt.Errorf("the profile's call tree has more than %d nodes", MaxStacks)
-	errTooManyFrames = fmt.Errorf("the profile's stacks have more than %d frames in all", MaxFrames)
-	errTooMuchTime   = errors.New("the profile's values are negative or add up to more than 78 hours")
+	errTooManyStacks = fmt.Errorf("%w: it has more than %d stacks, or entries in one of its tables", ErrTooLarge, MaxStacks)
+	errTooManyNodes  = fmt.Errorf("%w: its call tree has more than %d nodes", ErrTooLarge, MaxStacks)
+	errTooManyFrames = fmt.Errorf("%w: its stacks have more than %d frames in all", ErrTooLarge, MaxFrames)
+	errTooMuchTime   = errors.New("the profile's values, or its samples times its period, are negative or add up to more than 208 days")
 )
 
 // UnknownService is the service of a profile whose labels name none.

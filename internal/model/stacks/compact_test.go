@@ -204,7 +204,7 @@ func TestBadProfilesAreRefused(t *testing.T) {
 		"no sample type":                  {},
 		"not a valid pprof":               good[:len(good)/2],
 		"negative":                        change(func(p *profile.Profile) { p.Sample[0].Value[1] = -1 }),
-		"more than 78 hours":              change(func(p *profile.Profile) { p.Sample[0].Value[1] = 1 << 60 }),
+		"more than 208 days":              change(func(p *profile.Profile) { p.Sample[0].Value[1] = 1 << 60 }),
 		"one value for each":              change(func(p *profile.Profile) { p.Sample[0].Value = []int64{1} }),
 		"location that is missing":        change(func(p *profile.Profile) { p.Location = nil }),
 		"function that is missing":        change(func(p *profile.Profile) { p.Function = nil }),
@@ -234,7 +234,7 @@ func TestFoldedTextAsUsersSaveIt(t *testing.T) {
 			t.Errorf("%q gives %v", text, got)
 		}
 	}
-	for text, want := range map[string]string{"a 1\n\na;b\n": "line 3", "a -1": "line 1", "\xff\xfea\x00": "UTF-16", "a 99999999999999": "78 hours"} {
+	for text, want := range map[string]string{"a 1\n\na;b\n": "line 3", "a -1": "line 1", "\xff\xfea\x00": "UTF-16", "a 99999999999999": "208 days"} {
 		if _, err := ParseFolded([]byte(text), Meta{}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gives %v, want %q", text, err, want)
 		}

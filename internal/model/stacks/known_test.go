@@ -42,7 +42,6 @@ func TestFunctionsOfOneNameInTwoFilesStayApart(t *testing.T) {
 }
 
 func TestAWallProfileOfManyGoroutinesIsTaken(t *testing.T) {
-	testenv.KnownBug(t, "J5")
 	const goroutines, seconds = 21_000, 14
 	p := oneSample(1e7, []int64{goroutines * seconds * 100, goroutines * seconds * 1e9}, "samples/count", "wall/nanoseconds", "wall/nanoseconds")
 	if _, err := Compact(marshal(p), Meta{}); err != nil {

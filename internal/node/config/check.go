@@ -13,6 +13,9 @@ import (
 	"tracefold/internal/span"
 )
 
+// MaxWindows is how many windows a center holds, of all regions together.
+const MaxWindows = 1 << 18
+
 // minSpoolBytes holds a few windows of one span each.
 const minSpoolBytes = 4 << 10
 
@@ -66,7 +69,7 @@ func (n Node) Check() error {
 		p.need(size == 0 || size >= minBudget, "%s is only %d bytes: give a unit, as in %dGiB", key, size, size)
 	}
 	for key, age := range map[string]time.Duration{"retain_models": n.RetainModels, "retain_sums": n.RetainSums} {
-		p.need(age == 0 || age >= time.Second, "%s is %s: give an age, such as 8760h for a year", key, age)
+		p.need(age == 0 || age >= time.Second, "%s is %s: give an age, such as 168h for a week", key, age)
 	}
 	p.need(n.Grace >= 0 && n.Grace <= 5*time.Minute, "grace is %s: use 0s to 5m", n.Grace)
 
@@ -87,6 +90,9 @@ func (n Node) Check() error {
 		p = append(p, span.CheckDimensions(n.Dimensions, dropped))
 	case pki.Center:
 		p.address("link", n.Link)
+		held := time.Duration(MaxWindows/max(len(n.Regions), 1)) * n.Window
+		p.need(n.RetainSums <= held, "retain_sums is %s, but the center holds %d windows, which for %d regions with windows of %s is %s: use that or less",
+			n.RetainSums, MaxWindows, max(len(n.Regions), 1), n.Window, held)
 		p.need(len(n.DropKeys) == 0, "drop_keys does nothing on a center: give it to every edge")
 	default:
 		p.need(false, "role is %q: use edge or center", n.Role)

@@ -48,11 +48,11 @@ func AppendProto(dst, body []byte) ([]byte, error) {
 	return c.out, nil
 }
 
-// toProto converts one object of a file.
-func toProto(object []byte) ([]byte, error) {
+// toProto converts one object of a file, which begins on a line. An error names the line on which reading stopped.
+func toProto(object []byte, line int) ([]byte, error) {
 	c := converter{in: tokens{text: object}, out: make([]byte, 0, len(object)/2), skipSignals: true}
 	if err := c.request(); err != nil {
-		return nil, explain(err)
+		return nil, fmt.Errorf("line %d: %w", line+bytes.Count(object[:c.in.pos], []byte("\n")), explain(err))
 	}
 	return c.out, nil
 }

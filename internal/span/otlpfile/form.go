@@ -109,7 +109,7 @@ func readFrame(r io.Reader) ([]byte, error) {
 	case frame.N > 0:
 		return nil, errors.New("it is cut short")
 	case bytes.HasPrefix(request, []byte("{")):
-		return toProto(request)
+		return toProto(request, 1)
 	}
 	return request, nil
 }

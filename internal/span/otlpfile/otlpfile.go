@@ -110,9 +110,7 @@ func readText(text io.Reader, yield func([]byte, error) bool) {
 			convert := func() {
 				var request []byte
 				if err == nil {
-					if request, err = toProto(object); err != nil {
-						err = fmt.Errorf("line %d: %w", line, err)
-					}
+					request, err = toProto(object, line)
 				}
 				next <- result{request, err}
 			}

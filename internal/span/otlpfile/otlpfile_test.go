@@ -70,13 +70,14 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 
 func TestBadFilesNameTheCause(t *testing.T) {
 	for text, want := range map[string]string{
-		lines + first[:40]:               "line 3: the request that starts here is cut short",
-		lines + "\nservice,span\n":       `line 4: expected an OTLP/JSON object, found "service,span\n"`,
-		lines + `{"data":[]}`:            `line 3: not an OTLP/JSON trace request: it has "data" and no "resourceSpans"`,
-		"\n" + `{"resourceSpans":7}`:     "line 2: not an OTLP/JSON trace request",
-		strings.Repeat(`{"a":`, 1000):    "nested more than",
-		zipped(lines)[:60]:               "data is cut short",
-		"\x28\xb5\x2f\xfd" + second[:20]: "the compressed data is damaged",
+		lines + first[:40]:                "line 3: the request that starts here is cut short",
+		lines + "\nservice,span\n":        `line 4: expected an OTLP/JSON object, found "service,span\n"`,
+		"{\n\"resourceSpans\":\n[NaN]\n}": "line 3: not an OTLP/JSON trace request",
+		lines + `{"data":[]}`:             `line 3: not an OTLP/JSON trace request: it has "data" and no "resourceSpans"`,
+		"\n" + `{"resourceSpans":7}`:      "line 2: not an OTLP/JSON trace request",
+		strings.Repeat(`{"a":`, 1000):     "nested more than",
+		zipped(lines)[:60]:                "data is cut short",
+		"\x28\xb5\x2f\xfd" + second[:20]:  "the compressed data is damaged",
 	} {
 		if _, err := rewrite(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s", err, want)

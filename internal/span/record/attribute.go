@@ -45,7 +45,7 @@ func (w *walk) attribute(field, from, to int) {
 	switch {
 	case to-from > maxTextBytes:
 		w.fail("%w: an attribute is over %d MiB", ErrLimit, maxTextBytes>>20+1)
-	case len(w.attrs) > MaxAttributes:
+	case len(w.attrs)-w.madeAttrs > MaxAttributes:
 		w.tooManyAttributes()
 	case w.dropLengths == 0 && to-from < minTooDeep, usualAttribute(&a, w.buf[:to], from) && !w.drops(w.key(&a)), w.keyValue(&a, field, from, to, 0):
 		w.attrs = append(w.attrs, w.text(between(from, to), a.note))
@@ -65,6 +65,7 @@ func (w *walk) made(n note, value extent) extent {
 func (w *walk) addMade(n note, value extent) {
 	if value.len() > 0 {
 		w.attrs = append(w.attrs, w.text(value, n))
+		w.madeAttrs++
 	}
 }
 
@@ -73,7 +74,7 @@ func (w *walk) endAttributes(first int) extent {
 	if len(w.attrs)-first > MaxSpanAttributes && w.err == nil {
 		w.attrs = w.attrs[:first+len(appendDistinct(w.attrs[first:first], w.attrs[first:], w.Batch, w.attrs[first:]))]
 	}
-	if len(w.attrs) > MaxAttributes {
+	if len(w.attrs)-w.madeAttrs > MaxAttributes {
 		w.tooManyAttributes()
 	}
 	return between(first, len(w.attrs))

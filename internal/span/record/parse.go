@@ -74,6 +74,7 @@ type walk struct {
 	*Batch
 	*Parser
 	scopeName text
+	madeAttrs int // how many of attrs stand for other parts of spans, and so count for no limit
 
 	// Of the present span.
 	eventNames [MaxEventNames]extent
@@ -83,6 +84,11 @@ type walk struct {
 
 // undo removes the spans and attributes that follow so many.
 func (w *walk) undo(spans, attrs int) {
+	for _, t := range w.attrs[attrs:] {
+		if t.note() >= madeScope {
+			w.madeAttrs--
+		}
+	}
 	w.spans, w.names, w.attrs = w.spans[:spans], w.names[:spans], w.attrs[:attrs]
 }
 
@@ -228,6 +234,7 @@ func (w *walk) span(pos, end int) {
 	}
 	if w.scopeName.extent().len() > 0 {
 		w.attrs = append(w.attrs, w.scopeName)
+		w.madeAttrs++
 	}
 	if message.len()|w.events|w.exception.len() > 0 {
 		w.addMade(madeStatus, w.made(madeStatus, message))

@@ -193,6 +193,7 @@ func TestLimitsAndMalformedRequests(t *testing.T) {
 		{repeated(MaxSpans, nil), "", false},
 		{repeated(MaxSpans+1, nil), "over 250000 spans", true},
 		{repeated(MaxAttributes/1000, wide), "", false},
+		{field(1, field(2, field(1, textField(1, "scope")), bytes.Repeat(field(2, wide), MaxAttributes/1000))), "", false},
 		{repeated(MaxAttributes/1000+1, wide), "over 2000000 attributes", true},
 		{spanRequest(textField(1, "12345678")), "a trace id has 8 bytes", false},
 		{spanRequest(textField(4, "123")), "a span id has 3 bytes", false},

@@ -53,7 +53,7 @@ func Missing(dir string, nodes []config.Node) (missing []config.Node, err error)
 	for _, n := range nodes {
 		if i := slices.IndexFunc(have, func(old written) bool { return filepath.Base(old.home) == n.Name }); i >= 0 {
 			if have[i].Peer != n.Peer {
-				return nil, fmt.Errorf("%s is at %s, not %s: keep the order of the hosts, and add new ones at the end", n.Name, have[i].Peer, n.Peer)
+				return nil, fmt.Errorf("%s is at %s, not %s: keep the order of the hosts, dead ones too, and add new ones at the end", n.Name, have[i].Peer, n.Peer)
 			}
 		} else {
 			missing = append(missing, joining(n, have))
