@@ -11,6 +11,7 @@ import (
 // Shares of a node's disk, in percent. Segments and fingerprints have the rest.
 const (
 	spoolShare   = 15
+	keysShare    = 15
 	recallShare  = 10
 	reserveShare = 10 // for etcd, and for committing what is already acknowledged
 )
@@ -18,8 +19,9 @@ const (
 // budget is how a node divides its disk, its memory and the link.
 type budget struct {
 	spool   int64 // this node's copies
+	keys    int64 // likewise, of the spool's reserves
 	recall  int64
-	data    int64 // segments, fingerprints and spool together; intake pushes back past it
+	data    int64 // segments, fingerprints, spool and keys together; intake pushes back past it
 	reserve int64 // intake also pushes back when the disk has less free
 
 	// Most memory is divided as it is needed, by env.Memory. These parts have fixed bounds.
@@ -36,6 +38,7 @@ func newBudget(cfg config.Node) budget {
 	lanes := max(min(background.Cores()/2, int(memory/laneMemory/2)), 1)
 	return budget{
 		spool:   disk / 100 * spoolShare,
+		keys:    disk / 100 * keysShare,
 		recall:  min(disk/100*recallShare, cmp.Or(int64(cfg.RecallBytes), disk)),
 		data:    disk / 100 * (100 - recallShare - reserveShare),
 		reserve: min(disk/100*reserveShare, 2<<30),

@@ -78,7 +78,7 @@ func New(env node.Env) *Edge {
 	e.merge.Own = e.shards.Chunk
 	e.spool = spool.New(env.Cluster, env.Store, cfg.Region, cfg.Window)
 	e.shipper = link.NewShipper(e.spool, env.Cluster, env.Network, env.Peer.Credentials(), link.Config{
-		Centers: cfg.Centers, BitsPerSecond: int64(cfg.LinkRate), SpoolLimit: e.spoolLimit, Detail: e.detail, Answer: true,
+		Centers: cfg.Centers, BitsPerSecond: int64(cfg.LinkRate), SpoolLimit: e.spoolLimit, Detail: e.detail, Answer: true, ReserveRoom: e.reserveRoom,
 		Withdraw: func(ctx context.Context, start time.Time) error { return leader.Withdraw(ctx, e.region(), start) },
 		Lane:     func(ctx context.Context, lane *link.Lane) { e.real.Ship(ctx, lane) },
 	})
@@ -122,7 +122,7 @@ func (e *Edge) Run(ctx context.Context) error {
 
 func (e *Edge) region() leader.Region {
 	return leader.Region{
-		Schedule: e.schedule, Budget: e.modelBudget, ReserveRoom: e.reserveRoom, Voters: len(e.env.Config.Voters), SpoolFull: e.spoolFull,
+		Schedule: e.schedule, Budget: e.modelBudget, Voters: len(e.env.Config.Voters), SpoolFull: e.spoolFull,
 		DiskShort: func() bool { return e.diskUsed() > e.budget.data/3 },
 		Cluster:   e.env.Cluster, Peer: e.env.Peer, View: e.view, Segments: e.segments, Merge: e.merge, Spool: e.spool, Store: e.env.Store,
 	}

@@ -54,6 +54,9 @@ func (e *Edge) spoolRoom() (room, perWindow int64) {
 // spoolFull says why the spool has no room, or returns "". A lone window is on
 // its way to the center, and leaves room however small the bound.
 func (e *Edge) spoolFull() string {
+	if e.keysOverflow() > 1 {
+		return fmt.Sprintf("the keys that join calls fill their room (%s), as the center has not taken them", humanize.IBytes(uint64(e.spool.ReserveBytes())))
+	}
 	used, windows := e.spool.Usage()
 	if room, _ := e.spoolRoom(); room > 0 || used == 0 || windows == 1 && used < e.spoolLimit() {
 		return ""
@@ -69,8 +72,12 @@ func (e *Edge) modelBudget() model.Budget {
 	return budget
 }
 
-// reserveRoom is what the models leave of the spool's share of the disk.
-func (e *Edge) reserveRoom() int64 {
+// reserveRoom is what the reserves of keys may take before the shipper passes them on.
+func (e *Edge) reserveRoom() int64 { return store.Capacity(e.budget.keys, e.env.Cluster.Size()) }
+
+// keysOverflow returns what the keys take past their own room, as a share of what the models leave of theirs.
+func (e *Edge) keysOverflow() float64 {
 	used, _ := e.spool.Usage()
-	return store.Capacity(e.budget.spool, e.env.Cluster.Size()) - used
+	left := max(store.Capacity(e.budget.spool, e.env.Cluster.Size()), e.spoolLimit()) - used
+	return float64(max(e.spool.ReserveBytes()-e.reserveRoom(), 0)) / float64(max(left, 1))
 }

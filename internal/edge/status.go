@@ -116,7 +116,7 @@ func (e *Edge) publishMetrics() {
 	lagGauge.Set(e.shards.Progress().Lag.Seconds())
 	nextWindowGauge.Set(float64(max(s.NextWindow.Unix(), 0)))
 	diskGauge.Set(float64(s.DiskBytes) / float64(s.DiskBudget))
-	spoolGauge.Set(float64(s.SpoolBytes) / float64(s.SpoolLimit))
+	spoolGauge.Set(max(float64(s.SpoolBytes)/float64(s.SpoolLimit), e.keysOverflow()))
 	for use, bytes := range e.env.Memory.Held() {
 		memoryGauge.WithLabelValues(memory.Use(use).String()).Set(float64(bytes))
 	}

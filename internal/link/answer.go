@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,10 +28,11 @@ type answerer struct {
 	asks     *lru.Cache[askName, []byte]
 	reserves *lru.Cache[string, *model.Reserve] // by file
 	term     context.Context
+	needed   atomic.Pointer[time.Time] // of the last Round, if any
 }
 
 func newAnswerer(term context.Context, sp *spool.Spool) *answerer {
-	return &answerer{sp, lru.New[askName, []byte](askCacheBytes), lru.New[string, *model.Reserve](reserveCacheBytes), term}
+	return &answerer{spool: sp, asks: lru.New[askName, []byte](askCacheBytes), reserves: lru.New[string, *model.Reserve](reserveCacheBytes), term: term}
 }
 
 // run does one round after another, until the lane's session ends.
@@ -56,6 +58,7 @@ func (a *answerer) round(ctx context.Context, lane *Lane) error {
 	if err != nil {
 		return err
 	}
+	a.needed.Store(&r.Needed)
 	kept, err := a.spool.Reserves(ctx)
 	if err != nil {
 		return err
@@ -110,11 +113,16 @@ func (a *answerer) search(stored spool.Reserve, asks [][]byte, answer *Answer) (
 	if err == nil {
 		answer.Anchors, err = reserve.Answer(asks...)
 	}
-	if errors.Is(err, store.ErrLost) || errors.Is(err, store.ErrNotFound) || errors.Is(err, codec.ErrCorrupt) {
+	if Useless(err) {
 		return nil
 	}
 	answer.ModelHash = stored.ModelHash
 	return err
+}
+
+// Useless reports whether an error in reading a reserve means that no later try can do better.
+func Useless(err error) bool {
+	return errors.Is(err, store.ErrLost) || errors.Is(err, store.ErrNotFound) || errors.Is(err, codec.ErrCorrupt)
 }
 
 // fetch returns the asks that a round puts to any reserve.

@@ -14,9 +14,10 @@ import (
 // A region keeps the keys of calls that may have crossed a border, and the center asks for those that did.
 // The region polls for a Round, fetches the asks that it names, and sends a Reply.
 const (
-	routeRound = "keys/round"
-	routeAsk   = "keys/ask"
-	routeReply = "keys/reply"
+	routeRound   = "keys/round"
+	routeAsk     = "keys/ask"
+	routeReply   = "keys/reply"
+	routeReserve = "keys/reserve"
 )
 
 // Cursor says how far a region has answered: from the reserves of its windows before
@@ -30,6 +31,7 @@ type Round struct {
 	Reserves []time.Time            // the windows of those that are in reach
 	Asks     map[string][]time.Time // likewise, by region
 	Release  time.Time              // no round will need the reserves of earlier windows
+	Needed   time.Time              // and those before this are not worth the link, if the region lacks room for them
 }
 
 // Asked returns the asks that the round puts to the reserve of a window of that length.
@@ -61,11 +63,13 @@ type Answer struct {
 
 // Asker is the center's side of the exchange. Any node can serve any call, and a repeat does no harm.
 type Asker interface {
-	// Round waits a while for a region to have work. Without any, only Release is set.
+	// Round waits a while for a region to have work. Without any, only Release and Needed are set.
 	Round(ctx context.Context, region string) (*Round, error)
 	// Ask returns the stitch.Ask of a region's window, which never changes.
 	Ask(ctx context.Context, region string, window time.Time) ([]byte, error)
 	Reply(ctx context.Context, region string, reply *Reply) error
+	// TakeReserve takes over the reserve of a model that was delivered. Replies then say that it is gone.
+	TakeReserve(ctx context.Context, region string, window time.Time, modelHash string, file []byte) error
 }
 
 type askName struct {
@@ -95,6 +99,13 @@ func (s *Server) HandleAsks(a Asker) {
 			return nil, err
 		}
 		return nil, a.Reply(ctx, region, reply)
+	})
+	s.HandleLane(routeReserve, func(ctx context.Context, region string, body []byte) ([]byte, error) {
+		in, of := codec.NewReader(body), new(Answer)
+		if err := unpackJSON(in.Bytes(), of); err != nil {
+			return nil, err
+		}
+		return nil, a.TakeReserve(ctx, region, of.Window, of.ModelHash, in.Take(in.Len()))
 	})
 }
 

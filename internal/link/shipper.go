@@ -56,6 +56,8 @@ type Config struct {
 
 	// Answer has the shipper answer the center's asks from the spool's reserves.
 	Answer bool
+	// ReserveRoom, if set, is the bytes that those may take before the oldest are passed to the center.
+	ReserveRoom func() int64
 
 	// Withdraw, if set, empties a spooled window that the center cannot read.
 	Withdraw func(ctx context.Context, start time.Time) error
@@ -243,6 +245,9 @@ func (s *session) serve() error {
 	lane := newLane(s)
 	if s.cfg.Answer {
 		tasks.Go(func() { s.answerer.run(lane) })
+	}
+	if s.cfg.ReserveRoom != nil {
+		tasks.Go(func() { s.answerer.keepWithin(lane, s.cfg.ReserveRoom) })
 	}
 	if s.cfg.Lane != nil {
 		tasks.Go(func() { s.cfg.Lane(s.ctx, lane) })

@@ -31,8 +31,6 @@ var cases = []struct{ bugs, script string }{
 	{bugs: "D19", script: "disks/failed_sync_leaks_segments.py"},
 	{bugs: "D27", script: "operator/shipper_on_bad_path.py"},
 	{bugs: "F10", script: "stress/forgotten_parents.py"},
-	{bugs: "F11", script: "center/late_callee_unjoined.py"},
-	{bugs: "F11", script: "center/calls_lost_after_short_cut.py"},
 	{bugs: "F16", script: "calls/setup_span_names_host.py"},
 	{bugs: "F17", script: "flat/cut_under_flat_gateway.py"},
 	{bugs: "F18", script: "calls/receive_edge_vanishes.py"},

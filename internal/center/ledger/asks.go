@@ -33,8 +33,8 @@ const (
 type asked struct {
 	Cursor  link.Cursor
 	Answers uint32 // the number of the last
-	// Missed is the windows, of any region, whose fragments it could not answer for, as a reserve was gone.
-	Missed []Range `json:",omitempty"`
+	// Missed is the windows, of any region, with fragments whose parents may have been in a reserve or a model of its own that was gone.
+	Missed missed `json:",omitempty"`
 }
 
 func (r *Record) asks() bool { return r.Sums.Callees > 0 }
@@ -75,7 +75,7 @@ func (v *View) unanswered(r *Region) (first time.Time, found bool) {
 // round returns r's next work: what is new in the few windows from the first that is.
 func (v *View) round(r *Region) *link.Round {
 	first, due := v.unanswered(r)
-	round := &link.Round{Region: r.Name, Release: r.Next}
+	round := &link.Round{Region: r.Name, Release: r.Next, Needed: v.needed(r)}
 	if due {
 		round.Release = first
 		round.From, round.To, round.Asks = r.asked.Cursor, link.Cursor{}, map[string][]time.Time{}
@@ -97,7 +97,7 @@ func (v *View) round(r *Region) *link.Round {
 	for _, other := range v.Regions {
 		round.Release = clock.Earlier(round.Release, other.Next)
 	}
-	round.Release = clock.Later(round.Release, time.Unix(0, 0)).Add(-r.reach(r))
+	round.Release = clock.Later(round.Release, clock.Later(r.Next.Add(-patience), time.Unix(0, 0))).Add(-r.reach(r))
 	return round
 }
 
@@ -183,76 +183,79 @@ func (l *Ledger) Ask(ctx context.Context, region string, window time.Time) ([]by
 
 // Reply implements link.Asker. The cursor moves last, so a reply that fails halfway is sent again.
 func (l *Ledger) Reply(ctx context.Context, region string, reply *link.Reply) error {
-	var gone []time.Time
+	var misses missed
 	for _, a := range reply.Answers {
-		for done := false; !done; {
-			r, err := l.region(ctx, region)
-			if err != nil {
-				return err
-			}
-			rec := r.Record(a.Window)
-			if rec == nil || !rec.Withheld || rec.ModelHash != a.ModelHash || rec.Model.Name == "" {
-				gone = append(gone, a.Window)
-				break
-			}
-			if done, err = l.takeAnchors(ctx, r, rec, a.Anchors); err != nil {
-				return err
-			}
-		}
-	}
-	for {
-		v, err := l.View(ctx)
+		more, err := l.takeAnswer(ctx, region, reply, a)
 		if err != nil {
 			return err
 		}
-		r := v.Region(region)
-		if r == nil || !maps.EqualFunc(r.asked.Cursor, reply.From, time.Time.Equal) {
-			return nil
+		misses = append(misses, more...)
+	}
+	for {
+		r, err := l.region(ctx, region)
+		if err != nil || r.Epoch == 0 || !maps.EqualFunc(r.asked.Cursor, reply.From, time.Time.Equal) {
+			return err
 		}
 		c := &change{region: region}
-		c.put(kindAsked, "", asked{reply.To, r.asked.Answers, v.missed(r, reply, gone)})
+		c.put(kindAsked, "", asked{reply.To, r.asked.Answers, r.missedWith(misses)})
 		if done, err := l.edit(ctx, r, c, r.Horizon); done || err != nil {
 			return err
 		}
 	}
 }
 
-// missed returns r's Missed, with the windows that a reply would have put to some reserves that are gone.
-func (v *View) missed(r *Region, reply *link.Reply, gone []time.Time) []Range {
-	missed := slices.DeleteFunc(slices.Clone(r.asked.Missed), func(m Range) bool { return m.End.Before(r.Horizon.Sums) })
-	promised := stitch.Reach(false) + r.Length // the region's own later asks are answered only if it has the room
-	for _, window := range gone {
-		for _, other := range v.Regions {
-			from := window.Add(-promised)
-			if window.Before(reply.From[r.Name]) {
-				from = clock.Later(from, reply.From[other.Name])
+// takeAnswer stores what is new in an answer. If the reserve or its model is gone, it returns the windows that may lack calls for that.
+func (l *Ledger) takeAnswer(ctx context.Context, region string, reply *link.Reply, a link.Answer) (missed, error) {
+	for {
+		v, err := l.View(ctx)
+		if err != nil || v.Region(region) == nil {
+			return nil, err
+		}
+		r := v.Region(region)
+		rec, askers := r.Record(a.Window), v.askers(r, reply, a.Window)
+		if rec != nil && a.ModelHash == "" && rec.Reserve.Name != "" {
+			if err := l.answerFor(ctx, rec, askers, &a); err != nil {
+				return nil, err
 			}
-			for _, rec := range within(other.Records, from, clock.Earlier(reply.To[other.Name], window.Add(promised+1))) {
-				if !rec.asks() {
-					continue
-				}
-				for share := range rec.Shares(rec.Oldest, rec.lastUse()) { // late spans count in their own windows
-					start, end := share.Window, share.Window.Add(rec.Length)
-					at := slices.IndexFunc(missed, func(m Range) bool {
-						return m.Region == other.Name && !m.Start.After(end.Add(r.reach(r))) && !m.End.Before(start.Add(-r.reach(r)))
-					})
-					if at >= 0 {
-						missed[at].Start, missed[at].End = clock.Earlier(missed[at].Start, start), clock.Later(missed[at].End, end)
-					} else {
-						missed = append(missed, Range{other.Name, start, end, Applied, "calls from " + r.Name + " may be missing, as it no longer had their keys"})
-					}
-				}
+		}
+		switch {
+		case a.ModelHash == "" || rec != nil && (!rec.Withheld || rec.ModelHash != a.ModelHash):
+			return r.missedKeys(askers, a.Window), nil
+		case len(a.Anchors) == 0:
+			return nil, nil
+		case rec == nil || rec.joinModel().Name == "":
+			return l.missedAnchors(ctx, r, rec, askers, a.Anchors)
+		}
+		if done, err := l.takeAnchors(ctx, r, rec, a.Anchors); done || err != nil {
+			return nil, err
+		}
+	}
+}
+
+// asker is a model with fragments.
+type asker struct {
+	region *Region
+	*Record
+}
+
+// askers returns the models whose asks a reply has put to r's reserve of a window.
+func (v *View) askers(r *Region, reply *link.Reply, window time.Time) (askers []asker) {
+	for _, other := range v.Regions {
+		from := window.Add(-r.reach(other))
+		if window.Before(reply.From[r.Name]) {
+			from = clock.Later(from, reply.From[other.Name])
+		}
+		for _, rec := range within(other.Records, from, clock.Earlier(reply.To[other.Name], window.Add(r.reach(other)+1))) {
+			if rec.asks() {
+				askers = append(askers, asker{other, rec})
 			}
 		}
 	}
-	return missed
+	return askers
 }
 
 // takeAnchors adds to rec those anchors that it lacks. It reports false if another answer came first.
 func (l *Ledger) takeAnchors(ctx context.Context, r *Region, rec *Record, anchors []stitch.End) (done bool, err error) {
-	if len(anchors) == 0 {
-		return true, nil
-	}
 	number := r.asked.Answers + 1
 	files, err := l.answerFiles(ctx, rec, anchors, number)
 	if err != nil || files == nil {
@@ -270,7 +273,7 @@ func (l *Ledger) takeAnchors(ctx context.Context, r *Region, rec *Record, anchor
 			return false, err
 		}
 		latest := r.Record(rec.Start)
-		if latest == nil || latest.Model != rec.Model || !latest.Withheld || r.asked.Answers+1 != number {
+		if latest == nil || latest.joinModel() != rec.joinModel() || !latest.Withheld || r.asked.Answers+1 != number {
 			return false, nil
 		}
 		c, next := &change{region: r.Name, ops: staged[:]}, *latest
@@ -317,7 +320,7 @@ func (l *Ledger) answerFiles(ctx context.Context, rec *Record, anchors []stitch.
 	if err != nil {
 		return nil, err
 	}
-	m, err := l.openModel(ctx, rec.Model)
+	m, err := l.openModel(ctx, rec.joinModel())
 	if err != nil {
 		return nil, err
 	}

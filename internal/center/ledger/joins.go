@@ -114,7 +114,8 @@ func (l *Ledger) joinRegion(ctx context.Context, v *View, r *Region, fence coord
 		}
 		taken[other.Name] = other.asked.Answers
 	}
-	joins, err := sums.Join(l.parties(ctx, v, r, next))
+	var misses missed
+	joins, err := sums.Join(l.parties(ctx, v, r, next, &misses))
 	if err != nil {
 		return ignoreReplaced(err)
 	}
@@ -141,6 +142,9 @@ func (l *Ledger) joinRegion(ctx context.Context, v *View, r *Region, fence coord
 		changed.Joins = made
 		step.put(kindJoined, "", next)
 		step.put(kindTaken, "", taken)
+		if len(misses) > 0 {
+			step.put(kindAsked, "", asked{latest.asked.Cursor, latest.asked.Answers, latest.missedWith(misses)})
+		}
 		step.put(kindWindow, now.name, &changed)
 		if done, err := l.edit(ctx, latest, &step, latest.Horizon, fence, latest.sameHead()); done || err != nil {
 			return err
@@ -151,8 +155,8 @@ func (l *Ledger) joinRegion(ctx context.Context, v *View, r *Region, fence coord
 	}
 }
 
-// parties returns the models that a step of r may need, if it takes in those up to next.
-func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next joinedUpTo) (parties []*sums.Party) {
+// parties returns the models that a step of r may need, if it takes in those up to next. The step adds to misses what it cannot look up.
+func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next joinedUpTo, misses *missed) (parties []*sums.Party) {
 	first, cache := r.Next, lru.New[*Record, sums.Cuts](joinCacheBytes)
 	for _, other := range v.Regions {
 		if since, due := r.firstUnjoined(other); due {
@@ -186,7 +190,19 @@ func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next joinedUpT
 				p.Region = other.Name
 			}
 			p.Keep = func(window time.Time) bool { return !r.Apart(rec.Start, window) }
-			p.Claimed = func(claims *sums.Claims) error { return l.claimed(ctx, r, rec, claims) }
+			p.Claimed = func(claims *sums.Claims) error {
+				gone, err := l.claimed(ctx, r, rec, claims)
+				if err != nil || len(gone) == 0 || p.FirstNew > 0 {
+					return err
+				}
+				cuts, err := p.Read()
+				if err != nil {
+					return err
+				}
+				more, err := r.missedClaims(cuts.Callees, gone)
+				*misses = append(*misses, more...)
+				return err
+			}
 			parties = append(parties, p)
 		}
 	}
@@ -214,32 +230,44 @@ func (l *Ledger) readEnds(ctx context.Context, rec *Record) (c sums.Cuts, err er
 }
 
 // claimed finds the parents that some of rec's fragments describe, which are in their own model or an earlier one.
-func (l *Ledger) claimed(ctx context.Context, r *Region, rec *Record, claims *sums.Claims) error {
-	windows := map[int64]bool{}
+// It returns the claims that it could not find, and that may be on a model that is gone.
+func (l *Ledger) claimed(ctx context.Context, r *Region, rec *Record, claims *sums.Claims) (gone map[stitch.Claim]bool, _ error) {
+	windows, lacking, found := map[int64]bool{}, map[int64]bool{}, make([]bool, len(claims.List))
 	for _, c := range claims.List {
 		windows[c.Window] = true
+		lacking[c.Window] = time.Unix(0, c.Window*int64(rec.Length)).Before(r.Horizon.Sums)
 	}
 	for _, held := range r.Records[firstAfter(r.Records, rec.Start.Add(-stitch.Reach(true))):firstAfter(r.Records, rec.End)] {
-		wanted := false
+		wanted, file := false, held.joinModel()
 		for share := range held.Shares(held.Oldest, held.Newest.Add(1)) {
-			wanted = wanted || windows[share.Window.UnixNano()/int64(held.Length)]
+			window := share.Window.UnixNano() / int64(held.Length)
+			wanted, lacking[window] = wanted || windows[window], lacking[window] || file.Name == ""
 		}
-		if !wanted || held.Model.Name == "" {
+		if !wanted || file.Name == "" {
 			continue
 		}
-		m, err := l.openModel(ctx, held.Model)
+		m, err := l.openModel(ctx, file)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		parents := make([]model.Cut, len(claims.List))
 		if err := regen.Callers(ctx, m, claims.List, parents); err != nil {
-			return err
+			return nil, err
+		}
+		for i := range parents {
+			found[i] = found[i] || parents[i].Row != nil
 		}
 		if err := claims.Found(parents, func() ([]byte, error) { return l.readDecks(ctx, held) }); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	gone = map[stitch.Claim]bool{}
+	for i, c := range claims.List {
+		if !found[i] && lacking[c.Window] {
+			gone[c] = true
+		}
+	}
+	return gone, nil
 }
 
 func (l *Ledger) readDecks(ctx context.Context, rec *Record) ([]byte, error) {

@@ -18,7 +18,7 @@ import (
 	"tracefold/internal/model"
 )
 
-var format = codec.Format{Name: "ledger record", Magic: "TFLG", Version: 2, Oldest: 1}
+var format = codec.Format{Name: "ledger record", Magic: "TFLG", Version: 3, Oldest: 1}
 
 // A key is ledger/region/<region>/<kind>/<name>.
 const (
@@ -132,6 +132,9 @@ type Record struct {
 	Anchors    File   `json:",omitzero"`
 	Answers    File   `json:",omitzero"`
 	LastAnswer uint32 `json:",omitempty"`
+	// Held is the model once it has expired, and Reserve the reserve if the region passed it on. Both stay only while joins may need them.
+	Held    File `json:",omitzero"`
+	Reserve File `json:",omitzero"`
 
 	// Joins has the Sums and the windows of the cut calls that were joined while this was the newest record.
 	// Its AppliedAt is when the last of them were.
@@ -188,7 +191,7 @@ func (r *Record) lastUse() time.Time {
 func (r *Record) empty() bool { return r.Epoch > 0 && r.Lost == "" && r.Sums.Name == "" }
 
 func (r *Record) files() []File {
-	return []File{r.Model, r.Sums, r.joinsFile(), r.Anchors, r.Answers}
+	return []File{r.Model, r.Sums, r.joinsFile(), r.Anchors, r.Answers, r.Held, r.Reserve}
 }
 
 // due is the time up to which a region's windows expire with the record.

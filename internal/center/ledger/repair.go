@@ -80,39 +80,38 @@ func (l *Ledger) mend(ctx context.Context, r *Region, file string) (*change, err
 		rec := *old
 		switch file {
 		case rec.Model.Name:
-			c.deleteFile(rec.Model)
-			c.deleteFile(rec.Anchors)
-			rec.Model, rec.Anchors, rec.ModelLost = File{}, File{}, true
+			rec.Model, rec.ModelLost = File{}, true
+			rec.letGo()
 			r.dropRollups(c, old, func(u *Rollup) bool { return u.Profiles })
+		case rec.Held.Name:
+			rec.letGo()
+		case rec.Reserve.Name:
+			rec.Reserve = File{}
 		case rec.Sums.Name:
-			c.deleteFile(rec.Sums)
 			if err := l.remakeSums(ctx, r, c, &rec); errors.Is(err, store.ErrLost) {
 				rec = r.lose(c, old)
 			} else if err != nil {
 				return nil, err
 			}
 		case rec.joinsFile().Name:
-			c.deleteFile(rec.Joins.Sums)
 			c.put(kindNotes, "joins-"+rec.Hash, notes{{Reason: lostCalls, From: rec.Joins.Oldest, To: rec.Joins.Newest.Add(rec.Length)}})
 			rec.Joins = nil
 		case rec.Anchors.Name, rec.Answers.Name: // no more answers are taken, since it is not known which are new
-			c.deleteFile(rec.Anchors)
-			c.deleteFile(rec.Answers)
 			c.put(kindNotes, "answers-"+rec.Hash, notes{{Reason: lostCalls, From: rec.Start, To: rec.End}})
 			rec.Withheld, rec.Anchors, rec.Answers = false, File{}, File{}
 		default:
 			continue
 		}
-		c.put(kindWindow, rec.name, &rec)
+		c.replace(kindWindow, old, &rec)
 	}
 	return c, nil
 }
 
 func (l *Ledger) remakeSums(ctx context.Context, r *Region, c *change, rec *Record) error {
-	if rec.Model.Name == "" {
+	if rec.joinModel().Name == "" {
 		return store.ErrLost
 	}
-	data, err := l.bareModel(ctx, rec.Model.Name)
+	data, err := l.bareModel(ctx, rec.joinModel().Name)
 	if err != nil {
 		return err
 	}
@@ -133,9 +132,6 @@ func (l *Ledger) remakeSums(ctx context.Context, r *Region, c *change, rec *Reco
 
 // lose returns rec as a lost window, and removes its data from every view.
 func (r *Region) lose(c *change, rec *Record) Record {
-	for _, f := range []File{rec.Model, rec.Anchors, rec.Answers} {
-		c.deleteFile(f)
-	}
 	r.dropRollups(c, rec, func(*Rollup) bool { return true })
 	c.put(kindNotes, "lost-"+rec.Hash, notes{reachNote(lostModel, rec, rec.Oldest, rec.Newest)})
 	return Record{

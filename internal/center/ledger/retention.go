@@ -66,7 +66,7 @@ func (v *View) uses() (models, sums, records uses) {
 			if rec.empty() {
 				rec = &Record{Sums: rec.Model, Joins: rec.Joins} // it goes with the sums
 			}
-			models, sums = append(models, use{until, rec.Model.stored() + rec.Anchors.Bytes}), append(sums, use{until, rec.Sums.stored() + rec.Answers.Bytes + rec.joinsFile().Bytes})
+			models, sums = append(models, use{until, rec.joinModel().stored() + rec.Anchors.Bytes + rec.Reserve.Bytes}), append(sums, use{until, rec.Sums.stored() + rec.Answers.Bytes + rec.joinsFile().Bytes})
 			records = append(records, use{until, int64(recordBytes + 2*len(rec.Packed) + 32*len(rec.BadClocks))})
 		}
 		for _, u := range r.rollups {
@@ -97,21 +97,21 @@ func (v *View) Present() time.Time {
 }
 
 // target returns the horizon that brings v within its limits. Models and sums
-// each have half of the bytes, and what the other leaves.
-func (v *View) target(limits Limits) Horizon {
+// each have half of the bytes, and what the other leaves. full is how far the models must go for lack of bytes alone.
+func (v *View) target(limits Limits) (h Horizon, full time.Time) {
 	models, sums, records := v.uses()
 	limit := cmp.Or(limits.Bytes, math.MaxInt64)
-	h := Horizon{
+	h = Horizon{
 		Models: models.cutoff(max(limit/2, limit-sums.total())),
 		Sums:   clock.Later(sums.cutoff(max(limit/2, limit-models.total())), records.cutoff(ledgerBytes)),
 	}
-	if limits.RetainModels > 0 {
+	if full = h.Models; limits.RetainModels > 0 {
 		h.Models = clock.Later(h.Models, v.Present().Add(-limits.RetainModels))
 	}
 	if limits.RetainSums > 0 {
 		h.Sums = clock.Later(h.Sums, v.Present().Add(-limits.RetainSums))
 	}
-	return h
+	return h, full
 }
 
 // expire removes a batch from each region, and reports whether it removed any.
@@ -125,9 +125,9 @@ func (l *Ledger) expire(ctx context.Context, fence coord.Cond) (removed bool, fa
 	if err = cmp.Or(err, v.err); err != nil {
 		return false, err
 	}
-	target := v.target(limits)
+	target, full := v.target(limits)
 	for _, r := range v.Regions {
-		c, h, err := l.expiry(ctx, r, target)
+		c, h, err := l.expiry(ctx, r, target, hold{v.heldFrom(r), full})
 		if failures = errors.Join(failures, err); len(c.ops) == 0 {
 			continue
 		}
@@ -153,12 +153,12 @@ func (r *Region) keptFrom() time.Time {
 
 // expiry returns a step towards target. The horizon moves in the transaction that removes the files.
 // A record that cannot be trimmed now is left out of the step, and gives an error beside it.
-func (l *Ledger) expiry(ctx context.Context, r *Region, target Horizon) (_ *change, _ Horizon, failures error) {
+func (l *Ledger) expiry(ctx context.Context, r *Region, target Horizon, held hold) (_ *change, _ Horizon, failures error) {
 	c, h, keptFrom, trims := &change{region: r.Name}, r.Horizon, r.keptFrom(), 0
 	target.Sums, target.Models = clock.Later(target.Sums, h.Sums), clock.Later(target.Models, h.Models)
 	for kind, records := range map[string][]*Record{kindWindow: r.Records, kindConflict: r.Conflicts} {
 		for _, rec := range records {
-			if !coord.Fits(c.ops) || trims == trimBatch || rec.End.After(keptFrom) || rec.Start.After(clock.Later(target.Sums, target.Models)) {
+			if !coord.Fits(c.ops) || trims == trimBatch || rec.End.After(keptFrom) || rec.Start.After(clock.Later(held.from, clock.Later(target.Sums, target.Models))) {
 				break
 			}
 			switch until := clock.Earlier(rec.due(), keptFrom); {
@@ -183,9 +183,15 @@ func (l *Ledger) expiry(ctx context.Context, r *Region, target Horizon) (_ *chan
 				h.Sums = clock.Later(h.Sums, until)
 			case !rec.due().After(target.Models) && rec.Model.Name != "" && !rec.empty():
 				bare := *rec
-				bare.Model, bare.Anchors = File{}, File{}
+				if bare.Model, bare.Held = (File{}), rec.Model; kind != kindWindow || !held.covers(rec) {
+					bare.letGo()
+				}
 				c.replace(kind, rec, &bare)
 				h.Models = clock.Later(h.Models, until)
+			case (rec.Held.Name != "" || rec.Reserve.Name != "") && !held.covers(rec):
+				bare := *rec
+				bare.letGo()
+				c.replace(kind, rec, &bare)
 			}
 		}
 	}

@@ -123,7 +123,11 @@ func (l *Ledger) source(ctx context.Context, p Piece, profiles bool) (s sums.Sou
 }
 
 func (l *Ledger) openModel(ctx context.Context, f File) (*model.Model, error) {
-	return model.OpenAt(f.Bytes, func(offset, n int64) ([]byte, error) { return l.files.ReadAt(ctx, f.Name, offset, n) })
+	return model.OpenAt(f.Bytes, l.reader(ctx, f))
+}
+
+func (l *Ledger) reader(ctx context.Context, f File) func(offset, n int64) ([]byte, error) {
+	return func(offset, n int64) ([]byte, error) { return l.files.ReadAt(ctx, f.Name, offset, n) }
 }
 
 // swapIn stores a roll-up that was made from r, in place of any older one.

@@ -42,7 +42,7 @@ func (v *View) Unjoined(r *Region, from, to time.Time) (runs []Range) {
 			if m.Region == r.Name {
 				runs = append(runs, m)
 			} else if other == r {
-				causes = append(causes, Range{Start: m.Start, End: m.End, Reason: "calls to " + m.Region + " may be missing, as this region no longer had their keys"})
+				causes = append(causes, Range{Start: m.Start, End: m.End, Reason: fromCaller(m)})
 			}
 		}
 		causes = append(causes, r.lossesOf(other, from, to)...)

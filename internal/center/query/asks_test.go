@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -27,11 +28,16 @@ type asking struct {
 	wans    []*linktest.WAN
 }
 
-func newAsking(t *testing.T) *asking {
+func newAsking(t *testing.T) *asking { return newAskingWithin(t, ledger.Limits{}, math.MaxInt64) }
+
+// newAskingWithin gives the center limits, and each region so many bytes for its keys.
+func newAskingWithin(t *testing.T, limits ledger.Limits, room int64) *asking {
+	center := querytest.Within(limits)
+	center.Regions = []string{"r0", "r1", "r2"}
 	w, a := linktest.NewWorld(t), &asking{T: t}
 	a.center = w.NewGroup(pki.Identity{Role: pki.Center, Name: "center"}, 3, func(n *linktest.Node) {
-		l := ledger.New(n.Cluster, n.Store, ledger.Config{Regions: []string{"r0", "r1", "r2"}})
-		n.Value = &querytest.Center{Engine: query.New(l, n.Store, query.Limits{})}
+		l := ledger.New(n.Cluster, n.Store, center)
+		n.Value = &querytest.Center{Engine: query.New(l, n.Store, query.Limits{}), Ledger: l, Store: n.Store}
 		listener, err := w.Net.Host(n.Name).Listen(n.Name + ":link")
 		if err != nil {
 			t.Fatal(err)
@@ -41,7 +47,7 @@ func newAsking(t *testing.T) *asking {
 		n.Tasks.Go(func() { l.Run(n.Ctx) })
 		n.Tasks.Go(func() { _ = server.Serve(n.Ctx, listener) })
 	})
-	cfg := link.Config{BitsPerSecond: 200e6, Answer: true} // so that each model is one upload
+	cfg := link.Config{BitsPerSecond: 200e6, Answer: true, ReserveRoom: func() int64 { return room }} // so that each model is one upload
 	for _, name := range a.center.Names {
 		cfg.Centers = append(cfg.Centers, name+":link")
 	}
@@ -143,7 +149,7 @@ func TestCallsWhoseKeysAreGoneAreMarked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := newAsking(t)
 		for minute := range minutes {
-			windows[1][minute].ReserveRoom = 0
+			windows[1][minute].Reserve = []byte("damaged")
 			for region := range windows {
 				a.seal(region, windows[region][minute])
 			}

@@ -227,7 +227,7 @@ func drawTraces(t *testing.T, seed uint64, cut bool) (windows [3][]spool.Window,
 			if err != nil {
 				t.Fatal(err)
 			}
-			windows[region] = append(windows[region], spool.Window{Start: at(minute), Model: file, Reserve: reserve, ReserveRoom: 1 << 30})
+			windows[region] = append(windows[region], spool.Window{Start: at(minute), Model: file, Reserve: reserve})
 		}
 	}
 	return windows, s.truth

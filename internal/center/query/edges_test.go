@@ -80,7 +80,7 @@ func cutWorkload(t *testing.T, minutes int, withhold bool) (models [3][]spool.Wi
 			if err != nil {
 				t.Fatal(err)
 			}
-			models[region] = append(models[region], spool.Window{Start: at(minute), Model: file, Reserve: reserve, ReserveRoom: 1 << 30})
+			models[region] = append(models[region], spool.Window{Start: at(minute), Model: file, Reserve: reserve})
 		}
 	}
 	return models, truth, sent, durations

@@ -13,7 +13,7 @@ import (
 	"tracefold/internal/span"
 )
 
-// r1 has no room for its keys. A late span in r0 asks for one, two windows after its own.
+// r1 cannot read its keys. A late span in r0 asks for one, two windows after its own.
 func TestKeysThatAreGoneMarkBothEndsInTheSpansWindow(t *testing.T) {
 	windows, _, _, _ := cutWorkload(t, 4, true)
 	synctest.Test(t, func(t *testing.T) {
@@ -24,7 +24,7 @@ func TestKeysThatAreGoneMarkBothEndsInTheSpansWindow(t *testing.T) {
 			if minute == 3 {
 				traces = append(traces, querytest.Trace{ID: span.TraceID{1}, Spans: []span.Span{late}})
 			}
-			windows[1][minute].ReserveRoom = 0
+			windows[1][minute].Reserve = []byte("damaged")
 			a.seal(0, spool.Window{Start: at(minute), Model: querytest.Fit(t, time.Minute, traces...)})
 			a.seal(1, windows[1][minute])
 			a.seal(2, spool.Window{Start: at(minute), Model: querytest.Fit(t, time.Minute)})

@@ -47,7 +47,7 @@ func sealSteps(t *testing.T, cfg model.Config, region string, minutes int, steps
 		if err != nil {
 			t.Fatal(err)
 		}
-		windows = append(windows, spool.Window{Start: at(minute), Model: file, Reserve: reserve, ReserveRoom: 1 << 30})
+		windows = append(windows, spool.Window{Start: at(minute), Model: file, Reserve: reserve})
 	}
 	return windows
 }

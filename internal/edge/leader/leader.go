@@ -32,9 +32,7 @@ type Region struct {
 	Schedule cut.Schedule
 	// Budget returns the bytes that the next window's model may take.
 	Budget func() model.Budget
-	// ReserveRoom is the most bytes that the reserves of keys may take.
-	ReserveRoom func() int64
-	Voters      int
+	Voters int
 	// SpoolFull says why the spool has no room for more data, or returns "".
 	SpoolFull func() string
 	// DiskShort reports whether segments should go as soon as they can.

@@ -141,7 +141,7 @@ func (l *leader) stageWindow(ctx context.Context, snap *cut.Snapshot, w spool.Wi
 	if balance(&c.state, l.roster.workers()); c.state.Issued > snap.State.Issued {
 		slog.Info("Moving partitions to even out the load", "tenures", len(c.state.Tenures), "before", len(snap.State.Tenures))
 	}
-	w.Start, w.ReserveRoom, w.Marks = time.Unix(0, c.window).UTC(), l.ReserveRoom(), c.marks
+	w.Start, w.Marks = time.Unix(0, c.window).UTC(), c.marks
 	ops, err := l.Spool.Stage(ctx, w)
 	return c, ops, err
 }

@@ -39,10 +39,9 @@ type Marks struct {
 type Window struct {
 	Start time.Time
 	Model []byte // a whole model file, also for an idle window
-	// Reserve is the file of its model.Reserve, if any. ReserveRoom is the most bytes that all reserves may take.
-	Reserve     []byte
-	ReserveRoom int64
-	Taken       model.Totals // by the shards
+	// Reserve is the file of its model.Reserve, if any.
+	Reserve []byte
+	Taken   model.Totals // by the shards
 	Marks
 	// MaySkip allows a gap before the window. The center takes it for an outage, since the chain is whole.
 	MaySkip bool

@@ -12,15 +12,9 @@ import (
 	"tracefold/internal/node/store"
 )
 
-const (
-	reservePrefix = "spool/reserve/"
-	// keepReserves is how long reserves wait for a region that does not deliver.
-	keepReserves = 48 * time.Hour
-	// mostEvicted bounds what one window adds to its commit.
-	mostEvicted = 4
-)
+const reservePrefix = "spool/reserve/"
 
-// Reserve is a stored model.Reserve. It outlasts its window's Item, until the center has no more to ask of it.
+// Reserve is a stored model.Reserve. It outlasts its window's Item, until the center has no more to ask of it, or has taken it over.
 type Reserve struct {
 	Start     time.Time
 	ModelHash string
@@ -44,32 +38,47 @@ func (s *Spool) Reserves(ctx context.Context) ([]Reserve, error) {
 	return list, err
 }
 
-// stageReserve returns the operations that keep a window's reserve, and evict the oldest to make room.
-// Keys never hold up counts, so one that does not fit is not kept. The center learns of either when it asks.
-func (s *Spool) stageReserve(ctx context.Context, e Entry, w Window) (ops []coord.Op, _ error) {
-	kept, err := s.Reserves(ctx)
-	if err != nil {
-		return nil, err
-	}
+// stageReserve returns the operations that keep a window's reserve.
+func (s *Spool) stageReserve(ctx context.Context, e Entry, w Window) ([]coord.Op, error) {
 	r := Reserve{e.Start, e.ModelHash, fmt.Sprintf("reserve/%s-%d-%s", s.region, e.Start.Unix(), rand.Text()), int64(len(w.Reserve))}
-	room := w.ReserveRoom - r.Bytes
-	for _, old := range kept {
-		room -= old.Bytes
-	}
-	for _, old := range kept[:min(len(kept), mostEvicted)] {
-		if room < 0 || e.Start.Sub(old.Start) > keepReserves {
-			ops, room = append(ops, old.deletion()...), room+old.Bytes
-		}
-	}
-	if room < 0 || r.Bytes > store.MaxSize {
-		slog.Warn("There is no room for a window's keys, so its calls to other regions will not be joined", "window", e.Start, "bytes", r.Bytes)
-		return ops, nil
+	if r.Bytes > store.MaxSize { // the center learns of that when it asks
+		slog.Warn("A window's keys are too many to store, so its calls to other regions will not be joined", "window", e.Start, "bytes", r.Bytes)
+		return nil, nil
 	}
 	ref, err := s.files.Stage(ctx, r.File, w.Reserve)
 	if err != nil {
 		return nil, fmt.Errorf("store the keys of window %s: %w", e.Start, err)
 	}
-	return append(ops, ref.Op(), coord.Put(r.key(), format.WrapJSON(r))), nil
+	return []coord.Op{ref.Op(), coord.Put(r.key(), format.WrapJSON(r))}, nil
+}
+
+// followReserves keeps ReserveBytes current, until ctx ends.
+func (s *Spool) followReserves(ctx context.Context) {
+	sizes := map[string]int64{}
+	s.kv.Watch(ctx, reservePrefix, func(all bool, changed []coord.Entry) {
+		if all {
+			clear(sizes)
+		}
+		for _, e := range changed {
+			var r Reserve
+			if delete(sizes, e.Key); format.UnwrapJSON(e.Value, &r) == nil {
+				sizes[e.Key] = r.Bytes
+			}
+		}
+		var total int64
+		for _, n := range sizes {
+			total += n
+		}
+		s.reserved.Store(total)
+	})
+}
+
+// ReserveBytes returns the size of one copy of all reserves, as Run last saw them.
+func (s *Spool) ReserveBytes() int64 { return s.reserved.Load() }
+
+// ReadReserve returns a reserve's file.
+func (s *Spool) ReadReserve(ctx context.Context, r Reserve) ([]byte, error) {
+	return s.files.Get(ctx, r.File)
 }
 
 // OpenReserve opens a reserve, which reads under ctx.

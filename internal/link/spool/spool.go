@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -70,6 +71,8 @@ type Spool struct {
 	window time.Duration
 	sealer string
 
+	reserved atomic.Int64 // see ReserveBytes
+
 	mu        sync.Mutex
 	items     []*Item // by Start
 	bytes     int64
@@ -87,7 +90,7 @@ func New(kv coord.KV, files *store.Store, region string, window time.Duration) *
 func (s *Spool) Window() time.Duration { return s.window }
 
 // Stage stores the windows' models and returns the operations that append the
-// windows to the spool, at most 2*len(windows)+1, and 10 more for a reserve. Windows must follow each
+// windows to the spool, at most 2*len(windows)+1, and 2 more for a reserve. Windows must follow each
 // other, and the last one committed, without a gap unless they MaySkip. The caller
 // commits the operations in one transaction, which must fail if another append has been
 // committed since Stage was called.

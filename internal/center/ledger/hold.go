@@ -1,0 +1,125 @@
+package ledger
+
+import (
+	"context"
+	"time"
+
+	"tracefold/internal/base/background"
+	"tracefold/internal/base/clock"
+	"tracefold/internal/center/sums"
+	"tracefold/internal/link"
+	"tracefold/internal/model"
+	"tracefold/internal/model/stitch"
+	"tracefold/internal/node/coord"
+)
+
+// A key or a claim says only where its caller is in a model, so a join needs that model, and for a key its reserve.
+// Both are kept for as long as the other end may come, whatever their age. Only a lack of bytes ends that sooner.
+
+// patience is how far behind a region may be, and still have others' keys kept for it.
+const patience = 48 * time.Hour
+
+// awaited returns the first window, of any region, whose fragments have yet to meet r's reserves.
+func (v *View) awaited(r *Region) time.Time {
+	first := r.Next
+	if open, due := v.unanswered(r); due {
+		first = clock.Earlier(first, open)
+	}
+	for _, other := range v.Regions {
+		next := other.Next
+		if other.Epoch == 0 {
+			next = r.First
+		}
+		if r.Next.Sub(next) < patience {
+			first = clock.Earlier(first, next)
+		}
+	}
+	return first
+}
+
+// heldFrom returns the first of r's windows whose model a join may still need: for a new fragment's parent, or for that one's.
+func (v *View) heldFrom(r *Region) time.Time {
+	unjoined, _ := r.firstUnjoined(r)
+	return clock.Earlier(v.awaited(r), unjoined).Add(-2 * r.reach(r))
+}
+
+// needed returns the first of r's windows whose reserve is worth sending to the center, if r has no room for it.
+func (v *View) needed(r *Region) time.Time {
+	first := v.awaited(r).Add(-stitch.Reach(false) - r.Length)
+	for _, rec := range within(r.Records, first, r.Horizon.Models) {
+		if rec.Withheld && rec.joinModel().Name != "" {
+			break
+		}
+		first = rec.End
+	}
+	return clock.Later(first, r.Horizon.Sums.Add(-r.Length))
+}
+
+// hold says which of a region's models stay for joins: those from a window on, but for any that are due by the time full.
+type hold struct{ from, full time.Time }
+
+func (h hold) covers(rec *Record) bool { return !rec.Start.Before(h.from) && rec.due().After(h.full) }
+
+// joinModel returns the model's file, if the center still has it.
+func (r *Record) joinModel() File {
+	if r.Held.Name != "" {
+		return r.Held
+	}
+	return r.Model
+}
+
+// letGo drops the files that only joins need.
+func (r *Record) letGo() {
+	if r.Held, r.Reserve = (File{}), (File{}); r.Model.Name == "" {
+		r.Anchors = File{}
+	}
+}
+
+// TakeReserve implements link.Asker.
+func (l *Ledger) TakeReserve(ctx context.Context, region string, window time.Time, modelHash string, file []byte) error {
+	var staged coord.Op
+	var stored File
+	for {
+		r, err := l.region(ctx, region)
+		if err != nil {
+			return err
+		}
+		rec := r.Record(window)
+		if rec == nil || !rec.Withheld || rec.ModelHash != modelHash || rec.joinModel().Name == "" || rec.Reserve.Name != "" {
+			return nil
+		}
+		if stored.Name == "" {
+			if stored, staged, err = l.stageFile(ctx, "reserve", region, rec.Start, sums.File{Data: file}); err != nil {
+				return err
+			}
+			continue // that took a while
+		}
+		step, next := &change{region, []coord.Op{staged}}, *rec
+		next.Reserve = stored
+		step.put(kindWindow, next.name, &next)
+		if done, err := l.edit(ctx, r, step, r.Horizon); done || err != nil {
+			return err
+		}
+	}
+}
+
+// answerFor fills in an answer from the reserve that rec's region passed on, unless that turns out to be useless.
+func (l *Ledger) answerFor(ctx context.Context, rec *Record, askers []asker, a *link.Answer) (err error) {
+	asks := make([][]byte, len(askers))
+	for i, by := range askers {
+		if asks[i], err = l.Ask(ctx, by.region.Name, by.Start); err != nil {
+			return err
+		}
+	}
+	background.Do(func() {
+		var reserve *model.Reserve
+		if reserve, err = model.OpenReserve(rec.Reserve.Bytes, l.reader(ctx, rec.Reserve)); err == nil {
+			a.Anchors, err = reserve.Answer(asks...)
+		}
+	})
+	if link.Useless(err) {
+		return nil
+	}
+	a.ModelHash = rec.ModelHash
+	return err
+}

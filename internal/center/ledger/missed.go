@@ -1,0 +1,111 @@
+package ledger
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"tracefold/internal/base/clock"
+	"tracefold/internal/center/sums"
+	"tracefold/internal/model/stitch"
+)
+
+// Why a fragment's parent could not be looked up.
+const (
+	keysGone  = "it no longer had their keys"
+	modelGone = "the center no longer had the model of their callers"
+)
+
+// missed is runs of windows, each of the callees' region, that may lack calls from one region for good.
+type missed []Range
+
+// add adds a window of the region "to".
+func (ms missed) add(from, to *Region, window time.Time, why string) missed {
+	return ms.with(Range{to.Name, window, window.Add(to.Length), Applied, "calls from " + from.Name + " may be missing, as " + why}, 0)
+}
+
+// with adds a run, and joins it to one that is at most so far from it.
+func (ms missed) with(run Range, gap time.Duration) missed {
+	for i, m := range slices.Backward(ms) {
+		if m.Region == run.Region && m.Reason == run.Reason && !m.Start.After(run.End.Add(gap)) && !m.End.Before(run.Start.Add(-gap)) {
+			ms[i].Start, ms[i].End = clock.Earlier(m.Start, run.Start), clock.Later(m.End, run.End)
+			return ms
+		}
+	}
+	return append(ms, run)
+}
+
+// missedWith returns r's Missed with more, and without what has expired. Once the runs are many, near ones are joined to bound the record.
+func (r *Region) missedWith(more missed) missed {
+	const many = 256
+	all := slices.DeleteFunc(slices.Clone(r.asked.Missed), func(m Range) bool { return m.End.Before(r.Horizon.Sums) })
+	for _, run := range more {
+		all = all.with(run, time.Duration(len(all)/many)*time.Hour)
+	}
+	return all
+}
+
+// fromCaller returns a missed run's reason as the callers' region gives it.
+func fromCaller(m Range) string {
+	why := modelGone
+	if strings.HasSuffix(m.Reason, keysGone) {
+		why = "this region no longer had their keys"
+	}
+	return "calls to " + m.Region + " may be missing, as " + why
+}
+
+// missedKeys returns the windows of some askers, whose asks have met no reserve for r's window.
+func (r *Region) missedKeys(askers []asker, window time.Time) (ms missed) {
+	for _, by := range askers {
+		if by.Start.Sub(window).Abs() > stitch.Reach(false)+r.Length { // the region's own later asks are answered only if it has the room
+			continue
+		}
+		for share := range by.Shares(by.Oldest, by.lastUse()) { // late spans count in their own windows
+			ms = ms.add(r, by.region, share.Window, keysGone)
+		}
+	}
+	return ms
+}
+
+// missedAnchors returns the windows of the fragments that want some anchors of a model that is gone, unless those came before. rec may be nil.
+func (l *Ledger) missedAnchors(ctx context.Context, r *Region, rec *Record, askers []asker, anchors []stitch.End) (missed, error) {
+	keys := map[stitch.Key]bool{}
+	for _, a := range anchors {
+		keys[a.Key] = true
+	}
+	if rec != nil {
+		before, err := l.readAnswers(ctx, rec)
+		if err != nil {
+			return nil, err
+		}
+		for key := range before.Keys() {
+			delete(keys, key)
+		}
+	}
+	var ms missed
+	for sorted := slices.Sorted(maps.Keys(keys)); len(sorted) > 0 && len(askers) > 0; askers = askers[1:] {
+		ends, err := l.readEnds(ctx, askers[0].Record)
+		if err != nil {
+			return nil, err
+		}
+		windows, err := ends.Callees.WindowsOfKeys(sorted)
+		if err != nil {
+			return nil, err
+		}
+		for _, w := range windows {
+			ms = ms.add(r, askers[0].region, w, modelGone)
+		}
+	}
+	return ms, nil
+}
+
+// missedClaims returns the windows of those of rec's fragments that have some claims, whose model is gone.
+func (r *Region) missedClaims(callees *sums.Ends, claims map[stitch.Claim]bool) (ms missed, _ error) {
+	windows, err := callees.WindowsOfClaims(claims)
+	for _, w := range windows {
+		ms = ms.add(r, r, w, modelGone)
+	}
+	return ms, err
+}
