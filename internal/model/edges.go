@@ -19,12 +19,13 @@ type End struct {
 	Window time.Time
 }
 
-// Edge is the calls from one row to a row of another service, within one piece of a model.
+// Edge is the calls from one row to a row of another service, within one piece of a model. From is their call.Making.Caller.
 //
 // Without a From.Row, it is consumer spans that no other service called in the piece. Without a To.Row, it
-// is open calls: client or producer spans that the piece has no answer to. A join may take either back.
+// is open calls: those that the piece has no answer to. A join may take either back.
 type Edge struct {
 	From, To  End
+	Failed    bool // on the caller's side, if it has both ends
 	Count     uint64
 	Durations hist.Histogram // of the callee's spans
 	Error     float64        // the bound on their percentiles
@@ -89,8 +90,17 @@ func namesPeer(row *span.Row) bool { return call.Of(row).Target != call.None }
 
 // Verdicts is what package call says of a group's spans.
 type Verdicts struct {
-	open, taken []bool         // by shape: its top span is an open call; a span under it took its call
-	entered     []call.Serving // by path
+	trees  *group.Group
+	spanOf func(path int32) *call.Span
+	open   []bool // by shape: its top span is an open call
+	paths  []verdict
+}
+
+// verdict is what the spans above a path make of it.
+type verdict struct {
+	making  call.Making[int32]
+	entered call.Serving
+	loose   bool // it and all above it may be part of a call above their fragment
 }
 
 func (g graph) judge(trees *group.Group) Verdicts {
@@ -99,30 +109,72 @@ func (g graph) judge(trees *group.Group) Verdicts {
 
 // Judge applies package call to a group, given the span of each path.
 func Judge(trees *group.Group, spanOf func(path int32) *call.Span) Verdicts {
-	v := Verdicts{make([]bool, len(trees.Shapes)), make([]bool, len(trees.Shapes)), make([]call.Serving, len(trees.Paths))}
+	v := Verdicts{trees, spanOf, make([]bool, len(trees.Shapes)), make([]verdict, len(trees.Paths))}
 	for i, p := range trees.Paths {
+		own, is := spanOf(int32(i)), verdict{loose: trees.Fragment}
 		if p.Parent >= 0 {
 			parent := spanOf(p.Parent)
-			v.entered[i] = v.entered[p.Parent].With(parent.Kind).Enter(parent, spanOf(int32(i)))
+			is = v.paths[p.Parent]
+			is.entered, is.loose = is.entered.With(parent.Kind).Enter(parent, own), is.loose && !call.Crosses(parent, own)
 		} else if trees.Fragment {
-			v.entered[i] = call.Exposed
+			is.entered = call.Exposed
 		}
+		v.paths[i] = verdict{is.making.With(int32(i), own, p.Status == span.StatusError), is.entered, is.loose && own.MayBePart()}
 	}
+	answered := make([]bool, len(trees.Shapes))
 	for i, s := range trees.Shapes {
-		own, above := spanOf(s.Path), trees.Paths[s.Path].Parent
-		v.open[i] = own.Kind.Calls() && (above < 0 || !call.PartOf(spanOf(above), own))
-		for _, run := range s.Children {
-			child := spanOf(trees.Shapes[run.Shape].Path)
-			v.taken[i] = v.taken[i] || v.taken[run.Shape] || call.Takes(own, child)
-			v.open[i] = v.open[i] && !call.Answers(own, child, v.taken[run.Shape])
+		m := v.paths[s.Path].making
+		for j := 0; m.Span != nil && j < len(s.Children) && !answered[i]; j++ {
+			shape := s.Children[j].Shape
+			child := spanOf(trees.Shapes[shape].Path)
+			answered[i] = m.AnsweredBy(child) || m.Has(child) && answered[shape]
 		}
+		v.open[i] = v.leads(s.Path) && !answered[i]
 	}
 	return v
 }
 
-// AsParent returns the Facts of a span of a kind that has a child in another piece.
-func (v Verdicts) AsParent(shape uint32, path int32, kind span.Kind) Facts {
-	return Facts{Open: v.open[shape], Serving: v.entered[path].With(kind)}
+func (v Verdicts) leads(path int32) bool {
+	m := &v.paths[path].making
+	return m.Span != nil && m.Lead == path
+}
+
+// Anchor returns the span at a place of a shape as the parent of another piece. Its Group
+// lacks the piece's number. cut returns a Cut with what the row of a path says.
+func (v Verdicts) Anchor(root, node uint32, cut func(path int32) Cut) Cut {
+	var path int32
+	var lead, leadShape, under uint32
+	for place, shape := range v.trees.Descend(root, node) {
+		if path = v.trees.Shapes[shape].Path; v.spanOf(path).Kind.Calls() {
+			under = place + 1
+		}
+		if v.leads(path) {
+			lead, leadShape = place, shape
+		}
+	}
+	is, anchor := &v.paths[path], cut(path)
+	anchor.Failed, anchor.Serving = is.making.Failed, is.entered.With(v.spanOf(path).Kind)
+	switch anchor.Loose = is.loose; {
+	case is.loose:
+		anchor.Under = under
+	case anchor.Serving&call.Exposed != 0:
+	case is.making.Span != nil:
+		anchor.Group = uint64(lead)
+	default:
+		anchor.Group = uint64(node)
+	}
+	if is.making.Span == nil {
+		return anchor
+	}
+	c := &anchor
+	if anchor.Led = is.making.Lead != path; anchor.Led {
+		c = new(cut(is.making.Lead))
+		c.Role, c.Group, c.Failed, anchor.Lead = Lead, anchor.Group, c.Status == span.StatusError, c
+	}
+	if c.Open = v.open[leadShape]; c.Open {
+		c.Place = lead - uint32(c.Group)
+	}
+	return anchor
 }
 
 func (u *unpacked) key(path int) flat.Key {

@@ -7,6 +7,7 @@ import (
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/stitch"
+	"tracefold/internal/span"
 )
 
 // Ends is the two sides of the calls that a seal or a region's border cut.
@@ -21,8 +22,10 @@ type Cut struct {
 	// Group is equal for the cuts of a model that bear on each other. It has their piece's number, above
 	// 32 bits of the place of the highest span that any of them reaches. A fragment's own cuts have place 0.
 	Group uint64
-	// Bucket, of a hist.Histogram, is dealt from the durations of like spans, whoever called them. Only a Top, Twin or Inner has one.
+	// Bucket, of a hist.Histogram, is dealt from the durations of like spans, whoever called them. Only a Top, Twin or Inner has one, and a Below with a Caller.
 	Bucket uint16
+	Lead   *Cut      // of an anchor that is Led
+	Caller *span.Row // of a Below in another service: the From of its Edge
 }
 
 // Role is what a Cut's span is to its join. It is stored.
@@ -30,23 +33,25 @@ type Role uint8
 
 // The roles. The first two are callers.
 const (
-	Anchor    Role = iota // the parent
-	OpenAbove             // an open call that is answered if a child takes the anchor's call
-	Top                   // of the fragment
-	Twin                  // the same span under the key of its own id; see stitch.Twin
-	Inner                 // a server or consumer under the top, which a span above the cut may make nested
-	OpenTop               // the top as an open call, which may be part of its parent's
+	Anchor Role = iota // the parent
+	Lead               // of the call that the anchor is part of; see call.Making
+	Top                // of the fragment
+	Twin               // the same span under the key of its own id; see stitch.Twin
+	Inner              // a server or consumer under the top, which a span above the cut may make nested
+	Below              // a client or producer span that may be part of a call above the cut, or a span that may answer such a call
 )
 
 // Facts is what a piece says of a Cut's span, beyond its row.
 type Facts struct {
 	Role            Role
 	Open, Coarsened bool // see Edge
-	// Takes says of a fragment that a span under its top took the call, and of an
-	// anchor that a child which takes its call also takes that of its own fragment's parent.
-	Takes   bool
-	Serving call.Serving // of an anchor
-	Place   uint32       // of an open call, from its Group's
+	Failed          bool // for an anchor, see call.Making
+	// Of an anchor: it is part of a call that another span of its piece leads; it may be part of a call above its fragment.
+	Led, Loose bool
+	Serving    call.Serving // of an anchor
+	Place      uint32       // from its Group's, of an open call and of a Below that may be part of a call
+	// Under is one more than the Place of the nearest such Below, or 0. That is above a Below, and at or above a Loose anchor.
+	Under uint32
 }
 
 // Callers returns the spans that some anchors of the model's Reserve stand for. Those that name no span are left out.
@@ -122,86 +127,87 @@ type endFinder struct {
 	unpacked *unpacked
 	Verdicts
 	cells map[int32]*dealing // of the block at hand, by path
-	chain []ancestor         // scratch
 }
-
-// ancestor is a span on the way from a piece's top to an anchor.
-type ancestor struct{ place, shape uint32 }
 
 func (f *endFinder) path(shape uint32) int32 { return f.unpacked.Shapes[shape].Path }
 
-func (f *endFinder) span(shape uint32) *call.Span {
-	return f.graph.span(f.unpacked.Paths[f.path(shape)].Row)
-}
-
-// as returns c for the top span of a shape.
-func (f *endFinder) as(c Cut, role Role, shape uint32) Cut {
-	key := f.unpacked.key(int(f.path(shape)))
-	c.End, c.Role, c.Coarsened = f.graph.end(key), role, f.graph.coarsened(key)
+// at returns c for the spans of a path.
+func (f *endFinder) at(c Cut, role Role, path int32) Cut {
+	key := f.unpacked.key(int(path))
+	c.End, c.Role, c.Coarsened, c.Failed = f.graph.end(key), role, f.graph.coarsened(key), key.Status == span.StatusError
 	return c
 }
 
-// addAnchor adds an anchor, and the open calls above it that its child would answer.
+// addAnchor adds an anchor, and the lead of its call.
 func (f *endFinder) addAnchor(a stitch.End, root uint32) {
 	if a.Node >= f.unpacked.Shapes[root].Size {
 		return
 	}
-	f.chain = f.chain[:0]
-	for place, shape := range f.unpacked.Descend(root, a.Node) {
-		f.chain = append(f.chain, ancestor{place, shape})
-	}
-	reach := len(f.chain) - 1 // the highest span whose call the child would take
-	for reach > 0 && !call.Takes(f.span(f.chain[reach-1].shape), f.span(f.chain[reach].shape)) {
-		reach--
-	}
-	own := f.chain[len(f.chain)-1].shape
-	anchor := f.as(Cut{Key: a.Key, Facts: f.AsParent(own, f.path(own), f.span(own).Kind)}, Anchor, own)
-	anchor.Takes = reach == 0 && f.unpacked.Fragment && !f.span(root).TakesAny()
-	above := slices.DeleteFunc(f.chain[reach:len(f.chain)-1], func(s ancestor) bool { return !f.open[s.shape] || f.span(s.shape).Stores() })
-	from := a.Node
-	if anchor.Takes || anchor.Serving&call.Exposed != 0 {
-		from = 0
-	} else if len(above) > 0 {
-		from = above[0].place
-	}
-	if anchor.Group = uint64(a.Piece)<<32 | uint64(from); anchor.Open {
-		anchor.Place = a.Node - from
-	}
-	f.Callers = append(f.Callers, anchor)
-	for _, s := range above {
-		f.Callers = append(f.Callers, f.as(Cut{Key: a.Key, Group: anchor.Group, Facts: Facts{Open: true, Place: s.place - from}}, OpenAbove, s.shape))
+	anchor := f.Anchor(root, a.Node, func(path int32) Cut { return f.at(Cut{Key: a.Key}, Anchor, path) })
+	anchor.Group |= uint64(a.Piece) << 32
+	if f.Callers = append(f.Callers, anchor); anchor.Led {
+		anchor.Lead.Group = anchor.Group
+		f.Callers = append(f.Callers, *anchor.Lead)
 	}
 }
 
 // addFragment adds a Top or Twin, and the spans that its parent bears on.
 func (f *endFinder) addFragment(c Cut, root uint32) {
-	top := f.as(c, c.Role, root)
-	top.Takes = f.taken[root]
-	if f.Callees = append(f.Callees, top); c.Role == Twin {
+	if f.Callees = append(f.Callees, f.at(c, c.Role, 0)); c.Role == Twin {
 		return
 	}
-	if own := f.span(root); f.open[root] && (!own.TakesAny() || own.Stores()) {
-		open := f.as(c, OpenTop, root)
-		open.Open = true
-		f.Callees = append(f.Callees, open)
+	if f.paths[0].loose {
+		f.addBelow(c, root)
 	}
 	for below := []uint32{root}; len(below) > 0; {
 		shape := below[len(below)-1]
 		below = below[:len(below)-1]
 		for _, run := range f.unpacked.Shapes[shape].Children {
-			path, kind := f.path(run.Shape), f.span(run.Shape).Kind
-			if f.entered[path]&call.Exposed == 0 || kind.Calls() {
+			path := f.path(run.Shape)
+			kind, entered := f.spanOf(path).Kind, f.paths[path].entered
+			if entered&call.Exposed == 0 || kind.Calls() {
 				continue
 			}
 			for range run.Count {
-				if below = append(below, run.Shape); kind.Serves() && !f.entered[path].Nests(kind) {
-					c.Bucket = f.unpacked.Grid(path).Index(f.cells[path].next())
-					f.Callees = append(f.Callees, f.as(c, Inner, run.Shape))
+				if below = append(below, run.Shape); kind.Serves() && !entered.Nests(kind) {
+					c.Bucket = f.deal(path)
+					f.Callees = append(f.Callees, f.at(c, Inner, path))
 				}
 			}
 		}
 	}
 }
+
+// addBelow adds a fragment's loose client and producer spans, and the children of its loose spans that are not loose themselves.
+func (f *endFinder) addBelow(c Cut, root uint32) {
+	type visit struct{ shape, place, under uint32 }
+	for todo := []visit{{shape: root}}; len(todo) > 0; {
+		v := todo[len(todo)-1]
+		todo = todo[:len(todo)-1]
+		path := f.path(v.shape)
+		below := f.at(c, Below, path)
+		if below.Under = v.under; !f.paths[path].loose {
+			if parent := f.unpacked.Paths[path].Parent; call.Crosses(f.spanOf(parent), f.spanOf(path)) {
+				below.Caller, below.Bucket = f.at(c, Below, f.paths[parent].making.Caller(parent)).Row, f.deal(path)
+			}
+			f.Callees = append(f.Callees, below)
+			continue
+		}
+		if f.spanOf(path).Kind.Calls() {
+			below.Open, below.Place, v.under = f.open[v.shape], v.place, v.place+1
+			f.Callees = append(f.Callees, below)
+		}
+		place := v.place + 1
+		for _, run := range f.unpacked.Shapes[v.shape].Children {
+			for range run.Count {
+				todo, place = append(todo, visit{run.Shape, place, v.under}), place+f.unpacked.Shapes[run.Shape].Size
+			}
+		}
+	}
+}
+
+// deal returns a duration of a path in the block at hand.
+func (f *endFinder) deal(path int32) uint16 { return f.unpacked.Grid(path).Index(f.cells[path].next()) }
 
 // dealing gives out the buckets of a cell's spans, each once.
 type dealing struct {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
+	"sort"
 
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/flat"
@@ -33,19 +34,20 @@ func (g graph) noteFlat(cells *flat.Table) (l noteLog) {
 		undealt[i] = slices.Clone(c.Durations)
 	}
 	settled := make([]uint64, len(cells.Cells)) // the spans that are no open calls, and no consumers without a caller
-	for _, pair := range pairs {
-		parent, child, n := &cells.Cells[pair.Parent], &cells.Cells[pair.Child], cells.Calls[pair]
-		above, own := g.span(parent.Row), g.span(child.Row)
-		if call.Crosses(above, own) {
-			add(note{own: child.Key, caller: parent.Key, count: n, inEdge: true}, child, undealt[pair.Child])
+	g.followFlat(cells, pairs, func(pair flat.Call, m call.Making[uint32], n uint64) {
+		child := &cells.Cells[pair.Child]
+		own := g.span(child.Row)
+		crosses := call.Crosses(g.span(cells.Cells[pair.Parent].Row), own)
+		if crosses {
+			add(note{own: child.Key, caller: cells.Cells[m.Caller(pair.Parent)].Key, failed: m.Failed, count: n, inEdge: true}, child, undealt[pair.Child])
 		}
-		if above.Kind.Calls() && call.Answers(above, own, false) {
-			settled[pair.Parent] += n
+		if m.AnsweredBy(own) {
+			settled[m.Lead] += n
 		}
-		if own.Kind.Calls() && call.PartOf(above, own) || own.Kind.Serves() && call.Crosses(above, own) {
+		if m.Has(own) || own.Kind.Serves() && crosses {
 			settled[pair.Child] += n
 		}
-	}
+	})
 	nested, unsure := g.nestFlat(cells, pairs)
 	for i := range cells.Cells {
 		c := &cells.Cells[i]
@@ -59,6 +61,62 @@ func (g graph) noteFlat(cells *flat.Table) (l noteLog) {
 		}
 	}
 	return l
+}
+
+// followFlat calls fn with the children of each pair, by the call that their parents are making. Where a cell's
+// spans are in several calls, its children are dealt to those in proportion. pairs is in order of parent.
+func (g graph) followFlat(cells *flat.Table, pairs []flat.Call, fn func(pair flat.Call, m call.Making[uint32], n uint64)) {
+	type share struct {
+		call.Making[uint32]
+		upTo uint64 // how many of the cell's spans are in this and the earlier shares
+	}
+	shares, above, begun := make([][]share, len(cells.Cells)), make([][]uint32, len(cells.Cells)), make([]bool, len(cells.Cells))
+	for _, pair := range pairs {
+		above[pair.Child] = append(above[pair.Child], pair.Parent)
+	}
+	split := func(pair flat.Call, each func(call.Making[uint32], uint64)) {
+		own, n := shares[pair.Parent], cells.Calls[pair]
+		all := own[len(own)-1].upTo
+		for dealt := uint64(0); dealt < n; { // counts have 31 bits
+			s := own[sort.Search(len(own), func(i int) bool { return own[i].upTo*n/all > dealt })]
+			each(s.Making, s.upTo*n/all-dealt)
+			dealt = s.upTo * n / all
+		}
+	}
+	var fill func(cell uint32)
+	fill = func(cell uint32) {
+		if begun[cell] {
+			return
+		}
+		begun[cell] = true
+		c, places, own := &cells.Cells[cell], map[call.Making[uint32]]int{}, []share(nil)
+		enter := func(m call.Making[uint32], n uint64) {
+			m = m.With(cell, g.span(c.Row), c.Status == span.StatusError)
+			if _, ok := places[m]; !ok {
+				places[m], own = len(own), append(own, share{Making: m})
+			}
+			own[places[m]].upTo += n
+		}
+		for _, parent := range above[cell] {
+			pair := flat.Call{Parent: parent, Child: cell}
+			if !g.span(c.Row).MayBePart() || call.Crosses(g.span(cells.Cells[parent].Row), g.span(c.Row)) {
+				enter(call.Making[uint32]{}, cells.Calls[pair])
+			} else if fill(parent); shares[parent] != nil { // a cell that is its own ancestor goes by its other parents
+				split(pair, enter)
+			}
+		}
+		if tops := c.Roots + c.Fragments; tops > 0 || own == nil {
+			enter(call.Making[uint32]{}, max(tops, 1))
+		}
+		for i := 1; i < len(own); i++ {
+			own[i].upTo += own[i-1].upTo
+		}
+		shares[cell] = own
+	}
+	for _, pair := range pairs {
+		fill(pair.Parent)
+		split(pair, func(m call.Making[uint32], n uint64) { fn(pair, m, n) })
+	}
 }
 
 // deal takes n durations out of a histogram, evenly by rank, and calls fn with each bucket that gave any.

@@ -21,6 +21,7 @@ type note struct {
 	inSum       bool
 	nested      bool
 	inEdge      bool
+	failed      bool // see Edge
 	guessed     bool // its count or durations are dealt from a flat cell
 }
 
@@ -62,9 +63,10 @@ func (w *noter) add(u *unpacked, v Verdicts) {
 	first := len(w.notes)
 	for i, p := range u.Paths {
 		own := w.span(p.Row)
-		n := note{own: u.key(i), caller: noRow, scale: u.Habits[i].Scale, inSum: true, nested: v.entered[i].Nests(own.Kind)}
+		n := note{own: u.key(i), caller: noRow, scale: u.Habits[i].Scale, inSum: true, nested: v.paths[i].entered.Nests(own.Kind)}
 		if p.Parent >= 0 && call.Crosses(w.span(u.Paths[p.Parent].Row), own) {
-			n.caller, n.inEdge = u.key(int(p.Parent)), true
+			m := v.paths[p.Parent].making
+			n.caller, n.failed, n.inEdge = u.key(int(m.Caller(p.Parent))), m.Failed, true
 		} else {
 			n.inEdge = own.Kind == span.KindConsumer && !n.nested
 		}

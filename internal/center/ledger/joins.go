@@ -191,8 +191,8 @@ func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next joinedUpT
 			}
 			p.Keep = func(window time.Time) bool { return !r.Apart(rec.Start, window) }
 			p.Claimed = func(claims *sums.Claims) error {
-				gone, err := l.claimed(ctx, r, rec, claims)
-				if err != nil || len(gone) == 0 || p.FirstNew > 0 {
+				gone, err := l.claimed(ctx, other, rec, claims)
+				if err != nil || len(gone) == 0 || p.FirstNew > 0 || other != r {
 					return err
 				}
 				cuts, err := p.Read()

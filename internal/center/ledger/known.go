@@ -41,7 +41,7 @@ func (l *Ledger) learn(ctx context.Context) *sums.Known {
 			if read[p.Sums.Name] = k.read[p.Sums.Name]; read[p.Sums.Name] || ctx.Err() != nil {
 				continue
 			}
-			err := l.learnFrom(ctx, p.Sums)
+			err := l.learnFrom(ctx, r.Name, p.Sums)
 			if read[p.Sums.Name] = err == nil; ignoreReplaced(err) != nil {
 				slog.Warn("cannot read which services answer calls", "file", p.Sums.Name, "err", err)
 			}
@@ -52,7 +52,7 @@ func (l *Ledger) learn(ctx context.Context) *sums.Known {
 	return &k.Known
 }
 
-func (l *Ledger) learnFrom(ctx context.Context, f File) error {
+func (l *Ledger) learnFrom(ctx context.Context, region string, f File) error {
 	b, err := l.files.ReadAt(ctx, f.Name, 0, int64(f.IndexBytes))
 	if err != nil {
 		return err
@@ -67,5 +67,5 @@ func (l *Ledger) learnFrom(ctx context.Context, f File) error {
 			return err
 		}
 	}
-	return l.learning.Learn(x, table)
+	return l.learning.Learn(region, x, table)
 }

@@ -167,7 +167,7 @@ func (s *story) call(parent *drawn) {
 				server.region = (server.region + 1) % 3
 			}
 		}
-		s.truth.one(server.failed() || caller == d && d.failed(), "call", server.region, service, callee, sums.ToService)
+		s.truth.one(server.failed() || d.failed(), "call", server.region, service, callee, sums.ToService)
 		s.serve(server)
 	}
 }

@@ -18,11 +18,23 @@ type Claims struct {
 func (cs *Claims) Found(parents []model.Cut, encodedDecks func() ([]byte, error)) error {
 	var ds decks
 	sides, same := map[model.Cut]*side{}, map[stitch.Claim]*end{}
+	endOf := func(c model.Cut, piece stitch.Claim) *end {
+		piece.Node, c.Lead = uint32(c.Group), nil
+		if sides[c] == nil {
+			sides[c] = new(new(graph).sideOf(c, ds))
+		}
+		id := xxh3.Hash(piece.Append(nil))
+		e := &end{side: sides[c], party: cs.party, group: id | 1<<63}
+		if e.Open {
+			e.bucket = ds[deckOf(c.End)].card(id>>32 + uint64(c.Place))
+		}
+		return e
+	}
 	for i, c := range parents {
 		if c.Row == nil {
 			continue
 		}
-		if c.Open && ds == nil {
+		if (c.Open || c.Led && c.Lead.Open) && ds == nil {
 			b, err := encodedDecks()
 			if err == nil {
 				ds, err = readDecks(b)
@@ -31,15 +43,10 @@ func (cs *Claims) Found(parents []model.Cut, encodedDecks func() ([]byte, error)
 				return err
 			}
 		}
-		if sides[c] == nil {
-			sides[c] = new(new(graph).sideOf(c, ds))
-		}
 		claim := cs.List[i]
 		if same[claim] == nil {
-			id := xxh3.Hash(claim.Append(nil))
-			same[claim] = &end{side: sides[c], party: cs.party, group: id | 1<<63}
-			if sides[c].Open {
-				same[claim].bucket = ds[deckOf(c.End)].card(id >> 32)
+			if same[claim] = endOf(c, claim); c.Led {
+				same[claim].lead = endOf(*c.Lead, claim)
 			}
 		}
 		cs.parents[i] = same[claim]

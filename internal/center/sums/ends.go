@@ -13,6 +13,7 @@ import (
 	"tracefold/internal/model"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
+	"tracefold/internal/span"
 )
 
 var endsFormat = codec.Format{Name: "list of cut calls", Magic: "TFCE", Version: 3, Oldest: 1}
@@ -65,6 +66,7 @@ func (g *graph) encodeEnds(cuts []model.Cut, ds decks) []byte {
 	type like struct {
 		model.End
 		model.Facts
+		caller *span.Row
 	}
 	type kind struct {
 		side uint32
@@ -77,14 +79,14 @@ func (g *graph) encodeEnds(cuts []model.Cut, ds decks) []byte {
 	w, kinds, dealt, entries := new(endWriter), map[like]kind{}, map[[2]uint64]uint16{}, make([]entry, 0, len(cuts))
 	for i := range cuts {
 		c := &cuts[i]
-		k, ok := kinds[like{c.End, c.Facts}]
+		k, ok := kinds[like{c.End, c.Facts, c.Caller}]
 		if !ok {
 			s := g.sideOf(*c, ds)
 			if s.Open {
 				k.deck = ds[deckOf(c.End)]
 			}
 			k.side = w.number(s)
-			kinds[like{c.End, c.Facts}] = k
+			kinds[like{c.End, c.Facts, c.Caller}] = k
 		}
 		if k.deck != nil {
 			id := [2]uint64{c.Group, uint64(c.Place)}
@@ -93,9 +95,7 @@ func (g *graph) encodeEnds(cuts []model.Cut, ds decks) []byte {
 				dealt[id] = c.Bucket
 			}
 		}
-		if k.deck != nil || c.Role != model.OpenAbove && c.Role != model.OpenTop {
-			entries = append(entries, entry{c, k.side})
-		}
+		entries = append(entries, entry{c, k.side})
 	}
 	slices.SortFunc(entries, func(a, b entry) int {
 		return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.Group, b.Group), cmp.Compare(a.side, b.side))
@@ -173,11 +173,10 @@ func (l *Ends) Keys() iter.Seq2[stitch.Key, uint32] {
 	}
 }
 
-// end decodes one of keyed or claimed.
-func (l *Ends) end(p packedEnds, i int) (*end, error) {
-	b := p[i*endBytes:]
-	n, bucket := int(binary.LittleEndian.Uint32(b[8:])), binary.LittleEndian.Uint16(b[12:])
-	if n >= len(l.sides) || bucket >= hist.FineBuckets {
+// side decodes that of one of keyed or claimed.
+func (l *Ends) side(p packedEnds, i int) (*side, error) {
+	n := int(binary.LittleEndian.Uint32(p[i*endBytes+8:]))
+	if n >= len(l.sides) {
 		return nil, codec.ErrCorrupt
 	}
 	if l.sides[n] == nil {
@@ -186,7 +185,17 @@ func (l *Ends) end(p packedEnds, i int) (*end, error) {
 			return nil, in.Err()
 		}
 	}
-	return &end{side: l.sides[n], key: p.key(i), group: p.group(i), bucket: hist.FromCode(bucket)}, nil
+	return l.sides[n], nil
+}
+
+// end decodes one of keyed or claimed.
+func (l *Ends) end(p packedEnds, i int) (*end, error) {
+	bucket := binary.LittleEndian.Uint16(p[i*endBytes+12:])
+	if bucket >= hist.FineBuckets {
+		return nil, codec.ErrCorrupt
+	}
+	s, err := l.side(p, i)
+	return &end{side: s, key: p.key(i), group: p.group(i), bucket: hist.FromCode(bucket)}, err
 }
 
 // ReadEnds decodes the two lists that end the sums of the model of the window at start. The first has so many bytes.

@@ -14,7 +14,7 @@ import (
 
 // FromModel makes the sums of the model of the window at start, and in the same pass its guide.
 func FromModel(m *model.Model, start time.Time) (_ File, guide []byte, _ error) {
-	finish, guide, err := Begin(m, start, nil)
+	finish, guide, err := Begin(m, "", start, nil)
 	if err != nil {
 		return File{}, nil, err
 	}
@@ -23,7 +23,7 @@ func FromModel(m *model.Model, start time.Time) (_ File, guide []byte, _ error) 
 
 // Begin is FromModel but for a quick last step, which alone reads the flags in the model's Summary.
 // It reads the file from the start, so it can work while that comes.
-func Begin(m *model.Model, start time.Time, known *Known) (finish func() File, guide []byte, _ error) {
+func Begin(m *model.Model, region string, start time.Time, known *Known) (finish func() File, guide []byte, _ error) {
 	oldPeers, err := m.OldPeers()
 	if err != nil {
 		return nil, nil, err
@@ -35,7 +35,7 @@ func Begin(m *model.Model, start time.Time, known *Known) (finish func() File, g
 	w := newWriter(start)
 	var open, callees, callers []byte
 	err = background.All(func() (err error) { guide, err = tally.Guide(); return err }, func() error {
-		open, callees, callers = w.addTally(tally, oldPeers, known)
+		open, callees, callers = w.addTally(tally, oldPeers, region, known)
 		return nil
 	})
 	return func() File {
@@ -55,7 +55,7 @@ func Begin(m *model.Model, start time.Time, known *Known) (finish func() File, g
 
 // addTally adds a model's spans and calls, and returns the parts that follow the blocks.
 // Each service is added up by itself, so its tables stay in a cache and all cores can work.
-func (w *writer) addTally(tally *model.Tally, oldPeers map[*span.Row]*span.Pair, known *Known) (encodedDecks, callees, callers []byte) {
+func (w *writer) addTally(tally *model.Tally, oldPeers map[*span.Row]*span.Pair, region string, known *Known) (encodedDecks, callees, callers []byte) {
 	names := map[string]bool{}
 	blocks, rows := make([]*[tables][]byte, len(tally.Services)), make([][]callRow, len(tally.Services))
 	for i, s := range tally.Services {
@@ -65,7 +65,8 @@ func (w *writer) addTally(tally *model.Tally, oldPeers map[*span.Row]*span.Pair,
 	_ = background.Each(len(tally.Services), func(worker, i int) error {
 		if workers[worker] == nil {
 			workers[worker] = newServiceAdder(tally, w.base)
-			workers[worker].services, workers[worker].oldPeers, workers[worker].known = names, oldPeers, known
+			g := workers[worker].graph
+			g.services, g.oldPeers, g.region, g.known = names, oldPeers, region, known
 		}
 		rows[i] = workers[worker].add(tally.Services[i], blocks[i])
 		return nil

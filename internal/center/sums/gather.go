@@ -24,26 +24,30 @@ type Party struct {
 	FirstNew, LastAnswer uint32
 	Read                 func() (Cuts, error)
 
-	// The rest is only for the region's own models.
-
-	// Keep reports whether its spans of a window count.
-	Keep func(window time.Time) bool
 	// Claimed finds the parents that some claims describe.
 	Claimed func(*Claims) error
+	// Keep reports whether its spans of a window count. It is only for the region's own models.
+	Keep func(window time.Time) bool
 
 	order    int
-	wanted   bool            // it is in reach of a model that has a gathered end
-	found    bool            // it has one itself
-	searched int             // how many of the batches it has been searched for
-	groups   map[uint64]bool // those that have been gathered
+	wanted   bool                        // it is in reach of a model that has a gathered end
+	found    bool                        // it has one itself
+	searched int                         // how many of the batches it has been searched for
+	groups   map[uint64]bool             // those that have been gathered
+	relays   map[stitch.Key][]stitch.Key // those that have not been descended
 }
 
 func (p *Party) own() bool { return p.Region == "" }
 
 func (p *Party) hasNew() bool { return p.FirstNew <= p.LastAnswer }
 
-// near reports whether p is in reach of one of the region's own models.
-func (p *Party) near(own *Party) bool { return p.Start.Sub(own.Start).Abs() <= p.Reach }
+// near reports whether p is in reach of a model of its own region, or of the one whose step it is.
+func (p *Party) near(other *Party) bool {
+	if !other.own() {
+		return p.Region == other.Region && p.Start.Sub(other.Start).Abs() <= stitch.Reach(true)
+	}
+	return p.Start.Sub(other.Start).Abs() <= p.Reach
+}
 
 // end is a model.Cut as a step has gathered it.
 type end struct {
@@ -54,10 +58,12 @@ type end struct {
 	bucket uint16
 	isNew  bool
 	parent *end // of a fragment with a claim, if it was found
+	lead   *end // of such a parent, if it is Led
 }
 
 // gathering finds the ends that the new ones bear on: those with their keys and, in the region's
-// own models, those in the groups of these, and so on. It reads a model at a time, and keeps only what it finds.
+// own models, those in the groups of these, and so on. In other regions it follows only the groups of
+// Loose anchors, which lead to the spans that lead their calls. It reads a model at a time, and keeps only what it finds.
 type gathering struct {
 	parties []*Party
 	batches [][]stitch.Key // each in order; no key is in two
@@ -74,28 +80,47 @@ func gather(parties []*Party) ([]*end, error) {
 	if err := g.begin(); err != nil {
 		return nil, err
 	}
-	for _, own := range []bool{true, false} { // other regions' ends lead no further, so each of their models is read once
-		for more := true; more; {
-			if more = false; len(g.next) > 0 {
-				slices.Sort(g.next)
-				g.batches, g.next = append(g.batches, g.next), nil
-			}
-			for _, p := range parties {
-				if p.own() == own && p.wanted && p.searched < len(g.batches) {
-					if err := g.search(p); err != nil {
-						return nil, err
-					}
-					more = true
-				}
-			}
+	if err := g.searchAll(""); err != nil {
+		return nil, err
+	}
+	own := len(g.batches)
+	for i, p := range parties {
+		if p.own() || i > 0 && parties[i-1].Region == p.Region {
+			continue
 		}
+		if err := g.searchAll(p.Region); err != nil {
+			return nil, err
+		}
+		for _, key := range slices.Concat(g.batches[own:]...) { // no other region needs them
+			delete(g.seen, key)
+		}
+		g.batches = g.batches[:own]
 	}
 	return g.ends, nil
 }
 
+// searchAll searches a region's models until no key is wanted.
+func (g *gathering) searchAll(region string) error {
+	for more := true; more; {
+		if more = false; len(g.next) > 0 {
+			slices.Sort(g.next)
+			g.batches, g.next = append(g.batches, g.next), nil
+		}
+		for _, p := range g.parties {
+			if p.Region == region && p.wanted && p.searched < len(g.batches) {
+				if err := g.search(p); err != nil {
+					return err
+				}
+				more = true
+			}
+		}
+	}
+	return nil
+}
+
 // begin wants the region's new keys, and those of its keys that are new in another region.
 func (g *gathering) begin() error {
-	theirs := map[*Party][]stitch.Key{}
+	theirs := map[*Party][][]stitch.Key{}
 	for _, p := range g.parties {
 		if !p.hasNew() {
 			continue
@@ -114,7 +139,9 @@ func (g *gathering) begin() error {
 		}
 		if !p.own() {
 			slices.Sort(keys)
-			theirs[p] = slices.Compact(keys)
+			if err := g.descend(p, slices.Compact(keys), theirs); err != nil {
+				return err
+			}
 			continue
 		}
 		for _, key := range keys {
@@ -132,12 +159,69 @@ func (g *gathering) begin() error {
 	return g.probe(theirs)
 }
 
-func (g *gathering) probe(theirs map[*Party][]stitch.Key) error {
+// descend adds to theirs some keys of another region's model, and those of the Loose anchors under them, whose calls they may lead.
+func (g *gathering) descend(from *Party, keys []stitch.Key, theirs map[*Party][][]stitch.Key) error {
+	theirs[from] = append(theirs[from], keys)
+	for _, p := range g.parties {
+		if !p.near(from) {
+			continue
+		}
+		if p.relays == nil {
+			cuts, err := p.Read()
+			if err == nil {
+				p.relays, err = cuts.relays()
+			}
+			if err != nil {
+				return err
+			}
+		}
+		var under []stitch.Key
+		for top, anchors := range p.relays {
+			if _, ok := slices.BinarySearch(keys, top); ok {
+				under = append(under, anchors...)
+				delete(p.relays, top)
+			}
+		}
+		if slices.Sort(under); len(under) > 0 {
+			if err := g.descend(p, under, theirs); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// relays returns the keys of a model's Loose anchors, by those of their fragments.
+func (c Cuts) relays() (map[stitch.Key][]stitch.Key, error) {
+	byGroup, relays := map[uint64][]stitch.Key{}, map[stitch.Key][]stitch.Key{}
+	for _, l := range []*Ends{c.Callers, c.Answers} {
+		for i := range l.keyed.len() {
+			if group := l.keyed.group(i); uint32(group) == 0 {
+				s, err := l.side(l.keyed, i)
+				if err != nil {
+					return nil, err
+				}
+				if s.Loose {
+					byGroup[group] = append(byGroup[group], l.keyed.key(i))
+				}
+			}
+		}
+	}
+	for i, tops := 0, c.Callees.keyed; len(byGroup) > 0 && i < tops.len(); i++ {
+		if anchors, ok := byGroup[tops.group(i)]; ok {
+			relays[tops.key(i)] = append(relays[tops.key(i)], anchors...)
+			delete(byGroup, tops.group(i))
+		}
+	}
+	return relays, nil
+}
+
+func (g *gathering) probe(theirs map[*Party][][]stitch.Key) error {
 	for _, p := range g.parties {
 		var near [][]stitch.Key
 		for other, keys := range theirs {
 			if p.own() && other.near(p) {
-				near = append(near, keys)
+				near = append(near, keys...)
 			}
 		}
 		if len(near) == 0 {
@@ -165,12 +249,12 @@ func (g *gathering) want(key stitch.Key) {
 	}
 }
 
-// spread wants the models in reach of one of the region's own.
-func (g *gathering) spread(own *Party) {
-	for i := 0; !own.found && i < len(g.parties); i++ {
-		g.parties[i].wanted = g.parties[i].wanted || g.parties[i].near(own)
+// spread wants the models in reach of one.
+func (g *gathering) spread(p *Party) {
+	for i := 0; !p.found && i < len(g.parties); i++ {
+		g.parties[i].wanted = g.parties[i].wanted || g.parties[i].near(p)
 	}
-	own.found = true
+	p.found = true
 }
 
 // search gathers a model's ends with the keys that it has not been searched for.
@@ -188,7 +272,7 @@ func (g *gathering) search(p *Party) error {
 					return err
 				}
 				e.party, e.isNew = p, l.number(i) >= p.FirstNew
-				if g.ends = append(g.ends, e); p.own() && !p.groups[e.group] {
+				if g.ends = append(g.ends, e); (p.own() || e.Loose) && !p.groups[e.group] {
 					groups[e.group] = true
 					g.spread(p)
 				}

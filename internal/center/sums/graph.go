@@ -80,8 +80,13 @@ func (cs calls) add(c edge, v *Value) {
 	p.add(v)
 }
 
-// addOpen adds open calls, which v has as their callers saw them.
+// addOpen adds open calls, which v has as their callers saw them. Those to a node of kind FromTopic count as from it.
 func (cs calls) addOpen(c edge, v Value, callerSide bool) {
+	if c.to.kind == FromTopic {
+		c.from, c.to = node{name: c.to.name, kind: ToTopic}, c.from
+		cs.add(c, &v)
+		return
+	}
 	if c.to.kind == ToService {
 		if side := c; callerSide {
 			side.marks |= CallerSide
@@ -151,15 +156,15 @@ type graph struct {
 	services map[string]bool          // of the whole model
 	oldPeers map[*span.Row]*span.Pair // nil for a model with dimensions
 	known    *Known
+	region   string
 
-	coarsened map[*span.Row]float64 // the bound on percentiles
-	consumes  map[string]bool       // the topics of which it has consumer spans
+	coarsened map[*span.Row]float64  // the bound on percentiles
+	consumes  map[string][]*span.Row // by topic, a row of consumer spans for each deployment
 	senders   []sender
 	senderOf  map[model.End]int
 	calls     calls
 	rows      map[*span.Row]*rowNode
-	// meant is the one service that answers a way of calling, or the zero node if several do.
-	meant     map[way]node
+	meant     map[way]answers
 	answerers answerers
 }
 
@@ -184,16 +189,10 @@ type callee struct {
 	count uint64
 }
 
-// way is how a service calls another. An empty operation stands for any.
-type way struct {
-	caller          node
-	operation, peer string
-}
-
 func newGraph() *graph {
 	return &graph{
-		coarsened: map[*span.Row]float64{}, consumes: map[string]bool{}, senderOf: map[model.End]int{},
-		calls: calls{}, rows: map[*span.Row]*rowNode{}, meant: map[way]node{}, answerers: answerers{},
+		coarsened: map[*span.Row]float64{}, consumes: map[string][]*span.Row{}, senderOf: map[model.End]int{},
+		calls: calls{}, rows: map[*span.Row]*rowNode{}, meant: map[way]answers{}, answerers: answerers{},
 	}
 }
 
@@ -210,9 +209,7 @@ func (g *graph) next() {
 
 func (g *graph) addSum(s *model.Sum) {
 	if s.Op.Kind == span.KindConsumer {
-		topic := s.Row.Value(span.DimTopic)
-		g.consumes[topic] = true
-		g.answerers.add(node{name: s.Op.Service}, node{name: topic, kind: ToTopic}, topic, 0)
+		g.addConsumer(s.Row)
 	}
 	if s.CallsCoarsened {
 		g.coarsened[s.Row] = max(g.coarsened[s.Row], s.Error)
@@ -233,12 +230,15 @@ func (g *graph) addEdge(e model.Edge) {
 		// Edges come in order of row, so those to one node mostly come together.
 		if n := len(s.callees); n > 0 && *s.callees[n-1].node == to.node {
 			s.callees[n-1].count += e.Count
-		} else if s.callees = append(s.callees, callee{&to.node, e.Count}); e.To.Row != nil {
-			g.learn(e.From.Row, from, to.node)
+		} else {
+			s.callees = append(s.callees, callee{&to.node, e.Count})
+		}
+		if e.To.Row != nil {
+			g.learn(e.From.Row, from, to.node, e.Count)
 		}
 	}
 	if from.name != "" && e.To.Row != nil {
-		marks := failure(callFailed(e.From), e.To.Status == span.StatusError)
+		marks := failure(e.Failed, e.To.Status == span.StatusError)
 		v := valueOf(to.sampling, e.Count, e.To.Status == span.StatusError || marks != 0)
 		v.Durations, v.Error, v.Coarsened = e.Durations, e.Error, e.Coarsened
 		g.calls.add(edge{e.To.Window.UnixMilli(), from, to.node, to.sampling, marks}, &v)
@@ -264,9 +264,6 @@ func (g *graph) flag(v *Value, row *span.Row) *Value {
 	return v
 }
 
-// callFailed reports whether a span says that the call which it made failed.
-func callFailed(e model.End) bool { return e.Status == span.StatusError && e.Row.Op.Kind.Calls() }
-
 // failure returns the marks of a call, given which of its spans failed.
 func failure(caller, callee bool) Marks {
 	if caller && !callee {
@@ -284,74 +281,6 @@ func (g *graph) count(open decks) {
 	}
 }
 
-// peer returns a row's value of a dimension that names what it calls.
-func (g *graph) peer(row *span.Row, key string) string {
-	if p := g.oldPeers[row]; p != nil && p.Key == key {
-		return p.Value
-	}
-	return row.Value(key)
-}
-
-func (g *graph) ways(row *span.Row, caller node) []way {
-	switch peer := g.peer(row, span.DimPeer); {
-	case peer != "":
-		return []way{{caller, row.Op.Name, peer}, {caller, "", peer}}
-	case row.Unknown:
-		return nil
-	}
-	return []way{{caller, row.Op.Name, ""}}
-}
-
-func (g *graph) learn(row *span.Row, from, to node) {
-	g.answerers.add(from, to, g.peer(row, span.DimPeer), 0)
-	for _, w := range g.ways(row, from) {
-		if before, ok := g.meant[w]; ok {
-			g.meant[w] = before.or(to)
-		} else {
-			g.meant[w] = to
-		}
-	}
-}
-
-// or returns what is known of a callee that is either of two.
-func (n node) or(other node) node {
-	switch {
-	case n.name != other.name:
-		return node{}
-	case n.where != other.where: // one name in several places
-		return node{name: n.name, unknown: Unknown}
-	}
-	n.unknown |= other.unknown
-	return n
-}
-
-// target returns the callee that a row's open calls most likely meant, or the zero node.
-func (g *graph) target(row *span.Row, caller node) node {
-	for _, w := range g.ways(row, caller) {
-		if to := g.meant[w]; to.name != "" {
-			return to
-		}
-	}
-	peer := g.peer(row, span.DimPeer)
-	service := peer
-	if name, _, _ := strings.Cut(service, "."); strings.Contains(service+".", ".svc.") { // as Kubernetes names it
-		service = name
-	}
-	_, several := g.meant[way{caller, "", peer}]
-	named := g.services[service] || g.known.isService(service)
-	switch earlier := g.known.meant(caller, peer); {
-	case earlier.name != "" && !several && (!named || earlier.name == service):
-		return earlier
-	case peer == "" && row.Unknown && g.oldPeers == nil:
-		return node{name: OtherPeers, kind: ToHost}
-	case peer == "" || service == caller.name:
-		return node{}
-	case named:
-		return node{name: service}
-	}
-	return node{name: peer, kind: ToHost}
-}
-
 // countSender adds a row's calls as it saw them. A model does not keep which of a row's
 // durations belong to which callee, so several share them in proportion.
 func (g *graph) countSender(s *sender) (open *deck) {
@@ -359,7 +288,7 @@ func (g *graph) countSender(s *sender) (open *deck) {
 	from := own.node
 	cs, c := g.calls, edge{window: end.Window.UnixMilli(), from: from, more: own.sampling}
 	value := func(count uint64, durations hist.Histogram) *Value {
-		v := valueOf(own.sampling, count, callFailed(end))
+		v := valueOf(own.sampling, count, end.Status == span.StatusError)
 		v.Durations, v.Error = durations, s.error
 		return g.flag(&v, end.Row)
 	}
@@ -367,11 +296,10 @@ func (g *graph) countSender(s *sender) (open *deck) {
 		c.to = node{name: g.peer(end.Row, span.DimTopic), kind: ToTopic}
 	}
 	switch does := end.Row.Value(span.DimMessaging); {
-	case does == "receive" && !g.consumes[c.to.name] && !g.known.consumes(from.name, c.to.name):
-		cs.add(edge{c.window, c.to, from, c.more, 0}, value(s.count, s.durations))
+	case does == "settle", does == "receive" && g.hasConsumers(end.Row):
 		return nil
-	case does == "receive", does == "settle":
-		return nil
+	case does == "receive":
+		c.to.kind, s.callees = FromTopic, slices.DeleteFunc(s.callees, func(to callee) bool { return to.name != "" })
 	case c.to.name != "" && g.oldPeers != nil: // its rows did not show which calls are part of others
 		cs.add(c, value(s.count, s.durations))
 		return nil

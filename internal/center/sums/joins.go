@@ -6,9 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"tracefold/internal/model"
 	"tracefold/internal/model/call"
-	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
 
@@ -53,195 +51,6 @@ func Join(parties []*Party) (*Joins, error) {
 	return j, nil
 }
 
-// correction is one way in which a span of the region counts otherwise than its piece said.
-type correction struct {
-	what        change
-	span, other *end
-}
-
-type change uint8
-
-const (
-	called change = iota // by other, in another service
-	nested               // it is no request of its own
-	closed               // it is no open call. If other is set, that answered it from another service.
-)
-
-// groupID is a model.Cut's Group in its model.
-type groupID struct {
-	party *Party
-	group uint64
-}
-
-func (e *end) id() groupID { return groupID{e.party, e.group} }
-
-// fragment is the ends of a piece that lacks its parent.
-type fragment struct {
-	top, twin, open *end
-	inner           []*end
-	parent          *end
-}
-
-// settling applies package call to the pieces that some ends join.
-type settling struct {
-	callers     map[stitch.Key][]*end
-	fragments   map[groupID]*fragment
-	corrections map[correction]bool
-	closed      map[openCall]bool
-	passed      map[*fragment]bool // a span under it has taken its call
-}
-
-type openCall struct {
-	groupID
-	place uint32
-}
-
-// settle returns the corrections that some ends, which are in order, make.
-func settle(ends []*end) map[correction]bool {
-	s := &settling{map[stitch.Key][]*end{}, map[groupID]*fragment{}, map[correction]bool{}, map[openCall]bool{}, map[*fragment]bool{}}
-	var all []*fragment
-	for _, e := range ends {
-		if e.Role <= model.OpenAbove {
-			s.callers[e.key] = append(s.callers[e.key], e)
-			continue
-		}
-		f := s.fragments[e.id()]
-		if f == nil {
-			f = new(fragment)
-			s.fragments[e.id()], all = f, append(all, f)
-		}
-		switch e.Role {
-		case model.Top:
-			f.top = e
-		case model.Twin:
-			f.twin = e
-		case model.OpenTop:
-			f.open = e
-		default:
-			f.inner = append(f.inner, e)
-		}
-	}
-	for _, f := range all {
-		if f.top != nil && f.top.party.own() {
-			f.parent = s.parent(f)
-		}
-		s.answer(f.twin, false)
-	}
-	for _, f := range all {
-		s.answer(f.top, false)
-	}
-	for _, f := range all {
-		if f.parent != nil {
-			s.place(f)
-		}
-	}
-	return s.corrections
-}
-
-// holds reports whether an anchor may be the parent of a fragment's Top or Twin that has its key.
-func holds(anchor, e *end) bool {
-	reaches := anchor.party.own() && e.party.near(anchor.party) || e.party.own() && anchor.party.near(e.party)
-	itself := anchor.party == e.party && anchor.group>>32 == e.group>>32
-	return anchor.Role == model.Anchor && reaches && !itself && (e.Role != model.Twin || anchor.Span.Kind == span.KindClient)
-}
-
-// parent returns the anchor that a fragment goes under, as regeneration has it.
-func (s *settling) parent(f *fragment) (best *end) {
-	for _, e := range []*end{f.twin, f.top} {
-		if e == nil {
-			continue
-		}
-		rank := func(a *end) int { return call.Rank(a.Span.Kind, e.Span.Kind, call.Crosses(&a.Span, &e.Span)) }
-		for _, a := range s.callers[e.key] {
-			if holds(a, e) && (best == nil || rank(a) < rank(best)) {
-				best = a
-			}
-		}
-		if best != nil {
-			return best
-		}
-	}
-	return f.top.parent
-}
-
-// answer closes the open calls that a fragment's Top or Twin answers. If several anchors have its key, they are
-// a client and the server that shares its id, so the client is answered whichever is the parent.
-func (s *settling) answer(e *end, taken bool) {
-	if e == nil {
-		return
-	}
-	taken = taken || e.Takes
-	for _, a := range s.callers[e.key] {
-		if !a.party.own() || !holds(a, e) {
-			continue
-		}
-		by := answerer(a, e)
-		if a.Open && call.Answers(&a.Span, &e.Span, taken) {
-			s.close(a, by)
-		}
-		if !taken && !call.Takes(&a.Span, &e.Span) {
-			continue
-		}
-		for _, above := range s.callers[e.key] {
-			if above.Role == model.OpenAbove && above.id() == a.id() {
-				s.close(above, by)
-			}
-		}
-		if f := s.fragments[a.id()]; a.Takes && f != nil && !s.passed[f] {
-			s.passed[f] = true
-			s.answer(f.top, true)
-		}
-	}
-}
-
-// answerer returns a child if its parent's span is the caller's side of it, and else nil.
-func answerer(parent, child *end) *end {
-	if parent.Span.Kind.Calls() && call.Crosses(&parent.Span, &child.Span) {
-		return child
-	}
-	return nil
-}
-
-// close withdraws an open call once, however many spans answer it.
-func (s *settling) close(open, by *end) {
-	if id := (openCall{open.id(), open.Place}); !s.closed[id] {
-		s.closed[id], s.corrections[correction{closed, open, by}] = true, true
-	}
-}
-
-// place corrects what a fragment's parent changes in it.
-func (s *settling) place(f *fragment) {
-	parent, top := &f.parent.Span, &f.top.Span
-	if call.Crosses(parent, top) {
-		s.corrections[correction{called, f.top, f.parent}] = true
-	}
-	if f.parent == f.top.parent && f.parent.Open && call.Answers(parent, top, f.top.Takes) { // by a claim, which answer does not see
-		s.close(f.parent, answerer(f.parent, f.top))
-	}
-	if f.open != nil && call.PartOf(parent, top) {
-		s.close(f.open, nil)
-	}
-	entered := s.entered(f)
-	for _, e := range append(f.inner, f.top) {
-		if entered.Nests(e.Span.Kind) {
-			s.corrections[correction{nested, e, nil}] = true
-		}
-	}
-}
-
-// entered returns the call.Serving that a fragment's top has entered.
-func (s *settling) entered(f *fragment) (entered call.Serving) {
-	const most = 64 // pieces, as they may form a cycle
-	for n := 0; n < most && f != nil && f.parent != nil; n++ {
-		above := f.parent.Serving.Enter(&f.parent.Span, &f.top.Span)
-		if entered |= above; above&call.Exposed == 0 {
-			break
-		}
-		f = s.fragments[f.parent.id()]
-	}
-	return entered
-}
-
 // add files a correction, or if undo is Withdrawn, takes it back.
 func (j *Joins) add(c correction, undo Marks) {
 	e := c.span
@@ -249,19 +58,19 @@ func (j *Joins) add(c correction, undo Marks) {
 		return
 	}
 	v, less := e.value(e.bucket), undo^Withdrawn
-	if topic := e.Span.To; c.what != closed && e.Span.Kind == span.KindConsumer && e.Span.Target == call.Topic {
+	if topic := e.Span.To; (c.what == called || c.what == nested) && e.Span.Kind == span.KindConsumer && e.Span.Target == call.Topic {
 		j.calls.add(edge{e.window, node{name: topic, kind: ToTopic}, e.node, e.sampling, less}, &v)
 	}
 	switch c.what {
 	case called:
-		caller, v := c.other, v
-		if v.Coarsened = v.Coarsened || caller.Coarsened; caller.failed {
-			v.Errors = 1
+		caller := c.other
+		j.answered(caller, e, undo)
+		j.addCall(e, caller.node, e.sampling.With(CallerRegion, caller.party.Region), c.failed, caller.Coarsened, undo)
+	case led:
+		if j.answered(c.other, e, undo); c.failed && !e.Failed {
+			j.addCall(e, e.target, e.sampling, false, false, less)
+			j.addCall(e, e.target, e.sampling, true, c.other.Coarsened, undo)
 		}
-		if caller.Span.Target == call.Peer {
-			j.answerers.add(caller.node, e.node, caller.Span.To, undo)
-		}
-		j.calls.add(edge{e.window, caller.node, e.node, e.sampling.With(CallerRegion, caller.party.Region), failure(caller.failed, e.failed) | undo}, &v)
 	case nested:
 		j.addSpan(e, false, less, &v)
 		j.addSpan(e, true, undo, &v)
@@ -274,6 +83,26 @@ func (j *Joins) add(c correction, undo Marks) {
 			j.calls.add(edge{e.window, e.node, c.other.node, e.sampling, CallerSide | undo}, &v)
 		}
 	}
+}
+
+// addCall adds the call of a callee's span. failed and coarsened are the caller's.
+func (j *Joins) addCall(e *end, from node, more Dimensions, failed, coarsened bool, marks Marks) {
+	v := e.value(e.bucket)
+	if v.Coarsened = v.Coarsened || coarsened; failed {
+		v.Errors = 1
+	}
+	j.calls.add(edge{e.window, from, e.node, more, failure(failed, e.Failed) | marks}, &v)
+}
+
+func (j *Joins) answered(caller, callee *end, undo Marks) {
+	peer, calls := caller.Span.To, int64(1)
+	if caller.Span.Stores() {
+		peer = ""
+	}
+	if undo != 0 {
+		calls = -1
+	}
+	j.answerers.add(caller.node, callee.node, peer, calls)
 }
 
 func (j *Joins) addSpan(e *end, isNested bool, marks Marks, v *Value) {

@@ -7,26 +7,41 @@ import (
 	"sync"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/span"
 )
 
-// maxKnown bounds the services, and the ways of calling, that a Known holds.
+// maxKnown bounds each kind of thing that a Known holds.
 const maxKnown = 1 << 18
 
-// Known is what other models have shown of whom a call means: which names are services, who answered at each peer, and who has consumer spans for a topic.
+// Known is what other models have shown of whom a call means: which names are services, who calls whom, who answered at each peer, and who has consumer spans for a topic.
 // A callee that is down, or in another region, is not in its callers' model. The zero value and nil know nothing. It is safe for concurrent use.
 type Known struct {
-	mu       sync.RWMutex
-	services map[string]time.Time // when each was last seen
-	answers  map[way]map[node]time.Time
+	mu        sync.RWMutex
+	services  map[string]time.Time    // when each was last seen
+	pairs     map[[2]string]time.Time // of a caller and its callee
+	consumers map[consumer]time.Time
+	peers     map[way]map[node]answered
 }
 
-// Learn takes in a sums file, given its index and the bytes of its table Answerers.
-func (k *Known) Learn(x *Index, table []byte) error {
+// consumer is a deployment of a service that has consumer spans for a topic.
+type consumer struct {
+	region, service, topic string
+	where                  Dimensions
+}
+
+// answered is when a service last answered at a peer, and the most calls that one file had of it.
+type answered struct {
+	at    time.Time
+	calls uint64
+}
+
+// Learn takes in a region's sums file, given its index and the bytes of its table Answerers.
+func (k *Known) Learn(region string, x *Index, table []byte) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.services == nil {
-		k.services, k.answers = map[string]time.Time{}, map[way]map[node]time.Time{}
+		k.services, k.pairs, k.consumers, k.peers = map[string]time.Time{}, map[[2]string]time.Time{}, map[consumer]time.Time{}, map[way]map[node]answered{}
 	}
 	row, first, at := new(Row), x.Offset(Answerers, 0), x.base
 	for i := range x.Len() {
@@ -34,13 +49,14 @@ func (k *Known) Learn(x *Index, table []byte) error {
 		if x.Offset(Brief, i) < x.Offset(Brief, i+1) {
 			see(k.services, service, at)
 		}
-		calls := map[Key]int64{}
+		calls, withdrawn := map[Key]uint64{}, map[Key]uint64{}
 		rows, err := Unpack(table[x.Offset(Answerers, i)-first : x.Offset(Answerers, i+1)-first])
 		if err == nil {
 			err = x.Scan(rows, row, func(time.Time) bool { return true }, func(r *Row) {
-				key, n := r.Key(), int64(r.Value(false).Count)
+				key, n := r.Key(), r.Value(false).Count
 				if key.Marks&Withdrawn != 0 {
-					key.Marks, n = key.Marks^Withdrawn, -n
+					key.Marks ^= Withdrawn
+					withdrawn[key], n = withdrawn[key]+n, 0
 				}
 				calls[key] += n
 			})
@@ -49,26 +65,33 @@ func (k *Known) Learn(x *Index, table []byte) error {
 			return err
 		}
 		for key, n := range calls {
-			k.note(service, key, n > 0, at)
+			if key.Kind == ToTopic {
+				see(k.consumers, consumer{region, service, key.Name, key.Dimensions.under(AtCaller)}, at)
+			} else {
+				k.note(service, key, n, withdrawn[key], at)
+			}
 		}
 	}
 	return nil
 }
 
-// note takes in a row of the table Answerers. One that does not stand was a join that a likelier parent undid.
-func (k *Known) note(service string, key Key, stands bool, at time.Time) {
+// note takes in the calls of a row of the table Answerers. Those that were withdrawn were joins that a likelier parent undid.
+func (k *Known) note(service string, key Key, calls, withdrawn uint64, at time.Time) {
 	w := way{caller: node{name: service, where: key.Dimensions.under(AtCaller)}, peer: key.Dimensions.Value(span.DimPeer)}
-	if key.Kind == ToTopic {
-		w = consuming(service, key.Name)
-	}
 	callee := node{name: key.Name, where: key.Dimensions.under(AtCallee), unknown: key.Marks & Unknown}
-	switch {
-	case !stands:
-		delete(k.answers[w], callee)
-	case k.answers[w] != nil:
-		see(k.answers[w], callee, at)
-	case len(k.answers) < maxKnown:
-		k.answers[w] = map[node]time.Time{callee: at}
+	before := k.peers[w][callee]
+	if calls <= withdrawn {
+		if before.calls <= withdrawn {
+			delete(k.peers[w], callee)
+		}
+		return
+	}
+	see(k.pairs, [2]string{service, callee.name}, at)
+	if k.peers[w] == nil && w.peer != "" && len(k.peers) < maxKnown {
+		k.peers[w] = map[node]answered{}
+	}
+	if callees := k.peers[w]; callees != nil && (before.calls > 0 || len(callees) < maxKnown) {
+		callees[callee] = answered{clock.Later(before.at, at), max(before.calls, calls-withdrawn)}
 	}
 }
 
@@ -82,52 +105,54 @@ func see[K comparable](seen map[K]time.Time, key K, at time.Time) {
 func (k *Known) Forget(before time.Time) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	maps.DeleteFunc(k.services, func(_ string, at time.Time) bool { return at.Before(before) })
-	maps.DeleteFunc(k.answers, func(_ way, callees map[node]time.Time) bool {
-		maps.DeleteFunc(callees, func(_ node, at time.Time) bool { return at.Before(before) })
+	forget(k.services, before)
+	forget(k.pairs, before)
+	forget(k.consumers, before)
+	maps.DeleteFunc(k.peers, func(_ way, callees map[node]answered) bool {
+		maps.DeleteFunc(callees, func(_ node, a answered) bool { return a.at.Before(before) })
 		return len(callees) == 0
 	})
 }
 
+func forget[K comparable](seen map[K]time.Time, before time.Time) {
+	maps.DeleteFunc(seen, func(_ K, at time.Time) bool { return at.Before(before) })
+}
+
+// has returns what fn says under k's lock, or false if k is nil.
+func (k *Known) has(fn func() bool) bool {
+	if k == nil {
+		return false
+	}
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	return fn()
+}
+
 func (k *Known) isService(name string) bool {
-	if k == nil {
-		return false
-	}
-	k.mu.RLock()
-	defer k.mu.RUnlock()
-	return !k.services[name].IsZero()
+	return k.has(func() bool { return !k.services[name].IsZero() })
 }
 
-// consuming is the way under which a service's consumer spans for a topic are noted.
-func consuming(service, topic string) way {
-	return way{caller: node{name: service, kind: FromTopic}, peer: topic}
+func (k *Known) calls(caller, callee string) bool {
+	return k.has(func() bool { return !k.pairs[[2]string{caller, callee}].IsZero() })
 }
 
-// consumes reports whether a service has had consumer spans for a topic.
-func (k *Known) consumes(service, topic string) bool {
-	if k == nil {
-		return false
-	}
-	k.mu.RLock()
-	defer k.mu.RUnlock()
-	return k.answers[consuming(service, topic)] != nil
+func (k *Known) consumes(c consumer) bool {
+	return k.has(func() bool { return !k.consumers[c].IsZero() })
 }
 
-// meant returns the one service that has answered a caller at a peer, or the zero node.
-func (k *Known) meant(caller node, peer string) (one node) {
+// answers returns who has answered a caller at a peer.
+func (k *Known) answers(caller node, peer string) answers {
 	if k == nil {
-		return one
+		return nil
 	}
 	k.mu.RLock()
 	defer k.mu.RUnlock()
 	caller.unknown = 0
-	for i, to := range slices.SortedFunc(maps.Keys(k.answers[way{caller: caller, peer: peer}]), node.compare) {
-		if i == 0 {
-			one = to
-		}
-		one = one.or(to)
+	found := answers{}
+	for callee, a := range k.peers[way{caller: caller, peer: peer}] {
+		found[callee] = a.calls
 	}
-	return one
+	return found
 }
 
 // under returns the dimensions that have a prefix, without it.
@@ -140,18 +165,22 @@ func (d Dimensions) under(prefix string) (found Dimensions) {
 	return found
 }
 
-// answerers is rows of the table Answerers in the making.
-type answerers map[edge]uint64
+// answerers is rows of the table Answerers in the making. Withdrawn calls count negatively.
+type answerers map[edge]int64
 
-func (as answerers) add(from, to node, peer string, marks Marks) {
-	if peer != "" {
-		as[edge{from: from, to: to, more: Dimensions("").With(span.DimPeer, peer), marks: marks}]++
-	}
+func (as answerers) add(from, to node, peer string, calls int64) {
+	as[edge{from: from, to: to, more: Dimensions("").With(span.DimPeer, peer)}] += calls
 }
 
 // each calls fn with each row and its caller, in order.
 func (as answerers) each(s *scratch, fn func(caller string, k Key, v *Value)) {
 	for _, e := range slices.SortedFunc(maps.Keys(as), edge.compare) {
-		fn(e.from.name, Key{Name: e.to.name, Kind: e.to.kind, Dimensions: s.callDimensions(e), Marks: e.marks | e.to.unknown}, &Value{Count: as[e]})
+		k, calls := Key{Name: e.to.name, Kind: e.to.kind, Dimensions: s.callDimensions(e), Marks: e.to.unknown}, as[e]
+		if calls < 0 {
+			k.Marks, calls = k.Marks|Withdrawn, -calls
+		}
+		if calls > 0 {
+			fn(e.from.name, k, &Value{Count: uint64(calls)})
+		}
 	}
 }

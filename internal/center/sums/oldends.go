@@ -5,6 +5,7 @@ import (
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model"
+	"tracefold/internal/model/call"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
@@ -22,8 +23,8 @@ type translator struct {
 
 func (t *translator) side(s side) uint32 {
 	if t.callees {
-		s.Role, s.Takes = model.Top, true
-	} else if s.Open {
+		s.Role, s.Span.Target = model.Top, call.Request
+	} else if s.Open || s.Failed {
 		s.Span.Kind = span.KindClient
 	}
 	return t.number(s)
@@ -55,7 +56,7 @@ func (t *translator) version1(start time.Time) {
 			in.Fail("an unknown service")
 			break
 		}
-		s.name, s.failed, c.Bucket = string(t.sides[service]), flags&failed != 0, hist.FromCode(uint16(flags>>flagBits%hist.FineBuckets))
+		s.name, s.Failed, c.Bucket = string(t.sides[service]), flags&failed != 0, hist.FromCode(uint16(flags>>flagBits%hist.FineBuckets))
 		t.put(c, t.side(s))
 	}
 }

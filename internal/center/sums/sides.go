@@ -18,9 +18,8 @@ type side struct {
 	Span     call.Span
 	window   int64 // in Unix milliseconds
 	sampling Dimensions
-	failed   bool   // for a caller, its call did
 	error    uint64 // the bound on percentiles, in errorUnit
-	target   node   // for which an open call is counted, if any
+	target   node   // for which an open call is counted, if any; or the Caller of a Below
 	row      Key    // of a Top or Inner that serves; see spanKeys
 }
 
@@ -29,7 +28,8 @@ const (
 	sideFailed = 1 << iota
 	sideCoarsened
 	sideOpen
-	sideTakes
+	sideLed
+	sideLoose
 )
 
 // sideOf returns a cut's side. It is an open call only if it was counted as one, and so has a deck.
@@ -37,23 +37,24 @@ func (g *graph) sideOf(c model.Cut, ds decks) side {
 	v := g.flag(new(Value), c.Row)
 	s := side{
 		node: nodeOf(c.Row), Facts: c.Facts, Span: call.Of(c.Row), window: c.Window.UnixMilli(), sampling: dimensionsOf(c.Row, span.DimSampling),
-		failed: callFailed(c.End), error: uint64(math.Round(v.Error * errorUnit)),
+		error: uint64(math.Round(v.Error * errorUnit)),
 	}
 	d := ds[deckOf(c.End)]
 	if s.Open = c.Open && d != nil; s.Open {
 		s.target = d.target
 	}
-	if s.Coarsened = s.Coarsened || v.Coarsened; c.Role == model.Top || c.Role == model.Inner {
-		if s.failed = c.Status == span.StatusError; s.Span.Kind.Serves() {
-			s.row = rowKey(c.Row, c.Status)
-		}
+	if c.Caller != nil {
+		s.target = nodeOf(c.Caller)
+	}
+	if s.Coarsened = s.Coarsened || v.Coarsened; (c.Role == model.Top || c.Role == model.Inner) && s.Span.Kind.Serves() {
+		s.row = rowKey(c.Row, c.Status)
 	}
 	return s
 }
 
 // value returns one span of a side.
 func (s *side) value(bucket uint16) Value {
-	v := valueOf(s.sampling, 1, s.failed)
+	v := valueOf(s.sampling, 1, s.Failed)
 	v.Durations, v.Error, v.Coarsened = hist.Histogram{{Index: bucket, Count: 1}}, float64(s.error)/errorUnit, s.Coarsened
 	return v
 }
@@ -68,7 +69,7 @@ func readNode(in *codec.Reader) node {
 
 func (s *side) append(dst []byte) []byte {
 	var flags byte
-	for i, set := range [...]bool{s.failed, s.Coarsened, s.Open, s.Takes} {
+	for i, set := range [...]bool{s.Failed, s.Coarsened, s.Open, s.Led, s.Loose} {
 		if set {
 			flags |= 1 << i
 		}
@@ -76,6 +77,7 @@ func (s *side) append(dst []byte) []byte {
 	dst = codec.AppendBytes(binary.AppendVarint(s.node.append(dst), s.window), string(s.sampling))
 	dst = s.target.append(binary.AppendUvarint(append(dst, flags), s.error))
 	dst = binary.AppendUvarint(append(dst, byte(s.Role), byte(s.Serving), byte(s.Span.Kind), byte(s.Span.Target)), uint64(s.Place))
+	dst = binary.AppendUvarint(dst, uint64(s.Under))
 	dst = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(dst, s.Span.To), s.row.Name), string(s.row.Dimensions))
 	return append(dst, byte(s.row.Status), byte(s.row.Marks))
 }
@@ -84,7 +86,8 @@ func (s *side) append(dst []byte) []byte {
 func readOldSide(in *codec.Reader) *side {
 	s := &side{node: readNode(in), window: in.Varint(), sampling: Dimensions(in.Bytes())}
 	flags := in.Byte()
-	s.failed, s.Coarsened, s.Open, s.Takes = flags&sideFailed != 0, flags&sideCoarsened != 0, flags&sideOpen != 0, flags&sideTakes != 0
+	s.Failed, s.Coarsened, s.Open = flags&sideFailed != 0, flags&sideCoarsened != 0, flags&sideOpen != 0
+	s.Led, s.Loose = flags&sideLed != 0, flags&sideLoose != 0
 	s.error, s.target = in.Uvarint(), readNode(in)
 	return s
 }
@@ -92,7 +95,7 @@ func readOldSide(in *codec.Reader) *side {
 func readSide(in *codec.Reader) *side {
 	s := readOldSide(in)
 	s.Role, s.Serving, s.Span.Kind, s.Span.Target = model.Role(in.Byte()), call.Serving(in.Byte()), span.Kind(in.Byte()), call.Target(in.Byte())
-	s.Place, s.Span.Service, s.Span.To = uint32(in.Uvarint()), s.name, string(in.Bytes())
+	s.Place, s.Under, s.Span.Service, s.Span.To = uint32(in.Uvarint()), uint32(in.Uvarint()), s.name, string(in.Bytes())
 	s.row = Key{string(in.Bytes()), Dimensions(in.Bytes()), s.Span.Kind, span.Status(in.Byte()), Marks(in.Byte())}
 	return s
 }

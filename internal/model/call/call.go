@@ -2,7 +2,11 @@
 // A model's pieces and the center's joins both go by it, so that no answer depends on where a trace was cut.
 package call
 
-import "tracefold/internal/span"
+import (
+	"cmp"
+
+	"tracefold/internal/span"
+)
 
 // Target is the kind of thing that a span's row names. It is stored.
 type Target uint8
@@ -10,9 +14,12 @@ type Target uint8
 // The targets.
 const (
 	None Target = iota
-	Peer        // or a topic that the span receives from
+	Host        // a peer and no more, as in the spans of a connection's set-up
 	Database
 	Topic
+	Request  // a peer, with a method or a status code
+	Receives // from a topic
+	Settles  // a topic's messages
 )
 
 // Span is all that the rules need of a span.
@@ -29,42 +36,91 @@ func Of(row *span.Row) Span {
 	if !s.Kind.Calls() && s.Kind != span.KindConsumer {
 		return s
 	}
-	switch database, topic, does := row.Value(span.DimDatabase), row.Value(span.DimTopic), row.Value(span.DimMessaging); {
+	switch database, topic, peer := row.Value(span.DimDatabase), row.Value(span.DimTopic), row.Value(span.DimPeer); {
 	case database != "":
 		s.Target, s.To = Database, database
-	case topic != "" && does != "receive" && does != "settle":
+	case row.Value(span.DimMessaging) == "receive":
+		s.Target, s.To = Receives, topic
+	case row.Value(span.DimMessaging) == "settle":
+		s.Target, s.To = Settles, topic
+	case topic != "":
 		s.Target, s.To = Topic, topic
-	case topic != "" || row.Value(span.DimPeer) != "":
-		s.Target, s.To = Peer, row.Value(span.DimPeer)
+	case peer == "":
+	case cmp.Or(row.Value(span.DimMethod), row.Value(span.DimHTTPStatus), row.Value(span.DimRPCStatus)) != "":
+		s.Target, s.To = Request, peer
+	default:
+		s.Target, s.To = Host, peer
 	}
 	return s
 }
 
-// Stores reports whether a span calls a database or a topic. No span answers such a call, as a rule.
-func (s *Span) Stores() bool { return s.Kind.Calls() && s.Target >= Database }
+// Stores reports whether a span deals with a database or a topic. No span answers such a call, as a rule.
+func (s *Span) Stores() bool { return s.Target != None && s.Target != Host && s.Target != Request }
 
-// TakesAny reports whether a span takes the call of any parent: it serves it, or names what it calls itself.
-func (s *Span) TakesAny() bool { return s.Kind.Serves() || s.Kind.Calls() && s.Target != None }
+// MayBePart reports whether a span may be part of a call that another leads.
+func (s *Span) MayBePart() bool { return !s.Kind.Serves() && s.Target != Request }
 
 // Crosses reports whether a child is a call from its parent's service to its own.
 func Crosses(parent, child *Span) bool { return parent.Service != child.Service }
 
-// Takes reports whether a child takes its parent's call. The spans of a connection's set-up do not.
-func Takes(parent, child *Span) bool { return Crosses(parent, child) || child.TakesAny() }
-
-// Answers reports whether a child keeps its parent from being an open call. taken is whether a span
-// under the child took the call in its place. A call to a database is open unless the database's own service answers it.
-func Answers(parent, child *Span, taken bool) bool {
-	if parent.Stores() {
-		return parent.Target == Database && child.Service == parent.To && Crosses(parent, child)
-	}
-	return taken || Takes(parent, child)
+// Making is the call that a span leads or is part of. The zero value is none. T names a span.
+//
+// A client or producer span leads a call. Its attempts, its connection's set-up and a second
+// instrumentation are part of that call. The first span under those that is not may answer it.
+type Making[T any] struct {
+	Lead   T
+	Span   *Span // the lead's
+	Failed bool  // the lead did, or a client or producer span between it and this one
 }
 
-// PartOf reports whether a child's call is part of its parent's, and so is not one more.
-func PartOf(parent, child *Span) bool {
-	again := child.Stores() && !Crosses(parent, child) && child.Target == parent.Target && child.To == parent.To
-	return parent.Kind.Calls() && (again || !Takes(parent, child))
+// Has reports whether a child is part of its parent's call.
+func (m Making[T]) Has(child *Span) bool {
+	switch lead := m.Span; {
+	case lead == nil || Crosses(lead, child) || !child.MayBePart():
+		return false
+	case !child.Kind.Calls():
+		return true
+	case child.Target == None:
+		return !lead.Stores()
+	case child.Target == Host && lead.Target == Request: // by any name: the lead may have the service's, and the child a proxy's
+		return true
+	default:
+		return child.Target == lead.Target && child.To == lead.To
+	}
+}
+
+// AnsweredBy reports whether a child keeps its parent's call from being an open one.
+func (m Making[T]) AnsweredBy(child *Span) bool {
+	switch lead := m.Span; {
+	case lead == nil || m.Has(child):
+		return false
+	case lead.Target == Database:
+		return child.Service == lead.To && Crosses(lead, child)
+	case lead.Target == Receives:
+		return child.Kind == span.KindConsumer && child.To == lead.To && !Crosses(lead, child)
+	default:
+		return !lead.Stores()
+	}
+}
+
+// With returns the Making of a child.
+func (m Making[T]) With(name T, child *Span, failed bool) Making[T] {
+	switch {
+	case m.Has(child):
+		m.Failed = m.Failed || failed && child.Kind.Calls()
+		return m
+	case child.Kind.Calls():
+		return Making[T]{name, child, failed}
+	}
+	return Making[T]{}
+}
+
+// Caller returns the span from which a parent's child in another service is called.
+func (m Making[T]) Caller(parent T) T {
+	if m.Span == nil {
+		return parent
+	}
+	return m.Lead
 }
 
 // Serving is what a span and its ancestors serve, up to the nearest that calls or is in another service. It is stored.

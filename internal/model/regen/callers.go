@@ -27,9 +27,10 @@ func Callers(ctx context.Context, m *model.Model, claims []stitch.Claim, callers
 					if _, ok := verdicts[g]; !ok {
 						verdicts[g] = g.judge()
 					}
-					callers[i] = g.describe(verdicts[g], fitting[0].shape, at)
+					callers[i] = verdicts[g].Anchor(fitting[0].shape, at.node, g.cut)
 					if !sure {
-						callers[i].Row, callers[i].Open = &span.Row{Op: g.ops[at.path].Op, Unknown: true}, false
+						c := &callers[i]
+						c.Row, c.Open, c.Led, c.Lead = &span.Row{Op: g.ops[at.path].Op, Unknown: true}, false, false, nil
 					}
 				}
 			}
@@ -38,14 +39,8 @@ func Callers(ctx context.Context, m *model.Model, claims []stitch.Claim, callers
 	return nil
 }
 
-// describe returns a span of a shape as a parent.
-func (g *groupView) describe(v model.Verdicts, root uint32, at spot) model.Cut {
-	shape := root
-	for _, below := range g.Descend(root, at.node) {
-		shape = below
-	}
-	op := g.ops[at.path]
-	return model.Cut{End: model.End{Row: op.row, Status: g.Paths[at.path].Status, Window: g.source.Model.Start(g.windows[at.path])}, Facts: v.AsParent(shape, at.path, op.Kind)}
+func (g *groupView) cut(path int32) model.Cut {
+	return model.Cut{End: model.End{Row: g.ops[path].row, Status: g.Paths[path].Status, Window: g.source.Model.Start(g.windows[path])}}
 }
 
 func (g *groupView) judge() model.Verdicts {

@@ -1,0 +1,236 @@
+package sums
+
+import (
+	"cmp"
+	"slices"
+
+	"tracefold/internal/model"
+	"tracefold/internal/model/call"
+	"tracefold/internal/model/stitch"
+	"tracefold/internal/span"
+)
+
+// correction is one way in which a span of the region counts otherwise than its piece said.
+type correction struct {
+	what        change
+	span, other *end
+	failed      bool // other's call did, which the span's piece does not say
+}
+
+type change uint8
+
+const (
+	called change = iota // by other, in another service
+	led                  // its piece has its call, but other leads that
+	nested               // it is no request of its own
+	closed               // it is no open call. If other is set, that answered it from another service.
+)
+
+// groupID is a model.Cut's Group in its model.
+type groupID struct {
+	party *Party
+	group uint64
+}
+
+func (e *end) id() groupID { return groupID{e.party, e.group} }
+
+type making = call.Making[*end]
+
+// fragment is the ends of a piece that lacks its parent.
+type fragment struct {
+	top, twin    *end
+	inner, below []*end
+	parent       *end
+	named        *end              // the top or the twin, whichever has the parent's key
+	makings      map[uint32]making // by model.Facts.Under, once they are worked out
+}
+
+// settling applies package call to the pieces that some ends join.
+type settling struct {
+	callers     map[stitch.Key][]*end
+	fragments   map[groupID]*fragment
+	corrections map[correction]bool
+	closed      map[openCall]bool
+}
+
+type openCall struct {
+	groupID
+	place uint32
+}
+
+// settle returns the corrections that some ends, which are in order, make.
+func settle(ends []*end) map[correction]bool {
+	s := &settling{map[stitch.Key][]*end{}, map[groupID]*fragment{}, map[correction]bool{}, map[openCall]bool{}}
+	var all []*fragment
+	for _, e := range ends {
+		if e.Role <= model.Lead {
+			s.callers[e.key] = append(s.callers[e.key], e)
+			continue
+		}
+		f := s.fragments[e.id()]
+		if f == nil {
+			f = new(fragment)
+			s.fragments[e.id()], all = f, append(all, f)
+		}
+		switch e.Role {
+		case model.Top:
+			f.top = e
+		case model.Twin:
+			f.twin = e
+		case model.Below:
+			f.below = append(f.below, e)
+		default:
+			f.inner = append(f.inner, e)
+		}
+	}
+	for _, f := range all {
+		slices.SortStableFunc(f.below, func(a, b *end) int { return cmp.Compare(a.Under, b.Under) })
+		s.findParent(f)
+	}
+	for _, f := range all {
+		if f.parent != nil {
+			s.place(f)
+		}
+	}
+	return s.corrections
+}
+
+// holds reports whether an anchor may be the parent of a fragment's Top or Twin that has its key.
+func holds(anchor, e *end) bool {
+	reaches := (anchor.party.own() || e.Span.MayBePart()) && e.party.near(anchor.party) || e.party.own() && anchor.party.near(e.party)
+	itself := anchor.party == e.party && anchor.group>>32 == e.group>>32
+	return anchor.Role == model.Anchor && reaches && !itself && (e.Role != model.Twin || anchor.Span.Kind == span.KindClient)
+}
+
+// findParent finds the anchor that a fragment goes under, as regeneration has it.
+func (s *settling) findParent(f *fragment) {
+	for _, e := range []*end{f.twin, f.top} {
+		if e == nil || f.parent != nil {
+			continue
+		}
+		rank := func(a *end) int { return call.Rank(a.Span.Kind, e.Span.Kind, call.Crosses(&a.Span, &e.Span)) }
+		f.named, f.parent = e, e.parent
+		for _, a := range s.callers[e.key] {
+			if holds(a, e) && (f.parent == nil || rank(a) < rank(f.parent)) {
+				f.parent = a
+			}
+		}
+	}
+}
+
+// making returns the call that an anchor leads or is part of.
+func (s *settling) making(anchor *end) making {
+	if f := s.fragments[anchor.id()]; anchor.Loose && f != nil && f.parent != nil {
+		if m, ok := s.makings(f)[anchor.Under]; ok {
+			return m
+		}
+	}
+	lead := cmp.Or(anchor.lead, anchor)
+	for _, e := range s.callers[anchor.key] {
+		if anchor.Led && e.Role == model.Lead && e.id() == anchor.id() {
+			lead = e
+		}
+	}
+	return making{}.With(lead, &lead.Span, anchor.Failed)
+}
+
+// makings returns the calls that a fragment's spans are in, given those above it.
+func (s *settling) makings(f *fragment) map[uint32]making {
+	if f.makings == nil {
+		f.makings = map[uint32]making{} // pieces may form a cycle
+		var above making
+		if m := s.making(f.parent); m.Has(&f.named.Span) {
+			above = m
+		}
+		f.makings = f.follow(above)
+	}
+	return f.makings
+}
+
+// follow returns a fragment's makings, if its top is part of a call.
+func (f *fragment) follow(above making) map[uint32]making {
+	makings := map[uint32]making{0: above}
+	for _, e := range f.below {
+		if e.Span.Kind.Calls() && e.Span.MayBePart() && !call.Crosses(&f.named.Span, &e.Span) {
+			makings[e.Place+1] = makings[e.Under].With(e, &e.Span, e.Failed)
+		}
+	}
+	return makings
+}
+
+// answer closes a call if a child answers it. If the child's piece has counted the caller's side, it is not counted again.
+func (s *settling) answer(m making, child *end, counted bool) {
+	if !m.AnsweredBy(&child.Span) {
+		return
+	}
+	if counted || !call.Crosses(m.Span, &child.Span) {
+		child = nil
+	}
+	s.close(m.Lead, child)
+}
+
+// close withdraws an open call once, however many spans answer it.
+func (s *settling) close(open, by *end) {
+	if id := (openCall{open.id(), open.Place}); open.Open && !s.closed[id] {
+		s.closed[id] = true
+		s.correct(correction{what: closed, span: open, other: by})
+	}
+}
+
+func (s *settling) correct(c correction) {
+	if c.span.party.own() {
+		s.corrections[c] = true
+	}
+}
+
+// place corrects what a fragment's parent changes in it, and what it changes above the cut.
+func (s *settling) place(f *fragment) {
+	m := s.making(f.parent)
+	s.answer(m, f.named, false)
+	for _, a := range s.callers[f.named.key] { // a client is answered though the parent is the server that shares its id
+		if a != f.parent && holds(a, f.named) {
+			s.answer(s.making(a), f.named, false)
+		}
+	}
+	if f.top == nil {
+		return
+	}
+	if call.Crosses(&f.parent.Span, &f.top.Span) {
+		s.correct(correction{called, f.top, m.Caller(f.parent), m.Failed})
+	}
+	if len(f.below) > 0 {
+		s.placeBelow(f)
+	}
+	entered := s.entered(f)
+	for _, e := range append(f.inner, f.top) {
+		if entered.Nests(e.Span.Kind) {
+			s.correct(correction{what: nested, span: e})
+		}
+	}
+}
+
+// placeBelow corrects the spans of a fragment that are part of a call above it, or answer that.
+func (s *settling) placeBelow(f *fragment) {
+	joined, alone := s.makings(f), f.follow(making{})
+	for _, e := range f.below {
+		m, before := joined[e.Under], alone[e.Under]
+		if s.answer(m, e, before.Span != nil); m.Has(&e.Span) {
+			s.close(e, nil)
+		} else if m.Lead != before.Lead && call.Crosses(&f.top.Span, &e.Span) {
+			s.correct(correction{led, e, m.Lead, m.Failed && !before.Failed})
+		}
+	}
+}
+
+// entered returns the call.Serving that a fragment's top has entered.
+func (s *settling) entered(f *fragment) (entered call.Serving) {
+	const most = 64 // pieces, as they may form a cycle
+	for n := 0; n < most && f != nil && f.top != nil && f.parent != nil; n++ {
+		above := f.parent.Serving.Enter(&f.parent.Span, &f.top.Span)
+		if entered |= above; above&call.Exposed == 0 {
+			break
+		}
+		f = s.fragments[f.parent.id()]
+	}
+	return entered
+}

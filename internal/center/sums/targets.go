@@ -1,0 +1,149 @@
+package sums
+
+import (
+	"slices"
+	"strings"
+
+	"tracefold/internal/span"
+)
+
+// An open call has no callee's span to say whom it meant. So that is judged by who answered its like, in its model and in others.
+
+// way is how a service calls another. An empty operation stands for any.
+type way struct {
+	caller          node
+	operation, peer string
+}
+
+// answers is how many calls of one way each service answered.
+type answers map[node]uint64
+
+// one returns the service that gave all answers but for those of strays, or the zero node. It also reports whether there were any.
+func (as answers) one(strays map[string]bool) (one node, found bool) {
+	for to := range as {
+		if strays[to.name] {
+			continue
+		}
+		if !found {
+			one, found = to, true
+		}
+		one = one.or(to)
+	}
+	return one, found
+}
+
+// or returns what is known of a callee that is either of two.
+func (n node) or(other node) node {
+	switch {
+	case n.name != other.name:
+		return node{}
+	case n.where != other.where: // one name in several places
+		return node{name: n.name, unknown: Unknown}
+	}
+	n.unknown |= other.unknown
+	return n
+}
+
+// peer returns a row's value of a dimension that names what it calls.
+func (g *graph) peer(row *span.Row, key string) string {
+	if p := g.oldPeers[row]; p != nil && p.Key == key {
+		return p.Value
+	}
+	return row.Value(key)
+}
+
+func (g *graph) ways(row *span.Row, caller node) []way {
+	switch peer := g.peer(row, span.DimPeer); {
+	case peer != "":
+		return []way{{caller, row.Op.Name, peer}, {caller, "", peer}}
+	case row.Unknown:
+		return nil
+	}
+	return []way{{caller, row.Op.Name, ""}}
+}
+
+func (g *graph) learn(row *span.Row, from, to node, calls uint64) {
+	g.answerers.add(from, to, g.peer(row, span.DimPeer), int64(calls))
+	for _, w := range g.ways(row, from) {
+		if g.meant[w] == nil {
+			g.meant[w] = answers{}
+		}
+		g.meant[w][to] += calls
+	}
+}
+
+// strays returns the services that only seem to answer at a peer: those that its usual one calls, if they answer under a tenth
+// as often. Where spans share ids, they go under the client whenever the spans of the service between them are lost or late.
+func (g *graph) strays(all ...answers) (strays map[string]bool) {
+	counts, usual := map[string]uint64{}, ""
+	for _, as := range all {
+		for to, n := range as {
+			counts[to.name] += n
+		}
+	}
+	for name, n := range counts {
+		if n > counts[usual] || n == counts[usual] && name < usual {
+			usual = name
+		}
+	}
+	strays = map[string]bool{}
+	for name, n := range counts {
+		strays[name] = 10*n < counts[usual] && g.known.calls(usual, name)
+	}
+	return strays
+}
+
+// target returns the callee that a row's open calls most likely meant, or the zero node.
+func (g *graph) target(row *span.Row, caller node) node {
+	peer := g.peer(row, span.DimPeer)
+	earlier := g.known.answers(caller, peer)
+	strays, several := g.strays(earlier, g.meant[way{caller, "", peer}]), false
+	for _, w := range g.ways(row, caller) {
+		var to node
+		if to, several = g.meant[w].one(strays); to.name != "" {
+			return to
+		}
+	}
+	service := peer
+	if name, _, _ := strings.Cut(service, "."); strings.Contains(service+".", ".svc.") { // as Kubernetes names it
+		service = name
+	}
+	named := g.services[service] || g.known.isService(service)
+	switch to, _ := earlier.one(strays); {
+	case to.name != "" && !several && (!named || to.name == service):
+		return to
+	case peer == "" && row.Unknown && g.oldPeers == nil:
+		return node{name: OtherPeers, kind: ToHost}
+	case peer == "" || service == caller.name:
+		return node{}
+	case named:
+		return node{name: service}
+	}
+	return node{name: peer, kind: ToHost}
+}
+
+// deployment is the dimensions that tell apart the processes of a service, which may differ in their instrumentation.
+var deployment = []string{span.DimNamespace, span.DimEnvironment, span.DimVersion}
+
+func (g *graph) addConsumer(row *span.Row) {
+	topic, where := row.Value(span.DimTopic), dimensionsOf(row, deployment...)
+	if !slices.ContainsFunc(g.consumes[topic], func(other *span.Row) bool {
+		return other == row || other.Unknown == row.Unknown && dimensionsOf(other, deployment...) == where
+	}) {
+		g.consumes[topic] = append(g.consumes[topic], row)
+		g.answerers.add(node{name: row.Op.Service, where: where}, node{name: topic, kind: ToTopic}, "", 1)
+	}
+}
+
+// hasConsumers reports whether the processes that have a row of receive spans also have consumer spans for its topic. Then a
+// receive span with none under it is an empty poll, or its consumer is elsewhere, as under the producer.
+func (g *graph) hasConsumers(row *span.Row) bool {
+	topic := row.Value(span.DimTopic)
+	alike := func(other *span.Row) bool {
+		return !slices.ContainsFunc(deployment, func(key string) bool {
+			a, b := row.Value(key), other.Value(key)
+			return a != b && (a != "" || !row.Unknown) && (b != "" || !other.Unknown)
+		})
+	}
+	return slices.ContainsFunc(g.consumes[topic], alike) || g.known.consumes(consumer{g.region, row.Op.Service, topic, dimensionsOf(row, deployment...)})
+}
