@@ -3,7 +3,6 @@ package ledger
 import (
 	"context"
 	"log/slog"
-	"sync"
 	"time"
 
 	"tracefold/internal/base/clock"
@@ -19,7 +18,7 @@ const (
 
 // learning keeps a sums.Known in step with the ledger. Each node has its own, and makes it again when it starts.
 type learning struct {
-	sync.Mutex
+	turn chan struct{} // has one slot. It is held across reads, and waiting for a mutex would stop a simulation's clock
 	sums.Known
 	read map[string]bool // the files that it has taken in
 }
@@ -29,8 +28,8 @@ func (l *Ledger) learn(ctx context.Context) *sums.Known {
 	ctx, cancel := context.WithTimeout(ctx, learnLimit)
 	defer cancel()
 	k, read := &l.learning, map[string]bool{}
-	k.Lock()
-	defer k.Unlock()
+	k.turn <- struct{}{}
+	defer func() { <-k.turn }()
 	var newest time.Time
 	regions := l.Cached().Regions
 	for _, r := range regions {

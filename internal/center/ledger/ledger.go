@@ -59,6 +59,7 @@ func New(cluster *coord.Cluster, files *store.Store, cfg Config) *Ledger {
 	slots := max(background.Cores()/2, 2)
 	l := &Ledger{cfg: cfg, cluster: cluster, files: files, summing: make(chan struct{}, slots), crossing: make(chan struct{}, slots)}
 	l.asking, l.asks = make(chan struct{}, 1), lru.New[string, []byte](askCacheBytes)
+	l.learning.turn = make(chan struct{}, 1)
 	empty := emptyView(cfg)
 	empty.rev = -1
 	l.view.Store(empty)
