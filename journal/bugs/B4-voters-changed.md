@@ -8,7 +8,7 @@
 
 **Cause.** Only the new voters were asked for their logs, and the opening was judged by their disks, most of which were empty.
 
-**Fix.** A former voter offers its log while it waits to join. The rules of an opening are applied to the former voters too, and the opener fetches the best log. Without a sound majority of them it waits, unless it has the voter that saw the others stop.
+**Fix.** A former voter offers its log while it waits to join. The rules of an opening are applied to the former voters too, and the opener fetches the best log. Without a sound majority of them it waits. An exception for the voter that saw the others stop caused B14.
 
 **Cost.** Shrinking to a voter that did not stop last now waits until another former voter starts, or for `stop-waiting`. What only the other disks have cannot be had otherwise.
 

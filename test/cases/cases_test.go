@@ -22,12 +22,9 @@ import (
 
 var asked = flag.Bool("cases", false, "run the scripts")
 
-// When a bug is fixed and has an ordinary test, delete its rows and their scripts.
+// When a bug is fixed and has an ordinary test, delete its rows and their scripts. A row without bugs must pass.
 var cases = []struct{ bugs, script string }{
 	{bugs: "A14", script: "operator/salvage_drops_calls.py"},
-	{bugs: "B12", script: "voters/former_voters_return.py"},
-	{bugs: "B13", script: "voters/grown_voter_wiped.py"},
-	{bugs: "B14", script: "voters/cut_off_voter_outlives.py"},
 	{bugs: "D19", script: "disks/failed_sync_leaks_segments.py"},
 	{bugs: "D27", script: "operator/shipper_on_bad_path.py"},
 	{bugs: "F10", script: "stress/forgotten_parents.py"},
@@ -39,9 +36,9 @@ var cases = []struct{ bugs, script string }{
 	{bugs: "F21", script: "calls/receive_counts_twice.py"},
 	{bugs: "G8", script: "answers/monitor_outage_zero.py"},
 	{bugs: "G8", script: "answers/profile_no_flag.py"},
-	{bugs: "G17", script: "voters/change_marks_a_day.py"},
 	{bugs: "G18", script: "calls/folded_topic_edge_zero.py"},
 	{bugs: "H11", script: "clients/idle_samples_dealt.py"},
+	{script: "voters/shrink_to_one.py"},
 }
 
 func TestCases(t *testing.T) {
@@ -51,11 +48,13 @@ func TestCases(t *testing.T) {
 	for _, c := range cases {
 		t.Run(strings.TrimSuffix(path.Base(c.script), ".py"), func(t *testing.T) {
 			t.Parallel()
-			testenv.KnownBugWithin(t, 2*time.Hour, c.bugs) // run has its own limit
+			if c.bugs != "" {
+				testenv.KnownBugWithin(t, 2*time.Hour, c.bugs) // run has its own limit
+			}
 			cmd := exec.CommandContext(t.Context(), "test/cases/run", c.script)
 			cmd.Dir = "../.."
 			out, err := cmd.CombinedOutput()
-			if strings.Contains("\n"+string(out), "\nBUG ") {
+			if strings.Contains("\n"+string(out), "\nBUG ") || err != nil && c.bugs == "" {
 				t.Errorf("%s", out)
 			} else if err != nil {
 				t.Skipf("the script gave no verdict: %v\n%s", err, out)

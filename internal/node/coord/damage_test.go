@@ -169,17 +169,22 @@ func TestAFailedReadIsNoDamage(t *testing.T) {
 	g.expect("a", "k", "first")
 }
 
-func TestAVoterWhoseOpeningFailsGivesWay(t *testing.T) {
-	g := three(t)
-	g.leaveAWithTheBestLog()
-	// An opening passes its checks and takes its pledges, and then etcd cannot start.
+// failOpening starts a so that its opening passes its checks and takes its pledges, and then etcd cannot start.
+func (g *group) failOpening() (port net.Listener) {
+	t := g.t
 	a := peer.New(g.network.Host("operator"), g.credentials(pki.Identity{Role: pki.Edge, Region: "r1", Name: "a"}))
 	g.launch("a")
 	eventually(t, "a is held", func() bool {
 		_, err := peer.CallJSON[hello, report](t.Context(), a, "a:1", reportPath, hello{})
 		return err == nil
 	})
-	port := must(net.Listen("tcp", g.voters[0].RaftAddr))
+	return must(net.Listen("tcp", g.voters[0].RaftAddr))
+}
+
+func TestAVoterWhoseOpeningFailsGivesWay(t *testing.T) {
+	g := three(t)
+	g.leaveAWithTheBestLog()
+	port := g.failOpening()
 	g.start("b", "c")
 	g.expect("b", "k", "first")
 	check(t, port.Close())

@@ -31,7 +31,9 @@ func seatedWith(seat string) []string {
 // consultFormer amends the decision to open, if the best log comes from other voters than the present ones.
 func (v voter) consultFormer(a action, offers survey, now time.Time) action {
 	self, _ := a.with.find(v.name)
-	offers = offers.where(func(r report) bool { return r.usable() && !r.Alien && (!self.usable() || !r.outside(self.Group)) })
+	offers = offers.where(func(r report) bool {
+		return r.usable() && !r.Alien && (!self.usable() || !r.outside(self.Group) && !r.forkOf(self))
+	})
 	all := slices.Concat(a.with, offers)
 	best := all.best()
 	if best.Former == nil || !best.usable() {
@@ -45,16 +47,20 @@ func (v voter) consultFormer(a action, offers survey, now time.Time) action {
 		}
 	}
 	absent := former.unheard(a.heard)
-	// A voter that saw the others stop has the last word, unless they started again. The opening is marked for that.
-	alone := best.Outlived && best.Log.compare(all.saw()) >= 0 || all.any(func(r report) bool { return r.Forced })
+	forced := all.any(func(r report) bool { return r.Forced })
 	switch {
-	case len(absent) > 0 && now.Sub(v.since) < turnUpWait || !alone && former.objection(a.heard, all.saw()) != "":
+	case len(absent) > 0 && now.Sub(v.since) < turnUpWait || !forced && former.objection(a.heard, all.saw()) != "":
 		return action{awaited: absent, why: fmt.Sprintf("the voters have changed, and %s of the former ones may have more data; "+
 			"start that with the new list too, or run `tracefold stop-waiting`", former.absent(a.heard))}
 	case !self.usable() || best.Log.compare(self.Log) > 0:
 		return action{verb: fetch, with: survey{best}}
 	}
 	return a
+}
+
+// forkOf reports whether r's log was opened under voters that the group had already replaced.
+func (r report) forkOf(other report) bool {
+	return other.Served && r.Seated < other.Seated && r.Log.Opening > other.Seated
 }
 
 // offerLog readies a node that no longer votes to hand its log on.
@@ -74,8 +80,8 @@ func (n *node) offerLog() error {
 // offers returns the reports of the former voters that are waiting to join.
 func (n *node) offers() (offers survey) {
 	for _, h := range n.askers() {
-		if h.Offer != nil && slices.Equal(names(h.Voters), names(n.Voters)) {
-			offers = append(offers, *h.Offer)
+		if list := names(h.Voters); h.Self != nil && slices.Equal(list, names(n.Voters)) && !slices.Contains(list, h.Name) {
+			offers = append(offers, *h.Self)
 		}
 	}
 	return offers
@@ -106,7 +112,7 @@ func (n *node) fetch(ctx context.Context, a action) error {
 	}
 	err = n.disk.update(func(s *state) {
 		s.Group, s.Epoch, s.Opening, s.Pledged = from.Group, from.Epoch, from.Log.Opening, max(s.Pledged, from.Pledged)
-		s.Seat, s.Current, s.Outlived = fmt.Sprint(from.Former), from.Current, from.Outlived
+		s.Seat, s.Current, s.Seated = fmt.Sprint(from.Former), from.Current, from.Seated
 		if s.Joining = false; !own.usable() { // a copy is no second vote
 			s.Trust, s.Old = suspect, true
 		}

@@ -1,13 +1,20 @@
 package coord
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 )
 
 // A group with one voter hangs on that one disk. So when nodes come whose lists name
 // more voters, it takes that list on, without waiting for its own configuration to change.
+
+const (
+	growWithin     = time.Minute // the new voters must join, or the group goes back to one
+	growAgainAfter = 10 * time.Minute
+)
 
 // growth is a list of voters that stands in for the configured one, until that changes.
 type growth struct {
@@ -38,12 +45,11 @@ func (d *disk) voters(configured []Voter) ([]Voter, error) {
 
 // growIfAsked is for a running voter. Every new voter must be there, so that the group can start again at once.
 func (n *node) growIfAsked() {
-	if len(n.Voters) > 1 {
+	if len(n.Voters) > 1 || time.Now().Before(n.disk.get().GrowAfter) {
 		return
 	}
-	group := n.disk.get().Group
-	// Those that voted in this group have a list from before it shrank.
-	askers := slices.DeleteFunc(n.askers(), func(h hello) bool { return h.Alien || h.Voted && h.Group == group })
+	// Those that have served as voters bring a list, and data, from before the group shrank or was rebuilt.
+	askers := slices.DeleteFunc(n.askers(), func(h hello) bool { return h.Alien || h.Self != nil && h.Self.Served })
 	for _, h := range askers {
 		want := names(h.Voters)
 		missing := slices.DeleteFunc(slices.Clone(want), func(name string) bool {
@@ -63,6 +69,55 @@ func (n *node) grow(to []Voter) {
 		n.cluster.end(fmt.Errorf("%w: the group's voters are now %v", ErrRejoin, names(to)))
 	}
 }
+
+// followGrowth has a node take on the list of a voter that has grown, or has given that up.
+func (n *node) followGrowth(r report) {
+	s := n.disk.get()
+	if slices.Equal(r.Outgrew, names(n.Voters)) {
+		n.grow(r.Voters)
+	} else if s.Grown != nil && slices.Equal(s.Grown.From, names(r.Voters)) && r.Serving && r.Group == s.Group && n.cluster.Epoch() == 0 &&
+		n.report().yieldsTo(r) && n.disk.update(func(s *state) { s.Grown = nil }) == nil {
+		n.cluster.end(fmt.Errorf("%w: the group's voters are %v again", ErrRejoin, names(r.Voters)))
+	}
+}
+
+// checkGrowth takes a voter back to its own list if the new voters do not join. a is its present step.
+func (n *node) checkGrowth(a action) error {
+	self := n.report()
+	if !slices.Equal(self.Outgrew, []string{n.Name}) || !self.usable() || self.Serving || self.Served && self.Former == nil || self.Phase == voting ||
+		a.verb != leave && time.Since(n.began) < growWithin {
+		return nil
+	}
+	// If its first opening with them has given none a vote, its log is still all that there is.
+	alone := self.Phase == opening && self.Log.Opening == self.Seated && n.hold() == nil && n.report().Members == 1
+	why := fmt.Errorf("%w: the new voters did not join; check that they run, and reach each other's raft ports", ErrRejoin)
+	err := n.disk.update(func(s *state) {
+		if s.Grown, s.GrowAfter = nil, time.Now().Add(growAgainAfter); alone {
+			s.Seat = fmt.Sprint(n.Voters[n.index].RaftAddr, self.Outgrew)
+		}
+	})
+	n.cluster.end(why)
+	return cmp.Or(err, why)
+}
+
+// noteLone remembers which voter would forget the group's list with its disk.
+func (n *node) noteLone(s survey) error {
+	lone := n.disk.get().Lone
+	for _, r := range s {
+		if slices.Equal(r.Outgrew, []string{r.Name}) {
+			lone = r.Name
+		} else if r.Name == lone {
+			lone = ""
+		}
+	}
+	if lone == n.disk.get().Lone {
+		return nil
+	}
+	return n.disk.update(func(s *state) { s.Lone = lone })
+}
+
+// outgrownBy reports whether r is a lone voter whose group has grown to a rival's list.
+func (r report) outgrownBy(rival report) bool { return len(r.Voters) == 1 && rival.Lone == r.Name }
 
 // Voters returns the group's voters. Mem has none.
 func (c *Cluster) Voters() []Voter {

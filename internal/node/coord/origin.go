@@ -48,6 +48,18 @@ func (s survey) group(majority int) (group int64) {
 	return group
 }
 
+// nameGroup returns the group that an opening from self's log continues. The log of an earlier release
+// names none, but an opening that was cut short may have given one to those who pledged.
+func (s survey) nameGroup(self report, number int64) int64 {
+	group := self.Group
+	for _, r := range s {
+		if r.usable() && !self.outside(r.Group) {
+			group = cmp.Or(group, r.Group)
+		}
+	}
+	return cmp.Or(group, number)
+}
+
 // mixed reports whether the logs come from more than one group, and so cannot be compared.
 func (s survey) mixed() bool {
 	usable := s.where(report.usable)

@@ -32,15 +32,16 @@ func three(t *testing.T) *group {
 	return g
 }
 
+func (g *group) saved(name string) state {
+	return must(decodeState(must(os.ReadFile(filepath.Join(g.dataDir(name), "coord", stateFile)))))
+}
+
 // awaitBeats waits until the running voters have saved a newer beat of each of the nodes.
 func (g *group) awaitBeats(names ...string) {
-	saved := func(name string) state {
-		return must(decodeState(must(os.ReadFile(filepath.Join(g.dataDir(name), "coord", stateFile)))))
-	}
 	for _, name := range names {
-		beat := saved(name).Beat
+		beat := g.saved(name).Beat
 		for _, v := range g.voters {
-			eventually(g.t, v.Name+" sees a beat", func() bool { return g.joined(v.Name) == nil || saved(v.Name).Seen[name] > beat })
+			eventually(g.t, v.Name+" sees a beat", func() bool { return g.joined(v.Name) == nil || g.saved(v.Name).Seen[name] > beat })
 		}
 	}
 }

@@ -28,10 +28,8 @@ type hello struct {
 	Saw  position
 	origin
 
-	// Only while the asker is starting.
-	Voters []Voter `json:",omitempty"`
-	Voted  bool    // its disk has been a voter's
-	Offer  *report `json:",omitempty"` // of a former voter
+	Voters []Voter `json:",omitempty"` // only while the asker is starting
+	Self   *report `json:",omitempty"` // of a voter, or of a former one that has yet to join
 
 	at time.Time // when it arrived
 }
@@ -56,12 +54,14 @@ type report struct {
 	Addr, Settings string
 	Voters         []Voter
 	Outgrew        []string // the list that Voters stands in for
+	Lone           string   // see state
 
 	// About its disk. See state.
 	origin
 	Former         []string // the voters that wrote its log, if those are not the present ones
 	Intact         bool     // it would be sound among them
-	Outlived       bool
+	Seated         int64
+	Served         bool // the group has served under the voters that wrote its log
 	Current        time.Time
 	Epoch, Pledged int64
 	Trust          trust
@@ -87,7 +87,8 @@ func (n *node) report() report {
 	n.mu.Unlock()
 	r.Seen, r.ID, r.Beat, r.Saw = nil, s.ID, s.Beat, later(r.Saw, s.Saw)
 	r.Epoch, r.Pledged, r.Trust, r.Old, r.Copied = s.Epoch, s.Pledged, min(r.Trust, s.Trust), s.Old, s.Copied
-	r.origin, r.Intact, r.Outlived, r.Current = n.origin(), r.Intact && s.Trust == sound, s.Outlived, s.Current
+	r.origin, r.Intact, r.Current = n.origin(), r.Intact && s.Trust == sound, s.Current
+	r.Seated, r.Served, r.Lone = s.Seated, s.Seat != "" && s.Saw.Opening >= s.Seated, s.Lone
 	if s.Grown != nil {
 		r.Outgrew = s.Grown.From
 	}
@@ -105,6 +106,9 @@ func (n *node) report() report {
 }
 
 func (n *node) serveReport(ctx context.Context, h hello) (report, error) {
+	if h.Self != nil {
+		n.hear(*h.Self)
+	}
 	n.mu.Lock()
 	if !h.strange(n.disk.get().Group) {
 		n.self.Seen[h.Name], n.self.Saw = max(n.self.Seen[h.Name], h.Beat), later(n.self.Saw, h.Saw)
@@ -143,8 +147,11 @@ func (n *node) ask(ctx context.Context, v Voter) (report, error) {
 	n.mu.Unlock()
 	if epoch != 0 {
 		h.Beat = s.Beat
-	} else if h.Voters, h.Voted = n.Voters, s.Seat != ""; h.Voted && n.index < 0 {
-		h.Offer = new(n.report())
+	} else {
+		h.Voters = n.Voters
+	}
+	if n.index >= 0 || s.Seat != "" {
+		h.Self = new(n.report())
 	}
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
@@ -152,10 +159,11 @@ func (n *node) ask(ctx context.Context, v Voter) (report, error) {
 	if err == nil && r.Name != v.Name {
 		err = fmt.Errorf("%s is node %q, not %q", v.Addr, r.Name, v.Name)
 	}
+	if err == nil {
+		n.hear(r)
+	}
 	if own := names(n.Voters); err == nil && !slices.Equal(names(r.Voters), own) {
-		if slices.Equal(r.Outgrew, own) {
-			n.grow(r.Voters)
-		}
+		n.followGrowth(r)
 		err = fmt.Errorf("%w, but %s has %v and this node %v", errOtherVoters, v.Name, names(r.Voters), own)
 	}
 	if err != nil || epoch == 0 || !r.Serving {
@@ -273,9 +281,7 @@ func (n *node) beat(ctx context.Context) {
 					s.Saw = later(s.Saw, r.Applied)
 				}
 			}
-			self, answered := last.find(n.Name)
-			s.Outlived = answered && !self.Led && len(last) < n.majority()
-			if self.Serving {
+			if self, _ := last.find(n.Name); self.Serving {
 				s.Current = time.Now().Add(-beatEvery)
 			}
 		})

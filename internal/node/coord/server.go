@@ -232,6 +232,7 @@ type application struct {
 // admission is what a voter needs to start as a learner.
 type admission struct {
 	Group, Epoch, Opening int64
+	Seated                int64
 	Members               string // as etcd's --initial-cluster
 	Bytes                 int64  // of the database
 	Openings              []openingRecord
@@ -274,7 +275,7 @@ func (n *node) serveAdmit(ctx context.Context, app application) (admission, erro
 	learner := membership.NewMemberAsLearner("", types.URLs{u}, newID(v.Name), nil)
 	_, err = etcd.AddMember(ctx, *learner)
 	s.admitted = time.Now()
-	return admission{self.Group, self.Epoch, self.Log.Opening, strings.Join(list, ","), etcd.Backend().Size(), decodeOpenings(openings)}, err
+	return admission{self.Group, self.Epoch, self.Log.Opening, self.Seated, strings.Join(list, ","), etcd.Backend().Size(), decodeOpenings(openings)}, err
 }
 
 // catchUp waits until this member has a leader and has applied the log. With promote, it then has a learner made a voter.

@@ -48,6 +48,7 @@ func (cfg Config) majority() int { return len(cfg.Voters)/2 + 1 }
 type node struct {
 	Config
 	index   int // in Voters, or -1
+	began   time.Time
 	disk    *disk
 	cluster *Cluster
 
@@ -69,8 +70,9 @@ type node struct {
 	testified      int64             // the opening that it has last compared its memory with
 	watched        map[string]report // each voter's last report since it joined
 	asked          map[string]hello  // by each node that is starting
-	awaited        []string          // the former voters that it waits for
-	ignored        string            // which answers of the last survey did not count, and why
+	rivals         map[string]rival
+	awaited        []string // the former voters that it waits for
+	ignored        string   // which answers of the last survey did not count, and why
 }
 
 // Start joins the group, and returns once this node is live in it. It waits for as
@@ -104,7 +106,7 @@ func start(ctx context.Context, cfg Config) (*Cluster, error) {
 		d.close()
 		return nil, err
 	}
-	n := &node{Config: cfg, disk: d, watched: map[string]report{}, asked: map[string]hello{}}
+	n := &node{Config: cfg, disk: d, began: time.Now(), watched: map[string]report{}, asked: map[string]hello{}, rivals: map[string]rival{}}
 	n.voter = n.newVoter()
 	n.index = slices.IndexFunc(cfg.Voters, func(v Voter) bool { return v.Name == cfg.Name })
 	n.self = report{Name: cfg.Name, Run: newID(cfg.Name), FirstBeat: d.get().Beat, Addr: cfg.Addr, Voters: cfg.Voters, Settings: cfg.Settings}

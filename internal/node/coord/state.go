@@ -49,7 +49,9 @@ type state struct {
 	Opening   int64            // which the etcd data belongs to
 	Pledged   int64            // it joins no opening before this one
 	Current   time.Time        `json:",omitzero"` // when its etcd last had a leader
-	Outlived  bool             // when it last ran, it had no leader and too few voters answered to elect one
+	Seated    int64            // the first opening under the voters that wrote its log
+	Lone      string           `json:",omitempty"` // the voter whose configuration still lists only itself, as before the group grew
+	GrowAfter time.Time        `json:",omitzero"`  // set when a growth has failed
 	Trust     trust
 	Old       bool              // the directory is copied or provably old, and has not caught up
 	Copied    bool              // it is the former

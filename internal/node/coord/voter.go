@@ -114,7 +114,15 @@ func (n *node) enter(ctx context.Context) error {
 	if err := n.checkDisk(s); err != nil {
 		return err
 	}
+	if err := cmp.Or(n.noteLone(s), n.checkGrowth(action{})); err != nil {
+		return err
+	}
 	a := n.decide(s)
+	if why := n.yield(); why != nil && a.verb != join && a.verb != fetch {
+		return why
+	} else if a.verb == open && n.listening() {
+		return errors.New("the group may have other voters than this one knows of")
+	}
 	if a.verb == wait && n.unread != nil {
 		return n.readAgain(s)
 	}
@@ -175,16 +183,16 @@ func (n *node) setPhase(p phase) {
 }
 
 // adopt makes the etcd data, which has caught up or is to lead, this voter's sound log.
-func (n *node) adopt(group, epoch, number int64, unwritten map[string][]byte) error {
+func (n *node) adopt(group, epoch, number, seated int64, unwritten map[string][]byte) error {
 	err := n.disk.update(func(s *state) {
-		s.Group, s.Epoch, s.Opening, s.Seat, s.Unwritten = group, epoch, number, n.seat(), unwritten
-		s.Trust, s.Old, s.Copied, s.Joining, s.Outlived = sound, false, false, false, false
+		s.Group, s.Epoch, s.Opening, s.Seat, s.Seated, s.Unwritten = group, epoch, number, n.seat(), seated, unwritten
+		s.Trust, s.Old, s.Copied, s.Joining = sound, false, false, false
 		s.Starting = n.running() == nil // a log that is to lead is adopted before etcd starts on it
 	})
 	if err == nil {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		n.self.Trust, n.self.Log, n.self.Unread = sound, position{Opening: number}, false
+		n.self.Trust, n.self.Log, n.self.Unread, n.self.Former = sound, position{Opening: number}, false, nil
 	}
 	return err
 }
@@ -226,7 +234,7 @@ func (n *node) follow(ctx context.Context, a action) error {
 	if err := n.verify(n.running()); err != nil {
 		return err
 	}
-	if err := n.adopt(ad.Group, ad.Epoch, ad.Opening, nil); err != nil {
+	if err := n.adopt(ad.Group, ad.Epoch, ad.Opening, ad.Seated, nil); err != nil {
 		return err
 	}
 	if err := cmp.Or(os.RemoveAll(n.disk.asideDir()), n.catchUp(ctx, true)); err != nil {
@@ -242,6 +250,7 @@ type pledge struct {
 	Run    string
 	Log    position
 	Trust  trust
+	Group  int64 // for a log of an earlier release, which names none
 }
 
 func (n *node) servePledge(_ context.Context, p pledge) (struct{}, error) {
@@ -256,12 +265,17 @@ func (n *node) pledge(p pledge) error {
 	if r := n.report(); !r.grants(p) {
 		return fmt.Errorf("voter %s has moved on", n.Name)
 	}
-	return n.disk.update(func(s *state) { s.Pledged = p.Number })
+	return n.disk.update(func(s *state) {
+		if s.Pledged = p.Number; s.Group == 0 && s.Seat != "" && !n.origin().outside(p.Group) {
+			s.Group = p.Group
+		}
+	})
 }
 
-func (r report) pledge(number int64) pledge { return pledge{number, r.Run, r.Log, r.Trust} }
+func (r report) pledge(number int64) pledge { return pledge{number, r.Run, r.Log, r.Trust, 0} }
 
 func (r report) grants(p pledge) bool {
+	p.Group = 0
 	return r.Phase == held && !r.Gone && p.Number > r.Pledged && p == r.pledge(p.Number)
 }
 
@@ -271,10 +285,19 @@ func (n *node) open(ctx context.Context, a action) error {
 	if err := n.pledge(self.pledge(a.number)); err != nil {
 		return err
 	}
+	group, seated := a.number, a.number
+	if self.usable() {
+		group = a.with.nameGroup(self, a.number)
+		if self.Former == nil {
+			seated = self.Seated
+		}
+	}
 	var guests []string
 	for _, r := range a.with.where(func(r report) bool { return r.Name != n.Name }) {
+		p := r.pledge(a.number)
+		p.Group = group
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		_, err := peer.CallJSON[pledge, struct{}](ctx, n.Peer, n.addr(r.Name), pledgePath, r.pledge(a.number))
+		_, err := peer.CallJSON[pledge, struct{}](ctx, n.Peer, n.addr(r.Name), pledgePath, p)
 		if cancel(); err != nil {
 			return err
 		}
@@ -287,11 +310,11 @@ func (n *node) open(ctx context.Context, a action) error {
 	var err error
 	if cfg.ForceNewCluster {
 		// The state goes first, so that no log ranks as this opening's without its account.
-		if err = n.adopt(cmp.Or(self.Group, a.number), epoch, a.number, unwritten); err == nil {
+		if err = n.adopt(group, epoch, a.number, seated, unwritten); err == nil {
 			err = commitAll(n.disk.etcdDir(), uint64(a.number))
 		}
 	} else if err = n.disk.setDamagedAside(); err == nil {
-		err = n.adopt(a.number, epoch, a.number, unwritten)
+		err = n.adopt(group, epoch, a.number, seated, unwritten)
 	}
 	if err != nil {
 		return err
@@ -318,12 +341,17 @@ func (n *node) open(ctx context.Context, a action) error {
 
 // supervise ends the membership of a running voter whose etcd is of no more use.
 func (n *node) supervise(s survey) {
-	if a := n.decide(s); a.verb == leave {
+	a := n.decide(s)
+	_ = n.noteLone(s) // beat reports a failing disk
+	switch why := cmp.Or(n.yield(), n.checkGrowth(a)); {
+	case why != nil:
+		n.cluster.end(fmt.Errorf("%w: %w", ErrRejoin, why))
+	case a.verb == leave:
 		n.cluster.end(fmt.Errorf("%w: %s", ErrRejoin, a.why))
-	} else if s.outvoted(n.Name, n.majority()) {
+	case s.outvoted(n.Name, n.majority()):
 		err := n.disk.update(func(s *state) { s.Trust = useless })
 		n.cluster.end(errors.Join(fmt.Errorf("%w: its etcd data differs from the other voters'", ErrRejoin), err))
-	} else {
+	default:
 		n.growIfAsked()
 	}
 }
