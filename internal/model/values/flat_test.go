@@ -26,9 +26,11 @@ func TestFlatSpansKeepTheirRowsCounts(t *testing.T) {
 		return t
 	})
 	f := fit(t, sent, fitOptions{shards: 2, budget: model.Budget{Soft: 30_000, Hard: 30_000}})
-	if !slices.Contains(f.gaveUp()["front"], model.GaveUpShapes) {
-		t.Fatalf("gave up only %q", f.gaveUp())
+	gaveUp := f.gaveUp()
+	// The spans of back are in those trees, and call it again only sometimes. That flag excuses none of its values.
+	if !slices.Contains(gaveUp["front"], model.GaveUpShapes) || !slices.Equal(gaveUp["back"], []string{model.GaveUpShapes}) {
+		t.Fatalf("gave up %q", gaveUp)
 	}
-	f.spared = map[string][]string{"back": {model.GaveUpShapes}} // its spans are in those trees, and call it again only sometimes
-	wantExact(t, f, sent, f.export(), "front")
+	delete(gaveUp, "back")
+	wantExactBut(t, gaveUp, sent, f.export(), "front")
 }

@@ -73,7 +73,6 @@ type fitOptions struct {
 
 // fitted is a model of some traces.
 type fitted struct {
-	spared map[string][]string // flags that excuse no value
 	*model.Model
 	tb testing.TB
 }
@@ -100,7 +99,7 @@ func fit(tb testing.TB, traces []trace, o fitOptions) fitted {
 	if err != nil {
 		tb.Fatal(err)
 	}
-	return fitted{nil, m, tb}
+	return fitted{m, tb}
 }
 
 // asSmall is set while a test deals its models' values all at once. The others deal them as in a busy region.
@@ -138,9 +137,7 @@ func (f fitted) gaveUp() map[string][]string {
 	all := map[string][]string{}
 	for _, w := range f.Summary().Windows {
 		for _, c := range w.Coarsened {
-			if !slices.Equal(c.GaveUp, f.spared[c.Service]) {
-				all[c.Service] = c.GaveUp
-			}
+			all[c.Service] = c.GaveUp
 		}
 	}
 	return all
@@ -223,7 +220,13 @@ func countValues(traces []trace) map[rowKey]map[uint64]int {
 // often as it was sent, and that a key with up to 100 values in its service keeps them all.
 func wantExact(t *testing.T, f fitted, sent, dealt []trace, flagged ...string) {
 	t.Helper()
-	gaveUp, want, got := f.gaveUp(), countValues(sent), countValues(dealt)
+	wantExactBut(t, f.gaveUp(), sent, dealt, flagged...)
+}
+
+// wantExactBut is wantExact, given the flags that excuse values.
+func wantExactBut(t *testing.T, gaveUp map[string][]string, sent, dealt []trace, flagged ...string) {
+	t.Helper()
+	want, got := countValues(sent), countValues(dealt)
 	distinct := map[rowKey]map[uint64]bool{}
 	for k, counts := range want {
 		k.row, k.status = 0, 0

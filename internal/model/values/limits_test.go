@@ -215,7 +215,7 @@ func TestLatePiecesOfOneTraceDoNotMakeItsUserRecur(t *testing.T) {
 	check(t, err)
 	m, err := model.Open(file)
 	check(t, err)
-	if gaveUp := (fitted{nil, m, t}).gaveUp(); len(gaveUp) > 0 {
+	if gaveUp := (fitted{m, t}).gaveUp(); len(gaveUp) > 0 {
 		t.Errorf("gave up %q", gaveUp)
 	}
 }
