@@ -30,7 +30,9 @@ func (f *Fitter) anchor(trace uint64, wanted bool, spans []span.Skeleton, piece 
 	all := wanted && f.memory.Wanted(uint64(doubted(trace)))
 	for at, i := range piece {
 		s, r := &spans[i], &f.records[i]
-		f.keys[i] = f.keyed(spans, i)
+		f.lineages[i] = f.lineage(spans, i)
+		exposed := f.cfg.CrossRegion && f.lineages[i] != shielded
+		f.keys[i] = exposed || f.keyed(spans, i)
 		if (f.keys[i] || wanted) && (!f.linker.Shadowed[i] || f.keys[i] && f.hasTwin(spans, i)) {
 			key := stitch.KeyOf(trace, s.ID)
 			waited := wanted && (all || f.memory.Wanted(uint64(key)))
@@ -41,7 +43,7 @@ func (f *Fitter) anchor(trace uint64, wanted bool, spans []span.Skeleton, piece 
 				f.anchors = append(f.anchors, stitch.End{Key: key, Stamp: stitch.AnchorStamp(s.Kind, s.End), Node: uint32(at)})
 			}
 			// A claim needs no reserve, and serves as well once the call is answered.
-			r.Anchored = waited || f.keys[i] && (s.Kind != span.KindClient || f.unanswered(spans, i))
+			r.Anchored = waited || exposed || f.keys[i] && (s.Kind != span.KindClient || f.unanswered(spans, i))
 		}
 		if p := f.linker.Parent[i]; p >= 0 && called(s) && !f.keys[p] {
 			f.mark(i, markKeyless)
@@ -51,7 +53,7 @@ func (f *Fitter) anchor(trace uint64, wanted bool, spans []span.Skeleton, piece 
 
 // keyed reports whether a span gets an anchor though no fragment is known to want it. Any client or producer may
 // have called another region, even if a span here has answered it. So may the spans under it that serve nothing, such as its
-// attempts. The same goes for those at the top of a fragment, which may be under such a span.
+// attempts.
 func (f *Fitter) keyed(spans []span.Skeleton, i int32) bool {
 	s, p := &spans[i], f.linker.Parent[i]
 	switch {
@@ -59,10 +61,29 @@ func (f *Fitter) keyed(spans []span.Skeleton, i int32) bool {
 		return false
 	case caller(s):
 		return true
-	case p < 0:
-		return s.Parent != 0
 	}
-	return f.keys[p] && spans[p].Service == s.Service
+	return p >= 0 && f.keys[p] && spans[p].Service == s.Service
+}
+
+// lineage is what a span and those above it in its piece do.
+type lineage uint8
+
+const (
+	inCall lineage = 1 << iota
+	inRequest
+	// What lies above a piece bears on no child of a shielded span. Any other span gets an anchor and
+	// never a claim, as the center must follow a chain through it, and a claim does not say which piece it means.
+	shielded = inCall | inRequest
+)
+
+func (f *Fitter) lineage(spans []span.Skeleton, i int32) (l lineage) {
+	switch s, p := &spans[i], f.linker.Parent[i]; {
+	case p < 0 && s.Parent == 0, p >= 0 && spans[p].Service != s.Service:
+		return shielded
+	case p >= 0:
+		l = f.lineages[p]
+	}
+	return l | inCall*lineage(bit(caller(&spans[i]))) | inRequest*lineage(bit(called(&spans[i])))
 }
 
 // detachTwins makes a fragment of each server span that seems to be called by a span which is no client, but has the id of

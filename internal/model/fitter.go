@@ -80,6 +80,7 @@ type Fitter struct {
 	hashes    []shapeHashes
 	places    []int32
 	keys      []bool // see keyed
+	lineages  []lineage
 	words     []uint32
 	anchors   []stitch.End // of the piece at hand
 	nodes     []values.Node
@@ -307,6 +308,7 @@ func (f *Fitter) describe(spans []span.Skeleton) {
 	n := len(spans)
 	f.records, f.timings, f.hashes = reuse.Resize(f.records, n), reuse.Zeroed(f.timings, n), reuse.Zeroed(f.hashes, n)
 	f.windows, f.places, f.keys = reuse.Resize(f.windows, n), reuse.Resize(f.places, n), reuse.Resize(f.keys, n)
+	f.lineages = reuse.Resize(f.lineages, n)
 	for i := range spans {
 		node := &f.nodes[i]
 		f.records[i] = tree.Record{Row: node.Number, Bucket: node.Bucket, Status: node.Status, Size: 1}
