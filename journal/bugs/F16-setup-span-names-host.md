@@ -1,11 +1,17 @@
 # F16: a client's set-up span doubles its call and hides its failure
 
-**Status:** open. It is F2 by another trigger. The doubling came with H4's fix.
+**Status:** fixed. It was F2 by another trigger. The doubling came with H4's fix.
 
 **Found by** an independent test of the fixes to calls, run by a model.
 
 **How it shows.** Under each client span was a set-up span that named the host, in imitation of Go's otelhttptrace. 100 calls counted as 200, and 100 timeouts showed 0 failed, with no flag.
 
-**Cause.** A nested client span that names a host is taken for a call of its own.
+**Cause.** Any client span with a peer took its parent's call, and was a call of its own. The rules saw only a parent and its child.
 
-**Tests.** Expected to fail: the script `calls/setup_span_names_host` in `test/cases`.
+**Fix.** A call is followed down from the span that leads it (`call.Making`). A client span with a peer and no method or status code is part of a request above it, or of a call to the same peer. Pieces, flat cells and joins all use that one type.
+
+**Cost.** Retries that are client spans with the lead's peer, and no method or status code, cannot be told from set-up spans. Those that nothing answers count as one call with their lead. Lists of cut calls keep version 3, with other fields.
+
+**Considered, or wrong at first.** Merging all nested client spans with one peer would have merged a wrapper's retries, which the conventions give a span each. Comparing peers alone misses a lead that is named by `peer.service`, and a proxy.
+
+**Tests.** `TestACallIsItsLeadsWhateverIsUnderThat`, with every cut of each chain, and `TestEachRequestUnderAClientIsACall` in `internal/center`.

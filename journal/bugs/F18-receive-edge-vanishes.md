@@ -1,11 +1,17 @@
 # F18: a consumer span elsewhere removes a topic's edge
 
-**Status:** open. It is a regression since 2416ff7.
+**Status:** fixed. It was a regression since 2416ff7.
 
 **Found by** an independent test of the fixes to calls, run by a model.
 
 **How it shows.** A service had only `receive` spans in production in one region. One consumer span in staging in another region removed its edge from the topic, with no flag.
 
-**Cause.** Not confirmed. Whether `receive` spans count seems to be decided once for the service, over all that is read.
+**Cause.** The center remembered who has consumer spans for a topic by the service's name alone.
 
-**Tests.** Expected to fail: the script `calls/receive_edge_vanishes` in `test/cases`.
+**Fix.** It goes by region, namespace, environment and version too, in the model and in its memory.
+
+**Cost.** Processes that agree in all of those, and differ in their instrumentation, are still taken for one.
+
+**Considered, or wrong at first.** Judging each `receive` span by its own trace alone would count empty polls, and count a message twice whenever its consumer is under the producer or only linked. Nothing in such a `receive` span's trace shows that.
+
+**Tests.** `TestOnlyItsOwnConsumersKeepAReceiveSpanFromCounting` in `internal/center`.

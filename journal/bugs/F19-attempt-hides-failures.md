@@ -1,11 +1,17 @@
 # F19: an internal span between client and callee hides failed calls
 
-**Status:** open. It is F1 by another trigger, and 2416ff7 has it too.
+**Status:** fixed. It was F1 by another trigger, and 2416ff7 has it too.
 
 **Found by** an independent test of the fixes to calls, run by a model.
 
 **How it shows.** Timeouts showed 0 failed, and a dead callee's failures went to an outside host, with no flag.
 
-**Cause.** Not confirmed. The truth in `TestNoAnswerDependsOnWhereATraceWasCut` has the same fault, so that test cannot show it.
+**Cause.** A call's failure and its peer were read from the callee's parent. The property test's truth had the same fault.
 
-**Tests.** Expected to fail: the script `calls/attempt_hides_failures` in `test/cases`.
+**Fix.** They are read from the span that leads the call; see [F16](F16-setup-span-names-host.md). An anchor has its lead beside it. A fragment lists the spans that may be part of a call above it, and the join judges those again. If the lead is in a third piece, the callee's region follows the chain through the caller's models.
+
+**Cost.** A step of the joins reads another region's lists for 15 minutes around each new model of it, where it read 5. If a client span under the lead was answered in a fragment of its own, `client` has that span's duration and not the lead's.
+
+**Considered, or wrong at first.** The caller's region knows the chain without more reading, but a call is stored in the callee's files.
+
+**Tests.** `TestACallIsItsLeadsWhateverIsUnderThat` and `TestACalleeIsKnownAtItsAddressThroughAnAttempt` in `internal/center`; `TestNoAnswerDependsOnWhereATraceWasCut` in `internal/center/query`.

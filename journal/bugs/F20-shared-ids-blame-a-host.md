@@ -1,11 +1,17 @@
 # F20: with shared span ids, a dead callee's failures go to an outside host
 
-**Status:** open. 2416ff7 has it too.
+**Status:** fixed. 2416ff7 has it too.
 
 **Found by** an independent test of the fixes to calls, run by a model.
 
 **How it shows.** After one crashed request, the dead callee's next 100 failures were given to an outside host, with no flag.
 
-**Cause.** Not confirmed.
+**Cause.** Without the callee's spans, the server behind it goes under the client, whose id it names. The center then knew two services at that address, and chose neither.
 
-**Tests.** Expected to fail: the script `calls/zipkin_blames_next_callee` in `test/cases`.
+**Fix.** The center remembers how often each answered, and who calls whom. It leaves out a service that the usual one calls, and that answers under a tenth as often. That holds in the model of the crash too.
+
+**Cost.** The table of who answered has a row for every pair of services. The one invented call stays: nothing tells it from a true one.
+
+**Considered, or wrong at first.** Going by counts alone would blame a gateway's busiest service for the failures of its rare ones, and an address's old owner for those of its new one.
+
+**Tests.** `TestAServiceBehindACalleeDoesNotTakeItsAddress` and `TestTwoServicesAtOneAddressKeepTheirOwnFailures` in `internal/center`.
