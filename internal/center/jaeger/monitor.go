@@ -42,7 +42,7 @@ func (s *server) monitor(r *request) (any, error) {
 	if r.PathValue("name") == "minstep" {
 		return envelope{Data: 1}, nil // in milliseconds
 	}
-	q := prom.Query{Step: r.millis(5*time.Second, "step")}
+	q := prom.Query{Step: r.millis(5*time.Second, "step"), OutagesAsGaps: true}
 	q.Start, q.End = r.lookback(time.Hour)
 	byOperation := param(r, false, "true or false", strconv.ParseBool, "groupByOperation")
 	out := family{Name: "service_", Type: "GAUGE", Metrics: []metric{}}
@@ -98,14 +98,19 @@ func (s *server) monitor(r *request) (any, error) {
 	return out, nil
 }
 
-// blind returns, for each of a request's services, the gaps of the regions in which it runs. Jaeger's UI shows no
+// blind returns, for each of a request's services, the gaps and outages of the regions in which it runs. Jaeger's UI shows no
 // warning, so a sum over the other regions would read as a fall in traffic.
 func (s *server) blind(r *request, q prom.Query) (map[string][]ledger.Range, error) {
-	coverage, err := s.data.Coverage(r.Context(), query.Filter{From: q.Start.Add(-1), To: q.End})
+	f := query.Filter{From: q.Start.Add(-1), To: q.End}
+	coverage, err := s.data.Coverage(r.Context(), f)
 	if err != nil {
 		return nil, err
 	}
-	gaps, err := s.metrics.UnusualGaps(r.Context(), coverage.Gaps)
+	outages, err := s.data.Outages(r.Context(), f)
+	if err != nil {
+		return nil, err
+	}
+	gaps, err := s.metrics.UnusualGaps(r.Context(), append(outages, coverage.Gaps...))
 	blind, services := map[string][]ledger.Range{}, r.Form["service"]
 	for i := 0; i < len(gaps) && err == nil; i++ {
 		var near *query.Sums

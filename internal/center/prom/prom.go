@@ -57,6 +57,8 @@ type Query struct {
 	Text       string
 	Start, End time.Time
 	Step       time.Duration
+	// OutagesAsGaps is for a client that cannot show a warning. See ledger.Region.Outages.
+	OutagesAsGaps bool
 }
 
 // Result is an answer, and what it lacks.
@@ -112,6 +114,7 @@ func (s *Server) prepare(ctx context.Context, src *source, q Query) (prepared pr
 	if err := checkSize(statement, s.cfg.Window); err != nil {
 		return nil, err
 	}
+	src.outagesAsGaps = q.OutagesAsGaps
 	src.plan, src.graph = plan{named: namedLabels(statement.Expr)}, q.Step > 0
 	earliest, _ := promql.FindMinMaxTime(statement)
 	src.earliest = time.UnixMilli(earliest).UTC()

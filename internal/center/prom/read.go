@@ -69,6 +69,9 @@ func (src *source) stretches(s *selector, g *grid, r *ledger.Region) []stretch {
 		src.note(&src.warnings, stillFilling(r, filled))
 	}
 	gaps, list := r.Gaps(first, last, false), all[:0]
+	if src.outagesAsGaps {
+		gaps = append(gaps, r.Outages(first, last)...)
+	}
 	for _, st := range all {
 		if !st.partial && missing(gaps, st.to.Add(-r.Length), st.to) > 0 || st.partial && missing(gaps, st.from, st.to) == st.to.Sub(st.from) {
 			continue

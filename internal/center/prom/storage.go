@@ -29,6 +29,8 @@ type source struct {
 	// instant is the time of an instant query, unless that is in the future.
 	instant time.Time
 	graph   bool // it is a range query
+
+	outagesAsGaps bool // see Query
 	// earliest is the first time at which the query evaluates a selector.
 	earliest time.Time
 

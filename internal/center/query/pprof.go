@@ -4,7 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"slices"
+	"time"
 
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/model"
 	"tracefold/internal/model/stacks"
 )
 
@@ -20,6 +24,10 @@ func (e *Engine) Pprof(ctx context.Context, q ProfileQuery, comments func(Covera
 	return run(ctx, e, q.Filter, func(ctx context.Context, s *selection) (*Pprof, error) {
 		p, err := e.profile(ctx, s, q)
 		if err != nil {
+			return nil, err
+		}
+		coarse, err := s.coarsenedStacks(ctx, p.From, p.To)
+		if p.Incomplete = append(p.Incomplete, coarse...); err != nil {
 			return nil, err
 		}
 		var file bytes.Buffer
@@ -42,4 +50,30 @@ func (e *Engine) Pprof(ctx context.Context, q ProfileQuery, comments func(Covera
 		})
 		return &Pprof{file.Bytes(), p.Coverage}, err
 	})
+}
+
+// CoarseStacks is the reason on the windows in which a profile's service gave up stacks.
+const CoarseStacks = "stacks were coarsened, so light functions may be missing"
+
+// coarsenedStacks returns the runs of a range's windows in which the selected service, or else any, gave up stacks.
+func (s *selection) coarsenedStacks(ctx context.Context, from, to time.Time) (runs []ledger.Range, _ error) {
+	for _, sc := range s.scopes {
+		var list windowList
+		for _, w := range sc.Windows(from, to, sc.First) {
+			list = append(list, Window{Window: w})
+		}
+		if err := s.engine.findCoarsened(ctx, sc, s.Service, list); err != nil {
+			return nil, err
+		}
+		for _, w := range list {
+			switch n := len(runs); {
+			case !slices.ContainsFunc(w.CoarsenedServices, func(c model.Coarsened) bool { return slices.Contains(c.GaveUp, model.GaveUpStacks) }):
+			case n > 0 && runs[n-1].Region == sc.Name && runs[n-1].End.Equal(w.Start):
+				runs[n-1].End = w.End
+			default:
+				runs = append(runs, ledger.Range{Region: sc.Name, Start: w.Start, End: w.End, State: ledger.Applied, Reason: CoarseStacks})
+			}
+		}
+	}
+	return runs, nil
 }

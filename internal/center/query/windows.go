@@ -84,6 +84,16 @@ func (e *Engine) States(ctx context.Context, f Filter) ([]Window, error) {
 	return e.listWindows(ctx, f, false)
 }
 
+// Outages is ledger.Region.Outages, for each region of a filter.
+func (e *Engine) Outages(ctx context.Context, f Filter) ([]ledger.Range, error) {
+	return run(ctx, e, f, func(_ context.Context, s *selection) (all []ledger.Range, _ error) {
+		for _, sc := range s.scopes {
+			all = append(all, sc.Outages(sc.from, sc.to)...)
+		}
+		return all, nil
+	})
+}
+
 func (e *Engine) listWindows(ctx context.Context, f Filter, detail bool) ([]Window, error) {
 	return run(ctx, e, f, func(ctx context.Context, s *selection) ([]Window, error) {
 		all, now := []Window{}, time.Now().UTC()
@@ -110,19 +120,44 @@ func (e *Engine) listWindows(ctx context.Context, f Filter, detail bool) ([]Wind
 	})
 }
 
-// detail fills in what only the sums know about one region's windows.
-func (e *Engine) detail(ctx context.Context, sc scope, service string, list []Window) error {
+// windowList is consecutive windows of one region.
+type windowList []Window
+
+func (list windowList) at(t time.Time) *Window {
+	return &list[sort.Search(len(list), func(i int) bool { return list[i].End.After(t) })]
+}
+
+func (list windowList) pieces(sc scope) []ledger.Piece {
 	if len(list) == 0 {
 		return nil
 	}
-	at := func(t time.Time) *Window {
-		return &list[sort.Search(len(list), func(i int) bool { return list[i].End.After(t) })]
+	return sc.Pieces(list[0].Start, list[len(list)-1].End, PerWindow)
+}
+
+// detail fills in what only the sums know about one region's windows.
+func (e *Engine) detail(ctx context.Context, sc scope, service string, list windowList) error {
+	if err := e.findCoarsened(ctx, sc, service, list); err != nil || service == "" {
+		return err
 	}
-	pieces := sc.Pieces(list[0].Start, list[len(list)-1].End, PerWindow)
+	for i := range list {
+		list[i].Spans, list[i].Coarsened = 0, len(list[i].CoarsenedServices) > 0
+	}
+	s := &scanner{Engine: e, region: sc.Name, table: sums.Brief, service: service}
+	count := func(r *sums.Row) { list.at(r.Window).Spans += r.Value(false).Count }
+	for _, p := range list.pieces(sc) {
+		if err := s.scan(ctx, &p, func(string) func(*sums.Row) { return count }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findCoarsened sets the windows' CoarsenedServices, for one service or for all.
+func (e *Engine) findCoarsened(ctx context.Context, sc scope, service string, list windowList) error {
 	s := &scanner{Engine: e, region: sc.Name, table: sums.GaveUp, service: service}
 	named := map[*Window]map[string]int{}
-	for _, p := range pieces {
-		if !slices.ContainsFunc(p.Windows(), func(t time.Time) bool { return at(t).Coarsened }) {
+	for _, p := range list.pieces(sc) {
+		if !slices.ContainsFunc(p.Windows(), func(t time.Time) bool { return list.at(t).Coarsened }) {
 			continue
 		}
 		x, err := e.index(ctx, sc.Name, p.Sums)
@@ -137,7 +172,7 @@ func (e *Engine) detail(ctx context.Context, sc scope, service string, list []Wi
 				if s.service != service && string(r.Name) != model.GaveUpServices {
 					return
 				}
-				w := at(r.Window)
+				w := list.at(r.Window)
 				if named[w] == nil {
 					named[w] = map[string]int{}
 				}
@@ -145,19 +180,6 @@ func (e *Engine) detail(ctx context.Context, sc scope, service string, list []Wi
 			}
 		})
 		if err != nil {
-			return err
-		}
-	}
-	if service == "" {
-		return nil
-	}
-	for i := range list {
-		list[i].Spans, list[i].Coarsened = 0, len(list[i].CoarsenedServices) > 0
-	}
-	s.table, s.service = sums.Brief, service
-	count := func(r *sums.Row) { at(r.Window).Spans += r.Value(false).Count }
-	for _, p := range pieces {
-		if err := s.scan(ctx, &p, func(string) func(*sums.Row) { return count }); err != nil {
 			return err
 		}
 	}
