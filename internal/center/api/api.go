@@ -52,6 +52,15 @@ func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// Answering returns h, with the traces that it gets from e counted as memory until it has written them.
+func Answering(e *query.Engine, h http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ctx, done := e.Answering(r.Context())
+		defer done()
+		h.ServeHTTP(w, r.WithContext(ctx))
+	})
+}
+
 // Only returns h, which refuses any parameter but from, to, region, service and more. An answer that ignored a filter would mislead.
 func (h Handler) Only(more ...string) Handler {
 	known := append([]string{"from", "to", "region", "service"}, more...)

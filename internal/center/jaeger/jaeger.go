@@ -52,7 +52,7 @@ func Mount(mux *http.ServeMux, data *query.Engine, archived Archive, metrics *pr
 		"v3/trace-summaries":            s.v3Summaries,
 		"v3/dependencies":               s.v3Dependencies,
 	} {
-		mux.Handle("GET /api/"+path, h)
+		mux.Handle("GET /api/"+path, api.Answering(data, h))
 	}
 }
 

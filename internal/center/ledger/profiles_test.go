@@ -104,6 +104,12 @@ func TestLateProfilesThatMakeAFoldedServiceBusyFlagItsWindow(t *testing.T) {
 				if got := c.windows(0, 1)[0].CoarsenedServices; len(got) != 1 || got[0].Service != "lifted" || got[0].GaveUp[0] != model.GaveUpStacks {
 					t.Errorf("flagged: %+v", got)
 				}
+				for service, want := range map[string]int{"lifted": 1, "": 1, "light": 0} {
+					p, err := c.Pprof(t.Context(), query.ProfileQuery{Filter: query.Filter{From: at(0), To: at(2), Service: service}}, func(query.Coverage) []string { return nil })
+					if err != nil || len(p.Incomplete) != want || want > 0 && p.Incomplete[0].Reason != query.CoarseStacks {
+						t.Errorf("the profile of %q: %v, %v", service, p, err)
+					}
+				}
 			})
 		})
 	}

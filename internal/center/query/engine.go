@@ -46,6 +46,7 @@ type Engine struct {
 	sums, models, answers *cache
 	wide, narrow          chan struct{} // a slot for each query that admit lets in
 	exports               chan struct{} // and for each export, which may last for hours
+	wideProfile           chan struct{} // and one for a profile of all services, which may take all of a query's memory
 	heavy                 background.Queue
 	taken                 atomic.Int64 // memory, by all queries
 }
@@ -60,7 +61,7 @@ func New(l *ledger.Ledger, files *store.Store, limits Limits) *Engine {
 		ledger: l, files: files, limits: limits,
 		sums: newCache(small), models: newCache(limits.CacheBytes - 2*small), answers: newCache(small),
 		wide: make(chan struct{}, cores), narrow: make(chan struct{}, 4*cores), exports: make(chan struct{}, maxExports),
-		heavy: background.NewQueue(background.Cores()),
+		wideProfile: make(chan struct{}, 1), heavy: background.NewQueue(background.Cores()),
 	}
 }
 

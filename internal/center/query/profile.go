@@ -48,6 +48,11 @@ func (e *Engine) profile(ctx context.Context, s *selection, q ProfileQuery) (*Pr
 	if q.Type != "" && q.Type != stacks.CPU && q.Type != stacks.Wall {
 		return nil, fmt.Errorf("%w: the type must be %s or %s", ErrInvalid, stacks.CPU, stacks.Wall)
 	}
+	if s.Service == "" {
+		if err := s.await(ctx, e.wideProfile); err != nil {
+			return nil, err
+		}
+	}
 	totals, err := e.profileTotals(ctx, s)
 	if err != nil {
 		return nil, err
@@ -125,13 +130,17 @@ func (e *Engine) profileTotals(ctx context.Context, s *selection) ([]sums.Profil
 
 func (e *Engine) regionProfiles(ctx context.Context, s *selection, region string, pieces []ledger.Piece) (_ []sums.Profile, err error) {
 	sum, rollups := sums.ProfileSum{}, &scanner{Engine: e, region: region, table: sums.Profiles, service: s.Service}
+	var held int64
+	defer func() { _ = s.take(-held) }() // the caller counts the result
 	for _, p := range pieces {
 		if p.Record == nil {
 			err = rollups.blocks(ctx, &p, func(_ *sums.Index, service string, rows []byte) error { return sum.AddRows(service, rows) })
 		} else {
 			err = e.each(ctx, s, []heldBy{{region, &p}}, func(m Model) error { return sum.AddModel(m.Model, s.Service, m.Keep) })
 		}
-		if err != nil {
+		grown := sum.Bytes() - held
+		held += grown
+		if err := cmp.Or(err, ctx.Err(), s.take(grown)); err != nil {
 			return nil, err
 		}
 	}

@@ -58,7 +58,7 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 	if q.Limit = cmp.Or(q.Limit, DefaultTraces); q.Limit < 0 || q.Limit > MaxTraces {
 		return nil, fmt.Errorf("%w: the limit is %d; a search returns 1 to %d traces, and export any number", ErrInvalid, q.Limit, MaxTraces)
 	}
-	return run(ctx, e, q.Filter, func(ctx context.Context, s *selection) (*Traces, error) {
+	answer, err := run(ctx, e, q.Filter, func(ctx context.Context, s *selection) (*Traces, error) {
 		if err := s.checkDimensions(ctx, &SumsQuery{Filter: q.Filter}); err != nil {
 			return nil, err
 		}
@@ -86,6 +86,10 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 		}
 		return &Traces{found, slices.Clone(shared.Unknown), s.coverage(true)}, err
 	})
+	if err == nil && !q.Bare {
+		err = show(ctx, answer.Traces...)
+	}
+	return answer, err
 }
 
 // searched is the answer to a search, and what it was made from.
@@ -209,6 +213,7 @@ type search struct {
 	unknown []string
 	waiting bool   // a trace was left out as Unfinished
 	asked   extent // see withSources
+	spans   int    // of found
 }
 
 func (f *search) run(ctx context.Context) error {
@@ -244,7 +249,7 @@ func (f *search) doubt(reason string) {
 }
 
 func (f *search) keep(t *regen.Trace) error {
-	f.seen[t.ID], f.found = true, append(f.found, t.Clone())
+	f.seen[t.ID], f.found, f.spans = true, append(f.found, t.Clone()), f.spans+len(t.Spans)
 	return f.take(int64(len(t.Spans)) * heldSpanBytes)
 }
 
@@ -263,6 +268,9 @@ func (f *search) wanted(w *held, t *regen.Trace) bool {
 		f.waiting = true
 	case !f.q.Bare && int64(len(t.Spans))*shownSpanBytes > f.limits.MemoryBytes:
 		f.doubt(fmt.Sprintf("trace %s has %d spans, which is too many for this center's memory, and was left out; export has it", t.ID, len(t.Spans)))
+	case !f.q.Bare && int64(f.spans+len(t.Spans))*shownSpanBytes > f.limits.MemoryBytes:
+		f.doubt("some traces were left out, as the answer has no room for more spans; export has them")
+		f.q.Limit = len(f.found) // so this window is the last
 	default:
 		return f.q.Match == nil || f.q.Match(t)
 	}
@@ -317,8 +325,11 @@ func (e *Engine) Lookup(ctx context.Context, id span.TraceID) (*regen.Trace, err
 			if err == nil && int64(len(t.Spans))*shownSpanBytes > e.limits.MemoryBytes {
 				return nil, fmt.Errorf("%w: the trace has %d spans, which is too many for this center's memory; export has it", ErrLimit, len(t.Spans))
 			}
+			if err == nil {
+				return t, show(ctx, t)
+			}
 			if !errors.Is(err, regen.ErrNotFound) {
-				return t, err
+				return nil, err
 			}
 		}
 		why := "no model regenerates it"

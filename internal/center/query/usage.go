@@ -9,6 +9,7 @@ import (
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/model/regen"
 )
 
 // usage is what one try of a query has taken of the node.
@@ -21,9 +22,16 @@ type usage struct {
 // admit waits for a turn to read models, or the sums of many services. So such queries
 // take no more memory with more operators. Those about one service never wait for the others.
 func (s *selection) admit(ctx context.Context) error {
-	turn := s.engine.wide
 	if s.Service != "" {
-		turn = s.engine.narrow
+		return s.await(ctx, s.engine.narrow)
+	}
+	return s.await(ctx, s.engine.wide)
+}
+
+// await takes a slot of turn until the try ends, unless it has a turn already.
+func (s *selection) await(ctx context.Context, turn chan struct{}) error {
+	if s.turn != nil {
+		return nil
 	}
 	select {
 	case turn <- struct{}{}:
@@ -59,6 +67,26 @@ func (u *usage) take(bytes int64) error {
 			ErrLimit, humanize.IBytes(uint64(limit)))
 	case all > 2*limit && own > limit/64:
 		return fmt.Errorf("%w: other large queries are using its memory", ledger.ErrUnavailable)
+	}
+	return nil
+}
+
+type answeringKey struct{}
+
+// Answering returns the context of a request. The traces that its queries return count as memory until done is
+// called, since writing them takes ten times what they do.
+func (e *Engine) Answering(ctx context.Context) (_ context.Context, done func()) {
+	u := &usage{engine: e}
+	return context.WithValue(ctx, answeringKey{}, u), u.release
+}
+
+// show counts some traces against the request that is to write them.
+func show(ctx context.Context, traces ...*regen.Trace) error {
+	u, ok := ctx.Value(answeringKey{}).(*usage)
+	for i := 0; ok && i < len(traces); i++ {
+		if err := u.take(int64(len(traces[i].Spans)) * shownSpanBytes); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -59,6 +59,14 @@ func (sum ProfileSum) AddRows(service string, rows []byte) error {
 	return in.Err()
 }
 
+// Bytes is about the memory that the sum takes.
+func (sum ProfileSum) Bytes() (n int64) {
+	for _, pile := range sum {
+		n += pile.Bytes()
+	}
+	return n
+}
+
 // Finish returns a few profiles that add up to all that was added.
 func (sum ProfileSum) Finish() (all []Profile) {
 	for _, pile := range sum {

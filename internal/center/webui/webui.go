@@ -71,7 +71,7 @@ func Mount(mux *http.ServeMux, e *query.Engine, a *archive.Archive) {
 		"series": s.series, "breakdown": s.breakdown, "trees": s.trees, "attributes": s.attributes, "profile": s.profile,
 		"keys": s.keys, "values": s.values, "traces": s.traces, "real": s.realTraces, "trace": s.trace,
 	} {
-		handle("ui/api/"+name, api.JSON(route).OwnKeys(e))
+		handle("ui/api/"+name, api.Answering(e, api.JSON(route).OwnKeys(e)))
 	}
 }
 
