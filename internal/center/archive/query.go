@@ -33,8 +33,8 @@ func (q *Query) Passes(service, operation string, failed bool, d time.Duration) 
 		(failed || !q.Errors) && d >= q.MinDuration && (q.MaxDuration == 0 || d <= q.MaxDuration)
 }
 
-// SpanFilter returns the filters that are about one span of a trace, but for its time and region.
-func (q *Query) SpanFilter(trace []Part) func(pcommon.Resource, ptrace.Span) bool {
+// SpanFilter returns the filters that are about one span of a trace, but for its time.
+func (q *Query) SpanFilter(trace []Part) func(region string, _ pcommon.Resource, _ ptrace.Span) bool {
 	type name struct {
 		service string
 		id      pcommon.SpanID
@@ -58,9 +58,9 @@ func (q *Query) SpanFilter(trace []Part) func(pcommon.Resource, ptrace.Span) boo
 			}
 		})
 	}
-	return func(resource pcommon.Resource, s ptrace.Span) bool {
+	return func(region string, resource pcommon.Resource, s ptrace.Span) bool {
 		service, kind := ServiceOf(resource), span.Kind(s.Kind())
-		if !q.Passes(service, record.OperationName(s.Name()), pspan.Failed(s), max(s.EndTimestamp().AsTime().Sub(s.StartTimestamp().AsTime()), 0)) ||
+		if !q.takes(region, q.Kinds) || !q.Passes(service, record.OperationName(s.Name()), pspan.Failed(s), max(s.EndTimestamp().AsTime().Sub(s.StartTimestamp().AsTime()), 0)) ||
 			!q.TakesKind(kind, kind.Serves()) || q.Kind == query.Served && nested(service, s) {
 			return false
 		}
@@ -90,7 +90,7 @@ func (q *Query) takesTrace(t *Trace) bool {
 		for _, rs := range p.Traces.ResourceSpans().All() {
 			for _, ss := range rs.ScopeSpans().All() {
 				for i := 0; i < ss.Spans().Len() && !passes; i++ {
-					passes = q.takes(p.Region, q.Kinds) && filter(rs.Resource(), ss.Spans().At(i))
+					passes = filter(p.Region, rs.Resource(), ss.Spans().At(i))
 				}
 			}
 		}

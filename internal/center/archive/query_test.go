@@ -21,8 +21,17 @@ func TestANestedServerIsNoRequestServed(t *testing.T) {
 	}
 	passes := (&Query{Filter: query.Filter{Kind: query.Served}}).SpanFilter([]Part{{Traces: td}})
 	for i, want := range []bool{true, false, false, false, true} {
-		if passes(rs.Resource(), spans.At(i)) != want {
+		if passes("", rs.Resource(), spans.At(i)) != want {
 			t.Errorf("span %d: want %t", i, want)
+		}
+	}
+}
+
+func TestASpanPassesOnlyInARegionThatIsAskedFor(t *testing.T) {
+	passes := (&Query{Filter: query.Filter{Regions: []string{"r1"}}}).SpanFilter(nil)
+	for region, want := range map[string]bool{"r1": true, "r2": false} {
+		if passes(region, pcommon.NewResource(), ptrace.NewSpan()) != want {
+			t.Errorf("%s: want %t", region, want)
 		}
 	}
 }

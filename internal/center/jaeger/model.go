@@ -152,7 +152,7 @@ func (at located) tags() []tag {
 	status := map[ptrace.StatusCode]string{ptrace.StatusCodeOk: "OK", ptrace.StatusCodeError: "ERROR"}[s.Status().Code()]
 	for _, field := range [][2]string{
 		{"span.kind", kindName(s.Kind())}, {"otel.status_code", status}, {"otel.status_description", s.Status().Message()},
-		{"otel.scope.name", at.scope.Name()}, {"otel.scope.version", at.scope.Version()}, {"w3c.tracestate", s.TraceState().AsRaw()},
+		{"otel.scope.name", at.scope.Name()}, {"otel.scope.version", at.scope.Version()}, {keyTraceState, s.TraceState().AsRaw()},
 	} {
 		if field[1] != "" {
 			tags = append(tags, textTag(field[0], field[1]))

@@ -244,6 +244,8 @@ func convert[T any](all []T, from func(T) *trace) (found []*trace, notes []strin
 	return found, nil
 }
 
+const keyTraceState = "w3c.tracestate"
+
 var errTagTime = errors.New("a search by tags stops after " + tagTime.String() + ", so older traces were not searched; name an operation or a shorter range")
 
 // findRegenerated also reports whether there may be traces that it could not find.
@@ -270,6 +272,9 @@ func (s *server) findRegenerated(ctx context.Context, q search) (found []*trace,
 	if err != nil {
 		return nil, nil, false, err
 	}
+	if _, ok := q.tags[keyTraceState]; ok && len(result.Traces) < q.Limit {
+		result.Unknown = append(result.Unknown, "models keep only the sampling threshold of "+keyTraceState)
+	}
 	found, notes = convert(result.Traces, fromModel)
 	gaps, err := s.metrics.UnusualGaps(ctx, result.Gaps)
 	return found, slices.Concat(notes, result.Unknown, api.Warnings(result.Coverage)), len(gaps)+len(result.Unknown) > 0, err
@@ -280,7 +285,7 @@ func (q *search) attributes() map[string]string {
 	found := map[string]string{}
 	for key, value := range q.tags {
 		switch key {
-		case "error", "otel.status_code", "span.kind", "w3c.tracestate", regen.KeyCoarsened:
+		case "error", "otel.status_code", "span.kind", keyTraceState, regen.KeyCoarsened, regen.KeyFragment:
 		case "event":
 			found[span.KeyEventName] = value
 		default:
@@ -295,7 +300,7 @@ func (q *search) matches(t *trace) bool {
 	filters := archive.QueryOf(q.TraceQuery)
 	passes := filters.SpanFilter(t.parts)
 	for at := range t.spans {
-		if !passes(at.resource, at.span) {
+		if !passes(at.region, at.resource, at.span) {
 			continue
 		}
 		tags, has := slices.Concat(at.tags(), at.process().Tags), 0

@@ -62,7 +62,7 @@ func (src *source) counter(ctx context.Context, s *selector, m *metric, g *grid,
 		turn = next
 		reading.Go(func() error {
 			defer close(next)
-			tracks, err := src.busiest(ctx, s, m, rows.SumsQuery, group)
+			tracks, err := src.busiest(ctx, s, m, rows, group)
 			tracks = src.setAsideUnjudged(group, tracks)
 			for <-mine; err == nil && len(tracks) > 0; tracks = tracks[1:] {
 				if err = ctx.Err(); err == nil {

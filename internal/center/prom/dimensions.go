@@ -95,9 +95,9 @@ func (src *source) findKeys(ctx context.Context) (err error) {
 	return err
 }
 
-// findOlder sets src.older. It has an expression that drops a dimension's label drop all its names, since a series has each.
-func (src *source) findOlder(ctx context.Context, e parser.Expr) error {
-	src.older = dimensions{}
+// name sets the labels that the query names, and finds the older names among them.
+func (src *source) name(ctx context.Context, named []string) error {
+	src.named, src.older = named, dimensions{}
 	for _, label := range src.named {
 		if otherNames[label] == "" {
 			continue
@@ -109,6 +109,11 @@ func (src *source) findOlder(ctx context.Context, e parser.Expr) error {
 			src.older[label] = otherNames[label]
 		}
 	}
+	return nil
+}
+
+// dropAllNames has an expression that drops a dimension's label drop all its names, since a series has each.
+func (src *source) dropAllNames(e parser.Expr) {
 	allNames := func(dropped []string) []string {
 		all := slices.Clone(dropped)
 		for older, key := range src.older {
@@ -126,7 +131,6 @@ func (src *source) findOlder(ctx context.Context, e parser.Expr) error {
 		}
 		return nil
 	})
-	return nil
 }
 
 // anyLabel is one that no query can name.

@@ -68,7 +68,9 @@ func (s *Server) find(ctx context.Context, l lookup, keep func(label string) boo
 		src.earliest = l.from
 		for _, ms := range l.selectors {
 			sel := &selector{matchers: ms, keep: keep}
-			src.named = append(ms.names(), cmp.Or(l.label, labelName))
+			if err := src.name(ctx, append(ms.names(), cmp.Or(l.label, labelName))); err != nil {
+				return nil, err
+			}
 			for _, r := range src.regions(sel) {
 				if err := f.region(ctx, sel, r); err != nil {
 					return nil, err

@@ -80,6 +80,7 @@ func (src *source) delivered(s *selector, r *ledger.Region) time.Time {
 // findFilled sets s.filled, for a query that looks no further than last.
 func (src *source) findFilled(ctx context.Context, s *selector, last time.Time) error {
 	s.filled = map[*ledger.Region]time.Time{}
+	var latest time.Duration
 	for _, r := range src.regions(s) {
 		s.filled[r] = src.delivered(s, r)
 		if len(s.metrics) == 0 || s.metrics[0].dialect == nil || !src.onTime(r) || !last.After(r.Next.Add(-query.LateReach)) {
@@ -90,6 +91,13 @@ func (src *source) findFilled(ctx context.Context, s *selector, last time.Time) 
 			return err
 		}
 		s.filled[r] = clock.Earlier(s.filled[r], r.Next.Add(-late))
+		latest = max(latest, late)
+	}
+	// A late callee moves its call out of the caller's region, so that one's windows are no more whole than its own.
+	for r, filled := range s.filled {
+		if s.readsEdges() && latest > 0 && src.onTime(r) {
+			s.filled[r] = clock.Earlier(filled, ledger.Floor(r.Next.Add(-latest), r.Length))
+		}
 	}
 	return nil
 }
@@ -144,7 +152,7 @@ func (src *source) byDelivery(s *selector, r *ledger.Region) (from, to time.Time
 	if src.instant.IsZero() || s.mode == total || s.offset != 0 || s.inSubquery || s.node.Timestamp != nil || src.overdue(r, src.instant) {
 		return from, to, false
 	}
-	lastRun := src.now.Add(-r.Length - min(runSlack, r.Length/2))
+	lastRun := src.now.Add(-r.Length - slack(r))
 	seen, delivered := r.NextAt(lastRun), src.delivered(s, r)
 	if r.Epoch == 0 || !src.onTime(r) && seen.Equal(r.Next) { // it is not catching up either
 		return from, to, false
@@ -161,11 +169,29 @@ func (src *source) byDelivery(s *selector, r *ledger.Region) (from, to time.Time
 		from = seen
 	}
 	if ok = missed || src.instant.After(s.filled[r]); ok {
+		// Calls that waited for another region are filed on one of these models. They count in their own windows.
+		for first := from; s.readsEdges() && from.After(r.First) && src.joinedBy(r, from).After(first); {
+			from = from.Add(-r.Length)
+		}
 		src.note(&src.infos, fmt.Sprintf("%s is shown by delivery: the models of the windows from %s to %s, with their late spans",
 			r.Name, from.Format(time.RFC3339), to.Format(time.RFC3339)))
 	}
 	return from, to, ok
 }
+
+// joinedBy returns the end of the region's window that was its newest when every region had delivered
+// the one that ends at a time. That one's calls are filed no later, but for those of late spans.
+func (src *source) joinedBy(r *ledger.Region, end time.Time) time.Time {
+	var last time.Time
+	for _, other := range src.Regions {
+		if rec := other.Record(end.Add(-1)); rec != nil {
+			last = clock.Later(last, rec.AppliedAt)
+		}
+	}
+	return r.NextAt(last.Add(slack(r)))
+}
+
+func slack(r *ledger.Region) time.Duration { return min(runSlack, r.Length/2) }
 
 // seenCalls returns the end of the region's windows of whose models a run at lastRun saw all the
 // calls. It also reports whether a region that was overdue around then has delivered since.
@@ -198,32 +224,48 @@ func delay(r *ledger.Region, end time.Time) time.Duration {
 
 // busiest is tracks, but for the increase of a counter at the present. A rule may get more models than its range holds, and their mean would
 // shrink a burst. So each series has the most that any range's worth of them had: the worst of the runs that were missed.
-func (src *source) busiest(ctx context.Context, s *selector, m *metric, q query.SumsQuery, g group) (best []*track, _ error) {
+func (src *source) busiest(ctx context.Context, s *selector, m *metric, rows *rows, g group) ([]*track, error) {
+	q := rows.SumsQuery
 	length := s.windows(g.regions[0])
 	if s.mode != increase || m.kind != "counter" || len(g.list) == 0 || !g.list[0].byDelivery || g.list[0].to.Sub(g.list[0].from) <= length {
 		return src.tracks(ctx, s, q, g)
 	}
-	worth := func(t *track) (n uint64) {
-		for _, p := range t.points {
-			n += [...]uint64{calls: p.Count, failures: p.Errors}[m.measure]
+	worth := func(series []*track) (n float64) {
+		for _, t := range series {
+			for _, p := range t.points {
+				n += max(t.Weight, 1) * float64([...]uint64{calls: p.Count, failures: p.Errors}[m.measure])
+			}
 		}
 		return n
 	}
-	whole, places := &g.list[0], map[query.Labels]int{}
+	whole, best := &g.list[0], map[query.Labels][]*track{}
+	var order []query.Labels
 	for run := *whole; !run.from.Add(length).After(whole.to); run.from = run.from.Add(g.regions[0].Length) {
-		run.to = run.from.Add(length)
+		if run.to = run.from.Add(length); !s.readsEdges() { // calls are filed on later models than their own
+			run.lateBefore, run.modelsTo = run.from, run.to
+		}
 		tracks, err := src.tracks(ctx, s, q, group{g.regions, []stretch{run}})
 		if err != nil {
 			return nil, err
 		}
+		bySeries := map[query.Labels][]*track{}
 		for _, t := range tracks {
-			if at, ok := places[t.Labels]; !ok {
-				places[t.Labels], best = len(best), append(best, t)
-			} else if worth(t) > worth(best[at]) {
-				best[at] = t
+			key := rows.series(t.Labels)
+			if best[key] == nil && bySeries[key] == nil {
+				order = append(order, key)
+			}
+			bySeries[key] = append(bySeries[key], t)
+		}
+		for key, series := range bySeries {
+			if best[key] == nil || worth(series) > worth(best[key]) {
+				best[key] = series
 			}
 		}
 	}
 	whole.scale = float64(s.over) / float64(length)
-	return best, nil
+	var all []*track
+	for _, key := range order {
+		all = append(all, best[key]...)
+	}
+	return all, nil
 }

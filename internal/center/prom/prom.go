@@ -115,12 +115,13 @@ func (s *Server) prepare(ctx context.Context, src *source, q Query) (prepared pr
 		return nil, err
 	}
 	src.outagesAsGaps = q.OutagesAsGaps
-	src.plan, src.graph = plan{named: namedLabels(statement.Expr)}, q.Step > 0
+	src.plan, src.graph = plan{}, q.Step > 0
 	earliest, _ := promql.FindMinMaxTime(statement)
 	src.earliest = time.UnixMilli(earliest).UTC()
-	if err := src.findOlder(ctx, statement.Expr); err != nil {
+	if err := src.name(ctx, namedLabels(statement.Expr)); err != nil {
 		return nil, err
 	}
+	src.dropAllNames(statement.Expr)
 	src.rewrite(&statement.Expr)
 	earliest, _ = promql.FindMinMaxTime(statement) // without the ranges of rates
 	src.earliest = time.UnixMilli(earliest).UTC()

@@ -28,6 +28,8 @@ type stretch struct {
 	partial bool
 	// byDelivery means that it is the spans that those windows' models brought, for any window.
 	byDelivery bool
+	// It then has the spans of windows before lateBefore as late ones, and those of its own windows from the models before modelsTo.
+	lateBefore, modelsTo time.Time
 }
 
 // group is regions that are read as one, since they are added up and have the same stretches.
@@ -53,7 +55,10 @@ func (src *source) groups(s *selector, g *grid, regions []*ledger.Region) (group
 func (src *source) stretches(s *selector, g *grid, r *ledger.Region) []stretch {
 	var all []stretch
 	if from, to, ok := src.byDelivery(s, r); ok {
-		all = []stretch{{from: from, to: to, byDelivery: true, partial: true}}
+		all = []stretch{{from: from, to: to, byDelivery: true, partial: true, lateBefore: from, modelsTo: to}}
+		if s.readsEdges() {
+			all[0].modelsTo = clock.Later(to, src.joinedBy(r, to))
+		}
 	} else {
 		for slot, to := range src.ends(s, g, r) {
 			all = append(all, stretch{slot: slot, from: src.since(s, to, r), to: to})
@@ -158,12 +163,11 @@ func (src *source) tracks(ctx context.Context, s *selector, q query.SumsQuery, g
 	add := func(t *track, points []query.Point) { t.points = append(t.points, points...) }
 	if st := g.list[0]; st.byDelivery {
 		q.ModelsFrom, q.ModelsTo = st.from, st.to
-		if err := read(time.Time{}, st.from, 0, func(t *track, late []query.Point) { late[0].Start = st.from; add(t, late) }); err != nil {
+		if err := read(time.Time{}, st.lateBefore, 0, func(t *track, late []query.Point) { late[0].Start = st.from; add(t, late) }); err != nil {
 			return nil, err
 		}
 		// Newer models are left for the next run. A long range needs roll-ups, which hold them, but they hardly matter to it.
-		// Calls are joined later than their models, so any may hold them.
-		if q.ModelsFrom = st.from.Add(-span.MaxEarly - g.regions[0].Length); st.to.Sub(st.from) > time.Hour || s.readsEdges() {
+		if q.ModelsFrom, q.ModelsTo = st.from.Add(-span.MaxEarly-g.regions[0].Length), st.modelsTo; st.to.Sub(st.from) > time.Hour {
 			q.ModelsTo = time.Time{}
 		}
 	}

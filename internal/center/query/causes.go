@@ -34,7 +34,7 @@ type Causes struct {
 }
 
 // Causes compares attribute values. A model does not keep attributes by window,
-// so each counts whole if most of its spans are in the range. What was just as
+// so each counts whole if most of the service's spans in it are in the range. What was just as
 // odd in the baseline ranks lower.
 func (e *Engine) Causes(ctx context.Context, q CauseQuery) (*Causes, error) {
 	if q.Service == "" {
@@ -82,8 +82,9 @@ func (e *Engine) compare(ctx context.Context, f Filter, operation string, most i
 			rows  []*span.Row
 		}
 		read := func(i int) (a attributes, err error) {
-			err = e.each(ctx, s, chosen[i:i+1], func(m Model) (err error) {
-				if m.Mostly() {
+			err = e.each(ctx, s, chosen[i:i+1], func(m Model) error {
+				in, out, err := e.share(ctx, m, f.Service)
+				if err == nil && in >= out {
 					a.table, a.rows, err = m.Values(f.Service)
 				}
 				return err

@@ -79,6 +79,7 @@ func (s *selection) checkDimensions(ctx context.Context, q *SumsQuery) (err erro
 		return fmt.Errorf("%w: calls have no kind", ErrInvalid)
 	case q.calls():
 		known, what = slices.Concat(sums.EndDimensions, sums.CallDimensions), "calls"
+		q.Dimensions = asDimensions(q.Dimensions, nil) // calls have no keys that operators added
 	case slices.ContainsFunc(q.keys(), unknown):
 		known, err = s.dimensions(ctx, q.From, cmp.Or(q.To, end))
 	}

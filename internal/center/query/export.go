@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/model/regen"
 )
@@ -27,6 +28,9 @@ func (e *Engine) Export(ctx context.Context, q TraceQuery, begin func(Coverage),
 			return err
 		}
 		coverage.Incomplete = judged.Incomplete
+	}
+	if q.selects() {
+		coverage.Gaps = append(coverage.Gaps, s.gapsAround()...)
 	}
 	folded, err := s.foldedAway(ctx, q.Operation)
 	if coverage.Incomplete = append(coverage.Incomplete, folded...); err != nil {
@@ -51,6 +55,38 @@ func (e *Engine) Export(ctx context.Context, q TraceQuery, begin func(Coverage),
 		windows = windows[n:]
 	}
 	return nil
+}
+
+// selects reports whether q takes only some of the traces in its regions and range.
+func (q *TraceQuery) selects() bool {
+	return q.Service != "" || q.Operation != "" || q.Kind != "" || len(q.Dimensions)+len(q.Tags) > 0 || q.Errors || q.MinDuration+q.MaxDuration > 0
+}
+
+// gapsAround returns the gaps outside the selection that may hold other spans of its traces: other regions', and the window after.
+func (s *selection) gapsAround() (gaps []ledger.Range) {
+	var cut extent // of the models that have calls with one end elsewhere
+	var open bool  // the last of them has spans without their parents
+	for _, sc := range s.scopes {
+		for _, rec := range sc.Holding(sc.from, sc.to) {
+			if rec.Sums.Callers+rec.Sums.Callees > 0 || rec.Withheld {
+				cut.add(sc.from, clock.Earlier(sc.to, sc.Next))
+			}
+			open = open || rec.Sums.Callees > 0 && !rec.End.Before(sc.to)
+		}
+	}
+	for _, r := range s.view.Regions {
+		from, to := r.Align(clock.Later(cut.from, r.First), cut.to)
+		if slices.ContainsFunc(s.scopes, func(sc scope) bool { return sc.Region == r }) {
+			from = to
+		}
+		if open {
+			to = to.Add(r.Length)
+		}
+		if !cut.to.IsZero() && r.Epoch > 0 {
+			gaps = append(gaps, r.Gaps(from, to, true)...)
+		}
+	}
+	return gaps
 }
 
 func (s *selection) restarts(a, b time.Time) bool {

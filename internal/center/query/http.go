@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"net/http"
 	"net/url"
@@ -57,16 +58,17 @@ func ParseFilter(v url.Values) (f Filter, err error) {
 	return f, nil
 }
 
-// parseWhere reads the parameter where. A key that is not among some dimensions may stand for a default one.
+// parseWhere reads the parameter where. A key that is not among some dimensions may stand for a default one, unless that is taken.
 func parseWhere(v url.Values, dimensions []string) (where map[string]string, _ error) {
 	for _, text := range v["where"] {
 		if text == "" {
 			continue
 		}
 		key, value, ok := strings.Cut(text, "=")
-		if key, value = strings.TrimSpace(key), strings.TrimSpace(value); !slices.Contains(dimensions, key) {
-			key, value = span.AsDimension(key, value)
+		if strings.HasSuffix(key, " ") { // as in "key = value"; otherwise a value's spaces are its own
+			value = strings.TrimSpace(value)
 		}
+		key = strings.TrimSpace(key)
 		if _, twice := where[key]; !ok || key == "" || twice {
 			return nil, fmt.Errorf("%w: write where like %s=429, once for each key", ErrInvalid, span.DimHTTPStatus)
 		}
@@ -75,7 +77,20 @@ func parseWhere(v url.Values, dimensions []string) (where map[string]string, _ e
 		}
 		where[key] = value
 	}
-	return where, nil
+	return asDimensions(where, dimensions), nil
+}
+
+// asDimensions returns a filter with each older name replaced by the default dimension's. It keeps those among own, and those whose dimension is taken.
+func asDimensions(where map[string]string, own []string) map[string]string {
+	renamed := maps.Clone(where)
+	for _, name := range slices.Sorted(maps.Keys(where)) {
+		key, value := span.AsDimension(name, where[name])
+		if _, taken := renamed[key]; !slices.Contains(own, name) && (!taken || key == name) {
+			delete(renamed, name)
+			renamed[key] = value
+		}
+	}
+	return renamed
 }
 
 // WithOwnKeys returns what ParseFilter gave for v, but with the keys that operators added read as themselves, even if they are other names of default ones.
@@ -86,7 +101,7 @@ func (e *Engine) WithOwnKeys(ctx context.Context, f Filter, v url.Values) (Filte
 	}) {
 		return f, nil
 	}
-	dimensions, err := e.Dimensions(ctx, f)
+	dimensions, err := e.Dimensions(ctx, Filter{From: f.From, To: f.To})
 	if err == nil {
 		f.Dimensions, err = parseWhere(v, dimensions)
 	}

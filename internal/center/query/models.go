@@ -12,6 +12,7 @@ import (
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
 	"tracefold/internal/node/store"
 )
@@ -23,6 +24,7 @@ type Model struct {
 	Start  time.Time // of the window that it was sealed for
 
 	windows []time.Time
+	sums    ledger.File
 	usage   *usage
 }
 
@@ -36,17 +38,20 @@ func (m Model) Keep(window time.Time) bool {
 // Take counts memory that the answer keeps, and fails past the query's limit.
 func (m Model) Take(bytes int64) error { return m.usage.take(bytes) }
 
-// Mostly reports whether most of the model's spans belong in the answer.
-func (m Model) Mostly() bool {
-	var balance int64
-	for _, w := range m.Summary().Windows {
-		if m.Keep(w.Start) {
-			balance += int64(w.Spans)
-		} else {
-			balance -= int64(w.Spans)
+// share returns how many of a service's spans in a model belong in the answer, and how many do not.
+// A model's values are not kept by window, so it counts whole if the first are no fewer.
+func (e *Engine) share(ctx context.Context, m Model, service string) (in, out uint64, err error) {
+	s := &scanner{Engine: e, region: m.Region, table: sums.Brief, service: service}
+	err = s.scan(ctx, &ledger.Piece{Sums: m.sums}, func(string) func(*sums.Row) {
+		return func(r *sums.Row) {
+			if m.Keep(r.Window) {
+				in += r.Value(false).Count
+			} else {
+				out += r.Value(false).Count
+			}
 		}
-	}
-	return balance >= 0
+	})
+	return in, out, err
 }
 
 // Models calls add with each model that has data for the filter's windows, by
@@ -106,6 +111,7 @@ func (e *Engine) each(ctx context.Context, s *selection, models []heldBy, add fu
 				Region:  h.region,
 				Start:   h.piece.Record.Start,
 				windows: h.piece.Windows(),
+				sums:    h.piece.Record.Sums,
 				usage:   &s.usage,
 			})
 			done()

@@ -84,7 +84,7 @@ func (s *shelf) open(records []shelved) (sources []regen.Source, _ error) {
 			if err != nil {
 				return nil, err
 			}
-			source := regen.Source{Region: rec.region.Name, Model: m, Answered: answered, Shelf: s}
+			source := regen.Source{Region: rec.region.Name, Model: m, Answered: answered, Sealed: rec.Start, Shelf: s}
 			s.done, s.records[source], s.sources[rec.Record] = append(s.done, done), rec, source
 		}
 		sources = append(sources, s.sources[rec.Record])

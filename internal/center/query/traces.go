@@ -316,21 +316,18 @@ func (e *Engine) Lookup(ctx context.Context, id span.TraceID) (*regen.Trace, err
 		if err := s.admit(ctx); err != nil {
 			return nil, err
 		}
-		if windows := s.windows(); len(windows) > 0 {
-			var t *regen.Trace
-			_, err := e.withSources(ctx, s.view, windows[0].from, windows[0].to, false, func(sources []regen.Source) (err error) {
-				t, err = regen.Lookup(ctx, sources, id, 0)
-				return err
-			})
-			if err == nil && int64(len(t.Spans))*shownSpanBytes > e.limits.MemoryBytes {
-				return nil, fmt.Errorf("%w: the trace has %d spans, which is too many for this center's memory; export has it", ErrLimit, len(t.Spans))
-			}
-			if err == nil {
-				return t, show(ctx, t)
-			}
-			if !errors.Is(err, regen.ErrNotFound) {
-				return nil, err
-			}
+		var t *regen.Trace // its top's window need not be applied: that span's clock may be fast
+		_, err := e.withSources(ctx, s.view, start, start.Add(1), false, func(sources []regen.Source) (err error) {
+			t, err = regen.Lookup(ctx, sources, id, 0)
+			return err
+		})
+		switch {
+		case err == nil && int64(len(t.Spans))*shownSpanBytes > e.limits.MemoryBytes:
+			return nil, fmt.Errorf("%w: the trace has %d spans, which is too many for this center's memory; export has it", ErrLimit, len(t.Spans))
+		case err == nil:
+			return t, show(ctx, t)
+		case !errors.Is(err, regen.ErrNotFound):
+			return nil, err
 		}
 		why := "no model regenerates it"
 		if gaps := s.coverage(true).Gaps; len(gaps) > 0 {

@@ -37,8 +37,11 @@ type ValueCount struct {
 	Opaque                   bool // it stands for values that were not kept
 }
 
+// minorShare is the part of a model, as one in so many, that may be left out of counts that pass for exact.
+const minorShare = 20
+
 // ValueCounts counts the spans of f's service, and of an operation unless that is empty, by their
-// values of a key. A model counts if most of its spans are in the range.
+// values of a key. A model counts if most of the service's spans in it are in the range.
 func (e *Engine) ValueCounts(ctx context.Context, f Filter, operation, key string) (*ValueCounts, error) {
 	if f.Service == "" {
 		return nil, fmt.Errorf("%w: name a service", ErrInvalid)
@@ -46,8 +49,11 @@ func (e *Engine) ValueCounts(ctx context.Context, f Filter, operation, key strin
 	var keys map[string]bool
 	begin := func() *ValueCounts { keys = map[string]bool{}; return &ValueCounts{} }
 	all, coverage, err := Models(ctx, e, f, begin, func(all *ValueCounts, m Model) error {
-		if !m.Mostly() {
-			return nil
+		if in, out, err := e.share(ctx, m, f.Service); err != nil || in < out {
+			if in > out/minorShare { // more than the few that run on into the next window
+				all.Models = append(all.Models, ModelValues{Region: m.Region, Start: m.Start})
+			}
+			return err
 		}
 		r, rows, err := m.Values(f.Service)
 		if err != nil {
@@ -86,7 +92,40 @@ func (e *Engine) ValueCounts(ctx context.Context, f Filter, operation, key strin
 		return nil, err
 	}
 	all.Keys, all.Coverage = slices.Sorted(maps.Keys(keys)), coverage
-	return all, nil
+	if f.Kind == Served && key != "" {
+		err = e.dropNested(ctx, f, operation, all.Models)
+	}
+	return all, err
+}
+
+// dropNested takes the nested spans out of those that lack a key. Values do not say which spans are nested,
+// and a request that has two spans has no value only if neither has.
+func (e *Engine) dropNested(ctx context.Context, f Filter, operation string, models []ModelValues) error {
+	q := SumsQuery{
+		Filter: f, By: ByRegion | ByWeight, Step: PerWindow, CountsOnly: true,
+		MatchNested: func(nested bool) bool { return nested }, MatchKey: "nested " + operation,
+	}
+	if q.Kind = ""; operation != "" {
+		q.Named(operation)
+	}
+	nested, err := e.Sums(ctx, q)
+	if err != nil {
+		return err
+	}
+	for _, series := range nested.Series {
+		for i := range models {
+			at, ok := slices.BinarySearchFunc(series.Points, models[i].Start, func(p Point, t time.Time) int { return p.Start.Compare(t) })
+			if ok && models[i].Region == series.Region {
+				models[i].Absent.drop(series.Points[at].Count, series.Points[at].Errors, max(series.Weight, 1))
+			}
+		}
+	}
+	return nil
+}
+
+func (n *ValueCount) drop(spans, errors uint64, weight float64) {
+	n.Spans, n.Weighted = n.Spans-min(spans, n.Spans), max(n.Weighted-weight*float64(spans), 0)
+	n.Errors, n.WeightedErrors = min(n.Errors-min(errors, n.Errors), n.Spans), min(max(n.WeightedErrors-weight*float64(errors), 0), n.Weighted)
 }
 
 func failed(status span.Status) int {

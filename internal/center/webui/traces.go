@@ -23,13 +23,12 @@ const maxFound = 200
 
 // traceQuery reads a search, which is the same for real and for regenerated traces.
 func traceQuery(r *http.Request, f query.Filter) (archive.Query, error) {
-	for _, name := range []string{"operation", "key", "limit"} { // a value may have spaces at its ends
+	for _, name := range []string{"key", "limit"} { // a value or a name may have spaces at its ends
 		r.Form.Set(name, strings.TrimSpace(r.Form.Get(name)))
 	}
 	for _, name := range []string{"min_duration", "max_duration"} { // as pages show them
 		r.Form.Set(name, strings.NewReplacer(" ", "", "min", "m").Replace(r.Form.Get(name)))
 	}
-	f.Service = strings.TrimSpace(f.Service)
 	q, err := archive.ParseQuery(r, f)
 	if r.Form.Get("key") == "" && r.Form.Get("value") != "" {
 		err = fmt.Errorf("%w: name the attribute that is to have this value", query.ErrInvalid)
@@ -106,7 +105,7 @@ func hasTag(q *archive.Query, t *archive.Trace, key, value string) bool {
 		for _, rs := range p.Traces.ResourceSpans().All() {
 			for _, scope := range rs.ScopeSpans().All() {
 				for _, s := range scope.Spans().All() {
-					if passes(rs.Resource(), s) && slices.ContainsFunc(valuesOf(rs.Resource(), scope.Scope(), s, key), is) {
+					if passes(p.Region, rs.Resource(), s) && slices.ContainsFunc(valuesOf(rs.Resource(), scope.Scope(), s, key), is) {
 						return true
 					}
 				}

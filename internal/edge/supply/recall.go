@@ -1,8 +1,10 @@
 package supply
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -117,14 +119,9 @@ type haul struct {
 
 // find searches every ring. The pieces that it finds get the kinds and marks of the wanted ones.
 func (n *Node) find(ctx context.Context, wanted []exact.Piece, s search) (h haul) {
-	tags := map[span.TraceID]exact.Piece{}
-	for _, w := range wanted {
-		old, ok := tags[w.Trace]
-		if !ok {
-			s.IDs = append(s.IDs, w.Trace[:]...)
-		}
-		w.Kinds |= old.Kinds
-		tags[w.Trace] = w
+	tags := byTrace(wanted)
+	for _, id := range slices.SortedFunc(maps.Keys(tags), func(a, b span.TraceID) int { return bytes.Compare(a[:], b[:]) }) {
+		s.IDs = append(s.IDs, id[:]...)
 	}
 	s.Within = searchTime
 	h.lapses = []exact.Lapse{{}}
@@ -153,6 +150,16 @@ func (n *Node) find(ctx context.Context, wanted []exact.Piece, s search) (h haul
 	}
 	h.lapses = fewer(append(h.lapses, n.roll.departed(h.lapses[0].To)...))
 	return h
+}
+
+// byTrace returns every reason for which each trace is wanted. One that a region picks may also be another's.
+func byTrace(wanted []exact.Piece) map[span.TraceID]exact.Piece {
+	tags := map[span.TraceID]exact.Piece{}
+	for _, w := range wanted {
+		w.Kinds, w.Marks = w.Kinds|tags[w.Trace].Kinds, w.Marks|tags[w.Trace].Marks
+		tags[w.Trace] = w
+	}
+	return tags
 }
 
 // fewer folds the lapses past maxLapses into one.

@@ -1,6 +1,7 @@
 package regen
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,7 +13,7 @@ const UnknownWindow = "some of these spans came late or early, and the model doe
 
 // punctual reports whether a window is a source's own or the next, into which its traces run on.
 func (s *source) punctual(window int64) bool {
-	own := s.home.UnixNano() / s.length
+	own := cmp.Or(s.Sealed, s.home).UnixNano() / s.length
 	return window == own || window == own+1
 }
 

@@ -24,6 +24,8 @@ type Source struct {
 	Region   string
 	Model    *model.Model
 	Answered *model.Answered // may be nil
+	// Sealed is the window that the model was sealed for. The default is its busiest.
+	Sealed time.Time
 	// Shelf, which is the same for all sources of a call, finds the other pieces of cut trees. If it is nil, only the call's sources are joined.
 	Shelf Shelf
 	// AsLarge deals a small model's values as a large one's are, which is quicker, but its spans then agree less
@@ -95,7 +97,7 @@ func Traces(ctx context.Context, sources []Source, q Query, fn func(*Trace) erro
 	return nil
 }
 
-// Lookup regenerates the trace that Traces gave that id under that seed.
+// Lookup regenerates the trace that Traces gave that id under that seed, with any parent that has come since.
 func Lookup(ctx context.Context, sources []Source, id span.TraceID, seed uint64) (t *Trace, err error) {
 	defer catch(&err)
 	if _, ok := Locate(id); !ok {
@@ -108,7 +110,11 @@ func Lookup(ctx context.Context, sources []Source, id span.TraceID, seed uint64)
 		}
 		number := (binary.BigEndian.Uint32(id[11:]) - s.id) * unscatter
 		if top := (piece{s, number}); e.has(top) && e.assemble(top).ID == id {
+			if above := e.top(top); above != top {
+				e.assemble(above)
+			}
 			e.dealValues()
+			e.trace.ID = id
 			return e.trace.Clone(), nil
 		}
 	}

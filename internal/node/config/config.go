@@ -139,7 +139,8 @@ func load(path string) (Node, error) {
 		if file == "" {
 			continue
 		}
-		if *token, err = ReadTokens(file); err != nil {
+		// An empty file ends every token. Only a node that would then admit nobody does not start.
+		if *token, err = ReadTokens(file); err != nil && (!errors.Is(err, errNoTokens) || token == &n.Token && !n.TLS.Serve) {
 			return n, err
 		}
 	}
@@ -150,13 +151,18 @@ func load(path string) (Node, error) {
 	return n, err
 }
 
+var errNoTokens = errors.New("holds no token: write one on each line")
+
 // ReadTokens returns the bearer tokens in a file, one a line.
 func ReadTokens(path string) (string, error) {
 	tokens, err := TokenLines(path)
 	if err != nil {
 		return "", err
 	}
-	if len(tokens) == 0 || strings.ContainsFunc(strings.Join(tokens, ""), func(r rune) bool { return r <= ' ' || r > '~' }) {
+	if len(tokens) == 0 {
+		return "", fmt.Errorf("%s %w", path, errNoTokens)
+	}
+	if strings.ContainsFunc(strings.Join(tokens, ""), func(r rune) bool { return r <= ' ' || r > '~' }) {
 		return "", fmt.Errorf("%s must hold one token of printable ASCII on each line", path)
 	}
 	return strings.Join(tokens, "\n"), nil

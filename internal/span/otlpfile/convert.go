@@ -355,7 +355,8 @@ func enumNumber(values protoreflect.EnumValueDescriptors, name string) uint64 {
 	lastWord := func(name string) string { return name[strings.LastIndexAny(name, "_. ")+1:] }
 	name = strings.ToUpper(name)
 	var code codes.Code
-	if code.UnmarshalJSON([]byte(strconv.Quote(strings.TrimPrefix(name, "STATUS_CODE_")))) == nil && code != codes.OK {
+	isStatus := values.ByName("STATUS_CODE_ERROR") != nil
+	if isStatus && code.UnmarshalJSON([]byte(strconv.Quote(strings.TrimPrefix(name, "STATUS_CODE_")))) == nil && code != codes.OK {
 		name = "ERROR"
 	}
 	for i := range values.Len() {

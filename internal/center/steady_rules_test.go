@@ -1,0 +1,91 @@
+package center_test
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"tracefold/internal/center/query/querytest"
+	"tracefold/internal/link/spool"
+)
+
+// held is a region's windows while its link is cut.
+type held []spool.Window
+
+func (h *held) seal(s *site, region string) {
+	*h = append(*h, spool.Window{Start: s.window, Model: querytest.Fit(s.t, time.Minute, s.pending[region]...)})
+}
+
+func (h *held) heal(s *site, region string) {
+	for _, w := range *h {
+		s.Deliver(region, w)
+	}
+	*h = nil
+}
+
+// steady reports whether every run read a value, or else nothing, and the last one read it.
+func steady(runs []float64, want float64) bool {
+	off := func(got float64) bool { return math.Abs(got-want) > 1e-6 }
+	return !off(runs[len(runs)-1]) && !slices.ContainsFunc(runs, func(got float64) bool { return got != 0 && off(got) })
+}
+
+func TestAnEstimateStaysSteadyAfterACutInWhichTheSamplingChanged(t *testing.T) {
+	withSite(t, func(s *site) {
+		var cut held
+		var runs []float64
+		for minute := range 8 {
+			s.send(16>>(minute%3), "shop GET server 2ms sampling.threshold="+[]string{"0", "8", "c"}[minute%3])
+			cut.seal(s, "r1")
+			if s.deliver(); minute < 2 || minute > 4 {
+				cut.heal(s, "r1")
+			}
+			runs = append(runs, s.rule("sum(increase(traces_estimated_span_metrics_calls_total[1m]))", 0))
+		}
+		if !steady(runs, 16) {
+			t.Errorf("16 requests a window read as %v", runs)
+		}
+	})
+}
+
+const callsToAuth = `sum(%s(traces_service_graph_request_total{server="auth"}[1m]))`
+
+func TestCallsStaySteadyAfterACut(t *testing.T) {
+	for _, region := range []string{"r1", "r2"} {
+		withSite(t, func(s *site) {
+			var cut held
+			var increases, rates []float64
+			for minute := range 12 {
+				s.send(60, "depot get client 30ms server.address=gateway @r2", "auth check server 20ms")
+				cut.seal(s, region)
+				if s.deliver(map[string]string{"r1": "r2", "r2": "r1"}[region]); minute < 2 || minute > 6 {
+					cut.heal(s, region)
+				}
+				time.Sleep(10 * time.Second)
+				increases, rates = append(increases, s.rule(fmt.Sprintf(callsToAuth, "increase"), 0)), append(rates, s.rule(fmt.Sprintf(callsToAuth, "rate"), 0))
+			}
+			if !steady(increases[7:], 60) || !steady(rates[7:], 1) || increases[7] == 0 {
+				t.Errorf("after a cut of %s, 60 calls a window read as %v, and as %v a second", region, increases, rates)
+			}
+		})
+	}
+}
+
+func TestCallsToALateCalleeAreSteadyForARulerWithADelay(t *testing.T) {
+	withSite(t, func(s *site) {
+		var late [12][]querytest.Trace
+		var runs []float64
+		for minute := range 10 {
+			s.send(30, "depot get client 30ms peer.service=auth @r2", "auth check server 20ms @late")
+			s.send(30, "depot get client 30ms peer.service=auth @r2", "auth check server 20ms @later")
+			late[minute+1], late[minute+2] = append(late[minute+1], s.pending["late"]...), s.pending["later"]
+			s.pending["r1"] = append(s.pending["r1"], late[minute]...)
+			s.deliver("r1", "r2")
+			runs = append(runs, s.rule(fmt.Sprintf(callsToAuth, "increase"), 90*time.Second))
+		}
+		if !steady(runs[5:], 60) {
+			t.Errorf("60 calls a window read as %v", runs)
+		}
+	})
+}
