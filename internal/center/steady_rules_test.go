@@ -9,6 +9,7 @@ import (
 
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/link/spool"
+	"tracefold/internal/testenv"
 )
 
 // held is a region's windows while its link is cut.
@@ -72,7 +73,8 @@ func TestCallsStaySteadyAfterACut(t *testing.T) {
 	}
 }
 
-func TestCallsToALateCalleeAreSteadyForARulerWithADelay(t *testing.T) {
+// lateCallee checks a ruler with a delay. The regions deliver 5 s apart, in the order that is given for each window.
+func lateCallee(t *testing.T, order func(minute int) [2]string) {
 	withSite(t, func(s *site) {
 		var late [12][]querytest.Trace
 		var runs []float64
@@ -80,12 +82,29 @@ func TestCallsToALateCalleeAreSteadyForARulerWithADelay(t *testing.T) {
 			s.send(30, "depot get client 30ms peer.service=auth @r2", "auth check server 20ms @late")
 			s.send(30, "depot get client 30ms peer.service=auth @r2", "auth check server 20ms @later")
 			late[minute+1], late[minute+2] = append(late[minute+1], s.pending["late"]...), s.pending["later"]
-			s.pending["r1"] = append(s.pending["r1"], late[minute]...)
-			s.deliver("r1", "r2")
+			s.pending["r1"] = late[minute]
+			time.Sleep(time.Until(s.window.Add(80 * time.Second)))
+			var first held
+			first.seal(s, order(minute)[0])
+			first.heal(s, order(minute)[0])
+			s.deliver(order(minute)[1])
 			runs = append(runs, s.rule(fmt.Sprintf(callsToAuth, "increase"), 90*time.Second))
 		}
 		if !steady(runs[5:], 60) {
-			t.Errorf("60 calls a window read as %v", runs)
+			s.t.Errorf("60 calls a window read as %v", runs)
 		}
 	})
+}
+
+var orders = [][2]string{{"r1", "r2"}, {"r2", "r1"}}
+
+func TestCallsToALateCalleeAreSteadyForARulerWithADelay(t *testing.T) {
+	for _, order := range orders {
+		lateCallee(t, func(int) [2]string { return order })
+	}
+}
+
+func TestCallsToALateCalleeAreSteadyWhicheverRegionDeliversFirst(t *testing.T) {
+	testenv.KnownBug(t, "H16")
+	lateCallee(t, func(minute int) [2]string { return orders[minute%2] })
 }
