@@ -4,6 +4,7 @@ package center
 
 import (
 	"context"
+	"log/slog"
 
 	"golang.org/x/sync/errgroup"
 
@@ -53,6 +54,9 @@ func newCenter(env node.Env) *center {
 	c.ledger = ledger.New(env.Cluster, env.Store, ledger.Config{
 		Regions: cfg.Regions, Window: cfg.Window, PassUnreadable: cfg.PassUnreadable, Limits: c.ledgerLimits,
 	})
+	if reach := ledger.Reach(len(cfg.Regions), cfg.Window); max(cfg.RetainSums, cfg.RetainModels) > reach {
+		slog.Warn("History ends sooner than retain_sums or retain_models asks, as the center holds only so many windows", "after", reach, "regions", len(cfg.Regions))
+	}
 	c.engine = query.New(c.ledger, env.Store, query.Limits{MemoryBytes: int64(cfg.MemoryBytes) / 4, CacheBytes: int64(cfg.MemoryBytes) / 4})
 	c.link = link.NewServer(env.Peer.Credentials(), c.ledger)
 	c.link.HandleAsks(c.ledger)

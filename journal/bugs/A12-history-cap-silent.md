@@ -1,15 +1,17 @@
 # A12: a `retain_sums` past the cap on records is accepted
 
-**Status:** fixed.
+**Status:** partly fixed: it is no longer silent.
 
 **Found by** a model's reading of the documents and the tests.
 
-**How it showed.** A center of 12 regions accepted 30 days. The ledger holds 262,144 windows, so older ones showed as expired.
+**How it shows.** A center of 12 regions accepts 30 days. The ledger holds 262,144 windows, so older ones show as expired.
 
-**Cause.** The check of the configuration did not know the ledger's cap.
+**Cause.** Each window has a record in etcd and in every node's memory, and `ledgerBytes` bounds them.
 
-**Fix.** The cap is `config.MaxWindows`, and a `retain_sums` past it is refused at start, with the most that fits. Longer history would be a feature.
+**Fix.** The center says at its start how far its history can reach.
 
-**Cost.** A center with such a setting does not start until it is lowered. The default of 14 days is never refused, though shorter windows or over 13 regions reach the cap first.
+**Tried, and undone.** Refusing such a setting at start. 2416ff7's own message suggests `8760h`, and a long age is how one says "as long as there is room", so released configurations stopped starting. The tests of frozen data failed at once.
 
-**Tests.** `TestHistoryThatTheRecordsCannotHoldIsRefused` in `internal/center/ledger`, which failed before.
+**What is left.** History past the cap needs roll-ups that outlive their windows' records.
+
+**Tests.** Expected to fail: `TestHistoryThatTheRecordsCannotHoldIsRefused` in `internal/center/ledger`.

@@ -12,4 +12,6 @@
 
 **Cost.** One more read of etcd after a step.
 
+**Wrong at first.** This was not what had hung. That was a mutex: `learn` held it while it read from a peer, and in simulated time a goroutine that waits for a mutex stops the clock. It showed in 3 of about 240 runs under load, and the mutex is now a channel.
+
 **Tests.** `TestAKeeperWhoseWritesAreRefusedRests` in `internal/center/ledger`, which failed before.

@@ -10,19 +10,23 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
-	"tracefold/internal/node/config"
 	"tracefold/internal/node/coord"
 )
 
 const (
 	// ledgerBytes bounds the records themselves, which are in etcd and in every
 	// node's memory.
-	ledgerBytes = config.MaxWindows * recordBytes
+	ledgerBytes = 256 << 20
 	// recordBytes is what a record counts for, besides its lists.
 	recordBytes = 1024
 	// silence is how long after its last heartbeat a region may lose its newest window.
 	silence = time.Hour
 )
+
+// Reach returns the longest history that the ledger holds of so many regions, whatever its Limits.
+func Reach(regions int, window time.Duration) time.Duration {
+	return time.Duration(ledgerBytes/recordBytes/max(regions, 1)) * window
+}
 
 // Limits say when data goes: when it is older than its age, or when all of it together takes more than Bytes,
 // counting each file once. Zero means no limit.

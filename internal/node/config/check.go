@@ -13,9 +13,6 @@ import (
 	"tracefold/internal/span"
 )
 
-// MaxWindows is how many windows a center holds, of all regions together.
-const MaxWindows = 1 << 18
-
 // minSpoolBytes holds a few windows of one span each.
 const minSpoolBytes = 4 << 10
 
@@ -90,9 +87,6 @@ func (n Node) Check() error {
 		p = append(p, span.CheckDimensions(n.Dimensions, dropped))
 	case pki.Center:
 		p.address("link", n.Link)
-		held := time.Duration(MaxWindows/max(len(n.Regions), 1)) * n.Window
-		p.need(n.RetainSums <= held, "retain_sums is %s, but the center holds %d windows, which for %d regions with windows of %s is %s: use that or less",
-			n.RetainSums, MaxWindows, max(len(n.Regions), 1), n.Window, held)
 		p.need(len(n.DropKeys) == 0, "drop_keys does nothing on a center: give it to every edge")
 	default:
 		p.need(false, "role is %q: use edge or center", n.Role)

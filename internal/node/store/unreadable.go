@@ -3,8 +3,10 @@ package store
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tracefold/internal/base/vfs"
@@ -13,8 +15,6 @@ import (
 const (
 	// A read counts as a bad sector once it has failed for badAfter, with tries at most badGap apart.
 	badAfter, badGap = 5 * time.Minute, time.Minute
-
-	probeFile = dir + "/probe" + vfs.TempSuffix
 )
 
 // failingReads tells a bad sector from I/O errors that pass. Its zero value is ready to use.
@@ -22,7 +22,7 @@ type failingReads struct {
 	mu    sync.Mutex
 	reads map[readRequest]failing
 
-	probing sync.Mutex
+	probes atomic.Int64
 }
 
 type failing struct{ first, last time.Time }
@@ -49,8 +49,7 @@ func (f *failingReads) note(req readRequest, failed bool) bool {
 
 // diskWorks reports whether a new file can be written, and read back from the device.
 func (f *failingReads) diskWorks(disk vfs.FS) bool {
-	f.probing.Lock()
-	defer f.probing.Unlock()
+	probeFile := fmt.Sprint(dir, "/probe", f.probes.Add(1), vfs.TempSuffix)
 	want := bytes.Repeat([]byte{1}, blockSize)
 	if errors.Join(vfs.WriteAtomic(disk, probeFile, want), vfs.Evict(disk, probeFile)) != nil {
 		return false
