@@ -53,14 +53,25 @@ func TestPagesFetchAgainWhenAGapFills(t *testing.T) {
 	}
 }
 
+func TestCardsFollowAFixedRangeThatFillsOnTime(t *testing.T) {
+	s := newStage(t)
+	s.Play("r1", s.start, 0, played, shop(played))
+	s.open(fmt.Sprintf("%s/service?service=checkout&from=%d&to=%d&since=%d", s.url, s.unix(10), s.unix(played+1), s.unix(played-1)))
+	s.sees("#card-operation", "None by itself")
+	s.Play("r1", s.start, played, played+1, shop(played))
+	s.awaits("#card-operation", "POST /pay")
+}
+
 func TestALivePageSaysWhenAnAnswerHangs(t *testing.T) {
 	s := newStage(t)
-	s.Play("r1", s.start, played-3, played, shop(played))
+	s.Play("r1", s.start, played-4, played-1, shop(played))
+	s.open(s.url)
+	s.sees("#services", "checkout")
 	wait := make(chan struct{})
 	release := sync.OnceFunc(func() { close(wait) })
 	defer release()
 	s.slow.Store(&wait)
-	s.open(s.url)
+	s.Play("r1", s.start, played-1, played, shop(played)) // the page refreshes by itself
 	s.awaits("main", "has not answered a request")
 	release()
 	s.sees("#services", "checkout")

@@ -14,7 +14,7 @@ import { ValuesPage } from "./pages/values";
 import { Header } from "./parts/header";
 import { Notice } from "./parts/panel";
 import { page, param, useNavigation, visit, type Page } from "./url";
-import { backlog, deliveries, rangeProblem, ViewContext, viewOf } from "./view";
+import { deliveries, progress, rangeProblem, ViewContext, viewOf } from "./view";
 import "uplot/dist/uPlot.min.css";
 import "./style.css";
 
@@ -71,7 +71,7 @@ function Shell({ status, error, silence }: Heard & { status: Status }) {
   const { window, last, to } = viewOf(status, status, 0);
   const waited = seconds(status.now) - seconds(anchor.current.status.now);
   const delivered = deliveries(status) !== deliveries(anchor.current.status);
-  const filled = !last && delivered && backlog(status, to) !== backlog(anchor.current.status, to);
+  const filled = !last && delivered && progress(status, to) !== progress(anchor.current.status, to);
   const due = filled || (live && waited >= (delivered ? window / 4 : window));
   if (place !== anchor.current.place || (due && !isBusy())) {
     anchor.current = { status, place };

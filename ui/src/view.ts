@@ -24,7 +24,7 @@ export interface View extends Range {
   last: string;
   /** Changes when answers are to be fetched again. */
   stamp: string;
-  /** Changes when a region that is behind delivers more of the range. */
+  /** Changes when a region that is behind delivers more of the range, and when a fixed range has filled. */
   backlog: string;
   /** How often the operator has asked for that. */
   refreshes: number;
@@ -63,7 +63,7 @@ export function viewOf(status: Status, anchor: Status, refreshes: number): View 
   const [from, to] = [time(param("from")), param("to") ? time(param("to")) : end];
   if (from < to) {
     const range = { from: Math.floor(from / window) * window, to: Math.ceil(to / window) * window };
-    return { ...common, ...range, last: "", backlog: backlog(anchor, range.to) };
+    return { ...common, ...range, last: "", backlog: progress(anchor, range.to) };
   }
   const last = length(param("last")) ? param("last") : (presets.find((p) => length(p) >= 60 * window) ?? "24h");
   return {
@@ -87,8 +87,12 @@ export function rangeProblem(view: View): string {
 export const deliveries = (status: Status) => status.regions.map((r) => r.next).join();
 
 /** How far each region has come that is late, and has not delivered up to a time. */
-export const backlog = ({ regions, now }: Status, to: number) =>
+const backlog = ({ regions, now }: Status, to: number) =>
   regions.map((r) => (r.next && seconds(r.next) < to && freshness(r, seconds(now)).late ? r.next : "")).join();
+
+/** The same for a fixed range, and whether all of it has come. */
+export const progress = (status: Status, to: number) =>
+  `${backlog(status, to)} ${status.regions.every((r) => !r.next || seconds(r.next) >= to || freshness(r, seconds(status.now)).late)}`;
 
 export const ViewContext = createContext<View | undefined>(undefined);
 

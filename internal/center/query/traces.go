@@ -58,6 +58,12 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 	if q.Limit = cmp.Or(q.Limit, DefaultTraces); q.Limit < 0 || q.Limit > MaxTraces {
 		return nil, fmt.Errorf("%w: the limit is %d; a search returns 1 to %d traces, and export any number", ErrInvalid, q.Limit, MaxTraces)
 	}
+	// A regenerated duration is anywhere in its bucket, so a range narrower than two could miss every span that it means.
+	if low, high := hist.Index(int64(q.MinDuration)), hist.Index(int64(q.MaxDuration)); q.MinDuration > 0 && q.MaxDuration >= q.MinDuration && high-low < 2 {
+		shortest, _ := hist.Bounds(low)
+		_, longest := hist.Bounds(high)
+		q.MinDuration, q.MaxDuration = time.Duration(shortest), time.Duration(longest)
+	}
 	answer, err := run(ctx, e, q.Filter, func(ctx context.Context, s *selection) (*Traces, error) {
 		if err := s.checkDimensions(ctx, &SumsQuery{Filter: q.Filter}); err != nil {
 			return nil, err

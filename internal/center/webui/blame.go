@@ -97,13 +97,35 @@ func (s *server) lookCloser(ctx context.Context, f query.Filter, slight finding,
 	for i := 0; i < len(guesses) && err == nil && suspect != (cause{}); i++ {
 		var own samples
 		guess := guesses[i]
-		if own, err = s.samplesOf(ctx, f, suspect, guess.track, max(guess.first-lookWindows, 0)); err == nil && guess.blame(suspect, own) {
+		if own, err = s.reachBack(ctx, f, suspect, &guess); err == nil && guess.blame(suspect, own) {
 			guess.adopt(guess)
 		} else if guess.region == slight.region {
 			break
 		}
 	}
 	return err
+}
+
+// reachBack returns a value's samples from a little before a guess. If it already fails there, the subject's own
+// noise has dated the rise late, and the guess moves to where the value's failures begin.
+func (s *server) reachBack(ctx context.Context, f query.Filter, c cause, guess *finding) (samples, error) {
+	own, err := s.samplesOf(ctx, f, c, guess.track, max(guess.first-lookWindows, 0))
+	at := own.from(guess.first)
+	if err != nil || at == 0 || at == len(own) {
+		return own, err
+	}
+	before, _ := own[:at].mean()
+	during, _ := own[at:].mean()
+	if before < during/2 {
+		return own, nil
+	}
+	if own, err = s.samplesOf(ctx, f, c, guess.track, 0); err != nil {
+		return nil, err
+	}
+	if from, to := above(own, during/2); from < to && own[from].window < guess.first {
+		guess.first = own[from].window
+	}
+	return own[own.from(guess.first-lookWindows):], nil
 }
 
 // index returns that of the first window from a time on.
@@ -207,13 +229,18 @@ func (f *finding) blame(c cause, own samples) bool {
 // adopt adds a finding that a value has dated. If the subject as a whole shows the rise, that finding only takes its times.
 func (t *track) adopt(dated finding) {
 	t.found = slices.Clone(t.found) // other requests share it
-	i := slices.IndexFunc(t.found, func(f finding) bool { return f.Measure == errorShare && !f.mere() && f.overlaps(dated) })
-	if i < 0 {
-		t.found = append(t.found, dated)
-		return
+	shown := false
+	for i := range t.found {
+		// Chance can split one rise in two. A second that the value does not explain is another change.
+		f := &t.found[i]
+		if f.Measure != errorShare || f.mere() || !f.overlaps(dated) || shown && dated.rise < f.rise/2 {
+			continue
+		}
+		if shown, f.dated, f.before, f.first = true, true, dated.before, dated.first; dated.last > f.last {
+			f.last, f.over = dated.last, dated.over
+		}
 	}
-	f := &t.found[i]
-	if f.dated, f.before, f.first = true, dated.before, dated.first; dated.last > f.last {
-		f.last, f.over = dated.last, dated.over
+	if !shown {
+		t.found = append(t.found, dated)
 	}
 }

@@ -18,6 +18,8 @@ type measure struct {
 	hint bool
 	// early means that one usual window will do, as in a service that has just started. Few ask for much more evidence.
 	early bool
+	// mayReturn means that to come back to the level at which the track began is no change.
+	mayReturn bool
 }
 
 // leastUsual is how many usual windows must precede a change.
@@ -68,7 +70,7 @@ func trafficMeasure(sign float64) measure {
 		sample: func(r *reading) sample {
 			return sample{value: sign * float64(r.count), weight: 1}
 		},
-		noise: math.Abs,
+		noise: math.Abs, mayReturn: sign > 0,
 		harm: func(usual, run samples, window float64) (shift, float64) {
 			before, m := usual.mean()
 			after, n := run.mean()
@@ -76,8 +78,8 @@ func trafficMeasure(sign float64) measure {
 			if n < leastWindows || high < ratio*low || max(usual.bursts()/m, run.bursts()/n)*n < leastBursts || high-low < step*math.Sqrt(usual.variance()) {
 				return shift{}, 0
 			}
-			// The windows in which it began and ended have some of both rates.
-			after = run[1:].median(func(s sample) float64 { return s.value })
+			// The windows in which it began and ended have some of both rates. It may have moved again since.
+			after = run[max(len(run)-leastAfter, 1):].median(func(s sample) float64 { return s.value })
 			s := shift{traffic, math.Abs(before) / window, math.Abs(after) / window}
 			if sign > 0 {
 				return s, moreErrors.difference / 10 // it hurts nobody by itself

@@ -223,6 +223,9 @@ func (t *track) findingsOf(some []measure) (found []finding) {
 			if usual.from(run[0].window) < min(leastBefore, max(len(usual), m.leastUsual())) {
 				continue
 			}
+			if _, harm := m.harm(slices.Concat(all[:all.from(usual[0].window)], usual), run, t.window.Seconds()); m.mayReturn && harm == 0 {
+				continue
+			}
 			f := finding{track: t, measure: m, before: all[from-1].window, first: run[0].window, last: all[len(all)-1].window}
 			f.rise, f.t = rise(usual, run), m.t(usual.variance(), usual, run)
 			f.shift, f.harm = m.harm(usual, run, t.window.Seconds())

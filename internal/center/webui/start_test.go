@@ -7,11 +7,9 @@ import (
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/span"
-	"tracefold/internal/testenv"
 )
 
 func TestALongIncidentKeepsItsStart(t *testing.T) {
-	testenv.KnownBug(t, "I5")
 	s := newSite(t)
 	script := func(m float64) []flow {
 		return []flow{tenant("large", 8, 0.02), tenant("small", 0.4, when(m, 12, never, 0.3, 0.02))}
@@ -27,7 +25,6 @@ func TestALongIncidentKeepsItsStart(t *testing.T) {
 }
 
 func TestASearchByTheDurationShownFindsItsSpans(t *testing.T) {
-	testenv.KnownBug(t, "I17")
 	s := newSite(t)
 	s.Deliver("r1", spool.Window{Start: at(0), Model: querytest.Fit(t, time.Minute, querytest.Call(1, "pay", at(0).Add(time.Second), 12*ms, span.StatusOK))})
 	got := get[struct {
