@@ -37,17 +37,6 @@ func (s *site) graph(expr string, from time.Time) (values []float64, warnings []
 	return values, answer.Warnings
 }
 
-func TestEachCalleeOfOneOperationKeepsItsOwnLatency(t *testing.T) {
-	testenv.KnownBug(t, "F13")
-	withSite(t, func(s *site) {
-		s.send(100, "shop POST client 30ms", "quick charge server 20ms")
-		s.send(100, "shop POST client 900ms", "slow charge server 800ms")
-		s.deliver("r1")
-		s.rows("edges?service=shop",
-			"shop quick: 0/100 20-20ms, calls 0/100, client 0/100 30-30ms", "shop slow: 0/100 800-800ms, calls 0/100, client 0/100 900-900ms")
-	})
-}
-
 func TestAGraphDoesNotDipWhereSomeSpansAreLate(t *testing.T) {
 	withSite(t, func(s *site) {
 		began := s.window

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -48,7 +49,8 @@ type graph struct {
 // rowFacts is what each path needs of its row.
 type rowFacts struct {
 	call.Span
-	coarsened bool // see Service.CallsCoarsened
+	coarsened bool    // see Service.CallsCoarsened
+	place     outcome // of the calls that it answers: the first row with its service, namespace and environment
 }
 
 func (m *Model) graph() (graph, error) {
@@ -65,11 +67,13 @@ func (m *Model) graph() (graph, error) {
 	}
 	g := graph{m, make([]*span.Row, m.rows), make([]*Service, m.rows), make([]rowFacts, m.rows)}
 	return g, background.Each(len(services), func(_, i int) error {
-		s := services[i]
+		s, places := services[i], map[[2]string]outcome{}
 		for j, row := range s.rows.value {
 			n := s.FirstRow + uint32(j)
 			g.rows[n], g.owners[n] = row, s
-			g.facts[n] = rowFacts{call.Of(row), s.CallsCoarsened(n)}
+			where := [...]string{row.Value(span.DimNamespace), row.Value(span.DimEnvironment)}
+			places[where] = cmp.Or(places[where], answeredBy+outcome(n))
+			g.facts[n] = rowFacts{call.Of(row), s.CallsCoarsened(n), places[where]}
 		}
 		return nil
 	})

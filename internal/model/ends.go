@@ -144,7 +144,9 @@ func (f *endFinder) addAnchor(a stitch.End, root uint32) {
 		return
 	}
 	anchor := f.Anchor(root, a.Node, func(path int32) Cut { return f.at(Cut{Key: a.Key}, Anchor, path) })
-	anchor.Group |= uint64(a.Piece) << 32
+	if anchor.Group |= uint64(a.Piece) << 32; anchor.Loose { // its open call is a Below, and is dealt a duration only as that
+		cmp.Or(anchor.Lead, &anchor).Open = false
+	}
 	if f.Callers = append(f.Callers, anchor); anchor.Led {
 		anchor.Lead.Group = anchor.Group
 		f.Callers = append(f.Callers, *anchor.Lead)

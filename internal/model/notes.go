@@ -7,6 +7,7 @@ import (
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/call"
 	"tracefold/internal/model/flat"
+	"tracefold/internal/model/group"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
 )
@@ -17,6 +18,7 @@ type note struct {
 	own, caller flat.Key // either is noRow if its edge lacks that end
 	count       uint64
 	from, to    uint32 // in its noteLog's bins
+	outcome     outcome
 	scale       uint8
 	inSum       bool
 	nested      bool
@@ -55,11 +57,15 @@ func (n *note) edgeRow() uint32 {
 type noter struct {
 	graph
 	noteLog
-	byPath [][]uint32
+	byNote [][]uint32 // the bins of the group's notes
+
+	outcomes, ofCells []outcome // by shape, and by path
+	used, seen        []bool    // likewise
+	todo              []group.Run
 }
 
 func (w *noter) add(u *unpacked, v Verdicts) {
-	w.byPath = reuse.Resize(w.byPath, len(u.Paths))
+	w.byNote = reuse.Resize(w.byNote, len(u.Paths))
 	first := len(w.notes)
 	for i, p := range u.Paths {
 		own := w.span(p.Row)
@@ -70,23 +76,33 @@ func (w *noter) add(u *unpacked, v Verdicts) {
 		} else {
 			n.inEdge = own.Kind == span.KindConsumer && !n.nested
 		}
-		w.notes, w.byPath[i] = append(w.notes, n), w.byPath[i][:0]
+		w.notes, w.byNote[i] = append(w.notes, n), w.byNote[i][:0]
 	}
-	notes := w.notes[first:]
-	for _, b := range u.Blocks {
-		for i := range b.Cells {
-			c := &b.Cells[i]
-			grid, bins := u.Grid(c.Path), w.byPath[c.Path]
-			for _, bin := range c.Bins {
-				bins = appendBin(bins, grid.Index(bin.Bucket), bin.Count)
+	w.judgeOutcomes(u, v)
+	more := map[[2]uint32]int{} // by path and outcome: the notes past one for each path
+	for b := range u.Blocks {
+		w.blockOutcomes(u, v, &u.Blocks[b])
+		for i := range u.Blocks[b].Cells {
+			c := &u.Blocks[b].Cells[i]
+			at, o := int(c.Path), w.ofCells[c.Path]
+			if n := w.notes[first+at]; n.count > 0 && n.outcome != o {
+				key := [...]uint32{uint32(c.Path), uint32(o)}
+				if at = more[key]; at == 0 {
+					at, n.count = len(w.byNote), 0
+					more[key], w.notes, w.byNote = at, append(w.notes, n), append(w.byNote, nil)
+				}
 			}
-			w.byPath[c.Path] = bins
-			notes[c.Path].count += uint64(c.Count)
+			grid, n := u.Grid(c.Path), &w.notes[first+at]
+			for _, bin := range c.Bins {
+				w.byNote[at] = appendBin(w.byNote[at], grid.Index(bin.Bucket), bin.Count)
+			}
+			n.count, n.outcome = n.count+uint64(c.Count), o
 		}
 	}
-	for i, bins := range w.byPath {
+	for i, bins := range w.byNote {
+		n := &w.notes[first+i]
 		w.bins = append(w.bins, bins...)
-		notes[i].from, notes[i].to = uint32(len(w.bins)-len(bins)), uint32(len(w.bins))
+		n.from, n.to = uint32(len(w.bins)-len(bins)), uint32(len(w.bins))
 	}
 	w.addOpen(u, v.open)
 }

@@ -25,6 +25,8 @@ type Sum struct {
 	Coarsened      bool    // the model gave up something of the operation's counts or percentiles
 	CallsCoarsened bool    // or of the row's edges
 	MayBeLow       bool    // some of the operation's spans may be counted under a folded name
+
+	notes []found // for Adder.Parts
 }
 
 // Tally is what one pass over a model's groups gives.
@@ -81,11 +83,11 @@ func (m *Model) Tally() (*Tally, error) {
 // Adder adds up the services of a Tally, one at a time. Several may work side by side.
 type Adder struct {
 	*Tally
-	notes   []found
-	runs    [][]found
-	dense   hist.Dense
-	buckets reuse.Slab[hist.Bucket]
-	scratch hist.Histogram
+	notes, edgeNotes []found
+	runs             [][]found
+	dense            hist.Dense
+	buckets          reuse.Slab[hist.Bucket]
+	scratch          hist.Histogram
 }
 
 // Add calls sum with each of a service's sums, in order of window, row's number, status and nesting. Then it calls edge with
@@ -113,7 +115,7 @@ func (a *Adder) addSums(s *Service, fn func(Sum)) {
 		key := run[0].own
 		row := a.rows[key.Row]
 		sum := Sum{
-			Window: a.Start(key.Window), Op: row.Op, Row: row, Status: key.Status, Nested: run[0].nested,
+			Window: a.Start(key.Window), Op: row.Op, Row: row, Status: key.Status, Nested: run[0].nested, notes: run,
 			Coarsened: s.SumsCoarsened(key.Row) || guessed(run), CallsCoarsened: a.coarsened(key), MayBeLow: s.MayBeLow(key.Row),
 		}
 		sum.Count, sum.Durations, sum.Error = a.total(run)
@@ -122,7 +124,7 @@ func (a *Adder) addSums(s *Service, fn func(Sum)) {
 }
 
 func (a *Adder) addEdges(s *Service, fn func(Edge)) {
-	a.notes, a.runs = a.edges.runs(s, a.notes, a.runs[:0], func(x, y found) int {
+	a.edgeNotes, a.runs = a.edges.runs(s, a.edgeNotes, a.runs[:0], func(x, y found) int {
 		if x.caller != y.caller {
 			return compareKeys(x.caller, y.caller)
 		}
@@ -177,5 +179,5 @@ func (m *Model) eachService(sum func(Sum), edge func(Edge)) error {
 
 // Sums calls fn once for each sum, service by service. fn may keep it.
 func (m *Model) Sums(fn func(Sum)) error {
-	return m.eachService(func(s Sum) { s.Durations = slices.Clone(s.Durations); fn(s) }, nil)
+	return m.eachService(func(s Sum) { s.Durations, s.notes = slices.Clone(s.Durations), nil; fn(s) }, nil)
 }

@@ -29,7 +29,6 @@ var cases = []struct{ bugs, script string }{
 	{bugs: "D27", script: "operator/shipper_on_bad_path.py"},
 	{bugs: "F10", script: "stress/forgotten_parents.py"},
 	{bugs: "F17", script: "flat/cut_under_flat_gateway.py"},
-	{bugs: "G18", script: "calls/folded_topic_edge_zero.py"},
 	{bugs: "G23", script: "answers/search_shown_tag_none.py"},
 	{bugs: "H11", script: "clients/idle_samples_dealt.py"},
 	{script: "voters/shrink_to_one.py"},

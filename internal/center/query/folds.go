@@ -84,6 +84,45 @@ func (a *adder) noteFolds(ctx context.Context, pieces []heldBy) error {
 				return s.blocks(ctx, h.piece, func(x *sums.Index, _ string, rows []byte) error { return a.noteNames(h, x, service, rows) })
 			})
 		}
+		if err == nil && a.calls() {
+			err = a.noteEnds(ctx, h)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// noteEnds notes the calls whose topic or peer was folded away, if the query takes their service's end and wants the other by name.
+func (a *adder) noteEnds(ctx context.Context, h heldBy) error {
+	ownEnd := func(name string) bool {
+		return (a.Service == "" || name == a.Service) && (a.MatchService == nil || a.MatchService(name))
+	}
+	farEnd := func(name string) bool { return a.MatchName == nil || a.MatchName(name) }
+	x, err := a.engine.index(ctx, h.region, h.piece.Sums)
+	if err != nil {
+		return err
+	}
+	for catch, table := range map[string]sums.Table{sums.OtherTopics: sums.Calls, sums.OtherPeers: sums.Callers} {
+		takesCatch, takesService := farEnd, ownEnd
+		if table == a.Table {
+			takesCatch, takesService = ownEnd, farEnd
+		}
+		switch topic := catch == sums.OtherTopics; {
+		case takesCatch(catch) && (topic || a.MatchSpan == nil || a.MatchSpan(sums.ToHost, 0)),
+			table == a.Table && x.Has(a.Service), // which is a service that is up, and no topic or host
+			topic && !a.takesSpans(sums.Key{Kind: sums.FromTopic}):
+			continue
+		}
+		s := &scanner{Engine: a.engine, region: h.region, table: table, service: catch}
+		err := s.scan(ctx, h.piece, func(string) func(*sums.Row) {
+			return func(r *sums.Row) {
+				if takesService(string(r.Name)) {
+					a.shortfall(stepOf{h.region, "", a.startOf(r.Window)}).refused = true
+				}
+			}
+		})
 		if err != nil {
 			return err
 		}

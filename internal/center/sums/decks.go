@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	decksFormat   = codec.Format{Name: "list of open calls", Magic: "TFCD", Version: 1}
+	decksFormat   = codec.Format{Name: "list of open calls", Magic: "TFCD", Version: 2, Oldest: 1}
 	answersFormat = codec.Format{Name: "list of answered calls", Magic: "TFCA", Version: 1}
 )
 
@@ -26,6 +26,7 @@ type deck struct {
 	target    node
 	durations hist.Histogram
 	dealt     uint64
+	mixed     bool // its calls may go to several services, or its durations be those of others
 
 	ends []uint64 // the rank at which each bucket ends
 	step uint64
@@ -69,6 +70,7 @@ func (ds decks) encode() []byte {
 	var b []byte
 	for id, d := range ds {
 		b = d.durations.Append(d.target.append(binary.AppendUvarint(binary.LittleEndian.AppendUint64(b, id), d.dealt)))
+		b = append(b, flagsOf(d.mixed))
 	}
 	return decksFormat.Wrap(nil, compressor.EncodeAll(b, nil))
 }
@@ -78,6 +80,7 @@ func readDecks(b []byte) (decks, error) {
 	if len(b) == 0 {
 		return ds, nil
 	}
+	wrapped := b
 	b, err := decksFormat.Unwrap(b)
 	if err == nil {
 		b, err = decompressor.DecodeAll(b, nil)
@@ -85,7 +88,8 @@ func readDecks(b []byte) (decks, error) {
 	in := codec.NewReader(b)
 	for in.Len() > 0 && in.Err() == nil {
 		id := in.Uint64()
-		if d := (&deck{dealt: in.Uvarint(), target: readNode(in), durations: hist.Read(in, nil)}); len(d.durations) > 0 {
+		d := &deck{dealt: in.Uvarint(), target: readNode(in), durations: hist.Read(in, nil)}
+		if d.mixed = codec.VersionOf(wrapped) > 1 && in.Byte() != 0; len(d.durations) > 0 {
 			ds[id] = d
 		}
 	}

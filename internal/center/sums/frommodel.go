@@ -75,6 +75,7 @@ func (w *writer) addTally(tally *model.Tally, oldPeers map[*span.Row]*span.Pair,
 		w.packed[t] = true
 	}
 	g, open := newGraph(), decks{}
+	g.oldPeers = oldPeers
 	for _, a := range workers {
 		if a != nil {
 			maps.Copy(w.dimensions, a.dimensions)
@@ -130,7 +131,7 @@ func (a *serviceAdder) add(s *model.Service, blocks *[tables][]byte) []callRow {
 	for _, t := range spanTables {
 		blocks[t], a.rows[t] = blockOf(t, a.rows[t]), a.rows[t][:0]
 	}
-	a.count(a.open)
+	a.count(&a.adder, a.open)
 	a.answerers.each(&a.scratch, func(_ string, k Key, v *Value) { blocks[Answerers] = appendRow(blocks[Answerers], 0, k, v) })
 	return a.calls.rows(&a.scratch)
 }

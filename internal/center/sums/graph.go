@@ -41,6 +41,9 @@ var CallDimensions = []string{
 // OtherPeers gets the open calls of rows whose peer may have been folded away.
 const OtherPeers = "(other peers)"
 
+// OtherTopics makes the calls to consumers whose topic may have been folded away.
+const OtherTopics = "(other topics)"
+
 // node is what makes or gets a call.
 type node struct {
 	name    string
@@ -176,17 +179,16 @@ type rowNode struct {
 
 // sender is the client or producer spans of one row, status and window.
 type sender struct {
-	model.End
-	count     uint64
-	durations hist.Histogram
-	error     float64
-	callees   []callee
+	model.Sum
+	callees []callee
 }
 
 // callee is a node that answered so many of a sender's calls. The zero node has the open ones.
 type callee struct {
 	*node
-	count uint64
+	count     uint64
+	durations hist.Histogram // of the sender's spans, once they are shared out
+	dealt     bool           // some of those may be another callee's
 }
 
 func newGraph() *graph {
@@ -215,23 +217,24 @@ func (g *graph) addSum(s *model.Sum) {
 		g.coarsened[s.Row] = max(g.coarsened[s.Row], s.Error)
 	}
 	if s.Op.Kind.Calls() {
-		end := model.End{Row: s.Row, Status: s.Status, Window: s.Window}
-		g.senderOf[end], g.senders = len(g.senders), append(g.senders, sender{End: end, count: s.Count, durations: s.Durations, error: s.Error})
+		g.senderOf[endOf(s)], g.senders = len(g.senders), append(g.senders, sender{Sum: *s})
 	}
 }
+
+func endOf(s *model.Sum) model.End { return model.End{Row: s.Row, Status: s.Status, Window: s.Window} }
 
 // addEdge adds an edge, once all sums are in.
 func (g *graph) addEdge(e model.Edge) {
 	from, to := g.node(e.From.Row).node, g.node(e.To.Row)
 	if e.From.Row == nil {
-		from = node{name: e.To.Row.Value(span.DimTopic), kind: ToTopic}
+		from = node{name: g.topic(e.To.Row), kind: ToTopic}
 	} else if i, ok := g.senderOf[e.From]; ok {
 		s := &g.senders[i]
 		// Edges come in order of row, so those to one node mostly come together.
 		if n := len(s.callees); n > 0 && *s.callees[n-1].node == to.node {
 			s.callees[n-1].count += e.Count
 		} else {
-			s.callees = append(s.callees, callee{&to.node, e.Count})
+			s.callees = append(s.callees, callee{node: &to.node, count: e.Count})
 		}
 		if e.To.Row != nil {
 			g.learn(e.From.Row, from, to.node, e.Count)
@@ -240,7 +243,7 @@ func (g *graph) addEdge(e model.Edge) {
 	if from.name != "" && e.To.Row != nil {
 		marks := failure(e.Failed, e.To.Status == span.StatusError)
 		v := valueOf(to.sampling, e.Count, e.To.Status == span.StatusError || marks != 0)
-		v.Durations, v.Error, v.Coarsened = e.Durations, e.Error, e.Coarsened
+		v.Durations, v.Error, v.Coarsened = e.Durations, e.Error, e.Coarsened || from.name == OtherTopics
 		g.calls.add(edge{e.To.Window.UnixMilli(), from, to.node, to.sampling, marks}, &v)
 	}
 }
@@ -270,95 +273,4 @@ func failure(caller, callee bool) Marks {
 		return CallerFailed
 	}
 	return 0
-}
-
-// count adds the callers' spans, once all sums and edges are in. It adds to open a deck for each sender with open calls.
-func (g *graph) count(open decks) {
-	for i := range g.senders {
-		if d := g.countSender(&g.senders[i]); d != nil {
-			open[deckOf(g.senders[i].End)] = d
-		}
-	}
-}
-
-// countSender adds a row's calls as it saw them. A model does not keep which of a row's
-// durations belong to which callee, so several share them in proportion.
-func (g *graph) countSender(s *sender) (open *deck) {
-	end, own := s.End, g.node(s.Row)
-	from := own.node
-	cs, c := g.calls, edge{window: end.Window.UnixMilli(), from: from, more: own.sampling}
-	value := func(count uint64, durations hist.Histogram) *Value {
-		v := valueOf(own.sampling, count, end.Status == span.StatusError)
-		v.Durations, v.Error = durations, s.error
-		return g.flag(&v, end.Row)
-	}
-	if c.to = (node{name: g.peer(end.Row, span.DimDatabase), kind: ToDatabase}); c.to.name == "" {
-		c.to = node{name: g.peer(end.Row, span.DimTopic), kind: ToTopic}
-	}
-	switch does := end.Row.Value(span.DimMessaging); {
-	case does == "settle", does == "receive" && g.hasConsumers(end.Row):
-		return nil
-	case does == "receive":
-		c.to.kind, s.callees = FromTopic, slices.DeleteFunc(s.callees, func(to callee) bool { return to.name != "" })
-	case c.to.name != "" && g.oldPeers != nil: // its rows did not show which calls are part of others
-		cs.add(c, value(s.count, s.durations))
-		return nil
-	case c.to.name != "": // other services' spans under these are calls of their own
-		s.callees = slices.DeleteFunc(s.callees, func(to callee) bool { return to.name != "" && (c.to.kind != ToDatabase || to.name != c.to.name) })
-	default:
-		c.to = g.target(end.Row, from)
-	}
-	callees := s.callees[:0] // the open calls first
-	slices.SortFunc(s.callees, func(a, b callee) int { return a.compare(*b.node) })
-	var answers, unanswered uint64 // the first is more than the spans if one has several children
-	for _, to := range s.callees {
-		if answers += to.count; to.name == "" {
-			unanswered += to.count
-		}
-		if n := len(callees); n > 0 && *callees[n-1].node == *to.node {
-			callees[n-1].count += to.count
-		} else {
-			callees = append(callees, to)
-		}
-	}
-	rest, left := s.durations, s.count
-	for _, to := range callees {
-		n := min(to.count, left)
-		if to.name != "" && answers > s.count {
-			n = min((to.count*(s.count-unanswered)+answers-unanswered-1)/(answers-unanswered), left)
-		}
-		share := rest
-		if n == 0 {
-			continue
-		}
-		if n == left {
-			rest = nil
-		} else {
-			share = evenShare(rest, n, left)
-			rest = without(slices.Clone(rest), share)
-		}
-		if left -= n; to.name != "" {
-			cs.add(edge{c.window, from, *to.node, c.more, CallerSide}, value(n, share))
-			continue
-		}
-		if c.to.name != "" {
-			cs.addOpen(c, *value(n, share), true)
-		}
-		if len(share) > 0 {
-			open = &deck{target: c.to, durations: slices.Clone(share)}
-		}
-	}
-	return open
-}
-
-// evenShare returns n of the durations in h, which has so many in all, at even ranks.
-func evenShare(h hist.Histogram, n, all uint64) (share hist.Histogram) {
-	var seen, taken uint64
-	for _, b := range h {
-		seen += b.Count
-		if upTo := (seen*n + all/2) / max(all, 1); upTo > taken {
-			share, taken = append(share, hist.Bucket{Index: b.Index, Count: upTo - taken}), upTo
-		}
-	}
-	return share
 }

@@ -19,6 +19,7 @@ type Joins struct {
 	calls     calls
 	spans     map[spanRow]*pile
 	answerers answerers
+	callees   map[likeCalls]answers // of the open calls that the step has seen answered
 }
 
 // spanRow is a row of one of the spanTables.
@@ -29,6 +30,17 @@ type spanRow struct {
 	Key
 }
 
+// likeCalls is about the open calls of one deck.
+type likeCalls struct {
+	way
+	window int64
+	failed bool
+}
+
+func (s *side) like() likeCalls {
+	return likeCalls{way{s.node, s.operation, s.Span.To}, s.window, s.Failed}
+}
+
 // Join takes a step. The parties are in order of region and start.
 func Join(parties []*Party) (*Joins, error) {
 	ends, err := gather(parties)
@@ -37,7 +49,15 @@ func Join(parties []*Party) (*Joins, error) {
 	}
 	slices.SortStableFunc(ends, compareEnds)
 	before, after := settle(slices.DeleteFunc(slices.Clone(ends), func(e *end) bool { return e.isNew })), settle(ends)
-	j := &Joins{calls{}, map[spanRow]*pile{}, answerers{}}
+	j := &Joins{calls{}, map[spanRow]*pile{}, answerers{}, map[likeCalls]answers{}}
+	for c := range after {
+		if c.what == closed && c.other != nil && c.span.varied {
+			if j.callees[c.span.like()] == nil {
+				j.callees[c.span.like()] = answers{}
+			}
+			j.callees[c.span.like()][c.other.node]++
+		}
+	}
 	for c := range before {
 		if !after[c] {
 			j.add(c, Withdrawn)
@@ -76,6 +96,7 @@ func (j *Joins) add(c correction, undo Marks) {
 		j.addSpan(e, true, undo, &v)
 	case closed:
 		moves := c.other == nil || e.target != c.other.node
+		v.Coarsened = v.Coarsened || c.other != nil && j.dealt(e, c.other)
 		if e.target.name != "" {
 			j.calls.addOpen(edge{e.window, e.node, e.target, e.sampling, less}, v, moves)
 		}
@@ -94,15 +115,22 @@ func (j *Joins) addCall(e *end, from node, more Dimensions, failed, coarsened bo
 	j.calls.add(edge{e.window, from, e.node, more, failure(failed, e.Failed) | marks}, &v)
 }
 
+// dealt reports whether the duration that an open call was dealt may be that of a call to another service than its callee.
+func (j *Joins) dealt(open, callee *end) bool {
+	one, found := j.callees[open.like()].one(nil)
+	meant := open.target.kind != ToService || open.target.name == "" || open.target.name == callee.name
+	return open.mixed || open.varied && (!meant || found && one.name == "")
+}
+
 func (j *Joins) answered(caller, callee *end, undo Marks) {
-	peer, calls := caller.Span.To, int64(1)
+	w, calls := caller.like().lasting(), int64(1)
 	if caller.Span.Stores() {
-		peer = ""
+		w.peer = ""
 	}
 	if undo != 0 {
 		calls = -1
 	}
-	j.answerers.add(caller.node, callee.node, peer, calls)
+	j.answerers.add(w, callee.node, calls)
 }
 
 func (j *Joins) addSpan(e *end, isNested bool, marks Marks, v *Value) {

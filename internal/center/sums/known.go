@@ -14,7 +14,7 @@ import (
 // maxKnown bounds each kind of thing that a Known holds.
 const maxKnown = 1 << 18
 
-// Known is what other models have shown of whom a call means: which names are services, who calls whom, who answered at each peer, and who has consumer spans for a topic.
+// Known is what other models have shown of whom a call means: which names are services, who calls whom, who answered each peer or operation, and who has consumer spans for a topic.
 // A callee that is down, or in another region, is not in its callers' model. The zero value and nil know nothing. It is safe for concurrent use.
 type Known struct {
 	mu        sync.RWMutex
@@ -77,7 +77,7 @@ func (k *Known) Learn(region string, x *Index, table []byte) error {
 
 // note takes in the calls of a row of the table Answerers. Those that were withdrawn were joins that a likelier parent undid.
 func (k *Known) note(service string, key Key, calls, withdrawn uint64, at time.Time) {
-	w := way{caller: node{name: service, where: key.Dimensions.under(AtCaller)}, peer: key.Dimensions.Value(span.DimPeer)}
+	w := way{node{name: service, where: key.Dimensions.under(AtCaller)}, key.Dimensions.Value(byOperation), key.Dimensions.Value(span.DimPeer)}
 	callee := node{name: key.Name, where: key.Dimensions.under(AtCallee), unknown: key.Marks & Unknown}
 	before := k.peers[w][callee]
 	if calls <= withdrawn {
@@ -87,7 +87,7 @@ func (k *Known) note(service string, key Key, calls, withdrawn uint64, at time.T
 		return
 	}
 	see(k.pairs, [2]string{service, callee.name}, at)
-	if k.peers[w] == nil && w.peer != "" && len(k.peers) < maxKnown {
+	if k.peers[w] == nil && (w.peer != "" && len(k.peers) < maxKnown || w.operation != "" && len(k.peers) < maxKnown/2) {
 		k.peers[w] = map[node]answered{}
 	}
 	if callees := k.peers[w]; callees != nil && (before.calls > 0 || len(callees) < maxKnown) {
@@ -140,16 +140,16 @@ func (k *Known) consumes(c consumer) bool {
 	return k.has(func() bool { return !k.consumers[c].IsZero() })
 }
 
-// answers returns who has answered a caller at a peer.
-func (k *Known) answers(caller node, peer string) answers {
+// answers returns who has answered a way; see lasting.
+func (k *Known) answers(w way) answers {
 	if k == nil {
 		return nil
 	}
 	k.mu.RLock()
 	defer k.mu.RUnlock()
-	caller.unknown = 0
+	w.caller.unknown = 0
 	found := answers{}
-	for callee, a := range k.peers[way{caller: caller, peer: peer}] {
+	for callee, a := range k.peers[w] {
 		found[callee] = a.calls
 	}
 	return found
@@ -168,8 +168,11 @@ func (d Dimensions) under(prefix string) (found Dimensions) {
 // answerers is rows of the table Answerers in the making. Withdrawn calls count negatively.
 type answerers map[edge]int64
 
-func (as answerers) add(from, to node, peer string, calls int64) {
-	as[edge{from: from, to: to, more: Dimensions("").With(span.DimPeer, peer)}] += calls
+// byOperation is the dimension of an Answerers row whose caller names no peer.
+const byOperation = "operation"
+
+func (as answerers) add(w way, to node, calls int64) {
+	as[edge{from: w.caller, to: to, more: Dimensions("").With(span.DimPeer, w.peer).With(byOperation, w.operation)}] += calls
 }
 
 // each calls fn with each row and its caller, in order.

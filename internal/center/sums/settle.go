@@ -120,7 +120,7 @@ func (s *settling) findParent(f *fragment) {
 
 // making returns the call that an anchor leads or is part of.
 func (s *settling) making(anchor *end) making {
-	if f := s.fragments[anchor.id()]; anchor.Loose && f != nil && f.parent != nil {
+	if f := s.fragments[anchor.id()]; anchor.Loose && f != nil && f.top != nil {
 		if m, ok := s.makings(f)[anchor.Under]; ok {
 			return m
 		}
@@ -139,8 +139,10 @@ func (s *settling) makings(f *fragment) map[uint32]making {
 	if f.makings == nil {
 		f.makings = map[uint32]making{} // pieces may form a cycle
 		var above making
-		if m := s.making(f.parent); m.Has(&f.named.Span) {
-			above = m
+		if f.parent != nil {
+			if m := s.making(f.parent); m.Has(&f.top.Span) {
+				above = m
+			}
 		}
 		f.makings = f.follow(above)
 	}
@@ -151,7 +153,7 @@ func (s *settling) makings(f *fragment) map[uint32]making {
 func (f *fragment) follow(above making) map[uint32]making {
 	makings := map[uint32]making{0: above}
 	for _, e := range f.below {
-		if e.Span.Kind.Calls() && e.Span.MayBePart() && !call.Crosses(&f.named.Span, &e.Span) {
+		if e.Span.Kind.Calls() && e.Span.MayBePart() && !call.Crosses(&f.top.Span, &e.Span) {
 			makings[e.Place+1] = makings[e.Under].With(e, &e.Span, e.Failed)
 		}
 	}

@@ -15,12 +15,14 @@ import (
 type side struct {
 	node
 	model.Facts
-	Span     call.Span
-	window   int64 // in Unix milliseconds
-	sampling Dimensions
-	error    uint64 // the bound on percentiles, in errorUnit
-	target   node   // for which an open call is counted, if any; or the Caller of a Below
-	row      Key    // of a Top or Inner that serves; see spanKeys
+	Span          call.Span
+	window        int64 // in Unix milliseconds
+	sampling      Dimensions
+	error         uint64 // the bound on percentiles, in errorUnit
+	target        node   // for which an open call is counted, if any; or the Caller of a Below
+	operation     string // of a caller whose peer does not say whom it calls
+	varied, mixed bool   // of an open call: its deck has several durations; see deck
+	row           Key    // of a Top or Inner that serves; see spanKeys
 }
 
 // The flags of a stored side.
@@ -30,6 +32,8 @@ const (
 	sideOpen
 	sideLed
 	sideLoose
+	sideVaried
+	sideMixed
 )
 
 // sideOf returns a cut's side. It is an open call only if it was counted as one, and so has a deck.
@@ -39,9 +43,15 @@ func (g *graph) sideOf(c model.Cut, ds decks) side {
 		node: nodeOf(c.Row), Facts: c.Facts, Span: call.Of(c.Row), window: c.Window.UnixMilli(), sampling: dimensionsOf(c.Row, span.DimSampling),
 		error: uint64(math.Round(v.Error * errorUnit)),
 	}
+	if s.Span.Kind == span.KindConsumer && g.topic(c.Row) == OtherTopics {
+		s.Span.Target, s.Span.To, s.Coarsened = call.Topic, OtherTopics, true
+	}
 	d := ds[deckOf(c.End)]
 	if s.Open = c.Open && d != nil; s.Open {
-		s.target = d.target
+		s.target, s.varied, s.mixed = d.target, len(d.durations) > 1, d.mixed
+	}
+	if w := g.way(c.Row, s.node); w.peer == "" || s.varied && s.target.kind == ToHost {
+		s.operation = w.operation
 	}
 	if c.Caller != nil {
 		s.target = nodeOf(c.Caller)
@@ -67,19 +77,24 @@ func readNode(in *codec.Reader) node {
 	return node{name: string(in.Bytes()), where: Dimensions(in.Bytes()), kind: span.Kind(in.Byte()), unknown: Marks(in.Byte()) & Unknown}
 }
 
-func (s *side) append(dst []byte) []byte {
-	var flags byte
-	for i, set := range [...]bool{s.Failed, s.Coarsened, s.Open, s.Led, s.Loose} {
+// flagsOf returns a bit for each, from the lowest.
+func flagsOf(sets ...bool) (flags byte) {
+	for i, set := range sets {
 		if set {
 			flags |= 1 << i
 		}
 	}
+	return flags
+}
+
+func (s *side) append(dst []byte) []byte {
+	flags := flagsOf(s.Failed, s.Coarsened, s.Open, s.Led, s.Loose, s.varied, s.mixed)
 	dst = codec.AppendBytes(binary.AppendVarint(s.node.append(dst), s.window), string(s.sampling))
 	dst = s.target.append(binary.AppendUvarint(append(dst, flags), s.error))
 	dst = binary.AppendUvarint(append(dst, byte(s.Role), byte(s.Serving), byte(s.Span.Kind), byte(s.Span.Target)), uint64(s.Place))
 	dst = binary.AppendUvarint(dst, uint64(s.Under))
 	dst = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(dst, s.Span.To), s.row.Name), string(s.row.Dimensions))
-	return append(dst, byte(s.row.Status), byte(s.row.Marks))
+	return codec.AppendBytes(append(dst, byte(s.row.Status), byte(s.row.Marks)), s.operation)
 }
 
 // readOldSide reads as much of a side as a list of version 2 has.
@@ -87,7 +102,7 @@ func readOldSide(in *codec.Reader) *side {
 	s := &side{node: readNode(in), window: in.Varint(), sampling: Dimensions(in.Bytes())}
 	flags := in.Byte()
 	s.Failed, s.Coarsened, s.Open = flags&sideFailed != 0, flags&sideCoarsened != 0, flags&sideOpen != 0
-	s.Led, s.Loose = flags&sideLed != 0, flags&sideLoose != 0
+	s.Led, s.Loose, s.varied, s.mixed = flags&sideLed != 0, flags&sideLoose != 0, flags&sideVaried != 0, flags&sideMixed != 0
 	s.error, s.target = in.Uvarint(), readNode(in)
 	return s
 }
@@ -97,5 +112,6 @@ func readSide(in *codec.Reader) *side {
 	s.Role, s.Serving, s.Span.Kind, s.Span.Target = model.Role(in.Byte()), call.Serving(in.Byte()), span.Kind(in.Byte()), call.Target(in.Byte())
 	s.Place, s.Under, s.Span.Service, s.Span.To = uint32(in.Uvarint()), uint32(in.Uvarint()), s.name, string(in.Bytes())
 	s.row = Key{string(in.Bytes()), Dimensions(in.Bytes()), s.Span.Kind, span.Status(in.Byte()), Marks(in.Byte())}
+	s.operation = string(in.Bytes())
 	return s
 }

@@ -1,9 +1,11 @@
 package sums
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
+	"tracefold/internal/model/call"
 	"tracefold/internal/span"
 )
 
@@ -13,6 +15,14 @@ import (
 type way struct {
 	caller          node
 	operation, peer string
+}
+
+// lasting returns what is remembered of a way from model to model: its peer, or without one its operation.
+func (w way) lasting() way {
+	if w.peer != "" {
+		w.operation = ""
+	}
+	return w
 }
 
 // answers is how many calls of one way each service answered.
@@ -52,18 +62,36 @@ func (g *graph) peer(row *span.Row, key string) string {
 	return row.Value(key)
 }
 
-func (g *graph) ways(row *span.Row, caller node) []way {
-	switch peer := g.peer(row, span.DimPeer); {
-	case peer != "":
-		return []way{{caller, row.Op.Name, peer}, {caller, "", peer}}
-	case row.Unknown:
-		return nil
+// topic returns the one that a row consumes or receives from, if any.
+func (g *graph) topic(row *span.Row) string {
+	topic := row.Value(span.DimTopic)
+	if topic == "" && row.Unknown && g.oldPeers == nil {
+		return OtherTopics
 	}
-	return []way{{caller, row.Op.Name, ""}}
+	return topic
+}
+
+// way returns that of a row's spans. It has no operation if they do not call, or may have had a peer.
+func (g *graph) way(row *span.Row, caller node) way {
+	w := way{caller: caller, peer: g.peer(row, span.DimPeer)}
+	if s := call.Of(row); s.Kind.Calls() && !s.Stores() && (w.peer != "" || !row.Unknown) {
+		w.operation = row.Op.Name
+	}
+	return w
+}
+
+func (g *graph) ways(row *span.Row, caller node) []way {
+	switch w := g.way(row, caller); {
+	case w.peer != "":
+		return []way{w, w.lasting()}
+	case w.operation != "":
+		return []way{w}
+	}
+	return nil
 }
 
 func (g *graph) learn(row *span.Row, from, to node, calls uint64) {
-	g.answerers.add(from, to, g.peer(row, span.DimPeer), int64(calls))
+	g.answerers.add(g.way(row, from).lasting(), to, int64(calls))
 	for _, w := range g.ways(row, from) {
 		if g.meant[w] == nil {
 			g.meant[w] = answers{}
@@ -95,9 +123,12 @@ func (g *graph) strays(all ...answers) (strays map[string]bool) {
 
 // target returns the callee that a row's open calls most likely meant, or the zero node.
 func (g *graph) target(row *span.Row, caller node) node {
-	peer := g.peer(row, span.DimPeer)
-	earlier := g.known.answers(caller, peer)
-	strays, several := g.strays(earlier, g.meant[way{caller, "", peer}]), false
+	lasting := g.way(row, caller).lasting()
+	peer, earlier := lasting.peer, g.known.answers(lasting)
+	if peer == "" && row.Value(span.DimRPCStatus) == "" { // only a remote procedure's name says whom it calls
+		earlier = nil
+	}
+	strays, several := g.strays(earlier, g.meant[lasting]), false
 	for _, w := range g.ways(row, caller) {
 		var to node
 		if to, several = g.meant[w].one(strays); to.name != "" {
@@ -122,28 +153,46 @@ func (g *graph) target(row *span.Row, caller node) node {
 	return node{name: peer, kind: ToHost}
 }
 
+// varies reports whether several services have answered an operation that names no peer, in this model or another.
+func (g *graph) varies(row *span.Row, caller node) bool {
+	w := g.way(row, caller)
+	if w.peer != "" {
+		return false
+	}
+	all := answers{}
+	maps.Copy(all, g.known.answers(w))
+	maps.Copy(all, g.meant[w])
+	one, found := all.one(nil)
+	return found && one.name == ""
+}
+
 // deployment is the dimensions that tell apart the processes of a service, which may differ in their instrumentation.
 var deployment = []string{span.DimNamespace, span.DimEnvironment, span.DimVersion}
 
 func (g *graph) addConsumer(row *span.Row) {
-	topic, where := row.Value(span.DimTopic), dimensionsOf(row, deployment...)
+	topic, where := g.topic(row), dimensionsOf(row, deployment...)
 	if !slices.ContainsFunc(g.consumes[topic], func(other *span.Row) bool {
 		return other == row || other.Unknown == row.Unknown && dimensionsOf(other, deployment...) == where
 	}) {
 		g.consumes[topic] = append(g.consumes[topic], row)
-		g.answerers.add(node{name: row.Op.Service, where: where}, node{name: topic, kind: ToTopic}, "", 1)
+		g.answerers.add(way{caller: node{name: row.Op.Service, where: where}}, node{name: topic, kind: ToTopic}, 1)
 	}
 }
 
 // hasConsumers reports whether the processes that have a row of receive spans also have consumer spans for its topic. Then a
 // receive span with none under it is an empty poll, or its consumer is elsewhere, as under the producer.
 func (g *graph) hasConsumers(row *span.Row) bool {
-	topic := row.Value(span.DimTopic)
+	topic := g.topic(row)
 	alike := func(other *span.Row) bool {
 		return !slices.ContainsFunc(deployment, func(key string) bool {
 			a, b := row.Value(key), other.Value(key)
 			return a != b && (a != "" || !row.Unknown) && (b != "" || !other.Unknown)
 		})
 	}
-	return slices.ContainsFunc(g.consumes[topic], alike) || g.known.consumes(consumer{g.region, row.Op.Service, topic, dimensionsOf(row, deployment...)})
+	for other, rows := range g.consumes {
+		if (other == topic || other == OtherTopics || topic == OtherTopics) && slices.ContainsFunc(rows, alike) {
+			return true
+		}
+	}
+	return g.known.consumes(consumer{g.region, row.Op.Service, topic, dimensionsOf(row, deployment...)})
 }

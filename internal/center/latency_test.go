@@ -1,0 +1,79 @@
+package center_test
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"net/http"
+	"testing"
+
+	"tracefold/internal/center/api"
+)
+
+func TestEachCalleeOfOneOperationKeepsItsOwnLatency(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.send(100, "shop POST client 30ms", "quick charge server 20ms")
+		s.send(100, "shop POST client 900ms", "slow charge server 800ms")
+		s.deliver("r1")
+		s.rows("edges?service=shop",
+			"shop quick: 0/100 20-20ms, calls 0/100, client 0/100 30-30ms", "shop slow: 0/100 800-800ms, calls 0/100, client 0/100 900-900ms")
+	})
+}
+
+// clientP50s returns the client's p50 in milliseconds on each edge from shop, or "flagged".
+func (s *site) clientP50s() map[string]string {
+	var answer api.Edges
+	s.get(fmt.Sprintf("/tracefold/v1/edges?service=shop&from=%d", s.window.Unix()-60), http.StatusOK, &answer)
+	all := map[string]string{}
+	for _, e := range answer.Edges {
+		client := e.CallerRegions["r1"].Client
+		if all[e.Callee] = fmt.Sprint(math.Round(float64(client.P50)/30e6) * 30); client.Coarsened {
+			all[e.Callee] = "flagged"
+		}
+	}
+	return all
+}
+
+func TestAClientsLatencyIsItsCalleesOrIsFlagged(t *testing.T) {
+	const root, quick, slow = "shop GET server 10s", "quick charge server 20ms", "slow charge server 800ms"
+	exact, flagged := map[string]string{"quick": "30", "slow": "900"}, map[string]string{"quick": "flagged", "slow": "flagged"}
+	for name, c := range map[string]struct {
+		chains [2][]string
+		want   map[string]string
+	}{
+		"under two spans":           {[2][]string{{root, "shop a internal 1s", "shop POST client 30ms", quick}, {root, "shop b internal 1s", "shop POST client 900ms", slow}}, exact},
+		"in one cell":               {[2][]string{{root, "shop POST client 30ms", quick}, {root, "shop POST client 900ms", slow}}, flagged},
+		"all as long":               {[2][]string{{root, "shop POST client 900ms", quick}, {root, "shop POST client 900ms", slow}}, map[string]string{"quick": "900", "slow": "900"}},
+		"joined":                    {[2][]string{{root, "shop POST client 30ms", quick + " @r2"}, {root, "shop POST client 900ms", slow + " @r2"}}, flagged},
+		"joined, of two operations": {[2][]string{{root, "shop pay client 30ms", quick + " @r2"}, {root, "shop ship client 900ms", slow + " @r2"}}, exact},
+		"one of them joined":        {[2][]string{{root, "shop a internal 1s", "shop POST client 30ms", quick}, {root, "shop b internal 1s", "shop POST client 900ms", slow + " @r2"}}, exact},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withSite(t, func(s *site) {
+				for range 2 {
+					for i := range 20 {
+						s.send(1, c.chains[i%2]...)
+					}
+					s.deliver("r1", "r2")
+					if got := s.clientP50s(); !maps.Equal(got, c.want) {
+						t.Errorf("%v, not %v", got, c.want)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestAMethodsFailedCallsCountForTheServiceThatHasAnsweredIt(t *testing.T) {
+	for _, region := range []string{"r1", "r2"} {
+		withSite(t, func(s *site) {
+			s.send(10, "shop Bank/Charge client 30ms rpc.grpc.status_code=0", "bank Bank/Charge server 20ms @"+region)
+			s.send(10, "shop GET client 30ms", "bank GET server 20ms @"+region)
+			s.deliver("r1", "r2")
+			s.send(10, "shop Bank/Charge client 30ms failed rpc.grpc.status_code=14")
+			s.send(5, "shop GET client 30ms failed") // which may go anywhere
+			s.deliver("r1", "r2")
+			s.promQL(callsFailed, "shop bank 10")
+		})
+	}
+}
