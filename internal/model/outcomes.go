@@ -58,7 +58,8 @@ func (w *noter) judgeOutcomes(u *unpacked, v Verdicts) {
 // blockOutcomes sets w.ofCells to the outcome of each path's calls in a block.
 func (w *noter) blockOutcomes(u *unpacked, v Verdicts, b *group.Block) {
 	w.used, w.ofCells, w.seen = reuse.Zeroed(w.used, len(u.Shapes)), reuse.Zeroed(w.ofCells, len(u.Paths)), reuse.Zeroed(w.seen, len(u.Paths))
-	todo := append(w.todo[:0], b.Roots...)
+	todo := w.todo[:0]
+	todo = append(todo, b.Roots...)
 	for len(todo) > 0 {
 		shape := todo[len(todo)-1].Shape
 		if todo = todo[:len(todo)-1]; w.used[shape] {

@@ -93,14 +93,14 @@ func (s *story) serve(d *drawn) {
 		}
 	}
 	for range s.IntN(3) {
-		switch {
-		case d.level == storyServices-1 || s.sometimes(5):
+		switch n := s.IntN(16); {
+		case d.level == storyServices-1 || n < 3:
 			s.query(d)
-		case s.sometimes(5):
+		case n < 6:
 			s.publish(d)
-		case s.sometimes(5):
+		case n < 8:
 			s.receive(d)
-		case s.sometimes(8): // a caller without client spans
+		case n < 9: // a caller without client spans
 			s.answer(s.perhapsInternal(d), d.level+1, false)
 		default:
 			s.call(d)
