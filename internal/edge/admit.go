@@ -29,8 +29,10 @@ var (
 type admission struct {
 	quota            quota
 	backfill         backfill
+	pace             pace
 	full, overBudget atomic.Bool
 	room             atomic.Int64 // the bytes that are left before either
+	disk             atomic.Int64 // room, and the bytes that are used
 	probeFailed      atomic.Bool  // and no append has completed since
 }
 
@@ -96,6 +98,9 @@ func (e *Edge) Append(ctx context.Context, t *intake.Ticket, b *record.Batch) er
 	if refusal == nil {
 		refusal = e.admission.backfill.admit(b, time.Unix(0, snap.Now()), e.schedule.Window, e.env.Cluster.Size())
 	}
+	if refusal == nil {
+		refusal = e.admission.pace.admit(snap.Last(), b.Spans()+len(b.Profiles()))
+	}
 	if refusal != nil && !e.resends.known(ctx, snap, b) {
 		e.Refused()
 		return refusal
@@ -152,11 +157,13 @@ func (e *Edge) watchDisk(ctx context.Context) {
 		free, _, err := e.env.FS.Space()
 		free -= e.budget.keepFree(e.segments.Bytes())
 		e.admission.full.Store(err == nil && free < 0)
-		room := e.budget.data - e.diskUsed()
+		used := e.diskUsed()
+		room := e.budget.data - used
 		if e.admission.overBudget.Store(room < 0); err == nil {
 			room = min(room, free)
 		}
 		e.admission.room.Store(room)
+		e.admission.disk.Store(room + used)
 		e.watchProgress()
 		e.measureLoad()
 		e.publishMetrics()

@@ -86,7 +86,8 @@ func New(env node.Env) *Edge {
 		refused, uncut := e.countRefusals(0)
 		return leader.Report{
 			Progress: e.shards.Progress(), Cores: background.Turns(), Heard: e.view.Current().Seq(),
-			Testimony: e.witness.Testify(), Refused: refused, Uncut: uncut, Load: e.meter.load(), Room: e.admission.room.Load(),
+			Testimony: e.witness.Testify(), Refused: refused, Uncut: uncut, Load: e.meter.load(),
+			Room: e.admission.room.Load(), Disk: e.admission.disk.Load(), Taken: e.admission.pace.taken(),
 		}
 	})
 	return e

@@ -10,7 +10,7 @@ import (
 	"tracefold/internal/base/background"
 	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
-	"tracefold/internal/model/stacks"
+	"tracefold/internal/edge/shard"
 	"tracefold/internal/node/store"
 	"tracefold/internal/span/record"
 )
@@ -41,24 +41,26 @@ func newResends(s *store.Store) resends {
 // affordable reports whether a node whose cores are needed elsewhere may read one more request.
 func (r resends) affordable() bool { return r.effort.Tokens() > 0 }
 
-// known reports whether at least half of a batch's samples are in committed windows.
+// known reports whether at least half of a batch's samples are in committed windows that are within their horizon.
 func (r resends) known(ctx context.Context, snap *cut.Snapshot, b *record.Batch) bool {
 	r.effort.ReserveN(time.Now(), min(requestSpans+b.Spans()+profileSpans*len(b.Profiles()), r.effort.Burst()))
 	ctx, cancel := context.WithTimeout(ctx, lookUpWithin)
 	defer cancel()
 	balance := 0
-	vote := func(partition int, g dedup.Group, fingerprints ...uint64) {
-		if balance--; slices.ContainsFunc(fingerprints, func(fp uint64) bool {
-			return r.counted(ctx, snap, partition, dedup.Key{Group: g, Fingerprint: fp})
-		}) {
+	vote := func(partition int, keys ...dedup.Key) {
+		if balance--; slices.ContainsFunc(keys, func(k dedup.Key) bool { return r.counted(ctx, snap, partition, k) }) {
 			balance += 2
 		}
 	}
 	for _, s := range b.Samples() {
-		vote(s.Partition, dedup.GroupOf(s.End), s.Fingerprints...)
+		var keys []dedup.Key
+		for _, fp := range s.Fingerprints {
+			keys = append(keys, dedup.SpanKey(s.End, fp))
+		}
+		vote(s.Partition, keys...)
 	}
 	for _, p := range b.SampleProfiles() {
-		vote(p.Partition(), dedup.Profiles, stacks.Fingerprint(p.Identity, p.End, p.Body))
+		vote(p.Partition(), shard.ProfileKey(p.Identity, p.End, p.Body))
 	}
 	return balance >= 0
 }
@@ -71,12 +73,12 @@ func (r resends) counted(ctx context.Context, snap *cut.Snapshot, partition int,
 		}
 		return r.store.ReadAt(ctx, name, offset, int64(size))
 	}
-	for _, window := range snap.Fingerprints {
+	for _, window := range snap.Young() {
 		for _, f := range window.Files {
 			if !f.Partitions.Has(partition) {
 				continue
 			}
-			if found, _ := r.finder.Has(read, f.File, k); found {
+			if found, _ := r.finder.Has(read, &f.File, k); found {
 				return true
 			}
 		}

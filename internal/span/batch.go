@@ -1,11 +1,8 @@
 package span
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/base/reuse"
 )
@@ -48,32 +45,6 @@ func (s *Skeleton) mendStart() {
 			s.Start = sent * unit
 		}
 	}
-}
-
-// Fingerprint is equal for a span and its duplicates. It is stored, so it must
-// never change, and it must be taken before a bad clock is corrected.
-func (s *Skeleton) Fingerprint(trace TraceID) uint64 {
-	if s.LacksIDs(trace) { // times alone do not tell such spans apart
-		return s.hash(trace, s.Op+uint64(s.Status))
-	}
-	return s.FingerprintByIDs(trace)
-}
-
-// LacksIDs reports whether the span has no id, or its trace has none.
-func (s *Skeleton) LacksIDs(trace TraceID) bool { return s.ID == 0 || trace == (TraceID{}) }
-
-// FingerprintByIDs is the fingerprint of a span that has ids. The first release gave it to all.
-func (s *Skeleton) FingerprintByIDs(trace TraceID) uint64 { return s.hash(trace, 0) }
-
-func (s *Skeleton) hash(trace TraceID, seed uint64) uint64 {
-	var b [49]byte
-	copy(b[:], trace[:])
-	binary.LittleEndian.PutUint64(b[16:], s.ID)
-	binary.LittleEndian.PutUint64(b[24:], uint64(s.Start))
-	binary.LittleEndian.PutUint64(b[32:], uint64(s.End))
-	binary.LittleEndian.PutUint64(b[40:], s.Service)
-	b[48] = byte(s.Kind)
-	return xxh3.HashSeed(b[:], seed)
 }
 
 // MaxAttrs is how many attributes of one span a Batch keeps. Intake passes on fewer.

@@ -1,13 +1,15 @@
-# C13: a sender with one push id loses its profiles just after the upgrade
+# C13: a sender with one push id lost its profiles just after the upgrade
 
-**Status:** open. It is what is left of C1.
+**Status:** fixed. It was what was left of C1.
 
 **Found by** an independent test of C1's fix, run by a model.
 
-**How it shows.** For about 15 minutes after the upgrade, such a sender's profiles are acknowledged and not counted, as they were before it.
+**How it showed.** For about 15 minutes after the upgrade, such a sender's profiles were acknowledged and not counted, as they were before it.
 
-**Cause.** A release recorded only the id and the labels. Any profile that matches them is taken for a replay or a resend of the one that the release counted.
+**Cause.** A release recorded only the id and the labels. Any profile that matched them was taken for a replay or a resend of the one that the release counted.
 
-**To try.** Take it for one only if it ended before that fingerprint file was sealed. A replayed profile from a fast clock must then still be recognised.
+**Fix.** A release's file is asked only about profiles that end no later than the last window that its model had data for. That covers a fast clock too, as its profile counted in a later window.
 
-**Tests.** Expected to fail: `TestANewProfileWithAnIDThatAReleaseCountedCounts` in `internal/edge/shard`.
+**Cost.** The id alone still decides where the end shows nothing: for a bad clock, and for files of 2a0b32d, which did not record that window.
+
+**Tests.** `TestANewProfileWithAnIDThatAReleaseCountedCounts` and `TestAProfileThatAReleaseCountedIsADuplicate` in `internal/edge/shard`.

@@ -1,6 +1,6 @@
 # D4: fingerprints filled the disks, and never expired
 
-**Status:** partly fixed. Every refusal ends, but one can outlast 180 s (see the cost).
+**Status:** fixed.
 
 **Found by** an independent review of the design, run by a model.
 
@@ -10,8 +10,9 @@
 
 **Fix.** The clock runs whenever a resend would be taken, and nodes that refuse [take resends all the same](C7-horizon-runs-in-push-back.md). It waits for a quota only while the disks have room for that (`leader/horizon.go`). Intake keeps a third of the segments' size free for their fingerprints.
 
-**Cost.** A burst that alone fills the disks within the horizon is followed by up to 16 minutes in which new data is refused, which is past the 180 s of recovery. A long overload on small disks spends up to about a tenth of the cores, by estimate, on requests that are refused.
+That left a refusal of up to 16 minutes after a burst. So intake is now [paced](../remembering-spans.md#the-pace) to what the disks can keep for a horizon, and a pause lasts two minutes at most.
 
-**Tried and rejected.** Neither was built. Freeing the oldest fingerprints early would end that refusal at once, but a resend within the horizon would count twice. It becomes safe once a digest of each request outlasts them. Holding intake to the rate that the disks can keep would refuse short bursts that fit.
+**Cost.** On small disks, a burst is refused once it is a tenth of the disks above the steady rate, though more would have fitted for a time. A load whose segments need over a third of the disks is still partly refused
+after an overload, as are all if the disks shrink, until fingerprints get old. A long overload on small disks spends up to about a tenth of the cores, by estimate, on requests that are refused.
 
-**Tests.** `TestFingerprintsThatFillTheDisksExpireAndAResendIsTakenMeanwhile` in `test/sim`, `TestTheHorizonWaitsForTheQuotaOnlyWhileThereIsRoom` in `internal/edge/leader`; the cases `review/full_disk_deadlock` and `review/overload_fills_disk`. Expected to fail: `TestPushBackEndsSoonAfterABurstHasFilledTheDisks` in `test/sim`.
+**Tests.** `TestFingerprintsThatFillTheDisksExpireAndAResendIsTakenMeanwhile` in `test/sim`, `TestTheHorizonWaitsForTheQuotaOnlyWhileThereIsRoom` in `internal/edge/leader`; the cases `review/full_disk_deadlock` and `review/overload_fills_disk`. For the pace, `TestPushBackEndsSoonAfterABurstHasFilledTheDisks` in `test/sim` and `TestThePaceBoundsFingerprintsAndEveryPause` in `internal/edge/leader`.

@@ -49,7 +49,7 @@ func TestBadClocksCountAtTheirArrivalAcrossAnOutage(t *testing.T) {
 	}
 }
 
-func TestABadClockThatIsResentPastTheHorizonMarksItsWindow(t *testing.T) {
+func TestABadClockThatIsResentAfterItsFingerprintMarksItsWindow(t *testing.T) {
 	simulate(t, 43, 3, minuteWindows, func(w *world) {
 		w.oracle.lossy = true
 		w.oracle.finish()
@@ -61,6 +61,7 @@ func TestABadClockThatIsResentPastTheHorizonMarksItsWindow(t *testing.T) {
 				first = spans
 			}
 		}
+		w.crowdDisks(3 * time.Minute)
 		time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(90 * time.Second)))
 		w.oracle.resend(first)
 		again := w.oracle.badClocks(0, 0) // stand for the second copies

@@ -147,7 +147,7 @@ func TestAnUnacknowledgedCopyTurnsUpAfterTheHorizon(t *testing.T) {
 }
 
 // Each minute, every earlier window gets a late span, and two bad clocks run on. The audit sends such traffic.
-func TestOnlySpansPastTheHorizonMarkTheirWindows(t *testing.T) {
+func TestLateSpansAndRunningBadClocksMarkNothing(t *testing.T) {
 	simulate(t, 15, 3, minuteWindows, func(w *world) {
 		w.oracle.lossy = true
 		w.oracle.finish()
@@ -162,9 +162,8 @@ func TestOnlySpansPastTheHorizonMarkTheirWindows(t *testing.T) {
 			}
 		}
 		for _, win := range w.settle()[1:] {
-			latest := last.Sub(win.Start.Add(30 * time.Second))
-			if latest <= spool.Horizon && win.marked("") || latest > spool.Horizon+2*time.Minute && !win.marked("twice") {
-				t.Errorf("%v took spans up to %v late", win, latest)
+			if win.marked("") {
+				t.Errorf("%v took spans up to %v late", win, last.Sub(win.Start))
 			}
 		}
 	})

@@ -70,7 +70,6 @@ func TestALateSpanCountsAfterItsRegionWasRebuilt(t *testing.T) {
 
 func TestAResendPastTheHorizonCountsOnce(t *testing.T) {
 	t.Parallel()
-	testenv.KnownBug(t, "C8")
 	quietly(t, 62, func(w *world) {
 		s := spanAt(1, time.Now())
 		w.oracle.add(s)
@@ -184,7 +183,6 @@ func TestAKeyThatIsDroppedDuringACutStaysInItsRegion(t *testing.T) {
 
 func TestALateSpanThatCameOnceMarksNoWindow(t *testing.T) {
 	t.Parallel()
-	testenv.KnownBug(t, "G10")
 	quietly(t, 66, func(w *world) {
 		first, late := spanAt(1, time.Now()), spanAt(2, time.Now())
 		w.oracle.add(first)

@@ -120,7 +120,7 @@ func TestFailingWritesAreAnOutageThatStopsTheHorizon(t *testing.T) {
 	})
 }
 
-func TestAResendPastTheHorizonMarksItsWindow(t *testing.T) {
+func TestAResendWhoseFingerprintIsGoneMarksItsWindow(t *testing.T) {
 	simulate(t, 22, 3, minuteWindows, func(w *world) {
 		w.oracle.lossy = true
 		w.oracle.finish()
@@ -128,6 +128,7 @@ func TestAResendPastTheHorizonMarksItsWindow(t *testing.T) {
 		s := spanAt(1, time.Now())
 		w.oracle.add(s)
 		time.Sleep(spool.Horizon + 5*time.Minute)
+		w.crowdDisks(3 * time.Minute)
 		w.oracle.resend([]*sentSpan{s})
 		if windows := w.settle(); !w.windowAt(s.end).marked("twice") || marked(windows[1:], "") != 1 {
 			w.t.Error(windows)

@@ -109,7 +109,8 @@ func TestFingerprintsAndSegmentsAreDeleted(t *testing.T) {
 			})
 		}
 		held := data()
-		time.Sleep(spool.Horizon + 15*time.Minute)
+		time.Sleep(spool.Horizon)
+		w.crowdDisks(15 * time.Minute)
 		left := data() // the segments of the last probes
 		if len(left) > len(held) || slices.ContainsFunc(left, func(name string) bool { return slices.Contains(held, name) || strings.HasPrefix(name, "store/") }) {
 			w.t.Errorf("of %v, %v are left", held, left)

@@ -9,7 +9,6 @@ import (
 	"tracefold/internal/link/spool"
 	"tracefold/internal/node/config"
 	"tracefold/internal/span/record"
-	"tracefold/internal/testenv"
 )
 
 // newSpans returns n spans that end now, and that the oracle knows.
@@ -22,9 +21,9 @@ func (o *oracle) newSpans(n int) []*sentSpan {
 	return o.spans[len(o.spans)-n : len(o.spans) : len(o.spans)]
 }
 
-// fillDisks sends spans until no edge has taken any for three minutes.
+// fillDisks sends spans until no edge has taken any for 45 s.
 func (w *world) fillDisks() {
-	for i, taken := 0, time.Now(); time.Since(taken) < 3*time.Minute; i++ {
+	for i, taken := 0, time.Now(); time.Since(taken) < 45*time.Second; i++ {
 		if w.oracle.offer(w.t.Context(), w.edges[i%len(w.edges)], w.oracle.newSpans(1)) {
 			w.oracle.offer(w.t.Context(), w.edges[i%len(w.edges)], w.oracle.newSpans(1000))
 			taken = time.Now()
@@ -56,6 +55,19 @@ func TestFingerprintsThatFillTheDisksExpireAndAResendIsTakenMeanwhile(t *testing
 				unanswered := w.oracle.newSpans(100)
 				w.oracle.resend(unanswered)
 				w.fillDisks()
+				for _, m := range w.edges { // intake leaves room, so the disks must shrink
+					free, _, _ := m.disk.Space()
+					if budget == size {
+						m.cfg.DiskBytes = config.Bytes(size-free) / 2
+						m.crash()
+						m.start()
+					} else {
+						m.disk.SetCapacity(size - free + int64(budget)/10 - 20<<10)
+					}
+				}
+				if time.Sleep(recovery); w.oracle.offer(w.t.Context(), w.edges[0], w.oracle.newSpans(1)) {
+					w.t.Fatal("the disks are not full")
+				}
 				w.retryUntilTaken("a resend", time.Minute, func() []*sentSpan { return unanswered })
 				w.retryUntilTaken("new data", spool.Horizon+2*time.Minute, func() []*sentSpan { return w.oracle.newSpans(1) })
 				time.Sleep(5 * time.Minute)
@@ -68,7 +80,6 @@ func TestFingerprintsThatFillTheDisksExpireAndAResendIsTakenMeanwhile(t *testing
 
 func TestPushBackEndsSoonAfterABurstHasFilledTheDisks(t *testing.T) {
 	t.Parallel()
-	testenv.KnownBug(t, "D4")
 	simulateNow(t, 50, 3, func(c *config.Node) { c.DiskBytes, c.RecallBytes = 1<<20, 1 }, func(w *world) {
 		w.oracle.finish()
 		time.Sleep(time.Minute)

@@ -48,7 +48,21 @@ type Cut struct {
 	Slow    map[string]int64 `json:"slow,omitempty"`
 	Refused int64            `json:"refused,omitempty"` // requests, since the cut before
 	Load    Load             `json:"load,omitzero"`     // of the node that is nearest its limit
+	Pace    Pace             `json:"pace,omitzero"`
+	// Crowded is how many bytes of old fingerprints should go, to leave room on the disks.
+	Crowded int64 `json:"crowded,omitempty"`
 }
+
+// Pace holds a region to the spans and profiles whose fingerprints its disks can keep for the duplicate horizon.
+type Pace struct {
+	Burst int64 `json:"burst,omitempty"` // how many came above the rate that they can keep up
+	// Share, if not 0, is how many each node may take until the next cut.
+	Share  int64 `json:"share,omitempty"`
+	Paused bool  `json:"paused,omitempty"` // only resends are taken
+}
+
+// TooFast is why requests are refused for the Pace.
+const TooFast = "the region's disks are too small for the fingerprints of so many spans"
 
 // Load is how near a node is to its limit.
 type Load struct {
@@ -89,6 +103,9 @@ func (c *Cut) LimitOf(node string) int64 {
 func (c *Cut) Refusal() string {
 	if c.Pushback == "" && c.Limit > 0 && c.Refused > 0 {
 		return Behind
+	}
+	if c.Pushback == "" && c.Pace.Paused && c.Refused > 0 {
+		return TooFast
 	}
 	return c.Pushback
 }

@@ -44,6 +44,6 @@ func (c *Cut) decode(value []byte) error {
 
 func (f *Fingerprints) decode(value []byte) error {
 	err := format.UnwrapJSON(value, f)
-	f.Newest = max(f.Newest, f.Window)
+	f.Newest, f.undated = max(f.Newest, f.Window), codec.VersionOf(value) == 1
 	return err
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tracefold/internal/base/codec"
-	"tracefold/internal/edge/dedup"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/span/record"
@@ -22,7 +21,7 @@ type State struct {
 	Replay uint64        `json:"replay"` // the first cut at or after Next; earlier ones are deleted
 	// Sealed is the cut that sealed the last model to which the shards contributed.
 	Sealed uint64 `json:"sealed,omitempty"`
-	// Forgotten is the time before which some spans are past the duplicate horizon.
+	// Forgotten is the time before which the fingerprints of some spans are gone.
 	Forgotten int64 `json:"forgotten,omitempty"`
 	// ForgottenClocks is likewise for data with bad clocks.
 	ForgottenClocks []Reading `json:"forgotten_clocks,omitempty"`
@@ -54,25 +53,7 @@ type Skip struct {
 	Since int64 `json:"since"` // the earliest that those bytes can have been acknowledged
 }
 
-// Fingerprints lists the files of the duplicate index for one committed window.
-type Fingerprints struct {
-	Window    int64             `json:"window"`
-	Accepting time.Duration     `json:"accepting"` // at the seal
-	Newest    int64             `json:"newest"`    // the last window that the model has data for
-	Files     []FingerprintFile `json:"files"`
-	BadClocks []Reading         `json:"bad_clocks,omitempty"`
-	// Reach is how long before Accepting the oldest data arrived, if the window
-	// counted any that had waited.
-	Reach time.Duration `json:"reach,omitempty"`
-}
-
-// FingerprintFile is one tenure's file.
-type FingerprintFile struct {
-	dedup.File
-	Partitions record.PartitionSet `json:"partitions"`
-}
-
-var format = codec.Format{Name: "region record", Magic: "TFRR", Version: 2, Oldest: 1}
+var format = codec.Format{Name: "region record", Magic: "TFRR", Version: 3, Oldest: 1}
 
 const (
 	prefix            = "region/"

@@ -7,8 +7,13 @@ import (
 	"slices"
 	"testing"
 
+	"tracefold/internal/span"
 	"tracefold/internal/testenv"
 )
+
+func key(t Tick, hash uint64) Key {
+	return SpanKey(t.End()-1, span.Fingerprint{Hash: hash, Check: uint16(hash >> 7)})
+}
 
 type disk map[string][]byte
 
@@ -26,21 +31,17 @@ func (d disk) save(s *Sealed) File {
 }
 
 func TestAgreesWithMapAcrossSealsAndRestarts(t *testing.T) {
-	type key struct {
-		g  Group
-		fp uint64
-	}
 	rng, d := rand.New(rand.NewPCG(1, 2)), disk{}
-	x, seen := NewIndex(d.read), map[key]bool{}
-	var sent []key
+	x, seen := NewIndex(d.read), map[Key]bool{}
+	var sent []Key
 	var files []File
 	for w := range int64(9) {
 		for range 30000 {
-			k := key{Group(w) + Group(rng.IntN(3)), rng.Uint64()>>(rng.IntN(50)/49*rng.IntN(64)) | 1}
+			k := key(Tick(w)+Tick(rng.IntN(3)), rng.Uint64()>>(rng.IntN(50)/49*rng.IntN(64))|1)
 			if len(sent) > 0 && rng.IntN(4) == 0 {
 				k = sent[rng.IntN(len(sent))]
 			}
-			if got := x.Add(k.g, k.fp, 0); (got == Duplicate) != seen[k] {
+			if got := x.Add(k, 0); (got == Duplicate) != seen[k] {
 				t.Fatalf("window %d: Add(%v) = %v", w, k, got)
 			}
 			seen[k], sent = true, append(sent, k)
@@ -62,10 +63,10 @@ func TestFreshGroupsReadNothing(t *testing.T) {
 		reads++
 		return d.read(name, offset, size)
 	})
-	x.Add(GroupOf(0), 7, 0)
+	x.Add(key(TickOf(0), 7), 0)
 	x.SetFiles(1, []File{d.save(x.Seal(0))})
 	reads = 0
-	if x.Add(GroupOf(60e9), 8, 0) != New || reads != 0 {
+	if x.Add(key(TickOf(60e9), 8), 0) != New || reads != 0 {
 		t.Fatalf("a span of a later minute cost %d reads", reads)
 	}
 }
@@ -78,11 +79,11 @@ func TestUnreadableFileIsReported(t *testing.T) {
 	} {
 		d := disk{}
 		x := NewIndex(d.read)
-		x.Add(1, 7, 0)
+		x.Add(key(1, 7), 0)
 		f := d.save(x.Seal(0))
 		damage(d)
 		x.SetFiles(1, []File{f})
-		x.Add(1, 7, 0)
+		x.Add(key(1, 7), 0)
 		if x.Seal(1).Failure == nil {
 			t.Errorf("%s: no failure reported", name)
 		}
@@ -97,13 +98,13 @@ func TestAbsentFileLeavesOnlyItsGroupsUnknown(t *testing.T) {
 		}
 		return d.read(name, offset, size)
 	})
-	x.Add(1, 7, 0)
+	x.Add(key(1, 7), 0)
 	files := []File{d.save(x.Seal(0))}
 	x.SetFiles(1, files)
-	got := []Verdict{x.Add(1, 7, 0), x.Add(1, 8, 0), x.Add(2, 9, 0)}
+	got := []Verdict{x.Add(key(1, 7), 0), x.Add(key(1, 8), 0), x.Add(key(2, 9), 0)}
 	away = false
 	x.SetFiles(1, files)
-	got = append(got, x.Add(1, 7, 0), x.Add(1, 8, 0))
+	got = append(got, x.Add(key(1, 7), 0), x.Add(key(1, 8), 0))
 	if !slices.Equal(got, []Verdict{Unknown, Unknown, New, Duplicate, New}) || x.Seal(1).Failure != nil {
 		t.Fatal(got)
 	}
@@ -112,25 +113,29 @@ func TestAbsentFileLeavesOnlyItsGroupsUnknown(t *testing.T) {
 func TestFileOfALaterFormatIsWaitedFor(t *testing.T) {
 	d := disk{}
 	x := NewIndex(d.read)
-	x.Add(1, 7, 0)
+	x.Add(key(1, 7), 0)
 	f := d.save(x.Seal(0))
 	copy(d["0"][f.Directory:], testenv.ShiftVersion(d["0"][f.Directory:], 1))
 	x.SetFiles(1, []File{f})
-	if got := x.Add(1, 7, 0); got != Unknown || x.Seal(1).Failure != nil {
+	if got := x.Add(key(1, 7), 0); got != Unknown || x.Seal(1).Failure != nil {
 		t.Fatal(got)
 	}
 }
 
 func FuzzFile(f *testing.F) {
-	f.Add(appendBlock(nil, []uint64{1, 5, 1<<64 - 1}))
+	f.Add(appendBlock(nil, []span.Fingerprint{{Hash: 1}, {Hash: 5, Check: 9}, {Hash: 1<<64 - 1}}))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		_, _ = decodeDirectory(directoryFormat.Wrap(nil, body))
-		fps, err := decodeBlock(blockFormat.Wrap(nil, body), 1)
+		l, err := decodeBlock(blockFormat.Wrap(nil, body), 1)
 		if err != nil {
 			return
 		}
+		var fps []span.Fingerprint
+		for i, hash := range l.hashes {
+			fps = append(fps, span.Fingerprint{Hash: hash, Check: l.checks[i]})
+		}
 		again, err := decodeBlock(blockFormat.Wrap(nil, appendBlock(nil, fps)), 1)
-		if err != nil || !slices.Equal(fps, again) {
+		if err != nil || !slices.Equal(l.hashes, again.hashes) || !slices.Equal(l.checks, again.checks) {
 			t.Fatalf("round trip changed the block: %v", err)
 		}
 	})

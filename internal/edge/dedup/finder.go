@@ -1,10 +1,6 @@
 package dedup
 
-import (
-	"slices"
-
-	"github.com/hashicorp/golang-lru/v2"
-)
+import "github.com/hashicorp/golang-lru/v2"
 
 // finderFiles is how many directories a Finder keeps.
 const finderFiles = 1024
@@ -20,13 +16,12 @@ func NewFinder() *Finder {
 }
 
 // Has reports whether a file holds k.
-func (f *Finder) Has(read ReadFunc, loc File, k Key) (bool, error) {
-	fp := max(k.Fingerprint, 1)
-	if !loc.has(k.Group) {
+func (f *Finder) Has(read ReadFunc, loc *File, k Key) (bool, error) {
+	if !loc.mayHold(k) {
 		return false, nil
 	}
-	if k.Group == Profiles && len(loc.Profiles) > 0 {
-		return slices.Contains(loc.profiles(), fp), nil
+	if k.group == profileGroup && len(loc.Profiles) >= BytesEach {
+		return loc.profiles().has(k.fingerprint), nil
 	}
 	dir, ok := f.directories.Get(loc.Name)
 	if !ok {
@@ -36,17 +31,16 @@ func (f *Finder) Has(read ReadFunc, loc File, k Key) (bool, error) {
 		}
 		f.directories.Add(loc.Name, dir)
 	}
-	for _, blocks := range dir[k.Group] {
-		i := blockOf(blocks, fp)
-		if i < 0 {
-			continue
-		}
-		data, err := read(loc.Name, blocks[i].offset, blocks[i].size)
-		if err != nil {
-			return false, err
-		}
-		if fps, err := decodeBlock(data, blocks[i].first); err != nil || contains(fps, fp) {
-			return err == nil, err
+	for _, run := range dir[k.group] {
+		found, err := inRun(run, k.fingerprint, func(i int) (list, error) {
+			data, err := read(loc.Name, run[i].offset, run[i].size)
+			if err != nil {
+				return list{}, err
+			}
+			return decodeBlock(data, run[i].first)
+		})
+		if found || err != nil {
+			return found, err
 		}
 	}
 	return false, nil

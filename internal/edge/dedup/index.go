@@ -2,8 +2,6 @@ package dedup
 
 import (
 	"errors"
-	"log/slog"
-	"maps"
 	"math/bits"
 	"slices"
 	"time"
@@ -11,9 +9,15 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/span"
 )
 
-const cachedBlocks = 2048 // 32 MiB
+const (
+	cachedBlocks = 2048 // 40 MiB
+	// mostOld is how many files past their horizon one fingerprint is looked for in. More may
+	// hold it only if a clock stands still or is random, and each can cost a read.
+	mostOld = 32
+)
 
 // ErrLater is how a ReadFunc says that the file may become readable again.
 var ErrLater = errors.New("the fingerprint file cannot be read for now")
@@ -32,48 +36,44 @@ const (
 	Unknown
 )
 
-// Key is what AddTrace takes.
-type Key struct {
-	Group       Group
-	Fingerprint uint64
-}
-
 // ReadFunc reads part of a stored file. After an error, the file is not read
 // again until the next SetFiles.
 type ReadFunc func(name string, offset int64, size int) ([]byte, error)
 
 // Index answers whether a fingerprint was counted before. It is for one goroutine.
 type Index struct {
-	read    ReadFunc
-	sets    []*set // of the windows that are not committed; the last is open
-	files   map[string]*file
-	byGroup [groups][]section
-	cache   *simplelru.LRU[*block, []uint64]
-	failure error
-	awaits  []string
-	loaded  uint64 // keeps Warm's loads from being optimised away
+	read        ReadFunc
+	sets        []*set  // of the windows that are not committed; the last is open
+	files       []*file // the oldest first
+	narrow      []*file // some of those
+	holders     [2 * timeGroups]holders
+	cache       *simplelru.LRU[*block, list]
+	missing     []string // see Missing
+	tracesBytes int64    // of the files' tables
+	doubts      Doubts   // of the open window
+	loaded      uint64   // keeps Warm's loads from being optimised away
 }
 
-type file struct {
-	name     string
-	until    time.Duration
-	dir      directory
-	broken   error
-	profiles []uint64 // sorted, if the File had them
-	// traces is those of the set that the newest file was made of. The next window's first spans are
-	// in its groups, and nearly all of them are of other traces.
-	traces *table[stretch]
+// holders is the files that may hold the spans, or the profiles, of one tick.
+type holders struct {
+	known bool
+	tick  Tick
+	files []*file // the newest first
 }
 
-// section is one group of one run of a file.
-type section struct {
-	file   *file
-	blocks []block // nil stands for file.profiles
+// Doubts is what an Index could not check in one window.
+type Doubts struct {
+	// Failure is set if a file was lost or damaged, so that Add may have taken a duplicate as new.
+	Failure error
+	// Awaits names the files for which Add gave Unknown.
+	Awaits []string
+	// Unchecked has the ticks of what Add took as new, though more old files might have held it.
+	Unchecked Ticks
 }
 
 // NewIndex returns an empty index that reads files through read.
 func NewIndex(read ReadFunc) *Index {
-	cache, _ := simplelru.NewLRU[*block, []uint64](cachedBlocks, nil) // fails only for a size of zero
+	cache, _ := simplelru.NewLRU[*block, list](cachedBlocks, nil) // fails only for a size of zero
 	return &Index{read: read, sets: []*set{{}}, cache: cache}
 }
 
@@ -87,9 +87,9 @@ func (x *Index) Warm(traces []uint64) {
 }
 
 // Add is AddTrace for a fingerprint that belongs to no trace.
-func (x *Index) Add(g Group, fp uint64, arrival time.Duration) Verdict {
+func (x *Index) Add(k Key, arrival time.Duration) Verdict {
 	var verdict [1]Verdict
-	x.AddTrace(fp, []Key{{g, fp}}, true, arrival, verdict[:])
+	x.AddTrace(k.fingerprint.Hash, []Key{k}, true, arrival, verdict[:])
 	return verdict[0]
 }
 
@@ -105,145 +105,98 @@ func (x *Index) AddTrace(trace uint64, keys []Key, distinct bool, arrival time.D
 	}
 	from := open.n
 	for i, k := range keys {
-		k.Fingerprint, verdicts[i] = max(k.Fingerprint, 1), New
-		if again && slices.ContainsFunc(x.sets, func(s *set) bool { return s.index.find(k.hash()) != nil }) {
+		verdicts[i] = New
+		if again && slices.ContainsFunc(x.sets, func(s *set) bool { return s.has(k) }) {
 			verdicts[i] = Duplicate
-		} else if len(x.byGroup[k.Group]) > 0 {
-			verdicts[i] = x.inFiles(trace, k, arrival)
+		} else if files := x.holdersOf(k); len(files) > 0 {
+			verdicts[i] = x.inFiles(files, trace, k, arrival)
 		}
 		if verdicts[i] != New {
 			continue
 		}
 		if open.append(k); again {
-			open.index.add(k.hash())
+			open.addToIndex(k)
 		}
 	}
-	if open.n > from {
-		if first := open.traces.add(trace); !again {
-			*first = stretch{uint32(from), uint32(open.n)}
-		}
+	switch {
+	case open.n == from:
+	case !again:
+		open.traces.insert(entry[stretch]{stretch{uint32(from), uint32(open.n)}, trace})
+	case open.traces.find(trace) == nil:
+		open.traces.insert(entry[stretch]{key: trace})
 	}
 	return open.n - from
 }
 
-// Find is Add's verdict, and records nothing. It is for the fingerprint that an earlier release would have taken.
-func (x *Index) Find(k Key, arrival time.Duration) Verdict {
-	k.Fingerprint = max(k.Fingerprint, 1)
-	if slices.ContainsFunc(x.sets, func(s *set) bool { return s.recall(k.Fingerprint) && s.index.find(k.hash()) != nil }) {
-		return Duplicate
+// FindNarrow looks in the narrow files for a key that only the release that wrote them took. It passes
+// over those that have nothing that ends as late as end, and records nothing.
+func (x *Index) FindNarrow(k Key, end int64, arrival time.Duration) Verdict {
+	var files []*file
+	for _, f := range x.narrow {
+		if end <= f.Latest && f.mayHold(k) {
+			files = append(files, f)
+		}
 	}
-	return x.inFiles(k.Fingerprint, k, arrival)
+	return x.inFiles(files, k.fingerprint.Hash, k, arrival)
 }
 
-func (x *Index) inFiles(trace uint64, k Key, arrival time.Duration) Verdict {
+// holdersOf returns the files that may hold k.
+func (x *Index) holdersOf(k Key) []*file {
+	h := &x.holders[uint(k.tick)%timeGroups+uint(k.group&profileGroup)]
+	if !h.known || h.tick != k.tick {
+		h.known, h.tick, h.files = true, k.tick, h.files[:0]
+		for _, f := range slices.Backward(x.files) {
+			if f.mayHold(k) {
+				h.files = append(h.files, f)
+			}
+		}
+	}
+	return h.files
+}
+
+func (x *Index) inFiles(files []*file, trace uint64, k Key, arrival time.Duration) Verdict {
 	var unread *file
-	for _, s := range x.byGroup[k.Group] {
-		if arrival > s.file.until || s.file.traces != nil && s.file.traces.find(trace) == nil {
+	old := 0
+	for _, f := range files {
+		if arrival > f.Until && f.Narrow() || f.traces != nil && f.traces.find(trace) == nil {
 			continue
 		}
-		found, err := x.has(s, k.Fingerprint)
+		if arrival > f.Until {
+			if old++; old > mostOld {
+				break
+			}
+		}
+		found, err := x.has(f, k)
 		if found {
 			return Duplicate
 		}
 		if err != nil && (unread == nil || !mayMend(unread.broken)) {
-			unread = s.file
+			unread = f
 		}
 	}
 	if unread != nil && mayMend(unread.broken) {
-		if !slices.Contains(x.awaits, unread.name) {
-			x.awaits = append(x.awaits, unread.name)
+		if !slices.Contains(x.doubts.Awaits, unread.Name) {
+			x.doubts.Awaits = append(x.doubts.Awaits, unread.Name)
 		}
 		return Unknown
 	}
 	if unread != nil {
-		x.failure = unread.broken
+		x.doubts.Failure = unread.broken
+	}
+	if old > mostOld {
+		x.doubts.Unchecked = x.doubts.Unchecked.add(k.tick)
 	}
 	return New
 }
 
-// InFiles reports whether a look-up in a group may have to read a file.
-func (x *Index) InFiles(g Group) bool { return len(x.byGroup[g]) > 0 }
-
-// Missing returns the files that cannot be read for now.
-func (x *Index) Missing() (names []string) {
-	for name, f := range x.files {
-		if f.broken != nil && mayMend(f.broken) {
-			names = append(names, name)
-		}
-	}
-	return names
-}
-
-func (x *Index) has(s section, fp uint64) (bool, error) {
-	if s.blocks == nil {
-		return contains(s.file.profiles, fp), nil
-	}
-	i := blockOf(s.blocks, fp)
-	if i < 0 {
-		return false, nil
-	}
-	b := &s.blocks[i]
-	fps, ok := x.cache.Get(b)
-	if !ok {
-		if s.file.broken == nil {
-			fps, s.file.broken = x.load(s.file.name, s.blocks, i)
-		}
-		if s.file.broken != nil {
-			return false, s.file.broken
-		}
-		x.cache.Add(b, fps)
-	}
-	return contains(fps, fp), nil
-}
-
-// contains searches sorted values that are spread evenly, from a guess.
-func contains(fps []uint64, fp uint64) bool {
-	first, last := fps[0], fps[len(fps)-1]
-	if fp <= first || fp >= last {
-		return fp == first || fp == last
-	}
-	hi, lo := bits.Mul64(fp-first, uint64(len(fps)-1))
-	i, _ := bits.Div64(hi, lo, last-first)
-	for fps[i] > fp {
-		i--
-	}
-	for fps[i] < fp {
-		i++
-	}
-	return fps[i] == fp
-}
-
-// load returns one of a section's blocks, and caches its neighbours. A replay needs them all, and each read is a round trip.
-func (x *Index) load(name string, blocks []block, wanted int) ([]uint64, error) {
-	const together = 16
-	first := wanted / together * together
-	near := blocks[first:min(first+together, len(blocks))]
-	from, last := near[0].offset, near[len(near)-1]
-	data, err := x.read(name, from, int(last.offset-from)+last.size)
-	if err != nil {
-		return nil, err
-	}
-	decode := func(b *block) ([]uint64, error) {
-		start := min(int(b.offset-from), len(data))
-		return decodeBlock(data[start:min(start+b.size, len(data))], b.first)
-	}
-	for i := range near {
-		if b := &near[i]; first+i != wanted && !x.cache.Contains(b) {
-			if fps, err := decode(b); err == nil { // damage matters only once the block is wanted
-				x.cache.Add(b, fps)
-			}
-		}
-	}
-	return decode(&blocks[wanted])
+// InFiles reports whether a look-up of a span with that end may have to read a file.
+func (x *Index) InFiles(end int64) bool {
+	return len(x.holdersOf(SpanKey(end, span.Fingerprint{}))) > 0
 }
 
 // Sealed is the fingerprints of one window that takes no more.
 type Sealed struct {
-	// Failure is set if a file was lost or damaged during the window, so that Add
-	// may have taken a duplicate as new.
-	Failure error
-	// Awaits names the files for which Add gave Unknown.
-	Awaits []string
+	Doubts
 	// MostProfiles is the most fingerprints that Encode puts in File.Profiles.
 	MostProfiles int
 
@@ -258,11 +211,11 @@ func (s *Sealed) Len() int { return s.set.n }
 // Seal closes the open window, and keeps answering for it from memory until
 // SetFiles says that it is committed.
 func (x *Index) Seal(window int64) *Sealed {
-	s := &Sealed{Failure: x.failure, Awaits: x.awaits, set: x.sets[len(x.sets)-1]}
+	s := &Sealed{Doubts: x.doubts, set: x.sets[len(x.sets)-1]}
 	s.set.window = window
 	next := new(set)
 	next.traces.slots = make([]entry[stretch], 1<<bits.Len(uint(s.set.traces.n*8/5+8)))
-	x.sets, x.failure, x.awaits = append(x.sets, next), nil, nil
+	x.sets, x.doubts = append(x.sets, next), Doubts{}
 	return s
 }
 
@@ -270,64 +223,7 @@ func (x *Index) Seal(window int64) *Sealed {
 func (x *Index) Bytes() (open, sealed int64) {
 	for _, s := range x.sets {
 		sealed += open
-		open = int64(len(s.pages)*pageKeys*10 + len(s.traces.slots)*16 + len(s.index.slots)*8 + cap(s.draft.blocks))
+		open = int64(len(s.pages)*pageKeys*12 + len(s.traces.slots)*16 + len(s.index.slots)*16 + cap(s.draft.blocks))
 	}
-	for _, f := range x.files {
-		if f.traces != nil {
-			sealed += int64(len(f.traces.slots) * 16)
-		}
-	}
-	return open, sealed
-}
-
-// SetFiles says that files hold all that must be remembered of the windows
-// before next. Files that could not be read are tried again.
-func (x *Index) SetFiles(next int64, files []File) {
-	open, committed := x.sets[len(x.sets)-1], (*set)(nil)
-	for x.sets[0] != open && x.sets[0].window < next {
-		committed = x.sets[0]
-		x.sets = slices.Delete(x.sets, 0, 1)
-	}
-	old := x.files
-	x.files, x.byGroup = make(map[string]*file, len(files)), [groups][]section{}
-	maps.DeleteFunc(old, func(_ string, f *file) bool { return f.broken != nil })
-	for _, loc := range files {
-		f := old[loc.Name]
-		if f == nil {
-			f = x.openFile(loc)
-		}
-		if committed != nil {
-			const most = 1 << 20 // slots; more are not worth their memory
-			if f.traces = nil; loc.Own != nil && *loc.Own == committed.window && len(committed.traces.slots) <= most {
-				f.traces = new(committed.traces)
-			}
-		}
-		x.files[loc.Name] = f
-		for g, runs := range f.dir {
-			for _, blocks := range runs {
-				x.byGroup[g] = append(x.byGroup[g], section{f, blocks})
-			}
-		}
-	}
-}
-
-// openFile returns a broken file if the directory cannot be read.
-func (x *Index) openFile(loc File) *file {
-	dir, err := loc.readDirectory(x.read)
-	f := &file{name: loc.Name, until: loc.Until, dir: dir, profiles: loc.profiles()}
-	if errors.Is(err, codec.ErrVersion) {
-		slog.Error("Data waits for a build that can read a fingerprint file", "file", loc.Name, "error", err)
-	}
-	if err != nil {
-		f.broken, f.dir = err, directory{}
-		for g := range Group(groups) {
-			if loc.has(g) {
-				f.dir[g] = [][]block{{{}}}
-			}
-		}
-	}
-	if f.profiles != nil {
-		f.dir[Profiles] = [][]block{nil}
-	}
-	return f
+	return open, sealed + x.tracesBytes
 }

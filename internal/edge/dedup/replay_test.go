@@ -11,7 +11,7 @@ func TestAReplayReadsManyBlocksAtOnce(t *testing.T) {
 	each := func(x *Index, want Verdict) {
 		rng := rand.New(rand.NewPCG(1, 2))
 		for range blocks * blockEntries {
-			if got := x.Add(7, rng.Uint64(), 0); got != want {
+			if got := x.Add(key(7, rng.Uint64()), 0); got != want {
 				t.Fatalf("got %v, want %v", got, want)
 			}
 		}

@@ -9,19 +9,20 @@ func TestAFileHasWhatCameBeforeAndAfterItWasPrepared(t *testing.T) {
 	rng, d := rand.New(rand.NewPCG(1, 2)), disk{}
 	x, keys := NewIndex(d.read), make([]Key, 100_000)
 	for i := range keys {
-		keys[i] = Key{[]Group{3, 4, Profiles}[rng.IntN(3)], rng.Uint64()}
-		if x.Add(keys[i].Group, keys[i].Fingerprint, 0); i%30_000 == 0 {
+		keys[i] = []Key{key(3, rng.Uint64()), key(4, rng.Uint64()), ProfileKey(0, 1, rng.Uint64())}[rng.IntN(3)]
+		if x.Add(keys[i], 0); i%30_000 == 0 {
 			x.Prepare()
 		}
 	}
 	for _, mostProfiles := range []int{0, len(keys)} {
 		sealed := &Sealed{set: x.sets[0], MostProfiles: mostProfiles}
 		next := NewIndex(d.read)
-		if next.SetFiles(1, []File{d.save(sealed)}); len(next.byGroup[3]) != 2 {
-			t.Fatalf("%d runs", len(next.byGroup[3]))
+		if next.SetFiles(1, []File{d.save(sealed)}); len(next.files[0].dir[3]) != 2 {
+			t.Fatalf("%d runs", len(next.files[0].dir[3]))
 		}
 		for _, k := range keys {
-			if next.Add(k.Group, k.Fingerprint, 0) != Duplicate || next.Add(k.Group, k.Fingerprint+1, 0) != New {
+			other := k
+			if other.fingerprint.Hash++; next.Add(k, 0) != Duplicate || next.Add(other, 0) != New {
 				t.Fatalf("%v or its neighbour is misjudged", k)
 			}
 		}
@@ -34,14 +35,14 @@ func TestNewTracesAreNotLookedForInTheIndexsOwnFile(t *testing.T) {
 		reads++
 		return d.read(name, offset, size)
 	})
-	x.Add(1, 7, 0)
+	x.Add(key(1, 7), 0)
 	f := d.save(x.Seal(5))
 	f.Own = new(int64(5))
 	x.SetFiles(6, []File{f})
-	if reads = 0; x.Add(1, 8, 0) != New || reads != 0 {
+	if reads = 0; x.Add(key(1, 8), 0) != New || reads != 0 {
 		t.Errorf("a new trace cost %d reads", reads)
 	}
-	if x.Add(1, 7, 0) != Duplicate {
+	if x.Add(key(1, 7), 0) != Duplicate {
 		t.Error("a resend was taken as new")
 	}
 }

@@ -1,33 +1,14 @@
-// Package dedup is the duplicate index: the fingerprints of everything that a
-// shard has counted, in memory for windows that are not yet committed and in
-// immutable files for those that are.
-//
-// Fingerprints are grouped by the span's own end time. A resend has the end
-// time of its original, so fresh spans fall in groups that old files lack and
-// cost no read.
 package dedup
 
 import (
+	"cmp"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
 
 	"tracefold/internal/base/reuse"
+	"tracefold/internal/span"
 )
-
-// Group is a bucket of end times. Buckets are 4.3 s wide and repeat every 73
-// minutes, so that wild clocks cannot multiply them.
-type Group uint16
-
-const (
-	timeGroups = 1024
-	// Profiles is the group of all profiles, whose identity need not fix their time.
-	Profiles Group = timeGroups
-	groups         = timeGroups + 1
-)
-
-// GroupOf returns the group of a span with the given uncorrected end time.
-func GroupOf(end int64) Group { return Group(uint64(end) >> 32 % timeGroups) }
 
 // set holds the fingerprints of one window, in the order that they came. A span can only be a duplicate of
 // one that is here if its trace is here too, so most need no look-up: only a trace that comes again has its spans indexed.
@@ -35,22 +16,27 @@ type set struct {
 	window int64 // once it is sealed
 	pages  []*page
 	n      int
-	traces table[stretch]  // by the hash of a trace's id: its first spans, or none once they are indexed
-	index  table[struct{}] // by Key.hash
+	traces table[stretch] // by the hash of a trace's id: its first spans, or none once they are indexed
+	index  table[uint32]  // by hash: see Key.rest
+	ends   Ticks
+	last   Tick // of the last that came
 	draft  draft
 }
 
 const pageKeys = 1 << 12
 
 type page struct {
-	fingerprints [pageKeys]uint64
-	groups       [pageKeys]Group
+	hashes [pageKeys]uint64
+	checks [pageKeys]uint16
+	groups [pageKeys]Group
+}
+
+func (p *page) fingerprint(i int) span.Fingerprint {
+	return span.Fingerprint{Hash: p.hashes[i], Check: p.checks[i]}
 }
 
 // stretch is some consecutive fingerprints of a set.
 type stretch struct{ from, to uint32 }
-
-func (k Key) hash() uint64 { return max(k.Fingerprint+uint64(k.Group)*0x9e3779b97f4a7c15, 1) }
 
 func (s *set) append(k Key) {
 	at := uint(s.n) % pageKeys
@@ -58,9 +44,28 @@ func (s *set) append(k Key) {
 		s.pages = append(s.pages, new(page))
 	}
 	p := s.pages[len(s.pages)-1]
-	p.fingerprints[at], p.groups[at] = k.Fingerprint, k.Group
+	p.hashes[at], p.checks[at], p.groups[at] = k.fingerprint.Hash, k.fingerprint.Check, k.group
+	if s.n == 0 || k.tick != s.last {
+		s.ends, s.last = s.ends.add(k.tick), k.tick
+	}
 	s.n++
 }
+
+// rest is what the index has under a key's hash.
+func (k Key) rest() uint32 { return uint32(k.group)<<16 | uint32(k.fingerprint.Check) }
+
+// has reports whether k is indexed.
+func (s *set) has(k Key) bool {
+	t := &s.index
+	for at := t.home(k.fingerprint.Hash); t.n > 0 && t.slots[at].key != 0; at = (at + 1) & (len(t.slots) - 1) {
+		if t.slots[at] == (entry[uint32]{k.rest(), k.fingerprint.Hash}) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *set) addToIndex(k Key) { s.index.insert(entry[uint32]{k.rest(), k.fingerprint.Hash}) }
 
 // recall reports whether the set has spans of a trace, and if so makes sure that they are indexed.
 func (s *set) recall(trace uint64) bool {
@@ -70,7 +75,7 @@ func (s *set) recall(trace uint64) bool {
 	}
 	for ; first.from < first.to; first.from++ {
 		p, at := s.pages[first.from/pageKeys], first.from%pageKeys
-		s.index.add(Key{p.groups[at], p.fingerprints[at]}.hash())
+		s.addToIndex(Key{fingerprint: p.fingerprint(int(at)), group: p.groups[at]})
 	}
 	return true
 }
@@ -79,12 +84,12 @@ func (s *set) recall(trace uint64) bool {
 const bucketBits = 5
 
 func (p *page) bucket(i int) int {
-	return int(p.groups[i])<<bucketBits + int(p.fingerprints[i]>>(64-bucketBits))
+	return int(p.groups[i])<<bucketBits + int(p.hashes[i]>>(64-bucketBits))
 }
 
 // sorted calls fn with each group that has fingerprints among the first n of some pages, and those in rising order.
 // They are valid only during the call. It sorts a few groups at a time, so as to need little memory.
-func sorted(pages []*page, n int, fn func(g Group, fingerprints []uint64)) {
+func sorted(pages []*page, n int, fn func(g Group, fingerprints []span.Fingerprint)) {
 	starts := make([]int, groups<<bucketBits+1)
 	lowest, highest := make([]Group, len(pages)), make([]Group, len(pages))
 	for k, p := range pages {
@@ -99,7 +104,7 @@ func sorted(pages []*page, n int, fn func(g Group, fingerprints []uint64)) {
 	}
 	start := func(g Group) int { return starts[int(g)<<bucketBits] }
 	next := slices.Clone(starts)
-	var some []uint64
+	var some []span.Fingerprint
 	var sorter sorter
 	for from, to := Group(0), Group(0); from < groups; from = to {
 		for to++; to < groups && start(to+1)-start(from) <= n/4; {
@@ -114,7 +119,7 @@ func sorted(pages []*page, n int, fn func(g Group, fingerprints []uint64)) {
 			for i, g := range p.groups[:min(n-k*pageKeys, pageKeys)] {
 				if g-from < to-from {
 					at := &next[p.bucket(i)]
-					some[*at-base] = p.fingerprints[i]
+					some[*at-base] = p.fingerprint(i)
 					*at++
 				}
 			}
@@ -131,40 +136,42 @@ func sorted(pages []*page, n int, fn func(g Group, fingerprints []uint64)) {
 	}
 }
 
-// sorter sorts hashes.
+func byHash(a, b span.Fingerprint) int { return cmp.Compare(a.Hash, b.Hash) }
+
+// sorter sorts fingerprints by their hashes.
 type sorter struct {
 	next []uint32
-	copy []uint64
+	copy []span.Fingerprint
 }
 
 // sort sorts hashes that have so many top bits in common. It deals them out by their next bits, which leaves few out of order.
-func (s *sorter) sort(hashes []uint64, common int) {
+func (s *sorter) sort(hashes []span.Fingerprint, common int) {
 	const few = 32
 	if len(hashes) < few {
-		slices.Sort(hashes)
+		slices.SortFunc(hashes, byHash)
 		return
 	}
 	width := bits.Len(uint(2 * len(hashes)))
 	s.next, s.copy = reuse.Zeroed(s.next, 1<<width), append(s.copy[:0], hashes...)
 	next, shift := s.next, (64-width)&63
 	for _, h := range hashes {
-		next[h<<(common&63)>>shift]++
+		next[h.Hash<<(common&63)>>shift]++
 	}
 	var sum, most uint32
 	for i, n := range next {
 		next[i], sum, most = sum, sum+n, max(most, n)
 	}
 	if most > few { // they are no hashes
-		slices.Sort(hashes)
+		slices.SortFunc(hashes, byHash)
 		return
 	}
 	for _, h := range s.copy {
-		at := &next[h<<(common&63)>>shift]
+		at := &next[h.Hash<<(common&63)>>shift]
 		hashes[*at] = h
 		*at++
 	}
 	for i := 1; i < len(hashes); i++ {
-		for j := i; j > 0 && hashes[j-1] > hashes[j]; j-- {
+		for j := i; j > 0 && hashes[j-1].Hash > hashes[j].Hash; j-- {
 			hashes[j-1], hashes[j] = hashes[j], hashes[j-1]
 		}
 	}
@@ -191,39 +198,30 @@ func (t *table[V]) home(key uint64) int {
 	return int(home)
 }
 
-// slot returns the slot of a key, or the free one where it belongs.
-func (t *table[V]) slot(key uint64) *entry[V] {
-	for at := t.home(key); ; at = (at + 1) & (len(t.slots) - 1) {
-		if e := &t.slots[at]; e.key == key || e.key == 0 {
-			return e
-		}
-	}
-}
-
-// find returns a key's value, or nil.
+// find returns the value of a key that was inserted once, or nil.
 func (t *table[V]) find(key uint64) *V {
-	if t.n > 0 {
-		if e := t.slot(key); e.key != 0 {
+	for at := t.home(key); t.n > 0 && t.slots[at].key != 0; at = (at + 1) & (len(t.slots) - 1) {
+		if e := &t.slots[at]; e.key == key {
 			return &e.value
 		}
 	}
 	return nil
 }
 
-// add returns a key's value, which is zero if the key is new.
-func (t *table[V]) add(key uint64) *V {
+// insert adds an entry, beside any others with its key.
+func (t *table[V]) insert(e entry[V]) {
 	if old := t.slots; t.n >= len(old)/8*5 {
-		t.slots = make([]entry[V], max(2*len(old), 16))
+		t.slots, t.n = make([]entry[V], max(2*len(old), 16)), 0
 		for _, e := range old {
 			if e.key != 0 {
-				*t.slot(e.key) = e
+				t.insert(e)
 			}
 		}
 	}
-	e := t.slot(key)
-	if e.key == 0 {
-		e.key = key
-		t.n++
+	at := t.home(e.key)
+	for t.slots[at].key != 0 {
+		at = (at + 1) & (len(t.slots) - 1)
 	}
-	return &e.value
+	t.slots[at] = e
+	t.n++
 }

@@ -17,7 +17,7 @@ func TestTracesAgreeWithMap(t *testing.T) {
 			var keys []Key
 			distinct := true
 			for range 1 + rng.IntN(20) {
-				k := Key{Group(w) + Group(rng.IntN(2)), rng.Uint64()}
+				k := key(Tick(w)+Tick(rng.IntN(2)), rng.Uint64())
 				if old := sent[trace]; len(old) > 0 && rng.IntN(30) == 0 {
 					k = old[rng.IntN(len(old))]
 				}

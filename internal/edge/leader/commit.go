@@ -15,7 +15,6 @@ import (
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
-	"tracefold/internal/node/store"
 	"tracefold/internal/span"
 )
 
@@ -33,6 +32,7 @@ type commit struct {
 	added    cut.Fingerprints
 	marks    spool.Marks
 	asideOps []coord.Op
+	forget   []*cut.Fingerprints
 }
 
 // newCommit needs a snapshot whose next window is sealed, the result of each of its tenures
@@ -61,6 +61,7 @@ func newCommit(schedule cut.Schedule, snap *cut.Snapshot, results []shard.Result
 	c.markOutages()
 	c.markPushback()
 	c.markLosses(lostAside)
+	c.forget = c.surplus()
 	c.markForgotten()
 	if unread := slices.Min(append(waits(&c.state, c.seal, unproven), math.MaxInt64)); unread < schedule.Deadline(c.window) {
 		c.marks.Unread = time.Unix(0, unread)
@@ -212,36 +213,6 @@ func (c *commit) markLosses(aside []int64) {
 	}
 }
 
-// markForgotten tells the center which of the model's spans could not be checked for duplicates.
-func (c *commit) markForgotten() {
-	for _, f := range c.snap.Fingerprints {
-		if c.seal.Accepting > f.Accepting+cut.KeepFingerprints {
-			c.state.Forgotten = max(c.state.Forgotten, c.schedule.End(f.Newest))
-			c.state.ForgottenClocks = cut.JoinReadings(f.BadClocks, c.state.ForgottenClocks)
-		}
-	}
-	c.markBadClocks()
-	if slices.ContainsFunc(c.results, func(r shard.Result) bool { return r.Blind }) {
-		c.marks.Forgotten = time.Unix(0, c.schedule.End(c.added.Newest))
-	} else if c.state.Forgotten > 0 {
-		c.marks.Forgotten = time.Unix(0, c.state.Forgotten)
-	}
-}
-
-// markBadClocks marks the windows in which a bad clock has repeated a forgotten time.
-func (c *commit) markBadClocks() {
-	c.state.ForgottenClocks = slices.DeleteFunc(slices.Clone(c.state.ForgottenClocks), func(r cut.Reading) bool { return r.Arrived.To < c.window-int64(span.MaxLate) })
-	for _, result := range c.results {
-		c.added.BadClocks = cut.JoinReadings(c.added.BadClocks, result.BadClocks)
-		for _, r := range result.BadClocks {
-			if slices.ContainsFunc(c.state.ForgottenClocks, r.Repeats) {
-				c.note(r.Arrived.From, r.Arrived.To+1, spool.Unchecked)
-			}
-		}
-	}
-	c.marks.BadClocks = len(c.added.BadClocks) > 0
-}
-
 // ops returns the writes of the commit, all but the spool's. Those that cannot wait are three for
 // each tenure at most. Fingerprints are deleted as far as there is room.
 func (c *commit) ops() []coord.Op {
@@ -261,48 +232,14 @@ func (c *commit) ops() []coord.Op {
 			ops = append(ops, s.Reported)
 		}
 	}
-	for _, f := range c.expired() {
+	for _, f := range c.forget {
 		if !coord.Fits(ops) {
 			break
 		}
 		ops = append(ops, deletion(f)...)
 	}
-	return ops
-}
-
-// deletion returns the removal of a window's fingerprints, with their files.
-func deletion(f *cut.Fingerprints) []coord.Op {
-	ops := []coord.Op{f.Delete()}
-	for _, file := range f.Files {
-		ops = append(ops, store.DeleteOp(file.Name))
+	if f := c.slimmed(); f != nil {
+		ops = append(ops, f.Put())
 	}
 	return ops
-}
-
-// expired returns the fingerprints within whose horizon no data can have arrived that is still to be read, or to be replayed.
-func (c *commit) expired() []*cut.Fingerprints {
-	all := c.snap.Fingerprints
-	expired := slices.DeleteFunc(slices.Clone(all), func(f *cut.Fingerprints) bool {
-		return c.replay[0].Accepting <= f.Accepting+cut.KeepFingerprints
-	})
-	near := cut.KeepFingerprints + 2*(c.schedule.Window+c.schedule.Grace)
-	pending := slices.Concat(waits(&c.state, c.seal, c.unproven), waited(c.replay))
-	for _, h := range c.state.Held {
-		for _, skip := range h.Segments {
-			pending = append(pending, skip.Since)
-		}
-	}
-	for _, since := range pending {
-		// The fingerprints on each side of that time bound how long the region had accepted data by then.
-		least, most := time.Duration(0), c.seal.Accepting
-		i, _ := slices.BinarySearchFunc(all, since, func(f *cut.Fingerprints, t int64) int { return cmp.Compare(f.Window, t) })
-		if i > 0 {
-			least = all[i-1].Accepting
-		}
-		if i < len(all) {
-			most = all[i].Accepting
-		}
-		expired = slices.DeleteFunc(expired, func(f *cut.Fingerprints) bool { return most > f.Accepting-f.Reach-near && least < f.Accepting+near })
-	}
-	return expired
 }

@@ -9,6 +9,7 @@ import (
 
 	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/segment"
+	"tracefold/internal/node/store"
 )
 
 // A cut takes skipped segments again until againBytes of them are unread.
@@ -24,7 +25,7 @@ func nextCut(obs observation, now int64, steady time.Duration, refused int64) *c
 	}
 	c := &cut.Cut{
 		Seq: last.Seq + 1, Since: last.Time, Time: regionTime(now, last.Time, elapsed), Accepting: last.Accepting,
-		Pushback: obs.pushback, Refused: refused, Load: obs.load,
+		Pushback: obs.pushback, Refused: refused, Load: obs.load, Crowded: store.Capacity(obs.lack, obs.live),
 	}
 	c.Limit, c.Slow = nodeLimits(snap, obs.limits, obs.live)
 	c.Ahead = time.Duration(c.Time - now)

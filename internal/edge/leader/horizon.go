@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// longestStretch is how many fingerprints, in time, a region keeps before the horizon runs on in spite of its quota.
-	// With the horizon after it, that is less than the 73 minutes after which fresh spans would be looked for in old files.
+	// longestStretch is how many young fingerprints, in time, a region keeps before the horizon runs on in spite of its quota.
+	// Shards have the directories of all those in memory.
 	longestStretch = 45 * time.Minute
 	// overdue is how far the commits may be behind while resends, which are known only once they are committed, still have time.
 	overdue = 5 * time.Minute
@@ -36,15 +36,14 @@ func horizonRuns(obs observation, last, c *cut.Cut) bool {
 // roomToWait reports whether the disks could take twice the fingerprints that come before the first would then expire.
 func roomToWait(obs observation) bool {
 	const latest = 3
-	kept := obs.snap.Fingerprints
-	var perWindow int64
-	for _, f := range kept[max(len(kept)-latest, 0):] {
-		var bytes int64
-		for _, file := range f.Files {
-			bytes += file.Size
-		}
-		perWindow = max(perWindow, bytes)
+	young := obs.snap.Young()
+	var perWindow, old int64
+	for _, f := range young[max(len(young)-latest, 0):] {
+		perWindow = max(perWindow, f.Bytes())
+	}
+	for _, f := range obs.snap.Fingerprints[:len(obs.snap.Fingerprints)-len(young)] { // which give way
+		old += f.Bytes()
 	}
 	windows := int64(cut.KeepFingerprints/obs.schedule.Window) + 1
-	return time.Duration(len(kept))*obs.schedule.Window < longestStretch && store.Capacity(obs.room, obs.live) > 2*windows*perWindow
+	return time.Duration(len(young))*obs.schedule.Window < longestStretch && store.Capacity(obs.room, obs.live)+old > 2*windows*perWindow
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,7 +36,9 @@ type Report struct {
 	Refused int64    `json:"refused"` // requests pushed back since it started
 	Uncut   int64    `json:"uncut"`   // the latest of those, which may be in no cut
 	Load    cut.Load `json:"load,omitzero"`
-	Room    int64    `json:"room"` // the bytes that its disk takes before it pushes back
+	Room    int64    `json:"room"`  // the bytes that its disk takes before it pushes back
+	Disk    int64    `json:"disk"`  // those, and the bytes that it holds
+	Taken   int64    `json:"taken"` // spans and profiles since it started, but for known resends
 }
 
 // ServeReports answers the leader, wherever it runs, with report.
@@ -52,6 +55,7 @@ type roster struct {
 	nodes   map[string]*node       // by session
 	starts  map[string][]time.Time // by name: when its latest sessions were first seen
 	refused int64                  // requests, in this term
+	taken   int64                  // spans and profiles, likewise
 }
 
 type node struct {
@@ -66,17 +70,19 @@ type node struct {
 
 // census sums up the nodes' reports. Clocks and ages are as of one moment.
 type census struct {
-	voted   []Testimony      // of the voters that answered
-	stored  []Stretch        // of all nodes
-	limits  map[string]int64 // by name, of the nodes that have set one
-	lag     time.Duration    // the longest
-	load    cut.Load         // the highest
-	room    int64            // the least
-	refused int64            // in this term
-	usable  []string         // the sessions that may keep their partitions
-	silent  int              // how many live nodes have long not answered
-	workers []worker
-	failed  []shard.Failure
+	voted          []Testimony      // of the voters that answered
+	stored         []Stretch        // of all nodes
+	limits         map[string]int64 // by name, of the nodes that have set one
+	lag            time.Duration    // the longest
+	load           cut.Load         // the highest
+	room           int64            // the least
+	lack           int64            // the most room that a node lacks, of a third of its disk
+	disk           int64            // the median
+	refused, taken int64            // in this term
+	usable         []string         // the sessions that may keep their partitions
+	silent         int              // how many live nodes have long not answered
+	workers        []worker
+	failed         []shard.Failure
 }
 
 // poll asks every live node for its report, and sums them up as of a moment just past, at which last was the latest cut.
@@ -98,6 +104,7 @@ func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 			}
 			if n.answered {
 				r.refused += max(report.Refused-n.report.Refused, 0)
+				r.taken += max(report.Taken-n.report.Taken, 0)
 			} else { // another leader has counted the rest
 				r.refused += report.Uncut
 			}
@@ -118,6 +125,7 @@ func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	var disks []int64
 	for session, n := range r.nodes { // an overloaded node may miss a round, so its last report counts
 		for _, s := range n.report.Stored {
 			c.stored = append(c.stored, Stretch{s.First + at.Sub(n.since), s.Last + at.Sub(n.since)})
@@ -131,6 +139,10 @@ func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 			}
 			if n.answered {
 				c.room = min(c.room, n.report.Room)
+				disks = append(disks, n.report.Disk)
+			}
+			if n.report.Disk > 0 { // or else other programs have filled it, and nothing that is freed would help
+				c.lack = max(c.lack, n.report.Disk/3-n.report.Room)
 			}
 			c.failed = append(c.failed, n.report.Failed...)
 			if n.report.Limit > 0 {
@@ -139,7 +151,10 @@ func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 			c.lag, c.usable = max(c.lag, n.report.Lag), append(c.usable, session)
 		}
 	}
-	c.refused = r.refused
+	if slices.Sort(disks); len(disks) > 0 {
+		c.disk = disks[len(disks)/2]
+	}
+	c.refused, c.taken = r.refused, r.taken
 	return c
 }
 

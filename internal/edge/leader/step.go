@@ -42,6 +42,7 @@ type state struct {
 	phase   phase
 	since   time.Time // in that phase
 	refused int64     // how many of the observed refusals are in cuts
+	taken   int64     // and of the spans and profiles
 }
 
 // observation is what the leader has learned of the region.
@@ -94,6 +95,7 @@ func step(s state, obs observation) (state, action) {
 	}
 
 	c := nextCut(obs, now, steady, obs.refused-s.refused)
+	c.Pace = nextPace(obs, cmp.Or(obs.snap.Last(), new(cut.Cut)), c, obs.taken-s.taken)
 	if act.why = cutOff(obs, c); act.why != nil {
 		return enter(resigned), act
 	}
@@ -107,7 +109,8 @@ func step(s state, obs observation) (state, action) {
 	// Windows end on whole seconds, so a cut just past one seals soonest.
 	act.next = cut.Every - time.Duration(now)%cut.Every + cut.Every/100
 	if act.owners != nil || !obs.allLive || obs.size <= manyNodes || !canWait(obs.snap.Last(), obs.schedule, c) {
-		act.cut, act.drop, s.refused = c, spent(obs.snap, obs.segments, obs.confirmed), obs.refused
+		act.cut, act.drop = c, spent(obs.snap, obs.segments, obs.confirmed)
+		s.refused, s.taken = obs.refused, obs.taken
 	}
 	return enter(cutting), act
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 const (
 	maxAhead  = int64(span.MaxEarly)
 	maxBehind = int64(span.MaxLate)
+	// anyTime is an end that rules out no narrow file.
+	anyTime = math.MinInt64
 
 	// maxTraceBytes of runs, about 250,000 ordinary spans, are fitted as one piece.
 	maxTraceBytes = 8 << 20
@@ -166,11 +169,20 @@ func (a *assembler) addProfile(p heldProfile) {
 	a.passProfile(p)
 }
 
+// ProfileKey returns what the duplicate index knows a stored profile by.
+func ProfileKey(identity uint64, end int64, body []byte) dedup.Key {
+	return dedup.ProfileKey(end, identity, stacks.Fingerprint(identity, end, body))
+}
+
 func (a *assembler) passProfile(p heldProfile) {
-	// Releases up to 2416ff7 took the identity alone for the fingerprint.
-	verdict := a.index.Find(dedup.Key{Group: dedup.Profiles, Fingerprint: p.identity}, a.arrival(p.since))
+	// Releases up to 2416ff7 took the identity alone for the fingerprint. A later profile may have the same.
+	end := p.sent
+	if p.end != p.sent {
+		end = anyTime
+	}
+	verdict := a.index.FindNarrow(dedup.ProfileKey(p.sent, p.identity, p.identity), end, a.arrival(p.since))
 	if verdict == dedup.New {
-		verdict = a.index.Add(dedup.Profiles, stacks.Fingerprint(p.identity, p.sent, p.body), a.arrival(p.since))
+		verdict = a.index.Add(ProfileKey(p.identity, p.sent, p.body), a.arrival(p.since))
 	}
 	switch verdict {
 	case dedup.New:

@@ -7,11 +7,14 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tracefold/internal/base/codec"
 	"tracefold/internal/edge/dedup"
 	"tracefold/internal/model/stacks"
+	"tracefold/internal/span"
 	"tracefold/internal/span/record"
-	"tracefold/internal/testenv"
 )
+
+const profileGroup = 1024
 
 func folded(t *testing.T, text, version string) []byte {
 	c, err := stacks.ParseFolded([]byte(text), stacks.Meta{Labels: map[string]string{"version": version}})
@@ -36,21 +39,24 @@ func TestProfilesWithOnePushIDAllCount(t *testing.T) {
 	}
 }
 
-// commitBefore gives the rig a committed file with one fingerprint.
-func (r *rig) commitBefore(g dedup.Group, fingerprint uint64) {
-	earlier := dedup.NewIndex(nil)
-	earlier.Add(g, fingerprint, 0)
-	data, file := earlier.Seal(0).Encode("earlier")
-	file.Until = time.Hour
+// commitBefore gives the rig a file that a release made of its first minute, with one hash in a group.
+func (r *rig) commitBefore(group, hash uint64) {
+	data := codec.Format{Magic: "TFFB", Version: 1}.Wrap(nil, append([]byte{1, 0}, make([]byte, 8)...))
+	file := dedup.File{Directory: int64(len(data)), Groups: make([]byte, 129), Until: time.Hour, Latest: epoch + 60*second}
+	file.Groups[group/8] = 1 << (group % 8)
+	entry := append(binary.LittleEndian.AppendUint64(binary.AppendUvarint(nil, group), hash), byte(len(data)))
+	data = codec.Format{Magic: "TFFD", Version: 1}.Wrap(data, entry)
+	file.Size = int64(len(data))
 	r.a.index = dedup.NewIndex(func(_ string, offset int64, size int) ([]byte, error) { return data[offset:][:size], nil })
 	r.a.index.SetFiles(epoch, []dedup.File{file})
 }
 
 func TestAProfileThatAReleaseCountedIsADuplicate(t *testing.T) {
 	r := newRig(t)
-	r.commitBefore(dedup.Profiles, 7)
+	r.commitBefore(profileGroup, 7)
 	r.at(1)
 	r.addProfile(7, epoch, folded(t, "main 1", ""))
+	r.addProfile(7, epoch+3600*second, folded(t, "main 1", "")) // a bad clock's end shows nothing
 	r.want()
 }
 
@@ -60,16 +66,15 @@ func TestASpanWithoutIDsThatTheFirstReleaseCountedIsADuplicate(t *testing.T) {
 		key = binary.LittleEndian.AppendUint64(key, field)
 	}
 	r := newRig(t)
-	r.commitBefore(dedup.GroupOf(epoch+second), xxh3.Hash(append(key, 0)))
+	r.commitBefore(uint64(epoch+second)>>32%1024, xxh3.Hash(append(key, 0)))
 	r.at(3, sent{end: 1}, sent{end: 2})
 	r.at(80)
 	r.want("w0:t0:1")
 }
 
 func TestANewProfileWithAnIDThatAReleaseCountedCounts(t *testing.T) {
-	testenv.KnownBug(t, "C13")
 	r := newRig(t)
-	r.commitBefore(dedup.Profiles, 7)
+	r.commitBefore(profileGroup, 7)
 	r.at(300)
 	if r.addProfile(7, epoch+300*second, folded(t, "main 1", "")); len(r.passed)+len(r.a.profiles) != 1 {
 		t.Fatal("it was not taken")
@@ -77,4 +82,16 @@ func TestANewProfileWithAnIDThatAReleaseCountedCounts(t *testing.T) {
 	if r.at(400); len(r.passed) != 1 {
 		t.Error("it does not count")
 	}
+}
+
+func TestASpanThatAReleaseCountedIsADuplicate(t *testing.T) {
+	r := newRig(t)
+	r.at(3, sent{1, 1, 0, 1})
+	r.at(80)
+	counted := r.spans[0]
+	r = newRig(t)
+	r.commitBefore(uint64(counted.End)>>32%1024, counted.Fingerprint(span.TraceID{15: 1}).Hash)
+	r.at(3, sent{1, 1, 0, 1}, sent{2, 1, 0, 1})
+	r.at(80)
+	r.want("w0:t2:1")
 }

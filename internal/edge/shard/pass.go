@@ -78,7 +78,7 @@ func (a *assembler) pass(slots []int32, onlyWhole bool) (orphans []int32) {
 func (a *assembler) countedByFirstRelease(t *span.Trace, first int64) (n int) {
 	for i := t.From; i < t.To; i++ {
 		if s := &a.batch.Spans[i]; s.LacksIDs(t.ID) && a.verdicts[i] == dedup.New &&
-			a.index.Find(dedup.Key{Group: a.keys[i].Group, Fingerprint: s.FingerprintByIDs(t.ID)}, a.arrival(first)) == dedup.Duplicate {
+			a.index.FindNarrow(dedup.SpanKey(s.End, s.FingerprintByIDs(t.ID)), anyTime, a.arrival(first)) == dedup.Duplicate {
 			a.verdicts[i] = dedup.Duplicate
 			n++
 		}
@@ -92,7 +92,7 @@ func (a *assembler) lateLast(slots []int32) {
 	var late []int32
 	n := 0
 	for _, slot := range slots {
-		if a.index.InFiles(dedup.GroupOf(a.pending.traces[slot].firstEnd)) {
+		if a.index.InFiles(a.pending.traces[slot].firstEnd) {
 			late = append(late, slot)
 		} else {
 			slots[n] = slot
@@ -126,7 +126,7 @@ func (a *assembler) unpack() {
 	for _, t := range b.Traces {
 		a.hashes = append(a.hashes, xxh3.Hash(t.ID[:]))
 		for i := t.From; i < t.To; i++ {
-			a.keys[i] = dedup.Key{Group: dedup.GroupOf(b.Spans[i].End), Fingerprint: b.Spans[i].Fingerprint(t.ID)}
+			a.keys[i] = dedup.SpanKey(b.Spans[i].End, b.Spans[i].Fingerprint(t.ID))
 		}
 	}
 }

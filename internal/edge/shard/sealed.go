@@ -103,6 +103,7 @@ type Result struct {
 	Fingerprints *dedup.File   `json:"fingerprints"` // nil if there are none
 	Stored       store.Ref     `json:"stored"`       // that file, staged
 	Blind        bool          `json:"blind"`        // duplicates may have been counted
+	Unchecked    dedup.Ticks   `json:"unchecked"`    // likewise, among what ends at these times
 	BadClocks    []cut.Reading `json:"bad_clocks"`
 	Skipped      []Skip        `json:"skipped"`
 	Unreadable   int           `json:"unreadable"` // acknowledged profiles that are in no model

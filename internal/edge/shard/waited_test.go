@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/span"
 	"tracefold/internal/span/record"
 )
 
 func TestRecordsThatWaitedADayKeepTheirWindowWhenSetAside(t *testing.T) {
 	const end = -30 * 3600
 	earlier := dedup.NewIndex(nil)
-	earlier.Add(dedup.GroupOf(epoch+end*second), 1, 0)
+	earlier.Add(dedup.SpanKey(epoch+end*second, span.Fingerprint{}), 0)
 	data, file := earlier.Seal(0).Encode("earlier")
 	file.Until = time.Hour
 	r, away := newRig(t), true

@@ -219,9 +219,10 @@ func (w *worker) loadFiles(snap *cut.Snapshot) {
 	})
 	var files []dedup.File
 	for _, window := range snap.Fingerprints {
+		latest := window.LatestEnd(w.node.cfg.Schedule)
 		for _, f := range window.Files {
 			if f.Partitions.Overlaps(w.tenure.Partitions) {
-				f.Until = window.Accepting + cut.KeepFingerprints
+				f.Until, f.Old, f.Latest = window.Until(), window.Old(snap.Last()), latest
 				if strings.HasPrefix(f.Name, fingerprintsDir+filePrefix(window.Window, w.tenure.ID)) {
 					f.Own = &window.Window
 				}
@@ -302,7 +303,7 @@ func (w *worker) seal() {
 	const mostProfiles = 32 << 10 // whose fingerprints a region keeps in etcd for one window
 	s := &sealed{window: a.window, fingerprints: a.index.Seal(a.window), result: w.fit.result}
 	s.fingerprints.MostProfiles = mostProfiles * w.tenure.Partitions.Len() / record.Partitions
-	s.result.Blind = s.fingerprints.Failure != nil
+	s.result.Blind, s.result.Unchecked = s.fingerprints.Failure != nil, s.fingerprints.Unchecked
 	s.result.BadClocks, a.badClocks = a.badClocks.List(), nil
 	if file, arrivals := a.aside.take(); file != nil {
 		s.aside, s.result.Aside = file, &cut.Aside{Partitions: w.tenure.Partitions, Arrivals: arrivals, Awaits: s.fingerprints.Awaits}

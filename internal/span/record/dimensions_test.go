@@ -133,7 +133,7 @@ func TestAnOpaqueValueHasTheDigestOfItsPair(t *testing.T) {
 }
 
 func TestSpansWithoutIDsDifferByNameAndStatus(t *testing.T) {
-	fingerprints := map[uint64]bool{}
+	fingerprints := map[span.Fingerprint]bool{}
 	spans := send(t, NewExpander(nil), new(builder), "s", 6, func(i int, s ptrace.Span) {
 		s.SetSpanID([8]byte{})
 		s.SetEndTimestamp(1e18)

@@ -16,7 +16,7 @@ type Sample struct {
 	Partition int
 	End       int64
 	// Fingerprints has two for a span without ids or a status, which its attributes may make a failed one.
-	Fingerprints []uint64
+	Fingerprints []span.Fingerprint
 }
 
 // sampled is a span that stands for its batch, and its operation as the dictionary has it.
@@ -49,7 +49,7 @@ func (b *Batch) Samples() (list []Sample) {
 	for _, k := range b.sampled {
 		p, op := &b.spans[k.at], readOp(k.op)
 		s := span.Skeleton{ID: p.id, Start: int64(p.start), End: int64(p.end), Op: op.Hash, Service: op.ServiceHash, Kind: op.Kind, Status: p.status}
-		sample := Sample{partitionOf(p.trace[:]), s.End, []uint64{s.Fingerprint(p.trace)}}
+		sample := Sample{partitionOf(p.trace[:]), s.End, []span.Fingerprint{s.Fingerprint(p.trace)}}
 		if s.LacksIDs(p.trace) && s.Status == span.StatusUnset {
 			s.Status = span.StatusError
 			sample.Fingerprints = append(sample.Fingerprints, s.Fingerprint(p.trace))

@@ -192,7 +192,7 @@ func (in *Input) batches(fn func(*span.Batch)) (duplicates int) {
 			b.Traces = append(b.Traces, span.Trace{ID: id, From: from, To: len(b.Spans)})
 		}
 		in.unpacker.Finish(b)
-		seen := make(map[uint64]bool, len(b.Spans))
+		seen := make(map[span.Fingerprint]bool, len(b.Spans))
 		duplicates += b.Keep(func(t *span.Trace, i int) bool {
 			fingerprint := b.Spans[i].Fingerprint(t.ID)
 			fresh := !seen[fingerprint]

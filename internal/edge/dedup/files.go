@@ -1,0 +1,149 @@
+package dedup
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+
+	"tracefold/internal/base/codec"
+)
+
+// file is what an Index has read of a File.
+type file struct {
+	File
+	dir      directory // nil until it is read
+	used     bool      // since the last SetFiles
+	broken   error
+	profiles list // File.Profiles
+	// traces is those of the set that the newest file was made of. The next window's first spans are
+	// in its ticks, and nearly all of them are of other traces.
+	traces *table[stretch]
+}
+
+// SetFiles says that files, the oldest first, hold all that must be remembered of the
+// windows before next. Files that could not be read are tried again.
+func (x *Index) SetFiles(next int64, files []File) {
+	open, committed := x.sets[len(x.sets)-1], (*set)(nil)
+	for x.sets[0] != open && x.sets[0].window < next {
+		committed = x.sets[0]
+		x.sets = slices.Delete(x.sets, 0, 1)
+	}
+	known := make(map[string]*file, len(x.files))
+	for _, f := range x.files {
+		known[f.Name] = f
+	}
+	x.files, x.narrow, x.missing, x.tracesBytes = nil, nil, nil, 0
+	clear(x.holders[:])
+	for _, loc := range files {
+		f := known[loc.Name]
+		if f == nil {
+			f = new(file)
+		}
+		if len(f.Profiles) != len(loc.Profiles) {
+			f.profiles = loc.profiles()
+		}
+		// An old file's directory is in memory only while it is needed.
+		needed := !loc.Old || f.broken != nil && mayMend(f.broken)
+		if f.broken != nil || !needed && !f.used {
+			f.dir = nil
+		}
+		if f.File, f.used, f.broken = loc, false, nil; needed {
+			x.open(f)
+		}
+		if committed != nil {
+			const most = 1 << 20 // slots; more are not worth their memory
+			if f.traces = nil; loc.Own != nil && *loc.Own == committed.window && len(committed.traces.slots) <= most {
+				f.traces = new(committed.traces)
+			}
+		}
+		if f.traces != nil {
+			x.tracesBytes += int64(len(f.traces.slots) * 16)
+		}
+		if x.files = append(x.files, f); f.Narrow() {
+			x.narrow = append(x.narrow, f)
+		}
+	}
+}
+
+// Missing returns the files that cannot be read for now. The caller must not change the list.
+func (x *Index) Missing() []string { return x.missing }
+
+// open reads a file's directory, unless that is read or cannot be.
+func (x *Index) open(f *file) {
+	if f.dir == nil && f.broken == nil {
+		var err error
+		f.dir, err = f.readDirectory(x.read)
+		x.fail(f, err)
+	}
+}
+
+// fail notes the outcome of a read.
+func (x *Index) fail(f *file, err error) {
+	if errors.Is(err, codec.ErrVersion) {
+		slog.Error("Data waits for a build that can read a fingerprint file", "file", f.Name, "error", err)
+	}
+	if f.broken = err; err != nil && mayMend(err) {
+		x.missing = append(x.missing, f.Name)
+	}
+}
+
+func (x *Index) has(f *file, k Key) (bool, error) {
+	if k.group == profileGroup && f.profiles.hashes != nil {
+		return f.profiles.has(k.fingerprint), nil
+	}
+	f.used = true
+	if x.open(f); f.dir == nil {
+		return false, f.broken
+	}
+	var failure error
+	for _, run := range f.dir[k.group] {
+		found, err := inRun(run, k.fingerprint, func(i int) (list, error) { return x.block(f, run, i) })
+		if found {
+			return true, nil
+		}
+		if err != nil {
+			failure = err
+		}
+	}
+	return false, failure
+}
+
+// block returns one of a run's blocks.
+func (x *Index) block(f *file, run []block, i int) (list, error) {
+	l, ok := x.cache.Get(&run[i])
+	if ok {
+		return l, nil
+	}
+	if f.broken == nil {
+		var err error
+		l, err = x.load(f.Name, run, i)
+		if x.fail(f, err); err == nil {
+			x.cache.Add(&run[i], l)
+		}
+	}
+	return l, f.broken
+}
+
+// load reads one of a run's blocks, and caches its neighbours. A replay needs them all, and each read is a round trip.
+func (x *Index) load(name string, run []block, wanted int) (list, error) {
+	const together = 16
+	first := wanted / together * together
+	near := run[first:min(first+together, len(run))]
+	from, last := near[0].offset, near[len(near)-1]
+	data, err := x.read(name, from, int(last.offset-from)+last.size)
+	if err != nil {
+		return list{}, err
+	}
+	decode := func(b *block) (list, error) {
+		start := min(int(b.offset-from), len(data))
+		return decodeBlock(data[start:min(start+b.size, len(data))], b.first)
+	}
+	for i := range near {
+		if b := &near[i]; first+i != wanted && !x.cache.Contains(b) {
+			if l, err := decode(b); err == nil { // damage matters only once the block is wanted
+				x.cache.Add(b, l)
+			}
+		}
+	}
+	return decode(&run[wanted])
+}

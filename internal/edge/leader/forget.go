@@ -1,0 +1,123 @@
+package leader
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tracefold/internal/edge/cut"
+	"tracefold/internal/link/spool"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/store"
+	"tracefold/internal/span"
+)
+
+// Fingerprints that are past the duplicate horizon go when the disks need the room, or at one of these bounds.
+const (
+	// longestMemory is twice the time for which a span is taken as late.
+	longestMemory = 2 * span.MaxLate
+	// mostFiles is in a whole region. Each has about 600 bytes in etcd, and in every node's memory.
+	mostFiles = 32 << 10
+)
+
+// markForgotten tells the center which of the model's spans could not be checked for duplicates.
+func (c *commit) markForgotten() {
+	// A narrow file stops answering when it gets old, even if it is kept.
+	mute := slices.DeleteFunc(slices.Clone(c.snap.Fingerprints), func(f *cut.Fingerprints) bool { return !f.Narrow() || !f.Old(c.seal) })
+	for _, f := range append(mute, c.forget...) {
+		c.state.Forgotten = max(c.state.Forgotten, c.schedule.End(f.Newest))
+		c.state.ForgottenClocks = cut.JoinReadings(f.BadClocks, c.state.ForgottenClocks)
+	}
+	c.markBadClocks()
+	before := c.state.Forgotten
+	for _, r := range c.results {
+		if r.Blind {
+			before = max(before, c.schedule.End(c.added.Newest))
+		}
+		if tick, ok := r.Unchecked.Last(c.window-int64(span.MaxLate), c.window-int64(spool.Horizon)); ok {
+			before = max(before, tick.End())
+		}
+	}
+	if before > 0 {
+		c.marks.Forgotten = time.Unix(0, before)
+	}
+}
+
+// markBadClocks marks the windows in which a bad clock has repeated a forgotten time.
+func (c *commit) markBadClocks() {
+	c.state.ForgottenClocks = slices.DeleteFunc(slices.Clone(c.state.ForgottenClocks), func(r cut.Reading) bool { return r.Arrived.To < c.window-int64(span.MaxLate) })
+	for _, result := range c.results {
+		c.added.BadClocks = cut.JoinReadings(c.added.BadClocks, result.BadClocks)
+		for _, r := range result.BadClocks {
+			if slices.ContainsFunc(c.state.ForgottenClocks, r.Repeats) {
+				c.note(r.Arrived.From, r.Arrived.To+1, spool.Unchecked)
+			}
+		}
+	}
+	c.marks.BadClocks = len(c.added.BadClocks) > 0
+}
+
+// deletion returns the removal of a window's fingerprints, with their files.
+func deletion(f *cut.Fingerprints) []coord.Op {
+	ops := []coord.Op{f.Delete()}
+	for _, file := range f.Files {
+		ops = append(ops, store.DeleteOp(file.Name))
+	}
+	return ops
+}
+
+// expired returns the fingerprints within whose horizon no data can have arrived that is still to be read, or to be replayed.
+func (c *commit) expired() []*cut.Fingerprints {
+	all := c.snap.Fingerprints
+	expired := slices.DeleteFunc(slices.Clone(all), func(f *cut.Fingerprints) bool { return !f.Old(c.replay[0]) })
+	near := cut.KeepFingerprints + 2*(c.schedule.Window+c.schedule.Grace)
+	pending := slices.Concat(waits(&c.state, c.seal, c.unproven), waited(c.replay))
+	for _, h := range c.state.Held {
+		for _, skip := range h.Segments {
+			pending = append(pending, skip.Since)
+		}
+	}
+	for _, since := range pending {
+		// The fingerprints on each side of that time bound how long the region had accepted data by then.
+		least, most := time.Duration(0), c.seal.Accepting
+		i, _ := slices.BinarySearchFunc(all, since, func(f *cut.Fingerprints, t int64) int { return cmp.Compare(f.Window, t) })
+		if i > 0 {
+			least = all[i-1].Accepting
+		}
+		if i < len(all) {
+			most = all[i].Accepting
+		}
+		expired = slices.DeleteFunc(expired, func(f *cut.Fingerprints) bool { return most > f.Accepting-f.Reach-near && least < f.Accepting+near })
+	}
+	return expired
+}
+
+// surplus returns the expired fingerprints that go now.
+func (c *commit) surplus() (surplus []*cut.Fingerprints) {
+	bytes, files := c.snap.Last().Crowded, -mostFiles
+	for _, f := range c.snap.Fingerprints {
+		files += len(f.Files)
+	}
+	for _, f := range c.expired() {
+		if bytes > 0 || files > 0 || f.Narrow() || c.replay[0].Accepting-f.Accepting > longestMemory {
+			surplus, bytes, files = append(surplus, f), bytes-f.Bytes(), files-len(f.Files)
+		}
+	}
+	return surplus
+}
+
+// slimmed returns the first old record that stays and repeats its profiles, without those. They would fill etcd.
+func (c *commit) slimmed() *cut.Fingerprints {
+	for _, f := range c.snap.Fingerprints {
+		repeats := slices.ContainsFunc(f.Files, func(file cut.FingerprintFile) bool { return len(file.Profiles) > 0 })
+		if repeats && f.Old(c.replay[0]) && !f.Narrow() && !slices.Contains(c.forget, f) {
+			slim := *f
+			slim.Files = slices.Clone(f.Files)
+			for i := range slim.Files {
+				slim.Files[i].Profiles = nil
+			}
+			return &slim
+		}
+	}
+	return nil
+}

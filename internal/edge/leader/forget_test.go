@@ -1,0 +1,103 @@
+package leader
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/dedup"
+	"tracefold/internal/edge/shard"
+)
+
+func minutes(n int) int64 { return int64(n) * int64(time.Minute) }
+
+// remembering returns a region that has so many files of 100 bytes for each minute so far.
+func remembering(age, files int) *cut.Snapshot {
+	now := minutes(age + 1)
+	snap := &cut.Snapshot{State: &cut.State{Next: minutes(age)}, Cuts: []*cut.Cut{{Time: now, Accepting: time.Duration(now)}}}
+	for at := range age {
+		f := cut.FingerprintFile{File: dedup.File{Size: 100, Ends: dedup.Ticks{{1, 1}}, Profiles: make([]byte, dedup.BytesEach)}}
+		snap.Fingerprints = append(snap.Fingerprints, &cut.Fingerprints{
+			Window: minutes(at), Newest: minutes(at), Accepting: time.Duration(minutes(at + 1)), Files: slices.Repeat([]cut.FingerprintFile{f}, files)})
+	}
+	return snap
+}
+
+func TestOldFingerprintsGoOnlyAtABound(t *testing.T) {
+	for name, c := range map[string]struct {
+		age, files int
+		crowded    int64
+		gone       int
+	}{
+		"a day":           {age: 24 * 60, files: 3},
+		"over two days":   {age: 48*60 + 5, files: 1, gone: 5},
+		"too many files":  {age: mostFiles/64 + 7, files: 64, gone: 7},
+		"some room lacks": {age: 100, files: 1, crowded: 250, gone: 3},
+		"all room lacks":  {age: 100, files: 1, crowded: 1 << 40, gone: 100 - 16},
+	} {
+		snap := remembering(c.age, c.files)
+		snap.Last().Crowded = c.crowded
+		commit := newCommit(schedule, snap, nil, nil, nil)
+		if !slices.Equal(commit.forget, snap.Fingerprints[:c.gone]) {
+			t.Errorf("%s: %d windows go, not %d", name, len(commit.forget), c.gone)
+		}
+		if got := commit.marks.Forgotten; c.gone == 0 && !got.IsZero() || c.gone > 0 && got.UnixNano() != schedule.End(minutes(c.gone-1)) {
+			t.Errorf("%s: it has forgotten up to %v", name, got)
+		}
+		if slim := commit.slimmed(); c.gone < c.age-16 && (slim.Window != minutes(c.gone) || slim.Files[0].Profiles != nil) {
+			t.Errorf("%s: it rewrites %+v", name, slim)
+		}
+	}
+}
+
+func TestFingerprintsThatDataWaitsForLeaveOthersToMakeRoom(t *testing.T) {
+	snap := remembering(100, 1)
+	snap.Last().Crowded, snap.Last().Unsure = 100, []cut.Unsure{{Since: minutes(1)}}
+	if gone := newCommit(schedule, snap, nil, nil, nil).forget; len(gone) != 1 || gone[0].Window < minutes(16) {
+		t.Errorf("%+v go", gone)
+	}
+}
+
+func TestLateSpansThatWereNotLookedForEverywhereAreMarked(t *testing.T) {
+	for end, want := range map[int64]bool{minutes(2000): true, minutes(2499): false, 0: false} {
+		tick := dedup.TickOf(end)
+		snap := remembering(2500, 1)
+		got := newCommit(schedule, snap, []shard.Result{{Unchecked: dedup.Ticks{{tick, tick}}}}, nil, nil).marks.Forgotten
+		if got.IsZero() == want || want && got.UnixNano() != tick.End() {
+			t.Errorf("for an end at %v, it has forgotten up to %v", time.Duration(end), got)
+		}
+	}
+}
+
+// However much is offered, the fingerprints of a horizon fit, and no pause lasts much over two minutes.
+func TestThePaceBoundsFingerprintsAndEveryPause(t *testing.T) {
+	const disk, request = 1 << 30, 4000
+	for _, offered := range []int64{50_000, 100_000, 1 << 20, 1 << 30} {
+		obs := observation{schedule: schedule, live: 3}
+		obs.disk = disk
+		last, paused := new(cut.Cut), 0
+		var taken []int64
+		for range 3600 {
+			n := offered
+			if last.Pace.Share > 0 {
+				n = min(n, 3*(last.Pace.Share+request))
+			}
+			if paused++; last.Pace.Paused || last.Pace.Share == 0 {
+				n = 0
+			} else {
+				paused = 0
+			}
+			c := &cut.Cut{Accepting: last.Accepting + time.Second}
+			c.Pace = nextPace(obs, last, c, n)
+			last, taken = c, append(taken, n)
+			var young int64
+			for _, n := range taken[max(len(taken)-int(cut.KeepFingerprints/time.Second), 0):] {
+				young += n * dedup.BytesEach
+			}
+			if young > disk*3/4 || paused > 125 || offered == 50_000 && c.Pace.Paused {
+				t.Fatalf("offered %d a second, it holds %d bytes and has paused for %d s", offered, young, paused)
+			}
+		}
+	}
+}

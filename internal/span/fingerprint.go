@@ -1,0 +1,38 @@
+package span
+
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Fingerprint is 80 bits that are equal for a span or a profile and its duplicates. It is stored, so it must never change.
+type Fingerprint struct {
+	Hash  uint64 // all that releases up to 2416ff7 stored
+	Check uint16
+}
+
+// Fingerprint must be taken before a bad clock is corrected.
+func (s *Skeleton) Fingerprint(trace TraceID) Fingerprint {
+	if s.LacksIDs(trace) { // times alone do not tell such spans apart
+		return s.hash(trace, s.Op+uint64(s.Status))
+	}
+	return s.FingerprintByIDs(trace)
+}
+
+// LacksIDs reports whether the span has no id, or its trace has none.
+func (s *Skeleton) LacksIDs(trace TraceID) bool { return s.ID == 0 || trace == (TraceID{}) }
+
+// FingerprintByIDs is the fingerprint of a span that has ids. The first release gave it to all.
+func (s *Skeleton) FingerprintByIDs(trace TraceID) Fingerprint { return s.hash(trace, 0) }
+
+func (s *Skeleton) hash(trace TraceID, seed uint64) Fingerprint {
+	var b [49]byte
+	copy(b[:], trace[:])
+	binary.LittleEndian.PutUint64(b[16:], s.ID)
+	binary.LittleEndian.PutUint64(b[24:], uint64(s.Start))
+	binary.LittleEndian.PutUint64(b[32:], uint64(s.End))
+	binary.LittleEndian.PutUint64(b[40:], s.Service)
+	b[48] = byte(s.Kind)
+	return Fingerprint{xxh3.HashSeed(b[:], seed), uint16(xxh3.HashSeed(b[:], ^seed))}
+}

@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tracefold/internal/link/spool"
+	"tracefold/internal/node/config"
+	"tracefold/internal/testenv"
+)
+
+// crowdDisks leaves the edges almost no room for a while, so that the fingerprints that are past the horizon go.
+func (w *world) crowdDisks(d time.Duration) {
+	for _, m := range w.edges {
+		free, total, _ := m.disk.Space()
+		m.disk.SetCapacity(total - free + int64(m.cfg.DiskBytes)/100*10 + 1)
+		defer m.disk.SetCapacity(total)
+	}
+	time.Sleep(d)
+}
+
+func TestOldResendsCountOnceInAnyBatchAndWithAnyClock(t *testing.T) {
+	t.Parallel()
+	simulateNow(t, 70, 3, minuteWindows, func(w *world) {
+		w.oracle.finish()
+		time.Sleep(2 * time.Minute)
+		// The last is too early only at first.
+		spans := append(w.oracle.newSpans(40), w.oracle.badClocks(year, -year, 35*time.Minute)...)
+		w.oracle.resend(spans)
+		time.Sleep(20 * time.Minute)
+		crashAll(w.edges...)
+		for _, m := range w.edges {
+			m.start()
+		}
+		time.Sleep(20 * time.Minute)
+		for batch := range slices.Chunk(spans, 7) {
+			w.oracle.resend(append(w.oracle.newSpans(3), batch...))
+		}
+		if windows := w.settle(); marked(windows, "twice") > 0 {
+			w.t.Error(windows)
+		}
+	})
+}
+
+func TestOneFullDiskMakesNoRegionForget(t *testing.T) {
+	t.Parallel()
+	quietly(t, 71, func(w *world) {
+		s := spanAt(1, time.Now())
+		w.oracle.add(s)
+		time.Sleep(spool.Horizon + 5*time.Minute)
+		free, total, _ := w.edges[2].disk.Space()
+		w.edges[2].disk.SetCapacity(total - free)
+		time.Sleep(3 * time.Minute)
+		w.edges[2].disk.SetCapacity(total)
+		w.oracle.resend([]*sentSpan{s})
+		time.Sleep(3 * time.Minute)
+		w.requireOnce(s)
+	})
+}
+
+// The disks hold about 25 minutes of these fingerprints. All spans go to one edge.
+func TestOldFingerprintsGiveWayToNewData(t *testing.T) {
+	t.Parallel()
+	simulateNow(t, 72, 3, func(c *config.Node) { c.DiskBytes, c.RecallBytes = 1<<20, 1 }, func(w *world) {
+		w.oracle.finish()
+		time.Sleep(time.Minute)
+		for i := range 35 * 60 / 2 {
+			if time.Sleep(2 * time.Second); !w.oracle.offer(w.t.Context(), w.edges[0], w.oracle.newSpans(90)) {
+				w.t.Fatalf("it refuses after %d s", 2*i)
+			}
+		}
+	})
+}
+
+func TestAResendCountsOnceAfterItsFingerprintHadToGo(t *testing.T) {
+	t.Parallel()
+	testenv.KnownBug(t, "C8")
+	quietly(t, 73, func(w *world) {
+		s := spanAt(1, time.Now())
+		w.oracle.add(s)
+		time.Sleep(spool.Horizon + 3*time.Minute)
+		w.crowdDisks(3 * time.Minute)
+		w.oracle.resend([]*sentSpan{s})
+		time.Sleep(3 * time.Minute)
+		w.requireOnce(s)
+	})
+}
