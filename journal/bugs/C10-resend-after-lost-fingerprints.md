@@ -1,11 +1,22 @@
 # C10: resends count twice once fingerprints are lost
 
-**Status:** open.
+**Status:** open. No fix is possible once every copy is gone.
 
 **Found by** a model's reading of this journal ([recovery-by-replay](../recovery-by-replay.md)).
 
 **How it shows.** All holders of the fingerprints die, senders resend, and `declare-lost` ends the wait. A window of 560 spans then counts 1,093.
 
 **Cause.** Nothing else says what was counted, so the spans are counted unchecked.
+
+**Why no fix is possible.** Take two histories. In one, the region counted span A; in the other, span B, with the same operation, times and attributes. They make the same model, as a model has no ids.
+Now every copy of the fingerprints is lost, and A arrives. All that survives is the same in both, but A must count in one and not in the other. Any record that told them apart would be one more copy, which can be lost too.
+
+| Choice | Why not |
+|---|---|
+| Drop what cannot be checked | The test would pass, but acknowledged spans that came once would be lost. Their windows would be as wrong |
+| Refuse it for good | It loses every late span of that time, and those that were acknowledged before the loss was known remain |
+| Keep fingerprints at the center too | They take 35 Mbit/s for each region, and the link has 20 |
+
+So they count, and their windows say so. After a restore or a rebuild the center hides them instead ([A10](A10-late-spans-after-restore.md)), and only a resend with a bad clock counts twice.
 
 **Tests.** Expected to fail: `TestAResendCountsOnceAfterFingerprintsWereDeclaredLost` in `test/sim`. No test shows a restore.

@@ -8,4 +8,9 @@
 
 **Cause.** Opaque values that do not recur are taken for identifiers (`model/values`). Marks and flags go by what might have happened, and an offender's callers pay for its trees.
 
-**Tests.** Expected to fail: `TestSixtyValuesAreKeptOrFlagged` in `internal/model/values`; `TestALateSpanThatCameOnceMarksNoWindow` in `test/sim`. No test shows innocent services, the other false marks, and a false warning about fingerprint files.
+**Tests.** Expected to fail: `TestSixtyValuesAreKeptOrFlagged` in `internal/model/values`. No test shows innocent services, the other false marks, and a false warning about fingerprint files.
+
+## A late span that came once: fixed
+
+Fingerprints now [stay for two days](../remembering-spans.md), so the region knows that such a span is new. It marks a window only if some of its fingerprints have had to go.
+`TestALateSpanThatCameOnceMarksNoWindow` and `TestLateSpansAndRunningBadClocksMarkNothing` in `test/sim` show it.

@@ -56,7 +56,6 @@ func TestSegmentsOutliveTheRegionsEtcd(t *testing.T) {
 
 func TestALateSpanCountsAfterItsRegionWasRebuilt(t *testing.T) {
 	t.Parallel()
-	testenv.KnownBug(t, "A10")
 	quietly(t, 61, func(w *world) {
 		s := spanAt(1, time.Now())
 		time.Sleep(3 * time.Minute)

@@ -86,3 +86,20 @@ func TestAResendCountsOnceAfterItsFingerprintHadToGo(t *testing.T) {
 		w.requireOnce(s)
 	})
 }
+
+func TestALateSpanCountsBesideOneThatARebuiltRegionForgot(t *testing.T) {
+	t.Parallel()
+	testenv.KnownBug(t, "A10")
+	quietly(t, 74, func(w *world) {
+		first, late := spanAt(1, time.Now()), spanAt(2, time.Now())
+		w.oracle.add(first)
+		time.Sleep(3 * time.Minute)
+		w.loseEtcd()
+		time.Sleep(3 * time.Minute)
+		w.oracle.add(late)
+		time.Sleep(5 * time.Minute)
+		if win := w.windowAt(late.end); win.Spans != 2 {
+			w.t.Errorf("two spans came once each for %+v", win)
+		}
+	})
+}

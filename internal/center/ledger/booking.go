@@ -57,7 +57,7 @@ func (b *booking) book(a *arrival) {
 	case a.Prev != b.head.Hash || !a.Start.Equal(b.head.Next):
 		b.head.Epoch++
 		skipped := a.First.Equal(b.head.Chain) && a.Start.After(b.head.Next) // a restored region alone skips no window
-		if !skipped || a.Sealer != b.head.Sealer {                           // or the region may have been restored too
+		if !skipped || !a.Follows(b.head.Sealer, b.head.Next) {              // or the region may have been restored too
 			b.restart(rec.Start)
 		}
 		if skipped {

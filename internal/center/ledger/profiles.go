@@ -21,7 +21,7 @@ func (l *Ledger) judgeProfiles(ctx context.Context, r *Region, before []*arrival
 			}
 		}
 		for _, old := range r.Holding(window, window.Add(1)) {
-			if old.Start.Before(start) && !old.ProfilesTo.Before(window) && !r.Apart(old.Start, start) {
+			if old.Start.Before(start) && !old.ProfilesTo.Before(window) && !r.Restarted(old.Start, start) {
 				add(l.openModel(ctx, old.Model))
 			}
 		}

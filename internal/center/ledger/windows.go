@@ -99,11 +99,6 @@ func (r *Region) Shows(t time.Time) bool {
 	return t.Before(r.Next) && !t.Before(r.Horizon.Sums) && recordAt(r.lost, t) == nil
 }
 
-// Apart reports whether the region restarted between two windows.
-func (r *Region) Apart(a, b time.Time) bool {
-	return slices.ContainsFunc(r.Restarts, func(t time.Time) bool { return a.Before(t) != b.Before(t) })
-}
-
 // shares returns what a model adds to the windows shown in [from, to).
 func (r *Region) shares(rec *Record, from, to time.Time) iter.Seq[Share] {
 	return func(yield func(Share) bool) {

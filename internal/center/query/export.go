@@ -45,7 +45,7 @@ func (e *Engine) Export(ctx context.Context, q TraceQuery, begin func(Coverage),
 	begin(coverage)
 	for windows := s.windows(); len(windows) > 0; {
 		n, bytes := 1, windows[0].bytes
-		for ; n < len(windows) && bytes+windows[n].bytes < e.limits.MemoryBytes/8 && !s.restarts(windows[0].from, windows[n].from); n++ {
+		for ; n < len(windows) && bytes+windows[n].bytes < e.limits.MemoryBytes/8 && !s.differ(windows[0].from, windows[n].from); n++ {
 			bytes += windows[n].bytes
 		}
 		if err := e.export(ctx, s, q, windows[:n], fn); err != nil {
@@ -89,8 +89,8 @@ func (s *selection) gapsAround() (gaps []ledger.Range) {
 	return gaps
 }
 
-func (s *selection) restarts(a, b time.Time) bool {
-	return slices.ContainsFunc(s.view.Regions, func(r *ledger.Region) bool { return r.Apart(a, b) })
+func (s *selection) differ(a, b time.Time) bool {
+	return slices.ContainsFunc(s.view.Regions, func(r *ledger.Region) bool { return !r.Alike(a, b) })
 }
 
 func (e *Engine) export(ctx context.Context, s *selection, q TraceQuery, windows []*held, fn func(*regen.Trace) error) error {

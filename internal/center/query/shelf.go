@@ -43,7 +43,7 @@ func (x *extent) add(times ...time.Time) {
 }
 
 // withSources calls fn with the models of all regions that have data in a range, and returns the times
-// around which it looked for more. No region may restart within the range. See openAnswered for whole.
+// around which it looked for more. Every window in the range must take the same models: see Region.Alike. See openAnswered for whole.
 func (e *Engine) withSources(ctx context.Context, v *ledger.View, from, to time.Time, whole bool, fn func([]regen.Source) error) (extent, error) {
 	s := &shelf{engine: e, ctx: ctx, view: v, whole: whole, sources: map[*ledger.Record]regen.Source{}, records: map[regen.Source]shelved{}}
 	defer func() {
@@ -120,7 +120,7 @@ func (s *shelf) Near(of regen.Source) ([]regen.Source, error) {
 			reach := stitch.Reach(r == own.region) + max(own.Length, rec.Length)
 			near := rec.Start.Sub(own.Start).Abs() <= reach ||
 				home.Sub(rec.Newest) <= reach && rec.Oldest.Sub(home) <= reach && busiest(rec).Sub(home).Abs() <= reach
-			if near && rec.Model.Name != "" && !rec.Oldest.IsZero() && !r.Apart(rec.Start, own.Start) && !own.region.Apart(rec.Start, own.Start) {
+			if near && rec.Model.Name != "" && !rec.Oldest.IsZero() && !r.Restarted(rec.Start, own.Start) && !own.region.Restarted(rec.Start, own.Start) {
 				found = append(found, shelved{r, rec})
 			}
 		}

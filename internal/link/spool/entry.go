@@ -10,7 +10,7 @@ import (
 	"tracefold/internal/model"
 )
 
-// Horizon is how long, in time spent accepting data, a region recognises a duplicate.
+// Horizon is how long, in time spent accepting data, a region is sure to recognise a duplicate.
 const Horizon = 15 * time.Minute
 
 // Note marks the windows that overlap [From, To) as incomplete, for good.
@@ -56,6 +56,8 @@ type Entry struct {
 	// Sealer names the run of the node that sealed the window. No run outlives a restore
 	// from a backup, so there was none between two entries that have the same.
 	Sealer string `json:",omitempty"`
+	// Earlier has the last few runs that sealed the windows before, each with the end of its last, in Unix seconds.
+	Earlier map[string]int64 `json:",omitempty"`
 	// Restored is when the region started from a backup, and RestoredFrom the first window that it sealed then. They are in
 	// every entry up to the first that starts after Restored, since the center drops any that it has already.
 	Restored, RestoredFrom time.Time `json:",omitzero"`
@@ -102,6 +104,11 @@ func Describe(w Window, length time.Duration, first time.Time, prev string) (Ent
 
 // End is the start of the next window.
 func (e *Entry) End() time.Time { return e.Start.Add(e.Length) }
+
+// Follows reports whether the region is sure to remember the window that a run sealed, and that ends at a time.
+func (e *Entry) Follows(sealer string, end time.Time) bool {
+	return e.Sealer == sealer || e.Earlier[sealer] >= end.Unix()
+}
 
 // Hash names the entry and, through Prev, all entries before it.
 func (e *Entry) Hash() string {

@@ -9,6 +9,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -60,7 +61,22 @@ type head struct {
 	Hash        string
 	Restored    int64 `json:",omitempty"` // the revision of coord.RestoredKey that an entry has reported
 	// Those of the entries, until one is sure to be new to the center.
-	RestoredAt, RestoredFrom time.Time `json:",omitzero"`
+	RestoredAt, RestoredFrom time.Time        `json:",omitzero"`
+	Sealers                  map[string]int64 `json:",omitempty"` // see Entry.Earlier
+}
+
+// mostSealers is how many runs an entry names.
+const mostSealers = 16
+
+// noteSealer records that a run has sealed the window that ends at a time.
+func (h *head) noteSealer(run string, end time.Time) {
+	all := map[string]int64{}
+	maps.Copy(all, h.Sealers) // an entry may have that map
+	if all[run] = end.Unix(); len(all) > mostSealers {
+		oldest := slices.Min(slices.Collect(maps.Values(all)))
+		maps.DeleteFunc(all, func(_ string, end int64) bool { return end == oldest })
+	}
+	h.Sealers = all
 }
 
 // Spool is one node's handle on its region's spool.
@@ -118,7 +134,8 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 		if it.Entry, err = Describe(w, s.window, h.First, h.Hash); err != nil {
 			return nil, err
 		}
-		it.Sealer = s.sealer
+		it.Sealer, it.Earlier = s.sealer, h.Sealers
+		h.noteSealer(s.sealer, it.End())
 		if h.Restored != restored.Rev && h.RestoredAt.UnmarshalText(restored.Value) == nil {
 			h.Restored, h.RestoredFrom = restored.Rev, cmp.Or(h.RestoredFrom, it.Start)
 		}

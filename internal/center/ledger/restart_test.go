@@ -1,0 +1,49 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/query"
+	"tracefold/internal/model/regen"
+)
+
+func TestLateSpansShowAfterOnlyTheCenterWasRestored(t *testing.T) {
+	for name, c := range map[string]struct {
+		sealedUntil int // in the region's history, by the run that sealed the center's last window
+		want        string
+	}{
+		"the center alone":                       {3, "1? 2? l 1?"},
+		"the region to the center's last window": {2, "1? 2? l 1?"},
+		"the region to before it":                {1, "1? 1? l 1?"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, ledger.Config{}, func(_ *testing.T, center center) {
+				parcels := center.chain(0, "a", center.window(0, 0), center.window(1, 1), center.window(2), center.window(3, 1, 3))
+				parcels[1].Sealer, parcels[3].Sealer = "first", "second"
+				parcels[3].Earlier = map[string]int64{"first": at(c.sealedUntil).Unix()}
+				center.send(parcels[:2]...)
+				center.send(parcels[3])
+				center.expect(c.want)
+			})
+		})
+	}
+}
+
+// Window 1 has nothing that could be sent again, until the second region adds to it.
+func TestLateSpansShowAfterARebuildWhereNoneCanBeAResend(t *testing.T) {
+	run(t, ledger.Config{}, func(t *testing.T, c center) {
+		c.send(c.chain(0, "a", c.window(0, 0), c.window(1), c.window(2, 2))...)
+		c.send(c.chain(3, "b", c.window(3, 0, 1, 2), c.window(4, 1))...)
+		c.send(c.chain(5, "c", c.window(5, 1, 3))...)
+		c.expect("1? 2? 1? 1? 0? 0?")
+		spans := 0
+		err := c.Export(t.Context(), query.TraceQuery{}, func(query.Coverage) {}, func(trace *regen.Trace) error {
+			spans += len(trace.Spans)
+			return nil
+		})
+		if spans != 10 || err != nil {
+			t.Errorf("the export has %d spans: %v", spans, err)
+		}
+	})
+}
