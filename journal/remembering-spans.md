@@ -46,4 +46,5 @@ A pause is the push-back that a full disk already had, in which resends are take
 ## Wrong at first
 
 - In memory, a second fingerprint with the same 64 bits went under the next number. That is another span's hash, which the first run of the tests showed.
+- A leader whose disk is a third full holds no raw data for the center. Old fingerprints would have made that the rule.
 - Room was made from the oldest windows before those that waiting data needs were taken out. Those could have used up the whole amount, for ever.

@@ -14,6 +14,7 @@ import (
 	"tracefold/internal/edge/intake"
 	"tracefold/internal/edge/leader"
 	"tracefold/internal/edge/segment"
+	"tracefold/internal/node/store"
 	"tracefold/internal/span/record"
 )
 
@@ -151,6 +152,11 @@ func (e *Edge) probe(ctx context.Context) {
 }
 
 func (e *Edge) diskUsed() int64 { return e.segments.Bytes() + e.env.Store.Bytes() }
+
+// diskShort reports whether a third of the node's budget is used, beyond its share of the old fingerprints.
+func (e *Edge) diskShort() bool {
+	return store.Capacity(e.diskUsed()-e.budget.data/3, e.env.Cluster.Size()) > e.view.Current().OldBytes()
+}
 
 func (e *Edge) watchDisk(ctx context.Context) {
 	for tick := time.Tick(time.Second); ; {

@@ -124,7 +124,7 @@ func (e *Edge) Run(ctx context.Context) error {
 func (e *Edge) region() leader.Region {
 	return leader.Region{
 		Schedule: e.schedule, Budget: e.modelBudget, Voters: len(e.env.Config.Voters), SpoolFull: e.spoolFull,
-		DiskShort: func() bool { return e.diskUsed() > e.budget.data/3 },
+		DiskShort: e.diskShort,
 		Cluster:   e.env.Cluster, Peer: e.env.Peer, View: e.view, Segments: e.segments, Merge: e.merge, Spool: e.spool, Store: e.env.Store,
 	}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -100,6 +101,30 @@ func TestALateSpanCountsBesideOneThatARebuiltRegionForgot(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		if win := w.windowAt(late.end); win.Spans != 2 {
 			w.t.Errorf("two spans came once each for %+v", win)
+		}
+	})
+}
+
+// Old fingerprints come to take over a third of the disks, and young ones a sixth.
+func TestOldFingerprintsDoNotStopAModelFromBeingHeld(t *testing.T) {
+	t.Parallel()
+	simulateNow(t, 75, 3, func(c *config.Node) { c.Window, c.DiskBytes, c.RecallBytes = 20*time.Second, 1<<20, 1 }, func(w *world) {
+		w.oracle.finish()
+		time.Sleep(time.Minute)
+		var sending sync.WaitGroup
+		sending.Go(func() {
+			for range 37 * 12 {
+				w.oracle.offer(w.t.Context(), w.edges[0], w.oracle.newSpans(55))
+				time.Sleep(5 * time.Second)
+			}
+		})
+		time.Sleep(35 * time.Minute)
+		spoiled := w.spoilNextModel()
+		w.center.heal()
+		sending.Wait()
+		time.Sleep(5 * time.Minute)
+		if win := w.windowAt(spoiled); win.Spans != 4*55 || !win.Coarsened {
+			w.t.Errorf("%+v was not made again", win)
 		}
 	})
 }

@@ -70,3 +70,11 @@ func (s *Snapshot) Young() []*Fingerprints {
 	all := s.Fingerprints
 	return all[sort.Search(len(all), func(i int) bool { return s.Last() == nil || !all[i].Old(s.Last()) }):]
 }
+
+// OldBytes is the size of the other fingerprints, each counted once. They give way to whatever needs the room.
+func (s *Snapshot) OldBytes() (n int64) {
+	for _, f := range s.Fingerprints[:len(s.Fingerprints)-len(s.Young())] {
+		n += f.Bytes()
+	}
+	return n
+}

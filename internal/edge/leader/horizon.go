@@ -37,13 +37,10 @@ func horizonRuns(obs observation, last, c *cut.Cut) bool {
 func roomToWait(obs observation) bool {
 	const latest = 3
 	young := obs.snap.Young()
-	var perWindow, old int64
+	var perWindow int64
 	for _, f := range young[max(len(young)-latest, 0):] {
 		perWindow = max(perWindow, f.Bytes())
 	}
-	for _, f := range obs.snap.Fingerprints[:len(obs.snap.Fingerprints)-len(young)] { // which give way
-		old += f.Bytes()
-	}
 	windows := int64(cut.KeepFingerprints/obs.schedule.Window) + 1
-	return time.Duration(len(young))*obs.schedule.Window < longestStretch && store.Capacity(obs.room, obs.live)+old > 2*windows*perWindow
+	return time.Duration(len(young))*obs.schedule.Window < longestStretch && store.Capacity(obs.room, obs.live)+obs.snap.OldBytes() > 2*windows*perWindow
 }
