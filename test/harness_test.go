@@ -119,7 +119,7 @@ func (s *system) send(cfg load.Config) load.Report {
 // Data age depends on the machine, so it is not judged.
 func (s *system) check(cfg check.Config) *check.Result {
 	cfg.Records, cfg.Center, cfg.Window, cfg.Grace = s.records, s.center, window, grace
-	cfg.MaxError, cfg.MaxAge, cfg.Export = 0.011, time.Hour, check.ExportCommand(binary, "", "--center", s.center)
+	cfg.MaxError, cfg.MaxAge, cfg.Export = 0.011, 3*time.Minute, check.ExportCommand(binary, "", "--center", s.center)
 	result, err := check.Run(s.t.Context(), cfg)
 	if err != nil {
 		s.t.Fatal(err)

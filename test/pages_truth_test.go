@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/center/query/querytest"
+	"tracefold/internal/link"
 	"tracefold/internal/span"
 )
 
@@ -54,11 +56,19 @@ func TestPagesFetchAgainWhenAGapFills(t *testing.T) {
 }
 
 func TestCardsFollowAFixedRangeThatFillsOnTime(t *testing.T) {
+	const next = played + 3 // the region is ahead of the clock, so it never seems late
 	s := newStage(t)
-	s.Play("r1", s.start, 0, played, shop(played))
-	s.open(fmt.Sprintf("%s/service?service=checkout&from=%d&to=%d&since=%d", s.url, s.unix(10), s.unix(played+1), s.unix(played-1)))
+	s.Play("r1", s.start, 0, next, shop(next))
+	beat := func() { _, _ = s.Ledger.Heard(t.Context(), "r1", link.Status{}) } // it fails only once the test has ended
+	beat()
+	go func() {
+		for clock.Sleep(t.Context(), time.Second) {
+			beat()
+		}
+	}()
+	s.open(fmt.Sprintf("%s/service?service=checkout&from=%d&to=%d&since=%d", s.url, s.unix(10), s.unix(next+2), s.unix(next-1)))
 	s.sees("#card-operation", "None by itself")
-	s.Play("r1", s.start, played, played+1, shop(played))
+	s.Play("r1", s.start, next, next+2, shop(next))
 	s.awaits("#card-operation", "POST /pay")
 }
 

@@ -121,7 +121,8 @@ func (ix *index) add(p exact.Piece, numbers map[operation]uint32) {
 			numbers[op], ix.ops = uint32(len(ix.ops)), append(ix.ops, op)
 		}
 		end := int64(s.EndTimestamp())
-		r.spans = append(r.spans, spanRow{numbers[op], pspan.Failed(s), end, max(end-int64(s.StartTimestamp()), 0)})
+		_, duration := pspan.Times(s)
+		r.spans = append(r.spans, spanRow{numbers[op], pspan.Failed(s), end, duration})
 	}
 }
 

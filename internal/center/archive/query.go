@@ -60,7 +60,8 @@ func (q *Query) SpanFilter(trace []Part) func(region string, _ pcommon.Resource,
 	}
 	return func(region string, resource pcommon.Resource, s ptrace.Span) bool {
 		service, kind := ServiceOf(resource), span.Kind(s.Kind())
-		if !q.takes(region, q.Kinds) || !q.Passes(service, record.OperationName(s.Name()), pspan.Failed(s), max(s.EndTimestamp().AsTime().Sub(s.StartTimestamp().AsTime()), 0)) ||
+		_, duration := pspan.Times(s)
+		if !q.takes(region, q.Kinds) || !q.Passes(service, record.OperationName(s.Name()), pspan.Failed(s), time.Duration(duration)) ||
 			!q.TakesKind(kind, kind.Serves()) || q.Kind == query.Served && nested(service, s) {
 			return false
 		}

@@ -150,10 +150,11 @@ func (b *builder) trace() *Trace {
 	for _, p := range b.parts {
 		t.Regions = append(t.Regions, p.Region)
 		for service, s := range spansOf(p.Traces) {
-			start, end = min(start, int64(s.StartTimestamp())), max(end, int64(s.EndTimestamp()))
+			began, _ := pspan.Times(s)
+			start, end = min(start, began), max(end, int64(s.EndTimestamp()))
 			t.Errors += int(bit(pspan.Failed(s)))
 			t.Partial = t.Partial || !ids[s.ParentSpanID()]
-			rank := [2]uint64{bit(!s.ParentSpanID().IsEmpty()), uint64(s.StartTimestamp())}
+			rank := [2]uint64{bit(!s.ParentSpanID().IsEmpty()), uint64(began)}
 			if t.Service == "" || slices.Compare(rank[:], top[:]) < 0 {
 				top, t.Service, t.Operation = rank, service, record.OperationName(s.Name())
 			}

@@ -130,10 +130,10 @@ func newWaterfall(id span.TraceID, parts ...archive.Part) *waterfall {
 }
 
 func newBar(s ptrace.Span) bar {
-	start := int64(s.StartTimestamp())
+	start, duration := pspan.Times(s)
 	b := bar{
 		ID: s.SpanID().String(), Operation: s.Name(), Kind: strings.ToLower(s.Kind().String()),
-		Start: start, Duration: max(int64(s.EndTimestamp())-start, 0),
+		Start: start, Duration: duration,
 		Failed: pspan.Failed(s), Message: s.Status().Message(), Attributes: details(s.Attributes()),
 	}
 	for _, e := range s.Events().All() {
@@ -148,9 +148,10 @@ func newBar(s ptrace.Span) bar {
 // skeleton is what calltree needs of a span.
 func skeleton(service string, s ptrace.Span) *span.Span {
 	id, parent := s.SpanID(), s.ParentSpanID()
+	start, _ := pspan.Times(s)
 	return &span.Span{
 		ID: binary.BigEndian.Uint64(id[:]), Parent: binary.BigEndian.Uint64(parent[:]),
-		Start: int64(s.StartTimestamp()), End: int64(s.EndTimestamp()), Op: span.NewOp(service, s.Name(), span.Kind(s.Kind())),
+		Start: start, End: int64(s.EndTimestamp()), Op: span.NewOp(service, s.Name(), span.Kind(s.Kind())),
 	}
 }
 

@@ -75,3 +75,11 @@ func TestARealTraceIsFoundByAnyOfItsValues(t *testing.T) {
 		}
 	}
 }
+
+func TestARealSpanWithNoStartHasNoDuration(t *testing.T) {
+	s := ptrace.NewSpan()
+	s.SetEndTimestamp(pcommon.NewTimestampFromTime(at(0)))
+	if b := newBar(s); b.Start != at(0).UnixNano() || b.Duration != 0 {
+		t.Errorf("it starts at %d and takes %d ns", b.Start, b.Duration)
+	}
+}

@@ -53,6 +53,13 @@ func Row(op *span.Op, resource pcommon.Resource, s ptrace.Span, added []string) 
 	return out.Row, out.Status
 }
 
+// Times returns a span's start and its duration as an edge counts them. See span.Skeleton.MendStart.
+func Times(s ptrace.Span) (start, duration int64) {
+	k := span.Skeleton{Start: int64(s.StartTimestamp()), End: int64(s.EndTimestamp())}
+	k.MendStart()
+	return k.Start, k.Duration()
+}
+
 // Failed reports whether a span counts as an error.
 func Failed(s ptrace.Span) bool {
 	if code := s.Status().Code(); code == ptrace.StatusCodeOk || code == ptrace.StatusCodeError {
