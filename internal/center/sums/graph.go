@@ -84,20 +84,21 @@ func (cs calls) add(c edge, v *Value) {
 }
 
 // addOpen adds open calls, which v has as their callers saw them. Those to a node of kind FromTopic count as from it.
-func (cs calls) addOpen(c edge, v Value, callerSide bool) {
-	if c.to.kind == FromTopic {
+// dealt flags the rows that have their durations.
+func (cs calls) addOpen(c edge, v Value, callerSide, dealt bool) {
+	timed := v
+	timed.Coarsened = v.Coarsened || dealt
+	switch c.to.kind {
+	case FromTopic:
 		c.from, c.to = node{name: c.to.name, kind: ToTopic}, c.from
-		cs.add(c, &v)
-		return
-	}
-	if c.to.kind == ToService {
-		if side := c; callerSide {
-			side.marks |= CallerSide
-			cs.add(side, &v)
+	case ToService:
+		open := c
+		v.Durations, open.marks, c.marks = nil, c.marks|Open, c.marks|CallerSide
+		if cs.add(open, &v); !callerSide {
+			return
 		}
-		v.Durations, c.marks = nil, c.marks|Open
 	}
-	cs.add(c, &v)
+	cs.add(c, &timed)
 }
 
 // callRow is a row of Calls and of Callers, with its value encoded.

@@ -96,11 +96,11 @@ func (j *Joins) add(c correction, undo Marks) {
 		j.addSpan(e, true, undo, &v)
 	case closed:
 		moves := c.other == nil || e.target != c.other.node
-		v.Coarsened = v.Coarsened || c.other != nil && j.dealt(e, c.other)
+		dealt := c.other != nil && j.dealt(e, c.other)
 		if e.target.name != "" {
-			j.calls.addOpen(edge{e.window, e.node, e.target, e.sampling, less}, v, moves)
+			j.calls.addOpen(edge{e.window, e.node, e.target, e.sampling, less}, v, moves, dealt)
 		}
-		if moves && c.other != nil {
+		if v.Coarsened = v.Coarsened || dealt; moves && c.other != nil {
 			j.calls.add(edge{e.window, e.node, c.other.node, e.sampling, CallerSide | undo}, &v)
 		}
 	}

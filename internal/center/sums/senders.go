@@ -51,7 +51,7 @@ func (g *graph) countSender(a *model.Adder, s *sender) (open *deck) {
 		default:
 			open = &deck{target: c.to, durations: slices.Clone(to.durations), mixed: to.dealt || len(to.durations) > 1 && g.varies(s.Row, c.from)}
 			if c.to.name != "" {
-				g.calls.addOpen(c, *v, true)
+				g.calls.addOpen(c, *value(to.durations, false), true, to.dealt)
 			}
 		}
 	}
