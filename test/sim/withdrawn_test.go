@@ -47,8 +47,7 @@ func TestAModelThatTheCenterCannotReadIsMadeAgain(t *testing.T) {
 				if !slices.ContainsFunc(windows, func(win window) bool { return win.Start.Equal(spoiled) && win.Coarsened }) {
 					w.t.Errorf("the window of %v was not made again, plain: %+v", spoiled, windows)
 				}
-				// Spans that are cut again past the horizon are checked, but marked as any so late would be.
-				if n := marked(windows, ""); n > marked(windows, "twice") || n > 0 && cut < spool.Horizon {
+				if marked(windows, "") > 0 {
 					w.t.Error(windows)
 				}
 			})

@@ -25,12 +25,10 @@ func horizonRuns(obs observation, last, c *cut.Cut) bool {
 	switch st := obs.snap.State; {
 	case !unbroken || last.Pushback != "":
 		return false
-	case c.Refused == 0:
-		return true
 	case st != nil && obs.schedule.Seals(c.Time-int64(overdue), st.Next):
 		return false
 	}
-	return last.Limit == 0 || !roomToWait(obs)
+	return c.Refused == 0 || last.Limit == 0 || !roomToWait(obs)
 }
 
 // roomToWait reports whether the disks could take twice the fingerprints that come before the first would then expire.
