@@ -23,6 +23,8 @@ type center struct {
 	link    *link.Server
 	archive *archive.Archive
 	offered chan struct{} // closed once this run has told the others its offer
+
+	absences absences
 }
 
 // Serve runs a center node until ctx ends.

@@ -40,57 +40,83 @@ func (c *center) offerOf(ctx context.Context, name string) (o offer, told bool, 
 	return o, true, err
 }
 
-// agreed returns what the whole center keeps, and how many nodes it has. Expiry cannot be undone, so no node that the others
-// can do without causes any: the ages are the longest that any node offers, and the sizes are those that most have.
-func (c *center) agreed(ctx context.Context) (all offer, nodes int, err error) {
+// pool is what the whole center keeps.
+type pool struct {
+	offer         // the longest ages of any node, and the sizes that most have
+	nodes int     // members
+	held  []offer // of the members that can be counted on for copies
+}
+
+// capacity returns how many bytes of files, each counted once, the pool keeps if a node gives them part of its offer.
+// That is room for three copies on all members, as far as those that are held have room for the two that a file needs.
+// Those of three or more have it without any one of them.
+func (p pool) capacity(part func(offer) int64) int64 {
+	var sum int64
+	for _, o := range p.held {
+		sum += min(part(o), part(p.offer))
+	}
+	return max(min(store.Capacity(part(p.offer), p.nodes), sum/2), part(p.offer))
+}
+
+// agreed returns the pool. Expiry cannot be undone, so no node that the others can do without causes any, and no short absence.
+func (c *center) agreed(ctx context.Context) (all pool, err error) {
 	select {
 	case <-c.offered:
 	case <-ctx.Done():
-		return all, 0, ctx.Err()
+		return all, ctx.Err()
 	}
 	members, err := c.Cluster.Members(ctx)
 	if err != nil {
-		return all, 0, err
+		return all, err
 	}
 	var disks, rooms []int64
 	for _, m := range members {
 		o, told, err := c.offerOf(ctx, m.Name)
 		if err != nil {
-			return all, 0, err
+			return all, err
 		}
 		if o.Disk == 0 {
 			o.Disk, o.Room = unlimited, unlimited
+		}
+		if !c.absences.long(m.Name) {
+			all.held = append(all.held, o)
 		}
 		if told {
 			disks, rooms = append(disks, o.Disk), append(rooms, o.Room)
 			all.RetainModels, all.RetainSums = max(all.RetainModels, o.RetainModels), max(all.RetainSums, o.RetainSums)
 		}
 	}
-	if nodes = max(len(members), c.Cluster.Size()); len(rooms) <= nodes/2 {
-		return all, 0, errors.New("most center nodes have yet to say how much they can keep")
+	if all.nodes = max(len(members), c.Cluster.Size()); len(rooms) <= all.nodes/2 {
+		return all, errors.New("most center nodes have yet to say how much they can keep")
 	}
 	slices.Sort(disks)
 	slices.Sort(rooms)
-	all.Disk, all.Room = disks[(nodes-1)/2], rooms[(nodes-1)/2]
-	return all, nodes, nil
+	all.Disk, all.Room = disks[(all.nodes-1)/2], rooms[(all.nodes-1)/2]
+	return all, nil
 }
 
 // unlimited is more than any disk, and leaves room to multiply.
 const unlimited = math.MaxInt64 >> 12
 
 func (c *center) ledgerLimits(ctx context.Context) (ledger.Limits, error) {
-	all, nodes, err := c.agreed(ctx)
-	return ledger.Limits{RetainModels: all.RetainModels, RetainSums: all.RetainSums, Bytes: max(store.Capacity(dataBytes(all.Room), nodes), 1)}, err
+	all, err := c.agreed(ctx)
+	bytes := all.capacity(func(o offer) int64 { return dataBytes(o.Room) })
+	return ledger.Limits{RetainModels: all.RetainModels, RetainSums: all.RetainSums, Bytes: max(bytes, 1)}, err
 }
 
 func (c *center) archiveLimits(ctx context.Context) (bytes int64, oldest time.Time, err error) {
-	all, nodes, err := c.agreed(ctx)
-	return store.Capacity(all.Disk/100*realShare, nodes), c.ledger.Cached().Present().Add(-all.RetainModels), err
+	all, err := c.agreed(ctx)
+	return all.capacity(func(o offer) int64 { return realBytes(o.Disk) }), c.ledger.Cached().Present().Add(-all.RetainModels), err
 }
 
 // dataBytes is the part of a disk for models and sums. The rest is for etcd, and
 // for files that are staged or wait to be deleted.
 func dataBytes(disk int64) int64 { return max(disk/2, disk/10*8-1<<30) }
+
+func realBytes(disk int64) int64 { return disk / 100 * realShare }
+
+// shareOf is what a node's copies may take of its room: both limits, and a little for what has come since the last expiry.
+func shareOf(room int64) int64 { return dataBytes(room) + dataBytes(room)/32 + realBytes(room) }
 
 // roomFor is the inverse of dataBytes.
 func roomFor(data int64) int64 { return min(2*data, (data+1<<30)/8*10) }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,7 +17,7 @@ import (
 
 const (
 	roomInterval = 10 * time.Second
-	// roomMemory is how long other files must have taken space before history expires for them. Until then the regions spool.
+	// roomMemory is how long other files must have taken space, or nodes been away, before history expires for them. Until then the regions spool.
 	roomMemory = time.Hour
 )
 
@@ -29,6 +30,9 @@ func (c *center) watchRoom(ctx context.Context) {
 	own.RetainSums = cmp.Or(c.Config.RetainSums, max(defaultRetainSums, own.RetainModels))
 	var recent []int64
 	for told := false; ctx.Err() == nil; clock.Sleep(ctx, roomInterval) {
+		if members, err := c.Cluster.Members(ctx); err == nil {
+			c.absences.note(members)
+		}
 		now, err := c.Store.Room(ctx)
 		if err != nil {
 			continue
@@ -47,6 +51,7 @@ func (c *center) watchRoom(ctx context.Context) {
 		if next.Room = slices.Max(recent); told && max(next.Room-own.Room, own.Room-next.Room) <= own.Room/50 {
 			continue
 		}
+		c.Store.SetShare(shareOf(next.Room))
 		if _, err := c.Cluster.Txn(ctx, nil, coord.Put(offerPrefix+c.Cluster.Self().Name, offerFormat.WrapJSON(next))); err != nil {
 			continue
 		}
@@ -65,4 +70,29 @@ func (c *center) roomBefore(ctx context.Context) (int64, error) {
 		return roomFor(c.Store.Bytes()), err
 	}
 	return before.Room, err
+}
+
+// absences counts for how many of this run's looks in a row each member was away or draining. A clock would also count
+// the time in which this node was the one away.
+type absences struct {
+	mu    sync.Mutex
+	looks map[string]int
+}
+
+func (a *absences) note(members []coord.Member) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	looks := map[string]int{}
+	for _, m := range members {
+		if m.Session == "" || m.Draining {
+			looks[m.Name] = a.looks[m.Name] + 1
+		}
+	}
+	a.looks = looks
+}
+
+func (a *absences) long(name string) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.looks[name] > int(roomMemory/roomInterval)
 }

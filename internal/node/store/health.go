@@ -52,7 +52,8 @@ func (s *Store) watchHealth(ctx context.Context) {
 			if c.mine && !s.copies.has(r.ID) {
 				c.mine, c.known, c.live = false, c.known-1, c.live-1
 			}
-			done := !named || c.mine || c.known == 0 || c.live >= g.want || g.self.Draining
+			done := !named || c.mine || c.known == 0 || c.live >= g.want || g.self.Draining ||
+				c.live >= syncedCopies && !s.fits(r.diskSize())
 			if !done && c.live > 0 { // otherwise no copy can be had now, and to wait would help nobody
 				lacking++
 			}

@@ -32,10 +32,11 @@ const (
 type action int
 
 const (
-	nothing action = iota
-	join           // get a copy, and be listed
-	leave          // stop being listed
-	discard        // delete a copy that is not listed, nor needed
+	nothing  action = iota
+	join            // get a copy, and be listed
+	leave           // stop being listed
+	discard         // delete a copy that is not listed, nor needed
+	postpone        // join once there is room
 )
 
 type task struct {
@@ -76,6 +77,7 @@ type repairer struct {
 	members group
 	away    map[string]time.Time
 	waiting map[string]wait // by name
+	fitted  time.Time       // when this node was last within its share
 }
 
 type wait struct{ since, next time.Time }
@@ -86,6 +88,7 @@ func (s *Store) repair(ctx context.Context) {
 		for tasks := r.review(); len(tasks) > 0 && ctx.Err() == nil; tasks = r.review() {
 			r.perform(ctx, tasks)
 		}
+		r.shed(ctx)
 	}
 }
 
@@ -109,9 +112,11 @@ func (r *repairer) review() (tasks []task) {
 		if now.Before(w.next) {
 			continue
 		}
-		t, delay := r.plan(name)
+		t, delay := r.plan(name, bytes)
 		if due := w.since.Add(delay); t.action == nothing {
 			delete(r.waiting, name)
+		} else if t.action == postpone {
+			r.waiting[name] = wait{w.since, now.Add(retryAfter)}
 		} else if now.Before(due) {
 			r.waiting[name] = wait{w.since, due}
 		} else {
@@ -127,13 +132,22 @@ func (r *repairer) review() (tasks []task) {
 	return tasks
 }
 
-func (r *repairer) plan(name string) (t task, delay time.Duration) {
+// plan is decide within this node's share, of which the batch so far may take some bytes.
+func (r *repairer) plan(name string, batch int64) (t task, delay time.Duration) {
 	r.mu.RLock()
 	rec, ok := r.records[name]
 	r.mu.RUnlock()
 	t = task{name: name, record: rec}
-	if ok {
-		t.action, delay = r.members.decide(rec, r.copies.has(rec.ID))
+	if !ok {
+		return t, 0
+	}
+	have := r.copies.has(rec.ID)
+	if t.action, delay = r.members.decide(rec, have); t.action == join && r.members.census(rec).live >= syncedCopies {
+		if have && r.over() {
+			t.action = discard
+		} else if !have && !r.fits(batch+rec.diskSize()) {
+			t.action = postpone
+		}
 	}
 	return t, delay
 }

@@ -16,7 +16,7 @@ import (
 	"tracefold/internal/node/peer"
 )
 
-const putPath = "/store/put"
+const putPath, dropPath = "/store/put", "/store/drop"
 
 type putRequest struct {
 	Object
@@ -53,20 +53,47 @@ func (s *Store) StageLabelled(ctx context.Context, name string, data, label []by
 	need := min(syncedCopies, s.cluster.Size())
 	req := putRequest{ref.Object, ref.Ticket}
 	targets := s.group(nil).targets(ref.ID)
+	ended := make(chan struct{})
+	defer close(ended)
 	holders, err := hedge(ctx, targets, wantedCopies, need, 5*patience(ref.Size), func(m coord.Member) (string, error) {
-		ctx, cancel := context.WithTimeout(s.life, timeout(ref.Size))
-		defer cancel()
-		if m.ID == s.cluster.Self().ID {
-			return onDisk(ctx, func() (string, error) { return m.ID, s.copies.write(req.Object, req.Ticket, bytes.NewReader(data)) })
-		}
-		id, err := peer.CallData(ctx, s.node, m.Addr, putPath, req, data)
-		return string(id), err
+		id, err := s.put(m, req, data)
+		go func() {
+			if <-ended; err == nil && ref.Holders == nil { // or each retry would leave a copy, until its ticket expires
+				s.drop(m, req.ID)
+			}
+		}()
+		return id, err
 	})
 	if len(holders) < need {
 		return Ref{}, errors.Join(fmt.Errorf("storing %s: %d of the %d copies needed, with %d nodes live", name, len(holders), need, len(targets)), err)
 	}
 	ref.Holders = holders
 	return ref, nil
+}
+
+// put returns the ID of the disk that took the copy.
+func (s *Store) put(m coord.Member, req putRequest, data []byte) (string, error) {
+	ctx, cancel := context.WithTimeout(s.life, timeout(req.Size))
+	defer cancel()
+	if m.ID == s.cluster.Self().ID {
+		return onDisk(ctx, func() (string, error) { return m.ID, s.copies.write(req.Object, req.Ticket, bytes.NewReader(data)) })
+	}
+	id, err := peer.CallData(ctx, s.node, m.Addr, putPath, req, data)
+	return string(id), err
+}
+
+// drop has a node delete its copy of an object that will never be named. If that fails, the ticket sees to it.
+func (s *Store) drop(m coord.Member, object uint64) {
+	ctx, cancel := context.WithTimeout(s.life, timeout(0))
+	defer cancel()
+	_, _ = peer.CallJSON[uint64, struct{}](ctx, s.node, m.Addr, dropPath, object)
+}
+
+func (s *Store) serveDrop(_ context.Context, object uint64) (struct{}, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.deleted = append(s.deleted, object)
+	return struct{}{}, nil
 }
 
 // servePut answers with the ID of the disk that took the copy, which is not the one

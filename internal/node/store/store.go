@@ -53,6 +53,7 @@ var (
 // Store is one node's part of the group's store. It is safe for concurrent use.
 type Store struct {
 	lacking, short atomic.Int64 // see Filled and Short
+	share          atomic.Int64 // see SetShare
 
 	cluster *coord.Cluster
 	node    *peer.Node
@@ -87,6 +88,7 @@ func New(disk vfs.FS, cluster *coord.Cluster, node *peer.Node) *Store {
 	s.lacking.Store(-1)
 	s.life, s.stop = context.WithCancel(context.Background())
 	peer.HandleUpload(node, putPath, s.servePut)
+	peer.HandleJSON(node, dropPath, s.serveDrop)
 	peer.HandleBytes(node, readPath, s.serveRead)
 	peer.HandleJSON(node, orphansPath, func(ctx context.Context, prefixes []string) ([]Orphan, error) { return s.OwnOrphans(ctx, prefixes...) })
 	return s

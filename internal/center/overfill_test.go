@@ -1,0 +1,68 @@
+package center_test
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tracefold/internal/base/vfs"
+	"tracefold/internal/link/linktest"
+	"tracefold/internal/node/config"
+	"tracefold/internal/node/coord"
+)
+
+// tightCenters runs nodes whose disks are as tight as large ones: the limit is 80% of each.
+func tightCenters(t *testing.T, w *linktest.World, nodes int) (kv coord.KV, stops []func()) {
+	const room = capacity / 16
+	group := coord.NewMem(3)
+	for i := range nodes {
+		name, disk := fmt.Sprint("center", i), vfs.NewMem()
+		disk.SetCapacity(room / 2 * 10 / 8)
+		if i == 0 {
+			name = "center"
+		}
+		node, stop := runCenter(t, w, group, roomy{disk}, config.Node{Name: name, DiskBytes: room})
+		if t.Cleanup(stop); i == 0 {
+			kv = node
+		}
+		stops = append(stops, stop)
+	}
+	return kv, stops
+}
+
+// roomy is a disk that fills sooner than it says.
+type roomy struct{ vfs.FS }
+
+func (roomy) Space() (free, total int64, err error) { return capacity, capacity, nil }
+
+func TestACenterAtItsLimitGoesOnWithoutOneNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := linktest.NewWorld(t)
+		_, stops := tightCenters(t, w, 4)
+		time.AfterFunc(45*time.Minute, stops[3])
+		applyWindows(t, w, 80)
+	})
+}
+
+func TestHistoryExpiresOnlyForSeveralNodesThatStayAway(t *testing.T) {
+	for dead, expires := range map[int]bool{1: false, 3: true} {
+		synctest.Test(t, func(t *testing.T) {
+			w := linktest.NewWorld(t)
+			kv, stops := tightCenters(t, w, 6)
+			applyWindows(t, w, 70)
+			before := windowsWithModels(t, kv)
+			before := windowsWithModels(t, kv)
+			for _, stop := range stops[6-dead:] {
+				stop()
+				time.Sleep(3 * time.Minute)
+			}
+			if time.Sleep(45 * time.Minute); windowsWithModels(t, kv) != before {
+				t.Errorf("%d dead: history expired before the hour was up", dead)
+			}
+			if time.Sleep(20 * time.Minute); windowsWithModels(t, kv) < before != expires {
+				t.Errorf("%d dead: %d of %d models are left", dead, windowsWithModels(t, kv), before)
+			}
+		})
+	}
+}
