@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"tracefold/internal/base/vfs"
+	"tracefold/internal/center/query/querytest"
+	"tracefold/internal/link"
 	"tracefold/internal/link/linktest"
+	"tracefold/internal/link/spool"
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/coord"
 )
@@ -52,7 +55,6 @@ func TestHistoryExpiresOnlyForSeveralNodesThatStayAway(t *testing.T) {
 			kv, stops := tightCenters(t, w, 6)
 			applyWindows(t, w, 70)
 			before := windowsWithModels(t, kv)
-			before := windowsWithModels(t, kv)
 			for _, stop := range stops[6-dead:] {
 				stop()
 				time.Sleep(3 * time.Minute)
@@ -65,4 +67,25 @@ func TestHistoryExpiresOnlyForSeveralNodesThatStayAway(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestABacklogLargerThanTheFreeSpaceIsApplied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := linktest.NewWorld(t)
+		tightCenters(t, w, 3)
+		region := w.NewRegion("r1", 1, time.Minute, new(linktest.WAN), link.Config{Centers: []string{"center:link"}, BitsPerSecond: 20e6})
+		var backlog []spool.Window
+		for i := range 32 {
+			at := time.Now().Truncate(time.Minute).Add(time.Duration(i-32) * time.Minute)
+			var traces []querytest.Trace
+			for n := range 400 {
+				traces = append(traces, querytest.Call(uint64(n), fmt.Sprint("op ", n), at.Add(time.Second), time.Millisecond, 0))
+			}
+			backlog = append(backlog, spool.Window{Start: at, Model: querytest.Fit(t, time.Minute, traces...)})
+		}
+		region.Seal(backlog...)
+		if time.Sleep(5 * time.Minute); region.Spooled() > 0 {
+			t.Errorf("%d windows were not applied", region.Spooled())
+		}
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,6 +22,7 @@ import (
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
+	"tracefold/internal/node/store"
 )
 
 const (
@@ -43,7 +45,7 @@ var (
 // is ignored. A nil error means that the outcome is durable.
 func (l *Ledger) Deliver(ctx context.Context, region string, parcels []link.Parcel) error {
 	defer prometheus.NewTimer(applySeconds).ObserveDuration()
-	for searched := len(parcels) == 0; ; {
+	for searched, most := len(parcels) == 0, len(parcels); ; {
 		r, err := l.region(ctx, region)
 		if err != nil {
 			return err
@@ -56,7 +58,11 @@ func (l *Ledger) Deliver(ctx context.Context, region string, parcels []link.Parc
 			continue
 		}
 		arrivals := r.arrivals(parcels)
-		n, err := l.apply(ctx, r, arrivals)
+		n, err := l.apply(ctx, r, arrivals[:min(len(arrivals), most)])
+		if errors.Is(err, syscall.ENOSPC) && most > 1 { // a backlog may not fit at once, and only what is applied makes older windows expire
+			most = 1
+			continue
+		}
 		if err != nil || n == len(arrivals) {
 			return err
 		}
@@ -73,6 +79,7 @@ type arrival struct {
 	confirmed time.Time // see label
 	record    *Record   // once it is staged
 	files     []coord.Op
+	staged    []store.Ref // those of files that are new
 }
 
 func (r *Region) arrivals(parcels []link.Parcel) (arrivals []*arrival) {
@@ -97,6 +104,8 @@ func (l *Ledger) apply(ctx context.Context, r *Region, arrivals []*arrival) (n i
 	if len(arrivals) == 0 {
 		return 0, nil
 	}
+	named := 0 // how many arrivals a transaction may have named
+	defer func() { l.discard(arrivals[named:]) }()
 	g, stageCtx := errgroup.WithContext(ctx)
 	g.SetLimit(staging)
 	for i, a := range arrivals {
@@ -113,11 +122,28 @@ func (l *Ledger) apply(ctx context.Context, r *Region, arrivals []*arrival) (n i
 		b.add(arrivals[n])
 	}
 	b.put(kindHead, "", b.head)
-	if done, err := l.commit(ctx, &b.change, r.sameHead()); !done {
+	done, err := l.commit(ctx, &b.change, r.sameHead())
+	if done || err != nil {
+		named = n
+	}
+	if !done {
 		return 0, err
 	}
 	report(r, b.head, arrivals[:n])
 	return n, nil
+}
+
+// discard undoes stage. Otherwise each retry of a delivery would take more of the disks.
+func (l *Ledger) discard(arrivals []*arrival) {
+	var drops errgroup.Group
+	drops.SetLimit(2 * staging)
+	for _, a := range arrivals {
+		for _, ref := range a.staged {
+			drops.Go(func() error { l.files.Discard(ref); return nil })
+			a.record, a.files, a.staged = nil, nil, nil
+		}
+	}
+	_ = drops.Wait() // none fails
 }
 
 // settled reports whether nothing is to be done with a parcel for a decided
@@ -171,22 +197,26 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 	lab := label{Region: r.Name, Entry: a.Entry, Confirmed: a.confirmed, Conflict: a.conflict, Record: *rec}
 	var storing errgroup.Group // the model, beside its sums
 	var modelFile File
-	var modelOp coord.Op
+	var refs [2]store.Ref
 	storing.Go(func() (err error) {
-		modelFile, modelOp, err = l.stageLabelled(ctx, modelKind, lab, sums.File{Data: slices.Concat(a.Model, guide)})
+		modelFile, refs[1], err = l.stageLabelled(ctx, modelKind, lab, sums.File{Data: slices.Concat(a.Model, guide)})
 		return err
 	})
 	var sumsErr error
 	if summed {
 		rec.setShares(m.Summary().Windows)
 		rec.BadClocks = m.Summary().BadClocks[:min(len(m.Summary().BadClocks), maxBadClocks)]
-		a.files = make([]coord.Op, 1)
 		whole := lab
 		whole.Record = *rec
-		rec.Sums, a.files[0], sumsErr = l.stageLabelled(ctx, sumsKind, whole, file)
+		rec.Sums, refs[0], sumsErr = l.stageLabelled(ctx, sumsKind, whole, file)
 	}
 	err = errors.Join(storing.Wait(), sumsErr)
-	rec.Model, a.files = modelFile, append(a.files, modelOp)
+	rec.Model = modelFile
+	for _, ref := range refs {
+		if ref.Name != "" {
+			a.files, a.staged = append(a.files, ref.Op()), append(a.staged, ref)
+		}
+	}
 	return err
 }
 
@@ -255,11 +285,12 @@ func open(data []byte, rec *Record) (*model.Model, error) {
 // stageFile stores a file under a name that no other try has, and returns the
 // operation that names it.
 func (l *Ledger) stageFile(ctx context.Context, kind, region string, start time.Time, f sums.File) (File, coord.Op, error) {
-	return l.stageLabelled(ctx, kind, label{Region: region, Record: Record{Start: start}}, f)
+	file, ref, err := l.stageLabelled(ctx, kind, label{Region: region, Record: Record{Start: start}}, f)
+	return file, ref.Op(), err
 }
 
 // stageLabelled is stageFile, and stores lab with the file if that has an entry.
-func (l *Ledger) stageLabelled(ctx context.Context, kind string, lab label, f sums.File) (File, coord.Op, error) {
+func (l *Ledger) stageLabelled(ctx context.Context, kind string, lab label, f sums.File) (File, store.Ref, error) {
 	name := fmt.Sprintf("%s%d-%s", filePrefix(kind, lab.Region), lab.Record.Start.Unix(), rand.Text()[:12])
 	lab.Kind, lab.File = kind, File{
 		Name:       name,
@@ -275,10 +306,10 @@ func (l *Ledger) stageLabelled(ctx context.Context, kind string, lab label, f su
 	}
 	ref, err := l.files.StageLabelled(ctx, name, f.Data, encoded)
 	if err != nil {
-		return File{}, coord.Op{}, fmt.Errorf("store %s: %w", name, err)
+		return File{}, ref, fmt.Errorf("store %s: %w", name, err)
 	}
 	lab.File.LabelBytes = ref.LabelSize
-	return lab.File, ref.Op(), nil
+	return lab.File, ref, nil
 }
 
 func filePrefix(kind, region string) string { return kind + "/" + region + "-" }

@@ -113,13 +113,14 @@ func (r *repairer) review() (tasks []task) {
 			continue
 		}
 		t, delay := r.plan(name, bytes)
-		if due := w.since.Add(delay); t.action == nothing {
+		switch due := w.since.Add(delay); {
+		case t.action == nothing:
 			delete(r.waiting, name)
-		} else if t.action == postpone {
+		case t.action == postpone:
 			r.waiting[name] = wait{w.since, now.Add(retryAfter)}
-		} else if now.Before(due) {
+		case now.Before(due):
 			r.waiting[name] = wait{w.since, due}
-		} else {
+		default:
 			// Success changes the record, which replaces this entry.
 			r.waiting[name] = wait{w.since, now.Add(retryAfter)}
 			tasks = append(tasks, t)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -82,18 +83,24 @@ func (s *Store) put(m coord.Member, req putRequest, data []byte) (string, error)
 	return string(id), err
 }
 
-// drop has a node delete its copy of an object that will never be named. If that fails, the ticket sees to it.
-func (s *Store) drop(m coord.Member, object uint64) {
-	ctx, cancel := context.WithTimeout(s.life, timeout(0))
-	defer cancel()
-	_, _ = peer.CallJSON[uint64, struct{}](ctx, s.node, m.Addr, dropPath, object)
+// Discard deletes the copies of a staged file, which no transaction may have named or ever name.
+func (s *Store) Discard(ref Ref) {
+	var drops sync.WaitGroup
+	for _, m := range s.cluster.Live() {
+		drops.Go(func() { s.drop(m, ref.ID) })
+	}
+	drops.Wait()
 }
 
-func (s *Store) serveDrop(_ context.Context, object uint64) (struct{}, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.deleted = append(s.deleted, object)
-	return struct{}{}, nil
+// drop has a node delete its copy of an object. If that fails, the ticket sees to it.
+func (s *Store) drop(m coord.Member, object uint64) {
+	ctx, cancel := context.WithTimeout(s.life, awayTimeout)
+	defer cancel()
+	_, _ = peer.CallJSON[uint64, bool](ctx, s.node, m.Addr, dropPath, object)
+}
+
+func (s *Store) serveDrop(_ context.Context, object uint64) (bool, error) {
+	return s.copies.remove(object), nil
 }
 
 // servePut answers with the ID of the disk that took the copy, which is not the one
