@@ -107,7 +107,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is over 10 s behind. By 20 s the region pushes back."
+          summary: "{{ $labels.instance }} is over 10 s behind. The region is about to push back, or does."
 
       - alert: TracefoldDiskFilling
         expr: tracefold_edge_disk_used_ratio > 0.8
