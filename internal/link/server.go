@@ -120,7 +120,7 @@ func (s *Server) serveConn(ctx context.Context, raw net.Conn) {
 	}
 	defer s.creds.CloseIfWithdrawn(ctx, &state, raw)()
 	region := sender.Region
-	for {
+	for told := 0; ; {
 		_ = c.SetDeadline(time.Now().Add(2 * idleLimit))
 		req, err := readFrame(c)
 		if err != nil {
@@ -128,6 +128,10 @@ func (s *Server) serveConn(ctx context.Context, raw net.Conn) {
 		}
 		receivedBytes.WithLabelValues(region).Add(float64(len(req.body)))
 		reply := replyOf(s.answer(ctx, region, req))
+		if reply.kind == kindOK { // the shipper paces both directions, and sees only its own retransmissions
+			more := min(max(retransmitted(raw)-told, 0), mostResends)
+			reply.n, told = uint64(more), told+more
+		}
 		_ = c.SetDeadline(time.Now().Add(maxPatience))
 		if _, err := c.Write(reply.encode()); err != nil {
 			return

@@ -84,7 +84,7 @@ func (s *session) send(req []byte, cost int, limit time.Duration) ([]byte, time.
 	var reply frame
 	if err == nil {
 		reply, err = c.roundTrip(req, began.Add(limit))
-		s.chargeResends(c)
+		s.chargeResends(c, reply)
 	}
 	if err != nil {
 		s.end(err)
@@ -112,10 +112,14 @@ func (c *conn) roundTrip(req []byte, deadline time.Time) (frame, error) {
 	return readFrame(c.tls)
 }
 
-func (s *session) chargeResends(c *conn) {
-	if n := retransmitted(c.raw); n > c.resends {
-		s.pacer.settle(0, (n-c.resends)*(packetPayload+packetHeaders))
-		c.resends = n
+// chargeResends counts the packets that either end has sent again.
+func (s *session) chargeResends(c *conn, reply frame) {
+	packets := max(retransmitted(c.raw)-c.resends, 0)
+	if c.resends += packets; reply.kind == kindOK {
+		packets += int(min(reply.n, mostResends))
+	}
+	if packets > 0 {
+		s.pacer.settle(0, packets*(packetPayload+packetHeaders))
 	}
 }
 

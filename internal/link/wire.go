@@ -19,7 +19,9 @@ const (
 	minChunk, maxChunk = 4096, 1 << 20
 	// frameBytes bounds what a reply takes besides its body.
 	frameBytes = 8 + codec.Overhead
-	maxFrame   = maxChunk + 1024
+	// mostResends is the most packets that one reply reports, so that it stays within frameBytes.
+	mostResends = 1<<14 - 1
+	maxFrame    = maxChunk + 1024
 	// MaxMessage is the largest message, and so the largest model, that a center takes.
 	MaxMessage = 1 << 30
 )
@@ -34,7 +36,7 @@ const (
 
 // The kinds of reply.
 const (
-	kindOK         byte = iota + 16 // body is the result
+	kindOK         byte = iota + 16 // body is the result, and n the packets that the center has sent again since its last one
 	kindFailed                      // body is the reason
 	kindNoBase                      // the center lacks a model that the message refers to
 	kindUnreadable                  // n is the start of a window whose model the center cannot read, and body the cause
