@@ -27,12 +27,13 @@ An expired model moves to another field of its record, where no query sees it. I
 
 - A region that is 48 hours behind is not waited for. Without that, one that was shut down would make all others send their keys for ever.
 - The center's bytes still come first, the oldest model first. To give up old sums for them would trade days of counts for minutes of calls.
+- A region that is short of room drops the reserves that every region is 5 minutes past. To pass those on would fill the link of any region with small disks, with no fault.
 
-Past either, the calls are marked. If the keys came but the model was gone, only the windows of the fragments with those keys are.
+Past any of these, the calls are marked. If the keys came but the model was gone, only the windows of the fragments with those keys are.
 
 ## What it costs
 
 - Keys have 15% of an edge's disk of their own. They may add what the models leave of theirs.
 - During a region's own cut, keys can make it push back before its models would. Before, they gave way.
-- During another's long cut, a region's link carries all its keys. By arithmetic that is 90 MB a minute at the full rate, beside 35 of model, of 150. What does not fit piles up, and pushes back.
-- With a `retain_models` under half an hour, the center's disk holds more than it shows.
+- During another's long cut, a region's link carries all its keys. By arithmetic that is about 150 MB a minute at the full rate, and its models leave 115 of the link. What does not fit piles up, and then pushes back.
+- With a `retain_models` under 15 minutes, the center's disk holds more than it shows.

@@ -48,5 +48,5 @@ func newBudget(cfg config.Node) budget {
 }
 
 // keepFree returns the free space below which intake pushes back. Segments go only once their fingerprints
-// are stored, which take up to a third as much, so a disk with less could never be freed.
-func (b budget) keepFree(segments int64) int64 { return max(b.reserve, b.reserve/4*3+segments/3) }
+// and keys are stored, which for the smallest spans take almost as much, so a disk with less could never be freed.
+func (b budget) keepFree(segments int64) int64 { return max(b.reserve, b.reserve/4*3+segments) }

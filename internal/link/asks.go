@@ -40,7 +40,7 @@ func (r *Round) Asked(reserve time.Time, length time.Duration) iter.Seq2[string,
 		for region, windows := range r.Asks {
 			for _, w := range windows {
 				fresh := !reserve.Before(r.From[r.Region]) || !w.Before(r.From[region])
-				if fresh && w.Sub(reserve).Abs() <= stitch.Reach(region == r.Region)+length && !yield(region, w) {
+				if fresh && w.Sub(reserve).Abs() <= stitch.Reach+length && !yield(region, w) {
 					return
 				}
 			}

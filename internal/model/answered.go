@@ -12,7 +12,7 @@ import (
 	"tracefold/internal/model/stitch"
 )
 
-var answeredFormat = codec.Format{Name: "list of answered anchors", Magic: "TFAA", Version: 1}
+var answeredFormat = codec.Format{Name: "list of answered anchors", Magic: "TFAA", Version: 2, Oldest: 1}
 
 // Answered is the anchors that have come out of a model's Reserve. The file has them twice, in pages by key
 // and by piece. It reads a page when that is first needed, and is safe for concurrent use. A nil one is empty.

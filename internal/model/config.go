@@ -44,7 +44,7 @@ type Config struct {
 	Window   time.Duration // 60 s
 	MaxError float64       // the declared error of percentiles; 0.05
 	// MemoryBytes bounds one Fitter; 384 MiB, which holds 20 million spans.
-	// Successive Fitters share a quarter as much again, for joining late spans.
+	// Successive Fitters share a third as much again, for joining late spans.
 	// What is counted flat may take half as much again before the Fitter is Full.
 	MemoryBytes int64
 	// SlotBytes is a Fitter's part of the memory of each slot's owner; all of it. See Share.

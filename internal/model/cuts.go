@@ -20,6 +20,9 @@ func (f *Fitter) Doubt(id span.TraceID) {
 	f.memory.Want(trace, doubted(trace))
 }
 
+// SetTime gives the region's time, in Unix nanoseconds. Without it the Fitter cannot tell what it has forgotten.
+func (f *Fitter) SetTime(now int64) { f.memory.SetTime(now) }
+
 // doubted is the key that stands for every span of a trace.
 func doubted(trace uint64) stitch.Key { return stitch.Key(^trace) }
 
@@ -28,19 +31,26 @@ func doubted(trace uint64) stitch.Key { return stitch.Key(^trace) }
 func (f *Fitter) anchor(trace uint64, wanted bool, spans []span.Skeleton, piece []int32) {
 	f.anchors = f.anchors[:0]
 	all := wanted && f.memory.Wanted(uint64(doubted(trace)))
+	perhaps := f.memory.MayBeWanted(trace)
+	perhapsAll := perhaps && f.memory.MayBeWanted(uint64(doubted(trace)))
 	for at, i := range piece {
 		s, r := &spans[i], &f.records[i]
 		f.lineages[i] = f.lineage(spans, i)
 		exposed := f.cfg.CrossRegion && f.lineages[i] != shielded
 		f.keys[i] = exposed || f.keyed(spans, i)
-		if (f.keys[i] || wanted) && (!f.linker.Shadowed[i] || f.keys[i] && f.hasTwin(spans, i)) {
+		spare := f.cfg.Withhold && f.clientless(spans, i)
+		if (f.keys[i] || wanted || perhaps || spare) && (!f.linker.Shadowed[i] || f.keys[i] && f.hasTwin(spans, i)) {
 			key := stitch.KeyOf(trace, s.ID)
 			waited := wanted && (all || f.memory.Wanted(uint64(key)))
+			kept := f.keys[i] || waited || perhaps && (perhapsAll || f.memory.MayBeWanted(uint64(key)))
 			if !waited && f.cfg.Withhold {
 				key |= stitch.Withheld
 			}
-			if f.keys[i] || waited {
-				f.anchors = append(f.anchors, stitch.End{Key: key, Stamp: stitch.AnchorStamp(s.Kind, s.End), Node: uint32(at)})
+			if !kept {
+				key |= stitch.Spare
+			}
+			if kept || spare {
+				f.anchors = append(f.anchors, stitch.End{Key: key, Check: f.trace.Check(s.ID), Stamp: stitch.AnchorStamp(s.Kind, s.End), Node: uint32(at)})
 			}
 			// A claim needs no reserve, and serves as well once the call is answered.
 			r.Anchored = waited || exposed || f.keys[i] && (s.Kind != span.KindClient || f.unanswered(spans, i))
@@ -89,10 +99,10 @@ func (f *Fitter) lineage(spans []span.Skeleton, i int32) (l lineage) {
 // detachTwins makes a fragment of each server span that seems to be called by a span which is no client, but has the id of
 // one in an earlier piece. That is its client, as in Zipkin, and the span that it seems to be under is the client's parent.
 func (f *Fitter) detachTwins(trace uint64, spans []span.Skeleton) {
-	if !f.cfg.CrossRegion || !f.memory.Wanted(trace) { // the client would have waited for its parent
+	if !f.cfg.CrossRegion || !f.memory.Wanted(trace) && !f.memory.MayBeWanted(trace) { // the client would have waited for its parent
 		return
 	}
-	suspects := map[uint32]int32{}
+	suspects := map[uint64]int32{}
 	for i, p := range f.linker.Parent {
 		if s := &spans[i]; p >= 0 && s.Kind == span.KindServer && !caller(&spans[p]) && spans[p].Service != s.Service {
 			suspects[stitch.Word(s.ID, true)] = int32(i)
@@ -102,7 +112,7 @@ func (f *Fitter) detachTwins(trace uint64, spans []span.Skeleton) {
 		return
 	}
 	var twins []int32
-	f.memory.RecallAll(trace, func(word uint32, _ stitch.Claim) {
+	f.memory.RecallAll(trace, func(word uint64, _ stitch.Claim) {
 		if i, ok := suspects[word|1]; ok {
 			twins = append(twins, i)
 			f.memory.Want(trace, stitch.KeyOf(trace, spans[i].Parent))
@@ -127,20 +137,20 @@ func (f *Fitter) mark(i int32, mark byte) { f.names.Service(f.records[i].Row).Ma
 func caller(s *span.Skeleton) bool { return s.Kind == span.KindClient || s.Kind == span.KindProducer }
 func called(s *span.Skeleton) bool { return s.Kind == span.KindServer || s.Kind == span.KindConsumer }
 
-// unjoined reports whether a service's marks say that a lost shard may have left it a fragment.
+// unjoined reports whether a service's marks say that a lost shard, or one that forgot, may have left it a fragment.
 func unjoined(marks byte) bool {
 	return marks&markUnjoined != 0 || marks&markOrphan != 0 && marks&markKeyless != 0
 }
 
 // recall returns the claims of the trace's fragments on earlier pieces, by the parent's stitch.Word.
-func (f *Fitter) recall(trace uint64, spans []span.Skeleton) map[uint32]*stitch.Claim {
+func (f *Fitter) recall(trace uint64, spans []span.Skeleton) map[uint64]*stitch.Claim {
 	if !slices.ContainsFunc(f.linker.Children(-1), func(top int32) bool { return spans[top].Parent != 0 }) {
 		return nil
 	}
-	var claims map[uint32]*stitch.Claim
-	f.memory.Recall(trace, func(word uint32, claim stitch.Claim) {
+	var claims map[uint64]*stitch.Claim
+	f.memory.Recall(trace, func(word uint64, claim stitch.Claim) {
 		if claims == nil {
-			claims = map[uint32]*stitch.Claim{}
+			claims = map[uint64]*stitch.Claim{}
 			for _, top := range f.linker.Children(-1) {
 				claims[stitch.Word(spans[top].Parent, false)] = nil
 			}
@@ -152,31 +162,32 @@ func (f *Fitter) recall(trace uint64, spans []span.Skeleton) map[uint32]*stitch.
 	return claims
 }
 
-// fosters returns the top span of the trace's main piece, and the keys of the anchors that it gets for the other
+// fosters returns the top span of the trace's main piece, and the anchors that it gets for the other
 // fragments. If their parents never come, they then still regenerate in one trace with it.
-func (f *Fitter) fosters(trace uint64, spans []span.Skeleton, claims map[uint32]*stitch.Claim) (host int32, keys []stitch.Key) {
+func (f *Fitter) fosters(trace uint64, spans []span.Skeleton, claims map[uint64]*stitch.Claim) (host int32, anchors []stitch.End) {
 	tops := f.linker.Children(-1)
 	if len(tops) < 2 {
 		return -1, nil
 	}
 	host = tops[max(slices.IndexFunc(tops, func(top int32) bool { return spans[top].Parent == 0 }), 0)]
+	stamp := stitch.AnchorStamp(spans[host].Kind, spans[host].End)
 	for _, top := range tops {
 		if parent := spans[top].Parent; top != host && parent != 0 && claims[stitch.Word(parent, false)] == nil {
-			keys = append(keys, stitch.KeyOf(trace, parent).Foster())
+			anchors = append(anchors, stitch.End{Key: stitch.KeyOf(trace, parent).Foster(), Check: f.trace.Check(parent), Stamp: stamp})
 		}
 	}
-	slices.Sort(keys)
-	return host, slices.Compact(keys)
+	stitch.SortByKey(anchors)
+	return host, slices.Compact(anchors)
 }
 
-func (f *Fitter) head(trace uint64, s *span.Skeleton, i int32, claims map[uint32]*stitch.Claim) tree.Head {
+func (f *Fitter) head(trace uint64, s *span.Skeleton, i int32, claims map[uint64]*stitch.Claim) tree.Head {
 	h := tree.Head{Window: f.windows[i], Fragment: s.Parent != 0}
 	if !h.Fragment {
 		return h
 	}
 	h.Stamp = stitch.FragmentStamp(s.Kind, s.Start, s.End)
 	if h.Twinned = f.cfg.CrossRegion && s.Kind == span.KindServer && s.ID != 0; h.Twinned {
-		h.Twin = stitch.KeyOf(trace, s.ID)
+		h.Twin, h.TwinCheck = stitch.KeyOf(trace, s.ID), f.trace.Check(s.ID)
 	}
 	if claim := claims[stitch.Word(s.Parent, false)]; claim != nil {
 		if h.Claimed, h.Claim = true, *claim; called(s) {
@@ -184,13 +195,14 @@ func (f *Fitter) head(trace uint64, s *span.Skeleton, i int32, claims map[uint32
 		}
 		return h
 	}
-	h.Key = stitch.KeyOf(trace, s.Parent)
+	h.Key, h.Check = stitch.KeyOf(trace, s.Parent), f.trace.Check(s.Parent)
 	f.memory.Want(trace, h.Key)
-	switch {
-	case !f.memory.Wanted(uint64(doubted(trace))):
-	case called(s):
+	if !f.memory.Wanted(uint64(doubted(trace))) && !f.memory.Forgot(s.End) {
+		return h
+	}
+	if h.Check |= stitch.Doubted; called(s) {
 		f.mark(i, markOrphan)
-	default:
+	} else {
 		f.mark(i, markUnjoined)
 	}
 	return h

@@ -16,6 +16,7 @@ type Ends struct{ Callers, Callees []Cut }
 // Cut is a span that a join bears on. The join is that of its Key, or for a fragment, of its Claim if that is set.
 type Cut struct {
 	Key   stitch.Key
+	Check stitch.Check
 	Claim *stitch.Claim
 	End
 	Facts
@@ -107,7 +108,7 @@ func (e *Ends) add(rows graph, g *unpacked, v Verdicts) {
 				continue
 			}
 			for _, end := range own.Fragments {
-				c := Cut{Key: end.Key, Facts: Facts{Role: Top}, Group: uint64(end.Piece) << 32, Bucket: buckets[end.Piece-base]}
+				c := Cut{Key: end.Key, Check: end.Check, Facts: Facts{Role: Top}, Group: uint64(end.Piece) << 32, Bucket: buckets[end.Piece-base]}
 				if end.Node == stitch.Twin {
 					c.Role = Twin
 				}
@@ -143,7 +144,7 @@ func (f *endFinder) addAnchor(a stitch.End, root uint32) {
 	if a.Node >= f.unpacked.Shapes[root].Size {
 		return
 	}
-	anchor := f.Anchor(root, a.Node, func(path int32) Cut { return f.at(Cut{Key: a.Key}, Anchor, path) })
+	anchor := f.Anchor(root, a.Node, func(path int32) Cut { return f.at(Cut{Key: a.Key, Check: a.Check}, Anchor, path) })
 	if anchor.Group |= uint64(a.Piece) << 32; anchor.Loose { // its open call is a Below, and is dealt a duration only as that
 		cmp.Or(anchor.Lead, &anchor).Open = false
 	}

@@ -24,7 +24,7 @@ const (
 	markCut        // it has the most spans in a piece of a trace that passed the byte cap
 	markFlat       // a trace that it starts came when memory was full
 	markCallerKeys // a span of it that was counted flat had an anchor
-	markUnjoined   // a fragment's parent may have been fitted by a shard that is gone
+	markUnjoined   // a fragment's parent may have been fitted by a shard that is gone, or that has forgotten it
 	markOrphan     // the same of a server or consumer, which is joined anyway if its caller had an anchor
 	markKeyless    // some caller of its servers or consumers would have had none
 	markPlain      // see plain.go
@@ -59,6 +59,7 @@ type Fitter struct {
 	stacks  *stacks.Table
 	memory  *stitch.Memory
 	novel   novelty
+	clients clients
 	refs    []byte // scratch
 
 	slotLimit int64 // the bytes of trees past which a slot's pieces go to another
@@ -69,6 +70,8 @@ type Fitter struct {
 	batch  *span.Batch   // at hand
 	all    []values.Node // for each of its spans
 	atHand uint64        // the service whose row or profile is being added, or that is being sealed
+
+	trace stitch.Trace // at hand
 
 	// Of the trace at hand, by span.
 	skeletons []span.Skeleton
@@ -81,7 +84,7 @@ type Fitter struct {
 	places    []int32
 	keys      []bool // see keyed
 	lineages  []lineage
-	words     []uint32
+	words     []uint64
 	anchors   []stitch.End // of the piece at hand
 	nodes     []values.Node
 }
@@ -100,26 +103,29 @@ type sentRow struct {
 // rowState is what a Fitter keeps for each row.
 type rowState struct {
 	entry *entryState // if it has been at the top of a piece
+	// Of its service; see clientless.
+	sendsClients *bool
+	sentClients  bool
 }
 
 // NewFitter returns an empty Fitter.
 func NewFitter(cfg Config) *Fitter {
 	cfg = cfg.withDefaults()
 	table := names.NewTable(names.Limits{Services: cfg.MaxServices, Operations: cfg.MaxOperations, Bytes: cfg.MemoryBytes / 3})
-	return newFitter(cfg, table, stitch.NewMemory(cfg.MemoryBytes/4), values.NewLog(Ranges, cfg.MemoryBytes))
+	return newFitter(cfg, table, stitch.NewMemory(cfg.MemoryBytes/3), values.NewLog(Ranges, cfg.MemoryBytes))
 }
 
 func newFitter(cfg Config, table *names.Table, memory *stitch.Memory, log *values.Log) *Fitter {
 	log.LimitSlots(cfg.SlotBytes / 4 * 5)
 	return &Fitter{cfg: cfg, serial: 1, slotLimit: cfg.SlotBytes / 8, names: table, memory: memory, entries: map[uint64]*entryState{}, logs: make([]tree.Log, Ranges), fresh: make([][]uint32, Ranges),
-		values: log, stacks: stacks.NewTable(cfg.MemoryBytes / 4)}
+		clients: clients{now: map[uint64]*bool{}}, values: log, stacks: stacks.NewTable(cfg.MemoryBytes / 4)}
 }
 
 // Next returns an empty Fitter for the next window, which remembers what helps
 // to join late spans. After it, f only takes Seal, which may run beside the new Fitter.
 func (f *Fitter) Next() *Fitter {
 	next := newFitter(f.cfg, f.names.Next(), f.memory, f.values.Next())
-	next.novel.before = f.novel.now
+	next.novel.before, next.clients.before = f.novel.now, f.clients.now
 	next.own, next.sent = f.own, f.sent[:0]
 	if next.names.Epoch == f.names.Epoch && f.serial < math.MaxUint16 {
 		next.epoch, next.sent, next.serial = f.epoch, f.sent, f.serial+1
@@ -266,7 +272,8 @@ func (f *Fitter) markLargest() {
 }
 
 func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (notable Notable) {
-	trace := xxh3.Hash(id[:])
+	f.trace = stitch.TraceOf(id)
+	trace := f.trace.Hash
 	f.detachTwins(trace, spans)
 	if f.describe(spans); f.addPlain(spans) {
 		return 0
@@ -282,8 +289,8 @@ func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (notable Notable) {
 		rest = rest[len(piece):]
 		head := f.head(trace, &spans[top], top, claims)
 		f.anchor(trace, wanted, spans, piece)
-		for i := 0; top == host && i < len(fosters); i++ {
-			f.anchors = append(f.anchors, stitch.End{Key: fosters[i], Stamp: stitch.AnchorStamp(spans[top].Kind, spans[top].End)})
+		if top == host {
+			f.anchors = append(f.anchors, fosters...)
 		}
 		head.Anchors = f.anchors
 		entry := f.entry(top)

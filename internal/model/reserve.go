@@ -13,7 +13,7 @@ import (
 	"tracefold/internal/model/stitch"
 )
 
-var reserveFormat = codec.Format{Name: "reserve of keys", Magic: "TFRK", Version: 1}
+var reserveFormat = codec.Format{Name: "reserve of keys", Magic: "TFRK", Version: 2, Oldest: 1}
 
 const (
 	prefixBytes = stitch.PrefixBits / 8
@@ -50,7 +50,7 @@ func (w *withheld) len() int { return len(w.prefixes) / prefixBytes }
 // add adds an anchor whose piece is not before the last one's.
 func (w *withheld) add(a stitch.End) {
 	w.prefixes = binary.LittleEndian.AppendUint64(w.prefixes, a.Key.Prefix())[:len(w.prefixes)+prefixBytes]
-	moved, long := a.Piece != w.last.Piece || a.Key.Tag() != w.last.Key.Tag(), a.Stamp >= lowStamp
+	moved, long := a.Piece != w.last.Piece || a.Key.Tag() != w.last.Key.Tag() || byte(a.Check) != byte(w.last.Check), a.Stamp >= lowStamp
 	b := binary.AppendUvarint(w.pages, uint64(bit(moved))|uint64(a.Key>>tagBits)%(1<<middleBits)<<middleAt|
 		uint64(bit(long))<<longAt|uint64(a.Stamp%lowStamp)<<stampAt|uint64(a.Node)<<nodeAt)
 	if moved {
@@ -58,6 +58,9 @@ func (w *withheld) add(a stitch.End) {
 	}
 	if long {
 		b = (a.Stamp / lowStamp).Append(b)
+	}
+	if b = binary.LittleEndian.AppendUint16(b, uint16(a.Check>>8)); moved {
+		b = append(b, byte(a.Check))
 	}
 	if w.pages, w.last = b, a; w.len()%reservePage == 0 {
 		w.endPage()
@@ -110,6 +113,7 @@ type Reserve struct {
 	file
 	prefixes []byte
 	pages    []anchorPage
+	checked  bool // its anchors have checks
 }
 
 type anchorPage struct {
@@ -121,11 +125,12 @@ type anchorPage struct {
 // OpenReserve reads the prefixes in a file of that size.
 func OpenReserve(size int64, read func(offset, n int64) ([]byte, error)) (*Reserve, error) {
 	r := &Reserve{file: file{size, read}}
-	index, at, _, err := r.index(reserveFormat, 0)
+	index, at, version, err := r.index(reserveFormat, 0)
 	if err != nil {
 		return nil, fmt.Errorf("open a reserve: %w", err)
 	}
 	in := &cursor{codec.NewReader(index), at, size}
+	r.checked = version > 1
 	if r.prefixes, err = r.load(in.blob()); err != nil {
 		return nil, err
 	}
@@ -226,7 +231,7 @@ func (r *Reserve) Answer(asks ...[]byte) (anchors []stitch.End, _ error) {
 		}
 		in, a := codec.NewReader(page), stitch.End{Piece: p.firstPiece}
 		for at := p.from; len(hits) > 0 && hits[0] < p.to; at++ {
-			if a = readAnchor(in, a, r.prefix(at)); at == hits[0] {
+			if a = r.readAnchor(in, a, r.prefix(at)); at == hits[0] {
 				anchors, hits = append(anchors, a), hits[1:]
 			}
 		}
@@ -239,7 +244,7 @@ func (r *Reserve) Answer(asks ...[]byte) (anchors []stitch.End, _ error) {
 }
 
 // readAnchor reads what withheld.add wrote in a page.
-func readAnchor(in *codec.Reader, last stitch.End, prefix uint64) stitch.End {
+func (r *Reserve) readAnchor(in *codec.Reader, last stitch.End, prefix uint64) stitch.End {
 	v, tag := in.Uvarint(), stitch.Key(last.Key.Tag())
 	a := stitch.End{Piece: last.Piece, Node: uint32(v >> nodeAt), Stamp: stitch.Stamp(v>>stampAt) % lowStamp}
 	if v&1 == 1 {
@@ -248,6 +253,12 @@ func readAnchor(in *codec.Reader, last stitch.End, prefix uint64) stitch.End {
 	}
 	if v>>longAt&1 == 1 {
 		a.Stamp += stitch.ReadStamp(in) * lowStamp
+	}
+	if r.checked {
+		if a.Check = stitch.Check(in.Byte())<<8 | stitch.Check(in.Byte())<<16; v&1 == 1 {
+			last.Check = stitch.Check(in.Byte())
+		}
+		a.Check |= last.Check & 0xff
 	}
 	a.Key = stitch.Key(prefix<<middleBits|v>>middleAt%(1<<middleBits))<<tagBits | tag
 	return a

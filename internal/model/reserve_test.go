@@ -14,7 +14,7 @@ import (
 func randomAnchors(n int) []stitch.End {
 	random, anchors := rand.New(rand.NewPCG(1, 2)), make([]stitch.End, n)
 	for i := range anchors {
-		anchors[i] = stitch.End{Key: stitch.Key(random.Uint64N(1 << stitch.KeyBits)), Piece: uint32(i / 4), Node: uint32(i % 40), Stamp: stitch.Stamp(i % (1 << stitch.DialBits))}
+		anchors[i] = stitch.End{Key: stitch.Key(random.Uint64N(1 << stitch.KeyBits)), Check: stitch.Check(random.Uint32N(1 << stitch.CheckBits)), Piece: uint32(i / 4), Node: uint32(i % 40), Stamp: stitch.Stamp(i % (1 << stitch.DialBits))}
 		if i%4 > 0 {
 			anchors[i].Key = anchors[i].Key&^0xffff | anchors[i-1].Key&0xffff
 		}

@@ -336,7 +336,9 @@ func (c *counter) loseKeys(p *tree.Piece) {
 		c.costOf(c.ref(&p.Nodes[0]).Service).gaveUp |= lostCalleeKeys
 	}
 	for _, a := range c.cuts.Anchors {
-		c.costOf(c.ref(&p.Nodes[a.Node]).Service).gaveUp |= lostCallerKeys
+		if a.Key < stitch.Spare {
+			c.costOf(c.ref(&p.Nodes[a.Node]).Service).gaveUp |= lostCallerKeys
+		}
 	}
 }
 

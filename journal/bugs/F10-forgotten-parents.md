@@ -1,11 +1,34 @@
 # F10: a shard forgets parents
 
-**Status:** open.
+**Status:** open, for the two limits below.
 
 **Found by** an independent test of the model under stress, run by a model; also a model's reading of this journal ([stitching](../stitching.md)).
 
-**How it shows.** None of 300 steps was joined to its job after the shard had taken 600,000 other fragments.
+**How it showed.** None of 300 steps was joined to its job after the shard had taken 600,000 other fragments.
 
-**Cause.** What a shard remembers is dropped by number, and is lost with the shard (`model/stitch/memory.go`). Nothing marks that.
+**Cause.** What a shard remembers was dropped by number, and is lost with the shard. Regions were joined over only 5 minutes, and only by client and producer spans. Nothing marked any of that.
 
-**Tests.** Expected to fail: the script `stress/forgotten_parents` in `test/cases`. No test shows restarts, moves, folding and the limits across regions.
+**Fix.**
+
+| Trigger | Now |
+|---|---|
+| Many fragments wait | Older keys go into a Bloom filter that lasts past the reach. Its errors only add anchors to the reserve |
+| A child comes after its parent was forgotten | Its service is flagged, or its window's edges are marked |
+| Regions' models are over 5 minutes apart | The reach is 15 minutes everywhere. A span that is later than that marks its window if it leaves a fragment unjoined |
+| The caller sends no client span | A service that sends none has a key for every span |
+| The shard is lost, and the caller had no key | The fragment says so, and marks its window's edges if the center finds no parent |
+
+The marks rest on the keeper's count of each window's unjoined fragments (`center/ledger/orphans.go`). A shard alone could not tell them from calls that cross a border.
+
+**Cost.** The keeper, a region's search of its reserves and the regeneration of a cut trace meet up to 2.5 times as many of the other regions' models. That is arithmetic, and was not measured with 12 full regions.
+At 10,000 spans/s the reference load's reserve grew from 2.1 to 2.9 MB a minute, and the fleet's not at all. A shard's memory for joins is a third of the fitter's, where it was a quarter.
+A restart marks the edges of the windows in which a request from a browser was in flight.
+
+**What went wrong.** With keys for its spans, a simulated region whose disks were full could commit no more: intake kept room free for the fingerprints of its segments, but not for their keys.
+It now keeps as much free as its segments take, where it kept a third.
+
+**What is left.** Two fragments look just like one whose parent is in a browser, so they are neither joined nor marked: a consumer that lags its producer by over 15 minutes, and a callee
+in another region whose caller sends client spans, but not for that call. A key for every span would join the second, at about three times the keys.
+
+**Tests.** `TestABusyShardStillKnowsWhichParentsAreWanted` and `TestAChildWhoseParentMayBeForgottenFlagsItsService` in `internal/model/regen`; `TestCallsWhoseEndsAreFarApart` in `internal/center/query`.
+Expected to fail: `TestACallWithNoSpanOfItsOwnIsJoinedAcrossRegions` there.

@@ -40,7 +40,7 @@ type asked struct {
 func (r *Record) asks() bool { return r.Sums.Callees > 0 }
 
 // reach is how far apart two windows may start, and have their ends joined.
-func (r *Region) reach(other *Region) time.Duration { return stitch.Reach(other == r) + r.Length }
+func (r *Region) reach() time.Duration { return stitch.Reach + r.Length }
 
 // within returns the records that start in [from, to).
 func within(records []*Record, from, to time.Time) []*Record {
@@ -63,7 +63,7 @@ func (v *View) unanswered(r *Region) (first time.Time, found bool) {
 	}
 	for i := 0; i < len(v.Regions) && len(r.withheld) > 0; i++ {
 		other := v.Regions[i]
-		from, to := r.withheld[0].Start.Add(-r.reach(other)), r.withheld[len(r.withheld)-1].Start.Add(r.reach(other)+1)
+		from, to := r.withheld[0].Start.Add(-r.reach()), r.withheld[len(r.withheld)-1].Start.Add(r.reach()+1)
 		fresh := within(other.Records, clock.Later(from, r.asked.Cursor[other.Name]), to)
 		if at := slices.IndexFunc(fresh, (*Record).asks); at >= 0 {
 			note(fresh[at].Start)
@@ -80,8 +80,8 @@ func (v *View) round(r *Region) *link.Round {
 		round.Release = first
 		round.From, round.To, round.Asks = r.asked.Cursor, link.Cursor{}, map[string][]time.Time{}
 		end := first.Add(joinBatch * r.Length)
-		starts := func(records []*Record, of *Region, reach time.Duration, has func(*Record) bool) (windows []time.Time) {
-			for _, rec := range within(records, first.Add(-reach), clock.Earlier(round.To[of.Name], end.Add(reach))) {
+		starts := func(records []*Record, of *Region, has func(*Record) bool) (windows []time.Time) {
+			for _, rec := range within(records, first.Add(-r.reach()), clock.Earlier(round.To[of.Name], end.Add(r.reach()))) {
 				if has(rec) {
 					windows = append(windows, rec.Start)
 				}
@@ -90,14 +90,14 @@ func (v *View) round(r *Region) *link.Round {
 		}
 		for _, other := range v.Regions {
 			round.To[other.Name] = clock.Later(round.From[other.Name], clock.Earlier(other.Next, end))
-			round.Asks[other.Name] = starts(other.Records, other, r.reach(other), (*Record).asks)
+			round.Asks[other.Name] = starts(other.Records, other, (*Record).asks)
 		}
-		round.Reserves = starts(r.withheld, r, r.reach(r), func(*Record) bool { return true })
+		round.Reserves = starts(r.withheld, r, func(*Record) bool { return true })
 	}
 	for _, other := range v.Regions {
 		round.Release = clock.Earlier(round.Release, other.Next)
 	}
-	round.Release = clock.Later(round.Release, clock.Later(r.Next.Add(-patience), time.Unix(0, 0))).Add(-r.reach(r))
+	round.Release = clock.Later(round.Release, clock.Later(r.Next.Add(-patience), time.Unix(0, 0))).Add(-r.reach())
 	return round
 }
 
@@ -241,11 +241,11 @@ type asker struct {
 // askers returns the models whose asks a reply has put to r's reserve of a window.
 func (v *View) askers(r *Region, reply *link.Reply, window time.Time) (askers []asker) {
 	for _, other := range v.Regions {
-		from := window.Add(-r.reach(other))
+		from := window.Add(-r.reach())
 		if window.Before(reply.From[r.Name]) {
 			from = clock.Later(from, reply.From[other.Name])
 		}
-		for _, rec := range within(other.Records, from, clock.Earlier(reply.To[other.Name], window.Add(r.reach(other)+1))) {
+		for _, rec := range within(other.Records, from, clock.Earlier(reply.To[other.Name], window.Add(r.reach()+1))) {
 			if rec.asks() {
 				askers = append(askers, asker{other, rec})
 			}
@@ -261,12 +261,14 @@ func (l *Ledger) takeAnchors(ctx context.Context, r *Region, rec *Record, anchor
 	if err != nil || files == nil {
 		return err == nil, err
 	}
-	var stored [2]File
 	var staged [2]coord.Op
-	for i, kind := range []string{"anchors", "answers"} {
-		if stored[i], staged[i], err = l.stageFile(ctx, kind, r.Name, rec.Start, sums.File{Data: files[i]}); err != nil {
-			return false, err
-		}
+	stored := *rec
+	stored.LastAnswer = number
+	if stored.Anchors, staged[0], err = l.stageBeside(ctx, anchorsKind, r.Name, &stored, files[0]); err != nil {
+		return false, err
+	}
+	if stored.Answers, staged[1], err = l.stageBeside(ctx, answersKind, r.Name, &stored, files[1]); err != nil {
+		return false, err
 	}
 	for !done && err == nil { // the keeper may have changed the record meanwhile
 		if r, err = l.region(ctx, r.Name); err != nil {
@@ -279,7 +281,7 @@ func (l *Ledger) takeAnchors(ctx context.Context, r *Region, rec *Record, anchor
 		c, next := &change{region: r.Name, ops: staged[:]}, *latest
 		c.deleteFile(next.Anchors)
 		c.deleteFile(next.Answers)
-		next.Anchors, next.Answers, next.LastAnswer = stored[0], stored[1], number
+		next.Anchors, next.Answers, next.LastAnswer = stored.Anchors, stored.Answers, number
 		c.put(kindWindow, next.name, &next)
 		c.put(kindAsked, "", asked{r.asked.Cursor, number, r.asked.Missed})
 		done, err = l.edit(ctx, r, c, r.Horizon)

@@ -194,7 +194,7 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 	if err != nil {
 		rec.Lost, summed = fmt.Sprintf("its model cannot be read: %v", err), false
 	}
-	lab := label{Region: r.Name, Entry: a.Entry, Confirmed: a.confirmed, Conflict: a.conflict, Record: *rec}
+	lab := label{Region: r.Name, Entry: a.Entry, Confirmed: a.confirmed, Conflict: a.conflict, Record: *rec, Answered: r.answered()}
 	var storing errgroup.Group // the model, beside its sums
 	var modelFile File
 	var refs [2]store.Ref

@@ -6,7 +6,6 @@ import (
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/clock"
-	"tracefold/internal/center/sums"
 	"tracefold/internal/link"
 	"tracefold/internal/model"
 	"tracefold/internal/model/stitch"
@@ -37,15 +36,15 @@ func (v *View) awaited(r *Region) time.Time {
 	return first
 }
 
-// heldFrom returns the first of r's windows whose model a join may still need: for a new fragment's parent, or for that one's.
+// heldFrom returns the first of r's windows whose model a join may still need.
 func (v *View) heldFrom(r *Region) time.Time {
 	unjoined, _ := r.firstUnjoined(r)
-	return clock.Earlier(v.awaited(r), unjoined).Add(-2 * r.reach(r))
+	return clock.Earlier(v.awaited(r), unjoined).Add(-r.reach())
 }
 
 // needed returns the first of r's windows whose reserve is worth sending to the center, if r has no room for it.
 func (v *View) needed(r *Region) time.Time {
-	first := v.awaited(r).Add(-stitch.Reach(false) - r.Length)
+	first := v.awaited(r).Add(-stitch.Near - r.Length)
 	for _, rec := range within(r.Records, first, r.Horizon.Models) {
 		if rec.Withheld && rec.joinModel().Name != "" {
 			break
@@ -89,7 +88,7 @@ func (l *Ledger) TakeReserve(ctx context.Context, region string, window time.Tim
 			return nil
 		}
 		if stored.Name == "" {
-			if stored, staged, err = l.stageFile(ctx, "reserve", region, rec.Start, sums.File{Data: file}); err != nil {
+			if stored, staged, err = l.stageBeside(ctx, reserveKind, region, rec, file); err != nil {
 				return err
 			}
 			continue // that took a while

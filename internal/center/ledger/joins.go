@@ -15,8 +15,6 @@ import (
 	"tracefold/internal/base/lru"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
-	"tracefold/internal/model/regen"
-	"tracefold/internal/model/stitch"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
 )
@@ -114,8 +112,8 @@ func (l *Ledger) joinRegion(ctx context.Context, v *View, r *Region, fence coord
 		}
 		taken[other.Name] = other.asked.Answers
 	}
-	var misses missed
-	joins, err := sums.Join(l.parties(ctx, v, r, next, &misses))
+	found := &findings{parents: map[string]stagedFile{}}
+	joins, err := sums.Join(l.parties(ctx, v, r, next, found))
 	if err != nil {
 		return ignoreReplaced(err)
 	}
@@ -139,12 +137,10 @@ func (l *Ledger) joinRegion(ctx context.Context, v *View, r *Region, fence coord
 			}
 		}
 		step, changed := change{r.Name, slices.Clone(staged.ops)}, *now
-		changed.Joins = made
+		changed.Joins, changed.Orphans = made, withOrphans(now.Orphans, joins.Orphans())
+		found.file(&step, latest, &changed)
 		step.put(kindJoined, "", next)
 		step.put(kindTaken, "", taken)
-		if len(misses) > 0 {
-			step.put(kindAsked, "", asked{latest.asked.Cursor, latest.asked.Answers, latest.missedWith(misses)})
-		}
 		step.put(kindWindow, now.name, &changed)
 		if done, err := l.edit(ctx, latest, &step, latest.Horizon, fence, latest.sameHead()); done || err != nil {
 			return err
@@ -155,8 +151,8 @@ func (l *Ledger) joinRegion(ctx context.Context, v *View, r *Region, fence coord
 	}
 }
 
-// parties returns the models that a step of r may need, if it takes in those up to next. The step adds to misses what it cannot look up.
-func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next joinedUpTo, misses *missed) (parties []*sums.Party) {
+// parties returns the models that a step of r may need, if it takes in those up to next. What comes of their claims goes into found.
+func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next joinedUpTo, found *findings) (parties []*sums.Party) {
 	first, cache := r.Next, lru.New[*Record, sums.Cuts](joinCacheBytes)
 	for _, other := range v.Regions {
 		if since, due := r.firstUnjoined(other); due {
@@ -165,11 +161,11 @@ func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next joinedUpT
 	}
 	const hops = 3 // from a new end to its caller, to that one's other callees, and to their other callers
 	for _, other := range v.Regions {
-		for _, rec := range within(other.Records, first.Add(-hops*r.reach(r)), next[other.Name]) {
+		for _, rec := range within(other.Records, first.Add(-hops*r.reach()), next[other.Name]) {
 			if !rec.hasEnds() || other == r && rec.Length != r.Length {
 				continue
 			}
-			p := &sums.Party{Start: rec.Start, Reach: r.reach(other), LastAnswer: rec.LastAnswer}
+			p := &sums.Party{Start: rec.Start, Reach: r.reach(), LastAnswer: rec.LastAnswer}
 			if !rec.End.After(r.joined[other.Name]) {
 				p.FirstNew = r.taken[other.Name] + 1
 			}
@@ -191,16 +187,10 @@ func (l *Ledger) parties(ctx context.Context, v *View, r *Region, next joinedUpT
 			}
 			p.Keep = func(window time.Time) bool { return !r.Apart(rec.Start, window) }
 			p.Claimed = func(claims *sums.Claims) error {
-				gone, err := l.claimed(ctx, other, rec, claims)
-				if err != nil || len(gone) == 0 || p.FirstNew > 0 || other != r {
-					return err
+				if other == r && p.FirstNew == 0 && rec.Parents.Name == "" {
+					return l.claimedFirst(ctx, r, rec, claims, p.Read, found)
 				}
-				cuts, err := p.Read()
-				if err != nil {
-					return err
-				}
-				more, err := r.missedClaims(cuts.Callees, gone)
-				*misses = append(*misses, more...)
+				_, err := l.claimed(ctx, other, rec, claims)
 				return err
 			}
 			parties = append(parties, p)
@@ -227,47 +217,6 @@ func (l *Ledger) readEnds(ctx context.Context, rec *Record) (c sums.Cuts, err er
 		c, err = sums.ReadEnds(b, int(f.Callees), rec.Start)
 	}
 	return c, err
-}
-
-// claimed finds the parents that some of rec's fragments describe, which are in their own model or an earlier one.
-// It returns the claims that it could not find, and that may be on a model that is gone.
-func (l *Ledger) claimed(ctx context.Context, r *Region, rec *Record, claims *sums.Claims) (gone map[stitch.Claim]bool, _ error) {
-	windows, lacking, found := map[int64]bool{}, map[int64]bool{}, make([]bool, len(claims.List))
-	for _, c := range claims.List {
-		windows[c.Window] = true
-		lacking[c.Window] = time.Unix(0, c.Window*int64(rec.Length)).Before(r.Horizon.Sums)
-	}
-	for _, held := range r.Records[firstAfter(r.Records, rec.Start.Add(-stitch.Reach(true))):firstAfter(r.Records, rec.End)] {
-		wanted, file := false, held.joinModel()
-		for share := range held.Shares(held.Oldest, held.Newest.Add(1)) {
-			window := share.Window.UnixNano() / int64(held.Length)
-			wanted, lacking[window] = wanted || windows[window], lacking[window] || file.Name == ""
-		}
-		if !wanted || file.Name == "" {
-			continue
-		}
-		m, err := l.openModel(ctx, file)
-		if err != nil {
-			return nil, err
-		}
-		parents := make([]model.Cut, len(claims.List))
-		if err := regen.Callers(ctx, m, claims.List, parents); err != nil {
-			return nil, err
-		}
-		for i := range parents {
-			found[i] = found[i] || parents[i].Row != nil
-		}
-		if err := claims.Found(parents, func() ([]byte, error) { return l.readDecks(ctx, held) }); err != nil {
-			return nil, err
-		}
-	}
-	gone = map[stitch.Claim]bool{}
-	for i, c := range claims.List {
-		if !found[i] && lacking[c.Window] {
-			gone[c] = true
-		}
-	}
-	return gone, nil
 }
 
 func (l *Ledger) readDecks(ctx context.Context, rec *Record) ([]byte, error) {

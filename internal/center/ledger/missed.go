@@ -8,14 +8,15 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
-	"tracefold/internal/center/sums"
 	"tracefold/internal/model/stitch"
 )
 
 // Why a fragment's parent could not be looked up.
 const (
-	keysGone  = "it no longer had their keys"
-	modelGone = "the center no longer had the model of their callers"
+	keysGone    = "it no longer had their keys"
+	oldKeysGone = "it no longer had keys that old"
+	modelGone   = "the center no longer had the model of their callers"
+	answersGone = "the center lost their keys"
 )
 
 // missed is runs of windows, each of the callees' region, that may lack calls from one region for good.
@@ -23,7 +24,11 @@ type missed []Range
 
 // add adds a window of the region "to".
 func (ms missed) add(from, to *Region, window time.Time, why string) missed {
-	return ms.with(Range{to.Name, window, window.Add(to.Length), Applied, "calls from " + from.Name + " may be missing, as " + why}, 0)
+	return ms.with(missedRun(from.Name, to.Name, window, window.Add(to.Length), why), 0)
+}
+
+func missedRun(from, to string, start, end time.Time, why string) Range {
+	return Range{to, start, end, Applied, "calls from " + from + " may be missing, as " + why}
 }
 
 // with adds a run, and joins it to one that is at most so far from it.
@@ -47,10 +52,13 @@ func (r *Region) missedWith(more missed) missed {
 	return all
 }
 
+// onlyTrailing reports whether a missed run matters only where there are Trailing orphans.
+func onlyTrailing(m Range) bool { return strings.HasSuffix(m.Reason, oldKeysGone) }
+
 // fromCaller returns a missed run's reason as the callers' region gives it.
 func fromCaller(m Range) string {
-	why := modelGone
-	if strings.HasSuffix(m.Reason, keysGone) {
+	_, why, _ := strings.Cut(m.Reason, " may be missing, as ")
+	if why == keysGone {
 		why = "this region no longer had their keys"
 	}
 	return "calls to " + m.Region + " may be missing, as " + why
@@ -59,11 +67,12 @@ func fromCaller(m Range) string {
 // missedKeys returns the windows of some askers, whose asks have met no reserve for r's window.
 func (r *Region) missedKeys(askers []asker, window time.Time) (ms missed) {
 	for _, by := range askers {
-		if by.Start.Sub(window).Abs() > stitch.Reach(false)+r.Length { // the region's own later asks are answered only if it has the room
-			continue
+		why := keysGone
+		if by.Start.Sub(window).Abs() > stitch.Near+r.Length {
+			why = oldKeysGone
 		}
 		for share := range by.Shares(by.Oldest, by.lastUse()) { // late spans count in their own windows
-			ms = ms.add(r, by.region, share.Window, keysGone)
+			ms = ms.add(r, by.region, share.Window, why)
 		}
 	}
 	return ms
@@ -99,13 +108,4 @@ func (l *Ledger) missedAnchors(ctx context.Context, r *Region, rec *Record, aske
 		}
 	}
 	return ms, nil
-}
-
-// missedClaims returns the windows of those of rec's fragments that have some claims, whose model is gone.
-func (r *Region) missedClaims(callees *sums.Ends, claims map[stitch.Claim]bool) (ms missed, _ error) {
-	windows, err := callees.WindowsOfClaims(claims)
-	for _, w := range windows {
-		ms = ms.add(r, r, w, modelGone)
-	}
-	return ms, err
 }

@@ -132,10 +132,14 @@ type Record struct {
 	Anchors    File   `json:",omitzero"`
 	Answers    File   `json:",omitzero"`
 	LastAnswer uint32 `json:",omitempty"`
+	// Parents has those that the keeper found for the model's claims.
+	Parents File `json:",omitzero"`
 	// Held is the model once it has expired, and Reserve the reserve if the region passed it on. Both stay only while joins may need them.
 	Held    File `json:",omitzero"`
 	Reserve File `json:",omitzero"`
 
+	// Orphans is what changed, while this was the newest record, in each window's fragments that have no parent.
+	Orphans []byte `json:",omitempty"`
 	// Joins has the Sums and the windows of the cut calls that were joined while this was the newest record.
 	// Its AppliedAt is when the last of them were.
 	Joins *Record `json:",omitempty"`
@@ -191,7 +195,7 @@ func (r *Record) lastUse() time.Time {
 func (r *Record) empty() bool { return r.Epoch > 0 && r.Lost == "" && r.Sums.Name == "" }
 
 func (r *Record) files() []File {
-	return []File{r.Model, r.Sums, r.joinsFile(), r.Anchors, r.Answers, r.Held, r.Reserve}
+	return []File{r.Model, r.Sums, r.joinsFile(), r.Anchors, r.Answers, r.Held, r.Reserve, r.Parents}
 }
 
 // due is the time up to which a region's windows expire with the record.

@@ -87,6 +87,8 @@ func (l *Ledger) mend(ctx context.Context, r *Region, file string) (*change, err
 			rec.letGo()
 		case rec.Reserve.Name:
 			rec.Reserve = File{}
+		case rec.Parents.Name:
+			rec.Parents = File{}
 		case rec.Sums.Name:
 			if err := l.remakeSums(ctx, r, c, &rec); errors.Is(err, store.ErrLost) {
 				rec = r.lose(c, old)
@@ -135,7 +137,7 @@ func (r *Region) lose(c *change, rec *Record) Record {
 	r.dropRollups(c, rec, func(*Rollup) bool { return true })
 	c.put(kindNotes, "lost-"+rec.Hash, notes{reachNote(lostModel, rec, rec.Oldest, rec.Newest)})
 	return Record{
-		name: rec.name, Start: rec.Start, End: rec.End, Length: rec.Length, Epoch: rec.Epoch, Hash: rec.Hash, Joins: rec.Joins,
+		name: rec.name, Start: rec.Start, End: rec.End, Length: rec.Length, Epoch: rec.Epoch, Hash: rec.Hash, Joins: rec.Joins, Orphans: rec.Orphans,
 		Lost: "the center lost every copy of its model and of its sums",
 	}
 }

@@ -70,8 +70,8 @@ func (v *View) uses() (models, sums, records uses) {
 			if rec.empty() {
 				rec = &Record{Sums: rec.Model, Joins: rec.Joins} // it goes with the sums
 			}
-			models, sums = append(models, use{until, rec.joinModel().stored() + rec.Anchors.Bytes + rec.Reserve.Bytes}), append(sums, use{until, rec.Sums.stored() + rec.Answers.Bytes + rec.joinsFile().Bytes})
-			records = append(records, use{until, int64(recordBytes + 2*len(rec.Packed) + 32*len(rec.BadClocks))})
+			models, sums = append(models, use{until, rec.joinModel().stored() + rec.Anchors.stored() + rec.Reserve.stored()}), append(sums, use{until, rec.Sums.stored() + rec.Answers.stored() + rec.Parents.stored() + rec.joinsFile().Bytes})
+			records = append(records, use{until, int64(recordBytes + 2*len(rec.Packed) + 2*len(rec.Orphans) + 32*len(rec.BadClocks))})
 		}
 		for _, u := range r.rollups {
 			if one := (use{u.Start.Add(r.Length), u.Sums.Bytes}); u.Profiles {

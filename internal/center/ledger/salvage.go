@@ -34,22 +34,28 @@ type label struct {
 	Conflict  bool   `json:",omitempty"`
 	Record    Record // as far as it was known
 	File      File
+	Answered  *answered `json:",omitempty"`
 }
 
 // remains is the nameless files of one window.
 type remains struct {
 	label       // of the sums, if they are there
 	model, sums *store.Orphan
+	beside      []nameless
 }
 
 // remainsOf groups a region's orphans by window, in order. Any unconfirmed delivery may
 // have left some, so it returns only those before a time that is known to be confirmed.
 func remainsOf(r *Region, orphans []store.Orphan, confirmed time.Time) []*remains {
-	byHash := map[string]*remains{}
+	byHash, beside := map[string]*remains{}, map[string][]nameless{}
 	var all []*remains
 	for _, o := range orphans {
 		var lab label
 		if format.UnwrapJSON(o.Label, &lab) != nil || lab.Region != r.Name || lab.Conflict {
+			continue
+		}
+		if lab.Kind != modelKind && lab.Kind != sumsKind {
+			beside[lab.Record.Hash] = append(beside[lab.Record.Hash], nameless{o, lab})
 			continue
 		}
 		confirmed = clock.Later(confirmed, lab.Confirmed)
@@ -65,6 +71,9 @@ func remainsOf(r *Region, orphans []store.Orphan, confirmed time.Time) []*remain
 			w.model = &o
 		}
 	}
+	for hash, w := range byHash {
+		w.beside = beside[hash]
+	}
 	all = spool.Lineage(all, func(w *remains) *spool.Entry { return &w.Entry })
 	return slices.DeleteFunc(all, func(w *remains) bool { return w.Entry.Start.Before(r.Next) || !w.Entry.Start.Before(confirmed) })
 }
@@ -72,7 +81,7 @@ func remainsOf(r *Region, orphans []store.Orphan, confirmed time.Time) []*remain
 // salvage applies the windows past a region's last whose files have outlived their
 // records. The region has been told that all windows before confirmed are safe.
 func (l *Ledger) salvage(ctx context.Context, region string, confirmed time.Time) error {
-	orphans, err := l.files.Orphans(ctx, filePrefix(modelKind, region), filePrefix(sumsKind, region))
+	orphans, err := l.files.Orphans(ctx, labelledPrefixes("/"+region+"-")...)
 	if err != nil || len(orphans) == 0 {
 		return err
 	}
@@ -83,6 +92,9 @@ func (l *Ledger) salvage(ctx context.Context, region string, confirmed time.Time
 	windows := remainsOf(r, orphans, confirmed)
 	if len(windows) > 0 {
 		slog.Warn("applying windows again from stored files that had lost their records", "region", region, "windows", len(windows))
+		if err := l.resumeAsking(ctx, region, windows); err != nil {
+			return err
+		}
 	}
 	for len(windows) > 0 {
 		before := r.Next
@@ -106,6 +118,14 @@ func (l *Ledger) applyRemains(ctx context.Context, r *Region, windows []*remains
 	for i, w := range windows {
 		if arrivals[i], err = l.revive(ctx, w); err != nil {
 			return err
+		}
+		if arrivals[i].record == nil {
+			if err := l.stage(ctx, r, arrivals[:i], arrivals[i]); err != nil {
+				return err
+			}
+		}
+		if arrivals[i].record.Lost == "" {
+			w.attach(arrivals[i])
 		}
 	}
 	_, err = l.apply(ctx, r, arrivals)
@@ -132,10 +152,18 @@ func (l *Ledger) revive(ctx context.Context, w *remains) (*arrival, error) {
 	return a, nil
 }
 
+// labelledPrefixes returns each kind of file that has a label, with what follows it in a name.
+func labelledPrefixes(rest string) (prefixes []string) {
+	for _, kind := range labelledKinds {
+		prefixes = append(prefixes, kind+rest)
+	}
+	return prefixes
+}
+
 // tendOrphans deals with the nameless files on this node, until there are none.
 func (l *Ledger) tendOrphans(ctx context.Context) {
 	for wait := time.Duration(0); clock.Sleep(ctx, wait); wait = salvageEvery {
-		orphans, _ := l.files.OwnOrphans(ctx, modelKind+"/", sumsKind+"/")
+		orphans, _ := l.files.OwnOrphans(ctx, labelledPrefixes("/")...)
 		if len(orphans) == 0 {
 			return
 		}
@@ -165,6 +193,9 @@ func (l *Ledger) tendOrphans(ctx context.Context) {
 
 // outlives reports whether the region has a labelled file's data elsewhere, or would have expired it.
 func (r *Region) outlives(lab label) bool {
+	if lab.Kind != modelKind && lab.Kind != sumsKind { // its window has been applied with it, or without
+		return true
+	}
 	horizon, isSums := r.Horizon.Sums, lab.Kind == sumsKind
 	if !isSums {
 		horizon = clock.Later(horizon, r.Horizon.Models)

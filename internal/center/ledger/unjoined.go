@@ -36,7 +36,7 @@ func (v *View) Unjoined(r *Region, from, to time.Time) (runs []Range) {
 	var causes []Range
 	for _, other := range v.Regions {
 		for _, m := range other.asked.Missed {
-			if m.Start, m.End = clock.Later(m.Start, from), clock.Earlier(m.End, to); !m.Start.Before(m.End) {
+			if m.Start, m.End = clock.Later(m.Start, from), clock.Earlier(m.End, to); !m.Start.Before(m.End) || onlyTrailing(m) {
 				continue
 			}
 			if m.Region == r.Name {
@@ -45,24 +45,26 @@ func (v *View) Unjoined(r *Region, from, to time.Time) (runs []Range) {
 				causes = append(causes, Range{Start: m.Start, End: m.End, Reason: fromCaller(m)})
 			}
 		}
-		causes = append(causes, r.lossesOf(other, from, to)...)
+		causes = append(causes, other.losses(from, to, r.Length, other != r)...) // the two ends are mostly in one window, or adjoining ones
 	}
-	return append(runs, r.withEnds(causes, from, to)...)
+	causes = append(r.withEnds(causes, from, to), r.orphaned(from, to, v.Regions...)...)
+	slices.SortFunc(causes, compareRanges)
+	return append(runs, joinRuns(causes)...)
 }
 
-// lossesOf returns the times around a range at which other may have lost an end of r's calls. The two ends may be in adjoining windows.
-func (r *Region) lossesOf(other *Region, from, to time.Time) (losses []Range) {
-	from, to = other.Align(from.Add(-r.Length), to.Add(r.Length))
+// losses returns the times, around a range, that are at most so far from r's lost windows, and perhaps from its incomplete ones.
+func (r *Region) losses(from, to time.Time, far time.Duration, incomplete bool) (losses []Range) {
+	from, to = r.Align(from.Add(-far), to.Add(far))
 	add := func(run Range, state string) {
-		losses = append(losses, Range{Start: run.Start.Add(-r.Length), End: run.End.Add(r.Length), Reason: "calls may be missing, as windows of " + other.Name + " are " + state})
+		losses = append(losses, Range{Start: run.Start.Add(-far), End: run.End.Add(far), Reason: "calls may be missing, as windows of " + r.Name + " are " + state})
 	}
-	for _, gap := range other.Gaps(from, to, false) {
+	for _, gap := range r.Gaps(from, to, false) {
 		if gap.State == Lost {
 			add(gap, "lost")
 		}
 	}
-	if other != r {
-		for _, run := range other.Incomplete(from, to) {
+	if incomplete {
+		for _, run := range r.Incomplete(from, to) {
 			add(run, "incomplete")
 		}
 	}
@@ -103,6 +105,7 @@ func (v *View) Elsewhere(r *Region, from, to time.Time) []Range {
 		if first, due := other.firstUnjoined(r); due {
 			causes = append(causes, Range{Start: first, End: r.Next, Reason: notJoinedYet})
 		}
+		causes = append(causes, other.orphaned(from, to, r)...)
 		for _, gap := range other.Gaps(from, to, false) {
 			if gap.State == Expired {
 				causes = append(causes, Range{Start: gap.Start, End: gap.End, Reason: "calls to " + other.Name + " may be missing, as its windows have expired"})

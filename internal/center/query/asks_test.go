@@ -2,7 +2,6 @@ package query_test
 
 import (
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -28,10 +27,10 @@ type asking struct {
 	wans    []*linktest.WAN
 }
 
-func newAsking(t *testing.T) *asking { return newAskingWithin(t, ledger.Limits{}, math.MaxInt64) }
+func newAsking(t *testing.T) *asking { return newAskingWithin(t, ledger.Limits{}, nil) }
 
-// newAskingWithin gives the center limits, and each region so many bytes for its keys.
-func newAskingWithin(t *testing.T, limits ledger.Limits, room int64) *asking {
+// newAskingWithin gives the center limits, and each region so many bytes for its keys, unless room is nil.
+func newAskingWithin(t *testing.T, limits ledger.Limits, room func() int64) *asking {
 	center := querytest.Within(limits)
 	center.Regions = []string{"r0", "r1", "r2"}
 	w, a := linktest.NewWorld(t), &asking{T: t}
@@ -47,7 +46,7 @@ func newAskingWithin(t *testing.T, limits ledger.Limits, room int64) *asking {
 		n.Tasks.Go(func() { l.Run(n.Ctx) })
 		n.Tasks.Go(func() { _ = server.Serve(n.Ctx, listener) })
 	})
-	cfg := link.Config{BitsPerSecond: 200e6, Answer: true, ReserveRoom: func() int64 { return room }} // so that each model is one upload
+	cfg := link.Config{BitsPerSecond: 200e6, Answer: true, ReserveRoom: room} // so that each model is one upload
 	for _, name := range a.center.Names {
 		cfg.Centers = append(cfg.Centers, name+":link")
 	}

@@ -42,7 +42,7 @@ func TestALongCutLosesNoCall(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				time.Sleep(time.Until(at(60)))
-				a := newAskingWithin(t, c.limits, c.room)
+				a := newAskingWithin(t, c.limits, func() int64 { return c.room })
 				a.wans[2].Cut()
 				for minute := range minutes {
 					for region := range windows {

@@ -2,7 +2,6 @@ package query_test
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -33,19 +32,29 @@ func ending(minute int, id, parent uint64, service string, kind span.Kind) span.
 	return s
 }
 
+// restarted stands among some spans for the loss of r0's shard, just before a window.
+func restarted(minute int) timed { return timed{minute: minute} }
+
 // fitTimed returns each region's windows.
 func fitTimed(t *testing.T, minutes int, spans ...timed) (windows [3][]spool.Window) {
 	cfg := model.Config{CrossRegion: true, Withhold: true}
 	for region := range windows {
 		for minute, f := 0, model.NewFitter(cfg); minute < minutes; minute, f = minute+1, f.Next() {
 			var traces [256][]span.Span
+			lost := region == 0 && slices.ContainsFunc(spans, func(s timed) bool { return s.Op == nil && s.minute == minute })
+			if lost {
+				f = model.NewFitter(cfg)
+			}
 			for _, s := range spans {
-				if s.region == region && s.minute == minute {
+				if s.region == region && s.minute == minute && s.Op != nil {
 					traces[s.trace] = append(traces[s.trace], s.Span)
 				}
 			}
 			for id, own := range traces {
 				if len(own) > 0 {
+					if lost {
+						f.Doubt(span.TraceID{1, byte(id)})
+					}
 					f.AddTrace(span.TraceID{1, byte(id)}, own)
 				}
 			}
@@ -101,7 +110,7 @@ func TestACalleeIsJoinedAfterItsCallersModelHasExpired(t *testing.T) {
 	windows := lateCallees(t, 9)
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(at(60)))
-		a := newAskingWithin(t, ledger.Limits{RetainModels: time.Minute}, math.MaxInt64)
+		a := newAskingWithin(t, ledger.Limits{RetainModels: time.Minute}, nil)
 		if r := a.play(windows, 0, 8).Ledger.Cached().Region("r0"); r.Records[0].Model.Name != "" {
 			t.Fatal("the model has not expired")
 		}

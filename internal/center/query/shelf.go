@@ -117,7 +117,7 @@ func (s *shelf) Near(of regen.Source) ([]regen.Source, error) {
 	var found []shelved
 	for _, r := range s.view.Regions {
 		for _, rec := range r.Records {
-			reach := stitch.Reach(r == own.region) + max(own.Length, rec.Length)
+			reach := stitch.Reach + max(own.Length, rec.Length)
 			near := rec.Start.Sub(own.Start).Abs() <= reach ||
 				home.Sub(rec.Newest) <= reach && rec.Oldest.Sub(home) <= reach && busiest(rec).Sub(home).Abs() <= reach
 			if near && rec.Model.Name != "" && !rec.Oldest.IsZero() && !r.Restarted(rec.Start, own.Start) && !own.region.Restarted(rec.Start, own.Start) {
@@ -147,7 +147,7 @@ func around(v *ledger.View, x extent) string {
 	for _, r := range v.Regions {
 		longest = max(longest, r.Length)
 	}
-	margin := stitch.Reach(true) + 2*longest
+	margin := stitch.Reach + 2*longest
 	from, to := x.from.Add(-margin), x.to.Add(margin)
 	for _, r := range v.Regions {
 		sealed := slices.DeleteFunc(slices.Clone(r.Records), func(rec *ledger.Record) bool { return rec.Start.Before(from) || rec.Start.After(to) })

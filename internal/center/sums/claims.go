@@ -1,6 +1,8 @@
 package sums
 
 import (
+	"time"
+
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/model"
@@ -49,6 +51,42 @@ func (cs *Claims) Found(parents []model.Cut, encodedDecks func() ([]byte, error)
 				same[claim].lead = endOf(*c.Lead, claim)
 			}
 		}
+		cs.parents[i] = same[claim]
+	}
+	return nil
+}
+
+// Encode returns a list of the parents that have been found, each before its lead, or nil.
+func (cs *Claims) Encode() []byte {
+	w, written := new(endWriter), map[*end]bool{}
+	for i, parent := range cs.parents {
+		for e := parent; e != nil && !written[e]; e = e.lead {
+			w.add(&model.Cut{Claim: &cs.List[i], Group: e.group, Bucket: e.bucket}, w.number(*e.side))
+			written[e] = true
+		}
+	}
+	return w.finish()
+}
+
+// Restore takes the parents from what Encode wrote for these claims, or for more.
+func (cs *Claims) Restore(b []byte) error {
+	l, err := readEnds(b, false, time.Time{})
+	if err != nil {
+		return err
+	}
+	same := map[stitch.Claim]*end{}
+	for i, claim := range l.Claims {
+		e, err := l.end(l.claimed, i)
+		if err != nil {
+			return err
+		}
+		if e.party = cs.party; same[claim] == nil {
+			same[claim] = e
+		} else {
+			same[claim].lead = e
+		}
+	}
+	for i, claim := range cs.List {
 		cs.parents[i] = same[claim]
 	}
 	return nil

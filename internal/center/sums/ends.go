@@ -18,10 +18,10 @@ import (
 
 var endsFormat = codec.Format{Name: "list of cut calls", Magic: "TFCE", Version: 3, Oldest: 1}
 
-// An end is its key, the number of its side, its duration's bucket, and since version 3, its group.
+// An end is its key, the number of its side, its duration's bucket, and since version 3, its group and its check.
 const (
 	oldEndBytes = 8 + 4 + 2
-	endBytes    = oldEndBytes + 8
+	endBytes    = oldEndBytes + 8 + 4
 )
 
 // endWriter makes a list of ends. Keyed ones must come in order.
@@ -45,7 +45,7 @@ func (w *endWriter) number(s side) uint32 {
 func (w *endWriter) add(c *model.Cut, side uint32) {
 	appendEnd := func(dst []byte) []byte {
 		dst = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint32(c.Key.Append(dst), side), hist.Code(c.Bucket))
-		return binary.LittleEndian.AppendUint64(dst, c.Group)
+		return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(dst, c.Group), uint32(c.Check))
 	}
 	if c.Claim != nil {
 		w.claimed = c.Claim.Append(appendEnd(w.claimed))
@@ -130,6 +130,10 @@ func (p packedEnds) group(i int) uint64 {
 	return binary.LittleEndian.Uint64(p[i*endBytes+oldEndBytes:])
 }
 
+func (p packedEnds) check(i int) stitch.Check {
+	return stitch.Check(binary.LittleEndian.Uint32(p[i*endBytes+oldEndBytes+8:]))
+}
+
 // with yields each end that has one of some keys, which are in order. Either list may be far the longer.
 func (p packedEnds) with(keys []stitch.Key) iter.Seq[int] {
 	const far = 64 // times as long
@@ -195,7 +199,7 @@ func (l *Ends) end(p packedEnds, i int) (*end, error) {
 		return nil, codec.ErrCorrupt
 	}
 	s, err := l.side(p, i)
-	return &end{side: s, key: p.key(i), group: p.group(i), bucket: hist.FromCode(bucket)}, err
+	return &end{side: s, key: p.key(i), check: p.check(i), group: p.group(i), bucket: hist.FromCode(bucket)}, err
 }
 
 // ReadEnds decodes the two lists that end the sums of the model of the window at start. The first has so many bytes.

@@ -44,7 +44,7 @@ func (p *Party) hasNew() bool { return p.FirstNew <= p.LastAnswer }
 // near reports whether p is in reach of a model of its own region, or of the one whose step it is.
 func (p *Party) near(other *Party) bool {
 	if !other.own() {
-		return p.Region == other.Region && p.Start.Sub(other.Start).Abs() <= stitch.Reach(true)
+		return p.Region == other.Region && p.Start.Sub(other.Start).Abs() <= stitch.Reach
 	}
 	return p.Start.Sub(other.Start).Abs() <= p.Reach
 }
@@ -54,6 +54,7 @@ type end struct {
 	*side
 	party  *Party
 	key    stitch.Key
+	check  stitch.Check
 	group  uint64
 	bucket uint16
 	isNew  bool

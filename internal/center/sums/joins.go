@@ -20,6 +20,7 @@ type Joins struct {
 	spans     map[spanRow]*pile
 	answerers answerers
 	callees   map[likeCalls]answers // of the open calls that the step has seen answered
+	orphans   map[int64]Orphans
 }
 
 // spanRow is a row of one of the spanTables.
@@ -49,7 +50,7 @@ func Join(parties []*Party) (*Joins, error) {
 	}
 	slices.SortStableFunc(ends, compareEnds)
 	before, after := settle(slices.DeleteFunc(slices.Clone(ends), func(e *end) bool { return e.isNew })), settle(ends)
-	j := &Joins{calls{}, map[spanRow]*pile{}, answerers{}, map[likeCalls]answers{}}
+	j := &Joins{calls{}, map[spanRow]*pile{}, answerers{}, map[likeCalls]answers{}, map[int64]Orphans{}}
 	for c := range after {
 		if c.what == closed && c.other != nil && c.span.varied {
 			if j.callees[c.span.like()] == nil {
@@ -75,6 +76,10 @@ func Join(parties []*Party) (*Joins, error) {
 func (j *Joins) add(c correction, undo Marks) {
 	e := c.span
 	if !e.party.Keep(time.UnixMilli(e.window)) {
+		return
+	}
+	if c.what == orphan {
+		j.addOrphan(e, undo)
 		return
 	}
 	v, less := e.value(e.bucket), undo^Withdrawn
@@ -144,7 +149,7 @@ func (j *Joins) addSpan(e *end, isNested bool, marks Marks, v *Value) {
 	}
 }
 
-// Empty reports whether nothing changes.
+// Empty reports whether no sum changes.
 func (j *Joins) Empty() bool { return len(j.calls)+len(j.spans) == 0 }
 
 // Finish returns a sums file of the changes and of an earlier such file, if that has Data. It also returns their windows in order.

@@ -24,6 +24,7 @@ const (
 	led                  // its piece has its call, but other leads that
 	nested               // it is no request of its own
 	closed               // it is no open call. If other is set, that answered it from another service.
+	orphan               // it is the top of a fragment that has no parent
 )
 
 // groupID is a model.Cut's Group in its model.
@@ -90,6 +91,8 @@ func settle(ends []*end) map[correction]bool {
 	for _, f := range all {
 		if f.parent != nil {
 			s.place(f)
+		} else if f.top != nil {
+			s.correct(correction{what: orphan, span: f.top})
 		}
 	}
 	return s.corrections
@@ -99,7 +102,7 @@ func settle(ends []*end) map[correction]bool {
 func holds(anchor, e *end) bool {
 	reaches := (anchor.party.own() || e.Span.MayBePart()) && e.party.near(anchor.party) || e.party.own() && anchor.party.near(e.party)
 	itself := anchor.party == e.party && anchor.group>>32 == e.group>>32
-	return anchor.Role == model.Anchor && reaches && !itself && (e.Role != model.Twin || anchor.Span.Kind == span.KindClient)
+	return anchor.Role == model.Anchor && anchor.check.Agrees(e.check) && reaches && !itself && (e.Role != model.Twin || anchor.Span.Kind == span.KindClient)
 }
 
 // findParent finds the anchor that a fragment goes under, as regeneration has it.

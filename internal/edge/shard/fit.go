@@ -38,11 +38,12 @@ func (f *fit) begin(window int64, fitter *model.Fitter) {
 	}
 }
 
-// drain makes the chunks that are due after a cut of that time. Each costs its owner a request, but
+// drain notes the time of a cut, and makes the chunks that are due after it. Each costs its owner a request, but
 // the logs keep room for twice their size in every slot. They get smaller towards the seal, so that little is left for it.
 func (f *fit) drain(now int64) {
 	const least, most = 32 << 10, 384 << 10
 	s := f.cfg.Schedule
+	f.fitter.SetTime(now)
 	left := float64(s.End(f.window)+int64(s.Grace)-now) / float64(s.Window)
 	f.fitter.Drain(int(min(max(3*left*most, least), most)), func(slot int, data []byte) { f.add(slot).set(data) })
 }

@@ -160,7 +160,7 @@ func (a *assembler) settle(t *span.Trace, first int64, runs []unpackedRun) {
 // There are two signs. The replay of the first grace has duplicates, which are what that tenure counted after its
 // last window's end. Or a span began shortly before this tenure's first window, so its relatives may have come earlier.
 func (a *assembler) inherited(first int64, spans []span.Skeleton, verdicts []dedup.Verdict) bool {
-	reach := int64(stitch.Reach(true))
+	reach := int64(stitch.Reach)
 	if a.resumed == 0 || a.window > a.resumed+reach {
 		return false
 	}

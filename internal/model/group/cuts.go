@@ -69,17 +69,17 @@ func (b *Builder) link(m *member, piece uint32, o *Options) {
 		case c.Claimed && c.Claim.Tag <= o.MaxTag:
 			o.Links.Claims = append(o.Links.Claims, stitch.Claimed{Claim: c.Claim, Piece: piece})
 		case !c.Claimed && c.Key.Tag() <= o.MaxTag:
-			o.Links.Fragments = append(o.Links.Fragments, stitch.End{Key: c.Key, Stamp: c.Stamp, Piece: piece})
+			o.Links.Fragments = append(o.Links.Fragments, stitch.End{Key: c.Key, Check: c.Check, Stamp: c.Stamp, Piece: piece})
 		}
 		if c.Twinned && c.Twin.Tag() <= o.MaxTag {
-			o.Links.Fragments = append(o.Links.Fragments, stitch.End{Key: c.Twin, Stamp: c.Stamp, Piece: piece, Node: stitch.Twin})
+			o.Links.Fragments = append(o.Links.Fragments, stitch.End{Key: c.Twin, Check: c.TwinCheck, Stamp: c.Stamp, Piece: piece, Node: stitch.Twin})
 		}
 	}
 	for _, a := range b.anchors[m.firstAnchor:m.endAnchor] {
 		switch a.Piece = piece; {
 		case a.Key.Tag() > o.MaxTag:
 		case a.Key >= stitch.Withheld:
-			a.Key -= stitch.Withheld
+			a.Key %= stitch.Withheld
 			o.Withhold(a)
 		default:
 			o.Links.Anchors = append(o.Links.Anchors, a)

@@ -75,7 +75,8 @@ type claimant struct {
 
 // resolver gives each claim on one entry a piece that fits it.
 type resolver struct {
-	byShape, bySketch map[uint32][]*candidate // the latter only if they have a folded row
+	byShape, bySketch map[uint32][]*candidate    // the latter only if they have a folded row
+	byBoth            map[[2]uint32][]*candidate // by shape and sketch, as a busy entry has shapes that share 32 bits
 	views             map[*groupView][]shapeView
 	linked            map[linkKey][]uint32 // the pieces with links of their own that no name has taken, in order
 	chosen            map[claimant]choice
@@ -139,6 +140,7 @@ func (e *engine) newResolver(key entryKey) *resolver {
 	r := &resolver{
 		byShape:  map[uint32][]*candidate{},
 		bySketch: map[uint32][]*candidate{},
+		byBoth:   map[[2]uint32][]*candidate{},
 		views:    map[*groupView][]shapeView{},
 		linked:   map[linkKey][]uint32{},
 		chosen:   map[claimant]choice{},
@@ -162,7 +164,9 @@ func (r *resolver) add(g *groupView) {
 		for _, run := range g.Blocks[b].Roots {
 			c, v := &candidate{g: g, block: &g.Blocks[b], shape: run.Shape, first: number, count: run.Count}, &views[run.Shape]
 			r.byShape[uint32(v.hash)], number = append(r.byShape[uint32(v.hash)], c), number+run.Count
-			if sketch := uint32(v.sketch % (1 << stitch.SketchBits)); v.folded {
+			sketch := uint32(v.sketch % (1 << stitch.SketchBits))
+			both := [2]uint32{uint32(v.hash), sketch}
+			if r.byBoth[both] = append(r.byBoth[both], c); v.folded {
 				r.bySketch[sketch] = append(r.bySketch[sketch], c)
 			}
 		}
@@ -195,6 +199,9 @@ func (r *resolver) findLinked() {
 
 // fitting returns the candidates of a claim's shape. If there are none, it returns those that folding may have made of it, which are rough.
 func (r *resolver) fitting(claim stitch.Claim) (fitting []*candidate, rough bool) {
+	if exact := r.byBoth[[2]uint32{claim.Shape, claim.Sketch}]; len(exact) > 0 {
+		return exact, false
+	}
 	if exact := r.byShape[claim.Shape]; len(exact) > 0 {
 		return exact, false
 	}

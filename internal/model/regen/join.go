@@ -82,7 +82,7 @@ func (e *engine) anchor(p piece, end stitch.End, named stitch.Key) (joint, bool)
 		}
 		for _, a := range anchors {
 			j := joint{parent: piece{s, a.Piece}, node: a.Node, child: p, lag: end.Stamp.Since(a.Stamp), key: end.Key, fostered: named != end.Key}
-			if e.isTree(j.parent) && (end.Node != stitch.Twin || e.opAt(j.parent, j.node).Kind == span.KindClient) {
+			if a.Check.Agrees(end.Check) && e.isTree(j.parent) && (end.Node != stitch.Twin || e.opAt(j.parent, j.node).Kind == span.KindClient) {
 				found = append(found, j)
 			}
 		}

@@ -38,7 +38,7 @@ func (g given) Near(of Source) (found []Source, _ error) {
 	s := g[slices.IndexFunc(g, func(s *source) bool { return s.Region == of.Region && s.Model == of.Model })]
 	for _, other := range g {
 		apart := min(other.home.Sub(s.home).Abs(), other.newest().Sub(s.newest()).Abs())
-		if apart-time.Duration(max(s.length, other.length)) <= stitch.Reach(other.Region == s.Region) {
+		if apart-time.Duration(max(s.length, other.length)) <= stitch.Reach {
 			found = append(found, other.Source)
 		}
 	}

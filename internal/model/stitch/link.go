@@ -17,23 +17,24 @@ import (
 	"tracefold/internal/span"
 )
 
-// KeyBits is the length of a Key. In 12 full regions, 2.4 million fragments a minute are each compared
-// with 26 million anchors, so one meets a stranger's about every 13 days.
+// KeyBits is the length of a Key. That is too few to tell a fleet's spans apart, so each goes with a Check.
 const KeyBits = 60
 
-// Reach returns how far apart in time two models may be and still have their pieces joined.
-func Reach(sameRegion bool) time.Duration {
-	if sameRegion {
-		return 15 * time.Minute
-	}
-	return 5 * time.Minute
-}
+const (
+	// Reach is how far apart in time two models may be and still have their pieces joined.
+	Reach = 15 * time.Minute
+	// Near is how far apart they are at most, unless a span is long or late, or a message waits.
+	Near = 5 * time.Minute
+)
 
 // Key is a hash of a trace id and a span id. Its low bits are the trace's Tag.
 type Key uint64
 
 // Withheld marks the Key of an anchor that no fragment is known to want, until its piece is counted.
 const Withheld Key = 1 << KeyBits
+
+// Spare marks a Withheld key whose span is no known caller, so that nothing is flagged if it is lost.
+const Spare = 2 * Withheld
 
 // KeyOf returns the key of a span, given the hash of its trace's id.
 func KeyOf(trace, id uint64) Key {
@@ -118,7 +119,7 @@ const (
 )
 
 // nameOf returns a Claim's Name, given the Word of its piece's top span.
-func nameOf(trace uint64, top uint32) uint32 { return max(uint32(Mix(Mix(uint64(top))^trace)), 1) }
+func nameOf(trace, top uint64) uint32 { return max(uint32(Mix(Mix(top)^trace)), 1) }
 
 // Append appends the claim for ReadClaim.
 func (c Claim) Append(dst []byte) []byte {
@@ -162,6 +163,7 @@ const Twin = 1
 // End is one end of a cut edge. Pieces are numbered through the whole model.
 type End struct {
 	Key   Key
+	Check Check
 	Piece uint32
 	Node  uint32 // an anchor's place in its piece, in the preorder of its shape; for a fragment, 0 or Twin
 	Stamp Stamp  // of the anchor, or of the fragment's top span
@@ -180,14 +182,14 @@ type Links struct {
 }
 
 // Bytes estimates what the links take in a file.
-func (l *Links) Bytes() int { return 9*len(l.Fragments) + 10*len(l.Anchors) + 18*len(l.Claims) }
+func (l *Links) Bytes() int { return 12*len(l.Fragments) + 13*len(l.Anchors) + 18*len(l.Claims) }
 
 // Append appends the links for Merge.
 func (l *Links) Append(dst []byte) []byte {
 	for _, ends := range [][]End{l.Fragments, l.Anchors} {
 		dst = binary.AppendUvarint(dst, uint64(len(ends)))
 		for _, e := range ends {
-			dst = binary.AppendUvarint(binary.AppendUvarint(e.Key.Append(dst), uint64(e.Piece)), uint64(e.Node))
+			dst = binary.AppendUvarint(binary.AppendUvarint(e.Key.AppendWith(dst, e.Check), uint64(e.Piece)), uint64(e.Node))
 			dst = e.Stamp.Append(dst)
 		}
 	}
@@ -202,7 +204,8 @@ func (l *Links) Append(dst []byte) []byte {
 func (l *Links) Merge(r *codec.Reader, first uint32) {
 	for _, ends := range []*[]End{&l.Fragments, &l.Anchors} {
 		for range r.Count() {
-			*ends = append(*ends, End{ReadKey(r), first + uint32(r.Uvarint()), uint32(r.Uvarint()), ReadStamp(r)})
+			key, check := ReadKeyWith(r)
+			*ends = append(*ends, End{key, check, first + uint32(r.Uvarint()), uint32(r.Uvarint()), ReadStamp(r)})
 		}
 	}
 	for range r.Count() {

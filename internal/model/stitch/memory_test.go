@@ -6,7 +6,7 @@ import (
 )
 
 func recalled(m *Memory, trace uint64) (claims []Claim) {
-	m.Recall(trace, func(_ uint32, c Claim) { claims = append(claims, c) })
+	m.Recall(trace, func(_ uint64, c Claim) { claims = append(claims, c) })
 	return claims
 }
 
@@ -14,7 +14,7 @@ func TestMemoryKeepsTheNewestPiecesInItsBytes(t *testing.T) {
 	m := NewMemory(64 << 10)
 	const traces = 10_000
 	for n := range uint64(traces) {
-		m.Remember(Mix(n), Claim{Window: -int64(n), Shape: uint32(n), Linked: true}, []uint32{Word(1, true), Word(2, false)})
+		m.Remember(Mix(n), Claim{Window: -int64(n), Shape: uint32(n), Linked: true}, []uint64{Word(1, true), Word(2, false)})
 		m.Want(Mix(n), KeyOf(Mix(n), 7))
 	}
 	for n := uint64(traces - 100); n < traces; n++ {
@@ -23,8 +23,8 @@ func TestMemoryKeepsTheNewestPiecesInItsBytes(t *testing.T) {
 			t.Fatalf("trace %d: got %+v", n, got)
 		}
 	}
-	if len(recalled(m, Mix(0))) > 0 || m.Wanted(Mix(0)) || 4*cap(m.ring) > 64<<10 {
-		t.Errorf("the first trace is still there, or the ring has %d words", cap(m.ring))
+	if len(recalled(m, Mix(0))) > 0 || m.Wanted(Mix(0)) || 8*pageWords*len(m.ring) > 64<<10 {
+		t.Errorf("the first trace is still there, or the ring has %d pages", len(m.ring))
 	}
 }
 
@@ -32,8 +32,8 @@ func TestAReusedTraceIDCostsLittle(t *testing.T) {
 	m, read := NewMemory(16<<20), 0
 	const pieces = 50_000
 	for n := range uint64(pieces) {
-		m.Recall(1, func(uint32, Claim) { read++ })
-		m.Remember(1, Claim{}, []uint32{Word(n, false)})
+		m.Recall(1, func(uint64, Claim) { read++ })
+		m.Remember(1, Claim{}, []uint64{Word(n, false)})
 	}
 	if read < pieces || read > pieces*freeWords/headerWords {
 		t.Errorf("read %d spans for %d pieces", read, pieces)

@@ -21,10 +21,11 @@ var (
 	endsOfKey = func(e End, k Key) int { return cmp.Compare(e.Key, k) }
 )
 
-// These stand in the place of a window of claims, before the page of twins and that of the claims' names.
+// These stand in the place of a window of claims, before the pages of twins, of the claims' names and of checks.
 const (
 	twinsPage = math.MinInt64 + iota
 	namesPage
+	checksPage
 )
 
 // Encode appends the links as a file holds them. It sorts them.
@@ -46,6 +47,10 @@ func (l *Links) Encode(dst []byte) []byte {
 		writeTwins(w, twins, first.Fragments)
 		dst = codec.AppendBytes(binary.AppendVarint(dst, twinsPage), w.Finish(nil))
 	}
+	if slices.ContainsFunc(l.Fragments, hasCheck) || slices.ContainsFunc(l.Anchors, hasCheck) {
+		l.writeChecks(w)
+		dst = codec.AppendBytes(binary.AppendVarint(dst, checksPage), w.Finish(nil))
+	}
 	slices.SortFunc(l.Claims, func(a, b Claimed) int {
 		return cmp.Or(cmp.Compare(a.Window, b.Window), cmp.Compare(a.Entry, b.Entry), cmp.Compare(a.Shape, b.Shape),
 			cmp.Compare(a.Bucket, b.Bucket), cmp.Compare(a.Piece, b.Piece))
@@ -65,6 +70,8 @@ func (l *Links) Encode(dst []byte) []byte {
 	}
 	return dst
 }
+
+func hasCheck(e End) bool { return e.Check != 0 }
 
 func writeNames(w *entropy.Writer, claims []Claimed) {
 	var last uint32
@@ -152,6 +159,8 @@ func Decode(b []byte, old bool, usage entropy.Usage) (*Links, error) {
 		switch window := r.Varint(); window {
 		case twinsPage:
 			l.readTwins(next())
+		case checksPage:
+			l.readChecks(next())
 		case namesPage:
 			readNames(next(), l.Claims)
 		default:

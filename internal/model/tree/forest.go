@@ -28,13 +28,16 @@ func (p *Piece) Cuts(c *Cuts) {
 	if c.Claimed, c.Anchors = p.claimed, c.Anchors[:0]; p.claimed {
 		c.Claim = stitch.ReadClaim(r)
 	} else if p.Fragment {
-		c.Key, c.Stamp = stitch.ReadKey(r), stitch.ReadStamp(r)
+		c.Key, c.Check = stitch.ReadKeyWith(r)
+		c.Stamp = stitch.ReadStamp(r)
 	}
 	if c.Twinned = p.twinned; c.Twinned {
-		c.Twin, c.Stamp = stitch.ReadKey(r), stitch.ReadStamp(r)
+		c.Twin, c.TwinCheck = stitch.ReadKeyWith(r)
+		c.Stamp = stitch.ReadStamp(r)
 	}
 	for r.Len() > 0 {
-		a := stitch.End{Key: stitch.ReadKey(r), Stamp: stitch.ReadStamp(r), Node: uint32(r.Uvarint())}
+		key, check := stitch.ReadKeyWith(r)
+		a := stitch.End{Key: key, Check: check, Stamp: stitch.ReadStamp(r), Node: uint32(r.Uvarint())}
 		if int(a.Node) < len(p.Nodes) {
 			c.Anchors = append(c.Anchors, a)
 		}

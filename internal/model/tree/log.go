@@ -19,13 +19,15 @@ type Head struct {
 
 // Cuts are the ends of a piece's cut edges.
 type Cuts struct {
-	Claimed bool // a fragment names its parent by Claim rather than by Key and Stamp
-	Claim   stitch.Claim
-	Key     stitch.Key
-	Stamp   stitch.Stamp
-	Twinned bool // it also has a Twin, with the same Stamp; see stitch.Twin
-	Twin    stitch.Key
-	Anchors []stitch.End // Node is a place in the piece's log
+	Claimed   bool // a fragment names its parent by Claim rather than by Key and Stamp
+	Claim     stitch.Claim
+	Key       stitch.Key
+	Check     stitch.Check
+	Stamp     stitch.Stamp
+	Twinned   bool // it also has a Twin, with the same Stamp; see stitch.Twin
+	Twin      stitch.Key
+	TwinCheck stitch.Check
+	Anchors   []stitch.End // Node is a place in the piece's log
 }
 
 // The bits of a piece's first byte.
@@ -106,13 +108,13 @@ func (l *Log) addHead(h *Head) {
 		if h.Claimed {
 			b = h.Claim.Append(b)
 		} else if h.Fragment {
-			b = h.Stamp.Append(h.Key.Append(b))
+			b = h.Stamp.Append(h.Key.AppendWith(b, h.Check))
 		}
 		if h.Twinned {
-			b = h.Stamp.Append(h.Twin.Append(b))
+			b = h.Stamp.Append(h.Twin.AppendWith(b, h.TwinCheck))
 		}
 		for _, a := range h.Anchors {
-			b = binary.AppendUvarint(a.Stamp.Append(a.Key.Append(b)), uint64(a.Node))
+			b = binary.AppendUvarint(a.Stamp.Append(a.Key.AppendWith(b, a.Check)), uint64(a.Node))
 		}
 		b = codec.EndSized(b, start)
 	}

@@ -1,0 +1,151 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"tracefold/internal/center/sums"
+	"tracefold/internal/link/spool"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/store"
+)
+
+// After a salvage the keeper joins all calls again. By then the regions have freed their reserves, and models
+// have expired. So what came out of those is labelled too, and a label says how far the region had answered.
+
+// The kinds of file that a window gets after it was applied.
+const (
+	anchorsKind = "anchors"
+	answersKind = "answers"
+	reserveKind = "reserve"
+	parentsKind = "parents"
+)
+
+var labelledKinds = []string{modelKind, sumsKind, anchorsKind, answersKind, reserveKind, parentsKind}
+
+// stageBeside stores such a file of rec. Its label has the Anchors and the LastAnswer that go with it.
+func (l *Ledger) stageBeside(ctx context.Context, kind, region string, rec *Record, data []byte) (File, coord.Op, error) {
+	of := Record{Start: rec.Start, Hash: rec.Hash, Anchors: rec.Anchors, LastAnswer: rec.LastAnswer}
+	file, ref, err := l.stageLabelled(ctx, kind, label{Region: region, Entry: spool.Entry{Start: rec.Start, Length: rec.Length}, Record: of}, sums.File{Data: data})
+	return file, ref.Op(), err
+}
+
+// answered is how far a region had answered when a label was made.
+type answered struct {
+	asked
+	// Latest has the LastAnswer of the windows, by their start in Unix milliseconds, that had the latest answers.
+	// The labels of all windows together then tell whether a file of answers is missing.
+	Latest map[int64]uint32 `json:",omitempty"`
+}
+
+func (r *Region) answered() *answered {
+	const latest = 64
+	if r.asked.Cursor == nil {
+		return nil
+	}
+	a := &answered{r.asked, map[int64]uint32{}}
+	for _, rec := range r.withheld {
+		if rec.LastAnswer > 0 && rec.LastAnswer+latest > r.asked.Answers {
+			a.Latest[rec.Start.UnixMilli()] = rec.LastAnswer
+		}
+	}
+	return a
+}
+
+// nameless is an orphan with its label.
+type nameless struct {
+	store.Orphan
+	label
+}
+
+// find returns the fullest of the window's files of a kind, or nil. name, if not empty, is the one that it must have.
+func (w *remains) find(kind, name string) (best *nameless) {
+	for i, f := range w.beside {
+		if f.Kind == kind && cmp.Or(name, f.Name) == f.Name &&
+			(best == nil || cmp.Or(cmp.Compare(f.Record.LastAnswer, best.Record.LastAnswer), cmp.Compare(f.File.Bytes, best.File.Bytes)) > 0) {
+			best = &w.beside[i]
+		}
+	}
+	return best
+}
+
+// answers returns the window's Answers, and the Anchors that go with them if its model is there.
+func (w *remains) answers() (answers, anchors *nameless) {
+	if answers = w.find(answersKind, ""); answers != nil && w.model != nil {
+		if anchors = w.find(anchorsKind, answers.Record.Anchors.Name); anchors == nil {
+			return nil, nil
+		}
+	}
+	return answers, anchors
+}
+
+// attach gives a revived window the files that it had got.
+func (w *remains) attach(a *arrival) {
+	name := func(field *File, f *nameless) {
+		if f != nil {
+			*field, a.files = f.File, append(a.files, f.Op())
+			field.LabelBytes = f.LabelSize
+		}
+	}
+	rec := a.record
+	answers, anchors := w.answers()
+	if answers != nil {
+		rec.LastAnswer = answers.Record.LastAnswer
+	}
+	name(&rec.Answers, answers)
+	name(&rec.Anchors, anchors)
+	name(&rec.Parents, w.find(parentsKind, ""))
+	if w.model != nil {
+		name(&rec.Reserve, w.find(reserveKind, ""))
+	}
+}
+
+// resumeAsking sets how far a region has answered, before some of its windows are salvaged.
+func (l *Ledger) resumeAsking(ctx context.Context, region string, windows []*remains) error {
+	for {
+		r, err := l.region(ctx, region)
+		if err != nil {
+			return err
+		}
+		next := r.asked
+		if r.Epoch == 0 && next.Cursor == nil {
+			next = r.lastAsked(windows)
+		}
+		for _, w := range windows { // a later answer must not get the number of one that the keeper takes for joined
+			if answers, _ := w.answers(); answers != nil {
+				next.Answers = max(next.Answers, answers.Record.LastAnswer)
+			}
+		}
+		if next.Answers == r.asked.Answers && len(next.Cursor) == len(r.asked.Cursor) {
+			return nil
+		}
+		c := &change{region: region}
+		c.put(kindAsked, "", next)
+		if done, err := l.edit(ctx, r, c, r.Horizon); done || err != nil {
+			return err
+		}
+	}
+}
+
+// lastAsked returns what the newest of some windows' labels says. The calls of any whose answers are missing are Missed.
+func (r *Region) lastAsked(windows []*remains) (last asked) {
+	had := map[int64]uint32{}
+	for _, w := range windows {
+		if w.Answered != nil {
+			last = w.Answered.asked
+			for start, number := range w.Answered.Latest {
+				had[start] = max(had[start], number)
+			}
+		}
+	}
+	last.Missed = slices.Clone(last.Missed)
+	for _, w := range windows {
+		if answers, _ := w.answers(); had[w.Entry.Start.UnixMilli()] > 0 && (answers == nil || answers.Record.LastAnswer < had[w.Entry.Start.UnixMilli()]) {
+			for other := range last.Cursor {
+				last.Missed = last.Missed.with(missedRun(r.Name, other, w.Entry.Start.Add(-r.reach()), w.Entry.End().Add(r.reach()), answersGone), 0)
+			}
+		}
+	}
+	return last
+}

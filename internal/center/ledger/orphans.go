@@ -1,0 +1,106 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"tracefold/internal/base/clock"
+	"tracefold/internal/base/codec"
+	"tracefold/internal/center/sums"
+	"tracefold/internal/model/stitch"
+	"tracefold/internal/span"
+)
+
+// A call is missing only where a fragment has found no parent. The keeper counts those by window. So what
+// may have kept a parent away, anywhere in reach, marks the windows that have such fragments, and no others.
+
+const (
+	calleesTooLate = "calls may be missing, as some spans came too late to be joined with their callers"
+	callersDoubted = "calls may be missing, as a shard that restarted, moved or was full could not look up the callers of some spans"
+	callersTooLate = "some of its spans came too late to be joined"
+)
+
+// unpackOrphans adds a Record's Orphans to some counts, which are by window in Unix milliseconds.
+func unpackOrphans(counts map[int64]sums.Orphans, packed []byte) {
+	var window int64
+	for in := codec.NewReader(packed); in.Len() > 0 && in.Err() == nil; {
+		window += in.Varint()
+		counts[window] = counts[window].Plus(sums.Orphans{All: in.Varint(), Trailing: in.Varint(), TooLate: in.Varint(), Doubted: in.Varint()})
+	}
+}
+
+// withOrphans returns a Record's Orphans with more.
+func withOrphans(packed []byte, more map[int64]sums.Orphans) (b []byte) {
+	counts, last := maps.Clone(more), int64(0)
+	unpackOrphans(counts, packed)
+	for _, window := range slices.Sorted(maps.Keys(counts)) {
+		if o := counts[window]; o != (sums.Orphans{}) {
+			for _, n := range []int64{window - last, o.All, o.Trailing, o.TooLate, o.Doubted} {
+				b = binary.AppendVarint(b, n)
+			}
+			last = window
+		}
+	}
+	return b
+}
+
+// orphaned returns the runs of r's windows in an aligned range with fragments that may lack a parent from one of some regions.
+func (r *Region) orphaned(from, to time.Time, callers ...*Region) (runs []Range) {
+	counts := map[int64]sums.Orphans{}
+	for _, rec := range r.Records[firstAfter(r.Records, from.Add(-span.MaxEarly-r.Length)):] {
+		unpackOrphans(counts, rec.Orphans)
+	}
+	var all, trailing []time.Time
+	for _, ms := range slices.Sorted(maps.Keys(counts)) {
+		window, o := time.UnixMilli(ms).UTC(), counts[ms]
+		if o.All <= 0 || window.Before(from) || !window.Before(to) || !r.Shows(window) {
+			continue
+		}
+		if all = append(all, window); o.Trailing > 0 {
+			trailing = append(trailing, window)
+		}
+		if o.TooLate > 0 {
+			runs = append(runs, Range{r.Name, window, window.Add(r.Length), Applied, calleesTooLate})
+		}
+		if o.Doubted > 0 {
+			runs = append(runs, Range{r.Name, window, window.Add(r.Length), Applied, callersDoubted})
+		}
+	}
+	mark := func(windows []time.Time, cause Range) {
+		first, _ := slices.BinarySearchFunc(windows, Floor(cause.Start, r.Length), time.Time.Compare)
+		for _, w := range windows[first:] {
+			if !w.Before(cause.End) {
+				break
+			}
+			runs = append(runs, Range{r.Name, w, w.Add(r.Length), Applied, cause.Reason})
+		}
+	}
+	for i := 0; i < len(callers) && len(all) > 0; i++ {
+		other := callers[i]
+		for _, cause := range slices.Concat(other.losses(from, to, r.reach(), true), other.lateCallers(from, to)) {
+			mark(all, cause)
+		}
+		for _, m := range other.asked.Missed {
+			if m.Region == r.Name && onlyTrailing(m) {
+				mark(trailing, m)
+			}
+		}
+	}
+	slices.SortFunc(runs, compareRanges)
+	return joinRuns(runs)
+}
+
+// lateCallers returns the times around a range for which r brought spans that were out of reach of their callees' models.
+func (r *Region) lateCallers(from, to time.Time) (late []Range) {
+	for _, rec := range r.Records[firstAfter(r.Records, from):] {
+		if !rec.Withheld && rec.Sums.Callers == 0 {
+			continue
+		}
+		for share := range rec.Shares(from.Add(-r.Length), clock.Earlier(to.Add(r.Length), rec.Start.Add(-stitch.Reach))) {
+			late = append(late, missedRun(r.Name, "", share.Window.Add(-r.Length), share.Window.Add(2*r.Length), callersTooLate))
+		}
+	}
+	return late
+}

@@ -1,0 +1,46 @@
+package sums
+
+import (
+	"time"
+
+	"tracefold/internal/model/hist"
+	"tracefold/internal/model/stitch"
+	"tracefold/internal/span"
+)
+
+// Orphans counts a window's fragments that have found no parent.
+type Orphans struct {
+	All int64
+	// Trailing ones may have a parent that is further back than stitch.Near: they are consumers, long, or late.
+	Trailing int64
+	// TooLate ones came so late that a parent which was on time is out of reach.
+	TooLate int64
+	// Doubted ones serve a request, and their shard may have lost or forgotten their parent.
+	Doubted int64
+}
+
+// Plus returns the sum of two counts.
+func (o Orphans) Plus(more Orphans) Orphans {
+	return Orphans{o.All + more.All, o.Trailing + more.Trailing, o.TooLate + more.TooLate, o.Doubted + more.Doubted}
+}
+
+// Orphans returns what the step changes in each window's, by its start in Unix milliseconds.
+func (j *Joins) Orphans() map[int64]Orphans { return j.orphans }
+
+// addOrphan counts a fragment's top, or if undo is Withdrawn, takes it back.
+func (j *Joins) addOrphan(top *end, undo Marks) {
+	o, late := Orphans{All: 1}, top.party.Start.Sub(time.UnixMilli(top.window))
+	if undo != 0 {
+		o.All = -1
+	}
+	if top.Span.Kind == span.KindConsumer || time.Duration(hist.Value(top.bucket)) > stitch.Near-late {
+		o.Trailing = o.All
+	}
+	if late > stitch.Reach {
+		o.TooLate = o.All
+	}
+	if top.check&stitch.Doubted != 0 && top.Span.Kind.Serves() { // any other flags its service
+		o.Doubted = o.All
+	}
+	j.orphans[top.window] = j.orphans[top.window].Plus(o)
+}
