@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strconv"
@@ -53,14 +54,21 @@ type node struct {
 	direct       bool // each sender has its own connection
 	connect      func() (*grpc.ClientConn, error)
 	mu           sync.Mutex
-	conns        map[int]*grpc.ClientConn
+	conns        map[int]*connection
 	turn         atomic.Uint64
 	shunnedUntil atomic.Int64
 }
 
+// connection is one over gRPC.
+type connection struct {
+	*grpc.ClientConn
+	answers atomic.Int64
+}
+
 func dial(cfg *Config, addresses Node) (*node, error) {
-	n := &node{direct: cfg.direct(), conns: map[int]*grpc.ClientConn{}, token: cfg.Security.Token, url: "http://" + addresses.HTTP,
-		http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256, TLSClientConfig: cfg.Security.TLS}}}
+	n := &node{direct: cfg.direct(), conns: map[int]*connection{}, token: cfg.Security.Token, url: "http://" + addresses.HTTP,
+		http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256, TLSClientConfig: cfg.Security.TLS,
+			DialContext: (&net.Dialer{Timeout: attemptTimeout}).DialContext, TLSHandshakeTimeout: attemptTimeout}}} // both outlive their request
 	creds := insecure.NewCredentials()
 	if cfg.Security.TLS != nil {
 		n.url, creds = "https://"+addresses.HTTP, credentials.NewTLS(cfg.Security.TLS)
@@ -89,7 +97,7 @@ func dial(cfg *Config, addresses Node) (*node, error) {
 }
 
 // conn returns a gRPC connection by its number, and opens it on first use.
-func (n *node) conn(i int) (*grpc.ClientConn, error) {
+func (n *node) conn(i int) (*connection, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.conns[i] == nil {
@@ -98,7 +106,7 @@ func (n *node) conn(i int) (*grpc.ClientConn, error) {
 			return nil, err
 		}
 		conn.Connect()
-		n.conns[i] = conn
+		n.conns[i] = &connection{ClientConn: conn}
 	}
 	return n.conns[i], nil
 }
@@ -106,17 +114,26 @@ func (n *node) conn(i int) (*grpc.ClientConn, error) {
 // keeps reports whether a direct sender has a connection here. It forgets one that has ended.
 func (n *node) keeps(sender int) bool {
 	n.mu.Lock()
-	defer n.mu.Unlock()
 	conn := n.conns[sender]
+	n.mu.Unlock()
 	if conn == nil {
 		return false
 	}
 	if state := conn.GetState(); state == connectivity.Ready || state == connectivity.Connecting {
 		return true
 	}
-	delete(n.conns, sender)
-	time.AfterFunc(attemptTimeout, func() { conn.Close() }) // after any call that it still has
+	n.forget(sender, conn)
 	return false
+}
+
+// forget has the next call open another connection, and closes this one after any call that it still has.
+func (n *node) forget(i int, conn *connection) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.conns[i] == conn {
+		delete(n.conns, i)
+		time.AfterFunc(attemptTimeout, func() { conn.Close() })
+	}
 }
 
 func (n *node) close() {
@@ -149,7 +166,13 @@ func (n *node) sendGRPC(ctx context.Context, req *request) error {
 	if err != nil {
 		return err
 	}
+	before := conn.answers.Load()
 	err = conn.Invoke(ctx, "/opentelemetry.proto.collector.trace.v1.TraceService/Export", req.body, &answer)
+	if status.Code(err) != codes.DeadlineExceeded {
+		conn.answers.Add(1)
+	} else if conn.answers.Load() == before { // once its socket is full, gRPC keeps every request for as long as the connection lasts
+		n.forget(number, conn)
+	}
 	if err == nil {
 		return partialSuccess(answer, ptraceotlp.ExportResponse.UnmarshalProto)
 	}
