@@ -45,6 +45,7 @@ type Edge struct {
 	pauses    pauses
 	refusals  refusals
 	witness   *leader.Witness
+	paths     *leader.Paths
 	stall     stall
 	meter     loadMeter
 }
@@ -55,7 +56,7 @@ func New(env node.Env) *Edge {
 	e := &Edge{
 		env: env, budget: newBudget(cfg), schedule: cut.Schedule{Window: cfg.Window, Grace: cfg.Grace},
 		started: time.Now(), encoder: record.NewEncoder(), view: cut.NewView(), witness: leader.NewWitness(env.Now),
-		resends: newResends(env.Store),
+		resends: newResends(env.Store), paths: leader.NewPaths(env.Cluster, env.Peer),
 	}
 	e.pauses.view = e.view
 	// Copies from other writers go on a little past the point at which this node pushes back.
@@ -85,7 +86,7 @@ func New(env node.Env) *Edge {
 	leader.ServeReports(env.Peer, func() leader.Report {
 		refused, uncut := e.countRefusals(0)
 		return leader.Report{
-			Progress: e.shards.Progress(), Cores: background.Turns(), Heard: e.view.Current().Seq(),
+			Progress: e.shards.Progress(), Cores: background.Turns(), Heard: e.view.Current().Seq(), BadPaths: e.paths.Bad(),
 			Testimony: e.witness.Testify(), Refused: refused, Uncut: uncut, Load: e.meter.load(),
 			Room: e.admission.room.Load(), Disk: e.admission.disk.Load(), Taken: e.admission.pace.taken(),
 		}
@@ -115,6 +116,7 @@ func (e *Edge) Run(ctx context.Context) error {
 		run(e.shipper.Run)
 		run(e.watchDisk)
 		run(e.probe)
+		run(func(ctx context.Context) { e.paths.Run(ctx, e.late) })
 		leader.Run(ctx, e.region())
 		return nil
 	})

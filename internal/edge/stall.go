@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/leader"
 )
 
@@ -30,6 +31,13 @@ func (s *stall) reason() string {
 		return *why
 	}
 	return ""
+}
+
+// late reports whether work waits that this node may have a part in: a cut, its shards' reading, or a commit.
+func (e *Edge) late() bool {
+	const usual = 3 * cut.Every
+	snap := e.view.Current()
+	return time.Since(snap.Heard) > usual || e.shards.Behind() || snap.State != nil && e.schedule.Seals(snap.Last().Time-int64(usual), snap.State.Next)
 }
 
 // watchProgress updates e.stall, and logs it. It is called every second.

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -56,9 +57,12 @@ func (l *leader) beginCommit(snap *cut.Snapshot) {
 	l.committing.begin(min(max(stuckAfter, earlier), mostPatience))
 }
 
-// cutOff says why another node should lead, if data waits while live nodes do not answer this one.
-// It lets a window that is sealed be committed first, so that commits go on even if no node reaches all.
+// cutOff says why another node should lead: this one is set apart, or data waits while live nodes do not answer it.
+// In the last case it lets a window that is sealed be committed first, so that commits go on even if no node reaches all.
 func cutOff(obs observation, c *cut.Cut) error {
+	if obs.apart {
+		return errors.New("its paths to other nodes are bad, and theirs to each other are not")
+	}
 	waits := slices.ContainsFunc(c.Unsure, func(u cut.Unsure) bool {
 		age := time.Duration(c.Time - u.Since)
 		return !u.Lost && age >= outOfReach && obs.leading >= max(outOfReach, min(age/2, mostPatience))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -39,6 +40,8 @@ type Report struct {
 	Room    int64    `json:"room"`  // the bytes that its disk takes before it pushes back
 	Disk    int64    `json:"disk"`  // those, and the bytes that it holds
 	Taken   int64    `json:"taken"` // spans and profiles since it started, but for known resends
+	// BadPaths are the sessions that it cannot exchange data with.
+	BadPaths []string `json:"bad_paths,omitempty"`
 }
 
 // ServeReports answers the leader, wherever it runs, with report.
@@ -66,6 +69,7 @@ type node struct {
 	answered bool      // ever
 	stalls   int       // reports in a row that were past stalledAfter
 	shunned  time.Time
+	blamed   time.Time // since when it is to be set apart, if it is
 }
 
 // census sums up the nodes' reports. Clocks and ages are as of one moment.
@@ -81,6 +85,7 @@ type census struct {
 	refused, taken int64            // in this term
 	usable         []string         // the sessions that may keep their partitions
 	silent         int              // how many live nodes have long not answered
+	apart          bool             // the leader itself is set apart
 	workers        []worker
 	failed         []shard.Failure
 }
@@ -119,6 +124,7 @@ func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 	}
 	wg.Wait()
 	r.shunStalled()
+	c.apart = r.setApart()
 	if c.workers = r.workers(); len(c.workers) == 0 {
 		r.pardon()
 		c.workers = r.workers()
@@ -191,7 +197,31 @@ func (r *roster) owner(session string) (coord.Member, bool) {
 }
 
 func (n *node) usable() bool {
-	return time.Since(n.inTouch) < unreachableAfter && time.Since(n.shunned) > shunFor
+	return time.Since(n.inTouch) < unreachableAfter && time.Since(n.shunned) > shunFor && !n.apart()
+}
+
+func (n *node) apart() bool { return !n.blamed.IsZero() && time.Since(n.blamed) >= apartAfter }
+
+// setApart takes their work from the nodes that the bad paths have in common, and reports whether the leader is one.
+func (r *roster) setApart() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	self, bad := r.cluster.Self().Session, map[string][]string{}
+	for session, n := range r.nodes {
+		if n.answered && time.Since(n.since) < unreachableAfter {
+			bad[session] = n.report.BadPaths
+		}
+	}
+	blamed := toSetApart(slices.Collect(maps.Keys(r.nodes)), bad, self)
+	for session, n := range r.nodes {
+		if !slices.Contains(blamed, session) {
+			n.blamed = time.Time{}
+		} else if n.blamed.IsZero() {
+			n.blamed = time.Now()
+			slog.Warn("A node has bad paths to others, and will get no work while that lasts", "node", n.Name)
+		}
+	}
+	return r.nodes[self] != nil && r.nodes[self].apart()
 }
 
 // workers returns the nodes that can take new work, by name. Draining nodes
@@ -247,6 +277,6 @@ func (r *roster) pardon() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, n := range r.nodes {
-		n.shunned = time.Time{}
+		n.shunned, n.blamed = time.Time{}, time.Time{}
 	}
 }

@@ -143,6 +143,18 @@ type Progress struct {
 	Failed  []Failure     `json:"failed,omitempty"`
 }
 
+// Behind reports whether some worker has more than a few cuts to read.
+func (n *Node) Behind() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	last := n.view.Current().Seq()
+	return slices.ContainsFunc(slices.Collect(maps.Values(n.workers)), func(w *worker) bool {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		return w.next+fewCuts <= last
+	})
+}
+
 // Progress returns the workers' state.
 func (n *Node) Progress() Progress {
 	n.mu.Lock()

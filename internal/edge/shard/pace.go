@@ -13,6 +13,8 @@ const (
 	remember = time.Minute
 	// lately is the same for its share of a core.
 	lately = 8 * time.Second
+	// A worker that keeps up has at most fewCuts to read.
+	fewCuts = 2
 	// A node sets a limit while its backlog is over mostCuts and half of keep, if it has worked for leastWork lately, so that its speed is known.
 	mostCuts, leastWork = 10, 15 * time.Second
 	// The limit steers the backlog to keep of work. It fills what is lacking within fill. It drains what is more within
@@ -67,7 +69,7 @@ type pace struct {
 
 // limit returns the bytes a second that the region should take, or 0 for any number, and the part of its time that the node needs.
 func (p *pace) limit(b backlog, used background.Usage, now time.Time) (limit int64, load float64) {
-	behind, since := b.cuts > 2, now.Sub(p.updated)
+	behind, since := b.cuts > fewCuts, now.Sub(p.updated)
 	if behind && !b.awaits {
 		p.behind += now.Sub(p.at) // whatever held it up: a merge, intake, or a commit elsewhere
 	}

@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tracefold/internal/edge/leader"
+)
+
+// followers returns the edges that do not lead.
+func (w *world) followers() []*machine {
+	leads := w.holder(leader.Role)
+	return slices.DeleteFunc(slices.Clone(w.edges), func(m *machine) bool { return m == leads })
+}
+
+// requireSteady fails if, for a while, an edge pushes back or a window is later than within.
+func (w *world) requireSteady(while, within time.Duration) {
+	w.t.Helper()
+	for began := time.Now(); time.Since(began) < while && !w.t.Failed(); time.Sleep(5 * time.Second) {
+		for _, m := range w.edges {
+			if s := m.edge.Load().Status(); s.Pushback != "" {
+				w.t.Errorf("after %s, %s pushes back: %s", time.Since(began), m.cfg.Name, s.Pushback)
+			}
+		}
+		w.requireFresh(within)
+	}
+}
+
+func TestEdgesThatCannotReachEachOtherStopNoRegion(t *testing.T) {
+	for name, cuts := range map[string][][2]int{
+		"one from two": {{0, 2}, {2, 0}, {0, 3}, {3, 0}},
+		"one from one": {{1, 2}, {2, 1}},
+		"one way":      {{2, 0}, {3, 0}},
+		"two from two": {{0, 2}, {0, 3}, {1, 2}, {1, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 71, 5, nil, func(w *world) {
+				time.Sleep(time.Minute)
+				others := w.followers()
+				for _, c := range cuts {
+					w.network.Cut(others[c[0]].cfg.Name, others[c[1]].cfg.Name)
+				}
+				w.requireSteady(5*time.Minute, time.Minute)
+				w.network.Heal()
+				w.settle()
+			})
+		})
+	}
+}
