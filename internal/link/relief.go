@@ -50,13 +50,18 @@ func (t *term) awaitRelief(ctx context.Context, fence coord.Cond) {
 		done, _ := t.cluster.Txn(ctx, []coord.Cond{fence}, op) // it is tried again
 		return done
 	}
-	for own := false; clock.Sleep(ctx, time.Second); {
+	for own, path := false, new(pathWatch); clock.Sleep(ctx, time.Second); {
 		switch why := t.trouble(); {
 		case why == "" && asked:
 			asked, own = !write(coord.Delete(reliefKey)), false
-		case why != "" && !own:
+		case why == "":
+			if winner := t.outrun(ctx, fence, path); winner != "" {
+				slog.Warn("The shipper gives way to a node with a much faster path to the center", "to", winner)
+				return
+			}
+		case !own:
 			asked, own = true, write(coord.Put(reliefKey, []byte{}))
-		case why != "":
+		default:
 			e, err := t.cluster.Get(ctx, reliefKey)
 			if err == nil && len(e.Value) > 0 && clock.Sleep(ctx, lastChance) && t.trouble() != "" {
 				slog.Warn("The shipper gives way to a node that reaches the center", "because", why, "to", string(e.Value))
@@ -67,49 +72,59 @@ func (t *term) awaitRelief(ctx context.Context, fence coord.Cond) {
 	}
 }
 
-// offerRelief tries the center whenever the shipper asks, until ctx ends.
-func (s *Shipper) offerRelief(ctx context.Context) {
-	asks := make(chan int64, 1) // the latest revision of an open ask, or 0
-	go s.cluster.Watch(ctx, reliefKey, func(_ bool, changed []coord.Entry) {
-		var rev int64
-		if n := len(changed); n > 0 && changed[n-1].Value != nil && len(changed[n-1].Value) == 0 {
-			rev = changed[n-1].Rev
+// follow returns a channel that holds the latest change of a key, until ctx ends.
+func (s *Shipper) follow(ctx context.Context, key string) <-chan coord.Entry {
+	latest := make(chan coord.Entry, 1)
+	go s.cluster.Watch(ctx, key, func(_ bool, changed []coord.Entry) {
+		var e coord.Entry
+		if n := len(changed); n > 0 {
+			e = changed[n-1]
 		}
 		select {
-		case <-asks:
+		case <-latest:
 		default:
 		}
-		asks <- rev
+		latest <- e
 	})
+	return latest
+}
+
+// offerRelief tries the center whenever the shipper asks, until ctx ends.
+func (s *Shipper) offerRelief(ctx context.Context) {
+	asks := s.follow(ctx, reliefKey)
 	var turn <-chan time.Time
-	for ask, next := int64(0), 0; ; next++ {
+	for ask, next := (coord.Entry{}), 0; ; next++ {
 		select {
 		case <-ctx.Done():
 			return
 		case ask = <-asks:
 		case <-turn:
-			if s.answers(ctx, s.cfg.Centers[next%len(s.cfg.Centers)]) {
-				_, _ = s.cluster.Txn(ctx, []coord.Cond{coord.Unchanged(reliefKey, ask)}, coord.Put(reliefKey, []byte(s.cluster.Self().Name))) // the next turn tries again
+			if s.try(ctx, next, minPatience, func(to *session) error { _, _, err := to.heartbeat(); return err }) {
+				s.offer(ctx, coord.Unchanged(reliefKey, ask.Rev))
 			}
 		}
-		if turn = nil; ask != 0 { // together the nodes try a quarter as often as the shipper
+		if turn = nil; ask.Value != nil && len(ask.Value) == 0 { // together the nodes try a quarter as often as the shipper
 			mean := 4 * s.probeEvery() * time.Duration(max(s.cluster.Size()-1, 1))
 			turn = time.After(mean/2 + rand.N(mean+1))
 		}
 	}
 }
 
-// answers reports whether a center takes a heartbeat from this node, which is not the shipper.
-func (s *Shipper) answers(ctx context.Context, addr string) bool {
+// offer names this node as the next shipper, if it is still asked.
+func (s *Shipper) offer(ctx context.Context, asked coord.Cond) {
+	_, _ = s.cluster.Txn(ctx, []coord.Cond{asked}, coord.Put(reliefKey, []byte(s.cluster.Self().Name))) // the shipper asks again
+}
+
+// try reports whether send succeeds in time, from this node, which is not the shipper, to the nth center.
+func (s *Shipper) try(ctx context.Context, n int, within time.Duration, send func(*session) error) bool {
 	if holder, _ := s.cluster.Holder(shipperRole); holder.Name == s.cluster.Self().Name {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, minPatience)
+	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	t := s.newTerm(ctx)
-	t.trusted.Store(new(time.Now().Add(minPatience)))
-	_, _, err := t.newSession(ctx, addr).heartbeat()
-	return err == nil
+	t.trusted.Store(new(time.Now().Add(within)))
+	return send(t.newSession(ctx, s.cfg.Centers[n%len(s.cfg.Centers)])) == nil
 }
 
 // meantForAnother reports whether another node has offered to take the role. It does so once for each offer,

@@ -168,6 +168,8 @@ func (s *Server) route(ctx context.Context, region, route string, body []byte) (
 	switch route {
 	case routeStatus:
 		return s.status(call, region, body)
+	case routeRace:
+		return nil, nil
 	case routeDeliver:
 		return nil, s.inTurn(call, region, func() error {
 			ctx, cancel := context.WithTimeout(ctx, deliveryLimit)

@@ -109,6 +109,7 @@ func (s *Shipper) Run(ctx context.Context) {
 	var offering sync.WaitGroup
 	defer offering.Wait()
 	offering.Go(func() { s.offerRelief(ctx) })
+	offering.Go(func() { s.takeChallenges(ctx) })
 	for passed := int64(0); ctx.Err() == nil && s.cluster.Context().Err() == nil; clock.Sleep(ctx, standBack) {
 		standing, leave := context.WithCancel(ctx)
 		s.cluster.Lead(standing, shipperRole, func(ctx context.Context, fence coord.Cond) {
@@ -148,6 +149,7 @@ func (s *Shipper) hold(ctx context.Context, fence coord.Cond) {
 type term struct {
 	*Shipper
 	queue    queue
+	flight   flight
 	answerer *answerer
 	trusted  atomic.Pointer[time.Time] // until when the role is surely ours
 	patience atomic.Int64              // how long a center may be silent
@@ -196,8 +198,9 @@ func (t *term) run(ctx context.Context) {
 		if s == nil {
 			return
 		}
-		err := s.serve()
 		next = slices.Index(t.cfg.Centers, s.addr)
+		t.flight.center.Store(int64(next))
+		err := s.serve()
 		switch u, unreadable := errors.AsType[Unreadable](err); {
 		case ctx.Err() != nil:
 			return

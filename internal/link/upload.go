@@ -94,11 +94,14 @@ func (s *session) sendChunk(sending *sync.WaitGroup, f frame) error {
 		return err
 	}
 	sending.Go(func() {
+		s.flight.underWay.Add(1)
 		_, took, err := s.send(req, cost, s.chunkLimit())
+		s.flight.underWay.Add(-1)
 		if err != nil {
 			s.end(err)
 		} else {
 			s.moved()
+			s.flight.landed.Add(int64(len(req)))
 		}
 		s.freeSlot(took)
 	})

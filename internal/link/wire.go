@@ -46,6 +46,7 @@ const (
 const (
 	routeStatus  = "status"
 	routeDeliver = "deliver"
+	routeRace    = "race"
 	lanePrefix   = "lane/"
 )
 

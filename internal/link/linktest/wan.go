@@ -24,6 +24,7 @@ type WAN struct {
 
 	mu      sync.Mutex
 	link    *rate.Limiter
+	hosts   map[string]*rate.Limiter
 	healed  chan struct{} // nil unless cut
 	crossed [2][]crossing // to the center, and back
 }
@@ -43,6 +44,21 @@ func (w *WAN) Cut() {
 	if w.healed == nil {
 		w.healed = make(chan struct{})
 	}
+}
+
+// Throttle limits the bytes a second that one host can send.
+func (w *WAN) Throttle(host string, bytes int) {
+	w.limiterOf(host).SetBurst(readSize)
+	w.limiterOf(host).SetLimit(rate.Limit(bytes))
+}
+
+func (w *WAN) limiterOf(host string) *rate.Limiter {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.hosts[host] == nil {
+		w.hosts[host] = limiter(0)
+	}
+	return w.hosts[host]
 }
 
 // Heal undoes Cut.
@@ -104,14 +120,14 @@ func (w *WAN) Sent() (bytes int64) {
 	return bytes
 }
 
-// Over returns a network whose connections cross the link to n.
-func (w *WAN) Over(n peer.Network) peer.Network {
+// Over returns a host's network, whose connections cross the link to n.
+func (w *WAN) Over(n *peer.Mem, host string) peer.Network {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.link == nil {
-		w.link = limiter(w.LinkBytes)
+		w.link, w.hosts = limiter(w.LinkBytes), map[string]*rate.Limiter{}
 	}
-	return network{n, w}
+	return network{n.Host(host), w, host}
 }
 
 const readSize = 11 * segment
@@ -125,7 +141,8 @@ func limiter(bytes int) *rate.Limiter {
 
 type network struct {
 	peer.Network
-	wan *WAN
+	wan  *WAN
+	host string
 }
 
 func (n network) Dial(ctx context.Context, addr string) (net.Conn, error) {
@@ -143,13 +160,13 @@ func (n network) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	near, inner := net.Pipe()
 	life, end := context.WithCancel(context.Background())
 	context.AfterFunc(life, func() { inner.Close(); far.Close() })
-	go n.wan.relay(life, end, 0, inner, far)
+	go n.wan.relay(life, end, 0, inner, far, n.wan.link, n.wan.limiterOf(n.host))
 	go n.wan.relay(life, end, 1, far, inner)
 	return near, nil
 }
 
 // relay copies one direction. A close by the region discards what is on its way.
-func (w *WAN) relay(life context.Context, end func(), direction int, from, to net.Conn) {
+func (w *WAN) relay(life context.Context, end func(), direction int, from, to net.Conn, shared ...*rate.Limiter) {
 	type packet struct {
 		due  time.Time
 		data []byte
@@ -174,10 +191,10 @@ func (w *WAN) relay(life context.Context, end func(), direction int, from, to ne
 		}
 	}()
 	defer end()
-	stream := limiter(w.StreamBytes)
+	limits := append([]*rate.Limiter{limiter(w.StreamBytes)}, shared...)
 	for p := range queue {
-		if !clock.Sleep(life, time.Until(p.due)) || stream.WaitN(life, len(p.data)) != nil ||
-			direction == 0 && w.link.WaitN(life, len(p.data)) != nil || w.await(life) != nil {
+		fails := func(l *rate.Limiter) bool { return l.WaitN(life, len(p.data)) != nil }
+		if !clock.Sleep(life, time.Until(p.due)) || slices.ContainsFunc(limits, fails) || w.await(life) != nil {
 			return
 		}
 		w.count(direction, len(p.data))

@@ -125,7 +125,7 @@ func simulate(t *testing.T, o options, scenario func(*world)) {
 			r := &region{wan: &linktest.WAN{Delay: 75 * time.Millisecond}}
 			w.regions[name] = r
 			r.Group = lw.NewGroup(pki.Identity{Role: pki.Edge, Region: name, Name: name}, 3, func(n *linktest.Node) {
-				r.serve(n, port(lw, n), name, o, r.wan.Over(lw.Net.Host(n.Name)))
+				r.serve(n, port(lw, n), name, o, r.wan.Over(lw.Net, n.Name))
 			})
 		}
 		time.Sleep(20 * time.Second)

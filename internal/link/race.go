@@ -1,0 +1,114 @@
+package link
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tracefold/internal/base/clock"
+	"tracefold/internal/node/coord"
+)
+
+// A trickle is progress too. So a shipper whose chunks go far below the link's rate has another node race it to the same
+// center. That node takes over only if it is several times as fast, so a link that is slow for all moves nothing.
+
+const (
+	// raceKey has a challenge, for as long as the shipper waits for an offer in reliefKey.
+	raceKey = "link/race"
+
+	// Chunks are timed over slowFor. After each race that is lost, the next waits that much longer, up to mostRaceWait.
+	slowFor, mostRaceWait = 20 * time.Second, 5 * time.Minute
+	// A racer must be faster by this factor for raceFor. The shipper is slow if both together are then within the link's rate.
+	faster, raceFor = 4, 6 * time.Second
+)
+
+// challenge asks a node to send so many bytes to a center within raceFor.
+type challenge struct {
+	Node   string `json:"node"`
+	Center int    `json:"center"` // its place in Config.Centers
+	Bytes  int64  `json:"bytes"`
+}
+
+// flight is the chunks of a term.
+type flight struct {
+	center           atomic.Int64 // where they go
+	underWay, landed atomic.Int64 // how many, and how many bytes
+}
+
+// pathWatch tells when a shipper's path is slow. It does no I/O, and reads no clock.
+type pathWatch struct {
+	timed, rest time.Duration // with chunks under way; and until they are timed again
+	landed      int64         // before that time
+	races       int
+	wait        time.Duration // the last rest
+}
+
+// second takes what a second has shown. If the path is slow, it returns the bytes that a racer must send.
+func (w *pathWatch) second(waiting, underWay bool, landed, bitsPerSecond int64) (bytes int64) {
+	switch {
+	case !waiting:
+		*w = pathWatch{landed: landed, races: w.races}
+	case w.rest > 0:
+		w.rest, w.landed = w.rest-time.Second, landed
+	case underWay:
+		w.timed += time.Second
+	}
+	if w.timed < slowFor {
+		return 0
+	}
+	rate := max(landed-w.landed, minChunk) / int64(slowFor.Seconds())
+	if w.timed, w.landed = 0, landed; (faster+1)*8*rate > bitsPerSecond {
+		return 0
+	}
+	w.races, w.rest, w.wait = w.races+1, w.wait, min(w.wait+slowFor, mostRaceWait)
+	return faster * rate * int64(raceFor.Seconds())
+}
+
+// outrun is called every second. It returns the node that has shown a much faster path than this slow one, if any.
+func (t *term) outrun(ctx context.Context, fence coord.Cond, w *pathWatch) (winner string) {
+	_, waiting := t.spool.Usage()
+	bytes := w.second(waiting > 0, t.flight.underWay.Load() > 0, t.flight.landed.Load(), t.cfg.BitsPerSecond)
+	if bytes == 0 {
+		return ""
+	}
+	others := slices.DeleteFunc(slices.Clone(t.cluster.Live()), func(m coord.Member) bool { return m.Name == t.cluster.Self().Name || m.Draining })
+	if len(others) == 0 {
+		return ""
+	}
+	c, _ := json.Marshal(challenge{others[w.races%len(others)].Name, int(t.flight.center.Load()), bytes}) // it cannot fail
+	if done, _ := t.cluster.Txn(ctx, []coord.Cond{fence}, coord.Delete(reliefKey), coord.Put(raceKey, c)); !done {
+		return ""
+	}
+	clock.Sleep(ctx, raceFor+time.Second)
+	_, _ = t.cluster.Txn(ctx, []coord.Cond{fence}, coord.Delete(raceKey)) // the next challenge replaces it
+	w.landed = t.flight.landed.Load()
+	e, _ := t.cluster.Get(ctx, reliefKey) // an error is no offer
+	return string(e.Value)
+}
+
+// takeChallenges runs the races that this node is named for, until ctx ends.
+func (s *Shipper) takeChallenges(ctx context.Context) {
+	for asked := s.follow(ctx, raceKey); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case e := <-asked:
+			var c challenge
+			if json.Unmarshal(e.Value, &c) == nil && c.Node == s.cluster.Self().Name && s.wins(ctx, c) {
+				s.offer(ctx, coord.Unchanged(raceKey, e.Rev))
+			}
+		}
+	}
+}
+
+func (s *Shipper) wins(ctx context.Context, c challenge) bool {
+	return s.try(ctx, c.Center, raceFor, func(racer *session) error {
+		call, err := racer.upload(&message{route: routeRace, body: make([]byte, c.Bytes)}, nil)
+		if err == nil {
+			_, err = call()
+		}
+		return err
+	})
+}

@@ -1,0 +1,43 @@
+package link_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tracefold/internal/link"
+	"tracefold/internal/link/linktest"
+)
+
+func TestAShipperOnASlowPathGivesWay(t *testing.T) {
+	for name, sound := range map[string]int{"the next": 1, "the last": 2} {
+		t.Run(name, func(t *testing.T) {
+			run(t, &linktest.WAN{Delay: 75 * time.Millisecond}, link.Config{BitsPerSecond: 20e6}, func(t *testing.T, r *rig) {
+				able := r.Names[(slices.Index(r.Names, r.Shipper())+sound)%3]
+				for _, edge := range r.Names {
+					if edge != able {
+						r.wan.Throttle(edge, 12_000)
+					}
+				}
+				r.seal(noise(t, 1, 5_000_000))
+				if r.Drain(90 * time.Second); r.Shipper() != able {
+					t.Errorf("%s ships, and only %s is fast", r.Shipper(), able)
+				}
+			})
+		})
+	}
+}
+
+func TestALinkThatIsSlowForAllMovesNoRole(t *testing.T) {
+	for name, wan := range map[string]*linktest.WAN{"in all": {LinkBytes: 12_000}, "for each connection": {StreamBytes: 12_000}} {
+		t.Run(name, func(t *testing.T) {
+			run(t, wan, link.Config{BitsPerSecond: 20e6}, func(t *testing.T, r *rig) {
+				before := r.Shipper()
+				r.seal(noise(t, 1, 5_000_000))
+				if r.Drain(8 * time.Minute); r.Shipper() != before {
+					t.Errorf("the role went from %s to %s", before, r.Shipper())
+				}
+			})
+		})
+	}
+}
