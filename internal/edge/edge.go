@@ -73,7 +73,7 @@ func New(env node.Env) *Edge {
 	models := model.Config{Window: cfg.Window, MaxError: cfg.MaxError, MemoryBytes: e.budget.tables, CrossRegion: true, Withhold: true}
 	e.shards = shard.New(shard.Config{
 		Schedule: e.schedule, Model: models, Memory: env.Memory, MostLanes: e.budget.lanes, OnNotable: e.real.OnNotable,
-		Rate: int64(cfg.ShardRate),
+		Rate: int64(cfg.ShardRate), Detour: e.paths.Detour,
 	}, env.Cluster, env.Peer, env.Store, e.segments, e.view)
 	e.merge = merge.New(models, env.Peer, env.Memory)
 	e.merge.Own = e.shards.Chunk
@@ -127,6 +127,6 @@ func (e *Edge) region() leader.Region {
 	return leader.Region{
 		Schedule: e.schedule, Budget: e.modelBudget, Voters: len(e.env.Config.Voters), SpoolFull: e.spoolFull,
 		DiskShort: e.diskShort,
-		Cluster:   e.env.Cluster, Peer: e.env.Peer, View: e.view, Segments: e.segments, Merge: e.merge, Spool: e.spool, Store: e.env.Store,
+		Cluster:   e.env.Cluster, Peer: e.env.Peer, Paths: e.paths, View: e.view, Segments: e.segments, Merge: e.merge, Spool: e.spool, Store: e.env.Store,
 	}
 }

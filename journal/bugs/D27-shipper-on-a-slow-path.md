@@ -1,13 +1,16 @@
-# D27: a shipper on a very slow path keeps its role
+# D27: a shipper on a very slow path kept its role
 
-**Status:** open. It is what is left of D6.
+**Status:** fixed. It was what was left of D6.
 
 **Found by** an independent test of D6's fix, run by a model.
 
-**How it shows.** With the shipper's own path at 12 kB/s and the other edges' sound, data reached 250 s old in two runs of five. Nothing was lost.
+**How it showed.** With the shipper's own path at 12 kB/s and the other edges' sound, data reached 250 s old in two runs of five. Nothing was lost.
 
-**Cause.** Every chunk counts as progress, so a trickle does.
+**Cause.** Every chunk counted as progress, so a trickle did.
 
-**To try.** Going by the age of the oldest window alone would pass the role round on a link that is slow for all, and restart the upload each time. The node that offers must first show that it is faster.
+**Fix.** A shipper whose chunks go at under a fifth of the link's rate names another node to race it to the same center node. That takes over only if it is four times as fast (`link/race.go`).
+Going by the age of the oldest window alone would pass the role round on a link that is slow for all, and restart the upload each time.
 
-**Tests.** Expected to fail, in some runs: the script `operator/shipper_on_bad_path` in `test/cases`.
+**Cost.** On a link that is slow for all, a race shares it for 6 s, at first every half minute and at last every five. A path with over a fifth of the link's rate is never raced.
+
+**Tests.** `TestAShipperOnASlowPathGivesWay` and `TestALinkThatIsSlowForAllMovesNoRole` in `internal/link`.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -41,10 +42,33 @@ func TestEdgesThatCannotReachEachOtherStopNoRegion(t *testing.T) {
 				for _, c := range cuts {
 					w.network.Cut(others[c[0]].cfg.Name, others[c[1]].cfg.Name)
 				}
-				w.requireSteady(5*time.Minute, time.Minute)
+				w.requireSteady(4*time.Minute, time.Minute)
 				w.network.Heal()
 				w.settle()
 			})
 		})
 	}
+}
+
+// Its lease is renewed, but none of its transactions gets through, so it cannot even resign.
+func TestALeaderThatCannotResignIsDeposed(t *testing.T) {
+	simulate(t, 72, 3, nil, func(w *world) {
+		time.Sleep(time.Minute)
+		first := w.holder(leader.Role)
+		w.network.Isolate(first.cfg.Name)
+		first.etcd.SetFault(func(name string, _ bool) error {
+			if name == first.cfg.Name {
+				return context.DeadlineExceeded
+			}
+			return nil
+		})
+		other := w.followers()[0]
+		time.Sleep(time.Minute)
+		if s := other.edge.Load().Status(); time.Since(s.NextWindow) > 30*time.Second {
+			w.t.Errorf("nothing is committed: %+v", s.Progress)
+		}
+		first.etcd.SetFault(nil)
+		w.network.Heal()
+		w.settle()
+	})
 }

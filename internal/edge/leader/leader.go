@@ -40,6 +40,7 @@ type Region struct {
 
 	Cluster  *coord.Cluster
 	Peer     *peer.Node
+	Paths    *Paths
 	View     *cut.View
 	Segments *segment.Node
 	Merge    *merge.Node
@@ -58,6 +59,7 @@ type leader struct {
 
 	cutting, committing chore
 	first               firstMerge
+	apart               atomic.Bool // see roster.setApart
 }
 
 // Run stands for election, and leads whenever it wins, until ctx ends.
@@ -71,6 +73,7 @@ func Run(ctx context.Context, r Region) {
 	})
 	var tasks sync.WaitGroup // a term does not wait for its own, which may hang, and can write nothing once it is over
 	defer tasks.Wait()
+	tasks.Go(func() { r.depose(ctx) })
 	for ctx.Err() == nil {
 		standing, resign := context.WithCancel(ctx)
 		r.Cluster.Lead(standing, Role, func(ctx context.Context, fence coord.Cond) {
@@ -140,6 +143,7 @@ func (l *leader) observe(ctx context.Context) observation {
 	var wg sync.WaitGroup
 	wg.Go(func() { obs.segments, obs.err = l.keeper.Poll(ctx) })
 	obs.census = l.roster.poll(ctx, obs.at, obs.snap.Seq())
+	l.apart.Store(obs.apart)
 	wg.Wait()
 	if snap := l.View.Current(); snap.Last() == obs.snap.Last() { // a window may have been committed meanwhile
 		obs.snap = snap

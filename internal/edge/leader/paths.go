@@ -91,8 +91,29 @@ func (p *Paths) Bad() (sessions []string) {
 	return sessions
 }
 
-// toSetApart returns few sessions that have an end of every bad path. bad has the report of each node that answers the leader.
-// It returns none unless most of the live nodes answer and are left, as the fault is then not that of a few.
+// Detour returns the leader's address if the path to a node is bad and that to the leader is not, or else "".
+func (p *Paths) Detour(to coord.Member) string {
+	if bad := p.Bad(); slices.Contains(bad, to.Session) {
+		if leader, ok := p.leader(); ok && !slices.Contains(bad, leader.Session) {
+			return leader.Addr
+		}
+	}
+	return ""
+}
+
+// leader returns the live member that leads.
+func (p *Paths) leader() (coord.Member, bool) {
+	holder, _ := p.cluster.Holder(Role)
+	for _, m := range p.cluster.Live() {
+		if m.Name == holder.Name {
+			return m, true
+		}
+	}
+	return coord.Member{}, false
+}
+
+// toSetApart returns few sessions that have an end of every bad path. bad has the last report of each node that has made one.
+// It returns none unless most of the live nodes have, and are left, as the fault is then not that of a few.
 func toSetApart(live []string, bad map[string][]string, leader string) (apart []string) {
 	ends := map[string]map[string]bool{}
 	for _, session := range live {

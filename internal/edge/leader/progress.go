@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,8 @@ const (
 	stuckAfter = 40 * time.Second
 	// outOfReach is how long data may be on live nodes that do not answer the leader.
 	outOfReach = 20 * time.Second
+	// deposeAfter leaves the next leader the time to make a cut before Silence.
+	deposeAfter = Silence / 3
 	// mostPatience is the longest that a leader tries, since work is also late after an outage.
 	mostPatience = 3 * stuckAfter
 )
@@ -36,7 +39,7 @@ func (c *chore) overdue() bool {
 	return due != nil && time.Now().After(*due)
 }
 
-// watch returns once ctx ends, or else says which chore is overdue. It waits for nothing that those wait for.
+// watch returns once ctx ends, or else says why another node should lead. It waits for nothing that the chores wait for.
 func (l *leader) watch(ctx context.Context) error {
 	for clock.Sleep(ctx, cut.Every) {
 		switch {
@@ -44,6 +47,8 @@ func (l *leader) watch(ctx context.Context) error {
 			return fmt.Errorf("a round of cutting has taken over %s", stuckAfter)
 		case l.committing.overdue():
 			return fmt.Errorf("it has failed to commit a sealed window for over %s", stuckAfter)
+		case l.apart.Load():
+			return errors.New("its paths to other nodes are bad, and theirs to each other are not")
 		}
 	}
 	return nil
@@ -57,12 +62,25 @@ func (l *leader) beginCommit(snap *cut.Snapshot) {
 	l.committing.begin(min(max(stuckAfter, earlier), mostPatience))
 }
 
-// cutOff says why another node should lead: this one is set apart, or data waits while live nodes do not answer it.
-// In the last case it lets a window that is sealed be committed first, so that commits go on even if no node reaches all.
-func cutOff(obs observation, c *cut.Cut) error {
-	if obs.apart {
-		return errors.New("its paths to other nodes are bad, and theirs to each other are not")
+// depose ends the term of any leader that makes no cuts, if this node has a bad path to it and sound ones to
+// most. Such a leader may not get its resignation through to etcd, and yet keep its lease.
+func (r Region) depose(ctx context.Context) {
+	for clock.Sleep(ctx, cut.Every) {
+		holder, ok := r.Paths.leader()
+		bad := r.Paths.Bad()
+		if !ok || !slices.Contains(bad, holder.Session) || 2*len(bad) >= len(r.Cluster.Live()) || time.Since(r.View.Current().Heard) < deposeAfter {
+			continue
+		}
+		if r.Cluster.Depose(ctx, Role, holder) {
+			slog.Warn("Taking the lead from a node that makes no cuts, and to which the path is bad", "node", holder.Name)
+			clock.Sleep(ctx, resignAfter) // the next has its time
+		}
 	}
+}
+
+// cutOff says why another node should lead, if data waits while live nodes do not answer this one.
+// It lets a window that is sealed be committed first, so that commits go on even if no node reaches all.
+func cutOff(obs observation, c *cut.Cut) error {
 	waits := slices.ContainsFunc(c.Unsure, func(u cut.Unsure) bool {
 		age := time.Duration(c.Time - u.Since)
 		return !u.Lost && age >= outOfReach && obs.leading >= max(outOfReach, min(age/2, mostPatience))

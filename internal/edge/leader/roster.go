@@ -208,7 +208,7 @@ func (r *roster) setApart() bool {
 	defer r.mu.Unlock()
 	self, bad := r.cluster.Self().Session, map[string][]string{}
 	for session, n := range r.nodes {
-		if n.answered && time.Since(n.since) < unreachableAfter {
+		if n.answered {
 			bad[session] = n.report.BadPaths
 		}
 	}

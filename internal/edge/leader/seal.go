@@ -219,12 +219,12 @@ func askTenures[T any](ctx context.Context, l *leader, st *cut.State, ask func(s
 			if !ok {
 				return errWait
 			}
-			for failures := 1; ; failures++ {
+			for failing := (time.Time{}); ; {
 				answers[i], err = ask(shard.Ref{Addr: m.Addr, Tenure: t.ID, Window: st.Next}, ctx, l.Peer)
 				if err == nil || !clock.Sleep(ctx, cut.Every/4) {
 					return err
 				}
-				if time.Duration(failures)*cut.Every/4 > failingOwner {
+				if failing = cmp.Or(failing, time.Now()); time.Since(failing) > failingOwner {
 					l.roster.shun(m, err)
 					return fmt.Errorf("%s: %w", t.Node, err)
 				}

@@ -41,6 +41,8 @@ type Config struct {
 	MostLanes int            // workers that the node has cores and memory for
 	// Rate, if not 0, is the most bytes of cuts that a worker reads in a second.
 	Rate int64
+	// Detour, if set, returns the address of the node through which to ask a holder, or "" to ask it directly.
+	Detour func(holder coord.Member) string
 	// OnNotable, if set, hears of traces that would make good exemplars. It must
 	// not block, or keep spans.
 	OnNotable func(span.TraceID, []span.Skeleton, model.Notable)
@@ -66,6 +68,7 @@ func New(cfg Config, cluster *coord.Cluster, p *peer.Node, s *store.Store, segme
 	n := &Node{cfg: cfg, cluster: cluster, peer: p, store: s, view: view, workers: map[uint64]*worker{}, lanes: 1, pace: pace{at: time.Now(), updated: time.Now()}}
 	n.slicer = slicer{segments: segments, queue: background.NewQueue(background.Cores() / 2), splits: splits{kept: map[rangeKey]*split{}}}
 	peer.HandleBytes(p, slicePath, n.slicer.serve)
+	peer.HandleBytes(p, detourPath, n.serveDetour)
 	ServeChunks(p, n.Chunk)
 	ServeMore(p, n.awaitMore)
 	peer.HandleJSON(p, sharePath, n.serveShare)

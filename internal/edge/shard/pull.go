@@ -13,7 +13,6 @@ import (
 	"tracefold/internal/base/clock"
 	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/segment"
-	"tracefold/internal/node/peer"
 	"tracefold/internal/span/record"
 )
 
@@ -237,9 +236,8 @@ func (p *puller) fetchFrom(ctx context.Context, buf []byte, to request, req slic
 	ctx, cancel := context.WithTimeout(ctx, to.timeout)
 	defer cancel()
 	if to.ID != p.node.cluster.Self().ID {
-		slice, err = peer.CallBytes(ctx, p.node.peer, to.Addr, slicePath, req)
-		_, reported := errors.AsType[*peer.Error](err)
-		return slice, err == nil || reported, err
+		slice, err = p.node.askHolder(ctx, to.Member, req)
+		return slice, isAnswer(err), err
 	}
 	// Not through the peer, which would copy the slice.
 	var own []byte

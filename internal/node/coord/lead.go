@@ -46,6 +46,18 @@ func (c *Cluster) resign(sure context.Context, key string, rev int64) {
 	}
 }
 
+// Depose frees a role, if that member still holds it. Its fence then fails, though it is not told.
+func (c *Cluster) Depose(ctx context.Context, role string, holder Member) bool {
+	c.mu.Lock()
+	seen := c.view[rolePrefix+role]
+	c.mu.Unlock()
+	if seen.holder.Name != holder.Name {
+		return false
+	}
+	done, _ := c.Txn(ctx, []Cond{Unchanged(rolePrefix+role, seen.rev)}, Delete(rolePrefix+role)) // an error is a no
+	return done
+}
+
 // Holder returns the member that holds role, from a cache.
 func (c *Cluster) Holder(role string) (Member, bool) {
 	c.mu.Lock()
