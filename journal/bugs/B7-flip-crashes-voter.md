@@ -1,6 +1,6 @@
 # B7: a flipped bit crashed a voter at every start
 
-**Status:** partly fixed: it is open for a running voter.
+**Status:** partly fixed: it is open for a running voter's root page.
 
 **Found by** an independent test of disk faults, run by a model.
 
@@ -8,10 +8,12 @@
 
 **Cause.** bbolt's check follows pointers in goroutines of its own, where a fault cannot be recovered.
 
-**Fix.** The pages are checked by plain reads with bounds, and bbolt's check is not used. What is left: damage to the pages of a running voter can still end the process inside etcd. Its supervisor then starts it, and it rejoins.
+**Fix.** The pages are checked by plain reads with bounds, and bbolt's check is not used. A running voter reads its keys from memory ([B15](B15-damaged-center-goes-back.md)), and commits from the goroutine that applies the log, where a panic or a fault restarts the node in place. With a bit flipped in every 256 bytes of a running center's database, 17 of 39 tries crashed it before, 19 of 40 with the memory alone, and none of 39 with both.
+
+**What is left.** etcd reads its version from the root page every 4 s, in a goroutine that we cannot reach. If that comes before the next write, the process ends. Its supervisor then starts it, and it rejoins.
 
 **Cost.** About 80 lines that know the layout of a page.
 
 **What went wrong.** Checking bounds first and then calling bbolt's check is not enough: by reading, its goroutine goes on with a closed transaction after a key that is out of order.
 
-**Tests.** None shows the crash of a running voter, which comes whenever etcd next touches the page. `TestNoFlipInAPageGoesUnnoticed` in `internal/node/coord` shows the check at the start.
+**Tests.** `TestNoFlipInAPageGoesUnnoticed` in `internal/node/coord`, and `TestARunningVoterOutlivesDamageToThePagesOfItsKeys` in `test`, which failed 1 run of 4 before. Expected to fail: `TestAnIdleVoterOutlivesDamageToItsRootPage`.

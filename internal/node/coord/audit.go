@@ -19,14 +19,18 @@ import (
 // compareEvery is how many revisions lie between the digests that voters compare.
 const compareEvery = 16
 
-// checkRunning reads all of a running etcd's database.
-func checkRunning(db etcddb.Backend) (d *checked, err error) {
-	err = faultsAsErrors(func() error {
+// readRunning reads a running etcd's file, as of one moment.
+func readRunning(db etcddb.Backend, read func(eachRecord) error) error {
+	return faultsAsErrors(func() error {
 		tx := db.ConcurrentReadTx()
 		defer tx.RUnlock()
-		d, err = checkDatabase(tx.UnsafeForEach)
-		return err
+		return read(tx.UnsafeForEach)
 	})
+}
+
+// checkRunning reads all of a running etcd's database.
+func checkRunning(db etcddb.Backend) (d *checked, err error) {
+	err = readRunning(db, func(each eachRecord) (err error) { d, err = checkDatabase(each); return err })
 	return d, err
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"runtime/debug"
 	"time"
 
 	"go.uber.org/zap"
@@ -20,11 +21,42 @@ func (n *node) etcdLogger() *zap.Logger {
 	out := zapcore.AddSync(slog.NewLogLogger(slog.Default().Handler(), to).Writer())
 	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "msg", NameKey: "name", ConsoleSeparator: " ",
 		EncodeDuration: zapcore.StringDurationEncoder, EncodeTime: zapcore.RFC3339TimeEncoder})
-	logger := zap.New(zapcore.NewCore(encoder, out, from)).Named("etcd")
+	logger := zap.New(zapcore.NewTee(zapcore.NewCore(encoder, out, from), applyHook{zapcore.NewNopCore(), n})).Named("etcd")
 	if n.Restart == nil {
 		return logger
 	}
 	return logger.WithOptions(zap.WithFatalHook(fatalHook{n}), zap.WithPanicHook(fatalHook{n}))
+}
+
+// applyHook runs before etcd applies entries of its log, in the same goroutine. etcd has no other hook there
+// than this message.
+type applyHook struct {
+	zapcore.Core
+	node *node
+}
+
+func (applyHook) Enabled(level zapcore.Level) bool { return level == zapcore.DebugLevel }
+
+func (h applyHook) With([]zapcore.Field) zapcore.Core { return h }
+
+func (h applyHook) Check(entry zapcore.Entry, next *zapcore.CheckedEntry) *zapcore.CheckedEntry {
+	if entry.Message == "Applying entries" {
+		if s := h.node.running(); s != nil {
+			debug.SetPanicOnFault(true)
+			h.node.remember(s)
+			s.commitIfDue()
+		}
+	}
+	return next
+}
+
+// commitIfDue stands in for etcd's own timer. A damaged page can make a commit panic, which
+// would end the process there, and reaches fatalHook from the goroutine that applies the log.
+func (s *server) commitIfDue() {
+	if time.Since(s.committed) > commitEvery {
+		s.etcd.Server.Backend().ForceCommit()
+		s.committed = time.Now()
+	}
 }
 
 // fatalHook takes the place of the exit with which etcd answers a failed write, or

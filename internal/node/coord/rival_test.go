@@ -42,6 +42,7 @@ func TestFormerVotersThatReturnStayOut(t *testing.T) {
 }
 
 func TestFormerVotersThatOpenedUnseenGiveWay(t *testing.T) {
+	t.Parallel()
 	for _, list := range [][]string{{"a"}, {"a", "b", "c"}} {
 		t.Run(list[len(list)-1], func(t *testing.T) {
 			g := three(t)
@@ -95,6 +96,7 @@ func TestAGrownGroupsFirstVoterRejoinsAfterLosingItsDisk(t *testing.T) {
 }
 
 func TestAGrownGroupsFirstVoterGivesWayIfItOpenedUnseen(t *testing.T) {
+	t.Parallel()
 	for _, disk := range []string{"empty", "old"} {
 		t.Run(disk, func(t *testing.T) {
 			t.Parallel()

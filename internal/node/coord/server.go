@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/url"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	etcddb "go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
@@ -31,6 +33,7 @@ const (
 	admitPath = "/coord/admit"
 
 	catchUpTimeout = time.Minute
+	commitEvery    = time.Second // to the database; it is the log that makes writes durable
 	stopTimeout    = 20 * time.Second
 	defaultHistory = 2 * time.Minute
 )
@@ -49,6 +52,10 @@ type server struct {
 
 	digest atomic.Pointer[digest] // the last at a multiple of compareEvery
 	stop   context.CancelFunc     // of what watches over etcd
+
+	// For applyHook.
+	remembered etcddb.Backend // the last whose records were taken into memory
+	committed  time.Time
 
 	admitting sync.Mutex
 	admitted  time.Time
@@ -83,7 +90,7 @@ func (n *node) etcdConfig() *embed.Config {
 	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(n.etcdLogger())
 
 	cfg.TickMs, cfg.ElectionMs = 100, 1000
-	cfg.BackendBatchInterval = time.Second // the log makes writes durable, not this
+	cfg.BackendBatchInterval = math.MaxInt64 // see commitIfDue
 	cfg.AutoCompactionMode, cfg.AutoCompactionRetention = embed.CompactorModePeriodic, history.String()
 	cfg.SnapshotCount, cfg.SnapshotCatchUpEntries, cfg.MaxSnapFiles, cfg.MaxWalFiles = 1000, 500, 1, 2
 	cfg.QuotaBackendBytes = -1                         // past a quota, etcd refuses every write until an operator steps in

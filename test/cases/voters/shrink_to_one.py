@@ -3,7 +3,7 @@
 go on, and the first to stop is kept, so its log is the oldest. It is started alone.
 
 If it opens, the others are forgotten and never start. If it waits, it must name them; they are then started with
-the new list, drained and forgotten. Either way every count must be exact, and no window may say that data is lost.
+the new list, drained, and removed in turn. Either way every count must be exact, and no window may say that data is lost.
 
 --control keeps the edge that was stopped last.
 """
@@ -28,10 +28,11 @@ if not s.ready(kept, seconds=20, fatal=False):
     for x in others: s.start(x); time.sleep(10)
     s.ready()
     for x in others: say("drain", x, s.run("drain", x, "--config", s.config(kept)).returncode)
-    time.sleep(180); s.stop(*others)
-time.sleep(5)
+    time.sleep(180)
 for x in others:
+    s.stop(x); time.sleep(5)
     del s.hosts[x]; say("forget", x, s.run("forget", x, "--config", s.config(kept)).returncode)
-time.sleep(30); s.settle(seconds=200)
+    time.sleep(30)
+s.settle(seconds=200)
 wrong, text = audit(s, load)
-verdict(wrong + audit(s, late)[0] or any("may be lost" in r for w in s.windows() for r in w["incomplete"]), text)
+verdict(wrong + audit(s, late)[0] or any("lost" in r for w in s.windows() for r in w["incomplete"]), text)
