@@ -3,7 +3,7 @@
 ## The problem
 
 [Dealing by place](values-by-row.md#dealing-by-place-and-what-it-cost) is exact, and gives an id one trace. But a span had its parent's tenant 37% of the time, where `2a0b32d` had 91% and the truth is 100%.
-Anybody who opens a waterfall sees that. **It is mended for models of up to 65,536 spans, and not for larger ones.**
+Anybody who opens a waterfall sees that. **This mended it for models of up to 65,536 spans.** [Traits](traits.md) later did for all.
 
 ## The counts already know the answer
 

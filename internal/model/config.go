@@ -103,6 +103,8 @@ type Budget struct {
 	Room int64
 	// Paths is how many call paths the model may have. They take few bytes of the file, and much memory of whoever reads it.
 	Paths int64
+	// NoTraits leaves them all out, as a link with no room for them does. Only tests set it.
+	NoTraits bool
 
 	cached float64 // the share of names and symbols that Soft and Hard do not count; see Link
 }
@@ -115,8 +117,8 @@ func LinkBudget(bitsPerSecond int64, window time.Duration) Budget {
 
 var (
 	partFormat  = codec.Format{Name: "partial model", Magic: "TFMP", Version: 5}
-	offerFormat = codec.Format{Name: "model offer", Magic: "TFMO", Version: 3}
-	planFormat  = codec.Format{Name: "model plan", Magic: "TFML", Version: 3}
+	offerFormat = codec.Format{Name: "model offer", Magic: "TFMO", Version: 4}
+	planFormat  = codec.Format{Name: "model plan", Magic: "TFML", Version: 4}
 	bodyFormat  = codec.Format{Name: "model body", Magic: "TFMB", Version: 4}
 	fileFormat  = codec.Format{Name: "model", Magic: "TFMD", Version: 4, Oldest: 2}
 )

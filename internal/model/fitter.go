@@ -13,6 +13,7 @@ import (
 	"tracefold/internal/model/names"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/model/stitch"
+	"tracefold/internal/model/trait"
 	"tracefold/internal/model/tree"
 	"tracefold/internal/model/values"
 	"tracefold/internal/span"
@@ -56,13 +57,16 @@ type Fitter struct {
 	tops    hist.Histogram // the durations of pieces
 	flat    flat.Table     // what came after the logs were full
 	values  *values.Log
+	traits  *trait.Finder
 	stacks  *stacks.Table
 	memory  *stitch.Memory
 	novel   novelty
 	clients clients
 	refs    []byte // scratch
 
-	slotLimit int64 // the bytes of trees past which a slot's pieces go to another
+	traitBytes int64 // in the logs, besides logged
+	cramped    bool  // the node is short of memory, so pieces get no traits
+	slotLimit  int64 // the bytes of trees past which a slot's pieces go to another
 
 	prepared int // how many services PrepareProfiles has passed
 
@@ -112,19 +116,20 @@ type rowState struct {
 func NewFitter(cfg Config) *Fitter {
 	cfg = cfg.withDefaults()
 	table := names.NewTable(names.Limits{Services: cfg.MaxServices, Operations: cfg.MaxOperations, Bytes: cfg.MemoryBytes / 3})
-	return newFitter(cfg, table, stitch.NewMemory(cfg.MemoryBytes/3), values.NewLog(Ranges, cfg.MemoryBytes))
+	return newFitter(cfg, table, stitch.NewMemory(cfg.MemoryBytes/3), values.NewLog(Ranges, cfg.MemoryBytes), new(trait.Finder))
 }
 
-func newFitter(cfg Config, table *names.Table, memory *stitch.Memory, log *values.Log) *Fitter {
+func newFitter(cfg Config, table *names.Table, memory *stitch.Memory, log *values.Log, traits *trait.Finder) *Fitter {
 	log.LimitSlots(cfg.SlotBytes / 4 * 5)
 	return &Fitter{cfg: cfg, serial: 1, slotLimit: cfg.SlotBytes / 8, names: table, memory: memory, entries: map[uint64]*entryState{}, logs: make([]tree.Log, Ranges), fresh: make([][]uint32, Ranges),
-		clients: clients{now: map[uint64]*bool{}}, values: log, stacks: stacks.NewTable(cfg.MemoryBytes / 4)}
+		clients: clients{now: map[uint64]*bool{}}, values: log, traits: traits, stacks: stacks.NewTable(cfg.MemoryBytes / 4)}
 }
 
 // Next returns an empty Fitter for the next window, which remembers what helps
 // to join late spans. After it, f only takes Seal, which may run beside the new Fitter.
 func (f *Fitter) Next() *Fitter {
-	next := newFitter(f.cfg, f.names.Next(), f.memory, f.values.Next())
+	f.traits.Next()
+	next := newFitter(f.cfg, f.names.Next(), f.memory, f.values.Next(), f.traits)
 	next.novel.before, next.clients.before = f.novel.now, f.clients.now
 	next.own, next.sent = f.own, f.sent[:0]
 	if next.names.Epoch == f.names.Epoch && f.serial < math.MaxUint16 {
@@ -180,6 +185,7 @@ func (f *Fitter) Add(b *span.Batch, onNotable func(span.TraceID, []span.Skeleton
 	f.batch = b
 	f.number()
 	f.values.Begin(b, f.all)
+	f.traits.Begin(b)
 	for i := range b.Traces {
 		f.memory.Warm(xxh3.Hash(b.Traces[i].ID[:]))
 	}
@@ -281,6 +287,7 @@ func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (notable Notable) {
 	f.measure(spans)
 	f.hide(spans)
 	f.values.Add(f.batch, trace, spans, f.nodes)
+	f.traits.Learn(f.batch, spans, f.linker.Order)
 	wanted, claims := f.memory.Wanted(trace), f.recall(trace, spans)
 	host, fosters := f.fosters(trace, spans, claims)
 	for rest := f.linker.Order; len(rest) > 0; {
@@ -371,7 +378,11 @@ func (f *Fitter) hide(spans []span.Skeleton) {
 }
 
 func (f *Fitter) log(to int, head *tree.Head, piece []int32) {
-	f.logged += int64(f.logs[to].Add(head, piece, f.records, f.timings))
+	if !f.cramped && f.traitBytes < f.cfg.MemoryBytes/4 {
+		head.Changes = f.traits.Find(f.batch, f.skeletons, piece, func(i int32) uint32 { return f.records[i].Size })
+	}
+	tree, changes := f.logs[to].Add(head, piece, f.records, f.timings)
+	f.logged, f.traitBytes = f.logged+int64(tree), f.traitBytes+int64(changes)
 	for _, i := range piece { // apart, so that its cache misses overlap
 		f.name(f.records[i].Row, to)
 	}
@@ -427,12 +438,13 @@ func (f *Fitter) flatten(head *tree.Head, piece []int32) {
 
 // Bytes is about what the window holds, with the chunks that it has handed over.
 func (f *Fitter) Bytes() int64 {
-	return f.logged + f.values.Bytes() + f.names.Bytes() + f.stacks.Bytes() + f.flat.Bytes()
+	return f.logged + f.traitBytes + f.values.Bytes() + f.names.Bytes() + f.stacks.Bytes() + f.flat.Bytes()
 }
 
-// Allow lets the log of values grow by about so many more bytes, within the Config's bounds. It is the
-// only part that gives way: trees take less in their logs than they would if they were counted flat.
+// Allow lets the log of values grow by about so many more bytes, within the Config's bounds. Only that
+// gives way, and traits before it: trees take less in their logs than they would if they were counted flat.
 func (f *Fitter) Allow(more int64) {
+	f.cramped = more < 2*f.traitBytes
 	f.values.SetLimit(min(f.values.Bytes()+more, f.cfg.MemoryBytes))
 }
 

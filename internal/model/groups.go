@@ -89,6 +89,9 @@ func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, gr
 		if err != nil || g.old {
 			return w.finish(u.links, profiles), err
 		}
+		if w.arrangements, err = places.arrange(); err != nil {
+			return nil, err
+		}
 		return w.finish(u.links, profiles, places.appendTaken(nil, cells.Cells, g.owners)), nil
 	}, nil
 }
@@ -166,6 +169,9 @@ func (u *unpacker) decode(c chunk, data []byte, fn func(*unpacked)) error {
 	decoder, each := d.coder.Reset(), &d.group
 	for i := c.first; i < c.first+c.groups; i++ {
 		decoded, err := decoder.Decode(u.outlines[i])
+		if err == nil && u.traited {
+			err = decoder.Traits()
+		}
 		if err != nil {
 			return err
 		}

@@ -30,6 +30,7 @@ type guide struct {
 	catalogBlob, claimBlob, takenBlob blob
 	pages                             []linkPage      // by the top bits of their keys
 	profiles                          map[string]blob // by service
+	arrangements                      map[uint32]blob // by its FirstRow
 
 	catalog lazy[*Catalog]
 	claims  lazy[*stitch.Links]
@@ -140,7 +141,8 @@ func (m *Model) Group(g int) (*Group, error) {
 	}
 	in := codec.NewReader(b)
 	read := &Group{Group: group.ReadPlain(in, m.old)}
-	if read.Links.Merge(in, 0); m.old {
+	read.Links.Merge(in, 0)
+	if read.ReadGrades(in); m.old {
 		read.Links.MarkOld()
 	} else if in.Err() == nil {
 		read.Places = readPlaces(places, len(read.Paths))
@@ -251,6 +253,12 @@ func (m *Model) readGuide(f file, offset int64) (*guide, error) {
 		service := in.Text()
 		x.profiles[service] = in.blob()
 	}
+	if x.arrangements = map[uint32]blob{}; m.traited {
+		for range in.Count() {
+			service := uint32(in.Uvarint())
+			x.arrangements[service] = in.blob()
+		}
+	}
 	if !m.old {
 		x.takenBlob = in.blob()
 	}
@@ -258,6 +266,6 @@ func (m *Model) readGuide(f file, offset int64) (*guide, error) {
 	if len(x.pages) == 0 {
 		in.Fail("a guide without pages")
 	}
-	m.held.Add(int64(64 * (len(x.pages) + len(x.profiles))))
+	m.held.Add(int64(64 * (len(x.pages) + len(x.profiles) + len(x.arrangements))))
 	return x, in.Err()
 }

@@ -29,18 +29,20 @@ var packedChunks reuse.Pool[packedChunk]
 
 func (c *packedChunk) reset(compress bool) {
 	c.compress, c.groups, c.data, c.paths, c.counts = compress, c.groups[:0], c.data[:0], c.paths[:0], c.counts[:0]
+	c.links, c.scopes = c.links[:0], c.scopes[:0]
 }
 
 func (c *packedChunk) add(g *unpacked, places *placer) {
 	if c.compress {
-		c.plain = g.Links.Append(g.AppendPlain(c.plain[:0]))
+		c.plain = g.AppendGrades(g.Links.Append(g.AppendPlain(c.plain[:0])))
 		c.data = compressor.EncodeAll(c.plain, c.data)
 	} else {
-		c.data = g.Links.Append(g.AppendPlain(c.data))
+		c.data = g.AppendGrades(g.Links.Append(g.AppendPlain(c.data)))
 	}
 	c.groups = append(c.groups, packedGroup{g.Outline, slices.Min(g.windows), slices.Max(g.windows), len(c.data)})
 	if !g.Old {
 		places.count(&c.seats, g.Group.Group)
+		c.addScopes(g.Group.Group)
 	}
 }
 
@@ -54,6 +56,8 @@ type guideWriter struct {
 	window    int64
 	byService map[uint32]*groupList // by its FirstRow
 	services  []uint32              // in order of first use
+
+	arrangements []arrangement
 }
 
 type groupList struct {
@@ -63,6 +67,7 @@ type groupList struct {
 
 func (w *guideWriter) add(c *packedChunk) {
 	out, paths, from := make([]byte, 0, len(c.data)+4*len(c.groups)+4*len(c.paths)), c.paths, 0
+	scopes, before := c.scopes, w.places.scopes.Add(slices.Clone(c.links))
 	for _, g := range c.groups {
 		start := len(out)
 		if w.old {
@@ -70,6 +75,7 @@ func (w *guideWriter) add(c *packedChunk) {
 		} else {
 			out = codec.AppendBytes(out, c.data[from:g.end])
 			for _, at := range paths[:len(g.Paths)] {
+				scopes = at.keepScopes(c.counts[at.from:at.to], scopes, before)
 				out = at.take(out, c.counts[at.from:at.to])
 			}
 			paths = paths[len(g.Paths):]
@@ -118,6 +124,12 @@ func (w *guideWriter) finish(links *stitch.Links, profiles []quickProfiles, last
 	index = binary.AppendUvarint(index, uint64(len(profiles)))
 	for _, p := range profiles {
 		index = put(codec.AppendBytes(index, p.service), &blobs, p.series)
+	}
+	if w.traited {
+		index = binary.AppendUvarint(index, uint64(len(w.arrangements)))
+		for _, a := range w.arrangements {
+			index = put(binary.AppendUvarint(index, uint64(a.service.FirstRow)), &blobs, a.cards)
+		}
 	}
 	for _, blob := range last {
 		index = put(index, &blobs, blob)

@@ -39,8 +39,8 @@ func (w *WindowSummary) judgeProfiles(models []*Model) error {
 	for _, m := range models {
 		err := m.ProfileTotals("", func(service string, window time.Time, s *stacks.Series) {
 			if window.Equal(w.Start) {
-				nanos[profiled{service, s.Type}] += s.Nanos
-				region[s.Type] += s.Nanos
+				nanos[profiled{service, s.Type}] += s.Time()
+				region[s.Type] += s.Time()
 			}
 		})
 		if err != nil {
@@ -54,7 +54,7 @@ func (w *WindowSummary) judgeProfiles(models []*Model) error {
 		var all []*stacks.Series
 		for _, m := range models {
 			err := m.Profiles(p.service, func(_ string, window time.Time, s *stacks.Series) {
-				if window.Equal(w.Start) && s.Type == p.typ {
+				if window.Equal(w.Start) && s.Type == p.typ && s.Part != stacks.SamplesOnly {
 					all = append(all, s)
 				}
 			})

@@ -225,8 +225,8 @@ func TestOnlyTheOffenderIsCoarsened(t *testing.T) {
 		}
 	}
 	parts = append(parts, f.Seal())
-	_, full := finish(t, model.Config{}, model.Budget{}, parts...)
-	m, _ := finish(t, model.Config{}, model.Budget{Hard: int64(len(full)) * 85 / 100}, parts...)
+	whole, full := finish(t, model.Config{}, model.Budget{}, parts...)
+	m, _ := finish(t, model.Config{}, model.Budget{Hard: (int64(len(full)) - traitBytes(t, whole)) * 85 / 100}, parts...)
 	checkFlags(t, m, sent)
 	// A service that it calls has spans in the trees that it gave up.
 	if flags := flagged(m); len(flags) != 2 || flags[offender] == nil || !slices.Equal(flags["document-scorer"], []string{model.GaveUpShapes}) {

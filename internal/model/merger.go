@@ -17,6 +17,7 @@ import (
 	"tracefold/internal/model/hist"
 	"tracefold/internal/model/names"
 	"tracefold/internal/model/stacks"
+	"tracefold/internal/model/trait"
 	"tracefold/internal/model/tree"
 	"tracefold/internal/model/values"
 )
@@ -98,13 +99,14 @@ func (m *Merger) Add(parts ...[]byte) error {
 	*rows = (*rows)[:0]
 	m.Parts = append(m.Parts, parts)
 	var logged [][]byte // values
+	var traits trait.Dictionary
 	var err error
 	for _, part := range parts {
 		if len(part) == 0 || m.err != nil || err != nil {
 			continue
 		}
 		err = read(partFormat, part, func(r *codec.Reader) {
-			*rows = m.add(r, *rows)
+			*rows = m.add(r, *rows, &traits)
 			logged = append(logged, r.Bytes())
 		})
 	}
@@ -118,7 +120,7 @@ func (m *Merger) Add(parts ...[]byte) error {
 }
 
 // add reads a chunk up to its values. It returns the shard's rows, with those that the chunk names.
-func (m *Merger) add(r *codec.Reader, rows []uint32) []uint32 {
+func (m *Merger) add(r *codec.Reader, rows []uint32, traits *trait.Dictionary) []uint32 {
 	pieces := r.Uvarint()
 	m.pieceSum, m.slowSum = m.pieceSum+pieces, m.slowSum+pieces*r.Uvarint()
 	next := uint64(0)
@@ -127,7 +129,7 @@ func (m *Merger) add(r *codec.Reader, rows []uint32) []uint32 {
 		rows = reuse.Extend(rows, int(next))
 		rows[next-1] = m.number(names.ReadRef(r)) + 1
 	}
-	m.forest.Read(r, rows)
+	m.forest.Read(r, rows, traits)
 	if table := codec.NewReader(r.Bytes()); table.Len() > 0 {
 		m.flat.Merge(table, rows)
 		if table.Err() != nil {
@@ -276,7 +278,7 @@ func (m *Merger) Encode(planned []byte) ([]byte, error) {
 		return nil, ErrNoParts
 	}
 	t := m.finest
-	if m.fold(p) || slices.ContainsFunc(m.refs, func(ref names.Ref) bool { return p.of(ref.Service).trees() > treesBanded }) {
+	if m.fold(p) || slices.ContainsFunc(m.refs, func(ref names.Ref) bool { return p.of(ref.Service).trees() > treesBanded || p.of(ref.Service).noTraits }) {
 		m.reload()
 		t, m.finest = m.coarsenTrees(p), nil
 	} else if t == nil {

@@ -21,6 +21,7 @@ type Model struct {
 	bare    int64 // the size without any guide
 	id      uint64
 	old     bool // of version 2, whose rows have no dimensions and whose buckets are not split
+	traited bool // of version 4 or later, whose groups may have traits
 	summary Summary
 	flags   map[string][]string // what each flagged service gave up
 	held    atomic.Int64
@@ -138,7 +139,7 @@ func OpenAt(size int64, read func(offset, n int64) ([]byte, error)) (*Model, err
 	m := &Model{file: file{size, read}, flags: map[string][]string{}}
 	index, at, version, err := m.index(fileFormat, 0)
 	if err == nil {
-		m.id, m.old = xxh3.Hash(index), version == 2
+		m.id, m.old, m.traited = xxh3.Hash(index), version == 2, version >= 4
 		m.held.Add(int64(8<<10 + 16*len(index)))
 		err = m.readIndex(&cursor{codec.NewReader(index), at, size})
 	}

@@ -165,7 +165,7 @@ func (a *account) addProfiles(b stacks.Block) {
 	series, _ := stacks.Totals(b.Data) // it was encoded just now
 	for _, s := range series {
 		a.profileWindows = append(a.profileWindows, s.Window)
-		a.totals[ofStacks] = stacks.Plus(a.totals[ofStacks], s.Nanos)
+		a.totals[ofStacks] = stacks.Plus(a.totals[ofStacks], s.Time())
 	}
 	a.trimmed[ofStacks] = uint64(min(math.Round(b.Report.Trimmed*float64(a.totals[ofStacks])), math.Nextafter(stacks.Full, 0)))
 	if b.Report.Coarsened {

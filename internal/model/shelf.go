@@ -46,6 +46,7 @@ type Service struct {
 	rows                            lazy[[]*span.Row]
 	losses                          []names.Loss // by row, once those are decoded
 	values                          lazy[values.Reader]
+	cards                           lazy[*values.Table]
 }
 
 func (m *Model) shelf(r int) (*openShelf, error) {

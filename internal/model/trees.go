@@ -82,7 +82,10 @@ type counter struct {
 	windows []int64
 	cuts    tree.Cuts
 
-	flattened uint64 // spans of the entry at hand
+	// Of the entry at hand.
+	flattened  uint64 // spans
+	withTraits bool
+	traitBytes uint64
 }
 
 // countTrees counts the forest with each entry service at its planned rung plus
@@ -108,6 +111,7 @@ func (m *Merger) countTrees(p *plan, extra map[uint64]treeRung, offers map[uint6
 	for _, pieces := range entries {
 		ref := c.ref(&pieces[0].Nodes[0])
 		service := ref.Service
+		c.withTraits, c.traitBytes = !p.of(service).noTraits, 0
 		if payer, ok := m.payers[ref.Template]; ok && offers == nil && rung(payer) != rung(service) {
 			var calling []*tree.Piece
 			calling, pieces = c.split(pieces, payer)
@@ -119,6 +123,7 @@ func (m *Merger) countTrees(p *plan, extra map[uint64]treeRung, offers map[uint6
 			offerOf(offers, service).flattened[r] += c.flattened
 		}
 		if offers != nil && g != nil {
+			offerOf(offers, service).traits += c.traitBytes
 			if payer, ok := c.payer(g); ok {
 				m.payers[ref.Template], service = payer, payer
 			}
@@ -247,10 +252,10 @@ func (c *counter) compare(a, b *tree.Piece) int {
 		cmp.Compare(x.Row, y.Row), cmp.Compare(a.Window, b.Window), cmp.Compare(a.Nodes[0].Call(), b.Nodes[0].Call()))
 }
 
-// count encodes one entry's pieces, and returns the group, if any is left, and its bytes.
+// count encodes one entry's pieces, and returns the group, if any is left, and its bytes without its traits.
 // If that would take too much memory, it goes down the rungs until it does not.
 func (c *counter) count(pieces []*tree.Piece, rung treeRung, cost *treeCost) (*group.Group, uint64) {
-	o := group.Options{Bands: rung == treesBanded, Slow: c.slow(), Scale: func(row uint32) uint8 { return c.scales[row] },
+	o := group.Options{Bands: rung == treesBanded, Traits: c.withTraits && rung == treesBanded, Slow: c.slow(), Scale: func(row uint32) uint8 { return c.scales[row] },
 		Links: &c.links, Withhold: c.withheld.add, MaxTag: math.MaxUint16, FirstPiece: c.pieces, MaxBytes: c.cfg.mergeBytes()}
 	if rung >= treesCommon {
 		o.MaxTag /= 8
@@ -276,6 +281,9 @@ func (c *counter) count(pieces []*tree.Piece, rung treeRung, cost *treeCost) (*g
 	c.coder.Encode(g)
 	// An outline is encoded by Assemble, which takes about this much.
 	size := uint64(c.writer.Len() + c.links.Bytes() - before + 5 + len(g.Paths)*3/4)
+	before = c.writer.Len()
+	_ = c.coder.Traits() // only reading fails
+	c.traitBytes = uint64(c.writer.Len() - before)
 	c.outlines, c.groups, c.pieces, cost.bytes = g.Append(c.outlines), c.groups+1, c.pieces+g.Pieces, cost.bytes+size
 	c.countSpans(g)
 	if c.writer.Len() >= chunkBytes {

@@ -11,6 +11,7 @@ import (
 	"tracefold/internal/model/group"
 	"tracefold/internal/model/names"
 	"tracefold/internal/model/text"
+	"tracefold/internal/model/trait"
 	"tracefold/internal/model/values"
 	"tracefold/internal/span"
 )
@@ -138,6 +139,7 @@ func CountBands(counts []uint32, g *group.Group, c *group.Cell, layout *values.L
 type placer struct {
 	services map[*Service]*placed
 	rows     []placedRow
+	scopes   trait.Scopes
 }
 
 // seats is how many spans some groups' paths have in each band.
@@ -145,11 +147,13 @@ type seats struct {
 	paths   []placedPath
 	counts  []uint32
 	callers []values.Caller // scratch
+	scoped
 }
 
 type placed struct {
 	*values.Layout
-	next []uint32 // by values.Layout.FirstBand
+	next   []uint32        // by values.Layout.FirstBand
+	scopes [][]trait.Scope // likewise, and by ordinal
 }
 
 // placedRow has all that is needed of a row in one place.
@@ -161,7 +165,8 @@ type placedRow struct {
 
 type placedPath struct {
 	*placed
-	class, from, to int // its counts
+	class, from, to int  // its counts
+	scoped          bool // its spans have scopes
 }
 
 func newPlacer(g graph) (*placer, error) {
@@ -172,7 +177,7 @@ func newPlacer(g graph) (*placer, error) {
 			if err != nil {
 				return nil, err
 			}
-			p.services[s] = &placed{layout, make([]uint32, layout.AllBands())}
+			p.services[s] = &placed{Layout: layout, next: make([]uint32, layout.AllBands())}
 		}
 		row := &p.rows[n]
 		row.placed, row.caller = p.services[s], values.CallerOf(g.rows[n].Op.ServiceHash, g.rows[n].Hash)

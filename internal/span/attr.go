@@ -72,13 +72,12 @@ type Attr struct {
 	Digest uint64 // if Opaque, the Digest of the pair that it stands for
 }
 
-// DigestBits is the size of a digest. Among a million values that were left out, one has the
-// digest of one of a thousand kept values in one window of 280,000.
-const DigestBits = 48
-
 // Digest returns what an opaque attribute keeps of a pair with this Hash. It is never 0, and is the
 // same on every writer, so a value that one writer left out can be named by another's text.
-func Digest(pairHash uint64) uint64 { return max(pairHash>>(64-DigestBits), 1) }
+func Digest(pairHash uint64) uint64 { return max(pairHash, 1) }
+
+// ShortDigest returns the digest that frames of version 2 have: the low 16 bits are zero.
+func ShortDigest(digest uint64) uint64 { return max(digest>>16, 1) << 16 }
 
 // Resource is the set of attributes of the process that made a span, without
 // service.name.

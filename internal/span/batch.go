@@ -60,7 +60,8 @@ type Batch struct {
 	Traces    []Trace
 	Spans     []Skeleton
 	Variables []Variable
-	Parents   []int32 // by span of a trace that HasParents: a place among the trace's spans, or -1
+	Digests   []uint64 // each at the place of the first variable that had it
+	Parents   []int32  // by span of a trace that HasParents: a place among the trace's spans, or -1
 
 	limit int64
 	pairs []*Pair // scratch
@@ -80,8 +81,8 @@ func NewBatch(catalogBytes int64) *Batch { return &Batch{Catalog: newCatalog(), 
 // Reset empties the batch. Its Catalog stays, unless that is full.
 func (b *Batch) Reset() {
 	const keep = 1 << 16 // spans; room for a giant trace is given back
-	if b.Traces, b.Spans, b.Variables = b.Traces[:0], b.Spans[:0], b.Variables[:0]; cap(b.Spans) > keep {
-		b.Spans, b.Variables = nil, nil
+	if b.Traces, b.Spans, b.Variables, b.Digests = b.Traces[:0], b.Spans[:0], b.Variables[:0], b.Digests[:0]; cap(b.Spans) > keep {
+		b.Spans, b.Variables, b.Digests = nil, nil, nil
 	}
 	if b.bytes > b.limit || b.Values() > MaxValues/2 {
 		b.Catalog = newCatalog()
@@ -134,9 +135,12 @@ func (b *Batch) AddTrace(id TraceID, spans []Span) {
 		flat.Row, flat.First = b.NumberRow(row), uint32(len(b.Variables))
 		b.Variables = append(b.Variables, Numbered(b.NumberResource(resource)))
 		for _, a := range attrs {
-			v := OpaqueVariable(a.Digest)
-			if !a.Opaque {
+			var v Variable
+			if at := len(b.Variables); !a.Opaque {
 				v = b.Variable(b.NumberPair(a.Pair))
+			} else if a.Digest != 0 {
+				v, b.Digests = OpaqueVariable(at), reuse.Extend(b.Digests, at+1)
+				b.Digests[at] = a.Digest
 			}
 			b.Variables, b.pairs = append(b.Variables, v), append(b.pairs, a.Pair)
 		}
@@ -168,7 +172,7 @@ func (b *Batch) Expand(s *Skeleton) Span {
 	for i, v := range form {
 		if v.Opaque() {
 			if at++; b.Variables[at].Opaque() {
-				attrs[i].Digest = b.Variables[at].Digest()
+				attrs[i].Digest = b.Digest(b.Variables[at])
 			} else {
 				v = b.Variables[at].Value()
 			}

@@ -18,8 +18,8 @@ const (
 // MaxValues is more than the Number of any Value.
 const MaxValues = 1 << 24
 
-// OpaqueVariable returns the Variable that has only a digest.
-func OpaqueVariable(digest uint64) Variable { return Variable(digest << (64 - DigestBits)) }
+// OpaqueVariable returns the Variable that has only a digest, given the place of that in Batch.Digests. The Variable 0 lacks even that.
+func OpaqueVariable(place int) Variable { return Variable(place+1) << 32 }
 
 // Numbered returns the Variable that names a Value by its number.
 func Numbered(v Value) Variable { return Variable(v)<<32 | ByNumber }
@@ -27,8 +27,13 @@ func Numbered(v Value) Variable { return Variable(v)<<32 | ByNumber }
 // Opaque reports whether there is only a digest.
 func (v Variable) Opaque() bool { return uint8(v) == ByDigest }
 
-// Digest returns that of an opaque Variable.
-func (v Variable) Digest() uint64 { return uint64(v) >> (64 - DigestBits) }
+// Digest returns that of an opaque Variable, or 0.
+func (b *Batch) Digest(v Variable) uint64 {
+	if at := uint64(v>>32) - 1; at < uint64(len(b.Digests)) {
+		return b.Digests[at]
+	}
+	return 0
+}
 
 // Value returns that of a Variable that is not opaque.
 func (v Variable) Value() Value { return Value(v >> 32) }

@@ -1,14 +1,12 @@
 # C9: hashes that stand for identity collide
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a model's reading of this journal ([duplicate-index](../duplicate-index.md), [stitching](../stitching.md), [deriving-rows](../deriving-rows.md), [profile-drafts](../profile-drafts.md)).
 
-**How it shows.** Two stacks of 1,025 frames with 100 and 300 samples become one with 400. The other rates are arithmetic.
+**How it showed.** Two stacks of 1,025 frames with 100 and 300 samples become one with 400. The other rates are arithmetic.
 
 **Cause.** Fingerprints have 64 bits, join keys 60 and value digests 48, and contents are never compared. A stack's hash is a polynomial modulo 2^64, which some orders of frames defeat whatever the seed.
-
-**Tests.** Expected to fail: `TestDifferentStacksNeverCountAsOne` in `internal/model/stacks`. No test shows collisions of fingerprints, join keys and digests.
 
 ## Fingerprints: fixed
 
@@ -27,3 +25,15 @@ Two more hashes had the same fault. A shard kept 32 bits of each span's id, so a
 **Cost.** At 10,000 spans/s, the reference load's reserve grew from 1.7 to 2.1 MB a minute and its answers from 29 to 39 kB. A shard remembers about 10 million spans in 96 MB, where it had 11 million in 64.
 
 **Tests.** `TestSpansWhoseKeysCollideAreNotJoined` in `internal/center/query`, and `TestALateChildIsNotTakenForThatOfALikeID` in `internal/model/regen`. None shows two shapes that share a hash.
+
+## Stacks and value digests: fixed
+
+**Stacks.** A node is now found by its parent and its name's number, and a name by comparing its text. No hash stands for either.
+A reference profile takes 1.2 ms of CPU from its gzip to the model, against 0.66, with the files of [H5](H5-merged-identities.md) included.
+`TestDifferentStacksNeverCountAsOne` in `internal/model/stacks` failed before.
+
+**Digests.** One is now the pair's whole hash, of 64 bits. With a million opaque values against a thousand kept ones in every window of twelve regions, that is one collision in 1,400 years.
+It would be 2,900, but one digest in 65,536 looks like an old one and is matched as those are. A shape says which width its digests have, so frames of version 2 are read as they are.
+An opaque value takes 2 bytes more in segments and chunks, and frames have version 3. `TestOnlyAValuesOwnDigestIsCountedWithIt` in `internal/model/values` has two values whose top 48 bits agree.
+
+Values that come by name are still told apart by that same hash, in the writer's dictionary and after it. With a million new ones in each window, and 200,000 kept, twelve regions would confuse two every 15 years, by arithmetic.

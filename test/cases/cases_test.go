@@ -27,7 +27,6 @@ var cases = []struct{ bugs, script string }{
 	{bugs: "D19", script: "disks/failed_sync_leaks_segments.py"},
 	{bugs: "F17", script: "flat/cut_under_flat_gateway.py"},
 	{bugs: "G23", script: "answers/search_shown_tag_none.py"},
-	{bugs: "H11", script: "clients/idle_samples_dealt.py"},
 	{script: "voters/shrink_to_one.py"},
 }
 
@@ -71,13 +70,21 @@ func TestEveryScriptHasItsRow(t *testing.T) {
 	}
 }
 
-// This is a run of docs/fidelity.md. It takes over a minute of CPU.
-func TestTheMessyWorkloadMeetsItsTimingGates(t *testing.T) {
+func TestTheMessyWorkloadMeetsItsTimingGates(t *testing.T) { meetsItsGates(t, "messy", "91104") }
+
+func TestTheFleetWorkloadMeetsItsTimingGates(t *testing.T) {
+	if *asked {
+		testenv.KnownBugWithin(t, time.Hour, "H6")
+	}
+	meetsItsGates(t, "fleet", "91102")
+}
+
+// meetsItsGates makes a run of docs/fidelity.md. It takes over a minute of CPU.
+func meetsItsGates(t *testing.T, workload, seed string) {
 	if !*asked {
 		t.Skip("it runs only with -cases")
 	}
-	testenv.KnownBugWithin(t, time.Hour, "H6")
-	cmd := exec.CommandContext(t.Context(), "go", "run", "tracefold/cmd/tracefold", "fidelity", "--workload", "messy", "--seed", "91104", "--rate", "30000", "--services", "400")
+	cmd := exec.CommandContext(t.Context(), "go", "run", "tracefold/cmd/tracefold", "fidelity", "--workload", workload, "--seed", seed, "--rate", "30000", "--services", "400")
 	if out, err := cmd.CombinedOutput(); err != nil {
 		t.Errorf("%s", out)
 	}

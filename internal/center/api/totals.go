@@ -39,7 +39,7 @@ func (s server) profiles(r *http.Request, f query.Filter) (any, error) {
 					Type:     s.Type,
 					Profiles: t.Profiles + s.Profiles,
 					Samples:  stacks.Plus(t.Samples, s.Samples),
-					Nanos:    stacks.Plus(t.Nanos, s.Nanos),
+					Nanos:    stacks.Plus(t.Nanos, s.Time()),
 				}
 			}
 		})

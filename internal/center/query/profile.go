@@ -72,9 +72,9 @@ func (e *Engine) profile(ctx context.Context, s *selection, q ProfileQuery) (*Pr
 		if t.Type != p.Type {
 			continue
 		}
-		p.Versions[t.Version] = stacks.Plus(p.Versions[t.Version], t.Nanos)
+		p.Versions[t.Version] = stacks.Plus(p.Versions[t.Version], t.Time())
 		if selected(t) {
-			if nanos, samples = stacks.Plus(nanos, t.Nanos), stacks.Plus(samples, t.Samples); max(nanos, samples) > math.MaxInt64 { // as in pprof
+			if nanos, samples = stacks.Plus(nanos, t.Time()), stacks.Plus(samples, t.Samples); max(nanos, samples) > math.MaxInt64 { // as in pprof
 				return nil, ErrTooMuchTime
 			}
 			p.Add(t.Service, t.Series)

@@ -62,6 +62,7 @@ type Builder struct {
 	keys, spareKeys    []uint64
 	sorted             []member
 	sums               []uint64
+	traitMemory
 }
 
 // About the memory that each of these takes until its group is encoded.
@@ -79,9 +80,10 @@ type member struct {
 
 // Options say how finely a group is kept.
 type Options struct {
-	Bands bool                   // split the trees by duration
-	Slow  uint16                 // from this fine bucket on, split them finely
-	Scale func(row uint32) uint8 // of a row's buckets
+	Bands  bool                   // split the trees by duration
+	Traits bool                   // keep them
+	Slow   uint16                 // from this fine bucket on, split them finely
+	Scale  func(row uint32) uint8 // of a row's buckets
 	// Links takes the cut edges of traces up to MaxTag, with pieces numbered from FirstPiece.
 	// Withhold takes the anchors among them that are stitch.Withheld, without that mark.
 	Links      *stitch.Links
@@ -130,6 +132,9 @@ func (b *Builder) Build(forest *tree.Forest, pieces []*tree.Piece, o Options) *G
 		if m := &b.members[i]; g.Fragment || m.endAnchor > 0 {
 			b.link(m, o.FirstPiece+uint32(i), &o)
 		}
+	}
+	if o.Traits && slices.ContainsFunc(pieces, (*tree.Piece).HasChanges) {
+		b.addTraits(g)
 	}
 	return g
 }

@@ -29,6 +29,7 @@ type Coder struct {
 	usual      [2]pace // of all operations; see precedent
 	old        bool
 	oldOps     []oldCell // like precedents
+	traits     traitCoder
 
 	// Of the group at hand.
 	g        *Group
@@ -81,11 +82,12 @@ func NewDecoder(r *entropy.Reader, old bool) *Coder {
 func (c *Coder) Reset() *Coder {
 	c.ops.Reset(len(c.precedents))
 	c.precedents, c.oldOps = c.precedents[:0], nil
+	c.traits.reset()
 	c.usual, c.leastWait, c.lone, c.loneScale = [2]pace{unknown, unknown}, 0, 0, 0
 	return c
 }
 
-// Encode writes a group, but for its outline.
+// Encode writes a group, but for its outline and its Traits.
 func (c *Coder) Encode(g *Group) { c.group(g) }
 
 // Decode reads the next group, which is valid until the next call.

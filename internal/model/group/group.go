@@ -2,8 +2,8 @@
 // paths, their shapes, and the durations in each cell.
 //
 // A group's trees are split into blocks of like duration. A block says how many
-// trees have each shape, and has a cell of durations for each path. Which
-// duration belongs to which tree is not kept: package regen deals them out.
+// trees have each shape, and has a cell of durations for each path. Package regen deals
+// them out. Which duration belongs to which tree is kept only roughly, and only for the sake of traits.
 package group
 
 import (
@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"tracefold/internal/model/hist"
+	"tracefold/internal/model/trait"
 	"tracefold/internal/model/tree"
 	"tracefold/internal/span"
 )
@@ -175,7 +176,9 @@ func (c *Cell) beyond() (n uint32) {
 // Block is trees that are dealt together. They are numbered run by run, and by duration within a run.
 type Block struct {
 	Roots  []Run
-	Cells  []Cell // by path
+	Cells  []Cell   // by path
+	Grades []uint16 // by Site, or nil; see gradeScale
+	Stands []Stand  // likewise, with the grades
 	Pieces uint32
 	Spans  uint32
 }
@@ -189,7 +192,9 @@ type Group struct {
 	Habits []Habit // by path
 	Shapes []Shape
 	Blocks []Block
-	Old    bool // it is from a model of version 2
+	// Changes has those of each block, in order of Site. It is nil if the group has no traits, and when it comes from a guide.
+	Changes [][]trait.Change
+	Old     bool // it is from a model of version 2
 }
 
 // Grid returns what the buckets of a path's cells stand for.

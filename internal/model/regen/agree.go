@@ -7,8 +7,8 @@ import (
 	"tracefold/internal/model/values"
 )
 
-// mostAgreed is the most spans of a model whose values are dealt all at once, so that the spans of a trace agree on them.
-// The first trace that is asked of it waits for that. In a larger model, only like spans of one block trade cards.
+// mostAgreed is the most spans of a model without traits whose values are dealt all at once, so that the spans of a trace agree
+// on them. The first trace that is asked of it waits for that. In a larger one, only like spans of one block trade cards.
 const mostAgreed = 1 << 16
 
 // agreement has the cards of each hand of such a model, by its block's first piece and its path.
@@ -21,7 +21,9 @@ var agreements = struct {
 }{Cache: lru.New[uint64, agreement](16 * mostAgreed)}
 
 // agrees reports whether a source's values are dealt all at once.
-func (s *source) agrees() bool { return s.spans <= mostAgreed && !s.AsLarge }
+func (s *source) agrees() bool {
+	return s.spans <= mostAgreed && !s.AsLarge && !must(s.Model.Arranged())
+}
 
 // seat returns the seat of a span of a block.
 func (e *engine) seat(d *dealt, i int32) seat {

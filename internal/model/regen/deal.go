@@ -40,13 +40,13 @@ type node struct {
 
 // card is what a cell deals to one span.
 type card struct {
-	lo      float32 // the least duration of its bucket
-	hi      float32 // just under the greatest, so that a child of the next bucket never seems to fit
-	need    float32 // lo, or up to hi if its children take longer
-	at      int32   // the card's place in the deck
-	bucket  uint16
-	place   tree.Place
-	covered uint8 // see group.Octave
+	lo     float32 // the least duration of its bucket
+	hi     float32 // just under the greatest, so that a child of the next bucket never seems to fit
+	need   float32 // lo, or up to hi if its children take longer
+	at     int32   // the card's place in the deck
+	bucket uint16
+	place  tree.Place
+	detail uint8 // see group.Stand. Without stands, it is the octave's Covered
 }
 
 // load is what follows from a span's card and its children; see refresh.
@@ -66,26 +66,29 @@ func (n *node) swap(other *node) {
 // dealer deals blocks, and reuses its memory from one to the next.
 type dealer struct {
 	random
-	salt  uint64
-	g     *group.Group
-	tails bool // some of its spans may have one
-	nodes []node
-	deck  []int32   // cell by cell, and by duration within a cell: the span that holds each card
-	cards []float32 // by place in the deck: card.lo
-	hands []hand    // by path
-	tops  []int32   // where each tree starts in nodes
+	salt   uint64
+	g      *group.Group
+	grades []uint16      // by node, or nil
+	stands []group.Stand // likewise
+	tails  bool          // some of its spans may have one
+	nodes  []node
+	deck   []int32   // cell by cell, and by duration within a cell: the span that holds each card
+	cards  []float32 // by place in the deck: card.lo
+	hands  []hand    // by path
+	tops   []int32   // where each tree starts in nodes
 
-	keys, spare []uint64
-	queue       []int32
-	work        int // children visited
-	least       []int64
-	gaps        []float64
-	shifted     []shifted
-	endings     []ending
-	tiers       []tier
-	tierAt      []int32 // by place in the deck
-	former      []formerSpan
-	stale       []bool
+	keys, spare   []uint64
+	queue         []int32
+	work          int // children visited
+	least         []int64
+	gaps          []float64
+	shifted       []shifted
+	endings       []ending
+	tiers         []tier
+	tierAt        []int32 // by place in the deck
+	former        []formerSpan
+	stale         []bool
+	turns, ranked []turn
 	mender
 }
 
@@ -93,6 +96,7 @@ type dealer struct {
 type hand struct {
 	from, to int32
 	longest  float32
+	least    uint16   // bucket
 	owed     [2]uint8 // see joins
 	follows  bool     // some of its spans do
 	mixed    bool     // chance decided some of its links
@@ -107,6 +111,7 @@ type hand struct {
 func (d *dealer) deal(g *group.Group, b *group.Block, slow []uint16, seed uint64) *dealt {
 	d.g, d.random, d.salt = g, random(stitch.Mix(seed)), seed
 	d.tails = slices.ContainsFunc(g.Habits, func(h group.Habit) bool { return h.Held != tree.Alone })
+	d.grades, d.stands = b.Grades, b.Stands
 	d.expand(b)
 	for i := len(b.Cells) - 1; i >= 0; i-- {
 		if c := &b.Cells[i]; !d.tiedLeaf(c.Path) {
@@ -134,6 +139,7 @@ func (d *dealer) deal(g *group.Group, b *group.Block, slow []uint16, seed uint64
 		d.dealWaits(&b.Cells[i], out.spans)
 	}
 	if slow != nil {
+		d.grades = nil // a gate depends on these trades, so they may leave any
 		d.meetPast(b, slow, out.spans)
 	}
 	rest := out.tops
@@ -158,7 +164,7 @@ func (d *dealer) expand(b *group.Block) {
 	at := int32(0)
 	for _, c := range b.Cells {
 		_, hi := d.g.Grid(c.Path).Bounds(c.Bins[len(c.Bins)-1].Bucket)
-		d.hands[c.Path] = hand{from: at, to: at, longest: float32(hi),
+		d.hands[c.Path] = hand{from: at, to: at, longest: float32(hi), least: c.Bins[0].Bucket,
 			owed: [2]uint8{uint8(d.next()), uint8(d.next())}}
 		at += int32(c.Count)
 	}
@@ -260,6 +266,9 @@ func (d *dealer) dealCards(c *group.Cell) {
 			holders[at] = int32(key)
 		}
 	}
+	if d.grades != nil && len(holders) > 1 {
+		d.sortByGrade(holders)
+	}
 	at := h.from
 	for _, bin := range c.Bins {
 		lo, hi := d.g.Grid(c.Path).Bounds(bin.Bucket)
@@ -268,6 +277,18 @@ func (d *dealer) dealCards(c *group.Cell) {
 			d.cards[at] = float32(lo)
 			d.nodes[i].card = card{lo: float32(lo), hi: float32(hi) * 0.99999, need: float32(lo), at: at, bucket: bin.Bucket}
 		}
+	}
+}
+
+// sortByGrade keeps the order within each grade.
+func (d *dealer) sortByGrade(holders []int32) {
+	d.keys = d.keys[:0]
+	for at, i := range holders {
+		d.keys = append(d.keys, uint64(d.grades[i])<<48|uint64(at)<<24|uint64(i))
+	}
+	slices.Sort(d.keys)
+	for at, key := range d.keys {
+		holders[at] = int32(key % (1 << 24))
 	}
 }
 
@@ -288,7 +309,7 @@ func (d *dealer) leader(i int32) float32 {
 // proposal is how long a span's children take, leaving out those that it cannot have waited for.
 // But an only child that covers all of it counts, however long: the span timed out on it.
 func (d *dealer) proposal(i int32, longest float32) (extent float32) {
-	if n := d.nodes[i:]; n[0].size > 1 && n[0].size == n[1].size+1 && n[1].lo > longest && n[1].covered >= group.Whole-1 {
+	if n := d.nodes[i:]; n[0].size > 1 && n[0].size == n[1].size+1 && n[1].lo > longest && n[1].detail >= group.Whole-1 && (d.stands == nil || n[1].place < tree.Before) {
 		return n[1].lo
 	}
 	s := schedule[float32]{stagger: 1}

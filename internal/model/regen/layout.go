@@ -1,7 +1,9 @@
 package regen
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/group"
@@ -74,7 +76,8 @@ func (d *dealer) fit(i int32, spans []dealtSpan) (extent, stagger float64) {
 
 // arrange starts a span's children. Its idle time is shared among the gaps between
 // stages. If they do not fit after all, one sticks out: an overlap would
-// mislead more, since it takes a whole sibling off the critical path.
+// mislead more, since it takes a whole sibling off the critical path. But with
+// stands the durations and places are true, so it is the stages that were drawn wrongly, and they overlap.
 func (d *dealer) arrange(i int32, spans []dealtSpan) {
 	extent, stagger := d.fit(i, spans)
 	room, end := spans[i].duration, i+spans[i].size
@@ -104,7 +107,7 @@ func (d *dealer) arrange(i int32, spans []dealtSpan) {
 			s.offset = d.outside(d.stray(n), s.offset, s.duration, room, slack)
 		}
 		switch {
-		case n.place == tree.Inside && overrun && s.duration < room: // one that sticks out is enough
+		case n.place == tree.Inside && (overrun || d.stands != nil) && s.duration < room: // one that sticks out is enough
 			s.offset = min(s.offset, room-1-s.duration)
 		case n.place != tree.Beyond:
 		case n.link != joins:
@@ -121,13 +124,42 @@ func (d *dealer) arrange(i int32, spans []dealtSpan) {
 	if instants {
 		d.placeInstants(i, spans)
 	}
+	if d.stands != nil && d.g.Habits[spans[i].path].Hangs {
+		d.restoreOrder(i, spans)
+	}
+}
+
+// restoreOrder puts a span's children in the order of their ranks, if they run one after another within it. The gaps stay in theirs.
+func (d *dealer) restoreOrder(i int32, spans []dealtSpan) {
+	d.turns = d.turns[:0]
+	var frontier int64
+	for c := i + 1; c < i+spans[i].size; c += spans[c].size {
+		s := &spans[c]
+		if s.offset < frontier || d.nodes[c].place != tree.Inside || s.duration == 0 || d.g.Paths[s.path].Shift != 0 {
+			return
+		}
+		d.turns, frontier = append(d.turns, turn{c, s.offset - frontier}), s.offset+s.duration
+	}
+	d.ranked = append(d.ranked[:0], d.turns...)
+	slices.SortStableFunc(d.ranked, func(a, b turn) int { return cmp.Compare(d.stands[a.span].Rank, d.stands[b.span].Rank) })
+	frontier = 0
+	for k, t := range d.ranked {
+		spans[t.span].offset = frontier + d.turns[k].gap
+		frontier = spans[t.span].offset + spans[t.span].duration
+	}
+}
+
+// turn is a child, and the idle time before it.
+type turn struct {
+	span int32
+	gap  int64
 }
 
 // headStart returns how long before a span its first child should start, if they do not all fit and that one alone would then
 // stick out. That reads as a clock that is a little off, while a last child that sticks out claims work after the answer.
 func (d *dealer) headStart(i int32, extent float64, spans []dealtSpan) float64 {
 	over, second := extent+float64(spans[i].size-1)-float64(spans[i].duration), i+1+spans[i+1].size
-	if extent <= float64(spans[i].duration) || over >= float64(spans[i+1].duration) || d.nodes[i+1].tail > 0 {
+	if d.stands != nil || extent <= float64(spans[i].duration) || over >= float64(spans[i+1].duration) || d.nodes[i+1].tail > 0 {
 		return 0
 	}
 	for c := i + 1; c < i+spans[i].size; c += spans[c].size {
@@ -170,7 +202,10 @@ func (d *dealer) stray(n *node) stray {
 	if place == tree.Late && d.g.Old { // it has no distance, but clocks that are behind show how far others are ahead
 		place = tree.Early
 	}
-	return stray{n.place, n.covered, d.g.Habits[n.path].Distance[place]}
+	if d.stands != nil && place >= tree.Before && !d.g.Habits[n.path].Queued {
+		return stray{place: place, distance: n.detail}
+	}
+	return stray{n.place, n.detail, d.g.Habits[n.path].Distance[place]}
 }
 
 // outside returns the start of a child that is not within its parent, given where its stage would start it.

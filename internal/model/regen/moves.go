@@ -131,7 +131,9 @@ func (d *dealer) tradePositions(i, child int32, spans []dealtSpan) bool {
 			continue
 		}
 		if d.move(child, by, spans)+d.move(other, back, spans) < 0 {
-			n.place, o.place = o.place, n.place
+			if n.place, o.place = o.place, n.place; d.stands != nil {
+				n.detail, o.detail = o.detail, n.detail
+			}
 			return true
 		}
 		d.move(child, -by, spans)

@@ -19,7 +19,7 @@ func (d *dealer) setTail(i int32) {
 		if held := d.g.Habits[child.path].Held; held != tree.Alone && child.place.Outlasts() {
 			start = n.lo
 			if child.place == tree.Async {
-				start -= min(n.lo, child.lo) * float32(child.covered) / group.Whole
+				start -= min(n.lo, child.lo) * float32(child.detail) / group.Whole
 			}
 			if start+child.lo > n.tail {
 				n.tail, n.far = start+child.lo, held == tree.HeldFar
@@ -46,18 +46,25 @@ func (d *dealer) dealWaits(c *group.Cell, spans []dealtSpan) {
 	if c.Waits == nil {
 		return
 	}
+	start := func(i int32, wait tree.Wait) { spans[i].offset = spans[i-d.nodes[i].up].duration + wait.Nanoseconds() }
 	d.queue = d.queue[:0]
 	for _, i := range d.deck[d.hands[c.Path].from:d.hands[c.Path].to] {
 		if d.nodes[i].place == tree.Beyond {
 			d.queue = append(d.queue, i)
 		}
 	}
+	if d.stands != nil {
+		for _, i := range d.queue {
+			start(i, tree.Wait(d.nodes[i].detail))
+		}
+		return
+	}
 	shuffle(&d.random, d.queue)
 	waiting := d.queue
 	for _, bin := range c.Waits {
 		n := min(int(bin.Count), len(waiting))
 		for _, i := range waiting[:n] {
-			spans[i].offset = spans[i-d.nodes[i].up].duration + tree.Wait(bin.Bucket).Nanoseconds()
+			start(i, tree.Wait(bin.Bucket))
 		}
 		waiting = waiting[n:]
 	}

@@ -9,10 +9,16 @@ import (
 	"tracefold/internal/model/tree"
 )
 
-// dealPlaces says which spans lie outside their parents. Within an octave, any may.
+// dealPlaces says which spans lie outside their parents. Without stands, any of an octave may.
 // But under the top, those that end after it do so by their places, so each tier gets as many of those as it had.
 func (d *dealer) dealPlaces(c *group.Cell) {
 	holders, tiers := d.deck[d.hands[c.Path].from:d.hands[c.Path].to], c.Past
+	if d.stands != nil {
+		for _, i := range holders {
+			d.nodes[i].place, d.nodes[i].detail = d.stands[i].Place, d.stands[i].Detail
+		}
+		return
+	}
 	if d.g.Paths[c.Path].Parent > 0 {
 		tiers = nil
 	}
@@ -27,7 +33,7 @@ func (d *dealer) dealPlaces(c *group.Cell) {
 				choices = cmp.Or(trailing(choices, d.below(size) < past), choices)
 			}
 			n := &d.nodes[holders[len(holders)-1]]
-			n.place, n.covered = d.place(&choices), o.Covered
+			n.place, n.detail = d.place(&choices), o.Covered
 			o.Places[n.place]--
 			size, past = max(size-1, 0), past-bit(trails(n.place))
 		}

@@ -28,7 +28,7 @@ type Source struct {
 	Sealed time.Time
 	// Shelf, which is the same for all sources of a call, finds the other pieces of cut trees. If it is nil, only the call's sources are joined.
 	Shelf Shelf
-	// AsLarge deals a small model's values as a large one's are, which is quicker, but its spans then agree less
+	// AsLarge deals the values of a small model without traits as a large one's are, which is quicker, but its spans then agree less
 	// on them. It changes the traces, so only tests set it. See journal/agreement.md.
 	AsLarge bool
 }

@@ -19,6 +19,8 @@ const (
 	firstHeat, firstToll, lastToll = 0.03, 0.01, 0.1
 	// How many spans a repair may visit: for each misfit, for each span of the block, and in all.
 	misfitWork, spanWork, blockWork = 3000, 400, 30 << 20
+	// gradeTolls is the cost of a span that leaves its grade, and so may lose its traits.
+	gradeTolls = 4
 	// rivals is how many partners are drawn for one trade.
 	rivals = 4
 	// The chances that a misfit itself trades, rather than one of its children; that it then leaves its children as they are;
@@ -236,7 +238,18 @@ func (d *dealer) edit(i int32) *node {
 	return &d.nodes[i]
 }
 
+// regrade returns the cost of a trade of two spans' cards, by how many more of them then lack their own grade.
+func (d *dealer) regrade(i, j int32) float32 {
+	if d.grades == nil {
+		return 0
+	}
+	path := d.nodes[i].path
+	a, b := d.g.Grade(path, d.nodes[i].bucket, d.hands[path].least), d.g.Grade(path, d.nodes[j].bucket, d.hands[path].least)
+	return gradeTolls * d.toll * float32(bit(b != d.grades[i])+bit(a != d.grades[j])-bit(a != d.grades[i])-bit(b != d.grades[j]))
+}
+
 func (d *dealer) tradeCards(i, j int32) {
+	d.change += d.regrade(i, j)
 	a, b := d.edit(i), d.edit(j)
 	a.card, b.card = b.card, a.card
 	d.refresh(i)
@@ -249,6 +262,9 @@ func (d *dealer) trade(i, j int32, all bool) {
 	d.work += 2
 	a, b := &d.nodes[i], &d.nodes[j]
 	if a.shape == b.shape {
+		for k := int32(0); k < a.size && d.grades != nil; k++ {
+			d.change, d.work = d.change+d.regrade(i+k, j+k), d.work+1
+		}
 		d.edit(i).swap(d.edit(j))
 		if a.size > 1 {
 			d.twins = append(d.twins, [2]int32{i, j})

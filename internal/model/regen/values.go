@@ -39,7 +39,7 @@ type pathHand struct {
 func (v *opView) table() *values.Table {
 	t := v.values.Load()
 	if t == nil {
-		t, _ = must(v.service.Values()).(*values.Table)
+		t = must(v.service.Cards())
 		v.values.Store(t)
 	}
 	return t
@@ -97,7 +97,7 @@ func (d *dealt) seat(i int32) seat {
 		d.dealHand(at.hand)
 	}
 	if t, s := d.group.ops[h.path].table(), h.seats[at.seat]; t.Partial() && h.class >= 0 && s.Ordinal >= t.Spans(h.class, s.Band) {
-		return seat{hand: t.Deal(-1, nil, nil), class: -1}
+		return seat{hand: t.Deal(-1, nil, nil, nil), class: -1}
 	}
 	return seat{h.Hand, at.seat, h.class, h.seats[at.seat].Band}
 }
@@ -133,8 +133,10 @@ func (d *dealt) dealHand(hand int32) {
 	for _, hand := range slices.Backward(todo) {
 		h := &d.hands[hand]
 		p, t := h.path, g.ops[h.path].table()
+		var homes []values.Home
 		if h.class = g.class(p); t.Bands(h.class) > 0 {
 			next, grid := g.ordinals(next, p, h.class, d.block), g.Grid(p)
+			homes = d.homes(hand, next)
 			for j, i := range h.spans {
 				s := &h.seats[j]
 				if len(next) > 1 {
@@ -153,8 +155,25 @@ func (d *dealt) dealHand(hand int32) {
 		if h.above >= 0 && !g.source.agrees() && !t.Partial() {
 			above = d.hands[h.above].Hand
 		}
-		h.Hand = t.Deal(h.class, h.seats, above)
+		h.Hand = t.Deal(h.class, h.seats, homes, above)
 	}
+}
+
+// homes returns those of a hand's spans, given its first ordinal in each band, or nil if its block has no grades.
+func (d *dealt) homes(hand int32, first []uint32) []values.Home {
+	h, b := &d.hands[hand], &d.group.Blocks[d.block]
+	if b.Grades == nil {
+		return nil
+	}
+	t, homes, next := d.group.ops[h.path].table(), make([]values.Home, len(h.spans)), append(make([]uint32, 0, 32), first...)
+	for j, i := range h.spans {
+		if len(next) > 1 {
+			homes[j].Band = t.Band(h.class, d.group.Least(&b.Cells[hand], b.Grades[i]))
+		}
+		homes[j].Ordinal = next[homes[j].Band]
+		next[homes[j].Band]++
+	}
+	return homes
 }
 
 // flatSeats is some of an input's spans in a flat cell, which have consecutive ordinals.
@@ -237,7 +256,7 @@ func (e *engine) seatOf(i int) seat {
 			at.Ordinal += uint32(f.place - s.from)
 		}
 	}
-	return seat{f.op.table().Deal(at.class, []values.Seat{at.Seat}, nil), 0, at.class, at.Band}
+	return seat{f.op.table().Deal(at.class, []values.Seat{at.Seat}, nil, nil), 0, at.class, at.Band}
 }
 
 // dealValues gives the trace at hand its attributes and resources.

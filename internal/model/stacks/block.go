@@ -94,6 +94,9 @@ func report(all []*Series, own, region Weight) Report {
 	var r Report
 	var cut, total float64
 	for _, s := range all {
+		if s.Part == SamplesOnly { // the gates are on time
+			continue
+		}
 		c, nanos := float64(s.cutTime()), float64(max(s.Nanos, 1))
 		cut += c
 		total += nanos

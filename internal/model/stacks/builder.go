@@ -9,24 +9,22 @@ import (
 )
 
 // builder adds up stacks, drafts or series, in time linear in their size, and
-// sorts only if asked, at the end. It finds a node by a hash of the names on its path.
+// sorts only if asked, at the end. It finds a node by its parent and its name.
 type builder struct {
 	profiles, samples, nanos, slack uint64
 
-	byName    index
+	byName    reuse.Numbers // each plus one, under its hash, or the next that is free
 	names     []string
 	raw       bool     // the names are as they were sent: not normalized, and perhaps not distinct
 	countedAs []uint32 // by name: the name that it has once normalized
 	folded    []times  // by name, as far as any has some
 	text      []byte   // holds the last names that were copied; never overwritten
 
-	byPath   index
-	vertices []vertex // a parent comes before its children; the first is the root
+	byLink   reuse.Numbers // but for the root
+	vertices []vertex      // a parent comes before its children; the first is the root
 
 	// Scratch space.
-	path                 []uint64
 	order                []keyed
-	links                []link
 	rank, a, b, c        []uint32
 	plain, packed, spare []byte
 }
@@ -46,39 +44,9 @@ var (
 // maxPooled is the most names and nodes whose memory is kept for reuse.
 const maxPooled = 1 << 17
 
-// A path's hash is a polynomial of its names' hashes, whose constant term is the leaf. So it can be summed from
-// the leaf, as pprof lists a stack; a location adds all its inlined frames in one step; and a leaf can be taken off.
-const (
-	rootHash      = 0
-	base, inverse = 0x9e3779b97f4a7c15, 0xf1de83e19937733d // their product is 1
-)
-
-func extend(path, name uint64) uint64 { return path*base + name }
-
-// stretch is some consecutive frames.
-type stretch struct {
-	hash   uint64
-	shift  uint64 // base to the power of frames
-	frames int
-}
-
-var noFrames = stretch{shift: 1}
-
-func (s stretch) calledBy(o stretch) stretch {
-	return stretch{s.hash + s.shift*o.hash, s.shift * o.shift, s.frames + o.frames}
-}
-
-// stretchOf takes numbers of names, from the leaf.
-func (b *builder) stretchOf(frames []uint32) stretch {
-	s := noFrames
-	for _, fn := range frames {
-		s = s.calledBy(stretch{b.byName.hashes[fn], base, 1})
-	}
-	return s
-}
-
 func newBuilder() *builder {
 	b := builders.Get()
+	b.byName.Reset(0)
 	b.dropStacks(0)
 	return b
 }
@@ -86,9 +54,7 @@ func newBuilder() *builder {
 // dropStacks empties the builder of all but its names, and makes room for some nodes.
 func (b *builder) dropStacks(nodes int) {
 	b.profiles, b.samples, b.nanos, b.slack = 0, 0, 0, 0
-	b.byPath.reset()
-	b.byPath.reserve(1 + nodes)
-	b.byPath.add(rootHash)
+	b.byLink.Reset(nodes)
 	b.vertices = append(b.vertices[:0], vertex{})
 }
 
@@ -96,17 +62,30 @@ func (b *builder) release() {
 	if cap(b.names)+cap(b.vertices)+cap(b.plain)/64 > maxPooled {
 		return
 	}
-	b.byName.reset()
 	clear(b.names)
 	b.names, b.countedAs, b.folded, b.text, b.raw = b.names[:0], b.countedAs[:0], b.folded[:0], nil, false
 	builders.Put(b)
 }
 
-// name returns the number of a name, which it keeps if it is new. There must be room in byName.
+// name returns the number of a name, which it keeps if it is new.
 func (b *builder) name(name string) uint32 {
-	fn := b.byName.add(maphash.String(nameSeed, name))
-	if int(fn) == len(b.names) {
-		b.names = append(b.names, name)
+	for hash := maphash.String(nameSeed, name); ; hash++ {
+		fn := b.byName.Add(hash, uint32(len(b.names))+1) - 1
+		if int(fn) == len(b.names) {
+			b.names = append(b.names, name)
+		}
+		if b.names[fn] == name {
+			return fn
+		}
+	}
+}
+
+// copyName is name for text that may change later.
+func (b *builder) copyName(name string) uint32 {
+	known := len(b.names)
+	fn := b.name(name)
+	if len(b.names) > known {
+		b.names[fn] = b.copyText(name)
 	}
 	return fn
 }
@@ -120,14 +99,8 @@ func (b *builder) copyText(name string) string {
 	return unsafe.String(unsafe.SliceData(b.text[len(b.text)-len(name):]), len(name))
 }
 
-// places holds the frames of some locations, which have several if calls are inlined.
-type places struct {
-	lines []uint32 // numbers of names, innermost first
-	ends  []uint32 // where each location's lines end, after a 0
-}
-
-// addStack adds a stack of places, from the leaf, given its hash. It reads them only as far as they are new.
-func (b *builder) addStack(hash uint64, stack []uint32, all *places, samples, nanos uint64) error {
+// addStack adds a stack, given the numbers of its names from the leaf.
+func (b *builder) addStack(frames []uint32, samples, nanos uint64) error {
 	b.samples += samples
 	b.nanos += nanos
 	if max(samples, b.samples, nanos, b.nanos) > MaxTime {
@@ -136,30 +109,19 @@ func (b *builder) addStack(hash uint64, stack []uint32, all *places, samples, na
 	if nanos == 0 {
 		return nil
 	}
-	known, names, fresh := *b.byPath.slot(hash), b.byName.hashes, b.a[:0]
-	for i := 0; known == 0; i++ {
-		for line, end := all.ends[stack[i]], all.ends[stack[i]+1]; line < end && known == 0; line++ {
-			fn := all.lines[line]
-			fresh, hash = append(fresh, fn), (hash-names[fn])*inverse
-			known = *b.byPath.slot(hash)
+	var at uint32
+	for _, fn := range slices.Backward(frames) {
+		if at = b.child(at, fn); at == MaxStacks {
+			return errTooManyNodes
 		}
-	}
-	if b.a = fresh; len(b.vertices)+len(fresh) > MaxStacks {
-		return errTooManyNodes
-	}
-	b.byPath.reserve(len(fresh))
-	at := known - 1
-	for _, fn := range slices.Backward(fresh) {
-		hash = extend(hash, names[fn])
-		at = b.child(at, fn, hash)
 	}
 	b.vertices[at].self += nanos
 	return nil
 }
 
-// child finds or makes the vertex of a path. There must be room in byPath.
-func (b *builder) child(parent, fn uint32, path uint64) uint32 {
-	at := b.byPath.add(path)
+// child finds or makes a vertex.
+func (b *builder) child(parent, fn uint32) uint32 {
+	at := b.byLink.Add(uint64(fn)<<32|uint64(parent), uint32(len(b.vertices)))
 	if int(at) == len(b.vertices) {
 		b.vertices = append(b.vertices, vertex{link: link{parent, fn}})
 	}
@@ -172,24 +134,18 @@ func (b *builder) add(s *Series) {
 	b.samples += s.Samples
 	b.nanos += s.Nanos
 	b.slack = Plus(b.slack, s.slack)
-	b.byName.reserve(len(s.names))
+	b.byName.Grow(len(s.names))
 	b.rank = reuse.Resize(b.rank, len(s.names))
 	for i, name := range s.names {
-		known := len(b.names)
-		if b.rank[i] = b.name(name); len(b.names) > known {
-			b.names[known] = b.copyText(name)
-		}
+		b.rank[i] = b.copyName(name)
 	}
 	b.addFolded(s.folded, b.rank)
-	b.byPath.reserve(len(s.nodes))
-	b.path, b.a = reuse.Resize(b.path, len(s.nodes)), reuse.Resize(b.a, len(s.nodes))
-	path, open, rank, names := b.path, b.a, b.rank, b.byName.hashes // path and open are by depth
-	path[0], open[0] = rootHash, 0
+	b.byLink.Grow(len(s.nodes))
+	b.a = reuse.Zeroed(b.a, len(s.nodes))
+	open := b.a // by depth
 	for _, n := range s.nodes {
 		if n.depth > 0 {
-			fn := rank[n.fn]
-			path[n.depth] = extend(path[n.depth-1], names[fn])
-			open[n.depth] = b.child(open[n.depth-1], fn, path[n.depth])
+			open[n.depth] = b.child(open[n.depth-1], b.rank[n.fn])
 		}
 		v := &b.vertices[open[n.depth]]
 		v.self += n.self

@@ -62,7 +62,7 @@ type Compacted struct {
 	End     int64 // in Unix nanoseconds, by the profile's own fields; 0 if it has no time
 }
 
-var bodyFormat = codec.Format{Name: "profile record", Magic: "TFpr", Version: 2, Oldest: 1}
+var bodyFormat = codec.Format{Name: "profile record", Magic: "TFpr", Version: 3, Oldest: 1}
 
 // record writes Compacteds, and reuses its memory.
 type record struct {
@@ -77,11 +77,13 @@ func (r *record) begin(meta Meta) {
 	r.body = codec.AppendBytes(r.body[:0], r.service)
 }
 
-// add adds the builder's stacks as one profile of a type.
-func (r *record) add(typ string, b *builder) {
-	b.profiles = 1
+// add adds the builder's stacks as one profile of a type, or a part of one.
+func (r *record) add(typ string, part Part, b *builder) {
+	if b.profiles = 1; part == SamplesOnly {
+		b.profiles = 0
+	}
 	r.draft, _ = b.appendDraft(r.draft[:0])
-	r.body = appendEntry(r.body, Key{Type: typ, Version: r.version}, b.nanos, r.draft)
+	r.body = appendEntry(r.body, Key{Type: typ, Part: part, Version: r.version}, b.nanos, r.draft)
 }
 
 func (r *record) finish(end int64) Compacted {

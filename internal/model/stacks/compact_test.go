@@ -92,7 +92,11 @@ func TestSampleTypes(t *testing.T) {
 			for _, n := range stacksOf(s) {
 				samples += n
 			}
-			got = append(got, total{s.Type, samples, s.Nanos})
+			if s.Part == SamplesOnly {
+				got[len(got)-1].samples += samples
+			} else {
+				got = append(got, total{s.Type, samples, s.Nanos})
+			}
 		}
 		if !slices.Equal(got, c.want) {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)

@@ -3,8 +3,6 @@ package stacks
 import (
 	"encoding/binary"
 	"fmt"
-	"hash/maphash"
-	"slices"
 	"unsafe"
 
 	"tracefold/internal/base/codec"
@@ -191,23 +189,19 @@ var errBadDraft = fmt.Errorf("%w: a profile's call tree", codec.ErrCorrupt)
 
 // addNames returns the builder's numbers for a draft's names. A raw name is normalized only the first time that it comes.
 func (b *builder) addNames(text string, ends []uint32, raw bool) []uint32 {
-	b.path, b.rank = reuse.Resize(b.path, len(ends)-1), reuse.Resize(b.rank, len(ends)-1)
-	hashes, numbers, first := b.path, b.rank, len(b.names)
-	for i := range hashes {
-		hashes[i] = maphash.String(nameSeed, text[ends[i]:ends[i+1]])
+	b.rank = reuse.Resize(b.rank, len(ends)-1)
+	numbers, first := b.rank, len(b.names)
+	for i := range numbers {
+		numbers[i] = b.copyName(text[ends[i]:ends[i+1]])
 	}
-	b.a = b.byName.addAll(hashes, numbers, b.a)
-	for _, i := range b.a {
-		b.names = append(b.names, b.copyText(text[ends[i]:ends[i+1]]))
-	}
+	end := len(b.names)
 	if !raw {
 		return numbers
 	}
 	for fn := len(b.countedAs); fn < len(b.names); fn++ {
 		counted := uint32(fn)
-		if first <= fn && fn < first+len(b.a) {
+		if first <= fn && fn < end {
 			if name := Normalize(b.names[fn]); name != b.names[fn] {
-				b.byName.reserve(1)
 				counted = b.name(name)
 			}
 		}
@@ -221,9 +215,8 @@ func (b *builder) addNames(text string, ends []uint32, raw bool) []uint32 {
 
 // addNodes reads what draftNodes wrote, and sets b.b to each node's vertex.
 func (b *builder) addNodes(flags, references []byte, count int, numbers []uint32) bool {
-	b.path, b.links = reuse.Resize(b.path, count), reuse.Resize(b.links, count)
-	paths, links, names, width := b.path, b.links, b.byName.hashes, referenceBytes(count)
-	paths[0] = rootHash
+	b.b = reuse.Zeroed(b.b, count)
+	width := referenceBytes(count)
 	mask := uint32(1)<<(8*width) - 1
 	var at, used uint32
 	for i := uint32(1); i < uint32(count); i++ {
@@ -239,14 +232,7 @@ func (b *builder) addNodes(flags, references []byte, count int, numbers []uint32
 		if at = second + known*width; parent >= i || place-1 >= uint32(len(numbers)) {
 			return false
 		}
-		fn := numbers[place-1]
-		paths[i], links[i] = extend(paths[parent], names[fn]), link{parent, fn}
-	}
-	b.b = reuse.Resize(b.b, count)
-	b.a = b.byPath.addAll(paths, b.b, b.a)
-	b.vertices = slices.Grow(b.vertices, len(b.a))
-	for _, i := range b.a {
-		b.vertices = append(b.vertices, vertex{link: link{b.b[links[i].parent], links[i].fn}})
+		b.b[i] = b.child(b.b[parent], numbers[place-1])
 	}
 	return true
 }

@@ -14,7 +14,7 @@ func TestRecordsOfVersion1AreRead(t *testing.T) {
 	b := tableOf(t, 1<<20, old, now).Encode("s", 0, heavy)
 	all := must(Decode(b.Symbols, b.Data, nil))
 	got := fmt.Sprint(must(ServiceOf(old)), " ", must(SamplesOf(old)), all[0].Key, stacksOf(all...))
-	if got != "cart 6 {0 cpu v2} map[main:1 main;(idle):2 main;work:4]" {
+	if got != "cart 6 {0 cpu v2 0} map[main:1 main;(idle):2 main;work:4]" {
 		t.Error(got)
 	}
 }

@@ -47,20 +47,18 @@ func ParseFolded(folded []byte, meta Meta) (Compacted, error) {
 			}
 			fn, known := numbers[name]
 			if !known {
-				b.byName.reserve(1)
 				fn = b.name(Normalize(name))
 				numbers[name] = fn
 			}
 			frames = append(frames, fn)
 		}
 		slices.Reverse(frames)
-		whole := places{frames, []uint32{0, uint32(len(frames))}}
-		if err := b.addStack(b.stretchOf(frames).hash, []uint32{0}, &whole, count, product(count, meta.period())); err != nil {
+		if err := b.addStack(frames, count, product(count, meta.period())); err != nil {
 			return Compacted{}, err
 		}
 	}
 	var rec record
 	rec.begin(meta)
-	rec.add(typeNames[typ], b)
+	rec.add(typeNames[typ], Both, b)
 	return rec.finish(0), nil
 }

@@ -1,6 +1,7 @@
 package stacks
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -9,18 +10,37 @@ import (
 	"tracefold/internal/base/codec"
 )
 
-// Fingerprint is equal for a profile and its duplicates. It adds the end and the stacks of a Compacted's Body
-// to the identity from intake, as some senders give every profile the same push id.
-// Bodies of version 1 have other bytes than a resend would, so those keep their identity.
+// Fingerprint is equal for a profile and its duplicates. It adds the end, the samples and each stack's time in a Compacted's Body
+// to the identity from intake, as some senders give every profile the same push id. It leaves out the version, which only some
+// edges may drop, and the files and parts, which bodies of version 2 lack. Those of version 1 have other stacks than a resend might, so they keep their identity.
 func Fingerprint(identity uint64, end int64, body []byte) uint64 {
 	r, err := entriesOf(body)
 	if err != nil || codec.VersionOf(body) == 1 {
 		return identity
 	}
-	sum := xxh3.HashSeed(nil, identity) + uint64(end)
+	var sum uint64
 	for r.Len() > 0 && r.Err() == nil {
-		_, _, draft := readEntry(r) // not the key, whose version only some edges may drop
-		sum = xxh3.HashSeed(draft, sum)
+		key, _, draft := readEntry(r)
+		sum += sumOf(key, draft)
+	}
+	return xxh3.HashSeed(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, uint64(end)), sum), identity)
+}
+
+// sumOf adds up a draft's samples and times, each multiplied by a hash of what it belongs to.
+func sumOf(key Key, draft []byte) uint64 {
+	b := newBuilder()
+	defer b.release()
+	if b.addDraft(draft) != nil {
+		return 0
+	}
+	paths := append(make([]uint64, 0, len(b.vertices)), xxh3.HashString(key.Type))
+	sum := b.samples * (paths[0]>>1 | 1)
+	for i := 0; i < len(b.vertices) && key.Part != SamplesOnly; i++ {
+		v := &b.vertices[i]
+		if i > 0 {
+			paths = append(paths, xxh3.HashStringSeed(sourceOf(b.names[v.fn]).name, paths[v.parent]))
+		}
+		sum += (v.self + v.cut) * (paths[i] | 1)
 	}
 	return sum
 }

@@ -7,13 +7,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"tracefold/internal/testenv"
 )
 
 // Two functions that call each other in the order of Thue and Morse give any polynomial modulo 2^64 the same value as their opposite.
 func TestDifferentStacksNeverCountAsOne(t *testing.T) {
-	testenv.KnownBug(t, "C9")
 	want, text := map[string]uint64{}, ""
 	for flip := range 2 {
 		var frames []string
@@ -30,7 +27,6 @@ func TestDifferentStacksNeverCountAsOne(t *testing.T) {
 }
 
 func TestFunctionsOfOneNameInTwoFilesStayApart(t *testing.T) {
-	testenv.KnownBug(t, "H5")
 	p := oneSample(10, []int64{3}, "samples/count", "cpu/nanoseconds")
 	other := *p.Sample[0]
 	other.Location = append(other.Location[:0:0], addLocation(p, "f"))

@@ -23,7 +23,8 @@ type Merger struct {
 type group struct {
 	service, version string
 	period           uint64 // 0 if samples differ in length
-	part             int    // the next is begun when a total would pass Full
+	has              Part
+	part             int // the next is begun when a total would pass Full
 }
 
 // NewMerger returns an empty merger.
@@ -31,7 +32,7 @@ func NewMerger() *Merger { return &Merger{groups: map[group]*sum{}, typ: CPU} }
 
 // Add adds a series of a service. It does not change s.
 func (m *Merger) Add(service string, s *Series) {
-	g := group{service: service, version: s.Version}
+	g := group{service: service, version: s.Version, has: s.Part}
 	if s.Samples > 0 && s.Nanos%s.Samples == 0 {
 		g.period = s.Nanos / s.Samples
 	}
@@ -75,7 +76,7 @@ func (m *sum) result() *Series {
 
 func (m *Merger) each(fn func(group, *Series)) {
 	for _, g := range slices.SortedFunc(maps.Keys(m.groups), func(a, b group) int {
-		return cmp.Or(cmp.Compare(a.service, b.service), cmp.Compare(a.version, b.version), cmp.Compare(a.period, b.period), a.part-b.part)
+		return cmp.Or(cmp.Compare(a.service, b.service), cmp.Compare(a.version, b.version), cmp.Compare(a.period, b.period), cmp.Compare(a.has, b.has), a.part-b.part)
 	}) {
 		fn(g, m.groups[g].result())
 	}
@@ -99,9 +100,15 @@ type Stack struct {
 
 // Stacks calls fn for each stack. Frames is valid only during the call, and may
 // repeat in a later one.
-func (m *Merger) Stacks(fn func(Stack)) {
-	var frames []string
+func (m *Merger) Stacks(fn func(Stack)) { m.stacks(m.titles(), fn) }
+
+func (m *Merger) stacks(title func(symbol string) string, fn func(Stack)) {
+	var frames, names []string
 	m.each(func(g group, s *Series) {
+		names = names[:0]
+		for _, symbol := range s.names {
+			names = append(names, title(symbol))
+		}
 		var nanos, samples uint64 // given out so far
 		emit := func(n uint64) {
 			nanos += n
@@ -109,6 +116,9 @@ func (m *Merger) Stacks(fn func(Stack)) {
 			if nanos < s.Nanos {
 				hi, lo := bits.Mul64(nanos, s.Samples)
 				upTo, _ = bits.Div64(hi, lo, s.Nanos)
+			}
+			if s.Part == SamplesOnly {
+				n = 0
 			}
 			fn(Stack{Service: g.service, Version: g.version, Frames: frames, Samples: upTo - samples, Nanos: n})
 			samples = upTo
@@ -118,13 +128,13 @@ func (m *Merger) Stacks(fn func(Stack)) {
 		for i, n := range s.nodes {
 			frames = frames[:max(n.depth, 1)-1]
 			if i > 0 {
-				frames = append(frames, s.names[n.fn])
+				frames = append(frames, names[n.fn])
 			}
 			if n.self > 0 || s.Nanos == 0 && samples < s.Samples {
 				emit(n.self)
 			}
 			for ; len(pieces) > 0 && int(pieces[0].node) == i; pieces = pieces[1:] {
-				frames = pieces[0].appendFrames(frames[:n.depth], s.names)
+				frames = pieces[0].appendFrames(frames[:n.depth], names)
 				emit(pieces[0].nanos)
 			}
 		}
@@ -153,11 +163,14 @@ type Function struct {
 
 // Functions returns every function that was kept, most self time first.
 func (m *Merger) Functions() []Function {
-	byName := map[string]Function{}
+	byName, title := map[string]Function{}, m.titles()
 	m.each(func(_ group, s *Series) {
+		if s.Part == SamplesOnly {
+			return
+		}
 		for fn, t := range s.weigh().timesUnder(math.MaxUint64) {
-			f := byName[s.names[fn]]
-			byName[s.names[fn]] = Function{s.names[fn], f.Self + t.self, f.Total + t.total}
+			name := title(s.names[fn])
+			byName[name] = Function{name, byName[name].Self + t.self, byName[name].Total + t.total}
 		}
 	})
 	return slices.SortedFunc(maps.Values(byName), func(a, b Function) int {
@@ -178,7 +191,7 @@ func (m *Merger) Pprof() (*profile.Profile, error) {
 	locations, labels := map[string]*profile.Location{}, map[group]map[string][]string{}
 	var nanos, samples uint64
 	overflow := false
-	m.Stacks(func(s Stack) {
+	m.stacks(func(symbol string) string { return symbol }, func(s Stack) {
 		nanos += s.Nanos
 		samples += s.Samples
 		overflow = overflow || max(nanos, s.Nanos, samples, s.Samples) > math.MaxInt64
@@ -208,9 +221,9 @@ func (m *Merger) Pprof() (*profile.Profile, error) {
 	return p, nil
 }
 
-func addLocation(p *profile.Profile, name string) *profile.Location {
-	id := uint64(len(p.Location) + 1)
-	f := &profile.Function{ID: id, Name: name}
+func addLocation(p *profile.Profile, symbol string) *profile.Location {
+	id, s := uint64(len(p.Location)+1), sourceOf(symbol)
+	f := &profile.Function{ID: id, Name: s.name, Filename: s.file}
 	l := &profile.Location{ID: id, Mapping: p.Mapping[0], Line: []profile.Line{{Function: f}}}
 	p.Function = append(p.Function, f)
 	p.Location = append(p.Location, l)

@@ -30,8 +30,16 @@ var generated = []struct {
 }
 
 // Normalize returns the name under which a function is counted: valid UTF-8 of
-// at most 1,024 bytes, without the numbers that differ from process to process.
-func Normalize(name string) string {
+// at most 1,024 bytes, without the numbers that differ from process to process. A symbol keeps its file.
+func Normalize(symbol string) string {
+	s := sourceOf(symbol)
+	if normal := (source{normalize(s.name), normalize(s.file)}); normal != s {
+		return normal.symbol()
+	}
+	return symbol
+}
+
+func normalize(name string) string {
 	ascii, digits := scan(name)
 	if !ascii || len(name) > maxName {
 		name = clean(name, maxName)

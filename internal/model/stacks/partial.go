@@ -12,7 +12,7 @@ import (
 // and end up at rung 0. For those it is their finished Block, which the shard can make before the seal.
 // For the others it is drafts. journal/profile-blocks.md has the figures.
 
-var partialFormat = codec.Format{Name: "partial profile table", Magic: "TFpt", Version: 2}
+var partialFormat = codec.Format{Name: "partial profile table", Magic: "TFpt", Version: 3}
 
 // The forms of a partial table.
 const (

@@ -75,13 +75,12 @@ func TestAProfilePastTheLimitsIsNormalizedBeforeItIsPruned(t *testing.T) {
 	defer b.release()
 	b.raw = true
 	for i := range maxNames + 10 {
-		b.byName.reserve(1)
 		frames := []uint32{b.name(fmt.Sprintf("$Proxy%d", i))}
-		must(0, b.addStack(b.stretchOf(frames).hash, []uint32{0}, &places{frames, []uint32{0, 1}}, 1, 1e7))
+		must(0, b.addStack(frames, 1, 1e7))
 	}
 	var rec record
 	rec.begin(Meta{})
-	rec.add(CPU, b)
+	rec.add(CPU, Both, b)
 	block := tableOf(t, 1<<30, rec.finish(0).Body).Encode("s", 0, heavy)
 	if got := served(block); got.self["$Proxy_"] != (maxNames+10)*1e7 || block.Report != (Report{}) {
 		t.Errorf("the proxies have %d of %d ns; %+v", got.self["$Proxy_"], got.nanos, block.Report)

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
-	"math/rand/v2"
+	"unicode/utf8"
 	"unsafe"
 
 	"github.com/google/pprof/profile"
@@ -15,7 +15,7 @@ import (
 
 // Compact reduces an uncompressed pprof profile. It keeps the CPU and wall
 // times, whichever sample type is the default, and knows a function by its name
-// unless it is anonymous. The result does not alias pprof.
+// and file. The result does not alias pprof.
 func Compact(pprof []byte, meta Meta) (Compacted, error) {
 	if len(pprof) > math.MaxInt32 {
 		return Compacted{}, errTooManyStacks
@@ -29,9 +29,9 @@ func Compact(pprof []byte, meta Meta) (Compacted, error) {
 	p.record.begin(meta)
 	p.readFunctions()
 	p.readLocations()
-	for t, typ := range typeNames {
-		if c.scale[t] > 0 && p.readSamples(&c, t) {
-			p.record.add(typ, p.builder)
+	for t := range typeNames {
+		if c.scale[t] > 0 && p.err == nil {
+			p.readSamples(&c, t)
 		}
 	}
 	patterns := len(p.text(p.numbers[fieldDropFrames]))
@@ -111,11 +111,11 @@ type parser struct {
 // reusable is a parser's memory that needs no emptying.
 type reusable struct {
 	functionNames []uint32 // the builder's numbers, or unnamed
-	stringHashes  []uint64 // random: they stand for a profile's strings, by place
-	places
-	stretches []stretch // by location
+	sources       []source // by function
+	lines         []uint32 // of all locations: numbers of names, innermost first
+	ends          []uint32 // where each location's lines end, after a 0
 	// Of one sample.
-	stack  []uint32 // its locations' places, from the leaf
+	stack  []uint32 // numbers of names, from the leaf
 	values []uint64
 
 	record record
@@ -124,6 +124,7 @@ type reusable struct {
 const unnamed = math.MaxUint32
 
 func (p *parser) release() {
+	clear(p.sources)
 	p.builder.release()
 	if len(p.buf) > 2<<20 || cap(p.stack)+cap(p.record.body)/8 > maxPooled {
 		return // its buffers are too large to keep
@@ -142,6 +143,15 @@ func (p *parser) text(index uint64) string {
 	}
 	s := p.tables[fieldString][index]
 	return unsafe.String(unsafe.SliceData(p.buf[s.from:]), s.to-s.from) // no string outlives Compact
+}
+
+// shortText is text, cut to the length of a name.
+func (p *parser) shortText(index uint64) string {
+	s := p.text(index)
+	if len(s) > maxName {
+		return clean(s[:min(len(s), maxName+utf8.UTFMax)], maxName)
+	}
+	return s
 }
 
 // split reads the top level. Nothing can be resolved yet: the strings may come last.
@@ -188,59 +198,45 @@ func (p *parser) splitShort(from uint32) uint32 {
 	return uint32(at)
 }
 
-// readFunctions numbers a name by its place among the strings, and does not read it.
-// The shard normalizes it, once for all of a service's profiles.
+// readFunctions numbers the functions' names. The shard normalizes them, once for all of a service's profiles.
 func (p *parser) readFunctions() {
-	texts, functions := p.tables[fieldString], p.tables[fieldFunction]
-	for len(p.stringHashes) < len(texts) {
-		p.stringHashes = append(p.stringHashes, rand.Uint64())
+	functions := p.tables[fieldFunction]
+	p.functionNames, p.sources = reuse.Resize(p.functionNames, len(functions)), reuse.Zeroed(p.sources, len(functions))
+	for i := 0; i < len(functions) && p.err == nil; i++ {
+		var fields [6]uint64 // id, name, system name, file and first line, from 1
+		for at := functions[i].from; at < functions[i].to; {
+			tag, value, next := p.field(at, functions[i].to)
+			if at = next; tag&7 == 0 && tag>>3 < uint64(len(fields)) {
+				fields[tag>>3] = value
+			}
+		}
+		if locations := p.tables[fieldLocation]; fields[1] == 0 && len(locations) == len(functions) {
+			fields[1] = p.number(locations[i], 1) // Pyroscope's .NET profiler leaves out the ids, which are those of the locations
+		}
+		p.addID(&p.functions, fields[1])
+		s := source{name: p.shortText(fields[2])}
+		if s.name == "" {
+			s.name = p.shortText(fields[3])
+		}
+		if fields[4] < uint64(len(p.tables[fieldString])) {
+			s.file = p.shortText(fields[4])
+		}
+		if IsAnonymous(s.name) {
+			s = source{name: PlacedName(s.name, clean(s.file, maxName), int64(fields[5]))}
+		}
+		p.sources[i] = s
 	}
-	p.names, p.byName.hashes = reuse.Resize(p.names, len(texts)), append(p.byName.hashes, p.stringHashes[:len(texts)]...)
-	p.functionNames = reuse.Resize(p.functionNames, len(functions))
-	for i, message := range functions {
-		word := p.word(message.from)
-		id, n := shortField(word, 1<<3)
-		name, m := shortField(word>>(8*n&63), 2<<3)
-		if id == 0 || name == 0 || n+m > message.to-message.from {
-			id, name = p.number(message, 1), p.number(message, 2)
+	p.byName.Grow(len(functions))
+	shortenFiles(p.sources)
+	room := 8 * len(p.buf) // for symbols with files, as many functions may share two long strings
+	for i, s := range p.sources {
+		if room -= len(s.name) + len(s.file); room < 0 {
+			s.file = ""
 		}
-		if locations := p.tables[fieldLocation]; id == 0 && len(locations) == len(functions) {
-			id = p.number(locations[i], 1) // Pyroscope's .NET profiler leaves out the ids, which are those of the locations
-		}
-		if !p.functions.next(id) {
-			p.addID(&p.functions, id)
-		}
-		if text := p.text(name); text != "" && len(text) <= maxName && !IsAnonymous(text) {
-			p.names[name], p.functionNames[i] = text, uint32(name)
-		} else {
-			p.functionNames[i] = p.unusualName(message, name)
-		}
-		if p.err != nil {
-			return
+		if p.functionNames[i] = unnamed; s.name != "" {
+			p.functionNames[i] = p.name(s.symbol())
 		}
 	}
-}
-
-func (p *parser) unusualName(function extent, name uint64) uint32 {
-	if p.text(name) == "" {
-		name = p.number(function, 3) // the system name
-	}
-	text := p.text(name)
-	switch {
-	case text == "":
-		return unnamed
-	case IsAnonymous(text):
-		return p.madeName(PlacedName(text, clean(p.text(p.number(function, 4)), maxName), int64(p.number(function, 5))))
-	case p.names[name] == "":
-		p.names[name] = clean(text, maxName)
-	}
-	return uint32(name)
-}
-
-// madeName numbers a name that is not among the strings.
-func (p *parser) madeName(name string) uint32 {
-	p.byName.reserve(1)
-	return p.name(name)
 }
 
 // readLocations resolves each location to the names of its frames.
@@ -249,11 +245,11 @@ func (p *parser) readLocations() {
 		p.addID(&p.mappings, p.number(message, 1))
 	}
 	locations := p.tables[fieldLocation]
-	p.lines, p.ends, p.stretches = p.lines[:0], reuse.Resize(p.ends, len(locations)+1), reuse.Resize(p.stretches, len(locations))
+	p.lines, p.ends = p.lines[:0], reuse.Resize(p.ends, len(locations)+1)
 	p.ends[0] = 0
 	for i := p.readUsualLocations(0); i < len(locations) && p.err == nil; i = p.readUsualLocations(i + 1) {
 		p.readLocation(locations[i])
-		p.ends[i+1], p.stretches[i] = uint32(len(p.lines)), p.stretchOf(p.lines[p.ends[i]:])
+		p.ends[i+1] = uint32(len(p.lines))
 	}
 }
 
@@ -263,9 +259,9 @@ func (p *parser) readUsualLocations(i int) int {
 	if p.err != nil {
 		return i
 	}
-	locations, functions, hashes := p.tables[fieldLocation], p.functionNames[:p.functions.inOrder], p.byName.hashes
+	locations, functions := p.tables[fieldLocation], p.functionNames[:p.functions.inOrder]
 	for ; i < len(locations); i++ {
-		at, end, lines, frames := locations[i].from, locations[i].to, p.lines, noFrames
+		at, end, lines := locations[i].from, locations[i].to, p.lines
 		word := p.word(at)
 		id, n := shortField(word, 1<<3)
 		if at += n; uint16(word>>(8*n&63))&0x80ff == 2<<3 { // the mapping
@@ -288,16 +284,15 @@ func (p *parser) readUsualLocations(i int) int {
 			if uint16(word)&0x80ff != 4<<3|sized || n > size || function-1 >= uint64(len(functions)) || functions[function-1] == unnamed {
 				return i
 			}
-			fn := functions[function-1]
-			at, lines, frames = at+2+size, append(lines, fn), frames.calledBy(stretch{hashes[fn], base, 1})
+			at, lines = at+2+size, append(lines, functions[function-1])
 		}
-		if at != end || frames.frames == 0 || id == 0 {
+		if at != end || len(lines) == len(p.lines) || id == 0 {
 			return i
 		}
 		if !p.locations.next(id) {
 			p.addID(&p.locations, id)
 		}
-		p.lines, p.ends[i+1], p.stretches[i] = lines, uint32(len(lines)), frames
+		p.lines, p.ends[i+1] = lines, uint32(len(lines))
 	}
 	return i
 }
@@ -327,7 +322,7 @@ func (p *parser) readLocation(message extent) {
 	if i, ok := p.mappings.find(fields[2]); ok {
 		m = p.tables[fieldMapping][i]
 	}
-	p.lines = append(p.lines, p.madeName(AddressName(fields[3], p.text(p.number(m, 5)), p.number(m, 2), p.number(m, 4))))
+	p.lines = append(p.lines, p.name(AddressName(fields[3], p.text(p.number(m, 5)), p.number(m, 2), p.number(m, 4))))
 }
 
 // ids finds the position of a table's entry by its id. Most writers number

@@ -2,15 +2,30 @@ package stacks
 
 import (
 	"encoding/binary"
-	"slices"
+	"math"
 )
 
-// readSamples fills the builder with one type of time, and reports whether all is well.
-func (p *parser) readSamples(c *columns, typ int) bool {
+// readSamples adds one type of time to the record. If its stacks' samples do not go by their time, it adds the two apart.
+func (p *parser) readSamples(c *columns, typ int) {
+	part := Both
+	if !p.readStacks(c, typ, Both) {
+		part, p.samples = TimeOnly, 0
+	}
+	if p.err == nil {
+		p.record.add(typeNames[typ], part, p.builder)
+	}
+	if part == TimeOnly && p.err == nil {
+		p.readStacks(c, typ, SamplesOnly)
+		p.record.add(typeNames[typ], SamplesOnly, p.builder)
+	}
+}
+
+// readStacks fills the builder, and reports whether the samples of all stacks are of about one length.
+func (p *parser) readStacks(c *columns, typ int, part Part) (even bool) {
 	p.dropStacks(len(p.lines))
-	framesLeft := MaxFrames
+	framesLeft, shortest, longest := MaxFrames, math.Inf(1), 0.0
 	for _, message := range p.tables[fieldSample] {
-		stack, ok := p.readSample(message)
+		ok := p.readSample(message)
 		if p.err != nil {
 			break
 		}
@@ -18,22 +33,26 @@ func (p *parser) readSamples(c *columns, typ int) bool {
 		if samples|nanos == 0 {
 			continue
 		}
-		switch framesLeft -= stack.frames; {
+		length := float64(nanos) / float64(samples)
+		if shortest, longest = min(shortest, length), max(longest, length); part == SamplesOnly {
+			nanos = samples
+		}
+		switch framesLeft -= len(p.stack); {
 		case !ok:
 			p.malformed("a sample names a location that is missing")
 		case framesLeft < 0:
 			p.fail(errTooManyFrames)
 		default:
-			p.fail(p.addStack(stack.hash, p.stack, &p.places, samples, nanos))
+			p.fail(p.addStack(p.stack, samples, nanos))
 		}
 	}
-	return p.err == nil
+	// Counts that were made from the time are not worth a tree.
+	return c.count[typ] < 0 || longest > 0 && longest <= shortest*(1+functionGate) || p.samples == 0
 }
 
 // readSample sets p.stack and p.values, and reports whether all its locations exist.
-func (p *parser) readSample(message extent) (stack stretch, ok bool) {
-	p.stack, p.values, stack, ok = p.stack[:0], p.values[:0], noFrames, true
-	var one [binary.MaxVarintLen64]byte
+func (p *parser) readSample(message extent) (ok bool) {
+	p.stack, p.values, ok = p.stack[:0], p.values[:0], true
 	for at := message.from; at < message.to; {
 		tag, value, next := p.field(at, message.to)
 		at = next
@@ -41,58 +60,42 @@ func (p *parser) readSample(message extent) (stack stretch, ok bool) {
 		case tag>>3 == 2:
 			p.values = p.appendNumbers(p.values, tag, value, next)
 		case tag>>3 != 1:
-		case tag&7 != 0 && tag&7 != sized:
-			p.malformed("a sample cannot be read")
-		case !ok:
 		case tag&7 == sized:
-			stack, ok = p.readCallers(stack, p.buf[next-uint32(value):next])
+			ok = ok && p.addCallers(p.buf[next-uint32(value):next])
+		case tag&7 == 0:
+			ok = ok && p.addCaller(value)
 		default:
-			stack, ok = p.readCallers(stack, binary.AppendUvarint(one[:0], value))
+			p.malformed("a sample cannot be read")
 		}
 	}
 	if len(p.values) != len(p.tables[fieldSampleType]) {
 		p.malformed("a sample does not have one value for each sample type")
 	}
-	return stack, ok
+	return ok
 }
 
-// readCallers adds packed ids of locations to a stack.
-func (p *parser) readCallers(stack stretch, ids []byte) (_ stretch, ok bool) {
-	if len(p.stack)+len(ids) > 3*MaxFrames {
-		p.fail(errTooManyFrames)
-		return stack, false
-	}
-	p.stack = slices.Grow(p.stack, len(ids))
+// addCallers is addCaller for packed ids.
+func (p *parser) addCallers(ids []byte) bool {
 	for len(ids) > 0 {
-		if stack, ids = p.readUsualCallers(stack, ids); len(ids) == 0 {
-			break
-		}
 		id, size := binary.Uvarint(ids)
 		if size <= 0 {
 			p.malformed("a sample cannot be read")
 		}
-		place, found := p.locations.find(id)
-		if size <= 0 || !found {
-			return stack, false
+		if size <= 0 || !p.addCaller(id) {
+			return false
 		}
-		p.stack, stack, ids = append(p.stack, uint32(place)), stack.calledBy(p.stretches[place]), ids[size:]
+		ids = ids[size:]
 	}
-	return stack, true
+	return true
 }
 
-// readUsualCallers takes ids while they have one byte or two and need no map. Real profiles spend most of their time in this loop.
-func (p *parser) readUsualCallers(stack stretch, ids []byte) (_ stretch, rest []byte) {
-	list, stretches, at := p.stack, p.stretches[:p.locations.inOrder], 0
-	for at+1 < len(ids) && len(list) < cap(list) {
-		first, second := uint(ids[at]), uint(ids[at+1])
-		more := first >> 7 // a branch on it would often be wrong
-		place := (first&0x7f | second<<7&-more) - 1
-		if first&second >= 0x80 || place >= uint(len(stretches)) {
-			break
-		}
-		list = list[:len(list)+1]
-		list[len(list)-1], stack, at = uint32(place), stack.calledBy(stretches[place]), at+1+int(more)
+// addCaller adds a location's frames to p.stack, and reports whether it could.
+func (p *parser) addCaller(id uint64) bool {
+	place, found := p.locations.find(id)
+	if len(p.stack) > MaxFrames {
+		p.fail(errTooManyFrames)
+	} else if found {
+		p.stack = append(p.stack, p.lines[p.ends[place]:p.ends[place+1]]...)
 	}
-	p.stack = list
-	return stack, ids[at:]
+	return found && p.err == nil
 }

@@ -31,19 +31,39 @@ type Series struct {
 	Key
 	Profiles uint64 // how many were merged
 	Samples  uint64 // exact
-	Nanos    uint64 // exact
+	Nanos    uint64 // exact. It is the total of the tree; see Time
 	tree
 }
+
+// Time returns the series' nanoseconds.
+func (s *Series) Time() uint64 {
+	if s.Part == SamplesOnly {
+		return 0
+	}
+	return s.Nanos
+}
+
+// Part says what a series has of its profiles. Most profiles' samples are all of one length, so one tree gives both them and the time.
+// Any other profile is in two series, as one whose idle samples have no time is.
+type Part uint8
+
+// The parts.
+const (
+	Both Part = iota
+	TimeOnly
+	SamplesOnly // its tree counts a nanosecond for each
+)
 
 // Key tells a service's series apart.
 type Key struct {
 	Window  int64
 	Type    string // CPU or Wall
 	Version string // the version label, or empty, or OtherVersions
+	Part    Part
 }
 
 func (k Key) compare(o Key) int {
-	return cmp.Or(cmp.Compare(k.Window, o.Window), cmp.Compare(k.Type, o.Type), cmp.Compare(k.Version, o.Version))
+	return cmp.Or(cmp.Compare(k.Window, o.Window), cmp.Compare(k.Type, o.Type), cmp.Compare(k.Version, o.Version), cmp.Compare(k.Part, o.Part))
 }
 
 func (k Key) unversioned() Key { return Key{Window: k.Window, Type: k.Type} }
@@ -59,12 +79,13 @@ func typeIndex(t string) int {
 var typeNames = [2]string{CPU, Wall}
 
 func appendKey(dst []byte, k Key) []byte {
-	dst = append(binary.AppendVarint(dst, k.Window), byte(typeIndex(k.Type)))
+	dst = append(binary.AppendVarint(dst, k.Window), byte(typeIndex(k.Type))|byte(k.Part)<<1)
 	return codec.AppendBytes(dst, k.Version)
 }
 
 func readKey(r *codec.Reader) Key {
-	return Key{r.Varint(), typeNames[r.Byte()&1], r.Text()}
+	window, kind := r.Varint(), r.Byte()
+	return Key{window, typeNames[kind&1], r.Text(), min(Part(kind>>1), SamplesOnly)}
 }
 
 // AppendSeries appends s with its key, in a form that loses nothing and is quick

@@ -34,7 +34,7 @@ type Table struct {
 
 type service struct {
 	piles    map[Key]*pile
-	versions map[Key]int   // how many piles each window and type has
+	versions map[Key]int   // how many piles each key without a version has
 	totals   map[Key]total // by window and type
 	weight   Weight
 	largest  int // of the drafts that it was given
@@ -155,7 +155,8 @@ func (t *Table) service(name string) *service {
 
 // pile returns the pile that counts a key, making it if need be.
 func (t *Table) pile(s *service, key Key) *pile {
-	unversioned := key.unversioned()
+	unversioned := key
+	unversioned.Version = ""
 	if s.piles[key] == nil && s.versions[unversioned] >= MaxVersions {
 		key.Version = OtherVersions
 	}
@@ -187,8 +188,8 @@ func (p *pile) sum(text []byte) *builder {
 	}
 	b := newBuilder()
 	b.text = text
-	b.byPath.reserve(min(nodes, 1<<15))
-	b.byName.reserve(min(names, 1<<13))
+	b.byLink.Grow(min(nodes, 1<<15))
+	b.byName.Grow(min(names, 1<<13))
 	for _, part := range p.parts {
 		if len(b.vertices) > 2*maxNodes || len(b.names) > 2*maxNames {
 			s := b.unsorted(new(Series)).fit(maxNodes, maxNames)

@@ -78,7 +78,7 @@ func TestWindowsAndVersionsStayApart(t *testing.T) {
 		got += fmt.Sprint(s.Key, stacksOf(s))
 		totals += fmt.Sprint(stacksOf(must(Totals(b.Data))[i]))
 	}
-	if got != "{-1 cpu v1} map[old:2]{-1 cpu v2} map[new:3]{2 cpu v1} map[late:1]" || totals != "map[[pruned]:2]map[[pruned]:3]map[[pruned]:1]" {
+	if got != "{-1 cpu v1 0} map[old:2]{-1 cpu v2 0} map[new:3]{2 cpu v1 0} map[late:1]" || totals != "map[[pruned]:2]map[[pruned]:3]map[[pruned]:1]" {
 		t.Error(got, totals)
 	}
 }
@@ -114,7 +114,7 @@ func TestSeriesComeBackAsTheyWere(t *testing.T) {
 	want := newTally()
 	b := tableOf(t, 1<<30, randomFolded(rand.New(rand.NewPCG(1, 8)), 30, 1000, want)).Encode("s", 1, light)
 	s := must(Decode(b.Symbols, b.Data, nil))[0]
-	s.Key = Key{-3, Wall, "v1"}
+	s.Key = Key{-3, Wall, "v1", Both}
 	stored := AppendSeries(nil, s)
 	if got := ReadSeries(codec.NewReader(stored)); got.Key != s.Key || !maps.Equal(stacksOf(got), stacksOf(s)) {
 		t.Errorf("got %+v", got.Key)

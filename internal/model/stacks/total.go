@@ -32,9 +32,11 @@ func (t total) holds(more total) bool { return t.take(more) == more }
 func (s *service) admit(key Key, nanos uint64, draft []byte) (Key, uint64, []byte) {
 	series, err := totalsOf(draft)
 	mustDecode(err)
-	sum, whole := s.totals[key.unversioned()], total{nanos, series.Samples}
+	window := key.unversioned()
+	window.Part = key.Part & SamplesOnly
+	sum, whole := s.totals[window], total{nanos, series.Samples}
 	taken := sum.take(whole)
-	if s.totals[key.unversioned()] = sum; taken != whole {
+	if s.totals[window] = sum; taken != whole {
 		key.Version = OtherVersions
 		draft, _ = appendDraftOf(nil, stackless(series.Profiles, taken))
 	}

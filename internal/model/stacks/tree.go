@@ -163,7 +163,7 @@ func (w *weighed) timesUnder(limit uint64) []times {
 }
 
 // prune folds each branch that weighs less than minNode into its parent. Then
-// it forgets each function that has no node left and less than minFunction.
+// it forgets each function that has no node left and, with its namesakes, less than minFunction.
 func (w *weighed) prune(minNode, minFunction uint64) tree {
 	w.a, w.b, w.c = reuse.Resize(w.a, len(w.nodes)+1), reuse.Zeroed(w.b, len(w.names)), reuse.Resize(w.c, len(w.names)+1)
 	nodes, n := w.a, uint64(1) // those that stay
@@ -186,7 +186,11 @@ func (w *weighed) prune(minNode, minFunction uint64) tree {
 	folded, names := w.timesUnder(minNode), w.c
 	var forgotten uint64
 	n = 0
+	namesakes := w.namesakes(folded)
 	for fn, f := range folded {
+		if namesakes != nil {
+			f.total = max(f.total, namesakes[sourceOf(w.names[fn]).name])
+		}
 		forget := under(f.total, max(minFunction, 1)) &^ uint64(index[fn])
 		forgotten, names[n], index[fn] = max(forgotten, f.total&-forget), uint32(fn), uint32(n)
 		n += 1 - forget

@@ -24,6 +24,9 @@ func (w *Weight) Add(o Weight) {
 }
 
 func (w *Weight) count(key Key, nanos uint64) {
+	if key.Part == SamplesOnly { // it is pruned as its time is
+		return
+	}
 	if w.nanos == nil {
 		w.nanos = map[Key]uint64{}
 	}

@@ -8,6 +8,7 @@ import (
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/model/stitch"
+	"tracefold/internal/model/trait"
 	"tracefold/internal/span"
 )
 
@@ -15,12 +16,21 @@ import (
 type Piece struct {
 	Nodes                            []Node // in preorder, with children by start
 	Window                           int64
-	cuts                             []byte // as in the log
+	cuts, changes                    []byte // as in the log
+	traits                           *trait.Dictionary
 	Fragment, Keep, claimed, twinned bool
 }
 
 // IsCut reports whether the piece has any cut edge.
 func (p *Piece) IsCut() bool { return len(p.cuts) > 0 }
+
+// HasChanges reports whether the piece has any traits.
+func (p *Piece) HasChanges() bool { return len(p.changes) > 0 }
+
+// AppendChanges appends the piece's, in any order.
+func (p *Piece) AppendChanges(dst []trait.Change) []trait.Change {
+	return p.traits.Decode(dst, p.changes, len(p.Nodes))
+}
 
 // Cuts sets c, and reuses its memory.
 func (p *Piece) Cuts(c *Cuts) {
@@ -113,8 +123,9 @@ func (f *Forest) Relabel(replace func(row uint32) uint32) {
 	}
 }
 
-// Read adds some of a shard's log. rows maps the shard's row numbers to the forest's plus one, or to 0.
-func (f *Forest) Read(r *codec.Reader, rows []uint32) {
+// Read adds some of a shard's log. rows maps the shard's row numbers to the forest's plus one, or to 0. traits is the shard's too.
+func (f *Forest) Read(r *codec.Reader, rows []uint32, traits *trait.Dictionary) {
+	traits.Read(r)
 	pieces, words := r.Count(), r.Bytes()
 	if f.memory == nil {
 		f.memory = memories.Get()
@@ -126,9 +137,12 @@ func (f *Forest) Read(r *codec.Reader, rows []uint32) {
 	for window := int64(0); sound && pieces > 0 && len(free) > 0; pieces-- {
 		flags := r.Byte()
 		window += r.Varint()
-		p := Piece{Window: window, Fragment: flags&headFragment != 0, Keep: flags&headKeep != 0, claimed: flags&headClaimed != 0, twinned: flags&headTwinned != 0}
+		p := Piece{Window: window, traits: traits, Fragment: flags&headFragment != 0, Keep: flags&headKeep != 0, claimed: flags&headClaimed != 0, twinned: flags&headTwinned != 0}
 		if flags&headCuts != 0 {
 			p.cuts = r.Bytes()
+		}
+		if flags&headChanges != 0 {
+			p.changes = r.Bytes()
 		}
 		if p.Nodes = f.link(r, free); p.Nodes == nil {
 			break

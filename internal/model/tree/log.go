@@ -6,6 +6,7 @@ import (
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/stitch"
+	"tracefold/internal/model/trait"
 	"tracefold/internal/span"
 )
 
@@ -15,6 +16,7 @@ type Head struct {
 	Fragment bool  // the top span lacks its parent
 	Keep     bool  // its shape is new, so it is among the last to be coarsened
 	Cuts
+	Changes []trait.Change
 }
 
 // Cuts are the ends of a piece's cut edges.
@@ -37,6 +39,7 @@ const (
 	headKeep
 	headCuts
 	headTwinned
+	headChanges
 )
 
 // A span's word has, from the lowest bit: its status, finish, With and place, which make the first byte; its gap; its bucket;
@@ -75,13 +78,15 @@ type Log struct {
 	pieces int
 	window int64
 	taken  int64 // bytes
+	traits trait.Log
 }
 
-// Add appends a piece, and returns the bytes that it took. piece has the places of its spans
+// Add appends a piece, and returns the bytes that it took, apart from those of its changes. piece has the places of its spans
 // in records and timings, in preorder, with children by start.
-func (l *Log) Add(h *Head, piece []int32, records []Record, timings []Timing) int {
+func (l *Log) Add(h *Head, piece []int32, records []Record, timings []Timing) (tree, changes int) {
 	before, at := l.Pending(), len(l.words)
 	l.addHead(h)
+	changes, numbered := l.addChanges(h.Changes)
 	l.words = reuse.Reserve(l.words, wordBytes*len(piece))[:at+wordBytes*len(piece)]
 	words := l.words[at:]
 	for n, i := range piece {
@@ -95,12 +100,24 @@ func (l *Log) Add(h *Head, piece []int32, records []Record, timings []Timing) in
 		binary.LittleEndian.PutUint64(words[wordBytes*n:], word)
 	}
 	l.pieces++
-	return l.Pending() - before
+	return l.Pending() - before - changes, changes + numbered
+}
+
+// addChanges returns the bytes that it has added to the log, and those that its new values take besides.
+func (l *Log) addChanges(changes []trait.Change) (logged, numbered int) {
+	if len(changes) == 0 {
+		return 0, 0
+	}
+	before := len(l.rest)
+	b, numbered := l.traits.Append(codec.BeginSized(l.rest), changes)
+	l.rest = codec.EndSized(b, before+1)
+	return len(l.rest) - before, numbered
 }
 
 func (l *Log) addHead(h *Head) {
 	cut := h.Fragment || len(h.Anchors) > 0
-	flags := bit(h.Fragment, headFragment) | bit(h.Claimed, headClaimed) | bit(h.Keep, headKeep) | bit(cut, headCuts) | bit(h.Twinned, headTwinned)
+	flags := bit(h.Fragment, headFragment) | bit(h.Claimed, headClaimed) | bit(h.Keep, headKeep) | bit(cut, headCuts) | bit(h.Twinned, headTwinned) |
+		bit(len(h.Changes) > 0, headChanges)
 	b := binary.AppendVarint(append(l.rest, flags), h.Window-l.window)
 	if cut {
 		b = codec.BeginSized(b)
@@ -142,7 +159,7 @@ func (l *Log) Pending() int { return len(l.words) + len(l.rest) }
 
 // Take empties the log. Forest.Read reads its results, one after the other. They are valid until the next Add.
 func (l *Log) Take() [][]byte {
-	parts := [][]byte{binary.AppendUvarint(binary.AppendUvarint(nil, uint64(l.pieces)), uint64(len(l.words))), l.words, l.rest}
-	*l = Log{words: l.words[:0], rest: l.rest[:0], taken: l.Bytes()}
+	parts := [][]byte{binary.AppendUvarint(binary.AppendUvarint(l.traits.Take(), uint64(l.pieces)), uint64(len(l.words))), l.words, l.rest}
+	*l = Log{words: l.words[:0], rest: l.rest[:0], taken: l.Bytes(), traits: l.traits}
 	return parts
 }

@@ -24,7 +24,7 @@ func (h *Hand) Cards() Cards { return h.cards }
 
 // Hand returns the Hand of a class that held some cards.
 func (t *Table) Hand(class int, cards Cards) *Hand {
-	h := t.Deal(class, nil, nil)
+	h := t.Deal(class, nil, nil, nil)
 	h.cards = cards
 	return h
 }

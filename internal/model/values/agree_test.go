@@ -10,11 +10,21 @@ import (
 	"tracefold/internal/tools/workload"
 )
 
-func TestASmallModel(t *testing.T) {
-	asSmall = true
-	defer func() { asSmall = false }()
+func TestASmallModelWithoutTraits(t *testing.T) {
+	noTraits, asSmall = true, true
+	defer func() { noTraits, asSmall = false, false }()
 	t.Run("the spans of a trace agree", theSpansOfATraceAgree)
 	t.Run("a search finds a tenant's traces whole", aSearchFindsATenantsTraces)
+	keepsItsCounts(t)
+}
+
+func TestALargeModelWithoutTraits(t *testing.T) {
+	noTraits = true
+	defer func() { noTraits = false }()
+	keepsItsCounts(t)
+}
+
+func keepsItsCounts(t *testing.T) {
 	t.Run("an id means one trace", TestAnIDMeansOneTrace)
 	t.Run("a query stays under its caller", TestAQueryStaysUnderItsCaller)
 	t.Run("a cause keeps its latency", TestAPlantedCauseKeepsItsErrorsAndLatencyAndRanksFirst)

@@ -310,9 +310,9 @@ func (r *shardReader) readSpan(in []byte) []byte {
 			case span.BySize:
 				cells[i], in = r.size(r.keys[variables[i].key], uint16(word), f.service), in[2:]
 			case withDigest:
-				f.service.digests = append(reuse.Reserve(f.service.digests, 1), digested{&cells[i], word % (1 << span.DigestBits), variables[i].opaque})
+				f.service.digests = append(reuse.Reserve(f.service.digests, 1), digested{&cells[i], word, variables[i].opaque})
 				r.spans.take(&f.service.spans, int64(unsafe.Sizeof(digested{})))
-				in = in[span.DigestBits/8:]
+				in = in[digestBytes:]
 			case span.ByNumber:
 				f.numbered[i%remembered], in = r.value(word%span.MaxValues, f.service), in[3:]
 				fallthrough
@@ -333,7 +333,7 @@ func skipVariables(in []byte, variables int) []byte {
 	for ; variables > 0 && len(in) >= padding; variables -= 8 {
 		size := min(variables, 8)
 		for _, how := range in[:size] {
-			size += 2*bit(how == span.BySize) + 3*bit(how == span.ByNumber) + span.DigestBits/8*bit(how == withDigest)
+			size += 2*bit(how == span.BySize) + 3*bit(how == span.ByNumber) + digestBytes*bit(how == withDigest)
 		}
 		in = in[min(size, len(in)):]
 	}

@@ -15,6 +15,12 @@ type Seat struct {
 	Parent  int32  // its parent's seat in the hand above
 }
 
+// Home is the place that a seat's span had by its grade. The homes of a hand are the places of its seats, in another order.
+type Home struct {
+	Band    int
+	Ordinal uint32
+}
+
 // Hand is the values of some spans of one class, seat by seat.
 type Hand struct {
 	table      *Table
@@ -23,9 +29,9 @@ type Hand struct {
 	columnBits uint64    // a bit for the hash of each of its columns, once a hand below has asked
 }
 
-// Deal returns the cards that some places have. Among those seats, it gives
-// a card to one whose parent has the same values, wherever it can. above may be nil.
-func (t *Table) Deal(class int, seats []Seat, above *Hand) *Hand {
+// Deal returns the cards that some places have. Of a factor that is arranged, each seat gets the card of its home. Of any
+// other, a card goes to a seat whose parent has the same values, wherever it can. homes and above may be nil.
+func (t *Table) Deal(class int, seats []Seat, homes []Home, above *Hand) *Hand {
 	if class < 0 {
 		return &Hand{table: t, class: noClass}
 	}
@@ -40,7 +46,17 @@ func (t *Table) Deal(class int, seats []Seat, above *Hand) *Hand {
 	}
 	for i := range h.cards {
 		f, cards := &h.class.factors[i], room[i*len(seats):][:len(seats)]
-		if h.cards[i] = cards; f.quotas == nil {
+		o := t.orders[f]
+		if h.cards[i] = cards; o != nil && homes != nil {
+			for j, home := range homes {
+				cards[j] = f.cardOf(o, s.firsts[home.Band]+home.Ordinal%h.class.bands[home.Band].n)
+			}
+			if f.quotas != nil {
+				s.keepQuotas(t, f, cards, seats, homes)
+			}
+			continue
+		}
+		if f.quotas == nil && o == nil {
 			for j, seat := range seats {
 				cards[j] = f.cardAt(f.shuffle.of(s.firsts[seat.Band] + seat.Ordinal))
 			}
@@ -82,15 +98,16 @@ type deck struct {
 	*factor
 	bands []band
 	lead  *column
+	order order
 	// Of the band that was last asked for.
 	at      int
 	shuffle shuffle
-	before  []uint32 // each pile's spans in earlier bands; without quotas, those of all
+	before  []uint32 // each pile's spans in earlier bands; without quotas or with an order, those of all
 	ofPile  []shuffle
 }
 
 func (t *Table) deck(c *Class, f *factor) *deck {
-	d := &deck{factor: f, bands: c.bands, lead: &t.columns[f.columns[0]], at: -1}
+	d := &deck{factor: f, bands: c.bands, lead: &t.columns[f.columns[0]], order: t.orders[f], at: -1}
 	for i := 0; i < len(f.piles) && f.quotas != nil; i++ {
 		d.ofPile = append(d.ofPile, d.lead.shuffle(f.piles[i].spans, 1))
 	}
@@ -100,7 +117,7 @@ func (t *Table) deck(c *Class, f *factor) *deck {
 func (d *deck) turn(band int) {
 	d.at, d.before = band, append(d.before[:0], make([]uint32, len(d.piles))...)
 	for i, b := range d.bands[:band] {
-		if d.quotas == nil {
+		if d.quotas == nil || d.order != nil {
 			d.before[0] += b.n
 			continue
 		}
@@ -116,6 +133,9 @@ func (d *deck) turn(band int) {
 func (d *deck) card(band int, ordinal uint32) int32 {
 	if band != d.at {
 		d.turn(band)
+	}
+	if d.order != nil {
+		return d.cardOf(d.order, d.before[0]+ordinal%d.bands[band].n)
 	}
 	if d.quotas == nil {
 		return d.cardAt(d.factor.shuffle.of(d.before[0] + ordinal))

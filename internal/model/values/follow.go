@@ -136,6 +136,53 @@ func (s *dealing) exchange(cards []int32, seats []Seat, apart int) {
 	}
 }
 
+// keepQuotas mends a hand in which some spans were dealt a duration of another band than their homes'.
+// Each keeps its card if that leaves its pile's count in each band as it was. The others trade.
+func (s *dealing) keepQuotas(t *Table, f *factor, cards []int32, seats []Seat, homes []Home) {
+	s.open = s.open[:0]
+	for i := range seats {
+		if seats[i].Band != homes[i].Band {
+			s.open = append(s.open, int32(i))
+		}
+	}
+	if len(s.open) == 0 {
+		return
+	}
+	pile := func(card int32) uint64 { return uint64(t.causesOf(f, int(card))) }
+	s.reset(len(s.open))
+	s.held, s.faces = reuse.Resize(s.held, len(s.open)), reuse.Resize(s.faces, len(s.open))
+	for i, seat := range s.open {
+		s.held[i], s.faces[i] = cards[seat], pile(cards[seat])
+		s.push(uint64(homes[seat].Band)<<16|s.faces[i], i)
+	}
+	// An element of s.open stands for a place that its span has left, and for the span.
+	const taken = -1
+	s.wishes = s.wishes[:0] // those whose spans find no place of their pile
+	for i, seat := range s.open {
+		if left := s.pop(uint64(seats[seat].Band)<<16 | s.faces[i]); left >= 0 {
+			s.held[left] = taken
+		} else {
+			s.wishes = append(s.wishes, uint64(i))
+		}
+	}
+	const ofPile = 1 << 32
+	s.reset(2 * len(s.wishes))
+	for i, seat := range s.open {
+		if s.held[i] != taken {
+			s.push(uint64(homes[seat].Band), i)
+		}
+	}
+	for _, i := range s.wishes {
+		s.held = append(s.held, cards[s.open[i]])
+		s.push(ofPile|s.faces[i], len(s.held)-1)
+	}
+	for _, i := range s.wishes {
+		if left := s.pop(uint64(seats[s.open[i]].Band)); left >= 0 {
+			cards[s.open[i]] = s.held[s.pop(ofPile|s.faces[left])]
+		}
+	}
+}
+
 // stacks sorts rising numbers onto a stack for each key.
 type stacks struct {
 	keys        reuse.Numbers

@@ -91,6 +91,7 @@ func fit(tb testing.TB, traces []trace, o fitOptions) fitted {
 		}
 		parts = append(parts, f.Seal())
 	}
+	o.budget.NoTraits = noTraits
 	file, err := model.Finish(cfg, o.budget, parts...)
 	if err != nil {
 		tb.Fatal(err)
@@ -102,8 +103,8 @@ func fit(tb testing.TB, traces []trace, o fitOptions) fitted {
 	return fitted{m, tb}
 }
 
-// asSmall is set while a test deals its models' values all at once. The others deal them as in a busy region.
-var asSmall bool
+// noTraits is set while a test's models lack them, and asSmall while it then deals their values all at once.
+var noTraits, asSmall bool
 
 func (f fitted) sources() []regen.Source { return []regen.Source{{Model: f.Model, AsLarge: !asSmall}} }
 

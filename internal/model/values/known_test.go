@@ -25,11 +25,6 @@ func TestSixtyValuesAreKeptOrFlagged(t *testing.T) {
 	}
 }
 
-func TestTheSpansOfATraceAgreeInABusyWindow(t *testing.T) {
-	testenv.KnownBug(t, "H2")
-	theSpansOfATraceAgree(t)
-}
-
 func TestSpansThatFoundNoRoomGetNoValuesOfOthers(t *testing.T) {
 	const n = 60_000
 	sent := repeat(n, func(rng *rand.Rand, i int) trace {

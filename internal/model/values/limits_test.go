@@ -395,7 +395,7 @@ func use(t *values.Table) {
 		for j := 0; j < len(seats) && t.Bands(class) > 0; j++ {
 			seats[j] = values.Seat{Band: t.Band(class, 1<<j), Ordinal: uint32(j), Parent: int32(j / 2)}
 		}
-		above = t.Deal(class, seats, above)
+		above = t.Deal(class, seats, nil, above)
 		above.Fill(7, &span.Span{}, nil)
 		v := t.Search(int64(i%2)*1e6, math.MaxInt64).Judge(class, tags("zone", "bad"))
 		v.Among(seats[7].Band, 0, 10)

@@ -44,7 +44,7 @@ const (
 	asBefore   // the last that its form had by number, among those that are equal modulo remembered
 )
 
-const remembered = 4
+const remembered, digestBytes = 4, 8
 
 // Log is one shard's values of one window. It counts nothing: each span becomes a record in its slot's
 // chunks, with a byte for each variable of its form. A value's code is its number in the catalog.
@@ -244,7 +244,7 @@ func (l *Log) Add(b *span.Batch, id uint64, spans []span.Skeleton, nodes []Node)
 func (l *Log) add(b *span.Batch, f *formState, variables []span.Variable, n *Node) {
 	s, resource := &l.services[f.service], variables[0].Value()
 	to, variables := &l.slots[s.slot], variables[1:]
-	to.records = reuse.Reserve(to.records, 32+7*len(variables)) // as if each had a digest
+	to.records = reuse.Reserve(to.records, 32+(1+digestBytes)*len(variables)) // as if each had a digest
 	rec := to.records[len(to.records):cap(to.records)]
 
 	l.define(b, s, resource)
@@ -276,8 +276,8 @@ func (l *Log) add(b *span.Batch, f *formState, variables []span.Variable, n *Nod
 			i := bits.TrailingZeros(todo)
 			switch v, last := some[i], &f.numbered[i%remembered]; {
 			case watched>>i&1 == 1 && l.watch(f, from+i, v):
-				binary.LittleEndian.PutUint64(rec[at:], v.Digest())
-				bytes[i], at = withDigest, at+span.DigestBits/8
+				binary.LittleEndian.PutUint64(rec[at:], b.Digest(v))
+				bytes[i], at = withDigest, at+digestBytes
 			case byte(v) == span.BySize:
 				binary.LittleEndian.PutUint16(rec[at:], v.Size())
 				at += 2

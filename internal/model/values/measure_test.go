@@ -26,8 +26,6 @@ var (
 // BenchmarkFidelity regenerates the incident workload, and prints what no gate measures.
 func BenchmarkFidelity(b *testing.B) {
 	g, sent := generate(workload.Config{Seed: *seedFlag, SpansPerSecond: *rateFlag, Variant: workload.Incident, Services: *servicesFlag})
-	asSmall = true // if it is
-	defer func() { asSmall = false }()
 	for b.Loop() {
 		f := fit(b, sent, fitOptions{shards: *shardsFlag})
 		dealt := f.export()

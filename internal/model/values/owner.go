@@ -25,7 +25,7 @@ type Owner struct {
 	*memory
 	byName [2]map[string]*key // of spans, and of resources
 	keys   []*key
-	maybe  []uint64 // a bit for each value's digest, by its low bits, which spares most looks at byDigest
+	maybe  []uint64 // a bit for each value's digest, by some of its bits, which spares most looks at byDigest
 }
 
 // NewOwner returns an empty Owner that takes about so much memory for keys and values, and four times that for spans.
@@ -40,7 +40,7 @@ type memory struct {
 	attrs    reuse.Slab[attr]
 	cells    reuse.Slab[uint32]
 	values   []value // from 1
-	// byDigest has each value under its hash's digest, or if another has taken that, under its hash.
+	// byDigest has each value under its hash's short digest, or if another has taken that, under its hash.
 	byDigest reuse.Numbers
 }
 
@@ -98,7 +98,7 @@ func (o *Owner) service(record []byte) *logged {
 // place returns the place in o.values of the value with a hash, and whether it is new and must be filled in.
 func (o *Owner) place(hash uint64) (id uint32, fresh bool) {
 	next := uint32(len(o.values))
-	if id = o.byDigest.Add(span.Digest(hash), next); id != next && o.values[id].hash != hash {
+	if id = o.byDigest.Add(span.ShortDigest(hash), next); id != next && o.values[id].hash != hash {
 		id = o.byDigest.Add(hash, next)
 	}
 	if id == next {
@@ -110,17 +110,25 @@ func (o *Owner) place(hash uint64) (id uint32, fresh bool) {
 
 // named returns the place in o.values of the value with a digest, or 0.
 func (o *Owner) named(digest uint64) uint32 {
-	if o.maybe[digest/64&uint64(len(o.maybe)-1)]>>(digest%64)&1 == 0 {
+	short := span.ShortDigest(digest)
+	if word, mask := o.maybeOf(short); *word&mask == 0 {
 		return 0
 	}
+	if id := o.byDigest.Find(short); digest == short || o.values[id].hash == digest {
+		return id
+	}
 	return o.byDigest.Find(digest)
+}
+
+func (o *Owner) maybeOf(short uint64) (word *uint64, mask uint64) {
+	return &o.maybe[short>>22&uint64(len(o.maybe)-1)], 1 << (short >> 16 % 64)
 }
 
 func (o *Owner) index() {
 	o.maybe = make([]uint64, 1<<bits.Len(uint(len(o.values)/4)))
 	for i := range o.values {
-		digest := span.Digest(o.values[i].hash)
-		o.maybe[digest/64&uint64(len(o.maybe)-1)] |= 1 << (digest % 64)
+		word, mask := o.maybeOf(span.ShortDigest(o.values[i].hash))
+		*word |= mask
 	}
 }
 

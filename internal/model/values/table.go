@@ -73,7 +73,8 @@ type Table struct {
 	columns []column
 	causes  []cause
 
-	resources []*span.Resource // by value of resourceColumn
+	resources []*span.Resource  // by value of resourceColumn
+	orders    map[*factor]order // see Arranged
 }
 
 // The columns whose values are bundles of pairs. Each key that is in none of them has its own.

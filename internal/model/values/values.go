@@ -18,6 +18,7 @@
 //	build, join,        and counts a Table
 //	counter, bands
 //	coder, split, words a Table as bytes
+//	arrange             the center matches cards with the trees' traits
 //	deal, follow, agree values for regenerated spans
 //	search, compare     what queries read
 //

@@ -10,7 +10,7 @@ import (
 	"tracefold/internal/base/reuse"
 )
 
-const frameVersion = 2
+const frameVersion = 3
 
 // entries has the content of each entry of a dictionary. It only grows, so a copy stays valid.
 type entries struct {

@@ -27,9 +27,9 @@ func (l *Loose) AddProfile(p Profile) {
 
 // AddSpan adds a span as it was unpacked, before its clock is mended. Its row is kept as it is.
 func (l *Loose) AddSpan(trace span.TraceID, s *span.Span) {
-	shape := []byte{rowSpelled}
+	shape := []byte{rowSpelled | wideDigests}
 	if s.Row.Unknown {
-		shape[0] = rowUnknown
+		shape[0] = rowUnknown | wideDigests
 	}
 	shape = binary.AppendUvarint(shape, l.code(kindOp, codec.AppendBytes(codec.AppendBytes([]byte{byte(s.Op.Kind)}, s.Op.Service), s.Op.Name)))
 	for _, p := range s.Row.Dimensions {

@@ -77,11 +77,11 @@ func (t *translator) appendRecord(dst []byte, trace *span.TraceID, record []byte
 	s.start = s.end - (duration>>1 ^ -(duration & 1))
 	op, _ := reference()
 	resource, _ := reference()
-	t.shape, t.digests = append(append(t.shape[:0], rowDerived), op...), t.digests[:0]
+	t.shape, t.digests = append(append(t.shape[:0], rowDerived|wideDigests), op...), t.digests[:0]
 	for n := 0; len(in) > 0 && n < span.MaxAttrs; n++ {
 		ref, opaque := reference()
 		if t.shape = append(t.shape, ref...); opaque {
-			t.digests = append(t.digests, 1<<32|number(4)) // it only tells values apart
+			t.digests = append(t.digests, (1<<32|number(4))<<16) // it only tells values apart
 		}
 	}
 	return t.appendLone(dst, trace, &s, resource, t.shape, t.digests)

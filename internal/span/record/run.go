@@ -20,10 +20,11 @@ type Run struct {
 func (r *Run) Spans() int { return int(r.Data[runPrefix-1]) }
 
 const (
-	maxRunSpans = 255
-	runPrefix   = 9  // the earliest end, and the count of spans
-	columnBytes = 12 // a span's head and its id
-	digestBytes = span.DigestBits / 8
+	maxRunSpans      = 255
+	runPrefix        = 9  // the earliest end, and the count of spans
+	columnBytes      = 12 // a span's head and its id
+	digestBytes      = 8
+	shortDigestBytes = 6 // unless the shape has wideDigests
 )
 
 // A span's head is the code of its shape, and these.

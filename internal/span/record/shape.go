@@ -17,6 +17,8 @@ const (
 	rowDerived = iota
 	rowSpelled // the hidden pairs are its dimensions
 	rowUnknown // likewise, and it is Unknown
+
+	wideDigests = 4 // is added to those, from frames of version 3 on
 )
 
 // shapedSpan is a span of the present group.
@@ -114,7 +116,7 @@ func (e *Encoder) writeShape(i int) {
 	}
 	start := len(e.shapes)
 	var opCoded bool
-	e.shapes, opCoded = e.appendOp(append(e.shapes, rowDerived), at, s.tag)
+	e.shapes, opCoded = e.appendOp(append(e.shapes, rowDerived|wideDigests), at, s.tag)
 	e.shapes = e.appendSlots(e.shapes, s)
 	s.code, s.inline = 0, between(start, len(e.shapes))
 
@@ -208,7 +210,7 @@ func (d *Dict) readShape(s *shape, content []byte) {
 
 // derive returns the row of the shape's spans that have a resource, and whether they failed if their status is unset.
 func (s *shape) derive(resource *span.Resource) (row *span.Row, failed bool) {
-	if s.row == rowDerived {
+	if s.row&^wideDigests == rowDerived {
 		return span.DeriveRow(s.op, resource, s.pairs)
 	}
 	var dimensions []*span.Pair
@@ -217,7 +219,7 @@ func (s *shape) derive(resource *span.Resource) (row *span.Row, failed bool) {
 			dimensions = append(dimensions, span.NewPair(p.Key, p.Type, p.Value))
 		}
 	}
-	if s.row == rowUnknown {
+	if s.row&^wideDigests == rowUnknown {
 		return span.NewUnknownRow(s.op, dimensions), false
 	}
 	return span.NewRow(s.op, dimensions), false

@@ -43,6 +43,7 @@ type template struct {
 
 const (
 	templateDatabase = 1
+	templateWide     = wideDigests
 	templateFailed   = uint8(span.StatusError) // stands for an unset status
 )
 
@@ -200,7 +201,7 @@ func (u *Unpacker) template(d *Dict, code uint32, in *cursor, ofResource cursor)
 
 func (u *Unpacker) addTemplate(s *shape, resource *span.Resource) {
 	row, failed := s.derive(resource)
-	t := template{op: s.op.Hash, service: s.op.ServiceHash, row: u.batch.NumberRow(row), more: uint32(len(u.moreTags)), kind: s.op.Kind, facts: templateFailed * uint8(one(failed))}
+	t := template{op: s.op.Hash, service: s.op.ServiceHash, row: u.batch.NumberRow(row), more: uint32(len(u.moreTags)), kind: s.op.Kind, facts: templateFailed*uint8(one(failed)) | s.row&templateWide}
 	u.form = u.form[:0]
 	for _, p := range s.pairs {
 		if p.Hidden || len(u.form) == span.MaxAttrs {

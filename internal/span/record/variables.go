@@ -8,11 +8,13 @@ import (
 // variables reads a span's variables into the batch's, from first on. It returns where they end.
 func (u *Unpacker) variables(r *addedRun, t *template, first, at int) int {
 	b, v := u.batch, &u.reader
+	v.readings, b.Digests = &readings[t.facts/templateWide&1], reuse.Extend(b.Digests, len(b.Variables)+choicesAtOnce)
 	for done := 0; done < int(t.variables); done += choicesAtOnce {
 		if v.tags = t.tags; done > 0 {
 			copy(v.tags[:], u.moreTags[int(t.more)+done-choicesAtOnce:])
 		}
 		out := (*[choicesAtOnce]span.Variable)(b.Variables[first+done : cap(b.Variables)])
+		v.first, v.digests = first+done, (*[choicesAtOnce]uint64)(b.Digests[first+done:])
 		v.choices, v.next, v.end = load(u.data[at:]), 0, min(int(t.variables)-done, choicesAtOnce)
 		for at += (v.end + 3) / 4; ; v.next++ {
 			if at += v.read((*variablesRoom)(u.data[at:]), out, r.dict.usual); v.next == v.end {
@@ -69,6 +71,9 @@ type variableReader struct {
 	choices   uint64
 	next, end int
 	mark      span.Variable // of the run's pending variables
+	readings  *[4]reading
+	digests   *[choicesAtOnce]uint64
+	first     int // the place of those in the batch's
 }
 
 // read reads variables, without a branch, until one is inline. It returns the bytes that it used.
@@ -77,14 +82,16 @@ type variableReader struct {
 func (v *variableReader) read(in *variablesRoom, out *[choicesAtOnce]span.Variable, known *usual) (used int) {
 	choices, i := v.choices, v.next
 	for _, _, _ = in[0], out[0], known[0]; i < v.end; i++ {
-		how := &readings[choices&3]
+		how := &v.readings[choices&3]
 		x := load(in[uint8(used):])
 		code := x & how.code
 		if code == inlineCode {
 			break
 		}
 		before := &v.last[v.tags[i&(choicesAtOnce-1)]]
-		value := span.OpaqueVariable(x)&how.digest | *before&how.same | span.Variable(code<<pendingCodeShift) | v.mark&how.coded
+		digest := x << (how.shift & 63) & how.digest
+		v.digests[i&(choicesAtOnce-1)] = digest
+		value := span.OpaqueVariable(v.first+i)&-span.Variable(one(digest != 0)) | *before&how.same | span.Variable(code<<pendingCodeShift) | v.mark&how.coded
 		found := known[code%usualCodes]
 		value ^= (value ^ found) & -span.Variable(one(uint16(found>>16) == usualTag(code)))
 		out[i&(choicesAtOnce-1)], *before = value, value
@@ -94,18 +101,26 @@ func (v *variableReader) read(in *variablesRoom, out *[choicesAtOnce]span.Variab
 	return used
 }
 
-// readings has masks that pick out what each choice takes.
-var readings = [4]struct {
-	code                uint64
-	digest, same, coded span.Variable
+// reading has masks that pick out what a choice takes.
+type reading struct {
+	code, digest, shift uint64
+	same, coded         span.Variable
 	size                int
-	_                   [3]uint64
-}{
-	choiceSame:   {same: 1<<64 - 1},
-	choiceShort:  {code: 1<<16 - 1, coded: 1<<64 - 1, size: choiceBytes(choiceShort)},
-	choiceDigest: {digest: 1<<64 - 1, size: choiceBytes(choiceDigest)},
-	choiceLong:   {code: 1<<24 - 1, coded: 1<<64 - 1, size: choiceBytes(choiceLong)},
+	_                   [2]uint64
 }
+
+// readings has those of a shape with short digests, and with wide ones.
+var readings = func() (all [2][4]reading) {
+	for wide, size := range [...]int{shortDigestBytes, digestBytes} {
+		all[wide] = [4]reading{
+			choiceSame:   {same: 1<<64 - 1},
+			choiceShort:  {code: 1<<16 - 1, coded: 1<<64 - 1, size: choiceBytes(choiceShort)},
+			choiceDigest: {digest: 1<<64 - 1, shift: uint64(64 - 8*size), size: size},
+			choiceLong:   {code: 1<<24 - 1, coded: 1<<64 - 1, size: choiceBytes(choiceLong)},
+		}
+	}
+	return all
+}()
 
 // pair numbers the first variable that has a code, and returns that code or, if it is too large, another.
 func (u *Unpacker) pair(d *Dict, code uint64) uint64 {

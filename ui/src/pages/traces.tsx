@@ -80,8 +80,8 @@ function Results() {
                 ))}
                 {filter.key && traces.length > 0 && (
                   <Notice level="info">
-                    A span of each trace matches. Values are dealt span by span, so the rest of the trace often has
-                    other values. To follow one tenant's or user's request, open a real trace.
+                    A span of each trace matches. In windows that an earlier release stored or a slow link trimmed, the
+                    rest of the trace often has other values. To follow one user's request, open a real trace.
                   </Notice>
                 )}
                 {traces.length ? (

@@ -6,7 +6,7 @@ import { Table } from "./table";
 
 export const aboutReal = "These spans were really sent, and are shown as they came.";
 export const aboutRegenerated =
-  "Dealt from the model. Shapes, durations and frequent values follow real traffic, but this request never happened, and its ids are in no log. Values are dealt span by span, so its spans often differ in a tenant or a pod, where a real request's would agree.";
+  "Dealt from the model. Shapes, durations and frequent values follow real traffic, but this request never happened, and its ids are in no log.";
 
 export function Origin({ real }: { real: boolean }) {
   return real ? <Badge kind="real" title={aboutReal} /> : <Badge kind="regenerated" title={aboutRegenerated} />;

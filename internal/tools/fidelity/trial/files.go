@@ -158,7 +158,7 @@ func revealDigests(spans []fidelity.Span) {
 	for _, s := range spans {
 		for i, a := range s.Attrs {
 			if a.Opaque {
-				s.Attrs[i].Pair = &span.Pair{Hash: a.Digest << (64 - span.DigestBits), Key: a.Key}
+				s.Attrs[i].Pair = &span.Pair{Hash: a.Digest, Key: a.Key}
 			}
 		}
 	}

@@ -1,0 +1,99 @@
+package stacks
+
+import (
+	"slices"
+	"strings"
+)
+
+// A symbol is what a series knows a function by: its name, and a zero byte and its file if that may be needed to tell it from others.
+const fileMark = "\x00"
+
+// source is a function's name and file.
+type source struct{ name, file string }
+
+func sourceOf(symbol string) source {
+	name, file, _ := strings.Cut(symbol, fileMark)
+	return source{name, file}
+}
+
+func (s source) symbol() string {
+	if s.file == "" {
+		return s.name
+	}
+	return s.name + fileMark + s.file
+}
+
+// needsFile reports whether another function may have the same name. Those of Go, Java and .NET mostly say which package they are from,
+// and one may then come with several files, as with generated code. A compiler's suffix, as in "f.part.0", is no package, and "?" is no function.
+func (s source) needsFile() bool {
+	name := strings.TrimRight(s.name, ".0123456789?")
+	return name != "" && strings.Count(name, ".") < 2 && !strings.Contains(name, "/")
+}
+
+func (s source) base() source {
+	return source{s.name, s.file[strings.LastIndexAny(s.file, `/\`)+1:]}
+}
+
+// onlyFiles has the one file that each key came with, or several.
+type onlyFiles[K comparable] map[K]string
+
+const several = fileMark
+
+func (o onlyFiles[K]) add(key K, file string) {
+	switch first := o[key]; {
+	case file == "" || file == first:
+	case first == "":
+		o[key] = file
+	default:
+		o[key] = several
+	}
+}
+
+// shortenFiles leaves as little of one profile's files as tells its functions apart, since directories differ from build
+// to build. A name that needs a file keeps its last part at least, as its namesake may be in another profile.
+func shortenFiles(all []source) {
+	files := onlyFiles[source]{}
+	for i, s := range all {
+		if s.file != "" && s.needsFile() {
+			files.add(s.base(), s.file)
+		} else {
+			all[i].file = ""
+		}
+	}
+	for i, s := range all {
+		if s.file != "" && files[s.base()] != several {
+			all[i] = s.base()
+		}
+	}
+}
+
+// namesakes adds up the total times of each name, as pprof does. It is nil if no symbol has a file.
+func (t *tree) namesakes(of []times) (byName map[string]uint64) {
+	if !slices.ContainsFunc(t.names, func(symbol string) bool { return strings.Contains(symbol, fileMark) }) {
+		return nil
+	}
+	byName = map[string]uint64{}
+	for fn, symbol := range t.names {
+		name := sourceOf(symbol).name
+		byName[name] = Plus(byName[name], of[fn].total)
+	}
+	return byName
+}
+
+// titles returns what shows each of the merger's symbols: its name, followed by its file if another file has that name too.
+func (m *Merger) titles() func(symbol string) string {
+	files := onlyFiles[string]{}
+	m.each(func(_ group, s *Series) {
+		for _, symbol := range s.names {
+			s := sourceOf(symbol)
+			files.add(s.name, s.file)
+		}
+	})
+	return func(symbol string) string {
+		s := sourceOf(symbol)
+		if s.file != "" && files[s.name] == several {
+			return s.name + " " + s.file
+		}
+		return s.name
+	}
+}
