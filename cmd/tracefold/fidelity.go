@@ -65,7 +65,7 @@ func (c *fidelityCmd) Run(ctx context.Context) error {
 }
 
 func (c *fidelityCmd) runFiles(ctx context.Context) (*trial.Result, error) {
-	t := trial.Files{Paths: c.Files, Read: offline.Options{Service: c.Service}, Model: model.Config{Window: c.Window},
+	t := trial.Files{Paths: c.Files, Read: offline.Options{Service: c.Service, Window: c.Window}, Model: model.Config{Window: c.Window},
 		Budget: model.Budget{Soft: int64(c.Budget), Hard: int64(c.Budget)}, Seed: c.Seed, Regenerated: c.Regenerated, ModelBytes: int(c.ModelBytes)}
 	for _, text := range c.Cause {
 		pair, value, hasValue := strings.Cut(text, "=")

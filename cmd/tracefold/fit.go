@@ -39,7 +39,7 @@ func (c *fitCmd) Run(ctx context.Context) error {
 			}
 		}
 	}
-	in, err := offline.Read(ctx, c.Files, offline.Options{DropKeys: c.DropKey, Dimensions: c.Dimension, Service: c.Service})
+	in, err := offline.Read(ctx, c.Files, offline.Options{DropKeys: c.DropKey, Dimensions: c.Dimension, Window: c.Window, Service: c.Service})
 	if err != nil {
 		return err
 	}

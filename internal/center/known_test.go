@@ -15,7 +15,6 @@ import (
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/span"
-	"tracefold/internal/testenv"
 )
 
 // graph returns the values of a query's only series at the end of each window since from, and its warnings.
@@ -72,8 +71,7 @@ func TestEveryQuantileIsWithinItsBoundOrWarns(t *testing.T) {
 	})
 }
 
-func TestABurstStaysInItsPartOfTheWindow(t *testing.T) {
-	testenv.KnownBug(t, "H9")
+func TestASearchOfPartOfAWindowSaysSo(t *testing.T) {
 	withSite(t, func(s *site) {
 		var traces []querytest.Trace
 		for i := range 600 { // all calls of the first 20 s fail, and no others

@@ -58,7 +58,7 @@ func New(env node.Env) *Edge {
 		started: time.Now(), encoder: record.NewEncoder(), view: cut.NewView(), witness: leader.NewWitness(env.Now),
 		resends: newResends(env.Store), paths: leader.NewPaths(env.Cluster, env.Peer),
 	}
-	e.pauses.view = e.view
+	e.pauses.view, e.encoder.Window = e.view, cfg.Window
 	// Copies from other writers go on a little past the point at which this node pushes back.
 	e.segments = segment.New(env.FS, env.Cluster, env.Peer, segment.Options{
 		MaxBytes: e.budget.data, Reserve: e.budget.reserve / 4 * 3, Remember: e.budget.frames,

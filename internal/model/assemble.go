@@ -25,13 +25,14 @@ import (
 // assembler joins the ranges' bodies. Rows get their final numbers here:
 // range by range, service by service, in order of name, kind and dimensions.
 type assembler struct {
-	cfg     Config
-	limit   uint64
-	numbers reuse.Numbers // by row hash: its number plus one
-	owners  []*account    // by row
-	first   []uint32      // by operation: the number of its first row
-	byHash  map[uint64]*account
-	refused names.Filter
+	cfg       Config
+	limit     uint64
+	numbers   reuse.Numbers // by row hash: its number plus one
+	owners    []*account    // by row
+	first     []uint32      // by operation: the number of its first row
+	byHash    map[uint64]*account
+	refused   names.Filter
+	stretches stretches
 
 	shelves   [Ranges]shelf
 	shelfRows [Ranges]int
@@ -52,7 +53,7 @@ type chunkBody struct {
 
 // Assemble makes the model's file from the bodies of all ranges, in any order, and that of its Reserve if it has one.
 func Assemble(cfg Config, bodies [][]byte) (file, reserve []byte, _ error) {
-	a := &assembler{cfg: cfg.withDefaults(), byHash: map[uint64]*account{}, spans: map[int64]uint64{}}
+	a := &assembler{stretches: stretches{}, cfg: cfg.withDefaults(), byHash: map[uint64]*account{}, spans: map[int64]uint64{}}
 	if err := a.read(bodies); err != nil {
 		return nil, nil, fmt.Errorf("assemble a model: %w", err)
 	}
@@ -152,6 +153,7 @@ func (a *assembler) readServices(r *codec.Reader) *body {
 		a.shelves[rangeOf(xxh3.HashString(b.accounts[0].name))] = sh
 	}
 	a.refused.Merge(r)
+	a.stretches.merge(r)
 	return b
 }
 
@@ -200,6 +202,7 @@ func (a *assembler) file(outlines, links []byte) []byte {
 	a.digest().write(w)
 	index := codec.AppendBytes(binary.AppendUvarint(nil, uint64(a.cfg.Window)), w.Finish(nil))
 	index = binary.AppendUvarint(binary.AppendUvarint(index, a.bytes[ofAttrs]), a.bytes[ofStacks])
+	index = a.stretches.append(index)
 	// The center sums a model while the file comes, and needs the shelves' blobs least.
 	blobs := [][]byte{nil, nil, outlines, links, cells}
 	for _, sh := range a.shelves {

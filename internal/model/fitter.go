@@ -42,27 +42,28 @@ type Fitter struct {
 	// Plain, if set, chooses plain services by their hash.
 	Plain func(service uint64) bool
 
-	cfg     Config
-	names   *names.Table
-	epoch   uint64 // of the catalog that numbers sent
-	sent    []sentRow
-	serial  uint16                 // tells this window from the last ones; never 0
-	rows    []rowState             // by entry of names
-	entries map[uint64]*entryState // by operation
-	logs    []tree.Log             // by slot
-	fresh   [][]uint32             // by slot: the rows that its log names, and that no chunk has given yet
-	named   []uint64               // for each row, a bit for each slot whose log names it
-	logged  int64                  // bytes
-	spans   uint64
-	tops    hist.Histogram // the durations of pieces
-	flat    flat.Table     // what came after the logs were full
-	values  *values.Log
-	traits  *trait.Finder
-	stacks  *stacks.Table
-	memory  *stitch.Memory
-	novel   novelty
-	clients clients
-	refs    []byte // scratch
+	cfg       Config
+	names     *names.Table
+	epoch     uint64 // of the catalog that numbers sent
+	sent      []sentRow
+	serial    uint16                 // tells this window from the last ones; never 0
+	rows      []rowState             // by entry of names
+	entries   map[uint64]*entryState // by operation
+	logs      []tree.Log             // by slot
+	fresh     [][]uint32             // by slot: the rows that its log names, and that no chunk has given yet
+	named     []uint64               // for each row, a bit for each slot whose log names it
+	logged    int64                  // bytes
+	spans     uint64
+	tops      hist.Histogram // the durations of pieces
+	flat      flat.Table     // what came after the logs were full
+	values    *values.Log
+	traits    *trait.Finder
+	stacks    *stacks.Table
+	memory    *stitch.Memory
+	novel     novelty
+	clients   clients
+	refs      []byte // scratch
+	stretches stretches
 
 	traitBytes int64 // in the logs, besides logged
 	cramped    bool  // the node is short of memory, so pieces get no traits
@@ -122,7 +123,7 @@ func NewFitter(cfg Config) *Fitter {
 func newFitter(cfg Config, table *names.Table, memory *stitch.Memory, log *values.Log, traits *trait.Finder) *Fitter {
 	log.LimitSlots(cfg.SlotBytes / 4 * 5)
 	return &Fitter{cfg: cfg, serial: 1, slotLimit: cfg.SlotBytes / 8, names: table, memory: memory, entries: map[uint64]*entryState{}, logs: make([]tree.Log, Ranges), fresh: make([][]uint32, Ranges),
-		clients: clients{now: map[uint64]*bool{}}, values: log, traits: traits, stacks: stacks.NewTable(cfg.MemoryBytes / 4)}
+		clients: clients{now: map[uint64]*bool{}}, values: log, traits: traits, stretches: stretches{}, stacks: stacks.NewTable(cfg.MemoryBytes / 4)}
 }
 
 // Next returns an empty Fitter for the next window, which remembers what helps
@@ -184,6 +185,7 @@ func (f *Fitter) AddTrace(id span.TraceID, spans []span.Span) (notable Notable) 
 func (f *Fitter) Add(b *span.Batch, onNotable func(span.TraceID, []span.Skeleton, Notable)) {
 	f.batch = b
 	f.number()
+	f.noteEnds()
 	f.values.Begin(b, f.all)
 	f.traits.Begin(b)
 	for i := range b.Traces {

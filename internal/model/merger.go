@@ -42,6 +42,7 @@ type Merger struct {
 	flat    flat.Table
 	// Sums over shards of their number of pieces, and of that times their slow bucket.
 	pieceSum, slowSum uint64
+	stretches         stretches // of the whole region
 
 	// The range's own services.
 	services map[string]*owned
@@ -83,7 +84,7 @@ type storedRows struct {
 // NewMerger returns an empty Merger.
 func NewMerger(cfg Config) *Merger {
 	cfg = cfg.withDefaults()
-	m := &Merger{cfg: cfg, services: map[string]*owned{}, stacks: stacks.NewTable(cfg.MemoryBytes / 8), values: values.NewOwner(cfg.mergeBytes() / 2)}
+	m := &Merger{cfg: cfg, stretches: stretches{}, services: map[string]*owned{}, stacks: stacks.NewTable(cfg.MemoryBytes / 8), values: values.NewOwner(cfg.mergeBytes() / 2)}
 	m.numbers.Reset(0)
 	m.ops.Reset(0)
 	return m
@@ -123,6 +124,7 @@ func (m *Merger) Add(parts ...[]byte) error {
 func (m *Merger) add(r *codec.Reader, rows []uint32, traits *trait.Dictionary) []uint32 {
 	pieces := r.Uvarint()
 	m.pieceSum, m.slowSum = m.pieceSum+pieces, m.slowSum+pieces*r.Uvarint()
+	m.stretches.merge(r)
 	next := uint64(0)
 	for step := r.Uvarint(); step > 0 && step < tree.MaxRows-next; step = r.Uvarint() {
 		next += step
@@ -289,6 +291,7 @@ func (m *Merger) Encode(planned []byte) ([]byte, error) {
 		b = binary.LittleEndian.AppendUint64(b, ref.Row)
 	}
 	b = codec.AppendBytes(m.appendServices(b, p), []byte(m.refused))
+	b = m.stretches.append(b)
 	return bodyFormat.Join(b, t.encoded), m.err
 }
 

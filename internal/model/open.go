@@ -18,14 +18,15 @@ import (
 // Model is an opened file. It reads and decodes a table when it is first needed. It is safe for concurrent use.
 type Model struct {
 	file
-	bare    int64 // the size without any guide
-	id      uint64
-	old     bool // of version 2, whose rows have no dimensions and whose buckets are not split
-	traited bool // of version 4 or later, whose groups may have traits
-	summary Summary
-	flags   map[string][]string // what each flagged service gave up
-	held    atomic.Int64
-	usage   entropy.Usage // nil unless Usage made this Model
+	bare      int64 // the size without any guide
+	id        uint64
+	old       bool // of version 2, whose rows have no dimensions and whose buckets are not split
+	traited   bool // of version 4 or later, which has stretches, and whose groups may have traits
+	summary   Summary
+	stretches stretches
+	flags     map[string][]string // what each flagged service gave up
+	held      atomic.Int64
+	usage     entropy.Usage // nil unless Usage made this Model
 
 	outlineBlob, linkBlob, flatBlob blob
 	chunks                          []chunk
@@ -182,6 +183,9 @@ func (m *Model) readIndex(c *cursor) error {
 		c.Fail("a bad summary")
 	}
 	bytes["attributes"], bytes["profiles"] = int(c.Uvarint()), int(c.Uvarint())
+	if m.stretches = (stretches{}); m.traited {
+		m.stretches.merge(c.Reader)
+	}
 	m.outlineBlob, m.linkBlob, m.flatBlob = c.blob(), c.blob(), c.blob()
 	bytes["paths"], bytes["links"], bytes["flat"] = int(m.outlineBlob.size), int(m.linkBlob.size), int(m.flatBlob.size)
 	for r := 0; r < Ranges && !m.old; r++ {

@@ -11,6 +11,7 @@
 **Fix.** In a table that did not count every span, every class has ordinals, and a span past its band's count gets no values. Such tables trade no cards, so each value comes as often as it was counted.
 A window that was applied before this change can still repeat a value that was constant in its row, as its guide has no ordinals for it.
 
-**What is left.** A model of version 2 does not say which operation had a value, and what it stored must give the same answers.
+**What is left.** No fix is possible for a model of version 2. It has one pile for operations whose values look alike, so it is the same whichever of them had a rare value.
+Flagging such spans, or giving them placeholders, would change the answers of stored windows. A search by such a value already says that it cannot know.
 
-**Tests.** None shows models of version 2. `TestSpansThatFoundNoRoomGetNoValuesOfOthers` in `internal/model/values` shows the fix.
+**Tests.** Expected to fail: `TestAnOldModelGivesAnOperationOnlyItsOwnValues` in `internal/model/attrs`. `TestSpansThatFoundNoRoomGetNoValuesOfOthers` in `internal/model/values` shows the fix.

@@ -36,6 +36,10 @@ func (e *Engine) Export(ctx context.Context, q TraceQuery, begin func(Coverage),
 	if coverage.Incomplete = append(coverage.Incomplete, folded...); err != nil {
 		return err
 	}
+	cut, err := s.cutWindows(ctx)
+	if coverage.Incomplete = append(coverage.Incomplete, cut...); err != nil {
+		return err
+	}
 	select {
 	case e.exports <- struct{}{}:
 		defer func() { <-e.exports }()

@@ -47,7 +47,7 @@ type TraceQuery struct {
 // Traces is the answer to a search.
 type Traces struct {
 	Traces []*regen.Trace
-	// Unknown says why other spans may have matched too. With any, an empty answer does not mean that none did.
+	// Unknown says why other spans may have matched too, or is PartOfWindow. With any, an empty answer does not mean that none did.
 	Unknown []string
 	Coverage
 }
@@ -76,7 +76,8 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 		}
 		if q.Match != nil {
 			err := s.compute(ctx, func() error { return f.run(ctx) })
-			return &Traces{f.found, f.unknown, s.coverage(true)}, err
+			answer := &Traces{f.found, f.unknown, s.coverage(true)}
+			return answer, cmp.Or(err, s.doubtTimes(ctx, answer))
 		}
 		// Operators who ask the same of the same models share one search.
 		question := fmt.Sprintf("search %q %q %d %d %t %d %t %q %q %q", q.Service, q.Operation, q.MinDuration, q.MaxDuration, q.Errors, q.Limit, q.Bare,
@@ -90,7 +91,8 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 		for i, t := range shared.Traces {
 			found[i] = t.Clone()
 		}
-		return &Traces{found, slices.Clone(shared.Unknown), s.coverage(true)}, err
+		answer := &Traces{found, slices.Clone(shared.Unknown), s.coverage(true)}
+		return answer, cmp.Or(err, s.doubtTimes(ctx, answer))
 	})
 	if err == nil && !q.Bare {
 		err = show(ctx, answer.Traces...)

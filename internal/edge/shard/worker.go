@@ -365,7 +365,9 @@ func (w *worker) fingerprintReader(ctx context.Context) dedup.ReadFunc {
 			if latest = time.Now(); latest.Sub(since) < fingerprintPatience && clock.Sleep(ctx, retryEvery) {
 				continue
 			}
-			slog.Warn("A fingerprint file cannot be read", "file", name, "error", err)
+			if ctx.Err() == nil {
+				slog.Warn("A fingerprint file cannot be read", "file", name, "error", err)
+			}
 			return nil, dedup.ErrLater
 		}
 	}

@@ -3,22 +3,38 @@ package values_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
+	"time"
 
 	"tracefold/internal/span/record"
 	"tracefold/internal/testenv"
 )
 
-func TestSixtyValuesAreKeptOrFlagged(t *testing.T) {
+func TestAWindowsFewValuesAreKeptAfterABusyOne(t *testing.T) {
+	for name, c := range map[string]struct{ values, spans int }{"60 once": {60, 60}, "100 twice": {100, 200}, "20 often": {20, 400}} {
+		x, earlier := record.NewExpander(nil), func(i int) string { return fmt.Sprint("earlier", i) }
+		throughIntakeAt(t, x, 59*time.Second, 1000, 3000, earlier)
+		user := func(i int) string { return fmt.Sprint("user", i%c.values) }
+		sent := throughIntakeAt(t, x, 61*time.Second, 0, c.spans/2, user)
+		throughIntakeAt(t, x, 59*time.Second, 3000, 4000, earlier) // stragglers
+		sent = append(sent, throughIntakeAt(t, x, 62*time.Second, c.spans/2, c.spans, user)...)
+		f, placeholders := fit(t, sent, fitOptions{}), 0
+		for _, tr := range f.export() {
+			placeholders += bit(lookup(&tr[0], "k").Opaque)
+		}
+		if placeholders > 0 || len(f.gaveUp()) > 0 {
+			t.Errorf("%s: %d values are placeholders, and the flags are %v", name, placeholders, f.gaveUp())
+		}
+	}
+}
+
+func TestSixtyLongValuesAreKeptOrFlagged(t *testing.T) {
 	testenv.KnownBug(t, "G10")
-	x := record.NewExpander(nil)
-	throughIntake(t, x, 1000, 3000, func(i int) string { return fmt.Sprint("earlier", i) }) // of another window
-	f := fit(t, throughIntake(t, x, 0, 60, func(i int) string { return fmt.Sprint("user", i) }), fitOptions{})
+	f := fit(t, throughIntake(t, record.NewExpander(nil), 0, 60, func(i int) string { return fmt.Sprint(i, strings.Repeat("x", 20_000)) }), fitOptions{})
 	placeholders := 0
 	for _, tr := range f.export() {
-		for _, a := range tr[0].Attrs {
-			placeholders += bit(a.Opaque)
-		}
+		placeholders += bit(lookup(&tr[0], "k").Opaque)
 	}
 	if placeholders > 0 && len(f.gaveUp()) == 0 {
 		t.Errorf("%d of 60 values are placeholders, with no flag", placeholders)

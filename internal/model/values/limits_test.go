@@ -8,7 +8,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"tracefold/internal/model"
@@ -223,11 +225,17 @@ func TestLatePiecesOfOneTraceDoNotMakeItsUserRecur(t *testing.T) {
 // throughIntake returns one-span traces as a shard gets them, each with a value of "k".
 func throughIntake(t *testing.T, x *record.Expander, from, to int, value func(i int) string) []trace {
 	t.Helper()
+	return throughIntakeAt(t, x, 0, from, to, value)
+}
+
+func throughIntakeAt(t *testing.T, x *record.Expander, end time.Duration, from, to int, value func(i int) string) []trace {
+	t.Helper()
 	td := ptrace.NewTraces()
 	spans := td.ResourceSpans().AppendEmpty().ScopeSpans().AppendEmpty().Spans()
 	for i := from; i < to; i++ {
 		s := spans.AppendEmpty()
 		s.SetTraceID([16]byte{1, byte(i), byte(i >> 8)})
+		s.SetEndTimestamp(pcommon.Timestamp(end))
 		s.Attributes().PutStr("k", value(i))
 	}
 	return expand(t, x, td)

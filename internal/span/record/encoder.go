@@ -29,6 +29,9 @@ const (
 // Encode takes the spans of one resource at a time through three steps: values.go finds a word for
 // each attribute, shape.go a shape for each span, and run.go writes what the shapes leave out.
 type Encoder struct {
+	// Window is the length of the region's windows. NewEncoder makes it a minute.
+	Window time.Duration
+
 	// Only for Append.
 	appended *generation // of the last frame
 	segments uint64      // so far
@@ -70,7 +73,8 @@ type scratch struct {
 	service     *service
 	resource    []byte // the reference to it
 	resourceRow uint64
-	fixed       word // for every span
+	window      uint32 // of the span whose attribute is at hand
+	fixed       word   // for every span
 	spans       []shapedSpan
 	words       []word // of each attribute of the spans, and then of spans that were reworked
 	missed      []miss
@@ -84,7 +88,7 @@ type scratch struct {
 
 // NewEncoder returns an encoder with an empty dictionary.
 func NewEncoder() *Encoder {
-	e := new(Encoder)
+	e := &Encoder{Window: time.Minute}
 	e.newGeneration(time.Now())
 	e.appended = e.generation
 	return e

@@ -1,6 +1,10 @@
 package record
 
-import "tracefold/internal/span"
+import (
+	"time"
+
+	"tracefold/internal/span"
+)
 
 // Expander takes requests through the whole path of this package in memory, so
 // that a model fitted to files sees what a shard would. It is not safe for
@@ -20,6 +24,9 @@ func NewExpander(dropKeys []string, dimensions ...string) *Expander {
 	x.encoder.policy.scatter = odd // it has a say in which rare values are kept, and the same files must give the same model
 	return x
 }
+
+// SetWindow sets Encoder.Window.
+func (x *Expander) SetWindow(length time.Duration) { x.encoder.Window = length }
 
 // Spans passes on each span of a protobuf request: those of one trace in their
 // order, the traces in any. fn may keep a copy of the span, with its Attrs.

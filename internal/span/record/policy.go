@@ -28,6 +28,10 @@ const (
 	// repeatedBytes is how much of a key's new values is kept in a period, once one has repeated.
 	repeatedBytes = 2 << 20
 
+	// firstValues of a key's new values in each window are kept even while it is closed, unless they are long. A model
+	// promises every value of a key that has 100, and some count as new twice.
+	firstValues = 160
+
 	frequentSlots = 256
 	frequentCount = 3
 
@@ -57,6 +61,24 @@ type keyState struct {
 	judged        bool                      // since it was last warmed
 	name          uint8                     // a hash of it
 	frequent      *[frequentSlots]candidate // once closed
+	windows       [2]windowCount            // the latest first, as the spans of two come mixed
+	turned        int64                     // when one was last added
+}
+
+// windowCount is how many new values a key has had in the spans of one window.
+type windowCount struct{ window, values uint32 }
+
+// isAmongFirst counts a value if it is new, and reports whether the window has had few.
+func (p *policy) isAmongFirst(k *keyState, isNew bool, window uint32) bool {
+	if k.windows[0].window != window && k.windows[1].window != window {
+		if k.turned == p.now && k.windows[1].values > 0 { // the spans' clocks are all over the place
+			return false
+		}
+		k.windows, k.turned = [2]windowCount{{window: window}, k.windows[0]}, p.now
+	}
+	count := &k.windows[one(k.windows[0].window != window)]
+	count.values += uint32(one(isNew && count.values <= firstValues))
+	return count.values <= firstValues
 }
 
 // candidate counts how far a value leads the others that share its slot.

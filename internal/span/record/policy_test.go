@@ -156,7 +156,7 @@ func TestAKeyWithAFewValuesAtATimeIsNotClosedByItsPast(t *testing.T) {
 			s.SetEndTimestamp(pcommon.Timestamp(1e18 + minute*60e9))
 			s.Attributes().PutStr("k", fmt.Sprint("job", i))
 		}))[""]
-		if burst && minute > 10 && opaque != n || (minute < 10 || minute >= 28) && opaque > 0 {
+		if burst && minute > 10 && opaque != n-firstValues || (minute < 10 || minute >= 28) && opaque > 0 {
 			t.Errorf("minute %d: %d of %d values were opaque", minute, opaque, n)
 		}
 	}

@@ -51,7 +51,11 @@ func (e *Encoder) findWords() {
 			e.touched += b.buf[x.from] + b.buf[x.to-1]
 		}
 	}
+	owner := -1
 	for _, m := range missed {
+		for ; owner < 0 || m.attr() >= spans[owner].attrs.to; owner++ {
+			e.window = uint32(spans[owner+1].end / uint64(e.Window))
+		}
 		e.words[m.attr()-first] = e.findWord(m.attr(), uint8(m>>24))
 	}
 	for _, r := range repeats {
@@ -167,7 +171,7 @@ func (e *Encoder) pairHash(a *attr, keyHash uint64, keyAsSent bool) uint64 {
 	return readPair(e.content).Hash
 }
 
-// judge is the policy's verdict on a value, except that a very long one, or a long
+// judge is the policy's verdict on a value, except that a window's first values are kept, and that a very long one, or a long
 // one that is merely frequent, is kept only while it can have a code.
 func (e *Encoder) judge(a *attr, k *keyState, hash uint64, trace uint8) verdict {
 	const long, veryLong = 128, 4096
@@ -175,7 +179,11 @@ func (e *Encoder) judge(a *attr, k *keyState, hash uint64, trace uint8) verdict 
 		return omit
 	}
 	size := a.value.len()
+	before := k.values
 	v := e.policy.judge(k, hash, size, trace)
+	if e.policy.isAmongFirst(k, k.values != before, e.window) && v == omit && size <= longValue {
+		v = inline
+	}
 	if (size > veryLong || k.frequent != nil && size > long) && size+MaxKeyBytes+entryOverhead > min(e.free, e.service.quota) {
 		return omit
 	}

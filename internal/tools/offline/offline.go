@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -29,8 +30,9 @@ const catalogBytes = 512 << 20
 
 // Options say how files are read.
 type Options struct {
-	DropKeys   []string // attributes to leave out
-	Dimensions []string // attributes that split rows, besides the default ones
+	DropKeys   []string      // attributes to leave out
+	Dimensions []string      // attributes that split rows, besides the default ones
+	Window     time.Duration // of the model that will be fitted; a minute
 	// Service names the service of the profiles. By default it is each file's name up to its first dot.
 	Service string
 	// OnRequest, if set, is called with each request of spans, as protobuf.
@@ -76,6 +78,7 @@ func Read(ctx context.Context, paths []string, options Options) (*Input, error) 
 		return nil, err
 	}
 	in := &Input{options: options, expander: record.NewExpander(options.DropKeys, options.Dimensions...), seen: map[xxh3.Uint128]bool{}}
+	in.expander.SetWindow(cmp.Or(options.Window, time.Minute))
 	in.batch = span.NewBatch(catalogBytes)
 	for _, path := range paths {
 		if err := in.readFile(ctx, path); err != nil {

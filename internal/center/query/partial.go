@@ -1,0 +1,55 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/model/regen"
+)
+
+// PartOfWindow is why regenerated traces may not be of the range that was asked for.
+const PartOfWindow = "the range cuts a window, and times within one are drawn, so its traces may be of any part of it"
+
+// cutWindows returns the selection's windows that may have spans outside the range that was asked for.
+func (s *selection) cutWindows(ctx context.Context) (cut []ledger.Range, _ error) {
+	for _, sc := range s.scopes {
+		for _, start := range slices.CompactFunc([]time.Time{sc.from, sc.to.Add(-sc.Length)}, time.Time.Equal) {
+			end, outside := start.Add(sc.Length), false
+			if !start.Before(s.From) && (s.To.IsZero() || !s.To.Before(end)) || !sc.from.Before(sc.to) {
+				continue
+			}
+			for _, p := range (scope{sc.Region, start, end}).modelPieces() {
+				m, done, err := s.engine.open(ctx, sc.Name, p.Record)
+				if err != nil {
+					return nil, err
+				}
+				for _, window := range p.Windows() {
+					outside = outside || m.MayEndOutside(window, s.From, s.To)
+				}
+				done()
+			}
+			if outside {
+				cut = append(cut, ledger.Range{Region: sc.Name, Start: start, End: end, State: ledger.Applied, Reason: PartOfWindow})
+			}
+		}
+	}
+	return cut, nil
+}
+
+// doubtTimes says so if some trace of an answer lies only in such windows.
+func (s *selection) doubtTimes(ctx context.Context, answer *Traces) error {
+	if len(answer.Traces) == 0 {
+		return nil
+	}
+	cut, err := s.cutWindows(ctx)
+	sure := func(sp regen.Span) bool {
+		end := time.Unix(0, sp.End)
+		return s.shows(&sp) && !slices.ContainsFunc(cut, func(r ledger.Range) bool { return r.Region == sp.Region && !end.Before(r.Start) && end.Before(r.End) })
+	}
+	if len(cut) > 0 && slices.ContainsFunc(answer.Traces, func(t *regen.Trace) bool { return !slices.ContainsFunc(t.Spans, sure) }) {
+		answer.Unknown = append(answer.Unknown, PartOfWindow)
+	}
+	return err
+}
