@@ -37,3 +37,7 @@ Past any of these, the calls are marked. If the keys came but the model was gone
 - During a region's own cut, keys can make it push back before its models would. Before, they gave way.
 - During another's long cut, a region's link carries all its keys. By arithmetic that is about 150 MB a minute at the full rate, and its models leave 115 of the link. What does not fit piles up, and then pushes back.
 - With a `retain_models` under 15 minutes, the center's disk holds more than it shows.
+
+## On real processes
+
+One edge with 6 MiB of disk called a region that was cut off. The build before lost 645 of 1,500 calls. This one passed reserves to the center, and in a run with half the calls joined all 750.

@@ -11,5 +11,5 @@
 **Fix.** Neither goes while a fragment may come. An expired model is hidden but held. A region that is short of room passes its oldest reserves to the center,
 and pushes back if it cannot. What is gone all the same marks the windows of the fragments that wanted it. [Keeping keys](../keeping-keys.md) has the design, its costs and its bounds.
 
-**Tests.** `TestALongCutLosesNoCall`, `TestACalleeIsJoinedAfterItsCallersModelHasExpired` and `TestAModelThatIsGoneMarksOnlyTheWindowsOfItsCallees` in `internal/center/query`;
+**Tests.** `TestALongCutLosesNoCall`, `TestACalleeIsJoinedAfterItsCallersModelHasExpired`, `TestAConsumerWhoseProducersWindowHasExpiredIsMarked` and `TestAModelThatIsGoneMarksOnlyTheWindowsOfItsCallees` in `internal/center/query`;
 `TestKeysThatCannotBeSentPushBack` in `test/sim`.

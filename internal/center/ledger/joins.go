@@ -112,7 +112,7 @@ func (l *Ledger) joinRegion(ctx context.Context, v *View, r *Region, fence coord
 		}
 		taken[other.Name] = other.asked.Answers
 	}
-	found := &findings{parents: map[string]stagedFile{}}
+	found := &findings{parents: map[string]stagedFile{}, missed: v.missedWindows(r)}
 	joins, err := sums.Join(l.parties(ctx, v, r, next, found))
 	if err != nil {
 		return ignoreReplaced(err)

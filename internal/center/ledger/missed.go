@@ -15,6 +15,7 @@ import (
 const (
 	keysGone    = "it no longer had their keys"
 	oldKeysGone = "it no longer had keys that old"
+	windowsGone = "its earlier windows had expired"
 	modelGone   = "the center no longer had the model of their callers"
 	answersGone = "the center lost their keys"
 )
@@ -53,7 +54,9 @@ func (r *Region) missedWith(more missed) missed {
 }
 
 // onlyTrailing reports whether a missed run matters only where there are Trailing orphans.
-func onlyTrailing(m Range) bool { return strings.HasSuffix(m.Reason, oldKeysGone) }
+func onlyTrailing(m Range) bool {
+	return strings.HasSuffix(m.Reason, oldKeysGone) || strings.HasSuffix(m.Reason, windowsGone)
+}
 
 // fromCaller returns a missed run's reason as the callers' region gives it.
 func fromCaller(m Range) string {
@@ -73,6 +76,18 @@ func (r *Region) missedKeys(askers []asker, window time.Time) (ms missed) {
 		}
 		for share := range by.Shares(by.Oldest, by.lastUse()) { // late spans count in their own windows
 			ms = ms.add(r, by.region, share.Window, why)
+		}
+	}
+	return ms
+}
+
+// missedWindows returns the windows of the fragments that r's next step takes in, if any region's windows in their reach have expired.
+func (v *View) missedWindows(r *Region) (ms missed) {
+	for _, rec := range r.unjoined(r) {
+		for _, other := range v.Regions {
+			if rec.asks() && other.Horizon.Sums.After(clock.Later(other.First, rec.Start.Add(-stitch.Reach))) {
+				ms = ms.with(missedRun(other.Name, r.Name, rec.Oldest, rec.Newest.Add(rec.Length), windowsGone), 0)
+			}
 		}
 	}
 	return ms

@@ -122,3 +122,18 @@ func TestACallWithNoSpanOfItsOwnIsJoinedAcrossRegions(t *testing.T) {
 		}
 	})
 }
+
+// The center keeps 5 minutes of sums, so the producer's window has gone when its consumer comes.
+func TestAConsumerWhoseProducersWindowHasExpiredIsMarked(t *testing.T) {
+	const minutes = 12
+	windows := fitTimed(t, minutes, timed{1, 1, 1, ending(1, 1, 0, "front", span.KindProducer)},
+		timed{0, 11, 1, ending(11, 2, 1, "back", span.KindConsumer)}, timed{0, 10, 2, ending(10, 2, 1, "web", span.KindServer)})
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(at(60)))
+		a := newAskingWithin(t, ledger.Limits{RetainSums: 5 * time.Minute}, nil)
+		a.play(windows, 0, 10)
+		if calls, marked := graphOf(t, a.play(windows, 10, minutes), minutes, "had expired"); calls != "" || !slices.Equal(marked, []int{11}) {
+			t.Errorf("%q, marked in %v", calls, marked)
+		}
+	})
+}
