@@ -153,9 +153,10 @@ func (e *Edge) probe(ctx context.Context) {
 
 func (e *Edge) diskUsed() int64 { return e.segments.Bytes() + e.env.Store.Bytes() }
 
-// diskShort reports whether a third of the node's budget is used, beyond its share of the old fingerprints.
+// diskShort reports whether a third of the node's budget is used, beyond its share of the old fingerprints and of the keys' own room.
 func (e *Edge) diskShort() bool {
-	return store.Capacity(e.diskUsed()-e.budget.data/3, e.env.Cluster.Size()) > e.view.Current().OldBytes()
+	apart := e.view.Current().OldBytes() + min(e.spool.ReserveBytes(), e.reserveRoom())
+	return store.Capacity(e.diskUsed()-e.budget.data/3, e.env.Cluster.Size()) > apart
 }
 
 func (e *Edge) watchDisk(ctx context.Context) {

@@ -25,7 +25,7 @@ At 10,000 spans/s the reference load's reserve grew from 2.1 to 2.9 MB a minute,
 A restart marks the edges of the windows in which a request from a browser was in flight.
 
 **What went wrong.** With keys for its spans, a simulated region whose disks were full could commit no more: intake kept room free for the fingerprints of its segments, but not for their keys.
-It now keeps as much free as its segments take, where it kept a third.
+It now keeps as much free as its segments take, where it kept a third. Keys also made a leader take its disk for short, so that it held no raw data; they no longer count for that.
 
 **What is left.** Two fragments look just like one whose parent is in a browser, so they are neither joined nor marked: a consumer that lags its producer by over 15 minutes, and a callee
 in another region whose caller sends client spans, but not for that call. A key for every span would join the second, at about three times the keys.
