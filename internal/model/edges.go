@@ -175,7 +175,7 @@ func (v Verdicts) Anchor(root, node uint32, cut func(path int32) Cut) Cut {
 		c = new(cut(is.making.Lead))
 		c.Role, c.Group, c.Failed, anchor.Lead = Lead, anchor.Group, c.Status == span.StatusError, c
 	}
-	if c.Open = v.open[leadShape]; c.Open {
+	if c.Open = v.open[leadShape] && !is.loose; c.Open { // a loose one is withdrawn only as a Below
 		c.Place = lead - uint32(c.Group)
 	}
 	return anchor

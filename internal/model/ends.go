@@ -145,9 +145,7 @@ func (f *endFinder) addAnchor(a stitch.End, root uint32) {
 		return
 	}
 	anchor := f.Anchor(root, a.Node, func(path int32) Cut { return f.at(Cut{Key: a.Key, Check: a.Check}, Anchor, path) })
-	if anchor.Group |= uint64(a.Piece) << 32; anchor.Loose { // its open call is a Below, and is dealt a duration only as that
-		cmp.Or(anchor.Lead, &anchor).Open = false
-	}
+	anchor.Group |= uint64(a.Piece) << 32
 	if f.Callers = append(f.Callers, anchor); anchor.Led {
 		anchor.Lead.Group = anchor.Group
 		f.Callers = append(f.Callers, *anchor.Lead)
