@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tracefold/internal/center/api"
+	"tracefold/internal/testenv"
 )
 
 func TestEachCalleeOfOneOperationKeepsItsOwnLatency(t *testing.T) {
@@ -76,4 +77,23 @@ func TestAMethodsFailedCallsCountForTheServiceThatHasAnsweredIt(t *testing.T) {
 			s.promQL(callsFailed, "shop bank 10")
 		})
 	}
+}
+
+func TestCalleesThatAreJoinedInTurnKeepTheirLatencyOrAreFlagged(t *testing.T) {
+	testenv.KnownBug(t, "F13")
+	withSite(t, func(s *site) {
+		s.send(10, "shop POST client 30ms", "quick charge server 20ms @r2")
+		s.send(10, "shop POST client 900ms", "slow charge server 800ms @r3")
+		began, last := s.window, s.pending["r3"]
+		s.deliver("r1", "r2")
+		s.window, s.pending["r3"] = began, last
+		s.deliver("r3")
+		var answer api.Edges
+		s.get("/tracefold/v1/edges?service=shop", http.StatusOK, &answer)
+		for _, e := range answer.Edges {
+			if client := e.CallerRegions["r1"].Client; !client.Coarsened && e.Callee == "quick" && client.P99 > 40e6 {
+				t.Errorf("every call to quick took 30 ms, and its p99 is %d ns", client.P99)
+			}
+		}
+	})
 }

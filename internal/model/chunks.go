@@ -37,7 +37,7 @@ func (f *Fitter) SealEach(order []int, fn func(slot int, part []byte)) {
 		b = binary.AppendUvarint(codec.AppendBytes(b[:0], table), uint64(len(services[slot])))
 		for _, s := range services[slot] {
 			f.atHand = s.Hash
-			b = f.names.AppendService(append(codec.AppendBytes(b, s.Name), s.Marks), s)
+			b = f.names.AppendService(binary.AppendUvarint(codec.AppendBytes(b, s.Name), uint64(s.Marks)), s)
 			table = f.stacks.AppendPartial(table[:0], s.Name)
 			b = codec.AppendBytes(b, table)
 			if s.Name == names.OtherServices {

@@ -132,13 +132,13 @@ func (f *Fitter) unanswered(spans []span.Skeleton, i int32) bool {
 		!slices.ContainsFunc(f.linker.Children(i), func(c int32) bool { return called(&spans[c]) || spans[c].Service != spans[i].Service })
 }
 
-func (f *Fitter) mark(i int32, mark byte) { f.names.Service(f.records[i].Row).Marks |= mark }
+func (f *Fitter) mark(i int32, mark uint16) { f.names.Service(f.records[i].Row).Marks |= mark }
 
 func caller(s *span.Skeleton) bool { return s.Kind == span.KindClient || s.Kind == span.KindProducer }
 func called(s *span.Skeleton) bool { return s.Kind == span.KindServer || s.Kind == span.KindConsumer }
 
 // unjoined reports whether a service's marks say that a lost shard, or one that forgot, may have left it a fragment.
-func unjoined(marks byte) bool {
+func unjoined(marks uint16) bool {
 	return marks&markUnjoined != 0 || marks&markOrphan != 0 && marks&markKeyless != 0
 }
 

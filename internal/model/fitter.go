@@ -29,6 +29,8 @@ const (
 	markOrphan     // the same of a server or consumer, which is joined anyway if its caller had an anchor
 	markKeyless    // some caller of its servers or consumers would have had none
 	markPlain      // see plain.go
+	markCalleeKeys // one of those anchors mayNest
+	markCallers    // a span of it that serves was counted flat, and had a claim
 )
 
 // slowQuantile is where the slow pieces begin, which are kept in finer bands.
@@ -309,12 +311,17 @@ func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (notable Notable) {
 		notable |= reasons
 		if f.logged < f.cfg.MemoryBytes*3/8 {
 			f.log(f.route(entry, &f.records[top]), &head, piece)
-			f.remember(trace, spans, &head, piece)
 		} else {
 			f.flat.Begin()
 			f.flatten(&head, piece)
-			f.mark(top, markFlat)
+			f.mark(top, markFlat|markCallers*uint16(bit(head.Claimed && called(&spans[top]))))
+			for _, a := range head.Anchors {
+				if i := piece[a.Node]; mayNest(a, spans[i].Kind) {
+					f.mark(i, markCalleeKeys)
+				}
+			}
 		}
+		f.remember(trace, spans, &head, piece) // a claim on a flat piece tells the center that a parent is lost
 	}
 	return notable
 }

@@ -15,6 +15,7 @@ const (
 	GaveUpJoins       = "joins of cut trees"
 	GaveUpCallerKeys  = "keys of its calls"
 	GaveUpCalleeKeys  = "keys of calls to it"
+	GaveUpCallers     = "callers of its late spans"
 	GaveUpLargeTraces = "very large traces"
 	GaveUpDimensions  = "dimensions"
 	GaveUpIDs         = "ids in operation names"
@@ -36,7 +37,8 @@ func (s *Service) MayBeLow(row uint32) bool {
 
 // SumsCoarsened reports whether the counts or percentiles of a row's operation are flagged.
 func (s *Service) SumsCoarsened(row uint32) bool {
-	return s.losses[row-s.FirstRow] != 0 || s.gaveUp(GaveUpServices, GaveUpPrecision) || s.model.old && len(s.GaveUp) > 0
+	return s.losses[row-s.FirstRow] != 0 || s.gaveUp(GaveUpServices, GaveUpPrecision) || s.model.old && len(s.GaveUp) > 0 ||
+		s.gaveUp(GaveUpCalleeKeys) && s.rows.value[row-s.FirstRow].Op.Kind.Serves() // no join can tell which of these are nested
 }
 
 // CallsCoarsened reports whether the counts or percentiles of the calls that a row makes or gets are flagged.

@@ -69,7 +69,7 @@ const nameCost = 1000
 type owned struct {
 	names.Service
 	hash  uint64
-	marks uint8
+	marks uint16
 
 	stored [names.Levels]*storedRows // once they are needed
 	values *values.Counted           // at step 0
@@ -162,7 +162,7 @@ func (m *Merger) addService(r *codec.Reader) {
 		s = &owned{Service: names.Service{Name: name}, hash: xxh3.HashString(name)}
 		m.services[name] = s
 	}
-	s.marks |= r.Byte()
+	s.marks |= uint16(r.Uvarint())
 	if m.stacks.TotalsOnly = isPlain(m.Plain, s.hash); m.stacks.TotalsOnly {
 		s.marks |= markPlain
 	}

@@ -50,7 +50,7 @@ type account struct {
 	name           string
 	rows           []uint64 // hashes, in order
 	ops            []uint64 // the place in rows of each operation's first
-	marks          uint8
+	marks          uint16
 	scale          int
 	gaveUp         []string
 	profileWindows []int64
@@ -65,7 +65,7 @@ func (a *account) lose(what string) {
 }
 
 func (a *account) append(dst []byte) []byte {
-	dst = append(codec.AppendBytes(dst, a.name), a.marks, byte(a.scale))
+	dst = append(binary.AppendUvarint(codec.AppendBytes(dst, a.name), uint64(a.marks)), byte(a.scale))
 	for _, n := range slices.Concat(a.totals[:], a.trimmed[:], []uint64{uint64(len(a.ops))}) {
 		dst = binary.AppendUvarint(dst, n)
 	}
@@ -88,7 +88,7 @@ func (a *account) append(dst []byte) []byte {
 }
 
 func readAccount(r *codec.Reader) *account {
-	a := &account{name: r.Text(), marks: r.Byte(), scale: int(r.Byte()),
+	a := &account{name: r.Text(), marks: uint16(r.Uvarint()), scale: int(r.Byte()),
 		totals: [2]uint64{r.Uvarint(), r.Uvarint()}, trimmed: [2]uint64{r.Uvarint(), r.Uvarint()}}
 	for range r.Count() {
 		a.ops = append(a.ops, r.Uvarint())

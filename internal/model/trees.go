@@ -32,7 +32,7 @@ type treeCost struct {
 	gaveUp uint8 // a bit for each of treeLosses
 }
 
-var treeLosses = [...]string{GaveUpBands, GaveUpShapes, GaveUpJoins, GaveUpCallerKeys, GaveUpCalleeKeys}
+var treeLosses = [...]string{GaveUpBands, GaveUpShapes, GaveUpJoins, GaveUpCallerKeys, GaveUpCalleeKeys, GaveUpCallers}
 
 const (
 	lostBands = 1 << iota
@@ -40,6 +40,7 @@ const (
 	lostJoins
 	lostCallerKeys
 	lostCalleeKeys
+	lostCallers
 )
 
 // treeMemory is what one range's counter hands to the next.
@@ -341,14 +342,18 @@ func (c *counter) loseKeys(p *tree.Piece) {
 		return
 	}
 	if p.Cuts(&c.cuts); p.Fragment {
-		c.costOf(c.ref(&p.Nodes[0]).Service).gaveUp |= lostCalleeKeys
+		top := c.ref(&p.Nodes[0])
+		c.costOf(top.Service).gaveUp |= lostCalleeKeys | lostCallers*bit(c.cuts.Claimed && top.Kind.Serves())
 	}
 	for _, a := range c.cuts.Anchors {
-		if a.Key < stitch.Spare {
-			c.costOf(c.ref(&p.Nodes[a.Node]).Service).gaveUp |= lostCallerKeys
+		if ref := c.ref(&p.Nodes[a.Node]); a.Key < stitch.Spare {
+			c.costOf(ref.Service).gaveUp |= lostCallerKeys | lostCalleeKeys*bit(mayNest(a, ref.Kind))
 		}
 	}
 }
+
+// mayNest reports whether a fragment waits for an anchor, and may have a request that is nested in the anchor's.
+func mayNest(a stitch.End, kind span.Kind) bool { return a.Key < stitch.Withheld && !kind.Calls() }
 
 func (c *counter) flatten(p *tree.Piece, parents []int32) {
 	table := c.flat

@@ -1,6 +1,6 @@
 # F13: some edges' latency is dealt
 
-**Status:** fixed.
+**Status:** partly fixed: one case of joined calls is open.
 
 **Found by** a model's reading of this journal ([open-calls](../open-calls.md), [joined-edges](../joined-edges.md)).
 
@@ -16,4 +16,4 @@ To know that, the center remembers who answered each operation that names no pee
 
 **Considered, or wrong at first.** A duration in each key would make joined calls exact, for a fifth more reserve. Flagging every deck that one step does not empty would flag most calls between regions. So one case stays unflagged: an operation's callees are all in other models, are joined in different steps, and either share one address or are in their first window.
 
-**Tests.** `TestEachCalleeOfOneOperationKeepsItsOwnLatency`, `TestAClientsLatencyIsItsCalleesOrIsFlagged` and `TestAMethodsFailedCallsCountForTheServiceThatHasAnsweredIt` in `internal/center`.
+**Tests.** `TestEachCalleeOfOneOperationKeepsItsOwnLatency`, `TestAClientsLatencyIsItsCalleesOrIsFlagged` and `TestAMethodsFailedCallsCountForTheServiceThatHasAnsweredIt` in `internal/center`. Expected to fail: `TestCalleesThatAreJoinedInTurnKeepTheirLatencyOrAreFlagged`.

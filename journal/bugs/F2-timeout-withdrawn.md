@@ -12,8 +12,8 @@
 
 **Cost.** Lists of cut calls of version 3. For a minute of the reference load at 100,000 spans a second they take 2.8 MB where they took 0.9, and its sums 19.2 MB where they took 16.2. A step holds the ends that it gathered, and up to 64 MiB of lists. With 137 such models in reach, of which 12 were new, one region's step took 1.2 CPU-s, without the disk. At five times that rate, twelve steps would fill a core, so up to four regions take theirs side by side. Twelve full regions were not run.
 
-**Considered, or wrong at first.** Following chains of pieces through other regions would have had each region's step read every list several times, so chains are followed only within a region. A chain also ends at a parent that was found by a claim.
+**Considered, or wrong at first.** Chains of pieces were at first followed only within a region, and ended at a parent that was found by a claim; see [the property test](../cut-traces.md).
 
-**Tests.** `TestNoAnswerDependsOnWhereATraceWasCut` in `internal/center/query`, which passed on the seeds 1 to 3 and 1000 to 1059. It lets an export leave one span in 300 without its parent: a claim cannot tell two like pieces of one trace apart. The counts must be exact.
+**Tests.** `TestNoAnswerDependsOnWhereATraceWasCut` in `internal/center/query`.
 
 **See also** F16: a client's set-up span doubles its call and hides its failure.

@@ -14,4 +14,6 @@
 
 **Considered, or wrong at first.** Nothing in a span says that its id is shared, so three cases would need a key for every server span, and are left. A client with no parent is not joined with its server, though its call counts by its peer. A server that is fitted with its client's parent before the client comes goes under that parent, and the call counts twice. A span that is fitted with a client that shares its parent's id, but without that parent, goes under the client. The property test keeps clear of these.
 
+A second look changed nothing. The first case needs a key for every root server span, which is about 12 bytes a trace in every model. The other two could be joined by cutting off each span that crosses services in an unusual way. That would make fragments of every call from a service without client spans, to mend an order that a sender's own batches do not give.
+
 **Tests.** `TestNoAnswerDependsOnWhereATraceWasCut` in `internal/center/query`. Expected to fail, for the first open case: `TestARootClientThatSharesItsIDIsJoined` in `internal/center`.

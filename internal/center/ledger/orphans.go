@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -46,18 +47,34 @@ func withOrphans(packed []byte, more map[int64]sums.Orphans) (b []byte) {
 	return b
 }
 
-// orphaned returns the runs of r's windows in an aligned range with fragments that may lack a parent from one of some regions.
-func (r *Region) orphaned(from, to time.Time, callers ...*Region) (runs []Range) {
+// orphans yields, in order, r's windows in an aligned range that have fragments with no parent.
+func (r *Region) orphans(from, to time.Time) iter.Seq2[time.Time, sums.Orphans] {
 	counts := map[int64]sums.Orphans{}
 	for _, rec := range r.Records[firstAfter(r.Records, from.Add(-span.MaxEarly-r.Length)):] {
 		unpackOrphans(counts, rec.Orphans)
 	}
-	var all, trailing []time.Time
-	for _, ms := range slices.Sorted(maps.Keys(counts)) {
-		window, o := time.UnixMilli(ms).UTC(), counts[ms]
-		if o.All <= 0 || window.Before(from) || !window.Before(to) || !r.Shows(window) {
-			continue
+	return func(yield func(time.Time, sums.Orphans) bool) {
+		for _, ms := range slices.Sorted(maps.Keys(counts)) {
+			window, o := time.UnixMilli(ms).UTC(), counts[ms]
+			if o.All > 0 && !window.Before(from) && window.Before(to) && r.Shows(window) && !yield(window, o) {
+				return
+			}
 		}
+	}
+}
+
+// WithOrphans returns those windows.
+func (r *Region) WithOrphans(from, to time.Time) (windows []time.Time) {
+	for window := range r.orphans(from, to) {
+		windows = append(windows, window)
+	}
+	return windows
+}
+
+// orphaned returns the runs of r's windows in an aligned range with fragments that may lack a parent from one of some regions.
+func (r *Region) orphaned(from, to time.Time, callers ...*Region) (runs []Range) {
+	var all, trailing []time.Time
+	for window, o := range r.orphans(from, to) {
 		if all = append(all, window); o.Trailing > 0 {
 			trailing = append(trailing, window)
 		}

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,10 +27,17 @@ var (
 	cutSeeds     = flag.Uint64("cuts.seeds", 3, "how many it runs")
 )
 
-// drawTraces returns each region's windows, and the truth. The first window has the story's history.
-// All other spans end in the second. If cut is set, they come in that or in one of the next two.
-func drawTraces(t *testing.T, seed uint64, cut bool) (windows [3][]spool.Window, truth tallies) {
-	const traces, minutes = 300, 4
+// drawing is how a story is sent.
+type drawing struct {
+	seed      uint64
+	traces    int
+	cut, flat bool // spans come up to two windows late; some models count their trees flat
+}
+
+// draw returns each region's windows, and the truth. The first window has the story's history, and all other spans end in the second.
+func (how drawing) draw(t *testing.T) (windows [3][]spool.Window, truth tallies) {
+	const minutes = 4
+	seed := how.seed
 	s, lateness := &story{Rand: rand.New(rand.NewPCG(seed, 0))}, rand.New(rand.NewPCG(seed, 1))
 	var parts [3][minutes][]querytest.Trace
 	n, truth := 0, tallies{}
@@ -43,7 +52,7 @@ func drawTraces(t *testing.T, seed uint64, cut bool) (windows [3][]spool.Window,
 				d.late = d.with.late
 			case d.notAfter != nil:
 				d.late = lateness.IntN(d.notAfter.late + 1)
-			case cut && first > 0:
+			case how.cut && first > 0:
 				d.late = lateness.IntN(3)
 			}
 			d.Start, d.End = d.Start-int64(1-first)*60e9, d.End-int64(1-first)*60e9
@@ -62,7 +71,7 @@ func drawTraces(t *testing.T, seed uint64, cut bool) (windows [3][]spool.Window,
 		s.spans = nil
 	}
 	s.history(func() { end(0) })
-	for range traces {
+	for range how.traces {
 		root := s.span(nil, "s0", span.KindServer)
 		root.region = s.IntN(3)
 		s.serve(root)
@@ -74,7 +83,11 @@ func drawTraces(t *testing.T, seed uint64, cut bool) (windows [3][]spool.Window,
 			for _, p := range parts[region][minute] {
 				f.AddTrace(p.ID, p.Spans)
 			}
-			file, reserve, err := new(model.Link).Finish(cfg, model.Budget{}, f.Seal())
+			var budget model.Budget
+			if how.flat && minute > 0 && lateness.IntN(4) == 0 {
+				budget.Paths = 1
+			}
+			file, reserve, err := new(model.Link).Finish(cfg, budget, f.Seal())
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -161,27 +174,70 @@ func regenerated(t *testing.T, c *querytest.Center, window query.Filter) tallies
 func TestNoAnswerDependsOnWhereATraceWasCut(t *testing.T) {
 	for seed := *firstCutSeed; seed < *firstCutSeed+*cutSeeds; seed++ {
 		for _, cut := range []bool{false, true} {
-			t.Run(fmt.Sprint("seed=", seed, ",cut=", cut), func(t *testing.T) {
-				windows, truth := drawTraces(t, seed, cut)
-				synctest.Test(t, func(t *testing.T) {
-					a, order := newAsking(t), rand.New(rand.NewPCG(seed, 2))
-					var left []int
-					for region := range windows {
-						a.seal(region, windows[region][0])
-						left = append(left, slices.Repeat([]int{region}, len(windows[region])-1)...)
-					}
-					a.settled()
-					order.Shuffle(len(left), func(i, j int) { left[i], left[j] = left[j], left[i] })
-					for _, region := range left {
-						windows[region] = windows[region][1:]
-						a.seal(region, windows[region][0])
-						time.Sleep(time.Duration(order.IntN(20)) * time.Second)
-					}
-					compareTallies(t, "the center against the spans", told(t, a.settled()), truth)
-				})
+			drawing{seed, 300, cut, false}.run(t, func(t *testing.T, c *querytest.Center, truth tallies) {
+				compareTallies(t, "the center against the spans", told(t, c), truth)
 			})
 		}
 	}
+}
+
+// A few such traces are cut, and some models are flat. What is said of each service is true, or says that it may not be.
+func TestNoUnflaggedAnswerDependsOnWhichSpansWereFlat(t *testing.T) {
+	for seed := 4 * *firstCutSeed; seed < 4*(*firstCutSeed+*cutSeeds); seed++ {
+		drawing{seed, 8, true, true}.run(t, func(t *testing.T, c *querytest.Center, truth tallies) {
+			for n := range storyServices {
+				service := fmt.Sprint("s", n)
+				compareUnflagged(t, c, truth, query.SumsQuery{Filter: query.Filter{Service: service, Kind: query.Served}}, `^\[served . `+service)
+				compareUnflagged(t, c, truth, query.SumsQuery{Filter: query.Filter{Service: service}, Table: sums.Calls, Peers: true}, `^\[call . `+service)
+				compareUnflagged(t, c, truth, query.SumsQuery{Filter: query.Filter{Service: service}, Table: sums.Callers, Peers: true}, `^\[call . \S+ `+service)
+			}
+		})
+	}
+}
+
+// compareUnflagged compares the total of an answer with that of the tallies that match a pattern.
+func compareUnflagged(t *testing.T, c *querytest.Center, truth tallies, q query.SumsQuery, pattern string) {
+	q.From, q.To = at(1), at(2)
+	answer, err := c.Sums(t.Context(), q)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var got sums.Value
+	for _, s := range answer.Series {
+		got.Add(&s.Points[0].Value)
+	}
+	want, matches := map[bool]uint64{}, regexp.MustCompile(pattern)
+	for what, n := range truth {
+		if matches.MatchString(what) {
+			want[strings.HasSuffix(what, "failed")] += uint64(n)
+		}
+	}
+	if len(answer.Incomplete) == 0 && !got.Coarsened && (got.Count != want[false] || got.Errors != want[true]) {
+		t.Errorf("%s: %d of %d failed, not %d of %d", pattern, got.Errors, got.Count, want[true], want[false])
+	}
+}
+
+// run has three regions deliver a drawing in any order, and then checks the center.
+func (how drawing) run(t *testing.T, check func(*testing.T, *querytest.Center, tallies)) {
+	t.Run(fmt.Sprint("seed=", how.seed, ",cut=", how.cut), func(t *testing.T) {
+		windows, truth := how.draw(t)
+		synctest.Test(t, func(t *testing.T) {
+			a, order := newAsking(t), rand.New(rand.NewPCG(how.seed, 2))
+			var left []int
+			for region := range windows {
+				a.seal(region, windows[region][0])
+				left = append(left, slices.Repeat([]int{region}, len(windows[region])-1)...)
+			}
+			a.settled()
+			order.Shuffle(len(left), func(i, j int) { left[i], left[j] = left[j], left[i] })
+			for _, region := range left {
+				windows[region] = windows[region][1:]
+				a.seal(region, windows[region][0])
+				time.Sleep(time.Duration(order.IntN(20)) * time.Second)
+			}
+			check(t, a.settled(), truth)
+		})
+	})
 }
 
 func compareTallies(t *testing.T, which string, got, want tallies) {

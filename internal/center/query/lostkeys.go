@@ -5,9 +5,11 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
+	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
 
@@ -22,31 +24,50 @@ func (e *Engine) lostKeys(ctx context.Context, s *selection, q SumsQuery) ([]*Se
 		ownEnd = model.GaveUpCalleeKeys
 	}
 	own, others, a := map[stepOf]bool{}, map[stepOf]bool{}, &adder{SumsQuery: q}
+	ownCallers, otherCallers := map[time.Time]bool{}, map[time.Time]bool{} // the windows in which callers lost keys
+	flagged := map[string]bool{}                                           // the services of others
 	var all []scope
 	for _, r := range s.view.Regions {
 		sc := scope{Region: r}
 		sc.from, sc.to = r.Align(clamp(q.From), clamp(cmp.Or(q.To, end)))
 		all = append(all, sc)
-		flags := &scanner{Engine: e, region: r.Name, table: sums.GaveUp}
-		for _, p := range r.Pieces(sc.from, sc.to, q.Step) {
-			err := flags.scan(ctx, &p, func(service string) func(*sums.Row) {
-				return func(row *sums.Row) {
-					switch at, what := (stepOf{r.Name, "", a.startOf(row.Window)}), string(row.Name); {
-					case what != model.GaveUpCallerKeys && what != model.GaveUpCalleeKeys:
-					case q.Service == "", what == ownEnd && service == q.Service && (len(q.Regions) == 0 || slices.Contains(q.Regions, r.Name)):
-						own[at] = true
-					case what != ownEnd:
-						others[at] = true
-					}
+		note := func(service string) func(*sums.Row) {
+			return func(row *sums.Row) {
+				steps, callers, what := others, otherCallers, string(row.Name)
+				switch {
+				case what != model.GaveUpCallerKeys && what != model.GaveUpCalleeKeys && what != model.GaveUpCallers:
+					return
+				case what == model.GaveUpCallers && q.Table == sums.Calls, q.Service == "",
+					(what == ownEnd || what == model.GaveUpCallers) && service == q.Service && (len(q.Regions) == 0 || slices.Contains(q.Regions, r.Name)):
+					steps, callers = own, ownCallers
+				case what == ownEnd || what == model.GaveUpCallers:
+					return
+				default:
+					flagged[service] = true
 				}
-			})
-			if err != nil {
+				if !row.Window.Before(sc.from) && row.Window.Before(sc.to) {
+					steps[stepOf{r.Name, "", a.startOf(row.Window)}] = true
+				}
+				if what == model.GaveUpCallerKeys {
+					callers[row.Window] = true
+				}
+			}
+		}
+		before, after := r.Align(sc.from.Add(-stitch.Reach), sc.to.Add(stitch.Reach))
+		if !r.IsCoarsened(before, after) { // then joins have flagged nothing either
+			continue
+		}
+		flags := &scanner{Engine: e, region: r.Name, table: sums.GaveUp}
+		for _, p := range slices.Concat(r.Coarsened(before, sc.from), r.JoinedPieces(sc.from, sc.to, q.Step), r.Coarsened(sc.to, after)) {
+			if err := flags.scan(ctx, &p, note); err != nil {
 				return nil, err
 			}
 		}
 	}
+	a.markCallees(own, ownCallers, all)
+	a.markCallees(others, otherCallers, all)
 	if len(others) > 0 {
-		loose, err := e.hasLooseEnds(ctx, all, q, &s.usage)
+		loose, err := e.hasLooseEnds(ctx, all, q, flagged, &s.usage)
 		if err != nil {
 			return nil, err
 		}
@@ -57,11 +78,25 @@ func (e *Engine) lostKeys(ctx context.Context, s *selection, q SumsQuery) ([]*Se
 	return a.lacking(own, KeysLost), nil
 }
 
+// markCallees adds the steps with unjoined fragments that may be called from some windows. A call counts in its callee's window.
+func (a *adder) markCallees(steps map[stepOf]bool, callers map[time.Time]bool, scopes []scope) {
+	windows := slices.SortedFunc(maps.Keys(callers), time.Time.Compare)
+	for i := 0; i < len(scopes) && len(windows) > 0; i++ {
+		for _, w := range scopes[i].WithOrphans(scopes[i].from, scopes[i].to) {
+			if at, _ := slices.BinarySearchFunc(windows, w.Add(-stitch.Reach), time.Time.Compare); at < len(windows) && !windows[at].After(w.Add(stitch.Reach)) {
+				steps[stepOf{scopes[i].Name, "", a.startOf(w)}] = true
+			}
+		}
+	}
+}
+
 // hasLooseEnds reports whether a service has more spans at q's end of calls than calls whose other end is known.
-func (e *Engine) hasLooseEnds(ctx context.Context, scopes []scope, q SumsQuery, u *usage) (bool, error) {
+// If it has fewer, they say nothing: it makes calls without client spans, or several with one. As a
+// client may have more callees than were joined, a caller also has loose ends if it or a callee is flagged.
+func (e *Engine) hasLooseEnds(ctx context.Context, scopes []scope, q SumsQuery, flagged map[string]bool, u *usage) (bool, error) {
 	f := Filter{Service: q.Service}
 	ends := SumsQuery{Filter: f, Table: sums.Totals, By: ByKind | ByNested, CountsOnly: true}
-	calls := SumsQuery{Filter: f, Table: q.Table, By: ByKind, CalleeSide: true, Peers: true, CountsOnly: true}
+	calls := SumsQuery{Filter: f, Table: q.Table, By: ByKind | ByName, CalleeSide: true, Peers: true, CountsOnly: true}
 	spans, spansErr := e.addUp(ctx, ends, scopes, u)
 	known, knownErr := e.addUp(ctx, calls, scopes, u)
 	isEnd := span.Kind.Serves
@@ -69,6 +104,7 @@ func (e *Engine) hasLooseEnds(ctx context.Context, scopes []scope, q SumsQuery, 
 		isEnd = span.Kind.Calls
 	}
 	var loose int64
+	touched := q.Table == sums.Calls && (flagged[q.Service] || slices.ContainsFunc(known, func(s *Series) bool { return flagged[s.Name] }))
 	for _, s := range spans {
 		if isEnd(s.Kind) && !s.Nested {
 			loose += int64(s.Points[0].Count)
@@ -79,5 +115,5 @@ func (e *Engine) hasLooseEnds(ctx context.Context, scopes []scope, q SumsQuery, 
 			loose -= int64(s.Points[0].Count)
 		}
 	}
-	return loose > 0, cmp.Or(spansErr, knownErr)
+	return loose != 0 || touched, cmp.Or(spansErr, knownErr)
 }

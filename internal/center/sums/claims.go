@@ -14,6 +14,7 @@ type Claims struct {
 	List    []stitch.Claim
 	party   *Party
 	parents []*end
+	tops    []*end // of their fragments
 }
 
 // Found takes the parents that one model holds, in the order of List. One that it lacks has no Row. encodedDecks is the model's File.Decks.
@@ -34,6 +35,7 @@ func (cs *Claims) Found(parents []model.Cut, encodedDecks func() ([]byte, error)
 	}
 	for i, c := range parents {
 		if c.Row == nil {
+			cs.tops[i].underFlat = cs.tops[i].underFlat || c.Coarsened
 			continue
 		}
 		if (c.Open || c.Led && c.Lead.Open) && ds == nil {

@@ -60,6 +60,8 @@ type end struct {
 	isNew  bool
 	parent *end // of a fragment with a claim, if it was found
 	lead   *end // of such a parent, if it is Led
+
+	underFlat bool // of such a fragment: its parent may have been counted flat
 }
 
 // gathering finds the ends that the new ones bear on: those with their keys and, in the region's
@@ -317,7 +319,7 @@ func (g *gathering) follow(p *Party, cuts Cuts, groups map[uint64]bool) error {
 	if len(claims) == 0 {
 		return nil
 	}
-	found := &Claims{List: claims, party: p, parents: make([]*end, len(claims))}
+	found := &Claims{List: claims, party: p, tops: tops, parents: make([]*end, len(claims))}
 	err := p.Claimed(found)
 	for i, top := range tops {
 		top.parent = found.parents[i]

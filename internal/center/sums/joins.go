@@ -69,6 +69,7 @@ func Join(parties []*Party) (*Joins, error) {
 			j.add(c, 0)
 		}
 	}
+	j.flagUnclaimed(ends)
 	return j, nil
 }
 
@@ -141,12 +142,15 @@ func (j *Joins) answered(caller, callee *end, undo Marks) {
 func (j *Joins) addSpan(e *end, isNested bool, marks Marks, v *Value) {
 	for i, k := range spanKeys(e.row, e.sampling, isNested) {
 		k.Marks |= marks
-		row := spanRow{e.name, e.window, spanTables[i], k}
-		if j.spans[row] == nil {
-			j.spans[row] = new(pile)
-		}
-		j.spans[row].add(v)
+		j.addRow(spanRow{e.name, e.window, spanTables[i], k}, v)
 	}
+}
+
+func (j *Joins) addRow(row spanRow, v *Value) {
+	if j.spans[row] == nil {
+		j.spans[row] = new(pile)
+	}
+	j.spans[row].add(v)
 }
 
 // Empty reports whether no sum changes.

@@ -50,7 +50,7 @@ type Entry struct {
 type Owner struct {
 	Name  string
 	Hash  uint64
-	Marks uint8 // for the caller
+	Marks uint16 // for the caller
 
 	entries     []uint32
 	rules       rules

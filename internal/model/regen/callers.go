@@ -2,6 +2,7 @@ package regen
 
 import (
 	"context"
+	"slices"
 
 	"tracefold/internal/model"
 	"tracefold/internal/model/call"
@@ -11,6 +12,7 @@ import (
 
 // Callers sets callers[i] to the span that claims[i] describes, if m holds it.
 // If folding left several rows that it may have, only its service, kind and status are right, and its row is Unknown.
+// If it is not found, and may have been counted flat, it has no Row and is Coarsened.
 func Callers(ctx context.Context, m *model.Model, claims []stitch.Claim, callers []model.Cut) (err error) {
 	defer catch(&err)
 	e, wanted := newEngine(ctx, []Source{{Model: m}}, 0, false), map[entryKey][]int{}
@@ -35,6 +37,16 @@ func Callers(ctx context.Context, m *model.Model, claims []stitch.Claim, callers
 				}
 			}
 		}
+	}
+	if !slices.ContainsFunc(callers, func(c model.Cut) bool { return c.Row == nil }) {
+		return nil
+	}
+	flat := map[int64]bool{}
+	for _, c := range must(m.Flat()).Cells {
+		flat[c.Window] = true
+	}
+	for i, c := range claims {
+		callers[i].Coarsened = callers[i].Row == nil && flat[c.Window]
 	}
 	return nil
 }
