@@ -10,7 +10,7 @@
 
 **Fix.** They are kept for two days, as far as the disks have room; see [the design](../remembering-spans.md).
 
-**Cost.** An edge's disk fills to two thirds of its budget, and a node that is replaced has that much more to copy. A very late span costs a read.
+**Cost.** An edge's disk fills to two thirds of its budget, and a node that is replaced has that much more to copy before it is ready. A very late span costs a read.
 
 **What is left.** A day takes about 2.3 MB of disk for each span a second, over all nodes and copies. With less, or past 32,768 files, the oldest go, and late spans of their time are marked as before.
 

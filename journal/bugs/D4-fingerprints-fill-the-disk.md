@@ -12,7 +12,9 @@
 
 That left a refusal of up to 16 minutes after a burst. So intake is now [paced](../remembering-spans.md#the-pace) to what the disks can keep for a horizon, and a pause lasts two minutes at most.
 
-**Cost.** On small disks, a burst is refused once it is a tenth of the disks above the steady rate, though more would have fitted for a time. A load whose segments need over a third of the disks is still partly refused
+**Cost.** On small disks, a burst is refused once it is a tenth of the disks above the steady rate, though more would have fitted for a time.
+The steady rate is lower too. Disks of 93 MiB, which the case sized for 10,000 spans/s, now take about 5,000. Wider fingerprints alone would have left about 8,000, by arithmetic.
+A load whose segments need over a third of the disks is still partly refused
 after an overload, as are all if the disks shrink, until fingerprints get old. A long overload on small disks spends up to about a tenth of the cores, by estimate, on requests that are refused.
 
 **Tests.** `TestFingerprintsThatFillTheDisksExpireAndAResendIsTakenMeanwhile` in `test/sim`, `TestTheHorizonWaitsForTheQuotaOnlyWhileThereIsRoom` in `internal/edge/leader`; the cases `review/full_disk_deadlock` and `review/overload_fills_disk`. For the pace, `TestPushBackEndsSoonAfterABurstHasFilledTheDisks` in `test/sim` and `TestThePaceBoundsFingerprintsAndEveryPause` in `internal/edge/leader`.
