@@ -121,7 +121,7 @@ func (s *Server) serveConn(ctx context.Context, raw net.Conn) {
 	defer s.creds.CloseIfWithdrawn(ctx, &state, raw)()
 	region := sender.Region
 	for told := 0; ; {
-		_ = c.SetDeadline(time.Now().Add(2 * idleLimit))
+		_ = c.SetDeadline(time.Now().Add(centerIdleLimit))
 		req, err := readFrame(c)
 		if err != nil {
 			return

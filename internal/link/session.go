@@ -14,8 +14,10 @@ import (
 
 const (
 	// idleLimit is how long the shipper keeps a connection that it does not use.
-	// It spans the pause between two windows. The center waits twice as long.
-	idleLimit = 75 * time.Second
+	// A NAT may forget one after 30 s, and keep-alives could not be counted in the rate.
+	idleLimit = 25 * time.Second
+	// centerIdleLimit is how long the center keeps it. Earlier releases reuse one after 75 s.
+	centerIdleLimit = 150 * time.Second
 	// callLimit is how long the center may work on one message.
 	callLimit = time.Minute
 )
@@ -123,16 +125,17 @@ func (s *session) chargeResends(c *conn, reply frame) {
 	}
 }
 
-// connection returns an idle connection, or else a new one.
+// connection returns an idle connection, or else a new one. They take turns, so that
+// heartbeats keep a dozen of them in use between two windows.
 func (s *session) connection() (*conn, error) {
 	s.mu.Lock()
 	for len(s.idle) > 0 && time.Since(s.idle[0].used) > idleLimit {
 		s.idle[0].close()
 		s.idle = s.idle[1:]
 	}
-	if n := len(s.idle); n > 0 {
-		c := s.idle[n-1]
-		s.idle = s.idle[:n-1]
+	if len(s.idle) > 0 {
+		c := s.idle[0]
+		s.idle = s.idle[1:]
 		s.mu.Unlock()
 		return c, nil
 	}

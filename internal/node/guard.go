@@ -25,12 +25,21 @@ func (e Env) Guard() access.Guard {
 	return e.guard(e.Config.Token, e.tokens, pki.Operator)
 }
 
-// MonitorGuard returns who may see the node's own metrics, profiles and status.
+// MonitorGuard returns who may see the node's own metrics and status.
 func (e Env) MonitorGuard() access.Guard {
 	if e.Config.MonitorTokenFile == "" {
 		return e.guard(e.Config.Token, e.tokens, pki.Operator)
 	}
 	return e.guard(e.Config.MonitorToken, e.monitorTokens, pki.Operator)
+}
+
+// profileGuard is MonitorGuard for the node's own profiles, which are costly to make. No client's token opens them.
+func (e Env) profileGuard() access.Guard {
+	g := e.MonitorGuard()
+	if e.Config.MonitorTokenFile == "" && g.Tokens != nil {
+		g.Tokens = func() []string { return nil }
+	}
+	return g
 }
 
 // guard takes the configured tokens, or those of their file if it is followed.

@@ -17,12 +17,19 @@ import (
 
 // These are the settings that the first release wrote.
 func TestASendersTokenDoesNotReadANodesProfiles(t *testing.T) {
-	testenv.KnownBug(t, "E6")
 	env := Env{Config: config.Node{Role: pki.Edge, Token: "of-senders"}}
 	r, answer := httptest.NewRequest(http.MethodGet, "/debug/pprof/heap", nil), httptest.NewRecorder()
 	r.Header.Set("Authorization", "Bearer of-senders")
 	if env.Routes(nil).ServeHTTP(answer, r); answer.Code == http.StatusOK {
 		t.Errorf("a sender read %d bytes of the node's heap profile", answer.Body.Len())
+	}
+}
+
+func TestAGroupOfTheFirstReleaseTakesNoTokenInTheClear(t *testing.T) {
+	testenv.KnownBug(t, "E6")
+	env := Env{Config: config.Node{Role: pki.Edge, HTTP: "edge:4318", Token: "of-senders"}}
+	if env.Guard().Allow("Bearer of-senders", nil) {
+		t.Error("a token was taken without TLS, beyond loopback")
 	}
 }
 

@@ -1,11 +1,15 @@
 # D21: stalls on a silent name server or an idle link
 
-**Status:** open.
+**Status:** partly fixed: the three stalls are open.
 
 **Found by** a model's reading of this journal ([voter-recovery](../voter-recovery.md), [fault-check](../fault-check.md)).
 
-**How it shows.** The voter had not joined after 3 minutes. A NAT that forgot the link after 30 s delayed a window by 17 s. Once each, a voter stayed out for 23 s, a resumed voter vanished, and a model waited 74 s with the link up.
+**How it showed.** The voter had not joined after 3 minutes. A NAT that forgot the link after 30 s delayed a window by 17 s. Once each, a voter stayed out for 23 s, a resumed voter vanished, and a model waited 74 s with the link up.
 
-**Cause.** etcd dials for 2 s and a look-up takes 5, and no other call teaches the resolver (`node/peer/resolver.go`). The link turns keep-alives off, as it cannot count them.
+**Cause.** etcd dials for 2 s and a look-up waits 5 for a silent server. The look-up was then cancelled, so it never asked the next one. The link reused a connection after 75 s, and has no keep-alives, as it cannot count them.
 
-**Tests.** None. It was not shown again. The name server and the NAT need a network that the simulation lacks, and the three stalls have no known trigger.
+**Fix.** A cancelled look-up goes on, and so teaches the resolver. With a silent and an answering server, look-ups of 2 s never succeeded before, and now do after 6 s. The link's connections take turns, so heartbeats keep a dozen in use, and the rest are replaced after 25 s.
+
+**Cost.** A link with over a dozen connections makes the others anew for each window.
+
+**Tests.** None shows the three stalls, which have no known trigger. `TestALookUpThatWasGivenUpStillAsksTheNextServer` in `internal/node/peer` and `TestANATThatForgetsIdleConnectionsDelaysNoWindow` in `internal/link` show the rest.

@@ -1,11 +1,17 @@
 # E4: a withdrawn certificate keeps some access
 
-**Status:** partly fixed: a running node keeps every withdrawal that it has read, also while its own certificate cannot be loaded. Open: the raft port, the signature, and a node that starts without the list.
+**Status:** fixed.
 
 **Found by** a model's reading of this journal ([credentials](../credentials.md)).
 
-**How it shows.** With the list deleted, a running node admits the certificate again.
+**How it showed.** With the list deleted, a running node admits the certificate again.
 
-**Cause.** A missing list reads as empty, and its signature is not checked (`node/pki/withdraw.go`). etcd looks at the list only in a handshake, and only if it was there at the start.
+**Cause.** A missing list read as empty. etcd looked at the list only in a handshake, and only if it was there at the start.
 
-**Tests.** None shows what is open. `TestAWithdrawalOutlivesItsFile` in `internal/node/pki` shows the rest.
+**Fix.** A running node keeps every withdrawal that it has read. The members of a group pass the list on, checking its signature, and each keeps a copy in its directory. We serve the raft port ourselves, with the rules of the peer port. A voter that shows only a withdrawn certificate is removed from etcd, which ends the connections that etcd dialled to it. The file beside `ca.crt` is still trusted for where it is, as that certificate is.
+
+**Cost.** A withdrawal cannot be taken back by deleting the file. One node of each group must still be given it.
+
+**What failed.** etcd's `CutPeer` and `MendPeer` cannot be called twice: the voter then never stopped. Restarting every voter at a withdrawal would make an outage of each sender's certificate.
+
+**Tests.** `TestAWithdrawalAtOneNodeClosesEveryRaftPort`, `TestAWithdrawalHoldsAfterAStartWithoutTheList` and `TestAVoterWhoseCertificateIsWithdrawnLeavesEtcd` in `internal/node/coord`. `TestAWithdrawalOutlivesItsFile` and `TestOnlyTheAuthoritysListIsLearnt` in `internal/node/pki`.

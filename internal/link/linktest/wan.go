@@ -22,6 +22,9 @@ type WAN struct {
 	// would limit it, and LinkBytes what all can. Zero is no limit.
 	StreamBytes, LinkBytes int
 
+	// ForgetAfter makes a black hole of a connection on which the region sends nothing for that long, as a NAT does.
+	ForgetAfter time.Duration
+
 	mu      sync.Mutex
 	link    *rate.Limiter
 	hosts   map[string]*rate.Limiter
@@ -192,7 +195,12 @@ func (w *WAN) relay(life context.Context, end func(), direction int, from, to ne
 	}()
 	defer end()
 	limits := append([]*rate.Limiter{limiter(w.StreamBytes)}, shared...)
+	last := time.Now()
 	for p := range queue {
+		if direction == 0 && w.ForgetAfter > 0 && time.Since(last) > w.ForgetAfter {
+			continue
+		}
+		last = time.Now()
 		fails := func(l *rate.Limiter) bool { return l.WaitN(life, len(p.data)) != nil }
 		if !clock.Sleep(life, time.Until(p.due)) || slices.ContainsFunc(limits, fails) || w.await(life) != nil {
 			return

@@ -55,6 +55,7 @@ type report struct {
 	Voters         []Voter
 	Outgrew        []string // the list that Voters stands in for
 	Lone           string   // see state
+	Withdrawn      int      // the length of its list of withdrawn certificates
 
 	// About its disk. See state.
 	origin
@@ -89,6 +90,7 @@ func (n *node) report() report {
 	r.Epoch, r.Pledged, r.Trust, r.Old, r.Copied = s.Epoch, s.Pledged, min(r.Trust, s.Trust), s.Old, s.Copied
 	r.origin, r.Intact, r.Current = n.origin(), r.Intact && s.Trust == sound, s.Current
 	r.Seated, r.Served, r.Lone = s.Seated, s.Seat != "" && s.Saw.Opening >= s.Seated, s.Lone
+	_, r.Withdrawn = n.Peer.Credentials().WithdrawnList()
 	if s.Grown != nil {
 		r.Outgrew = s.Grown.From
 	}
@@ -156,7 +158,7 @@ func (n *node) ask(ctx context.Context, v Voter) (report, error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	r, err := peer.CallJSON[hello, report](ctx, n.Peer, n.addrOf(v), reportPath, h)
-	if err == nil && r.Name != v.Name {
+	if n.shareWithdrawn(ctx, v, r, err); err == nil && r.Name != v.Name {
 		err = fmt.Errorf("%s is node %q, not %q", v.Addr, r.Name, v.Name)
 	}
 	if err == nil {
@@ -269,6 +271,7 @@ func (n *node) beat(ctx context.Context) {
 		if server != nil {
 			n.disk.reserve(server)
 		}
+		_, _ = n.keepWithdrawn() // a failing disk is reported below
 		// Starting from the time keeps the beats rising even if everybody forgets them.
 		err := n.disk.update(func(s *state) {
 			s.Seen, s.Authority = seen, n.Peer.Credentials().Issuer()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -49,6 +50,7 @@ func init() {
 type server struct {
 	etcd *embed.Etcd
 	grpc *grpc.Server
+	raft *http.Server
 
 	digest atomic.Pointer[digest] // the last at a multiple of compareEvery
 	stop   context.CancelFunc     // of what watches over etcd
@@ -75,15 +77,14 @@ func (n *node) etcdConfig() *embed.Config {
 	addr, creds := n.Voters[n.index].RaftAddr, n.Peer.Credentials()
 	cfg := embed.NewConfig()
 	cfg.Name, cfg.Dir = n.Name, n.disk.etcdDir()
-	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = []url.URL{raftURL(bindAddr(addr))}, []url.URL{raftURL(addr)}
+	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = nil, []url.URL{raftURL(addr)} // see serveRaft
 	cfg.ListenClientUrls, cfg.AdvertiseClientUrls = nil, nil
 	cfg.InitialCluster = cfg.InitialClusterFromName(n.Name)
-	group := creds.Identity().GroupName()
 	cfg.PeerTLSInfo = transport.TLSInfo{
 		CertFile: creds.Files().Cert, KeyFile: creds.Files().Key, TrustedCAFile: creds.Files().CA,
-		ClientCertAuth: true, ServerName: group, AllowedHostnames: []string{group}, SkipClientSANVerify: true,
+		ServerName: creds.Identity().GroupName(),
 	}
-	if list := creds.Files().Withdrawn(); exists(list) {
+	if list, err := n.keepWithdrawn(); err == nil {
 		cfg.PeerTLSInfo.CRLFile = list
 	}
 	cfg.TlsMinVersion = "TLS1.3"
@@ -102,12 +103,17 @@ func (n *node) etcdConfig() *embed.Config {
 }
 
 func (n *node) startServer(cfg *embed.Config) error {
-	e, err := embed.StartEtcd(cfg)
+	raft, err := n.listenRaft()
 	if err != nil {
 		return fmt.Errorf("starting etcd: %w", err)
 	}
+	e, err := embed.StartEtcd(cfg)
+	if err != nil {
+		return errors.Join(fmt.Errorf("starting etcd: %w", err), raft.Close())
+	}
 	s := &server{etcd: e, grpc: v3rpc.Server(e.Server, nil, nil, grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(window),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingAfter / 2, PermitWithoutStream: true}))}
+	s.raft = n.serveRaft(s, raft)
 	queue := peer.NewQueue(n.Addr)
 	go func() { _ = s.grpc.Serve(queue) }() // ends with stopServer
 	n.Peer.HandleStream(etcdPath, func(ctx context.Context, conn net.Conn) {
@@ -142,7 +148,7 @@ func (n *node) failed(s *server, why error) {
 
 // tryRaftPort keeps a voter that could never run etcd from taking part in an opening.
 func (n *node) tryRaftPort() error {
-	l, err := net.Listen("tcp", bindAddr(n.Voters[n.index].RaftAddr))
+	l, err := n.listenRaft()
 	if err != nil {
 		return fmt.Errorf("%w etcd: %w", errFatal, err)
 	}
@@ -189,6 +195,7 @@ func (n *node) stopServer() {
 	case <-time.After(farewellTimeout):
 	}
 	s.etcd.Server.HardStop()
+	_ = s.raft.Close()
 	s.etcd.Close()
 }
 

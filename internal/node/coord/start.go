@@ -127,6 +127,7 @@ func start(ctx context.Context, cfg Config) (*Cluster, error) {
 }
 
 func (n *node) join(ctx context.Context) error {
+	_, _ = n.keepWithdrawn() // beat tries again
 	enter := n.awaitGroup
 	if n.index >= 0 {
 		enter = n.startVoter

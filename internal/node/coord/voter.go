@@ -38,6 +38,7 @@ func (n *node) startVoter(ctx context.Context) error {
 		return err
 	}
 	peer.HandleJSON(n.Peer, reportPath, n.serveReport)
+	peer.HandleJSON(n.Peer, withdrawnPath, n.serveWithdrawn)
 	peer.HandleJSON(n.Peer, admitPath, n.serveAdmit)
 	peer.HandleJSON(n.Peer, pledgePath, n.servePledge)
 	peer.HandleJSON(n.Peer, stopWaitingPath, n.serveStopWaiting)

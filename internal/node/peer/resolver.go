@@ -31,6 +31,9 @@ func (s *nameServers) dial(ctx context.Context, network, server string) (net.Con
 	if !s.worthAsking(server) {
 		return nil, errSilent
 	}
+	if network == "udp" { // a look-up that its caller has given up still finds out which server answers
+		ctx = context.WithoutCancel(ctx)
+	}
 	conn, err := new(net.Dialer).DialContext(ctx, network, server)
 	if udp, ok := conn.(*net.UDPConn); ok {
 		return query{udp, s, server}, nil

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"context"
 	"errors"
 	"net"
 	"testing"
@@ -35,4 +36,17 @@ func TestASilentNameServerIsPassedOverWhileAnotherAnswers(t *testing.T) {
 	if !asked(second, false) || !asked(first, true) {
 		t.Error("the first server was passed over when the second fell silent")
 	}
+}
+
+// etcd gives up after 2 s, and the next server's turn comes after 5.
+func TestALookUpThatWasGivenUpStillAsksTheNextServer(t *testing.T) {
+	server := must(net.ListenPacket("udp", "127.0.0.1:0"))
+	defer server.Close()
+	ctx, giveUp := context.WithCancel(t.Context())
+	giveUp()
+	conn, err := NewResolver().Dial(ctx, "udp", server.LocalAddr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn.Close()
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -29,9 +30,11 @@ type Credentials struct {
 }
 
 type keys struct {
-	pair      tls.Certificate
-	roots     *x509.CertPool
-	withdrawn withdrawn
+	pair        tls.Certificate
+	roots       *x509.CertPool
+	authorities []*x509.Certificate // those of roots
+	withdrawn   withdrawn
+	list        *x509.RevocationList // the longest that one of the authorities has signed, or nil
 }
 
 // Load reads PEM files. ca may hold several authorities.
@@ -58,8 +61,8 @@ func (f Files) load() (*keys, error) {
 	if err != nil {
 		return nil, fmt.Errorf("certificate %s with key %s and authority %s: %w", f.Cert, f.Key, f.CA, err)
 	}
-	k.withdrawn, err = readWithdrawn(f.Withdrawn())
-	return k, err
+	list, err := readList(f.Withdrawn())
+	return k.with(list), err
 }
 
 // readPEM refuses a byte order mark by name: etcd reads the same files, and would
@@ -84,7 +87,13 @@ func (b Bundle) parse() (*keys, error) {
 	if _, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: roots}); err != nil {
 		return nil, err
 	}
-	return &keys{pair: pair, roots: roots}, identityOf(pair.Leaf).validate()
+	k := &keys{pair: pair, roots: roots}
+	for block, rest := pem.Decode(b.CA); block != nil; block, rest = pem.Decode(rest) {
+		if cert, err := x509.ParseCertificate(block.Bytes); err == nil {
+			k.authorities = append(k.authorities, cert)
+		}
+	}
+	return k, identityOf(pair.Leaf).validate()
 }
 
 func (c *Credentials) current() *keys {
@@ -96,10 +105,8 @@ func (c *Credentials) current() *keys {
 	c.loaded = time.Now()
 	k, err := c.files.load()
 	// A withdrawal holds whatever becomes of the files, and waits for no renewal that is half done.
-	list, _ := readWithdrawn(c.files.Withdrawn()) // load has reported a failure
-	kept := *c.keys
-	kept.withdrawn = kept.withdrawn.with(list)
-	c.keys = &kept
+	list, _ := readList(c.files.Withdrawn()) // load has reported a failure
+	c.keys = c.keys.with(list)
 	if err == nil && !identityOf(k.pair.Leaf).SameGroup(identityOf(c.keys.pair.Leaf)) {
 		err = fmt.Errorf("%s is now for the %v", c.files.Cert, identityOf(k.pair.Leaf))
 	}
@@ -107,8 +114,9 @@ func (c *Credentials) current() *keys {
 		slog.Warn("keeping the certificate loaded earlier", "err", err)
 		return c.keys
 	}
-	k.withdrawn, c.keys = kept.withdrawn, k
-	return k
+	k.withdrawn = c.keys.withdrawn
+	c.keys = k.with(c.keys.list)
+	return c.keys
 }
 
 // Identity returns whom the certificate speaks for.
@@ -160,7 +168,7 @@ func (c *Credentials) ClientTLS(server Identity) *tls.Config {
 
 func (c *Credentials) verify(state tls.ConnectionState) error {
 	if c.Withdrawn(&state) {
-		return fmt.Errorf("the certificate of the %v has been withdrawn", identityOf(state.PeerCertificates[0]))
+		return fmt.Errorf("the certificate of the %v %w", identityOf(state.PeerCertificates[0]), ErrWithdrawn)
 	}
 	return nil
 }

@@ -21,12 +21,17 @@ import (
 )
 
 // WithdrawnFile lies beside the authority's certificate. It is a revocation list in DER,
-// which etcd can read too. Like that certificate, it is trusted for where it is.
+// which etcd can read too. Like that certificate, it is trusted for where it is. A list from
+// anywhere else must have the authority's signature.
 const WithdrawnFile = "ca.crl"
 
 type withdrawn []x509.RevocationListEntry
 
-func readWithdrawn(path string) (withdrawn, error) {
+// ErrWithdrawn ends a handshake with a withdrawn certificate.
+var ErrWithdrawn = errors.New("has been withdrawn")
+
+// readList returns nil if there is no file.
+func readList(path string) (*x509.RevocationList, error) {
 	der, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -37,7 +42,53 @@ func readWithdrawn(path string) (withdrawn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w; copy it again, as a binary file", path, err)
 	}
-	return list.RevokedCertificateEntries, nil
+	return list, nil
+}
+
+func entriesOf(list *x509.RevocationList) withdrawn {
+	if list == nil {
+		return nil
+	}
+	return list.RevokedCertificateEntries
+}
+
+// with returns k with the withdrawals of list, which may be nil.
+func (k *keys) with(list *x509.RevocationList) *keys {
+	next := *k
+	if next.withdrawn = k.withdrawn.with(entriesOf(list)); k.extendedBy(list) {
+		next.list = list
+	}
+	return &next
+}
+
+// extendedBy reports whether list is longer than k's, and signed. The first release's authorities may not sign lists, so only the key counts.
+func (k *keys) extendedBy(list *x509.RevocationList) bool {
+	return len(entriesOf(list)) > len(entriesOf(k.list)) && slices.ContainsFunc(k.authorities, func(ca *x509.Certificate) bool {
+		return ca.CheckSignature(list.SignatureAlgorithm, list.RawTBSRevocationList, list.Signature) == nil
+	})
+}
+
+// WithdrawnList returns the longest signed list that the node has seen, in DER, and its length. c may be nil.
+func (c *Credentials) WithdrawnList() (der []byte, length int) {
+	if c != nil {
+		if list := c.current().list; list != nil {
+			return list.Raw, len(entriesOf(list))
+		}
+	}
+	return nil, 0
+}
+
+// Learn takes in another's WithdrawnList. It ignores whatever is not a longer list with the authority's signature. c may be nil.
+func (c *Credentials) Learn(der []byte) {
+	list, err := x509.ParseRevocationList(der)
+	if c == nil || err != nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.keys.extendedBy(list) {
+		c.keys = c.keys.with(list)
+	}
 }
 
 func (w withdrawn) has(cert *x509.Certificate) bool {
@@ -54,10 +105,11 @@ func (w withdrawn) with(other withdrawn) withdrawn {
 // Withdraw adds the certificates in the given files to the list in dir, where the
 // authority is saved. It writes the whole list there, and into each of the other directories.
 func (a *Authority) Withdraw(dir string, files []string, others ...string) error {
-	list, err := readWithdrawn(filepath.Join(dir, WithdrawnFile))
+	saved, err := readList(filepath.Join(dir, WithdrawnFile))
 	if err != nil {
 		return err
 	}
+	list := entriesOf(saved)
 	for _, file := range files {
 		cert, err := a.readIssued(file)
 		if err != nil {

@@ -2,6 +2,7 @@ package pki
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,4 +28,20 @@ func TestAWithdrawalOutlivesItsFile(t *testing.T) {
 			t.Error("the list went missing, and the withdrawn certificate got in again")
 		}
 	})
+}
+
+func TestOnlyTheAuthoritysListIsLearnt(t *testing.T) {
+	authority, id := must(NewAuthority()), Identity{Role: Center, Name: "c1"}
+	files := must(must(authority.Issue(id, nil)).Save(t.TempDir(), "c1"))
+	creds := must(Load(files.CA, files.Cert, files.Key))
+	for want, signer := range []*Authority{must(NewAuthority()), authority} {
+		other := must(must(signer.Issue(id, nil)).Save(t.TempDir(), "c2"))
+		if err := signer.Withdraw(filepath.Dir(other.CA), []string{other.Cert}); err != nil {
+			t.Fatal(err)
+		}
+		creds.Learn(must(os.ReadFile(other.Withdrawn())))
+		if _, got := creds.WithdrawnList(); got != want {
+			t.Errorf("the list has %d entries, not %d", got, want)
+		}
+	}
 }

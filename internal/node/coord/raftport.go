@@ -1,0 +1,122 @@
+package coord
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"tracefold/internal/base/clock"
+	"tracefold/internal/base/vfs"
+	"tracefold/internal/node/peer"
+	"tracefold/internal/node/pki"
+)
+
+// etcd would check a certificate only in the handshake, and only against a list that was there when it
+// started. So this package serves the raft port itself, and the members pass the list on to each other.
+
+const withdrawnPath = "/coord/withdrawn"
+
+func (n *node) listenRaft() (net.Listener, error) {
+	return transport.NewTimeoutListener(bindAddr(n.Voters[n.index].RaftAddr), "http", nil, rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout)
+}
+
+// serveRaft serves the other voters' etcd until the returned server is closed.
+func (n *node) serveRaft(s *server, l net.Listener) *http.Server {
+	creds, routes := n.Peer.Credentials(), etcdhttp.NewPeerHandler(s.etcd.GetLogger(), s.etcd.Server)
+	var watches sync.Map // by connection: how to stop watching it
+	port := &http.Server{Handler: routes, ReadHeaderTimeout: rafthttp.ConnReadTimeout, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			secure, _ := conn.(*tls.Conn)
+			if stop, watched := watches.Load(conn); watched && state == http.StateClosed {
+				watches.Delete(conn)
+				stop.(func())()
+			} else if !watched && state == http.StateActive {
+				shown := new(secure.ConnectionState())
+				watches.Store(conn, creds.CloseIfWithdrawn(context.Background(), shown, notifyingConn{secure.NetConn(), func() { go n.recheck(shown) }}))
+			}
+		}}
+	go func() { _ = port.Serve(tls.NewListener(l, creds.ServerTLS(creds.Identity().SameGroup))) }() // ends with stopServer
+	return port
+}
+
+// recheck expels the voter whose certificate has been withdrawn, unless it shows another.
+func (n *node) recheck(shown *tls.ConnectionState) {
+	id, _ := pki.Peer(shown)
+	i := slices.IndexFunc(n.Voters, func(v Voter) bool { return v.Name == id.Name })
+	for end := time.Now().Add(deadlockWait); i >= 0 && clock.Sleep(n.cluster.life, surveyTimeout); {
+		if _, err := n.ask(n.cluster.life, n.Voters[i]); err == nil {
+			return
+		} else if time.Now().After(end) {
+			n.expel(n.Voters[i])
+			return
+		}
+	}
+}
+
+// expel removes a voter's member, as nothing else ends the connections that etcd has dialled to it. A majority of members stays.
+func (n *node) expel(v Voter) {
+	s := n.running()
+	if s == nil || v.Name == n.Name || !s.admitting.TryLock() { // the next survey tries again
+		return
+	}
+	defer s.admitting.Unlock()
+	etcd, u := s.etcd.Server, raftURL(v.RaftAddr)
+	members := etcd.Cluster().Members()
+	voting := slices.DeleteFunc(slices.Clone(members), func(m *membership.Member) bool { return m.IsLearner })
+	for _, m := range members {
+		if m.PeerURLs[0] == u.String() && (m.IsLearner || len(voting) > n.majority()) {
+			slog.Warn("removing a voter from etcd until it has a certificate that is not withdrawn", "voter", v.Name)
+			ctx, cancel := context.WithTimeout(n.cluster.life, callTimeout)
+			_, _ = etcd.RemoveMember(ctx, uint64(m.ID))
+			cancel()
+		}
+	}
+}
+
+// shareWithdrawn follows each question to a voter, with its outcome.
+func (n *node) shareWithdrawn(ctx context.Context, v Voter, r report, err error) {
+	if errors.Is(err, pki.ErrWithdrawn) {
+		go n.expel(v)
+	}
+	creds := n.Peer.Credentials()
+	if list, count := creds.WithdrawnList(); err == nil && r.Withdrawn != count {
+		list, _ = peer.CallJSON[[]byte, []byte](ctx, n.Peer, n.addrOf(v), withdrawnPath, list) // a failure is tried again
+		creds.Learn(list)
+	}
+}
+
+func (n *node) serveWithdrawn(_ context.Context, list []byte) ([]byte, error) {
+	n.Peer.Credentials().Learn(list)
+	list, _ = n.Peer.Credentials().WithdrawnList()
+	return list, nil
+}
+
+// keepWithdrawn merges the list with the copy in the directory. It returns that copy's path, or "" if there is no list.
+func (n *node) keepWithdrawn() (string, error) {
+	creds, path := n.Peer.Credentials(), filepath.Join(n.disk.dir, pki.WithdrawnFile)
+	kept, _ := os.ReadFile(path) // a missing or damaged copy is written anew
+	creds.Learn(kept)
+	list, _ := creds.WithdrawnList()
+	if list == nil {
+		return "", nil
+	} else if bytes.Equal(list, kept) {
+		return path, nil
+	}
+	n.disk.writing.Lock()
+	defer n.disk.writing.Unlock()
+	return path, vfs.WriteAtomic(vfs.OS(n.disk.dir), pki.WithdrawnFile, list)
+}

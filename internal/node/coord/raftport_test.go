@@ -1,0 +1,87 @@
+package coord
+
+import (
+	"bufio"
+	"crypto/tls"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tracefold/internal/node/pki"
+)
+
+// withdraw puts a list with the certificate of creds beside one node's authority, and beside no other's.
+func (g *group) withdraw(creds *pki.Credentials, at string) {
+	dir := filepath.Dir(g.node(at).node.Peer.Credentials().Files().CA)
+	check(g.t, g.authority.Withdraw(dir, []string{creds.Files().Cert}))
+}
+
+// raftConn returns a function that reports whether one connection to a voter's raft port is still served.
+func (g *group) raftConn(voter int, creds *pki.Credentials) (served func() bool) {
+	conn, err := tls.Dial("tcp", g.voters[voter].RaftAddr, creds.ClientTLS(creds.Identity()))
+	if err != nil {
+		return func() bool { return false }
+	}
+	g.t.Cleanup(func() { conn.Close() })
+	answers := bufio.NewReader(conn)
+	return func() bool {
+		_ = conn.SetDeadline(time.Now().Add(time.Minute))
+		_, _ = io.WriteString(conn, "GET /members HTTP/1.1\r\nHost: raft\r\n\r\n")
+		answer, err := http.ReadResponse(answers, nil)
+		if err != nil {
+			return false
+		}
+		defer answer.Body.Close()
+		_, err = io.Copy(io.Discard, answer.Body)
+		return err == nil
+	}
+}
+
+func TestAWithdrawalAtOneNodeClosesEveryRaftPort(t *testing.T) {
+	g := three(t)
+	old := g.credentials(pki.Identity{Role: pki.Edge, Region: "r1", Name: "b"})
+	served, b := g.raftConn(0, old), g.node("b")
+	if !served() {
+		t.Fatal("the certificate never worked")
+	}
+	g.withdraw(old, "d")
+	eventually(t, "the open connection ends", func() bool { return !served() })
+	for voter := range g.voters {
+		eventually(t, "new ones are refused", func() bool { return !g.raftConn(voter, old)() })
+	}
+	if g.put("b", "k", "second"); b.Context().Err() != nil {
+		t.Fatal("b left the group, although it has another certificate")
+	}
+}
+
+func TestAWithdrawalHoldsAfterAStartWithoutTheList(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, "a")
+	g.start("a")
+	old := g.credentials(pki.Identity{Role: pki.Edge, Region: "r1", Name: "x"})
+	g.withdraw(old, "a")
+	eventually(t, "a keeps the list", func() bool { _, err := os.Stat(g.coordDir("a", pki.WithdrawnFile)); return err == nil })
+	g.stop("a")
+	if g.start("a"); g.raftConn(0, old)() { // each start has a new directory of credentials
+		t.Fatal("the withdrawn certificate was served")
+	}
+}
+
+func TestAVoterWhoseCertificateIsWithdrawnLeavesEtcd(t *testing.T) {
+	g := three(t)
+	names := g.leaderFirst()
+	victim := g.node(names[0]).node
+	etcd := victim.running().etcd.Server
+	g.withdraw(victim.Peer.Credentials(), "d")
+	eventually(t, "the others go on without it", func() bool {
+		g.put("d", "tick", "")
+		s := g.server(names[1])
+		return s != nil && s.etcd.Server.Cluster().Member(etcd.MemberID()) == nil
+	})
+	g.stop(names[0])
+	g.start(names[0]) // with a new certificate
+	g.expect(names[0], "k", "first")
+}
