@@ -22,7 +22,8 @@ A claim describes a piece, and any piece that fits will do. That is enough if no
 may make the late span nested or part of a call, and two like fragments of one trace are not the same.
 
 Finding the piece by the claim's tag would have left like pieces confused, and a late parent has no index to the claims under it. So the spans of a fragment on which its parent bears
-get keys in the reserve. With the reference load there are 2% more anchors.
+get keys in the reserve. With the reference load there are 2% more anchors. An independent test, run by a model, measured more:
+reserves 5% larger, and twice the answers at the center, as a server's own key meets its anchor. Requests with an unexported parent and 20 internal spans took 170 bytes of reserve each.
 
 It still keeps clear of [F6](bugs/F6-shared-ids.md)'s three open cases.
 

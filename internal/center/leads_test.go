@@ -30,10 +30,10 @@ func TestACallIsItsLeadsWhateverIsUnderThat(t *testing.T) {
 	for name, chain := range map[string][]string{
 		"set-up that names the host":     {get, "shop getconn client 1ms server.address=bank:8080", "shop dns client 1ms server.address=bank"},
 		"set-up under an internal span":  {get, "shop dial internal 2ms", "shop connect client 1ms server.address=bank"},
-		"set-up that names a proxy":      {get + " http.request.method=GET", "shop getconn client 1ms server.address=proxy:3128"},
+		"set-up that names a proxy":      {get + " http.request.method=GET", "shop http.getconn client 1ms server.address=proxy:3128"},
 		"an attempt":                     {get, "shop attempt internal 600ms", serve},
-		"an attempt that is a client":    {get, "shop attempt client 600ms", serve},
-		"two spans between":              {get, "shop retry internal 600ms", "shop attempt client 600ms", serve},
+		"an attempt that is a client":    {get, "shop attempt client 600ms failed", serve},
+		"two spans between":              {get, "shop retry internal 600ms", "shop attempt internal 600ms", serve},
 		"only the attempt fails":         {"shop GET client 700ms server.address=bank", "shop attempt client 600ms failed", serve},
 		"a database that sends its span": {"shop SELECT client 700ms failed db.namespace=bank", "shop attempt internal 600ms", serve},
 	} {

@@ -49,6 +49,7 @@ type Facts struct {
 	Failed          bool // for an anchor, see call.Making
 	// Of an anchor: it is part of a call that another span of its piece leads; it may be part of a call above its fragment.
 	Led, Loose bool
+	Between    bool         // of a Below: its parent is in its piece, and is no client or producer
 	Serving    call.Serving // of an anchor
 	Place      uint32       // from its Group's, of an open call and of a Below that may be part of a call
 	// Under is one more than the Place of the nearest such Below, or 0. That is above a Below, and at or above a Loose anchor.
@@ -187,8 +188,10 @@ func (f *endFinder) addBelow(c Cut, root uint32) {
 		todo = todo[:len(todo)-1]
 		path := f.path(v.shape)
 		below := f.at(c, Below, path)
-		if below.Under = v.under; !f.paths[path].loose {
-			if parent := f.unpacked.Paths[path].Parent; call.Crosses(f.spanOf(parent), f.spanOf(path)) {
+		parent := f.unpacked.Paths[path].Parent
+		below.Under, below.Between = v.under, parent >= 0 && !f.spanOf(parent).Kind.Calls()
+		if !f.paths[path].loose {
+			if call.Crosses(f.spanOf(parent), f.spanOf(path)) {
 				below.Caller, below.Bucket = f.at(c, Below, f.paths[parent].making.Caller(parent)).Row, f.deal(path)
 			}
 			f.Callees = append(f.Callees, below)

@@ -19,7 +19,7 @@ type outcome uint32
 
 const (
 	several  outcome = iota // or it is not known
-	noCallee                // they are part of others, or their own service answered them
+	noCallee                // no other service answered them directly
 	leftOpen
 	answeredBy // plus rowFacts.place's row
 )
@@ -40,7 +40,7 @@ func (w *noter) judgeOutcomes(u *unpacked, v Verdicts) {
 		for j := 0; m.Span != nil && j < len(s.Children); j++ {
 			shape := s.Children[j].Shape
 			child, of := &w.facts[u.Paths[u.Shapes[shape].Path].Row], noCallee
-			if m.Has(&child.Span) {
+			if m.Has(&child.Span) && !child.Kind.Calls() {
 				of = w.outcomes[shape]
 			} else if call.Crosses(m.Span, &child.Span) && m.AnsweredBy(&child.Span) {
 				of = child.place
@@ -67,9 +67,6 @@ func (w *noter) blockOutcomes(u *unpacked, v Verdicts, b *group.Block) {
 		}
 		s, o := &u.Shapes[shape], w.outcomes[shape]
 		if w.used[shape], todo = true, append(todo, s.Children...); v.spanOf(s.Path).Kind.Calls() {
-			if !v.leads(s.Path) {
-				o = noCallee
-			}
 			w.ofCells[s.Path], w.seen[s.Path] = w.ofCells[s.Path].and(o, !w.seen[s.Path]), true
 		}
 	}

@@ -8,10 +8,10 @@
 
 **Cause.** Any client span with a peer took its parent's call, and was a call of its own. The rules saw only a parent and its child.
 
-**Fix.** A call is followed down from the span that leads it (`call.Making`). A client span with a peer and no method or status code is part of a request above it, or of a call to the same peer. Pieces, flat cells and joins all use that one type.
+**Fix.** A call is followed down from the span that leads it (`call.Making`). A client span with a peer and no method or status code is part of a call to the same peer, and otelhttptrace's are part of any. Pieces, flat cells and joins all use that one type.
 
 **Cost.** Retries that are client spans with the lead's peer, and no method or status code, cannot be told from set-up spans. Those that nothing answers count as one call with their lead. Lists of cut calls keep version 3, with other fields. For a minute of the reference load at 30,000 spans a second, making the sums took 6.2 CPU-s where it took 5.5, on a busy machine, with [F13](F13-dealt-latency.md)'s fix. There are 2% more anchors.
 
-**Considered, or wrong at first.** Merging all nested client spans with one peer would have merged a wrapper's retries, which the conventions give a span each. Comparing peers alone misses a lead that is named by `peer.service`, and a proxy.
+**Considered, or wrong at first.** Merging all nested client spans with one peer would have merged a wrapper's retries, which the conventions give a span each. The first fix took any such span under a request for set-up, whatever it named, and merged sends to one topic through internal spans. An independent test, run by a model, showed that calls made in callbacks then vanished.
 
-**Tests.** `TestACallIsItsLeadsWhateverIsUnderThat`, with every cut of each chain, and `TestEachRequestUnderAClientIsACall` in `internal/center`.
+**Tests.** `TestACallIsItsLeadsWhateverIsUnderThat`, with every cut of each chain, `TestACallbacksCallIsAnother` and `TestEachRequestUnderAClientIsACall` in `internal/center`.

@@ -8,7 +8,7 @@
 
 **Cause.** The center remembered who has consumer spans for a topic by the service's name alone.
 
-**Fix.** It goes by region, namespace, environment and version too, in the model and in its memory.
+**Fix.** It goes by region, namespace, environment and version too, in the model and in its memory. A version whose `receive` spans have never counted is taken to be like the others. Without that, the first fix counted empty polls after each release (`TestANewVersionsEmptyPollsAreNoMessages`).
 
 **Cost.** Processes that agree in all of those, and differ in their instrumentation, are still taken for one.
 

@@ -8,10 +8,10 @@
 
 **Cause.** Without the callee's spans, the server behind it goes under the client, whose id it names. The center then knew two services at that address, and chose neither.
 
-**Fix.** The center remembers how often each answered, and who calls whom. It leaves out a service that the usual one calls, and that answers under a tenth as often. That holds in the model of the crash too.
+**Fix.** The center remembers how often each answered, and who calls whom. It leaves out a service that the usual one calls, that came after it, and that answered briefly and under a tenth as often. So after a second crash, more than 5 minutes later and within a day, the failures go to the host again. That holds in the model of the crash too.
 
 **Cost.** The table of who answered has a row for every pair of services. The one invented call stays: nothing tells it from a true one.
 
-**Considered, or wrong at first.** Going by counts alone would blame a gateway's busiest service for the failures of its rare ones, and an address's old owner for those of its new one.
+**Considered, or wrong at first.** Going by counts alone would blame a gateway's busiest service for the failures of its rare ones, and an address's old owner for those of its new one. The first fix did not ask when each came, and an independent test, run by a model, showed it doing that at an ingress (`TestTheBusiestServiceAtAnAddressIsNotBlamedForOneThatItCalls`).
 
 **Tests.** `TestAServiceBehindACalleeDoesNotTakeItsAddress` and `TestTwoServicesAtOneAddressKeepTheirOwnFailures` in `internal/center`.

@@ -49,7 +49,9 @@ func leadOf(d *drawn) *drawn {
 		return lead
 	case lead == nil || lead.store() != d.store():
 		return d
-	case peer == "", d.attrs[span.DimMethod] == "" && (lead.attrs[span.DimMethod] != "" || lead.attrs[span.DimPeer] == peer):
+	case d.store() != "" && !d.parent.is(span.KindClient, span.KindProducer):
+		return d
+	case peer == "", d.attrs[span.DimMethod] == "" && lead.attrs[span.DimPeer] == peer:
 		return lead
 	}
 	return d
@@ -84,10 +86,11 @@ func (ts tallies) count(d *drawn) {
 		ts.one(d.failed(), map[bool]string{false: "served", true: "nested"}[d.nested()], d.region, service)
 	}
 	if d.crosses() {
-		failed := d.failed()
-		for above, lead := d.parent, leadOf(d.parent); lead != nil && above != lead.parent; above = above.parent {
-			failed = failed || above.failed() && above.is(span.KindClient, span.KindProducer)
+		caller := d.parent
+		for leadOf(caller) != nil && !caller.is(span.KindClient, span.KindProducer) {
+			caller = caller.parent
 		}
+		failed := d.failed() || caller.failed() && caller.is(span.KindClient, span.KindProducer)
 		ts.one(failed, "call", d.region, d.parent.Op.Service, service, sums.ToService)
 	} else if d.is(span.KindConsumer) && !d.nested() {
 		ts.one(d.failed(), "call", d.region, topic, service, sums.FromTopic)

@@ -66,7 +66,7 @@ func (w *writer) addTally(tally *model.Tally, oldPeers map[*span.Row]*span.Pair,
 		if workers[worker] == nil {
 			workers[worker] = newServiceAdder(tally, w.base)
 			g := workers[worker].graph
-			g.services, g.oldPeers, g.region, g.known = names, oldPeers, region, known
+			g.services, g.oldPeers, g.region, g.start, g.known = names, oldPeers, region, w.base, known
 		}
 		rows[i] = workers[worker].add(tally.Services[i], blocks[i])
 		return nil

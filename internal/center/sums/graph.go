@@ -161,6 +161,7 @@ type graph struct {
 	oldPeers map[*span.Row]*span.Pair // nil for a model with dimensions
 	known    *Known
 	region   string
+	start    time.Time // of the model's window
 
 	coarsened map[*span.Row]float64  // the bound on percentiles
 	consumes  map[string][]*span.Row // by topic, a row of consumer spans for each deployment

@@ -56,7 +56,7 @@ func Join(parties []*Party) (*Joins, error) {
 			if j.callees[c.span.like()] == nil {
 				j.callees[c.span.like()] = answers{}
 			}
-			j.callees[c.span.like()][c.other.node]++
+			j.callees[c.span.like()][c.other.node] = answered{}
 		}
 	}
 	for c := range before {

@@ -21,6 +21,7 @@ type Known struct {
 	services  map[string]time.Time    // when each was last seen
 	pairs     map[[2]string]time.Time // of a caller and its callee
 	consumers map[consumer]time.Time
+	receivers map[consumer]time.Time // whose receive spans have counted
 	peers     map[way]map[node]answered
 }
 
@@ -30,10 +31,23 @@ type consumer struct {
 	where                  Dimensions
 }
 
-// answered is when a service last answered at a peer, and the most calls that one file had of it.
+// anyVersion stands for all versions of a deployment.
+func (c consumer) anyVersion() consumer {
+	c.where = Dimensions("").With(span.DimNamespace, c.where.Value(span.DimNamespace)).With(span.DimEnvironment, c.where.Value(span.DimEnvironment)) + "*"
+	return c
+}
+
+// answered is when a service first and last answered at a peer, and the most calls that one file had of it.
 type answered struct {
-	at    time.Time
-	calls uint64
+	first, at time.Time
+	calls     uint64
+}
+
+func (a answered) and(other answered) answered {
+	if a.calls == 0 {
+		return other
+	}
+	return answered{clock.Earlier(a.first, other.first), clock.Later(a.at, other.at), max(a.calls, other.calls)}
 }
 
 // Learn takes in a region's sums file, given its index and the bytes of its table Answerers.
@@ -41,7 +55,8 @@ func (k *Known) Learn(region string, x *Index, table []byte) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.services == nil {
-		k.services, k.pairs, k.consumers, k.peers = map[string]time.Time{}, map[[2]string]time.Time{}, map[consumer]time.Time{}, map[way]map[node]answered{}
+		k.services, k.pairs, k.peers = map[string]time.Time{}, map[[2]string]time.Time{}, map[way]map[node]answered{}
+		k.consumers, k.receivers = map[consumer]time.Time{}, map[consumer]time.Time{}
 	}
 	row, first, at := new(Row), x.Offset(Answerers, 0), x.base
 	for i := range x.Len() {
@@ -65,9 +80,13 @@ func (k *Known) Learn(region string, x *Index, table []byte) error {
 			return err
 		}
 		for key, n := range calls {
-			if key.Kind == ToTopic {
-				see(k.consumers, consumer{region, service, key.Name, key.Dimensions.under(AtCaller)}, at)
-			} else {
+			switch c := (consumer{region, service, key.Name, key.Dimensions.under(AtCaller)}); key.Kind {
+			case ToTopic:
+				see(k.consumers, c, at)
+				see(k.consumers, c.anyVersion(), at)
+			case FromTopic:
+				see(k.receivers, c, at)
+			default:
 				k.note(service, key, n, withdrawn[key], at)
 			}
 		}
@@ -91,7 +110,7 @@ func (k *Known) note(service string, key Key, calls, withdrawn uint64, at time.T
 		k.peers[w] = map[node]answered{}
 	}
 	if callees := k.peers[w]; callees != nil && (before.calls > 0 || len(callees) < maxKnown) {
-		callees[callee] = answered{clock.Later(before.at, at), max(before.calls, calls-withdrawn)}
+		callees[callee] = before.and(answered{at, at, calls - withdrawn})
 	}
 }
 
@@ -108,6 +127,7 @@ func (k *Known) Forget(before time.Time) {
 	forget(k.services, before)
 	forget(k.pairs, before)
 	forget(k.consumers, before)
+	forget(k.receivers, before)
 	maps.DeleteFunc(k.peers, func(_ way, callees map[node]answered) bool {
 		maps.DeleteFunc(callees, func(_ node, a answered) bool { return a.at.Before(before) })
 		return len(callees) == 0
@@ -136,8 +156,11 @@ func (k *Known) calls(caller, callee string) bool {
 	return k.has(func() bool { return !k.pairs[[2]string{caller, callee}].IsZero() })
 }
 
+// consumes takes a new version to be like those before it.
 func (k *Known) consumes(c consumer) bool {
-	return k.has(func() bool { return !k.consumers[c].IsZero() })
+	return k.has(func() bool {
+		return !k.consumers[c].IsZero() || !k.consumers[c.anyVersion()].IsZero() && k.receivers[c].IsZero()
+	})
 }
 
 // answers returns who has answered a way; see lasting.
@@ -148,11 +171,7 @@ func (k *Known) answers(w way) answers {
 	k.mu.RLock()
 	defer k.mu.RUnlock()
 	w.caller.unknown = 0
-	found := answers{}
-	for callee, a := range k.peers[w] {
-		found[callee] = a.calls
-	}
-	return found
+	return maps.Clone(k.peers[w])
 }
 
 // under returns the dimensions that have a prefix, without it.

@@ -34,6 +34,7 @@ func (g *graph) countSender(a *model.Adder, s *sender) (open *deck) {
 		return nil
 	case does == "receive":
 		c.to, s.callees = node{name: g.topic(s.Row), kind: FromTopic}, slices.DeleteFunc(s.callees, func(to callee) bool { return to.name != "" })
+		g.answerers.add(way{caller: node{name: c.from.name, where: dimensionsOf(s.Row, deployment...)}}, c.to, 1)
 	case c.to.name != "" && g.oldPeers != nil: // its rows did not show which calls are part of others
 		g.calls.add(c, value(s.Durations, false))
 		return nil

@@ -21,7 +21,7 @@ type change uint8
 
 const (
 	called change = iota // by other, in another service
-	led                  // its piece has its call, but other leads that
+	led                  // its piece has its call, but from an internal span under other
 	nested               // it is no request of its own
 	closed               // it is no open call. If other is set, that answered it from another service.
 	orphan               // it is the top of a fragment that has no parent
@@ -125,6 +125,7 @@ func (s *settling) findParent(f *fragment) {
 func (s *settling) making(anchor *end) making {
 	if f := s.fragments[anchor.id()]; anchor.Loose && f != nil && f.top != nil {
 		if m, ok := s.makings(f)[anchor.Under]; ok {
+			m.Between = !anchor.Span.Kind.Calls()
 			return m
 		}
 	}
@@ -134,7 +135,11 @@ func (s *settling) making(anchor *end) making {
 			lead = e
 		}
 	}
-	return making{}.With(lead, &lead.Span, anchor.Failed)
+	m := making{}.With(lead, &lead.Span, anchor.Failed)
+	if m.Between = !anchor.Span.Kind.Calls(); !m.Between {
+		m.Nearest = anchor
+	}
+	return m
 }
 
 // makings returns the calls that a fragment's spans are in, given those above it.
@@ -157,10 +162,17 @@ func (f *fragment) follow(above making) map[uint32]making {
 	makings := map[uint32]making{0: above}
 	for _, e := range f.below {
 		if e.Span.Kind.Calls() && e.Span.MayBePart() && !call.Crosses(&f.top.Span, &e.Span) {
-			makings[e.Place+1] = makings[e.Under].With(e, &e.Span, e.Failed)
+			makings[e.Place+1] = e.under(makings).With(e, &e.Span, e.Failed)
 		}
 	}
 	return makings
+}
+
+// under returns the making of a Below's parent.
+func (e *end) under(makings map[uint32]making) making {
+	m := makings[e.Under]
+	m.Between = m.Between || e.Between
+	return m
 }
 
 // answer closes a call if a child answers it. If the child's piece has counted the caller's side, it is not counted again.
@@ -218,11 +230,11 @@ func (s *settling) place(f *fragment) {
 func (s *settling) placeBelow(f *fragment) {
 	joined, alone := s.makings(f), f.follow(making{})
 	for _, e := range f.below {
-		m, before := joined[e.Under], alone[e.Under]
+		m, before := e.under(joined), e.under(alone)
 		if s.answer(m, e, before.Span != nil); m.Has(&e.Span) {
 			s.close(e, nil)
-		} else if m.Lead != before.Lead && call.Crosses(&f.top.Span, &e.Span) {
-			s.correct(correction{led, e, m.Lead, m.Failed && !before.Failed})
+		} else if m.Nearest != before.Nearest && call.Crosses(&f.top.Span, &e.Span) {
+			s.correct(correction{led, e, m.Nearest, m.Failed})
 		}
 	}
 }

@@ -34,6 +34,7 @@ const (
 	sideLoose
 	sideVaried
 	sideMixed
+	sideBetween
 )
 
 // sideOf returns a cut's side. It is an open call only if it was counted as one, and so has a deck.
@@ -88,7 +89,7 @@ func flagsOf(sets ...bool) (flags byte) {
 }
 
 func (s *side) append(dst []byte) []byte {
-	flags := flagsOf(s.Failed, s.Coarsened, s.Open, s.Led, s.Loose, s.varied, s.mixed)
+	flags := flagsOf(s.Failed, s.Coarsened, s.Open, s.Led, s.Loose, s.varied, s.mixed, s.Between)
 	dst = codec.AppendBytes(binary.AppendVarint(s.node.append(dst), s.window), string(s.sampling))
 	dst = s.target.append(binary.AppendUvarint(append(dst, flags), s.error))
 	dst = binary.AppendUvarint(append(dst, byte(s.Role), byte(s.Serving), byte(s.Span.Kind), byte(s.Span.Target)), uint64(s.Place))
@@ -102,6 +103,7 @@ func readOldSide(in *codec.Reader) *side {
 	s := &side{node: readNode(in), window: in.Varint(), sampling: Dimensions(in.Bytes())}
 	flags := in.Byte()
 	s.Failed, s.Coarsened, s.Open = flags&sideFailed != 0, flags&sideCoarsened != 0, flags&sideOpen != 0
+	s.Between = flags&sideBetween != 0
 	s.Led, s.Loose, s.varied, s.mixed = flags&sideLed != 0, flags&sideLoose != 0, flags&sideVaried != 0, flags&sideMixed != 0
 	s.error, s.target = in.Uvarint(), readNode(in)
 	return s

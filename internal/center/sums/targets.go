@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"tracefold/internal/model/call"
 	"tracefold/internal/span"
@@ -25,8 +26,8 @@ func (w way) lasting() way {
 	return w
 }
 
-// answers is how many calls of one way each service answered.
-type answers map[node]uint64
+// answers is the services that answered one way.
+type answers map[node]answered
 
 // one returns the service that gave all answers but for those of strays, or the zero node. It also reports whether there were any.
 func (as answers) one(strays map[string]bool) (one node, found bool) {
@@ -96,27 +97,28 @@ func (g *graph) learn(row *span.Row, from, to node, calls uint64) {
 		if g.meant[w] == nil {
 			g.meant[w] = answers{}
 		}
-		g.meant[w][to] += calls
+		g.meant[w][to] = answered{g.start, g.start, g.meant[w][to].calls + calls}
 	}
 }
 
-// strays returns the services that only seem to answer at a peer: those that its usual one calls, if they answer under a tenth
-// as often. Where spans share ids, they go under the client whenever the spans of the service between them are lost or late.
+// strays returns the services that only seem to answer at a peer. Where spans share ids, those behind its usual one go under the client when
+// the usual one's spans are lost or late. So a stray is called by the usual one, came after it, and answered briefly and under a tenth as often.
 func (g *graph) strays(all ...answers) (strays map[string]bool) {
-	counts, usual := map[string]uint64{}, ""
+	const brief = 5 * time.Minute
+	byName, usual := map[string]answered{}, ""
 	for _, as := range all {
-		for to, n := range as {
-			counts[to.name] += n
+		for to, a := range as {
+			byName[to.name] = byName[to.name].and(a)
 		}
 	}
-	for name, n := range counts {
-		if n > counts[usual] || n == counts[usual] && name < usual {
+	for name, a := range byName {
+		if most := byName[usual].calls; a.calls > most || a.calls == most && name < usual {
 			usual = name
 		}
 	}
 	strays = map[string]bool{}
-	for name, n := range counts {
-		strays[name] = 10*n < counts[usual] && g.known.calls(usual, name)
+	for name, a := range byName {
+		strays[name] = 10*a.calls < byName[usual].calls && a.first.After(byName[usual].first) && a.at.Sub(a.first) <= brief && g.known.calls(usual, name)
 	}
 	return strays
 }

@@ -4,6 +4,7 @@ package call
 
 import (
 	"cmp"
+	"slices"
 
 	"tracefold/internal/span"
 )
@@ -30,6 +31,9 @@ type Span struct {
 	To      string // its name
 }
 
+// setUp is the spans of Go's otelhttptrace that name a host. That may be a proxy, or another name of their request's peer.
+var setUp = []string{"http.getconn", "http.dns", "http.connect", "http.tls"}
+
 // Of returns what a row says of its spans.
 func Of(row *span.Row) Span {
 	s := Span{Service: row.Op.Service, Kind: row.Op.Kind}
@@ -45,7 +49,7 @@ func Of(row *span.Row) Span {
 		s.Target, s.To = Settles, topic
 	case topic != "":
 		s.Target, s.To = Topic, topic
-	case peer == "":
+	case peer == "" || slices.Contains(setUp, row.Op.Name):
 	case cmp.Or(row.Value(span.DimMethod), row.Value(span.DimHTTPStatus), row.Value(span.DimRPCStatus)) != "":
 		s.Target, s.To = Request, peer
 	default:
@@ -68,9 +72,12 @@ func Crosses(parent, child *Span) bool { return parent.Service != child.Service 
 // A client or producer span leads a call. Its attempts, its connection's set-up and a second
 // instrumentation are part of that call. The first span under those that is not may answer it.
 type Making[T any] struct {
-	Lead   T
-	Span   *Span // the lead's
-	Failed bool  // the lead did, or a client or producer span between it and this one
+	Lead T
+	Span *Span // the lead's
+	// The nearest client or producer span, whose status and duration are those of the caller's side.
+	Nearest T
+	Failed  bool
+	Between bool // this span is not that one
 }
 
 // Has reports whether a child is part of its parent's call.
@@ -80,12 +87,12 @@ func (m Making[T]) Has(child *Span) bool {
 		return false
 	case !child.Kind.Calls():
 		return true
+	case child.Target == Host:
+		return !lead.Stores() && child.To == lead.To
 	case child.Target == None:
 		return !lead.Stores()
-	case child.Target == Host && lead.Target == Request: // by any name: the lead may have the service's, and the child a proxy's
-		return true
-	default:
-		return child.Target == lead.Target && child.To == lead.To
+	default: // under a callback it is another call
+		return !m.Between && child.Target == lead.Target && child.To == lead.To
 	}
 }
 
@@ -106,13 +113,15 @@ func (m Making[T]) AnsweredBy(child *Span) bool {
 // With returns the Making of a child.
 func (m Making[T]) With(name T, child *Span, failed bool) Making[T] {
 	switch {
-	case m.Has(child):
-		m.Failed = m.Failed || failed && child.Kind.Calls()
+	case !child.Kind.Calls() && m.Has(child):
+		m.Between = true
 		return m
-	case child.Kind.Calls():
-		return Making[T]{name, child, failed}
+	case !child.Kind.Calls():
+		return Making[T]{}
+	case m.Has(child):
+		return Making[T]{m.Lead, m.Span, name, failed, false}
 	}
-	return Making[T]{}
+	return Making[T]{name, child, name, failed, false}
 }
 
 // Caller returns the span from which a parent's child in another service is called.
@@ -120,7 +129,7 @@ func (m Making[T]) Caller(parent T) T {
 	if m.Span == nil {
 		return parent
 	}
-	return m.Lead
+	return m.Nearest
 }
 
 // Serving is what a span and its ancestors serve, up to the nearest that calls or is in another service. It is stored.
