@@ -161,6 +161,18 @@ func (s *session) packAll(out chan<- *batch) {
 	}
 }
 
+// withoutDroppedKeys is model.Without. A model that cannot be decoded goes as it is, so that the center refuses it and it is made again.
+func (s *session) withoutDroppedKeys(it *spool.Item, file []byte) (without []byte) {
+	if len(s.cfg.DropKeys) > 0 {
+		background.Do(func() {
+			if err := model.Guard(func() (err error) { without, err = model.Without(file, s.cfg.DropKeys); return err }); err != nil {
+				slog.Error("cannot take the dropped keys out of a spooled model", "window", it.Start, "err", err)
+			}
+		})
+	}
+	return without
+}
+
 // pack waits for windows past the cursor, and makes a batch of about a second
 // of the link, or of one window.
 func (s *session) pack() (*batch, error) {
@@ -190,19 +202,23 @@ func (s *session) pack() (*batch, error) {
 		if err != nil {
 			break
 		}
+		h := heading{Entry: it.Entry}
+		if without := s.withoutDroppedKeys(it, file); without != nil {
+			file, h.Sent, h.ModelBytes = without, spool.Hash(without), int64(len(without))
+		}
 		if room < 0 && !q.whole {
-			if b := s.split(it, file, base, baseHash); b != nil {
+			if b := s.split(it, h, file, base, baseHash); b != nil {
 				q.cursor, q.base, q.baseHash = it.Start, file, it.ModelHash
 				return b, nil
 			}
 		}
 		if len(file) <= minBase || q.whole {
-			headings = append(headings, heading{Entry: it.Entry})
 			payloads = append(payloads, file)
 		} else {
 			background.Do(func() { payloads = append(payloads, model.Diff(base, file)) })
-			headings = append(headings, heading{Entry: it.Entry, Base: baseHash})
+			h.Base = baseHash
 		}
+		headings = append(headings, h)
 		if len(file) > minBase {
 			base, baseHash = file, it.ModelHash
 		}

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"time"
@@ -39,7 +40,7 @@ type Node struct {
 // Parcel is a window as the center gets it.
 type Parcel struct {
 	spool.Entry
-	Model     []byte // matches Entry.ModelHash; nil if the region lost every copy
+	Model     []byte // the one of Entry.ModelHash, perhaps without some keys; nil if the region lost every copy
 	LinkBytes int64  // what the model took on the link
 	Prepared  any    // what Receiver.Prepare made of these very bytes, if anything
 }
@@ -48,6 +49,7 @@ type Parcel struct {
 type heading struct {
 	spool.Entry
 	Base string   `json:",omitempty"` // the hash of the model that the payload is a difference from
+	Sent string   `json:",omitempty"` // the hash of the model as it is sent, if it has lost dropped keys since it was sealed
 	Lost bool     `json:",omitempty"`
 	Rest *restRef `json:",omitempty"` // if set, the payload has only the model's names
 }
@@ -121,7 +123,7 @@ func unpackDelivery(message []byte, stored func(hash string) ([]byte, error), co
 			return nil, err
 		}
 		switch {
-		case err == nil && spool.Hash(file) == h.ModelHash:
+		case err == nil && spool.Hash(file) == cmp.Or(h.Sent, h.ModelHash):
 			parcels[i].Model, models[h.ModelHash] = file, file
 		case h.Base != "" || h.Rest != nil || err != nil:
 			return nil, errNoBase

@@ -23,21 +23,22 @@ type outgoing struct {
 }
 
 // split returns the batch of one large model, or nil if that is small or damaged.
-func (s *session) split(it *spool.Item, file, base []byte, baseHash string) *batch {
+func (s *session) split(it *spool.Item, whole heading, file, base []byte, baseHash string) *batch {
 	halves, err := model.SplitNames(file)
 	if err != nil || len(halves.Rest) <= splitChunks*s.chunk {
 		return nil
 	}
-	name := fmt.Sprint(it.Hash(), "/", s.chunk) // two windows may have the same bytes
+	name := fmt.Sprint(it.Hash(), whole.Sent, "/", s.chunk) // two windows may have the same bytes
 	rest := &outgoing{message: message{body: halves.Rest, name: name}, named: make(chan struct{})}
 	b := &batch{message: message{route: routeDeliver}, items: []*spool.Item{it}, rest: rest}
-	h := heading{Entry: it.Entry, Base: baseHash, Rest: &restRef{name, len(halves.Rest), s.chunk}}
+	h := whole
+	h.Base, h.Rest = baseHash, &restRef{name, len(halves.Rest), s.chunk}
 	go background.Do(func() {
 		defer close(rest.named)
 		began := time.Now()
 		payload, err := halves.Names(base)
 		if err != nil {
-			h, payload = heading{Entry: it.Entry}, file
+			h, payload = whole, file
 		}
 		b.body, _ = packDelivery([]heading{h}, [][]byte{payload}) // the entry came from JSON
 		slog.Debug("Made the difference of a model's names", "window", it.Start, "took", time.Since(began), "bytes", len(payload), "rest_bytes", len(rest.body))

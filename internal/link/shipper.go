@@ -59,6 +59,9 @@ type Config struct {
 	// ReserveRoom, if set, is the bytes that those may take before the oldest are passed to the center.
 	ReserveRoom func() int64
 
+	// DropKeys are taken out of models that were sealed before they were dropped.
+	DropKeys []string
+
 	// Withdraw, if set, empties a spooled window that the center cannot read.
 	Withdraw func(ctx context.Context, start time.Time) error
 

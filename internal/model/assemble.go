@@ -191,7 +191,6 @@ func (a *assembler) readTrees(b *body) {
 	}
 }
 
-// file lays out the header, the index, and the blobs in the order in which the index names them.
 func (a *assembler) file(outlines, links []byte) []byte {
 	w := entropy.NewWriter()
 	var cells []byte
@@ -203,25 +202,40 @@ func (a *assembler) file(outlines, links []byte) []byte {
 	index := codec.AppendBytes(binary.AppendUvarint(nil, uint64(a.cfg.Window)), w.Finish(nil))
 	index = binary.AppendUvarint(binary.AppendUvarint(index, a.bytes[ofAttrs]), a.bytes[ofStacks])
 	index = a.stretches.append(index)
+	return (&layout{fileFormat, index, [3][]byte{outlines, links, cells}, a.shelves, a.shelfRows, a.chunks}).file()
+}
+
+// layout is the parts of a file.
+type layout struct {
+	format    codec.Format
+	head      []byte    // of the index, up to its references
+	blobs     [3][]byte // outlines, links and flat cells
+	shelves   [Ranges]shelf
+	shelfRows [Ranges]int
+	chunks    []chunkBody
+}
+
+// file lays out the header, the index, and the blobs in the order in which the index names them.
+func (l *layout) file() []byte {
 	// The center sums a model while the file comes, and needs the shelves' blobs least.
-	blobs := [][]byte{nil, nil, outlines, links, cells}
-	for _, sh := range a.shelves {
+	index, blobs := l.head, append([][]byte{nil, nil}, l.blobs[:]...)
+	for _, sh := range l.shelves {
 		blobs = append(blobs, sh.directory)
 	}
 	for _, blob := range blobs[2:] {
 		index = reference(index, blob)
 	}
-	index = binary.AppendUvarint(index, uint64(len(a.chunks)))
-	for _, c := range a.chunks {
+	index = binary.AppendUvarint(index, uint64(len(l.chunks)))
+	for _, c := range l.chunks {
 		index, blobs = reference(binary.AppendUvarint(index, uint64(c.groups)), c.block), append(blobs, c.block)
 	}
-	for r, sh := range a.shelves {
+	for r, sh := range l.shelves {
 		if len(sh.directory) > 0 {
-			index = binary.AppendUvarint(binary.AppendUvarint(index, uint64(a.shelfRows[r])), uint64(len(sh.blobs)))
+			index = binary.AppendUvarint(binary.AppendUvarint(index, uint64(l.shelfRows[r])), uint64(len(sh.blobs)))
 			blobs = append(blobs, sh.blobs)
 		}
 	}
-	blobs[0], blobs[1] = header(fileFormat, index), index
+	blobs[0], blobs[1] = header(l.format, index), index
 	return bytes.Join(blobs, nil)
 }
 

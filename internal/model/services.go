@@ -18,6 +18,15 @@ type shelf struct {
 	directory, blobs []byte
 }
 
+// add appends a service.
+func (sh *shelf) add(rows *names.Stored, attrs, symbols, stacks []byte) {
+	layout, body := values.Halves(attrs)
+	sh.directory = codec.AppendBytes(rows.Append(sh.directory), layout)
+	for _, blob := range [][]byte{body, symbols, stacks} {
+		sh.directory = put(sh.directory, &sh.blobs, blob)
+	}
+}
+
 // put appends a blob, and its length and checksum to dst.
 func put(dst []byte, blobs *[]byte, blob []byte) []byte {
 	*blobs = append(*blobs, blob...)
@@ -129,12 +138,7 @@ func (m *Merger) appendServices(dst []byte, p *plan) []byte {
 		a.totals[ofAttrs], a.trimmed[ofAttrs] = report.Values, report.Trimmed
 		profiles := m.stacks.Encode(s.Name, ladder[d.step].stacks, p.weight)
 		a.addProfiles(profiles)
-		sh.directory = rows.Append(sh.directory)
-		layout, body := values.Halves(attrs.Blocks[i])
-		sh.directory = codec.AppendBytes(sh.directory, layout)
-		for _, blob := range [][]byte{body, profiles.Symbols, profiles.Data} {
-			sh.directory = put(sh.directory, &sh.blobs, blob)
-		}
+		sh.add(rows.Stored, attrs.Blocks[i], profiles.Symbols, profiles.Data)
 		attrBytes, stackBytes, dst = attrBytes+len(attrs.Blocks[i]), stackBytes+len(profiles.Symbols)+len(profiles.Data), a.append(dst)
 	}
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(attrBytes)), uint64(stackBytes))

@@ -81,9 +81,10 @@ func (s *Service) Values() (values.Reader, error) {
 
 const valuesExpansion = 40 // from encoded bytes to memory
 
-func (s *Service) decodeValues() (values.Reader, error) {
+// words returns those of the service's shelf.
+func (s *Service) words() (*values.Words, error) {
 	m := s.model
-	words, err := s.shelf.words.get(func() (*values.Words, error) {
+	return s.shelf.words.get(func() (*values.Words, error) {
 		b, err := m.load(s.shelf.wordBlob)
 		if err != nil {
 			return nil, err
@@ -92,6 +93,11 @@ func (s *Service) decodeValues() (values.Reader, error) {
 		m.held.Add(valuesExpansion * int64(len(b)))
 		return values.NewWords(list), err
 	})
+}
+
+func (s *Service) decodeValues() (values.Reader, error) {
+	m := s.model
+	words, err := s.words()
 	if err != nil {
 		return nil, err
 	}

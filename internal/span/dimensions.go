@@ -116,6 +116,17 @@ func Feeds(key string) string {
 	return key
 }
 
+// MayFeed reports whether any part of an attribute's value may be in a dimension. It knows more ways than Feeds does.
+func MayFeed(key, dimension string) bool {
+	also := map[string]reading{DimRoute: slices.Concat(path, url), DimPeer: slices.Concat(port, url), DimDatabase: dbSystem, DimTopic: broker}
+	return key == dimension || Feeds(key) == dimension || slices.Contains(also[dimension], sources[key])
+}
+
+// HasOneSource reports whether only the attribute of its own name gives a dimension a value.
+func HasOneSource(dimension string) bool {
+	return !IsSource(dimension) || dimension == DimVersion || dimension == DimNamespace
+}
+
 var uses = func() (of [64]Use) {
 	for s := 1; s < len(of); s++ {
 		of[s] = UseAlways

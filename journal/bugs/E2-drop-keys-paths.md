@@ -1,6 +1,6 @@
 # E2: dropped keys left by other paths
 
-**Status:** open, for spooled models only.
+**Status:** fixed.
 
 **Found by** an independent test of the operator's tools, run by a model.
 
@@ -8,8 +8,12 @@
 
 **Cause.** Only the parser of spans had the keys. The waiting sample is mirrored between nodes, so it outlives a rolling restart.
 
-**Fix.** Profiles lose their version label (`Meta.Without`), and the shipper scrubs the sample as it collects it. **Models that were sealed before the key was added still have its values.** They are in a hash chain, their raw data may be gone, and a dimension's values are part of their rows, so no rewrite has been tried.
+**Fix.** Profiles lose their version label (`Meta.Without`), and the shipper scrubs the sample as it collects it. It also rewrites each spooled model as it sends it (`model.Without`).
+Values become placeholders, so rows and pieces keep their numbers, and the spool, its chain and its reserves do not change. The delivery's heading has the hash of what was sent.
 
-**Cost.** One more walk of the sample, if any key is dropped.
+**What is left.** A model of the first release goes as it is. So does a profile's version if only another label than `service.version` is dropped, and a dimension's value if its service's attributes were coarsened away and other keys feed it too:
+the model does not say where those came from. A late child whose parent's row was rewritten may stay a fragment.
 
-**Tests.** `TestADroppedKeyIsNoProfilesVersion` in `internal/edge/intake`, and `TestAKeyThatIsDroppedDuringACutStaysOutOfTheWaitingSample` in `internal/span/exact`; the case `operator/drop_keys_profile`. What is open shows in `TestAKeyThatIsDroppedDuringACutStaysInItsRegion` in `test/sim`.
+**Cost.** One more walk of the sample, and of each model's words, if any key is dropped. A model that has such a key is decoded and coded again, and loses its traits.
+
+**Tests.** `TestADroppedKeyIsNoProfilesVersion` in `internal/edge/intake`, and `TestAKeyThatIsDroppedDuringACutStaysOutOfTheWaitingSample` in `internal/span/exact`; the case `operator/drop_keys_profile`. `TestAKeyThatIsDroppedDuringACutStaysInItsRegion` in `test/sim` failed before, and `TestAModelWithoutSomeKeysKeepsAllElse` is in `internal/model`.

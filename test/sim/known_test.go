@@ -156,7 +156,6 @@ func TestTheSmallestSpoolKeepsItsBound(t *testing.T) {
 
 func TestAKeyThatIsDroppedDuringACutStaysInItsRegion(t *testing.T) {
 	t.Parallel()
-	testenv.KnownBug(t, "E2")
 	quietly(t, 67, func(w *world) {
 		w.cutLink()
 		s := spanAt(1, time.Now())

@@ -81,13 +81,34 @@ func encode(all []*Series, own, region Weight) Block {
 	defer writers.Put(w)
 	for _, s := range all {
 		unit := s.unit()
-		data = appendKey(data, s.Key)
-		for _, v := range [...]uint64{s.Profiles, s.Samples, unit, s.Nanos / unit} {
-			data = binary.AppendUvarint(data, v)
-		}
+		data = appendTotals(data, s, unit)
 		writeTree(w, &s.tree, unit, names)
 	}
 	return Block{text.Append(nil, names), w.Finish(data), report(all, own, region)}
+}
+
+func appendTotals(dst []byte, s *Series, unit uint64) []byte {
+	dst = appendKey(dst, s.Key)
+	for _, v := range [...]uint64{s.Profiles, s.Samples, unit, s.Nanos / max(unit, 1)} {
+		dst = binary.AppendUvarint(dst, v)
+	}
+	return dst
+}
+
+// WithoutVersions returns a Block's Data with a placeholder for each version, or nil if it has none.
+func WithoutVersions(data []byte) ([]byte, error) {
+	all, units, trees, err := readTotals(data)
+	data, found := binary.AppendUvarint(nil, uint64(len(all))), false
+	for i, s := range all {
+		if s.Version != "" && s.Version != OtherVersions {
+			s.Version, found = "[tracefold: dropped]", true
+		}
+		data = appendTotals(data, s, units[i])
+	}
+	if err != nil || !found {
+		return nil, err
+	}
+	return append(data, trees...), nil
 }
 
 func report(all []*Series, own, region Weight) Report {

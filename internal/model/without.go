@@ -1,0 +1,167 @@
+package model
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"tracefold/internal/base/codec"
+	"tracefold/internal/model/entropy"
+	"tracefold/internal/model/group"
+	"tracefold/internal/model/stacks"
+	"tracefold/internal/model/text"
+	"tracefold/internal/model/values"
+	"tracefold/internal/span"
+)
+
+// Without returns a file with placeholders for the values of some keys, wherever it has them: as attributes, in rows, and as
+// profiles' versions. It loses its traits too, which are hashes of values. Rows, pieces and all counts stay as they are.
+// The result is nil if the file has no such value, or is of version 2.
+func Without(file []byte, keys []string) ([]byte, error) {
+	m, err := Open(file)
+	if err != nil || m.old {
+		return nil, err
+	}
+	s := scrubber{Model: m, keys: keys, callers: map[values.Caller]values.Caller{}}
+	if err := s.find(); err != nil || !s.found {
+		return nil, err
+	}
+	return s.file()
+}
+
+// scrubber changes the stored parts of a Model of its own.
+type scrubber struct {
+	*Model
+	keys     []string
+	found    bool
+	callers  map[values.Caller]values.Caller // of the rows whose hashes change
+	profiles map[*Service][]byte
+}
+
+// find takes the values out of rows and profiles, and notes whether the model has any.
+func (s *scrubber) find() error {
+	s.profiles = map[*Service][]byte{}
+	var shelf *openShelf
+	var inWords bool
+	for service, err := range s.services("") {
+		if err == nil && service.shelf != shelf {
+			var words *values.Words
+			if words, err = service.words(); err == nil {
+				shelf, inWords = service.shelf, words.Has(s.keys)
+			}
+		}
+		var had []string // the keys that it is known to have had
+		if err == nil && inWords {
+			var table values.Reader
+			if table, err = service.decodeValues(); err == nil {
+				s.found, had = true, slices.DeleteFunc(table.Keys(), func(key string) bool { return !slices.Contains(s.keys, key) })
+			}
+		}
+		if err = cmp.Or(err, s.scrubRows(service, had), s.scrubProfiles(service)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *scrubber) scrubRows(service *Service, had []string) error {
+	stored, err := service.stored.Without(func(dimension string) bool {
+		return slices.Contains(s.keys, dimension) && span.HasOneSource(dimension) || slices.ContainsFunc(had, func(key string) bool { return span.MayFeed(key, dimension) })
+	})
+	if stored == nil {
+		return err
+	}
+	before, err := service.Rows()
+	after, _, afterErr := stored.Decode(service.Name, nil)
+	for i := range min(len(before), len(after)) {
+		s.callers[values.CallerOf(before[i].Op.ServiceHash, before[i].Hash)] = values.CallerOf(after[i].Op.ServiceHash, after[i].Hash)
+	}
+	s.found, service.stored = true, *stored
+	return cmp.Or(err, afterErr)
+}
+
+func (s *scrubber) scrubProfiles(service *Service) error {
+	data, err := s.load(service.stackBlob)
+	if s.profiles[service] = data; err == nil && slices.Contains(s.keys, span.DimVersion) {
+		if data, err = stacks.WithoutVersions(data); data != nil {
+			s.found, s.profiles[service] = true, data
+		}
+	}
+	return err
+}
+
+func (s *scrubber) file() ([]byte, error) {
+	index, _, version, err := s.index(fileFormat, 0)
+	l, in := layout{format: fileFormat}, codec.NewReader(index)
+	l.format.Version = version
+	l.head = codec.AppendBytes(binary.AppendUvarint(nil, in.Uvarint()), in.Bytes())
+	for i, at := range [...]blob{s.outlineBlob, s.linkBlob, s.flatBlob} {
+		if err == nil {
+			l.blobs[i], err = s.load(at)
+		}
+	}
+	var sizes [2]int // of attributes and of stacks
+	for r := 0; r < Ranges && err == nil; r++ {
+		l.shelfRows[r] = s.shelves[r].rows
+		l.shelves[r], err = s.scrubShelf(r, &sizes)
+	}
+	if l.head = binary.AppendUvarint(binary.AppendUvarint(l.head, uint64(sizes[ofAttrs])), uint64(sizes[ofStacks])); s.traited {
+		l.head = s.stretches.append(l.head)
+	}
+	if err == nil {
+		l.chunks, err = s.chunksWithoutTraits()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("drop keys from a model: %w", err)
+	}
+	return l.file(), nil
+}
+
+func (s *scrubber) scrubShelf(r int, sizes *[2]int) (sh shelf, _ error) {
+	old, err := s.shelf(r)
+	if err != nil || len(old.services) == 0 {
+		return sh, err
+	}
+	var list []string
+	var counted []*values.Counted
+	for _, service := range old.services {
+		table, err := service.decodeValues()
+		if err != nil {
+			return sh, err
+		}
+		list, counted = append(list, service.Name), append(counted, table.(*values.Table).Without(s.keys, s.callers))
+	}
+	attrs := values.Encode(counted)
+	sh.directory = put(codec.AppendBytes(nil, text.Append(nil, list)), &sh.blobs, attrs.Words)
+	sizes[ofAttrs] += len(attrs.Words)
+	for i, service := range old.services {
+		symbols, err := s.load(service.symbolBlob)
+		if err != nil {
+			return sh, err
+		}
+		sh.add(&service.stored, attrs.Blocks[i], symbols, s.profiles[service])
+		sizes[ofAttrs], sizes[ofStacks] = sizes[ofAttrs]+len(attrs.Blocks[i]), sizes[ofStacks]+len(symbols)+len(s.profiles[service])
+	}
+	return sh, nil
+}
+
+func (s *scrubber) chunksWithoutTraits() (all []chunkBody, _ error) {
+	u, err := s.newUnpacker()
+	w := entropy.NewWriter()
+	coder := group.NewEncoder(w)
+	for i := 0; i < len(s.chunks) && err == nil; i++ {
+		body := chunkBody{groups: s.chunks[i].groups}
+		if body.block, err = s.load(s.chunks[i].blob); s.traited && err == nil {
+			coder.Reset()
+			err = u.decode(s.chunks[i], body.block, func(g *unpacked) {
+				g.Changes = nil
+				coder.Encode(g.Group.Group)
+				_ = coder.Traits() // only reading fails
+			})
+			body.block = w.Finish(nil)
+		}
+		all = append(all, body)
+	}
+	return all, err
+}

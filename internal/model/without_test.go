@@ -1,0 +1,100 @@
+package model_test
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"tracefold/internal/model"
+	"tracefold/internal/model/regen"
+	"tracefold/internal/model/stacks"
+	"tracefold/internal/model/values"
+	"tracefold/internal/tools/workload"
+)
+
+// census counts a model's regenerated spans by operation, duration and each value, and its profiles' samples by version.
+func census(t *testing.T, file []byte) map[[2]string]uint64 {
+	t.Helper()
+	counts := map[[2]string]uint64{}
+	m, err := model.Open(file)
+	if err == nil {
+		err = regen.Traces(t.Context(), []regen.Source{{Model: m}}, regen.Query{}, func(tr *regen.Trace) error {
+			for _, s := range tr.Spans {
+				counts[[2]string{"spans", fmt.Sprint(s.Op.Hash, s.Status, s.Parent == 0)}]++
+				for _, a := range s.Attrs {
+					counts[[2]string{a.Key, s.Op.Name + " " + values.Text(a.Pair)}]++
+				}
+				for _, p := range s.Resource.Attrs {
+					counts[[2]string{p.Key, s.Op.Name + " " + values.Text(p)}]++
+				}
+			}
+			return nil
+		})
+	}
+	if err == nil {
+		err = m.Profiles("", func(_ string, _ time.Time, s *stacks.Series) {
+			counts[[2]string{"service.version", s.Version}] += s.Samples
+			counts[[2]string{"samples"}] += s.Samples
+		})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return counts
+}
+
+func TestAModelWithoutSomeKeysKeepsAllElse(t *testing.T) {
+	parts, _ := shards(model.Config{}, small(workload.Fleet), 2)
+	f := model.NewFitter(model.Config{})
+	profile, err := stacks.ParseFolded([]byte("main;work 3"), stacks.Meta{Labels: map[string]string{"service_name": "cart", "version": "1.2"}})
+	if err != nil || f.AddProfile(profile.Body, trafficTo.UnixNano()) != nil {
+		t.Fatal(err)
+	}
+	_, file := finish(t, model.Config{}, model.Budget{}, append(parts, f.Seal())...)
+	keys := []string{"tenant.id", "k8s.pod.name", "service.version"}
+	without, err := model.Without(file, keys)
+	if err != nil {
+		t.Fatal(err)
+	}
+	want, got := census(t, file), census(t, without)
+	for _, key := range keys {
+		had := false
+		maps.DeleteFunc(want, func(k [2]string, _ uint64) bool { had = had || k[0] == key; return k[0] == key })
+		if !had {
+			t.Errorf("the workload lacks %s", key)
+		}
+	}
+	maps.DeleteFunc(got, func(k [2]string, _ uint64) bool {
+		return strings.HasPrefix(k[0], "tracefold.dropped.") || strings.Contains(k[1], "[tracefold: dropped")
+	})
+	if !maps.Equal(got, want) {
+		t.Errorf("%d counts differ from the %d of the other keys", len(got), len(want))
+	}
+	if m, _ := model.Open(without); traitBytes(t, m) > 200 {
+		t.Error("the model still has hashes of values")
+	}
+	// http.route is also a dimension, which the path feeds.
+	if same, err := model.Without(file, []string{"secret", "url.path", "version"}); same != nil || err != nil {
+		t.Errorf("a model that lacks the keys was changed; error: %v", err)
+	}
+}
+
+func TestAModelOfTheLastReleaseLosesAKeyToo(t *testing.T) {
+	file, err := os.ReadFile("../../test/testdata/frozen-2416ff7/file.model")
+	if err != nil {
+		t.Fatal(err)
+	}
+	without, err := model.Without(file, []string{"tenant.id"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	want, got := census(t, file), census(t, without)
+	maps.DeleteFunc(want, func(k [2]string, _ uint64) bool { return k[0] == "tenant.id" })
+	maps.DeleteFunc(got, func(k [2]string, _ uint64) bool { return k[0] == "tracefold.dropped.1" })
+	if !maps.Equal(got, want) {
+		t.Errorf("%d counts differ from the %d of the other keys", len(got), len(want))
+	}
+}
