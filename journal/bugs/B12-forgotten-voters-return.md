@@ -8,9 +8,9 @@
 
 **Cause.** A voter with another list counted as absent, even if it served a later opening. Two sound voters then opened without it.
 
-**Fix.** One rule for B12 and B13: a voter neither opens nor runs the group while it hears a rival, a voter with another list, that has a better claim (`coord/rival.go`). The disk records the opening that began its list, and the later list wins. The voter that yields becomes suspect, so it still waits when the rival restarts. Old voters also no longer make a rebuilt lone voter grow, which replaced its data with theirs.
+**Fix.** One rule for B12 and B13: a voter neither opens nor runs the group while it hears a rival, a voter with another list, that has a better claim (`coord/rival.go`). The disk records the opening that began its list, and the later list wins, unless `stop-waiting` has given it up since. The voter that yields becomes suspect, so it still waits when the rival restarts. Old voters also no longer make a rebuilt lone voter grow, which replaced its data with theirs.
 
-**What cannot be known.** Former voters that return while every voter on their list that stayed is down cannot tell that from a power cut. They open, marked, and give way within seconds of hearing a rival. What they took meanwhile is lost.
+**What cannot be known.** Former voters that return while every voter on their list that stayed is down cannot tell that from a power cut. They open, marked, and give way within seconds of hearing a rival. What they took meanwhile is lost (B16).
 
 **What was dropped.** Comparing openings fails, as the second group's is the later one. Comparing epochs fails, as a lone voter's restored backup begins a later one.
 

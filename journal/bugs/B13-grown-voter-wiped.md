@@ -12,6 +12,8 @@
 
 The same test left two leads, both mended. A growth whose new voters never joined kept a sound lone voter down; it is now taken back after a minute. A first opening after an upgrade that was cut short gave the opener a group of its own; the pledges now carry the group.
 
+A later test found that such a group could not be shrunk, as its first voter's file does not change then. That voter now follows the former voters back (`TestAGrownGroupShrinksToItsFirstList`).
+
 **Cost.** A lone voter with an empty, copied or damaged disk starts 4 s later, and so does a new installation with one.
 
 **Tests.** `TestAGrownGroupsFirstVoterRejoinsAfterLosingItsDisk`, `TestAGrownGroupsFirstVoterGivesWayIfItOpenedUnseen`, `TestAVoterWithAListOfItsOwnDoesNotOpenBesideItsGroup`, `TestAGrowthWhoseVotersCannotJoinIsTakenBack` and `TestTheFirstOpeningAfterAnUpgradeMayBeCutShort` in `internal/node/coord`.

@@ -74,7 +74,9 @@ func (n *node) grow(to []Voter) {
 func (n *node) followGrowth(r report) {
 	s := n.disk.get()
 	if slices.Equal(r.Outgrew, names(n.Voters)) {
-		n.grow(r.Voters)
+		if !n.report().tookBack(r.Voters) {
+			n.grow(r.Voters)
+		}
 	} else if s.Grown != nil && slices.Equal(s.Grown.From, names(r.Voters)) && r.Serving && r.Group == s.Group && n.cluster.Epoch() == 0 &&
 		n.report().yieldsTo(r) && n.disk.update(func(s *state) { s.Grown = nil }) == nil {
 		n.cluster.end(fmt.Errorf("%w: the group's voters are %v again", ErrRejoin, names(r.Voters)))
@@ -98,6 +100,28 @@ func (n *node) checkGrowth(a action) error {
 	})
 	n.cluster.end(why)
 	return cmp.Or(err, why)
+}
+
+// tookBack reports whether r has voted under the grown list, and has since been configured not to vote.
+func (r report) tookBack(grown []Voter) bool {
+	return r.Served && slices.Equal(r.Former, names(grown)) && !slices.Contains(names(r.Voters), r.Name)
+}
+
+// shrinkIfAsked is for a held voter whose configuration lists only itself, and so cannot change
+// when the operator shrinks the group again. The former voters' do.
+func (n *node) shrinkIfAsked(s survey) error {
+	asks := func(h hello) bool {
+		return h.Self != nil && h.Self.tookBack(n.Voters) && slices.Equal(names(h.Voters), n.report().Outgrew)
+	}
+	if len(s) > 1 || !slices.ContainsFunc(n.askers(), asks) {
+		return nil
+	}
+	why := fmt.Errorf("%w: the other voters have gone back to this node's own list", ErrRejoin)
+	if err := n.disk.update(func(s *state) { s.Grown = nil }); err != nil {
+		return err
+	}
+	n.cluster.end(why)
+	return why
 }
 
 // noteLone remembers which voter would forget the group's list with its disk.

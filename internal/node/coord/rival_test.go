@@ -171,3 +171,31 @@ func TestTheFirstOpeningAfterAnUpgradeMayBeCutShort(t *testing.T) {
 		t.Fatal("a joined as a new disk")
 	}
 }
+
+func TestAGrownGroupShrinksToItsFirstList(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, "a")
+	g.start("a")
+	g.with(g.voters, func() { g.seat("a", "b", "c"); g.start("b", "c") })
+	g.put("b", "k", "first")
+	g.awaitBeats("a", "b", "c")
+	g.stop("a", "b", "c")
+	if g.start("a", "b", "c"); g.node("b").Self().Voter {
+		t.Fatal("b still votes")
+	}
+	g.stop("b", "c")
+	g.expect("a", "k", "first")
+}
+
+func TestARivalThatWasGivenUpYields(t *testing.T) {
+	g := three(t)
+	old := g.leaveBehind()
+	g.with(old, func() { g.launch("b", "c") })
+	g.awaitSuspect("b", "c")
+	g.stop("a")
+	g.with(old, func() { g.stopWaiting("a") })
+	g.put("b", "k", "third")
+	g.launch("a")
+	g.awaitSuspect("a")
+	g.expect("b", "k", "third")
+}

@@ -49,7 +49,7 @@ type state struct {
 	Opening   int64            // which the etcd data belongs to
 	Pledged   int64            // it joins no opening before this one
 	Current   time.Time        `json:",omitzero"` // when its etcd last had a leader
-	Seated    int64            // the first opening under the voters that wrote its log
+	Seated    int64            // the first opening under the voters that wrote its log, or a later one that gave others up
 	Lone      string           `json:",omitempty"` // the voter whose configuration still lists only itself, as before the group grew
 	GrowAfter time.Time        `json:",omitzero"`  // set when a growth has failed
 	Trust     trust

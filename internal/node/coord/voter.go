@@ -115,7 +115,7 @@ func (n *node) enter(ctx context.Context) error {
 	if err := n.checkDisk(s); err != nil {
 		return err
 	}
-	if err := cmp.Or(n.noteLone(s), n.checkGrowth(action{})); err != nil {
+	if err := cmp.Or(n.noteLone(s), n.checkGrowth(action{}), n.shrinkIfAsked(s)); err != nil {
 		return err
 	}
 	a := n.decide(s)
@@ -289,7 +289,7 @@ func (n *node) open(ctx context.Context, a action) error {
 	group, seated := a.number, a.number
 	if self.usable() {
 		group = a.with.nameGroup(self, a.number)
-		if self.Former == nil {
+		if self.Former == nil && !a.with.any(func(r report) bool { return r.Forced }) {
 			seated = self.Seated
 		}
 	}

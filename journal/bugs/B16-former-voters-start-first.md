@@ -1,0 +1,13 @@
+# B16: former voters that start before the present ones open from their old logs
+
+**Status:** open. It is what is left of B12.
+
+**Found by** an independent test of B12's fix, run by a model.
+
+**How it shows.** Voters 2 and 3 died, and the group shrank to 1. Later it got all three back, and 1 was started 12 s after the others. About 270 of 950 acknowledged spans were lost, marked, with their files under `kept/` (3 runs of 3).
+
+**Cause.** 2 and 3 are a sound majority of their list, and nothing on their disks tells this from a power cut. Once they have served, there are two histories.
+
+**Why it is open.** Either history has acknowledged data, so preferring voter 1's would only move the loss. Waiting for every voter would stop each restart of a group that has lost a machine. Starting the present voters first avoids it, and so does emptying the former ones.
+
+**Tests.** Expected to fail: `TestFormerVotersThatStartFirstLoseNothing` in `internal/node/coord`.
