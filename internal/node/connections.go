@@ -104,11 +104,11 @@ func (s *connections) publish() {
 	s.memory.Set(int64(len(s.open)) * connectionBytes)
 }
 
-// idlest returns the connection that has been silent for longest, of some that are drawn at random.
+// idlest returns the connection that has been silent for longest, of some that are drawn at random. Those that have never sent a byte come first.
 func (s *connections) idlest() (idlest *connection) {
 	draws := 64
 	for c := range s.open {
-		if idlest == nil || c.active.Load() < idlest.active.Load() {
+		if idlest == nil || c.idlerThan(idlest) {
 			idlest = c
 		}
 		if draws--; draws == 0 {
@@ -145,13 +145,25 @@ type connection struct {
 	net.Conn
 	set    *connections
 	active atomic.Int64 // when it last carried bytes, since set.began
+	spoke  atomic.Bool
+}
+
+func (c *connection) idlerThan(other *connection) bool {
+	if spoke := other.spoke.Load(); spoke != c.spoke.Load() {
+		return spoke
+	}
+	return c.active.Load() < other.active.Load()
 }
 
 func (c *connection) touch() { c.active.Store(int64(time.Since(c.set.began))) }
 
 func (c *connection) Read(p []byte) (int, error) {
 	defer c.touch()
-	return c.Conn.Read(p)
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		c.spoke.Store(true)
+	}
+	return n, err
 }
 
 func (c *connection) Write(p []byte) (int, error) {

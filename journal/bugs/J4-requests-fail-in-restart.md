@@ -1,11 +1,23 @@
-# J4: some requests fail in a rolling restart
+# J4: some requests fail in a rolling restart, or beside idle connections
 
-**Status:** partly fixed: a node that waits to join gives a retry hint. The failures in a rolling restart, and with idle connections, are open.
+**Status:** partly fixed.
 
 **Found by** a model's reading of this journal ([intake-admission](../intake-admission.md)), and a later test.
 
-**How it shows.** One run in four had 69 resets. With 1,024 descriptors and 2,048 idle connections, a healthy sender lost one request of 60. None of these was acknowledged.
+**How it showed.** One run in four of a rolling restart had 69 resets. With 1,024 descriptors and 2,048 idle connections, a healthy sender lost one request of 60. None of these was acknowledged.
+A node that waited to join gave no retry hint.
 
-**Cause.** `node/waiting.go` sets no `Retry-After`. The rest is unexplained.
+| Cause | Fix |
+|---|---|
+| A stopping edge closed its port on the connections that waited to be accepted | It accepts until none has come for 0.1 s, for up to a second |
+| It closed an HTTP connection that it had just accepted, without reading its request | The first request is awaited |
+| At the limit, the connection that was silent for longest made way. A flood of new ones made that a sender's, between two requests | Those that have never sent a byte go first |
+| `node/waiting.go` set no `Retry-After` | It does |
 
-**Tests.** None shows what is open. `TestANodeThatWaitsToJoinSaysWhenToRetry` in `internal/node` shows the hint.
+**Cost.** A stop takes 0.1 s to 1 s longer, and up to 2 s more if an HTTP client has connected and sends nothing.
+
+**What is left.** Idle connections that have sent something, such as a TLS handshake, can still crowd out a sender. They look like a new sender that waits for its first answer, and to close those first would fail requests too.
+The first two causes were found by reading, and shown by a test. We did not show that they explain all 69 resets. A sender that connects after the port has closed is refused.
+
+**Tests.** `TestSendersThatHaveConnectedByTheStopGetTheirAnswers` in `internal/edge/intake/http1`. In `internal/node`, `TestConnectionsThatSendNothingCrowdOutNoSender` and `TestANodeThatWaitsToJoinSaysWhenToRetry`.
+Expected to fail, there too: `TestConnectionsThatOnlyShakeHandsCrowdOutNoSender`.

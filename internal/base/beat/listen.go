@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"tracefold/internal/base/clock"
@@ -34,6 +35,9 @@ func Attach(conn net.Conn, t *Task, between func() bool) {
 	}
 }
 
+// To close a listener resets the connections that wait in it. So it stays open until none has come for noneWaits, or for lastAccepts.
+const noneWaits, lastAccepts = 100 * time.Millisecond, time.Second
+
 // Serve runs serve as a task for each connection of ln. It returns when ln fails or ctx ends, which
 // ends the context of serve too, and all tasks have returned. It closes ln.
 func Serve(ctx context.Context, ln net.Listener, serve func(context.Context, *Task, net.Conn)) error {
@@ -41,11 +45,22 @@ func Serve(ctx context.Context, ln net.Listener, serve func(context.Context, *Ta
 	defer tasks.disband()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	context.AfterFunc(ctx, func() { ln.Close() })
+	defer ln.Close()
+	var accepted atomic.Bool
+	context.AfterFunc(ctx, func() {
+		defer ln.Close()
+		for range lastAccepts / noneWaits {
+			accepted.Store(false)
+			if time.Sleep(noneWaits); !accepted.Load() {
+				return
+			}
+		}
+	})
 	for {
 		conn, err := ln.Accept()
 		switch {
 		case err == nil:
+			accepted.Store(true)
 			(&Run{over: true}).add(tasks.newTask(func(t *Task) { serve(ctx, t, conn) }))
 		case ctx.Err() != nil:
 			return nil

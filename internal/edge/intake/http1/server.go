@@ -58,7 +58,8 @@ type conn struct {
 	state  *tls.ConnectionState
 	limit  io.LimitedReader // of wire
 	in     *bufio.Reader    // of limit
-	idle   atomic.Bool      // between two requests
+	idle   atomic.Bool      // before a request
+	used   atomic.Bool      // one has begun
 }
 
 func (s *Server) serve(serving context.Context, t *beat.Task, socket net.Conn) {
@@ -68,7 +69,7 @@ func (s *Server) serve(serving context.Context, t *beat.Task, socket net.Conn) {
 	end := func() { cancel(); socket.Close(); t.Wake() }
 	defer end()
 	defer context.AfterFunc(serving, func() {
-		if time.AfterFunc(s.StopWithin, end); c.idle.Load() {
+		if time.AfterFunc(s.StopWithin, end); c.idle.Load() && c.used.Load() {
 			_ = socket.SetReadDeadline(time.Now().Add(2 * beat.Period)) // a request may be waiting for its beat
 		}
 	})()
@@ -110,12 +111,13 @@ func (c *conn) shakeHands() error {
 	return err
 }
 
-// awaitRequest reports whether one has begun.
+// awaitRequest reports whether one has begun. A connection is made for its first, so that is awaited even when serving has ended.
 func (c *conn) awaitRequest(serving context.Context) bool {
 	c.idle.Store(true)
 	defer c.idle.Store(false)
-	for c.limit.N = http.DefaultMaxHeaderBytes; serving.Err() == nil; _, _ = c.in.Discard(1) {
+	for c.limit.N = http.DefaultMaxHeaderBytes; serving.Err() == nil || !c.used.Load(); _, _ = c.in.Discard(1) {
 		if first, err := c.in.Peek(1); err != nil || first[0] != '\r' && first[0] != '\n' { // some clients send those after a body
+			c.used.Store(true)
 			return err == nil
 		}
 	}
