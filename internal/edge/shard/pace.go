@@ -20,6 +20,10 @@ const (
 	// The limit steers the backlog to keep of work. It fills what is lacking within fill. It drains what is more within
 	// drain, which is long: to refuse below the node's speed only moves the backlog to the senders, who may drop it.
 	keep, fill, drain = 25 * time.Second, 10 * time.Second, 15 * time.Minute
+	// It sets one sooner if its backlog is a flood of work, going by the steps themselves, of which it has timed leastSteps.
+	flood, leastSteps = 2 * keep, 5 * time.Second
+	// What is more than most would make data over three minutes old. That drains within hurry, at a cost of up to half of the speed.
+	most, hurry = 90 * time.Second, 2 * time.Minute
 	// A node that neither reads nor merges for longer than any wait for a silent node stops intake.
 	mostStuck = patience + 10*time.Second
 )
@@ -61,7 +65,7 @@ type pace struct {
 	used           background.Usage
 	updated, at    time.Time
 
-	speed average // bytes a second
+	speed, steps average // bytes a second; and the same without any time that it was held up
 	// The part of a core that a turn had in that time, and has now. Intake comes first, so what it takes slows the shards
 	// at once, while speed shows that only after a whole merge. A limit that went by speed alone would swing.
 	core, coreNow average
@@ -78,6 +82,7 @@ func (p *pace) limit(b backlog, used background.Usage, now time.Time) (limit int
 	switch {
 	case !behind || p.read > 0:
 		p.speed.add(p.read, max(p.worked, p.behind), min(since, mostStuck), remember)
+		p.steps.add(p.read, p.worked, min(since, mostStuck), remember)
 		p.core.add(p.used.OnCore.Seconds(), p.used.Held, min(since, mostStuck), remember)
 		p.read, p.worked, p.behind, p.used, p.updated = 0, 0, 0, background.Usage{}, now
 	case since-p.used.Held > mostStuck && b.cuts > mostCuts:
@@ -89,8 +94,10 @@ func (p *pace) limit(b backlog, used background.Usage, now time.Time) (limit int
 		speed *= p.coreNow.value() / p.core.value()
 	}
 	lacking := speed*keep.Seconds() - b.bytes
-	if b.cuts <= mostCuts || p.speed.seconds < leastWork.Seconds() || lacking > b.bytes {
+	flooded := behind && p.steps.seconds >= leastSteps.Seconds() && b.bytes > p.steps.value()*flood.Seconds()
+	if !flooded && (b.cuts <= mostCuts || p.speed.seconds < leastWork.Seconds()) || lacking > b.bytes {
 		return 0, min(p.speed.seconds/remember.Seconds(), 1)
 	}
-	return int64(max((speed+max(lacking/fill.Seconds(), lacking/drain.Seconds()))/b.share, 1)), 1
+	overdue := min(max(b.bytes-p.steps.value()*most.Seconds(), 0)/hurry.Seconds(), speed/2)
+	return int64(max((speed+max(lacking/fill.Seconds(), lacking/drain.Seconds())-overdue)/b.share, 1)), 1
 }

@@ -3,13 +3,10 @@ package shard
 import (
 	"testing"
 	"testing/synctest"
-
-	"tracefold/internal/testenv"
 )
 
 // A window and its grace take 80 s of the three minutes that data may be old.
 func TestAFloodLeavesDataUnderThreeMinutesOld(t *testing.T) {
-	testenv.KnownBug(t, "D14")
 	synctest.Test(t, func(t *testing.T) {
 		r, worst := newPacedRegion(0), 0
 		for range 600 {
@@ -18,6 +15,17 @@ func TestAFloodLeavesDataUnderThreeMinutesOld(t *testing.T) {
 		}
 		if worst > 100 {
 			t.Errorf("the shard fell %d s behind", worst)
+		}
+	})
+}
+
+// As after a long outage, or a commit that was slow.
+func TestALongBacklogIsShortAgainWithinThreeMinutes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newPacedRegion(300)
+		_, least := r.run(180, capacity*0.95, capacity)
+		if work := r.backlog.bytes / capacity; work > 100 || least < capacity/4 {
+			t.Errorf("%.0f s of work are left, and a second took only %d", work, least)
 		}
 	})
 }
