@@ -15,4 +15,7 @@
 **What is left.** A commit still needs a time as long as a replay and a merge in which no shard dies. Kills of all edges in turn can deny it that, and two faults close together at full load
 can still take data past three minutes. Both need a checkpoint within the window, which was not tried. A new leader begins its count anew.
 
+**What we tried.** Once a commit was 20 s late, all orphaned partitions went to the node that had the most, so that fewer deaths would matter. The test below then passed, with a commit every 54 to 135 s.
+But its shards read a cut in the same time whatever their share. With time by share, as on real cores, nothing was committed, and the rule would lengthen the replay after two ordinary faults. We did not keep it.
+
 **Tests.** `TestEdgesThatKeepCrashingDoNotStopCommits` in `test/sim`. Expected to fail, there too: `TestEdgesThatAreKilledInTurnStopNoCommit`, which kills each of six edges in turn, one every 8 s. No test shows the pause of intake after two faults.

@@ -8,4 +8,7 @@
 
 **Cause.** Intake admits spans without knowing what their names and counts will take. A plain model that fails its check has nothing to fall back on.
 
+**What we tried.** Each node took only as many operations in a window as fit its share of the spool's room, at 16 bytes each. The test below then passed. But the same spans in one request still made 6,532 bytes,
+as a request is taken whole or could never be taken. And with a sound link and a bound of 64 KiB, ten times what they need, it refused 30 requests of 40: intake cannot know that the link is about to be cut, nor how names will compress. We did not keep it.
+
 **Tests.** Expected to fail: `TestTheSmallestSpoolKeepsItsBound` in `test/sim`. No test shows the window that fails even plainly, as no such input is known.
