@@ -114,20 +114,10 @@ func TestEdgesThatAreKilledInTurnStopNoCommit(t *testing.T) {
 	})
 }
 
-func TestARegionRecoversFromAClockStepWithinThreeMinutes(t *testing.T) {
+func TestARegionRecoversFromALongClockStepWithinThreeMinutes(t *testing.T) {
 	t.Parallel()
 	testenv.KnownBug(t, "D18")
-	quietly(t, 64, func(w *world) {
-		stepClocks(w.majority(nil), time.Hour, 30*time.Second)
-		time.Sleep(3 * time.Minute)
-		s := spanAt(1, time.Now().Add(time.Minute))
-		time.Sleep(time.Minute)
-		w.oracle.add(s)
-		time.Sleep(3 * time.Minute)
-		if win := w.windowAt(s.end); win.Spans != 1 || win.marked("") {
-			w.t.Errorf("the clocks were right for four minutes before the one span of %+v", win)
-		}
-	})
+	recoversFromClockStep(t, time.Hour, 2*time.Minute)
 }
 
 func TestTheSmallestSpoolKeepsItsBound(t *testing.T) {

@@ -21,6 +21,8 @@ const (
 	gatherFor = 5 * time.Second
 	// resignAfter this long of failing, in case another node is better connected.
 	resignAfter = 10 * time.Second
+	// A jump ahead is doubted for this part of its length, but not so long that data would be over three minutes old.
+	doubtShare, mostDoubt = 40, 90 * time.Second
 	// A region of more than manyNodes makes every other cut, as each costs a request from every node to every other.
 	manyNodes = 24
 )
@@ -90,7 +92,7 @@ func step(s state, obs observation) (state, action) {
 			return enter(resigned), act
 		}
 		return enter(failing), act
-	case steady == 0:
+	case steady == 0, steady < doubtFor(obs, now):
 		return enter(doubting), act
 	}
 
@@ -129,6 +131,16 @@ func (obs observation) clocks() (now int64, steady time.Duration, err error) {
 		err = fmt.Errorf("%w: %d of %d", errFewClocks, len(obs.voted), obs.voters)
 	}
 	return now, steady, err
+}
+
+// doubtFor returns how long the clocks must have been steady, for the region's time to follow them to now.
+// That cannot be undone, so the further ahead they are, the longer the region would rather be down.
+func doubtFor(obs observation, now int64) time.Duration {
+	last := obs.snap.Last()
+	if last == nil {
+		return 0
+	}
+	return min((time.Duration(now-last.Time)-obs.sinceCut)/doubtShare, mostDoubt)
 }
 
 var errFewClocks = errors.New("too few voters told the time")
