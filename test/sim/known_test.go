@@ -26,6 +26,7 @@ func (w *world) requireOnce(s *sentSpan) {
 func (w *world) loseEtcd() {
 	crashAll(w.edges...)
 	empty := coord.NewMem(len(w.edges))
+	empty.Epoch = time.Now().Unix()
 	for _, m := range w.edges {
 		m.etcd = empty
 		m.start()
@@ -44,7 +45,6 @@ func quietly(t *testing.T, seed uint64, scenario func(*world)) {
 
 func TestSegmentsOutliveTheRegionsEtcd(t *testing.T) {
 	t.Parallel()
-	testenv.KnownBug(t, "A7")
 	quietly(t, 60, func(w *world) {
 		s := spanAt(1, time.Now())
 		w.oracle.add(s)

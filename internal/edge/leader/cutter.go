@@ -21,7 +21,11 @@ func nextCut(obs observation, now int64, steady time.Duration, refused int64) *c
 	snap := obs.snap
 	last, elapsed := snap.Last(), obs.sinceCut
 	if last == nil {
-		last, elapsed = &cut.Cut{Time: now - 1, Proven: now - 1}, 0
+		began := now - 1
+		for _, s := range obs.segments { // a region that lost its etcd data goes on as after an outage
+			began = min(began, cmp.Or(s.Since, began))
+		}
+		last, elapsed = &cut.Cut{Time: began, Proven: began}, 0
 	}
 	c := &cut.Cut{
 		Seq: last.Seq + 1, Since: last.Time, Time: regionTime(now, last.Time, elapsed), Accepting: last.Accepting,
@@ -40,6 +44,7 @@ func nextCut(obs observation, now int64, steady time.Duration, refused int64) *c
 		r := cut.Range{Segment: s.ID, Writer: s.Writer, Holders: s.Holders, From: offsets[s.ID], To: max(s.Length, offsets[s.ID])}
 		delete(offsets, s.ID)
 		before, wasUnsure := unsure(last, s.ID)
+		before.Since = cmp.Or(s.Since, before.Since)
 		r.Since = before.Since
 		end := r.To
 		if s.Lost { // cuts may have named more than is left
@@ -57,7 +62,7 @@ func nextCut(obs observation, now int64, steady time.Duration, refused int64) *c
 		keepsAge := s.Lost || s.Closing && (wasUnsure || s.Stuck)
 		if keepsAge || !s.Closed && !s.Current {
 			u := cut.Unsure{Segment: s.ID, Since: cmp.Or(before.Since, last.Time), Lost: s.Lost}
-			if !keepsAge && !s.Covers.IsZero() {
+			if !keepsAge && s.Since == 0 && !s.Covers.IsZero() {
 				u.Since = max(u.Since, c.Time-int64(obs.at.Sub(s.Covers)))
 			}
 			c.Unsure = append(c.Unsure, u)

@@ -140,11 +140,15 @@ func (l *leader) observe(ctx context.Context) observation {
 	if obs.sinceCut = obs.leading; !obs.snap.Heard.IsZero() {
 		obs.sinceCut = obs.at.Sub(obs.snap.Heard)
 	}
+	if st := obs.snap.State; st != nil {
+		l.keeper.SetHorizon(st.Forgotten)
+	}
 	var wg sync.WaitGroup
 	wg.Go(func() { obs.segments, obs.err = l.keeper.Poll(ctx) })
 	obs.census = l.roster.poll(ctx, obs.at, obs.snap.Seq())
 	l.apart.Store(obs.apart)
 	wg.Wait()
+	obs.unlisted = !l.keeper.HeardAll()
 	if snap := l.View.Current(); snap.Last() == obs.snap.Last() { // a window may have been committed meanwhile
 		obs.snap = snap
 	}

@@ -26,7 +26,7 @@ const (
 func idleWindows(schedule cut.Schedule, snap *cut.Snapshot) (windows []int64) {
 	back, next := snap.Cuts[0], snap.State.Next
 	end := schedule.Of(back.Time - int64(schedule.Grace))
-	if end-next < longOutage*int64(schedule.Window) {
+	if end-next < longOutage*int64(schedule.Window) && back.Seq > 1 { // before the first cut, the center may have them already
 		return nil
 	}
 	lastEarly, firstLate := back.Since+int64(span.MaxEarly), schedule.Of(back.Time-int64(span.MaxLate))
@@ -47,6 +47,15 @@ func (l *leader) commitIdle(ctx context.Context, snap *cut.Snapshot, windows []i
 	}
 	st := *snap.State
 	st.Next, st.Plain = l.Schedule.End(windows[len(windows)-1]), nil
+	if first := snap.Cuts[0]; first.Seq == 1 {
+		spooled, err := l.Spool.Salvage(ctx, time.Unix(0, l.Schedule.Of(first.Time-int64(l.Schedule.Grace))))
+		if err != nil {
+			return err
+		}
+		if spooled.After(time.Unix(0, windows[0])) { // those have their models
+			st.Next, windows = l.Schedule.End(l.Schedule.Of(spooled.UnixNano()-1)), nil
+		}
+	}
 	reissue(&st, func(cut.Tenure) bool { return true })
 	unproven, err := coord.Unproven(ctx, l.Cluster)
 	if err != nil {

@@ -61,6 +61,7 @@ type observation struct {
 	allLive            bool
 	census
 	segments  []segment.State
+	unlisted  bool // some node has yet to say which segments it has
 	pushback  string
 	confirmed time.Time // by the center
 }
@@ -148,13 +149,14 @@ var errFewClocks = errors.New("too few voters told the time")
 // owners returns the region's State with an owner for every partition, or nil if
 // there is nothing to change yet. If it has no State, c is its first cut.
 func owners(obs observation, c *cut.Cut) *cut.State {
-	st := *cmp.Or(obs.snap.State, &cut.State{Window: obs.schedule.Window, Next: obs.schedule.Of(c.Time), Replay: c.Seq})
+	st := *cmp.Or(obs.snap.State, &cut.State{Window: obs.schedule.Window, Next: obs.schedule.Of(c.Since + 1), Replay: c.Seq})
 	keeps := func(session string) bool { return slices.Contains(obs.usable, session) }
 	// After a power loss the old leases live on for a while, so only an owner that answers shows that the region runs.
 	kept := slices.ContainsFunc(obs.workers, func(w worker) bool {
 		return slices.ContainsFunc(st.Tenures, func(t cut.Tenure) bool { return t.Session == w.session })
 	})
-	if len(obs.workers) == 0 || !kept && len(obs.workers) < obs.size && obs.leading < gatherFor {
+	unheard := len(obs.workers) < obs.size || obs.snap.State == nil && obs.unlisted
+	if len(obs.workers) == 0 || !kept && unheard && obs.leading < gatherFor {
 		return nil
 	}
 	if replaced := replaceFailed(&st, obs.failed); !adopt(&st, keeps, obs.workers) && !replaced {

@@ -43,6 +43,8 @@ const (
 type localCopy struct {
 	h  *holder
 	id ID
+	// doubted is set, before the holder is ready, if the segment's record may have been lost. See status.Doubted.
+	doubted *int64
 
 	turn      chan struct{} // held while the file changes; unlike mu, across I/O
 	size      int64         // of the file

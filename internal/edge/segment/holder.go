@@ -21,7 +21,7 @@ import (
 const (
 	directory = "segments"
 	suffix    = ".seg"
-	// keptDirectory has the copies whose records may have been lost. Only an operator deletes them.
+	// keptDirectory has the copies whose records may have been lost, and that cannot be read again. Only an operator deletes them.
 	keptDirectory = "segments.kept"
 
 	// No disk takes ample bytes in ampleFor, so one with that much to spare is not asked again sooner.
@@ -71,7 +71,6 @@ func (h *holder) load() error {
 			return fmt.Errorf("load segment %s: %w", id, err)
 		}
 	}
-	close(h.loaded)
 	return nil
 }
 

@@ -39,8 +39,11 @@ type Keeper struct {
 	nodes    map[string]*watched
 	segments map[ID]*tracked
 	repairs  int // under way
-	// inherited has the segments of earlier epochs that etcd has listed in this one.
-	inherited map[ID]bool
+	// inherited has the segments with doubted copies that this Keeper has seen listed.
+	inherited   map[ID]bool
+	horizon     int64
+	heardAll    bool
+	registering bool
 }
 
 // watched is a member, or was one.
@@ -100,7 +103,7 @@ func (k *Keeper) Poll(ctx context.Context) ([]State, error) {
 
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	var states []State
+	states := k.recover()
 	for _, t := range k.segments {
 		s := k.assess(t, began)
 		if s.Length > 0 || s.Lost || s.Closing || !s.Current {
@@ -204,9 +207,9 @@ func (k *Keeper) node(id string) *watched {
 func (k *Keeper) question(n *watched) statusRequest {
 	req := statusRequest{Holder: n.ID}
 	for id := range n.Copies {
-		switch {
-		case n.arrived >= k.round || k.segments[id] != nil:
-		case k.ofThisEpoch(id) || k.inherited[id]:
+		switch _, doubted := n.Doubted[id]; {
+		case n.arrived >= k.round || k.segments[id] != nil || k.recoverable(n, id):
+		case !doubted || k.inherited[id]:
 			req.Dropped = append(req.Dropped, id)
 		default: // etcd may have lost its record, so its spans may be in no model
 			req.Unlisted = append(req.Unlisted, id)
@@ -245,7 +248,7 @@ func (k *Keeper) assess(t *tracked, began time.Time) State {
 	}
 	s := State{
 		ID: t.id, Writer: t.Writer, Seq: t.Seq, Length: t.length, Closed: t.Closed,
-		Current: t.covers.Equal(began), Covers: t.covers, Lost: t.Lost,
+		Current: t.covers.Equal(began), Covers: t.covers, Lost: t.Lost, Since: t.Since,
 	}
 	s.Holders, s.Readable = k.rank(t)
 	if writing && !t.Fenced && !t.Closed {

@@ -226,7 +226,7 @@ func (m *mend) agreed() (int64, bool) {
 	same := count(m.Holders, func(id string) bool {
 		return m.copies[id] == copyState{Intact: length, Claim: length, End: endProven, Final: true}
 	})
-	return length, same == len(m.Holders) && length >= m.reported
+	return length, same == len(m.Holders) && length >= m.reported && len(m.strays) == 0
 }
 
 func (m *mend) longest() (length int64) {

@@ -31,6 +31,8 @@ type Options struct {
 	Remember  int64         // the most bytes of new frames that are read from memory: 64 MiB
 	// InTouch reports whether the node has just heard from its region in some other way: never.
 	InTouch func() bool
+	// Arrived returns when a frame's payload arrived, in Unix nanoseconds, or 0 if it cannot tell: 0.
+	Arrived func(payload []byte) int64
 }
 
 func (o Options) withDefaults() Options {
@@ -43,6 +45,9 @@ func (o Options) withDefaults() Options {
 	o.Remember = cmp.Or(o.Remember, 64<<20)
 	if o.InTouch == nil {
 		o.InTouch = func() bool { return false }
+	}
+	if o.Arrived == nil {
+		o.Arrived = func([]byte) int64 { return 0 }
 	}
 	return o
 }
@@ -87,6 +92,10 @@ func (n *Node) Run(ctx context.Context) error {
 	if err := n.holder.load(); err != nil {
 		return err
 	}
+	if err := n.findDoubted(); err != nil {
+		return err
+	}
+	close(n.holder.loaded)
 	startedEmpty := n.Bytes() == 0
 	n.spawn(func(ctx context.Context) { n.catchUp(ctx, startedEmpty) })
 	n.spawn(n.writer.stock)

@@ -30,6 +30,8 @@ type statusRequest struct {
 type status struct {
 	Writing map[ID]int64     `json:"writing,omitempty"` // acknowledged length of each segment it may still append to
 	Copies  map[ID]copyState `json:"copies,omitempty"`
+	// Doubted has the copies whose records may have been lost, with the arrival of their first frames, or 0.
+	Doubted map[ID]int64 `json:"doubted,omitempty"`
 }
 
 type source struct {
@@ -86,9 +88,11 @@ func (n *Node) serveStatus(ctx context.Context, req statusRequest) (status, erro
 			n.removeAll(ctx, req.Unlisted, true)
 		})
 	}
-	s := status{Writing: n.writer.lengths(), Copies: map[ID]copyState{}}
+	s := status{Writing: n.writer.lengths(), Copies: map[ID]copyState{}, Doubted: map[ID]int64{}}
 	for id, c := range n.holder.all() {
-		s.Copies[id], _ = c.snapshot()
+		if s.Copies[id], _ = c.snapshot(); c.doubted != nil {
+			s.Doubted[id] = *c.doubted
+		}
 	}
 	return s, nil
 }

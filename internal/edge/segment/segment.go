@@ -23,6 +23,8 @@ type State struct {
 	Writer  string   // one run of one process; it does not change when a lease is lost
 	Seq     uint64   // order within the writer
 	Holders []string // Member.ID, best to read from first
+	// Since is set if etcd lost the segment's record: when its first frame arrived, in Unix nanoseconds.
+	Since int64
 
 	// Length is a frame boundary up to which the segment was synced on two
 	// nodes. It shrinks only to what is left of a Lost segment. A new Keeper

@@ -44,6 +44,19 @@ func readOrphans(files []store.Orphan) (list []*orphan) {
 	return list
 }
 
+// Salvage takes over the models of windows before t, unless a chain has begun. It returns the end of the last, from which one can begin.
+func (s *Spool) Salvage(ctx context.Context, t time.Time) (end time.Time, err error) {
+	if h, err := s.head(ctx); err != nil || h.Hash != "" {
+		return end, err
+	}
+	if err := s.salvage(ctx, t); err != nil {
+		return end, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.salvaged, nil
+}
+
 // salvage spools again the models from before the region lost its etcd data. It must
 // run before a new chain begins at start, so that they are shipped first.
 func (s *Spool) salvage(ctx context.Context, start time.Time) error {
@@ -62,6 +75,9 @@ func (s *Spool) salvage(ctx context.Context, start time.Time) error {
 		return errors.Join(errors.New("the models of an earlier spool were not taken over"), err)
 	}
 	if len(pieces) > 0 {
+		s.mu.Lock()
+		s.salvaged = list[len(pieces)-1].End()
+		s.mu.Unlock()
 		slog.Warn("spooled models again that had lost their entries", "from", list[0].Start, "windows", len(pieces))
 	}
 	return nil

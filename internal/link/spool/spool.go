@@ -93,6 +93,7 @@ type Spool struct {
 	items     []*Item // by Start
 	bytes     int64
 	confirmed time.Time
+	salvaged  time.Time     // see Salvage
 	recent    []int64       // the Bytes of the latest windows with data, spooled or not
 	changed   chan struct{} // closed when items changes
 }

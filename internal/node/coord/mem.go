@@ -18,6 +18,7 @@ var errUnavailable = errors.New("no quorum is reachable")
 // Mem stands in for a group's etcd in tests. It uses no sockets, and starts no
 // goroutine that outlives the members' contexts.
 type Mem struct {
+	Epoch  int64 // see Cluster.Epoch; set it before any Join
 	voters int
 
 	mu       sync.Mutex

@@ -88,7 +88,7 @@ func (n *node) enrol(group int64) error {
 	if o.Alien || o.Group == 0 {
 		return fmt.Errorf("%w: %s holds the data of another installation than the other voters'; give this node its own directory, or an empty one", errFatal, n.Dir)
 	}
-	if to := filepath.Join(n.Dir, "kept", fmt.Sprint(o.Group)); n.report().usable() && exists(n.disk.etcdDir()) && !exists(to) {
+	if to := filepath.Join(n.Dir, KeptDir, fmt.Sprint(o.Group)); n.report().usable() && exists(n.disk.etcdDir()) && !exists(to) {
 		slog.Error("the group has started anew without this node's etcd data, which is kept", "node", n.Name, "in", to)
 		if err := linkAll(n.Dir, []string{"coord/etcd"}, to); err != nil {
 			return err

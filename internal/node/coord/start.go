@@ -218,6 +218,9 @@ func (n *node) belongTo(r report) {
 // Epoch rises whenever the group starts without a majority of sound disks. A later
 // epoch may lack what an earlier one wrote.
 func (c *Cluster) Epoch() int64 {
+	if mem, ok := c.backend.(*memClient); ok {
+		return mem.Epoch
+	}
 	if c.node == nil {
 		return 0
 	}

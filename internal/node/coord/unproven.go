@@ -19,6 +19,9 @@ import (
 // and so may have lost whatever it did after they were made. It holds the time, as text.
 const RestoredKey = "restored"
 
+// KeptDir, in a node's directory, has a directory for each time that its files were the last of something.
+const KeptDir = "kept"
+
 const (
 	openingPrefix  = ownPrefix + "opening/" // by number: an openingRecord
 	unprovenPrefix = ownPrefix + "unproven/"
@@ -145,7 +148,7 @@ func (n *node) keepIfPassedOver(openings []openingRecord) (lossy []openingRecord
 	if len(lossy) == 0 {
 		return nil, nil
 	}
-	to := filepath.Join(n.Dir, "kept", fmt.Sprint(lossy[0].Number))
+	to := filepath.Join(n.Dir, KeptDir, fmt.Sprint(lossy[0].Number))
 	if exists(to) {
 		return lossy, nil
 	}

@@ -100,6 +100,12 @@ func eachStretch(frames iter.Seq2[[]byte, error], have Have, onItems func(*stret
 	return nil
 }
 
+// FrameArrived returns a frame's Batch.Arrived, in whole seconds.
+func FrameArrived(frame []byte) int64 {
+	arrived, _, _, _ := openFrame(frame) // 0 if its head is bad
+	return arrived
+}
+
 // openFrame returns a frame's time of arrival, its profiles, and what follows them as today's version has it.
 func openFrame(frame []byte) (arrived int64, profiles, plain []byte, err error) {
 	in := codec.NewReader(frame)

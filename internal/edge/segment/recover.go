@@ -1,0 +1,119 @@
+package segment
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"tracefold/internal/node/coord"
+)
+
+// A copy without a record is of a segment that was dropped, unless etcd has lost data since it was made. Then
+// nobody can tell, so the Keeper registers it again. It is read like any other, and its duplicates are removed.
+
+// findDoubted notes the copies whose records may have been lost: those of earlier epochs,
+// and those that the node kept when the group passed over what it had seen committed.
+func (n *Node) findDoubted() error {
+	h, passedOver := n.holder, map[string]bool{}
+	dirs, err := h.fs.List(coord.KeptDir)
+	for _, dir := range dirs {
+		files, _ := h.fs.List(path.Join(coord.KeptDir, dir.Name, directory)) // most have only etcd's data
+		for _, f := range files {
+			passedOver[f.Name] = true
+		}
+	}
+	for id, c := range h.all() {
+		if !n.ofThisEpoch(id) || passedOver[string(id)+suffix] {
+			c.doubted = new(n.began(c))
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// began returns when a copy's first frame arrived, or 0 if it cannot tell.
+func (n *Node) began(c *localCopy) int64 {
+	for run, err := range c.read(0, c.size-markSize) {
+		if err == nil {
+			return n.opts.Arrived(run[frameHeader:frameSize(run)])
+		}
+	}
+	return 0
+}
+
+// SetHorizon says that duplicates which arrived before t would not be noticed.
+// Copies that old are not registered again, but moved to keptDirectory.
+func (k *Keeper) SetHorizon(t int64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.horizon = t
+}
+
+// HeardAll reports whether every live node has answered, so that the last Poll has all segments that they hold.
+func (k *Keeper) HeardAll() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.heardAll
+}
+
+// recoverable reports whether n has a copy of id that must be registered again.
+func (k *Keeper) recoverable(n *watched, id ID) bool {
+	return n.Doubted[id] > k.horizon && k.segments[id] == nil && !k.inherited[id]
+}
+
+// recover starts to register the segments that have lost their records, and returns their states meanwhile.
+func (k *Keeper) recover() (states []State) {
+	k.heardAll = !slices.ContainsFunc(k.cluster.Live(), func(m coord.Member) bool { return k.node(m.ID).round == 0 })
+	found := map[ID]record{}
+	for _, holder := range slices.Sorted(maps.Keys(k.nodes)) {
+		n := k.nodes[holder]
+		for id, since := range n.Doubted {
+			if k.segments[id] != nil {
+				k.inherited[id] = true
+			}
+			r, named := recordOf(id)
+			if !named || !k.recoverable(n, id) || k.silent(n) {
+				continue
+			}
+			r.Node, r.Holders, r.Fenced, r.Since = holder, append(found[id].Holders, holder), true, since
+			found[id] = r
+		}
+	}
+	for id, r := range found {
+		states = append(states, State{ID: id, Writer: r.Writer, Seq: r.Seq, Holders: r.Holders, Closing: true, Since: r.Since})
+	}
+	if len(found) == 0 || k.registering || !k.heardAll && k.clock < silentFor {
+		return states
+	}
+	k.registering = true
+	k.spawn(func(ctx context.Context) {
+		for id, r := range found {
+			attempt, cancel := context.WithTimeout(ctx, replyTimeout)
+			if r.put(attempt, k.cluster, k.fence) == nil { // or a later Poll tries again
+				slog.Warn("reading a segment again, as etcd may have lost its record", "segment", id, "from", time.Unix(0, r.Since).UTC())
+			}
+			cancel()
+		}
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.registering = false
+	})
+	return states
+}
+
+// recordOf returns a record with that ID, if there can be one.
+func recordOf(id ID) (r record, ok bool) {
+	writer, seq, _ := strings.Cut(string(id), "-")
+	r.Writer = writer
+	r.Seq, _ = strconv.ParseUint(seq, 10, 64) // which the comparison checks
+	return r, r.id() == id
+}
