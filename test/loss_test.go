@@ -165,28 +165,20 @@ func (s *system) loseEtcd(nodes ...cluster.Process) {
 	}
 }
 
-func TestRegionThatLosesAllItsEtcdDataKeepsItsSegments(t *testing.T) {
+func TestRegionThatLosesAllItsEtcdDataCountsItsSegments(t *testing.T) {
 	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
-	s.audited(mayLose, func(*audit.Audit) {
+	record := s.audited(mayLose, func(*audit.Audit) {
 		s.kill(s.edges()...)
-		before := map[string][]byte{}
-		for _, n := range s.edges() {
-			files, _ := filepath.Glob(filepath.Join(n.DataDir, "segments", "*.seg")) // the pattern is sound
-			for _, file := range files {
-				if content, _ := os.ReadFile(file); len(content) > 1024 { // not a spare
-					before[filepath.Join(n.DataDir, "segments.kept", filepath.Base(file))] = content
-				}
-			}
-		}
 		s.loseEtcd(s.edges()...)
+		time.Sleep(2 * window)
 		s.restart(s.edges()...)
-		if len(before) == 0 {
-			t.Error("no segment held spans")
-		}
-		for file, content := range before {
-			eventually(t, file+" is kept", func() bool { kept, _ := os.ReadFile(file); return bytes.Equal(kept, content) })
-		}
 	})
+	record.MayLose = false
+	for _, v := range audit.Judge(record) {
+		if v.Rule == audit.NothingLost || v.Rule == audit.NeverMore {
+			t.Error(v)
+		}
+	}
 }
 
 func TestCenterLosesAllItsEtcdDataButNoWindow(t *testing.T) {

@@ -59,7 +59,7 @@ func Run(ctx context.Context, cfg config.Node, serve func(context.Context, Env) 
 		func() float64 { return float64(creds.Expiry().Unix()) })
 	prometheus.MustRegister(expiry)
 	defer prometheus.Unregister(expiry)
-	env := Env{Config: cfg, FS: vfs.OS(cfg.DataDir), Network: peer.TCP, Now: time.Now}
+	env := Env{Config: cfg, FS: vfs.Guard(vfs.OS(cfg.DataDir)), Network: peer.TCP, Now: time.Now}
 	env.tokens, env.monitorTokens = followTokens(ctx, cfg.TokenFile, cfg.Token), followTokens(ctx, cfg.MonitorTokenFile, cfg.MonitorToken)
 	if err := env.size(); err != nil {
 		return err

@@ -147,6 +147,31 @@ func isTorn(file io.ReaderAt, id ID, offset, end int64) (bool, error) {
 	return false, nil
 }
 
+// mostGarbage is the longest tail that isGarbage searches.
+const mostGarbage = 16 << 20
+
+// isGarbage reports whether all that follows the bad frame at offset is of no write to this copy: there is something,
+// but no frame's header, nor the blank one that ends a write. Damage to a synced frame would leave one of those.
+func isGarbage(file io.ReaderAt, id ID, offset, end int64) (bool, error) {
+	if end-offset > mostGarbage {
+		return false, nil
+	}
+	b := make([]byte, end-offset)
+	if _, err := file.ReadAt(b, markSize+offset); err != nil {
+		return false, err
+	}
+	next := int64(frameHeader)
+	if hasHeader(id, offset, b) {
+		next = frameSize(b)
+	}
+	for at := next; at+frameHeader <= int64(len(b)); at++ {
+		if isBlank(b[at:at+frameHeader]) || hasHeader(id, offset+at, b[at:]) {
+			return false, nil
+		}
+	}
+	return next+frameHeader <= int64(len(b)), nil
+}
+
 func isBlank(b []byte) bool { return bytes.Count(b, []byte{0}) == len(b) }
 
 var readBuffers = sync.Pool{New: func() any { return new([readAhead]byte) }}

@@ -108,7 +108,7 @@ func (o *oracle) lead(ctx context.Context, k *Keeper) {
 			continue
 		}
 		for _, s := range states {
-			if s.Length < reported[s.ID] {
+			if s.Length < reported[s.ID] && !s.Lost { // observe judges a loss
 				o.r.Errorf("one Keeper's length shrank from %d: %+v", reported[s.ID], s)
 			}
 			reported[s.ID] = s.Length

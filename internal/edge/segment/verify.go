@@ -136,5 +136,8 @@ func (c *localCopy) tornAt(intact, end int64) (bool, error) {
 		return err == nil, unlessDamage(err)
 	}
 	torn, err := isTorn(f, c.id, intact, end)
+	if !torn && !ends && err == nil {
+		torn, err = isGarbage(f, c.id, intact, end)
+	}
 	return torn, unlessDamage(err)
 }
