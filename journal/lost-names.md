@@ -31,7 +31,7 @@ in the recovered chain, and the backlog that came after it would be hidden.
 - **Sums outlive models,** by 12 days with the default settings, so they are irreplaceable too. They are named again in place, which also saves making them.
 - **Several nodes recover at once.** The first version failed a delivery when another node got there first. A test with many notes met that by chance.
 
-Segments are not recovered, so a region that loses all of its etcd data loses the spans that it had not yet sealed. Their windows show as lost.
+Segments were not recovered at first; [A7](bugs/A7-intact-segments-unread.md) says how they are now.
 
 ## Restoring both ends
 

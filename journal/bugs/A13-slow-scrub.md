@@ -1,6 +1,6 @@
 # A13: damage that no read meets waits for the slow scrub
 
-**Status:** partly fixed.
+**Status:** fixed.
 
 **Found by** a model's reading of this journal ([store-repair](../store-repair.md), [closing-segments](../closing-segments.md)).
 
@@ -10,4 +10,6 @@
 
 **Fix.** It rests one minute. Only a read can find silent damage, so a file whose copies are all damaged within one pass is still lost, and its windows are marked. A pass reads 2 MB/s. `TestAFileOutlivesDamageToItsCopiesMinutesApart` in `internal/node/store` failed before.
 
-**Tests.** None shows the torn tail, which is open.
+A bad frame that is followed by nothing of this file's, neither a header nor a trailer, is now a torn write (`segment/format.go`, `isGarbage`). Damage to a synced frame leaves one of those,
+unless it reaches the file's end, which is [A18](A18-short-tail.md). Garbage with anything sound after it cannot be told from damage, and still waits for the other copies or is marked.
+`TestGarbageInATornTailIsNoLoss` in `internal/edge/segment` failed before.

@@ -12,11 +12,11 @@
 
 **Cost.** One more write to etcd for each holder of each segment, and up to three that lose the race. The record has version 2. After a power loss that tore a file, the segment is Stuck until the third holder is back or gone; what the other two have is counted meanwhile.
 
-**Left.** A file that loses less than its last second looks torn. If the only other copy of those frames is destroyed too, or the region has one node, no mark is made. A mark for every torn end would mark ordinary power losses.
+**Left.** [A18](A18-short-tail.md).
 
 **Considered, or wrong at first.** To distrust every holder without a file needs no write, but marks a loss whenever a holder with a full disk restarts. To take a trailer's `to` for the copy's end lost a frame that was written anew after a failed sync; `TestFailedSyncIsNeverTakenForSuccess` caught it.
 
-**Tests.** `TestAShortCopyDoesNotCloseASegment` and `TestADeletedLastCopyIsReportedLost` in `internal/edge/segment`; the case `disks/short_copy_closes_segment`. `TestTornTailIsToldFromDamage` let a torn copy close a segment while its writer was only down. It now expects the wait, and tells the two apart once the writer's disk is replaced.
+**Tests.** `TestAShortCopyDoesNotCloseASegment` and `TestADeletedLastCopyIsReportedLost` in `internal/edge/segment`; the case `disks/short_copy_closes_segment`. `TestTornTailIsToldFromDamage` let a torn copy close a segment while its writer was only down. It now expects the wait, and tells the two apart once the writer's disk is replaced. `TestABadTailWaitsForAWriterThatReturns` has the writer that returns with its disk.
 
 ## What deletes, overwrites or declares lost
 
@@ -25,7 +25,7 @@
 | `segment/mend.go`, `close` | Fixes a length, or deletes an empty segment's record | The bound above, after the record is fenced |
 | `close` and `repair` | Lost | Every holder has answered without an I/O error, or has left the group by etcd's word, or an operator gave it up; no other live node has a copy |
 | `segment/keeper.go`, `Drop` | Deletes a record | It is closed, and the leader has committed or marked all of it |
-| `question`, and `holder.remove` | Deletes a copy | Its record existed in this epoch, and a later read of etcd lacks it. Any other is moved to `segments.kept` |
+| `question`, and `holder.remove` | Deletes a copy | Its record cannot have been lost, or this keeper saw it, and a later read of etcd lacks it. For any other see A7 |
 | `segment/copy.go`, `extend` | Overwrites a copy | Frames that are verified for that offset |
 | `store/read.go`, `search` | Lost | Every listed member and every live one denies a copy, and the record did not change meanwhile |
 | `store/repair.go` | Deletes a surplus copy | Enough live holders are listed, each after its sync |

@@ -1,11 +1,17 @@
 # D19: some things only grow
 
-**Status:** open.
+**Status:** partly fixed. Some tables are still outside the memory budget.
 
 **Found by** an independent test of disk faults, run by a model; also a model's reading of this journal ([memory-budget](../memory-budget.md)).
 
 **How it shows.** After 8 s of failed syncs, every segment of that time was kept for good, though all were counted. A hung disk costs about two threads a second.
 
-**Cause.** Any segment of an earlier epoch is kept (`edge/segment/rpc.go`). Calls to a hung disk are given up, but never end.
+**Cause.** Any segment of an earlier epoch was kept. Calls to a hung disk were given up, but never ended.
 
-**Tests.** Expected to fail: the script `disks/failed_sync_leaks_segments` in `test/cases`. No test shows threads, descriptors, segments in doubt and tables.
+**Fix.** A keeper deletes the copies of segments that it has seen listed, and reads the others again before it does (see A7). Once 64 reads or 64 writes have hung for 30 s,
+further ones of that kind fail at once (`vfs.Guard`), until the disk answers.
+
+**Cost.** A lock and a reading of the clock for each call to the disk; not measured.
+
+**Tests.** `TestCopiesThatWereCountedCountNoMoreInANewEpoch` in `test/sim`, `TestCallsToAHungDiskDoNotPileUp` in `internal/base/vfs`, and the case `disks/failed_sync_leaks_segments`.
+No test shows the tables, and the threads were not counted on a real hung disk.
