@@ -13,5 +13,5 @@ further ones of that kind fail at once (`vfs.Guard`), until the disk answers.
 
 **Cost.** A lock and a reading of the clock for each call to the disk; not measured.
 
-**Tests.** `TestCopiesThatWereCountedCountNoMoreInANewEpoch` in `test/sim`, `TestCallsToAHungDiskDoNotPileUp` in `internal/base/vfs`, and the case `disks/failed_sync_leaks_segments`.
-No test shows the tables, and the threads were not counted on a real hung disk.
+**Tests.** None shows the tables, which have fixed bounds of their own ([memory-budget](../memory-budget.md)). For the rest: `TestCopiesThatWereCountedCountNoMoreInANewEpoch` in `test/sim`,
+`TestCallsToAHungDiskDoNotPileUp` in `internal/base/vfs`, and the case `disks/failed_sync_leaks_segments`. The threads were not counted on a real hung disk.

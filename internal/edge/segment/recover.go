@@ -84,7 +84,8 @@ func (k *Keeper) recover() (states []State) {
 			if !named || !k.recoverable(n, id) || k.silent(n) {
 				continue
 			}
-			r.Node, r.Holders, r.Fenced, r.Since = holder, append(found[id].Holders, holder), true, since
+			r.Node, r.Fenced, r.Since = holder, true, since
+			r.Holders = slices.Concat(found[id].Holders, []string{holder})
 			found[id] = r
 		}
 	}
