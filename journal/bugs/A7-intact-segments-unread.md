@@ -17,7 +17,7 @@ It shows old models only before a break and new ones only after it.
 
 **Cost.** After a new epoch each node reads the first frame of each copy, and a segment that was dropped just before may be read again for nothing. The segment record has one more field.
 
-**Left.** An unsealed span that came late for a window before the break stays hidden (A10). If only one holder is there when a segment is closed, a longer copy that turns up later is not used. Those windows are marked.
+**Left.** An unsealed span that came late for a window before the break stays hidden (A10): the real test, whose senders are often late, lacked a few percent of the two windows before it, and nothing after. If only one holder is there when a segment is closed, a longer copy that turns up later is not used. Those windows are marked.
 
 **Considered, or wrong at first.** To register the segments was not enough: the windows between the two chains were lost, and a lost window shows nothing.
 A mark in etcd of each writer's last dropped segment would spare the second reading, but needs a key for each run of each node.
