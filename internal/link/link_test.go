@@ -473,7 +473,11 @@ func TestALinkFarSlowerThanConfigured(t *testing.T) {
 	run(t, wan, link.Config{BitsPerSecond: 20e6}, func(t *testing.T, r *rig) {
 		r.seal(noise(t, 0, 1_000_000))
 		r.Drain(2 * time.Minute)
-		r.seal(fragments(t, 500_000)) // more than the center waits for in one call
+		file := fragments(t, 370_000)
+		if len(file) < 4_380_000 { // more than the center waits for in one call
+			t.Fatalf("the model has only %d bytes", len(file))
+		}
+		r.seal(file)
 		r.Drain(5 * time.Minute)
 	})
 }
