@@ -17,6 +17,8 @@ the limit becomes what the rest can hold twice (`pool.capacity`). A failed `Stag
 **Cost.** At the limit, a file that moves has two copies for some seconds, and some have two while a node is dead. A node that is alone in its zone no longer has every file,
 so those are in two zones. With several nodes dead, large disks can still fill, and the regions then spool for up to an hour.
 
+In the real test with a dead node, whose disks had room for under three windows beyond the share, windows kept being confirmed, but the newest was 29 s old after five minutes, and rising.
+
 **Considered, or wrong at first.** To count only live nodes in the limit would expire history at each restart (see A2). To refuse new copies past the share needs a second
 round of every `Stage`. Giving up the largest files first left some with two copies, as the only node with room had them already.
 With shares alone the real test still stalled: one delivery failed, and its retries left their files in all the room that was made.
