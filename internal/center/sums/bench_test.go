@@ -55,7 +55,8 @@ func BenchmarkMinute(b *testing.B) {
 		if err != nil {
 			return err
 		}
-		made, _, err := sums.FromModel(m, start)
+		made, guide, err := sums.FromModel(m, start)
+		b.ReportMetric(float64(len(file)+len(guide))/1e6, "MB-of-model-and-guide")
 		b.ReportMetric(float64(len(made.Data))/1e6, "MB")
 		b.ReportMetric(float64(made.Callees+made.Callers)/1e6, "MB-of-ends")
 		return err
