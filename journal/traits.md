@@ -55,6 +55,8 @@ The classifier's area under the curve fell from 0.93 to 0.70 there, and to 0.62 
 | As a file, in the spool | 44 MB | 65 MB |
 | CPU for the center's sums and guide | 15 s | 42 s, at a load average of over 200 |
 
-That was before stands, which add 1% on most workloads and 5% on messy. After a cut, the link gains 103 MB a minute on its backlog where it gained 124, so a cut of an hour drains in 27 minutes and not 13. The same spool holds two thirds as many minutes.
+Side by side in `BenchmarkMinute` at 100,000 spans/s, a model and its guide went from 126 MB to 151, and applying it from 18 CPU-seconds to 27. The edges' CPU and the center's memory were not measured.
+
+The table is from before stands, which add 1% on most workloads and 5% on messy. After a cut, the link gains 103 MB a minute on its backlog where it gained 124, so a cut of an hour drains in 27 minutes and not 13. The same spool holds two thirds as many minutes.
 
 Traits take only the room that the plan leaves under the cap of 75 MB, and neither threshold moved. So nothing is trimmed or flagged for their sake. Their loss is not flagged, since a region on a slow link would then gain a flag on every service.

@@ -16,4 +16,4 @@ the model does not say where those came from. A late child whose parent's row wa
 
 **Cost.** One more walk of the sample, and of each model's words, if any key is dropped. A model that has such a key is decoded and coded again, and loses its traits.
 
-**Tests.** `TestADroppedKeyIsNoProfilesVersion` in `internal/edge/intake`, and `TestAKeyThatIsDroppedDuringACutStaysOutOfTheWaitingSample` in `internal/span/exact`; the case `operator/drop_keys_profile`. `TestAKeyThatIsDroppedDuringACutStaysInItsRegion` in `test/sim` failed before, and `TestAModelWithoutSomeKeysKeepsAllElse` is in `internal/model`.
+**Tests.** `TestADroppedKeyIsNoProfilesVersion` in `internal/edge/intake`, and `TestAKeyThatIsDroppedDuringACutStaysOutOfTheWaitingSample` in `internal/span/exact`; the case `operator/drop_keys_profile`. `TestAKeyThatIsDroppedDuringACutStaysInItsRegion` in `test/sim` failed before, and `TestAModelWithoutSomeKeysKeepsAllElse` is in `internal/model`. `TestLargeModelsCrossWithoutADroppedKey` is in `internal/link`.
