@@ -181,6 +181,13 @@ func TestNoAnswerDependsOnWhereATraceWasCut(t *testing.T) {
 	}
 }
 
+// In this drawing a late span looks just like its parent, so that its claim fits itself.
+func TestALateSpanIsNotItsOwnParent(t *testing.T) {
+	drawing{5003, 300, true, false}.run(t, func(t *testing.T, c *querytest.Center, truth tallies) {
+		compareTallies(t, "the center against the spans", told(t, c), truth)
+	})
+}
+
 // A few such traces are cut, and some models are flat. What is said of each service is true, or says that it may not be.
 func TestNoUnflaggedAnswerDependsOnWhichSpansWereFlat(t *testing.T) {
 	for seed := 4 * *firstCutSeed; seed < 4*(*firstCutSeed+*cutSeeds); seed++ {

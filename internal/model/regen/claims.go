@@ -269,13 +269,30 @@ func (r *resolver) recognize(claim stitch.Claim, fitting []*candidate) (best cho
 		}
 		rank, found := c.rank(claim.Bucket)
 		at, _ := slices.BinarySearch(numbers, c.first+uint32(rank*float64(c.count)))
-		for _, number := range numbers[max(at-1, 0):min(at+1, len(numbers))] {
+		below := at - 1
+		for below >= 0 && c.makes(numbers[below], claim) {
+			below--
+		}
+		for at < len(numbers) && c.makes(numbers[at], claim) {
+			at++
+		}
+		for _, i := range [...]int{below, at} {
+			if i < 0 || i == len(numbers) {
+				continue
+			}
+			number := numbers[i]
 			if off := math.Abs(rank-(float64(number-c.first)+0.5)/float64(c.count)) + float64(bit(!found)); off < least {
 				best, least, ok = choice{c, number, true}, off, true
 			}
 		}
 	}
 	return best, ok
+}
+
+// makes reports whether a piece has a claim on the same piece as another claim. It may look like that one, but is under it.
+func (c *candidate) makes(number uint32, claim stitch.Claim) bool {
+	own := c.g.links.Within(number, number+1).Claims
+	return len(own) > 0 && claim.Name != 0 && own[0].Name == claim.Name
 }
 
 // choose returns a free piece of the claim's shape, as near as it can to its duration.
