@@ -18,10 +18,12 @@ const (
 	// raceKey has a challenge, for as long as the shipper waits for an offer in reliefKey.
 	raceKey = "link/race"
 
-	// Chunks are timed over slowFor. After each race that is lost, the next waits that much longer, up to mostRaceWait.
-	slowFor, mostRaceWait = 20 * time.Second, 5 * time.Minute
+	// Chunks are timed over slowFor. Once all other nodes, or mostRacers, have lost in turn, the link is taken to be slow for all, for restFor.
+	slowFor, mostRacers, restFor = 20 * time.Second, 4, 5 * time.Minute
 	// A racer must be faster by this factor for raceFor. The shipper is slow if both together are then within the link's rate.
 	faster, raceFor = 4, 6 * time.Second
+	// A racer whose empty call takes over startWithin stands in the shipper's queue, and would only take bytes from it. It has three round trips.
+	startWithin = 1500 * time.Millisecond
 )
 
 // challenge asks a node to send so many bytes to a center within raceFor.
@@ -42,16 +44,13 @@ type pathWatch struct {
 	timed, rest time.Duration // with chunks under way; and until they are timed again
 	landed      int64         // before that time
 	races       int
-	wait        time.Duration // the last rest
 }
 
 // second takes what a second has shown. If the path is slow, it returns the bytes that a racer must send.
 func (w *pathWatch) second(waiting, underWay bool, landed, bitsPerSecond int64) (bytes int64) {
 	switch {
-	case !waiting:
-		*w = pathWatch{landed: landed, races: w.races}
-	case w.rest > 0:
-		w.rest, w.landed = w.rest-time.Second, landed
+	case !waiting || w.rest > 0:
+		w.timed, w.rest, w.landed = 0, max(w.rest-time.Second, 0), landed
 	case underWay:
 		w.timed += time.Second
 	}
@@ -62,7 +61,6 @@ func (w *pathWatch) second(waiting, underWay bool, landed, bitsPerSecond int64) 
 	if w.timed, w.landed = 0, landed; (faster+1)*8*rate > bitsPerSecond {
 		return 0
 	}
-	w.races, w.rest, w.wait = w.races+1, w.wait, min(w.wait+slowFor, mostRaceWait)
 	return faster * rate * int64(raceFor.Seconds())
 }
 
@@ -77,11 +75,14 @@ func (t *term) outrun(ctx context.Context, fence coord.Cond, w *pathWatch) (winn
 	if len(others) == 0 {
 		return ""
 	}
+	if w.races++; w.races%min(len(others), mostRacers) == 0 {
+		w.rest = restFor
+	}
 	c, _ := json.Marshal(challenge{others[w.races%len(others)].Name, int(t.flight.center.Load()), bytes}) // it cannot fail
 	if done, _ := t.cluster.Txn(ctx, []coord.Cond{fence}, coord.Delete(reliefKey), coord.Put(raceKey, c)); !done {
 		return ""
 	}
-	clock.Sleep(ctx, raceFor+time.Second)
+	clock.Sleep(ctx, startWithin+raceFor+time.Second)
 	_, _ = t.cluster.Txn(ctx, []coord.Cond{fence}, coord.Delete(raceKey)) // the next challenge replaces it
 	w.landed = t.flight.landed.Load()
 	e, _ := t.cluster.Get(ctx, reliefKey) // an error is no offer
@@ -104,11 +105,14 @@ func (s *Shipper) takeChallenges(ctx context.Context) {
 }
 
 func (s *Shipper) wins(ctx context.Context, c challenge) bool {
-	return s.try(ctx, c.Center, raceFor, func(racer *session) error {
-		call, err := racer.upload(&message{route: routeRace, body: make([]byte, c.Bytes)}, nil)
-		if err == nil {
-			_, err = call()
-		}
-		return err
-	})
+	sends := func(bytes int64, within time.Duration) bool {
+		return s.try(ctx, c.Center, within, func(racer *session) error {
+			call, err := racer.upload(&message{route: routeRace, body: make([]byte, bytes)}, nil)
+			if err == nil {
+				_, err = call()
+			}
+			return err
+		})
+	}
+	return sends(0, startWithin) && sends(c.Bytes, raceFor)
 }
