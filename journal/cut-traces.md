@@ -25,9 +25,22 @@ Finding the piece by the claim's tag would have left like pieces confused, and a
 get keys in the reserve. With the reference load there are 2% more anchors. An independent test, run by a model, measured more:
 reserves 5% larger, and twice the answers at the center, as a server's own key meets its anchor. Requests with an unexported parent and 20 internal spans took 170 bytes of reserve each.
 
+Later, seeds 5003 and 7016 each lost one parent in the export: a late span that looked just like its parent fitted its own claim (`TestALateSpanIsNotItsOwnParent`).
+
 It still keeps clear of [F6](bugs/F6-shared-ids.md)'s three open cases.
 
 `TestNoUnflaggedAnswerDependsOnWhichSpansWereFlat` draws eight traces and makes some models flat. It failed on 4 of its first 80 seeds, which showed two holes in the first marks for [F17](bugs/F17-cut-under-flat-gateway.md).
+Seven of the next 240 showed a third: a lost piece between two requests.
+
+## Seeds
+
+| Test | Seeds | Result on the final code |
+|---|---|---|
+| Cut traces | 9001 to 9030, never run before | All pass, whole and cut |
+| | 7001 to 7030 | All pass; 7016 failed before the last fix |
+| Flat spans | 28004 to 28123 | All pass but 28087, where a service has 0 calls of 1 with no mark. That looks like F17's first open corner |
+
+CI runs seeds 1 to 3 and 5003 of the first, and 4 to 15 and four more of the second. `-cuts.seed` and `-cuts.seeds` choose others.
 
 ## Regions of 2416ff7
 

@@ -78,6 +78,7 @@ func TestCutsUnderFlatSpansAreRightOrFlagged(t *testing.T) {
 		"a late inner request":    {[]string{outer, inner + " @late"}, served, 0},
 		"a late outer request":    {[]string{outer + " @late", inner}, served, 0},
 		"late middleware":         {[]string{outer, "orders filter internal 9ms @late", inner + " @late"}, served, 0},
+		"late middleware alone":   {[]string{outer, "orders filter internal 9ms @late", "orders auth internal 9ms @late", inner}, served, 0},
 		"a server's late callee":  {[]string{outer, "auth check server 1ms @late"}, "edges?service=orders", 0},
 		"a callee's late server":  {[]string{outer + " @late", "auth check server 2ms", "auth read internal 1ms"}, "edges?service=orders", 5},
 		"the callers of the same": {[]string{outer, "auth check server 1ms @late"}, "edges?service=auth&callers=true", 0},

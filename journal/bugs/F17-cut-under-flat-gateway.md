@@ -13,7 +13,7 @@
 | Lost | Marked |
 |---|---|
 | A claim's parent, or a flat fragment's claim | The fragment's requests and first calls. If its top serves, all calls in its window |
-| A fragment's key, or that of a span which serves and is waited for | The service's requests |
+| A fragment's key, or that of a span which serves and is waited for | The service's requests served in that window, whichever model has them |
 | A caller's key | Also the windows in reach that have unjoined fragments |
 
 A full shard now remembers its flat pieces, so that their late children have claims.

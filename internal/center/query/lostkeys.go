@@ -117,3 +117,43 @@ func (e *Engine) hasLooseEnds(ctx context.Context, scopes []scope, q SumsQuery, 
 	}
 	return loose != 0 || touched, cmp.Or(spansErr, knownErr)
 }
+
+// flagNesting flags the requests served of each service that lost a fragment's key. That fragment may have
+// lain between two of its requests in other models, which have no flag of their own.
+func (e *Engine) flagNesting(ctx context.Context, scopes []scope, q SumsQuery, all []*Series) error {
+	if q.calls() || q.Kind != Served && q.MatchNested == nil && q.By&(ByServed|ByNested) == 0 {
+		return nil
+	}
+	lost, a := map[stepOf]bool{}, &adder{SumsQuery: q}
+	for _, sc := range scopes {
+		flags := &scanner{Engine: e, region: sc.Name, table: sums.GaveUp, service: q.Service, match: q.MatchService}
+		note := func(service string) func(*sums.Row) {
+			return func(row *sums.Row) {
+				if string(row.Name) != model.GaveUpCalleeKeys {
+					return
+				}
+				for _, at := range [...]stepOf{{sc.Name, service, 0}, {sc.Name, "", 0}, {"", service, 0}, {}} { // as series may be labelled
+					at.start = a.timeOf(a.startOf(row.Window)).Unix()
+					lost[at] = true
+				}
+			}
+		}
+		if !sc.IsCoarsened(sc.from, sc.to) {
+			continue
+		}
+		for _, p := range sc.Pieces(sc.from, sc.to, q.Step) {
+			if err := flags.scan(ctx, &p, note); err != nil {
+				return err
+			}
+		}
+	}
+	for i := 0; i < len(all) && len(lost) > 0; i++ {
+		s := all[i]
+		for j := range s.Points {
+			if p := &s.Points[j]; lost[stepOf{s.Region, s.Service, p.Start.Unix()}] && (s.Kind.Serves() || q.By&(ByKind|ByServed) == 0) {
+				p.Coarsened, p.Error = true, max(p.Error, model.MinError)
+			}
+		}
+	}
+	return nil
+}

@@ -202,21 +202,22 @@ func (e *Engine) series(ctx context.Context, s *selection, q SumsQuery) ([]*Seri
 		groups = slices.Collect(slices.Chunk(s.scopes, 1))
 	}
 	found := make([][]*Series, len(groups))
-	g, ctx := errgroup.WithContext(ctx)
+	g, adding := errgroup.WithContext(ctx)
 	for i, scopes := range groups {
 		g.Go(func() (err error) {
-			found[i], err = e.addUp(ctx, q, scopes, &s.usage)
+			found[i], err = e.addUp(adding, q, scopes, &s.usage)
 			return err
 		})
 	}
 	var lost []*Series
 	if q.calls() {
-		g.Go(func() (err error) { lost, err = e.lostKeys(ctx, s, q); return err })
+		g.Go(func() (err error) { lost, err = e.lostKeys(adding, s, q); return err })
 	}
 	if err := g.Wait(); err != nil {
 		return nil, err
 	}
-	return append(slices.Concat(found...), lost...), nil
+	all := slices.Concat(found...)
+	return append(all, lost...), e.flagNesting(ctx, s.scopes, q, all)
 }
 
 // addUp answers q for some regions together. During an incident many operators

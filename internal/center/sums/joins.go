@@ -97,6 +97,8 @@ func (j *Joins) add(c correction, undo Marks) {
 			j.addCall(e, e.target, e.sampling, false, false, less)
 			j.addCall(e, e.target, e.sampling, true, c.other.Coarsened, undo)
 		}
+	case unsure:
+		j.addSpan(e, false, 0, e.doubt())
 	case nested:
 		j.addSpan(e, false, less, &v)
 		j.addSpan(e, true, undo, &v)

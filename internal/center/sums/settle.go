@@ -24,6 +24,7 @@ const (
 	led                  // its piece has its call, but from an internal span under other
 	nested               // it is no request of its own
 	closed               // it is no open call. If other is set, that answered it from another service.
+	unsure               // it may be nested in a span that a claim did not find
 	orphan               // it is the top of a fragment that has no parent
 )
 
@@ -218,10 +219,12 @@ func (s *settling) place(f *fragment) {
 	if len(f.below) > 0 {
 		s.placeBelow(f)
 	}
-	entered := s.entered(f)
+	entered, lost := s.entered(f)
 	for _, e := range append(f.inner, f.top) {
 		if entered.Nests(e.Span.Kind) {
 			s.correct(correction{what: nested, span: e})
+		} else if lost && e.Span.Kind.Serves() {
+			s.correct(correction{what: unsure, span: e})
 		}
 	}
 }
@@ -239,15 +242,15 @@ func (s *settling) placeBelow(f *fragment) {
 	}
 }
 
-// entered returns the call.Serving that a fragment's top has entered.
-func (s *settling) entered(f *fragment) (entered call.Serving) {
+// entered returns the call.Serving that a fragment's top has entered, and whether more may be in a piece that a claim did not find.
+func (s *settling) entered(f *fragment) (entered call.Serving, lost bool) {
 	const most = 64 // pieces, as they may form a cycle
 	for n := 0; n < most && f != nil && f.top != nil && f.parent != nil; n++ {
 		above := f.parent.Serving.Enter(&f.parent.Span, &f.top.Span)
 		if entered |= above; above&call.Exposed == 0 {
-			break
+			return entered, false
 		}
 		f = s.fragments[f.parent.id()]
 	}
-	return entered
+	return entered, f != nil && f.top != nil && f.top.key == noKey
 }

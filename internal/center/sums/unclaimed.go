@@ -6,6 +6,11 @@ import (
 	"tracefold/internal/model"
 )
 
+// doubt returns a value that adds only a flag to a side's row.
+func (s *side) doubt() *Value {
+	return &Value{Coarsened: true, Error: max(float64(s.error)/errorUnit, model.MinError)}
+}
+
 // flagUnclaimed flags the new fragments whose claims found no parent, as that was counted flat.
 // Their requests may be nested in it, their first calls part of its, and if their top serves, any service may have called that.
 func (j *Joins) flagUnclaimed(ends []*end) {
@@ -19,16 +24,15 @@ func (j *Joins) flagUnclaimed(ends []*end) {
 		if !unclaimed[e.id()] || !e.party.Keep(time.UnixMilli(e.window)) {
 			continue
 		}
-		flag := Value{Coarsened: true, Error: max(float64(e.error)/errorUnit, model.MinError)}
-		switch {
+		switch flag := e.doubt(); {
 		case e.Open && e.target.name != "":
-			j.calls.addOpen(edge{e.window, e.node, e.target, e.sampling, 0}, flag, true, false)
+			j.calls.addOpen(edge{e.window, e.node, e.target, e.sampling, 0}, *flag, true, false)
 		case !e.Span.Kind.Serves():
 		case e.Role == model.Top:
-			j.addRow(spanRow{e.name, e.window, GaveUp, Key{Name: model.GaveUpCallers}}, &flag)
+			j.addRow(spanRow{e.name, e.window, GaveUp, Key{Name: model.GaveUpCallers}}, flag)
 			fallthrough
 		case e.Role == model.Inner:
-			j.addSpan(e, false, 0, &flag)
+			j.addSpan(e, false, 0, flag)
 		}
 	}
 }
