@@ -115,8 +115,8 @@ func (s *system) send(cfg load.Config) load.Report {
 	return report
 }
 
-// check holds everything recorded so far to the promises, with percentiles within 1.1%.
-// Data age depends on the machine, so it is not judged.
+// check holds everything recorded so far to the promises, with percentiles within 1.1%
+// and data at most three minutes old.
 func (s *system) check(cfg check.Config) *check.Result {
 	cfg.Records, cfg.Center, cfg.Window, cfg.Grace = s.records, s.center, window, grace
 	cfg.MaxError, cfg.MaxAge, cfg.Export = 0.011, 3*time.Minute, check.ExportCommand(binary, "", "--center", s.center)

@@ -4,8 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -167,12 +167,17 @@ func (s *system) loseEtcd(nodes ...cluster.Process) {
 
 func TestRegionThatLosesAllItsEtcdDataCountsItsSegments(t *testing.T) {
 	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 1})
+	var killed time.Time
 	record := s.audited(mayLose, func(*audit.Audit) {
 		s.kill(s.edges()...)
+		killed = time.Now()
 		s.loseEtcd(s.edges()...)
 		time.Sleep(2 * window)
 		s.restart(s.edges()...)
 	})
+	if !slices.ContainsFunc(finalWindows(record), func(w audit.Window) bool { return w.Epoch == 2 && w.Start.Before(killed) }) {
+		t.Errorf("the second epoch has no window from before the loss: %+v", finalWindows(record))
+	}
 	record.MayLose = false
 	violations := audit.Judge(record)
 	for _, w := range finalWindows(record) {

@@ -77,11 +77,22 @@ func TestALivePageSaysWhenAnAnswerHangs(t *testing.T) {
 	s.Play("r1", s.start, played-4, played-1, shop(played))
 	s.open(s.url)
 	s.sees("#services", "checkout")
+	s.hangs(func() { s.Play("r1", s.start, played-1, played, shop(played)) }) // the page refreshes by itself
+}
+
+func TestAPageSaysWhenItsFirstAnswerHangs(t *testing.T) {
+	s := newStage(t)
+	s.Play("r1", s.start, played-3, played, shop(played))
+	s.hangs(func() { s.open(s.url) })
+}
+
+// hangs holds back the list of services that ask leads to. The page must say so, until it has the list.
+func (s *stage) hangs(ask func()) {
 	wait := make(chan struct{})
 	release := sync.OnceFunc(func() { close(wait) })
 	defer release()
 	s.slow.Store(&wait)
-	s.Play("r1", s.start, played-1, played, shop(played)) // the page refreshes by itself
+	ask()
 	s.awaits("main", "has not answered a request")
 	release()
 	s.sees("#services", "checkout")

@@ -162,6 +162,7 @@ func TestLossPastTheCopiesIsNeverShownAsComplete(t *testing.T) {
 				time.Sleep(time.Minute)
 				gone := w.edges[3:]
 				crashAll(gone...)
+				after := time.Now().Add(5 * time.Second) // the loss, and any request that was under way
 				w.pause(time.Minute)
 				if seed%2 == 0 {
 					time.Sleep(time.Minute)
@@ -184,6 +185,11 @@ func TestLossPastTheCopiesIsNeverShownAsComplete(t *testing.T) {
 				windows := w.settle()
 				if last := windows[len(windows)-1]; marked(windows, "lost") == 0 || last.marked("acknowledged") {
 					w.t.Error(windows)
+				}
+				for _, win := range windows { // later windows may be marked, but must have what came since
+					if _, since := w.oracle.tally(win.Start, func(s *sentSpan) bool { return s.acked.After(after) }); win.Start.After(after) && win.Spans < since {
+						w.t.Errorf("%+v: %d of its spans were acknowledged after the loss", win, since)
+					}
 				}
 			})
 		})

@@ -103,7 +103,7 @@ func TestAnIdleNodeDoesNotReplayAlone(t *testing.T) {
 		t.Errorf("the idle node and one other must replay: %+v", added)
 	}
 	for _, tenure := range st.Tenures[4:] {
-		if n := tenure.Partitions.Len(); n > 32 {
+		if n := tenure.Partitions.Len(); n > 26 {
 			t.Errorf("node %s replays %d of 51 partitions", tenure.Session, n)
 		}
 	}

@@ -83,7 +83,7 @@ func TestOverloadIsTakenAtTheSpeedOfTheShard(t *testing.T) {
 			if lag := r.backlog.cuts; mean < 0.95*capacity || least < 0.8*capacity || lag > int(keep.Seconds())+2 {
 				t.Errorf("at %d times the capacity: a mean of %d, a least of %d, and %d cuts behind", times, mean, least, lag)
 			}
-			if _, least := r.run(50, capacity/2, capacity); least < capacity/2 || r.limit != 0 {
+			if _, least := r.run(30, capacity/2, capacity); least < capacity/2 || r.limit != 0 {
 				t.Errorf("after the load fell, a second took %d, and the limit is %d", least, r.limit)
 			}
 		})

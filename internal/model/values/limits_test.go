@@ -72,7 +72,7 @@ func TestAnOffenderHarmsOnlyItself(t *testing.T) {
 	for _, o := range offenders {
 		t.Run(o.name, func(t *testing.T) {
 			sent := repeat(8000, withOffender(o.change))
-			f := fit(t, sent, fitOptions{memory: 32 << 20})
+			f := fit(t, sent, fitOptions{memory: 20 << 20})
 			if dealt := f.export(); o.flagged {
 				wantExact(t, f, sent, dealt, "offender")
 			} else {

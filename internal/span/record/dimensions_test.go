@@ -59,12 +59,13 @@ func TestRowsOfSpansAsSendersWriteThem(t *testing.T) {
 			must(0, s.Attributes().FromRaw(c.attrs))
 		})
 		s := spansOf(t, NewExpander(nil, "tenant"), marshal(td))[0]
-		got := rowText(s.Row)
+		got, added := strings.CutSuffix(rowText(s.Row), addedText("tenant"))
+		got = strings.TrimSpace(got)
 		if s.Status == span.StatusError {
 			got += " failed"
 		}
-		if got != c.want || len(s.Attrs) != len(c.attrs) {
-			t.Errorf("%v: got %q and %d attributes, want %q", c.attrs, got, len(s.Attrs), c.want)
+		if got != c.want || !added || len(s.Attrs) != len(c.attrs) {
+			t.Errorf("%v: got %q and %d attributes, want %q; the added key is listed: %t", c.attrs, got, len(s.Attrs), c.want, added)
 		}
 		rs := td.ResourceSpans().At(0)
 		if row, status := pspan.Row(s.Op, rs.Resource(), rs.ScopeSpans().At(0).Spans().At(0), []string{"tenant"}); row.Hash != s.Row.Hash || status != s.Status {

@@ -36,15 +36,16 @@ func head(trace span.TraceID, s *span.Span) string {
 func rowText(r *span.Row) string {
 	var parts []string
 	for _, p := range r.Dimensions {
-		if p.Key != span.DimAdded {
-			parts = append(parts, p.Key+"="+p.Value)
-		}
+		parts = append(parts, p.Key+"="+p.Value)
 	}
 	if r.Unknown {
 		parts = append(parts, "unknown")
 	}
 	return strings.Join(parts, " ")
 }
+
+// addedText is what rowText shows of the keys that an edge has added.
+func addedText(keys ...string) string { return span.DimAdded + "=" + span.AddedList(keys) }
 
 func plainPair(p *span.Pair) plainAttr {
 	if p.Type == span.TypeOther {

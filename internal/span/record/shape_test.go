@@ -200,7 +200,7 @@ func TestWritersWithOtherDimensionsKeepTheirOwnRows(t *testing.T) {
 	td := new(builder).traces("s", 5, func(int, ptrace.Span) {})
 	resourceOf(td).PutStr("zone", "a")
 	var shard Spans
-	for want, x := range map[string]*Expander{"": NewExpander(nil), "zone=a": NewExpander(nil, "zone")} {
+	for want, x := range map[string]*Expander{"": NewExpander(nil), addedText("zone") + " zone=a": NewExpander(nil, "zone")} {
 		must(0, x.Runs(marshal(td), shard.Each(func(_ span.TraceID, s *span.Span) {
 			if got := rowText(s.Row); got != want {
 				t.Errorf("got %q, want %q", got, want)

@@ -32,7 +32,7 @@ func TestDimensionsAfterTheMostAttributesAreInTheRow(t *testing.T) {
 		pad(resourceOf(td))
 		resourceOf(td).PutStr("service.version", "2")
 		for _, s := range spansOf(t, x, marshal(td)) {
-			const want = "error.type=Timeout http.response.status_code=503 http.route=/orders/{id} sampling.threshold=c service.version=2 tenant=a"
+			want := "error.type=Timeout http.response.status_code=503 http.route=/orders/{id} sampling.threshold=c service.version=2 tenant=a " + addedText("tenant")
 			if got := rowText(s.Row); got != want || s.Status != span.StatusError || len(s.Attrs) != MaxSpanAttributes-1 {
 				t.Fatalf("the row is %q, with status %d and %d attributes", got, s.Status, len(s.Attrs))
 			}

@@ -98,8 +98,8 @@ func TestWorkloadsKeepWhatMustBeExact(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			// Critical paths are distances between samples, and their gates are set for far more traffic than this.
-			failed := slices.DeleteFunc(r.Failed(), func(id string) bool { return strings.HasPrefix(id, "critical_path") })
+			// The fleet misses the gates on critical paths, which are set for far more traffic than this.
+			failed := slices.DeleteFunc(r.Failed(), func(id string) bool { return c.variant == workload.Fleet && strings.HasPrefix(id, "critical_path") })
 			t.Log(r)
 			if len(failed) > 0 || (r.FlaggedServices > 0) != c.flagged || r.Spans < 100_000 || r.Profiles == 0 {
 				t.Error(r)
