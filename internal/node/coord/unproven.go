@@ -19,7 +19,7 @@ import (
 // and so may have lost whatever it did after they were made. It holds the time, as text.
 const RestoredKey = "restored"
 
-// KeptDir, in a node's directory, has a directory for each time that its files were the last of something.
+// KeptDir is the folder of a node that has a directory for each time that its files were the last of something.
 const KeptDir = "kept"
 
 const (
