@@ -11,11 +11,11 @@
 **Fix for spans.** A trace id of zeros is not sampled, picked, recalled or shown. A span without an id is known by its name, status, parent and attributes too.
 Two that agree in all of these and their times cannot be told from one sent twice. `TestSpansWithoutIDsAreNotMerged` in `internal/span/exact` failed without the fix.
 
-**Fix for functions.** A name without a package keeps its file's base name, or its path where one profile needs that. An answer shows the file only where two differ, so windows of earlier releases still add up with new ones.
+**Fix for functions.** A name without a package keeps its file's base name (see [H18](H18-one-function-two-symbols.md)). An answer shows the file only where two differ, so windows of earlier releases still add up with new ones.
 Pruning forgets namesakes only together, which keeps the gate for `pprof -top`, where they are one. Such names take more bytes. Profile records have version 3, and a profile's fingerprint now goes by its stacks and not its bytes, so an old record still matches its resend.
 
 **What failed.** Keeping the file of any name that came with two split real Go functions, which Parca gives with the file of each line, and missed the gate by 0.4 points.
 
-**What is left.** Two functions with one name and one base name are merged if no profile has both. So are two whose name has two dots.
+**What is left.** Two functions with one name and one base name are merged ([H19](H19-namesakes-of-one-base-name.md)). So are two whose name has two dots.
 
 **Tests.** `TestFunctionsOfOneNameInTwoFilesStayApart` failed before. It is in `internal/model/stacks`, like `TestAFunctionIsShownWithAsMuchOfItsFileAsItNeeds` and `TestARecordOfVersion2AndItsResendHaveOneFingerprint`.

@@ -97,6 +97,7 @@ func (s *server) profile(r *http.Request, f query.Filter) (any, error) {
 		}
 		maps.Copy(versions, before.Versions)
 	}
+	stacks.ShareTitles(now.Merger, before.Merger)
 	root := &frame{Name: f.Service}
 	now.Stacks(func(st stacks.Stack) {
 		now.samples += st.Samples

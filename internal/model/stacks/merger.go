@@ -14,8 +14,9 @@ import (
 // Merger adds up series from any models, windows and services. Give it series
 // of one Type only. It is not safe for concurrent use.
 type Merger struct {
-	groups map[group]*sum
-	typ    string
+	groups     map[group]*sum
+	typ        string
+	titledWith []*Merger // see ShareTitles
 }
 
 // group is series whose stacks may be mixed. Keeping periods apart keeps each

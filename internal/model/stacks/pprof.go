@@ -224,10 +224,9 @@ func (p *parser) readFunctions() {
 		if IsAnonymous(s.name) {
 			s = source{name: PlacedName(s.name, clean(s.file, maxName), int64(fields[5]))}
 		}
-		p.sources[i] = s
+		p.sources[i] = s.identity()
 	}
 	p.byName.Grow(len(functions))
-	shortenFiles(p.sources)
 	room := 8 * len(p.buf) // for symbols with files, as many functions may share two long strings
 	for i, s := range p.sources {
 		if room -= len(s.name) + len(s.file); room < 0 {

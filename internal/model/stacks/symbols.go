@@ -30,40 +30,26 @@ func (s source) needsFile() bool {
 	return name != "" && strings.Count(name, ".") < 2 && !strings.Contains(name, "/")
 }
 
-func (s source) base() source {
+// identity keeps the base name of the file, if the name needs one. Directories differ from build to build.
+func (s source) identity() source {
+	if s.file == "" || !s.needsFile() {
+		return source{name: s.name}
+	}
 	return source{s.name, s.file[strings.LastIndexAny(s.file, `/\`)+1:]}
 }
 
-// onlyFiles has the one file that each key came with, or several.
-type onlyFiles[K comparable] map[K]string
+// onlyFiles has the one file that each name came with, or several.
+type onlyFiles map[string]string
 
 const several = fileMark
 
-func (o onlyFiles[K]) add(key K, file string) {
-	switch first := o[key]; {
+func (o onlyFiles) add(name, file string) {
+	switch first := o[name]; {
 	case file == "" || file == first:
 	case first == "":
-		o[key] = file
+		o[name] = file
 	default:
-		o[key] = several
-	}
-}
-
-// shortenFiles leaves as little of one profile's files as tells its functions apart, since directories differ from build
-// to build. A name that needs a file keeps its last part at least, as its namesake may be in another profile.
-func shortenFiles(all []source) {
-	files := onlyFiles[source]{}
-	for i, s := range all {
-		if s.file != "" && s.needsFile() {
-			files.add(s.base(), s.file)
-		} else {
-			all[i].file = ""
-		}
-	}
-	for i, s := range all {
-		if s.file != "" && files[s.base()] != several {
-			all[i] = s.base()
-		}
+		o[name] = several
 	}
 }
 
@@ -80,15 +66,27 @@ func (t *tree) namesakes(of []times) (byName map[string]uint64) {
 	return byName
 }
 
+// ShareTitles makes mergers that are compared show each function alike.
+func ShareTitles(all ...*Merger) {
+	for _, m := range all {
+		m.titledWith = all
+	}
+}
+
 // titles returns what shows each of the merger's symbols: its name, followed by its file if another file has that name too.
 func (m *Merger) titles() func(symbol string) string {
-	files := onlyFiles[string]{}
-	m.each(func(_ group, s *Series) {
-		for _, symbol := range s.names {
-			s := sourceOf(symbol)
-			files.add(s.name, s.file)
-		}
-	})
+	files, all := onlyFiles{}, m.titledWith
+	if all == nil {
+		all = []*Merger{m}
+	}
+	for _, m := range all {
+		m.each(func(_ group, s *Series) {
+			for _, symbol := range s.names {
+				s := sourceOf(symbol)
+				files.add(s.name, s.file)
+			}
+		})
+	}
 	return func(symbol string) string {
 		s := sourceOf(symbol)
 		if s.file != "" && files[s.name] == several {
