@@ -9,6 +9,7 @@ import (
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/group"
+	"tracefold/internal/model/names"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/model/text"
 	"tracefold/internal/model/values"
@@ -66,8 +67,14 @@ func (s *scrubber) find() error {
 }
 
 func (s *scrubber) scrubRows(service *Service, had []string) error {
-	stored, err := service.stored.Without(func(dimension string) bool {
-		return slices.Contains(s.keys, dimension) && span.HasOneSource(dimension) || slices.ContainsFunc(had, func(key string) bool { return span.MayFeed(key, dimension) })
+	stored, err := service.stored.Without(func(dimension string) names.Blank {
+		switch {
+		case slices.Contains(s.keys, dimension) && span.HasOneSource(dimension):
+			return names.Dropped
+		case slices.ContainsFunc(had, func(key string) bool { return span.MayFeed(key, dimension) }):
+			return names.MayBeDropped
+		}
+		return names.Kept
 	})
 	if stored == nil {
 		return err

@@ -299,8 +299,10 @@ func (d *rowReader) row(op *span.Op, first bool) *span.Row {
 			d.found = append(d.found, d.pair(k, op))
 		}
 	}
-	if unknown {
-		return span.NewUnknownRow(op, slices.Clone(d.found))
+	if unknown || slices.ContainsFunc(d.found, isUnknown) {
+		row := span.NewUnknownRow(op, slices.Clone(d.found))
+		row.Dimensions = slices.DeleteFunc(row.Dimensions, isUnknown) // they stay in the hash, as a model's rows must differ
+		return row
 	}
 	return span.NewRow(op, slices.Clone(d.found))
 }

@@ -6,18 +6,36 @@ import (
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model/text"
+	"tracefold/internal/span"
 )
 
-// Without returns the rows with numbered placeholders for the values of the dimensions that pass a test, or nil if there are none.
-func (s *Stored) Without(drops func(dimension string) bool) (*Stored, error) {
+// Blank says why a dimension's values must go.
+type Blank uint8
+
+// The reasons.
+const (
+	Kept         Blank = iota
+	Dropped            // they are those of a dropped key
+	MayBeDropped       // any of them may have come from a dropped key, so their rows become Unknown
+)
+
+// unknownValue begins a stored value that is not known. No UTF-8 has it.
+const unknownValue = "\xff"
+
+var placeholders = [...]string{Dropped: "[tracefold: dropped %07d]", MayBeDropped: unknownValue + "%07d"}
+
+func isUnknown(p *span.Pair) bool { return strings.HasPrefix(p.Value, unknownValue) }
+
+// Without returns the rows with numbered placeholders for the values of some dimensions, or nil if there are none.
+func (s *Stored) Without(blanks func(dimension string) Blank) (*Stored, error) {
 	values, err := text.Decode(s.Values)
-	key, dropping, dropped := "", false, 0
+	key, blank, dropped := "", Kept, 0
 	for i, value := range values {
 		if key == "" || !strings.HasPrefix(value, key) {
-			key, dropping = value, drops(codec.NewReader([]byte(value)).Text())
-		} else if dropping {
+			key, blank = value, blanks(codec.NewReader([]byte(value)).Text())
+		} else if blank != Kept {
 			dropped++
-			values[i] = fmt.Sprintf("%s[tracefold: dropped %07d]", key, dropped)
+			values[i] = key + fmt.Sprintf(placeholders[blank], dropped)
 		}
 	}
 	if err != nil || dropped == 0 {
