@@ -61,7 +61,7 @@ type keyState struct {
 	judged        bool                      // since it was last warmed
 	name          uint8                     // a hash of it
 	frequent      *[frequentSlots]candidate // once closed
-	windows       [2]windowCount            // the latest first, as the spans of two come mixed
+	windows       [3]windowCount            // the latest two, as their spans come mixed, and then all others since the last turn
 	turned        int64                     // when one was last added
 }
 
@@ -70,13 +70,16 @@ type windowCount struct{ window, values uint32 }
 
 // isAmongFirst counts a value if it is new, and reports whether the window has had few.
 func (p *policy) isAmongFirst(k *keyState, isNew bool, window uint32) bool {
-	if k.windows[0].window != window && k.windows[1].window != window {
-		if k.turned == p.now && k.windows[1].values > 0 { // the spans' clocks are all over the place
-			return false
-		}
-		k.windows, k.turned = [2]windowCount{{window: window}, k.windows[0]}, p.now
+	count := &k.windows[0]
+	switch {
+	case k.windows[0].window == window:
+	case k.windows[1].window == window:
+		count = &k.windows[1]
+	case k.turned == p.now && k.windows[1].values > 0: // one turn a second, as the spans' clocks may be all over the place
+		count = &k.windows[2]
+	default:
+		k.windows, k.turned = [3]windowCount{{window: window}, k.windows[0]}, p.now
 	}
-	count := &k.windows[one(k.windows[0].window != window)]
 	count.values += uint32(one(isNew && count.values <= firstValues))
 	return count.values <= firstValues
 }
