@@ -8,4 +8,6 @@
 
 **Cause.** A symbol has only its file's base name. The whole path would split every function of a service whose directory differs from build to build, and one profile cannot tell that from two folders.
 
-**Test.** `TestNamesakesInTwoFoldersStayApart` in `internal/model/stacks` is expected to fail.
+The opposite happens where a name has two files and also comes with none, as in windows of earlier releases. The part without a file shows as a third function, also in a comparison.
+
+**Tests.** `TestNamesakesInTwoFoldersStayApart` and `TestAFunctionHasOneTitleWithAndWithoutItsFile` in `internal/model/stacks` are expected to fail.

@@ -41,3 +41,11 @@ func TestComparedProfilesGiveAFunctionOneTitle(t *testing.T) {
 		}
 	})
 }
+
+func TestAFunctionHasOneTitleWithAndWithoutItsFile(t *testing.T) {
+	testenv.KnownBug(t, "H19")
+	got := stacksOf(summed(t, oneLeafEach("parse"), oneLeafEach("parse\x00lexer.c", "parse\x00config.c"))...)
+	if want := (map[string]uint64{"parse": 3}); !maps.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
