@@ -59,6 +59,8 @@ type Pace struct {
 	// Share, if not 0, is how many each node may take until the next cut.
 	Share  int64 `json:"share,omitempty"`
 	Paused bool  `json:"paused,omitempty"` // only resends are taken
+	// Spent means that the nodes took enough since the cut before for one to have used up its share.
+	Spent bool `json:"spent,omitempty"`
 }
 
 // TooFast is why requests are refused for the Pace.
@@ -104,7 +106,7 @@ func (c *Cut) Refusal() string {
 	if c.Pushback == "" && c.Limit > 0 && c.Refused > 0 {
 		return Behind
 	}
-	if c.Pushback == "" && c.Pace.Paused && c.Refused > 0 {
+	if c.Pushback == "" && (c.Pace.Paused || c.Pace.Spent) && c.Refused > 0 {
 		return TooFast
 	}
 	return c.Pushback

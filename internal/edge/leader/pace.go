@@ -36,5 +36,5 @@ func nextPace(obs observation, last, c *cut.Cut, taken int64) cut.Pace {
 	if left <= rate || last.Pace.Paused && left < step {
 		return cut.Pace{Burst: int64(burst), Paused: true}
 	}
-	return cut.Pace{Burst: int64(burst), Share: int64(left)/int64(max(obs.live, 1)) + 1}
+	return cut.Pace{Burst: int64(burst), Share: int64(left)/int64(max(obs.live, 1)) + 1, Spent: last.Pace.Share > 0 && taken >= last.Pace.Share}
 }
