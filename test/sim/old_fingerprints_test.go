@@ -120,7 +120,6 @@ func TestOldFingerprintsDoNotStopAModelFromBeingHeld(t *testing.T) {
 		})
 		time.Sleep(35 * time.Minute)
 		spoiled := w.spoilNextModel()
-		time.Sleep(time.Second) // until the shipper has seen that, or it may send the entry as it was
 		w.center.heal()
 		sending.Wait()
 		time.Sleep(5 * time.Minute)

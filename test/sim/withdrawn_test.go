@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tracefold/internal/base/codec"
@@ -27,6 +28,7 @@ func (w *world) spoilNextModel() (window time.Time) {
 	it.Taken.Spans++
 	_, err = kv.Txn(w.t.Context(), nil, coord.Put(entries[0].Key, format.WrapJSON(it)))
 	w.must(err)
+	synctest.Wait() // until the shipper has seen that, or a heal at this instant could send the entry as it was
 	return it.Start
 }
 

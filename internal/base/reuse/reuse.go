@@ -17,10 +17,11 @@ func Zeroed[T any](s []T, n int) []T {
 
 // Extend returns s with zeros added up to length n, if it is shorter.
 func Extend[T any](s []T, n int) []T {
-	if n <= len(s) {
-		return s
+	if old := len(s); old < n { // append with make would allocate under the race detector
+		s = slices.Grow(s, n-old)[:n]
+		clear(s[old:])
 	}
-	return append(s, make([]T, n-len(s))...)
+	return s
 }
 
 // Reserve returns s with room for n more. It doubles, where append would grow a large slice in many small steps.

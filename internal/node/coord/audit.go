@@ -37,6 +37,9 @@ func checkRunning(db etcddb.Backend) (d *checked, err error) {
 // checkPages checks the structure of a leader's file, which a voter that copies it must be able to open.
 func (n *node) checkPages(s *server) error {
 	file, err := os.Open(datadir.ToBackendFileName(n.disk.etcdDir()))
+	if errors.Is(err, os.ErrNotExist) { // etcd still has it open, but nothing would be left after a restart
+		n.damaged(s, err)
+	}
 	if err != nil {
 		return err
 	}

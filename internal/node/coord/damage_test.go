@@ -14,6 +14,7 @@ import (
 	"time"
 
 	etcddb "go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3/raftpb"
@@ -238,6 +239,19 @@ func TestADatabaseThatClaimsMoreThanItAppliedIsDamaged(t *testing.T) {
 }
 
 // etcd does not notice this until it frees the page, but a voter that opened a copy would crash.
+func TestAVoterRejoinsALeaderWhoseDatabaseWasDeleted(t *testing.T) {
+	g := three(t)
+	names := g.leaderFirst()
+	leader := g.node(names[0]).node
+	g.expect(names[0], "k", "first")
+	g.stop(names[1])
+	if err := os.Remove(datadir.ToBackendFileName(leader.disk.etcdDir())); err != nil {
+		t.Fatal(err)
+	}
+	g.start(names[1])
+	g.expect(names[1], "k", "first")
+}
+
 func TestALeaderWithADamagedPageAdmitsNobody(t *testing.T) {
 	g := three(t)
 	var cold []Op // so many that etcd never rewrites the page of the one in the middle
