@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -23,9 +24,8 @@ type Answered struct {
 }
 
 type answeredPage struct {
-	blob
-	last    uint64 // its highest key or piece
-	anchors lazy[[]stitch.End]
+	linkPage
+	last uint64 // its highest key or piece
 }
 
 func keyOf(e stitch.End) uint64   { return uint64(e.Key) }
@@ -67,12 +67,15 @@ func OpenAnswered(size int64, read func(offset, n int64) ([]byte, error)) (*Answ
 // Bytes is about the memory that the pages hold which have been read.
 func (a *Answered) Bytes() int64 { return a.held.Load() }
 
-// WithKeys returns the anchors whose keys are from first to last, in order of key.
-func (a *Answered) WithKeys(first, last stitch.Key) ([]stitch.End, error) {
+// WithKey returns the anchors that have a key.
+func (a *Answered) WithKey(key stitch.Key) ([]stitch.End, error) {
 	if a == nil {
 		return nil, nil
 	}
-	return a.between(a.byKey, uint64(first), uint64(last), keyOf)
+	return a.between(a.byKey, uint64(key), uint64(key), func(l keyedLinks) []stitch.End {
+		_, anchors := l.with(key)
+		return anchors
+	})
 }
 
 // OfPieces returns the anchors of the pieces from first to last, in order of piece.
@@ -80,18 +83,28 @@ func (a *Answered) OfPieces(first, last uint32) ([]stitch.End, error) {
 	if a == nil {
 		return nil, nil
 	}
-	return a.between(a.byPiece, uint64(first), uint64(last), pieceOf)
+	return a.between(a.byPiece, uint64(first), uint64(last), func(l keyedLinks) []stitch.End {
+		return equalRun(l.Anchors, func(e stitch.End) int { return cmp.Compare(e.Piece, min(max(e.Piece, first), last)) })
+	})
 }
 
-func (a *Answered) between(pages []answeredPage, first, last uint64, by func(stitch.End) uint64) (found []stitch.End, _ error) {
+// All returns every anchor, in order of key.
+func (a *Answered) All() ([]stitch.End, error) {
+	return a.between(a.byKey, 0, math.MaxUint64, func(l keyedLinks) []stitch.End { return l.Anchors })
+}
+
+// between returns what pick takes from each page that may have a key or a piece from first to last.
+func (a *Answered) between(pages []answeredPage, first, last uint64, pick func(keyedLinks) []stitch.End) (found []stitch.End, _ error) {
 	for i := sort.Search(len(pages), func(i int) bool { return pages[i].last >= first }); i < len(pages); i++ {
-		anchors, err := pages[i].anchors.get(func() ([]stitch.End, error) {
+		l, err := pages[i].links.get(func() (keyedLinks, error) {
 			l, err := a.readLinks(pages[i].blob, &a.held)
-			return l.Anchors, err
+			return newKeyedLinks(l), err
 		})
-		found = append(found, equalRun(anchors, func(e stitch.End) int { return cmp.Compare(by(e), min(max(by(e), first), last)) })...)
-		if err != nil || pages[i].last > last {
-			return found, err
+		if err != nil {
+			return nil, err
+		}
+		if found = append(found, pick(l)...); pages[i].last > last {
+			break
 		}
 	}
 	return found, nil

@@ -39,7 +39,25 @@ type guide struct {
 
 type linkPage struct {
 	blob
-	links lazy[*stitch.Links]
+	links lazy[keyedLinks]
+}
+
+// keyedLinks is links in order of key. A key is looked for in hundreds of models, and the filter spares nearly all the search.
+type keyedLinks struct {
+	*stitch.Links
+	keys stitch.Filter
+}
+
+func newKeyedLinks(l *stitch.Links) keyedLinks {
+	return keyedLinks{l, stitch.FilterOf(l.Fragments, l.Anchors)}
+}
+
+func (l keyedLinks) with(key stitch.Key) (fragments, anchors []stitch.End) {
+	if !l.keys.Has(uint64(key)) {
+		return nil, nil
+	}
+	byKey := func(e stitch.End) int { return cmp.Compare(e.Key, key) }
+	return equalRun(l.Fragments, byKey), equalRun(l.Anchors, byKey)
 }
 
 // Heading is what is known of a group without reading it.
@@ -157,18 +175,18 @@ func (m *Model) Ends(key stitch.Key) (fragments, anchors []stitch.End, _ error) 
 		return nil, nil, err
 	}
 	page := &x.pages[pageOf(key, len(x.pages))]
-	l, err := page.links.get(func() (*stitch.Links, error) {
+	l, err := page.links.get(func() (keyedLinks, error) {
 		l, err := x.readLinks(page.blob, &m.held)
 		if m.old {
 			l.MarkOld()
 		}
-		return l, err
+		return newKeyedLinks(l), err
 	})
 	if err != nil {
 		return nil, nil, err
 	}
-	byKey := func(e stitch.End) int { return cmp.Compare(e.Key, key) }
-	return equalRun(l.Fragments, byKey), equalRun(l.Anchors, byKey), nil
+	fragments, anchors = l.with(key)
+	return fragments, anchors, nil
 }
 
 func pageOf(key stitch.Key, pages int) int {

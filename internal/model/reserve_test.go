@@ -64,7 +64,7 @@ func TestAReserveAnswersWhatIsAsked(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got, err := answered.WithKeys(0, stitch.Withheld); err != nil || !slices.Equal(got, wanted) {
+		if got, err := answered.All(); err != nil || !slices.Equal(got, wanted) {
 			t.Errorf("asked for %d anchors, got %d: %v", len(wanted), len(got), err)
 		}
 		got, err := answered.OfPieces(100, 2000)

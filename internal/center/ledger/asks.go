@@ -312,7 +312,7 @@ func (l *Ledger) answerFiles(ctx context.Context, rec *Record, anchors []stitch.
 		if err != nil {
 			return nil, err
 		}
-		all, err := old.WithKeys(0, stitch.Withheld)
+		all, err := old.All()
 		if err != nil {
 			return nil, err
 		}

@@ -36,8 +36,9 @@ type engine struct {
 	last   *groupView
 	spans  int // dealt so far
 
-	claims  map[entryKey]*resolved
-	renamed map[entryKey]bool // the keys of whole services; see entryKey
+	anchorsOf *lru.Cache[anchorsKey, []sourceEnd]
+	claims    map[entryKey]*resolved
+	renamed   map[entryKey]bool // the keys of whole services; see entryKey
 	assembly
 }
 
@@ -108,7 +109,7 @@ var cacheLimits = [2]int{2 << 20, 12 << 20}
 
 func newEngine(ctx context.Context, sources []Source, seed uint64, exact bool) *engine {
 	e := &engine{ctx: ctx, querySeed: seed, old: attrs.NewDealer(exact), met: map[sourceKey]*source{}, held: map[windowKey][]*source{}, claiming: map[windowKey][]*source{},
-		claims: map[entryKey]*resolved{}, renamed: map[entryKey]bool{}}
+		anchorsOf: lru.New[anchorsKey, []sourceEnd](anchorsLimit), claims: map[entryKey]*resolved{}, renamed: map[entryKey]bool{}}
 	for i, limit := range cacheLimits {
 		e.groups[i], e.blocks[i] = lru.New[groupKey, *groupView](limit), lru.New[blockKey, *dealt](limit)
 	}

@@ -75,16 +75,10 @@ func (e *engine) keyed(p piece) (joint, bool) {
 // anchor returns the joint of a fragment's end with the likeliest span that has a key. Of equals, it is the first.
 func (e *engine) anchor(p piece, end stitch.End, named stitch.Key) (joint, bool) {
 	var found []joint
-	for _, s := range e.near(p.source) {
-		_, anchors, err := s.Model.Ends(named)
-		if check(err); named == end.Key {
-			anchors = slices.Concat(anchors, must(s.Answered.WithKeys(named, named)))
-		}
-		for _, a := range anchors {
-			j := joint{parent: piece{s, a.Piece}, node: a.Node, child: p, lag: end.Stamp.Since(a.Stamp), key: end.Key, fostered: named != end.Key}
-			if a.Check.Agrees(end.Check) && e.isTree(j.parent) && (end.Node != stitch.Twin || e.opAt(j.parent, j.node).Kind == span.KindClient) {
-				found = append(found, j)
-			}
+	for _, a := range e.anchors(anchorsKey{p.source, named, named == end.Key}) {
+		j := joint{parent: piece{a.source, a.Piece}, node: a.Node, child: p, lag: end.Stamp.Since(a.Stamp), key: end.Key, fostered: named != end.Key}
+		if a.Check.Agrees(end.Check) && e.isTree(j.parent) && (end.Node != stitch.Twin || e.opAt(j.parent, j.node).Kind == span.KindClient) {
+			found = append(found, j)
 		}
 	}
 	if len(found) == 0 {
@@ -95,6 +89,39 @@ func (e *engine) anchor(p piece, end stitch.End, named stitch.Key) (joint, bool)
 		return call.Rank(holder.Kind, child.Kind, holder.Service != child.Service)
 	}
 	return slices.MinFunc(found, func(a, b joint) int { return rank(a) - rank(b) }), true
+}
+
+type anchorsKey struct {
+	near     *source
+	key      stitch.Key
+	answered bool // those from reserves count too
+}
+
+type sourceEnd struct {
+	source *source
+	stitch.End
+}
+
+// anchorsLimit is how many keys and anchors the engine remembers.
+const anchorsLimit = 1 << 16
+
+// anchors returns those with a key. That searches hundreds of sources, and a cut trace asks for one key many times.
+func (e *engine) anchors(k anchorsKey) []sourceEnd {
+	found, ok := e.anchorsOf.Get(k)
+	if ok {
+		return found
+	}
+	for _, s := range e.near(k.near) {
+		_, anchors, err := s.Model.Ends(k.key)
+		if check(err); k.answered {
+			anchors = slices.Concat(anchors, must(s.Answered.WithKey(k.key)))
+		}
+		for _, a := range anchors {
+			found = append(found, sourceEnd{s, a})
+		}
+	}
+	e.anchorsOf.Add(k, found, 1+len(found))
+	return found
 }
 
 // opAt returns the operation at a place in a piece, or that of its top if it has no such place.

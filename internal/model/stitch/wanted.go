@@ -9,25 +9,9 @@ type wanted struct {
 	most           int      // in a map
 	hints          []uint64 // a bit for each hash in either, which spares most looks at them
 
-	filter, filterBefore filter
+	filter, filterBefore Filter
 	filterWords          int
 	filterSince          int64 // when filterBefore got its last hash, at the latest
-}
-
-// filter is a Bloom filter with three bits in one word for each hash. A nil one is empty.
-type filter []uint64
-
-func (f filter) place(hash uint64) (word *uint64, mask uint64) {
-	hash = Mix(hash) // a key's bits are not all its own
-	return &f[hash>>18&uint64(len(f)-1)], 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64)
-}
-
-func (f filter) has(hash uint64) bool {
-	if f == nil {
-		return false
-	}
-	word, mask := f.place(hash)
-	return *word&mask == mask
 }
 
 // newWanted returns one that takes about so many bytes.
@@ -41,10 +25,9 @@ func (w *wanted) Want(trace uint64, key Key) {
 	if len(w.latest) >= w.most {
 		for hash := range w.before {
 			if w.filter == nil {
-				w.filter = make(filter, w.filterWords)
+				w.filter = make(Filter, w.filterWords)
 			}
-			word, mask := w.filter.place(hash)
-			*word |= mask
+			w.filter.add(hash)
 		}
 		w.latest, w.before = map[uint64]struct{}{}, w.latest
 		clear(w.hints)
@@ -82,5 +65,5 @@ func (w *wanted) Wanted(keyOrTrace uint64) bool {
 
 // MayBeWanted is Wanted for the earlier fragments. It also says yes to some others, the more the fuller the memory is.
 func (w *wanted) MayBeWanted(keyOrTrace uint64) bool {
-	return w.filter.has(keyOrTrace) || w.filterBefore.has(keyOrTrace)
+	return w.filter.Has(keyOrTrace) || w.filterBefore.Has(keyOrTrace)
 }
