@@ -1,13 +1,19 @@
-# H19: functions with one name and one base name are merged
+# H19: functions with one name and one base name were merged
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** the fix of [H18](H18-one-function-two-symbols.md), which took back this part of H5's.
 
-**How it shows.** `get` of `orders/views.py` and `get` of `users/views.py` are one function, with the time of both.
+**How it showed.** `get` of `orders/views.py` and `get` of `users/views.py` were one function, with the time of both.
+And a name that had two files, and also came with none, showed as three functions.
 
-**Cause.** A symbol has only its file's base name. The whole path would split every function of a service whose directory differs from build to build, and one profile cannot tell that from two folders.
+**Cause.** A symbol had only its file's base name. The whole path would have split every function of a service whose directory differs from build to build, and one profile cannot tell that from two folders.
 
-The opposite happens where a name has two files and also comes with none, as in windows of earlier releases. The part without a file shows as a third function, also in a comparison.
+**Fix.** Intake no longer decides. A symbol has the whole path, and notes how deep its profile had a namesake. An answer [decides](../../docs/profiles.md#namesakes) from all that it reads, so it treats every profile alike.
 
-**Tests.** `TestNamesakesInTwoFoldersStayApart` and `TestAFunctionHasOneTitleWithAndWithoutItsFile` in `internal/model/stacks` are expected to fail.
+**Cost.** Names without a package carry their paths, and builds in different directories no longer share nodes in a model. Those bytes were not measured.
+
+**What cannot be known.** Two paths that no profile had together may be two builds or two folders. The names of their folders decide, so `/blue/app.py` and `/green/app.py` show apart, each under its path,
+and `v1/views.py` and `v2/views.py` as one.
+
+**Tests.** `TestNamesakesInTwoFoldersStayApart`, `TestAFunctionHasOneTitleWithAndWithoutItsFile` and `TestFoldersAreToldFromBuilds` in `internal/model/stacks` failed before.

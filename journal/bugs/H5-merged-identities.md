@@ -16,6 +16,6 @@ Pruning forgets namesakes only together, which keeps the gate for `pprof -top`, 
 
 **What failed.** Keeping the file of any name that came with two split real Go functions, which Parca gives with the file of each line, and missed the gate by 0.4 points.
 
-**What is left.** Two functions with one name and one base name are merged ([H19](H19-namesakes-of-one-base-name.md)). So are two whose name has two dots.
+**What is left.** Two functions whose one name has two dots are merged. Those with one base name were too, until [H19](H19-namesakes-of-one-base-name.md).
 
 **Tests.** `TestFunctionsOfOneNameInTwoFilesStayApart` failed before. It is in `internal/model/stacks`, like `TestAFunctionIsShownWithAsMuchOfItsFileAsItNeeds` and `TestARecordOfVersion2AndItsResendHaveOneFingerprint`.

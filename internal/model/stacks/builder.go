@@ -183,6 +183,23 @@ func (s *Series) sorted() *Series {
 	return s
 }
 
+// renamed returns s with other names, in which those that have become equal are one function.
+func (s *Series) renamed(rename func(string) string) *Series {
+	out, changed := *s, false
+	out.names = make([]string, len(s.names))
+	for i, name := range s.names {
+		out.names[i] = rename(name)
+		changed = changed || out.names[i] != name
+	}
+	if !changed {
+		return s
+	}
+	b := newBuilder()
+	defer b.release()
+	b.add(&out)
+	return b.unsorted(&Series{Key: s.Key})
+}
+
 func (b *builder) layOut(s *Series, sorted bool) *Series {
 	s.Profiles, s.Samples, s.Nanos, s.slack = b.profiles, b.samples, b.nanos, b.slack
 	s.nodes = b.preorder(s.nodes, b.listNames(&s.tree, sorted))

@@ -81,16 +81,10 @@ func (b *builder) appendDraft(dst []byte) (_ []byte, nodes int) {
 // normalized returns the sum with its names as they are counted, which pruning needs.
 func (b *builder) normalized() *Series {
 	s := b.unsorted(new(Series))
-	if !b.raw {
-		return s
+	if b.raw {
+		return s.renamed(Normalize)
 	}
-	for i, name := range s.names {
-		s.names[i] = Normalize(name)
-	}
-	merged := newBuilder()
-	defer merged.release()
-	merged.add(s)
-	return merged.unsorted(s)
+	return s
 }
 
 // draftNodes returns two columns of a draft, the names that nodes use in the order of their first use, and the
@@ -142,6 +136,11 @@ func readDraftHead(r *codec.Reader) draftHead {
 	h := draftHead{profiles: r.Uvarint(), samples: r.Uvarint(), nanos: r.Uvarint(), slack: r.Uvarint(), unit: r.Uvarint()}
 	h.nodes, h.raw, h.names = int(min(r.Uvarint(), MaxStacks)), r.Byte() != 0, r.Count()
 	return h
+}
+
+func totalOf(draft []byte) total {
+	h := readDraftHead(codec.NewReader(draft))
+	return total{h.nanos, h.samples}
 }
 
 // totalsOf returns a draft's series with all its time pruned. It does not read the tree.

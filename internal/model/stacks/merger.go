@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/google/pprof/profile"
@@ -23,7 +22,7 @@ type Merger struct {
 // stack's count of samples exact.
 type group struct {
 	service, version string
-	period           uint64 // 0 if samples differ in length
+	period           uint64 // 0 if it is no whole number of nanoseconds
 	has              Part
 	part             int // the next is begun when a total would pass Full
 }
@@ -42,10 +41,16 @@ func (m *Merger) Add(service string, s *Series) {
 	for m.groups[g] != nil && !m.groups[g].holds(more) {
 		g.part++
 	}
-	if m.groups[g] == nil {
-		m.groups[g] = &sum{series: s}
-	} else {
-		m.groups[g].add(s)
+	switch to := m.groups[g]; {
+	case to == nil:
+		m.groups[g] = &sum{series: s, length: sampleLength(more)}
+	case s.Part != Both || to.length.takes(more):
+		to.add(s)
+	default:
+		for _, part := range s.apart() {
+			m.Add(service, part)
+		}
+		return
 	}
 	m.groups[g].take(more)
 }
@@ -53,6 +58,7 @@ func (m *Merger) Add(service string, s *Series) {
 // sum is a series, or else a builder that has it and others.
 type sum struct {
 	total
+	length  sampleLength
 	series  *Series
 	builder *builder
 }
@@ -101,7 +107,7 @@ type Stack struct {
 
 // Stacks calls fn for each stack. Frames is valid only during the call, and may
 // repeat in a later one.
-func (m *Merger) Stacks(fn func(Stack)) { m.stacks(m.titles(), fn) }
+func (m *Merger) Stacks(fn func(Stack)) { m.stacks(m.functions().title, fn) }
 
 func (m *Merger) stacks(title func(symbol string) string, fn func(Stack)) {
 	var frames, names []string
@@ -113,11 +119,7 @@ func (m *Merger) stacks(title func(symbol string) string, fn func(Stack)) {
 		var nanos, samples uint64 // given out so far
 		emit := func(n uint64) {
 			nanos += n
-			upTo := s.Samples
-			if nanos < s.Nanos {
-				hi, lo := bits.Mul64(nanos, s.Samples)
-				upTo, _ = bits.Div64(hi, lo, s.Nanos)
-			}
+			upTo := s.samplesIn(nanos)
 			if s.Part == SamplesOnly {
 				n = 0
 			}
@@ -164,13 +166,14 @@ type Function struct {
 
 // Functions returns every function that was kept, most self time first.
 func (m *Merger) Functions() []Function {
-	byName, title := map[string]Function{}, m.titles()
+	byName, title := map[string]Function{}, m.functions().title
 	m.each(func(_ group, s *Series) {
 		if s.Part == SamplesOnly {
 			return
 		}
+		s = s.renamed(title)
 		for fn, t := range s.weigh().timesUnder(math.MaxUint64) {
-			name := title(s.names[fn])
+			name := s.names[fn]
 			byName[name] = Function{name, byName[name].Self + t.self, byName[name].Total + t.total}
 		}
 	})
@@ -192,7 +195,7 @@ func (m *Merger) Pprof() (*profile.Profile, error) {
 	locations, labels := map[string]*profile.Location{}, map[group]map[string][]string{}
 	var nanos, samples uint64
 	overflow := false
-	m.stacks(func(symbol string) string { return symbol }, func(s Stack) {
+	m.stacks(m.functions().symbol, func(s Stack) {
 		nanos += s.Nanos
 		samples += s.Samples
 		overflow = overflow || max(nanos, s.Nanos, samples, s.Samples) > math.MaxInt64

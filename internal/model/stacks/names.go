@@ -33,7 +33,7 @@ var generated = []struct {
 // at most 1,024 bytes, without the numbers that differ from process to process. A symbol keeps its file.
 func Normalize(symbol string) string {
 	s := sourceOf(symbol)
-	if normal := (source{normalize(s.name), normalize(s.file)}); normal != s {
+	if normal := (source{normalize(s.name), normalize(s.file), s.depth}); normal != s {
 		return normal.symbol()
 	}
 	return symbol

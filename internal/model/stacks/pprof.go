@@ -224,13 +224,16 @@ func (p *parser) readFunctions() {
 		if IsAnonymous(s.name) {
 			s = source{name: PlacedName(s.name, clean(s.file, maxName), int64(fields[5]))}
 		}
-		p.sources[i] = s.identity()
+		if p.sources[i] = s; !s.needsFile() {
+			p.sources[i].file = ""
+		}
 	}
+	noteNamesakes(p.sources)
 	p.byName.Grow(len(functions))
-	room := 8 * len(p.buf) // for symbols with files, as many functions may share two long strings
+	room := 32 * len(p.buf) // for symbols with files, as many functions may share two long strings
 	for i, s := range p.sources {
 		if room -= len(s.name) + len(s.file); room < 0 {
-			s.file = ""
+			s = source{name: s.name}
 		}
 		if p.functionNames[i] = unnamed; s.name != "" {
 			p.functionNames[i] = p.name(s.symbol())

@@ -1,26 +1,42 @@
 package stacks
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 )
 
-// A symbol is what a series knows a function by: its name, and a zero byte and its file if that may be needed to tell it from others.
+// A symbol is what a series knows a function by: its name and, each after a zero byte, its file and its depth if it has them.
+// One function may have several, as its directory differs from build to build. An answer decides which are one; see functions.
 const fileMark = "\x00"
 
-// source is a function's name and file.
-type source struct{ name, file string }
+// source is the parts of a symbol.
+type source struct {
+	name, file string
+	// depth is how many of the path's last parts told the function from namesakes in its profile, if the base name did not.
+	// It is 1 for a function that has no file though its profile gives files.
+	depth int
+}
+
+const maxDepth = 64
 
 func sourceOf(symbol string) source {
-	name, file, _ := strings.Cut(symbol, fileMark)
-	return source{name, file}
+	name, rest, _ := strings.Cut(symbol, fileMark)
+	file, depth, _ := strings.Cut(rest, fileMark)
+	if len(depth) != 1 {
+		return source{name: name, file: file}
+	}
+	return source{name, file, min(int(depth[0]), maxDepth)}
 }
 
 func (s source) symbol() string {
-	if s.file == "" {
-		return s.name
+	switch {
+	case s.depth > 0:
+		return s.name + fileMark + s.file + fileMark + string(rune(s.depth))
+	case s.file != "":
+		return s.name + fileMark + s.file
 	}
-	return s.name + fileMark + s.file
+	return s.name
 }
 
 // needsFile reports whether another function may have the same name. Those of Go, Java and .NET mostly say which package they are from,
@@ -30,26 +46,53 @@ func (s source) needsFile() bool {
 	return name != "" && strings.Count(name, ".") < 2 && !strings.Contains(name, "/")
 }
 
-// identity keeps the base name of the file, if the name needs one. Directories differ from build to build.
-func (s source) identity() source {
-	if s.file == "" || !s.needsFile() {
-		return source{name: s.name}
+// tail returns the last n parts of a path, with slashes between them.
+func tail(path string, n int) string {
+	at := len(path)
+	for ; n > 0 && at >= 0; n-- {
+		at = strings.LastIndexAny(path[:at], `/\`)
 	}
-	return source{s.name, s.file[strings.LastIndexAny(s.file, `/\`)+1:]}
+	return strings.ReplaceAll(path[at+1:], `\`, "/")
 }
 
-// onlyFiles has the one file that each name came with, or several.
-type onlyFiles map[string]string
+// noteNamesakes sets the depths of a profile's functions. One process runs one build, so its namesakes are different functions.
+func noteNamesakes(all []source) {
+	if !slices.ContainsFunc(all, func(s source) bool { return s.file != "" }) {
+		return
+	}
+	var open []*source // those that may have namesakes at this depth
+	for i := range all {
+		if s := &all[i]; s.file != "" {
+			open = append(open, s)
+		} else if s.name != "" && s.needsFile() {
+			s.depth = 1
+		}
+	}
+	for depth := 1; depth < maxDepth && len(open) > 0; depth++ {
+		files := make(onlyOne[source], len(open))
+		for _, s := range open {
+			files.add(s.within(depth), s.file)
+		}
+		open = slices.DeleteFunc(open, func(s *source) bool { return files[s.within(depth)] != several })
+		for _, s := range open {
+			s.depth = depth + 1
+		}
+	}
+}
+
+// within returns s with only so many of its path's last parts.
+func (s source) within(depth int) source { return source{name: s.name, file: tail(s.file, depth)} }
+
+// onlyOne has the one text that each key came with, or several.
+type onlyOne[K comparable] map[K]string
 
 const several = fileMark
 
-func (o onlyFiles) add(name, file string) {
-	switch first := o[name]; {
-	case file == "" || file == first:
-	case first == "":
-		o[name] = file
-	default:
-		o[name] = several
+func (o onlyOne[K]) add(key K, text string) {
+	if first, ok := o[key]; !ok {
+		o[key] = text
+	} else if first != text {
+		o[key] = several
 	}
 }
 
@@ -73,25 +116,65 @@ func ShareTitles(all ...*Merger) {
 	}
 }
 
-// titles returns what shows each of the merger's symbols: its name, followed by its file if another file has that name too.
-func (m *Merger) titles() func(symbol string) string {
-	files, all := onlyFiles{}, m.titledWith
+// functions says which of an answer's symbols are one function. Those with one name and one base name are, unless
+// a profile has had two of them, or they are in folders whose names differ and have no digits, as those of builds have.
+type functions struct {
+	depths   map[source]int  // by name and base name
+	folders  onlyOne[source] // likewise
+	fileless map[string]bool // names that came in profiles without files, where they stand for all their namesakes
+	files    onlyOne[string] // by name
+}
+
+func (m *Merger) functions() *functions {
+	all, symbols := m.titledWith, map[string]source{}
 	if all == nil {
 		all = []*Merger{m}
 	}
 	for _, m := range all {
 		m.each(func(_ group, s *Series) {
 			for _, symbol := range s.names {
-				s := sourceOf(symbol)
-				files.add(s.name, s.file)
+				if strings.Contains(symbol, fileMark) || (source{name: symbol}).needsFile() {
+					symbols[symbol] = sourceOf(symbol)
+				}
 			}
 		})
 	}
-	return func(symbol string) string {
-		s := sourceOf(symbol)
-		if s.file != "" && files[s.name] == several {
-			return s.name + " " + s.file
+	f := &functions{map[source]int{}, onlyOne[source]{}, map[string]bool{}, onlyOne[string]{}}
+	for symbol, s := range symbols {
+		if symbol == s.name {
+			f.fileless[s.name] = true
 		}
-		return s.name
+		base := s.within(1)
+		f.depths[base] = max(f.depths[base], s.depth)
+		if folder := strings.TrimSuffix(tail(s.file, 2), base.file); folder != "" && !strings.ContainsAny(folder, "0123456789") {
+			f.folders.add(base, folder)
+		}
 	}
+	for _, s := range symbols {
+		if s.file != "" {
+			f.files.add(s.name, f.of(s).file)
+		}
+	}
+	return f
+}
+
+// of returns a function with as much of its path as tells it from others.
+func (f *functions) of(s source) source {
+	base := s.within(1)
+	depth := cmp.Or(f.depths[base], 1)
+	if f.folders[base] == several {
+		depth = max(depth, 2)
+	}
+	return s.within(depth)
+}
+
+func (f *functions) symbol(symbol string) string { return f.of(sourceOf(symbol)).symbol() }
+
+// title returns a function's name, followed by its file if another function has that name too.
+func (f *functions) title(symbol string) string {
+	s := sourceOf(symbol)
+	if s.file != "" && f.files[s.name] == several && !f.fileless[s.name] {
+		return s.name + " " + f.of(s).file
+	}
+	return s.name
 }

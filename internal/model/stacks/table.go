@@ -49,6 +49,7 @@ type pile struct {
 	parts   [][]byte
 	bytes   int64
 	nanos   uint64
+	length  sampleLength
 	nodes   int // of the first part, if this table made it
 }
 
@@ -120,8 +121,13 @@ func (t *Table) addEntries(name string, r *codec.Reader, window int64) error {
 
 // put adds a copy of a draft to its pile.
 func (t *Table) put(s *service, key Key, nanos uint64, draft []byte) {
+	if p := s.piles[key]; p != nil && key.Part == Both && !p.length.takes(totalOf(draft)) {
+		t.putApart(s, key, draft)
+		return
+	}
 	key, nanos, draft = s.admit(key, nanos, draft)
 	p := t.pile(s, key)
+	p.length.takes(totalOf(draft))
 	p.parts = append(p.parts, bytes.Clone(draft))
 	p.bytes += int64(len(draft))
 	p.nanos += nanos
