@@ -161,8 +161,7 @@ func (s *Service) Fold(level Level, limit int) *Folded {
 		if !f.ops.offend() {
 			f = s.levels[Capped]
 		} else {
-			f.ops = f.rules.foldOffenders(s.rows, f.name)
-			f.describeRules()
+			f.foldOffenders(s.levels[Capped])
 		}
 	case Bare:
 		f.from, f.to, f.bare = nil, nil, len(s.pairs.all) > 0
@@ -189,6 +188,18 @@ func (f *Folded) cap(limit int) {
 		f.rules.capRows(f.ops, rowsPerName*limit)
 	}
 	f.describeRules()
+}
+
+// foldOffenders goes on from the level before. What an operation lost there, the name that it is now counted under lacks too.
+func (f *Folded) foldOffenders(capped *Folded) {
+	f.rules.foldOffenders(f.service.rows, f.name)
+	for _, op := range capped.ops {
+		for _, key := range capped.rules.dropped[op.Hash] {
+			f.rules.drop(f.name(op.Op).Hash, key)
+		}
+	}
+	f.ops = f.rules.gather(f.service.rows, f.name)
+	f.describeRules(capped)
 }
 
 // overflow keeps only the busiest names, of those with at least some spans.
@@ -218,7 +229,8 @@ func (f *Folded) name(op *span.Op) *span.Op {
 }
 
 // describeRules puts the rules in the Fold. The rows that join their operation's most usual one need no mention.
-func (f *Folded) describeRules() {
+// A model may be encoded again after its rows were folded, so the Fold also knows its own rows, and those of the levels before.
+func (f *Folded) describeRules(before ...*Folded) {
 	f.templates, f.from, f.to = slices.Sorted(maps.Keys(f.rules.templates)), nil, nil
 	if len(f.rules.dropped) == 0 || f.bare {
 		return
@@ -231,6 +243,11 @@ func (f *Folded) describeRules() {
 			m := move{op.Hash, c.Hash - c.Op.Hash + op.Hash, f.rules.row(c.Row, op).Hash}
 			if moves, joined[m.to] = append(moves, m), joined[m.to]+1; joined[m.to] > joined[targets[^m.op]] {
 				targets[^m.op] = m.to
+			}
+			moves = append(moves, move{m.op, m.to, m.to})
+			for _, level := range before {
+				row := level.row(c.Row)
+				moves = append(moves, move{m.op, row.Hash - row.Op.Hash + op.Hash, m.to})
 			}
 		}
 	}
