@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/center/sums"
 	"tracefold/internal/model/stitch"
 )
 
@@ -93,7 +94,8 @@ func (v *View) missedWindows(r *Region) (ms missed) {
 	return ms
 }
 
-// missedAnchors returns the windows of the fragments that want some anchors of a model that is gone, unless those came before. rec may be nil.
+// missedAnchors returns the windows of the fragments that want some anchors of a model that is gone, unless those came before,
+// and those of that model's open calls. rec may be nil.
 func (l *Ledger) missedAnchors(ctx context.Context, r *Region, rec *Record, askers []asker, anchors []stitch.End) (missed, error) {
 	keys := map[stitch.Key]bool{}
 	for _, a := range anchors {
@@ -122,5 +124,17 @@ func (l *Ledger) missedAnchors(ctx context.Context, r *Region, rec *Record, aske
 			ms = ms.add(r, askers[0].region, w, modelGone)
 		}
 	}
-	return ms, nil
+	if len(ms) == 0 || rec == nil || rec.Sums.Name == "" {
+		return ms, nil
+	}
+	// Their callers stay open calls, in windows that need not be the callees'.
+	data, err := l.files.Get(ctx, rec.Sums.Name)
+	if err != nil {
+		return nil, err
+	}
+	open, err := sums.OpenWindows(data, rec.Sums.IndexBytes)
+	for _, w := range open {
+		ms = ms.add(r, r, w, modelGone)
+	}
+	return ms, err
 }
