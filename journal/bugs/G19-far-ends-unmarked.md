@@ -1,6 +1,6 @@
 # G19: a call whose ends are far apart can be missing with no mark
 
-**Status:** open for roll-ups of earlier releases; calls are fixed. It is what is left of G1 and G2.
+**Status:** fixed. It was what was left of G1 and G2.
 
 **Found by** reading those fixes.
 
@@ -11,4 +11,9 @@ Windows that an earlier release joined have no such count.
 
 `TestCallsWhoseEndsAreFarApart` in `internal/center/query` shows it.
 
-**Tests.** None yet for the roll-ups.
+**Fix, for roll-ups.** The windows' own sums are kept as long as their roll-up. A query by an added key compares the keys of an old roll-up with those of its windows, and reads the windows if they differ.
+A new roll-up is not made of such an old one either. `TestAnOlderRollUpIsJudgedByTheKeysOfItsWindows` in `internal/center/ledger` fails without either half.
+
+**Cost.** The first such query on a node reads the index of each window under an old roll-up that has added keys. It was not timed.
+
+**What cannot be known.** In an old window during which only some edges had the key, the others' spans read as lacking it. Nothing that was stored tells them from spans without it.

@@ -13,7 +13,7 @@ roll-ups as any other does, and is right when a region's edges differ. A list fo
 
 **Cost.** Only with added keys: 13 bytes a key in each row of the sums before compression, and twice the rows in a window during which the list changes. No format has a new version.
 
-**Limit.** Files of earlier releases have no list. Their rows count as split by the keys that the file has, so an old roll-up in which a key was added still reads as whole, and an old
+**Limit.** Files of earlier releases have no list. Their rows count as split by the keys that the file has, so an old roll-up in which a key was added read as whole until [G19](G19-far-ends-unmarked.md), and an old
 window in which no span had the key is now marked. A search of such windows by an added key says that it may have missed some.
 
 **Tests.** `TestSpansThatWereNotSplitByADimensionAreNotJudgedByIt` and `TestOlderRowsAreJudgedByTheKeysOfTheirFile`. Both failed before.

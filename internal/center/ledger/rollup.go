@@ -79,9 +79,9 @@ func (r *Region) dueRollup(profiles bool) *Rollup {
 // buildRollup makes u from the pieces that a query would read, and swaps it in.
 // Models applied meanwhile are past u.Through, so queries still add them.
 func (l *Ledger) buildRollup(ctx context.Context, r *Region, u *Rollup, fence coord.Cond) (bool, error) {
-	pieces, addUp := r.pieces(u.Start, u.end(), 0, u.Through), sums.RollUp
-	if u.Profiles {
-		pieces, addUp = r.ProfilePieces(u.Start, u.end()), sums.RollUpProfiles
+	pieces, addUp := r.ProfilePieces(u.Start, u.end()), sums.RollUpProfiles
+	if !u.Profiles {
+		pieces, addUp = l.unmixed(ctx, r, u).pieces(u.Start, u.end(), 0, u.Through), sums.RollUp
 	}
 	var sources []sums.Source
 	file, _ := addUp(nil, u.Start) // there are no pieces if all their models were lost

@@ -70,6 +70,19 @@ func (q *SumsQuery) keys() []string {
 	return slices.Concat(slices.Collect(maps.Keys(q.Dimensions)), slices.Collect(maps.Keys(q.MatchDimensions)), q.ByDimensions)
 }
 
+// unmixed returns a scope's region without the roll-ups that cannot tell which rows were split by q's keys. See ledger.Region.Mixed.
+func (e *Engine) unmixed(ctx context.Context, q *SumsQuery, sc scope) (*ledger.Region, error) {
+	if q.calls() || !slices.ContainsFunc(q.keys(), func(key string) bool { return !sums.SplitBy("", key) }) {
+		return sc.Region, nil
+	}
+	return sc.Without(sc.from, sc.to, q.Step, func(u *ledger.Rollup) (bool, error) {
+		return cached(ctx, e.answers, answerKey("mixed "+u.Sums.Name, nil), func() (bool, int64, error) {
+			mixed, err := sc.Mixed(u, func(f ledger.File) (*sums.Index, error) { return e.index(ctx, sc.Name, f) })
+			return mixed, 1, err
+		})
+	})
+}
+
 // checkDimensions refuses a key that no row could have. To ignore it would give a wrong answer, and to match nothing would hide a typo.
 func (s *selection) checkDimensions(ctx context.Context, q *SumsQuery) (err error) {
 	known, what := sums.DefaultDimensions, "spans"

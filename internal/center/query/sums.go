@@ -226,11 +226,15 @@ func (e *Engine) series(ctx context.Context, s *selection, q SumsQuery) ([]*Seri
 func (e *Engine) addUp(ctx context.Context, q SumsQuery, scopes []scope, u *usage) ([]*Series, error) {
 	pieces := make([][]ledger.Piece, len(scopes))
 	for i, sc := range scopes {
-		if q.ModelsTo.IsZero() {
-			pieces[i] = sc.JoinedPieces(sc.from, sc.to, q.Step)
-		} else {
+		if !q.ModelsTo.IsZero() {
 			pieces[i] = sc.Brought(q.ModelsFrom, q.ModelsTo, sc.from, sc.to)
+			continue
 		}
+		r, err := e.unmixed(ctx, &q, sc)
+		if err != nil {
+			return nil, err
+		}
+		pieces[i] = r.JoinedPieces(sc.from, sc.to, q.Step)
 	}
 	run := func(fn func()) { fn() }
 	if q.Service == "" {
