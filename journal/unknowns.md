@@ -1,0 +1,17 @@
+# Unknown is never zero: a property test
+
+`test/unknowns` runs three regions and a center, of three nodes each, for 24 windows of simulated time. Spans go through an edge's decoder and fitter, and the models through real spools, links and ledgers.
+There is no intake, and no real traces.
+
+A seed draws calls within and between regions, profiles, late spans, and up to four of twelve troubles: a model lost by its region or by the center, push-back, a cut link, too many names, ids, rows or services,
+flat trees, an added dimension that is missing for a time, and expiry of models or of sums. Twelve interfaces then get 60 random questions each, and again after a cut link heals.
+
+- A figure that differs from a naive count needs a mark: its own, or one of the answer that names its region or none.
+- A mark needs a cause near the question's range. For calls, near is 16 windows and any region. With no trouble drawn, no answer may have one, but for traces that reach the open window.
+- Two things pass unmarked. A window may lack late spans that are still behind a cut link, as any window may yet get some. A graph may end before a window that is not overdue.
+
+## What it found
+
+[H21](bugs/H21-refolded-rows-mix-values.md) and [G27](bugs/G27-open-call-beside-a-miss.md), in seeds 1 to 12. Its other failures there were its own: the open window and the graph's end, above.
+
+On 2416ff7 both fixed seeds fail, with 76 answers of 2,160 untrue and unmarked: in `operations`, `profiles`, `export`, PromQL and Jaeger's search. That port leaves out flat trees, as the build has no budget of paths.
