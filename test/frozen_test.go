@@ -106,6 +106,7 @@ func testFrozenDirectories(t *testing.T, dir string) {
 		t.Errorf("want only the new span today, got:\n%s", got)
 	}
 	s.golden(dir+"region.golden", false, func() string { return s.answers(p) })
+	s.besideNew(p)
 }
 
 func TestFrozenModel(t *testing.T) { eachFrozen(t, testFrozenModel) }

@@ -26,4 +26,8 @@ in the ring; that was not timed. An exemplar whose spans came over 15 s late can
 until the round that brings it. To note these would be to note every trace. Exemplars stored by earlier builds do not say how far back they were searched,
 and nodes that left before the upgrade are not in the roster.
 
-**Tests.** None for what is left. For the fix, `internal/span/exact/whole_test.go`, and `TestFilesDeletedUnderARunningRingLeaveALapse` in `internal/edge/ring`. Each failed without the fix.
+No better note is possible from what the center has. A trace has no end marker, and an exemplar is fetched once, so the center holds the same bytes whether or not more work followed.
+A look-up by id asks the regions again, and so has that work; a search and `recall=false` do not. A fix must go on fetching: every node would keep the ids of all regions' exemplars,
+and pass on their later spans as it does the sample's. That changes the protocol between nodes and was not built. It would still end at some age.
+
+**Tests.** `TestAnExemplarHasWorkThatEndedAfterItWasFetchedOrSaysSo` shows what is left, and is expected to fail. For the fix, `internal/span/exact/whole_test.go`, and `TestFilesDeletedUnderARunningRingLeaveALapse` in `internal/edge/ring`. Each failed without the fix.

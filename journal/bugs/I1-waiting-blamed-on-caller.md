@@ -12,4 +12,4 @@
 
 **Cost.** None measured.
 
-**Tests.** `TestTheWaitForCallsThatOnlySomeCalleesAnswerIsNotTheCallersWork` in `test`, in a browser. Its spans are generated, not a real SDK's.
+**Tests.** `TestTheWaitForCallsThatOnlySomeCalleesAnswerIsNotTheCallersWork` in `test`, in a browser. `TestAnSDKsCallerThatWaitsIsNotBlamed` does so with the Go SDK's spans, for a callee in another region and for timeouts.

@@ -10,4 +10,4 @@
 
 **Fix.** A row's spans beyond those that have a value make the row "(none)". Where spans have several values of the key, as with events, that row can be low.
 
-**Tests.** `TestByValueHasARowForSpansWithoutTheKey`.
+**Tests.** `TestByValueHasARowForSpansWithoutTheKey`. In a browser, with the Go SDK's spans: `TestByValueShowsAnSDKsRequestsThatLackTheKey`.

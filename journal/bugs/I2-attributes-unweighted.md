@@ -10,4 +10,4 @@
 
 **Fix.** Attributes weighs each row by its sampling rate, and judges the weighted excess of failures by the spans received, so a tenant that is only sampled otherwise is no cause. Call trees weigh each tree by its top span. Both are marked. The slowdown and p99 of a slow value are worked out at the edge, without weights, and the page says so.
 
-**Tests.** `TestAttributesWeighSampledSpans`, `TestCallTreesWeighSampledTrees`, `TestAValueThatIsOnlySampledOtherwiseIsNoCause`.
+**Tests.** `TestAttributesWeighSampledSpans`, `TestCallTreesWeighSampledTrees`, `TestAValueThatIsOnlySampledOtherwiseIsNoCause`. In a browser, with the Go SDK's sampled spans: `TestPagesWeighAnSDKsSampledSpans`.

@@ -12,4 +12,4 @@
 
 **Cost.** For such an incident, one value is read in each sampled window, once.
 
-**Tests.** `TestALongIncidentKeepsItsStart` in `internal/center/webui`, which failed before.
+**Tests.** `TestALongIncidentKeepsItsStart` in `internal/center/webui`, which failed before. In a browser: `TestAPageKeepsTheStartOfALongIncident`.

@@ -10,4 +10,4 @@
 
 **Fix.** One usual window will do for a rise in errors of nine standard errors or more, by the incident's own noise. Bursts are measured from the service's start. The card keeps its change under any baseline, and a baseline with no spans says so. Allowing one window alone did not find the incident: it then took 19 standard errors.
 
-**Tests.** `TestAnIncidentSoonAfterAServiceStartsIsListed`, `TestPagesKeepAChangeUnderAnEmptyBaseline`.
+**Tests.** `TestAnIncidentSoonAfterAServiceStartsIsListed`, `TestPagesKeepAChangeUnderAnEmptyBaseline`. In a browser: `TestPagesListAnIncidentSoonAfterAServiceStarts`.

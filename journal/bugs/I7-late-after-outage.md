@@ -10,4 +10,4 @@
 
 **Fix.** A service that is nearly or wholly absent from a lost or incomplete window's model is judged by the models before it. Late spans that an outage loses still mark only the outage's own windows.
 
-**Tests.** `TestLateSpansAreStillFillingAfterAnOutage`.
+**Tests.** `TestLateSpansAreStillFillingAfterAnOutage`. In a browser: `TestAChartOfLateSpansIsStillFillingAfterAnOutage`.

@@ -10,4 +10,4 @@
 
 **Fix.** Attributes compares the requests served. Values that stand out only among all spans follow, marked, since a database's shard may be the cause. That reads the models twice. A card gives a value whose mean is under 1.25 times the rest's by its p99, and not in red.
 
-**Tests.** `TestAttributesAndByValueGiveOneErrorRate`, `TestAValueOfTheCallsMadeIsStillACause`. No test shows the card.
+**Tests.** `TestAttributesAndByValueGiveOneErrorRate`, `TestAValueOfTheCallsMadeIsStillACause`. In a browser, with the Go SDK's spans and the card: `TestPagesGiveOneErrorRateOfAnSDKsRequests`.
