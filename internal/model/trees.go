@@ -177,7 +177,7 @@ func (t *trees) costOf(service uint64) *treeCost {
 // payer returns the service that makes most of a group's trees new shapes, if there is one.
 // The trees that reach it count against it, so that it cannot get its callers coarsened.
 func (c *counter) payer(g *group.Group) (service uint64, ok bool) {
-	const many = 256
+	const many = 8
 	shapes := 0
 	for i := range g.Shapes {
 		shapes += int(bit(g.Shapes[i].Path == 0))

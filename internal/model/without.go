@@ -52,12 +52,15 @@ func (s *scrubber) find() error {
 				shelf, inWords = service.shelf, words.Has(s.keys)
 			}
 		}
-		var had []string // the keys that it is known to have had
+		var had []string // the keys that it has had
 		if err == nil && inWords {
 			var table values.Reader
 			if table, err = service.decodeValues(); err == nil {
 				s.found, had = true, slices.DeleteFunc(table.Keys(), func(key string) bool { return !slices.Contains(s.keys, key) })
 			}
+		}
+		if service != nil && service.gaveUp(values.GaveUpAll, values.GaveUpCounts) {
+			had = s.keys // nothing says that it had not
 		}
 		if err = cmp.Or(err, s.scrubRows(service, had), s.scrubProfiles(service)); err != nil {
 			return err
@@ -90,7 +93,7 @@ func (s *scrubber) scrubRows(service *Service, had []string) error {
 
 func (s *scrubber) scrubProfiles(service *Service) error {
 	data, err := s.load(service.stackBlob)
-	if s.profiles[service] = data; err == nil && slices.Contains(s.keys, span.DimVersion) {
+	if s.profiles[service] = data; err == nil && slices.ContainsFunc(s.keys, stacks.GivesVersion) {
 		if data, err = stacks.WithoutVersions(data); data != nil {
 			s.found, s.profiles[service] = true, data
 		}

@@ -77,8 +77,19 @@ func TestAModelWithoutSomeKeysKeepsAllElse(t *testing.T) {
 		t.Error("the model still has hashes of values")
 	}
 	// http.route is also a dimension, which the path feeds.
-	if same, err := model.Without(file, []string{"secret", "url.path", "version"}); same != nil || err != nil {
+	if same, err := model.Without(file, []string{"secret", "url.path"}); same != nil || err != nil {
 		t.Errorf("a model that lacks the keys was changed; error: %v", err)
+	}
+	if without, err = model.Without(file, []string{"version"}); without == nil || census(t, without)[[2]string{"service.version", "1.2"}] > 0 {
+		t.Errorf("a profile keeps its dropped label; error: %v", err)
+	}
+}
+
+func TestAModelThatGaveUpItsAttributesLosesWhatAKeyMayHaveFed(t *testing.T) {
+	parts, _ := shards(model.Config{}, small(workload.Fleet), 2)
+	_, file := finish(t, model.Config{}, model.Budget{Soft: 1000, Hard: 1 << 30, Room: 1000}, parts...)
+	if without, err := model.Without(file, []string{"url.path"}); without == nil || err != nil {
+		t.Errorf("the routes stay, which paths may have given; error: %v", err)
 	}
 }
 

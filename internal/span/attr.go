@@ -28,6 +28,12 @@ const (
 	KeyExceptionType = "exception.type"  // of the last exception event
 )
 
+// ScopePrefix goes before the key of an attribute of a span's scope. Intake keeps a scope's first MaxScopeAttrs.
+const (
+	ScopePrefix   = "otel.scope.attribute."
+	MaxScopeAttrs = 16
+)
+
 // Pair is an attribute's key and value.
 type Pair struct {
 	Hash    uint64 // of all the fields below
@@ -72,9 +78,17 @@ type Attr struct {
 	Digest uint64 // if Opaque, the Digest of the pair that it stands for
 }
 
-// Digest returns what an opaque attribute keeps of a pair with this Hash. It is never 0, and is the
+// Digest returns what an opaque attribute keeps of a pair with this Hash. It is never a ShortDigest, and is the
 // same on every writer, so a value that one writer left out can be named by another's text.
-func Digest(pairHash uint64) uint64 { return max(pairHash, 1) }
+func Digest(pairHash uint64) uint64 {
+	if pairHash &^= AmongFew; uint16(pairHash) == 0 {
+		pairHash++
+	}
+	return pairHash
+}
+
+// AmongFew is added to the Digest of a value that intake could not keep, though its key had few in the window.
+const AmongFew uint64 = 1 << 15
 
 // ShortDigest returns the digest that frames of version 2 have: the low 16 bits are zero.
 func ShortDigest(digest uint64) uint64 { return max(digest>>16, 1) << 16 }

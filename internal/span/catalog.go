@@ -105,20 +105,36 @@ func (c *Catalog) NumberRow(r *Row) uint32 {
 
 // NumberPair returns the Value of a pair.
 func (c *Catalog) NumberPair(p *Pair) Value {
-	v := Value(c.valueNumbers.Find(p.Hash))
+	v, hash := c.find(p.Hash, p, p.Value, p.Opaque)
 	if v == 0 {
-		v = c.add(p.Hash, catalogValue{form: isPair, place: uint32(len(c.pairs))}, p.Opaque)
+		v = c.add(hash, catalogValue{form: isPair, place: uint32(len(c.pairs))}, p.Opaque)
 		c.pairs, c.bytes = append(c.pairs, p), c.bytes+p.bytes()
 	}
 	return v
+}
+
+// find returns the Value of the pair that has the key and type of another, and a value. If there is none, it returns the hash to add it under.
+func (c *Catalog) find(hash uint64, like *Pair, value string, opaque bool) (Value, uint64) {
+	for ; ; hash++ {
+		v := Value(c.valueNumbers.Find(hash))
+		if v == 0 {
+			return 0, hash
+		}
+		if entry := &c.values[v.Number()]; entry.form != isResource {
+			if p := c.pair(entry); p.Value == value && p.Key == like.Key && p.Type == like.Type && p.Opaque == opaque {
+				return v, hash
+			}
+		}
+	}
 }
 
 // NumberText returns the Value of the pair that has an opaque one's key and type, and this value.
 func (c *Catalog) NumberText(opaque Value, value []byte) Value {
 	const pageBytes, textBytes = 64 << 10, 80
 	place := c.values[opaque.Number()].place
-	hash := PairHash(c.pairs[place].KeyHash, c.pairs[place].Type, value)
-	if v := Value(c.valueNumbers.Find(hash)); v != 0 {
+	key := c.pairs[place]
+	v, hash := c.find(PairHash(key.KeyHash, key.Type, value), key, unsafe.String(unsafe.SliceData(value), len(value)), false)
+	if v != 0 {
 		return v
 	}
 	if n := len(c.texts); n == 0 || len(c.texts[n-1])+len(value) > cap(c.texts[n-1]) {
@@ -137,6 +153,9 @@ func (c *Catalog) NumberResource(r *Resource) Value {
 		hash += 2
 	}
 	v := Value(c.valueNumbers.Find(hash))
+	for ; v != 0 && c.Resource(v) == nil; v = Value(c.valueNumbers.Find(hash)) {
+		hash++
+	}
 	if v == 0 {
 		v, c.resources = c.add(hash, catalogValue{form: isResource, place: uint32(len(c.resources))}, false), append(c.resources, r)
 		for _, p := range r.Attrs {

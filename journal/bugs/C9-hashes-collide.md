@@ -32,8 +32,17 @@ Two more hashes had the same fault. A shard kept 32 bits of each span's id, so a
 A reference profile takes 1.2 ms of CPU from its gzip to the model, against 0.66, with the files of [H5](H5-merged-identities.md) included.
 `TestDifferentStacksNeverCountAsOne` in `internal/model/stacks` failed before.
 
-**Digests.** One is now the pair's whole hash, of 64 bits. With a million opaque values against a thousand kept ones in every window of twelve regions, that is one collision in 1,400 years.
-It would be 2,900, but one digest in 65,536 looks like an old one and is matched as those are. A shape says which width its digests have, so frames of version 2 are read as they are.
+**Digests.** One is now 63 bits of the pair's hash. With a million opaque values against a thousand kept ones in every window of twelve regions, that is one collision in 1,400 years.
+None looks like an old one. A shape says which width its digests have, so frames of version 2 are read as they are.
 An opaque value takes 2 bytes more in segments and chunks, and frames have version 3. `TestOnlyAValuesOwnDigestIsCountedWithIt` in `internal/model/values` has two values whose top 48 bits agree.
 
-Values that come by name are still told apart by that same hash, in the writer's dictionary and after it. With a million new ones in each window, and 200,000 kept, twelve regions would confuse two every 15 years, by arithmetic.
+## Named values: fixed
+
+They were still told apart by 64 bits. With a million new ones in each window, and 200,000 kept, twelve regions would have confused two every 15 years, by arithmetic.
+
+A shard's catalog and a slot's owner now compare contents. The writer's dictionary, which does not read what it knows, and the readers' shared entries go by 128 bits.
+Shapes still have 64, but only those of one service can meet in a writer, and of one operation in a reader.
+
+**Cost.** A second multiplication for each 16 bytes of an attribute, and 8 more bytes for each attribute in flight and each entry of a writer's tables. The CPU was not measured.
+
+**Tests.** `TestAWriterTellsApartValuesWithOneHash` in `internal/span/record`, `TestACatalogTellsApartValuesWithOneHash` in `internal/span`, and `TestAnOwnerTellsApartValuesWithOneHash` in `internal/model/values`. Each forces a collision.

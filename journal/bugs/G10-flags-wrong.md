@@ -1,6 +1,6 @@
 # G10: flags are missing or false
 
-**Status:** open for long values, innocent services and some false marks.
+**Status:** open for an offender that fills a shard, and for some false marks.
 
 **Found by** a model's reading of this journal ([record-values](../record-values.md), [coarsening](../coarsening.md), [fault-check](../fault-check.md)).
 
@@ -8,7 +8,18 @@
 
 **Cause.** Opaque values that do not recur are taken for identifiers (`model/values`). Marks and flags go by what might have happened, and an offender's callers pay for its trees.
 
-**Tests.** Expected to fail: `TestSixtyLongValuesAreKeptOrFlagged` in `internal/model/values`. No test shows innocent services and the other false marks, and neither was tried.
+**Tests.** Expected to fail: `TestAnOffenderThatFillsAShardDoesNotCoarsenOthers` in `internal/model`. A shard that is full counts every further tree flat, before anything knows whose fault that is.
+No test shows the other false marks. Neither was tried.
+
+## An offender under many entries: fixed
+
+Its trees counted against it only where it made 256 of an entry's shapes. Eight are now enough, if they are still three quarters of them. `TestAnOffenderUnderManyEntriesDoesNotCoarsenItsCaller` in `internal/model` failed before.
+
+## Long values: fixed
+
+Only intake knows why it left a value out. One bit of the digest now says that the value was among its window's first, and so was lost to its size and not to its key's number of values.
+The merge flags a key that has up to 100 values and such a digest, whether or not they recur. Short ids never have the bit, so quiet services gain no flag. One that records payloads past their limits does.
+`TestSixtyLongValuesAreKeptOrFlagged` in `internal/model/values` failed before, and `TestTheLateFewOfManyLongValuesAreNotFlagged` guards the other side.
 
 ## Few values after many: fixed
 

@@ -24,7 +24,6 @@ var asked = flag.Bool("cases", false, "run the scripts")
 
 // When a bug is fixed and has an ordinary test, delete its rows and their scripts. A row without bugs must pass.
 var cases = []struct{ bugs, script string }{
-	{bugs: "G23", script: "answers/search_shown_tag_none.py"},
 	{script: "voters/shrink_to_one.py"},
 }
 

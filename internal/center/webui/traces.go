@@ -127,6 +127,9 @@ func valuesOf(resource pcommon.Resource, scope pcommon.InstrumentationScope, s p
 			all = append(all, v)
 		}
 	}
+	if v, ok := scope.Attributes().Get(strings.TrimPrefix(key, span.ScopePrefix)); ok {
+		all = append(all, v)
+	}
 	for _, d := range made {
 		if d[0] == key && d[1] != "" {
 			all = append(all, pcommon.NewValueStr(d[1]))

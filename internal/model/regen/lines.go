@@ -80,7 +80,7 @@ func (b *Batcher) scopeOf(s *Span) *jsonScope {
 	i := len(b.scopes)
 	b.scope[id], b.scopes, b.resources[r].scopes = i, reuse.Resize(b.scopes, i+1), append(b.resources[r].scopes, i)
 	text := appendText(append(b.scopes[i].text[:0], `{"scope":{`...), `"name":`, id.name)
-	b.scopes[i].text = append(closed(text, '}'), `,"spans":[`...)
+	b.scopes[i].text = append(closed(appendAttributes(text, b.parts.ofScope), '}'), `,"spans":[`...)
 	return &b.scopes[i]
 }
 

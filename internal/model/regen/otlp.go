@@ -3,6 +3,7 @@ package regen
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
@@ -42,6 +43,7 @@ func OTLP(t *Trace, td ptrace.Traces) {
 		if _, ok := scopes[p.scope]; !ok {
 			scope := resources[p.scope.resourceID].AppendEmpty()
 			scope.Scope().SetName(p.scope.name)
+			setAll(scope.Scope().Attributes(), p.ofScope)
 			scopes[p.scope] = scope.Spans()
 		}
 		p.set(scopes[p.scope].AppendEmpty(), t, s)
@@ -84,6 +86,7 @@ func spanID(id uint64) (b pcommon.SpanID) {
 // parts is what OTLP shows of a span beside its fields.
 type parts struct {
 	scope          scopeID
+	ofScope        []*span.Pair
 	flags          uint32
 	state, message string
 	attributes     pairSet
@@ -102,7 +105,8 @@ type resourceID struct {
 
 type scopeID struct {
 	resourceID
-	name string
+	name  string
+	pairs uint64 // the sum of its attributes' hashes
 }
 
 var (
@@ -143,7 +147,11 @@ func (p *parts) split(s *Span) {
 				exception = len(p.events) - 1
 			}
 		default:
-			p.attributes.put(a.Pair)
+			if key, ok := strings.CutPrefix(a.Key, span.ScopePrefix); ok {
+				p.ofScope, p.scope.pairs = append(p.ofScope, &span.Pair{Key: key, Type: a.Type, Value: a.Value, Opaque: a.Opaque}), p.scope.pairs+a.Hash
+			} else {
+				p.attributes.put(a.Pair)
+			}
 		}
 	}
 	if exceptionType != nil && exception >= 0 {

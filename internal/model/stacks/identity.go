@@ -48,6 +48,9 @@ func sumOf(key Key, draft []byte) uint64 {
 // versionLabels are the labels that give a profile's version. The first that it has counts.
 var versionLabels = []string{"version", "service_version", "service.version"}
 
+// GivesVersion reports whether a profile's version may have come from a label.
+func GivesVersion(label string) bool { return slices.Contains(versionLabels, label) }
+
 func (m Meta) version() string {
 	for _, label := range versionLabels {
 		if value := m.Labels[label]; value != "" {

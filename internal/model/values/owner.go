@@ -40,7 +40,7 @@ type memory struct {
 	attrs    reuse.Slab[attr]
 	cells    reuse.Slab[uint32]
 	values   []value // from 1
-	// byDigest has each value under its hash's short digest, or if another has taken that, under its hash.
+	// byDigest has each value under its hash's short digest, or if another has taken that, under its digest or the next number that is free.
 	byDigest reuse.Numbers
 }
 
@@ -95,15 +95,16 @@ func (o *Owner) service(record []byte) *logged {
 	return o.services[hash]
 }
 
-// place returns the place in o.values of the value with a hash, and whether it is new and must be filled in.
-func (o *Owner) place(hash uint64) (id uint32, fresh bool) {
+// place returns the place in o.values of a key's word, or of a resource's record, and whether it is new and must be filled in.
+func (o *Owner) place(hash uint64, k *key, word []byte) (id uint32, fresh bool) {
 	next := uint32(len(o.values))
-	if id = o.byDigest.Add(span.ShortDigest(hash), next); id != next && o.values[id].hash != hash {
-		id = o.byDigest.Add(hash, next)
+	id = o.byDigest.Add(span.ShortDigest(hash), next)
+	for under := span.Digest(hash); id != next && (o.values[id].key != k || o.values[id].word != string(word)); under++ {
+		id = o.byDigest.Add(under, next)
 	}
 	if id == next {
-		o.values = append(o.values, value{hash: hash})
-		o.interned += valueCost
+		o.values = append(o.values, value{hash: hash, key: k, word: string(word)})
+		o.interned += valueCost + int64(len(word))
 	}
 	return id, id == next
 }
@@ -114,7 +115,7 @@ func (o *Owner) named(digest uint64) uint32 {
 	if word, mask := o.maybeOf(short); *word&mask == 0 {
 		return 0
 	}
-	if id := o.byDigest.Find(short); digest == short || o.values[id].hash == digest {
+	if id := o.byDigest.Find(short); digest == short || span.Digest(o.values[id].hash) == digest {
 		return id
 	}
 	return o.byDigest.Find(digest)
@@ -146,17 +147,16 @@ func (o *Owner) intern(word []byte, resource bool) uint32 {
 		o.interned += keyCost
 	}
 	// That of a span's named value is its pair's.
-	id, fresh := o.place(span.PairHash(k.hash+uint64(bit(opaque)<<8|bit(resource)<<9), typ, text))
+	id, fresh := o.place(span.PairHash(k.hash+uint64(bit(opaque)<<8|bit(resource)<<9), typ, text), k, word)
 	if v := &o.values[id]; fresh {
-		v.word, v.key, v.typ, v.opaque = string(word), k, typ, opaque
+		v.typ, v.opaque = typ, opaque
 		k.inSlot++
-		o.interned += int64(len(word))
 	}
 	return id
 }
 
 func (o *Owner) internResource(record []byte) uint32 {
-	id, fresh := o.place(xxh3.Hash(record))
+	id, fresh := o.place(xxh3.Hash(record), nil, record)
 	if !fresh {
 		return id
 	}

@@ -9,12 +9,16 @@ import (
 	"tracefold/internal/span"
 )
 
-// Tag is a key of a span or its resource, and a value as text. An empty one stands for any.
+// Tag is a key of a span, its scope or its resource, and a value as text. An empty one stands for any.
 type Tag struct{ Key, Value string }
+
+func (t Tag) names(key string) bool {
+	return key == t.Key || strings.TrimPrefix(key, span.ScopePrefix) == t.Key
+}
 
 // Matches reports whether a pair has the tag's key, and its value either whole or as an array's element.
 func (t Tag) Matches(p *span.Pair) bool {
-	return p.Key == t.Key && (t.Value == "" || !p.Opaque &&
+	return t.names(p.Key) && (t.Value == "" || !p.Opaque &&
 		(p.Text() == t.Value || p.Type != span.TypeString && Text(p) == t.Value || slices.ContainsFunc(p.Elements(), t.Matches)))
 }
 
@@ -59,7 +63,7 @@ func (s *Search) pairs(tag Tag) []presence {
 	found = make([]presence, len(s.table.pairs))
 	for _, k := range s.table.keys {
 		pairs := s.table.pairs[k.first:k.end]
-		if pairs[0].Key != tag.Key {
+		if !tag.names(pairs[0].Key) {
 			continue
 		}
 		kept := slices.ContainsFunc(pairs, tag.Matches)
@@ -145,10 +149,14 @@ func (s *Search) Judge(class int, tags []Tag) *Verdict {
 
 const keyScopeVersion = "otel.scope.version"
 
-// notModelled reports whether a class's spans may have had a key where models keep none: on their scope,
+// notModelled reports whether a class's spans may have had a key where models keep none: as their scope's version or past its cap,
 // or on their events. A key that the service has on spans or resources is not looked for on events, unless it is an exception's.
 func (s *Search) notModelled(c *Class, key string) bool {
-	if key == keyScopeVersion {
+	ofScopes := 0
+	for _, k := range s.table.keys {
+		ofScopes += bit(strings.HasPrefix(s.table.pairs[k.first].Key, span.ScopePrefix))
+	}
+	if key == keyScopeVersion || ofScopes >= span.MaxScopeAttrs {
 		return true
 	}
 	ofSpans := slices.ContainsFunc(s.table.keys, func(k tableKey) bool { return s.table.pairs[k.first].Key == key })

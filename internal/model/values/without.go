@@ -13,7 +13,7 @@ import (
 // dropped returns the place among some keys of one that a pair has, or -1. An array or a map may have it anywhere in its bytes.
 func dropped(p *span.Pair, keys []string) int {
 	return slices.IndexFunc(keys, func(key string) bool {
-		return p.Key == key || p.Type == span.TypeOther && nests(p, key)
+		return Tag{Key: key}.names(p.Key) || p.Type == span.TypeOther && nests(p, key)
 	})
 }
 
@@ -37,7 +37,7 @@ func (t *Table) Without(keys []string, callers map[Caller]Caller) *Counted {
 		return c
 	}
 	for _, p := range t.pairs {
-		if at := dropped(p, keys); at >= 0 && p.Key == keys[at] {
+		if at := dropped(p, keys); at >= 0 && (Tag{Key: keys[at]}).names(p.Key) {
 			p = span.NewOpaquePair(fmt.Sprint("tracefold.dropped.", at+1), span.TypeString)
 		} else if at >= 0 {
 			p = span.NewOpaquePair(p.Key, p.Type)

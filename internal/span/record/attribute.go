@@ -100,7 +100,11 @@ func (b *Batch) readInto(a *attr, t *text) *attr {
 		}
 		b.err = cmp.Or(earlier, b.err)
 	}
-	a.note = max(a.note, t.note())
+	n := t.note()
+	if a.scoped = n >= ofScope && n < madeScope; a.scoped {
+		n -= ofScope
+	}
+	a.note = max(a.note, n)
 	return a
 }
 

@@ -83,10 +83,10 @@ type parsedSpan struct {
 	kind    span.Kind
 }
 
-// text is an attribute or a name as it came: a KeyValue, or the value of one that is made. Its hash
+// text is an attribute or a name as it came: a KeyValue, or the value of one that is made. Its ident
 // stands for it, so that one which the dictionary knows is never read again.
 type text struct {
-	hash  uint64
+	ident
 	from  uint32
 	sized uint32 // its size, and above that its note
 }
@@ -106,6 +106,7 @@ type attr struct {
 	keyLen uint16
 	typ    span.Type
 	note   note
+	scoped bool // it is the scope's
 }
 
 // note is what else is known of an attribute.
@@ -114,6 +115,10 @@ type note uint8
 const (
 	plain      note = iota
 	unkeepable      // the value nests a dropped key or a bad string
+
+	// ofScope is added to either of those in the text of a scope's attribute.
+	ofScope
+	_
 
 	// The attribute was made from another part of the span.
 	madeScope
@@ -137,7 +142,11 @@ func (b *Batch) key(a *attr) []byte {
 	if a.note >= madeScope {
 		return madeKeys[a.note]
 	}
-	return b.buf[a.key : a.key+uint32(a.keyLen)]
+	key := b.buf[a.key : a.key+uint32(a.keyLen)]
+	if a.scoped {
+		return append([]byte(span.ScopePrefix), key...)
+	}
+	return key
 }
 
 // maxPooled is the size past which a buffer is not kept for its next use.

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/zeebo/xxh3"
-
 	"tracefold/internal/span"
 )
 
@@ -59,7 +57,7 @@ func (d *Dict) define(def *definition) {
 func (d *Dict) sharedShape(content []byte) *shape {
 	s := &d.read
 	d.readShape(s, content)
-	return definedShapes.intern(s.hash, 8*len(s.pairs), func() *shape { return &shape{s.hash, s.op, slices.Clone(s.pairs), s.row} })
+	return definedShapes.intern(ident{s.hash, s.op.Hash}, 8*len(s.pairs), func() *shape { return &shape{s.hash, s.op, slices.Clone(s.pairs), s.row} })
 }
 
 // interner makes one object of equal content, so that a shard that follows 80
@@ -69,7 +67,7 @@ type interner[T any] struct {
 	limit int
 
 	mu      sync.Mutex
-	objects map[uint64]*T
+	objects map[ident]*T
 	size    int
 }
 
@@ -83,19 +81,19 @@ var (
 )
 
 func (in *interner[T]) get(content []byte) *T {
-	return in.intern(xxh3.Hash(content), len(content), func() *T { return in.read(content) })
+	return in.intern(identOf(content), len(content), func() *T { return in.read(content) })
 }
 
-func (in *interner[T]) intern(hash uint64, size int, build func() *T) *T {
+func (in *interner[T]) intern(id ident, size int, build func() *T) *T {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	object := in.objects[hash]
+	object := in.objects[id]
 	if object == nil {
 		if in.objects == nil || in.size > in.limit {
-			in.objects, in.size = map[uint64]*T{}, 0
+			in.objects, in.size = map[ident]*T{}, 0
 		}
 		object = build()
-		in.objects[hash] = object
+		in.objects[id] = object
 		in.size += size + entryOverhead
 	}
 	return object

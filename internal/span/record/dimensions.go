@@ -97,12 +97,12 @@ func (e *Encoder) fixRow(s *shapedSpan, needed word) {
 		}
 		i := e.uncoded[w.code()]
 		a, facts := b.read(&b.attrs[i]), w.facts()
-		hash, inline := b.attrs[i].hash, w|choiceLong<<choiceShift
+		id, inline := b.attrs[i].ident, w|choiceLong<<choiceShift
 		switch {
 		case !b.role(a).needsWhole(a):
 			inline = inline&^(3<<choiceShift) | choiceRowText<<choiceShift
 			e.words, e.content = append(e.words, w&^allUses), b.appendRowText(e.content[:0], a)
-			hash = xxh3.Hash(e.content)
+			id = identOf(e.content)
 		case w.choice() == choiceDigest:
 			e.content = b.appendPair(e.content[:0], a, false)
 		default: // the policy keeps it, and will give it a code if it comes again
@@ -110,8 +110,8 @@ func (e *Encoder) fixRow(s *shapedSpan, needed word) {
 			continue
 		}
 		// What rows need gets codes, but leaves half of a service's quota to other values.
-		if w = e.find(hash); w == 0 && e.service.quota > serviceQuota/2 {
-			w = e.definePair(hash, facts)
+		if w = e.find(id); w == 0 && e.service.quota > serviceQuota/2 {
+			w = e.definePair(id, facts)
 		}
 		if w == 0 {
 			w = inline

@@ -145,26 +145,26 @@ func appendInline(dst, entry []byte) []byte { return codec.AppendBytes(append(ds
 func (b *Batch) use(kind entryKind, code uint32) { b.uses[kind] = append(b.uses[kind], code) }
 
 // find returns the word of an entry, or 0.
-func (e *Encoder) find(hash uint64) word {
-	if w := e.service.table.find(hash).word; w != 0 {
+func (e *Encoder) find(id ident) word {
+	if w := e.service.table.find(id).word; w != 0 {
 		return w
 	}
-	return e.findShared(hash)
+	return e.findShared(id)
 }
 
 // findShared is find for an entry that the service's table lacks.
-func (e *Encoder) findShared(hash uint64) word {
-	w := e.all.find(hash).word
+func (e *Encoder) findShared(id ident) word {
+	w := e.all.find(id).word
 	if w != 0 {
-		e.policy.remember(hash, w)
+		e.policy.remember(id, w)
 	}
 	return w
 }
 
-// define makes e.content an entry, unless there is one of that hash, and returns its word.
+// define makes e.content an entry, unless there is one of that ident, and returns its word.
 // If it is new, that has these facts, or is 0 for lack of room.
-func (e *Encoder) define(kind entryKind, hash uint64, facts word) word {
-	if w := e.find(hash); w != 0 {
+func (e *Encoder) define(kind entryKind, id ident, facts word) word {
+	if w := e.find(id); w != 0 {
 		return w
 	}
 	free, quota := &e.free, &e.service.quota
@@ -184,8 +184,8 @@ func (e *Encoder) define(kind entryKind, hash uint64, facts word) word {
 	case kindOpaque:
 		e.keys = append(e.keys, keyCodes{})
 	}
-	if e.all.add(slot{hash, w}); kind != kindOpaque { // findKey remembers more of a key
-		e.policy.remember(hash, w)
+	if e.all.add(slot{id, w}); kind != kindOpaque { // findKey remembers more of a key
+		e.policy.remember(id, w)
 	}
 	return w
 }

@@ -12,6 +12,14 @@ import (
 
 const odd = 0x9e3779b97f4a7c15
 
+// ident stands for a dictionary's entry, whose content is never compared. A region meets too many values for 64 bits to tell them apart.
+type ident struct{ hash, check uint64 }
+
+func identOf(content []byte) ident {
+	h := xxh3.Hash128(content)
+	return ident{h.Lo, h.Hi}
+}
+
 // combine joins two hashes, in order.
 func combine(a, b uint64) uint64 { return (a^a>>32)*odd + b }
 
@@ -29,14 +37,14 @@ const leastShort, mostShort = 16, 127
 func (b *Batch) text(x extent, n note) text {
 	t, size := text{from: x.from, sized: uint32(min(x.len(), maxTextBytes)) | uint32(n)<<sizeBits}, uint64(x.len())
 	if data := b.bytes(x); size-leastShort > mostShort-leastShort {
-		t.hash = xxh3.Hash(data)
+		t.ident = identOf(data)
 	} else {
 		p := unsafe.Pointer(&data[0])
-		t.hash = window(size^odd, p, 0)
+		t.ident = window(ident{size ^ odd, size + odd}, p, 0)
 		for end := uint64(32); end < size; end += 16 {
-			t.hash = window(t.hash, p, end-16)
+			t.ident = window(t.ident, p, end-16)
 		}
-		t.hash = window(t.hash, p, size-16)
+		t.ident = window(t.ident, p, size-16)
 	}
 	t.hash += uint64(n) * odd
 	return t
@@ -58,20 +66,20 @@ func hashShort(buf []byte, pos int, tag uint64, texts []text) (n, end int) {
 			break
 		}
 		t.from, t.sized = uint32(uintptr(p)+2-uintptr(base)), uint32(size)
-		hash := window(size^odd, p, 2)
+		id := window(ident{size ^ odd, size + odd}, p, 2)
 		for end := uint64(32); end < size; end += 16 {
-			hash = window(hash, p, 2+end-16)
+			id = window(id, p, 2+end-16)
 		}
-		t.hash, p = window(hash, p, 2+size-16), unsafe.Add(p, 2+size)
+		t.ident, p = window(id, p, 2+size-16), unsafe.Add(p, 2+size)
 	}
 	return distance(&texts[0], t), int(uintptr(p) - uintptr(base))
 }
 
-// window adds 16 bytes to a hash.
-func window(hash uint64, p unsafe.Pointer, at uint64) uint64 {
+// window adds 16 bytes to both halves of an ident.
+func window(id ident, p unsafe.Pointer, at uint64) ident {
 	m := (*[16]byte)(unsafe.Add(p, at))
-	high, low := bits.Mul64(binary.LittleEndian.Uint64(m[:])^0xb4c1f37a95e2680d, binary.LittleEndian.Uint64(m[8:])^hash)
-	return high ^ low
+	a, b := binary.LittleEndian.Uint64(m[:]), binary.LittleEndian.Uint64(m[8:])
+	return ident{fold(a^0xb4c1f37a95e2680d, b^id.hash), fold(a^id.check, b^0xd6e8feb86659fd93)}
 }
 
 func load(b []byte) uint64 { return binary.LittleEndian.Uint64(b) }

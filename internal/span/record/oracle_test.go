@@ -115,7 +115,7 @@ func oracle(td ptrace.Traces) (out []plainSpan) {
 		resource = slices.CompactFunc(resource, func(a, b plainAttr) bool { return a.key == b.key })
 		for _, ss := range rs.ScopeSpans().All() {
 			for _, s := range ss.Spans().All() {
-				out = append(out, plainSpan{oracleHead(service, rs.Resource(), s), resource, oracleSpanAttrs(ss.Scope().Name(), s)})
+				out = append(out, plainSpan{oracleHead(service, rs.Resource(), s), resource, oracleSpanAttrs(ss.Scope(), s)})
 			}
 		}
 	}
@@ -138,14 +138,19 @@ func oracleHead(service string, resource pcommon.Resource, s ptrace.Span) string
 	return head(span.TraceID(s.TraceID()), &want)
 }
 
-func oracleSpanAttrs(scope string, s ptrace.Span) []plainAttr {
+func oracleSpanAttrs(scope pcommon.InstrumentationScope, s ptrace.Span) []plainAttr {
 	attrs, own := oracleAttrs(s.Attributes(), "")
 	add := func(key, value string) {
 		if value != "" && !own[key] {
 			attrs = append(attrs, plainAttr{key: key, value: repair(value)})
 		}
 	}
-	add(span.KeyScopeName, scope)
+	ofScope, _ := oracleAttrs(scope.Attributes(), "")
+	for _, a := range ofScope {
+		a.key = span.ScopePrefix + a.key
+		attrs = append(attrs, a)
+	}
+	add(span.KeyScopeName, scope.Name())
 	add(span.KeyStatusMessage, s.Status().Message())
 	exception, seen := "", map[string]bool{"": true}
 	for _, e := range s.Events().All() {

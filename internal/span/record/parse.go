@@ -73,8 +73,8 @@ func (p *Parser) Traces(request []byte) (*Batch, error) {
 type walk struct {
 	*Batch
 	*Parser
-	scopeName text
-	madeAttrs int // how many of attrs stand for other parts of spans, and so count for no limit
+	scoped    []text // its attributes and its name
+	madeAttrs int    // how many of attrs stand for other parts of spans, and so count for no limit
 
 	// Of the present span.
 	eventNames [MaxEventNames]extent
@@ -85,7 +85,7 @@ type walk struct {
 // undo removes the spans and attributes that follow so many.
 func (w *walk) undo(spans, attrs int) {
 	for _, t := range w.attrs[attrs:] {
-		if t.note() >= madeScope {
+		if t.note() >= ofScope {
 			w.madeAttrs--
 		}
 	}
@@ -163,13 +163,16 @@ func (w *walk) takeService(first int) (service extent) {
 
 func (w *walk) scopeSpans(start, end int) {
 	var name extent
+	w.scoped = w.scoped[:0]
 	for pos := start; pos < end && w.err == nil; {
 		var num, from int
 		if num, from, pos = w.next(msgScopeSpans, pos, end); num == 1 {
 			w.scope(&name, from, pos)
 		}
 	}
-	w.scopeName = w.text(w.made(madeScope, name), madeScope)
+	if name = w.made(madeScope, name); name.len() > 0 {
+		w.scoped = append(w.scoped, w.text(name, madeScope))
+	}
 	for pos := start; pos < end && w.err == nil; {
 		var num, from int
 		if num, from, pos = w.next(msgScopeSpans, pos, end); num == 2 {
@@ -179,11 +182,16 @@ func (w *walk) scopeSpans(start, end int) {
 }
 
 func (w *walk) scope(name *extent, pos, end int) {
-	w.check(msgScope, 3, pos, end)
 	for pos < end && w.err == nil {
 		var num, from int
-		if num, from, pos = w.next(msgScope, pos, end); num == 1 {
+		field := pos
+		switch num, from, pos = w.next(msgScope, pos, end); num {
+		case 1:
 			*name = between(from, pos)
+		case 3:
+			if a := new(attr); w.keyValue(a, field, from, pos, 0) && len(w.scoped) < span.MaxScopeAttrs && pos-from <= maxTextBytes {
+				w.scoped = append(w.scoped, w.text(between(from, pos), a.note+ofScope))
+			}
 		}
 	}
 }
@@ -232,10 +240,7 @@ func (w *walk) span(pos, end int) {
 			s.flags = parentFlags(binary.LittleEndian.Uint32(w.buf[from:]))
 		}
 	}
-	if w.scopeName.extent().len() > 0 {
-		w.attrs = append(w.attrs, w.scopeName)
-		w.madeAttrs++
-	}
+	w.attrs, w.madeAttrs = append(w.attrs, w.scoped...), w.madeAttrs+len(w.scoped)
 	if message.len()|w.events|w.exception.len() > 0 {
 		w.addMade(madeStatus, w.made(madeStatus, message))
 		for _, name := range w.eventNames[:w.events] {

@@ -45,6 +45,7 @@ type verdict uint8
 
 const (
 	omit   verdict = iota // keep only its digest
+	lose                  // likewise, though the key has few values
 	inline                // write it out in this record
 	admit                 // give it a code
 )
@@ -170,10 +171,10 @@ func (p *policy) grew(bytes int) {
 }
 
 // remember adds to the current service's table.
-func (p *policy) remember(hash uint64, w word) {
+func (p *policy) remember(id ident, w word) {
 	t := &p.current.table
 	before := sizeOf(t.slots)
-	t.add(slot{hash, w})
+	t.add(slot{id, w})
 	p.grew(sizeOf(t.slots) - before)
 }
 

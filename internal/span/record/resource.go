@@ -27,11 +27,11 @@ func (e *Encoder) findResource() {
 // have too many values become opaque, which makes most of them equal again.
 func (e *Encoder) resourceWord() word {
 	b := e.batch
-	hash, attrs := uint64(kindResource), b.attrs[e.group.attrs.from:e.group.attrs.to]
+	id, attrs := ident{hash: uint64(kindResource)}, b.attrs[e.group.attrs.from:e.group.attrs.to]
 	for i := range attrs {
-		hash = combine(hash, attrs[i].hash)
+		id = ident{combine(id.hash, attrs[i].hash), combine(id.check, attrs[i].check)}
 	}
-	if w := e.find(hash); w != 0 {
+	if w := e.find(id); w != 0 {
 		return w
 	}
 	whole := e.service.resourceQuota > 0
@@ -42,9 +42,9 @@ func (e *Encoder) resourceWord() word {
 	if e.setResource(whole, MaxResourceBytes); whole {
 		e.service.resourceQuota -= len(e.content) + entryOverhead
 	} else {
-		hash = xxh3.Hash(e.content)
+		id = identOf(e.content)
 	}
-	w := e.define(kindResource, hash, 0)
+	w := e.define(kindResource, id, 0)
 	if w == 0 {
 		e.setResource(whole, min(maxInlineResourceSize, inlineResourceBytes/len(b.spans)))
 	}

@@ -43,6 +43,9 @@ var needed = func() (of [8][4]word) {
 	return of
 }()
 
+// ofService returns the ident of a shape or an operation of the present service, which has few enough of them for one hash.
+func (e *Encoder) ofService(hash uint64) ident { return ident{hash, e.group.serviceHash} }
+
 // findShapes gives each span of the group its shape and its variables.
 func (e *Encoder) findShapes() {
 	e.variables, e.shapes, e.fixed = e.variables[:0], e.shapes[:0], 0
@@ -54,7 +57,7 @@ func (e *Encoder) findShapes() {
 	}
 	for i := range e.spans {
 		s := &e.spans[i]
-		if s.code = e.service.table.find(s.id).word.code(); s.code == 0 || !s.codable {
+		if s.code = e.service.table.find(e.ofService(s.id)).word.code(); s.code == 0 || !s.codable {
 			e.writeShape(i)
 		}
 		if s.code != 0 {
@@ -110,7 +113,7 @@ func (e *Encoder) writeShape(i int) {
 	} else {
 		s.words = between(n, len(e.words))
 		e.identify(i)
-		if s.code = e.service.table.find(s.id).word.code(); s.code != 0 && s.codable {
+		if s.code = e.service.table.find(e.ofService(s.id)).word.code(); s.code != 0 && s.codable {
 			return
 		}
 	}
@@ -124,7 +127,7 @@ func (e *Encoder) writeShape(i int) {
 	seen, fingerprint := &e.seenShapes[s.id>>46], uint16(s.id)|1
 	if s.codable && opCoded && *seen == fingerprint {
 		e.content = append(e.content[:0], e.shapes[start:]...)
-		s.code = e.define(kindShape, s.id, 0).code()
+		s.code = e.define(kindShape, e.ofService(s.id), 0).code()
 	}
 	if *seen = fingerprint; s.code != 0 {
 		e.shapes = e.shapes[:start]
@@ -136,11 +139,11 @@ func (e *Encoder) writeShape(i int) {
 // appendOp writes the reference to a span's operation, and reports whether that is a code.
 func (e *Encoder) appendOp(dst []byte, at uint32, trace uint8) ([]byte, bool) {
 	hash := e.batch.opHash(e.group, at)
-	w := e.service.table.find(hash).word
+	w := e.service.table.find(e.ofService(hash)).word
 	if w == 0 {
 		e.content = e.batch.appendOp(e.content[:0], e.group, at)
 		if e.policy.judge(&e.service.ops, hash, 0, trace) == admit {
-			w = e.define(kindOp, hash, 0)
+			w = e.define(kindOp, e.ofService(hash), 0)
 		}
 	}
 	if w == 0 {

@@ -38,11 +38,11 @@ func (w word) facts() word { return w &^ (1<<codeBits - 1 | inlined) }
 
 // slot is what the writer knows of one dictionary entry.
 type slot struct {
-	hash uint64
+	ident
 	word word // 0 in an empty slot
 }
 
-// table maps the hash of an entry to its slot, by open addressing.
+// table maps the ident of an entry to its slot, by open addressing.
 type table struct {
 	slots   []slot
 	crowded []uint64 // a bit for each slot that is the home of an entry which is elsewhere
@@ -57,24 +57,24 @@ func newTable(slots int, scatter uint64) table {
 // home is the first slot that may hold hash.
 func (t *table) home(hash uint64) uint64 { return hash * t.scatter >> 36 & uint64(len(t.slots)-1) }
 
-// find returns the slot of hash, or the empty one where it belongs.
-func (t *table) find(hash uint64) *slot {
-	for i := t.home(hash); ; i = (i + 1) & uint64(len(t.slots)-1) {
-		if s := &t.slots[i]; s.hash == hash || s.word == 0 {
+// find returns the slot of id, or the empty one where it belongs.
+func (t *table) find(id ident) *slot {
+	for i := t.home(id.hash); ; i = (i + 1) & uint64(len(t.slots)-1) {
+		if s := &t.slots[i]; s.ident == id || s.word == 0 {
 			return s
 		}
 	}
 }
 
 // bringHome returns the word of an entry that probe missed, or 0. The next probe will find it.
-func (t *table) bringHome(hash uint64) word {
-	i := t.home(hash)
+func (t *table) bringHome(id ident) word {
+	i := t.home(id.hash)
 	home := &t.slots[i]
-	if home.hash != hash {
+	if home.ident != id {
 		if t.crowded[i/64]>>(i%64)&1 == 0 {
 			return 0
 		}
-		s := t.find(hash)
+		s := t.find(id)
 		if s.word == 0 {
 			return 0
 		}
@@ -88,12 +88,12 @@ func (t *table) bringHome(hash uint64) word {
 //
 //go:noinline
 func (t *table) probe(attrs []text, words *word, missed *miss, next miss) (n int) {
-	slots, mask, multiplier := unsafe.Pointer(unsafe.SliceData(t.slots)), uint64(len(t.slots)-1)*16, t.scatter
+	slots, mask, multiplier := unsafe.SliceData(t.slots), uint32(len(t.slots)-1), t.scatter
 	for i := range attrs {
-		hash := attrs[i].hash
-		s := (*slot)(unsafe.Add(slots, hash*multiplier>>32&mask))
+		id := attrs[i].ident
+		s := at(slots, uint32(id.hash*multiplier>>36)&mask)
 		*at(words, i), *at(missed, n) = s.word, next+miss(i)
-		n += int(one(s.hash != hash))
+		n += int(one((s.hash^id.hash)|(s.check^id.check) != 0))
 	}
 	return n
 }
@@ -121,5 +121,5 @@ func (t *table) add(s slot) {
 	}
 	i := t.home(s.hash)
 	t.crowded[i/64] |= one(t.slots[i].word != 0) << (i % 64)
-	*t.find(s.hash), t.used = s, t.used+1
+	*t.find(s.ident), t.used = s, t.used+1
 }

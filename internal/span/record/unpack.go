@@ -188,7 +188,12 @@ func (u *Unpacker) template(d *Dict, code uint32, in *cursor, ofResource cursor)
 		s = unknownShape
 	}
 	resource := d.resource(&ofResource) // the catalog's may be that of a writer with other dimensions
-	start := u.byShape.Add(s.hash^resource.RowHash(), uint32(len(u.templates)))
+	var start uint32
+	for hash := s.hash ^ resource.RowHash(); ; hash++ {
+		if start = u.byShape.Add(hash, uint32(len(u.templates))); int(start) == len(u.templates) || u.templates[start].op == s.op.Hash {
+			break
+		}
+	}
 	if int(start) == len(u.templates) {
 		u.addTemplate(s, resource)
 	}

@@ -80,7 +80,7 @@ func (e *Encoder) withoutRepeats(missed []miss) ([]miss, []repeat) {
 // findWord returns the word of an attribute that the probe missed.
 func (e *Encoder) findWord(i uint32, trace uint8) word {
 	b, t := e.batch, &e.batch.attrs[i]
-	if w := e.service.table.bringHome(t.hash); w != 0 {
+	if w := e.service.table.bringHome(t.ident); w != 0 {
 		return w
 	}
 	a := b.readInto(new(attr), t)
@@ -96,7 +96,7 @@ func (e *Encoder) findWord(i uint32, trace uint8) word {
 	}
 	v := e.judge(a, k, hash, trace)
 	if codes := &e.keys[facts.key()]; v == inline && codes.looks > 0 && codes.given < MaxValuesPerKey {
-		if w := e.findShared(t.hash); w != 0 {
+		if w := e.findShared(t.ident); w != 0 {
 			codes.looks++
 			return w
 		}
@@ -104,27 +104,27 @@ func (e *Encoder) findWord(i uint32, trace uint8) word {
 	}
 	if v == admit {
 		e.content = b.appendPair(e.content[:0], a, false)
-		if w := e.definePair(t.hash, facts); w != 0 {
+		if w := e.definePair(t.ident, facts); w != 0 {
 			return w
 		}
 	}
 	choice := word(choiceLong)
-	if v == omit {
+	if v == omit || v == lose {
 		if choice = choiceDigest; closed {
 			hash = e.pairHash(a, keyHash, key&isAsSent != 0)
 		}
 	}
 	w := facts&^isConstant | isUncoded | choice<<choiceShift | word(len(e.uncoded))
-	e.uncoded, e.digests = append(e.uncoded, i), append(e.digests, span.Digest(hash))
+	e.uncoded, e.digests = append(e.uncoded, i), append(e.digests, span.Digest(hash)+span.AmongFew*one(v == lose))
 	return w
 }
 
 // definePair defines e.content, and returns its word or 0.
-func (e *Encoder) definePair(hash uint64, facts word) word {
+func (e *Encoder) definePair(id ident, facts word) word {
 	if facts&isKeyless != 0 {
 		return 0
 	}
-	return e.define(kindPair, hash, facts)
+	return e.define(kindPair, id, facts)
 }
 
 // isAsSent marks a key that is neither too long nor bad UTF-8.
@@ -133,14 +133,15 @@ const isAsSent = isUncoded
 // findKey returns the facts that all values of a's key and type have, with the place of the key's state as the code.
 func (e *Encoder) findKey(a *attr, keyHash uint64, trace uint8) word {
 	hash := keyHash + (uint64(a.typ)+uint64(max(a.note, unkeepable))<<8)*odd // a made key has a code of its own
-	if w := e.service.table.find(^hash).word; w != 0 {
+	shared, own := ident{hash, keyHash}, ident{^hash, keyHash}
+	if w := e.service.table.find(own).word; w != 0 {
 		return w
 	}
-	place, w := e.policy.key(keyHash), e.all.find(hash).word
+	place, w := e.policy.key(keyHash), e.all.find(shared).word
 	// Keys past the cap may each be used once, so they must earn their codes.
 	if w == 0 && (place != restOfKeys || e.policy.judge(&e.service.keys[place], hash, 0, trace) == admit) {
 		e.content = e.batch.appendPair(e.content[:0], a, true)
-		w = e.define(kindOpaque, hash, 0)
+		w = e.define(kindOpaque, shared, 0)
 	}
 	key, r := e.batch.key(a), e.batch.roles[keyHash]
 	e.service.keys[place].measures = place != restOfKeys && (a.typ == span.TypeInt || a.typ == span.TypeDouble) && span.Measures(string(key))
@@ -153,7 +154,7 @@ func (e *Encoder) findKey(a *attr, keyHash uint64, trace uint8) word {
 	if facts |= word(keyTagOf(keyHash)) << tagShift; w == 0 {
 		return facts | isKeyless
 	}
-	e.policy.remember(^hash, facts)
+	e.policy.remember(own, facts)
 	return facts
 }
 
@@ -176,16 +177,20 @@ func (e *Encoder) pairHash(a *attr, keyHash uint64, keyAsSent bool) uint64 {
 func (e *Encoder) judge(a *attr, k *keyState, hash uint64, trace uint8) verdict {
 	const long, veryLong = 128, 4096
 	if !a.keepable() {
-		return omit
+		return lose
 	}
 	size := a.value.len()
 	before := k.values
 	v := e.policy.judge(k, hash, size, trace)
-	if e.policy.isAmongFirst(k, k.values != before, e.window) && v == omit && size <= longValue {
+	first := e.policy.isAmongFirst(k, k.values != before, e.window)
+	if first && v == omit && size <= longValue {
 		v = inline
 	}
 	if (size > veryLong || k.frequent != nil && size > long) && size+MaxKeyBytes+entryOverhead > min(e.free, e.service.quota) {
-		return omit
+		v = omit
+	}
+	if first && v == omit {
+		return lose
 	}
 	return v
 }

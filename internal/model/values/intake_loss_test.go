@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tracefold/internal/span/record"
-	"tracefold/internal/testenv"
 )
 
 func TestAWindowsFewValuesAreKeptAfterABusyOne(t *testing.T) {
@@ -30,7 +29,6 @@ func TestAWindowsFewValuesAreKeptAfterABusyOne(t *testing.T) {
 }
 
 func TestSixtyLongValuesAreKeptOrFlagged(t *testing.T) {
-	testenv.KnownBug(t, "G10")
 	f := fit(t, throughIntake(t, record.NewExpander(nil), 0, 60, func(i int) string { return fmt.Sprint(i, strings.Repeat("x", 20_000)) }), fitOptions{})
 	placeholders := 0
 	for _, tr := range f.export() {
@@ -56,5 +54,13 @@ func TestSpansThatFoundNoRoomGetNoValuesOfOthers(t *testing.T) {
 	}
 	if early > n/2 {
 		t.Errorf("%d spans had the tenant, and %d are dealt it", n/2, early)
+	}
+}
+
+func TestTheLateFewOfManyLongValuesAreNotFlagged(t *testing.T) {
+	x, payload := record.NewExpander(nil), func(i int) string { return fmt.Sprint(i, strings.Repeat("x", 2000)) }
+	throughIntake(t, x, 0, 1000, payload)
+	if gaveUp := fit(t, throughIntake(t, x, 1000, 1060, payload), fitOptions{}).gaveUp(); len(gaveUp) > 0 {
+		t.Errorf("it gave up %v", gaveUp)
 	}
 }
