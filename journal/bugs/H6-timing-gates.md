@@ -1,6 +1,6 @@
 # H6: regenerated timing misses its gates
 
-**Status:** open. Whole trees are much nearer to their gate, and cut ones are not.
+**Status:** open for the messy workload, small causes and the false wait. The fleet meets its gates.
 
 **Found by** a model's reading of this journal ([after-the-root](../after-the-root.md), [attributes](../attributes.md)).
 
@@ -23,6 +23,26 @@ These ran without profiles. With them, messy's model has another id and so other
 
 **What failed.** Keeping whether each span ran beside the sibling before it changed no measure. We think that the overruns come from siblings whose stages are not in their shape's order.
 
-**What is left.** Such families, and the pieces of a cut tree, which do not know each other's ends. Small causes and the false wait under a bad clock were not tried. A model without traits is as it was.
+## The fleet
 
-**Tests.** Expected to fail: `TestTheMessyWorkloadMeetsItsTimingGates` in `test/cases`. No test shows small causes and the false wait.
+Two causes were found by listing each operation's time on the critical path, real against regenerated.
+
+- **A child that was kept inside overlapped its sibling**, which took that sibling off the path and blamed their parent. An excess of up to an eighth of the parent now makes the first children start early.
+- **Servers whose callers gave up were slid** to meet the counts of spans after the root, though their stands say where they lay. The search now first moves children within their parent's idle time (`shove.go`).
+  It slides such a server last, and only if the operation as a whole is still off.
+
+| After the root, in points; the critical path; its slowest 1% | Before | After |
+|---|---|---|
+| Fleet, 91102 | 3.9; 0.015; **0.058** | 2.0; 0.006; 0.022 |
+| Fleet, seed 7, 2,000 spans/s, without profiles | 0; **0.034**; **0.057** | 0; 0.013; 0.009 |
+| Fleet, seed 7, small | 0.8; 0.030; 0.036 | 0.8; 0.013; 0.013 |
+| Fleet, 91112, small | 0.8; 0.007; 0.013 | 0.4; 0.005; 0.011 |
+| Messy, 91104 | **6.3**; 0.014; 0.023 | **5.6**; 0.015; 0.024 |
+| Messy, 91114, small | 3.2; **0.040**; **0.230** | 2.9; **0.041**; **0.229** |
+
+The first two runs guided the changes. Never sliding those servers gave 14.6 points on the first, and 7.8 with the new move. Sliding them for every slow tier left the slowest 1% at 0.058.
+Messy's 91104 had 4.5 points before the first change, which may be chance. Children outside their parent are up to 0.13 points further off.
+
+**What is left.** The pieces of a cut tree do not know each other's ends. The miss of messy's 91114 is all in one operation, and we did not find its cause. Small causes and the false wait under a bad clock were not tried. A model without traits is as it was.
+
+**Tests.** `TestWorkloadsKeepWhatMustBeExact` in `internal/tools/fidelity/trial` now holds the fleet to all gates. `TestWorkloadsMeetTheirTimingGates` in `test/cases` has the long runs, of which those of messy are expected to fail. No test shows small causes and the false wait.

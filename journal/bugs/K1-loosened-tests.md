@@ -1,6 +1,6 @@
 # K1: fifteen tests or gates were loosened
 
-**Status:** partly fixed. A second model, which wrote none of the changes, has judged each. Seven are still looser, in whole or in part: T1, T4 to T8 and T13.
+**Status:** partly fixed. A second model, which wrote none of the changes, has judged each. Six are still looser, in whole or in part: T1, T4, T6 to T8 and T13.
 
 **Found by** a model's reading of the documents and the tests.
 
@@ -14,7 +14,7 @@
 | T2 | `check`, a service with unknown dimensions | As strict as the promise. Totals are still compared, and queried rows have upper bounds. In a regenerated span, a dimension that its row lacks is dealt like any attribute |
 | T3 | The audit's `NothingInvented` | As strict. A wrong value always fails. A missing one passes only on a flagged span in the one test whose spool is too small |
 | T4 | Data age in `check` | Back to three minutes in `test`. **Still lifted** in the [fault runs](../../docs/faults.md#figures) at full load, which miss it |
-| T5 | `TestWorkloadsKeepWhatMustBeExact` | All gates are back for three workloads. **Looser** for the fleet, whose critical paths are off by 0.034 and 0.057, against 0.030 and 0.050. It still has one seed |
+| T5 | `TestWorkloadsKeepWhatMustBeExact` | All gates are back, for the fleet since [H6](H6-timing-gates.md#the-fleet). It still has one seed |
 | T6 | `TestOverloadIsTakenAtTheSpeedOfTheShard` | **Looser.** The limit must now end within 30 s, down from 50; the first 20 s fails. The lag's bound is the 25 s that the pace steers to, and 2 |
 | T7 | `TestEveryMinuteOfAFloodTakesNearlyAllThatOneCoreCan` | **Looser.** The lag is 34 s against the old 25, as the pace keeps 25 s of work on purpose and a merge adds to it. The bound stays 40 |
 | T8 | `TestAWaveOfRequestsPaysBeforeItIsStored` | **Looser.** 133 come in against the old 100, as a new quota begins with half a second. The bound stays 150 |

@@ -67,14 +67,24 @@ func TestEveryScriptHasItsRow(t *testing.T) {
 	}
 }
 
-// This is a run of docs/fidelity.md. It takes over a minute of CPU.
-func TestTheMessyWorkloadMeetsItsTimingGates(t *testing.T) {
+// Each run takes up to two minutes of CPU.
+func TestWorkloadsMeetTheirTimingGates(t *testing.T) {
 	if !*asked {
 		t.Skip("it runs only with -cases")
 	}
-	testenv.KnownBugWithin(t, time.Hour, "H6")
-	cmd := exec.CommandContext(t.Context(), "go", "run", "tracefold/cmd/tracefold", "fidelity", "--workload", "messy", "--seed", "91104", "--rate", "30000", "--services", "400")
-	if out, err := cmd.CombinedOutput(); err != nil {
-		t.Errorf("%s", out)
+	run := func(t *testing.T, args string) {
+		cmd := exec.CommandContext(t.Context(), "go", strings.Fields("run tracefold/cmd/tracefold fidelity --workload "+args)...)
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Errorf("%s", out)
+		}
 	}
+	t.Run("messy", func(t *testing.T) {
+		testenv.KnownBugWithin(t, time.Hour, "H6")
+		run(t, "messy --seed 91104 --rate 30000 --services 400")
+	})
+	t.Run("fleet", func(t *testing.T) { run(t, "fleet --seed 91102 --rate 30000 --services 400") })
+	t.Run("small", func(t *testing.T) {
+		testenv.KnownBugWithin(t, time.Hour, "H6")
+		run(t, "messy --seed 91114 --rate 10000 --services 24 --regions 2 --window 20s --windows 2 --shards 2")
+	})
 }

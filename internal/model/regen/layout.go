@@ -77,7 +77,7 @@ func (d *dealer) fit(i int32, spans []dealtSpan) (extent, stagger float64) {
 // arrange starts a span's children. Its idle time is shared among the gaps between
 // stages. If they do not fit after all, one sticks out: an overlap would
 // mislead more, since it takes a whole sibling off the critical path. But with
-// stands the durations and places are true, so it is the stages that were drawn wrongly, and they overlap.
+// stands the durations and places are true, so a large excess means that the stages were drawn wrongly, and they overlap.
 func (d *dealer) arrange(i int32, spans []dealtSpan) {
 	extent, stagger := d.fit(i, spans)
 	room, end := spans[i].duration, i+spans[i].size
@@ -157,9 +157,14 @@ type turn struct {
 
 // headStart returns how long before a span its first child should start, if they do not all fit and that one alone would then
 // stick out. That reads as a clock that is a little off, while a last child that sticks out claims work after the answer.
+// With stands the other way out is an overlap, so any small excess is taken up here, whichever children then stick out.
 func (d *dealer) headStart(i int32, extent float64, spans []dealtSpan) float64 {
 	over, second := extent+float64(spans[i].size-1)-float64(spans[i].duration), i+1+spans[i+1].size
-	if d.stands != nil || extent <= float64(spans[i].duration) || over >= float64(spans[i+1].duration) || d.nodes[i+1].tail > 0 {
+	most := float64(spans[i+1].duration)
+	if d.stands != nil {
+		most = float64(spans[i].duration) / 8
+	}
+	if extent <= float64(spans[i].duration) || over >= most || d.nodes[i+1].tail > 0 {
 		return 0
 	}
 	for c := i + 1; c < i+spans[i].size; c += spans[c].size {
@@ -195,6 +200,7 @@ func (d *dealer) settle(from, to int32, frontier int64, spans []dealtSpan) int64
 type stray struct {
 	place             tree.Place
 	covered, distance uint8
+	own               bool // covered is the span's, and not a mean
 }
 
 func (d *dealer) stray(n *node) stray {
@@ -205,7 +211,7 @@ func (d *dealer) stray(n *node) stray {
 	if d.stands != nil && place >= tree.Before && !d.g.Habits[n.path].Queued {
 		return stray{place: place, distance: n.detail}
 	}
-	return stray{n.place, n.detail, d.g.Habits[n.path].Distance[place]}
+	return stray{n.place, n.detail, d.g.Habits[n.path].Distance[place], d.stands != nil}
 }
 
 // outside returns the start of a child that is not within its parent, given where its stage would start it.
@@ -229,7 +235,8 @@ func (r *random) outside(n stray, start, duration, room int64, slack float64) in
 		}
 		return room + by
 	}
-	mean := max(min(float64(n.covered)/group.Whole, 0.99), 0.01)
+	most := [2]float64{0.99, 0.999}[bit(n.own)]
+	mean := max(min(float64(n.covered)/group.Whole, most), 0.01)
 	covered := min(toInt(float64(min(room, duration))*(mean+0.1*min(mean, 1-mean)*(2*r.unit()-1))), duration-slight-1)
 	if n.place == tree.Ahead {
 		return covered - duration

@@ -21,6 +21,17 @@ func (d *dealer) carry(i int32, move func(i, at int32, spans []dealtSpan) bool, 
 	return false
 }
 
+// pinned reports whether a child's stand says how much of its parent it covers, as that of a server whose caller gave up does.
+// To move it blames the caller for time that was not its own.
+func (d *dealer) pinned(child int32) bool {
+	return d.stands != nil && (d.nodes[child].place == tree.Async || d.nodes[child].place == tree.Ahead)
+}
+
+// slideLoose is slide for a child that is not pinned.
+func (d *dealer) slideLoose(i, child int32, spans []dealtSpan) bool {
+	return !d.pinned(child) && d.slide(i, child, spans)
+}
+
 // slide looks for another wait or skew for a child, which takes span i across.
 func (d *dealer) slide(i, child int32, spans []dealtSpan) bool {
 	n := &d.nodes[child]

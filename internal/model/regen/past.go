@@ -102,12 +102,14 @@ func (d *dealer) meetPast(b *group.Block, slow []uint16, spans []dealtSpan) {
 		}
 		return found
 	}
-	slide := func(i int32) { d.carry(i, d.slide, spans) }
+	shove := func(i int32) bool { return d.stands != nil && d.carry(i, d.shove, spans) }
+	slide := func(i int32) { d.carry(i, d.slideLoose, spans) }
+	mend(1, 1, func(i int32) { shove(i) })
 	mend(1, 1, slide)
 	mend(quickWeight, 2, slide)
 	for round, left := 0, true; round < pastRounds && left; round++ {
 		left = mend(1, 6, func(i int32) {
-			if !d.carry(i, d.slide, spans) {
+			if !shove(i) && !d.carry(i, d.slideLoose, spans) {
 				d.redeal(i, pastHeat*max(1-float32(round+2)/pastRounds, 0), spans)
 			}
 		})
@@ -115,6 +117,11 @@ func (d *dealer) meetPast(b *group.Block, slow []uint16, spans []dealtSpan) {
 	for _, weight := range [...]float32{1, quickWeight, 1} { // last, as a trade of cards restores the usual order
 		mend(weight, 8, func(i int32) { d.carry(i, d.reorder, spans) })
 	}
+	mend(1, 10, func(i int32) { // pinned children move last, and only if the operation as a whole is still off
+		if t := d.tierOf(i); d.stands != nil && t.excess > 0 == (d.tiers[t.sum].excess > 0) && d.tiers[t.sum].excess != 0 {
+			d.carry(i, d.slide, spans)
+		}
+	})
 	for i := range b.Cells {
 		d.cross(&b.Cells[i], spans)
 	}

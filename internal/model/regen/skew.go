@@ -31,8 +31,8 @@ func (d *dealer) shift(c *group.Cell, spans []dealtSpan) {
 		n := o.Count()
 		if o.Movable() || skewed && o.Places[tree.Inside] < n {
 			strays, excess := d.gather(holders[:n], spans, skewed)
-			if o.Movable() && strays > 0 {
-				d.hide(strays, excess-o.Hidden.Share()*float32(n), skewed && d.stands == nil)
+			if o.Movable() && strays > 0 && d.stands == nil { // stands say that already
+				d.hide(strays, excess-o.Hidden.Share()*float32(n), skewed)
 			}
 		}
 		holders = holders[n:]

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -98,10 +97,8 @@ func TestWorkloadsKeepWhatMustBeExact(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			// The fleet misses the gates on critical paths, which are set for far more traffic than this.
-			failed := slices.DeleteFunc(r.Failed(), func(id string) bool { return c.variant == workload.Fleet && strings.HasPrefix(id, "critical_path") })
 			t.Log(r)
-			if len(failed) > 0 || (r.FlaggedServices > 0) != c.flagged || r.Spans < 100_000 || r.Profiles == 0 {
+			if len(r.Failed()) > 0 || (r.FlaggedServices > 0) != c.flagged || r.Spans < 100_000 || r.Profiles == 0 {
 				t.Error(r)
 			}
 		})
