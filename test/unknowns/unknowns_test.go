@@ -17,7 +17,7 @@ import (
 
 var (
 	first     = flag.Uint64("first", 1, "the first of -seeds")
-	seeds     = flag.Uint64("seeds", 0, "how many seeds to run, each with no, one and four kinds of trouble; 0 is two fixed ones")
+	seeds     = flag.Uint64("seeds", 0, "how many seeds to run, each with no, one and four kinds of trouble; 0 is a few fixed runs")
 	questions = flag.Int("questions", 60, "how many questions each interface gets in each run")
 )
 
@@ -32,6 +32,9 @@ func TestUnknownIsNeverZeroNoneOrComplete(t *testing.T) {
 	if *seeds == 0 { // each has shown a bug
 		run(8, 4)
 		run(10, 4)
+		run(103, 4)
+		run(110, 1)
+		run(124, 4)
 	}
 	for seed := *first; seed < *first+*seeds; seed++ {
 		for _, kinds := range []int{0, 1, 4} {

@@ -96,8 +96,11 @@ func (r *Region) orphaned(from, to time.Time, callers ...*Region) (runs []Range)
 	}
 	for i := 0; i < len(callers) && len(all) > 0; i++ {
 		other := callers[i]
-		for _, cause := range slices.Concat(other.losses(from, to, r.reach(), true), other.lateCallers(from, to)) {
+		for _, cause := range slices.Concat(other.losses(from, to, r.reach(), false), other.lateCallers(from, to)) {
 			mark(all, cause)
+		}
+		if other.Epoch > 0 && r.Next.Sub(other.Next) > r.Length { // it is held up, and a caller may end in the window after its callee's
+			mark(all, Range{Start: other.Next.Add(-r.Length), End: other.Next, Reason: notJoinedYet})
 		}
 		for _, m := range other.asked.Missed {
 			if m.Region == r.Name && onlyTrailing(m) {

@@ -45,15 +45,16 @@ func (v *View) Unjoined(r *Region, from, to time.Time) (runs []Range) {
 				causes = append(causes, Range{Start: m.Start, End: m.End, Reason: fromCaller(m)})
 			}
 		}
-		causes = append(causes, other.losses(from, to, r.Length, other != r)...) // the two ends are mostly in one window, or adjoining ones
+		causes = append(causes, other.losses(from, to, r.Length, other == r)...) // the two ends are mostly in one window, or adjoining ones
 	}
 	causes = append(r.withEnds(causes, from, to), r.orphaned(from, to, v.Regions...)...)
 	slices.SortFunc(causes, compareRanges)
 	return append(runs, joinRuns(causes)...)
 }
 
-// losses returns the times, around a range, that are at most so far from r's lost windows, and perhaps from its incomplete ones.
-func (r *Region) losses(from, to time.Time, far time.Duration, incomplete bool) (losses []Range) {
+// losses returns the times, around a range, that are at most so far from r's lost and incomplete windows.
+// For r's own answers, which name the incomplete ones already, it has only the times beside those.
+func (r *Region) losses(from, to time.Time, far time.Duration, own bool) (losses []Range) {
 	from, to = r.Align(from.Add(-far), to.Add(far))
 	add := func(run Range, state string) {
 		losses = append(losses, Range{Start: run.Start.Add(-far), End: run.End.Add(far), Reason: "calls may be missing, as windows of " + r.Name + " are " + state})
@@ -63,9 +64,11 @@ func (r *Region) losses(from, to time.Time, far time.Duration, incomplete bool) 
 			add(gap, "lost")
 		}
 	}
-	if incomplete {
-		for _, run := range r.Incomplete(from, to) {
-			add(run, "incomplete")
+	for _, run := range r.Incomplete(from, to) {
+		if add(run, "incomplete"); own {
+			around := losses[len(losses)-1]
+			losses[len(losses)-1].End = run.Start
+			losses = append(losses, Range{Start: run.End, End: around.End, Reason: around.Reason})
 		}
 	}
 	return losses

@@ -68,6 +68,9 @@ func (e *Engine) lostKeys(ctx context.Context, s *selection, q SumsQuery) ([]*Se
 	a.markCallees(others, otherCallers, all)
 	if len(others) > 0 {
 		loose, err := e.hasLooseEnds(ctx, all, q, flagged, &s.usage)
+		for i := 0; i < len(all) && err == nil && !loose && !q.CalleeSide; i++ {
+			loose, err = e.hasOpenCalls(ctx, all[i], q, &s.usage)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -116,6 +119,18 @@ func (e *Engine) hasLooseEnds(ctx context.Context, scopes []scope, q SumsQuery, 
 		}
 	}
 	return loose != 0 || touched, cmp.Or(spansErr, knownErr)
+}
+
+// hasOpenCalls reports whether a region counts open calls for q's service, with no flag of their own. A span whose key was lost may have answered them.
+func (e *Engine) hasOpenCalls(ctx context.Context, sc scope, q SumsQuery, u *usage) (bool, error) {
+	calls := SumsQuery{Filter: Filter{Service: q.Service}, Table: q.Table, By: ByName, CountsOnly: true}
+	all, allErr := e.addUp(ctx, calls, []scope{sc}, u)
+	calls.CalleeSide = true
+	answered, err := e.addUp(ctx, calls, []scope{sc}, u)
+	return slices.ContainsFunc(all, func(s *Series) bool {
+		same := func(o *Series) bool { return o.Name == s.Name && o.Points[0].Count == s.Points[0].Count }
+		return !s.Points[0].Coarsened && !slices.ContainsFunc(answered, same)
+	}), cmp.Or(allErr, err)
 }
 
 // flagNesting flags the requests served of each service that lost a fragment's key. That fragment may have
