@@ -10,4 +10,4 @@
 
 **Fix.** Links to traces carry the comparison's regions. The form trims a typed value, and the center no longer does. The search box ignores filters. Real traces are not searched by shape, and now say so.
 
-**Tests.** `TestASearchFindsAValueThatEndsInASpace`, `TestPagesLinkToWhatWasClicked`. No test shows the note on shapes.
+**Tests.** `TestASearchFindsAValueThatEndsInASpace`, `TestPagesLinkToWhatWasClicked`. `TestRealTracesSayThatAShapeDoesNotSelectThem` shows the note on shapes.

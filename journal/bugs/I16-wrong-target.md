@@ -10,4 +10,4 @@
 
 **Fix.** A link names a span by its id and its place among those with that id. New data makes a new chart, which loses where a drag began, so a chart now keeps its data while the button is down.
 
-**Tests.** `TestAClickOpensASpanThatSharesItsID`. No test shows the drag: its cause was read from the code.
+**Tests.** `TestAClickOpensASpanThatSharesItsID`. `TestADragOutlastsARefresh` shows the drag.
