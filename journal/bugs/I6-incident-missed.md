@@ -1,6 +1,6 @@
 # I6: a clear incident is "No clear change"
 
-**Status:** fixed, but for one trigger that was not traced and is now part of I17: the demo's canary, filtered to one region.
+**Status:** fixed, but for one trigger, the demo's canary filtered to one region, which is part of [I17](I17-small-untruths.md).
 
 **Found by** an independent test of the UI in a browser, run by a model.
 

@@ -9,6 +9,7 @@ import (
 
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/sums"
+	"tracefold/internal/span"
 )
 
 // About what these take in memory.
@@ -238,6 +239,9 @@ func (a *adder) labels(region, service string, k sums.Key) Labels {
 	}
 	if a.By&ByStatus != 0 {
 		l.Status = k.Status
+	}
+	if a.By&ByVersion != 0 {
+		l.Dimensions = l.Dimensions.With(span.DimVersion, k.Dimensions.Value(span.DimVersion))
 	}
 	for _, key := range a.ByDimensions {
 		value, known := a.dimension(region, k, key)

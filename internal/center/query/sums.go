@@ -28,7 +28,8 @@ const (
 	ByServed // the Kind is that of sums.Key.Brief
 	ByNested
 	ByRefused
-	ByWeight // for a caller that weights sampled spans itself, without rounding
+	ByWeight  // for a caller that weights sampled spans itself, without rounding
+	ByVersion // in Dimensions, as far as the table that the rest calls for has it: sums.Brief and sums.Rows do
 )
 
 // PerWindow is the Step that gives a point for each window.

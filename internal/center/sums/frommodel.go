@@ -175,7 +175,8 @@ func spanKeys(row Key, sampling Dimensions, nested bool) [len(spanTables)]Key {
 	operation := Key{row.Name, sampling, row.Kind, row.Status, row.Marks & Nested}
 	total := operation
 	total.Name = ""
-	return [...]Key{row, operation, total, {Dimensions: sampling, Kind: row.Brief(), Marks: row.Marks & Refused}}
+	brief := sampling.With(span.DimVersion, row.Dimensions.Value(span.DimVersion))
+	return [...]Key{row, operation, total, {Dimensions: brief, Kind: row.Brief(), Marks: row.Marks & Refused}}
 }
 
 // flush writes the window's groups, and empties them.

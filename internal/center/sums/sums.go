@@ -29,7 +29,7 @@ const (
 	Calls                   // a service that this one calls
 	Callers                 // a service that calls this one
 	GaveUp                  // something that the model gave up; the row has no spans
-	Brief                   // empty: as Totals, with the Kind of Key.Brief and no Status
+	Brief                   // empty: as Totals, with the Kind of Key.Brief, no Status, and the service's version
 	Profiles                // only in a roll-up of profiles, and not for Scan
 	Rows                    // the operation, with all its dimensions
 	Answerers               // a service that has answered this one at the peer in its dimensions, or a topic that it consumes; its count only says whether it stands

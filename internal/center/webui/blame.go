@@ -56,6 +56,9 @@ func (s *server) blameValues(ctx context.Context, q query.SumsQuery, who subject
 		if slices.ContainsFunc(t.found, finding.mere) {
 			t.found = slices.DeleteFunc(slices.Clone(t.found), finding.mere)
 		}
+		if whole {
+			t.blameVersions()
+		}
 	}
 	return nil
 }
@@ -219,11 +222,16 @@ func (f *finding) blame(c cause, own samples) bool {
 	f.before, f.first = run[0].window-1, run[0].window
 	// It lasts while the value fails. The subject's own noise can hide so small a rise.
 	if last := run[len(run)-1].window; last > f.last {
-		if f.last, f.over = last, last+1; len(f.starts)-f.over < leastAfter {
-			f.last, f.over = len(f.starts)-1, 0
-		}
+		f.lastsThrough(last)
 	}
 	return true
+}
+
+// lastsThrough ends a finding after a window, unless too few follow it to say so.
+func (f *finding) lastsThrough(window int) {
+	if f.last, f.over = window, window+1; len(f.starts)-f.over < leastAfter {
+		f.last, f.over = len(f.starts)-1, 0
+	}
 }
 
 // adopt adds a finding that a value has dated. If the subject as a whole shows the rise, that finding only takes its times.

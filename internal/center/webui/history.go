@@ -86,6 +86,7 @@ type subject struct {
 type entry struct {
 	subject unique.Handle[subject]
 	reading
+	versions []versionReading // if it has several
 }
 
 // history is one region's sampled windows. A subject that is absent from one had no spans in it.
@@ -103,7 +104,7 @@ func (s *server) history(ctx context.Context, d delivery, q query.SumsQuery) (*h
 	if len(h.starts) == 0 {
 		return h, nil
 	}
-	q.Filter, q.Step, q.By = d.only(q.Filter), query.PerWindow, q.By|query.ByServed|query.ByRefused
+	q.Filter, q.Step, q.By = d.only(q.Filter), query.PerWindow, q.By|query.ByServed|query.ByRefused|query.ByVersion
 	if q.Service == "" {
 		return h, s.readFleet(ctx, h, q)
 	}
@@ -152,11 +153,11 @@ func (s *server) readWindows(ctx context.Context, q query.SumsQuery, from time.T
 		subject
 		window int
 	}
-	tallies, refused := map[cell]*tally{}, map[cell]uint64{}
+	tallies, refused, versions := map[cell]*tally{}, map[cell]uint64{}, map[cell][]versionReading{}
 	for i, p := range points {
 		c := cell{subject{p.Service, p.Name, p.Kind.Serves()}, min(max(int(p.start.Sub(from)/length), 0), n-1)}
-		if p.Refused {
-			refused[c] = p.Count
+		if versions[c] = versionsOf(versions[c], &p); p.Refused {
+			refused[c] += p.Count
 		}
 		if tallies[c] == nil {
 			tallies[c] = &points[i].tally
@@ -166,7 +167,10 @@ func (s *server) readWindows(ctx context.Context, q query.SumsQuery, from time.T
 	}
 	windows := make([][]entry, n)
 	for c, t := range tallies {
-		windows[c.window] = append(windows[c.window], entry{unique.Make(c.subject), readingOf(t, refused[c])})
+		if len(versions[c]) < 2 {
+			delete(versions, c)
+		}
+		windows[c.window] = append(windows[c.window], entry{unique.Make(c.subject), readingOf(t, refused[c]), versions[c]})
 	}
 	return windows, err
 }
@@ -178,6 +182,7 @@ type track struct {
 	window   time.Duration
 	starts   []time.Time
 	readings []reading
+	versions map[string]samples // each one's share of errors, in the windows that have several
 	found    []finding
 }
 
@@ -198,6 +203,7 @@ func (h *history) tracks(serves map[string]bool) map[subject]*track {
 			}
 			if i < len(t.readings) {
 				t.readings[i] = e.reading
+				t.addVersions(i, e.versions)
 			}
 		}
 	}

@@ -128,7 +128,7 @@ func BenchmarkJudging(b *testing.B) {
 				for i := range r.latency {
 					r.latency[i].bucket = uint16(900 + 20*i + random.IntN(6))
 				}
-				entries = append(entries, entry{unique.Make(subject{service: fmt.Sprint(service), served: true}), r})
+				entries = append(entries, entry{unique.Make(subject{service: fmt.Sprint(service), served: true}), r, nil})
 			}
 			h.starts, h.windows = append(h.starts, at(minute)), append(h.windows, entries)
 		}
