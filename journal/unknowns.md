@@ -15,3 +15,15 @@ flat trees, an added dimension that is missing for a time, and expiry of models 
 [H21](bugs/H21-refolded-rows-mix-values.md) and [G27](bugs/G27-open-call-beside-a-miss.md), in seeds 1 to 12. Its other failures there were its own: the open window and the graph's end, above.
 
 On 2416ff7 both fixed seeds fail, with 76 answers of 2,160 untrue and unmarked: in `operations`, `profiles`, `export`, PromQL and Jaeger's search. That port leaves out flat trees, as the build has no budget of paths.
+
+## Fresh seeds
+
+Each seed is three runs: with no, one and four kinds of trouble.
+
+| Seeds | Build | Failed | Answers | True | True and marked | Untrue and marked | Awaiting late spans | Untrue, unmarked | Marked in vain |
+|---|---|---|---|---|---|---|---|---|---|
+| 101 to 130 | H21 fixed, and a first fix of G27 | 103, 110, 124 | 73,440 | 59,785 | 4,106 | 9,489 | 54 | 6 | 0 |
+| 201 to 230 | Those three fixed too | None | 71,280 | 58,657 | 4,218 | 8,327 | 78 | 0 | 0 |
+
+The three are in [G27](bugs/G27-open-call-beside-a-miss.md), and are now fixed runs beside seeds 8 and 10. After the second row, two of their marks were narrowed, as existing tests refused them.
+Seeds 301 to 330 were begun on that last build, and stopped for lack of time after 15 of about 100 rounds of questions. None had failed.
