@@ -27,7 +27,8 @@ func (f *Fitter) SetTime(now int64) { f.memory.SetTime(now) }
 func doubted(trace uint64) stitch.Key { return stitch.Key(^trace) }
 
 // anchor finds the spans of a piece whose children may be in another: those that a fragment
-// waits for, and those that keyed finds. wanted is whether any waited for the trace.
+// waits for, and those that keyed finds. A reserve takes the rest too, as any span may pass on its
+// context and send none for the call. wanted is whether any waited for the trace.
 func (f *Fitter) anchor(trace uint64, wanted bool, spans []span.Skeleton, piece []int32) {
 	f.anchors = f.anchors[:0]
 	all := wanted && f.memory.Wanted(uint64(doubted(trace)))
@@ -38,12 +39,12 @@ func (f *Fitter) anchor(trace uint64, wanted bool, spans []span.Skeleton, piece 
 		f.lineages[i] = f.lineage(spans, i)
 		exposed := f.cfg.CrossRegion && f.lineages[i] != shielded
 		f.keys[i] = exposed || f.keyed(spans, i)
-		spare := f.cfg.Withhold && f.clientless(spans, i)
-		if (f.keys[i] || wanted || perhaps || spare) && (!f.linker.Shadowed[i] || f.keys[i] && f.hasTwin(spans, i)) {
+		spare, seeks := f.cfg.Withhold && !s.Database, at == 0 && f.seeksTwin(spans, i)
+		if (f.keys[i] || wanted || perhaps || spare || seeks) && (!f.linker.Shadowed[i] || f.keys[i] && f.hasTwin(spans, i)) {
 			key := stitch.KeyOf(trace, s.ID)
 			waited := wanted && (all || f.memory.Wanted(uint64(key)))
-			kept := f.keys[i] || waited || perhaps && (perhapsAll || f.memory.MayBeWanted(uint64(key)))
-			if !waited && f.cfg.Withhold {
+			kept := f.keys[i] || waited || seeks || perhaps && (perhapsAll || f.memory.MayBeWanted(uint64(key)))
+			if !waited && !seeks && f.cfg.Withhold {
 				key |= stitch.Withheld
 			}
 			if !kept {
@@ -96,36 +97,6 @@ func (f *Fitter) lineage(spans []span.Skeleton, i int32) (l lineage) {
 	return l | inCall*lineage(bit(caller(&spans[i]))) | inRequest*lineage(bit(called(&spans[i])))
 }
 
-// detachTwins makes a fragment of each server span that seems to be called by a span which is no client, but has the id of
-// one in an earlier piece. That is its client, as in Zipkin, and the span that it seems to be under is the client's parent.
-func (f *Fitter) detachTwins(trace uint64, spans []span.Skeleton) {
-	if !f.cfg.CrossRegion || !f.memory.Wanted(trace) && !f.memory.MayBeWanted(trace) { // the client would have waited for its parent
-		return
-	}
-	suspects := map[uint64]int32{}
-	for i, p := range f.linker.Parent {
-		if s := &spans[i]; p >= 0 && s.Kind == span.KindServer && !caller(&spans[p]) && spans[p].Service != s.Service {
-			suspects[stitch.Word(s.ID, true)] = int32(i)
-		}
-	}
-	if len(suspects) == 0 {
-		return
-	}
-	var twins []int32
-	f.memory.RecallAll(trace, func(word uint64, _ stitch.Claim) {
-		if i, ok := suspects[word|1]; ok {
-			twins = append(twins, i)
-			f.memory.Want(trace, stitch.KeyOf(trace, spans[i].Parent))
-		}
-	})
-	f.linker.Detach(spans, twins)
-}
-
-// hasTwin reports whether a span has a child that shares its id.
-func (f *Fitter) hasTwin(spans []span.Skeleton, i int32) bool {
-	return slices.ContainsFunc(f.linker.Children(i), func(c int32) bool { return spans[c].ID == spans[i].ID })
-}
-
 // unanswered reports whether no child took a span's call. Those of a connection's set-up do not.
 func (f *Fitter) unanswered(spans []span.Skeleton, i int32) bool {
 	return f.records[i].Size == 1 ||
@@ -173,7 +144,7 @@ func (f *Fitter) fosters(trace uint64, spans []span.Skeleton, claims map[uint64]
 	stamp := stitch.AnchorStamp(spans[host].Kind, spans[host].End)
 	for _, top := range tops {
 		if parent := spans[top].Parent; top != host && parent != 0 && claims[stitch.Word(parent, false)] == nil {
-			anchors = append(anchors, stitch.End{Key: stitch.KeyOf(trace, parent).Foster(), Check: f.trace.Check(parent), Stamp: stamp})
+			anchors = append(anchors, stitch.End{Key: stitch.KeyOf(trace, parent).Foster(), Check: f.trace.Check(parent) | stitch.Fosters, Stamp: stamp})
 		}
 	}
 	stitch.SortByKey(anchors)
@@ -219,7 +190,7 @@ func (f *Fitter) remember(trace uint64, spans []span.Skeleton, head *tree.Head, 
 	}
 	f.memory.Remember(trace, stitch.Claim{Window: f.windows[top], Entry: f.entry(top).claimed,
 		Shape: uint32(f.hashes[top].exact), Sketch: uint32(f.hashes[top].sketch % (1 << stitch.SketchBits)),
-		Bucket: f.records[top].Bucket, Linked: head.Fragment || len(head.Anchors) > 0}, f.words)
+		Bucket: f.records[top].Bucket, Name: stitch.OfFragment * uint32(bit(head.Fragment)), Linked: head.Fragment || len(head.Anchors) > 0}, f.words)
 }
 
 // place gives siblings their places from next on, in the order of stitch.Claim.Node. It may reorder them.

@@ -23,16 +23,18 @@ type Cut struct {
 	// Group is equal for the cuts of a model that bear on each other. It has their piece's number, above
 	// 32 bits of the place of the highest span that any of them reaches. A fragment's own cuts have place 0.
 	Group uint64
-	// Bucket, of a hist.Histogram, is dealt from the durations of like spans, whoever called them. Only a Top, Twin or Inner has one, and a Below with a Caller.
+	// Bucket, of a hist.Histogram, is dealt from the durations of like spans, whoever called them. Only a Top, Twin, Root or Inner has one, and a Below or Placed with a Caller.
 	Bucket uint16
-	Lead   *Cut      // of an anchor that is Led
-	Caller *span.Row // of a Below in another service: the From of its Edge
+	Lead   *Cut // of an anchor that is Led
+	// Caller is the From of the Edge of a Placed, or of a Below in another service.
+	// Of a client's Anchor that is not Open, it is any child that serves or is in another service.
+	Caller *span.Row
 }
 
 // Role is what a Cut's span is to its join. It is stored.
 type Role uint8
 
-// The roles. The first two are callers.
+// The roles. The first two are callers. The last three are for servers that share their clients' ids.
 const (
 	Anchor Role = iota // the parent
 	Lead               // of the call that the anchor is part of; see call.Making
@@ -40,6 +42,9 @@ const (
 	Twin               // the same span under the key of its own id; see stitch.Twin
 	Inner              // a server or consumer under the top, which a span above the cut may make nested
 	Below              // a client or producer span that may be part of a call above the cut, or a span that may answer such a call
+	Root               // a server with no parent, under the key of its own id
+	Placed             // a server under a span of its piece, likewise
+	Seeker             // a client at the top of its piece, whose key is to be asked for
 )
 
 // Facts is what a piece says of a Cut's span, beyond its row.
@@ -48,6 +53,7 @@ type Facts struct {
 	Open, Coarsened bool // see Edge
 	Failed          bool // for an anchor, see call.Making
 	// Of an anchor: it is part of a call that another span of its piece leads; it may be part of a call above its fragment.
+	// A Placed is Led if its parent is in a call.
 	Led, Loose bool
 	Between    bool         // of a Below: its parent is in its piece, and is no client or producer
 	Serving    call.Serving // of an anchor
@@ -56,7 +62,7 @@ type Facts struct {
 	Under uint32
 }
 
-// Callers returns the spans that some anchors of the model's Reserve stand for. Those that name no span are left out.
+// Callers returns the cuts that some anchors of the model's Reserve stand for. Those that name no span are left out.
 func (m *Model) Callers(anchors []stitch.End) ([]Cut, error) {
 	c, err := m.Catalog()
 	if err != nil {
@@ -78,7 +84,7 @@ func (m *Model) Callers(anchors []stitch.End) ([]Cut, error) {
 			ends.add(rows, &unpacked{Group: *g, first: h.First, windows: g.Windows(nil)}, rows.judge(g.Group))
 		}
 	}
-	return ends.Callers, nil
+	return append(ends.Callers, ends.Callees...), nil
 }
 
 func joinEnds(all []Ends) Ends {
@@ -94,10 +100,10 @@ func (e *Ends) add(rows graph, g *unpacked, v Verdicts) {
 	f, first := &endFinder{Ends: e, graph: rows, unpacked: g, Verdicts: v}, g.first
 	for b := range g.Blocks {
 		block := &g.Blocks[b]
-		links, base := g.Links.Within(first, first+block.Pieces), first
-		var buckets []uint16
+		links := g.Links.Within(first, first+block.Pieces)
+		f.block, f.base, f.tops, f.cells = block, first, nil, nil
 		if len(links.Fragments)+len(links.Claims) > 0 && g.Fragment {
-			buckets, f.cells = topBuckets(g.Group.Group, block), innerCells(block)
+			f.cells = innerCells(block)
 		}
 		for _, run := range block.Roots {
 			own := links.Within(first, first+run.Count)
@@ -105,18 +111,18 @@ func (e *Ends) add(rows graph, g *unpacked, v Verdicts) {
 			for _, a := range own.Anchors {
 				f.addAnchor(a, run.Shape)
 			}
-			if buckets == nil {
+			if f.cells == nil {
 				continue
 			}
 			for _, end := range own.Fragments {
-				c := Cut{Key: end.Key, Check: end.Check, Facts: Facts{Role: Top}, Group: uint64(end.Piece) << 32, Bucket: buckets[end.Piece-base]}
+				c := Cut{Key: end.Key, Check: end.Check, Facts: Facts{Role: Top}, Group: uint64(end.Piece) << 32, Bucket: f.topBucket(end.Piece)}
 				if end.Node == stitch.Twin {
 					c.Role = Twin
 				}
 				f.addFragment(c, run.Shape)
 			}
 			for i, c := range own.Claims {
-				f.addFragment(Cut{Claim: &own.Claims[i].Claim, Facts: Facts{Role: Top}, Group: uint64(c.Piece) << 32, Bucket: buckets[c.Piece-base]}, run.Shape)
+				f.addFragment(Cut{Claim: &own.Claims[i].Claim, Facts: Facts{Role: Top}, Group: uint64(c.Piece) << 32, Bucket: f.topBucket(c.Piece)}, run.Shape)
 			}
 		}
 	}
@@ -128,7 +134,19 @@ type endFinder struct {
 	graph    graph
 	unpacked *unpacked
 	Verdicts
-	cells map[int32]*dealing // of the block at hand, by path
+
+	// Of the block at hand.
+	block *group.Block
+	base  uint32             // its first piece
+	tops  []uint16           // see topBuckets
+	cells map[int32]*dealing // by path
+}
+
+func (f *endFinder) topBucket(piece uint32) uint16 {
+	if f.tops == nil {
+		f.tops = topBuckets(f.unpacked.Group.Group, f.block)
+	}
+	return f.tops[piece-f.base]
 }
 
 func (f *endFinder) path(shape uint32) int32 { return f.unpacked.Shapes[shape].Path }
@@ -147,6 +165,9 @@ func (f *endFinder) addAnchor(a stitch.End, root uint32) {
 	}
 	anchor := f.Anchor(root, a.Node, func(path int32) Cut { return f.at(Cut{Key: a.Key, Check: a.Check}, Anchor, path) })
 	anchor.Group |= uint64(a.Piece) << 32
+	if stray := f.addTwins(a, root); !anchor.Open {
+		anchor.Caller = stray
+	}
 	if f.Callers = append(f.Callers, anchor); anchor.Led {
 		anchor.Lead.Group = anchor.Group
 		f.Callers = append(f.Callers, *anchor.Lead)

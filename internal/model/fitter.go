@@ -63,7 +63,7 @@ type Fitter struct {
 	stacks    *stacks.Table
 	memory    *stitch.Memory
 	novel     novelty
-	clients   clients
+	sharers   sharers
 	refs      []byte // scratch
 	stretches stretches
 
@@ -110,9 +110,6 @@ type sentRow struct {
 // rowState is what a Fitter keeps for each row.
 type rowState struct {
 	entry *entryState // if it has been at the top of a piece
-	// Of its service; see clientless.
-	sendsClients *bool
-	sentClients  bool
 }
 
 // NewFitter returns an empty Fitter.
@@ -125,7 +122,7 @@ func NewFitter(cfg Config) *Fitter {
 func newFitter(cfg Config, table *names.Table, memory *stitch.Memory, log *values.Log, traits *trait.Finder) *Fitter {
 	log.LimitSlots(cfg.SlotBytes / 4 * 5)
 	return &Fitter{cfg: cfg, serial: 1, slotLimit: cfg.SlotBytes / 8, names: table, memory: memory, entries: map[uint64]*entryState{}, logs: make([]tree.Log, Ranges), fresh: make([][]uint32, Ranges),
-		clients: clients{now: map[uint64]*bool{}}, values: log, traits: traits, stretches: stretches{}, stacks: stacks.NewTable(cfg.MemoryBytes / 4)}
+		sharers: sharers{}, values: log, traits: traits, stretches: stretches{}, stacks: stacks.NewTable(cfg.MemoryBytes / 4)}
 }
 
 // Next returns an empty Fitter for the next window, which remembers what helps
@@ -133,7 +130,7 @@ func newFitter(cfg Config, table *names.Table, memory *stitch.Memory, log *value
 func (f *Fitter) Next() *Fitter {
 	f.traits.Next()
 	next := newFitter(f.cfg, f.names.Next(), f.memory, f.values.Next(), f.traits)
-	next.novel.before, next.clients.before = f.novel.now, f.clients.now
+	next.novel.before, next.sharers = f.novel.now, f.sharers
 	next.own, next.sent = f.own, f.sent[:0]
 	if next.names.Epoch == f.names.Epoch && f.serial < math.MaxUint16 {
 		next.epoch, next.sent, next.serial = f.epoch, f.sent, f.serial+1
@@ -284,7 +281,7 @@ func (f *Fitter) markLargest() {
 func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (notable Notable) {
 	f.trace = stitch.TraceOf(id)
 	trace := f.trace.Hash
-	f.detachTwins(trace, spans)
+	f.detachStrays(trace, spans)
 	if f.describe(spans); f.addPlain(spans) {
 		return 0
 	}

@@ -264,7 +264,7 @@ func (r *Reserve) readAnchor(in *codec.Reader, last stitch.End, prefix uint64) s
 	return a
 }
 
-// Ask returns the stitch.Ask of the model's fragments.
+// Ask returns the stitch.Ask of the model's fragments, and of the tops that may seek a twin.
 func (m *Model) Ask() ([]byte, error) {
 	u := &unpacker{Model: m}
 	if err := u.decodeLinks(); err != nil {
@@ -274,6 +274,12 @@ func (m *Model) Ask() ([]byte, error) {
 	for i, f := range u.links.Fragments {
 		keys[i] = f.Key
 	}
+	for _, a := range u.links.Anchors {
+		if a.Node == 0 && a.Names() {
+			keys = append(keys, a.Key)
+		}
+	}
+	slices.Sort(keys)
 	return stitch.Ask(keys), nil
 }
 

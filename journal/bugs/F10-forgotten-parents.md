@@ -1,6 +1,6 @@
 # F10: a shard forgets parents
 
-**Status:** open, for the two limits below.
+**Status:** partly fixed: a consumer that lags over 15 minutes is open.
 
 **Found by** an independent test of the model under stress, run by a model; also a model's reading of this journal ([stitching](../stitching.md)).
 
@@ -15,7 +15,7 @@
 | Many fragments wait | Older keys go into a Bloom filter that lasts past the reach. Its errors only add anchors to the reserve |
 | A child comes after its parent was forgotten | Its service is flagged, or its window's edges are marked |
 | Regions' models are over 5 minutes apart | The reach is 15 minutes everywhere. A span that is later than that marks its window if it leaves a fragment unjoined |
-| The caller sends no client span | A service that sends none has a key for every span |
+| The caller sends no client span | Every span but a database's has a key in the reserve |
 | The shard is lost, and the caller had no key | The fragment says so, and marks its window's edges if the center finds no parent |
 
 The marks rest on the keeper's count of each window's unjoined fragments (`center/ledger/orphans.go`). A shard alone could not tell them from calls that cross a border.
@@ -27,8 +27,9 @@ A restart marks the edges of the windows in which a request from a browser was i
 **What went wrong.** With keys for its spans, a simulated region whose disks were full could commit no more: intake kept room free for the fingerprints of its segments, but not for their keys.
 It now keeps as much free as its segments take, where it kept a third. Keys also made a leader take its disk for short, so that it held no raw data; they no longer count for that.
 
-**What is left.** Two fragments look just like one whose parent is in a browser, so they are neither joined nor marked: a consumer that lags its producer by over 15 minutes, and a callee
-in another region whose caller sends client spans, but not for that call. A key for every span would join the second, at about three times the keys.
+At first only a service that sent no client spans had a key for every span. That missed the calls without one from a service that sends others.
 
-**Tests.** `TestABusyShardStillKnowsWhichParentsAreWanted` and `TestAChildWhoseParentMayBeForgottenFlagsItsService` in `internal/model/regen`; `TestCallsWhoseEndsAreFarApart` in `internal/center/query`.
-Expected to fail: `TestACallWithNoSpanOfItsOwnIsJoinedAcrossRegions` there.
+**What is left.** A consumer that lags its producer by over 15 minutes looks just like one whose producer sends no spans here. It is neither joined nor marked, and counts as called by its topic.
+
+**Tests.** `TestABusyShardStillKnowsWhichParentsAreWanted` and `TestAChildWhoseParentMayBeForgottenFlagsItsService` in `internal/model/regen`; `TestCallsWhoseEndsAreFarApart` and `TestACallWithNoSpanOfItsOwnIsJoinedAcrossRegions` in `internal/center/query`.
+Expected to fail: `TestAConsumerThatLagsPastTheReachIsJoinedOrMarked` there.

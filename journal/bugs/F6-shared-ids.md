@@ -1,19 +1,31 @@
 # F6: Zipkin's shared ids lost calls across regions, and counted twice across a cut
 
-**Status:** partly fixed: three cases that the spans at hand cannot show are open.
+**Status:** fixed. What a shard cannot tell from a whole tree is marked.
 
 **Found by** an independent test of the center's answers, run by a model.
 
 **How it showed.** 100 calls to another region showed as 0, and 100 of which half were late as 150.
 
-**Cause.** Shared ids were linked only within a piece. A server's fragment named its client's parent.
+Three cases outlasted the first fix. A root client was not joined with its server. A server that was fitted with its client's parent counted twice once the client came. A server's children went under its client, if they were fitted with that alone.
 
-**Fix.** Such a fragment also has the key of its own id, and a client with that key comes before the parent, in the sums and in regeneration. A shard also parts a server from its client's parent if it remembers the client. A client's own children, such as `tcp.connect`, no longer go under the server.
+**Cause.** Shared ids were linked only within a piece, and nothing in a span says that its id is shared.
 
-**Cost.** Models of version 4. For a minute of the reference load at 100,000 spans a second, the model is 10.95 MB where it was 10.76, and its ask 261 kB where it was 141.
+**Fix.** A server's fragment also has the key of its own id, and a client with that key comes before the parent. For the three cases:
 
-**Considered, or wrong at first.** Nothing in a span says that its id is shared, so three cases would need a key for every server span, and are left. A client with no parent is not joined with its server, though its call counts by its peer. A server that is fitted with its client's parent before the client comes goes under that parent, and the call counts twice. A span that is fitted with a client that shares its parent's id, but without that parent, goes under the client. The property test keeps clear of these.
+| Case | Now |
+|---|---|
+| A root server, or one under its client's parent | Every server's key is in the reserve. The client is the top of its piece, so only such clients ask. The sums and regeneration move the server under it |
+| A server's children under its client | The shard cuts off those that serve nothing, and those of services that it has seen share ids. They are joined by key |
+| The same, for a service that the shard has never seen with its client | That piece is, span for span, an ordinary call. The center sees that the client has a server elsewhere, and marks the window |
 
-A second look changed nothing. The first case needs a key for every root server span, which is about 12 bytes a trace in every model. The other two could be joined by cutting off each span that crosses services in an unusual way. That would make fragments of every call from a service without client spans, to mend an order that a sender's own batches do not give.
+A server under its client's parent is also marked, if that parent is itself in a call or in the server's service.
 
-**Tests.** `TestNoAnswerDependsOnWhereATraceWasCut` in `internal/center/query`. Expected to fail, for the first open case: `TestARootClientThatSharesItsIDIsJoined` in `internal/center`.
+**Cost.** Models of version 4. A client at the top of a piece ships its key. A span that is cut off ships a key, and its duration is dealt apart from its parent's. See [F10](F10-forgotten-parents.md) for the reserve.
+
+**Considered, or wrong at first.** Twice the three cases were left, as they seemed to need a key in the model for every root server. Asking from the client's side needs almost none.
+Cutting off every server under a span that is no client would have made fragments of all calls from services without client spans. The attributes that the Collector's Zipkin receiver adds were not used as a sign: senders that do not share ids get them too.
+With a key for every span, a claim on a root began to fit a fragment of the same trace that looked like it. A claim now says which it means.
+
+A client whose propagator sends no parent id makes its server a root. If that client has a parent, and no shard of the server's region has seen the service share an id, its call still counts only by its peer, as one that got no answer.
+
+**Tests.** `TestSharedIDsAreRightOrMarkedWhereverTheyAreCut` and `TestNoAnswerDependsOnWhereATraceWasCut` in `internal/center/query`. The latter no longer keeps clear of any case.

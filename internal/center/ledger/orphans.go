@@ -20,6 +20,7 @@ import (
 const (
 	calleesTooLate = "calls may be missing, as some spans came too late to be joined with their callers"
 	callersDoubted = "calls may be missing, as a shard that restarted, moved or was full could not look up the callers of some spans"
+	callsMisplaced = "calls may be counted for the wrong caller, as a client and its server share an id and were fitted apart"
 	callersTooLate = "some of its spans came too late to be joined"
 )
 
@@ -28,7 +29,7 @@ func unpackOrphans(counts map[int64]sums.Orphans, packed []byte) {
 	var window int64
 	for in := codec.NewReader(packed); in.Len() > 0 && in.Err() == nil; {
 		window += in.Varint()
-		counts[window] = counts[window].Plus(sums.Orphans{All: in.Varint(), Trailing: in.Varint(), TooLate: in.Varint(), Doubted: in.Varint()})
+		counts[window] = counts[window].Plus(sums.Orphans{All: in.Varint(), Trailing: in.Varint(), TooLate: in.Varint(), Doubted: in.Varint(), Misplaced: in.Varint()})
 	}
 }
 
@@ -38,7 +39,7 @@ func withOrphans(packed []byte, more map[int64]sums.Orphans) (b []byte) {
 	unpackOrphans(counts, packed)
 	for _, window := range slices.Sorted(maps.Keys(counts)) {
 		if o := counts[window]; o != (sums.Orphans{}) {
-			for _, n := range []int64{window - last, o.All, o.Trailing, o.TooLate, o.Doubted} {
+			for _, n := range []int64{window - last, o.All, o.Trailing, o.TooLate, o.Doubted, o.Misplaced} {
 				b = binary.AppendVarint(b, n)
 			}
 			last = window
@@ -47,7 +48,7 @@ func withOrphans(packed []byte, more map[int64]sums.Orphans) (b []byte) {
 	return b
 }
 
-// orphans yields, in order, r's windows in an aligned range that have fragments with no parent.
+// orphans yields, in order, r's windows in an aligned range that have any.
 func (r *Region) orphans(from, to time.Time) iter.Seq2[time.Time, sums.Orphans] {
 	counts := map[int64]sums.Orphans{}
 	for _, rec := range r.Records[firstAfter(r.Records, from.Add(-span.MaxEarly-r.Length)):] {
@@ -56,17 +57,19 @@ func (r *Region) orphans(from, to time.Time) iter.Seq2[time.Time, sums.Orphans] 
 	return func(yield func(time.Time, sums.Orphans) bool) {
 		for _, ms := range slices.Sorted(maps.Keys(counts)) {
 			window, o := time.UnixMilli(ms).UTC(), counts[ms]
-			if o.All > 0 && !window.Before(from) && window.Before(to) && r.Shows(window) && !yield(window, o) {
+			if (o.All > 0 || o.Misplaced > 0) && !window.Before(from) && window.Before(to) && r.Shows(window) && !yield(window, o) {
 				return
 			}
 		}
 	}
 }
 
-// WithOrphans returns those windows.
+// WithOrphans returns those that have fragments with no parent.
 func (r *Region) WithOrphans(from, to time.Time) (windows []time.Time) {
-	for window := range r.orphans(from, to) {
-		windows = append(windows, window)
+	for window, o := range r.orphans(from, to) {
+		if o.All > 0 {
+			windows = append(windows, window)
+		}
 	}
 	return windows
 }
@@ -75,7 +78,13 @@ func (r *Region) WithOrphans(from, to time.Time) (windows []time.Time) {
 func (r *Region) orphaned(from, to time.Time, callers ...*Region) (runs []Range) {
 	var all, trailing []time.Time
 	for window, o := range r.orphans(from, to) {
-		if all = append(all, window); o.Trailing > 0 {
+		if o.Misplaced > 0 {
+			runs = append(runs, Range{r.Name, window, window.Add(r.Length), Applied, callsMisplaced})
+		}
+		if o.All > 0 {
+			all = append(all, window)
+		}
+		if o.Trailing > 0 {
 			trailing = append(trailing, window)
 		}
 		if o.TooLate > 0 {

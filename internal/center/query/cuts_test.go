@@ -39,6 +39,7 @@ func (how drawing) draw(t *testing.T) (windows [3][]spool.Window, truth tallies)
 	const minutes = 4
 	seed := how.seed
 	s, lateness := &story{Rand: rand.New(rand.NewPCG(seed, 0))}, rand.New(rand.NewPCG(seed, 1))
+	sharing := rand.New(rand.NewPCG(seed, 3)) // draws what has to do with shared ids
 	var parts [3][minutes][]querytest.Trace
 	n, truth := 0, tallies{}
 	end := func(first int) {
@@ -48,11 +49,10 @@ func (how drawing) draw(t *testing.T) (windows [3][]spool.Window, truth tallies)
 				truth.count(d)
 			}
 			switch {
-			case d.with != nil:
-				d.late = d.with.late
-			case d.notAfter != nil:
-				d.late = lateness.IntN(d.notAfter.late + 1)
-			case how.cut && first > 0:
+			case !how.cut || first == 0:
+			case d.parent != nil && d.parent.client != nil:
+				d.late = sharing.IntN(3)
+			default:
 				d.late = lateness.IntN(3)
 			}
 			d.Start, d.End = d.Start-int64(1-first)*60e9, d.End-int64(1-first)*60e9
@@ -71,10 +71,17 @@ func (how drawing) draw(t *testing.T) (windows [3][]spool.Window, truth tallies)
 		s.spans = nil
 	}
 	s.history(func() { end(0) })
+	s.Rand, sharing = sharing, s.Rand
+	s.sharedHistory(func() { end(0) })
+	s.Rand, sharing = sharing, s.Rand
 	for range how.traces {
 		root := s.span(nil, "s0", span.KindServer)
 		root.region = s.IntN(3)
 		s.serve(root)
+		end(1)
+	}
+	for range how.traces / 10 {
+		s.rootCall()
 		end(1)
 	}
 	cfg := model.Config{CrossRegion: true, Withhold: true}

@@ -28,6 +28,9 @@ func TestCallsWhoseEndsAreFarApart(t *testing.T) {
 		return timed{0, model, trace, ending(minute, 2, 1, "back", kind)}
 	}
 	client, server, producer, consumer := span.KindClient, span.KindServer, span.KindProducer, span.KindConsumer
+	database := ending(1, 1, 0, "front", client)
+	database.Attrs = []span.Attr{{Pair: span.NewPair("db.statement", span.TypeString, "COMMIT")}}
+	database.Derive()
 	for name, c := range map[string]struct {
 		spans  []timed
 		lose   bool  // r1 loses spans of minute 5
@@ -56,8 +59,12 @@ func TestCallsWhoseEndsAreFarApart(t *testing.T) {
 			spans: []timed{{0, 1, 1, ending(1, 1, 0, "front", server)}, caller(2, 1, 1, client), restarted(2), callee(1, 2, 1, server), callee(2, 2, 1, server)},
 			calls: "front>back:1 front>back:1", // from each region
 		},
-		"a lost shard, and a caller without one": {
-			spans:  []timed{{0, 0, 2, ending(0, 1, 0, "front", client)}, {0, 1, 1, ending(1, 1, 0, "front", server)}, restarted(2), callee(1, 2, 1, server)},
+		"a lost shard, and a caller that is no client": {
+			spans: []timed{{0, 0, 2, ending(0, 1, 0, "front", client)}, {0, 1, 1, ending(1, 1, 0, "front", server)}, restarted(2), callee(1, 2, 1, server)},
+			calls: "front>back:1",
+		},
+		"a lost shard, and a caller without a key": {
+			spans:  []timed{{0, 1, 1, database}, restarted(2), callee(1, 2, 1, server)},
 			marked: []int{1}, reason: "a shard that restarted",
 		},
 		"old keys that had no room mark only the trailing": {
@@ -113,11 +120,21 @@ func TestSpansWhoseKeysCollideAreNotJoined(t *testing.T) {
 }
 
 func TestACallWithNoSpanOfItsOwnIsJoinedAcrossRegions(t *testing.T) {
-	testenv.KnownBug(t, "F10")
 	windows := fitTimed(t, 2, timed{1, 0, 2, ending(0, 1, 0, "front", span.KindClient)},
 		timed{1, 1, 1, ending(1, 1, 0, "front", span.KindServer)}, timed{0, 1, 1, ending(1, 2, 1, "back", span.KindServer)})
 	synctest.Test(t, func(t *testing.T) {
-		if calls, marked := graphOf(t, newAsking(t).play(windows, 0, 2), 2, ""); calls != "front>back:1" && marked == nil {
+		if calls, marked := graphOf(t, newAsking(t).play(windows, 0, 2), 2, ""); calls != "front>back:1" || marked != nil {
+			t.Errorf("%q, marked in %v", calls, marked)
+		}
+	})
+}
+
+func TestAConsumerThatLagsPastTheReachIsJoinedOrMarked(t *testing.T) {
+	testenv.KnownBug(t, "F10")
+	const minutes = 20
+	windows := fitTimed(t, minutes, timed{1, 1, 1, ending(1, 1, 0, "front", span.KindProducer)}, timed{0, 19, 1, ending(19, 2, 1, "back", span.KindConsumer)})
+	synctest.Test(t, func(t *testing.T) {
+		if calls, marked := graphOf(t, newAsking(t).play(windows, 0, minutes), minutes, ""); calls != "front>back:1" && marked == nil {
 			t.Errorf("%q, with no mark", calls)
 		}
 	})

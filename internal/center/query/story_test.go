@@ -8,15 +8,13 @@ import (
 	"tracefold/internal/span"
 )
 
-// drawn is a span of a story. No span is fitted with one that has its parent's id and without its true parent, as nothing could tell that apart from a whole tree.
+// drawn is a span of a story.
 type drawn struct {
 	span.Span
 	parent        *drawn
 	children      []*drawn
 	attrs         map[string]string
 	region, level int
-	with          *drawn // it is in that span's piece wherever the trace is cut
-	notAfter      *drawn // it comes no later than that span
 	client        *drawn // the one whose id it shares
 	late          int    // in windows
 }
@@ -40,11 +38,11 @@ func (s *story) span(parent *drawn, service string, kind span.Kind, attrs ...str
 	for pair := range slices.Chunk(attrs, 2) {
 		d.Attrs, d.attrs[pair[0]] = append(d.Attrs, span.Attr{Pair: span.NewPair(pair[0], span.TypeString, pair[1])}), pair[1]
 	}
+	if d.ID>>1%4 > 0 { // most senders say whether a parent is remote
+		d.Flags = span.LocalParent
+	}
 	if d.Derive(); parent != nil {
 		d.Parent, d.region, d.level, parent.children = parent.ID, parent.region, parent.level, append(parent.children, d)
-		if parent.client != nil {
-			d.with = parent
-		}
 	}
 	s.spans = append(s.spans, d)
 	return d
@@ -81,6 +79,24 @@ func (s *story) history(end func()) {
 		s.span(nil, caller, span.KindConsumer, span.DimTopic, "polled", span.DimEnvironment, "staging").region = n % 3
 		end()
 	}
+}
+
+// sharedHistory has each region see each service share its client's id.
+func (s *story) sharedHistory(end func()) {
+	for n := range 3 * (storyServices - 1) {
+		callee := fmt.Sprint("s", 1+n/3)
+		client := s.span(nil, "s0", span.KindClient, span.DimPeer, callee+".internal")
+		server := s.span(client, callee, span.KindServer)
+		server.ID, server.Parent, client.region, server.region = client.ID, 0, n%3, n%3
+		end()
+	}
+}
+
+// rootCall starts a trace with a client whose server has its id.
+func (s *story) rootCall() {
+	d := s.span(nil, "s0", span.KindClient, span.DimPeer, "s1.internal")
+	d.region = s.IntN(3)
+	s.answer(d, 1, true)
 }
 
 // serve goes on from a span that serves a request: perhaps through middleware and other spans that serve, and then to some calls.
@@ -181,12 +197,8 @@ func (s *story) call(parent *drawn) {
 func (s *story) answer(caller *drawn, level int, shared bool) {
 	server := s.span(caller, fmt.Sprint("s", level), span.KindServer)
 	if server.level, server.region = level, s.IntN(3); shared {
-		server.ID, server.Parent, server.client, caller.notAfter = caller.ID, caller.Parent, caller, caller.parent
-		if above := caller.parent.client; above != nil && above.region == server.region {
-			server.region = (server.region + 1) % 3
-		}
-	} else if !caller.Op.Kind.Calls() && leadOf(caller) == nil { // only a call's spans are joined across regions
-		server.region = caller.region
+		server.ID, server.Parent, server.client = caller.ID, caller.Parent, caller
+		server.Flags, caller.Flags = 0, 0
 	}
 	s.serve(server)
 }

@@ -79,8 +79,8 @@ func (j *Joins) add(c correction, undo Marks) {
 	if !e.party.Keep(time.UnixMilli(e.window)) {
 		return
 	}
-	if c.what == orphan {
-		j.addOrphan(e, undo)
+	if c.what == orphan || c.what == misplaced {
+		j.addOrphan(c, undo)
 		return
 	}
 	v, less := e.value(e.bucket), undo^Withdrawn

@@ -17,18 +17,21 @@ type Orphans struct {
 	TooLate int64
 	// Doubted ones serve a request, and their shard may have lost or forgotten their parent.
 	Doubted int64
+	// Misplaced counts other spans: clients and servers with one id, whose being apart left some spans under the wrong parent.
+	Misplaced int64
 }
 
 // Plus returns the sum of two counts.
 func (o Orphans) Plus(more Orphans) Orphans {
-	return Orphans{o.All + more.All, o.Trailing + more.Trailing, o.TooLate + more.TooLate, o.Doubted + more.Doubted}
+	return Orphans{o.All + more.All, o.Trailing + more.Trailing, o.TooLate + more.TooLate, o.Doubted + more.Doubted, o.Misplaced + more.Misplaced}
 }
 
 // Orphans returns what the step changes in each window's, by its start in Unix milliseconds.
 func (j *Joins) Orphans() map[int64]Orphans { return j.orphans }
 
-// addOrphan counts a fragment's top, or if undo is Withdrawn, takes it back.
-func (j *Joins) addOrphan(top *end, undo Marks) {
+// addOrphan counts an orphan or misplaced span, or if undo is Withdrawn, takes it back.
+func (j *Joins) addOrphan(c correction, undo Marks) {
+	top := c.span
 	o, late := Orphans{All: 1}, top.party.Start.Sub(time.UnixMilli(top.window))
 	if undo != 0 {
 		o.All = -1
@@ -41,6 +44,9 @@ func (j *Joins) addOrphan(top *end, undo Marks) {
 	}
 	if top.check&stitch.Doubted != 0 && top.Span.Kind.Serves() { // any other flags its service
 		o.Doubted = o.All
+	}
+	if c.what == misplaced {
+		o = Orphans{Misplaced: o.All}
 	}
 	j.orphans[top.window] = j.orphans[top.window].Plus(o)
 }

@@ -20,12 +20,13 @@ type correction struct {
 type change uint8
 
 const (
-	called change = iota // by other, in another service
-	led                  // its piece has its call, but from an internal span under other
-	nested               // it is no request of its own
-	closed               // it is no open call. If other is set, that answered it from another service.
-	unsure               // it may be nested in a span that a claim did not find
-	orphan               // it is the top of a fragment that has no parent
+	called    change = iota // by other, in another service
+	led                     // its piece has its call, but from an internal span under other
+	nested                  // it is no request of its own
+	closed                  // it is no open call. If other is set, that answered it from another service.
+	unsure                  // it may be nested in a span that a claim did not find
+	orphan                  // it is the top of a fragment that has no parent
+	misplaced               // it shares its id with a span of another piece, without which spans were linked wrongly
 )
 
 // groupID is a model.Cut's Group in its model.
@@ -35,6 +36,10 @@ type groupID struct {
 }
 
 func (e *end) id() groupID { return groupID{e.party, e.group} }
+
+func (e *end) samePiece(other *end) bool {
+	return e.party == other.party && e.group>>32 == other.group>>32
+}
 
 type making = call.Making[*end]
 
@@ -64,9 +69,16 @@ type openCall struct {
 func settle(ends []*end) map[correction]bool {
 	s := &settling{map[stitch.Key][]*end{}, map[groupID]*fragment{}, map[correction]bool{}, map[openCall]bool{}}
 	var all []*fragment
+	var servers []*end
 	for _, e := range ends {
-		if e.Role <= model.Lead {
+		if e.Role == model.Twin || e.Role == model.Root || e.Role == model.Placed {
+			servers = append(servers, e)
+		}
+		switch e.Role {
+		case model.Anchor, model.Lead, model.Placed:
 			s.callers[e.key] = append(s.callers[e.key], e)
+			continue
+		case model.Seeker:
 			continue
 		}
 		f := s.fragments[e.id()]
@@ -79,6 +91,8 @@ func settle(ends []*end) map[correction]bool {
 			f.top = e
 		case model.Twin:
 			f.twin = e
+		case model.Root:
+			f.top = e
 		case model.Below:
 			f.below = append(f.below, e)
 		default:
@@ -92,18 +106,19 @@ func settle(ends []*end) map[correction]bool {
 	for _, f := range all {
 		if f.parent != nil {
 			s.place(f)
-		} else if f.top != nil {
+		} else if f.top != nil && f.top.Role == model.Top {
 			s.correct(correction{what: orphan, span: f.top})
 		}
 	}
+	s.pairTwins(servers)
 	return s.corrections
 }
 
-// holds reports whether an anchor may be the parent of a fragment's Top or Twin that has its key.
+// holds reports whether an anchor may be the parent of a span that has its key.
 func holds(anchor, e *end) bool {
 	reaches := (anchor.party.own() || e.Span.MayBePart()) && e.party.near(anchor.party) || e.party.own() && anchor.party.near(e.party)
-	itself := anchor.party == e.party && anchor.group>>32 == e.group>>32
-	return anchor.Role == model.Anchor && anchor.check.Agrees(e.check) && reaches && !itself && (e.Role != model.Twin || anchor.Span.Kind == span.KindClient)
+	ownID := e.Role == model.Twin || e.Role == model.Root
+	return anchor.Role == model.Anchor && anchor.check.Agrees(e.check) && reaches && !anchor.samePiece(e) && (!ownID || anchor.Span.Kind == span.KindClient)
 }
 
 // findParent finds the anchor that a fragment goes under, as regeneration has it.

@@ -19,10 +19,10 @@ type side struct {
 	window        int64 // in Unix milliseconds
 	sampling      Dimensions
 	error         uint64 // the bound on percentiles, in errorUnit
-	target        node   // for which an open call is counted, if any; or the Caller of a Below
+	target        node   // for which an open call is counted, if any; or else the Cut's Caller
 	operation     string // of a caller whose peer does not say whom it calls
 	varied, mixed bool   // of an open call: its deck has several durations; see deck
-	row           Key    // of a Top or Inner that serves; see spanKeys
+	row           Key    // of a Top, Inner or Placed that serves; see spanKeys
 }
 
 // The flags of a stored side.
@@ -57,7 +57,7 @@ func (g *graph) sideOf(c model.Cut, ds decks) side {
 	if c.Caller != nil {
 		s.target = nodeOf(c.Caller)
 	}
-	if s.Coarsened = s.Coarsened || v.Coarsened; (c.Role == model.Top || c.Role == model.Inner) && s.Span.Kind.Serves() {
+	if s.Coarsened = s.Coarsened || v.Coarsened; (c.Role == model.Top || c.Role == model.Inner || c.Role == model.Placed) && s.Span.Kind.Serves() {
 		s.row = rowKey(c.Row, c.Status)
 	}
 	return s

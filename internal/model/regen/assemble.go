@@ -14,6 +14,7 @@ type assembly struct {
 	facts    []fact // by span
 	joints   []joint
 	attached []attachment
+	twins    []twins
 	shifts   []shifts // by span
 	drifts   []int64  // by span: how far its clock seems ahead of the top's
 	attrs    []span.Attr
@@ -56,6 +57,7 @@ func (e *engine) assemble(top piece) *Trace {
 	}
 	e.trace.ID = traceID(top, top.source.Model.Start(e.facts[0].from/top.source.length))
 	e.attachAll()
+	e.findTwins()
 	e.placeInWindows()
 	for _, j := range e.joints {
 		if s := &e.trace.Spans[j.top]; j.fostered && j.top > 0 { // it has its time from the span, but is not its child

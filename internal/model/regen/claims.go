@@ -199,13 +199,20 @@ func (r *resolver) findLinked() {
 
 // fitting returns the candidates of a claim's shape. If there are none, it returns those that folding may have made of it, which are rough.
 func (r *resolver) fitting(claim stitch.Claim) (fitting []*candidate, rough bool) {
-	if exact := r.byBoth[[2]uint32{claim.Shape, claim.Sketch}]; len(exact) > 0 {
+	allowed := func(all []*candidate) []*candidate {
+		barred := func(c *candidate) bool { return !claim.Allows(c.g.Fragment) }
+		if slices.ContainsFunc(all, barred) {
+			return slices.DeleteFunc(slices.Clone(all), barred)
+		}
+		return all
+	}
+	if exact := allowed(r.byBoth[[2]uint32{claim.Shape, claim.Sketch}]); len(exact) > 0 {
 		return exact, false
 	}
-	if exact := r.byShape[claim.Shape]; len(exact) > 0 {
+	if exact := allowed(r.byShape[claim.Shape]); len(exact) > 0 {
 		return exact, false
 	}
-	for _, c := range r.bySketch[claim.Sketch] {
+	for _, c := range allowed(r.bySketch[claim.Sketch]) {
 		if _, found := c.rank(claim.Bucket); found && (c.g.ops[0].folded || c.g.entry() == claim.Entry) {
 			fitting = append(fitting, c)
 		}

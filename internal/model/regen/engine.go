@@ -175,6 +175,7 @@ func (e *engine) group(s *source, g int) *groupView {
 		for _, p := range v.Paths {
 			v.ops = append(v.ops, s.op(p.Row))
 		}
+		v.addRootTwins()
 		groups.Add(v.groupKey, v, weight)
 	}
 	e.last = v

@@ -172,7 +172,7 @@ func (e *engine) top(p piece) piece {
 // children appends the fragments whose parents are in a piece.
 func (e *engine) children(joints []joint, p piece, g *groupView) []joint {
 	for _, a := range g.links.Within(p.number, p.number+1).Anchors {
-		joints = e.anchored(joints, p, a, a.Key)
+		joints = e.rootsUnder(e.anchored(joints, p, a, a.Key), p, a)
 		if a.Node == 0 {
 			joints = e.anchored(joints, p, a, a.Key.Foster())
 		}

@@ -114,6 +114,7 @@ func Lookup(ctx context.Context, sources []Source, id span.TraceID, seed uint64)
 				e.assemble(above)
 			}
 			e.dealValues()
+			e.adoptTwins()
 			e.trace.ID = id
 			return e.trace.Clone(), nil
 		}

@@ -192,15 +192,18 @@ func (s *search) all() {
 	}
 }
 
-// fragments calls fn with each fragment of the blocks that may have a span that the query wants.
+// fragments calls fn with each piece that may have a parent, of the blocks that may have a span that the query wants.
 func (sc *scope) fragments(fn func(piece)) {
 	for _, g := range sc.groups {
-		if !sc.src.catalog().Groups[g].Fragment {
-			continue
-		}
 		for _, st := range sc.blocks(g) {
-			for number := st.from; number < st.to; number++ {
-				fn(piece{sc.src, number})
+			if sc.src.catalog().Groups[g].Fragment {
+				for number := st.from; number < st.to; number++ {
+					fn(piece{sc.src, number})
+				}
+				continue
+			}
+			for _, twin := range sc.group(sc.src, g).links.Within(st.from, st.to).Fragments {
+				fn(piece{sc.src, twin.Piece})
 			}
 		}
 	}
@@ -216,7 +219,9 @@ func (sc *scope) emitAll(tops []uint32) []uint32 {
 				}
 			}
 			for number := st.from; number < st.to; number++ {
-				sc.emit(piece{sc.src, number})
+				if p := (piece{sc.src, number}); sc.top(p) == p {
+					sc.emit(p)
+				}
 			}
 		}
 	}
@@ -375,7 +380,7 @@ func (s *search) emit(top piece) {
 	if !s.Bare && !dealt {
 		s.dealValues()
 	}
-	if s.Match != nil && !s.Match(t) {
+	if s.adoptTwins(); s.Match != nil && !s.Match(t) {
 		return
 	}
 	if s.Clip {

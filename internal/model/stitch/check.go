@@ -23,6 +23,12 @@ const CheckBits = 24
 // Doubted is set in the Check of a fragment whose shard may have lost or forgotten its parent.
 const Doubted Check = 1 << CheckBits
 
+// Fosters is the same bit in the Check of an anchor whose key is a Key.Foster.
+const Fosters = Doubted
+
+// Names reports whether an anchor is known to have the key of its own span.
+func (e End) Names() bool { return e.Check != 0 && e.Check&Fosters == 0 }
+
 // Trace is the two hashes of a trace's id: one for keys, and one for checks.
 type Trace struct{ Hash, second uint64 }
 

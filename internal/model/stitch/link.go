@@ -107,7 +107,7 @@ type Claim struct {
 	Bucket uint16 // the top span's fine bucket
 	Tag    Tag
 	// Name is a hash of the ids of the trace and the top span. With the Tag, it tells
-	// whether two claims mean the same piece. It is 0 only in models before version 4.
+	// whether two claims mean the same piece. Its lowest bit is OfFragment. It is 0 only in models before version 4.
 	Name   uint32
 	Linked bool // the piece is a fragment or has an anchor, so its own links carry the Tag
 }
@@ -118,8 +118,14 @@ const (
 	hasName   = 1 << 30
 )
 
-// nameOf returns a Claim's Name, given the Word of its piece's top span.
-func nameOf(trace, top uint64) uint32 { return max(uint32(Mix(Mix(top)^trace)), 1) }
+// OfFragment is set in the Name of a claim on a fragment.
+const OfFragment = 1
+
+// nameOf returns the rest of a Claim's Name, given the Word of its piece's top span.
+func nameOf(trace, top uint64) uint32 { return max(uint32(Mix(Mix(top)^trace))&^OfFragment, 2) }
+
+// Allows reports whether the claim may be on a fragment, or else on a root. The two can look alike in one trace.
+func (c Claim) Allows(fragment bool) bool { return c.Name == 0 || c.Name&OfFragment == bit(fragment) }
 
 // Append appends the claim for ReadClaim.
 func (c Claim) Append(dst []byte) []byte {

@@ -72,7 +72,7 @@ func (m *Memory) Remember(trace uint64, piece Claim, words []uint64) {
 	}
 	*head, m.credit = m.end+1, min(m.credit+creditRate*uint64(len(words)), m.size)
 	m.write([]uint64{pair(uint32(back), uint32(len(words))), trace, uint64(piece.Window),
-		pair(piece.Entry, piece.Shape), pair(piece.Sketch, uint32(piece.Bucket)|bit(piece.Linked)<<16)})
+		pair(piece.Entry, piece.Shape), pair(piece.Sketch, uint32(piece.Bucket)|bit(piece.Linked)<<16|piece.Name&OfFragment<<17)})
 	m.write(words)
 }
 
@@ -100,15 +100,6 @@ const (
 
 // Recall calls fn for the remembered spans of a trace that have no anchor, in the newest pieces first.
 func (m *Memory) Recall(trace uint64, fn func(word uint64, claim Claim)) {
-	m.RecallAll(trace, func(word uint64, claim Claim) {
-		if word&1 == 0 {
-			fn(word, claim)
-		}
-	})
-}
-
-// RecallAll is Recall for spans with anchors too.
-func (m *Memory) RecallAll(trace uint64, fn func(word uint64, claim Claim)) {
 	next, left := *m.head(trace), freeWords+m.credit
 	defer func() { m.credit = min(m.credit, left) }()
 	at := func(i uint32) uint64 { word := next - 1 + uint64(i); return m.page(word).words[word%pageWords] }
@@ -118,9 +109,11 @@ func (m *Memory) RecallAll(trace uint64, fn func(word uint64, claim Claim)) {
 		if at(wordTrace) == trace && n <= left {
 			shape, sketch := at(wordEntryShape), at(wordSketchBucket)
 			c := Claim{Window: int64(at(wordWindow)), Entry: uint32(shape >> 32), Shape: uint32(shape), Sketch: uint32(sketch >> 32),
-				Bucket: uint16(sketch), Linked: sketch>>16&1 == 1, Tag: tagOf(trace), Name: nameOf(trace, at(headerWords))}
+				Bucket: uint16(sketch), Linked: sketch>>16&1 == 1, Tag: tagOf(trace), Name: nameOf(trace, at(headerWords)) | uint32(sketch>>17)&OfFragment}
 			for left -= n; uint64(c.Node) < n; c.Node++ {
-				fn(at(headerWords+c.Node), c)
+				if word := at(headerWords + c.Node); word&1 == 0 {
+					fn(word, c)
+				}
 			}
 		}
 		if back == 0 {

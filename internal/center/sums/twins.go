@@ -1,0 +1,46 @@
+package sums
+
+import (
+	"slices"
+
+	"tracefold/internal/model"
+	"tracefold/internal/model/call"
+	"tracefold/internal/span"
+)
+
+// Where a server has its client's id, as in Zipkin, a piece with only one of them may have linked its spans wrongly.
+
+// pairTwins puts right what it can of that, and marks the rest. servers is the ends that have a server's own key.
+func (s *settling) pairTwins(servers []*end) {
+	for _, server := range servers {
+		for _, client := range s.callers[server.key] {
+			paired := func(e *end) bool { return e.Role == model.Placed && e.samePiece(client) }
+			if client.Span.Kind != span.KindClient || !holds(client, server) || slices.ContainsFunc(s.callers[server.key], paired) ||
+				server.Role == model.Placed && slices.ContainsFunc(s.callers[server.key], func(e *end) bool { return e.Span.Kind == span.KindClient && e.samePiece(server) }) {
+				continue
+			}
+			if server.Role == model.Placed && !s.adopt(client, server) || !client.Open && client.target.name != "" {
+				s.correct(correction{what: misplaced, span: client})
+				s.correct(correction{what: misplaced, span: server})
+			}
+		}
+	}
+}
+
+// adopt moves a server from its client's parent to the client, and reports whether that leaves its call as it really was.
+func (s *settling) adopt(client, server *end) bool {
+	if server.target.name != client.name || server.party.Region != client.party.Region {
+		return false
+	}
+	exact := !server.Led && call.Crosses(&client.Span, &server.Span)
+	if f := s.fragments[client.id()]; f != nil && f.parent != nil && s.making(f.parent).Span != nil {
+		exact = false
+	}
+	m := s.making(client)
+	if s.answer(m, server, !exact); exact {
+		s.correct(correction{led, server, client, m.Failed})
+	} else if !call.Crosses(&client.Span, &server.Span) {
+		s.correct(correction{what: unsure, span: server})
+	}
+	return exact
+}

@@ -1,0 +1,58 @@
+package model
+
+import (
+	"slices"
+
+	"tracefold/internal/model/stitch"
+	"tracefold/internal/span"
+)
+
+// In Zipkin a server span may have its client's id and parent. A piece that lacks one of the two can look like a whole tree,
+// so the Fitter leaves to the center what it cannot know: it cuts off the children that may be the server's, and has a client ask for its server.
+
+// sharers is the services whose server spans have been seen with their clients' ids.
+type sharers map[uint64]bool
+
+// mayShare reports whether a span may have come through Zipkin's format, which cannot say whether a parent is remote.
+func mayShare(s *span.Skeleton) bool { return s.Flags&(span.LocalParent|span.RemoteParent) == 0 }
+
+// hasTwin reports whether a span has a child that shares its id.
+func (f *Fitter) hasTwin(spans []span.Skeleton, i int32) bool {
+	return f.linker.Shadowed != nil && slices.ContainsFunc(f.linker.Children(i), func(c int32) bool { return spans[c].ID == spans[i].ID })
+}
+
+// detachStrays makes a fragment of each span that seems to be under another service's client, but
+// may be under a server with that client's id: one that serves nothing, or whose service shares ids.
+func (f *Fitter) detachStrays(trace uint64, spans []span.Skeleton) {
+	var strays []int32
+	for i, p := range f.linker.Parent {
+		if p < 0 || spans[p].Kind != span.KindClient || !f.cfg.CrossRegion {
+			continue
+		}
+		switch s, client := &spans[i], &spans[p]; {
+		case s.ID == client.ID && s.Kind == span.KindServer:
+			if len(f.sharers) < f.cfg.MaxServices {
+				f.sharers[s.Service] = true
+			}
+		case s.Service != client.Service && mayShare(client) && !client.Database && (!called(s) || f.sharers[s.Service]):
+			strays = append(strays, int32(i))
+			f.memory.Want(trace, stitch.KeyOf(trace, s.Parent))
+		}
+	}
+	if len(strays) > 0 {
+		f.linker.Detach(spans, strays)
+	}
+}
+
+// seeksTwin reports whether the top of a piece ships its own key, for the center to ask with.
+// A client's server may be a root, or under the client's parent. A root server's client may be anywhere.
+func (f *Fitter) seeksTwin(spans []span.Skeleton, top int32) bool {
+	switch s := &spans[top]; {
+	case !f.cfg.CrossRegion:
+	case s.Kind == span.KindClient:
+		return !s.Database && !f.hasTwin(spans, top) && (mayShare(s) || f.unanswered(spans, top))
+	case s.Kind == span.KindServer:
+		return s.Parent == 0 && mayShare(s) && f.sharers[s.Service]
+	}
+	return false
+}

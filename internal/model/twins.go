@@ -1,0 +1,57 @@
+package model
+
+import (
+	"math"
+	"slices"
+
+	"tracefold/internal/model/call"
+	"tracefold/internal/model/group"
+	"tracefold/internal/model/stitch"
+	"tracefold/internal/span"
+)
+
+// The cuts by which a client is joined with a server that has its id and is no fragment. See sharedids.go.
+
+// addTwins adds those of an anchor in a block. It returns the row of a client's child that may really be its server's, if it has one.
+func (f *endFinder) addTwins(a stitch.End, root uint32) (stray *span.Row) {
+	if !a.Names() {
+		return nil
+	}
+	var shape uint32
+	for _, shape = range f.unpacked.Descend(root, a.Node) {
+	}
+	path := f.path(shape)
+	own, parent := f.spanOf(path), f.unpacked.Paths[path].Parent
+	c := Cut{Key: a.Key, Check: a.Check, Group: uint64(a.Piece)<<32 | math.MaxUint32}
+	switch {
+	case own.Kind == span.KindClient:
+		if a.Node == 0 {
+			f.Callees = append(f.Callees, f.at(c, Seeker, path))
+		}
+		for _, run := range f.unpacked.Shapes[shape].Children {
+			if child := f.path(run.Shape); f.spanOf(child).Kind.Serves() || call.Crosses(own, f.spanOf(child)) {
+				return f.at(c, Seeker, child).Row
+			}
+		}
+	case own.Kind != span.KindServer:
+	case parent >= 0:
+		m := f.paths[parent].making
+		c.Caller, c.Led, c.Bucket = f.at(c, Placed, m.Caller(parent)).Row, m.Span != nil, f.cardOf(a.Piece, path)
+		f.Callers = append(f.Callers, f.at(c, Placed, path))
+	case !f.unpacked.Fragment:
+		c.Bucket = f.topBucket(a.Piece)
+		f.Callees = append(f.Callees, f.at(c, Root, path))
+	}
+	return nil
+}
+
+// cardOf returns a duration of a path in the block at hand, by a piece's rank there. It does not depend on which other anchors have come.
+func (f *endFinder) cardOf(piece uint32, path int32) uint16 {
+	at := slices.IndexFunc(f.block.Cells, func(c group.Cell) bool { return c.Path == path })
+	cell := &f.block.Cells[at]
+	rank, bins := uint32(uint64(piece-f.base)*uint64(cell.Count)/uint64(f.block.Pieces)), cell.Bins
+	for ; len(bins) > 1 && rank >= bins[0].Count; bins = bins[1:] {
+		rank -= bins[0].Count
+	}
+	return f.unpacked.Grid(path).Index(bins[0].Bucket)
+}
