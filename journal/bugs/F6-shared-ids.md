@@ -1,6 +1,6 @@
 # F6: Zipkin's shared ids lost calls across regions, and counted twice across a cut
 
-**Status:** fixed. What a shard cannot tell from a whole tree is marked.
+**Status:** partly fixed: a fourth case, with a server that was not told its parent, is open.
 
 **Found by** an independent test of the center's answers, run by a model.
 
@@ -26,6 +26,6 @@ A server under its client's parent is also marked, if that parent is itself in a
 Cutting off every server under a span that is no client would have made fragments of all calls from services without client spans. The attributes that the Collector's Zipkin receiver adds were not used as a sign: senders that do not share ids get them too.
 With a key for every span, a claim on a root began to fit a fragment of the same trace that looked like it. A claim now says which it means.
 
-A client whose propagator sends no parent id makes its server a root. If that client has a parent, and no shard of the server's region has seen the service share an id, its call still counts only by its peer, as one that got no answer.
+**What is left.** A client whose propagator sends no parent id makes its server a root. If that client has a parent, and no shard of the server's region has seen the service share an id, its call still counts only by its peer, as one that got no answer. Both ends then look like ordinary spans. Joining them takes an ask for every root server or for every unanswered client, which all 12 regions would have to receive.
 
-**Tests.** `TestSharedIDsAreRightOrMarkedWhereverTheyAreCut` and `TestNoAnswerDependsOnWhereATraceWasCut` in `internal/center/query`. The latter no longer keeps clear of any case.
+**Tests.** `TestSharedIDsAreRightOrMarkedWhereverTheyAreCut` and `TestNoAnswerDependsOnWhereATraceWasCut` in `internal/center/query`. The latter no longer keeps clear of the three cases. Expected to fail: `TestAnUnknownServerThatWasNotToldItsParentIsJoined`.

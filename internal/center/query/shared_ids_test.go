@@ -9,6 +9,7 @@ import (
 	"tracefold/internal/center/query"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
+	"tracefold/internal/testenv"
 )
 
 // lineOf returns the services and kinds of each trace's spans, which must each be under the one before.
@@ -78,4 +79,15 @@ func TestSharedIDsAreRightOrMarkedWhereverTheyAreCut(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnUnknownServerThatWasNotToldItsParentIsJoined(t *testing.T) {
+	testenv.KnownBug(t, "F6")
+	windows := fitTimed(t, 2, timed{1, 1, 1, ending(1, 1, 0, "front", span.KindServer)}, timed{1, 1, 1, ending(1, 2, 1, "front", span.KindClient)},
+		timed{0, 1, 1, ending(1, 2, 0, "back", span.KindServer)})
+	synctest.Test(t, func(t *testing.T) {
+		if calls, marked := graphOf(t, newAsking(t).play(windows, 0, 2), 2, ""); calls != "front>back:1" && marked == nil {
+			t.Errorf("%q, with no mark", calls)
+		}
+	})
 }
