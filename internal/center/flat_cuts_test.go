@@ -11,7 +11,6 @@ import (
 	"tracefold/internal/center/api"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
-	"tracefold/internal/testenv"
 )
 
 // The ways in which a model comes to count its trees flat.
@@ -75,13 +74,15 @@ func TestCutsUnderFlatSpansAreRightOrFlagged(t *testing.T) {
 		route string
 		whole int // more requests, which are not cut
 	}{
-		"a late inner request":    {[]string{outer, inner + " @late"}, served, 0},
-		"a late outer request":    {[]string{outer + " @late", inner}, served, 0},
-		"late middleware":         {[]string{outer, "orders filter internal 9ms @late", inner + " @late"}, served, 0},
-		"late middleware alone":   {[]string{outer, "orders filter internal 9ms @late", "orders auth internal 9ms @late", inner}, served, 0},
-		"a server's late callee":  {[]string{outer, "auth check server 1ms @late"}, "edges?service=orders", 0},
-		"a callee's late server":  {[]string{outer + " @late", "auth check server 2ms", "auth read internal 1ms"}, "edges?service=orders", 5},
-		"the callers of the same": {[]string{outer, "auth check server 1ms @late"}, "edges?service=auth&callers=true", 0},
+		"a late inner request":               {[]string{outer, inner + " @late"}, served, 0},
+		"a late outer request":               {[]string{outer + " @late", inner}, served, 0},
+		"late middleware":                    {[]string{outer, "orders filter internal 9ms @late", inner + " @late"}, served, 0},
+		"late middleware alone":              {[]string{outer, "orders filter internal 9ms @late", "orders auth internal 9ms @late", inner}, served, 0},
+		"a server's late callee":             {[]string{outer, "auth check server 1ms @late"}, "edges?service=orders", 0},
+		"a callee's late server":             {[]string{outer + " @late", "auth check server 2ms", "auth read internal 1ms"}, "edges?service=orders", 5},
+		"a late callee that serves nothing":  {[]string{outer, "auth check internal 1ms @late"}, "edges?service=orders", 0},
+		"a late caller without client spans": {[]string{outer + " @late", "auth check server 2ms", "auth read internal 1ms"}, "edges?service=orders", 0},
+		"the callers of the same":            {[]string{outer, "auth check server 1ms @late"}, "edges?service=auth&callers=true", 0},
 	} {
 		for how := range flattenings {
 			for _, flat := range []string{"r1", "late"} {
@@ -134,7 +135,6 @@ func TestAFlatAttemptIsPartOfItsCall(t *testing.T) {
 }
 
 func TestACallerWithoutClientSpansIsMarkedForItsFlatCallee(t *testing.T) {
-	testenv.KnownBug(t, "F17")
 	withSite(t, func(s *site) {
 		began := s.window
 		s.send(10, "orders POST server 9ms @late", "auth check server 2ms", "auth read internal 1ms")
@@ -143,4 +143,38 @@ func TestACallerWithoutClientSpansIsMarkedForItsFlatCallee(t *testing.T) {
 			t.Errorf("%d of 10 calls, with no mark", n)
 		}
 	})
+}
+
+func TestALateSpanInItsFlatParentsServiceMarksNoOtherCaller(t *testing.T) {
+	for _, flat := range []string{"r1", "late"} {
+		withSite(t, func(s *site) {
+			began := s.window
+			s.send(10, "orders POST server 9ms", "orders Place server 8ms @late", "orders save internal 1ms @late")
+			s.send(10, "calm GET server 1ms")
+			s.deliverFlat("by the plan", flat)
+			if _, flagged := s.tally("edges?service=calm", began); flagged {
+				t.Errorf("with %s flat, the calls of another service are marked", flat)
+			}
+		})
+	}
+}
+
+func TestARequestIsFlaggedIfItsFlatOuterRequestEndsInALaterWindow(t *testing.T) {
+	const outer, inner = "orders POST server 70s @late", "orders Place server 8ms"
+	for _, chain := range [][]string{{outer, inner}, {outer, "orders filter internal 65s", inner}} {
+		for how := range flattenings {
+			withSite(t, func(s *site) {
+				began := s.window
+				s.send(10, chain...)
+				s.send(10, "calm GET server 1ms")
+				s.deliverFlat(how, "late")
+				if n, flagged := s.tally("operations?service=orders&kind=served", began); n != 0 && !flagged || flagged && how == "kept" {
+					t.Errorf("%s, %v: %d nested requests count as served, flagged: %v", how, chain, n, flagged)
+				}
+				if _, flagged := s.tally("operations?service=calm&kind=served", began); flagged {
+					t.Errorf("%s, %v: another service is flagged", how, chain)
+				}
+			})
+		}
+	}
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"tracefold/internal/center/api"
-	"tracefold/internal/testenv"
 )
 
 func TestEachCalleeOfOneOperationKeepsItsOwnLatency(t *testing.T) {
@@ -80,7 +79,6 @@ func TestAMethodsFailedCallsCountForTheServiceThatHasAnsweredIt(t *testing.T) {
 }
 
 func TestCalleesThatAreJoinedInTurnKeepTheirLatencyOrAreFlagged(t *testing.T) {
-	testenv.KnownBug(t, "F13")
 	withSite(t, func(s *site) {
 		s.send(10, "shop POST client 30ms", "quick charge server 20ms @r2")
 		s.send(10, "shop POST client 900ms", "slow charge server 800ms @r3")
@@ -91,9 +89,12 @@ func TestCalleesThatAreJoinedInTurnKeepTheirLatencyOrAreFlagged(t *testing.T) {
 		var answer api.Edges
 		s.get("/tracefold/v1/edges?service=shop", http.StatusOK, &answer)
 		for _, e := range answer.Edges {
-			if client := e.CallerRegions["r1"].Client; !client.Coarsened && e.Callee == "quick" && client.P99 > 40e6 {
-				t.Errorf("every call to quick took 30 ms, and its p99 is %d ns", client.P99)
+			if client := e.CallerRegions["r1"].Client; !client.Coarsened && (e.Callee == "quick" && client.P99 > 40e6 || e.Callee == "slow" && client.P50 < 800e6) {
+				t.Errorf("calls to quick took 30 ms and those to slow 900, and %s has %+v", e.Callee, client)
 			}
+		}
+		if len(answer.Edges) != 2 {
+			t.Errorf("%+v", answer.Edges)
 		}
 	})
 }

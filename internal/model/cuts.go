@@ -113,21 +113,27 @@ func unjoined(marks uint16) bool {
 	return marks&markUnjoined != 0 || marks&markOrphan != 0 && marks&markKeyless != 0
 }
 
+// recalled is a claim on a span, and its stitch.ServiceBits.
+type recalled struct {
+	stitch.Claim
+	service uint64
+}
+
 // recall returns the claims of the trace's fragments on earlier pieces, by the parent's stitch.Word.
-func (f *Fitter) recall(trace uint64, spans []span.Skeleton) map[uint64]*stitch.Claim {
+func (f *Fitter) recall(trace uint64, spans []span.Skeleton) map[uint64]*recalled {
 	if !slices.ContainsFunc(f.linker.Children(-1), func(top int32) bool { return spans[top].Parent != 0 }) {
 		return nil
 	}
-	var claims map[uint64]*stitch.Claim
+	var claims map[uint64]*recalled
 	f.memory.Recall(trace, func(word uint64, claim stitch.Claim) {
 		if claims == nil {
-			claims = map[uint64]*stitch.Claim{}
+			claims = map[uint64]*recalled{}
 			for _, top := range f.linker.Children(-1) {
 				claims[stitch.Word(spans[top].Parent, false)] = nil
 			}
 		}
-		if found, wanted := claims[word]; wanted && found == nil {
-			claims[word] = new(claim)
+		if found, wanted := claims[word&^stitch.ServiceBits]; wanted && found == nil {
+			claims[word&^stitch.ServiceBits] = &recalled{claim, word & stitch.ServiceBits}
 		}
 	})
 	return claims
@@ -135,7 +141,7 @@ func (f *Fitter) recall(trace uint64, spans []span.Skeleton) map[uint64]*stitch.
 
 // fosters returns the top span of the trace's main piece, and the anchors that it gets for the other
 // fragments. If their parents never come, they then still regenerate in one trace with it.
-func (f *Fitter) fosters(trace uint64, spans []span.Skeleton, claims map[uint64]*stitch.Claim) (host int32, anchors []stitch.End) {
+func (f *Fitter) fosters(trace uint64, spans []span.Skeleton, claims map[uint64]*recalled) (host int32, anchors []stitch.End) {
 	tops := f.linker.Children(-1)
 	if len(tops) < 2 {
 		return -1, nil
@@ -151,17 +157,18 @@ func (f *Fitter) fosters(trace uint64, spans []span.Skeleton, claims map[uint64]
 	return host, slices.Compact(anchors)
 }
 
-func (f *Fitter) head(trace uint64, s *span.Skeleton, i int32, claims map[uint64]*stitch.Claim) tree.Head {
+func (f *Fitter) head(trace uint64, s *span.Skeleton, i int32, claims map[uint64]*recalled) tree.Head {
 	h := tree.Head{Window: f.windows[i], Fragment: s.Parent != 0}
 	if !h.Fragment {
 		return h
 	}
-	h.Stamp = stitch.FragmentStamp(s.Kind, s.Start, s.End)
+	h.Stamp, h.Local = stitch.FragmentStamp(s.Kind, s.Start, s.End), s.Flags&span.LocalParent != 0
 	if h.Twinned = f.cfg.CrossRegion && s.Kind == span.KindServer && s.ID != 0; h.Twinned {
 		h.Twin, h.TwinCheck = stitch.KeyOf(trace, s.ID), f.trace.Check(s.ID)
 	}
 	if claim := claims[stitch.Word(s.Parent, false)]; claim != nil {
-		if h.Claimed, h.Claim = true, *claim; called(s) {
+		h.Claimed, h.Claim = true, claim.Claim
+		if h.Claim.Foreign = claim.service != s.Service&stitch.ServiceBits; called(s) {
 			f.mark(i, markKeyless)
 		}
 		return h
@@ -185,7 +192,7 @@ func (f *Fitter) remember(trace uint64, spans []span.Skeleton, head *tree.Head, 
 	f.words = reuse.Resize(f.words, len(piece))
 	f.places[top] = 0
 	for _, i := range piece {
-		f.words[f.places[i]] = stitch.Word(spans[i].ID, f.records[i].Anchored || f.linker.Shadowed != nil && f.linker.Shadowed[i])
+		f.words[f.places[i]] = stitch.Word(spans[i].ID, f.records[i].Anchored || f.linker.Shadowed != nil && f.linker.Shadowed[i]) | spans[i].Service&stitch.ServiceBits
 		f.place(f.linker.Children(i), f.places[i]+1)
 	}
 	f.memory.Remember(trace, stitch.Claim{Window: f.windows[top], Entry: f.entry(top).claimed,

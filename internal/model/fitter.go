@@ -30,7 +30,7 @@ const (
 	markKeyless    // some caller of its servers or consumers would have had none
 	markPlain      // see plain.go
 	markCalleeKeys // one of those anchors mayNest
-	markCallers    // a span of it that serves was counted flat, and had a claim
+	markCallers    // a fragment of it was counted flat, and another service may have called that
 )
 
 // slowQuantile is where the slow pieces begin, which are kept in finer bands.
@@ -311,7 +311,7 @@ func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (notable Notable) {
 		} else {
 			f.flat.Begin()
 			f.flatten(&head, piece)
-			f.mark(top, markFlat|markCallers*uint16(bit(head.Claimed && called(&spans[top]))))
+			f.mark(top, markFlat|markCallers*uint16(bit(head.Fragment && head.MayBeCalled())))
 			for _, a := range head.Anchors {
 				if i := piece[a.Node]; mayNest(a, spans[i].Kind) {
 					f.mark(i, markCalleeKeys)

@@ -15,7 +15,7 @@ const (
 	GaveUpJoins       = "joins of cut trees"
 	GaveUpCallerKeys  = "keys of its calls"
 	GaveUpCalleeKeys  = "keys of calls to it"
-	GaveUpCallers     = "callers of its late spans"
+	GaveUpCallers     = "callers of its cut spans"
 	GaveUpLargeTraces = "very large traces"
 	GaveUpDimensions  = "dimensions"
 	GaveUpIDs         = "ids in operation names"

@@ -343,7 +343,7 @@ func (c *counter) loseKeys(p *tree.Piece) {
 	}
 	if p.Cuts(&c.cuts); p.Fragment {
 		top := c.ref(&p.Nodes[0])
-		c.costOf(top.Service).gaveUp |= lostCalleeKeys | lostCallers*bit(c.cuts.Claimed && top.Kind.Serves())
+		c.costOf(top.Service).gaveUp |= lostCalleeKeys | lostCallers*bit(c.cuts.MayBeCalled())
 	}
 	for _, a := range c.cuts.Anchors {
 		if ref := c.ref(&p.Nodes[a.Node]); a.Key < stitch.Spare {

@@ -21,7 +21,7 @@
 The marks rest on the keeper's count of each window's unjoined fragments (`center/ledger/orphans.go`). A shard alone could not tell them from calls that cross a border.
 
 **Cost.** The keeper, a region's search of its reserves and the regeneration of a cut trace meet up to 2.5 times as many of the other regions' models. That is arithmetic, and was not measured with 12 full regions.
-At 10,000 spans/s the reference load's reserve grew from 2.1 to 2.9 MB a minute, and the fleet's not at all. A shard's memory for joins is a third of the fitter's, where it was a quarter.
+At 10,000 spans/s the reference load's reserve grew from 2.1 to 2.9 MB a minute, and the fleet's not at all. A key for every span then made it 1.8 times as large: 12.3 MB for 1.5 million spans, where it was 6.8. The model stayed the same. A shard's memory for joins is a third of the fitter's, where it was a quarter.
 A restart marks the edges of the windows in which a request from a browser was in flight.
 
 **What went wrong.** With keys for its spans, a simulated region whose disks were full could commit no more: intake kept room free for the fingerprints of its segments, but not for their keys.

@@ -29,7 +29,7 @@ func unpackOrphans(counts map[int64]sums.Orphans, packed []byte) {
 	var window int64
 	for in := codec.NewReader(packed); in.Len() > 0 && in.Err() == nil; {
 		window += in.Varint()
-		counts[window] = counts[window].Plus(sums.Orphans{All: in.Varint(), Trailing: in.Varint(), TooLate: in.Varint(), Doubted: in.Varint(), Misplaced: in.Varint()})
+		counts[window] = counts[window].Plus(sums.Orphans{All: in.Varint(), Trailing: in.Varint(), TooLate: in.Varint(), Doubted: in.Varint(), Misplaced: in.Varint(), Exposed: in.Varint()})
 	}
 }
 
@@ -39,7 +39,7 @@ func withOrphans(packed []byte, more map[int64]sums.Orphans) (b []byte) {
 	unpackOrphans(counts, packed)
 	for _, window := range slices.Sorted(maps.Keys(counts)) {
 		if o := counts[window]; o != (sums.Orphans{}) {
-			for _, n := range []int64{window - last, o.All, o.Trailing, o.TooLate, o.Doubted, o.Misplaced} {
+			for _, n := range []int64{window - last, o.All, o.Trailing, o.TooLate, o.Doubted, o.Misplaced, o.Exposed} {
 				b = binary.AppendVarint(b, n)
 			}
 			last = window
@@ -57,21 +57,24 @@ func (r *Region) orphans(from, to time.Time) iter.Seq2[time.Time, sums.Orphans] 
 	return func(yield func(time.Time, sums.Orphans) bool) {
 		for _, ms := range slices.Sorted(maps.Keys(counts)) {
 			window, o := time.UnixMilli(ms).UTC(), counts[ms]
-			if (o.All > 0 || o.Misplaced > 0) && !window.Before(from) && window.Before(to) && r.Shows(window) && !yield(window, o) {
+			if max(o.All, o.Misplaced, o.Exposed) > 0 && !window.Before(from) && window.Before(to) && r.Shows(window) && !yield(window, o) {
 				return
 			}
 		}
 	}
 }
 
-// WithOrphans returns those that have fragments with no parent.
-func (r *Region) WithOrphans(from, to time.Time) (windows []time.Time) {
+// WithOrphans returns those that have fragments with no parent, and those with requests that may be nested in what such a fragment lacks.
+func (r *Region) WithOrphans(from, to time.Time) (orphaned, exposed []time.Time) {
 	for window, o := range r.orphans(from, to) {
 		if o.All > 0 {
-			windows = append(windows, window)
+			orphaned = append(orphaned, window)
+		}
+		if o.Exposed > 0 {
+			exposed = append(exposed, window)
 		}
 	}
-	return windows
+	return orphaned, exposed
 }
 
 // orphaned returns the runs of r's windows in an aligned range with fragments that may lack a parent from one of some regions.

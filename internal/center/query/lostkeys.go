@@ -85,7 +85,8 @@ func (e *Engine) lostKeys(ctx context.Context, s *selection, q SumsQuery) ([]*Se
 func (a *adder) markCallees(steps map[stepOf]bool, callers map[time.Time]bool, scopes []scope) {
 	windows := slices.SortedFunc(maps.Keys(callers), time.Time.Compare)
 	for i := 0; i < len(scopes) && len(windows) > 0; i++ {
-		for _, w := range scopes[i].WithOrphans(scopes[i].from, scopes[i].to) {
+		orphaned, _ := scopes[i].WithOrphans(scopes[i].from, scopes[i].to)
+		for _, w := range orphaned {
 			if at, _ := slices.BinarySearchFunc(windows, w.Add(-stitch.Reach), time.Time.Compare); at < len(windows) && !windows[at].After(w.Add(stitch.Reach)) {
 				steps[stepOf{scopes[i].Name, "", a.startOf(w)}] = true
 			}
@@ -134,7 +135,7 @@ func (e *Engine) hasOpenCalls(ctx context.Context, sc scope, q SumsQuery, u *usa
 }
 
 // flagNesting flags the requests served of each service that lost a fragment's key. That fragment may have
-// lain between two of its requests in other models, which have no flag of their own.
+// lain between two of its requests in other models, which have no flag of their own. In other windows those are in or under unjoined fragments.
 func (e *Engine) flagNesting(ctx context.Context, scopes []scope, q SumsQuery, all []*Series) error {
 	if q.calls() || q.Kind != Served && q.MatchNested == nil && q.By&(ByServed|ByNested) == 0 {
 		return nil
@@ -142,21 +143,35 @@ func (e *Engine) flagNesting(ctx context.Context, scopes []scope, q SumsQuery, a
 	lost, a := map[stepOf]bool{}, &adder{SumsQuery: q}
 	for _, sc := range scopes {
 		flags := &scanner{Engine: e, region: sc.Name, table: sums.GaveUp, service: q.Service, match: q.MatchService}
+		before, after := sc.Align(sc.from.Add(-stitch.Reach), sc.to.Add(stitch.Reach))
+		if !sc.IsCoarsened(before, after) {
+			continue
+		}
+		_, exposed := sc.WithOrphans(sc.from, sc.to)
+		flag := func(service string, window time.Time) {
+			for _, at := range [...]stepOf{{sc.Name, service, 0}, {sc.Name, "", 0}, {"", service, 0}, {}} { // as series may be labelled
+				at.start = a.timeOf(a.startOf(window)).Unix()
+				lost[at] = true
+			}
+		}
 		note := func(service string) func(*sums.Row) {
 			return func(row *sums.Row) {
 				if string(row.Name) != model.GaveUpCalleeKeys {
 					return
 				}
-				for _, at := range [...]stepOf{{sc.Name, service, 0}, {sc.Name, "", 0}, {"", service, 0}, {}} { // as series may be labelled
-					at.start = a.timeOf(a.startOf(row.Window)).Unix()
-					lost[at] = true
+				if !row.Window.Before(sc.from) && row.Window.Before(sc.to) {
+					flag(service, row.Window)
+				}
+				first, _ := slices.BinarySearchFunc(exposed, row.Window.Add(-stitch.Reach), time.Time.Compare)
+				for _, w := range exposed[first:] {
+					if w.After(row.Window.Add(stitch.Reach)) {
+						break
+					}
+					flag(service, w)
 				}
 			}
 		}
-		if !sc.IsCoarsened(sc.from, sc.to) {
-			continue
-		}
-		for _, p := range sc.Pieces(sc.from, sc.to, q.Step) {
+		for _, p := range slices.Concat(sc.Coarsened(before, sc.from), sc.Pieces(sc.from, sc.to, q.Step), sc.Coarsened(sc.to, after)) {
 			if err := flags.scan(ctx, &p, note); err != nil {
 				return err
 			}

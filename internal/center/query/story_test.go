@@ -39,7 +39,7 @@ func (s *story) span(parent *drawn, service string, kind span.Kind, attrs ...str
 		d.Attrs, d.attrs[pair[0]] = append(d.Attrs, span.Attr{Pair: span.NewPair(pair[0], span.TypeString, pair[1])}), pair[1]
 	}
 	if d.ID>>1%4 > 0 { // most senders say whether a parent is remote
-		d.Flags = span.LocalParent
+		d.Flags = map[bool]span.Flags{false: span.LocalParent, true: span.RemoteParent}[d.crosses()]
 	}
 	if d.Derive(); parent != nil {
 		d.Parent, d.region, d.level, parent.children = parent.ID, parent.region, parent.level, append(parent.children, d)

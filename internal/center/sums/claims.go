@@ -22,7 +22,7 @@ func (cs *Claims) Found(parents []model.Cut, encodedDecks func() ([]byte, error)
 	var ds decks
 	sides, same := map[model.Cut]*side{}, map[stitch.Claim]*end{}
 	endOf := func(c model.Cut, piece stitch.Claim) *end {
-		piece.Node, c.Lead = uint32(c.Group), nil
+		piece.Node, piece.Foreign, c.Lead = uint32(c.Group), false, nil
 		if sides[c] == nil {
 			sides[c] = new(new(graph).sideOf(c, ds))
 		}

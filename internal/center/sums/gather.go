@@ -34,6 +34,7 @@ type Party struct {
 	found    bool                        // it has one itself
 	searched int                         // how many of the batches it has been searched for
 	groups   map[uint64]bool             // those that have been gathered
+	sampled  map[likeCalls]bool          // see sample
 	relays   map[stitch.Key][]stitch.Key // those that have not been descended
 }
 
@@ -62,6 +63,7 @@ type end struct {
 	lead   *end // of such a parent, if it is Led
 
 	underFlat bool // of such a fragment: its parent may have been counted flat
+	foreign   bool // likewise: that may be in another service
 }
 
 // gathering finds the ends that the new ones bear on: those with their keys and, in the region's
@@ -78,7 +80,7 @@ type gathering struct {
 func gather(parties []*Party) ([]*end, error) {
 	g := &gathering{parties: parties, seen: map[stitch.Key]bool{}}
 	for i, p := range parties {
-		p.order, p.groups = i, map[uint64]bool{}
+		p.order, p.groups, p.sampled = i, map[uint64]bool{}, map[likeCalls]bool{}
 	}
 	if err := g.begin(); err != nil {
 		return nil, err
@@ -266,7 +268,7 @@ func (g *gathering) search(p *Party) error {
 	if err != nil {
 		return err
 	}
-	groups := map[uint64]bool{}
+	groups, decks := map[uint64]bool{}, map[likeCalls]int{}
 	for _, l := range cuts.lists() {
 		for _, keys := range g.batches[p.searched:] {
 			for i := range l.keyed.with(keys) {
@@ -275,6 +277,9 @@ func (g *gathering) search(p *Party) error {
 					return err
 				}
 				e.party, e.isNew = p, l.number(i) >= p.FirstNew
+				if p.own() && e.Role <= model.Lead && e.Open && e.varied && !e.mixed && !p.sampled[e.like()] {
+					p.sampled[e.like()], decks[e.like()] = true, deckSample
+				}
 				if g.ends = append(g.ends, e); (p.own() || e.Loose) && !p.groups[e.group] {
 					groups[e.group] = true
 					g.spread(p)
@@ -283,7 +288,37 @@ func (g *gathering) search(p *Party) error {
 		}
 	}
 	p.searched = len(g.batches)
+	if err := g.sample(p, cuts, decks); err != nil {
+		return err
+	}
 	return g.follow(p, cuts, groups)
+}
+
+// deckSample is how many of a deck's earlier callers a step takes in again. Nearly all that came from a
+// reserve were joined, and one is enough: if their callees differed, an earlier step has flagged them.
+const deckSample = 16
+
+// sample wants so many earlier keys of each of some decks, so that the step sees whether their durations go to several services.
+func (g *gathering) sample(p *Party, cuts Cuts, decks map[likeCalls]int) error {
+	for _, l := range []*Ends{cuts.Answers, cuts.Callers} {
+		for i := 0; i < l.keyed.len() && len(decks) > 0; i++ {
+			if l.number(i) >= p.FirstNew {
+				continue
+			}
+			s, err := l.side(l.keyed, i)
+			if err != nil {
+				return err
+			}
+			if !s.Open || !s.varied || g.seen[l.keyed.key(i)] {
+				continue
+			}
+			if like := s.like(); decks[like] > 0 {
+				decks[like]--
+				g.want(l.keyed.key(i))
+			}
+		}
+	}
+	return nil
 }
 
 // follow wants the keys of some of a model's groups, and gathers their ends that have claims.
@@ -312,6 +347,7 @@ func (g *gathering) follow(p *Party, cuts Cuts, groups map[uint64]bool) error {
 			return err
 		}
 		e.party, e.isNew, e.key = p, p.FirstNew == 0, noKey
+		e.foreign = claim.Foreign || claim.Name == 0 && e.Span.Kind.Serves()
 		if g.ends = append(g.ends, e); e.Role == model.Top {
 			tops, claims = append(tops, e), append(claims, claim)
 		}

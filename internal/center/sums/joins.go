@@ -67,6 +67,8 @@ func Join(parties []*Party) (*Joins, error) {
 	for c := range after {
 		if !before[c] {
 			j.add(c, 0)
+		} else if e := c.span; c.what == closed && c.other != nil && j.shared(e) && e.party.Keep(time.UnixMilli(e.window)) {
+			j.calls.add(edge{e.window, e.node, c.other.node, e.sampling, CallerSide}, e.doubt()) // its step knew of no other callee
 		}
 	}
 	j.flagUnclaimed(ends)
@@ -79,7 +81,7 @@ func (j *Joins) add(c correction, undo Marks) {
 	if !e.party.Keep(time.UnixMilli(e.window)) {
 		return
 	}
-	if c.what == orphan || c.what == misplaced {
+	if c.what == orphan || c.what == misplaced || c.what == exposed {
 		j.addOrphan(c, undo)
 		return
 	}
@@ -125,9 +127,14 @@ func (j *Joins) addCall(e *end, from node, more Dimensions, failed, coarsened bo
 
 // dealt reports whether the duration that an open call was dealt may be that of a call to another service than its callee.
 func (j *Joins) dealt(open, callee *end) bool {
-	one, found := j.callees[open.like()].one(nil)
 	meant := open.target.kind != ToService || open.target.name == "" || open.target.name == callee.name
-	return open.mixed || open.varied && (!meant || found && one.name == "")
+	return open.mixed || open.varied && !meant || j.shared(open)
+}
+
+// shared reports whether the step has seen several services answer the calls of an open call's deck, and their durations differ.
+func (j *Joins) shared(open *end) bool {
+	one, found := j.callees[open.like()].one(nil)
+	return open.varied && found && one.name == ""
 }
 
 func (j *Joins) answered(caller, callee *end, undo Marks) {

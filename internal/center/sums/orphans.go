@@ -19,17 +19,19 @@ type Orphans struct {
 	Doubted int64
 	// Misplaced counts other spans: clients and servers with one id, whose being apart left some spans under the wrong parent.
 	Misplaced int64
+	// Exposed counts the requests that may be nested in a span which such a fragment lacks, in their own windows.
+	Exposed int64
 }
 
 // Plus returns the sum of two counts.
 func (o Orphans) Plus(more Orphans) Orphans {
-	return Orphans{o.All + more.All, o.Trailing + more.Trailing, o.TooLate + more.TooLate, o.Doubted + more.Doubted, o.Misplaced + more.Misplaced}
+	return Orphans{o.All + more.All, o.Trailing + more.Trailing, o.TooLate + more.TooLate, o.Doubted + more.Doubted, o.Misplaced + more.Misplaced, o.Exposed + more.Exposed}
 }
 
 // Orphans returns what the step changes in each window's, by its start in Unix milliseconds.
 func (j *Joins) Orphans() map[int64]Orphans { return j.orphans }
 
-// addOrphan counts an orphan or misplaced span, or if undo is Withdrawn, takes it back.
+// addOrphan counts an orphan, misplaced or exposed span, or if undo is Withdrawn, takes it back.
 func (j *Joins) addOrphan(c correction, undo Marks) {
 	top := c.span
 	o, late := Orphans{All: 1}, top.party.Start.Sub(time.UnixMilli(top.window))
@@ -45,8 +47,12 @@ func (j *Joins) addOrphan(c correction, undo Marks) {
 	if top.check&stitch.Doubted != 0 && top.Span.Kind.Serves() { // any other flags its service
 		o.Doubted = o.All
 	}
-	if c.what == misplaced {
+	switch c.what {
+	case misplaced:
 		o = Orphans{Misplaced: o.All}
+	case exposed:
+		o = Orphans{Exposed: o.All}
+	default:
 	}
 	j.orphans[top.window] = j.orphans[top.window].Plus(o)
 }

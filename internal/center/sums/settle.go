@@ -26,6 +26,7 @@ const (
 	closed                  // it is no open call. If other is set, that answered it from another service.
 	unsure                  // it may be nested in a span that a claim did not find
 	orphan                  // it is the top of a fragment that has no parent
+	exposed                 // it serves, and may be nested in a span that a fragment above it lacks
 	misplaced               // it shares its id with a span of another piece, without which spans were linked wrongly
 )
 
@@ -108,6 +109,7 @@ func settle(ends []*end) map[correction]bool {
 			s.place(f)
 		} else if f.top != nil && f.top.Role == model.Top {
 			s.correct(correction{what: orphan, span: f.top})
+			s.nest(f)
 		}
 	}
 	s.pairTwins(servers)
@@ -234,11 +236,20 @@ func (s *settling) place(f *fragment) {
 	if len(f.below) > 0 {
 		s.placeBelow(f)
 	}
-	entered, lost := s.entered(f)
+	s.nest(f)
+}
+
+// nest corrects the requests of a fragment that are nested in one above it, or may be.
+func (s *settling) nest(f *fragment) {
+	entered, highest := s.entered(f)
 	for _, e := range append(f.inner, f.top) {
-		if entered.Nests(e.Span.Kind) {
+		switch {
+		case entered.Nests(e.Span.Kind):
 			s.correct(correction{what: nested, span: e})
-		} else if lost && e.Span.Kind.Serves() {
+		case highest == nil || !e.Span.Kind.Serves():
+		case highest.key != noKey:
+			s.correct(correction{what: exposed, span: e})
+		case highest != f.top: // see flagUnclaimed
 			s.correct(correction{what: unsure, span: e})
 		}
 	}
@@ -257,15 +268,18 @@ func (s *settling) placeBelow(f *fragment) {
 	}
 }
 
-// entered returns the call.Serving that a fragment's top has entered, and whether more may be in a piece that a claim did not find.
-func (s *settling) entered(f *fragment) (entered call.Serving, lost bool) {
+// entered returns the call.Serving that a fragment's top has entered. If more may be above a fragment that has no parent, it returns that one's top.
+func (s *settling) entered(f *fragment) (entered call.Serving, highest *end) {
 	const most = 64 // pieces, as they may form a cycle
 	for n := 0; n < most && f != nil && f.top != nil && f.parent != nil; n++ {
 		above := f.parent.Serving.Enter(&f.parent.Span, &f.top.Span)
 		if entered |= above; above&call.Exposed == 0 {
-			return entered, false
+			return entered, nil
 		}
 		f = s.fragments[f.parent.id()]
 	}
-	return entered, f != nil && f.top != nil && f.top.key == noKey
+	if f == nil || f.top == nil || f.top.Role != model.Top {
+		return entered, nil
+	}
+	return entered, f.top
 }

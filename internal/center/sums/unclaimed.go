@@ -12,7 +12,7 @@ func (s *side) doubt() *Value {
 }
 
 // flagUnclaimed flags the new fragments whose claims found no parent, as that was counted flat.
-// Their requests may be nested in it, their first calls part of its, and if their top serves, any service may have called that.
+// Their requests may be nested in it, their first calls part of its, and if it was in another service, that may have been any.
 func (j *Joins) flagUnclaimed(ends []*end) {
 	unclaimed := map[groupID]bool{}
 	for _, e := range ends {
@@ -24,14 +24,13 @@ func (j *Joins) flagUnclaimed(ends []*end) {
 		if !unclaimed[e.id()] || !e.party.Keep(time.UnixMilli(e.window)) {
 			continue
 		}
-		switch flag := e.doubt(); {
-		case e.Open && e.target.name != "":
-			j.calls.addOpen(edge{e.window, e.node, e.target, e.sampling, 0}, *flag, true, false)
-		case !e.Span.Kind.Serves():
-		case e.Role == model.Top:
+		flag := e.doubt()
+		if e.Role == model.Top && e.foreign {
 			j.addRow(spanRow{e.name, e.window, GaveUp, Key{Name: model.GaveUpCallers}}, flag)
-			fallthrough
-		case e.Role == model.Inner:
+		}
+		if e.Open && e.target.name != "" {
+			j.calls.addOpen(edge{e.window, e.node, e.target, e.sampling, 0}, *flag, true, false)
+		} else if e.Span.Kind.Serves() && (e.Role == model.Top || e.Role == model.Inner) {
 			j.addSpan(e, false, 0, flag)
 		}
 	}

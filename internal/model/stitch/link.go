@@ -110,12 +110,15 @@ type Claim struct {
 	// whether two claims mean the same piece. Its lowest bit is OfFragment. It is 0 only in models before version 4.
 	Name   uint32
 	Linked bool // the piece is a fragment or has an anchor, so its own links carry the Tag
+	// Foreign means that the span is in another service than the fragment's top. It is false in models before version 4.
+	Foreign bool
 }
 
 // Flags in the word of a claim's entry.
 const (
 	hasSketch = 1 << 31
 	hasName   = 1 << 30
+	isForeign = 1 << 29
 )
 
 // OfFragment is set in the Name of a claim on a fragment.
@@ -129,7 +132,7 @@ func (c Claim) Allows(fragment bool) bool { return c.Name == 0 || c.Name&OfFragm
 
 // Append appends the claim for ReadClaim.
 func (c Claim) Append(dst []byte) []byte {
-	dst = binary.LittleEndian.AppendUint32(binary.AppendVarint(dst, c.Window), c.Entry|hasSketch*bit(c.Sketch != 0)|hasName*bit(c.Name != 0))
+	dst = binary.LittleEndian.AppendUint32(binary.AppendVarint(dst, c.Window), c.Entry|hasSketch*bit(c.Sketch != 0)|hasName*bit(c.Name != 0)|isForeign*bit(c.Foreign))
 	if c.Sketch != 0 {
 		dst = binary.LittleEndian.AppendUint32(dst, c.Sketch)
 	}
@@ -149,7 +152,7 @@ func ReadClaim(r *codec.Reader) Claim {
 	if c.Entry >= hasName {
 		c.Entry, c.Name = c.Entry-hasName, r.Uint32()
 	}
-	c.Shape = r.Uint32()
+	c.Entry, c.Foreign, c.Shape = c.Entry%isForeign, c.Entry >= isForeign, r.Uint32()
 	node, word := r.Uvarint(), r.Uint32()
 	c.Node, c.Linked, c.Bucket, c.Tag = uint32(node>>1), node&1 == 1, uint16(word>>16), Tag(word)
 	return c

@@ -58,8 +58,11 @@ func (m *Memory) head(trace uint64) *uint64 { return &m.heads[trace&uint64(len(m
 func (m *Memory) Warm(trace uint64) { m.warmed += *m.head(trace) + *m.hintsOf(trace) }
 
 // Word is what Memory keeps of a span's id. Its lowest bit says that the span needs no claim, as when it has an anchor.
-// With 32 bits, a fleet's fragment would be taken for the child of a wrong span in its trace several times a day.
-func Word(id uint64, noClaim bool) uint64 { return Mix(id)&^1 | uint64(bit(noClaim)) }
+// It has 47 bits of the id: with 32, a fleet's fragment would be taken for the child of a wrong span in its trace several times a day.
+func Word(id uint64, noClaim bool) uint64 { return Mix(id)&^(ServiceBits|1) | uint64(bit(noClaim)) }
+
+// ServiceBits is where a remembered Word may have some of its service's hash.
+const ServiceBits = 0xffff << 1
 
 // Remember keeps a piece: what a claim on it would say, and each span's Word, in the order of Claim.Node.
 func (m *Memory) Remember(trace uint64, piece Claim, words []uint64) {

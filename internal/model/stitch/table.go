@@ -17,7 +17,7 @@ var (
 	colPiece  = entropy.NewColumn("links/piece", 4)
 	colNode   = entropy.NewColumn("links/node", 3)
 	colClaim  = entropy.NewColumn("links/claim", 5)
-	colName   = entropy.NewColumn("links/name", 2)
+	colName   = entropy.NewColumn("links/name", 3)
 	endsOfKey = func(e End, k Key) int { return cmp.Compare(e.Key, k) }
 )
 
@@ -79,6 +79,7 @@ func writeNames(w *entropy.Writer, claims []Claimed) {
 		if w.Bool(colName.In(1), c.Name == last); c.Name != last {
 			w.Bits(colName, uint64(c.Name), 32)
 		}
+		w.Bool(colName.In(2), c.Foreign)
 		last = c.Name
 	}
 }
@@ -89,7 +90,7 @@ func readNames(r *entropy.Reader, claims []Claimed) {
 		if !r.Bool(colName.In(1)) {
 			last = uint32(r.Bits(colName, 32))
 		}
-		claims[i].Name = last
+		claims[i].Name, claims[i].Foreign = last, r.Bool(colName.In(2))
 	}
 }
 

@@ -14,11 +14,11 @@ import (
 
 // Piece is a tree, or a fragment of one.
 type Piece struct {
-	Nodes                            []Node // in preorder, with children by start
-	Window                           int64
-	cuts, changes                    []byte // as in the log
-	traits                           *trait.Dictionary
-	Fragment, Keep, claimed, twinned bool
+	Nodes                                   []Node // in preorder, with children by start
+	Window                                  int64
+	cuts, changes                           []byte // as in the log
+	traits                                  *trait.Dictionary
+	Fragment, Keep, claimed, twinned, local bool
 }
 
 // IsCut reports whether the piece has any cut edge.
@@ -35,7 +35,7 @@ func (p *Piece) AppendChanges(dst []trait.Change) []trait.Change {
 // Cuts sets c, and reuses its memory.
 func (p *Piece) Cuts(c *Cuts) {
 	r := codec.NewReader(p.cuts)
-	if c.Claimed, c.Anchors = p.claimed, c.Anchors[:0]; p.claimed {
+	if c.Claimed, c.Local, c.Anchors = p.claimed, p.local, c.Anchors[:0]; p.claimed {
 		c.Claim = stitch.ReadClaim(r)
 	} else if p.Fragment {
 		c.Key, c.Check = stitch.ReadKeyWith(r)
@@ -137,7 +137,7 @@ func (f *Forest) Read(r *codec.Reader, rows []uint32, traits *trait.Dictionary) 
 	for window := int64(0); sound && pieces > 0 && len(free) > 0; pieces-- {
 		flags := r.Byte()
 		window += r.Varint()
-		p := Piece{Window: window, traits: traits, Fragment: flags&headFragment != 0, Keep: flags&headKeep != 0, claimed: flags&headClaimed != 0, twinned: flags&headTwinned != 0}
+		p := Piece{Window: window, traits: traits, Fragment: flags&headFragment != 0, Keep: flags&headKeep != 0, claimed: flags&headClaimed != 0, twinned: flags&headTwinned != 0, local: flags&headLocal != 0}
 		if flags&headCuts != 0 {
 			p.cuts = r.Bytes()
 		}

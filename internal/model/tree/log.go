@@ -26,10 +26,19 @@ type Cuts struct {
 	Key       stitch.Key
 	Check     stitch.Check
 	Stamp     stitch.Stamp
+	Local     bool // a fragment's sender said that its parent is in the same process
 	Twinned   bool // it also has a Twin, with the same Stamp; see stitch.Twin
 	Twin      stitch.Key
 	TwinCheck stitch.Check
 	Anchors   []stitch.End // Node is a place in the piece's log
+}
+
+// MayBeCalled reports whether a fragment's parent may be in another service.
+func (c *Cuts) MayBeCalled() bool {
+	if c.Claimed {
+		return c.Claim.Foreign
+	}
+	return !c.Local
 }
 
 // The bits of a piece's first byte.
@@ -40,6 +49,7 @@ const (
 	headCuts
 	headTwinned
 	headChanges
+	headLocal
 )
 
 // A span's word has, from the lowest bit: its status, finish, With and place, which make the first byte; its gap; its bucket;
@@ -117,7 +127,7 @@ func (l *Log) addChanges(changes []trait.Change) (logged, numbered int) {
 func (l *Log) addHead(h *Head) {
 	cut := h.Fragment || len(h.Anchors) > 0
 	flags := bit(h.Fragment, headFragment) | bit(h.Claimed, headClaimed) | bit(h.Keep, headKeep) | bit(cut, headCuts) | bit(h.Twinned, headTwinned) |
-		bit(len(h.Changes) > 0, headChanges)
+		bit(len(h.Changes) > 0, headChanges) | bit(h.Local, headLocal)
 	b := binary.AppendVarint(append(l.rest, flags), h.Window-l.window)
 	if cut {
 		b = codec.BeginSized(b)
