@@ -9,7 +9,6 @@ import (
 
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/link/spool"
-	"tracefold/internal/testenv"
 )
 
 // held is a region's windows while its link is cut.
@@ -105,6 +104,5 @@ func TestCallsToALateCalleeAreSteadyForARulerWithADelay(t *testing.T) {
 }
 
 func TestCallsToALateCalleeAreSteadyWhicheverRegionDeliversFirst(t *testing.T) {
-	testenv.KnownBug(t, "H16")
 	lateCallee(t, func(minute int) [2]string { return orders[minute%2] })
 }

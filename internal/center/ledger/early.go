@@ -54,10 +54,12 @@ func (l *Ledger) trim(ctx context.Context, c *change, rec *Record, first time.Ti
 		kept.Sums, staged = stored, []coord.Op{op}
 		kept.setShares(later)
 	}
-	if rec.Joins != nil && rec.Joins.lastUse().After(first) {
-		var err error
-		if kept.Joins, err = l.trim(ctx, c, rec.Joins, first); err != nil {
-			return nil, err
+	for to, joins := range map[**Record]*Record{&kept.Joins: rec.Joins, &kept.Ahead: rec.Ahead} {
+		if joins != nil && joins.lastUse().After(first) {
+			var err error
+			if *to, err = l.trim(ctx, c, joins, first); err != nil {
+				return nil, err
+			}
 		}
 	}
 	c.ops = append(c.ops, staged...)

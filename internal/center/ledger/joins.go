@@ -103,13 +103,42 @@ func (v *View) dueJoin(r *Region) bool {
 	return r.joinsHost() != nil && slices.ContainsFunc(v.Regions, func(other *Region) bool { _, due := r.firstUnjoined(other); return due })
 }
 
-func (l *Ledger) joinRegion(ctx context.Context, v *View, r *Region, fence coord.Cond) error {
-	next, taken := joinedUpTo{}, map[string]uint32{}
-	maps.Copy(next, r.joined)
+// nextJoined returns how far r's next step goes. It takes in no model from after r's own windows while earlier ones wait.
+// If none does, ahead is the end of the last model that r then has taken in.
+func (v *View) nextJoined(r *Region) (next joinedUpTo, ahead time.Time) {
+	all, earlier := joinedUpTo{}, joinedUpTo{}
 	for _, other := range v.Regions {
-		if todo := r.unjoined(other); len(todo) > 0 {
-			next[other.Name] = todo[len(todo)-1].End
+		for _, rec := range r.unjoined(other) {
+			if all[other.Name] = rec.End; !rec.End.After(r.Next) {
+				earlier[other.Name] = rec.End
+			}
 		}
+	}
+	next = joinedUpTo{}
+	if maps.Copy(next, r.joined); len(earlier) > 0 {
+		maps.Copy(next, earlier)
+		return next, ahead
+	}
+	maps.Copy(next, all)
+	for _, end := range next {
+		ahead = clock.Later(ahead, end)
+	}
+	return next, ahead
+}
+
+// joinsOf returns where a step is filed on a host. A call between regions is added in one and withdrawn
+// in the other. Rules read by delivery, so both must count with one window, whichever region delivers that first.
+func joinsOf(host *Record, ahead time.Time) **Record {
+	if ahead.After(host.End) && !ahead.After(host.End.Add(host.Length)) {
+		return &host.Ahead
+	}
+	return &host.Joins
+}
+
+func (l *Ledger) joinRegion(ctx context.Context, v *View, r *Region, fence coord.Cond) error {
+	next, ahead := v.nextJoined(r)
+	taken := map[string]uint32{}
+	for _, other := range v.Regions {
 		taken[other.Name] = other.asked.Answers
 	}
 	found := &findings{parents: map[string]stagedFile{}, missed: v.missedWindows(r)}
@@ -129,15 +158,15 @@ func (l *Ledger) joinRegion(ctx context.Context, v *View, r *Region, fence coord
 		if now == nil || !maps.EqualFunc(latest.joined, r.joined, time.Time.Equal) || !maps.Equal(latest.taken, r.taken) {
 			return nil
 		}
-		if host == nil || now.name != host.name || now.joinsFile() != host.joinsFile() {
-			if staged, host, made = (change{region: r.Name}), now, now.Joins; !joins.Empty() {
-				if made, err = l.stageJoins(ctx, &staged, host, joins); err != nil {
+		if host == nil || now.name != host.name || (*joinsOf(now, ahead)).joinsFile() != (*joinsOf(host, ahead)).joinsFile() {
+			if staged, host, made = (change{region: r.Name}), now, *joinsOf(now, ahead); !joins.Empty() {
+				if made, err = l.stageJoins(ctx, &staged, host, made, joins); err != nil {
 					return err
 				}
 			}
 		}
 		step, changed := change{r.Name, slices.Clone(staged.ops)}, *now
-		changed.Joins, changed.Orphans = made, withOrphans(now.Orphans, joins.Orphans())
+		*joinsOf(&changed, ahead), changed.Orphans = made, withOrphans(now.Orphans, joins.Orphans())
 		found.file(&step, latest, &changed)
 		step.put(kindJoined, "", next)
 		step.put(kindTaken, "", taken)
@@ -224,10 +253,10 @@ func (l *Ledger) readDecks(ctx context.Context, rec *Record) ([]byte, error) {
 	return l.files.ReadAt(ctx, f.Name, f.Bytes-f.Callers-f.Callees-f.Decks, f.Decks)
 }
 
-// stageJoins returns host's Joins with more changes.
-func (l *Ledger) stageJoins(ctx context.Context, c *change, host *Record, more *sums.Joins) (*Record, error) {
+// stageJoins returns host's old Joins or Ahead, which may be nil, with more changes.
+func (l *Ledger) stageJoins(ctx context.Context, c *change, host, old *Record, more *sums.Joins) (*Record, error) {
 	var earlier sums.File
-	if old := host.Joins; old != nil {
+	if old != nil {
 		data, err := l.files.Get(ctx, old.Sums.Name)
 		if errors.Is(err, store.ErrLost) {
 			return nil, errors.Join(err, l.Repair(ctx, c.region, old.Sums.Name))
@@ -253,10 +282,10 @@ func (l *Ledger) stageJoins(ctx context.Context, c *change, host *Record, more *
 	return joins, err
 }
 
-// joinsFile returns the file of the calls that were joined while r was its region's newest record.
+// joinsFile returns the file of a record's Joins or Ahead, which may be nil.
 func (r *Record) joinsFile() File {
-	if r.Joins == nil {
+	if r == nil {
 		return File{}
 	}
-	return r.Joins.Sums
+	return r.Sums
 }

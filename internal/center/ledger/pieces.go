@@ -47,7 +47,7 @@ func (r *Region) ProfilePieces(from, to time.Time) []Piece {
 }
 
 // Brought returns what the models of the windows in [first, end) add to the windows shown
-// in an aligned range. That includes what was joined while each was the newest.
+// in an aligned range. That includes what was joined while each was the newest, or Ahead of it.
 func (r *Region) Brought(first, end, from, to time.Time) (pieces []Piece) {
 	add := func(rec *Record) {
 		var windows []time.Time
@@ -61,6 +61,11 @@ func (r *Region) Brought(first, end, from, to time.Time) (pieces []Piece) {
 	for _, rec := range r.Records[firstAfter(r.Records, first):firstAfter(r.Records, clock.Later(first, end))] {
 		if add(rec); rec.Joins != nil {
 			add(rec.Joins)
+		}
+	}
+	for _, rec := range r.Records[firstAfter(r.Records, first.Add(-1)):] {
+		if rec.Ahead != nil && rec.End.Before(end) {
+			add(rec.Ahead)
 		}
 	}
 	return pieces
@@ -111,8 +116,10 @@ func (r *Region) around(rollups []*Rollup, from, to, joinsBefore time.Time) []Pi
 	}
 	for _, rec := range r.Records {
 		add(rec, rec.Start)
-		if rec.Joins != nil && rec.End.Before(joinsBefore) {
-			add(rec.Joins, rec.End)
+		for _, joins := range [...]*Record{rec.Joins, rec.Ahead} {
+			if joins != nil && rec.End.Before(joinsBefore) {
+				add(joins, rec.End)
+			}
 		}
 	}
 	return pieces

@@ -143,6 +143,8 @@ type Record struct {
 	// Joins has the Sums and the windows of the cut calls that were joined while this was the newest record.
 	// Its AppliedAt is when the last of them were.
 	Joins *Record `json:",omitempty"`
+	// Ahead is like Joins, for those that other regions' models of the next window brought. They count as delivered with that window.
+	Ahead *Record `json:",omitempty"`
 
 	name string // in its key; names sort by Start
 }
@@ -184,8 +186,10 @@ func (r *Record) setShares(windows []model.WindowSummary) {
 // lastUse is the end of the last window that needs the record.
 func (r *Record) lastUse() time.Time {
 	end := clock.Later(r.End, r.Newest.Add(r.Length))
-	if r.Joins != nil {
-		return clock.Later(end, r.Joins.lastUse())
+	for _, joins := range [...]*Record{r.Joins, r.Ahead} {
+		if joins != nil {
+			end = clock.Later(end, joins.lastUse())
+		}
 	}
 	return end
 }
@@ -195,7 +199,7 @@ func (r *Record) lastUse() time.Time {
 func (r *Record) empty() bool { return r.Epoch > 0 && r.Lost == "" && r.Sums.Name == "" }
 
 func (r *Record) files() []File {
-	return []File{r.Model, r.Sums, r.joinsFile(), r.Anchors, r.Answers, r.Held, r.Reserve, r.Parents}
+	return []File{r.Model, r.Sums, r.Joins.joinsFile(), r.Ahead.joinsFile(), r.Anchors, r.Answers, r.Held, r.Reserve, r.Parents}
 }
 
 // due is the time up to which a region's windows expire with the record.

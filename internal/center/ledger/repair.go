@@ -95,9 +95,12 @@ func (l *Ledger) mend(ctx context.Context, r *Region, file string) (*change, err
 			} else if err != nil {
 				return nil, err
 			}
-		case rec.joinsFile().Name:
-			c.put(kindNotes, "joins-"+rec.Hash, notes{{Reason: lostCalls, From: rec.Joins.Oldest, To: rec.Joins.Newest.Add(rec.Length)}})
+		case rec.Joins.joinsFile().Name:
+			c.put(kindNotes, "joins-"+rec.Hash, lostJoins(rec.Joins))
 			rec.Joins = nil
+		case rec.Ahead.joinsFile().Name:
+			c.put(kindNotes, "ahead-"+rec.Hash, lostJoins(rec.Ahead))
+			rec.Ahead = nil
 		case rec.Anchors.Name, rec.Answers.Name: // no more answers are taken, since it is not known which are new
 			c.put(kindNotes, "answers-"+rec.Hash, notes{{Reason: lostCalls, From: rec.Start, To: rec.End}})
 			rec.Withheld, rec.Anchors, rec.Answers = false, File{}, File{}
@@ -137,7 +140,7 @@ func (r *Region) lose(c *change, rec *Record) Record {
 	r.dropRollups(c, rec, func(*Rollup) bool { return true })
 	c.put(kindNotes, "lost-"+rec.Hash, notes{reachNote(lostModel, rec, rec.Oldest, rec.Newest)})
 	return Record{
-		name: rec.name, Start: rec.Start, End: rec.End, Length: rec.Length, Epoch: rec.Epoch, Hash: rec.Hash, Joins: rec.Joins, Orphans: rec.Orphans,
+		name: rec.name, Start: rec.Start, End: rec.End, Length: rec.Length, Epoch: rec.Epoch, Hash: rec.Hash, Joins: rec.Joins, Ahead: rec.Ahead, Orphans: rec.Orphans,
 		Lost: "the center lost every copy of its model and of its sums",
 	}
 }
@@ -149,4 +152,8 @@ func (r *Region) dropRollups(c *change, rec *Record, match func(*Rollup) bool) {
 			c.deleteRollup(u)
 		}
 	}
+}
+
+func lostJoins(joins *Record) notes {
+	return notes{{Reason: lostCalls, From: joins.Oldest, To: joins.Newest.Add(joins.Length)}}
 }

@@ -68,9 +68,9 @@ func (v *View) uses() (models, sums, records uses) {
 		for _, rec := range slices.Concat(r.Records, r.Conflicts) {
 			until := rec.due()
 			if rec.empty() {
-				rec = &Record{Sums: rec.Model, Joins: rec.Joins} // it goes with the sums
+				rec = &Record{Sums: rec.Model, Joins: rec.Joins, Ahead: rec.Ahead} // it goes with the sums
 			}
-			models, sums = append(models, use{until, rec.joinModel().stored() + rec.Anchors.stored() + rec.Reserve.stored()}), append(sums, use{until, rec.Sums.stored() + rec.Answers.stored() + rec.Parents.stored() + rec.joinsFile().Bytes})
+			models, sums = append(models, use{until, rec.joinModel().stored() + rec.Anchors.stored() + rec.Reserve.stored()}), append(sums, use{until, rec.Sums.stored() + rec.Answers.stored() + rec.Parents.stored() + rec.Joins.joinsFile().Bytes + rec.Ahead.joinsFile().Bytes})
 			records = append(records, use{until, int64(recordBytes + 2*len(rec.Packed) + 2*len(rec.Orphans) + 32*len(rec.BadClocks))})
 		}
 		for _, u := range r.rollups {
