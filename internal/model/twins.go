@@ -18,7 +18,8 @@ func (f *endFinder) addTwins(a stitch.End, root uint32) (stray *span.Row) {
 		return nil
 	}
 	var shape uint32
-	for _, shape = range f.unpacked.Descend(root, a.Node) {
+	for _, next := range f.unpacked.Descend(root, a.Node) {
+		shape = next
 	}
 	path := f.path(shape)
 	own, parent := f.spanOf(path), f.unpacked.Paths[path].Parent
