@@ -167,7 +167,7 @@ func TestACachedSearchSeesPiecesThatComeFarFromItsRange(t *testing.T) {
 }
 
 func TestACachedSearchSeesKeysThatComeLater(t *testing.T) {
-	steps := []step{{"r0", "front", span.KindClient, 0, 0, 0, false}, {"r1", "pay", span.KindServer, 1, 0, 0, false}}
+	steps := []step{{"r0", "front", span.KindServer, 0, 0, 0, false}, {"r0", "front", span.KindClient, 1, 0, 0, false}, {"r1", "pay", span.KindServer, 2, 0, 0, false}}
 	var windows [3]spool.Window
 	for region := range windows {
 		windows[region] = sealSteps(t, model.Config{CrossRegion: true, Withhold: true}, fmt.Sprint("r", region), 1, steps)[0]
@@ -184,7 +184,7 @@ func TestACachedSearchSeesKeysThatComeLater(t *testing.T) {
 			t.Fatalf("%d traces are cut before the keys come", n)
 		}
 		a.wans[0].Heal()
-		if n := wholeTraces(t, a.settled(), q, 2); n != likeTraces {
+		if n := wholeTraces(t, a.settled(), q, 3); n != likeTraces {
 			t.Errorf("%d of %d traces are whole", n, likeTraces)
 		}
 	})
