@@ -64,7 +64,7 @@ func (r *Region) orphans(from, to time.Time) iter.Seq2[time.Time, sums.Orphans] 
 	}
 }
 
-// WithOrphans returns those that have fragments with no parent, and those with requests that may be nested in what such a fragment lacks.
+// WithOrphans returns those that have fragments with no parent, and those with requests on which what such a fragment lacks may bear.
 func (r *Region) WithOrphans(from, to time.Time) (orphaned, exposed []time.Time) {
 	for window, o := range r.orphans(from, to) {
 		if o.All > 0 {

@@ -198,6 +198,7 @@ func TestALateSpanIsNotItsOwnParent(t *testing.T) {
 // A few such traces are cut, and some models are flat. What is said of each service is true, or says that it may not be.
 func TestNoUnflaggedAnswerDependsOnWhichSpansWereFlat(t *testing.T) {
 	seeds := []uint64{28022, 28030, 28097, 28100} // in these a lost piece lies between two requests
+	seeds = append(seeds, 364070)                 // or between a call and its attempt
 	for seed := 4 * *firstCutSeed; seed < 4*(*firstCutSeed+*cutSeeds); seed++ {
 		seeds = append(seeds, seed)
 	}

@@ -119,7 +119,18 @@ func (e *Engine) hasLooseEnds(ctx context.Context, scopes []scope, q SumsQuery, 
 			loose -= int64(s.Points[0].Count)
 		}
 	}
-	return loose != 0 || touched, cmp.Or(spansErr, knownErr)
+	if err := cmp.Or(spansErr, knownErr); err != nil || loose != 0 || touched || q.Table == sums.Calls || !slices.ContainsFunc(scopes, hasExposed) {
+		return loose != 0 || touched, err
+	}
+	// A flat piece may lie between a call and the attempt that was joined, so that the call also counts as an open one.
+	calls.CalleeSide = false
+	all, err := e.addUp(ctx, calls, scopes, u)
+	return slices.ContainsFunc(all, func(s *Series) bool { return flagged[s.Name] }), err
+}
+
+func hasExposed(sc scope) bool {
+	_, exposed := sc.WithOrphans(sc.Align(sc.from.Add(-stitch.Reach), sc.to.Add(stitch.Reach)))
+	return len(exposed) > 0
 }
 
 // hasOpenCalls reports whether a region counts open calls for q's service, with no flag of their own. A span whose key was lost may have answered them.

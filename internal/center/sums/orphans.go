@@ -19,7 +19,7 @@ type Orphans struct {
 	Doubted int64
 	// Misplaced counts other spans: clients and servers with one id, whose being apart left some spans under the wrong parent.
 	Misplaced int64
-	// Exposed counts the requests that may be nested in a span which such a fragment lacks, in their own windows.
+	// Exposed counts the requests that may be nested in a span which such a fragment lacks, or answer its call, in their own windows.
 	Exposed int64
 }
 

@@ -26,7 +26,7 @@ const (
 	closed                  // it is no open call. If other is set, that answered it from another service.
 	unsure                  // it may be nested in a span that a claim did not find
 	orphan                  // it is the top of a fragment that has no parent
-	exposed                 // it serves, and may be nested in a span that a fragment above it lacks
+	exposed                 // it may be nested in a span that a fragment above it lacks, or answer that span's call
 	misplaced               // it shares its id with a span of another piece, without which spans were linked wrongly
 )
 
@@ -232,11 +232,25 @@ func (s *settling) place(f *fragment) {
 	}
 	if call.Crosses(&f.parent.Span, &f.top.Span) {
 		s.correct(correction{called, f.top, m.Caller(f.parent), m.Failed})
+		if s.lacksLead(f) {
+			s.correct(correction{what: exposed, span: f.top})
+		}
 	}
 	if len(f.below) > 0 {
 		s.placeBelow(f)
 	}
 	s.nest(f)
+}
+
+// maxChain is the most pieces that are climbed, as they may form a cycle.
+const maxChain = 64
+
+// lacksLead reports whether a fragment's parent may be part of a call that is above a fragment with no parent.
+func (s *settling) lacksLead(f *fragment) bool {
+	for n := 0; n < maxChain && f != nil && f.parent != nil && f.parent.Loose; n++ {
+		f = s.fragments[f.parent.id()]
+	}
+	return f != nil && f.parent == nil
 }
 
 // nest corrects the requests of a fragment that are nested in one above it, or may be.
@@ -270,8 +284,7 @@ func (s *settling) placeBelow(f *fragment) {
 
 // entered returns the call.Serving that a fragment's top has entered. If more may be above a fragment that has no parent, it returns that one's top.
 func (s *settling) entered(f *fragment) (entered call.Serving, highest *end) {
-	const most = 64 // pieces, as they may form a cycle
-	for n := 0; n < most && f != nil && f.top != nil && f.parent != nil; n++ {
+	for n := 0; n < maxChain && f != nil && f.top != nil && f.parent != nil; n++ {
 		above := f.parent.Serving.Enter(&f.parent.Span, &f.top.Span)
 		if entered |= above; above&call.Exposed == 0 {
 			return entered, nil
