@@ -48,11 +48,11 @@ func (f *Fitter) detachStrays(trace uint64, spans []span.Skeleton) {
 // A client's server may be a root, or under the client's parent. A root server's client may be anywhere.
 func (f *Fitter) seeksTwin(spans []span.Skeleton, top int32) bool {
 	switch s := &spans[top]; {
-	case !f.cfg.CrossRegion:
+	case !f.cfg.CrossRegion || !mayShare(s):
 	case s.Kind == span.KindClient:
-		return !s.Database && !f.hasTwin(spans, top) && (mayShare(s) || f.unanswered(spans, top))
+		return !s.Database && !f.hasTwin(spans, top)
 	case s.Kind == span.KindServer:
-		return s.Parent == 0 && mayShare(s) && f.sharers[s.Service]
+		return s.Parent == 0 && f.sharers[s.Service]
 	}
 	return false
 }

@@ -20,12 +20,12 @@ Three cases outlasted the first fix. A root client was not joined with its serve
 
 A server under its client's parent is also marked, if that parent is itself in a call or in the server's service.
 
-**Cost.** Models of version 4. A client at the top of a piece ships its key. A span that is cut off ships a key, and its duration is dealt apart from its parent's. See [F10](F10-forgotten-parents.md) for the reserve.
+**Cost.** Models of version 4. A client at the top of a piece ships its key, unless it says whether its parent is remote, as OpenTelemetry's do. At first those did too if they got no answer, which filled a simulated spool. A span that is cut off ships a key, and its duration is dealt apart from its parent's. See [F10](F10-forgotten-parents.md) for the reserve.
 
 **Considered, or wrong at first.** Twice the three cases were left, as they seemed to need a key in the model for every root server. Asking from the client's side needs almost none.
 Cutting off every server under a span that is no client would have made fragments of all calls from services without client spans. The attributes that the Collector's Zipkin receiver adds were not used as a sign: senders that do not share ids get them too.
 With a key for every span, a claim on a root began to fit a fragment of the same trace that looked like it. A claim now says which it means.
 
-**What is left.** A client whose propagator sends no parent id makes its server a root. If that client has a parent, and no shard of the server's region has seen the service share an id, its call still counts only by its peer, as one that got no answer. Both ends then look like ordinary spans. Joining them takes an ask for every root server or for every unanswered client, which all 12 regions would have to receive.
+**What is left.** A client whose propagator sends no parent id makes its server a root. If that client has a parent or is OpenTelemetry's, and no shard of the server's region has seen the service share an id, its call still counts only by its peer, as one that got no answer. Both ends then look like ordinary spans. Joining them takes an ask for every root server or for every unanswered client, which all 12 regions would have to receive.
 
 **Tests.** `TestSharedIDsAreRightOrMarkedWhereverTheyAreCut` and `TestNoAnswerDependsOnWhereATraceWasCut` in `internal/center/query`. The latter no longer keeps clear of the three cases. Expected to fail: `TestAnUnknownServerThatWasNotToldItsParentIsJoined`.

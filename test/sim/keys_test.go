@@ -21,7 +21,10 @@ func TestKeysThatCannotBeSentPushBack(t *testing.T) {
 			var spans []*sentSpan
 			for n := range 1500 {
 				s := spanAt(minute<<16+n, time.Now())
-				s.odd = func(s ptrace.Span) { s.SetKind(ptrace.SpanKindClient) }
+				s.odd = func(s ptrace.Span) {
+					s.SetKind(ptrace.SpanKindClient)
+					s.SetFlags(1 << 8) // as OpenTelemetry does. A root client that may be Zipkin's has its key in the model
+				}
 				spans = append(spans, s)
 			}
 			w.oracle.add(spans...)
