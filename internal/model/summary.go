@@ -67,7 +67,7 @@ func (d *digest) write(w *entropy.Writer) {
 		slices.Sort(losses)
 		losses = slices.Compact(losses)
 	}
-	writeTexts(w, losses)
+	writeTexts(w, replaced(losses, treeLosses[:], shortLosses[:]))
 	w.Count(colSummary.In(6), len(d.flags))
 	for _, f := range d.flags {
 		w.Text(colSummary.In(5), f.service)
@@ -77,6 +77,20 @@ func (d *digest) write(w *entropy.Writer) {
 		}
 		writeWindows(w, slices.Sorted(maps.Keys(f.windows)), first(windows))
 	}
+}
+
+// shortLosses stand for treeLosses in a file. The smallest models must fit a full spool, with their flags.
+var shortLosses = [len(treeLosses)]string{"0", "1", "2", "3", "4", "5"}
+
+// replaced returns texts, with each that is among some in the place of its like among others.
+func replaced(texts, some, others []string) []string {
+	texts = slices.Clone(texts)
+	for i, text := range texts {
+		if at := slices.Index(some, text); at >= 0 {
+			texts[i] = others[at]
+		}
+	}
+	return texts
 }
 
 func first(windows []int64) int64 {
@@ -127,7 +141,7 @@ func (m *Model) readSummary(r *entropy.Reader) {
 		n[i] = float64(r.Uint(colSummary.In(3)))
 	}
 	s.TrimmedAttributes, s.TrimmedStacks, s.BadClocks = n[2]/max(n[0], 1), n[3]/max(n[1], 1), readTexts(r)
-	losses := readTexts(r)
+	losses := replaced(readTexts(r), shortLosses[:], treeLosses[:])
 	for n := r.Count(colSummary.In(6)); n > 0 && r.Err() == nil; n-- {
 		c := Coarsened{Service: r.Text(colSummary.In(5)), Error: errorAt(r.Below(colSummary.In(7), hist.FineScale+1))}
 		for _, what := range losses {

@@ -21,6 +21,6 @@ A full shard now remembers its flat pieces, so that their late children have cla
 
 **Cost.** The joins stay lost: their keys are what the link had no room for. A query of calls also reads the flags of coarsened windows for 15 minutes around it, and so does one of requests served. One flat fragment that may be a call marks the outgoing edges of every service in its window.
 
-**Considered, or wrong at first.** Marking every service with a flat span would mark all that are under a coarsened gateway, cut or not. At first a caller was marked only if its client spans and calls did not tally. That missed a caller without client spans, which no count can tell from a service that calls nobody. It also missed a late span that serves nothing, and an outer request that ends in a later window than its inner one. Fresh seeds of the property test then found a flat span between a call and its attempt, which left the call counted twice for its callee.
+**Considered, or wrong at first.** Marking every service with a flat span would mark all that are under a coarsened gateway, cut or not. At first a caller was marked only if its client spans and calls did not tally. That missed a caller without client spans, which no count can tell from a service that calls nobody. It also missed a late span that serves nothing, and an outer request that ends in a later window than its inner one. Fresh seeds of the property test then found a flat span between a call and its attempt, which left the call counted twice for its callee. The text of one more flag then took a simulated spool 14 bytes past its bound, so a model now has these flags as digits.
 
 **Tests.** `TestCutsUnderFlatSpansAreRightOrFlagged`, `TestAFlatProducerMarksTheWindowOfItsConsumers`, `TestAFlatAttemptIsPartOfItsCall`, `TestACallerWithoutClientSpansIsMarkedForItsFlatCallee` and `TestARequestIsFlaggedIfItsFlatOuterRequestEndsInALaterWindow` in `internal/center`; `TestNoUnflaggedAnswerDependsOnWhichSpansWereFlat` in `internal/center/query`.
