@@ -1,6 +1,6 @@
 # H8: regenerated spans get values that are not theirs
 
-**Status:** fixed. In models of version 2 the values cannot be mended, and are flagged.
+**Status:** open for models of version 2, and fixed for a shard that has no room.
 
 **Found by** a model's reading of the documents and the tests.
 
@@ -11,7 +11,8 @@
 **Fix.** In a table that did not count every span, every class has ordinals, and a span past its band's count gets no values. Such tables trade no cards, so each value comes as often as it was counted.
 A window that was applied before this change can still repeat a value that was constant in its row, as its guide has no ordinals for it.
 
-**Models of version 2.** One has a single pile for operations whose values look alike, so it is the same whichever of them had a rare value. No reader can tell them apart.
-A span is now flagged as coarsened if it is dealt from a pile that has several values and that another operation shares. Its values, and the flags of its window, are as they were.
+**What is left.** No fix is possible for a model of version 2. It has one pile for operations whose values look alike, so it is the same whichever of them had a rare value.
+We flagged each span that is dealt from a pile which has several values and is another operation's too. That marked 441 of the 511 spans of the first release's frozen model, and so changed its stored answers, which the frozen tests forbid. It was taken back.
+A search by such a value already says that it cannot know.
 
-**Tests.** `TestAnOldModelGivesAnOperationOnlyItsOwnValues` in `internal/model/attrs`, and `TestSpansThatFoundNoRoomGetNoValuesOfOthers` in `internal/model/values`. Both failed before.
+**Tests.** Expected to fail: `TestAnOldModelGivesAnOperationOnlyItsOwnValues` in `internal/model/attrs`. `TestSpansThatFoundNoRoomGetNoValuesOfOthers` in `internal/model/values` shows the fix.

@@ -96,19 +96,3 @@ func (t *Table) Causes() (causes []values.Cause) {
 	}
 	return causes
 }
-
-// MayMix reports whether an operation's spans are dealt from a pile that has several values, and is another operation's too.
-// The model does not say which of them had which.
-func (t *Table) MayMix(op int32, status span.Status) bool {
-	id := classID{op, 0}
-	if status == span.StatusError {
-		id.status = failedBit
-	}
-	c, found := slices.BinarySearchFunc(t.classes, id, func(c class, id classID) int { return c.compare(id) })
-	for k := 0; found && k < len(t.keys); k++ {
-		if pile := t.pile(&t.keys[k], c); len(pile) > 1 && uint64(pile.total()) > uint64(t.classes[c].count) {
-			return true
-		}
-	}
-	return false
-}

@@ -267,7 +267,6 @@ func (e *engine) dealValues() {
 		for i, f := range e.facts {
 			old, _ := must(f.op.service.Values()).(*attrs.Table)
 			e.targets[i] = attrs.Target{Span: &spans[i].Span, Table: old, Parent: f.parent, Op: f.op.number}
-			spans[i].Coarsened = spans[i].Coarsened || old != nil && old.MayMix(f.op.number, spans[i].Status)
 		}
 		e.old.Deal(e.targets, e.seed)
 	}
