@@ -29,6 +29,23 @@ func (s *system) centers() []cluster.Process { return s.Select(pki.Center, "") }
 // audited runs faults under the independent audit, which judges every answer of every center meanwhile.
 // Unless data may be lost, a light workload runs beside it, and is checked too.
 func (s *system) audited(cfg audit.Config, faults func(*audit.Audit)) *audit.Record {
+	a := s.startAudit(cfg)
+	stopLoad := s.loadBeside()
+	time.Sleep(settle)
+	s.t.Log("the faults begin at", time.Now().UTC().Format(time.TimeOnly))
+	faults(a)
+	s.t.Log("the faults end at", time.Now().UTC().Format(time.TimeOnly))
+	time.Sleep(2 * window)
+	stopLoad()
+
+	record, held := s.finishAudit(a)
+	if held && !cfg.MayLose {
+		s.check(check.Config{OtherSenders: true})
+	}
+	return record
+}
+
+func (s *system) startAudit(cfg audit.Config) *audit.Audit {
 	cfg.Window, cfg.Grace, cfg.MaxError = window, grace, 0.011
 	for _, n := range s.Select(pki.Edge, "") {
 		cfg.Edges = append(cfg.Edges, audit.Edge{Region: n.Region, GRPC: n.OTLPGRPC, HTTP: n.HTTP})
@@ -40,25 +57,20 @@ func (s *system) audited(cfg audit.Config, faults func(*audit.Audit)) *audit.Rec
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	stopLoad := s.loadBeside()
-	time.Sleep(settle)
-	s.t.Log("the faults begin at", time.Now().UTC().Format(time.TimeOnly))
-	faults(a)
-	s.t.Log("the faults end at", time.Now().UTC().Format(time.TimeOnly))
-	time.Sleep(2 * window)
-	stopLoad()
+	return a
+}
 
+// finishAudit fails the test unless every promise held.
+func (s *system) finishAudit(a *audit.Audit) (record *audit.Record, held bool) {
 	ctx, cancel := context.WithTimeout(s.t.Context(), 3*time.Minute)
 	defer cancel()
-	record := a.Finish(ctx)
+	record = a.Finish(ctx)
 	violations := audit.Judge(record)
 	if s.t.Log("\n", audit.Report(record, violations)); len(violations) > 0 {
 		s.t.Error("the audit found a broken promise")
-	} else if !cfg.MayLose {
-		s.check(check.Config{OtherSenders: true})
 	}
 	s.keep(record)
-	return record
+	return record, len(violations) == 0
 }
 
 // loadBeside sends a light workload until the returned function is called.

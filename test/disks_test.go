@@ -10,10 +10,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/testenv"
 	"tracefold/internal/tools/cluster"
 	"tracefold/test/audit"
@@ -72,39 +74,52 @@ func TestEveryFileOfARunningNodeDamaged(t *testing.T) {
 	})
 }
 
-// moveToSmallDisk restarts a node on a file system of its own. That takes root, on Linux.
+// moveToSmallDisk restarts a node on a file system of its own.
 func (s *system) moveToSmallDisk(n cluster.Process) {
 	s.kill(n)
+	s.mountSmallDisk(n)
+	s.restart(n)
+}
+
+func (s *system) mountSmallDisk(n cluster.Process) {
+	s.mount(n, "-t", "tmpfs", "-o", "size=600m", "tmpfs")
+}
+
+// mount puts a stopped node's files on a new file system. That takes root, on Linux.
+func (s *system) mount(n cluster.Process, args ...string) {
 	saved := filepath.Join(s.t.TempDir(), "data")
 	s.must(os.CopyFS(saved, os.DirFS(n.DataDir)))
-	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=600m", "tmpfs", n.DataDir).CombinedOutput(); err != nil {
+	if out, err := exec.Command("mount", append(args, n.DataDir)...).CombinedOutput(); err != nil {
 		testenv.Lacks(s.t, "cannot mount a small disk: %v: %s", err, out)
 	}
 	s.t.Cleanup(func() { s.must(exec.Command("umount", "--lazy", n.DataDir).Run()) })
 	s.must(os.CopyFS(n.DataDir, os.DirFS(saved)))
-	s.restart(n)
 }
 
-// fill takes every free byte of the nodes' disks, and keeps taking what comes free, for d.
+// fill keeps the nodes' disks full for d.
 func (s *system) fill(d time.Duration, nodes ...cluster.Process) {
-	var files []*os.File
+	defer s.keepFull(nodes...)()
+	time.Sleep(d)
+}
+
+// keepFull takes every free byte of the nodes' disks, and keeps taking what comes free.
+func (s *system) keepFull(nodes ...cluster.Process) (lift func()) {
+	ctx, stop := context.WithCancel(s.t.Context())
+	var fillers sync.WaitGroup
 	for _, n := range nodes {
 		file, err := os.Create(filepath.Join(n.DataDir, "filler"))
 		s.must(err)
-		files = append(files, file)
-	}
-	block := make([]byte, 1<<20)
-	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(time.Second) {
-		for _, file := range files {
-			for err := error(nil); err == nil; {
-				_, err = file.Write(block)
+		fillers.Go(func() {
+			for block, more := make([]byte, 1<<20), true; more; more = clock.Sleep(ctx, time.Second) {
+				for err := error(nil); err == nil; {
+					_, err = file.Write(block)
+				}
 			}
-		}
+			s.must(file.Close())
+			s.must(os.Remove(file.Name()))
+		})
 	}
-	for _, file := range files {
-		s.must(file.Close())
-		s.must(os.Remove(file.Name()))
-	}
+	return func() { stop(); fillers.Wait() }
 }
 
 func TestFullDisks(t *testing.T) {
@@ -121,18 +136,24 @@ func TestFullDisks(t *testing.T) {
 	}
 }
 
-// failSyncs makes every fsync of the nodes fail for d. That takes strace, and the right to use it.
+// failSyncs makes every fsync of the nodes fail for d.
 func (s *system) failSyncs(d time.Duration, nodes ...cluster.Process) {
-	args := []string{"-f", "-qq", "-o", os.DevNull, "-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:error=EIO"}
+	var args []string
 	for _, n := range nodes {
 		args = append(args, "-p", strconv.Itoa(n.PID))
 	}
+	s.failCalls(d, "fsync,fdatasync", args...)
+}
+
+// failCalls makes those system calls fail for d, where strace's args select them. That takes the right to use it.
+func (s *system) failCalls(d time.Duration, calls string, args ...string) {
 	ctx, cancel := context.WithTimeout(s.t.Context(), d)
 	defer cancel()
+	args = append(args, "-f", "-qq", "-o", os.DevNull, "-e", "trace="+calls, "-e", "inject="+calls+":error=EIO")
 	cmd := exec.CommandContext(ctx, testenv.Program(s.t, "strace"), args...)
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
-	if out, err := cmd.CombinedOutput(); ctx.Err() == nil {
-		testenv.Lacks(s.t, "cannot make fsync fail: %v: %s", err, out)
+	if out, err := cmd.CombinedOutput(); err != nil && ctx.Err() == nil {
+		testenv.Lacks(s.t, "cannot make %s fail: %v: %s", calls, err, out)
 	}
 }
 

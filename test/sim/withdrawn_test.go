@@ -79,6 +79,7 @@ func TestADamagedEntryOfAHeldModelStopsNoCommit(t *testing.T) {
 		key := fmt.Sprintf("spool/entry/%020d", w.spoilNextModel().UnixNano())
 		_, err := w.edges[0].member.Load().Txn(w.t.Context(), nil, coord.Put(key, []byte("damaged")))
 		w.must(err)
+		synctest.Wait() // as in spoilNextModel
 		w.center.heal()
 		time.Sleep(4 * time.Minute)
 		w.settle()

@@ -2,6 +2,7 @@ package coord
 
 import (
 	"context"
+	"log/slog"
 
 	"tracefold/internal/base/clock"
 )
@@ -25,6 +26,7 @@ func (c *Cluster) Lead(ctx context.Context, role string, fn func(ctx context.Con
 	}
 	for c.await(ctx, free) {
 		if rev, _ := c.backend.txn(ctx, []Cond{Unchanged(key, seen.rev)}, []Op{me.put(key)}); rev != 0 {
+			slog.Info("Took a role", "role", role)
 			term, end := within(ctx, sure)
 			fn(term, Unchanged(key, rev))
 			end()
