@@ -36,6 +36,13 @@ func (a *Appender) Extend(n int) []byte {
 	return a.buf[size-n : size : size]
 }
 
+// SetStart notes that the file's first bytes were overwritten, since Flush writes its first block again until that is full.
+func (a *Appender) SetStart(start []byte) {
+	if a.base == 0 {
+		copy(a.buf, start)
+	}
+}
+
 // Padded is the length of the file after a Flush with a trailer of that size.
 func (a *Appender) Padded(trailer int) int64 {
 	return (a.Size() + int64(trailer) + Block - 1) &^ (Block - 1)

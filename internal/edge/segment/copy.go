@@ -18,28 +18,18 @@ import (
 type copyState struct {
 	// Intact is a frame boundary up to which the copy is synced and not known to be damaged.
 	Intact int64 `json:"i,omitempty"`
-	// Claim is at least as much as the holder ever confirmed, as far as End shows. Intact <= Claim.
-	Claim int64  `json:"c,omitempty"`
-	End   ending `json:"e,omitempty"`
+	// Claim is at least as much as the holder ever confirmed, if it is Proven. Intact <= Claim.
+	Claim int64 `json:"c,omitempty"`
+	// Proven says that this process wrote the copy, or that its file says how much was confirmed and is that long.
+	Proven bool `json:"p,omitempty"`
 	// Unread says that an I/O error hides what follows Intact. It may be sound.
 	Unread bool `json:"u,omitempty"`
 	// Final says that the copy will never take another append.
 	Final bool `json:"f,omitempty"`
 }
 
-// ending says whether a copy still ends where its holder last confirmed. After a restart only the file can tell.
-type ending int
-
-const (
-	endMissing ending = iota // there is no file, it has no header, or it is shorter than its header says
-	endTorn                  // a crash in a write leaves it so, but so does the loss of its last second
-	endProven                // this process wrote it, or it ends in a trailer, or it is a bare header
-)
-
-// localCopy is one segment's file on this node. Its header or its trailer holds
-// the synced length, which is never too high: a bad frame below it is damage.
-// A crash can leave it one sync behind, so one above it is a torn tail only if
-// it looks like one.
+// localCopy is one segment's file on this node. Frames are synced, then the header is synced with their
+// end, and only then are they confirmed. So a bad frame below that length is damage, and one above it a torn tail.
 type localCopy struct {
 	h  *holder
 	id ID
@@ -52,7 +42,6 @@ type localCopy struct {
 	loaded    bool          // if recovered: its header and trailer have been read
 	hidden    int64         // what state.Intact was before an I/O error
 	removed   bool
-	marked    time.Time // when the header was written
 
 	mu       sync.Mutex
 	state    copyState
@@ -76,7 +65,7 @@ func (c *localCopy) snapshot() (state copyState, synced int64) {
 }
 
 // syncedFor returns how much of the copy can be read, for one who needs it up to an offset.
-// After a power loss the header lags, so a copy that may have that much is scanned first.
+// After a power loss the header may lag, so a copy that may have that much is scanned first.
 func (c *localCopy) syncedFor(ctx context.Context, to int64) int64 {
 	if state, synced := c.snapshot(); synced < to && to <= state.Claim {
 		_ = c.exclusive(ctx, func() error { // if it fails, the copy stays short
@@ -145,30 +134,29 @@ func (c *localCopy) grow(size int64) {
 	}
 }
 
-// mark writes the header. It becomes durable with the next sync.
+// mark writes and syncs the header. It opens the file anew, and so notices if that was deleted.
 func (c *localCopy) mark(synced int64) error {
 	f, err := c.h.fs.Append(c.path())
 	if err != nil {
 		return err
 	}
-	c.marked = time.Now()
-	_, err = f.WriteAt(appendMark(nil, fileFormat, synced), 0)
+	if _, err = f.WriteAt(appendMark(nil, fileFormat, synced), 0); err == nil {
+		err = f.Sync()
+	}
 	return errors.Join(err, f.Close())
 }
 
 // sync makes the copy intact up to end. The caller must just have written all
 // from state.Intact to there: after a failed sync the kernel may call pages
 // clean that never reached the disk, so only a new write can be trusted.
-func (c *localCopy) sync(f vfs.File, end int64, mark bool) error {
+func (c *localCopy) sync(f vfs.File, end int64) error {
 	if err := f.Sync(); err != nil {
 		return err
 	}
 	_, synced := c.snapshot()
 	synced = max(synced, end)
-	if mark {
-		if err := c.mark(synced); err != nil {
-			return err
-		}
+	if err := c.mark(synced); err != nil {
+		return err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -178,9 +166,6 @@ func (c *localCopy) sync(f vfs.File, end int64, mark bool) error {
 	return nil
 }
 
-// markEvery is how far the header may lag. It counts only if the trailer is lost.
-const markEvery = time.Second
-
 // append writes and syncs the frames from the writer, which were last added to out.
 func (c *localCopy) append(f vfs.File, out *vfs.Appender, frames []byte) error {
 	state, from := c.snapshot()
@@ -189,12 +174,13 @@ func (c *localCopy) append(f vfs.File, out *vfs.Appender, frames []byte) error {
 	}
 	to := from + int64(len(frames))
 	end, run := trailer{from, to}.bytes(c.id), newRun(from, frames)
+	out.SetStart(appendMark(nil, fileFormat, from))
 	c.grow(out.Padded(len(end)))
 	if err := out.Flush(end); err != nil {
 		return err
 	}
 	syncs.Inc()
-	if err := c.sync(f, to, time.Since(c.marked) >= markEvery); err != nil {
+	if err := c.sync(f, to); err != nil {
 		return err
 	}
 	c.remember(run)
@@ -245,5 +231,5 @@ func (c *localCopy) extend(from int64, runs iter.Seq2[[]byte, error]) error {
 	if end == from {
 		return failure
 	}
-	return errors.Join(failure, c.sync(f, end, true))
+	return errors.Join(failure, c.sync(f, end))
 }

@@ -47,15 +47,18 @@ func recovered(t *testing.T, disk vfs.FS) copyState {
 
 // Wherever power cuts a write, all that was confirmed is there, and no more is claimed than is there.
 func TestATornWriteLeavesNoDoubt(t *testing.T) {
-	for seed := range uint64(3000) {
+	for seed := range uint64(6000) {
 		disk := vfs.NewMem()
 		c, add := appending(t, disk)
 		if err := errors.Join(add(int(seed*7%9000)), add(int(seed*13%5000))); err != nil {
 			t.Fatal(err)
 		}
+		sound := seed % 2 // syncs: that of the frames comes before that of the header
 		disk.SetFault(func(op vfs.Op, _ string) error {
-			if op == vfs.OpSync {
+			if op == vfs.OpSync && sound == 0 {
 				disk.Crash(seed)
+			} else if op == vfs.OpSync {
+				sound--
 			}
 			return nil
 		})
@@ -63,13 +66,14 @@ func TestATornWriteLeavesNoDoubt(t *testing.T) {
 			t.Fatal("confirmed a frame after the crash")
 		}
 		disk.SetFault(nil)
-		if got := recovered(t, disk); got.Intact < c.synced || got.Claim != got.Intact {
+		if got := recovered(t, disk); got.Intact < c.synced || got.Claim != got.Intact || !got.Proven {
 			t.Fatalf("seed %d: confirmed %d, recovered %+v", seed, c.synced, got)
 		}
 	}
 }
 
-// The header is written seldom, so only the trailer shows that these frames were synced.
+const sector = 512
+
 func TestABlankSectorBeforeTheLastWriteIsDamage(t *testing.T) {
 	disk := vfs.NewMem()
 	c, add := appending(t, disk)
@@ -97,7 +101,7 @@ func TestARealFileIsReadWhileItGrows(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if got := recovered(t, disk); got != (copyState{Intact: c.synced, Claim: c.synced, End: endProven, Final: true}) {
+	if got := recovered(t, disk); got != (copyState{Intact: c.synced, Claim: c.synced, Proven: true, Final: true}) {
 		t.Errorf("confirmed %d, recovered %+v", c.synced, got)
 	}
 }

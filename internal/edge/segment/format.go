@@ -19,8 +19,7 @@ import (
 const MaxFrame = 256 << 20
 
 const (
-	frameHeader = 12 // length and two checksums
-	sector      = 512
+	frameHeader = 12                 // length and two checksums
 	markSize    = codec.Overhead + 8 // a wrapped offset
 	readAhead   = 1 << 20
 	unbounded   = math.MaxInt64
@@ -53,8 +52,8 @@ func readMark(r io.Reader, f codec.Format) (int64, error) {
 	return offset, nil
 }
 
-// trailer ends the padding of a write from a writer's stream. It says what the header
-// would, without a write of its own: the copy is synced up to from, and is being written up to to.
+// trailer ends the padding of a write from a writer's stream. It stands in for a header
+// that is damaged: the copy is synced up to from, and is being written up to to.
 type trailer struct{ from, to int64 }
 
 // A trailer follows a blank frame header, so the frames are seen to end. Its checksum is tied to the
@@ -117,62 +116,6 @@ func intactPrefix(id ID, offset int64, b []byte) int {
 	}
 	return n
 }
-
-// isTorn reports whether the bad frame at offset, in a copy that ends at end,
-// never reached the disk whole: it is cut short, or a sector of it is blank.
-// Any other bad frame may have been synced, confirmed and then damaged.
-func isTorn(file io.ReaderAt, id ID, offset, end int64) (bool, error) {
-	if end-offset < frameHeader {
-		return true, nil
-	}
-	b := make([]byte, frameHeader)
-	if _, err := file.ReadAt(b, markSize+offset); err != nil {
-		return false, err
-	}
-	if !hasHeader(id, offset, b) {
-		return isBlank(b), nil
-	}
-	if frameSize(b) > end-offset {
-		return true, nil
-	}
-	b = make([]byte, frameSize(b))
-	if _, err := file.ReadAt(b, markSize+offset); err != nil {
-		return false, err
-	}
-	for at := int(-(markSize + offset) & (sector - 1)); at+sector <= len(b); at += sector {
-		if isBlank(b[at : at+sector]) {
-			return true, nil
-		}
-	}
-	return false, nil
-}
-
-// mostGarbage is the longest tail that isGarbage searches.
-const mostGarbage = 16 << 20
-
-// isGarbage reports whether all that follows the bad frame at offset is of no write to this copy: there is something,
-// but no frame's header, nor the blank one that ends a write. Damage to a synced frame would leave one of those.
-func isGarbage(file io.ReaderAt, id ID, offset, end int64) (bool, error) {
-	if end-offset > mostGarbage {
-		return false, nil
-	}
-	b := make([]byte, end-offset)
-	if _, err := file.ReadAt(b, markSize+offset); err != nil {
-		return false, err
-	}
-	next := int64(frameHeader)
-	if hasHeader(id, offset, b) {
-		next = frameSize(b)
-	}
-	for at := next; at+frameHeader <= int64(len(b)); at++ {
-		if isBlank(b[at:at+frameHeader]) || hasHeader(id, offset+at, b[at:]) {
-			return false, nil
-		}
-	}
-	return next+frameHeader <= int64(len(b)), nil
-}
-
-func isBlank(b []byte) bool { return bytes.Count(b, []byte{0}) == len(b) }
 
 var readBuffers = sync.Pool{New: func() any { return new([readAhead]byte) }}
 

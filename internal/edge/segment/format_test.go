@@ -4,8 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/hex"
-	"slices"
-	"strings"
 	"testing"
 
 	"tracefold/internal/node/coord"
@@ -50,35 +48,11 @@ func TestFrameIsValidOnlyInItsPlace(t *testing.T) {
 	}
 }
 
-func TestOnlyShortOrBlankFramesAreTorn(t *testing.T) {
-	frame := sampleFrames(strings.Repeat("x", 3*sector))
-	change := func(from, to int, b byte) []byte {
-		return slices.Replace(bytes.Clone(frame), from, to, bytes.Repeat([]byte{b}, to-from)...)
-	}
-	for name, c := range map[string]struct {
-		tail []byte
-		torn bool
-	}{
-		"half a header": {frame[:5], true},
-		"half a frame":  {frame[:100], true},
-		"zeros":         {make([]byte, 40), true},
-		"a hole":        {change(sector-markSize, 2*sector-markSize, 0), true},
-		"a bad length":  {change(2, 3, 1), false},
-		"a bad payload": {change(700, 701, 0), false},
-	} {
-		file := append(appendMark(nil, fileFormat, 0), c.tail...)
-		if torn, err := isTorn(bytes.NewReader(file), sampleID, 0, int64(len(c.tail))); torn != c.torn || err != nil {
-			t.Errorf("%s: torn is %v, error %v", name, torn, err)
-		}
-	}
-}
-
 func FuzzFile(f *testing.F) {
 	f.Add(sampleFile())
 	f.Fuzz(func(t *testing.T, file []byte) {
 		_, _ = readMark(bytes.NewReader(file), fileFormat)
 		body := file[min(len(file), markSize):]
-		_, _ = isTorn(bytes.NewReader(file), sampleID, 0, int64(len(body)))
 		var got []byte
 		for run, err := range readRuns(bytes.NewReader(file), sampleID, 0, int64(len(body))) {
 			if err != nil && !isDamage(err) {

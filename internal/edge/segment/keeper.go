@@ -276,7 +276,7 @@ func (k *Keeper) bounds(t *tracked) (synced, bound int64) {
 			answers[id] = n.Copies[t.id]
 		}
 	}
-	return largest(intact, t.quorum()), t.ackedAtMost(answers, endProven)
+	return largest(intact, t.quorum()), t.ackedAtMost(answers)
 }
 
 // rank orders t's holders for a reader, and returns how much the best one has.

@@ -288,7 +288,7 @@ func TestTornTailIsToldFromDamage(t *testing.T) {
 		simulate(t, 3, Options{}, func(r *region) {
 			id, holders := r.written(r.machines[1])
 			holders[0].destroy()
-			holders[1].cutPower(0) // the header lags the last frame
+			holders[1].cutPower(0)
 			f, err := holders[1].disk.Append(holders[1].file(id))
 			if err != nil {
 				r.Fatal(err)
@@ -300,9 +300,11 @@ func TestTornTailIsToldFromDamage(t *testing.T) {
 				r.Fatal(err)
 			}
 			holders[1].start()
-			r.awaitState(35*time.Second, id, "stuck while the writer may return", func(s State) bool { return s.Stuck })
-			holders[0].start()
-			if s := r.awaitState(25*time.Second, id, "closed", closed); s.Lost != damaged {
+			if damaged {
+				r.awaitState(35*time.Second, id, "stuck while the writer may return", func(s State) bool { return s.Stuck })
+				holders[0].start()
+			}
+			if s := r.awaitState(25*time.Second, id, "closed", closed); s.Lost != damaged || !damaged && s.Length != 11*sentFrame {
 				r.Errorf("damaged is %v: %+v", damaged, s)
 			}
 			r.drain()

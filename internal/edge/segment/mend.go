@@ -188,9 +188,7 @@ func (m *mend) close(ctx context.Context) error {
 	if err := m.fenceAll(ctx); err != nil {
 		return err
 	}
-	// The claims cannot grow now. A torn end is believed only once no other holder can tell more.
-	bound := max(m.ackedAtMost(m.copies, endTorn), m.reported)
-	proven := m.ackedAtMost(m.copies, endProven)
+	bound := max(m.ackedAtMost(m.copies), m.reported) // the claims cannot grow now
 	if bound == unbounded && m.awaited() {
 		return errAwaited
 	}
@@ -208,11 +206,6 @@ func (m *mend) close(ctx context.Context) error {
 		m.Lost = true
 		return m.closeAt(ctx, kept)
 	}
-	if length < proven {
-		if err := m.hopeless(ctx, nil); err != nil {
-			return err
-		}
-	}
 	if length > 0 && len(m.having(length)) < m.least && !m.Abandoned {
 		return cmp.Or(err, errAwaited)
 	}
@@ -224,7 +217,7 @@ func (m *mend) close(ctx context.Context) error {
 func (m *mend) agreed() (int64, bool) {
 	length := m.longest()
 	same := count(m.Holders, func(id string) bool {
-		return m.copies[id] == copyState{Intact: length, Claim: length, End: endProven, Final: true}
+		return m.copies[id] == copyState{Intact: length, Claim: length, Proven: true, Final: true}
 	})
 	return length, same == len(m.Holders) && length >= m.reported && len(m.strays) == 0
 }

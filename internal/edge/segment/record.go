@@ -45,12 +45,12 @@ func (r record) id() ID { return ID(fmt.Sprintf("%s-%d", r.Writer, r.Seq)) }
 func (r record) quorum() int { return min(quorum, len(r.Holders)) }
 
 // ackedAtMost bounds what was acknowledged of an open segment, since such a frame is in the claims
-// of a quorum. It takes the holders that answered, and believes the claims whose End is at least trusted.
-func (r record) ackedAtMost(answers map[string]copyState, trusted ending) int64 {
+// of a quorum. It takes the holders that answered.
+func (r record) ackedAtMost(answers map[string]copyState) int64 {
 	var claims []int64
 	for _, id := range r.Holders {
 		c, answered := answers[id]
-		if !answered || c.End < trusted && slices.Contains(r.Started, id) {
+		if !answered || !c.Proven && slices.Contains(r.Started, id) {
 			c.Claim = unbounded
 		}
 		claims = append(claims, c.Claim)

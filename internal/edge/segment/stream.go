@@ -108,13 +108,7 @@ func (n *Node) hold(ctx context.Context, t target, stream feed) {
 		return
 	}
 	defer func() {
-		_ = c.exclusive(n.life, func() error { // without the header, a restart has to scan the last frames
-			c.finish()
-			if _, synced := c.snapshot(); synced > 0 {
-				return c.mark(synced)
-			}
-			return nil
-		})
+		_ = c.exclusive(n.life, func() error { c.finish(); return nil }) // a copy that is gone needs no end
 	}()
 	f, err := n.startCopy(ctx, c, stream)
 	if err == nil {
@@ -141,7 +135,7 @@ func (n *Node) startCopy(ctx context.Context, c *localCopy, stream feed) (f vfs.
 	err = c.exclusive(ctx, func() error {
 		c.mu.Lock()
 		final := c.state.Final
-		c.stream, c.state.End = stream, endProven
+		c.stream, c.state.Proven = stream, true
 		c.mu.Unlock()
 		if final {
 			return errFinal

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tracefold/internal/base/vfs"
-	"tracefold/internal/testenv"
 )
 
 // As TestTornTailIsToldFromDamage, but the writer returns with its disk. So nothing is lost either way.
@@ -15,7 +14,7 @@ func TestABadTailWaitsForAWriterThatReturns(t *testing.T) {
 		simulate(t, 3, Options{}, func(r *region) {
 			id, holders := r.written(r.machines[1])
 			holders[0].kill()
-			holders[1].cutPower(0) // the header lags the last frame
+			holders[1].cutPower(0)
 			if damaged {
 				holders[1].disk.Flip(holders[1].file(id), markSize+11*sentFrame-1) // the last frame's last byte
 			} else {
@@ -23,7 +22,7 @@ func TestABadTailWaitsForAWriterThatReturns(t *testing.T) {
 			}
 			holders[1].start()
 			s := r.awaitState(35*time.Second, id, "settled", func(s State) bool { return s.Closed || s.Stuck })
-			if s.Closed || s.Lost || (s.Length == 11*sentFrame) == damaged { // sound frames count meanwhile
+			if s.Closed == damaged || s.Lost || (s.Length == 11*sentFrame) == damaged { // a torn tail hides nothing
 				r.Errorf("damaged is %v, and the writer is down: %+v", damaged, s)
 			}
 			r.net.Heal()
@@ -77,17 +76,45 @@ func TestGarbageInATornTailIsNoLoss(t *testing.T) {
 }
 
 func TestTheLossOfAFilesLastFramesIsReported(t *testing.T) {
-	testenv.KnownBug(t, "A18")
-	simulate(t, 1, Options{}, func(r *region) {
-		r.oracle.allowLoss()
-		m := r.machines[0]
-		r.mustSend(m, 5)
-		id, _ := r.active(m)
-		r.cutPower()
-		m.cut(id, markSize+4*sentFrame)
-		m.start()
-		if s := r.awaitState(35*time.Second, id, "closed", closed); !s.Lost {
-			r.Errorf("5 frames were acknowledged: %+v", s)
-		}
-	})
+	const last = markSize + 4*sentFrame
+	for name, lose := range map[string]func([]byte) []byte{
+		"cut before the last frame": func(b []byte) []byte { return b[:last] },
+		"cut inside it":             func(b []byte) []byte { return b[:last+sentFrame-1] },
+		"zeros from it on":          func(b []byte) []byte { clear(b[last:]); return b },
+		"it and the header damaged": func(b []byte) []byte { b[markSize-1]++; b[last+50]++; return b },
+	} {
+		simulate(t, 1, Options{}, func(r *region) {
+			r.oracle.allowLoss()
+			if s := r.closedAfter(lose); !s.Lost {
+				r.Errorf("%s: 5 frames were acknowledged: %+v", name, s)
+			}
+		})
+	}
+}
+
+func TestDamageBesideTheFramesIsNoLoss(t *testing.T) {
+	for name, damage := range map[string]func([]byte) []byte{
+		"no padding":         func(b []byte) []byte { return b[:markSize+5*sentFrame] },
+		"the trailer":        func(b []byte) []byte { b[len(b)-1]++; return b },
+		"the header":         func(b []byte) []byte { b[markSize-1]++; return b },
+		"a header that lags": func(b []byte) []byte { appendMark(b[:0], fileFormat, sentFrame); return b }, // as earlier releases left it
+	} {
+		simulate(t, 1, Options{}, func(r *region) {
+			if s := r.closedAfter(damage); s.Lost || s.Length != 5*sentFrame {
+				r.Errorf("%s: %+v", name, s)
+			}
+			r.drain()
+		})
+	}
+}
+
+// closedAfter has a lone node acknowledge five frames, lose power, and start with a changed file.
+func (r *region) closedAfter(change func([]byte) []byte) State {
+	m := r.machines[0]
+	r.mustSend(m, 5)
+	id, _ := r.active(m)
+	r.cutPower()
+	m.rewrite(id, change)
+	m.start()
+	return r.awaitState(35*time.Second, id, "closed", closed)
 }

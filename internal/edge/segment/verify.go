@@ -48,7 +48,7 @@ func (c *localCopy) load() error {
 		return unlessDamage(err)
 	}
 	defer f.Close()
-	synced, headerErr := readMark(io.NewSectionReader(f, 0, markSize), fileFormat) // if it is bad, the frames decide
+	synced, headerErr := readMark(io.NewSectionReader(f, 0, markSize), fileFormat)
 	t, ends, trailerErr := readTrailer(f, c.id, c.size)
 	if err := cmp.Or(unlessDamage(headerErr), unlessDamage(trailerErr)); err != nil {
 		return err
@@ -56,21 +56,17 @@ func (c *localCopy) load() error {
 	c.loaded = true
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if ends {
+		synced = max(synced, t.from)
+	}
 	c.synced = max(c.synced, synced)
-	switch {
-	case ends:
-		c.synced, c.state.End = max(c.synced, t.from), endProven
-	case headerErr != nil || synced > c.size-markSize:
-		c.state.End = endMissing
-	case c.size == markSize:
-		c.state.End = endProven
-	default:
-		c.state.End = endTorn
+	if c.synced <= c.size-markSize {
+		c.state.Intact, c.state.Proven = c.synced, ends || headerErr == nil
+	}
+	if ends && headerErr != nil { // the last write may have been confirmed too
+		c.synced = max(c.synced, t.to)
 	}
 	c.state.Claim = max(c.state.Claim, c.synced)
-	if c.synced <= c.size-markSize {
-		c.state.Intact = c.synced
-	}
 	return nil
 }
 
@@ -88,10 +84,6 @@ func (c *localCopy) verify() error {
 		unread = cmp.Or(unread, unlessDamage(err))
 		intact += int64(len(run))
 	}
-	torn := false
-	if unread == nil && c.recovered && synced <= intact && intact < end {
-		torn, unread = c.tornAt(intact, end)
-	}
 	if unread != nil && !errors.Is(unread, syscall.EIO) { // it says nothing of the disk
 		return unread
 	}
@@ -105,15 +97,15 @@ func (c *localCopy) verify() error {
 		damagedCopies.Inc()
 	}
 	if intact > synced {
-		// The header lags after a power loss, so these frames may have been confirmed.
+		// A crash came before their header. Earlier releases confirmed such frames.
 		if err := c.extend(synced, c.read(synced, intact)); err != nil {
 			return err
 		}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if torn {
-		c.state.Claim = intact
+	if c.recovered && unread == nil { // the rest is padding, or a torn tail
+		c.state.Claim = max(intact, synced)
 	}
 	c.state.Intact, c.state.Unread = intact, unread != nil
 	if unread != nil {
@@ -122,22 +114,4 @@ func (c *localCopy) verify() error {
 		c.recovered, c.hidden, c.verified = false, 0, time.Now()
 	}
 	return nil
-}
-
-// tornAt reports whether what follows the intact frames was never synced, if the file has lost nothing.
-func (c *localCopy) tornAt(intact, end int64) (bool, error) {
-	f, err := c.h.fs.Open(c.path())
-	if err != nil {
-		return false, unlessDamage(err)
-	}
-	defer f.Close()
-	t, ends, err := readTrailer(f, c.id, c.size)
-	if err != nil || ends && intact >= t.to { // a later write would have replaced it
-		return err == nil, unlessDamage(err)
-	}
-	torn, err := isTorn(f, c.id, intact, end)
-	if !torn && !ends && err == nil {
-		torn, err = isGarbage(f, c.id, intact, end)
-	}
-	return torn, unlessDamage(err)
 }

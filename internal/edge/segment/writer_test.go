@@ -210,7 +210,7 @@ func TestSyncsFollowTheBeatAndIdleWritersDoNothing(t *testing.T) {
 		tr := r.load(time.Millisecond, r.machines[0])
 		time.Sleep(6 * time.Second)
 		r.expect(tr, 20*time.Millisecond)
-		if n := syncs.Load(); n > 2*400+30+10 {
+		if n := syncs.Load(); n > 2*(2*400+30+10) { // the frames, and then the header
 			r.Errorf("%d syncs for 400 beats; the third copy should take 30", n)
 		}
 		r.drain()
