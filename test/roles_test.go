@@ -61,10 +61,14 @@ func TestARolesHolderFails(t *testing.T) {
 func failHolder(t *testing.T, r role, f fault) {
 	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
 	group, strikes := r.group(s), map[string]func() func(){}
-	ready := slices.Clone(group)
-	s.kill(group...)
-	for i, n := range group {
-		ready[i], strikes[n.Name] = f(s, n, r)
+	ready := slices.Clone(s.Nodes)
+	s.kill(s.Nodes...)
+	s.wipe(s.Nodes...) // to move their files would count as a restore
+	for i, n := range ready {
+		if slices.ContainsFunc(group, func(member cluster.Process) bool { return member.Name == n.Name }) {
+			s.must(os.Mkdir(n.DataDir, 0o700))
+			ready[i], strikes[n.Name] = f(s, n, r)
+		}
 	}
 	s.restart(ready...)
 	a := s.startAudit(audit.Config{})

@@ -10,11 +10,17 @@ import (
 	"tracefold/internal/node/coord"
 )
 
-const keepInterval = 10 * time.Second
+const (
+	keepInterval = 10 * time.Second
+	// giveWayAfter is how long a step may keep failing before another node tries. The fault may be this one's, such as its network.
+	giveWayAfter = 30 * time.Second
+)
 
-// keep runs on the node that holds the keeper's role.
+// keep runs on the node that holds the keeper's role. To give way it lets each step finish, or a slow one might never.
 func (l *Ledger) keep(ctx context.Context, fence coord.Cond) {
 	var jobs sync.WaitGroup
+	term, giveWay := context.WithCancel(ctx)
+	defer giveWay()
 	defer jobs.Wait()
 	// A step reports whether there may be more to do at once.
 	steps := map[string]func(context.Context, coord.Cond) (more bool, err error){
@@ -23,14 +29,20 @@ func (l *Ledger) keep(ctx context.Context, fence coord.Cond) {
 	}
 	for name, step := range steps {
 		jobs.Go(func() {
-			for ctx.Err() == nil {
+			for worked := time.Now(); term.Err() == nil; {
 				rev := l.Cached().rev
 				more, err := step(ctx, fence)
 				if err != nil && ctx.Err() == nil {
 					slog.Warn("cannot "+name, "err", err)
 				}
-				if err != nil || !more || !l.movedPast(ctx, rev) {
-					l.rest(ctx, rev)
+				if err == nil {
+					worked = time.Now()
+				} else if term.Err() == nil && time.Since(worked) >= giveWayAfter && len(l.cluster.Live()) > 1 {
+					slog.Warn("The keeper makes no progress, and gives way to another node", "cannot", name)
+					giveWay()
+				}
+				if err != nil || !more || !l.movedPast(term, rev) {
+					l.rest(term, rev)
 				}
 			}
 		})
