@@ -1,15 +1,22 @@
 # A18: a segment file that loses its last frames passes for torn
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a model, while it fixed [A4](A4-short-copy.md).
 
-**How it shows.** A region of one node acknowledges five frames and loses power. The file is then cut after the fourth. The segment closes there, with no mark.
-With three nodes, the other copy of those frames must be destroyed or cut as well. Spans that a cut had named are marked.
+**How it showed.** A region of one node acknowledged five frames and lost power. The file was then cut after the fourth. The segment closed there, with no mark.
+With three nodes, the other copy of those frames had to be destroyed or cut as well.
 
-**Cause.** A file's end is proven by its trailer, and the header lags by up to a second. A file that has lost its end, but not as far as the header says, looks like one that a power cut tore.
+**Cause.** The header lagged by up to a second. A file that had lost its end, but not as far as the header said, looked like one that a power cut tore.
 
-**Why it is open.** Only the loss of synced bytes gets there, and the file alone cannot show it. A header that is written with each commit would still lag by one, as it may not reach the disk before its frames.
-To close the gap takes a second sync in each commit. To mark every torn end would mark ordinary power losses.
+**Fix.** A holder syncs the frames, then the header with their end, and only then confirms. What lies below the header was confirmed, and what lies above was not.
+The guesses at whether a tail is torn (blank sectors, old blocks) are gone, and a torn file no longer waits for the third holder. The file's layout is unchanged.
 
-**Tests.** Expected to fail: `TestTheLossOfAFilesLastFramesIsReported` in `internal/edge/segment`.
+**Cost.** Two syncs for each commit on each holder, in place of one, so an acknowledgement takes one sync longer. That was not timed. A file that an earlier release left open in a crash
+is believed up to its last sound frame, so damage to its last write passes for a torn tail.
+
+**Considered.** A header in the same sync as its frames may reach the disk first, and so proves nothing. A file that is grown ahead of its writes shows a cut, but not zeroed sectors.
+
+**Left.** A file that is replaced by its own old copy, while the rest of the directory is current, is consistent in itself. Only another holder shows that.
+
+**Tests.** `TestTheLossOfAFilesLastFramesIsReported`, `TestDamageBesideTheFramesIsNoLoss` and `TestATornWriteLeavesNoDoubt` in `internal/edge/segment`.

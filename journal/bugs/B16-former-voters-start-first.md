@@ -10,4 +10,8 @@
 
 **Why it is open.** Either history has acknowledged data, so preferring voter 1's would only move the loss. Waiting for every voter would stop each restart of a group that has lost a machine. Starting the present voters first avoids it, and so does emptying the former ones.
 
+**Why it cannot be prevented.** Take two runs. In one, voter 1 is dead for good and 2 and 3 restart. In the other, 1 has gone on alone and is still starting. Voters 2 and 3 have the same disks and get the same messages in both,
+and must serve in the first, even with the link cut. So they serve in the second. Once they have shipped, the center has applied their empty models of the windows that 1 still has in its spool.
+To count those too would take a way to add a model to an applied window. That was not built. The loss is marked.
+
 **Tests.** Expected to fail: `TestFormerVotersThatStartFirstLoseNothing` in `internal/node/coord`.

@@ -12,6 +12,8 @@
 
 **What is left.** etcd reads its version from the root page every 4 s, in a goroutine that we cannot reach. If that comes before the next write, the process ends. Its supervisor then starts it, and it rejoins.
 
+By reading etcd 3.7.4: that goroutine logs nothing before it reads, so no hook runs in it, and its interval is private. Only a write to the private field `be`, through `unsafe`, could give it the version from memory. That was not tried.
+
 **Cost.** About 80 lines that know the layout of a page.
 
 **What went wrong.** Checking bounds first and then calling bbolt's check is not enough: by reading, its goroutine goes on with a closed transaction after a key that is out of order.
