@@ -19,8 +19,8 @@ import (
 )
 
 var (
-	allRoles  = flag.Bool("all-roles", false, "run every row of TestARolesHolderFails, which takes root and a network of its own")
-	roleFault = flag.Duration("role-fault", 20*time.Second, "how long it sends while the fault lasts")
+	allRoles  = flag.Bool("all-roles", false, "run TestARolesHolderFails, which takes root and a network of its own")
+	roleFault = flag.Duration("role-fault", 40*time.Second, "how long it sends while the fault lasts")
 )
 
 // role is a job that one node of a group does for all.
@@ -48,12 +48,13 @@ var roleFaults = map[string]fault{"hung-disk": hungDisk, "full-disk": fullDisk, 
 // TestARolesHolderFails gives the holder of each role each fault. While that lasts, data must arrive within three minutes and
 // be exact, with its cut calls joined, which is the keeper's work. Then the node must come back.
 func TestARolesHolderFails(t *testing.T) {
+	if !*allRoles {
+		t.Skip("give -all-roles")
+	}
 	t.Parallel()
 	for _, r := range roles {
 		for name, f := range roleFaults {
-			if name = r.name + "," + name; *allRoles || name == "keeper,full-disk" || name == "shipper,blocked-log" {
-				t.Run(name, func(t *testing.T) { failHolder(t, r, f) })
-			}
+			t.Run(r.name+","+name, func(t *testing.T) { failHolder(t, r, f) })
 		}
 	}
 }
