@@ -3,6 +3,8 @@ package test
 import (
 	"bufio"
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -77,7 +79,7 @@ func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
 // voidTable is a routing table whose packets vanish. The machine's own network is never changed.
 var voidTable = sync.OnceValue(func() error {
 	if links, err := net.Interfaces(); err != nil || len(links) != 1 {
-		return fmt.Errorf("this takes a network with only its loopback device, as under unshare -n (%v)", err)
+		return fmt.Errorf("this takes a network with only its loopback device, as under unshare -n: %w", cmp.Or(err, errors.ErrUnsupported))
 	}
 	out, err := exec.Command("sh", "-ec", `ip link add void type veth peer name void-end; ip link set void arp off up; ip link set void-end up
 		echo 1 > /proc/sys/net/ipv4/conf/void/route_localnet; ip route add default dev void table 100
