@@ -31,6 +31,7 @@ type gathered struct {
 	*call
 	profiles []record.Profile
 	size     int // decompressed
+	spent    stacks.Spent
 }
 
 // upload is one profile as it was sent.
@@ -73,6 +74,7 @@ func (g *gathered) add(u upload) error {
 	case bytes.HasPrefix(data, []byte("FLR\x00")):
 		return errJFR
 	}
+	u.meta.Spent = &g.spent
 	c, err := u.compact(data, u.meta.Without(g.dropKeys))
 	switch {
 	case errors.Is(err, stacks.ErrNotCPU):

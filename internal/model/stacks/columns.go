@@ -32,7 +32,7 @@ func timeType(name string) int {
 }
 
 func (p *parser) valueType(message extent) (name, unit string) {
-	return strings.ToLower(p.text(p.number(message, 1))), strings.ToLower(p.text(p.number(message, 2)))
+	return strings.ToLower(p.shortText(p.number(message, 1))), strings.ToLower(p.shortText(p.number(message, 2)))
 }
 
 func (p *parser) columns(meta Meta) columns {
@@ -46,7 +46,7 @@ func (p *parser) columns(meta Meta) columns {
 		periodName = cmp.Or(meta.Type, CPU)
 	}
 	countType := timeType(periodName)
-	preferred := strings.ToLower(p.text(p.numbers[fieldDefaultType]))
+	preferred := strings.ToLower(p.shortText(p.numbers[fieldDefaultType]))
 	var names []string
 	shared := -1 // the column of counts that names no type
 	for i, message := range p.tables[fieldSampleType] {

@@ -22,7 +22,7 @@ const (
 	MaxTime   = 1 << 54 // nanoseconds, about 208 days, as of a million goroutines for 18 s; and samples
 )
 
-// ErrTooLarge is matched by the error for a profile past MaxStacks or MaxFrames.
+// ErrTooLarge is matched by the error for a profile past a limit on its size or its cost.
 var ErrTooLarge = errors.New("the profile is too large")
 
 var (
@@ -46,6 +46,15 @@ type Meta struct {
 	// Type is the sender's word for what such counts measure, such as "wall" or
 	// "memory", if the profile does not say. The default is CPU.
 	Type string
+	// Spent is shared by the profiles of one request. It is nil for a profile on its own.
+	Spent *Spent
+}
+
+func (m Meta) spent() *Spent {
+	if m.Spent == nil {
+		return new(Spent)
+	}
+	return m.Spent
 }
 
 func (m Meta) period() uint64 {

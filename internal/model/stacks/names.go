@@ -15,18 +15,23 @@ const (
 	maxLabel = 256
 )
 
-// generated lists the names that a runtime numbers anew in each process. A
-// pattern applies after its prefix. Its first group is kept, and the rest becomes "_".
-var generated = []struct {
+// generated lists the names that a runtime numbers anew in each process.
+var generated = []numbering{
+	numbered("$$Lambda", ``, `\$\d+(?:[./](?:0x[0-9a-f]+|\d+))?|[./]0x[0-9a-f]+`),
+	numbered("LambdaForm$", `[A-Z]+`, `[./](?:0x[0-9a-f]+|\d+)`),
+	numbered("Generated", `(?:Method|Constructor|SerializationConstructor)Accessor`, `\d+`),
+	numbered("$Proxy", ``, `\d+`),
+	numbered("CGLIB$$", ``, `[0-9a-f]+\b`),
+	numbered("lib", `[\w.-]*?`, `\d{12,}`), // a JNI library unpacked to a temporary file
+}
+
+type numbering struct {
 	prefix  string
-	pattern *regexp.Regexp
-}{
-	{"$$Lambda", regexp.MustCompile(`^()(?:\$\d+(?:[./](?:0x[0-9a-f]+|\d+))?|[./]0x[0-9a-f]+)`)},
-	{"LambdaForm$", regexp.MustCompile(`^([A-Z]+)[./](?:0x[0-9a-f]+|\d+)`)},
-	{"Generated", regexp.MustCompile(`^((?:Method|Constructor|SerializationConstructor)Accessor)\d+`)},
-	{"$Proxy", regexp.MustCompile(`^()\d+`)},
-	{"CGLIB$$", regexp.MustCompile(`^()[0-9a-f]+\b`)},
-	{"lib", regexp.MustCompile(`^([\w.-]*?)\d{12,}`)}, // a JNI library unpacked to a temporary file
+	pattern *regexp.Regexp // its first group is kept, and the rest becomes "_"
+}
+
+func numbered(prefix, kept, number string) numbering {
+	return numbering{prefix, regexp.MustCompile("(" + regexp.QuoteMeta(prefix) + kept + ")(?:" + number + ")")}
 }
 
 // Normalize returns the name under which a function is counted: valid UTF-8 of
@@ -48,18 +53,8 @@ func normalize(name string) string {
 		return name
 	}
 	for _, g := range generated {
-		if g.prefix == "lib" && !strings.Contains(name, ".so") {
-			continue
-		}
-		for at := 0; ; {
-			i := strings.Index(name[at:], g.prefix)
-			if i < 0 {
-				break
-			}
-			at += i + len(g.prefix)
-			if m := g.pattern.FindStringSubmatchIndex(name[at:]); m != nil {
-				name = name[:at+m[3]] + "_" + name[at+m[1]:]
-			}
+		if strings.Contains(name, g.prefix) && (g.prefix != "lib" || strings.Contains(name, ".so")) {
+			name = g.pattern.ReplaceAllString(name, "${1}_")
 		}
 	}
 	return name
@@ -109,10 +104,20 @@ func AddressName(address uint64, file string, start, offset uint64) string {
 	if file == "" || address < start {
 		return "0x" + strconv.FormatUint(address, 16)
 	}
-	return clean(path.Base(file), 100) + "+0x" + strconv.FormatUint(address-start+offset, 16)
+	return baseName(file) + "+0x" + strconv.FormatUint(address-start+offset, 16)
 }
 
+// baseName returns the short name of a mapped file, or "" for none.
+func baseName(file string) string {
+	if file == "" {
+		return ""
+	}
+	return clean(path.Base(file), 100)
+}
+
+// clean returns valid UTF-8 of at most limit bytes. It reads no more of s than that takes.
 func clean(s string, limit int) string {
+	s = s[:min(len(s), limit+utf8.UTFMax)]
 	if !utf8.ValidString(s) {
 		s = strings.ToValidUTF8(s, "\uFFFD")
 	}

@@ -1,14 +1,11 @@
 package stacks
 
 import (
-	"bytes"
 	"fmt"
 	"math"
 	"math/bits"
-	"unicode/utf8"
+	"slices"
 	"unsafe"
-
-	"github.com/google/pprof/profile"
 
 	"tracefold/internal/base/reuse"
 )
@@ -21,12 +18,13 @@ func Compact(pprof []byte, meta Meta) (Compacted, error) {
 		return Compacted{}, errTooManyStacks
 	}
 	p := parsers.Get()
-	p.buf, p.builder = pprof, newBuilder()
-	p.raw = true
+	p.buf, p.builder, p.spent = pprof, newBuilder(), meta.spent()
+	p.raw, p.mostText = true, min(p.spent.text+maxProfileText, maxRequestText)
 	defer p.release()
 	p.split()
 	c := p.columns(meta)
 	p.record.begin(meta)
+	p.readPatterns()
 	p.readFunctions()
 	p.readLocations()
 	for t := range typeNames {
@@ -34,45 +32,14 @@ func Compact(pprof []byte, meta Meta) (Compacted, error) {
 			p.readSamples(&c, t)
 		}
 	}
-	patterns := len(p.text(p.numbers[fieldDropFrames]))
-	if patterns > 0 {
-		patterns += len(p.text(p.numbers[fieldKeepFrames]))
-	}
-	switch {
-	case p.err != nil:
+	if p.err != nil {
 		return Compacted{}, p.err
-	case patterns > 0:
-		return compactDropping(pprof, patterns, meta)
 	}
 	var end int64
 	if start := int64(p.numbers[fieldTime]); start > 0 {
 		end = max(start+max(int64(p.numbers[fieldDuration]), 0), start)
 	}
 	return p.record.finish(end), nil
-}
-
-// maxDropWork bounds a profile's bytes times those of its drop_frames and keep_frames.
-const maxDropWork = 1 << 30
-
-// compactDropping applies a profile's drop_frames as the pprof tool does. Few profiles have any.
-func compactDropping(pprof []byte, patternBytes int, meta Meta) (Compacted, error) {
-	if len(pprof)*patternBytes > maxDropWork {
-		return Compacted{}, fmt.Errorf("drop_frames and keep_frames may have %d bytes in a profile of this size", maxDropWork/len(pprof))
-	}
-	p, err := profile.ParseUncompressed(pprof)
-	if err == nil {
-		err = p.CheckValid()
-	}
-	if err == nil {
-		err = p.RemoveUninteresting()
-	}
-	if err != nil {
-		return Compacted{}, fmt.Errorf("not a valid pprof profile: %s", clean(err.Error(), 200))
-	}
-	var dropped bytes.Buffer
-	p.DropFrames = ""
-	_ = p.WriteUncompressed(&dropped) // a buffer takes all
-	return Compact(dropped.Bytes(), meta)
 }
 
 var parsers reuse.Pool[parser]
@@ -105,6 +72,16 @@ type parser struct {
 	periodType extent
 
 	mappings, functions, locations ids
+	mapped                         map[int]mappedFile // by mapping, as far as they are needed
+
+	spent    *Spent
+	mostText int // that spent may reach
+
+	// Only for a profile with drop_frames.
+	dropper *dropper
+	dropped []bool // by function
+	cuts    []cut  // by location
+
 	reusable
 }
 
@@ -115,6 +92,7 @@ type reusable struct {
 	lines         []uint32 // of all locations: numbers of names, innermost first
 	ends          []uint32 // where each location's lines end, after a 0
 	// Of one sample.
+	places []uint32 // of its locations, from the leaf
 	stack  []uint32 // numbers of names, from the leaf
 	values []uint64
 
@@ -126,7 +104,7 @@ const unnamed = math.MaxUint32
 func (p *parser) release() {
 	clear(p.sources)
 	p.builder.release()
-	if len(p.buf) > 2<<20 || cap(p.stack)+cap(p.record.body)/8 > maxPooled {
+	if len(p.buf) > 2<<20 || cap(p.places)+cap(p.stack)+cap(p.record.body)/8 > maxPooled {
 		return // its buffers are too large to keep
 	}
 	for i := range p.tables {
@@ -145,11 +123,14 @@ func (p *parser) text(index uint64) string {
 	return unsafe.String(unsafe.SliceData(p.buf[s.from:]), s.to-s.from) // no string outlives Compact
 }
 
-// shortText is text, cut to the length of a name.
+// shortText is text, cut to the length of a name, and counted as used.
 func (p *parser) shortText(index uint64) string {
 	s := p.text(index)
-	if len(s) > maxName {
-		return clean(s[:min(len(s), maxName+utf8.UTFMax)], maxName)
+	switch {
+	case !p.useText(min(len(s), maxName)):
+		return ""
+	case len(s) > maxName:
+		return clean(s, maxName)
 	}
 	return s
 }
@@ -198,6 +179,19 @@ func (p *parser) splitShort(from uint32) uint32 {
 	return uint32(at)
 }
 
+// readPatterns sets p.dropper, if the profile has drop_frames.
+func (p *parser) readPatterns() {
+	drop := p.text(p.numbers[fieldDropFrames])
+	if drop == "" {
+		return
+	}
+	keep := p.text(p.numbers[fieldKeepFrames])
+	if p.err == nil {
+		p.dropper, p.err = p.spent.dropperFor(drop, keep)
+		p.dropped, p.cuts = make([]bool, len(p.tables[fieldFunction])), make([]cut, len(p.tables[fieldLocation]))
+	}
+}
+
 // readFunctions numbers the functions' names. The shard normalizes them, once for all of a service's profiles.
 func (p *parser) readFunctions() {
 	functions := p.tables[fieldFunction]
@@ -214,21 +208,24 @@ func (p *parser) readFunctions() {
 			fields[1] = p.number(locations[i], 1) // Pyroscope's .NET profiler leaves out the ids, which are those of the locations
 		}
 		p.addID(&p.functions, fields[1])
+		if p.dropper != nil {
+			p.dropped[i] = p.drops(p.text(fields[2]))
+		}
 		s := source{name: p.shortText(fields[2])}
 		if s.name == "" {
 			s.name = p.shortText(fields[3])
 		}
-		if fields[4] < uint64(len(p.tables[fieldString])) {
+		if fields[4] < uint64(len(p.tables[fieldString])) && s.needsFile() {
 			s.file = p.shortText(fields[4])
 		}
 		if IsAnonymous(s.name) {
 			s = source{name: PlacedName(s.name, clean(s.file, maxName), int64(fields[5]))}
 		}
-		if p.sources[i] = s; !s.needsFile() {
-			p.sources[i].file = ""
-		}
+		p.sources[i] = s
 	}
-	noteNamesakes(p.sources)
+	if noteNamesakes(p.sources, p.useText); p.err != nil {
+		return
+	}
 	p.byName.Grow(len(functions))
 	room := 32 * len(p.buf) // for symbols with files, as many functions may share two long strings
 	for i, s := range p.sources {
@@ -250,7 +247,7 @@ func (p *parser) readLocations() {
 	p.lines, p.ends = p.lines[:0], reuse.Resize(p.ends, len(locations)+1)
 	p.ends[0] = 0
 	for i := p.readUsualLocations(0); i < len(locations) && p.err == nil; i = p.readUsualLocations(i + 1) {
-		p.readLocation(locations[i])
+		p.readLocation(i)
 		p.ends[i+1] = uint32(len(p.lines))
 	}
 }
@@ -258,7 +255,7 @@ func (p *parser) readLocations() {
 // readUsualLocations reads locations from the i-th, and returns the first that it cannot. A usual one has small
 // ids, a name for each line, and its fields in the order in which writers put them.
 func (p *parser) readUsualLocations(i int) int {
-	if p.err != nil {
+	if p.err != nil || p.dropper != nil {
 		return i
 	}
 	locations, functions := p.tables[fieldLocation], p.functionNames[:p.functions.inOrder]
@@ -299,9 +296,10 @@ func (p *parser) readUsualLocations(i int) int {
 	return i
 }
 
-func (p *parser) readLocation(message extent) {
+func (p *parser) readLocation(place int) {
 	var fields [4]uint64 // id, mapping and address, from 1
-	from := len(p.lines)
+	message, from := p.tables[fieldLocation][place], len(p.lines)
+	c, kept := noCut, from // kept follows the outermost line that is dropped
 	for at := message.from; at < message.to; {
 		tag, value, next := p.field(at, message.to)
 		at = next
@@ -309,22 +307,57 @@ func (p *parser) readLocation(message extent) {
 			fields[tag>>3&3] = value
 		} else if tag == 4<<3|sized {
 			function := p.number(extent{next - uint32(value), next}, 1)
-			if i, ok := p.functions.find(function); ok && p.functionNames[i] != unnamed {
+			i, ok := p.functions.find(function)
+			if ok && p.functionNames[i] != unnamed {
 				p.lines = append(p.lines, p.functionNames[i])
 			} else if !ok && function != 0 {
 				p.malformed("a location names a function that is missing")
 			}
+			if c = min(c, cutAfter); ok && p.dropper != nil && p.dropped[i] {
+				c, kept = cutHere, len(p.lines)
+			}
 		}
 	}
 	p.addID(&p.locations, fields[1])
-	if len(p.lines) > from {
-		return
+	if c != noCut {
+		p.cuts[place] = c
 	}
-	var m extent
-	if i, ok := p.mappings.find(fields[2]); ok {
-		m = p.tables[fieldMapping][i]
+	if c == cutAfter {
+		p.lines = slices.Delete(p.lines, from, kept)
 	}
-	p.lines = append(p.lines, p.name(AddressName(fields[3], p.text(p.number(m, 5)), p.number(m, 2), p.number(m, 4))))
+	if len(p.lines) == from {
+		m := p.mapping(fields[2])
+		name := AddressName(fields[3], m.name, m.start, m.offset)
+		p.useText(len(name))
+		p.lines = append(p.lines, p.name(name))
+	}
+}
+
+// mappedFile is what names the addresses in a mapping.
+type mappedFile struct {
+	name          string
+	start, offset uint64
+}
+
+// mapping reads a mapping once for all its locations.
+func (p *parser) mapping(id uint64) mappedFile {
+	i, ok := p.mappings.find(id)
+	if !ok {
+		return mappedFile{}
+	}
+	m, known := p.mapped[i]
+	if !known {
+		message := p.tables[fieldMapping][i]
+		path := p.text(p.number(message, 5))
+		path = path[max(len(path)-maxName, 0):]
+		p.useText(len(path))
+		m = mappedFile{baseName(path), p.number(message, 2), p.number(message, 4)}
+		if p.mapped == nil {
+			p.mapped = map[int]mappedFile{}
+		}
+		p.mapped[i] = m
+	}
+	return m
 }
 
 // ids finds the position of a table's entry by its id. Most writers number

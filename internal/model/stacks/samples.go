@@ -30,6 +30,9 @@ func (p *parser) readStacks(c *columns, typ int, part Part) (even bool) {
 			break
 		}
 		samples, nanos := c.read(p.values, typ)
+		if !ok && (samples|nanos != 0 || p.dropper != nil) { // the pprof tool drops frames only from a valid profile
+			p.malformed("a sample names a location that is missing")
+		}
 		if samples|nanos == 0 {
 			continue
 		}
@@ -37,22 +40,35 @@ func (p *parser) readStacks(c *columns, typ int, part Part) (even bool) {
 		if shortest, longest = min(shortest, length), max(longest, length); part == SamplesOnly {
 			nanos = samples
 		}
-		switch framesLeft -= len(p.stack); {
-		case !ok:
-			p.malformed("a sample names a location that is missing")
-		case framesLeft < 0:
-			p.fail(errTooManyFrames)
-		default:
+		if p.readFrames(framesLeft) {
+			framesLeft -= len(p.stack)
 			p.fail(p.addStack(p.stack, samples, nanos))
 		}
 	}
+	p.fail(p.spent.addStacks(MaxFrames-framesLeft, len(p.vertices)))
 	// Counts that were made from the time are not worth a tree.
 	return c.count[typ] < 0 || longest > 0 && longest <= shortest*(1+functionGate) || p.samples == 0
 }
 
-// readSample sets p.stack and p.values, and reports whether all its locations exist.
+// readFrames sets p.stack from p.places, and reports whether it could with so many frames at most.
+func (p *parser) readFrames(most int) bool {
+	places := p.places
+	if p.dropper != nil {
+		places = p.undropped(places)
+	}
+	p.stack = p.stack[:0]
+	for _, place := range places {
+		if p.stack = append(p.stack, p.lines[p.ends[place]:p.ends[place+1]]...); len(p.stack) > most {
+			p.fail(errTooManyFrames)
+			break
+		}
+	}
+	return p.err == nil
+}
+
+// readSample sets p.places and p.values, and reports whether all its locations exist.
 func (p *parser) readSample(message extent) (ok bool) {
-	p.stack, p.values, ok = p.stack[:0], p.values[:0], true
+	p.places, p.values, ok = p.places[:0], p.values[:0], true
 	for at := message.from; at < message.to; {
 		tag, value, next := p.field(at, message.to)
 		at = next
@@ -89,13 +105,13 @@ func (p *parser) addCallers(ids []byte) bool {
 	return true
 }
 
-// addCaller adds a location's frames to p.stack, and reports whether it could.
+// addCaller adds a location to p.places, and reports whether it could.
 func (p *parser) addCaller(id uint64) bool {
 	place, found := p.locations.find(id)
-	if len(p.stack) > MaxFrames {
+	if len(p.places) > MaxFrames {
 		p.fail(errTooManyFrames)
 	} else if found {
-		p.stack = append(p.stack, p.lines[p.ends[place]:p.ends[place+1]]...)
+		p.places = append(p.places, uint32(place))
 	}
 	return found && p.err == nil
 }

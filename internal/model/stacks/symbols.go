@@ -56,7 +56,8 @@ func tail(path string, n int) string {
 }
 
 // noteNamesakes sets the depths of a profile's functions. One process runs one build, so its namesakes are different functions.
-func noteNamesakes(all []source) {
+// It asks use before each look at a function's text, and gives up if that refuses.
+func noteNamesakes(all []source, use func(bytes int) bool) {
 	if !slices.ContainsFunc(all, func(s source) bool { return s.file != "" }) {
 		return
 	}
@@ -71,6 +72,9 @@ func noteNamesakes(all []source) {
 	for depth := 1; depth < maxDepth && len(open) > 0; depth++ {
 		files := make(onlyOne[source], len(open))
 		for _, s := range open {
+			if !use(len(s.name) + len(s.file)) {
+				return
+			}
 			files.add(s.within(depth), s.file)
 		}
 		open = slices.DeleteFunc(open, func(s *source) bool { return files[s.within(depth)] != several })
