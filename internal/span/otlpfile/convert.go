@@ -8,12 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/big"
 	"regexp"
-	"strconv"
 	"strings"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -75,6 +72,8 @@ type converter struct {
 	lenient bool
 	// skipSignals passes over metrics, logs and profiles, which the Collector may write to the same file.
 	skipSignals bool
+	// extremes has the numbers that count for maxExtremes, so that each is read once.
+	extremes map[string]double
 }
 
 // request converts one request. It tells an empty one from JSON of another kind,
@@ -172,6 +171,9 @@ const stringTag, doubleTag = 1<<3 | 2, 4<<3 | 1
 // looseValue converts an attribute's value. One that does not fit its type must not cost the
 // request: a number becomes a double, and anything else its JSON text.
 func (c *converter) looseValue(f *field) error {
+	if len(c.extremes) > maxExtremes {
+		return errTooManyExtremes
+	}
 	pos, start := c.in.pos, len(c.out)
 	if c.value(f) == nil {
 		return nil
@@ -182,8 +184,8 @@ func (c *converter) looseValue(f *field) error {
 		return err
 	}
 	text := bytes.Trim(raw, "\" \t\r\n")
-	if v, err := strconv.ParseFloat(string(text), 64); err == nil && f.kind == protoreflect.Int64Kind {
-		c.out = binary.LittleEndian.AppendUint64(append(c.out[:start], doubleTag), math.Float64bits(v))
+	if bits, ok := c.double(text); ok && f.kind == protoreflect.Int64Kind {
+		c.out = binary.LittleEndian.AppendUint64(append(c.out[:start], doubleTag), bits)
 	} else {
 		c.out = codec.AppendBytes(append(c.out[:start], stringTag), text)
 	}
@@ -291,105 +293,4 @@ func AppendBase64(dst, text []byte) ([]byte, error) {
 		alphabet = base64.RawURLEncoding
 	}
 	return alphabet.AppendDecode(dst, bytes.TrimRight(text, "=\r\n"))
-}
-
-// number converts a number, a string that holds one, or the name of an enum's value.
-func (c *converter) number(f *field) error {
-	text, err := c.numberText()
-	if err != nil {
-		return err
-	}
-	v, ok := parseNumber(f, text)
-	switch {
-	case !ok:
-		return fmt.Errorf("%.64q is not a valid %v", text, f.kind)
-	case f.kind == protoreflect.Fixed32Kind:
-		c.out = binary.LittleEndian.AppendUint32(c.out, uint32(v))
-	case f.kind == protoreflect.Fixed64Kind || f.kind == protoreflect.DoubleKind:
-		c.out = binary.LittleEndian.AppendUint64(c.out, v)
-	default:
-		c.out = binary.AppendUvarint(c.out, v)
-	}
-	return nil
-}
-
-func (c *converter) numberText() ([]byte, error) {
-	if c.in.peek() == '"' {
-		return c.in.str()
-	}
-	if first := c.in.peek(); first != '-' && first-'0' > 9 {
-		return nil, c.in.expected("a number")
-	}
-	return c.in.raw()
-}
-
-// parseNumber returns the bits of a field's value.
-func parseNumber(f *field, text []byte) (bits uint64, ok bool) {
-	least, most := int64(math.MinInt32), uint64(math.MaxInt32)
-	switch f.kind {
-	case protoreflect.DoubleKind:
-		v, err := strconv.ParseFloat(string(text), 64) // with NaN and Infinity
-		return math.Float64bits(v), err == nil
-	case protoreflect.Int64Kind:
-		least, most = math.MinInt64, math.MaxInt64
-	case protoreflect.Fixed64Kind:
-		least, most = 0, math.MaxUint64
-	case protoreflect.Uint32Kind, protoreflect.Fixed32Kind:
-		least, most = 0, math.MaxUint32
-	case protoreflect.EnumKind:
-		if len(text) > 0 && text[0] >= 'A' {
-			return enumNumber(f.enum.Values(), string(text)), true
-		}
-	}
-	digits, negative := bytes.CutPrefix(text, []byte("-"))
-	size, ok := parseWhole(digits)
-	if negative {
-		return -size, ok && size <= -uint64(least)
-	}
-	return size, ok && size <= most
-}
-
-// enumNumber goes by a name's last word, in any case. Early OTLP had gRPC's codes as statuses, which are errors
-// but for OK. Any other name is zero, as an undefined number becomes.
-func enumNumber(values protoreflect.EnumValueDescriptors, name string) uint64 {
-	lastWord := func(name string) string { return name[strings.LastIndexAny(name, "_. ")+1:] }
-	name = strings.ToUpper(name)
-	var code codes.Code
-	isStatus := values.ByName("STATUS_CODE_ERROR") != nil
-	if isStatus && code.UnmarshalJSON([]byte(strconv.Quote(strings.TrimPrefix(name, "STATUS_CODE_")))) == nil && code != codes.OK {
-		name = "ERROR"
-	}
-	for i := range values.Len() {
-		if lastWord(name) == lastWord(string(values.Get(i).Name())) {
-			return uint64(values.Get(i).Number())
-		}
-	}
-	return 0
-}
-
-// parseDigits takes 1 to 19 digits, which cannot overflow.
-func parseDigits(text []byte) (v uint64, ok bool) {
-	for _, c := range text {
-		if c-'0' > 9 {
-			return 0, false
-		}
-		v = 10*v + uint64(c-'0')
-	}
-	return v, len(text) > 0 && len(text) < 20
-}
-
-// parseWhole also takes a whole number that is written with a fraction or an exponent.
-func parseWhole(text []byte) (uint64, bool) {
-	if v, ok := parseDigits(text); ok {
-		return v, true
-	}
-	if v, err := strconv.ParseUint(string(text), 10, 64); err == nil || len(text) > 64 {
-		return v, err == nil
-	}
-	f, _, err := big.ParseFloat(string(text), 10, 256, big.ToNearestEven)
-	if err != nil || !f.IsInt() {
-		return 0, false
-	}
-	v, accuracy := f.Uint64()
-	return v, accuracy == big.Exact
 }
