@@ -162,7 +162,7 @@ func (f *finder) record(data vfs.File, offset, size int64) error {
 
 func (f *finder) take(id span.TraceID, otlp []byte, arrived int64) {
 	p := exact.Piece{Trace: id, OTLP: otlp, Arrived: arrived}
-	if f.taken[id] += len(otlp); f.taken[id] > f.TraceBytes || f.total+len(otlp) > f.Bytes {
+	if f.taken[id] += len(otlp); otlp == nil || f.taken[id] > f.TraceBytes || f.total+len(otlp) > f.Bytes {
 		p.OTLP, p.Marks = nil, exact.Cut
 		delete(f.taken, id)
 	}

@@ -109,6 +109,9 @@ func (n *Node) OnStored(req intake.Request, b *record.Batch) {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		piece := exact.Piece{Trace: id, Kinds: exact.Sample, OTLP: otlp, Arrived: time.Now().UnixNano()}
+		if otlp == nil {
+			piece.Marks = exact.Cut
+		}
 		n.open.add(piece)
 		n.fresh.add(piece)
 		select {

@@ -71,6 +71,7 @@ type scratch struct {
 	// Of the present group.
 	group       *group
 	service     *service
+	serviceName []byte // from appendService
 	resource    []byte // the reference to it
 	resourceRow uint64
 	window      uint32 // of the span whose attribute is at hand
@@ -126,6 +127,7 @@ func (e *Encoder) encodeAt(b *Batch, now int64) error {
 			e.service = s
 			s.warm(b.attrsOfService(i))
 		}
+		e.serviceName = b.appendService(e.serviceName[:0], e.group)
 		e.findResource()
 		e.findWords()
 		e.findShapes()

@@ -35,8 +35,14 @@ const (
 	hiddenBit = 0x20
 )
 
-func (b *Batch) appendOp(dst []byte, g *group, at uint32) []byte {
-	dst = appendName(append(dst, byte(b.spans[at].kind)), b.bytes(g.service), MaxKeyBytes, UnknownService)
+// appendService writes a group's service as an operation's entry has it. That reads all of a long name.
+func (b *Batch) appendService(dst []byte, g *group) []byte {
+	return appendName(dst, b.bytes(g.service), MaxKeyBytes, UnknownService)
+}
+
+// appendOp writes the entry of a span's operation, given what appendService wrote.
+func (b *Batch) appendOp(dst, service []byte, at uint32) []byte {
+	dst = append(append(dst, byte(b.spans[at].kind)), service...)
 	return appendName(dst, b.bytes(b.names[at].extent()), MaxNameBytes, UnnamedSpan)
 }
 

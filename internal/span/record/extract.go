@@ -21,7 +21,7 @@ type piece struct {
 // Detach ends an encoded batch's use of its request, so that the next can have that memory while it is in the cache.
 // Extract then has only the traces that keep accepts here. It does nothing and returns false if those are large.
 func (b *Batch) Detach(keep func(span.TraceID) bool) bool {
-	room := len(b.buf) / 2
+	room := min(len(b.buf), maxExtracted) / 2
 	if slices.ContainsFunc(b.traces, keep) {
 		b.Extract(func(id span.TraceID) bool { return room >= 0 && keep(id) }, func(id span.TraceID, request []byte) {
 			b.pieces, room = append(b.pieces, piece{id, request}), room-len(request)
@@ -35,11 +35,15 @@ func (b *Batch) Detach(keep func(span.TraceID) bool) bool {
 	return true
 }
 
+// maxExtracted bounds what one Extract copies. Each piece has its own copy of a resource and a scope, so the request's size does not.
+const maxExtracted = 256 << 20
+
 // Extract calls fn with the spans of the traces that keep accepts: once for each
 // trace and scope, as a request of its own. Spans, scopes and resources are copied
 // byte for byte, so call Scrub first. Requests can be concatenated.
 //
 // keep is asked again before each call of fn, and may by then refuse. fn owns its bytes.
+// They are nil for the pieces that follow maxExtracted, whose traces the caller must mark as cut.
 func (b *Batch) Extract(keep func(span.TraceID) bool, fn func(id span.TraceID, request []byte)) {
 	if b.buf == nil {
 		for _, p := range b.pieces {
@@ -52,6 +56,7 @@ func (b *Batch) Extract(keep func(span.TraceID) bool, fn func(id span.TraceID, r
 	var kept []*parsedSpan
 	var resource, scope []byte
 	var resourceOf extent
+	room := maxExtracted
 	for _, sc := range b.scopes {
 		kept = kept[:0]
 		for i := sc.spans.from; i < sc.spans.to; i++ {
@@ -77,7 +82,12 @@ func (b *Batch) Extract(keep func(span.TraceID) bool, fn func(id span.TraceID, r
 				n++
 			}
 			if keep(id) {
-				fn(id, b.request(resource, scope, rest[:n]))
+				var request []byte
+				if room > 0 {
+					request = b.request(resource, scope, rest[:n])
+				}
+				room -= len(request)
+				fn(id, request)
 			}
 			rest = rest[n:]
 		}

@@ -12,6 +12,8 @@ import (
 const (
 	MaxSpans      = 250_000   // in a request
 	MaxAttributes = 2_000_000 // in a request
+	// MaxScopeBytes is for the names and attributes of a request's scopes. Each span has its scope's as its own, so they count once for each.
+	MaxScopeBytes = 128 << 20
 )
 
 // Past these limits a span is still counted, and loses detail.

@@ -73,8 +73,9 @@ func (p *Parser) Traces(request []byte) (*Batch, error) {
 type walk struct {
 	*Batch
 	*Parser
-	scoped    []text // its attributes and its name
-	madeAttrs int    // how many of attrs stand for other parts of spans, and so count for no limit
+	scoped     []text // its attributes and its name
+	scopeBytes int    // so far, for MaxScopeBytes
+	madeAttrs  int    // how many of attrs stand for other parts of spans, and so count for no limit
 
 	// Of the present span.
 	eventNames [MaxEventNames]extent
@@ -173,10 +174,17 @@ func (w *walk) scopeSpans(start, end int) {
 	if name = w.made(madeScope, name); name.len() > 0 {
 		w.scoped = append(w.scoped, w.text(name, madeScope))
 	}
+	size := 0
+	for i := range w.scoped {
+		size += w.scoped[i].extent().len()
+	}
 	for pos := start; pos < end && w.err == nil; {
 		var num, from int
 		if num, from, pos = w.next(msgScopeSpans, pos, end); num == 2 {
 			w.span(from, pos)
+			if w.scopeBytes += size; w.scopeBytes > MaxScopeBytes {
+				w.fail("%w: the scopes' names and attributes, counted once for each span, are over %d MiB; send smaller batches", ErrLimit, MaxScopeBytes>>20)
+			}
 		}
 	}
 }

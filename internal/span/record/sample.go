@@ -40,7 +40,7 @@ func (b *Batch) keepSamples() {
 		for b.groups[g].spans.to <= uint32(at) {
 			g++
 		}
-		b.sampled = append(b.sampled, sampled{uint32(at), b.appendOp(nil, &b.groups[g], uint32(at))})
+		b.sampled = append(b.sampled, sampled{uint32(at), b.appendOp(nil, b.appendService(nil, &b.groups[g]), uint32(at))})
 	}
 }
 

@@ -141,7 +141,7 @@ func (e *Encoder) appendOp(dst []byte, at uint32, trace uint8) ([]byte, bool) {
 	hash := e.batch.opHash(e.group, at)
 	w := e.service.table.find(e.ofService(hash)).word
 	if w == 0 {
-		e.content = e.batch.appendOp(e.content[:0], e.group, at)
+		e.content = e.batch.appendOp(e.content[:0], e.serviceName, at)
 		if e.policy.judge(&e.service.ops, hash, 0, trace) == admit {
 			w = e.define(kindOp, e.ofService(hash), 0)
 		}
