@@ -54,7 +54,7 @@ func (s *session) heartbeats() error {
 		if err != nil {
 			return err
 		}
-		if _, waiting := s.spool.Usage(); move && waiting == 0 && len(s.cfg.Centers) > 1 && s.moves.Allow() {
+		if _, waiting := s.spool.Usage(); move && waiting == 0 && len(s.cfg.Centers) > 1 && !time.Now().Before(s.stayUntil) && s.moves.Allow() {
 			return errElsewhere
 		}
 	}

@@ -74,7 +74,8 @@ func (l *Lane) call(name string, body []byte, upload func(*message) (func() ([]b
 	case <-l.s.ctx.Done():
 		return nil, context.Cause(l.s.ctx)
 	}
-	call, err := upload(&message{route: lanePrefix + name, body: body, reserve: MaxLaneReply})
+	// An earlier call may have sent part of the same bytes. For a large message, that is worth a round trip to ask.
+	call, err := upload(&message{route: lanePrefix + name, body: body, reserve: MaxLaneReply, begun: len(body) > splitChunks*l.s.chunk})
 	if err != nil {
 		return nil, err
 	}

@@ -40,7 +40,8 @@ func TestMain(m *testing.M) {
 type receiver struct {
 	t *testing.T
 
-	tries atomic.Int64 // at the first delivery
+	tries   atomic.Int64 // at the first delivery
+	advises atomic.Bool  // every node sends the region elsewhere
 
 	mu       sync.Mutex
 	got      map[string][]link.Parcel
@@ -93,7 +94,7 @@ func (r *receiver) Prepare(_ context.Context, _ string, e spool.Entry, read func
 	return file
 }
 
-func (r *receiver) Elsewhere(string) bool { return false }
+func (r *receiver) Elsewhere(string) bool { return r.advises.Load() }
 
 func (r *receiver) Model(_ context.Context, region, hash string) ([]byte, error) {
 	for _, p := range r.parcels(region) {

@@ -29,7 +29,7 @@ func (s *session) split(it *spool.Item, whole heading, file, base []byte, baseHa
 		return nil
 	}
 	name := fmt.Sprint(it.Hash(), whole.Sent, "/", s.chunk) // two windows may have the same bytes
-	rest := &outgoing{message: message{body: halves.Rest, name: name}, named: make(chan struct{})}
+	rest := &outgoing{message: message{route: routeDeliver, body: halves.Rest, name: name}, named: make(chan struct{})}
 	b := &batch{message: message{route: routeDeliver}, items: []*spool.Item{it}, rest: rest}
 	h := whole
 	h.Base, h.Rest = baseHash, &restRef{name, len(halves.Rest), s.chunk}
@@ -62,7 +62,7 @@ func (s *session) uploadBatch(b *batch, handOver func(call func() ([]byte, error
 			}
 		}
 		for first := true; len(todo) > 0 && (first || !s.nearlyThere(b.rest, len(todo))); first, todo = false, todo[1:] {
-			if err := s.sendChunk(&before, s.chunkOf(&b.rest.message, todo[0])); err != nil {
+			if err := s.sendChunk(&before, &b.rest.message, todo[0]); err != nil {
 				return err
 			}
 		}
@@ -78,7 +78,7 @@ func (s *session) uploadBatch(b *batch, handOver func(call func() ([]byte, error
 	}
 	handOver(func() ([]byte, error) { before.Wait(); return call() })
 	for _, i := range todo {
-		if err := s.sendChunk(&after, s.chunkOf(&b.rest.message, i)); err != nil {
+		if err := s.sendChunk(&after, &b.rest.message, i); err != nil {
 			return err
 		}
 	}

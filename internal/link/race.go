@@ -12,18 +12,20 @@ import (
 )
 
 // A trickle is progress too. So a shipper whose chunks go far below the link's rate has another node race it to the same
-// center. That node takes over only if it is several times as fast, so a link that is slow for all moves nothing.
+// center node, and then races itself to another. A racer wins only if it is several times as fast, so a link that is slow for all moves nothing.
 
 const (
 	// raceKey has a challenge, for as long as the shipper waits for an offer in reliefKey.
 	raceKey = "link/race"
 
-	// Chunks are timed over slowFor. Once all other nodes, or mostRacers, have lost in turn, the link is taken to be slow for all, for restFor.
+	// Chunks are timed over slowFor. Once all other nodes of both ends, or mostRacers of each, have lost in turn, the link is taken to be slow for all, for restFor.
 	slowFor, mostRacers, restFor = 20 * time.Second, 4, 5 * time.Minute
 	// A racer must be faster by this factor for raceFor. The shipper is slow if both together are then within the link's rate.
 	faster, raceFor = 4, 6 * time.Second
 	// A racer whose empty call takes over startWithin stands in the shipper's queue, and would only take bytes from it. It has three round trips.
 	startWithin = 1500 * time.Millisecond
+	// stayFor is how long a region ignores the center's advice after a center node has won, as that may lead back to the slow one.
+	stayFor = 30 * time.Minute
 )
 
 // challenge asks a node to send so many bytes to a center within raceFor.
@@ -33,17 +35,22 @@ type challenge struct {
 	Bytes  int64  `json:"bytes"`
 }
 
+// outpaced ends a session because the path to another center node is much faster.
+type outpaced struct{ by int } // its place in Config.Centers
+
+func (outpaced) Error() string { return "the path to another center node is much faster" }
+
 // flight is the chunks of a term.
 type flight struct {
-	center           atomic.Int64 // where they go
-	underWay, landed atomic.Int64 // how many, and how many bytes
+	session          atomic.Pointer[session] // that sends them
+	underWay, landed atomic.Int64            // how many, and how many bytes
 }
 
 // pathWatch tells when a shipper's path is slow. It does no I/O, and reads no clock.
 type pathWatch struct {
 	timed, rest time.Duration // with chunks under way; and until they are timed again
 	landed      int64         // before that time
-	races       int
+	races, lost int           // in all, and since the last rest or win
 }
 
 // second takes what a second has shown. If the path is slow, it returns the bytes that a racer must send.
@@ -64,28 +71,45 @@ func (w *pathWatch) second(waiting, underWay bool, landed, bitsPerSecond int64) 
 	return faster * rate * int64(raceFor.Seconds())
 }
 
-// outrun is called every second. It returns the node that has shown a much faster path than this slow one, if any.
+// outrun is called every second. If the path is slow, it runs the next races. It returns the node that has
+// shown a much faster path, if any. For a much faster center node it ends the session.
 func (t *term) outrun(ctx context.Context, fence coord.Cond, w *pathWatch) (winner string) {
 	_, waiting := t.spool.Usage()
 	bytes := w.second(waiting > 0, t.flight.underWay.Load() > 0, t.flight.landed.Load(), t.cfg.BitsPerSecond)
 	if bytes == 0 {
 		return ""
 	}
+	defer func() { w.landed = t.flight.landed.Load() }()
+	slow := t.flight.session.Load()
+	center, otherCenters := slices.Index(t.cfg.Centers, slow.addr), len(t.cfg.Centers)-1
 	others := slices.DeleteFunc(slices.Clone(t.cluster.Live()), func(m coord.Member) bool { return m.Name == t.cluster.Self().Name || m.Draining })
-	if len(others) == 0 {
-		return ""
+	if w.races++; len(others) > 0 {
+		if winner = t.challenge(ctx, fence, challenge{others[w.races%len(others)].Name, center, bytes}); winner != "" {
+			return winner
+		}
 	}
-	if w.races++; w.races%min(len(others), mostRacers) == 0 {
-		w.rest = restFor
+	if otherCenters > 0 {
+		if other := center + 1 + w.races%otherCenters; t.wins(ctx, other, bytes) {
+			w.lost = 0
+			slow.end(outpaced{other})
+			return ""
+		}
 	}
-	c, _ := json.Marshal(challenge{others[w.races%len(others)].Name, int(t.flight.center.Load()), bytes}) // it cannot fail
-	if done, _ := t.cluster.Txn(ctx, []coord.Cond{fence}, coord.Delete(reliefKey), coord.Put(raceKey, c)); !done {
+	if w.lost++; w.lost >= min(max(len(others), otherCenters), mostRacers) {
+		w.lost, w.rest = 0, restFor
+	}
+	return ""
+}
+
+// challenge has another node race, and returns its name if it won.
+func (t *term) challenge(ctx context.Context, fence coord.Cond, c challenge) (winner string) {
+	value, _ := json.Marshal(c) // it cannot fail
+	if done, _ := t.cluster.Txn(ctx, []coord.Cond{fence}, coord.Delete(reliefKey), coord.Put(raceKey, value)); !done {
 		return ""
 	}
 	clock.Sleep(ctx, startWithin+raceFor+time.Second)
 	_, _ = t.cluster.Txn(ctx, []coord.Cond{fence}, coord.Delete(raceKey)) // the next challenge replaces it
-	w.landed = t.flight.landed.Load()
-	e, _ := t.cluster.Get(ctx, reliefKey) // an error is no offer
+	e, _ := t.cluster.Get(ctx, reliefKey)                                 // an error is no offer
 	return string(e.Value)
 }
 
@@ -97,16 +121,17 @@ func (s *Shipper) takeChallenges(ctx context.Context) {
 			return
 		case e := <-asked:
 			var c challenge
-			if json.Unmarshal(e.Value, &c) == nil && c.Node == s.cluster.Self().Name && s.wins(ctx, c) {
+			if json.Unmarshal(e.Value, &c) == nil && c.Node == s.cluster.Self().Name && !s.ships() && s.wins(ctx, c.Center, c.Bytes) {
 				s.offer(ctx, coord.Unchanged(raceKey, e.Rev))
 			}
 		}
 	}
 }
 
-func (s *Shipper) wins(ctx context.Context, c challenge) bool {
+// wins reports whether this node can send so many bytes to the nth center within raceFor.
+func (s *Shipper) wins(ctx context.Context, n int, bytes int64) bool {
 	sends := func(bytes int64, within time.Duration) bool {
-		return s.try(ctx, c.Center, within, func(racer *session) error {
+		return s.try(ctx, n, within, func(racer *session) error {
 			call, err := racer.upload(&message{route: routeRace, body: make([]byte, bytes)}, nil)
 			if err == nil {
 				_, err = call()
@@ -114,5 +139,5 @@ func (s *Shipper) wins(ctx context.Context, c challenge) bool {
 			return err
 		})
 	}
-	return sends(0, startWithin) && sends(c.Bytes, raceFor)
+	return sends(0, startWithin) && sends(bytes, raceFor)
 }

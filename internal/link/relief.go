@@ -99,7 +99,7 @@ func (s *Shipper) offerRelief(ctx context.Context) {
 			return
 		case ask = <-asks:
 		case <-turn:
-			if s.try(ctx, next, minPatience, func(to *session) error { _, _, err := to.heartbeat(); return err }) {
+			if !s.ships() && s.try(ctx, next, minPatience, func(to *session) error { _, _, err := to.heartbeat(); return err }) {
 				s.offer(ctx, coord.Unchanged(reliefKey, ask.Rev))
 			}
 		}
@@ -115,11 +115,14 @@ func (s *Shipper) offer(ctx context.Context, asked coord.Cond) {
 	_, _ = s.cluster.Txn(ctx, []coord.Cond{asked}, coord.Put(reliefKey, []byte(s.cluster.Self().Name))) // the shipper asks again
 }
 
-// try reports whether send succeeds in time, from this node, which is not the shipper, to the nth center.
+// ships reports whether this node holds the role.
+func (s *Shipper) ships() bool {
+	holder, _ := s.cluster.Holder(shipperRole)
+	return holder.Name == s.cluster.Self().Name
+}
+
+// try reports whether send succeeds in time, in a session of its own with the nth center.
 func (s *Shipper) try(ctx context.Context, n int, within time.Duration, send func(*session) error) bool {
-	if holder, _ := s.cluster.Holder(shipperRole); holder.Name == s.cluster.Self().Name {
-		return false
-	}
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	t := s.newTerm(ctx)

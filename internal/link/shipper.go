@@ -151,11 +151,12 @@ func (s *Shipper) hold(ctx context.Context, fence coord.Cond) {
 // term is one spell as the shipper.
 type term struct {
 	*Shipper
-	queue    queue
-	flight   flight
-	answerer *answerer
-	trusted  atomic.Pointer[time.Time] // until when the role is surely ours
-	patience atomic.Int64              // how long a center may be silent
+	queue     queue
+	flight    flight
+	answerer  *answerer
+	trusted   atomic.Pointer[time.Time] // until when the role is surely ours
+	patience  atomic.Int64              // how long a center may be silent
+	stayUntil time.Time                 // see stayFor; it changes only between sessions
 
 	lastAnswer, lastMoved atomic.Pointer[time.Time] // see trouble
 }
@@ -202,14 +203,17 @@ func (t *term) run(ctx context.Context) {
 			return
 		}
 		next = slices.Index(t.cfg.Centers, s.addr)
-		t.flight.center.Store(int64(next))
+		t.flight.session.Store(s)
 		err := s.serve()
+		won, isOutpaced := errors.AsType[outpaced](err)
 		switch u, unreadable := errors.AsType[Unreadable](err); {
 		case ctx.Err() != nil:
 			return
 		case unreadable:
 			t.withdraw(ctx, u.Start)
 			next++
+		case isOutpaced:
+			next, t.stayUntil = won.by, time.Now().Add(stayFor)
 		case errors.Is(err, errElsewhere):
 			next++
 			continue

@@ -44,8 +44,7 @@ func (s *session) upload(m *message, admit func(bytes int, send func() error) er
 		if held[uint64(i)] {
 			continue
 		}
-		chunk := s.chunkOf(m, i)
-		if err := admit(len(chunk.body), func() error { return s.sendChunk(&sending, chunk) }); err != nil {
+		if err := admit(len(s.chunkOf(m, i).body), func() error { return s.sendChunk(&sending, m, i) }); err != nil {
 			return nil, err
 		}
 	}
@@ -81,14 +80,14 @@ func (s *session) resume(m *message, chunks int) (map[uint64]bool, error) {
 	return held, err
 }
 
-// sendChunk waits for a slot and for the pacer, and sends in the background.
-func (s *session) sendChunk(sending *sync.WaitGroup, f frame) error {
+// sendChunk waits for a slot and for the pacer, and sends the ith chunk of m in the background.
+func (s *session) sendChunk(sending *sync.WaitGroup, m *message, i int) error {
 	select {
 	case <-s.slots:
 	case <-s.ctx.Done():
 		return context.Cause(s.ctx)
 	}
-	req := f.encode()
+	req := s.chunkOf(m, i).encode()
 	cost := wireBytes(len(req))
 	if err := s.pacer.take(s.ctx, cost); err != nil {
 		return err
@@ -100,7 +99,9 @@ func (s *session) sendChunk(sending *sync.WaitGroup, f frame) error {
 		if err != nil {
 			s.end(err)
 		} else {
-			s.moved()
+			if m.route == routeDeliver {
+				s.moved()
+			}
 			s.flight.landed.Add(int64(len(req)))
 		}
 		s.freeSlot(took)

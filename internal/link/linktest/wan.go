@@ -49,7 +49,7 @@ func (w *WAN) Cut() {
 	}
 }
 
-// Throttle limits the bytes a second that one host can send.
+// Throttle limits the bytes a second that one host can send, or that one address can be sent.
 func (w *WAN) Throttle(host string, bytes int) {
 	w.limiterOf(host).SetBurst(readSize)
 	w.limiterOf(host).SetLimit(rate.Limit(bytes))
@@ -163,7 +163,7 @@ func (n network) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	near, inner := net.Pipe()
 	life, end := context.WithCancel(context.Background())
 	context.AfterFunc(life, func() { inner.Close(); far.Close() })
-	go n.wan.relay(life, end, 0, inner, far, n.wan.link, n.wan.limiterOf(n.host))
+	go n.wan.relay(life, end, 0, inner, far, n.wan.link, n.wan.limiterOf(n.host), n.wan.limiterOf(addr))
 	go n.wan.relay(life, end, 1, far, inner)
 	return near, nil
 }
