@@ -44,18 +44,22 @@ func (c *center) offerOf(ctx context.Context, name string) (o offer, told bool, 
 type pool struct {
 	offer         // the longest ages of any node, and the sizes that most have
 	nodes int     // members
-	held  []offer // of the members that can be counted on for copies
+	held  []offer // of the members that can be counted on for copies, and of those still expected
 }
 
 // capacity returns how many bytes of files, each counted once, the pool keeps if a node gives them part of its offer.
 // That is room for three copies on all members, as far as those that are held have room for the two that a file needs.
-// Those of three or more have it without any one of them.
 func (p pool) capacity(part func(offer) int64) int64 {
-	var sum int64
-	for _, o := range p.held {
-		sum += min(part(o), part(p.offer))
+	usual := part(p.offer)
+	if len(p.held) < 2 { // no expiry would make room for a second copy
+		return usual
 	}
-	return max(min(store.Capacity(part(p.offer), p.nodes), sum/2), part(p.offer))
+	var sum, largest int64
+	for _, o := range p.held {
+		bytes := min(part(o), usual)
+		sum, largest = sum+bytes, max(largest, bytes)
+	}
+	return min(store.Capacity(usual, p.nodes), sum/2, sum-largest) // no node holds both copies
 }
 
 // agreed returns the pool. Expiry cannot be undone, so no node that the others can do without causes any, and no short absence.
@@ -92,6 +96,9 @@ func (c *center) agreed(ctx context.Context) (all pool, err error) {
 	slices.Sort(disks)
 	slices.Sort(rooms)
 	all.Disk, all.Room = disks[(all.nodes-1)/2], rooms[(all.nodes-1)/2]
+	if !c.absences.long(vacancy) {
+		all.held = append(all.held, slices.Repeat([]offer{all.offer}, all.nodes-len(members))...)
+	}
 	return all, nil
 }
 

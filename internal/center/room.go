@@ -31,7 +31,7 @@ func (c *center) watchRoom(ctx context.Context) {
 	var recent []int64
 	for told := false; ctx.Err() == nil; clock.Sleep(ctx, roomInterval) {
 		if members, err := c.Cluster.Members(ctx); err == nil {
-			c.absences.note(members)
+			c.absences.note(members, c.Cluster.Size())
 		}
 		now, err := c.Store.Room(ctx)
 		if err != nil {
@@ -79,13 +79,23 @@ type absences struct {
 	looks map[string]int
 }
 
-func (a *absences) note(members []coord.Member) {
+// vacancy stands for the members that a group lacks for its size. It takes over the absence of one that is forgotten.
+const vacancy = ""
+
+func (a *absences) note(members []coord.Member, size int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	looks := map[string]int{}
 	for _, m := range members {
 		if m.Session == "" || m.Draining {
 			looks[m.Name] = a.looks[m.Name] + 1
+		}
+		delete(a.looks, m.Name)
+	}
+	if len(members) < size {
+		looks[vacancy] = 1
+		for _, n := range a.looks {
+			looks[vacancy] = max(looks[vacancy], n+1)
 		}
 	}
 	a.looks = looks

@@ -156,11 +156,16 @@ func ruined(err error) bool {
 	return errors.Is(err, codec.ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
 }
 
-// checkRoom keeps a twentieth of the disk, up to 512 MiB, free for etcd.
-func checkRoom(disk vfs.FS, size int64) error {
+// freeRoom returns what copies may still take. A twentieth of the disk, up to 512 MiB, stays free for etcd.
+func freeRoom(disk vfs.FS) (int64, error) {
 	free, total, err := disk.Space()
-	if err == nil && free-size < min(total/20, 512<<20) {
-		err = fmt.Errorf("%d bytes are free: %w", free, syscall.ENOSPC)
+	return max(free-min(total/20, 512<<20), 0), err
+}
+
+func checkRoom(disk vfs.FS, size int64) error {
+	free, err := freeRoom(disk)
+	if err == nil && free < size {
+		err = fmt.Errorf("%d bytes are free for stored files: %w", free, syscall.ENOSPC)
 	}
 	return err
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/node/coord"
@@ -74,16 +75,17 @@ func (g group) decide(r record, have bool) (action, time.Duration) {
 // repairer is the state of the repair loop.
 type repairer struct {
 	*Store
-	members group
-	away    map[string]time.Time
-	waiting map[string]wait // by name
-	fitted  time.Time       // when this node was last within its share
+	members  group
+	away     map[string]time.Time
+	waiting  map[string]wait // by name
+	fitted   time.Time       // when this node was last within its share
+	complain rate.Sometimes
 }
 
 type wait struct{ since, next time.Time }
 
 func (s *Store) repair(ctx context.Context) {
-	r := repairer{Store: s, away: map[string]time.Time{}, waiting: map[string]wait{}}
+	r := repairer{Store: s, away: map[string]time.Time{}, waiting: map[string]wait{}, complain: rate.Sometimes{Interval: 10 * time.Minute}}
 	for clock.Sleep(ctx, reviewPeriod) {
 		for tasks := r.review(); len(tasks) > 0 && ctx.Err() == nil; tasks = r.review() {
 			r.perform(ctx, tasks)
@@ -133,7 +135,7 @@ func (r *repairer) review() (tasks []task) {
 	return tasks
 }
 
-// plan is decide within this node's share, of which the batch so far may take some bytes.
+// plan is decide within this node's room, of which the batch so far may take some bytes.
 func (r *repairer) plan(name string, batch int64) (t task, delay time.Duration) {
 	r.mu.RLock()
 	rec, ok := r.records[name]
@@ -143,12 +145,15 @@ func (r *repairer) plan(name string, batch int64) (t task, delay time.Duration) 
 		return t, 0
 	}
 	have := r.copies.has(rec.ID)
-	if t.action, delay = r.members.decide(rec, have); t.action == join && r.members.census(rec).live >= syncedCopies {
-		if have && r.over() {
-			t.action = discard
-		} else if !have && !r.fits(batch+rec.diskSize()) {
-			t.action = postpone
-		}
+	if t.action, delay = r.members.decide(rec, have); t.action != join {
+		return t, delay
+	}
+	switch spare := r.members.census(rec).live >= syncedCopies; {
+	case have && spare && r.over():
+		t.action = discard
+	case have || r.fits(batch+rec.diskSize()):
+	case spare || !r.leavesRoom(batch+rec.diskSize()):
+		t.action = postpone
 	}
 	return t, delay
 }

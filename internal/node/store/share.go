@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"math"
 	"slices"
 	"time"
@@ -21,6 +22,19 @@ func (s *Store) SetShare(bytes int64) { s.share.Store(bytes) }
 func (s *Store) fits(more int64) bool {
 	share := s.share.Load()
 	return share == 0 || s.Bytes()+more <= share
+}
+
+// leavesRoom reports whether repair may take this node so much further past its share, for a needed copy. It leaves
+// half of the room there to new files, or a node that is too small for all that the others held could confirm none.
+func (r *repairer) leavesRoom(more int64) bool {
+	free, _ := freeRoom(r.copies.disk) // an error leaves none
+	if r.Bytes()+more-r.share.Load() <= free-more {
+		return true
+	}
+	r.complain.Do(func() {
+		slog.Warn("Some stored files stay short of a second copy, as this node keeps its remaining room for new ones. It awaits another node, or more disk", "free_bytes", free)
+	})
+	return false
 }
 
 // shed gives up spare copies until this node is within its share.
