@@ -11,43 +11,39 @@ import (
 	"tracefold/internal/node/coord"
 )
 
-// unevenCenters runs two large nodes and one of a third their size. stopLarge ends one of the large ones.
-func unevenCenters(t *testing.T, w *linktest.World) (kv coord.KV, stopLarge func()) {
-	group := coord.NewMem(3)
-	run := func(name string, size int64) (coord.KV, func()) {
-		disk := vfs.NewMem()
-		disk.SetCapacity(size)
-		kv, stop := runCenter(t, w, group, disk, config.Node{Name: name, DiskBytes: config.Bytes(size)})
-		t.Cleanup(stop)
-		return kv, stop
+// Of three nodes at their limit, one has a third of the others' disk. Then a large one dies.
+func TestACenterGoesOnWithALargeNodeAndASmallOne(t *testing.T) {
+	for name, forget := range map[string]bool{"away": false, "forgotten": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				w, group := linktest.NewWorld(t), coord.NewMem(3)
+				run := func(name string, size int64) (coord.KV, func()) {
+					disk := vfs.NewMem()
+					disk.SetCapacity(size)
+					kv, stop := runCenter(t, w, group, disk, config.Node{Name: name, DiskBytes: config.Bytes(size)})
+					t.Cleanup(stop)
+					return kv, stop
+				}
+				kv, _ := run("center", capacity/4)
+				run("small", capacity/12)
+				_, stopLarge := run("large", capacity/4)
+				time.AfterFunc(50*time.Minute, stopLarge)
+				applyWindows(t, w, 54)
+
+				before := windowsWithModels(t, kv)
+				if forget {
+					if err := kv.(*coord.Cluster).Forget(t.Context(), "large"); err != nil {
+						t.Fatal(err)
+					}
+				}
+				if time.Sleep(54 * time.Minute); windowsWithModels(t, kv) != before {
+					t.Error("history expired before the hour was up")
+				}
+				if time.Sleep(4 * time.Minute); windowsWithModels(t, kv) > before/2 {
+					t.Errorf("%d of %d models are left", windowsWithModels(t, kv), before)
+				}
+			})
+		})
 	}
-	kv, _ = run("center", capacity/4)
-	run("small", capacity/12)
-	_, stopLarge = run("large", capacity/4)
-	return kv, stopLarge
-}
-
-func TestASmallNodeKeepsRoomForNewWindowsWhenALargeOneDies(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := linktest.NewWorld(t)
-		kv, stopLarge := unevenCenters(t, w)
-		time.AfterFunc(120*time.Minute, func() { t.Log(windowsWithModels(t, kv)); stopLarge() })
-		applyWindows(t, w, 128)
-	})
-}
-
-func TestHistoryExpiresToFitASmallNodeOnceALargeOneStaysAway(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := linktest.NewWorld(t)
-		kv, stopLarge := unevenCenters(t, w)
-		applyWindows(t, w, 120)
-		before := windowsWithModels(t, kv)
-		stopLarge()
-		if time.Sleep(55 * time.Minute); windowsWithModels(t, kv) != before {
-			t.Error("history expired before the hour was up")
-		}
-		if time.Sleep(10 * time.Minute); windowsWithModels(t, kv) > before/2 {
-			t.Errorf("%d of %d models are left", windowsWithModels(t, kv), before)
-		}
-	})
 }

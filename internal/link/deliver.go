@@ -98,6 +98,9 @@ func (s *session) ship() {
 		if err == nil {
 			err = s.confirm(u.items)
 		}
+		if err == nil {
+			err = s.betweenWindows(false)
+		}
 		if err != nil {
 			s.end(err)
 		}

@@ -60,7 +60,7 @@ func (l *Lane) fetchPart(route string, name []byte, offset, n int) (size int, pa
 	}
 	request := append(binary.AppendUvarint(binary.AppendUvarint(nil, uint64(offset)), uint64(n)), name...)
 	b, err := l.s.exchange(frame{kind: kindCall, name: fetchPrefix + route, body: request}, n+binary.MaxVarintLen32+frameBytes, l.s.chunkLimit()+callLimit)
-	if err != nil {
+	if l.s.refusals.note(route, err); err != nil {
 		return 0, nil, err
 	}
 	in := codec.NewReader(b)

@@ -54,8 +54,10 @@ func (s *session) heartbeats() error {
 		if err != nil {
 			return err
 		}
-		if _, waiting := s.spool.Usage(); move && waiting == 0 && len(s.cfg.Centers) > 1 && !time.Now().Before(s.stayUntil) && s.moves.Allow() {
-			return errElsewhere
+		if _, waiting := s.spool.Usage(); waiting == 0 {
+			if why := s.betweenWindows(move); why != nil {
+				return why
+			}
 		}
 	}
 }

@@ -79,7 +79,9 @@ func (l *Lane) call(name string, body []byte, upload func(*message) (func() ([]b
 	if err != nil {
 		return nil, err
 	}
-	return call()
+	reply, err := call()
+	l.s.refusals.note(name, err)
+	return reply, err
 }
 
 // admitCall runs send when a Call may have the link for so many bytes. Calls take turns by the chunk.

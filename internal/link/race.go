@@ -24,8 +24,6 @@ const (
 	faster, raceFor = 4, 6 * time.Second
 	// A racer whose empty call takes over startWithin stands in the shipper's queue, and would only take bytes from it. It has three round trips.
 	startWithin = 1500 * time.Millisecond
-	// stayFor is how long a region ignores the center's advice after a center node has won, as that may lead back to the slow one.
-	stayFor = 30 * time.Minute
 )
 
 // challenge asks a node to send so many bytes to a center within raceFor.

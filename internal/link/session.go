@@ -33,7 +33,8 @@ type session struct {
 	ctx  context.Context
 	end  context.CancelCauseFunc
 
-	slots chan struct{} // one for each further chunk that may be in flight
+	slots    chan struct{} // one for each further chunk that may be in flight
+	refusals refusals
 
 	mu        sync.Mutex
 	idle      []*conn // the most recently used last
@@ -51,6 +52,7 @@ type conn struct {
 
 func (t *term) newSession(ctx context.Context, addr string) *session {
 	s := &session{term: t, addr: addr, slots: make(chan struct{}, t.maxWidth), width: min(4, t.maxWidth)}
+	s.refusals.runs = map[string]refusalRun{}
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	for range s.width {
 		s.slots <- struct{}{}

@@ -32,6 +32,9 @@ const (
 	leaseCheck = 500 * time.Millisecond
 	leaseTrust = 2 * time.Second
 	handOver   = leaseTrust + time.Second
+
+	// stayFor is how long a region ignores advice after leaving a slow or refusing center node, as that may lead back.
+	stayFor = 30 * time.Minute
 )
 
 var (
@@ -79,7 +82,7 @@ type Shipper struct {
 	network peer.Network
 	creds   *pki.Credentials
 	pacer   *pacer
-	moves   *rate.Limiter // on a center's advice; they are bounded since the better node may be out of reach
+	moves   *rate.Limiter // see betweenWindows; they are bounded since no node may be better
 	gaveWay atomic.Int64  // times since this node last had a window confirmed
 
 	chunk    int // bytes
@@ -214,6 +217,8 @@ func (t *term) run(ctx context.Context) {
 			next++
 		case isOutpaced:
 			next, t.stayUntil = won.by, time.Now().Add(stayFor)
+		case errors.Is(err, errRefusing):
+			next, t.stayUntil = next+1, time.Now().Add(stayFor)
 		case errors.Is(err, errElsewhere):
 			next++
 			continue
