@@ -28,6 +28,7 @@ var offerFormat = codec.Format{Name: "center node's offer", Magic: "TFOF", Versi
 // offer is how much history a node would keep.
 type offer struct {
 	Disk, Room               int64 // a Disk of zero has no limit
+	Space                    int64 // what Room would be without Disk
 	RetainModels, RetainSums time.Duration
 }
 
@@ -49,17 +50,18 @@ type pool struct {
 
 // capacity returns how many bytes of files, each counted once, the pool keeps if a node gives them part of its offer.
 // That is room for three copies on all members, as far as those that are held have room for the two that a file needs.
+// It is less than the usual node's part only if their disks lack that room: one node's disk_bytes is no reason.
 func (p pool) capacity(part func(offer) int64) int64 {
+	var offered, onDisks, largest int64
 	usual := part(p.offer)
-	if len(p.held) < 2 { // no expiry would make room for a second copy
-		return usual
-	}
-	var sum, largest int64
 	for _, o := range p.held {
-		bytes := min(part(o), usual)
-		sum, largest = sum+bytes, max(largest, bytes)
+		onDisk := min(part(offer{Disk: max(o.Disk, o.Space), Room: max(o.Room, o.Space)}), usual)
+		offered, onDisks, largest = offered+min(part(o), usual), onDisks+onDisk, max(largest, onDisk)
 	}
-	return min(store.Capacity(usual, p.nodes), sum/2, sum-largest) // no node holds both copies
+	if pairs := min(onDisks/2, onDisks-largest); pairs < usual && len(p.held) > 1 { // no node holds both copies
+		return pairs
+	}
+	return max(min(store.Capacity(usual, p.nodes), offered/2), usual)
 }
 
 // agreed returns the pool. Expiry cannot be undone, so no node that the others can do without causes any, and no short absence.

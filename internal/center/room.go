@@ -42,13 +42,13 @@ func (c *center) watchRoom(ctx context.Context) {
 			if err != nil {
 				continue
 			}
-			recent = []int64{min(before, own.Disk)}
+			recent = []int64{before}
 		}
-		now = min(now, own.Disk)
-		roomGauge.Set(float64(now))
+		roomGauge.Set(float64(min(now, own.Disk)))
 		recent = append(recent[max(len(recent)-int(roomMemory/roomInterval), 0):], now)
 		next := own
-		if next.Room = slices.Max(recent); told && max(next.Room-own.Room, own.Room-next.Room) <= own.Room/50 {
+		next.Space = min(slices.Max(recent), unlimited)
+		if next.Room = min(next.Space, own.Disk); told && max(next.Space-own.Space, own.Space-next.Space) <= own.Space/50 {
 			continue
 		}
 		c.Store.SetShare(shareOf(next.Room))
@@ -69,7 +69,7 @@ func (c *center) roomBefore(ctx context.Context) (int64, error) {
 	if !told {
 		return roomFor(c.Store.Bytes()), err
 	}
-	return before.Room, err
+	return max(before.Room, before.Space), err
 }
 
 // absences counts for how many of this run's looks in a row each member was away or draining. A clock would also count

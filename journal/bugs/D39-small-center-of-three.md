@@ -1,0 +1,21 @@
+# D39: a small center node filled up when a large one died
+
+**Status:** partly fixed. If new windows fill the small node within the first hour, nothing is confirmed for the rest of that hour.
+
+**Found by** an independent test of the core under faults, run by a model.
+
+**How it showed.** Disks of 600, 600 and 300 MB, at the byte limit. Within 30 s of a large node's death the small one was full, and nothing was confirmed again. The region spooled.
+
+**Cause.** Repair filled the small disk with second copies of old files. And the expiry that should follow after an hour never came: `pool.capacity` did not go below the median node's part.
+
+**Fix.** Past its share, a node gives repair only half of its room, and logs that copies wait (`leavesRoom` in `store/share.go`). After the hour, history expires to what the remaining disks hold twice.
+That goes by their real space, which each node's offer now tells, so a small `disk_bytes` on a large disk expires nothing. A node that is forgotten and not yet replaced counts as away.
+
+**What is left, and why.** Two copies of all history do not fit on the two disks. To confirm more, the center must delete history, or one of a file's two live copies, and its only evidence is that a node is absent.
+A restart would then cost history, and with a tiny third disk nearly all of it. So it pushes back until the hour is up. Dropping copies that the absent node also had would last longer, but trusts a disk that may be gone, and still ends when the small disk is full of new windows.
+
+**Cost.** More old files have one live copy during that hour. After it, history shrinks to the small disk, however small that is.
+
+**What went wrong first.** The first version went by each node's room, so one wrong `disk_bytes` and an hour's absence would have expired nearly everything.
+
+**Tests.** `TestACenterGoesOnWithALargeNodeAndASmallOne` in `internal/center`. `TestASmallCenterNodeConfirmsThroughoutALargeOnesFirstHourAway` shows what is left.
