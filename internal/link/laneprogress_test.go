@@ -3,6 +3,7 @@ package link_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -37,14 +38,12 @@ func TestTheLaneDoesNotHideAShipperWhoseWindowsDoNotMove(t *testing.T) {
 	run(t, new(linktest.WAN), cfg, func(t *testing.T, r *rig) {
 		stuck := r.Up(r.Shipper())
 		stuck.Disk.SetFault(func(vfs.Op, string) error { return errors.New("no disk") })
-		var others []string
 		for _, name := range r.Names {
 			if name != stuck.Name {
 				r.Net.Cut(stuck.Name, name)
-				others = append(others, name)
 			}
 		}
-		r.Names = append(others, stuck.Name) // so that another node seals
+		r.Names = append(slices.DeleteFunc(r.Names, func(name string) bool { return name == stuck.Name }), stuck.Name) // so that another node seals
 		r.seal(noise(t, 1, 100_000))
 		r.Drain(2 * time.Minute)
 	})
