@@ -11,7 +11,7 @@
 **A wrong guess.** That node was the keeper too, and the first reading blamed that role. But its steps logged no error, and the edge's log had the refusals. With a slow keeper that did not take that region, calls were 47 s behind at worst.
 
 **Fix.** Once a center node has refused every call of one of the lane's routes for 15 s, the shipper moves to the next (`link/refusals.go`), and ignores advice for 30 minutes.
-It moves only between windows and within the bound on advised moves, so that windows still cross if every node refuses.
+It moves only between windows and within the bound on advised moves, so that windows still cross if every node refuses. In the same test, with a keeper that also gives way when its steps fail, calls were 88 s behind at worst.
 
 **Cost.** If all refuse, up to nine new sessions, and then one in 5 minutes. Each ends the lane's calls that are under way.
 
