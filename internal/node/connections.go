@@ -104,7 +104,7 @@ func (s *connections) publish() {
 	s.memory.Set(int64(len(s.open)) * connectionBytes)
 }
 
-// idlest returns the connection that has been silent for longest, of some that are drawn at random. Those that have never sent a byte come first.
+// idlest returns the connection that has been silent for longest, of some that are drawn at random. Those that have carried no request come first.
 func (s *connections) idlest() (idlest *connection) {
 	draws := 64
 	for c := range s.open {
@@ -145,12 +145,12 @@ type connection struct {
 	net.Conn
 	set    *connections
 	active atomic.Int64 // when it last carried bytes, since set.began
-	spoke  atomic.Bool
+	used   atomic.Bool  // a request has come on it
 }
 
 func (c *connection) idlerThan(other *connection) bool {
-	if spoke := other.spoke.Load(); spoke != c.spoke.Load() {
-		return spoke
+	if used := other.used.Load(); used != c.used.Load() {
+		return used
 	}
 	return c.active.Load() < other.active.Load()
 }
@@ -159,12 +159,11 @@ func (c *connection) touch() { c.active.Store(int64(time.Since(c.set.began))) }
 
 func (c *connection) Read(p []byte) (int, error) {
 	defer c.touch()
-	n, err := c.Conn.Read(p)
-	if n > 0 {
-		c.spoke.Store(true)
-	}
-	return n, err
+	return c.Conn.Read(p)
 }
+
+// NoteRequest is called by beat.NoteRequest.
+func (c *connection) NoteRequest() { c.used.Store(true) }
 
 func (c *connection) Write(p []byte) (int, error) {
 	defer c.touch()

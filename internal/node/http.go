@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"tracefold/internal/base/beat"
 )
 
 // StopWithin is how long a stopping node lets open requests finish.
@@ -17,14 +19,19 @@ const StopWithin = 2 * time.Second
 
 // ServeHTTP serves h until ctx ends and open requests have finished.
 func ServeHTTP(ctx context.Context, ln net.Listener, h http.Handler) error {
-	type expiry struct{}
+	type key struct{}
+	type client struct {
+		conn   net.Conn
+		expiry time.Time
+	}
 	server := &http.Server{
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
-		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
-			return context.WithValue(ctx, expiry{}, time.Now().Add(ConnectionAge()))
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, key{}, client{conn, time.Now().Add(ConnectionAge())})
 		},
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if time.Now().After(r.Context().Value(expiry{}).(time.Time)) { // only with an answer, so that no request is lost
+			c := r.Context().Value(key{}).(client)
+			if beat.NoteRequest(c.conn); time.Now().After(c.expiry) { // only with an answer, so that no request is lost
 				w.Header().Set("Connection", "close")
 			}
 			h.ServeHTTP(w, r)

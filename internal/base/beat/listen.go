@@ -35,6 +35,16 @@ func Attach(conn net.Conn, t *Task, between func() bool) {
 	}
 }
 
+// NoteRequest tells the listener that accepted conn, if it cares, that a request has come on it.
+func NoteRequest(conn net.Conn) {
+	switch c := conn.(type) {
+	case interface{ NoteRequest() }:
+		c.NoteRequest()
+	case interface{ NetConn() net.Conn }:
+		NoteRequest(c.NetConn())
+	}
+}
+
 // To close a listener resets the connections that wait in it. So it stays open until none has come for noneWaits, or for lastAccepts.
 const noneWaits, lastAccepts = 100 * time.Millisecond, time.Second
 

@@ -134,6 +134,7 @@ func (c *conn) serveRequest(ctx context.Context, last func() bool) bool {
 		c.refuse(status, http.StatusText(status))
 		return false
 	}
+	beat.NoteRequest(c.socket)
 	_ = c.socket.SetReadDeadline(time.Time{})
 	c.limit.N = math.MaxInt64
 	in := &body{conn: c, from: r.Body, unasked: r.Header.Get("Expect") != "" && r.ProtoAtLeast(1, 1) && r.ContentLength != 0}

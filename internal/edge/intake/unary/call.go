@@ -60,6 +60,7 @@ func (c *conn) open(headers *http2.MetaHeadersFrame) error {
 	}
 	call := &Call{From: c.from, TLS: c.state, conn: c, id: headers.StreamID, ended: headers.StreamEnded()}
 	failure := call.parse(headers)
+	beat.NoteRequest(c.socket)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	defer c.flush()
