@@ -12,6 +12,6 @@
 
 **Cost.** None.
 
-**Left as it is.** A request that has the key on both its spans counts twice under that value, and Attributes gives shares of spans.
+**Left as it is.** Attributes gives shares of spans. This fix was too blunt, and was replaced: see I24.
 
 **Tests.** `TestValuesCountBesideAnotherServicesBacklogAndOncePerRequest` in `internal/center`, which failed before.

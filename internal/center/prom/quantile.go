@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
@@ -70,7 +71,7 @@ func (p *plan) quantile(e *parser.Expr, n *parser.Call) {
 		return
 	}
 	for _, s := range p.selectors[before:] {
-		s.fine = true
+		s.fine = !s.choosesBounds()
 	}
 	bounds := float64(m.unit)
 	if m.measure == native {
@@ -80,19 +81,30 @@ func (p *plan) quantile(e *parser.Expr, n *parser.Call) {
 }
 
 // commonHistogram returns one of the histograms that selectors read, if all have the same buckets and none chooses among them.
+// Guards do not count, nor does the last bucket alone, which is a total.
 func commonHistogram(selectors []*selector) (common *metric) {
 	for _, s := range selectors {
+		if s.guard || s.matchers.only(labelBound) == "+Inf" {
+			continue
+		}
 		for _, m := range s.metrics {
 			if m.measure != native && m.measure != classic {
 				continue
 			}
-			if slices.Contains(s.matchers.names(), labelBound) || common != nil && (m.measure != common.measure || m.unit != common.unit) {
+			if s.choosesBounds() || common != nil && (m.measure != common.measure || m.unit != common.unit) {
 				return nil
 			}
 			common = m
 		}
 	}
 	return common
+}
+
+// choosesBounds reports whether the selector leaves out some of a classic histogram's buckets.
+func (s *selector) choosesBounds() bool {
+	return slices.ContainsFunc(s.matchers.of(labelBound), func(m *labels.Matcher) bool {
+		return !slices.Contains([]string{`le!=""`, `le=~".*"`, `le=~".+"`}, m.String())
+	})
 }
 
 // nativeShift is how many buckets a native histogram in a unit lies below one in nanoseconds.

@@ -69,13 +69,13 @@ func (q *TraceQuery) selects() bool {
 // gapsAround returns the gaps outside the selection that may hold other spans of its traces: other regions', and the window after.
 func (s *selection) gapsAround() (gaps []ledger.Range) {
 	var cut extent // of the models that have calls with one end elsewhere
-	var open bool  // the last of them has spans without their parents
+	var open bool  // the last window's traces may go on in the next
 	for _, sc := range s.scopes {
 		for _, rec := range sc.Holding(sc.from, sc.to) {
 			if rec.Sums.Callers+rec.Sums.Callees > 0 || rec.Withheld {
 				cut.add(sc.from, clock.Earlier(sc.to, sc.Next))
+				open = open || !rec.End.Before(sc.to)
 			}
-			open = open || rec.Sums.Callees > 0 && !rec.End.Before(sc.to)
 		}
 	}
 	for _, r := range s.view.Regions {

@@ -47,7 +47,9 @@ func (e *Engine) ValueCounts(ctx context.Context, f Filter, operation, key strin
 		return nil, fmt.Errorf("%w: name a service", ErrInvalid)
 	}
 	var keys map[string]bool
-	begin := func() *ValueCounts { keys = map[string]bool{}; return &ValueCounts{} }
+	var known map[string]uint64 // by region: the nested spans that the models know of
+	served := f.Kind == Served && key != ""
+	begin := func() *ValueCounts { keys, known = map[string]bool{}, map[string]uint64{}; return &ValueCounts{} }
 	all, coverage, err := Models(ctx, e, f, begin, func(all *ValueCounts, m Model) error {
 		if in, out, err := e.share(ctx, m, f.Service); err != nil || in < out {
 			if in > out/minorShare { // more than the few that run on into the next window
@@ -68,6 +70,7 @@ func (e *Engine) ValueCounts(ctx context.Context, f Filter, operation, key strin
 				}
 			})
 		}
+		byOperation := map[opKey]*ModelValues{}
 		for i, row := range rows {
 			takes, judged := f.takesRow(row)
 			if cmp.Or(operation, row.Op.Name) != row.Op.Name || !takes && judged {
@@ -75,9 +78,25 @@ func (e *Engine) ValueCounts(ctx context.Context, f Filter, operation, key strin
 			}
 			counts, exact := r.Counts(i, key)
 			found.Exact = found.Exact && exact && judged
-			if judged {
-				found.add(counts, totals[i], row.Weight())
+			if !judged {
+				continue
 			}
+			to := &found
+			if op := (opKey{row.Op.Name, row.Op.Kind}); served {
+				if to = byOperation[op]; to == nil {
+					to = &ModelValues{Values: map[string]ValueCount{}}
+					byOperation[op] = to
+				}
+			}
+			to.add(counts, totals[i], row.Weight())
+		}
+		if served {
+			nested, inRange, err := e.nesting(ctx, m, f.Service)
+			if err != nil {
+				return err
+			}
+			known[m.Region] += inRange
+			found.addRequests(byOperation, nested)
 		}
 		if r != nil {
 			for _, k := range r.Keys() {
@@ -92,40 +111,10 @@ func (e *Engine) ValueCounts(ctx context.Context, f Filter, operation, key strin
 		return nil, err
 	}
 	all.Keys, all.Coverage = slices.Sorted(maps.Keys(keys)), coverage
-	if f.Kind == Served && key != "" {
-		err = e.dropNested(ctx, f, operation, all.Models)
+	if served {
+		err = e.doubtCutRequests(ctx, f, known, all.Models)
 	}
 	return all, err
-}
-
-// dropNested takes the nested spans out of those that lack a key. Values do not say which spans are nested,
-// and a request that has two spans has no value only if neither has.
-func (e *Engine) dropNested(ctx context.Context, f Filter, operation string, models []ModelValues) error {
-	q := SumsQuery{
-		Filter: f, By: ByRegion | ByWeight, Step: PerWindow, CountsOnly: true,
-		MatchNested: func(nested bool) bool { return nested }, MatchKey: "nested " + operation,
-	}
-	if q.Kind = ""; operation != "" {
-		q.Named(operation)
-	}
-	nested, err := e.Sums(ctx, q)
-	if err != nil {
-		return err
-	}
-	for _, series := range nested.Series {
-		for i := range models {
-			at, ok := slices.BinarySearchFunc(series.Points, models[i].Start, func(p Point, t time.Time) int { return p.Start.Compare(t) })
-			if ok && models[i].Region == series.Region {
-				models[i].Absent.drop(series.Points[at].Count, series.Points[at].Errors, max(series.Weight, 1))
-			}
-		}
-	}
-	return nil
-}
-
-func (n *ValueCount) drop(spans, errors uint64, weight float64) {
-	n.Spans, n.Weighted = n.Spans-min(spans, n.Spans), max(n.Weighted-weight*float64(spans), 0)
-	n.Errors, n.WeightedErrors = min(n.Errors-min(errors, n.Errors), n.Spans), min(max(n.WeightedErrors-weight*float64(errors), 0), n.Weighted)
 }
 
 func failed(status span.Status) int {

@@ -1,0 +1,93 @@
+package center_test
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"tracefold/internal/center/query"
+	"tracefold/internal/model/regen"
+)
+
+func TestValuesCountEachRequestOnceOrSayThatTheyCannot(t *testing.T) {
+	const outer, inner = "shop proxy server 9ms", "shop GET server 2ms"
+	for name, c := range map[string]struct {
+		send func(*site)
+		want string // the requests with k0, those without a value, and the errors of the latter
+	}{
+		"a window late": {func(s *site) {
+			s.sendAt(-time.Minute, 40, outer, inner+" key=k0")
+			s.sendAt(-time.Minute, 7, outer, inner)
+		}, "40 7 0"},
+		"the key on the outer span": {func(s *site) {
+			s.send(40, outer+" key=k0", inner)
+			s.send(7, outer+" failed", inner)
+		}, "40 7 7"},
+		"the key on both spans":                {func(s *site) { s.send(40, outer+" key=k0", inner+" key=k0") }, "40 0 0"},
+		"the key on both spans, of one name":   {func(s *site) { s.send(40, inner+" key=k0", inner+" key=k0") }, "40 0 0"},
+		"the key on both, or on a failed none": {func(s *site) { s.send(40, outer+" key=k0", inner+" key=k0"); s.send(20, outer+" failed") }, "about 40 20 20"},
+		"the key on one of two of one name":    {func(s *site) { s.send(40, inner, inner+" key=k0") }, "about 40 0 0"},
+		"the outer span in the next model":     {func(s *site) { s.send(40, outer+" @late", inner+" key=k0") }, "about 40 40 0"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withSite(t, func(s *site) {
+				f := query.Filter{From: s.window, To: s.window.Add(4 * time.Minute), Service: "shop", Kind: query.Served}
+				s.deliver("r1")
+				c.send(s)
+				late := s.pending["late"]
+				s.deliver("r1")
+				s.pending["r1"] = late
+				s.deliver("r1")
+				counts, err := s.ValueCounts(s.t.Context(), f, "", "key")
+				if err != nil {
+					s.t.Fatal(err)
+				}
+				exact, valued, absent, failed := true, uint64(0), uint64(0), uint64(0)
+				for _, m := range counts.Models {
+					exact, valued, absent, failed = exact && m.Exact, valued+m.Values["k0"].Spans, absent+m.Absent.Spans, failed+m.Absent.Errors
+				}
+				got := fmt.Sprint(valued, absent, failed)
+				if !exact {
+					got = "about " + got
+				}
+				if got != c.want {
+					s.t.Errorf("got %s, want %s", got, c.want)
+				}
+			})
+		})
+	}
+}
+
+func TestAFilteredExportNamesTheWindowOfAConsumerToCome(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.deliver("r1")
+		q := query.TraceQuery{Filter: query.Filter{From: s.window, To: s.window.Add(time.Minute)}, Errors: true}
+		s.send(5, "shop GET server 9ms", "shop send producer 5ms", "mail take consumer 2ms failed @late")
+		s.deliver("r1")
+		var gaps int
+		if err := s.Export(s.t.Context(), q, func(c query.Coverage) { gaps = len(c.Gaps) }, func(*regen.Trace) error { return nil }); err != nil || gaps != 1 {
+			t.Errorf("%d gaps while the next window is pending, %v", gaps, err)
+		}
+	})
+}
+
+func TestAGuardLeavesAQuantileWithinItsBound(t *testing.T) {
+	const name = "traces_span_metrics_duration_milliseconds"
+	withSite(t, func(s *site) {
+		began := s.window
+		s.send(100, "shop GET server 104ms")
+		s.deliver("r1")
+		for _, buckets := range []string{
+			`sum by (le) (rate(` + name + `_bucket{le!=""}[1m]))`,
+			`sum by (le) (rate(` + name + `_bucket[1m])) and on () (sum(rate(` + name + `_bucket{le="+Inf"}[1m])) > 0)`,
+			`sum by (le) (rate(` + name + `_bucket[1m])) unless on () (sum(rate(` + name + `_bucket{le="1"}[1m])) > 0)`,
+			`sum by (le) (rate(` + name + `_bucket[1m])) and on () histogram_count(sum(rate(` + name + `[1m])))`,
+			`sum by (le) (rate(` + name + `_bucket[1m])) / on () group_left sum(rate(` + name + `_bucket{le="+Inf"}[1m]))`,
+		} {
+			if values, _ := s.graph("histogram_quantile(0.99, "+buckets+")", began); math.Abs(values[0]/104-1) > 0.011 {
+				t.Errorf("every span took 104 ms, and p99 of %s is %.1f", buckets, values[0])
+			}
+		}
+	})
+}

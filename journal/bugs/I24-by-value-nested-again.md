@@ -1,0 +1,15 @@
+# I24: By value doubled late requests, and hid those without a value
+
+**Status:** fixed.
+
+**Found by** an independent test of the center's answers, run by a model.
+
+**How it showed.** 800 requests with two server spans, sent a window late, showed as 1,600. With the key on both spans of 400 requests, 200 others that lacked it and failed were not shown. Both passed for exact.
+
+**Cause.** The fix of [I18](I18-by-value-counts-nested.md) took the sums' nested spans from those without the key. It looked them up by window, where values are kept by model, and it took them whether they had the key or not.
+
+**Fix.** Each model's own sums say which share of an operation's spans is nested, by status. Those spans are taken out with their values (`query/requestvalues.go`). The answer is exact where only one choice is possible, and otherwise says that it is not. It says so too if over a twentieth of the requests are nested across models.
+
+**Cost.** One more small read for each model.
+
+**Tests.** `TestValuesCountEachRequestOnceOrSayThatTheyCannot` in `internal/center`, which failed before.
