@@ -53,9 +53,10 @@ type protocol struct {
 func (p protocol) crowd(t *testing.T) {
 	ln := bufconn.Listen(1 << 16)
 	ctx, stop := context.WithCancel(t.Context())
-	served := make(chan error)
+	served := make(chan struct{})
 	go func() {
-		served <- p.serve(ctx, limitedListener{ln, publicConnections(memory.NewBudget(100 * connectionBytes))})
+		defer close(served)
+		_ = p.serve(ctx, limitedListener{ln, publicConnections(memory.NewBudget(100 * connectionBytes))})
 	}()
 	defer func() { stop(); <-served; time.Sleep(time.Minute) }()
 	dial := func(greeting string) net.Conn {
