@@ -35,10 +35,7 @@ func TestValuesCountEachRequestOnceOrSayThatTheyCannot(t *testing.T) {
 				f := query.Filter{From: s.window, To: s.window.Add(4 * time.Minute), Service: "shop", Kind: query.Served}
 				s.deliver("r1")
 				c.send(s)
-				late := s.pending["late"]
-				s.deliver("r1")
-				s.pending["r1"] = late
-				s.deliver("r1")
+				s.deliverFlat("kept", "r1")
 				counts, err := s.ValueCounts(s.t.Context(), f, "", "key")
 				if err != nil {
 					s.t.Fatal(err)
