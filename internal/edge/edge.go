@@ -74,10 +74,10 @@ func New(env node.Env) *Edge {
 	models := model.Config{Window: cfg.Window, MaxError: cfg.MaxError, MemoryBytes: e.budget.tables, CrossRegion: true, Withhold: true}
 	e.shards = shard.New(shard.Config{
 		Schedule: e.schedule, Model: models, Memory: env.Memory, MostLanes: e.budget.lanes, OnNotable: e.real.OnNotable,
-		Rate: int64(cfg.ShardRate), Detour: e.paths.Detour,
+		Rate: int64(cfg.ShardRate), Detour: e.paths.Detour, DiskRoom: e.admission.room.Load,
 	}, env.Cluster, env.Peer, env.Store, e.segments, e.view)
 	e.merge = merge.New(models, env.Peer, env.Memory)
-	e.merge.Own = e.shards.Chunk
+	e.merge.Own, e.merge.Stored = e.shards.Chunk, e.shards.StoredChunk
 	e.spool = spool.New(env.Cluster, env.Store, cfg.Region, cfg.Window)
 	e.shipper = link.NewShipper(e.spool, env.Cluster, env.Network, env.Peer.Credentials(), link.Config{
 		Centers: cfg.Centers, BitsPerSecond: int64(cfg.LinkRate), SpoolLimit: e.spoolLimit, Detail: e.detail, Answer: true, ReserveRoom: e.reserveRoom,

@@ -1,10 +1,15 @@
 package sim
 
 import (
+	"context"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/node/config"
+	"tracefold/internal/node/store"
 )
 
 // Each start of two edges ends before a replay could.
@@ -20,6 +25,74 @@ func TestEdgesThatKeepCrashingDoNotStopCommits(t *testing.T) {
 			time.Sleep(2 * time.Second)
 		}
 		w.requireFresh(recovery)
+		w.settle()
+	})
+}
+
+// killInTurn kills an edge every 8 s, for 6 s.
+func (w *world) killInTurn(kills int, each func()) {
+	for i := range kills {
+		m := w.edges[i%len(w.edges)]
+		m.crash()
+		time.Sleep(6 * time.Second)
+		m.start()
+		time.Sleep(2 * time.Second)
+		each()
+	}
+}
+
+// records returns the region's records as the first edge sees them.
+func (w *world) records() *cut.Snapshot {
+	ctx, stop := context.WithTimeout(w.t.Context(), time.Minute)
+	defer stop()
+	view := cut.NewView()
+	go view.Follow(ctx, w.edges[0].member.Load()) //nolint:errcheck // then Await fails
+	snap, err := view.Await(ctx, func(*cut.Snapshot) bool { return true })
+	w.must(err)
+	return snap
+}
+
+// The shards can read four times what the senders offer, and five of the six edges are always up.
+func TestEdgesThatAreKilledInTurnStopNoCommit(t *testing.T) {
+	t.Parallel()
+	offered := offeredBytes(t, 63)
+	simulateNow(t, 63, 6, func(c *config.Node) { minuteWindows(c); c.ShardRate = config.Bytes(4 * offered) }, func(w *world) {
+		time.Sleep(3 * time.Minute)
+		w.killInTurn(40, func() { w.requireFresh(3*time.Minute - w.cfg.Window) })
+		w.settle()
+		if left := w.records().Checkpoints; len(left) > 0 {
+			w.t.Errorf("%+v outlasted its window", left[0])
+		}
+	})
+}
+
+func TestACheckpointThatCannotBeReadIsReplayed(t *testing.T) {
+	simulate(t, 68, 4, func(c *config.Node) { c.ShardRate = 4000 }, func(w *world) {
+		time.Sleep(30 * time.Second)
+		ctx, stop := context.WithCancel(w.t.Context())
+		defer stop()
+		var stoodIn atomic.Bool
+		view, etcd := cut.NewView(), w.edges[0].member.Load()
+		go view.Follow(ctx, etcd)                       //nolint:errcheck // then nothing stands in
+		go view.Await(ctx, func(s *cut.Snapshot) bool { //nolint:errcheck // only ctx ends it
+			for _, c := range s.Checkpoints {
+				_, _ = etcd.Txn(ctx, nil, store.DeleteOp(c.Name))
+			}
+			if slices.ContainsFunc(s.State.Tenures, func(t cut.Tenure) bool { return t.Session == cut.FromCheckpoint }) {
+				stoodIn.Store(true)
+			}
+			return false
+		})
+		for i := 0; i < 60 && !stoodIn.Load(); i++ {
+			m := w.edges[1+i%3]
+			m.crash()
+			time.Sleep(2 * time.Second)
+			m.start()
+			time.Sleep(time.Second)
+		}
+		if !stoodIn.Load() {
+			w.t.Fatal("no checkpoint stood in")
+		}
 		w.settle()
 	})
 }

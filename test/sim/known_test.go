@@ -96,24 +96,6 @@ func TestAResendCountsOnceAfterFingerprintsWereDeclaredLost(t *testing.T) {
 	})
 }
 
-// The shards can read four times what the senders offer, and five of the six edges are always up.
-func TestEdgesThatAreKilledInTurnStopNoCommit(t *testing.T) {
-	t.Parallel()
-	testenv.KnownBug(t, "D15")
-	offered := offeredBytes(t, 63)
-	simulateNow(t, 63, 6, func(c *config.Node) { minuteWindows(c); c.ShardRate = config.Bytes(4 * offered) }, func(w *world) {
-		time.Sleep(3 * time.Minute)
-		for i := range 40 {
-			m := w.edges[i%len(w.edges)]
-			m.crash()
-			time.Sleep(6 * time.Second)
-			m.start()
-			time.Sleep(2 * time.Second)
-		}
-		w.requireFresh(3 * time.Minute)
-	})
-}
-
 func TestARegionRecoversFromALongClockStepWithinThreeMinutes(t *testing.T) {
 	t.Parallel()
 	testenv.KnownBug(t, "D18")

@@ -31,12 +31,15 @@ type State struct {
 	Held    []Held               `json:"held,omitempty"`
 	Aside   []Aside              `json:"aside,omitempty"`
 	Plain   *Plain               `json:"plain,omitempty"`
-	Tenures []Tenure             `json:"tenures"` // every partition is in exactly one
-	Issued  uint64               `json:"issued"`  // the highest tenure id so far
+	// Interrupted means that a tenure was lost while Next waited for its commit, so the shards make checkpoints of that window.
+	Interrupted bool `json:"interrupted,omitempty"`
+
+	Tenures []Tenure `json:"tenures"` // every partition is in exactly one
+	Issued  uint64   `json:"issued"`  // the highest tenure id so far
 }
 
 // Tenure gives partitions to one session of one node, which starts on them from
-// the State that first shows the tenure. A tenure never changes: it is replaced.
+// the State that first shows the tenure. A tenure is replaced, and never changes but to FromCheckpoint.
 type Tenure struct {
 	ID         uint64              `json:"id"`
 	Node       string              `json:"node"` // the member's name
@@ -60,6 +63,7 @@ const (
 	stateKey          = prefix + "state"
 	cutPrefix         = prefix + "cut/"
 	fingerprintPrefix = prefix + "fingerprints/"
+	checkpointPrefix  = prefix + "checkpoint/"
 )
 
 func (c *Cut) key() string          { return fmt.Sprintf("%s%020d", cutPrefix, c.Seq) }

@@ -56,6 +56,8 @@ func (l *leader) commitWindows(ctx context.Context) {
 			if errors.Is(err, merge.ErrBadWindow) {
 				l.committing.end()
 				err = l.replayPlain(ctx, snap, err)
+			} else if errors.Is(err, shard.ErrCheckpoint) && !errors.Is(err, errOutdated) && ctx.Err() == nil {
+				err = l.giveUpCheckpoints(ctx, snap, err)
 			}
 			if errors.Is(err, errOutdated) || errors.Is(err, errWait) || errors.Is(err, merge.ErrBadWindow) {
 				l.committing.end() // another leader would do no better
@@ -73,6 +75,7 @@ func (l *leader) commitWindows(ctx context.Context) {
 			}
 		}
 		l.committing.end()
+		l.dropCheckpoints(ctx)
 	}
 }
 
@@ -90,7 +93,7 @@ func (l *leader) commitWindow(ctx context.Context, snap *cut.Snapshot, merges *m
 	}()
 	began := time.Now()
 	var steps progress
-	file, reserve, results, err := l.gather(attempt, snap.State, merges, &steps)
+	file, reserve, results, err := l.gather(attempt, snap, merges, &steps)
 	if err != nil {
 		return errors.Join(context.Cause(attempt), err)
 	}
@@ -180,11 +183,17 @@ func (l *leader) owners() (list []merge.Owner) {
 type progress struct{ sealed, stored, merged time.Duration }
 
 // gather returns the next window's model, its reserve, and the result of each tenure.
-func (l *leader) gather(ctx context.Context, st *cut.State, merges *merge.Merges, steps *progress) (file, reserve []byte, results []shard.Result, err error) {
-	began := time.Now()
+func (l *leader) gather(ctx context.Context, snap *cut.Snapshot, merges *merge.Merges, steps *progress) (file, reserve []byte, results []shard.Result, err error) {
+	st, began := snap.State, time.Now()
 	note := func(step *time.Duration) { *step = time.Since(began).Round(time.Millisecond) }
 	manifest := shard.Manifest{Window: st.Next}
-	if manifest.Shares, err = askTenures(ctx, l, st, shard.Ref.AwaitShare); err != nil {
+	manifest.Shares, err = askTenures(ctx, l, snap, func(ref shard.Ref, ctx context.Context, p *peer.Node) (shard.Share, error) {
+		if ref.FromCheckpoint {
+			return shard.ShareOf(snap.Checkpoint(ref.Tenure)), nil
+		}
+		return ref.AwaitShare(ctx, p)
+	})
+	if err != nil {
 		return nil, nil, nil, err
 	}
 	note(&steps.sealed)
@@ -194,7 +203,7 @@ func (l *leader) gather(ctx context.Context, st *cut.State, merges *merge.Merges
 	g, both := errgroup.WithContext(ctx)
 	g.Go(func() (err error) {
 		defer note(&steps.stored)
-		results, err = askTenures(both, l, st, shard.Ref.AwaitResult)
+		results, err = askTenures(both, l, snap, shard.Ref.AwaitResult)
 		return err
 	})
 	g.Go(func() (err error) {
@@ -210,18 +219,23 @@ func (l *leader) gather(ctx context.Context, st *cut.State, merges *merge.Merges
 }
 
 // askTenures returns each tenure's answer about the next window. It shuns a node that keeps failing.
-func askTenures[T any](ctx context.Context, l *leader, st *cut.State, ask func(shard.Ref, context.Context, *peer.Node) (T, error)) ([]T, error) {
+// The leader's own node answers for checkpoints.
+func askTenures[T any](ctx context.Context, l *leader, snap *cut.Snapshot, ask func(shard.Ref, context.Context, *peer.Node) (T, error)) ([]T, error) {
+	st := snap.State
 	answers := make([]T, len(st.Tenures))
 	g, ctx := errgroup.WithContext(ctx)
 	for i, t := range st.Tenures {
 		g.Go(func() (err error) {
 			m, ok := l.roster.owner(t.Session)
-			if !ok {
+			stored := t.Session == cut.FromCheckpoint && snap.Checkpoint(t.ID) != nil
+			if stored {
+				m = l.Cluster.Self()
+			} else if !ok {
 				return errWait
 			}
 			for failing := (time.Time{}); ; {
-				answers[i], err = ask(shard.Ref{Addr: m.Addr, Tenure: t.ID, Window: st.Next}, ctx, l.Peer)
-				if err == nil || !clock.Sleep(ctx, cut.Every/4) {
+				answers[i], err = ask(shard.Ref{Addr: m.Addr, Tenure: t.ID, Window: st.Next, FromCheckpoint: stored}, ctx, l.Peer)
+				if err == nil || stored || !clock.Sleep(ctx, cut.Every/4) {
 					return err
 				}
 				if failing = cmp.Or(failing, time.Now()); time.Since(failing) > failingOwner {

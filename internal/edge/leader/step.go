@@ -150,7 +150,9 @@ var errFewClocks = errors.New("too few voters told the time")
 // there is nothing to change yet. If it has no State, c is its first cut.
 func owners(obs observation, c *cut.Cut) *cut.State {
 	st := *cmp.Or(obs.snap.State, &cut.State{Window: obs.schedule.Window, Next: obs.schedule.Of(c.Since + 1), Replay: c.Seq})
-	keeps := func(session string) bool { return slices.Contains(obs.usable, session) }
+	keeps := func(session string) bool {
+		return session == cut.FromCheckpoint || slices.Contains(obs.usable, session)
+	}
 	// After a power loss the old leases live on for a while, so only an owner that answers shows that the region runs.
 	kept := slices.ContainsFunc(obs.workers, func(w worker) bool {
 		return slices.ContainsFunc(st.Tenures, func(t cut.Tenure) bool { return t.Session == w.session })
@@ -159,9 +161,12 @@ func owners(obs observation, c *cut.Cut) *cut.State {
 	if len(obs.workers) == 0 || !kept && unheard && obs.leading < gatherFor {
 		return nil
 	}
-	if replaced := replaceFailed(&st, obs.failed); !adopt(&st, keeps, obs.workers) && !replaced {
+	replaced, stood := replaceFailed(&st, obs.failed), standIn(&st, obs.snap, keeps)
+	adopted := adopt(&st, keeps, obs.workers)
+	if !replaced && !stood && !adopted {
 		return nil
 	}
+	st.Interrupted = st.Interrupted || adopted && obs.schedule.Seals(c.Time, st.Next)
 	return &st
 }
 

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -37,7 +38,7 @@ type slotID struct {
 }
 
 type source struct {
-	Addr   string `json:"addr"`
+	Addr   string `json:"addr"` // "" for a checkpoint
 	Tenure uint64 `json:"tenure"`
 	Chunks int    `json:"chunks"`
 }
@@ -56,6 +57,8 @@ func jobOf(m shard.Manifest, slot, coarser int) job {
 type Node struct {
 	// Own, if set, returns a chunk of this node's shards, which spares copying it.
 	Own func(context.Context, shard.ChunkID) ([]byte, error)
+	// Stored returns a chunk from a checkpoint.
+	Stored func(context.Context, shard.ChunkID) ([]byte, error)
 
 	cfg  model.Config
 	peer *peer.Node
@@ -127,7 +130,7 @@ func (n *Node) expected(window int64) map[shard.Ref]shard.Counts {
 	all := map[shard.Ref]shard.Counts{}
 	for id, m := range n.merged {
 		for _, s := range m.encoded {
-			if ref := (shard.Ref{Addr: s.Addr, Tenure: s.Tenure, Window: window}); s.Addr != n.peer.Addr() {
+			if ref := (shard.Ref{Addr: s.Addr, Tenure: s.Tenure, Window: window}); s.Addr != n.peer.Addr() && s.Addr != "" {
 				if all[ref] == nil {
 					all[ref] = shard.Counts{}
 				}
@@ -194,7 +197,8 @@ func (n *Node) serve(ctx context.Context, j job, plan []byte) ([]byte, error) {
 		return nil, ctx.Err()
 	}
 
-	if m.slot == nil || !slices.Equal(m.sources, j.Sources) || m.slot.cfg.Coarser != j.Coarser {
+	same := func(a, b source) bool { return a.Tenure == b.Tenure && a.Chunks == b.Chunks } // wherever they are by now
+	if m.slot == nil || !slices.EqualFunc(m.sources, j.Sources, same) || m.slot.cfg.Coarser != j.Coarser {
 		m.sources, m.slot = j.Sources, &slot{cfg: n.cfg, id: j.slotID}
 		m.slot.cfg.Coarser = j.Coarser
 	}
@@ -211,7 +215,9 @@ func (n *Node) serve(ctx context.Context, j job, plan []byte) ([]byte, error) {
 		}
 	}
 	chunks, err := n.gather(ctx, j)
-	if err != nil {
+	if errors.Is(err, shard.ErrCheckpoint) {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", errNoChunks, err)
 	}
 	var bytes int64
@@ -282,19 +288,25 @@ func (n *Node) chunk(ctx context.Context, addr string, id shard.ChunkID) ([]byte
 		return data, nil
 	}
 	// It takes its turn only once the chunk exists, so that a late shard holds up no other's.
-	if err := id.Await(ctx, n.peer, addr); err != nil {
-		return nil, err
+	if addr != "" {
+		if err := id.Await(ctx, n.peer, addr); err != nil {
+			return nil, err
+		}
 	}
 	return n.fetch(ctx, n.fetches, addr, id)
 }
 
 // fetch returns a chunk that exists, and holds it if there is room.
-func (n *Node) fetch(ctx context.Context, turns *semaphore.Weighted, addr string, id shard.ChunkID) ([]byte, error) {
+func (n *Node) fetch(ctx context.Context, turns *semaphore.Weighted, addr string, id shard.ChunkID) (data []byte, err error) {
 	if err := turns.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer turns.Release(1)
-	data, err := id.Fetch(ctx, n.peer, addr)
+	if addr == "" {
+		data, err = n.Stored(ctx, id)
+	} else {
+		data, err = id.Fetch(ctx, n.peer, addr)
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if _, twice := n.held[id]; err == nil && !twice && addr != n.peer.Addr() && n.hasRoom() {

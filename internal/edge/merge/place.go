@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/edge/shard"
 	"tracefold/internal/model"
 )
 
@@ -53,7 +54,7 @@ func (a *attempt) spread(ctx context.Context, first bool, call func(ctx context.
 				for ; callCtx != nil; slot, callCtx = a.take(ctx, addr, addrs, first) {
 					began := time.Now()
 					err := call(callCtx, addr, slot)
-					if errors.Is(err, ErrBadWindow) {
+					if errors.Is(err, ErrBadWindow) || errors.Is(err, shard.ErrCheckpoint) { // no other owner would do better
 						stop(err)
 					} else if err != nil {
 						err = cmp.Or(context.Cause(callCtx), err)

@@ -39,6 +39,8 @@ type Config struct {
 	Model     model.Config
 	Memory    *memory.Budget // may be nil
 	MostLanes int            // workers that the node has cores and memory for
+	// DiskRoom returns the bytes that the node's disk takes before it pushes back.
+	DiskRoom func() int64
 	// Rate, if not 0, is the most bytes of cuts that a worker reads in a second.
 	Rate int64
 	// Detour, if set, returns the address of the node through which to ask a holder, or "" to ask it directly.
@@ -59,13 +61,14 @@ type Node struct {
 
 	mu      sync.Mutex
 	workers map[uint64]*worker // by tenure
+	staged  map[Ref]*stagedResult
 	lanes   int
 	pace    pace
 }
 
 // New returns a node that serves its peers at once, and works once it is Run.
 func New(cfg Config, cluster *coord.Cluster, p *peer.Node, s *store.Store, segments *segment.Node, view *cut.View) *Node {
-	n := &Node{cfg: cfg, cluster: cluster, peer: p, store: s, view: view, workers: map[uint64]*worker{}, lanes: 1, pace: pace{at: time.Now(), updated: time.Now()}}
+	n := &Node{cfg: cfg, cluster: cluster, peer: p, store: s, view: view, workers: map[uint64]*worker{}, staged: map[Ref]*stagedResult{}, lanes: 1, pace: pace{at: time.Now(), updated: time.Now()}}
 	n.slicer = slicer{segments: segments, queue: background.NewQueue(background.Cores() / 2), splits: splits{kept: map[rangeKey]*split{}}}
 	peer.HandleBytes(p, slicePath, n.slicer.serve)
 	peer.HandleBytes(p, detourPath, n.serveDetour)
@@ -91,12 +94,14 @@ func (n *Node) Run(ctx context.Context) {
 				}
 				return ended
 			})
+			maps.DeleteFunc(n.staged, func(ref Ref, _ *stagedResult) bool { return ref.Window < st.Next })
 			for _, t := range st.Tenures {
 				if n.workers[t.ID] == nil && t.Session == n.cluster.Self().Session {
 					ctx, stop := context.WithCancel(ctx)
 					w := newWorker(ctx, n, t, snap)
 					n.workers[t.ID], w.stop = w, stop
 					running.Go(func() { background.Do(func() { w.run(ctx, firstState(st)) }) })
+					running.Go(func() { w.keepCheckpoints(ctx) })
 				}
 			}
 			n.mu.Unlock()

@@ -2,13 +2,9 @@ package shard
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
-	"fmt"
 	"sync"
-	"time"
 
-	"tracefold/internal/base/background"
 	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
 	"tracefold/internal/model"
@@ -20,8 +16,6 @@ const (
 	sharePath  = "/shard/share"
 	resultPath = "/shard/result"
 	chunkPath  = "/shard/chunk"
-	// restage is well inside the time for which the store keeps an unnamed file.
-	restage = 2 * time.Minute
 )
 
 // sealed is all that one tenure has made of one window. It is kept until the window is committed.
@@ -32,10 +26,9 @@ type sealed struct {
 	load         []int      // see Share
 	fingerprints *dedup.Sealed
 	aside        []byte // the file of what was set aside, if anything was
+	result       Result // without its files
 
-	mu     sync.Mutex
-	result Result
-	staged time.Time
+	encoding sync.Mutex // of fingerprints
 }
 
 // chunk is some of a slot's data. It never changes once it is made.
@@ -95,6 +88,8 @@ type Ref struct {
 	Addr   string `json:"addr"` // of the node that holds the tenure
 	Tenure uint64 `json:"tenure"`
 	Window int64  `json:"window"`
+	// FromCheckpoint asks any node for the Result in the tenure's checkpoint.
+	FromCheckpoint bool `json:"from_checkpoint,omitempty"`
 }
 
 // Result is what must be committed along with a tenure's chunks.
@@ -167,6 +162,10 @@ func (n *Node) Chunk(ctx context.Context, id ChunkID) ([]byte, error) {
 	if c == nil {
 		return nil, errors.New("the tenure made no such chunk")
 	}
+	return w.awaitChunk(ctx, c)
+}
+
+func (w *worker) awaitChunk(ctx context.Context, c *chunk) ([]byte, error) {
 	select {
 	case <-c.made:
 		return c.data, nil
@@ -187,47 +186,4 @@ func (n *Node) serveShare(ctx context.Context, ref Ref) (Share, error) {
 		share.Chunks = append(share.Chunks, len(chunks))
 	}
 	return share, nil
-}
-
-const fingerprintsDir = "fingerprints/"
-
-// filePrefix begins the names of the files that a tenure makes of a window.
-func filePrefix(window int64, tenure uint64) string { return fmt.Sprintf("%d-%d-", window/1e9, tenure) }
-
-func (n *Node) serveResult(ctx context.Context, ref Ref) (Result, error) {
-	w, s, err := n.sealed(ctx, ref.Tenure, ref.Window)
-	if err != nil {
-		return Result{}, err
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if time.Since(s.staged) < restage {
-		return s.result, nil
-	}
-	defer w.staging.rest()
-	r, name := s.result, filePrefix(ref.Window, ref.Tenure)+rand.Text()[:8]
-	if s.fingerprints.Len() > 0 {
-		var data []byte
-		r.Fingerprints = new(dedup.File)
-		err := background.With(ctx, background.Due, func() {
-			w.staging.begin()
-			data, *r.Fingerprints = s.fingerprints.Encode(fingerprintsDir + name)
-		})
-		if err != nil {
-			return Result{}, err
-		}
-		if r.Stored, err = n.store.Stage(ctx, r.Fingerprints.Name, data); err != nil {
-			return Result{}, err
-		}
-	}
-	if r.Aside != nil {
-		w.staging.begin()
-		r.Aside = new(*r.Aside)
-		r.Aside.Name = "aside/" + name
-		if r.StoredAside, err = n.store.Stage(ctx, r.Aside.Name, s.aside); err != nil {
-			return Result{}, err
-		}
-	}
-	s.result, s.staged = r, time.Now()
-	return r, nil
 }

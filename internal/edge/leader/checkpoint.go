@@ -1,0 +1,46 @@
+package leader
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+
+	"tracefold/internal/edge/cut"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/store"
+)
+
+// standIn has their checkpoints stand in for the tenures whose nodes are gone. It reports whether st changed.
+func standIn(st *cut.State, snap *cut.Snapshot, live func(session string) bool) (changed bool) {
+	st.Tenures = slices.Clone(st.Tenures)
+	for i, t := range st.Tenures {
+		switch stored, stands := snap.Checkpoint(t.ID) != nil, t.Session == cut.FromCheckpoint; {
+		case stands && !stored: // it was issued anew, or its window is committed
+			st.Tenures[i].Session, changed = "", true
+		case !stands && stored && !live(t.Session):
+			st.Tenures[i].Session, changed = cut.FromCheckpoint, true
+		}
+	}
+	return changed
+}
+
+// giveUpCheckpoints has live nodes replay the partitions for which checkpoints stand in.
+func (l *leader) giveUpCheckpoints(ctx context.Context, snap *cut.Snapshot, cause error) error {
+	slog.Warn("The work of nodes that are gone will be done again", "error", cause)
+	st := *snap.State
+	reissue(&st, func(t cut.Tenure) bool { return t.Session == cut.FromCheckpoint })
+	return errors.Join(errOutdated, l.write(ctx, snap, nil, []coord.Op{st.Put()}))
+}
+
+// dropCheckpoints deletes those of committed windows, with their files. What fails is left for the next call.
+func (l *leader) dropCheckpoints(ctx context.Context) {
+	snap := l.View.Current()
+	var pieces [][]coord.Op
+	for _, c := range snap.Checkpoints {
+		if c.Window < snap.State.Next {
+			pieces = append(pieces, []coord.Op{c.Delete(), store.DeleteOp(c.Name)})
+		}
+	}
+	_, _ = coord.Split(ctx, l.Cluster, []coord.Cond{l.fence}, pieces)
+}

@@ -1,0 +1,165 @@
+package shard
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"tracefold/internal/base/background"
+	"tracefold/internal/base/codec"
+	"tracefold/internal/edge/cut"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/peer"
+	"tracefold/internal/node/store"
+)
+
+// A commit needs every tenure's work at once, so nodes that die in turn could put it off for ever. Once a death
+// has held a commit up, each tenure stores its work on that window, and no later death undoes it.
+
+// ErrCheckpoint means that a tenure's partitions must be replayed after all.
+var ErrCheckpoint = peer.Sentinel("shard/checkpoint", "a checkpoint cannot be read")
+
+var checkpointFormat = codec.Format{Name: "checkpoint", Magic: "TFCP", Version: 1}
+
+// keepCheckpoints stores each window that the leader wants a checkpoint of, until ctx ends.
+func (w *worker) keepCheckpoints(ctx context.Context) {
+	for tried := int64(0); ; {
+		snap, err := w.node.view.Await(ctx, func(s *cut.Snapshot) bool { return s.State.Interrupted && s.State.Next > tried })
+		if err != nil {
+			return
+		}
+		tried = snap.State.Next
+		wanted, cancel := context.WithCancel(ctx)
+		go func() {
+			defer cancel()
+			_, _ = w.node.view.Await(wanted, func(s *cut.Snapshot) bool { return s.State.Next != snap.State.Next })
+		}()
+		if err := w.checkpoint(wanted, tried); err != nil && wanted.Err() == nil {
+			slog.Warn("A shard's work has no checkpoint, and will be done again if this node fails", "tenure", w.tenure.ID, "error", err)
+		}
+		cancel()
+	}
+}
+
+// checkpoint waits for the worker to seal a window, and stores what it made.
+func (w *worker) checkpoint(ctx context.Context, window int64) error {
+	n := w.node
+	s, err := w.await(ctx, window)
+	if err != nil {
+		return err
+	}
+	c := &cut.Checkpoint{Tenure: w.tenure.ID, Window: window, Name: "checkpoints/" + fileName(window, w.tenure.ID), Chunks: make([][]int64, len(s.chunks))}
+	var pieces [][]byte
+	for slot, chunks := range s.chunks {
+		for _, chunk := range chunks {
+			data, err := w.awaitChunk(ctx, chunk)
+			if err != nil {
+				return err
+			}
+			pieces, c.Chunks[slot], c.Size = append(pieces, data), append(c.Chunks[slot], int64(len(data))), c.Size+int64(len(data))
+		}
+	}
+	o, err := s.outcome(ctx)
+	if err != nil {
+		return err
+	}
+	// Each node may get the copies of three, and the commit must still fit.
+	size := c.Size + int64(len(o.fingerprints)+len(o.aside))
+	if 4*size > n.cfg.DiskRoom() || size > w.accounts.windows.Room() {
+		return errors.New("the node is short of disk or memory")
+	}
+	var file []byte
+	if err := background.With(ctx, background.Merging, func() { file = slices.Concat(append(pieces, o.encode())...) }); err != nil {
+		return err
+	}
+	c.Size = int64(len(file))
+	ref, err := n.store.Stage(ctx, c.Name, file)
+	if err != nil {
+		return err
+	}
+	return n.name(ctx, c, ref)
+}
+
+// name records a checkpoint, unless its window is committed first.
+func (n *Node) name(ctx context.Context, c *cut.Checkpoint, ref store.Ref) error {
+	for snap := n.view.Current(); snap.State.Next == c.Window; {
+		if ok, err := n.cluster.Txn(ctx, []coord.Cond{snap.Unchanged()}, c.Put(), ref.Op()); ok || err != nil {
+			return err
+		}
+		rev := snap.StateRev
+		var err error
+		if snap, err = n.view.Await(ctx, func(s *cut.Snapshot) bool { return s.StateRev != rev }); err != nil {
+			break
+		}
+	}
+	n.store.Discard(ref)
+	return nil
+}
+
+func (o outcome) encode() []byte {
+	result, _ := json.Marshal(o.result) // it is plain data
+	return checkpointFormat.Wrap(nil, codec.AppendBytes(codec.AppendBytes(nil, result), o.aside), o.fingerprints)
+}
+
+// ShareOf returns the part of a Manifest that a checkpoint stands for. It has no address, as any node can read it.
+func ShareOf(c *cut.Checkpoint) Share {
+	share := Share{Tenure: c.Tenure}
+	for _, sizes := range c.Chunks {
+		share.Chunks, share.Load = append(share.Chunks, len(sizes)), append(share.Load, int(sum(sizes)))
+	}
+	return share
+}
+
+// StoredChunk returns a chunk from its tenure's checkpoint.
+func (n *Node) StoredChunk(ctx context.Context, id ChunkID) ([]byte, error) {
+	return n.readCheckpoint(ctx, id.Tenure, id.Window, func(c *cut.Checkpoint) (offset, size int64) {
+		return sum(c.Chunks[:id.Slot]...) + sum(c.Chunks[id.Slot][:id.Seq]), c.Chunks[id.Slot][id.Seq]
+	})
+}
+
+func (n *Node) storedOutcome(ctx context.Context, ref Ref) (o outcome, _ error) {
+	data, err := n.readCheckpoint(ctx, ref.Tenure, ref.Window, func(c *cut.Checkpoint) (offset, size int64) {
+		return sum(c.Chunks...), c.Size - sum(c.Chunks...)
+	})
+	if err != nil {
+		return o, err
+	}
+	if data, err = checkpointFormat.Unwrap(data); err == nil {
+		r := codec.NewReader(data)
+		err = json.Unmarshal(r.Bytes(), &o.result)
+		o.aside, o.fingerprints = r.Bytes(), r.Peek()
+	}
+	if err != nil {
+		return o, fmt.Errorf("%w: %w", ErrCheckpoint, err)
+	}
+	return o, nil
+}
+
+// readCheckpoint returns a part of a checkpoint's file. It gives up sooner than a merge does on its owners.
+func (n *Node) readCheckpoint(ctx context.Context, tenure uint64, window int64, part func(*cut.Checkpoint) (offset, size int64)) (data []byte, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
+	defer cancel()
+	snap, err := n.view.Await(ctx, func(s *cut.Snapshot) bool { return s.Checkpoint(tenure) != nil && s.State.Next == window })
+	if err == nil {
+		c := snap.Checkpoint(tenure)
+		offset, size := part(c)
+		data, err = n.store.ReadAt(ctx, c.Name, offset, size)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCheckpoint, err)
+	}
+	return data, nil
+}
+
+func sum(lists ...[]int64) (total int64) {
+	for _, list := range lists {
+		for _, n := range list {
+			total += n
+		}
+	}
+	return total
+}

@@ -1,0 +1,110 @@
+package shard
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"tracefold/internal/base/background"
+	"tracefold/internal/edge/dedup"
+)
+
+const (
+	fingerprintsDir = "fingerprints/"
+	// restage is well inside the time for which the store keeps an unnamed file.
+	restage = 2 * time.Minute
+)
+
+// outcome is a Result whose files are not yet named or staged, and their contents.
+type outcome struct {
+	result              Result
+	fingerprints, aside []byte
+}
+
+// stagedResult is a Result that a leader has asked for. Later attempts at the commit get the same.
+type stagedResult struct {
+	turn   *semaphore.Weighted // held while the rest is in use
+	result Result
+	at     time.Time
+}
+
+// filePrefix begins the names of the files that a tenure makes of a window.
+func filePrefix(window int64, tenure uint64) string { return fmt.Sprintf("%d-%d-", window/1e9, tenure) }
+
+func fileName(window int64, tenure uint64) string {
+	return filePrefix(window, tenure) + rand.Text()[:8]
+}
+
+func (s *sealed) outcome(ctx context.Context) (outcome, error) {
+	o := &outcome{result: s.result, aside: s.aside} // which a call that outlives ctx may still write
+	if s.fingerprints.Len() > 0 {
+		err := background.With(ctx, background.Due, func() {
+			s.encoding.Lock()
+			defer s.encoding.Unlock()
+			o.result.Fingerprints = new(dedup.File)
+			o.fingerprints, *o.result.Fingerprints = s.fingerprints.Encode("")
+		})
+		if err != nil {
+			return outcome{}, err
+		}
+	}
+	return *o, nil
+}
+
+// serveResult answers for one of the node's tenures, or from any tenure's checkpoint.
+func (n *Node) serveResult(ctx context.Context, ref Ref) (Result, error) {
+	n.mu.Lock()
+	staged := n.staged[ref]
+	if staged == nil {
+		staged = &stagedResult{turn: semaphore.NewWeighted(1)}
+		n.staged[ref] = staged
+	}
+	n.mu.Unlock()
+	if err := staged.turn.Acquire(ctx, 1); err != nil {
+		return Result{}, err
+	}
+	defer staged.turn.Release(1)
+	if time.Since(staged.at) < restage {
+		return staged.result, nil
+	}
+	o, staging, err := n.outcome(ctx, ref)
+	if err != nil {
+		return Result{}, err
+	}
+	defer staging.rest()
+	r, name := o.result, fileName(ref.Window, ref.Tenure)
+	if r.Fingerprints != nil {
+		staging.begin()
+		r.Fingerprints.Name = fingerprintsDir + name
+		if r.Stored, err = n.store.Stage(ctx, r.Fingerprints.Name, o.fingerprints); err != nil {
+			return Result{}, err
+		}
+	}
+	if r.Aside != nil {
+		staging.begin()
+		r.Aside = new(*r.Aside)
+		r.Aside.Name = "aside/" + name
+		if r.StoredAside, err = n.store.Stage(ctx, r.Aside.Name, o.aside); err != nil {
+			return Result{}, err
+		}
+	}
+	staged.result, staged.at = r, time.Now()
+	return r, nil
+}
+
+// outcome also returns what shows the leader that staging it has stalled.
+func (n *Node) outcome(ctx context.Context, ref Ref) (outcome, *activity, error) {
+	if ref.FromCheckpoint {
+		o, err := n.storedOutcome(ctx, ref)
+		return o, new(activity), err
+	}
+	w, s, err := n.sealed(ctx, ref.Tenure, ref.Window)
+	if err != nil {
+		return outcome{}, nil, err
+	}
+	o, err := s.outcome(ctx)
+	return o, &w.staging, err
+}
