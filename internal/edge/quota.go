@@ -26,7 +26,7 @@ const (
 type quota struct {
 	mu              sync.Mutex
 	spans, profiles *bucket // nil while there is no limit
-	spare           float64 // what neither could hold, for the next burst
+	spare           float64 // what neither could hold, for the next burst; or a debt
 	filled, faded   time.Time
 }
 
@@ -81,12 +81,13 @@ func (q *quota) fill(limit float64, now time.Time) {
 	depth := limit / 2 * quotaDepth.Seconds()
 	if q.spans == nil {
 		q.spans, q.profiles, q.filled, q.faded = newBucket(depth), newBucket(depth), now, now
+		q.spare = -depth * (brim - 1) // they begin full, and repay that from what runs over
 	}
 	s, p, bytes := q.spans, q.profiles, limit*now.Sub(q.filled).Seconds()
 	s.resize(depth)
 	p.resize(depth)
 	q.filled = now
-	q.spare = min(s.add(p.add(bytes/2+s.add(bytes/2+q.spare))), limit*quotaDepth.Seconds())
+	q.spare = min(min(q.spare, 0)+s.add(p.add(bytes/2+s.add(bytes/2+max(q.spare, 0)))), limit*quotaDepth.Seconds())
 	if since := now.Sub(q.faded); since >= time.Second {
 		q.faded = now
 		for _, b := range []*bucket{s, p} {

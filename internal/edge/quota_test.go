@@ -80,7 +80,7 @@ func TestAWaveOfRequestsPaysBeforeItIsStored(t *testing.T) {
 		for time.Sleep(time.Second); admitted < 10_000 && q.admit(new(intake.Ticket), quotaLimit); {
 			admitted++
 		}
-		if admitted == 0 || admitted > 150 { // a second, and the half that a new quota begins with
+		if admitted == 0 || admitted > 100 {
 			t.Errorf("%d requests came in at once, of 100 a second", admitted)
 		}
 	})

@@ -1,10 +1,11 @@
-"""One region and its center on one machine. Each node has its own network namespace and its own ext4 disk, kept in memory.
+"""One region and its center on one machine. Each node has its own network namespace and its own ext4 disk.
 
 All packets pass through this process's namespace, which drops those of a cut and sends the link's through `carry`.
 """
-import argparse, collections, datetime, fcntl, glob, json, os, random, select, signal, struct, subprocess, sys, threading, time, urllib.request
+import argparse, collections, datetime, fcntl, glob, json, os, random, select, shutil, signal, struct, subprocess, sys, threading, time, urllib.request
 
 EDGES, CENTERS, SENDERS = "10.7.1", "10.7.2", "10.7.3"
+LINK = [(EDGES + ".0/24", CENTERS + ".0/24")]
 RECOVERY = 180  # seconds after the last fault, and the oldest that data may then be
 
 
@@ -78,7 +79,9 @@ class Node(Host):
         sh("mkfs.ext4", "-q", "-m", "0", self.image)
 
     def boot(self):
-        sh("mount", "-o", "loop,discard", self.image, self.data)
+        loop = subprocess.check_output(["losetup", "--find", "--show", "--direct-io=on", self.image], text=True).strip()  # or all is cached twice
+        sh("mount", "-o", "discard", loop, self.data)
+        sh("losetup", "--detach", loop)  # once it is unmounted
         self.process = self.site.spawn(self.name, [*self.enter, *self.prefix, self.site.args.tracefold, self.role, "--config", self.dir + "/node.yaml"])
 
     def lose_power(self):
@@ -105,7 +108,6 @@ class Site:
     def __enter__(self):
         signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
         os.makedirs(self.out + "/disks")
-        sh("mount", "-t", "tmpfs", "-o", "size=100%", "disks", self.out + "/disks")
         try:
             self.start(*self.size)
         except BaseException:
@@ -116,6 +118,7 @@ class Site:
     def __exit__(self, *_):
         for child in self.children:
             child.kill()
+        shutil.rmtree(self.out + "/disks")
 
     def start(self, centers, disk):
         sh("sysctl", "net.ipv4.ip_forward=1", "net.ipv4.conf.all.rp_filter=0", "net.ipv4.conf.default.rp_filter=0")
@@ -170,7 +173,7 @@ class Site:
         self.drop([(a.ip, b.ip) for a in nodes for b in self.edges if b not in nodes], seconds)
 
     def link(self, _, seconds):
-        self.drop([(EDGES + ".0/24", CENTERS + ".0/24")], seconds)
+        self.drop(LINK, seconds)
 
     def pause(self, nodes, seconds):
         for n in nodes:

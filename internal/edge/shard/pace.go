@@ -15,31 +15,33 @@ const (
 	lately = 8 * time.Second
 	// A worker that keeps up has at most fewCuts to read.
 	fewCuts = 2
-	// A node sets a limit while its backlog is over mostCuts and half of keep, if it has worked for leastWork lately, so that its speed is known.
+	// A node sets a limit once its backlog is over mostCuts and keep, if it has worked for leastWork lately, so that its speed is known.
 	mostCuts, leastWork = 10, 15 * time.Second
-	// The limit steers the backlog to keep of work. It fills what is lacking within fill. It drains what is more within
-	// drain, which is long: to refuse below the node's speed only moves the backlog to the senders, who may drop it.
-	keep, fill, drain = 25 * time.Second, 10 * time.Second, 15 * time.Minute
+	// The limit steers the backlog to keep of work. It fills what is lacking within fill. It drains what is more within drain, but at
+	// a cost of at most gentle of the speed: to refuse below that only moves the backlog to the senders, who may drop it.
+	keep, fill, drain, gentle = 12 * time.Second, 10 * time.Second, 2 * time.Minute, 0.08
 	// It sets one sooner if its backlog is a flood of work, going by the steps themselves, of which it has timed leastSteps.
-	flood, leastSteps = 2 * keep, 5 * time.Second
-	// What is more than most would make data over three minutes old. That drains within hurry, at a cost of up to half of the speed.
-	most, hurry = 90 * time.Second, 2 * time.Minute
+	flood, leastSteps = 50 * time.Second, 5 * time.Second
+	// What is more than much drains within soon besides. What is more than most would make data over three minutes old,
+	// and drains within hurry. Either costs up to half of the speed.
+	much, soon, most, hurry = 50 * time.Second, 7 * time.Minute, 90 * time.Second, 2 * time.Minute
 	// A node that neither reads nor merges for longer than any wait for a silent node stops intake.
 	mostStuck = patience + 10*time.Second
 )
 
 // backlog is what a node's workers have yet to read.
 type backlog struct {
-	cuts   int           // of the slowest
-	lag    time.Duration // the same
-	bytes  float64       // of their partitions
-	share  float64       // of the region's partitions that they have
-	awaits bool          // one waits for a silent node
+	cuts    int           // of the slowest
+	lag     time.Duration // the same
+	bytes   float64       // of their partitions
+	share   float64       // of the region's partitions that they have
+	awaits  bool          // one waits for a silent node
+	pressed bool          // senders offer more than the region's limit
 }
 
 // add counts a worker, given its first unread cut.
 func (b *backlog) add(snap *cut.Snapshot, next uint64, share float64) {
-	b.share += share
+	b.share, b.pressed = b.share+share, snap.Last().Refusal() == cut.Behind
 	for c := snap.Cut(next); c != nil; c = snap.Cut(c.Seq + 1) {
 		b.cuts, b.lag = max(b.cuts, int(c.Seq+1-next)), max(b.lag, time.Duration(snap.Last().Time-c.Since))
 		b.bytes += float64(c.Bytes()) * share
@@ -64,6 +66,7 @@ type pace struct {
 	worked, behind time.Duration
 	used           background.Usage
 	updated, at    time.Time
+	limiting       bool
 
 	speed, steps average // bytes a second; and the same without any time that it was held up
 	// The part of a core that a turn had in that time, and has now. Intake comes first, so what it takes slows the shards
@@ -95,9 +98,14 @@ func (p *pace) limit(b backlog, used background.Usage, now time.Time) (limit int
 	}
 	lacking := speed*keep.Seconds() - b.bytes
 	flooded := behind && p.steps.seconds >= leastSteps.Seconds() && b.bytes > p.steps.value()*flood.Seconds()
-	if !flooded && (b.cuts <= mostCuts || p.speed.seconds < leastWork.Seconds()) || lacking > b.bytes {
+	behindForLong := b.cuts > mostCuts && p.speed.seconds >= leastWork.Seconds()
+	// A limit lasts while senders press on it. Lifted between two merges, it would let in all that they have queued.
+	if p.limiting = (flooded || behindForLong) && lacking <= 0 || p.limiting && b.pressed; !p.limiting {
 		return 0, min(p.speed.seconds/remember.Seconds(), 1)
 	}
-	overdue := min(max(b.bytes-p.steps.value()*most.Seconds(), 0)/hurry.Seconds(), speed/2)
-	return int64(max((speed+max(lacking/fill.Seconds(), lacking/drain.Seconds())-overdue)/b.share, 1)), 1
+	excess := func(over, within time.Duration) float64 {
+		return (b.bytes - p.steps.value()*over.Seconds()) / within.Seconds()
+	}
+	overdue := min(max(excess(much, soon), excess(most, hurry), 0), speed/2)
+	return int64(max((speed+max(lacking/fill.Seconds(), lacking/drain.Seconds(), -speed*gentle)-overdue)/b.share, 1)), 1
 }
