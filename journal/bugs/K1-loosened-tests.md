@@ -15,9 +15,9 @@
 | T3 | The audit's `NothingInvented` | As strict. A wrong value always fails. A missing one passes only on a flagged span in the one test whose spool is too small |
 | T4 | Data age in `check` | Back to three minutes in `test`. **Still lifted** in the [fault runs](../../docs/faults.md#figures) at full load, which miss it |
 | T5 | `TestWorkloadsKeepWhatMustBeExact` | All gates are back, for the fleet since [H6](H6-timing-gates.md#the-fleet). It still has one seed |
-| T6 | `TestOverloadIsTakenAtTheSpeedOfTheShard` | **Looser.** The limit must now end within 30 s, down from 50; the first 20 s fails. The lag's bound is the 25 s that the pace steers to, and 2 |
-| T7 | `TestEveryMinuteOfAFloodTakesNearlyAllThatOneCoreCan` | **Looser.** The lag is 34 s against the old 25, as the pace keeps 25 s of work on purpose and a merge adds to it. The bound stays 40 |
-| T8 | `TestAWaveOfRequestsPaysBeforeItIsStored` | **Looser.** 133 come in against the old 100, as a new quota begins with half a second. The bound stays 150 |
+| T6 | `TestOverloadIsTakenAtTheSpeedOfTheShard` | Back to the first bounds: a lag of 20 after 620 s, and the limit ends within 20 s. The later floor of 75% in any second is kept. For that the pace keeps 12 s of work, not 25, and a limit lasts while senders press on it. The test's region tells the pace of its refusals again |
+| T7 | `TestEveryMinuteOfAFloodTakesNearlyAllThatOneCoreCan` | Back to a lag of 25, by the same change |
+| T8 | `TestAWaveOfRequestsPaysBeforeItIsStored` | Back to 100. A new quota still begins with half a second, and repays that from what runs over |
 | T9 | `TestAnIdleNodeDoesNotReplayAlone` | As strict, now at 26, down from 32. Two nodes replay 51 partitions by design, so 25 cannot be |
 | T10 | `TestAnOffenderHarmsOnlyItself` | Back to 20 MiB |
 | T11 | `TestValuesThatEveryEdgeLeftOutAreFlagged` | As strict, of the opposite rule: values that recur and are lost must be flagged. Nothing in it guards against the false flags of [G10](G10-flags-wrong.md) |
