@@ -3,6 +3,7 @@ package link
 import (
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -21,6 +22,29 @@ const (
 // elsewhere ends the reply to a heartbeat if the region should use another center node.
 const elsewhere = " elsewhere"
 
+// beat is a heartbeat. Shippers up to 2416ff7 do not ask for the center's clock, and could not read it.
+type beat struct {
+	Status
+	AskClock bool `json:"ask_clock,omitempty"`
+}
+
+// clockAt comes before the center's clock, in Unix nanoseconds, at the very end of a reply.
+const clockAt = " at "
+
+// reading is the center's clock at some moment.
+type reading struct {
+	clock int64
+	heard time.Time
+}
+
+// CenterClock returns the center's time in Unix nanoseconds, or 0 unless it has just answered this node.
+func (s *Shipper) CenterClock() int64 {
+	if r := s.reading.Load(); r != nil && time.Since(r.heard) < minPatience {
+		return r.clock + int64(time.Since(r.heard))
+	}
+	return 0
+}
+
 var (
 	errSilent    = errors.New("the center does not answer")
 	errElsewhere = errors.New("another center node should take this region")
@@ -32,7 +56,7 @@ func (t *term) chunkLimit() time.Duration { return 3 * time.Duration(t.patience.
 // heartbeat sends the region's status. The center answers, if it is in touch
 // with its peers, with the hash of the last entry it has from the region.
 func (s *session) heartbeat() (tip string, move bool, err error) {
-	body, err := packJSON(s.status())
+	body, err := packJSON(beat{s.status(), true})
 	if err != nil {
 		return "", false, err
 	}
@@ -41,7 +65,11 @@ func (s *session) heartbeat() (tip string, move bool, err error) {
 		return "", false, err
 	}
 	body, err = call()
-	tip, move = strings.CutSuffix(string(body), elsewhere)
+	tip, at, _ := strings.Cut(string(body), clockAt)
+	if clock, err := strconv.ParseInt(at, 10, 64); err == nil {
+		s.reading.Store(&reading{clock, time.Now()})
+	}
+	tip, move = strings.CutSuffix(tip, elsewhere)
 	return tip, move, err
 }
 

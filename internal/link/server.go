@@ -50,6 +50,9 @@ type Receiver interface {
 
 // Server is a center node's end of every region's link.
 type Server struct {
+	// Now is the wall clock that regions are told. Set it before Serve.
+	Now func() time.Time
+
 	creds    *pki.Credentials
 	tls      *tls.Config
 	receiver Receiver
@@ -63,7 +66,7 @@ type Server struct {
 // NewServer returns a server that hands what arrives to receiver.
 func NewServer(creds *pki.Credentials, receiver Receiver) *Server {
 	return &Server{
-		creds:    creds,
+		Now: time.Now, creds: creds,
 		tls:      creds.ServerTLS(func(id pki.Identity) bool { return id.Role == pki.Edge }),
 		receiver: receiver, lanes: map[string]LaneHandler{}, fetches: map[string]fetchHandler{},
 		complain: rate.Sometimes{Interval: 10 * time.Second},
@@ -208,15 +211,18 @@ func (s *Server) inTurn(ctx context.Context, region string, deliver func() error
 }
 
 func (s *Server) status(ctx context.Context, region string, body []byte) ([]byte, error) {
-	var status Status
+	var status beat
 	if err := unpackJSON(body, &status); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, statusLimit)
 	defer cancel()
-	tip, err := s.receiver.Heard(ctx, region, status)
+	tip, err := s.receiver.Heard(ctx, region, status.Status)
 	if s.receiver.Elsewhere(region) {
 		tip += elsewhere
+	}
+	if status.AskClock {
+		tip += fmt.Sprint(clockAt, s.Now().UnixNano())
 	}
 	return []byte(tip), err
 }

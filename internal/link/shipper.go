@@ -84,6 +84,7 @@ type Shipper struct {
 	pacer   *pacer
 	moves   *rate.Limiter // see betweenWindows; they are bounded since no node may be better
 	gaveWay atomic.Int64  // times since this node last had a window confirmed
+	reading atomic.Pointer[reading]
 
 	chunk    int // bytes
 	maxWidth int // chunks in flight

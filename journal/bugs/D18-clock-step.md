@@ -1,6 +1,6 @@
 # D18: a clock step harms a region for four times its length
 
-**Status:** partly fixed.
+**Status:** fixed, wherever a step can be told from a sleep.
 
 **Found by** a model's reading of this journal ([marks-on-evidence](../marks-on-evidence.md)).
 
@@ -8,12 +8,14 @@
 
 **Cause.** The step was believed after 10 s, and the region's time never goes back: it runs at three quarters speed until the clocks catch up.
 
-**Fix.** The leader doubts a jump ahead of the region's time for a fortieth of its length, from 10 s to 90 s. So a large step that is soon undone costs only a short outage.
+**Fix.** The center tells its clock in each answer to a heartbeat. If most voters' clocks jump ahead and the center's shows that no time was skipped, the region does not follow them.
+Each cut records by how much they are ahead, so that outlasts the leader, the link and a power loss. Without the center's word, the leader doubts a jump for a fortieth of its length, from 10 s to 90 s.
 
-**Cost.** Nodes take data for 15 s without a cut. So after a real jump or a sleep of over 10 minutes the region refuses for a while, 75 s after one of an hour or more.
+**Cost.** About 40 bytes a heartbeat. Nodes take data for 15 s without a cut, so after a real jump or a sleep of over 10 minutes the region refuses for a while, 75 s after one of an hour or more.
+If a region and the center were both behind, and only the region's clocks are put right, it stays with the center until that is too.
 
-**What is left.** A step that outlasts the doubt is still followed. The center then holds the skipped windows as down, and nothing can take a committed window back.
-A longer doubt would make data over three minutes old. To go on cutting by the old time would count the spans of machines that really slept in the wrong windows.
+**What cannot be mended.** If the center's clock jumps too, or it does not answer, every reading is the same as after a sleep of that length. After a sleep the region must follow within
+three minutes, so it follows then too. The windows that it skips and seals early are marked, and their counts stay exact. That is so as well for voters that start with wrong clocks, which saw no jump.
 
-**Tests.** `TestARegionRecoversFromAClockStepWithinThreeMinutes`, `TestClocksThatStayAheadAreFollowedWithinThreeMinutes` and `TestUndoingAStepBackRefusesNothing` in `test/sim`.
-Expected to fail, there too: `TestARegionRecoversFromALongClockStepWithinThreeMinutes`.
+**Tests.** In `test/sim`: `TestARegionRecoversFromALongClockStepWithinThreeMinutes`, which failed before, and `TestAClockStepThatTheCenterDeniesIsNotFollowed`.
+The four tests of a jump that must be doubted or followed now step the center's clock as well, as a sleep does.

@@ -11,4 +11,7 @@
 **What we tried.** Each node took only as many operations in a window as fit its share of the spool's room, at 16 bytes each. The test below then passed. But the same spans in one request still made 6,532 bytes,
 as a request is taken whole or could never be taken. And with a sound link and a bound of 64 KiB, ten times what they need, it refused 30 requests of 40: intake cannot know that the link is about to be cut, nor how names will compress. We did not keep it.
 
+We also weighed holding the commit while the link is cut and the model does not fit. The spool's figure would then keep its bound, but the raw data, which is larger, would stay on the same disks,
+and a cut each second would pile up in etcd for as long as the link is down. We did not build it. What is acknowledged must be kept somewhere, so the bound can only be kept by refusing, as above.
+
 **Tests.** Expected to fail: `TestTheSmallestSpoolKeepsItsBound` in `test/sim`. No test shows the window that fails even plainly, as no such input is known.

@@ -1,6 +1,6 @@
 # K1: fifteen tests or gates were loosened
 
-**Status:** partly fixed. A second model, which wrote none of the changes, has judged each. Six are still looser, in whole or in part: T1, T4, T6 to T8 and T13.
+**Status:** partly fixed. A second model, which wrote none of the changes, has judged each. Three are still looser, in whole or in part: T1, T4 and T13. T6 to T8 were put back since, by the model that changed the pace.
 
 **Found by** a model's reading of the documents and the tests.
 

@@ -77,14 +77,14 @@ func TestGoodClocksAreNotTakenForBadOnesAfterASleep(t *testing.T) {
 		const slept = 11 * time.Minute
 		time.Sleep(150 * time.Second)
 		w.oracle.finish()
-		for _, m := range w.edges {
+		for _, m := range w.withCenter(w.edges) {
 			m.skew.Store(int64(slept))
 		}
 		for n := range 15 {
 			w.oracle.add(spanAt(n, time.Now().Add(slept)))
 			time.Sleep(time.Second)
 		}
-		stepClocks(w.edges, slept, 3*time.Minute)
+		stepClocks(w.withCenter(w.edges), slept, 3*time.Minute)
 		time.Sleep(4 * slept) // the oracle's clock did not jump
 		w.settle()
 	})

@@ -1,13 +1,19 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
 
-func recoversFromClockStep(t *testing.T, step, lasting time.Duration) {
+// withCenter adds the center to machines whose clocks step. Nothing then tells that from a sleep.
+func (w *world) withCenter(machines []*machine) []*machine {
+	return append(slices.Clip(machines), w.center)
+}
+
+func recoversFromClockStep(t *testing.T, step, lasting time.Duration, whose func(*world) []*machine) {
 	quietly(t, 64, func(w *world) {
-		stepClocks(w.majority(nil), step, lasting)
+		stepClocks(whose(w), step, lasting)
 		time.Sleep(3 * time.Minute)
 		s := spanAt(1, time.Now().Add(time.Minute))
 		time.Sleep(time.Minute)
@@ -21,15 +27,57 @@ func recoversFromClockStep(t *testing.T, step, lasting time.Duration) {
 
 func TestARegionRecoversFromAClockStepWithinThreeMinutes(t *testing.T) {
 	t.Parallel()
-	recoversFromClockStep(t, time.Hour, 30*time.Second)
-	recoversFromClockStep(t, 30*24*time.Hour, 80*time.Second)
+	whose := func(w *world) []*machine { return w.withCenter(w.majority(nil)) }
+	recoversFromClockStep(t, time.Hour, 30*time.Second, whose)
+	recoversFromClockStep(t, 30*24*time.Hour, 80*time.Second, whose)
+}
+
+func TestARegionRecoversFromALongClockStepWithinThreeMinutes(t *testing.T) {
+	t.Parallel()
+	recoversFromClockStep(t, time.Hour, 2*time.Minute, func(w *world) []*machine { return w.majority(nil) })
+}
+
+// Once the center has spoken, the region needs it no more, even across a power loss.
+func TestAClockStepThatTheCenterDeniesIsNotFollowed(t *testing.T) {
+	simulate(t, 69, 3, nil, func(w *world) {
+		step := func(by time.Duration, machines ...*machine) {
+			for _, m := range machines {
+				m.skew.Store(int64(by))
+			}
+		}
+		requireAhead := func(by time.Duration) {
+			w.t.Helper()
+			time.Sleep(40 * time.Second)
+			if s := w.edges[0].edge.Load().Status(); (time.Until(s.Time) - by).Abs() > 3*time.Second {
+				w.t.Fatalf("at %v, the region should be %v ahead: %+v", time.Now(), by, s.Progress)
+			}
+		}
+		requireAhead(0)
+		step(time.Hour, w.edges...)
+		requireAhead(0)
+		step(time.Minute, w.edges...)
+		requireAhead(0)
+		if windows := w.windowsNow(); marked(windows[1:], "") > 0 {
+			w.t.Error(windows)
+		}
+		w.cutLink()
+		crashAll(w.edges...)
+		time.Sleep(10 * time.Second)
+		for _, m := range w.edges {
+			m.start()
+		}
+		requireAhead(0)
+		w.center.heal()
+		step(time.Minute, w.center)
+		requireAhead(time.Minute)
+	})
 }
 
 func TestClocksThatStayAheadAreFollowedWithinThreeMinutes(t *testing.T) {
 	t.Parallel()
 	quietly(t, 64, func(w *world) {
 		const step = 5 * time.Hour
-		for _, m := range w.edges {
+		for _, m := range w.withCenter(w.edges) {
 			m.skew.Store(int64(step))
 		}
 		time.Sleep(2 * time.Minute)

@@ -96,12 +96,6 @@ func TestAResendCountsOnceAfterFingerprintsWereDeclaredLost(t *testing.T) {
 	})
 }
 
-func TestARegionRecoversFromALongClockStepWithinThreeMinutes(t *testing.T) {
-	t.Parallel()
-	testenv.KnownBug(t, "D18")
-	recoversFromClockStep(t, time.Hour, 2*time.Minute)
-}
-
 func TestTheSmallestSpoolKeepsItsBound(t *testing.T) {
 	t.Parallel()
 	testenv.KnownBug(t, "D22")

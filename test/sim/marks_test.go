@@ -158,7 +158,7 @@ func TestALastingClockStepDelaysNoData(t *testing.T) {
 	simulate(t, 24, 3, minuteWindows, func(w *world) {
 		const step = 8 * time.Minute
 		time.Sleep(150 * time.Second)
-		stepClocks(w.majority(nil), step, time.Minute)
+		stepClocks(w.withCenter(w.majority(nil)), step, time.Minute)
 		for n := range 4 {
 			s := spanAt(n, time.Now())
 			s.name = fmt.Sprint("single", n)

@@ -36,6 +36,8 @@ type Cut struct {
 	Proven int64    `json:"proven"`
 	// Ahead is how far Time is past the voters' clocks, which have gone back.
 	Ahead time.Duration `json:"ahead,omitempty"`
+	// Skew is how far the voters' clocks have jumped ahead, against the word of the center's. They are read less that.
+	Skew time.Duration `json:"skew,omitempty"`
 
 	Ranges []Range      `json:"ranges,omitempty"` // each writer's in the order written
 	Gone   []segment.ID `json:"gone,omitempty"`   // deleted since the cut before

@@ -40,6 +40,8 @@ type Report struct {
 	Room    int64    `json:"room"`  // the bytes that its disk takes before it pushes back
 	Disk    int64    `json:"disk"`  // those, and the bytes that it holds
 	Taken   int64    `json:"taken"` // spans and profiles since it started, but for known resends
+	// Center is the center's clock, if the node has just heard it.
+	Center int64 `json:"center,omitempty"`
 	// BadPaths are the sessions that it cannot exchange data with.
 	BadPaths []string `json:"bad_paths,omitempty"`
 }
@@ -75,6 +77,7 @@ type node struct {
 // census sums up the nodes' reports. Clocks and ages are as of one moment.
 type census struct {
 	voted          []Testimony      // of the voters that answered
+	center         int64            // its clock, or 0
 	stored         []Stretch        // of all nodes
 	limits         map[string]int64 // by name, of the nodes that have set one
 	lag            time.Duration    // the longest
@@ -106,6 +109,9 @@ func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 			defer r.mu.Unlock()
 			if n.Voter {
 				c.voted = append(c.voted, Testimony{Clock: report.Clock - int64(time.Since(at)), Steady: report.Steady})
+			}
+			if report.Center != 0 {
+				c.center = report.Center - int64(time.Since(at))
 			}
 			if n.answered {
 				r.refused += max(report.Refused-n.report.Refused, 0)

@@ -86,6 +86,8 @@ func step(s state, obs observation) (state, action) {
 	}
 	act := action{next: cut.Every / 4}
 	now, steady, err := obs.clocks()
+	skew := obs.skew(now, steady)
+	now -= int64(skew)
 	switch {
 	case err != nil:
 		act.why = err
@@ -98,6 +100,7 @@ func step(s state, obs observation) (state, action) {
 	}
 
 	c := nextCut(obs, now, steady, obs.refused-s.refused)
+	c.Skew = skew
 	c.Pace = nextPace(obs, cmp.Or(obs.snap.Last(), new(cut.Cut)), c, obs.taken-s.taken)
 	if act.why = cutOff(obs, c); act.why != nil {
 		return enter(resigned), act
@@ -125,13 +128,31 @@ func (obs observation) clocks() (now int64, steady time.Duration, err error) {
 	}
 	var expected int64
 	if last := obs.snap.Last(); last != nil && !obs.snap.Heard.IsZero() {
-		expected = last.Time - int64(last.Ahead) + int64(obs.sinceCut)
+		expected = last.Time + int64(last.Skew-last.Ahead+obs.sinceCut)
 	}
 	now, steady, ok := clockTime(obs.voted, obs.voters, expected)
 	if !ok {
 		err = fmt.Errorf("%w: %d of %d", errFewClocks, len(obs.voted), obs.voters)
 	}
 	return now, steady, err
+}
+
+// skew returns by how much the voters' clocks, which say now, are known to be ahead. From within the region
+// a jump looks just like a sleep of its machines, but the center's clock goes on through a sleep.
+func (obs observation) skew(now int64, steady time.Duration) time.Duration {
+	if obs.err != nil || obs.snap.Last() == nil {
+		return 0
+	}
+	last := obs.snap.Last()
+	unbroken := last.Time + int64(obs.sinceCut-last.Ahead) // the time, if none was skipped
+	jump, centerJump := time.Duration(now-unbroken), time.Duration(obs.center-unbroken)
+	switch heard, moved := obs.center != 0, (jump - last.Skew).Abs(); {
+	case heard && jump > Silence && moved > leastJump && centerJump.Abs() < moved/10 && steady != neverJumped && !obs.snap.Heard.IsZero():
+		return jump
+	case jump < last.Skew-leastJump, heard && time.Duration(now-obs.center) < last.Skew/2: // they are back, or the center agrees after all
+		return 0
+	}
+	return last.Skew
 }
 
 // doubtFor returns how long the clocks must have been steady, for the region's time to follow them to now.
