@@ -61,7 +61,9 @@ func newCenter(env node.Env) *center {
 	}
 	c.engine = query.New(c.ledger, env.Store, query.Limits{MemoryBytes: int64(cfg.MemoryBytes) / 4, CacheBytes: int64(cfg.MemoryBytes) / 4})
 	c.link = link.NewServer(env.Peer.Credentials(), c.ledger)
-	c.link.Now = env.Now
+	if env.Now != nil {
+		c.link.Now = env.Now
+	}
 	c.link.HandleAsks(c.ledger)
 	c.archive = archive.New(archive.Config{Limits: c.archiveLimits, Regions: c.regionNames}, env.Cluster, env.Store, env.Peer, c.link)
 	return c

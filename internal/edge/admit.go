@@ -33,6 +33,7 @@ type admission struct {
 	pace             pace
 	full, overBudget atomic.Bool
 	room             atomic.Int64 // the bytes that are left before either
+	spare            atomic.Int64 // those that are left before a commit could lack room
 	disk             atomic.Int64 // room, and the bytes that are used
 	probeFailed      atomic.Bool  // and no append has completed since
 }
@@ -162,9 +163,10 @@ func (e *Edge) diskShort() bool {
 func (e *Edge) watchDisk(ctx context.Context) {
 	for tick := time.Tick(time.Second); ; {
 		free, _, err := e.env.FS.Space()
+		used := e.diskUsed()
+		e.admission.spare.Store(min(free-e.budget.keepFree(0), e.budget.data+e.budget.reserve/2-used))
 		free -= e.budget.keepFree(e.segments.Bytes())
 		e.admission.full.Store(err == nil && free < 0)
-		used := e.diskUsed()
 		room := e.budget.data - used
 		if e.admission.overBudget.Store(room < 0); err == nil {
 			room = min(room, free)

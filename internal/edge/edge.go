@@ -74,7 +74,7 @@ func New(env node.Env) *Edge {
 	models := model.Config{Window: cfg.Window, MaxError: cfg.MaxError, MemoryBytes: e.budget.tables, CrossRegion: true, Withhold: true}
 	e.shards = shard.New(shard.Config{
 		Schedule: e.schedule, Model: models, Memory: env.Memory, MostLanes: e.budget.lanes, OnNotable: e.real.OnNotable,
-		Rate: int64(cfg.ShardRate), Detour: e.paths.Detour, DiskRoom: e.admission.room.Load,
+		Rate: int64(cfg.ShardRate), Detour: e.paths.Detour, DiskRoom: e.admission.spare.Load,
 	}, env.Cluster, env.Peer, env.Store, e.segments, e.view)
 	e.merge = merge.New(models, env.Peer, env.Memory)
 	e.merge.Own, e.merge.Stored = e.shards.Chunk, e.shards.StoredChunk

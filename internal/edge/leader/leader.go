@@ -60,6 +60,7 @@ type leader struct {
 	cutting, committing chore
 	first               firstMerge
 	apart               atomic.Bool // see roster.setApart
+	finishing           atomic.Bool // see observation
 }
 
 // Run stands for election, and leads whenever it wins, until ctx ends.
@@ -153,7 +154,7 @@ func (l *leader) observe(ctx context.Context) observation {
 		obs.snap = snap
 	}
 	obs.size, obs.live, obs.pushback = l.Cluster.Size(), len(l.Cluster.Live()), l.SpoolFull()
-	obs.confirmed = l.Spool.Confirmed()
+	obs.confirmed, obs.finishing = l.Spool.Confirmed(), l.finishing.Load()
 	obs.allLive = obs.live == len(l.Cluster.Known())
 	return obs
 }

@@ -99,6 +99,8 @@ func (l *leader) commitWindow(ctx context.Context, snap *cut.Snapshot, merges *m
 	}
 
 	l.beginCommit(snap)
+	l.finishing.Store(true)
+	defer l.finishing.Store(false)
 
 	// The commit waits for the checks. Staging does not.
 	w := spool.Window{Model: file, Reserve: reserve}

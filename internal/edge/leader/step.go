@@ -64,6 +64,8 @@ type observation struct {
 	unlisted  bool // some node has yet to say which segments it has
 	pushback  string
 	confirmed time.Time // by the center
+	// finishing means that the next window's model is made, and needs its tenures no more. New owners would undo that.
+	finishing bool
 }
 
 // action is what the leader does next. It writes owners and cut in one transaction.
@@ -179,7 +181,7 @@ func owners(obs observation, c *cut.Cut) *cut.State {
 		return slices.ContainsFunc(st.Tenures, func(t cut.Tenure) bool { return t.Session == w.session })
 	})
 	unheard := len(obs.workers) < obs.size || obs.snap.State == nil && obs.unlisted
-	if len(obs.workers) == 0 || !kept && unheard && obs.leading < gatherFor {
+	if obs.finishing || len(obs.workers) == 0 || !kept && unheard && obs.leading < gatherFor {
 		return nil
 	}
 	replaced, stood := replaceFailed(&st, obs.failed), standIn(&st, obs.snap, keeps)

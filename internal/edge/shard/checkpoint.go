@@ -67,10 +67,13 @@ func (w *worker) checkpoint(ctx context.Context, window int64) error {
 	if err != nil {
 		return err
 	}
-	// Each node may get the copies of three, and the commit must still fit.
+	// Each node gets the copies of about three, and the commit must still fit, which takes less than those.
 	size := c.Size + int64(len(o.fingerprints)+len(o.aside))
-	if 4*size > n.cfg.DiskRoom() || size > w.accounts.windows.Room() {
-		return errors.New("the node is short of disk or memory")
+	if 6*size > n.cfg.DiskRoom() {
+		return fmt.Errorf("the disk has too little room for %d MiB", size>>20)
+	}
+	if w.accounts.windows.Short() {
+		return errors.New("the node is short of memory")
 	}
 	var file []byte
 	if err := background.With(ctx, background.Merging, func() { file = slices.Concat(append(pieces, o.encode())...) }); err != nil {

@@ -39,7 +39,7 @@ type Config struct {
 	Model     model.Config
 	Memory    *memory.Budget // may be nil
 	MostLanes int            // workers that the node has cores and memory for
-	// DiskRoom returns the bytes that the node's disk takes before it pushes back.
+	// DiskRoom returns the bytes that the node's disk can still take, even if intake pushes back.
 	DiskRoom func() int64
 	// Rate, if not 0, is the most bytes of cuts that a worker reads in a second.
 	Rate int64
