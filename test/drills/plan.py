@@ -1,6 +1,6 @@
 """The plan of 32 faults in journal/fault-check.md, with its seed and load, on six edges and three centers. It takes half an hour."""
 import sys, time
-from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.pool import ThreadPool
 from hosts import Site, arguments, say
 
 # Each fault is its second, its kind, the edges (e) or centers (c) that it strikes, and its length.
@@ -10,7 +10,7 @@ HALVES = ["""55 cut e3 16; 87 cut e3 34; 152 wipe e3 18; 206 pause e5 19; 254 po
              79 pause c2 9; 133 power c123 32; 206 link c 63; 324 pause c3 22; 425 power c3 9; 491 cut c2 33"""]
 SECONDS = 1390
 
-with Site(arguments(__doc__), centers=3, disk=8 << 30) as site, ThreadPoolExecutor(32) as pool:
+with Site(arguments(__doc__), centers=3, disk=8 << 30) as site:
     site.watch()
     began = time.time()
     senders = site.load("load", SECONDS, 3, "--rate=300000", "--seed=32", "--retry-for=15m") + [site.audit(SECONDS)]
@@ -21,7 +21,7 @@ with Site(arguments(__doc__), centers=3, disk=8 << 30) as site, ThreadPoolExecut
         getattr(site, kind)([(site.edges if who[0] == "e" else site.centers)[int(n) - 1] for n in who[1:]], int(length))
         return time.time()
 
-    faults = [pool.submit(strike, 600 * i, *fault.split()) for i, half in enumerate(HALVES) for fault in half.split(";")]
-    failed = site.judge(max(f.result() for f in faults), senders)
+    faults = [(600 * i, *fault.split()) for i, half in enumerate(HALVES) for fault in half.split(";")]
+    failed = site.judge(max(ThreadPool(len(faults)).starmap(strike, faults, chunksize=1)), senders)
     say("failed:" if failed else "passed", *failed)
 sys.exit(bool(failed))
