@@ -1,6 +1,6 @@
 # D15: edges that were killed in turn stopped all commits
 
-**Status:** fixed.
+**Status:** partly fixed: commits go on, but data can still pass three minutes.
 
 **Found by** the project's own tests of [restarts](../chunks-and-owners.md#rolling-restarts) and [faults](../fault-check.md).
 
@@ -14,10 +14,12 @@ In the test, each window is now committed 19 to 26 s after its seal. And a node 
 
 **Cost.** None without a fault. After a death between a seal and its commit, that window's chunks and fingerprints are written to three disks, and copied once in memory.
 
-**Limits.** Some node must live through one replay, and the leader through one merge. A node that is short of disk or memory makes no checkpoint.
-The first death after a seal still costs a replay, so data can pass three minutes while faults go on at full load: see [the drills](../drills.md).
+A death while the leader checks a finished model no longer undoes that either: new owners wait for the commit.
+
+**What is left.** Some node must live through one replay, and the leader through one merge. A node that is short of disk or memory makes no checkpoint.
+The first death after a seal still costs a replay, and a commit that evens out the tenures throws away what they had read ahead. So data passes three minutes while faults go on at full load, and [the plan of 32 faults](../drills.md) fails.
 
 **What we tried.** Once a commit was 20 s late, all orphaned partitions went to the node that had the most, so that fewer deaths would matter. The test of six edges then passed, with a commit every 54 to 135 s.
 But its shards read a cut in the same time whatever their share. With time by share, as on real cores, nothing was committed, and the rule would lengthen the replay after two ordinary faults. We did not keep it.
 
-**Tests.** In `test/sim`: `TestEdgesThatAreKilledInTurnStopNoCommit`, which failed before and now also holds data to three minutes after each kill, `TestACheckpointThatCannotBeReadIsReplayed` and `TestEdgesThatKeepCrashingDoNotStopCommits`.
+**Tests.** None shows what is left, but `test/drills/plan.py`, which is too long for CI. `TestADeathDoesNotUndoAModelThatIsMade` is in `internal/edge/leader`. In `test/sim`: `TestEdgesThatAreKilledInTurnStopNoCommit`, which failed before and now also holds data to three minutes after each kill, `TestACheckpointThatCannotBeReadIsReplayed` and `TestEdgesThatKeepCrashingDoNotStopCommits`.
