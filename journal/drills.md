@@ -11,12 +11,13 @@ It had its seed, its 300,000 spans/s and its timing. The six edges had two cores
 
 | Run | What happened |
 |---|---|
-| 1 | Stopped after 11 minutes: one `load` process could not generate the rate on busy cores. It is three now |
+| 1 | Stopped after 12 minutes: one `load` process could not generate the rate on busy cores. It is three now |
 | 2 | Void: the whole machine froze for 12 minutes. It was short of memory, of which our disks and nodes held about half |
 | 3 | Stopped after 11 minutes, with a commit 243 s after its seal. It showed the two faults below |
-| 4, with those mended | All 32 faults. **Failed:** windows were committed up to 340 s after their start, and still 263 s and 250 s for two that were committed over 180 s after the last fault |
+| 4, with those mended | All 32 faults. **Failed:** windows were committed up to 338 s after their start. Four that were committed over 180 s after the last fault were still 210 to 278 s old |
 
 In run 4 the region pushed back until the load ended, and took 299 of the 417 million spans. No request was given up.
+**Its counts were not checked:** the machine's disk ran low while the audit waited for the last windows, and we stopped it.
 
 - **A finished model was thrown away.** The leader's check takes 7 to 15 s when it must decode the model itself. A death in that time changed the tenures, which failed the commit. New owners now wait for it.
 - **No checkpoint was made** while intake pushed back for disk, just when they were needed. They now go by the room that is really free. Five were still left out in run 4.
@@ -37,7 +38,7 @@ four times what the disks can keep the fingerprints of, and a cut of the link un
 | The kills | Every window was committed within 30 s of its seal |
 | The overload | The disks filled within 20 s. That window was committed **432 s** after its seal, with the machine's load at over 700. Two leaders gave up on it, as their own part took too long |
 | The cut | The spool was full after 11 minutes, and drained by itself |
-| Afterwards | **Failed:** 13 minutes after the link healed, the edges still refused for their disks in each minute, and the load had only just caught up. Commits were 9 to 97 s after their seals |
+| Afterwards | **Failed:** 13 minutes after the link healed, the edges still refused for their disks in each minute, and the load had only just caught up. Commits were 4 to 67 s after their seals |
 
 By then an edge had 1,700 MiB of memory, against 850 at first, within its budget of 2 GiB. It had 9 or 10 threads as before, and 250 to 320 descriptors against 90 to 120, with 2,048 requests still in flight.
 Its disk had 1,080 MiB against 580, with 595 in stored files and 297 in segments. As the region never came to rest, this shows no leak, nor that there is none.
