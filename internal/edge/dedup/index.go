@@ -140,6 +140,19 @@ func (x *Index) FindNarrow(k Key, end int64, arrival time.Duration) Verdict {
 	return x.inFiles(files, k.fingerprint.Hash, k, arrival)
 }
 
+// Find is Add that records nothing, and looks only within the horizon.
+func (x *Index) Find(k Key, arrival time.Duration) Verdict {
+	if slices.ContainsFunc(x.sets, func(s *set) bool { return s.recall(k.fingerprint.Hash) && s.has(k) }) {
+		return Duplicate
+	}
+	young := slices.DeleteFunc(slices.Clone(x.holdersOf(k)), func(f *file) bool { return arrival > f.Until })
+	return x.inFiles(young, k.fingerprint.Hash, k, arrival)
+}
+
+// MayFollowRelease reports whether data that an earlier release took may still be unread. That release's
+// narrow files are kept while it is, unless it left none.
+func (x *Index) MayFollowRelease() bool { return len(x.narrow) > 0 || len(x.files) == 0 }
+
 // holdersOf returns the files that may hold k.
 func (x *Index) holdersOf(k Key) []*file {
 	h := &x.holders[uint(k.tick)%timeGroups+uint(k.group&profileGroup)]

@@ -169,22 +169,8 @@ func (a *assembler) addProfile(p heldProfile) {
 	a.passProfile(p)
 }
 
-// ProfileKey returns what the duplicate index knows a stored profile by.
-func ProfileKey(identity uint64, end int64, body []byte) dedup.Key {
-	return dedup.ProfileKey(end, identity, stacks.Fingerprint(identity, end, body))
-}
-
 func (a *assembler) passProfile(p heldProfile) {
-	// Releases up to 2416ff7 took the identity alone for the fingerprint. A later profile may have the same.
-	end := p.sent
-	if p.end != p.sent {
-		end = anyTime
-	}
-	verdict := a.index.FindNarrow(dedup.ProfileKey(p.sent, p.identity, p.identity), end, a.arrival(p.since))
-	if verdict == dedup.New {
-		verdict = a.index.Add(ProfileKey(p.identity, p.sent, p.body), a.arrival(p.since))
-	}
-	switch verdict {
+	switch a.judge(p) {
 	case dedup.New:
 		if p.end != p.sent {
 			service, _ := stacks.ServiceOf(p.body) // the sink reports a failure

@@ -12,11 +12,11 @@ import (
 
 // Fingerprint is equal for a profile and its duplicates. It adds the end, the samples and each stack's time in a Compacted's Body
 // to the identity from intake, as some senders give every profile the same push id. It leaves out the version, which only some
-// edges may drop, and the files and parts, which bodies of version 2 lack. Those of version 1 have other stacks than a resend might, so they keep their identity.
+// edges may drop, and the files and parts, which bodies of version 2 lack. Those of version 1 have other stacks than a resend might, so they have only an Outline.
 func Fingerprint(identity uint64, end int64, body []byte) uint64 {
 	r, err := entriesOf(body)
 	if err != nil || codec.VersionOf(body) == 1 {
-		return identity
+		return Outline(identity, end)
 	}
 	var sum uint64
 	for r.Len() > 0 && r.Err() == nil {
@@ -24,6 +24,11 @@ func Fingerprint(identity uint64, end int64, body []byte) uint64 {
 		sum += sumOf(key, draft)
 	}
 	return xxh3.HashSeed(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, uint64(end)), sum), identity)
+}
+
+// Outline is a Fingerprint without the content.
+func Outline(identity uint64, end int64) uint64 {
+	return xxh3.HashSeed(binary.LittleEndian.AppendUint64(nil, uint64(end)), identity)
 }
 
 // sumOf adds up a draft's samples and times, each multiplied by a hash of what it belongs to.
