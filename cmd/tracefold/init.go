@@ -115,7 +115,7 @@ func (c *initCmd) write() error {
 		return err
 	}
 	if len(changed) > 0 {
-		fmt.Printf("The %s of these nodes changed; copy it again, and restart them one at a time: %s\n", cluster.ConfigFile, strings.Join(changed, ", "))
+		fmt.Printf("The %s of these nodes changed; once the new nodes run, copy it again, and restart them one at a time: %s\n", cluster.ConfigFile, strings.Join(changed, ", "))
 	}
 	fmt.Printf("Wrote %d new nodes. Tokens and client certificates are in %s. Keep %s secret.\n",
 		len(nodes), filepath.Join(c.Dir, "clients"), filepath.Join(c.Dir, "authority"))

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/pki"
@@ -51,40 +53,80 @@ func Missing(dir string, nodes []config.Node) (missing []config.Node, err error)
 		return nil, err
 	}
 	for _, n := range nodes {
-		if i := slices.IndexFunc(have, func(old written) bool { return filepath.Base(old.home) == n.Name }); i >= 0 {
-			if have[i].Peer != n.Peer {
-				return nil, fmt.Errorf("%s is at %s, not %s: keep the order of the hosts, dead ones too, and add new ones at the end", n.Name, have[i].Peer, n.Peer)
-			}
-		} else {
-			missing = append(missing, joining(n, have))
+		if i := slices.IndexFunc(have, func(old written) bool { return filepath.Base(old.home) == n.Name }); i < 0 {
+			missing = append(missing, n)
+		} else if have[i].Peer != n.Peer {
+			return nil, fmt.Errorf("%s is at %s, not %s: keep the order of the hosts, dead ones too, and add new ones at the end", n.Name, have[i].Peer, n.Peer)
 		}
+	}
+	added := slices.Clone(missing)
+	for i, n := range added {
+		// The center is the group without a region.
+		group := slices.DeleteFunc(slices.Clone(have), func(old written) bool { return old.Region != n.Region })
+		if len(group) == 0 {
+			missing[i] = founding(n, have)
+			continue
+		}
+		like, err := current(group)
+		if err != nil {
+			return nil, err
+		}
+		like.Voters = grown(like.Voters, n.Voters, added, group)
+		missing[i] = joining(n, like)
 	}
 	return missing, nil
 }
 
-func joining(n config.Node, have []written) config.Node {
-	// The center is the group without a region.
-	if i := slices.IndexFunc(have, func(old written) bool { return old.Region == n.Region }); i >= 0 {
-		old := have[i].Node
-		old.Name = n.Name
-		old.Voters = grown(old.Voters, n.Voters)
-		old.Zone = ""
-		old.Peer = n.Peer
-		old.HTTP = n.HTTP
-		old.OTLPGRPC = n.OTLPGRPC
-		old.Link = n.Link
-		n.TLS.Serve = old.TLS.Serve
-		if inHome, err := filepath.Rel(have[i].home, old.DataDir); n.DataDir != DefaultDataDir {
-			old.DataDir = n.DataDir
-		} else if err == nil && filepath.IsLocal(inHome) {
-			old.DataDir = inHome // as it was written
-		}
-		old.TLS, old.TokenFile = n.TLS, n.TokenFile
-		if old.MonitorTokenFile != "" {
-			old.MonitorTokenFile = n.MonitorTokenFile
-		}
-		return old
+// current returns a node that has its group's present voters. A dead node's directory may have
+// an earlier list, so the one that counts is that which all of its own voters have.
+func current(group []written) (written, error) {
+	same := func(a, b written) bool { return sameVoters(a.Voters, b.Voters) }
+	agreed := slices.DeleteFunc(slices.Clone(group), func(n written) bool {
+		return slices.ContainsFunc(group, func(v written) bool { return slices.Contains(voterNames(n.Voters), v.Name) && !same(n, v) })
+	})
+	if len(agreed) > 0 && !slices.ContainsFunc(agreed, func(n written) bool { return !same(n, agreed[0]) }) {
+		return agreed[0], nil
 	}
+	a := group[0]
+	b := group[slices.IndexFunc(group, func(n written) bool { return !same(n, a) })]
+	return written{}, fmt.Errorf("%s has the voters %v, and %s has %v: put the group's present voters in every %s under %s, dead nodes' too",
+		a.Name, voterNames(a.Voters), b.Name, voterNames(b.Voters), ConfigFile, filepath.Dir(a.home))
+}
+
+func sameVoters(a, b []config.Voter) bool { return slices.Equal(voterNames(a), voterNames(b)) }
+
+func voterNames(voters []config.Voter) (names []string) {
+	for _, v := range voters {
+		names = append(names, v.Name)
+	}
+	slices.Sort(names)
+	return names
+}
+
+// joining returns n with the settings of a node of its group.
+func joining(n config.Node, like written) config.Node {
+	old := like.Node
+	old.Name = n.Name
+	old.Zone = ""
+	old.Peer = n.Peer
+	old.HTTP = n.HTTP
+	old.OTLPGRPC = n.OTLPGRPC
+	old.Link = n.Link
+	n.TLS.Serve = old.TLS.Serve
+	if inHome, err := filepath.Rel(like.home, old.DataDir); n.DataDir != DefaultDataDir {
+		old.DataDir = n.DataDir
+	} else if err == nil && filepath.IsLocal(inHome) {
+		old.DataDir = inHome // as it was written
+	}
+	old.TLS, old.TokenFile = n.TLS, n.TokenFile
+	if old.MonitorTokenFile != "" {
+		old.MonitorTokenFile = n.MonitorTokenFile
+	}
+	return old
+}
+
+// founding returns a node of a new group, with what all groups share.
+func founding(n config.Node, have []written) config.Node {
 	for _, old := range have {
 		n.Window = old.Window
 		n.Grace = old.Grace
@@ -95,14 +137,29 @@ func joining(n config.Node, have []written) config.Node {
 	return n
 }
 
-// grown returns the voters of a group that has some, and would have others if it were new.
-// The nodes themselves go from one voter to more while they run, and in no other case.
-func grown(have, ideal []config.Voter) []config.Voter {
-	if len(have) > 1 || len(ideal) == 1 {
+// grown returns the voters of a group that has some, and would have ideal if it were new. The nodes themselves go from
+// one voter to more while they run, and in no other case. Added nodes get the seats first, as an older one may be gone.
+func grown(have, ideal []config.Voter, added []config.Node, group []written) []config.Voter {
+	if len(have) > 1 {
 		return have
 	}
-	others := slices.DeleteFunc(slices.Clone(ideal), func(v config.Voter) bool { return v.Name == have[0].Name })
-	return slices.Concat(have, others)[:len(ideal)]
+	candidates := slices.DeleteFunc(slices.Clone(added), func(n config.Node) bool { return n.Region != group[0].Region })
+	for _, n := range group {
+		if n.Name != have[0].Name && sameVoters(n.Voters, have) {
+			candidates = append(candidates, n.Node)
+		}
+	}
+	if len(candidates) < len(ideal)-1 {
+		return have
+	}
+	_, port, _ := net.SplitHostPort(ideal[0].Raft) // which is the same on every host
+	voters := slices.Clone(have)
+	for _, n := range candidates[:len(ideal)-1] {
+		host, _, _ := net.SplitHostPort(n.Peer)
+		voters = append(voters, config.Voter{Name: n.Name, Peer: n.Peer, Raft: net.JoinHostPort(host, port)})
+	}
+	slices.SortFunc(voters, func(a, b config.Voter) int { return strings.Compare(a.Name, b.Name) })
+	return voters
 }
 
 // Introduce tells the nodes under dir of the regions, centers and voters among added,

@@ -1,0 +1,16 @@
+# D43: `init` gives added nodes voters that are gone
+
+**Status:** fixed, as far as `init` can know.
+
+**Found by** an independent test of the operator's tools, run by a model.
+
+**How it showed.** After a dead first node's seat had gone to another, added nodes got the dead node's list, and never joined. And when a group grew from one voter, a removed host got a seat, which stopped the region ([B18](B18-growth-with-a-host-absent.md)).
+
+**Cause.** `init` copied the group's first directory, and seated the first hosts in the list.
+
+**Fix.** It takes the list that all of that list's own voters have, and refuses, naming two that differ, if there is no single such list. Added hosts get the new seats before older ones (`cluster/grow.go`).
+
+**Left as it is.** `init` asks no node, so it cannot tell a removed host from a live one. If a group of two hosts, one of them removed, gets only one more, the removed one still gets the third seat. The group then runs with two of three voters.
+Deleting the removed node's directory and giving its place in the list to the new host avoids that.
+
+**Test.** `TestTheVotersOfAnAddedNode`, which failed before.
