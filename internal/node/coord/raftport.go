@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -67,7 +68,8 @@ func (n *node) recheck(shown *tls.ConnectionState) {
 	}
 }
 
-// expel removes a voter's member, as nothing else ends the connections that etcd has dialled to it. A majority of members stays.
+// expel removes a voter's member, as nothing else ends the connections that etcd has dialled to it.
+// A majority of members must stay, so past that it is this voter's own etcd that stops.
 func (n *node) expel(v Voter) {
 	s := n.running()
 	if s == nil || v.Name == n.Name || !s.admitting.TryLock() { // the next survey tries again
@@ -78,13 +80,27 @@ func (n *node) expel(v Voter) {
 	members := etcd.Cluster().Members()
 	voting := slices.DeleteFunc(slices.Clone(members), func(m *membership.Member) bool { return m.IsLearner })
 	for _, m := range members {
-		if m.PeerURLs[0] == u.String() && (m.IsLearner || len(voting) > n.majority()) {
+		switch {
+		case m.PeerURLs[0] != u.String():
+		case !m.IsLearner && len(voting) <= n.majority():
+			n.failed(s, fmt.Errorf("the group has no quorum without %s, whose certificate %w", v.Name, pki.ErrWithdrawn))
+		default:
 			slog.Warn("removing a voter from etcd until it has a certificate that is not withdrawn", "voter", v.Name)
 			ctx, cancel := context.WithTimeout(n.cluster.life, callTimeout)
 			_, _ = etcd.RemoveMember(ctx, uint64(m.ID))
 			cancel()
 		}
 	}
+}
+
+// refusal says why a question to a voter failed, if that was for a certificate of either end.
+func refusal(v Voter, err error) string {
+	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "remote error" { // an alert of TLS
+		return v.Name + " refuses this node's certificate, which may be withdrawn or expired"
+	} else if errors.Is(err, pki.ErrWithdrawn) {
+		return "the certificate of " + v.Name + " has been withdrawn"
+	}
+	return ""
 }
 
 // shareWithdrawn follows each question to a voter, with its outcome.

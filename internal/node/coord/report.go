@@ -211,9 +211,11 @@ func (n *node) survey(ctx context.Context) survey {
 	}
 	asks.Wait()
 	var s survey
-	group, ignored := all.group(n.majority()), ""
+	group, ignored, refused := all.group(n.majority()), "", false
 	for i, r := range all {
-		switch {
+		switch why := refusal(n.Voters[i], failures[i]); {
+		case why != "":
+			ignored, refused = ignored+"; "+why, true
 		case errors.Is(failures[i], errOtherVoters):
 			ignored += "; " + failures[i].Error()
 		case failures[i] != nil:
@@ -225,7 +227,7 @@ func (n *node) survey(ctx context.Context) survey {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.ignored = ignored
+	n.ignored, n.refused = ignored, refused
 	return s
 }
 

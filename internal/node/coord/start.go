@@ -73,6 +73,7 @@ type node struct {
 	rivals         map[string]rival
 	awaited        []string // the former voters that it waits for
 	ignored        string   // which answers of the last survey did not count, and why
+	refused        bool     // one of those was for a certificate
 }
 
 // Start joins the group, and returns once this node is live in it. It waits for as

@@ -157,16 +157,22 @@ func (v voter) objection(s survey, saw position) string {
 	switch best := s.best(); {
 	case s.mixed():
 		why = "the disks come from different groups"
-	case len(sound) < v.majority():
+	case len(sound) < v.majority() && !s.growsFrom(best):
 		why = "the disk of " + s.where(func(r report) bool { return !r.sound() }).names() + " is empty, damaged, copied or old"
 	case best.Log.compare(saw) < 0:
 		why = "a node has seen more committed than these disks hold"
-	case len(v.group)-len(sound) > max(best.Members/2, 1): // the rest could be a quorum of etcd's members
+	case len(v.group)-len(sound) > max(best.Members/2, 1) && !s.growsFrom(best): // the rest could be a quorum of etcd's members
 		why = "the group had shrunk"
 	default:
 		return ""
 	}
 	return fmt.Sprintf("%s, so only %s may have all that was committed%s, or run `tracefold stop-waiting`", why, absent, remedy)
+}
+
+// growsFrom reports whether r was the group's only voter, and nobody has since pledged to an opening.
+// The present voters have then committed nothing, so that r's disk has all.
+func (s survey) growsFrom(r report) bool {
+	return r.Intact && slices.Equal(r.Former, []string{r.Name}) && s.pledged() <= r.Log.Opening
 }
 
 // stay is the step of a voter whose etcd runs. waited is its time without a leader.

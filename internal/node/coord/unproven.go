@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -75,7 +76,9 @@ func (o openingRecord) loss(reason string) (key string, value []byte) {
 // account returns the epoch of an opening, and the keys that it must write before anyone joins.
 func (n *node) account(a action) (epoch int64, keys map[string][]byte) {
 	wrote := voter{group: a.group}
-	best, unheard := a.with.best(), wrote.unheard(a.heard)
+	best, unheard := a.with.best(), slices.Concat(wrote.unheard(a.heard), n.voter.unheard(a.with))
+	slices.Sort(unheard)
+	unheard = slices.Compact(unheard)
 	if best.Trust == useless {
 		return a.number, nil
 	}

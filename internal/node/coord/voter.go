@@ -102,7 +102,9 @@ func (n *node) decide(s survey) (a action) {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.awaited = a.awaited
+	if n.awaited = a.awaited; a.verb == wait && n.refused { // so no disk is to blame
+		a.why = "the voters cannot start without " + n.voter.absent(s)
+	}
 	return a
 }
 
