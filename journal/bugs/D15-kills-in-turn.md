@@ -22,4 +22,4 @@ The first death after a seal still costs a replay, and a commit that evens out t
 **What we tried.** Once a commit was 20 s late, all orphaned partitions went to the node that had the most, so that fewer deaths would matter. The test of six edges then passed, with a commit every 54 to 135 s.
 But its shards read a cut in the same time whatever their share. With time by share, as on real cores, nothing was committed, and the rule would lengthen the replay after two ordinary faults. We did not keep it.
 
-**Tests.** None shows what is left, but `test/drills/plan.py`, which is too long for CI. `TestADeathDoesNotUndoAModelThatIsMade` is in `internal/edge/leader`. In `test/sim`: `TestEdgesThatAreKilledInTurnStopNoCommit`, which failed before and now also holds data to three minutes after each kill, `TestACheckpointThatCannotBeReadIsReplayed` and `TestEdgesThatKeepCrashingDoNotStopCommits`.
+**Tests.** None shows what is left, but `test/drills/plan.py`, which is too long for CI. `TestADeathDoesNotUndoAModelThatIsMade` is in `internal/edge/leader`. In `test/sim`: `TestEdgesThatAreKilledInTurnStopNoCommit`, which failed before and now also holds data to three minutes after each kill, `TestACheckpointThatCannotBeReadIsReplayed`, `TestCheckpointsAreMadeThoughEtcdFailsAtFirst` and `TestEdgesThatKeepCrashingDoNotStopCommits`.

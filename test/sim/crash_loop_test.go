@@ -2,12 +2,14 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/leader"
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/store"
 )
@@ -94,5 +96,30 @@ func TestACheckpointThatCannotBeReadIsReplayed(t *testing.T) {
 			w.t.Fatal("no checkpoint stood in")
 		}
 		w.settle()
+	})
+}
+
+// The death that calls for checkpoints may be that of etcd's leader.
+func TestCheckpointsAreMadeThoughEtcdFailsAtFirst(t *testing.T) {
+	simulate(t, 70, 4, func(c *config.Node) { minuteWindows(c); c.ShardRate = 2000 }, func(w *world) {
+		time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(2*time.Minute + w.cfg.Grace - time.Second)))
+		leading := w.holder(leader.Role)
+		others := slices.DeleteFunc(slices.Clone(w.edges[1:]), func(m *machine) bool { return m == leading })
+		others[0].crash()
+		leading.etcd.SetFault(func(name string, _ bool) error {
+			if name != leading.cfg.Name {
+				return errors.New("no quorum")
+			}
+			return nil
+		})
+		for i := 0; i < 100 && !w.records().State.Interrupted; i++ {
+			time.Sleep(time.Second / 5)
+		}
+		time.Sleep(time.Second)
+		leading.etcd.SetFault(nil)
+		time.Sleep(3 * time.Second)
+		if made := len(w.records().Checkpoints); made != 3 {
+			w.t.Errorf("three tenures had sealed, and %d have checkpoints", made)
+		}
 	})
 }

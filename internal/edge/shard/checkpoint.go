@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/background"
+	"tracefold/internal/base/clock"
 	"tracefold/internal/base/codec"
 	"tracefold/internal/edge/cut"
 	"tracefold/internal/node/coord"
@@ -80,26 +81,45 @@ func (w *worker) checkpoint(ctx context.Context, window int64) error {
 		return err
 	}
 	c.Size = int64(len(file))
-	ref, err := n.store.Stage(ctx, c.Name, file)
-	if err != nil {
+	var ref store.Ref
+	if err := persist(ctx, func() (err error) { ref, err = n.store.Stage(ctx, c.Name, file); return err }); err != nil {
 		return err
 	}
 	return n.name(ctx, c, ref)
 }
 
-// name records a checkpoint, unless its window is committed first.
+// persist tries for some seconds, as the death that calls for a checkpoint may be that of etcd's leader.
+func persist(ctx context.Context, try func() error) (err error) {
+	const tries = 5
+	for range tries {
+		if err = try(); err == nil || !clock.Sleep(ctx, 2*cut.Every) {
+			break
+		}
+	}
+	return err
+}
+
+// name records a checkpoint, unless its window is committed first. Its file is then of no use.
 func (n *Node) name(ctx context.Context, c *cut.Checkpoint, ref store.Ref) error {
+	unsure := false // a transaction that failed may have named the file
 	for snap := n.view.Current(); snap.State.Next == c.Window; {
-		if ok, err := n.cluster.Txn(ctx, []coord.Cond{snap.Unchanged()}, c.Put(), ref.Op()); ok || err != nil {
+		var named bool
+		err := persist(ctx, func() (err error) {
+			named, err = n.cluster.Txn(ctx, []coord.Cond{snap.Unchanged()}, c.Put(), ref.Op())
+			unsure = unsure || err != nil
+			return err
+		})
+		if named || err != nil {
 			return err
 		}
 		rev := snap.StateRev
-		var err error
 		if snap, err = n.view.Await(ctx, func(s *cut.Snapshot) bool { return s.StateRev != rev }); err != nil {
 			break
 		}
 	}
-	n.store.Discard(ref)
+	if !unsure {
+		n.store.Discard(ref)
+	}
 	return nil
 }
 
