@@ -36,10 +36,25 @@ four times what the disks can keep the fingerprints of, and a cut of the link un
 | | |
 |---|---|
 | The kills | Every window was committed within 30 s of its seal |
-| The overload | The disks filled within 20 s. That window was committed **432 s** after its seal, with the machine's load at over 700. Two leaders gave up on it, as their own part took too long |
+| The overload | The disks filled within about 10 s. That window was committed **432 s** after its seal, with the machine's load at over 700. Two leaders gave up on it, as their own part took too long |
 | The cut | The spool was full after 11 minutes, and drained by itself |
-| Afterwards | **Failed:** 13 minutes after the link healed, the edges still refused for their disks in each minute, and the load had only just caught up. Commits were 4 to 67 s after their seals |
+| Afterwards | **Failed:** it refused requests in every minute until the load ended, 16 minutes after the link healed. It did take the whole rate, and from 180 s after the heal no window was over 171 s old |
+| Counts | `check` passed |
+| The audit | **Failed** on that push-back, on [G29](bugs/G29-graphs-withhold-applied-windows.md), and on one export of the overloaded window that timed out |
 
-By then an edge had 1,700 MiB of memory, against 850 at first, within its budget of 2 GiB. It had 9 or 10 threads as before, and 250 to 320 descriptors against 90 to 120, with 2,048 requests still in flight.
-Its disk had 1,080 MiB against 580, with 595 in stored files and 297 in segments. As the region never came to rest, this shows no leak, nor that there is none.
-The disks were too near their limit for the plain load, once its fingerprints had built up: we had sized them from the first minutes. We did not test whether keys fill a slow link.
+| An edge | At minute 3 | At the load's end | 10 minutes later |
+|---|---|---|---|
+| Memory, MiB | 820 to 930 | 1,670 to 1,770 | 950 to 1,180 |
+| Threads | 9 to 11 | 8 or 9 | 9 to 11 |
+| Descriptors | 89 to 116 | 159 to 332 | 71 to 90 |
+| Disk, MiB | 580 | 1,060 | 645 |
+
+The last column is with no load, so it shows no leak, but not a return under load. The disks were too near their limit for the plain load once its fingerprints and keys had built up: we had sized them from the first minutes.
+We did not test whether keys fill a slow link.
+
+## Kills in turn
+
+For [D15](bugs/D15-kills-in-turn.md), each of six edges lost power in turn, one every 8 s for 6 s, 24 times, at 60,000 spans/s of 500 services. Every window was applied within 155 s of its start, and none was marked.
+`check` found all 28 million spans once. The audit failed only on [G29](bugs/G29-graphs-withhold-applied-windows.md).
+
+The first checkpoints all failed, as the node that had died led etcd. They are now tried again, which only the simulation has tested.
