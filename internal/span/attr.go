@@ -81,14 +81,11 @@ type Attr struct {
 // Digest returns what an opaque attribute keeps of a pair with this Hash. It is never a ShortDigest, and is the
 // same on every writer, so a value that one writer left out can be named by another's text.
 func Digest(pairHash uint64) uint64 {
-	if pairHash &^= AmongFew; uint16(pairHash) == 0 {
+	if uint16(pairHash) == 0 {
 		pairHash++
 	}
 	return pairHash
 }
-
-// AmongFew is added to the Digest of a value that intake could not keep, though its key had few in the window.
-const AmongFew uint64 = 1 << 15
 
 // ShortDigest returns the digest that frames of version 2 have: the low 16 bits are zero.
 func ShortDigest(digest uint64) uint64 { return max(digest>>16, 1) << 16 }

@@ -1,6 +1,6 @@
 # G10: flags are missing or false
 
-**Status:** open for an offender that fills a shard, and for some false marks.
+**Status:** open for long values, for an offender that fills a shard, and for some false marks.
 
 **Found by** a model's reading of this journal ([record-values](../record-values.md), [coarsening](../coarsening.md), [fault-check](../fault-check.md)).
 
@@ -15,11 +15,11 @@ No test shows the other false marks. Neither was tried.
 
 Its trees counted against it only where it made 256 of an entry's shapes. Eight are now enough, if they are still three quarters of them. `TestAnOffenderUnderManyEntriesDoesNotCoarsenItsCaller` in `internal/model` failed before.
 
-## Long values: fixed
+## Long values: tried, and undone
 
-Only intake knows why it left a value out. One bit of the digest now says that the value was among its window's first, and so was lost to its size and not to its key's number of values.
-The merge flags a key that has up to 100 values and such a digest, whether or not they recur. Short ids never have the bit, so quiet services gain no flag. One that records payloads past their limits does.
-`TestSixtyLongValuesAreKeptOrFlagged` in `internal/model/values` failed before, and `TestTheLateFewOfManyLongValuesAreNotFlagged` guards the other side.
+Only intake knows why it left a value out. We had one bit of the digest say that the value was among its window's first, and so was lost to its size and not to its key's number of values.
+The merge flagged a key that has up to 100 values and such a digest, whether or not they recur. That flagged 7 services of the ordinary fat workload, and `TestEveryProtocolAndMessyTraffic` denies any flag there. A fix has to keep those values, or show that the flag is due.
+Expected to fail: `TestSixtyLongValuesAreKeptOrFlagged` in `internal/model/values`.
 
 ## Few values after many: fixed
 

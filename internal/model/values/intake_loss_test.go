@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tracefold/internal/span/record"
+	"tracefold/internal/testenv"
 )
 
 func TestAWindowsFewValuesAreKeptAfterABusyOne(t *testing.T) {
@@ -29,6 +30,7 @@ func TestAWindowsFewValuesAreKeptAfterABusyOne(t *testing.T) {
 }
 
 func TestSixtyLongValuesAreKeptOrFlagged(t *testing.T) {
+	testenv.KnownBug(t, "G10")
 	f := fit(t, throughIntake(t, record.NewExpander(nil), 0, 60, func(i int) string { return fmt.Sprint(i, strings.Repeat("x", 20_000)) }), fitOptions{})
 	placeholders := 0
 	for _, tr := range f.export() {

@@ -188,7 +188,7 @@ func (b *builder) trim(k *key, c *Counted) (kept []uint32) {
 	}
 	b.price(k, named)
 	c.Trimmed += lost + k.opaque
-	b.lostValues = b.lostValues || k.gated() && (100*lost > k.uses || 100*k.opaque > k.uses && (k.amongFew || b.opaqueRecur(k)))
+	b.lostValues = b.lostValues || k.gated() && (100*lost > k.uses || 100*k.opaque > k.uses && b.opaqueRecur(k))
 	for typ, has := range others {
 		if has {
 			kept = append(kept, b.use(b.intern(appendWord(nil, &span.Pair{Key: k.name, Type: span.Type(typ), Opaque: true}), k.resource)))

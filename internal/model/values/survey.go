@@ -119,7 +119,6 @@ type keyStats struct {
 	// Of its opaque uses, how many came with a digest, and the first few distinct digests.
 	digested uint64
 	digests  []uint64
-	amongFew bool // see span.AmongFew
 	// Of the rows of several traces that have it: how many, and in how many it is constant. A large row counts as several.
 	rows, constant  int
 	inRow, rowValue uint32 // the spans of the row at hand that have it, and the value of them all or 0
@@ -128,7 +127,6 @@ type keyStats struct {
 }
 
 func (k *key) note(digest uint64) {
-	k.amongFew, digest = k.amongFew || digest&span.AmongFew != 0, digest&^span.AmongFew
 	if k.digested++; len(k.digests) <= gatedValues && !slices.Contains(k.digests, digest) {
 		k.digests = append(k.digests, digest)
 	}
@@ -140,7 +138,7 @@ func (k *key) specific() bool { return k.rows > 0 && 5*k.constant >= 4*k.rows }
 // survey reads the service once, for its values' uses and scores.
 func (b *builder) survey(digests []digested) {
 	for _, d := range digests {
-		if k, named := b.values[d.opaque].key, b.named(d.digest&^span.AmongFew); named != 0 && b.values[named].key == k {
+		if k, named := b.values[d.opaque].key, b.named(d.digest); named != 0 && b.values[named].key == k {
 			*d.cell = named
 		} else {
 			b.list(k).note(d.digest)

@@ -45,7 +45,6 @@ type verdict uint8
 
 const (
 	omit   verdict = iota // keep only its digest
-	lose                  // likewise, though the key has few values
 	inline                // write it out in this record
 	admit                 // give it a code
 )

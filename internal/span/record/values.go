@@ -109,13 +109,13 @@ func (e *Encoder) findWord(i uint32, trace uint8) word {
 		}
 	}
 	choice := word(choiceLong)
-	if v == omit || v == lose {
+	if v == omit {
 		if choice = choiceDigest; closed {
 			hash = e.pairHash(a, keyHash, key&isAsSent != 0)
 		}
 	}
 	w := facts&^isConstant | isUncoded | choice<<choiceShift | word(len(e.uncoded))
-	e.uncoded, e.digests = append(e.uncoded, i), append(e.digests, span.Digest(hash)+span.AmongFew*one(v == lose))
+	e.uncoded, e.digests = append(e.uncoded, i), append(e.digests, span.Digest(hash))
 	return w
 }
 
@@ -177,20 +177,16 @@ func (e *Encoder) pairHash(a *attr, keyHash uint64, keyAsSent bool) uint64 {
 func (e *Encoder) judge(a *attr, k *keyState, hash uint64, trace uint8) verdict {
 	const long, veryLong = 128, 4096
 	if !a.keepable() {
-		return lose
+		return omit
 	}
 	size := a.value.len()
 	before := k.values
 	v := e.policy.judge(k, hash, size, trace)
-	first := e.policy.isAmongFirst(k, k.values != before, e.window)
-	if first && v == omit && size <= longValue {
+	if e.policy.isAmongFirst(k, k.values != before, e.window) && v == omit && size <= longValue {
 		v = inline
 	}
 	if (size > veryLong || k.frequent != nil && size > long) && size+MaxKeyBytes+entryOverhead > min(e.free, e.service.quota) {
-		v = omit
-	}
-	if first && v == omit {
-		return lose
+		return omit
 	}
 	return v
 }
