@@ -1,6 +1,6 @@
 # D43: `init` gives added nodes voters that are gone
 
-**Status:** fixed, as far as `init` can know.
+**Status:** partly fixed: a removed host can still get a seat.
 
 **Found by** an independent test of the operator's tools, run by a model.
 
@@ -13,4 +13,4 @@
 **Left as it is.** `init` asks no node, so it cannot tell a removed host from a live one. If a group of two hosts, one of them removed, gets only one more, the removed one still gets the third seat. The group then runs with two of three voters.
 Deleting the removed node's directory and giving its place in the list to the new host avoids that.
 
-**Test.** `TestTheVotersOfAnAddedNode`, which failed before.
+**Tests.** None for what is left. For the fix, `TestTheVotersOfAnAddedNode`, which failed before.

@@ -1,6 +1,6 @@
 # G27: calls beside a mark were wrong, and had none
 
-**Status:** fixed.
+**Status:** partly fixed: the first two windows of a cut are open.
 
 **Found by** the [property test of unknowns](../unknowns.md), seeds 10, 103, 110 and 124.
 
@@ -22,4 +22,4 @@ Three more of the kind came with further seeds:
 
 For its first two windows a cut is not told from an ordinary delivery, so the last case is unmarked until then. To mark it sooner would mark the newest window of every region that has such spans.
 
-**Tests.** `go test ./test/unknowns` runs those seeds. Each failed before.
+**Tests.** None for what is left. For the fix, `go test ./test/unknowns` runs those seeds. Each failed before.
