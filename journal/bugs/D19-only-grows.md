@@ -13,5 +13,8 @@ further ones of that kind fail at once (`vfs.Guard`), until the disk answers.
 
 **Cost.** A lock and a reading of the clock for each call to the disk; not measured.
 
-**Tests.** None shows the tables, which have fixed bounds of their own ([memory-budget](../memory-budget.md)). For the rest: `TestCopiesThatWereCountedCountNoMoreInANewEpoch` in `test/sim`,
+**What is left.** The dictionaries, the writer's memory of values and the shipper's caches have fixed bounds, which do not shrink with `memory_bytes` ([memory-budget](../memory-budget.md)).
+An edge of 256 MiB that took 96 MB of long values held 309 MiB once all was counted. Smaller bounds would make a small edge keep fewer values, and a shard also holds the other writers' dictionaries, whose size it does not choose. That was not tried.
+
+**Tests.** Expected to fail: `TestASmallEdgeKeepsItsDictionariesWithinItsMemory` in `test`. For the rest: `TestCopiesThatWereCountedCountNoMoreInANewEpoch` in `test/sim`,
 `TestCallsToAHungDiskDoNotPileUp` in `internal/base/vfs`, and the case `disks/failed_sync_leaks_segments`. The threads were not counted on a real hung disk.

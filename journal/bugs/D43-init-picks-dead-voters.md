@@ -13,4 +13,4 @@
 **Left as it is.** `init` asks no node, so it cannot tell a removed host from a live one. If a group of two hosts, one of them removed, gets only one more, the removed one still gets the third seat. The group then runs with two of three voters.
 Deleting the removed node's directory and giving its place in the list to the new host avoids that.
 
-**Tests.** None for what is left. For the fix, `TestTheVotersOfAnAddedNode`, which failed before.
+**Tests.** Expected to fail: `TestARemovedHostGetsNoSeat`. For the fix, `TestTheVotersOfAnAddedNode`, which failed before.

@@ -1,8 +1,11 @@
 package cluster
 
 import (
+	"strings"
 	"testing"
 	"time"
+
+	"tracefold/internal/testenv"
 )
 
 func TestAGroupOfOneGrowsItsVoters(t *testing.T) {
@@ -23,6 +26,24 @@ func TestAGroupOfOneGrowsItsVoters(t *testing.T) {
 			if n.Region != "" && len(n.Voters) != want || n.Region == "" && len(n.Voters) != 1 {
 				t.Fatalf("with %d edges, %s has the voters %v", i+1, n.Name, n.Voters)
 			}
+		}
+	}
+}
+
+// The host b was drained and forgotten, which left its directory as it was.
+func TestARemovedHostGetsNoSeat(t *testing.T) {
+	testenv.KnownBug(t, "D43")
+	dir := t.TempDir()
+	if err := Write(dir, site(time.Minute, "a", "b")); err != nil {
+		t.Fatal(err)
+	}
+	added, err := Missing(dir, site(time.Minute, "a", "b", "d"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, v := range added[0].Voters {
+		if strings.HasPrefix(v.Peer, "b:") {
+			t.Errorf("the voters are %v", added[0].Voters)
 		}
 	}
 }
