@@ -26,8 +26,12 @@ in the ring; that was not timed. An exemplar whose spans came over 15 s late can
 until the round that brings it. To note these would be to note every trace. Exemplars stored by earlier builds do not say how far back they were searched,
 and nodes that left before the upgrade are not in the roster.
 
-No better note is possible from what the center has. A trace has no end marker, and an exemplar is fetched once, so the center holds the same bytes whether or not more work followed.
-A look-up by id asks the regions again, and so has that work; a search and `recall=false` do not. A fix must go on fetching: every node would keep the ids of all regions' exemplars,
-and pass on their later spans as it does the sample's. That changes the protocol between nodes and was not built. It would still end at some age.
+No better note is possible from what the center has. A trace has no end marker, and a fetch must end, so the center holds the same bytes whether or not more work followed.
+A look-up by id asks the regions again, and so has that work; a search and `recall=false` do not.
 
-**Tests.** `TestAnExemplarHasWorkThatEndedAfterItWasFetchedOrSaysSo` shows what is left, and is expected to fail. For the fix, `internal/span/exact/whole_test.go`, and `TestFilesDeletedUnderARunningRingLeaveALapse` in `internal/edge/ring`. Each failed without the fix.
+**Following.** So each node now keeps the ids that it was searched for, for 15 minutes, and passes on their later spans as it does the sample's (`edge/supply/follow.go`). The center takes those rounds as coverage.
+It costs a look-up for each trace of a request, in a table of up to 86,000 ids with 12 regions, and at most half of the exemplars' bytes. That was not timed.
+At first the later spans came with a note for good, as only the search counted as coverage, and a recall that finds nothing new is not stored.
+It must end at some age, and a node forgets the ids when it restarts. Work that only such a node gets, or that comes after the 15 minutes, still leaves no sign.
+
+**Tests.** `TestAnExemplarHasMuchLaterWorkOrSaysSo` shows what is left, and is expected to fail. For the fix, the rest of `later_test.go`, `internal/span/exact/whole_test.go`, and `TestFilesDeletedUnderARunningRingLeaveALapse` in `internal/edge/ring`. Each failed without the fix.

@@ -192,8 +192,27 @@ func exemplarLapses(bundles []*entry, chosen *entry, when need) []exact.Lapse {
 		return []exact.Lapse{always("it has not yet been searched for this exemplar")}
 	case bundles[i].At-chosen.At > int64(recent):
 		return []exact.Lapse{always("it was out of reach when this exemplar was chosen")}
-	case bundles[i].Bundle.To < when.end+int64(exact.Lag):
-		return append([]exact.Lapse{always("it was searched just after the trace's end, when more spans may have been on their way")}, bundles[i].Bundle.Lapses...)
 	}
-	return bundles[i].Bundle.Lapses
+	return slices.Concat(bundles[i].Bundle.Lapses, followLapses(bundles[i].Bundle.To, bundles[i+1:], when.end+int64(exact.Lag)))
+}
+
+// followLapses returns the times between a search and until for which the bundles that followed it may lack an exemplar's spans.
+func followLapses(searched int64, later []*entry, until int64) (lapses []exact.Lapse) {
+	covered := searched
+	for _, e := range later {
+		b := e.Bundle
+		if covered >= until || !b.Following || b.From > covered+seam {
+			break
+		}
+		covered = max(covered, b.To)
+		for _, l := range b.Lapses {
+			if l.Kinds == 0 { // the others are of that round's search
+				lapses = append(lapses, l)
+			}
+		}
+	}
+	if min(covered, searched+int64(exact.FollowFor)) < until {
+		lapses = append(lapses, always("it was searched before the trace's last spans were sure to have come"))
+	}
+	return lapses
 }

@@ -118,7 +118,7 @@ func (c *courier) round(ctx context.Context, lane Caller) error {
 	c.level = max(plan.Level, c.want)
 	got := c.collect(ctx)
 	c.walks.earn(max(walkShare*float64(got.spans), walkFloor*elapsed.Seconds()), rounds)
-	bundle := exact.Bundle{From: got.from, To: c.last.UnixNano(), Completed: plan.Cursor, Lapses: got.lapses, Hashed: true}
+	bundle := exact.Bundle{From: got.from, To: c.last.UnixNano(), Completed: plan.Cursor, Lapses: got.lapses, Hashed: true, Following: true}
 	sample := c.fit(got.pool)
 	if covered := c.last.Sub(time.Unix(0, got.from)); covered < 3*c.period { // a backlog says little about now
 		c.adapt(previous, got.pool.level, len(sample), elapsed)
@@ -127,10 +127,11 @@ func (c *courier) round(ctx context.Context, lane Caller) error {
 	if c.least == exact.None {
 		bundle.Want = 0 // which does not stop the other regions
 	}
+	later := c.packLater(got.later)
 	exemplars, lapses := c.fetch(ctx, got.candidates, follow)
 	bundle.Lapses = append(fewer(bundle.Lapses), lapses...)
 
-	body := exact.Join(bundle, sample, exemplars)
+	body := exact.Join(bundle, sample, exemplars, later)
 	if _, err := lane.Bulk(exact.RouteBundle, body); err != nil {
 		return err
 	}
@@ -154,6 +155,7 @@ func askPlan(lane Caller) (plan exact.Plan, follow []exact.Piece, err error) {
 // collected is what the nodes had in one round.
 type collected struct {
 	pool       *pool
+	later      []exact.Piece
 	from       int64
 	spans      int64
 	candidates []candidate
@@ -181,7 +183,13 @@ func (c *courier) collect(ctx context.Context) collected {
 			got.lapses = append(got.lapses, exact.Lapse{From: h.From - held, To: h.From, Why: "node " + r.member.Name + " started"})
 		}
 		got.pool.raise(h.Level)
-		got.pool.add(c.withoutDropped(r.pieces)...)
+		for _, p := range c.withoutDropped(r.pieces) {
+			if p.Marks&exact.Follows != 0 {
+				got.later = append(got.later, p)
+			} else {
+				got.pool.add(p)
+			}
+		}
 		got.from = min(got.from, h.From)
 		got.spans += h.Spans
 		got.tokens[id] = h.Token
@@ -211,7 +219,7 @@ func (c *courier) withoutDropped(pieces []exact.Piece) []exact.Piece {
 			b.Scrub()
 			b.Release()
 		} else {
-			p.OTLP, p.Marks = nil, exact.Cut
+			p.OTLP, p.Marks = nil, p.Marks|exact.Cut
 		}
 	}
 	return pieces

@@ -55,6 +55,7 @@ type Node struct {
 	searching chan struct{}
 	sampled   chan struct{} // fresh has a piece
 	notables  notables
+	following following
 	roll      roll
 	courier   *courier
 
@@ -66,9 +67,10 @@ type Node struct {
 	fresh        *pool  // not yet mirrored
 }
 
-// batch is the sample of what arrived since some time.
+// batch is the sample of what arrived since some time, and the later spans of exemplars.
 type batch struct {
 	*pool
+	later laterSpans
 	from  int64
 	token uint64
 }
@@ -97,20 +99,27 @@ func (n *Node) Run(ctx context.Context) {
 	n.roll.run(ctx)
 }
 
-// Sampled is for intake.Config. It accepts every trace that the sample may want at any later time.
-func (n *Node) Sampled(id span.TraceID) bool { return n.least.Keeps(id) }
+// Sampled is for intake.Config. It accepts every trace that the sample may want at any later time, and those that are followed.
+func (n *Node) Sampled(id span.TraceID) bool { return n.least.Keeps(id) || n.following.get(id) != nil }
 
 // OnStored is for intake.Config. It waits for neither disk nor network.
 func (n *Node) OnStored(req intake.Request, b *record.Batch) {
 	n.ring.Add(req, b)
 	n.spans.Add(int64(b.Spans()))
 	level := exact.Level(n.level.Load())
-	b.Extract(func(id span.TraceID) bool { return level.Keeps(id) && n.wants(id) }, func(id span.TraceID, otlp []byte) {
+	wanted := func(id span.TraceID) bool { return level.Keeps(id) && n.wants(id) || n.following.get(id) != nil }
+	b.Extract(wanted, func(id span.TraceID, otlp []byte) {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		piece := exact.Piece{Trace: id, Kinds: exact.Sample, OTLP: otlp, Arrived: time.Now().UnixNano()}
 		if otlp == nil {
 			piece.Marks = exact.Cut
+		}
+		if t := n.following.get(id); t != nil {
+			n.open.later.add(laterBytes, t.piece(piece))
+		}
+		if !level.Keeps(id) {
+			return
 		}
 		n.open.add(piece)
 		n.fresh.add(piece)
@@ -128,7 +137,7 @@ func (n *Node) wants(id span.TraceID) bool {
 }
 
 func (n *Node) begin(level exact.Level, now int64) {
-	n.open = &batch{newPool(max(level, n.least), poolBytes), now, rand.Uint64()}
+	n.open = &batch{pool: newPool(max(level, n.least), poolBytes), from: now, token: rand.Uint64()}
 	n.level.Store(uint32(n.open.level))
 }
 
@@ -139,7 +148,7 @@ type collection struct {
 	Delivered uint64 // the Token of a report whose sample the center has
 }
 
-// report heads a node's sample.
+// report heads a node's sample and its later spans, which are marked as following.
 type report struct {
 	From       int64
 	Level      exact.Level
@@ -156,10 +165,11 @@ func (n *Node) serveCollect(_ context.Context, c collection) ([]byte, error) {
 	if n.handed != nil && n.handed.token != c.Delivered {
 		parts = []*batch{n.handed, n.open}
 	}
-	out := &batch{newPool(0, min(c.Bytes, poolBytes)), parts[0].from, n.open.token}
+	out := &batch{pool: newPool(0, min(c.Bytes, poolBytes)), from: parts[0].from, token: n.open.token}
 	for _, part := range parts {
 		out.raise(part.level)
 		out.add(part.pieces...)
+		out.later.add(min(c.Bytes/4, laterBytes), part.later.pieces...)
 	}
 	n.handed = out
 	n.begin(c.Level, time.Now().UnixNano())
@@ -169,7 +179,7 @@ func (n *Node) serveCollect(_ context.Context, c collection) ([]byte, error) {
 	return exact.PackPlain(report{
 		From: out.from, Level: out.level, Token: out.token, First: out.from == n.started,
 		Spans: n.spans.Swap(0), RingSince: since, Candidates: n.notables.take(),
-	}, out.pieces), nil
+	}, slices.Concat(out.pieces, out.later.pieces)), nil
 }
 
 // search asks a node for what its ring has of some traces.
@@ -177,6 +187,7 @@ type search struct {
 	IDs               []byte // 16 bytes each
 	TraceBytes, Bytes int
 	Within            time.Duration
+	Follow            []byte // if the traces are exemplars, the exact.Kinds of each
 }
 
 // finding heads the answer to a search.
@@ -187,6 +198,13 @@ type finding struct {
 }
 
 func (n *Node) serveFind(ctx context.Context, s search) ([]byte, error) {
+	want := ring.Search{TraceBytes: s.TraceBytes, Bytes: s.Bytes}
+	for id := range slices.Chunk(s.IDs[:len(s.IDs)&^15], 16) {
+		want.Traces = append(want.Traces, span.TraceID(id))
+	}
+	if len(s.Follow) == len(want.Traces) { // before the search, so that no span falls between the two
+		n.following.add(want.Traces, s.Follow)
+	}
 	ctx, cancel := context.WithTimeout(ctx, s.Within)
 	defer cancel()
 	select {
@@ -194,10 +212,6 @@ func (n *Node) serveFind(ctx context.Context, s search) ([]byte, error) {
 		defer func() { <-n.searching }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
-	}
-	want := ring.Search{TraceBytes: s.TraceBytes, Bytes: s.Bytes}
-	for id := range slices.Chunk(s.IDs[:len(s.IDs)&^15], 16) {
-		want.Traces = append(want.Traces, span.TraceID(id))
 	}
 	found := n.ring.Find(ctx, want)
 	return exact.PackPlain(finding{found.Walked, found.Since, found.Lapses}, found.Pieces), nil

@@ -122,6 +122,9 @@ func (n *Node) find(ctx context.Context, wanted []exact.Piece, s search) (h haul
 	tags := byTrace(wanted)
 	for _, id := range slices.SortedFunc(maps.Keys(tags), func(a, b span.TraceID) int { return bytes.Compare(a[:], b[:]) }) {
 		s.IDs = append(s.IDs, id[:]...)
+		if kinds := tags[id].Kinds & exact.Exemplar; kinds != 0 {
+			s.Follow = append(s.Follow, byte(kinds))
+		}
 	}
 	s.Within = searchTime
 	h.lapses = []exact.Lapse{{}}

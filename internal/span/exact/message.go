@@ -66,7 +66,7 @@ type Marks uint8
 // The marks.
 const (
 	Cut     Marks = 1 << iota // the trace had more spans, which were left out
-	Follows                   // another region chose the exemplar
+	Follows                   // the exemplar was chosen by another region, or in an earlier round
 	timed                     // only in a message: Arrived follows
 )
 
@@ -79,6 +79,9 @@ type Lapse struct {
 
 // Lag is how long after its end a span is expected to arrive, at most.
 const Lag = 15 * time.Second
+
+// FollowFor is how long after the search for an exemplar a node passes on its later spans.
+const FollowFor = 15 * time.Minute
 
 // Touches reports whether a trace with spans from start to end may have had some arrive in the lapse.
 func (l Lapse) Touches(start, end int64) bool { return start <= l.To && end >= l.From-int64(Lag) }
@@ -93,6 +96,8 @@ type Bundle struct {
 	Lapses    []Lapse
 	// Hashed is false in the bundles of the first release, whose levels went by the id's own bits.
 	Hashed bool
+	// Following is set if it has the spans that came for earlier exemplars, as FollowFor says.
+	Following bool `json:",omitempty"`
 }
 
 // Keeps reports whether the bundle's sample takes a trace.

@@ -189,7 +189,7 @@ func TestAnExemplarWithoutItsConsumerSaysSo(t *testing.T) {
 			w.failed("r1", id)
 		}
 		w.sendTo("r2-0", ptrace.SpanKindConsumer, exacttest.Span{Trace: prompt, ID: 2, Parent: 1, End: time.Now()})
-		time.Sleep(2 * time.Minute)
+		time.Sleep(2*time.Minute + exact.FollowFor)
 		w.sendTo("r2-0", ptrace.SpanKindConsumer, exacttest.Span{Trace: late, ID: 2, Parent: 1, End: time.Now()})
 		time.Sleep(exact.Lag + time.Second)
 		w.wantStored(prompt, 1, 1)
