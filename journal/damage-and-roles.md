@@ -45,4 +45,4 @@ The table has each row's last run that the halt did not fall into. Earlier ones:
 - (a) The check passed during the fault, and the run was stopped before the audit's verdict.
 - (b) The check passed. The audit failed on marks that the test's set-up caused: it copied all nodes' files to new disks, which is a restore. It now starts them empty, and these two were not repeated.
 - At a load average of several hundred, the leader's cut gave data 3 min 22 s old.
-- In the same minutes, while a backlog drained, the audit found that a center went back in two clusters (leader, blocked log; shipper, hung disk). In the one that was read, PromQL gave no state for applied windows about two minutes old. The cause is not known.
+- In the same minutes, while a backlog drained, the audit found that a center went back in two clusters (leader, blocked log; shipper, hung disk). In the one that was read, PromQL gave no state for applied windows about two minutes old. That fits [G29](bugs/G29-graphs-withhold-applied-windows.md), since a backlog makes spans late.

@@ -152,6 +152,9 @@ func TestDoctoredViews(t *testing.T) {
 		"PromQL's p99 is 6% off":             {BoundedError, func(r *Record) { r.row(0, promView).P99 = 63600 * time.Microsecond }},
 		"PromQL differs from operations":     {NeverChanges, func(r *Record) { r.row(1, promView).P99 = 60600 * time.Microsecond }},
 		"PromQL has a zero in a gap":         {GapsShown, func(r *Record) { r.answer(1, 2, promView).Rows = []Row{{Operation: "pay"}} }},
+		"graphs that are held back":          {"", graphsEnd(60, 60, 120)},
+		"a graph takes back a window":        {NeverBack, graphsEnd(120, 60)},
+		"a graph is held back too long":      {NeverLess, graphsEnd(-540)},
 		"Jaeger does not warn of a gap":      {GapsShown, func(r *Record) { r.answer(1, 2, searchView).Gaps = nil }},
 		"Jaeger finds a trace in a gap":      {NeverMore, func(r *Record) { r.answer(1, 2, searchView).Rows = honestRows(searchView) }},
 		"Jaeger finds nothing":               {NeverLess, func(r *Record) { r.answer(1, 0, searchView).Rows = nil }},
@@ -172,6 +175,15 @@ func TestDoctoredViews(t *testing.T) {
 		}},
 		"a bad clock that is not listed": {CarriesOn, func(r *Record) { addSpan(r, second(5)); r.Items[len(r.Items)-1].Service = skewed }},
 	})
+}
+
+// graphsEnd adds graphs that reach the present, while two windows are applied, and end at the given seconds.
+func graphsEnd(ends ...int) func(*Record) {
+	return func(r *Record) {
+		for i, end := range ends {
+			r.Graphs = append(r.Graphs, Graph{Question{promView, "r1", "shop", second(-600), second(180)}, "center0", second(155 + 2*i), second(156 + 2*i), second(end)})
+		}
+	}
 }
 
 // joined adds a last answer with n of the run's calls.

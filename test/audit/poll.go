@@ -140,6 +140,9 @@ func (a *Audit) ask(ctx context.Context, center string, q Question) (answers []A
 	for i := range answers {
 		answers[i].Asked, answers[i].Answered = asked, now()
 	}
+	if q.View == promView && q.To.Sub(q.From) > a.cfg.Window {
+		return a.finishGraph(ctx, center, q, asked, answers)
+	}
 	return answers, nil
 }
 

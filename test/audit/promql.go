@@ -1,10 +1,12 @@
 package audit
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"math"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,11 +31,15 @@ func (q Question) graph(window time.Duration) url.Values {
 		"start": {fmt.Sprint(q.From.Add(window).Unix())}, "end": {fmt.Sprint(q.To.Unix())}}
 }
 
+// graphEnds is how a graph says that it leaves out windows that are not whole.
+var graphEnds = regexp.MustCompile(`^the graph ends at (\S+Z)`)
+
 // readGraph makes an answer of each step. A window without a state is taken to be pending.
+// A graph of several windows that says that it ends early has answers only up to there.
 func (q Question) readGraph(window time.Duration, body []byte) ([]Answer, error) {
 	var graph struct {
-		Warnings []string
-		Data     struct {
+		Warnings, Infos []string
+		Data            struct {
 			Result []struct {
 				Metric map[string]string
 				Values [][2]any
@@ -43,8 +49,16 @@ func (q Question) readGraph(window time.Duration, body []byte) ([]Answer, error)
 	if err := json.Unmarshal(body, &graph); err != nil {
 		return nil, err
 	}
+	to := q.To
+	for _, info := range graph.Infos {
+		if m := graphEnds.FindStringSubmatch(info); m != nil && q.To.Sub(q.From) > window {
+			if err := to.UnmarshalText([]byte(m[1])); err != nil || to.After(q.To) {
+				return nil, fmt.Errorf("it says: %s", info)
+			}
+		}
+	}
 	var answers []Answer
-	for start := q.From; start.Before(q.To); start = start.Add(window) {
+	for start := q.From; start.Before(to); start = start.Add(window) {
 		end := start.Add(window)
 		answers = append(answers, Answer{Question: Question{q.View, q.Region, q.Service, start, end}, Gaps: []Run{{Start: start, End: end, State: "pending"}}})
 	}
@@ -90,4 +104,44 @@ func (a *Answer) addPoint(labels map[string]string, value float64, warnings []st
 	default:
 		row.P99 = time.Duration(value * float64(time.Millisecond))
 	}
+}
+
+// finishGraph records how far a graph went, and asks for each window that it left out by itself, which must then be given.
+func (a *Audit) finishGraph(ctx context.Context, center string, q Question, asked time.Time, answers []Answer) ([]Answer, error) {
+	g := Graph{Question: q, Center: center, Asked: asked, Answered: now(), End: q.From}
+	for _, answer := range answers {
+		if len(answer.Gaps) == 0 || answer.Gaps[0].State != "pending" {
+			g.End = answer.To
+		}
+	}
+	a.update(func(r *Record) { r.Graphs = append(r.Graphs, g) })
+	for start := q.From.Add(time.Duration(len(answers)) * a.cfg.Window); start.Before(q.To); start = start.Add(a.cfg.Window) {
+		one, err := a.ask(ctx, center, Question{q.View, q.Region, q.Service, start, start.Add(a.cfg.Window)})
+		if err != nil {
+			return answers, err
+		}
+		answers = append(answers, one...)
+	}
+	return answers, nil
+}
+
+// checkGraphs wants no graph held back for too long, and none that reaches the present to end before an earlier one did.
+func (j *judge) checkGraphs() {
+	ends := map[cell][]said[Graph]{}
+	for _, g := range j.Graphs {
+		if at := g.cell(g.From); g.To.After(g.Asked) {
+			ends[at] = append(ends[at], said[Graph]{g.Center, g.Asked, g.Answered, g})
+		}
+		due := g.End.Add(longestHold)
+		if due.Before(g.To) && slices.ContainsFunc(j.Polls, func(p Poll) bool {
+			return p.Answered.Before(g.Asked) && !j.restored(p.Asked, g.Answered) && p.window(g.Region, due).State == "applied"
+		}) {
+			j.fail(NeverLess, "%s: %v, over %v before the last applied window", g.Center, g, longestHold)
+		}
+	}
+	compare(j, ends, func(old, next Graph) bool { return next.End.Before(old.End) })
+}
+
+func (g Graph) String() string {
+	return fmt.Sprintf("the graph of %s %s, asked at %s, ends at %s", g.Region, g.Service, clock(g.Asked), clock(g.End))
 }

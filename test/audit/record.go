@@ -36,6 +36,7 @@ type Record struct {
 	Items    []*Item
 	Attempts []Attempt
 	Polls    []Poll
+	Graphs   []Graph `json:",omitempty"`
 	Recalls  []Recall
 	// Restores are the times at which the center was stopped, to be rebuilt or restored. Answers may go back there.
 	Restores []time.Time
@@ -136,6 +137,14 @@ type Answer struct {
 	Incomplete      []Run    `json:"incomplete"`
 	Invented        []string `json:",omitempty"` // regenerated values and calls that no span of their row had
 	Withheld        int      `json:",omitempty"` // regenerated spans that lack a value, and say that they are coarsened
+}
+
+// Graph is how far a PromQL graph of several windows went.
+type Graph struct {
+	Question
+	Center          string
+	Asked, Answered time.Time
+	End             time.Time // of the last window that it shows as decided
 }
 
 // Row is one operation of an answer.

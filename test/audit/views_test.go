@@ -43,6 +43,16 @@ func TestGraphsAreReadStrictly(t *testing.T) {
 	}
 }
 
+func TestOnlyAGraphOfSeveralWindowsMayLeaveSomeOut(t *testing.T) {
+	body := []byte(`{"infos": ["the graph ends at 2027-01-15T08:01:00Z: later windows are left out"], "data": {"result": []}}`)
+	if answers, err := (Question{promView, "r1", "shop", second(0), second(180)}).read(time.Minute, nil, body); err != nil || len(answers) != 1 {
+		t.Errorf("three windows: %v, %v", answers, err)
+	}
+	if answers, err := (Question{promView, "r1", "shop", second(60), second(120)}).read(time.Minute, nil, body); err != nil || len(answers) != 1 || !covers(answers[0].Gaps, second(60)) {
+		t.Errorf("one window: %v, %v", answers, err)
+	}
+}
+
 func TestADigestCoversAllOfASpan(t *testing.T) {
 	seen := map[uint64]bool{}
 	for i, change := range []func(ptrace.ResourceSpans){

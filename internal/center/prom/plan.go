@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/query"
 )
 
 // The engine is given no samples to extrapolate from. A rate of a counter is
@@ -54,6 +55,8 @@ type selector struct {
 
 	// filled is the end of each region's windows that are delivered and wait for no more late spans.
 	filled map[*ledger.Region]time.Time
+	// late has the regions in which the query may reach windows that still wait for some.
+	late map[*ledger.Region]*query.Lateness
 }
 
 func (s *selector) keeps(label string) bool { return s.keep == nil || s.keep(label) }

@@ -3,7 +3,6 @@ package prom
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -77,16 +76,17 @@ func (src *source) delivered(s *selector, r *ledger.Region) time.Time {
 	return r.Next
 }
 
-// findFilled sets s.filled, for a query that looks no further than last.
+// findFilled sets s.filled and s.late, for a query that looks no further than last.
 func (src *source) findFilled(ctx context.Context, s *selector, last time.Time) error {
-	s.filled = map[*ledger.Region]time.Time{}
+	s.filled, s.late = map[*ledger.Region]time.Time{}, map[*ledger.Region]*query.Lateness{}
 	var latest time.Duration
 	for _, r := range src.regions(s) {
 		s.filled[r] = src.delivered(s, r)
 		if len(s.metrics) == 0 || s.metrics[0].dialect == nil || !src.onTime(r) || !last.After(r.Next.Add(-query.LateReach)) {
 			continue
 		}
-		late, err := src.lateness(ctx, s, r)
+		s.late[r] = src.lateness(s, r)
+		late, err := s.late[r].Longest(ctx, r.Next)
 		if err != nil {
 			return err
 		}
@@ -102,36 +102,14 @@ func (src *source) findFilled(ctx context.Context, s *selector, last time.Time) 
 	return nil
 }
 
-// lateness returns how far before their model's window the spans of the latest of a selector's services usually are.
-func (src *source) lateness(ctx context.Context, s *selector, r *ledger.Region) (latest time.Duration, _ error) {
+// lateness returns that of a selector's services.
+func (src *source) lateness(s *selector, r *ledger.Region) *query.Lateness {
 	rows := s.services(s.metrics[0])
 	q := rows.SumsQuery
 	if s.keeps(rows.service) || !src.instant.IsZero() {
 		q.By = query.ByService // a graph of a sum need not wait for a small part of it
 	}
-	usual, err := src.Lateness(ctx, r, q)
-	for late := range maps.Values(usual) {
-		latest = max(latest, late)
-	}
-	return latest, err
-}
-
-// graphEnd returns where a graph that is asked for up to a time ends. Every part of its expression
-// ends there, or a sum would dip, or an "or" set in, only because one region is a few seconds behind.
-// A graph that asks only for delivered windows gets them all, even if they are still filling.
-func (src *source) graphEnd(asked time.Time) time.Time {
-	end := asked
-	for _, s := range src.selectors {
-		for r, filled := range s.filled {
-			if src.onTime(r) && !s.pinned && asked.Add(-s.offset).After(src.delivered(s, r)) {
-				end = clock.Earlier(end, filled.Add(s.offset))
-				if filled.Before(src.delivered(s, r)) {
-					src.note(&src.infos, stillFilling(r, filled))
-				}
-			}
-		}
-	}
-	return end
+	return src.Lateness(r, q)
 }
 
 func stillFilling(r *ledger.Region, from time.Time) string {

@@ -135,7 +135,11 @@ func (s *Server) prepare(ctx context.Context, src *source, q Query) (prepared pr
 
 func (s *Server) evaluate(ctx context.Context, src *source, q Query) (*Result, error) {
 	prepared, err := s.prepare(ctx, src, q)
-	if end := src.graphEnd(q.End); err == nil && q.Step > 0 && end.Before(q.End) {
+	if err != nil {
+		return nil, err
+	}
+	end, err := src.graphEnd(ctx, q)
+	if err == nil && end.Before(q.End) {
 		if q.End = end; end.Before(q.Start) {
 			return &Result{Value: promql.Matrix{}, Infos: tidy(src.infos)}, nil
 		}

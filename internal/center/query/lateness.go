@@ -19,33 +19,79 @@ const (
 	LateReach = 10 * time.Minute
 )
 
-// Lateness returns how far before their model's window the spans of q usually are, for the services that are late.
-// So much of a region's last windows is still filling. Unless q is ByService, all are one, with no name.
-func (n *Snapshot) Lateness(ctx context.Context, r *ledger.Region, q SumsQuery) (map[string]time.Duration, error) {
+// Lateness measures how far before their model's window the spans of a query are. So much of a region's last windows is still filling.
+type Lateness struct {
+	n      *Snapshot
+	r      *ledger.Region
+	q      SumsQuery
+	models map[time.Time][]lateIn // by the end of their window
+}
+
+// lateIn is a service's spans in one model.
+type lateIn struct {
+	service string
+	spans   uint64
+	late    time.Duration
+}
+
+// Lateness returns that of the spans of q. Unless q is ByService, all services are one, with no name.
+func (n *Snapshot) Lateness(r *ledger.Region, q SumsQuery) *Lateness {
 	q.Step, q.CountsOnly = PerWindow, true
+	return &Lateness{n, r, q, map[time.Time][]lateIn{}}
+}
+
+// model reads that of the window that ends at a time.
+func (l *Lateness) model(ctx context.Context, end time.Time) ([]lateIn, error) {
+	if known, ok := l.models[end]; ok {
+		return known, nil
+	}
+	q, start := l.q, end.Add(-l.r.Length)
+	q.From, q.To, q.ModelsFrom, q.ModelsTo = ledger.Floor(start.Add(-LateReach), l.r.Length), end, start, end
+	series, err := l.n.Sums(ctx, []*ledger.Region{l.r}, q)
+	if err != nil {
+		return nil, err
+	}
+	services := make([]lateIn, len(series))
+	for i, each := range series {
+		services[i] = lateIn{service: each.Service, late: start.Sub(lateWindow(each.Points, start))}
+		for _, p := range each.Points {
+			services[i].spans += p.Count
+		}
+	}
+	l.models[end] = services
+	return services, nil
+}
+
+// Longest returns the most of Usual.
+func (l *Lateness) Longest(ctx context.Context, next time.Time) (longest time.Duration, _ error) {
+	usual, err := l.Usual(ctx, next)
+	for _, late := range usual {
+		longest = max(longest, late)
+	}
+	return longest, err
+}
+
+// Usual returns the lateness of each service that was late when the region had delivered up to next.
+func (l *Lateness) Usual(ctx context.Context, next time.Time) (map[string]time.Duration, error) {
+	r := l.r
 	needed := int(max(lateModels, lateFor/r.Length))
 	usual, witnesses := map[string]time.Duration{}, map[string]int{}
 	open := true // only outages were read, so any service may yet prove late
 	undecided := func(service string) bool { return witnesses[service] < needed && (open || usual[service] > 0) }
 	for i := range time.Duration(needed) + LateReach/r.Length {
-		q.To = r.Next.Add(-i * r.Length)
-		q.From, q.ModelsFrom, q.ModelsTo = ledger.Floor(q.To.Add(-r.Length-LateReach), r.Length), q.To.Add(-r.Length), q.To
-		series, err := n.Sums(ctx, []*ledger.Region{r}, q)
+		end := next.Add(-i * r.Length)
+		services, err := l.model(ctx, end)
 		if err != nil {
 			return nil, err
 		}
 		// That a service is nearly or wholly absent from the model of an outage says nothing of it.
-		outage := slices.ContainsFunc(r.Windows(q.ModelsFrom, q.ModelsTo, r.Next), func(w ledger.Window) bool {
+		outage := slices.ContainsFunc(r.Windows(end.Add(-r.Length), end, r.Next), func(w ledger.Window) bool {
 			return w.State == ledger.Lost || len(w.Incomplete) > 0
 		})
 		found := map[string]time.Duration{}
-		for _, each := range series {
-			var spans uint64
-			for _, p := range each.Points {
-				spans += p.Count
-			}
-			if undecided(each.Service) && (!outage || spans >= lateSpans) {
-				found[each.Service] = q.ModelsFrom.Sub(lateWindow(each.Points, q.ModelsFrom))
+		for _, each := range services {
+			if undecided(each.service) && (!outage || each.spans >= lateSpans) {
+				found[each.service] = each.late
 			}
 		}
 		for service := range usual {
