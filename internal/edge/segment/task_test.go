@@ -40,10 +40,15 @@ func (r *region) sendInOneRun(m *machine, n int) ([]error, time.Duration) {
 func TestTheTasksOfARunShareOneCommit(t *testing.T) {
 	simulate(t, 3, Options{}, func(r *region) {
 		m := r.machines[0]
+		syncs := r.countSyncs()
 		r.mustSend(m, 1)
-		time.Sleep(10 * time.Millisecond) // they need not wait for the last 5 ms of the beat
-		if errs, took := r.sendInOneRun(m, 20); errors.Join(errs...) != nil || took >= 5*time.Millisecond {
+		syncs.take()
+		time.Sleep(10*time.Millisecond - steadyCommit) // they need not wait for the last 5 ms of the beat
+		if errs, took := r.sendInOneRun(m, 20); errors.Join(errs...) != nil || took > steadyCommit {
 			r.Errorf("after %v: %v", took, errs)
+		}
+		if frames, headers := syncs.take(); frames != quorum || headers != quorum {
+			r.Errorf("%d syncs of frames and %d of headers", frames, headers)
 		}
 		r.drain()
 	})

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/base/vfs"
 	"tracefold/internal/node/coord"
 )
 
@@ -197,28 +196,20 @@ func TestHoldersAreInDifferentZonesAndNotDraining(t *testing.T) {
 // The cost of an acknowledgement is its syncs, and that of idleness its writes to etcd.
 func TestSyncsFollowTheBeatAndIdleWritersDoNothing(t *testing.T) {
 	simulate(t, 3, Options{}, func(r *region) {
-		var syncs, txns atomic.Int64
-		for _, m := range r.machines {
-			m.disk.SetFault(func(op vfs.Op, _ string) error {
-				if op == vfs.OpSync {
-					syncs.Add(1)
-					time.Sleep(time.Millisecond)
-				}
-				return nil
-			})
-		}
+		syncs := r.countSyncs()
 		tr := r.load(time.Millisecond, r.machines[0])
 		time.Sleep(6 * time.Second)
 		r.expect(tr, 20*time.Millisecond)
-		if n := syncs.Load(); n > 2*(2*400+30+10) { // the frames, and then the header
-			r.Errorf("%d syncs for 400 beats; the third copy should take 30", n)
+		if frames, headers := syncs.take(); frames > 2*400+30+10 || headers > frames {
+			r.Errorf("%d syncs of frames and %d of headers for 400 beats; the third copy should take 30", frames, headers)
 		}
 		r.drain()
-		syncs.Store(0)
+		syncs.take()
+		var txns atomic.Int64
 		r.etcd.SetFault(func(string, bool) error { txns.Add(1); return nil })
 		time.Sleep(10 * time.Minute)
-		if syncs.Load() > 0 || txns.Load() > 0 {
-			r.Errorf("%d syncs and %d transactions while idle", syncs.Load(), txns.Load()/2)
+		if frames, headers := syncs.take(); frames+headers > 0 || txns.Load() > 0 {
+			r.Errorf("%d syncs and %d transactions while idle", frames+headers, txns.Load()/2)
 		}
 	})
 }
