@@ -10,6 +10,7 @@
 
 - when a service came to count as late, or as later;
 - when a region that had been overdue, or had never delivered, began to hold the others back;
+- in the service graph of one region, when a cut call came after windows that had none;
 - once a window, for a dashboard that rounds the present down to its step. Its range then ended in delivered windows, so it got them all, with [G9](G9-graphs-dip.md)'s dip, until the next step.
 
 A graph that waited for another region did not say so. And the audit took every window past a graph's end for a pending one, though holding back is promised.
@@ -24,4 +25,4 @@ The audit accepts an early end only if the graph states it. It then asks for eac
 **What we refused.** Never holding back would bring G9 back. Always holding back, wherever a range ends, would break the promise that a range of delivered windows gets them all.
 One of the two is needed for *every* pair of ranges to agree: a range that ends over a step ago can have a window, with a warning that it is not whole, that a later range up to the present leaves out.
 
-**Tests.** `TestAGraphNeverTakesBackAPoint`, `TestAGraphThatIsRoundedToItsStepDoesNotDipAndSaysWhatItLacks` and `TestAGraphNamesWhatItLacksOfARegionThatIsBehind` in `internal/center/prom`, which all failed before.
+**Tests.** `TestAGraphNeverTakesBackAPoint`, `TestAGraphOfOneRegionKeepsItsWindowsWhenItsFirstCallFromAnotherComes`, `TestAGraphThatIsRoundedToItsStepDoesNotDipAndSaysWhatItLacks` and `TestAGraphNamesWhatItLacksOfARegionThatIsBehind` in `internal/center/prom`, which all failed before.

@@ -22,10 +22,19 @@ func (v *View) Joined(r *Region) time.Time {
 		}
 	}
 	start = Floor(clock.Later(start, r.First), r.Length)
-	if !slices.ContainsFunc(r.Records[firstAfter(r.Records, start):], (*Record).hasEnds) {
+	if r.UncutUntil(start).Equal(r.Next) {
 		return r.Next
 	}
 	return start
+}
+
+// UncutUntil returns the end of the run of windows, from a time on, whose models have no end of a cut call.
+func (r *Region) UncutUntil(from time.Time) time.Time {
+	later := r.Records[firstAfter(r.Records, from):]
+	if i := slices.IndexFunc(later, (*Record).hasEnds); i >= 0 {
+		return clock.Later(from, later[i].Start)
+	}
+	return r.Next
 }
 
 // Unjoined returns the runs of r's windows in an aligned range that may lack some calls, to r or from it.

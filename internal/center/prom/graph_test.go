@@ -125,3 +125,19 @@ func TestAGraphNamesWhatItLacksOfARegionThatIsBehind(t *testing.T) {
 		}
 	})
 }
+
+func TestAGraphOfOneRegionKeepsItsWindowsWhenItsFirstCallFromAnotherComes(t *testing.T) {
+	withLive(t, func(c *live) {
+		const expr = `sum(increase(traces_service_graph_request_total{region="r1", server="back"}[1m]))`
+		c.deliverAfter(25*time.Second, "r2", c.window(0, c.calls(0, 60, "get", 0)))
+		c.Deliver("r1", c.window(0, c.calls(0, 60, "get", 0)))
+		c.deliverAfter(25*time.Second, "r1", c.window(1, c.calls(1, 60, "get", 0)))
+		before := c.points(expr, 1)
+		callee := c.calls(2, 1, "get", 0)
+		callee[0].Spans = callee[0].Spans[len(callee[0].Spans)-1:]
+		c.deliverAfter(25*time.Second, "r1", c.window(2, c.calls(2, 60, "get", 0), callee))
+		if after := c.points(expr, 1); before != "60 60" || after != before {
+			t.Errorf("the graph was %q, and is %q", before, after)
+		}
+	})
+}
