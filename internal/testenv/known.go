@@ -1,6 +1,7 @@
 package testenv
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"os"
@@ -51,13 +52,21 @@ func runAlone(t *testing.T, limit time.Duration) (verdict, output string) {
 	for i, name := range levels {
 		levels[i] = "^" + regexp.QuoteMeta(name) + "$"
 	}
-	child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.timeout="+limit.String(), "-test.run="+strings.Join(levels, "/"))
+	// Not t.TempDir, which fails the test if something that outlives the child keeps it from being removed.
+	dir, err := os.MkdirTemp("", "known-")
+	if err != nil {
+		return fmt.Sprintf("was not tried: %v", err), ""
+	}
+	defer os.RemoveAll(dir)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*limit+time.Second) // the child's own limit does not cover its TestMain
+	defer cancel()
+	child := exec.CommandContext(ctx, os.Args[0], "-test.v", "-test.timeout="+limit.String(), "-test.run="+strings.Join(levels, "/"))
 	flag.Visit(func(f *flag.Flag) {
 		if !strings.HasPrefix(f.Name, "test.") {
 			child.Args = append(child.Args, "-"+f.Name+"="+f.Value.String())
 		}
 	})
-	child.Env = append(os.Environ(), strictSwitch+"=1", "TMPDIR="+t.TempDir())
+	child.Env = append(os.Environ(), strictSwitch+"=1", "TMPDIR="+dir)
 	// A test that panics leaves its own children behind, so they get a group that can be ended.
 	child.SysProcAttr, child.WaitDelay = &syscall.SysProcAttr{Setpgid: true}, time.Second
 	out, err := child.CombinedOutput()
@@ -67,7 +76,7 @@ func runAlone(t *testing.T, limit time.Duration) (verdict, output string) {
 	output = string(out)
 	ended := func(how string) bool { return strings.Contains(output, "--- "+how+": "+t.Name()+" (") }
 	switch {
-	case strings.Contains(output, "\npanic: ") || strings.Contains(output, "\nfatal error: "):
+	case ctx.Err() != nil || strings.Contains(output, "\npanic: ") || strings.Contains(output, "\nfatal error: "):
 		return "ended its test with a crash or a hang", output
 	case ended("FAIL"):
 		return "still shows", output

@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -17,7 +18,7 @@ func TestMarked(t *testing.T) {
 	}
 	t.Run("a (sub) test", func(t *testing.T) {
 		limit := knownLimit
-		if end == "hang" {
+		if end == "hang" || end == "freeze" {
 			limit = time.Second
 		}
 		KnownBugWithin(t, limit, "first", "second")
@@ -31,6 +32,9 @@ func TestMarked(t *testing.T) {
 			time.Sleep(time.Hour)
 		case "hang":
 			time.Sleep(time.Hour)
+		case "freeze": // its own limit cannot end it
+			t.Log(syscall.Kill(os.Getpid(), syscall.SIGSTOP))
+			time.Sleep(time.Hour)
 		}
 	})
 }
@@ -43,6 +47,7 @@ func TestAMarkedTestFailsOnlyWhenAsked(t *testing.T) {
 	}
 	for end, want := range map[string]string{
 		"fail": "still shows", "pass": "DID NOT SHOW", "skip": "was not tried", "panic": "ended its test", "hang": "ended its test",
+		"freeze": "ended its test",
 	} {
 		path := filepath.Join(t.TempDir(), "report")
 		if err := run("MARKED_TEST_ENDS="+end, strictSwitch+"=", reportSwitch+"="+path); err != nil {
