@@ -26,10 +26,11 @@ var ErrWithdrawn = errors.New("the frame was withdrawn")
 
 // group is the frames of one commit.
 type group struct {
-	end  int64
-	sent time.Time
-	done chan struct{} // closed once err is set
-	err  error
+	end     int64
+	sent    time.Time
+	fastest time.Duration // when a holder was first seen to have it, if it is slow
+	done    chan struct{} // closed once err is set
+	err     error
 
 	waiters []*beat.Task
 	lastRun *beat.Run // the last that will have it released
@@ -220,6 +221,19 @@ func (s *openSegment) hedgeSlowGroups() {
 		}
 	}
 	s.w.leaveIfStalled(s)
+}
+
+// slowness returns how long the oldest group may take on disks that are all like the fastest of its holders.
+// Three holders that are all late are more likely slow than stalled, and a spare would only start over.
+func (s *openSegment) slowness() time.Duration {
+	g := s.inFlight[0]
+	if g.fastest == 0 && slices.ContainsFunc(s.replicas, func(r *replica) bool { return r.confirmed >= g.end }) {
+		g.fastest = time.Since(g.sent)
+	}
+	if g.fastest == 0 && s.alive() == copies {
+		return lagTimeout
+	}
+	return stallFactor * g.fastest
 }
 
 // advance acknowledges the groups that a quorum has confirmed, and frees the

@@ -18,6 +18,7 @@ const (
 	waitForSegment = 3 * time.Second // Append's wait for a segment that can take a frame
 	maxAttempts    = 5
 	minStall       = 150 * time.Millisecond
+	stallFactor    = 3 // times what a commit should take
 	suspectFor     = 10 * time.Second
 	hardCap        = 4 // times RollBytes: the size of a segment that cannot be rolled
 )
@@ -238,13 +239,13 @@ func (w *writer) review() {
 // noteLatency keeps the stall limit well above what a commit takes, so that
 // disks that are all slow are waited for.
 func (w *writer) noteLatency(d time.Duration) {
-	w.stall = max(minStall, 3*d, w.stall-w.stall/16)
+	w.stall = max(minStall, stallFactor*d, w.stall-w.stall/16)
 }
 
 // leaveIfStalled moves the waiting frames of s to a spare with other holders.
 // It takes two bad holders to stall a segment that has three.
 func (w *writer) leaveIfStalled(s *openSegment) {
-	if len(s.inFlight) == 0 || time.Since(s.inFlight[0].sent) < w.stall {
+	if len(s.inFlight) == 0 || time.Since(s.inFlight[0].sent) < max(w.stall, s.slowness()) {
 		return
 	}
 	for _, r := range s.replicas {

@@ -142,6 +142,20 @@ func TestDisksThatAreAllSlowAreWaitedFor(t *testing.T) {
 	})
 }
 
+func TestFramesAreWrittenOnceWhenAllDisksTurnSlow(t *testing.T) {
+	simulate(t, 8, Options{}, func(r *region) {
+		r.oracle.ignoreFrames()
+		for _, m := range r.machines {
+			m.set(func() { m.syncTime = 450 * time.Millisecond })
+		}
+		attempts := 0
+		err := r.machines[0].running().Append(r.Context(), func(dst []byte, _ bool) []byte { attempts++; return append(dst, 1) })
+		if err != nil || attempts != 1 {
+			r.Errorf("after %d attempts: %v", attempts, err)
+		}
+	})
+}
+
 func TestOneCopyAcknowledgesOnlyInARegionOfOne(t *testing.T) {
 	simulate(t, 1, Options{}, func(r *region) {
 		r.mustSend(r.machines[0], 5)
