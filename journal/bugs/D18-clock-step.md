@@ -18,4 +18,5 @@ If a region and the center were both behind, and only the region's clocks are pu
 three minutes, so it follows then too. The windows that it skips and seals early are marked, and their counts stay exact. That is so as well for voters that start with wrong clocks, which saw no jump.
 
 **Tests.** In `test/sim`: `TestARegionRecoversFromALongClockStepWithinThreeMinutes`, which failed before, and `TestAClockStepThatTheCenterDeniesIsNotFollowed`.
-The four tests of a jump that must be doubted or followed now step the center's clock as well, as a sleep does.
+The four tests of a jump that must be doubted or followed each run with a center that denies it, that steps too, that is cut off and that is down.
+Where it denies the jump, two of them expect the opposite of what they did: the region keeps its time, and spans with the wrong clocks count on arrival.

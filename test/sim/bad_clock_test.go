@@ -72,19 +72,27 @@ func TestABadClockThatIsResentAfterItsFingerprintMarksItsWindow(t *testing.T) {
 }
 
 // When machines wake, their wall clocks have jumped and their monotonic ones have not. They take data before the next cut.
-func TestGoodClocksAreNotTakenForBadOnesAfterASleep(t *testing.T) {
+func TestGoodClocksAreNotTakenForBadOnesAfterASleep(t *testing.T) { withEachWitness(t, sleepAndWake) }
+
+func sleepAndWake(t *testing.T, center witness) {
 	simulate(t, 44, 3, minuteWindows, func(w *world) {
 		const slept = 11 * time.Minute
 		time.Sleep(150 * time.Second)
 		w.oracle.finish()
-		for _, m := range w.withCenter(w.edges) {
-			m.skew.Store(int64(slept))
-		}
-		for n := range 15 {
-			w.oracle.add(spanAt(n, time.Now().Add(slept)))
-			time.Sleep(time.Second)
-		}
-		stepClocks(w.withCenter(w.edges), slept, 3*time.Minute)
+		center.during(w, w.edges, func(machines []*machine) {
+			for _, m := range machines {
+				m.skew.Store(int64(slept))
+			}
+			for n := range 15 {
+				if center == denies { // nobody slept, so these clocks are bad, and their spans count on arrival
+					w.oracle.resend(w.oracle.badClocks(slept))
+				} else {
+					w.oracle.add(spanAt(n, time.Now().Add(slept)))
+				}
+				time.Sleep(time.Second)
+			}
+			stepClocks(machines, slept, 3*time.Minute)
+		})
 		time.Sleep(4 * slept) // the oracle's clock did not jump
 		w.settle()
 	})

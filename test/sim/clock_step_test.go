@@ -6,14 +6,42 @@ import (
 	"time"
 )
 
-// withCenter adds the center to machines whose clocks step. Nothing then tells that from a sleep.
-func (w *world) withCenter(machines []*machine) []*machine {
-	return append(slices.Clip(machines), w.center)
+// witness is what the center can tell of a step of the edges' clocks. Only one that denies it tells it from a sleep.
+type witness string
+
+const (
+	denies   witness = "the center denies it"
+	stepsToo witness = "the center steps too"
+	cutOff   witness = "the link is cut"
+	down     witness = "the center is down"
+)
+
+func withEachWitness(t *testing.T, test func(*testing.T, witness)) {
+	t.Parallel()
+	for _, center := range []witness{denies, stepsToo, cutOff, down} {
+		t.Run(string(center), func(t *testing.T) { test(t, center) })
+	}
 }
 
-func recoversFromClockStep(t *testing.T, step, lasting time.Duration, whose func(*world) []*machine) {
+// during makes the center such a witness while step runs, which gets the machines whose clocks it is to set.
+func (center witness) during(w *world, edges []*machine, step func([]*machine)) {
+	switch center {
+	case denies:
+	case stepsToo:
+		edges = append(slices.Clip(edges), w.center)
+	case cutOff:
+		w.cutLink()
+	case down:
+		w.center.crash()
+	}
+	step(edges)
+	w.center.heal()
+	w.center.start()
+}
+
+func recoversFromClockStep(t *testing.T, step, lasting time.Duration, center witness) {
 	quietly(t, 64, func(w *world) {
-		stepClocks(whose(w), step, lasting)
+		center.during(w, w.majority(nil), func(machines []*machine) { stepClocks(machines, step, lasting) })
 		time.Sleep(3 * time.Minute)
 		s := spanAt(1, time.Now().Add(time.Minute))
 		time.Sleep(time.Minute)
@@ -26,15 +54,16 @@ func recoversFromClockStep(t *testing.T, step, lasting time.Duration, whose func
 }
 
 func TestARegionRecoversFromAClockStepWithinThreeMinutes(t *testing.T) {
-	t.Parallel()
-	whose := func(w *world) []*machine { return w.withCenter(w.majority(nil)) }
-	recoversFromClockStep(t, time.Hour, 30*time.Second, whose)
-	recoversFromClockStep(t, 30*24*time.Hour, 80*time.Second, whose)
+	withEachWitness(t, func(t *testing.T, center witness) {
+		t.Parallel()
+		recoversFromClockStep(t, time.Hour, 30*time.Second, center)
+		recoversFromClockStep(t, 30*24*time.Hour, 80*time.Second, center)
+	})
 }
 
 func TestARegionRecoversFromALongClockStepWithinThreeMinutes(t *testing.T) {
 	t.Parallel()
-	recoversFromClockStep(t, time.Hour, 2*time.Minute, func(w *world) []*machine { return w.majority(nil) })
+	recoversFromClockStep(t, time.Hour, 2*time.Minute, denies)
 }
 
 // Once the center has spoken, the region needs it no more, even across a power loss.
@@ -73,17 +102,25 @@ func TestAClockStepThatTheCenterDeniesIsNotFollowed(t *testing.T) {
 	})
 }
 
-func TestClocksThatStayAheadAreFollowedWithinThreeMinutes(t *testing.T) {
-	t.Parallel()
-	quietly(t, 64, func(w *world) {
-		const step = 5 * time.Hour
-		for _, m := range w.withCenter(w.edges) {
-			m.skew.Store(int64(step))
-		}
-		time.Sleep(2 * time.Minute)
-		if s := w.edges[0].edge.Load().Status(); time.Until(s.Time) < step-time.Minute || s.Stalled != "" {
-			w.t.Errorf("%+v", s.Progress)
-		}
+func TestClocksThatStayAheadAreFollowedWithinThreeMinutesUnlessDenied(t *testing.T) {
+	withEachWitness(t, func(t *testing.T, center witness) {
+		t.Parallel()
+		quietly(t, 64, func(w *world) {
+			const step = 5 * time.Hour
+			want := step
+			if center == denies {
+				want = 0
+			}
+			center.during(w, w.edges, func(machines []*machine) {
+				for _, m := range machines {
+					m.skew.Store(int64(step))
+				}
+				time.Sleep(2 * time.Minute)
+				if s := w.edges[0].edge.Load().Status(); (time.Until(s.Time)-want).Abs() > time.Minute || s.Stalled != "" {
+					w.t.Errorf("%+v", s.Progress)
+				}
+			})
+		})
 	})
 }
 

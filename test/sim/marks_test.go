@@ -153,12 +153,14 @@ func TestABriefClockStepCostsNothing(t *testing.T) {
 	}
 }
 
-// The region follows the wrong clocks, and is then ahead of the right ones.
-func TestALastingClockStepDelaysNoData(t *testing.T) {
+// Unless the center denies them, the region follows the wrong clocks, and is then ahead of the right ones.
+func TestALastingClockStepDelaysNoData(t *testing.T) { withEachWitness(t, lastingClockStep) }
+
+func lastingClockStep(t *testing.T, center witness) {
 	simulate(t, 24, 3, minuteWindows, func(w *world) {
 		const step = 8 * time.Minute
 		time.Sleep(150 * time.Second)
-		stepClocks(w.withCenter(w.majority(nil)), step, time.Minute)
+		center.during(w, w.majority(nil), func(machines []*machine) { stepClocks(machines, step, time.Minute) })
 		for n := range 4 {
 			s := spanAt(n, time.Now())
 			s.name = fmt.Sprint("single", n)
