@@ -13,8 +13,6 @@ import (
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/client/pkg/v3/types"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	etcddb "go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -109,7 +107,8 @@ func inspectOnce(dir string) (log raftLog, err error) {
 // openedLog is etcd's write-ahead log, read from its last snapshot on.
 type openedLog struct {
 	*wal.WAL
-	member  uint64 // whose it is
+	owner   *pb.Metadata
+	start   *walpb.Snapshot
 	hard    *raftpb.HardState
 	entries []*raftpb.Entry
 	end     position
@@ -127,11 +126,10 @@ func openLog(dir string, open func(*zap.Logger, string, *walpb.Snapshot) (*wal.W
 		return w, err
 	}
 	var head []byte
-	var owner pb.Metadata
+	w.owner, w.start = new(pb.Metadata), snapshot
 	if head, w.hard, w.entries, err = w.ReadAll(); err == nil {
-		err = proto.Unmarshal(head, &owner)
+		err = proto.Unmarshal(head, w.owner)
 	}
-	w.member = owner.GetNodeID()
 	if len(w.entries) > 0 {
 		last := w.entries[len(w.entries)-1]
 		w.end = position{Term: last.GetTerm(), Index: last.GetIndex()}
@@ -143,27 +141,6 @@ func openLog(dir string, open func(*zap.Logger, string, *walpb.Snapshot) (*wal.W
 		err = errors.Join(err, w.Close())
 	}
 	return w, err
-}
-
-// commitAll readies a log to lead alone, in a term that no earlier member has reached.
-// A forced new cluster drops the entries that are not marked as committed, although other
-// voters may have confirmed them to a client. It also leaves a learner a learner.
-func commitAll(dir string, term uint64) error {
-	if !wal.Repair(zap.NewNop(), datadir.ToWALDir(dir)) {
-		return errors.New("the torn end of etcd's log cannot be removed")
-	}
-	w, err := openLog(dir, wal.Open)
-	if err != nil {
-		return err
-	}
-	term, index := max(term, w.hard.GetTerm()+1), w.end.Index+1
-	self := membership.ConfigChangeContext{Member: membership.Member{ID: types.ID(w.member)}, IsPromote: true}
-	change, err := proto.Marshal(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &w.member, Context: encode(self)})
-	if err == nil {
-		promotion := &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Data: change, Term: &term, Index: &index}
-		err = w.Save(&raftpb.HardState{Term: &term, Commit: &index}, []*raftpb.Entry{promotion})
-	}
-	return errors.Join(err, w.Close()) // Close syncs
 }
 
 func inspectDatabase(path string) (d *checked, err error) {

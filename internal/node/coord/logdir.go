@@ -48,6 +48,11 @@ func (d *disk) setLogAside(size int64) error {
 	if err := os.MkdirAll(d.etcdDir(), 0o700); err != nil {
 		return err
 	}
+	return d.holdAside()
+}
+
+// holdAside moves the log to where tidy takes it back from, until Joining is cleared.
+func (d *disk) holdAside() error {
 	if err := d.update(func(s *state) { s.Joining = true }); err != nil {
 		return err
 	}

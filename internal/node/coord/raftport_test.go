@@ -85,3 +85,20 @@ func TestAVoterWhoseCertificateIsWithdrawnLeavesEtcd(t *testing.T) {
 	g.start(names[0]) // with a new certificate
 	g.expect(names[0], "k", "first")
 }
+
+// A voter that is expelled still gets the entry that removes it, so its log can be the best one.
+func TestAVoterWhoseLogEndsWithItsRemovalOpens(t *testing.T) {
+	g := three(t)
+	names := g.leaderFirst()
+	expelled := g.server(names[0]).etcd.Server
+	g.stop(names[2])
+	g.put(names[0], "k", "second")
+	_, _ = expelled.RemoveMember(t.Context(), uint64(expelled.MemberID())) // it may stop before it answers
+	g.stop(names[1], names[0])
+	g.start(names[0], names[2])
+	g.expect(names[2], "k", "second")
+	g.put(names[0], "k", "third")
+	g.stop(names[0], names[2])
+	g.start(names...)
+	g.expect(names[1], "k", "third")
+}

@@ -314,7 +314,7 @@ func (n *node) open(ctx context.Context, a action) error {
 	if cfg.ForceNewCluster {
 		// The state goes first, so that no log ranks as this opening's without its account.
 		if err = n.adopt(group, epoch, a.number, seated, unwritten); err == nil {
-			err = commitAll(n.disk.etcdDir(), uint64(a.number))
+			err = n.disk.commitAll(uint64(a.number))
 		}
 	} else if err = n.disk.setDamagedAside(); err == nil {
 		err = n.adopt(group, epoch, a.number, seated, unwritten)
