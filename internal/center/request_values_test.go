@@ -28,7 +28,19 @@ func TestValuesCountEachRequestOnceOrSayThatTheyCannot(t *testing.T) {
 		"the key on both spans, of one name":   {func(s *site) { s.send(40, inner+" key=k0", inner+" key=k0") }, "40 0 0"},
 		"the key on both, or on a failed none": {func(s *site) { s.send(40, outer+" key=k0", inner+" key=k0"); s.send(20, outer+" failed") }, "about 40 20 20"},
 		"the key on one of two of one name":    {func(s *site) { s.send(40, inner, inner+" key=k0") }, "about 40 0 0"},
-		"the outer span in the next model":     {func(s *site) { s.send(40, outer+" @late", inner+" key=k0") }, "about 40 40 0"},
+		"the key on two inner spans, beside requests with none": {func(s *site) {
+			s.send(20, outer, inner+" key=k0", inner+" key=k0")
+			s.send(20, "shop health server 1ms")
+		}, "about 40 0 0"},
+		"the key on an inner span, beside requests with none": {func(s *site) {
+			s.send(20, outer, inner+" key=k0")
+			s.send(20, "shop health server 1ms")
+		}, "20 20 0"},
+		"the key on the inner span of a request that failed": {func(s *site) {
+			s.send(20, outer+" failed", inner+" key=k0")
+			s.send(20, "shop health server 1ms")
+		}, "about 20 20 20"},
+		"the outer span in the next model": {func(s *site) { s.send(40, outer+" @late", inner+" key=k0") }, "about 40 40 0"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withSite(t, func(s *site) {
@@ -84,6 +96,23 @@ func TestAGuardLeavesAQuantileWithinItsBound(t *testing.T) {
 		} {
 			if values, _ := s.graph("histogram_quantile(0.99, "+buckets+")", began); math.Abs(values[0]/104-1) > 0.011 {
 				t.Errorf("every span took 104 ms, and p99 of %s is %.1f", buckets, values[0])
+			}
+		}
+	})
+}
+
+func TestValuesOfOneVersionCountOnlyItsNestedSpans(t *testing.T) {
+	withSite(t, func(s *site) {
+		const request = "shop GET server 2ms key=k0 service.version="
+		f := query.Filter{From: s.window, To: s.window.Add(time.Minute), Service: "shop", Kind: query.Served}
+		s.send(30, request+"1")
+		s.send(30, request+"2", request+"2")
+		s.deliver("r1")
+		for _, version := range []string{"1", "2"} {
+			f.Dimensions = map[string]string{"service.version": version}
+			counts, err := s.ValueCounts(s.t.Context(), f, "", "key")
+			if err != nil || len(counts.Models) != 1 || counts.Models[0].Values["k0"].Spans != 30 || !counts.Models[0].Exact {
+				t.Errorf("version %s served 30 requests: %+v, %v", version, counts, err)
 			}
 		}
 	})

@@ -20,18 +20,28 @@ type opKey struct {
 // nestedShare is an operation's spans in a model, and those of them that are nested. Each is by whether they failed.
 type nestedShare struct{ all, nested [2]uint64 }
 
-// nesting returns the shares of a service's operations in a model, and how many nested spans it has in the answer's windows.
-func (e *Engine) nesting(ctx context.Context, m Model, service string) (shares map[opKey]nestedShare, inRange uint64, err error) {
+// nesting returns the shares of the operations' spans in a model that f takes, and how many nested spans its service has in the answer's windows.
+func (e *Engine) nesting(ctx context.Context, m Model, f Filter) (shares map[opKey]nestedShare, inRange uint64, err error) {
 	shares = map[opKey]nestedShare{}
-	s := &scanner{Engine: e, region: m.Region, table: sums.Operations, service: service}
+	s := &scanner{Engine: e, region: m.Region, table: sums.Operations, service: f.Service}
+	if len(f.Dimensions) > 0 {
+		s.table = sums.Rows
+	}
 	err = s.scan(ctx, &ledger.Piece{Sums: m.sums}, func(string) func(*sums.Row) {
 		return func(r *sums.Row) {
 			op, n := opKey{string(r.Name), r.Kind}, r.Value(false).Count
-			share := shares[op]
-			if share.all[failed(r.Status)] += n; r.Marks&sums.Nested != 0 {
-				if share.nested[failed(r.Status)] += n; m.Keep(r.Window) {
-					inRange += n
+			nested := r.Marks&sums.Nested != 0
+			if nested && m.Keep(r.Window) {
+				inRange += n
+			}
+			for key, want := range f.Dimensions {
+				if r.Key().Dimensions.Value(key) != want {
+					return
 				}
+			}
+			share := shares[op]
+			if share.all[failed(r.Status)] += n; nested {
+				share.nested[failed(r.Status)] += n
 			}
 			shares[op] = share
 		}
@@ -40,12 +50,13 @@ func (e *Engine) nesting(ctx context.Context, m Model, service string) (shares m
 }
 
 // addRequests adds the requests that some operations' spans served. A request has its outer span's value,
-// or that of a nested one if no outer span has any.
-func (m *ModelValues) addRequests(byOperation map[opKey]*ModelValues, shares map[opKey]nestedShare) {
-	inner := map[string]ValueCount{}
+// or that of a nested one if no outer span has any. Then it returns the operations of those nested ones.
+func (m *ModelValues) addRequests(byOperation map[opKey]*ModelValues, shares map[opKey]nestedShare) map[opKey]bool {
+	inner, innerOps := map[string]ValueCount{}, map[opKey]bool{}
 	for op, spans := range byOperation {
 		for status, nested := range shares[op].nested {
 			if nested > 0 {
+				innerOps[op] = len(spans.Values) > 0
 				m.Exact = spans.moveNested(inner, status, float64(nested)/float64(shares[op].all[status])) && m.Exact
 			}
 		}
@@ -57,11 +68,11 @@ func (m *ModelValues) addRequests(byOperation map[opKey]*ModelValues, shares map
 		}
 	}
 	if len(inner) == 0 || m.Absent.Spans == 0 {
-		return
+		return nil
 	}
 	if len(m.Values) > 0 { // a request whose outer span has no value may have one further in
 		m.Exact = false
-		return
+		return nil
 	}
 	var valued ValueCount
 	for _, n := range inner {
@@ -71,6 +82,7 @@ func (m *ModelValues) addRequests(byOperation map[opKey]*ModelValues, shares map
 		m.Exact = m.Exact && valued.only(status).Spans <= m.Absent.only(status).Spans
 	}
 	m.Values, m.Absent = inner, m.Absent.plus(valued, -1)
+	return innerOps
 }
 
 // moveNested takes out a share of the spans that failed, if status is 1, or of the others, and adds their values to inner.

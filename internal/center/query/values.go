@@ -91,12 +91,20 @@ func (e *Engine) ValueCounts(ctx context.Context, f Filter, operation, key strin
 			to.add(counts, totals[i], row.Weight())
 		}
 		if served {
-			nested, inRange, err := e.nesting(ctx, m, f.Service)
+			nested, inRange, err := e.nesting(ctx, m, f)
 			if err != nil {
 				return err
 			}
 			known[m.Region] += inRange
-			found.addRequests(byOperation, nested)
+			if ops := found.addRequests(byOperation, nested); ops != nil && found.Exact {
+				takes := func(row *span.Row) bool {
+					takes, _ := f.takesRow(row)
+					return takes && cmp.Or(operation, row.Op.Name) == row.Op.Name
+				}
+				if found.Exact, err = standForRequests(ctx, m, f.Service, ops, takes); err != nil {
+					return err
+				}
+			}
 		}
 		if r != nil {
 			for _, k := range r.Keys() {
