@@ -1,10 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -104,18 +106,23 @@ func (s *connections) publish() {
 	s.memory.Set(int64(len(s.open)) * connectionBytes)
 }
 
-// idlest returns the connection that has been silent for longest, of some that are drawn at random. Those that have carried no request come first.
-func (s *connections) idlest() (idlest *connection) {
-	draws := 64
+// idlest returns the connection that has been silent for longest, of some that are drawn at random. Once over a quarter
+// have carried no request, they are a flood and not senders that have just arrived, so it is one of those.
+func (s *connections) idlest() *connection {
+	const draws = 64
+	var drawn, unused []*connection
 	for c := range s.open {
-		if idlest == nil || c.idlerThan(idlest) {
-			idlest = c
+		if drawn = append(drawn, c); !c.used.Load() {
+			unused = append(unused, c)
 		}
-		if draws--; draws == 0 {
+		if len(drawn) == draws {
 			break
 		}
 	}
-	return idlest
+	if 4*len(unused) > len(drawn) {
+		drawn = unused
+	}
+	return slices.MinFunc(drawn, func(a, b *connection) int { return cmp.Compare(a.active.Load(), b.active.Load()) })
 }
 
 type limitedListener struct {
@@ -146,13 +153,6 @@ type connection struct {
 	set    *connections
 	active atomic.Int64 // when it last carried bytes, since set.began
 	used   atomic.Bool  // a request has come on it
-}
-
-func (c *connection) idlerThan(other *connection) bool {
-	if used := other.used.Load(); used != c.used.Load() {
-		return used
-	}
-	return c.active.Load() < other.active.Load()
 }
 
 func (c *connection) touch() { c.active.Store(int64(time.Since(c.set.began))) }

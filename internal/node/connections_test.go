@@ -35,6 +35,29 @@ func TestConnectionsStayWithinTheirMemory(t *testing.T) {
 	})
 }
 
+func TestASenderThatHasJustConnectedOutlastsIdleOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		set := publicConnections(memory.NewBudget(100 * connectionBytes))
+		connect := func() *connection {
+			conn, _ := net.Pipe()
+			c := &connection{Conn: conn, set: set}
+			set.add(c)
+			time.Sleep(idleAfter)
+			return c
+		}
+		for range 100 {
+			connect().NoteRequest()
+		}
+		slow := connect()
+		for range 20 {
+			connect().NoteRequest()
+		}
+		if !set.open[slow] {
+			t.Error("it was closed, though others had been silent for longer")
+		}
+	})
+}
+
 func TestAnHTTPSenderDialsAgainEveryFewMinutesAndLosesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ln, dials := bufconn.Listen(1<<16), 0
