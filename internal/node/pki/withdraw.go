@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"bytes"
 	"context"
 	"crypto"
 	"crypto/rand"
@@ -130,6 +131,18 @@ func (a *Authority) Withdraw(dir string, files []string, others ...string) error
 		}
 	}
 	return err
+}
+
+// Earlier returns those of the other files whose certificate has the same holder as the one in file, and is no newer.
+func (a *Authority) Earlier(file string, others []string) ([]string, error) {
+	cert, err := a.readIssued(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", file, err)
+	}
+	return slices.DeleteFunc(slices.Clone(others), func(other string) bool {
+		old, err := a.readIssued(other) // a former authority's cannot be listed
+		return err != nil || !bytes.Equal(old.RawSubject, cert.RawSubject) || old.NotBefore.After(cert.NotBefore)
+	}), nil
 }
 
 func (a *Authority) readIssued(file string) (*x509.Certificate, error) {

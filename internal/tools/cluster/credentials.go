@@ -110,7 +110,8 @@ func Share(dir, region, name string) (changed []string, err error) {
 	return changed, nil
 }
 
-// Withdraw lists the certificates in files as withdrawn, in every node's directory.
+// Withdraw lists the certificates in files as withdrawn, in every node's directory. Those that they
+// replaced go too: their holder had them, and its connections may still run under them.
 func Withdraw(dir string, files []string) error {
 	s, nodes, err := openIssuer(dir)
 	if err != nil {
@@ -120,8 +121,25 @@ func Withdraw(dir string, files []string) error {
 	for _, n := range nodes {
 		homes = append(homes, n.home)
 	}
-	return s.ca.Withdraw(s.authority(), files, homes...)
+	replaced, err := fs.Glob(os.DirFS(s.replaced()), "*.crt")
+	if err != nil {
+		return err
+	}
+	for i, name := range replaced {
+		replaced[i] = filepath.Join(s.replaced(), name)
+	}
+	all := slices.Clone(files)
+	for _, file := range files {
+		earlier, err := s.ca.Earlier(file, replaced)
+		if err != nil {
+			return err
+		}
+		all = append(all, earlier...)
+	}
+	return s.ca.Withdraw(s.authority(), all, homes...)
 }
+
+func (s issuer) replaced() string { return filepath.Join(s.authority(), "replaced") }
 
 // issue keeps the certificate that it replaces, so that it can still be withdrawn.
 func (s issuer) issue(id pki.Identity, hosts []string, dir, name string) error {
@@ -130,7 +148,7 @@ func (s issuer) issue(id pki.Identity, hosts []string, dir, name string) error {
 		return err
 	}
 	if old, err := os.ReadFile(filepath.Join(dir, name+".crt")); err == nil {
-		replaced, sum := filepath.Join(s.authority(), "replaced"), sha256.Sum256(old)
+		replaced, sum := s.replaced(), sha256.Sum256(old)
 		path := filepath.Join(replaced, fmt.Sprintf("%s.%x.crt", id.Name, sum[:4]))
 		if err := errors.Join(os.MkdirAll(replaced, 0o700), os.WriteFile(path, old, 0o600)); err != nil {
 			return err
