@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -16,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/node/config"
 	"tracefold/internal/testenv"
 	"tracefold/internal/tools/cluster"
@@ -46,6 +48,7 @@ func TestOneDamagedNode(t *testing.T) {
 		t.Run("seed="+text, func(t *testing.T) {
 			s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
 			s.variant = workload.Messy
+			stopAsking := s.askCenters()
 			record := s.audited(audit.Config{}, func(*audit.Audit) {
 				var groups sync.WaitGroup
 				for i, group := range [][]cluster.Process{s.edges(), s.centers()} {
@@ -53,7 +56,8 @@ func TestOneDamagedNode(t *testing.T) {
 				}
 				groups.Wait()
 			})
-			requireService(t, record)
+			requireService(t, "the center", stopAsking())
+			requireService(t, "the region", acknowledgements(record))
 			var answer struct{ Windows []struct{ Spans int64 } }
 			s.get("/tracefold/v1/windows?service="+foreignService, &answer)
 			if slices.ContainsFunc(answer.Windows, func(w struct{ Spans int64 }) bool { return w.Spans > 0 }) {
@@ -241,25 +245,50 @@ func answers(n cluster.Process) bool {
 // longestPause is how long a group may not serve when one of its nodes fails.
 const longestPause = 15 * time.Second
 
-// requireService fails a test in which the region took nothing, or no center answered, for longer than that.
-func requireService(t *testing.T, r *audit.Record) {
-	served := map[string][]time.Time{}
+// askCenters asks each center for its windows and operations every second. stop returns when it began, when any answered both, and when it ended.
+// The audit's polls would not do, as each can sit in an export, which may wait 20 s for a region's keys.
+func (s *system) askCenters() (stop func() []time.Time) {
+	ctx, cancel := context.WithCancel(s.t.Context())
+	client, centers := &http.Client{Timeout: longestPause}, s.centers()
+	answered := make([][]time.Time, len(centers))
+	var asking sync.WaitGroup
+	for i, n := range centers {
+		fails := func(route string) bool {
+			resp, err := client.Get("http://" + n.HTTP + "/tracefold/v1/" + route)
+			return err != nil || resp.Body.Close() != nil || resp.StatusCode != http.StatusOK
+		}
+		asking.Go(func() {
+			for clock.Sleep(ctx, time.Second) {
+				if !fails("windows") && !fails("operations?service=auditor_front") {
+					answered[i] = append(answered[i], time.Now())
+				}
+			}
+		})
+	}
+	began := time.Now()
+	return func() []time.Time {
+		cancel()
+		asking.Wait()
+		return append(slices.Concat(answered...), began, time.Now())
+	}
+}
+
+// acknowledgements returns when the region took the audit's requests, up to the last new one.
+func acknowledgements(r *audit.Record) (times []time.Time) {
 	for _, try := range r.Attempts {
 		if try.Outcome == audit.Acked && try.End.Before(r.Items[len(r.Items)-1].Sent) {
-			served["the region"] = append(served["the region"], try.End)
+			times = append(times, try.End)
 		}
 	}
-	for _, p := range r.Polls {
-		if !p.Final {
-			served["the center"] = append(served["the center"], p.Answered)
-		}
-	}
-	for group, times := range served {
-		slices.SortFunc(times, time.Time.Compare)
-		for i := 1; i < len(times); i++ {
-			if pause := times[i].Sub(times[i-1]); pause > longestPause {
-				t.Errorf("%s did not serve for %v from %s", group, pause.Round(time.Second), times[i-1].Format(time.TimeOnly))
-			}
+	return times
+}
+
+// requireService fails a test in which a group did not serve for longer than longestPause.
+func requireService(t *testing.T, group string, served []time.Time) {
+	slices.SortFunc(served, time.Time.Compare)
+	for i := 1; i < len(served); i++ {
+		if pause := served[i].Sub(served[i-1]); pause > longestPause {
+			t.Errorf("%s did not serve for %v from %s", group, pause.Round(time.Second), served[i-1].Format(time.TimeOnly))
 		}
 	}
 }
