@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
@@ -29,6 +31,7 @@ type Options struct {
 	MaxBytes  int64         // the node takes no appends while its copies fill this much: no limit
 	Reserve   int64         // nor while its disk has less than this free: none
 	Remember  int64         // the most bytes of new frames that are read from memory: 64 MiB
+	Origin    string        // the installation and region, whose segments alone are read without a record
 	// InTouch reports whether the node has just heard from its region in some other way: never.
 	InTouch func() bool
 	// Arrived returns when a frame's payload arrived, in Unix nanoseconds, or 0 if it cannot tell: 0.
@@ -112,10 +115,20 @@ func (e *env) shutDown() {
 	e.tasks.Wait()
 }
 
-// epochPrefix begins the ID of every segment that is registered in the group's present epoch.
-func (e *env) epochPrefix() string { return strconv.FormatInt(e.cluster.Epoch(), 36) + "_" }
+// epochPrefix begins the ID of every segment that this node registers in the group's present epoch.
+func (e *env) epochPrefix() string { return e.epoch() + "_" + e.origin() + "_" }
 
-func (e *env) ofThisEpoch(id ID) bool { return strings.HasPrefix(string(id), e.epochPrefix()) }
+func (e *env) epoch() string { return strconv.FormatInt(e.cluster.Epoch(), 36) }
+
+func (e *env) origin() string { return strconv.FormatUint(xxh3.HashString(e.opts.Origin)>>32, 36) }
+
+func (e *env) ofThisEpoch(id ID) bool { return strings.HasPrefix(string(id), e.epoch()+"_") }
+
+// foreign reports whether an ID names another origin. Those of earlier releases name none.
+func (e *env) foreign(id ID) bool {
+	parts := strings.Split(string(id), "_")
+	return len(parts) == 3 && parts[1] != e.origin() && !e.ofThisEpoch(id)
+}
 
 // spawn runs task in the background, unless Run has ended. Run waits for it.
 func (e *env) spawn(task func(context.Context)) {

@@ -30,7 +30,9 @@ func (n *Node) findDoubted() error {
 		}
 	}
 	for id, c := range h.all() {
-		if !n.ofThisEpoch(id) || passedOver[string(id)+suffix] {
+		if n.foreign(id) {
+			c.doubted = new(int64(0)) // without a record it is kept, and not read
+		} else if !n.ofThisEpoch(id) || passedOver[string(id)+suffix] {
 			c.doubted = new(n.began(c))
 		}
 	}

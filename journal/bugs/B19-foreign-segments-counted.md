@@ -1,0 +1,19 @@
+# B19: another installation's segments are counted
+
+**Status:** fixed. The fix of [A7](A7-intact-segments-unread.md) caused it, so no release has it.
+
+**Found by** `TestOneDamagedNode`, seed 1007, run by a model.
+
+**How it showed.** One edge of three started with another installation's `segments` directory. The center then counted that installation's spans, with no mark.
+
+**Cause.** A copy of another epoch that has no record is registered again, as etcd may have lost it. Nothing said whose epoch that was.
+
+**Fix.** A writer's name, and so each segment's id, has a hash of its authority and region. A copy of another epoch with another hash is moved to `segments.kept/` unread, unless it has a record.
+
+**Cost.** Ids are about 8 bytes longer. If a region loses all its etcd data while it has segments from writers that started under its former authority, those are kept for the operator and not counted.
+
+**Left.** Segments that an earlier release wrote name no origin, and are taken for the region's own. So are those of an installation with the same authority and region name.
+
+**Considered.** A list of the node's epochs in `coord/state` is lost in the very faults that the recovery is for. A file in `segments/` is copied with it, and says nothing of a mixed directory.
+
+**Tests.** `TestAnotherInstallationsSegmentsAreKeptAndNotCounted` in `test/sim`, and seed 1007.
