@@ -12,7 +12,7 @@ import (
 
 // Bytes of one format must not pass for another's.
 func TestEachFormatHasItsOwnMagic(t *testing.T) {
-	files, err := exec.Command("go", "list", "-find", "-f", `{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}`, "tracefold/internal/...").Output()
+	files, err := exec.Command("go", "list", "-find", "-f", `{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}`, "../../...").Output()
 	if err != nil {
 		t.Fatal(err)
 	}
