@@ -10,4 +10,12 @@ The system is right: a header that shares its frames' sync may reach the disk fi
 **Fix.** The test's syncs take exactly 1 ms. It allows not a nanosecond beyond one commit, and counts the syncs too. It passed 300 runs of 300, and failed 10 of 10 with a writer that waits for the whole beat.
 A18's fix had also doubled the limit of `TestSyncsFollowTheBeatAndIdleWritersDoNothing`. Syncs of frames are bounded at 840 again, and those of headers at as many as of frames.
 
+**Found by repeating the tests.**
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestDisksThatAreAllSlowAreWaitedFor`, 3 runs of 14 | The system | [D46](D46-slow-disks-start-over.md) |
+| `TestEachFormatHasItsOwnMagic`, without a network | A pattern by import path makes `go list` ask the module proxy | It lists by directory |
+| Any test of a known bug, by reading | It failed if its directory could not be removed, and waited for good for a child that hung outside its test | The removal may fail, and the child is killed at twice its limit |
+
 **Tests.** None. It is about the tests themselves.
