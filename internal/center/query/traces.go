@@ -23,8 +23,8 @@ const (
 	MaxTraces     = 10_000
 )
 
-// What a span with the usual attributes takes while it is held, and on its way to a client.
-const heldSpanBytes, shownSpanBytes = 500, 5000
+// heldSpanBytes is what a span takes while it is held. Its texts are its model's.
+const heldSpanBytes = 500
 
 // Unfinished is why a search may find nothing in the newest window.
 const Unfinished = "some traces run on into a window that is not delivered yet, and were left out"
@@ -221,7 +221,7 @@ type search struct {
 	unknown []string
 	waiting bool   // a trace was left out as Unfinished
 	asked   extent // see withSources
-	spans   int    // of found
+	shown   int64  // the shownBytes of found
 }
 
 func (f *search) run(ctx context.Context) error {
@@ -257,7 +257,7 @@ func (f *search) doubt(reason string) {
 }
 
 func (f *search) keep(t *regen.Trace) error {
-	f.seen[t.ID], f.found, f.spans = true, append(f.found, t.Clone()), f.spans+len(t.Spans)
+	f.seen[t.ID], f.found, f.shown = true, append(f.found, t.Clone()), f.shown+shownBytes(t)
 	return f.take(int64(len(t.Spans)) * heldSpanBytes)
 }
 
@@ -274,9 +274,9 @@ func (f *search) wanted(w *held, t *regen.Trace) bool {
 	case !shown || f.seen[t.ID]:
 	case waits:
 		f.waiting = true
-	case !f.q.Bare && int64(len(t.Spans))*shownSpanBytes > f.limits.MemoryBytes:
-		f.doubt(fmt.Sprintf("trace %s has %d spans, which is too many for this center's memory, and was left out; export has it", t.ID, len(t.Spans)))
-	case !f.q.Bare && int64(f.spans+len(t.Spans))*shownSpanBytes > f.limits.MemoryBytes:
+	case !f.q.Bare && shownBytes(t) > f.limits.MemoryBytes:
+		f.doubt(fmt.Sprintf("trace %s, of %d spans, is too large for this center's memory, and was left out; export has it", t.ID, len(t.Spans)))
+	case !f.q.Bare && f.shown+shownBytes(t) > f.limits.MemoryBytes:
 		f.doubt("some traces were left out, as the answer has no room for more spans; export has them")
 		f.q.Limit = len(f.found) // so this window is the last
 	default:
@@ -330,8 +330,8 @@ func (e *Engine) Lookup(ctx context.Context, id span.TraceID) (*regen.Trace, err
 			return err
 		})
 		switch {
-		case err == nil && int64(len(t.Spans))*shownSpanBytes > e.limits.MemoryBytes:
-			return nil, fmt.Errorf("%w: the trace has %d spans, which is too many for this center's memory; export has it", ErrLimit, len(t.Spans))
+		case err == nil && shownBytes(t) > e.limits.MemoryBytes:
+			return nil, fmt.Errorf("%w: the trace, of %d spans, is too large for this center's memory; export has it", ErrLimit, len(t.Spans))
 		case err == nil:
 			return t, show(ctx, t)
 		case !errors.Is(err, regen.ErrNotFound):

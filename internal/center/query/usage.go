@@ -84,11 +84,28 @@ func (e *Engine) Answering(ctx context.Context) (_ context.Context, done func())
 func show(ctx context.Context, traces ...*regen.Trace) error {
 	u, ok := ctx.Value(answeringKey{}).(*usage)
 	for i := 0; ok && i < len(traces); i++ {
-		if err := u.take(int64(len(traces[i].Spans)) * shownSpanBytes); err != nil {
+		if err := u.take(shownBytes(traces[i])); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// shownBytes returns what a trace takes on its way to a client. A model has each text once, and an answer has it for each span.
+func shownBytes(t *regen.Trace) (bytes int64) {
+	const usual, copies = 5000, 4
+	for i := range t.Spans {
+		sp := &t.Spans[i]
+		text := len(sp.Op.Service) + len(sp.Op.Name)
+		for _, a := range sp.Attrs {
+			text += len(a.Key) + len(a.Value)
+		}
+		for _, p := range sp.Resource.Attrs {
+			text += len(p.Key) + len(p.Value)
+		}
+		bytes += max(usual, copies*int64(text))
+	}
+	return bytes
 }
 
 func (u *usage) release() {
