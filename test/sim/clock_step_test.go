@@ -102,6 +102,30 @@ func TestAClockStepThatTheCenterDeniesIsNotFollowed(t *testing.T) {
 	})
 }
 
+func TestPuttingOneClockRightDoesNotMakeARegionFollowTheOthers(t *testing.T) {
+	simulate(t, 69, 3, nil, func(w *world) {
+		requireOnTime := func() {
+			w.t.Helper()
+			time.Sleep(time.Minute)
+			if s := w.edges[0].edge.Load().Status(); time.Until(s.Time).Abs() > 3*time.Second {
+				w.t.Fatalf("at %v, the region has %+v", time.Now(), s.Progress)
+			}
+		}
+		requireOnTime()
+		for i, m := range w.edges {
+			m.skew.Store(int64(20*time.Minute + time.Duration(i)*5*time.Second))
+		}
+		requireOnTime()
+		w.cutLink()
+		time.Sleep(20 * time.Second)
+		w.edges[2].skew.Store(0) // which takes the median back by 5 s
+		requireOnTime()
+		w.center.heal()
+		w.edges[0].skew.Store(0)
+		requireOnTime()
+	})
+}
+
 func TestClocksThatStayAheadAreFollowedWithinThreeMinutesUnlessDenied(t *testing.T) {
 	withEachWitness(t, func(t *testing.T, center witness) {
 		t.Parallel()

@@ -148,13 +148,17 @@ func (obs observation) skew(now int64, steady time.Duration) time.Duration {
 	last := obs.snap.Last()
 	unbroken := last.Time + int64(obs.sinceCut-last.Ahead) // the time, if none was skipped
 	jump, centerJump := time.Duration(now-unbroken), time.Duration(obs.center-unbroken)
+	skew := last.Skew
+	if jump < skew-leastJump { // they went back, which no sleep does
+		skew = jump
+	}
 	switch heard, moved := obs.center != 0, (jump - last.Skew).Abs(); {
 	case heard && jump > Silence && moved > leastJump && centerJump.Abs() < moved/10 && steady != neverJumped && !obs.snap.Heard.IsZero():
 		return jump
-	case jump < last.Skew-leastJump, heard && time.Duration(now-obs.center) < last.Skew/2: // they are back, or the center agrees after all
+	case skew <= Silence, heard && time.Duration(now-obs.center) < skew/2: // they are back, or the center agrees after all
 		return 0
 	}
-	return last.Skew
+	return skew
 }
 
 // doubtFor returns how long the clocks must have been steady, for the region's time to follow them to now.
