@@ -1,6 +1,7 @@
 package check
 
 import (
+	"math"
 	"time"
 
 	"tracefold/internal/tools/load/sent"
@@ -34,9 +35,11 @@ type callCell struct {
 	most tally
 	must tally // the callee was acknowledged, and its sender ran long enough to send the caller
 	cut  int64 // those that a seal probably cut
+	// The callers of must were due to be sent in these seconds.
+	firstDue, lastDue int64
 }
 
-// senderAt is a service's sending during one window.
+// senderAt is a service's sending during one window or second.
 type senderAt struct {
 	caller
 	start int64
@@ -46,7 +49,7 @@ func (s *serviceCells) call(span *sent.Span) *callCell {
 	from := caller{span.Caller.Service, span.Caller.Region}
 	c := s.calls[from]
 	if c == nil {
-		c = &callCell{}
+		c = &callCell{firstDue: math.MaxInt64}
 		s.calls[from] = c
 	}
 	c.most[outcome(span.Error)]++
@@ -57,6 +60,7 @@ func (s *serviceCells) call(span *sent.Span) *callCell {
 func (e *expected) requireCall(c *callCell, s *sent.Span, a answer) {
 	must, lag, callee := &c.must[outcome(s.Error)], s.Caller.Lag, a.answered.Unix()
 	*must++
+	c.firstDue, c.lastDue = min(c.firstDue, a.due.Unix()+lag-flushSeconds-1), max(c.lastDue, a.due.Unix()+lag+flushSeconds+1)
 	by := a.due.Unix() + max(lag, 0) + flushSeconds + 1
 	e.unsettled[by] = append(e.unsettled[by], must)
 	// Spans that arrive within half the grace of each other are not cut.
@@ -91,7 +95,12 @@ func (e *expected) stopped(last int64) {
 	e.settled = 0
 }
 
-// inDoubt reports whether a request of the caller went unanswered in or next to a window.
-func (e *expected) inDoubt(from caller, start int64) bool {
-	return e.unanswered[senderAt{from, start - e.length}] || e.unanswered[senderAt{from, start}] || e.unanswered[senderAt{from, start + e.length}]
+// inDoubt reports whether a request that may have held one of a cell's callers went unanswered.
+func (e *expected) inDoubt(from caller, c *callCell) bool {
+	for second := c.firstDue; second <= c.lastDue && len(e.unanswered) > 0; second++ {
+		if e.unanswered[senderAt{from, second}] {
+			return true
+		}
+	}
+	return false
 }

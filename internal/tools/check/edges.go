@@ -132,7 +132,7 @@ func (c *checker) edgeBounds(start int64, sending map[senderAt]bool, home, abroa
 			b := want[k]
 			b.most = b.most.plus(cell.most)
 			switch {
-			case c.want.inDoubt(from, start):
+			case c.want.inDoubt(from, cell):
 			case from.region == "":
 				b.home, home.cut = b.home.plus(cell.must), home.cut+cell.cut
 			case c.want.alongside[from.region] || sent(-1) && sent(0) && sent(1):

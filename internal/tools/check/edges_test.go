@@ -57,6 +57,15 @@ func TestEdges(t *testing.T) {
 			s.send(first+70, sent.Acknowledged).Region, s.send(first+70, sent.Acknowledged).Region, s.cfg.Regions = "r2", "r2", []string{"r1"}
 		}, true, "other regions"},
 		{"a caller that was not answered", func(s *scene) { s.call(70, near, 5, 0); s.send(first+71, sent.Unanswered, odd(71)) }, false, ""},
+		{"a slow caller that was not answered", func(s *scene) {
+			s.call(10, sent.Caller{Service: "service0", Lag: 115}, 5, 0)
+			s.send(first+125, sent.Unanswered, odd(10))
+		}, false, ""},
+		{"a caller that was sent late and not answered", func(s *scene) {
+			s.call(10, near, 5, 0)
+			s.send(first+125, sent.Unanswered, odd(10)).Behind = 115 * time.Second
+		}, false, ""},
+		{"an unanswered request that cannot have held the caller", func(s *scene) { s.call(70, near, 5, 0); s.send(first+90, sent.Unanswered, odd(90)) }, true, "lacks 5"},
 		{"a caller due after the sender stopped", func(s *scene) { s.call(170, late, 5, 0) }, false, ""},
 		{"calls that are joined while waiting", func(s *scene) { s.call(70, near, 5, 5); s.joiningFor, s.cfg.Wait = 3, time.Minute }, false, ""},
 	} {

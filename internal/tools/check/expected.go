@@ -41,7 +41,7 @@ type expected struct {
 	acknowledgedIn, shutOuts map[int64]bool // by second
 
 	alongside  map[string]bool   // the other regions that every one of its senders sent to
-	unanswered map[senderAt]bool // in those too
+	unanswered map[senderAt]bool // in those too, by the second in which it was due
 	// unsettled has the counters of required calls, by the second until which their sender must run to send the caller.
 	unsettled map[int64][]*int64
 	settled   int64
@@ -126,7 +126,7 @@ func (e *expected) addUnanswered(r *sent.Request, region string) {
 		if r.Region == region {
 			from.region = ""
 		}
-		e.unanswered[senderAt{from, e.startOf(r.Sent.Unix())}] = true
+		e.unanswered[senderAt{from, r.Sent.Add(-r.Behind).Unix()}] = true
 	}
 }
 
