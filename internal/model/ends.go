@@ -27,7 +27,7 @@ type Cut struct {
 	Bucket uint16
 	Lead   *Cut // of an anchor that is Led
 	// Caller is the From of the Edge of a Placed, or of a Below in another service.
-	// Of a client's Anchor that is not Open, it is any child that serves or is in another service.
+	// Of a client's Anchor that is not Open, it is any child that serves or is in another service, or the client itself if those are in several.
 	Caller *span.Row
 }
 

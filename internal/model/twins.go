@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -12,7 +13,8 @@ import (
 
 // The cuts by which a client is joined with a server that has its id and is no fragment. See sharedids.go.
 
-// addTwins adds those of an anchor in a block. It returns the row of a client's child that may really be its server's, if it has one.
+// addTwins adds those of an anchor in a block. It returns the row of a client's child that may really be its server's,
+// if it has one. If it has such children in several services, it returns the client's own.
 func (f *endFinder) addTwins(a stitch.End, root uint32) (stray *span.Row) {
 	if !a.Names() {
 		return nil
@@ -31,7 +33,11 @@ func (f *endFinder) addTwins(a stitch.End, root uint32) (stray *span.Row) {
 		}
 		for _, run := range f.unpacked.Shapes[shape].Children {
 			if child := f.path(run.Shape); f.spanOf(child).Kind.Serves() || call.Crosses(own, f.spanOf(child)) {
-				return f.at(c, Seeker, child).Row
+				row := f.at(c, Seeker, child).Row
+				if stray != nil && stray.Op.Service != row.Op.Service {
+					return f.at(c, Seeker, path).Row
+				}
+				stray = cmp.Or(stray, row)
 			}
 		}
 	case own.Kind != span.KindServer:
@@ -43,7 +49,7 @@ func (f *endFinder) addTwins(a stitch.End, root uint32) (stray *span.Row) {
 		c.Bucket = f.topBucket(a.Piece)
 		f.Callees = append(f.Callees, f.at(c, Root, path))
 	}
-	return nil
+	return stray
 }
 
 // cardOf returns a duration of a path in the block at hand, by a piece's rank there. It does not depend on which other anchors have come.

@@ -18,6 +18,9 @@ Three cases outlasted the first fix. A root client was not joined with its serve
 | A server's children under its client | The shard cuts off those that serve nothing, and those of services that it has seen share ids. They are joined by key |
 | The same, for a service that the shard has never seen with its client | That piece is, span for span, an ordinary call. The center sees that the client has a server elsewhere, and marks the window |
 
+That mark was at first only on the edges, and the property test hid it by teaching each region which services share ids. Without that, 4 of 50 drawings had wrong trees with no mark, and 2 wrong counts of requests served.
+Searches, exports and shapes now have the mark too. Requests served have it if the span may be nested in the server. A look-up by id has no place for a mark, and can still show such a span under the client.
+
 A server under its client's parent is also marked, if that parent is itself in a call or in the server's service.
 
 **Cost.** Models of version 4. A client at the top of a piece ships its key, unless it says whether its parent is remote, as OpenTelemetry's do. At first those did too if they got no answer, which filled a simulated spool. A span that is cut off ships a key, and its duration is dealt apart from its parent's. See [F10](F10-forgotten-parents.md) for the reserve.
@@ -28,4 +31,4 @@ With a key for every span, a claim on a root began to fit a fragment of the same
 
 **What is left.** A client whose propagator sends no parent id makes its server a root. If that client has a parent or is OpenTelemetry's, and no shard of the server's region has seen the service share an id, its call still counts only by its peer, as one that got no answer. Both ends then look like ordinary spans. Joining them takes an ask for every root server or for every unanswered client, which all 12 regions would have to receive.
 
-**Tests.** `TestSharedIDsAreRightOrMarkedWhereverTheyAreCut` and `TestNoAnswerDependsOnWhereATraceWasCut` in `internal/center/query`. The latter no longer keeps clear of the three cases. Expected to fail: `TestAnUnknownServerThatWasNotToldItsParentIsJoined`.
+**Tests.** `TestSharedIDsAreRightOrMarkedWhereverTheyAreCut` and `TestNoAnswerDependsOnWhereATraceWasCut` in `internal/center/query`. The latter no longer keeps clear of the three cases. `TestNoUnmarkedAnswerDependsOnWhereAStrangerWasCut` is the same with no service known to share ids. Expected to fail: `TestAnUnknownServerThatWasNotToldItsParentIsJoined`.

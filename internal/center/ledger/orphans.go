@@ -20,8 +20,13 @@ import (
 const (
 	calleesTooLate = "calls may be missing, as some spans came too late to be joined with their callers"
 	callersDoubted = "calls may be missing, as a shard that restarted, moved or was full could not look up the callers of some spans"
-	callsMisplaced = "calls may be counted for the wrong caller, as a client and its server share an id and were fitted apart"
+	callsMisplaced = "calls may be counted for the wrong caller" + fittedApart
 	callersTooLate = "some of its spans came too late to be joined"
+	spansMisplaced = "spans may be under the wrong parent" + fittedApart
+	fittedApart    = ", as a client and its server share an id and were fitted apart"
+
+	// NestingHidden is the reason of the windows that Misnested returns.
+	NestingHidden = "a nested span may be counted as a request" + fittedApart
 )
 
 // unpackOrphans adds a Record's Orphans to some counts, which are by window in Unix milliseconds.
@@ -77,6 +82,26 @@ func (r *Region) WithOrphans(from, to time.Time) (orphaned, exposed []time.Time)
 	return orphaned, exposed
 }
 
+// Misplaced returns the runs of r's windows in an aligned range whose trees may have a span under the wrong parent.
+func (r *Region) Misplaced(from, to time.Time) (runs []Range) {
+	for window, o := range r.orphans(from, to) {
+		if o.Misplaced > 0 {
+			runs = append(runs, Range{r.Name, window, window.Add(r.Length), Applied, spansMisplaced})
+		}
+	}
+	return joinRuns(runs)
+}
+
+// Misnested returns those of these windows in which such a span may be nested in its true parent.
+func (r *Region) Misnested(from, to time.Time) (windows []time.Time) {
+	for window, o := range r.orphans(from, to) {
+		if o.Misplaced > 0 && o.Exposed > 0 {
+			windows = append(windows, window)
+		}
+	}
+	return windows
+}
+
 // orphaned returns the runs of r's windows in an aligned range with fragments that may lack a parent from one of some regions.
 func (r *Region) orphaned(from, to time.Time, callers ...*Region) (runs []Range) {
 	var all, trailing []time.Time
@@ -111,7 +136,7 @@ func (r *Region) orphaned(from, to time.Time, callers ...*Region) (runs []Range)
 		for _, cause := range slices.Concat(other.losses(from, to, r.reach(), false), other.lateCallers(from, to)) {
 			mark(all, cause)
 		}
-		if other.Epoch > 0 && r.Next.Sub(other.Next) > r.Length { // it is held up, and a caller may end in the window after its callee's
+		if other.Epoch > 0 && r.Next.Sub(other.Next) > r.Length || other.silent() { // it is held up, and a caller may end in the window after its callee's
 			mark(all, Range{Start: other.Next.Add(-r.Length), End: other.Next, Reason: notJoinedYet})
 		}
 		for _, m := range other.asked.Missed {

@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/center/sums"
@@ -32,6 +33,7 @@ type drawing struct {
 	seed      uint64
 	traces    int
 	cut, flat bool // spans come up to two windows late; some models count their trees flat
+	strangers bool // no region has seen a service share an id before
 }
 
 // draw returns each region's windows, and the truth. The first window has the story's history, and all other spans end in the second.
@@ -71,9 +73,11 @@ func (how drawing) draw(t *testing.T) (windows [3][]spool.Window, truth tallies)
 		s.spans = nil
 	}
 	s.history(func() { end(0) })
-	s.Rand, sharing = sharing, s.Rand
-	s.sharedHistory(func() { end(0) })
-	s.Rand, sharing = sharing, s.Rand
+	if !how.strangers {
+		s.Rand, sharing = sharing, s.Rand
+		s.sharedHistory(func() { end(0) })
+		s.Rand, sharing = sharing, s.Rand
+	}
 	for range how.traces {
 		root := s.span(nil, "s0", span.KindServer)
 		root.region = s.IntN(3)
@@ -104,14 +108,33 @@ func (how drawing) draw(t *testing.T) (windows [3][]spool.Window, truth tallies)
 	return windows, truth
 }
 
-// told returns what a center says of the second window, in a story's terms.
+// told returns what a center says of the second window, in a story's terms. None of it may be marked.
 func told(t *testing.T, c *querytest.Center) tallies {
-	got, window := tallies{}, query.Filter{From: at(1), To: at(2)}
-	each := func(q query.SumsQuery, fn func(region string, s *query.Series, n, failed int)) {
+	got, marked := toldOrMarked(t, c)
+	if len(marked) > 0 {
+		t.Fatalf("%+v", marked)
+	}
+	return got
+}
+
+// toldOrMarked also returns the marks, each by the first words of the tallies that it covers.
+func toldOrMarked(t *testing.T, c *querytest.Center) (got tallies, marked map[string]ledger.Range) {
+	got, marked = tallies{}, map[string]ledger.Range{}
+	window := query.Filter{From: at(1), To: at(2)}
+	mark := func(covers string, run ledger.Range) {
+		if other, ok := marked[covers]; ok && other.Reason != run.Reason {
+			t.Errorf("two causes: %+v and %+v", other, run)
+		}
+		marked[covers] = run
+	}
+	each := func(what string, q query.SumsQuery, fn func(region string, s *query.Series, n, failed int)) {
 		q.From, q.To, q.By = window.From, window.To, q.By|query.ByRegion|query.ByService
 		answer, err := c.Sums(t.Context(), q)
-		if err != nil || len(answer.Incomplete)+len(answer.Gaps) > 0 {
+		if err != nil || len(answer.Gaps) > 0 {
 			t.Fatalf("%v, %+v", err, answer)
+		}
+		for _, run := range answer.Incomplete {
+			mark(what+" "+run.Region[1:], run)
 		}
 		for _, s := range answer.Series {
 			p := s.Points[0]
@@ -120,13 +143,13 @@ func told(t *testing.T, c *querytest.Center) tallies {
 			}
 		}
 	}
-	each(query.SumsQuery{Table: sums.Calls, By: query.ByName | query.ByKind, Peers: true, AsPeer: true}, func(region string, s *query.Series, n, failed int) {
+	each("call", query.SumsQuery{Table: sums.Calls, By: query.ByName | query.ByKind, Peers: true, AsPeer: true}, func(region string, s *query.Series, n, failed int) {
 		got.add(n, failed, "call", region, s.Service, s.Name, s.Kind)
 	})
 	var served [4]tallies // by each table that can tell
 	for i, q := range []query.SumsQuery{{}, {By: query.ByKind}, {By: query.ByName}, {ByDimensions: []string{span.DimTopic}}} {
 		q.Kind, served[i] = query.Served, tallies{}
-		each(q, func(region string, s *query.Series, n, failed int) {
+		each("served", q, func(region string, s *query.Series, n, failed int) {
 			served[i].add(n, failed, "served", region, s.Service)
 		})
 		if !maps.Equal(served[i], served[0]) {
@@ -134,15 +157,15 @@ func told(t *testing.T, c *querytest.Center) tallies {
 		}
 	}
 	maps.Copy(got, served[0])
-	each(query.SumsQuery{MatchNested: func(nested bool) bool { return nested }}, func(region string, s *query.Series, n, failed int) {
+	each("nested", query.SumsQuery{MatchNested: func(nested bool) bool { return nested }}, func(region string, s *query.Series, n, failed int) {
 		got.add(n, failed, "nested", region, s.Service)
 	})
-	maps.Copy(got, regenerated(t, c, window))
-	return got
+	maps.Copy(got, regenerated(t, c, window, func(run ledger.Range) { mark("under", run) }))
+	return got, marked
 }
 
 // regenerated returns what is under what in an export, and wants the same of a search and of look-ups.
-func regenerated(t *testing.T, c *querytest.Center, window query.Filter) tallies {
+func regenerated(t *testing.T, c *querytest.Center, window query.Filter, mark func(ledger.Range)) tallies {
 	exported, searched, lookedUp := tallies{}, tallies{}, tallies{}
 	add := func(to tallies, trace *regen.Trace) {
 		ops := map[uint64]*span.Op{}
@@ -155,13 +178,20 @@ func regenerated(t *testing.T, c *querytest.Center, window query.Filter) tallies
 			}
 		}
 	}
-	err := c.Export(t.Context(), query.TraceQuery{Filter: window}, func(query.Coverage) {}, func(trace *regen.Trace) error { add(exported, trace); return nil })
+	var lacks query.Coverage
+	err := c.Export(t.Context(), query.TraceQuery{Filter: window}, func(c query.Coverage) { lacks = c }, func(trace *regen.Trace) error { add(exported, trace); return nil })
 	if err != nil {
 		t.Fatal(err)
 	}
 	found, err := c.Search(t.Context(), query.TraceQuery{Filter: window, Limit: query.MaxTraces})
 	if err != nil {
 		t.Fatal(err)
+	}
+	if !slices.Equal(found.Incomplete, lacks.Incomplete) {
+		t.Errorf("a search is marked in %v, and the export in %v", found.Incomplete, lacks.Incomplete)
+	}
+	for _, run := range lacks.Incomplete {
+		mark(run)
 	}
 	for _, trace := range found.Traces {
 		again, err := c.Lookup(t.Context(), trace.ID)
@@ -181,8 +211,32 @@ func regenerated(t *testing.T, c *querytest.Center, window query.Filter) tallies
 func TestNoAnswerDependsOnWhereATraceWasCut(t *testing.T) {
 	for seed := *firstCutSeed; seed < *firstCutSeed+*cutSeeds; seed++ {
 		for _, cut := range []bool{false, true} {
-			drawing{seed, 300, cut, false}.run(t, func(t *testing.T, c *querytest.Center, truth tallies) {
+			drawing{seed: seed, traces: 300, cut: cut}.run(t, func(t *testing.T, c *querytest.Center, truth tallies) {
 				compareTallies(t, "the center against the spans", told(t, c), truth)
+			})
+		}
+	}
+}
+
+// The same, where no region has seen a service share an id. Each answer is true in each region, or is marked there for that cause.
+func TestNoUnmarkedAnswerDependsOnWhereAStrangerWasCut(t *testing.T) {
+	seeds := []uint64{9, 16, 17, 24} // in these a server's child is fitted under its client
+	for seed := *firstCutSeed; seed < *firstCutSeed+*cutSeeds; seed++ {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
+		for _, cut := range []bool{false, true} {
+			drawing{seed: seed, traces: 30, cut: cut, strangers: true}.run(t, func(t *testing.T, c *querytest.Center, truth tallies) {
+				got, marked := toldOrMarked(t, c)
+				for answer, run := range marked {
+					if !strings.Contains(run.Reason, "share an id") {
+						t.Errorf("%s: %+v", answer, run)
+					}
+					excused := func(what string, _ int) bool { return strings.HasPrefix(what, "["+answer+" ") }
+					maps.DeleteFunc(got, excused)
+					maps.DeleteFunc(truth, excused)
+				}
+				compareTallies(t, "the center against the spans", got, truth)
 			})
 		}
 	}
@@ -190,7 +244,7 @@ func TestNoAnswerDependsOnWhereATraceWasCut(t *testing.T) {
 
 // In this drawing a late span looks just like its parent, so that its claim fits itself.
 func TestALateSpanIsNotItsOwnParent(t *testing.T) {
-	drawing{5003, 300, true, false}.run(t, func(t *testing.T, c *querytest.Center, truth tallies) {
+	drawing{seed: 5003, traces: 300, cut: true}.run(t, func(t *testing.T, c *querytest.Center, truth tallies) {
 		compareTallies(t, "the center against the spans", told(t, c), truth)
 	})
 }
@@ -198,12 +252,12 @@ func TestALateSpanIsNotItsOwnParent(t *testing.T) {
 // A few such traces are cut, and some models are flat. What is said of each service is true, or says that it may not be.
 func TestNoUnflaggedAnswerDependsOnWhichSpansWereFlat(t *testing.T) {
 	seeds := []uint64{28022, 28030, 28097, 28100} // in these a lost piece lies between two requests
-	seeds = append(seeds, 364070)                 // or between a call and its attempt
+	seeds = append(seeds, 364070, 4035)           // or between a call and its attempt
 	for seed := 4 * *firstCutSeed; seed < 4*(*firstCutSeed+*cutSeeds); seed++ {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {
-		drawing{seed, 8, true, true}.run(t, func(t *testing.T, c *querytest.Center, truth tallies) {
+		drawing{seed: seed, traces: 8, cut: true, flat: true}.run(t, func(t *testing.T, c *querytest.Center, truth tallies) {
 			for n := range storyServices {
 				service := fmt.Sprint("s", n)
 				compareUnflagged(t, c, truth, query.SumsQuery{Filter: query.Filter{Service: service, Kind: query.Served}}, `^\[served . `+service)

@@ -21,13 +21,13 @@ func (e *Engine) Export(ctx context.Context, q TraceQuery, begin func(Coverage),
 	if err != nil {
 		return err
 	}
-	coverage := s.coverage(true)
+	coverage := s.treeCoverage()
 	if len(q.Dimensions) > 0 { // the sums know beforehand which spans the filter cannot judge
 		judged, err := e.Sums(ctx, SumsQuery{Filter: q.Filter, By: ByRegion, CountsOnly: true})
 		if err != nil {
 			return err
 		}
-		coverage.Incomplete = judged.Incomplete
+		coverage.Incomplete = slices.Concat(judged.Incomplete, s.misplaced())
 	}
 	if q.selects() {
 		coverage.Gaps = append(coverage.Gaps, s.gapsAround()...)

@@ -122,7 +122,7 @@ func (e *Engine) hasLooseEnds(ctx context.Context, scopes []scope, q SumsQuery, 
 	if err := cmp.Or(spansErr, knownErr); err != nil || loose != 0 || touched || q.Table == sums.Calls || !slices.ContainsFunc(scopes, hasExposed) {
 		return loose != 0 || touched, err
 	}
-	// A flat piece may lie between a call and the attempt that was joined, so that the call also counts as an open one.
+	// A flat piece may lie between a call and the attempt that was joined. The call may then count as an open one too, or have the wrong status while none is open.
 	calls.CalleeSide = false
 	all, err := e.addUp(ctx, calls, scopes, u)
 	return slices.ContainsFunc(all, func(s *Series) bool { return flagged[s.Name] }), err
@@ -148,9 +148,6 @@ func (e *Engine) hasOpenCalls(ctx context.Context, sc scope, q SumsQuery, u *usa
 // flagNesting flags the requests served of each service that lost a fragment's key. That fragment may have
 // lain between two of its requests in other models, which have no flag of their own. In other windows those are in or under unjoined fragments.
 func (e *Engine) flagNesting(ctx context.Context, scopes []scope, q SumsQuery, all []*Series) error {
-	if q.calls() || q.Kind != Served && q.MatchNested == nil && q.By&(ByServed|ByNested) == 0 {
-		return nil
-	}
 	lost, a := map[stepOf]bool{}, &adder{SumsQuery: q}
 	for _, sc := range scopes {
 		flags := &scanner{Engine: e, region: sc.Name, table: sums.GaveUp, service: q.Service, match: q.MatchService}

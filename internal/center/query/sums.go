@@ -218,7 +218,10 @@ func (e *Engine) series(ctx context.Context, s *selection, q SumsQuery) ([]*Seri
 		return nil, err
 	}
 	all := slices.Concat(found...)
-	return append(all, lost...), e.flagNesting(ctx, s.scopes, q, all)
+	if q.calls() || q.Kind != Served && q.MatchNested == nil && q.By&(ByServed|ByNested) == 0 {
+		return append(all, lost...), nil
+	}
+	return append(all, misnested(s.scopes, q)...), e.flagNesting(ctx, s.scopes, q, all)
 }
 
 // addUp answers q for some regions together. During an incident many operators

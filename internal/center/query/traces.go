@@ -76,7 +76,7 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 		}
 		if q.Match != nil {
 			err := s.compute(ctx, func() error { return f.run(ctx) })
-			answer := &Traces{f.found, f.unknown, s.coverage(true)}
+			answer := &Traces{f.found, f.unknown, s.treeCoverage()}
 			return answer, cmp.Or(err, s.doubtTimes(ctx, answer))
 		}
 		// Operators who ask the same of the same models share one search.
@@ -91,7 +91,7 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 		for i, t := range shared.Traces {
 			found[i] = t.Clone()
 		}
-		answer := &Traces{found, slices.Clone(shared.Unknown), s.coverage(true)}
+		answer := &Traces{found, slices.Clone(shared.Unknown), s.treeCoverage()}
 		return answer, cmp.Or(err, s.doubtTimes(ctx, answer))
 	})
 	if err == nil && !q.Bare {

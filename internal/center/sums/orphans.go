@@ -20,6 +20,7 @@ type Orphans struct {
 	// Misplaced counts other spans: clients and servers with one id, whose being apart left some spans under the wrong parent.
 	Misplaced int64
 	// Exposed counts the requests that may be nested in a span which such a fragment lacks, or answer its call, in their own windows.
+	// It also counts the Misplaced spans whose being apart may hide that a request is nested.
 	Exposed int64
 }
 

@@ -19,9 +19,14 @@ func (s *settling) pairTwins(servers []*end) {
 				server.Role == model.Placed && slices.ContainsFunc(s.callers[server.key], func(e *end) bool { return e.Span.Kind == span.KindClient && e.samePiece(server) }) {
 				continue
 			}
-			if server.Role == model.Placed && !s.adopt(client, server) || !client.Open && client.target.name != "" {
+			strays := !client.Open && client.target.name != ""
+			if server.Role == model.Placed && !s.adopt(client, server) || strays {
 				s.correct(correction{what: misplaced, span: client})
 				s.correct(correction{what: misplaced, span: server})
+			}
+			if strays && (client.target.name == server.name || client.target.name == client.name) { // one may be nested in the server
+				s.correct(correction{what: exposed, span: client})
+				s.correct(correction{what: exposed, span: server})
 			}
 		}
 	}

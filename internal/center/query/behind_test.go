@@ -1,0 +1,45 @@
+package query_test
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tracefold/internal/link/spool"
+	"tracefold/internal/span"
+	"tracefold/internal/testenv"
+)
+
+// straddling has a callee in r0 that ends in the second window, and its caller in r1, in the third.
+func straddling(t *testing.T) [3][]spool.Window {
+	return fitTimed(t, 3, timed{1, 2, 1, ending(2, 1, 0, "front", span.KindServer)}, timed{1, 2, 1, ending(2, 2, 1, "front", span.KindClient)},
+		timed{0, 1, 1, ending(1, 3, 2, "back", span.KindServer)})
+}
+
+func TestACallWhoseCallerIsJustBehindACutIsPending(t *testing.T) {
+	windows := straddling(t)
+	synctest.Test(t, func(t *testing.T) {
+		a := newAsking(t)
+		c := a.play(windows, 0, 2)
+		a.wans[1].Cut()
+		time.Sleep(30 * time.Second)
+		if calls, marked := graphOf(t, c, 2, "not delivered"); calls != "" || !slices.Equal(marked, []int{1}) {
+			t.Errorf("during the cut: %q, marked in %v", calls, marked)
+		}
+		a.wans[1].Heal()
+		if calls, marked := graphOf(t, a.play(windows, 2, 3), 2, ""); calls != "front>back:1" || marked != nil {
+			t.Errorf("after it: %q, marked in %v", calls, marked)
+		}
+	})
+}
+
+func TestACallWhoseCallerIsInTheNextWindowIsCountedOrPending(t *testing.T) {
+	testenv.KnownBug(t, "G27")
+	windows := straddling(t)
+	synctest.Test(t, func(t *testing.T) {
+		if calls, marked := graphOf(t, newAsking(t).play(windows, 0, 2), 2, ""); calls != "front>back:1" && marked == nil {
+			t.Errorf("%q, with no mark", calls)
+		}
+	})
+}
