@@ -19,8 +19,16 @@ func (e *Edge) spoolLimit() int64 {
 	if limit := e.env.Config.SpoolBytes; limit > 0 {
 		return int64(limit)
 	}
-	return store.Capacity(e.budget.spool, e.env.Cluster.Size())
+	return e.spoolDefault()
 }
+
+// spoolDefault is what the disks allow the spool. The keys in its models take the keys' room instead.
+func (e *Edge) spoolDefault() int64 {
+	return store.Capacity(e.budget.spool, e.env.Cluster.Size()) + e.spool.KeyBytes()
+}
+
+// keyBytes is the size of one copy of all keys, in reserves and in spooled models.
+func (e *Edge) keyBytes() int64 { return e.spool.ReserveBytes() + e.spool.KeyBytes() }
 
 // unsealed returns how many windows that are not committed may hold data: those from
 // the next to the last in which data came, or may yet come before push-back takes hold.
@@ -55,7 +63,7 @@ func (e *Edge) spoolRoom() (room, perWindow int64) {
 // its way to the center, and leaves room however small the bound.
 func (e *Edge) spoolFull() string {
 	if e.keysOverflow() > 1 {
-		return fmt.Sprintf("the keys that join calls fill their room (%s), as the center has not taken them", humanize.IBytes(uint64(e.spool.ReserveBytes())))
+		return fmt.Sprintf("the keys that join calls fill their room (%s), as the center has not taken them", humanize.IBytes(uint64(e.keyBytes())))
 	}
 	used, windows := e.spool.Usage()
 	if room, _ := e.spoolRoom(); room > 0 || used == 0 || windows == 1 && used < e.spoolLimit() {
@@ -78,6 +86,6 @@ func (e *Edge) reserveRoom() int64 { return store.Capacity(e.budget.keys, e.env.
 // keysOverflow returns what the keys take past their own room, as a share of what the models leave of theirs.
 func (e *Edge) keysOverflow() float64 {
 	used, _ := e.spool.Usage()
-	left := max(store.Capacity(e.budget.spool, e.env.Cluster.Size()), e.spoolLimit()) - used
-	return float64(max(e.spool.ReserveBytes()-e.reserveRoom(), 0)) / float64(max(left, 1))
+	left := max(e.spoolDefault(), e.spoolLimit()) - used
+	return float64(max(e.keyBytes()-e.reserveRoom(), 0)) / float64(max(left, 1))
 }

@@ -23,7 +23,7 @@ Searches, exports and shapes now have the mark too. Requests served have it if t
 
 A server under its client's parent is also marked, if that parent is itself in a call or in the server's service.
 
-**Cost.** Models of version 4. A client at the top of a piece ships its key, unless it says whether its parent is remote, as OpenTelemetry's do. At first those did too if they got no answer, which filled a simulated spool. A span that is cut off ships a key, and its duration is dealt apart from its parent's. See [F10](F10-forgotten-parents.md) for the reserve.
+**Cost.** Models of version 4. A client at the top of a piece ships its key, unless it says whether its parent is remote, as OpenTelemetry's do. At first those did too if they got no answer, which filled a simulated spool. [D45](D45-root-clients-keys.md) has what the others cost. A span that is cut off ships a key, and its duration is dealt apart from its parent's. See [F10](F10-forgotten-parents.md) for the reserve.
 
 **Considered, or wrong at first.** Twice the three cases were left, as they seemed to need a key in the model for every root server. Asking from the client's side needs almost none.
 Cutting off every server under a span that is no client would have made fragments of all calls from services without client spans. The attributes that the Collector's Zipkin receiver adds were not used as a sign: senders that do not share ids get them too.

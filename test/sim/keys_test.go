@@ -8,11 +8,29 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"tracefold/internal/node/config"
+	"tracefold/internal/testenv"
 )
 
 // The models are tiny, so only the keys can fill the disks' share.
+// These spans may be Zipkin's, so their keys are in the models. The center then expires history to make room for them.
 func TestKeysThatCannotBeSentPushBack(t *testing.T) {
+	testenv.KnownBug(t, "D45")
+	pushBackKeys(t, 0, 1<<20)
+}
+
+func TestKeysInModelsTakeTheKeysRoom(t *testing.T) { pushBackKeys(t, 0, 1<<30) }
+
+// OpenTelemetry's spans say whether their parent is remote, so their keys stay in the reserves.
+func TestReservesThatCannotBeSentPushBack(t *testing.T) { pushBackKeys(t, 1<<8, 1<<20) }
+
+// pushBackKeys sends root clients with some flags to a region whose link is cut.
+func pushBackKeys(t *testing.T, flags uint32, centerDisk config.Bytes) {
 	simulate(t, 70, 3, func(c *config.Node) { c.Window, c.DiskBytes = time.Minute, 1<<20 }, func(w *world) {
+		if w.center.cfg.DiskBytes != centerDisk {
+			w.center.crash()
+			w.center.cfg.DiskBytes = centerDisk
+			w.center.start()
+		}
 		w.oracle.finish()
 		time.Sleep(3 * time.Minute)
 		w.cutLink()
@@ -23,7 +41,7 @@ func TestKeysThatCannotBeSentPushBack(t *testing.T) {
 				s := spanAt(minute<<16+n, time.Now())
 				s.odd = func(s ptrace.Span) {
 					s.SetKind(ptrace.SpanKindClient)
-					s.SetFlags(1 << 8) // as OpenTelemetry does. A root client that may be Zipkin's has its key in the model
+					s.SetFlags(flags)
 				}
 				spans = append(spans, s)
 			}

@@ -15,6 +15,7 @@ import (
 	"tracefold/internal/model"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
+	"tracefold/internal/testenv"
 )
 
 // step is one span of each of some like traces. Its id is its place in a list, from 1.
@@ -166,8 +167,18 @@ func TestACachedSearchSeesPiecesThatComeFarFromItsRange(t *testing.T) {
 	}
 }
 
+// The traces are whole too soon, as a root client that may be Zipkin's has its key in the model.
 func TestACachedSearchSeesKeysThatComeLater(t *testing.T) {
-	steps := []step{{"r0", "front", span.KindServer, 0, 0, 0, false}, {"r0", "front", span.KindClient, 1, 0, 0, false}, {"r1", "pay", span.KindServer, 2, 0, 0, false}}
+	testenv.KnownBug(t, "D45")
+	searchAroundACut(t, []step{{"r0", "front", span.KindClient, 0, 0, 0, false}, {"r1", "pay", span.KindServer, 1, 0, 0, false}})
+}
+
+func TestACachedSearchSeesKeysOfInnerClientsThatComeLater(t *testing.T) {
+	searchAroundACut(t, []step{{"r0", "front", span.KindServer, 0, 0, 0, false}, {"r0", "front", span.KindClient, 1, 0, 0, false}, {"r1", "pay", span.KindServer, 2, 0, 0, false}})
+}
+
+// searchAroundACut searches for the callee in r1 before and after r0 can answer for its callers' keys.
+func searchAroundACut(t *testing.T, steps []step) {
 	var windows [3]spool.Window
 	for region := range windows {
 		windows[region] = sealSteps(t, model.Config{CrossRegion: true, Withhold: true}, fmt.Sprint("r", region), 1, steps)[0]
@@ -184,7 +195,7 @@ func TestACachedSearchSeesKeysThatComeLater(t *testing.T) {
 			t.Fatalf("%d traces are cut before the keys come", n)
 		}
 		a.wans[0].Heal()
-		if n := wholeTraces(t, a.settled(), q, 3); n != likeTraces {
+		if n := wholeTraces(t, a.settled(), q, len(steps)); n != likeTraces {
 			t.Errorf("%d of %d traces are whole", n, likeTraces)
 		}
 	})

@@ -39,7 +39,7 @@ func (s *Spool) Run(ctx context.Context) (failure error) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if all {
-			s.items, s.bytes = nil, 0
+			s.items, s.bytes, s.keyBytes = nil, 0, 0
 		}
 		for _, e := range changed {
 			failure = cmp.Or(failure, s.update(e))
@@ -61,6 +61,7 @@ func (s *Spool) update(e coord.Entry) error {
 	i, found := slices.BinarySearchFunc(s.items, time.Unix(0, start), compareStart)
 	if found {
 		s.bytes -= s.items[i].Bytes()
+		s.keyBytes -= s.items[i].KeyBytes
 		s.items = slices.Delete(s.items, i, i+1)
 	}
 	if e.Value == nil {
@@ -77,6 +78,7 @@ func (s *Spool) update(e coord.Entry) error {
 	}
 	s.items = slices.Insert(s.items, i, it)
 	s.bytes += it.Bytes()
+	s.keyBytes += it.KeyBytes
 	if it.Bytes() > 0 {
 		const kept = 10
 		s.recent = append(s.recent[max(len(s.recent)-kept+1, 0):], it.Bytes())

@@ -76,6 +76,22 @@ func (s *Spool) followReserves(ctx context.Context) {
 // ReserveBytes returns the size of one copy of all reserves, as Run last saw them.
 func (s *Spool) ReserveBytes() int64 { return s.reserved.Load() }
 
+// KeyBytes returns how much of Usage is the keys in the models.
+func (s *Spool) KeyBytes() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.keyBytes
+}
+
+// keyBytes returns how much of a model is keys.
+func keyBytes(file []byte) (int64, error) {
+	m, err := model.Open(file)
+	if err != nil {
+		return 0, err
+	}
+	return int64(m.Summary().Bytes["links"]), nil
+}
+
 // ReadReserve returns a reserve's file.
 func (s *Spool) ReadReserve(ctx context.Context, r Reserve) ([]byte, error) {
 	return s.files.Get(ctx, r.File)

@@ -41,7 +41,9 @@ type Item struct {
 	Entry
 	File   string `json:",omitempty"` // the model's name in the store
 	Inline []byte `json:",omitempty"` // or the model itself
-	rev    int64  // of its entry, as Run saw it
+	// KeyBytes is the part of the model that is keys.
+	KeyBytes int64 `json:",omitempty"`
+	rev      int64 // of its entry, as Run saw it
 }
 
 // Bytes is what the window counts for against the spool's bound. One without data counts
@@ -92,6 +94,7 @@ type Spool struct {
 	mu        sync.Mutex
 	items     []*Item // by Start
 	bytes     int64
+	keyBytes  int64
 	confirmed time.Time
 	salvaged  time.Time     // see Salvage
 	recent    []int64       // the Bytes of the latest windows with data, spooled or not
@@ -133,6 +136,9 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 		}
 		it := &Item{Inline: w.Model}
 		if it.Entry, err = Describe(w, s.window, h.First, h.Hash); err != nil {
+			return nil, err
+		}
+		if it.KeyBytes, err = keyBytes(w.Model); err != nil {
 			return nil, err
 		}
 		it.Sealer, it.Earlier = s.sealer, h.Sealers
