@@ -32,6 +32,7 @@ At first only a service that sent no client spans had a key for every span. That
 **What is left.** A consumer that lags its producer by over 15 minutes looks just like one whose producer sends no spans here. It is neither joined nor marked, and counts as called by its topic.
 Its span does not say when its message was sent. Joining it would take every region's producer keys, and the models that they point into, for as long as any queue may lag.
 Marking every consumer without a parent would mark the graph in each window in which one sender dropped one producer span.
+So would marking only those of topics that have producer spans. That was thought through, and not built.
 
 **Tests.** `TestABusyShardStillKnowsWhichParentsAreWanted` and `TestAChildWhoseParentMayBeForgottenFlagsItsService` in `internal/model/regen`; `TestCallsWhoseEndsAreFarApart` and `TestACallWithNoSpanOfItsOwnIsJoinedAcrossRegions` in `internal/center/query`.
 Expected to fail: `TestAConsumerThatLagsPastTheReachIsJoinedOrMarked` there.
