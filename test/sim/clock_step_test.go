@@ -126,6 +126,28 @@ func TestPuttingOneClockRightDoesNotMakeARegionFollowTheOthers(t *testing.T) {
 	})
 }
 
+func TestARegionKeepsItsTimeWhileJumpedClocksAreSlewedBack(t *testing.T) {
+	simulate(t, 69, 3, nil, func(w *world) {
+		set := func(ahead, lasting time.Duration) {
+			for _, m := range w.edges {
+				m.skew.Store(int64(max(ahead, 0)))
+			}
+			time.Sleep(lasting)
+		}
+		set(0, 40*time.Second)
+		set(40*time.Second, 40*time.Second)
+		for ahead := 40 * time.Second; ahead > -10*time.Second; ahead -= time.Second {
+			set(ahead, 5*time.Second)
+			if s := w.edges[0].edge.Load().Status(); time.Until(s.Time).Abs() > 4*time.Second {
+				w.t.Fatalf("at %v, with its clocks %v ahead, the region has %+v", time.Now(), ahead, s.Progress)
+			}
+		}
+		if windows := w.windowsNow(); marked(windows[1:], "") > 0 {
+			w.t.Error(windows)
+		}
+	})
+}
+
 func TestClocksThatStayAheadAreFollowedWithinThreeMinutesUnlessDenied(t *testing.T) {
 	withEachWitness(t, func(t *testing.T, center witness) {
 		t.Parallel()

@@ -148,17 +148,25 @@ func (obs observation) skew(now int64, steady time.Duration) time.Duration {
 	last := obs.snap.Last()
 	unbroken := last.Time + int64(obs.sinceCut-last.Ahead) // the time, if none was skipped
 	jump, centerJump := time.Duration(now-unbroken), time.Duration(obs.center-unbroken)
-	skew := last.Skew
-	if jump < skew-leastJump { // they went back, which no sleep does
-		skew = jump
-	}
-	switch heard, moved := obs.center != 0, (jump - last.Skew).Abs(); {
-	case heard && jump > Silence && moved > leastJump && centerJump.Abs() < moved/10 && steady != neverJumped && !obs.snap.Heard.IsZero():
+	heard, moved := obs.center != 0, (jump - last.Skew).Abs()
+	if heard && jump > Silence && moved > leastJump && centerJump.Abs() < moved/10 && steady != neverJumped && !obs.snap.Heard.IsZero() {
 		return jump
-	case skew <= Silence, heard && time.Duration(now-obs.center) < skew/2: // they are back, or the center agrees after all
+	}
+	left := last.Skew
+	if jump < left-leastJump { // they went back, which no sleep does
+		left = jump
+	}
+	switch lead := time.Duration(now - obs.center); {
+	case !heard:
+	case lead < left/2: // the center agrees after all
+		left = lead
+	case left == last.Skew && lead < left-time.Second: // they are being slewed back
+		return left - min(left-lead, obs.sinceCut/2)
+	}
+	if left != last.Skew && left <= Silence {
 		return 0
 	}
-	return skew
+	return left
 }
 
 // doubtFor returns how long the clocks must have been steady, for the region's time to follow them to now.
