@@ -149,7 +149,7 @@ func (a *assembler) readServices(r *codec.Reader) *body {
 	}
 	a.bytes[ofAttrs] += r.Uvarint()
 	a.bytes[ofStacks] += r.Uvarint()
-	if sh := (shelf{r.Bytes(), r.Bytes()}); len(b.accounts) > 0 {
+	if sh := (shelf{directory: r.Bytes(), blobs: r.Bytes()}); len(b.accounts) > 0 {
 		a.shelves[rangeOf(xxh3.HashString(b.accounts[0].name))] = sh
 	}
 	a.refused.Merge(r)
@@ -219,8 +219,9 @@ type layout struct {
 func (l *layout) file() []byte {
 	// The center sums a model while the file comes, and needs the shelves' blobs least.
 	index, blobs := l.head, append([][]byte{nil, nil}, l.blobs[:]...)
-	for _, sh := range l.shelves {
-		blobs = append(blobs, sh.directory)
+	old := l.format.Version == 2 // has each directory before its shelf's blobs
+	for r := 0; r < Ranges && !old; r++ {
+		blobs = append(blobs, l.shelves[r].directory)
 	}
 	for _, blob := range blobs[2:] {
 		index = reference(index, blob)
@@ -230,6 +231,9 @@ func (l *layout) file() []byte {
 		index, blobs = reference(binary.AppendUvarint(index, uint64(c.groups)), c.block), append(blobs, c.block)
 	}
 	for r, sh := range l.shelves {
+		if old {
+			index, blobs = reference(index, sh.directory), append(blobs, sh.directory)
+		}
 		if len(sh.directory) > 0 {
 			index = binary.AppendUvarint(binary.AppendUvarint(index, uint64(l.shelfRows[r])), uint64(len(sh.blobs)))
 			blobs = append(blobs, sh.blobs)

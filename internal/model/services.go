@@ -16,13 +16,16 @@ import (
 // and the blobs that it refers to. The range's Merger makes it whole.
 type shelf struct {
 	directory, blobs []byte
+	old              bool // of version 2
 }
 
 // add appends a service.
 func (sh *shelf) add(rows *names.Stored, attrs, symbols, stacks []byte) {
-	layout, body := values.Halves(attrs)
-	sh.directory = codec.AppendBytes(rows.Append(sh.directory), layout)
-	for _, blob := range [][]byte{body, symbols, stacks} {
+	if sh.directory = rows.Append(sh.directory); !sh.old {
+		layout, body := values.Halves(attrs)
+		sh.directory, attrs = codec.AppendBytes(sh.directory, layout), body
+	}
+	for _, blob := range [][]byte{attrs, symbols, stacks} {
 		sh.directory = put(sh.directory, &sh.blobs, blob)
 	}
 }

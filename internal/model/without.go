@@ -18,10 +18,10 @@ import (
 
 // Without returns a file with placeholders for the values of some keys, wherever it has them: as attributes, in rows, and as
 // profiles' versions. It loses its traits too, which are hashes of values. Rows, pieces and all counts stay as they are.
-// The result is nil if the file has no such value, or is of version 2.
+// The result is nil if the file has no such value.
 func Without(file []byte, keys []string) ([]byte, error) {
 	m, err := Open(file)
-	if err != nil || m.old {
+	if err != nil {
 		return nil, err
 	}
 	s := scrubber{Model: m, keys: keys, callers: map[values.Caller]values.Caller{}}
@@ -133,17 +133,12 @@ func (s *scrubber) scrubShelf(r int, sizes *[2]int) (sh shelf, _ error) {
 	if err != nil || len(old.services) == 0 {
 		return sh, err
 	}
-	var list []string
-	var counted []*values.Counted
-	for _, service := range old.services {
-		table, err := service.decodeValues()
-		if err != nil {
-			return sh, err
-		}
-		list, counted = append(list, service.Name), append(counted, table.(*values.Table).Without(s.keys, s.callers))
+	attrs, err := s.scrubValues(old.services)
+	if err != nil {
+		return sh, err
 	}
-	attrs := values.Encode(counted)
-	sh.directory = put(codec.AppendBytes(nil, text.Append(nil, list)), &sh.blobs, attrs.Words)
+	sh.old = s.old
+	sh.directory = put(codec.AppendBytes(nil, old.nameBlob), &sh.blobs, attrs.Words)
 	sizes[ofAttrs] += len(attrs.Words)
 	for i, service := range old.services {
 		symbols, err := s.load(service.symbolBlob)
@@ -154,6 +149,30 @@ func (s *scrubber) scrubShelf(r int, sizes *[2]int) (sh shelf, _ error) {
 		sizes[ofAttrs], sizes[ofStacks] = sizes[ofAttrs]+len(attrs.Blocks[i]), sizes[ofStacks]+len(symbols)+len(s.profiles[service])
 	}
 	return sh, nil
+}
+
+// scrubValues returns the values of a shelf's services. Nothing writes the blocks of version 2, but they only number its words.
+func (s *scrubber) scrubValues(services []*Service) (attrs values.Encoded, _ error) {
+	if s.old {
+		words, err := services[0].words()
+		if err != nil {
+			return attrs, err
+		}
+		attrs.Words, attrs.Blocks = text.Append(nil, words.Without(s.keys)), make([][]byte, len(services))
+		for i := 0; i < len(services) && err == nil; i++ {
+			attrs.Blocks[i], err = s.load(services[i].attrBlob)
+		}
+		return attrs, err
+	}
+	var counted []*values.Counted
+	for _, service := range services {
+		table, err := service.decodeValues()
+		if err != nil {
+			return attrs, err
+		}
+		counted = append(counted, table.(*values.Table).Without(s.keys, s.callers))
+	}
+	return values.Encode(counted), nil
 }
 
 func (s *scrubber) chunksWithoutTraits() (all []chunkBody, _ error) {

@@ -1,6 +1,7 @@
 package model_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"tracefold/internal/model/regen"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/model/values"
+	"tracefold/internal/span"
 	"tracefold/internal/tools/workload"
 )
 
@@ -107,5 +109,65 @@ func TestAModelOfTheLastReleaseLosesAKeyToo(t *testing.T) {
 	maps.DeleteFunc(got, func(k [2]string, _ uint64) bool { return k[0] == "tracefold.dropped.1" })
 	if !maps.Equal(got, want) {
 		t.Errorf("%d counts differ from the %d of the other keys", len(got), len(want))
+	}
+}
+
+// tally counts a model's values as they are stored, and its profiles' samples by version.
+func tally(t *testing.T, file []byte) map[[2]string]float64 {
+	t.Helper()
+	counts, services := map[[2]string]float64{}, map[string]bool{}
+	m, err := model.Open(file)
+	if err == nil {
+		err = errors.Join(m.DecodeDetails(), m.Sums(func(s model.Sum) { services[s.Op.Service] = true }))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for service := range services {
+		r, _, err := m.Values(service)
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.Tally(func(row int, status span.Status, p *span.Pair, _ bool, spans float64) {
+			if p != nil {
+				counts[[2]string{p.Key, fmt.Sprint(service, row, status, values.Text(p))}] += spans
+			}
+		})
+	}
+	if err := m.Profiles("", func(_ string, _ time.Time, s *stacks.Series) {
+		if counts[[2]string{"samples"}] += float64(s.Samples); s.Version != "" {
+			counts[[2]string{"service.version", s.Version}] += float64(s.Samples)
+		}
+	}); err != nil {
+		t.Fatal(err)
+	}
+	return counts
+}
+
+// Such a model's values are dealt by chance, so the regenerated ones cannot be compared.
+func TestAModelOfVersion2LosesAKeyToo(t *testing.T) {
+	file, err := os.ReadFile("../../test/testdata/frozen/file.model")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, key := range []string{"tenant.id", "enduser.id", "http.response.status_code", "k8s.pod.name", "service.version"} {
+		without, err := model.Without(file, []string{key})
+		if without == nil || err != nil {
+			t.Fatalf("%s stays; error: %v", key, err)
+		}
+		want, got := tally(t, file), tally(t, without)
+		maps.DeleteFunc(want, func(k [2]string, _ float64) bool { return k[0] == key })
+		maps.DeleteFunc(got, func(k [2]string, _ float64) bool {
+			return k[0] == "tracefold.dropped.1" || k[1] == "[tracefold: dropped]"
+		})
+		if !maps.Equal(got, want) {
+			t.Errorf("without %s, %d counts differ from the %d of the other keys", key, len(got), len(want))
+		}
+		after := census(t, without)
+		for k, n := range census(t, file) {
+			if k[0] == "spans" && after[k] != n {
+				t.Errorf("without %s, %d spans are regenerated in place of %d", key, after[k], n)
+			}
+		}
 	}
 }

@@ -202,6 +202,9 @@ func (c *column) changes(k int, changed bool) entropy.Column {
 // Append appends the rows for ReadStored.
 func (s *Stored) Append(dst []byte) []byte {
 	dst = append(binary.AppendUvarint(codec.AppendBytes(dst, s.Names), uint64(s.Ops)), s.kinds...)
+	if s.old {
+		return dst
+	}
 	return codec.AppendBytes(binary.AppendUvarint(codec.AppendBytes(dst, s.Values), uint64(s.Rows-s.Ops)), s.block)
 }
 

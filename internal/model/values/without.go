@@ -30,6 +30,36 @@ func (w *Words) Has(keys []string) bool {
 	})
 }
 
+// placeholder returns the remainder that stands for a pair with one of some keys, or nil if it has none.
+func placeholder(p *span.Pair, keys []string) *span.Pair {
+	switch at := dropped(p, keys); {
+	case at < 0:
+		return nil
+	case Tag{Key: keys[at]}.names(p.Key):
+		return span.NewOpaquePair(fmt.Sprint("tracefold.dropped.", at+1), span.TypeString)
+	}
+	return span.NewOpaquePair(p.Key, p.Type)
+}
+
+// Without returns the words with placeholders for some keys and their values. Each keeps its number,
+// and only a remainder becomes one, since a block of version 2 is read differently after that.
+func (w *Words) Without(keys []string) []string {
+	words := slices.Clone(w.words)
+	for i := range words {
+		p := w.Pair(i)
+		if p == nil {
+			continue
+		}
+		if blank := placeholder(p, keys); blank != nil {
+			if !p.Opaque {
+				blank = span.NewPair(blank.Key, span.TypeString, fmt.Sprintf("[tracefold: dropped %07d]", i))
+			}
+			words[i] = string(appendWord(nil, blank))
+		}
+	}
+	return words
+}
+
 // Without uses the table up, and returns it with placeholders for some keys and their values. callers has those that have changed.
 func (t *Table) Without(keys []string, callers map[Caller]Caller) *Counted {
 	c := &Counted{}
@@ -37,12 +67,7 @@ func (t *Table) Without(keys []string, callers map[Caller]Caller) *Counted {
 		return c
 	}
 	for _, p := range t.pairs {
-		if at := dropped(p, keys); at >= 0 && (Tag{Key: keys[at]}).names(p.Key) {
-			p = span.NewOpaquePair(fmt.Sprint("tracefold.dropped.", at+1), span.TypeString)
-		} else if at >= 0 {
-			p = span.NewOpaquePair(p.Key, p.Type)
-		}
-		c.words = append(c.words, string(appendWord(nil, p)))
+		c.words = append(c.words, string(appendWord(nil, cmp.Or(placeholder(p, keys), p))))
 	}
 	before := slices.Clone(t.classes)
 	for i := range t.classes {
