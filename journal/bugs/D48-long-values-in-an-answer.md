@@ -12,4 +12,4 @@
 
 **Cost.** Such traces are left out sooner, with a warning. `export` streams them.
 
-**Tests.** `TestLongValuesCountAsMemoryForEachSpanOfAnAnswer` in `internal/center/query`, which failed before.
+**Tests.** `TestLongValuesCountAsMemoryForEachSpanOfAnAnswer` in `internal/center/query`, which fails with the fix undone, in both the search and the look-up.

@@ -34,4 +34,4 @@ It costs a look-up for each trace of a request, in a table of up to 86,000 ids w
 At first the later spans came with a note for good, as only the search counted as coverage, and a recall that finds nothing new is not stored.
 It must end at some age, and a node forgets the ids when it restarts. Work that only such a node gets, or that comes after the 15 minutes, still leaves no sign.
 
-**Tests.** `TestAnExemplarHasMuchLaterWorkOrSaysSo` shows what is left, and is expected to fail. For the fix, the rest of `later_test.go`, `internal/span/exact/whole_test.go`, and `TestFilesDeletedUnderARunningRingLeaveALapse` in `internal/edge/ring`. Each failed without the fix.
+**Tests.** `TestAnExemplarHasMuchLaterWorkOrSaysSo` and `TestAnExemplarHasWorkThatOnlyARestartedNodeGotOrSaysSo` show what is left, and are expected to fail. For the fix, the rest of `later_test.go`, `internal/span/exact/whole_test.go`, and `TestFilesDeletedUnderARunningRingLeaveALapse` in `internal/edge/ring`. Each failed without the fix.

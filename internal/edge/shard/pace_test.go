@@ -74,12 +74,14 @@ func TestOverloadIsTakenAtTheSpeedOfTheShard(t *testing.T) {
 	for _, times := range []int64{2, 10} {
 		synctest.Test(t, func(t *testing.T) {
 			r := newPacedRegion(0)
-			if _, least := r.run(500, times*capacity, capacity); least < 0.75*capacity {
-				t.Errorf("at %d times the capacity, one second took only %d", times, least)
+			if _, least := r.run(500, times*capacity, capacity); least < 0.75*capacity || r.backlog.cuts > 13*int(times) {
+				t.Errorf("at %d times the capacity, one second took only %d, and it was %d cuts behind", times, least, r.backlog.cuts)
 			}
-			mean, least := r.run(120, times*capacity, capacity)
-			if lag := r.backlog.cuts; mean < 0.95*capacity || least < 0.8*capacity || lag > 20 {
-				t.Errorf("at %d times the capacity: a mean of %d, a least of %d, and %d cuts behind", times, mean, least, lag)
+			for range 40 {
+				mean, least := r.run(120, times*capacity, capacity)
+				if lag := r.backlog.cuts; mean < 0.95*capacity || least < 0.8*capacity || lag > 20 {
+					t.Fatalf("at %d times the capacity: a mean of %d, a least of %d, and %d cuts behind", times, mean, least, lag)
+				}
 			}
 			if _, least := r.run(20, capacity/2, capacity); least < capacity/2 || r.limit != 0 {
 				t.Errorf("after the load fell, a second took %d, and the limit is %d", least, r.limit)

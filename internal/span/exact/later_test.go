@@ -24,8 +24,10 @@ func TestAnExemplarHasWorkThatEndedAfterItWasFetched(t *testing.T) {
 		w.fetchedExemplar(id)
 		for i, region := range []string{"r2", "r1", "r2"} {
 			w.send(region, "mail", exacttest.Span{Trace: id, ID: uint64(2 + i), Parent: 1, End: time.Now()})
-			time.Sleep(4 * time.Minute)
-			w.wantStored(id, 1, 1)
+			for range 2 {
+				time.Sleep(2 * time.Minute)
+				w.wantStored(id, 1, 1)
+			}
 		}
 	})
 }
@@ -75,6 +77,19 @@ func TestAnExemplarHasMuchLaterWorkOrSaysSo(t *testing.T) {
 		w.fetchedExemplar(id)
 		time.Sleep(20 * time.Minute)
 		w.send("r2", "mail", exacttest.Span{Trace: id, ID: 2, Parent: 1, End: time.Now()})
+		time.Sleep(2 * time.Minute)
+		w.stored([]span.TraceID{id}) // its judge demands the span or a note
+	})
+}
+
+func TestAnExemplarHasWorkThatOnlyARestartedNodeGotOrSaysSo(t *testing.T) {
+	testenv.KnownBug(t, "G7")
+	withoutSample(t, func(w *world, id span.TraceID) {
+		w.sendTo("r2-1", ptrace.SpanKindServer, exacttest.Span{Trace: w.randomID(), ID: 1, End: time.Now()}) // so that it has a ring
+		w.fetchedExemplar(id)
+		w.restart(w.regions["r2"], "r2-1")
+		time.Sleep(2 * time.Minute)
+		w.sendTo("r2-1", ptrace.SpanKindServer, exacttest.Span{Trace: id, ID: 2, Parent: 1, End: time.Now()})
 		time.Sleep(2 * time.Minute)
 		w.stored([]span.TraceID{id}) // its judge demands the span or a note
 	})

@@ -183,13 +183,20 @@ func TestALostRingIsRememberedThroughRestarts(t *testing.T) {
 
 func TestAnExemplarWithoutItsConsumerSaysSo(t *testing.T) {
 	withoutSample(t, func(w *world, late span.TraceID) {
-		prompt := w.randomID()
-		for _, id := range []span.TraceID{late, prompt} {
+		prompt, followed := w.randomID(), w.randomID()
+		for _, id := range []span.TraceID{late, prompt, followed} {
 			w.sendTo("r1-0", ptrace.SpanKindProducer, exacttest.Span{Trace: id, ID: 1, End: time.Now()})
 			w.failed("r1", id)
 		}
 		w.sendTo("r2-0", ptrace.SpanKindConsumer, exacttest.Span{Trace: prompt, ID: 2, Parent: 1, End: time.Now()})
-		time.Sleep(2*time.Minute + exact.FollowFor)
+		time.Sleep(2 * time.Minute)
+		w.wantStored(followed, 1, 0)
+		w.sendTo("r2-0", ptrace.SpanKindConsumer, exacttest.Span{Trace: followed, ID: 2, Parent: 1, End: time.Now()})
+		w.wantStored(followed, 0, 0)
+		time.Sleep(exact.Lag + time.Second)
+		w.stored([]span.TraceID{followed}) // its judge demands the span or a note
+		time.Sleep(exact.FollowFor)
+		w.wantStored(followed, 1, 1)
 		w.sendTo("r2-0", ptrace.SpanKindConsumer, exacttest.Span{Trace: late, ID: 2, Parent: 1, End: time.Now()})
 		time.Sleep(exact.Lag + time.Second)
 		w.wantStored(prompt, 1, 1)
