@@ -15,6 +15,7 @@ def arguments(doc):
     p.add_argument("--audit", required=True, type=os.path.abspath, help="the binary of test/audit/cmd")
     p.add_argument("--cores", required=True, nargs="+", help="each edge's cores, such as 0,1 2,3 4,5")
     p.add_argument("--out", required=True, type=os.path.abspath, help="a new folder for logs and records")
+    p.add_argument("--in-memory", type=int, default=0, help="how many edges have their disk in memory, if the machine's own is too small or slow for all")
     args = p.parse_args()
     if not os.environ.get("IN_DRILL"):
         os.execvpe("unshare", ["unshare", "-nm", sys.executable, "-u", *sys.argv], dict(os.environ, IN_DRILL="1"))
@@ -64,10 +65,10 @@ class Host:
 
 
 class Node(Host):
-    def __init__(self, site, name, ip, role, prefix, disk):
+    def __init__(self, site, name, ip, role, prefix, disk, in_memory=False):
         super().__init__(site, name, ip)
         self.role, self.prefix, self.disk, self.dir = role, prefix, disk, f"{site.out}/site/{name}"
-        self.data, self.image = self.dir + "/data", f"{site.out}/disks/{name}"
+        self.data, self.image = self.dir + "/data", f"{site.out}/{'memory' if in_memory else 'disks'}/{name}"
         self.url = f"http://{ip}:{4318 if role == 'edge' else 7400}"
         os.mkdir(self.data)
         self.format()
@@ -121,6 +122,8 @@ class Site:
         shutil.rmtree(self.out + "/disks")
 
     def start(self, centers, disk):
+        os.mkdir(self.out + "/memory")
+        sh("mount", "-t", "tmpfs", "tmpfs", self.out + "/memory")  # goes with this process's mount namespace
         sh("sysctl", "net.ipv4.ip_forward=1", "net.ipv4.conf.all.rp_filter=0", "net.ipv4.conf.default.rp_filter=0")
         tun = os.open("/dev/net/tun", os.O_RDWR)
         fcntl.ioctl(tun, 0x400454CA, struct.pack("16sH", b"wan", 0x1001))  # TUNSETIFF: bare IP packets
@@ -133,7 +136,7 @@ class Site:
            "--center", ",".join(centers), "--region", "r1=" + ",".join(edges))
         self.senders = Host(self, "senders", SENDERS + ".1")
         self.centers = [Node(self, f"center-{i + 1}", ip, "center", ["env", "GOMAXPROCS=4"], 16 << 30) for i, ip in enumerate(centers)]
-        self.edges = [Node(self, f"r1-edge-{i + 1}", ip, "edge", ["taskset", "-c", self.args.cores[i]], disk) for i, ip in enumerate(edges)]
+        self.edges = [Node(self, f"r1-edge-{i + 1}", ip, "edge", ["taskset", "-c", self.args.cores[i]], disk, i < self.args.in_memory) for i, ip in enumerate(edges)]
         for _ in range(90):
             time.sleep(1)
             if all(self.get(n, "/readyz") is not None for n in self.edges + self.centers):
