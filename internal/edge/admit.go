@@ -84,7 +84,12 @@ func (e *Edge) Admit(t *intake.Ticket) error {
 	if t.Refusal = a.lacksDisk(); t.Refusal == nil && !a.quota.admit(t, last.LimitOf(e.env.Config.Name)) {
 		t.Refusal = errBehind
 	}
-	if t.Refusal != nil && last.Limit > 0 && (snap.HorizonWaits() || !e.resends.affordable()) {
+	if t.Refusal == nil && last.Pace.Paused {
+		t.Refusal = errTooFast
+	}
+	// Intake outranks the shards and the merge, whose commit is what frees the disk.
+	coresNeeded := last.Limit > 0 || snap.State != nil && e.schedule.Seals(last.Time, snap.State.Next)
+	if t.Refusal != nil && (last.Limit > 0 && snap.HorizonWaits() || coresNeeded && !e.resends.affordable()) {
 		e.Refused()
 		return t.Refusal
 	}

@@ -18,7 +18,7 @@ import (
 // Fingerprints must expire while a region refuses data, or they would fill its disks for good. A sender that missed
 // an answer must not be kept waiting until its own have gone. So a node that refuses takes resends all the same.
 const (
-	// siftSpans is how many spans a second, for each core, a node reads past its quota. That is about a tenth of a core.
+	// siftSpans is how many spans a second, for each core, a node reads only to find resends, while its cores are needed. That is about a tenth of a core.
 	siftSpans = 10_000
 	// A request and a profile cost about as much as so many spans.
 	requestSpans, profileSpans = 20, 500

@@ -16,10 +16,17 @@ In the test, each window is now committed 19 to 26 s after its seal. And a node 
 
 A death while the leader checks a finished model no longer undoes that either: new owners wait for the commit.
 
+A leader whose disk is short decodes each model before the commit, which took up to 18 s at full load. Two finished models were lost to deaths in that time. Once a commit is 20 s late it now
+leaves that to the center, if the center keeps up. The cost is that its segments stay until the center has confirmed the model. [D51](D51-refusing-starves-the-commit.md) kept a region behind too, and [D47](D47-segments-count-twice.md) still does.
+
 **What is left.** Some node must live through one replay, and the leader through one merge. A node that is short of disk or memory makes no checkpoint.
-The first death after a seal still costs a replay, and a commit that evens out the tenures throws away what they had read ahead. So data passes three minutes while faults go on at full load, and [the plan of 32 faults](../drills.md) fails.
+The first death after a seal still costs a replay. A region with little to spare reads that backlog, and what its senders have queued, only slowly.
+So data passes three minutes while faults go on at full load, and stays so for over 180 s. [The plan of 32 faults](../drills.md) has not passed.
 
 **What we tried.** Once a commit was 20 s late, all orphaned partitions went to the node that had the most, so that fewer deaths would matter. The test of six edges then passed, with a commit every 54 to 135 s.
 But its shards read a cut in the same time whatever their share. With time by share, as on real cores, nothing was committed, and the rule would lengthen the replay after two ordinary faults. We did not keep it.
 
-**Tests.** None shows what is left, but `test/drills/plan.py`, which is too long for CI. `TestADeathDoesNotUndoAModelThatIsMade` is in `internal/edge/leader`. In `test/sim`: `TestEdgesThatAreKilledInTurnStopNoCommit`, which failed before and now also holds data to three minutes after each kill, `TestACheckpointThatCannotBeReadIsReplayed`, `TestCheckpointsAreMadeThoughEtcdFailsAtFirst` and `TestEdgesThatKeepCrashingDoNotStopCommits`.
+We had blamed the evening out of tenures at each commit. But that keeps every tenure unless the number of live nodes has changed.
+By arithmetic a new tenure reads 80 s of data up to the next seal, and a node that keeps half a share more reads the like of 90. So we left it.
+
+**Tests.** `TestARegionWithLittleToSpareRecoversFromKillsInTurn` in `test/sim` shows what is left, and is expected to fail. `TestADeathDoesNotUndoAModelThatIsMade` is in `internal/edge/leader`. In `test/sim`: `TestEdgesThatAreKilledInTurnStopNoCommit`, which failed before and now also holds data to three minutes after each kill, `TestALateCommitLeavesTheDecodingToTheCenterThoughDisksAreShort`, `TestACheckpointThatCannotBeReadIsReplayed`, `TestCheckpointsAreMadeThoughEtcdFailsAtFirst` and `TestEdgesThatKeepCrashingDoNotStopCommits`.

@@ -12,6 +12,7 @@ import (
 	"tracefold/internal/edge/leader"
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/store"
+	"tracefold/internal/testenv"
 )
 
 // Each start of two edges ends before a replay could.
@@ -64,6 +65,26 @@ func TestEdgesThatAreKilledInTurnStopNoCommit(t *testing.T) {
 		w.settle()
 		if left := w.records().Checkpoints; len(left) > 0 {
 			w.t.Errorf("%+v outlasted its window", left[0])
+		}
+	})
+}
+
+// The shards can read 1.2 times what the senders offer, so each replay leaves a backlog that takes minutes to read.
+func TestARegionWithLittleToSpareRecoversFromKillsInTurn(t *testing.T) {
+	t.Parallel()
+	testenv.KnownBug(t, "D15")
+	offered := offeredBytes(t, 63)
+	simulateNow(t, 63, 6, func(c *config.Node) { minuteWindows(c); c.ShardRate = config.Bytes(1.2 * offered) }, func(w *world) {
+		time.Sleep(4 * time.Minute)
+		w.requireFresh(3*time.Minute - w.cfg.Window)
+		w.killInTurn(12, func() {})
+		time.Sleep(180 * time.Second)
+		for range 12 {
+			w.requireFresh(3*time.Minute - w.cfg.Window)
+			if why := w.edges[0].edge.Load().Status().Pushback; why != "" {
+				w.t.Fatal(why)
+			}
+			time.Sleep(5 * time.Second)
 		}
 	})
 }

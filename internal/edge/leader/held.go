@@ -27,17 +27,25 @@ const holdFor = 2
 const readSpooled = 5 * time.Second
 
 // checkAndHold checks a new model, and returns what its commit must hold: of earlier
-// windows, and whether of this one. It holds nothing that it cannot use, or on a disk that is short.
+// windows, and whether of this one. It holds nothing that it cannot use.
 func (l *leader) checkAndHold(ctx context.Context, st *cut.State, merges *merge.Merges, w spool.Window, results []shard.Result) (earlier []cut.Held, holds bool, err error) {
 	if earlier, err = l.stillHeld(ctx, st, merges); err != nil {
 		return nil, false, err
 	}
 	resumed := slices.ContainsFunc(results, func(r shard.Result) bool { return len(r.Resumed) > 0 })
 	depth := model.Whole // this check adds to the data's age
-	if holds = w.Taken != (model.Totals{}) && !resumed && (st.Plain == nil || !st.Plain.Whole) && !l.DiskShort(); holds {
+	if holds = w.Taken != (model.Totals{}) && !resumed && (st.Plain == nil || !st.Plain.Whole) && l.leavesToCenter(st.Next); holds {
 		depth = model.Shallow
 	}
 	return earlier, holds, merges.Check(ctx, w.Model, w.Taken, depth)
+}
+
+// leavesToCenter reports whether a window's segments may stay until the center has decoded its model. A disk that is short needs
+// them gone. But once commits are late they fill it faster by waiting for the leader's decoding, which a death would undo too.
+func (l *leader) leavesToCenter(window int64) bool {
+	_, unconfirmed := l.Spool.Usage()
+	late := l.Schedule.Seals(l.View.Current().Last().Time-int64(l.Schedule.Window/3), window)
+	return !l.DiskShort() || late && unconfirmed < holdFor
 }
 
 // held returns the raw data of the commit's model.
