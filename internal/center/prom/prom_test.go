@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,7 +36,7 @@ type center struct {
 	t     testing.TB
 	url   string
 	epoch time.Time
-	ids   uint64
+	ids   atomic.Uint64
 }
 
 func newCenter(t testing.TB, cfg prom.Config) *center {
@@ -58,8 +59,7 @@ func (c *center) at(minute int) time.Time { return c.epoch.Add(time.Duration(min
 // calls returns n calls in the window that starts at a minute.
 func (c *center) calls(minute, n int, operation string, status span.Status) (traces []querytest.Trace) {
 	for range n {
-		c.ids++
-		traces = append(traces, querytest.Call(c.ids, operation, c.at(minute).Add(30*time.Second), 10*time.Millisecond, status))
+		traces = append(traces, querytest.Call(c.ids.Add(1), operation, c.at(minute).Add(30*time.Second), 10*time.Millisecond, status))
 	}
 	return traces
 }
@@ -441,8 +441,7 @@ func TestFieldCase19EdgesOfAnyKindAndToPeersWithoutSpans(t *testing.T) {
 	var traces []querytest.Trace
 	add := func(id, parent uint64, service, name string, kind span.Kind, status span.Status, pair ...string) {
 		if parent == 0 {
-			c.ids++
-			traces = append(traces, querytest.Trace{ID: span.TraceID{byte(c.ids)}})
+			traces = append(traces, querytest.Trace{ID: span.TraceID{byte(c.ids.Add(1))}})
 		}
 		s := span.Span{ID: id, Parent: parent, Start: c.at(0).UnixNano(), End: c.at(0).UnixNano() + 1e6,
 			Op: span.NewOp(service, name, kind), Status: status, Resource: span.NewResource(nil)}

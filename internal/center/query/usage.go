@@ -100,8 +100,10 @@ func shownBytes(t *regen.Trace) (bytes int64) {
 		for _, a := range sp.Attrs {
 			text += len(a.Key) + len(a.Value)
 		}
-		for _, p := range sp.Resource.Attrs {
-			text += len(p.Key) + len(p.Value)
+		if sp.Resource != nil {
+			for _, p := range sp.Resource.Attrs {
+				text += len(p.Key) + len(p.Value)
+			}
 		}
 		bytes += max(usual, copies*int64(text))
 	}
