@@ -12,4 +12,6 @@
 
 **Cost.** Such traces are left out sooner, with a warning. `export` streams them.
 
+**What went wrong.** The first version read each span's resource, and panicked in the UI's searches that deal no values. `TestEachRareValueIsFoundOrSaidToBeUnknown` caught it in the full run.
+
 **Tests.** `TestLongValuesCountAsMemoryForEachSpanOfAnAnswer` in `internal/center/query`, which fails with the fix undone, in both the search and the look-up.

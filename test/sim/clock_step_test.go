@@ -89,8 +89,8 @@ func TestAClockStepThatTheCenterDeniesIsNotFollowed(t *testing.T) {
 		if windows := w.windowsNow(); marked(windows[1:], "") > 0 {
 			w.t.Error(windows)
 		}
-		w.cutLink()
 		crashAll(w.edges...)
+		w.cutLink() // only now, as a crash heals a machine's links
 		time.Sleep(10 * time.Second)
 		for _, m := range w.edges {
 			m.start()
@@ -181,4 +181,47 @@ func TestUndoingAStepBackRefusesNothing(t *testing.T) {
 			}
 		}
 	})
+}
+
+// After a restart, nothing in the region tells clocks that are still ahead from ones that were put right.
+func TestAnOutageIsMarkedThoughJumpedClocksWerePutRightInIt(t *testing.T) {
+	t.Parallel()
+	for _, jump := range []time.Duration{30 * time.Second, 90 * time.Second, time.Hour} {
+		t.Run(jump.String(), func(t *testing.T) {
+			simulate(t, 69, 3, nil, func(w *world) {
+				time.Sleep(40 * time.Second)
+				for _, m := range w.edges {
+					m.skew.Store(int64(jump))
+				}
+				time.Sleep(40 * time.Second)
+				crashAll(w.edges...)
+				w.cutLink()
+				off := time.Now()
+				time.Sleep(time.Minute)
+				on := time.Now()
+				for _, m := range w.edges {
+					m.skew.Store(0)
+					m.start()
+				}
+				time.Sleep(2 * time.Minute)
+				w.center.heal()
+				time.Sleep(time.Minute)
+				windows, down := w.windowsNow(), 0
+				length := windows[1].Start.Sub(windows[0].Start)
+				for _, each := range windows {
+					switch marked := each.marked("was down"); {
+					case each.Start.After(off) && each.Start.Add(length).Before(on):
+						if down++; !marked {
+							w.t.Errorf("down from %v to %v: %+v", off, on, each)
+						}
+					case marked && each.Start.After(on.Add(20*time.Second)):
+						w.t.Errorf("up from %v: %+v", on, each)
+					}
+				}
+				if down == 0 {
+					w.t.Error(windows)
+				}
+			})
+		})
+	}
 }

@@ -38,6 +38,9 @@ type Cut struct {
 	Ahead time.Duration `json:"ahead,omitempty"`
 	// Skew is how far the voters' clocks have jumped ahead, against the word of the center's. They are read less that.
 	Skew time.Duration `json:"skew,omitempty"`
+	// MaybeDown is the time until which the region may have been down, if the clocks were put right meanwhile
+	// and Skew is too large. Up has nothing before it. The center's clock ends that doubt.
+	MaybeDown int64 `json:"maybe_down,omitempty"`
 
 	Ranges []Range      `json:"ranges,omitempty"` // each writer's in the order written
 	Gone   []segment.ID `json:"gone,omitempty"`   // deleted since the cut before

@@ -102,7 +102,7 @@ func step(s state, obs observation) (state, action) {
 	}
 
 	c := nextCut(obs, now, steady, obs.refused-s.refused)
-	c.Skew = skew
+	recordSkew(obs, c, skew)
 	c.Pace = nextPace(obs, cmp.Or(obs.snap.Last(), new(cut.Cut)), c, obs.taken-s.taken)
 	if act.why = cutOff(obs, c); act.why != nil {
 		return enter(resigned), act
@@ -137,36 +137,6 @@ func (obs observation) clocks() (now int64, steady time.Duration, err error) {
 		err = fmt.Errorf("%w: %d of %d", errFewClocks, len(obs.voted), obs.voters)
 	}
 	return now, steady, err
-}
-
-// skew returns by how much the voters' clocks, which say now, are known to be ahead. From within the region
-// a jump looks just like a sleep of its machines, but the center's clock goes on through a sleep.
-func (obs observation) skew(now int64, steady time.Duration) time.Duration {
-	if obs.err != nil || obs.snap.Last() == nil {
-		return 0
-	}
-	last := obs.snap.Last()
-	unbroken := last.Time + int64(obs.sinceCut-last.Ahead) // the time, if none was skipped
-	jump, centerJump := time.Duration(now-unbroken), time.Duration(obs.center-unbroken)
-	heard, moved := obs.center != 0, (jump - last.Skew).Abs()
-	if heard && jump > Silence && moved > leastJump && centerJump.Abs() < moved/10 && steady != neverJumped && !obs.snap.Heard.IsZero() {
-		return jump
-	}
-	left := last.Skew
-	if jump < left-leastJump { // they went back, which no sleep does
-		left = jump
-	}
-	switch lead := time.Duration(now - obs.center); {
-	case !heard:
-	case lead < left/2: // the center agrees after all
-		left = lead
-	case left == last.Skew && lead < left-time.Second: // they are being slewed back
-		return left - min(left-lead, obs.sinceCut/2)
-	}
-	if left != last.Skew && left <= Silence {
-		return 0
-	}
-	return left
 }
 
 // doubtFor returns how long the clocks must have been steady, for the region's time to follow them to now.
