@@ -103,6 +103,7 @@ func New(cfg Config, sink Sink) *Server {
 // call is one request on its way through the server.
 type call struct {
 	lease
+	turn     *turn // while it is decoded
 	encoding Encoding
 	wire     []byte // the body as it came, or as plain protobuf if it was JSON or had attributes to drop
 	sent     int    // its size as it came
@@ -152,11 +153,11 @@ func (s *Server) take(ctx context.Context, c *call, in body, decode decoder) (er
 	if c.encoding, err = parseEncoding(in.encoding); err != nil {
 		return err
 	}
-	turn := s.spans
+	q := s.spans
 	if c.ticket = in.ticket; c.ticket.Profiles {
-		turn = s.profiles
+		q = s.profiles
 	}
-	if turn.tooLong() {
+	if q.tooLong() {
 		return s.noteBusy(errBusy)
 	}
 	if err := s.sink.Admit(&c.ticket); err != nil {
@@ -164,7 +165,11 @@ func (s *Server) take(ctx context.Context, c *call, in body, decode decoder) (er
 	}
 	var b *record.Batch
 	if err = c.whileReading(in.read, in.cutOff); err == nil {
-		err = turn.run(ctx, func() (err error) { b, err = c.decode(decode); return err })
+		err = q.run(ctx, func(t *turn) (err error) {
+			c.turn = t
+			b, err = c.decode(decode)
+			return err
+		})
 	}
 	if err == nil {
 		err = s.store(ctx, c, b)

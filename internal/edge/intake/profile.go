@@ -58,6 +58,9 @@ func (g *gathered) add(u upload) error {
 	case u.other:
 		return g.ignore()
 	}
+	if err := g.takeTurns(); err != nil {
+		return err
+	}
 	data := u.data
 	if isGzip(data) {
 		var err error
@@ -91,6 +94,24 @@ func (g *gathered) add(u upload) error {
 		Service: c.Service, Identity: xxh3.HashSeed(data, u.scope), End: cmp.Or(u.until, c.End, u.from), Body: c.Body,
 	})
 	return nil
+}
+
+// takeTurns lets other requests go first once this one's turn is over. What it has gathered is charged while it waits.
+func (g *gathered) takeTurns() error {
+	if !g.turn.isOver() {
+		return nil
+	}
+	held := g.spent.Held()
+	for _, p := range g.profiles {
+		held += len(p.Body)
+	}
+	if err := g.charge(held); err != nil {
+		return err
+	}
+	if err := g.turn.giveWay(); err != nil {
+		return err
+	}
+	return g.charge(-held)
 }
 
 // ignore passes over a profile of another type. SDKs send those of memory and locks to the

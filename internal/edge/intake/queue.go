@@ -12,6 +12,8 @@ const (
 	// longWait for a turn makes it the edge's fault if the sender gives up. One that hangs up sooner was not pushed back,
 	// as when a node that was paused or cut off finds hundreds of requests that were sent elsewhere long ago.
 	longWait = mostWait / 2
+	// longTurn is how long a request may keep its place, if it is made of parts. Its size does not say what they cost.
+	longTurn = mostWait / 8
 )
 
 // queue has a place for each request that is being decoded. That bounds the memory that is in use
@@ -30,24 +32,55 @@ func (q *queue) tooLong() bool {
 }
 
 // run calls fn in its turn.
-func (q *queue) run(ctx context.Context, fn func() error) error {
+func (q *queue) run(ctx context.Context, fn func(*turn) error) error {
+	t := &turn{queue: q, ctx: ctx}
+	if err := t.begin(); err != nil {
+		return err
+	}
+	defer t.end()
+	return fn(t)
+}
+
+// A turn is a request's hold on a place.
+type turn struct {
+	*queue
+	ctx   context.Context
+	since time.Time // zero while it has no place
+}
+
+func (t *turn) begin() error {
 	began := time.Now()
-	q.waiting.Add(1)
+	t.waiting.Add(1)
+	defer t.waiting.Add(-1)
 	select {
-	case q.places <- struct{}{}:
-		q.waiting.Add(-1)
-	case <-ctx.Done():
-		if q.waiting.Add(-1); time.Since(began) < longWait {
-			return unavailable.errorf("not stored: %v", ctx.Err())
+	case t.places <- struct{}{}:
+		t.since = time.Now()
+		return nil
+	case <-t.ctx.Done():
+		if time.Since(began) < longWait {
+			return unavailable.errorf("not stored: %v", t.ctx.Err())
 		}
 		return errBusy
 	}
-	began = time.Now()
-	defer func() {
-		usual := time.Duration(q.usual.Load())
-		most := min(16*usual+5*time.Millisecond, mostWait/8) // one pause of the process says little of the next request
-		q.usual.Add(int64(min(time.Since(began), most)-usual) / 64)
-		<-q.places
-	}()
-	return fn()
+}
+
+func (t *turn) end() {
+	if t.since.IsZero() {
+		return
+	}
+	usual := time.Duration(t.usual.Load())
+	most := min(16*usual+5*time.Millisecond, longTurn) // one pause of the process says little of the next request
+	t.usual.Add(int64(min(time.Since(t.since), most)-usual) / 64)
+	t.since = time.Time{}
+	<-t.places
+}
+
+func (t *turn) isOver() bool { return time.Since(t.since) > longTurn }
+
+// giveWay goes to the back of the queue. After an error the request has no place, and must stop.
+func (t *turn) giveWay() error {
+	if t.end(); t.ctx.Err() != nil {
+		return unavailable.errorf("not stored: %v", t.ctx.Err())
+	}
+	return t.begin()
 }

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tracefold/internal/model/stacks"
 	"tracefold/internal/span/record"
 )
 
@@ -60,7 +61,7 @@ func TestRequestsThatWereGivenUpLongAgoAreNoPushBack(t *testing.T) {
 		var all sync.WaitGroup
 		for range 500 {
 			all.Go(func() {
-				if err := q.run(ctx, func() error { time.Sleep(time.Millisecond); return nil }); errors.Is(err, errBusy) {
+				if err := q.run(ctx, func(*turn) error { time.Sleep(time.Millisecond); return nil }); errors.Is(err, errBusy) {
 					t.Error(err)
 				}
 			})
@@ -72,13 +73,63 @@ func TestRequestsThatWereGivenUpLongAgoAreNoPushBack(t *testing.T) {
 func TestAPauseDoesNotMakeTheQueueSeemLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := newQueue(1)
-		decode := func(d time.Duration) { _ = q.run(t.Context(), func() error { time.Sleep(d); return nil }) }
+		decode := func(d time.Duration) { _ = q.run(t.Context(), func(*turn) error { time.Sleep(d); return nil }) }
 		for range 500 {
 			decode(time.Millisecond)
 		}
 		decode(3 * time.Second)
 		if q.waiting.Store(1000); q.tooLong() {
 			t.Errorf("a second of requests is refused, as one is thought to take %v", time.Duration(q.usual.Load()))
+		}
+	})
+}
+
+func TestACostlyPushGivesWayAndEndsWithItsSender(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const each = 100 * time.Millisecond
+		sink := newMemorySink()
+		s := New(Config{}, sink)
+		s.profiles = newQueue(1)
+		push := func(patience time.Duration, profiles int) (time.Duration, error) {
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			defer cancel()
+			began, c := time.Now(), must(s.open(callBytes))
+			defer c.release()
+			err := s.take(ctx, c, body{ticket: Ticket{Profiles: true}, read: func() error { return nil }},
+				func(c *call, _ []byte) (*record.Batch, error) {
+					g := gathered{call: c}
+					for i := range profiles {
+						if err := g.add(upload{data: []byte("main;work 1"), scope: uint64(i), compact: func(data []byte, meta stacks.Meta) (stacks.Compacted, error) {
+							time.Sleep(each)
+							return stacks.ParseFolded(data, meta)
+						}}); err != nil {
+							return nil, err
+						}
+					}
+					return record.ProfileBatch(g.profiles...), nil
+				})
+			return time.Since(began), err
+		}
+		var all sync.WaitGroup
+		all.Go(func() {
+			if _, err := push(time.Hour, 300); err != nil {
+				t.Errorf("the patient sender: %v", err)
+			}
+		})
+		all.Go(func() {
+			if took, err := push(5*time.Second, 300); err == nil || took > 5*time.Second+longTurn+each {
+				t.Errorf("the sender left after 5 s, and its push ended after %v: %v", took, err)
+			}
+		})
+		for range 10 {
+			time.Sleep(time.Second)
+			if took, err := push(10*time.Second, 1); err != nil || took > 2*(longTurn+each)+each {
+				t.Errorf("an ordinary profile took %v: %v", took, err)
+			}
+		}
+		all.Wait()
+		if _, profiles := sink.drain(); len(profiles) != 310 || s.budget.used != 0 || len(s.profiles.places) != 0 {
+			t.Errorf("%d profiles are stored; %d bytes and %d places are held", len(profiles), s.budget.used, len(s.profiles.places))
 		}
 	})
 }

@@ -111,7 +111,9 @@ func (b *builder) addStack(frames []uint32, samples, nanos uint64) error {
 	}
 	var at uint32
 	for _, fn := range slices.Backward(frames) {
-		if at = b.child(at, fn); at == MaxStacks {
+		if next := int(at) + 1; next < len(b.vertices) && b.vertices[next].link == (link{at, fn}) {
+			at++ // a stack's new nodes lie in a row, so a deep one is followed without a look-up for each
+		} else if at = b.child(at, fn); at == MaxStacks {
 			return errTooManyNodes
 		}
 	}

@@ -20,7 +20,7 @@ func (s *Spent) dropperFor(drop, keep string) (_ *dropper, err error) {
 		return d, nil
 	}
 	drop, keep = strings.Clone(drop), strings.Clone(keep) // they outlive the profile
-	d := &dropper{verdicts: map[string]bool{}}
+	d, before := &dropper{verdicts: map[string]bool{}}, s.steps
 	if d.drop, err = s.compile(drop); err == nil && keep != "" {
 		d.keep, err = s.compile(keep)
 	}
@@ -31,6 +31,7 @@ func (s *Spent) dropperFor(drop, keep string) (_ *dropper, err error) {
 		s.droppers = map[[2]string]*dropper{}
 	}
 	s.droppers[[2]string{drop, keep}] = d
+	s.held += (s.steps - before) / stepsPerHeldByte
 	return d, nil
 }
 
@@ -44,6 +45,7 @@ func (p *parser) drops(name string) bool {
 	if !known {
 		bare := withoutArguments(strings.TrimPrefix(name, "."))
 		verdict = d.drop.matches(bare) && (d.keep == nil || !d.keep.matches(bare))
+		p.spent.held += len(name) + useBytes
 		if d.verdicts[strings.Clone(name)] = verdict; !p.spent.takeSteps(0) {
 			p.fail(errCostlyPattern)
 		}
@@ -100,6 +102,7 @@ const (
 	stepsPerByte        = 1 << 13 // a Unicode class has a short name and hundreds of ranges
 	stepsPerFoldedRange = 1 << 19 // to ignore case, each of a range's characters is looked up
 	stepsPerInstruction = 1 << 9
+	stepsPerHeldByte    = 8 // of the compiled pattern, at least
 )
 
 var ignoresCase = regexp.MustCompile(`\(\?[msU]*i`)

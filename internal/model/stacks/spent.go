@@ -24,8 +24,12 @@ var (
 // Spent is the work that a request's profiles have taken so far. The zero value is none.
 type Spent struct {
 	frames, nodes, text, steps int
+	held                       int                    // bytes, in droppers
 	droppers                   map[[2]string]*dropper // by drop_frames and keep_frames, which a request's profiles mostly share
 }
+
+// Held is about the bytes of memory that s keeps.
+func (s *Spent) Held() int { return s.held }
 
 // addStacks counts one pass over a profile's stacks.
 func (s *Spent) addStacks(frames, nodes int) error {
