@@ -2,6 +2,7 @@ package intake
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -27,5 +28,27 @@ func TestTheProfilesOfAPushShareItsLimits(t *testing.T) {
 	r := push(2)
 	if _, profiles := sink.drain(); r.code != http.StatusOK || len(profiles) != 2 {
 		t.Errorf("got %d and %d profiles", r.code, len(profiles))
+	}
+}
+
+func TestJSONPastALimitIsTooLarge(t *testing.T) {
+	many := func(format string) string {
+		var values []byte
+		for i := range 50_010 {
+			values = fmt.Appendf(values, format+",", i)
+		}
+		return `"arrayValue":{"values":[` + string(values) + `{}]}`
+	}
+	e := start(t, Config{}, newMemorySink())
+	for value, want := range map[string]int{
+		many(`{"doubleValue":"%de-20"}`):                                              http.StatusOK,
+		many(`{"intValue":"user-%d"}`):                                                http.StatusOK,
+		many(`{"intValue":"%d.5e100"}`):                                               http.StatusRequestEntityTooLarge,
+		strings.Repeat(`"arrayValue":{"values":[{`, 200) + strings.Repeat("}]}", 200): http.StatusRequestEntityTooLarge,
+	} {
+		r := e.post("/v1/traces", "application/json", []byte(`{"resourceSpans":[{"resource":{"attributes":[{"key":"a","value":{`+value+`}}]}}]}`))
+		if r.code != want {
+			t.Errorf("%.60s: got %d, %s", value, r.code, r.body)
+		}
 	}
 }

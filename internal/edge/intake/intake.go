@@ -242,7 +242,10 @@ func (s *Server) jsonTraces(c *call, body []byte) (*record.Batch, error) {
 		return nil, err
 	}
 	otlp, err := otlpfile.AppendProto(buf[:0], body)
-	if err != nil {
+	switch {
+	case otlpfile.PastLimit(err):
+		return nil, tooLarge.errorf("%v", err)
+	case err != nil:
 		return nil, malformed.errorf("%v", err)
 	}
 	c.free(body)

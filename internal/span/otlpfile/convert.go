@@ -23,6 +23,11 @@ const maxDepth = 200
 
 var errTooDeep error = cause{fmt.Errorf("the request is nested more than %d deep", maxDepth)}
 
+// PastLimit reports whether an error of AppendProto is for a request that is past a limit, and not known to be malformed.
+func PastLimit(err error) bool {
+	return errors.Is(err, errTooDeep) || errors.Is(err, errTooManyExtremes)
+}
+
 // AppendProto converts the body of an OTLP/HTTP JSON request to protobuf, which
 // is never longer. Several requests in one body, or an array of them, become one.
 func AppendProto(dst, body []byte) ([]byte, error) {
@@ -58,6 +63,9 @@ func toProto(object []byte, line int) ([]byte, error) {
 func explain(err error) error {
 	if inner, ok := errors.AsType[cause](err); ok {
 		err = inner
+	}
+	if PastLimit(err) {
+		return err
 	}
 	return fmt.Errorf("not an OTLP/JSON trace request: %.400s", strings.ToValidUTF8(err.Error(), "?")) // it may quote the input
 }

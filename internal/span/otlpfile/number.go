@@ -127,7 +127,15 @@ func cutExponent(text []byte) (mantissa []byte, exponent string) {
 // maxExtremes limits a request's distinct numbers with an exponent past 99. One can take as long to read as 20 kB of other JSON.
 const maxExtremes = 50_000
 
-var errTooManyExtremes = fmt.Errorf("the request has over %d different numbers with an exponent past 99; send smaller batches", maxExtremes)
+var errTooManyExtremes error = cause{fmt.Errorf("the request has over %d different numbers with an exponent past 99; send smaller batches", maxExtremes)}
+
+// isExtreme reports whether text begins with such a number, which ParseFloat works out before it looks at what follows.
+func isExtreme(text []byte) bool {
+	const digits = "0123456789_"
+	mantissa, exponent := cutExponent(text)
+	exponent = strings.TrimLeft(exponent, "+-0_")
+	return len(exponent)-len(strings.TrimLeft(exponent, digits)) > 2 && len(bytes.TrimLeft(mantissa, "+-."+digits)) == 0 && len(mantissa) > 0
+}
 
 type double struct {
 	bits  uint64
@@ -142,7 +150,7 @@ func (c *converter) double(text []byte) (bits uint64, ok bool) {
 	}
 	v, err := strconv.ParseFloat(string(text), 64)
 	d = double{math.Float64bits(v), err == nil}
-	if _, exponent := cutExponent(text); len(strings.TrimLeft(exponent, "+-0")) > 2 {
+	if isExtreme(text) {
 		if c.extremes == nil {
 			c.extremes = map[string]double{}
 		}

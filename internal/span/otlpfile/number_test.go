@@ -42,3 +42,11 @@ func TestNumbersWithLargeExponentsAreReadOnceAndLimited(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyNumbersCountForTheLimitOnExponents(t *testing.T) {
+	for text, want := range map[string]bool{"1e100": true, "-.5E-0300": true, "1.8e308x": true, "1e99": false, "user-1": false, "node1234": false, "e1234": false, "12e-abcd": false} {
+		if got := isExtreme([]byte(text)); got != want {
+			t.Errorf("%s: %v", text, got)
+		}
+	}
+}
