@@ -93,10 +93,23 @@ func TestAGuardLeavesAQuantileWithinItsBound(t *testing.T) {
 			`sum by (le) (rate(` + name + `_bucket[1m])) unless on () (sum(rate(` + name + `_bucket{le="1"}[1m])) > 0)`,
 			`sum by (le) (rate(` + name + `_bucket[1m])) and on () histogram_count(sum(rate(` + name + `[1m])))`,
 			`sum by (le) (rate(` + name + `_bucket[1m])) / on () group_left sum(rate(` + name + `_bucket{le="+Inf"}[1m]))`,
+			`sum by (le) (rate(` + name + `_bucket[1m])) * on () group_left () (sum(rate(` + name + `_bucket{le="250"}[1m])) > bool 0)`,
+			`(sum(rate(` + name + `_bucket{le="250"}[1m])) > bool 0) * on () group_right () sum by (le) (rate(` + name + `_bucket[1m]))`,
+			`sum by (le) (rate(` + name + `_bucket[1m])) / on () group_left () sum by (le) (rate(` + name + `_bucket{le="250"}[1m]))`,
+			`sum by (le) (rate(` + name + `_bucket[1m])) / scalar(sum(rate(` + name + `_bucket{le="250"}[1m])))`,
+			`sum by (le) (rate(` + name + `_bucket[1m])) / on () group_left () histogram_count(sum(rate(` + name + `[1m])))`,
+			`sum by (le) (rate(` + name + `_bucket{le=~"^.*$"}[1m]))`,
+			`sum by (le) (rate(` + name + `_bucket{le!~"none"}[1m]))`,
 		} {
 			if values, _ := s.graph("histogram_quantile(0.99, "+buckets+")", began); math.Abs(values[0]/104-1) > 0.011 {
 				t.Errorf("every span took 104 ms, and p99 of %s is %.1f", buckets, values[0])
 			}
+		}
+		const chosen = `sum by (le) (rate(` + name + `_bucket{le=~"1.*|.Inf"}[1m]))`
+		want, _ := s.graph("histogram_quantile(0.99, "+chosen+")", began)
+		got, _ := s.graph("histogram_quantile(0.99, sum by (le) (rate("+name+"_bucket[1m])) and "+chosen+")", began)
+		if got[0] != want[0] {
+			t.Errorf("p99 is %.1f of bounds that a selector chooses, and %.1f if a guard does", want[0], got[0])
 		}
 	})
 }

@@ -8,7 +8,7 @@
 
 **Cause.** The fix of H7 left the quantile to interpolation if any selector under it named `le` or read another kind of histogram, even one that supplies no bucket.
 
-**Fix.** Selectors after `and` and `unless` do not count, nor does one of the last bucket alone. A matcher that takes every bound chooses none.
+**Fix.** Selectors after `and` and `unless` do not count, nor does one of the last bucket alone. A matcher that takes every bound chooses none. [H23](H23-quantile-beside-other-buckets.md) replaced this rule.
 
 **Cost.** None.
 

@@ -42,8 +42,6 @@ type selector struct {
 	quantile *float64
 	// fine means that the engine takes a quantile of the series, so a classic histogram needs all our buckets.
 	fine bool
-	// guard means that the series only decide which others stay, as after "and".
-	guard bool
 	// positive means that the query drops zeros, so idle series need not be found.
 	positive bool
 
@@ -125,11 +123,7 @@ func (p *plan) rewrite(e *parser.Expr) {
 		p.rewrite(&n.Param)
 		p.rewrite(&n.Expr)
 	case *parser.BinaryExpr:
-		before := len(p.selectors)
 		p.rewrite(&n.RHS)
-		for _, s := range p.selectors[before:] {
-			s.guard = s.guard || n.Op == parser.LAND || n.Op == parser.LUNLESS
-		}
 		limit, ok := unwrap(n.RHS).(*parser.NumberLiteral)
 		if s := p.selector(&n.LHS); s == nil {
 			p.rewrite(&n.LHS)

@@ -3,9 +3,9 @@ package prom
 import (
 	"math"
 	"slices"
+	"strings"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
@@ -66,7 +66,7 @@ func (p *plan) quantile(e *parser.Expr, n *parser.Call) {
 		return
 	}
 	n.Args[0] = nearestRank(n.Args[0])
-	m := commonHistogram(p.selectors[before:])
+	m := commonHistogram(n.Args[1], p.selectors[before:])
 	if m == nil {
 		return
 	}
@@ -80,30 +80,69 @@ func (p *plan) quantile(e *parser.Expr, n *parser.Call) {
 	*e = bucketMiddle(n, &parser.NumberLiteral{Val: bounds}, &parser.NumberLiteral{Val: float64(m.unit)})
 }
 
-// commonHistogram returns one of the histograms that selectors read, if all have the same buckets and none chooses among them.
-// Guards do not count, nor does the last bucket alone, which is a total.
-func commonHistogram(selectors []*selector) (common *metric) {
-	for _, s := range selectors {
-		if s.guard || s.matchers.only(labelBound) == "+Inf" {
-			continue
-		}
-		for _, m := range s.metrics {
-			if m.measure != native && m.measure != classic {
+// commonHistogram returns one of the histograms that give e its buckets, if all have the same ones and no selector chooses among them.
+// The last bucket alone does not count, as it is a total.
+func commonHistogram(e parser.Expr, selectors []*selector) (common *metric) {
+	for _, form := range []measure{classic, native} {
+		nodes := bucketSources(e, form)
+		for _, s := range selectors {
+			if !slices.Contains(nodes, s.node) || s.quantile != nil || s.matchers.only(labelBound) == "+Inf" {
 				continue
 			}
-			if s.choosesBounds() || common != nil && (m.measure != common.measure || m.unit != common.unit) {
-				return nil
+			for _, m := range s.metrics {
+				if m.measure != form {
+					continue
+				}
+				if s.choosesBounds() || common != nil && (m.measure != common.measure || m.unit != common.unit) {
+					return nil
+				}
+				common = m
 			}
-			common = m
 		}
 	}
 	return common
 }
 
+// bucketSources returns the selectors whose buckets of one form would still be buckets in e's result. The others only scale or guard it.
+func bucketSources(e parser.Node, form measure) (found []*parser.VectorSelector) {
+	from := parser.Children(e)
+	switch n := e.(type) {
+	case *parser.VectorSelector:
+		return []*parser.VectorSelector{n}
+	case *parser.Call:
+		if n.Type() == parser.ValueTypeScalar || form == native && strings.HasPrefix(n.Func.Name, "histogram_") {
+			return nil
+		}
+	case *parser.AggregateExpr:
+		keepsLabels := slices.Contains([]parser.ItemType{parser.TOPK, parser.BOTTOMK, parser.LIMITK, parser.LIMIT_RATIO}, n.Op)
+		if form == classic && !keepsLabels && slices.Contains(n.Grouping, labelBound) == n.Without {
+			return nil
+		}
+	case *parser.BinaryExpr:
+		m := n.VectorMatching
+		unmatched := form == classic && m != nil && slices.Contains(m.MatchingLabels, labelBound) != m.On && !slices.Contains(m.Include, labelBound)
+		guard := n.Op == parser.LAND || n.Op == parser.LUNLESS // one that matches on the bound chooses buckets
+		switch {
+		case guard && (form == native || unmatched), unmatched && m.Card == parser.CardManyToOne:
+			from = from[:1]
+		case unmatched && m.Card == parser.CardOneToMany:
+			from = from[1:]
+		case unmatched && m.Card == parser.CardOneToOne:
+			return nil
+		}
+	}
+	for _, child := range from {
+		found = append(found, bucketSources(child, form)...)
+	}
+	return found
+}
+
 // choosesBounds reports whether the selector leaves out some of a classic histogram's buckets.
 func (s *selector) choosesBounds() bool {
-	return slices.ContainsFunc(s.matchers.of(labelBound), func(m *labels.Matcher) bool {
-		return !slices.Contains([]string{`le!=""`, `le=~".*"`, `le=~".+"`}, m.String())
+	allows := s.matchers.test(labelBound)
+	leftOut := func(b bound) bool { return !allows(b.label) }
+	return allows != nil && slices.ContainsFunc(s.metrics, func(m *metric) bool {
+		return m.measure == classic && (slices.ContainsFunc(classicBounds[m.unit], leftOut) || slices.ContainsFunc(fineBounds[m.unit], leftOut))
 	})
 }
 
