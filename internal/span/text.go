@@ -26,6 +26,17 @@ func Shorten(s string, limit int) string {
 	return strings.ToValidUTF8(text[:min(len(text), limit-len(suffix))], "") + suffix
 }
 
+// MaxKeyBytes is the longest key of an attribute that is kept whole. ScopePrefix does not count.
+const MaxKeyBytes = 256
+
+// KeyLimit is the limit that a key is shortened to.
+func KeyLimit[T string | []byte](key T) int {
+	if len(key) > MaxKeyBytes && string(key[:len(ScopePrefix)]) == ScopePrefix {
+		return len(ScopePrefix) + MaxKeyBytes
+	}
+	return MaxKeyBytes
+}
+
 // Text returns the value as a label shows it. An array's elements are joined by commas.
 // Maps, bytes and opaque values have no text.
 func (p *Pair) Text() string { return p.textUpTo(math.MaxInt) }

@@ -46,3 +46,21 @@ func TestASearchFindsTheAttributesOfAScope(t *testing.T) {
 		t.Errorf("%d spans are exported under the scope of team x", ofX)
 	}
 }
+
+func TestASearchFindsLongKeys(t *testing.T) {
+	for _, size := range []int{235, 236, 256, 257, 300} {
+		ofScope, ofSpan := strings.Repeat("k", size), strings.Repeat("s", size)
+		td := ptrace.NewTraces()
+		scope := td.ResourceSpans().AppendEmpty().ScopeSpans().AppendEmpty()
+		scope.Scope().Attributes().PutStr(ofScope, "v")
+		s := scope.Spans().AppendEmpty()
+		s.SetTraceID([16]byte{1})
+		s.Attributes().PutStr(ofSpan, "v")
+		f := fit(t, expand(t, record.NewExpander(nil), td), fitOptions{})
+		for key, want := range map[string]int{ofScope: 1, ofSpan: 1, ofScope + "x": 0, ofSpan + "x": 0} {
+			if found, unknown := f.find(regen.Query{Tags: []values.Tag{{Key: key, Value: "v"}}}); len(found) != want || len(unknown) > 0 {
+				t.Errorf("%.1s of %d bytes: %d traces, want %d; unknown: %q", key, len(key), len(found), want, unknown)
+			}
+		}
+	}
+}

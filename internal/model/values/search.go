@@ -13,7 +13,14 @@ import (
 type Tag struct{ Key, Value string }
 
 func (t Tag) names(key string) bool {
-	return key == t.Key || strings.TrimPrefix(key, span.ScopePrefix) == t.Key
+	bare, scoped := strings.CutPrefix(key, span.ScopePrefix)
+	if key == t.Key || bare == t.Key {
+		return true
+	}
+	if len(t.Key) <= span.MaxKeyBytes || !strings.Contains(key, "…") {
+		return false
+	}
+	return key == span.Shorten(t.Key, span.KeyLimit(t.Key)) || scoped && key == span.Shorten(span.ScopePrefix+t.Key, span.KeyLimit(key))
 }
 
 // Matches reports whether a pair has the tag's key, and its value either whole or as an array's element.

@@ -79,7 +79,7 @@ func (b *Batch) appendRowText(dst []byte, a *attr) []byte {
 	p := span.NewPair(string(b.key(a)), a.typ, string(b.bytes(a.value)))
 	p.Added = bits != 0
 	text := p.RowText()
-	dst = appendText(append(dst, bits|hiddenBit), b.key(a), MaxKeyBytes)
+	dst = appendKey(append(dst, bits|hiddenBit), b.key(a))
 	return append(binary.AppendUvarint(dst, uint64(len(text))), text...)
 }
 

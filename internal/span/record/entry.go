@@ -61,12 +61,12 @@ func (a *attr) keepable() bool {
 func (b *Batch) appendPair(dst []byte, a *attr, opaque bool) []byte {
 	head := byte(a.typ) | b.role(a).bits
 	if opaque {
-		return appendText(append(dst, head|opaqueBit), b.key(a), MaxKeyBytes)
+		return appendKey(append(dst, head|opaqueBit), b.key(a))
 	}
 	if a.note == madeThreshold {
 		head |= hiddenBit
 	}
-	return b.appendValue(appendText(append(dst, head), b.key(a), MaxKeyBytes), a)
+	return b.appendValue(appendKey(append(dst, head), b.key(a)), a)
 }
 
 // appendValue writes a pair's Value, with its length.

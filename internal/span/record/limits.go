@@ -18,12 +18,12 @@ const (
 
 // Past these limits a span is still counted, and loses detail.
 const (
-	MaxNameBytes          = 1024     // a longer span name is shortened
-	MaxKeyBytes           = 256      // a longer key, service name or scope name is shortened
-	MaxValueBytes         = 64 << 10 // a longer value is opaque
-	MaxNesting            = 32       // of arrays and maps; a deeper value is opaque, and loses its deeper part in real traces
-	MaxSpanAttributes     = 1024     // the rest are left out, but for what rows read; also the most of a resource
-	MaxEventNames         = 32       // distinct ones in a span; the rest are left out
+	MaxNameBytes          = 1024             // a longer span name is shortened
+	MaxKeyBytes           = span.MaxKeyBytes // a longer key, service name or scope name is shortened
+	MaxValueBytes         = 64 << 10         // a longer value is opaque
+	MaxNesting            = 32               // of arrays and maps; a deeper value is opaque, and loses its deeper part in real traces
+	MaxSpanAttributes     = 1024             // the rest are left out, but for what rows read; also the most of a resource
+	MaxEventNames         = 32               // distinct ones in a span; the rest are left out
 	MaxResourceBytes      = 16 << 10
 	maxInlineResourceSize = 1 << 10
 )
@@ -44,6 +44,8 @@ func appendText(dst, s []byte, limit int) []byte {
 	}
 	return codec.AppendBytes(dst, span.Shorten(string(s), limit))
 }
+
+func appendKey(dst, key []byte) []byte { return appendText(dst, key, span.KeyLimit(key)) }
 
 // appendName is appendText with a placeholder for the empty text.
 func appendName(dst, s []byte, limit int, placeholder string) []byte {

@@ -146,10 +146,10 @@ func (e *Encoder) findKey(a *attr, keyHash uint64, trace uint8) word {
 	key, r := e.batch.key(a), e.batch.roles[keyHash]
 	e.service.keys[place].measures = place != restOfKeys && (a.typ == span.TypeInt || a.typ == span.TypeDouble) && span.Measures(string(key))
 	facts := place | r.facts() | word(r.source.Gives(a.typ, 1)&(span.UseRoute|span.UsePeer))<<givesShift | word(w.code())<<keyShift
-	if len(key) <= MaxKeyBytes && utf8.Valid(key) {
+	if limit := span.KeyLimit(key); len(key) <= limit && utf8.Valid(key) {
 		facts |= isAsSent
 	} else {
-		keyHash = xxh3.HashString(span.Shorten(string(key), MaxKeyBytes))
+		keyHash = xxh3.HashString(span.Shorten(string(key), limit))
 	}
 	if facts |= word(keyTagOf(keyHash)) << tagShift; w == 0 {
 		return facts | isKeyless
