@@ -85,11 +85,11 @@ func (k *Keeper) needsRepair(t *tracked) bool {
 	return t.Abandoned || good+briefly < copies && len(k.candidates(t)) > 0
 }
 
-// candidates returns the nodes that could take a new copy of t.
+// candidates returns the nodes that could take a new copy of t. One that is draining only helps to close it.
 func (k *Keeper) candidates(t *tracked) []coord.Member {
 	var members []coord.Member
 	for id, n := range k.nodes {
-		if k.reachable(n, t) && !n.Draining && !slices.Contains(t.Holders, id) {
+		if k.reachable(n, t) && (!n.Draining || !t.Closed) && !slices.Contains(t.Holders, id) {
 			members = append(members, n.Member)
 		}
 	}
@@ -293,7 +293,13 @@ func (m *mend) spread(ctx context.Context, length int64, enough int) error {
 		return failures
 	}
 	good := m.having(length)
-	for _, h := range place(good, m.others, len(good)+copies, func(coord.Member) int { return 0 })[len(good):] {
+	drainingLast := func(h coord.Member) int {
+		if h.Draining {
+			return 1
+		}
+		return 0
+	}
+	for _, h := range place(good, m.others, len(good)+copies, drainingLast)[len(good):] {
 		if len(m.having(length)) >= enough {
 			break
 		}

@@ -47,10 +47,7 @@ func (w *writer) stock(ctx context.Context) {
 	}
 }
 
-// bestScore is the score of a segment that is as well placed as can be.
-func (w *writer) bestScore() int {
-	return min(copies, count(w.live, func(m coord.Member) bool { return !m.Draining }))
-}
+func draining(m coord.Member) bool { return m.Draining }
 
 // plan returns the holders of the next spare, or nil if none is called for or
 // possible. It is urgent if there is no spare to fail over to.
@@ -58,16 +55,22 @@ func (w *writer) plan() (holders []coord.Member, urgent bool) {
 	self := w.cluster.Self().ID
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	good := count(w.spares, func(s *openSegment) bool { return w.usable(s) && w.score(s) >= w.bestScore() })
-	if good >= spareCount || len(w.live) < w.least {
-		return nil, false
-	}
 	for _, m := range w.live {
 		if m.ID == self && w.penalty(m) == 0 {
 			holders = append(holders, m)
 		}
 	}
-	return place(holders, w.live, copies, w.penalty), !w.canFailOver()
+	holders = place(holders, w.live, copies, w.penalty)
+	if len(holders) == copies && !holders[0].Draining && count(holders, draining) == quorum {
+		holders = holders[:quorum] // so the one that stays has every acknowledged frame, and can prove it
+	}
+	leaving := count(holders, draining)
+	best := workingScore(len(holders)-leaving, leaving)
+	good := count(w.spares, func(s *openSegment) bool { return w.usable(s) && w.score(s) >= best })
+	if good >= spareCount || len(w.live) < w.least {
+		return nil, false
+	}
+	return holders, !w.canFailOver()
 }
 
 // addSpare registers a segment and starts its copies, then retires the worst

@@ -170,22 +170,50 @@ func (w *writer) bestSpare() (best *openSegment) {
 // canFailOver reports whether some spare has a quorum of holders that are not suspected.
 func (w *writer) canFailOver() bool {
 	next := w.bestSpare()
-	return next != nil && w.score(next) >= next.quorum
+	return next != nil && w.score(next) >= working
 }
 
-// score counts the holders of s that there is no reason to move away from.
+// working is the least score of a segment with a quorum of holders that are not suspected.
+const working = quorum
+
+// score says how well placed s is, by its holders that there is no reason to move away from.
 // Membership only ever guides such a choice: it is wrong too often, during an
 // election say, to end a stream that works.
 func (w *writer) score(s *openSegment) int {
-	return count(s.replicas, func(r *replica) bool {
+	sound, staying, leaving := 0, 0, 0
+	for _, r := range s.replicas {
 		i := slices.IndexFunc(w.live, func(m coord.Member) bool { return m.ID == r.holder.ID })
-		return r.ready() && i >= 0 && w.penalty(w.live[i]) == 0
-	})
+		if i < 0 {
+			continue
+		}
+		if w.live[i].Draining {
+			leaving++
+		}
+		if r.ready() && !w.suspected(r.holder) {
+			if sound++; !w.live[i].Draining {
+				staying++
+			}
+		}
+	}
+	if sound < s.quorum {
+		return staying
+	}
+	return workingScore(staying, leaving)
 }
+
+// workingScore is lowest if draining holders could acknowledge a frame by themselves.
+func workingScore(staying, leaving int) int {
+	if leaving >= quorum {
+		return working
+	}
+	return working + staying
+}
+
+func (w *writer) suspected(m coord.Member) bool { return time.Since(w.suspects[m.ID]) < suspectFor }
 
 func (w *writer) penalty(m coord.Member) int {
 	switch {
-	case time.Since(w.suspects[m.ID]) < suspectFor:
+	case w.suspected(m):
 		return 2
 	case m.Draining:
 		return 1
@@ -195,7 +223,7 @@ func (w *writer) penalty(m coord.Member) int {
 
 // suspect keeps new segments off m for a while, and reports whether that is news.
 func (w *writer) suspect(m coord.Member) bool {
-	news := time.Since(w.suspects[m.ID]) >= suspectFor
+	news := !w.suspected(m)
 	w.suspects[m.ID] = time.Now()
 	signal(w.restock)
 	if news {
