@@ -14,7 +14,13 @@ further ones of that kind fail at once (`vfs.Guard`), until the disk answers.
 **Cost.** A lock and a reading of the clock for each call to the disk; not measured.
 
 **What is left.** The dictionaries, the writer's memory of values and the shipper's caches have fixed bounds, which do not shrink with `memory_bytes` ([memory-budget](../memory-budget.md)).
-An edge of 256 MiB that took 96 MB of long values held 309 MiB once all was counted. Smaller bounds would make a small edge keep fewer values, and a shard also holds the other writers' dictionaries, whose size it does not choose. That was not tried.
+An edge of 256 MiB that took 96 MB of long values held 309 MiB once all was counted.
+
+**Tried, and undone.** Two thirds of that is the values, once in the writer's dictionary and once in the shard's. We gave values' codes 3/64 of `memory_bytes`, which is the present 96 MiB at 2 GiB, and wrote the rest inline.
+On a real edge of 256 MiB, in one run each, the live heap fell from 260 MiB to 142. With 24 MB of values that came 16 times each, segments grew from 129 MiB to 243, though services were no longer flagged with `attribute counts`.
+
+But a value without a code counts as new in each period, and so closes its key. In a test of the encoder, eight services filled the 12 MiB, and another, whose tenants grew by 300 a period to 1,500, then had 95% of its uses opaque, up from 10%.
+That trades memory for other services' values. Nor is it a bound: a shard holds every writer's dictionary, and equal entries of past generations up to 96 MiB. A fix needs a shard that can forget entries and ask for them again.
 
 **Tests.** Expected to fail: `TestASmallEdgeKeepsItsDictionariesWithinItsMemory` in `test`. For the rest: `TestCopiesThatWereCountedCountNoMoreInANewEpoch` in `test/sim`,
 `TestCallsToAHungDiskDoNotPileUp` in `internal/base/vfs`, and the case `disks/failed_sync_leaks_segments`. The threads were not counted on a real hung disk.

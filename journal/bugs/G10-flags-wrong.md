@@ -21,6 +21,16 @@ Only intake knows why it left a value out. We had one bit of the digest say that
 The merge flagged a key that has up to 100 values and such a digest, whether or not they recur. That flagged 7 services of the ordinary fat workload, and `TestEveryProtocolAndMessyTraffic` denies any flag there. A fix has to keep those values, or show that the flag is due.
 Expected to fail: `TestSixtyLongValuesAreKeptOrFlagged` in `internal/model/values`.
 
+Both ways were then tried in their simplest form, on three edges with the fat workload, 2,100 services and windows of 20 s. Each figure is from the two whole windows of one run.
+
+| Tried | Result |
+|---|---|
+| Flag any key with up to 100 values that has lost some, since short ones are now kept | At 2,000 spans/s it flagged 1,400 services in each window, from none. It also flags ids in a quiet window and the late few of many values, and eight tests in `internal/model/values` failed |
+| Keep a window's first 160 values whatever their length | The test passed, and nothing was flagged. But a model grew from 1.5 or 2.1 MB to 8 MB, and at 10,000 spans/s from 2.9 or 4.8 MB to 16. That is 6.5 Mbit/s for a fiftieth of a reference region's spans, and nothing bounds it for a writer. Values of over 4 KiB still need room in the dictionary, so some would still be lost unflagged |
+
+A quiet service's request bodies and sixty long values that matter look the same. So a region that records payloads must either ship them or have most of its services flagged, and a flag also withdraws the promise on percentiles.
+A mark for one key, which does not count as coarsening, would do. It needs the bit from intake and a new field in models, and was not built.
+
 ## Few values after many: fixed
 
 Intake now keeps the first 160 new values of each key in each window of the spans, even while the key is closed. That is more than the 100 that a model promises, since a value can count as new twice.
