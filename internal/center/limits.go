@@ -5,10 +5,12 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
 )
 
@@ -64,17 +66,43 @@ func (p pool) capacity(part func(offer) int64) int64 {
 	return max(min(store.Capacity(usual, p.nodes), offered/2), usual)
 }
 
-// agreed returns the pool. Expiry cannot be undone, so no node that the others can do without causes any, and no short absence.
-func (c *center) agreed(ctx context.Context) (all pool, err error) {
+// agreed returns the pool of the members, and the one that the nodes which were forgotten lately are still part of. The larger limit counts.
+// Expiry cannot be undone, so no node that the others can do without causes any, and no short absence.
+func (c *center) agreed(ctx context.Context) (all, before pool, err error) {
 	select {
 	case <-c.offered:
 	case <-ctx.Done():
-		return all, ctx.Err()
+		return all, before, ctx.Err()
 	}
-	members, err := c.Cluster.Members(ctx)
-	if err != nil {
-		return all, err
+	members, forgotten, err := c.roll(ctx)
+	if err == nil {
+		all, err = c.poolOf(ctx, members)
 	}
+	if before = all; err == nil && len(forgotten) > 0 {
+		before, err = c.poolOf(ctx, withAway(members, forgotten))
+	}
+	return all, before, err
+}
+
+// roll returns the members, and the offers of nodes that have been forgotten.
+func (c *center) roll(ctx context.Context) (members []coord.Member, forgotten []coord.Entry, err error) {
+	if forgotten, err = c.Cluster.List(ctx, offerPrefix); err == nil {
+		members, err = c.Cluster.Members(ctx)
+	}
+	return members, slices.DeleteFunc(forgotten, func(e coord.Entry) bool {
+		return slices.ContainsFunc(members, func(m coord.Member) bool { return e.Key == offerPrefix+m.Name })
+	}), err
+}
+
+// withAway adds the nodes of some offers, as members that are away.
+func withAway(members []coord.Member, offers []coord.Entry) []coord.Member {
+	for _, e := range offers {
+		members = append(members, coord.Member{Name: strings.TrimPrefix(e.Key, offerPrefix)})
+	}
+	return members
+}
+
+func (c *center) poolOf(ctx context.Context, members []coord.Member) (all pool, _ error) {
 	var disks, rooms []int64
 	for _, m := range members {
 		o, told, err := c.offerOf(ctx, m.Name)
@@ -108,14 +136,15 @@ func (c *center) agreed(ctx context.Context) (all pool, err error) {
 const unlimited = math.MaxInt64 >> 12
 
 func (c *center) ledgerLimits(ctx context.Context) (ledger.Limits, error) {
-	all, err := c.agreed(ctx)
-	bytes := all.capacity(func(o offer) int64 { return dataBytes(o.Room) })
-	return ledger.Limits{RetainModels: all.RetainModels, RetainSums: all.RetainSums, Bytes: max(bytes, 1)}, err
+	all, before, err := c.agreed(ctx)
+	part := func(o offer) int64 { return dataBytes(o.Room) }
+	return ledger.Limits{RetainModels: all.RetainModels, RetainSums: all.RetainSums, Bytes: max(all.capacity(part), before.capacity(part), 1)}, err
 }
 
 func (c *center) archiveLimits(ctx context.Context) (bytes int64, oldest time.Time, err error) {
-	all, err := c.agreed(ctx)
-	return all.capacity(func(o offer) int64 { return realBytes(o.Disk) }), c.ledger.Cached().Present().Add(-all.RetainModels), err
+	all, before, err := c.agreed(ctx)
+	part := func(o offer) int64 { return realBytes(o.Disk) }
+	return max(all.capacity(part), before.capacity(part)), c.ledger.Cached().Present().Add(-all.RetainModels), err
 }
 
 // dataBytes is the part of a disk for models and sums. The rest is for etcd, and

@@ -69,6 +69,26 @@ func TestHistoryExpiresOnlyForSeveralNodesThatStayAway(t *testing.T) {
 	}
 }
 
+func TestAForgottenNodeCostsHistoryOnlyAfterAnHour(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := linktest.NewWorld(t)
+		kv, stops := tightCenters(t, w, 4)
+		applyWindows(t, w, 50)
+		before := windowsWithModels(t, kv)
+		stops[3]()
+		time.Sleep(70 * time.Minute) // the hour counts from the forgetting
+		if err := kv.(*coord.Cluster).Forget(t.Context(), "center3"); err != nil {
+			t.Fatal(err)
+		}
+		if time.Sleep(50 * time.Minute); windowsWithModels(t, kv) != before {
+			t.Errorf("%d of %d models are left before the hour is up", windowsWithModels(t, kv), before)
+		}
+		if time.Sleep(20 * time.Minute); windowsWithModels(t, kv) >= before {
+			t.Error("history was not cut to what three nodes hold")
+		}
+	})
+}
+
 func TestABacklogLargerThanTheFreeSpaceIsApplied(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := linktest.NewWorld(t)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -19,6 +20,7 @@ const (
 	roomInterval = 10 * time.Second
 	// roomMemory is how long other files must have taken space, or nodes been away, before history expires for them. Until then the regions spool.
 	roomMemory = time.Hour
+	longLooks  = int(roomMemory / roomInterval)
 )
 
 var roomGauge = promauto.NewGauge(prometheus.GaugeOpts{
@@ -30,8 +32,10 @@ func (c *center) watchRoom(ctx context.Context) {
 	own.RetainSums = cmp.Or(c.Config.RetainSums, max(defaultRetainSums, own.RetainModels))
 	var recent []int64
 	for told := false; ctx.Err() == nil; clock.Sleep(ctx, roomInterval) {
-		if members, err := c.Cluster.Members(ctx); err == nil {
-			c.absences.note(members, c.Cluster.Size())
+		if members, forgotten, err := c.roll(ctx); err == nil {
+			for _, e := range c.absences.note(members, forgotten, c.Cluster.Size()) {
+				_, _ = c.Cluster.Txn(ctx, []coord.Cond{coord.Unchanged(e.Key, e.Rev)}, coord.Delete(e.Key)) // or at the next look
+			}
 		}
 		now, err := c.Store.Room(ctx)
 		if err != nil {
@@ -45,7 +49,7 @@ func (c *center) watchRoom(ctx context.Context) {
 			recent = []int64{before}
 		}
 		roomGauge.Set(float64(min(now, own.Disk)))
-		recent = append(recent[max(len(recent)-int(roomMemory/roomInterval), 0):], now)
+		recent = append(recent[max(len(recent)-longLooks, 0):], now)
 		next := own
 		next.Space = min(slices.Max(recent), unlimited)
 		if next.Room = min(next.Space, own.Disk); told && max(next.Space-own.Space, own.Space-next.Space) <= own.Space/50 {
@@ -77,15 +81,23 @@ func (c *center) roomBefore(ctx context.Context) (int64, error) {
 type absences struct {
 	mu    sync.Mutex
 	looks map[string]int
+	gone  map[string]int // and for how many each offer has had no member
 }
 
 // vacancy stands for the members that a group lacks for its size. It takes over the absence of one that is forgotten.
 const vacancy = ""
 
-func (a *absences) note(members []coord.Member, size int) {
+// note returns the offers of the nodes that have been forgotten for roomMemory.
+func (a *absences) note(members []coord.Member, forgotten []coord.Entry, size int) (over []coord.Entry) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	looks := map[string]int{}
+	looks, gone := map[string]int{}, map[string]int{}
+	for _, e := range forgotten {
+		name := strings.TrimPrefix(e.Key, offerPrefix)
+		if looks[name], gone[name] = a.looks[name]+1, a.gone[name]+1; gone[name] > longLooks {
+			over = append(over, e)
+		}
+	}
 	for _, m := range members {
 		if m.Session == "" || m.Draining {
 			looks[m.Name] = a.looks[m.Name] + 1
@@ -98,11 +110,12 @@ func (a *absences) note(members []coord.Member, size int) {
 			looks[vacancy] = max(looks[vacancy], n+1)
 		}
 	}
-	a.looks = looks
+	a.looks, a.gone = looks, gone
+	return over
 }
 
 func (a *absences) long(name string) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.looks[name] > int(roomMemory/roomInterval)
+	return a.looks[name] > longLooks
 }
