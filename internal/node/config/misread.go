@@ -2,9 +2,13 @@ package config
 
 import (
 	"fmt"
+	"strconv"
+	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"tracefold/internal/model"
 )
 
 // settle deals with the keys of a file that YAML's decoder misreads, or refuses without naming them.
@@ -18,11 +22,17 @@ func (n *Node) settle(text []byte) error {
 		if err := pair.Decode(&alone); err != nil {
 			return fmt.Errorf("%s: %w%s", key, err, hints[key])
 		}
+		decimal, _ := strconv.Atoi(strings.ReplaceAll(value.Value, "_", ""))
 		switch typed := value.ShortTag() != "!!null"; {
 		case !typed:
+		case key == "sample_one_in" && decimal != 0: // the decoder takes a leading zero for octal
+			n.SampleOneIn = decimal
 		case key == "stop_delay" && alone.StopDelay == 0:
 			n.StopDelay = -time.Second
-		case key == "sample_one_in" && (alone.SampleOneIn == 0 || value.ShortTag() != "!!int"),
+		case key == "recall_bytes" && alone.RecallBytes == 0:
+			n.RecallBytes = 1
+		case key == "max_error" && alone.MaxError == 0,
+			key == "sample_one_in" && (alone.SampleOneIn == 0 || value.ShortTag() != "!!int"),
 			key == "retain_models" && alone.RetainModels == 0, key == "retain_sums" && alone.RetainSums == 0:
 			return fmt.Errorf("%s is %s%s", key, value.Value, hints[key])
 		}
@@ -34,5 +44,6 @@ const durationHint = "; write a time like 90s, 10m or 48h"
 
 var hints = map[string]string{
 	"window": durationHint, "grace": durationHint, "stop_delay": durationHint, "retain_models": durationHint, "retain_sums": durationHint,
+	"max_error":     fmt.Sprintf("; write a share from %v, such as 0.05", model.MinError),
 	"sample_one_in": "; write 100, without quotes, for one trace in 100, or -1 for none",
 }

@@ -17,12 +17,34 @@ func TestASettingWorksOrItsErrorNamesIt(t *testing.T) {
 		return Load(path, "")
 	}
 	defaults, _ := with("")
-	for _, line := range []string{"sample_one_in: 0.01", "stop_delay: 0s", "window: 30", "retain_models: 2d", `sample_one_in: "100"`} {
+	for _, line := range []string{"sample_one_in: 0.01", "stop_delay: 0s", "window: 30", "retain_models: 2d", `sample_one_in: "100"`, "max_error: 0", "recall_bytes: 0"} {
 		key, _, _ := strings.Cut(line, ":")
 		if n, err := with(line); err == nil && reflect.DeepEqual(n, defaults) {
 			t.Errorf("%q is taken, and does nothing", line)
 		} else if err != nil && !strings.Contains(err.Error(), key) {
 			t.Errorf("the error for %q does not name the key: %v", line, err)
+		}
+	}
+}
+
+func TestALeadingZeroChangesNoNumber(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "node.yaml")
+	with := func(zero, line string) Node {
+		if err := os.WriteFile(path, []byte(edgeFile+strings.Replace(line, " ", " "+zero, 1)+"\n"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		n, err := Load(path, "")
+		if err != nil {
+			t.Error(err)
+		}
+		return n
+	}
+	for _, line := range []string{
+		"sample_one_in: 100", "sample_one_in: 900", "sample_one_in: 1_000", "max_error: 0.1", "window: 10s", "stop_delay: 10s",
+		"disk_bytes: 1000000", "recall_bytes: 10MB",
+	} {
+		if !reflect.DeepEqual(with("0", line), with("", line)) {
+			t.Errorf("%q means something else with a leading zero", line)
 		}
 	}
 }
