@@ -98,6 +98,7 @@ func TestAGuardLeavesAQuantileWithinItsBound(t *testing.T) {
 			`sum by (le) (rate(` + name + `_bucket[1m])) / on () group_left () sum by (le) (rate(` + name + `_bucket{le="250"}[1m]))`,
 			`sum by (le) (rate(` + name + `_bucket[1m])) / scalar(sum(rate(` + name + `_bucket{le="250"}[1m])))`,
 			`sum by (le) (rate(` + name + `_bucket[1m])) / on () group_left () histogram_count(sum(rate(` + name + `[1m])))`,
+			`sum by (le) (rate(` + name + `_bucket[1m])) unless sum by (le) (rate(` + name + `_bucket{le="250"}[1m]))`,
 			`sum by (le) (rate(` + name + `_bucket{le=~"^.*$"}[1m]))`,
 			`sum by (le) (rate(` + name + `_bucket{le!~"none"}[1m]))`,
 		} {

@@ -13,4 +13,6 @@ In a test, a guard after `and` that does choose bounds gave 132.8, where the sam
 
 **Cost.** Such queries read twice as many series, as other quantiles of a classic histogram do.
 
-**Tests.** `TestAGuardLeavesAQuantileWithinItsBound` in `internal/center` has eight more queries, which failed before.
+**Wrong at first.** An `unless` that is matched on `le` counted as choosing bounds, so one that took out `le="250"` read 108.0.
+
+**Tests.** `TestAGuardLeavesAQuantileWithinItsBound` in `internal/center` has eight more queries, which failed before, and one for that `unless`.

@@ -121,9 +121,9 @@ func bucketSources(e parser.Node, form measure) (found []*parser.VectorSelector)
 	case *parser.BinaryExpr:
 		m := n.VectorMatching
 		unmatched := form == classic && m != nil && slices.Contains(m.MatchingLabels, labelBound) != m.On && !slices.Contains(m.Include, labelBound)
-		guard := n.Op == parser.LAND || n.Op == parser.LUNLESS // one that matches on the bound chooses buckets
+		guard := n.Op == parser.LUNLESS || n.Op == parser.LAND && (form == native || unmatched) // an "and" that matches on the bound chooses buckets
 		switch {
-		case guard && (form == native || unmatched), unmatched && m.Card == parser.CardManyToOne:
+		case guard, unmatched && m.Card == parser.CardManyToOne:
 			from = from[:1]
 		case unmatched && m.Card == parser.CardOneToMany:
 			from = from[1:]
