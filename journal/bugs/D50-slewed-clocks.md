@@ -12,6 +12,6 @@
 
 **Considered.** Setting it by the center's clock at once would skip time, and mark a window, whenever that clock is a few seconds ahead.
 
-**Cost.** While its own clocks are wrong, a region drifts to a center's clock that is ahead.
+**Cost.** While its own clocks were wrong, a region drifted to a center's clock that was ahead, which became [D54](D54-center-clock-drags-region.md).
 
 **Tests.** `TestARegionKeepsItsTimeWhileJumpedClocksAreSlewedBack` in `test/sim`, which failed before.

@@ -225,3 +225,33 @@ func TestAnOutageIsMarkedThoughJumpedClocksWerePutRightInIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAStepOfTheCentersClockDoesNotMoveARegionWhoseClocksHaveJumped(t *testing.T) {
+	simulate(t, 69, 3, nil, func(w *world) {
+		set := func(ahead, lasting time.Duration, machines ...*machine) {
+			for _, m := range machines {
+				m.skew.Store(int64(ahead))
+			}
+			time.Sleep(lasting)
+		}
+		requireOnTime := func() {
+			w.t.Helper()
+			if s := w.edges[0].edge.Load().Status(); time.Until(s.Time).Abs() > 4*time.Second {
+				w.t.Fatalf("at %v, the region has %+v", time.Now(), s.Progress)
+			}
+		}
+		time.Sleep(40 * time.Second)
+		set(time.Hour, 40*time.Second, w.edges...)
+		for _, ahead := range []time.Duration{100 * time.Second, 0, -100 * time.Second, 0} {
+			set(ahead, 45*time.Second, w.center)
+			requireOnTime()
+		}
+		w.cutLink() // what is slewed meanwhile is no step of the center's
+		for slewed := range time.Duration(12) {
+			set(time.Hour-slewed*time.Second, 10*time.Second, w.edges...)
+		}
+		w.center.heal()
+		time.Sleep(time.Minute)
+		requireOnTime()
+	})
+}

@@ -41,6 +41,8 @@ type Cut struct {
 	// MaybeDown is the time until which the region may have been down, if the clocks were put right meanwhile
 	// and Skew is too large. Up has nothing before it. The center's clock ends that doubt.
 	MaybeDown int64 `json:"maybe_down,omitempty"`
+	// Center is how the center's clock stands to the region's time, while there is a Skew.
+	Center CenterClock `json:"center,omitzero"`
 
 	Ranges []Range      `json:"ranges,omitempty"` // each writer's in the order written
 	Gone   []segment.ID `json:"gone,omitempty"`   // deleted since the cut before
@@ -56,6 +58,12 @@ type Cut struct {
 	Pace    Pace             `json:"pace,omitzero"`
 	// Crowded is how many bytes of old fingerprints should go, to leave room on the disks.
 	Crowded int64 `json:"crowded,omitempty"`
+}
+
+// CenterClock tells a step of the center's clock from a slew of the voters'.
+type CenterClock struct {
+	Stepped time.Duration `json:"stepped,omitempty"` // ahead
+	Level   int64         `json:"level,omitempty"`   // when, less that, it was last not ahead of the region's time
 }
 
 // Pace holds a region to the spans and profiles whose fingerprints its disks can keep for the duplicate horizon.

@@ -28,8 +28,12 @@ func (obs observation) skew(now int64, steady time.Duration) time.Duration {
 	case !heard:
 	case lead < left/2: // the center agrees after all
 		left = lead
-	case left == last.Skew && lead < left-time.Second: // they are being slewed back
-		return left - min(left-lead, obs.sinceCut/2)
+	case obs.snap.Heard.IsZero(): // only the center has seen how long the region was down
+		left = min(left, lead+last.Center.Stepped)
+	case left == last.Skew: // they may be being slewed back
+		if _, behind := obs.centerClock(now - int64(left)); behind > 0 {
+			return left - min(behind, obs.sinceCut/2)
+		}
 	}
 	if left != last.Skew && left <= Silence {
 		return 0
@@ -37,15 +41,35 @@ func (obs observation) skew(now int64, steady time.Duration) time.Duration {
 	return left
 }
 
-// recordSkew sets c.Skew, and takes from c.Up the time in which the region may have been down. After a restart,
+// centerClock compares the center's clock, which was heard, with a time of the region. It returns how far
+// that is behind, as far as a slew can explain. A lead that has grown faster is a step of the center's clock.
+func (obs observation) centerClock(now int64) (_ cut.CenterClock, behind time.Duration) {
+	const fastestSlew = 4 // one part in so many
+	last := obs.snap.Last()
+	clock, lead := last.Center, time.Duration(obs.center-now)
+	switch behind = lead - clock.Stepped; {
+	case last.Skew == 0, behind.Abs() > leastJump+time.Duration(now-clock.Level)/fastestSlew:
+		clock.Stepped = max(lead, 0)
+	case behind > time.Second:
+		return clock, behind
+	}
+	clock.Level = now
+	return clock, 0
+}
+
+// recordSkew sets c.Skew and c.Center, and takes from c.Up the time in which the region may have been down. After a restart,
 // or once most of the skew is gone, the clocks may be right, and what passes for skew may be an outage or a sleep.
 func recordSkew(obs observation, c *cut.Cut, skew time.Duration) {
-	if c.Skew = skew; skew == 0 || obs.center != 0 {
+	if c.Skew = skew; skew == 0 {
 		return
 	}
-	switch last := obs.snap.Last(); {
+	last := obs.snap.Last()
+	c.Center = last.Center
+	switch {
+	case obs.center != 0:
+		c.Center, _ = obs.centerClock(c.Time - int64(c.Ahead))
 	case obs.snap.Heard.IsZero() || skew < last.Skew/2:
-		c.MaybeDown = c.Time + int64(skew)
+		c.MaybeDown, c.Center.Level = c.Time+int64(skew), 0
 	case last.MaybeDown > last.Proven:
 		c.MaybeDown = last.MaybeDown
 	}
