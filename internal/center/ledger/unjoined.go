@@ -12,11 +12,26 @@ import (
 const notJoinedYet = "calls from windows that are not delivered or not joined yet may be missing"
 
 // Joined returns the end of r's windows whose calls wait for no model to be delivered or joined.
-func (v *View) Joined(r *Region) time.Time {
+func (v *View) Joined(r *Region) time.Time { return v.joinedButBefore(r, time.Time{}) }
+
+// OnceJoined is Joined, but does not go back while the keeper takes in the parents that a new window has found in earlier ones.
+func (v *View) OnceJoined(r *Region) time.Time {
+	var newest time.Time
+	for _, other := range v.Regions {
+		newest = clock.Later(newest, other.Next.Add(-other.Length))
+	}
+	return v.joinedButBefore(r, newest)
+}
+
+// joinedButBefore is Joined, but answers that wait for the keeper hold back no window before a time.
+func (v *View) joinedButBefore(r *Region, t time.Time) time.Time {
 	start := r.Next
 	for _, other := range v.Regions {
 		first, _ := r.firstUnjoined(other)
-		start = clock.Earlier(start, first)
+		start = clock.Earlier(start, clock.Later(first, clock.Earlier(t, other.Next)))
+		if models := r.unjoined(other); len(models) > 0 {
+			start = clock.Earlier(start, models[0].Start)
+		}
 		if first, due := v.unanswered(other); due {
 			start = clock.Earlier(start, first)
 		}

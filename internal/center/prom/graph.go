@@ -58,6 +58,9 @@ func (src *source) holding(yield func(*selector, *ledger.Region) bool) {
 // delivery. A graph that stays behind the deliveries takes them all, even if they are still filling.
 func (src *source) everWhole(ctx context.Context, q Query, s *selector, r *ledger.Region) (whole time.Time, _ error) {
 	delivered, lag := src.delivered(s, r), src.now.Sub(q.End)
+	if s.readsEdges() {
+		delivered = clock.Later(delivered, src.OnceJoined(r))
+	}
 	delivered = r.UncutUntil(delivered) // those waited for no other region when they came
 	// A dashboard rounds the present down to its step.
 	behind := q.Start.Equal(q.End) || lag >= q.Step+slack(r)

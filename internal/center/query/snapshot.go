@@ -47,5 +47,8 @@ func (n *Snapshot) Unjoined(r *ledger.Region, from, to time.Time) []ledger.Range
 // Joined is ledger.View.Joined.
 func (n *Snapshot) Joined(r *ledger.Region) time.Time { return n.s.view.Joined(r) }
 
+// OnceJoined is Joined, but does not go back when a new window finds parents in earlier ones.
+func (n *Snapshot) OnceJoined(r *ledger.Region) time.Time { return n.s.view.OnceJoined(r) }
+
 // Take counts memory that the answer keeps, and fails past the query's limit.
 func (n *Snapshot) Take(bytes int64) error { return n.s.take(bytes) }
