@@ -59,6 +59,21 @@ func (e *Edge) spoolRoom() (room, perWindow int64) {
 	return e.spoolLimit() - used - open*perWindow, perWindow
 }
 
+// windowsLeft returns how many more windows it takes to fill the spool or the keys' room, if there is a model to judge by.
+func (e *Edge) windowsLeft() (int64, bool) {
+	room, perWindow := e.spoolRoom()
+	if perWindow == 0 {
+		return 0, false
+	}
+	used, _ := e.spool.Usage()
+	fills := float64(perWindow)
+	if e.env.Config.SpoolBytes == 0 { // the default bound grows by the keys
+		fills = max(fills*(1-float64(e.spool.KeyBytes())/float64(used+1)), 1)
+	}
+	withKeys := e.modelsLeave() + e.reserveRoom() - e.keyBytes()
+	return max(min(int64(float64(room)/fills), withKeys/perWindow), 0), true
+}
+
 // spoolFull says why the spool has no room, or returns "". A lone window is on
 // its way to the center, and leaves room however small the bound.
 func (e *Edge) spoolFull() string {
@@ -85,7 +100,11 @@ func (e *Edge) reserveRoom() int64 { return store.Capacity(e.budget.keys, e.env.
 
 // keysOverflow returns what the keys take past their own room, as a share of what the models leave of theirs.
 func (e *Edge) keysOverflow() float64 {
+	return float64(max(e.keyBytes()-e.reserveRoom(), 0)) / float64(max(e.modelsLeave(), 1))
+}
+
+// modelsLeave is what the models leave of their room on the disks.
+func (e *Edge) modelsLeave() int64 {
 	used, _ := e.spool.Usage()
-	left := max(e.spoolDefault(), e.spoolLimit()) - used
-	return float64(max(e.keyBytes()-e.reserveRoom(), 0)) / float64(max(left, 1))
+	return max(e.spoolDefault(), e.spoolLimit()) - used
 }

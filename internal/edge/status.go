@@ -55,8 +55,8 @@ func (e *Edge) progress() Progress {
 		p.Load = snap.Last().Load
 		p.Pushback, p.Awaited = snap.Last().Refusal(), len(snap.Awaited())+len(snap.State.Aside)
 	}
-	if room, perWindow := e.spoolRoom(); perWindow > 0 {
-		p.SpoolSeconds = new(max(room, 0) / perWindow * int64(e.schedule.Window.Seconds()))
+	if windows, ok := e.windowsLeft(); ok {
+		p.SpoolSeconds = new(windows * int64(e.schedule.Window.Seconds()))
 	}
 	return p
 }

@@ -35,7 +35,11 @@ func pushBackKeys(t *testing.T, flags uint32, centerDisk config.Bytes) {
 		time.Sleep(3 * time.Minute)
 		w.cutLink()
 		pushback := func() string { return w.edges[0].edge.Load().Status().Pushback }
+		var foretold []time.Time // when status says that the spool will be full
 		for minute := 0; minute < 60 && pushback() == ""; minute++ {
+			if left := w.edges[0].edge.Load().Status().SpoolSeconds; minute > 2 && flags == 0 {
+				foretold = append(foretold, time.Now().Add(time.Duration(*left)*time.Second))
+			}
 			var spans []*sentSpan
 			for n := range 1500 {
 				s := spanAt(minute<<16+n, time.Now())
@@ -50,6 +54,11 @@ func pushBackKeys(t *testing.T, flags uint32, centerDisk config.Bytes) {
 		}
 		if !strings.Contains(pushback(), "the keys that join calls") {
 			w.t.Errorf("the region's push-back: %q", pushback())
+		}
+		for _, full := range foretold {
+			if time.Until(full).Abs() > 3*time.Minute {
+				w.t.Errorf("it pushed back at %v, and status foretold %v", time.Now(), full)
+			}
 		}
 		w.center.heal()
 		if time.Sleep(3 * time.Minute); pushback() != "" {

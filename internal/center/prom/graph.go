@@ -59,7 +59,7 @@ func (src *source) holding(yield func(*selector, *ledger.Region) bool) {
 func (src *source) everWhole(ctx context.Context, q Query, s *selector, r *ledger.Region) (whole time.Time, _ error) {
 	delivered, lag := src.delivered(s, r), src.now.Sub(q.End)
 	if s.readsEdges() {
-		delivered = clock.Later(delivered, src.OnceJoined(r))
+		delivered = src.onceJoined(r)
 	}
 	delivered = r.UncutUntil(delivered) // those waited for no other region when they came
 	// A dashboard rounds the present down to its step.
@@ -78,6 +78,16 @@ func (src *source) everWhole(ctx context.Context, q Query, s *selector, r *ledge
 		whole = clock.Later(whole, next.Add(-late))
 	}
 	return clock.Earlier(whole, delivered), nil
+}
+
+// onceJoined is joined for a graph, so it never goes back. Calls wait for no region that is overdue, which drawnWithout
+// remembers. Nothing records when joins were overdue, so a window goes on without those only once it is overdue itself.
+func (src *source) onceJoined(r *ledger.Region) time.Time {
+	joined := src.OnceJoined(r)
+	if src.overdue(r, joined) && slices.ContainsFunc(src.Regions, func(other *ledger.Region) bool { return !src.onTime(other) }) {
+		return r.Next
+	}
+	return clock.Later(joined, clock.Earlier(ledger.Ceil(src.now.Add(-src.cfg.patience(r.Length)), r.Length), r.Next))
 }
 
 // drawnWithout returns how far a graph can have gone on while a region was overdue, or yet to deliver, and held nothing back.

@@ -141,3 +141,32 @@ func TestAGraphOfOneRegionKeepsItsWindowsWhenItsFirstCallFromAnotherComes(t *tes
 		}
 	})
 }
+
+func TestAGraphWarnsOfLateSpansThoughItsRegionIsOverdue(t *testing.T) {
+	withLive(t, func(c *live) {
+		for m := range 8 {
+			c.deliverAfter(25*time.Second, "r1", c.window(m, c.calls(m, 15, "get", 0), c.calls(m-1, 85, "get", 0)))
+		}
+		time.Sleep(5 * time.Minute)
+		for _, end := range []time.Time{c.at(8), time.Now()} {
+			result := c.run(prom.Query{Text: "sum(increase(" + calls + "[1m]))", Start: c.at(6), End: end, Step: time.Minute})
+			if !strings.Contains(fmt.Sprint(result.Warnings), "r1 still waits for late spans after "+c.at(7).Format(time.RFC3339)) {
+				t.Errorf("up to %v: %v, with the warnings %q", end, result.Value, result.Warnings)
+			}
+		}
+	})
+}
+
+// The region delivers, but does not look in its reserves. It may do so at any moment, and later windows then wait again.
+func TestAGraphGoesOnWithoutJoinsOnlyForTheWindowsThatAreOverdue(t *testing.T) {
+	withLive(t, func(c *live) {
+		for m := range 6 {
+			w := c.window(m, c.calls(m, 60, "get", 0))
+			w.Reserve = []byte{1}
+			c.deliverAfter(25*time.Second, "r1", w)
+		}
+		if got := c.points(`sum(increase(traces_service_graph_request_total{server="back"}[1m]))`, 1); got != "60 60 60 60" {
+			t.Errorf("at %v the graph is %q", time.Since(c.at(0)), got)
+		}
+	})
+}

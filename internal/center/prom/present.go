@@ -49,8 +49,11 @@ func (s *Server) Unheard(ctx context.Context, f query.Filter) ([]string, error) 
 
 // overdue reports whether a window that is not delivered should have been by now.
 func (c Config) overdue(now, start time.Time, length time.Duration) bool {
-	return now.Sub(start) > 2*length+3*c.Grace
+	return now.Sub(start) > c.patience(length)
 }
+
+// patience is the age of a window's start at which it becomes overdue.
+func (c Config) patience(length time.Duration) time.Duration { return 2*length + 3*c.Grace }
 
 func (src *source) overdue(r *ledger.Region, start time.Time) bool {
 	return src.cfg.overdue(src.now, start, r.Length)
@@ -82,7 +85,7 @@ func (src *source) findFilled(ctx context.Context, s *selector, last time.Time) 
 	var latest time.Duration
 	for _, r := range src.regions(s) {
 		s.filled[r] = src.delivered(s, r)
-		if len(s.metrics) == 0 || s.metrics[0].dialect == nil || !src.onTime(r) || !last.After(r.Next.Add(-query.LateReach)) {
+		if len(s.metrics) == 0 || s.metrics[0].dialect == nil || r.Epoch == 0 || !last.After(r.Next.Add(-query.LateReach)) {
 			continue
 		}
 		s.late[r] = src.lateness(s, r)
@@ -91,7 +94,9 @@ func (src *source) findFilled(ctx context.Context, s *selector, last time.Time) 
 			return err
 		}
 		s.filled[r] = clock.Earlier(s.filled[r], r.Next.Add(-late))
-		latest = max(latest, late)
+		if src.onTime(r) {
+			latest = max(latest, late)
+		}
 	}
 	// A late callee moves its call out of the caller's region, so that one's windows are no more whole than its own.
 	for r, filled := range s.filled {
