@@ -1,10 +1,13 @@
 # D21: stalls on a silent name server or an idle link
 
-**Status:** partly fixed: the three stalls are open.
+**Status:** partly fixed: four stalls are open.
 
 **Found by** a model's reading of this journal ([voter-recovery](../voter-recovery.md), [fault-check](../fault-check.md)).
 
 **How it showed.** The voter had not joined after 3 minutes. A NAT that forgot the link after 30 s delayed a window by 17 s. Once each, a voter stayed out for 23 s, a resumed voter vanished, and a model waited 74 s with the link up.
+
+A fourth came in `TestARollingRestartRefusesNothing`, with a load average of about 200 on 32 cores: a restarted voter had not joined after 60 s, while the other two went on. Its log has no second line of waiting,
+so it was probably catching up, which may take a minute before it starts again. 24 more runs on a machine as busy all passed.
 
 **Cause.** etcd dials for 2 s and a look-up waits 5 for a silent server. The look-up was then cancelled, so it never asked the next one. The link reused a connection after 75 s, and has no keep-alives, as it cannot count them.
 
@@ -12,4 +15,4 @@
 
 **Cost.** A link with over a dozen connections makes the others anew for each window.
 
-**Tests.** None shows the three stalls, which have no known trigger. `TestALookUpThatWasGivenUpStillAsksTheNextServer` in `internal/node/peer` and `TestANATThatForgetsIdleConnectionsDelaysNoWindow` in `internal/link` show the rest.
+**Tests.** None shows the four stalls, which have no known trigger. `TestALookUpThatWasGivenUpStillAsksTheNextServer` in `internal/node/peer` and `TestANATThatForgetsIdleConnectionsDelaysNoWindow` in `internal/link` show the rest.
