@@ -13,4 +13,10 @@
 **Left as it is.** `init` asks no node, so it cannot tell a removed host from a live one. If a group of two hosts, one of them removed, gets only one more, the removed one still gets the third seat. The group then runs with two of three voters.
 Deleting the removed node's directory and giving its place in the list to the new host avoids that.
 
+On real processes, the new node waited until the first was restarted with the new list, as `init` says to do. The region was then down for 3 windows of 5 s, marked, and lost no span.
+
+**What was tried.** Giving seats only to added hosts passes the test below, but a group that grows one host at a time then keeps one voter for good, which is [B5](B5-no-spare-voter.md) again (`TestAGroupOfOneGrowsItsVoters` failed).
+The two cases give `init` the same flags and the same directories, so no rule of its own is right in both. `forget` cannot leave it a note, as it runs on a node's host.
+It would have to ask the running group, whose peer port it need not reach. That was not built.
+
 **Tests.** Expected to fail: `TestARemovedHostGetsNoSeat`. For the fix, `TestTheVotersOfAnAddedNode`, which failed before.

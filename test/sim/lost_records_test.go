@@ -3,7 +3,10 @@ package sim
 import (
 	"fmt"
 	"path"
+	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tracefold/internal/base/vfs"
@@ -83,6 +86,21 @@ func TestAnotherInstallationsSegmentsAreKeptAndNotCounted(t *testing.T) {
 	})
 }
 
+// restartPassedOver restarts the edges as nodes that saw more committed than their etcd now has.
+func (w *world) restartPassedOver() {
+	crashAll(w.edges...)
+	for _, m := range w.edges {
+		kept := path.Join(coord.KeptDir, "1", "segments")
+		files, err := m.disk.List("segments")
+		w.must(err)
+		w.must(m.disk.MkdirAll(kept))
+		for _, f := range files {
+			w.must(vfs.WriteAtomic(m.disk, path.Join(kept, f.Name), nil))
+		}
+		m.start()
+	}
+}
+
 // Two voters start from logs that end before a segment was registered. The nodes that saw that have kept their files.
 func TestSegmentsThatAStartPassedOverAreCounted(t *testing.T) {
 	t.Parallel()
@@ -91,19 +109,42 @@ func TestSegmentsThatAStartPassedOverAreCounted(t *testing.T) {
 		w.oracle.add(s)
 		_, err := w.edges[0].member.Load().Txn(w.t.Context(), nil, coord.DeleteRange("segments/", "segments0"))
 		w.must(err)
-		crashAll(w.edges...)
-		for _, m := range w.edges {
-			kept := path.Join(coord.KeptDir, "1", "segments")
-			files, err := m.disk.List("segments")
-			w.must(err)
-			w.must(m.disk.MkdirAll(kept))
-			for _, f := range files {
-				w.must(vfs.WriteAtomic(m.disk, path.Join(kept, f.Name), nil))
-			}
-			m.start()
-		}
+		w.restartPassedOver()
 		time.Sleep(5 * time.Minute)
 		w.requireOnce(s)
+	})
+}
+
+// Former voters start from a log that is minutes old. A segment that they passed over was begun in a window
+// that the center has, and goes on into one that it lacks.
+func TestAPassedOverSegmentCountsPastTheCentersLastWindow(t *testing.T) {
+	t.Parallel()
+	quietly(t, 67, func(w *world) {
+		kv := w.edges[0].member.Load()
+		records := func() []coord.Entry {
+			synctest.Wait() // so that nothing writes until time passes
+			all, err := kv.List(w.t.Context(), "")
+			w.must(err)
+			return slices.DeleteFunc(all, func(e coord.Entry) bool { return strings.HasPrefix(e.Key, "coord/") })
+		}
+		old := records()
+		for end := time.Now().Add(4 * time.Minute).Truncate(time.Minute).Add(40 * time.Second); time.Now().Before(end); time.Sleep(time.Second) {
+			w.oracle.add(spanAt(int(time.Now().Unix()%1e6), time.Now()))
+		}
+		var ops []coord.Op
+		for _, e := range records() {
+			if !slices.ContainsFunc(old, func(o coord.Entry) bool { return o.Key == e.Key }) {
+				ops = append(ops, coord.Delete(e.Key))
+			}
+		}
+		for _, e := range old {
+			ops = append(ops, coord.Put(e.Key, e.Value))
+		}
+		_, err := kv.Txn(w.t.Context(), nil, ops...)
+		w.must(err)
+		w.restartPassedOver()
+		time.Sleep(5 * time.Minute)
+		w.requireAllCounted()
 	})
 }
 

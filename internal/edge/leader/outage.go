@@ -26,7 +26,7 @@ const (
 func idleWindows(schedule cut.Schedule, snap *cut.Snapshot) (windows []int64) {
 	back, next := snap.Cuts[0], snap.State.Next
 	end := schedule.Of(back.Time - int64(schedule.Grace))
-	if end-next < longOutage*int64(schedule.Window) && back.Seq > 1 { // before the first cut, the center may have them already
+	if end-next < longOutage*int64(schedule.Window) && !maySealAgain(back) {
 		return nil
 	}
 	lastEarly, firstLate := back.Since+int64(span.MaxEarly), schedule.Of(back.Time-int64(span.MaxLate))
@@ -37,6 +37,12 @@ func idleWindows(schedule cut.Schedule, snap *cut.Snapshot) (windows []int64) {
 		windows = append(windows, next)
 	}
 	return windows
+}
+
+// maySealAgain reports whether the center may have the windows between c and the cut before it: if c is the first, or has a segment that was
+// begun in between, by voters whose log was passed over. It applies no second model of a window, and with that would go the spans of later ones.
+func maySealAgain(c *cut.Cut) bool {
+	return c.Seq == 1 || slices.ContainsFunc(c.Ranges, func(r cut.Range) bool { return r.Since > c.Since })
 }
 
 // commitIdle commits empty models. Every tenure is issued anew, since its worker is still at the first window.
