@@ -109,7 +109,7 @@ func (n *node) shareWithdrawn(ctx context.Context, v Voter, r report, err error)
 		go n.expel(v)
 	}
 	creds := n.Peer.Credentials()
-	if list, count := creds.WithdrawnList(); err == nil && r.Withdrawn != count {
+	if list, count := creds.WithdrawnList(); err == nil && (r.Withdrawn != count || r.WithdrawnSum != creds.WithdrawnSum()) {
 		list, _ = peer.CallJSON[[]byte, []byte](ctx, n.Peer, n.addrOf(v), withdrawnPath, list) // a failure is tried again
 		creds.Learn(list)
 	}

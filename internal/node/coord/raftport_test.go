@@ -3,10 +3,12 @@ package coord
 import (
 	"bufio"
 	"crypto/tls"
+	"crypto/x509"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -101,4 +103,28 @@ func TestAVoterWhoseLogEndsWithItsRemovalOpens(t *testing.T) {
 	g.stop(names[0], names[2])
 	g.start(names...)
 	g.expect(names[1], "k", "third")
+}
+
+// The authority's directory was put back from a backup, so its next list lacks the first entry.
+func TestListsOfOneLengthAreBothPassedOnAndKept(t *testing.T) {
+	g := three(t)
+	var old []*pki.Credentials
+	for _, at := range []string{"a", "b"} {
+		old = append(old, g.credentials(pki.Identity{Role: pki.Edge, Region: "r1", Name: "x"}))
+		g.withdraw(old[len(old)-1], at)
+	}
+	eventually(t, "c keeps both lists", func() bool {
+		kept, _ := os.ReadFile(g.coordDir("c", pki.WithdrawnFile))
+		creds := g.credentials(pki.Identity{Role: pki.Edge, Region: "r1", Name: "y"})
+		creds.Learn(kept)
+		return !slices.ContainsFunc(old, func(o *pki.Credentials) bool {
+			pair, err := tls.LoadX509KeyPair(o.Files().Cert, o.Files().Key)
+			return err != nil || !creds.Withdrawn(&tls.ConnectionState{PeerCertificates: []*x509.Certificate{pair.Leaf}})
+		})
+	})
+	for voter := range g.voters {
+		for _, o := range old {
+			eventually(t, "every voter refuses both", func() bool { return !g.raftConn(voter, o)() })
+		}
+	}
 }

@@ -56,6 +56,7 @@ type report struct {
 	Outgrew        []string // the list that Voters stands in for
 	Lone           string   // see state
 	Withdrawn      int      // the length of its list of withdrawn certificates
+	WithdrawnSum   uint32   // and which they are
 
 	// About its disk. See state.
 	origin
@@ -91,6 +92,7 @@ func (n *node) report() report {
 	r.origin, r.Intact, r.Current = n.origin(), r.Intact && s.Trust == sound, s.Current
 	r.Seated, r.Served, r.Lone = s.Seated, s.Seat != "" && s.Saw.Opening >= s.Seated, s.Lone
 	_, r.Withdrawn = n.Peer.Credentials().WithdrawnList()
+	r.WithdrawnSum = n.Peer.Credentials().WithdrawnSum()
 	if s.Grown != nil {
 		r.Outgrew = s.Grown.From
 	}

@@ -34,7 +34,7 @@ type keys struct {
 	roots       *x509.CertPool
 	authorities []*x509.Certificate // those of roots
 	withdrawn   withdrawn
-	list        *x509.RevocationList // the longest that one of the authorities has signed, or nil
+	lists       []*x509.RevocationList // that one of the authorities has signed
 }
 
 // Load reads PEM files. ca may hold several authorities.
@@ -115,7 +115,7 @@ func (c *Credentials) current() *keys {
 		return c.keys
 	}
 	k.withdrawn = c.keys.withdrawn
-	c.keys = k.with(c.keys.list)
+	c.keys = k.with(c.keys.lists...)
 	return c.keys
 }
 

@@ -10,6 +10,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"math/big"
@@ -53,43 +54,71 @@ func entriesOf(list *x509.RevocationList) withdrawn {
 	return list.RevokedCertificateEntries
 }
 
-// with returns k with the withdrawals of list, which may be nil.
-func (k *keys) with(list *x509.RevocationList) *keys {
+// with returns k with the withdrawals of some lists, which may be nil. A later list need not have all of an earlier one's,
+// as after a restore of the authority's directory, so k keeps each signed one that adds any.
+func (k *keys) with(lists ...*x509.RevocationList) *keys {
 	next := *k
-	if next.withdrawn = k.withdrawn.with(entriesOf(list)); k.extendedBy(list) {
-		next.list = list
+	for _, list := range lists {
+		if next.withdrawn = next.withdrawn.with(entriesOf(list)); next.extendedBy(list) {
+			next.lists = append(slices.DeleteFunc(slices.Clone(next.lists), entriesOf(list).covers), list)
+		}
 	}
 	return &next
 }
 
-// extendedBy reports whether list is longer than k's, and signed. The first release's authorities may not sign lists, so only the key counts.
+// signed returns the withdrawals that k can pass on.
+func (k *keys) signed() (all withdrawn) {
+	for _, list := range k.lists {
+		all = all.with(entriesOf(list))
+	}
+	return all
+}
+
+// extendedBy reports whether list adds to k's, and is signed. The first release's authorities may not sign lists, so only the key counts.
 func (k *keys) extendedBy(list *x509.RevocationList) bool {
-	return len(entriesOf(list)) > len(entriesOf(k.list)) && slices.ContainsFunc(k.authorities, func(ca *x509.Certificate) bool {
+	return !k.signed().covers(list) && slices.ContainsFunc(k.authorities, func(ca *x509.Certificate) bool {
 		return ca.CheckSignature(list.SignatureAlgorithm, list.RawTBSRevocationList, list.Signature) == nil
 	})
 }
 
-// WithdrawnList returns the longest signed list that the node has seen, in DER, and its length. c may be nil.
+// WithdrawnList returns the signed lists that the node keeps, in DER one after another, and how many certificates they have. c may be nil.
 func (c *Credentials) WithdrawnList() (der []byte, length int) {
-	if c != nil {
-		if list := c.current().list; list != nil {
-			return list.Raw, len(entriesOf(list))
-		}
+	if c == nil {
+		return nil, 0
 	}
-	return nil, 0
+	k := c.current()
+	for _, list := range k.lists {
+		der = append(der, list.Raw...)
+	}
+	return der, len(k.signed())
 }
 
-// Learn takes in another's WithdrawnList. It ignores whatever is not a longer list with the authority's signature. c may be nil.
+// WithdrawnSum is the same for nodes whose WithdrawnList has the same certificates. c may be nil.
+func (c *Credentials) WithdrawnSum() (sum uint32) {
+	if c != nil {
+		for _, e := range c.current().signed() {
+			sum += crc32.ChecksumIEEE(e.SerialNumber.Bytes())
+		}
+	}
+	return sum
+}
+
+// Learn takes in another's WithdrawnList. It ignores whatever lacks the authority's signature. c may be nil.
 func (c *Credentials) Learn(der []byte) {
-	list, err := x509.ParseRevocationList(der)
-	if c == nil || err != nil {
+	if c == nil {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.keys.extendedBy(list) {
-		c.keys = c.keys.with(list)
+	for list, err := x509.ParseRevocationList(der); err == nil; list, err = x509.ParseRevocationList(der) {
+		if der = der[len(list.Raw):]; c.keys.extendedBy(list) {
+			c.keys = c.keys.with(list)
+		}
 	}
+}
+
+func (w withdrawn) covers(list *x509.RevocationList) bool {
+	return len(w.with(entriesOf(list))) == len(w)
 }
 
 func (w withdrawn) has(cert *x509.Certificate) bool {
