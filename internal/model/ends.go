@@ -34,7 +34,7 @@ type Cut struct {
 // Role is what a Cut's span is to its join. It is stored.
 type Role uint8
 
-// The roles. The first two are callers. The last three are for servers that share their clients' ids.
+// The roles. The first two are callers. The last four are for servers that share their clients' ids.
 const (
 	Anchor Role = iota // the parent
 	Lead               // of the call that the anchor is part of; see call.Making
@@ -45,6 +45,7 @@ const (
 	Root               // a server with no parent, under the key of its own id
 	Placed             // a server under a span of its piece, likewise
 	Seeker             // a client at the top of its piece, whose key is to be asked for
+	Stray              // a client's child that may be its server's and ends in another window, under the client's key
 )
 
 // Facts is what a piece says of a Cut's span, beyond its row.
@@ -165,9 +166,7 @@ func (f *endFinder) addAnchor(a stitch.End, root uint32) {
 	}
 	anchor := f.Anchor(root, a.Node, func(path int32) Cut { return f.at(Cut{Key: a.Key, Check: a.Check}, Anchor, path) })
 	anchor.Group |= uint64(a.Piece) << 32
-	if stray := f.addTwins(a, root); !anchor.Open {
-		anchor.Caller = stray
-	}
+	f.addTwins(a, root, &anchor)
 	if f.Callers = append(f.Callers, anchor); anchor.Led {
 		anchor.Lead.Group = anchor.Group
 		f.Callers = append(f.Callers, *anchor.Lead)

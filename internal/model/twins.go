@@ -13,11 +13,10 @@ import (
 
 // The cuts by which a client is joined with a server that has its id and is no fragment. See sharedids.go.
 
-// addTwins adds those of an anchor in a block. It returns the row of a client's child that may really be its server's,
-// if it has one. If it has such children in several services, it returns the client's own.
-func (f *endFinder) addTwins(a stitch.End, root uint32) (stray *span.Row) {
+// addTwins adds those of an anchor in a block.
+func (f *endFinder) addTwins(a stitch.End, root uint32, anchor *Cut) {
 	if !a.Names() {
-		return nil
+		return
 	}
 	var shape uint32
 	for _, next := range f.unpacked.Descend(root, a.Node) {
@@ -31,14 +30,8 @@ func (f *endFinder) addTwins(a stitch.End, root uint32) (stray *span.Row) {
 		if a.Node == 0 {
 			f.Callees = append(f.Callees, f.at(c, Seeker, path))
 		}
-		for _, run := range f.unpacked.Shapes[shape].Children {
-			if child := f.path(run.Shape); f.spanOf(child).Kind.Serves() || call.Crosses(own, f.spanOf(child)) {
-				row := f.at(c, Seeker, child).Row
-				if stray != nil && stray.Op.Service != row.Op.Service {
-					return f.at(c, Seeker, path).Row
-				}
-				stray = cmp.Or(stray, row)
-			}
+		if !anchor.Open {
+			f.addStrays(anchor, shape)
 		}
 	case own.Kind != span.KindServer:
 	case parent >= 0:
@@ -49,7 +42,24 @@ func (f *endFinder) addTwins(a stitch.End, root uint32) (stray *span.Row) {
 		c.Bucket = f.topBucket(a.Piece)
 		f.Callees = append(f.Callees, f.at(c, Root, path))
 	}
-	return stray
+}
+
+// addStrays notes the children of a client that may really be its server's: their service as its Caller, and other windows than its own as cuts.
+func (f *endFinder) addStrays(client *Cut, shape uint32) {
+	var added []End
+	for _, run := range f.unpacked.Shapes[shape].Children {
+		path := f.path(run.Shape)
+		if child := f.spanOf(path); !child.Kind.Serves() && !call.Crosses(f.spanOf(f.path(shape)), child) {
+			continue
+		}
+		stray := f.at(Cut{Key: client.Key, Check: client.Check, Group: client.Group}, Stray, path)
+		if client.Caller = cmp.Or(client.Caller, stray.Row); client.Caller.Op.Service != stray.Row.Op.Service {
+			client.Caller = client.Row
+		}
+		if !stray.Window.Equal(client.Window) && !slices.Contains(added, stray.End) {
+			f.Callers, added = append(f.Callers, stray), append(added, stray.End)
+		}
+	}
 }
 
 // cardOf returns a duration of a path in the block at hand, by a piece's rank there. It does not depend on which other anchors have come.

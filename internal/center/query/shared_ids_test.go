@@ -91,3 +91,28 @@ func TestAnUnknownServerThatWasNotToldItsParentIsJoined(t *testing.T) {
 		}
 	})
 }
+
+// The call counts in its callee's window, which need not be that of either span with the shared id.
+func TestACallUnderTheWrongTwinIsMarkedInItsOwnWindow(t *testing.T) {
+	for _, minute := range []int{0, 3} {
+		for _, callee := range []string{"back", "mid"} {
+			windows := fitTimed(t, 5, timed{0, 2, 1, ending(2, 1, 0, "front", span.KindServer)}, timed{0, 2, 1, ending(2, 2, 1, "front", span.KindClient)},
+				timed{1, 2, 1, ending(2, 2, 1, "mid", span.KindServer)}, timed{0, 2, 1, ending(minute, 3, 2, callee, span.KindServer)})
+			synctest.Test(t, func(t *testing.T) {
+				c, want := newAsking(t).play(windows, 0, 5), []int{min(minute, 2), max(minute, 2)}
+				if calls, marked := graphOf(t, c, 5, "share an id"); !slices.Equal(marked, want) {
+					t.Errorf("%q, marked in %v and not %v", calls, marked, want)
+				}
+				f := query.Filter{Regions: []string{"r0"}, From: at(minute), To: at(minute + 1)}
+				var trees query.Coverage
+				if err := c.Export(t.Context(), query.TraceQuery{Filter: f}, func(c query.Coverage) { trees = c }, func(*regen.Trace) error { return nil }); err != nil || len(trees.Incomplete) == 0 {
+					t.Errorf("the export of minute %d has no mark: %v", minute, err)
+				}
+				f.Kind = query.Served
+				if served, err := c.Sums(t.Context(), query.SumsQuery{Filter: f}); err != nil || len(served.Incomplete) > 0 != (callee == "mid") {
+					t.Errorf("the requests of %s in minute %d: %+v, %v", callee, minute, served, err)
+				}
+			})
+		}
+	}
+}

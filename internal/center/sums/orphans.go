@@ -17,7 +17,7 @@ type Orphans struct {
 	TooLate int64
 	// Doubted ones serve a request, and their shard may have lost or forgotten their parent.
 	Doubted int64
-	// Misplaced counts other spans: clients and servers with one id, whose being apart left some spans under the wrong parent.
+	// Misplaced counts other spans: clients and servers with one id, whose being apart left some spans under the wrong parent, and those spans.
 	Misplaced int64
 	// Exposed counts the requests that may be nested in a span which such a fragment lacks, or answer its call, in their own windows.
 	// It also counts the Misplaced spans whose being apart may hide that a request is nested.

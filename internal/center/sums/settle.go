@@ -56,6 +56,7 @@ type fragment struct {
 // settling applies package call to the pieces that some ends join.
 type settling struct {
 	callers     map[stitch.Key][]*end
+	strays      map[stitch.Key][]*end
 	fragments   map[groupID]*fragment
 	corrections map[correction]bool
 	closed      map[openCall]bool
@@ -68,7 +69,7 @@ type openCall struct {
 
 // settle returns the corrections that some ends, which are in order, make.
 func settle(ends []*end) map[correction]bool {
-	s := &settling{map[stitch.Key][]*end{}, map[groupID]*fragment{}, map[correction]bool{}, map[openCall]bool{}}
+	s := &settling{map[stitch.Key][]*end{}, map[stitch.Key][]*end{}, map[groupID]*fragment{}, map[correction]bool{}, map[openCall]bool{}}
 	var all []*fragment
 	var servers []*end
 	for _, e := range ends {
@@ -78,6 +79,9 @@ func settle(ends []*end) map[correction]bool {
 		switch e.Role {
 		case model.Anchor, model.Lead, model.Placed:
 			s.callers[e.key] = append(s.callers[e.key], e)
+			continue
+		case model.Stray:
+			s.strays[e.key] = append(s.strays[e.key], e)
 			continue
 		case model.Seeker:
 			continue

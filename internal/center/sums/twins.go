@@ -28,6 +28,19 @@ func (s *settling) pairTwins(servers []*end) {
 				s.correct(correction{what: exposed, span: client})
 				s.correct(correction{what: exposed, span: server})
 			}
+			s.markStrays(client, server)
+		}
+	}
+}
+
+// markStrays marks a client's children that end in other windows than it does, as each counts in its own.
+func (s *settling) markStrays(client, server *end) {
+	for _, stray := range s.strays[client.key] {
+		if stray.id() != client.id() {
+			continue
+		}
+		if s.correct(correction{what: misplaced, span: stray}); stray.name == server.name {
+			s.correct(correction{what: exposed, span: stray})
 		}
 	}
 }
