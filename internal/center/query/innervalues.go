@@ -7,42 +7,134 @@ import (
 	"tracefold/internal/span"
 )
 
-// standForRequests reports whether each nested span of some operations can stand for its request, as the model's shapes show:
-// no request has two of them, it fails exactly when its outer span does, and takes accepts that one too.
-func standForRequests(ctx context.Context, m Model, name string, ops map[opKey]bool, takes func(*span.Row) bool) (bool, error) {
+// innerValues works out, from a model's shapes, the values that nested spans give to a filter's requests.
+// A filter chooses a request by its outer span, so it need not take the nested one.
+type innerValues struct {
+	*keyReader
+	takes   func(*span.Row) bool
+	counted map[opKey]bool // the operations whose taken spans already stand for their requests; see addRequests
+	left    map[int]bool   // the rows with the key that are not taken, and may have nested spans
+}
+
+// innerSpans is what some groups have of those.
+type innerSpans struct {
+	seen  map[int]uint64        // the spans of the rows that were left
+	under map[valueClass]uint64 // those of them that are nested in a span which is taken
+	// misfit means that they cannot stand for requests: one has two, or fails unlike its outer span, or is counted though that is not taken.
+	misfit bool
+}
+
+// add completes what addRequests found. nested is the operations with nested spans in the model.
+func (v *innerValues) add(ctx context.Context, m Model, service string, found *ModelValues, nested map[opKey]bool) error {
+	v.left = map[int]bool{}
+	for i, row := range v.rows {
+		if found.Absent.Spans > 0 && nested[opKey{row.Op.Name, row.Op.Kind}] && !v.takes(row) {
+			if counts, _ := v.ofRow(i); len(counts) > 0 {
+				v.left[i] = true
+			}
+		}
+	}
+	if len(v.left) == 0 && (v.counted == nil || !found.Exact) {
+		return nil
+	}
+	spans, err := v.read(ctx, m, service)
+	if err != nil {
+		return err
+	}
+	for i := range v.left { // the others are flat
+		found.Exact = found.Exact && spans.seen[i] == v.totals[i][0]+v.totals[i][1]
+	}
+	more, sure := v.surely(spans.under)
+	switch {
+	case v.counted == nil && len(more.Values) == 0:
+		found.Exact = found.Exact && sure
+		return nil
+	case v.counted == nil && len(found.Values) > 0: // a request whose outer span has no value may have one further in
+		found.Exact = false
+		return nil
+	}
+	found.Exact = found.Exact && sure && !spans.misfit
+	for value, n := range more.Values {
+		found.Values[value], found.Absent = found.Values[value].plus(n, 1), found.Absent.plus(n, -1)
+	}
+	return nil
+}
+
+// surely returns the values that so many spans of some classes have, whichever spans they are, and whether they have no more.
+func (v *innerValues) surely(some map[valueClass]uint64) (least ModelValues, sure bool) {
+	least, sure = ModelValues{Values: map[string]ValueCount{}}, true
+	for class, n := range some {
+		counts, all, exact := v.ofClass(class)
+		sure = sure && exact
+		others := all - min(n, all)
+		for i, c := range counts {
+			if sure = sure && (others == 0 || c.Spans == all); c.Spans > others {
+				counts[i].Spans -= others
+				least.add(counts[i:i+1], [2]uint64{}, v.rows[class.row].Weight())
+			}
+		}
+	}
+	return least, sure
+}
+
+func (v *innerValues) read(ctx context.Context, m Model, name string) (all innerSpans, _ error) {
 	service, err := m.Service(name)
 	if service == nil {
-		return false, err
+		return all, err
 	}
 	catalog, err := m.Catalog()
 	if err != nil {
-		return false, err
+		return all, err
 	}
-	numbers, all := catalog.With(service), true
-	err = inOrder(ctx, len(numbers), func(i int) (bool, error) {
+	numbers := catalog.With(service)
+	all.seen, all.under = map[int]uint64{}, map[valueClass]uint64{}
+	err = inOrder(ctx, len(numbers), func(i int) (innerSpans, error) {
 		g, err := m.Group(numbers[i])
 		if err != nil {
-			return false, err
+			return innerSpans{}, err
 		}
-		rows := make([]*span.Row, len(g.Paths))
+		rows := make([]int, len(g.Paths))
 		for path, p := range g.Paths {
-			if service.FirstRow <= p.Row && p.Row < service.EndRow {
-				if rows[path], _, err = m.Row(p.Row); err != nil {
-					return false, err
-				}
+			if rows[path] = -1; service.FirstRow <= p.Row && p.Row < service.EndRow {
+				rows[path] = int(p.Row - service.FirstRow)
 			}
 		}
-		return standInGroup(g, rows, ops, takes), nil
-	}, func(stand bool) error { all = all && stand; return nil })
+		return v.inGroup(g, rows), nil
+	}, func(more innerSpans) error {
+		for row, n := range more.seen {
+			all.seen[row] += n
+		}
+		for class, n := range more.under {
+			all.under[class] += n
+		}
+		all.misfit = all.misfit || more.misfit
+		return nil
+	})
 	return all, err
 }
 
-// standInGroup is standForRequests for one group. rows has the service's own, by path.
-func standInGroup(g *model.Group, rows []*span.Row, ops map[opKey]bool, takes func(*span.Row) bool) bool {
-	inner := make([][2]uint64, len(g.Shapes)) // those spans at or under a shape whose request begins above it, by whether they failed
+// outerOf returns the path of the request that a path's spans serve, which is itself unless they are nested.
+func (v *innerValues) outerOf(g *model.Group, rows []int, path int32) int32 {
+	for {
+		above := path
+		if !v.rows[rows[path]].Op.Kind.Nested(func(yield func(span.Kind) bool) {
+			for above = g.Paths[path].Parent; above >= 0 && rows[above] >= 0 && yield(v.rows[rows[above]].Op.Kind); {
+				above = g.Paths[above].Parent
+			}
+		}) {
+			return path
+		}
+		path = above
+	}
+}
+
+// inGroup reads one group. rows has the service's own by path, and otherwise -1.
+func (v *innerValues) inGroup(g *model.Group, rows []int) innerSpans {
+	found, uses := innerSpans{seen: map[int]uint64{}, under: map[valueClass]uint64{}}, g.Uses()
+	inner := make([][2]uint64, len(g.Shapes)) // the spans at or under a shape that stand for a request above it, by whether they failed
 	for i, s := range g.Shapes {
-		row := rows[s.Path]
-		if row == nil {
+		number, path := rows[s.Path], g.Paths[s.Path]
+		if number < 0 {
 			continue
 		}
 		for _, run := range s.Children {
@@ -50,20 +142,20 @@ func standInGroup(g *model.Group, rows []*span.Row, ops map[opKey]bool, takes fu
 				inner[i][status] += n * uint64(run.Count)
 			}
 		}
-		nested := row.Op.Kind.Nested(func(yield func(span.Kind) bool) {
-			for p := g.Paths[s.Path].Parent; p >= 0 && rows[p] != nil && yield(rows[p].Op.Kind); {
-				p = g.Paths[p].Parent
-			}
-		})
-		switch status := failed(g.Paths[s.Path].Status); {
-		case nested && ops[opKey{row.Op.Name, row.Op.Kind}] && takes(row):
+		if v.left[number] {
+			found.seen[number] += uses[i]
+		}
+		row, outer, status := v.rows[number], v.outerOf(g, rows, s.Path), failed(path.Status)
+		switch nested := outer != s.Path; {
+		case nested && v.left[number] && v.takes(v.rows[rows[outer]]):
+			found.under[v.classOf(number, path.Status, v.rows[rows[path.Parent]])] += uses[i]
+			inner[i][status]++
+		case nested && v.counted[opKey{row.Op.Name, row.Op.Kind}] && v.takes(row):
 			inner[i][status]++
 		case !nested && row.Op.Kind.Serves():
-			if inner[i][1-status] > 0 || inner[i][status] > 1 || inner[i][status] == 1 && !takes(row) {
-				return false
-			}
+			found.misfit = found.misfit || inner[i][1-status] > 0 || inner[i][status] > 1 || inner[i][status] == 1 && !v.takes(row)
 			inner[i] = [2]uint64{}
 		}
 	}
-	return true
+	return found
 }

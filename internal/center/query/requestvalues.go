@@ -20,9 +20,10 @@ type opKey struct {
 // nestedShare is an operation's spans in a model, and those of them that are nested. Each is by whether they failed.
 type nestedShare struct{ all, nested [2]uint64 }
 
-// nesting returns the shares of the operations' spans in a model that f takes, and how many nested spans its service has in the answer's windows.
-func (e *Engine) nesting(ctx context.Context, m Model, f Filter) (shares map[opKey]nestedShare, inRange uint64, err error) {
-	shares = map[opKey]nestedShare{}
+// nesting returns the shares of the operations' spans in a model that f takes. Whatever f takes, it also returns
+// the operations with nested spans, and how many of those its service has in the answer's windows.
+func (e *Engine) nesting(ctx context.Context, m Model, f Filter) (shares map[opKey]nestedShare, ops map[opKey]bool, inRange uint64, err error) {
+	shares, ops = map[opKey]nestedShare{}, map[opKey]bool{}
 	s := &scanner{Engine: e, region: m.Region, table: sums.Operations, service: f.Service}
 	if len(f.Dimensions) > 0 {
 		s.table = sums.Rows
@@ -31,7 +32,7 @@ func (e *Engine) nesting(ctx context.Context, m Model, f Filter) (shares map[opK
 		return func(r *sums.Row) {
 			op, n := opKey{string(r.Name), r.Kind}, r.Value(false).Count
 			nested := r.Marks&sums.Nested != 0
-			if nested && m.Keep(r.Window) {
+			if ops[op] = ops[op] || nested; nested && m.Keep(r.Window) {
 				inRange += n
 			}
 			for key, want := range f.Dimensions {
@@ -46,7 +47,7 @@ func (e *Engine) nesting(ctx context.Context, m Model, f Filter) (shares map[opK
 			shares[op] = share
 		}
 	})
-	return shares, inRange, err
+	return shares, ops, inRange, err
 }
 
 // addRequests adds the requests that some operations' spans served. A request has its outer span's value,

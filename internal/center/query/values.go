@@ -43,6 +43,15 @@ const minorShare = 20
 // ValueCounts counts the spans of f's service, and of an operation unless that is empty, by their
 // values of a key. A model counts if most of the service's spans in it are in the range.
 func (e *Engine) ValueCounts(ctx context.Context, f Filter, operation, key string) (*ValueCounts, error) {
+	return e.valueCounts(ctx, f, operation, key, false)
+}
+
+// DimensionCounts is ValueCounts for a dimension. Unlike the sums, it can give a request the value of a nested span.
+func (e *Engine) DimensionCounts(ctx context.Context, f Filter, operation, key string) (*ValueCounts, error) {
+	return e.valueCounts(ctx, f, operation, key, true)
+}
+
+func (e *Engine) valueCounts(ctx context.Context, f Filter, operation, key string, dimension bool) (*ValueCounts, error) {
 	if f.Service == "" {
 		return nil, fmt.Errorf("%w: name a service", ErrInvalid)
 	}
@@ -62,21 +71,13 @@ func (e *Engine) ValueCounts(ctx context.Context, f Filter, operation, key strin
 			return err
 		}
 		found := ModelValues{m.Region, m.Start, map[string]ValueCount{}, ValueCount{}, true}
-		totals := make([][2]uint64, len(rows)) // the spans that did not fail, and that did
-		if r != nil && key != "" {
-			r.Tally(func(row int, status span.Status, p *span.Pair, _ bool, spans float64) {
-				if p == nil && row < len(totals) {
-					totals[row][failed(status)] += uint64(spans)
-				}
-			})
-		}
-		byOperation := map[opKey]*ModelValues{}
+		reader, byOperation := newKeyReader(r, rows, key, dimension), map[opKey]*ModelValues{}
 		for i, row := range rows {
 			takes, judged := f.takesRow(row)
 			if cmp.Or(operation, row.Op.Name) != row.Op.Name || !takes && judged {
 				continue
 			}
-			counts, exact := r.Counts(i, key)
+			counts, exact := reader.ofRow(i)
 			found.Exact = found.Exact && exact && judged
 			if !judged {
 				continue
@@ -88,22 +89,20 @@ func (e *Engine) ValueCounts(ctx context.Context, f Filter, operation, key strin
 					byOperation[op] = to
 				}
 			}
-			to.add(counts, totals[i], row.Weight())
+			to.add(counts, reader.totals[i], row.Weight())
 		}
 		if served {
-			nested, inRange, err := e.nesting(ctx, m, f)
+			shares, nested, inRange, err := e.nesting(ctx, m, f)
 			if err != nil {
 				return err
 			}
 			known[m.Region] += inRange
-			if ops := found.addRequests(byOperation, nested); ops != nil && found.Exact {
-				takes := func(row *span.Row) bool {
-					takes, _ := f.takesRow(row)
-					return takes && cmp.Or(operation, row.Op.Name) == row.Op.Name
-				}
-				if found.Exact, err = standForRequests(ctx, m, f.Service, ops, takes); err != nil {
-					return err
-				}
+			inner := innerValues{keyReader: reader, counted: found.addRequests(byOperation, shares), takes: func(row *span.Row) bool {
+				takes, _ := f.takesRow(row)
+				return takes && cmp.Or(operation, row.Op.Name) == row.Op.Name
+			}}
+			if err := inner.add(ctx, m, f.Service, &found, nested); err != nil {
+				return err
 			}
 		}
 		if r != nil {

@@ -96,7 +96,7 @@ func (s *server) attributeKeys(ctx context.Context, f query.Filter) (keys []stri
 
 // attribute is the source of an attribute's counts. Its points have the value as their Name, and no durations.
 type attribute struct {
-	engine         *query.Engine
+	counts         func(_ context.Context, _ query.Filter, operation, key string) (*query.ValueCounts, error)
 	operation, key string
 	inexact        atomic.Bool
 }
@@ -108,7 +108,7 @@ func (a *attribute) points(ctx context.Context, q query.SumsQuery) (all []point,
 	}
 	index := map[cellOf]int{}
 	for _, q.Kind = range kinds {
-		counts, err := a.engine.ValueCounts(ctx, q.Filter, a.operation, a.key)
+		counts, err := a.counts(ctx, q.Filter, a.operation, a.key)
 		if err != nil {
 			return nil, err
 		}

@@ -2,6 +2,7 @@ package webui
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"net/http"
 	"slices"
@@ -58,9 +59,40 @@ func (s *server) keys(r *http.Request, f query.Filter) (any, error) {
 			all = append(all, d)
 		}
 	}
+	inner, err := s.innerDimensions(r.Context(), q)
+	if err != nil {
+		return nil, err
+	}
 	attributes, err := s.attributeKeys(r.Context(), f)
 	attributes = slices.DeleteFunc(attributes, func(key string) bool { return slices.Contains(q.ByDimensions, query.DimensionKey(key, q.ByDimensions)) })
-	return map[string]any{"dimensions": all, "attributes": list(attributes)}, err
+	return map[string]any{"dimensions": all, "attributes": list(append(attributes, inner...))}, err
+}
+
+// innerDimensions returns those of q's ByDimensions that some nested spans have, and none of its requests' outer spans.
+// The sums do not say which request such a value belongs to, so it is read from the models, as an attribute's is.
+func (s *server) innerDimensions(ctx context.Context, q query.SumsQuery) ([]string, error) {
+	if q.Kind != query.Served {
+		return nil, nil
+	}
+	all := query.Filter{From: q.From, To: q.To, Regions: q.Regions, Service: q.Service}
+	spans, err := s.engine.Sums(ctx, query.SumsQuery{Filter: all, By: query.ByNested, ByDimensions: q.ByDimensions, CountsOnly: true})
+	if err != nil {
+		return nil, err
+	}
+	keys := slices.DeleteFunc(slices.Clone(q.ByDimensions), func(key string) bool {
+		return !slices.ContainsFunc(spans.Series, func(s *query.Series) bool { return s.Nested && s.Dimensions.Value(key) != "" && s.Points[0].Count > 0 })
+	})
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	q.CountsOnly = true
+	outer, err := s.engine.Sums(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(keys, func(key string) bool {
+		return slices.ContainsFunc(outer.Series, func(s *query.Series) bool { return s.Dimensions.Value(key) != "" && s.Points[0].Count > 0 })
+	}), nil
 }
 
 // byValue is a service's spans by their values of one key.
@@ -68,7 +100,7 @@ type byValue struct {
 	grid
 	table
 	Curves []curve `json:"curves"` // of the first rows
-	// Dimension means that the key is one. Only then are there durations, and counts by the spans' own windows.
+	// Dimension means that the key is one, and not only of nested spans. Only then are there durations, and counts by the spans' own windows.
 	Dimension bool `json:"dimension"`
 	Inexact   bool `json:"inexact"` // the models lack some of an attribute's counts
 }
@@ -95,11 +127,18 @@ func (s *server) values(r *http.Request, f query.Filter) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	other := &attribute{engine: s.engine, operation: r.Form.Get("operation"), key: key}
+	other := &attribute{counts: s.engine.ValueCounts, operation: r.Form.Get("operation"), key: key}
 	v, by := byValue{Curves: []curve{}}, split{q, other.points, func(l query.Labels) rowKey { return rowKey{Name: l.Name} }}
 	if key = query.DimensionKey(key, dimensions); slices.Contains(dimensions, key) {
 		q.ByDimensions = []string{key}
-		v.Dimension, by = true, split{q, s.points, func(l query.Labels) rowKey {
+		inner, err := s.innerDimensions(ctx, q)
+		if err != nil {
+			return nil, err
+		}
+		v.Dimension, other.counts, other.key = len(inner) == 0, s.engine.DimensionCounts, key
+	}
+	if v.Dimension {
+		by = split{q, s.points, func(l query.Labels) rowKey {
 			if l.Unknown {
 				return rowKey{Role: notKnown}
 			}

@@ -269,8 +269,17 @@ func (t *Table) Keys() (keys []string) {
 
 // Counts implements Reader.
 func (t *Table) Counts(row int, key string) (counts []Count, exact bool) {
+	return t.counts(t.classes[t.before(row, 0):t.before(row+1, 0)], key)
+}
+
+// ClassCounts is Counts for one class. It also returns the number of its spans.
+func (t *Table) ClassCounts(class int, key string) (counts []Count, spans uint64, exact bool) {
+	counts, exact = t.counts(t.classes[class:class+1], key)
+	return counts, uint64(t.classes[class].spans()), exact
+}
+
+func (t *Table) counts(classes []Class, key string) (counts []Count, exact bool) {
 	exact = !t.partial
-	classes := t.classes[t.before(row, 0):t.before(row+1, 0)]
 	for _, k := range t.keys {
 		if t.pairs[k.first].Key != key {
 			continue

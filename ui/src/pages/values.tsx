@@ -59,7 +59,7 @@ const label = (value: string) => value || "(none)";
 
 function ByValue({ c, name, v }: { c: Comparison; name: string; v: Answers["values"] }) {
   const timeline = useTimeline(v, c.since);
-  if (v.rows.every((r) => !v.dimension && !r.name))
+  if (!v.inexact && v.rows.every((r) => !v.dimension && !r.name))
     return (
       <Empty>
         No such spans have {name} in {caption(c)}.
