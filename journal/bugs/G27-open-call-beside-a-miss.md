@@ -20,9 +20,9 @@ Three more of the kind came with further seeds:
 | 110 | A flat model gave up a callee's key. Its caller in another region was an open call, and counted for another service | A service with open calls, when any model of the range gave up callers' keys |
 | 124 | A callee ended in the last window before a cut, and its caller in the first behind it | That last window, where it has spans with no parent, once the cut region is two windows behind |
 
-At first the last case was unmarked for two windows, as deliveries alone do not tell a cut from an ordinary wait. Heartbeats do: that window is now pending once the region has been silent for 20 s. The mark ends with the cut.
+At first the last case was unmarked for two windows, as deliveries alone do not tell a cut from an ordinary wait. Heartbeats do: that window is now pending once the region has been silent for 20 s. The mark ends with the cut. [G34](G34-caller-far-behind-a-cut.md) extends it to earlier windows.
 
-**What is left.** While a region is heard, its next window may still hold the caller of a span in the newest one. That call is missing until the window comes: ordinarily one window later, and at most two before it is marked.
+**What is left.** While a region is heard, its next window may still hold the caller of a span in the newest one. That call is missing until the window comes: ordinarily one window later, and at most two before it is marked. A caller that runs on, as a job does, leaves its call missing until it ends.
 Such a span looks like one that a browser called. Marking it would mark the newest window of every region with browsers, always. Marking only when one region is a window ahead of another would do so for some seconds of every window.
 
 **Tests.** `go test ./test/unknowns` runs those seeds. Each failed before. In `internal/center/query`, `TestACallWhoseCallerIsJustBehindACutIsPending`, and expected to fail, `TestACallWhoseCallerIsInTheNextWindowIsCountedOrPending`.

@@ -136,8 +136,8 @@ func (r *Region) orphaned(from, to time.Time, callers ...*Region) (runs []Range)
 		for _, cause := range slices.Concat(other.losses(from, to, r.reach(), false), other.lateCallers(from, to)) {
 			mark(all, cause)
 		}
-		if other.Epoch > 0 && r.Next.Sub(other.Next) > r.Length || other.silent() { // it is held up, and a caller may end in the window after its callee's
-			mark(all, Range{Start: other.Next.Add(-r.Length), End: other.Next, Reason: notJoinedYet})
+		if other.Epoch > 0 && r.Next.Sub(other.Next) > max(r.Length, other.Length) || other.silent() { // it is held up, and a caller may end long after its callee
+			mark(all, Range{Start: other.Next.Add(-r.reach()), End: other.Next, Reason: notJoinedYet})
 		}
 		for _, m := range other.asked.Missed {
 			if m.Region == r.Name && onlyTrailing(m) {
