@@ -36,7 +36,7 @@ func (s *Store) Stage(ctx context.Context, name string, data []byte) (Ref, error
 // owner needs to take it back if its name is lost: see Orphan.
 func (s *Store) StageLabelled(ctx context.Context, name string, data, label []byte) (Ref, error) {
 	if label != nil {
-		label = codec.AppendBytes(codec.AppendBytes(nil, name), label)
+		label = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(nil, name), label), s.authority())
 	}
 	if len(data)+len(label) > MaxSize {
 		return Ref{}, fmt.Errorf("storing %s: %d bytes is over the limit of %d", name, len(data)+len(label), MaxSize)
