@@ -37,6 +37,7 @@ Seven of the next 240 showed a third: a lost piece between two requests.
 | Test | Seeds | Result on the final code |
 |---|---|---|
 | Cut traces | 9001 to 9030, never run before | All pass, whole and cut |
+| | 41001 to 41030, fresh, at be46f6bf | All pass, whole and cut |
 | | 7001 to 7030 | All pass; 7016 failed before the last fix |
 | Flat spans | 28004 to 28123 | All pass but 28087, where a service has 0 calls of 1 with no mark. That looks like F17's first open corner |
 

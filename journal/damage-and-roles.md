@@ -7,12 +7,12 @@ go test ./test -v -run OneDamagedNode -damage-seeds 1,2,3 -timeout 60m
 unshare -nm sh -c 'ip link set lo up && go test ./test -v -run ARolesHolderFails -all-roles -timeout 60m'
 ```
 
-All runs below shared 22 cores with other work, at load averages of up to 1,000. From 18:00 to 18:12 the machine ran none of them.
+The first runs of each test shared 22 cores with other work, at load averages of up to 1,000. From 18:00 to 18:12 the machine ran none of them.
 
 ## One damaged node
 
 `TestOneDamagedNode` takes one edge and one center through each kind of file. The seed draws the damage (a flipped bit, short, missing, no permission, read errors, an old copy, another installation's),
-whether it hits all files of the kind or a third, and whether the node runs. The plan was 30 fresh seeds. **That was not reached: no seed has passed with all nine kinds, and none runs in CI.**
+whether it hits all files of the kind or a third, and whether the node runs. The plan was 30 fresh seeds. **That was not reached, and none runs in CI.** In the first runs no seed passed with all nine kinds; [later ones](#later-seeds) did.
 
 | Seeds | Disks | Result |
 |---|---|---|
@@ -25,6 +25,27 @@ whether it hits all files of the kind or a third, and whether the node runs. The
 
 In 101, 102 and 104 the audit found counts short in its final answers. It asked while about 60 windows were pending, which hold late spans of earlier ones. 102 had none short of 291 once it had caught up.
 For the other two too few later answers came to show that.
+
+### Later seeds
+
+These had all nine kinds, and their disks in memory. Seeds up to 43012 ran at be46f6bf, and the others at 017415f4 with the fix of B20. None was repeated.
+
+| Seeds | Cores | Result |
+|---|---|---|
+| 43001, 43002, 43005 to 43015, 43024 | Six, shared with other tests; twelve for 43024 | Passed. No cut call was missing, and data was up to 119 s old |
+| 43003 | Starved | **Failed:** the center counted another installation's spans. That is [B20](bugs/B20-foreign-store-applied.md) |
+| 43004 | Starved | **Failed on time:** the region pushed back throughout, twice took nothing for over 15 s, and data was 5 minutes old. The audit held and counts were exact |
+| 43016 to 43023 | Starved badly | **All failed:** a group did not serve for over 15 s. In 43016 and 43023 sound voters left their group, and in 43018 the victim was not ready in 2 minutes. In 43016, 43017, 43019, 43020, 43022 and 43023 **an outage left a window unmarked**. In 43018 to 43022 windows were still pending when the audit's time was up |
+| 43025 to 43030 | | Not run |
+
+By a mistake in pinning, 43016 to 43023 shared six cores with three more seeds and other tests for their first eight minutes, at load averages of up to 700. Sound voters lost their leases and their quorum.
+Counts were short only in the final answers of centers that still had windows pending. But for 43021, that was the first center alone; the other two were asked later, and had all.
+
+**43021 had not caught up 12 minutes after its last fault, and why is not known.** The region committed each window within seconds, on cores that stayed full. The center took 6 minutes over one delivery of four windows,
+and the shipper gave way four times because its windows did not move. So its final counts were never seen.
+
+**The unmarked outages are not explained, and not fixed.** In 43017 the audit's requests failed at every edge for 5 to 10 s, four times, and a window of each outage was listed as complete. Most attempts got no answer, and some were told that the node was out of touch.
+The nodes logged that no cut was being made, or that none could store data on two disks. No count was wrong. It was seen only under that starving, and no test forces it.
 
 ## Roles
 
@@ -46,3 +67,5 @@ The table has each row's last run that the halt did not fall into. Earlier ones:
 - (b) The check passed. The audit failed on marks that the test's set-up caused: it copied all nodes' files to new disks, which is a restore. It now starts them empty, and these two were not repeated.
 - At a load average of several hundred, the leader's cut gave data 3 min 22 s old.
 - In the same minutes, while a backlog drained, the audit found that a center went back in two clusters (leader, blocked log; shipper, hung disk). In the one that was read, PromQL gave no state for applied windows about two minutes old. That fits [G29](bugs/G29-graphs-withhold-applied-windows.md), since a backlog makes spans late.
+
+At 017415f4 with the fix of B20, **all 20 passed in one run**, six at a time on six cores. Data was up to 88 s old. A run before it was stopped after two minutes, with no verdict, as its cores were starved.

@@ -313,3 +313,13 @@ Every promise held again, but push-back came to 92 s.
 
 **The region took nothing for 11 s, starting 13 s after the last fault.** Two edges had failed in turn while one window waited, and it was committed 106 s after its seal. Intake came back 6 s after that commit.
 By our reading this is the rule that a node which has neither read nor merged for 35 s allows nothing. The windows are marked, and the nodes logged the stall. It is not mended: every failure still starts a replay from the last commit, and a checkpoint within the window would shorten that.
+
+## Three mixes after the fixes of correctness
+
+At be46f6bf three 20-minute mixes with fresh seeds ran at once on six shared cores, with their disks in memory. All passed. No other seed was drawn.
+
+| Seed | Faults | Old disks among them | Answers, none wrong | Spans of `load`, counted once | Cut calls, none missing | Worst data age in `check` |
+|---|---|---|---|---|---|---|
+| 21559 | 106 | 21 | 111,563 | 644,979 | 35,715 | 122 s |
+| 31737 | 95 | 23 | 116,822 | 632,552 | 29,954 | 79 s |
+| 61391 | 100 | 19 | 106,082 | 629,816 | 29,025 | 75 s |

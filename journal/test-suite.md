@@ -29,3 +29,13 @@ repeats of those that failed found three faults in the system and one in a test.
 | `TestLargeAnswersTakeTurnsThatAStalledCallerCannotKeep` | 1 of 25 | The test counted turns at the instant at which their timers were due | 0 of 20,000 |
 
 The first two refused appends that a sender could retry. The third gave a wrong count without a mark.
+
+## The cases of known bugs
+
+Testers' scripts show known bugs on real processes, with 131 triggers in all. Most are not in this repository. Each ran at be46f6bf, without `--control`, and 126 were right.
+
+| The others | Cause | At 017415f4 with the fix of B20 |
+|---|---|---|
+| `drop_keys_old_spool`, `forget_large_center`, `shrink_running` | E13, A20 and G31, which were fixed after be46f6bf | Right |
+| `spool_alert` | It was not given the rules' file | Right, with it |
+| `voters_changed --shrink` | It did not run to its end. It starts one former voter of three, which [now waits](bugs/B14-stale-outlived.md) for a second | `voters/shrink_to_one`, which follows the present steps, is right |

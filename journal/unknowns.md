@@ -24,6 +24,10 @@ Each seed is three runs: with no, one and four kinds of trouble.
 |---|---|---|---|---|---|---|---|---|---|
 | 101 to 130 | H21 fixed, and a first fix of G27 | 103, 110, 124 | 73,440 | 59,785 | 4,106 | 9,489 | 54 | 6 | 0 |
 | 201 to 230 | Those three fixed too | None | 71,280 | 58,657 | 4,218 | 8,327 | 78 | 0 | 0 |
+| 42001 to 42030 | be46f6bf | 42022 | 73,440 | 58,274 | 4,563 | 10,525 | 77 | 1 | 0 |
 
-The three are in [G27](bugs/G27-open-call-beside-a-miss.md), and are now fixed runs beside seeds 8 and 10. After the second row, two of their marks were narrowed, as existing tests refused them.
+The first three are in [G27](bugs/G27-open-call-beside-a-miss.md), and are now fixed runs beside seeds 8 and 10. After the second row, two of their marks were narrowed, as existing tests refused them.
 Seeds 301 to 330 were begun on that last build, and stopped for lack of time after 15 of about 100 rounds of questions. None had failed.
+
+In 42022, `tenant` was no dimension in one model, which took a late span of each of the two windows before it. A search over both found the right number of regenerated spans with the tenant, but one was in the other's window.
+A model [counts such values for all its windows together](../docs/attributes.md#what-is-kept), as in 2416ff7, and a search warns only if some of those are outside its range. The test asks for more. Neither was changed, so that seed still fails.
