@@ -103,7 +103,7 @@ func (s *splits) take(req sliceRequest, build func() (*record.Range, error)) *sp
 		if !s.makeRoom(key.To-key.From, req.Cut) {
 			return nil
 		}
-		sp = &split{sync.OnceValues(build), req.Cut, record.AllPartitions(), time.AfterFunc(keepSplit, func() { s.forget(key) })}
+		sp = &split{once(build), req.Cut, record.AllPartitions(), time.AfterFunc(keepSplit, func() { s.forget(key) })}
 		s.kept[key] = sp
 		s.bytes += key.To - key.From
 	}
@@ -111,6 +111,16 @@ func (s *splits) take(req sliceRequest, build func() (*record.Range, error)) *sp
 		s.remove(key)
 	}
 	return sp
+}
+
+// once is sync.OnceValues, but its callers wait on a channel. To wait on a mutex for a disk would stop a simulation's clock.
+func once(build func() (*record.Range, error)) func() (*record.Range, error) {
+	turn, get := make(chan struct{}, 1), sync.OnceValues(build)
+	return func() (*record.Range, error) {
+		turn <- struct{}{}
+		defer func() { <-turn }()
+		return get()
+	}
 }
 
 func (s *splits) makeRoom(size int64, cut uint64) bool {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -47,6 +48,21 @@ func TestRangeIsSplitOnceForOwnersThatDriftApart(t *testing.T) {
 		time.Sleep(2 * keepSplit)
 		if held() > 0 {
 			t.Error("ranges that nobody asks for are kept")
+		}
+	})
+}
+
+// If the second waited on a mutex, the simulated clock would stop, and this test would time out.
+func TestTimePassesWhileTwoOwnersWaitForASplit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, built := splits{kept: map[rangeKey]*split{}}, 0
+		sp := s.take(sliceRequest{}, func() (*record.Range, error) { built++; time.Sleep(time.Second); return nil, nil })
+		var owners sync.WaitGroup
+		for range 2 {
+			owners.Go(func() { _, _ = sp.get() })
+		}
+		if owners.Wait(); built != 1 {
+			t.Errorf("it was built %d times", built)
 		}
 	})
 }
