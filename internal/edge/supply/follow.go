@@ -52,6 +52,8 @@ func (f *following) get(id span.TraceID) *followed {
 	return nil
 }
 
+func (f *following) has(id span.TraceID) bool { return f.get(id) != nil }
+
 // piece returns later spans of the trace as the center takes them.
 func (t *followed) piece(p exact.Piece) exact.Piece {
 	p.Kinds, p.Marks = t.kinds, p.Marks|exact.Follows

@@ -58,6 +58,7 @@ type Node struct {
 	following following
 	roll      roll
 	courier   *courier
+	parsing   sync.Mutex // one request at a time is inflated outside intake's budget
 
 	level atomic.Uint32 // the open batch's, or a lower one
 	spans atomic.Int64  // since the last collection
@@ -100,14 +101,49 @@ func (n *Node) Run(ctx context.Context) {
 }
 
 // Sampled is for intake.Config. It accepts every trace that the sample may want at any later time, and those that are followed.
-func (n *Node) Sampled(id span.TraceID) bool { return n.least.Keeps(id) || n.following.get(id) != nil }
+func (n *Node) Sampled(id span.TraceID) bool { return n.least.Keeps(id) || n.following.has(id) }
 
 // OnStored is for intake.Config. It waits for neither disk nor network.
 func (n *Node) OnStored(req intake.Request, b *record.Batch) {
-	n.ring.Add(req, b)
+	n.ring.Add(req, b) // first, so that either a search finds the request, or its traces are followed by now
 	n.spans.Add(int64(b.Spans()))
+	if !b.Lacks(n.following.has) {
+		n.take(b)
+	} else if err := n.takeAgain(req); err != nil {
+		n.take(b)
+		n.cutFollowed(b)
+	}
+}
+
+// takeAgain parses a request anew, as one of its traces came to be followed while it was being stored.
+func (n *Node) takeAgain(req intake.Request) error {
+	n.parsing.Lock()
+	defer n.parsing.Unlock()
+	return req.Protobuf(func(request []byte) error {
+		b, err := record.NewParser(nil).Traces(request) // intake has blanked the dropped keys
+		if err == nil {
+			defer b.Release()
+			n.take(b)
+		}
+		return err
+	})
+}
+
+// cutFollowed marks a batch's followed traces as lacking spans.
+func (n *Node) cutFollowed(b *record.Batch) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for id := range b.Traces() {
+		if t := n.following.get(id); t != nil {
+			n.open.later.add(laterBytes, t.piece(exact.Piece{Trace: id, Marks: exact.Cut, Arrived: time.Now().UnixNano()}))
+		}
+	}
+}
+
+// take keeps a batch's spans that are in the sample, or followed.
+func (n *Node) take(b *record.Batch) {
 	level := exact.Level(n.level.Load())
-	wanted := func(id span.TraceID) bool { return level.Keeps(id) && n.wants(id) || n.following.get(id) != nil }
+	wanted := func(id span.TraceID) bool { return level.Keeps(id) && n.wants(id) || n.following.has(id) }
 	b.Extract(wanted, func(id span.TraceID, otlp []byte) {
 		n.mu.Lock()
 		defer n.mu.Unlock()

@@ -6,8 +6,11 @@ import (
 
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
+	"tracefold/internal/edge/intake"
+	"tracefold/internal/edge/supply"
 	"tracefold/internal/span"
 	"tracefold/internal/span/exact/exacttest"
+	"tracefold/internal/span/record"
 	"tracefold/internal/testenv"
 )
 
@@ -29,6 +32,22 @@ func TestAnExemplarHasWorkThatEndedAfterItWasFetched(t *testing.T) {
 				w.wantStored(id, 1, 1)
 			}
 		}
+	})
+}
+
+func TestAnExemplarHasARequestThatWasBeingStoredDuringItsSearch(t *testing.T) {
+	withoutSample(t, func(w *world, id span.TraceID) {
+		node := w.regions["r2"].Up("r2-1").Value.(*supply.Node)
+		request := exacttest.Request("mail", exacttest.Span{Trace: id, ID: 2, Parent: 1, End: time.Now()})
+		b, err := record.NewParser(nil).Traces(request)
+		if err != nil || !b.Detach(node.Sampled) { // as intake does before it appends
+			w.t.Fatal("the batch is not detached:", err)
+		}
+		w.fetchedExemplar(id)
+		w.sent.Add("r2", request)
+		node.OnStored(intake.Request{Body: request}, b)
+		time.Sleep(2 * time.Minute)
+		w.wantStored(id, 1, 1)
 	})
 }
 

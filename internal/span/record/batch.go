@@ -45,6 +45,7 @@ type Batch struct {
 	earliest uint64         // of the spans' ends
 	sampled  []sampled
 	pieces   []piece // what Detach has set aside
+	kept     []bool  // whether it did so for each of traces
 	err      error   // the first thing that is wrong with the request
 
 	encoded
@@ -212,6 +213,7 @@ func (b *Batch) Profiles() []Profile { return b.profiles }
 // Size is the memory that the batch holds besides the request.
 func (b *Batch) Size() int {
 	n := sizeOf(b.groups) + sizeOf(b.scopes) + sizeOf(b.spans) + sizeOf(b.names) + sizeOf(b.traces) + sizeOf(b.attrs) + sizeOf(b.dropped) + sizeOf(b.masked) + cap(b.runs) + sizeOf(b.uses[kindPair])
+	n += sizeOf(b.kept)
 	for _, p := range b.pieces {
 		n += len(p.request)
 	}
@@ -235,7 +237,7 @@ func (b *Batch) dropRequest() {
 func (b *Batch) Release() {
 	if b.dropRequest(); b.profiles == nil && b.Size() <= maxPooled {
 		*b = Batch{groups: b.groups[:0], scopes: b.scopes[:0], spans: b.spans[:0], names: b.names[:0], traces: b.traces[:0], dropped: b.dropped[:0],
-			encoded: encoded{runs: b.runs[:0], uses: b.uses}}
+			kept: b.kept[:0], encoded: encoded{runs: b.runs[:0], uses: b.uses}}
 		for kind := range b.uses {
 			b.uses[kind] = b.uses[kind][:0]
 		}

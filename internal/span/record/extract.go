@@ -22,7 +22,10 @@ type piece struct {
 // Extract then has only the traces that keep accepts here. It does nothing and returns false if those are large.
 func (b *Batch) Detach(keep func(span.TraceID) bool) bool {
 	room := min(len(b.buf), maxExtracted) / 2
-	if slices.ContainsFunc(b.traces, keep) {
+	for _, id := range b.traces {
+		b.kept = append(b.kept, keep(id))
+	}
+	if slices.Contains(b.kept, true) {
 		b.Extract(func(id span.TraceID) bool { return room >= 0 && keep(id) }, func(id span.TraceID, request []byte) {
 			b.pieces, room = append(b.pieces, piece{id, request}), room-len(request)
 		})
@@ -33,6 +36,16 @@ func (b *Batch) Detach(keep func(span.TraceID) bool) bool {
 	}
 	b.dropRequest()
 	return true
+}
+
+// Lacks reports whether Detach has left behind spans of a trace that keep accepts now.
+func (b *Batch) Lacks(keep func(span.TraceID) bool) bool {
+	for i, kept := range b.kept {
+		if !kept && b.buf == nil && keep(b.traces[i]) {
+			return true
+		}
+	}
+	return false
 }
 
 // maxExtracted bounds what one Extract copies. Each piece has its own copy of a resource and a scope, so the request's size does not.
