@@ -27,7 +27,7 @@ type Unheard func(context.Context, query.Filter) ([]string, error)
 func (a *Archive) Mount(mux *http.ServeMux, e *query.Engine, unheard Unheard) {
 	search := func(r *http.Request, f query.Filter) (any, error) { return a.serveSearch(r, f, unheard) }
 	mux.Handle("GET "+Path, api.JSON(search).OwnKeys(e).Only(append([]string{"limit"}, api.TraceParameters...)...))
-	mux.Handle("GET "+Path+"/{id}", api.Handler(a.serveTrace))
+	mux.Handle("GET "+Path+"/{id}", api.Answering(e, api.Handler(a.serveTrace)))
 }
 
 // Listed is a trace in a List.
@@ -66,6 +66,7 @@ func (a *Archive) serveSearch(r *http.Request, f query.Filter, unheard Unheard) 
 	if err != nil {
 		return nil, err
 	}
+	q.Bare = true
 	found, err := a.Search(r.Context(), q)
 	if err != nil {
 		return nil, err
@@ -105,6 +106,11 @@ func (a *Archive) serveTrace(w http.ResponseWriter, r *http.Request, _ query.Fil
 		get = a.Get
 	}
 	t, err := get(r.Context(), id)
+	if err == nil && format == "json" {
+		err = t.Show(r.Context())
+	} else if err == nil { // it takes less, and is how to get a trace of any size
+		err = query.Show(r.Context(), min(t.ShownBytes()/2, query.Room(r.Context())))
+	}
 	var body []byte
 	status, contentType := http.StatusOK, "application/json"
 	switch m, missed := errors.AsType[*Miss](err); {

@@ -1,6 +1,9 @@
 package archive
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -25,6 +28,7 @@ type Query struct {
 	Kinds                    exact.Kinds       // the trace was kept for one of these reasons
 	Match                    func(*Trace) bool // a last filter, on the whole trace
 	Limit                    int               // query.DefaultTraces; at most MaxTraces
+	Bare                     bool              // the traces are returned without their Parts
 }
 
 // Passes applies the filters that an index can. The names are those that the span is counted under.
@@ -146,6 +150,27 @@ func (t *Trace) OTLP() ptrace.Traces {
 		}
 	}
 	return all
+}
+
+// ShownBytes returns what the trace takes on its way to a client.
+func (t *Trace) ShownBytes() (bytes int64) {
+	for _, p := range t.Parts {
+		bytes += query.ShownOTLP(p.Traces)
+	}
+	return bytes
+}
+
+// Show counts the trace against the request that is to write it.
+func (t *Trace) Show(ctx context.Context) error {
+	err := query.Show(ctx, t.ShownBytes())
+	if errors.Is(err, query.ErrLimit) {
+		return fmt.Errorf("%w; %s", err, t.elsewhere())
+	}
+	return err
+}
+
+func (t *Trace) elsewhere() string {
+	return fmt.Sprintf("%s/%s?format=protobuf has the trace", Path, t.TraceID)
 }
 
 // Results is the answer to a search, newest first.

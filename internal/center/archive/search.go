@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -23,6 +24,7 @@ const (
 )
 
 // Search finds stored traces. It asks no region. Its errors are those of package query.
+// It calls query.Show for the traces that it holds, and ends early when the answer has no room.
 func (a *Archive) Search(ctx context.Context, q Query) (*Results, error) {
 	if q.Limit = cmp.Or(q.Limit, query.DefaultTraces); q.Limit < 0 || q.Limit > MaxTraces {
 		return nil, fmt.Errorf("%w: the limit is %d; a search returns 1 to %d real traces", query.ErrInvalid, q.Limit, MaxTraces)
@@ -43,7 +45,7 @@ func (a *Archive) Search(ctx context.Context, q Query) (*Results, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &search{reading: r, Query: q, seen: map[span.TraceID]bool{}, failed: r.unread}
+	s := &search{reading: r, Query: q, seen: map[span.TraceID]bool{}, failed: r.unread, room: query.Room(ctx)}
 	files := slices.DeleteFunc(slices.Clone(r.view.entries), func(e *entry) bool { return !s.promising(e) })
 	slices.Reverse(files)
 	slices.SortStableFunc(files, func(x, y *entry) int { return cmp.Compare(y.LastEnd, x.LastEnd) }) // they arrive in any order
@@ -52,6 +54,9 @@ func (a *Archive) Search(ctx context.Context, q Query) (*Results, error) {
 	}
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
+	}
+	if s.err != nil {
+		return nil, s.err
 	}
 	return s.results(), nil
 }
@@ -63,7 +68,10 @@ type search struct {
 	found  []*Trace // the newest so far, in order
 	short  bool     // it ended early
 	bytes  int
-	failed int // files
+	failed int      // files
+	room   int64    // of the answer, before the search
+	large  []*Trace // without their parts: those that no answer has room for
+	err    error
 }
 
 // goesOn reports whether to read a trace that has a span with this end, and so starts no later.
@@ -71,14 +79,17 @@ func (s *search) goesOn(ctx context.Context, end int64) bool {
 	if len(s.found) == s.Limit && end <= s.found[s.Limit-1].Start.UnixNano() {
 		return false
 	}
-	s.short = s.bytes >= searchBytes
-	return !s.short && ctx.Err() == nil
+	s.short = s.short || s.bytes >= searchBytes
+	return !s.short && s.err == nil && ctx.Err() == nil
 }
 
 func (s *search) results() *Results {
 	notes := unreadNotes(s.failed)
 	if s.short {
 		notes = append(notes, "the traces are large, so the search ended early")
+	}
+	if len(s.large) > 0 {
+		notes = append(notes, fmt.Sprintf("real traces that are too large for this center's memory were left out (%d); for one, %s", len(s.large), s.large[0].elsewhere()))
 	}
 	if i := slices.IndexFunc(s.view.entries, func(e *entry) bool { return e.Bundle != nil }); i >= 0 && len(s.found) < s.Limit {
 		if from := s.view.entries[i].Bundle.From; s.From.Before(time.Unix(0, from)) {
@@ -135,9 +146,36 @@ func (s *search) file(ctx context.Context, e *entry) {
 		t, bytes, unread := s.trace(ctx, row.trace)
 		s.failed = max(s.failed, unread)
 		if t != nil && s.takesTrace(t) {
-			at := sort.Search(len(s.found), func(i int) bool { return s.found[i].Start.Before(t.Start) })
-			s.found = slices.Insert(s.found, at, t)[:min(len(s.found)+1, s.Limit)]
+			s.keep(ctx, t)
 			s.bytes += bytes
 		}
+	}
+}
+
+// keep puts a trace among those found, if it is new enough and there is room.
+func (s *search) keep(ctx context.Context, t *Trace) {
+	at := sort.Search(len(s.found), func(i int) bool { return s.found[i].Start.Before(t.Start) })
+	if at == s.Limit {
+		return
+	}
+	if s.Bare {
+		t.Parts = nil
+	}
+	bytes := t.ShownBytes()
+	if bytes > s.room {
+		t.Parts, s.large = nil, append(s.large, t)
+		return
+	}
+	if len(s.found) == s.Limit {
+		query.Unshow(ctx, s.found[s.Limit-1].ShownBytes())
+		s.found = slices.Delete(s.found, s.Limit-1, s.Limit)
+	}
+	switch err := query.Show(ctx, bytes); {
+	case errors.Is(err, query.ErrLimit):
+		s.short = true
+	case err != nil:
+		s.err = err
+	default:
+		s.found = slices.Insert(s.found, at, t)
 	}
 }

@@ -44,6 +44,16 @@ type trace struct {
 	parts     []archive.Part
 	synthetic bool
 	warnings  []string
+	model     *regen.Trace // in place of all that, until the trace is known to fit the answer
+}
+
+func unbuilt(t *regen.Trace) *trace { return &trace{model: t} }
+
+func (t *trace) shownBytes() int64 {
+	if t.model != nil {
+		return query.ShownBytes(t.model)
+	}
+	return (&archive.Trace{Parts: t.parts}).ShownBytes()
 }
 
 func fromModel(t *regen.Trace) *trace {
@@ -119,6 +129,9 @@ func (s *server) get(r *request, text string) (*trace, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := t.Show(r.Context()); err != nil {
+		return nil, err
+	}
 	r.warnings = t.Notes
 	return fromArchive(t), nil
 }
@@ -182,6 +195,7 @@ func (s *server) find(r *request, q search) ([]*trace, error) {
 	var kept, made []*trace
 	var keptNotes, madeNotes []string
 	var unsure bool
+	room := query.Room(r.Context())
 	both, ctx := errgroup.WithContext(r.Context())
 	if synthetic != "true" {
 		both.Go(func() (err error) { kept, keptNotes, err = s.findReal(ctx, q); return err })
@@ -202,7 +216,11 @@ func (s *server) find(r *request, q search) ([]*trace, error) {
 	r.warnings = slices.Concat(madeNotes, keptNotes)
 	kept = kept[:min(len(kept), max(q.Limit/2, q.Limit-len(made)))]
 	made = made[:min(len(made), q.Limit-len(kept))]
-	found := slices.Concat(kept, made)
+	query.Unshow(r.Context(), room-query.Room(r.Context())) // what the search of real traces held
+	found, err := fit(r, kept, made)
+	if err != nil {
+		return nil, err
+	}
 	if len(found) == 0 && unsure { // Jaeger's clients show nothing but an error's text
 		return nil, fmt.Errorf("%w: no trace was found, but there may be some: %s", query.ErrNotFound, strings.Join(r.warnings, "; "))
 	}
@@ -210,6 +228,31 @@ func (s *server) find(r *request, q search) ([]*trace, error) {
 		for _, line := range r.warnings {
 			t.warnings = append(t.warnings, "The search lacks data: "+line)
 		}
+	}
+	return found, nil
+}
+
+// fit returns as many traces of both kinds as the answer has room for, and warns of the rest. The kinds take turns.
+func fit(r *request, kept, made []*trace) ([]*trace, error) {
+	var fitting [2][]*trace
+	for i := range max(len(kept), len(made)) {
+		for kind, all := range [][]*trace{kept, made} {
+			if i >= len(all) || i > len(fitting[kind]) {
+				continue
+			}
+			if err := query.Show(r.Context(), all[i].shownBytes()); err == nil {
+				fitting[kind] = append(fitting[kind], all[i])
+			} else if !errors.Is(err, query.ErrLimit) {
+				return nil, err
+			}
+		}
+	}
+	for i, t := range fitting[1] {
+		fitting[1][i] = fromModel(t.model)
+	}
+	found := slices.Concat(fitting[:]...)
+	if n := len(kept) + len(made) - len(found); n > 0 {
+		r.warnings = append(r.warnings, fmt.Sprintf("%d traces were left out, as the answer has no room for more spans", n))
 	}
 	return found, nil
 }
@@ -236,6 +279,9 @@ func convert[T any](all []T, from func(T) *trace) (found []*trace, notes []strin
 			return found, []string{fmt.Sprintf("%d traces were left out, to keep the answer near %d spans", len(all)-len(found), maxSpans)}
 		}
 		t := from(each)
+		if t.model != nil {
+			spans += len(t.model.Spans)
+		}
 		for _, p := range t.parts {
 			spans += p.Traces.SpanCount()
 		}
@@ -266,7 +312,7 @@ func (s *server) findRegenerated(ctx context.Context, q search) (found []*trace,
 	result, err := s.data.Search(bounded, q.TraceQuery)
 	if errors.Is(err, errTagTime) {
 		coverage, err := s.data.Coverage(ctx, q.Filter)
-		found, notes = convert(slices.Collect(maps.Values(matched)), fromModel)
+		found, notes = convert(slices.Collect(maps.Values(matched)), unbuilt)
 		return found, slices.Concat(notes, []string{errTagTime.Error()}, api.Warnings(coverage)), true, err
 	}
 	if err != nil {
@@ -275,7 +321,7 @@ func (s *server) findRegenerated(ctx context.Context, q search) (found []*trace,
 	if _, ok := q.tags[keyTraceState]; ok && len(result.Traces) < q.Limit {
 		result.Unknown = append(result.Unknown, "models keep only the sampling threshold of "+keyTraceState)
 	}
-	found, notes = convert(result.Traces, fromModel)
+	found, notes = convert(result.Traces, unbuilt)
 	gaps, err := s.metrics.UnusualGaps(ctx, result.Gaps)
 	return found, slices.Concat(notes, result.Unknown, api.Warnings(result.Coverage)), len(gaps)+len(result.Unknown) > 0, err
 }

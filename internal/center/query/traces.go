@@ -54,6 +54,7 @@ type Traces struct {
 
 // Search regenerates whole traces, from the newest windows first. It leaves out
 // a trace that runs on into the next window until that is delivered.
+// What it finds fits one answer. The caller must Show those that it writes.
 func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 	if q.Limit = cmp.Or(q.Limit, DefaultTraces); q.Limit < 0 || q.Limit > MaxTraces {
 		return nil, fmt.Errorf("%w: the limit is %d; a search returns 1 to %d traces, and export any number", ErrInvalid, q.Limit, MaxTraces)
@@ -64,7 +65,7 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 		_, longest := hist.Bounds(high)
 		q.MinDuration, q.MaxDuration = time.Duration(shortest), time.Duration(longest)
 	}
-	answer, err := run(ctx, e, q.Filter, func(ctx context.Context, s *selection) (*Traces, error) {
+	return run(ctx, e, q.Filter, func(ctx context.Context, s *selection) (*Traces, error) {
 		if err := s.checkDimensions(ctx, &SumsQuery{Filter: q.Filter}); err != nil {
 			return nil, err
 		}
@@ -94,10 +95,6 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 		answer := &Traces{found, slices.Clone(shared.Unknown), s.treeCoverage()}
 		return answer, cmp.Or(err, s.doubtTimes(ctx, answer))
 	})
-	if err == nil && !q.Bare {
-		err = show(ctx, answer.Traces...)
-	}
-	return answer, err
 }
 
 // searched is the answer to a search, and what it was made from.
@@ -257,8 +254,15 @@ func (f *search) doubt(reason string) {
 }
 
 func (f *search) keep(t *regen.Trace) error {
-	f.seen[t.ID], f.found, f.shown = true, append(f.found, t.Clone()), f.shown+shownBytes(t)
+	f.seen[t.ID], f.found, f.shown = true, append(f.found, t.Clone()), f.shown+f.shownBytes(t)
 	return f.take(int64(len(t.Spans)) * heldSpanBytes)
+}
+
+func (f *search) shownBytes(t *regen.Trace) int64 {
+	if f.q.Bare {
+		return 0
+	}
+	return ShownBytes(t)
 }
 
 // wanted judges a trace of a window. One that runs on past the window waits for the next, which may have more of it.
@@ -270,13 +274,15 @@ func (f *search) wanted(w *held, t *regen.Trace) bool {
 		waits = waits || min(sp.End, w.to.UnixNano()) >= f.view.Region(sp.Region).Next.UnixNano()
 		shown = shown || f.shows(sp) && (f.q.Service == "" || sp.Op.Service == f.q.Service)
 	}
-	switch {
-	case !shown || f.seen[t.ID]:
+	if !shown || f.seen[t.ID] {
+		return false
+	}
+	switch bytes := f.shownBytes(t); {
 	case waits:
 		f.waiting = true
-	case !f.q.Bare && shownBytes(t) > f.limits.MemoryBytes:
+	case bytes > f.limits.MemoryBytes:
 		f.doubt(fmt.Sprintf("trace %s, of %d spans, is too large for this center's memory, and was left out; export has it", t.ID, len(t.Spans)))
-	case !f.q.Bare && f.shown+shownBytes(t) > f.limits.MemoryBytes:
+	case f.shown+bytes > f.limits.MemoryBytes:
 		f.doubt("some traces were left out, as the answer has no room for more spans; export has them")
 		f.q.Limit = len(f.found) // so this window is the last
 	default:
@@ -330,10 +336,10 @@ func (e *Engine) Lookup(ctx context.Context, id span.TraceID) (*regen.Trace, err
 			return err
 		})
 		switch {
-		case err == nil && shownBytes(t) > e.limits.MemoryBytes:
+		case err == nil && ShownBytes(t) > e.limits.MemoryBytes:
 			return nil, fmt.Errorf("%w: the trace, of %d spans, is too large for this center's memory; export has it", ErrLimit, len(t.Spans))
 		case err == nil:
-			return t, show(ctx, t)
+			return t, Show(ctx, ShownBytes(t))
 		case !errors.Is(err, regen.ErrNotFound):
 			return nil, err
 		}

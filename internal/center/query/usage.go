@@ -3,13 +3,13 @@ package query
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync/atomic"
 
 	"github.com/dustin/go-humanize"
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/center/ledger"
-	"tracefold/internal/model/regen"
 )
 
 // usage is what one try of a query has taken of the node.
@@ -73,45 +73,50 @@ func (u *usage) take(bytes int64) error {
 
 type answeringKey struct{}
 
-// Answering returns the context of a request. The traces that its queries return count as memory until done is
-// called, since writing them takes ten times what they do.
+// Answering returns the context of a request. What it is to Show counts as memory until done is
+// called, since writing traces takes ten times what they do.
 func (e *Engine) Answering(ctx context.Context) (_ context.Context, done func()) {
 	u := &usage{engine: e}
 	return context.WithValue(ctx, answeringKey{}, u), u.release
 }
 
-// show counts some traces against the request that is to write them.
-func show(ctx context.Context, traces ...*regen.Trace) error {
+// Show counts what a trace takes on its way out against the request that is to write it. If it fails, nothing is counted.
+// ErrLimit then means that the answer has no room for the trace.
+func Show(ctx context.Context, bytes int64) error {
 	u, ok := ctx.Value(answeringKey{}).(*usage)
-	for i := 0; ok && i < len(traces); i++ {
-		if err := u.take(shownBytes(traces[i])); err != nil {
-			return err
-		}
+	if !ok {
+		return nil
 	}
-	return nil
+	if bytes > Room(ctx) {
+		return fmt.Errorf("%w: the answer is too large for this center's memory", ErrLimit)
+	}
+	err := u.take(bytes)
+	if err != nil {
+		Unshow(ctx, bytes)
+	}
+	return err
 }
 
-// shownBytes returns what a trace takes on its way to a client. A model has each text once, and an answer has it for each span.
-func shownBytes(t *regen.Trace) (bytes int64) {
-	const usual, copies = 5000, 4
-	for i := range t.Spans {
-		sp := &t.Spans[i]
-		text := len(sp.Op.Service) + len(sp.Op.Name)
-		for _, a := range sp.Attrs {
-			text += len(a.Key) + len(a.Value)
-		}
-		if sp.Resource != nil {
-			for _, p := range sp.Resource.Attrs {
-				text += len(p.Key) + len(p.Value)
-			}
-		}
-		bytes += max(usual, copies*int64(text))
+// Unshow takes back a Show.
+func Unshow(ctx context.Context, bytes int64) {
+	if u, ok := ctx.Value(answeringKey{}).(*usage); ok {
+		u.bytes.Add(-bytes)
+		u.engine.taken.Add(-bytes)
 	}
-	return bytes
+}
+
+// Room returns how much more a request's answer may take.
+func Room(ctx context.Context) int64 {
+	if u, ok := ctx.Value(answeringKey{}).(*usage); ok {
+		return u.engine.limits.MemoryBytes - u.bytes.Load()
+	}
+	return math.MaxInt64
 }
 
 func (u *usage) release() {
-	u.engine.taken.Add(-u.bytes.Load())
+	if bytes := u.bytes.Load(); bytes != 0 {
+		u.engine.taken.Add(-bytes)
+	}
 	if u.turn != nil {
 		<-u.turn
 	}

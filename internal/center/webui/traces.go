@@ -73,8 +73,13 @@ func (s *server) realTraces(r *http.Request, f query.Filter) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if key := r.Form.Get("key"); key != "" {
-		q.Match = func(t *archive.Trace) bool { return hasTag(&q, t, key, r.Form.Get("value")) }
+	key, summaries := r.Form.Get("key"), map[span.TraceID]summary{}
+	q.Bare, q.Match = true, func(t *archive.Trace) bool {
+		if key != "" && !hasTag(&q, t, key, r.Form.Get("value")) {
+			return false
+		}
+		summaries[t.TraceID] = recorded(t).summary
+		return true
 	}
 	answer, err := s.archive.Search(r.Context(), q)
 	if err != nil {
@@ -82,7 +87,7 @@ func (s *server) realTraces(r *http.Request, f query.Filter) (any, error) {
 	}
 	found := make([]summary, len(answer.Traces))
 	for i, t := range answer.Traces {
-		found[i] = recorded(t).summary
+		found[i] = summaries[t.TraceID]
 	}
 	return map[string]any{"traces": found, "notes": list(answer.Notes)}, nil
 }
@@ -176,6 +181,9 @@ func (s *server) waterfall(ctx context.Context, text string) (*waterfall, error)
 	t, err := s.archive.Get(ctx, id)
 	if err != nil {
 		return nil, cmp.Or(notRegenerated, err)
+	}
+	if err := t.Show(ctx); err != nil {
+		return nil, err
 	}
 	return recorded(t).capped(), nil
 }
