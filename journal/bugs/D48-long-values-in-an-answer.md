@@ -8,7 +8,7 @@
 
 **Cause.** Each span of an answer counted for 5 kB, whatever its values. The model has a value once, and the answer has it for each span.
 
-**Fix.** A span counts for four times its text, if that is more (`shownBytes` in `query/usage.go`). The measured peaks were two to three times the text.
+**Fix.** A span counts for four times its text, if that is more (now in `query/shown.go`). The measured peaks were two to three times the text.
 
 **Cost.** Such traces are left out sooner, with a warning. `export` streams them.
 
