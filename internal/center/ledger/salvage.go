@@ -46,9 +46,12 @@ type remains struct {
 
 // remainsOf groups a region's orphans by window, in order. Any unconfirmed delivery may
 // have left some, so it returns only those before a time that is known to be confirmed.
+// Labels tell that only to a ledger that has nothing of the region, or whose last window one of
+// them follows. Otherwise they may be another installation's, and only the region's word counts.
 func remainsOf(r *Region, orphans []store.Orphan, confirmed time.Time) []*remains {
 	byHash, beside := map[string]*remains{}, map[string][]nameless{}
 	var all []*remains
+	claimed, behind := confirmed, r.Epoch == 0
 	for _, o := range orphans {
 		var lab label
 		if format.UnwrapJSON(o.Label, &lab) != nil || lab.Region != r.Name || lab.Conflict {
@@ -58,7 +61,7 @@ func remainsOf(r *Region, orphans []store.Orphan, confirmed time.Time) []*remain
 			beside[lab.Record.Hash] = append(beside[lab.Record.Hash], nameless{o, lab})
 			continue
 		}
-		confirmed = clock.Later(confirmed, lab.Confirmed)
+		claimed, behind = clock.Later(claimed, lab.Confirmed), behind || lab.Entry.Prev == r.Hash
 		w := byHash[lab.Record.Hash]
 		if w == nil {
 			w = &remains{label: lab}
@@ -70,6 +73,9 @@ func remainsOf(r *Region, orphans []store.Orphan, confirmed time.Time) []*remain
 		} else {
 			w.model = &o
 		}
+	}
+	if behind {
+		confirmed = claimed
 	}
 	for hash, w := range byHash {
 		w.beside = beside[hash]

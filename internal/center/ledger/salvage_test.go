@@ -9,7 +9,10 @@ import (
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query/querytest"
+	"tracefold/internal/link"
 	"tracefold/internal/link/spool"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/testenv"
 )
 
 // withoutEtcd returns a center that has a copy of c's files, and nothing else.
@@ -103,5 +106,44 @@ func TestWindowsWithManyNotesAreAppliedAndRecovered(t *testing.T) {
 		c = c.withoutEtcd(ledger.Config{})
 		c.send(parcels[6])
 		c.expect("1? 1? 1? 1? 1? 1? 1?")
+	})
+}
+
+// foreignFiles returns a disk with the files of another installation's r1, and six windows of this one's.
+func (c center) foreignFiles() (*vfs.Mem, []link.Parcel) {
+	for _, p := range c.chain(0, "theirs", c.window(0, 0), c.window(1, 1), c.window(2, 2, 2), c.window(3, 3, 3), c.window(4, 4, 4)) {
+		c.send(p)
+	}
+	return c.Disk.Clone(), c.chain(0, "ours", c.window(0, 0), c.window(1, 1), c.window(2, 2), c.window(3, 3), c.window(4, 4), c.window(5, 5))
+}
+
+func TestFilesOfAnotherChainDoNotReplaceWindowsThatAreYetToCome(t *testing.T) {
+	run(t, ledger.Config{}, func(t *testing.T, c center) {
+		disk, ours := c.foreignFiles()
+		etcd, own := coord.NewMem(1), vfs.NewMem()
+		c = center{querytest.OnEtcd(t, own, etcd, ledger.Config{}), own, t}
+		c.send(ours[:2]...)
+		c.Stop()
+		for _, name := range own.Files() { // as the other nodes would still have them
+			if data, err := vfs.ReadFile(own, name); err != nil || vfs.WriteAtomic(disk, name, data) != nil {
+				t.Fatalf("cannot copy %s: %v", name, err)
+			}
+		}
+		c = center{querytest.OnEtcd(t, disk, etcd, ledger.Config{}), disk, t}
+		time.Sleep(time.Hour)
+		c.expect("1 1 p p p p")
+		c.send(ours[2:]...)
+		c.expect("1 1 1 1 1 1")
+	})
+}
+
+func TestAnEmptyLedgerTakesNoFilesOfAnotherInstallation(t *testing.T) {
+	testenv.KnownBug(t, "B19")
+	run(t, ledger.Config{}, func(t *testing.T, c center) {
+		disk, ours := c.foreignFiles()
+		c = center{querytest.OnDisk(t, disk, ledger.Config{}), disk, t}
+		time.Sleep(time.Hour)
+		c.send(ours...)
+		c.expect("1 1 1 1 1 1")
 	})
 }

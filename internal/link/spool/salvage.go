@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"tracefold/internal/base/clock"
@@ -35,13 +36,20 @@ type orphan struct {
 	file store.Orphan
 }
 
-func readOrphans(files []store.Orphan) (list []*orphan) {
+// readOrphans leaves out the models of other regions, which so stay on their disks.
+func (s *Spool) readOrphans(files []store.Orphan) (list []*orphan) {
 	for _, f := range files {
-		if o := (&orphan{Item{File: f.Name}, f}); format.UnwrapJSON(f.Label, &o.Entry) == nil {
+		if o := (&orphan{Item{File: f.Name}, f}); format.UnwrapJSON(f.Label, &o.Entry) == nil && regionOf(f.Name) == s.region {
 			list = append(list, o)
 		}
 	}
 	return list
+}
+
+// regionOf returns the region in the name of a model's file, before its window and a random part.
+func regionOf(file string) string {
+	parts := strings.Split(strings.TrimPrefix(file, filePrefix), "-")
+	return strings.Join(parts[:max(len(parts)-2, 0)], "-")
 }
 
 // Salvage takes over the models of windows before t, unless a chain has begun. It returns the end of the last, from which one can begin.
@@ -64,7 +72,7 @@ func (s *Spool) salvage(ctx context.Context, start time.Time) error {
 	if err != nil {
 		return err
 	}
-	list := Lineage(readOrphans(files), func(o *orphan) *Entry { return &o.Entry })
+	list := Lineage(s.readOrphans(files), func(o *orphan) *Entry { return &o.Entry })
 	var pieces [][]coord.Op
 	for _, o := range list {
 		if o.Start.Before(start) {
@@ -96,7 +104,7 @@ func (s *Spool) tendOrphans(ctx context.Context) {
 		restored, err := s.kv.Get(ctx, coord.RestoredKey)
 		var since time.Time
 		_ = since.UnmarshalText(restored.Value) // it is mostly absent
-		for _, o := range readOrphans(files) {
+		for _, o := range s.readOrphans(files) {
 			if err == nil && headErr == nil && o.First.Equal(h.First) && o.Start.After(since) && o.Start.Before(h.Next) {
 				s.files.Abandon(o.file)
 			}

@@ -22,6 +22,8 @@ import (
 
 // Center is a center of one node. It stops when the test ends.
 type Center struct {
+	Stop func() // ends it before the test does
+
 	*query.Engine
 	Ledger *ledger.Ledger
 	Store  *store.Store
@@ -45,6 +47,12 @@ func Within(limits ledger.Limits) ledger.Config {
 // OnDisk is New with the center's files on disk.
 func OnDisk(t testing.TB, disk vfs.FS, cfg ledger.Config) *Center {
 	t.Helper()
+	return OnEtcd(t, disk, coord.NewMem(1), cfg)
+}
+
+// OnEtcd is OnDisk with the center's keys in etcd.
+func OnEtcd(t testing.TB, disk vfs.FS, etcd *coord.Mem, cfg ledger.Config) *Center {
+	t.Helper()
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	t.Cleanup(func() { stop(); running.Wait() })
@@ -53,8 +61,8 @@ func OnDisk(t testing.TB, disk vfs.FS, cfg ledger.Config) *Center {
 	if err := node.Start(ctx, "center"); err != nil {
 		t.Fatal(err)
 	}
-	cluster := coord.NewMem(1).Join(ctx, coord.Member{Name: "center"})
-	c := &Center{t: t, last: map[string]spool.Entry{}}
+	cluster := etcd.Join(ctx, coord.Member{Name: "center"})
+	c := &Center{t: t, last: map[string]spool.Entry{}, Stop: func() { stop(); running.Wait() }}
 	c.Store = store.New(disk, cluster, node)
 	c.Ledger = ledger.New(cluster, c.Store, cfg)
 	c.Engine = query.New(c.Ledger, c.Store, query.Limits{})

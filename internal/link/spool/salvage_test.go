@@ -1,0 +1,46 @@
+package spool
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tracefold/internal/base/vfs"
+	"tracefold/internal/node/coord"
+	"tracefold/internal/node/peer"
+	"tracefold/internal/node/store"
+)
+
+// onEmptyEtcd starts the spool of a region of one node.
+func onEmptyEtcd(t *testing.T, disk vfs.FS, region string) *Spool {
+	ctx, stop := context.WithCancel(context.Background())
+	node := peer.New(peer.NewMem().Host("edge"), nil)
+	if err := node.Start(ctx, "edge"); err != nil {
+		t.Fatal(err)
+	}
+	cluster := coord.NewMem(1).Join(ctx, coord.Member{Name: "edge"})
+	files, ended := store.New(disk, cluster, node), make(chan struct{})
+	go func() { _ = files.Run(ctx); close(ended) }()
+	t.Cleanup(func() { stop(); <-ended })
+	return New(cluster, files, region, time.Minute)
+}
+
+func TestOnlyTheRegionsOwnModelsAreSalvaged(t *testing.T) {
+	for _, owner := range []string{"eu", "us", "eu-1", "eu-west"} {
+		t.Run(fmt.Sprint("of ", owner), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				disk := vfs.NewMem()
+				it := &Item{Entry: Entry{Start: time.Now().UTC(), Length: time.Minute}, Inline: make([]byte, 2*inlineBytes)}
+				if _, err := onEmptyEtcd(t, disk, owner).stage(t.Context(), nil, it); err != nil {
+					t.Fatal(err)
+				}
+				end, err := onEmptyEtcd(t, disk.Clone(), "eu").Salvage(t.Context(), it.End())
+				if err != nil || end.Equal(it.End()) != (owner == "eu") {
+					t.Errorf("eu took over models up to %v: %v", end, err)
+				}
+			})
+		})
+	}
+}
