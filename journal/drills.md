@@ -24,9 +24,22 @@ In run 4 the region pushed back until the load ended, and took 299 of the 417 mi
 
 What is left, by our reading of the logs:
 
-- **Each commit after a fault issues most tenures anew,** to even them out. They replay what they had read ahead, for 10 to 39 s, so a region that is behind gains only 10 to 30 s a window.
-- **8 GiB disks are too small once commits are late.** Segments of three windows count twice toward a full disk. That stops intake, and the senders' queues then make the next windows larger: 80 MB models in place of 57.
-- **A region that is short of disk holds no raw data,** so its leader decodes each model before the commit, on one core.
+- **Replays took 10 to 39 s,** so a region that is behind gains only 10 to 30 s a window. We first blamed the evening out of tenures, [wrongly](bugs/D15-kills-in-turn.md).
+- **8 GiB disks are too small once commits are late.** Segments of three windows count twice toward a full disk ([D47](bugs/D47-segments-count-twice.md)). That stops intake, and the senders' queues then make the next windows larger: 80 MB models in place of 57.
+- **A region that is short of disk holds no raw data,** so its leader decodes each model before the commit, on one core. A late commit now leaves that to the center.
+
+### At 37b61416
+
+**Failed on time, with exact counts.** Each edge had two cores of its own out of 14, but the senders, which took nearly four, the centers and the drill below ran on the same 14. The machine's load was 33 to 429.
+
+| | |
+|---|---|
+| Data age | Up to 597 s. Eight windows that were applied over 180 s after the last fault were 208 to 401 s old |
+| Push-back | From the third minute of faults until the load ended. The region took 170 of the 417 million spans, and no request was given up |
+| `check`, with its limit on age lifted | Passed: all 170 million counted once, no cut call missing, worst error 1.08% |
+| The audit | No wrong answer in 17,223. **Failed** on recovery, and on an export of one window, which timed out at each of the three centers. We did not find out why |
+
+It had fewer cores than the sizing asks for, so it does not show whether the changes since run 4 help.
 
 ## Forty minutes on small disks
 
@@ -51,6 +64,13 @@ four times what the disks can keep the fingerprints of, and a cut of the link un
 
 The last column is with no load, so it shows no leak, but not a return under load. The disks were too near their limit for the plain load once its fingerprints and keys had built up: we had sized them from the first minutes.
 We did not test whether keys fill a slow link.
+
+### At 84c6e7f1
+
+**It did not finish, so it has no verdict and its counts were not checked.** The disks were in memory. Through the kills and the overload, each window was committed within 22 s of its seal
+([D51](bugs/D51-refusing-starves-the-commit.md)). During the cut, the plain load was refused for up to about half of each minute with `this node's disk is full` ([D47](bugs/D47-segments-count-twice.md)).
+
+After 9 minutes of the cut the region pushed back with `the keys that join calls fill their room`. The drill waits for `the spool is full`, so it never healed the link, and gave up. It needs to accept either.
 
 ## Kills in turn
 
