@@ -1,6 +1,6 @@
 # B19: another installation's segments are counted
 
-**Status:** partly fixed: files that name no installation are open. The fix of [A7](A7-intact-segments-unread.md) caused it for segments, so no release has that part.
+**Status:** partly fixed: files that cannot be told from the group's own are open. The fix of [A7](A7-intact-segments-unread.md) caused it for segments, so no release has that part.
 
 **Found by** `TestOneDamagedNode`, seed 1007, run by a model.
 
@@ -13,9 +13,10 @@
 **Cost.** Ids are about 8 bytes longer. If a region loses all its etcd data while it has segments from writers that started under its former authority, those are kept for the operator and not counted.
 
 **Left.** Segments that an earlier release wrote name no origin, and are taken for the region's own. So are those of an installation with the same authority and region name.
-No file in `store` names its installation, so one from a region of the same name is taken by a region that has no chain yet, and by a center that has nothing of that region or finds a gap in its deliveries.
-[B21](B21-foreign-store-replaces-windows.md) and [B22](B22-foreign-spool-shipped.md) close the other cases. New labels could name an origin, but it would have to outlast both a loss of etcd and a change of authority. That has not been tried.
+Files in `store` from a region of the same name are taken by a region that has no chain yet, and by a center that has nothing of that region or finds a gap in its deliveries ([B21](B21-foreign-store-replaces-windows.md), [B22](B22-foreign-spool-shipped.md)),
+unless their authority rules them out ([B20](B20-foreign-store-applied.md)). It does not if an earlier release wrote them or it is the same. Nor does it if the group has one node, or two nodes hold such files:
+a group that has changed its authority and lost its etcd data looks just the same, and needs them.
 
 **Considered.** A list of the node's epochs in `coord/state` is lost in the very faults that the recovery is for. A file in `segments/` is copied with it, and says nothing of a mixed directory.
 
-**Tests.** `TestAnotherInstallationsSegmentsAreKeptAndNotCounted` in `test/sim`, and seed 1007. `TestAnEmptyLedgerTakesNoFilesOfAnotherInstallation` in `internal/center/ledger` is expected to fail.
+**Tests.** `TestAnotherInstallationsSegmentsAreKeptAndNotCounted` in `test/sim`, and seed 1007. `TestAnEmptyLedgerTakesNoFilesOfAnotherInstallation` in `internal/center/ledger`, whose center has one node and no authority, is expected to fail.

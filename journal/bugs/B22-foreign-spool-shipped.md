@@ -1,6 +1,6 @@
 # B22: another region's spooled models are counted
 
-**Status:** fixed. Those of another installation's region of the same name are open as [B19](B19-foreign-segments-counted.md).
+**Status:** fixed. For another installation's region of the same name, see [B20](B20-foreign-store-applied.md) and [B19](B19-foreign-segments-counted.md).
 
 **Found by** an independent test of the core under faults, run by a model.
 
