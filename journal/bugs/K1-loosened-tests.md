@@ -7,7 +7,7 @@
 **Cause.** Each was changed with the design or after a failure, and nobody else confirmed that it stayed as strict.
 
 **Fix.** The old bounds of T5 to T10 and T12 were tried. Each bound that was then tightened passed five runs of five. The others were judged by reading, but for T4, which was changed apart from this review.
-A third model read T6 to T8 after they were put back, and judged T16 to T24.
+A third model read T6 to T8 after they were put back, and judged T16 to T24. A fourth judged T25 to T27, and put back what they had dropped.
 
 | | Test | Verdict |
 |---|---|---|
@@ -16,7 +16,7 @@ A third model read T6 to T8 after they were put back, and judged T16 to T24.
 | T3 | The audit's `NothingInvented` | As strict. A wrong value always fails. A missing one passes only on a flagged span in the one test whose spool is too small |
 | T4 | Data age in `check` | Back to three minutes in `test`. **Still lifted** in the [fault runs](../../docs/faults.md#figures) at full load, which miss it |
 | T5 | `TestWorkloadsKeepWhatMustBeExact` | All gates are back, for the fleet since [H6](H6-timing-gates.md#the-fleet). It still has one seed |
-| T6 | `TestOverloadIsTakenAtTheSpeedOfTheShard` | Back to the first bounds: a lag of 20 after 620 s, and the limit ends within 20 s. The later floor of 75% in any second is kept, and the run lasts over 5,000 s again. For that the pace keeps 12 s of work, not 25, and a limit lasts while senders press on it. The test's region tells the pace of its refusals again |
+| T6 | `TestOverloadIsTakenAtTheSpeedOfTheShard` | Back to the first bounds: a lag of 20 after 620 s, and the limit ends within 20 s. The later floor of 75% in any second is kept, and a second run lasts over 5,000 s. For that the pace keeps 12 s of work, not 25, and a limit lasts while senders press on it. The test's region tells the pace of its refusals again |
 | T7 | `TestEveryMinuteOfAFloodTakesNearlyAllThatOneCoreCan` | Back to a lag of 25, by the same change |
 | T8 | `TestAWaveOfRequestsPaysBeforeItIsStored` | Back to 100. A new quota still begins with half a second, and repays that from what runs over |
 | T9 | `TestAnIdleNodeDoesNotReplayAlone` | As strict, now at 26, down from 32. Two nodes replay 51 partitions by design, so 25 cannot be |
@@ -35,8 +35,12 @@ A third model read T6 to T8 after they were put back, and judged T16 to T24.
 | T22 | The two tests of syncs in [K3](K3-tests-that-fail-now-and-then.md) | As strict. Syncs take a fixed time, and there is room for exactly one commit |
 | T23 | The simulation's clock steps | As strict. They had passed by stepping the center's clock too. They now also run with a center that denies the step, is cut off, or is down |
 | T24 | `check`'s calls, since [K4](K4-check-wants-unsent-callers.md) | As strict as the promise. An unanswered request excuses calls only if it was due when their callers were. That is narrower than three windows of 60 s, but for callers that lag |
+| T25 | `TestAClockStepThatTheCenterDeniesIsNotFollowed`, since [G32](G32-outage-passes-for-skew.md) | Stricter. Its crash had healed the link that it cut. It now restarts the edges with the link cut, and with it up |
+| T26 | The later changes to T6 and T19 | As strict. T6's load falls after 620 s too, not only after the long run, and T19's last span comes at its earlier time |
+| T27 | `pushBackKeys`, the quantile under a guard, intake's queue, and the store's harness | As strict. They gained cases, checks or an argument, and lost none |
 
-Two more were tightened. `TestLossPastTheCopiesIsNeverShownAsComplete` lets marks last ten minutes after a loss, and now wants those windows to hold all that was acknowledged since.
+Three more were tightened. `TestLossPastTheCopiesIsNeverShownAsComplete` lets marks last ten minutes after a loss, and now wants those windows to hold all that was acknowledged since.
 The tests of `internal/span/record` no longer pass over the hidden dimension that lists the added keys.
+The audit wants a mark where an edge refused because the keys filled their room, as it does for a full spool.
 
 **Tests.** `TestAWorkloadMeetsTheGateOnPairsOfValues` in `internal/tools/fidelity/trial` shows T1, and is expected to fail: 36% of its spans have such a pair, and 0.5% may.

@@ -54,7 +54,7 @@ func (j *judge) checkFinalList(p Poll) {
 }
 
 // marking matches the refusals that mark a window, even if only one node gives them.
-var marking = regexp.MustCompile(`spool is full|disk is full|is behind|short of`)
+var marking = regexp.MustCompile(`spool is full|keys that join calls|disk is full|is behind|short of`)
 
 // pushBacks returns, for each window, the longest time from one edge's first such refusal to its last.
 func (r *Record) pushBacks() map[cell]time.Duration {

@@ -68,6 +68,11 @@ func TestARegionRecoversFromALongClockStepWithinThreeMinutes(t *testing.T) {
 
 // Once the center has spoken, the region needs it no more, even across a power loss.
 func TestAClockStepThatTheCenterDeniesIsNotFollowed(t *testing.T) {
+	t.Run("link cut", func(t *testing.T) { restartAfterADeniedStep(t, true) })
+	t.Run("link up", func(t *testing.T) { restartAfterADeniedStep(t, false) })
+}
+
+func restartAfterADeniedStep(t *testing.T, linkCut bool) {
 	simulate(t, 69, 3, nil, func(w *world) {
 		step := func(by time.Duration, machines ...*machine) {
 			for _, m := range machines {
@@ -90,7 +95,9 @@ func TestAClockStepThatTheCenterDeniesIsNotFollowed(t *testing.T) {
 			w.t.Error(windows)
 		}
 		crashAll(w.edges...)
-		w.cutLink() // only now, as a crash heals a machine's links
+		if linkCut {
+			w.cutLink() // only now, as a crash heals a machine's links
+		}
 		time.Sleep(10 * time.Second)
 		for _, m := range w.edges {
 			m.start()

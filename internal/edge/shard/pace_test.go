@@ -71,13 +71,13 @@ func (r *pacedRegion) run(seconds int, offered, speed int64) (mean, least int64)
 }
 
 func TestOverloadIsTakenAtTheSpeedOfTheShard(t *testing.T) {
-	for _, times := range []int64{2, 10} {
+	for _, overload := range []struct{ times, rounds int64 }{{2, 1}, {10, 1}, {2, 40}, {10, 40}} {
 		synctest.Test(t, func(t *testing.T) {
-			r := newPacedRegion(0)
+			r, times := newPacedRegion(0), overload.times
 			if _, least := r.run(500, times*capacity, capacity); least < 0.75*capacity || r.backlog.cuts > 13*int(times) {
 				t.Errorf("at %d times the capacity, one second took only %d, and it was %d cuts behind", times, least, r.backlog.cuts)
 			}
-			for range 40 {
+			for range overload.rounds {
 				mean, least := r.run(120, times*capacity, capacity)
 				if lag := r.backlog.cuts; mean < 0.95*capacity || least < 0.8*capacity || lag > 20 {
 					t.Fatalf("at %d times the capacity: a mean of %d, a least of %d, and %d cuts behind", times, mean, least, lag)

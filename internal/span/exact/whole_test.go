@@ -195,7 +195,7 @@ func TestAnExemplarWithoutItsConsumerSaysSo(t *testing.T) {
 		w.wantStored(followed, 0, 0)
 		time.Sleep(exact.Lag + time.Second)
 		w.stored([]span.TraceID{followed}) // its judge demands the span or a note
-		time.Sleep(exact.FollowFor)
+		time.Sleep(exact.FollowFor - exact.Lag - time.Second)
 		w.wantStored(followed, 1, 1)
 		w.sendTo("r2-0", ptrace.SpanKindConsumer, exacttest.Span{Trace: late, ID: 2, Parent: 1, End: time.Now()})
 		time.Sleep(exact.Lag + time.Second)
