@@ -41,7 +41,7 @@ These had all nine kinds, and their disks in memory. Seeds up to 43012 ran at be
 By a mistake in pinning, 43016 to 43023 shared six cores with three more seeds and other tests for their first eight minutes, at load averages of up to 700. Sound voters lost their leases and their quorum.
 Counts were short only in the final answers of centers that still had windows pending. But for 43021, that was the first center alone; the other two were asked later, and had all.
 
-**43021 had not caught up 12 minutes after its last fault, and why is not known.** The region committed each window within seconds, on cores that stayed full. The center took 6 minutes over one delivery of four windows,
+**43021 had not caught up 12 minutes after its last fault, and why is not known** ([D21](bugs/D21-silent-stalls.md)). The region committed each window within seconds, on cores that stayed full. The center took 6 minutes over one delivery of four windows,
 and the shipper gave way four times because its windows did not move. So its final counts were never seen.
 
 **The unmarked outages are not explained, and not fixed.** In 43017 the audit's requests failed at every edge for 5 to 10 s, four times, and a window of each outage was listed as complete. Most attempts got no answer, and some were told that the node was out of touch.

@@ -37,7 +37,7 @@ What is left, by our reading of the logs:
 | Data age | Up to 597 s. Eight windows that were applied over 180 s after the last fault were 208 to 401 s old |
 | Push-back | From the third minute of faults until the load ended. The region took 170 of the 417 million spans, and no request was given up |
 | `check`, with its limit on age lifted | Passed: all 170 million counted once, no cut call missing, worst error 1.08% |
-| The audit | No wrong answer in 17,223. **Failed** on recovery, and on an export of one window, which timed out at each of the three centers. We did not find out why |
+| The audit | No wrong answer in 17,223. **Failed** on recovery, and on an export of one window, which timed out at each of the three centers. We did not find out why ([D21](bugs/D21-silent-stalls.md)) |
 
 It had fewer cores than the sizing asks for, so it does not show whether the changes since run 4 help.
 
@@ -70,7 +70,8 @@ We did not test whether keys fill a slow link.
 **It did not finish, so it has no verdict and its counts were not checked.** The disks were in memory. Through the kills and the overload, each window was committed within 22 s of its seal
 ([D51](bugs/D51-refusing-starves-the-commit.md)). During the cut, the plain load was refused for up to about half of each minute with `this node's disk is full` ([D47](bugs/D47-segments-count-twice.md)).
 
-After 9 minutes of the cut the region pushed back with `the keys that join calls fill their room`. The drill waits for `the spool is full`, so it never healed the link, and gave up. It needs to accept either.
+After 9 minutes of the cut the region pushed back with `the keys that join calls fill their room`. The drill waits for `the spool is full`, so it never healed the link, and gave up.
+A region gives the first reason if both hold, and the second only if its models fill the spool before its keys pass their room. The drill was left as it is.
 
 ## Kills in turn
 

@@ -1,6 +1,6 @@
 # D21: stalls on a silent name server or an idle link
 
-**Status:** partly fixed: four stalls are open.
+**Status:** partly fixed: six stalls are open.
 
 **Found by** a model's reading of this journal ([voter-recovery](../voter-recovery.md), [fault-check](../fault-check.md)).
 
@@ -9,10 +9,17 @@
 A fourth came in `TestARollingRestartRefusesNothing`, with a load average of about 200 on 32 cores: a restarted voter had not joined after 60 s, while the other two went on. Its log has no second line of waiting,
 so it was probably catching up, which may take a minute before it starts again. 24 more runs on a machine as busy all passed.
 
-**Cause.** etcd dials for 2 s and a look-up waits 5 for a silent server. The look-up was then cancelled, so it never asked the next one. The link reused a connection after 75 s, and has no keep-alives, as it cannot count them.
+Two more were seen only on starved cores:
+
+- In seed 43021 of [`TestOneDamagedNode`](../damage-and-roles.md#later-seeds), the center had not caught up 12 minutes after the last fault. One delivery of four windows took 6 minutes.
+  The region committed each window within seconds, so it is not [D15](D15-kills-in-turn.md). Its final counts were never seen.
+- In [the plan of 32 faults](../drills.md#at-37b61416), an export of one window passed the audit's 20 s at each of the three centers. One export did so in the drill on small disks too.
+  An export may wait as long for a region's keys ([K1](K1-loosened-tests.md), T18), but we do not know that these did.
+
+**Cause** of the name server's and the NAT's. etcd dials for 2 s and a look-up waits 5 for a silent server. The look-up was then cancelled, so it never asked the next one. The link reused a connection after 75 s, and has no keep-alives, as it cannot count them.
 
 **Fix.** A cancelled look-up goes on, and so teaches the resolver. With a silent and an answering server, look-ups of 2 s never succeeded before, and now do after 6 s. The link's connections take turns, so heartbeats keep a dozen in use, and the rest are replaced after 25 s.
 
 **Cost.** A link with over a dozen connections makes the others anew for each window.
 
-**Tests.** None shows the four stalls, which have no known trigger. `TestALookUpThatWasGivenUpStillAsksTheNextServer` in `internal/node/peer` and `TestANATThatForgetsIdleConnectionsDelaysNoWindow` in `internal/link` show the rest.
+**Tests.** None shows the six stalls, which have no known trigger. `TestALookUpThatWasGivenUpStillAsksTheNextServer` in `internal/node/peer` and `TestANATThatForgetsIdleConnectionsDelaysNoWindow` in `internal/link` show the rest.
