@@ -1,6 +1,29 @@
 # What the fixes since 2416ff7 cost
 
-`go run ./bench --rate 500000 --windows 1 --seed 4171`, on an otherwise idle 32-vCPU AMD EPYC VM, alternately, three times each. Every run carried the rate and passed `check`.
+`go run ./bench --rate 500000 --windows 1 --seed 4171`, on an otherwise idle 32-vCPU AMD EPYC VM, alternately, three times each. Every run carried the rate and passed `check`. Cells give the runs in order.
+
+## At c462a616
+
+The VM's host was busy in some runs. The last row is how long the VM's CPUs, added up, waited for the host's during the whole run of 260 to 360 s.
+
+| | 2416ff7 | c462a616 | Ratio of medians |
+|---|---|---|---|
+| Edge CPU, ns a span | 5,092; 5,720; 6,238 | 7,257; 10,023; 7,431 | 1.30 |
+| Model, MB a window | 24.9; 25.0; 24.5 | 54.5; 54.5; 54.5 | 2.19 |
+| Worst data age, s | 96; 98; 103 | 120; 125; 116 | 1.23 |
+| Acknowledgement p99, ms | 34; 66; 73 | 76; 121; 38 | 1.16 |
+| Peak memory of an edge, MiB | 3,884; 3,940; 4,183 | 5,718; 5,605; 5,656 | 1.44 |
+| Bytes a span to disk | 326; 326; 324 | 382; 382; 382 | 1.17 |
+| Bytes a span to other nodes | 120; 124; 135 | 146; 146; 157 | 1.18 |
+| Waiting for the host, s | 6; 224; 1,058 | 206; 1,752; 77 | |
+
+The ratio for CPU is uncertain: pair by pair it is 1.43, 1.75 and 1.19. Each build's worst run is the one that waited most, and the runs that waited least give 1.46.
+The release was slower here than in the earlier measurement, and the newer build about the same, so 1.30 against 1.55 shows no gain.
+For both builds, acknowledgement p99 rose with the waiting, so these runs do not show whether the fixes changed it.
+
+Since 1571074, the median of peak memory has grown by 530 MiB, and a span takes 16 more bytes on disk. Neither was traced to a fix.
+
+## Earlier, at 1571074
 
 | | 2416ff7 | 1571074 | Ratio of medians |
 |---|---|---|---|
@@ -12,7 +35,13 @@
 | Bytes a span to disk | 324; 325; 326 | 366; 366; 366 | 1.13 |
 
 Half of the extra CPU is between gathering and the merge (1,726 to 3,126 ns), and a fifth in profiles (449 to 951 ns). Most of the bytes are [traits](traits.md). The fixes were not measured one by one,
-and the 83 ms is unexplained. One window does not show the memory of a full duplicate index. The fleet workload and small machines were not run.
+and the 83 ms is unexplained.
+
+## Not measured
+
+One window does not show the memory of a full duplicate index. The fleet workload and small machines were not run.
+
+## Exports
 
 An export looks for each cut call's other end in every model within 15 minutes. With windows of 5 s, that made a window of 620 spans/s take 1 to 3 s, on a busy machine.
 The 20-minute mix exports every window from every center, and no longer ended within 40 minutes.
