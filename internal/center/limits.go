@@ -45,17 +45,28 @@ func (c *center) offerOf(ctx context.Context, name string) (o offer, told bool, 
 
 // pool is what the whole center keeps.
 type pool struct {
-	offer         // the longest ages of any node, and the sizes that most have
+	offer         // the longest ages of any node
 	nodes int     // members
+	usual []offer // the sizes that most members have; then most of all but the smallest, and so on, down to fewestNodes
 	held  []offer // of the members that can be counted on for copies, and of those still expected
 }
 
+// fewestNodes is the size of the smallest center that can do without a node.
+const fewestNodes = 3
+
 // capacity returns how many bytes of files, each counted once, the pool keeps if a node gives them part of its offer.
-// That is room for three copies on all members, as far as those that are held have room for the two that a file needs.
+// It is at least what the center would keep without its smallest nodes, so adding one expires nothing.
+func (p pool) capacity(part func(offer) int64) (most int64) {
+	for without, usual := range p.usual {
+		most = max(most, p.capacityOf(p.nodes-without, part(usual), part))
+	}
+	return most
+}
+
+// capacityOf is room for three copies on so many nodes, as far as those that are held have room for the two that a file needs.
 // It is less than the usual node's part only if their disks lack that room: one node's disk_bytes is no reason.
-func (p pool) capacity(part func(offer) int64) int64 {
+func (p pool) capacityOf(nodes int, usual int64, part func(offer) int64) int64 {
 	var offered, onDisks, largest int64
-	usual := part(p.offer)
 	for _, o := range p.held {
 		onDisk := min(part(offer{Disk: max(o.Disk, o.Space), Room: max(o.Room, o.Space)}), usual)
 		offered, onDisks, largest = offered+min(part(o), usual), onDisks+onDisk, max(largest, onDisk)
@@ -63,7 +74,7 @@ func (p pool) capacity(part func(offer) int64) int64 {
 	if pairs := min(onDisks/2, onDisks-largest); pairs < usual && len(p.held) > 1 { // no node holds both copies
 		return pairs
 	}
-	return max(min(store.Capacity(usual, p.nodes), offered/2), usual)
+	return max(min(store.Capacity(usual, nodes), offered/2), usual)
 }
 
 // agreed returns the pool of the members, and the one that the nodes which were forgotten lately are still part of. The larger limit counts.
@@ -125,9 +136,13 @@ func (c *center) poolOf(ctx context.Context, members []coord.Member) (all pool, 
 	}
 	slices.Sort(disks)
 	slices.Sort(rooms)
-	all.Disk, all.Room = disks[(all.nodes-1)/2], rooms[(all.nodes-1)/2]
+	for nodes := all.nodes; nodes >= min(all.nodes, fewestNodes); nodes-- {
+		if i := all.nodes - 1 - nodes/2; i < len(rooms) { // those that have not told count as the largest
+			all.usual = append(all.usual, offer{Disk: disks[i], Room: rooms[i]})
+		}
+	}
 	if !c.absences.long(vacancy) {
-		all.held = append(all.held, slices.Repeat([]offer{all.offer}, all.nodes-len(members))...)
+		all.held = append(all.held, slices.Repeat(all.usual[:1], all.nodes-len(members))...)
 	}
 	return all, nil
 }

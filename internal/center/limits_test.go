@@ -95,3 +95,32 @@ func TestACenterOfTwoKeepsWithinTheSmallerDisk(t *testing.T) {
 		applyWindows(t, w, 100)
 	})
 }
+
+func TestAddingSmallNodesExpiresNothing(t *testing.T) {
+	kept := func(added ...string) (models int) {
+		synctest.Test(t, func(t *testing.T) {
+			w, group := linktest.NewWorld(t), coord.NewMem(3)
+			run := func(name string, size int64) coord.KV {
+				disk := vfs.NewMem()
+				disk.SetCapacity(size)
+				kv, stop := runCenter(t, w, group, disk, config.Node{Name: name, DiskBytes: config.Bytes(size)})
+				t.Cleanup(stop)
+				return kv
+			}
+			kv := run("center", capacity/4)
+			run("large", capacity/4)
+			run("small", capacity/24)
+			time.AfterFunc(30*time.Minute, func() {
+				for _, name := range added {
+					run(name, capacity/24)
+				}
+			})
+			applyWindows(t, w, 70) // enough to reach the limit
+			models = windowsWithModels(t, kv)
+		})
+		return models
+	}
+	if three, five := kept(), kept("small2", "small3"); five < three || three == 70 {
+		t.Errorf("three nodes keep %d of 70 models, and %d once two small ones are added", three, five)
+	}
+}
