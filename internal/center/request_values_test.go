@@ -101,9 +101,14 @@ func TestAGuardLeavesAQuantileWithinItsBound(t *testing.T) {
 			`sum by (le) (rate(` + name + `_bucket[1m])) unless sum by (le) (rate(` + name + `_bucket{le="250"}[1m]))`,
 			`sum by (le) (rate(` + name + `_bucket{le=~"^.*$"}[1m]))`,
 			`sum by (le) (rate(` + name + `_bucket{le!~"none"}[1m]))`,
+			`sum by (le) (rate(` + name + `_bucket[1m])) > 0`,
+			`sum by (le) (rate(` + name + `_bucket[1m]) != 0)`,
+			`rate(` + name + `_bucket[1m]) unless rate(` + name + `_bucket[1m]) == 0`,
 		} {
-			if values, _ := s.graph("histogram_quantile(0.99, "+buckets+")", began); math.Abs(values[0]/104-1) > 0.011 {
-				t.Errorf("every span took 104 ms, and p99 of %s is %.1f", buckets, values[0])
+			for _, q := range []string{"0.5", "0.99"} {
+				if values, _ := s.graph("histogram_quantile("+q+", "+buckets+")", began); math.Abs(values[0]/104-1) > 0.011 {
+					t.Errorf("every span took 104 ms, and quantile %s of %s is %.1f", q, buckets, values[0])
+				}
 			}
 		}
 		const chosen = `sum by (le) (rate(` + name + `_bucket{le=~"1.*|.Inf"}[1m]))`

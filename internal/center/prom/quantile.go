@@ -3,9 +3,11 @@ package prom
 import (
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
@@ -36,16 +38,45 @@ var (
 		bucket := math.Ceil(perOctave*math.Log2(v*units[0][0].F) - rounding)
 		return math.Exp2((bucket-0.5)/perOctave) / units[1][0].F
 	})
+
+	// The engine takes a classic histogram's first bucket to begin at 0. A filter such as "> 0" drops
+	// the empty ones below it, so this puts the last of them back.
+	withEmptyBucket = defineOnAll("with_empty_bucket", parser.ValueTypeVector, func(buckets promql.Vector, _ []promql.Vector, out promql.Vector) promql.Vector {
+		lowest := map[string]promql.Sample{} // of each histogram, with its bound as its value
+		var key []byte
+		for _, b := range buckets {
+			bound, err := strconv.ParseFloat(b.Metric.Get(labelBound), 64)
+			key = b.Metric.BytesWithoutLabels(key, labelBound)
+			if low, ok := lowest[string(key)]; err == nil && b.H == nil && (!ok || bound < low.F) {
+				b.F = bound
+				lowest[string(key)] = b
+			}
+		}
+		for _, b := range lowest {
+			if below := b.F * math.Exp2(-1.0/perOctave); below > 0 && below < b.F {
+				b.Metric, b.F = labels.NewBuilder(b.Metric).Set(labelBound, strconv.FormatFloat(below, 'g', -1, 64)).Labels(), 0
+				out = append(out, b)
+			}
+		}
+		return append(out, buckets...)
+	})
 )
 
 // define gives the engine a function of each value of its first argument. No query can name it.
 func define(name string, result parser.ValueType, f func(float64, []promql.Vector) float64) func(...parser.Expr) parser.Expr {
-	promql.FunctionCalls[name] = func(args []promql.Vector, _ promql.Matrix, _ parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
-		for _, sample := range args[0] {
-			sample.F = f(sample.F, args[1:])
-			h.Out = append(h.Out, sample)
+	return defineOnAll(name, result, func(first promql.Vector, rest []promql.Vector, out promql.Vector) promql.Vector {
+		for _, sample := range first {
+			sample.F = f(sample.F, rest)
+			out = append(out, sample)
 		}
-		return h.Out, nil
+		return out
+	})
+}
+
+// defineOnAll is define for a function of its whole first argument, which appends its result to out.
+func defineOnAll(name string, result parser.ValueType, f func(first promql.Vector, rest []promql.Vector, out promql.Vector) promql.Vector) func(...parser.Expr) parser.Expr {
+	promql.FunctionCalls[name] = func(args []promql.Vector, _ promql.Matrix, _ parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+		return f(args[0], args[1:], h.Out), nil
 	}
 	return func(args ...parser.Expr) parser.Expr {
 		return &parser.Call{Func: &parser.Function{Name: name, ReturnType: result}, Args: args}
@@ -76,6 +107,9 @@ func (p *plan) quantile(e *parser.Expr, n *parser.Call) {
 	bounds := float64(m.unit)
 	if m.measure == native {
 		bounds = math.Exp2(float64(nativeShift(m.unit)) / perOctave)
+	}
+	if m.measure == classic {
+		n.Args[1] = withEmptyBucket(n.Args[1])
 	}
 	*e = bucketMiddle(n, &parser.NumberLiteral{Val: bounds}, &parser.NumberLiteral{Val: float64(m.unit)})
 }
