@@ -39,8 +39,8 @@ type Handler func(w http.ResponseWriter, r *http.Request, f query.Filter) error
 func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Cache-Control", "no-store")
-	if err := r.ParseForm(); err != nil {
-		writeError(w, fmt.Errorf("%w: %w", query.ErrInvalid, err))
+	if err := query.ParseForm(r); err != nil {
+		writeError(w, err)
 		return
 	}
 	f, err := query.ParseFilter(r.Form)

@@ -17,6 +17,7 @@ import (
 	"tracefold/internal/center/archive"
 	"tracefold/internal/center/prom"
 	"tracefold/internal/center/query"
+	"tracefold/internal/span/record"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/span"
 )
@@ -67,9 +68,7 @@ type handler func(*request) (any, error)
 
 func (h handler) ServeHTTP(w http.ResponseWriter, in *http.Request) {
 	r := &request{Request: in.WithContext(query.OneMoment(in.Context()))}
-	if err := r.ParseForm(); err != nil {
-		r.err = fmt.Errorf("%w: %w", query.ErrInvalid, err)
-	}
+	r.err = query.ParseForm(r.Request)
 	var answer any
 	err := r.err
 	if err == nil {
@@ -191,7 +190,7 @@ func (s *server) operations(ctx context.Context, service, kind string) ([]operat
 	if err != nil {
 		return nil, err
 	}
-	f.Service = service
+	f.Service = record.ServiceName(service)
 	result, err := s.data.Sums(ctx, query.SumsQuery{Filter: f, By: query.ByName | query.ByKind, CountsOnly: true})
 	if err != nil {
 		return nil, err

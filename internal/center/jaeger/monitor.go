@@ -130,7 +130,7 @@ func (s *server) blind(r *request, q prom.Query) (map[string][]ledger.Range, err
 func spanFilter(r *request) string {
 	var services, kinds []string
 	for _, name := range r.Form["service"] {
-		services = append(services, regexp.QuoteMeta(strings.ToValidUTF8(name, "\uFFFD")))
+		services = append(services, regexp.QuoteMeta(name))
 	}
 	for _, name := range r.Form["spanKind"] {
 		kind := "SPAN_KIND_" + strings.ToUpper(name)

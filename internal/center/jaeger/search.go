@@ -23,6 +23,7 @@ import (
 	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
 	"tracefold/internal/span/exact"
+	"tracefold/internal/span/record"
 )
 
 const (
@@ -178,8 +179,9 @@ func (s *server) find(r *request, q search) ([]*trace, error) {
 			q.Regions = []string{region}
 		}
 	}
-	if service, ok := q.tags["service.name"]; ok && (service == "" || q.Service == "" || q.Service == service) {
-		q.Service = cmp.Or(q.take("service.name"), q.Service)
+	if service := span.Shorten(q.tags[keyService], record.MaxKeyBytes); service == "" || q.Service == "" || q.Service == service {
+		q.Service = cmp.Or(service, q.Service)
+		delete(q.tags, keyService)
 	}
 	if q.tags["error"] == "true" {
 		q.Errors = q.take("error") != ""

@@ -43,7 +43,7 @@ func (s *Server) parseLookup(r *http.Request) (l lookup, err error) {
 		return l, fmt.Errorf("%w: %w", query.ErrInvalid, err)
 	}
 	for _, ms := range parsed {
-		l.selectors = append(l.selectors, ms)
+		l.selectors = append(l.selectors, newMatchers(ms))
 	}
 	return l, nil
 }

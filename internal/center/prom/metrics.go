@@ -1,6 +1,7 @@
 package prom
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/span"
+	"tracefold/internal/span/record"
 )
 
 // The labels that every dialect spells alike.
@@ -160,6 +162,25 @@ func (m *metric) mayHave(label string) bool {
 }
 
 type matchers []*labels.Matcher
+
+// newMatchers returns a copy of a selector's matchers, in which a long value also stands for what intake shortens it to.
+func newMatchers(given []*labels.Matcher) matchers {
+	ms := slices.Clone(given)
+	for i, m := range ms {
+		asSet, exact := map[labels.MatchType]labels.MatchType{labels.MatchEqual: labels.MatchRegexp, labels.MatchNotEqual: labels.MatchNotRegexp}[m.Type]
+		if !exact || len(m.Value) <= span.MaxDimensionBytes {
+			continue
+		}
+		value, limit := m.Value, span.MaxDimensionBytes
+		if m.Name == collector.name {
+			limit = record.MaxNameBytes
+		}
+		if set, err := labels.NewMatcher(asSet, m.Name, regexp.QuoteMeta(value)+"|"+regexp.QuoteMeta(span.Shorten(value, limit))); err == nil {
+			ms[i] = set
+		}
+	}
+	return ms
+}
 
 // allow reports whether every matcher of a label accepts a value.
 func (ms matchers) allow(label, value string) bool {

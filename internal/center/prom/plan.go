@@ -187,7 +187,7 @@ func (p *plan) selector(e *parser.Expr) *selector {
 }
 
 func (p *plan) add(n *parser.VectorSelector) *selector {
-	ms := matchers(slices.Clone(n.LabelMatchers))
+	ms := newMatchers(n.LabelMatchers)
 	s := &selector{matchers: ms, metrics: ms.metrics(), node: n, inSubquery: len(p.subqueries) > 0, offset: n.OriginalOffset}
 	s.pinned = n.Timestamp != nil && n.StartOrEnd != parser.END
 	for _, outer := range p.subqueries {

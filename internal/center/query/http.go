@@ -15,6 +15,7 @@ import (
 
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/span"
+	"tracefold/internal/span/record"
 )
 
 // ParseTime reads a time in RFC 3339 or in Unix seconds, which may have a fraction.
@@ -36,6 +37,26 @@ func ParseTime(s string) (time.Time, error) {
 		return t, fmt.Errorf("%w: %.40q is not a time: write it like 2026-01-02T15:04:05Z, or as Unix seconds", ErrInvalid, s)
 	}
 	return t.UTC(), nil
+}
+
+// nameLimits has each parameter that names a service, an operation or a version, in any interface, with the length to which intake shortens that.
+var nameLimits = map[string]int{
+	"service": record.MaxKeyBytes, "query.serviceName": record.MaxKeyBytes, "query.service_name": record.MaxKeyBytes,
+	"operation": record.MaxNameBytes, "query.operationName": record.MaxNameBytes, "query.operation_name": record.MaxNameBytes, "query.span_name": record.MaxNameBytes,
+	"version": span.MaxDimensionBytes,
+}
+
+// ParseForm fills r.Form. A name in it is the one that its spans are counted under, so a long one can be given as it was sent.
+func ParseForm(r *http.Request) error {
+	if err := r.ParseForm(); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	for param, limit := range nameLimits {
+		for i, name := range r.Form[param] {
+			r.Form[param][i] = span.Shorten(name, limit)
+		}
+	}
+	return nil
 }
 
 // ParseFilter reads the parameters from, to, service and kind; where, which is KEY=VALUE
@@ -75,7 +96,7 @@ func parseWhere(v url.Values, dimensions []string) (where map[string]string, _ e
 		if where == nil {
 			where = map[string]string{}
 		}
-		where[key] = value
+		where[key] = span.Shorten(value, span.MaxDimensionBytes)
 	}
 	return asDimensions(where, dimensions), nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/span"
 )
 
 // ErrNotCPU is returned for a well-formed profile that measures neither CPU nor
@@ -81,8 +82,8 @@ type record struct {
 
 func (r *record) begin(meta Meta) {
 	l := meta.Labels
-	r.service = clean(cmp.Or(l["service_name"], l["service.name"], UnknownService), maxLabel)
-	r.version = clean(meta.version(), maxLabel)
+	r.service = span.Shorten(cmp.Or(l["service_name"], l["service.name"], UnknownService), span.MaxKeyBytes)
+	r.version = span.Shorten(meta.version(), span.MaxDimensionBytes)
 	r.body = codec.AppendBytes(r.body[:0], r.service)
 }
 

@@ -13,6 +13,8 @@ import (
 
 	"github.com/google/pprof/profile"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"tracefold/internal/span"
 )
 
 // seriesOf returns what a model holds after one profile.
@@ -140,6 +142,15 @@ func TestLabelsAndEnd(t *testing.T) {
 	c := must(Compact(marshal(p), Meta{Labels: map[string]string{"service.name": "a\xffb", "version": "1.2"}}))
 	if c.Service != "a\uFFFDb" || must(ServiceOf(c.Body)) != c.Service || c.End != 110 || seriesOf(t, c)[0].Version != "1.2" {
 		t.Errorf("got service %q, end %d, %+v", c.Service, c.End, seriesOf(t, c)[0].Key)
+	}
+}
+
+func TestALongServiceAndVersionAreNamedAsInSpans(t *testing.T) {
+	long := strings.Repeat("x", 300)
+	p := oneSample(10, []int64{3, 30}, "samples/count", "cpu/nanoseconds", "cpu/nanoseconds")
+	c := must(Compact(marshal(p), Meta{Labels: map[string]string{"service.name": long, "version": long}}))
+	if want := span.Shorten(long, span.MaxKeyBytes); c.Service != want || seriesOf(t, c)[0].Version != want {
+		t.Errorf("got %+v", seriesOf(t, c)[0].Key)
 	}
 }
 

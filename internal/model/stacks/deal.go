@@ -23,17 +23,17 @@ type dealer struct {
 	*tree
 	cuts   []int32           // the nodes that have cut time
 	free   map[int32]uint64  // of those, the time that has no leaf yet
-	under  map[uint32][]span // for each function, the nodes that have it on their path
+	under  map[uint32][]stretch // for each function, the nodes that have it on their path
 	pieces []piece
 }
 
-// span is the nodes from one up to another, in preorder.
-type span struct{ from, to int32 }
+// stretch is the nodes from one up to another, in preorder.
+type stretch struct{ from, to int32 }
 
 // deal returns pieces that use up every node's cut time and, as far as the
 // numbers allow, every function's folded times. True numbers always do.
 func (t *tree) deal() []piece {
-	d := &dealer{tree: t, free: map[int32]uint64{}, under: map[uint32][]span{}}
+	d := &dealer{tree: t, free: map[int32]uint64{}, under: map[uint32][]stretch{}}
 	for i := range int32(len(t.nodes)) {
 		if n := t.nodes[i]; n.cut > 0 {
 			d.cuts = append(d.cuts, i)
@@ -58,15 +58,15 @@ func (d *dealer) findSubtrees() {
 	}
 	for i, n := range d.nodes {
 		if w.own[i] > 0 {
-			d.under[n.fn] = append(d.under[n.fn], span{int32(i), int32(i) + size[i]})
+			d.under[n.fn] = append(d.under[n.fn], stretch{int32(i), int32(i) + size[i]})
 		}
 	}
 }
 
 // within reports whether one of the sorted spans holds a node.
-func within(spans []span, node int32) bool {
-	at, _ := slices.BinarySearchFunc(spans, node, func(s span, n int32) int { return cmp.Compare(s.to, n+1) })
-	return at < len(spans) && spans[at].from <= node
+func within(stretches []stretch, node int32) bool {
+	at, _ := slices.BinarySearchFunc(stretches, node, func(s stretch, n int32) int { return cmp.Compare(s.to, n+1) })
+	return at < len(stretches) && stretches[at].from <= node
 }
 
 // dealRecursiveLeaves places the self time that a function has beyond its

@@ -9,11 +9,8 @@ import (
 	"unicode/utf8"
 )
 
-// Longer text is cut, at a character's boundary.
-const (
-	maxName  = 1024
-	maxLabel = 256
-)
+// A longer name is cut, at a character's boundary.
+const maxName = 1024
 
 // generated lists the names that a runtime numbers anew in each process.
 var generated = []numbering{
