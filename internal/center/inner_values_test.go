@@ -30,8 +30,12 @@ func TestByValueFindsInnerValuesUnderAFilterOrSaysThatItCannot(t *testing.T) {
 		"some requests have no inner span": {func(s *site) { plain(s); s.send(5, refused) }, throttled, ":5 acme:30"},
 		"one value, with a span between":   {func(s *site) { s.send(30, refused, step, inner+"acme"); s.send(70, passed, step, inner+"acme") }, throttled, "acme:30"},
 		"two values, with a span between":  {func(s *site) { s.send(30, refused, step, inner+"acme"); s.send(70, passed, step, inner+"other") }, throttled, "about :30"},
-		"two inner spans":                  {func(s *site) { s.send(30, refused, inner+"acme", inner+"acme"); s.send(30, refused) }, throttled, "about acme:60"},
-		"some outer spans have the key":    {func(s *site) { plain(s); s.send(5, refused+" tenant=birch") }, throttled, "about :30 birch:5"},
+		"two inner spans":                  {func(s *site) { s.send(30, refused, inner+"acme", inner+"acme"); s.send(30, refused) }, throttled, "about :30 acme:30"},
+		"two inner spans of two names": {func(s *site) {
+			s.send(30, passed, "shop wsgi server 5ms tenant=acme", inner+"acme")
+			s.send(70, passed, "shop wsgi server 5ms tenant=other", inner+"other")
+		}, "key=tenant", "about acme:30 other:70"},
+		"some outer spans have the key": {func(s *site) { plain(s); s.send(5, refused+" tenant=birch") }, throttled, "about :30 birch:5"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withSite(t, func(s *site) {

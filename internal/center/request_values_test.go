@@ -31,7 +31,7 @@ func TestValuesCountEachRequestOnceOrSayThatTheyCannot(t *testing.T) {
 		"the key on two inner spans, beside requests with none": {func(s *site) {
 			s.send(20, outer, inner+" key=k0", inner+" key=k0")
 			s.send(20, "shop health server 1ms")
-		}, "about 40 0 0"},
+		}, "about 20 20 0"},
 		"the key on an inner span, beside requests with none": {func(s *site) {
 			s.send(20, outer, inner+" key=k0")
 			s.send(20, "shop health server 1ms")

@@ -11,9 +11,10 @@ import (
 // A filter chooses a request by its outer span, so it need not take the nested one.
 type innerValues struct {
 	*keyReader
-	takes   func(*span.Row) bool
-	counted map[opKey]bool // the operations whose taken spans already stand for their requests; see addRequests
-	left    map[int]bool   // the rows with the key that are not taken, and may have nested spans
+	takes    func(*span.Row) bool
+	counted  map[opKey]bool // the operations whose taken spans already stand for their requests; see addRequests
+	requests ValueCount     // all that are taken, if their values come from nested spans
+	left     map[int]bool   // the rows with the key that are not taken, and may have nested spans
 }
 
 // innerSpans is what some groups have of those.
@@ -22,6 +23,8 @@ type innerSpans struct {
 	under map[valueClass]uint64 // those of them that are nested in a span which is taken
 	// misfit means that they cannot stand for requests: one has two, or fails unlike its outer span, or is counted though that is not taken.
 	misfit bool
+	// standing is the spans that stand for a request which is taken, and requests is the requests that have any.
+	standing, requests uint64
 }
 
 // add completes what addRequests found. nested is the operations with nested spans in the model.
@@ -34,7 +37,7 @@ func (v *innerValues) add(ctx context.Context, m Model, service string, found *M
 			}
 		}
 	}
-	if len(v.left) == 0 && (v.counted == nil || !found.Exact) {
+	if len(v.left) == 0 && v.counted == nil {
 		return nil
 	}
 	spans, err := v.read(ctx, m, service)
@@ -57,7 +60,21 @@ func (v *innerValues) add(ctx context.Context, m Model, service string, found *M
 	for value, n := range more.Values {
 		found.Values[value], found.Absent = found.Values[value].plus(n, 1), found.Absent.plus(n, -1)
 	}
+	v.countOnce(found, spans)
 	return nil
+}
+
+// countOnce scales the values down to the requests that have them, if some have several spans with a value.
+func (v *innerValues) countOnce(found *ModelValues, spans innerSpans) {
+	valued := sumOf(found.Values).Spans
+	most := spans.requests + valued - min(valued, spans.standing) // the shapes do not show flat spans
+	if valued <= most {
+		return
+	}
+	for value, n := range found.Values {
+		found.Values[value] = ValueCount{}.plus(n, float64(most)/float64(valued))
+	}
+	found.Exact, found.Absent = false, v.requests.plus(sumOf(found.Values), -1)
 }
 
 // surely returns the values that so many spans of some classes have, whichever spans they are, and whether they have no more.
@@ -107,7 +124,7 @@ func (v *innerValues) read(ctx context.Context, m Model, name string) (all inner
 		for class, n := range more.under {
 			all.under[class] += n
 		}
-		all.misfit = all.misfit || more.misfit
+		all.misfit, all.standing, all.requests = all.misfit || more.misfit, all.standing+more.standing, all.requests+more.requests
 		return nil
 	})
 	return all, err
@@ -154,6 +171,9 @@ func (v *innerValues) inGroup(g *model.Group, rows []int) innerSpans {
 			inner[i][status]++
 		case !nested && row.Op.Kind.Serves():
 			found.misfit = found.misfit || inner[i][1-status] > 0 || inner[i][status] > 1 || inner[i][status] == 1 && !v.takes(row)
+			if n := inner[i][0] + inner[i][1]; n > 0 && v.takes(row) {
+				found.standing, found.requests = found.standing+n*uses[i], found.requests+uses[i]
+			}
 			inner[i] = [2]uint64{}
 		}
 	}

@@ -51,8 +51,8 @@ func (e *Engine) nesting(ctx context.Context, m Model, f Filter) (shares map[opK
 }
 
 // addRequests adds the requests that some operations' spans served. A request has its outer span's value,
-// or that of a nested one if no outer span has any. Then it returns the operations of those nested ones.
-func (m *ModelValues) addRequests(byOperation map[opKey]*ModelValues, shares map[opKey]nestedShare) map[opKey]bool {
+// or that of a nested one if no outer span has any. Then it returns the operations of those nested ones, and all the requests.
+func (m *ModelValues) addRequests(byOperation map[opKey]*ModelValues, shares map[opKey]nestedShare) (_ map[opKey]bool, requests ValueCount) {
 	inner, innerOps := map[string]ValueCount{}, map[opKey]bool{}
 	for op, spans := range byOperation {
 		for status, nested := range shares[op].nested {
@@ -69,21 +69,25 @@ func (m *ModelValues) addRequests(byOperation map[opKey]*ModelValues, shares map
 		}
 	}
 	if len(inner) == 0 || m.Absent.Spans == 0 {
-		return nil
+		return nil, m.Absent
 	}
 	if len(m.Values) > 0 { // a request whose outer span has no value may have one further in
 		m.Exact = false
-		return nil
+		return nil, m.Absent
 	}
-	var valued ValueCount
-	for _, n := range inner {
-		valued = valued.plus(n, 1)
-	}
+	valued, requests := sumOf(inner), m.Absent
 	for status := range 2 {
 		m.Exact = m.Exact && valued.only(status).Spans <= m.Absent.only(status).Spans
 	}
 	m.Values, m.Absent = inner, m.Absent.plus(valued, -1)
-	return innerOps
+	return innerOps, requests
+}
+
+func sumOf(values map[string]ValueCount) (sum ValueCount) {
+	for _, n := range values {
+		sum = sum.plus(n, 1)
+	}
+	return sum
 }
 
 // moveNested takes out a share of the spans that failed, if status is 1, or of the others, and adds their values to inner.

@@ -97,10 +97,11 @@ func (e *Engine) valueCounts(ctx context.Context, f Filter, operation, key strin
 				return err
 			}
 			known[m.Region] += inRange
-			inner := innerValues{keyReader: reader, counted: found.addRequests(byOperation, shares), takes: func(row *span.Row) bool {
+			inner := innerValues{keyReader: reader, takes: func(row *span.Row) bool {
 				takes, _ := f.takesRow(row)
 				return takes && cmp.Or(operation, row.Op.Name) == row.Op.Name
 			}}
+			inner.counted, inner.requests = found.addRequests(byOperation, shares)
 			if err := inner.add(ctx, m, f.Service, &found, nested); err != nil {
 				return err
 			}

@@ -63,7 +63,7 @@ func (d *dealer) findSubtrees() {
 	}
 }
 
-// within reports whether one of the sorted spans holds a node.
+// within reports whether one of the sorted stretches holds a node.
 func within(stretches []stretch, node int32) bool {
 	at, _ := slices.BinarySearchFunc(stretches, node, func(s stretch, n int32) int { return cmp.Compare(s.to, n+1) })
 	return at < len(stretches) && stretches[at].from <= node

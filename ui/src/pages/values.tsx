@@ -105,7 +105,7 @@ function ByValue({ c, name, v }: { c: Comparison; name: string; v: Answers["valu
     <>
       {v.inexact && (
         <Notice level="warn">
-          The models do not keep every value of {name}, so a count may be low, and a value may be missing.
+          The models do not keep every value of {name} by request, so a count may be off, and a value may be missing.
         </Notice>
       )}
       <div class="charts halves">
