@@ -17,9 +17,9 @@ import (
 	"tracefold/internal/center/archive"
 	"tracefold/internal/center/prom"
 	"tracefold/internal/center/query"
-	"tracefold/internal/span/record"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/span"
+	"tracefold/internal/span/record"
 )
 
 // Archive is the part of archive.Archive that is used here.

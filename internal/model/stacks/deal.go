@@ -21,8 +21,8 @@ type piece struct {
 // dealer turns a tree's folded times back into stacks.
 type dealer struct {
 	*tree
-	cuts   []int32           // the nodes that have cut time
-	free   map[int32]uint64  // of those, the time that has no leaf yet
+	cuts   []int32              // the nodes that have cut time
+	free   map[int32]uint64     // of those, the time that has no leaf yet
 	under  map[uint32][]stretch // for each function, the nodes that have it on their path
 	pieces []piece
 }
