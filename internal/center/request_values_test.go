@@ -3,6 +3,7 @@ package center_test
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -135,4 +136,30 @@ func TestValuesOfOneVersionCountOnlyItsNestedSpans(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The cut requests are few among all, but they are all that failed, and all that a filter takes.
+func TestAFewCutRequestsMakeValuesInexactWhereTheyMatter(t *testing.T) {
+	const outer, inner = "shop proxy server 9ms http.response.status_code=", "shop GET server 2ms key=k0"
+	for name, c := range map[string]struct {
+		status, end string
+		exact       bool
+	}{"all requests": {"", "", true}, "a filter": {"504", "", false}, "failures": {"", " failed", false}} {
+		t.Run(name, func(t *testing.T) {
+			withSite(t, func(s *site) {
+				f := query.Filter{From: s.window, To: s.window.Add(4 * time.Minute), Service: "shop", Kind: query.Served}
+				if c.status != "" {
+					f.Dimensions = map[string]string{"http.response.status_code": c.status}
+				}
+				s.deliver("r1")
+				s.send(1000, outer+"200", inner)
+				s.send(10, outer+"504"+c.end, inner+c.end+" @late")
+				s.deliverFlat("kept", "r1")
+				counts, err := s.ValueCounts(s.t.Context(), f, "", "key")
+				if err != nil || slices.ContainsFunc(counts.Models, func(m query.ModelValues) bool { return !m.Exact }) == c.exact {
+					s.t.Errorf("got %+v, %v", counts, err)
+				}
+			})
+		})
+	}
 }

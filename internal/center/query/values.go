@@ -56,9 +56,9 @@ func (e *Engine) valueCounts(ctx context.Context, f Filter, operation, key strin
 		return nil, fmt.Errorf("%w: name a service", ErrInvalid)
 	}
 	var keys map[string]bool
-	var known map[string]uint64 // by region: the nested spans that the models know of
+	var known map[string]ValueCount // by region: the nested spans that the models know of
 	served := f.Kind == Served && key != ""
-	begin := func() *ValueCounts { keys, known = map[string]bool{}, map[string]uint64{}; return &ValueCounts{} }
+	begin := func() *ValueCounts { keys, known = map[string]bool{}, map[string]ValueCount{}; return &ValueCounts{} }
 	all, coverage, err := Models(ctx, e, f, begin, func(all *ValueCounts, m Model) error {
 		if in, out, err := e.share(ctx, m, f.Service); err != nil || in < out {
 			if in > out/minorShare { // more than the few that run on into the next window
@@ -96,7 +96,7 @@ func (e *Engine) valueCounts(ctx context.Context, f Filter, operation, key strin
 			if err != nil {
 				return err
 			}
-			known[m.Region] += inRange
+			known[m.Region] = known[m.Region].plus(inRange, 1)
 			inner := innerValues{keyReader: reader, takes: func(row *span.Row) bool {
 				takes, _ := f.takesRow(row)
 				return takes && cmp.Or(operation, row.Op.Name) == row.Op.Name
