@@ -38,3 +38,28 @@ func TestAFilterByAnAttributeIsRightOrRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestASearchFindsTagsThatLogsMayHaveOrSaysThatItCannot(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.send(3, "hook op server 1ms event=push")
+		s.send(2, "hook op server 1ms otel.event.name=retry")
+		s.send(3, "retry op server 1ms otel.event.name=exception exception.type=Exhausted")
+		s.send(3, "quiet op server 1ms error=timeout")
+		from := s.window
+		s.deliver("r1")
+		const unknown = -1
+		for query, want := range map[string]int{
+			"hook&tag=event:push": 3, "hook&tag=event:retry": 2, "hook&tag=event:pull": 0,
+			"retry&tag=exception.type:Exhausted": 3, "retry&tag=exception.type:Timeout": unknown, "retry&tag=error:timeout": unknown,
+			"retry&tag=error:true": 0, "quiet&tag=error:timeout": 3, "quiet&tag=error:refused": 0, "quiet&tag=exception.type:Timeout": 0,
+		} {
+			path := fmt.Sprintf("/api/traces?start=%d&end=%d&service=%s", from.UnixMicro(), s.window.UnixMicro(), query)
+			var found struct{ Data []any }
+			if want == unknown {
+				s.get(path, http.StatusNotFound, nil)
+			} else if s.get(path, http.StatusOK, &found); len(found.Data) != want {
+				t.Errorf("%s finds %d traces", query, len(found.Data))
+			}
+		}
+	})
+}

@@ -21,6 +21,7 @@ import (
 	"tracefold/internal/center/archive"
 	"tracefold/internal/center/query"
 	"tracefold/internal/model/regen"
+	"tracefold/internal/model/values"
 	"tracefold/internal/span"
 	"tracefold/internal/span/exact"
 	"tracefold/internal/span/record"
@@ -333,9 +334,13 @@ func (q *search) attributes() map[string]string {
 	found := map[string]string{}
 	for key, value := range q.tags {
 		switch key {
-		case "error", "otel.status_code", "span.kind", keyTraceState, regen.KeyCoarsened, regen.KeyFragment:
+		case "error":
+			if value != "" && value != "false" { // a text, as in a log's field
+				found[key] = value
+			}
+		case "otel.status_code", "span.kind", keyTraceState, regen.KeyCoarsened, regen.KeyFragment:
 		case "event":
-			found[span.KeyEventName] = value
+			found[values.KeyEvent] = value
 		default:
 			found[key] = value
 		}

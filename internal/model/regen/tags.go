@@ -69,7 +69,11 @@ func (s *search) verdict(op *opView, class int) *values.Verdict {
 func (s *search) judgeOld(op *opView, status span.Status, tags []values.Tag) *values.Verdict {
 	r, v, varying := must(op.service.Values()), &values.Verdict{Some: true}, 0
 	for _, tag := range tags {
-		counts, exact := r.Counts(int(op.number), tag.Key)
+		counts, exact := []values.Count(nil), true
+		for _, key := range tag.Keys() {
+			more, sure := r.Counts(int(op.number), key)
+			counts, exact = append(counts, more...), exact && sure
+		}
 		counts = slices.DeleteFunc(counts, func(c values.Count) bool { return (c.Status == span.StatusError) != (status == span.StatusError) })
 		some := slices.ContainsFunc(counts, func(c values.Count) bool { return tag.Matches(c.Pair) })
 		if !some && (exact || len(counts) > 0) && !slices.ContainsFunc(counts, func(c values.Count) bool { return c.Opaque }) {

@@ -12,7 +12,21 @@ import (
 // Tag is a key of a span, its scope or its resource, and a value as text. An empty one stands for any.
 type Tag struct{ Key, Value string }
 
+// KeyEvent is a Tag's key for an attribute named "event" and for the name of an event, which Jaeger shows under that key.
+const KeyEvent = "event or " + span.KeyEventName
+
+// Keys returns the keys that a tag stands for.
+func (t Tag) Keys() []string {
+	if t.Key == KeyEvent {
+		return []string{"event", span.KeyEventName}
+	}
+	return []string{t.Key}
+}
+
 func (t Tag) names(key string) bool {
+	if t.Key == KeyEvent {
+		return slices.ContainsFunc(t.Keys(), func(each string) bool { return Tag{Key: each}.names(key) })
+	}
 	bare, scoped := strings.CutPrefix(key, span.ScopePrefix)
 	if key == t.Key || bare == t.Key {
 		return true
@@ -157,7 +171,8 @@ func (s *Search) Judge(class int, tags []Tag) *Verdict {
 const keyScopeVersion = "otel.scope.version"
 
 // notModelled reports whether a class's spans may have had a key where models keep none: as their scope's version or past its cap,
-// or on their events. A key that the service has on spans or resources is not looked for on events, unless it is an exception's.
+// or on their events. A key that the service has on spans or resources is not looked for on events, unless it is an exception's:
+// models keep only the type of the last one.
 func (s *Search) notModelled(c *Class, key string) bool {
 	ofScopes := 0
 	for _, k := range s.table.keys {
@@ -167,7 +182,7 @@ func (s *Search) notModelled(c *Class, key string) bool {
 		return true
 	}
 	ofSpans := slices.ContainsFunc(s.table.keys, func(k tableKey) bool { return s.table.pairs[k.first].Key == key })
-	if key == span.KeyEventName || key == span.KeyExceptionType || ofSpans && !strings.HasPrefix(key, "exception.") {
+	if key == span.KeyEventName || key == KeyEvent || ofSpans && !strings.HasPrefix(key, "exception.") {
 		return false
 	}
 	everywhere, factors := s.locate(c, Tag{Key: span.KeyEventName})
