@@ -13,6 +13,6 @@ A reference span takes 87 bytes in a segment, and about 19 afterwards.
 late spans whose fingerprints are away are stored whole, and the disks then had no room for the commit.
 
 Keeping the old room while two nodes were away mended that only if they had left first. When three of six left just after a flood of late spans, 4 of 6 simulated runs committed nothing until they were back, against none of 6 without the change.
-That would have widened [D53](D53-no-room-for-records-set-aside.md), and a region that stops is worse than one that refuses early. A fix must know at intake which spans can be set aside, or needs D53 fixed first.
+That would have widened [D53](D53-no-room-for-records-set-aside.md), and a region that stops is worse than one that refuses early. D53 has since been fixed, and the change has not been tried again on top of that.
 
 **Tests.** In `test/sim`, `TestSegmentsMayTakeOverHalfOfTheFreeSpace` is expected to fail. `TestRoomIsKeptForRecordsThatAreSetAside` fails with the first form of that fix.

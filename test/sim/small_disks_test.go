@@ -71,7 +71,7 @@ func sharedDisks(c *config.Node) { smallDisks(c); c.DiskBytes, c.SpoolBytes = 8<
 
 // floodWithLateSpans has the last three of six edges hold all fingerprints, and fills the disks with late spans that need them.
 // Those three crash before that, or stay away after a power loss that follows it.
-// The spans are then set aside, whole, and the commits must find room for that.
+// The spans are then set aside, whole, or left in their segments, and the commits must go on.
 func (w *world) floodWithLateSpans(crashFirst bool) {
 	stay, gone := w.edges[:3], w.edges[3:]
 	w.enlargeCenter()
@@ -114,8 +114,13 @@ func (w *world) floodWithLateSpans(crashFirst bool) {
 	}
 	time.Sleep(3 * time.Minute)
 	st := w.records().State
-	if age := time.Since(time.Unix(0, st.Next)); age > 2*time.Minute || len(st.Aside) == 0 {
-		w.t.Errorf("%d files are set aside, and a window of %s ago is not committed", len(st.Aside), age)
+	var left int64
+	for id, skip := range st.Skipped {
+		left += st.Base[id] - skip.From
+	}
+	waiting := len(st.Aside) > 0 || !crashFirst && left > 1<<20
+	if age := time.Since(time.Unix(0, st.Next)); age > 2*time.Minute || !waiting {
+		w.t.Errorf("%d files are set aside, %d bytes are left in segments, and a window of %s ago is not committed", len(st.Aside), left, age)
 	}
 	w.settle()
 }
@@ -125,9 +130,7 @@ func TestRoomIsKeptForRecordsThatAreSetAside(t *testing.T) {
 }
 
 func TestFullDisksCommitLateSpansWhoseFingerprintsLeaveAfterwards(t *testing.T) {
-	t.Parallel()
-	testenv.KnownBug(t, "D53")
-	simulateNow(t, 74, 6, sharedDisks, func(w *world) { w.floodWithLateSpans(false) })
+	simulate(t, 74, 6, sharedDisks, func(w *world) { w.floodWithLateSpans(false) })
 }
 
 // Decoding a model takes the leader a fifth of a window at full load, so a region that did that while behind would hardly gain.

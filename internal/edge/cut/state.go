@@ -33,6 +33,8 @@ type State struct {
 	Plain   *Plain               `json:"plain,omitempty"`
 	// Interrupted means that a tenure was lost while Next waited for its commit, so the shards make checkpoints of that window.
 	Interrupted bool `json:"interrupted,omitempty"`
+	// NoRoom means that the disks could not take what Next sets aside, so new tenures leave that in its segments, as Skipped.
+	NoRoom bool `json:"no_room,omitempty"`
 
 	Tenures []Tenure `json:"tenures"` // every partition is in exactly one
 	Issued  uint64   `json:"issued"`  // the highest tenure id so far

@@ -1,6 +1,9 @@
 package leader
 
 import (
+	"context"
+	"errors"
+	"log/slog"
 	"slices"
 
 	"tracefold/internal/edge/cut"
@@ -37,4 +40,14 @@ func (c *commit) updateAside() (lost []int64) {
 		return true
 	})
 	return lost
+}
+
+// leaveInSegments has the shards make the next window again, with no files of records set aside.
+// That goes for all of them, as a segment that one leaves is read again by all.
+func (l *leader) leaveInSegments(ctx context.Context, snap *cut.Snapshot, cause error) error {
+	slog.Warn("Records whose fingerprints are away will stay in their segments", "error", cause)
+	st := *snap.State
+	st.NoRoom = true
+	reissue(&st, func(cut.Tenure) bool { return true })
+	return errors.Join(errOutdated, l.write(ctx, snap, nil, []coord.Op{st.Put()}))
 }

@@ -52,7 +52,7 @@ func (l *leader) commitIdle(ctx context.Context, snap *cut.Snapshot, windows []i
 		return err
 	}
 	st := *snap.State
-	st.Next, st.Plain, st.Interrupted = l.Schedule.End(windows[len(windows)-1]), nil, false
+	st.Next, st.Plain, st.Interrupted, st.NoRoom = l.Schedule.End(windows[len(windows)-1]), nil, false, false
 	if first := snap.Cuts[0]; first.Seq == 1 {
 		spooled, err := l.Spool.Salvage(ctx, time.Unix(0, l.Schedule.Of(first.Time-int64(l.Schedule.Grace))))
 		if err != nil {

@@ -53,11 +53,14 @@ func (l *leader) commitWindows(ctx context.Context) {
 				commitSeconds.Observe(time.Since(began).Seconds())
 				continue
 			}
-			if errors.Is(err, merge.ErrBadWindow) {
+			switch {
+			case errors.Is(err, merge.ErrBadWindow):
 				l.committing.end()
 				err = l.replayPlain(ctx, snap, err)
-			} else if errors.Is(err, shard.ErrCheckpoint) && !errors.Is(err, errOutdated) && ctx.Err() == nil {
+			case errors.Is(err, shard.ErrCheckpoint) && !errors.Is(err, errOutdated) && ctx.Err() == nil:
 				err = l.giveUpCheckpoints(ctx, snap, err)
+			case errors.Is(err, shard.ErrNoRoom) && !errors.Is(err, errOutdated) && !snap.State.NoRoom:
+				err = l.leaveInSegments(ctx, snap, err)
 			}
 			if errors.Is(err, errOutdated) || errors.Is(err, errWait) || errors.Is(err, merge.ErrBadWindow) {
 				l.committing.end() // another leader would do no better
@@ -148,7 +151,7 @@ func (l *leader) stageWindow(ctx context.Context, snap *cut.Snapshot, w spool.Wi
 	}
 	w.Start, w.Marks = time.Unix(0, c.window).UTC(), c.marks
 	ops, err := l.Spool.Stage(ctx, w)
-	return c, ops, err
+	return c, ops, shard.BlameAside(err, results...)
 }
 
 // awaitChange returns once the region's State is no longer that of snap, or ctx ends.
@@ -237,7 +240,7 @@ func askTenures[T any](ctx context.Context, l *leader, snap *cut.Snapshot, ask f
 			}
 			for failing := (time.Time{}); ; {
 				answers[i], err = ask(shard.Ref{Addr: m.Addr, Tenure: t.ID, Window: st.Next, FromCheckpoint: stored}, ctx, l.Peer)
-				if err == nil || stored || !clock.Sleep(ctx, cut.Every/4) {
+				if err == nil || stored || errors.Is(err, shard.ErrNoRoom) && !st.NoRoom || !clock.Sleep(ctx, cut.Every/4) {
 					return err
 				}
 				if failing = cmp.Or(failing, time.Now()); time.Since(failing) > failingOwner {

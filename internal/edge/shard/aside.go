@@ -1,23 +1,41 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"syscall"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/edge/segment"
+	"tracefold/internal/node/peer"
 	"tracefold/internal/span/record"
 )
 
 var asideFormat = codec.Format{Name: "file of records set aside", Magic: "TFSA", Version: 1}
+
+// ErrNoRoom means that a commit lacks room on the disks, and may fit without its files of records set aside.
+var ErrNoRoom = peer.Sentinel("shard/no-room", "the disks have no room for records that are set aside")
+
+// BlameAside returns an error in storing some results or their model, as ErrNoRoom if it is that.
+func BlameAside(err error, results ...Result) error {
+	if errors.Is(err, syscall.ENOSPC) && slices.ContainsFunc(results, func(r Result) bool { return r.Aside != nil }) {
+		return fmt.Errorf("%w: %w", ErrNoRoom, err)
+	}
+	return err
+}
 
 // asideFrameBytes is the size at which records are compressed as one frame.
 const asideFrameBytes = 1 << 20
 
 // aside holds the open window's records that could not be checked for duplicates.
 type aside struct {
-	byWindow map[int64]*asideGroup // of their arrival
-	bytes    int                   // of frames
+	byWindow  map[int64]*asideGroup // of their arrival
+	bytes     int                   // of frames
+	stretches map[segment.ID]Skip   // that have them all, unless a file was resumed
 }
 
 type asideGroup struct {
@@ -41,6 +59,25 @@ func (s *aside) into(window, since, arrived int64) *record.Loose {
 		s.bytes += len(g.frames[len(g.frames)-1])
 	}
 	return &g.loose
+}
+
+// cameFrom widens the stretch of a record's segment to take it in.
+func (s *aside) cameFrom(from *Skip) {
+	if from == nil {
+		return
+	}
+	if s.stretches == nil {
+		s.stretches = map[segment.ID]Skip{}
+	}
+	old := cmp.Or(s.stretches[from.Segment], *from)
+	s.stretches[from.Segment] = Skip{from.Segment, min(old.From, from.From), min(old.Since, from.Since)}
+}
+
+// leave empties s, and returns where its records can be read again.
+func (s *aside) leave() []Skip {
+	skips := slices.Collect(maps.Values(s.stretches))
+	*s = aside{}
+	return skips
 }
 
 // take empties s. It returns the file of its records and their times of arrival, or nil if it had none.
@@ -78,7 +115,7 @@ func (a *assembler) resume(file []byte, partitions record.PartitionSet) error {
 		if err != nil {
 			return err
 		}
-		a.since, a.active = since, []arrivals{{time: a.now}}
+		a.since, a.stretch, a.active = since, nil, []arrivals{{time: a.now}}
 		err = a.decode(record.NewDecoder(), slice, a.passProfile)
 		if a.pass(a.waiting(a.active[0]), false); err != nil {
 			return err

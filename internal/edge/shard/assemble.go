@@ -46,6 +46,7 @@ type assembler struct {
 	resumed  int64 // the first window, if earlier tenures counted anything
 	window   int64 // the open one
 	interval       // of what is being read
+	stretch  *Skip // likewise; nil for a file of records that were set aside
 
 	accepting time.Duration // at now
 
@@ -98,6 +99,7 @@ type heldProfile struct {
 	end, sent int64 // as it counts, and as it came
 	since     int64 // the earliest that it can have been acknowledged
 	arrived   int64
+	stretch   *Skip
 	body      []byte
 }
 
@@ -124,9 +126,9 @@ func (a *assembler) read(d *record.Decoder, slice []byte) error {
 // decode adds a slice's spans, and gives its profiles to onProfile.
 func (a *assembler) decode(d *record.Decoder, slice []byte, onProfile func(heldProfile)) error {
 	return d.Runs(slice, func(dict *record.Dict, runs []record.Run) {
-		a.addRuns(origin{dict, a.around(d.Arrived())}, runs)
+		a.addRuns(origin{dict, a.around(d.Arrived()), a.stretch}, runs)
 	}, func(identity uint64, end int64, body []byte) {
-		p, came := heldProfile{identity: identity, end: end, sent: end, since: a.since, body: body}, a.around(d.Arrived())
+		p, came := heldProfile{identity: identity, end: end, sent: end, since: a.since, stretch: a.stretch, body: body}, a.around(d.Arrived())
 		if p.arrived = came.arrival(); came.badClock(end) { // or no time at all
 			p.end = came.now
 		}
@@ -183,7 +185,7 @@ func (a *assembler) passProfile(p heldProfile) {
 			a.out.profile(p.body, p.end)
 			return
 		}
-		a.setAside(p.since, p.arrived).AddProfile(record.Profile{Service: service, Identity: p.identity, End: p.sent, Body: slices.Clone(p.body)})
+		a.setAside(p.stretch, p.since, p.arrived).AddProfile(record.Profile{Service: service, Identity: p.identity, End: p.sent, Body: slices.Clone(p.body)})
 	case dedup.Duplicate:
 	}
 }
@@ -195,7 +197,8 @@ func (a *assembler) noteBadClock(clock uint64, end, arrived int64) {
 	a.badClocks.Add(cut.Reading{Clock: clock, Ends: cut.Period{From: end, To: end}, Arrived: cut.Period{From: arrived, To: arrived}})
 }
 
-func (a *assembler) setAside(since, arrived int64) *record.Loose {
+func (a *assembler) setAside(from *Skip, since, arrived int64) *record.Loose {
+	a.aside.cameFrom(from)
 	return a.aside.into(a.schedule.Of(arrived), since, arrived)
 }
 

@@ -94,7 +94,13 @@ func (n *Node) Run(ctx context.Context) {
 				}
 				return ended
 			})
-			maps.DeleteFunc(n.staged, func(ref Ref, _ *stagedResult) bool { return ref.Window < st.Next })
+			maps.DeleteFunc(n.staged, func(ref Ref, staged *stagedResult) bool {
+				void := ref.void(st)
+				if void {
+					running.Go(func() { n.discard(ctx, staged) })
+				}
+				return void || ref.Window < st.Next
+			})
 			for _, t := range st.Tenures {
 				if n.workers[t.ID] == nil && t.Session == n.cluster.Self().Session {
 					ctx, stop := context.WithCancel(ctx)

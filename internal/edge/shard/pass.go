@@ -146,7 +146,7 @@ func (a *assembler) settle(t *span.Trace, first int64, runs []unpackedRun) {
 			case dedup.Duplicate:
 				a.duplicates++
 			case dedup.Unknown:
-				a.setAside(first, r.source.arrival()).AddSpan(t.ID, new(a.batch.Expand(s)))
+				a.setAside(r.source.stretch, first, r.source.arrival()).AddSpan(t.ID, new(a.batch.Expand(s)))
 			}
 		}
 		a.pending.unuse(r.source)

@@ -60,6 +60,7 @@ type source struct {
 type origin struct {
 	dict *record.Dict
 	interval
+	stretch *Skip // where they can be read again
 }
 
 // loadedTrace is a pending trace, copied to one place.

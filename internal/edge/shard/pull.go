@@ -90,11 +90,12 @@ func (p *puller) read(ctx context.Context, c *cut.Cut, a *assembler) (skips []Sk
 				p.offCore(ctx, func() { <-r.fetched })
 			}
 			a.since = cmp.Or(r.Since, c.Since)
+			a.stretch = &Skip{Segment: r.Segment, From: r.From, Since: a.since}
 			p.decode(ctx, r, a)
 			if p.working.touch(); r.err != nil && ctx.Err() == nil {
 				slog.Warn("Carrying on without part of a segment", "segment", r.Segment, "from", r.From, "error", r.err)
 				delete(p.writers, r.Writer)
-				skips = append(skips, Skip{Segment: r.Segment, From: r.From, Since: a.since})
+				skips = append(skips, *a.stretch)
 			}
 		}
 	}

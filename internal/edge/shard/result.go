@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"tracefold/internal/base/background"
+	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
 )
 
@@ -80,7 +82,7 @@ func (n *Node) serveResult(ctx context.Context, ref Ref) (Result, error) {
 		staging.begin()
 		r.Fingerprints.Name = fingerprintsDir + name
 		if r.Stored, err = n.store.Stage(ctx, r.Fingerprints.Name, o.fingerprints); err != nil {
-			return Result{}, err
+			return Result{}, BlameAside(err, r)
 		}
 	}
 	if r.Aside != nil {
@@ -88,7 +90,7 @@ func (n *Node) serveResult(ctx context.Context, ref Ref) (Result, error) {
 		r.Aside = new(*r.Aside)
 		r.Aside.Name = "aside/" + name
 		if r.StoredAside, err = n.store.Stage(ctx, r.Aside.Name, o.aside); err != nil {
-			return Result{}, err
+			return Result{}, BlameAside(err, r)
 		}
 	}
 	staged.result, staged.at = r, time.Now()
@@ -107,4 +109,20 @@ func (n *Node) outcome(ctx context.Context, ref Ref) (outcome, *activity, error)
 	}
 	o, err := s.outcome(ctx)
 	return o, &w.staging, err
+}
+
+// void reports whether st, which may be out of date, shows that no commit can ever take r's work: its tenure has ended first.
+func (r Ref) void(st *cut.State) bool {
+	return r.Window == st.Next && r.Tenure <= st.Issued && !slices.ContainsFunc(st.Tenures, func(t cut.Tenure) bool { return t.ID == r.Tenure })
+}
+
+// discard frees the room of what a void result set aside, which the next attempt at the commit may need.
+func (n *Node) discard(ctx context.Context, staged *stagedResult) {
+	if staged.turn.Acquire(ctx, 1) != nil {
+		return
+	}
+	defer staged.turn.Release(1)
+	if r := staged.result; r.Aside != nil {
+		n.store.Discard(r.StoredAside)
+	}
 }

@@ -45,6 +45,7 @@ type worker struct {
 	assembler assembler
 	fit       *fit
 	resumed   map[string]bool // the Aside files that it has read
+	noRoom    bool            // the open window leaves in their segments the records that it cannot check, and so reads no Aside file
 	unheard   bool            // the holders of one did not answer, so the rest wait for the next load
 	waited    time.Duration   // in this step
 	busy      time.Duration   // in this window
@@ -86,7 +87,7 @@ func (a *activity) stalled() time.Duration {
 
 func newWorker(ctx context.Context, n *Node, t cut.Tenure, snap *cut.Snapshot) *worker {
 	w := &worker{
-		node: n, tenure: t, ended: make(chan struct{}), resumed: map[string]bool{},
+		node: n, tenure: t, ended: make(chan struct{}), resumed: map[string]bool{}, noRoom: snap.State.NoRoom,
 		next: snap.State.Replay, ceiling: ceiling{window: n.cfg.Schedule.Window, seen: snap.Last().Seq}, changed: make(chan struct{}),
 	}
 	cfg := n.cfg
@@ -163,7 +164,7 @@ func (w *worker) observe() observation {
 	w.full.Store(full)
 	var passOver []string
 	for _, f := range snap.State.Aside {
-		if w.resumed[f.Name] || w.node.store.Away([]string{f.Name}) {
+		if w.noRoom || w.resumed[f.Name] || w.node.store.Away([]string{f.Name}) {
 			passOver = append(passOver, f.Name)
 		}
 	}
@@ -305,7 +306,9 @@ func (w *worker) seal() {
 	s.fingerprints.MostProfiles = mostProfiles * w.tenure.Partitions.Len() / record.Partitions
 	s.result.Blind, s.result.Unchecked = s.fingerprints.Failure != nil, s.fingerprints.Unchecked
 	s.result.BadClocks, a.badClocks = a.badClocks.List(), nil
-	if file, arrivals := a.aside.take(); file != nil {
+	if w.noRoom {
+		s.result.Skipped, w.noRoom = append(s.result.Skipped, a.aside.leave()...), false
+	} else if file, arrivals := a.aside.take(); file != nil {
 		s.aside, s.result.Aside = file, &cut.Aside{Partitions: w.tenure.Partitions, Arrivals: arrivals, Awaits: s.fingerprints.Awaits}
 	}
 	s.bytes = w.fit.fitter.Bytes()
