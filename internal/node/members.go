@@ -11,10 +11,11 @@ import (
 )
 
 const (
-	drainPath   = "/node/drain"
-	forgetPath  = "/node/forget"
-	readmitPath = "/node/readmit"
-	holderPath  = "/node/holder"
+	drainPath     = "/node/drain"
+	forgetPath    = "/node/forget"
+	readmitPath   = "/node/readmit"
+	holderPath    = "/node/holder"
+	forgottenPath = "/node/forgotten"
 )
 
 type drainRequest struct {
@@ -32,6 +33,7 @@ func (e Env) serveMembers() {
 	peer.HandleJSON(e.Peer, readmitPath, func(ctx context.Context, name string) (struct{}, error) {
 		return struct{}{}, e.Cluster.Readmit(ctx, name)
 	})
+	peer.HandleJSON(e.Peer, forgottenPath, func(ctx context.Context, _ struct{}) ([]string, error) { return e.Cluster.Forgotten(ctx) })
 	peer.HandleJSON(e.Peer, holderPath, func(_ context.Context, role string) (string, error) {
 		m, ok := e.Cluster.Holder(role)
 		if !ok {
@@ -76,6 +78,11 @@ func (r Remote) Forget(ctx context.Context, name string) error {
 func (r Remote) Readmit(ctx context.Context, name string) error {
 	_, err := peer.CallJSON[string, struct{}](ctx, r.Peer, r.addr, readmitPath, name)
 	return err
+}
+
+// Forgotten returns the names of the members that were forgotten, and not replaced.
+func (r Remote) Forgotten(ctx context.Context) ([]string, error) {
+	return peer.CallJSON[struct{}, []string](ctx, r.Peer, r.addr, forgottenPath, struct{}{})
 }
 
 // StopWaiting lets the voters start without the absent ones, and returns the names of those.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -210,7 +211,23 @@ func (c *Cluster) Forget(ctx context.Context, name string, conds ...Cond) error 
 	return err
 }
 
-func forgottenKey(name, id string) string { return ownPrefix + "forgotten/" + name + "/" + id }
+const forgottenPrefix = ownPrefix + "forgotten/"
+
+func forgottenKey(name, id string) string { return forgottenPrefix + name + "/" + id }
+
+// Forgotten returns the names that were forgotten, and that no member has taken since.
+func (c *Cluster) Forgotten(ctx context.Context) (names []string, _ error) {
+	entries, err := c.List(ctx, ownPrefix)
+	for _, e := range entries {
+		if rest, ok := strings.CutPrefix(e.Key, forgottenPrefix); ok {
+			name := path.Dir(rest)
+			if !slices.ContainsFunc(entries, func(e Entry) bool { return e.Key == knownPrefix+name }) {
+				names = append(names, name)
+			}
+		}
+	}
+	return slices.Compact(names), err
+}
 
 // Readmit lets the directory of a forgotten member join again, with a new ID.
 func (c *Cluster) Readmit(ctx context.Context, name string) error {

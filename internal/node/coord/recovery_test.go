@@ -320,6 +320,9 @@ func TestLostLeaseAndForgottenNode(t *testing.T) {
 		}
 		g.launch("d")
 	}
+	if names, err := a.Forgotten(t.Context()); err != nil || !slices.Equal(names, []string{"d"}) {
+		t.Fatalf("it has forgotten %v: %v", names, err)
+	}
 	check(t, a.Readmit(t.Context(), "d"))
 	if g.start("d"); g.id("d") == before.ID {
 		t.Fatal("readmitted, d has the identity that was forgotten")

@@ -44,10 +44,14 @@ func existing(dir string) (nodes []written, err error) {
 	return nodes, nil
 }
 
+// Forgotten asks a running node which names its group has forgotten.
+type Forgotten func(config.Node) []string
+
 // Missing returns the nodes that dir does not have yet. One that joins a group
 // takes that group's voters and settings, which may have been edited, but a lone
 // voter gets company. A new region takes the window and grace of the others, and their protections.
-func Missing(dir string, nodes []config.Node) (missing []config.Node, err error) {
+// forgotten, if it is set, is called only before an older node gets a seat.
+func Missing(dir string, nodes []config.Node, forgotten Forgotten) (missing []config.Node, err error) {
 	have, err := existing(dir)
 	if err != nil {
 		return nil, err
@@ -71,7 +75,7 @@ func Missing(dir string, nodes []config.Node) (missing []config.Node, err error)
 		if err != nil {
 			return nil, err
 		}
-		like.Voters = grown(like.Voters, n.Voters, added, group)
+		like.Voters = grown(like.Voters, n.Voters, added, group, forgotten)
 		missing[i] = joining(n, like)
 	}
 	return missing, nil
@@ -139,22 +143,29 @@ func founding(n config.Node, have []written) config.Node {
 
 // grown returns the voters of a group that has some, and would have ideal if it were new. The nodes themselves go from
 // one voter to more while they run, and in no other case. Added nodes get the seats first, as an older one may be gone.
-func grown(have, ideal []config.Voter, added []config.Node, group []written) []config.Voter {
+func grown(have, ideal []config.Voter, added []config.Node, group []written, forgotten Forgotten) []config.Voter {
 	if len(have) > 1 {
 		return have
 	}
 	candidates := slices.DeleteFunc(slices.Clone(added), func(n config.Node) bool { return n.Region != group[0].Region })
+	seats, fresh := len(ideal)-1, len(candidates)
 	for _, n := range group {
 		if n.Name != have[0].Name && sameVoters(n.Voters, have) {
 			candidates = append(candidates, n.Node)
 		}
 	}
-	if len(candidates) < len(ideal)-1 {
+	voter := slices.IndexFunc(group, func(n written) bool { return n.Name == have[0].Name })
+	if fresh < seats && seats <= len(candidates) && voter >= 0 && forgotten != nil {
+		gone := forgotten(group[voter].Node)
+		older := slices.DeleteFunc(candidates[fresh:], func(n config.Node) bool { return slices.Contains(gone, n.Name) })
+		candidates = candidates[:fresh+len(older)]
+	}
+	if len(candidates) < seats {
 		return have
 	}
 	_, port, _ := net.SplitHostPort(ideal[0].Raft) // which is the same on every host
 	voters := slices.Clone(have)
-	for _, n := range candidates[:len(ideal)-1] {
+	for _, n := range candidates[:seats] {
 		host, _, _ := net.SplitHostPort(n.Peer)
 		voters = append(voters, config.Voter{Name: n.Name, Peer: n.Peer, Raft: net.JoinHostPort(host, port)})
 	}

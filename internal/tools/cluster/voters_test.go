@@ -39,7 +39,7 @@ func TestTheVotersOfAnAddedNode(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			added, err := Missing(dir, site(time.Minute, hosts[:c.has]...))
+			added, err := Missing(dir, site(time.Minute, hosts[:c.has]...), nil)
 			if c.want == "" && err != nil && strings.Contains(err.Error(), "r-edge-2") {
 				return
 			} else if err != nil || len(added) != c.has-c.had {
