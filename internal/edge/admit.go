@@ -134,7 +134,9 @@ func (e *Edge) store(ctx context.Context, came time.Time, b *record.Batch, frame
 		return errStale
 	}
 	if err == nil {
-		e.witness.Stored()
+		if e.inTouch() { // or else it refuses all, while slow disks finish what it took before
+			e.witness.Stored()
+		}
 		e.admission.probeFailed.Store(false)
 	}
 	return err

@@ -89,6 +89,8 @@ func recordEvidence(c, last *cut.Cut, stored []Stretch, steady time.Duration) {
 		switch n, joins := len(c.Up), time.Duration(p.From-c.Proven) <= cut.Lapse; {
 		case p.To <= c.Proven:
 			continue
+		case !joins && time.Duration(p.From-p.To) > reportTimeout: // too vaguely dated to end an outage; the next report has it again
+			continue
 		case !joins:
 			c.Up = append(c.Up, p)
 		case n == 0:

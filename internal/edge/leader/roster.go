@@ -66,6 +66,7 @@ type roster struct {
 type node struct {
 	coord.Member
 	report   Report
+	asked    time.Time // for that report
 	since    time.Time // when it last answered, or was first seen
 	inTouch  time.Time // when it last knew of the latest cuts, or was first seen
 	answered bool      // ever
@@ -101,6 +102,7 @@ func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 	var wg sync.WaitGroup
 	for _, n := range r.refresh() {
 		wg.Go(func() {
+			asked := time.Now()
 			report, err := peer.CallJSON[struct{}, Report](ctx, r.peer, n.Addr, reportPath, struct{}{})
 			if err != nil {
 				return
@@ -122,7 +124,7 @@ func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 			if n.stalls++; report.Stalled < stalledAfter {
 				n.stalls = 0
 			}
-			n.report, n.since, n.answered = report, time.Now(), true
+			n.report, n.asked, n.since, n.answered = report, asked, time.Now(), true
 			if report.Heard+mostUnheard >= last { // its shards would else wait for a cut, and report no lag
 				n.inTouch = n.since
 			}
@@ -139,8 +141,9 @@ func (r *roster) poll(ctx context.Context, at time.Time, last uint64) census {
 	defer r.mu.Unlock()
 	var disks []int64
 	for session, n := range r.nodes { // an overloaded node may miss a round, so its last report counts
+		// It was made between question and answer, which a stall can put far apart. Only what holds either way is evidence.
 		for _, s := range n.report.Stored {
-			c.stored = append(c.stored, Stretch{s.First + at.Sub(n.since), s.Last + at.Sub(n.since)})
+			c.stored = append(c.stored, Stretch{s.First + at.Sub(n.since), s.Last + at.Sub(n.asked)})
 		}
 		if time.Since(n.since) >= unreachableAfter {
 			c.silent++
