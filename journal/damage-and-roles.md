@@ -44,8 +44,8 @@ Counts were short only in the final answers of centers that still had windows pe
 **43021 had not caught up 12 minutes after its last fault, and why is not known** ([D21](bugs/D21-silent-stalls.md)). The region committed each window within seconds, on cores that stayed full. The center took 6 minutes over one delivery of four windows,
 and the shipper gave way four times because its windows did not move. So its final counts were never seen.
 
-**The unmarked outages are not explained, and not fixed.** In 43017 the audit's requests failed at every edge for 5 to 10 s, four times, and a window of each outage was listed as complete. Most attempts got no answer, and some were told that the node was out of touch.
-The nodes logged that no cut was being made, or that none could store data on two disks. No count was wrong. It was seen only under that starving, and no test forces it.
+**The unmarked outages led to [G39](bugs/G39-stalls-hide-an-outage.md).** In 43017 the audit's requests failed at every edge for 5 to 10 s, four times, and a window of each outage was listed as complete. Most attempts got no answer, and some were told that the node was out of touch.
+The nodes logged that no cut was being made, or that none could store data on two disks. No count was wrong. Two ways in which a stall hid an outage are fixed. The audit also reports one where every answer merely takes over 2 s, and nothing is missing. Which of these it saw here is not known.
 
 ## Roles
 
