@@ -23,6 +23,10 @@ const (
 	GaveUpServices    = "service names"
 )
 
+// NamesLostKeys reports whether the model flags each service that lost keys. One before version 4 flags
+// only the service that starts or pays for the trees, and only with GaveUpShapes or GaveUpJoins.
+func (m *Model) NamesLostKeys() bool { return m.traited }
+
 // A flag names a service, but shows only on the answers that the loss touches. A model of version 2 does
 // not say which rows those are. The methods here take the model's number of a row that has been read.
 

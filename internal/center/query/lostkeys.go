@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
 	"tracefold/internal/model/stitch"
@@ -18,6 +19,7 @@ const KeysLost = "calls across regions or windows may be missing, as a coarsened
 
 // lostKeys returns a series that Lacks calls for each region whose models gave up keys that q's calls may have needed.
 // A model names the service at one end. The other end may be any service, in any region, with spans that no call accounts for.
+// An old model names neither end: any tree that it counted flat or did not join may have had keys.
 func (e *Engine) lostKeys(ctx context.Context, s *selection, q SumsQuery) ([]*Series, error) {
 	ownEnd := model.GaveUpCallerKeys
 	if q.Table == sums.Callers {
@@ -25,16 +27,22 @@ func (e *Engine) lostKeys(ctx context.Context, s *selection, q SumsQuery) ([]*Se
 	}
 	own, others, a := map[stepOf]bool{}, map[stepOf]bool{}, &adder{SumsQuery: q}
 	ownCallers, otherCallers := map[time.Time]bool{}, map[time.Time]bool{} // the windows in which callers lost keys
+	var unnamed []time.Time                                                // the windows in which old models may have
 	flagged := map[string]bool{}                                           // the services of others
 	var all []scope
 	for _, r := range s.view.Regions {
 		sc := scope{Region: r}
 		sc.from, sc.to = r.Align(clamp(q.From), clamp(cmp.Or(q.To, end)))
 		all = append(all, sc)
-		note := func(service string) func(*sums.Row) {
+		note := func(p *ledger.Piece, service string, marks sums.Marks) func(*sums.Row) {
 			return func(row *sums.Row) {
 				steps, callers, what := others, otherCallers, string(row.Name)
+				old := (row.Marks|marks)&sums.Unknown != 0 && (what == model.GaveUpShapes || what == model.GaveUpJoins)
 				switch {
+				case old:
+					if unnamed, flagged[service] = append(unnamed, outerWindows(r, p, row.Window, q.Step)...), true; q.Service == "" {
+						steps, callers = own, ownCallers
+					}
 				case what != model.GaveUpCallerKeys && what != model.GaveUpCalleeKeys && what != model.GaveUpCallers:
 					return
 				case what == model.GaveUpCallers && q.Table == sums.Calls, q.Service == "",
@@ -48,7 +56,7 @@ func (e *Engine) lostKeys(ctx context.Context, s *selection, q SumsQuery) ([]*Se
 				if !row.Window.Before(sc.from) && row.Window.Before(sc.to) {
 					steps[stepOf{r.Name, "", a.startOf(row.Window)}] = true
 				}
-				if what == model.GaveUpCallerKeys {
+				if what == model.GaveUpCallerKeys || old {
 					callers[row.Window] = true
 				}
 			}
@@ -59,13 +67,23 @@ func (e *Engine) lostKeys(ctx context.Context, s *selection, q SumsQuery) ([]*Se
 		}
 		flags := &scanner{Engine: e, region: r.Name, table: sums.GaveUp}
 		for _, p := range slices.Concat(r.Coarsened(before, sc.from), r.JoinedPieces(sc.from, sc.to, q.Step), r.Coarsened(sc.to, after)) {
-			if err := flags.scan(ctx, &p, note); err != nil {
+			err := flags.blocks(ctx, &p, func(x *sums.Index, service string, rows []byte) error {
+				return x.Scan(rows, &flags.row, p.Keep, note(&p, service, x.FlagMarks()))
+			})
+			if err != nil {
 				return nil, err
 			}
 		}
 	}
 	a.markCallees(own, ownCallers, all)
 	a.markCallees(others, otherCallers, all)
+	beside := others
+	if q.Service == "" {
+		beside = own
+	}
+	if err := e.markEarlierCallees(ctx, a, beside, unnamed, all, &s.usage); err != nil {
+		return nil, err
+	}
 	if len(others) > 0 {
 		loose, err := e.hasLooseEnds(ctx, all, q, flagged, &s.usage)
 		for i := 0; i < len(all) && err == nil && !loose && !q.CalleeSide; i++ {
@@ -92,6 +110,71 @@ func (a *adder) markCallees(steps map[stepOf]bool, callers map[time.Time]bool, s
 			}
 		}
 	}
+}
+
+// outerWindows returns the window of a flag. A roll-up does not say which that was, so it returns those coarsened ones of its step that adjoin another.
+func outerWindows(r *ledger.Region, p *ledger.Piece, window time.Time, step time.Duration) []time.Time {
+	if p.Record != nil || step == 0 {
+		return []time.Time{window}
+	}
+	first := ledger.Floor(window, step)
+	return slices.DeleteFunc([]time.Time{first, first.Add(step - r.Length)}, func(w time.Time) bool { return !r.IsCoarsened(w, w.Add(r.Length)) })
+}
+
+// markEarlierCallees is markCallees for the windows whose unjoined fragments no keeper counted. It looks only next
+// to the callers' windows, where most calls have their other end, and only in steps that have no mark yet.
+func (e *Engine) markEarlierCallees(ctx context.Context, a *adder, steps map[stepOf]bool, callers []time.Time, scopes []scope, u *usage) error {
+	slices.SortFunc(callers, time.Time.Compare)
+	marked := map[int64]bool{}
+	for step := range steps {
+		marked[step.start] = true
+	}
+	for i := 0; i < len(scopes) && len(callers) > 0; i++ {
+		r := scopes[i].Region
+		for _, p := range r.Pieces(scopes[i].from, scopes[i].to, PerWindow) {
+			for _, w := range p.Windows() {
+				at, _ := slices.BinarySearchFunc(callers, w.Add(-r.Length), time.Time.Compare)
+				if p.Sums.Callees == 0 || marked[a.startOf(w)] || at == len(callers) || callers[at].After(w.Add(r.Length)) {
+					continue
+				}
+				lacks, err := e.lacksEarlierCallers(ctx, p.Record, scope{r, w, w.Add(r.Length)}, u)
+				if err != nil {
+					return err
+				}
+				if lacks {
+					steps[stepOf{r.Name, "", a.startOf(w)}], marked[a.startOf(w)] = true, true
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// lacksEarlierCallers reports whether an earlier release applied a record with fragments of a service that has more requests than callers in one window.
+func (e *Engine) lacksEarlierCallers(ctx context.Context, rec *ledger.Record, window scope, u *usage) (bool, error) {
+	f := rec.Sums
+	if x, err := e.index(ctx, window.Name, f); err != nil || !x.Earlier() {
+		return false, err
+	}
+	b, err := e.read(ctx, window.Name, f, f.Bytes-f.Callers-f.Callees, f.Callees)
+	if err != nil {
+		return false, err
+	}
+	cuts, err := sums.ReadEnds(b, len(b), rec.Start)
+	if err != nil {
+		return false, err
+	}
+	services, err := cuts.Callees.Services(window.from)
+	if err != nil {
+		return false, err
+	}
+	served, servedErr := e.addUp(ctx, SumsQuery{Filter: Filter{Kind: Served}, Table: sums.Brief, By: ByService, CountsOnly: true}, []scope{window}, u)
+	called, err := e.addUp(ctx, SumsQuery{Table: sums.Callers, By: ByService, CalleeSide: true, CountsOnly: true}, []scope{window}, u)
+	calls := map[string]uint64{}
+	for _, s := range called {
+		calls[s.Service] = s.Points[0].Count
+	}
+	return slices.ContainsFunc(served, func(s *Series) bool { return services[s.Service] && s.Points[0].Count > calls[s.Service] }), cmp.Or(servedErr, err)
 }
 
 // hasLooseEnds reports whether a service has more spans at q's end of calls than calls whose other end is known.

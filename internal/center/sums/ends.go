@@ -177,6 +177,22 @@ func (l *Ends) Keys() iter.Seq2[stitch.Key, uint32] {
 	}
 }
 
+// Services returns those that have an end in a window.
+func (l *Ends) Services(window time.Time) (map[string]bool, error) {
+	services := map[string]bool{}
+	for _, encoded := range l.encoded {
+		in := codec.NewReader(encoded)
+		s := readSide(in)
+		if in.Err() != nil {
+			return nil, in.Err()
+		}
+		if s.window == window.UnixMilli() {
+			services[s.name] = true
+		}
+	}
+	return services, nil
+}
+
 // side decodes that of one of keyed or claimed.
 func (l *Ends) side(p packedEnds, i int) (*side, error) {
 	n := int(binary.LittleEndian.Uint32(p[i*endBytes+8:]))

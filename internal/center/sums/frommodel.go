@@ -38,11 +38,15 @@ func Begin(m *model.Model, region string, start time.Time, known *Known) (finish
 		open, callees, callers = w.addTally(tally, oldPeers, region, known)
 		return nil
 	})
+	var marks Marks
+	if !m.NamesLostKeys() {
+		marks = Unknown
+	}
 	return func() File {
 		for _, held := range m.Summary().Windows {
 			for _, c := range held.Coarsened {
 				for _, what := range c.GaveUp {
-					w.add(GaveUp, c.Service, held.Start, Key{Name: what}, &Value{Error: c.Error, Coarsened: true})
+					w.add(GaveUp, c.Service, held.Start, Key{Name: what, Marks: marks}, &Value{Error: c.Error, Coarsened: true})
 				}
 			}
 		}

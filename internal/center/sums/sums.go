@@ -52,7 +52,7 @@ type Marks uint8
 
 // The marks.
 const (
-	Unknown      Marks = 1 << iota // a dimension that is not listed may have had any value
+	Unknown      Marks = 1 << iota // a dimension that is not listed may have had any value; in GaveUp, see Index.FlagMarks
 	Nested                         // see model.Sum
 	Refused                        // in Brief and Rows: requests that were turned away
 	CallerSide                     // in Calls and Callers: not calls, but the callers' spans
@@ -261,6 +261,7 @@ type Index struct {
 	Dimensions []string
 
 	old      bool      // of version 3, which has no dimensions
+	earlier  bool      // of version 3 or 4
 	base     time.Time // rows' windows are relative to it
 	names    string    // the services, sorted and joined
 	nameEnds []uint32
@@ -274,7 +275,7 @@ func ReadIndex(b []byte) (*Index, error) {
 		return nil, err
 	}
 	in := codec.NewReader(body)
-	x := &Index{base: time.UnixMilli(in.Varint()).UTC(), old: codec.VersionOf(b) == 3}
+	x := &Index{base: time.UnixMilli(in.Varint()).UTC(), old: codec.VersionOf(b) == 3, earlier: codec.VersionOf(b) < 5}
 	stored := Rows
 	if !x.old {
 		if stored = tables; codec.VersionOf(b) == 4 {
@@ -300,6 +301,17 @@ func ReadIndex(b []byte) (*Index, error) {
 		x.offsets = append(x.offsets, uint32(offset))
 	}
 	return x, in.Err()
+}
+
+// Earlier reports whether the file is from before version 5, when no fragment without a parent was counted.
+func (x *Index) Earlier() bool { return x.earlier }
+
+// FlagMarks returns what to add to the Marks in a file's table GaveUp. Unknown there means a model that does not say who lost keys.
+func (x *Index) FlagMarks() Marks {
+	if x.earlier {
+		return Unknown
+	}
+	return 0
 }
 
 // Bytes is about the memory that x takes.

@@ -158,11 +158,14 @@ func RollUp(sources []Source, start time.Time) (File, error) {
 // addUp adds the sources' rows of one table and service.
 func addUp(sources []Source, indexes []*Index, t Table, service string, adder *Adder) (_ map[Key]*Value, err error) {
 	defer adder.Reset()
-	byKey, byImplied, g, row := map[Key]*Sum{}, map[Dimensions]map[string]*Sum{}, map[Key]*Value{}, new(Row)
+	byKey, byImplied, g, row := map[Key]*Sum{}, map[Key]map[string]*Sum{}, map[Key]*Value{}, new(Row)
 	for i, x := range indexes {
-		var implied Dimensions
-		if t == Rows {
-			implied = x.Implied()
+		var implied Key
+		switch t {
+		case Rows:
+			implied.Dimensions = x.Implied()
+		case GaveUp:
+			implied.Marks = x.FlagMarks()
 		}
 		if byImplied[implied] == nil {
 			byImplied[implied] = map[string]*Sum{}
@@ -176,7 +179,7 @@ func addUp(sources []Source, indexes []*Index, t Table, service string, adder *A
 			sum := byID[string(r.ID())]
 			if sum == nil {
 				k := r.Key()
-				k.Dimensions += implied
+				k.Dimensions, k.Marks = k.Dimensions+implied.Dimensions, k.Marks|implied.Marks
 				sum = cmp.Or(byKey[k], new(Sum))
 				byKey[k], byID[string(r.ID())] = sum, sum
 			}
