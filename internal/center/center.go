@@ -24,6 +24,8 @@ type center struct {
 	archive *archive.Archive
 	offered chan struct{} // closed once this run has told the others its offer
 
+	clock *sharedClock
+
 	absences absences
 }
 
@@ -40,6 +42,7 @@ func Serve(ctx context.Context, env node.Env) error {
 		return err
 	}
 	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { c.clock.run(ctx); return nil })
 	g.Go(func() error { c.ledger.Run(ctx); return nil })
 	g.Go(func() error { c.archive.Run(ctx); return nil })
 	g.Go(func() error { c.watchRoom(ctx); return nil })
@@ -52,9 +55,9 @@ func Serve(ctx context.Context, env node.Env) error {
 // newCenter puts a node's parts together, without starting them.
 func newCenter(env node.Env) *center {
 	cfg := env.Config
-	c := &center{Env: env, offered: make(chan struct{})}
+	c := &center{Env: env, offered: make(chan struct{}), clock: newSharedClock(env)}
 	c.ledger = ledger.New(env.Cluster, env.Store, ledger.Config{
-		Regions: cfg.Regions, Window: cfg.Window, PassUnreadable: cfg.PassUnreadable, Limits: c.ledgerLimits,
+		Regions: cfg.Regions, Window: cfg.Window, PassUnreadable: cfg.PassUnreadable, Limits: c.ledgerLimits, Now: c.clock.now,
 	})
 	if reach := ledger.Reach(len(cfg.Regions), cfg.Window); max(cfg.RetainSums, cfg.RetainModels) > reach {
 		slog.Warn("History ends sooner than retain_sums or retain_models asks, as the center holds only so many windows", "after", reach, "regions", len(cfg.Regions))

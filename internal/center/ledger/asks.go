@@ -102,10 +102,10 @@ func (v *View) round(r *Region) *link.Round {
 }
 
 // inTouch reports whether a region was heard from just now.
-func (r *Region) inTouch() bool { return r.Pulse != nil && time.Since(r.Pulse.At) < 6*time.Second }
+func (r *Region) inTouch() bool { return r.Pulse != nil && r.now().Sub(r.Pulse.At) < 6*time.Second }
 
 // silent reports whether a region has missed more heartbeats than a busy link or a new leader explains.
-func (r *Region) silent() bool { return r.Pulse != nil && time.Since(r.Pulse.At) > 20*time.Second }
+func (r *Region) silent() bool { return r.Pulse != nil && r.now().Sub(r.Pulse.At) > 20*time.Second }
 
 // Round implements link.Asker. A round costs about as much for one region's ask as for all, so
 // it waits up to a sixth of a window for those that are in touch and one window behind.

@@ -188,7 +188,7 @@ func (b *booking) now() time.Time {
 	if n := len(b.before.Records); b.last.IsZero() && n > 0 {
 		b.last = b.before.Records[n-1].AppliedAt
 	}
-	now := time.Now().UTC()
+	now := b.before.now()
 	if !now.After(b.last) && b.last.Sub(now) < time.Hour {
 		now = b.last.Add(time.Microsecond)
 	}

@@ -276,7 +276,7 @@ func (l *Ledger) stageJoins(ctx context.Context, c *change, host, old *Record, m
 		shares[i].Start = w
 	}
 	stored, op, err := l.stageFile(ctx, "joins", c.region, host.Start, file)
-	joins := &Record{Start: host.Start, End: host.End, Length: host.Length, Sums: stored, AppliedAt: time.Now().UTC()}
+	joins := &Record{Start: host.Start, End: host.End, Length: host.Length, Sums: stored, AppliedAt: l.Now()}
 	joins.setShares(shares)
 	c.ops = append(c.ops, op)
 	return joins, err

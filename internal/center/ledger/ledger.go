@@ -29,6 +29,9 @@ type Config struct {
 	Regions []string
 	Window  time.Duration
 
+	// Now is the center's time, on which its nodes agree. If it is nil, it is this machine's.
+	Now func() time.Time
+
 	// Limits is asked before each expiry. Nothing expires while it fails, or if it is nil.
 	Limits func(context.Context) (Limits, error)
 
@@ -36,6 +39,13 @@ type Config struct {
 	// can go on. It is off, since a mended build could apply the model. Turn it on if the region's spool will
 	// fill before there is one. See journal/commit-check.md.
 	PassUnreadable bool
+}
+
+func (c Config) now() time.Time {
+	if c.Now == nil {
+		return time.Now().UTC()
+	}
+	return c.Now().UTC()
 }
 
 // Ledger is one center node's handle on the ledger. It implements link.Receiver and link.Asker.
@@ -108,13 +118,16 @@ func behind(err error) error {
 	return fmt.Errorf("%w: it is behind or cut off from its peers: %w", ErrUnavailable, err)
 }
 
+// Now returns the center's time. The times in the ledger are of it.
+func (l *Ledger) Now() time.Time { return l.cfg.now() }
+
 // Cached returns the last state that this node saw, which may be stale. It is
 // for the node's own metrics, never for answers.
 func (l *Ledger) Cached() *View { return l.view.Load() }
 
 // Heard records a heartbeat, and returns the hash of the region's last entry.
 func (l *Ledger) Heard(ctx context.Context, region string, status link.Status) (string, error) {
-	pulse := Pulse{At: time.Now().UTC(), Center: l.cluster.Self().Name, Status: status}
+	pulse := Pulse{At: l.Now(), Center: l.cluster.Self().Name, Status: status}
 	if _, err := l.cluster.Txn(ctx, nil, coord.Put(key(region, kindPulse, ""), format.WrapJSON(pulse))); err != nil {
 		return "", behind(err)
 	}

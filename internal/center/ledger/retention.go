@@ -149,7 +149,7 @@ func (l *Ledger) expire(ctx context.Context, fence coord.Cond) (removed bool, fa
 // keptFrom returns the time that the region's horizon never passes. No window expires before it is applied.
 // The newest stays while the region is heard, as the next model comes as a difference from it.
 func (r *Region) keptFrom() time.Time {
-	if r.Pulse != nil && time.Since(r.Pulse.At) < silence {
+	if r.Pulse != nil && r.now().Sub(r.Pulse.At) < silence {
 		return r.Next.Add(-r.Length)
 	}
 	return r.Next

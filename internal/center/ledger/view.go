@@ -40,10 +40,11 @@ type Region struct {
 	taken               map[string]uint32 // by region: the last answer whose anchors have been joined
 	notes               map[string]notes
 	headRev, horizonRev int64
+	now                 func() time.Time
 }
 
 func newRegion(name string, cfg Config) *Region {
-	return &Region{Name: name, Head: Head{Length: cmp.Or(cfg.Window, time.Minute)}}
+	return &Region{Name: name, Head: Head{Length: cmp.Or(cfg.Window, time.Minute)}, now: cfg.now}
 }
 
 func emptyView(cfg Config) *View {

@@ -135,7 +135,7 @@ func (s *Server) formatQuery(r *http.Request) (*reply, error) {
 }
 
 func (s *Server) instantQuery(r *http.Request) (*reply, error) {
-	t, err := timeParam(r, "time", time.Now())
+	t, err := timeParam(r, "time", s.data.Now())
 	if err != nil {
 		return nil, err
 	}

@@ -27,7 +27,7 @@ func (s *Server) UnusualGaps(ctx context.Context, gaps []ledger.Range) (unusual 
 	regions, err := s.data.Regions(ctx)
 	for _, gap := range gaps {
 		if i := slices.IndexFunc(regions, func(r query.Region) bool { return r.Name == gap.Region }); i >= 0 && gap.State == ledger.Pending {
-			if gap.Start = regions[i].Next; !s.cfg.overdue(time.Now(), gap.Start, regions[i].Window) {
+			if gap.Start = regions[i].Next; !s.cfg.overdue(s.data.Now(), gap.Start, regions[i].Window) {
 				continue
 			}
 		}

@@ -91,7 +91,7 @@ func read[T any](ctx context.Context, s *Server, fn func(context.Context, *sourc
 			}
 			defer queue.Release(1)
 		}
-		return fn(ctx, &source{Querier: storage.NoopQuerier(), Snapshot: snapshot, cfg: s.cfg, now: time.Now().UTC()})
+		return fn(ctx, &source{Querier: storage.NoopQuerier(), Snapshot: snapshot, cfg: s.cfg, now: s.data.Now()})
 	})
 }
 

@@ -51,6 +51,9 @@ type Engine struct {
 	taken                 atomic.Int64 // memory, by all queries
 }
 
+// Now returns the center's time, which all its nodes share.
+func (e *Engine) Now() time.Time { return e.ledger.Now() }
+
 // New returns an engine on a running ledger and its store.
 func New(l *ledger.Ledger, files *store.Store, limits Limits) *Engine {
 	limits.Time = cmp.Or(limits.Time, 30*time.Second)
@@ -162,7 +165,7 @@ func (s *selection) coverage(models bool) Coverage {
 	for _, sc := range s.scopes {
 		to := sc.to
 		if s.To.IsZero() {
-			to = clock.Later(ledger.Ceil(time.Now().UTC(), sc.Length), sc.Next)
+			to = clock.Later(ledger.Ceil(s.engine.Now(), sc.Length), sc.Next)
 		}
 		c.Gaps = append(c.Gaps, sc.Gaps(sc.from, to, models)...)
 		c.Incomplete = append(c.Incomplete, sc.Incomplete(sc.from, to)...)
@@ -170,7 +173,7 @@ func (s *selection) coverage(models bool) Coverage {
 	for _, name := range s.Regions {
 		if s.view.Region(name) == nil {
 			c.Gaps = append(c.Gaps, ledger.Range{
-				Region: name, Start: clamp(s.From), End: clamp(cmp.Or(s.To, time.Now())),
+				Region: name, Start: clamp(s.From), End: clamp(cmp.Or(s.To, s.engine.Now())),
 				State: ledger.Pending, Reason: "the center knows no region of this name",
 			})
 		}

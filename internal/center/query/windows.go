@@ -96,7 +96,7 @@ func (e *Engine) Outages(ctx context.Context, f Filter) ([]ledger.Range, error) 
 
 func (e *Engine) listWindows(ctx context.Context, f Filter, detail bool) ([]Window, error) {
 	return run(ctx, e, f, func(ctx context.Context, s *selection) ([]Window, error) {
-		all, now := []Window{}, time.Now().UTC()
+		all, now := []Window{}, e.Now()
 		ends := []int{0} // of each region's windows
 		for _, sc := range s.scopes {
 			if reach := recentWindows * sc.Length; f.From.IsZero() && sc.Epoch > 0 {

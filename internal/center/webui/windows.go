@@ -16,7 +16,7 @@ import (
 // status gives the center's clock too, since the browser's may be wrong.
 func (s *server) status(r *http.Request, _ query.Filter) (any, error) {
 	regions, err := s.allRegions(r.Context())
-	return map[string]any{"now": time.Now().UTC(), "regions": list(regions)}, err
+	return map[string]any{"now": s.engine.Now(), "regions": list(regions)}, err
 }
 
 // mark is a window's state, or a flag of an applied one.
