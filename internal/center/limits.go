@@ -27,7 +27,7 @@ const offerPrefix = "center-offer/"
 
 var offerFormat = codec.Format{Name: "center node's offer", Magic: "TFOF", Version: 1}
 
-// offer is how much history a node would keep.
+// offer is how much history a node would keep. An empty one stands in for that of a member which has not told.
 type offer struct {
 	Disk, Room               int64 // a Disk of zero has no limit
 	Space                    int64 // what Room would be without Disk
@@ -40,7 +40,7 @@ func (c *center) offerOf(ctx context.Context, name string) (o offer, told bool, 
 		return o, false, err
 	}
 	err = offerFormat.UnwrapJSON(e.Value, &o)
-	return o, true, err
+	return o, o != offer{}, err
 }
 
 // pool is what the whole center keeps.

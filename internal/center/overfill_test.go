@@ -69,13 +69,22 @@ func TestHistoryExpiresOnlyForSeveralNodesThatStayAway(t *testing.T) {
 	}
 }
 
-func TestAForgottenNodeCostsHistoryOnlyAfterAnHour(t *testing.T) {
+func TestAForgottenNodeCostsHistoryOnlyAfterAnHour(t *testing.T) { forgetOneOfFour(t, false) }
+
+func TestANodeThatDiedBeforeTheUpgradeIsForgottenAsGently(t *testing.T) { forgetOneOfFour(t, true) }
+
+func forgetOneOfFour(t *testing.T, released bool) {
 	synctest.Test(t, func(t *testing.T) {
 		w := linktest.NewWorld(t)
 		kv, stops := tightCenters(t, w, 4)
 		applyWindows(t, w, 50)
 		before := windowsWithModels(t, kv)
 		stops[3]()
+		if released { // which told no room
+			if _, err := kv.Txn(t.Context(), nil, coord.Delete("center-offer/center3")); err != nil {
+				t.Fatal(err)
+			}
+		}
 		time.Sleep(70 * time.Minute) // the hour counts from the forgetting
 		if err := kv.(*coord.Cluster).Forget(t.Context(), "center3"); err != nil {
 			t.Fatal(err)

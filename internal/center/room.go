@@ -33,6 +33,7 @@ func (c *center) watchRoom(ctx context.Context) {
 	var recent []int64
 	for told := false; ctx.Err() == nil; clock.Sleep(ctx, roomInterval) {
 		if members, forgotten, err := c.roll(ctx); err == nil {
+			c.standInFor(ctx, members)
 			for _, e := range c.absences.note(members, forgotten, c.Cluster.Size()) {
 				_, _ = c.Cluster.Txn(ctx, []coord.Cond{coord.Unchanged(e.Key, e.Rev)}, coord.Delete(e.Key)) // or at the next look
 			}
@@ -63,6 +64,19 @@ func (c *center) watchRoom(ctx context.Context) {
 		if own = next; !told {
 			told = true
 			close(c.offered)
+		}
+	}
+}
+
+// standInFor gives an empty offer to each member that is away and has none, so that it is known once it has been forgotten.
+func (c *center) standInFor(ctx context.Context, members []coord.Member) {
+	for _, m := range members {
+		if m.Session != "" {
+			continue
+		}
+		key := offerPrefix + m.Name
+		if e, err := c.Cluster.Get(ctx, key); err == nil && e.Rev == 0 {
+			_, _ = c.Cluster.Txn(ctx, []coord.Cond{coord.Unchanged(key, 0)}, coord.Put(key, offerFormat.WrapJSON(offer{}))) // or at the next look
 		}
 	}
 }
