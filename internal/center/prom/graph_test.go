@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"tracefold/internal/center/prom"
+	"tracefold/internal/link/spool"
 )
 
 // dashboard asks for a graph every 5 s until a minute. It fails if one ends before the last did, and returns the last.
@@ -153,6 +154,30 @@ func TestAGraphWarnsOfLateSpansThoughItsRegionIsOverdue(t *testing.T) {
 			if !strings.Contains(fmt.Sprint(result.Warnings), "r1 still waits for late spans after "+c.at(7).Format(time.RFC3339)) {
 				t.Errorf("up to %v: %v, with the warnings %q", end, result.Value, result.Warnings)
 			}
+		}
+	})
+}
+
+// The models of an outage bring none of the late spans that the windows before it wait for.
+func TestAGraphWarnsOfLateSpansThatAnOutageHolds(t *testing.T) {
+	withLive(t, func(c *live) {
+		for m := range 8 {
+			c.deliverAfter(25*time.Second, "r1", c.window(m, c.calls(m, 15, "get", 0), c.calls(m-1, 85, "get", 0)))
+		}
+		warned := func() string {
+			return fmt.Sprint(c.run(prom.Query{Text: "sum(increase(" + calls + "[1m]))", Start: c.at(6), End: c.at(8), Step: time.Minute}).Warnings)
+		}
+		for m := 8; m < 10; m++ {
+			w := c.window(m)
+			w.Notes = []spool.Note{{Reason: "refused", From: c.at(m), To: c.at(m + 1)}}
+			c.deliverAfter(25*time.Second, "r1", w)
+		}
+		if !strings.Contains(warned(), "r1 still waits for late spans after "+c.at(7).Format(time.RFC3339)) {
+			t.Errorf("after the outage the warnings are %s", warned())
+		}
+		c.deliverAfter(25*time.Second, "r1", c.window(10, c.calls(7, 85, "get", 0), c.calls(10, 15, "get", 0)))
+		if strings.Contains(warned(), "late spans") {
+			t.Errorf("once they have come the warnings are %s", warned())
 		}
 	})
 }

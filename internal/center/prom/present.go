@@ -79,12 +79,12 @@ func (src *source) delivered(s *selector, r *ledger.Region) time.Time {
 	return r.Next
 }
 
-// findFilled sets s.filled and s.late, for a query that looks no further than last.
+// findFilled sets s.filled, s.filling and s.late, for a query that looks no further than last.
 func (src *source) findFilled(ctx context.Context, s *selector, last time.Time) error {
-	s.filled, s.late = map[*ledger.Region]time.Time{}, map[*ledger.Region]*query.Lateness{}
+	s.filled, s.filling, s.late = map[*ledger.Region]time.Time{}, map[*ledger.Region]time.Time{}, map[*ledger.Region]*query.Lateness{}
 	var latest time.Duration
 	for _, r := range src.regions(s) {
-		s.filled[r] = src.delivered(s, r)
+		s.filled[r], s.filling[r] = src.delivered(s, r), r.Next
 		if len(s.metrics) == 0 || s.metrics[0].dialect == nil || r.Epoch == 0 || !last.After(r.Next.Add(-query.LateReach)) {
 			continue
 		}
@@ -94,6 +94,13 @@ func (src *source) findFilled(ctx context.Context, s *selector, last time.Time) 
 			return err
 		}
 		s.filled[r] = clock.Earlier(s.filled[r], r.Next.Add(-late))
+		filling, err := s.late[r].Filling(ctx)
+		if err != nil {
+			return err
+		}
+		for _, d := range filling {
+			s.filling[r] = clock.Earlier(s.filling[r], r.Next.Add(-d))
+		}
 		if src.onTime(r) {
 			latest = max(latest, late)
 		}

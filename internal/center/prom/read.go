@@ -70,7 +70,7 @@ func (src *source) stretches(s *selector, g *grid, r *ledger.Region) []stretch {
 	}
 	first, last := all[0].from, all[len(all)-1].to
 	src.warn(s, r, first, last)
-	if filled := s.filled[r]; !all[0].byDelivery && last.After(filled) && filled.Before(src.delivered(s, r)) {
+	if filled := clock.Earlier(s.filled[r], s.filling[r]); !all[0].byDelivery && last.After(filled) && filled.Before(src.delivered(s, r)) {
 		src.note(&src.warnings, stillFilling(r, filled))
 	}
 	gaps, list := r.Gaps(first, last, false), all[:0]

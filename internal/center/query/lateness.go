@@ -62,17 +62,28 @@ func (l *Lateness) model(ctx context.Context, end time.Time) ([]lateIn, error) {
 	return services, nil
 }
 
-// Longest returns the most of Usual.
+// Longest returns the most that any service was usually late when the region had delivered up to next.
 func (l *Lateness) Longest(ctx context.Context, next time.Time) (longest time.Duration, _ error) {
-	usual, err := l.Usual(ctx, next)
+	usual, _, err := l.measure(ctx, next)
 	for _, late := range usual {
 		longest = max(longest, late)
 	}
 	return longest, err
 }
 
-// Usual returns the lateness of each service that was late when the region had delivered up to next.
-func (l *Lateness) Usual(ctx context.Context, next time.Time) (map[string]time.Duration, error) {
+// Filling returns how much of the region's last windows each late service has yet to fill.
+// That is its lateness, counted from before an outage that those windows are in, as its senders hold the spans.
+func (l *Lateness) Filling(ctx context.Context) (map[string]time.Duration, error) {
+	filling, outage, err := l.measure(ctx, l.r.Next)
+	for service := range filling {
+		filling[service] += outage
+	}
+	return filling, err
+}
+
+// measure returns the lateness of each service that was late when the region had delivered up to next,
+// and the length of any outage that ends there.
+func (l *Lateness) measure(ctx context.Context, next time.Time) (usual map[string]time.Duration, down time.Duration, _ error) {
 	r := l.r
 	needed := int(max(lateModels, lateFor/r.Length))
 	usual, witnesses := map[string]time.Duration{}, map[string]int{}
@@ -82,7 +93,7 @@ func (l *Lateness) Usual(ctx context.Context, next time.Time) (map[string]time.D
 		end := next.Add(-i * r.Length)
 		services, err := l.model(ctx, end)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		// That a service is nearly or wholly absent from the model of an outage says nothing of it.
 		outage := slices.ContainsFunc(r.Windows(end.Add(-r.Length), end, r.Next), func(w ledger.Window) bool {
@@ -105,12 +116,14 @@ func (l *Lateness) Usual(ctx context.Context, next time.Time) (map[string]time.D
 			}
 			usual[service] = late
 		}
-		if open = open && outage; !open && !slices.ContainsFunc(slices.Collect(maps.Keys(usual)), undecided) {
+		if open = open && outage; open {
+			down += r.Length
+		} else if !slices.ContainsFunc(slices.Collect(maps.Keys(usual)), undecided) {
 			break
 		}
 	}
 	maps.DeleteFunc(usual, func(service string, late time.Duration) bool { return late <= 0 || witnesses[service] < needed })
-	return usual, nil
+	return usual, down, nil
 }
 
 // lateWindow returns the oldest window that a late service's model still fills, or else the model's own.

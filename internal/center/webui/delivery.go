@@ -144,7 +144,7 @@ func (s *server) lateness(ctx context.Context, r query.Region, f query.Filter) (
 		if i < 0 || r.Epoch == 0 || !f.To.After(r.Next.Add(-query.LateReach)) {
 			return nil, nil
 		}
-		return n.Lateness(n.Regions[i], query.SumsQuery{Filter: query.Filter{Service: f.Service}, By: query.ByService}).Usual(ctx, n.Regions[i].Next)
+		return n.Lateness(n.Regions[i], query.SumsQuery{Filter: query.Filter{Service: f.Service}, By: query.ByService}).Filling(ctx)
 	})
 }
 
