@@ -27,6 +27,19 @@ func TestASettingWorksOrItsErrorNamesIt(t *testing.T) {
 	}
 }
 
+func TestAShareIsNoSize(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "node.yaml")
+	for _, line := range []string{"disk_bytes: 0.8", "memory_bytes: .5", "spool_bytes: 0.5", "recall_bytes: 0.1"} {
+		if err := os.WriteFile(path, []byte(edgeFile+line+"\n"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		key, _, _ := strings.Cut(line, ":")
+		if _, err := Load(path, ""); err == nil || !strings.Contains(err.Error(), key) {
+			t.Errorf("%q gives %v", line, err)
+		}
+	}
+}
+
 func TestALeadingZeroChangesNoNumber(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "node.yaml")
 	with := func(zero, line string) Node {

@@ -14,7 +14,8 @@ type Bytes int64
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (b *Bytes) UnmarshalText(text []byte) error {
 	n, err := humanize.ParseBytes(strings.TrimSpace(string(text)))
-	if err != nil || n > math.MaxInt64 || strings.Contains(string(text), ",") {
+	share := n == 0 && strings.ContainsAny(string(text), "123456789") // such as 0.8, which would pass for the default
+	if err != nil || share || n > math.MaxInt64 || strings.Contains(string(text), ",") {
 		return fmt.Errorf("%q is not a size: write it like 1048576, 1.5GB or 2GiB", text)
 	}
 	*b = Bytes(n)
