@@ -19,6 +19,7 @@ import (
 // those that pdata makes of OTLP's result, which takes several times as long.
 type Batcher struct {
 	size, spans int
+	bytes       int // of the line so far
 	send        func(line []byte) error
 
 	resources []jsonResource
@@ -38,8 +39,15 @@ type jsonResource struct {
 
 type jsonScope struct{ text []byte } // all but its closing brackets
 
+const (
+	// A line ends with the trace that takes it past fullBytes, or with the span that takes it past mostBytes.
+	fullBytes, mostBytes = 1 << 20, 3 << 20
+	// spareBytes bounds the buffers that are kept for the next line. Each of them may have held most of some line.
+	spareBytes = 2 * mostBytes
+)
+
 // NewBatcher returns a Batcher that calls send with lines of at most size spans, each valid
-// only during the call. A trace is split only if it is larger than that.
+// only during the call. A trace is split only if it has more spans than that, or over 2 MiB.
 func NewBatcher(size int, send func(line []byte) error) *Batcher {
 	return &Batcher{size: size, send: send, resource: map[resourceID]int{}, scope: map[scopeID]int{}}
 }
@@ -49,7 +57,7 @@ func (b *Batcher) Add(t *Trace) error {
 	var id [2 * len(t.ID)]byte
 	hex.Encode(id[:], t.ID[:])
 	for i := range t.Spans {
-		if b.spans == b.size || i == 0 && b.spans+len(t.Spans) > b.size {
+		if b.spans == b.size || b.bytes > mostBytes || i == 0 && (b.spans+len(t.Spans) > b.size || b.bytes > fullBytes) {
 			if err := b.Flush(); err != nil {
 				return err
 			}
@@ -57,8 +65,9 @@ func (b *Batcher) Add(t *Trace) error {
 		s := &t.Spans[i]
 		b.parts.split(s)
 		scope := b.scopeOf(s)
+		before := len(scope.text)
 		scope.text = b.parts.appendJSON(scope.text, id[:], s)
-		b.spans++
+		b.spans, b.bytes = b.spans+1, b.bytes+len(scope.text)-before
 	}
 	return nil
 }
@@ -76,11 +85,13 @@ func (b *Batcher) scopeOf(s *Span) *jsonScope {
 		b.resource[id.resourceID], b.resources = r, reuse.Resize(b.resources, r+1)
 		head := appendPairs(append(b.resources[r].head[:0], `{"resource":{"attributes":`...), resourceOf(s, &b.set))
 		b.resources[r] = jsonResource{append(head, `},"scopeSpans":[`...), b.resources[r].scopes[:0]}
+		b.bytes += len(head)
 	}
 	i := len(b.scopes)
 	b.scope[id], b.scopes, b.resources[r].scopes = i, reuse.Resize(b.scopes, i+1), append(b.resources[r].scopes, i)
 	text := appendText(append(b.scopes[i].text[:0], `{"scope":{`...), `"name":`, id.name)
 	b.scopes[i].text = append(closed(appendAttributes(text, b.parts.ofScope), '}'), `,"spans":[`...)
+	b.bytes += len(b.scopes[i].text)
 	return &b.scopes[i]
 }
 
@@ -98,10 +109,24 @@ func (b *Batcher) Flush() error {
 		}
 		line = append(closed(line, ']'), "},"...)
 	}
-	b.line, b.spans, b.resources, b.scopes = append(closed(line, ']'), "}\n"...), 0, b.resources[:0], b.scopes[:0]
+	b.line, b.spans, b.bytes, b.resources, b.scopes = append(closed(line, ']'), "}\n"...), 0, 0, b.resources[:0], b.scopes[:0]
+	if b.spare() > spareBytes {
+		b.resources, b.scopes = nil, nil
+	}
 	clear(b.resource)
 	clear(b.scope)
 	return b.send(b.line)
+}
+
+// spare returns the size of the buffers of resources and scopes.
+func (b *Batcher) spare() (bytes int) {
+	for _, r := range b.resources[:cap(b.resources)] {
+		bytes += cap(r.head)
+	}
+	for _, s := range b.scopes[:cap(b.scopes)] {
+		bytes += cap(s.text)
+	}
+	return bytes
 }
 
 // appendJSON appends a span. Like OTLP's other writers, it leaves out the fields that are zero.
