@@ -12,6 +12,6 @@
 In a search for both they share one answer's room, and take turns. Lists keep no spans. The same eight searches peaked at 893 MiB: two were answered, and six got 503.
 
 **Cost.** A search may return fewer real traces, with a warning. A real trace that alone passes a query's memory is a 422, except with `format=protobuf`.
-One trace is still decoded before it is weighed.
+One trace is still decoded before it is weighed. [D58](D58-look-ups-uncounted.md) bounds how many are.
 
 **Tests.** `TestRealTracesCountAsMemory` in `internal/center/jaeger`, and `TestASearchCountsTheRealTracesThatItHolds` in `internal/span/exact`.

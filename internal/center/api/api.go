@@ -4,6 +4,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -11,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"tracefold/internal/center/query"
 )
@@ -53,12 +55,27 @@ func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 // Answering returns h, with the traces that it gets from e counted as memory until it has written them.
+// h must write its body in one call.
 func Answering(e *query.Engine, h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, done := e.Answering(r.Context())
 		defer done()
-		h.ServeHTTP(w, r.WithContext(ctx))
+		h.ServeHTTP(answer{w, ctx}, r.WithContext(ctx))
 	})
+}
+
+// answerStall is how long an answer that counts as memory waits for a client that reads nothing.
+const answerStall = 30 * time.Second
+
+// answer keeps a slow client from holding more of the queries' memory than its answer's bytes, and a stalled one from holding any.
+type answer struct {
+	http.ResponseWriter
+	ctx context.Context
+}
+
+func (a answer) Write(body []byte) (int, error) {
+	query.Encoded(a.ctx, int64(cap(body)))
+	return writeAll(a.ResponseWriter, body, answerStall)
 }
 
 // Only returns h, which refuses any parameter but from, to, region, service and more. An answer that ignored a filter would mislead.

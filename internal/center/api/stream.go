@@ -21,10 +21,12 @@ const (
 	ResultOK = "ok"
 
 	maxWarnings = 40
-	// lineSpans keeps a line of an export well under the 4 MiB that gRPC servers take.
+	// lineSpans keeps a usual line of an export well under the 4 MiB that gRPC servers take.
 	lineSpans = 512
 	// stallLimit is how long an export waits for a client that reads nothing.
 	stallLimit = 5 * time.Minute
+	// writeBytes is how much a client must read not to count as stalled.
+	writeBytes = 256 << 10
 )
 
 // Warnings puts what an answer lacks into lines of ASCII.
@@ -91,7 +93,7 @@ func (s server) export(w http.ResponseWriter, r *http.Request, f query.Filter) e
 	if err != nil {
 		return err
 	}
-	out := regen.NewBatcher(lineSpans, func(line []byte) error { return writeLine(w, line) })
+	out := regen.NewBatcher(lineSpans, func(line []byte) error { _, err := writeAll(w, line, stallLimit); return err })
 	begun := false
 	err = s.Export(r.Context(), q, func(c query.Coverage) {
 		begun = true
@@ -116,11 +118,15 @@ func (s server) export(w http.ResponseWriter, r *http.Request, f query.Filter) e
 	return nil
 }
 
-// writeLine writes one line of an export.
-func writeLine(w http.ResponseWriter, line []byte) error {
+// writeAll writes b, unless the client stops reading for as long as stall.
+func writeAll(w http.ResponseWriter, b []byte, stall time.Duration) (written int, err error) {
 	control := http.NewResponseController(w)
-	_ = control.SetWriteDeadline(time.Now().Add(stallLimit))
 	defer control.SetWriteDeadline(time.Time{}) //nolint:errcheck // not every writer has deadlines
-	_, err := w.Write(line)
-	return err
+	for written < len(b) && err == nil {
+		_ = control.SetWriteDeadline(time.Now().Add(stall))
+		var n int
+		n, err = w.Write(b[written:min(written+writeBytes, len(b))])
+		written += n
+	}
+	return written, err
 }

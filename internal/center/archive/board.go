@@ -149,9 +149,13 @@ func (b *board) deliver(region string, answer exact.Answer, pieces []exact.Piece
 	}
 	b.mu.Unlock()
 	late = slices.Clone(pieces)
+	packed := map[span.TraceID][]byte{} // once, however many ask for a trace
 	for _, k := range waiting {
+		if packed[k.trace] == nil {
+			packed[k.trace] = exact.PackPlain(answer, slices.DeleteFunc(slices.Clone(pieces), func(p exact.Piece) bool { return p.Trace != k.trace }))
+		}
 		select {
-		case k.answer <- exact.PackPlain(answer, slices.DeleteFunc(slices.Clone(pieces), func(p exact.Piece) bool { return p.Trace != k.trace })):
+		case k.answer <- packed[k.trace]:
 		default:
 		}
 		late = slices.DeleteFunc(late, func(p exact.Piece) bool { return p.Trace == k.trace })

@@ -33,7 +33,7 @@ func TestEachTraceIsInOneBlock(t *testing.T) {
 	}
 	for _, r := range ix.rows {
 		pieces, err := exact.Unpack(data[r.offset:r.offset+r.bytes], new(any))
-		b := newBuilder(r.trace)
+		b := newBuilder(r.trace, nil)
 		if b.add(r.region, pieces, interval{}); err != nil || b.trace().Spans != 2 || len(r.spans) != 2 || !d.mayHave(r.trace) {
 			t.Errorf("trace %s: %v", r.trace, err)
 		}

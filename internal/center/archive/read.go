@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tracefold/internal/center/query"
 	"tracefold/internal/node/store"
 	"tracefold/internal/span"
 	"tracefold/internal/span/exact"
@@ -124,11 +125,20 @@ func (r *reading) gather(ctx context.Context, b *builder) (sources []source, unr
 }
 
 func (a *Archive) addRow(ctx context.Context, b *builder, e *entry, row *row) error {
+	if err := b.held.Add(row.bytes); err != nil {
+		return err
+	}
+	defer b.held.Count(-row.bytes)
 	block, err := a.read(ctx, e, row.offset, row.offset+row.bytes)
 	if err != nil {
 		return err
 	}
 	pieces, err := exact.Unpack(block, new(any))
+	unpacked := int64(exact.Size(pieces))
+	if err := b.held.Add(unpacked); err != nil {
+		return err
+	}
+	defer b.held.Count(-unpacked)
 	came := interval{0, e.At}
 	if e.Bundle != nil && row.kinds&exact.Sample != 0 {
 		came = interval{e.Bundle.From, e.Bundle.To}
@@ -138,8 +148,8 @@ func (a *Archive) addRow(ctx context.Context, b *builder, e *entry, row *row) er
 }
 
 // trace returns what is stored of a trace, or nil, and its size or the files that could not be read.
-func (r *reading) trace(ctx context.Context, id span.TraceID) (t *Trace, bytes, unread int) {
-	b := newBuilder(id)
+func (r *reading) trace(ctx context.Context, id span.TraceID, held *query.Held) (t *Trace, bytes, unread int) {
+	b := newBuilder(id, held)
 	sources, unread := r.gather(ctx, b)
 	if t = b.trace(); t != nil {
 		t.setNotes(r.storedWays(r.view, b.need(), t, sources), b.cut, unread)
@@ -147,13 +157,18 @@ func (r *reading) trace(ctx context.Context, id span.TraceID) (t *Trace, bytes, 
 	return t, b.bytes, unread
 }
 
-// Stored returns what the center holds of a trace, or a *Miss. It asks no region.
+// Stored returns what the center holds of a trace, or a *Miss. It asks no region. It counts memory as Get does.
 func (a *Archive) Stored(ctx context.Context, id span.TraceID) (*Trace, error) {
 	r, err := a.begin(ctx)
 	if err != nil {
 		return nil, err
 	}
-	t, _, unread := r.trace(ctx, id)
+	held := query.Hold(ctx)
+	defer held.Release()
+	t, _, unread := r.trace(ctx, id, held)
+	if err := held.Err(); err != nil {
+		return nil, err
+	}
 	if t == nil {
 		return nil, &Miss{id, []Reason{r.notStored(id, unread)}}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"tracefold/internal/center/query"
 	"tracefold/internal/node/peer"
 	"tracefold/internal/span"
 	"tracefold/internal/span/exact"
@@ -34,6 +35,8 @@ type reply struct {
 
 // Get asks every region for a trace, and returns within 5 s what they and the
 // center have of it, or a *Miss. What it recalls is stored.
+// It counts as a query's memory until it returns, and fails if other queries leave it none. It waits for no turn,
+// since a silent region would then hold up every look-up.
 func (a *Archive) Get(ctx context.Context, id span.TraceID) (*Trace, error) {
 	if id == (span.TraceID{}) {
 		return nil, &Miss{id, []Reason{{centerName, "an id of zeros names no trace"}}}
@@ -41,13 +44,15 @@ func (a *Archive) Get(ctx context.Context, id span.TraceID) (*Trace, error) {
 	began := time.Now()
 	limited, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()
+	held := query.Hold(ctx)
+	defer held.Release()
 	regions := a.regions()
 	replies := make([]reply, len(regions))
 	var wg sync.WaitGroup
 	for i, region := range regions {
-		wg.Go(func() { replies[i] = a.askRegion(limited, region, id) })
+		wg.Go(func() { replies[i] = a.askRegion(limited, region, id, held) })
 	}
-	b := newBuilder(id)
+	b := newBuilder(id, held)
 	var sources []source
 	var unread int
 	r, err := a.begin(limited)
@@ -64,6 +69,9 @@ func (a *Archive) Get(ctx context.Context, id span.TraceID) (*Trace, error) {
 	for _, reply := range replies {
 		b.add(reply.region, reply.pieces, interval{0, time.Now().UnixNano()})
 		parts = append(parts, reply.regionPieces)
+	}
+	if err := held.Err(); err != nil {
+		return nil, err
 	}
 	t := b.trace()
 	switch {
@@ -92,17 +100,18 @@ func (a *Archive) Get(ctx context.Context, id span.TraceID) (*Trace, error) {
 }
 
 // askRegion asks through every center node, of which one has the region's link.
-func (a *Archive) askRegion(ctx context.Context, region string, id span.TraceID) reply {
+func (a *Archive) askRegion(ctx context.Context, region string, id span.TraceID, held *query.Held) reply {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	live := a.cluster.Live()
 	replies := make(chan reply, len(live))
+	admit := func(bytes int64) error { return held.Add(2 * bytes) } // the node with the link has a copy
 	for _, m := range live {
 		go func() {
 			r := reply{regionPieces: regionPieces{region: region}}
 			var body []byte
 			var answer exact.Answer
-			if body, r.err = peer.CallBytes(ctx, a.peer, m.Addr, askPath, askRequest{region, id, askLimit}); r.err == nil {
+			if body, r.err = peer.CallAdmitted(ctx, a.peer, m.Addr, askPath, askRequest{region, id, askLimit}, admit); r.err == nil {
 				r.pieces, r.err = exact.Unpack(body, &answer)
 				r.lapses = answer.Lapses
 			}
@@ -160,6 +169,11 @@ func (a *Archive) keep(ctx context.Context, asked *recall, parts []regionPieces)
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
+		held := query.Hold(ctx) // it may outlast the look-up
+		defer held.Release()
+		for _, part := range parts {
+			held.Count(int64(exact.Size(part.pieces)))
+		}
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), searchLimit)
 		defer cancel()
 		if err := a.put(ctx, &entry{Recall: asked}, parts); err != nil {

@@ -143,7 +143,7 @@ func (s *search) file(ctx context.Context, e *entry) {
 			continue
 		}
 		s.seen[row.trace] = true
-		t, bytes, unread := s.trace(ctx, row.trace)
+		t, bytes, unread := s.trace(ctx, row.trace, nil)
 		s.failed = max(s.failed, unread)
 		if t != nil && s.takesTrace(t) {
 			s.keep(ctx, t)

@@ -11,6 +11,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
+	"tracefold/internal/center/query"
 	"tracefold/internal/span"
 	"tracefold/internal/span/exact"
 	"tracefold/internal/span/pspan"
@@ -75,15 +76,26 @@ type builder struct {
 	// cut has the kinds under which spans were left out.
 	cut   exact.Kinds
 	bytes int
+	// held counts what a look-up holds. Once that fails, nothing more is added. A search has none, as it takes a turn.
+	held *query.Held
 }
 
-func newBuilder(id span.TraceID) *builder { return &builder{id: id, seen: map[identity]sighting{}} }
+// decodedBytes is what a byte of OTLP counts for while it is decoded. Short attributes take about that.
+const decodedBytes = 10
+
+func newBuilder(id span.TraceID, held *query.Held) *builder {
+	return &builder{id: id, seen: map[identity]sighting{}, held: held}
+}
 
 // add takes the spans of the trace that are new. Pieces that do not say when they arrived did so in came.
 func (b *builder) add(region string, pieces []exact.Piece, came interval) {
 	for _, p := range pieces {
 		if p.Trace != b.id || b.id == (span.TraceID{}) { // spans without a trace id make no trace
 			continue
+		}
+		guess := decodedBytes * int64(len(p.OTLP))
+		if b.held.Add(guess) != nil {
+			return
 		}
 		td, whole := decode(p)
 		b.kinds |= p.Kinds
@@ -96,6 +108,9 @@ func (b *builder) add(region string, pieces []exact.Piece, came interval) {
 			within = interval{p.Arrived, p.Arrived}
 		}
 		td.ResourceSpans().RemoveIf(func(rs ptrace.ResourceSpans) bool { return b.removeSeen(rs, within) })
+		if b.held != nil {
+			b.held.Count(query.ShownOTLP(td)/2 - guess)
+		}
 		if td.ResourceSpans().Len() == 0 {
 			continue
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"sync"
 	"sync/atomic"
 
 	"github.com/dustin/go-humanize"
@@ -66,10 +67,12 @@ func (u *usage) take(bytes int64) error {
 		return fmt.Errorf("%w: it needs over %s of memory; ask for a shorter range, a longer step, or one service or region",
 			ErrLimit, humanize.IBytes(uint64(limit)))
 	case all > 2*limit && own > limit/64:
-		return fmt.Errorf("%w: other large queries are using its memory", ledger.ErrUnavailable)
+		return errCrowded
 	}
 	return nil
 }
+
+var errCrowded = fmt.Errorf("%w: other large queries are using its memory", ledger.ErrUnavailable)
 
 type answeringKey struct{}
 
@@ -105,12 +108,82 @@ func Unshow(ctx context.Context, bytes int64) {
 	}
 }
 
+// Encoded says that all which a request showed has become an answer of some bytes. Only those count while its client reads.
+func Encoded(ctx context.Context, bytes int64) {
+	if u, ok := ctx.Value(answeringKey{}).(*usage); ok && u.bytes.Load() > bytes {
+		Unshow(ctx, u.bytes.Load()-bytes)
+	}
+}
+
 // Room returns how much more a request's answer may take.
 func Room(ctx context.Context) int64 {
 	if u, ok := ctx.Value(answeringKey{}).(*usage); ok {
 		return u.engine.limits.MemoryBytes - u.bytes.Load()
 	}
 	return math.MaxInt64
+}
+
+// Held is the memory of work that learns its size as it goes, such as putting a real trace together.
+// It counts with all queries', for at most one query's limit. It is safe for concurrent use.
+type Held struct {
+	mu    sync.Mutex
+	usage usage
+	bytes int64
+	err   error // once it is released
+}
+
+// Hold returns a Held on the engine of a request, which it may outlast. Outside a request it counts nothing, like a nil one.
+func Hold(ctx context.Context) *Held {
+	if u, ok := ctx.Value(answeringKey{}).(*usage); ok {
+		return &Held{usage: usage{engine: u.engine}}
+	}
+	return nil
+}
+
+// Add counts bytes before they are taken. It fails if other queries leave no room. It then releases
+// all at once, so that they can finish, and every later call fails too.
+func (h *Held) Add(bytes int64) error { return h.change(bytes, true) }
+
+// Count counts bytes that are taken already, or if negative, given back.
+func (h *Held) Count(bytes int64) { _ = h.change(bytes, false) }
+
+func (h *Held) change(bytes int64, mayFail bool) error {
+	if h == nil {
+		return nil
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.err != nil {
+		return h.err
+	}
+	h.bytes += bytes
+	e := h.usage.engine
+	more := min(h.bytes, e.limits.MemoryBytes) - h.usage.bytes.Load()
+	err := h.usage.take(more)
+	if e.taken.Load() > e.limits.MemoryBytes*5/2 { // take lets small work pass, but no turn bounds how much of this there is
+		err = errCrowded
+	}
+	if err != nil && mayFail && more > 0 {
+		h.err = err
+		h.usage.release()
+	}
+	return h.err
+}
+
+// Err returns why an Add failed, if one did.
+func (h *Held) Err() error { return h.Add(0) }
+
+// Release ends the count.
+func (h *Held) Release() {
+	if h == nil {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.err == nil {
+		h.err = context.Canceled
+		h.usage.release()
+	}
 }
 
 func (u *usage) release() {

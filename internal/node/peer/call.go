@@ -125,15 +125,24 @@ func CallBytes(ctx context.Context, n *Node, addr, path string, req any) ([]byte
 // CallData is CallBytes with raw bytes beside the request. After an error, data may
 // still be read for a moment, so it must not be reused.
 func CallData(ctx context.Context, n *Node, addr, path string, req any, data []byte) ([]byte, error) {
+	return n.callAny(ctx, addr, path, req, data, func(int64) error { return nil })
+}
+
+// CallAdmitted is CallBytes for answers that may be large. It takes memory for one only if admit, given its size, returns nil.
+func CallAdmitted(ctx context.Context, n *Node, addr, path string, req any, admit func(bytes int64) error) ([]byte, error) {
+	return n.callAny(ctx, addr, path, req, nil, admit)
+}
+
+func (n *Node) callAny(ctx context.Context, addr, path string, req any, data []byte, admit func(int64) error) ([]byte, error) {
 	request, err := json.Marshal(req)
 	if err != nil {
 		return nil, err
 	}
 	var answer []byte
 	if handler, _ := n.handlers(path); handler != nil && addr == n.Addr() {
-		answer, err = n.callSelf(ctx, handler, request, data)
+		answer, err = n.callSelf(ctx, handler, request, data, admit)
 	} else {
-		answer, err = n.call(ctx, addr, path, request, data)
+		answer, err = n.call(ctx, addr, path, request, data, admit)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s%s: %w", addr, path, err)
@@ -143,7 +152,7 @@ func CallData(ctx context.Context, n *Node, addr, path string, req any, data []b
 
 // callSelf behaves like a remote call: it shares no bytes, and returns when ctx ends
 // even if the handler is stuck on its disk.
-func (n *Node) callSelf(ctx context.Context, handler callHandler, request, data []byte) ([]byte, error) {
+func (n *Node) callSelf(ctx context.Context, handler callHandler, request, data []byte, admit func(int64) error) ([]byte, error) {
 	if n.life.Err() != nil {
 		return nil, net.ErrClosed
 	}
@@ -152,15 +161,16 @@ func (n *Node) callSelf(ctx context.Context, handler callHandler, request, data 
 	data = bytes.Clone(data)
 	go func() {
 		b, err := handler(ctx, request, bytes.NewReader(data), int64(len(data)))
-		answer = bytes.Clone(b)
+		if err != nil {
+			err = remote(err)
+		} else if err = admit(int64(len(b))); err == nil {
+			answer = bytes.Clone(b)
+		}
 		done <- err
 	}()
 	select {
 	case err := <-done:
-		if err != nil {
-			return nil, remote(err)
-		}
-		return answer, nil
+		return answer, err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -175,7 +185,7 @@ func newRequest(ctx context.Context, addr, path string, body io.Reader) (*http.R
 	return r, err
 }
 
-func (n *Node) call(ctx context.Context, addr, path string, request, data []byte) ([]byte, error) {
+func (n *Node) call(ctx context.Context, addr, path string, request, data []byte, admit func(int64) error) ([]byte, error) {
 	head := codec.AppendBytes(nil, request)
 	var body io.Reader = bytes.NewReader(head) // net/http sends this type in one write with the header
 	if len(data) > 0 {
@@ -193,6 +203,9 @@ func (n *Node) call(ctx context.Context, addr, path string, request, data []byte
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusOK {
 		return nil, readError(resp)
+	}
+	if err := admit(max(resp.ContentLength, 0)); err != nil {
+		return nil, err
 	}
 	return readBody(resp.Body, resp.ContentLength)
 }

@@ -1,14 +1,18 @@
 package exact_test
 
 import (
+	"context"
 	"errors"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tracefold/internal/center/archive"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
+	"tracefold/internal/span"
 	"tracefold/internal/span/exact/exacttest"
 )
 
@@ -46,5 +50,74 @@ func TestASearchCountsTheRealTracesThatItHolds(t *testing.T) {
 		if found, err := search(archive.Query{Bare: true}); err != nil || len(found.Traces) != 7 {
 			w.t.Errorf("a list: %+v, %v", found, err)
 		}
+	})
+}
+
+// A query may take 2 MB, and all together 4. The large trace takes 1.25 while it is looked up.
+func TestLookUpsCountAsMemoryAndWaitForNoTurn(t *testing.T) {
+	simulate(t, usual, func(w *world) {
+		send := func(n int) span.TraceID {
+			id, spans := w.randomID(), make([]exacttest.Span, n)
+			for i := range spans {
+				spans[i] = exacttest.Span{Trace: id, ID: uint64(1 + i), End: time.Now()}
+			}
+			w.send("r1", "front", spans...)
+			return id
+		}
+		large, small := send(500), send(1)
+		time.Sleep(time.Minute)
+		const limit = 2e6
+		e := query.New(nil, nil, query.Limits{MemoryBytes: limit})
+		type lookUp func(*archive.Archive, context.Context, span.TraceID) (*archive.Trace, error)
+		look := func(a *archive.Archive, get lookUp, id span.TraceID) (refused bool) {
+			ctx, done := e.Answering(w.t.Context())
+			defer done()
+			t, err := get(a, ctx, id)
+			if refused = errors.Is(err, ledger.ErrUnavailable); !refused && (err != nil || t.Spans != map[span.TraceID]int{large: 500, small: 1}[id]) {
+				w.t.Errorf("a look-up gave %+v, %v", t, err)
+			}
+			return refused
+		}
+		takeAll := func() (release func()) {
+			first, done := e.Answering(w.t.Context())
+			second, alsoDone := e.Answering(w.t.Context())
+			if query.Show(first, limit) != nil || query.Show(second, limit) != nil {
+				w.t.Error("look-ups that have ended still count")
+			}
+			return func() { done(); alsoDone() }
+		}
+
+		for _, get := range []lookUp{(*archive.Archive).Get, (*archive.Archive).Stored} {
+			release := takeAll()
+			for _, name := range w.centers.Names { // one has the region's link
+				if !look(w.centers.Up(name).Value.(*archive.Archive), get, large) {
+					w.t.Error("a large look-up found memory while other queries had all")
+				}
+			}
+			if release(); look(w.archive(), get, large) {
+				w.t.Error("a look-up on its own was refused")
+			}
+			time.Sleep(time.Minute)
+		}
+
+		w.regions["r2"].wan.Cut() // so each look-up holds its trace while it waits
+		var wg sync.WaitGroup
+		var answered atomic.Int64
+		began := time.Now()
+		for range 16 {
+			a := w.archive()
+			wg.Go(func() {
+				if !look(a, (*archive.Archive).Get, large) {
+					answered.Add(1)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		wg.Wait()
+		if n := answered.Load(); n < 1 || n > 8 || time.Since(began) > 5*time.Second {
+			w.t.Errorf("%d of 16 look-ups at once were answered, in %s", n, time.Since(began))
+		}
+		time.Sleep(time.Minute)
+		takeAll()()
 	})
 }
