@@ -63,7 +63,8 @@ type Cut struct {
 // CenterClock tells a step of the center's clock from a slew of the voters'.
 type CenterClock struct {
 	Stepped time.Duration `json:"stepped,omitempty"` // ahead
-	Level   int64         `json:"level,omitempty"`   // when, less that, it was last not ahead of the region's time
+	Level   int64         `json:"level,omitempty"`   // when, less that, it was last not ahead of the region's time; 0 while MaybeDown is in doubt
+	Agrees  int64         `json:"agrees,omitempty"`  // since when it has said the same as the voters' clocks
 }
 
 // Pace holds a region to the spans and profiles whose fingerprints its disks can keep for the duplicate horizon.

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,21 +25,45 @@ func (obs observation) skew(now int64, steady time.Duration) time.Duration {
 	if jump < left-leastJump { // they went back, which no sleep does
 		left = jump
 	}
-	switch lead := time.Duration(now - obs.center); {
+	// To lower the skew any further takes the region's time ahead, which cannot be undone. So a step of the center's clock is left out.
+	lead := time.Duration(now-obs.center) + last.Center.Stepped
+	_, behind := obs.centerClock(now - int64(left))
+	votersMoved := moved > leastJump || steady < time.Duration(unbroken-last.Center.Level)
+	switch {
 	case !heard:
-	case lead < left/2: // the center agrees after all
+	case obs.inDoubt(): // only the center has seen how long the region was down
+		left = min(left, lead)
+	case lead < left/2 && (votersMoved || behind > 0): // they have come to the center
 		left = lead
-	case obs.snap.Heard.IsZero(): // only the center has seen how long the region was down
-		left = min(left, lead+last.Center.Stepped)
-	case left == last.Skew: // they may be being slewed back
-		if _, behind := obs.centerClock(now - int64(left)); behind > 0 {
-			return left - min(behind, obs.sinceCut/2)
-		}
+	case last.Center.Agrees != 0 && time.Duration(last.Time-last.Center.Agrees) >= max(believeAfter, doubtOf(left)):
+		return 0 // it has come to them, and stayed
+	case left == last.Skew && behind > 0: // they are being slewed back
+		return max(left-min(behind, obs.sinceCut/2), 0)
 	}
 	if left != last.Skew && left <= Silence {
 		return 0
 	}
 	return left
+}
+
+// inDoubt reports whether there is a skew, part of which may be time in which the region was down.
+func (obs observation) inDoubt() bool {
+	last := obs.snap.Last()
+	return last.Skew != 0 && (obs.snap.Heard.IsZero() || last.Center.Level == 0)
+}
+
+// expected returns what a voter that does not answer is taken to read, or 0.
+// After a restart that is the earliest time, unless it would make a skew seem to have shrunk.
+func (obs observation) expected() int64 {
+	last := obs.snap.Last()
+	if last == nil || last.Skew == 0 && obs.snap.Heard.IsZero() {
+		return 0
+	}
+	now := last.Time + int64(obs.sinceCut-last.Ahead)
+	if obs.center != 0 && obs.inDoubt() {
+		now = max(now, obs.center-int64(last.Center.Stepped))
+	}
+	return now + int64(last.Skew)
 }
 
 // centerClock compares the center's clock, which was heard, with a time of the region. It returns how far
@@ -65,11 +90,17 @@ func recordSkew(obs observation, c *cut.Cut, skew time.Duration) {
 	}
 	last := obs.snap.Last()
 	c.Center = last.Center
-	switch {
+	c.Center.Agrees = 0
+	switch now := c.Time - int64(c.Ahead); {
 	case obs.center != 0:
-		c.Center, _ = obs.centerClock(c.Time - int64(c.Ahead))
+		c.Center, _ = obs.centerClock(now)
+		if c.Center.Agrees = 0; (time.Duration(now-obs.center) + skew).Abs() < min(skew/2, Silence) {
+			c.Center.Agrees = cmp.Or(last.Center.Agrees, c.Time)
+		}
 	case obs.snap.Heard.IsZero() || skew < last.Skew/2:
 		c.MaybeDown, c.Center.Level = c.Time+int64(skew), 0
+	case obs.inDoubt() && len(c.Up) > 0 && c.Up[len(c.Up)-1].From > last.Proven: // another outage, which may be dated too early
+		c.MaybeDown = max(last.MaybeDown, c.Up[len(c.Up)-1].From+int64(skew))
 	case last.MaybeDown > last.Proven:
 		c.MaybeDown = last.MaybeDown
 	}

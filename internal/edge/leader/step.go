@@ -128,11 +128,7 @@ func (obs observation) clocks() (now int64, steady time.Duration, err error) {
 	if obs.err != nil {
 		return 0, 0, obs.err
 	}
-	var expected int64
-	if last := obs.snap.Last(); last != nil && !obs.snap.Heard.IsZero() {
-		expected = last.Time + int64(last.Skew-last.Ahead+obs.sinceCut)
-	}
-	now, steady, ok := clockTime(obs.voted, obs.voters, expected)
+	now, steady, ok := clockTime(obs.voted, obs.voters, obs.expected())
 	if !ok {
 		err = fmt.Errorf("%w: %d of %d", errFewClocks, len(obs.voted), obs.voters)
 	}
@@ -146,8 +142,10 @@ func doubtFor(obs observation, now int64) time.Duration {
 	if last == nil {
 		return 0
 	}
-	return min((time.Duration(now-last.Time)-obs.sinceCut)/doubtShare, mostDoubt)
+	return doubtOf(time.Duration(now-last.Time) - obs.sinceCut)
 }
+
+func doubtOf(jump time.Duration) time.Duration { return min(jump/doubtShare, mostDoubt) }
 
 var errFewClocks = errors.New("too few voters told the time")
 

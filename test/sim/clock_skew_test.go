@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// setClocks puts the machines' clocks ahead of the true time, and waits.
+func setClocks(ahead, wait time.Duration, machines ...*machine) {
+	for _, m := range machines {
+		m.skew.Store(int64(ahead))
+	}
+	time.Sleep(wait)
+}
+
+func (w *world) requireRegionOnTime() {
+	w.t.Helper()
+	if s := w.edges[0].edge.Load().Status(); time.Until(s.Time).Abs() > 4*time.Second {
+		w.t.Fatalf("at %v, the region has %+v", time.Now(), s.Progress)
+	}
+}
+
+// requireMarkedDown checks the windows that lie wholly between two times.
+func (w *world) requireMarkedDown(off, on time.Time) {
+	w.t.Helper()
+	windows, within := w.windowsNow(), 0
+	length := windows[1].Start.Sub(windows[0].Start)
+	for _, each := range windows {
+		if each.Start.After(off) && each.Start.Add(length).Before(on) {
+			if within++; !each.marked("was down") {
+				w.t.Errorf("down from %v to %v: %+v", off, on, each)
+			}
+		}
+	}
+	if within == 0 {
+		w.t.Error(windows)
+	}
+}
+
+// restartUnheard has all edges off for a time, and starts them with their clocks ahead and the link cut.
+func (w *world) restartUnheard(after, ahead time.Duration) (off, on time.Time) {
+	crashAll(w.edges...)
+	w.cutLink()
+	off = time.Now()
+	setClocks(ahead, after, w.edges...)
+	on = time.Now()
+	for _, m := range w.edges {
+		m.start()
+	}
+	return off, on
+}
+
+func TestAVoterThatStartsLateDoesNotMakeARegionFollowADeniedJump(t *testing.T) {
+	t.Parallel()
+	for _, center := range []witness{denies, cutOff} {
+		t.Run(string(center), func(t *testing.T) {
+			simulate(t, 69, 3, nil, func(w *world) {
+				time.Sleep(40 * time.Second)
+				setClocks(20*time.Minute, 40*time.Second, w.edges[1:]...)
+				crashAll(w.edges...)
+				if center == cutOff {
+					w.cutLink()
+				}
+				time.Sleep(10 * time.Second)
+				w.edges[0].start()
+				w.edges[1].start()
+				time.Sleep(40 * time.Second)
+				w.edges[2].start()
+				time.Sleep(40 * time.Second)
+				w.requireRegionOnTime()
+				w.center.heal()
+				time.Sleep(40 * time.Second)
+				w.requireRegionOnTime()
+			})
+		})
+	}
+}
+
+func TestAnOutageIsMarkedThoughJumpedClocksCamePartOfTheWayBackInIt(t *testing.T) {
+	simulate(t, 69, 3, nil, func(w *world) {
+		time.Sleep(40 * time.Second)
+		setClocks(20*time.Minute, 40*time.Second, w.edges...)
+		off, on := w.restartUnheard(90*time.Second, 400*time.Second)
+		time.Sleep(20 * time.Second)
+		w.center.heal()
+		time.Sleep(2 * time.Minute)
+		w.requireMarkedDown(off, on)
+		w.requireRegionOnTime()
+	})
+}
+
+func TestABlipOfTheCentersClockDoesNotMoveARegionWhoseClocksHaveJumped(t *testing.T) {
+	simulate(t, 69, 3, nil, func(w *world) {
+		time.Sleep(40 * time.Second)
+		setClocks(30*time.Minute, time.Minute, w.edges...)
+		for _, step := range []struct{ ahead, lasting time.Duration }{
+			{20 * time.Minute, 3 * time.Second},
+			{30 * time.Minute, 20 * time.Second}, // it agrees with the voters, but not for long
+			{20 * time.Minute, time.Minute},
+			{time.Hour, time.Minute},
+		} {
+			setClocks(step.ahead, step.lasting, w.center)
+			setClocks(0, 20*time.Second, w.center)
+			w.requireRegionOnTime()
+		}
+	})
+}
