@@ -24,5 +24,6 @@ At first the last case was unmarked for two windows, as deliveries alone do not 
 
 **What is left.** While a region is heard, its next window may still hold the caller of a span in the newest one. That call is missing until the window comes: ordinarily one window later, and at most two before it is marked. A caller that runs on, as a job does, leaves its call missing until it ends.
 Such a span looks like one that a browser called. Marking it would mark the newest window of every region with browsers, always. Marking only when one region is a window ahead of another would do so for some seconds of every window.
+The README's row also has what [G37](G37-old-models-lost-keys.md) left unmarked in an old center's data. No test shows that case.
 
 **Tests.** `go test ./test/unknowns` runs those seeds. Each failed before. In `internal/center/query`, `TestACallWhoseCallerIsJustBehindACutIsPending`, and expected to fail, `TestACallWhoseCallerIsInTheNextWindowIsCountedOrPending`.

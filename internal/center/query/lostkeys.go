@@ -231,20 +231,18 @@ func (e *Engine) hasOpenCalls(ctx context.Context, sc scope, q SumsQuery, u *usa
 // flagNesting flags the requests served of each service that lost a fragment's key. That fragment may have
 // lain between two of its requests in other models, which have no flag of their own. In other windows those are in or under unjoined fragments.
 func (e *Engine) flagNesting(ctx context.Context, scopes []scope, q SumsQuery, all []*Series) error {
-	lost, a := map[stepOf]bool{}, &adder{SumsQuery: q}
+	lost, a := flagSet{}, &adder{SumsQuery: q}
 	for _, sc := range scopes {
+		if err := e.addEarlierNesting(ctx, sc, a, lost); err != nil {
+			return err
+		}
 		flags := &scanner{Engine: e, region: sc.Name, table: sums.GaveUp, service: q.Service, match: q.MatchService}
 		before, after := sc.Align(sc.from.Add(-stitch.Reach), sc.to.Add(stitch.Reach))
 		if !sc.IsCoarsened(before, after) {
 			continue
 		}
 		_, exposed := sc.WithOrphans(sc.from, sc.to)
-		flag := func(service string, window time.Time) {
-			for _, at := range [...]stepOf{{sc.Name, service, 0}, {sc.Name, "", 0}, {"", service, 0}, {}} { // as series may be labelled
-				at.start = a.timeOf(a.startOf(window)).Unix()
-				lost[at] = true
-			}
-		}
+		flag := func(service string, window time.Time) { lost.add(a, stepOf{sc.Name, service, a.startOf(window)}) }
 		note := func(service string) func(*sums.Row) {
 			return func(row *sums.Row) {
 				if string(row.Name) != model.GaveUpCalleeKeys {
@@ -268,13 +266,6 @@ func (e *Engine) flagNesting(ctx context.Context, scopes []scope, q SumsQuery, a
 			}
 		}
 	}
-	for i := 0; i < len(all) && len(lost) > 0; i++ {
-		s := all[i]
-		for j := range s.Points {
-			if p := &s.Points[j]; lost[stepOf{s.Region, s.Service, p.Start.Unix()}] && (s.Kind.Serves() || q.By&(ByKind|ByServed) == 0) {
-				p.Coarsened, p.Error = true, max(p.Error, model.MinError)
-			}
-		}
-	}
+	lost.flagServed(q, all)
 	return nil
 }

@@ -32,8 +32,8 @@ type oldFlat struct {
 	Keys, Files map[string][]byte
 }
 
-func readOldFlat(t *testing.T) (old oldFlat) {
-	file, err := os.Open("testdata/flat-2416ff7.json.gz")
+func readOldFlat(t *testing.T, name string) (old oldFlat) {
+	file, err := os.Open("testdata/" + name + "-2416ff7.json.gz")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -82,7 +82,7 @@ func lacksKeys(answer *query.Sums) bool {
 }
 
 func TestCallsWhoseKeysAnOldModelGaveUpAreMarked(t *testing.T) {
-	old := readOldFlat(t)
+	old := readOldFlat(t, "flat")
 	for name, start := range map[string]func(*testing.T) *querytest.Center{"from an old spool": old.delivered, "in an old center": old.upgraded} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -218,8 +218,11 @@ func (e *Engine) series(ctx context.Context, s *selection, q SumsQuery) ([]*Seri
 		return nil, err
 	}
 	all := slices.Concat(found...)
-	if q.calls() || q.Kind != Served && q.MatchNested == nil && q.By&(ByServed|ByNested) == 0 {
-		return append(all, lost...), nil
+	if q.calls() {
+		return append(all, lost...), e.flagEarlierCalls(ctx, s.scopes, q, all)
+	}
+	if q.Kind != Served && q.MatchNested == nil && q.By&(ByServed|ByNested) == 0 {
+		return all, nil
 	}
 	return append(all, misnested(s.scopes, q)...), e.flagNesting(ctx, s.scopes, q, all)
 }

@@ -53,7 +53,7 @@ type Marks uint8
 // The marks.
 const (
 	Unknown      Marks = 1 << iota // a dimension that is not listed may have had any value; in GaveUp, see Index.FlagMarks
-	Nested                         // see model.Sum
+	Nested                         // see model.Sum; in GaveUp, see Index.FlagMarks
 	Refused                        // in Brief and Rows: requests that were turned away
 	CallerSide                     // in Calls and Callers: not calls, but the callers' spans
 	Withdrawn                      // spans or calls to subtract, since a join found that they count otherwise
@@ -306,10 +306,11 @@ func ReadIndex(b []byte) (*Index, error) {
 // Earlier reports whether the file is from before version 5, when no fragment without a parent was counted.
 func (x *Index) Earlier() bool { return x.earlier }
 
-// FlagMarks returns what to add to the Marks in a file's table GaveUp. Unknown there means a model that does not say who lost keys.
+// FlagMarks returns what to add to the Marks in a file's table GaveUp. Unknown there means a model that does not say who lost keys,
+// and Nested means sums that took no flat span for nested, and gave the calls of those no durations.
 func (x *Index) FlagMarks() Marks {
 	if x.earlier {
-		return Unknown
+		return Unknown | Nested
 	}
 	return 0
 }
