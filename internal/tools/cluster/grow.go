@@ -122,7 +122,10 @@ func joining(n config.Node, like written) config.Node {
 	} else if err == nil && filepath.IsLocal(inHome) {
 		old.DataDir = inHome // as it was written
 	}
-	old.TLS, old.TokenFile = n.TLS, n.TokenFile
+	old.TLS = n.TLS
+	if old.TokenFile != "" || !old.TLS.Serve { // or else the group takes only certificates
+		old.TokenFile = n.TokenFile
+	}
 	if old.MonitorTokenFile != "" {
 		old.MonitorTokenFile = n.MonitorTokenFile
 	}

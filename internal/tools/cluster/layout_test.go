@@ -122,3 +122,13 @@ func TestAnAuthorityWithoutItsKeyIsNotReplaced(t *testing.T) {
 		t.Error("the authority's certificate was overwritten")
 	}
 }
+
+func TestAnAddedNodeTakesNoTokenThatItsGroupRetired(t *testing.T) {
+	for _, serves := range []bool{true, false} { // without either, a node beyond loopback would not start
+		var like written
+		like.TLS.Serve = serves
+		if n := joining(config.Node{TokenFile: "token"}, like); (n.TokenFile == "") != serves {
+			t.Errorf("with tls.serve %v, the token file is %q", serves, n.TokenFile)
+		}
+	}
+}
