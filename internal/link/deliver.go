@@ -164,11 +164,13 @@ func (s *session) packAll(out chan<- *batch) {
 	}
 }
 
-// withoutDroppedKeys is model.Without. A model that cannot be decoded goes as it is, so that the center refuses it and it is made again.
+// withoutDroppedKeys is model.Without, for the keys that intake may have let in.
+// A model that cannot be decoded goes as it is, so that the center refuses it and it is made again.
 func (s *session) withoutDroppedKeys(it *spool.Item, file []byte) (without []byte) {
-	if len(s.cfg.DropKeys) > 0 {
+	keys := slices.DeleteFunc(slices.Clone(s.cfg.DropKeys), func(key string) bool { return slices.Contains(it.Dropped, key) })
+	if len(keys) > 0 {
 		background.Do(func() {
-			if err := model.Guard(func() (err error) { without, err = model.Without(file, s.cfg.DropKeys); return err }); err != nil {
+			if err := model.Guard(func() (err error) { without, err = model.Without(file, keys); return err }); err != nil {
 				slog.Error("cannot take the dropped keys out of a spooled model", "window", it.Start, "err", err)
 			}
 		})

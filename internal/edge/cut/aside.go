@@ -9,6 +9,8 @@ type Aside struct {
 	Partitions record.PartitionSet `json:"partitions"` // whose records are still to be counted
 	Arrivals   []int64             `json:"arrivals"`   // the earliest of the records', in each window
 	Awaits     []string            `json:"awaits"`     // the fingerprint files that were away
+	// Dropped is the keys that intake dropped from all of the records.
+	Dropped []string `json:"dropped,omitempty"`
 }
 
 // Plain names the services that keep only counts and percentiles, as the model's code

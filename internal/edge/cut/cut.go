@@ -47,6 +47,8 @@ type Cut struct {
 	Ranges []Range      `json:"ranges,omitempty"` // each writer's in the order written
 	Gone   []segment.ID `json:"gone,omitempty"`   // deleted since the cut before
 	Unsure []Unsure     `json:"unsure,omitempty"`
+	// Dropped is the keys that intake dropped from all of Ranges.
+	Dropped []string `json:"dropped,omitempty"`
 
 	Pushback string `json:"pushback,omitempty"` // why intake must refuse data until the next cut
 	// Limit, if not 0, is the bytes a second that each node may add to its segments until the next cut.

@@ -29,7 +29,9 @@ func (c *commit) updateAside() (lost []int64) {
 			f.Partitions = f.Partitions.Without(c.snap.State.Tenures[i].Partitions)
 		}
 		if r.Aside != nil {
-			c.state.Aside, c.asideOps = append(c.state.Aside, *r.Aside), append(c.asideOps, r.StoredAside.Op())
+			f := *r.Aside
+			f.Dropped = droppedAtIntake(c.snap)
+			c.state.Aside, c.asideOps = append(c.state.Aside, f), append(c.asideOps, r.StoredAside.Op())
 		}
 	}
 	c.state.Aside = slices.DeleteFunc(c.state.Aside, func(f cut.Aside) bool {

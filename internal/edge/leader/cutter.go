@@ -40,6 +40,7 @@ func nextCut(obs observation, now int64, steady time.Duration, refused int64) *c
 
 	offsets := snap.Offsets(len(snap.Cuts))
 	again := unreadAgain(snap, obs.lag)
+	var dropped [][]string
 	for _, s := range obs.segments {
 		r := cut.Range{Segment: s.ID, Writer: s.Writer, Holders: s.Holders, From: offsets[s.ID], To: max(s.Length, offsets[s.ID])}
 		delete(offsets, s.ID)
@@ -55,7 +56,7 @@ func nextCut(obs observation, now int64, steady time.Duration, refused int64) *c
 			again += r.To - r.From
 		}
 		if r.To > r.From {
-			c.Ranges = append(c.Ranges, r)
+			c.Ranges, dropped = append(c.Ranges, r), append(dropped, s.Dropped)
 		}
 		// A close can add a tail that was never acknowledged. That was sent again
 		// at the time, and must not pass for fresh data, so the segment keeps its age.
@@ -68,7 +69,7 @@ func nextCut(obs observation, now int64, steady time.Duration, refused int64) *c
 			c.Unsure = append(c.Unsure, u)
 		}
 	}
-	c.Gone = slices.Sorted(maps.Keys(offsets))
+	c.Gone, c.Dropped = slices.Sorted(maps.Keys(offsets)), common(dropped)
 	return c
 }
 

@@ -149,7 +149,7 @@ func (l *leader) stageWindow(ctx context.Context, snap *cut.Snapshot, w spool.Wi
 	if balance(&c.state, l.roster.workers()); c.state.Issued > snap.State.Issued {
 		slog.Info("Moving partitions to even out the load", "tenures", len(c.state.Tenures), "before", len(snap.State.Tenures))
 	}
-	w.Start, w.Marks = time.Unix(0, c.window).UTC(), c.marks
+	w.Start, w.Marks, w.Dropped = time.Unix(0, c.window).UTC(), c.marks, droppedAtIntake(snap)
 	ops, err := l.Spool.Stage(ctx, w)
 	return c, ops, shard.BlameAside(err, results...)
 }

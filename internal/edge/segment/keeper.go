@@ -248,7 +248,7 @@ func (k *Keeper) assess(t *tracked, began time.Time) State {
 	}
 	s := State{
 		ID: t.id, Writer: t.Writer, Seq: t.Seq, Length: t.length, Closed: t.Closed,
-		Current: t.covers.Equal(began), Covers: t.covers, Lost: t.Lost, Since: t.Since,
+		Current: t.covers.Equal(began), Covers: t.covers, Lost: t.Lost, Since: t.Since, Dropped: t.Dropped,
 	}
 	s.Holders, s.Readable = k.rank(t)
 	if writing && !t.Fenced && !t.Closed {

@@ -34,7 +34,8 @@ type record struct {
 	Lost      bool  `json:"lost,omitempty"`      // data past Length may have been acknowledged
 	Ruined    bool  `json:"ruined,omitempty"`    // no holder has all of Length any more
 
-	Since int64 `json:"since,omitempty"` // see State.Since
+	Since   int64    `json:"since,omitempty"`   // see State.Since
+	Dropped []string `json:"dropped,omitempty"` // see Options.Dropped
 
 	rev int64
 }

@@ -25,6 +25,8 @@ type State struct {
 	Holders []string // Member.ID, best to read from first
 	// Since is set if etcd lost the segment's record: when its first frame arrived, in Unix nanoseconds.
 	Since int64
+	// Dropped is the writer's Options.Dropped, as far as that is known.
+	Dropped []string
 
 	// Length is a frame boundary up to which the segment was synced on two
 	// nodes. It shrinks only to what is left of a Lost segment. A new Keeper

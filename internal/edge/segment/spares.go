@@ -76,7 +76,7 @@ func (w *writer) plan() (holders []coord.Member, urgent bool) {
 // addSpare registers a segment and starts its copies, then retires the worst
 // spare if there are too many. It reports whether every holder started.
 func (w *writer) addSpare(ctx context.Context, seq uint64, holders []coord.Member) bool {
-	r := record{Writer: w.name, Seq: seq, Node: w.cluster.Self().ID}
+	r := record{Writer: w.name, Seq: seq, Node: w.cluster.Self().ID, Dropped: w.opts.Dropped}
 	for _, m := range holders {
 		r.Holders = append(r.Holders, m.ID)
 	}

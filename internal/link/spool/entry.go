@@ -42,6 +42,7 @@ type Window struct {
 	// Reserve is the file of its model.Reserve, if any.
 	Reserve []byte
 	Taken   model.Totals // by the shards
+	Dropped []string     // see Item
 	Marks
 	// MaySkip allows a gap before the window. The center takes it for an outage, since the chain is whole.
 	MaySkip bool

@@ -43,7 +43,9 @@ type Item struct {
 	Inline []byte `json:",omitempty"` // or the model itself
 	// KeyBytes is the part of the model that is keys.
 	KeyBytes int64 `json:",omitempty"`
-	rev      int64 // of its entry, as Run saw it
+	// Dropped is the keys that intake is known to have dropped from everything in the model.
+	Dropped []string `json:",omitempty"`
+	rev     int64    // of its entry, as Run saw it
 }
 
 // Bytes is what the window counts for against the spool's bound. One without data counts
@@ -134,7 +136,7 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 		if w.Start.Before(h.Next) || w.Start.After(h.Next) && !w.MaySkip {
 			return nil, fmt.Errorf("cannot spool window %s: the next one is %s", w.Start.UTC(), h.Next)
 		}
-		it := &Item{Inline: w.Model}
+		it := &Item{Inline: w.Model, Dropped: w.Dropped}
 		if it.Entry, err = Describe(w, s.window, h.First, h.Hash); err != nil {
 			return nil, err
 		}

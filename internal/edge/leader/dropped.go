@@ -1,0 +1,31 @@
+package leader
+
+import (
+	"slices"
+
+	"tracefold/internal/edge/cut"
+)
+
+// droppedAtIntake returns the keys that intake dropped from all that the next model can hold: the cuts, and the records set aside.
+func droppedAtIntake(snap *cut.Snapshot) []string {
+	var lists [][]string
+	for _, c := range snap.Cuts {
+		if len(c.Ranges) > 0 {
+			lists = append(lists, c.Dropped)
+		}
+	}
+	for _, f := range snap.State.Aside {
+		lists = append(lists, f.Dropped)
+	}
+	return common(lists)
+}
+
+// common returns the keys that are in every list, and none if there is no list.
+func common(lists [][]string) []string {
+	if len(lists) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(lists[0]), func(key string) bool {
+		return slices.ContainsFunc(lists, func(list []string) bool { return !slices.Contains(list, key) })
+	})
+}
