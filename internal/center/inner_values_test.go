@@ -35,6 +35,10 @@ func TestByValueFindsInnerValuesUnderAFilterOrSaysThatItCannot(t *testing.T) {
 			s.send(30, passed, "shop wsgi server 5ms tenant=acme", inner+"acme")
 			s.send(70, passed, "shop wsgi server 5ms tenant=other", inner+"other")
 		}, "key=tenant", "about acme:30 other:70"},
+		"one tenant has more inner spans": {func(s *site) {
+			s.send(20, passed, inner+"batch", inner+"batch", inner+"batch")
+			s.send(100, passed, inner+"acme")
+		}, "key=tenant", "about acme:100 batch:60"},
 		"some outer spans have the key": {func(s *site) { plain(s); s.send(5, refused+" tenant=birch") }, throttled, "about :30 birch:5"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -10,6 +10,6 @@
 
 **Fix.** The 20th is of the requests that were counted, and of those that failed (`doubtCutRequests` in `query/requestvalues.go`). The joins give the number of such spans but not their values, so the page can only say so.
 
-**Cost.** A narrow filter on a service with nested server spans gets the notice more often. Counts that are off by under a 20th still get none.
+**Cost.** A narrow filter on a service with nested server spans gets the notice more often, even if its own counts are right. Counts that are off by under a 20th still get none.
 
 **Tests.** `TestAFewCutRequestsMakeValuesInexactWhereTheyMatter` in `internal/center`, which failed before.

@@ -25,6 +25,7 @@ type innerSpans struct {
 	misfit bool
 	// standing is the spans that stand for a request which is taken, and requests is the requests that have any.
 	standing, requests uint64
+	most               uint64 // of those spans in one request
 }
 
 // add completes what addRequests found. nested is the operations with nested spans in the model.
@@ -64,15 +65,16 @@ func (v *innerValues) add(ctx context.Context, m Model, service string, found *M
 	return nil
 }
 
-// countOnce scales the values down to the requests that have them, if some have several spans with a value.
+// countOnce scales the values down to the requests that have them, if each has the same number of spans that stand for it.
+// Otherwise nothing says which values are of the requests with more, so each count stays an upper bound.
 func (v *innerValues) countOnce(found *ModelValues, spans innerSpans) {
 	valued := sumOf(found.Values).Spans
-	most := spans.requests + valued - min(valued, spans.standing) // the shapes do not show flat spans
-	if valued <= most {
+	requests := spans.requests + valued - min(valued, spans.standing) // the shapes do not show flat spans
+	if valued <= requests || spans.standing != spans.most*spans.requests {
 		return
 	}
 	for value, n := range found.Values {
-		found.Values[value] = ValueCount{}.plus(n, float64(most)/float64(valued))
+		found.Values[value] = ValueCount{}.plus(n, float64(requests)/float64(valued))
 	}
 	found.Exact, found.Absent = false, v.requests.plus(sumOf(found.Values), -1)
 }
@@ -125,6 +127,7 @@ func (v *innerValues) read(ctx context.Context, m Model, name string) (all inner
 			all.under[class] += n
 		}
 		all.misfit, all.standing, all.requests = all.misfit || more.misfit, all.standing+more.standing, all.requests+more.requests
+		all.most = max(all.most, more.most)
 		return nil
 	})
 	return all, err
@@ -172,7 +175,7 @@ func (v *innerValues) inGroup(g *model.Group, rows []int) innerSpans {
 		case !nested && row.Op.Kind.Serves():
 			found.misfit = found.misfit || inner[i][1-status] > 0 || inner[i][status] > 1 || inner[i][status] == 1 && !v.takes(row)
 			if n := inner[i][0] + inner[i][1]; n > 0 && v.takes(row) {
-				found.standing, found.requests = found.standing+n*uses[i], found.requests+uses[i]
+				found.standing, found.requests, found.most = found.standing+n*uses[i], found.requests+uses[i], max(found.most, n)
 			}
 			inner[i] = [2]uint64{}
 		}
