@@ -6,6 +6,8 @@
 
 **How it showed.** Disks of 600, 600 and 300 MB, at the byte limit. Within 30 s of a large node's death the small one was full, and nothing was confirmed again. The region spooled.
 
+Since [A22](A22-small-node-added-expires-history.md), a center of two large nodes and any number of small ones can do the same.
+
 **Cause.** Repair filled the small disk with second copies of old files. And the expiry that should follow after an hour never came: `pool.capacity` did not go below the median node's part.
 
 **Fix.** Past its share, a node gives repair only half of its room, and logs that copies wait (`leavesRoom` in `store/share.go`). After the hour, history expires to what the remaining disks hold twice.
