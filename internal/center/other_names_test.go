@@ -49,7 +49,7 @@ func TestASearchFindsTagsThatLogsMayHaveOrSaysThatItCannot(t *testing.T) {
 		s.deliver("r1")
 		const unknown = -1
 		for query, want := range map[string]int{
-			"hook&tag=event:push": 3, "hook&tag=event:retry": 2, "hook&tag=event:pull": 0,
+			"hook&tag=event:push": 3, "hook&tag=event:retry": 2, "hook&tag=event:pull": unknown, "quiet&tag=event:pull": 0,
 			"retry&tag=exception.type:Exhausted": 3, "retry&tag=exception.type:Timeout": unknown, "retry&tag=error:timeout": unknown,
 			"retry&tag=error:true": 0, "quiet&tag=error:timeout": 3, "quiet&tag=error:refused": 0, "quiet&tag=exception.type:Timeout": 0,
 		} {

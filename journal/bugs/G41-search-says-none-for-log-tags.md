@@ -10,7 +10,9 @@
 
 **Fix.** `event` stands for both keys (`values.KeyEvent`). `error` with a text is looked for like any attribute. `exception.type` warns if spans with logs may have had the value, as an exception's other keys do.
 
-**Cost.** A search for an exception type that no span had is a 404 with the reason, if the spans had logs. A model cannot tell whether a span had earlier exceptions.
+**Wrong at first.** `event` gave no warning, though a log can have a field of that name too. An independent test of the fix, run by a model, showed that.
+
+**Cost.** A search for an exception type or an `event` that no span had is a 404 with the reason, if the spans had logs. A model cannot tell whether a span had earlier exceptions.
 
 **Considered.** Keeping every exception's type. It changes what intake stores, and stored models would still need the warning.
 

@@ -182,7 +182,7 @@ func (s *Search) notModelled(c *Class, key string) bool {
 		return true
 	}
 	ofSpans := slices.ContainsFunc(s.table.keys, func(k tableKey) bool { return s.table.pairs[k.first].Key == key })
-	if key == span.KeyEventName || key == KeyEvent || ofSpans && !strings.HasPrefix(key, "exception.") {
+	if key == span.KeyEventName || ofSpans && !strings.HasPrefix(key, "exception.") {
 		return false
 	}
 	everywhere, factors := s.locate(c, Tag{Key: span.KeyEventName})
