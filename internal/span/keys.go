@@ -17,16 +17,20 @@ func parts(r rune) bool {
 
 // DroppedKeys returns the keys to drop, given the items that an operator typed. An item may be several
 // keys, or have stray characters around it. So each of its words is dropped as well as the item itself.
+// A scope's attribute may be named as it is shown, and is then dropped by its own key too.
 func DroppedKeys(typed []string) (keys []string, _ error) {
 	for _, item := range typed {
 		for _, key := range append(strings.FieldsFunc(item, parts), strings.TrimFunc(item, parts), item) {
 			switch {
-			case key == "service.name":
+			case strings.TrimPrefix(key, ScopePrefix) == "service.name":
 				return nil, fmt.Errorf("%s cannot be dropped", key)
 			case strings.Contains(key, "*"):
 				return nil, fmt.Errorf("%.80q cannot be dropped: keys match exactly, so list each one", key)
-			case key != "" && !slices.Contains(keys, key):
-				keys = append(keys, key)
+			}
+			for _, key := range []string{key, strings.TrimPrefix(key, ScopePrefix)} {
+				if key != "" && !slices.Contains(keys, key) {
+					keys = append(keys, key)
+				}
 			}
 		}
 	}
