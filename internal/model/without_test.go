@@ -9,11 +9,14 @@ import (
 	"testing"
 	"time"
 
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
 	"tracefold/internal/model"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/model/values"
 	"tracefold/internal/span"
+	"tracefold/internal/span/pspan"
 	"tracefold/internal/tools/workload"
 )
 
@@ -169,5 +172,31 @@ func TestAModelOfVersion2LosesAKeyToo(t *testing.T) {
 				t.Errorf("without %s, %d spans are regenerated in place of %d", key, after[k], n)
 			}
 		}
+	}
+}
+
+// The threshold of a trace state is a dimension, and no attribute.
+func TestAModelLosesADroppedSamplingThreshold(t *testing.T) {
+	td := ptrace.NewTraces()
+	s := td.ResourceSpans().AppendEmpty().ScopeSpans().AppendEmpty().Spans().AppendEmpty()
+	s.TraceState().FromRaw("ot=th:abc")
+	row, _ := pspan.Row(span.NewOp("shop", "GET", span.KindServer), td.ResourceSpans().At(0).Resource(), s, nil)
+	f := model.NewFitter(model.Config{})
+	f.AddTrace(span.TraceID{1}, []span.Span{{ID: 1, Start: trafficFrom.UnixNano(), End: trafficFrom.UnixNano() + 1e6, Op: row.Op, Row: row, Resource: span.NewResource(nil)}})
+	_, file := finish(t, model.Config{}, model.Budget{}, f.Seal())
+	without, err := model.Without(file, []string{span.DimSampling})
+	if without == nil || err != nil {
+		t.Fatalf("the threshold stays; error: %v", err)
+	}
+	m, err := model.Open(without)
+	if err == nil {
+		err = m.Sums(func(s model.Sum) {
+			if strings.Contains(s.Row.Value(span.DimSampling), "abc") || s.Row.Weight() != 1 {
+				t.Errorf("a row has %q", s.Row.Value(span.DimSampling))
+			}
+		})
+	}
+	if err != nil {
+		t.Fatal(err)
 	}
 }

@@ -122,9 +122,9 @@ func MayFeed(key, dimension string) bool {
 	return key == dimension || Feeds(key) == dimension || slices.Contains(also[dimension], sources[key])
 }
 
-// HasOneSource reports whether only the attribute of its own name gives a dimension a value.
+// HasOneSource reports whether only the attribute of its own name, sent or made by intake, gives a dimension a value.
 func HasOneSource(dimension string) bool {
-	return !IsSource(dimension) || dimension == DimVersion || dimension == DimNamespace
+	return !IsSource(dimension) || dimension == DimVersion || dimension == DimNamespace || dimension == DimSampling
 }
 
 var uses = func() (of [64]Use) {
