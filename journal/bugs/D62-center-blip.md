@@ -8,7 +8,7 @@
 
 **Cause.** One reading of the center's clock that was nearer to the voters' than to the region's time passed for its agreement.
 
-**Fix.** A step of the center's clock counts only if it takes that clock to within 15 s of the voters', and lasts as long as a jump of theirs must: 10 to 90 s, by its size.
+**Fix.** A step of the center's clock counts only if it takes that clock near the voters' ([D64](D64-center-near-the-voters.md)), and lasts as long as a jump of theirs must: 10 to 90 s, by its size.
 Voters that come to the center, by a step or a slew, are followed as before (`skew` in `leader/skew.go`).
 
 **Cost.** Cuts have one more field while the center agrees. If a region and the center were both behind, the region follows 10 to 90 s after the center is put right, and not at once.

@@ -105,3 +105,14 @@ func TestABlipOfTheCentersClockDoesNotMoveARegionWhoseClocksHaveJumped(t *testin
 		}
 	})
 }
+
+func TestARegionFollowsItsVotersOnceTheCenterHasComeNearThem(t *testing.T) {
+	simulate(t, 69, 3, nil, func(w *world) {
+		time.Sleep(40 * time.Second)
+		setClocks(5*time.Minute, time.Minute, w.edges...)
+		setClocks(5*time.Minute-20*time.Second, time.Minute, w.center)
+		if s := w.edges[0].edge.Load().Status(); time.Until(s.Time) < 4*time.Minute {
+			w.t.Fatalf("at %v, the region has %+v", time.Now(), s.Progress)
+		}
+	})
+}

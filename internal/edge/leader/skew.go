@@ -8,6 +8,9 @@ import (
 	"tracefold/internal/edge/cut"
 )
 
+// nearClocks is how far the center's clock may be from the voters', and still agree with them. It is the promised age of data.
+const nearClocks = 3 * time.Minute
+
 // skew returns by how much the voters' clocks, which say now, are known to be ahead. From within the region
 // a jump looks just like a sleep of its machines, but the center's clock goes on through a sleep.
 func (obs observation) skew(now int64, steady time.Duration) time.Duration {
@@ -94,7 +97,7 @@ func recordSkew(obs observation, c *cut.Cut, skew time.Duration) {
 	switch now := c.Time - int64(c.Ahead); {
 	case obs.center != 0:
 		c.Center, _ = obs.centerClock(now)
-		if c.Center.Agrees = 0; (time.Duration(now-obs.center) + skew).Abs() < min(skew/2, Silence) {
+		if c.Center.Agrees = 0; (time.Duration(now-obs.center) + skew).Abs() < min(skew/2, nearClocks) {
 			c.Center.Agrees = cmp.Or(last.Center.Agrees, c.Time)
 		}
 	case obs.snap.Heard.IsZero() || skew < last.Skew/2:
