@@ -8,8 +8,8 @@
 
 **Cause.** An answer counted for all that making it takes until it was written, and writing had no deadline.
 
-**Fix.** Once it is encoded, an answer counts only for its bytes. A client that does not take the next 256 KiB in 30 s is cut off. That holds for Jaeger's APIs, the UI and `real/traces/ID`.
+**Fix.** Once it is encoded, an answer counts only for its bytes. A client that does not take the next 256 KiB in time is cut off: 30 s, or up to five minutes ([D63](D63-steady-reader-cut-off.md)). That holds for Jaeger's APIs, the UI and `real/traces/ID`.
 
-**Cost.** A client that pauses for 30 s within such an answer must ask again. An export still waits five minutes, and holds one of the four turns of exports meanwhile.
+**Cost.** A client that pauses for that long within such an answer must ask again. An export still waits five minutes, and holds one of the four turns of exports meanwhile.
 
 **Test.** `TestSlowClientsLeaveMemoryToOtherQueries` in `internal/center/api`.

@@ -67,3 +67,29 @@ func TestSlowClientsLeaveMemoryToOtherQueries(t *testing.T) {
 		<-stalled
 	})
 }
+
+// buffered is a socket, which takes 4 MiB at once and then wakes its writer only when a third of that has been read.
+type buffered struct {
+	reader
+	held int
+}
+
+func (s *buffered) Write(b []byte) (int, error) {
+	const size = 4 << 20
+	if s.held += len(b); s.held > size {
+		if _, err := s.reader.Write(make([]byte, size/3)); err != nil {
+			return 0, err
+		}
+		s.held -= size / 3
+	}
+	return len(b), nil
+}
+
+func TestAClientThatReadsSteadilyGetsItsWholeAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := &buffered{reader: reader{ResponseRecorder: httptest.NewRecorder(), each: time.Second / 16_000}}
+		if n, err := writeAll(client, make([]byte, 10e6), answerStall); err != nil {
+			t.Errorf("at 16 kB/s it got %d bytes: %v", n, err)
+		}
+	})
+}

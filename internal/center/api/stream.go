@@ -118,12 +118,13 @@ func (s server) export(w http.ResponseWriter, r *http.Request, f query.Filter) e
 	return nil
 }
 
-// writeAll writes b, unless the client stops reading for as long as stall.
+// writeAll writes b, unless the client stops reading for as long as stall. What was written before
+// may still be in the socket's buffer, so the client has as long again for each such part, up to stallLimit.
 func writeAll(w http.ResponseWriter, b []byte, stall time.Duration) (written int, err error) {
 	control := http.NewResponseController(w)
 	defer control.SetWriteDeadline(time.Time{}) //nolint:errcheck // not every writer has deadlines
 	for written < len(b) && err == nil {
-		_ = control.SetWriteDeadline(time.Now().Add(stall))
+		_ = control.SetWriteDeadline(time.Now().Add(min(stall*time.Duration(1+written/writeBytes), stallLimit)))
 		var n int
 		n, err = w.Write(b[written:min(written+writeBytes, len(b))])
 		written += n
