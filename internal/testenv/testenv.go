@@ -17,6 +17,15 @@ func Lacks(t testing.TB, format string, args ...any) {
 	t.Skipf(format, args...)
 }
 
+// Long marks a test that takes over about two seconds of a core, or waits on the real clock.
+// The quick run, which passes -short, skips it. The full run does not.
+func Long(t testing.TB) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("a long test")
+	}
+}
+
 // Program returns the path of a program, which .ci/run installs.
 func Program(t testing.TB, name string) string {
 	t.Helper()
