@@ -26,7 +26,8 @@ type initCmd struct {
 	Center   []string      `placeholder:"HOST,..." help:"The center's hosts: one, or three or more."`
 	Region   []string      `sep:"none" placeholder:"NAME=HOST,..." help:"A region and its edge hosts. Repeat it for each region."`
 	DataDir  string        `help:"Where each node keeps its data (default: as its group does, or /var/lib/tracefold)."`
-	ServeTLS *bool         `name:"serve-tls" negatable:"" help:"Put ingest and queries behind TLS. That is the default, unless every host is loopback."`
+	ServeTLS *bool         `name:"serve-tls" negatable:"" help:"Put ingest and queries behind TLS on loopback hosts too. Other hosts always use TLS."`
+	Listen   string        `placeholder:"IP" help:"Where nodes whose hosts are given by name listen, such as 0.0.0.0 (default: where the name resolves to on that host)."`
 	Shared   []string      `name:"shared-name" sep:"none" placeholder:"REGION=NAME" help:"A DNS name for all edges of a region, or with center=NAME for the center, to put in their certificates."`
 	Renew    bool          `xor:"only" help:"Only replace the certificates of the nodes and clients in --dir."`
 	Withdraw []string      `xor:"only" sep:"none" placeholder:"FILE" help:"Only withdraw the certificate in this file. Repeat it for more."`
@@ -156,7 +157,9 @@ func (c *initCmd) layout() (l cluster.Layout, err error) {
 			}
 			seen[name] = true
 			at := func(port string) string { return net.JoinHostPort(name, port) }
-			l.Settings.TLS.Serve = l.Settings.TLS.Serve || !config.Loopback(at(http))
+			if c.ServeTLS != nil && !*c.ServeTLS && !config.Loopback(at(http)) {
+				err = fmt.Errorf("--no-serve-tls: host %s is not loopback, so it always uses TLS; give its clients clients/ca.crt", name)
+			}
 			list = append(list, cluster.Host{Peer: at("7401"), Raft: at("7402"), Link: at("7403"), OTLPGRPC: at("4317"), HTTP: at(http)})
 		}
 		return list
@@ -169,8 +172,7 @@ func (c *initCmd) layout() (l cluster.Layout, err error) {
 		}
 		l.Regions = append(l.Regions, cluster.Region{Name: name, Edges: hosts(strings.Split(list, ","), "4318")})
 	}
-	if c.ServeTLS != nil {
-		l.Settings.TLS.Serve = *c.ServeTLS
-	}
+	l.Settings.TLS.Serve = c.ServeTLS != nil && *c.ServeTLS
+	l.Settings.Listen = c.Listen
 	return l, err
 }

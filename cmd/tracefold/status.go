@@ -19,7 +19,7 @@ func init() { register("Operate", "status", "Show nodes, windows, spool and link
 type statusCmd struct {
 	Center  string      `xor:"source" required:"" placeholder:"URL" help:"Ask a center about every region."`
 	Edge    string      `xor:"source" required:"" placeholder:"URL" help:"Ask an edge's HTTP port about its region. This works while the link is cut."`
-	Cluster string      `xor:"source" required:"" aliases:"dir" placeholder:"PATH" help:"Ask the centers of a local cluster, given its directory or cluster.json."`
+	Cluster string      `xor:"source" required:"" placeholder:"PATH" help:"Ask the centers of a local cluster, given its directory or cluster.json."`
 	Client  clientFlags `embed:""`
 }
 

@@ -22,12 +22,6 @@ const (
 // elsewhere ends the reply to a heartbeat if the region should use another center node.
 const elsewhere = " elsewhere"
 
-// beat is a heartbeat. Shippers up to 2416ff7 do not ask for the center's clock, and could not read it.
-type beat struct {
-	Status
-	AskClock bool `json:"ask_clock,omitempty"`
-}
-
 // clockAt comes before the center's clock, in Unix nanoseconds, at the very end of a reply.
 const clockAt = " at "
 
@@ -56,7 +50,7 @@ func (t *term) chunkLimit() time.Duration { return 3 * time.Duration(t.patience.
 // heartbeat sends the region's status. The center answers, if it is in touch
 // with its peers, with the hash of the last entry it has from the region.
 func (s *session) heartbeat() (tip string, move bool, err error) {
-	body, err := packJSON(beat{s.status(), true})
+	body, err := packJSON(s.status())
 	if err != nil {
 		return "", false, err
 	}

@@ -211,20 +211,17 @@ func (s *Server) inTurn(ctx context.Context, region string, deliver func() error
 }
 
 func (s *Server) status(ctx context.Context, region string, body []byte) ([]byte, error) {
-	var status beat
+	var status Status
 	if err := unpackJSON(body, &status); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, statusLimit)
 	defer cancel()
-	tip, err := s.receiver.Heard(ctx, region, status.Status)
+	tip, err := s.receiver.Heard(ctx, region, status)
 	if s.receiver.Elsewhere(region) {
 		tip += elsewhere
 	}
-	if status.AskClock {
-		tip += fmt.Sprint(clockAt, s.Now().UnixNano())
-	}
-	return []byte(tip), err
+	return fmt.Append(nil, tip, clockAt, s.Now().UnixNano()), err
 }
 
 func (s *Server) deliver(ctx context.Context, region string, body []byte) error {

@@ -16,8 +16,8 @@ const (
 	// idleLimit is how long the shipper keeps a connection that it does not use.
 	// A NAT may forget one after 30 s, and keep-alives could not be counted in the rate.
 	idleLimit = 25 * time.Second
-	// centerIdleLimit is how long the center keeps it. Earlier releases reuse one after 75 s.
-	centerIdleLimit = 150 * time.Second
+	// centerIdleLimit is how long the center keeps it. The next frame must have arrived by then too.
+	centerIdleLimit = idleLimit + 2*maxPatience
 	// callLimit is how long the center may work on one message.
 	callLimit = time.Minute
 )

@@ -16,8 +16,8 @@ import (
 	"tracefold/internal/node/pki"
 )
 
-// Guard returns who may send data to an edge, or query a center. config.Node.Check
-// has made sure that it admits everyone only on loopback.
+// Guard returns who may send data to an edge, or query a center. It admits everyone only
+// on a node without TLS, and config.Load turns TLS on for every node that listens beyond loopback.
 func (e Env) Guard() access.Guard {
 	if e.Config.Role == pki.Edge {
 		return e.guard(e.Config.Token, e.tokens, pki.Sender)
@@ -25,18 +25,11 @@ func (e Env) Guard() access.Guard {
 	return e.guard(e.Config.Token, e.tokens, pki.Operator)
 }
 
-// MonitorGuard returns who may see the node's own metrics and status.
+// MonitorGuard returns who may see the node's own metrics, profiles and status.
+// The tokens that send data or query never do, and a node that asks for one does not leave these open.
 func (e Env) MonitorGuard() access.Guard {
-	if e.Config.MonitorTokenFile == "" {
-		return e.guard(e.Config.Token, e.tokens, pki.Operator)
-	}
-	return e.guard(e.Config.MonitorToken, e.monitorTokens, pki.Operator)
-}
-
-// profileGuard is MonitorGuard for the node's own profiles, which are costly to make. No client's token opens them.
-func (e Env) profileGuard() access.Guard {
-	g := e.MonitorGuard()
-	if e.Config.MonitorTokenFile == "" && g.Tokens != nil {
+	g := e.guard(e.Config.MonitorToken, e.monitorTokens, pki.Operator)
+	if g.Tokens == nil && e.Guard().Tokens != nil {
 		g.Tokens = func() []string { return nil }
 	}
 	return g

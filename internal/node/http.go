@@ -53,7 +53,7 @@ func ServeHTTP(ctx context.Context, ln net.Listener, h http.Handler) error {
 }
 
 // Routes returns what every node serves about itself: /healthz and /readyz to
-// anyone, and /metrics and /debug/pprof/ to those whom their guards admit. ready
+// anyone, and /metrics and /debug/pprof/ to those whom MonitorGuard admits. ready
 // says why the node cannot serve, or returns nil.
 func (e Env) Routes(ready func(context.Context) error) *http.ServeMux {
 	mux := http.NewServeMux()
@@ -69,8 +69,8 @@ func (e Env) Routes(ready func(context.Context) error) *http.ServeMux {
 		}
 		_, _ = io.WriteString(w, "ok\n")
 	})
-	mux.Handle("GET /metrics", e.MonitorGuard().Handler(promhttp.Handler()))
-	guard := e.profileGuard()
+	guard := e.MonitorGuard()
+	mux.Handle("GET /metrics", guard.Handler(promhttp.Handler()))
 	mux.Handle("GET /debug/pprof/", guard.Handler(http.HandlerFunc(pprof.Index)))
 	mux.Handle("GET /debug/pprof/profile", guard.Handler(http.HandlerFunc(pprof.Profile)))
 	return mux

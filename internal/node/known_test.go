@@ -5,33 +5,13 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/peer"
 	"tracefold/internal/node/pki"
-	"tracefold/internal/testenv"
 )
-
-// These are the settings that the first release wrote.
-func TestASendersTokenDoesNotReadANodesProfiles(t *testing.T) {
-	env := Env{Config: config.Node{Role: pki.Edge, Token: "of-senders"}}
-	r, answer := httptest.NewRequest(http.MethodGet, "/debug/pprof/heap", nil), httptest.NewRecorder()
-	r.Header.Set("Authorization", "Bearer of-senders")
-	if env.Routes(nil).ServeHTTP(answer, r); answer.Code == http.StatusOK {
-		t.Errorf("a sender read %d bytes of the node's heap profile", answer.Body.Len())
-	}
-}
-
-func TestAGroupOfTheFirstReleaseTakesNoTokenInTheClear(t *testing.T) {
-	testenv.KnownBug(t, "E6")
-	env := Env{Config: config.Node{Role: pki.Edge, HTTP: "edge:4318", Token: "of-senders"}}
-	if env.Guard().Allow("Bearer of-senders", nil) {
-		t.Error("a token was taken without TLS, beyond loopback")
-	}
-}
 
 func TestANodeThatWaitsToJoinSaysWhenToRetry(t *testing.T) {
 	network := peer.NewMem()

@@ -13,6 +13,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"slices"
 	"time"
 
 	system "github.com/pbnjay/memory"
@@ -54,12 +55,13 @@ func Run(ctx context.Context, cfg config.Node, serve func(context.Context, Env) 
 	if err != nil {
 		return err
 	}
+	go warnIfUnreachable(ctx, cfg)
 	expiry := prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tracefold_certificate_expiry_seconds", Help: "When this node's certificate expires, as Unix time."},
 		func() float64 { return float64(creds.Expiry().Unix()) })
 	prometheus.MustRegister(expiry)
 	defer prometheus.Unregister(expiry)
-	env := Env{Config: cfg, FS: vfs.Guard(vfs.OS(cfg.DataDir)), Network: peer.TCP, Now: time.Now}
+	env := Env{Config: cfg, FS: vfs.Guard(vfs.OS(cfg.DataDir)), Network: peer.TCPOn(cfg.Listen), Now: time.Now}
 	env.tokens, env.monitorTokens = followTokens(ctx, cfg.TokenFile, cfg.Token), followTokens(ctx, cfg.MonitorTokenFile, cfg.MonitorToken)
 	if err := env.size(); err != nil {
 		return err
@@ -83,6 +85,19 @@ func Run(ctx context.Context, cfg config.Node, serve func(context.Context, Env) 
 		}
 		slog.Warn("Joining the group again", "reason", err)
 		time.Sleep(time.Second) // for the ports to close
+	}
+}
+
+// warnIfUnreachable explains why other hosts cannot connect to a node whose own name is
+// loopback on its machine, as Debian's /etc/hosts makes it.
+func warnIfUnreachable(ctx context.Context, cfg config.Node) {
+	host, _, _ := net.SplitHostPort(peer.ListenAddr(cfg.Peer, cfg.Listen))
+	if !peer.IsName(host) {
+		return
+	}
+	if ips, err := net.DefaultResolver.LookupIP(ctx, "ip", host); err == nil && slices.ContainsFunc(ips, net.IP.IsLoopback) {
+		slog.Warn("This node's name resolves to loopback here, so other machines cannot reach it. "+
+			"Correct /etc/hosts, or set listen in its configuration, such as to 0.0.0.0", "name", host)
 	}
 }
 
@@ -129,7 +144,7 @@ func (e Env) join(ctx context.Context, serve func(context.Context, Env) error) e
 	member, stop := context.WithCancel(ctx)
 	defer stop()
 	room := &waitingRoom{env: e}
-	group := coord.Config{Name: cfg.Name, Zone: cfg.Zone, Dir: cfg.DataDir, Addr: cfg.Peer, Peer: e.Peer, Voters: voters(cfg),
+	group := coord.Config{Name: cfg.Name, Zone: cfg.Zone, Dir: cfg.DataDir, Addr: cfg.Peer, Listen: cfg.Listen, Peer: e.Peer, Voters: voters(cfg),
 		Restart: func(reason error) { restart(ctx, reason) }, Waiting: room.wait}
 	if cfg.Role == pki.Edge { // the center keeps its nameless files by itself, and takes each region's window from its models
 		group.Keep = []string{"segments", "store"}

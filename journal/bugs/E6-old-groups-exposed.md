@@ -1,15 +1,31 @@
-# E6: groups of the first release stay exposed
+# E6: tokens cross the network in the clear, and nodes listen on every address
 
-**Status:** partly fixed: tokens in the clear and the listening address are open.
+**Status:** fixed.
 
 **Found by** a model's reading of the documents and the tests.
 
-**How it showed.** With no `monitor_token_file`, a sender's token fetches the node's heap profile.
+**How it showed.** Any configuration with a token file and no `tls.serve` took its token over plain HTTP from other machines, and logged nothing. The first release wrote
+such files, and so did `init --no-serve-tls`. A center whose name resolved to loopback listened on all addresses, on all four ports. With no `monitor_token_file`, a sender's token read the node's metrics.
 
-**Cause.** `tls.serve` is off by default, and the monitor's guard fell back on the senders' tokens (`node/guard.go`). Listening everywhere is deliberate (`node/peer/network.go`).
+**Cause.** TLS was a setting that was off by default. Listening everywhere was a guess at what an operator with Debian's `/etc/hosts` wanted, and the raft port had a second, broader copy of that guess.
 
-**Fix.** A token of `token_file` no longer opens `/debug/pprof/`. It still reads `/metrics`, so that scrapers keep working.
+**Fix.** `config.Load` turns TLS on if a public port is beyond loopback. A node listens on the address that it was given. The new setting `listen` states what the code used to guess,
+and a node whose name resolves to loopback logs how to correct that. Only the monitor's token or an operator's certificate opens metrics, profiles and status.
 
-**What is left.** A sender chooses whether it uses TLS. Turning `tls.serve` on in an upgrade would refuse every such sender, and most drop what is refused; serving both would protect nothing. A name that resolves to loopback does not tell which address the others use.
+| Option | Verdict |
+|---|---|
+| Keep plain HTTP for groups that have it, and warn | The earlier choice. It spares their senders a change, but leaves the token readable on the network |
+| Serve both on one port | It protects nothing, as a sender that is set up for plain HTTP still sends its token so |
+| Decide for each port | A loopback port would stay plain beside one with TLS. With no token file it would then admit nobody or everybody, so one rule for the node is simpler |
+| Delete `tls.serve` | Files have the key, and TLS on loopback is useful on a shared machine and in tests. It now means only that |
+| If the name is loopback, listen on the address that routes to another voter | Another guess. A lone center knows no other host, and a node would need a second listener to reach itself by name |
 
-**Tests.** `TestASendersTokenDoesNotReadANodesProfiles` in `internal/node`. Expected to fail: `TestAGroupOfTheFirstReleaseTakesNoTokenInTheClear`.
+**A wrong guess.** This file used to say that only groups of the first release were exposed. Any file without `tls.serve` was.
+
+**Cost.** Plain senders need `ca.crt` at the upgrade, and a host whose own name is loopback needs `listen` or a corrected `/etc/hosts`. The audit tool and the drills had relied on plain HTTP, and now use TLS.
+
+**Deleted with it,** as they only served programs of earlier releases: the heartbeat's `ask_clock`, replies of version 1 about real traces, the center's longer idle limit, and `status --dir`.
+The Collector's `TRACEFOLD_PLAIN` stays, because edges on loopback are still plain.
+
+**Tests.** `TestTLSIsOnWheneverAPublicPortIsBeyondLoopback`, `TestAGroupOfTheFirstReleaseTakesNoTokenInTheClear` and `TestOnlyTheMonitorsTokenReadsANodesMetricsAndProfiles` in `internal/node`.
+`TestANodeListensWhereItWasToldTo` in `internal/node/peer`.

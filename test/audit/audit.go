@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"slices"
 	"sync"
@@ -22,6 +23,8 @@ type Config struct {
 	QueryToken string
 	// Collector, if set, is an OTLP/HTTP host:port in front of the only region. All spans go through it.
 	Collector string
+	// TLS, if set, is how to trust the edges and the centers. Without it they must be on loopback.
+	TLS *tls.Config
 }
 
 // Audit is a running audit.
@@ -29,6 +32,7 @@ type Audit struct {
 	cfg     Config
 	began   time.Time
 	regions []string
+	web     web
 
 	stopMaking, stopRetrying, stopPolling context.CancelFunc
 	sending, polling                      sync.WaitGroup
@@ -40,10 +44,10 @@ type Audit struct {
 
 // Start begins to send to every region and to poll every center. The regions must be up.
 func Start(cfg Config) (*Audit, error) {
-	a := &Audit{cfg: cfg, began: now(), record: Record{Terms: cfg.Terms}}
+	a := &Audit{cfg: cfg, began: now(), web: newWeb(cfg.TLS), record: Record{Terms: cfg.Terms}}
 	byRegion := map[string][]*client{}
 	for _, edge := range cfg.Edges {
-		c, err := dial(edge)
+		c, err := dial(edge, a.web, cfg.TLS)
 		if err != nil {
 			return nil, err
 		}

@@ -3,6 +3,7 @@ package audit
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/metadata"
@@ -26,16 +28,21 @@ import (
 type client struct {
 	Edge
 	conn *grpc.ClientConn
+	web  web
 }
 
 // A request can be tried on any edge. The text is for the record.
 type request func(context.Context, *client) (Outcome, string)
 
-func dial(edge Edge) (*client, error) {
+func dial(edge Edge, web web, secure *tls.Config) (*client, error) {
+	transport := insecure.NewCredentials()
+	if secure != nil {
+		transport = credentials.NewTLS(secure)
+	}
 	reconnect := backoff.Config{BaseDelay: 200 * time.Millisecond, Multiplier: 1.5, MaxDelay: time.Second}
-	conn, err := grpc.NewClient(edge.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()),
+	conn, err := grpc.NewClient(edge.GRPC, grpc.WithTransportCredentials(transport),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnect, MinConnectTimeout: attemptTimeout}))
-	return &client{Edge: edge, conn: conn}, err
+	return &client{Edge: edge, conn: conn, web: web}, err
 }
 
 func overGRPC(traces ptrace.Traces) request {
@@ -61,7 +68,7 @@ func overGRPC(traces ptrace.Traces) request {
 
 func overHTTP(path, contentType string, body []byte) request {
 	return func(ctx context.Context, c *client) (Outcome, string) {
-		resp, text, err := fetch(ctx, http.MethodPost, "http://"+c.HTTP+path, c.Token, contentType, body)
+		resp, text, err := c.web.fetch(ctx, http.MethodPost, c.web.scheme+c.HTTP+path, c.Token, contentType, body)
 		switch {
 		case err != nil:
 			return Silent, ""
@@ -90,7 +97,20 @@ type reply struct {
 	Header     http.Header
 }
 
-func fetch(ctx context.Context, method, url, token, contentType string, body []byte) (reply, []byte, error) {
+// web makes HTTP requests, with or without TLS.
+type web struct {
+	scheme string
+	client *http.Client
+}
+
+func newWeb(secure *tls.Config) web {
+	if secure == nil {
+		return web{"http://", http.DefaultClient}
+	}
+	return web{"https://", &http.Client{Transport: &http.Transport{TLSClientConfig: secure}}}
+}
+
+func (w web) fetch(ctx context.Context, method, url, token, contentType string, body []byte) (reply, []byte, error) {
 	req, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return reply{}, nil, err
@@ -101,7 +121,7 @@ func fetch(ctx context.Context, method, url, token, contentType string, body []b
 	if token != "" {
 		req.Header.Set("Authorization", "Bearer "+token)
 	}
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := w.client.Do(req)
 	if err != nil {
 		return reply{}, nil, err
 	}

@@ -149,8 +149,8 @@ func (a *Audit) ask(ctx context.Context, center string, q Question) (answers []A
 func (a *Audit) get(ctx context.Context, center, route string, query url.Values, read func(reply, []byte) error) error {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	address := "http://" + center + route + "?" + query.Encode()
-	r, body, err := fetch(ctx, http.MethodGet, address, a.cfg.QueryToken, "", nil)
+	address := a.web.scheme + center + route + "?" + query.Encode()
+	r, body, err := a.web.fetch(ctx, http.MethodGet, address, a.cfg.QueryToken, "", nil)
 	switch {
 	case err != nil:
 		return fmt.Errorf("%w: %w", errUnavailable, err)

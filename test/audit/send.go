@@ -159,7 +159,7 @@ func (s *sender) flush(ctx context.Context) {
 	}
 	clients := s.clients
 	if s.cfg.Collector != "" {
-		clients = []*client{{Edge: Edge{HTTP: s.cfg.Collector}}}
+		clients = []*client{{Edge: Edge{HTTP: s.cfg.Collector}, web: newWeb(nil)}}
 	}
 	req, items := s.encode(batch)
 	s.sending.Go(func() { s.deliver(ctx, clients, req, items) })

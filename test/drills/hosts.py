@@ -2,7 +2,7 @@
 
 All packets pass through this process's namespace, which drops those of a cut and sends the link's through `carry`.
 """
-import argparse, collections, datetime, fcntl, glob, json, os, random, select, shutil, signal, struct, subprocess, sys, threading, time, urllib.request
+import argparse, collections, datetime, fcntl, glob, json, os, random, select, shutil, signal, ssl, struct, subprocess, sys, threading, time, urllib.request
 
 EDGES, CENTERS, SENDERS = "10.7.1", "10.7.2", "10.7.3"
 LINK = [(EDGES + ".0/24", CENTERS + ".0/24")]
@@ -69,7 +69,7 @@ class Node(Host):
         super().__init__(site, name, ip)
         self.role, self.prefix, self.disk, self.dir = role, prefix, disk, f"{site.out}/site/{name}"
         self.data, self.image = self.dir + "/data", f"{site.out}/{'memory' if in_memory else 'disks'}/{name}"
-        self.url = f"http://{ip}:{4318 if role == 'edge' else 7400}"
+        self.url = f"https://{ip}:{4318 if role == 'edge' else 7400}"
         os.mkdir(self.data)
         self.format()
         self.boot()
@@ -105,6 +105,7 @@ class Node(Host):
 class Site:
     def __init__(self, args, centers, disk):
         self.args, self.out, self.children, self.size = args, args.out, [], (centers, disk)
+        self.ca = self.out + "/site/clients/ca.crt"
 
     def __enter__(self):
         signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
@@ -132,7 +133,7 @@ class Site:
                      f"rule add pref 3 from {EDGES}.0/24 to {CENTERS}.0/24 lookup 7", f"rule add pref 3 from {CENTERS}.0/24 to {EDGES}.0/24 lookup 7"):
             sh("ip", *line.split())
         edges, centers = [f"{EDGES}.{i + 1}" for i in range(len(self.args.cores))], [f"{CENTERS}.{i + 1}" for i in range(centers)]
-        sh(self.args.tracefold, "init", "--dir", self.out + "/site", "--no-serve-tls", "--data-dir", "data",
+        sh(self.args.tracefold, "init", "--dir", self.out + "/site", "--data-dir", "data",
            "--center", ",".join(centers), "--region", "r1=" + ",".join(edges))
         self.senders = Host(self, "senders", SENDERS + ".1")
         self.centers = [Node(self, f"center-{i + 1}", ip, "center", ["env", "GOMAXPROCS=4"], 16 << 30) for i, ip in enumerate(centers)]
@@ -154,7 +155,8 @@ class Site:
     def get(self, node, path, token="monitor"):
         request = urllib.request.Request(node.url + path, headers={"Authorization": "Bearer " + self.token(token)})
         try:
-            return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=5).read()
+            secure = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=self.ca))
+            return urllib.request.build_opener(urllib.request.ProxyHandler({}), secure).open(request, timeout=5).read()
         except OSError:
             return None
 
@@ -197,13 +199,13 @@ class Site:
 
     def load(self, name, seconds, parts, *flags):
         """Starts one load as several processes, since each generates its traffic on one core. Together they have the usual requests in flight."""
-        return [self.spawn(f"{name}{i}", [*self.senders.enter, self.args.tracefold, "load", *(f"--edge=r1={n.ip}" for n in self.edges), "--token", self.token("ingest-r1"),
+        return [self.spawn(f"{name}{i}", [*self.senders.enter, self.args.tracefold, "load", *(f"--edge=r1={n.ip}" for n in self.edges), "--token", self.token("ingest-r1"), "--ca", self.ca,
                                           f"--part={i}", f"--parts={parts}", f"--in-flight={2048 // parts}", f"--duration={seconds}s", "--seconds",
                                           f"--record={self.out}/{name}{i}.rec", *flags]) for i in range(parts)]
 
     def audit(self, seconds, *flags):
         return self.spawn("audit", [*self.senders.enter, self.args.audit, "run", *(f"--edge=r1={n.ip}" for n in self.edges), *(f"--center={n.ip}:7400" for n in self.centers),
-                                    "--ingest-token=r1=" + self.token("ingest-r1"), "--query-token=" + self.token("query"),
+                                    "--ingest-token=r1=" + self.token("ingest-r1"), "--query-token=" + self.token("query"), "--ca", self.ca,
                                     f"--duration={seconds}s", f"--record={self.out}/audit.json.gz", *flags])
 
     def watch(self):
@@ -229,6 +231,6 @@ class Site:
                     failed.append("the age of " + w["start"])
         ended = datetime.datetime.fromtimestamp(last_fault, datetime.timezone.utc).isoformat()
         judges = dict(judge=[self.args.audit, "judge", "--last-fault", ended, self.out + "/audit.json.gz"],
-                      check=[self.args.tracefold, "check", "--center", self.centers[0].url, "--token", self.token("query"), "--other-senders",
+                      check=[self.args.tracefold, "check", "--center", self.centers[0].url, "--token", self.token("query"), "--ca", self.ca, "--other-senders",
                              "--max-error=0.011", "--max-age=1h", *glob.glob(self.out + "/*.rec")])  # age is judged above
         return failed + [name for name, words in judges.items() if self.spawn(name, words).wait()]

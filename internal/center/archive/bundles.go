@@ -75,7 +75,7 @@ func (a *Archive) servePlan(ctx context.Context, region string, body []byte) ([]
 			}
 		}
 	}
-	return exact.PackWanted(plan, follow), nil
+	return exact.PackPlain(plan, follow), nil
 }
 
 // level returns the lowest level that every region can afford.

@@ -70,10 +70,11 @@ func (n Node) Check() error {
 	}
 	p.need(n.Grace >= 0 && n.Grace <= 5*time.Minute, "grace is %s: use 0s to 5m", n.Grace)
 
-	public := [][2]string{{"http", n.HTTP}}
+	p.address("http", n.HTTP)
+	p.need(n.Listen == "" || net.ParseIP(n.Listen) != nil, "listen is %q: give an IP address without a port, such as 0.0.0.0", n.Listen)
 	switch n.Role {
 	case pki.Edge:
-		public = append(public, [2]string{"otlp_grpc", n.OTLPGRPC})
+		p.address("otlp_grpc", n.OTLPGRPC)
 		p.name("region", n.Region)
 		p.need(len(n.Centers) > 0, "centers is empty: list the centers' link addresses")
 		for _, addr := range n.Centers {
@@ -90,11 +91,6 @@ func (n Node) Check() error {
 		p.need(len(n.DropKeys) == 0, "drop_keys does nothing on a center: give it to every edge")
 	default:
 		p.need(false, "role is %q: use edge or center", n.Role)
-	}
-	for _, field := range public {
-		p.address(field[0], field[1])
-		p.need(field[1] == "" || Loopback(field[1]) || n.TokenFile != "" || n.TLS.Serve,
-			"%s listens on %s, beyond loopback: set token_file, or tls.serve for client certificates", field[0], field[1])
 	}
 	return errors.Join(p...)
 }

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"tracefold/internal/node/pki"
 	"tracefold/internal/span"
 )
 
@@ -27,13 +28,14 @@ type Node struct {
 	Region  string  `yaml:"region,omitempty"`
 	Zone    string  `yaml:"zone,omitempty"`
 	DataDir string  `yaml:"data_dir"`
-	Peer    string  `yaml:"peer"` // where the other nodes of the group reach this one
+	Peer    string  `yaml:"peer"`             // where the other nodes of the group reach this one
+	Listen  string  `yaml:"listen,omitempty"` // the IP address on which ports with a host name are opened
 	Voters  []Voter `yaml:"voters"`
 	TLS     TLS     `yaml:"tls"`
 
 	HTTP                string   `yaml:"http"`                         // an edge's ingest, or a center's UI and queries
 	TokenFile           string   `yaml:"token_file,omitempty"`         // holds the bearer tokens of HTTP and OTLPGRPC
-	MonitorTokenFile    string   `yaml:"monitor_token_file,omitempty"` // those of metrics and status, if they differ
+	MonitorTokenFile    string   `yaml:"monitor_token_file,omitempty"` // those of metrics and status
 	Token, MonitorToken string   `yaml:"-"`                            // what Load read there
 	SharedNames         []string `yaml:"shared_names,omitempty"`       // DNS names of the whole group, for its certificates
 
@@ -76,8 +78,8 @@ type TLS struct {
 	CA   string `yaml:"ca"`
 	Cert string `yaml:"cert"`
 	Key  string `yaml:"key"`
-	// Serve puts HTTP and OTLPGRPC behind TLS too, where a client certificate
-	// can stand in for the token.
+	// Serve puts HTTP and OTLPGRPC behind TLS too, where a client certificate can stand
+	// in for the token. Load sets it if either is beyond loopback, whatever the file says.
 	Serve bool `yaml:"serve,omitempty"`
 }
 
@@ -126,6 +128,7 @@ func load(path string) (Node, error) {
 		}
 	}
 	n.LinkRate = cmp.Or(n.LinkRate, DefaultLinkRate)
+	n.TLS.Serve = n.TLS.Serve || !Loopback(n.HTTP) || n.Role == pki.Edge && !Loopback(n.OTLPGRPC)
 	dir, err := filepath.Abs(filepath.Dir(path))
 	if err != nil {
 		return n, err

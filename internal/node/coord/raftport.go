@@ -32,7 +32,8 @@ import (
 const withdrawnPath = "/coord/withdrawn"
 
 func (n *node) listenRaft() (net.Listener, error) {
-	return transport.NewTimeoutListener(bindAddr(n.Voters[n.index].RaftAddr), "http", nil, rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout)
+	addr := peer.ListenAddr(n.Voters[n.index].RaftAddr, n.Listen)
+	return transport.NewTimeoutListener(addr, "http", nil, rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout)
 }
 
 // serveRaft serves the other voters' etcd until the returned server is closed.

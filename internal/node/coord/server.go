@@ -65,14 +65,6 @@ type server struct {
 
 func raftURL(addr string) url.URL { return url.URL{Scheme: "https", Host: addr} }
 
-// bindAddr is addr, unless that has a host name, which etcd does not listen on.
-func bindAddr(addr string) string {
-	if host, port, err := net.SplitHostPort(addr); err == nil && host != "localhost" && net.ParseIP(host) == nil {
-		return net.JoinHostPort("0.0.0.0", port)
-	}
-	return addr
-}
-
 func (n *node) etcdConfig() *embed.Config {
 	addr, creds := n.Voters[n.index].RaftAddr, n.Peer.Credentials()
 	cfg := embed.NewConfig()

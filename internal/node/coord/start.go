@@ -27,6 +27,7 @@ type Config struct {
 	Name, Zone string
 	Dir        string // the node's data directory; this package uses Dir/coord
 	Addr       string // its peer port, as the others reach it
+	Listen     string // where its raft port listens if its host is a name; see peer.ListenAddr
 	// Voters is the same on every node. This node is one if its name is listed.
 	Voters []Voter
 	// Settings describes, for people, whatever else must be the same on every member.

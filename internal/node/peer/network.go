@@ -3,7 +3,7 @@ package peer
 import (
 	"context"
 	"net"
-	"strings"
+	"net/netip"
 	"time"
 )
 
@@ -16,24 +16,32 @@ type Network interface {
 // TCP is the real network. An idle connection to a dead host fails in about 20 s.
 var TCP Network = tcp{}
 
-type tcp struct{}
+// TCPOn is TCP for a node that has been told where to listen. See ListenAddr.
+func TCPOn(ip string) Network { return tcp{ip} }
+
+type tcp struct{ listenIP string }
 
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 10 * time.Second, Interval: 3 * time.Second, Count: 3}
 
-func (tcp) Listen(addr string) (net.Listener, error) {
-	return (&net.ListenConfig{KeepAliveConfig: keepAlive}).Listen(context.Background(), "tcp", reachable(addr, net.ResolveTCPAddr))
+func (t tcp) Listen(addr string) (net.Listener, error) {
+	return (&net.ListenConfig{KeepAliveConfig: keepAlive}).Listen(context.Background(), "tcp", ListenAddr(addr, t.listenIP))
 }
 
-// reachable returns where to listen for addr. Many systems map their own name to loopback
-// in /etc/hosts, where no other host would reach it.
-func reachable(addr string, resolve func(network, addr string) (*net.TCPAddr, error)) string {
+// ListenAddr returns where to open the port that others reach as addr. That is addr itself, unless
+// its host is a name and the operator gave an ip, because the name means something else on this machine.
+// The name localhost always stays, since a port there may be open without TLS or a token.
+func ListenAddr(addr, ip string) string {
 	host, port, _ := net.SplitHostPort(addr)
-	if net.ParseIP(host) == nil && !strings.Contains(strings.ToLower(host), "localhost") {
-		if resolved, err := resolve("tcp", addr); err == nil && resolved.IP.IsLoopback() {
-			return ":" + port
-		}
+	if ip == "" || !IsName(host) {
+		return addr
 	}
-	return addr
+	return net.JoinHostPort(ip, port)
+}
+
+// IsName reports whether host is a name other than localhost, and not an IP address or empty.
+func IsName(host string) bool {
+	_, err := netip.ParseAddr(host)
+	return err != nil && host != "" && host != "localhost"
 }
 
 func (tcp) Dial(ctx context.Context, addr string) (net.Conn, error) {

@@ -1,25 +1,22 @@
 package peer
 
-import (
-	"net"
-	"testing"
-)
+import "testing"
 
-func TestAHostThatMapsItsNameToLoopbackListensEverywhere(t *testing.T) {
-	hosts := map[string]string{"debian": "127.0.1.1", "six": "::1", "named": "192.0.2.7", "localhost": "127.0.0.1"}
-	resolve := func(_, addr string) (*net.TCPAddr, error) {
-		host, _, _ := net.SplitHostPort(addr)
-		if ip := net.ParseIP(hosts[host]); ip != nil {
-			return &net.TCPAddr{IP: ip}, nil
-		}
-		return nil, &net.DNSError{Name: host, IsNotFound: true}
-	}
-	for addr, want := range map[string]string{
-		"debian:7": ":7", "six:7": ":7",
-		"named:7": "named:7", "unknown:7": "unknown:7", "localhost:7": "localhost:7", "127.0.0.1:7": "127.0.0.1:7", "[::1]:7": "[::1]:7",
+func TestANodeListensWhereItWasToldTo(t *testing.T) {
+	for _, c := range []struct{ addr, listen, want string }{
+		{"debian:7", "", "debian:7"},
+		{"debian:7", "0.0.0.0", "0.0.0.0:7"},
+		{"debian:7", "2001:db8::7", "[2001:db8::7]:7"},
+		{"localhost.example:7", "192.0.2.7", "192.0.2.7:7"},
+		// These may be open without TLS or a token, or are already an exact place.
+		{"localhost:7", "0.0.0.0", "localhost:7"},
+		{"127.0.0.1:7", "0.0.0.0", "127.0.0.1:7"},
+		{"[::1]:7", "0.0.0.0", "[::1]:7"},
+		{"192.0.2.7:7", "0.0.0.0", "192.0.2.7:7"},
+		{"[fe80::1%eth0]:7", "0.0.0.0", "[fe80::1%eth0]:7"},
 	} {
-		if got := reachable(addr, resolve); got != want {
-			t.Errorf("for %s it listens on %s, not %s", addr, got, want)
+		if got := ListenAddr(c.addr, c.listen); got != c.want {
+			t.Errorf("for %s with listen %q it listens on %s, not %s", c.addr, c.listen, got, c.want)
 		}
 	}
 }

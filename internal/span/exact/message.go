@@ -135,7 +135,6 @@ const MaxRawBytes = 128 << 20
 
 var (
 	messageFormat            = codec.Format{Name: "message of real traces", Magic: "TFXM", Version: 2, Oldest: 1}
-	wantedFormat             = codec.Format{Name: messageFormat.Name, Magic: messageFormat.Magic, Version: 1}
 	compressor, decompressor = codec.Zstd(zstd.SpeedDefault, 1<<20, MaxRawBytes)
 )
 
@@ -162,15 +161,10 @@ func Join(header any, compressed ...[]byte) []byte {
 	return messageFormat.Wrap(nil, append(append(packHeader(header), 1), slices.Concat(compressed...)...))
 }
 
-// PackPlain is Pack without compression, for use inside a region.
+// PackPlain is Pack without compression, for use inside a region, and for the
+// center's replies, whose pieces only name traces.
 func PackPlain(header any, pieces []Piece) []byte {
 	return messageFormat.Wrap(nil, appendPieces(append(packHeader(header), 0), pieces))
-}
-
-// PackWanted is PackPlain for the center's replies, whose pieces only name traces.
-// They are of version 1, since regions are upgraded after the center.
-func PackWanted(header any, wanted []Piece) []byte {
-	return wantedFormat.Wrap(nil, appendPieces(append(packHeader(header), 0), wanted))
 }
 
 func packHeader(header any) []byte {

@@ -116,6 +116,9 @@ func joining(n config.Node, like written) config.Node {
 	old.HTTP = n.HTTP
 	old.OTLPGRPC = n.OTLPGRPC
 	old.Link = n.Link
+	if !net.ParseIP(old.Listen).IsUnspecified() || n.Listen != "" { // any other address belongs to one host
+		old.Listen = n.Listen
+	}
 	n.TLS.Serve = old.TLS.Serve
 	if inHome, err := filepath.Rel(like.home, old.DataDir); n.DataDir != DefaultDataDir {
 		old.DataDir = n.DataDir
@@ -123,10 +126,11 @@ func joining(n config.Node, like written) config.Node {
 		old.DataDir = inHome // as it was written
 	}
 	old.TLS = n.TLS
-	if old.TokenFile != "" || !old.TLS.Serve { // or else the group takes only certificates
+	// A group that uses TLS and has no token takes only certificates, and so does its new node.
+	if old.TokenFile != "" || !old.TLS.Serve {
 		old.TokenFile = n.TokenFile
 	}
-	if old.MonitorTokenFile != "" {
+	if old.MonitorTokenFile != "" || !old.TLS.Serve {
 		old.MonitorTokenFile = n.MonitorTokenFile
 	}
 	return old

@@ -4,6 +4,8 @@ package main
 import (
 	"compress/gzip"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -24,6 +26,7 @@ type runCommand struct {
 	Center      []string          `required:"" placeholder:"HOST:PORT" help:"A center. Name them all."`
 	IngestToken map[string]string `placeholder:"REGION=TOKEN" help:"A region's token."`
 	QueryToken  string            `help:"The center's token."`
+	CA          []byte            `name:"ca" type:"filecontent" placeholder:"FILE" help:"Use TLS, and trust this authority."`
 	Window      time.Duration     `default:"60s" help:"The regions' window."`
 	Grace       time.Duration     `default:"20s" help:"The regions' grace."`
 	MaxError    float64           `default:"0.011" help:"The most that p50 and p99 may be off."`
@@ -38,6 +41,11 @@ type runCommand struct {
 func (c runCommand) Run() error {
 	cfg := audit.Config{Centers: c.Center, QueryToken: c.QueryToken,
 		Terms: audit.Terms{Window: c.Window, Grace: c.Grace, MaxError: c.MaxError, MayLose: c.MayLose, Gentle: c.Gentle, MayCoarsen: c.MayCoarsen}}
+	if c.CA != nil {
+		if cfg.TLS = (&tls.Config{RootCAs: x509.NewCertPool()}); !cfg.TLS.RootCAs.AppendCertsFromPEM(c.CA) {
+			return errors.New("the file of --ca holds no PEM certificate")
+		}
+	}
 	for _, edge := range c.Edge {
 		region, host, ok := strings.Cut(edge, "=")
 		if !ok {
