@@ -12,6 +12,9 @@ import (
 // Tag is a key of a span, its scope or its resource, and a value as text. An empty one stands for any.
 type Tag struct{ Key, Value string }
 
+// EmptyText is the Value of a Tag that asks for the empty string, and not for any value. It is not UTF-8, so it is no attribute's text.
+const EmptyText = "\xff"
+
 // KeyEvent is a Tag's key for an attribute named "event" and for the name of an event, which Jaeger shows under that key.
 const KeyEvent = "event or " + span.KeyEventName
 
@@ -39,8 +42,12 @@ func (t Tag) names(key string) bool {
 
 // Matches reports whether a pair has the tag's key, and its value either whole or as an array's element.
 func (t Tag) Matches(p *span.Pair) bool {
+	want := t.Value
+	if want == EmptyText {
+		want = ""
+	}
 	return t.names(p.Key) && (t.Value == "" || !p.Opaque &&
-		(p.Text() == t.Value || p.Type != span.TypeString && Text(p) == t.Value || slices.ContainsFunc(p.Elements(), t.Matches)))
+		(p.Text() == want || p.Type != span.TypeString && Text(p) == want || slices.ContainsFunc(p.Elements(), t.Matches)))
 }
 
 // Why a search cannot know whether some spans match.
