@@ -54,7 +54,30 @@ func (m *Model) check(taken Totals, depth Depth) error {
 	if err == nil && (held != taken || summary != taken.Spans) {
 		err = fmt.Errorf("the model holds %+v and its summary says %d spans, but %+v went in", held, summary, taken)
 	}
+	if err == nil && depth == Whole && m.HasTimelines() {
+		err = m.checkTimelines(taken)
+	}
 	return err
+}
+
+func (m *Model) checkTimelines(taken Totals) error {
+	held := Totals{Samples: taken.Samples}
+	for s, err := range m.services("") {
+		var intervals []Interval
+		if err == nil {
+			intervals, err = s.Timeline()
+		}
+		if err != nil {
+			return err
+		}
+		for _, in := range intervals {
+			held.Add(Totals{Spans: in.Spans, Errors: in.Errors})
+		}
+	}
+	if held != taken {
+		return fmt.Errorf("the model's timelines hold %+v, but %+v went in", held, taken)
+	}
+	return nil
 }
 
 // countSpans decodes all trees and flat cells, and adds their spans to t.

@@ -24,6 +24,7 @@ func (f *Fitter) SealEach(order []int, fn func(slot int, part []byte)) {
 	}
 	f.values.Flush()
 	var b, table []byte
+	timelines := f.timelines.byService()
 	slow := binary.AppendUvarint(binary.AppendUvarint(nil, f.tops.Count()), uint64(hist.Fine(f.tops.Quantile(slowQuantile))))
 	slow = f.stretches.append(slow)
 	for _, slot := range order {
@@ -38,6 +39,7 @@ func (f *Fitter) SealEach(order []int, fn func(slot int, part []byte)) {
 		for _, s := range services[slot] {
 			f.atHand = s.Hash
 			b = f.names.AppendService(binary.AppendUvarint(codec.AppendBytes(b, s.Name), uint64(s.Marks)), s)
+			b = timelines[s.Hash].append(b)
 			table = f.stacks.AppendPartial(table[:0], s.Name)
 			b = codec.AppendBytes(b, table)
 			if s.Name == names.OtherServices {

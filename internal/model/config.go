@@ -116,11 +116,11 @@ func LinkBudget(bitsPerSecond int64, window time.Duration) Budget {
 }
 
 var (
-	partFormat  = codec.Format{Name: "partial model", Magic: "TFMP", Version: 5}
+	partFormat  = codec.Format{Name: "partial model", Magic: "TFMP", Version: 6}
 	offerFormat = codec.Format{Name: "model offer", Magic: "TFMO", Version: 4}
 	planFormat  = codec.Format{Name: "model plan", Magic: "TFML", Version: 4}
-	bodyFormat  = codec.Format{Name: "model body", Magic: "TFMB", Version: 4}
-	fileFormat  = codec.Format{Name: "model", Magic: "TFMD", Version: 4, Oldest: 2}
+	bodyFormat  = codec.Format{Name: "model body", Magic: "TFMB", Version: 5}
+	fileFormat  = codec.Format{Name: "model", Magic: "TFMD", Version: 5, Oldest: 2}
 )
 
 // read unwraps b and reads all of it with fn.

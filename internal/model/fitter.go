@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/base/reuse"
+	"tracefold/internal/model/call"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/model/names"
@@ -66,6 +67,7 @@ type Fitter struct {
 	sharers   sharers
 	refs      []byte // scratch
 	stretches stretches
+	timelines *timelines
 
 	traitBytes int64 // in the logs, besides logged
 	cramped    bool  // the node is short of memory, so pieces get no traits
@@ -91,6 +93,7 @@ type Fitter struct {
 	places    []int32
 	keys      []bool // see keyed
 	lineages  []lineage
+	servings  []call.Serving
 	words     []uint64
 	anchors   []stitch.End // of the piece at hand
 	nodes     []values.Node
@@ -122,7 +125,7 @@ func NewFitter(cfg Config) *Fitter {
 func newFitter(cfg Config, table *names.Table, memory *stitch.Memory, log *values.Log, traits *trait.Finder) *Fitter {
 	log.LimitSlots(cfg.SlotBytes / 4 * 5)
 	return &Fitter{cfg: cfg, serial: 1, slotLimit: cfg.SlotBytes / 8, names: table, memory: memory, entries: map[uint64]*entryState{}, logs: make([]tree.Log, Ranges), fresh: make([][]uint32, Ranges),
-		sharers: sharers{}, values: log, traits: traits, stretches: stretches{}, stacks: stacks.NewTable(cfg.MemoryBytes / 4)}
+		sharers: sharers{}, values: log, traits: traits, stretches: stretches{}, timelines: newTimelines(), stacks: stacks.NewTable(cfg.MemoryBytes / 4)}
 }
 
 // Next returns an empty Fitter for the next window, which remembers what helps
@@ -323,7 +326,7 @@ func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (notable Notable) {
 	return notable
 }
 
-// describe fills in what each span says by itself.
+// describe fills in what each span says by itself, and counts it in its service's timeline.
 func (f *Fitter) describe(spans []span.Skeleton) {
 	n := len(spans)
 	f.records, f.timings, f.hashes = reuse.Resize(f.records, n), reuse.Zeroed(f.timings, n), reuse.Zeroed(f.hashes, n)
@@ -334,6 +337,7 @@ func (f *Fitter) describe(spans []span.Skeleton) {
 		f.records[i] = tree.Record{Row: node.Number, Bucket: node.Bucket, Status: node.Status, Size: 1}
 		f.windows[i] = windowOf(spans[i].End, f.cfg.Window)
 	}
+	f.countMoments(spans)
 }
 
 // measure fills in what depends on a span's parent and children.
@@ -444,7 +448,7 @@ func (f *Fitter) flatten(head *tree.Head, piece []int32) {
 
 // Bytes is about what the window holds, with the chunks that it has handed over.
 func (f *Fitter) Bytes() int64 {
-	return f.logged + f.traitBytes + f.values.Bytes() + f.names.Bytes() + f.stacks.Bytes() + f.flat.Bytes()
+	return f.logged + f.traitBytes + f.values.Bytes() + f.names.Bytes() + f.stacks.Bytes() + f.flat.Bytes() + f.timelines.bytes()
 }
 
 // Allow lets the log of values grow by about so many more bytes, within the Config's bounds. Only that

@@ -221,6 +221,9 @@ func (m *Model) Usage() (entropy.Usage, error) {
 		if err == nil {
 			_, err = s.Values()
 		}
+		if err == nil {
+			_, err = s.Timeline()
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -238,6 +241,6 @@ func (m *Model) Usage() (entropy.Usage, error) {
 	for i := 0; err == nil && i < len(m.chunks); i++ {
 		err = u.each(m.chunks[i], func(*unpacked) {})
 	}
-	fresh.usage["names"] -= fresh.usage["rows"]
+	fresh.usage["names"] -= fresh.usage["rows"] + fresh.usage["timelines"]
 	return fresh.usage, err
 }

@@ -68,8 +68,9 @@ const nameCost = 1000
 // owned is a service of the range.
 type owned struct {
 	names.Service
-	hash  uint64
-	marks uint16
+	hash     uint64
+	marks    uint16
+	timeline timeline
 
 	stored [names.Levels]*storedRows // once they are needed
 	values *values.Counted           // at step 0
@@ -168,6 +169,7 @@ func (m *Merger) addService(r *codec.Reader) {
 	}
 	s.Bound(int(m.cfg.mergeBytes()/nameCost), m.cfg.MaxOperations)
 	s.Merge(r)
+	s.timeline = s.timeline.merge(r)
 	if part := r.Bytes(); len(part) > 0 {
 		if err := m.stacks.Merge(name, part); err != nil {
 			r.Fail(err.Error())
@@ -225,7 +227,7 @@ func (m *Merger) reload() {
 func (m *Merger) offerService(s *owned, o *offer) {
 	const directoryEntry = 30
 	o.stacks = m.stacks.Cost(s.Name)
-	capped := m.stored(s, names.Capped)
+	capped, timeline := m.stored(s, names.Capped), len(s.timeline.encode(m.cfg.Window))
 	for level := range names.Level(names.Levels) {
 		folded, rows := s.Fold(level, m.cfg.MaxOperations), 0
 		o.spans = 0
@@ -242,7 +244,7 @@ func (m *Merger) offerService(s *owned, o *offer) {
 			text += len(capped.Values) * rows / max(capped.Rows, 1)
 		}
 		o.folds[level], o.text[level] = folded.Fold, uint64(text)
-		o.names[level] = uint64(directoryEntry + len(s.Name) + text + rest*rows/max(capped.Rows, 1))
+		o.names[level] = uint64(directoryEntry + len(s.Name) + timeline + text + rest*rows/max(capped.Rows, 1))
 	}
 	s.values = m.countValues(s, &plan{}, values.Services{})
 }

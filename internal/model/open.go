@@ -20,6 +20,7 @@ type Model struct {
 	file
 	bare      int64 // the size without any guide
 	id        uint64
+	version   byte
 	old       bool // of version 2, whose rows have no dimensions and whose buckets are not split
 	traited   bool // of version 4 or later, which has stretches, and whose groups may have traits
 	summary   Summary
@@ -140,7 +141,7 @@ func OpenAt(size int64, read func(offset, n int64) ([]byte, error)) (*Model, err
 	m := &Model{file: file{size, read}, flags: map[string][]string{}}
 	index, at, version, err := m.index(fileFormat, 0)
 	if err == nil {
-		m.id, m.old, m.traited = xxh3.Hash(index), version == 2, version >= 4
+		m.id, m.version, m.old, m.traited = xxh3.Hash(index), version, version == 2, version >= 4
 		m.held.Add(int64(8<<10 + 16*len(index)))
 		err = m.readIndex(&cursor{codec.NewReader(index), at, size})
 	}

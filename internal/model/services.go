@@ -16,14 +16,17 @@ import (
 // and the blobs that it refers to. The range's Merger makes it whole.
 type shelf struct {
 	directory, blobs []byte
-	old              bool // of version 2
+	version          byte // of the file
 }
 
 // add appends a service.
-func (sh *shelf) add(rows *names.Stored, attrs, symbols, stacks []byte) {
-	if sh.directory = rows.Append(sh.directory); !sh.old {
+func (sh *shelf) add(rows *names.Stored, timeline, attrs, symbols, stacks []byte) {
+	if sh.directory = rows.Append(sh.directory); sh.version >= 3 {
 		layout, body := values.Halves(attrs)
 		sh.directory, attrs = codec.AppendBytes(sh.directory, layout), body
+	}
+	if sh.version >= 5 {
+		sh.directory = codec.AppendBytes(sh.directory, timeline)
 	}
 	for _, blob := range [][]byte{attrs, symbols, stacks} {
 		sh.directory = put(sh.directory, &sh.blobs, blob)
@@ -127,7 +130,7 @@ func (m *Merger) appendServices(dst []byte, p *plan) []byte {
 		list = append(list, s.Name)
 	}
 	attrs, reports := m.encodeValues(p)
-	var sh shelf
+	sh := shelf{version: fileFormat.Version}
 	if len(list) > 0 {
 		sh.directory = put(codec.AppendBytes(nil, text.Append(nil, list)), &sh.blobs, attrs.Words)
 	}
@@ -141,7 +144,7 @@ func (m *Merger) appendServices(dst []byte, p *plan) []byte {
 		a.totals[ofAttrs], a.trimmed[ofAttrs] = report.Values, report.Trimmed
 		profiles := m.stacks.Encode(s.Name, ladder[d.step].stacks, p.weight)
 		a.addProfiles(profiles)
-		sh.add(rows.Stored, attrs.Blocks[i], profiles.Symbols, profiles.Data)
+		sh.add(rows.Stored, s.timeline.encode(m.cfg.Window), attrs.Blocks[i], profiles.Symbols, profiles.Data)
 		attrBytes, stackBytes, dst = attrBytes+len(attrs.Blocks[i]), stackBytes+len(profiles.Symbols)+len(profiles.Data), a.append(dst)
 	}
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(attrBytes)), uint64(stackBytes))

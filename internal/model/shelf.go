@@ -42,6 +42,7 @@ type Service struct {
 	shelf                           *openShelf
 	stored                          names.Stored
 	layout                          []byte // the first half of its values; see values.Halves
+	timeline                        []byte
 	attrBlob, symbolBlob, stackBlob blob
 	rows                            lazy[[]*span.Row]
 	losses                          []names.Loss // by row, once those are decoded
@@ -67,6 +68,9 @@ func (m *Model) shelf(r int) (*openShelf, error) {
 			s := &Service{Name: name, FirstRow: uint32(row), GaveUp: m.flags[name], model: m, shelf: sh, stored: names.ReadStored(c.Reader, m.old)}
 			if !m.old {
 				s.layout = c.Bytes()
+			}
+			if m.HasTimelines() {
+				s.timeline = c.Bytes()
 			}
 			s.attrBlob, s.symbolBlob, s.stackBlob = c.blob(), c.blob(), c.blob()
 			row += uint64(s.stored.Rows)

@@ -102,9 +102,9 @@ func (s *scrubber) scrubProfiles(service *Service) error {
 }
 
 func (s *scrubber) file() ([]byte, error) {
-	index, _, version, err := s.index(fileFormat, 0)
+	index, _, _, err := s.index(fileFormat, 0)
 	l, in := layout{format: fileFormat}, codec.NewReader(index)
-	l.format.Version = version
+	l.format.Version = s.version
 	l.head = codec.AppendBytes(binary.AppendUvarint(nil, in.Uvarint()), in.Bytes())
 	for i, at := range [...]blob{s.outlineBlob, s.linkBlob, s.flatBlob} {
 		if err == nil {
@@ -137,7 +137,7 @@ func (s *scrubber) scrubShelf(r int, sizes *[2]int) (sh shelf, _ error) {
 	if err != nil {
 		return sh, err
 	}
-	sh.old = s.old
+	sh.version = s.version
 	sh.directory = put(codec.AppendBytes(nil, old.nameBlob), &sh.blobs, attrs.Words)
 	sizes[ofAttrs] += len(attrs.Words)
 	for i, service := range old.services {
@@ -145,7 +145,7 @@ func (s *scrubber) scrubShelf(r int, sizes *[2]int) (sh shelf, _ error) {
 		if err != nil {
 			return sh, err
 		}
-		sh.add(&service.stored, attrs.Blocks[i], symbols, s.profiles[service])
+		sh.add(&service.stored, service.timeline, attrs.Blocks[i], symbols, s.profiles[service])
 		sizes[ofAttrs], sizes[ofStacks] = sizes[ofAttrs]+len(attrs.Blocks[i]), sizes[ofStacks]+len(symbols)+len(s.profiles[service])
 	}
 	return sh, nil
