@@ -27,7 +27,7 @@ A third model read T6 to T8 after they were put back, and judged T16 to T24. A f
 | T14 | The tests of `internal/tools/load` | As strict. They compare what was sent, and the time limit only decided whether a slow machine sent it twice |
 | T15 | `TestATrickleIsReadTwiceABeat` | As strict. Senders are now read twice a beat by design, and a read for each byte still fails |
 | T16 | `TestAShardWithCPUToSpareTakesWhatFitsItsMemory` | **Looser**: the limit ends within 21 s, not 10, which fails. Nothing may be refused meanwhile |
-| T17 | The audit's graphs, since [G29](G29-graphs-withhold-applied-windows.md) | **Looser** in one way: a graph may say that it ends up to 10 minutes early, and the audit does not ask whether late spans warrant that. Only the tests of `internal/center/prom` do. Each window that it leaves out is still judged |
+| T17 | The audit's graphs, since [G29](G29-graphs-withhold-applied-windows.md) | **Looser** in one way: a graph may say that it ends up to 3 minutes early, and the audit does not ask whether late spans warrant that. Only the tests of `internal/center/prom` do. Each window that it leaves out is still judged |
 | T18 | `TestOneDamagedNode`'s pause of 15 s | **Looser** in one way: only `windows` and `operations` are timed, as an export may wait 20 s by design. Stricter in another: the run's first and last seconds count |
 | T19 | `TestAnExemplarWithoutItsConsumerSaysSo`, and [G7](G7-real-traces-not-whole.md)'s marked test | As strict. Their late spans come after the 15 minutes of following. The first delay of 2 minutes is back beside that, and must give the whole trace |
 | T20 | The two tests of keys in [D45](D45-root-clients-keys.md) | Their first workloads are back, and are expected to fail. The changed ones are tests of their own |

@@ -27,9 +27,9 @@ const (
 	OnlyRetryable   Rule = "good data gets no final error"
 	Recovers        Rule = "180 s after the last fault all is counted, and push-back has ended"
 	CarriesOn       Rule = "the system carries on, and answers as documented"
-	clockSlack           = 2 * time.Second  // between this machine's clock and the region's, and a cut's delay
-	shortestOutage       = 5 * time.Second  // that must be marked
-	longestHold          = 10 * time.Minute // of a graph, by late spans
+	clockSlack           = 2 * time.Second // between this machine's clock and the region's, and a cut's delay
+	shortestOutage       = 5 * time.Second // that must be marked
+	longestHold          = 3 * time.Minute // of a graph, by late spans
 )
 
 // Violation is one broken rule, with the evidence.

@@ -154,6 +154,7 @@ func TestDoctoredViews(t *testing.T) {
 		"PromQL has a zero in a gap":         {GapsShown, func(r *Record) { r.answer(1, 2, promView).Rows = []Row{{Operation: "pay"}} }},
 		"graphs that are held back":          {"", graphsEnd(60, 60, 120)},
 		"a graph takes back a window":        {NeverBack, graphsEnd(120, 60)},
+		"a graph is four minutes behind":     {NeverLess, graphsEnd(-120)},
 		"a graph is held back too long":      {NeverLess, graphsEnd(-540)},
 		"Jaeger does not warn of a gap":      {GapsShown, func(r *Record) { r.answer(1, 2, searchView).Gaps = nil }},
 		"Jaeger finds a trace in a gap":      {NeverMore, func(r *Record) { r.answer(1, 2, searchView).Rows = honestRows(searchView) }},

@@ -134,7 +134,9 @@ func (j *judge) checkGraphs() {
 		}
 		due := g.End.Add(longestHold)
 		if due.Before(g.To) && slices.ContainsFunc(j.Polls, func(p Poll) bool {
-			return p.Answered.Before(g.Asked) && !j.restored(p.Asked, g.Answered) && p.window(g.Region, due).State == "applied"
+			return p.Answered.Before(g.Asked) && !j.restored(p.Asked, g.Answered) && slices.ContainsFunc(p.Windows, func(w Window) bool {
+				return w.Region == g.Region && w.State == "applied" && !w.Start.Before(due) && w.Start.Before(g.To)
+			})
 		}) {
 			j.fail(NeverLess, "%s: %v, over %v before the last applied window", g.Center, g, longestHold)
 		}

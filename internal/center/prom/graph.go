@@ -13,7 +13,11 @@ import (
 )
 
 // A graph that reaches the present ends before the windows that are not whole, but never before where it
-// ended earlier. That is worked out from the ledger, so every node agrees. See journal/bugs/G29-graphs-withhold-applied-windows.md.
+// ended earlier, nor over maxAge ago. That is worked out from the ledger, so every node agrees.
+// See G29 and G44 in journal/bugs.
+
+// maxAge is how long ago a graph may end while it waits for late spans. Data that is older has failed its promise of freshness.
+const maxAge = 180*time.Second - runSlack
 
 // graphEnd returns where a query ends, and notes what it then lacks. Every part of a graph's expression
 // ends there, or a sum would dip, or an "or" set in, only because one region is a few seconds behind.
@@ -55,7 +59,7 @@ func (src *source) holding(yield func(*selector, *ledger.Region) bool) {
 }
 
 // everWhole returns the end of the region's windows that a graph has taken for whole, now or after any earlier
-// delivery. A graph that stays behind the deliveries takes them all, even if they are still filling.
+// delivery, and of those too old to wait for. A graph that stays behind the deliveries takes them all, even if they are still filling.
 func (src *source) everWhole(ctx context.Context, q Query, s *selector, r *ledger.Region) (whole time.Time, _ error) {
 	delivered, lag := src.delivered(s, r), src.now.Sub(q.End)
 	if s.readsEdges() {
@@ -67,6 +71,7 @@ func (src *source) everWhole(ctx context.Context, q Query, s *selector, r *ledge
 	if s.late[r] == nil || behind && !q.End.Add(-s.offset).After(delivered) {
 		return delivered, nil
 	}
+	whole = src.earliestEnd(q, r)
 	for next := r.Next; next.After(whole); next = next.Add(-r.Length) {
 		late, err := s.late[r].Longest(ctx, next)
 		if err != nil {
@@ -78,6 +83,16 @@ func (src *source) everWhole(ctx context.Context, q Query, s *selector, r *ledge
 		whole = clock.Later(whole, next.Add(-late))
 	}
 	return clock.Earlier(whole, delivered), nil
+}
+
+// earliestEnd returns the end of the region's windows that a graph draws even if they are still filling.
+// It takes in the first step that is under maxAge old, unless the steps are too far apart for that to matter.
+func (src *source) earliestEnd(q Query, r *ledger.Region) time.Time {
+	end := src.now.Add(-maxAge)
+	if q.Step <= r.Length {
+		end = q.Start.Add(time.Duration(ceil(int64(end.Sub(q.Start)), int64(q.Step))))
+	}
+	return r.End(end)
 }
 
 // onceJoined is joined for a graph, so it never goes back. Calls wait for no region that is overdue, which drawnWithout

@@ -195,3 +195,35 @@ func TestAGraphGoesOnWithoutJoinsOnlyForTheWindowsThatAreOverdue(t *testing.T) {
 		}
 	})
 }
+
+func TestAGraphStaysFreshHoweverLateItsSpansAre(t *testing.T) {
+	const minutes, late = 14, 8
+	withLive(t, func(c *live) {
+		done := make(chan struct{})
+		go func() {
+			defer close(done)
+			for m := range minutes {
+				c.deliverAfter(25*time.Second, "r1", c.window(m, c.calls(m, 45, "get", 0), c.calls(m-late, 15, "get", 0)))
+			}
+		}()
+		for time.Sleep(time.Until(c.at(late + 1))); time.Now().Before(c.at(minutes)); time.Sleep(13 * time.Second) {
+			for _, expr := range []string{"sum(increase(" + calls + "[1m]))", calls, "sum(rate(traces_service_graph_request_total[1m]))"} {
+				for _, q := range []prom.Query{
+					{Start: c.at(1), Step: time.Minute}, {Start: c.at(1), Step: 15 * time.Second}, {Start: c.at(1).Add(time.Second), Step: time.Minute},
+					{Start: time.Now().Add(-5 * time.Minute), Step: 7 * time.Second},
+				} {
+					q.Text, q.End = expr, time.Now()
+					result := c.run(q)
+					var last time.Time
+					for _, series := range result.Value.(promql.Matrix) {
+						last = time.UnixMilli(series.Floats[len(series.Floats)-1].T)
+					}
+					if time.Since(last) > 180*time.Second || !strings.Contains(fmt.Sprint(result.Warnings), "r1 still waits for late spans") {
+						t.Errorf("at %v, %s by %v ends %v ago, with the warnings %q", time.Since(c.at(0)), expr, q.Step, time.Since(last), result.Warnings)
+					}
+				}
+			}
+		}
+		<-done
+	})
+}

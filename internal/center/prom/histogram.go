@@ -64,27 +64,37 @@ func (s *spread) quantile(q float64) float64 {
 	return math.NaN()
 }
 
-// native returns s in a unit. A unit is not a power of two nanoseconds, so its
-// buckets are up to 0.7% off ours, and each of ours goes to the nearest.
-func (s *spread) native(unit time.Duration) *histogram.FloatHistogram {
+// native returns s in a unit. A unit is not a power of two nanoseconds, so its buckets are up to 0.7% off ours,
+// and each of ours goes to the nearest. Next to a cut, that is the nearest which lies wholly on the same side.
+func (s *spread) native(unit time.Duration, cuts []float64) *histogram.FloatHistogram {
 	h := &histogram.FloatHistogram{Schema: hist.Scale}
-	first := int(hist.Whole(uint16(s.first)))
-	var counts []float64
+	first, shift := 0, 2*perOctave-1+nativeShift(unit)
 	for i, n := range s.counts {
-		if int(hist.Whole(uint16(s.first+i)))-first == len(counts) {
-			counts = append(counts, 0)
-		}
-		counts[len(counts)-1] += n
+		value := bucketValues[s.first+i] / float64(unit)
 		h.Count += n
 		h.Sum += n * bucketValues[s.first+i] / float64(unit)
+		if s.first+i == 0 {
+			h.ZeroCount = n
+			continue
+		}
+		index := int(hist.Whole(uint16(s.first+i))) - shift
+		for _, cut := range cuts {
+			if at := perOctave * math.Log2(cut); value <= cut {
+				index = min(index, int(math.Floor(at)))
+			} else {
+				index = max(index, int(math.Ceil(at))+1)
+			}
+		}
+		if h.PositiveBuckets == nil {
+			first = index
+		}
+		for index-first >= len(h.PositiveBuckets) {
+			h.PositiveBuckets = append(h.PositiveBuckets, 0)
+		}
+		h.PositiveBuckets[len(h.PositiveBuckets)-1] += n
 	}
-	if first == 0 && len(counts) > 0 {
-		h.ZeroCount, first, counts = counts[0], 1, counts[1:]
-	}
-	if len(counts) > 0 {
-		offset := first - 2*perOctave + 1 - nativeShift(unit)
-		h.PositiveSpans = []histogram.Span{{Offset: int32(offset), Length: uint32(len(counts))}}
-		h.PositiveBuckets = counts
+	if h.PositiveBuckets != nil {
+		h.PositiveSpans = []histogram.Span{{Offset: int32(first), Length: uint32(len(h.PositiveBuckets))}}
 	}
 	return h
 }
@@ -125,23 +135,29 @@ var number = regexp.MustCompile(`\+?Inf|[0-9.]+(e[+-]?[0-9]+)?`)
 
 var unescape = strings.NewReplacer(`\`, "", "[", "", "]", "")
 
-// bounds returns those that a selector wants, in rising order: the fixed ones, and any that
+// bounds returns those that a selector wants, in rising order: the fixed ones, its cuts, and any that
 // it names. One that it spells in two ways, as in le=~"1|1.0", is still one bucket.
 func (s *selector) bounds(m *metric) []bound {
 	if s.fine {
 		return fineBounds[m.unit]
 	}
 	bounds := slices.Clone(classicBounds[m.unit])
+	add := func(label string, limit float64) {
+		within := sort.Search(len(bucketValues), func(i int) bool { return bucketValues[i]/float64(m.unit) > limit })
+		bounds = append(bounds, bound{label, limit, within})
+	}
 	for _, matcher := range s.matchers {
 		if matcher.Name != labelBound {
 			continue
 		}
 		for _, label := range append(matcher.SetMatches(), number.FindAllString(unescape.Replace(matcher.Value), -1)...) {
 			if limit, err := strconv.ParseFloat(label, 64); err == nil {
-				within := sort.Search(len(bucketValues), func(i int) bool { return bucketValues[i]/float64(m.unit) > limit })
-				bounds = append(bounds, bound{label, limit, within})
+				add(label, limit)
 			}
 		}
+	}
+	for _, cut := range s.cuts {
+		add(strconv.FormatFloat(cut, 'g', -1, 64), cut)
 	}
 	bounds = slices.DeleteFunc(bounds, func(b bound) bool { return !s.matchers.allow(labelBound, b.label) })
 	slices.SortStableFunc(bounds, func(a, b bound) int { return cmp.Compare(a.limit, b.limit) })
@@ -184,7 +200,7 @@ func (t *table) native(l labels.Labels, g *grid, cells []cell) ([]promql.Series,
 			continue
 		}
 		if i == 0 || g.slot[i] != g.slot[i-1] {
-			h = c.spread.native(t.m.unit)
+			h = c.spread.native(t.m.unit, t.s.cuts)
 			if t.s.mode != total {
 				h.CounterResetHint = histogram.GaugeType
 			}

@@ -42,6 +42,8 @@ type selector struct {
 	quantile *float64
 	// fine means that the engine takes a quantile of the series, so a classic histogram needs all our buckets.
 	fine bool
+	// cuts is the durations, in the metric's unit, at which the engine divides the histograms. No bucket may lie across one.
+	cuts []float64
 	// positive means that the query drops zeros, so idle series need not be found.
 	positive bool
 
@@ -127,10 +129,14 @@ func (p *plan) rewrite(e *parser.Expr) {
 	case *parser.BinaryExpr:
 		p.rewrite(&n.RHS)
 		limit, ok := unwrap(n.RHS).(*parser.NumberLiteral)
+		before := len(p.selectors)
 		if s := p.selector(&n.LHS); s == nil {
 			p.rewrite(&n.LHS)
 		} else if ok && n.Op == parser.GTR && !n.ReturnBool && limit.Val >= 0 {
 			s.positive = true
+		}
+		if n.Op == parser.TRIM_LOWER || n.Op == parser.TRIM_UPPER {
+			cutAt(p.selectors[before:], n.RHS)
 		}
 	case *parser.Call:
 		p.call(e, n)
@@ -225,11 +231,14 @@ func (p *plan) rate(e *parser.Expr, call *parser.Call) *selector {
 }
 
 func (p *plan) call(e *parser.Expr, n *parser.Call) {
-	if n.Func.Name == "histogram_quantile" {
+	switch n.Func.Name {
+	case "histogram_quantile":
 		p.quantile(e, n)
-		return
-	}
-	for i := range n.Args {
-		p.rewrite(&n.Args[i])
+	case "histogram_fraction":
+		p.fraction(n)
+	default:
+		for i := range n.Args {
+			p.rewrite(&n.Args[i])
+		}
 	}
 }

@@ -74,9 +74,10 @@ func TestARuleSeesEverySpanAndReadsSteadyTrafficAsSteady(t *testing.T) {
 		late  []int // of each window's 120 spans, those that come 0, 1 and 2 models late
 		gaps  bool
 	}{
-		"on time":         {delay: func(int) time.Duration { return usual }, late: []int{120}},
-		"spans 45 s late": {delay: func(int) time.Duration { return usual }, late: []int{70, 50}},
-		"spans 90 s late": {delay: func(int) time.Duration { return usual }, late: []int{0, 100, 20}},
+		"on time":              {delay: func(int) time.Duration { return usual }, late: []int{120}},
+		"spans 45 s late":      {delay: func(int) time.Duration { return usual }, late: []int{70, 50}},
+		"spans 90 s late":      {delay: func(int) time.Duration { return usual }, late: []int{0, 100, 20}},
+		"spans 4 minutes late": {delay: func(int) time.Duration { return usual }, late: []int{60, 0, 0, 0, 60}},
 		"a slow delivery": {late: []int{120}, delay: func(m int) time.Duration {
 			if m == 10 {
 				return usual + 20*time.Second

@@ -70,6 +70,11 @@ func (src *source) stretches(s *selector, g *grid, r *ledger.Region) []stretch {
 	}
 	first, last := all[0].from, all[len(all)-1].to
 	src.warn(s, r, first, last)
+	if s.mode == total { // a counter may start at any time, so only those at which it is read matter
+		src.warnOfHistory(r, all[0].to)
+	} else {
+		src.warnOfHistory(r, first)
+	}
 	if filled := clock.Earlier(s.filled[r], s.filling[r]); !all[0].byDelivery && last.After(filled) && filled.Before(src.delivered(s, r)) {
 		src.note(&src.warnings, stillFilling(r, filled))
 	}

@@ -164,6 +164,13 @@ func (src *source) warn(s *selector, r *ledger.Region, from, to time.Time) {
 	src.note(&src.warnings, api.Warnings(query.Coverage{Gaps: gaps, Incomplete: incomplete})...)
 }
 
+// warnOfHistory notes that a selector looks back further than a region's first window.
+func (src *source) warnOfHistory(r *ledger.Region, from time.Time) {
+	if r.Epoch > 0 && from.Before(r.First) {
+		src.note(&src.warnings, fmt.Sprintf("%s has no history before %s, and the query reaches back further", r.Name, r.First.Format(time.RFC3339)))
+	}
+}
+
 func (src *source) note(list *[]string, lines ...string) {
 	src.mu.Lock()
 	defer src.mu.Unlock()

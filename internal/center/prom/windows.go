@@ -61,6 +61,7 @@ func (src *source) gauge(_ context.Context, s *selector, m *metric, g *grid, reg
 	for _, r := range regions {
 		ends := src.ends(s, g, r)
 		from, to := r.Align(ends[0].Add(-1), ends[len(ends)-1])
+		src.warnOfHistory(r, ends[0])
 		bytes := g.bytes(len(s.gaugeStates(m)))
 		if r.Epoch > 0 {
 			bytes += windowBytes * max(int64(clock.Earlier(to, clock.Later(src.now, r.Next)).Sub(clock.Later(from, r.First))/r.Length), 0)
