@@ -181,7 +181,7 @@ func whileLive(ctx context.Context, cluster *coord.Cluster, m coord.Member) (con
 	return ctx, cancel
 }
 
-// ReadOrphan returns an orphan's data.
+// ReadOrphan returns an orphan's data. Its errors are those of Get.
 func (s *Store) ReadOrphan(ctx context.Context, o Orphan) ([]byte, error) {
-	return s.read(ctx, o.request(o.Name, 0, MaxSize), o.Holders)
+	return s.askAll(ctx, o.request(o.Name, 0, MaxSize), o.Holders)
 }

@@ -58,7 +58,7 @@ func (s *Store) ReadAt(ctx context.Context, name string, offset, n int64) ([]byt
 	r, cached := s.records[name]
 	s.mu.RUnlock()
 	if cached {
-		if b, err := s.read(ctx, r.request(name, offset, n), r.holders); err == nil {
+		if b, err := s.askLive(ctx, r.request(name, offset, n), r.holders); err == nil {
 			return b, nil
 		}
 	}
@@ -69,14 +69,19 @@ func (s *Store) ReadAt(ctx context.Context, name string, offset, n int64) ([]byt
 	return b, nil
 }
 
-// read tries this node, and then the holders that the cache says are live.
-func (s *Store) read(ctx context.Context, req readRequest, holders []string) ([]byte, error) {
+// askLive tries this node, and then the holders that the cache says are live.
+// It may leave holders unasked, so its error is never ErrLost.
+func (s *Store) askLive(ctx context.Context, req readRequest, holders []string) ([]byte, error) {
 	if b, err := s.readOwn(ctx, req); err == nil {
 		return b, nil
 	}
 	nodes := slices.DeleteFunc(s.cluster.Live(), func(m coord.Member) bool { return !slices.Contains(holders, m.ID) })
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	return s.fetch(ctx, req, nodes, 1)
+	b, err := s.fetch(ctx, req, nodes, 1)
+	if errors.Is(err, ErrLost) {
+		return nil, ErrAway
+	}
+	return b, err
 }
 
 // readOwn is serveRead, but gives up on a disk that is slow or hung. The caller then
@@ -117,6 +122,8 @@ func (s *Store) lookup(ctx context.Context, name string) (record, error) {
 	return decodeRecord(e)
 }
 
+// askAll asks every holder, live or not, and then the other live nodes. The error is ErrLost
+// only if each holder has said that it has no copy, or has left the group for good.
 func (s *Store) askAll(ctx context.Context, req readRequest, holders []string) ([]byte, error) {
 	if b, err := s.readOwn(ctx, req); err == nil {
 		return b, nil

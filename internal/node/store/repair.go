@@ -197,7 +197,7 @@ func (r *repairer) obtain(ctx context.Context, t task) error {
 	if err := checkRoom(r.copies.disk, t.diskSize()); err != nil {
 		return err
 	}
-	content, err := r.read(ctx, req, t.holders)
+	content, err := r.askLive(ctx, req, t.holders)
 	if err != nil {
 		return err
 	}
