@@ -56,6 +56,7 @@ func upFrozen(t *testing.T, edges int) *system {
 	const forever = 200 * 365 * 24 * time.Hour
 	return start(t, cluster.Local{Regions: 1, Edges: edges, Centers: 1, Settings: config.Node{
 		Window: frozenWindow, Grace: grace, SampleOneIn: oneIn, RetainModels: forever, RetainSums: forever,
+		Installation: "frozen",
 	}})
 }
 

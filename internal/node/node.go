@@ -138,6 +138,10 @@ func (e Env) join(ctx context.Context, serve func(context.Context, Env) error) e
 	serving, hangUp := context.WithCancel(context.WithoutCancel(ctx))
 	defer hangUp()
 	cfg := e.Config
+	folders, err := checkFolders(e.FS, cfg, e.Peer.Credentials().Issuer())
+	if err != nil {
+		return err
+	}
 	if err := e.Peer.Start(serving, cfg.Peer); err != nil {
 		return err
 	}
@@ -150,7 +154,6 @@ func (e Env) join(ctx context.Context, serve func(context.Context, Env) error) e
 		group.Keep = []string{"segments", "store"}
 		group.Settings = fmt.Sprintf("window %s and grace %s", cfg.Window, cfg.Grace)
 	}
-	var err error
 	e.Cluster, err = coord.Start(member, group)
 	if room.close(); err != nil {
 		return err
@@ -161,7 +164,9 @@ func (e Env) join(ctx context.Context, serve func(context.Context, Env) error) e
 	}
 	slog.Info("Joined the group", "id", e.Cluster.Self().ID)
 	defer restartIfStuck(ctx, e.Cluster.Context())()
-	err = e.Serve(serve)
+	if err = folders.stampAll(); err == nil {
+		err = e.Serve(serve)
+	}
 	stop()
 	return errors.Join(e.Cluster.Wait(), err)
 }
@@ -172,6 +177,9 @@ func voters(cfg config.Node) (list []coord.Voter) {
 	}
 	return list
 }
+
+// Voters returns how many voters the group has now. A simulated group has those of its configuration.
+func (e Env) Voters() int { return cmp.Or(len(e.Cluster.Voters()), len(e.Config.Voters)) }
 
 // Serve starts the store of an Env that has everything else, and runs serve
 // until it fails or the node leaves its group.

@@ -1,22 +1,33 @@
 # B19: another installation's segments are counted
 
-**Status:** partly fixed: files that cannot be told from the group's own are open. The fix of [A7](A7-intact-segments-unread.md) caused it for segments, so no release has that part.
+**Status:** fixed.
 
 **Found by** `TestOneDamagedNode`, seed 1007, run by a model.
 
 **How it showed.** One edge of three started with another installation's `segments` directory. The center then counted that installation's spans, with no mark.
+[B20](B20-foreign-store-applied.md), [B21](B21-foreign-store-replaces-windows.md) and [B22](B22-foreign-spool-shipped.md) were the same for `store`.
 
-**Cause.** A copy of another epoch that has no record is registered again, as etcd may have lost it. Nothing said whose epoch that was.
+**Cause.** A file that has no record in etcd is registered again, as etcd may have lost the record. Nothing said whose file it was.
 
-**Fix.** A writer's name, and so each segment's id, has a hash of its authority and region. A copy of another epoch with another hash is moved to `segments.kept/` unread, unless it has a record.
+**Fix.** `init` and `cluster up` write a random `installation` id into every `node.yaml`. Each of `coord`, `store`, `segments` and `ring` has a stamp, a file whose name holds that id and the group.
+A node ends before it joins if a folder has another stamp (`node/installation.go`). This is what Kafka does with `meta.properties`.
 
-**Cost.** Ids are about 8 bytes longer. If a region loses all its etcd data while it has segments from writers that started under its former authority, those are kept for the operator and not counted.
+| Option | Outcome |
+|---|---|
+| Name the authority in every label and segment id (the first fix) | Deleted. An authority can change, so the store had to guess from how many nodes held such files. A lone node, or two nodes with foreign files, were fooled |
+| Name the installation's id in every file | Not built. It would catch single files too, but not the ring, and the store would still delete the other installation's unlabelled files as garbage |
+| A stamp with the id as its content | Not built. `cp -r` of a foreign folder over a node's own would replace it, and a flipped bit would stop the node |
+| A stamp with the id in its name | Chosen. A folder that was copied over another has two stamps, and only deletion can harm one |
 
-**Left.** Segments that an earlier release wrote name no origin, and are taken for the region's own. So are those of an installation with the same authority and region name.
-Files in `store` from a region of the same name are taken by a region that has no chain yet, and by a center that has nothing of that region or finds a gap in its deliveries ([B21](B21-foreign-store-replaces-windows.md), [B22](B22-foreign-spool-shipped.md)),
-unless their authority rules them out ([B20](B20-foreign-store-applied.md)). It does not if an earlier release wrote them or it is the same. Nor does it if the group has one node, or two nodes hold such files:
-a group that has changed its authority and lost its etcd data looks just the same, and needs them.
+**Configurations of earlier releases** have no id. Taking it from the state's `Group` was proposed, but that number is new whenever the voters start empty, which is just when the files are needed.
+Such a node takes the key id of its authority at its first start, which all nodes agree on without asking each other. It then keeps the id of its `coord` folder, so the authority can still change.
 
-**Considered.** A list of the node's epochs in `coord/state` is lost in the very faults that the recovery is for. A file in `segments/` is copied with it, and says nothing of a mixed directory.
+**A folder with files and no stamp** is stamped if the whole directory is of an earlier release. Otherwise it is either foreign or has lost its stamp. Refusing it would let one deleted file stop a node until an operator comes,
+so it is set aside, and the node catches up as after the loss of a disk. A group with one voter may have no other copy, so there the node ends and says which file to create.
 
-**Tests.** `TestAnotherInstallationsSegmentsAreKeptAndNotCounted` in `test/sim`, and seed 1007. `TestAnEmptyLedgerTakesNoFilesOfAnotherInstallation` in `internal/center/ledger`, whose center has one node and no authority, is expected to fail.
+**What we got wrong.** We first rejected a file in `segments/` because it is copied with its folder. That is exactly what gives the folder away.
+
+**Cost.** One listing of each folder at a start. After a second `init` in an empty directory, backups need `installation` to be set to the old id, which the refusal says.
+Single files that are copied in by hand are not caught. Nor is a foreign folder that is already there at the upgrade. Two sites from one `init` are one installation.
+
+**Tests.** `TestAnotherInstallationsFoldersAreRefused` in `test`, and `TestWhichFoldersANodeUses` in `internal/node`. They replace three tests of the store, the ledger and the simulation, whose nodes start below this check.

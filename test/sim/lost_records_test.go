@@ -11,7 +11,6 @@ import (
 
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/node/coord"
-	"tracefold/internal/node/pki"
 )
 
 // requireAllCounted settles, and fails unless every window counts exactly its acknowledged spans.
@@ -59,31 +58,6 @@ func TestARegionThatLosesItsEtcdCountsEachSpanOnce(t *testing.T) {
 			})
 		}
 	}
-}
-
-// The edges of a new installation find the segments of another in their directories.
-func TestAnotherInstallationsSegmentsAreKeptAndNotCounted(t *testing.T) {
-	t.Parallel()
-	quietly(t, 66, func(w *world) {
-		s := spanAt(1, time.Now())
-		w.oracle.add(s)
-		crashAll(w.edges...)
-		crashAll(w.center)
-		var err error
-		w.ca, err = pki.NewAuthority()
-		w.must(err)
-		w.center.start()
-		w.loseEtcd()
-		time.Sleep(5 * time.Minute)
-		for _, win := range w.settle() {
-			if win.Spans > 0 {
-				w.t.Errorf("%+v has the other installation's span", win)
-			}
-		}
-		if kept, err := w.edges[0].disk.List("segments.kept"); len(kept) == 0 {
-			w.t.Errorf("its segments were not kept: %v", err)
-		}
-	})
 }
 
 // restartPassedOver restarts the edges as nodes that saw more committed than their etcd now has.

@@ -12,7 +12,6 @@ import (
 	"tracefold/internal/link"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/node/coord"
-	"tracefold/internal/testenv"
 )
 
 // withoutEtcd returns a center that has a copy of c's files, and nothing else.
@@ -133,17 +132,6 @@ func TestFilesOfAnotherChainDoNotReplaceWindowsThatAreYetToCome(t *testing.T) {
 		time.Sleep(time.Hour)
 		c.expect("1 1 p p p p")
 		c.send(ours[2:]...)
-		c.expect("1 1 1 1 1 1")
-	})
-}
-
-func TestAnEmptyLedgerTakesNoFilesOfAnotherInstallation(t *testing.T) {
-	testenv.KnownBug(t, "B19")
-	run(t, ledger.Config{}, func(t *testing.T, c center) {
-		disk, ours := c.foreignFiles()
-		c = center{querytest.OnDisk(t, disk, ledger.Config{}), disk, t}
-		time.Sleep(time.Hour)
-		c.send(ours...)
 		c.expect("1 1 1 1 1 1")
 	})
 }

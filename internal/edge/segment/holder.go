@@ -235,7 +235,7 @@ func (h *holder) setAside(file string) error {
 	if err := h.fs.Rename(file, to); err != nil {
 		return err
 	}
-	slog.Warn("keeping a segment from before etcd lost data, or of another installation or region, as its spans may be in no model", "file", to)
+	slog.Warn("keeping a segment from before etcd lost data, as its spans may be in no model", "file", to)
 	return h.fs.SyncDir(keptDirectory)
 }
 

@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
@@ -31,7 +29,7 @@ type Options struct {
 	MaxBytes  int64         // the node takes no appends while its copies fill this much: no limit
 	Reserve   int64         // nor while its disk has less than this free: none
 	Remember  int64         // the most bytes of new frames that are read from memory: 64 MiB
-	Origin    string        // the installation and region, whose segments alone are read without a record
+	Origin    string        // unused
 	Dropped   []string      // the attribute keys that no frame from this node has had since intake
 	// InTouch reports whether the node has just heard from its region in some other way: never.
 	InTouch func() bool
@@ -117,19 +115,9 @@ func (e *env) shutDown() {
 }
 
 // epochPrefix begins the ID of every segment that this node registers in the group's present epoch.
-func (e *env) epochPrefix() string { return e.epoch() + "_" + e.origin() + "_" }
+func (e *env) epochPrefix() string { return strconv.FormatInt(e.cluster.Epoch(), 36) + "_" }
 
-func (e *env) epoch() string { return strconv.FormatInt(e.cluster.Epoch(), 36) }
-
-func (e *env) origin() string { return strconv.FormatUint(xxh3.HashString(e.opts.Origin)>>32, 36) }
-
-func (e *env) ofThisEpoch(id ID) bool { return strings.HasPrefix(string(id), e.epoch()+"_") }
-
-// foreign reports whether an ID names another origin. Those of earlier releases name none.
-func (e *env) foreign(id ID) bool {
-	parts := strings.Split(string(id), "_")
-	return len(parts) == 3 && parts[1] != e.origin() && !e.ofThisEpoch(id)
-}
+func (e *env) ofThisEpoch(id ID) bool { return strings.HasPrefix(string(id), e.epochPrefix()) }
 
 // spawn runs task in the background, unless Run has ended. Run waits for it.
 func (e *env) spawn(task func(context.Context)) {

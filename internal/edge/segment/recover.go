@@ -30,9 +30,7 @@ func (n *Node) findDoubted() error {
 		}
 	}
 	for id, c := range h.all() {
-		if n.foreign(id) {
-			c.doubted = new(int64(0)) // without a record it is kept, and not read
-		} else if !n.ofThisEpoch(id) || passedOver[string(id)+suffix] {
+		if !n.ofThisEpoch(id) || passedOver[string(id)+suffix] {
 			c.doubted = new(n.began(c))
 		}
 	}

@@ -48,6 +48,9 @@ func (p *problems) address(field, value string) {
 func (n Node) Check() error {
 	var p problems
 	p.name("name", n.Name)
+	if n.Installation != "" {
+		p.name("installation", n.Installation)
+	}
 	p.need(n.DataDir != "", "data_dir is missing")
 	p.need(n.TLS.CA != "" && n.TLS.Cert != "" && n.TLS.Key != "", "tls needs ca, cert and key; `tracefold init` makes them")
 	p.address("peer", n.Peer)

@@ -33,6 +33,9 @@ type Node struct {
 	Voters  []Voter `yaml:"voters"`
 	TLS     TLS     `yaml:"tls"`
 
+	// Installation is the same on all nodes that `init` sets up together, and keeps other installations' data out.
+	Installation string `yaml:"installation,omitempty"`
+
 	HTTP                string   `yaml:"http"`                         // an edge's ingest, or a center's UI and queries
 	TokenFile           string   `yaml:"token_file,omitempty"`         // holds the bearer tokens of HTTP and OTLPGRPC
 	MonitorTokenFile    string   `yaml:"monitor_token_file,omitempty"` // those of metrics and status

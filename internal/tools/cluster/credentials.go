@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/pki"
@@ -49,8 +51,13 @@ func Write(dir string, nodes []config.Node) (err error) {
 	if err != nil {
 		return err
 	}
+	installation, err := installationOf(dir)
+	if err != nil {
+		return err
+	}
 	var homes []string
 	for _, n := range nodes {
+		n.Installation = cmp.Or(n.Installation, installation)
 		home := filepath.Join(dir, n.Name)
 		if err := s.certify(written{n, home}); err != nil {
 			return err
@@ -68,6 +75,16 @@ func Write(dir string, nodes []config.Node) (err error) {
 		homes = append(homes, home)
 	}
 	return s.ca.Withdraw(s.authority(), nil, homes...)
+}
+
+// installationOf returns the id that the nodes under dir have, or a new one if there are no nodes.
+// Those of an earlier release have none, and the ones that join them then get none either.
+func installationOf(dir string) (string, error) {
+	have, err := existing(dir)
+	if len(have) == 0 {
+		return strings.ToLower(rand.Text()[:16]), err
+	}
+	return have[0].Installation, nil
 }
 
 // Renew gives new certificates to the nodes and clients under dir, and changes

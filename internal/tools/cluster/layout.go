@@ -39,7 +39,8 @@ type Layout struct {
 func (l Layout) Nodes() []config.Node {
 	s := l.Settings
 	common := config.Node{
-		DataDir: s.DataDir, Listen: s.Listen, Window: s.Window, Grace: s.Grace, DiskBytes: s.DiskBytes, MemoryBytes: s.MemoryBytes,
+		Installation: s.Installation, DataDir: s.DataDir, Listen: s.Listen,
+		Window: s.Window, Grace: s.Grace, DiskBytes: s.DiskBytes, MemoryBytes: s.MemoryBytes,
 		TLS: config.TLS{CA: "ca.crt", Cert: "node.crt", Key: "node.key", Serve: s.TLS.Serve},
 	}
 	center := common

@@ -1,0 +1,145 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"tracefold/internal/base/vfs"
+	"tracefold/internal/node/config"
+	"tracefold/internal/node/pki"
+)
+
+// A group that has lost its etcd data recovers from whatever files it finds, and every installation
+// gives its nodes and regions the same names. So each data folder holds a stamp: a file whose name
+// says which installation and group the folder belongs to. The name counts, and not the content.
+// Damage therefore cannot change a stamp, and a folder that was copied over another has two.
+
+const (
+	stampPrefix = "installation-"
+	stampText   = "The name of this file says which tracefold installation and group own this folder. Do not remove it.\n"
+
+	coordFolder = "coord"
+)
+
+// dataFolders is the folders of one node's data directory.
+type dataFolders struct {
+	disk  vfs.FS
+	cfg   config.Node
+	stamp string // the name of the file that each must have
+}
+
+// names lists the folders. That of coord is last, so that its stamp shows that all were stamped.
+func (d dataFolders) names() []string {
+	if d.cfg.Role == pki.Edge {
+		return []string{"store", "segments", "ring", coordFolder}
+	}
+	return []string{"store", coordFolder}
+}
+
+// list returns the names of a folder's stamps, and of its other files.
+func (d dataFolders) list(folder string) (stamps, others []string, _ error) {
+	files, err := d.disk.List(folder)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, nil
+	}
+	for _, f := range files {
+		switch {
+		case f.Dir || strings.HasSuffix(f.Name, vfs.TempSuffix): // such as lost+found
+		case strings.HasPrefix(f.Name, stampPrefix):
+			stamps = append(stamps, f.Name)
+		default:
+			others = append(others, f.Name)
+		}
+	}
+	return stamps, others, err
+}
+
+// checkFolders fails if a data folder belongs to another installation or group.
+//
+// A configuration from an earlier release names no installation. The node then keeps the
+// id in its coord folder, which starts as the key id of its authority.
+func checkFolders(disk vfs.FS, cfg config.Node, authority string) (dataFolders, error) {
+	d := dataFolders{disk: disk, cfg: cfg}
+	stamps, others, err := d.list(coordFolder)
+	if err != nil {
+		return d, err
+	}
+	remembered := ""
+	if len(stamps) > 0 {
+		remembered, _ = parseStamp(stamps[0])
+	}
+	d.stamp = stampPrefix + cmp.Or(cfg.Installation, remembered, authority) + "@" + strings.TrimSuffix(cfg.Role+"-"+cfg.Region, "-")
+	upgrading := len(stamps) == 0 && (slices.Contains(others, "state") || cfg.Installation == "")
+
+	var unstamped []string
+	for _, folder := range d.names() {
+		stamps, others, err := d.list(folder)
+		if err != nil {
+			return d, err
+		}
+		if i := slices.IndexFunc(stamps, func(s string) bool { return s != d.stamp }); i >= 0 {
+			return d, d.refusal(folder, stamps[i])
+		}
+		// The voters judge a coord folder by its content, also without a stamp.
+		if len(stamps) == 0 && len(others) > 0 && !upgrading && folder != coordFolder {
+			unstamped = append(unstamped, folder)
+		}
+	}
+	for _, folder := range unstamped {
+		if err := d.setAside(folder); err != nil {
+			return d, err
+		}
+	}
+	return d, nil
+}
+
+func parseStamp(name string) (installation, group string) {
+	installation, group, _ = strings.Cut(strings.TrimPrefix(name, stampPrefix), "@")
+	return installation, group
+}
+
+func (d dataFolders) refusal(folder, stamp string) error {
+	theirs, theirGroup := parseStamp(stamp)
+	ours, ourGroup := parseStamp(d.stamp)
+	at := filepath.Join(d.cfg.DataDir, folder)
+	if theirs == ours {
+		return fmt.Errorf("%s holds the data of another group, %s, and this node is in %s; give it its own directory, or an empty one", at, theirGroup, ourGroup)
+	}
+	return fmt.Errorf("%s holds the data of another installation, %s, and this node's is %s; give it its own directory, or an empty one. "+
+		"If all its data is meant to be used here, as after a second `tracefold init`, set `installation: %[2]s` in its configuration", at, theirs, ours)
+}
+
+// setAside takes a folder of unknown origin out of use. The other nodes then copy this one's share
+// again, as after the loss of a disk. A group with one voter may have no other copy, so it must ask.
+func (d dataFolders) setAside(folder string) error {
+	at := filepath.Join(d.cfg.DataDir, folder)
+	if len(d.cfg.Voters) == 1 {
+		return fmt.Errorf("%s has files but no stamp, so it may be another installation's; empty it, or if it is this node's own, create the file %s in it", at, d.stamp)
+	}
+	to := fmt.Sprintf("%s.unstamped-%d", folder, time.Now().UnixMilli())
+	slog.Error("A folder has files but no stamp, so it may be another installation's. It is set aside, and the node goes on without it",
+		"folder", at, "moved_to", to, "missing_stamp", d.stamp)
+	return cmp.Or(d.disk.Rename(folder, to), d.disk.SyncDir("."))
+}
+
+// stampAll stamps the folders that have no stamp yet. Call it once the group has accepted the directory.
+func (d dataFolders) stampAll() error {
+	for _, folder := range d.names() {
+		stamps, _, err := d.list(folder)
+		if err == nil && len(stamps) == 0 {
+			err = cmp.Or(d.disk.MkdirAll(folder), vfs.WriteAtomic(d.disk, path.Join(folder, d.stamp), []byte(stampText)))
+		}
+		if err != nil {
+			return fmt.Errorf("stamping %s: %w", filepath.Join(d.cfg.DataDir, folder), err)
+		}
+	}
+	return nil
+}
