@@ -46,7 +46,7 @@ func read(reduce func(string) string, keys ...string) (r reading) {
 	return r
 }
 
-// New names of the semantic conventions come before old ones.
+// These follow the semantic conventions up to release 1.45. New names come before old ones.
 var (
 	namespace   = read(nil, DimNamespace)
 	environment = read(nil, DimEnvironment, "deployment.environment")
@@ -56,21 +56,24 @@ var (
 	path        = read(foldPath, "url.path", "http.target")
 	url         = read(foldURL, "url.full", "http.url")
 	httpStatus  = read(nil, DimHTTPStatus, "http.status_code")
-	rpcStatus   = slices.Concat(read(nil, DimRPCStatus), read(grpcCodeName, "rpc.grpc.status_code", "grpc.status_code"),
+	rpcStatus   = slices.Concat(read(nil, "rpc.status_code", DimRPCStatus), read(grpcCodeName, "rpc.grpc.status_code", "grpc.status_code"),
 		read(strings.ToUpper, "rpc.connect_rpc.error_code"), read(nil, "rpc.jsonrpc.error_code"))
 	errorType   = read(nil, DimError, KeyExceptionType)
 	errorTag    = read(nil, "error")
 	peerService = read(nil, "service.peer.name", DimPeer)
-	peerHost    = slices.Concat(read(nil, "server.address", "net.peer.name"), read(peerName, "http.host"))
+	peerHost    = slices.Concat(read(nil, "server.address", "net.peer.name"), read(peerName, "http.host"), read(nil, "tls.client.server_name"))
 	peer        = slices.Concat(peerService, peerHost)
 	port        = read(nil, "server.port", "net.peer.port")
-	database    = read(nil, DimDatabase, "db.name")
+	database    = slices.Concat(read(nil, DimDatabase, "db.name"), read(nil, namespacesOfOneSystem...))
 	dbSystem    = read(nil, DimDBSystem, "db.system")
-	broker      = read(nil, "messaging.system")
+	broker      = read(nil, "messaging.system.name", "messaging.system")
 	topic       = slices.Concat(read(nil, "messaging.destination.template"), read(foldTopic, DimTopic, "messaging.source.name", "messaging.destination"))
 	messaging   = read(nil, DimMessaging, "messaging.operation")
 	sampling    = read(nil, DimSampling)
 )
+
+// namespacesOfOneSystem were replaced by db.namespace, but each was only for one kind of database.
+var namespacesOfOneSystem = []string{"db.redis.database_index", "db.elasticsearch.cluster.name", "db.cassandra.keyspace", "db.hbase.namespace"}
 
 // AllSources yields each attribute key that the default dimensions read.
 func AllSources() iter.Seq2[string, Source] { return maps.All(sources) }
@@ -82,7 +85,7 @@ func IsSource(key string) bool { return sources[key] != 0 }
 func UseOf(key string) Use { return sources[key].Use() }
 
 // standIns are attributes of another meaning, which a dimension reads only in some spans or when it lacks its own.
-var standIns = []string{KeyExceptionType, "server.address", "net.peer.name", "http.host"}
+var standIns = append([]string{KeyExceptionType, "server.address", "net.peer.name", "http.host", "tls.client.server_name"}, namespacesOfOneSystem...)
 
 // DimensionOf returns the default dimension of which key is another name. It returns any other key as it is.
 func DimensionOf(key string) string {

@@ -56,11 +56,11 @@ func (d dimensions) with(keys []string) dimensions {
 var defaultDimensions, callDimensions = dimensions{}.with(sums.DefaultDimensions), dimensions{}.with(sums.CallDimensions)
 
 // otherNames is the labels of the attributes that a default dimension stands for. A series
-// has one only if the query names it. Those of RPC codes are left out, since their values differ.
+// has one only if the query names it. Those of RPC codes that are rewritten are left out, since their values differ.
 var otherNames = func() dimensions {
 	names := dimensions{}
-	for name := range span.AllSources() {
-		if key := span.DimensionOf(name); key != name && key != span.DimRPCStatus {
+	for name, source := range span.AllSources() {
+		if key := span.DimensionOf(name); key != name && (key != span.DimRPCStatus || !source.Folds()) {
 			names[labelOf(name)] = key
 		}
 	}

@@ -144,11 +144,10 @@ func surprise(excess, variance, step float64) float64 {
 
 // isSymptom reports whether a key restates a span's outcome, and so cannot explain it.
 func isSymptom(key string) bool {
-	switch key {
+	switch span.DimensionOf(key) {
 	case "error", "error.type", "error.message", "otel.status_code", span.KeyStatusMessage, span.KeyEventName,
 		span.KeyExceptionType, "exception.message", "exception.stacktrace",
-		"http.status_code", "http.status_text", "http.response.status_code",
-		"rpc.grpc.status_code", "rpc.response.status_code", "db.response.status_code":
+		"http.status_text", span.DimHTTPStatus, span.DimRPCStatus, "db.response.status_code":
 		return true
 	}
 	return false
