@@ -24,7 +24,7 @@ var (
 	appliedThrough = regionGauge("applied_through_seconds", "End of the region's last decided window, in Unix time; 0 if it never delivered.")
 	heard          = regionGauge("heard_seconds", "The region's last heartbeat, in Unix time; 0 if there was none.")
 	epoch          = regionGauge("epoch", "1, and one more for each break in the region's chain of windows.")
-	lostWindows    = regionGauge("lost_windows", "Lost windows that have not expired.")
+	lostWindows    = regionGauge("lost_windows", "Windows whose own model is lost, and that have not expired.")
 	spoolBytes     = regionGauge("spool_bytes", "Size of the region's spool at its last heartbeat.")
 	spoolLimit     = regionGauge("spool_limit_bytes", "Size of the spool at which the region pushes back.")
 	linkUse        = regionGauge("link_bits_per_second", "What the region put on its link in the 10 s before its last heartbeat.")
@@ -49,12 +49,6 @@ func (c *center) publishMetrics(ctx context.Context) {
 
 func publishRegion(r *ledger.Region) {
 	set := func(g *prometheus.GaugeVec, v int64) { g.WithLabelValues(r.Name).Set(float64(max(v, 0))) }
-	var lost time.Duration
-	for _, gap := range r.Gaps(r.First, r.Next, false) {
-		if gap.State == ledger.Lost {
-			lost += gap.End.Sub(gap.Start)
-		}
-	}
 	var pulse ledger.Pulse
 	if r.Pulse != nil {
 		pulse = *r.Pulse
@@ -67,7 +61,7 @@ func publishRegion(r *ledger.Region) {
 	}
 	set(appliedThrough, r.Next.Unix())
 	set(epoch, int64(r.Epoch))
-	set(lostWindows, int64(lost/r.Length))
+	set(lostWindows, r.LostModels())
 	set(heard, pulse.At.Unix())
 	set(spoolBytes, pulse.Status.SpoolBytes)
 	set(spoolLimit, pulse.Status.SpoolLimit)

@@ -76,10 +76,8 @@ func (b *booking) book(a *arrival) {
 	b.head.Chain, b.head.Sealer = a.First.UTC(), a.Sealer
 	b.head.Next, b.head.Length, b.head.Hash = rec.End, rec.Length, rec.Hash
 	rec.Epoch = b.head.Epoch
-	if rec.Lost != "" {
+	if rec.AppliedAt = b.now(); rec.Lost != "" {
 		b.noteReach(a, lostModel)
-	} else {
-		rec.AppliedAt = b.now()
 	}
 	b.mark(a)
 	b.put(kindWindow, timeName(rec.Start), rec)
@@ -126,7 +124,7 @@ const lostModel = "the lost model of %s held some of its data"
 // loseUntil records any windows between the last one and rec as lost.
 func (b *booking) loseUntil(rec *Record, why string) {
 	if gap := b.head.Next; gap.Before(rec.Start) {
-		b.put(kindWindow, timeName(gap), &Record{Start: gap, End: rec.Start, Length: rec.Length, Epoch: b.head.Epoch, Lost: why})
+		b.put(kindWindow, timeName(gap), &Record{Start: gap, End: rec.Start, Length: rec.Length, Epoch: b.head.Epoch, Lost: why, AppliedAt: b.now()})
 	}
 }
 

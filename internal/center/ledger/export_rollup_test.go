@@ -21,3 +21,19 @@ func (l *Ledger) PlantRollup(ctx context.Context, region string, start time.Time
 	_, err = l.swapIn(ctx, r, &Rollup{Start: start, Length: length, Through: r.Next}, finish(), r.sameHead())
 	return err
 }
+
+// DateRollups makes a region's roll-ups pass for those of release 732badbd.
+func (l *Ledger) DateRollups(ctx context.Context, region string) error {
+	r, err := l.region(ctx, region)
+	if err != nil {
+		return err
+	}
+	c := &change{region: region}
+	for id, u := range r.rollups {
+		old := *u
+		old.WithLost = false
+		c.put(kindRollup, id.String(), old)
+	}
+	_, err = l.edit(ctx, r, c, r.Horizon)
+	return err
+}

@@ -209,7 +209,7 @@ func TestALostModelMarksTheWindowsItHeld(t *testing.T) {
 		c.Lose("r1", c.window(2, 1, 2, 3))
 		c.Deliver("r1", c.window(3, 2, 3))
 		c.Deliver("r1", c.window(4, 4))
-		c.expect("1 1? l 1? 1")
+		c.expect("1 1? 2? 1? 1")
 	})
 }
 
@@ -288,10 +288,10 @@ func TestAResendToARebuiltOrRestoredRegionCountsOnce(t *testing.T) {
 }
 
 func TestARestoredOrRebuiltCenterShowsWhatItMissed(t *testing.T) {
-	for want, had := range map[string]int{"l l 1?": 0, "2? l 1?": 1} {
+	for want, had := range map[string]int{"1? l 1?": 0, "2? l 1?": 1} {
 		t.Run(want, func(t *testing.T) {
 			run(t, ledger.Config{}, func(_ *testing.T, c center) {
-				parcels := c.chain(0, "a", c.window(0, 0), c.window(1, 1), c.window(2, 0, 1, 2))
+				parcels := c.chain(0, "a", c.window(0, 0), c.window(1, 1), c.window(2, 0, 2))
 				c.send(parcels[:had]...)
 				c.send(parcels[2])
 				c.expect(want)

@@ -18,7 +18,7 @@ import (
 	"tracefold/internal/model"
 )
 
-var format = codec.Format{Name: "ledger record", Magic: "TFLG", Version: 3, Oldest: 1}
+var format = codec.Format{Name: "ledger record", Magic: "TFLG", Version: 4, Oldest: 1}
 
 // A key is ledger/region/<region>/<kind>/<name>.
 const (
@@ -219,6 +219,8 @@ type Rollup struct {
 	Sums    File
 	// Profiles means that it has the models' profiles in place of their sums. It expires with the models.
 	Profiles bool `json:",omitempty"`
+	// WithLost means that it has the spans of windows whose own model is lost. Releases up to 732badbd left those out.
+	WithLost bool `json:",omitempty"`
 }
 
 func (u *Rollup) end() time.Time { return u.Start.Add(u.Length) }

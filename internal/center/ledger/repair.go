@@ -140,7 +140,8 @@ func (r *Region) lose(c *change, rec *Record) Record {
 	r.dropRollups(c, rec, func(*Rollup) bool { return true })
 	c.put(kindNotes, "lost-"+rec.Hash, notes{reachNote(lostModel, rec, rec.Oldest, rec.Newest)})
 	return Record{
-		name: rec.name, Start: rec.Start, End: rec.End, Length: rec.Length, Epoch: rec.Epoch, Hash: rec.Hash, Joins: rec.Joins, Ahead: rec.Ahead, Orphans: rec.Orphans,
+		name: rec.name, Start: rec.Start, End: rec.End, Length: rec.Length, Epoch: rec.Epoch, Hash: rec.Hash, AppliedAt: rec.AppliedAt,
+		Joins: rec.Joins, Ahead: rec.Ahead, Orphans: rec.Orphans,
 		Lost: "the center lost every copy of its model and of its sums",
 	}
 }

@@ -57,7 +57,7 @@ func (r *Region) dueRollup(profiles bool) *Rollup {
 			for share := range r.shares(rec, Ceil(from, length), Floor(to, length)) {
 				if start := Floor(share.Window, length); !start.Equal(last) {
 					last = start
-					if old := r.rollups[rollupID{start.UnixNano(), length, profiles}]; old == nil || !rec.Start.Before(old.Through) {
+					if old := r.rollups[rollupID{start.UnixNano(), length, profiles}]; old == nil || r.outdated(old) || !rec.Start.Before(old.Through) {
 						counts[start.UnixNano()]++
 					}
 				}
@@ -65,15 +65,21 @@ func (r *Region) dueRollup(profiles bool) *Rollup {
 		}
 		for _, start := range slices.Backward(slices.Sorted(maps.Keys(counts))) {
 			need := 2
-			if old := r.rollups[rollupID{start, length, profiles}]; old != nil {
+			if old := r.rollups[rollupID{start, length, profiles}]; old != nil && !r.outdated(old) {
 				need = max(8, int(r.Next.Sub(old.end())/r.Length/4))
 			}
 			if counts[start] >= need {
-				return &Rollup{Start: time.Unix(0, start).UTC(), Length: length, Through: r.Next, Profiles: profiles}
+				return &Rollup{Start: time.Unix(0, start).UTC(), Length: length, Through: r.Next, Profiles: profiles, WithLost: true}
 			}
 		}
 	}
 	return nil
+}
+
+// outdated reports whether a roll-up no longer agrees with the windows that it was made of. Queries then do without it.
+func (r *Region) outdated(u *Rollup) bool {
+	i := firstAfter(r.modelless, u.Start)
+	return !u.WithLost && i < len(r.modelless) && r.modelless[i].Start.Before(u.end())
 }
 
 // buildRollup makes u from the pieces that a query would read, and swaps it in.

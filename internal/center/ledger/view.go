@@ -31,7 +31,8 @@ type Region struct {
 	Records   []*Record // by Start; they cover the windows that have not expired
 	Conflicts []*Record // by Start; models that were kept but not applied
 
-	lost                []*Record // the Records that are lost
+	lost                []*Record // the runs of windows that have no model, and no spans from other models
+	modelless           []*Record // the windows that have no model, but spans from other models
 	unchecked           []*Record // the Records that have Forgotten
 	withheld            []*Record // the Records that are Withheld
 	rollups             map[rollupID]*Rollup
@@ -183,11 +184,9 @@ func (d *draft) finish() {
 		return
 	}
 	d.Records = merged(d.Records, d.windows)
-	d.lost, d.unchecked, d.withheld = nil, nil, nil
+	d.splitLost()
+	d.unchecked, d.withheld = nil, nil
 	for _, rec := range d.Records {
-		if rec.Lost != "" {
-			d.lost = append(d.lost, rec)
-		}
 		if rec.Withheld {
 			d.withheld = append(d.withheld, rec)
 		}

@@ -162,7 +162,7 @@ func (r *Region) window(start, next time.Time) Window {
 			w.End = clock.Earlier(w.End, r.Horizon.Sums)
 		}
 	case rec.Lost != "":
-		w.State, w.End, w.Reason, w.Epoch = Lost, clock.Earlier(start.Add(rec.Length), rec.End), rec.Lost, rec.Epoch
+		r.lostWindow(&w, rec)
 	default:
 		w.State, w.Start, w.End, w.Epoch = Applied, rec.Start, rec.End, rec.Epoch
 		w.ModelBytes, w.AppliedAt, w.BadClocks = rec.LinkBytes, &rec.AppliedAt, rec.BadClocks
@@ -228,6 +228,7 @@ func (r *Region) Incomplete(from, to time.Time) []Range {
 			}
 		}
 	}
+	r.markModelless(mark)
 	if r.Unread != nil && !r.Unread.IsZero() { // it may hold late spans
 		mark(r.Unread.Add(-span.MaxLate), r.Next, unreadReason)
 	}
