@@ -24,6 +24,7 @@ func Mount(mux *http.ServeMux, e *query.Engine) {
 		"regions":    JSON(s.regions).Only(),
 		"windows":    JSON(s.windows).Only(),
 		"operations": JSON(s.operations).Only("operation", "kind", "where", "by"),
+		"timeline":   JSON(s.timeline).Only("kind"),
 		"dimensions": JSON(s.dimensions).Only(),
 		"edges":      JSON(s.edges).Only("callers", "peers", "where", "by"),
 		"profile":    Handler(s.profile).Only("type", "version"),
@@ -149,6 +150,10 @@ func (s server) regions(r *http.Request, _ query.Filter) (any, error) {
 func (s server) windows(r *http.Request, f query.Filter) (any, error) {
 	windows, err := s.Windows(r.Context(), f)
 	return map[string]any{"windows": windows}, err
+}
+
+func (s server) timeline(r *http.Request, f query.Filter) (any, error) {
+	return s.Timeline(r.Context(), f)
 }
 
 func boolParam(r *http.Request, name string) (bool, error) {

@@ -66,7 +66,7 @@ func (l *Ledger) redate(ctx context.Context, c *change, rec Record, start time.T
 	if err != nil {
 		return nil, err
 	}
-	sumsFormat := codec.Format{Magic: "TFSM", Version: 5}
+	sumsFormat := codec.Format{Magic: "TFSM", Version: codec.VersionOf(data)}
 	index, err := sumsFormat.Unwrap(data[:rec.Sums.IndexBytes])
 	if err != nil {
 		return nil, err

@@ -36,7 +36,7 @@ func Begin(m *model.Model, region string, start time.Time, known *Known) (finish
 	var open, callees, callers []byte
 	err = background.All(func() (err error) { guide, err = tally.Guide(); return err }, func() error {
 		open, callees, callers = w.addTally(tally, oldPeers, region, known)
-		return nil
+		return w.addTimelines(m, tally.Services)
 	})
 	var marks Marks
 	if !m.NamesLostKeys() {

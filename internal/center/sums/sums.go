@@ -17,7 +17,7 @@ import (
 	"tracefold/internal/span"
 )
 
-var format = codec.Format{Name: "sums file", Magic: "TFSM", Version: 5, Oldest: 3}
+var format = codec.Format{Name: "sums file", Magic: "TFSM", Version: 6, Oldest: 3}
 
 // Table is one kind of row. Every table is indexed by service.
 type Table int
@@ -33,6 +33,8 @@ const (
 	Profiles                // only in a roll-up of profiles, and not for Scan
 	Rows                    // the operation, with all its dimensions
 	Answerers               // a service that has answered this one at the peer in its dimensions, or a topic that it consumes; its count only says whether it stands
+	Timeline                // counts by tick, for Row.Intervals; the Kind is that of Key.Brief. Only a model's own sums have it
+	Suspects                // an attribute's key, with in its dimensions a value whose spans fail
 	tables
 )
 
@@ -262,6 +264,7 @@ type Index struct {
 
 	old      bool      // of version 3, which has no dimensions
 	earlier  bool      // of version 3 or 4
+	stored   Table     // the first table that its version lacks
 	base     time.Time // rows' windows are relative to it
 	names    string    // the services, sorted and joined
 	nameEnds []uint32
@@ -276,11 +279,8 @@ func ReadIndex(b []byte) (*Index, error) {
 	}
 	in := codec.NewReader(body)
 	x := &Index{base: time.UnixMilli(in.Varint()).UTC(), old: codec.VersionOf(b) == 3, earlier: codec.VersionOf(b) < 5}
-	stored := Rows
+	x.stored = [...]Table{3: Rows, 4: Answerers, 5: Timeline, 6: tables}[codec.VersionOf(b)]
 	if !x.old {
-		if stored = tables; codec.VersionOf(b) == 4 {
-			stored = Answerers
-		}
 		for range in.Count() {
 			x.Dimensions = append(x.Dimensions, string(in.Bytes()))
 		}
@@ -292,7 +292,7 @@ func ReadIndex(b []byte) (*Index, error) {
 		x.nameEnds[i] = uint32(len(names))
 	}
 	x.names = string(names)
-	x.offsets = append(make([]uint32, 0, int(stored)*len(x.nameEnds)+1), uint32(len(b)))
+	x.offsets = append(make([]uint32, 0, int(x.stored)*len(x.nameEnds)+1), uint32(len(b)))
 	for offset := uint64(len(b)); len(x.offsets) < cap(x.offsets) && in.Err() == nil; {
 		size := in.Uvarint()
 		if offset += size; max(size, offset) > math.MaxUint32 {
@@ -338,8 +338,12 @@ func (x *Index) Find(service string) (int, bool) {
 // Offset returns where the block of service i in a table starts. It ends where
 // that of service i+1 starts, so i may be Len.
 func (x *Index) Offset(t Table, i int) int64 {
-	if x.old && t == Rows {
+	switch {
+	case t < x.stored:
+	case t == Rows:
 		t = Operations
+	case t == Timeline:
+		t = Brief
 	}
 	return int64(x.offsets[min(int(t)*x.Len()+i, len(x.offsets)-1)]) // an older file lacks the last tables
 }

@@ -60,7 +60,7 @@ func (w *writer) add(t Table, service string, window time.Time, k Key, v *Value)
 // blockOf returns a table's rows as they are stored.
 func blockOf(t Table, rows []byte) []byte {
 	switch {
-	case len(rows) > compressFrom && (t == Operations || t == Rows || t == Calls || t == Callers || t == Answerers):
+	case len(rows) > compressFrom && (t == Operations || t == Rows || t == Calls || t == Callers || t == Answerers || t == Timeline):
 		return compressor.EncodeAll(rows, append(make([]byte, 0, len(rows)*2/3), blockZstd))
 	case len(rows) > 0:
 		return slices.Concat([]byte{blockPlain}, rows)
