@@ -69,6 +69,7 @@ func Write(dir string, nodes []config.Node) (err error) {
 		if err := errors.Join(s.copyToken(token, home, n.TokenFile), s.copyToken("monitor.token", home, n.MonitorTokenFile)); err != nil {
 			return err
 		}
+		n.TLS.Serve = n.TLS.Serve || !config.Loopback(n.HTTP) // as loading makes it, so that the file says what the node does
 		if err := n.Save(filepath.Join(home, ConfigFile)); err != nil {
 			return err
 		}

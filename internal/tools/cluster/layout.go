@@ -90,7 +90,6 @@ func group(template config.Node, prefix string, hosts []Host) (nodes []config.No
 		}
 		if !config.Loopback(n.HTTP) {
 			n.TokenFile, n.MonitorTokenFile = "token", "monitor.token"
-			n.TLS.Serve = true // as loading would make it, so that the file says what the node does
 		}
 		nodes = append(nodes, n)
 	}
