@@ -101,7 +101,12 @@ func (e *Edge) Encode(b *record.Batch) error { return e.encoder.Encode(b) }
 
 // Append returns nil once the batch is durable. Any error is worth a retry.
 func (e *Edge) Append(ctx context.Context, t *intake.Ticket, b *record.Batch) error {
-	snap, refusal := e.view.Current(), t.Refusal
+	snap, came := e.view.Current(), cmp.Or(t.Admitted, time.Now())
+	counted, refusal := e.digests.counted(ctx, snap, b)
+	if counted && !e.pauses.stale(came) {
+		return nil
+	}
+	refusal = cmp.Or(t.Refusal, refusal)
 	if refusal == nil {
 		refusal = e.admission.backfill.admit(b, time.Unix(0, snap.Now()), e.schedule.Window, e.env.Cluster.Size())
 	}
@@ -114,7 +119,7 @@ func (e *Edge) Append(ctx context.Context, t *intake.Ticket, b *record.Batch) er
 	}
 	defer prometheus.NewTimer(appendSeconds).ObserveDuration()
 	service := b.Service()
-	return e.store(ctx, cmp.Or(t.Admitted, time.Now()), b, func(size int) { e.admission.quota.settle(t, service, size) })
+	return e.store(ctx, came, b, func(size int) { e.admission.quota.settle(t, service, size) })
 }
 
 // store takes a batch that came at some time. It tells framed the batch's size, before it waits for the disks.
@@ -161,9 +166,10 @@ func (e *Edge) probe(ctx context.Context) {
 
 func (e *Edge) diskUsed() int64 { return e.segments.Bytes() + e.env.Store.Bytes() }
 
-// diskShort reports whether a third of the node's budget is used, beyond its share of the old fingerprints and of the keys' own room.
+// diskShort reports whether a third of the node's budget is used, beyond its share of the old fingerprints, of the digests and of the keys' own room.
 func (e *Edge) diskShort() bool {
-	apart := e.view.Current().OldBytes() + min(e.spool.ReserveBytes(), e.reserveRoom())
+	snap := e.view.Current()
+	apart := snap.OldBytes() + snap.DigestBytes() + min(e.spool.ReserveBytes(), e.reserveRoom())
 	return store.Capacity(e.diskUsed()-e.budget.data/3, e.env.Cluster.Size()) > apart
 }
 

@@ -13,6 +13,7 @@ const (
 	spoolShare   = 15
 	keysShare    = 15
 	recallShare  = 10
+	digestShare  = 5  // which the digests of requests keep however full the disk is; they may take more while there is room
 	reserveShare = 10 // for etcd, and for committing what is already acknowledged
 )
 
@@ -20,6 +21,7 @@ const (
 type budget struct {
 	spool   int64 // this node's copies
 	keys    int64 // likewise, of the spool's reserves
+	digests int64 // likewise, of requests' digests
 	recall  int64
 	data    int64 // segments, fingerprints, spool and keys together; intake pushes back past it
 	reserve int64 // intake also pushes back when the disk has less free
@@ -39,6 +41,7 @@ func newBudget(cfg config.Node) budget {
 	return budget{
 		spool:   disk / 100 * spoolShare,
 		keys:    disk / 100 * keysShare,
+		digests: disk / 100 * digestShare,
 		recall:  min(disk/100*recallShare, cmp.Or(int64(cfg.RecallBytes), disk)),
 		data:    disk / 100 * (100 - recallShare - reserveShare),
 		reserve: min(disk/100*reserveShare, 2<<30),

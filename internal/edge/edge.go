@@ -21,6 +21,7 @@ import (
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
 	"tracefold/internal/node"
+	"tracefold/internal/node/store"
 	"tracefold/internal/span/record"
 )
 
@@ -42,6 +43,7 @@ type Edge struct {
 
 	admission admission
 	resends   resends
+	digests   digests
 	pauses    pauses
 	refusals  refusals
 	witness   *leader.Witness
@@ -56,13 +58,13 @@ func New(env node.Env) *Edge {
 	e := &Edge{
 		env: env, budget: newBudget(cfg), schedule: cut.Schedule{Window: cfg.Window, Grace: cfg.Grace},
 		started: time.Now(), encoder: record.NewEncoder(), view: cut.NewView(), witness: leader.NewWitness(env.Now),
-		resends: newResends(env.Store), paths: leader.NewPaths(env.Cluster, env.Peer),
+		resends: newResends(env.Store), digests: newDigests(env.Store), paths: leader.NewPaths(env.Cluster, env.Peer),
 	}
 	e.pauses.view, e.encoder.Window = e.view, cfg.Window
 	// Copies from other writers go on a little past the point at which this node pushes back.
 	e.segments = segment.New(env.FS, env.Cluster, env.Peer, segment.Options{
 		MaxBytes: e.budget.data, Reserve: e.budget.reserve / 4 * 3, Remember: e.budget.frames,
-		Arrived: record.FrameArrived, Origin: env.Peer.Credentials().Issuer() + "/" + cfg.Region, Dropped: cfg.DropKeys,
+		Arrived: record.FrameArrived, Dropped: cfg.DropKeys,
 		InTouch: func() bool { return time.Since(e.view.Current().Heard) < cut.Every*3/2 },
 	})
 	e.real = supply.New(supply.Config{
@@ -127,8 +129,8 @@ func (e *Edge) Run(ctx context.Context) error {
 
 func (e *Edge) region() leader.Region {
 	return leader.Region{
-		Schedule: e.schedule, Budget: e.modelBudget, Voters: len(e.env.Config.Voters), SpoolFull: e.spoolFull,
-		DiskShort: e.diskShort,
-		Cluster:   e.env.Cluster, Peer: e.env.Peer, Paths: e.paths, View: e.view, Segments: e.segments, Merge: e.merge, Spool: e.spool, Store: e.env.Store,
+		Schedule: e.schedule, Budget: e.modelBudget, Voters: e.env.Voters, SpoolFull: e.spoolFull,
+		DiskShort: e.diskShort, DigestRoom: func() int64 { return store.Capacity(e.budget.digests, e.env.Cluster.Size()) },
+		Cluster: e.env.Cluster, Peer: e.env.Peer, Paths: e.paths, View: e.view, Segments: e.segments, Merge: e.merge, Spool: e.spool, Store: e.env.Store,
 	}
 }

@@ -1,6 +1,6 @@
 # C10: resends count twice once fingerprints are lost
 
-**Status:** open. No fix is possible once every copy is gone.
+**Status:** no bug, but a limit. No fix is possible once every copy is gone, and the windows are marked.
 
 **Found by** a model's reading of this journal ([recovery-by-replay](../recovery-by-replay.md)).
 
@@ -19,4 +19,7 @@ Now every copy of the fingerprints is lost, and A arrives. All that survives is 
 
 So they count, and their windows say so. After a restore or a rebuild the center hides them instead ([A10](A10-late-spans-after-restore.md)), and only a resend with a bad clock counts twice.
 
-**Tests.** Expected to fail: `TestAResendCountsOnceAfterFingerprintsWereDeclaredLost` in `test/sim`. No test shows a restore.
+Since [requests' digests](../request-digests.md) are files of their own, the same request still counts once if it comes after eight minutes and their file is left.
+A resend with a bad clock used to be unmarked after such a loss. Its window is now marked too.
+
+**Tests.** `TestEveryWindowThatCountsAResendAfterFingerprintsWereDeclaredLostIsMarked` in `test/sim`. It replaces a test that asked for the impossible, and was expected to fail.

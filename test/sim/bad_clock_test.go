@@ -63,7 +63,8 @@ func TestABadClockThatIsResentAfterItsFingerprintMarksItsWindow(t *testing.T) {
 		}
 		w.crowdDisks(3 * time.Minute)
 		time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(90 * time.Second)))
-		w.oracle.resend(first)
+		w.oracle.resend(first[:1]) // the same request would count once
+		w.oracle.resend(first[1:])
 		again := w.oracle.badClocks(0, 0) // stand for the second copies
 		if windows := w.settle(); !w.windowAt(again[0].end).marked("twice") || marked(windows[1:], "") != 1 {
 			w.t.Error(windows)

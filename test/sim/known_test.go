@@ -79,9 +79,9 @@ func TestAResendPastTheHorizonCountsOnce(t *testing.T) {
 	})
 }
 
-func TestAResendCountsOnceAfterFingerprintsWereDeclaredLost(t *testing.T) {
+func TestEveryWindowThatCountsAResendAfterFingerprintsWereDeclaredLostIsMarked(t *testing.T) {
 	t.Parallel()
-	testenv.KnownBug(t, "C10")
+	testenv.Long(t)
 	simulateNow(t, 12, 6, minuteWindows, func(w *world) {
 		w.oracle.lossy = true
 		w.takeAwayEveryFingerprint()
@@ -89,7 +89,7 @@ func TestAResendCountsOnceAfterFingerprintsWereDeclaredLost(t *testing.T) {
 		w.must(err)
 		time.Sleep(4 * time.Minute)
 		for _, win := range w.windowsNow() {
-			if _, sent := w.oracle.tally(win.Start, anySpan); win.Spans > sent {
+			if _, sent := w.oracle.tally(win.Start, anySpan); win.Spans > sent && !win.marked("twice") {
 				w.t.Errorf("%d spans were sent for %+v", sent, win)
 			}
 		}

@@ -129,7 +129,7 @@ func TestAResendWhoseFingerprintIsGoneMarksItsWindow(t *testing.T) {
 		w.oracle.add(s)
 		time.Sleep(spool.Horizon + 5*time.Minute)
 		w.crowdDisks(3 * time.Minute)
-		w.oracle.resend([]*sentSpan{s})
+		w.oracle.resend(append(w.oracle.newSpans(1), s)) // the same request would count once
 		if windows := w.settle(); !w.windowAt(s.end).marked("twice") || marked(windows[1:], "") != 1 {
 			w.t.Error(windows)
 		}

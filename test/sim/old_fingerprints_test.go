@@ -76,7 +76,6 @@ func TestOldFingerprintsGiveWayToNewData(t *testing.T) {
 
 func TestAResendCountsOnceAfterItsFingerprintHadToGo(t *testing.T) {
 	t.Parallel()
-	testenv.KnownBug(t, "C8")
 	quietly(t, 73, func(w *world) {
 		s := spanAt(1, time.Now())
 		w.oracle.add(s)

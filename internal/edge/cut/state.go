@@ -23,6 +23,8 @@ type State struct {
 	Sealed uint64 `json:"sealed,omitempty"`
 	// Forgotten is the time before which the fingerprints of some spans are gone.
 	Forgotten int64 `json:"forgotten,omitempty"`
+	// ForgottenFrom is a time before all of those.
+	ForgottenFrom int64 `json:"forgotten_from,omitempty"`
 	// ForgottenClocks is likewise for data with bad clocks.
 	ForgottenClocks []Reading `json:"forgotten_clocks,omitempty"`
 	// Base is how much of each segment lies in the cuts before Replay.
@@ -58,7 +60,7 @@ type Skip struct {
 	Since int64 `json:"since"` // the earliest that those bytes can have been acknowledged
 }
 
-var format = codec.Format{Name: "region record", Magic: "TFRR", Version: 3, Oldest: 1}
+var format = codec.Format{Name: "region record", Magic: "TFRR", Version: 4, Oldest: 1}
 
 const (
 	prefix            = "region/"

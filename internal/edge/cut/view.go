@@ -20,6 +20,7 @@ type Snapshot struct {
 	StateRev     int64
 	Cuts         []*Cut          // consecutive, from State.Replay
 	Fingerprints []*Fingerprints // oldest first
+	Digests      []*Digests      // likewise
 	Checkpoints  []*Checkpoint
 	// Heard is when this node saw the last cut being made. It is zero if the cut
 	// was already there when the node began to follow.
@@ -155,7 +156,7 @@ func (v *View) Follow(ctx context.Context, kv coord.KV) error {
 		if !all {
 			next.State, next.StateRev = old.State, old.StateRev
 			next.Cuts, next.Fingerprints = slices.Clone(old.Cuts), slices.Clone(old.Fingerprints)
-			next.Checkpoints = slices.Clone(old.Checkpoints)
+			next.Digests, next.Checkpoints = slices.Clone(old.Digests), slices.Clone(old.Checkpoints)
 		}
 		if failure = cmp.Or(failure, next.apply(changed)); failure != nil {
 			stop()
@@ -181,6 +182,8 @@ func (s *Snapshot) apply(changed []coord.Entry) error {
 			s.Cuts, err = update(s.Cuts, e)
 		case strings.HasPrefix(e.Key, fingerprintPrefix):
 			s.Fingerprints, err = update(s.Fingerprints, e)
+		case strings.HasPrefix(e.Key, digestPrefix):
+			s.Digests, err = update(s.Digests, e)
 		case strings.HasPrefix(e.Key, checkpointPrefix):
 			s.Checkpoints, err = update(s.Checkpoints, e)
 		}

@@ -12,19 +12,16 @@ import (
 	"tracefold/internal/span"
 )
 
-// Fingerprints that are past the duplicate horizon go when the disks need the room, or at one of these bounds.
-const (
-	// longestMemory is twice the time for which a span is taken as late.
-	longestMemory = 2 * span.MaxLate
-	// mostFiles is in a whole region. Each has about 600 bytes in etcd, and in every node's memory.
-	mostFiles = 32 << 10
-)
+// Fingerprints that are past the duplicate horizon go when the disks need the room, after cut.LongestMemory, or when
+// the region has mostFiles of them. Each file has about 600 bytes in etcd, and in every node's memory.
+const mostFiles = 32 << 10
 
 // markForgotten tells the center which of the model's spans could not be checked for duplicates.
 func (c *commit) markForgotten() {
 	// A narrow file stops answering when it gets old, even if it is kept.
 	mute := slices.DeleteFunc(slices.Clone(c.snap.Fingerprints), func(f *cut.Fingerprints) bool { return !f.Narrow() || !f.Old(c.seal) })
 	for _, f := range append(mute, c.forget...) {
+		c.state.ForgottenFrom = min(cmp.Or(c.state.ForgottenGood().From, f.Window), f.Window-int64(f.Reach+span.MaxLate))
 		c.state.Forgotten = max(c.state.Forgotten, c.schedule.End(f.Newest))
 		c.state.ForgottenClocks = cut.JoinReadings(f.BadClocks, c.state.ForgottenClocks)
 	}
@@ -43,13 +40,15 @@ func (c *commit) markForgotten() {
 	}
 }
 
-// markBadClocks marks the windows in which a bad clock has repeated a forgotten time.
+// markBadClocks marks the windows in which a bad clock may hide a resend: it has repeated a forgotten time, or one that could not be checked.
 func (c *commit) markBadClocks() {
-	c.state.ForgottenClocks = slices.DeleteFunc(slices.Clone(c.state.ForgottenClocks), func(r cut.Reading) bool { return r.Arrived.To < c.window-int64(span.MaxLate) })
 	for _, result := range c.results {
 		c.added.BadClocks = cut.JoinReadings(c.added.BadClocks, result.BadClocks)
+		if p := result.Repeated; p != nil {
+			c.note(p.From, p.To+1, spool.Unchecked)
+		}
 		for _, r := range result.BadClocks {
-			if slices.ContainsFunc(c.state.ForgottenClocks, r.Repeats) {
+			if _, unchecked := result.Unchecked.Last(r.Ends.From, r.Ends.To); unchecked || result.Blind {
 				c.note(r.Arrived.From, r.Arrived.To+1, spool.Unchecked)
 			}
 		}
@@ -99,7 +98,7 @@ func (c *commit) surplus() (surplus []*cut.Fingerprints) {
 		files += len(f.Files)
 	}
 	for _, f := range c.expired() {
-		if bytes > 0 || files > 0 || f.Narrow() || c.replay[0].Accepting-f.Accepting > longestMemory {
+		if bytes > 0 || files > 0 || f.Narrow() || c.replay[0].Accepting-f.Accepting > cut.LongestMemory {
 			surplus, bytes, files = append(surplus, f), bytes-f.Bytes(), files-len(f.Files)
 		}
 	}

@@ -32,11 +32,14 @@ type Region struct {
 	Schedule cut.Schedule
 	// Budget returns the bytes that the next window's model may take.
 	Budget func() model.Budget
-	Voters int
+	// Voters returns how many the region has now.
+	Voters func() int
 	// SpoolFull says why the spool has no room for more data, or returns "".
 	SpoolFull func() string
 	// DiskShort reports whether segments should go as soon as they can.
 	DiskShort func() bool
+	// DigestRoom returns the bytes, counted once, that the digests of requests may keep however full the disks are.
+	DigestRoom func() int64
 
 	Cluster  *coord.Cluster
 	Peer     *peer.Node
@@ -131,7 +134,7 @@ var (
 )
 
 func (l *leader) observe(ctx context.Context) observation {
-	obs := observation{at: time.Now(), schedule: l.Schedule, voters: l.Voters}
+	obs := observation{at: time.Now(), schedule: l.Schedule, voters: l.Voters()}
 	if obs.snap, obs.err = l.View.Await(ctx, func(*cut.Snapshot) bool { return true }); obs.err != nil {
 		return obs
 	}

@@ -135,7 +135,7 @@ func (l *leader) commitWindow(ctx context.Context, snap *cut.Snapshot, merges *m
 	return ctx.Err()
 }
 
-// stageWindow stages a model in the spool, and returns its commit with the operations that name it there.
+// stageWindow stages a model in the spool and its requests' digests in the store, and returns its commit with the operations that name them.
 func (l *leader) stageWindow(ctx context.Context, snap *cut.Snapshot, w spool.Window, results []shard.Result) (*commit, []coord.Op, error) {
 	unproven, err := coord.Unproven(ctx, l.Cluster)
 	if err != nil {
@@ -150,8 +150,12 @@ func (l *leader) stageWindow(ctx context.Context, snap *cut.Snapshot, w spool.Wi
 		slog.Info("Moving partitions to even out the load", "tenures", len(c.state.Tenures), "before", len(snap.State.Tenures))
 	}
 	w.Start, w.Marks, w.Dropped = time.Unix(0, c.window).UTC(), c.marks, droppedAtIntake(snap)
+	var staging errgroup.Group
+	var digests []coord.Op
+	staging.Go(func() (err error) { digests, err = l.stageDigests(ctx, c); return err })
 	ops, err := l.Spool.Stage(ctx, w)
-	return c, ops, shard.BlameAside(err, results...)
+	err = cmp.Or(err, staging.Wait())
+	return c, slices.Concat(ops, digests, c.forgetDigests(l.DigestRoom())), shard.BlameAside(err, results...)
 }
 
 // awaitChange returns once the region's State is no longer that of snap, or ctx ends.

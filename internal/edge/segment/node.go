@@ -29,7 +29,6 @@ type Options struct {
 	MaxBytes  int64         // the node takes no appends while its copies fill this much: no limit
 	Reserve   int64         // nor while its disk has less than this free: none
 	Remember  int64         // the most bytes of new frames that are read from memory: 64 MiB
-	Origin    string        // unused
 	Dropped   []string      // the attribute keys that no frame from this node has had since intake
 	// InTouch reports whether the node has just heard from its region in some other way: never.
 	InTouch func() bool

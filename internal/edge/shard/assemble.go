@@ -61,9 +61,9 @@ type assembler struct {
 	profiles     []heldProfile
 	profileBytes int
 
-	badClocks cut.Readings // of what the open window counts at its arrival
-	aside     aside        // what the index could not judge
+	aside aside // what the index could not judge
 
+	remembrance
 	passing
 	arrived, duplicates int // spans, since the worker last took these counts
 }
@@ -120,6 +120,7 @@ func (a *assembler) begin(c *cut.Cut) {
 
 // read adds all that a slice holds.
 func (a *assembler) read(d *record.Decoder, slice []byte) error {
+	d.OnDigest = a.addDigest
 	return a.decode(d, slice, a.addProfile)
 }
 
@@ -174,9 +175,9 @@ func (a *assembler) addProfile(p heldProfile) {
 func (a *assembler) passProfile(p heldProfile) {
 	switch a.judge(p) {
 	case dedup.New:
-		if p.end != p.sent {
+		if bad := p.end != p.sent; bad || a.forgotten.WasEarly(p.sent) {
 			service, _ := stacks.ServiceOf(p.body) // the sink reports a failure
-			a.noteBadClock(xxh3.HashString(service), p.sent, p.end)
+			a.noteClock(xxh3.HashString(service), p.sent, p.end, bad)
 		}
 		a.out.profile(p.body, p.end)
 	case dedup.Unknown:
@@ -188,13 +189,6 @@ func (a *assembler) passProfile(p heldProfile) {
 		a.setAside(p.stretch, p.since, p.arrived).AddProfile(record.Profile{Service: service, Identity: p.identity, End: p.sent, Body: slices.Clone(p.body)})
 	case dedup.Duplicate:
 	}
-}
-
-func (a *assembler) noteBadClock(clock uint64, end, arrived int64) {
-	if a.badClocks == nil {
-		a.badClocks = cut.Readings{}
-	}
-	a.badClocks.Add(cut.Reading{Clock: clock, Ends: cut.Period{From: end, To: end}, Arrived: cut.Period{From: arrived, To: arrived}})
 }
 
 func (a *assembler) setAside(from *Skip, since, arrived int64) *record.Loose {

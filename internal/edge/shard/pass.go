@@ -140,8 +140,10 @@ func (a *assembler) settle(t *span.Trace, first int64, runs []unpackedRun) {
 			switch s := &spans[i]; verdicts[i] {
 			case dedup.New:
 				if s.MendStart(); r.source.badClock(s.End) {
-					a.noteBadClock(a.batch.Resource(a.batch.Variables[s.First].Value()).Hash, s.End, r.source.now)
+					a.noteClock(a.clockOf(s), s.End, r.source.now, true)
 					s.Start, s.End, s.Flags = r.source.now-s.Duration(), r.source.now, s.Flags|span.BadClock
+				} else if a.forgotten.WasEarly(s.End) {
+					a.noteClock(a.clockOf(s), s.End, s.End, false)
 				}
 			case dedup.Duplicate:
 				a.duplicates++
@@ -154,6 +156,11 @@ func (a *assembler) settle(t *span.Trace, first int64, runs []unpackedRun) {
 	if a.inherited(first, spans[t.From:t.To], verdicts[t.From:t.To]) {
 		a.out.doubt(t.ID)
 	}
+}
+
+// clockOf names a span's clock by its resource.
+func (a *assembler) clockOf(s *span.Skeleton) uint64 {
+	return a.batch.Resource(a.batch.Variables[s.First].Value()).Hash
 }
 
 // inherited reports whether an earlier tenure may have counted part of a trace, whose parents this one then lacks.

@@ -100,6 +100,8 @@ type Result struct {
 	Blind        bool          `json:"blind"`        // duplicates may have been counted
 	Unchecked    dedup.Ticks   `json:"unchecked"`    // likewise, among what ends at these times
 	BadClocks    []cut.Reading `json:"bad_clocks"`
+	Digests      dedup.Digests `json:"digests,omitempty"`  // of the requests that it read
+	Repeated     *cut.Period   `json:"repeated,omitempty"` // when data counts that a bad clock may hide as a resend; it includes its end
 	Skipped      []Skip        `json:"skipped"`
 	Unreadable   int           `json:"unreadable"` // acknowledged profiles that are in no model
 

@@ -232,6 +232,7 @@ func (w *worker) loadFiles(snap *cut.Snapshot) {
 		}
 	}
 	w.assembler.index.SetFiles(snap.State.Next, files)
+	w.assembler.forgotten = snap.State.ForgottenTimes()
 }
 
 func (w *worker) read(ctx context.Context, act action) {
@@ -305,7 +306,7 @@ func (w *worker) seal() {
 	s := &sealed{window: a.window, fingerprints: a.index.Seal(a.window), result: w.fit.result}
 	s.fingerprints.MostProfiles = mostProfiles * w.tenure.Partitions.Len() / record.Partitions
 	s.result.Blind, s.result.Unchecked = s.fingerprints.Failure != nil, s.fingerprints.Unchecked
-	s.result.BadClocks, a.badClocks = a.badClocks.List(), nil
+	a.moveTo(&s.result, w.tenure.Share())
 	if w.noRoom {
 		s.result.Skipped, w.noRoom = append(s.result.Skipped, a.aside.leave()...), false
 	} else if file, arrivals := a.aside.take(); file != nil {

@@ -44,6 +44,7 @@ type Batch struct {
 	traces   []span.TraceID // most of them once
 	earliest uint64         // of the spans' ends
 	sampled  []sampled
+	digest   Digest
 	pieces   []piece // what Detach has set aside
 	kept     []bool  // whether it did so for each of traces
 	err      error   // the first thing that is wrong with the request
@@ -159,7 +160,9 @@ var (
 )
 
 // ProfileBatch returns a batch of profiles.
-func ProfileBatch(profiles ...Profile) *Batch { return &Batch{profiles: profiles} }
+func ProfileBatch(profiles ...Profile) *Batch {
+	return &Batch{profiles: profiles, digest: digestProfiles(profiles)}
+}
 
 // Spans returns the number of spans.
 func (b *Batch) Spans() int { return len(b.spans) }

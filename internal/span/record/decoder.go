@@ -18,6 +18,9 @@ var errBadRecord = fmt.Errorf("%w: a run is cut short", codec.ErrCorrupt)
 
 // Decoder reads the slices of one writer. It is not safe for concurrent use.
 type Decoder struct {
+	// OnDigest, if set, is given the digest of each request that is in the slice's partitions.
+	OnDigest func(Digest)
+
 	runs  []Run
 	have  Have
 	dicts []*Dict // the one used last comes last
@@ -65,7 +68,8 @@ func (d *Decoder) Runs(slice []byte, onRuns RunsFunc, onProfile ProfileFunc) err
 			return err
 		}
 		d.have, d.arrived = d.have.with(b.Frames), b.arrived
-		if err := errors.Join(d.eachRun(b.sections[ofSpans], dict, onRuns), eachProfile(b.sections[ofProfiles], onProfile)); err != nil {
+		err := errors.Join(d.eachRun(b.sections[ofSpans], dict, onRuns), eachProfile(b.sections[ofProfiles], onProfile), d.eachDigest(b.sections[ofDigests]))
+		if err != nil {
 			return err
 		}
 	}
@@ -99,13 +103,18 @@ func (d *Decoder) eachRun(sections [][]byte, dict *Dict, onRuns RunsFunc) error 
 }
 
 func eachProfile(sections [][]byte, onProfile ProfileFunc) error {
+	return eachBody(sections, func(key, body []byte) { onProfile(load(key[8:]), int64(load(body)), body[8:]) })
+}
+
+// eachBody passes on the key and the body of each item.
+func eachBody(sections [][]byte, fn func(key, body []byte)) error {
 	for _, data := range sections {
 		for len(data) > 0 {
 			rec, rest := nextItem(data)
 			if rec == nil {
 				return errBadItem
 			}
-			onProfile(load(data[8:]), int64(load(rec)), rec[8:])
+			fn(data[:keyBytes], rec)
 			data = rest
 		}
 	}

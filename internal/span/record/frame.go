@@ -10,7 +10,14 @@ import (
 	"tracefold/internal/base/reuse"
 )
 
-const frameVersion = 3
+const frameVersion = 4
+
+// The low bits of a frame's head say which items come before its runs.
+const (
+	hasProfiles = 1 << iota
+	hasDigest
+	arrivedShift = iota
+)
 
 // entries has the content of each entry of a dictionary. It only grows, so a copy stays valid.
 type entries struct {
@@ -61,7 +68,11 @@ func (e *Encoder) Append(dst []byte, b *Batch, fresh bool) []byte {
 			clear(bits)
 		}
 	}
-	dst = appendFrameHead(dst, b.Arrived, b.profiles, g.id, g.base, g.frame)
+	var digest *Digest
+	if d, ok := b.Digest(); ok {
+		digest = &d
+	}
+	dst = appendFrameHead(dst, b.Arrived, digest, b.profiles, g.id, g.base, g.frame)
 	dst = appendFrameTail(append(dst, b.runs...), len(dst), nil)
 	for kind, starts := range b.entries.starts {
 		g.frames[kind], g.defined[kind] = reuse.Extend(g.frames[kind], len(starts)+1), reuse.Extend(g.defined[kind], len(starts)/64+1)
@@ -107,8 +118,11 @@ func (g *generation) define(dst []byte, d *entries, kind entryKind, code uint32)
 }
 
 // appendFrameHead writes what comes before a frame's runs.
-func appendFrameHead(dst []byte, arrived int64, profiles []Profile, generation uint64, base, number uint32) []byte {
-	dst = binary.AppendUvarint(append(dst, frameVersion), uint64(arrived/int64(time.Second))<<1|uint64(min(len(profiles), 1)))
+func appendFrameHead(dst []byte, arrived int64, digest *Digest, profiles []Profile, generation uint64, base, number uint32) []byte {
+	head := uint64(arrived/int64(time.Second))<<arrivedShift | one(digest != nil)*hasDigest | one(len(profiles) > 0)*hasProfiles
+	if dst = binary.AppendUvarint(append(dst, frameVersion), head); digest != nil {
+		dst = digest.appendItem(dst)
+	}
 	if len(profiles) > 0 {
 		dst = appendProfiles(dst, profiles)
 	}

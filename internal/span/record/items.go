@@ -13,10 +13,11 @@ type itemKind uint8
 const (
 	ofSpans itemKind = iota
 	ofProfiles
+	ofDigests
 	itemKinds
 )
 
-// items is traces or profiles. Each is a key of 16 bytes, a length and a body.
+// items is traces, profiles or digests. Each is a key of 16 bytes, a length and a body.
 type items struct {
 	data  []byte
 	ends  [Partitions + 1]int // partition p is data[ends[p]:ends[p+1]]
@@ -58,7 +59,7 @@ var errBadItem = fmt.Errorf("%w: an item is cut short", codec.ErrCorrupt)
 
 // eachItem passes on each item with its partition.
 func eachItem(data []byte, kind itemKind, fn func(partition int, item []byte)) error {
-	hashed := [itemKinds]int{ofSpans: keyBytes, ofProfiles: 8}[kind] // a profile goes by its service alone
+	hashed := [itemKinds]int{ofSpans: keyBytes, ofProfiles: 8, ofDigests: keyBytes}[kind] // a profile goes by its service alone
 	for len(data) > 0 {
 		rec, rest := nextItem(data)
 		if rec == nil {

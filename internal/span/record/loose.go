@@ -83,7 +83,7 @@ func pairEntry(p *span.Pair) []byte {
 
 // Frame returns the frame, with a time like Batch.Arrived, and empties l.
 func (l *Loose) Frame(arrived int64) []byte {
-	head := appendFrameHead(nil, arrived, l.profiles, 0, 1, 1)
+	head := appendFrameHead(nil, arrived, nil, l.profiles, 0, 1, 1)
 	frame := appendFrameTail(append(head, l.runs...), len(head), l.definitions)
 	*l = Loose{}
 	return frame

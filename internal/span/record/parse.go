@@ -65,6 +65,7 @@ func (p *Parser) Traces(request []byte) (*Batch, error) {
 	}
 	w.linkTraces()
 	w.keepSamples()
+	w.digestSpans()
 	return w.Batch, nil
 }
 

@@ -11,7 +11,7 @@ import (
 	"tracefold/internal/base/codec"
 )
 
-var sliceFormat = codec.Format{Name: "record slice", Magic: "TFRS", Version: 3}
+var sliceFormat = codec.Format{Name: "record slice", Magic: "TFRS", Version: 4}
 
 // Range is some frames of one segment, sorted by partition. It is immutable.
 type Range struct{ stretches []*stretch }
@@ -32,8 +32,9 @@ func Split(frames iter.Seq2[[]byte, error]) (*Range, error) {
 	err := eachStretch(frames, nil,
 		func(s *stretch, kind itemKind, data []byte) error { return s.items[kind].add(data, kind) },
 		func(s *stretch) {
-			s.items[ofSpans].sort()
-			s.items[ofProfiles].sort()
+			for kind := range s.items {
+				s.items[kind].sort()
+			}
 			r.stretches = append(r.stretches, s)
 		})
 	return r, err
@@ -67,13 +68,13 @@ func eachStretch(frames iter.Seq2[[]byte, error], have Have, onItems func(*stret
 		if err != nil {
 			return err
 		}
-		arrived, profiles, plain, err := openFrame(frame)
+		arrived, items, plain, err := openFrame(frame)
 		if err != nil {
 			return err
 		}
 		in := codec.NewReader(plain)
 		generation, base, number := in.Uint64(), frameNumber(in), frameNumber(in)
-		spans := in.Take(int(in.Uint32()))
+		items[ofSpans] = in.Take(int(in.Uint32()))
 		if in.Err() != nil {
 			return in.Err()
 		}
@@ -85,7 +86,7 @@ func eachStretch(frames iter.Seq2[[]byte, error], have Have, onItems func(*stret
 		}
 		s.To++
 		err = s.addDefinitions(in.Take(in.Len()), have)
-		for kind, data := range [itemKinds][]byte{ofSpans: spans, ofProfiles: profiles} {
+		for kind, data := range items {
 			if err == nil && len(data) > 0 {
 				err = onItems(s, itemKind(kind), data)
 			}
@@ -106,24 +107,30 @@ func FrameArrived(frame []byte) int64 {
 	return arrived
 }
 
-// openFrame returns a frame's time of arrival, its profiles, and what follows them as today's version has it.
-func openFrame(frame []byte) (arrived int64, profiles, plain []byte, err error) {
+// openFrame returns a frame's time of arrival, its profiles and its digest, and what follows them as today's version has it.
+func openFrame(frame []byte) (arrived int64, items [itemKinds][]byte, plain []byte, err error) {
 	in := codec.NewReader(frame)
 	version := in.Byte()
 	if (version < 1 || version > frameVersion) && in.Err() == nil {
-		return 0, nil, nil, fmt.Errorf("%w: a frame has version %d and this build reads 1 to %d", codec.ErrVersion, version, frameVersion)
+		return 0, items, nil, fmt.Errorf("%w: a frame has version %d and this build reads 1 to %d", codec.ErrVersion, version, frameVersion)
 	}
-	head := uint64(1)
+	head := uint64(hasProfiles)
 	if version > 1 {
 		head = in.Uvarint()
 	}
-	if arrived = int64(head>>1) * int64(time.Second); head&1 != 0 {
-		profiles = in.Take(int(in.Uint32()))
+	if version < 4 { // which had no digest
+		head = head>>1<<arrivedShift | head&hasProfiles
+	}
+	if arrived = int64(head>>arrivedShift) * int64(time.Second); head&hasDigest != 0 {
+		items[ofDigests] = in.Take(digestItemBytes)
+	}
+	if head&hasProfiles != 0 {
+		items[ofProfiles] = in.Take(int(in.Uint32()))
 	}
 	if plain, err = in.Take(in.Len()), in.Err(); err == nil && version == 1 {
 		plain, err = translate(plain)
 	}
-	return arrived, profiles, plain, err
+	return arrived, items, plain, err
 }
 
 func frameNumber(in *codec.Reader) uint32 { return uint32(in.Uvarint()) }
@@ -144,8 +151,8 @@ func (r *stretch) addDefinitions(data []byte, have Have) error {
 func (r *Range) Append(dst []byte, parts PartitionSet, have Have) []byte {
 	w := blockWriter{dst: dst}
 	for _, s := range r.stretches {
-		sizes := [itemKinds]int{s.items[ofSpans].size(parts), s.items[ofProfiles].size(parts)}
-		w.dst = slices.Grow(w.dst, 256+len(s.fresh)+sizes[ofSpans]+sizes[ofProfiles])
+		sizes := [itemKinds]int{s.items[ofSpans].size(parts), s.items[ofProfiles].size(parts), s.items[ofDigests].size(parts)}
+		w.dst = slices.Grow(w.dst, 256+len(s.fresh)+sizes[ofSpans]+sizes[ofProfiles]+sizes[ofDigests])
 		for kind := range itemKinds {
 			if sizes[kind] > 0 {
 				w.section(kind)

@@ -1,0 +1,85 @@
+package edge
+
+import (
+	"context"
+	"errors"
+
+	"github.com/hashicorp/golang-lru/v2"
+
+	"tracefold/internal/base/codec"
+	"tracefold/internal/edge/cut"
+	"tracefold/internal/edge/dedup"
+	"tracefold/internal/node/store"
+	"tracefold/internal/span/record"
+)
+
+var errDigestsAway = errors.New("the nodes that know whether this old request was counted are away")
+
+// mostDigestFiles is how many files a request is looked for in. More may hold it only if some clock stands still or is random.
+const mostDigestFiles = 32
+
+// digests tells the resend of a request that the region counted so long ago that the fingerprints of its spans may be gone.
+// A fresh request has an end that no old file has, and so costs no read.
+type digests struct {
+	store   *store.Store
+	finder  *dedup.Finder
+	holders *lru.Cache[digestSearch, []*cut.Digests]
+}
+
+// digestSearch stands for the files that may have a tick, among the old ones up to some window.
+type digestSearch struct {
+	tick   dedup.Tick
+	newest int64
+}
+
+func newDigests(s *store.Store) digests {
+	holders, _ := lru.New[digestSearch, []*cut.Digests](1024) // fails only for a size of zero
+	return digests{s, dedup.NewFinder(), holders}
+}
+
+// counted reports whether the region has counted a batch. It fails if only a file that is away can tell.
+// If that file is lost, the batch counts, and its windows are marked like those of any data whose fingerprints are gone.
+func (r digests) counted(ctx context.Context, snap *cut.Snapshot, b *record.Batch) (counted bool, away error) {
+	d, ok := b.Digest()
+	files := r.mayHold(snap.OldDigests(), d.End)
+	if !ok || len(files) == 0 {
+		return false, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookUpWithin)
+	defer cancel()
+	read := func(name string, offset int64, size int) ([]byte, error) {
+		if r.store.Away([]string{name}) {
+			return nil, store.ErrAway
+		}
+		return r.store.ReadAt(ctx, name, offset, int64(size))
+	}
+	for _, f := range files {
+		found, err := r.finder.Has(read, &f.File, dedup.SpanKey(d.End, d.Fingerprint))
+		if found {
+			return true, nil
+		}
+		lost := errors.Is(err, store.ErrLost) || errors.Is(err, store.ErrNotFound) || errors.Is(err, codec.ErrCorrupt)
+		if err != nil && !lost && f.Window < snap.State.Forgotten { // or else the shards still have the fingerprints
+			away = errDigestsAway
+		}
+	}
+	return false, away
+}
+
+// mayHold returns the oldest of the files that may have a request with that end. A request is first sent soon after its end.
+func (r digests) mayHold(old []*cut.Digests, end int64) []*cut.Digests {
+	if len(old) == 0 {
+		return nil
+	}
+	search := digestSearch{dedup.TickOf(end), old[len(old)-1].Window}
+	files, ok := r.holders.Get(search)
+	if !ok {
+		for _, f := range old {
+			if len(files) < mostDigestFiles && f.File.MayHoldEnd(end) {
+				files = append(files, f)
+			}
+		}
+		r.holders.Add(search, files)
+	}
+	return files
+}

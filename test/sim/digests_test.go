@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"tracefold/internal/link/spool"
+	"tracefold/internal/span"
+	"tracefold/internal/testenv"
+)
+
+// forgetFingerprints returns once the region has lost the fingerprints of all that it has been sent, for lack of disk.
+func (w *world) forgetFingerprints() {
+	time.Sleep(spool.Horizon + 3*time.Minute)
+	w.crowdDisks(3 * time.Minute)
+}
+
+// stillClock returns a span that the oracle expects to count now, and that is sent without its times.
+func (o *oracle) stillClock() []*sentSpan {
+	spans := o.newSpans(1)
+	spans[0].odd = func(out ptrace.Span) { out.SetStartTimestamp(0); out.SetEndTimestamp(0) }
+	return spans
+}
+
+func TestTheSameRequestCountsOnceWithAnyClockAfterItsFingerprintsHadToGo(t *testing.T) {
+	testenv.Long(t)
+	simulate(t, 76, 3, minuteWindows, func(w *world) {
+		o := w.oracle
+		o.finish()
+		time.Sleep(2 * time.Minute)
+		withoutIDs := o.newSpans(1)
+		withoutIDs[0].odd = func(out ptrace.Span) { out.SetSpanID(pcommon.SpanID{}) }
+		// The third is too early only at first.
+		requests := [][]*sentSpan{o.newSpans(40), o.badClocks(year, -year), o.badClocks(20 * time.Minute), o.stillClock(), withoutIDs}
+		for _, request := range requests {
+			o.resend(request)
+		}
+		w.forgetFingerprints()
+		crashAll(w.edges...)
+		w.edges[1].start()
+		w.edges[2].start()
+		time.Sleep(time.Minute)
+		for _, request := range requests {
+			o.resend(request)
+		}
+		if windows := w.settle(); marked(windows, "twice") > 0 {
+			w.t.Error(windows)
+		}
+	})
+}
+
+// Each late request has the latest end of the first one, so it is looked for among the same digests.
+func TestALateRequestIsNotTakenForAResendOfOneLikeIt(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	quietly(t, 77, func(w *world) {
+		now := time.Now()
+		first := []*sentSpan{spanAt(1, now), spanAt(2, now)}
+		w.oracle.add(first...)
+		w.forgetFingerprints()
+		w.oracle.add(spanAt(3, now), spanAt(4, now))
+		sharesIDs := []*sentSpan{spanAt(1, now), spanAt(2, now)}
+		for _, s := range sharesIDs {
+			s.odd = func(out ptrace.Span) { out.SetKind(ptrace.SpanKindServer) }
+		}
+		w.oracle.add(sharesIDs...)
+		w.oracle.resend([]*sentSpan{first[1], first[0]})
+		time.Sleep(3 * time.Minute)
+		if win := w.windowAt(now); win.Spans != 6 {
+			w.t.Errorf("six spans came for %+v", win)
+		}
+	})
+}
+
+func TestAResendInAnotherBatchIsMarkedWhateverItsClock(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	const early = 20 * time.Minute
+	cases := map[string]struct {
+		first func(*oracle) []*sentSpan
+		again func(first *sentSpan) time.Time // when its second copy counts
+	}{
+		"it stands still":       {(*oracle).stillClock, nil},
+		"it is only one span's": {func(o *oracle) []*sentSpan { return o.badClocks(-year) }, nil},
+		"it was too early at first": {func(o *oracle) []*sentSpan { return o.badClocks(early) },
+			func(s *sentSpan) time.Time { return s.end.Add(early) }},
+		"it was not too late at first": {func(*oracle) []*sentSpan { return []*sentSpan{spanAt(1000, time.Now().Add(early-span.MaxLate))} }, nil},
+	}
+	for name, c := range cases {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			quietly(t, 78, func(w *world) {
+				first := c.first(w.oracle)
+				w.oracle.resend(first)
+				w.forgetFingerprints()
+				time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(90 * time.Second)))
+				counts := time.Now()
+				if c.again != nil {
+					counts = c.again(first[0])
+				}
+				w.oracle.resend(append(w.oracle.newSpans(1), first...))
+				time.Sleep(4 * time.Minute)
+				if windows := w.windowsNow(); !w.windowAt(counts).marked("twice") || marked(windows, "twice") != 1 {
+					w.t.Errorf("the second copy counts at %v: %v", counts, windows)
+				}
+			})
+		})
+	}
+}
