@@ -12,16 +12,19 @@ import (
 	"testing"
 	"time"
 
+	gocmp "github.com/google/go-cmp/cmp"
+
 	"tracefold/internal/node/pki"
 	"tracefold/internal/testenv"
 	"tracefold/internal/tools/cluster"
 	"tracefold/internal/tools/load"
 )
 
-const released = "2a0b32d"
+// releases are the commits that users may be running, the oldest first.
+var releases = []string{"2a0b32d", "2416ff7", "732badbd"}
 
-// buildReleased builds the released commit from the repository's history.
-func buildReleased(t *testing.T) string {
+// buildReleased builds a released commit from the repository's history.
+func buildReleased(t *testing.T, released string) string {
 	dir := t.TempDir()
 	output(t, exec.Command(testenv.Program(t, "git"), "-C", "..", "archive", "--output", filepath.Join(dir, "source.tar"), released, "go.mod", "go.sum", "cmd", "internal"))
 	output(t, exec.Command("tar", "-C", dir, "-xf", filepath.Join(dir, "source.tar")))
@@ -70,9 +73,17 @@ func (s *system) replaceBuild(nodes ...cluster.Process) {
 
 // The released build has stored windows, a spool that it cannot deliver, and segments that it has not sealed.
 // It is upgraded under load, as the changelog says: the center first, and then the whole region.
-func TestUpgradeFromTheReleaseUnderLoad(t *testing.T) {
+// What the released center answered about earlier traffic must still be the answer afterwards.
+func TestUpgradeFromEachReleaseUnderLoad(t *testing.T) {
 	t.Parallel()
-	old, dir := buildReleased(t), t.TempDir()
+	for _, released := range releases {
+		t.Run(released, func(t *testing.T) { upgradeUnderLoad(t, released) })
+	}
+}
+
+func upgradeUnderLoad(t *testing.T, released string) {
+	t.Parallel()
+	old, dir := buildReleased(t, released), t.TempDir()
 	spawn(t, filepath.Join(dir, "up.log"), old, "cluster", "up", "--dir", dir, "--regions=1", "--edges=3", "--centers=3", "--window", window.String(), "--grace", grace.String())
 	s := &system{Running: new(cluster.Running), t: t}
 	await(t, "the released cluster", func() bool {
@@ -85,6 +96,20 @@ func TestUpgradeFromTheReleaseUnderLoad(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.regions, s.center = regions, centers[0]
+
+	s.send(load.Config{Duration: window, Workload: lightLoad})
+	_, from, to := s.recorded()
+	earlier := period{from, to}
+	s.awaitApplied(period{from, time.Now().Unix() + 1}) // with any spans that came late
+	answers := func() string {
+		return s.rows("operations", earlier, "service", "operation", "count", "errors", "p50_ns", "p99_ns") +
+			s.rows("profiles", earlier, "service", "type", "profiles", "samples", "nanos") + s.stacks(earlier)
+	}
+	before := answers()
+	if !strings.Contains(before, "operations ") {
+		t.Fatal("the released center has no operations")
+	}
+
 	s.underLoad(70*time.Second, func() {
 		time.Sleep(grace + window)
 		s.replaceBuild(s.Select(pki.Center, "")...)
@@ -97,5 +122,8 @@ func TestUpgradeFromTheReleaseUnderLoad(t *testing.T) {
 	})
 	if out := s.run("status", "--center", s.center); !strings.Contains(out, "3 of 3 up") {
 		t.Error(out)
+	}
+	if diff := gocmp.Diff(before, answers()); diff != "" {
+		t.Errorf("the earlier answers changed (-before +after):\n%s", diff)
 	}
 }
