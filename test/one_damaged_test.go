@@ -26,16 +26,13 @@ import (
 )
 
 var (
-	damageSeeds = flag.String("damage-seeds", "", "the seeds of TestOneDamagedNode, such as 1,2")
+	damageSeeds = flag.String("damage-seeds", "43001", "the seeds of TestOneDamagedNode, such as 1,2")
 	damageKinds = flag.Int("damage-kinds", 9, "how many kinds of file each seed damages")
 )
 
 // TestOneDamagedNode damages one edge of three and one center of three under load, in one kind of file after another.
 // Then it kills another node of each group, so that the damaged ones must do their part again.
 func TestOneDamagedNode(t *testing.T) {
-	if *damageSeeds == "" {
-		t.Skip("give -damage-seeds")
-	}
 	t.Parallel()
 	testenv.Program(t, "strace")
 	testenv.Program(t, "setpriv")

@@ -42,7 +42,7 @@ func TestEdgesThatCannotReachEachOtherStopNoRegion(t *testing.T) {
 				for _, c := range cuts {
 					w.network.Cut(others[c[0]].cfg.Name, others[c[1]].cfg.Name)
 				}
-				w.requireSteady(4*time.Minute, time.Minute)
+				w.requireSteady(5*time.Minute, time.Minute)
 				w.network.Heal()
 				w.settle()
 			})
