@@ -11,6 +11,7 @@ import (
 
 	"tracefold/internal/link/shaper"
 	"tracefold/internal/node"
+	"tracefold/internal/node/access"
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/peer"
 )
@@ -45,6 +46,6 @@ func (c *linkCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	g.Go(func() error { return node.ServeHTTP(ctx, ln, link.Handler()) })
+	g.Go(func() error { return node.ServeHTTP(ctx, ln, access.LocalOnly(link.Handler(), nil)) })
 	return g.Wait()
 }

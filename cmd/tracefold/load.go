@@ -132,6 +132,15 @@ func (c *loadCmd) config(work workload.Config) (cfg load.Config, err error) {
 	if c.Seconds {
 		cfg.OnSecond = func(s load.Second) { printResult(c.JSON, s) }
 	}
-	cfg.Security.TLS, err = c.Client.tlsConfig()
-	return cfg, err
+	if cfg.Security.TLS, err = c.Client.tlsConfig(); err != nil || cfg.Security.TLS != nil {
+		return cfg, err
+	}
+	for _, r := range cfg.Regions {
+		for _, n := range r.Nodes {
+			if err := c.Client.checkPlain(cmp.Or(n.HTTP, n.GRPC)); err != nil {
+				return cfg, err
+			}
+		}
+	}
+	return cfg, nil
 }

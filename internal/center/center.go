@@ -48,7 +48,7 @@ func Serve(ctx context.Context, env node.Env) error {
 	g.Go(func() error { c.watchRoom(ctx); return nil })
 	g.Go(func() error { c.publishMetrics(ctx); return nil })
 	g.Go(func() error { return c.link.Serve(ctx, regions) })
-	g.Go(func() error { return node.ServeHTTP(ctx, public, c.handler()) })
+	g.Go(func() error { return node.ServeHTTP(ctx, public, env.Shield(c.handler())) })
 	return g.Wait()
 }
 

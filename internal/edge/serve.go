@@ -98,6 +98,7 @@ func (e *Edge) listen(ctx, stopping context.Context) error {
 			return err
 		}
 		server := http1.Server{TLS: env.TLS("http/1.1"), MaxAge: node.ConnectionAge, StopWithin: node.StopWithin}
+		routes := env.Shield(mux)
 		server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if stopping.Err() != nil { // to close an idle connection later could lose a request that is on its way
 				w.Header().Set("Connection", "close")
@@ -105,7 +106,7 @@ func (e *Edge) listen(ctx, stopping context.Context) error {
 					senders.note()
 				}
 			}
-			mux.ServeHTTP(w, r)
+			routes.ServeHTTP(w, r)
 		})
 		return server.Serve(ctx, ln)
 	})

@@ -100,6 +100,23 @@ func TestAGroupOfTheFirstReleaseTakesNoTokenInTheClear(t *testing.T) {
 	}
 }
 
+func TestANodeThatAsksForNothingRefusesOtherSites(t *testing.T) {
+	for _, c := range []struct {
+		cfg  config.Node
+		want int
+	}{
+		{config.Node{HTTP: "127.0.0.1:7400"}, http.StatusForbidden},
+		{config.Node{HTTP: "127.0.0.1:7400", SharedNames: []string{"other.example"}}, http.StatusOK},
+		{config.Node{HTTP: "127.0.0.1:7400", TokenFile: "token"}, http.StatusOK}, // as behind a proxy
+	} {
+		env, answer := Env{Config: c.cfg}, httptest.NewRecorder()
+		env.Shield(env.Routes(nil)).ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "http://other.example/healthz", nil))
+		if answer.Code != c.want {
+			t.Errorf("%+v: it answered %d", c.cfg, answer.Code)
+		}
+	}
+}
+
 func TestOnlyTheMonitorsTokenReadsANodesMetricsAndProfiles(t *testing.T) {
 	for _, c := range []struct {
 		senders, monitors, shown string

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -33,6 +34,15 @@ func (e Env) MonitorGuard() access.Guard {
 		g.Tokens = func() []string { return nil }
 	}
 	return g
+}
+
+// Shield wraps all that the node serves on its HTTP port. A node on loopback with no token trusts whoever
+// can connect, which includes any web page that is open on its machine, so it refuses what such pages send.
+func (e Env) Shield(routes http.Handler) http.Handler {
+	if cfg := e.Config; !cfg.TLS.Serve && cfg.TokenFile == "" && config.Loopback(cfg.HTTP) {
+		return access.LocalOnly(routes, cfg.SharedNames)
+	}
+	return routes
 }
 
 // guard takes the configured tokens, or those of their file if it is followed.

@@ -40,7 +40,7 @@ func (w *waitingRoom) wait(reason error) {
 	var ctx context.Context
 	ctx, w.stop = context.WithCancel(context.Background())
 	waitingGauge.Set(1)
-	w.serving.Go(func() { _ = ServeHTTP(ctx, ln, mux) }) // the log has the reason too
+	w.serving.Go(func() { _ = ServeHTTP(ctx, ln, w.env.Shield(mux)) }) // the log has the reason too
 }
 
 func (w *waitingRoom) close() {

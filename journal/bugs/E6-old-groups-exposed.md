@@ -22,7 +22,10 @@ and a node whose name resolves to loopback logs how to correct that. Only the mo
 
 **A wrong guess.** This file used to say that only groups of the first release were exposed. Any file without `tls.serve` was.
 
+**What failed.** `init` first stopped writing `tls.serve`, so a file that was later moved to loopback lost its TLS. Setting it in the layout then gave TLS to the simulation's nodes. It is set as the file is written.
+
 **Cost.** Plain senders need `ca.crt` at the upgrade, and a host whose own name is loopback needs `listen` or a corrected `/etc/hosts`. The audit tool and the drills had relied on plain HTTP, and now use TLS.
+So had the scripts that reproduce faults; [this patch](E6.fault-scripts.patch) changes only their transport.
 
 **Deleted with it,** as they only served programs of earlier releases: the heartbeat's `ask_clock`, replies of version 1 about real traces, the center's longer idle limit, and `status --dir`.
 The Collector's `TRACEFOLD_PLAIN` stays, because edges on loopback are still plain.

@@ -199,6 +199,16 @@ func (c *Credentials) Withdrawn(state *tls.ConnectionState) bool {
 	return c != nil && state != nil && len(state.PeerCertificates) > 0 && c.current().withdrawn.has(state.PeerCertificates[0])
 }
 
+// RefuseWithdrawn returns a check for tls.Config.VerifyConnection, for a program that is no node.
+// It refuses the certificates in the list that lies beside the authority's certificate, if there is one.
+func RefuseWithdrawn(ca string) (func(tls.ConnectionState) error, error) {
+	list, err := readList(Files{CA: ca}.Withdrawn())
+	if err != nil {
+		return nil, err
+	}
+	return (&Credentials{keys: &keys{withdrawn: entriesOf(list)}}).verify, nil
+}
+
 // CloseIfWithdrawn watches a long-lived connection until ctx ends or stop is called.
 func (c *Credentials) CloseIfWithdrawn(ctx context.Context, state *tls.ConnectionState, conn io.Closer) (stop func()) {
 	ctx, stop = context.WithCancel(ctx)

@@ -55,7 +55,7 @@ func Write(dir string, nodes []config.Node) (err error) {
 	if err != nil {
 		return err
 	}
-	var homes []string
+	homes := []string{s.clients()}
 	for _, n := range nodes {
 		n.Installation = cmp.Or(n.Installation, installation)
 		home := filepath.Join(dir, n.Name)
@@ -128,14 +128,14 @@ func Share(dir, region, name string) (changed []string, err error) {
 	return changed, nil
 }
 
-// Withdraw lists the certificates in files as withdrawn, in every node's directory. Those that they
+// Withdraw lists the certificates in files as withdrawn, in every node's directory and in the clients'. Those that they
 // replaced go too: their holder had them, and its connections may still run under them.
 func Withdraw(dir string, files []string) error {
 	s, nodes, err := openIssuer(dir)
 	if err != nil {
 		return err
 	}
-	var homes []string
+	homes := []string{s.clients()}
 	for _, n := range nodes {
 		homes = append(homes, n.home)
 	}

@@ -40,6 +40,10 @@ func TestWithdrawingACertificateWithdrawsThoseThatItReplaced(t *testing.T) {
 	if !listed(first) || !listed(present("r-edge-1")) || listed(others) {
 		t.Errorf("listed: its first %v, its present %v, another node's first %v", listed(first), listed(present("r-edge-1")), listed(others))
 	}
+	refuse, err := pki.RefuseWithdrawn(filepath.Join(dir, "clients", "ca.crt"))
+	if must(err); refuse(tls.ConnectionState{PeerCertificates: []*x509.Certificate{first}}) == nil {
+		t.Error("the clients' directory lacks the withdrawal")
+	}
 	replaced, err := filepath.Glob(filepath.Join(dir, "authority", "replaced", "r-edge-2.*"))
 	must(err)
 	if must(Withdraw(dir, replaced)); !listed(others) || listed(present("r-edge-2")) {
