@@ -169,7 +169,7 @@ func TestPagesWithNoDataOddNamesAndAGap(t *testing.T) {
 
 	id := pcommon.TraceID{1: 0x8e, 15: 0xab}
 	s.post(0, id, name)
-	s.accepted(http.Post("http://"+s.regions[0].Nodes[0].HTTP+"/ingest?format=folded&name="+url.QueryEscape(name), "text/plain",
+	s.accepted(http.Post("http://"+s.regions[0].Nodes[0].HTTP+"/ingest?format=folded&name="+url.QueryEscape(name)+fmt.Sprint("&until=", time.Now().Unix()), "text/plain",
 		strings.NewReader(`main;<u id="markup">f</u> 10`)))
 	s.awaitWindows(time.Now())
 

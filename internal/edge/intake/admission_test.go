@@ -110,7 +110,7 @@ func TestATokenOrACertificateIsNeeded(t *testing.T) {
 			t.Errorf("%+v: gRPC answered %v", c, err)
 		}
 		client := &http.Client{Transport: &http.Transport{TLSClientConfig: config}}
-		for path, body := range map[string][]byte{"/v1/traces": asProtobuf(traces(1, 1)), "/ingest?name=a": []byte("a 1"), pushPath: pushRequest("a", sample("1", cpuProfile(1)))} {
+		for path, body := range map[string][]byte{"/v1/traces": asProtobuf(traces(1, 1)), "/ingest?name=a&until=1800000010": []byte("a 1"), pushPath: pushRequest("a", sample("1", cpuProfile(1)))} {
 			if r := post(client, base+path, bytes.NewReader(body), "Content-Type", typeProtobuf, "Authorization", c.authorization); r.code != wantStatus {
 				t.Errorf("%+v: %s answered %+v", c, path, r)
 			}

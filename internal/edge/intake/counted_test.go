@@ -203,7 +203,7 @@ func TestADroppedKeyIsNoProfilesVersion(t *testing.T) {
 		sink := newMemorySink()
 		e := start(t, Config{DropKeys: []string{dropped}}, sink)
 		for i, label := range []string{"version", "service_version", "service.version"} {
-			e.post("/ingest?name=app{"+label+"=acme}", "", []byte("main 1"))
+			e.post("/ingest?name=app{"+label+"=acme}&until=1800000010", "", []byte("main 1"))
 			if _, profiles := sink.drain(); len(profiles) != 1 || bytes.Contains(profiles[0].Body, []byte("acme")) != want[i] {
 				t.Errorf("dropping %s, with the label %s: %+v", dropped, label, profiles)
 			}

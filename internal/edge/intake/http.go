@@ -26,13 +26,20 @@ const (
 // Handler serves POST /v1/traces, /ingest and /push.v1.PusherService/Push.
 func (s *Server) Handler() http.Handler {
 	mux := http.NewServeMux()
-	mux.HandleFunc("POST "+tracesPath, s.serveTraces)
-	mux.HandleFunc(tracesPath, func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Allow", http.MethodPost)
-		answerOTLP(w, r, wrongMethod.errorf("send spans with POST"))
+	for path, serve := range map[string]http.HandlerFunc{tracesPath: s.serveTraces, "/ingest": s.serveIngest, pushMethod: s.servePush} {
+		mux.HandleFunc("POST "+path, serve)
+		mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Allow", http.MethodPost)
+			answerOTLP(w, r, wrongMethod.errorf("send data with POST"))
+		})
+	}
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet || r.Method == http.MethodHead { // a browser or a probe, and so no refusal of data
+			http.NotFound(w, r)
+			return
+		}
+		answerOTLP(w, r, unknownSignal.errorf("there is no route %.100q: send spans to %s, and profiles to /ingest or %s", r.URL.Path, tracesPath, pushMethod))
 	})
-	mux.HandleFunc("POST /ingest", s.serveIngest)
-	mux.HandleFunc("POST /push.v1.PusherService/Push", s.servePush)
 	refused := map[string]error{
 		"/v1development/profiles": errOTLPProfiles,
 		"/v1/profiles":            errOTLPProfiles,

@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/span/record"
@@ -49,7 +51,8 @@ func ingestDecoder(r *http.Request) (decoder, error) {
 	return func(c *call, body []byte) (_ *record.Batch, err error) {
 		u.data = body
 		if isForm {
-			u.data, u.other, err = c.formProfile(body, params["boundary"])
+			u.data, u.meta.SampleTypes, err = c.formProfile(body, params["boundary"])
+			u.other = onlyOtherTypes(u.meta.SampleTypes)
 		}
 		g := gathered{call: c}
 		if err == nil {
@@ -88,11 +91,12 @@ func parseIngestQuery(query url.Values, isPprof bool) (u upload, err error) {
 	u.meta.Labels = labels
 	if text := query.Get("sampleRate"); text != "" {
 		hertz, err := strconv.ParseFloat(text, 64)
-		if err != nil || !(hertz == 0 || hertz >= 1e-3 && hertz <= 1e9) {
-			return u, malformed.errorf("sampleRate is %.40q: give the samples a second", text)
-		}
-		if hertz > 0 {
+		switch {
+		case err == nil && hertz >= 1e-3 && hertz <= 1e9:
 			u.meta.Period = time.Duration(math.Round(1e9 / hertz))
+		case isPprof: // Pyroscope ignores the parameter for a pprof, so its senders may put anything there
+		case err != nil || hertz != 0:
+			return u, malformed.errorf("sampleRate is %.40q: give the samples a second", text)
 		}
 	}
 	if u.from, err = parseTime(query, "from"); err == nil {
@@ -146,28 +150,28 @@ func parseTime(query url.Values, field string) (int64, error) {
 	return int64(nanos), nil
 }
 
-// formProfile returns the part named "profile" of a multipart body, and whether
-// the part "sample_type_config" says that it is of other types than ours.
-func (c *call) formProfile(body []byte, boundary string) (_ []byte, other bool, _ error) {
+// formProfile returns the part named "profile" of a multipart body, and what
+// the part "sample_type_config" says about its sample types.
+func (c *call) formProfile(body []byte, boundary string) (_ []byte, types stacks.SampleTypes, _ error) {
 	buf, err := c.buffer(len(body))
 	if err != nil {
-		return nil, false, err
+		return nil, nil, err
 	}
 	var profile *bytes.Buffer
 	for form := multipart.NewReader(bytes.NewReader(body), boundary); ; {
 		part, err := form.NextPart()
 		switch {
 		case err == io.EOF && profile != nil: //nolint:errorlint // a wrapped EOF means that the form is cut short
-			return profile.Bytes(), other, nil
+			return profile.Bytes(), types, nil
 		case err == io.EOF: //nolint:errorlint // as above
 			err = errors.New("it has no part named \"profile\"")
 		case err != nil:
 		case part.FormName() == "jfr":
-			return nil, false, errJFR
+			return nil, nil, errJFR
 		case part.FormName() == "prev_profile":
-			return nil, false, unsupported.errorf("prev_profile is not supported: send each profile for its own period alone")
+			return nil, nil, unsupported.errorf("prev_profile is not supported: send each profile for its own period alone")
 		case part.FormName() == "sample_type_config":
-			other = onlyOtherTypes(part)
+			types, err = readSampleTypes(part)
 		case part.FormName() == "profile" && profile != nil:
 			err = errors.New("it has two parts named \"profile\"")
 		case part.FormName() == "profile":
@@ -175,19 +179,26 @@ func (c *call) formProfile(body []byte, boundary string) (_ []byte, other bool, 
 			_, err = profile.ReadFrom(part)
 		}
 		if err != nil {
-			return nil, false, malformed.errorf("the multipart body is not valid: %v", err)
+			return nil, nil, malformed.errorf("the multipart body is not valid: %v", err)
 		}
 	}
 }
 
-// onlyOtherTypes reads a JSON object whose keys are a profile's sample types. One that cannot be read says nothing.
-func onlyOtherTypes(config io.Reader) bool {
-	var types map[string]struct{}
-	if json.NewDecoder(io.LimitReader(config, 4<<10)).Decode(&types) != nil {
-		return false
+// readSampleTypes reads a sample_type_config. Without it a count of objects could pass for CPU time,
+// so one that cannot be read is an error.
+func readSampleTypes(part io.Reader) (types stacks.SampleTypes, _ error) {
+	const most = 1 << 20
+	err := json.NewDecoder(transform.NewReader(io.LimitReader(part, most), unicode.BOMOverride(transform.Nop))).Decode(&types)
+	if err != nil && err != io.EOF { //nolint:errorlint // the part is empty
+		return nil, fmt.Errorf("sample_type_config must be a JSON object of up to 1 MiB, with an object for each sample type: %w", err)
 	}
+	return types, nil
+}
+
+// onlyOtherTypes reports whether the names of some sample types show that their profile need not be read.
+func onlyOtherTypes(types stacks.SampleTypes) bool {
 	for name := range types {
-		if !slices.Contains(otherTypes, name) {
+		if !slices.Contains(stacks.OtherTypes, name) {
 			return false
 		}
 	}

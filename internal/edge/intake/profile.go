@@ -21,7 +21,11 @@ const (
 	MaxLabels         = 256
 )
 
-var errJFR = unsupported.errorf("JFR profiles are not supported yet: send pprof or folded stacks")
+var (
+	errJFR    = unsupported.errorf("JFR profiles are not supported yet: send pprof or folded stacks")
+	errNoTime = malformed.errorf("the profile has no time, so a resend could not be told from the next profile: " +
+		"give /ingest the parameter until, as a Unix time, or give the pprof a time or the push an ID")
+)
 
 // A compactor is stacks.Compact or stacks.ParseFolded.
 type compactor func([]byte, stacks.Meta) (stacks.Compacted, error)
@@ -50,7 +54,7 @@ type upload struct {
 
 // add compacts a profile. Its identity is its push id or else its content,
 // within its scope: hosts that send equal labels for one second all count. A shard adds the rest: see stacks.Fingerprint.
-// Its end is 0 if nothing says when it was, so that a resend has the same end.
+// If it has a push id and nothing says when it was, its end is 0, so that a resend has the same end.
 func (g *gathered) add(u upload) error {
 	switch {
 	case len(g.profiles)+g.ignored == MaxPushedProfiles:
@@ -87,11 +91,14 @@ func (g *gathered) add(u upload) error {
 	case err != nil:
 		return malformed.errorf("%v", err)
 	}
+	end := cmp.Or(u.until, c.End, u.from)
 	if len(u.id) > 0 {
 		data = u.id
+	} else if end == 0 {
+		return errNoTime
 	}
 	g.profiles = append(g.profiles, record.Profile{
-		Service: c.Service, Identity: xxh3.HashSeed(data, u.scope), End: cmp.Or(u.until, c.End, u.from), Body: c.Body,
+		Service: c.Service, Identity: xxh3.HashSeed(data, u.scope), End: end, Body: c.Body,
 	})
 	return nil
 }
@@ -120,13 +127,6 @@ func (g *gathered) ignore() error {
 	g.ignored++
 	ignoredProfiles.Inc()
 	return nil
-}
-
-// otherTypes is what senders call profiles, or sample types, that never hold CPU or wall time.
-// A profile under any other name is read to find out.
-var otherTypes = []string{
-	"memory", "mutex", "block", "goroutine", "goroutines", "goroutineleak", "goroutine_leak", "contentions", "delay",
-	"alloc_objects", "alloc_space", "inuse_objects", "inuse_space",
 }
 
 // hashLabels does not depend on the order in which they were sent.

@@ -38,6 +38,14 @@ func pprofOf(sampleType, unit string, value int64) []byte {
 
 func cpuProfile(nanos int64) []byte { return pprofOf("cpu", "nanoseconds", nanos) }
 
+func withoutTime(pprof []byte) []byte {
+	p := must(profile.ParseData(pprof))
+	p.TimeNanos = 0
+	var b bytes.Buffer
+	must(0, p.Write(&b))
+	return b.Bytes()
+}
+
 // form takes the parts' names and contents in turn. Each form has a new boundary.
 func form(parts ...string) (contentType string, body []byte) {
 	var b bytes.Buffer
@@ -101,13 +109,16 @@ func TestEachWayToSendAProfile(t *testing.T) {
 		{"raw pprof", "/ingest?name=app{service_name=cart}&format=pprof", "application/octet-stream", cpu, "cart@ 1800000010 2s"},
 		{"folded, from curl", "/ingest?name=app.cpu{}&until=1800000030123&sampleRate=50", "application/x-www-form-urlencoded", folded, "app@ 1800000030 1s"},
 		{"folded and gzipped", "/ingest?name=app&format=folded&until=1800000030.5", "", compress(Gzip, folded), "app@ 1800000030 500ms"},
-		{"folded, with no time", "/ingest?name=app", "", folded, "app@ 0 500ms"},
+		{"folded, with only a start", "/ingest?name=app&from=1800000030", "", folded, "app@ 1800000030 500ms"},
+		{"pprof with an odd rate", "/ingest?name=app&format=pprof&sampleRate=100hz", "", cpu, "app@ 1800000010 2s"},
+		{"pprof with a negative rate", "/ingest?name=app&sampleRate=-1", goType, goBody, "app@ 1800000010 2s"},
 		{"folded memory", "/ingest?name=app.alloc_space{}&until=1800000030", "", folded, ""},
 		{"folded wall time", "/ingest?name=app.wall&until=1800000030", "", folded, "app@ 1800000030 500ms of wall"},
 		{"folded Java locks", "/ingest?name=app.lock_count", "", folded, ""},
 		{"pprof with a dot in its name", "/ingest?name=tv.live&format=pprof", "", cpu, "tv.live@ 1800000010 2s"},
 		{"push in JSON", pushPath, typeJSON, fmt.Appendf(nil, pushJSON, "process_cpu", base64.StdEncoding.EncodeToString(cpu)), "a@ 1800000010 2s"},
 		{"push of wall counts", pushPath, typeJSON, fmt.Appendf(nil, pushJSON, "wall", counts), "a@ 1800000010 30ms of wall"},
+		{"push with an id and no time", pushPath, typeConnect, pushRequest("a", sample("1", withoutTime(cpu)), sample("2", withoutTime(cpu))), "a@ 0 4s"},
 		{"folded bytes", "/ingest?name=app&units=bytes", "", folded, ""},
 		{"push", pushPath, typeConnect, append(pushRequest("a", sample("1", cpu), sample("2", cpu)), pushRequest("b", sample("", cpu))...), "a@ 1800000010 4s; b@ 1800000010 2s"},
 	} {
@@ -184,6 +195,9 @@ func TestBadProfilesGetAFinalAnswer(t *testing.T) {
 		{"/ingest?name=app{a=1", "", []byte("a 1"), 400, "name=app{key=value"},
 		{"/ingest?name=app&until=tomorrow", "", []byte("a 1"), 400, "Unix time"},
 		{"/ingest?name=app&sampleRate=-1", "", []byte("a 1"), 400, "sampleRate"},
+		{"/ingest?name=app", "", []byte("main;work 30"), 400, "no time"},
+		{"/ingest?name=app&format=pprof&until=0", "", withoutTime(cpu), 400, "no time"},
+		{pushPath, typeConnect, pushRequest("a", sample("", withoutTime(cpu))), 400, "no time"},
 		{"/ingest?name=app", "", []byte("no count here"), 400, "line 1"},
 		{"/ingest?name=app&format=pprof", "", []byte("main;work 3"), 400, "pprof"},
 		{"/ingest?name=app&format=pprof", "", bomb, 413, "16 MiB"},

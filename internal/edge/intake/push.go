@@ -136,7 +136,7 @@ func (g *gathered) addSeries(series []byte) error {
 		return err
 	}
 	u := upload{compact: stacks.Compact, meta: stacks.Meta{Labels: labels, Type: labels["__name__"]}, scope: hashLabels(labels)}
-	u.other = slices.Contains(otherTypes, u.meta.Type)
+	u.other = slices.Contains(stacks.OtherTypes, u.meta.Type)
 	return eachField(series, 2, func(sample []byte) (err error) {
 		if u.data, u.id, err = twoFields(sample); err != nil {
 			return err

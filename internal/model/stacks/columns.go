@@ -41,16 +41,18 @@ func (p *parser) columns(meta Meta) columns {
 	if int64(p.numbers[fieldPeriod]) > 0 && nanosPer[periodUnit] > 0 {
 		c.period = product(p.numbers[fieldPeriod], nanosPer[periodUnit])
 	}
+	periodName = meta.SampleTypes.standardName(periodName)
 	unstated := periodName == "" || periodName == "samples"
 	if unstated {
-		periodName = cmp.Or(meta.Type, CPU)
+		periodName = cmp.Or(meta.Type, meta.SampleTypes.timeType(), CPU)
 	}
 	countType := timeType(periodName)
 	preferred := strings.ToLower(p.shortText(p.numbers[fieldDefaultType]))
 	var names []string
 	shared := -1 // the column of counts that names no type
 	for i, message := range p.tables[fieldSampleType] {
-		name, unit := p.valueType(message)
+		sent, unit := p.valueType(message)
+		name := meta.SampleTypes.standardName(sent)
 		t := timeType(name)
 		switch {
 		case name == "time" && unstated: // as fgprof writes wall time
@@ -62,7 +64,7 @@ func (p *parser) columns(meta Meta) columns {
 		}
 		switch {
 		case t >= 0 && nanosPer[unit] > 0:
-			if c.scale[t] == 0 || name == preferred {
+			if c.scale[t] == 0 || sent == preferred {
 				c.time[t], c.scale[t] = i, nanosPer[unit]
 			}
 		case t >= 0 && (unit == "count" || unit == "samples"):
@@ -73,7 +75,7 @@ func (p *parser) columns(meta Meta) columns {
 			shared = i
 		}
 		if len(names) < 8 {
-			names = append(names, clean(name, 32))
+			names = append(names, clean(sent, 32))
 		}
 	}
 	for t, count := range c.count {

@@ -47,6 +47,8 @@ type Meta struct {
 	// Type is the sender's word for what such counts measure, such as "wall" or
 	// "memory", if the profile does not say. The default is CPU.
 	Type string
+	// SampleTypes is what the sender says that a pprof's sample types count. It may be nil.
+	SampleTypes SampleTypes
 	// Spent is shared by the profiles of one request. It is nil for a profile on its own.
 	Spent *Spent
 }

@@ -1,0 +1,53 @@
+package stacks
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+)
+
+// SampleTypes is Pyroscope's sample_type_config: what each of a pprof's sample types counts, by its name in lower case.
+// Pyroscope's senders use it for types that they have named themselves.
+type SampleTypes map[string]SampleType
+
+// SampleType is what a sender says about one sample type.
+type SampleType struct {
+	Units       string `json:"units"` // "samples" for time; "objects", "bytes" and others for anything else
+	DisplayName string `json:"display-name"`
+}
+
+// UnmarshalJSON reads the config with its texts in lower case, as a pprof's types are read.
+func (types *SampleTypes) UnmarshalJSON(text []byte) error {
+	return json.Unmarshal([]byte(strings.ToLower(string(text))), (*map[string]SampleType)(types))
+}
+
+// standardName returns the name under which to read a sample type. One that counts something
+// other than time gets a name that means nothing, and one of the sender's own that counts samples is "samples".
+func (types SampleTypes) standardName(name string) string {
+	switch units := types[name].Units; {
+	case units == "" || nanosPer[units] > 0:
+		return name
+	case units != "samples":
+		return "other"
+	case timeType(name) >= 0 || name == "time" || slices.Contains(OtherTypes, name):
+		return name
+	}
+	return "samples"
+}
+
+// timeType returns Wall if the sender shows its plain counts of samples as wall time, and otherwise "".
+func (types SampleTypes) timeType() string {
+	for name, t := range types {
+		if types.standardName(name) == "samples" && timeType(t.DisplayName) == typeIndex(Wall) {
+			return Wall
+		}
+	}
+	return ""
+}
+
+// OtherTypes is what senders call profiles, or sample types, that never hold CPU or wall time.
+// A profile under any other name must be read to find out.
+var OtherTypes = []string{
+	"memory", "mutex", "block", "goroutine", "goroutines", "goroutineleak", "goroutine_leak", "contentions", "delay",
+	"alloc_objects", "alloc_space", "inuse_objects", "inuse_space",
+}
