@@ -35,6 +35,7 @@ import (
 	"tracefold/internal/node/peer"
 	"tracefold/internal/node/pki"
 	"tracefold/internal/span"
+	"tracefold/internal/testenv"
 	"tracefold/internal/tools/export"
 )
 
@@ -121,6 +122,7 @@ func (s served) getJSON(path string, v any) {
 const twoWindows = "from=2000-01-01T00:07:00Z&to=2000-01-01T00:09:00Z"
 
 func TestRoutes(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	s := serve(t)
 	var list struct{ Windows []map[string]any }

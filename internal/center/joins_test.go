@@ -12,6 +12,7 @@ import (
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/span"
+	"tracefold/internal/testenv"
 )
 
 // cutCalls puts the caller and the callee of each call in neighbouring models. It returns the calls by window.
@@ -37,6 +38,7 @@ func cutCalls(t *testing.T, traffic *querytest.Traffic) map[querytest.Cell]uint6
 }
 
 func TestCutCallsCountOnceUnderRandomFaults(t *testing.T) {
+	testenv.Long(t)
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()

@@ -9,6 +9,7 @@ import (
 	"tracefold/internal/link/linktest"
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/coord"
+	"tracefold/internal/testenv"
 )
 
 // slowList is a disk with many files.
@@ -97,6 +98,7 @@ func TestACenterOfTwoKeepsWithinTheSmallerDisk(t *testing.T) {
 }
 
 func TestAddingSmallNodesExpiresNothing(t *testing.T) {
+	testenv.Long(t)
 	kept := func(added ...string) (models int) {
 		synctest.Test(t, func(t *testing.T) {
 			w, group := linktest.NewWorld(t), coord.NewMem(3)

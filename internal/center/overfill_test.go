@@ -13,6 +13,7 @@ import (
 	"tracefold/internal/link/spool"
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/coord"
+	"tracefold/internal/testenv"
 )
 
 // tightCenters runs nodes whose disks are as tight as large ones: the limit is 80% of each.
@@ -49,6 +50,7 @@ func TestACenterAtItsLimitGoesOnWithoutOneNode(t *testing.T) {
 }
 
 func TestHistoryExpiresOnlyForSeveralNodesThatStayAway(t *testing.T) {
+	testenv.Long(t)
 	for dead, expires := range map[int]bool{1: false, 3: true} {
 		synctest.Test(t, func(t *testing.T) {
 			w := linktest.NewWorld(t)

@@ -23,6 +23,7 @@ import (
 	"tracefold/internal/link/linktest"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/node/pki"
+	"tracefold/internal/testenv"
 )
 
 var seeds = flag.Int("seeds", 24, "how many seeds TestRandomFaults runs")
@@ -192,6 +193,7 @@ func (s *sim) atStep(n int64) (steps *atomic.Int64) {
 }
 
 func TestCrashAtEveryStepOfADelivery(t *testing.T) {
+	testenv.Long(t)
 	traffic := querytest.NewTraffic(t, 1, first, time.Minute, 3, 2)
 	if len(traffic.Windows[1].Model) <= 512 {
 		t.Fatal("the model must be too large for its spool entry")
@@ -230,6 +232,7 @@ func TestCrashAtEveryStepOfADelivery(t *testing.T) {
 }
 
 func TestRandomFaults(t *testing.T) {
+	testenv.Long(t)
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()

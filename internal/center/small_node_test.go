@@ -34,6 +34,7 @@ func withUnevenCenter(t *testing.T, smallDisk int64, windows int, then func(*tes
 }
 
 func TestACenterGoesOnWithALargeNodeAndASmallOne(t *testing.T) {
+	testenv.Long(t)
 	for name, c := range map[string]struct {
 		smallDisk       int64
 		forget, expires bool

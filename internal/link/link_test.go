@@ -27,6 +27,7 @@ import (
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/pki"
 	"tracefold/internal/span"
+	"tracefold/internal/testenv"
 )
 
 func TestMain(m *testing.M) {
@@ -249,6 +250,7 @@ var slow = link.Config{BitsPerSecond: 400_000}
 // The design's worst case: models take a quarter of the link, none of it is
 // saved by the link's cache, and they go on coming while the backlog drains.
 func TestCatchUpTakesUnderFourTenthsOfTheCut(t *testing.T) {
+	testenv.Long(t)
 	t.Run("alone", func(t *testing.T) { catchUp(t, nil) })
 	t.Run("with samples and recalls", func(t *testing.T) { catchUp(t, busyLane) })
 }

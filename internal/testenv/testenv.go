@@ -17,7 +17,7 @@ func Lacks(t testing.TB, format string, args ...any) {
 	t.Skipf(format, args...)
 }
 
-// Long marks a test that takes over about two seconds of a core, or waits on the real clock.
+// Long marks a test that takes over about five seconds.
 // The quick run, which passes -short, skips it. The full run does not.
 func Long(t testing.TB) {
 	t.Helper()

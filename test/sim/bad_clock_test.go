@@ -8,6 +8,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"tracefold/internal/link/spool"
+	"tracefold/internal/testenv"
 )
 
 // badClocks returns spans that the oracle expects to count now, each sent with a clock that is off by so much.
@@ -50,6 +51,7 @@ func TestBadClocksCountAtTheirArrivalAcrossAnOutage(t *testing.T) {
 }
 
 func TestABadClockThatIsResentAfterItsFingerprintMarksItsWindow(t *testing.T) {
+	testenv.Long(t)
 	simulate(t, 43, 3, minuteWindows, func(w *world) {
 		w.oracle.lossy = true
 		w.oracle.finish()

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"tracefold/internal/testenv"
 )
 
 // setClocks puts the machines' clocks ahead of the true time, and waits.
@@ -90,6 +92,7 @@ func TestAnOutageIsMarkedThoughJumpedClocksCamePartOfTheWayBackInIt(t *testing.T
 }
 
 func TestABlipOfTheCentersClockDoesNotMoveARegionWhoseClocksHaveJumped(t *testing.T) {
+	testenv.Long(t)
 	simulate(t, 69, 3, nil, func(w *world) {
 		time.Sleep(40 * time.Second)
 		setClocks(30*time.Minute, time.Minute, w.edges...)

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tracefold/internal/testenv"
 )
 
 // witness is what the center can tell of a step of the edges' clocks. Only one that denies it tells it from a sleep.
@@ -54,6 +56,7 @@ func recoversFromClockStep(t *testing.T, step, lasting time.Duration, center wit
 }
 
 func TestARegionRecoversFromAClockStepWithinThreeMinutes(t *testing.T) {
+	testenv.Long(t)
 	withEachWitness(t, func(t *testing.T, center witness) {
 		t.Parallel()
 		recoversFromClockStep(t, time.Hour, 30*time.Second, center)
@@ -192,6 +195,7 @@ func TestUndoingAStepBackRefusesNothing(t *testing.T) {
 
 // After a restart, nothing in the region tells clocks that are still ahead from ones that were put right.
 func TestAnOutageIsMarkedThoughJumpedClocksWerePutRightInIt(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for _, jump := range []time.Duration{30 * time.Second, 90 * time.Second, time.Hour} {
 		t.Run(jump.String(), func(t *testing.T) {
@@ -234,6 +238,7 @@ func TestAnOutageIsMarkedThoughJumpedClocksWerePutRightInIt(t *testing.T) {
 }
 
 func TestAStepOfTheCentersClockDoesNotMoveARegionWhoseClocksHaveJumped(t *testing.T) {
+	testenv.Long(t)
 	simulate(t, 69, 3, nil, func(w *world) {
 		set := func(ahead, lasting time.Duration, machines ...*machine) {
 			for _, m := range machines {

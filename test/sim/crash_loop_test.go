@@ -17,6 +17,7 @@ import (
 
 // Each start of two edges ends before a replay could.
 func TestEdgesThatKeepCrashingDoNotStopCommits(t *testing.T) {
+	testenv.Long(t)
 	slowShards := func(c *config.Node) { minuteWindows(c); c.ShardRate = 4000 }
 	simulate(t, 54, 5, slowShards, func(w *world) {
 		time.Sleep(3 * time.Minute)
@@ -57,6 +58,7 @@ func (w *world) records() *cut.Snapshot {
 
 // The shards can read four times what the senders offer, and five of the six edges are always up.
 func TestEdgesThatAreKilledInTurnStopNoCommit(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	offered := offeredBytes(t, 63)
 	simulateNow(t, 63, 6, func(c *config.Node) { minuteWindows(c); c.ShardRate = config.Bytes(4 * offered) }, func(w *world) {

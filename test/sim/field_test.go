@@ -10,6 +10,7 @@ import (
 	"tracefold/internal/edge/leader"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/node/config"
+	"tracefold/internal/testenv"
 )
 
 // These are situations that users of comparable systems have reported.
@@ -42,6 +43,7 @@ func (o *oracle) recent(d time.Duration) []*sentSpan {
 }
 
 func TestOddSpansCountOnceInTheirOwnWindow(t *testing.T) {
+	testenv.Long(t)
 	simulate(t, 7, 3, minuteWindows, func(w *world) {
 		time.Sleep(12 * time.Minute)
 		var spans []*sentSpan
@@ -75,6 +77,7 @@ func TestOddSpansCountOnceInTheirOwnWindow(t *testing.T) {
 }
 
 func TestNodesAreAddedAndDrainedMidWindowWhileSendersRetry(t *testing.T) {
+	testenv.Long(t)
 	simulate(t, 8, 5, minuteWindows, func(w *world) {
 		crashAll(w.edges[3:]...)
 		time.Sleep(150 * time.Second)
@@ -98,6 +101,7 @@ func TestNodesAreAddedAndDrainedMidWindowWhileSendersRetry(t *testing.T) {
 
 // What they hold was also sent to the others, whose fingerprints of it would be gone by now.
 func TestNodesReturnAfterLongerThanTheHorizon(t *testing.T) {
+	testenv.Long(t)
 	simulate(t, 9, 6, minuteWindows, func(w *world) {
 		time.Sleep(150 * time.Second)
 		w.oracle.pace.Store(int64(20 * time.Second))

@@ -9,6 +9,7 @@ import (
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/edge/leader"
 	"tracefold/internal/link/spool"
+	"tracefold/internal/testenv"
 )
 
 // refuseWrites keeps the files of one directory off some machines.
@@ -56,6 +57,7 @@ func (w *world) takeAwayEveryFingerprint() {
 }
 
 func TestResendsWaitForTheirFingerprintsWithoutLimit(t *testing.T) {
+	testenv.Long(t)
 	simulate(t, 11, 6, minuteWindows, func(w *world) {
 		w.takeAwayEveryFingerprint()
 		w.settle()
@@ -63,6 +65,7 @@ func TestResendsWaitForTheirFingerprintsWithoutLimit(t *testing.T) {
 }
 
 func TestDeclaringFingerprintsLostEndsTheWait(t *testing.T) {
+	testenv.Long(t)
 	simulate(t, 12, 6, minuteWindows, func(w *world) {
 		w.takeAwayEveryFingerprint()
 		w.oracle.lossy = true
@@ -81,6 +84,7 @@ func TestDeclaringFingerprintsLostEndsTheWait(t *testing.T) {
 
 // Two groups of nodes each take the same span and crash before it is read.
 func TestCopiesOfASpanReturnAHorizonApart(t *testing.T) {
+	testenv.Long(t)
 	simulate(t, 13, 7, minuteWindows, func(w *world) {
 		time.Sleep(2 * time.Minute)
 		w.oracle.finish()
@@ -114,6 +118,7 @@ func TestCopiesOfASpanReturnAHorizonApart(t *testing.T) {
 
 // The writer alone has the first copy, which its segment gains on being closed, some time after its holders are back.
 func TestAnUnacknowledgedCopyTurnsUpAfterTheHorizon(t *testing.T) {
+	testenv.Long(t)
 	simulate(t, 14, 5, minuteWindows, func(w *world) {
 		holders := w.edges[3:]
 		refuseWrites("segments/", w.edges[1:3]...)
@@ -148,6 +153,7 @@ func TestAnUnacknowledgedCopyTurnsUpAfterTheHorizon(t *testing.T) {
 
 // Each minute, every earlier window gets a late span, and two bad clocks run on. The audit sends such traffic.
 func TestLateSpansAndRunningBadClocksMarkNothing(t *testing.T) {
+	testenv.Long(t)
 	simulate(t, 15, 3, minuteWindows, func(w *world) {
 		w.oracle.lossy = true
 		w.oracle.finish()

@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"tracefold/internal/base/vfs"
+	"tracefold/internal/testenv"
 )
 
 // Shards that keep up read frames from memory. It takes a replay to meet a disk whose reads hang.
 func TestAReplayGoesRoundADiskWhoseReadsHang(t *testing.T) {
+	testenv.Long(t)
 	simulate(t, 21, 4, minuteWindows, func(w *world) {
 		time.Sleep(3 * time.Minute)
 		var hung atomic.Int64

@@ -11,6 +11,7 @@ import (
 	"tracefold/internal/link/spool"
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/coord"
+	"tracefold/internal/testenv"
 )
 
 func defaultWindows(c *config.Node) { c.Window, c.Grace = config.DefaultWindow, config.DefaultGrace }
@@ -55,6 +56,7 @@ func (w *world) windowAt(t time.Time) window {
 
 // The last three nodes take late spans, and die before a cut has them.
 func TestLateSpansOnAbsentNodesMarkTheirOwnWindows(t *testing.T) {
+	testenv.Long(t)
 	simulate(t, 20, 6, nil, func(w *world) {
 		stay, gone := w.edges[:3], w.edges[3:]
 		refuseWrites("segments/", stay...)
@@ -101,6 +103,7 @@ func TestShortOutagesAreMarked(t *testing.T) {
 }
 
 func TestFailingWritesAreAnOutageThatStopsTheHorizon(t *testing.T) {
+	testenv.Long(t)
 	simulate(t, 21, 3, minuteWindows, func(w *world) {
 		time.Sleep(3 * time.Minute)
 		w.oracle.finish()
@@ -256,6 +259,7 @@ func TestARegionThatMakesNoProgressSaysWhy(t *testing.T) {
 
 // One node no longer leads, and the other has yet to learn that it does not.
 func TestOnlyTheLeaderDeclaresNodesLost(t *testing.T) {
+	testenv.Long(t)
 	simulate(t, 26, 5, nil, func(w *world) {
 		time.Sleep(30 * time.Second)
 		former := w.holder(leader.Role)

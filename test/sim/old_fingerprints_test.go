@@ -22,6 +22,7 @@ func (w *world) crowdDisks(d time.Duration) {
 }
 
 func TestOldResendsCountOnceInAnyBatchAndWithAnyClock(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	simulateNow(t, 70, 3, minuteWindows, func(w *world) {
 		w.oracle.finish()
@@ -45,6 +46,7 @@ func TestOldResendsCountOnceInAnyBatchAndWithAnyClock(t *testing.T) {
 }
 
 func TestOneFullDiskMakesNoRegionForget(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	quietly(t, 71, func(w *world) {
 		s := spanAt(1, time.Now())
@@ -62,6 +64,7 @@ func TestOneFullDiskMakesNoRegionForget(t *testing.T) {
 
 // The disks hold about 25 minutes of these fingerprints. All spans go to one edge.
 func TestOldFingerprintsGiveWayToNewData(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	simulateNow(t, 72, 3, func(c *config.Node) { c.DiskBytes, c.RecallBytes = 1<<20, 1 }, func(w *world) {
 		w.oracle.finish()
@@ -106,6 +109,7 @@ func TestALateSpanCountsBesideOneThatARebuiltRegionForgot(t *testing.T) {
 
 // Old fingerprints come to take over a third of the disks, and young ones a sixth.
 func TestOldFingerprintsDoNotStopAModelFromBeingHeld(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	simulateNow(t, 75, 3, func(c *config.Node) { c.Window, c.DiskBytes, c.RecallBytes = 20*time.Second, 1<<20, 1 }, func(w *world) {
 		w.oracle.finish()

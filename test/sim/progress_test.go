@@ -18,6 +18,7 @@ import (
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/node/config"
 	"tracefold/internal/span/record"
+	"tracefold/internal/testenv"
 )
 
 // requireFresh fails unless the center has every window that ended before a while ago.
@@ -60,6 +61,7 @@ func TestAHungDiskStopsNoRegion(t *testing.T) {
 }
 
 func TestSegmentsThatAreAwayStopNoIntake(t *testing.T) {
+	testenv.Long(t)
 	simulate(t, 22, 9, minuteWindows, func(w *world) {
 		stay, gone := w.edges[:5], w.edges[5:]
 		refuseWrites("segments/", stay...)
@@ -88,6 +90,7 @@ func TestSegmentsThatAreAwayStopNoIntake(t *testing.T) {
 
 // The resends cannot be checked, but they alone wait, and not the segments that they came in.
 func TestAbsentFingerprintsKeepNoSegments(t *testing.T) {
+	testenv.Long(t)
 	simulate(t, 23, 6, minuteWindows, func(w *world) {
 		stay, gone := w.edges[:3], w.edges[3:]
 		refuseWrites("store/", stay...)
@@ -199,6 +202,7 @@ func offeredBytes(t *testing.T, seed uint64) (rate float64) {
 
 // The shards can read 1.5 times what the senders offer. A backlog of 100 s then clears in time only if they never pause.
 func TestABusyRegionRecoversWithinThreeMinutes(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	const seed = 25
 	offered := offeredBytes(t, seed)
@@ -244,6 +248,7 @@ func TestABusyRegionRecoversWithinThreeMinutes(t *testing.T) {
 
 // A copy's header can be one sync behind after a power loss, and must not make it pass for short.
 func TestAPowerLossSkipsNothing(t *testing.T) {
+	testenv.Long(t)
 	simulate(t, 25, 6, minuteWindows, func(w *world) {
 		time.Sleep(3 * time.Minute)
 		crashAll(w.edges...)
@@ -302,6 +307,7 @@ func TestANodeWhoseShardIsStuckLosesItsPartitions(t *testing.T) {
 }
 
 func TestLosingWhatWasSetAsideIsMarked(t *testing.T) {
+	testenv.Long(t)
 	simulate(t, 28, 9, minuteWindows, func(w *world) {
 		voters, first, second := w.edges[:3], w.edges[3:6], w.edges[6:]
 		storeOn := func(machines []*machine) {

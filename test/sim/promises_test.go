@@ -14,6 +14,7 @@ import (
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/span"
+	"tracefold/internal/testenv"
 )
 
 func marked(windows []window, reason string) int {
@@ -100,6 +101,7 @@ func TestOutageIsMarkedAndDoesNotRunTheHorizon(t *testing.T) {
 }
 
 func TestFingerprintsAndSegmentsAreDeleted(t *testing.T) {
+	testenv.Long(t)
 	simulate(t, 3, 3, func(c *config.Node) { c.Window = time.Minute }, func(w *world) {
 		time.Sleep(3 * time.Minute)
 		w.settle()
@@ -197,6 +199,7 @@ func TestLossPastTheCopiesIsNeverShownAsComplete(t *testing.T) {
 }
 
 func TestSpoolKeepsItsBoundWhenModelsGrow(t *testing.T) {
+	testenv.Long(t)
 	for _, bound := range []config.Bytes{6_000, 7_000, 12_000, 14_000, 22_000, 24_000} {
 		t.Run(fmt.Sprint(bound), func(t *testing.T) {
 			simulate(t, 5, 3, func(c *config.Node) { c.SpoolBytes = bound }, func(w *world) {
@@ -218,6 +221,7 @@ func TestSpoolKeepsItsBoundWhenModelsGrow(t *testing.T) {
 }
 
 func TestSpooledModelsOutliveTheRegionsEtcd(t *testing.T) {
+	testenv.Long(t)
 	simulate(t, 6, 3, nil, func(w *world) {
 		w.oracle.lossy = true
 		time.Sleep(30 * time.Second)

@@ -9,6 +9,7 @@ import (
 	"tracefold/internal/link/spool"
 	"tracefold/internal/node/config"
 	"tracefold/internal/span/record"
+	"tracefold/internal/testenv"
 )
 
 // newSpans returns n spans that end now, and that the oracle knows.
@@ -43,6 +44,7 @@ func (w *world) retryUntilTaken(what string, d time.Duration, batch func() []*se
 }
 
 func TestFingerprintsThatFillTheDisksExpireAndAResendIsTakenMeanwhile(t *testing.T) {
+	testenv.Long(t)
 	const size = 1 << 20
 	for name, budget := range map[string]config.Bytes{"the budget": size, "the free space": 2 * size} {
 		t.Run(name, func(t *testing.T) {
@@ -79,6 +81,7 @@ func TestFingerprintsThatFillTheDisksExpireAndAResendIsTakenMeanwhile(t *testing
 }
 
 func TestPushBackEndsSoonAfterABurstHasFilledTheDisks(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	simulateNow(t, 50, 3, func(c *config.Node) { c.DiskBytes, c.RecallBytes = 1<<20, 1 }, func(w *world) {
 		w.oracle.finish()
@@ -97,6 +100,7 @@ func TestPushBackEndsSoonAfterABurstHasFilledTheDisks(t *testing.T) {
 }
 
 func TestARequestThatHasWaitedPastTheHorizonIsNotStored(t *testing.T) {
+	testenv.Long(t)
 	simulate(t, 51, 3, minuteWindows, func(w *world) {
 		time.Sleep(2 * time.Minute)
 		w.oracle.finish()
@@ -115,6 +119,7 @@ func TestARequestThatHasWaitedPastTheHorizonIsNotStored(t *testing.T) {
 }
 
 func TestALeaderThatIsCutOffFromTwoEdgesGivesWay(t *testing.T) {
+	testenv.Long(t)
 	simulate(t, 53, 5, minuteWindows, func(w *world) {
 		time.Sleep(3 * time.Minute)
 		for w.holder(leader.Role).cfg.Name > w.edges[2].cfg.Name {

@@ -13,6 +13,7 @@ import (
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/edge/leader"
 	"tracefold/internal/node/config"
+	"tracefold/internal/testenv"
 )
 
 // faults each strike one machine, or all, for a while and are then mended. The
@@ -203,6 +204,7 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func TestASeedFixesTrafficAndFaults(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	for seed := range uint64(3) {
 		var runs [2][]string

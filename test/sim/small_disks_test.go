@@ -126,10 +126,12 @@ func (w *world) floodWithLateSpans(crashFirst bool) {
 }
 
 func TestRoomIsKeptForRecordsThatAreSetAside(t *testing.T) {
+	testenv.Long(t)
 	simulate(t, 74, 6, sharedDisks, func(w *world) { w.floodWithLateSpans(true) })
 }
 
 func TestFullDisksCommitLateSpansWhoseFingerprintsLeaveAfterwards(t *testing.T) {
+	testenv.Long(t)
 	simulate(t, 74, 6, sharedDisks, func(w *world) { w.floodWithLateSpans(false) })
 }
 

@@ -17,6 +17,7 @@ import (
 )
 
 func TestReturnAfterYears(t *testing.T) {
+	testenv.Long(t)
 	const years = 3 * 365 * 24 * time.Hour
 	keepAll := func(c *config.Node) { c.Window, c.RetainModels, c.RetainSums = time.Minute, 2*years, 2*years }
 	simulate(t, 21, 3, keepAll, func(w *world) {

@@ -11,6 +11,7 @@ import (
 	"tracefold/internal/link/spool"
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/coord"
+	"tracefold/internal/testenv"
 )
 
 // spoilNextModel cuts the link, and makes the next model seem to lack a span. To the center and to
@@ -33,6 +34,7 @@ func (w *world) spoilNextModel() (window time.Time) {
 }
 
 func TestAModelThatTheCenterCannotReadIsMadeAgain(t *testing.T) {
+	testenv.Long(t)
 	// The longest cut outlasts the duplicate horizon.
 	for _, cut := range []time.Duration{0, 90 * time.Second, 20 * time.Minute} {
 		t.Run(fmt.Sprint("after ", cut), func(t *testing.T) {
@@ -73,6 +75,7 @@ func TestRandomFaultsWhileAModelIsMadeAgain(t *testing.T) {
 
 // The shipper passes over such an entry, so it is never confirmed.
 func TestADamagedEntryOfAHeldModelStopsNoCommit(t *testing.T) {
+	testenv.Long(t)
 	simulate(t, 45, 3, minuteWindows, func(w *world) {
 		w.oracle.lossy = true
 		time.Sleep(3 * time.Minute)

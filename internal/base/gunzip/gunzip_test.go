@@ -114,6 +114,7 @@ func agreeWithStandardLibrary(t *testing.T, src []byte) {
 }
 
 func TestDamageIsJudgedAsTheStandardLibraryDoes(t *testing.T) {
+	testenv.Long(t)
 	src := gzipped(someRequests(workload.SmallBatches, 1)[0][:12000], 6, gzip.Header{})
 	for i := range src {
 		agreeWithStandardLibrary(t, src[:i])

@@ -17,6 +17,7 @@ import (
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/node/pki"
+	"tracefold/internal/testenv"
 )
 
 // asking is three regions that keep their keys, and a center that asks for them. Each has three nodes.
@@ -95,6 +96,7 @@ func (a *asking) fault(random *rand.Rand) {
 
 // Keys that stay in their regions join every call once, whatever fails meanwhile. The last region's link is cut for a long time.
 func TestCallsAreJoinedByAsking(t *testing.T) {
+	testenv.Long(t)
 	const minutes = 9
 	windows, truth, sent, _ := cutWorkload(t, minutes, true)
 	for seed := range uint64(2) {

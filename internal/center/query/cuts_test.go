@@ -21,6 +21,7 @@ import (
 	"tracefold/internal/model"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
+	"tracefold/internal/testenv"
 )
 
 var (
@@ -209,6 +210,7 @@ func regenerated(t *testing.T, c *querytest.Center, window query.Filter, mark fu
 // Traces with timeouts, dead callees, retries, set-up spans, queues, polls, nested spans and shared ids are sent to three regions, once on time and
 // once with each span late at random. The regions deliver in any order. The graph, the requests served and the regenerated trees are always the true ones.
 func TestNoAnswerDependsOnWhereATraceWasCut(t *testing.T) {
+	testenv.Long(t)
 	for seed := *firstCutSeed; seed < *firstCutSeed+*cutSeeds; seed++ {
 		for _, cut := range []bool{false, true} {
 			drawing{seed: seed, traces: 300, cut: cut}.run(t, func(t *testing.T, c *querytest.Center, truth tallies) {
@@ -220,6 +222,7 @@ func TestNoAnswerDependsOnWhereATraceWasCut(t *testing.T) {
 
 // The same, where no region has seen a service share an id. Each answer is true in each region, or is marked there for that cause.
 func TestNoUnmarkedAnswerDependsOnWhereAStrangerWasCut(t *testing.T) {
+	testenv.Long(t)
 	seeds := []uint64{9, 16, 17, 24} // in these a server's child is fitted under its client
 	for seed := *firstCutSeed; seed < *firstCutSeed+*cutSeeds; seed++ {
 		seeds = append(seeds, seed)
@@ -251,6 +254,7 @@ func TestALateSpanIsNotItsOwnParent(t *testing.T) {
 
 // A few such traces are cut, and some models are flat. What is said of each service is true, or says that it may not be.
 func TestNoUnflaggedAnswerDependsOnWhichSpansWereFlat(t *testing.T) {
+	testenv.Long(t)
 	seeds := []uint64{28022, 28030, 28097, 28100} // in these a lost piece lies between two requests
 	seeds = append(seeds, 364070, 4035)           // or between a call and its attempt
 	for seed := 4 * *firstCutSeed; seed < 4*(*firstCutSeed+*cutSeeds); seed++ {

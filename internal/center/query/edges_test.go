@@ -18,6 +18,7 @@ import (
 	"tracefold/internal/model"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
+	"tracefold/internal/testenv"
 	"tracefold/internal/tools/workload"
 )
 
@@ -87,6 +88,7 @@ func cutWorkload(t *testing.T, minutes int, withhold bool) (models [3][]spool.Wi
 }
 
 func TestEdgesCountCallsAcrossRegionsAndSeals(t *testing.T) {
+	testenv.Long(t)
 	const minutes = 15
 	models, truth, sent, durations := cutWorkload(t, minutes, false)
 	whole := map[edge]calls{}

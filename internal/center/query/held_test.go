@@ -11,6 +11,7 @@ import (
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/center/sums"
 	"tracefold/internal/link/spool"
+	"tracefold/internal/testenv"
 )
 
 // idle has every region seal empty windows.
@@ -29,6 +30,7 @@ func (a *asking) reserveBytes(region int) int64 {
 
 // The last region is cut off for longer than the center keeps models, or than the others have room for their keys.
 func TestALongCutLosesNoCall(t *testing.T) {
+	testenv.Long(t)
 	const minutes = 7
 	windows, truth, sent, _ := cutWorkload(t, minutes, true)
 	for name, c := range map[string]struct {

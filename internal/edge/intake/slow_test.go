@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"tracefold/internal/base/memory"
+	"tracefold/internal/testenv"
 )
 
 // stall sends the start of a request that announces size bytes, and returns a function that waits for its answer.
@@ -66,6 +67,7 @@ func (e *edge) awaitStalls(t *testing.T, n int) {
 }
 
 func TestSlowSendersLockNobodyOut(t *testing.T) {
+	testenv.Long(t)
 	const limit, size = 16 << 20, 3_400_000
 	for protocol, c := range map[string]struct {
 		stall     stall

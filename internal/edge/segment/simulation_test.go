@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"tracefold/internal/testenv"
 )
 
 var (
@@ -122,6 +124,7 @@ func storm(r *region, rng *rand.Rand, lasting int) {
 // destroyed or damaged at a time, loses nothing and reports no loss. Afterwards
 // appends are prompt again.
 func TestSimulationLosesNothing(t *testing.T) {
+	testenv.Long(t)
 	forSeeds(t, func(r *region, rng *rand.Rand) {
 		for range 2 {
 			storm(r, rng, 1)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tracefold/internal/node/coord"
+	"tracefold/internal/testenv"
 )
 
 func (r *region) records() []record {
@@ -110,6 +111,7 @@ func TestAcknowledgementsGoOnWithoutEtcd(t *testing.T) {
 // Spares are placed at random. In a few runs of a hundred, both the one that is ready
 // and the one that is starting need a paused holder.
 func TestWriterLeavesTwoPausedHoldersWhateverTheRandomPlacement(t *testing.T) {
+	testenv.Long(t)
 	for range 100 {
 		TestWriterLeavesTwoPausedHolders(t)
 	}

@@ -9,6 +9,7 @@ import (
 	"tracefold/internal/model"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
+	"tracefold/internal/testenv"
 	"tracefold/internal/tools/fidelity"
 )
 
@@ -115,6 +116,7 @@ func judgeScript(t *testing.T, write func(*script)) map[string]fidelity.Row {
 }
 
 func TestTimingGatesHoldInHardCases(t *testing.T) {
+	testenv.Long(t)
 	exact := func(ms float64) float64 { return ms }
 	for name, c := range map[string]struct {
 		measure string

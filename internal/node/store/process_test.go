@@ -25,6 +25,7 @@ import (
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
 	"tracefold/internal/node/pki"
+	"tracefold/internal/testenv"
 )
 
 var (
@@ -233,6 +234,7 @@ func (p *processes) killAll(again int, rng *rand.Rand) {
 // TestProcesses runs the store on real etcd, sockets and disks, under load and faults.
 // No number may be given out twice, and no acknowledged file may be lost.
 func TestProcesses(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
 	nodes := *voterCount + 1
 	p, rng := newProcesses(t, *voterCount, nodes+1), rand.New(rand.NewPCG(*faultSeed, 0))

@@ -23,6 +23,7 @@ import (
 	"tracefold/internal/span/exact"
 	"tracefold/internal/span/exact/exacttest"
 	"tracefold/internal/span/record"
+	"tracefold/internal/testenv"
 )
 
 // sampledID returns an id that the sample keeps even at a very low rate.
@@ -55,6 +56,7 @@ func TestTheSampleIsWholeAcrossRegionsAndTime(t *testing.T) {
 }
 
 func TestTheSampleKeepsToItsShareForAnyIDs(t *testing.T) {
+	testenv.Long(t)
 	type form func(id *span.TraceID, n uint64)
 	for name, shape := range map[string]form{
 		"random":   func(*span.TraceID, uint64) {},
@@ -215,6 +217,7 @@ func (w *world) fault() (undo func()) {
 }
 
 func TestSearchAndRetention(t *testing.T) {
+	testenv.Long(t)
 	o := usual
 	o.oneIn, o.center = 1, 1<<20
 	simulate(t, o, func(w *world) {
@@ -267,6 +270,7 @@ func TestSearchAndRetention(t *testing.T) {
 
 // More entries expire during the outage than one transaction can delete.
 func TestTheOldestTracesGoFirst(t *testing.T) {
+	testenv.Long(t)
 	o := usual
 	o.oneIn = -1
 	simulate(t, o, func(w *world) {
@@ -359,6 +363,7 @@ func (r *region) stageModels(w *world, n int) (seal func()) {
 }
 
 func TestModelsGoFirstAndRecallStillAnswers(t *testing.T) {
+	testenv.Long(t)
 	o := usual
 	o.oneIn, o.bits = 1, 2e6
 	simulate(t, o, func(w *world) {

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"tracefold/internal/testenv"
 	"tracefold/internal/tools/load/sent"
 )
 
@@ -125,6 +126,7 @@ func (s *scene) version(sent, queried, exported string) {
 }
 
 func TestVerdicts(t *testing.T) {
+	testenv.Long(t)
 	counts, durations := []string{Counts, Regenerated}, []string{Percentiles, Regenerated}
 	for _, c := range []struct {
 		name   string

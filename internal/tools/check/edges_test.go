@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tracefold/internal/testenv"
 	"tracefold/internal/tools/load/sent"
 )
 
@@ -28,6 +29,7 @@ func (s *scene) abroad(windows ...int64) {
 }
 
 func TestEdges(t *testing.T) {
+	testenv.Long(t)
 	near, late, far := sent.Caller{Service: "service0"}, sent.Caller{Service: "service0", Lag: 15}, sent.Caller{Service: "service0", Region: "r2"}
 	for _, c := range []struct {
 		name   string

@@ -14,6 +14,7 @@ import (
 	"github.com/google/pprof/profile"
 
 	"tracefold/internal/span"
+	"tracefold/internal/testenv"
 	"tracefold/internal/tools/workload"
 )
 
@@ -143,6 +144,7 @@ func TestAnExactCopyPassesEveryGate(t *testing.T) {
 }
 
 func TestEachMeasureCatchesItsDamage(t *testing.T) {
+	testenv.Long(t)
 	durations := func() (all []int64) {
 		for _, spans := range realTraces() {
 			all = append(all, spans[0].Duration())

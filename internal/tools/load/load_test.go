@@ -28,6 +28,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"tracefold/internal/span/otlpfile"
+	"tracefold/internal/testenv"
 	"tracefold/internal/tools/load/sent"
 	"tracefold/internal/tools/workload"
 )
@@ -167,6 +168,7 @@ func runTo(ctx context.Context, t *testing.T, cfg Config, nodes ...Node) (Report
 }
 
 func TestRecordIsWhatArrivedAfterRetriesOnOtherNodes(t *testing.T) {
+	testenv.Long(t)
 	for _, protocol := range []Protocol{GRPC, HTTP, JSON} {
 		t.Run(string(protocol), func(t *testing.T) {
 			t.Parallel()

@@ -14,6 +14,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"tracefold/internal/span"
+	"tracefold/internal/testenv"
 )
 
 var t0 = time.Unix(1_800_000_000, 0)
@@ -32,10 +33,8 @@ func inRange(t *testing.T, what string, got, lo, hi float64) {
 // A whole minute takes too long here, so operations and shapes are held to what one
 // second must give for a minute to reach the design's; `load --stats` measures the minute.
 func TestReferenceMatchesItsDescription(t *testing.T) {
+	testenv.Long(t)
 	t.Parallel()
-	if testing.Short() {
-		t.Skip("generates half a million spans")
-	}
 	st := New(Config{Seed: 11, Regions: 12}).Measure(t0, time.Second)
 	t.Log("\n", st)
 	inRange(t, "spans", float64(st.Spans), 470_000, 530_000)

@@ -77,6 +77,7 @@ func TestACauseMustMatchASpan(t *testing.T) {
 }
 
 func TestWorkloadsKeepWhatMustBeExact(t *testing.T) {
+	testenv.Long(t)
 	for name, c := range map[string]struct {
 		variant workload.Variant
 		rate    float64
