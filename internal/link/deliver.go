@@ -158,7 +158,7 @@ func (s *session) packAll(out chan<- *batch) {
 		}
 		select {
 		case out <- left[0]:
-			left = left[1:]
+			left = slices.Delete(left, 0, 1) // which lets go of it
 		case <-s.ctx.Done():
 		}
 	}
