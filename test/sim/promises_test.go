@@ -113,9 +113,12 @@ func TestFingerprintsAndSegmentsAreDeleted(t *testing.T) {
 		held := data()
 		time.Sleep(spool.Horizon)
 		w.crowdDisks(15 * time.Minute)
-		left := data() // the segments of the last probes
-		if len(left) > len(held) || slices.ContainsFunc(left, func(name string) bool { return slices.Contains(held, name) || strings.HasPrefix(name, "store/") }) {
-			w.t.Errorf("of %v, %v are left", held, left)
+		digests, err := w.edges[0].member.Load().List(w.t.Context(), "region/digests/") // which stay for two days, in a file each
+		w.must(err)
+		all := data()
+		left := slices.DeleteFunc(slices.Clone(all), func(name string) bool { return strings.HasPrefix(name, "store/") }) // the segments of the last probes
+		if len(all)-len(left) != len(digests) || len(left) > len(held) || slices.ContainsFunc(left, func(name string) bool { return slices.Contains(held, name) }) {
+			w.t.Errorf("of %v, %v are left, with the digests of %d windows", held, all, len(digests))
 		}
 	})
 }
