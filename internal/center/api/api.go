@@ -21,7 +21,7 @@ import (
 func Mount(mux *http.ServeMux, e *query.Engine) {
 	s := server{e}
 	for route, h := range map[string]Handler{
-		"regions":    JSON(s.regions).Only(),
+		"regions":    JSON(s.regions).Taking("region"),
 		"windows":    JSON(s.windows).Only(),
 		"operations": JSON(s.operations).Only("operation", "kind", "where", "by"),
 		"timeline":   JSON(s.timeline).Only("kind"),
@@ -79,14 +79,25 @@ func (a answer) Write(body []byte) (int, error) {
 	return writeAll(a.ResponseWriter, body, answerStall)
 }
 
-// Only returns h, which refuses any parameter but from, to, region, service and more. An answer that ignored a filter would mislead.
+// Only is Taking for a route that takes from, to, region, service and more.
 func (h Handler) Only(more ...string) Handler {
-	known := append([]string{"from", "to", "region", "service"}, more...)
+	return h.Taking(append([]string{"from", "to", "region", "service"}, more...)...)
+}
+
+// lists is the parameters that may be repeated.
+var lists = []string{"region", "where", "by"}
+
+// Taking returns h, which refuses any other parameter, and a second value of one that is no list. An answer that ignored a filter would mislead.
+func (h Handler) Taking(known ...string) Handler {
 	return func(w http.ResponseWriter, r *http.Request, f query.Filter) error {
 		for _, name := range slices.Sorted(maps.Keys(r.Form)) {
-			if !slices.Contains(known, name) && strings.Join(r.Form[name], "") != "" {
+			value, err := query.OneValue(r.Form, name)
+			if !slices.Contains(known, name) && value != "" {
 				list := strings.Replace(strings.Join(known, ", "), "where", "where=DIMENSION=VALUE", 1)
 				return fmt.Errorf("%w: there is no parameter %.80q; this route takes %s", query.ErrInvalid, name, list)
+			}
+			if err != nil && !slices.Contains(lists, name) {
+				return err
 			}
 		}
 		return h(w, r, f)
@@ -142,8 +153,9 @@ func WriteJSON(w http.ResponseWriter, status int, v any) {
 
 type server struct{ *query.Engine }
 
-func (s server) regions(r *http.Request, _ query.Filter) (any, error) {
+func (s server) regions(r *http.Request, f query.Filter) (any, error) {
 	regions, err := s.Regions(r.Context())
+	regions = slices.DeleteFunc(regions, func(r query.Region) bool { return len(f.Regions) > 0 && !slices.Contains(f.Regions, r.Name) })
 	return map[string]any{"regions": regions, "short_files": s.ShortFiles()}, err
 }
 

@@ -84,6 +84,9 @@ func ParseTraceQuery(r *http.Request, f query.Filter) (q query.TraceQuery, err e
 			}
 		}
 	}
+	if r.Form.Get("max_duration") != "" {
+		q.MaxDuration = max(q.MaxDuration, time.Nanosecond) // 0 would be no bound
+	}
 	q.Errors, err = boolParam(r, "errors")
 	return q, err
 }

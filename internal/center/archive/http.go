@@ -27,7 +27,7 @@ type Unheard func(context.Context, query.Filter) ([]string, error)
 func (a *Archive) Mount(mux *http.ServeMux, e *query.Engine, unheard Unheard) {
 	search := func(r *http.Request, f query.Filter) (any, error) { return a.serveSearch(r, f, unheard) }
 	mux.Handle("GET "+Path, api.JSON(search).OwnKeys(e).Only(append([]string{"limit"}, api.TraceParameters...)...))
-	mux.Handle("GET "+Path+"/{id}", api.Answering(e, api.Handler(a.serveTrace)))
+	mux.Handle("GET "+Path+"/{id}", api.Answering(e, api.Handler(a.serveTrace).Taking("recall", "format")))
 }
 
 // Listed is a trace in a List.

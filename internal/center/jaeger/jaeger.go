@@ -3,12 +3,11 @@
 package jaeger
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -39,19 +38,19 @@ type server struct {
 func Mount(mux *http.ServeMux, data *query.Engine, archived Archive, metrics *prom.Server) {
 	s := &server{data, archived, metrics, tagTime}
 	for path, h := range map[string]handler{
-		"services":                      s.legacyServices,
-		"services/{service}/operations": s.legacyOperationNames,
-		"operations":                    s.legacyOperations,
-		"traces":                        s.legacySearch,
-		"traces/{id}":                   s.legacyTrace,
-		"dependencies":                  s.legacyDependencies,
-		"metrics/{name}":                s.monitor,
-		"v3/services":                   s.v3Services,
-		"v3/operations":                 s.v3Operations,
-		"v3/traces":                     s.v3Search,
-		"v3/traces/{id}":                s.v3Trace,
-		"v3/trace-summaries":            s.v3Summaries,
-		"v3/dependencies":               s.v3Dependencies,
+		"services":                      only(s.legacyServices),
+		"services/{service}/operations": only(s.legacyOperationNames, "spanKind"),
+		"operations":                    only(s.legacyOperations, "service", "spanKind"),
+		"traces":                        only(s.legacySearch, legacySearchParams...),
+		"traces/{id}":                   only(s.legacyTrace, "raw", "start", "end"),
+		"dependencies":                  only(s.legacyDependencies, "service", "endTs", "lookback"),
+		"metrics/{name}":                only(s.monitor, monitorParams...),
+		"v3/services":                   only(s.v3Services),
+		"v3/operations":                 only(s.v3Operations, "service", "spanKind"),
+		"v3/traces":                     only(s.v3Search, v3SearchParams...),
+		"v3/traces/{id}":                only(s.v3Trace, "rawTraces", "query.rawTraces", "startTime", "endTime"),
+		"v3/trace-summaries":            only(s.v3Summaries, v3SearchParams...),
+		"v3/dependencies":               only(s.v3Dependencies, "service", "startTime", "endTime"),
 	} {
 		mux.Handle("GET /api/"+path, api.Answering(data, h))
 	}
@@ -87,50 +86,6 @@ func (h handler) ServeHTTP(w http.ResponseWriter, in *http.Request) {
 	default:
 		api.WriteJSON(w, status, envelope{Errors: []problem{{Code: status, Message: err.Error()}}})
 	}
-}
-
-// param returns the first of some spellings of a parameter that is given, read by parse.
-func param[T any](r *request, otherwise T, want string, parse func(string) (T, error), names ...string) T {
-	for _, name := range names {
-		if text := r.Form.Get(name); text != "" {
-			v, err := parse(text)
-			if err != nil && r.err == nil {
-				r.err = fmt.Errorf("%w: %s must be %s", query.ErrInvalid, name, want)
-			}
-			return v
-		}
-	}
-	return otherwise
-}
-
-func (r *request) text(names ...string) string {
-	return param(r, "", "", func(s string) (string, error) { return s, nil }, names...)
-}
-
-func (r *request) number(otherwise int64, names ...string) int64 {
-	return param(r, otherwise, "a whole number, 0 or more", func(s string) (int64, error) {
-		n, err := strconv.ParseUint(s, 10, 63)
-		return int64(n), err
-	}, names...)
-}
-
-func (r *request) millis(otherwise time.Duration, name string) time.Duration {
-	const century = 100 * 365 * 24 * time.Hour
-	return time.Duration(min(r.number(otherwise.Milliseconds(), name), century.Milliseconds())) * time.Millisecond
-}
-
-func (r *request) duration(names ...string) time.Duration {
-	return max(param(r, 0, "like 250ms or 1.5s", time.ParseDuration, names...), 0)
-}
-
-func (r *request) time(names ...string) time.Time {
-	return param(r, time.Time{}, "in RFC 3339", query.ParseTime, names...)
-}
-
-// lookback reads the range of dependencies and metrics.
-func (r *request) lookback(otherwise time.Duration) (from, to time.Time) {
-	to = time.UnixMilli(r.number(time.Now().UnixMilli(), "endTs"))
-	return to.Add(-r.millis(otherwise, "lookback")), to
 }
 
 // listed is how far before the last delivery the lists of services and
@@ -182,9 +137,17 @@ type operation struct {
 	Kind string `json:"spanKind"`
 }
 
-func (s *server) operations(ctx context.Context, service, kind string) ([]operation, error) {
+// operations lists a service's, of the request's spanKind if it has one. Those without a kind are listed with the given one.
+func (s *server) operations(r *request, service, noKind string) ([]operation, error) {
+	ctx, kind := r.Context(), kindOf(r.text("spanKind"))
 	if service == "" {
-		return nil, fmt.Errorf("%w: service is missing", query.ErrInvalid)
+		r.refuse("service is missing")
+	}
+	if kind != "" && !slices.Contains(query.KindNames, kind) {
+		r.refuse("%.40q is not a span kind", kind)
+	}
+	if r.err != nil {
+		return nil, r.err
 	}
 	f, err := s.recent(ctx)
 	if err != nil {
@@ -197,7 +160,7 @@ func (s *server) operations(ctx context.Context, service, kind string) ([]operat
 	}
 	list := []operation{}
 	for _, series := range result.Series {
-		if op := (operation{series.Name, kindName(series.Kind)}); kind == "" || kind == op.Kind {
+		if op := (operation{series.Name, cmp.Or(kindName(series.Kind), noKind)}); kind == "" || kind == op.Kind || kind == query.KindNames[0] && series.Kind == 0 {
 			list = append(list, op)
 		}
 	}
@@ -211,6 +174,7 @@ type dependency struct {
 }
 
 func (s *server) dependencies(r *request, from, to time.Time) ([]dependency, error) {
+	service := r.text("service")
 	if r.err != nil {
 		return nil, r.err
 	}
@@ -220,7 +184,7 @@ func (s *server) dependencies(r *request, from, to time.Time) ([]dependency, err
 		return nil, err
 	}
 	r.warnings = api.Warnings(result.Coverage)
-	list, service := []dependency{}, r.text("service")
+	list := []dependency{}
 	for _, edge := range result.Series {
 		if service == "" || service == edge.Service || service == edge.Name {
 			list = append(list, dependency{edge.Service, edge.Name, edge.Points[0].Count})

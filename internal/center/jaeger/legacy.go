@@ -5,8 +5,9 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
+
+	"github.com/prometheus/common/model"
 
 	"tracefold/internal/center/query"
 )
@@ -35,11 +36,11 @@ func list[T any](items []T, err error) (any, error) {
 func (s *server) legacyServices(r *request) (any, error) { return list(s.services(r.Context())) }
 
 func (s *server) legacyOperations(r *request) (any, error) {
-	return list(s.operations(r.Context(), r.text("service"), r.text("spanKind")))
+	return list(s.operations(r, r.text("service"), ""))
 }
 
 func (s *server) legacyOperationNames(r *request) (any, error) {
-	operations, err := s.operations(r.Context(), r.PathValue("service"), "")
+	operations, err := s.operations(r, r.PathValue("service"), "")
 	names := make([]string, len(operations))
 	for i, op := range operations {
 		names[i] = op.Name
@@ -52,40 +53,42 @@ func (s *server) legacyDependencies(r *request) (any, error) {
 	return list(s.dependencies(r, from, to))
 }
 
+// legacyForm returns how a request wants its traces written.
+func legacyForm(r *request) func(*trace) legacyTrace {
+	if r.flag("raw") {
+		return (*trace).rawLegacy
+	}
+	return (*trace).legacy
+}
+
 // legacyTrace ignores start and end. An id is enough, and Grafana sends them in the wrong unit.
 func (s *server) legacyTrace(r *request) (any, error) {
 	t, err := s.get(r, r.PathValue("id"))
 	if err != nil {
 		return nil, err
 	}
-	return list([]legacyTrace{t.legacy()}, nil)
+	form := legacyForm(r)
+	return list([]legacyTrace{form(t)}, r.err)
 }
 
 func (s *server) legacySearch(r *request) (any, error) {
+	form := legacyForm(r)
 	if ids := r.Form["traceID"]; len(ids) > 0 {
-		return s.legacyTraces(r, ids)
+		return s.legacyTraces(r, ids, form)
 	}
-	q := search{tags: map[string]string{}}
+	q := search{tags: r.readTags("tags", "tag")}
 	q.Service, q.Operation, q.Limit = r.text("service"), r.text("operation"), int(r.number(0, "limit"))
 	q.MinDuration, q.MaxDuration = r.duration("minDuration"), r.duration("maxDuration")
 	q.To = time.UnixMicro(r.number(time.Now().UnixMicro(), "end"))
-	q.From = time.UnixMicro(r.number(q.To.Add(-listed).UnixMicro(), "start"))
-	for _, text := range r.Form["tags"] {
-		if text != "" {
-			q.addTags(r, text)
-		}
+	back := model.Duration(listed)
+	if r.text("start") == "" && r.text("lookback") != "custom" { // Jaeger's UI sends its user's choice beside the times that it makes of it
+		back = param(r, back, "like 1h or 2d", model.ParseDuration, "lookback")
 	}
-	for _, text := range r.Form["tag"] {
-		key, value, ok := strings.Cut(text, ":")
-		if !ok {
-			return nil, fmt.Errorf("%w: tag must be like key:value", query.ErrInvalid)
-		}
-		q.tags[key] = value
-	}
+	q.From = time.UnixMicro(r.number(q.To.Add(-time.Duration(back)).UnixMicro(), "start"))
 	found, err := s.find(r, q)
 	traces := make([]legacyTrace, len(found))
 	for i, t := range found {
-		traces[i] = t.legacy()
+		traces[i] = form(t)
 	}
 	answer := envelope{Data: traces, Total: len(traces)}
 	if len(traces) == 0 { // then there is no trace to carry them
@@ -97,7 +100,7 @@ func (s *server) legacySearch(r *request) (any, error) {
 }
 
 // legacyTraces returns the traces that it finds, and says why it lacks the others.
-func (s *server) legacyTraces(r *request, ids []string) (any, error) {
+func (s *server) legacyTraces(r *request, ids []string, form func(*trace) legacyTrace) (any, error) {
 	if len(ids) > maxIDs {
 		return nil, fmt.Errorf("%w: it names over %d traces", query.ErrLimit, maxIDs)
 	}
@@ -105,12 +108,12 @@ func (s *server) legacyTraces(r *request, ids []string) (any, error) {
 	for _, id := range ids {
 		switch t, err := s.get(r, id); {
 		case err == nil:
-			traces = append(traces, t.legacy())
+			traces = append(traces, form(t))
 		case errors.Is(err, query.ErrNotFound):
 			misses = append(misses, problem{http.StatusNotFound, err.Error(), id})
 		default:
 			return nil, err
 		}
 	}
-	return envelope{Data: traces, Total: len(traces), Errors: misses}, nil
+	return envelope{Data: traces, Total: len(traces), Errors: misses}, r.err
 }

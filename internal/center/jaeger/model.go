@@ -6,10 +6,11 @@ import (
 	"strconv"
 	"time"
 
-	"tracefold/internal/center/archive"
-
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"tracefold/internal/center/archive"
+	"tracefold/internal/span"
 	"tracefold/internal/span/pspan"
 )
 
@@ -59,8 +60,6 @@ func (t *trace) ids() map[pcommon.SpanID]bool {
 	}
 	return ids
 }
-
-const keyService = "service.name"
 
 // service is the name that the span is counted under.
 func (at located) service() string { return archive.ServiceOf(at.resource) }
@@ -151,15 +150,15 @@ func (at located) tags() []tag {
 	tags := appendTags(appendTags([]tag{}, s.Attributes(), ""), at.scope.Attributes(), "")
 	status := map[ptrace.StatusCode]string{ptrace.StatusCodeOk: "OK", ptrace.StatusCodeError: "ERROR"}[s.Status().Code()]
 	for _, field := range [][2]string{
-		{"span.kind", kindName(s.Kind())}, {"otel.status_code", status}, {"otel.status_description", s.Status().Message()},
-		{"otel.scope.name", at.scope.Name()}, {"otel.scope.version", at.scope.Version()}, {keyTraceState, s.TraceState().AsRaw()},
+		{keyKind, kindName(s.Kind())}, {keyStatus, status}, {span.KeyStatusMessage, s.Status().Message()},
+		{span.KeyScopeName, at.scope.Name()}, {keyScopeVersion, at.scope.Version()}, {keyTraceState, s.TraceState().AsRaw()},
 	} {
 		if field[1] != "" {
 			tags = append(tags, textTag(field[0], field[1]))
 		}
 	}
 	if at.failed() {
-		tags = append(tags, tag{"error", "bool", true, []string{"true"}})
+		tags = append(tags, tag{keyError, "bool", true, []string{"true"}})
 	}
 	return tags
 }
@@ -185,6 +184,11 @@ func hexID(id pcommon.SpanID) string { return cmp.Or(id.String(), "0000000000000
 
 func (t *trace) legacy() legacyTrace {
 	t.separateIDs()
+	return t.rawLegacy()
+}
+
+// rawLegacy leaves the spans' ids as they were sent.
+func (t *trace) rawLegacy() legacyTrace {
 	out := legacyTrace{TraceID: t.id.String(), Processes: map[string]process{}, Warnings: t.warnings}
 	processes, top := map[pcommon.Resource]string{}, t.top()
 	for at := range t.spans {

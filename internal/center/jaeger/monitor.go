@@ -2,6 +2,7 @@ package jaeger
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"regexp"
 	"slices"
@@ -44,14 +45,15 @@ func (s *server) monitor(r *request) (any, error) {
 	}
 	q := prom.Query{Step: r.millis(5*time.Second, "step"), OutagesAsGaps: true}
 	q.Start, q.End = r.lookback(time.Hour)
-	byOperation := param(r, false, "true or false", strconv.ParseBool, "groupByOperation")
+	byOperation := r.flag("groupByOperation")
 	out := family{Name: "service_", Type: "GAUGE", Metrics: []metric{}}
 	by := "service_name"
 	if byOperation {
 		out.Name = "service_operation_"
 		by += ", span_name"
 	}
-	filter, over := spanFilter(r), max(r.millis(10*time.Minute, "ratePer").Milliseconds(), 1)
+	tags, regions := tagFilter(r)
+	filter, over := spanFilter(r)+tags, max(r.millis(10*time.Minute, "ratePer").Milliseconds(), 1)
 	rate := func(name, more string) string {
 		return fmt.Sprintf("sum by (%s) (rate(traces_estimated_span_metrics_%s{%s%s}[%dms]))", by, name, filter, more, over)
 	}
@@ -88,7 +90,7 @@ func (s *server) monitor(r *request) (any, error) {
 	if slices.Contains(result.Infos, prom.Estimate) {
 		out.Help, r.warnings = out.Help+"; "+prom.Estimate, append(r.warnings, prom.Estimate)
 	}
-	blind, err := s.blind(r, q)
+	blind, err := s.blind(r, q, regions)
 	if err != nil {
 		return nil, err
 	}
@@ -100,8 +102,8 @@ func (s *server) monitor(r *request) (any, error) {
 
 // blind returns, for each of a request's services, the gaps and outages of the regions in which it runs. Jaeger's UI shows no
 // warning, so a sum over the other regions would read as a fall in traffic.
-func (s *server) blind(r *request, q prom.Query) (map[string][]ledger.Range, error) {
-	f := query.Filter{From: q.Start.Add(-1), To: q.End}
+func (s *server) blind(r *request, q prom.Query, regions []string) (map[string][]ledger.Range, error) {
+	f := query.Filter{From: q.Start.Add(-1), To: q.End, Regions: regions}
 	coverage, err := s.data.Coverage(r.Context(), f)
 	if err != nil {
 		return nil, err
@@ -133,9 +135,9 @@ func spanFilter(r *request) string {
 		services = append(services, regexp.QuoteMeta(name))
 	}
 	for _, name := range r.Form["spanKind"] {
-		kind := "SPAN_KIND_" + strings.ToUpper(name)
+		kind := "SPAN_KIND_" + strings.ToUpper(kindOf(name))
 		if !slices.Contains(prom.KindLabels, kind) {
-			r.err = fmt.Errorf("%w: %.40q is not a span kind", query.ErrInvalid, name)
+			r.refuse("%.40q is not a span kind", name)
 		}
 		kinds = append(kinds, kind)
 	}
@@ -143,6 +145,23 @@ func spanFilter(r *request) string {
 		kinds = []string{"SPAN_KIND_SERVER"}
 	}
 	return fmt.Sprintf(`service_name=~%q, span_kind=~%q, tracefold_nested=""`, strings.Join(services, "|"), strings.Join(kinds, "|"))
+}
+
+// tagFilter returns further label matchers for a request's tags, and the regions that they name.
+// PromQL refuses the label of a tag that is no dimension.
+func tagFilter(r *request) (matchers string, regions []string) {
+	tags := r.readTags("tags", "tag", "filter")
+	for _, key := range slices.Sorted(maps.Keys(tags)) {
+		switch value := tags[key]; {
+		case key == "" || value == "": // PromQL would let any label through
+			r.refuse("a filter needs a key and a value")
+		case key == keyCloudRegion || key == keyRegion || key == "region":
+			matchers, regions = matchers+fmt.Sprintf(", region=%q", value), append(regions, value)
+		default:
+			matchers += ", " + prom.DimensionMatcher(key, value)
+		}
+	}
+	return matchers, regions
 }
 
 // newMetric gives the steps without a value a point too, or the UI would draw a line across them.

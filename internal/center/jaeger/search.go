@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -21,10 +19,8 @@ import (
 	"tracefold/internal/center/archive"
 	"tracefold/internal/center/query"
 	"tracefold/internal/model/regen"
-	"tracefold/internal/model/values"
 	"tracefold/internal/span"
 	"tracefold/internal/span/exact"
-	"tracefold/internal/span/record"
 )
 
 const (
@@ -34,8 +30,6 @@ const (
 
 	// maxSpans is where a search stops adding traces of one kind. A span takes about 5 kB on its way out.
 	maxSpans = 40_000
-
-	keyRegion = "tracefold.region" // where a real span was received
 
 	regenerated = "This trace was regenerated from a model. Its shape and durations are typical, but this request never happened."
 )
@@ -144,26 +138,6 @@ type search struct {
 	tags map[string]string
 }
 
-// addTags reads a JSON object of tags.
-func (q *search) addTags(r *request, text string) {
-	var tags map[string]any
-	if err := json.Unmarshal([]byte(text), &tags); err != nil && r.err == nil {
-		r.err = fmt.Errorf(`%w: tags must be a JSON object, like {"error":"true"}`, query.ErrInvalid)
-	}
-	for key, value := range tags {
-		q.tags[key] = fmt.Sprint(value)
-		if number, ok := value.(float64); ok {
-			q.tags[key] = strconv.FormatFloat(number, 'f', -1, 64)
-		}
-	}
-}
-
-// take removes a tag that the center has a better way to search by.
-func (q *search) take(key string) string {
-	defer delete(q.tags, key)
-	return q.tags[key]
-}
-
 // find returns real traces first, up to half of the limit unless there are too few others.
 func (s *server) find(r *request, q search) ([]*trace, error) {
 	if r.err != nil {
@@ -175,38 +149,23 @@ func (s *server) find(r *request, q search) ([]*trace, error) {
 	if q.Limit == 0 {
 		q.Limit = defaultLimit
 	}
-	for _, key := range []string{"cloud.region", keyRegion} {
-		if region := q.take(key); region != "" {
-			q.Regions = []string{region}
-		}
+	source, err := q.takeDerivedTags()
+	if err != nil {
+		return nil, err
 	}
-	if service := span.Shorten(q.tags[keyService], record.MaxKeyBytes); service == "" || q.Service == "" || q.Service == service {
-		q.Service = cmp.Or(service, q.Service)
-		delete(q.tags, keyService)
-	}
-	if q.tags["error"] == "true" {
-		q.Errors = q.take("error") != ""
-	}
-	if q.tags["otel.status_code"] == "ERROR" {
-		q.Errors = q.take("otel.status_code") != ""
-	}
-	if query.IsKind(q.tags["span.kind"]) {
-		q.Kind = q.take("span.kind")
-	}
-	synthetic := q.take(regen.KeySynthetic)
 
 	var kept, made []*trace
 	var keptNotes, madeNotes []string
 	var unsure bool
 	room := query.Room(r.Context())
 	both, ctx := errgroup.WithContext(r.Context())
-	if synthetic != "true" {
+	if source != onlyRegenerated {
 		both.Go(func() (err error) { kept, keptNotes, err = s.findReal(ctx, q); return err })
 	}
-	if synthetic != "false" {
+	if source != onlyReal {
 		both.Go(func() (err error) { made, madeNotes, unsure, err = s.findRegenerated(ctx, q); return err })
 	}
-	if synthetic == "false" { // otherwise the other half names the gaps
+	if source == onlyReal { // otherwise the other half names the gaps
 		both.Go(func() (err error) {
 			madeNotes, err = s.metrics.Unheard(ctx, q.Filter)
 			unsure = len(madeNotes) > 0
@@ -263,7 +222,7 @@ func fit(r *request, kept, made []*trace) ([]*trace, error) {
 func (s *server) findReal(ctx context.Context, q search) (found []*trace, notes []string, err error) {
 	aq := archive.QueryOf(q.TraceQuery)
 	aq.Limit = min(q.Limit, archive.MaxTraces)
-	if len(q.tags) > 0 {
+	if len(q.tags)+len(q.NotStatus) > 0 {
 		aq.Match = func(t *archive.Trace) bool { return q.matches(fromArchive(t)) }
 	}
 	result, err := s.real.Search(ctx, aq)
@@ -293,26 +252,31 @@ func convert[T any](all []T, from func(T) *trace) (found []*trace, notes []strin
 	return found, nil
 }
 
-const keyTraceState = "w3c.tracestate"
-
 var errTagTime = errors.New("a search by tags stops after " + tagTime.String() + ", so older traces were not searched; name an operation or a shorter range")
 
 // findRegenerated also reports whether there may be traces that it could not find.
 func (s *server) findRegenerated(ctx context.Context, q search) (found []*trace, notes []string, unsure bool, err error) {
-	bounded, matched := ctx, map[span.TraceID]*regen.Trace{}
+	bounded, matched, whole := ctx, map[span.TraceID]*regen.Trace{}, true
 	if len(q.tags) > 0 {
 		var cancel context.CancelFunc
 		bounded, cancel = context.WithTimeoutCause(ctx, s.tagTime, errTagTime)
 		defer cancel()
-		q.Tags = q.attributes()
+		q.Tags, whole = q.attributes(false)
 		q.Match = func(t *regen.Trace) bool {
-			if len(q.Tags) == len(q.tags) || q.matches(fromModel(t)) {
+			if whole || q.matches(fromModel(t)) {
 				matched[t.ID] = t.Clone()
 			}
 			return matched[t.ID] != nil
 		}
 	}
 	result, err := s.data.Search(bounded, q.TraceQuery)
+	if tags, _ := q.attributes(true); err == nil && len(result.Traces) == 0 && !maps.Equal(tags, q.Tags) {
+		unknown := result.Unknown
+		q.Tags, whole = q.attributes(true)
+		if result, err = s.data.Search(bounded, q.TraceQuery); err == nil && len(result.Traces) == 0 {
+			result.Unknown = slices.Compact(append(unknown, result.Unknown...))
+		}
+	}
 	if errors.Is(err, errTagTime) {
 		coverage, err := s.data.Coverage(ctx, q.Filter)
 		found, notes = convert(slices.Collect(maps.Values(matched)), unbuilt)
@@ -327,49 +291,4 @@ func (s *server) findRegenerated(ctx context.Context, q search) (found []*trace,
 	found, notes = convert(result.Traces, unbuilt)
 	gaps, err := s.metrics.UnusualGaps(ctx, result.Gaps)
 	return found, slices.Concat(notes, result.Unknown, api.Warnings(result.Coverage)), len(gaps)+len(result.Unknown) > 0, err
-}
-
-// attributes returns the tags that a model holds as attributes, by its names for them. The others are made when a trace is shown.
-func (q *search) attributes() map[string]string {
-	found := map[string]string{}
-	for key, value := range q.tags {
-		switch key {
-		case "error":
-			if value != "" && value != "false" { // a text, as in a log's field
-				found[key] = value
-			}
-		case "otel.status_code", "span.kind", keyTraceState, regen.KeyCoarsened, regen.KeyFragment:
-		case "event":
-			found[values.KeyEvent] = value
-		default:
-			found[key] = value
-		}
-	}
-	return found
-}
-
-// matches looks for the tags as Jaeger shows them: on a span, its process or its logs. Or they are its dimensions.
-func (q *search) matches(t *trace) bool {
-	filters := archive.QueryOf(q.TraceQuery)
-	passes := filters.SpanFilter(t.parts)
-	for at := range t.spans {
-		if !passes(at.region, at.resource, at.span) {
-			continue
-		}
-		tags, has := slices.Concat(at.tags(), at.process().Tags), 0
-		for _, l := range logs(at.span) {
-			tags = append(tags, l.Fields...)
-		}
-		for key, value := range q.tags {
-			dimension, want := span.AsDimension(key, value)
-			if slices.ContainsFunc(tags, func(t tag) bool { return t.Key == key && (value == "" || slices.Contains(t.texts, value)) }) ||
-				value != "" && archive.Dimension(at.resource, at.span, dimension) == want {
-				has++
-			}
-		}
-		if has == len(q.tags) {
-			return true
-		}
-	}
-	return false
 }

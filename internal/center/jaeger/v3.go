@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 
 	"go.opentelemetry.io/collector/pdata/ptrace"
@@ -19,21 +18,21 @@ import (
 // keyWarnings is the span attribute in which Jaeger puts warnings.
 const keyWarnings = "@jaeger@warnings"
 
+// v3Attributes is the parameter with a search's tags. It holds a JSON object, or has one key after it in brackets.
+const v3Attributes = "query.attributes"
+
 func (s *server) v3Services(r *request) (any, error) {
 	services, err := s.services(r.Context())
 	return map[string]any{"services": services}, err
 }
 
 func (s *server) v3Operations(r *request) (any, error) {
-	operations, err := s.operations(r.Context(), r.text("service"), r.text("spanKind", "span_kind"))
-	for i, op := range operations {
-		operations[i].Kind = cmp.Or(op.Kind, "internal")
-	}
+	operations, err := s.operations(r, r.text("service"), "internal")
 	return map[string]any{"operations": slices.Compact(operations)}, err
 }
 
 func (s *server) v3Dependencies(r *request) (any, error) {
-	links, err := s.dependencies(r, r.time("startTime", "start_time"), r.time("endTime", "end_time"))
+	links, err := s.dependencies(r, r.time("startTime"), r.time("endTime"))
 	return map[string]any{"dependencies": links}, err
 }
 
@@ -46,22 +45,15 @@ func (s *server) v3Trace(r *request) (any, error) {
 }
 
 func (s *server) v3Find(r *request) ([]*trace, error) {
-	q := search{tags: map[string]string{}}
-	q.Service = r.text("query.serviceName", "query.service_name")
-	q.Operation = r.text("query.operationName", "query.operation_name", "query.span_name")
-	q.From, q.To = r.time("query.startTimeMin", "query.start_time_min"), r.time("query.startTimeMax", "query.start_time_max")
-	q.MinDuration, q.MaxDuration = r.duration("query.durationMin", "query.duration_min"), r.duration("query.durationMax", "query.duration_max")
-	q.Limit = int(r.number(0, "query.searchDepth", "query.search_depth", "query.numTraces", "query.num_traces"))
-	if text := r.text("query.attributes"); text != "" {
-		q.addTags(r, text)
-	}
+	q := search{tags: r.readTags(v3Attributes)}
+	q.Service, q.Operation = r.text("query.serviceName"), r.text("query.operationName", "query.spanName")
+	q.From, q.To = r.time("query.startTimeMin"), r.time("query.startTimeMax")
+	q.MinDuration, q.MaxDuration = r.duration("query.durationMin"), r.duration("query.durationMax")
+	q.Limit = int(r.number(0, "query.searchDepth", "query.numTraces"))
 	for name := range r.Form {
-		if key, ok := strings.CutPrefix(name, "query.attributes["); ok {
-			q.tags[strings.TrimSuffix(key, "]")] = r.Form.Get(name)
+		if key, ok := strings.CutPrefix(name, v3Attributes+"["); ok {
+			r.addTag(q.tags, strings.TrimSuffix(key, "]"), r.text(name))
 		}
-	}
-	if r.text("query.filter") != "" { // to ignore it would give the wrong traces
-		return nil, fmt.Errorf("%w: query.filter is not supported; use query.attributes", query.ErrInvalid)
 	}
 	return s.find(r, q)
 }
@@ -79,7 +71,7 @@ func (s *server) v3Search(r *request) (any, error) {
 
 // otlp puts each trace's warnings on its top span. With rawTraces, a real trace stays as it was sent.
 func otlp(r *request, traces ...*trace) (any, error) {
-	raw := param(r, false, "true or false", strconv.ParseBool, "rawTraces", "raw_traces", "query.rawTraces", "query.raw_traces")
+	raw := r.flag("rawTraces", "query.rawTraces")
 	if r.err != nil {
 		return nil, r.err
 	}

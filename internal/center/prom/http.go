@@ -1,12 +1,14 @@
 package prom
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
@@ -70,8 +72,8 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 var errTimeout = errors.New("the query ran for longer than its timeout")
 
 func (h handler) call(r *http.Request) (*reply, error) {
-	if err := r.ParseForm(); err != nil {
-		return nil, fmt.Errorf("%w: %w", query.ErrInvalid, err)
+	if err := cmp.Or(query.ParseForm(r), checkParams(r)); err != nil {
+		return nil, err
 	}
 	if r.Form.Get("timeout") == "" {
 		return h(r)
@@ -83,6 +85,29 @@ func (h handler) call(r *http.Request) (*reply, error) {
 	ctx, cancel := context.WithTimeoutCause(r.Context(), timeout, errTimeout)
 	defer cancel()
 	return h(r.WithContext(ctx))
+}
+
+// foreignFilters narrow an answer in VictoriaMetrics, in Thanos or in the center's own API. Prometheus ignores any parameter
+// that it does not know, and clients rely on that, so only these are refused.
+var foreignFilters = []string{"extra_label", "extra_filters", "extra_filters[]", "match", "storeMatch[]", "region", "service", "where", "kind", "from", "to"}
+
+// checkParams refuses a request whose answer would ignore a part of it.
+func checkParams(r *http.Request) error {
+	refused := foreignFilters
+	if r.Form.Has("query") {
+		refused = append([]string{"match[]"}, refused...)
+	}
+	for _, name := range refused {
+		if strings.Join(r.Form[name], "") != "" {
+			return fmt.Errorf("%w: this route cannot obey the parameter %s; filter by label matchers, and give times as Prometheus takes them", query.ErrInvalid, name)
+		}
+	}
+	for _, name := range []string{"query", "time", "start", "end", "step", "limit", "metric"} {
+		if _, err := query.OneValue(r.Form, name); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // timeParam returns otherwise for a parameter that is absent. The zero time makes it required.

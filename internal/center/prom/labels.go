@@ -247,3 +247,6 @@ func metadata(r *http.Request) (*reply, error) {
 	}
 	return &reply{Data: all}, nil
 }
+
+// DimensionMatcher returns the PromQL that selects the spans with a value of a dimension, given by its key or its label.
+func DimensionMatcher(key, value string) string { return fmt.Sprintf("%s=%q", labelOf(key), value) }

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,14 +43,18 @@ func ParseTime(s string) (time.Time, error) {
 // nameLimits has each parameter that names a service, an operation or a version, in any interface, with the length to which intake shortens that.
 var nameLimits = map[string]int{
 	"service": record.MaxKeyBytes, "query.serviceName": record.MaxKeyBytes, "query.service_name": record.MaxKeyBytes,
-	"operation": record.MaxNameBytes, "query.operationName": record.MaxNameBytes, "query.operation_name": record.MaxNameBytes, "query.span_name": record.MaxNameBytes,
+	"operation": record.MaxNameBytes, "query.operationName": record.MaxNameBytes, "query.operation_name": record.MaxNameBytes,
+	"query.spanName": record.MaxNameBytes, "query.span_name": record.MaxNameBytes,
 	"version": span.MaxDimensionBytes,
 }
 
-// ParseForm fills r.Form. A name in it is the one that its spans are counted under, so a long one can be given as it was sent.
+// ParseForm fills r.Form, with each parameter's empty values last. A name in it is the one that its spans are counted under, so a long one can be given as it was sent.
 func ParseForm(r *http.Request) error {
 	if err := r.ParseForm(); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	for _, values := range r.Form {
+		slices.SortStableFunc(values, func(a, b string) int { return min(len(b), 1) - min(len(a), 1) })
 	}
 	for param, limit := range nameLimits {
 		for i, name := range r.Form[param] {
@@ -57,6 +62,18 @@ func ParseForm(r *http.Request) error {
 		}
 	}
 	return nil
+}
+
+// OneValue returns the value of a parameter that has some names, or "". It refuses two that differ, since one would be ignored.
+func OneValue(v url.Values, names ...string) (one string, _ error) {
+	for _, name := range names {
+		for _, text := range v[name] {
+			if one = cmp.Or(one, text); text != "" && text != one {
+				return one, fmt.Errorf("%w: %.80s is given twice, with different values", ErrInvalid, name)
+			}
+		}
+	}
+	return one, nil
 }
 
 // ParseFilter reads the parameters from, to, service and kind; where, which is KEY=VALUE

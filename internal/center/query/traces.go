@@ -34,8 +34,9 @@ const Unfinished = "some traces run on into a window that is not delivered yet, 
 type TraceQuery struct {
 	Filter
 	Operation                string
-	MinDuration, MaxDuration time.Duration
-	Errors                   bool // the span failed
+	MinDuration, MaxDuration time.Duration // as in regen.Query
+	Errors                   bool          // the span failed
+	NotStatus                []span.Status // it has none of these
 	// Tags is attributes of the span or its resource, as text, or "" for any value.
 	// A trace is found only if the model can vouch for it.
 	Tags  map[string]string
@@ -59,12 +60,6 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 	if q.Limit = cmp.Or(q.Limit, DefaultTraces); q.Limit < 0 || q.Limit > MaxTraces {
 		return nil, fmt.Errorf("%w: the limit is %d; a search returns 1 to %d traces, and export any number", ErrInvalid, q.Limit, MaxTraces)
 	}
-	// A regenerated duration is anywhere in its bucket, so a range narrower than two could miss every span that it means.
-	if low, high := hist.Index(int64(q.MinDuration)), hist.Index(int64(q.MaxDuration)); q.MinDuration > 0 && q.MaxDuration >= q.MinDuration && high-low < 2 {
-		shortest, _ := hist.Bounds(low)
-		_, longest := hist.Bounds(high)
-		q.MinDuration, q.MaxDuration = time.Duration(shortest), time.Duration(longest)
-	}
 	return run(ctx, e, q.Filter, func(ctx context.Context, s *selection) (*Traces, error) {
 		if err := s.checkDimensions(ctx, &SumsQuery{Filter: q.Filter}); err != nil {
 			return nil, err
@@ -81,8 +76,8 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 			return answer, cmp.Or(err, s.doubtTimes(ctx, answer))
 		}
 		// Operators who ask the same of the same models share one search.
-		question := fmt.Sprintf("search %q %q %d %d %t %d %t %q %q %q", q.Service, q.Operation, q.MinDuration, q.MaxDuration, q.Errors, q.Limit, q.Bare,
-			q.Tags, q.Dimensions, q.Kind)
+		question := fmt.Sprintf("search %q %q %d %d %t %d %t %q %q %q %v", q.Service, q.Operation, q.MinDuration, q.MaxDuration, q.Errors, q.Limit, q.Bare,
+			q.Tags, q.Dimensions, q.Kind, q.NotStatus)
 		for _, sc := range s.scopes {
 			question += fmt.Sprintf(" %q %d %d", sc.Name, sc.from.Unix(), sc.to.Unix())
 			f.asked.add(sc.from, sc.to)
@@ -163,7 +158,8 @@ func (s *selection) windows() []*held {
 func (q TraceQuery) regen(from, to time.Time, unknown func(reason string)) regen.Query {
 	rq := regen.Query{
 		From: from, To: to, Regions: q.Regions, Service: q.Service, Operation: q.Operation,
-		MinDuration: q.MinDuration, MaxDuration: q.MaxDuration, Errors: q.Errors, Unnested: q.Kind == Served, Match: q.Match, Bare: q.Bare,
+		MinDuration: q.MinDuration, MaxDuration: q.MaxDuration, Errors: q.Errors, NotStatus: q.NotStatus,
+		Unnested: q.Kind == Served, Match: q.Match, Bare: q.Bare,
 	}
 	for _, key := range slices.Sorted(maps.Keys(q.Tags)) {
 		rq.Tags = append(rq.Tags, values.Tag{Key: key, Value: q.Tags[key]})

@@ -5,7 +5,7 @@ package regen
 
 // filtered reports whether a query asks more of a span than its time and region.
 func (q *Query) filtered() bool {
-	return q.Service != "" || q.Operation != "" || q.MinDuration > 0 || q.MaxDuration > 0 || q.Errors || q.Rows != nil || len(q.Tags) > 0
+	return q.Service != "" || q.Operation != "" || q.MinDuration > 0 || q.MaxDuration > 0 || q.Errors || len(q.NotStatus) > 0 || q.Rows != nil || len(q.Tags) > 0
 }
 
 // cutPieces calls fn with each piece in the range that may be joined to another.

@@ -38,8 +38,9 @@ type Query struct {
 	From, To                 time.Time // the span's end is in [From, To)
 	Regions                  []string  // it is in one of them
 	Service, Operation       string
-	MinDuration, MaxDuration time.Duration
+	MinDuration, MaxDuration time.Duration        // the span's bucket has such a duration, so its real one may have been
 	Errors                   bool                 // the span failed
+	NotStatus                []span.Status        // it has none of these
 	Unnested                 bool                 // it is not span.Kind.Nested
 	Rows                     func(*span.Row) bool // of the span
 	Tags                     []values.Tag         // the span has them all, and the model can vouch for that

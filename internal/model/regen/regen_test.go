@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tracefold/internal/model"
+	"tracefold/internal/model/hist"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
 	"tracefold/internal/tools/fidelity"
@@ -205,11 +206,21 @@ func TestSearchesFindWhatAFullScanFinds(t *testing.T) {
 	}
 }
 
+// bucketOf returns the durations that a span may really have had. A flat span has the value of its bucket, which may be a wide one.
+func bucketOf(s regen.Span) (lo, hi int64) {
+	for scale := 0; ; scale++ {
+		grid := hist.Round(scale)
+		if b := grid.Of(s.Duration()); scale == hist.FineScale || s.Coarsened && grid.Value(b) == s.Duration() {
+			return grid.Bounds(b)
+		}
+	}
+}
+
 func selects(q regen.Query, s regen.Span) bool {
-	d := time.Duration(s.Duration())
+	lo, hi := bucketOf(s)
 	return (q.Service == "" || s.Op.Service == q.Service) && (q.Operation == "" || s.Op.Name == q.Operation) &&
 		(q.Regions == nil || slices.Contains(q.Regions, s.Region)) && (!q.Errors || s.Status == span.StatusError) &&
-		(q.To.IsZero() || s.End < q.To.UnixNano()) && d >= q.MinDuration && (q.MaxDuration == 0 || d <= q.MaxDuration)
+		(q.To.IsZero() || s.End < q.To.UnixNano()) && hi >= int64(q.MinDuration) && (q.MaxDuration == 0 || lo <= int64(q.MaxDuration))
 }
 
 func checkSearch(t *testing.T, sources []regen.Source, q regen.Query, want []span.TraceID) {

@@ -104,13 +104,30 @@ func (sc *scope) inRange(window int64) bool {
 }
 
 func (sc *scope) wantsOp(op uint32, status span.Status, window int64) bool {
-	return op >= sc.firstOp && op < sc.endOp && (!sc.Errors || status == span.StatusError) && (sc.Clip && sc.filtered() || sc.inRange(window)) &&
+	return op >= sc.firstOp && op < sc.endOp && sc.wantsStatus(status) && (sc.Clip && sc.filtered() || sc.inRange(window)) &&
 		(sc.Operation == "" || sc.src.op(op).Name == sc.Operation) && (sc.Rows == nil || sc.Rows(sc.src.op(op).row))
 }
 
-func (sc *scope) wantsBucket(bucket uint16, grid hist.Grid) bool {
+func (s *search) wantsStatus(status span.Status) bool {
+	return (!s.Errors || status == span.StatusError) && !slices.Contains(s.NotStatus, status)
+}
+
+func (s *search) wantsBucket(bucket uint16, grid hist.Grid) bool {
 	lo, hi := grid.Bounds(bucket)
-	return hi >= sc.least && lo <= sc.most
+	return hi >= s.least && lo <= s.most
+}
+
+// wantsDuration judges a regenerated duration by its bucket. It was drawn from all of that, so it may be on the other side of a bound than the real one.
+func (s *search) wantsDuration(ns int64, grid hist.Grid) bool {
+	return ns >= s.least && ns <= s.most || s.wantsBucket(grid.Of(ns), grid)
+}
+
+// grid returns the buckets in which the model kept a span's duration.
+func (f *fact) grid() hist.Grid {
+	if f.dealt == nil {
+		return f.flat.Grid
+	}
+	return f.dealt.group.Grid(f.dealt.spans[f.place].path)
 }
 
 func (sc *scope) wantsBlock(g *groupView, b int) bool {
@@ -313,7 +330,8 @@ func (s *search) mayPass(p piece) bool {
 	}
 	d, top := s.block(p)
 	for i := top; i < top+d.spans[top].size; i++ {
-		if sp := &d.spans[i]; s.passes(d.group.ops[sp.path], d.group.Paths[sp.path].Status, sp.duration, func() seat { return s.seat(d, i) }) {
+		sp := &d.spans[i]
+		if s.wantsDuration(sp.duration, d.group.Grid(sp.path)) && s.passes(d.group.ops[sp.path], d.group.Paths[sp.path].Status, func() seat { return s.seat(d, i) }) {
 			return true
 		}
 	}
@@ -336,10 +354,9 @@ func drawOrder[T any](r *random, items []T, weight func(T) float64) {
 	}
 }
 
-func (s *search) passes(op *opView, status span.Status, duration int64, find func() seat) bool {
+func (s *search) passes(op *opView, status span.Status, find func() seat) bool {
 	return (s.Service == "" || op.Service == s.Service) && (s.Operation == "" || op.Name == s.Operation) &&
-		(!s.Errors || status == span.StatusError) && duration >= s.least && duration <= s.most &&
-		(s.Rows == nil || s.Rows(op.row)) && s.hasTags(op, status, find)
+		s.wantsStatus(status) && (s.Rows == nil || s.Rows(op.row)) && s.hasTags(op, status, find)
 }
 
 func (s *search) shows(sp *Span) bool {
@@ -366,7 +383,8 @@ func (s *search) emit(top piece) {
 	for i := 0; i < len(t.Spans) && !wanted; i++ {
 		sp := &t.Spans[i]
 		op := s.facts[i].op
-		wanted = (s.Clip || s.shows(sp)) && s.passes(op, sp.Status, sp.Duration(), func() seat { return s.seatOf(i) }) && (!s.Unnested || !s.nested(i))
+		wanted = (s.Clip || s.shows(sp)) && s.wantsDuration(sp.Duration(), s.facts[i].grid()) &&
+			s.passes(op, sp.Status, func() seat { return s.seatOf(i) }) && (!s.Unnested || !s.nested(i))
 		if wanted && len(s.Tags) > 0 && op.table() == nil {
 			if !dealt {
 				s.dealValues()

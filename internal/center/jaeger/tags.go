@@ -1,0 +1,217 @@
+package jaeger
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"tracefold/internal/center/archive"
+	"tracefold/internal/center/query"
+	"tracefold/internal/model/hist"
+	"tracefold/internal/model/regen"
+	"tracefold/internal/model/values"
+	"tracefold/internal/span"
+	"tracefold/internal/span/record"
+)
+
+// A search's tags are mostly attributes. Jaeger derives others from a span's status, kind, scope and resource, under
+// names that have changed between its versions and its stores. This file knows them all.
+
+const (
+	keyService      = "service.name"
+	keyCloudRegion  = "cloud.region"
+	keyRegion       = "tracefold.region" // where a real span was received
+	keyError        = "error"
+	keyKind         = "span.kind"
+	keyStatus       = "otel.status_code"
+	keyScopeVersion = "otel.scope.version"
+	keyTraceState   = "w3c.tracestate"
+	// resourcePrefix before a key asks for it on the process alone.
+	resourcePrefix = "resource."
+)
+
+// otherKeys has the key under which a span is shown with a tag, by the other keys that a search may use for it.
+var otherKeys = map[string]string{
+	"span.status": keyStatus,
+	"scope.name":  span.KeyScopeName, "otel.library.name": span.KeyScopeName,
+	"scope.version": keyScopeVersion, "otel.library.version": keyScopeVersion,
+}
+
+// statusNames are the values of keyStatus, by span.Status.
+var statusNames = []string{"UNSET", "OK", "ERROR"}
+
+// readTags reads parameters that each hold a JSON object of tags, or one tag as key:value.
+func (r *request) readTags(objects string, pairs ...string) map[string]string {
+	all := map[string]string{}
+	for _, text := range r.Form[objects] {
+		var tags map[string]any
+		in := json.NewDecoder(strings.NewReader(text))
+		in.UseNumber() // a long id would lose its last digits
+		if text != "" && (in.Decode(&tags) != nil || in.More()) {
+			r.refuse(`%s must be a JSON object, like {"error":"true"}`, objects)
+		}
+		for key, value := range tags {
+			if n, ok := value.(json.Number); ok && strings.ContainsAny(n.String(), ".eE") {
+				f, _ := n.Float64()
+				value = strconv.FormatFloat(f, 'f', -1, 64)
+			}
+			r.addTag(all, key, fmt.Sprint(value))
+		}
+	}
+	for _, name := range pairs {
+		for _, text := range r.Form[name] {
+			if key, value, ok := strings.Cut(text, ":"); ok {
+				r.addTag(all, key, value)
+			} else if text != "" {
+				r.refuse("%s must be like key:value", name)
+			}
+		}
+	}
+	return all
+}
+
+func (r *request) addTag(tags map[string]string, key, value string) {
+	if before, ok := tags[key]; ok && before != value {
+		r.refuse("the tag %.80q is given twice, with different values", key)
+	}
+	tags[key] = value
+}
+
+// source is the traces that a search is for.
+type source int
+
+const (
+	anySource source = iota
+	onlyReal
+	onlyRegenerated
+)
+
+// takeDerivedTags replaces the tags that are no attributes by the filters that they stand for.
+func (q *search) takeDerivedTags() (from source, _ error) {
+	given := q.tags
+	q.tags = map[string]string{}
+	for _, key := range slices.Sorted(maps.Keys(given)) {
+		value := given[key]
+		yes, notBool := strconv.ParseBool(value)
+		switch own := strings.TrimPrefix(key, resourcePrefix); {
+		case own == regen.KeySynthetic && value != "":
+			if notBool != nil {
+				return from, fmt.Errorf("%w: %s must be true or false", query.ErrInvalid, key)
+			}
+			from = map[bool]source{true: onlyRegenerated, false: onlyReal}[yes]
+		case own == regen.KeySynthetic, value == "" && slices.Contains([]string{keyCloudRegion, keyRegion, keyService}, own): // any will do
+		case own == keyCloudRegion || own == keyRegion:
+			if len(q.Regions) > 0 && q.Regions[0] != value {
+				return from, fmt.Errorf("%w: the tags name two regions", query.ErrInvalid)
+			}
+			q.Regions = []string{value}
+		case own == keyService && slices.Contains([]string{"", span.Shorten(value, record.MaxKeyBytes)}, q.Service):
+			q.Service = span.Shorten(value, record.MaxKeyBytes)
+		case key == keyError && notBool == nil && yes:
+			q.Errors = true
+		case key == keyError && notBool == nil:
+			q.NotStatus = append(q.NotStatus, span.StatusError)
+		case cmp.Or(otherKeys[key], key) == keyStatus && q.takeStatus(value):
+		case key == keyKind && query.IsKind(kindOf(value)):
+			q.Kind = kindOf(value)
+		default:
+			q.tags[key] = value
+		}
+	}
+	return from, nil
+}
+
+// kindOf returns the query.Filter's name for a kind, which may be written as OTLP does.
+func kindOf(text string) string { return strings.TrimPrefix(strings.ToLower(text), "span_kind_") }
+
+// takeStatus has the search take only one status, and reports whether the text names any.
+func (q *search) takeStatus(text string) bool {
+	wanted := slices.Index(statusNames, strings.TrimPrefix(strings.ToUpper(text), "STATUS_CODE_"))
+	for other := range statusNames {
+		if wanted >= 0 && other != wanted {
+			q.NotStatus = append(q.NotStatus, span.Status(other))
+		}
+	}
+	q.Errors = q.Errors || wanted == int(span.StatusError)
+	return wanted >= 0
+}
+
+// attributes returns the tags that a model holds as attributes, by its names for them, and whether that says all that the tags do.
+// The others are made when a trace is shown. An attribute's own key may begin with resourcePrefix, or be among otherKeys, so
+// those are read as Jaeger's names only if derived is set.
+func (q *search) attributes(derived bool) (found map[string]string, whole bool) {
+	found, whole = map[string]string{}, true
+	for key, value := range q.tags {
+		own, ofResource := strings.CutPrefix(key, resourcePrefix)
+		switch {
+		case key == keyError && value == "", slices.Contains([]string{keyStatus, keyKind, keyTraceState, regen.KeyCoarsened, regen.KeyFragment}, key):
+			whole = false
+		case key == "event":
+			found[values.KeyEvent] = value
+		case derived && ofResource:
+			found[own], whole = value, false
+		case derived && otherKeys[key] != "":
+			found[otherKeys[key]], whole = value, false
+		default:
+			found[key] = value
+		}
+	}
+	return found, whole
+}
+
+// matches reports whether a span of a trace passes the filters, and has every tag.
+func (q *search) matches(t *trace) bool {
+	filters := archive.QueryOf(q.TraceQuery)
+	if t.synthetic { // its durations were drawn from their buckets
+		shortest, _ := hist.Bounds(hist.Index(int64(q.MinDuration)))
+		_, longest := hist.Bounds(hist.Index(int64(q.MaxDuration)))
+		filters.MinDuration, filters.MaxDuration = time.Duration(shortest), time.Duration(longest)
+	}
+	passes := filters.SpanFilter(t.parts)
+	for at := range t.spans {
+		if !slices.Contains(q.NotStatus, at.status()) && passes(at.region, at.resource, at.span) && at.hasAll(q.tags) {
+			return true
+		}
+	}
+	return false
+}
+
+// status is the one that the span is counted under.
+func (at located) status() span.Status {
+	switch {
+	case at.failed():
+		return span.StatusError
+	case at.span.Status().Code() == ptrace.StatusCodeOk:
+		return span.StatusOK
+	}
+	return span.StatusUnset
+}
+
+// hasAll looks for tags as Jaeger shows them: on the span, its process or its logs. Or they are its dimensions.
+func (at located) hasAll(wanted map[string]string) bool {
+	process := append([]tag{textTag(keyService, at.service())}, at.process().Tags...)
+	all := slices.Concat(at.tags(), process)
+	for _, l := range logs(at.span) {
+		all = append(all, l.Fields...)
+	}
+	for key, value := range wanted {
+		among := func(tags []tag, key string) bool {
+			return slices.ContainsFunc(tags, func(t tag) bool { return t.Key == key && (value == "" || slices.Contains(t.texts, value)) })
+		}
+		own, ofResource := strings.CutPrefix(key, resourcePrefix)
+		dimension, want := span.AsDimension(key, value)
+		has := among(all, key) || otherKeys[key] != "" && among(all, otherKeys[key]) || ofResource && among(process, own) ||
+			value != "" && archive.Dimension(at.resource, at.span, dimension) == want
+		if !has {
+			return false
+		}
+	}
+	return true
+}
