@@ -4,15 +4,16 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
 
-	"tracefold/internal/base/background"
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/reuse"
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/flat"
 	"tracefold/internal/model/group"
@@ -53,14 +54,24 @@ type chunkBody struct {
 
 // Assemble makes the model's file from the bodies of all ranges, in any order, and that of its Reserve if it has one.
 func Assemble(cfg Config, bodies [][]byte) (file, reserve []byte, _ error) {
+	var pieces []scratch.Piece
+	for _, b := range bodies {
+		pieces = append(pieces, scratch.Of(b))
+	}
+	file, parts, err := AssemblePieces(cfg, pieces)
+	if err == nil {
+		reserve, err = parts.join()
+	}
+	return file, reserve, err
+}
+
+// AssemblePieces is Assemble for bodies that may be on the disk. Most of a body is its part of the reserve, which stays where it is.
+func AssemblePieces(cfg Config, bodies []scratch.Piece) (file []byte, _ ReserveFile, _ error) {
 	a := &assembler{stretches: stretches{}, cfg: cfg.withDefaults(), byHash: map[uint64]*account{}, spans: map[int64]uint64{}}
 	if err := a.read(bodies); err != nil {
-		return nil, nil, fmt.Errorf("assemble a model: %w", err)
+		return nil, ReserveFile{}, fmt.Errorf("assemble a model: %w", err)
 	}
-	err := background.All(
-		func() error { return Guard(func() error { file = a.encode(); return nil }) },
-		func() error { return Guard(func() error { reserve = a.reserve.file(); return nil }) })
-	return file, reserve, err
+	return a.encode(), a.reserve.file(), nil
 }
 
 func (a *assembler) encode() []byte {
@@ -90,25 +101,21 @@ func (a *assembler) encode() []byte {
 	}
 }
 
-// body is a range's body, read up to its trees.
+// body is a range's body, read up to its trees. What the assembler keeps of it is copied, so that only one is in memory at a time.
 type body struct {
-	*codec.Reader
+	trees    scratch.Piece
 	rows     []uint64
 	accounts []*account
 }
 
-func (a *assembler) read(encoded [][]byte) error {
+func (a *assembler) read(encoded []scratch.Piece) error {
 	a.numbers.Reset(0)
 	var bodies []*body
 	var accounts [Ranges][]*account
-	for _, b := range encoded {
-		content, err := bodyFormat.Unwrap(b)
+	for _, piece := range encoded {
+		body, err := a.readHead(piece)
 		if err != nil {
 			return err
-		}
-		body := a.readServices(codec.NewReader(content))
-		if body.Err() != nil {
-			return body.Err()
 		}
 		bodies = append(bodies, body)
 		if len(body.accounts) > 0 {
@@ -128,17 +135,35 @@ func (a *assembler) read(encoded [][]byte) error {
 		}
 	}
 	for _, b := range bodies {
-		a.readTrees(b)
-		if b.Err() != nil {
-			return b.Err()
+		trees, err := b.trees.Bytes()
+		if err != nil {
+			return err
+		}
+		r := codec.NewReader(trees)
+		if a.readTrees(r, b); r.Err() != nil {
+			return r.Err()
 		}
 	}
 	return nil
 }
 
+func (a *assembler) readHead(piece scratch.Piece) (*body, error) {
+	content, err := piece.Bytes()
+	if err == nil {
+		content, err = bodyFormat.Unwrap(content)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r, end := codec.NewReader(content), piece.Len()-crc32.Size
+	b := a.readServices(r)
+	b.trees = piece.Slice(end-r.Len(), end)
+	return b, r.Err()
+}
+
 func (a *assembler) readServices(r *codec.Reader) *body {
 	a.limit = r.Uvarint()
-	b := &body{Reader: r, rows: make([]uint64, r.Count())}
+	b := &body{rows: make([]uint64, r.Count())}
 	for i := range b.rows {
 		b.rows[i] = r.Uint64()
 	}
@@ -149,7 +174,7 @@ func (a *assembler) readServices(r *codec.Reader) *body {
 	}
 	a.bytes[ofAttrs] += r.Uvarint()
 	a.bytes[ofStacks] += r.Uvarint()
-	if sh := (shelf{directory: r.Bytes(), blobs: r.Bytes()}); len(b.accounts) > 0 {
+	if sh := (shelf{directory: bytes.Clone(r.Bytes()), blobs: bytes.Clone(r.Bytes())}); len(b.accounts) > 0 {
 		a.shelves[rangeOf(xxh3.HashString(b.accounts[0].name))] = sh
 	}
 	a.refused.Merge(r)
@@ -157,32 +182,32 @@ func (a *assembler) readServices(r *codec.Reader) *body {
 	return b
 }
 
-func (a *assembler) readTrees(b *body) {
+func (a *assembler) readTrees(r *codec.Reader, b *body) {
 	rows, first := make([]uint32, len(b.rows)), a.pieces
 	for i, hash := range b.rows {
 		rows[i] = a.numbers.Find(hash)
 	}
-	for range b.Count() {
-		groups := b.Count()
+	for range r.Count() {
+		groups := r.Count()
 		for range groups {
-			o := group.ReadOutline(b.Reader, rows)
+			o := group.ReadOutline(r, rows)
 			if o == nil {
 				return
 			}
 			a.outlines = append(a.outlines, o)
 			a.pieces += o.Pieces
 		}
-		a.chunks = append(a.chunks, chunkBody{groups, b.Bytes()})
+		a.chunks = append(a.chunks, chunkBody{groups, bytes.Clone(r.Bytes())})
 	}
-	a.reserve.add(readWithheld(b.Reader), first)
-	a.links.Merge(b.Reader, first)
-	a.flat.Merge(b.Reader, rows)
-	for range b.Count() {
-		window := b.Varint()
-		a.spans[window] += b.Uvarint()
+	a.reserve.add(r, b.trees, first)
+	a.links.Merge(r, first)
+	a.flat.Merge(r, rows)
+	for range r.Count() {
+		window := r.Varint()
+		a.spans[window] += r.Uvarint()
 	}
-	for range b.Count() {
-		s, losses := a.byHash[b.Uint64()], b.Byte()
+	for range r.Count() {
+		s, losses := a.byHash[r.Uint64()], r.Byte()
 		for i, what := range treeLosses {
 			if s != nil && losses>>i&1 == 1 {
 				s.lose(what)

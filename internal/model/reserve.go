@@ -1,7 +1,6 @@
 package model
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -10,6 +9,7 @@ import (
 
 	"tracefold/internal/base/codec"
 	"tracefold/internal/base/reuse"
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/model/stitch"
 )
 
@@ -73,37 +73,57 @@ func (w *withheld) endPage() {
 	}
 }
 
-// parts returns what readWithheld reads.
+// parts returns what reserveWriter.add reads.
 func (w *withheld) parts() [][]byte {
 	w.endPage()
 	return slices.Concat(sized(w.prefixes), sized(w.pages), sized(w.index))
 }
 
-func readWithheld(r *codec.Reader) *withheld {
-	return &withheld{prefixes: r.Bytes(), pages: r.Bytes(), index: r.Bytes()}
-}
-
-// reserveWriter joins the slots' parts of a Reserve.
+// reserveWriter joins the slots' parts of a Reserve, and copies none of them.
 type reserveWriter struct {
-	prefixes, pages [][]byte
+	prefixes, pages scratch.Content
+	prefixSum       uint32
 	index           []byte
 }
 
-// add adds a part whose pieces are numbered from first.
-func (r *reserveWriter) add(w *withheld, first uint32) {
-	if w.len() > 0 {
-		r.prefixes, r.pages = append(r.prefixes, w.prefixes), append(r.pages, w.pages)
-		r.index = append(binary.AppendUvarint(binary.AppendUvarint(r.index, uint64(first)), uint64(w.len())), w.index...)
+// add reads a part whose pieces are numbered from first. What is left of r is the end of from.
+func (w *reserveWriter) add(r *codec.Reader, from scratch.Piece, first uint32) {
+	next := func() ([]byte, scratch.Piece) {
+		b, end := r.Bytes(), from.Len()-r.Len()
+		return b, from.Slice(end-len(b), end)
+	}
+	prefixes, prefixesAt := next()
+	_, pagesAt := next()
+	if index := r.Bytes(); len(prefixes) >= prefixBytes {
+		w.prefixes, w.pages, w.prefixSum = append(w.prefixes, prefixesAt), append(w.pages, pagesAt), codec.ExtendChecksum(w.prefixSum, prefixes)
+		w.index = append(binary.AppendUvarint(binary.AppendUvarint(w.index, uint64(first)), uint64(len(prefixes)/prefixBytes)), index...)
 	}
 }
 
-// file returns nil if there are no anchors.
-func (r *reserveWriter) file() []byte {
-	if r.index == nil {
-		return nil
+func (w *reserveWriter) file() ReserveFile {
+	if w.index == nil {
+		return ReserveFile{}
 	}
-	index := append(reference(nil, r.prefixes...), r.index...)
-	return bytes.Join(slices.Concat([][]byte{header(reserveFormat, index), index}, r.prefixes, r.pages), nil)
+	index := append(binary.LittleEndian.AppendUint32(binary.AppendUvarint(nil, uint64(w.prefixes.Len())), w.prefixSum), w.index...)
+	return ReserveFile{append(header(reserveFormat, index), index...), slices.Concat(w.prefixes, w.pages)}
+}
+
+// ReserveFile is the file of a Reserve, which is several times as large as its model. Head is nil if there are no anchors.
+type ReserveFile struct {
+	Head []byte
+	Rest scratch.Content
+}
+
+func (f ReserveFile) join() ([]byte, error) {
+	file := slices.Grow(f.Head, int(f.Rest.Len()))
+	for _, p := range f.Rest {
+		b, err := p.Bytes()
+		if err != nil {
+			return nil, err
+		}
+		file = append(file, b...)
+	}
+	return file, nil
 }
 
 // Reserve is the anchors that a model leaves out, since no fragment is known to want them. Its

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
 )
@@ -35,9 +36,11 @@ func encodeReserve(anchors []stitch.End) []byte {
 			a.Piece -= first
 			w.add(a)
 		}
-		file.add(readWithheld(codec.NewReader(slices.Concat(w.parts()...))), first)
+		encoded := slices.Concat(w.parts()...)
+		file.add(codec.NewReader(encoded), scratch.Of(encoded), first)
 	}
-	return file.file()
+	joined, _ := file.file().join() // which is in memory
+	return joined
 }
 
 // askFor returns an ask with every nth key of some anchors, and those anchors in order of key.

@@ -24,10 +24,13 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Checksum is the CRC-32C of some bytes, one part after another.
 func Checksum(parts ...[]byte) (sum uint32) {
 	for _, b := range parts {
-		sum = crc32.Update(sum, castagnoli, b)
+		sum = ExtendChecksum(sum, b)
 	}
 	return sum
 }
+
+// ExtendChecksum returns the Checksum of the bytes that have that sum, followed by b.
+func ExtendChecksum(sum uint32, b []byte) uint32 { return crc32.Update(sum, castagnoli, b) }
 
 // Format names one format, and the versions of it that this build reads.
 type Format struct {

@@ -125,24 +125,29 @@ func CallBytes(ctx context.Context, n *Node, addr, path string, req any) ([]byte
 // CallData is CallBytes with raw bytes beside the request. After an error, data may
 // still be read for a moment, so it must not be reused.
 func CallData(ctx context.Context, n *Node, addr, path string, req any, data []byte) ([]byte, error) {
-	return n.callAny(ctx, addr, path, req, data, func(int64) error { return nil })
+	return CallUpload(ctx, n, addr, path, req, bytes.NewReader(data), int64(len(data)))
+}
+
+// CallUpload is CallData for so many bytes, which are too large to hold.
+func CallUpload(ctx context.Context, n *Node, addr, path string, req any, data io.Reader, size int64) ([]byte, error) {
+	return n.callAny(ctx, addr, path, req, data, size, func(int64) error { return nil })
 }
 
 // CallAdmitted is CallBytes for answers that may be large. It takes memory for one only if admit, given its size, returns nil.
 func CallAdmitted(ctx context.Context, n *Node, addr, path string, req any, admit func(bytes int64) error) ([]byte, error) {
-	return n.callAny(ctx, addr, path, req, nil, admit)
+	return n.callAny(ctx, addr, path, req, http.NoBody, 0, admit)
 }
 
-func (n *Node) callAny(ctx context.Context, addr, path string, req any, data []byte, admit func(int64) error) ([]byte, error) {
+func (n *Node) callAny(ctx context.Context, addr, path string, req any, data io.Reader, size int64, admit func(int64) error) ([]byte, error) {
 	request, err := json.Marshal(req)
 	if err != nil {
 		return nil, err
 	}
 	var answer []byte
 	if handler, _ := n.handlers(path); handler != nil && addr == n.Addr() {
-		answer, err = n.callSelf(ctx, handler, request, data, admit)
+		answer, err = n.callSelf(ctx, handler, request, data, size, admit)
 	} else {
-		answer, err = n.call(ctx, addr, path, request, data, admit)
+		answer, err = n.call(ctx, addr, path, request, data, size, admit)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s%s: %w", addr, path, err)
@@ -152,15 +157,14 @@ func (n *Node) callAny(ctx context.Context, addr, path string, req any, data []b
 
 // callSelf behaves like a remote call: it shares no bytes, and returns when ctx ends
 // even if the handler is stuck on its disk.
-func (n *Node) callSelf(ctx context.Context, handler callHandler, request, data []byte, admit func(int64) error) ([]byte, error) {
+func (n *Node) callSelf(ctx context.Context, handler callHandler, request []byte, data io.Reader, size int64, admit func(int64) error) ([]byte, error) {
 	if n.life.Err() != nil {
 		return nil, net.ErrClosed
 	}
 	var answer []byte
 	done := make(chan error, 1)
-	data = bytes.Clone(data)
 	go func() {
-		b, err := handler(ctx, request, bytes.NewReader(data), int64(len(data)))
+		b, err := handler(ctx, request, data, size)
 		if err != nil {
 			err = remote(err)
 		} else if err = admit(int64(len(b))); err == nil {
@@ -185,17 +189,17 @@ func newRequest(ctx context.Context, addr, path string, body io.Reader) (*http.R
 	return r, err
 }
 
-func (n *Node) call(ctx context.Context, addr, path string, request, data []byte, admit func(int64) error) ([]byte, error) {
+func (n *Node) call(ctx context.Context, addr, path string, request []byte, data io.Reader, size int64, admit func(int64) error) ([]byte, error) {
 	head := codec.AppendBytes(nil, request)
 	var body io.Reader = bytes.NewReader(head) // net/http sends this type in one write with the header
-	if len(data) > 0 {
-		body = io.MultiReader(body, bytes.NewReader(data))
+	if size > 0 {
+		body = io.MultiReader(body, data)
 	}
 	r, err := newRequest(ctx, addr, path, body)
 	if err != nil {
 		return nil, err
 	}
-	r.ContentLength = int64(len(head) + len(data))
+	r.ContentLength = int64(len(head)) + size
 	resp, err := n.client.Transport.RoundTrip(r)
 	if err != nil {
 		return nil, err

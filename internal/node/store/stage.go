@@ -1,18 +1,19 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/base/codec"
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
 )
@@ -35,20 +36,26 @@ func (s *Store) Stage(ctx context.Context, name string, data []byte) (Ref, error
 // StageLabelled is Stage for a file that nothing could replace. The label says what its
 // owner needs to take it back if its name is lost: see Orphan.
 func (s *Store) StageLabelled(ctx context.Context, name string, data, label []byte) (Ref, error) {
+	return s.StageContent(ctx, name, scratch.Content{scratch.Of(data)}, label)
+}
+
+// StageContent is StageLabelled for data that need not be in memory. The label may be nil.
+func (s *Store) StageContent(ctx context.Context, name string, data scratch.Content, label []byte) (Ref, error) {
 	if label != nil {
 		label = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(nil, name), label), s.authority())
 	}
-	if len(data)+len(label) > MaxSize {
-		return Ref{}, fmt.Errorf("storing %s: %d bytes is over the limit of %d", name, len(data)+len(label), MaxSize)
+	if data = append(slices.Clip(data), scratch.Of(label)); data.Len() > MaxSize {
+		return Ref{}, fmt.Errorf("storing %s: %d bytes is over the limit of %d", name, data.Len(), MaxSize)
 	}
 	if err := s.wait(ctx); err != nil {
 		return Ref{}, err
 	}
-	if label != nil {
-		data = bytes.Join([][]byte{data, label}, nil)
+	sum, err := onDisk(ctx, func() (uint64, error) { return sumOf(data) })
+	if err != nil {
+		return Ref{}, fmt.Errorf("storing %s: %w", name, err)
 	}
 	s.mu.RLock()
-	ref := Ref{Name: name, Object: Object{rand.Uint64(), int64(len(data)), xxh3.Hash(data), int64(len(label))}, Ticket: s.tickets.newest()}
+	ref := Ref{Name: name, Object: Object{rand.Uint64(), data.Len(), sum, int64(len(label))}, Ticket: s.tickets.newest()}
 	s.mu.RUnlock()
 
 	need := min(syncedCopies, s.cluster.Size())
@@ -72,14 +79,28 @@ func (s *Store) StageLabelled(ctx context.Context, name string, data, label []by
 	return ref, nil
 }
 
+func sumOf(data scratch.Content) (uint64, error) {
+	hash := xxh3.New()
+	for _, piece := range data {
+		b, err := piece.Bytes()
+		if err != nil {
+			return 0, err
+		}
+		_, _ = hash.Write(b) // which never fails
+	}
+	return hash.Sum64(), nil
+}
+
 // put returns the ID of the disk that took the copy.
-func (s *Store) put(m coord.Member, req putRequest, data []byte) (string, error) {
+func (s *Store) put(m coord.Member, req putRequest, content scratch.Content) (string, error) {
+	data := content.Open()
+	defer data.Close()
 	ctx, cancel := context.WithTimeout(s.life, timeout(req.Size))
 	defer cancel()
 	if m.ID == s.cluster.Self().ID {
-		return onDisk(ctx, func() (string, error) { return m.ID, s.copies.write(req.Object, req.Ticket, bytes.NewReader(data)) })
+		return onDisk(ctx, func() (string, error) { return m.ID, s.copies.write(req.Object, req.Ticket, data) })
 	}
-	id, err := peer.CallData(ctx, s.node, m.Addr, putPath, req, data)
+	id, err := peer.CallUpload(ctx, s.node, m.Addr, putPath, req, data, req.Size)
 	return string(id), err
 }
 
