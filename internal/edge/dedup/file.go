@@ -114,22 +114,20 @@ func (x *Index) Prepare() {
 	}
 }
 
-// Encode returns the file's content, which must not be changed, and a File that names it.
-// It may be called from any one goroutine at a time.
+// Encode returns the file's content, and a File that names it. It keeps neither, as they would take
+// nearly as much memory again as the fingerprints do. It may be called from any one goroutine at a time.
 func (s *Sealed) Encode(name string) ([]byte, File) {
-	if s.data == nil {
-		d := s.set.draft
-		d.addRun(s.set.pages, s.set.n)
-		s.data = directoryFormat.Wrap(d.blocks, d.dir)
-		s.file = File{Directory: int64(len(d.blocks)), Size: int64(len(s.data)), Groups: slices.Clone(d.groups[:]), Ends: s.set.ends}
-		if slices.SortFunc(d.profiles, byHash); len(d.profiles) <= s.MostProfiles {
-			for _, fp := range d.profiles {
-				s.file.Profiles = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint64(s.file.Profiles, fp.Hash), fp.Check)
-			}
+	d := s.draft
+	s.draft = draft{}
+	d.addRun(s.set.pages, s.set.n)
+	data := directoryFormat.Wrap(d.blocks, d.dir)
+	file := File{Name: name, Directory: int64(len(d.blocks)), Size: int64(len(data)), Groups: slices.Clone(d.groups[:]), Ends: s.set.ends}
+	if slices.SortFunc(d.profiles, byHash); len(d.profiles) <= s.MostProfiles {
+		for _, fp := range d.profiles {
+			file.Profiles = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint64(file.Profiles, fp.Hash), fp.Check)
 		}
 	}
-	s.file.Name = name
-	return s.data, s.file
+	return data, file
 }
 
 func decodeDirectory(b []byte) (directory, error) {

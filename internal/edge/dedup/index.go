@@ -213,9 +213,8 @@ type Sealed struct {
 	// MostProfiles is the most fingerprints that Encode puts in File.Profiles.
 	MostProfiles int
 
-	set  *set
-	data []byte // once it is encoded
-	file File
+	set   *set
+	draft draft // until it is encoded
 }
 
 // Len is the number of fingerprints.
@@ -225,7 +224,7 @@ func (s *Sealed) Len() int { return s.set.n }
 // SetFiles says that it is committed.
 func (x *Index) Seal(window int64) *Sealed {
 	s := &Sealed{Doubts: x.doubts, set: x.sets[len(x.sets)-1]}
-	s.set.window = window
+	s.set.window, s.draft, s.set.draft = window, s.set.draft, draft{}
 	next := new(set)
 	next.traces.slots = make([]entry[stretch], 1<<bits.Len(uint(s.set.traces.n*8/5+8)))
 	x.sets, x.doubts = append(x.sets, next), Doubts{}

@@ -15,7 +15,7 @@ func TestAFileHasWhatCameBeforeAndAfterItWasPrepared(t *testing.T) {
 		}
 	}
 	for _, mostProfiles := range []int{0, len(keys)} {
-		sealed := &Sealed{set: x.sets[0], MostProfiles: mostProfiles}
+		sealed := &Sealed{set: x.sets[0], draft: x.sets[0].draft, MostProfiles: mostProfiles}
 		next := NewIndex(d.read)
 		if next.SetFiles(1, []File{d.save(sealed)}); len(next.files[0].dir[3]) != 2 {
 			t.Fatalf("%d runs", len(next.files[0].dir[3]))

@@ -79,6 +79,9 @@ func (a *arena) warm(c chain) byte {
 // bytes is the memory that chains hold.
 func (a *arena) bytes() int { return a.cells.used * (cellBytes + 8) }
 
+// held is the memory that the arena has, for chains or not.
+func (a *arena) held() int { return len(a.slabs) * slabCells * (cellBytes + 8) }
+
 func (a *arena) append(c *chain, b []byte) {
 	for len(b) > 0 {
 		at := uint8(c.size)

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"testing"
+
+	"tracefold/internal/span"
 )
 
 func TestTheArenaKeepsItsStringsAndGivesBackAPeak(t *testing.T) {
@@ -40,5 +42,41 @@ func TestTheArenaKeepsItsStringsAndGivesBackAPeak(t *testing.T) {
 	}
 	if churn(40_000, 500); len(a.slabs) > peak/4 {
 		t.Errorf("%d slabs of %d are still held", len(a.slabs), peak)
+	}
+}
+
+// Every twentieth trace outlasts a peak, and none comes afterwards.
+func TestTheTracesThatOutlastAPeakDoNotKeepItsMemory(t *testing.T) {
+	const traces = 60_000
+	p, body := newPending(), func(n int) []byte { return bytes.Repeat([]byte{byte(n)}, 1+n%900) }
+	var slots []int32
+	for n := range traces {
+		slot := p.slot(span.TraceID{byte(n), byte(n >> 8)}, uint32(n)*2654435761)
+		p.traces[slot].last, slots = 1, append(slots, slot)
+		p.add(&p.traces[slot], origin{}, body(n))
+	}
+	each := func(visit func(n int, l *loadedTrace)) {
+		for n := range slots {
+			if loaded, _ := p.load(slots[n : n+1]); len(loaded) > 0 {
+				visit(n, &loaded[0])
+			}
+		}
+	}
+	each(func(n int, l *loadedTrace) {
+		if n%20 != 0 {
+			p.remove(l)
+		}
+	})
+	if p.shrink(0); p.held() > 2*p.bytes() {
+		t.Errorf("%d bytes are held for %d", p.held(), p.bytes())
+	}
+	left := 0
+	each(func(n int, l *loadedTrace) {
+		if _, data, _ := p.nextRun(l.runs); bytes.Equal(data, body(n)) {
+			left++
+		}
+	})
+	if left != traces/20 {
+		t.Errorf("%d traces are left as they were", left)
 	}
 }

@@ -38,7 +38,8 @@ func tableBytes(all int64, t cut.Tenure, st *cut.State) int64 {
 // alone is far past its room, which its ceiling should prevent. It is crowded if it fits only once the window before is committed.
 func (w *worker) fitMemory() (full, crowded bool) {
 	a, fitter := &w.assembler, w.fit.fitter
-	w.accounts.traces.Set(int64(a.pending.bytes() + a.profileBytes + a.aside.bytes))
+	a.pending.shrink(max(a.budget/8, slabCells*cellBytes*2))
+	w.accounts.traces.Set(int64(a.pending.held() + a.profileBytes + a.aside.bytes))
 	a.budget = int(w.accounts.traces.Allowed())
 
 	prints, sealed := a.index.Bytes()

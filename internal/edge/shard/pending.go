@@ -76,6 +76,27 @@ func newPending() *pending {
 
 func (p *pending) bytes() int { return p.arena.bytes() + p.slots.used*traceOverhead }
 
+// held is bytes, and the cells of the arena that are free.
+func (p *pending) held() int { return p.bytes() + p.arena.held() - p.arena.bytes() }
+
+// shrink moves all traces to a new arena if most of the old one is free, and that is over so many bytes. After a
+// peak, the traces that are left lie all over it, and a worker that waits for a commit replaces none of them.
+func (p *pending) shrink(spare int) {
+	old := p.arena
+	if free := old.held() - old.bytes(); free <= max(spare, old.bytes()) {
+		return
+	}
+	p.arena = arena{}
+	for i := range p.traces {
+		if t := &p.traces[i]; t.runs.size > 0 {
+			p.cells = old.appendCells(p.cells[:0], t.runs)
+			p.content = old.read(p.content, p.cells)[:t.runs.size]
+			t.runs = chain{}
+			p.arena.append(&t.runs, p.content)
+		}
+	}
+}
+
 func (p *pending) home(hash uint32) int { return int(uint64(hash) * uint64(len(p.index)) >> 32) }
 func (p *pending) after(at int) int     { return (at + 1) & (len(p.index) - 1) }
 
@@ -131,8 +152,9 @@ func (p *pending) warm(runs []record.Run) (hashes []uint32) {
 		sum += p.traces[slot].loads
 	}
 	for _, slot := range p.warming {
-		c := p.traces[slot].runs
-		sum += uint64(p.arena.warm(c)) + uint64(p.arena.next[c.tail])
+		if c := p.traces[slot].runs; c.size > 0 {
+			sum += uint64(p.arena.warm(c)) + uint64(p.arena.next[c.tail])
+		}
 	}
 	p.touched = sum
 	return p.hashes
