@@ -1,6 +1,6 @@
 # A10: late spans never showed after a restore
 
-**Status:** partly fixed. They stay hidden where a region that was restored or rebuilt had counted spans before.
+**Status:** fixed.
 
 **Found by** a model's reading of this journal ([ledger](../ledger.md)).
 
@@ -8,13 +8,16 @@
 
 **Cause.** No model could add to a window across a break, for fear of duplicates. A restored center also feared that the region had been restored, unless its leader was still the same.
 
-**Fix.** Each spool entry names the last 16 runs that sealed windows, and how far. If the center's last window is among those, the region remembers all that the center has, and nothing is hidden.
-After a real restart, a model still adds to a window for which no earlier one had data, as no span there can be a resend (`center/ledger/restart.go`).
+**A first fix, in 732badbd.** Each spool entry names the last 16 runs that sealed windows, so a center that was restored alone hides nothing.
+After a real restart, a model still added to a window for which no earlier one had data. The rest was called impossible, because "a late span and a resend look the same to both ends".
 
-**Cost.** Up to 400 bytes in each entry. Late spans that a stored history hid, in windows that had no other, now show.
+**That was the wrong guess.** Two things can put a span into models on both sides of a break. One is a sender's resend, which needs a first copy that was delivered although its sender never got an answer. That is rare, while a Collector's whole queue is late.
+The other is the region itself, when it reads old segments again. That is common, but the region knows which segments it reads, and threw that fact away.
 
-**What is left, and why.** The region has lost its fingerprints, and a model has no ids. So a late span and a resend look the same to both ends, as in [C10](C10-resend-after-lost-fingerprints.md).
-To show them would count resends twice. The windows are marked. A center that is restored from before the last 16 runs hides them too.
+**Fix.** Each entry names the writers of its raw data, and the center keeps a model apart only if it shares a writer with one that its region has forgotten.
+[Replayed data](../replayed-data.md) has the design and the options. All other late spans count, and their windows say that some may be counted twice.
 
-**Tests.** `TestLateSpansShowAfterOnlyTheCenterWasRestored` and `TestLateSpansShowAfterARebuildWhereNoneCanBeAResend` in `internal/center/ledger`, `TestALateSpanCountsAfterItsRegionWasRebuilt` in `test/sim`.
-Expected to fail: `TestALateSpanCountsBesideOneThatARebuiltRegionForgot` there.
+**What remains, as a limit.** A model that has both replayed and new data is kept apart whole, from the windows before the break that had data. Those windows are marked.
+Stored history keeps its answers, since its models name no writers.
+
+**Tests.** `writers_test.go` and `restart_test.go` in `internal/center/ledger`, and `TestALateSpanCountsBesideOneThatARebuiltRegionForgot` in `test/sim`.

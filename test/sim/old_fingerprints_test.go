@@ -92,7 +92,6 @@ func TestAResendCountsOnceAfterItsFingerprintHadToGo(t *testing.T) {
 
 func TestALateSpanCountsBesideOneThatARebuiltRegionForgot(t *testing.T) {
 	t.Parallel()
-	testenv.KnownBug(t, "A10")
 	quietly(t, 74, func(w *world) {
 		first, late := spanAt(1, time.Now()), spanAt(2, time.Now())
 		w.oracle.add(first)

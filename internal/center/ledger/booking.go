@@ -36,17 +36,15 @@ func (b *booking) book(a *arrival) {
 	rec := a.record
 	b.ops = append(b.ops, a.files...)
 	if a.conflict {
-		b.put(kindConflict, timeName(rec.Start)+"-"+rec.Hash, rec)
-		reason := "the region sealed the window of %s a second time, and that model was not applied"
-		if overtaken(a.Parcel, b.before.Record(a.Start)) {
-			reason = "the model of %s was applied and also made again, so some spans may be counted twice"
-		}
-		b.noteReach(a, reason)
+		b.bookSecond(a)
 		return
+	}
+	if b.head.Epoch > 0 && a.Sealer != b.head.Sealer && a.SealerStarted.After(a.Start) {
+		rec.Resumed = a.SealerStarted
 	}
 	switch {
 	case b.head.Epoch == 0:
-		b.head = Head{First: clock.Earlier(a.First, a.Start).UTC(), Epoch: 1}
+		b.head = Head{First: clock.Earlier(a.First, a.Start).UTC(), Epoch: 1, Writers: writers{}}
 		b.head.Next = b.head.First
 		if a.First.Before(a.Start) {
 			b.head.Epoch++
@@ -58,9 +56,10 @@ func (b *booking) book(a *arrival) {
 		b.head.Epoch++
 		skipped := a.First.Equal(b.head.Chain) && a.Start.After(b.head.Next) // a restored region alone skips no window
 		if !skipped || !a.Follows(b.head.Sealer, b.head.Next) {              // or the region may have been restored too
-			b.restart(rec.Start)
+			b.restart(a)
 		}
 		if skipped {
+			b.centerRestored(Period{b.head.Next, rec.Start})
 			b.breakChain(rec, "the center was restored from a backup")
 		} else {
 			b.breakChain(rec, "the region was rebuilt or restored from a backup")
@@ -79,8 +78,20 @@ func (b *booking) book(a *arrival) {
 	if rec.AppliedAt = b.now(); rec.Lost != "" {
 		b.noteReach(a, lostModel)
 	}
+	b.noteWriters(a)
 	b.mark(a)
 	b.put(kindWindow, timeName(rec.Start), rec)
+}
+
+// noteWriters records whether an arrival's model replays data, and whose data it has.
+func (b *booking) noteWriters(a *arrival) {
+	rec := a.record
+	if b.head.WritersFrom.IsZero() && a.NamesWriters() {
+		b.head.WritersFrom = rec.Start
+	}
+	if rec.Fresh = !b.head.Writers.replays(&a.Entry); !rec.Oldest.IsZero() {
+		b.head.Writers = b.head.Writers.with(&a.Entry, rec)
+	}
 }
 
 // relearn covers the horizon, and the way from an acknowledgement to its model.
@@ -89,8 +100,8 @@ const relearn = spool.Horizon + 5*time.Minute
 // mark books what an arrival's model cannot vouch for.
 func (b *booking) mark(a *arrival) {
 	rec := a.record
-	if !rec.Oldest.IsZero() && rec.Oldest.Before(a.Forgotten) {
-		rec.Forgotten = a.Forgotten
+	if forgotten := clock.Later(a.Forgotten, b.head.Forgotten); !rec.Oldest.IsZero() && rec.Oldest.Before(forgotten) {
+		rec.Forgotten = forgotten
 	}
 	// Data with a bad clock counts at its arrival, so no restart keeps a resend from the first copy.
 	if b.head.Relearning > 0 && (a.BadClocks || len(rec.BadClocks) > 0) {
@@ -142,12 +153,22 @@ func (b *booking) breakChain(rec *Record, why string) {
 	})
 }
 
-// restart records that the region may have lost its duplicate index, so a span that
-// is sent again may be in a model on each side of t.
-func (b *booking) restart(t time.Time) {
-	expired := func(old time.Time) bool { return old.Add(2 * span.MaxLate).Before(b.before.Horizon.Sums) }
-	b.head.Restarts = append(slices.DeleteFunc(slices.Clone(b.head.Restarts), expired), t)
-	b.head.Relearning = relearn
+// restart records that the region may have lost its fingerprints before an arrival, so a span that
+// is replayed or sent again may be in a model on each side.
+func (b *booking) restart(a *arrival) {
+	b.head.Restarts = append(slices.DeleteFunc(slices.Clone(b.head.Restarts), b.expired), a.record.Start)
+	b.head.Relearning, b.head.Forgotten = relearn, clock.Later(b.head.Forgotten, b.head.Writers.forgottenBy(&a.Entry))
+}
+
+// centerRestored records that the center had confirmed some windows, and no longer has them.
+func (b *booking) centerRestored(lost Period) {
+	expired := func(p Period) bool { return b.expired(p.To) }
+	b.head.CenterRestores = append(slices.DeleteFunc(slices.Clone(b.head.CenterRestores), expired), lost)
+}
+
+// expired reports whether what happened at a time can bear on no window that is kept.
+func (b *booking) expired(t time.Time) bool {
+	return t.Add(2 * span.MaxLate).Before(b.before.Horizon.Sums)
 }
 
 // noteReach marks the windows that an arrival's model has data for.

@@ -12,7 +12,7 @@ func (r *Region) Coarsened(from, to time.Time) []Piece {
 
 // IsCoarsened reports whether any model did.
 func (r *Region) IsCoarsened(from, to time.Time) bool {
-	return slices.ContainsFunc(r.Records, func(rec *Record) bool { return r.coarsened(rec, from, to) })
+	return slices.ContainsFunc(r.models, func(rec *Record) bool { return r.coarsened(rec, from, to) })
 }
 
 func (r *Region) coarsened(rec *Record, from, to time.Time) bool {

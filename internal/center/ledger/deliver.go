@@ -76,6 +76,7 @@ func (l *Ledger) Deliver(ctx context.Context, region string, parcels []link.Parc
 type arrival struct {
 	link.Parcel
 	conflict  bool      // its window was decided without it
+	counts    bool      // all the same: see second.go
 	confirmed time.Time // see label
 	record    *Record   // once it is staged
 	files     []coord.Op
@@ -90,6 +91,7 @@ func (r *Region) arrivals(parcels []link.Parcel) (arrivals []*arrival) {
 			deliveries.WithLabelValues(r.Name, "repeat").Inc()
 			continue
 		}
+		a.counts = a.conflict && r.countsAsSecond(p)
 		arrivals = append(arrivals, a)
 		if !a.conflict {
 			next = p.End()
@@ -118,6 +120,7 @@ func (l *Ledger) apply(ctx context.Context, r *Region, arrivals []*arrival) (n i
 	}
 
 	b := &booking{change: change{region: r.Name}, before: r, head: r.Head}
+	b.head.Writers = r.writers()
 	for ; n < len(arrivals) && coord.Fits(b.ops); n++ {
 		b.add(arrivals[n])
 	}
@@ -151,7 +154,8 @@ func (l *Ledger) discard(arrivals []*arrival) {
 func (r *Region) settled(p link.Parcel) bool {
 	hash := p.Hash()
 	rec := r.Record(p.Start)
-	return rec != nil && rec.Hash == hash && !overtaken(p, rec) || p.Oldest.IsZero() || p.Start.Before(r.Horizon.Sums) ||
+	turnedUp := rec != nil && rec.Lost != "" && p.Model != nil
+	return rec != nil && rec.Hash == hash && !overtaken(p, rec) && !turnedUp || p.Oldest.IsZero() || p.Start.Before(r.Horizon.Sums) ||
 		slices.ContainsFunc(r.Conflicts, func(c *Record) bool { return c.Hash == hash })
 }
 
@@ -175,7 +179,8 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 	rec.ModelHash, rec.Withheld = a.ModelHash, a.Withheld
 	var file sums.File
 	var guide []byte
-	summed := err == nil && !a.conflict && len(m.Summary().Windows) > 0
+	counts := !a.conflict || a.counts
+	summed := err == nil && counts && len(m.Summary().Windows) > 0
 	if summed {
 		d, ok := a.Prepared.(*digest)
 		if !ok || d.after != r.Hash || len(before) > 0 {
@@ -185,8 +190,12 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 		}
 		m, file, guide, rec.ProfilesTo = d.model, d.sums, d.guide, d.profilesTo
 	}
-	if t := a.Taken; err == nil && !a.conflict && t.Spans > 0 && (file.Spans != t.Spans || file.Errors != t.Errors) {
+	if t := a.Taken; err == nil && counts && t.Spans > 0 && (file.Spans != t.Spans || file.Errors != t.Errors) {
 		err = fmt.Errorf("it holds %d spans and %d errors, but %d and %d went in", file.Spans, file.Errors, t.Spans, t.Errors)
+	}
+	if err != nil && a.counts && ctx.Err() == nil { // its region cannot make it again, so to refuse it would stop the region
+		slog.Error("a second model cannot be read; it is kept but not applied", "region", r.Name, "window", rec.Start, "err", err)
+		a.counts, summed, err = false, false, nil
 	}
 	if err != nil && (!l.cfg.PassUnreadable || ctx.Err() != nil) { // a confirmation would free the only other copies
 		return cmp.Or[error](ctx.Err(), link.Unreadable{Start: rec.Start, Cause: err.Error()})
@@ -194,7 +203,7 @@ func (l *Ledger) stage(ctx context.Context, r *Region, before []*arrival, a *arr
 	if err != nil {
 		rec.Lost, summed = fmt.Sprintf("its model cannot be read: %v", err), false
 	}
-	lab := label{Region: r.Name, Entry: a.Entry, Confirmed: a.confirmed, Conflict: a.conflict, Record: *rec, Answered: r.answered()}
+	lab := label{Region: r.Name, Entry: a.Entry, Confirmed: a.confirmed, Conflict: a.conflict, Counts: a.counts, Record: *rec, Answered: r.answered()}
 	var storing errgroup.Group // the model, beside its sums
 	var modelFile File
 	var refs [2]store.Ref
@@ -321,6 +330,9 @@ func report(r *Region, head Head, arrivals []*arrival) {
 	for _, a := range arrivals {
 		outcome := "applied"
 		switch {
+		case a.record.second():
+			outcome = "conflict"
+			slog.Warn("a model came for a window that was already decided; it counts as late data", "region", r.Name, "window", a.Start)
 		case a.conflict:
 			outcome = "conflict"
 			slog.Warn("a model came for a window that was already decided; it is kept but not applied", "region", r.Name, "window", a.Start)

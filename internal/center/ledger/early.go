@@ -26,7 +26,7 @@ const (
 // trim returns rec with only its sums of the windows from first on. The caller deletes the files of rec.
 func (l *Ledger) trim(ctx context.Context, c *change, rec *Record, first time.Time) (*Record, error) {
 	var staged []coord.Op // c gets none if it fails
-	kept := Record{name: rec.name, Start: rec.Start, End: rec.End, Length: rec.Length, Epoch: rec.Epoch, Hash: rec.Hash, Trimmed: true}
+	kept := Record{name: rec.name, Start: rec.Start, End: rec.End, Length: rec.Length, Epoch: rec.Epoch, Hash: rec.Hash, Fresh: rec.Fresh, With: rec.With, Trimmed: true}
 	var later []model.WindowSummary
 	for share := range rec.Shares(first, rec.lastUse()) {
 		w := model.WindowSummary{Start: share.Window, Spans: share.Spans}
@@ -69,7 +69,7 @@ func (l *Ledger) trim(ctx context.Context, c *change, rec *Record, first time.Ti
 // earlyGaps returns the runs of windows in an aligned range that lack some traces or profiles, since their model has expired.
 func (r *Region) earlyGaps(from, to time.Time) (gaps []Range) {
 	var windows []time.Time
-	for _, rec := range r.Records[:firstAfter(r.Records, r.horizon(true))] {
+	for _, rec := range slices.Concat(r.Records[:firstAfter(r.Records, r.horizon(true))], r.seconds) {
 		if rec.Model.Name == "" && !rec.ModelLost {
 			for share := range r.shares(rec, from, to) {
 				windows = append(windows, share.Window)

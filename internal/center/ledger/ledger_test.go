@@ -388,7 +388,7 @@ func TestRollUpsNeverChangeAnAnswer(t *testing.T) {
 }
 
 func TestRetentionBySize(t *testing.T) {
-	const limit = 40_000
+	const limit = 44_000
 	run(t, querytest.Within(ledger.Limits{Bytes: limit}), func(t *testing.T, c center) {
 		traffic := querytest.NewTraffic(t, 4, at(0), time.Minute, 150, 5)
 		for i, w := range traffic.Windows {
@@ -469,7 +469,7 @@ func TestLostJoinsMarkTheirWindows(t *testing.T) {
 		}
 		expect := func(series, incomplete int) {
 			t.Helper()
-			got, err := c.Sums(t.Context(), query.SumsQuery{Filter: query.Filter{Regions: []string{"r1"}}, Table: sums.Calls})
+			got, err := c.Sums(t.Context(), query.SumsQuery{Filter: query.Filter{Regions: []string{"r1"}}, Table: sums.Calls, MatchService: func(s string) bool { return s == "front" }})
 			if err != nil || len(got.Series) != series || len(got.Incomplete) != incomplete {
 				t.Errorf("%+v, %v", got, err)
 			}

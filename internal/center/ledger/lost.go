@@ -15,7 +15,7 @@ import (
 // withoutModel is the reason for the mark on such a window. It takes the reason for the loss.
 const withoutModel = "its own model is lost (%s), so it has only spans that came late or early"
 
-// splitLost sets r.lost and r.modelless, from r.Records.
+// splitLost sets r.lost and r.modelless, from the region's records.
 func (r *Region) splitLost() {
 	r.lost, r.modelless = nil, nil
 	records := slices.DeleteFunc(slices.Clone(r.Records), func(rec *Record) bool { return rec.Lost == "" })
@@ -43,13 +43,13 @@ func (r *Region) splitLost() {
 // sharesIn returns, for each of some lost records, the windows in it that other models add to.
 func (r *Region) sharesIn(lost []*Record) map[*Record][]time.Time {
 	reached := map[*Record][]time.Time{}
-	for _, rec := range r.Records {
+	for _, rec := range r.models {
 		for _, gap := range lost[firstAfter(lost, rec.Oldest):] {
 			if gap.Start.After(rec.Newest) {
 				break
 			}
 			for share := range rec.Shares(gap.Start, gap.End) {
-				if !r.Apart(rec.Start, share.Window) {
+				if r.Adds(rec, share.Window) {
 					reached[gap] = append(reached[gap], share.Window)
 				}
 			}

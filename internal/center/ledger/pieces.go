@@ -47,7 +47,7 @@ func (r *Region) ProfilePieces(from, to time.Time) []Piece {
 }
 
 // Brought returns what the models of the windows in [first, end) add to the windows shown
-// in an aligned range. That includes what was joined while each was the newest, or Ahead of it.
+// in an aligned range. That includes what was joined while each was the newest, or Ahead of it, and second models.
 func (r *Region) Brought(first, end, from, to time.Time) (pieces []Piece) {
 	add := func(rec *Record) {
 		var windows []time.Time
@@ -66,6 +66,11 @@ func (r *Region) Brought(first, end, from, to time.Time) (pieces []Piece) {
 	for _, rec := range r.Records[firstAfter(r.Records, first.Add(-1)):] {
 		if rec.Ahead != nil && rec.End.Before(end) {
 			add(rec.Ahead)
+		}
+	}
+	for _, rec := range r.seconds {
+		if !rec.With.Before(first) && rec.With.Before(end) {
+			add(rec)
 		}
 	}
 	return pieces
@@ -114,8 +119,8 @@ func (r *Region) around(rollups []*Rollup, from, to, joinsBefore time.Time) []Pi
 			pieces = append(pieces, Piece{rec.Sums, rec, windows})
 		}
 	}
-	for _, rec := range r.Records {
-		add(rec, rec.Start)
+	for _, rec := range r.models {
+		add(rec, rec.delivered())
 		for _, joins := range [...]*Record{rec.Joins, rec.Ahead} {
 			if joins != nil && rec.End.Before(joinsBefore) {
 				add(joins, rec.End)
@@ -128,7 +133,7 @@ func (r *Region) around(rollups []*Rollup, from, to, joinsBefore time.Time) []Pi
 // Holding returns the records whose models are kept and have data for a window
 // in [from, to), whether or not that window is shown.
 func (r *Region) Holding(from, to time.Time) (records []*Record) {
-	for _, rec := range r.Records {
+	for _, rec := range r.models {
 		for range rec.Shares(from, to) {
 			if rec.Model.Name != "" {
 				records = append(records, rec)

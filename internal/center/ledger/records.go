@@ -55,9 +55,15 @@ type Head struct {
 
 	Chain  time.Time // the first window of the region's present chain
 	Sealer string    // of the last entry
-	// Restarts is the windows from which the region may not have known what it
-	// had counted, in order. No model adds to a window across one.
+	// Restarts is the first window after each restore or rebuild of the region, in order. See restart.go.
 	Restarts []time.Time `json:",omitempty"`
+	// Writers tells which models replay data. WritersFrom is the first window whose entry named its writers.
+	Writers     writers   `json:",omitzero"`
+	WritersFrom time.Time `json:",omitzero"`
+	// Forgotten is the time before which the region lost, at a restart, the fingerprints of spans that are counted.
+	Forgotten time.Time `json:",omitzero"`
+	// CenterRestores is the runs of windows that the center had confirmed, and lost by being restored.
+	CenterRestores []Period `json:",omitempty"`
 	// Restored is the last time at which the region said that it had started from a backup.
 	Restored time.Time `json:",omitzero"`
 	// Relearning is how much longer the region must accept data, before no resend can be of a time before the last of those.
@@ -95,7 +101,7 @@ type File struct {
 
 func (f File) stored() int64 { return f.Bytes + f.LabelBytes }
 
-// Record is one applied window, or a run of lost ones, or a conflicting model.
+// Record is one applied window, or a run of lost ones, or a second model of a window.
 type Record struct {
 	Start, End time.Time
 	Length     time.Duration
@@ -120,7 +126,14 @@ type Record struct {
 	// Trimmed means that the window has expired, and Sums has only the early spans that it brought for later ones.
 	Trimmed bool `json:",omitempty"`
 
-	// Forgotten is the entry's, if the model has data from before it.
+	// Fresh means that the model is known to replay no data.
+	Fresh bool `json:",omitempty"`
+	// With is set for a second model that counts. It is the window that was next when the model came.
+	With time.Time `json:",omitzero"`
+	// Resumed is when the run that sealed the window started, if that run's first window had begun by then.
+	Resumed time.Time `json:",omitzero"`
+
+	// Forgotten is the entry's or the Head's, if the model has data from before it.
 	Forgotten time.Time `json:",omitzero"`
 
 	// ProfilesTo is the newest of them with profiles.
@@ -171,6 +184,14 @@ func (r *Record) Shares(from, to time.Time) iter.Seq[Share] {
 			}
 		}
 	}
+}
+
+// has reports whether the model has data for the window that holds t.
+func (r *Record) has(t time.Time) bool {
+	for range r.Shares(Floor(t, r.Length), t.Add(1)) {
+		return true
+	}
+	return false
 }
 
 func (r *Record) setShares(windows []model.WindowSummary) {

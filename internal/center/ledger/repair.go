@@ -71,12 +71,11 @@ func (l *Ledger) mend(ctx context.Context, r *Region, file string) (*change, err
 		}
 	}
 	for _, conflict := range r.Conflicts {
-		if conflict.Model.Name == file {
-			c.delete(kindConflict, conflict.name)
-			c.deleteFile(conflict.Model)
+		if !conflict.second() && conflict.Model.Name == file {
+			c.replace(kindConflict, conflict, nil)
 		}
 	}
-	for _, old := range r.Records {
+	for _, old := range r.models {
 		rec := *old
 		switch file {
 		case rec.Model.Name:
@@ -107,7 +106,11 @@ func (l *Ledger) mend(ctx context.Context, r *Region, file string) (*change, err
 		default:
 			continue
 		}
-		c.replace(kindWindow, old, &rec)
+		if old.second() {
+			c.replace(kindConflict, old, &rec)
+		} else {
+			c.replace(kindWindow, old, &rec)
+		}
 	}
 	return c, nil
 }
@@ -141,7 +144,7 @@ func (r *Region) lose(c *change, rec *Record) Record {
 	c.put(kindNotes, "lost-"+rec.Hash, notes{reachNote(lostModel, rec, rec.Oldest, rec.Newest)})
 	return Record{
 		name: rec.name, Start: rec.Start, End: rec.End, Length: rec.Length, Epoch: rec.Epoch, Hash: rec.Hash, AppliedAt: rec.AppliedAt,
-		Joins: rec.Joins, Ahead: rec.Ahead, Orphans: rec.Orphans,
+		Fresh: rec.Fresh, Resumed: rec.Resumed, Joins: rec.Joins, Ahead: rec.Ahead, Orphans: rec.Orphans,
 		Lost: "the center lost every copy of its model and of its sums",
 	}
 }

@@ -7,22 +7,67 @@ import (
 	"tracefold/internal/span"
 )
 
+// When a region is restored or rebuilt, the ledger records a restart. A model from after it may replay
+// data that one from before it has (see writers.go). A model has no ids, so the center cannot take the
+// duplicates out. Instead, only one side adds to each window: the earlier one if the window lies
+// before the restart, and the later one otherwise. Models that replay nothing always add to all their windows.
+
 // Restarted reports whether the region restarted between two windows.
 func (r *Region) Restarted(a, b time.Time) bool {
 	return slices.ContainsFunc(r.Restarts, func(t time.Time) bool { return a.Before(t) != b.Before(t) })
 }
 
-// Apart reports whether the model that was sealed for one window adds nothing to another,
-// as the region restarted in between, and its spans there might be counted twice.
+// Adds reports whether a model's data for a window counts.
+func (r *Region) Adds(rec *Record, window time.Time) bool {
+	return rec.second() || !r.Apart(rec.Start, window)
+}
+
+// Apart reports whether the model that was applied for one window adds nothing to another, as its spans there might count twice.
 func (r *Region) Apart(sealed, window time.Time) bool {
-	if !r.Restarted(sealed, window) {
+	restarted := r.Restarted(sealed, window)
+	switch {
+	case restarted && sealed.Before(window):
+		return r.restartedBlindly(sealed, window) || r.replayedInto(window, sealed)
+	case !restarted && len(r.seconds) == 0:
 		return false
 	}
-	return sealed.Before(window) || r.Restarted(sealed, r.firstFor(window))
+	if rec := r.Record(sealed); rec != nil && rec.Fresh {
+		return false
+	}
+	return restarted && r.Restarted(sealed, r.firstFor(window)) ||
+		slices.ContainsFunc(r.seconds, func(rec *Record) bool { return !rec.With.After(sealed) && rec.has(window) })
+}
+
+// restartedBlindly reports whether a restart in (from, to] was one of a release that did not name its writers.
+func (r *Region) restartedBlindly(from, to time.Time) bool {
+	return slices.ContainsFunc(r.Restarts, func(t time.Time) bool {
+		return t.After(from) && !t.After(to) && (r.WritersFrom.IsZero() || t.Before(r.WritersFrom))
+	})
+}
+
+// mayReplaceEarlySpans reports whether a model may replay data for a window that one from before a restart can have early spans for.
+func (r *Region) mayReplaceEarlySpans(rec *Record) bool {
+	return !rec.Fresh && !r.WritersFrom.IsZero() && slices.ContainsFunc(r.Restarts, func(t time.Time) bool {
+		for range rec.Shares(t, t.Add(span.MaxEarly+2*rec.Length)) {
+			return !t.Before(r.WritersFrom) && !t.After(rec.Start)
+		}
+		return false
+	})
+}
+
+// replayedInto reports whether a model that may replay data adds to a window, from across a restart that followed sealed.
+func (r *Region) replayedInto(window, sealed time.Time) bool {
+	return slices.ContainsFunc(r.replaying, func(rec *Record) bool {
+		return rec.Start.After(sealed) && r.Restarted(sealed, rec.Start) && rec.has(window) && !r.Apart(rec.Start, window)
+	})
 }
 
 // Alike reports whether the same models are Apart from two windows.
 func (r *Region) Alike(a, b time.Time) bool {
+	inOnlyOne := func(rec *Record) bool { return rec.has(a) != rec.has(b) }
+	if slices.ContainsFunc(r.replaying, inOnlyOne) || slices.ContainsFunc(r.seconds, inOnlyOne) {
+		return false
+	}
 	if !slices.ContainsFunc(r.Restarts, func(t time.Time) bool { return t.After(a) || t.After(b) }) {
 		return true
 	}

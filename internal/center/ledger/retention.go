@@ -171,7 +171,7 @@ func (l *Ledger) expiry(ctx context.Context, r *Region, target Horizon, held hol
 					until = h.Sums
 				}
 				var kept *Record
-				early := kind == kindWindow && rec.lastUse().After(clock.Later(until, h.Sums))
+				early := rec.lastUse().After(clock.Later(until, h.Sums))
 				if early && rec.lastUse().After(target.Sums) {
 					trims++
 					var err error

@@ -52,12 +52,12 @@ func (r *Region) dueRollup(profiles bool) *Rollup {
 	from, to := clock.Later(Floor(r.First, time.Hour), r.horizon(profiles)), r.Next.Add(-r.Length)
 	for _, length := range slices.Backward(rollupLengths) {
 		counts := map[int64]int{} // of the models that add to each span
-		for _, rec := range r.Records {
+		for _, rec := range r.models {
 			var last time.Time
 			for share := range r.shares(rec, Ceil(from, length), Floor(to, length)) {
 				if start := Floor(share.Window, length); !start.Equal(last) {
 					last = start
-					if old := r.rollups[rollupID{start.UnixNano(), length, profiles}]; old == nil || r.outdated(old) || !rec.Start.Before(old.Through) {
+					if old := r.rollups[rollupID{start.UnixNano(), length, profiles}]; old == nil || r.outdated(old) || !rec.delivered().Before(old.Through) {
 						counts[start.UnixNano()]++
 					}
 				}
@@ -79,7 +79,13 @@ func (r *Region) dueRollup(profiles bool) *Rollup {
 // outdated reports whether a roll-up no longer agrees with the windows that it was made of. Queries then do without it.
 func (r *Region) outdated(u *Rollup) bool {
 	i := firstAfter(r.modelless, u.Start)
-	return !u.WithLost && i < len(r.modelless) && r.modelless[i].Start.Before(u.end())
+	if !u.WithLost && i < len(r.modelless) && r.modelless[i].Start.Before(u.end()) {
+		return true
+	}
+	// A model that replays data takes the place of any early spans from before the restart.
+	return slices.ContainsFunc(r.replaying, func(rec *Record) bool {
+		return !rec.Start.Before(u.Through) && rec.Oldest.Before(u.end()) && !rec.Newest.Before(u.Start)
+	})
 }
 
 // buildRollup makes u from the pieces that a query would read, and swaps it in.
@@ -89,6 +95,7 @@ func (l *Ledger) buildRollup(ctx context.Context, r *Region, u *Rollup, fence co
 	if !u.Profiles {
 		pieces, addUp = l.unmixed(ctx, r, u).pieces(u.Start, u.end(), 0, u.Through), sums.RollUp
 	}
+	pieces = slices.DeleteFunc(pieces, func(p Piece) bool { return p.Record != nil && !p.Record.delivered().Before(u.Through) })
 	var sources []sums.Source
 	file, _ := addUp(nil, u.Start) // there are no pieces if all their models were lost
 	var bytes int64

@@ -31,7 +31,8 @@ type label struct {
 	Entry        spool.Entry
 	// Confirmed is where the window's delivery began. All before it had been confirmed.
 	Confirmed time.Time
-	Conflict  bool   `json:",omitempty"`
+	Conflict  bool   `json:",omitempty"` // it is a second model
+	Counts    bool   `json:",omitempty"` // and counts
 	Record    Record // as far as it was known
 	File      File
 	Answered  *answered `json:",omitempty"`
@@ -44,24 +45,18 @@ type remains struct {
 	beside      []nameless
 }
 
-// remainsOf groups a region's orphans by window, in order. Any unconfirmed delivery may
-// have left some, so it returns only those before a time that is known to be confirmed.
-// Labels tell that only to a ledger that has nothing of the region, or whose last window one of
-// them follows. Otherwise they may be another installation's, and only the region's word counts.
-func remainsOf(r *Region, orphans []store.Orphan, confirmed time.Time) []*remains {
+// groupRemains groups a region's orphans by the entry that they are of.
+func groupRemains(region string, orphans []store.Orphan) (all []*remains) {
 	byHash, beside := map[string]*remains{}, map[string][]nameless{}
-	var all []*remains
-	claimed, behind := confirmed, r.Epoch == 0
 	for _, o := range orphans {
 		var lab label
-		if format.UnwrapJSON(o.Label, &lab) != nil || lab.Region != r.Name || lab.Conflict {
+		if format.UnwrapJSON(o.Label, &lab) != nil || lab.Region != region {
 			continue
 		}
 		if lab.Kind != modelKind && lab.Kind != sumsKind {
 			beside[lab.Record.Hash] = append(beside[lab.Record.Hash], nameless{o, lab})
 			continue
 		}
-		claimed, behind = clock.Later(claimed, lab.Confirmed), behind || lab.Entry.Prev == r.Hash
 		w := byHash[lab.Record.Hash]
 		if w == nil {
 			w = &remains{label: lab}
@@ -74,11 +69,24 @@ func remainsOf(r *Region, orphans []store.Orphan, confirmed time.Time) []*remain
 			w.model = &o
 		}
 	}
-	if behind {
-		confirmed = claimed
-	}
 	for hash, w := range byHash {
 		w.beside = beside[hash]
+	}
+	return all
+}
+
+// remainsOf returns the remains of the windows past a region's last, in order. Any unconfirmed delivery may
+// have left some, so it returns only those before a time that is known to be confirmed.
+// Labels tell that only to a ledger that has nothing of the region, or whose last window one of
+// them follows. Otherwise they may be another installation's, and only the region's word counts.
+func remainsOf(r *Region, orphans []store.Orphan, confirmed time.Time) []*remains {
+	all := slices.DeleteFunc(groupRemains(r.Name, orphans), func(w *remains) bool { return w.Conflict })
+	claimed, behind := confirmed, r.Epoch == 0
+	for _, w := range all {
+		claimed, behind = clock.Later(claimed, w.Confirmed), behind || w.Entry.Prev == r.Hash
+	}
+	if behind {
+		confirmed = claimed
 	}
 	all = spool.Lineage(all, func(w *remains) *spool.Entry { return &w.Entry })
 	return slices.DeleteFunc(all, func(w *remains) bool { return w.Entry.Start.Before(r.Next) || !w.Entry.Start.Before(confirmed) })
@@ -153,9 +161,13 @@ func (l *Ledger) revive(ctx context.Context, w *remains) (*arrival, error) {
 	w.File.LabelBytes = w.sums.LabelSize
 	a.record.Sums, a.record.ModelLost = w.File, w.model == nil
 	if w.model != nil {
-		a.record.Model, a.files = File{Name: w.model.Name, Bytes: w.model.DataSize(), LabelBytes: w.model.LabelSize}, append(a.files, w.model.Op())
+		a.record.Model, a.files = fileOf(w.model), append(a.files, w.model.Op())
 	}
 	return a, nil
+}
+
+func fileOf(model *store.Orphan) File {
+	return File{Name: model.Name, Bytes: model.DataSize(), LabelBytes: model.LabelSize}
 }
 
 // labelledPrefixes returns each kind of file that has a label, with what follows it in a name.
@@ -177,7 +189,7 @@ func (l *Ledger) tendOrphans(ctx context.Context) {
 		if err != nil {
 			continue
 		}
-		undecided := map[string]bool{}
+		undecided, lacking := map[string]bool{}, map[string]bool{}
 		for _, o := range orphans {
 			var lab label
 			if format.UnwrapJSON(o.Label, &lab) != nil {
@@ -187,6 +199,13 @@ func (l *Ledger) tendOrphans(ctx context.Context) {
 				undecided[lab.Region] = true
 			} else if r.outlives(lab) {
 				l.files.Abandon(o)
+			} else if r.lacks(lab) {
+				lacking[lab.Region] = true
+			}
+		}
+		for region := range lacking {
+			if err := l.salvageLate(ctx, region); err != nil && ctx.Err() == nil {
+				slog.Warn("cannot use stored files that turned up late yet", "region", region, "err", err)
 			}
 		}
 		for region := range undecided { // it may never deliver again

@@ -29,10 +29,15 @@ type Region struct {
 	Horizon   Horizon
 	Pulse     *Pulse    // nil until the region is heard from
 	Records   []*Record // by Start; they cover the windows that have not expired
-	Conflicts []*Record // by Start; models that were kept but not applied
+	Conflicts []*Record // by Start; models that came for windows already decided
 
 	lost                []*Record // the runs of windows that have no model, and no spans from other models
 	modelless           []*Record // the windows that have no model, but spans from other models
+	seconds             []*Record // the Conflicts that count
+	models              []*Record // Records and seconds
+	replaying           []*Record // the Records that mayReplaceEarlySpans
+	resumed             []*Record // the Records that have Resumed
+	centerRestores      []Period  // of all regions
 	unchecked           []*Record // the Records that have Forgotten
 	withheld            []*Record // the Records that are Withheld
 	rollups             map[rollupID]*Rollup
@@ -96,6 +101,7 @@ func (v *View) with(changes []coord.Entry, cfg Config) *View {
 	for _, d := range drafts {
 		d.finish()
 	}
+	next.shareRestores()
 	return next
 }
 
@@ -179,14 +185,20 @@ func updateRecords(changes *map[string]*Record, name string, value []byte) error
 }
 
 func (d *draft) finish() {
-	d.Conflicts = merged(d.Conflicts, d.conflicts)
-	if len(d.windows) == 0 {
+	if len(d.windows)+len(d.conflicts) == 0 {
 		return
 	}
-	d.Records = merged(d.Records, d.windows)
-	d.splitLost()
-	d.unchecked, d.withheld = nil, nil
+	d.Records, d.Conflicts = merged(d.Records, d.windows), merged(d.Conflicts, d.conflicts)
+	d.seconds = slices.DeleteFunc(slices.Clone(d.Conflicts), func(rec *Record) bool { return !rec.second() })
+	d.models = append(slices.Clip(d.Records), d.seconds...)
+	d.unchecked, d.withheld, d.replaying, d.resumed = nil, nil, nil, nil
 	for _, rec := range d.Records {
+		if d.mayReplaceEarlySpans(rec) {
+			d.replaying = append(d.replaying, rec)
+		}
+		if !rec.Resumed.IsZero() {
+			d.resumed = append(d.resumed, rec)
+		}
 		if rec.Withheld {
 			d.withheld = append(d.withheld, rec)
 		}
@@ -194,6 +206,7 @@ func (d *draft) finish() {
 			d.unchecked = append(d.unchecked, rec)
 		}
 	}
+	d.splitLost()
 }
 
 // merged returns records, which are sorted by name, with changes.

@@ -103,7 +103,7 @@ func (r *Region) Shows(t time.Time) bool {
 func (r *Region) shares(rec *Record, from, to time.Time) iter.Seq[Share] {
 	return func(yield func(Share) bool) {
 		for share := range rec.Shares(from, to) {
-			if r.Shows(share.Window) && !r.Apart(rec.Start, share.Window) && !yield(share) {
+			if r.Shows(share.Window) && r.Adds(rec, share.Window) && !yield(share) {
 				return
 			}
 		}
@@ -133,7 +133,7 @@ func (r *Region) Windows(from, to, now time.Time) []Window {
 	}
 	from, to = list[0].Start, list[len(list)-1].End
 	at := func(t time.Time) int { return sort.Search(len(list), func(i int) bool { return list[i].End.After(t) }) }
-	for _, rec := range r.Records {
+	for _, rec := range r.models {
 		for share := range r.shares(rec, from, to) {
 			w := &list[at(share.Window)]
 			w.Spans += share.Spans
@@ -192,7 +192,7 @@ func (r *Region) Gaps(from, to time.Time, models bool) []Range {
 	for _, rec := range r.lost[firstAfter(r.lost, from):] {
 		add(clock.Later(rec.Start, horizon), rec.End, Lost, rec.Lost)
 	}
-	for _, rec := range r.Records {
+	for _, rec := range r.models {
 		if models && rec.ModelLost {
 			add(clock.Later(rec.Oldest, horizon), clock.Earlier(rec.Newest.Add(rec.Length), r.Next), Lost, "the center lost a model, and has only its sums")
 		}
@@ -229,6 +229,7 @@ func (r *Region) Incomplete(from, to time.Time) []Range {
 		}
 	}
 	r.markModelless(mark)
+	r.markRestored(mark)
 	if r.Unread != nil && !r.Unread.IsZero() { // it may hold late spans
 		mark(r.Unread.Add(-span.MaxLate), r.Next, unreadReason)
 	}

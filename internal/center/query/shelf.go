@@ -65,7 +65,7 @@ func (e *Engine) withSources(ctx context.Context, v *ledger.View, from, to time.
 
 func holding(r *ledger.Region, from, to time.Time) (found []shelved) {
 	for _, rec := range r.Holding(r.Align(from, to)) {
-		if !r.Apart(rec.Start, from) {
+		if r.Adds(rec, from) {
 			found = append(found, shelved{r, rec})
 		}
 	}
@@ -96,10 +96,10 @@ func (s *shelf) open(records []shelved) (sources []regen.Source, _ error) {
 func (s *shelf) Holding(region string, window int64) ([]regen.Source, error) {
 	var found []shelved
 	r := s.view.Region(region)
-	for _, rec := range r.Records {
+	for _, rec := range r.Models() {
 		start := time.Unix(0, window*int64(rec.Length))
 		for range rec.Shares(start, start.Add(1)) {
-			if rec.Model.Name != "" && !r.Apart(rec.Start, start) {
+			if rec.Model.Name != "" && r.Adds(rec, start) {
 				found = append(found, shelved{r, rec})
 				s.asked.add(start)
 			}

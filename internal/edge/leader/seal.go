@@ -106,7 +106,7 @@ func (l *leader) commitWindow(ctx context.Context, snap *cut.Snapshot, merges *m
 	defer l.finishing.Store(false)
 
 	// The commit waits for the checks. Staging does not.
-	w := spool.Window{Model: file, Reserve: reserve}
+	w := spool.Window{Model: file, Reserve: reserve, Origin: origin(results)}
 	for _, r := range results {
 		w.Taken.Add(r.Taken)
 	}
@@ -133,6 +133,20 @@ func (l *leader) commitWindow(ctx context.Context, snap *cut.Snapshot, merges *m
 		"sealed_in", steps.sealed, "shards_stored_in", steps.stored, "merged_in", steps.merged, "took", time.Since(began).Round(time.Millisecond))
 	l.awaitChange(ctx, snap)
 	return ctx.Err()
+}
+
+// origin returns whose raw data the shards' results hold.
+func origin(results []shard.Result) spool.Origin {
+	var all shard.Writers
+	for _, r := range results {
+		if all.Add(r.Writers); r.Fingerprints != nil && len(r.Writers.Names) == 0 { // a checkpoint of 732badbd or earlier
+			return spool.Origin{}
+		}
+	}
+	if len(all.Names) == 0 {
+		return spool.Origin{}
+	}
+	return spool.Origin{Writers: all.Names, Arrived: time.Unix(0, all.Arrived)}
 }
 
 // stageWindow stages a model in the spool and its requests' digests in the store, and returns its commit with the operations that name them.

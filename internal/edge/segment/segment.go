@@ -12,10 +12,19 @@
 // same on every holder. docs/formats/segment.md gives the formats.
 package segment
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 // ID names a segment. It is never used twice, and is safe as a file name.
 type ID string
+
+// Writer returns the State.Writer of the segment.
+func (id ID) Writer() string {
+	writer, _, _ := strings.Cut(string(id), "-")
+	return writer
+}
 
 // State is what a Keeper knows of one segment.
 type State struct {

@@ -61,7 +61,9 @@ type assembler struct {
 	profiles     []heldProfile
 	profileBytes int
 
-	aside aside // what the index could not judge
+	aside   aside    // what the index could not judge
+	writers Writers  // of the open window
+	noted   []origin // by source: the last one that writers has
 
 	remembrance
 	passing
@@ -175,6 +177,7 @@ func (a *assembler) addProfile(p heldProfile) {
 func (a *assembler) passProfile(p heldProfile) {
 	switch a.judge(p) {
 	case dedup.New:
+		a.writers.note(p.stretch, p.since)
 		if bad := p.end != p.sent; bad || a.forgotten.WasEarly(p.sent) {
 			service, _ := stacks.ServiceOf(p.body) // the sink reports a failure
 			a.noteClock(xxh3.HashString(service), p.sent, p.end, bad)

@@ -136,6 +136,7 @@ func (a *assembler) unpack() {
 func (a *assembler) settle(t *span.Trace, first int64, runs []unpackedRun) {
 	spans, verdicts := a.batch.Spans, a.verdicts
 	for _, r := range runs {
+		a.noteWriter(r.source, verdicts[r.from:r.to])
 		for i := r.from; i < r.to; i++ {
 			switch s := &spans[i]; verdicts[i] {
 			case dedup.New:

@@ -306,6 +306,7 @@ func (w *worker) seal() {
 	s := &sealed{window: a.window, fingerprints: a.index.Seal(a.window), result: w.fit.result}
 	s.fingerprints.MostProfiles = mostProfiles * w.tenure.Partitions.Len() / record.Partitions
 	s.result.Blind, s.result.Unchecked = s.fingerprints.Failure != nil, s.fingerprints.Unchecked
+	s.result.Writers = a.takeWriters()
 	a.moveTo(&s.result, w.tenure.Share())
 	if w.noRoom {
 		s.result.Skipped, w.noRoom = append(s.result.Skipped, a.aside.leave()...), false

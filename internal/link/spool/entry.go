@@ -35,6 +35,17 @@ type Marks struct {
 	BadClocks bool `json:",omitempty"`
 }
 
+// AnyWriter stands for writers that are not known.
+const AnyWriter = "*"
+
+// Origin says whose raw data a model holds, so that the center can tell whether two models may hold the same.
+type Origin struct {
+	// Writers is the runs of edge processes that acknowledged it, in order.
+	Writers []string `json:",omitempty"`
+	// Arrived is the earliest that any of it can have arrived.
+	Arrived time.Time `json:",omitzero"`
+}
+
 // Window is what one seal delivers.
 type Window struct {
 	Start time.Time
@@ -44,6 +55,7 @@ type Window struct {
 	Taken   model.Totals // by the shards
 	Dropped []string     // see Item
 	Marks
+	Origin
 	// MaySkip allows a gap before the window. The center takes it for an outage, since the chain is whole.
 	MaySkip bool
 }
@@ -57,6 +69,8 @@ type Entry struct {
 	// Sealer names the run of the node that sealed the window. No run outlives a restore
 	// from a backup, so there was none between two entries that have the same.
 	Sealer string `json:",omitempty"`
+	// SealerStarted is when that run started.
+	SealerStarted time.Time `json:",omitzero"`
 	// Earlier has the last few runs that sealed the windows before, each with the end of its last, in Unix seconds.
 	Earlier map[string]int64 `json:",omitempty"`
 	// Restored is when the region started from a backup, and RestoredFrom the first window that it sealed then. They are in
@@ -77,6 +91,7 @@ type Entry struct {
 	Recount  Recount `json:",omitzero"`
 
 	Marks
+	Origin
 	// Version is 0 in an entry of version 1, whose Marks are only Notes.
 	Version  byte     `json:",omitempty"`
 	Resolved []string `json:",omitempty"` // only in those entries, whose hashes cover it
@@ -93,6 +108,7 @@ func Describe(w Window, length time.Duration, first time.Time, prev string) (Ent
 		Start: w.Start.UTC(), Length: length, First: first.UTC(), Prev: prev,
 		ModelHash: Hash(w.Model), ModelBytes: int64(len(w.Model)), Withheld: w.Reserve != nil, Taken: w.Taken,
 		Marks: Marks{Unread: w.Unread.UTC(), Forgotten: w.Forgotten.UTC(), BadClocks: w.BadClocks}, Version: format.Version,
+		Origin: Origin{Writers: w.Writers, Arrived: w.Arrived.UTC()},
 	}
 	if held := m.Summary().Windows; len(held) > 0 {
 		e.Oldest, e.Newest = held[0].Start.UTC(), held[len(held)-1].Start.UTC()
@@ -105,6 +121,9 @@ func Describe(w Window, length time.Duration, first time.Time, prev string) (Ent
 
 // End is the start of the next window.
 func (e *Entry) End() time.Time { return e.Start.Add(e.Length) }
+
+// NamesWriters reports whether the entry is of a release that fills in Origin.
+func (e *Entry) NamesWriters() bool { return e.Version >= 3 }
 
 // Follows reports whether the region is sure to remember the window that a run sealed, and that ends at a time.
 func (e *Entry) Follows(sealer string, end time.Time) bool {

@@ -34,7 +34,7 @@ const (
 	EntryCost = 512
 )
 
-var format = codec.Format{Name: "spool entry", Magic: "TFSP", Version: 2, Oldest: 1}
+var format = codec.Format{Name: "spool entry", Magic: "TFSP", Version: 3, Oldest: 1}
 
 // Item is a spooled window.
 type Item struct {
@@ -85,11 +85,12 @@ func (h *head) noteSealer(run string, end time.Time) {
 
 // Spool is one node's handle on its region's spool.
 type Spool struct {
-	kv     coord.KV
-	files  *store.Store
-	region string
-	window time.Duration
-	sealer string
+	kv      coord.KV
+	files   *store.Store
+	region  string
+	window  time.Duration
+	sealer  string
+	started time.Time
 
 	reserved atomic.Int64 // see ReserveBytes
 
@@ -105,7 +106,7 @@ type Spool struct {
 
 // New returns the spool of a region whose windows have the given length.
 func New(kv coord.KV, files *store.Store, region string, window time.Duration) *Spool {
-	return &Spool{kv: kv, files: files, region: region, window: window, sealer: rand.Text()[:10], changed: make(chan struct{})}
+	return &Spool{kv: kv, files: files, region: region, window: window, sealer: rand.Text()[:10], started: time.Now().UTC(), changed: make(chan struct{})}
 }
 
 // Window returns the length of the region's windows.
@@ -143,7 +144,7 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 		if it.KeyBytes, err = keyBytes(w.Model); err != nil {
 			return nil, err
 		}
-		it.Sealer, it.Earlier = s.sealer, h.Sealers
+		it.Sealer, it.SealerStarted, it.Earlier = s.sealer, s.started, h.Sealers
 		h.noteSealer(s.sealer, it.End())
 		if h.Restored != restored.Rev && h.RestoredAt.UnmarshalText(restored.Value) == nil {
 			h.Restored, h.RestoredFrom = restored.Rev, cmp.Or(h.RestoredFrom, it.Start)
