@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
 	"tracefold/internal/model/regen"
@@ -46,7 +47,31 @@ func Warnings(c query.Coverage) (lines []string) {
 	if more := len(runs) - maxWarnings; more > 0 {
 		lines = append(lines, fmt.Sprintf("and %d more runs of windows; see /tracefold/v1/windows", more))
 	}
+	for clocks := c.BadClocks; len(clocks) > 0; {
+		n := 1
+		for n < len(clocks) && clocks[n].Region == clocks[0].Region {
+			n++
+		}
+		lines, clocks = append(lines, Printable(badClockWarning(clocks[:n]))), clocks[n:]
+	}
 	return lines
+}
+
+// badClockWarning is one line for a region's bad clocks, however many there are.
+func badClockWarning(clocks []ledger.BadClock) string {
+	const named = 5
+	var names []string
+	start, end := clocks[0].Start, clocks[0].End
+	for _, b := range clocks {
+		if start, end = clock.Earlier(start, b.Start), clock.Later(end, b.End); b.Service != "" && len(names) < named {
+			names = append(names, fmt.Sprintf("%.80q", b.Service))
+		}
+	}
+	if len(names) < len(clocks) {
+		names = append(names, "services that are not named here")
+	}
+	return fmt.Sprintf("%.80s from %s to %s has data with a bad clock, which counts at its arrival though it may be far older, from %s",
+		clocks[0].Region, start.Format(time.RFC3339), end.Format(time.RFC3339), strings.Join(names, ", "))
 }
 
 // Printable replaces what a header cannot hold.

@@ -14,6 +14,7 @@ import (
 
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/archive"
+	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/prom"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
@@ -183,12 +184,14 @@ func (s *server) dependencies(r *request, from, to time.Time) ([]dependency, err
 	if err != nil {
 		return nil, err
 	}
-	r.warnings = api.Warnings(result.Coverage)
-	list := []dependency{}
+	list, ends := []dependency{}, map[string]bool{"": true}
 	for _, edge := range result.Series {
 		if service == "" || service == edge.Service || service == edge.Name {
 			list = append(list, dependency{edge.Service, edge.Name, edge.Points[0].Count})
+			ends[edge.Service], ends[edge.Name] = true, true
 		}
 	}
+	result.BadClocks = slices.DeleteFunc(result.BadClocks, func(b ledger.BadClock) bool { return !ends[b.Service] })
+	r.warnings = api.Warnings(result.Coverage)
 	return list, nil
 }

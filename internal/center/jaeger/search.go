@@ -17,6 +17,7 @@ import (
 
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/archive"
+	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
@@ -108,6 +109,9 @@ func (s *server) get(r *request, text string) (*trace, error) {
 		t, err := s.data.Lookup(r.Context(), id)
 		if err == nil {
 			coverage, err := s.data.Coverage(r.Context(), query.Filter{From: window, To: window.Add(1)})
+			coverage.BadClocks = slices.DeleteFunc(coverage.BadClocks, func(b ledger.BadClock) bool {
+				return b.Service != "" && !slices.ContainsFunc(t.Spans, func(sp regen.Span) bool { return sp.Region == b.Region && sp.Op.Service == b.Service })
+			})
 			found := fromModel(t)
 			r.warnings = api.Warnings(coverage)
 			found.warnings = append(found.warnings, r.warnings...)

@@ -1,6 +1,7 @@
 package prom
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"golang.org/x/sync/errgroup"
 
+	"tracefold/internal/center/api"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
 	"tracefold/internal/center/sums"
@@ -63,7 +65,7 @@ func (src *source) counter(ctx context.Context, s *selector, m *metric, g *grid,
 		reading.Go(func() error {
 			defer close(next)
 			tracks, err := src.busiest(ctx, s, m, rows, group)
-			tracks = src.setAsideUnjudged(group, tracks)
+			tracks, err = src.setAsideUnjudged(group, tracks), cmp.Or(err, src.warnOfBadClocks(ctx, rows.SumsQuery, group))
 			for <-mine; err == nil && len(tracks) > 0; tracks = tracks[1:] {
 				if err = ctx.Err(); err == nil {
 					err = t.add(group, tracks[0])
@@ -113,6 +115,16 @@ func (src *source) setAsideUnjudged(g group, tracks []*track) []*track {
 		}
 		return tr.Unjudged
 	})
+}
+
+func (src *source) warnOfBadClocks(ctx context.Context, q query.SumsQuery, g group) error {
+	if len(g.list) == 0 {
+		return nil
+	}
+	q.From, q.To = g.list[0].from, g.list[len(g.list)-1].to
+	found, err := src.BadClocks(ctx, g.regions, q)
+	src.note(&src.warnings, api.Warnings(query.Coverage{BadClocks: found})...)
+	return err
 }
 
 // add slides over a track, and adds its value in each stretch to its series.

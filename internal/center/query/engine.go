@@ -86,10 +86,12 @@ type Filter struct {
 // The bounds of an open range.
 var beginning, end = time.Unix(0, 0).UTC(), time.Date(2200, 1, 1, 0, 0, 0, 0, time.UTC)
 
-// Coverage says what an answer lacks. Neither list is nil.
+// Coverage says what an answer lacks, or has at the wrong time. Gaps and Incomplete are never nil.
 type Coverage struct {
 	Gaps       []ledger.Range `json:"gaps"`       // pending, lost or expired: no data, which is not zero
 	Incomplete []ledger.Range `json:"incomplete"` // there is data, but maybe not all
+	// BadClocks is the answer's services that have data in it which may be of a quite different time.
+	BadClocks []ledger.BadClock `json:"bad_clocks,omitempty"`
 }
 
 // scope is one region's part of a filter, in whole windows.
@@ -161,7 +163,7 @@ func clamp(t time.Time) time.Time { return clock.Later(beginning, clock.Earlier(
 
 // coverage is for an answer from sums, or with models, from the models themselves.
 func (s *selection) coverage(models bool) Coverage {
-	c := Coverage{[]ledger.Range{}, []ledger.Range{}}
+	c := Coverage{[]ledger.Range{}, []ledger.Range{}, s.badClocks(s.Service)}
 	for _, sc := range s.scopes {
 		to := sc.to
 		if s.To.IsZero() {

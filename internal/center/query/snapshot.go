@@ -25,13 +25,24 @@ func Read[T any](ctx context.Context, e *Engine, fn func(context.Context, *Snaps
 
 // Sums is Engine.Sums for some regions, over exactly the windows in q's range.
 func (n *Snapshot) Sums(ctx context.Context, regions []*ledger.Region, q SumsQuery) ([]*Series, error) {
-	e := n.s.engine
-	s := &selection{Filter: q.Filter, view: n.s.view, usage: usage{engine: e}}
-	for _, r := range regions {
-		s.scopes = append(s.scopes, scope{Region: r, from: clamp(q.From), to: clamp(q.To)})
-	}
+	s := n.selection(regions, q.Filter)
 	defer s.release()
-	return e.series(ctx, s, q)
+	return s.engine.series(ctx, s, q)
+}
+
+// BadClocks returns those that Engine.Sums would name beside the answer of Sums.
+func (n *Snapshot) BadClocks(ctx context.Context, regions []*ledger.Region, q SumsQuery) ([]ledger.BadClock, error) {
+	s := n.selection(regions, q.Filter)
+	defer s.release()
+	return s.badClocksIn(ctx, q)
+}
+
+func (n *Snapshot) selection(regions []*ledger.Region, f Filter) *selection {
+	s := &selection{Filter: f, view: n.s.view, usage: usage{engine: n.s.engine}}
+	for _, r := range regions {
+		s.scopes = append(s.scopes, scope{Region: r, from: clamp(f.From), to: clamp(f.To)})
+	}
+	return s
 }
 
 // Dimensions is Engine.Dimensions, for the range from a time on.

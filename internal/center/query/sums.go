@@ -148,6 +148,10 @@ func (e *Engine) Sums(ctx context.Context, q SumsQuery) (*Sums, error) {
 		if ofCallers {
 			s.widenToCallees(&q)
 		}
+		var err error
+		if answer.BadClocks, err = s.badClocksIn(ctx, q); err != nil {
+			return nil, err
+		}
 		series, err := e.series(ctx, s, q)
 		for _, found := range series {
 			switch {
