@@ -1,6 +1,6 @@
 # G7: real traces lack spans and say that they are whole
 
-**Status:** partly fixed. Later work that leaves no sign is left (below).
+**Status:** fixed. The last section says how; the rest is from the first fix.
 
 **Found by** an independent review of the design, by a model, and a test of the center's answers.
 
@@ -35,3 +35,21 @@ At first the later spans came with a note for good, as only the search counted a
 It must end at some age, and a node forgets the ids when it restarts. Work that only such a node gets, or that comes after the 15 minutes, still leaves no sign.
 
 **Tests.** `TestAnExemplarHasMuchLaterWorkOrSaysSo` and `TestAnExemplarHasWorkThatOnlyARestartedNodeGotOrSaysSo` show what is left, and are expected to fail. For the fix, the rest of `later_test.go`, `internal/span/exact/whole_test.go`, and `TestFilesDeletedUnderARunningRingLeaveALapse` in `internal/edge/ring`. Each failed without the fix.
+
+## Saying through when it is complete
+
+The center cannot know that a trace has ended, but it knows how far it has looked. Each way in which a trace came already had a list of the times that it does not cover.
+The first of those since the trace began is now its `complete_through`, and a trace takes the latest of its ways. Later work is a stated limit.
+
+For restarts there were three options.
+
+| Option | Why, or why not |
+|---|---|
+| The shipper asks the center again for the last 15 minutes' exemplars, and searches for them | By arithmetic, 12 regions have up to 86,000. That is 215 calls at 8 a round, and a search and a resend of 15 minutes' exemplars within one round's share of the link |
+| The shipper hands its own list to a node that has started | It fails when all nodes restart, as in every upgrade, and in a region of one node |
+| Each node keeps its list in a file | Chosen. It needs no message, and follows from the first request. The file is at most about 2 MB, and is replaced once a round, beside the search |
+
+Later spans that a node had taken but not yet handed over when it stopped are still lost, and a node with a new disk follows nothing older than itself. In both cases `complete_through` ends before that node started.
+
+**Tests.** The judge of every test in `internal/span/exact` now fails a trace that lacks a span from before its `complete_through`. `TestAnExemplarSaysThroughWhenItIsComplete` and `TestAnExemplarHasWorkThatOnlyARestartedNodeGot` replace the two that were expected to fail.
+`TestASampledTraceIsCompleteUpToTheRegionThatIsFurthestBehind` is new.

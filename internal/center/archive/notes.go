@@ -19,8 +19,13 @@ import (
 
 // way is how some of a trace came.
 type way struct {
-	kinds  exact.Kinds
-	doubts []string
+	kinds   exact.Kinds
+	doubts  []string
+	through int64 // it has all of the trace's spans that arrived before this
+}
+
+func newWay(kinds exact.Kinds, doubts ...string) way {
+	return way{kinds, slices.Clip(doubts), math.MaxInt64}
 }
 
 // seam is how far one bundle may start after the last one ended, with nothing missing.
@@ -29,12 +34,17 @@ const seam = int64(5 * time.Second)
 // overdue is how old a region's last bundle may be while its sample counts as up to date.
 const overdue = time.Minute
 
-// setNotes gives t the doubts of all its ways, unless one has none.
-func (t *Trace) setNotes(ways []way, cut exact.Kinds, unread int) {
+// setNotes gives t the doubts of all its ways, unless one has none, and the latest time through which one is complete.
+func (t *Trace) setNotes(when need, ways []way, cut exact.Kinds, unread int) {
 	if t.Partial {
 		t.Notes = append(t.Notes, "the parent of a span is missing")
 	}
 	whole := func(w way) bool { return w.kinds&cut == 0 }
+	for _, w := range ways {
+		if through := time.Unix(0, w.through).UTC(); whole(w) && unread == 0 && w.through > when.start && through.After(t.CompleteThrough) {
+			t.CompleteThrough = through
+		}
+	}
 	if !slices.ContainsFunc(ways, func(w way) bool { return whole(w) && len(w.doubts) == 0 }) {
 		if cut != 0 {
 			t.Notes = append(t.Notes, "it is too large, and some of its spans were left out")
@@ -90,31 +100,36 @@ func always(why string) exact.Lapse {
 	return exact.Lapse{From: math.MinInt64 / 2, To: math.MaxInt64, Why: why}
 }
 
-// doubts appends the lapses of a region that concern a trace of some kinds.
-func (n need) doubts(list []string, region string, lapses []exact.Lapse, kinds exact.Kinds) []string {
+// lacks takes in a region's lapses. The first since the trace began ends the time through which
+// the way is complete, and those in the time that the trace needs are doubts.
+func (w *way) lacks(n need, region string, lapses []exact.Lapse) {
 	for _, l := range lapses {
-		if (l.Kinds == 0 || l.Kinds&kinds != 0) && l.Touches(n.start, n.end) {
-			if note := region + ": " + l.Why; !slices.Contains(list, note) {
-				list = append(list, note)
-			}
+		if l.Kinds != 0 && l.Kinds&w.kinds == 0 || l.To < n.start {
+			continue
+		}
+		if w.through = min(w.through, l.From); !l.Touches(n.start, n.end) {
+			continue
+		}
+		if note := region + ": " + l.Why; !slices.Contains(w.doubts, note) {
+			w.doubts = append(w.doubts, note)
 		}
 	}
-	return list
 }
 
-// recallDoubts returns what a recall did not cover.
-func (n need) recallDoubts(c *recall, regions []string) (doubts []string) {
+// recalled returns what a recall covered.
+func (n need) recalled(c *recall, regions []string) way {
+	w := way{kinds: exact.Recalled, through: c.Asked}
 	for _, region := range regions {
 		lapses, asked := c.Lapses[region]
 		if !asked {
 			lapses = []exact.Lapse{always("it was not asked when this trace was recalled")}
 		}
-		doubts = n.doubts(doubts, region, lapses, exact.Recalled)
+		w.lacks(n, region, lapses)
 	}
 	if c.Asked < n.end+int64(exact.Lag) {
-		doubts = append(doubts, "it was recalled just after its end, when more spans may have been on their way")
+		w.doubts = append(w.doubts, "it was recalled just after its end, when more spans may have been on their way")
 	}
-	return doubts
+	return w
 }
 
 // storedWays returns the ways in which a trace came into some entries.
@@ -129,9 +144,10 @@ func (a *Archive) storedWays(v *view, when need, t *Trace, sources []source) (wa
 	for _, s := range sources {
 		switch {
 		case s.Recall != nil:
-			ways = append(ways, way{exact.Recalled, append(when.recallDoubts(s.Recall, regions), later...)})
-		case s.Bundle == nil:
-			ways = append(ways, way{exact.Recalled, slices.Concat(s.Notes, when.recallDoubts(&recall{Asked: s.At}, nil), later)})
+			w := when.recalled(s.Recall, regions)
+			ways = append(ways, way{w.kinds, append(w.doubts, later...), w.through})
+		case s.Bundle == nil: // it does not say when the regions were asked
+			ways = append(ways, way{kinds: exact.Recalled, doubts: slices.Concat(s.Notes, when.recalled(&recall{Asked: s.At}, nil).doubts, later)})
 		case s.kinds&exact.Sample != 0:
 			sampled = true
 		}
@@ -139,13 +155,13 @@ func (a *Archive) storedWays(v *view, when need, t *Trace, sources []source) (wa
 			chosen = s.entry
 		}
 	}
-	sample, exemplar := way{kinds: exact.Sample}, way{exact.Exemplar, later}
+	sample, exemplar := newWay(exact.Sample), newWay(exact.Exemplar, later...)
 	for _, region := range regions {
 		if sampled {
-			sample.doubts = when.doubts(sample.doubts, region, sampleLapses(v.bundles[region], t, when), exact.Sample)
+			sample.lacks(when, region, sampleLapses(v.bundles[region], t, when))
 		}
 		if chosen != nil {
-			exemplar.doubts = when.doubts(exemplar.doubts, region, exemplarLapses(v.bundles[region], chosen, when), exact.Exemplar)
+			exemplar.lacks(when, region, exemplarLapses(v.bundles[region], chosen))
 		}
 	}
 	if sampled {
@@ -154,7 +170,7 @@ func (a *Archive) storedWays(v *view, when need, t *Trace, sources []source) (wa
 	if chosen != nil {
 		ways = append(ways, exemplar)
 	} else if t.Kinds&exact.Exemplar != 0 {
-		ways = append(ways, way{exact.Exemplar, []string{"the part from the region that chose it is no longer kept"}})
+		ways = append(ways, way{kinds: exact.Exemplar, doubts: []string{"the part from the region that chose it is no longer kept"}})
 	}
 	return ways
 }
@@ -167,10 +183,8 @@ func sampleLapses(bundles []*entry, t *Trace, when need) (lapses []exact.Lapse) 
 		if b.From > covered+seam {
 			lapses = append(lapses, exact.Lapse{From: covered, To: b.From, Why: "the center has no sample of it for this time"})
 		}
-		if !b.Keeps(t.TraceID) {
-			if l := (exact.Lapse{From: b.From, To: b.To, Why: "its sample left this trace out for a time"}); l.Touches(when.start, when.end) {
-				lapses = append(lapses, l)
-			}
+		if b.To >= when.start && !b.Keeps(t.TraceID) {
+			lapses = append(lapses, exact.Lapse{From: b.From, To: b.To, Why: "its sample left this trace out for a time"})
 		}
 		lapses = append(lapses, b.Lapses...)
 		covered = max(covered, b.To)
@@ -183,7 +197,7 @@ func sampleLapses(bundles []*entry, t *Trace, when need) (lapses []exact.Lapse) 
 }
 
 // exemplarLapses returns the times for which a region may have left out its spans of the exemplars of chosen.
-func exemplarLapses(bundles []*entry, chosen *entry, when need) []exact.Lapse {
+func exemplarLapses(bundles []*entry, chosen *entry) []exact.Lapse {
 	i := slices.IndexFunc(bundles, func(e *entry) bool {
 		return e == chosen || e.Region != chosen.Region && e.Bundle.Completed >= chosen.rev
 	})
@@ -193,12 +207,12 @@ func exemplarLapses(bundles []*entry, chosen *entry, when need) []exact.Lapse {
 	case bundles[i].At-chosen.At > int64(recent):
 		return []exact.Lapse{always("it was out of reach when this exemplar was chosen")}
 	}
-	return slices.Concat(bundles[i].Bundle.Lapses, followLapses(bundles[i].Bundle.To, bundles[i+1:], when.end+int64(exact.Lag)))
+	return slices.Concat(bundles[i].Bundle.Lapses, followLapses(bundles[i].Bundle.To, bundles[i+1:]))
 }
 
-// followLapses returns the times between a search and until for which the bundles that followed it may lack an exemplar's spans.
-func followLapses(searched int64, later []*entry, until int64) (lapses []exact.Lapse) {
-	covered := searched
+// followLapses returns the times after a search for which the bundles that followed it may lack an exemplar's spans.
+func followLapses(searched int64, later []*entry) (lapses []exact.Lapse) {
+	covered, until := searched, searched+int64(exact.FollowFor)
 	for _, e := range later {
 		b := e.Bundle
 		if covered >= until || !b.Following || b.From > covered+seam {
@@ -211,8 +225,5 @@ func followLapses(searched int64, later []*entry, until int64) (lapses []exact.L
 			}
 		}
 	}
-	if min(covered, searched+int64(exact.FollowFor)) < until {
-		lapses = append(lapses, always("it was searched before the trace's last spans were sure to have come"))
-	}
-	return lapses
+	return append(lapses, exact.Lapse{From: min(covered, until), To: math.MaxInt64, Why: "it was searched before the trace's last spans were sure to have come"})
 }

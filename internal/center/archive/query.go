@@ -122,6 +122,9 @@ type Summary struct {
 	Regions   []string      `json:"regions"`
 	// Partial is set if a span's parent is missing, or a region had to leave spans out.
 	Partial bool `json:"partial"`
+	// CompleteThrough is the time up to which the trace has every span that any region acknowledged.
+	// A trace has no end marker, so more may have come since. It is zero if that can be said of no time.
+	CompleteThrough time.Time `json:"complete_through,omitzero"`
 }
 
 // Trace is a real trace. Its spans, scopes and resources are as they were sent,
@@ -130,7 +133,7 @@ type Trace struct {
 	Summary
 	TraceID span.TraceID `json:"-"`
 	Parts   []Part       `json:"parts"` // by region
-	// Notes say what may be missing, and why. A trace without any is whole.
+	// Notes say what may be missing, and why. A trace without any is whole, unless its work went on after CompleteThrough.
 	Notes []string `json:"notes"`
 }
 

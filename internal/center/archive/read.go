@@ -152,7 +152,8 @@ func (r *reading) trace(ctx context.Context, id span.TraceID, held *query.Held) 
 	b := newBuilder(id, held)
 	sources, unread := r.gather(ctx, b)
 	if t = b.trace(); t != nil {
-		t.setNotes(r.storedWays(r.view, b.need(), t, sources), b.cut, unread)
+		when := b.need()
+		t.setNotes(when, r.storedWays(r.view, when, t, sources), b.cut, unread)
 	}
 	return t, b.bytes, unread
 }

@@ -82,7 +82,7 @@ func (a *Archive) Get(ctx context.Context, id span.TraceID) (*Trace, error) {
 	}
 	need := b.need()
 	asked := recallOf(replies, began, need.start)
-	recalled := way{exact.Recalled, need.recallDoubts(asked, regions)}
+	recalled := need.recalled(asked, regions)
 	if t.Spans > stored {
 		a.keep(ctx, asked, parts)
 	} else {
@@ -95,7 +95,7 @@ func (a *Archive) Get(ctx context.Context, id span.TraceID) (*Trace, error) {
 	if len(recalled.doubts) == 0 {
 		unread = 0 // the regions had all of it
 	}
-	t.setNotes(ways, b.cut, unread)
+	t.setNotes(need, ways, b.cut, unread)
 	return t, nil
 }
 

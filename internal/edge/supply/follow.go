@@ -1,12 +1,19 @@
 package supply
 
 import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"log/slog"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"tracefold/internal/base/codec"
+	"tracefold/internal/base/vfs"
 	"tracefold/internal/span"
 	"tracefold/internal/span/exact"
 )
@@ -19,6 +26,52 @@ const laterBytes = 4 << 20
 type following struct {
 	adding sync.Mutex
 	traces atomic.Pointer[map[span.TraceID]*followed] // replaced whole, as intake reads it for every trace
+	grown  chan struct{}                              // there are traces that the file lacks
+}
+
+// followedFile keeps the followed traces over a restart.
+const followedFile = "followed-traces"
+
+var followedFormat = codec.Format{Name: "list of followed traces", Magic: "TFXF", Version: 1}
+
+// load follows the traces that an earlier run of the node did. If it cannot, the center still says through when they are complete.
+func (f *following) load(fs vfs.FS) {
+	f.grown = make(chan struct{}, 1)
+	b, err := vfs.ReadFile(fs, followedFile)
+	if err == nil {
+		b, err = followedFormat.Unwrap(b)
+	}
+	if err != nil {
+		if !errors.Is(err, os.ErrNotExist) {
+			slog.Warn("The later spans of recent exemplars will not be passed on", "error", err)
+		}
+		return
+	}
+	traces := map[span.TraceID]*followed{}
+	for in := codec.NewReader(b); in.Len() > 0 && in.Err() == nil; {
+		var id span.TraceID
+		copy(id[:], in.Take(len(id)))
+		traces[id] = &followed{kinds: exact.Kinds(in.Byte()), until: time.Unix(0, int64(in.Uint64()))}
+	}
+	f.traces.Store(&traces)
+}
+
+// save writes the file whenever more traces are followed, until ctx ends. No search waits for it.
+func (f *following) save(ctx context.Context, fs vfs.FS) {
+	for {
+		select {
+		case <-f.grown:
+		case <-ctx.Done():
+			return
+		}
+		var b []byte
+		for id, t := range *f.traces.Load() {
+			b = binary.LittleEndian.AppendUint64(append(append(b, id[:]...), byte(t.kinds)), uint64(t.until.UnixNano()))
+		}
+		if err := vfs.WriteAtomic(fs, followedFile, followedFormat.Wrap(nil, b)); err != nil {
+			slog.Warn("The list of followed exemplars was not saved", "error", err)
+		}
+	}
 }
 
 type followed struct {
@@ -40,6 +93,10 @@ func (f *following) add(ids []span.TraceID, kinds []byte) {
 		next[id] = &followed{kinds: exact.Kinds(kinds[i]), until: now.Add(exact.FollowFor)}
 	}
 	f.traces.Store(&next)
+	select {
+	case f.grown <- struct{}{}:
+	default:
+	}
 }
 
 // get returns a trace whose spans are still wanted, or nil.

@@ -48,6 +48,7 @@ type Config struct {
 type Node struct {
 	cfg       Config
 	least     exact.Level
+	fs        vfs.FS
 	cluster   *coord.Cluster
 	peer      *peer.Node
 	ring      *ring.Ring
@@ -79,10 +80,11 @@ type batch struct {
 // New returns a node that answers its peers, and keeps requests once it is Run.
 func New(cfg Config, fs vfs.FS, cluster *coord.Cluster, p *peer.Node) *Node {
 	n := &Node{
-		cfg: cfg, least: exact.LevelOf(cmp.Or(cfg.OneIn, DefaultOneIn)), cluster: cluster, peer: p, ring: ring.New(fs, cfg.Ring),
+		cfg: cfg, least: exact.LevelOf(cmp.Or(cfg.OneIn, DefaultOneIn)), fs: fs, cluster: cluster, peer: p, ring: ring.New(fs, cfg.Ring),
 		started: time.Now().UnixNano(), searching: make(chan struct{}, searches), sampled: make(chan struct{}, 1), fresh: newPool(0, poolBytes),
 	}
 	n.roll.cluster = cluster
+	n.following.load(fs)
 	n.courier = newCourier(n)
 	n.begin(n.least, n.started)
 	peer.HandleBytes(p, collectPath, n.serveCollect)
@@ -91,12 +93,13 @@ func New(cfg Config, fs vfs.FS, cluster *coord.Cluster, p *peer.Node) *Node {
 	return n
 }
 
-// Run writes the ring and mirrors the sample until ctx ends.
+// Run writes the ring and the list of followed traces, and mirrors the sample until ctx ends.
 func (n *Node) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { n.ring.Run(ctx) })
 	wg.Go(func() { n.mirror(ctx) })
+	wg.Go(func() { n.following.save(ctx, n.fs) })
 	n.roll.run(ctx)
 }
 

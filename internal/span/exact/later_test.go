@@ -1,6 +1,7 @@
 package exact_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -9,9 +10,9 @@ import (
 	"tracefold/internal/edge/intake"
 	"tracefold/internal/edge/supply"
 	"tracefold/internal/span"
+	"tracefold/internal/span/exact"
 	"tracefold/internal/span/exact/exacttest"
 	"tracefold/internal/span/record"
-	"tracefold/internal/testenv"
 )
 
 // fetchedExemplar makes a trace of one span an exemplar, and waits until the center has it whole.
@@ -51,7 +52,7 @@ func TestAnExemplarHasARequestThatWasBeingStoredDuringItsSearch(t *testing.T) {
 	})
 }
 
-func TestAnExemplarSaysThatANodeForgotToFollowIt(t *testing.T) {
+func TestAnExemplarSaysThatANodeRestartedDuringIt(t *testing.T) {
 	withoutSample(t, func(w *world, id span.TraceID) {
 		w.sendTo("r2-1", ptrace.SpanKindServer, exacttest.Span{Trace: w.randomID(), ID: 1, End: time.Now()}) // so that it has a ring
 		w.fetchedExemplar(id)
@@ -61,7 +62,7 @@ func TestAnExemplarSaysThatANodeForgotToFollowIt(t *testing.T) {
 			w.sendTo(node, ptrace.SpanKindServer, exacttest.Span{Trace: id, ID: uint64(2 + i), Parent: 1, End: time.Now()})
 		}
 		time.Sleep(2 * time.Minute)
-		w.wantStored(id, 0, 0)
+		w.wantStored(id, 1, 0)
 	})
 }
 
@@ -90,26 +91,74 @@ func TestAnExemplarSaysThatItsLaterWorkWasTooLarge(t *testing.T) {
 	})
 }
 
-func TestAnExemplarHasMuchLaterWorkOrSaysSo(t *testing.T) {
-	testenv.KnownBug(t, "G7")
+// completeThrough returns how many spans the center holds of a trace, and for how long after a time it says that they are all.
+func (w *world) completeThrough(id span.TraceID, after time.Time) (spans int, through time.Duration) {
+	w.t.Helper()
+	t, err := w.archive().Stored(w.t.Context(), id)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	return t.Spans, t.CompleteThrough.Sub(after)
+}
+
+func TestAnExemplarSaysThroughWhenItIsComplete(t *testing.T) {
 	withoutSample(t, func(w *world, id span.TraceID) {
+		began := time.Now()
 		w.fetchedExemplar(id)
+		if _, through := w.completeThrough(id, began); through < 90*time.Second || through > 2*time.Minute {
+			w.t.Errorf("after two minutes it is complete for %s", through)
+		}
 		time.Sleep(20 * time.Minute)
 		w.send("r2", "mail", exacttest.Span{Trace: id, ID: 2, Parent: 1, End: time.Now()})
 		time.Sleep(2 * time.Minute)
-		w.stored([]span.TraceID{id}) // its judge demands the span or a note
+		if spans, through := w.completeThrough(id, began); spans != 1 || through < exact.FollowFor || through > exact.FollowFor+time.Minute {
+			w.t.Errorf("when it is no longer followed, it has %d spans and is complete for %s", spans, through)
+		}
+		asked := time.Now()
+		w.recall(id)
+		time.Sleep(time.Minute)
+		if spans, through := w.completeThrough(id, asked); spans != 2 || through != 0 {
+			w.t.Errorf("after a recall, it has %d spans and is complete for %s past that", spans, through)
+		}
 	})
 }
 
-func TestAnExemplarHasWorkThatOnlyARestartedNodeGotOrSaysSo(t *testing.T) {
-	testenv.KnownBug(t, "G7")
-	withoutSample(t, func(w *world, id span.TraceID) {
-		w.sendTo("r2-1", ptrace.SpanKindServer, exacttest.Span{Trace: w.randomID(), ID: 1, End: time.Now()}) // so that it has a ring
-		w.fetchedExemplar(id)
-		w.restart(w.regions["r2"], "r2-1")
+func TestASampledTraceIsCompleteUpToTheRegionThatIsFurthestBehind(t *testing.T) {
+	simulate(t, usual, func(w *world) {
+		id := kept(w.play(time.Minute, 1, 0, w.randomID), exact.LevelOf(usual.oneIn))[0]
+		time.Sleep(time.Minute)
+		cut := time.Now()
+		w.regions["r2"].wan.Cut()
+		time.Sleep(5 * time.Minute)
+		if _, through := w.completeThrough(id, cut); through > 0 || through < -20*time.Second {
+			w.t.Errorf("it is complete for %s after the cut", through)
+		}
+		w.regions["r2"].wan.Heal()
 		time.Sleep(2 * time.Minute)
-		w.sendTo("r2-1", ptrace.SpanKindServer, exacttest.Span{Trace: id, ID: 2, Parent: 1, End: time.Now()})
-		time.Sleep(2 * time.Minute)
-		w.stored([]span.TraceID{id}) // its judge demands the span or a note
+		if _, through := w.completeThrough(id, time.Now()); through < -20*time.Second {
+			w.t.Errorf("after the cut, it is complete up to %s from now", through)
+		}
 	})
+}
+
+func TestAnExemplarHasWorkThatOnlyARestartedNodeGot(t *testing.T) {
+	for _, nodes := range [][]string{{"r2-1"}, {"r2-0", "r2-1", "r2-2"}} {
+		t.Run(strings.Join(nodes, " "), func(t *testing.T) {
+			withoutSample(t, func(w *world, id span.TraceID) {
+				for _, node := range nodes {
+					w.sendTo(node, ptrace.SpanKindServer, exacttest.Span{Trace: w.randomID(), ID: 1, End: time.Now()}) // so that it has a ring
+				}
+				w.fetchedExemplar(id)
+				for _, node := range nodes {
+					w.restart(w.regions["r2"], node)
+				}
+				time.Sleep(2 * time.Minute)
+				w.sendTo("r2-1", ptrace.SpanKindServer, exacttest.Span{Trace: id, ID: 2, Parent: 1, End: time.Now()})
+				time.Sleep(2 * time.Minute)
+				if whole, _ := w.stored([]span.TraceID{id}); whole != 1 {
+					w.t.Error("the later span is missing")
+				}
+			})
+		})
+	}
 }

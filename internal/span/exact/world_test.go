@@ -212,7 +212,7 @@ func (w *world) play(d time.Duration, each, payload int, next func() span.TraceI
 	return ids
 }
 
-// judge returns how many spans an answer lacks. One that lacks any must say so.
+// judge returns how many spans an answer lacks. One that lacks any must say so, and lack none from before its CompleteThrough.
 func (w *world) judge(id span.TraceID, t *archive.Trace, err error) (missing int) {
 	w.t.Helper()
 	parts := map[string]ptrace.Traces{}
@@ -226,6 +226,9 @@ func (w *world) judge(id span.TraceID, t *archive.Trace, err error) (missing int
 	missing, wrong := w.sent.Compare(id, parts)
 	if wrong != nil || missing > 0 && err == nil && len(t.Notes) == 0 {
 		w.t.Fatalf("trace %s lacks %d spans, and has no notes, or is wrong: %v, %+v", id, missing, wrong, t)
+	}
+	if err == nil && w.sent.MissingBefore(id, parts, t.CompleteThrough) > 0 {
+		w.t.Fatalf("trace %s lacks spans from before %s, through which it says that it is complete", id, t.CompleteThrough)
 	}
 	return missing
 }

@@ -3,11 +3,13 @@ package exacttest
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
@@ -17,7 +19,13 @@ import (
 // Sent is the spans of each trace. It is safe for concurrent use.
 type Sent struct {
 	mu     sync.Mutex
-	traces map[span.TraceID]map[string]string // the region of each span
+	traces map[span.TraceID]map[string]arrival // by span
+}
+
+// arrival is where and when a span was first sent.
+type arrival struct {
+	region string
+	at     time.Time
 }
 
 // each calls fn with every span, encoded together with its resource and scope.
@@ -50,13 +58,13 @@ func (s *Sent) Add(region string, request []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.traces == nil {
-		s.traces = map[span.TraceID]map[string]string{}
+		s.traces = map[span.TraceID]map[string]arrival{}
 	}
 	each(td, func(id span.TraceID, encoded string) {
 		if s.traces[id] == nil {
-			s.traces[id] = map[string]string{}
+			s.traces[id] = map[string]arrival{}
 		}
-		s.traces[id][encoded] = region
+		s.traces[id][encoded] = arrival{region, cmp.Or(s.traces[id][encoded].at, time.Now())}
 	})
 }
 
@@ -65,7 +73,11 @@ func (s *Sent) IDs(regions int) (ids []span.TraceID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for id, spans := range s.traces {
-		if len(slices.Compact(slices.Sorted(maps.Values(spans)))) >= regions {
+		in := map[string]bool{}
+		for _, a := range spans {
+			in[a.region] = true
+		}
+		if len(in) >= regions {
 			ids = append(ids, id)
 		}
 	}
@@ -76,18 +88,34 @@ func (s *Sent) IDs(regions int) (ids []span.TraceID) {
 // Compare returns how many of a trace's spans are missing from the parts of some
 // regions. It is an error if they hold a span twice, or one that was not sent there.
 func (s *Sent) Compare(trace span.TraceID, parts map[string]ptrace.Traces) (missing int, err error) {
+	left, err := s.missing(trace, parts)
+	return len(left), err
+}
+
+// MissingBefore is how many of the spans that Compare finds missing were sent before a time.
+func (s *Sent) MissingBefore(trace span.TraceID, parts map[string]ptrace.Traces, t time.Time) (n int) {
+	left, _ := s.missing(trace, parts)
+	for _, a := range left {
+		if a.at.Before(t) {
+			n++
+		}
+	}
+	return n
+}
+
+func (s *Sent) missing(trace span.TraceID, parts map[string]ptrace.Traces) (left map[string]arrival, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	left := maps.Clone(s.traces[trace])
+	left = maps.Clone(s.traces[trace])
 	for region, td := range parts {
 		each(td, func(_ span.TraceID, encoded string) {
-			if from, ok := left[encoded]; !ok || from != region {
+			if from, ok := left[encoded]; !ok || from.region != region {
 				err = fmt.Errorf("trace %s has a span twice, or one that was not sent to %s: %q", trace, region, encoded)
 			}
 			delete(left, encoded)
 		})
 	}
-	return len(left), err
+	return left, err
 }
 
 // Gzip compresses a request.
