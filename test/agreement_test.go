@@ -286,8 +286,13 @@ func (s *system) agreeOnEdges(from, to int64) {
 	for _, d := range dependencies.Data {
 		links.add(operation{"", d.Parent, d.Child}, d.CallCount, 0)
 	}
-	s.agree("the service graph", graph, want)
-	if s.agree("Jaeger's dependencies", links, want); len(want) == 0 {
+	s.agree("Jaeger's dependencies", links, want)
+	for _, e := range routes.Edges {
+		if e.CallerType != "" { // PromQL gives these a connection_type
+			delete(want, operation{"", e.Caller, e.Callee})
+		}
+	}
+	if s.agree("the service graph", graph, want); len(want) == 0 {
 		s.t.Error("there are no edges")
 	}
 }

@@ -276,7 +276,7 @@ func TestCallsServedAndCallsMadeCanBeReadApart(t *testing.T) {
 }
 
 func TestFieldCase29FailuresThatOnlyTheCallerSees(t *testing.T) {
-	for _, peer := range []string{"", "server.address=lb.internal"} {
+	for _, peer := range []string{"peer.service=bank", "server.address=bank.prod.svc"} {
 		withSite(t, func(s *site) {
 			s.send(20, "shop pay client 30ms "+peer, "bank charge server 20ms")
 			s.send(20, "shop pay client 200ms failed "+peer, "bank charge server 300ms")

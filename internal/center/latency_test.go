@@ -64,20 +64,6 @@ func TestAClientsLatencyIsItsCalleesOrIsFlagged(t *testing.T) {
 	}
 }
 
-func TestAMethodsFailedCallsCountForTheServiceThatHasAnsweredIt(t *testing.T) {
-	for _, region := range []string{"r1", "r2"} {
-		withSite(t, func(s *site) {
-			s.send(10, "shop Bank/Charge client 30ms rpc.grpc.status_code=0", "bank Bank/Charge server 20ms @"+region)
-			s.send(10, "shop GET client 30ms", "bank GET server 20ms @"+region)
-			s.deliver("r1", "r2")
-			s.send(10, "shop Bank/Charge client 30ms failed rpc.grpc.status_code=14")
-			s.send(5, "shop GET client 30ms failed") // which may go anywhere
-			s.deliver("r1", "r2")
-			s.promQL(callsFailed, "shop bank 10")
-		})
-	}
-}
-
 func TestCalleesThatAreJoinedInTurnKeepTheirLatencyOrAreFlagged(t *testing.T) {
 	withSite(t, func(s *site) {
 		s.send(10, "shop POST client 30ms", "quick charge server 20ms @r2")

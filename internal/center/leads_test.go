@@ -63,17 +63,6 @@ func TestEachRequestUnderAClientIsACall(t *testing.T) {
 	})
 }
 
-func TestACalleeIsKnownAtItsAddressThroughAnAttempt(t *testing.T) {
-	chain := []string{"shop GET client 30ms server.address=10.0.0.7", "shop attempt internal 25ms", "bank charge server 20ms"}
-	everyCut(t, chain, func(s *site, cut []string) {
-		s.send(10, cut...)
-		s.deliverApart(model.Config{CrossRegion: true})
-		s.send(10, chain[0]+" failed", chain[1])
-		s.deliver("r1")
-		s.promQL(callsFailed+" > 0", "shop bank 10")
-	})
-}
-
 const (
 	receive = "mail poll client 1ms messaging.operation.type=receive messaging.destination.name=orders"
 	process = "mail process consumer 5ms messaging.destination.name=orders"
@@ -104,34 +93,4 @@ func TestOnlyItsOwnConsumersKeepAReceiveSpanFromCounting(t *testing.T) {
 			})
 		})
 	}
-}
-
-// With shared ids, a request whose spans in bank were lost shows ledger's server under shop's client.
-func TestAServiceBehindACalleeDoesNotTakeItsAddress(t *testing.T) {
-	const get, book = "shop GET client 30ms server.address=10.0.0.7", "ledger book server 5ms"
-	for _, sameWindow := range []bool{true, false} {
-		t.Run(fmt.Sprint("in the same window: ", sameWindow), func(t *testing.T) {
-			withSite(t, func(s *site) {
-				s.send(100, get, "bank charge server 20ms", "bank POST client 9ms", book)
-				s.deliver("r1")
-				if s.send(1, get, book); !sameWindow {
-					s.deliver("r1")
-				}
-				s.send(10, get+" failed")
-				s.deliver("r1")
-				s.promQL(callsFailed+" > 0", "shop bank 10")
-			})
-		})
-	}
-}
-
-func TestTwoServicesAtOneAddressKeepTheirOwnFailures(t *testing.T) {
-	const gateway = " client 30ms server.address=10.0.0.7"
-	withSite(t, func(s *site) {
-		s.send(100, "shop pay"+gateway, "bank charge server 20ms")
-		s.send(1, "shop ship"+gateway, "post send server 20ms")
-		s.send(10, "shop ship"+gateway+" failed")
-		s.deliver("r1")
-		s.promQL(callsFailed+" > 0", "shop post 10")
-	})
 }

@@ -44,13 +44,3 @@ func TestTheBusiestServiceAtAnAddressIsNotBlamedForOneThatItCalls(t *testing.T) 
 		s.promQL(callsFailed+" > 0", "shop ingress 20")
 	})
 }
-
-func TestANewVersionsEmptyPollsAreNoMessages(t *testing.T) {
-	withSite(t, func(s *site) {
-		s.send(1, receive+" service.version=1", process+" service.version=1")
-		s.deliver("r1")
-		s.send(10, receive+" service.version=2")
-		s.deliver("r1")
-		s.promQL(allCalls, "orders mail 1")
-	})
-}

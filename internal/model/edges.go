@@ -22,11 +22,12 @@ type End struct {
 
 // Edge is the calls from one row to a row of another service, within one piece of a model. From is their call.Making.Caller.
 //
-// Without a From.Row, it is consumer spans that no other service called in the piece. Without a To.Row, it
+// Without a From.Row, it is orphans, or consumer spans that no other service called in the piece. Without a To.Row, it
 // is open calls: those that the piece has no answer to. A join may take either back.
 type Edge struct {
 	From, To  End
 	Failed    bool // on the caller's side, if it has both ends
+	Orphan    bool // see call.Serving.Orphans
 	Count     uint64
 	Durations hist.Histogram // of the callee's spans
 	Error     float64        // the bound on their percentiles

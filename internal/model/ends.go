@@ -57,7 +57,7 @@ type Facts struct {
 	// A Placed is Led if its parent is in a call.
 	Led, Loose bool
 	Between    bool         // of a Below: its parent is in its piece, and is no client or producer
-	Serving    call.Serving // of an anchor
+	Serving    call.Serving // of an anchor; or what a Top or Inner has entered in its piece
 	Place      uint32       // from its Group's, of an open call and of a Below that may be part of a call
 	// Under is one more than the Place of the nearest such Below, or 0. That is above a Below, and at or above a Loose anchor.
 	Under uint32
@@ -175,7 +175,9 @@ func (f *endFinder) addAnchor(a stitch.End, root uint32) {
 
 // addFragment adds a Top or Twin, and the spans that its parent bears on.
 func (f *endFinder) addFragment(c Cut, root uint32) {
-	if f.Callees = append(f.Callees, f.at(c, c.Role, 0)); c.Role == Twin {
+	top := f.at(c, c.Role, 0)
+	top.Serving = call.Exposed
+	if f.Callees = append(f.Callees, top); c.Role == Twin {
 		return
 	}
 	if f.paths[0].loose {
@@ -192,7 +194,7 @@ func (f *endFinder) addFragment(c Cut, root uint32) {
 			}
 			for range run.Count {
 				if below = append(below, run.Shape); kind.Serves() && !entered.Nests(kind) {
-					c.Bucket = f.deal(path)
+					c.Bucket, c.Serving = f.deal(path), entered
 					f.Callees = append(f.Callees, f.at(c, Inner, path))
 				}
 			}

@@ -56,8 +56,12 @@ func (g graph) noteFlat(cells *flat.Table) (l noteLog) {
 		add(note{own: c.Key, count: n - nested[i], inSum: true, guessed: unsure[i]}, c, all)
 		if kind, open := g.facts[c.Row].Kind, n-min(n, settled[i]+nested[i]); kind.Calls() {
 			add(note{own: noRow, caller: c.Key, count: open, inEdge: true}, c, nil)
-		} else if kind == span.KindConsumer {
-			add(note{own: c.Key, caller: noRow, count: open, inEdge: true, guessed: unsure[i]}, c, undealt[i])
+		} else if kind.Serves() {
+			orphans := min(c.Fragments, open)
+			add(note{own: c.Key, caller: noRow, count: orphans, inEdge: true, orphan: true}, c, undealt[i])
+			if kind == span.KindConsumer {
+				add(note{own: c.Key, caller: noRow, count: open - orphans, inEdge: true, guessed: unsure[i]}, c, undealt[i])
+			}
 		}
 	}
 	return l

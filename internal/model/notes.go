@@ -24,6 +24,7 @@ type note struct {
 	nested      bool
 	inEdge      bool
 	failed      bool // see Edge
+	orphan      bool // likewise
 	guessed     bool // its count or durations are dealt from a flat cell
 }
 
@@ -74,7 +75,8 @@ func (w *noter) add(u *unpacked, v Verdicts) {
 			m := v.paths[p.Parent].making
 			n.caller, n.failed, n.inEdge = u.key(int(m.Caller(p.Parent))), m.Failed, true
 		} else {
-			n.inEdge = own.Kind == span.KindConsumer && !n.nested
+			n.orphan = v.paths[i].entered.Orphans(own.Kind)
+			n.inEdge = n.orphan || own.Kind == span.KindConsumer && !n.nested
 		}
 		w.notes, w.byNote[i] = append(w.notes, n), w.byNote[i][:0]
 	}

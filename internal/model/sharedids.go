@@ -52,7 +52,14 @@ func (f *Fitter) seeksTwin(spans []span.Skeleton, top int32) bool {
 	case s.Kind == span.KindClient:
 		return !s.Database && !f.hasTwin(spans, top)
 	case s.Kind == span.KindServer:
-		return s.Parent == 0 && f.sharers[s.Service]
+		return s.Parent == 0 && (f.sharers[s.Service] || s.ID != f.trace.Low && f.fromZipkin(s))
 	}
 	return false
+}
+
+// fromZipkin reports whether a span looks translated from Zipkin's format: it has tags, but no instrumentation scope, which
+// every OpenTelemetry SDK sends. Asking for the client of every other root too would cost about 12 bytes of the link for each trace.
+func (f *Fitter) fromZipkin(s *span.Skeleton) bool {
+	form := f.batch.Form(s.Form)
+	return len(form) > 0 && !slices.ContainsFunc(form, func(v span.Value) bool { return f.batch.Pair(v).Key == span.KeyScopeName })
 }

@@ -128,11 +128,11 @@ func (a *Adder) addEdges(s *Service, fn func(Edge)) {
 		if x.caller != y.caller {
 			return compareKeys(x.caller, y.caller)
 		}
-		return cmp.Or(compareKeys(x.own, y.own), int(bit(x.failed))-int(bit(y.failed)))
+		return cmp.Or(compareKeys(x.own, y.own), int(bit(x.failed))-int(bit(y.failed)), int(bit(x.orphan))-int(bit(y.orphan)))
 	})
 	for _, run := range a.runs {
 		from, to := run[0].caller, run[0].own
-		e := Edge{From: a.end(from), To: a.end(to), Failed: run[0].failed, Coarsened: a.coarsened(from) || a.coarsened(to) || guessed(run)}
+		e := Edge{From: a.end(from), To: a.end(to), Failed: run[0].failed, Orphan: run[0].orphan, Coarsened: a.coarsened(from) || a.coarsened(to) || guessed(run)}
 		e.Count, e.Durations, e.Error = a.total(run)
 		fn(e)
 	}

@@ -288,22 +288,34 @@ func (f *facts) defaults(kind Kind, set func(key, value string)) {
 		}))
 	case (calls || kind == KindConsumer) && f.get(topic, broker) != "":
 		set(DimTopic, f.get(topic, broker))
-		if kind == KindClient {
+		if calls {
 			set(DimMessaging, f.get(messaging))
 		}
 	case kind == KindClient && f.get(database, dbSystem) != "":
 		set(DimDatabase, f.get(database, dbSystem))
 		set(DimDBSystem, f.get(dbSystem))
 	case calls:
-		name := f.first(func(t *table) string {
-			_, host, _ := splitURL(t.get(url))
-			return cmp.Or(t.get(peerService), peerName(cmp.Or(t.get(peerHost), host)))
-		})
-		if _, err := strconv.ParseUint(f.get(port), 10, 16); err == nil && isAddress(name) {
-			name = net.JoinHostPort(name, f.get(port))
+		name := f.peer()
+		if isAddress(name) {
+			name = f.withPort(name)
 		}
 		set(DimPeer, name)
 	}
+}
+
+// peer returns the service or the host that a span calls.
+func (f *facts) peer() string {
+	return f.first(func(t *table) string {
+		_, host, _ := splitURL(t.get(url))
+		return cmp.Or(t.get(peerService), peerName(cmp.Or(t.get(peerHost), host)))
+	})
+}
+
+func (f *facts) withPort(host string) string {
+	if _, err := strconv.ParseUint(f.get(port), 10, 16); err != nil {
+		return host
+	}
+	return net.JoinHostPort(host, f.get(port))
 }
 
 // tellsFailure reads the tags of proxies and of OpenTracing, which set no status: error=true, or a 5xx code as

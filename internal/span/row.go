@@ -19,10 +19,10 @@ const (
 	DimHTTPStatus  = "http.response.status_code"
 	DimRPCStatus   = "rpc.response.status_code"
 	DimError       = "error.type"                 // or the type of the span's last exception
-	DimPeer        = "peer.service"               // the host or service that a client calls, unless it is a database
+	DimPeer        = "peer.service"               // the host or service that a client calls, or its database's server
 	DimDatabase    = "db.namespace"               // the database that a client calls; without a name, its system
 	DimDBSystem    = "db.system.name"             // such as postgresql
-	DimMessaging   = "messaging.operation.type"   // send, receive or settle, for a span of kind client that has a topic
+	DimMessaging   = "messaging.operation.type"   // such as send or receive, for a client or producer span that has a topic
 	DimTopic       = "messaging.destination.name" // what a producer writes or a consumer reads; without a name, the kind of broker
 	DimSampling    = "sampling.threshold"         // the "th" of the trace state, as it was sent
 )

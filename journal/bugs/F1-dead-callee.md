@@ -17,3 +17,6 @@
 **Tests.** `TestTheCallsToACalleeThatIsDownCountForIt`, `TestACalleeThatHasNeverAnsweredIsKnownByItsName` and `TestAMessageCountsOnceThoughItIsProcessedInALaterModel` in `internal/center`; `TestNoAnswerDependsOnWhereATraceWasCut` in `internal/center/query`.
 
 **See also** F19: an internal span between client and callee hides failed calls.
+
+**Since then.** The memory of who answered at each peer could blame the wrong service, and is gone. An unanswered call counts for what its span names. [Three rules for the service graph](../service-graph.md) has the reasons.
+`TestAnUnansweredCallCountsForWhatItsSpanNames` in `internal/center` shows the wrong blame on 732badbd.

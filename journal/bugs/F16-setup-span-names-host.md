@@ -15,3 +15,5 @@
 **Considered, or wrong at first.** Merging all nested client spans with one peer would have merged a wrapper's retries, which the conventions give a span each. The first fix took any such span under a request for set-up, whatever it named, and merged sends to one topic through internal spans. An independent test, run by a model, showed that calls made in callbacks then vanished.
 
 **Tests.** `TestACallIsItsLeadsWhateverIsUnderThat`, with every cut of each chain, `TestACallbacksCallIsAnother` and `TestEachRequestUnderAClientIsACall` in `internal/center`.
+
+**Since then.** No set-up span can give a call to another service, since an unanswered call counts only for what its first span names. See [three rules for the service graph](../service-graph.md).

@@ -15,3 +15,5 @@
 **Considered, or wrong at first.** Judging each `receive` span by its own trace alone would count empty polls, and count a message twice whenever its consumer is under the producer or only linked. Nothing in such a `receive` span's trace shows that.
 
 **Tests.** `TestOnlyItsOwnConsumersKeepAReceiveSpanFromCounting` in `internal/center`.
+
+**Since then.** The guess that a new version is like the others is gone, with its test. A version's polls count as calls until its first consumer span. See [three rules for the service graph](../service-graph.md).

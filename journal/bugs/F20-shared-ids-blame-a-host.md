@@ -15,3 +15,5 @@
 **Considered, or wrong at first.** Going by counts alone would blame a gateway's busiest service for the failures of its rare ones, and an address's old owner for those of its new one. The first fix did not ask when each came, and an independent test, run by a model, showed it doing that at an ingress (`TestTheBusiestServiceAtAnAddressIsNotBlamedForOneThatItCalls`).
 
 **Tests.** `TestAServiceBehindACalleeDoesNotTakeItsAddress` and `TestTwoServicesAtOneAddressKeepTheirOwnFailures` in `internal/center`.
+
+**Since then.** The rule about usual and stray services is gone, with the memory that needed it and its tests. The failures count for the address that the client names, crash or no crash. See [three rules for the service graph](../service-graph.md).

@@ -13,3 +13,5 @@
 **Cost.** None. A first message whose consumer is not under its `receive` span, and comes in a later model, still counts twice, as in 2416ff7: nothing ties the two.
 
 **Tests.** `TestAServicesFirstMessagesCountOnce` in `internal/center`.
+
+**Since then.** The center no longer remembers whose `receive` spans have counted. The cost above stays, and the docs state the rule that it follows from. See [three rules for the service graph](../service-graph.md).

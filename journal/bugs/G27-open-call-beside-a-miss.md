@@ -1,6 +1,6 @@
 # G27: calls beside a mark were wrong, and had none
 
-**Status:** partly fixed: a caller in a window that is still on its ordinary way is open.
+**Status:** fixed. The last section says how; the rest is from the first fix.
 
 **Found by** the [property test of unknowns](../unknowns.md), seeds 10, 103, 110 and 124.
 
@@ -27,3 +27,10 @@ Such a span looks like one that a browser called. Marking it would mark the newe
 The README's row also has what [G37](G37-old-models-lost-keys.md) left unmarked in an old center's data. No test shows that case.
 
 **Tests.** `go test ./test/unknowns` runs those seeds. Each failed before. In `internal/center/query`, `TestACallWhoseCallerIsJustBehindACutIsPending`, and expected to fail, `TestACallWhoseCallerIsInTheNextWindowIsCountedOrPending`.
+
+## A node for callers that were not seen
+
+What was left above treated the choice as one between a missing call and a mark. There is a third way: count the call, and say that its caller is not known.
+[Three rules for the service graph](../service-graph.md) has the design and the options. The case of an old center's data stays as it was stored, and expires with `retain_sums`.
+
+**Tests.** `TestCallsAddUpToRequests` and `TestARequestWithoutACallerKeepsItsFigures` in `internal/center`. `TestACallWhoseCallerIsInTheNextWindowCountsAsNotSeenUntilThen` replaces the test that was expected to fail.

@@ -93,13 +93,14 @@ func (a *Answer) readTable(body []byte) error {
 		*Answer
 		Edges []struct {
 			Caller, Callee string
+			CallerType     string `json:"caller_type"`
 			Count, Errors  int64
 		}
 		Profiles []struct{ Profiles, Samples, Nanos int64 }
 	}{Answer: a}
 	err := json.Unmarshal(body, &table)
 	for _, e := range table.Edges {
-		if e.Callee == a.Service {
+		if e.Callee == a.Service && e.CallerType == "" { // a call whose caller was not seen is missing from its true row, and is judged there
 			a.Rows = append(a.Rows, Row{Operation: e.Caller, Count: e.Count, Errors: e.Errors})
 		}
 	}

@@ -169,7 +169,10 @@ type Edges struct {
 	query.Coverage
 }
 
-var calleeTypes = map[span.Kind]string{sums.ToHost: "host", sums.ToDatabase: "database", sums.ToTopic: "topic"}
+var (
+	callerTypes = map[span.Kind]string{sums.FromTopic: "topic", sums.FromUnseen: "unseen"}
+	calleeTypes = map[span.Kind]string{sums.ToHost: "host", sums.ToDatabase: "database", sums.ToTopic: "topic"}
+)
 
 // edges lists the calls that a service makes, or with callers=true, those it gets.
 func (s server) edges(r *http.Request, f query.Filter) (any, error) {
@@ -214,12 +217,9 @@ func (s server) edges(r *http.Request, f query.Filter) (any, error) {
 }
 
 func newEdge(l query.Labels, spans Spans, callers bool) Edge {
-	e := Edge{Region: l.Region, Caller: l.Service, Callee: l.Name, CalleeType: calleeTypes[l.Kind], Group: groupOf(l), Spans: spans, CallerRegions: map[string]Origin{}}
+	e := Edge{Region: l.Region, Caller: l.Service, Callee: l.Name, CallerType: callerTypes[l.Kind], CalleeType: calleeTypes[l.Kind], Group: groupOf(l), Spans: spans, CallerRegions: map[string]Origin{}}
 	if callers {
 		e.Caller, e.Callee = e.Callee, e.Caller
-	}
-	if l.Kind == sums.FromTopic {
-		e.CallerType = calleeTypes[sums.ToTopic]
 	}
 	return e
 }

@@ -23,7 +23,7 @@ type learning struct {
 	read map[string]bool // the files that it has taken in
 }
 
-// learn returns what the sums of all regions say of callees. A file that cannot be read is left for the next call, as the next window's mostly says the same.
+// learn returns what the sums of all regions say of the services. A file that cannot be read is left for the next call, as the next window's mostly says the same.
 func (l *Ledger) learn(ctx context.Context) *sums.Known {
 	ctx, cancel := context.WithTimeout(ctx, learnLimit)
 	defer cancel()
@@ -42,7 +42,7 @@ func (l *Ledger) learn(ctx context.Context) *sums.Known {
 			}
 			err := l.learnFrom(ctx, r.Name, p.Sums)
 			if read[p.Sums.Name] = err == nil; ignoreReplaced(err) != nil {
-				slog.Warn("cannot read which services answer calls", "file", p.Sums.Name, "err", err)
+				slog.Warn("cannot read which services there are", "file", p.Sums.Name, "err", err)
 			}
 		}
 	}
@@ -61,7 +61,7 @@ func (l *Ledger) learnFrom(ctx context.Context, region string, f File) error {
 		return err
 	}
 	var table []byte
-	if from, to := x.Offset(sums.Answerers, 0), x.Offset(sums.Answerers, x.Len()); from < to {
+	if from, to := x.Offset(sums.Deployments, 0), x.Offset(sums.Deployments, x.Len()); from < to {
 		if table, err = l.files.ReadAt(ctx, f.Name, from, to-from); err != nil {
 			return err
 		}

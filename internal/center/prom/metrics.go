@@ -45,7 +45,9 @@ var (
 	collector = &dialect{service: "service_name", name: "span_name", kind: labelKind, kinds: KindLabels}
 	tempo     = &dialect{service: "service", name: "span_name", kind: labelKind, kinds: KindLabels}
 	graph     = &dialect{service: "client", name: "server", edges: true, kind: labelConnection,
-		kinds: []string{sums.ToHost: "virtual_node", sums.ToDatabase: "database", sums.ToTopic: "messaging_system", sums.FromTopic: "messaging_system"}}
+		kinds: []string{
+			sums.ToHost: "virtual_node", sums.FromUnseen: "virtual_node", sums.ToDatabase: "database", sums.ToTopic: "messaging_system", sums.FromTopic: "messaging_system",
+		}}
 )
 
 func (d *dialect) kindLabel(k span.Kind) string { return d.kinds[int(k)%len(d.kinds)] }

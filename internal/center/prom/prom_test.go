@@ -290,7 +290,7 @@ func (c *center) across(minute int) spool.Window {
 }
 
 func TestTheServiceGraphWaitsForOrWarnsOfTheCallersRegion(t *testing.T) {
-	const edge = `increase(traces_service_graph_request_total{region="r1"}[1m])`
+	const edge = `increase(traces_service_graph_request_total{region="r1", client="front"}[1m])`
 	for _, age := range []int{3, 30} { // r2 is a window behind, and on time or overdue
 		c := newCenter(t, prom.Config{})
 		c.epoch = time.Now().Truncate(time.Minute).Add(-time.Duration(age) * time.Minute)
@@ -306,6 +306,8 @@ func TestTheServiceGraphWaitsForOrWarnsOfTheCallersRegion(t *testing.T) {
 			}
 		} else if warnings := c.graph(edge, 1, "10 10 0"); len(warnings) != 1 || !strings.Contains(warnings[0], "not joined") {
 			t.Errorf("the warnings are %q", warnings)
+		} else {
+			c.graph(strings.Replace(edge, "front", "(caller not seen)", 1), 1, "0 0 10")
 		}
 	}
 }

@@ -175,8 +175,10 @@ func (a *adder) takesSpans(k sums.Key) bool {
 		return a.TakesKind(k.Kind, k.Served()) && (a.MatchNested == nil || a.MatchNested(k.Marks&sums.Nested != 0))
 	case k.Kind == sums.ToService:
 		return !a.CalleeSide || k.Marks&sums.Open == 0
-	case a.CallerSide && k.Kind == sums.FromTopic:
+	case a.CallerSide && (k.Kind == sums.FromTopic || k.Kind == sums.FromUnseen):
 		return false
+	case k.Kind == sums.FromUnseen:
+		return !a.Peers || k.Marks&sums.OfTopic == 0
 	case (k.Kind == sums.FromTopic) == (a.Table == sums.Calls):
 		return a.AsPeer
 	}

@@ -8,7 +8,6 @@ import (
 
 	"tracefold/internal/link/spool"
 	"tracefold/internal/span"
-	"tracefold/internal/testenv"
 )
 
 // straddling has a callee in r0 that ends in the second window, and its caller in r1, in the third.
@@ -24,7 +23,7 @@ func TestACallWhoseCallerIsJustBehindACutIsPending(t *testing.T) {
 		c := a.play(windows, 0, 2)
 		a.wans[1].Cut()
 		time.Sleep(30 * time.Second)
-		if calls, marked := graphOf(t, c, 2, "not delivered"); calls != "" || !slices.Equal(marked, []int{1}) {
+		if calls, marked := graphOf(t, c, 2, "not delivered"); calls != "?>back:1" || !slices.Equal(marked, []int{1}) {
 			t.Errorf("during the cut: %q, marked in %v", calls, marked)
 		}
 		a.wans[1].Heal()
@@ -34,12 +33,15 @@ func TestACallWhoseCallerIsJustBehindACutIsPending(t *testing.T) {
 	})
 }
 
-func TestACallWhoseCallerIsInTheNextWindowIsCountedOrPending(t *testing.T) {
-	testenv.KnownBug(t, "G27")
+func TestACallWhoseCallerIsInTheNextWindowCountsAsNotSeenUntilThen(t *testing.T) {
 	windows := straddling(t)
 	synctest.Test(t, func(t *testing.T) {
-		if calls, marked := graphOf(t, newAsking(t).play(windows, 0, 2), 2, ""); calls != "front>back:1" && marked == nil {
-			t.Errorf("%q, with no mark", calls)
+		a := newAsking(t)
+		if calls, marked := graphOf(t, a.play(windows, 0, 2), 2, ""); calls != "?>back:1" || marked != nil {
+			t.Errorf("before the caller's window: %q, marked in %v", calls, marked)
+		}
+		if calls, marked := graphOf(t, a.play(windows, 2, 3), 2, ""); calls != "front>back:1" || marked != nil {
+			t.Errorf("after it: %q, marked in %v", calls, marked)
 		}
 	})
 }
@@ -56,11 +58,11 @@ func TestACallWhoseCallerIsFarBehindACutIsPending(t *testing.T) {
 		}
 		a.wans[1].Cut()
 		time.Sleep(30 * time.Second)
-		if calls, marked := graphOf(t, c, 3, "not delivered"); calls != "" || !slices.Equal(marked, []int{0, 1}) {
+		if calls, marked := graphOf(t, c, 3, "not delivered"); calls != "?>back:1 ?>web:1" || !slices.Equal(marked, []int{0, 1}) {
 			t.Errorf("during the cut: %q, marked in %v", calls, marked)
 		}
 		a.wans[1].Heal()
-		if calls, marked := graphOf(t, a.play(windows, 3, 4), 3, ""); calls != "batch>back:1" || marked != nil {
+		if calls, marked := graphOf(t, a.play(windows, 3, 4), 3, ""); calls != "?>web:1 batch>back:1" || marked != nil {
 			t.Errorf("after it: %q, marked in %v", calls, marked)
 		}
 	})

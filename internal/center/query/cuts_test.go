@@ -139,7 +139,8 @@ func toldOrMarked(t *testing.T, c *querytest.Center) (got tallies, marked map[st
 		}
 		for _, s := range answer.Series {
 			p := s.Points[0]
-			if fn(s.Region[1:], s, int(p.Count), int(p.Errors)); p.Coarsened || q.Table != sums.Calls && p.Durations.Count() != p.Count {
+			dealt := strings.HasSuffix(s.Name, ".internal") // with shared ids, two services can seem to answer there and share its durations
+			if fn(s.Region[1:], s, int(p.Count), int(p.Errors)); p.Coarsened && !dealt || q.Table != sums.Calls && p.Durations.Count() != p.Count {
 				t.Errorf("%+v: %d durations of %d spans, coarsened: %v", s.Labels, p.Durations.Count(), p.Count, p.Coarsened)
 			}
 		}
@@ -266,7 +267,7 @@ func TestNoUnflaggedAnswerDependsOnWhichSpansWereFlat(t *testing.T) {
 				service := fmt.Sprint("s", n)
 				compareUnflagged(t, c, truth, query.SumsQuery{Filter: query.Filter{Service: service, Kind: query.Served}}, `^\[served . `+service)
 				compareUnflagged(t, c, truth, query.SumsQuery{Filter: query.Filter{Service: service}, Table: sums.Calls, Peers: true}, `^\[call . `+service)
-				compareUnflagged(t, c, truth, query.SumsQuery{Filter: query.Filter{Service: service}, Table: sums.Callers, Peers: true}, `^\[call . \S+ `+service)
+				compareUnflagged(t, c, truth, query.SumsQuery{Filter: query.Filter{Service: service}, Table: sums.Callers, Peers: true}, `^\[call . \S+ `+service+" ")
 			}
 		})
 	}

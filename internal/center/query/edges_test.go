@@ -40,7 +40,7 @@ func cutWorkload(t *testing.T, minutes int, withhold bool) (models [3][]spool.Wi
 		places, parts := map[uint64]int{}, map[[2]int][]span.Span{}
 		for i, s := range trace.Spans {
 			places[s.ID] = i
-			if callee, ok := strings.CutSuffix(s.Row.Value(span.DimPeer), ".prod.svc.cluster.local"); ok && s.Op.Kind == span.KindClient &&
+			if callee, ok := strings.CutSuffix(s.Row.Value(span.DimPeer), ".prod.svc.cluster.local"); ok && s.Op.Kind == span.KindClient && s.Row.Value(span.DimDatabase) == "" &&
 				!slices.ContainsFunc(trace.Spans, func(child span.Span) bool { return child.Parent == s.ID }) { // it never arrived
 				region := fmt.Sprint("r", trace.Regions[i])
 				e := edge{region, region, s.Op.Service, callee, time.Unix(0, s.End).Truncate(time.Minute).Unix()}

@@ -83,7 +83,7 @@ func graphOf(t *testing.T, c *querytest.Center, minutes int, reason string) (cal
 	answer := edges(t, c, query.SumsQuery{Filter: query.Filter{Regions: []string{"r0"}, From: at(0), To: at(minutes)}, Table: sums.Calls})
 	var all []string
 	for _, s := range answer.Series {
-		all = append(all, fmt.Sprint(s.Service, ">", s.Name, ":", s.Points[0].Count))
+		all = append(all, fmt.Sprint(strings.Replace(s.Service, sums.CallerNotSeen, "?", 1), ">", s.Name, ":", s.Points[0].Count))
 	}
 	for minute := range minutes {
 		for _, run := range answer.Incomplete {
@@ -114,13 +114,14 @@ func TestACalleeIsJoinedAfterItsCallersModelHasExpired(t *testing.T) {
 		if r := a.play(windows, 0, 8).Ledger.Cached().Region("r0"); r.Records[0].Model.Name != "" {
 			t.Fatal("the model has not expired")
 		}
-		if calls, marked := graphOf(t, a.play(windows, 8, 9), 9, ""); calls != "front>back:1 front>worker:1" || marked != nil {
+		if calls, marked := graphOf(t, a.play(windows, 8, 9), 9, ""); calls != "?>web:1 front>back:1 front>worker:1" || marked != nil {
 			t.Errorf("%q, marked in %v", calls, marked)
 		}
 	})
 }
 
-func TestAModelThatIsGoneMarksOnlyTheWindowsOfItsCallees(t *testing.T) {
+// The first window keeps an open call that a join would have withdrawn.
+func TestAModelThatIsGoneMarksOnlyTheWindowsOfItsCalls(t *testing.T) {
 	windows := lateCallees(t, 9)
 	synctest.Test(t, func(t *testing.T) {
 		a := newAsking(t)
@@ -128,7 +129,7 @@ func TestAModelThatIsGoneMarksOnlyTheWindowsOfItsCallees(t *testing.T) {
 		if err := c.Ledger.Repair(t.Context(), "r0", c.Ledger.Cached().Region("r0").Records[0].Model.Name); err != nil {
 			t.Fatal(err)
 		}
-		if calls, marked := graphOf(t, a.play(windows, 8, 9), 9, "no longer had the model"); calls != "" || !slices.Equal(marked, []int{1, 3}) {
+		if calls, marked := graphOf(t, a.play(windows, 8, 9), 9, "no longer had the model"); calls != "?>back:1 ?>web:1 ?>worker:1" || !slices.Equal(marked, []int{0, 1, 3}) {
 			t.Errorf("%q, marked in %v", calls, marked)
 		}
 	})

@@ -169,10 +169,12 @@ func (e *Engine) lacksEarlierCallers(ctx context.Context, rec *ledger.Record, wi
 		return false, err
 	}
 	served, servedErr := e.addUp(ctx, SumsQuery{Filter: Filter{Kind: Served}, Table: sums.Brief, By: ByService, CountsOnly: true}, []scope{window}, u)
-	called, err := e.addUp(ctx, SumsQuery{Table: sums.Callers, By: ByService, CalleeSide: true, CountsOnly: true}, []scope{window}, u)
+	called, err := e.addUp(ctx, SumsQuery{Table: sums.Callers, By: ByService | ByKind, CalleeSide: true, CountsOnly: true}, []scope{window}, u)
 	calls := map[string]uint64{}
 	for _, s := range called {
-		calls[s.Service] = s.Points[0].Count
+		if s.Kind == sums.ToService {
+			calls[s.Service] = s.Points[0].Count
+		}
 	}
 	return slices.ContainsFunc(served, func(s *Series) bool { return services[s.Service] && s.Points[0].Count > calls[s.Service] }), cmp.Or(servedErr, err)
 }

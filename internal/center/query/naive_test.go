@@ -47,11 +47,15 @@ func leadOf(d *drawn) *drawn {
 		return nil
 	case !d.is(span.KindClient, span.KindProducer):
 		return lead
-	case lead == nil || lead.store() != d.store():
+	case lead == nil:
 		return d
-	case d.store() != "" && !d.parent.is(span.KindClient, span.KindProducer):
-		return d
-	case peer == "", d.attrs[span.DimMethod] == "" && lead.attrs[span.DimPeer] == peer:
+	case peer == "" && d.store() == "":
+		return lead
+	case lead.store() != "":
+		if d.parent.is(span.KindClient, span.KindProducer) && (d.store() == "" || d.store() == lead.store()) {
+			return lead
+		}
+	case d.store() == "" && d.attrs[span.DimMethod] == "" && lead.attrs[span.DimPeer] == peer:
 		return lead
 	}
 	return d
@@ -110,9 +114,11 @@ func (ts tallies) count(d *drawn) {
 	case topic != "":
 		ts.one(d.failed(), "call", d.region, service, topic, sums.ToTopic)
 	case d.hasAnswer(func(*drawn) bool { return true }):
-	case strings.HasSuffix(peer, ".example"):
+	case peer == "":
+		ts.one(d.failed(), "call", d.region, service, sums.CalleeNotSeen, sums.ToHost)
+	case strings.Contains(peer, "."):
 		ts.one(d.failed(), "call", d.region, service, peer, sums.ToHost)
 	default:
-		ts.one(d.failed(), "call", d.region, service, strings.TrimSuffix(peer, ".internal"), sums.ToService)
+		ts.one(d.failed(), "call", d.region, service, peer, sums.ToService)
 	}
 }

@@ -99,7 +99,8 @@ func TestCallsWhoseKeysAnOldModelGaveUpAreMarked(t *testing.T) {
 						marked  bool
 					}{{sums.Calls, "", lost}, {sums.Calls, "orders", flat}, {sums.Callers, "ledger", lost}, {sums.Calls, "stock", false}, {sums.Calls, "ledger", false}} {
 						answer := edges(t, c, query.SumsQuery{Table: ask.table, Filter: query.Filter{Service: ask.service, From: at(m), To: at(m + 1)}})
-						if lacksKeys(answer) != ask.marked || ask.service == "ledger" && ask.table == sums.Callers && (len(answer.Series) == 0) != flat {
+						hasCaller := slices.ContainsFunc(answer.Series, func(s *query.Series) bool { return s.Name != sums.CallerNotSeen })
+						if lacksKeys(answer) != ask.marked || ask.service == "ledger" && ask.table == sums.Callers && hasCaller == flat {
 							t.Errorf("minute %d, %+v: %d series, and %v", m, ask, len(answer.Series), answer.Incomplete)
 						}
 					}

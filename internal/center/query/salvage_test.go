@@ -83,7 +83,7 @@ func TestJoinedCallsAreRecoveredWithTheLedger(t *testing.T) {
 			time.Sleep(time.Hour)
 			answerRounds(t, c, windows)
 			calls, marked := graphOf(t, c, minutes-2, "the center lost their keys")
-			if damaged && (calls != "front>worker:1" || !slices.Contains(marked, 1)) || !damaged && (calls != "front>back:1 front>worker:1" || marked != nil) {
+			if damaged && (calls != "?>back:1 ?>web:1 front>worker:1" || !slices.Contains(marked, 1)) || !damaged && (calls != "?>web:1 front>back:1 front>worker:1" || marked != nil) {
 				t.Errorf("with the answers lost (%v): %q, marked in %v", damaged, calls, marked)
 			}
 		})

@@ -9,7 +9,6 @@ import (
 	"tracefold/internal/center/query"
 	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
-	"tracefold/internal/testenv"
 )
 
 // lineOf returns the services and kinds of each trace's spans, which must each be under the one before.
@@ -82,12 +81,26 @@ func TestSharedIDsAreRightOrMarkedWhereverTheyAreCut(t *testing.T) {
 }
 
 func TestAnUnknownServerThatWasNotToldItsParentIsJoined(t *testing.T) {
-	testenv.KnownBug(t, "F6")
-	windows := fitTimed(t, 2, timed{1, 1, 1, ending(1, 1, 0, "front", span.KindServer)}, timed{1, 1, 1, ending(1, 2, 1, "front", span.KindClient)},
-		timed{0, 1, 1, ending(1, 2, 0, "back", span.KindServer)})
+	client, server := ending(1, 2, 1, "front", span.KindClient), ending(1, 2, 0, "back", span.KindServer)
+	client.Flags, server.Attrs = span.LocalParent, []span.Attr{{Pair: span.NewPair("http.path", span.TypeString, "/")}} // as OpenTelemetry and Brave send them
+	windows := fitTimed(t, 2, timed{1, 1, 1, ending(1, 1, 0, "front", span.KindServer)}, timed{1, 1, 1, client}, timed{0, 1, 1, server})
 	synctest.Test(t, func(t *testing.T) {
-		if calls, marked := graphOf(t, newAsking(t).play(windows, 0, 2), 2, ""); calls != "front>back:1" && marked == nil {
-			t.Errorf("%q, with no mark", calls)
+		if calls, marked := graphOf(t, newAsking(t).play(windows, 0, 2), 2, ""); calls != "front>back:1" || marked != nil {
+			t.Errorf("%q, marked in %v", calls, marked)
+		}
+	})
+}
+
+// The client's server is not known to share ids, and came from no Zipkin tracer. So it starts a trace, and the call is an open one.
+func TestAClientWhoseServerLooksLikeAnyRootStillCounts(t *testing.T) {
+	client := ending(1, 2, 1, "front", span.KindClient)
+	client.Attrs = []span.Attr{{Pair: span.NewPair(span.DimPeer, span.TypeString, "back")}}
+	client.Derive()
+	windows := fitTimed(t, 2, timed{0, 1, 1, ending(1, 1, 0, "front", span.KindServer)}, timed{0, 1, 1, client}, timed{1, 0, 2, ending(0, 1, 0, "back", span.KindServer)},
+		timed{1, 1, 1, ending(1, 2, 0, "back", span.KindServer)})
+	synctest.Test(t, func(t *testing.T) {
+		if calls, _ := graphOf(t, newAsking(t).play(windows, 0, 2), 2, ""); calls != "front>back:1" {
+			t.Errorf("%q", calls)
 		}
 	})
 }

@@ -129,6 +129,9 @@ func (s *story) query(parent *drawn) {
 	if s.sometimes(2) { // the driver's span, under the mapper's
 		d = s.under(s.perhapsInternal(d), span.KindClient, span.DimDatabase, "orders")
 	}
+	if s.sometimes(4) { // its transport, or under an internal span, a callback's request
+		s.under(s.perhapsInternal(d), span.KindClient, span.DimPeer, "db.example", span.DimMethod, "POST")
+	}
 	if s.sometimes(4) { // the database's own
 		s.span(s.perhapsInternal(d), "orders", span.KindServer)
 	}
@@ -166,7 +169,7 @@ func (s *story) call(parent *drawn) {
 	level, answers := parent.level+1+s.IntN(storyServices-1-parent.level), pick(s, 0, 1, 1, 1, 2)
 	peer := fmt.Sprint("s", level, pick(s, "", ".internal"))
 	if answers == 0 {
-		peer = pick(s, peer, peer, "down", "bank.example")
+		peer = pick(s, peer, peer, "down", "bank.example", "")
 	}
 	host, request := []string{span.DimPeer, peer}, []string{span.DimPeer, peer, span.DimMethod, "GET"}
 	d := s.under(parent, span.KindClient, pick(s, host, request)...)

@@ -33,9 +33,17 @@ func Begin(m *model.Model, region string, start time.Time, known *Known) (finish
 		return nil, nil, err
 	}
 	w := newWriter(start)
+	places := map[string][]Dimensions{}
+	for _, s := range tally.Services {
+		rows, err := s.Rows()
+		if err != nil {
+			return nil, nil, err
+		}
+		places[s.Name] = placesOf(rows)
+	}
 	var open, callees, callers []byte
 	err = background.All(func() (err error) { guide, err = tally.Guide(); return err }, func() error {
-		open, callees, callers = w.addTally(tally, oldPeers, region, known)
+		open, callees, callers = w.addTally(tally, places, oldPeers, region, known)
 		return w.addTimelines(m, tally.Services)
 	})
 	var marks Marks
@@ -59,18 +67,17 @@ func Begin(m *model.Model, region string, start time.Time, known *Known) (finish
 
 // addTally adds a model's spans and calls, and returns the parts that follow the blocks.
 // Each service is added up by itself, so its tables stay in a cache and all cores can work.
-func (w *writer) addTally(tally *model.Tally, oldPeers map[*span.Row]*span.Pair, region string, known *Known) (encodedDecks, callees, callers []byte) {
-	names := map[string]bool{}
+func (w *writer) addTally(tally *model.Tally, places map[string][]Dimensions, oldPeers map[*span.Row]*span.Pair, region string, known *Known) (encodedDecks, callees, callers []byte) {
 	blocks, rows := make([]*[tables][]byte, len(tally.Services)), make([][]callRow, len(tally.Services))
 	for i, s := range tally.Services {
-		names[s.Name], blocks[i] = true, w.rowsOf(s.Name)
+		blocks[i] = w.rowsOf(s.Name)
 	}
 	workers := make([]*serviceAdder, background.Cores())
 	_ = background.Each(len(tally.Services), func(worker, i int) error {
 		if workers[worker] == nil {
 			workers[worker] = newServiceAdder(tally, w.base)
 			g := workers[worker].graph
-			g.services, g.oldPeers, g.region, g.start, g.known = names, oldPeers, region, w.base, known
+			g.services, g.oldPeers, g.region, g.known = places, oldPeers, region, known
 		}
 		rows[i] = workers[worker].add(tally.Services[i], blocks[i])
 		return nil
@@ -136,7 +143,7 @@ func (a *serviceAdder) add(s *model.Service, blocks *[tables][]byte) []callRow {
 		blocks[t], a.rows[t] = blockOf(t, a.rows[t]), a.rows[t][:0]
 	}
 	a.count(&a.adder, a.open)
-	a.answerers.each(&a.scratch, func(_ string, k Key, v *Value) { blocks[Answerers] = appendRow(blocks[Answerers], 0, k, v) })
+	blocks[Deployments] = a.appendDeployments(nil, s.Name, &a.scratch)
 	return a.calls.rows(&a.scratch)
 }
 

@@ -20,6 +20,7 @@ const (
 	ToDatabase           // these three have the durations of the callers' spans
 	ToTopic
 	FromTopic
+	FromUnseen // see CallerNotSeen
 )
 
 // A row in Calls and Callers has these dimensions of both ends, each under the prefix of its end.
@@ -37,6 +38,18 @@ var EndDimensions = []string{span.DimNamespace, span.DimEnvironment}
 var CallDimensions = []string{
 	AtCaller + span.DimNamespace, AtCallee + span.DimNamespace, AtCaller + span.DimEnvironment, AtCallee + span.DimEnvironment, CallerRegion,
 }
+
+// CallerNotSeen makes the call to each request whose caller's span has not been found. That span may be
+// late, lost or in a browser. A join that finds it withdraws this call. A request that starts a trace is no call.
+const CallerNotSeen = "(caller not seen)"
+
+// OfTopic marks the calls from CallerNotSeen that also count as from a topic. An answer has one or the other.
+const OfTopic Marks = 1 << 7
+
+var unseen = node{name: CallerNotSeen, kind: FromUnseen}
+
+// CalleeNotSeen gets the open calls whose spans name no peer.
+const CalleeNotSeen = "(callee not seen)"
 
 // OtherPeers gets the open calls of rows whose peer may have been folded away.
 const OtherPeers = "(other peers)"
@@ -114,8 +127,11 @@ func (cs calls) rows(scratch *scratch) []callRow {
 	rows := make([]callRow, 0, len(cs))
 	for _, c := range slices.SortedFunc(maps.Keys(cs), edge.compare) {
 		k := Key{Name: c.to.name, Kind: c.to.kind, Marks: c.marks | c.from.unknown | c.to.unknown}
-		if c.from.kind == ToTopic {
+		switch c.from.kind {
+		case ToTopic:
 			k.Kind = FromTopic
+		case FromUnseen:
+			k.Kind = FromUnseen
 		}
 		k.Dimensions = scratch.callDimensions(c)
 		scratch.value = appendValue(scratch.value[:0], cs[c].sum(scratch))
@@ -155,13 +171,12 @@ func (n node) compare(other node) int {
 // graph turns the edges from one service into calls.
 //
 // A call is counted from its callee's span. An open call has none in its piece, so it is counted from
-// its caller's, for the callee that it most likely meant. If Joins finds the real one, it withdraws that.
+// its caller's, for what that span names. If Joins finds the callee, it withdraws that.
 type graph struct {
-	services map[string]bool          // of the whole model
+	services map[string][]Dimensions  // of the whole model, with their placesOf
 	oldPeers map[*span.Row]*span.Pair // nil for a model with dimensions
 	known    *Known
 	region   string
-	start    time.Time // of the model's window
 
 	coarsened map[*span.Row]float64  // the bound on percentiles
 	consumes  map[string][]*span.Row // by topic, a row of consumer spans for each deployment
@@ -169,8 +184,6 @@ type graph struct {
 	senderOf  map[model.End]int
 	calls     calls
 	rows      map[*span.Row]*rowNode
-	meant     map[way]answers
-	answerers answerers
 }
 
 // rowNode is what a call says of a row.
@@ -196,7 +209,7 @@ type callee struct {
 func newGraph() *graph {
 	return &graph{
 		coarsened: map[*span.Row]float64{}, consumes: map[string][]*span.Row{}, senderOf: map[model.End]int{},
-		calls: calls{}, rows: map[*span.Row]*rowNode{}, meant: map[way]answers{}, answerers: answerers{},
+		calls: calls{}, rows: map[*span.Row]*rowNode{},
 	}
 }
 
@@ -207,8 +220,6 @@ func (g *graph) next() {
 	clear(g.senderOf)
 	clear(g.calls)
 	clear(g.rows)
-	clear(g.meant)
-	clear(g.answerers)
 }
 
 func (g *graph) addSum(s *model.Sum) {
@@ -229,7 +240,12 @@ func endOf(s *model.Sum) model.End { return model.End{Row: s.Row, Status: s.Stat
 func (g *graph) addEdge(e model.Edge) {
 	from, to := g.node(e.From.Row).node, g.node(e.To.Row)
 	if e.From.Row == nil {
-		from = node{name: g.topic(e.To.Row), kind: ToTopic}
+		if e.To.Row.Op.Kind == span.KindConsumer {
+			from = node{name: g.topic(e.To.Row), kind: ToTopic}
+		}
+		if e.Orphan {
+			g.addCalls(e, unseen, ofTopic(from.name != ""))
+		}
 	} else if i, ok := g.senderOf[e.From]; ok {
 		s := &g.senders[i]
 		// Edges come in order of row, so those to one node mostly come together.
@@ -238,16 +254,26 @@ func (g *graph) addEdge(e model.Edge) {
 		} else {
 			s.callees = append(s.callees, callee{node: &to.node, count: e.Count})
 		}
-		if e.To.Row != nil {
-			g.learn(e.From.Row, from, to.node, e.Count)
-		}
 	}
 	if from.name != "" && e.To.Row != nil {
-		marks := failure(e.Failed, e.To.Status == span.StatusError)
-		v := valueOf(to.sampling, e.Count, e.To.Status == span.StatusError || marks != 0)
-		v.Durations, v.Error, v.Coarsened = e.Durations, e.Error, e.Coarsened || from.name == OtherTopics
-		g.calls.add(edge{e.To.Window.UnixMilli(), from, to.node, to.sampling, marks}, &v)
+		g.addCalls(e, from, failure(e.Failed, e.To.Status == span.StatusError))
 	}
+}
+
+// addCalls counts an edge's callees as called by a node.
+func (g *graph) addCalls(e model.Edge, from node, marks Marks) {
+	to := g.node(e.To.Row)
+	v := valueOf(to.sampling, e.Count, e.To.Status == span.StatusError || marks&CallerFailed != 0)
+	v.Durations, v.Error, v.Coarsened = e.Durations, e.Error, e.Coarsened || from.name == OtherTopics
+	g.calls.add(edge{e.To.Window.UnixMilli(), from, to.node, to.sampling, marks}, &v)
+}
+
+// ofTopic returns the marks of a call from CallerNotSeen, given whether it also counts as from a topic.
+func ofTopic(also bool) Marks {
+	if also {
+		return OfTopic
+	}
+	return 0
 }
 
 func (g *graph) node(row *span.Row) *rowNode {

@@ -16,11 +16,10 @@ import (
 
 // Joins is what one step changes in a region's sums.
 type Joins struct {
-	calls     calls
-	spans     map[spanRow]*pile
-	answerers answerers
-	callees   map[likeCalls]answers // of the open calls that the step has seen answered
-	orphans   map[int64]Orphans
+	calls   calls
+	spans   map[spanRow]*pile
+	callees map[likeCalls]map[string]bool // of the open calls that the step has seen answered
+	orphans map[int64]Orphans
 }
 
 // spanRow is a row of one of the spanTables.
@@ -33,13 +32,14 @@ type spanRow struct {
 
 // likeCalls is about the open calls of one deck.
 type likeCalls struct {
-	way
-	window int64
-	failed bool
+	caller          node
+	operation, peer string
+	window          int64
+	failed          bool
 }
 
 func (s *side) like() likeCalls {
-	return likeCalls{way{s.node, s.operation, s.Span.To}, s.window, s.Failed}
+	return likeCalls{s.node, s.operation, s.Span.To, s.window, s.Failed}
 }
 
 // Join takes a step. The parties are in order of region and start.
@@ -50,13 +50,13 @@ func Join(parties []*Party) (*Joins, error) {
 	}
 	slices.SortStableFunc(ends, compareEnds)
 	before, after := settle(slices.DeleteFunc(slices.Clone(ends), func(e *end) bool { return e.isNew })), settle(ends)
-	j := &Joins{calls{}, map[spanRow]*pile{}, answerers{}, map[likeCalls]answers{}, map[int64]Orphans{}}
+	j := &Joins{calls{}, map[spanRow]*pile{}, map[likeCalls]map[string]bool{}, map[int64]Orphans{}}
 	for c := range after {
 		if c.what == closed && c.other != nil && c.span.varied {
 			if j.callees[c.span.like()] == nil {
-				j.callees[c.span.like()] = answers{}
+				j.callees[c.span.like()] = map[string]bool{}
 			}
-			j.callees[c.span.like()][c.other.node] = answered{}
+			j.callees[c.span.like()][c.other.name] = true
 		}
 	}
 	for c := range before {
@@ -86,16 +86,18 @@ func (j *Joins) add(c correction, undo Marks) {
 		return
 	}
 	v, less := e.value(e.bucket), undo^Withdrawn
-	if topic := e.Span.To; (c.what == called || c.what == nested) && e.Span.Kind == span.KindConsumer && e.Span.Target == call.Topic {
-		j.calls.add(edge{e.window, node{name: topic, kind: ToTopic}, e.node, e.sampling, less}, &v)
+	hasTopic := e.Span.Kind == span.KindConsumer && e.Span.Target == call.Topic
+	if hasTopic && (c.what == called || c.what == nested) {
+		j.calls.add(edge{e.window, node{name: e.Span.To, kind: ToTopic}, e.node, e.sampling, less}, &v)
 	}
 	switch c.what {
+	case adopted:
+		j.calls.add(edge{e.window, unseen, e.node, e.sampling, ofTopic(hasTopic) | less}, &v)
 	case called:
 		caller := c.other
-		j.answered(caller, e, undo)
 		j.addCall(e, caller.node, e.sampling.With(CallerRegion, caller.party.Region), c.failed, caller.Coarsened, undo)
 	case led:
-		if j.answered(c.other, e, undo); c.failed && !e.Failed {
+		if c.failed && !e.Failed {
 			j.addCall(e, e.target, e.sampling, false, false, less)
 			j.addCall(e, e.target, e.sampling, true, c.other.Coarsened, undo)
 		}
@@ -133,19 +135,7 @@ func (j *Joins) dealt(open, callee *end) bool {
 
 // shared reports whether the step has seen several services answer the calls of an open call's deck, and their durations differ.
 func (j *Joins) shared(open *end) bool {
-	one, found := j.callees[open.like()].one(nil)
-	return open.varied && found && one.name == ""
-}
-
-func (j *Joins) answered(caller, callee *end, undo Marks) {
-	w, calls := caller.like().lasting(), int64(1)
-	if caller.Span.Stores() {
-		w.peer = ""
-	}
-	if undo != 0 {
-		calls = -1
-	}
-	j.answerers.add(w, callee.node, calls)
+	return open.varied && len(j.callees[open.like()]) > 1
 }
 
 func (j *Joins) addSpan(e *end, isNested bool, marks Marks, v *Value) {
@@ -177,7 +167,6 @@ func (j *Joins) Finish(start time.Time, earlier File) (File, []time.Time, error)
 		note(time.UnixMilli(r.window))
 		w.add(r.table, r.service, time.UnixMilli(r.window), r.Key, j.spans[r].sum(scratch))
 	}
-	j.answerers.each(scratch, func(caller string, k Key, v *Value) { w.add(Answerers, caller, start, k, v) })
 	if earlier.Data != nil {
 		x, err := earlier.index()
 		if err == nil {

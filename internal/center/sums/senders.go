@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tracefold/internal/model"
+	"tracefold/internal/model/call"
 	"tracefold/internal/model/hist"
 	"tracefold/internal/span"
 )
@@ -26,22 +27,19 @@ func (g *graph) countSender(a *model.Adder, s *sender) (open *deck) {
 		v.Durations, v.Error, v.Coarsened = durations, s.Error, dealt
 		return g.flag(&v, s.Row)
 	}
-	if c.to = (node{name: g.peer(s.Row, span.DimDatabase), kind: ToDatabase}); c.to.name == "" {
-		c.to = node{name: g.peer(s.Row, span.DimTopic), kind: ToTopic}
-	}
-	switch does := s.Row.Value(span.DimMessaging); {
-	case does == "settle", does == "receive" && g.hasConsumers(s.Row):
+	c.to = g.target(s.Row, c.from)
+	switch does := call.Of(s.Row).Target; {
+	case does == call.Handles, does == call.Receives && g.hasConsumers(s.Row):
 		return nil
-	case does == "receive":
+	case does == call.Receives:
 		c.to, s.callees = node{name: g.topic(s.Row), kind: FromTopic}, slices.DeleteFunc(s.callees, func(to callee) bool { return to.name != "" })
-		g.answerers.add(way{caller: node{name: c.from.name, where: dimensionsOf(s.Row, deployment...)}}, c.to, 1)
-	case c.to.name != "" && g.oldPeers != nil: // its rows did not show which calls are part of others
+	case c.to.kind != ToDatabase && c.to.kind != ToTopic:
+	case g.oldPeers != nil: // its rows did not show which calls are part of others
 		g.calls.add(c, value(s.Durations, false))
 		return nil
-	case c.to.name != "": // other services' spans under these are calls of their own
-		s.callees = slices.DeleteFunc(s.callees, func(to callee) bool { return to.name != "" && (c.to.kind != ToDatabase || to.name != c.to.name) })
-	default:
-		c.to = g.target(s.Row, c.from)
+	default: // other services' spans under these are calls of their own
+		database := s.Row.Value(span.DimDatabase)
+		s.callees = slices.DeleteFunc(s.callees, func(to callee) bool { return to.name != "" && to.name != database })
 	}
 	for _, to := range s.share(a, c.to) {
 		v := value(to.durations, to.dealt)
@@ -50,7 +48,7 @@ func (g *graph) countSender(a *model.Adder, s *sender) (open *deck) {
 		case to.name != "":
 			g.calls.add(edge{c.window, c.from, *to.node, c.more, CallerSide}, v)
 		default:
-			open = &deck{target: c.to, durations: slices.Clone(to.durations), mixed: to.dealt || len(to.durations) > 1 && g.varies(s.Row, c.from)}
+			open = &deck{target: c.to, durations: slices.Clone(to.durations), mixed: to.dealt}
 			if c.to.name != "" {
 				g.calls.addOpen(c, *value(to.durations, false), true, to.dealt)
 			}
@@ -100,7 +98,8 @@ func deal(callees []callee, rest hist.Histogram, target node) {
 		} else {
 			answers += to.count
 		}
-		if to.count > 0 {
+		// The open calls to an address are like the answered ones, whichever service is behind it.
+		if to.count > 0 && (to.kind == ToService || to.namesNobody()) {
 			alike, one = alike && (one == nil || one.name == to.name), to.node
 		}
 	}

@@ -21,6 +21,7 @@ type change uint8
 
 const (
 	called    change = iota // by other, in another service
+	adopted                 // what is above it was found, so it is no call from CallerNotSeen
 	led                     // its piece has its call, but from an internal span under other
 	nested                  // it is no request of its own
 	closed                  // it is no open call. If other is set, that answered it from another service.
@@ -183,7 +184,8 @@ func (s *settling) makings(f *fragment) map[uint32]making {
 func (f *fragment) follow(above making) map[uint32]making {
 	makings := map[uint32]making{0: above}
 	for _, e := range f.below {
-		if e.Span.Kind.Calls() && e.Span.MayBePart() && !call.Crosses(&f.top.Span, &e.Span) {
+		// An earlier release stored no Place for a request, which it took for no part of any call.
+		if e.Span.Kind.Calls() && !call.Crosses(&f.top.Span, &e.Span) && e.Place >= e.Under {
 			makings[e.Place+1] = e.under(makings).With(e, &e.Span, e.Failed)
 		}
 	}
@@ -257,10 +259,14 @@ func (s *settling) lacksLead(f *fragment) bool {
 	return f != nil && f.parent == nil
 }
 
-// nest corrects the requests of a fragment that are nested in one above it, or may be.
+// nest corrects the requests of a fragment that are nested in one above it, or may be, and those whose callers are now known.
 func (s *settling) nest(f *fragment) {
 	entered, highest := s.entered(f)
 	for _, e := range append(f.inner, f.top) {
+		// The ends that an earlier release stored have no Serving, and its sums have no call from CallerNotSeen.
+		if e.Serving.Orphans(e.Span.Kind) && (highest == nil || entered&^call.Exposed != 0) {
+			s.correct(correction{what: adopted, span: e})
+		}
 		switch {
 		case entered.Nests(e.Span.Kind):
 			s.correct(correction{what: nested, span: e})

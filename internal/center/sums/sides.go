@@ -20,7 +20,7 @@ type side struct {
 	sampling      Dimensions
 	error         uint64 // the bound on percentiles, in errorUnit
 	target        node   // for which an open call is counted, if any; or else the Cut's Caller
-	operation     string // of a caller whose peer does not say whom it calls
+	operation     string // of an open call that is varied
 	varied, mixed bool   // of an open call: its deck has several durations; see deck
 	row           Key    // of a Top, Inner or Placed that serves; see spanKeys
 }
@@ -51,8 +51,8 @@ func (g *graph) sideOf(c model.Cut, ds decks) side {
 	if s.Open = c.Open && d != nil; s.Open {
 		s.target, s.varied, s.mixed = d.target, len(d.durations) > 1, d.mixed
 	}
-	if w := g.way(c.Row, s.node); w.peer == "" || s.varied && s.target.kind == ToHost {
-		s.operation = w.operation
+	if s.varied {
+		s.operation = c.Row.Op.Name
 	}
 	if c.Caller != nil {
 		s.target = nodeOf(c.Caller)

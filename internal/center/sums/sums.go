@@ -24,17 +24,17 @@ type Table int
 
 // The tables, with what a row's Name is in each.
 const (
-	Totals     Table = iota // empty: all the service's operations
-	Operations              // the operation
-	Calls                   // a service that this one calls
-	Callers                 // a service that calls this one
-	GaveUp                  // something that the model gave up; the row has no spans
-	Brief                   // empty: as Totals, with the Kind of Key.Brief, no Status, and the service's version
-	Profiles                // only in a roll-up of profiles, and not for Scan
-	Rows                    // the operation, with all its dimensions
-	Answerers               // a service that has answered this one at the peer in its dimensions, or a topic that it consumes; its count only says whether it stands
-	Timeline                // counts by tick, for Row.Intervals; the Kind is that of Key.Brief. Only a model's own sums have it
-	Suspects                // an attribute's key, with in its dimensions a value whose spans fail
+	Totals      Table = iota // empty: all the service's operations
+	Operations               // the operation
+	Calls                    // a service that this one calls
+	Callers                  // a service that calls this one
+	GaveUp                   // something that the model gave up; the row has no spans
+	Brief                    // empty: as Totals, with the Kind of Key.Brief, no Status, and the service's version
+	Profiles                 // only in a roll-up of profiles, and not for Scan
+	Rows                     // the operation, with all its dimensions
+	Deployments              // the service itself, for each namespace and environment, or a topic that it has consumer spans for; see Known
+	Timeline                 // counts by tick, for Row.Intervals; the Kind is that of Key.Brief. Only a model's own sums have it
+	Suspects                 // an attribute's key, with in its dimensions a value whose spans fail
 	tables
 )
 
@@ -279,7 +279,7 @@ func ReadIndex(b []byte) (*Index, error) {
 	}
 	in := codec.NewReader(body)
 	x := &Index{base: time.UnixMilli(in.Varint()).UTC(), old: codec.VersionOf(b) == 3, earlier: codec.VersionOf(b) < 5}
-	x.stored = [...]Table{3: Rows, 4: Answerers, 5: Timeline, 6: tables}[codec.VersionOf(b)]
+	x.stored = [...]Table{3: Rows, 4: Deployments, 5: Timeline, 6: tables}[codec.VersionOf(b)]
 	if !x.old {
 		for range in.Count() {
 			x.Dimensions = append(x.Dimensions, string(in.Bytes()))

@@ -1,59 +1,61 @@
 package sums
 
 import (
-	"maps"
 	"slices"
 	"strings"
-	"time"
 
-	"tracefold/internal/model/call"
 	"tracefold/internal/span"
 )
 
-// An open call has no callee's span to say whom it meant. So that is judged by who answered its like, in its model and in others.
+// An open call has no callee's span to say whom it reached, so it counts for what its own span names. Who answered other
+// calls to that address is no evidence, since a gateway has many services behind it and an address can change hands.
 
-// way is how a service calls another. An empty operation stands for any.
-type way struct {
-	caller          node
-	operation, peer string
-}
-
-// lasting returns what is remembered of a way from model to model: its peer, or without one its operation.
-func (w way) lasting() way {
-	if w.peer != "" {
-		w.operation = ""
-	}
-	return w
-}
-
-// answers is the services that answered one way.
-type answers map[node]answered
-
-// one returns the service that gave all answers but for those of strays, or the zero node. It also reports whether there were any.
-func (as answers) one(strays map[string]bool) (one node, found bool) {
-	for to := range as {
-		if strays[to.name] {
-			continue
-		}
-		if !found {
-			one, found = to, true
-		}
-		one = one.or(to)
-	}
-	return one, found
-}
-
-// or returns what is known of a callee that is either of two.
-func (n node) or(other node) node {
+// target returns the node that a row of client or producer spans names. It is the zero node for the caller's own service.
+func (g *graph) target(row *span.Row, caller node) node {
+	database, topic, peer := g.peer(row, span.DimDatabase), g.peer(row, span.DimTopic), g.peer(row, span.DimPeer)
 	switch {
-	case n.name != other.name:
-		return node{}
-	case n.where != other.where: // one name in several places
-		return node{name: n.name, unknown: Unknown}
+	case database != "" && peer != "":
+		return node{name: database + "@" + peer, kind: ToDatabase}
+	case database != "":
+		return node{name: database, kind: ToDatabase}
+	case topic != "":
+		return node{name: topic, kind: ToTopic}
+	case peer == "" && row.Unknown && g.oldPeers == nil:
+		return node{name: OtherPeers, kind: ToHost}
+	case peer == "":
+		return node{name: CalleeNotSeen, kind: ToHost}
 	}
-	n.unknown |= other.unknown
-	return n
+	name := peer
+	if first, _, _ := strings.Cut(peer, "."); strings.Contains(peer+".", ".svc.") { // as Kubernetes names a service
+		name = first
+	}
+	if name == caller.name {
+		return node{}
+	}
+	earlier, wasService := g.known.service(name)
+	if places, isService := g.services[name]; isService || wasService {
+		return nearest(name, append(earlier, places...), caller)
+	}
+	return node{name: peer, kind: ToHost}
 }
+
+// nearest returns the service that a name means to a caller, given the places where services of that name run.
+// As in DNS, the caller's own environment and namespace come first. If several places remain, the place is not known.
+func nearest(name string, places []Dimensions, caller node) node {
+	for _, key := range [...]string{span.DimEnvironment, span.DimNamespace} {
+		differs := func(place Dimensions) bool { return place.Value(key) != caller.where.Value(key) }
+		if same := slices.DeleteFunc(slices.Clone(places), differs); len(same) > 0 && caller.unknown == 0 {
+			places = same
+		}
+	}
+	if places = slices.Compact(places); len(places) != 1 {
+		return node{name: name, unknown: Unknown}
+	}
+	return node{name: name, where: places[0]}
+}
+
+// namesNobody reports whether the open calls that count for a node may each have gone anywhere.
+func (n node) namesNobody() bool { return n.name == CalleeNotSeen || n.name == OtherPeers }
 
 // peer returns a row's value of a dimension that names what it calls.
 func (g *graph) peer(row *span.Row, key string) string {
@@ -72,102 +74,6 @@ func (g *graph) topic(row *span.Row) string {
 	return topic
 }
 
-// way returns that of a row's spans. It has no operation if they do not call, or may have had a peer.
-func (g *graph) way(row *span.Row, caller node) way {
-	w := way{caller: caller, peer: g.peer(row, span.DimPeer)}
-	if s := call.Of(row); s.Kind.Calls() && !s.Stores() && (w.peer != "" || !row.Unknown) {
-		w.operation = row.Op.Name
-	}
-	return w
-}
-
-func (g *graph) ways(row *span.Row, caller node) []way {
-	switch w := g.way(row, caller); {
-	case w.peer != "":
-		return []way{w, w.lasting()}
-	case w.operation != "":
-		return []way{w}
-	}
-	return nil
-}
-
-func (g *graph) learn(row *span.Row, from, to node, calls uint64) {
-	g.answerers.add(g.way(row, from).lasting(), to, int64(calls))
-	for _, w := range g.ways(row, from) {
-		if g.meant[w] == nil {
-			g.meant[w] = answers{}
-		}
-		g.meant[w][to] = answered{g.start, g.start, g.meant[w][to].calls + calls}
-	}
-}
-
-// strays returns the services that only seem to answer at a peer. Where spans share ids, those behind its usual one go under the client when
-// the usual one's spans are lost or late. So a stray is called by the usual one, came after it, and answered briefly and under a tenth as often.
-func (g *graph) strays(all ...answers) (strays map[string]bool) {
-	const brief = 5 * time.Minute
-	byName, usual := map[string]answered{}, ""
-	for _, as := range all {
-		for to, a := range as {
-			byName[to.name] = byName[to.name].and(a)
-		}
-	}
-	for name, a := range byName {
-		if most := byName[usual].calls; a.calls > most || a.calls == most && name < usual {
-			usual = name
-		}
-	}
-	strays = map[string]bool{}
-	for name, a := range byName {
-		strays[name] = 10*a.calls < byName[usual].calls && a.first.After(byName[usual].first) && a.at.Sub(a.first) <= brief && g.known.calls(usual, name)
-	}
-	return strays
-}
-
-// target returns the callee that a row's open calls most likely meant, or the zero node.
-func (g *graph) target(row *span.Row, caller node) node {
-	lasting := g.way(row, caller).lasting()
-	peer, earlier := lasting.peer, g.known.answers(lasting)
-	if peer == "" && row.Value(span.DimRPCStatus) == "" { // only a remote procedure's name says whom it calls
-		earlier = nil
-	}
-	strays, several := g.strays(earlier, g.meant[lasting]), false
-	for _, w := range g.ways(row, caller) {
-		var to node
-		if to, several = g.meant[w].one(strays); to.name != "" {
-			return to
-		}
-	}
-	service := peer
-	if name, _, _ := strings.Cut(service, "."); strings.Contains(service+".", ".svc.") { // as Kubernetes names it
-		service = name
-	}
-	named := g.services[service] || g.known.isService(service)
-	switch to, _ := earlier.one(strays); {
-	case to.name != "" && !several && (!named || to.name == service):
-		return to
-	case peer == "" && row.Unknown && g.oldPeers == nil:
-		return node{name: OtherPeers, kind: ToHost}
-	case peer == "" || service == caller.name:
-		return node{}
-	case named:
-		return node{name: service}
-	}
-	return node{name: peer, kind: ToHost}
-}
-
-// varies reports whether several services have answered an operation that names no peer, in this model or another.
-func (g *graph) varies(row *span.Row, caller node) bool {
-	w := g.way(row, caller)
-	if w.peer != "" {
-		return false
-	}
-	all := answers{}
-	maps.Copy(all, g.known.answers(w))
-	maps.Copy(all, g.meant[w])
-	one, found := all.one(nil)
-	return found && one.name == ""
-}
-
 // deployment is the dimensions that tell apart the processes of a service, which may differ in their instrumentation.
 var deployment = []string{span.DimNamespace, span.DimEnvironment, span.DimVersion}
 
@@ -177,7 +83,6 @@ func (g *graph) addConsumer(row *span.Row) {
 		return other == row || other.Unknown == row.Unknown && dimensionsOf(other, deployment...) == where
 	}) {
 		g.consumes[topic] = append(g.consumes[topic], row)
-		g.answerers.add(way{caller: node{name: row.Op.Service, where: where}}, node{name: topic, kind: ToTopic}, 1)
 	}
 }
 

@@ -60,7 +60,7 @@ func (w *writer) add(t Table, service string, window time.Time, k Key, v *Value)
 // blockOf returns a table's rows as they are stored.
 func blockOf(t Table, rows []byte) []byte {
 	switch {
-	case len(rows) > compressFrom && (t == Operations || t == Rows || t == Calls || t == Callers || t == Answerers || t == Timeline):
+	case len(rows) > compressFrom && (t == Operations || t == Rows || t == Calls || t == Callers || t == Deployments || t == Timeline):
 		return compressor.EncodeAll(rows, append(make([]byte, 0, len(rows)*2/3), blockZstd))
 	case len(rows) > 0:
 		return slices.Concat([]byte{blockPlain}, rows)
@@ -141,7 +141,7 @@ func RollUp(sources []Source, start time.Time) (File, error) {
 		if err != nil {
 			return File{}, err
 		}
-		for _, t := range []Table{Totals, Operations, Calls, Callers, GaveUp, Brief, Rows, Answerers} {
+		for _, t := range []Table{Totals, Operations, Calls, Callers, GaveUp, Brief, Rows, Deployments} {
 			g, err := addUp(sources, indexes, t, service, adder)
 			if err != nil {
 				return File{}, err

@@ -20,7 +20,7 @@ const (
 	Topic
 	Request  // a peer, with a method or a status code
 	Receives // from a topic
-	Settles  // a topic's messages
+	Handles  // a topic's messages without moving them: it creates or settles them
 )
 
 // Span is all that the rules need of a span.
@@ -34,6 +34,9 @@ type Span struct {
 // setUp is the spans of Go's otelhttptrace that name a host. That may be a proxy, or another name of their request's peer.
 var setUp = []string{"http.getconn", "http.dns", "http.connect", "http.tls"}
 
+// handling is the messaging operations that neither send nor receive. The last three are older names for settling.
+var handling = []string{"create", "settle", "ack", "nack", "modack"}
+
 // Of returns what a row says of its spans.
 func Of(row *span.Row) Span {
 	s := Span{Service: row.Op.Service, Kind: row.Op.Kind}
@@ -45,8 +48,8 @@ func Of(row *span.Row) Span {
 		s.Target, s.To = Database, database
 	case row.Value(span.DimMessaging) == "receive":
 		s.Target, s.To = Receives, topic
-	case row.Value(span.DimMessaging) == "settle":
-		s.Target, s.To = Settles, topic
+	case slices.Contains(handling, row.Value(span.DimMessaging)):
+		s.Target, s.To = Handles, topic
 	case topic != "":
 		s.Target, s.To = Topic, topic
 	case peer == "" || slices.Contains(setUp, row.Op.Name):
@@ -62,7 +65,7 @@ func Of(row *span.Row) Span {
 func (s *Span) Stores() bool { return s.Target != None && s.Target != Host && s.Target != Request }
 
 // MayBePart reports whether a span may be part of a call that another leads.
-func (s *Span) MayBePart() bool { return !s.Kind.Serves() && s.Target != Request }
+func (s *Span) MayBePart() bool { return !s.Kind.Serves() }
 
 // Crosses reports whether a child is a call from its parent's service to its own.
 func Crosses(parent, child *Span) bool { return parent.Service != child.Service }
@@ -85,14 +88,12 @@ func (m Making[T]) Has(child *Span) bool {
 	switch lead := m.Span; {
 	case lead == nil || Crosses(lead, child) || !child.MayBePart():
 		return false
-	case !child.Kind.Calls():
+	case !child.Kind.Calls() || child.Target == None:
 		return true
-	case child.Target == Host:
-		return !lead.Stores() && child.To == lead.To
-	case child.Target == None:
-		return !lead.Stores()
-	default: // under a callback it is another call
-		return !m.Between && child.Target == lead.Target && child.To == lead.To
+	case lead.Stores(): // a driver or a transport, but under a callback it is another call
+		return !m.Between && (!child.Stores() || child.Target == lead.Target && child.To == lead.To)
+	default: // each request is a call, since it may be a retry
+		return child.Target == Host && child.To == lead.To
 	}
 }
 
@@ -148,6 +149,9 @@ func (s Serving) Enter(parent, child *Span) Serving {
 
 // Nests reports whether a span that has entered s serves a request that is already served. See span.Kind.Nested.
 func (s Serving) Nests(kind span.Kind) bool { return kind.Serves() && s&(1<<kind) != 0 }
+
+// Orphans reports whether a span that has entered s is a request whose caller is not known, as the spans above it end in a missing parent.
+func (s Serving) Orphans(kind span.Kind) bool { return kind.Serves() && s == Exposed }
 
 // With returns the Serving of a span that has entered s.
 func (s Serving) With(kind span.Kind) Serving {

@@ -30,10 +30,15 @@ const Fosters = Doubted
 func (e End) Names() bool { return e.Check != 0 && e.Check&Fosters == 0 }
 
 // Trace is the two hashes of a trace's id: one for keys, and one for checks.
-type Trace struct{ Hash, second uint64 }
+type Trace struct {
+	Hash, second uint64
+	Low          uint64 // the id's low half, which Zipkin's tracers give to the trace's root
+}
 
 // TraceOf returns the hashes of an id.
-func TraceOf(id span.TraceID) Trace { return Trace{xxh3.Hash(id[:]), xxh3.HashSeed(id[:], 1)} }
+func TraceOf(id span.TraceID) Trace {
+	return Trace{xxh3.Hash(id[:]), xxh3.HashSeed(id[:], 1), binary.BigEndian.Uint64(id[8:])}
+}
 
 // Check returns that of the trace's span with an id.
 func (t Trace) Check(id uint64) Check {

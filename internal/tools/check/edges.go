@@ -12,11 +12,12 @@ import (
 const maxUnjoined = 0.01
 
 type edge struct {
-	Caller    string `json:"caller"`
-	Callee    string `json:"callee"`
-	Count     int64  `json:"count"`
-	Errors    int64  `json:"errors"`
-	Coarsened bool   `json:"coarsened"`
+	Caller     string `json:"caller"`
+	CallerType string `json:"caller_type,omitempty"`
+	Callee     string `json:"callee"`
+	Count      int64  `json:"count"`
+	Errors     int64  `json:"errors"`
+	Coarsened  bool   `json:"coarsened"`
 }
 
 func (e edge) tally() tally { return tally{e.Count - e.Errors, e.Errors} }
@@ -104,7 +105,9 @@ func (c *checker) edges(ctx context.Context, start int64, want map[key]edgeBound
 		}
 		got, short := map[key]edge{}, false
 		for _, e := range answer.Edges {
-			got[whole(e.Caller, e.Callee)] = e
+			if e.CallerType == "" { // a call whose caller was not seen is missing from its true edge, and is judged there
+				got[whole(e.Caller, e.Callee)] = e
+			}
 		}
 		for k, b := range want {
 			short = short || b.home.plus(b.abroad).lacking(got[k].tally()) > 0

@@ -1,0 +1,111 @@
+package center_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"tracefold/internal/model"
+)
+
+// "post" is down, and "bank" answers at the same address, in the same window or only before.
+func TestAnUnansweredCallCountsForWhatItsSpanNames(t *testing.T) {
+	for names, want := range map[string]string{
+		"server.address=10.0.0.7":                  "10.0.0.7",
+		"server.address=ingress":                   "ingress",
+		"url.full=https://api.shop.example/send":   "api.shop.example",
+		"server.address=bank.example.com":          "bank.example.com",
+		"":                                         "(callee not seen)",
+		"rpc.grpc.status_code=14":                  "(callee not seen)",
+		"server.address=ingress peer.service=post": "post",
+	} {
+		for _, sameWindow := range []bool{true, false} {
+			t.Run(fmt.Sprint(names, ", in the same window: ", sameWindow), func(t *testing.T) {
+				everyCut(t, []string{"shop POST client 30ms " + names, "shop attempt internal 25ms", "bank charge server 20ms"}, func(s *site, chain []string) {
+					if s.send(20, chain...); sameWindow {
+						s.send(10, "shop POST client 30ms failed "+names)
+					}
+					s.deliverApart(model.Config{CrossRegion: true})
+					if clear(s.pending); !sameWindow {
+						s.send(10, "shop POST client 30ms failed "+names)
+					}
+					s.deliver("r1")
+					s.promQL(callsFailed+" > 0", "shop "+want+" 10")
+					s.promQL(`sum(increase(traces_service_graph_request_total{server="bank"}[3m]))`, "20")
+				})
+			})
+		}
+	}
+}
+
+func TestANameMeansTheServiceInItsCallersEnvironmentAndNamespace(t *testing.T) {
+	const prod, staging = " deployment.environment.name=prod", " deployment.environment.name=staging"
+	const failed = `sum by (server_deployment_environment_name, server_service_namespace) (increase(traces_service_graph_request_failed_total{server="bank"%s}[1m])) > 0`
+	for caller, want := range map[string]string{
+		staging: "staging eu 10", prod + " service.namespace=us": "prod us 10", prod + " service.namespace=eu": "prod eu 10", prod: "", "": "",
+	} {
+		t.Run(caller, func(t *testing.T) {
+			withSite(t, func(s *site) {
+				for _, place := range []string{staging + " service.namespace=eu", prod + " service.namespace=eu", prod + " service.namespace=us"} {
+					s.send(1, "bank tick internal 1ms"+place)
+				}
+				s.deliver("r1")
+				s.send(10, "shop pay client 30ms failed peer.service=bank"+caller)
+				if s.deliver("r1"); want != "" {
+					s.promQL(fmt.Sprintf(failed, ""), want)
+					return
+				}
+				s.promQL(fmt.Sprintf(failed, ""), "10")
+				if body := s.promQL(fmt.Sprintf(failed, `, server_service_namespace="eu"`)); !strings.Contains(body, "the filter cannot be applied") {
+					t.Errorf("a filter on the callee's namespace has no warning: %s", body)
+				}
+			})
+		})
+	}
+}
+
+func TestEmptyPollsAreNoMessagesForAVersionThatHasConsumerSpans(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.send(1, process+" service.version=2")
+		for range 2 {
+			s.send(10, receive+" service.version=2")
+			s.deliver("r1")
+		}
+		s.promQL(allCalls, "orders mail 1")
+	})
+}
+
+func TestABatchOfMessagesCountsByItsSends(t *testing.T) {
+	const topic = " messaging.destination.name=orders"
+	for _, key := range []string{" messaging.operation.type=", " messaging.operation="} {
+		for _, send := range []string{"client 40ms" + key + "send", "producer 40ms" + key + "publish", "producer 40ms"} {
+			withSite(t, func(s *site) {
+				create, send := "shop create producer 1ms"+topic+key+"create", "shop send "+send+topic
+				s.send(20, create)
+				s.send(3, send)
+				s.send(1, send+" failed")
+				s.send(2, create, send)
+				s.send(2, send, create)
+				s.send(5, "shop ack client 1ms"+topic+key+"ack")
+				s.deliver("r1")
+				s.promQL(allCalls, "shop orders 8")
+				s.promQL(callsFailed, "shop orders 1")
+			})
+		}
+	}
+}
+
+func TestTheTransportOfADatabaseOrTopicIsPartOfItsCall(t *testing.T) {
+	const post = "shop POST client 8ms http.request.method=POST server.address=cloud.example"
+	for lead, want := range map[string]string{
+		"shop GetItem client 9ms db.system.name=aws.dynamodb":             "shop aws.dynamodb 10",
+		"shop send producer 9ms messaging.destination.name=jobs":          "shop jobs 10",
+		"shop SELECT client 9ms db.namespace=orders server.address=proxy": "shop orders 10",
+	} {
+		everyCut(t, []string{lead, post, "shop dial client 1ms"}, func(s *site, chain []string) {
+			s.send(10, chain...)
+			s.deliverApart(model.Config{CrossRegion: true})
+			s.promQL(allCalls, want)
+		})
+	}
+}
