@@ -139,12 +139,11 @@ func TestValuesOfOneVersionCountOnlyItsNestedSpans(t *testing.T) {
 }
 
 // The cut requests are few among all, but they are all that failed, and all that a filter takes.
-func TestAFewCutRequestsMakeValuesInexactWhereTheyMatter(t *testing.T) {
+func TestAFewCutRequestsMakeValuesInexact(t *testing.T) {
 	const outer, inner = "shop proxy server 9ms http.response.status_code=", "shop GET server 2ms key=k0"
 	for name, c := range map[string]struct {
 		status, end string
-		exact       bool
-	}{"all requests": {"", "", true}, "a filter": {"504", "", false}, "failures": {"", " failed", false}} {
+	}{"all requests": {"", ""}, "a filter": {"504", ""}, "failures": {"", " failed"}} {
 		t.Run(name, func(t *testing.T) {
 			withSite(t, func(s *site) {
 				f := query.Filter{From: s.window, To: s.window.Add(4 * time.Minute), Service: "shop", Kind: query.Served}
@@ -156,10 +155,44 @@ func TestAFewCutRequestsMakeValuesInexactWhereTheyMatter(t *testing.T) {
 				s.send(10, outer+"504"+c.end, inner+c.end+" @late")
 				s.deliverFlat("kept", "r1")
 				counts, err := s.ValueCounts(s.t.Context(), f, "", "key")
-				if err != nil || slices.ContainsFunc(counts.Models, func(m query.ModelValues) bool { return !m.Exact }) == c.exact {
+				if err != nil || !slices.ContainsFunc(counts.Models, func(m query.ModelValues) bool { return !m.Exact }) {
 					s.t.Errorf("got %+v, %v", counts, err)
 				}
 			})
 		})
 	}
+}
+
+// A model holds a few spans of the windows before and after its own.
+func TestValuesOfARangeAreExactOrSayThatTheyAreNot(t *testing.T) {
+	withSite(t, func(s *site) {
+		began := s.window
+		s.send(1000, "shop GET server 2ms key=k0")
+		s.sendAt(time.Minute, 7, "shop GET server 2ms key=k1")
+		s.deliver("r1")
+		s.send(1000, "shop GET server 2ms key=k1")
+		s.deliver("r1")
+		s.send(1000, "shop GET server 2ms key=k2")
+		s.sendAt(-2*time.Minute, 30, "shop GET server 2ms key=k0")
+		s.deliver("r1")
+		for minutes, want := range map[[2]time.Duration]string{{0, 1}: "1030 0 0", {1, 2}: "0 1007 0", {2, 3}: "0 0 1000", {0, 2}: "1030 1007 0", {0, 3}: "1030 1007 1000"} {
+			for _, kind := range []string{"", query.Served} {
+				f := query.Filter{From: began.Add(minutes[0] * time.Minute), To: began.Add(minutes[1] * time.Minute), Service: "shop", Kind: kind}
+				counts, err := s.ValueCounts(s.t.Context(), f, "", "key")
+				if err != nil {
+					t.Fatal(err)
+				}
+				exact, n := true, map[string]uint64{}
+				for _, m := range counts.Models {
+					exact = exact && m.Exact
+					for value, count := range m.Values {
+						n[value] += count.Spans
+					}
+				}
+				if got := fmt.Sprint(n["k0"], n["k1"], n["k2"]); exact != (got == want) {
+					t.Errorf("minutes %d have %s, and want %s; exact is %t", minutes, got, want, exact)
+				}
+			}
+		}
+	})
 }

@@ -8,8 +8,11 @@
 
 **Cause.** The fix of [I18](I18-by-value-counts-nested.md) took the sums' nested spans from those without the key. It looked them up by window, where values are kept by model, and it took them whether they had the key or not.
 
-**Fix.** Each model's own sums say which share of an operation's spans is nested, by status. Those spans are taken out with their values (`query/requestvalues.go`). The answer is exact where only one choice is possible, and otherwise says that it is not. It says so too if over a twentieth of the requests are nested across models.
+**Fix.** Each model's own sums say which share of an operation's spans is nested, by status. Those spans are taken out with their values (`query/requestvalues.go`). The answer is exact where only one choice is possible, and otherwise says that it is not. It says so too if any request is [nested across models](I28-by-value-forgives-cut-requests.md).
+
+**A second allowance.** A model also holds spans of the windows before and after its own, and its values were not kept by window. It counted whole if most of its spans were in the range, with no notice, and was left out with none if under a twentieth were.
+So a minute with 1,030 spans of a value passed for exact with 1,000. Now a model that the range divides makes the answer inexact.
 
 **Cost.** One more small read for each model.
 
-**Tests.** `TestValuesCountEachRequestOnceOrSayThatTheyCannot` in `internal/center`, which failed before.
+**Tests.** `TestValuesCountEachRequestOnceOrSayThatTheyCannot` and `TestValuesOfARangeAreExactOrSayThatTheyAreNot` in `internal/center`, which failed before.

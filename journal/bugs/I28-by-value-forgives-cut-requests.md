@@ -8,8 +8,11 @@
 
 **Cause.** A model does not know that a span is nested in one of another model. Up to a 20th of the service's requests were forgiven that, whatever the filter took, and whether or not they failed.
 
-**Fix.** The 20th is of the requests that were counted, and of those that failed (`doubtCutRequests` in `query/requestvalues.go`). The joins give the number of such spans but not their values, so the page can only say so.
+**The first fix** took the 20th of the requests that were counted, and of those that failed. Counts could then still be off by 5% with no notice: 1,010 requests, of which a seal had cut 10, passed for exact as 1,020.
 
-**Cost.** A narrow filter on a service with nested server spans gets the notice more often, even if its own counts are right. Counts that are off by under a 20th still get none.
+**Fix.** The allowance is gone. A region's counts are exact only if the joins found no nested span beyond those that its models know of (`doubtCutRequests` in `query/requestvalues.go`).
+The joins give the number of such spans but not their values, so the page can only say so.
 
-**Tests.** `TestAFewCutRequestsMakeValuesInexactWhereTheyMatter` in `internal/center`, which failed before.
+**Cost.** A busy service with nested server spans gets the notice whenever a seal cuts one of its requests, even under a filter that leaves that request out. Other services are not touched.
+
+**Tests.** `TestAFewCutRequestsMakeValuesInexact` in `internal/center`. Its case without a filter used to demand that the counts pass for exact.

@@ -22,7 +22,7 @@ type nestedShare struct{ all, nested [2]uint64 }
 
 // nesting returns the shares of the operations' spans in a model that f takes. Whatever f takes, it also returns
 // the operations with nested spans, and how many of those its service has in the answer's windows.
-func (e *Engine) nesting(ctx context.Context, m Model, f Filter) (shares map[opKey]nestedShare, ops map[opKey]bool, inRange ValueCount, err error) {
+func (e *Engine) nesting(ctx context.Context, m Model, f Filter) (shares map[opKey]nestedShare, ops map[opKey]bool, inRange uint64, err error) {
 	shares, ops = map[opKey]nestedShare{}, map[opKey]bool{}
 	s := &scanner{Engine: e, region: m.Region, table: sums.Operations, service: f.Service}
 	if len(f.Dimensions) > 0 {
@@ -33,7 +33,7 @@ func (e *Engine) nesting(ctx context.Context, m Model, f Filter) (shares map[opK
 			op, n := opKey{string(r.Name), r.Kind}, r.Value(false).Count
 			nested := r.Marks&sums.Nested != 0
 			if ops[op] = ops[op] || nested; nested && m.Keep(r.Window) {
-				inRange = inRange.plus(ValueCount{Spans: n, Errors: n * uint64(failed(r.Status))}, 1)
+				inRange += n
 			}
 			for key, want := range f.Dimensions {
 				if r.Key().Dimensions.Value(key) != want {
@@ -131,28 +131,22 @@ func (n ValueCount) plus(other ValueCount, times float64) ValueCount {
 	return n
 }
 
-// doubtCutRequests marks a region's counts if spans that are nested in those of other models, as only the joins show,
-// are many beside the requests counted, or beside those that failed. Any of them may belong to a request that the filter takes.
-func (e *Engine) doubtCutRequests(ctx context.Context, f Filter, known map[string]ValueCount, models []ModelValues) error {
-	q := SumsQuery{Filter: Filter{From: f.From, To: f.To, Regions: f.Regions, Service: f.Service}, Table: sums.Totals, By: ByRegion | ByKind | ByNested, CountsOnly: true}
+// doubtCutRequests marks a region's counts if it has more nested spans than its models know of. The others are nested in
+// spans of other models, as only the joins show. Any of them may belong to a request that the filter takes.
+func (e *Engine) doubtCutRequests(ctx context.Context, f Filter, known map[string]uint64, models []ModelValues) error {
+	q := SumsQuery{Filter: Filter{From: f.From, To: f.To, Regions: f.Regions, Service: f.Service}, By: ByRegion | ByNested, CountsOnly: true}
 	joined, err := e.Sums(ctx, q)
 	if err != nil {
 		return err
 	}
-	nested, counted := map[string]ValueCount{}, map[string]ValueCount{}
+	nested := map[string]uint64{}
 	for _, s := range joined.Series {
-		for _, p := range s.Points {
-			if s.Nested {
-				nested[s.Region] = nested[s.Region].plus(ValueCount{Spans: p.Count, Errors: p.Errors}, 1)
-			}
+		if s.Nested {
+			nested[s.Region] += s.Points[0].Count
 		}
 	}
-	for _, m := range models {
-		counted[m.Region] = counted[m.Region].plus(sumOf(m.Values), 1).plus(m.Absent, 1)
-	}
 	for i, m := range models {
-		cut, all := nested[m.Region].plus(known[m.Region], -1), counted[m.Region]
-		models[i].Exact = m.Exact && cut.Spans <= all.Spans/minorShare && (all.Errors == 0 || cut.Errors <= all.Errors/minorShare)
+		models[i].Exact = m.Exact && nested[m.Region] == known[m.Region]
 	}
 	return nil
 }

@@ -37,11 +37,8 @@ type ValueCount struct {
 	Opaque                   bool // it stands for values that were not kept
 }
 
-// minorShare is the part of a model, as one in so many, that may be left out of counts that pass for exact.
-const minorShare = 20
-
 // ValueCounts counts the spans of f's service, and of an operation unless that is empty, by their
-// values of a key. A model counts if most of the service's spans in it are in the range.
+// values of a key. A model counts if most of the service's spans in it are in the range, and is exact only if all are.
 func (e *Engine) ValueCounts(ctx context.Context, f Filter, operation, key string) (*ValueCounts, error) {
 	return e.valueCounts(ctx, f, operation, key, false)
 }
@@ -56,12 +53,13 @@ func (e *Engine) valueCounts(ctx context.Context, f Filter, operation, key strin
 		return nil, fmt.Errorf("%w: name a service", ErrInvalid)
 	}
 	var keys map[string]bool
-	var known map[string]ValueCount // by region: the nested spans that the models know of
+	var known map[string]uint64 // by region: the nested spans that the models know of
 	served := f.Kind == Served && key != ""
-	begin := func() *ValueCounts { keys, known = map[string]bool{}, map[string]ValueCount{}; return &ValueCounts{} }
+	begin := func() *ValueCounts { keys, known = map[string]bool{}, map[string]uint64{}; return &ValueCounts{} }
 	all, coverage, err := Models(ctx, e, f, begin, func(all *ValueCounts, m Model) error {
-		if in, out, err := e.share(ctx, m, f.Service); err != nil || in < out {
-			if in > out/minorShare { // more than the few that run on into the next window
+		in, out, err := e.share(ctx, m, f.Service)
+		if err != nil || in < out {
+			if in > 0 {
 				all.Models = append(all.Models, ModelValues{Region: m.Region, Start: m.Start})
 			}
 			return err
@@ -70,7 +68,7 @@ func (e *Engine) valueCounts(ctx context.Context, f Filter, operation, key strin
 		if err != nil {
 			return err
 		}
-		found := ModelValues{m.Region, m.Start, map[string]ValueCount{}, ValueCount{}, true}
+		found := ModelValues{m.Region, m.Start, map[string]ValueCount{}, ValueCount{}, out == 0}
 		reader, byOperation := newKeyReader(r, rows, key, dimension), map[opKey]*ModelValues{}
 		for i, row := range rows {
 			takes, judged := f.takesRow(row)
@@ -96,7 +94,7 @@ func (e *Engine) valueCounts(ctx context.Context, f Filter, operation, key strin
 			if err != nil {
 				return err
 			}
-			known[m.Region] = known[m.Region].plus(inRange, 1)
+			known[m.Region] += inRange
 			inner := innerValues{keyReader: reader, takes: func(row *span.Row) bool {
 				takes, _ := f.takesRow(row)
 				return takes && cmp.Or(operation, row.Op.Name) == row.Op.Name
