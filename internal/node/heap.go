@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"log/slog"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
@@ -19,12 +20,38 @@ func tuneHeap(ctx context.Context, bytes int64) {
 	// resident when Go has given back part of it, and the limit does not count that.
 	useHugePages(min(bytes/8*5, 4<<30))
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(bytes / 8 * 7) // the rest is for what Go does not count
+		limit := bytes / 8 * 7 // the rest is for what Go does not count
+		debug.SetMemoryLimit(limit)
+		go restrainCollector(ctx, limit)
 	}
 	if os.Getenv("GOGC") == "" {
 		go holdHeapSteady(ctx)
 	}
 }
+
+// restrainCollector keeps the collector from starving the work that would free memory, until ctx ends.
+//
+// When nearly all of the limit is live, Go collects without a pause and gains nothing. It means to stop at half of the CPU, but it counts
+// that in processors, of which a node has more than cores, and its workers outrank a commit's. So this does what Go's own bound is for.
+func restrainCollector(ctx context.Context, limit int64) {
+	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	for set := limit; clock.Sleep(ctx, time.Second); {
+		metrics.Read(sample)
+		value := func(i int) int64 { return int64(sample[i].Value.Uint64()) }
+		want := limitFor(limit, value(0)+value(1)-value(2)-value(3)-value(4))
+		if want > limit && set == limit {
+			slog.Warn("Nearly all of this node's memory is in use, so it may pass memory_bytes until some is freed", "live_bytes", value(0))
+		}
+		if want != set {
+			set = want
+			debug.SetMemoryLimit(set)
+		}
+	}
+}
+
+// limitFor returns a limit that leaves some room for garbage above what no collection can free.
+func limitFor(limit, kept int64) int64 { return max(limit, kept+limit/10) }
 
 // holdHeapSteady gives the heap as much room as the most that was live in recent collections, not in
 // the last one, from 256 MiB up to 1 GiB. What is live swings with each window, and Go would give
