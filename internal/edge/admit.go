@@ -164,7 +164,7 @@ func (e *Edge) probe(ctx context.Context) {
 	}
 }
 
-func (e *Edge) diskUsed() int64 { return e.segments.Bytes() + e.env.Store.Bytes() }
+func (e *Edge) diskUsed() int64 { return e.segments.Bytes() + e.env.Store.Bytes() + e.scratch.OnDisk() }
 
 // diskShort reports whether a third of the node's budget is used, beyond its share of the old fingerprints, of the digests and of the keys' own room.
 func (e *Edge) diskShort() bool {

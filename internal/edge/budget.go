@@ -29,7 +29,10 @@ type budget struct {
 	// Most memory is divided as it is needed, by env.Memory. These parts have fixed bounds.
 	tables int64 // sizes the shards' tables, together; see model.Config
 	frames int64 // new ones, which shards then need not read from the disk
-	lanes  int
+	// waiting is for chunks and slots' bodies until their commit. More of them go to the disk.
+	waiting   int64
+	keysInUse int64 // the shipper's, for answering the center
+	lanes     int
 
 	link model.Budget
 }
@@ -45,7 +48,7 @@ func newBudget(cfg config.Node) budget {
 		recall:  min(disk/100*recallShare, cmp.Or(int64(cfg.RecallBytes), disk)),
 		data:    disk / 100 * (100 - recallShare - reserveShare),
 		reserve: min(disk/100*reserveShare, 2<<30),
-		tables:  memory / 16 * 3, frames: memory / 32, lanes: lanes,
+		tables:  memory / 16 * 3, frames: memory / 32, waiting: memory / 16, keysInUse: memory / 16, lanes: lanes,
 		link: model.LinkBudget(int64(cfg.LinkRate), cfg.Window),
 	}
 }

@@ -5,11 +5,13 @@ package edge
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"tracefold/internal/base/background"
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/leader"
 	"tracefold/internal/edge/merge"
@@ -34,6 +36,7 @@ type Edge struct {
 
 	encoder  *record.Encoder // it appends under the segment writer's lock
 	segments *segment.Node
+	scratch  *scratch.Space
 	view     *cut.View
 	shards   *shard.Node
 	merge    *merge.Node
@@ -73,17 +76,19 @@ func New(env node.Env) *Edge {
 		OneIn: cfg.SampleOneIn, Window: cfg.Window, BitsPerSecond: int64(cfg.LinkRate),
 		Spooled: func() bool { _, windows := e.spool.Usage(); return windows > 0 },
 	}, env.FS, env.Cluster, env.Peer)
+	// It takes no room that a commit may need, as only a commit frees it.
+	e.scratch = scratch.New(env.FS, e.budget.waiting, e.admission.room.Load)
 	models := model.Config{Window: cfg.Window, MaxError: cfg.MaxError, MemoryBytes: e.budget.tables, CrossRegion: true, Withhold: true}
 	e.shards = shard.New(shard.Config{
-		Schedule: e.schedule, Model: models, Memory: env.Memory, MostLanes: e.budget.lanes, OnNotable: e.real.OnNotable,
+		Schedule: e.schedule, Model: models, Memory: env.Memory, Scratch: e.scratch, MostLanes: e.budget.lanes, OnNotable: e.real.OnNotable,
 		Rate: int64(cfg.ShardRate), Detour: e.paths.Detour, DiskRoom: e.admission.spare.Load,
 	}, env.Cluster, env.Peer, env.Store, e.segments, e.view)
 	e.merge = merge.New(models, env.Peer, env.Memory)
-	e.merge.Own, e.merge.Stored = e.shards.Chunk, e.shards.StoredChunk
+	e.merge.Own, e.merge.Stored, e.merge.Scratch = e.shards.Chunk, e.shards.StoredChunk, e.scratch
 	e.spool = spool.New(env.Cluster, env.Store, cfg.Region, cfg.Window)
 	e.shipper = link.NewShipper(e.spool, env.Cluster, env.Network, env.Peer.Credentials(), link.Config{
 		Centers: cfg.Centers, BitsPerSecond: int64(cfg.LinkRate), SpoolLimit: e.spoolLimit, Detail: e.detail, Answer: true, ReserveRoom: e.reserveRoom,
-		DropKeys: cfg.DropKeys,
+		DropKeys: cfg.DropKeys, CacheBytes: int(e.budget.keysInUse),
 		Withdraw: func(ctx context.Context, start time.Time) error { return leader.Withdraw(ctx, e.region(), start) },
 		Lane:     func(ctx context.Context, lane *link.Lane) { e.real.Ship(ctx, lane) },
 	})
@@ -101,6 +106,9 @@ func New(env node.Env) *Edge {
 // Run works until ctx ends, or until something fails that trying again cannot mend.
 func (e *Edge) Run(ctx context.Context) error {
 	defer e.merge.Close()
+	if err := e.scratch.Clear(); err != nil {
+		slog.Warn("Cannot delete the scratch files of an earlier run", "error", err)
+	}
 	g, ctx := errgroup.WithContext(ctx)
 	run := func(fn func(context.Context)) { g.Go(func() error { fn(ctx); return nil }) }
 	g.Go(func() error { return e.view.Follow(ctx, e.env.Cluster) })

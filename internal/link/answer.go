@@ -19,20 +19,21 @@ import (
 	"tracefold/internal/node/store"
 )
 
-// What an answerer keeps in memory. An ask is needed again for each new reserve in its reach, and a reserve for each new ask.
-const askCacheBytes, reserveCacheBytes = 96 << 20, 96 << 20
+// usualCacheBytes is what an answerer keeps in memory, unless it is told. An ask is needed again for each new reserve in its reach, and a reserve for each new ask.
+const usualCacheBytes = 192 << 20
 
 // answerer answers the center's asks from the region's reserves, during one term.
 type answerer struct {
 	spool    *spool.Spool
 	asks     *lru.Cache[askName, []byte]
 	reserves *lru.Cache[string, *model.Reserve] // by file
+	largest  int                                // a reserve that is kept
 	term     context.Context
 	needed   atomic.Pointer[time.Time] // of the last Round, if any
 }
 
-func newAnswerer(term context.Context, sp *spool.Spool) *answerer {
-	return &answerer{spool: sp, asks: lru.New[askName, []byte](askCacheBytes), reserves: lru.New[string, *model.Reserve](reserveCacheBytes), term: term}
+func newAnswerer(term context.Context, sp *spool.Spool, cacheBytes int) *answerer {
+	return &answerer{spool: sp, asks: lru.New[askName, []byte](cacheBytes / 2), reserves: lru.New[string, *model.Reserve](cacheBytes / 2), largest: cacheBytes / 2, term: term}
 }
 
 // run does one round after another, until the lane's session ends.
@@ -106,7 +107,7 @@ func (a *answerer) reply(lane *Lane, r *Round, kept []spool.Reserve) error {
 func (a *answerer) search(stored spool.Reserve, asks [][]byte, answer *Answer) (err error) {
 	reserve, ok := a.reserves.Get(stored.File)
 	if !ok {
-		if reserve, err = a.spool.OpenReserve(a.term, stored); err == nil {
+		if reserve, err = a.spool.OpenReserve(a.term, stored); err == nil && reserve.Bytes() <= a.largest {
 			a.reserves.Add(stored.File, reserve, reserve.Bytes())
 		}
 	}

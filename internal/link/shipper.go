@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -59,6 +60,8 @@ type Config struct {
 
 	// Answer has the shipper answer the center's asks from the spool's reserves.
 	Answer bool
+	// CacheBytes is the memory for the asks and reserves that answers need again.
+	CacheBytes int
 	// ReserveRoom, if set, is the bytes that those may take before the oldest are passed to the center.
 	ReserveRoom func() int64
 
@@ -166,7 +169,7 @@ type term struct {
 }
 
 func (s *Shipper) newTerm(ctx context.Context) *term {
-	t := &term{Shipper: s, answerer: newAnswerer(ctx, s.spool)}
+	t := &term{Shipper: s, answerer: newAnswerer(ctx, s.spool, cmp.Or(s.cfg.CacheBytes, usualCacheBytes))}
 	t.patience.Store(int64(minPatience))
 	t.lastAnswer.Store(new(time.Now()))
 	t.moved()

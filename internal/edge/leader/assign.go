@@ -98,9 +98,12 @@ func reissue(st *cut.State, chosen func(cut.Tenure) bool) bool {
 	return st.Issued > issued
 }
 
-// replaceFailed reissues the tenures whose workers have failed, with more services plain.
+// replaceFailed reissues the tenures whose workers have failed, with more services plain if their data was to blame.
 // It reports whether there were any.
 func replaceFailed(st *cut.State, failed []shard.Failure) bool {
+	ofDisks := reissue(st, func(t cut.Tenure) bool {
+		return slices.ContainsFunc(failed, func(f shard.Failure) bool { return f.Tenure == t.ID && f.Disk })
+	})
 	p := *cmp.Or(st.Plain, new(cut.Plain))
 	// Each round costs a replay. So a failure that names no service, or follows too many, makes all plain.
 	const mostRounds = 3
@@ -120,7 +123,7 @@ func replaceFailed(st *cut.State, failed []shard.Failure) bool {
 	if p.Round++; replaced {
 		st.Plain = &p
 	}
-	return replaced
+	return replaced || ofDisks
 }
 
 // balance gives each lane of workers one tenure, of sizes that differ by one at

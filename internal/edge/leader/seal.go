@@ -96,6 +96,7 @@ func (l *leader) commitWindow(ctx context.Context, snap *cut.Snapshot, merges *m
 	}()
 	began := time.Now()
 	var steps progress
+	defer merges.Release()
 	file, reserve, results, err := l.gather(attempt, snap, merges, &steps)
 	if err != nil {
 		return errors.Join(context.Cause(attempt), err)
@@ -106,7 +107,7 @@ func (l *leader) commitWindow(ctx context.Context, snap *cut.Snapshot, merges *m
 	defer l.finishing.Store(false)
 
 	// The commit waits for the checks. Staging does not.
-	w := spool.Window{Model: file, Reserve: reserve, Origin: origin(results)}
+	w := spool.Window{Model: file, Reserve: reserve.Head, MoreReserve: reserve.Rest, Origin: origin(results)}
 	for _, r := range results {
 		w.Taken.Add(r.Taken)
 	}
@@ -206,7 +207,7 @@ func (l *leader) owners() (list []merge.Owner) {
 type progress struct{ sealed, stored, merged time.Duration }
 
 // gather returns the next window's model, its reserve, and the result of each tenure.
-func (l *leader) gather(ctx context.Context, snap *cut.Snapshot, merges *merge.Merges, steps *progress) (file, reserve []byte, results []shard.Result, err error) {
+func (l *leader) gather(ctx context.Context, snap *cut.Snapshot, merges *merge.Merges, steps *progress) (file []byte, reserve model.ReserveFile, results []shard.Result, err error) {
 	st, began := snap.State, time.Now()
 	note := func(step *time.Duration) { *step = time.Since(began).Round(time.Millisecond) }
 	manifest := shard.Manifest{Window: st.Next}
@@ -217,11 +218,11 @@ func (l *leader) gather(ctx context.Context, snap *cut.Snapshot, merges *merge.M
 		return ref.AwaitShare(ctx, p)
 	})
 	if err != nil {
-		return nil, nil, nil, err
+		return nil, reserve, nil, err
 	}
 	note(&steps.sealed)
 	if err = l.beginMerge(ctx, st.Next, merges); err != nil {
-		return nil, nil, nil, err
+		return nil, reserve, nil, err
 	}
 	g, both := errgroup.WithContext(ctx)
 	g.Go(func() (err error) {

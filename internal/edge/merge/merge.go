@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"tracefold/internal/base/background"
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/edge/shard"
 	"tracefold/internal/model"
 	"tracefold/internal/node/peer"
@@ -47,7 +48,8 @@ type Merges struct {
 
 	window    int64
 	patience  time.Duration
-	inherited int // see Inherit
+	inherited int           // see Inherit
+	bodies    *scratch.File // of the last model's slots
 
 	mu      sync.Mutex
 	placed  map[int]string // by slot: the last owner to be asked
@@ -59,42 +61,55 @@ func (n *Node) Merges(owners func() []Owner) *Merges {
 	return &Merges{node: n, owners: owners, placed: map[int]string{}}
 }
 
-// Model returns the file of the chunks that a manifest names, and that of its model.Reserve.
-func (m *Merges) Model(ctx context.Context, manifest shard.Manifest, budget model.Budget) (file, reserve []byte, _ error) {
+// Model returns the file of the chunks that a manifest names, and that of its model.Reserve, which can be read until the next call or Release.
+func (m *Merges) Model(ctx context.Context, manifest shard.Manifest, budget model.Budget) (file []byte, none model.ReserveFile, _ error) {
+	m.Release()
+	m.bodies = m.node.Scratch.NewFile()
 	m.turnTo(manifest.Window)
 	cfg := m.node.cfg
 	cfg.Coarser = coarser(m.inherited)
 	budget.Paths = cfg.MaxPaths()
 	a := &attempt{Merges: m, load: manifest.Load(), failed: map[string]bool{}}
-	offers, bodies := make([][]byte, len(a.load)), make([][]byte, len(a.load))
+	offers, bodies := make([][]byte, len(a.load)), make([]scratch.Piece, len(a.load))
 
 	err := a.spread(ctx, true, func(ctx context.Context, addr string, slot int) (err error) {
 		offers[slot], err = peer.CallBytes(ctx, m.node.peer, addr, offerPath, jobOf(manifest, slot, m.coarser(slot)))
 		return err
 	})
 	if err != nil {
-		return nil, nil, err
+		return nil, none, err
 	}
 	plan, err := m.node.compute(ctx, func() ([]byte, error) { return model.Plan(offers, budget) })
 	if err != nil {
-		return nil, nil, err
+		return nil, none, err
 	}
-	err = a.spread(ctx, false, func(ctx context.Context, addr string, slot int) (err error) {
-		bodies[slot], err = peer.CallData(ctx, m.node.peer, addr, encodePath, jobOf(manifest, slot, m.coarser(slot)), plan)
+	err = a.spread(ctx, false, func(ctx context.Context, addr string, slot int) error {
+		body, err := peer.CallData(ctx, m.node.peer, addr, encodePath, jobOf(manifest, slot, m.coarser(slot)), plan)
+		if err == nil {
+			bodies[slot] = m.bodies.Put(body)
+		}
 		return err
 	})
 	if err != nil {
-		return nil, nil, err
+		return nil, none, err
 	}
-	made := new([]byte) // which a call that outlives ctx may still write
+	made := new(model.ReserveFile) // which a call that outlives ctx may still write
 	file, err = m.node.compute(ctx, func() (file []byte, err error) {
-		file, *made, err = model.Assemble(m.node.cfg, bodies)
+		file, *made, err = model.AssemblePieces(m.node.cfg, bodies)
 		return file, err
 	})
 	if err != nil {
-		return nil, nil, err
+		return nil, none, err
 	}
 	return file, *made, nil
+}
+
+// Release gives up the last model's reserve.
+func (m *Merges) Release() {
+	if m.bodies != nil {
+		m.bodies.Close()
+		m.bodies = nil
+	}
 }
 
 // Check returns ErrBadWindow unless a file holds what the shards took.
@@ -103,12 +118,14 @@ func (m *Merges) Check(ctx context.Context, file []byte, taken model.Totals, dep
 	return err
 }
 
-// compute runs model code in its turn. That reads no clock, disk or network, so a failure is the window's.
+// compute runs model code in its turn. That reads no clock or network, and no disk but for scratch data, so any other failure is the window's.
 func (n *Node) compute(ctx context.Context, fn func() ([]byte, error)) ([]byte, error) {
 	var out []byte
 	var failure error
 	err := background.With(ctx, background.Merging, func() { failure = model.Guard(func() (err error) { out, err = fn(); return err }) })
-	if failure != nil {
+	if errors.Is(failure, scratch.ErrLost) {
+		return nil, failure
+	} else if failure != nil {
 		return nil, fmt.Errorf("%w: %s", ErrBadWindow, failure.Error())
 	}
 	return out, err

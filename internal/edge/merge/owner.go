@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tracefold/internal/base/memory"
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/shard"
 	"tracefold/internal/model"
@@ -59,6 +60,8 @@ type Node struct {
 	Own func(context.Context, shard.ChunkID) ([]byte, error)
 	// Stored returns a chunk from a checkpoint.
 	Stored func(context.Context, shard.ChunkID) ([]byte, error)
+	// Scratch, if set, holds the slots' bodies while this node leads.
+	Scratch *scratch.Space
 
 	cfg  model.Config
 	peer *peer.Node

@@ -117,7 +117,7 @@ func BenchmarkWindow(b *testing.B) {
 			made := f.chunks
 			f.seal(func([][]*chunk, []int) {})
 			for _, c := range slices.Concat(made...) {
-				bytes += float64(len(c.data))
+				bytes += float64(c.data.Len())
 			}
 			lap("seal")
 			a.index.Seal(a.window).Encode("")

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/edge/cut"
 	"tracefold/internal/model"
 	"tracefold/internal/model/stacks"
@@ -18,8 +19,9 @@ type fit struct {
 	window  int64
 	fitter  *model.Fitter
 	result  Result
-	chunks  [][]*chunk // by slot
-	load    []int      // by slot: the bytes of the last window's chunks
+	chunks  [][]*chunk    // by slot
+	scratch *scratch.File // has their data
+	load    []int         // by slot: the bytes of the last window's chunks
 }
 
 func newFit(cfg Config, st *cut.State, slots int, breathe func()) *fit {
@@ -33,6 +35,7 @@ func newFit(cfg Config, st *cut.State, slots int, breathe func()) *fit {
 
 func (f *fit) begin(window int64, fitter *model.Fitter) {
 	f.window, f.fitter, f.result, f.chunks = window, fitter, Result{}, make([][]*chunk, fitter.Slots())
+	f.scratch = f.cfg.Scratch.NewFile()
 	if p := f.plain; p != nil && window <= p.Window {
 		fitter.Plain = func(service uint64) bool { return len(p.Services) == 0 || slices.Contains(p.Services, service) }
 	}
@@ -45,7 +48,7 @@ func (f *fit) drain(now int64) {
 	s := f.cfg.Schedule
 	f.fitter.SetTime(now)
 	left := float64(s.End(f.window)+int64(s.Grace)-now) / float64(s.Window)
-	f.fitter.Drain(int(min(max(3*left*most, least), most)), func(slot int, data []byte) { f.add(slot).set(data) })
+	f.fitter.Drain(int(min(max(3*left*most, least), most)), func(slot int, data []byte) { f.add(slot).set(f.scratch.Put(data)) })
 }
 
 // prepare spreads the work on the window's profiles over most of the grace period. Nearly all have come by then.
@@ -71,10 +74,10 @@ func (f *fit) seal(publish func(chunks [][]*chunk, load []int)) {
 	publish(f.chunks, f.load)
 	next, load := f.fitter.Next(), make([]int, len(f.load))
 	f.fitter.SealEach(model.LargestFirst(f.load), func(slot int, data []byte) {
-		last[slot].set(data)
+		last[slot].set(f.scratch.Put(data))
 		f.breathe()
 		for _, c := range f.chunks[slot] {
-			load[slot] += len(c.data)
+			load[slot] += c.data.Len()
 		}
 	})
 	f.load = load

@@ -44,10 +44,19 @@ func (w *worker) fitMemory() (full, crowded bool) {
 
 	prints, sealed := a.index.Bytes()
 	for _, s := range w.sealed { // which only this goroutine changes
-		sealed += s.bytes
+		sealed += max(s.bytes-s.scratch.OnDisk(), 0)
 	}
 	open, allowed := fitter.Bytes()+prints, w.accounts.windows.Allowed()
-	w.accounts.windows.Set(open + sealed)
+	held := max(open-w.fit.scratch.OnDisk(), 0) + sealed // chunks on the disk still count against the window's room, which also bounds its merge
+	w.accounts.windows.Set(held)
 	fitter.Allow(allowed/100*loggedPercent - open)
-	return open > allowed/2*3 || fitter.Full() || a.aside.bytes > min(a.budget/2, store.MaxSize/4), open+sealed > allowed && w.accounts.windows.Short()
+	return open > allowed/2*3 || fitter.Full() || a.aside.bytes > min(a.budget/2, store.MaxSize/4), held > allowed && w.accounts.windows.Short()
+}
+
+// closeScratch gives up the chunks of a worker that has ended.
+func (w *worker) closeScratch() {
+	w.fit.scratch.Close()
+	for _, s := range w.sealed {
+		s.scratch.Close()
+	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/memory"
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/model"
@@ -38,6 +39,7 @@ type Config struct {
 	Schedule  cut.Schedule
 	Model     model.Config
 	Memory    *memory.Budget // may be nil
+	Scratch   *scratch.Space // for chunks; it may be nil
 	MostLanes int            // workers that the node has cores and memory for
 	// DiskRoom returns the bytes that the node's disk can still take, even if intake pushes back.
 	DiskRoom func() int64
@@ -140,10 +142,11 @@ func (n *Node) note(t cut.Tenure, c *cut.Cut, worked time.Duration) {
 	}
 }
 
-// Failure is a tenure whose worker has ended, as the model's code failed on its data.
+// Failure is a tenure whose worker has ended, as the model's code failed on its data, or its disk lost a chunk.
 type Failure struct {
 	Tenure uint64    `json:"tenure"`
-	Plain  cut.Plain `json:"plain"` // what may get its successor through
+	Plain  cut.Plain `json:"plain"`          // what may get its successor through
+	Disk   bool      `json:"disk,omitempty"` // the data is not to blame, so nothing need be plain
 }
 
 // Progress is how a node's workers are doing.

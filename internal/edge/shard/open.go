@@ -39,13 +39,6 @@ func (n *Node) opened(tenure uint64) (*worker, openChunks, <-chan struct{}) {
 	return w, w.open, w.changed
 }
 
-func (n *Node) openChunk(id ChunkID) *chunk {
-	if _, open, _ := n.opened(id.Tenure); open.window == id.Window {
-		return id.among(open.bySlot)
-	}
-	return nil
-}
-
 // Counts is a number of chunks for each of some slots.
 type Counts map[int]int
 

@@ -3,8 +3,10 @@ package shard
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"sync"
 
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
 	"tracefold/internal/model"
@@ -22,8 +24,9 @@ const (
 type sealed struct {
 	bytes        int64 // about what its chunks hold
 	window       int64
-	chunks       [][]*chunk // by slot
-	load         []int      // see Share
+	chunks       [][]*chunk    // by slot
+	scratch      *scratch.File // has their data
+	load         []int         // see Share
 	fingerprints *dedup.Sealed
 	aside        []byte // the file of what was set aside, if anything was
 	result       Result // without its files
@@ -34,10 +37,10 @@ type sealed struct {
 // chunk is some of a slot's data. It never changes once it is made.
 type chunk struct {
 	made chan struct{} // closed once data is set
-	data []byte
+	data scratch.Piece
 }
 
-func (c *chunk) set(data []byte) {
+func (c *chunk) set(data scratch.Piece) {
 	c.data = data
 	close(c.made)
 }
@@ -154,8 +157,8 @@ func ServeChunks(n *peer.Node, get func(context.Context, ChunkID) ([]byte, error
 
 // Chunk returns a chunk of one of the node's tenures, once it exists. It must not be changed.
 func (n *Node) Chunk(ctx context.Context, id ChunkID) ([]byte, error) {
-	if c := n.openChunk(id); c != nil {
-		return c.data, nil
+	if w, open, _ := n.opened(id.Tenure); open.window == id.Window && id.among(open.bySlot) != nil {
+		return w.readChunk(id.among(open.bySlot))
 	}
 	w, s, err := n.sealed(ctx, id.Tenure, id.Window)
 	if err != nil {
@@ -171,12 +174,24 @@ func (n *Node) Chunk(ctx context.Context, id ChunkID) ([]byte, error) {
 func (w *worker) awaitChunk(ctx context.Context, c *chunk) ([]byte, error) {
 	select {
 	case <-c.made:
-		return c.data, nil
+		return w.readChunk(c)
 	case <-w.ended:
 		return nil, errNotOwner
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+// readChunk has the tenure replaced if the disk has lost a chunk, since only a replay can make that again.
+func (w *worker) readChunk(c *chunk) ([]byte, error) {
+	data, err := c.data.Bytes()
+	if errors.Is(err, scratch.ErrDamaged) {
+		slog.Error("A shard's chunk cannot be read, so the shard will be replaced", "tenure", w.tenure.ID, "error", err)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.failure = &Failure{Tenure: w.tenure.ID, Disk: true}
+	}
+	return data, err
 }
 
 func (n *Node) serveShare(ctx context.Context, ref Ref) (Share, error) {

@@ -110,6 +110,7 @@ func newWorker(ctx context.Context, n *Node, t cut.Tenure, snap *cut.Snapshot) *
 func (w *worker) run(ctx context.Context, s state) {
 	defer close(w.ended)
 	defer w.accounts.close()
+	defer w.closeScratch()
 	defer w.working.rest()
 	defer w.turn.Give()
 	err := model.Guard(func() error {
@@ -212,7 +213,9 @@ func (w *worker) do(ctx context.Context, act action, snap *cut.Snapshot) {
 // loadFiles also lets go of the windows that are committed.
 func (w *worker) loadFiles(snap *cut.Snapshot) {
 	w.mu.Lock()
-	w.sealed = slices.DeleteFunc(w.sealed, func(s *sealed) bool { return s.window < snap.State.Next })
+	for ; len(w.sealed) > 0 && w.sealed[0].window < snap.State.Next; w.sealed = slices.Delete(w.sealed, 0, 1) {
+		w.sealed[0].scratch.Close()
+	}
 	w.mu.Unlock()
 	w.unheard = false
 	maps.DeleteFunc(w.resumed, func(name string, _ bool) bool {
@@ -313,7 +316,7 @@ func (w *worker) seal() {
 	} else if file, arrivals := a.aside.take(); file != nil {
 		s.aside, s.result.Aside = file, &cut.Aside{Partitions: w.tenure.Partitions, Arrivals: arrivals, Awaits: s.fingerprints.Awaits}
 	}
-	s.bytes = w.fit.fitter.Bytes()
+	s.bytes, s.scratch = w.fit.fitter.Bytes(), w.fit.scratch
 	w.fit.seal(func(chunks [][]*chunk, load []int) {
 		s.chunks, s.load = chunks, load
 		w.mu.Lock()

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/model"
 )
 
@@ -50,10 +51,11 @@ type Origin struct {
 type Window struct {
 	Start time.Time
 	Model []byte // a whole model file, also for an idle window
-	// Reserve is the file of its model.Reserve, if any.
-	Reserve []byte
-	Taken   model.Totals // by the shards
-	Dropped []string     // see Item
+	// Reserve is the file of its model.Reserve, if any. MoreReserve continues that, and need not be in memory.
+	Reserve     []byte
+	MoreReserve scratch.Content
+	Taken       model.Totals // by the shards
+	Dropped     []string     // see Item
 	Marks
 	Origin
 	// MaySkip allows a gap before the window. The center takes it for an outage, since the chain is whole.

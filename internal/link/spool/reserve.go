@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"time"
 
+	"tracefold/internal/base/scratch"
 	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
@@ -40,12 +41,13 @@ func (s *Spool) Reserves(ctx context.Context) ([]Reserve, error) {
 
 // stageReserve returns the operations that keep a window's reserve.
 func (s *Spool) stageReserve(ctx context.Context, e Entry, w Window) ([]coord.Op, error) {
-	r := Reserve{e.Start, e.ModelHash, fmt.Sprintf("reserve/%s-%d-%s", s.region, e.Start.Unix(), rand.Text()), int64(len(w.Reserve))}
+	keys := append(scratch.Content{scratch.Of(w.Reserve)}, w.MoreReserve...)
+	r := Reserve{e.Start, e.ModelHash, fmt.Sprintf("reserve/%s-%d-%s", s.region, e.Start.Unix(), rand.Text()), keys.Len()}
 	if r.Bytes > store.MaxSize { // the center learns of that when it asks
 		slog.Warn("A window's keys are too many to store, so its calls to other regions will not be joined", "window", e.Start, "bytes", r.Bytes)
 		return nil, nil
 	}
-	ref, err := s.files.Stage(ctx, r.File, w.Reserve)
+	ref, err := s.files.StageContent(ctx, r.File, keys, nil)
 	if err != nil {
 		return nil, fmt.Errorf("store the keys of window %s: %w", e.Start, err)
 	}
