@@ -1,0 +1,35 @@
+# Runs the stages of scripts/test, and reports them. Every stage runs, also after another has failed.
+# With eight cores or more they run side by side, and each one's output is printed when it ends.
+
+cores=$(nproc 2>/dev/null || sysctl -n hw.ncpu)
+logs=$(mktemp -d)
+trap 'rm -rf "$logs"' EXIT
+stages=0
+
+# Commands in the background ignore an interrupt, unless each has a process group of its own, to which it is passed on.
+set -m
+trap 'for job in $(jobs -p); do kill -INT -- "-$job"; done; wait; exit 130' INT TERM
+
+# stage NICENESS NAME COMMAND... starts a stage. The command may be a function.
+stage() {
+  local niceness=$1 name=$2 log=$logs/$((++stages)).log
+  (
+    began=$SECONDS verdict=passed
+    sh -c 'renice "$0" -p $PPID' "$niceness" >/dev/null 2>&1 || true # fails if the caller is already nicer
+    ("${@:3}") >"$log" 2>&1 || { verdict=FAILED && echo "$name" >>"$logs/failed"; }
+    printf '== %s\n%s\n== %s: %s in %d s\n' "$name" "$(cat "$log")" "$name" $verdict $((SECONDS - began))
+  ) </dev/null &
+  [ "$cores" -ge 8 ] || wait
+}
+
+await_stages() { wait; }
+
+report_stages() {
+  if [ -f "$logs/failed" ]; then
+    # Again, as long dumps bury them.
+    grep -hA4 -E '^ *--- FAIL|^panic:|^WARNING: DATA RACE' "$logs"/*.log | cut -c1-300 | tail -n 60 || true
+    sed 's/^/== FAILED: /' "$logs/failed"
+    exit 1
+  fi
+  echo "== all passed in $SECONDS s"
+}
