@@ -10,16 +10,29 @@ stages=0
 set -m
 trap 'for job in $(jobs -p); do kill -INT -- "-$job"; done; wait; exit 130' INT TERM
 
-# stage NICENESS NAME COMMAND... starts a stage. The command may be a function.
+# stage NAME COMMAND... starts a stage. The command may be a function.
 stage() {
-  local niceness=$1 name=$2 log=$logs/$((++stages)).log
+  local name=$1 log=$logs/$((++stages)).log
   (
     began=$SECONDS verdict=passed
-    sh -c 'renice "$0" -p $PPID' "$niceness" >/dev/null 2>&1 || true # fails if the caller is already nicer
-    ("${@:3}") >"$log" 2>&1 || { verdict=FAILED && echo "$name" >>"$logs/failed"; }
+    ("${@:2}") >"$log" 2>&1 || { verdict=FAILED && echo "$name" >>"$logs/failed"; }
     printf '== %s\n%s\n== %s: %s in %d s\n' "$name" "$(cat "$log")" "$name" $verdict $((SECONDS - began))
   ) </dev/null &
   [ "$cores" -ge 8 ] || wait
+}
+
+# computing COMMAND... runs a stage that would take every core, beside tests that wait on the real clock. It gets a low
+# priority. That is not enough, since nodes do their own heavy work at a low priority too, and a starved thread can hold
+# up every sync of its file system. So on a large Linux machine it also keeps off three cores in eight.
+computing() {
+  local self allowed
+  self=$(exec sh -c 'echo $PPID')
+  renice 10 -p "$self" >/dev/null 2>&1 || true # fails if the caller's priority is lower still
+  if [ "$cores" -ge 16 ] && allowed=$(taskset -cp "$self" 2>/dev/null); then
+    allowed=$(tr , '\n' <<<"${allowed##* }" | while IFS=- read -r low high; do seq "$low" "${high:-$low}"; done)
+    taskset -cp "$(tail -n $((cores * 5 / 8)) <<<"$allowed" | paste -sd,)" "$self" >/dev/null
+  fi
+  "$@"
 }
 
 await_stages() { wait; }
