@@ -61,6 +61,7 @@ type Batch struct {
 	Spans     []Skeleton
 	Variables []Variable
 	Digests   []uint64 // each at the place of the first variable that had it
+	Contents  []uint64 // see Content
 	Parents   []int32  // by span of a trace that HasParents: a place among the trace's spans, or -1
 
 	limit int64
@@ -82,8 +83,9 @@ func NewBatch(catalogBytes int64) *Batch { return &Batch{Catalog: newCatalog(), 
 func (b *Batch) Reset() {
 	const keep = 1 << 16 // spans; room for a giant trace is given back
 	if b.Traces, b.Spans, b.Variables, b.Digests = b.Traces[:0], b.Spans[:0], b.Variables[:0], b.Digests[:0]; cap(b.Spans) > keep {
-		b.Spans, b.Variables, b.Digests = nil, nil, nil
+		b.Spans, b.Variables, b.Digests, b.Contents = nil, nil, nil, nil
 	}
+	b.Contents = b.Contents[:0]
 	if b.bytes > b.limit || b.Values() > MaxValues/2 {
 		b.Catalog = newCatalog()
 	}
@@ -95,6 +97,15 @@ func (b *Batch) Prune(used int) {
 	if b.Reset(); b.Values() > 8*used+4*len(b.forms)+1<<16 {
 		b.Catalog = newCatalog()
 	}
+}
+
+// Content returns intake's hash of everything that the span at place i was sent with, or 0. Only spans that
+// lack ids have one, as nothing else tells them from their resends. The places are those from before Keep.
+func (b *Batch) Content(i int) uint64 {
+	if i >= len(b.Contents) {
+		return 0
+	}
+	return b.Contents[i]
 }
 
 // Keep leaves only the spans that a test chooses by their places, and the traces that then

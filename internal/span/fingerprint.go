@@ -12,12 +12,20 @@ type Fingerprint struct {
 	Check uint16
 }
 
-// Fingerprint must be taken before a bad clock is corrected.
-func (s *Skeleton) Fingerprint(trace TraceID) Fingerprint {
-	if s.LacksIDs(trace) { // times alone do not tell such spans apart
-		return s.hash(trace, s.Op+uint64(s.Status))
+// Fingerprint must be taken before a bad clock is corrected. content is the span's Batch.Content.
+func (s *Skeleton) Fingerprint(trace TraceID, content uint64) Fingerprint {
+	switch {
+	case !s.LacksIDs(trace):
+		return s.FingerprintByIDs(trace)
+	case content == 0: // it is from a frame that 732badbd or an earlier release wrote
+		return s.FingerprintByOperation(trace)
 	}
-	return s.FingerprintByIDs(trace)
+	return s.hash(trace, content)
+}
+
+// FingerprintByOperation is what 2416ff7 and 732badbd stored for a span without ids. Different spans can share it.
+func (s *Skeleton) FingerprintByOperation(trace TraceID) Fingerprint {
+	return s.hash(trace, s.Op+uint64(s.Status))
 }
 
 // LacksIDs reports whether the span has no id, or its trace has none.

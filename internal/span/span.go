@@ -71,6 +71,7 @@ type Span struct {
 	Attrs      []Attr // the span's own attributes, then those made from its scope, status and events
 	Status     Status
 	Flags      Flags
+	Content    uint64 // its Batch.Content, only while it is not known whether it is a duplicate
 }
 
 // Duration is the span's length in nanoseconds. A negative one counts as zero.

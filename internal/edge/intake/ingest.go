@@ -189,7 +189,7 @@ func (c *call) formProfile(body []byte, boundary string) (_ []byte, types stacks
 func readSampleTypes(part io.Reader) (types stacks.SampleTypes, _ error) {
 	const most = 1 << 20
 	err := json.NewDecoder(transform.NewReader(io.LimitReader(part, most), unicode.BOMOverride(transform.Nop))).Decode(&types)
-	if err != nil && err != io.EOF { //nolint:errorlint // the part is empty
+	if err != nil && !errors.Is(err, io.EOF) { // an empty part says nothing
 		return nil, fmt.Errorf("sample_type_config must be a JSON object of up to 1 MiB, with an object for each sample type: %w", err)
 	}
 	return types, nil

@@ -90,7 +90,7 @@ func TestASpanThatAReleaseCountedIsADuplicate(t *testing.T) {
 	r.at(80)
 	counted := r.spans[0]
 	r = newRig(t)
-	r.commitBefore(uint64(counted.End)>>32%1024, counted.Fingerprint(span.TraceID{15: 1}).Hash)
+	r.commitBefore(uint64(counted.End)>>32%1024, counted.FingerprintByIDs(span.TraceID{15: 1}).Hash)
 	r.at(3, sent{1, 1, 0, 1}, sent{2, 1, 0, 1})
 	r.at(80)
 	r.want("w0:t2:1")

@@ -57,7 +57,7 @@ func (a *assembler) pass(slots []int32, onlyWhole bool) (orphans []int32) {
 			} else {
 				first := a.pending.traces[l.slot].first
 				fresh += a.index.AddTrace(a.hashes[k], a.keys[t.From:t.To], distinct, a.arrival(first), a.verdicts[t.From:t.To])
-				fresh -= a.countedByFirstRelease(t, first)
+				fresh -= a.countedAcrossUpgrade(t, a.hashes[k], a.arrival(first))
 				a.settle(t, first, runs[:n])
 				a.pending.remove(l)
 			}
@@ -71,19 +71,6 @@ func (a *assembler) pass(slots []int32, onlyWhole bool) (orphans []int32) {
 		}
 	}
 	return orphans
-}
-
-// countedByFirstRelease takes for duplicates a trace's new spans without ids that 2a0b32d
-// counted under the fingerprint that it gave them. It returns how many.
-func (a *assembler) countedByFirstRelease(t *span.Trace, first int64) (n int) {
-	for i := t.From; i < t.To; i++ {
-		if s := &a.batch.Spans[i]; s.LacksIDs(t.ID) && a.verdicts[i] == dedup.New &&
-			a.index.FindNarrow(dedup.SpanKey(s.End, s.FingerprintByIDs(t.ID)), anyTime, a.arrival(first)) == dedup.Duplicate {
-			a.verdicts[i] = dedup.Duplicate
-			n++
-		}
-	}
-	return n
 }
 
 // lateLast moves the traces that must be looked for in files to the end, in order of time. Resends
@@ -126,7 +113,7 @@ func (a *assembler) unpack() {
 	for _, t := range b.Traces {
 		a.hashes = append(a.hashes, xxh3.Hash(t.ID[:]))
 		for i := t.From; i < t.To; i++ {
-			a.keys[i] = dedup.SpanKey(b.Spans[i].End, b.Spans[i].Fingerprint(t.ID))
+			a.keys[i] = dedup.SpanKey(b.Spans[i].End, b.Spans[i].Fingerprint(t.ID, b.Content(i)))
 		}
 	}
 }
@@ -149,7 +136,9 @@ func (a *assembler) settle(t *span.Trace, first int64, runs []unpackedRun) {
 			case dedup.Duplicate:
 				a.duplicates++
 			case dedup.Unknown:
-				a.setAside(r.source.stretch, first, r.source.arrival()).AddSpan(t.ID, new(a.batch.Expand(s)))
+				whole := a.batch.Expand(s)
+				whole.Content = a.batch.Content(i)
+				a.setAside(r.source.stretch, first, r.source.arrival()).AddSpan(t.ID, &whole)
 			}
 		}
 		a.pending.unuse(r.source)

@@ -136,13 +136,14 @@ func TestAnOpaqueValueHasTheDigestOfItsPair(t *testing.T) {
 func TestSpansWithoutIDsDifferByNameAndStatus(t *testing.T) {
 	fingerprints := map[span.Fingerprint]bool{}
 	spans := send(t, NewExpander(nil), new(builder), "s", 6, func(i int, s ptrace.Span) {
+		s.SetTraceID([16]byte{})
 		s.SetSpanID([8]byte{})
 		s.SetEndTimestamp(1e18)
 		s.SetName([]string{"a", "b", "b"}[i%3])
 		s.Status().SetCode([]ptrace.StatusCode{0, 0, ptrace.StatusCodeError}[i%3])
 	})
 	for _, s := range spans {
-		fingerprints[new(s.Skeleton()).Fingerprint(span.TraceID{})] = true
+		fingerprints[new(s.Skeleton()).Fingerprint(span.TraceID{}, s.Content)] = true
 	}
 	if len(fingerprints) != 3 {
 		t.Errorf("three spans, each sent twice, have %d fingerprints", len(fingerprints))

@@ -56,7 +56,9 @@ func (s *Spans) Each(fn func(span.TraceID, *span.Span)) RunsFunc {
 		s.unpacker.Finish(b)
 		for _, t := range b.Traces {
 			for i := t.From; i < t.To; i++ {
-				fn(t.ID, new(b.Expand(&b.Spans[i])))
+				whole := b.Expand(&b.Spans[i])
+				whole.Content = b.Content(i)
+				fn(t.ID, &whole)
 			}
 		}
 	}

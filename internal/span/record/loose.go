@@ -52,7 +52,7 @@ func (l *Loose) AddSpan(trace span.TraceID, s *span.Span) {
 	if s.Resource.Short {
 		resource = append(resource, 0)
 	}
-	l.runs = l.run.appendLone(l.runs, &trace, &skeleton{s.ID, s.Parent, uint64(s.Start), uint64(s.End), s.Status, s.Flags},
+	l.runs = l.run.appendLone(l.runs, &trace, &skeleton{s.ID, s.Parent, uint64(s.Start), uint64(s.End), s.Content, s.Status, s.Flags},
 		binary.AppendUvarint(nil, l.code(kindResource, resource)), shape, digests)
 }
 

@@ -63,6 +63,9 @@ func (p *Parser) Traces(request []byte) (*Batch, error) {
 		w.Release()
 		return nil, err
 	}
+	if w.lacksIDs {
+		w.hashContents()
+	}
 	w.linkTraces()
 	w.keepSamples()
 	w.digestSpans()
@@ -77,6 +80,7 @@ type walk struct {
 	scoped     []text // its attributes and its name
 	scopeBytes int    // so far, for MaxScopeBytes
 	madeAttrs  int    // how many of attrs stand for other parts of spans, and so count for no limit
+	lacksIDs   bool   // some span does
 
 	// Of the present span.
 	eventNames [MaxEventNames]extent
@@ -262,6 +266,7 @@ func (w *walk) span(pos, end int) {
 		from, to := span.Threshold(unsafe.String(&text[0], len(text)))
 		w.addMade(madeThreshold, w.made(madeThreshold, between(int(state.from)+from, int(state.from)+to)))
 	}
+	w.lacksIDs = w.lacksIDs || s.lacksIDs()
 	s.attrs, w.names = w.endAttributes(first), append(w.names, w.text(name, plain))
 }
 

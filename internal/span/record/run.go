@@ -35,6 +35,11 @@ const (
 	headEndShift      = 24 // a width
 	headDurationShift = 26 // a width
 	headParentShift   = 28
+
+	// extended stands where the flags would, for the rare span that has more to say than two bits hold.
+	// A byte of flags and the hash of its content, or 0, then follow its times.
+	extended      = 3
+	extendedBytes = 1 + 8
 )
 
 // A parent's id is spelled out, absent, that of the span before, or the id of a span at most parentReach places from here.
@@ -85,6 +90,7 @@ func keyTagOf(keyHash uint64) uint8 { return uint8(keyHash) }
 type skeleton struct {
 	id, parent uint64
 	start, end uint64
+	content    uint64 // see hashContents
 	status     span.Status
 	flags      span.Flags
 }
@@ -120,7 +126,8 @@ func (w *runWriter) appendSpan(dst []byte, i int, shape uint32) []byte {
 	where = max(where, parentSame*one(w.spans[max(i-1, 0)].parent == s.parent)*one(i > 0), parentAbsent*one(s.parent == 0))
 	end, duration := s.end-w.earliest, s.end-s.start
 	endWidth, durationWidth := widthOf(end), widthOf(duration)
-	binary.LittleEndian.PutUint32(dst[w.start+runPrefix+4*i:], shape|uint32(s.status)<<headStatusShift|uint32(s.flags)<<headFlagShift|
+	flags := min(s.flags|extended*span.Flags(one(s.content != 0)), extended)
+	binary.LittleEndian.PutUint32(dst[w.start+runPrefix+4*i:], shape|uint32(s.status)<<headStatusShift|uint32(flags)<<headFlagShift|
 		endWidth<<headEndShift|durationWidth<<headDurationShift|uint32(where)<<headParentShift)
 
 	dst = slices.Grow(dst, 40)
@@ -129,7 +136,11 @@ func (w *runWriter) appendSpan(dst []byte, i int, shape uint32) []byte {
 	binary.LittleEndian.PutUint64(rest[used&15:], end)
 	used += widthBytes(endWidth)
 	binary.LittleEndian.PutUint64(rest[used&31:], duration)
-	return dst[:len(dst)+used+widthBytes(durationWidth)]
+	dst = dst[:len(dst)+used+widthBytes(durationWidth)]
+	if flags == extended {
+		dst = binary.LittleEndian.AppendUint64(append(dst, byte(s.flags)), s.content)
+	}
+	return dst
 }
 
 // end writes the run's size, which takes at least 2 bytes so that the data seldom has to move.

@@ -15,7 +15,7 @@ const samples = 4
 type Sample struct {
 	Partition int
 	End       int64
-	// Fingerprints has two for a span without ids or a status, which its attributes may make a failed one.
+	// Fingerprints has more than one for a span without ids, which an earlier release may have counted.
 	Fingerprints []span.Fingerprint
 }
 
@@ -49,10 +49,13 @@ func (b *Batch) Samples() (list []Sample) {
 	for _, k := range b.sampled {
 		p, op := &b.spans[k.at], readOp(k.op)
 		s := span.Skeleton{ID: p.id, Start: int64(p.start), End: int64(p.end), Op: op.Hash, Service: op.ServiceHash, Kind: op.Kind, Status: p.status}
-		sample := Sample{partitionOf(p.trace[:]), s.End, []span.Fingerprint{s.Fingerprint(p.trace)}}
-		if s.LacksIDs(p.trace) && s.Status == span.StatusUnset {
-			s.Status = span.StatusError
-			sample.Fingerprints = append(sample.Fingerprints, s.Fingerprint(p.trace))
+		sample := Sample{partitionOf(p.trace[:]), s.End, []span.Fingerprint{s.Fingerprint(p.trace, p.content)}}
+		if s.LacksIDs(p.trace) {
+			sample.Fingerprints = append(sample.Fingerprints, s.FingerprintByOperation(p.trace))
+			if s.Status == span.StatusUnset { // its attributes may have made it a failed one
+				s.Status = span.StatusError
+				sample.Fingerprints = append(sample.Fingerprints, s.FingerprintByOperation(p.trace))
+			}
 		}
 		list = append(list, sample)
 	}

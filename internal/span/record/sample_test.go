@@ -54,7 +54,7 @@ func TestSamplesHaveTheFingerprintsThatShardsTake(t *testing.T) {
 				spans := span.NewBatch(1 << 20)
 				u.Add(spans, dict, run.Data)
 				u.Finish(spans)
-				found = found || slices.Contains(sample.Fingerprints, spans.Spans[0].Fingerprint(run.Trace)) && sample.End == spans.Spans[0].End
+				found = found || slices.Contains(sample.Fingerprints, spans.Spans[0].Fingerprint(run.Trace, spans.Content(0))) && sample.End == spans.Spans[0].End
 			}
 		}, nil)
 		if err != nil || !found {

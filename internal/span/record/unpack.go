@@ -140,7 +140,13 @@ func (u *Unpacker) unpack(r *addedRun, starts []uint32) []uint32 {
 		end := earliest + load(rest[used&15:])&low[size]
 		used, size = used+size, widthBytes(head>>headDurationShift)
 		duration := load(rest[used&31:]) & low[size]
-		if at = min(at+used+size, r.to); start == 0 {
+		flags := span.Flags(head >> headFlagShift & 3)
+		if used += size; flags == extended {
+			b.Contents = reuse.Extend(b.Contents, r.first+i+1)
+			flags, b.Contents[r.first+i] = span.Flags(rest[used]), load(rest[used+1:])
+			used += extendedBytes
+		}
+		if at = min(at+used, r.to); start == 0 {
 			in = data[at:r.to]
 			start = u.template(r.dict, head&(1<<headShapeBits-1), &in, ofResource)
 			at = r.to - len(in)
@@ -150,7 +156,7 @@ func (u *Unpacker) unpack(r *addedRun, starts []uint32) []uint32 {
 		status, first := span.Status(head>>headStatusShift&3), len(b.Variables)
 		s.ID, s.Parent, s.Start, s.End = load(ids[8*i:]), parent, int64(end-duration), int64(end)
 		s.Op, s.Service, s.Row, s.Form, s.First = t.op, t.service, t.row, t.form, uint32(first)
-		s.Kind, s.Flags, s.Database = t.kind, span.Flags(head>>headFlagShift&3), t.facts&templateDatabase != 0
+		s.Kind, s.Flags, s.Database = t.kind, flags, t.facts&templateDatabase != 0
 		s.Status = min(status|span.Status(t.facts&templateFailed)&-span.Status(one(status == span.StatusUnset)), span.StatusError)
 
 		b.Variables = slices.Grow(b.Variables, 1+int(t.variables)+choicesAtOnce)[:first+1+int(t.variables)]

@@ -21,26 +21,54 @@ const (
 type message struct {
 	name   string
 	fields [17]wire
+	holds  [17]*message // for the fields that are messages
 }
 
 var (
-	msgRequest       = &message{"request", [17]wire{1: sized}}
-	msgResourceSpans = &message{"ResourceSpans", [17]wire{1: sized, sized, sized}}
-	msgResource      = &message{"Resource", [17]wire{1: sized, varint, sized}}
-	msgEntityRef     = &message{"EntityRef", [17]wire{1: sized, sized, sized, sized}}
-	msgScopeSpans    = &message{"ScopeSpans", [17]wire{1: sized, sized, sized}}
-	msgScope         = &message{"InstrumentationScope", [17]wire{1: sized, sized, sized, varint}}
-	msgSpan          = &message{"Span", [17]wire{
+	msgRequest       = &message{name: "request", fields: [17]wire{1: sized}}
+	msgResourceSpans = &message{name: "ResourceSpans", fields: [17]wire{1: sized, sized, sized}}
+	msgResource      = &message{name: "Resource", fields: [17]wire{1: sized, varint, sized}}
+	msgEntityRef     = &message{name: "EntityRef", fields: [17]wire{1: sized, sized, sized, sized}}
+	msgScopeSpans    = &message{name: "ScopeSpans", fields: [17]wire{1: sized, sized, sized}}
+	msgScope         = &message{name: "InstrumentationScope", fields: [17]wire{1: sized, sized, sized, varint}}
+	msgSpan          = &message{name: "Span", fields: [17]wire{
 		1: sized, sized, sized, sized, sized, varint, fixed64, fixed64,
 		9: sized, varint, sized, varint, sized, varint, sized, fixed32,
 	}}
-	msgEvent    = &message{"Event", [17]wire{1: fixed64, sized, sized, varint}}
-	msgLink     = &message{"Link", [17]wire{1: sized, sized, sized, sized, varint, fixed32}}
-	msgStatus   = &message{"Status", [17]wire{2: sized, varint}}
-	msgKeyValue = &message{"KeyValue", [17]wire{1: sized, sized, varint}}
-	msgAnyValue = &message{"AnyValue", [17]wire{1: sized, varint, varint, fixed64, sized, sized, sized, varint}}
-	msgList     = &message{"list value", [17]wire{1: sized}}
+	msgEvent    = &message{name: "Event", fields: [17]wire{1: fixed64, sized, sized, varint}}
+	msgLink     = &message{name: "Link", fields: [17]wire{1: sized, sized, sized, sized, varint, fixed32}}
+	msgStatus   = &message{name: "Status", fields: [17]wire{2: sized, varint}}
+	msgKeyValue = &message{name: "KeyValue", fields: [17]wire{1: sized, sized, varint}}
+	msgAnyValue = &message{name: "AnyValue", fields: [17]wire{1: sized, varint, varint, fixed64, sized, sized, sized, varint}}
+	msgList     = &message{name: "list value", fields: [17]wire{1: sized}}
+	msgMap      = &message{name: "list value", fields: [17]wire{1: sized}}
 )
+
+func init() { // values hold lists, which hold values
+	msgRequest.holds = [17]*message{1: msgResourceSpans}
+	msgResourceSpans.holds = [17]*message{1: msgResource, msgScopeSpans}
+	msgResource.holds = [17]*message{1: msgKeyValue, 3: msgEntityRef}
+	msgScopeSpans.holds = [17]*message{1: msgScope, msgSpan}
+	msgScope.holds = [17]*message{3: msgKeyValue}
+	msgSpan.holds = [17]*message{9: msgKeyValue, 11: msgEvent, 13: msgLink, 15: msgStatus}
+	msgEvent.holds = [17]*message{3: msgKeyValue}
+	msgLink.holds = [17]*message{4: msgKeyValue}
+	msgKeyValue.holds = [17]*message{2: msgAnyValue}
+	msgAnyValue.holds = [17]*message{5: msgList, msgMap}
+	msgList.holds = [17]*message{1: msgAnyValue}
+	msgMap.holds = [17]*message{1: msgKeyValue}
+}
+
+// field returns the wire type of a field, which is 0 if it is unknown, and the message that it holds, if any.
+func (m *message) field(num int) (wire, *message) {
+	switch {
+	case num < len(m.fields):
+		return m.fields[num], m.holds[num]
+	case m == msgResourceSpans && num == fieldOldScopeSpans:
+		return sized, msgScopeSpans
+	}
+	return 0, nil
+}
 
 // fieldOldScopeSpans is where OTLP before 0.19 put what is now ScopeSpans.
 const fieldOldScopeSpans = 1000
@@ -72,13 +100,8 @@ func (w *walk) nextLong(m *message, pos, end int) (num, from, to int) {
 	if n < 0 || typ == protowire.StartGroupType { // proto3 has no groups
 		return w.malformed(m, pos, end, "has a bad field tag")
 	}
-	var want wire
 	num, from = int(number), pos+n
-	if num < len(m.fields) {
-		want = m.fields[num]
-	} else if m == msgResourceSpans && num == fieldOldScopeSpans {
-		want = sized
-	}
+	want, _ := m.field(num)
 	if want != 0 && want != wire(typ)+1 {
 		return w.malformed(m, pos, end, fmt.Sprintf("has field %d with the wrong wire type", num))
 	}

@@ -197,7 +197,7 @@ func (in *Input) batches(fn func(*span.Batch)) (duplicates int) {
 		in.unpacker.Finish(b)
 		seen := make(map[span.Fingerprint]bool, len(b.Spans))
 		duplicates += b.Keep(func(t *span.Trace, i int) bool {
-			fingerprint := b.Spans[i].Fingerprint(t.ID)
+			fingerprint := b.Spans[i].Fingerprint(t.ID, b.Content(i))
 			fresh := !seen[fingerprint]
 			seen[fingerprint] = true
 			b.Spans[i].MendStart()
