@@ -18,7 +18,9 @@ Only `windows` and the UI named the service.
 **Fix** (`center/ledger/badclocks.go`, `center/query/badclocks.go`). Every answer has `bad_clocks`, and every interface makes its warnings from that. It lists only the answer's own services, and for calls, those at both ends.
 A window names at most 100 services, in order. A service whose name sorts after the last of a full list is reported as possibly among the rest.
 
+A profile with a bad clock also counts at its arrival, and no model listed its service at all. Now it does. A profile that states no time is not listed.
+
 **Cost.** An answer about calls reads its counts once more, if any service in its range had a bad clock.
 A model does not say which of its windows took such spans. So the service's answers are also marked in the windows to which that model added late spans.
 
-**Tests.** `TestEveryAnswerAboutAServiceSaysThatItsClockWasBad` and `TestABadClockIsNotHiddenByAHundredOthers` in `internal/center`, which failed before.
+**Tests.** `TestEveryAnswerAboutAServiceSaysThatItsClockWasBad` and `TestABadClockIsNotHiddenByAHundredOthers` in `internal/center`, which failed before. `TestAProfileWithABadClockListsItsService` in `internal/edge/shard` covers profiles.

@@ -1,11 +1,15 @@
 package shard
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
 	"tracefold/internal/edge/cut"
 	"tracefold/internal/edge/dedup"
+	"tracefold/internal/model"
+	"tracefold/internal/model/stacks"
 	"tracefold/internal/span/record"
 )
 
@@ -42,5 +46,28 @@ func TestBadClocksKeepTheirArrivalWhileSetAside(t *testing.T) {
 	}
 	if r.want("w0:t1:1", "w0:t2:1"); r.spans[1].End != epoch+31*second {
 		t.Errorf("the span is %+v", r.spans[1])
+	}
+}
+
+func TestAProfileWithABadClockListsItsService(t *testing.T) {
+	r, f := newRig(t), model.NewFitter(model.Config{})
+	r.at(30)
+	for i, end := range []int64{epoch - 25*3600*second, epoch + 3600*second, epoch - 23*3600*second, 0} {
+		service := []string{"behind", "ahead", "late", "undated"}[i]
+		p, err := stacks.ParseFolded([]byte("main;work 30"), stacks.Meta{Labels: map[string]string{"service_name": service}})
+		if err = cmp.Or(err, f.AddProfile(p.Body, epoch)); err != nil {
+			t.Fatal(err)
+		}
+		r.addProfile(uint64(i+1), end, p.Body)
+	}
+	for _, service := range r.clocks {
+		f.MarkBadClock(service)
+	}
+	file, err := model.Finish(model.Config{}, model.Budget{}, f.Seal())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if m, err := model.Open(file); err != nil || !slices.Equal(m.Summary().BadClocks, []string{"ahead", "behind"}) || len(m.Summary().Windows[0].Coarsened) > 0 {
+		t.Errorf("%+v, %v", m.Summary(), err)
 	}
 }

@@ -30,6 +30,8 @@ type sink interface {
 	// doubt names a trace of which an earlier tenure may have had pieces.
 	doubt(id span.TraceID)
 	profile(body []byte, end int64)
+	// badClock names the service of a profile that counts at its arrival, though it states another time. Spans carry a flag for that.
+	badClock(service string)
 }
 
 // assembler gathers spans into traces, removes duplicates, and decides which
@@ -181,6 +183,9 @@ func (a *assembler) passProfile(p heldProfile) {
 		if bad := p.end != p.sent; bad || a.forgotten.WasEarly(p.sent) {
 			service, _ := stacks.ServiceOf(p.body) // the sink reports a failure
 			a.noteClock(xxh3.HashString(service), p.sent, p.end, bad)
+			if bad && p.sent != 0 {
+				a.out.badClock(service)
+			}
 		}
 		a.out.profile(p.body, p.end)
 	case dedup.Unknown:

@@ -38,6 +38,7 @@ type rig struct {
 	spans   []span.Skeleton
 	pieces  int
 	doubted []uint64
+	clocks  []string // the services that badClock named
 }
 
 func newRig(t *testing.T) *rig {
@@ -60,6 +61,8 @@ func (r *rig) traces(b *span.Batch) {
 }
 
 func (r *rig) doubt(id span.TraceID) { r.doubted = append(r.doubted, binary.BigEndian.Uint64(id[8:])) }
+
+func (r *rig) badClock(service string) { r.clocks = append(r.clocks, service) }
 
 func (r *rig) profile(body []byte, end int64) {
 	r.passed = append(r.passed, fmt.Sprintf("w%d:%s@%d", (r.a.window-epoch)/60/second, body, (end-epoch)/second))

@@ -97,6 +97,8 @@ func (f *fit) traces(b *span.Batch) {
 
 func (f *fit) doubt(id span.TraceID) { f.fitter.Doubt(id) }
 
+func (f *fit) badClock(service string) { f.fitter.MarkBadClock(service) }
+
 func (f *fit) profile(body []byte, end int64) {
 	samples, err := stacks.SamplesOf(body)
 	if err == nil {
