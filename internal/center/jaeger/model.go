@@ -208,7 +208,9 @@ func (t *trace) rawLegacy() legacyTrace {
 			s.References = append(s.References, reference{"FOLLOWS_FROM", l.TraceID().String(), hexID(l.SpanID())})
 		}
 		if at.span == top.span { // Jaeger's UI and Grafana show only a span's warnings
-			s.Warnings = t.warnings
+			if s.Warnings = t.warnings; !t.through.IsZero() {
+				s.Tags = append(s.Tags, textTag("tracefold.complete_through", t.through.Format(time.RFC3339)))
+			}
 		}
 		out.Spans = append(out.Spans, s)
 	}

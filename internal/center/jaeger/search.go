@@ -41,6 +41,7 @@ type trace struct {
 	parts     []archive.Part
 	synthetic bool
 	warnings  []string
+	through   time.Time    // see archive.Summary.CompleteThrough
 	model     *regen.Trace // in place of all that, until the trace is known to fit the answer
 }
 
@@ -67,7 +68,7 @@ func fromModel(t *regen.Trace) *trace {
 }
 
 func fromArchive(t *archive.Trace) *trace {
-	return &trace{id: t.TraceID, parts: t.Parts, warnings: slices.Clone(t.Notes)}
+	return &trace{id: t.TraceID, parts: t.Parts, warnings: slices.Clone(t.Notes), through: t.CompleteThrough}
 }
 
 // separateIDs gives a server span that has its client's id, as in Zipkin, a new one. It
@@ -112,6 +113,7 @@ func (s *server) get(r *request, text string) (*trace, error) {
 			coverage.BadClocks = slices.DeleteFunc(coverage.BadClocks, func(b ledger.BadClock) bool {
 				return b.Service != "" && !slices.ContainsFunc(t.Spans, func(sp regen.Span) bool { return sp.Region == b.Region && sp.Op.Service == b.Service })
 			})
+			coverage.Incomplete = append(coverage.Incomplete, s.data.Misplaced(t)...)
 			found := fromModel(t)
 			r.warnings = api.Warnings(coverage)
 			found.warnings = append(found.warnings, r.warnings...)

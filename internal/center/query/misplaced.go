@@ -1,6 +1,12 @@
 package query
 
-import "tracefold/internal/center/ledger"
+import (
+	"slices"
+	"time"
+
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/model/regen"
+)
 
 // Where a client and a server with one id were fitted apart, a span may be under the wrong one. The ledger marks the edges. These mark the rest.
 
@@ -20,6 +26,20 @@ func (s *selection) treeCoverage() Coverage {
 	c := s.coverage(true)
 	c.Incomplete = append(c.Incomplete, s.misplaced()...)
 	return c
+}
+
+// Misplaced returns the windows of a regenerated trace's spans in which a span may be under the wrong parent.
+func (e *Engine) Misplaced(t *regen.Trace) (runs []ledger.Range) {
+	for _, r := range e.ledger.Cached().Regions {
+		seen := map[time.Time]bool{}
+		for i := range t.Spans {
+			window := ledger.Floor(time.Unix(0, t.Spans[i].End), r.Length)
+			if t.Spans[i].Region == r.Name && !seen[window] {
+				seen[window], runs = true, slices.Concat(runs, r.Misplaced(window, window.Add(r.Length)))
+			}
+		}
+	}
+	return runs
 }
 
 func (s *selection) misplaced() (runs []ledger.Range) {

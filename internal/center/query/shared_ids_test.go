@@ -118,7 +118,13 @@ func TestACallUnderTheWrongTwinIsMarkedInItsOwnWindow(t *testing.T) {
 				}
 				f := query.Filter{Regions: []string{"r0"}, From: at(minute), To: at(minute + 1)}
 				var trees query.Coverage
-				if err := c.Export(t.Context(), query.TraceQuery{Filter: f}, func(c query.Coverage) { trees = c }, func(*regen.Trace) error { return nil }); err != nil || len(trees.Incomplete) == 0 {
+				lookUp := func(trace *regen.Trace) error {
+					if len(c.Misplaced(trace)) == 0 {
+						t.Errorf("a trace of minute %d has no mark of its own", minute)
+					}
+					return nil
+				}
+				if err := c.Export(t.Context(), query.TraceQuery{Filter: f}, func(c query.Coverage) { trees = c }, lookUp); err != nil || len(trees.Incomplete) == 0 {
 					t.Errorf("the export of minute %d has no mark: %v", minute, err)
 				}
 				f.Kind = query.Served
