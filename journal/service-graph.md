@@ -46,7 +46,7 @@ We weighed dropping the version from the second, in place of the guess that a ne
 
 With a node for calls that name nobody, every span that leads a call shows. So a span that names nothing is now part of any call above it, and a request directly under a call to a database or topic is its transport.
 Before, a call to DynamoDB counted for the database and again for its host. A client with a method can therefore be part of a call above its fragment, which adds ends to the lists of cut calls.
-See also [P6](bugs/P6-batch-counts-twice.md).
+See also [P6](bugs/P6-batch-counts-twice.md) and [P7](bugs/P7-databases-of-one-name.md).
 
 ## Cost
 

@@ -95,12 +95,40 @@ func TestABatchOfMessagesCountsByItsSends(t *testing.T) {
 	}
 }
 
+func TestADatabaseIsItsNameAndItsServer(t *testing.T) {
+	const redis, postgres = "db.system.name=redis db.namespace=0 ", "db.system.name=postgresql "
+	for _, c := range []struct{ first, second, want string }{
+		{redis + "server.address=sessions", redis + "server.address=prices", "0@prices 0@sessions"},
+		{redis + "server.address=cache-1", redis + "server.address=cache-2", "0@cache-1 0@cache-2"},
+		{redis + "server.address=cache server.port=6379", redis + "server.address=cache server.port=6380", "0@cache:6379 0@cache:6380"},
+		{redis + "server.address=10.0.0.1:6379", redis + "server.address=2001:db8::1 server.port=6379", "0@10.0.0.1:6379 0@[2001:db8::1]:6379"},
+		{redis + "server.address=cache peer.service=carts", redis + "server.address=cache", "0@cache 0@carts"},
+		{"db.system=redis db.redis.database_index=0 net.peer.name=cache", redis + "server.address=cache", "0@cache"},
+		{postgres + "db.namespace=app server.address=users", postgres + "db.name=app server.address=orders", "app@orders app@users"},
+		{postgres + "db.namespace=users server.address=pg", postgres + "db.namespace=orders", "orders users@pg"},
+		{postgres + "server.address=users.db", postgres + "server.address=orders.db", "postgresql@orders.db postgresql@users.db"},
+		{postgres + "server.address=pg-1.eu2", postgres + "server.address=pg-12.eu2", "postgresql@pg-*.eu2"},
+		{postgres + "server.address=10.0.0.1", postgres + "server.address=11.0.0.1", "postgresql@10.0.0.1 postgresql@11.0.0.1"},
+	} {
+		withSite(t, func(s *site) {
+			s.send(10, "shop GET client 2ms "+c.first)
+			s.send(10, "shop GET client 2ms "+c.second)
+			s.deliver("r1")
+			var want []string
+			for _, node := range strings.Fields(c.want) {
+				want = append(want, fmt.Sprint("shop ", node, " ", 20/len(strings.Fields(c.want))))
+			}
+			s.promQL(allCalls, want...)
+		})
+	}
+}
+
 func TestTheTransportOfADatabaseOrTopicIsPartOfItsCall(t *testing.T) {
 	const post = "shop POST client 8ms http.request.method=POST server.address=cloud.example"
 	for lead, want := range map[string]string{
 		"shop GetItem client 9ms db.system.name=aws.dynamodb":             "shop aws.dynamodb 10",
 		"shop send producer 9ms messaging.destination.name=jobs":          "shop jobs 10",
-		"shop SELECT client 9ms db.namespace=orders server.address=proxy": "shop orders 10",
+		"shop SELECT client 9ms db.namespace=orders server.address=proxy": "shop orders@proxy 10",
 	} {
 		everyCut(t, []string{lead, post, "shop dial client 1ms"}, func(s *site, chain []string) {
 			s.send(10, chain...)

@@ -294,6 +294,7 @@ func (f *facts) defaults(kind Kind, set func(key, value string)) {
 	case kind == KindClient && f.get(database, dbSystem) != "":
 		set(DimDatabase, f.get(database, dbSystem))
 		set(DimDBSystem, f.get(dbSystem))
+		set(DimPeer, f.databaseServer())
 	case calls:
 		name := f.peer()
 		if isAddress(name) {
@@ -316,6 +317,21 @@ func (f *facts) withPort(host string) string {
 		return host
 	}
 	return net.JoinHostPort(host, f.get(port))
+}
+
+// databaseServer returns the server of a span's database, whose name alone, such as "0" or "app", does not identify it.
+// A span that names no database stands for its server's pool, so numbered servers count as one: "pg-7.eu" is "pg-*.eu".
+func (f *facts) databaseServer() string {
+	host := f.peer()
+	if host == "" || f.get(peerService) != "" || !isAddress(host) && strings.Contains(host, ":") { // the last has its port
+		return host
+	}
+	if first, _, _ := strings.Cut(host, "."); f.get(database) == "" && !isAddress(host) {
+		if pool := strings.TrimRight(first, "0123456789"); pool != first {
+			host = pool + "*" + host[len(first):]
+		}
+	}
+	return f.withPort(host)
 }
 
 // tellsFailure reads the tags of proxies and of OpenTracing, which set no status: error=true, or a 5xx code as

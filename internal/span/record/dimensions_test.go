@@ -47,7 +47,7 @@ func TestRowsOfSpansAsSendersWriteThem(t *testing.T) {
 		{client, attributes{"server.address": "::1"}, "peer.service=::1"},
 		{client, attributes{"server.address": "pay", "server.port": 8080}, "peer.service=pay"},
 		{server, attributes{"net.peer.name": "127.0.0.1", "net.peer.port": 51234}, ""},
-		{client, attributes{"db.system": "redis", "server.address": "cache"}, "db.namespace=redis db.system.name=redis"},
+		{client, attributes{"db.system": "redis", "server.address": "cache"}, "db.namespace=redis db.system.name=redis peer.service=cache"},
 		{client, attributes{"db.system.name": "mysql", "db.name": "shop"}, "db.namespace=shop db.system.name=mysql"},
 		{client, attributes{"messaging.destination.name": "orders", "messaging.operation": "receive"}, "messaging.destination.name=orders messaging.operation.type=receive"},
 		{producer, attributes{"messaging.system": "rabbitmq", "messaging.destination": "amq.gen-Xy_z"}, "messaging.destination.name=amq.gen-{id}"},
