@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -330,6 +331,8 @@ func (a *asking) graph(counter string, over, first int, by []string, matchers ..
 	}
 	text := fmt.Sprintf("sum by (%s) (increase(%s{%s}[%dm]))", strings.Join(by, ","), counter, strings.Join(selector, ","), over)
 	a.get("/api/v1/query_range", &answer, "query", text, "start", at(first+1).Unix(), "end", at(a.to).Unix(), "step", 60)
+	// Nothing was sent before the history, so that warning excuses no difference.
+	answer.Warnings = slices.DeleteFunc(answer.Warnings, func(w string) bool { return strings.Contains(w, "has no history before") })
 	a.marks = append(append(a.marks, answer.Warnings...), answer.Infos...)
 	for _, series := range answer.Data.Result {
 		var key []any
