@@ -26,7 +26,7 @@ func (f *Fitter) SealEach(order []int, fn func(slot int, part []byte)) {
 	var b, table []byte
 	timelines := f.timelines.byService()
 	slow := binary.AppendUvarint(binary.AppendUvarint(nil, f.tops.Count()), uint64(hist.Fine(f.tops.Quantile(slowQuantile))))
-	slow = f.stretches.append(slow)
+	slow = f.timer.append(f.stretches.append(slow))
 	for _, slot := range order {
 		if !f.logs[slot].Used() && len(f.fresh[slot]) == 0 && len(services[slot]) == 0 {
 			fn(slot, nil)
@@ -60,13 +60,13 @@ func (f *Fitter) Drain(least int, fn func(slot int, part []byte)) {
 			pending += f.values.Pending(slot)
 		}
 		if pending >= least {
-			fn(slot, f.chunk(slot, []byte{0, 0, 0}, []byte{0, 0}))
+			fn(slot, f.chunk(slot, []byte{0, 0, 0, 0}, []byte{0, 0}))
 		}
 	}
 }
 
 // chunk empties a slot's logs into a chunk, for Merger.Add. Only the last has anything in slow, which is the number
-// of pieces, where the slow ones begin and the stretches, and in totals, which is the flat cells and the services.
+// of pieces, where the slow ones begin, the stretches and the slowness, and in totals, which is the flat cells and the services.
 func (f *Fitter) chunk(slot int, slow, totals []byte) []byte {
 	// The rows that are new to the slot, each after the step from the one before, and then a step of 0.
 	refs, next := f.refs[:0], uint32(0)

@@ -53,6 +53,9 @@ type Config struct {
 	Coarser       int
 	MaxOperations int // exact names per service; 65,536. A service may have four times as many rows
 	MaxServices   int // 16,384
+	// TimedSpans is how many spans of a window's slowest trees keep their own starts; 2,097,152. A negative number means none,
+	// which only tests and trials set, to see on little traffic what becomes of the other trees of a large region.
+	TimedSpans int64
 	// CrossRegion keeps the keys that let the center join calls to other regions, and calls whose shard was lost.
 	// Withhold puts them into a Reserve instead of the model, which only a caller that answers asks can do.
 	CrossRegion, Withhold bool
@@ -67,6 +70,7 @@ func (c Config) withDefaults() Config {
 	c.SlotBytes = cmp.Or(c.SlotBytes, c.mergeBytes())
 	c.MaxOperations = cmp.Or(c.MaxOperations, 1<<16)
 	c.MaxServices = cmp.Or(c.MaxServices, 1<<14)
+	c.TimedSpans = cmp.Or(c.TimedSpans, 1<<21)
 	return c
 }
 
@@ -103,7 +107,7 @@ type Budget struct {
 	Room int64
 	// Paths is how many call paths the model may have. They take few bytes of the file, and much memory of whoever reads it.
 	Paths int64
-	// NoTraits leaves them all out, as a link with no room for them does. Only tests set it.
+	// NoTraits leaves them all out, and the starts of the slowest trees too, as a link with no room for them does. Only tests set it.
 	NoTraits bool
 
 	cached float64 // the share of names and symbols that Soft and Hard do not count; see Link

@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tracefold/internal/base/reuse"
+	"tracefold/internal/model/group"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/model/tree"
 	"tracefold/internal/span"
@@ -158,7 +159,7 @@ func (f *Fitter) fosters(trace uint64, spans []span.Skeleton, claims map[uint64]
 }
 
 func (f *Fitter) head(trace uint64, s *span.Skeleton, i int32, claims map[uint64]*recalled) tree.Head {
-	h := tree.Head{Window: f.windows[i], Fragment: s.Parent != 0}
+	h := tree.Head{Window: f.windows[i], Step: group.StepOf(s.End-f.windows[i]*int64(f.cfg.Window), f.cfg.Window), Fragment: s.Parent != 0}
 	if !h.Fragment {
 		return h
 	}
@@ -197,7 +198,7 @@ func (f *Fitter) remember(trace uint64, spans []span.Skeleton, head *tree.Head, 
 	}
 	f.memory.Remember(trace, stitch.Claim{Window: f.windows[top], Entry: f.entry(top).claimed,
 		Shape: uint32(f.hashes[top].exact), Sketch: uint32(f.hashes[top].sketch % (1 << stitch.SketchBits)),
-		Bucket: f.records[top].Bucket, Name: stitch.OfFragment * uint32(bit(head.Fragment)), Linked: head.Fragment || len(head.Anchors) > 0}, f.words)
+		Bucket: f.records[top].Bucket, Step: stitch.ClaimedStep(head.Step), Name: stitch.OfFragment * uint32(bit(head.Fragment)), Linked: head.Fragment || len(head.Anchors) > 0}, f.words)
 }
 
 // place gives siblings their places from next on, in the order of stitch.Claim.Node. It may reorder them.

@@ -68,9 +68,10 @@ type Fitter struct {
 	refs      []byte // scratch
 	stretches stretches
 	timelines *timelines
+	timer     timer
 
-	traitBytes int64 // in the logs, besides logged
-	cramped    bool  // the node is short of memory, so pieces get no traits
+	traitBytes int64 // in the logs, besides logged, with those of exact times
+	cramped    bool  // the node is short of memory, so pieces get no traits or exact times
 	slotLimit  int64 // the bytes of trees past which a slot's pieces go to another
 
 	prepared int // how many services PrepareProfiles has passed
@@ -125,7 +126,7 @@ func NewFitter(cfg Config) *Fitter {
 func newFitter(cfg Config, table *names.Table, memory *stitch.Memory, log *values.Log, traits *trait.Finder) *Fitter {
 	log.LimitSlots(cfg.SlotBytes / 4 * 5)
 	return &Fitter{cfg: cfg, serial: 1, slotLimit: cfg.SlotBytes / 8, names: table, memory: memory, entries: map[uint64]*entryState{}, logs: make([]tree.Log, Ranges), fresh: make([][]uint32, Ranges),
-		sharers: sharers{}, values: log, traits: traits, stretches: stretches{}, timelines: newTimelines(), stacks: stacks.NewTable(cfg.MemoryBytes / 4)}
+		sharers: sharers{}, values: log, traits: traits, stretches: stretches{}, timelines: newTimelines(), timer: newTimer(cfg), stacks: stacks.NewTable(cfg.MemoryBytes / 4)}
 }
 
 // Next returns an empty Fitter for the next window, which remembers what helps
@@ -135,6 +136,7 @@ func (f *Fitter) Next() *Fitter {
 	next := newFitter(f.cfg, f.names.Next(), f.memory, f.values.Next(), f.traits)
 	next.novel.before, next.sharers = f.novel.now, f.sharers
 	next.own, next.sent = f.own, f.sent[:0]
+	next.timer.cutoff = f.timer.slowness.cutoff(2 * f.timer.spans) // or it would log all times until it had its part
 	if next.names.Epoch == f.names.Epoch && f.serial < math.MaxUint16 {
 		next.epoch, next.sent, next.serial = f.epoch, f.sent, f.serial+1
 	}
@@ -388,7 +390,8 @@ func (f *Fitter) hide(spans []span.Skeleton) {
 }
 
 func (f *Fitter) log(to int, head *tree.Head, piece []int32) {
-	if !f.cramped && f.traitBytes < f.cfg.MemoryBytes/4 {
+	room := !f.cramped && f.traitBytes < f.cfg.MemoryBytes/4
+	if f.exactTimes(head, piece, room); room {
 		head.Changes = f.traits.Find(f.batch, f.skeletons, piece, func(i int32) uint32 { return f.records[i].Size })
 	}
 	tree, changes := f.logs[to].Add(head, piece, f.records, f.timings)

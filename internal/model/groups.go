@@ -55,7 +55,7 @@ func (g graph) unpack(cells *flat.Table, compress bool, visit func(chunk int, gr
 			return nil, err
 		}
 		packed := packedChunks.Get()
-		packed.reset(compress)
+		packed.reset(compress, g.HasTimelines())
 		background.InTurn(func() {
 			visit(number, func(yield func(*unpacked) bool) {
 				err = u.decode(g.chunks[number], data, func(each *unpacked) {
@@ -162,7 +162,7 @@ func (u *unpacker) decodeLinks() error {
 func (u *unpacker) decode(c chunk, data []byte, fn func(*unpacked)) error {
 	d := u.decoders.Get()
 	if d.coder == nil {
-		d.coder = group.NewDecoder(&d.reader, u.old)
+		d.coder = u.withWindow(group.NewDecoder(&d.reader, u.old))
 	}
 	d.reader.Reset(data)
 	d.reader.Measure(u.usage)
@@ -181,6 +181,14 @@ func (u *unpacker) decode(c chunk, data []byte, fn func(*unpacked)) error {
 	}
 	u.decoders.Put(d)
 	return nil
+}
+
+// withWindow returns a coder, ready for the chunks of the model's version.
+func (m *Model) withWindow(c *group.Coder) *group.Coder {
+	if m.HasTimelines() {
+		c.SetWindow(m.summary.Window)
+	}
+	return c
 }
 
 type chunkDecoder struct {

@@ -159,6 +159,9 @@ func (m *Model) Group(g int) (*Group, error) {
 	}
 	in := codec.NewReader(b)
 	read := &Group{Group: group.ReadPlain(in, m.old)}
+	if m.HasTimelines() {
+		read.ReadTimes(in)
+	}
 	read.Links.Merge(in, 0)
 	if read.ReadGrades(in); m.old {
 		read.Links.MarkOld()

@@ -14,6 +14,7 @@ import (
 // packedChunk is a chunk's groups as the guide holds them, but for what depends on the chunks before.
 type packedChunk struct {
 	compress    bool
+	timed       bool // see Model.HasTimelines
 	groups      []packedGroup
 	data, plain []byte
 	seats
@@ -27,17 +28,20 @@ type packedGroup struct {
 
 var packedChunks reuse.Pool[packedChunk]
 
-func (c *packedChunk) reset(compress bool) {
+func (c *packedChunk) reset(compress, timed bool) {
+	c.timed = timed
 	c.compress, c.groups, c.data, c.paths, c.counts = compress, c.groups[:0], c.data[:0], c.paths[:0], c.counts[:0]
 	c.links, c.scopes = c.links[:0], c.scopes[:0]
 }
 
 func (c *packedChunk) add(g *unpacked, places *placer) {
-	if c.compress {
-		c.plain = g.AppendGrades(g.Links.Append(g.AppendPlain(c.plain[:0])))
+	if c.plain = g.AppendPlain(c.plain[:0]); c.timed {
+		c.plain = g.AppendTimes(c.plain)
+	}
+	if c.plain = g.AppendGrades(g.Links.Append(c.plain)); c.compress {
 		c.data = compressor.EncodeAll(c.plain, c.data)
 	} else {
-		c.data = g.AppendGrades(g.Links.Append(g.AppendPlain(c.data)))
+		c.data = append(c.data, c.plain...)
 	}
 	c.groups = append(c.groups, packedGroup{g.Outline, slices.Min(g.windows), slices.Max(g.windows), len(c.data)})
 	if !g.Old {

@@ -184,7 +184,7 @@ func TestCoarseningFitsTheBudgetInOrder(t *testing.T) {
 	parts, sent := shards(model.Config{}, busy, 2)
 	_, full := finish(t, model.Config{}, model.Budget{}, parts...)
 	var order []string
-	for budget := len(full) * 11 / 10; budget > len(full)/15; budget = budget * 3 / 4 {
+	for budget := len(full) * 11 / 10; budget > len(full)/20; budget = budget * 3 / 4 {
 		m, file := finish(t, model.Config{}, model.Budget{Hard: int64(budget)}, parts...)
 		if len(file) > budget || len(file) < budget/3 {
 			t.Errorf("%d bytes under a budget of %d", len(file), budget)
@@ -225,8 +225,9 @@ func TestOnlyTheOffenderIsCoarsened(t *testing.T) {
 		}
 	}
 	parts = append(parts, f.Seal())
-	whole, full := finish(t, model.Config{}, model.Budget{}, parts...)
-	m, _ := finish(t, model.Config{}, model.Budget{Hard: (int64(len(full)) - traitBytes(t, whole)) * 85 / 100}, parts...)
+	untimed := model.Config{TimedSpans: -1} // or the budget would have to leave out the starts of the slowest trees too
+	whole, full := finish(t, untimed, model.Budget{}, parts...)
+	m, _ := finish(t, untimed, model.Budget{Hard: (int64(len(full)) - traitBytes(t, whole)) * 85 / 100}, parts...)
 	checkFlags(t, m, sent)
 	// A service that it calls has spans in the trees that it gave up.
 	if flags := flagged(m); len(flags) != 2 || flags[offender] == nil || !slices.Equal(flags["document-scorer"], []string{model.GaveUpShapes}) {

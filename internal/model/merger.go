@@ -43,6 +43,7 @@ type Merger struct {
 	// Sums over shards of their number of pieces, and of that times their slow bucket.
 	pieceSum, slowSum uint64
 	stretches         stretches // of the whole region
+	slowness          slowness  // likewise
 
 	// The range's own services.
 	services map[string]*owned
@@ -126,6 +127,7 @@ func (m *Merger) add(r *codec.Reader, rows []uint32, traits *trait.Dictionary) [
 	pieces := r.Uvarint()
 	m.pieceSum, m.slowSum = m.pieceSum+pieces, m.slowSum+pieces*r.Uvarint()
 	m.stretches.merge(r)
+	m.slowness.merge(r)
 	next := uint64(0)
 	for step := r.Uvarint(); step > 0 && step < tree.MaxRows-next; step = r.Uvarint() {
 		next += step

@@ -74,6 +74,7 @@ type counter struct {
 	*treeMemory
 	scales  []uint8 // by row
 	offends []bool  // by row; see offenders
+	cutoff  uint16  // the rank from which trees are timed
 	groups  int     // in the chunk at hand
 	nChunks int
 	pieces  uint32
@@ -94,7 +95,8 @@ type counter struct {
 func (m *Merger) countTrees(p *plan, extra map[uint64]treeRung, offers map[uint64]*offer) *trees {
 	t := &trees{services: map[uint64]*treeCost{}}
 	c := &counter{Merger: m, trees: t, treeMemory: treeMemories.Get().reset(), scales: make([]uint8, len(m.refs)),
-		flat: m.flat.Renamed(func(row uint32) uint32 { return row }), spans: map[int64]uint64{}}
+		flat: m.flat.Renamed(func(row uint32) uint32 { return row }), spans: map[int64]uint64{}, cutoff: m.slowness.cutoff(m.cfg.TimedSpans)}
+	c.coder.SetWindow(m.cfg.Window)
 	for row := range m.refs {
 		c.scales[row] = uint8(m.scale(p, m.refs[row].Service))
 	}
@@ -256,7 +258,8 @@ func (c *counter) compare(a, b *tree.Piece) int {
 // count encodes one entry's pieces, and returns the group, if any is left, and its bytes without its traits.
 // If that would take too much memory, it goes down the rungs until it does not.
 func (c *counter) count(pieces []*tree.Piece, rung treeRung, cost *treeCost) (*group.Group, uint64) {
-	o := group.Options{Bands: rung == treesBanded, Traits: c.withTraits && rung == treesBanded, Slow: c.slow(), Scale: func(row uint32) uint8 { return c.scales[row] },
+	o := group.Options{Bands: rung == treesBanded, Traits: c.withTraits && rung == treesBanded, Slow: c.slow(),
+		Timed: c.withTraits && rung == treesBanded, Cutoff: c.cutoff, Scale: func(row uint32) uint8 { return c.scales[row] },
 		Links: &c.links, Withhold: c.withheld.add, MaxTag: math.MaxUint16, FirstPiece: c.pieces, MaxBytes: c.cfg.mergeBytes()}
 	if rung >= treesCommon {
 		o.MaxTag /= 8
@@ -279,12 +282,13 @@ func (c *counter) count(pieces []*tree.Piece, rung treeRung, cost *treeCost) (*g
 	if !o.Bands && len(pieces) > 1 {
 		cost.gaveUp |= lostBands
 	}
-	c.coder.Encode(g)
+	// Times take the place of cells, which would have taken about two fifths of their bytes. The rest counts with the traits.
+	timed := c.coder.Encode(g) * 3 / 5
 	// An outline is encoded by Assemble, which takes about this much.
-	size := uint64(c.writer.Len() + c.links.Bytes() - before + 5 + len(g.Paths)*3/4)
+	size := uint64(c.writer.Len() + c.links.Bytes() - before - timed + 5 + len(g.Paths)*3/4)
 	before = c.writer.Len()
 	_ = c.coder.Traits() // only reading fails
-	c.traitBytes = uint64(c.writer.Len() - before)
+	c.traitBytes = uint64(c.writer.Len() - before + timed)
 	c.outlines, c.groups, c.pieces, cost.bytes = g.Append(c.outlines), c.groups+1, c.pieces+g.Pieces, cost.bytes+size
 	c.countSpans(g)
 	if c.writer.Len() >= chunkBytes {

@@ -178,7 +178,7 @@ func (s *scrubber) scrubValues(services []*Service) (attrs values.Encoded, _ err
 func (s *scrubber) chunksWithoutTraits() (all []chunkBody, _ error) {
 	u, err := s.newUnpacker()
 	w := entropy.NewWriter()
-	coder := group.NewEncoder(w)
+	coder := s.withWindow(group.NewEncoder(w))
 	for i := 0; i < len(s.chunks) && err == nil; i++ {
 		body := chunkBody{groups: s.chunks[i].groups}
 		if body.block, err = s.load(s.chunks[i].blob); s.traited && err == nil {

@@ -35,14 +35,21 @@ func (b *Builder) makeBlocks(g *Group, o Options) {
 		n := blockLength(rest, limit)
 		order.number(rest[:n])
 		b.sort(rest[:n])
-		g.Blocks = append(g.Blocks, b.count(g, rest[:n]))
+		block := b.count(g, rest[:n])
+		if o.Bands || len(b.members) == 1 {
+			block.Ends = b.orderByEnd(rest[:n])
+		}
+		if rest[0].timed {
+			b.roundTimes(g, &block, rest[:n])
+		}
+		g.Blocks = append(g.Blocks, block)
 		rest = rest[n:]
 	}
 }
 
 // findBands keys each member by the octave of its duration, or by a 32nd of that
 // among the region's slowest. Those, and any that are slow for their entry, are
-// also keyed by their culprit, so that a block does not mix different causes.
+// also keyed by their culprit, so that a block does not mix different causes. Timed ones are kept apart.
 func (b *Builder) findBands(slowest uint16) {
 	b.tops = b.tops[:0]
 	for i := 0; i < len(b.members); i += 1 + len(b.members)/256 {
@@ -60,6 +67,7 @@ func (b *Builder) findBands(slowest uint16) {
 		if bucket >= slow || bucket >= slowest {
 			m.key = uint64(band)*uint64(len(b.drafts)) + uint64(m.paths[culprit(m.Nodes)])
 		}
+		m.key = 2*m.key + uint64(boolInt(m.timed))
 	}
 }
 
@@ -159,6 +167,33 @@ func (b *Builder) sort(members []member) {
 	clear(b.sorted)
 }
 
+// orderByEnd puts sorted members that are equal in key and duration in order of time, and returns the step in which each ended.
+func (b *Builder) orderByEnd(members []member) []uint32 {
+	for from, to := 0, 1; to <= len(members); to++ {
+		if to < len(members) && members[to].key == members[from].key && members[to].top == members[from].top {
+			continue
+		}
+		if alike := members[from:to]; len(alike) > 1 {
+			b.keys = b.keys[:0]
+			for i := range alike {
+				b.keys = append(b.keys, uint64(alike[i].step)<<32|uint64(i))
+			}
+			slices.Sort(b.keys)
+			b.sorted = append(b.sorted[:0], alike...)
+			for i, key := range b.keys {
+				alike[i] = b.sorted[uint32(key)]
+			}
+			clear(b.sorted)
+		}
+		from = to
+	}
+	ends := take(&b.ends, len(members))
+	for i := range members {
+		ends[i] = members[i].step
+	}
+	return ends
+}
+
 // sortKeys sorts keys that are in order of their bits under from, and have none from to on.
 func (b *Builder) sortKeys(from, to int) {
 	const digit = 9
@@ -218,6 +253,10 @@ func (b *Builder) count(g *Group, members []member) Block {
 		spans := b.spans[s.at-s.count : s.at]
 		bins := b.bin(room(&b.bins, min(len(spans), hist.FineBuckets)), spans, bucketShift+hist.FineScale-g.Habits[p].Scale)
 		block.Cells[i] = Cell{Bins: take(&b.bins, len(bins)), Path: p, Count: s.count}
+		if members[0].timed {
+			*s = slot{parallel: s.parallel}
+			continue
+		}
 		if g.HasIdle(&block.Cells[i]) {
 			block.Cells[i].Idle = levelOf(float64(s.idle / max(s.time, 1)))
 		}

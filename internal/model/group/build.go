@@ -34,6 +34,7 @@ type Builder struct {
 	bins      []Bin
 	octaves   []Octave
 	runs      []Run
+	ends      []uint32
 	shapeList []Shape
 
 	set                set // empty between uses, like buckets
@@ -62,6 +63,7 @@ type Builder struct {
 	keys, spareKeys    []uint64
 	sorted             []member
 	sums               []uint64
+	rounder            rounder
 	traitMemory
 }
 
@@ -72,17 +74,20 @@ const pathCost, shapeCost, cellCost = 500, 80, 120
 type member struct {
 	*tree.Piece
 	paths                  []uint32 // by span
-	shape                  uint32
+	shape, step            uint32
 	top                    uint16 // its top span's bucket
+	timed                  bool
 	firstAnchor, endAnchor uint32 // in Builder.anchors
 	key                    uint64 // pieces with one key may share a block
 }
 
 // Options say how finely a group is kept.
 type Options struct {
-	Bands  bool                   // split the trees by duration
-	Traits bool                   // keep them
-	Slow   uint16                 // from this fine bucket on, split them finely
+	Bands  bool   // split the trees by duration, and keep when each ended
+	Traits bool   // keep them
+	Slow   uint16 // from this fine bucket on, split them finely
+	Timed  bool   // the pieces whose Rank is Cutoff or more keep their times, if they have them
+	Cutoff uint16
 	Scale  func(row uint32) uint8 // of a row's buckets
 	// Links takes the cut edges of traces up to MaxTag, with pieces numbered from FirstPiece.
 	// Withhold takes the anchors among them that are stitch.Withheld, without that mark.
@@ -103,7 +108,8 @@ func (b *Builder) Build(forest *tree.Forest, pieces []*tree.Piece, o Options) *G
 	b.forest, b.members, b.paths = forest, slices.Grow(b.members[:0], len(pieces)), reuse.Resize(b.paths, spans)
 	for free := b.paths; len(b.members) < len(pieces); {
 		p := pieces[len(b.members)]
-		b.members = append(b.members, member{Piece: p, paths: free[:len(p.Nodes)], top: p.Nodes[0].Bucket})
+		b.members = append(b.members, member{Piece: p, paths: free[:len(p.Nodes)], top: p.Nodes[0].Bucket, step: p.Step,
+			timed: o.Timed && p.HasExact() && p.Rank >= o.Cutoff && len(p.Nodes) <= MaxTimed})
 		free = free[len(p.Nodes):]
 	}
 	g := &Group{Outline: &Outline{Window: pieces[0].Window, Fragment: pieces[0].Fragment, Pieces: uint32(len(pieces))}}
@@ -111,6 +117,7 @@ func (b *Builder) Build(forest *tree.Forest, pieces []*tree.Piece, o Options) *G
 	b.bins = b.bins[:0]
 	b.octaves = b.octaves[:0]
 	b.runs = b.runs[:0]
+	b.ends, b.rounder.times = b.ends[:0], b.rounder.times[:0]
 	b.anchors = b.anchors[:0]
 	g.Shapes = b.shapeList[:0]
 	defer func() {

@@ -1,6 +1,8 @@
 package group
 
 import (
+	"time"
+
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/entropy"
 	"tracefold/internal/model/hist"
@@ -24,12 +26,15 @@ var (
 type Coder struct {
 	leastWait uint8 // of the last cell with Waits
 	stream
-	ops        reuse.Numbers // by operation and status: the place in precedents, plus one
-	precedents []precedent
-	usual      [2]pace // of all operations; see precedent
-	old        bool
-	oldOps     []oldCell // like precedents
-	traits     traitCoder
+	ops            reuse.Numbers // by operation and status: the place in precedents, plus one
+	precedents     []precedent
+	usual          [2]pace // of all operations; see precedent
+	old            bool
+	steps, lastEnd uint32    // see SetWindow and ends
+	oldOps         []oldCell // like precedents
+	times          timeCoder
+	timedBytes     int
+	traits         traitCoder
 
 	// Of the group at hand.
 	g        *Group
@@ -48,6 +53,7 @@ type decoded struct {
 	Group
 	junctions reuse.Slab[Junction]
 	octaves   reuse.Slab[Octave]
+	ends      reuse.Slab[uint32]
 }
 
 // precedent is what an operation's last path in the chunk was like.
@@ -78,17 +84,25 @@ func NewDecoder(r *entropy.Reader, old bool) *Coder {
 	return (&Coder{stream: stream{r: r}, old: old}).Reset()
 }
 
+// SetWindow gives the length of the model's windows. Only then does the Coder code when trees ended, as models do since version 5.
+func (c *Coder) SetWindow(length time.Duration) { c.steps = Steps(length) }
+
 // Reset has the Coder begin another chunk, and returns it.
 func (c *Coder) Reset() *Coder {
 	c.ops.Reset(len(c.precedents))
 	c.precedents, c.oldOps = c.precedents[:0], nil
 	c.traits.reset()
+	c.lastEnd, c.times.usual, c.times.lone = 0, c.times.usual[:0], runningMean{}
 	c.usual, c.leastWait, c.lone, c.loneScale = [2]pace{unknown, unknown}, 0, 0, 0
 	return c
 }
 
-// Encode writes a group, but for its outline and its Traits.
-func (c *Coder) Encode(g *Group) { c.group(g) }
+// Encode writes a group, but for its outline and its Traits. It returns about how many of its bytes are Times.
+func (c *Coder) Encode(g *Group) (timedBytes int) {
+	c.timedBytes = 0
+	c.group(g)
+	return c.timedBytes
+}
 
 // Decode reads the next group, which is valid until the next call.
 func (c *Coder) Decode(o *Outline) (*Group, error) {
@@ -96,13 +110,15 @@ func (c *Coder) Decode(o *Outline) (*Group, error) {
 	*g = Group{Outline: o, Habits: reuse.Zeroed(g.Habits, len(o.Paths)), Shapes: g.Shapes[:0], Blocks: g.Blocks[:0], Old: c.old}
 	c.read.junctions.Reset()
 	c.read.octaves.Reset()
+	c.read.ends.Reset()
+	c.times.times.Reset()
 	c.free = c.free[:0]
 	c.group(g)
 	return g, c.r.Err()
 }
 
 func (c *Coder) group(g *Group) {
-	c.g, c.states = g, c.states[:0]
+	c.g, c.states, c.times.after = g, c.states[:0], c.times.after[:0]
 	for p := range g.Paths {
 		at := int(c.ops.Add(uint64(g.Paths[p].Operation)<<2|uint64(g.Paths[p].Status), uint32(len(c.precedents))+1))
 		if at > len(c.precedents) {
@@ -121,8 +137,15 @@ func (c *Coder) group(g *Group) {
 		}
 		b := &g.Blocks[i]
 		c.shapes.roots(b, left)
-		c.cells(b)
+		if before := c.written(); c.timedBlock(b) {
+			c.timedBytes += c.written() - before
+		} else {
+			c.cells(b)
+		}
 		left -= b.Pieces
+	}
+	if c.steps > 0 && !c.failed() && len(g.Blocks) > 0 {
+		c.ends(g)
 	}
 }
 

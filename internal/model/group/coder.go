@@ -61,6 +61,23 @@ func (s stream) int(c entropy.Column, v int64) int64 {
 	return v
 }
 
+// bits codes the low n bits of v as they are.
+func (s stream) bits(c entropy.Column, v uint64, n int) uint64 {
+	if s.r != nil {
+		return s.r.Bits(c, n)
+	}
+	s.w.Bits(c, v, n)
+	return v & (1<<n - 1)
+}
+
+// written is about how many bytes a writer has written, and 0 for a reader.
+func (s stream) written() int {
+	if s.r != nil {
+		return 0
+	}
+	return s.w.Len()
+}
+
 // guess predicts that a number will be what it has usually been.
 type guess struct {
 	value int32

@@ -177,6 +177,8 @@ func (c *Cell) beyond() (n uint32) {
 type Block struct {
 	Roots  []Run
 	Cells  []Cell   // by path
+	Ends   []uint32 // by piece: the step of the window in which its top span ended. It is nil in a group that has not kept them
+	Times  []Time   // by Site, or nil. A block with them is timed, and its cells have only their bins
 	Grades []uint16 // by Site, or nil; see gradeScale
 	Stands []Stand  // likewise, with the grades
 	Pieces uint32

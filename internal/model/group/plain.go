@@ -2,6 +2,7 @@ package group
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"tracefold/internal/base/codec"
 )
@@ -18,6 +19,40 @@ func ReadPlain(r *codec.Reader, old bool) *Group {
 	p, g := plain{r: r}, &Group{Outline: new(Outline), Old: old}
 	p.group(g)
 	return g
+}
+
+// AppendTimes appends what models have had since version 5, and AppendPlain leaves out.
+func (g *Group) AppendTimes(dst []byte) []byte {
+	p := plain{b: dst}
+	p.times(g)
+	return p.b
+}
+
+// ReadTimes reads what AppendTimes wrote.
+func (g *Group) ReadTimes(r *codec.Reader) { (&plain{r: r}).times(g) }
+
+func (p *plain) times(g *Group) {
+	for i := range g.Blocks {
+		b := &g.Blocks[i]
+		for j := range list(p, &b.Ends, nil) {
+			number(p, &b.Ends[j])
+		}
+		for j := range list(p, &b.Times, nil) {
+			p.time(&b.Times[j])
+		}
+	}
+}
+
+// time codes a distance as its zero bits and the rest, with the sign in its lowest bit.
+func (p *plain) time(t *Time) {
+	zeros := uint32(bits.TrailingZeros64(uint64(t.Distance)) % 64)
+	how, rest := zeros<<4|uint32(t.Mark)<<1|uint32(boolInt(t.Early)), abs(t.Distance)>>zeros<<1|int64(boolInt(t.Distance < 0))
+	number(p, &t.Bucket)
+	number(p, &t.Turn)
+	number(p, &how)
+	if number(p, &rest); p.r != nil {
+		t.Early, t.Mark, t.Distance = how&1 == 1, Mark(how>>1&7)%marks, rest>>1<<(how>>4%64)*(1-rest&1*2)
+	}
 }
 
 // plain writes varints to b, or reads them from r if that is set.

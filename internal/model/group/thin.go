@@ -12,8 +12,18 @@ import (
 func (g *Group) Thin(b *Block, pieces uint32, unit func() float64) *Block {
 	thin, trees := &Block{Pieces: pieces}, sampler(b.Pieces, pieces, unit())
 	uses, spans := make([]uint32, len(g.Shapes)), make([]uint32, len(g.Paths))
+	times := b.Times
 	for _, run := range b.Roots {
-		if run.Count = trees(run.Count); run.Count > 0 {
+		kept, size := uint32(0), g.Shapes[run.Shape].Size
+		if b.Times == nil {
+			kept = trees(run.Count)
+		}
+		for k := uint32(0); b.Times != nil && k < run.Count; k, times = k+1, times[size:] {
+			if trees(1) > 0 {
+				kept, thin.Times = kept+1, append(thin.Times, times[:size]...)
+			}
+		}
+		if run.Count = kept; run.Count > 0 {
 			thin.Roots = append(thin.Roots, run)
 			uses[run.Shape] += run.Count
 		}
@@ -28,9 +38,16 @@ func (g *Group) Thin(b *Block, pieces uint32, unit func() float64) *Block {
 		}
 	}
 	for _, c := range b.Cells {
-		if spans[c.Path] > 0 {
+		switch {
+		case spans[c.Path] == 0:
+		case b.Times != nil:
+			thin.Cells = append(thin.Cells, Cell{Path: c.Path, Count: spans[c.Path]})
+		default:
 			thin.Cells = append(thin.Cells, thinCell(c, spans[c.Path], g.Habits[c.Path].Scale, unit))
 		}
+	}
+	if b.Times != nil {
+		new(cellCounter).count(g, thin, g.Sites(nil, thin), new([]Bin))
 	}
 	return thin
 }

@@ -33,6 +33,7 @@ type traitCoder struct {
 	sites   []Site
 	decks   []gradeDeck // by path
 	stock   []gradeCount
+	least   []uint16       // by path: the first bucket of its cell
 	leads   []int16        // by site: by how much its grade is above its cell's median
 	elders  []elderSibling // by site
 	usual   []usualStand   // by path
@@ -93,7 +94,9 @@ func (c *Coder) Traits() error {
 		c.newFamilies()
 		for i := 0; i < len(g.Blocks) && !c.failed(); i++ {
 			t.sites = g.Sites(t.sites, &g.Blocks[i])
-			if c.changes(&g.Changes[i]); graded {
+			if c.changes(&g.Changes[i]); graded && g.Blocks[i].Times != nil {
+				c.deriveGrades(&g.Blocks[i])
+			} else if graded {
 				c.grades(&g.Blocks[i])
 				c.stands(&g.Blocks[i])
 			}
@@ -231,6 +234,19 @@ func (c *Coder) grades(b *Block) {
 		b.Grades[i], t.leads[i] = deck.left[at].grade, int16(int(deck.left[at].grade)-deck.median)
 		if deck.left[at].spans--; deck.left[at].spans == 0 {
 			deck.left = slices.Delete(deck.left, at, at+1)
+		}
+	}
+}
+
+// deriveGrades gives a reader those of a timed block, whose Times say more than grades and stands do.
+func (c *Coder) deriveGrades(b *Block) {
+	if t := &c.traits; c.reading() && !c.failed() {
+		b.Grades, t.least = t.grades.Take(len(t.sites)), reuse.Resize(t.least, len(c.g.Paths))
+		for _, cell := range b.Cells {
+			t.least[cell.Path] = cell.Bins[0].Bucket
+		}
+		for i, site := range t.sites {
+			b.Grades[i] = c.g.Grade(site.Path, b.Times[i].Bucket, t.least[site.Path])
 		}
 	}
 }

@@ -17,6 +17,7 @@ type assembly struct {
 	twins    []twins
 	shifts   []shifts // by span
 	drifts   []int64  // by span: how far its clock seems ahead of the top's
+	ends     []int64  // by span; see retimeFragments
 	attrs    []span.Attr
 	targets  []attrs.Target // of a model of version 2
 }
@@ -57,8 +58,9 @@ func (e *engine) assemble(top piece) *Trace {
 	}
 	e.trace.ID = traceID(top, top.source.Model.Start(e.facts[0].from/top.source.length))
 	e.attachAll()
+	e.retimeFragments(top)
 	e.findTwins()
-	e.placeInWindows()
+	e.placeInWindows(e.target(top))
 	for _, j := range e.joints {
 		if s := &e.trace.Spans[j.top]; j.fostered && j.top > 0 { // it has its time from the span, but is not its child
 			s.Parent, s.Flags, s.Fragment, e.facts[j.top].parent = e.lostParent(top, j.key), 0, true, -1
@@ -79,7 +81,8 @@ func (e *engine) addPiece(j joint, parent int32) bool {
 	g, spans := d.group, d.spans[top:top+d.spans[top].size]
 	base, seed := int32(len(e.facts)), p.seed()
 	if parent >= 0 {
-		e.attached = append(e.attached, attachment{top: base, parent: parent, group: g, above: j.group, lag: j.lag})
+		ended, _ := e.ended(p)
+		e.attached = append(e.attached, attachment{top: base, parent: parent, group: g, above: j.group, lag: j.lag, ended: ended, mistimed: j.mistimed})
 	}
 	for i := range spans {
 		s := &spans[i]

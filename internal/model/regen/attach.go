@@ -17,6 +17,8 @@ type attachment struct {
 	top, parent  int32
 	group, above *groupView // its own, and its parent's
 	lag          stitch.Lag
+	ended        period // when it did, if that is known
+	mistimed     bool   // see joint
 }
 
 // attachAll gives each fragment an offset under its parent, which the models know only to a stitch.Tick.
@@ -134,6 +136,10 @@ func (e *engine) displace(a attachment) {
 			return
 		}
 	}
+	if slack := p.Duration() - s.Duration(); known && !a.lag.Old && s.Op.Kind != span.KindConsumer && slack > stitch.Tick {
+		byStamp := min(max(s.Start, slack+lag-stitch.Tick), slack+lag+stitch.Tick) // a long parent has many places for it
+		e.moveTo(a.top, min(max(byStamp, 0), slack))
+	}
 	if p.Region != s.Region || p.Op.ServiceHash == s.Op.ServiceHash {
 		return
 	}
@@ -178,7 +184,9 @@ func (e *engine) cancelSkews() {
 		drift := e.drifts[p]
 		if adrift(s, &spans[p]) && remote(s, &spans[p]) {
 			own := s.Start - (spans[p].Duration()-s.Duration())/2
-			if i >= e.facts[0].size && drift != 0 && own < 0 != (drift < 0) && max(own, -own, drift, -drift) > stitch.Tick {
+			// A span that has kept its start only takes up the error of the stamps above it.
+			free := !e.keptStart(i) || max(own+drift, -own-drift) < 3*stitch.Tick
+			if i >= e.facts[0].size && free && drift != 0 && own < 0 != (drift < 0) && max(own, -own, drift, -drift) > stitch.Tick {
 				e.moveTo(i, s.Start-own-drift)
 				own = -drift
 			}
@@ -188,14 +196,23 @@ func (e *engine) cancelSkews() {
 	}
 }
 
+// keptStart reports whether a span's place in its parent is the real one, as both are in one timed tree.
+func (e *engine) keptStart(i int32) bool {
+	f := &e.facts[i]
+	return f.dealt != nil && f.dealt.spans[f.place].path > 0 && f.dealt.group.Blocks[f.dealt.block].Times != nil
+}
+
 // callsNear returns where the group's calls between services lie, in the octave nearest to one. It is nil if there are none.
 func (g *groupView) callsNear(octave uint16) *[tree.Places]uint32 {
 	if g.calls == nil {
 		g.calls = map[uint16]*[tree.Places]uint32{}
 		for _, b := range g.Blocks {
+			if b.Times != nil {
+				g.addTimedCalls(&b)
+				continue
+			}
 			for i := range b.Cells {
-				c := &b.Cells[i]
-				if p := g.Paths[c.Path].Parent; p >= 0 && g.ops[p].service != g.ops[c.Path].service && g.ops[c.Path].Kind != span.KindConsumer {
+				if c := &b.Cells[i]; g.isCall(c.Path) {
 					g.addCalls(c)
 				}
 			}
@@ -207,6 +224,27 @@ func (g *groupView) callsNear(octave uint16) *[tree.Places]uint32 {
 		}
 	}
 	return nil
+}
+
+// isCall reports whether a path's spans are called from another service.
+func (g *groupView) isCall(path int32) bool {
+	p := g.Paths[path].Parent
+	return p >= 0 && g.ops[p].service != g.ops[path].service && g.ops[path].Kind != span.KindConsumer
+}
+
+func (g *groupView) addTimedCalls(b *group.Block) {
+	var l group.Layout
+	l.Set(g.Group, b)
+	for i, site := range l.Sites {
+		if !g.isCall(site.Path) {
+			continue
+		}
+		octave, room := b.Times[i].Bucket>>g.Habits[site.Path].Scale, l.Durations[i-int(site.Up)]
+		if g.calls[octave] == nil {
+			g.calls[octave] = new([tree.Places]uint32)
+		}
+		g.calls[octave][tree.PlaceOf(room-l.Ends[i]-l.Durations[i], l.Durations[i], room)]++
+	}
 }
 
 func (g *groupView) addCalls(c *group.Cell) {

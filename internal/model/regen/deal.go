@@ -89,6 +89,7 @@ type dealer struct {
 	former        []formerSpan
 	stale         []bool
 	turns, ranked []turn
+	timed         group.Layout
 	mender
 }
 
@@ -109,6 +110,9 @@ type hand struct {
 // used exactly once, and children fit their parents as well as it can find.
 // slow is the group's slowBuckets, or nil if it does not matter which spans end after their top.
 func (d *dealer) deal(g *group.Group, b *group.Block, slow []uint16, seed uint64) *dealt {
+	if b.Times != nil {
+		return d.layOut(g, b)
+	}
 	d.g, d.random, d.salt = g, random(stitch.Mix(seed)), seed
 	d.tails = slices.ContainsFunc(g.Habits, func(h group.Habit) bool { return h.Held != tree.Alone })
 	d.grades, d.stands = b.Grades, b.Stands
@@ -141,6 +145,9 @@ func (d *dealer) deal(g *group.Group, b *group.Block, slow []uint16, seed uint64
 	if slow != nil {
 		d.grades = nil // a gate depends on these trades, so they may leave any
 		d.meetPast(b, slow, out.spans)
+	}
+	if b.Grades != nil && b.Ends != nil { // each tree has its own duration already, and its time must stay with its traits
+		return out
 	}
 	rest := out.tops
 	for _, run := range b.Roots {

@@ -54,6 +54,7 @@ type source struct {
 	flat      *flatForest
 	spans     uint64
 	agreement agreement
+	timelines map[*model.Service]map[timelineKey]*windowTimeline
 	// The groups of each key, by window, once a claim needs them.
 	entries map[int64]map[entryKey][]int
 }

@@ -300,7 +300,8 @@ func TestALoopOfTwoCallsStillOverlapsItsNeighbour(t *testing.T) {
 	}
 	var overlapping int
 	for _, tr := range traces(t, []regen.Source{seal(t, "r1", f, model.Budget{})}, regen.Query{}) {
-		if beside := tr.Spans[1]; beside.Op.Name == "beside" && tr.Spans[2].Start < beside.End {
+		first := slices.MinFunc(tr.Spans[2:], func(a, b regen.Span) int { return int(a.Start - b.Start) })
+		if beside := tr.Spans[1]; beside.Op.Name == "beside" && first.Start < beside.End {
 			overlapping++
 		}
 	}

@@ -19,6 +19,8 @@ type joint struct {
 	key    stitch.Key // the fragment's, if it has one
 	// fostered means that the fragment's parent is lost, and the span is only in its trace.
 	fostered bool
+	// mistimed means that the parent only stands in for the real one, which ended at another time.
+	mistimed bool
 
 	// While a trace is assembled: where the parent's piece starts among its spans, where the fragment does, and the former's group.
 	base, top int32

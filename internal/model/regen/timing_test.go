@@ -98,8 +98,8 @@ func (s *script) relay(names string, parent uint64, start float64) (end float64)
 	return end + 0.01
 }
 
-// judgeScript fits 5,000 traces, and compares them with what is regenerated.
-func judgeScript(t *testing.T, write func(*script)) map[string]fidelity.Row {
+// fitScript fits 5,000 traces.
+func fitScript(t *testing.T, write func(*script)) system {
 	s, f := &script{Rand: rand.New(rand.NewPCG(1, 2))}, model.NewFitter(model.Config{})
 	sent := fidelity.NewTally(fidelity.Options{Window: time.Minute})
 	for i := range 5000 {
@@ -112,7 +112,7 @@ func judgeScript(t *testing.T, write func(*script)) map[string]fidelity.Row {
 		}
 		sent.AddTrace(spans)
 	}
-	return system{[]regen.Source{seal(t, "r0", f, model.Budget{})}, sent}.judge(t, regen.Query{})
+	return system{[]regen.Source{seal(t, "r0", f, model.Budget{})}, sent}
 }
 
 func TestTimingGatesHoldInHardCases(t *testing.T) {
@@ -216,8 +216,17 @@ func TestTimingGatesHoldInHardCases(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			row := judgeScript(t, c.write)[c.measure]
-			if t.Logf("%s is %.4f: %s", row.Name, *row.Value, row.Worst); *row.Value > c.gate {
+			// Where trees are dealt, this measure rests on 250 spans and moves by over a point from one seed to the next.
+			seeds, mean, fitted := uint64(1), 0.0, fitScript(t, c.write)
+			if timedSpans < 0 && c.measure == "after_root" {
+				seeds = 3
+			}
+			for seed := range seeds {
+				row := fitted.judge(t, regen.Query{Seed: seed})[c.measure]
+				t.Logf("%s is %.4f: %s", row.Name, *row.Value, row.Worst)
+				mean += *row.Value / float64(seeds)
+			}
+			if mean > c.gate {
 				t.Errorf("the gate is %g", c.gate)
 			}
 		})

@@ -1,6 +1,8 @@
 package regen
 
 import (
+	"time"
+
 	"tracefold/internal/base/reuse"
 	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
@@ -31,10 +33,14 @@ func adrift(s, parent *Span) bool {
 	return s.Op.Kind != span.KindConsumer && (s.End < 0 || s.Start > parent.Duration())
 }
 
-// placeInWindows moves the trace to a time at which each span ends in its own window. If there is none, the later spans
+// leeway is how far a target span may be moved out of its period, to get the other spans into their windows.
+const leeway = int64(time.Second)
+
+// placeInWindows moves the trace to a time at which each span ends in its own window, and a target span as near as that allows
+// to a period. If there is no such time, the later spans
 // in the tree give way, and before them those that are adrift. They move with their subtrees, as little
 // as they can. A consumer takes its producer along, and so keeps its wait.
-func (e *engine) placeInWindows() {
+func (e *engine) placeInWindows(target target) {
 	spans := e.trace.Spans
 	e.shifts = reuse.Resize(e.shifts, len(spans))
 	all := e.shifts
@@ -48,6 +54,8 @@ func (e *engine) placeInWindows() {
 			all[p].join(&all[i])
 		}
 	}
+	from, to := target.from-spans[target.span].End, target.to-spans[target.span].End
+	all[0].join(&shifts{lo: from - leeway, hi: max(to, to+leeway)}) // first, so that no guessed distance drags the trace away from it
 	for _, loose := range [...]bool{false, true} {
 		for i := 1; i < len(all); i++ {
 			if pull := all[0].pull; all[i].adrift == loose {
@@ -57,7 +65,9 @@ func (e *engine) placeInWindows() {
 			}
 		}
 	}
-	by := all[0].lo + int64(stitch.Mix(e.seed)%max(uint64(all[0].hi-all[0].lo), 1))
+	lo := max(min(from, all[0].hi-1), all[0].lo)
+	hi := max(min(to, all[0].hi), lo+1)
+	by := lo + int64(stitch.Mix(e.seed)%max(uint64(hi-lo), 1))
 	if all[0].pull > 0 {
 		by = all[0].hi - 1
 	} else if all[0].pull < 0 {

@@ -105,6 +105,7 @@ type Claim struct {
 	Sketch uint32 // likewise; 0 in a model of version 2
 	Node   uint32 // the span's place in preorder, with children in order of their sketches and hashes
 	Bucket uint16 // the top span's fine bucket
+	Step   uint16 // the ClaimedStep in which the top span ended; 0 in models before version 5
 	Tag    Tag
 	// Name is a hash of the ids of the trace and the top span. With the Tag, it tells
 	// whether two claims mean the same piece. Its lowest bit is OfFragment. It is 0 only in models before version 4.
@@ -119,7 +120,13 @@ const (
 	hasSketch = 1 << 31
 	hasName   = 1 << 30
 	isForeign = 1 << 29
+	hasStep   = 1 << 28
 )
+
+const claimedStepBits = 14
+
+// ClaimedStep returns what a Claim keeps of a step of a window, which is never 0.
+func ClaimedStep(step uint32) uint16 { return uint16(step%(1<<claimedStepBits-1)) + 1 }
 
 // OfFragment is set in the Name of a claim on a fragment.
 const OfFragment = 1
@@ -132,12 +139,15 @@ func (c Claim) Allows(fragment bool) bool { return c.Name == 0 || c.Name&OfFragm
 
 // Append appends the claim for ReadClaim.
 func (c Claim) Append(dst []byte) []byte {
-	dst = binary.LittleEndian.AppendUint32(binary.AppendVarint(dst, c.Window), c.Entry|hasSketch*bit(c.Sketch != 0)|hasName*bit(c.Name != 0)|isForeign*bit(c.Foreign))
+	dst = binary.LittleEndian.AppendUint32(binary.AppendVarint(dst, c.Window), c.Entry|hasSketch*bit(c.Sketch != 0)|hasName*bit(c.Name != 0)|isForeign*bit(c.Foreign)|hasStep*bit(c.Step != 0))
 	if c.Sketch != 0 {
 		dst = binary.LittleEndian.AppendUint32(dst, c.Sketch)
 	}
 	if c.Name != 0 {
 		dst = binary.LittleEndian.AppendUint32(dst, c.Name)
+	}
+	if c.Step != 0 {
+		dst = binary.AppendUvarint(dst, uint64(c.Step))
 	}
 	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint32(dst, c.Shape), uint64(c.Node)<<1|uint64(bit(c.Linked)))
 	return binary.LittleEndian.AppendUint32(dst, uint32(c.Bucket)<<16|uint32(c.Tag))
@@ -152,7 +162,10 @@ func ReadClaim(r *codec.Reader) Claim {
 	if c.Entry >= hasName {
 		c.Entry, c.Name = c.Entry-hasName, r.Uint32()
 	}
-	c.Entry, c.Foreign, c.Shape = c.Entry%isForeign, c.Entry >= isForeign, r.Uint32()
+	if c.Entry&hasStep != 0 {
+		c.Step = uint16(r.Uvarint())
+	}
+	c.Entry, c.Foreign, c.Shape = c.Entry%hasStep, c.Entry >= isForeign, r.Uint32()
 	node, word := r.Uvarint(), r.Uint32()
 	c.Node, c.Linked, c.Bucket, c.Tag = uint32(node>>1), node&1 == 1, uint16(word>>16), Tag(word)
 	return c
@@ -191,7 +204,7 @@ type Links struct {
 }
 
 // Bytes estimates what the links take in a file.
-func (l *Links) Bytes() int { return 12*len(l.Fragments) + 13*len(l.Anchors) + 18*len(l.Claims) }
+func (l *Links) Bytes() int { return 12*len(l.Fragments) + 13*len(l.Anchors) + 19*len(l.Claims) }
 
 // Append appends the links for Merge.
 func (l *Links) Append(dst []byte) []byte {

@@ -75,7 +75,7 @@ func (m *Memory) Remember(trace uint64, piece Claim, words []uint64) {
 	}
 	*head, m.credit = m.end+1, min(m.credit+creditRate*uint64(len(words)), m.size)
 	m.write([]uint64{pair(uint32(back), uint32(len(words))), trace, uint64(piece.Window),
-		pair(piece.Entry, piece.Shape), pair(piece.Sketch, uint32(piece.Bucket)|bit(piece.Linked)<<16|piece.Name&OfFragment<<17)})
+		pair(piece.Entry, piece.Shape), pair(piece.Sketch, uint32(piece.Bucket)|bit(piece.Linked)<<16|piece.Name&OfFragment<<17|uint32(piece.Step)<<18)})
 	m.write(words)
 }
 
@@ -112,7 +112,7 @@ func (m *Memory) Recall(trace uint64, fn func(word uint64, claim Claim)) {
 		if at(wordTrace) == trace && n <= left {
 			shape, sketch := at(wordEntryShape), at(wordSketchBucket)
 			c := Claim{Window: int64(at(wordWindow)), Entry: uint32(shape >> 32), Shape: uint32(shape), Sketch: uint32(sketch >> 32),
-				Bucket: uint16(sketch), Linked: sketch>>16&1 == 1, Tag: tagOf(trace), Name: nameOf(trace, at(headerWords)) | uint32(sketch>>17)&OfFragment}
+				Bucket: uint16(sketch), Step: uint16(uint32(sketch) >> 18), Linked: sketch>>16&1 == 1, Tag: tagOf(trace), Name: nameOf(trace, at(headerWords)) | uint32(sketch>>17)&OfFragment}
 			for left -= n; uint64(c.Node) < n; c.Node++ {
 				if word := at(headerWords + c.Node); word&1 == 0 {
 					fn(word, c)

@@ -18,14 +18,16 @@ var (
 	colNode   = entropy.NewColumn("links/node", 3)
 	colClaim  = entropy.NewColumn("links/claim", 5)
 	colName   = entropy.NewColumn("links/name", 3)
+	colStep   = entropy.NewColumn("links/claim", 1)
 	endsOfKey = func(e End, k Key) int { return cmp.Compare(e.Key, k) }
 )
 
-// These stand in the place of a window of claims, before the pages of twins, of the claims' names and of checks.
+// These stand in the place of a window of claims, before the pages of twins, of the claims' names, of checks and of the claims' steps.
 const (
 	twinsPage = math.MinInt64 + iota
 	namesPage
 	checksPage
+	stepsPage
 )
 
 // Encode appends the links as a file holds them. It sorts them.
@@ -67,6 +69,12 @@ func (l *Links) Encode(dst []byte) []byte {
 	if slices.ContainsFunc(l.Claims, func(c Claimed) bool { return c.Name != 0 }) {
 		writeNames(w, l.Claims)
 		dst = codec.AppendBytes(binary.AppendVarint(dst, namesPage), w.Finish(nil))
+	}
+	if slices.ContainsFunc(l.Claims, func(c Claimed) bool { return c.Step != 0 }) {
+		for _, c := range l.Claims {
+			w.Uint(colStep, uint64(c.Step))
+		}
+		dst = codec.AppendBytes(binary.AppendVarint(dst, stepsPage), w.Finish(nil))
 	}
 	return dst
 }
@@ -164,6 +172,10 @@ func Decode(b []byte, old bool, usage entropy.Usage) (*Links, error) {
 			l.readChecks(next())
 		case namesPage:
 			readNames(next(), l.Claims)
+		case stepsPage:
+			for i, steps := 0, next(); i < len(l.Claims); i++ {
+				l.Claims[i].Step = uint16(steps.Below(colStep, 1<<claimedStepBits))
+			}
 		default:
 			l.Claims = append(l.Claims, readClaims(next(), window, old)...)
 		}

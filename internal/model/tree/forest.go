@@ -16,8 +16,10 @@ import (
 type Piece struct {
 	Nodes                                   []Node // in preorder, with children by start
 	Window                                  int64
-	cuts, changes                           []byte // as in the log
+	cuts, changes, exact                    []byte // as in the log
 	traits                                  *trait.Dictionary
+	Step                                    uint32 // see Head
+	Rank                                    uint16 // likewise
 	Fragment, Keep, claimed, twinned, local bool
 }
 
@@ -137,12 +139,15 @@ func (f *Forest) Read(r *codec.Reader, rows []uint32, traits *trait.Dictionary) 
 	for window := int64(0); sound && pieces > 0 && len(free) > 0; pieces-- {
 		flags := r.Byte()
 		window += r.Varint()
-		p := Piece{Window: window, traits: traits, Fragment: flags&headFragment != 0, Keep: flags&headKeep != 0, claimed: flags&headClaimed != 0, twinned: flags&headTwinned != 0, local: flags&headLocal != 0}
+		p := Piece{Window: window, Step: uint32(r.Uvarint()), traits: traits, Fragment: flags&headFragment != 0, Keep: flags&headKeep != 0, claimed: flags&headClaimed != 0, twinned: flags&headTwinned != 0, local: flags&headLocal != 0}
 		if flags&headCuts != 0 {
 			p.cuts = r.Bytes()
 		}
 		if flags&headChanges != 0 {
 			p.changes = r.Bytes()
+		}
+		if flags&headExact != 0 {
+			p.Rank, p.exact = uint16(r.Uvarint()), r.Bytes()
 		}
 		if p.Nodes = f.link(r, free); p.Nodes == nil {
 			break

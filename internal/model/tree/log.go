@@ -12,11 +12,15 @@ import (
 
 // Head is what the log says about a whole piece.
 type Head struct {
-	Window   int64 // of the top span, as a number of windows since 1970
-	Fragment bool  // the top span lacks its parent
-	Keep     bool  // its shape is new, so it is among the last to be coarsened
+	Window   int64  // of the top span, as a number of windows since 1970
+	Step     uint32 // the part of that window in which the top span ends; see group.StepOf
+	Fragment bool   // the top span lacks its parent
+	Keep     bool   // its shape is new, so it is among the last to be coarsened
 	Cuts
 	Changes []trait.Change
+	// Exact has the real times of each span, or is nil. With them goes Rank, which is higher for a slower piece.
+	Exact []Exact
+	Rank  uint16
 }
 
 // Cuts are the ends of a piece's cut edges.
@@ -50,6 +54,7 @@ const (
 	headTwinned
 	headChanges
 	headLocal
+	headExact
 )
 
 // A span's word has, from the lowest bit: its status, finish, With and place, which make the first byte; its gap; its bucket;
@@ -91,12 +96,13 @@ type Log struct {
 	traits trait.Log
 }
 
-// Add appends a piece, and returns the bytes that it took, apart from those of its changes. piece has the places of its spans
+// Add appends a piece, and returns the bytes that it took, apart from those of its changes and exact times. piece has the places of its spans
 // in records and timings, in preorder, with children by start.
 func (l *Log) Add(h *Head, piece []int32, records []Record, timings []Timing) (tree, changes int) {
 	before, at := l.Pending(), len(l.words)
 	l.addHead(h)
 	changes, numbered := l.addChanges(h.Changes)
+	changes += l.addExact(h)
 	l.words = reuse.Reserve(l.words, wordBytes*len(piece))[:at+wordBytes*len(piece)]
 	words := l.words[at:]
 	for n, i := range piece {
@@ -124,11 +130,22 @@ func (l *Log) addChanges(changes []trait.Change) (logged, numbered int) {
 	return len(l.rest) - before, numbered
 }
 
+// addExact returns the bytes that it has added to the log.
+func (l *Log) addExact(h *Head) int {
+	if h.Exact == nil {
+		return 0
+	}
+	before := len(l.rest)
+	b := codec.BeginSized(binary.AppendUvarint(l.rest, uint64(h.Rank)))
+	l.rest = codec.EndSized(appendExact(b, h.Exact), len(b))
+	return len(l.rest) - before
+}
+
 func (l *Log) addHead(h *Head) {
 	cut := h.Fragment || len(h.Anchors) > 0
 	flags := bit(h.Fragment, headFragment) | bit(h.Claimed, headClaimed) | bit(h.Keep, headKeep) | bit(cut, headCuts) | bit(h.Twinned, headTwinned) |
-		bit(len(h.Changes) > 0, headChanges) | bit(h.Local, headLocal)
-	b := binary.AppendVarint(append(l.rest, flags), h.Window-l.window)
+		bit(len(h.Changes) > 0, headChanges) | bit(h.Local, headLocal) | bit(h.Exact != nil, headExact)
+	b := binary.AppendUvarint(binary.AppendVarint(append(l.rest, flags), h.Window-l.window), uint64(h.Step))
 	if cut {
 		b = codec.BeginSized(b)
 		start := len(b)

@@ -48,6 +48,7 @@ var (
 	outsideParent       = define(measure{id: "outside", name: "Children outside their parent, off by", format: points, gate: 0.01, loose: 0.03})
 	overlappingSiblings = define(measure{id: "overlapping", name: "Overlapping siblings, off by", format: points, gate: 0.01, loose: 0.03})
 	afterRoot           = define(measure{id: "after_root", name: "Slow spans that end after the root, off by", format: points, gate: 0.05})
+	burstTimes          = define(measure{id: "bursts", name: "Start and end of a burst, off by", format: "%.1f s", gate: 5})
 	queueWait           = define(measure{id: "queue_wait", name: "Wait for a consumer, worst topic", format: percent, gate: 0.10})
 	criticalPath        = define(measure{id: "critical_path", name: "Critical path, TV", format: plain, gate: 0.03, loose: 0.10})
 	slowCriticalPath    = define(measure{id: "critical_path_slow", name: "  in the slowest 1%", format: plain, gate: 0.05, loose: 0.15})
@@ -106,7 +107,7 @@ func measureAll(p Pair, profiles *ProfileScore, flagged map[string]float64) figu
 	out := figures{}
 	if p.Real != nil && p.Other != nil && p.Real.Spans+p.Other.Spans > 0 {
 		for _, add := range []func(want, got *Tally){out.counts, out.edges, out.shapes, out.percentiles, out.rows, out.invented, out.combinations,
-			out.timing, out.waits, out.attributes, out.causes, out.classify} {
+			out.timing, out.waits, out.bursts, out.attributes, out.causes, out.classify} {
 			add(p.Real, p.Other)
 		}
 	}

@@ -3,7 +3,7 @@
 //
 // It counts in its own plain way, from raw durations and whole stacks, and
 // shares no counting code with the model. Each side streams into a Tally, which
-// takes about 10 bytes a span; Compare then sets two tallies side by side.
+// takes about 12 bytes a span; Compare then sets two tallies side by side.
 package fidelity
 
 import (
@@ -107,6 +107,7 @@ type sumKey struct {
 type sum struct {
 	count, errors int64
 	durations     []float32
+	ends          ends
 	bands         uint64 // a sum of hashes, one for the band between round bounds that holds each duration
 }
 
@@ -197,6 +198,7 @@ func (t *Tally) addSpan(s *Span, op *operation) {
 		op.sum.durations = append(op.sum.durations, float32(s.Duration()))
 		band, _ := slices.BinarySearch(roundBounds, s.Duration())
 		op.sum.bands += mix(uint64(band) + 1)
+		t.addEnd(s, op.sum)
 		t.addAttributes(s, op)
 	}
 }

@@ -1,0 +1,145 @@
+package regen
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tracefold/internal/base/reuse"
+	"tracefold/internal/model"
+	"tracefold/internal/model/group"
+	"tracefold/internal/model/stitch"
+	"tracefold/internal/span"
+)
+
+// period is a stretch of time, from one Unix nanosecond up to another.
+type period struct{ from, to int64 }
+
+// target is a span of the trace at hand, and the period in which it should end.
+type target struct {
+	span int
+	period
+}
+
+// target returns that of the top span, if its tree has kept its time. Any other tree goes by its
+// services' timelines. In a model without those, the period is the top span's whole window.
+func (e *engine) target(top piece) target {
+	if step, known := e.ended(top); known {
+		return target{period: step}
+	}
+	if !top.source.Model.HasTimelines() {
+		return e.anyTime()
+	}
+	return e.drawFromTimelines()
+}
+
+func (e *engine) anyTime() target { return target{period: period{e.facts[0].from, e.facts[0].to}} }
+
+// ended returns the step in which a piece's top span ended, if the piece has kept that.
+func (e *engine) ended(p piece) (_ period, known bool) {
+	if p.number >= flatPiece {
+		return period{}, false
+	}
+	g := e.groupOf(p)
+	b := g.blockOf(p)
+	if ends := g.Blocks[b].Ends; ends != nil {
+		return p.source.step(g.Window*p.source.length, ends[p.number-g.first[b]]), true
+	}
+	return period{}, false
+}
+
+// retimeFragments moves each fragment whose place under its parent was guessed so wrongly that its own step rules it out.
+// That happens under a very long parent, and to the late spans of a host whose clock is off.
+func (e *engine) retimeFragments(top piece) {
+	first, known := e.ended(top)
+	if !known || len(e.attached) == 0 {
+		return
+	}
+	slices.SortFunc(e.attached, func(a, b attachment) int { return cmp.Compare(a.top, b.top) })
+	spans, fragments := e.trace.Spans, e.attached
+	e.ends = reuse.Resize(e.ends, len(spans)) // if the top span ends in the middle of its step
+	e.ends[0] = first.middle()
+	for i := int32(1); int(i) < len(spans); i++ {
+		p := e.facts[i].parent
+		if e.ends[i] = e.ends[p] - spans[p].Duration() + spans[i].End; len(fragments) == 0 || fragments[0].top != i {
+			continue
+		}
+		// The real ends may lie anywhere in the two steps.
+		own, doubt := fragments[0].ended, first.to-first.from
+		// A parent that only stands in for the real one says nothing against the guess, unless it is in another window than the fragment.
+		trusted := !fragments[0].mistimed || e.ends[i] < e.facts[i].from-doubt || e.ends[i] > e.facts[i].to+doubt
+		if off := own.middle() - e.ends[i]; trusted && own != (period{}) && max(off, -off) > max(doubt, own.to-own.from)+2*stitch.Tick {
+			e.moveTo(i, spans[i].Start+off)
+			e.ends[i] += off
+		}
+		fragments = fragments[1:]
+	}
+}
+
+func (p period) middle() int64 { return p.from + (p.to-p.from)/2 }
+
+// step returns the bounds of a step, given the start of its window.
+func (s *source) step(window int64, step uint32) period {
+	length := time.Duration(s.length)
+	last := s.end(window/s.length) - window // which is less than the length only where time ends
+	return period{window + min(group.StepStart(step, length), last-1), window + min(group.StepStart(step+1, length), last)}
+}
+
+// drawFromTimelines finds the span of the top piece that says most about its time. That is a failed one if there is any, and
+// of those the one whose service has the fewest like it in its window. It draws one of those spans, and returns that one's tick.
+func (e *engine) drawFromTimelines() target {
+	rarest, failure := 0, false
+	var least *windowTimeline
+	for i := range int(e.facts[0].size) {
+		f, failed := &e.facts[i], e.trace.Spans[i].Status == span.StatusError
+		t := f.op.source.timeline(f.op.service, f.from, failed)
+		if t.spans > 0 && (least == nil || failed && !failure || failed == failure && t.spans < least.spans) {
+			rarest, least, failure = i, t, failed
+		}
+	}
+	if least == nil {
+		return e.anyTime()
+	}
+	draw, at := stitch.Mix(e.seed+1)%least.spans, 0
+	for ; draw >= least.counts[at]; at++ {
+		draw -= least.counts[at]
+	}
+	return target{span: rarest, period: least.ticks[at]}
+}
+
+// windowTimeline is a service's failed spans in one window, or its other spans.
+type windowTimeline struct {
+	ticks  []period
+	counts []uint64
+	spans  uint64
+}
+
+type timelineKey struct {
+	window int64 // its start
+	failed bool
+}
+
+func (s *source) timeline(service *model.Service, window int64, failed bool) *windowTimeline {
+	all := s.timelines[service]
+	if all == nil {
+		all = map[timelineKey]*windowTimeline{}
+		for _, in := range must(service.Timeline()) {
+			for failed, n := range map[bool]uint64{true: in.Errors, false: in.Spans - in.Errors} {
+				key := timelineKey{in.Window.UnixNano(), failed}
+				if all[key] == nil {
+					all[key] = new(windowTimeline)
+				}
+				t := all[key]
+				t.ticks, t.counts, t.spans = append(t.ticks, period{in.Start.UnixNano(), in.End.UnixNano()}), append(t.counts, n), t.spans+n
+			}
+		}
+		if s.timelines == nil {
+			s.timelines = map[*model.Service]map[timelineKey]*windowTimeline{}
+		}
+		s.timelines[service] = all
+	}
+	if t := all[timelineKey{window, failed}]; t != nil {
+		return t
+	}
+	return new(windowTimeline)
+}
