@@ -1,11 +1,14 @@
 package test
 
 import (
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"tracefold/internal/node/config"
+	"tracefold/internal/testenv"
 	"tracefold/internal/tools/cluster"
 )
 
@@ -19,6 +22,33 @@ func TestAForgottenVoterShowsAsAway(t *testing.T) {
 	})
 	if out := s.run("status", "--edge", "http://"+first.HTTP); !strings.Contains(out, "3 of 4 up") || !strings.Contains(out, "none to spare") {
 		t.Fatal(out)
+	}
+}
+
+// The nodes keep their configurations and keep running, while every voter but one is replaced and then the region shrinks to that one.
+func TestVotersChangeUnderLoad(t *testing.T) {
+	testenv.Long(t)
+	s := up(t, cluster.Local{Regions: 1, Edges: 5, Centers: 1})
+	first := configPath(s.edges()[0])
+	voters := func(want string, args ...string) {
+		t.Helper()
+		if out := s.run(append([]string{"voters"}, append(args, "--config", first)...)...); !strings.Contains(out, "The voters are "+want+".") {
+			t.Fatal(out)
+		}
+	}
+	s.underLoad(10*window, func() {
+		time.Sleep(window)
+		voters("r1-edge-1, r1-edge-2, r1-edge-3")
+		voters("r1-edge-1, r1-edge-2, r1-edge-3, r1-edge-4, r1-edge-5", "add", "r1-edge-4", "r1-edge-5")
+		time.Sleep(window)
+		voters("r1-edge-1, r1-edge-4, r1-edge-5", "remove", "r1-edge-2", "r1-edge-3")
+		time.Sleep(window)
+		voters("r1-edge-5", "remove", "r1-edge-1", "r1-edge-4")
+	})
+	for _, n := range s.edges() {
+		if log, _ := os.ReadFile(n.Log); troubled.Match(log) {
+			t.Errorf("%s did not carry on: %s", n.Name, troubled.Find(log))
+		}
 	}
 }
 

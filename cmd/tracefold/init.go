@@ -2,16 +2,13 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
-	"tracefold/internal/node"
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/pki"
 	"tracefold/internal/tools/cluster"
@@ -102,7 +99,7 @@ func (c *initCmd) write() error {
 	if len(rekeyed) > 0 {
 		fmt.Printf("The %s of these nodes now has the keys; copy it again, and restart them one at a time: %s\n", cluster.ConfigFile, strings.Join(rekeyed, ", "))
 	}
-	nodes, err := cluster.Missing(c.Dir, layout.Nodes(), askForgotten)
+	nodes, err := cluster.Missing(c.Dir, layout.Nodes())
 	if err != nil {
 		return err
 	}
@@ -124,22 +121,6 @@ func (c *initCmd) write() error {
 	fmt.Printf("Wrote %d new nodes. Tokens and client certificates are in %s. Keep %s secret.\n",
 		len(nodes), filepath.Join(c.Dir, "clients"), filepath.Join(c.Dir, "authority"))
 	return nil
-}
-
-// askForgotten asks a group's voter, as the directories do not show that a node was removed.
-func askForgotten(voter config.Node) (names []string) {
-	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
-	defer cancel()
-	remote, err := node.Dial(voter)
-	if err == nil {
-		names, err = remote.Forgotten(ctx)
-	}
-	if err != nil {
-		fmt.Printf("Could not ask %s which nodes were removed, so any of its group may get a voter's seat: %v\n", voter.Name, err)
-	} else if len(names) > 0 {
-		fmt.Printf("These nodes were removed, and get no voter's seat: %s\n", strings.Join(names, ", "))
-	}
-	return names
 }
 
 func (c *initCmd) layout() (l cluster.Layout, err error) {

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"tracefold/internal/edge/leader"
@@ -37,13 +38,16 @@ func (f remoteFlags) with(ctx context.Context, role string, fn func(context.Cont
 	return fn(ctx, remote)
 }
 
-// remove is with for a step of removing a node. A voter's seat stays, which the operator must know.
+// remove is with for a step of removing a node. A voter stays one, which the operator must know.
 func (f remoteFlags) remove(ctx context.Context, name string, step func(context.Context, node.Remote) error) error {
 	return f.with(ctx, "", func(ctx context.Context, r node.Remote) error {
-		err := step(ctx, r)
-		if err == nil && r.IsVoter(name) {
+		if err := step(ctx, r); err != nil {
+			return err
+		}
+		voters, err := r.Voters(ctx)
+		if slices.Contains(voters, name) {
 			fmt.Printf("%s is still a voter. While it is away the group has one voter less to spare, and shows it as down. "+
-				"Start another machine under its name, or change `voters` as docs/coordination.md says.\n", name)
+				"Start another machine under its name, or run `tracefold voters remove %[1]s`, and `tracefold voters add` for another node.\n", name)
 		}
 		return err
 	})
@@ -81,9 +85,12 @@ type stopWaitingCmd struct {
 
 func (c *stopWaitingCmd) Run(ctx context.Context) error {
 	return c.Remote.with(ctx, "", func(ctx context.Context, r node.Remote) error {
-		unheard, err := r.StopWaiting(ctx)
+		given, err := r.StopWaiting(ctx)
 		if err == nil {
-			fmt.Printf("The voters start without %v. Whatever only those have is lost, and its windows are marked as incomplete.\n", unheard)
+			fmt.Printf("The voters start without %v. Whatever only those have is lost, and its windows are marked as incomplete.\n", given.Voters)
+		}
+		if given.Removed {
+			fmt.Println("Those are no longer voters. Run `tracefold forget` for each that is gone for good. One that returns must find the group running, or have an empty data directory.")
 		}
 		return err
 	})

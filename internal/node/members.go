@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/coord"
@@ -11,11 +10,13 @@ import (
 )
 
 const (
-	drainPath     = "/node/drain"
-	forgetPath    = "/node/forget"
-	readmitPath   = "/node/readmit"
-	holderPath    = "/node/holder"
-	forgottenPath = "/node/forgotten"
+	drainPath       = "/node/drain"
+	forgetPath      = "/node/forget"
+	readmitPath     = "/node/readmit"
+	holderPath      = "/node/holder"
+	votersPath      = "/node/voters"
+	addVoterPath    = "/node/add-voter"
+	removeVoterPath = "/node/remove-voter"
 )
 
 type drainRequest struct {
@@ -33,7 +34,13 @@ func (e Env) serveMembers() {
 	peer.HandleJSON(e.Peer, readmitPath, func(ctx context.Context, name string) (struct{}, error) {
 		return struct{}{}, e.Cluster.Readmit(ctx, name)
 	})
-	peer.HandleJSON(e.Peer, forgottenPath, func(ctx context.Context, _ struct{}) ([]string, error) { return e.Cluster.Forgotten(ctx) })
+	peer.HandleJSON(e.Peer, votersPath, func(ctx context.Context, _ struct{}) ([]string, error) { return e.Cluster.LatestVoters(ctx) })
+	peer.HandleJSON(e.Peer, addVoterPath, func(ctx context.Context, name string) (struct{}, error) {
+		return struct{}{}, e.Cluster.AddVoter(ctx, name)
+	})
+	peer.HandleJSON(e.Peer, removeVoterPath, func(ctx context.Context, name string) (struct{}, error) {
+		return struct{}{}, e.Cluster.RemoveVoter(ctx, name)
+	})
 	peer.HandleJSON(e.Peer, holderPath, func(_ context.Context, role string) (string, error) {
 		m, ok := e.Cluster.Holder(role)
 		if !ok {
@@ -57,9 +64,21 @@ func Dial(cfg config.Node) (Remote, error) {
 	return Remote{peer.New(peer.TCP, creds), cfg.Peer, voters(cfg)}, err
 }
 
-// IsVoter reports whether the node's configuration lists name among the voters.
-func (r Remote) IsVoter(name string) bool {
-	return slices.ContainsFunc(r.voters, func(v coord.Voter) bool { return v.Name == name })
+// Voters returns the names of the group's voters.
+func (r Remote) Voters(ctx context.Context) ([]string, error) {
+	return peer.CallJSON[struct{}, []string](ctx, r.Peer, r.addr, votersPath, struct{}{})
+}
+
+// AddVoter makes a live member a voter.
+func (r Remote) AddVoter(ctx context.Context, name string) error {
+	_, err := peer.CallJSON[string, struct{}](ctx, r.Peer, r.addr, addVoterPath, name)
+	return err
+}
+
+// RemoveVoter makes a voter an ordinary member.
+func (r Remote) RemoveVoter(ctx context.Context, name string) error {
+	_, err := peer.CallJSON[string, struct{}](ctx, r.Peer, r.addr, removeVoterPath, name)
+	return err
 }
 
 // Drain moves partitions and copies off a member, or lets them return.
@@ -80,14 +99,9 @@ func (r Remote) Readmit(ctx context.Context, name string) error {
 	return err
 }
 
-// Forgotten returns the names of the members that were forgotten, and not replaced.
-func (r Remote) Forgotten(ctx context.Context) ([]string, error) {
-	return peer.CallJSON[struct{}, []string](ctx, r.Peer, r.addr, forgottenPath, struct{}{})
-}
-
-// StopWaiting lets the voters start without the absent ones, and returns the names of those.
-func (r Remote) StopWaiting(ctx context.Context) ([]string, error) {
-	return coord.StopWaiting(ctx, r.Peer, r.voters)
+// StopWaiting lets the voters start without the absent ones.
+func (r Remote) StopWaiting(ctx context.Context) (coord.GivenUp, error) {
+	return coord.StopWaiting(ctx, r.Peer, r.addr, r.voters)
 }
 
 // Holder returns the peer address of the node that has a role.

@@ -41,6 +41,8 @@ type Env struct {
 	Now     func() time.Time // the machine's clock, which may be wrong
 	Memory  *memory.Budget   // nil for no limit
 	Cores   float64          // that the process may use; 0 if that is not known
+	// Asleep returns how long the machine has slept in all. If it is nil, the kernel is asked.
+	Asleep func() time.Duration
 
 	public *connections // nil for no limit
 	// What the token files hold now. They outlive a rejoin, and are nil if no file is followed.
@@ -148,8 +150,8 @@ func (e Env) join(ctx context.Context, serve func(context.Context, Env) error) e
 	member, stop := context.WithCancel(ctx)
 	defer stop()
 	room := &waitingRoom{env: e}
-	group := coord.Config{Name: cfg.Name, Zone: cfg.Zone, Dir: cfg.DataDir, Addr: cfg.Peer, Listen: cfg.Listen, Peer: e.Peer, Voters: voters(cfg),
-		Restart: func(reason error) { restart(ctx, reason) }, Waiting: room.wait}
+	group := coord.Config{Name: cfg.Name, Zone: cfg.Zone, Dir: cfg.DataDir, Addr: cfg.Peer, Listen: cfg.Listen, Peer: e.Peer,
+		Seed: voters(cfg), RaftAddr: cfg.RaftAddr(), Restart: func(reason error) { restart(ctx, reason) }, Waiting: room.wait}
 	if cfg.Role == pki.Edge { // the center keeps its nameless files by itself, and takes each region's window from its models
 		group.Keep = []string{"segments", "store"}
 		group.Settings = fmt.Sprintf("window %s and grace %s", cfg.Window, cfg.Grace)
@@ -157,10 +159,6 @@ func (e Env) join(ctx context.Context, serve func(context.Context, Env) error) e
 	e.Cluster, err = coord.Start(member, group)
 	if room.close(); err != nil {
 		return err
-	}
-	e.Config.Voters = nil // the group may have outgrown the file's list
-	for _, v := range e.Cluster.Voters() {
-		e.Config.Voters = append(e.Config.Voters, config.Voter{Name: v.Name, Peer: v.Addr, Raft: v.RaftAddr})
 	}
 	slog.Info("Joined the group", "id", e.Cluster.Self().ID)
 	defer restartIfStuck(ctx, e.Cluster.Context())()

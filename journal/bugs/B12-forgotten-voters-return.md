@@ -15,3 +15,5 @@
 **What was dropped.** Comparing openings fails, as the second group's is the later one. Comparing epochs fails, as a lone voter's restored backup begins a later one.
 
 **Tests.** `TestFormerVotersThatReturnStayOut`, `TestFormerVotersThatOpenedUnseenGiveWay` and `TestOldVotersLeaveARebuiltGroupAlone` in `internal/node/coord`. The model in `test/models` has no change of voters.
+
+**Since replaced.** The voters are now [in the log](../voters-in-the-log.md), which removed this fix with its cause. The tests of that are in `change_test.go` and `list_test.go` in `internal/node/coord`.

@@ -17,3 +17,5 @@ A later test found that such a group could not be shrunk, as its first voter's f
 **Cost.** A lone voter with an empty, copied or damaged disk starts 4 s later, and so does a new installation with one.
 
 **Tests.** `TestAGrownGroupsFirstVoterRejoinsAfterLosingItsDisk`, `TestAGrownGroupsFirstVoterGivesWayIfItOpenedUnseen`, `TestAVoterWithAListOfItsOwnDoesNotOpenBesideItsGroup`, `TestAGrowthWhoseVotersCannotJoinIsTakenBack` and `TestTheFirstOpeningAfterAnUpgradeMayBeCutShort` in `internal/node/coord`.
+
+**Since replaced.** The voters are now [in the log](../voters-in-the-log.md), which removed this fix with its cause. The tests of that are in `change_test.go` and `list_test.go` in `internal/node/coord`.

@@ -13,3 +13,5 @@
 **Cost.** Shrinking a group always needs a second former voter to be started once.
 
 **Tests.** `TestAVoterThatStoppedLastStillWaitsForTheFormerOnes` in `internal/node/coord`, and the script `voters/shrink_to_one` in `test/cases`.
+
+**Since replaced.** The voters are now [in the log](../voters-in-the-log.md), which removed this fix with its cause. The tests of that are in `change_test.go` and `list_test.go` in `internal/node/coord`.

@@ -14,3 +14,5 @@ The opening is recorded as one without the absent voter, so that voter can still
 **Cost.** Until the third voter starts, the group needs both of the others. If the absent voter has been a member, windows are marked until it answers or is forgotten.
 
 **Tests.** `TestALoneVoterWithALongerListOpensWithAMajority` and `TestOnlyAnUntouchedLoneVoterVouchesForItsNewList`, which failed before.
+
+**Since replaced.** The voters are now [in the log](../voters-in-the-log.md), which removed this fix with its cause. The tests of that are in `change_test.go` and `list_test.go` in `internal/node/coord`.

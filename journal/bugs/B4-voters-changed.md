@@ -15,3 +15,5 @@
 **Tests.** `TestNewVotersTakeTheLogOfAFormerOne`, `TestAVoterThatWasLeftBehindWaitsForTheFormerOnes` and `TestTheOperatorCanGiveUpTheFormerVoters` in `internal/node/coord`. The model in `test/models` has no change of voters.
 
 **See also** B14: an old log opens a changed group.
+
+**Since replaced.** The voters are now [in the log](../voters-in-the-log.md), which removed this fix with its cause. The tests of that are in `change_test.go` and `list_test.go` in `internal/node/coord`.

@@ -15,3 +15,5 @@
 **Tests.** `TestALoneVoterTakesOnMoreWhileItRuns` in `internal/node/coord`, `TestAGroupOfOneGrowsItsVoters` in `internal/tools/cluster`, and `TestAForgottenVoterShowsAsAway` in `test`.
 
 **See also** B13: a grown group's first voter opens a second group after it loses its disk.
+
+**Since replaced.** The voters are now [in the log](../voters-in-the-log.md), which removed this fix with its cause. The tests of that are in `change_test.go` and `list_test.go` in `internal/node/coord`.

@@ -9,3 +9,5 @@
 **Cause and fix.** As in [B14](B14-stale-outlived.md): the kept voter opened alone, and so was marked for good.
 
 **Tests.** `TestAVoterThatStoppedLastStillWaitsForTheFormerOnes` in `internal/node/coord`.
+
+**Since replaced.** The voters are now [in the log](../voters-in-the-log.md), which removed this fix with its cause. The tests of that are in `change_test.go` and `list_test.go` in `internal/node/coord`.

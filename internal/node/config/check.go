@@ -60,6 +60,9 @@ func (n Node) Check() error {
 		p.address("a voter's peer", v.Peer)
 		p.address("a voter's raft", v.Raft)
 	}
+	if n.Raft != "" {
+		p.address("raft", n.Raft)
+	}
 	for _, name := range n.SharedNames {
 		p.need(dnsPattern.MatchString(name) || net.ParseIP(name) != nil, "the shared name %q is no DNS name: give it without a scheme or port", name)
 	}

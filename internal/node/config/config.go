@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -30,7 +31,8 @@ type Node struct {
 	DataDir string  `yaml:"data_dir"`
 	Peer    string  `yaml:"peer"`             // where the other nodes of the group reach this one
 	Listen  string  `yaml:"listen,omitempty"` // the IP address on which ports with a host name are opened
-	Voters  []Voter `yaml:"voters"`
+	Voters  []Voter `yaml:"voters"`           // of a new group, and where to find one that exists
+	Raft    string  `yaml:"raft,omitempty"`   // see RaftAddr
 	TLS     TLS     `yaml:"tls"`
 
 	// Installation is the same on all nodes that `init` sets up together, and keeps other installations' data out.
@@ -74,6 +76,14 @@ type Voter struct {
 	Name string `yaml:"name"`
 	Peer string `yaml:"peer"`
 	Raft string `yaml:"raft"`
+}
+
+// RaftAddr returns where a node that Voters does not list would serve raft, if it were made a voter.
+// By default that is its own host, on the port of the first voter.
+func (n Node) RaftAddr() string {
+	host, _, _ := net.SplitHostPort(n.Peer) // Check has tested both
+	_, port, _ := net.SplitHostPort(n.Voters[0].Raft)
+	return cmp.Or(n.Raft, net.JoinHostPort(host, port))
 }
 
 // TLS names the node's PEM files.

@@ -97,16 +97,16 @@ func (n *node) keepDigest(ctx context.Context, s *server, db etcddb.Backend) err
 	if _, err := changes.Watch(ctx, 0, []byte{0}, []byte{}, d.Rev+1); err != nil {
 		return errors.Join(errGap, err)
 	}
-	var due <-chan time.Time
-	if len(n.Voters) > 1 { // a lone voter has no other copy to take, so it carries on while it can
-		due = time.Tick(history)
-	}
+	due := time.Tick(history)
 	for db == s.etcd.Server.Backend() {
 		storeDigest(db, storedDigest{d.digest, s.etcd.Server.AppliedIndex()})
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-due:
+			if len(n.list().Voters) == 1 { // it has no other copy to take, so it carries on while it can
+				continue
+			}
 			if _, err := checkRunning(db); err != nil {
 				return err
 			}

@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,37 +40,28 @@ var (
 // client is the backend on real etcd. Every call can safely be repeated, so when a
 // voter is slow, the call goes to the next one as well.
 type client struct {
-	name  string
-	life  context.Context
-	conns []*grpc.ClientConn // by voter
-	lone  *disk              // this node's, if it is the only voter
+	name string
+	life context.Context
+	node *node
 
 	mu        sync.Mutex
-	preferred int
+	conns     map[string]*grpc.ClientConn // by voter; nil once it is closed
+	preferred string
 	tenure    context.Context // ends when preferred changes
 	endTenure context.CancelFunc
 	slots     slots
 }
 
-func newClient(n *node) (*client, error) {
-	c := &client{name: n.Name, life: n.cluster.life, preferred: n.index}
-	if n.index < 0 {
-		c.preferred = rand.IntN(len(n.Voters))
-	}
-	if n.index >= 0 && len(n.Voters) == 1 {
-		c.lone = n.disk
-	}
+// route is the way to one voter's etcd.
+type route struct {
+	voter string
+	conn  *grpc.ClientConn
+}
+
+func newClient(n *node) *client {
+	c := &client{name: n.Name, life: n.cluster.life, node: n, conns: map[string]*grpc.ClientConn{}, preferred: n.Name}
 	c.tenure, c.endTenure = context.WithCancel(c.life)
-	for _, v := range n.Voters {
-		conn, err := connect(func(ctx context.Context, _ string) (net.Conn, error) { return n.dialEtcd(ctx, v) })
-		if err != nil {
-			c.close(nil)
-			return nil, err
-		}
-		conn.Connect()
-		c.conns = append(c.conns, conn)
-	}
-	return c, nil
+	return c
 }
 
 // connect returns a connection to one voter's etcd, which dials again whenever it must.
@@ -98,33 +90,64 @@ func (n *node) dialEtcd(ctx context.Context, v Voter) (net.Conn, error) {
 
 // close gives up the lease of s, if that is quick, so that the others need not wait for it.
 func (c *client) close(s *session) {
-	if s != nil {
+	if routes, _, err := c.routes(); s != nil && err == nil {
 		ctx, cancel := context.WithTimeout(context.Background(), farewellTimeout)
 		defer cancel()
-		first, _ := c.first()
-		_, _ = pb.NewLeaseClient(c.conns[first]).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: int64(s.Lease)})
+		_, _ = pb.NewLeaseClient(routes[0].conn).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: int64(s.Lease)})
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	for _, conn := range c.conns {
 		_ = conn.Close()
 	}
+	c.conns = nil
 }
 
-// first returns the voter to try first, and a context that ends when that changes.
-func (c *client) first() (int, context.Context) {
+// routes returns the present voters, with the one to try first in front, and a context that ends when that changes.
+func (c *client) routes() (routes []route, tenure context.Context, err error) {
+	l := c.node.list()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.preferred, c.tenure
+	if c.conns == nil {
+		return nil, nil, context.Canceled
+	}
+	for name, conn := range c.conns {
+		if !l.has(name) {
+			_ = conn.Close()
+			delete(c.conns, name)
+		}
+	}
+	if !l.has(c.preferred) {
+		c.switchTo(l.Voters[rand.IntN(len(l.Voters))].Name)
+	}
+	first := slices.IndexFunc(l.Voters, func(v Voter) bool { return v.Name == c.preferred })
+	for _, v := range slices.Concat(l.Voters[first:], l.Voters[:first]) {
+		if c.conns[v.Name] == nil {
+			conn, err := connect(func(ctx context.Context, _ string) (net.Conn, error) { return c.node.dialEtcd(ctx, v) })
+			if err != nil {
+				return nil, nil, err
+			}
+			conn.Connect()
+			c.conns[v.Name] = conn
+		}
+		routes = append(routes, route{v.Name, c.conns[v.Name]})
+	}
+	return routes, c.tenure, nil
 }
 
 // prefer switches to the voter that answered in the place of another.
-func (c *client) prefer(voter, instead int) {
+func (c *client) prefer(voter, instead string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.preferred == instead && voter != instead {
-		c.endTenure()
-		c.preferred = voter
-		c.tenure, c.endTenure = context.WithCancel(c.life)
+		c.switchTo(voter)
 	}
+}
+
+func (c *client) switchTo(voter string) {
+	c.endTenure()
+	c.preferred = voter
+	c.tenure, c.endTenure = context.WithCancel(c.life)
 }
 
 // final tells an answer from a voter's failure to give one.
@@ -146,10 +169,13 @@ func hedged[T any](ctx context.Context, c *client, patience time.Duration, try f
 	type result struct {
 		value T
 		err   error
-		voter int
+		voter string
 	}
 	results := make(chan result)
-	first, _ := c.first()
+	routes, _, err := c.routes()
+	if err != nil {
+		return value, err
+	}
 	next, giveUp := time.NewTimer(0), time.After(callTimeout)
 	for started, failed := 0, 0; tries.Err() == nil; {
 		select {
@@ -157,23 +183,23 @@ func hedged[T any](ctx context.Context, c *client, patience time.Duration, try f
 			if started > 0 {
 				hedgedTotal.Inc()
 			}
-			go func(voter int) {
-				value, err := try(tries, c.conns[voter])
+			go func(to route) {
+				value, err := try(tries, to.conn)
 				select {
-				case results <- result{value, err, voter}:
+				case results <- result{value, err, to.voter}:
 				case <-tries.Done():
 				}
-			}((first + started) % len(c.conns))
+			}(routes[started%len(routes)])
 			started++
 			next.Reset(patience * time.Duration(started-failed+1) / 2)
 		case r := <-results:
 			if final(r.err) {
-				c.prefer(r.voter, first)
+				c.prefer(r.voter, routes[0].voter)
 				return r.value, r.err
 			}
 			err = r.err
 			failed++
-			next.Reset(hedgeAfter / 4 * time.Duration(min(failed/len(c.conns), 1)))
+			next.Reset(hedgeAfter / 4 * time.Duration(min(failed/len(routes), 1)))
 		case <-giveUp:
 			failedTotal.Inc()
 			return value, fmt.Errorf("%w: %s", errUnavailable, cmp.Or(err, context.DeadlineExceeded).Error())

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -42,7 +41,7 @@ type Member struct {
 // Cluster is one node's membership of its group. It is safe for concurrent use.
 type Cluster struct {
 	backend backend
-	voters  int
+	size    int // the least, on Mem
 	life    context.Context
 	end     context.CancelCauseFunc
 	tasks   sync.WaitGroup
@@ -59,8 +58,8 @@ type Cluster struct {
 
 var _ KV = (*Cluster)(nil)
 
-func newCluster(ctx context.Context, b backend, self Member, voters int) *Cluster {
-	c := &Cluster{backend: b, voters: voters, self: self, view: view{}, changed: make(chan struct{})}
+func newCluster(ctx context.Context, b backend, self Member, size int) *Cluster {
+	c := &Cluster{backend: b, size: size, self: self, view: view{}, changed: make(chan struct{})}
 	c.life, c.end = context.WithCancelCause(ctx)
 	return c
 }
@@ -82,7 +81,7 @@ func (c *Cluster) Wait() error {
 	return nil
 }
 
-// Self returns this node. Only Session and Draining ever change.
+// Self returns this node. Only Session, Voter and Draining ever change.
 func (c *Cluster) Self() Member {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -117,7 +116,14 @@ func (c *Cluster) Members(ctx context.Context) ([]Member, error) {
 func (c *Cluster) Size() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return max(c.voters, len(c.known))
+	return max(c.size, len(c.view[votersKey].list.Voters), len(c.known))
+}
+
+// Voters returns the group's voters, from a cache. Mem has none.
+func (c *Cluster) Voters() []Voter {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.view[votersKey].list.Voters)
 }
 
 // Changed returns a channel that closes at the next change of members, sessions or
@@ -143,7 +149,7 @@ func (c *Cluster) observe(all bool, changed []Entry) {
 	c.view.update(changed)
 	c.known = c.view.members()
 	if i := slices.IndexFunc(c.known, func(m Member) bool { return m.ID == c.self.ID }); i >= 0 {
-		c.self.Draining = c.known[i].Draining
+		c.self.Voter, c.self.Draining = c.known[i].Voter, c.known[i].Draining
 	}
 	c.notify()
 }
@@ -153,8 +159,9 @@ type view map[string]viewEntry
 
 type viewEntry struct {
 	rev    int64
-	member Member   // under knownPrefix
-	holder presence // elsewhere
+	member Member    // under knownPrefix
+	list   voterList // at votersKey
+	holder presence  // elsewhere
 }
 
 func (v view) update(changed []Entry) {
@@ -164,6 +171,8 @@ func (v view) update(changed []Entry) {
 			delete(v, e.Key)
 		case strings.HasPrefix(e.Key, knownPrefix):
 			v[e.Key] = viewEntry{rev: e.Rev, member: decode[Member](e)}
+		case e.Key == votersKey:
+			v[e.Key] = viewEntry{rev: e.Rev, list: decode[voterList](e)}
 		default:
 			v[e.Key] = viewEntry{rev: e.Rev, holder: decode[presence](e)}
 		}
@@ -174,6 +183,9 @@ func (v view) members() (known []Member) {
 	for _, e := range v {
 		if m := e.member; m.Name != "" {
 			m.Session = v[livePrefix+m.Name].holder.Session
+			if l := v[votersKey].list; l.Voters != nil { // Mem has none
+				m.Voter = l.has(m.Name)
+			}
 			known = append(known, m)
 		}
 	}
@@ -214,20 +226,6 @@ func (c *Cluster) Forget(ctx context.Context, name string, conds ...Cond) error 
 const forgottenPrefix = ownPrefix + "forgotten/"
 
 func forgottenKey(name, id string) string { return forgottenPrefix + name + "/" + id }
-
-// Forgotten returns the names that were forgotten, and that no member has taken since.
-func (c *Cluster) Forgotten(ctx context.Context) (names []string, _ error) {
-	entries, err := c.List(ctx, ownPrefix)
-	for _, e := range entries {
-		if rest, ok := strings.CutPrefix(e.Key, forgottenPrefix); ok {
-			name := path.Dir(rest)
-			if !slices.ContainsFunc(entries, func(e Entry) bool { return e.Key == knownPrefix+name }) {
-				names = append(names, name)
-			}
-		}
-	}
-	return slices.Compact(names), err
-}
 
 // Readmit lets the directory of a forgotten member join again, with a new ID.
 func (c *Cluster) Readmit(ctx context.Context, name string) error {

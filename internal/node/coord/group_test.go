@@ -29,9 +29,10 @@ type group struct {
 	dir       string
 	authority *pki.Authority
 	network   *peer.Mem
-	voters    []Voter
-	refused   chan error // if set, gets the errors of nodes that cannot start
-	settings  string     // that nodes are started with
+	voters    []Voter           // that nodes are configured with
+	raft      map[string]string // by name
+	refused   chan error        // if set, gets the errors of nodes that cannot start
+	settings  string            // that nodes are started with
 
 	mu    sync.Mutex
 	nodes map[string]*process
@@ -71,10 +72,8 @@ func freeAddr() string {
 }
 
 func newGroup(t testing.TB, voters ...string) *group {
-	g := &group{t: t, dir: t.TempDir(), authority: must(pki.NewAuthority()), network: peer.NewMem(), nodes: map[string]*process{}}
-	for _, name := range voters {
-		g.voters = append(g.voters, Voter{Name: name, Addr: name + ":1", RaftAddr: freeAddr()})
-	}
+	g := &group{t: t, dir: t.TempDir(), authority: must(pki.NewAuthority()), network: peer.NewMem(), nodes: map[string]*process{}, raft: map[string]string{}}
+	g.configure(voters...)
 	t.Cleanup(func() {
 		var names []string
 		for name := range g.nodes {
@@ -83,6 +82,27 @@ func newGroup(t testing.TB, voters ...string) *group {
 		g.stop(names...)
 	})
 	return g
+}
+
+func (g *group) raftAddr(name string) string {
+	if g.raft[name] == "" {
+		g.raft[name] = freeAddr()
+	}
+	return g.raft[name]
+}
+
+// configure replaces the voters in the configuration that nodes are started with.
+func (g *group) configure(names ...string) {
+	g.voters = nil
+	for _, name := range names {
+		g.voters = append(g.voters, Voter{Name: name, Addr: name + ":1", RaftAddr: g.raftAddr(name)})
+	}
+}
+
+// firstRoute returns where a node's calls to etcd go first.
+func firstRoute(c *Cluster) route {
+	routes, _, err := c.backend.(*client).routes()
+	return must(routes, err)[0]
 }
 
 func (g *group) credentials(id pki.Identity) *pki.Credentials {
@@ -101,7 +121,7 @@ func (g *group) launch(names ...string) {
 		var tasks, serving sync.WaitGroup
 		serving.Go(func() { _ = node.Serve(peerCtx, name+":1") })
 		p := &process{stop: func() { stopPeer(); serving.Wait(); cancel(); tasks.Wait() }} // no farewell, as in a crash
-		cfg := Config{Name: name, Dir: g.dataDir(name), Addr: name + ":1", Voters: slices.Clone(g.voters), Peer: node, Keep: []string{"segments"}, Settings: g.settings}
+		cfg := Config{Name: name, Dir: g.dataDir(name), Addr: name + ":1", RaftAddr: g.raftAddr(name), Seed: slices.Clone(g.voters), Peer: node, Keep: []string{"segments"}, Settings: g.settings}
 		tasks.Go(func() {
 			for ctx.Err() == nil {
 				c, err := Start(ctx, cfg)

@@ -24,15 +24,20 @@ func (s *server) handOverIfStuck(ctx context.Context) {
 		if now := etcd.AppliedIndex(); now != applied || now >= etcd.CommittedIndex() {
 			applied, moved = now, time.Now()
 		}
-		if time.Since(moved) < stuckAfter || etcd.Leader() != etcd.MemberID() {
-			continue
-		}
-		others := slices.DeleteFunc(etcd.Cluster().Members(), func(m *membership.Member) bool { return m.IsLearner || m.ID == etcd.MemberID() })
-		if len(others) > 0 {
-			try, cancel := context.WithTimeout(ctx, electionWait)
-			err := etcd.MoveLeader(try, etcd.Lead(), uint64(others[rand.IntN(len(others))].ID))
-			cancel()
-			slog.Warn("etcd leads here but applies nothing, so it hands over the lead", "err", err)
+		if time.Since(moved) >= stuckAfter && etcd.Leader() == etcd.MemberID() && s.handOver(ctx) {
+			slog.Warn("etcd leads here but applies nothing, so it has tried to hand over the lead")
 		}
 	}
+}
+
+// handOver tries once to pass etcd's lead to another voter, and reports whether there is any.
+func (s *server) handOver(ctx context.Context) bool {
+	etcd := s.etcd.Server
+	others := slices.DeleteFunc(s.members(), func(m *membership.Member) bool { return m.IsLearner || m.ID == etcd.MemberID() })
+	if len(others) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, electionWait)
+		defer cancel()
+		_ = etcd.MoveLeader(ctx, etcd.Lead(), uint64(others[rand.IntN(len(others))].ID)) // the callers look at who leads
+	}
+	return len(others) > 0
 }

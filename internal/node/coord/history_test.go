@@ -40,8 +40,8 @@ func TestWatchSurvivesLostVoterAndCompaction(t *testing.T) {
 	}
 	write()
 	eventually(t, "the watch starts", caughtUp)
-	voter, _ := d.backend.(*client).first()
-	g.network.Cut(g.voters[voter].Name, "d")
+	voter := firstRoute(d).voter
+	g.network.Cut(voter, "d")
 	write()
 	eventually(t, "the watch moves to another voter", caughtUp)
 

@@ -42,16 +42,3 @@ func TestAnIdleVoterOutlivesDamageToItsRootPage(t *testing.T) {
 	time.Sleep(10 * time.Second)
 	g.expect("a", "k", "first")
 }
-
-// b and c cannot know that the group has gone on without them, and a's log is then one against two.
-func TestFormerVotersThatStartFirstLoseNothing(t *testing.T) {
-	t.Parallel()
-	testenv.KnownBug(t, "B16")
-	g := newGroup(t, "a", "b", "c")
-	g.start("a", "b", "c", "d")
-	g.voters = g.leaveBehind()
-	g.stop("a")
-	g.start("b", "c")
-	g.start("a")
-	g.expect("a", "k", "second")
-}

@@ -113,12 +113,12 @@ func TestTheOperatorCanStopTheWait(t *testing.T) {
 	g.launch("a", "b")
 	operator := peer.New(g.network.Host("operator"), g.credentials(pki.Identity{Role: pki.Edge, Region: "r1", Name: "a"}))
 	eventually(t, "the command is taken", func() bool {
-		unheard, _ := StopWaiting(t.Context(), operator, g.voters)
-		return len(unheard) == 1 && unheard[0] == "c"
+		given, _ := StopWaiting(t.Context(), operator, "a:1", g.voters)
+		return len(given.Voters) == 1 && given.Voters[0] == "c"
 	})
 	g.expect("a", "k", "first")
 	g.expectUnproven("a", 1, 1)
-	if _, err := StopWaiting(t.Context(), operator, g.voters); err == nil || !strings.Contains(err.Error(), "not waiting") {
+	if _, err := StopWaiting(t.Context(), operator, "a:1", g.voters); err == nil || !strings.Contains(err.Error(), "not waiting") {
 		t.Fatal(err)
 	}
 }
@@ -155,7 +155,7 @@ func (g *group) learner() *node {
 		}
 		return false
 	})
-	c := &node{Config: b.Config, index: 2, disk: must(openDisk(filepath.Join(g.dataDir("c"), "coord"), "c")), cluster: b.cluster}
+	c := &node{Config: b.Config, disk: must(openDisk(filepath.Join(g.dataDir("c"), "coord"), "c")), cluster: b.cluster}
 	c.Name, c.Peer = "c", peer.New(g.network.Host("c"), b.Peer.Credentials())
 	check(t, c.disk.setLogAside(0))
 	cfg := c.etcdConfig()

@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
 )
 
 // Every installation has the same names for its nodes, and openings are numbered by the clock.
@@ -68,7 +71,7 @@ func (s survey) mixed() bool {
 
 // checkOrigin returns nil once this node's directory may be used with the voters of a survey.
 func (n *node) checkOrigin(s survey) error {
-	switch group := s.group(n.majority()); {
+	switch group := s.group(n.list().majority()); {
 	case !n.origin().strange(group):
 		return nil
 	case group == 0:
@@ -88,7 +91,7 @@ func (n *node) enrol(group int64) error {
 	if o.Alien || o.Group == 0 {
 		return fmt.Errorf("%w: %s holds the data of another installation than the other voters'; give this node its own directory, or an empty one", errFatal, n.Dir)
 	}
-	if to := filepath.Join(n.Dir, KeptDir, fmt.Sprint(o.Group)); n.report().usable() && exists(n.disk.etcdDir()) && !exists(to) {
+	if to := filepath.Join(n.Dir, KeptDir, fmt.Sprint(o.Group)); n.disk.get().Trust != useless && wal.Exist(datadir.ToWALDir(n.disk.etcdDir())) && !exists(to) {
 		slog.Error("the group has started anew without this node's etcd data, which is kept", "node", n.Name, "in", to)
 		if err := linkAll(n.Dir, []string{"coord/etcd"}, to); err != nil {
 			return err
@@ -96,7 +99,7 @@ func (n *node) enrol(group int64) error {
 	}
 	err := n.disk.update(func(s *state) {
 		s.renew()
-		*s = state{Name: s.Name, ID: s.ID, Former: s.Former, Beat: s.Beat, Grown: s.Grown, Group: group}
+		*s = state{Name: s.Name, ID: s.ID, Former: s.Former, Beat: s.Beat, List: s.List, Group: group}
 	})
 	if err == nil {
 		n.mu.Lock()

@@ -32,7 +32,7 @@ import (
 const withdrawnPath = "/coord/withdrawn"
 
 func (n *node) listenRaft() (net.Listener, error) {
-	addr := peer.ListenAddr(n.Voters[n.index].RaftAddr, n.Listen)
+	addr := peer.ListenAddr(n.own().RaftAddr, n.Listen)
 	return transport.NewTimeoutListener(addr, "http", nil, rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout)
 }
 
@@ -58,12 +58,12 @@ func (n *node) serveRaft(s *server, l net.Listener) *http.Server {
 // recheck expels the voter whose certificate has been withdrawn, unless it shows another.
 func (n *node) recheck(shown *tls.ConnectionState) {
 	id, _ := pki.Peer(shown)
-	i := slices.IndexFunc(n.Voters, func(v Voter) bool { return v.Name == id.Name })
-	for end := time.Now().Add(deadlockWait); i >= 0 && clock.Sleep(n.cluster.life, surveyTimeout); {
-		if _, err := n.ask(n.cluster.life, n.Voters[i]); err == nil {
+	v, votes := n.list().find(id.Name)
+	for end := time.Now().Add(deadlockWait); votes && clock.Sleep(n.cluster.life, surveyTimeout); {
+		if _, err := n.ask(n.cluster.life, v); err == nil {
 			return
 		} else if time.Now().After(end) {
-			n.expel(n.Voters[i])
+			n.expel(v)
 			return
 		}
 	}
@@ -83,7 +83,7 @@ func (n *node) expel(v Voter) {
 	for _, m := range members {
 		switch {
 		case m.PeerURLs[0] != u.String():
-		case !m.IsLearner && len(voting) <= n.majority():
+		case !m.IsLearner && len(voting) <= n.list().majority():
 			n.failed(s, fmt.Errorf("the group has no quorum without %s, whose certificate %w", v.Name, pki.ErrWithdrawn))
 		default:
 			slog.Warn("removing a voter from etcd until it has a certificate that is not withdrawn", "voter", v.Name)

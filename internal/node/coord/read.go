@@ -106,9 +106,13 @@ func (c *client) watch(ctx context.Context, prefix string, fn func(bool, []Entry
 			rev = at
 			fn(true, entries)
 		}
-		voter, tenure := c.first()
+		routes, tenure, err := c.routes()
+		if err != nil {
+			clock.Sleep(ctx, retryEvery)
+			continue
+		}
 		streamCtx, cancel := within(ctx, tenure)
-		err := follow(streamCtx, c.conns[voter], prefix, &rev, fn)
+		err = follow(streamCtx, routes[0].conn, prefix, &rev, fn)
 		cancel()
 		if errors.Is(err, errGap) || errors.Is(err, codec.ErrCorrupt) {
 			rev = 0

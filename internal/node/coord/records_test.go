@@ -55,7 +55,7 @@ func TestDamageToARunningVotersFileChangesNoAnswer(t *testing.T) {
 	watching, stop := context.WithTimeout(c, 10*callTimeout)
 	defer stop()
 	var first string
-	_ = follow(watching, a.backend.(*client).conns[0], "l", &k.Rev, func(_ bool, changed []Entry) {
+	_ = follow(watching, firstRoute(a).conn, "l", &k.Rev, func(_ bool, changed []Entry) {
 		if stop(); first == "" {
 			first = changed[0].Key
 		}

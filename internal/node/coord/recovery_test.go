@@ -273,19 +273,15 @@ func TestDamagedVotersAfterPowerLoss(t *testing.T) {
 	}
 }
 
-func TestVotersChangeWhileAllAreStopped(t *testing.T) {
+func TestVotersMoveWhileAllAreStopped(t *testing.T) {
 	g := three(t)
 	g.stop("a", "b", "c", "d")
-	for i := range g.voters {
-		g.voters[i].RaftAddr = freeAddr()
-	}
+	clear(g.raft)
+	g.configure("a", "b", "c")
 	g.start("a", "b", "c")
 	g.expect("b", "k", "first")
-	g.stop("a", "b", "c")
-	g.voters[0].Name, g.voters[0].Addr = "d", "d:1"
-	g.start("b", "c", "d")
 	g.stop("b")
-	g.expect("d", "k", "first")
+	g.expect("a", "k", "first")
 }
 
 func TestLostLeaseAndForgottenNode(t *testing.T) {
@@ -320,9 +316,6 @@ func TestLostLeaseAndForgottenNode(t *testing.T) {
 		}
 		g.launch("d")
 	}
-	if names, err := a.Forgotten(t.Context()); err != nil || !slices.Equal(names, []string{"d"}) {
-		t.Fatalf("it has forgotten %v: %v", names, err)
-	}
 	check(t, a.Readmit(t.Context(), "d"))
 	if g.start("d"); g.id("d") == before.ID {
 		t.Fatal("readmitted, d has the identity that was forgotten")
@@ -343,14 +336,14 @@ func TestTransactionRunsOnceWhenAnswersAreLost(t *testing.T) {
 	<-watching
 	const rounds = 6
 	for i := range rounds {
-		voter, _ := d.backend.(*client).first()
-		g.network.Cut(g.voters[voter].Name, "d")
+		voter := firstRoute(d).voter
+		g.network.Cut(voter, "d")
 		if key := fmt.Sprint("new", i); !must(d.Txn(t.Context(), []Cond{Unchanged(key, 0)}, Put(key, nil))) {
 			t.Fatal("a transaction lost to its own copy")
 		}
-		voter, _ = d.backend.(*client).first()
+		voter = firstRoute(d).voter
 		g.network.Heal()
-		g.network.Cut(g.voters[voter].Name, "d")
+		g.network.Cut(voter, "d")
 		must(d.Txn(t.Context(), nil, Put("once", nil)))
 		g.network.Heal()
 	}
@@ -394,7 +387,7 @@ func TestWrongDirectoryIsRefused(t *testing.T) {
 	startAs := func(name string) string {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		_, err := Start(ctx, Config{Name: name, Dir: g.dataDir("a"), Voters: g.voters, Peer: peer.New(g.network.Host(name), nil)})
+		_, err := Start(ctx, Config{Name: name, Dir: g.dataDir("a"), Seed: g.voters, Peer: peer.New(g.network.Host(name), nil)})
 		return fmt.Sprint(err)
 	}
 	if got := startAs("a"); !strings.Contains(got, "in use by another process") {

@@ -26,12 +26,7 @@ type hello struct {
 	Name string
 	Beat int64 // 0 while the asker is starting
 	Saw  position
-	origin
-
-	Voters []Voter `json:",omitempty"` // only while the asker is starting
-	Self   *report `json:",omitempty"` // of a voter, or of a former one that has yet to join
-
-	at time.Time // when it arrived
+	standing
 }
 
 // report is a voter's account of itself. It comes from outside etcd, so it is
@@ -51,20 +46,13 @@ type report struct {
 	Gone      bool             `json:"-"`
 
 	// About its configuration.
-	Addr, Settings string
-	Voters         []Voter
-	Outgrew        []string // the list that Voters stands in for
-	Lone           string   // see state
-	Withdrawn      int      // the length of its list of withdrawn certificates
-	WithdrawnSum   uint32   // and which they are
+	Settings     string
+	Voters       []string // the names in its list, or else in its configuration
+	Withdrawn    int      // the length of its list of withdrawn certificates
+	WithdrawnSum uint32   // and which they are
 
 	// About its disk. See state.
-	origin
-	Former         []string // the voters that wrote its log, if those are not the present ones
-	Intact         bool     // it would be sound among them
-	Seated         int64
-	Served         bool // the group has served under the voters that wrote its log
-	Current        time.Time
+	standing
 	Epoch, Pledged int64
 	Trust          trust
 	Old, Copied    bool
@@ -74,7 +62,6 @@ type report struct {
 	// About its running etcd.
 	Leading bool     // proven, if the asker is starting
 	Led     bool     // it has a leader, or is one
-	Serving bool     // it is led, and a majority of the voters are members
 	Guests  []string // the runs that pledged themselves to its opening
 	Applied position // zero until the group has committed something on two disks
 	Digest  digest
@@ -89,17 +76,18 @@ func (n *node) report() report {
 	n.mu.Unlock()
 	r.Seen, r.ID, r.Beat, r.Saw = nil, s.ID, s.Beat, later(r.Saw, s.Saw)
 	r.Epoch, r.Pledged, r.Trust, r.Old, r.Copied = s.Epoch, s.Pledged, min(r.Trust, s.Trust), s.Old, s.Copied
-	r.origin, r.Intact, r.Current = n.origin(), r.Intact && s.Trust == sound, s.Current
-	r.Seated, r.Served, r.Lone = s.Seated, s.Seat != "" && s.Saw.Opening >= s.Seated, s.Lone
+	l := s.List
+	if l.Voters == nil {
+		l.Voters = n.Seed
+	}
+	r.origin, r.List, r.Voters = n.origin(), s.List, l.names()
 	_, r.Withdrawn = n.Peer.Credentials().WithdrawnList()
 	r.WithdrawnSum = n.Peer.Credentials().WithdrawnSum()
-	if s.Grown != nil {
-		r.Outgrew = s.Grown.From
-	}
-	if server == nil || r.Phase < opening {
+	if server == nil || !r.runs() {
 		return r
 	}
-	if server.describe(&r, n.majority()); r.Serving && r.Phase == opening {
+	server.describe(&r, l.majority())
+	if r.Serving = r.Serving && l.has(n.Name); r.Serving && r.Phase == opening {
 		r.Phase = voting
 		n.setPhase(voting)
 	}
@@ -110,15 +98,15 @@ func (n *node) report() report {
 }
 
 func (n *node) serveReport(ctx context.Context, h hello) (report, error) {
-	if h.Self != nil {
-		n.hear(*h.Self)
-	}
+	n.learn(h.standing)
+	s := n.disk.get()
 	n.mu.Lock()
-	if !h.strange(n.disk.get().Group) {
-		n.self.Seen[h.Name], n.self.Saw = max(n.self.Seen[h.Name], h.Beat), later(n.self.Saw, h.Saw)
+	if !h.strange(s.Group) {
+		n.self.Seen[h.Name] = max(n.self.Seen[h.Name], h.Beat)
+		if h.List.Version == s.List.Version { // under an earlier list it may have seen a second history
+			n.self.Saw = later(n.self.Saw, h.Saw)
+		}
 	}
-	h.at = time.Now()
-	n.asked[h.Name] = h
 	seen, server := maps.Clone(n.self.Seen), n.server
 	n.mu.Unlock()
 	r := n.report()
@@ -131,31 +119,18 @@ func (n *node) serveReport(ctx context.Context, h hello) (report, error) {
 	return r, nil
 }
 
-// askers returns what the nodes that are starting have just said.
-func (n *node) askers() []hello {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	maps.DeleteFunc(n.asked, func(_ string, h hello) bool { return h.Voters == nil || time.Since(h.at) > 3*surveyTimeout })
-	return slices.Collect(maps.Values(n.asked))
-}
-
-var errOtherVoters = errors.New("voters must be the same on every node")
+var errOtherVoters = errors.New("the nodes disagree on the voters")
 
 // ask gets one voter's report. Once this node has joined, a report that contradicts
 // what it has relied on ends its membership.
 func (n *node) ask(ctx context.Context, v Voter) (report, error) {
 	s := n.disk.get()
-	h := hello{Name: n.Name, Saw: s.Saw, origin: n.origin()}
+	h := hello{Name: n.Name, Saw: s.Saw, standing: standing{n.origin(), s.List, n.report().Serving}}
 	n.mu.Lock()
 	epoch, opening, last := n.epoch, n.opening, n.watched[v.Name]
 	n.mu.Unlock()
 	if epoch != 0 {
 		h.Beat = s.Beat
-	} else {
-		h.Voters = n.Voters
-	}
-	if n.index >= 0 || s.Seat != "" {
-		h.Self = new(n.report())
 	}
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
@@ -164,11 +139,8 @@ func (n *node) ask(ctx context.Context, v Voter) (report, error) {
 		err = fmt.Errorf("%s is node %q, not %q", v.Addr, r.Name, v.Name)
 	}
 	if err == nil {
-		n.hear(r)
-	}
-	if own := names(n.Voters); err == nil && !slices.Equal(names(r.Voters), own) {
-		n.followGrowth(r)
-		err = fmt.Errorf("%w, but %s has %v and this node %v", errOtherVoters, v.Name, names(r.Voters), own)
+		n.learn(r.standing)
+		err = n.report().agrees(r)
 	}
 	if err != nil || epoch == 0 || !r.Serving {
 		return r, err
@@ -176,7 +148,7 @@ func (n *node) ask(ctx context.Context, v Voter) (report, error) {
 	switch {
 	case r.Log.Opening < opening:
 		return r, fmt.Errorf("voter %s has missed a start of the group", v.Name)
-	case r.Epoch != epoch || r.Log.Opening > opening && n.index >= 0:
+	case r.Epoch != epoch || r.Log.Opening > opening && n.running() != nil:
 		err = fmt.Errorf("%w: the group has started again", ErrRejoin)
 	case r.Run != last.Run && r.ID == last.ID && r.FirstBeat < last.Beat:
 		err = fmt.Errorf("%w: voter %s went back to an old disk, unnoticed by the others", ErrRejoin, v.Name)
@@ -191,6 +163,14 @@ func (n *node) ask(ctx context.Context, v Voter) (report, error) {
 	return r, nil
 }
 
+// agrees returns nil if another node has the same voters. Only lists of one group have versions that compare.
+func (r report) agrees(other report) error {
+	if slices.Equal(r.Voters, other.Voters) && (r.List.Version == other.List.Version || !r.related(other.standing)) {
+		return nil
+	}
+	return fmt.Errorf("%w: %s has %v, and this node %v", errOtherVoters, other.Name, other.Voters, r.Voters)
+}
+
 // addrOf makes a voter's calls to itself skip the network, whatever address it binds.
 func (n *node) addrOf(v Voter) string {
 	if own := n.Peer.Addr(); v.Name == n.Name && own != "" {
@@ -201,9 +181,10 @@ func (n *node) addrOf(v Voter) string {
 
 // survey asks every voter. It leaves out those with another list of voters, and others' directories from elsewhere.
 func (n *node) survey(ctx context.Context) survey {
-	all, failures := make(survey, len(n.Voters)), make([]error, len(n.Voters))
+	l := n.list()
+	all, failures := make(survey, len(l.Voters)), make([]error, len(l.Voters))
 	var asks sync.WaitGroup
-	for i, v := range n.Voters {
+	for i, v := range l.Voters {
 		asks.Go(func() {
 			var r report
 			if r, failures[i] = n.ask(ctx, v); failures[i] == nil {
@@ -212,10 +193,13 @@ func (n *node) survey(ctx context.Context) survey {
 		})
 	}
 	asks.Wait()
+	if now := n.list(); now.Version != l.Version || !slices.Equal(now.Voters, l.Voters) {
+		return n.survey(ctx)
+	}
 	var s survey
-	group, ignored, refused := all.group(n.majority()), "", false
+	group, ignored, refused := all.group(l.majority()), "", false
 	for i, r := range all {
-		switch why := refusal(n.Voters[i], failures[i]); {
+		switch why := refusal(l.Voters[i], failures[i]); {
 		case why != "":
 			ignored, refused = ignored+"; "+why, true
 		case errors.Is(failures[i], errOtherVoters):
@@ -226,6 +210,9 @@ func (n *node) survey(ctx context.Context) survey {
 		default:
 			s = append(s, r)
 		}
+	}
+	if len(s.where(func(r report) bool { return r.List.Version == l.Version })) >= l.majority() {
+		n.saved.Store(l.Version)
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -239,15 +226,13 @@ func (n *node) checkDisk(s survey) error {
 	if err := n.checkOrigin(s); err != nil {
 		return err
 	}
-	if n.index >= 0 {
-		n.mu.Lock()
-		for _, r := range s {
-			for name, beat := range r.Seen {
-				n.self.Seen[name] = max(n.self.Seen[name], beat)
-			}
+	n.mu.Lock()
+	for _, r := range s {
+		for name, beat := range r.Seen {
+			n.self.Seen[name] = max(n.self.Seen[name], beat)
 		}
-		n.mu.Unlock()
 	}
+	n.mu.Unlock()
 	seen, own := s.seen(n.Name), n.disk.get().Beat
 	if seen <= own {
 		return nil
@@ -297,7 +282,8 @@ func (n *node) beat(ctx context.Context) {
 		}
 		failing = err != nil
 		last = n.survey(ctx)
-		if n.keepSettings(last); n.index >= 0 {
+		n.keepSettings(last)
+		if self, _ := last.find(n.Name); self.runs() {
 			n.supervise(last)
 		}
 	}

@@ -24,10 +24,12 @@ const (
 	slackBytes    = 64 << 20 // how much of its database may be unused
 )
 
+const ballastFile = "ballast"
+
 // keepRoom holds the ballast while there is space and frees it when there is none.
 // It fails if too little is free even so.
 func (d *disk) keepRoom() error {
-	ballast := filepath.Join(d.dir, "ballast")
+	ballast := filepath.Join(d.dir, ballastFile)
 	free, _, err := vfs.OS(d.dir).Space()
 	switch {
 	case err != nil:

@@ -27,6 +27,7 @@ import (
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/node/peer"
+	"tracefold/internal/node/pki"
 )
 
 const (
@@ -66,7 +67,7 @@ type server struct {
 func raftURL(addr string) url.URL { return url.URL{Scheme: "https", Host: addr} }
 
 func (n *node) etcdConfig() *embed.Config {
-	addr, creds := n.Voters[n.index].RaftAddr, n.Peer.Credentials()
+	addr, creds := n.own().RaftAddr, n.Peer.Credentials()
 	cfg := embed.NewConfig()
 	cfg.Name, cfg.Dir = n.Name, n.disk.etcdDir()
 	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = nil, []url.URL{raftURL(addr)} // see serveRaft
@@ -90,7 +91,7 @@ func (n *node) etcdConfig() *embed.Config {
 	cfg.WatchProgressNotifyInterval = 20 * time.Second // so that a quiet watch can resume within history
 	cfg.MaxTxnOps, cfg.MaxRequestBytes = MaxOps+8, 2*MaxTxnBytes
 	// etcd's check refuses changes for 5 s after any reconnection. serveAdmit makes its own.
-	cfg.StrictReconfigCheck, cfg.MaxLearners = false, len(n.Voters)
+	cfg.StrictReconfigCheck, cfg.MaxLearners = false, math.MaxInt
 	return cfg
 }
 
@@ -131,18 +132,21 @@ func (n *node) startServer(cfg *embed.Config) error {
 	return nil
 }
 
-// failed ends the membership, unless s was stopped on purpose.
+// failed ends the membership, unless s was stopped on purpose, or the node is no voter and so can do without it.
 func (n *node) failed(s *server, why error) {
-	if n.running() == s {
+	if n.running() == s && n.votes() {
 		n.cluster.end(fmt.Errorf("%w: %w", ErrRejoin, why))
 	}
 }
 
-// tryRaftPort keeps a voter that could never run etcd from taking part in an opening.
+// tryRaftPort keeps a node that could never run etcd from taking part in an opening, or from becoming a voter.
 func (n *node) tryRaftPort() error {
+	if creds := n.Peer.Credentials(); creds == nil || creds.Files() == (pki.Files{}) {
+		return errors.New("a voter needs its certificates in files")
+	}
 	l, err := n.listenRaft()
 	if err != nil {
-		return fmt.Errorf("%w etcd: %w", errFatal, err)
+		return err
 	}
 	return l.Close()
 }
@@ -238,7 +242,7 @@ type application struct {
 // admission is what a voter needs to start as a learner.
 type admission struct {
 	Group, Epoch, Opening int64
-	Seated                int64
+	List                  voterList
 	Members               string // as etcd's --initial-cluster
 	Bytes                 int64  // of the database
 	Openings              []openingRecord
@@ -257,7 +261,10 @@ func (n *node) serveAdmit(ctx context.Context, app application) (admission, erro
 	if err != nil {
 		return admission{}, err
 	}
-	members := etcd.Cluster().Members()
+	if _, err := n.conform(ctx, s); err != nil {
+		return admission{}, err
+	}
+	members := s.members()
 	// Two learners that start together wait for each other's version until a timeout.
 	if time.Since(s.admitted) < 3*time.Second && slices.ContainsFunc(members, func(m *membership.Member) bool { return m.IsLearner }) {
 		return admission{}, errors.New("another voter is joining")
@@ -268,9 +275,12 @@ func (n *node) serveAdmit(ctx context.Context, app application) (admission, erro
 	if err := n.verify(s); err != nil {
 		return admission{}, err
 	}
+	if l := n.list(); !l.has(v.Name) && slices.ContainsFunc(l.Voters, func(other Voter) bool { return other.RaftAddr == v.RaftAddr }) {
+		return admission{}, fmt.Errorf("a voter has the raft address %s already; give %s its own with the key `raft`", v.RaftAddr, v.Name)
+	}
 	list := []string{v.Name + "=" + u.String()}
 	for _, m := range members {
-		if m.Name != v.Name && m.PeerURLs[0] != u.String() {
+		if !v.is(m) {
 			list = append(list, m.ID.String()+"="+m.PeerURLs[0])
 		} else if _, err := etcd.RemoveMember(ctx, uint64(m.ID)); err != nil {
 			return admission{}, err
@@ -281,7 +291,7 @@ func (n *node) serveAdmit(ctx context.Context, app application) (admission, erro
 	learner := membership.NewMemberAsLearner("", types.URLs{u}, newID(v.Name), nil)
 	_, err = etcd.AddMember(ctx, *learner)
 	s.admitted = time.Now()
-	return admission{self.Group, self.Epoch, self.Log.Opening, self.Seated, strings.Join(list, ","), etcd.Backend().Size(), decodeOpenings(openings)}, err
+	return admission{self.Group, self.Epoch, self.Log.Opening, n.list(), strings.Join(list, ","), etcd.Backend().Size(), decodeOpenings(openings)}, err
 }
 
 // catchUp waits until this member has a leader and has applied the log. With promote, it then has a learner made a voter.

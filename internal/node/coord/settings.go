@@ -37,7 +37,7 @@ func (n *node) checkSettings(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	switch agreed := n.survey(ctx).settings(n.Voters, known); agreed {
+	switch agreed := n.survey(ctx).settings(n.list().Voters, known); agreed {
 	case n.Settings:
 	case "":
 		return fmt.Errorf("it has %s, which too few of the voters have; these must be the same on every node", n.Settings)
@@ -54,7 +54,7 @@ func (n *node) checkSettings(ctx context.Context) error {
 
 // keepSettings ends the membership once most voters have started with other settings.
 func (n *node) keepSettings(s survey) {
-	if agreed := s.settings(n.Voters, n.cluster.Known()); agreed != "" && agreed != n.Settings && n.cluster.Self().Session != "" {
+	if agreed := s.settings(n.list().Voters, n.cluster.Known()); agreed != "" && agreed != n.Settings && n.cluster.Self().Session != "" {
 		n.cluster.end(fmt.Errorf("%w: %w", ErrRejoin, n.outnumbered(agreed)))
 	}
 }

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -28,8 +30,10 @@ type Config struct {
 	Dir        string // the node's data directory; this package uses Dir/coord
 	Addr       string // its peer port, as the others reach it
 	Listen     string // where its raft port listens if its host is a name; see peer.ListenAddr
-	// Voters is the same on every node. This node is one if its name is listed.
-	Voters []Voter
+	// Seed is the voters of a new group. Once there is one, it only says where to find them.
+	Seed []Voter
+	// RaftAddr is this node's, should it become a voter that Seed does not list.
+	RaftAddr string
 	// Settings describes, for people, whatever else must be the same on every member.
 	Settings string
 	// Peer must be serving already. A voter's credentials must come from pki.Load.
@@ -43,15 +47,13 @@ type Config struct {
 	Waiting func(reason error) `json:"-"`
 }
 
-func (cfg Config) majority() int { return len(cfg.Voters)/2 + 1 }
-
 // node is the part of a member that exists only with real etcd.
 type node struct {
 	Config
-	index   int // in Voters, or -1
 	began   time.Time
 	disk    *disk
 	cluster *Cluster
+	saved   atomic.Int64 // the latest version of the list that a majority of its voters are known to have
 
 	// For the goroutine that starts the node, and then for beat.
 	voter     voter
@@ -60,7 +62,7 @@ type node struct {
 	inspected time.Time
 	unread    error // why that inspection could not read the log
 
-	entering sync.Mutex // held while a voter pledges, joins or opens
+	entering sync.Mutex // held while a node pledges, joins the voters, opens or takes on their list
 
 	mu             sync.Mutex
 	self           report            // the fields that do not come from the disk or the server
@@ -70,11 +72,8 @@ type node struct {
 	epoch, opening int64             // of the group that this run has joined, or 0
 	testified      int64             // the opening that it has last compared its memory with
 	watched        map[string]report // each voter's last report since it joined
-	asked          map[string]hello  // by each node that is starting
-	rivals         map[string]rival
-	awaited        []string // the former voters that it waits for
-	ignored        string   // which answers of the last survey did not count, and why
-	refused        bool     // one of those was for a certificate
+	ignored        string            // which answers of the last survey did not count, and why
+	refused        bool              // one of those was for a certificate
 }
 
 // Start joins the group, and returns once this node is live in it. It waits for as
@@ -97,22 +96,21 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 }
 
 func start(ctx context.Context, cfg Config) (*Cluster, error) {
-	if cfg.Name == "" || len(cfg.Voters) == 0 {
+	if cfg.Name == "" || len(cfg.Seed) == 0 {
 		return nil, errors.New("a node needs a name and at least one voter")
 	}
 	d, err := openDisk(filepath.Join(cfg.Dir, "coord"), cfg.Name)
 	if err != nil {
 		return nil, err
 	}
-	if cfg.Voters, err = d.voters(cfg.Voters); err != nil {
+	n := &node{Config: cfg, disk: d, began: time.Now(), watched: map[string]report{}}
+	if err := n.upgradeList(); err != nil {
 		d.close()
 		return nil, err
 	}
-	n := &node{Config: cfg, disk: d, began: time.Now(), watched: map[string]report{}, asked: map[string]hello{}, rivals: map[string]rival{}}
-	n.voter = n.newVoter()
-	n.index = slices.IndexFunc(cfg.Voters, func(v Voter) bool { return v.Name == cfg.Name })
-	n.self = report{Name: cfg.Name, Run: newID(cfg.Name), FirstBeat: d.get().Beat, Addr: cfg.Addr, Voters: cfg.Voters, Settings: cfg.Settings}
-	c := newCluster(ctx, nil, Member{Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone, Voter: n.index >= 0, Settings: cfg.Settings}, len(cfg.Voters))
+	n.self = report{Name: cfg.Name, Run: newID(cfg.Name), FirstBeat: d.get().Beat, Settings: cfg.Settings, Seen: map[string]int64{}}
+	maps.Copy(n.self.Seen, d.get().Seen)
+	c := newCluster(ctx, nil, Member{Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone, Settings: cfg.Settings}, 0)
 	n.cluster, c.node = c, n
 
 	err = n.join(c.life)
@@ -131,18 +129,24 @@ func start(ctx context.Context, cfg Config) (*Cluster, error) {
 func (n *node) join(ctx context.Context) error {
 	_, _ = n.keepWithdrawn() // beat tries again
 	enter := n.awaitGroup
-	if n.index >= 0 {
-		enter = n.startVoter
+	if n.votes() {
+		if err := n.readyVoter(); err != nil {
+			return err
+		}
+		enter = n.enter
 	}
-	if err := enter(ctx); err != nil {
-		return err
-	}
+	n.handle()
 	c := n.cluster
-	c.tasks.Go(func() { n.beat(ctx) })
-	client, err := newClient(n)
-	if err != nil {
+	c.tasks.Go(func() { n.spreadList(ctx) })
+	if err := n.patiently(ctx, func() error { return enter(ctx) }); err != nil {
 		return err
 	}
+	if names := n.list().names(); !slices.Equal(names, voterList{Voters: n.Seed}.names()) {
+		slog.Info("the group has other voters than this node's configuration lists; only `tracefold voters` changes them", "voters", names)
+	}
+	c.tasks.Go(func() { n.beat(ctx) })
+	c.tasks.Go(func() { n.tend(ctx) })
+	client := newClient(n)
 	c.backend = client
 	c.tasks.Go(func() { client.probe(ctx) })
 	if err := n.patiently(ctx, func() error { return client.begin(ctx) }); err != nil {
@@ -188,26 +192,43 @@ func (n *node) checkWelcome(ctx context.Context) error {
 	return err
 }
 
-// awaitGroup is how a node that is no voter enters: it waits for etcd to serve.
+// handle serves the other nodes of the group. Any node may become a voter, or be taken for one.
+func (n *node) handle() {
+	peer.HandleJSON(n.Peer, reportPath, n.serveReport)
+	peer.HandleJSON(n.Peer, withdrawnPath, n.serveWithdrawn)
+	peer.HandleJSON(n.Peer, admitPath, n.serveAdmit)
+	peer.HandleJSON(n.Peer, pledgePath, n.servePledge)
+	peer.HandleJSON(n.Peer, stopWaitingPath, n.serveStopWaiting)
+	peer.HandleJSON(n.Peer, listPath, n.serveList)
+	peer.HandleJSON(n.Peer, changePath, n.serveChange)
+	peer.HandleJSON(n.Peer, votePath, n.serveVote)
+}
+
+// awaitGroup is the step of a starting node that is no voter. It returns nil once etcd serves.
 func (n *node) awaitGroup(ctx context.Context) error {
-	return n.patiently(ctx, func() error {
-		if err := n.offerLog(); err != nil {
-			return err
-		}
-		s := n.survey(ctx)
-		if err := n.checkDisk(s); err != nil {
-			return err
-		}
-		i := slices.IndexFunc(s, func(r report) bool { return r.Serving })
-		if i < 0 || len(s) < n.majority() {
-			return fmt.Errorf("%d of %d voters answer, and they have no quorum", len(s), len(n.Voters))
-		}
-		if err := n.enrol(s[i].Group); err != nil {
-			return err
-		}
-		n.belongTo(s[i])
-		return nil
-	})
+	s, l := n.survey(ctx), n.list()
+	if l.has(n.Name) {
+		return n.startOver("it is a voter")
+	}
+	if err := n.checkDisk(s); err != nil {
+		return err
+	}
+	i := slices.IndexFunc(s, func(r report) bool { return r.Serving })
+	if i < 0 || len(s) < l.majority() {
+		return fmt.Errorf("%d of the voters %v answer, and they have no quorum", len(s), l.names())
+	}
+	if err := n.enrol(s[i].Group); err != nil {
+		return err
+	}
+	n.belongTo(s[i])
+	return nil
+}
+
+// startOver ends this run of the node, and returns why.
+func (n *node) startOver(why string) error {
+	err := fmt.Errorf("%w: %s", ErrRejoin, why)
+	n.cluster.end(err)
+	return err
 }
 
 // belongTo ties this run to the opening that a voter is in.
@@ -266,6 +287,7 @@ func (n *node) release() {
 	n.stopServer()
 	n.entering.Lock() // a pledge must not be written once the disk is free
 	defer n.entering.Unlock()
+	n.stopServer() // of a node that was just becoming a voter
 	n.mu.Lock()
 	n.self.Gone = true
 	n.mu.Unlock()

@@ -25,7 +25,7 @@ const (
 	lockFile  = "lock"
 )
 
-var stateFormat = codec.Format{Name: "node state", Magic: "TFNS", Version: 2, Oldest: 1}
+var stateFormat = codec.Format{Name: "node state", Magic: "TFNS", Version: 3, Oldest: 1}
 
 // state is what a node knows about its own disk.
 type state struct {
@@ -39,9 +39,11 @@ type state struct {
 	Former string   // the ID that it last joined with, if that was replaced
 	Birth  string   // of the state file itself, and so wrong in a copy
 
-	Group     int64   // the number of the opening that began its group, or that first ran this format
-	Authority string  // which signed its certificate when it last was a member
-	Grown     *growth `json:",omitempty"`
+	Group     int64     // the number of the opening that began its group, or that first ran this format
+	Authority string    // which signed its certificate when it last was a member
+	List      voterList // the latest that it knows of; without Voters until it has met its group
+	Abandoned int64     `json:",omitempty"` // the opening of a second history that it took part in, until the group knows
+	earlierVoters
 
 	// The rest is for voters.
 	Seen      map[string]int64 // the highest Beat of each node
@@ -49,13 +51,9 @@ type state struct {
 	Opening   int64            // which the etcd data belongs to
 	Pledged   int64            // it joins no opening before this one
 	Current   time.Time        `json:",omitzero"` // when its etcd last had a leader
-	Seated    int64            // the first opening under the voters that wrote its log, or a later one that gave others up
-	Lone      string           `json:",omitempty"` // the voter whose configuration still lists only itself, as before the group grew
-	GrowAfter time.Time        `json:",omitzero"`  // set when a growth has failed
 	Trust     trust
 	Old       bool              // the directory is copied or provably old, and has not caught up
 	Copied    bool              // it is the former
-	Seat      string            // its raft address and the voters' names, when it joined
 	Joining   bool              // its log is the one set aside, if there is one
 	Starting  bool              // it has begun an opening, and its etcd has not run since
 	Unwritten map[string][]byte `json:",omitempty"` // see account

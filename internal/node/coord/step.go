@@ -48,7 +48,6 @@ const (
 	wait  verb = iota
 	join       // copy the log of action.leader
 	open       // take the pledges of action.with, and start the group from this voter's log
-	fetch      // take over the log of the former voter in action.with
 	leave      // stop etcd and be held
 )
 
@@ -58,11 +57,6 @@ type action struct {
 	leader string
 	with   survey // this voter included
 	number int64  // of the opening
-
-	// The voters that wrote the log to be opened, and those of them that answered.
-	group   []string
-	heard   survey
-	awaited []string // of wait: the former voters that have yet to answer
 }
 
 // voter is what step remembers between surveys.
@@ -131,7 +125,7 @@ func (v voter) enter(self report, s, ready survey, now time.Time) action {
 		return action{why: best.Name + " has the best log, and is to start the group"}
 	}
 	// The clock keeps the number rising even if every disk has gone back.
-	return action{verb: open, with: ready, group: v.group, heard: ready, number: max(s.pledged()+1, s.saw().Opening+1, now.UnixMilli())}
+	return action{verb: open, with: ready, number: max(s.pledged()+1, s.saw().Opening+1, self.List.Opening, now.UnixMilli())}
 }
 
 // admits reports whether r is a leader that v may join. One that is alone has no quorum
@@ -157,22 +151,16 @@ func (v voter) objection(s survey, saw position) string {
 	switch best := s.best(); {
 	case s.mixed():
 		why = "the disks come from different groups"
-	case len(sound) < v.majority() && !s.growsFrom(best):
+	case len(sound) < v.majority():
 		why = "the disk of " + s.where(func(r report) bool { return !r.sound() }).names() + " is empty, damaged, copied or old"
 	case best.Log.compare(saw) < 0:
 		why = "a node has seen more committed than these disks hold"
-	case len(v.group)-len(sound) > max(best.Members/2, 1) && !s.growsFrom(best): // the rest could be a quorum of etcd's members
+	case len(v.group)-len(sound) > max(best.Members/2, 1): // the rest could be a quorum of etcd's members
 		why = "the group had shrunk"
 	default:
 		return ""
 	}
 	return fmt.Sprintf("%s, so only %s may have all that was committed%s, or run `tracefold stop-waiting`", why, absent, remedy)
-}
-
-// growsFrom reports whether r was the group's only voter, and nobody has since pledged to an opening.
-// The present voters have then committed nothing, so that r's disk has all.
-func (s survey) growsFrom(r report) bool {
-	return r.Intact && slices.Equal(r.Former, []string{r.Name}) && s.pledged() <= r.Log.Opening
 }
 
 // stay is the step of a voter whose etcd runs. waited is its time without a leader.
@@ -257,6 +245,9 @@ func (s survey) best() report {
 		return cmp.Or(a.Log.compare(b.Log), cmp.Compare(a.Trust, b.Trust), cmp.Compare(b.Name, a.Name))
 	})
 }
+
+// runs reports whether its etcd runs on a log that it has adopted.
+func (r report) runs() bool { return r.Phase == opening || r.Phase == voting }
 
 func (r report) usable() bool { return r.Trust != useless }
 

@@ -60,7 +60,7 @@ func (c *client) takeSlot() (key string, serial []byte, release func()) {
 }
 
 func (c *client) txn(ctx context.Context, conds []Cond, ops []Op) (int64, error) {
-	if c.lone != nil && c.lone.exhausted() { // a failed write would stop etcd, and so the group's reads too
+	if l := c.node.list(); len(l.Voters) == 1 && l.has(c.name) && c.node.disk.exhausted() { // a failed write would stop etcd, and so the group's reads too
 		return 0, fmt.Errorf("etcd takes no more writes: %w", syscall.ENOSPC)
 	}
 	key, serial, release := c.takeSlot()

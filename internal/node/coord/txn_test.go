@@ -32,7 +32,9 @@ func TestALargeTransactionIsGivenLongerBeforeItIsTriedAgain(t *testing.T) {
 			}
 			conn := must(grpc.NewClient("passthrough:///none", grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithUnaryInterceptor(inASecond)))
 			defer conn.Close()
-			c := &client{life: t.Context(), conns: []*grpc.ClientConn{conn}}
+			n := &node{Config: Config{Seed: []Voter{{Name: "a"}}}, disk: new(disk)}
+			n.disk.saved.Store(new(state))
+			c := &client{life: t.Context(), node: n, conns: map[string]*grpc.ClientConn{"a": conn}, preferred: "a"}
 			if rev, err := c.txn(t.Context(), nil, []Op{Put("k", make([]byte, size))}); rev != 7 || tries.Load() != want {
 				t.Errorf("%d bytes were tried %d times, want %d: revision %d, %v", size, tries.Load(), want, rev, err)
 			}

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"maps"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -75,17 +74,21 @@ func (o openingRecord) loss(reason string) (key string, value []byte) {
 
 // account returns the epoch of an opening, and the keys that it must write before anyone joins.
 func (n *node) account(a action) (epoch int64, keys map[string][]byte) {
-	wrote := voter{group: a.group}
-	best, unheard := a.with.best(), slices.Concat(wrote.unheard(a.heard), n.voter.unheard(a.with))
-	slices.Sort(unheard)
-	unheard = slices.Compact(unheard)
+	best, unheard := a.with.best(), n.voter.unheard(a.with)
+	// No log has a list that the operator made without a quorum. Those that it left out may have more.
+	forced := best.List.Opening > best.Log.Opening
+	for _, f := range best.List.Former {
+		if forced && f.ID == "" {
+			unheard = append(unheard, f.Name)
+		}
+	}
 	if best.Trust == useless {
 		return a.number, nil
 	}
 	keys = map[string][]byte{}
 	maps.Copy(keys, n.disk.get().Unwritten) // from an opening that a crash cut short
 	epoch = best.Epoch
-	if len(a.heard.where(report.sound)) < wrote.majority() {
+	if forced || len(a.with.where(report.sound)) < n.voter.majority() {
 		slog.Warn("too few voters have sound data, so the group starts a new epoch from the best log, which is this node's", "node", n.Name)
 		epoch = a.number
 	} else if len(unheard) == 0 && best.Log.compare(a.with.saw()) >= 0 {
@@ -95,12 +98,12 @@ func (n *node) account(a action) (epoch int64, keys map[string][]byte) {
 	if o.Since.IsZero() {
 		o.Since = time.Now()
 	}
-	usable := a.heard.where(report.usable)
+	usable := a.with.where(report.usable)
 	whole := usable.where(func(r report) bool { return !r.Old })
 	if !usable.any(func(r report) bool { return !r.Copied }) {
 		slog.Warn("the group starts from copies of its voters' directories, which may be out of date")
 		o.Marked, keys[RestoredKey] = true, []byte(time.Now().UTC().Format(time.RFC3339Nano))
-	} else if len(whole) < wrote.majority() {
+	} else if forced || len(whole) < n.voter.majority() {
 		key, value := o.loss("most voters' disks were absent, empty, damaged or old when they started again, so acknowledged data may be lost")
 		o.Marked, keys[key] = true, value
 	}
@@ -182,12 +185,12 @@ func (n *node) testify(ctx context.Context) (lost bool, err error) {
 			ops = append(ops, Put(o.loss("the voters started again from an old disk, so acknowledged data may be lost")))
 		}
 	}
+	if second := n.disk.get().Abandoned; second != 0 {
+		o := openingRecord{Number: second, Since: time.UnixMilli(second)}
+		ops = append(ops, Put(o.loss("former voters ran on their own for a while, so acknowledged data may be lost")))
+	}
 	if _, err = n.cluster.Txn(ctx, nil, ops...); err == nil {
-		err = n.disk.update(func(s *state) {
-			if s.Saw = later(s.Saw, position{Opening: opening}); n.index < 0 {
-				s.Seat = "" // the voters have no more use for its log
-			}
-		})
+		err = n.disk.update(func(s *state) { s.Saw, s.Abandoned = later(s.Saw, position{Opening: opening}), 0 })
 	}
 	if err == nil {
 		n.mu.Lock()

@@ -6,51 +6,27 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"os"
 	"slices"
 	"time"
 
 	"tracefold/internal/node/peer"
-	"tracefold/internal/node/pki"
 )
 
 // This file carries out what step decides.
 
 const (
-	pledgePath      = "/coord/pledge"
-	stopWaitingPath = "/coord/stop-waiting"
+	pledgePath = "/coord/pledge"
 
 	giveWayFor = 3 * turnUpWait
 )
 
-// startVoter returns once this node's etcd runs as a voting member.
-func (n *node) startVoter(ctx context.Context) error {
-	if creds := n.Peer.Credentials(); creds == nil || creds.Files() == (pki.Files{}) {
-		return errors.New("a voter needs its certificates in files")
-	}
+// readyVoter prepares a starting voter to tell the others what it has.
+func (n *node) readyVoter() error {
 	if err := n.tryRaftPort(); err != nil {
-		return err
+		return fmt.Errorf("%w etcd: %w", errFatal, err)
 	}
-	n.self.Seen = map[string]int64{}
-	maps.Copy(n.self.Seen, n.disk.get().Seen)
-	if err := n.hold(); err != nil {
-		return err
-	}
-	peer.HandleJSON(n.Peer, reportPath, n.serveReport)
-	peer.HandleJSON(n.Peer, withdrawnPath, n.serveWithdrawn)
-	peer.HandleJSON(n.Peer, admitPath, n.serveAdmit)
-	peer.HandleJSON(n.Peer, pledgePath, n.servePledge)
-	peer.HandleJSON(n.Peer, stopWaitingPath, n.serveStopWaiting)
-	return n.patiently(ctx, func() error { return n.enter(ctx) })
-}
-
-func (cfg Config) newVoter() voter {
-	v := voter{name: cfg.Name}
-	for _, other := range cfg.Voters {
-		v.group = append(v.group, other.Name)
-	}
-	return v
+	return n.hold()
 }
 
 // hold stops etcd, and notes what its data has and how far that can be trusted.
@@ -70,8 +46,6 @@ func (n *node) hold() error {
 		if !errors.Is(err, errNoData) {
 			slog.Warn("the etcd data is damaged, and will not be used", "node", n.Name, "err", err)
 		}
-	case n.index < 0 || s.Seat != n.seat():
-		trust = suspect
 	}
 	log.end.Opening, log.committed.Opening = s.Opening, s.Opening
 	n.mu.Lock()
@@ -79,30 +53,28 @@ func (n *node) hold() error {
 	if err == nil && s.Saw.Opening == s.Opening { // what it committed while it led alone does not count
 		n.committed = log.committed
 	}
-	if n.inspected = time.Now(); s.Starting && len(n.Voters) > 1 {
+	if n.inspected = time.Now(); s.Starting && len(n.list().Voters) > 1 {
 		slog.Warn("its last try to start the group failed, so this voter lets the others try first", "node", n.Name)
 		n.givesWay = n.inspected.Add(giveWayFor)
 	}
 	n.self.Phase, n.self.Guests, n.self.Unread, n.unread = held, nil, unread != nil, unread
-	n.self.Intact, n.self.Former = err == nil, nil
-	if former := seatedWith(s.Seat); len(former) > 0 && !slices.Equal(former, names(n.Voters)) {
-		n.self.Former = former
-	}
 	n.self.Log, n.self.Members, n.self.Trust = log.end, log.members, trust
 	return nil
 }
 
 // decide takes one step.
 func (n *node) decide(s survey) (a action) {
-	if _, ok := s.find(n.Name); !ok {
+	self, ok := s.find(n.Name)
+	if !ok {
 		return action{why: "this voter does not answer itself"}
 	}
-	if n.voter, a = step(n.voter, s, time.Now()); a.verb == open {
-		a = n.voter.consultFormer(a, n.offers(), time.Now())
+	if !slices.Equal(n.voter.group, self.Voters) {
+		n.voter = voter{name: n.Name, group: self.Voters}
 	}
+	n.voter, a = step(n.voter, s, time.Now())
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.awaited = a.awaited; a.verb == wait && n.refused { // so no disk is to blame
+	if a.verb == wait && n.refused { // so no disk is to blame
 		a.why = "the voters cannot start without " + n.voter.absent(s)
 	}
 	return a
@@ -114,16 +86,14 @@ func (n *node) enter(ctx context.Context) error {
 		return err
 	}
 	s := n.survey(ctx)
+	if !n.votes() {
+		return n.startOver("it is no voter")
+	}
 	if err := n.checkDisk(s); err != nil {
 		return err
 	}
-	if err := cmp.Or(n.noteLone(s), n.checkGrowth(action{}), n.shrinkIfAsked(s)); err != nil {
-		return err
-	}
 	a := n.decide(s)
-	if why := n.yield(); why != nil && a.verb != join && a.verb != fetch {
-		return why
-	} else if a.verb == open && n.listening() {
+	if a.verb == open && n.listening() {
 		return errors.New("the group may have other voters than this one knows of")
 	}
 	if a.verb == wait && n.unread != nil {
@@ -134,7 +104,7 @@ func (n *node) enter(ctx context.Context) error {
 	}
 	n.entering.Lock()
 	defer n.entering.Unlock()
-	carryOut := map[verb]func(context.Context, action) error{join: n.follow, open: n.open, fetch: n.fetch}[a.verb]
+	carryOut := map[verb]func(context.Context, action) error{join: n.follow, open: n.open}[a.verb]
 	if err := carryOut(ctx, a); err != nil {
 		if n.report().Phase != held {
 			if err := n.hold(); err != nil {
@@ -174,11 +144,6 @@ func (n *node) tryDisk() error {
 	return nil
 }
 
-// seat is what etcd's membership, inside the data, assumes of the configuration.
-func (n *node) seat() string {
-	return fmt.Sprint(n.Voters[n.index].RaftAddr, names(n.Voters))
-}
-
 func (n *node) setPhase(p phase) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -186,30 +151,42 @@ func (n *node) setPhase(p phase) {
 }
 
 // adopt makes the etcd data, which has caught up or is to lead, this voter's sound log.
-func (n *node) adopt(group, epoch, number, seated int64, unwritten map[string][]byte) error {
+func (n *node) adopt(group, epoch, number int64, unwritten map[string][]byte) error {
 	err := n.disk.update(func(s *state) {
-		s.Group, s.Epoch, s.Opening, s.Seat, s.Seated, s.Unwritten = group, epoch, number, n.seat(), seated, unwritten
+		s.Group, s.Epoch, s.Opening, s.Unwritten = group, epoch, number, unwritten
 		s.Trust, s.Old, s.Copied, s.Joining = sound, false, false, false
 		s.Starting = n.running() == nil // a log that is to lead is adopted before etcd starts on it
 	})
 	if err == nil {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		n.self.Trust, n.self.Log, n.self.Unread, n.self.Former = sound, position{Opening: number}, false, nil
+		n.self.Trust, n.self.Log, n.self.Unread = sound, position{Opening: number}, false
 	}
 	return err
 }
 
 func (n *node) addr(name string) string {
-	return n.addrOf(n.Voters[slices.Index(n.voter.group, name)])
+	v, _ := n.list().find(name)
+	return n.addrOf(v)
 }
 
 // follow has the leader swap this voter's member for a learner, which votes only once
 // it has caught up. Until then the old log is kept, and counts as the voter's own.
 func (n *node) follow(ctx context.Context, a action) error {
+	if err := n.copyLog(ctx, a.leader); err != nil {
+		return err
+	}
+	if !n.votes() {
+		return errors.New("it has just been removed from the voters")
+	}
+	return n.promote(ctx)
+}
+
+// copyLog starts etcd as a learner, and returns once that has caught up.
+func (n *node) copyLog(ctx context.Context, leader string) error {
 	callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	ad, err := peer.CallJSON[application, admission](callCtx, n.Peer, n.addr(a.leader), admitPath, application{n.Voters[n.index], n.report()})
+	ad, err := peer.CallJSON[application, admission](callCtx, n.Peer, n.addr(leader), admitPath, application{n.own(), n.report()})
 	if err != nil {
 		return err
 	}
@@ -219,7 +196,7 @@ func (n *node) follow(ctx context.Context, a action) error {
 	if _, err := n.keepIfPassedOver(ad.Openings); err != nil {
 		return err
 	}
-	if err := n.disk.update(func(s *state) { s.Pledged = ad.Opening }); err != nil {
+	if err := cmp.Or(n.keepList(ad.List), n.disk.update(func(s *state) { s.Pledged = ad.Opening })); err != nil {
 		return err
 	}
 	n.setPhase(joining)
@@ -237,10 +214,15 @@ func (n *node) follow(ctx context.Context, a action) error {
 	if err := n.verify(n.running()); err != nil {
 		return err
 	}
-	if err := n.adopt(ad.Group, ad.Epoch, ad.Opening, ad.Seated, nil); err != nil {
+	if err := n.adopt(ad.Group, ad.Epoch, ad.Opening, nil); err != nil {
 		return err
 	}
-	if err := cmp.Or(os.RemoveAll(n.disk.asideDir()), n.catchUp(ctx, true)); err != nil {
+	return os.RemoveAll(n.disk.asideDir())
+}
+
+// promote gives a learner that has caught up its vote.
+func (n *node) promote(ctx context.Context) error {
+	if err := n.catchUp(ctx, true); err != nil {
 		return err
 	}
 	n.setPhase(voting)
@@ -253,6 +235,7 @@ type pledge struct {
 	Run    string
 	Log    position
 	Trust  trust
+	List   int64 // its version
 	Group  int64 // for a log of an earlier release, which names none
 }
 
@@ -269,13 +252,15 @@ func (n *node) pledge(p pledge) error {
 		return fmt.Errorf("voter %s has moved on", n.Name)
 	}
 	return n.disk.update(func(s *state) {
-		if s.Pledged = p.Number; s.Group == 0 && s.Seat != "" && !n.origin().outside(p.Group) {
+		if s.Pledged = p.Number; s.Group == 0 && s.Opening != 0 && !n.origin().outside(p.Group) {
 			s.Group = p.Group
 		}
 	})
 }
 
-func (r report) pledge(number int64) pledge { return pledge{number, r.Run, r.Log, r.Trust, 0} }
+func (r report) pledge(number int64) pledge {
+	return pledge{number, r.Run, r.Log, r.Trust, r.List.Version, 0}
+}
 
 func (r report) grants(p pledge) bool {
 	p.Group = 0
@@ -288,12 +273,9 @@ func (n *node) open(ctx context.Context, a action) error {
 	if err := n.pledge(self.pledge(a.number)); err != nil {
 		return err
 	}
-	group, seated := a.number, a.number
+	group := a.number
 	if self.usable() {
 		group = a.with.nameGroup(self, a.number)
-		if self.Former == nil && !a.with.any(func(r report) bool { return r.Forced }) {
-			seated = self.Seated
-		}
 	}
 	var guests []string
 	for _, r := range a.with.where(func(r report) bool { return r.Name != n.Name }) {
@@ -313,11 +295,11 @@ func (n *node) open(ctx context.Context, a action) error {
 	var err error
 	if cfg.ForceNewCluster {
 		// The state goes first, so that no log ranks as this opening's without its account.
-		if err = n.adopt(group, epoch, a.number, seated, unwritten); err == nil {
+		if err = n.adopt(group, epoch, a.number, unwritten); err == nil {
 			err = n.disk.commitAll(uint64(a.number))
 		}
 	} else if err = n.disk.setDamagedAside(); err == nil {
-		err = n.adopt(group, epoch, a.number, seated, unwritten)
+		err = n.adopt(group, epoch, a.number, unwritten)
 	}
 	if err != nil {
 		return err
@@ -329,7 +311,7 @@ func (n *node) open(ctx context.Context, a action) error {
 		return err
 	}
 	s := n.running()
-	if err := cmp.Or(s.readdress(ctx), s.writeAccount(ctx, unwritten)); err != nil {
+	if err := cmp.Or(s.readdress(ctx), s.writeAccount(ctx, unwritten), n.openList(ctx, s)); err != nil {
 		return err
 	}
 	if err := n.disk.update(func(s *state) { s.Unwritten, s.Starting = nil, false }); err != nil {
@@ -344,46 +326,14 @@ func (n *node) open(ctx context.Context, a action) error {
 
 // supervise ends the membership of a running voter whose etcd is of no more use.
 func (n *node) supervise(s survey) {
-	a := n.decide(s)
-	_ = n.noteLone(s) // beat reports a failing disk
-	switch why := cmp.Or(n.yield(), n.checkGrowth(a)); {
-	case why != nil:
-		n.cluster.end(fmt.Errorf("%w: %w", ErrRejoin, why))
+	self, _ := s.find(n.Name)
+	switch a := n.decide(s); {
 	case a.verb == leave:
 		n.cluster.end(fmt.Errorf("%w: %s", ErrRejoin, a.why))
-	case s.outvoted(n.Name, n.majority()):
+	case self.List.Opening > self.Log.Opening:
+		n.cluster.end(fmt.Errorf("%w: its voters come from a later start of the group", ErrRejoin))
+	case s.outvoted(n.Name, n.voter.majority()):
 		err := n.disk.update(func(s *state) { s.Trust = useless })
 		n.cluster.end(errors.Join(fmt.Errorf("%w: its etcd data differs from the other voters'", ErrRejoin), err))
-	default:
-		n.growIfAsked()
 	}
-}
-
-func (n *node) serveStopWaiting(ctx context.Context, _ struct{}) (unheard []string, err error) {
-	s, v := n.survey(ctx).where(func(r report) bool { return !r.Stuck || r.Unread }), n.newVoter()
-	switch {
-	case n.report().Phase != held || s.any(func(r report) bool { return r.Leading }):
-		return nil, errors.New("it is not waiting for other voters")
-	case len(s) < n.majority():
-		return nil, errors.New(v.objection(s, position{}))
-	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.self.Forced = true
-	return append(v.unheard(s), n.awaited...), nil
-}
-
-// StopWaiting lets a majority of voters start the group from the best of their logs, although
-// the absent ones may have more. It returns the names of those.
-func StopWaiting(ctx context.Context, from *peer.Node, voters []Voter) ([]string, error) {
-	var refusals error
-	for _, v := range voters {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		unheard, err := peer.CallJSON[struct{}, []string](ctx, from, v.Addr, stopWaitingPath, struct{}{})
-		if cancel(); err == nil {
-			return unheard, nil
-		}
-		refusals = errors.Join(refusals, fmt.Errorf("%s: %w", v.Name, err))
-	}
-	return nil, refusals
 }

@@ -126,7 +126,7 @@ func newProcesses(t *testing.T, voters, nodes int) *processes {
 	authority, dir := must(pki.NewAuthority()), t.TempDir()
 	for _, v := range all {
 		files := must(must(authority.Issue(pki.Identity{Role: pki.Center, Name: v.Name}, nil)).Save(dir, v.Name))
-		p.configs = append(p.configs, childConfig{coord.Config{Name: v.Name, Dir: filepath.Join(dir, v.Name), Addr: v.Addr, Voters: all[:voters]}, files})
+		p.configs = append(p.configs, childConfig{coord.Config{Name: v.Name, Dir: filepath.Join(dir, v.Name), Addr: v.Addr, RaftAddr: v.RaftAddr, Seed: all[:voters]}, files})
 	}
 	return p
 }

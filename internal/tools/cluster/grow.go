@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/pki"
@@ -44,14 +43,10 @@ func existing(dir string) (nodes []written, err error) {
 	return nodes, nil
 }
 
-// Forgotten asks a running node which names its group has forgotten.
-type Forgotten func(config.Node) []string
-
 // Missing returns the nodes that dir does not have yet. One that joins a group
-// takes that group's voters and settings, which may have been edited, but a lone
-// voter gets company. A new region takes the window and grace of the others, and their protections.
-// forgotten, if it is set, is called only before an older node gets a seat.
-func Missing(dir string, nodes []config.Node, forgotten Forgotten) (missing []config.Node, err error) {
+// takes that group's voters and settings, which may have been edited.
+// A new region takes the window and grace of the others, and their protections.
+func Missing(dir string, nodes []config.Node) (missing []config.Node, err error) {
 	have, err := existing(dir)
 	if err != nil {
 		return nil, err
@@ -71,30 +66,19 @@ func Missing(dir string, nodes []config.Node, forgotten Forgotten) (missing []co
 			missing[i] = founding(n, have)
 			continue
 		}
-		like, err := current(group)
-		if err != nil {
-			return nil, err
-		}
-		like.Voters = grown(like.Voters, n.Voters, added, group, forgotten)
+		like := typical(group)
+		like.Voters = grown(like.Node, added)
 		missing[i] = joining(n, like)
 	}
 	return missing, nil
 }
 
-// current returns a node that has its group's present voters. A dead node's directory may have
-// an earlier list, so the one that counts is that which all of its own voters have.
-func current(group []written) (written, error) {
-	same := func(a, b written) bool { return sameVoters(a.Voters, b.Voters) }
-	agreed := slices.DeleteFunc(slices.Clone(group), func(n written) bool {
-		return slices.ContainsFunc(group, func(v written) bool { return slices.Contains(voterNames(n.Voters), v.Name) && !same(n, v) })
-	})
-	if len(agreed) > 0 && !slices.ContainsFunc(agreed, func(n written) bool { return !same(n, agreed[0]) }) {
-		return agreed[0], nil
+// typical returns a node with the voters that most of its group's files list. A dead node's file may be out of date.
+func typical(group []written) written {
+	alike := func(n written) int {
+		return len(slices.DeleteFunc(slices.Clone(group), func(other written) bool { return !sameVoters(n.Voters, other.Voters) }))
 	}
-	a := group[0]
-	b := group[slices.IndexFunc(group, func(n written) bool { return !same(n, a) })]
-	return written{}, fmt.Errorf("%s has the voters %v, and %s has %v: put the group's present voters in every %s under %s, dead nodes' too",
-		a.Name, voterNames(a.Voters), b.Name, voterNames(b.Voters), ConfigFile, filepath.Dir(a.home))
+	return slices.MaxFunc(group, func(a, b written) int { return alike(a) - alike(b) })
 }
 
 func sameVoters(a, b []config.Voter) bool { return slices.Equal(voterNames(a), voterNames(b)) }
@@ -113,6 +97,7 @@ func joining(n config.Node, like written) config.Node {
 	old.Name = n.Name
 	old.Zone = ""
 	old.Peer = n.Peer
+	old.Raft = n.Raft
 	old.HTTP = n.HTTP
 	old.OTLPGRPC = n.OTLPGRPC
 	old.Link = n.Link
@@ -148,35 +133,17 @@ func founding(n config.Node, have []written) config.Node {
 	return n
 }
 
-// grown returns the voters of a group that has some, and would have ideal if it were new. The nodes themselves go from
-// one voter to more while they run, and in no other case. Added nodes get the seats first, as an older one may be gone.
-func grown(have, ideal []config.Voter, added []config.Node, group []written, forgotten Forgotten) []config.Voter {
-	if len(have) > 1 {
-		return have
+// grown returns the voters for the files of like's group. A running group chooses its own, and one with a single voter takes
+// two more of its live nodes. The files then list two added nodes as well, so that the group can be found without the first.
+func grown(like config.Node, added []config.Node) []config.Voter {
+	added = slices.DeleteFunc(slices.Clone(added), func(n config.Node) bool { return n.Region != like.Region })
+	if len(like.Voters) > 1 || len(added) < 2 {
+		return like.Voters
 	}
-	candidates := slices.DeleteFunc(slices.Clone(added), func(n config.Node) bool { return n.Region != group[0].Region })
-	seats, fresh := len(ideal)-1, len(candidates)
-	for _, n := range group {
-		if n.Name != have[0].Name && sameVoters(n.Voters, have) {
-			candidates = append(candidates, n.Node)
-		}
+	voters := slices.Clone(like.Voters)
+	for _, n := range added[:2] {
+		voters = append(voters, config.Voter{Name: n.Name, Peer: n.Peer, Raft: n.RaftAddr()})
 	}
-	voter := slices.IndexFunc(group, func(n written) bool { return n.Name == have[0].Name })
-	if fresh < seats && seats <= len(candidates) && voter >= 0 && forgotten != nil {
-		gone := forgotten(group[voter].Node)
-		older := slices.DeleteFunc(candidates[fresh:], func(n config.Node) bool { return slices.Contains(gone, n.Name) })
-		candidates = candidates[:fresh+len(older)]
-	}
-	if len(candidates) < seats {
-		return have
-	}
-	_, port, _ := net.SplitHostPort(ideal[0].Raft) // which is the same on every host
-	voters := slices.Clone(have)
-	for _, n := range candidates[:seats] {
-		host, _, _ := net.SplitHostPort(n.Peer)
-		voters = append(voters, config.Voter{Name: n.Name, Peer: n.Peer, Raft: net.JoinHostPort(host, port)})
-	}
-	slices.SortFunc(voters, func(a, b config.Voter) int { return strings.Compare(a.Name, b.Name) })
 	return voters
 }
 

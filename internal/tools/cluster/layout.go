@@ -83,6 +83,9 @@ func group(template config.Node, prefix string, hosts []Host) (nodes []config.No
 	for i, h := range hosts {
 		n := template
 		n.Name, n.Peer, n.HTTP = name(i), h.Peer, h.HTTP
+		if i >= voters && n.RaftAddr() != h.Raft {
+			n.Raft = h.Raft
+		}
 		if n.Role == pki.Edge {
 			n.OTLPGRPC = h.OTLPGRPC
 		} else {

@@ -28,7 +28,7 @@ func site(window time.Duration, edges ...string) []config.Node {
 func TestAddedNodesJoinTheGroupAsItIs(t *testing.T) {
 	dir := t.TempDir()
 	add := func(nodes []config.Node) int {
-		missing, err := Missing(dir, nodes, nil)
+		missing, err := Missing(dir, nodes)
 		if err == nil {
 			err = Write(dir, missing)
 		}
@@ -50,7 +50,7 @@ func TestAddedNodesJoinTheGroupAsItIs(t *testing.T) {
 		!reflect.DeepEqual(third.Voters, first.Voters) {
 		t.Fatalf("%+v, %v", third, err)
 	}
-	if _, err := Missing(dir, site(time.Minute, "b", "a"), nil); err == nil {
+	if _, err := Missing(dir, site(time.Minute, "b", "a")); err == nil {
 		t.Error("hosts in another order were accepted")
 	}
 
@@ -76,7 +76,7 @@ func TestAddedRegionsAndCentersAreIntroduced(t *testing.T) {
 
 	grown := Layout{Centers: []Host{host("c"), host("d")}, Settings: config.Node{Window: time.Minute, DataDir: "/data"},
 		Regions: []Region{{Name: "r", Edges: []Host{host("a")}}, {Name: "s", Edges: []Host{host("b")}}}}
-	added, err := Missing(dir, grown.Nodes(), nil)
+	added, err := Missing(dir, grown.Nodes())
 	if err = errors.Join(err, Write(dir, added)); err != nil {
 		t.Fatal(err)
 	}
@@ -111,7 +111,7 @@ func TestAnAuthorityWithoutItsKeyIsNotReplaced(t *testing.T) {
 	if err := errors.Join(err, os.Remove(filepath.Join(dir, "authority", "ca.key"))); err != nil {
 		t.Fatal(err)
 	}
-	missing, err := Missing(dir, site(time.Minute, "a", "b"), nil)
+	missing, err := Missing(dir, site(time.Minute, "a", "b"))
 	if err != nil {
 		t.Fatal(err)
 	}

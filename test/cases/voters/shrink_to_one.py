@@ -2,8 +2,8 @@
 """A region goes from three edges to one, with default windows. The edges are stopped one after another while senders
 go on, and the first to stop is kept, so its log is the oldest. It is started alone.
 
-If it opens, the others are forgotten and never start. If it waits, it must name them; they are then started with
-the new list, drained, and removed in turn. Either way every count must be exact, and no window may say that data is lost.
+Its file lists only itself, which changes nothing: it must wait, and name the others. They are then started, removed
+from the voters, drained, and stopped in turn. Every count must be exact, and no window may say that data is lost.
 
 --control keeps the edge that was stopped last.
 """
@@ -22,13 +22,15 @@ kept = e[2] if CONTROL else e[0]
 others = [x for x in e if x != kept]
 for x in e: s.set(x, "voters", s.voters([kept]))
 s.start(kept)
-if not s.ready(kept, seconds=20, fatal=False):
-    why = request(s.http(kept), "/readyz")[1].decode()
-    if not all(x in why for x in others): verdict(True, "it does not say whom it waits for: " + why)
-    for x in others: s.start(x); time.sleep(10)
-    s.ready()
-    for x in others: say("drain", x, s.run("drain", x, "--config", s.config(kept)).returncode)
-    time.sleep(180)
+if s.ready(kept, seconds=20, fatal=False): verdict(True, "one voter of three serves alone")
+why = request(s.http(kept), "/readyz")[1].decode()
+if not all(x in why for x in others): verdict(True, "it does not say whom it waits for: " + why)
+for x in others: s.start(x); time.sleep(10)
+s.ready()
+removal = s.run("voters", "remove", *others, "--config", s.config(kept))
+if removal.returncode: verdict(True, removal.stdout)
+for x in others: say("drain", x, s.run("drain", x, "--config", s.config(kept)).returncode)
+time.sleep(180)
 for x in others:
     s.stop(x); time.sleep(5)
     del s.hosts[x]; say("forget", x, s.run("forget", x, "--config", s.config(kept)).returncode)

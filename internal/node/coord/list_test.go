@@ -1,0 +1,212 @@
+package coord
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"tracefold/internal/node/peer"
+	"tracefold/internal/node/pki"
+	"tracefold/internal/testenv"
+)
+
+// leaveBehind has a go on alone while b and c are dead.
+func (g *group) leaveBehind() {
+	g.awaitBeats("a", "b", "c")
+	g.stop("a", "b", "c", "d")
+	g.launch("a")
+	g.configure("a")
+	g.stopWaiting("b", "c")
+	g.configure("a", "b", "c")
+	g.put("a", "k", "second")
+}
+
+func TestTheOperatorCanGiveUpAMajority(t *testing.T) {
+	testenv.Long(t)
+	g := three(t)
+	g.stop("b", "c") // a runs on, and has no leader
+	operator := peer.New(g.network.Host("operator"), g.credentials(pki.Identity{Role: pki.Edge, Region: "r1", Name: "a"}))
+	eventually(t, "it is refused while the file lists them", func() bool {
+		_, err := StopWaiting(t.Context(), operator, "a:1", g.voters)
+		if err == nil {
+			t.Fatal("one voter of three went on alone")
+		}
+		return strings.Contains(err.Error(), "take them out of `voters`")
+	})
+	g.configure("a")
+	g.stopWaiting("b", "c")
+	g.expect("d", "k", "first")
+	g.expectVoters("d", "a")
+	g.expectUnproven("a", 2, 1)
+}
+
+func TestVotersThatWereGivenUpReturnAsMembers(t *testing.T) {
+	testenv.Long(t)
+	g := three(t)
+	g.leaveBehind()
+	g.start("b")
+	g.expect("b", "k", "second")
+	g.stop("a", "b") // what b heard outlasts both
+	g.expectNoGroup("b", "c")
+	g.start("a")
+	g.expect("c", "k", "second")
+	g.expectVoters("c", "a", "b", "c") // as any group with one voter grows
+	g.expectUnproven("a", 0, 1)
+}
+
+// To b and c this is a power cut that a did not survive, so nothing can keep them from serving.
+func TestVotersThatWereGivenUpAndOpenedUnseenGiveWay(t *testing.T) {
+	testenv.Long(t)
+	g := three(t)
+	g.leaveBehind()
+	g.stop("a")
+	g.start("b", "c", "d")
+	g.put("b", "k", "fork")
+	g.awaitBeats("b", "c", "d")
+	forks := []*Cluster{g.node("b"), g.node("c"), g.node("d")}
+	g.start("a")
+	for _, c := range forks {
+		eventually(t, "it gives way", func() bool { return c.Context().Err() != nil })
+		g.expect(c.Self().Name, "k", "second")
+	}
+	g.expectKept("b")
+	g.expectUnproven("a", 0, 2)
+	g.stop("a", "b", "c", "d")
+	g.start("a", "b", "c", "d")
+	g.expect("b", "k", "second")
+}
+
+func TestTheLaterOfTwoGivingUpsCounts(t *testing.T) {
+	testenv.Long(t)
+	g := three(t)
+	g.leaveBehind()
+	g.stop("a")
+	g.launch("b")
+	g.configure("b")
+	g.stopWaiting("a", "c")
+	g.put("b", "k", "third")
+	g.launch("a")
+	eventually(t, "a follows b", func() bool { c := g.joined("a"); return c != nil && !c.Self().Voter })
+	g.expect("a", "k", "third")
+	g.expectKept("a")
+}
+
+func TestOldVotersLeaveARebuiltGroupAlone(t *testing.T) {
+	testenv.Long(t)
+	g := three(t)
+	g.awaitBeats("a", "b", "c")
+	g.stop("a", "b", "c", "d")
+	g.wipe("a")
+	g.configure("a")
+	g.start("a")
+	g.put("a", "k", "second")
+	g.configure("a", "b", "c")
+	g.start("b", "c")
+	for _, name := range []string{"a", "b", "c"} {
+		g.expect(name, "k", "second")
+	}
+	g.expectKept("b")
+}
+
+func TestAnEmptyVoterWithAListOfItsOwnJoinsItsGroup(t *testing.T) {
+	testenv.Long(t)
+	g := three(t)
+	g.stop("a")
+	g.wipe("a")
+	g.configure("a")
+	g.start("a")
+	g.expect("a", "k", "first")
+	g.expectVoters("a", "a", "b", "c")
+}
+
+func TestAGrownGroupsFirstVoterRejoinsAfterLosingItsDisk(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	g := newGroup(t, "a")
+	g.start("a", "b", "c", "d")
+	g.expectVoters("a", "a", "b", "c")
+	for _, commands := range [][]string{nil, {"+d", "-a"}} {
+		g.change("b", commands...)
+		g.put("b", "k", fmt.Sprint(commands))
+		g.stop("a")
+		g.wipe("a")
+		g.start("a")
+		g.expect("a", "k", fmt.Sprint(commands))
+	}
+}
+
+func TestAGrownGroupsFirstVoterGivesWayIfItOpenedUnseen(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	for _, disk := range []string{"empty", "old"} {
+		t.Run(disk, func(t *testing.T) {
+			t.Parallel()
+			g := newGroup(t, "a")
+			g.start("a")
+			g.stop("a")
+			restore := g.backup("a")
+			g.start("a", "b", "c")
+			g.expectVoters("b", "a", "b", "c")
+			g.put("b", "k", "second")
+			g.awaitBeats("b", "c")
+			g.stop("a", "b", "c")
+			if g.wipe("a"); disk == "old" {
+				restore()
+			}
+			g.start("a")
+			alone := g.node("a")
+			g.start("b", "c")
+			eventually(t, "a gives way", func() bool { return alone.Context().Err() != nil })
+			g.expect("a", "k", "second")
+			g.expectKept("a")
+		})
+	}
+}
+
+func TestAChangedGroupIsRebuiltWhileAMemberRuns(t *testing.T) {
+	testenv.Long(t)
+	g := three(t)
+	g.change("a", "+d", "-d")
+	g.stop("a", "b", "c")
+	g.wipe("a", "b", "c")
+	g.start("a", "b", "c")
+	g.put("a", "k", "second")
+	g.expect("d", "k", "second")
+	g.change("d", "+d")
+	g.expectVoters("d", "a", "b", "c", "d")
+	g.expectUnproven("a", 0, 0)
+}
+
+// downgrade gives a stopped voter's state the form of 732badbd, and then changes it.
+func (g *group) downgrade(name string, change func(*state)) {
+	d := must(openDisk(g.coordDir(name), name))
+	defer d.close()
+	check(g.t, d.update(func(s *state) {
+		s.Seat, s.Seated = fmt.Sprint(g.raftAddr(name), s.List.names()), max(s.List.Opening, s.Group)
+		s.List = voterList{}
+		change(s)
+	}))
+}
+
+func TestAGroupThatGrewInAnEarlierReleaseKeepsItsVoters(t *testing.T) {
+	testenv.Long(t)
+	g := three(t)
+	g.stop("a", "b", "c", "d")
+	g.downgrade("a", func(s *state) { s.Grown = &struct{ To []Voter }{g.voters} })
+	g.downgrade("b", func(*state) {})
+	g.downgrade("c", func(*state) {})
+	g.configure("a")
+	g.refused = make(chan error, 1)
+	g.expectNoGroup("a")
+	g.configure("a", "b", "d") // a change that the earlier release did not finish
+	g.launch("b")
+	if err := <-g.refused; !strings.Contains(err.Error(), "c was a voter") {
+		t.Fatal(err)
+	}
+	g.stop("b")
+	g.configure("a", "b", "c")
+	g.start("b", "c")
+	g.expect("a", "k", "first")
+	g.expectVoters("a", "a", "b", "c")
+	g.expectUnproven("a", 0, 0)
+}

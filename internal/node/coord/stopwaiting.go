@@ -1,0 +1,89 @@
+package coord
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tracefold/internal/node/peer"
+)
+
+// The operator's way to start a group whose voters wait for some that will not return.
+
+const (
+	stopWaitingPath = "/coord/stop-waiting"
+	listPath        = "/coord/list"
+)
+
+// GivenUp is the outcome of StopWaiting.
+type GivenUp struct {
+	Voters  []string // that did not answer
+	Removed bool     // they were a majority, so they are voters no more
+}
+
+// StopWaiting lets the voters that answer start the group from the best of their logs, although the absent
+// ones may have more. They must be a majority of the group's voters that configured lists. So to go on
+// without a majority, the operator has to take the lost ones out of it. addr is any node of the group.
+func StopWaiting(ctx context.Context, from *peer.Node, addr string, configured []Voter) (GivenUp, error) {
+	call, cancel := context.WithTimeout(ctx, callTimeout)
+	known, _ := peer.CallJSON[struct{}, []Voter](call, from, addr, listPath, struct{}{}) // the configured ones may do
+	cancel()
+	var refusals error
+	var asked []Voter
+	for _, v := range slices.Concat(configured, known) {
+		if slices.Contains(asked, v) {
+			continue
+		}
+		asked = append(asked, v)
+		call, cancel := context.WithTimeout(ctx, callTimeout)
+		given, err := peer.CallJSON[[]Voter, GivenUp](call, from, v.Addr, stopWaitingPath, configured)
+		if cancel(); err == nil {
+			return given, nil
+		}
+		refusals = errors.Join(refusals, fmt.Errorf("%s: %w", v.Name, err))
+	}
+	return GivenUp{}, refusals
+}
+
+func (n *node) serveList(context.Context, struct{}) ([]Voter, error) { return n.list().Voters, nil }
+
+func (n *node) serveStopWaiting(ctx context.Context, configured []Voter) (GivenUp, error) {
+	l := n.list()
+	s, v := n.survey(ctx).where(func(r report) bool { return !r.Stuck || r.Unread }), voter{name: n.Name, group: l.names()}
+	given := GivenUp{Voters: v.unheard(s), Removed: len(s) < l.majority()}
+	kept := voterList{Voters: slices.DeleteFunc(slices.Clone(l.Voters), func(v Voter) bool {
+		return slices.Contains(given.Voters, v.Name) && !voterList{Voters: configured}.has(v.Name)
+	})}
+	switch {
+	case !l.has(n.Name):
+		return given, errors.New("it is no voter")
+	case s.any(func(r report) bool { return r.Leading || r.Led && given.Removed }) || n.report().Phase != held && !given.Removed:
+		return given, errors.New("it is not waiting for other voters")
+	case len(s) < kept.majority():
+		return given, fmt.Errorf("%s. To go on without those for good, take them out of `voters` in the file that this command is given", v.objection(s, position{}))
+	case given.Removed:
+		if err := n.removeWithoutQuorum(l, given.Voters, s); err != nil {
+			return given, err
+		}
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.self.Forced = true
+	return given, nil
+}
+
+// removeWithoutQuorum saves a list that no log has. The opening that follows writes it, and marks the loss.
+func (n *node) removeWithoutQuorum(old voterList, absent []string, s survey) error {
+	n.entering.Lock()
+	defer n.entering.Unlock()
+	if n.report().Gone || n.list().Version != old.Version {
+		return errors.New("it has moved on; try again")
+	}
+	l := old.next(max(s.pledged()+1, s.saw().Opening+1, time.Now().UnixMilli()))
+	for _, name := range absent {
+		l.remove(name, "")
+	}
+	return n.keepList(l)
+}
