@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"tracefold/internal/center/api"
+	"tracefold/internal/center/query"
 	"tracefold/internal/node/pki"
 	"tracefold/internal/span/otlpfile"
 	"tracefold/internal/tools/cluster"
@@ -110,6 +111,7 @@ func TestEveryViewAgreesWithTheRecord(t *testing.T) {
 	for _, node := range s.Select(pki.Center, "") {
 		s.center = "http://" + node.HTTP
 		s.agreeOnOperations(want, from, to)
+		s.agreeOnTimelines(want, from, to)
 		s.agreeOnJaeger(want, from, to)
 		counters = append(counters, s.risingCounter(from, to))
 	}
@@ -137,6 +139,19 @@ func (s *system) awaitDelivery(from, to int64) {
 			s.t.Fatalf("gaps remain: %v", answer.Gaps)
 		}
 	}
+}
+
+func (s *system) agreeOnTimelines(want tallies, from, to int64) {
+	var answer query.Timeline
+	s.get(fmt.Sprintf("/tracefold/v1/timeline?from=%d&to=%d", from, to), &answer)
+	got, byService := tallies{}, tallies{}
+	for _, in := range answer.Intervals {
+		got.add(operation{in.Region, in.Service, ""}, float64(in.Count), float64(in.Errors))
+	}
+	for op, n := range want {
+		byService.add(operation{op.region, op.service, ""}, n.spans, n.errors)
+	}
+	s.agree("/timeline", got, byService)
 }
 
 func (s *system) agreeOnOperations(want tallies, from, to int64) {
