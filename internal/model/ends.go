@@ -193,7 +193,7 @@ func (f *endFinder) addFragment(c Cut, root uint32) {
 				continue
 			}
 			for range run.Count {
-				if below = append(below, run.Shape); kind.Serves() && !entered.Nests(kind) {
+				if below = append(below, run.Shape); kind.Serves() && !entered.Nests(f.spanOf(path)) {
 					c.Bucket, c.Serving = f.deal(path), entered
 					f.Callees = append(f.Callees, f.at(c, Inner, path))
 				}
@@ -213,7 +213,7 @@ func (f *endFinder) addBelow(c Cut, root uint32) {
 		parent := f.unpacked.Paths[path].Parent
 		below.Under, below.Between = v.under, parent >= 0 && !f.spanOf(parent).Kind.Calls()
 		if !f.paths[path].loose {
-			if call.Crosses(f.spanOf(parent), f.spanOf(path)) {
+			if call.Counts(f.spanOf(parent), f.spanOf(path)) {
 				below.Caller, below.Bucket = f.at(c, Below, f.paths[parent].making.Caller(parent)).Row, f.deal(path)
 			}
 			f.Callees = append(f.Callees, below)

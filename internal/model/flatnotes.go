@@ -37,7 +37,7 @@ func (g graph) noteFlat(cells *flat.Table) (l noteLog) {
 	g.followFlat(cells, pairs, func(pair flat.Call, m call.Making[uint32], n uint64) {
 		child := &cells.Cells[pair.Child]
 		own := g.span(child.Row)
-		crosses := call.Crosses(g.span(cells.Cells[pair.Parent].Row), own)
+		crosses := call.Counts(g.span(cells.Cells[pair.Parent].Row), own)
 		if crosses {
 			add(note{own: child.Key, caller: cells.Cells[m.Caller(pair.Parent)].Key, failed: m.Failed, count: n, inEdge: true}, child, undealt[pair.Child])
 		}
@@ -159,6 +159,7 @@ func (g graph) nestFlat(cells *flat.Table, pairs []flat.Call) (nested []uint64, 
 	for i, c := range cells.Cells {
 		if c.Roots+c.Fragments > 0 {
 			reach(entry{cell: uint32(i)})
+			nested[i] = (c.Roots + c.Fragments) * uint64(bit(spanOf(uint32(i)).Target == call.Repeats))
 		}
 	}
 	for ; len(todo) > 0; todo = todo[1:] {
@@ -171,7 +172,7 @@ func (g graph) nestFlat(cells *flat.Table, pairs []flat.Call) (nested []uint64, 
 	for _, pair := range pairs {
 		ways, nesting := uint64(len(entered[pair.Parent])), uint64(0)
 		for _, s := range entered[pair.Parent] {
-			nesting += uint64(bit(enter(s, pair).Nests(spanOf(pair.Child).Kind)))
+			nesting += uint64(bit(enter(s, pair).Nests(spanOf(pair.Child))))
 		}
 		nested[pair.Child] += cells.Calls[pair] * nesting / max(ways, 1)
 		unsure[pair.Child] = unsure[pair.Child] || 0 < nesting && nesting < ways

@@ -70,12 +70,12 @@ func (w *noter) add(u *unpacked, v Verdicts) {
 	first := len(w.notes)
 	for i, p := range u.Paths {
 		own := w.span(p.Row)
-		n := note{own: u.key(i), caller: noRow, scale: u.Habits[i].Scale, inSum: true, nested: v.paths[i].entered.Nests(own.Kind)}
-		if p.Parent >= 0 && call.Crosses(w.span(u.Paths[p.Parent].Row), own) {
+		n := note{own: u.key(i), caller: noRow, scale: u.Habits[i].Scale, inSum: true, nested: v.paths[i].entered.Nests(own)}
+		if p.Parent >= 0 && call.Counts(w.span(u.Paths[p.Parent].Row), own) {
 			m := v.paths[p.Parent].making
 			n.caller, n.failed, n.inEdge = u.key(int(m.Caller(p.Parent))), m.Failed, true
 		} else {
-			n.orphan = v.paths[i].entered.Orphans(own.Kind)
+			n.orphan = v.paths[i].entered.Orphans(own)
 			n.inEdge = n.orphan || own.Kind == span.KindConsumer && !n.nested
 		}
 		w.notes, w.byNote[i] = append(w.notes, n), w.byNote[i][:0]

@@ -42,7 +42,7 @@ func (w *noter) judgeOutcomes(u *unpacked, v Verdicts) {
 			child, of := &w.facts[u.Paths[u.Shapes[shape].Path].Row], noCallee
 			if m.Has(&child.Span) && !child.Kind.Calls() {
 				of = w.outcomes[shape]
-			} else if call.Crosses(m.Span, &child.Span) && m.AnsweredBy(&child.Span) {
+			} else if call.Counts(m.Span, &child.Span) && m.AnsweredBy(&child.Span) {
 				of = child.place
 			}
 			if of != noCallee {

@@ -223,7 +223,8 @@ func (f *Fitter) countMoments(spans []span.Skeleton) {
 			above = f.servings[p]
 		}
 		f.servings[i] = above.With(kind)
-		f.timelines.add(node.Service, f.windows[i], spans[i].End, node.Status == span.StatusError, kind.Serves() && !above.Nests(kind))
+		nested := above.Nests(&call.Span{Kind: kind}) || spans[i].Flags&span.SecondLayer != 0
+		f.timelines.add(node.Service, f.windows[i], spans[i].End, node.Status == span.StatusError, kind.Serves() && !nested)
 	}
 }
 

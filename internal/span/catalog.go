@@ -2,6 +2,7 @@ package span
 
 import (
 	"math/bits"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -44,7 +45,7 @@ type Catalog struct {
 	texts        [][]byte // pages, which only grow
 	forms        []uint32 // where each ends in attrs
 	attrs        []Value
-	formNumbers  reuse.Numbers // of those that numberKeys made
+	formNumbers  reuse.Numbers // of those that numberKeys and AddDimension made
 	rowNumbers   reuse.Numbers
 	valueNumbers reuse.Numbers // of Values
 	keyNumbers   reuse.Numbers // for aliases
@@ -200,6 +201,23 @@ func (c *Catalog) numberKeys(row uint32, attrs []*Pair) uint32 {
 		c.AddForm(keys)
 	}
 	return n
+}
+
+// AddDimension moves a span to the row that has one more dimension, and to a form of that row.
+func (c *Catalog) AddDimension(s *Skeleton, p *Pair) {
+	row, newRow := c.Row(s.Row), NewRow
+	if row.Value(p.Key) != "" {
+		return
+	}
+	if row.Unknown {
+		newRow = NewUnknownRow
+	}
+	s.Row = c.NumberRow(newRow(row.Op, append(slices.Clip(row.Dimensions), p)))
+	n := c.formNumbers.Add(p.Hash+uint64(s.Form)*0x9e3779b97f4a7c15, uint32(len(c.forms)))
+	if int(n) == len(c.forms) {
+		c.AddForm(c.Form(s.Form))
+	}
+	s.Form = n
 }
 
 // Form returns the form that has a number.

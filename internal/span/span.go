@@ -52,6 +52,10 @@ const (
 	LocalParent
 	// BadClock means Start and End were moved so that End is the time of arrival, or that Start was mended.
 	BadClock
+	// LinksInTrace means that a server span links to a span of its own trace other than its parent.
+	LinksInTrace
+	// SecondLayer means that a shard has given the span the dimension DimNested.
+	SecondLayer
 )
 
 // A span counts in the window of its end, if that is at most MaxLate before its arrival and MaxEarly after.

@@ -62,7 +62,7 @@ func (s *selection) dimensions(ctx context.Context, from, to time.Time) ([]strin
 		}
 	}
 	slices.Sort(keys)
-	return slices.DeleteFunc(slices.Compact(keys), func(key string) bool { return key == span.DimAdded }), nil
+	return slices.DeleteFunc(slices.Compact(keys), func(key string) bool { return key == span.DimAdded || key == span.DimNested }), nil
 }
 
 // keys returns the dimensions that q filters or groups by.

@@ -54,6 +54,13 @@ type fragment struct {
 	makings      map[uint32]making // by model.Facts.Under, once they are worked out
 }
 
+func (f *fragment) layer() int {
+	if f.top != nil && f.top.Span.Target == call.Repeats {
+		return 1
+	}
+	return 0
+}
+
 // settling applies package call to the pieces that some ends join.
 type settling struct {
 	callers     map[stitch.Key][]*end
@@ -109,6 +116,8 @@ func settle(ends []*end) map[correction]bool {
 		slices.SortStableFunc(f.below, func(a, b *end) int { return cmp.Compare(a.Under, b.Under) })
 		s.findParent(f)
 	}
+	// Where two layers answer one client, the outer one must be first to close its call.
+	slices.SortStableFunc(all, func(a, b *fragment) int { return cmp.Compare(a.layer(), b.layer()) })
 	for _, f := range all {
 		if f.parent != nil {
 			s.place(f)
@@ -204,7 +213,7 @@ func (s *settling) answer(m making, child *end, counted bool) {
 	if !m.AnsweredBy(&child.Span) {
 		return
 	}
-	if counted || !call.Crosses(m.Span, &child.Span) {
+	if counted || !call.Counts(m.Span, &child.Span) {
 		child = nil
 	}
 	s.close(m.Lead, child)
@@ -236,7 +245,7 @@ func (s *settling) place(f *fragment) {
 	if f.top == nil {
 		return
 	}
-	if call.Crosses(&f.parent.Span, &f.top.Span) {
+	if call.Counts(&f.parent.Span, &f.top.Span) {
 		s.correct(correction{called, f.top, m.Caller(f.parent), m.Failed})
 		if s.lacksLead(f) {
 			s.correct(correction{what: exposed, span: f.top})
@@ -264,11 +273,12 @@ func (s *settling) nest(f *fragment) {
 	entered, highest := s.entered(f)
 	for _, e := range append(f.inner, f.top) {
 		// The ends that an earlier release stored have no Serving, and its sums have no call from CallerNotSeen.
-		if e.Serving.Orphans(e.Span.Kind) && (highest == nil || entered&^call.Exposed != 0) {
+		if e.Serving.Orphans(&e.Span) && (highest == nil || entered&^call.Exposed != 0) {
 			s.correct(correction{what: adopted, span: e})
 		}
 		switch {
-		case entered.Nests(e.Span.Kind):
+		case e.Span.Target == call.Repeats: // its piece has it nested
+		case entered.Nests(&e.Span):
 			s.correct(correction{what: nested, span: e})
 		case highest == nil || !e.Span.Kind.Serves():
 		case highest.key != noKey:
@@ -286,7 +296,7 @@ func (s *settling) placeBelow(f *fragment) {
 		m, before := e.under(joined), e.under(alone)
 		if s.answer(m, e, before.Span != nil); m.Has(&e.Span) {
 			s.close(e, nil)
-		} else if m.Nearest != before.Nearest && call.Crosses(&f.top.Span, &e.Span) {
+		} else if m.Nearest != before.Nearest && call.Counts(&f.top.Span, &e.Span) {
 			s.correct(correction{led, e, m.Nearest, m.Failed})
 		}
 	}

@@ -21,6 +21,7 @@ const (
 	Request  // a peer, with a method or a status code
 	Receives // from a topic
 	Handles  // a topic's messages without moving them: it creates or settles them
+	Repeats  // a server span for a request that another already serves; see span.DimNested
 )
 
 // Span is all that the rules need of a span.
@@ -40,6 +41,9 @@ var handling = []string{"create", "settle", "ack", "nack", "modack"}
 // Of returns what a row says of its spans.
 func Of(row *span.Row) Span {
 	s := Span{Service: row.Op.Service, Kind: row.Op.Kind}
+	if s.Kind == span.KindServer && row.Value(span.DimNested) != "" {
+		s.Target = Repeats
+	}
 	if !s.Kind.Calls() && s.Kind != span.KindConsumer {
 		return s
 	}
@@ -67,8 +71,11 @@ func (s *Span) Stores() bool { return s.Target != None && s.Target != Host && s.
 // MayBePart reports whether a span may be part of a call that another leads.
 func (s *Span) MayBePart() bool { return !s.Kind.Serves() }
 
-// Crosses reports whether a child is a call from its parent's service to its own.
+// Crosses reports whether a child is in another service than its parent.
 func Crosses(parent, child *Span) bool { return parent.Service != child.Service }
+
+// Counts reports whether a child is a call from its parent's service to its own.
+func Counts(parent, child *Span) bool { return Crosses(parent, child) && child.Target != Repeats }
 
 // Making is the call that a span leads or is part of. The zero value is none. T names a span.
 //
@@ -148,10 +155,12 @@ func (s Serving) Enter(parent, child *Span) Serving {
 }
 
 // Nests reports whether a span that has entered s serves a request that is already served. See span.Kind.Nested.
-func (s Serving) Nests(kind span.Kind) bool { return kind.Serves() && s&(1<<kind) != 0 }
+func (s Serving) Nests(own *Span) bool {
+	return own.Kind.Serves() && s&(1<<own.Kind) != 0 || own.Target == Repeats
+}
 
 // Orphans reports whether a span that has entered s is a request whose caller is not known, as the spans above it end in a missing parent.
-func (s Serving) Orphans(kind span.Kind) bool { return kind.Serves() && s == Exposed }
+func (s Serving) Orphans(own *Span) bool { return own.Kind.Serves() && s == Exposed && !s.Nests(own) }
 
 // With returns the Serving of a span that has entered s.
 func (s Serving) With(kind span.Kind) Serving {

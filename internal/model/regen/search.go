@@ -366,7 +366,7 @@ func (s *search) shows(sp *Span) bool {
 // nested reports whether a span of the trace at hand is span.Kind.Nested.
 func (s *search) nested(i int) bool {
 	own := s.facts[i].op
-	return own.Kind.Nested(func(yield func(span.Kind) bool) {
+	return own.row.Value(span.DimNested) != "" || own.Kind.Nested(func(yield func(span.Kind) bool) {
 		for p := s.facts[i].parent; p >= 0 && s.facts[p].op.ServiceHash == own.ServiceHash && yield(s.facts[p].op.Kind); {
 			p = s.facts[p].parent
 		}

@@ -133,6 +133,11 @@ func oracleHead(service string, resource pcommon.Resource, s ptrace.Span) string
 	if k := s.Kind(); k > 0 && k <= ptrace.SpanKindConsumer {
 		want.Op.Kind = span.Kind(k)
 	}
+	for _, link := range s.Links().All() {
+		if s.Kind() == ptrace.SpanKindServer && link.TraceID() == s.TraceID() && link.SpanID() != parent {
+			want.Flags |= span.LinksInTrace
+		}
+	}
 	want.Op = span.NewOp(want.Op.Service, want.Op.Name, want.Op.Kind)
 	want.Row, want.Status = pspan.Row(want.Op, resource, s, nil)
 	return head(span.TraceID(s.TraceID()), &want)

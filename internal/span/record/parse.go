@@ -218,6 +218,7 @@ func (w *walk) span(pos, end int) {
 	s, first := &w.spans[len(w.spans)-1], len(w.attrs)
 	w.events, w.exception = 0, extent{}
 	var name, message, state extent
+	var hasLinks bool
 	for pos < end && w.err == nil {
 		if pos = w.usualFields(s, &name, pos, end); pos == end {
 			break
@@ -246,12 +247,16 @@ func (w *walk) span(pos, end int) {
 		case 11:
 			w.event(from, pos)
 		case 13:
+			hasLinks = true
 			w.check(msgLink, 4, from, pos)
 		case 15:
 			w.status(s, &message, from, pos)
 		case 16:
 			s.flags = parentFlags(binary.LittleEndian.Uint32(w.buf[from:]))
 		}
+	}
+	if hasLinks && s.kind == span.KindServer && w.linksInTrace(s) {
+		s.flags |= span.LinksInTrace
 	}
 	w.attrs, w.madeAttrs = append(w.attrs, w.scoped...), w.madeAttrs+len(w.scoped)
 	if message.len()|w.events|w.exception.len() > 0 {
