@@ -4,7 +4,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -179,15 +178,9 @@ func TestRegionThatLosesAllItsEtcdDataCountsItsSegments(t *testing.T) {
 		t.Errorf("the second epoch has no window from before the loss: %+v", finalWindows(record))
 	}
 	record.MayLose = false
-	violations := audit.Judge(record)
-	for _, w := range finalWindows(record) {
-		if w.State == "lost" {
-			t.Errorf("%+v", w)
-		}
-		for _, v := range violations { // the earlier epoch's windows lack the spans that came late: see A10 in the journal
-			if w.Epoch == 2 && v.Rule == audit.NothingLost && strings.Contains(v.Text, w.Start.UTC().Format(time.TimeOnly)+" to ") {
-				t.Error(v)
-			}
+	for _, v := range audit.Judge(record) {
+		if v.Rule == audit.NothingLost || v.Rule == audit.NeverMore {
+			t.Error(v)
 		}
 	}
 }

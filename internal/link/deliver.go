@@ -32,7 +32,7 @@ type queue struct {
 	mu      sync.Mutex
 	batches []*batch // packed and not yet confirmed, oldest first
 
-	cursor   time.Time // the start of the last window packed
+	cursor   time.Time // the Place of the last item packed
 	base     []byte    // the last model packed that is worth referring to
 	baseHash string
 	whole    bool // the center could not patch, so the next batch holds files and no differences
@@ -50,11 +50,11 @@ func (q *queue) push(b *batch) {
 	q.batches = append(q.batches, b)
 }
 
-// drop forgets the batches that end with the window at start, or before it.
-func (q *queue) drop(start time.Time) {
+// drop forgets the batches that end with the item at a place, or before it.
+func (q *queue) drop(place time.Time) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.batches = slices.DeleteFunc(q.batches, func(b *batch) bool { return !b.items[len(b.items)-1].Start.After(start) })
+	q.batches = slices.DeleteFunc(q.batches, func(b *batch) bool { return !b.items[len(b.items)-1].Place().After(place) })
 }
 
 // begun reports whether some center may hold part of an upload.
@@ -116,8 +116,8 @@ func (s *session) skipTo(tip string) error {
 	if i < 0 || slices.ContainsFunc(items[:i+1], func(it *spool.Item) bool { return it.Replaces != "" }) {
 		return nil
 	}
-	if items[i].Start.After(s.queue.cursor) {
-		s.queue.cursor = items[i].Start
+	if items[i].Place().After(s.queue.cursor) {
+		s.queue.cursor = items[i].Place()
 	}
 	return s.confirm(items[:i+1])
 }
@@ -134,7 +134,7 @@ func (s *session) confirm(items []*spool.Item) error {
 			return err
 		}
 	}
-	s.queue.drop(items[len(items)-1].Start)
+	s.queue.drop(items[len(items)-1].Place())
 	s.patience.Store(int64(minPatience))
 	s.gaveWay.Store(0)
 	s.moved()
@@ -194,6 +194,9 @@ func (s *session) pack() (*batch, error) {
 		if room -= it.ModelBytes; room < 0 && i > 0 {
 			break
 		}
+		if i > 0 && !it.Start.After(items[i-1].Start) { // it was taken over, and a delivery's windows must rise
+			break
+		}
 		file, err := s.spool.Model(s.ctx, it)
 		if errors.Is(err, store.ErrLost) {
 			slog.Error("every copy of a spooled model is lost; the center will show the window as lost", "window", it.Start)
@@ -213,7 +216,7 @@ func (s *session) pack() (*batch, error) {
 		}
 		if room < 0 && !q.whole {
 			if b := s.split(it, h, file, base, baseHash); b != nil {
-				q.cursor, q.base, q.baseHash = it.Start, file, it.ModelHash
+				q.cursor, q.base, q.baseHash = it.Place(), file, it.ModelHash
 				return b, nil
 			}
 		}
@@ -233,6 +236,6 @@ func (s *session) pack() (*batch, error) {
 		return nil, err
 	}
 	items = items[:len(headings)]
-	q.cursor, q.base, q.baseHash, q.whole = items[len(items)-1].Start, base, baseHash, false
+	q.cursor, q.base, q.baseHash, q.whole = items[len(items)-1].Place(), base, baseHash, false
 	return &batch{message: message{route: routeDeliver, body: body}, items: items}, nil
 }

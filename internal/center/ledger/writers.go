@@ -34,7 +34,10 @@ type counted struct {
 
 // rememberedBy reports whether the region that sealed e had the fingerprints of c's model.
 func (c counted) rememberedBy(e *spool.Entry) bool {
-	return c.Sealer != "" && !c.End.After(e.Start) && e.Follows(c.Sealer, c.End)
+	if c.Sealer == e.Sealer && c.End.After(e.Start) { // e is of an attempt at a commit that failed
+		return false
+	}
+	return c.Sealer != "" && e.Follows(c.Sealer, c.End)
 }
 
 // writers is by name. It is never changed, as views share it.

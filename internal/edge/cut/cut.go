@@ -147,6 +147,8 @@ type Range struct {
 	// if that is before the cut's Since.
 	Since int64 `json:"since,omitempty"`
 	Again bool  `json:"again,omitempty"` // cut before, when some shard could not read it
+	// Recovered means that etcd had lost the segment's record, so models that the region has forgotten may hold its data.
+	Recovered bool `json:"recovered,omitempty"`
 }
 
 // Unsure is a segment that may hold acknowledged data that no cut can show.

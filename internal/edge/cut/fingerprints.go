@@ -10,6 +10,9 @@ import (
 	"tracefold/internal/span/record"
 )
 
+// FingerprintsDir begins the names of stored fingerprint files, and of their receipts.
+const FingerprintsDir = "fingerprints/"
+
 // Fingerprints lists the files of the duplicate index for one committed window.
 //
 // They are young for the duplicate horizon, and are then kept whatever it costs. Old ones are kept while there is room.
@@ -22,6 +25,9 @@ type Fingerprints struct {
 	// Reach is how long before Accepting the oldest data arrived, if the window
 	// counted any that had waited.
 	Reach time.Duration `json:"reach,omitempty"`
+	// Receipt names the stored file from which this record can be made again, if etcd loses it.
+	Receipt      string `json:"receipt,omitempty"`
+	ReceiptBytes int64  `json:"receipt_bytes,omitempty"`
 
 	undated bool // the record is of version 1, which had neither Newest nor BadClocks
 }
@@ -48,7 +54,7 @@ func (f *Fingerprints) Bytes() (n int64) {
 	for i := range f.Files {
 		n += f.Files[i].Size
 	}
-	return n
+	return n + f.ReceiptBytes
 }
 
 // LatestEnd returns a time after which nothing in the files ends, of all that could be resent with a good clock while they are young.

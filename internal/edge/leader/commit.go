@@ -214,18 +214,27 @@ func (c *commit) markLosses(aside []int64) {
 	}
 }
 
+// fingerprints returns the window's record, with the files that its shards have staged.
+func (c *commit) fingerprints() cut.Fingerprints {
+	added := c.added
+	for i, r := range c.results {
+		if r.Fingerprints != nil {
+			added.Files = append(added.Files, cut.FingerprintFile{File: *r.Fingerprints, Partitions: c.snap.State.Tenures[i].Partitions})
+		}
+	}
+	return added
+}
+
 // ops returns the writes of the commit, all but the spool's. Those that cannot wait are three for
 // each tenure at most. Fingerprints are deleted as far as there is room.
 func (c *commit) ops() []coord.Op {
 	ops := append([]coord.Op{c.state.Put(), c.replay[0].DeleteEarlier()}, c.asideOps...)
-	added := c.added
-	for i, r := range c.results {
+	for _, r := range c.results {
 		if r.Fingerprints != nil {
 			ops = append(ops, r.Stored.Op())
-			added.Files = append(added.Files, cut.FingerprintFile{File: *r.Fingerprints, Partitions: c.snap.State.Tenures[i].Partitions})
 		}
 	}
-	if len(added.Files) > 0 {
+	if added := c.fingerprints(); len(added.Files) > 0 {
 		ops = append(ops, added.Put())
 	}
 	for _, s := range c.unproven {

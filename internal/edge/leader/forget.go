@@ -59,6 +59,9 @@ func (c *commit) markBadClocks() {
 // deletion returns the removal of a window's fingerprints, with their files.
 func deletion(f *cut.Fingerprints) []coord.Op {
 	ops := []coord.Op{f.Delete()}
+	if f.Receipt != "" {
+		ops = append(ops, store.DeleteOp(f.Receipt))
+	}
 	for _, file := range f.Files {
 		ops = append(ops, store.DeleteOp(file.Name))
 	}
@@ -110,13 +113,16 @@ func (c *commit) slimmed() *cut.Fingerprints {
 	for _, f := range c.snap.Fingerprints {
 		repeats := slices.ContainsFunc(f.Files, func(file cut.FingerprintFile) bool { return len(file.Profiles) > 0 })
 		if repeats && f.Old(c.replay[0]) && !f.Narrow() && !slices.Contains(c.forget, f) {
-			slim := *f
-			slim.Files = slices.Clone(f.Files)
-			for i := range slim.Files {
-				slim.Files[i].Profiles = nil
-			}
-			return &slim
+			return new(withoutProfiles(*f))
 		}
 	}
 	return nil
+}
+
+func withoutProfiles(f cut.Fingerprints) cut.Fingerprints {
+	f.Files = slices.Clone(f.Files)
+	for i := range f.Files {
+		f.Files[i].Profiles = nil
+	}
+	return f
 }

@@ -62,6 +62,7 @@ type leader struct {
 
 	cutting, committing chore
 	first               firstMerge
+	tookOver            uint64      // the last cut for which takeOver is done
 	apart               atomic.Bool // see roster.setApart
 	finishing           atomic.Bool // see observation
 }
@@ -78,6 +79,7 @@ func Run(ctx context.Context, r Region) {
 	var tasks sync.WaitGroup // a term does not wait for its own, which may hang, and can write nothing once it is over
 	defer tasks.Wait()
 	tasks.Go(func() { r.depose(ctx) })
+	tasks.Go(func() { r.tendOrphans(ctx) })
 	for ctx.Err() == nil {
 		standing, resign := context.WithCancel(ctx)
 		r.Cluster.Lead(standing, Role, func(ctx context.Context, fence coord.Cond) {

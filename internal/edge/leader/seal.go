@@ -84,6 +84,9 @@ func (l *leader) commitWindows(ctx context.Context) {
 
 // commitWindow makes one attempt, with the owners of snap.
 func (l *leader) commitWindow(ctx context.Context, snap *cut.Snapshot, merges *merge.Merges) error {
+	if err := l.takeOver(ctx, snap); err != nil {
+		return err
+	}
 	if idle := idleWindows(l.Schedule, snap); len(idle) > 0 {
 		l.beginCommit(snap)
 		return l.commitIdle(ctx, snap, idle)
@@ -169,6 +172,9 @@ func (l *leader) stageWindow(ctx context.Context, snap *cut.Snapshot, w spool.Wi
 	var digests []coord.Op
 	staging.Go(func() (err error) { digests, err = l.stageDigests(ctx, c); return err })
 	ops, err := l.Spool.Stage(ctx, w)
+	if err == nil { // a receipt vouches that the model is safe, so it comes second
+		ops, err = l.stageReceipt(ctx, c, ops)
+	}
 	err = cmp.Or(err, staging.Wait())
 	return c, slices.Concat(ops, digests, c.forgetDigests(l.DigestRoom())), shard.BlameAside(err, results...)
 }

@@ -39,8 +39,8 @@ type Keeper struct {
 	nodes    map[string]*watched
 	segments map[ID]*tracked
 	repairs  int // under way
-	// inherited has the segments with doubted copies that this Keeper has seen listed.
-	inherited   map[ID]bool
+	// inherited has the segments with doubted copies that this Keeper has seen listed, each with the length up to which a copy has nothing new.
+	inherited   map[ID]int64
 	horizon     int64
 	heardAll    bool
 	registering bool
@@ -76,7 +76,7 @@ type tracked struct {
 // Keeper returns a Keeper whose writes to etcd are conditioned on fence. It
 // works only while it is polled and n runs, so it needs no stopping.
 func (n *Node) Keeper(fence coord.Cond) *Keeper {
-	return &Keeper{env: n.env, fence: fence, nodes: map[string]*watched{}, segments: map[ID]*tracked{}, inherited: map[ID]bool{}}
+	return &Keeper{env: n.env, fence: fence, nodes: map[string]*watched{}, segments: map[ID]*tracked{}, inherited: map[ID]int64{}}
 }
 
 // Poll returns every registered segment that may hold data, by writer and then
@@ -128,9 +128,6 @@ func (k *Keeper) track(began time.Time, entries []coord.Entry) error {
 		if t == nil {
 			// It was not registered, so held nothing, when the last Poll began.
 			t = &tracked{id: id, round: k.round, tended: k.clock, readable: k.clock, covers: k.polled}
-			if !k.ofThisEpoch(id) {
-				k.inherited[id] = true
-			}
 		}
 		if t.rev != e.Rev {
 			r, err := parseRecord(e)
@@ -139,7 +136,9 @@ func (k *Keeper) track(began time.Time, entries []coord.Entry) error {
 			}
 			t.record = r
 		}
-		segments[id] = t
+		if segments[id] = t; !k.ofThisEpoch(id) {
+			k.inherit(t)
+		}
 	}
 	if !k.polled.IsZero() {
 		k.clock += min(began.Sub(k.polled), maxPollGap)
@@ -209,7 +208,7 @@ func (k *Keeper) question(n *watched) statusRequest {
 	for id := range n.Copies {
 		switch _, doubted := n.Doubted[id]; {
 		case n.arrived >= k.round || k.segments[id] != nil || k.recoverable(n, id):
-		case !doubted || k.inherited[id]:
+		case !doubted || k.hasRead(n, id):
 			req.Dropped = append(req.Dropped, id)
 		default: // etcd may have lost its record, so its spans may be in no model
 			req.Unlisted = append(req.Unlisted, id)

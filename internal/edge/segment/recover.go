@@ -67,18 +67,34 @@ func (k *Keeper) HeardAll() bool {
 
 // recoverable reports whether n has a copy of id that must be registered again.
 func (k *Keeper) recoverable(n *watched, id ID) bool {
-	return n.Doubted[id] > k.horizon && k.segments[id] == nil && !k.inherited[id]
+	return n.Doubted[id] > k.horizon && k.segments[id] == nil && !k.hasRead(n, id)
+}
+
+// inherit notes that a segment with doubted copies is listed. If its record was lost, so was the list of its holders.
+// It is then closed at the longest copy that is there, and a longer one may turn up later.
+func (k *Keeper) inherit(t *tracked) {
+	length := int64(unbounded)
+	if t.Since != 0 {
+		length = t.Length
+	}
+	k.inherited[t.id] = max(k.inherited[t.id], length)
+}
+
+// hasRead reports whether a segment has been listed with all that n's doubted copy holds.
+func (k *Keeper) hasRead(n *watched, id ID) bool {
+	length, listed := k.inherited[id]
+	return listed && n.Copies[id].Intact <= length
 }
 
 // recover starts to register the segments that have lost their records, and returns their states meanwhile.
 func (k *Keeper) recover() (states []State) {
 	k.heardAll = !slices.ContainsFunc(k.cluster.Live(), func(m coord.Member) bool { return k.node(m.ID).round == 0 })
-	found := map[ID]record{}
+	found, longest := map[ID]record{}, map[ID]int64{}
 	for _, holder := range slices.Sorted(maps.Keys(k.nodes)) {
 		n := k.nodes[holder]
 		for id, since := range n.Doubted {
-			if k.segments[id] != nil {
-				k.inherited[id] = true
+			if t := k.segments[id]; t != nil {
+				k.inherit(t)
 			}
 			r, named := recordOf(id)
 			if !named || !k.recoverable(n, id) || k.silent(n) {
@@ -86,7 +102,7 @@ func (k *Keeper) recover() (states []State) {
 			}
 			r.Node, r.Fenced, r.Since = holder, true, since
 			r.Holders = slices.Concat(found[id].Holders, []string{holder})
-			found[id] = r
+			found[id], longest[id] = r, max(longest[id], n.Copies[id].Intact)
 		}
 	}
 	for id, r := range found {
@@ -100,6 +116,9 @@ func (k *Keeper) recover() (states []State) {
 		for id, r := range found {
 			attempt, cancel := context.WithTimeout(ctx, replyTimeout)
 			if r.put(attempt, k.cluster, k.fence) == nil { // or a later Poll tries again
+				k.mu.Lock()
+				k.inherited[id] = max(k.inherited[id], longest[id]) // so that a damaged tail is not tried for ever
+				k.mu.Unlock()
 				slog.Warn("reading a segment again, as etcd may have lost its record", "segment", id, "from", time.Unix(0, r.Since).UTC())
 			}
 			cancel()
@@ -113,8 +132,7 @@ func (k *Keeper) recover() (states []State) {
 
 // recordOf returns a record with that ID, if there can be one.
 func recordOf(id ID) (r record, ok bool) {
-	writer, seq, _ := strings.Cut(string(id), "-")
-	r.Writer = writer
-	r.Seq, _ = strconv.ParseUint(seq, 10, 64) // which the comparison checks
+	r.Writer = id.Writer()
+	r.Seq, _ = strconv.ParseUint(strings.TrimPrefix(string(id), r.Writer+"-"), 10, 64) // which the comparison checks
 	return r, r.id() == id
 }

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	fingerprintsDir = "fingerprints/"
+	fingerprintsDir = cut.FingerprintsDir
 	// restage is well inside the time for which the store keeps an unnamed file.
 	restage = 2 * time.Minute
 )
@@ -81,7 +81,8 @@ func (n *Node) serveResult(ctx context.Context, ref Ref) (Result, error) {
 	if r.Fingerprints != nil {
 		staging.begin()
 		r.Fingerprints.Name = fingerprintsDir + name
-		if r.Stored, err = n.store.Stage(ctx, r.Fingerprints.Name, o.fingerprints); err != nil {
+		// Any label keeps the file if it loses its name. The leader's receipt says what it is.
+		if r.Stored, err = n.store.StageLabelled(ctx, r.Fingerprints.Name, o.fingerprints, []byte{}); err != nil {
 			return Result{}, BlameAside(err, r)
 		}
 	}

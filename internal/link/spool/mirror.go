@@ -58,7 +58,7 @@ func (s *Spool) Run(ctx context.Context) (failure error) {
 
 func (s *Spool) update(e coord.Entry) error {
 	start, _ := strconv.ParseInt(strings.TrimPrefix(e.Key, entryPrefix), 10, 64)
-	i, found := slices.BinarySearchFunc(s.items, time.Unix(0, start), compareStart)
+	i, found := slices.BinarySearchFunc(s.items, time.Unix(0, start), comparePlace)
 	if found {
 		s.bytes -= s.items[i].Bytes()
 		s.keyBytes -= s.items[i].KeyBytes

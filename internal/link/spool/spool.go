@@ -27,7 +27,7 @@ const (
 	entryPrefix = "spool/entry/"
 	filePrefix  = "spool/" // in the store
 
-	// A model up to inlineBytes, such as an idle window's, is kept in its entry.
+	// An empty model of up to inlineBytes is kept in its entry. Any other is a file, which outlives a loss of etcd's data.
 	inlineBytes = 512
 	// EntryCost is what a window counts for besides its model: about the size
 	// of its entry in etcd.
@@ -45,8 +45,13 @@ type Item struct {
 	KeyBytes int64 `json:",omitempty"`
 	// Dropped is the keys that intake is known to have dropped from everything in the model.
 	Dropped []string `json:",omitempty"`
-	rev     int64    // of its entry, as Run saw it
+	// Queued is set for a model that was taken over from another history. It is a moment just after the last window that was sealed then.
+	Queued time.Time `json:",omitzero"`
+	rev    int64     // of its entry, as Run saw it
 }
+
+// Place is the time by which items are ordered and shipped. No two have the same.
+func (it *Item) Place() time.Time { return cmp.Or(it.Queued, it.Start) }
 
 // Bytes is what the window counts for against the spool's bound. One without data counts
 // for nothing, since a region that pushes back must go on sealing those.
@@ -57,7 +62,7 @@ func (it *Item) Bytes() int64 {
 	return it.ModelBytes + EntryCost
 }
 
-func (it *Item) key() string { return fmt.Sprintf("%s%020d", entryPrefix, it.Start.UnixNano()) }
+func (it *Item) key() string { return fmt.Sprintf("%s%020d", entryPrefix, it.Place().UnixNano()) }
 
 // head is the end of the chain. It outlives the entries.
 type head struct {
@@ -67,7 +72,17 @@ type head struct {
 	// Those of the entries, until one is sure to be new to the center.
 	RestoredAt, RestoredFrom time.Time        `json:",omitzero"`
 	Sealers                  map[string]int64 `json:",omitempty"` // see Entry.Earlier
+	Queued                   int64            `json:",omitempty"` // how many items have had that field
+
+	rev int64
 }
+
+func (h *head) unchanged() coord.Cond { return coord.Unchanged(headKey, h.rev) }
+
+func (h *head) put() coord.Op { return coord.Put(headKey, format.WrapJSON(h)) }
+
+// remembers reports whether the region has the fingerprints of the window that a run sealed, and that ends at a time.
+func (h *head) remembers(sealer string, end time.Time) bool { return h.Sealers[sealer] >= end.Unix() }
 
 // mostSealers is how many runs an entry names.
 const mostSealers = 16
@@ -76,7 +91,7 @@ const mostSealers = 16
 func (h *head) noteSealer(run string, end time.Time) {
 	all := map[string]int64{}
 	maps.Copy(all, h.Sealers) // an entry may have that map
-	if all[run] = end.Unix(); len(all) > mostSealers {
+	if all[run] = max(all[run], end.Unix()); len(all) > mostSealers {
 		oldest := slices.Min(slices.Collect(maps.Values(all)))
 		maps.DeleteFunc(all, func(_ string, end int64) bool { return end == oldest })
 	}
@@ -95,7 +110,7 @@ type Spool struct {
 	reserved atomic.Int64 // see ReserveBytes
 
 	mu        sync.Mutex
-	items     []*Item // by Start
+	items     []*Item // by Place
 	bytes     int64
 	keyBytes  int64
 	confirmed time.Time
@@ -106,7 +121,7 @@ type Spool struct {
 
 // New returns the spool of a region whose windows have the given length.
 func New(kv coord.KV, files *store.Store, region string, window time.Duration) *Spool {
-	return &Spool{kv: kv, files: files, region: region, window: window, sealer: rand.Text()[:10], started: time.Now().UTC(), changed: make(chan struct{})}
+	return &Spool{kv: kv, files: files, region: region, window: window, sealer: rand.Text()[:10], started: time.Now(), changed: make(chan struct{})}
 }
 
 // Window returns the length of the region's windows.
@@ -123,7 +138,7 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 	}
 	h, err := s.head(ctx)
 	if start := windows[0].Start.UTC(); err == nil && h.Hash == "" {
-		h, err = head{First: start, Next: start, Hash: rand.Text()}, s.salvage(ctx, start)
+		h.First, h.Next, h.Hash, err = start, start, rand.Text(), s.salvage(ctx, h, start)
 	}
 	if err != nil {
 		return nil, err
@@ -144,7 +159,7 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 		if it.KeyBytes, err = keyBytes(w.Model); err != nil {
 			return nil, err
 		}
-		it.Sealer, it.SealerStarted, it.Earlier = s.sealer, s.started, h.Sealers
+		it.Sealer, it.SealerStarted, it.Earlier = s.sealer, s.started.UTC(), h.Sealers
 		h.noteSealer(s.sealer, it.End())
 		if h.Restored != restored.Rev && h.RestoredAt.UnmarshalText(restored.Value) == nil {
 			h.Restored, h.RestoredFrom = restored.Rev, cmp.Or(h.RestoredFrom, it.Start)
@@ -163,12 +178,12 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 		}
 		ops, h.Next, h.Hash = append(ops, reserveOps...), it.End(), it.Hash()
 	}
-	return append(ops, coord.Put(headKey, format.WrapJSON(h))), nil
+	return append(ops, h.put()), nil
 }
 
-// stage appends the operations that spool an item, and moves its model to the store unless that is small.
+// stage appends the operations that spool an item, and moves its model to the store unless that is empty.
 func (s *Spool) stage(ctx context.Context, ops []coord.Op, it *Item) ([]coord.Op, error) {
-	if len(it.Inline) > inlineBytes {
+	if len(it.Inline) > inlineBytes || !it.Oldest.IsZero() {
 		it.File = fmt.Sprintf("%s%s-%d-%s", filePrefix, s.region, it.Start.Unix(), rand.Text())
 		ref, err := s.files.StageLabelled(ctx, it.File, it.Inline, format.WrapJSON(it.Entry))
 		if err != nil {
@@ -179,10 +194,10 @@ func (s *Spool) stage(ctx context.Context, ops []coord.Op, it *Item) ([]coord.Op
 	return append(ops, coord.Put(it.key(), format.WrapJSON(it))), nil
 }
 
-// head reads the end of the chain, which is zero if there is none.
+// head reads the end of the chain. Its Hash is empty if there is none.
 func (s *Spool) head(ctx context.Context) (h head, err error) {
 	e, err := s.kv.Get(ctx, headKey)
-	if err != nil || e.Rev == 0 {
+	if h.rev = e.Rev; err != nil || e.Rev == 0 {
 		return h, err
 	}
 	err = format.UnwrapJSON(e.Value, &h)
@@ -216,7 +231,7 @@ func (s *Spool) Confirm(ctx context.Context, items []*Item) error {
 		} else if ok {
 			continue
 		}
-		if last, _, err := s.Find(ctx, some[len(some)-1].Start); err != nil || last != nil {
+		if last, _, err := s.Find(ctx, some[len(some)-1].Place()); err != nil || last != nil {
 			return cmp.Or(err, ErrChanged)
 		}
 	}
@@ -238,12 +253,12 @@ func (s *Spool) Largest() int64 {
 	return slices.Max(append([]int64{0}, s.recent...))
 }
 
-// After waits until the spool has items that start after t, and returns the
+// After waits until the spool has items whose Place is after t, and returns the
 // oldest of them, at most limit.
 func (s *Spool) After(ctx context.Context, t time.Time, limit int) ([]*Item, error) {
 	for {
 		s.mu.Lock()
-		i, found := slices.BinarySearchFunc(s.items, t, compareStart)
+		i, found := slices.BinarySearchFunc(s.items, t, comparePlace)
 		if found {
 			i++
 		}
@@ -260,7 +275,7 @@ func (s *Spool) After(ctx context.Context, t time.Time, limit int) ([]*Item, err
 	}
 }
 
-func compareStart(it *Item, t time.Time) int { return it.Start.Compare(t) }
+func comparePlace(it *Item, t time.Time) int { return it.Place().Compare(t) }
 
 // Oldest returns the first items, at most limit, without waiting.
 func (s *Spool) Oldest(limit int) []*Item {

@@ -34,7 +34,7 @@ func TestTheChainSurvivesPowerLossAndAnEmptySpool(t *testing.T) {
 		sp := region.Up(region.Names[0]).Value.(*spool.Spool)
 		items, _ := sp.After(t.Context(), time.Time{}, 10)
 		for i, it := range items {
-			if file, err := sp.Model(t.Context(), it); !bytes.Equal(file, windows[i].Model) || (it.File == "") != (len(file) <= 512) {
+			if file, err := sp.Model(t.Context(), it); !bytes.Equal(file, windows[i].Model) || (it.File == "") != it.Oldest.IsZero() {
 				t.Errorf("window %d: %v", i, err)
 			}
 		}
