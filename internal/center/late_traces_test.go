@@ -86,7 +86,7 @@ func TestAFilteredExportNamesTheGapsThatMayHoldWhatSelectsItsTraces(t *testing.T
 	})
 }
 
-func TestASearchByAValueDoubtsItsWindowWhenMostSpansAreLate(t *testing.T) {
+func TestASearchByAValueKeepsToItsWindowWhenMostSpansAreLate(t *testing.T) {
 	withSite(t, func(s *site) {
 		s.deliver("r1")
 		s.sendAt(-time.Minute, 20, "shop GET server 2ms tenant=acme")
@@ -94,8 +94,12 @@ func TestASearchByAValueDoubtsItsWindowWhenMostSpansAreLate(t *testing.T) {
 		s.send(300, "shop GET server 2ms tenant=other")
 		q := query.TraceQuery{Filter: query.Filter{From: s.window, To: s.window.Add(time.Minute), Service: "shop"}, Tags: map[string]string{"tenant": "acme"}}
 		s.deliver("r1")
-		if found := s.search(q); !slices.Contains(found.Unknown, regen.UnknownWindow) {
+		if found := s.search(q); len(found.Traces) > 0 || len(found.Unknown) > 0 {
 			t.Errorf("%d traces in a window that had none, with %q", len(found.Traces), found.Unknown)
+		}
+		q.From, q.To, q.Limit = q.From.Add(-time.Minute), q.From, 100
+		if found := s.search(q); len(found.Traces) != 20 || len(found.Unknown) > 0 {
+			t.Errorf("%d traces in the window that had 20, with %q", len(found.Traces), found.Unknown)
 		}
 	})
 }

@@ -338,6 +338,7 @@ func (f *Fitter) describe(spans []span.Skeleton) {
 		node := &f.nodes[i]
 		f.records[i] = tree.Record{Row: node.Number, Bucket: node.Bucket, Status: node.Status, Size: 1}
 		f.windows[i] = windowOf(spans[i].End, f.cfg.Window)
+		node.Window = f.windows[i]
 	}
 	f.countMoments(spans)
 }

@@ -227,7 +227,7 @@ func TestOnlyTheOffenderIsCoarsened(t *testing.T) {
 	parts = append(parts, f.Seal())
 	untimed := model.Config{TimedSpans: -1} // or the budget would have to leave out the starts of the slowest trees too
 	whole, full := finish(t, untimed, model.Budget{}, parts...)
-	m, _ := finish(t, untimed, model.Budget{Hard: (int64(len(full)) - traitBytes(t, whole)) * 85 / 100}, parts...)
+	m, _ := finish(t, untimed, model.Budget{Hard: (int64(len(full)) - traitBytes(t, whole)) * 80 / 100}, parts...)
 	checkFlags(t, m, sent)
 	// A service that it calls has spans in the trees that it gave up.
 	if flags := flagged(m); len(flags) != 2 || flags[offender] == nil || !slices.Equal(flags["document-scorer"], []string{model.GaveUpShapes}) {

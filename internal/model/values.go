@@ -108,7 +108,7 @@ func (s *Service) decodeValues() (values.Reader, error) {
 	if m.old {
 		return attrs.Decode(b, words, m.usage)
 	}
-	return values.Decode(slices.Concat(s.layout, b), words, m.usage)
+	return values.Decode(slices.Concat(s.layout, b), m.HasTimelines(), words, m.usage)
 }
 
 // Values returns a service's attributes and its rows. Both are nil if the model has nothing of the service.
@@ -153,6 +153,7 @@ type seats struct {
 	paths   []placedPath
 	counts  []uint32
 	callers []values.Caller // scratch
+	windows []int64         // likewise
 	scoped
 }
 
@@ -179,7 +180,7 @@ func newPlacer(g graph) (*placer, error) {
 	p := &placer{services: map[*Service]*placed{}, rows: make([]placedRow, len(g.rows))}
 	for n, s := range g.owners {
 		if uint32(n) == s.FirstRow {
-			layout, err := values.DecodeLayout(s.layout)
+			layout, err := values.DecodeLayout(s.layout, g.HasTimelines())
 			if err != nil {
 				return nil, err
 			}
@@ -199,10 +200,11 @@ func newPlacer(g graph) (*placer, error) {
 func (p *placer) count(s *seats, g *group.Group) {
 	first := len(s.paths)
 	s.callers = append(s.callers[:0], 0) // the top has none
-	for _, path := range g.Paths {
+	s.windows = g.Windows(s.windows)
+	for i, path := range g.Paths {
 		row := &p.rows[path.Row]
 		at := placedPath{placed: row.placed, from: len(s.counts)}
-		at.class = at.ClassAmong(int(row.classes[path.Status]), int(row.classes[path.Status+1]), s.callers[path.Parent+1])
+		at.class = at.ClassAmong(int(row.classes[path.Status]), int(row.classes[path.Status+1]), s.windows[i], s.callers[path.Parent+1])
 		s.callers = append(s.callers, row.caller)
 		s.counts = append(s.counts, make([]uint32, max(at.Bands(at.class), 1))...)
 		at.to = len(s.counts)

@@ -48,8 +48,8 @@ func TestASearchByTagsSaysWhatTheModelCannotKnow(t *testing.T) {
 		from, to              int
 		doubts                bool
 	}{
-		{"get", "customer", "acme", 0, 1, true},
-		{"get", "customer", "acme", 3, 4, true},
+		{"get", "customer", "acme", 0, 1, false},
+		{"get", "customer", "acme", 3, 4, false},
 		{"get", "customer", "acme", 0, 4, false},
 		{"put", "customer", "acme", 3, 4, false},
 		{"retry", "exception.message", "refused", 3, 4, true},

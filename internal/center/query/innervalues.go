@@ -151,6 +151,7 @@ func (v *innerValues) outerOf(g *model.Group, rows []int, path int32) int32 {
 // inGroup reads one group. rows has the service's own by path, and otherwise -1.
 func (v *innerValues) inGroup(g *model.Group, rows []int) innerSpans {
 	found, uses := innerSpans{seen: map[int]uint64{}, under: map[valueClass]uint64{}}, g.Uses()
+	windows := g.Windows(nil)
 	inner := make([][2]uint64, len(g.Shapes)) // the spans at or under a shape that stand for a request above it, by whether they failed
 	for i, s := range g.Shapes {
 		number, path := rows[s.Path], g.Paths[s.Path]
@@ -168,7 +169,7 @@ func (v *innerValues) inGroup(g *model.Group, rows []int) innerSpans {
 		row, outer, status := v.rows[number], v.outerOf(g, rows, s.Path), failed(path.Status)
 		switch nested := outer != s.Path; {
 		case nested && v.left[number] && v.takes(v.rows[rows[outer]]):
-			found.under[v.classOf(number, path.Status, v.rows[rows[path.Parent]])] += uses[i]
+			found.under[v.classOf(number, path.Status, windows[s.Path], v.rows[rows[path.Parent]])] += uses[i]
 			inner[i][status]++
 		case nested && v.counted[opKey{row.Op.Name, row.Op.Kind}] && v.takes(row):
 			inner[i][status]++

@@ -48,11 +48,11 @@ type valueClass struct {
 	number      int // of its values.Class, or -1 for all such spans of the row
 }
 
-// classOf returns that of a row's spans under a parent.
-func (k *keyReader) classOf(row int, status span.Status, parent *span.Row) valueClass {
+// classOf returns that of a row's spans in a window and under a parent.
+func (k *keyReader) classOf(row int, status span.Status, window int64, parent *span.Row) valueClass {
 	c := valueClass{row, failed(status), -1}
 	if t, ok := k.Reader.(*values.Table); ok && !k.dimension {
-		c.number = t.Class(row, status, values.CallerOf(parent.Op.ServiceHash, parent.Hash))
+		c.number = t.Class(row, status, window, values.CallerOf(parent.Op.ServiceHash, parent.Hash))
 	}
 	return c
 }

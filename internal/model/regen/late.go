@@ -8,8 +8,10 @@ import (
 	"tracefold/internal/model"
 )
 
-// UnknownWindow is why a search by tags may have too few or too many of a row's spans.
-const UnknownWindow = "some of these spans came late or early, and the model does not know which windows' spans had this value"
+// Models before version 5 did not count values by window. Only those need this file.
+
+// UnknownWindow is why a search by tags may have too few or too many of a row's spans in such a model.
+const UnknownWindow = "some of these spans came late or early, and the earlier release that stored them did not count which windows' spans had this value"
 
 // punctual reports whether a window is a source's own or the next, into which its traces run on.
 func (s *source) punctual(window int64) bool {

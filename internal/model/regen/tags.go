@@ -55,7 +55,7 @@ func (s *search) verdict(op *opView, class int) *values.Verdict {
 			s.searches[table] = table.Search(s.least, s.most)
 		}
 		v = s.searches[table].Judge(class, t.tags)
-		if v.Unknown == "" && s.Unknown != nil && v.Dealt() && s.mixesWindows(op) {
+		if v.Unknown == "" && s.Unknown != nil && !table.ByWindow() && v.Dealt() && s.mixesWindows(op) {
 			v.Unknown = UnknownWindow
 		}
 	}

@@ -53,7 +53,7 @@ func (g *groupView) class(path int32) int {
 	if parent := g.Paths[path].Parent; parent >= 0 {
 		caller = g.ops[parent].caller()
 	}
-	return g.ops[path].table().Class(int(g.ops[path].number), g.Paths[path].Status, caller)
+	return g.ops[path].table().Class(int(g.ops[path].number), g.Paths[path].Status, g.windows[path], caller)
 }
 
 // cursor is a path's next ordinal in each band, at the start of a block.
@@ -185,14 +185,15 @@ type flatSeats struct {
 
 // seatFlat gives the spans of a row and status in all flat cells the ordinals that the trees have left. A flat cell knows neither
 // which durations came under which caller, nor the callers that close a cycle. So a span takes an ordinal of its own class and band
-// while there are any, then of its class, and then any of the row's. Each is then taken once. A span that is left has no values.
+// while there are any, then of its class, and then any that its row has in its window. Each is then taken once. A span that is left has no values.
 func (f *flatForest) seatFlat(op *opView, key flat.Key) {
 	t := op.table()
 	from, to := t.Classes(int(op.number), key.Status)
 	taken, granted := must(op.source.Model.Taken(op.service)), map[int]uint32{}
 	type wish struct {
 		flatSeats
-		seats *[]flatSeats
+		seats  *[]flatSeats
+		window int64
 	}
 	var wishes []wish
 	for _, cell := range f.alike[key] {
@@ -202,12 +203,12 @@ func (f *flatForest) seatFlat(op *opView, key flat.Key) {
 			if input >= 2 {
 				caller = op.source.op(cell.callers[input-2]).caller()
 			}
-			s := flatSeats{class: t.Class(int(op.number), cell.Status, caller)}
+			s := flatSeats{class: t.Class(int(op.number), cell.Status, cell.Window, caller)}
 			for ; s.to < cell.count(input) && s.class >= 0; s.Band++ {
 				s.from, s.to = s.to, uint64(sort.Search(int(cell.count(input)), func(j int) bool {
 					return t.Band(s.class, cell.duration(cell.rank(input, uint64(j)))) > s.Band
 				}))
-				wishes = append(wishes, wish{s, &cell.seats[input]})
+				wishes = append(wishes, wish{s, &cell.seats[input], cell.Window})
 			}
 		}
 	}
@@ -236,6 +237,7 @@ func (f *flatForest) seatFlat(op *opView, key flat.Key) {
 		grantAny(&wishes[i], wishes[i].class, wishes[i].class+1)
 	}
 	for i := range wishes {
+		from, to := t.InWindow(from, to, wishes[i].window)
 		grantAny(&wishes[i], from, to)
 	}
 }

@@ -48,13 +48,15 @@ func (b *builder) count(bytes int64) bool {
 	made := make([][2]int, len(b.rows))
 	for _, key := range order {
 		r, from := &b.rows[uint32(key)], len(b.classes)
-		b.room.Reset()
 		b.server = r.Op.Kind == span.KindServer
-		filled := f.fill(r)
-		if f.trees.full() {
-			return false
+		for part := range r.byWindow {
+			b.room.Reset()
+			filled := f.fill(&part)
+			if f.trees.full() {
+				return false
+			}
+			b.divide(Class{row: r.Row, status: r.status, window: part.segments[0].window}, filled)
 		}
-		b.divide(Class{row: r.Row, status: r.status}, filled)
 		made[uint32(key)] = [2]int{from, len(b.classes)}
 	}
 	all := len(b.classes)
@@ -98,13 +100,13 @@ func (b *builder) numberResources(trees *bundler) {
 	}
 }
 
-// spans is some spans of one row and status, in columns.
+// spans is some spans of one row, status and window, in columns.
 type spans struct {
 	fixed   []fixed // in order
 	varying []cells // likewise; some may be constant after all
 	buckets []uint16
 	callers []uint32
-	traces  int // of the whole row
+	traces  int // of the whole row in the window
 }
 
 // cells is one column's value for each span.

@@ -13,9 +13,10 @@ import (
 	"tracefold/internal/span"
 )
 
-// segment is one shard's spans of one form and status.
+// segment is one shard's spans of one form and status in one window.
 type segment struct {
 	row          uint64
+	window       int64
 	order        uint64 // among those of its row, whichever shard was added first
 	status       span.Status
 	spans, width int
@@ -148,7 +149,7 @@ func (r *shardReader) renew() {
 
 // define takes a definition, and reports whether it is sound.
 func (r *shardReader) define(tag byte, body []byte) bool {
-	const formPrefix = 17 // service, row and status
+	const formPrefix = 25 // service, row, window and status
 	switch {
 	case tag == tagValue && len(body) > 5, tag == tagResource && len(body) > 4:
 		at := uint32(len(r.spelled))
@@ -159,7 +160,7 @@ func (r *shardReader) define(tag byte, body []byte) bool {
 		r.aliases[alias], r.defined = r.intern(body[2:], false), append(r.defined, alias)
 		return r.aliases[alias] != 0
 	case tag == tagForm && len(body) >= formPrefix && body[formPrefix-1] <= byte(span.StatusError):
-		f := formOwner{segment{row: binary.LittleEndian.Uint64(body[8:]), status: span.Status(body[formPrefix-1])}, r.service(body)}
+		f := formOwner{segment{row: binary.LittleEndian.Uint64(body[8:]), window: int64(binary.LittleEndian.Uint64(body[16:])), status: span.Status(body[formPrefix-1])}, r.service(body)}
 		return r.addForm(f, body[formPrefix:])
 	case tag == tagStop && len(body) == 8:
 		r.service(body).stopped = true

@@ -15,6 +15,7 @@ import (
 
 var (
 	colRows    = entropy.NewColumn("values/rows", 8)
+	colWindows = entropy.NewColumn("values/rows", 5)
 	colBands   = entropy.NewColumn("values/bands", 32)
 	colWords   = entropy.NewColumn("values/words", 4)
 	colKeys    = entropy.NewColumn("values/keys", 8)
@@ -134,15 +135,15 @@ func Halves(block []byte) (layout, body []byte) {
 	return block[:len(block)-in.Len()], in.Peek()
 }
 
-// DecodeLayout reads the small first half of a block.
-func DecodeLayout(block []byte) (*Layout, error) {
-	t := &Table{}
+// DecodeLayout reads the small first half of a block. See Layout.ByWindow.
+func DecodeLayout(block []byte, byWindow bool) (*Layout, error) {
+	t := &Table{Layout: Layout{byWindow: byWindow}}
 	return &t.Layout, decode(block, nil, t, func(c *coder) { c.layout(&t.Layout) })
 }
 
-// Decode reads a block. usage may be nil.
-func Decode(block []byte, words *Words, usage entropy.Usage) (*Table, error) {
-	t := &Table{}
+// Decode reads a block. usage may be nil. See Layout.ByWindow.
+func Decode(block []byte, byWindow bool, words *Words, usage entropy.Usage) (*Table, error) {
+	t := &Table{Layout: Layout{byWindow: byWindow}}
 	err := decode(block, usage, t, func(c *coder) { c.layout(&t.Layout) }, func(c *coder) { c.readWords(words) }, (*coder).body)
 	if err != nil {
 		return nil, err
@@ -191,10 +192,18 @@ const maxRows = 1 << 30
 func (c *coder) layout(l *Layout) {
 	l.partial = c.flag(colRows, l.partial)
 	last := Class{row: -1}
-	var edge int64
+	var edge, home int64
+	if l.byWindow {
+		home = c.near(colWindows, l.busiestWindow(), 0, math.MinInt64, math.MaxInt64)
+	}
 	each(c, colRows, &l.classes, func(_ int, class *Class) {
 		class.row = last.row + c.below(colRows.In(1+bit(last.status == span.StatusError)), class.row-last.row, maxRows-last.row)
 		class.status = span.Status(c.below(colRows.In(3+bit(class.row == last.row)), int(class.status), 3))
+		if again := class.row == last.row && class.status == last.status; l.byWindow && again {
+			class.window = c.near(colWindows.In(1+bit(last.caller != 0)+2*bit(last.caller == 0 && last.window < home)), class.window, last.window, math.MinInt64, math.MaxInt64)
+		} else if l.byWindow {
+			class.window = c.near(colWindows.In(4), class.window, home, math.MinInt64, math.MaxInt64)
+		}
 		if c.flag(colRows.In(5+bit(last.caller != 0)), class.caller != 0) {
 			if c.r != nil {
 				class.caller = Caller(c.r.Bits(colRows, 32))
@@ -232,6 +241,17 @@ func (c *coder) layout(l *Layout) {
 		class.before, l.allBands = l.allBands, l.allBands+n
 		last, l.order = *class, append(l.order, orderOf(class.row, class.status))
 	})
+}
+
+// busiestWindow returns the window that most classes are likely to be of: that of the class with the most spans.
+func (l *Layout) busiestWindow() (window int64) {
+	var most uint32
+	for i := range l.classes {
+		if n := l.classes[i].spans(); n > most {
+			window, most = l.classes[i].window, n
+		}
+	}
+	return window
 }
 
 // writeWords writes the places of a table's pairs among the slot's words.

@@ -381,9 +381,9 @@ func TestRungsShrinkAndSayWhatTheyGaveUp(t *testing.T) {
 		if size > previous || rung < values.FirstFlagged && len(c.GaveUp) > 0 || rung > values.FirstFlagged && len(c.GaveUp) == 0 {
 			t.Errorf("rung %d has %d bytes after %d, and gave up %q", rung, size, previous, c.GaveUp)
 		}
-		table, err := values.Decode(block, values.NewWords(words), nil)
+		table, err := values.Decode(block, true, values.NewWords(words), nil)
 		check(t, err)
-		if v := table.Search(0, math.MaxInt64).Judge(table.Class(0, 0, 0), tags("zone", "bad")); rung == values.Rungs-1 && v.Unknown == "" {
+		if v := table.Search(0, math.MaxInt64).Judge(table.Class(0, 0, 0, 0), tags("zone", "bad")); rung == values.Rungs-1 && v.Unknown == "" {
 			t.Error("a service without values claims to know them")
 		}
 		previous = size
@@ -399,7 +399,7 @@ func use(t *values.Table) {
 	var above *values.Hand
 	for i := range 24 {
 		t.Counts(i/3, "zone")
-		class, seats := t.Class(i/3, span.Status(i%3), 0), make([]values.Seat, 50)
+		class, seats := t.Class(i/3, span.Status(i%3), 0, 0), make([]values.Seat, 50)
 		for j := 0; j < len(seats) && t.Bands(class) > 0; j++ {
 			seats[j] = values.Seat{Band: t.Band(class, 1<<j), Ordinal: uint32(j), Parent: int32(j / 2)}
 		}
@@ -416,7 +416,7 @@ func FuzzDecode(f *testing.F) {
 	_, words, block, _ := encode(shards, place, 0)
 	f.Add(block, "")
 	f.Fuzz(func(_ *testing.T, block []byte, word string) {
-		if t, err := values.Decode(block, values.NewWords(append(slices.Clip(words[:len(words)-1]), words[len(words)-1]+word)), nil); err == nil {
+		if t, err := values.Decode(block, true, values.NewWords(append(slices.Clip(words[:len(words)-1]), words[len(words)-1]+word)), nil); err == nil {
 			use(t)
 		}
 	})
@@ -428,7 +428,7 @@ func FuzzChunk(f *testing.F) {
 	f.Add(slices.Concat(shards[0]...), uint8(0))
 	f.Fuzz(func(t *testing.T, chunk []byte, rung uint8) {
 		if _, words, block, err := encode([][][]byte{{chunk}}, place, int(rung%values.Rungs)); err == nil {
-			table, err := values.Decode(block, values.NewWords(words), nil)
+			table, err := values.Decode(block, true, values.NewWords(words), nil)
 			check(t, err)
 			use(table)
 		}

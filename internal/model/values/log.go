@@ -14,6 +14,7 @@ import (
 // Node is what the model knows of one span of a linked trace, beside its skeleton.
 type Node struct {
 	Service, Row uint64 // hashes, after any folding
+	Window       int64  // as a number of windows since 1970
 	Caller       Caller
 	Number       uint32 // the row's, on this shard; small
 	Bucket       uint16 // fine
@@ -25,7 +26,7 @@ const (
 	tagValue    = iota // a code, the KeyNumber of an opaque one, and its word
 	tagResource        // a code, whether the resource is Short, and its words
 	tagAlias           // an alias and its word
-	tagForm            // service, row, status and attributes, which take the next number
+	tagForm            // service, row, window, status and attributes, which take the next number
 	tagStop            // a service whose further spans are left out
 	tagCounts          // each form's spans. Then codes, aliases and forms start anew
 )
@@ -64,14 +65,21 @@ type Log struct {
 
 // logMemory is what one window's Log hands to the next.
 type logMemory struct {
-	forms   [span.StatusError + 1][]formState // by status and the catalog's number
-	keys    []uint32                          // of their variables
-	known   []known                           // by code
-	aliases [1 << 16]uint64                   // a bit for each slot that has the definition
-	touched uint32                            // keeps loads from being optimized away
+	forms [span.StatusError + 1][]formState // by status and the catalog's number
+	// parked has the states of the forms that have had spans in several windows, but for the last of those.
+	parked  map[parkedForm]formState
+	keys    []uint32        // of their variables
+	known   []known         // by code
+	aliases [1 << 16]uint64 // a bit for each slot that has the definition
+	touched uint32          // keeps loads from being optimized away
 }
 
-// formState is what a Log knows of a form and status. It fills one cache line.
+type parkedForm struct {
+	form, window uint32
+	status       span.Status
+}
+
+// formState is what a Log knows of a form and status in one window. It fills one cache line.
 type formState struct {
 	spans, number, service uint32 // the number is its slot's
 	keys, variables        uint32 // where they begin, and how many
@@ -84,7 +92,7 @@ type formState struct {
 	caller   Caller
 	resource span.Value
 	numbered [remembered]span.Value
-	_        uint32
+	window   uint32 // its low bits
 }
 
 // known is what a Log has said and seen of a value.
@@ -125,7 +133,7 @@ func (m *logMemory) reset() {
 	for status := range m.forms {
 		m.forms[status] = m.forms[status][:0]
 	}
-	if len(m.known) > 0 {
+	if m.parked = nil; len(m.known) > 0 {
 		clear(m.aliases[:])
 	}
 	m.keys, m.known = m.keys[:0], m.known[:0]
@@ -177,6 +185,9 @@ func (l *Log) Flush() {
 				l.slots[l.services[f.service].slot].counts[f.number] = f.spans
 			}
 		}
+	}
+	for _, f := range l.parked {
+		l.slots[l.services[f.service].slot].counts[f.number] = f.spans
 	}
 	for i := range l.slots {
 		if s := &l.slots[i]; len(s.counts) > 0 {
@@ -234,10 +245,23 @@ func (l *Log) Add(b *span.Batch, id uint64, spans []span.Skeleton, nodes []Node)
 	l.trace, l.id = l.trace+1, id
 	for i := range nodes {
 		n, sp := &nodes[i], &spans[i]
-		if f := &l.forms[n.Status][sp.Form]; f.spans > 0 && l.takes(&l.services[f.service]) || f.spans == 0 && l.open(b, f, sp, n) {
+		f := &l.forms[n.Status][sp.Form]
+		if f.window != uint32(n.Window) && f.spans > 0 {
+			l.changeWindow(f, parkedForm{uint32(sp.Form), uint32(n.Window), n.Status})
+		}
+		if f.spans > 0 && l.takes(&l.services[f.service]) || f.spans == 0 && l.open(b, f, sp, n) {
 			l.add(b, f, b.Variables[sp.First:][:1+f.variables], n)
 		}
 	}
+}
+
+// changeWindow puts a form's state aside, and takes up the one that it has in another window. That is empty if it has none yet.
+func (l *Log) changeWindow(f *formState, to parkedForm) {
+	if l.parked == nil {
+		l.parked = map[parkedForm]formState{}
+	}
+	l.parked[parkedForm{to.form, f.window, to.status}], *f = *f, l.parked[to]
+	delete(l.parked, to)
 }
 
 // add appends a span's record, given its resource and variables.
@@ -333,7 +357,7 @@ func (l *Log) stop(s *logService) {
 	l.charge(s, to.end(binary.LittleEndian.AppendUint64(to.begin(tagStop), s.hash)))
 }
 
-// open defines a form and status, unless its service has stopped.
+// open defines a form and status in a window, unless its service has stopped.
 func (l *Log) open(b *span.Batch, f *formState, sp *span.Skeleton, n *Node) bool {
 	service, ok := l.byHash[n.Service]
 	if !ok {
@@ -346,7 +370,7 @@ func (l *Log) open(b *span.Batch, f *formState, sp *span.Skeleton, n *Node) bool
 		return false
 	}
 	to := &l.slots[s.slot]
-	*f = formState{number: uint32(len(to.counts)), service: service, keys: uint32(len(l.keys))}
+	*f = formState{number: uint32(len(to.counts)), service: service, keys: uint32(len(l.keys)), window: uint32(n.Window)}
 	for _, v := range form {
 		if l.define(b, s, v); v.Opaque() {
 			l.keys = append(l.keys, l.known[v.Number()].key)
@@ -355,7 +379,8 @@ func (l *Log) open(b *span.Batch, f *formState, sp *span.Skeleton, n *Node) bool
 			s.name(key)
 		}
 	}
-	body := append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(to.begin(tagForm), n.Service), n.Row), byte(n.Status))
+	body := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(to.begin(tagForm), n.Service), n.Row)
+	body = append(binary.LittleEndian.AppendUint64(body, uint64(n.Window)), byte(n.Status))
 	for _, v := range form {
 		body = binary.AppendUvarint(body, uint64(v))
 	}

@@ -222,7 +222,7 @@ func (o *Owner) Count(service uint64, rung int, folded Services, place func(row 
 	if o.maybe == nil {
 		o.index()
 	}
-	b := &builder{Owner: o, scratch: scratches.Get(), policy: policies[min(rung, len(policies)-1)], t: &Table{}, folded: folded}
+	b := &builder{Owner: o, scratch: scratches.Get(), policy: policies[min(rung, len(policies)-1)], t: &Table{Layout: Layout{byWindow: true}}, folded: folded}
 	b.begin()
 	b.t.partial = s.stopped
 	b.arrange(s.segments, place)
@@ -316,6 +316,20 @@ type row struct {
 	traces   int
 }
 
+// byWindow yields the part of the row in each of its windows, in order.
+func (r *row) byWindow(yield func(row) bool) {
+	for rest := r.segments; len(rest) > 0; {
+		part, n := row{Place: r.Place, status: r.status}, 0
+		for ; n < len(rest) && rest[n].window == rest[0].window; n++ {
+			part.spans += rest[n].spans
+		}
+		part.segments, part.traces, rest = rest[:n], r.traces*part.spans/r.spans, rest[n:]
+		if !yield(part) {
+			return
+		}
+	}
+}
+
 // arrange groups segments by row and status, in order.
 func (b *builder) arrange(segments []*segment, place func(uint64) Place) {
 	places, order := make([]Place, len(segments)), make([]uint64, 0, len(segments))
@@ -333,7 +347,7 @@ func (b *builder) arrange(segments []*segment, place func(uint64) Place) {
 			r.spans += b.segments[to].spans
 		}
 		r.segments = b.segments[from:to]
-		slices.SortStableFunc(r.segments, func(x, y *segment) int { return cmp.Compare(x.order, y.order) })
+		slices.SortStableFunc(r.segments, func(x, y *segment) int { return cmp.Or(cmp.Compare(x.window, y.window), cmp.Compare(x.order, y.order)) })
 		b.rows = append(b.rows, r)
 	}
 }

@@ -11,16 +11,18 @@ import (
 
 // Layout is a service's classes: all that it takes to give each span its place.
 type Layout struct {
-	classes  []Class  // in order of row, status and caller
+	classes  []Class  // in order of row, status, window and caller
 	order    []uint64 // their rows and statuses, to search by
 	allBands int
+	byWindow bool // see ByWindow
 	partial  bool // some spans' values were not counted
 }
 
-// Class is the spans of one row and status, and of one caller if the row has other classes.
+// Class is the spans of one row, status and window, and of one caller if those have other classes.
 type Class struct {
 	row    int
 	status span.Status
+	window int64 // as a number of windows since 1970; 0 unless the layout is ByWindow
 	caller Caller
 	bands  []band // at least one
 	before int    // the bands of the classes before it, once it is coded
@@ -117,16 +119,30 @@ type cause struct {
 	durations []band   // a bucket each; the first also holds all that are shorter
 }
 
-// Class returns the number of the class of a row's spans under a caller, or -1.
-// A row's first class takes the callers that have none of their own.
-func (l *Layout) Class(row int, status span.Status, caller Caller) int {
+// ByWindow reports whether each window's spans are counted by themselves, as they are since version 5 of the model.
+// Before that, a row's late and early spans shared their counts with the others.
+func (l *Layout) ByWindow() bool { return l.byWindow }
+
+// Class returns the number of the class of a row's spans in a window and under a caller, or -1.
+// The window's first class takes the callers that have none of their own.
+func (l *Layout) Class(row int, status span.Status, window int64, caller Caller) int {
 	from, to := l.Classes(row, status)
-	return l.ClassAmong(from, to, caller)
+	return l.ClassAmong(from, to, window, caller)
+}
+
+// InWindow narrows what Classes returned to the classes that have the spans of a window.
+func (l *Layout) InWindow(from, to int, window int64) (int, int) {
+	if !l.byWindow {
+		return from, to
+	}
+	all := l.classes[from:to]
+	return from + sort.Search(len(all), func(i int) bool { return all[i].window >= window }),
+		from + sort.Search(len(all), func(i int) bool { return all[i].window > window })
 }
 
 // ClassAmong is Class, given what Classes returned.
-func (l *Layout) ClassAmong(from, to int, caller Caller) int {
-	switch to - from {
+func (l *Layout) ClassAmong(from, to int, window int64, caller Caller) int {
+	switch from, to = l.InWindow(from, to, window); to - from {
 	case 0:
 		return -1
 	case 1:
@@ -150,7 +166,7 @@ func (l *Layout) before(row int, status span.Status) int {
 func orderOf(row int, status span.Status) uint64 { return uint64(row)<<8 | uint64(status) }
 
 func (c *Class) compare(other *Class) int {
-	return cmp.Or(c.row-other.row, cmp.Compare(c.status, other.status), cmp.Compare(c.caller, other.caller))
+	return cmp.Or(c.row-other.row, cmp.Compare(c.status, other.status), cmp.Compare(c.window, other.window), cmp.Compare(c.caller, other.caller))
 }
 
 // Bands returns the number of a class's bands, or 0 if its spans need no places, as they are all alike and all counted.
@@ -256,6 +272,22 @@ func (c *Class) each(fn func(column int, value, spans uint32)) {
 			}
 		}
 	}
+}
+
+// Within returns the table of only some windows' spans, for counting. Its classes have their own numbers, so no span can be
+// dealt from it. Its Causes are still those of all windows. A table that is not ByWindow is returned as it is.
+func (t *Table) Within(keep func(window int64) bool) *Table {
+	if !t.byWindow || !slices.ContainsFunc(t.classes, func(c Class) bool { return !keep(c.window) }) {
+		return t
+	}
+	within := *t
+	within.classes, within.order = nil, nil
+	for i, c := range t.classes {
+		if keep(c.window) {
+			within.classes, within.order = append(within.classes, c), append(within.order, t.order[i])
+		}
+	}
+	return &within
 }
 
 // Keys implements Reader.

@@ -1,6 +1,6 @@
 // Package values keeps a model's attribute and resource values, as exact counts by row.
 //
-// A class is the spans of one row and status, and of one caller if values depend on that.
+// A class is the spans of one row, status and window, and of one caller if values depend on that.
 // A column is a key. Each class has a value for each column that is constant in it, and
 // factors for the others: a factor counts the combinations of some columns, and each
 // combination is a card. A class with few combinations has one factor.
