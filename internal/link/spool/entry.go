@@ -71,7 +71,7 @@ type Entry struct {
 	// Sealer names the run of the node that sealed the window. No run outlives a restore
 	// from a backup, so there was none between two entries that have the same.
 	Sealer string `json:",omitempty"`
-	// SealerStarted is when that run started.
+	// SealerStarted is when that run started, if the window had begun by then.
 	SealerStarted time.Time `json:",omitzero"`
 	// Earlier has the last few runs that sealed the windows before, each with the end of its last, in Unix seconds.
 	Earlier map[string]int64 `json:",omitempty"`

@@ -159,7 +159,9 @@ func (s *Spool) Stage(ctx context.Context, windows ...Window) ([]coord.Op, error
 		if it.KeyBytes, err = keyBytes(w.Model); err != nil {
 			return nil, err
 		}
-		it.Sealer, it.SealerStarted, it.Earlier = s.sealer, s.started.UTC(), h.Sealers
+		if it.Sealer, it.Earlier = s.sealer, h.Sealers; s.started.After(it.Start) {
+			it.SealerStarted = s.started.UTC()
+		}
 		h.noteSealer(s.sealer, it.End())
 		if h.Restored != restored.Rev && h.RestoredAt.UnmarshalText(restored.Value) == nil {
 			h.Restored, h.RestoredFrom = restored.Rev, cmp.Or(h.RestoredFrom, it.Start)
