@@ -23,6 +23,7 @@ import (
 
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/span/record"
+	"tracefold/internal/span/redact"
 )
 
 // ingestDecoder reads the query of a request to Pyroscope's /ingest.
@@ -87,6 +88,7 @@ func parseIngestQuery(query url.Values, isPprof bool) (u upload, err error) {
 	if units := query.Get("units"); !isPprof && units != "" && units != "samples" {
 		u.meta.Type = units
 	}
+	name, app = redact.Text(name), redact.Text(app)
 	labels["service_name"] = cmp.Or(labels["service_name"], labels["service.name"], app)
 	u.meta.Labels = labels
 	if text := query.Get("sampleRate"); text != "" {
@@ -117,7 +119,8 @@ func parseName(name string) (app string, labels map[string]string, err error) {
 	for label := range strings.SplitSeq(list, ",") {
 		// SDKs do not escape commas, so a piece with no "=" is the rest of a value.
 		if key, value, ok := strings.Cut(label, "="); ok {
-			labels[strings.TrimSpace(key)] = strings.Trim(value, ` "`)
+			key = strings.TrimSpace(key)
+			labels[key] = redact.Value(key, strings.Trim(value, ` "`))
 		}
 		if len(labels) > MaxLabels {
 			return "", nil, tooLarge.errorf("name has over %d labels", MaxLabels)

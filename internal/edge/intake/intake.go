@@ -75,7 +75,7 @@ type Config struct {
 }
 
 // Request is a protobuf ExportTraceServiceRequest as it came, still compressed.
-// One that came as JSON, or had attributes to drop, is not compressed.
+// One that came as JSON, or had credentials or attributes to drop, is not compressed.
 type Request struct {
 	Encoding Encoding
 	Body     []byte
@@ -105,7 +105,7 @@ type call struct {
 	lease
 	turn     *turn // while it is decoded
 	encoding Encoding
-	wire     []byte // the body as it came, or as plain protobuf if it was JSON or had attributes to drop
+	wire     []byte // the body as it came, or as plain protobuf if it was JSON or had to be changed
 	sent     int    // its size as it came
 	dropKeys []string
 	ignored  int // profiles of other things than CPU
@@ -227,8 +227,13 @@ func (s *Server) protobufTraces(c *call, body []byte) (*record.Batch, error) {
 	case err != nil:
 		return nil, malformed.errorf("%v", err)
 	}
-	if b.Scrub() {
-		c.encoding, c.wire = Identity, body
+	request, rewritten := b.Request()
+	if rewritten {
+		c.free(body)
+		c.free(c.wire)
+	}
+	if b.Scrub() || rewritten {
+		c.encoding, c.wire = Identity, request
 	}
 	if b.Detach(func(id span.TraceID) bool { return s.cfg.Sampled != nil && s.cfg.Sampled(id) }) && c.encoding != Identity {
 		c.free(body)

@@ -14,6 +14,7 @@ import (
 	"tracefold/internal/model/stacks"
 	"tracefold/internal/span/otlpfile"
 	"tracefold/internal/span/record"
+	"tracefold/internal/span/redact"
 )
 
 // pushedProfiles decodes a push.v1.PushRequest:
@@ -126,7 +127,7 @@ func (g *gathered) addSeries(series []byte) error {
 	labels := map[string]string{}
 	err := eachField(series, 1, func(label []byte) error {
 		name, value, err := twoFields(label)
-		labels[string(name)] = string(value)
+		labels[string(name)] = redact.Value(string(name), string(value))
 		if len(labels) > MaxLabels {
 			return tooLarge.errorf("a series has over %d labels", MaxLabels)
 		}

@@ -217,6 +217,7 @@ func (c *courier) withoutDropped(pieces []exact.Piece) []exact.Piece {
 		p.OTLP = slices.Clone(p.OTLP) // this node's own pool may still have the bytes
 		if b, err := parser.Traces(p.OTLP); err == nil {
 			b.Scrub()
+			p.OTLP, _ = b.Request()
 			b.Release()
 		} else {
 			p.OTLP, p.Marks = nil, p.Marks|exact.Cut

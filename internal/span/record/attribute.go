@@ -49,6 +49,8 @@ func (w *walk) attribute(field, from, to int) {
 		w.tooManyAttributes()
 	case w.dropLengths == 0 && to-from < minTooDeep, usualAttribute(&a, w.buf[:to], from) && !w.drops(w.key(&a)), w.keyValue(&a, field, from, to, 0):
 		w.attrs = append(w.attrs, w.text(between(from, to), a.note))
+	default:
+		w.unscreened = append(w.unscreened, between(from, to))
 	}
 }
 

@@ -49,6 +49,8 @@ type Batch struct {
 	kept     []bool  // whether it did so for each of traces
 	err      error   // the first thing that is wrong with the request
 
+	rewritten bool // buf is a copy of the request, without its credentials
+
 	encoded
 }
 
@@ -217,6 +219,9 @@ func (b *Batch) Profiles() []Profile { return b.profiles }
 func (b *Batch) Size() int {
 	n := sizeOf(b.groups) + sizeOf(b.scopes) + sizeOf(b.spans) + sizeOf(b.names) + sizeOf(b.traces) + sizeOf(b.attrs) + sizeOf(b.dropped) + sizeOf(b.masked) + cap(b.runs) + sizeOf(b.uses[kindPair])
 	n += sizeOf(b.kept)
+	if b.rewritten {
+		n += cap(b.buf)
+	}
 	for _, p := range b.pieces {
 		n += len(p.request)
 	}
@@ -248,7 +253,7 @@ func (b *Batch) Release() {
 	}
 }
 
-// Scrub blanks the dropped attributes in the request itself, which stays valid
+// Scrub blanks the dropped attributes in the batch's Request itself, which stays valid
 // OTLP, and reports whether there were any. Call it after the batch is encoded.
 func (b *Batch) Scrub() bool {
 	for _, x := range b.masked {

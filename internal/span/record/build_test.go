@@ -59,8 +59,8 @@ func everything() ptrace.Traces {
 		m.PutEmpty("empty")
 		m.PutEmptyBytes("bytes").FromRaw([]byte{0xff, 0})
 		must(0, m.PutEmptySlice("array").FromRaw([]any{"a", 1, []any{true}}))
-		m.PutEmptyMap("map").PutStr("secret", "hunter2")
-		m.PutStr("secret", "hunter2")
+		m.PutEmptyMap("map").PutStr("private", "hunter2")
+		m.PutStr("private", "hunter2")
 	}
 	td := new(builder).traces("", 3, func(i int, s ptrace.Span) {
 		s.SetParentSpanID(pcommon.SpanID{byte(i)})

@@ -48,7 +48,7 @@ func TestSpansWithoutIDsDifferByAnythingThatWasSent(t *testing.T) {
 		"host":              func(r R, _ S) { r.Resource().Attributes().PutStr("host.name", "h") },
 		"scope's version":   func(r R, _ S) { r.ScopeSpans().At(0).Scope().SetVersion("2") },
 		"attribute":         func(_ R, s S) { s.Attributes().PutStr("host.name", "h") },
-		"dropped attribute": func(_ R, s S) { s.Attributes().PutStr("secret", "other") },
+		"dropped attribute": func(_ R, s S) { s.Attributes().PutStr("private", "other") },
 		"zero":              func(_ R, s S) { s.Attributes().PutInt("empty", 0) },
 		"false":             func(_ R, s S) { s.Attributes().PutBool("empty", false) },
 		"empty text":        func(_ R, s S) { s.Attributes().PutStr("empty", "") },
@@ -66,7 +66,7 @@ func TestSpansWithoutIDsDifferByAnythingThatWasSent(t *testing.T) {
 			r.Resource().Attributes().PutStr("host.name", "h")
 		},
 	} {
-		fp := fingerprintOf(marshal(withoutIDs(change)), "secret")
+		fp := fingerprintOf(marshal(withoutIDs(change)), "private")
 		if other, ok := seen[fp]; ok {
 			t.Errorf("a change of %q and one of %q give the same fingerprint", name, other)
 		}
@@ -77,13 +77,17 @@ func TestSpansWithoutIDsDifferByAnythingThatWasSent(t *testing.T) {
 func TestASpanWithoutIDsIsKnownHoweverItIsSentAgain(t *testing.T) {
 	first := marshal(withoutIDs(asItIs))
 	want := fingerprintOf(first)
-	if stored := (span.Fingerprint{Hash: 0x89dbeab8684e978a, Check: 0xe134}); want != stored {
+	if stored := (span.Fingerprint{Hash: 0x6bea255c60fdb8d6, Check: 0x7121}); want != stored {
 		t.Errorf("the fingerprint is %#v, and releases have stored %#v", want, stored)
+	}
+	withCookie := marshal(withoutIDs(func(_ ptrace.ResourceSpans, s ptrace.Span) { s.Attributes().PutStr("cookie", "a=b") }))
+	if fingerprintOf(withCookie) != fingerprintOf(withCookie, "cookie") {
+		t.Error("a credential is hashed if its key is dropped")
 	}
 	inJSON := must(new(ptrace.JSONMarshaler).MarshalTraces(withoutIDs(asItIs)))
 	for name, got := range map[string]span.Fingerprint{
 		"in JSON":                     fingerprintOf(must(otlpfile.AppendProto(nil, inJSON))),
-		"to an edge that drops a key": fingerprintOf(first, "secret"),
+		"to an edge that drops a key": fingerprintOf(first, "private"),
 		"with attributes in another order": fingerprintOf(marshal(withoutIDs(func(_ ptrace.ResourceSpans, s ptrace.Span) {
 			s.Attributes().Remove("int")
 			s.Attributes().PutInt("int", -7)

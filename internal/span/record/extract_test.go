@@ -44,7 +44,7 @@ func TestExtractKeepsEveryFieldButDroppedKeys(t *testing.T) {
 	if !bytes.Equal(must(new(ptrace.ProtoMarshaler).MarshalTraces(got)), must(new(ptrace.ProtoMarshaler).MarshalTraces(td))) {
 		t.Error("the span differs from what was sent")
 	}
-	scrubbed := extract(t, request, []string{"secret"}, keep)
+	scrubbed := extract(t, request, []string{"private"}, keep)
 	if got = must(new(ptrace.ProtoUnmarshaler).UnmarshalTraces(scrubbed)); got.SpanCount() != 1 || bytes.Contains(scrubbed, []byte("hunter2")) {
 		t.Errorf("want one span without the secret: %q", scrubbed)
 	}

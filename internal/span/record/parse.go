@@ -3,7 +3,6 @@ package record
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"math"
 	"slices"
 	"unsafe"
@@ -46,18 +45,16 @@ const keyServiceName = "service.name"
 
 // Traces walks an ExportTraceServiceRequest. It fails only on a request that is malformed or past a limit,
 // and would fail again. Most attributes of spans are left to Encoder.Encode, which checks those that it does not know.
+//
+// The batch has no credentials that package redact knows. It leaves the request as it is: see Batch.Request.
 func (p *Parser) Traces(request []byte) (*Batch, error) {
-	if len(request) > math.MaxInt32 {
-		return nil, fmt.Errorf("%w: the request is over 2 GiB", ErrLimit)
-	}
-	w := walk{Batch: batches.Get(), Parser: p}
-	w.buf, w.Batch.roles, w.Batch.added, w.pooled = request, p.roles, p.added, textLists.Get()
-	w.attrs = *w.pooled
-	for pos, end := 0, len(request); pos < end && w.err == nil; {
-		var num, from int
-		if num, from, pos = w.next(msgRequest, pos, end); num == 1 {
-			w.resourceSpans(from, pos)
-		}
+	clean := cleanTextsPool.Get()
+	w := p.walk(request, clean)
+	if cleanTextsPool.Put(clean); w.err == nil && len(w.edits) > 0 {
+		request = w.edited()
+		w.Release()
+		w = p.walk(request, nil)
+		w.rewritten = true
 	}
 	if err := w.err; err != nil {
 		w.Release()
@@ -72,6 +69,27 @@ func (p *Parser) Traces(request []byte) (*Batch, error) {
 	return w.Batch, nil
 }
 
+// walk reads a request into a new batch. It looks for credentials unless clean is nil.
+func (p *Parser) walk(request []byte, clean *cleanTexts) walk {
+	w := walk{Batch: batches.Get(), Parser: p, clean: clean}
+	w.buf, w.Batch.roles, w.Batch.added, w.pooled = request, p.roles, p.added, textLists.Get()
+	if w.attrs = *w.pooled; len(request) > math.MaxInt32 {
+		w.fail("%w: the request is over 2 GiB", ErrLimit)
+	}
+	for pos, end := 0, len(request); pos < end && w.err == nil; {
+		var num, from int
+		if num, from, pos = w.next(msgRequest, pos, end); num == 1 {
+			w.resourceSpans(from, pos)
+		}
+	}
+	if w.lacksIDs { // dropped values are about to be hashed; otherwise nothing reads them
+		for _, x := range w.unscreened {
+			w.screenAttribute(int(x.from), int(x.to))
+		}
+	}
+	return w
+}
+
 // walk is the state of one parse. Its methods take the range of one message.
 // Fields may come in any order: the Collector writes them last to first.
 type walk struct {
@@ -81,6 +99,9 @@ type walk struct {
 	scopeBytes int    // so far, for MaxScopeBytes
 	madeAttrs  int    // how many of attrs stand for other parts of spans, and so count for no limit
 	lacksIDs   bool   // some span does
+	clean      *cleanTexts
+	edits      []edit
+	unscreened []extent // KeyValues whose keys are dropped
 
 	// Of the present span.
 	eventNames [MaxEventNames]extent
@@ -110,6 +131,7 @@ func (w *walk) resourceSpans(start, end int) {
 			scopes = num
 		}
 	}
+	w.screenAttributes(w.attrs[attrs:])
 	service := w.takeService(attrs)
 	g := group{serviceHash: xxh3.Hash(w.bytes(service)), service: service, attrs: w.endAttributes(attrs)}
 	for pos := start; pos < end && w.err == nil; {
@@ -201,7 +223,9 @@ func (w *walk) scope(name *extent, pos, end int) {
 		switch num, from, pos = w.next(msgScope, pos, end); num {
 		case 1:
 			*name = between(from, pos)
+			w.screenMessage(*name)
 		case 3:
+			w.screenAttribute(from, pos)
 			if a := new(attr); w.keyValue(a, field, from, pos, 0) && len(w.scoped) < span.MaxScopeAttrs && pos-from <= maxTextBytes {
 				w.scoped = append(w.scoped, w.text(between(from, pos), a.note+ofScope))
 			}
@@ -258,6 +282,7 @@ func (w *walk) span(pos, end int) {
 	if hasLinks && s.kind == span.KindServer && w.linksInTrace(s) {
 		s.flags |= span.LinksInTrace
 	}
+	w.screenAttributes(w.attrs[first:])
 	w.attrs, w.madeAttrs = append(w.attrs, w.scoped...), w.madeAttrs+len(w.scoped)
 	if message.len()|w.events|w.exception.len() > 0 {
 		w.addMade(madeStatus, w.made(madeStatus, message))
@@ -273,6 +298,7 @@ func (w *walk) span(pos, end int) {
 	}
 	w.lacksIDs = w.lacksIDs || s.lacksIDs()
 	s.attrs, w.names = w.endAttributes(first), append(w.names, w.text(name, plain))
+	w.screenText(name, w.names[len(w.names)-1].ident)
 }
 
 // usualFields reads a span's fields from pos on, for as long as they have the
@@ -340,6 +366,7 @@ func (w *walk) status(s *parsedSpan, message *extent, pos, end int) {
 		switch num, from, pos = w.next(msgStatus, pos, end); num {
 		case 2:
 			*message = between(from, pos)
+			w.screenMessage(*message)
 		case 3:
 			s.status = enum(w.uvarint(from), span.StatusError)
 		}
@@ -354,8 +381,10 @@ func (w *walk) event(pos, end int) {
 		switch num, from, pos = w.next(msgEvent, pos, end); num {
 		case 2:
 			name = between(from, pos)
+			w.screenMessage(name)
 		case 3:
 			var a attr
+			w.screenAttribute(from, pos)
 			if w.keyValue(&a, field, from, pos, 0) && exception.len() == 0 && a.typ == span.TypeString && string(w.key(&a)) == span.KeyExceptionType {
 				exception = a.value
 			}
@@ -380,6 +409,7 @@ func (w *walk) check(m *message, attrs, pos, end int) {
 		switch num, from, pos = w.next(m, pos, end); {
 		case w.err != nil:
 		case num == attrs:
+			w.screenAttribute(from, pos)
 			w.keyValue(new(attr), field, from, pos, 0)
 		case m == msgLink && num == 1:
 			w.traceID(from, pos)

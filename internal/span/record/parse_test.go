@@ -211,9 +211,9 @@ func TestLimitsAndMalformedRequests(t *testing.T) {
 
 func TestDroppedKeysAreGoneFromEveryPlace(t *testing.T) {
 	for _, request := range [][]byte{marshal(everything()), inFieldOrder(marshal(everything()))} {
-		keys := []string{"secret", "long", "service.name", span.KeyStatusMessage}
+		keys := []string{"private", "long", "service.name", span.KeyStatusMessage}
 		for _, s := range spansOf(t, NewExpander(keys), request) {
-			if text := fmt.Sprint(plainOf(span.TraceID{}, &s)); strings.Contains(text, "secret") || strings.Contains(text, "it broke") ||
+			if text := fmt.Sprint(plainOf(span.TraceID{}, &s)); strings.Contains(text, "private") || strings.Contains(text, "it broke") ||
 				!attrOf(s, "map").Opaque || attrOf(s, "text").Value != "héllo" || s.Op.Service != "checkout" {
 				t.Errorf("got %s", text)
 			}
@@ -272,12 +272,12 @@ func FuzzTraces(f *testing.F) {
 	for _, request := range oddForms() {
 		f.Add(request)
 	}
-	f.Add(spanRequest(field(9, textField(1, "secret"), field(2, textField(1, "v"))), field(15, textField(2, "m"))))
+	f.Add(spanRequest(field(9, textField(1, "private"), field(2, textField(1, "v"))), field(15, textField(2, "m"))))
 	f.Fuzz(func(t *testing.T, request []byte) {
 		req := ptraceotlp.NewExportRequest()
 		pdataErr := req.UnmarshalProto(request)
 		scrubbed := bytes.Clone(request)
-		b, err := NewParser([]string{"secret", span.KeyStatusMessage, span.KeyScopeName}).Traces(scrubbed)
+		b, err := NewParser([]string{"private", span.KeyStatusMessage, span.KeyScopeName}).Traces(scrubbed)
 		plain, plainErr := NewParser(nil).Traces(request) // without keys to drop, it takes another path
 		if plainErr == nil {
 			plainErr = NewEncoder().Encode(plain)

@@ -1,0 +1,53 @@
+package intake
+
+import (
+	"bytes"
+	"net/http"
+	"net/url"
+	"testing"
+
+	"tracefold/internal/span"
+	"tracefold/internal/span/record"
+)
+
+// OnStored feeds the recall ring with the request, and the sample with what the batch extracts.
+func TestNothingThatIntakeHandsOnHasACredential(t *testing.T) {
+	td := traces(3, 1)
+	attrs := td.ResourceSpans().At(0).ScopeSpans().At(0).Spans().At(1).Attributes()
+	attrs.PutStr("url.full", "https://bob:s3cr3t@pay.test/kept")
+	attrs.PutStr("card", "s3cr3t")
+	handedOn := make(chan []byte, 8)
+	e := start(t, Config{DropKeys: []string{"card"}, Sampled: func(span.TraceID) bool { return true }, OnStored: func(r Request, b *record.Batch) {
+		var sampled []byte
+		b.Extract(func(span.TraceID) bool { return true }, func(_ span.TraceID, request []byte) { sampled = append(sampled, request...) })
+		handedOn <- bytes.Clone(inflate(r))
+		handedOn <- sampled
+	}}, newMemorySink())
+	for contentType, body := range map[string][]byte{typeProtobuf: asProtobuf(td), typeJSON: asJSON(td)} {
+		for _, enc := range []Encoding{Identity, Gzip} {
+			if r := e.post(tracesPath, contentType, compress(enc, body), "Content-Encoding", enc.String()); r.code != http.StatusOK {
+				t.Fatalf("answered %+v", r)
+			}
+			for _, got := range [][]byte{<-handedOn, <-handedOn} {
+				if bytes.Contains(got, []byte("s3cr3t")) || !bytes.Contains(got, []byte("https://REDACTED:REDACTED@pay.test/kept")) {
+					t.Errorf("%s with %v: handed on %q", contentType, enc, got)
+				}
+			}
+		}
+	}
+}
+
+func TestAProfilesLabelsLoseTheirCredentialsBeforeTheyAreHashed(t *testing.T) {
+	sink := newMemorySink()
+	e := start(t, Config{}, sink)
+	label := func(name, value string) []byte { return field(1, field(1, []byte(name)), field(2, []byte(value))) }
+	for _, credential := range []string{"one", "two"} {
+		version := "https://ci:" + credential + "@git.test"
+		e.post("/ingest?format=pprof&name="+url.QueryEscape("a{api_key="+credential+",version="+version+"}"), "", cpuProfile(1e9))
+		e.post(pushPath, typeConnect, pushRequest("b", label("api_key", credential), label("version", version), sample("1", cpuProfile(1e9))))
+	}
+	const version = "@https://REDACTED:REDACTED@git.test 1800000010 1s"
+	if _, profiles := sink.drain(); describe(profiles) != "a"+version+"; b"+version {
+		t.Errorf("stored %q", describe(profiles))
+	}
+}
