@@ -1,6 +1,7 @@
 package sums
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -44,7 +45,7 @@ func Begin(m *model.Model, region string, start time.Time, known *Known) (finish
 	var open, callees, callers []byte
 	err = background.All(func() (err error) { guide, err = tally.Guide(); return err }, func() error {
 		open, callees, callers = w.addTally(tally, places, oldPeers, region, known)
-		return w.addTimelines(m, tally.Services)
+		return errors.Join(w.addTimelines(m, tally.Services), w.addSuspects(tally.Services))
 	})
 	var marks Marks
 	if !m.NamesLostKeys() {

@@ -34,7 +34,7 @@ const (
 	Rows                     // the operation, with all its dimensions
 	Deployments              // the service itself, for each namespace and environment, or a topic that it has consumer spans for; see Known
 	Timeline                 // counts by tick, for Row.Intervals; the Kind is that of Key.Brief. Only a model's own sums have it
-	Suspects                 // an attribute's key, with in its dimensions a value whose spans fail
+	Suspects                 // an attribute's value that went with failures; see SuspectOf. Only a model's own sums have it
 	tables
 )
 
