@@ -3,8 +3,12 @@ package query
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/sums"
+	"tracefold/internal/model/hist"
 	"tracefold/internal/model/values"
 	"tracefold/internal/span"
 )
@@ -19,7 +23,7 @@ const (
 // CauseQuery asks what is different about a service's failing and slow spans.
 type CauseQuery struct {
 	Filter
-	Operation string  // if set, only its failures are compared
+	Operation string  // if set, only its spans are compared
 	Baseline  *Filter // the range that shows what is usual; by default a little earlier
 	Models    int     // if set, the most models to read. Past it they are a sample, spread evenly.
 }
@@ -49,7 +53,7 @@ func (e *Engine) Causes(ctx context.Context, q CauseQuery) (*Causes, error) {
 		q.Baseline = &f
 	}
 	if q.Baseline != nil {
-		baseline, err := e.compare(ctx, *q.Baseline, q.Operation, baselineModels)
+		baseline, err := e.compare(ctx, *q.Baseline, q.Operation, max(q.Models, baselineModels))
 		if err != nil {
 			return nil, err
 		}
@@ -80,6 +84,12 @@ func (e *Engine) compare(ctx context.Context, f Filter, operation string, most i
 		type attributes struct {
 			table values.Reader
 			rows  []*span.Row
+			// durations is by sums.Key without its marks. It is read only if a value is slow.
+			durations map[sums.Key]hist.Histogram
+		}
+		wanted := func(row *span.Row) bool {
+			takes, _ := f.takesRow(row)
+			return takes && (operation == "" || row.Op.Name == operation)
 		}
 		read := func(i int) (a attributes, err error) {
 			err = e.each(ctx, s, chosen[i:i+1], func(m Model) error {
@@ -87,19 +97,36 @@ func (e *Engine) compare(ctx context.Context, f Filter, operation string, most i
 				if err == nil && in >= out {
 					a.table, a.rows, err = m.Values(f.Service)
 				}
+				if err == nil && a.table != nil && len(a.table.Causes()) > 0 && slices.ContainsFunc(a.rows, func(row *span.Row) bool { return !wanted(row) }) {
+					a.durations, err = e.rowDurations(ctx, m, f.Service, operation)
+				}
 				return err
 			})
 			return a, err
 		}
 		err = inOrder(ctx, len(chosen), read, func(a attributes) error {
 			if a.table != nil {
-				c.Add(a.table, a.rows, func(row *span.Row) bool {
-					takes, _ := f.takesRow(row)
-					return takes && (operation == "" || row.Op.Name == operation)
-				})
+				c.Add(a.table, a.rows, &values.Selection{Wanted: wanted, Durations: func(row *span.Row, status span.Status) hist.Histogram {
+					return a.durations[sums.Key{Name: row.Op.Name, Dimensions: sums.RowDimensions(row), Kind: row.Op.Kind, Status: status}]
+				}})
 			}
 			return nil
 		})
 		return c, err
+	})
+}
+
+// rowDurations returns the histograms of a service's rows in a model. If operation is set, they are only that one's.
+func (e *Engine) rowDurations(ctx context.Context, m Model, service, operation string) (map[sums.Key]hist.Histogram, error) {
+	all := map[sums.Key]hist.Histogram{}
+	s := &scanner{Engine: e, region: m.Region, table: sums.Rows, service: service}
+	return all, s.scan(ctx, &ledger.Piece{Sums: m.sums}, func(string) func(*sums.Row) {
+		return func(r *sums.Row) {
+			if m.Keep(r.Window) && (operation == "" || string(r.Name) == operation) {
+				k := r.Key()
+				k.Marks = 0
+				all[k] = all[k].Merge(r.Value(true).Durations)
+			}
+		}
 	})
 }

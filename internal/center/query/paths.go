@@ -83,6 +83,13 @@ func (p *Path) addShape(s *Shape, n uint64, depth int) {
 	}
 }
 
+// Untimed returns the paths of a shape's trees, with their counts alone.
+func (c Counted) Untimed() *Path {
+	root := &Path{}
+	root.addShape(c.Shape, c.Trees, 1)
+	return root
+}
+
 func (p *Path) scaleCritical(by float64) {
 	p.Critical *= by
 	for _, c := range p.Children {

@@ -67,13 +67,12 @@ func NewComparison() *Comparison {
 	return &Comparison{values: map[comparedID]*compared{}, choices: map[comparedID]int{}}
 }
 
-// Add adds one model's values, whose rows are given. If wanted is not nil, only the rows that
-// it accepts are counted; slowness is known only for the whole service.
-func (c *Comparison) Add(r Reader, rows []*span.Row, wanted func(*span.Row) bool) {
+// Add adds one model's values, whose rows are given. If only is not nil, the other rows are left out.
+func (c *Comparison) Add(r Reader, rows []*span.Row, only *Selection) {
 	ops := map[uint64]*[2]float64{} // the spans that did not fail, and that did
 	of := make([]*[2]float64, len(rows))
 	for i, row := range rows {
-		if wanted == nil || wanted(row) {
+		if only == nil || only.Wanted(row) {
 			ops[row.Op.Hash] = cmp.Or(ops[row.Op.Hash], new([2]float64))
 			of[i] = ops[row.Op.Hash]
 		}
@@ -101,7 +100,13 @@ func (c *Comparison) Add(r Reader, rows []*span.Row, wanted func(*span.Row) bool
 			v.variance[1] += spans * rate * (1 - rate) * (1 - rate)
 		}
 	})
-	for _, cause := range r.Causes() {
+	var slow []Cause
+	if !slices.Contains(of, nil) {
+		slow = r.Causes()
+	} else if t, ok := r.(*Table); ok { // a model of version 2 knows slowness only for the whole service
+		slow = t.causesAmong(rows, *only)
+	}
+	for _, cause := range slow {
 		v, spans := c.value(cause.Pair, cause.Resource), 1e-6+float64(cause.Durations.Count()) // not 0, so that it has its slowdown
 		for _, b := range cause.Durations {
 			v.durations = v.durations.Add(b.Index, b.Count)
