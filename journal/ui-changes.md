@@ -1,5 +1,7 @@
 # A UI that never guesses: delivery, and changes that last
 
+The hints that led to a value, and the dating of old changes, were [since replaced](ui-onsets.md).
+
 ## The problem
 
 Each view had its own idea of a gap. Rates left out undelivered time but counted outages, and tables compared a cut region with its

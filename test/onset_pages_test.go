@@ -21,7 +21,7 @@ func TestAPageKeepsTheStartOfALongIncident(t *testing.T) {
 		}
 		return []flow{tenant("large", 8, 0.02), tenant("small", 0.4, after(m, 12, 0.3, 0.02))}
 	})
-	for _, now := range []int{60, 96, minutes} {
+	for _, now := range []int{60, 90, 96, 110, minutes} {
 		s.open(fmt.Sprintf("%s/service?service=shop&from=%d&to=%d", s.url, s.unix(now-60), s.unix(now)))
 		s.sees("#card-when", s.clock(12))
 	}

@@ -30,6 +30,8 @@ type stage struct {
 	stopped atomic.Bool
 	slow    atomic.Pointer[chan struct{}] // the list of services waits for it
 	recalls atomic.Int32
+	// regenerateReal has regenerated traces stand in for real ones, which need running regions.
+	regenerateReal atomic.Bool
 }
 
 const played = 20
@@ -46,7 +48,10 @@ func newStage(t *testing.T) *stage {
 		switch {
 		case s.stopped.Load():
 			panic(http.ErrAbortHandler)
-		case r.URL.Path == "/ui/api/real": // real traces need running regions
+		case r.URL.Path == "/ui/api/real" && s.regenerateReal.Load():
+			r.URL.Path = "/ui/api/traces"
+			mux.ServeHTTP(w, r)
+		case r.URL.Path == "/ui/api/real":
 			api.WriteJSON(w, http.StatusOK, map[string][]string{"traces": {}, "notes": {}})
 		case r.URL.Path == "/ui/api/trace" && strings.Contains(r.FormValue("id"), "feed"):
 			s.recalls.Add(1)

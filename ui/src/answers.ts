@@ -57,8 +57,10 @@ export interface Strip {
 export interface Stats {
   count: number;
   errors: number;
-  /** Null if no window is complete. */
+  /** Null if no window is complete, and the others have no spans. */
   rate: number | null;
+  /** Whether some of its counts and rate are of a region with no complete window. */
+  short?: boolean;
   error_share: number;
   p50_ns: number;
   p99_ns: number;
@@ -71,7 +73,7 @@ export interface Stats {
 
 export interface Row extends Stats {
   name: string;
-  /** Of spans: served, made, inner or all. Of calls: what the other end is, if it sends no spans. */
+  /** Of spans: served, made, inner or all. Of calls: what the other end is, if it is no service. Of values: empty or unknown. */
   role?: string;
   /** The regions of a call that crosses a border. */
   from?: string;
@@ -82,11 +84,17 @@ export interface Row extends Stats {
   harmed?: number;
 }
 
-export interface Rows {
+/** The regions that an answer does not have in full. */
+export interface Lacks {
+  /** No figure has anything of these. */
+  without: string[];
+  /** Every figure has what these delivered, but all their windows are incomplete. */
+  short?: string[];
+}
+
+export interface Rows extends Lacks {
   rows: Row[];
   total: Stats;
-  /** The regions that are left out, or have no rate. */
-  without: string[];
   compared: boolean;
 }
 
@@ -132,6 +140,8 @@ export interface Trace extends TraceSummary {
   spans: Span[];
   resources: Detail[][];
   notes?: string[];
+  /** Up to when a real trace has every span that was acknowledged. */
+  complete_through?: Time;
 }
 
 export type Measure = "errors" | "refused" | "rate" | `p${number}`;
@@ -146,7 +156,7 @@ export interface Change {
   service: string;
   /** If it shows only there. */
   operation?: string;
-  /** The value that shifts is about, if it shows only there. */
+  /** The value that the shift in errors is about, if one explains it. */
   cause?: { key: string; value: string };
   start: Time;
   /** Whether it may have begun well before start. */
@@ -156,17 +166,33 @@ export interface Change {
   base: { from: Time; to: Time };
   /** The regions that delivered too little to say. */
   unknown: string[];
-  /** The region that shifts is about. Without one, it is about all. */
+  /** The region in which it is worst. */
   region?: string;
+  /** The measures of shifts whose figures are of that region alone. The others are those of the page's tables. */
+  regional: Measure[];
+  /** The service whose change probably caused this one. Only the overview says. */
+  follows?: string;
   regions: string[];
   shifts: Shift[];
   /** Whether shifts is about the requests served, and not all spans. */
   served: boolean;
 }
 
+/** The two ranges, and the regions, that a service's pages compare. */
+export interface Compared {
+  /** The index of the change that they are about. */
+  change: number | null;
+  focus: { from: Time; to: Time };
+  base: { from: Time; to: Time } | null;
+  since?: Time;
+  regions: string[];
+}
+
 export interface Curve {
   /** Of a region or a value. */
   name: string;
+  /** As in a value's row. */
+  role?: string;
   rate: (number | null)[];
   errors: (number | null)[];
   p50: (number | null)[];
@@ -180,11 +206,16 @@ export interface Grid {
   steps: number;
 }
 
-export interface Series extends Grid {
-  role: string;
-  estimated: boolean;
+export interface Curves extends Grid {
   total: Curve;
   regions: Curve[];
+}
+
+export interface Series extends Curves {
+  role: string;
+  estimated: boolean;
+  /** The rate and the error rate for every 5 s. With flat, an earlier release's windows are spread evenly. */
+  timeline?: Curves & { flat: boolean };
   heat: { edges_ns: number[]; counts: number[][] };
 }
 
@@ -199,7 +230,15 @@ export interface Timing {
   critical_ns: number;
 }
 
-export interface Path {
+/** Says that a call or a shape is in only one of two ranges. */
+export interface Novelty {
+  new?: boolean;
+  gone?: boolean;
+  /** The baseline's sample lacks it, but not all of the baseline was read. */
+  unsampled?: boolean;
+}
+
+export interface Path extends Novelty {
   depth: number;
   service: string;
   operation: string;
@@ -220,13 +259,12 @@ export interface Census {
   estimated: boolean;
 }
 
-export interface Shape {
+export interface Shape extends Novelty {
   id: string;
   spans: number;
   trees: number;
   share: number;
   share_before: number;
-  new: boolean;
   paths: Path[];
 }
 
@@ -248,8 +286,9 @@ export interface CallTrees {
   paths: Path[];
   spots: Spot[];
   shapes: Shape[];
-  /** How many shapes are new. Only the most frequent are among shapes. */
+  /** How many shapes are new, and gone. Only the most frequent are among shapes. */
   new: number;
+  gone: number;
   /** The regions that were read, if not all were. */
   only?: string[];
   without: string[];
@@ -303,7 +342,7 @@ export interface Profile {
 }
 
 export interface Answers {
-  changes: { changes: Change[]; judged: boolean; unknown: string[] };
+  changes: { changes: Change[]; judged: boolean; unknown: string[]; comparison?: Compared };
   keys: { dimensions: { key: string; values: { value: string; spans: number }[] }[]; attributes: string[] };
   series: Series;
   breakdown: Rows;
@@ -313,8 +352,13 @@ export interface Answers {
   profile: Profile;
   real: { traces: TraceSummary[]; notes: string[] };
   status: Status;
-  windows: { strips: Strip[]; calls: { region: string; start: Time; end: Time; reason?: string }[] };
-  services: { rows: Row[]; without: string[] };
+  /** Its status is of the same moment as its windows. */
+  windows: Status & {
+    bad_clocks: { service: string }[];
+    strips: Strip[];
+    calls: { region: string; start: Time; end: Time; reason?: string }[];
+  };
+  services: Lacks & { rows: Row[] };
   traces: { traces: TraceSummary[]; notes: string[] };
   trace: Trace;
 }

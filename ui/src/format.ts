@@ -19,6 +19,9 @@ export const rate = (n: number) => `${amount(n)}/s`;
 export const plural = (n: number, noun: string) => `${whole(n)} ${noun}${n === 1 ? "" : "s"}`;
 export const few = (regions: string[]) => (regions.length > 4 ? `${regions.length} regions` : regions.join(", "));
 
+/** An attribute's value. One that is empty, or only spaces, would show as nothing. */
+export const valueText = (value: string) => (value === "" ? "(empty)" : value.trim() ? value : JSON.stringify(value));
+
 export function signed(n: number, show: (n: number) => string): string {
   const size = show(Math.abs(n));
   return n === 0 || size.startsWith("<") ? show(0) : (n < 0 ? "−" : "+") + size;

@@ -7,7 +7,7 @@ export type Page = "" | "service" | "trees" | "attributes" | "values" | "traces"
 export type Params = Record<string, string | string[] | number | undefined>;
 
 /** What follows the operator from page to page. */
-const carried = ["last", "from", "to", "region", "service", "operation", "role", "where", "since", "vs"];
+const carried = ["last", "from", "to", "region", "service", "operation", "role", "where", "since", "around", "vs"];
 
 export const page = () => location.pathname.split("/").pop() as Page;
 
@@ -38,6 +38,7 @@ export const about = (service: string, operation = ""): Params => ({
   service,
   operation,
   since: "",
+  around: "",
   role: "",
   where: params("where").filter(spansServices),
 });
@@ -77,3 +78,6 @@ export function useNavigation() {
     };
   }, []);
 }
+
+/** The parameters that select an attribute's value. An empty value alone would select any. */
+export const valueFilter = (key: string, value: string): Params => ({ key, value, empty: value ? "" : 1 });

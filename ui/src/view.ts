@@ -111,10 +111,10 @@ export const subject = (range: Range) => ({
 /** Seconds that a window may take to arrive after the next one has ended: the grace, the seal and the link. */
 const delivery = 50;
 /** Seconds without a heartbeat after which a link counts as silent. */
-const patience = 20;
+export const patience = 20;
 
-/** Whether the window that starts at a time should have been delivered by now. */
-export const overdue = (start: number, { now, window }: View) => now - start > window + delivery;
+/** Whether the window that starts at a time should have been delivered by another. */
+export const overdue = (start: number, now: number, window: number) => now - start > window + delivery;
 
 export function freshness(region: Region, now: number) {
   const age = region.next ? now - seconds(region.next) : Infinity;

@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -39,20 +40,23 @@ func (s *server) attributes(r *http.Request, f query.Filter) (any, error) {
 			return nil, err
 		}
 	}
-	failing := []suspect{}
-	for _, f := range first(served.Failing, maxFindings) {
-		failing = append(failing, suspect{Finding: f})
-	}
-	for _, f := range first(all.Failing, maxFindings) {
-		if !slices.ContainsFunc(served.Failing, func(o values.Finding) bool { return o.Key == f.Key && o.Value == f.Value && o.Resource == f.Resource }) {
-			failing = append(failing, suspect{f, role != allSpans})
+	ranked := func(ofRole, ofAll []values.Finding) []suspect {
+		found := []suspect{}
+		for _, f := range first(ofRole, maxFindings) {
+			found = append(found, suspect{Finding: f})
 		}
+		for _, f := range first(ofAll, maxFindings) {
+			if !slices.ContainsFunc(ofRole, func(o values.Finding) bool { return o.Key == f.Key && o.Value == f.Value && o.Resource == f.Resource }) {
+				found = append(found, suspect{f, role != allSpans})
+			}
+		}
+		slices.SortStableFunc(found, func(a, b suspect) int { return a.Tier() - b.Tier() })
+		return first(found, maxFindings)
 	}
-	slices.SortStableFunc(failing, func(a, b suspect) int { return a.Tier() - b.Tier() })
-	return map[string]any{"failing": first(failing, maxFindings), "slow": first(all.Slow, maxFindings), "read": all.Read, "models": all.Models}, nil
+	return map[string]any{"failing": ranked(served.Failing, all.Failing), "slow": ranked(served.Slow, all.Slow), "read": all.Read, "models": all.Models}, nil
 }
 
-// suspect is a value that goes with failures.
+// suspect is a value that goes with failures, or with slowness.
 type suspect struct {
 	values.Finding
 	AllSpans bool `json:"all_spans,omitempty"` // its figures are of all spans, and not only of the page's role
@@ -94,7 +98,7 @@ func (s *server) attributeKeys(ctx context.Context, f query.Filter) (keys []stri
 	return slices.Compact(keys), nil
 }
 
-// attribute is the source of an attribute's counts. Its points have the value as their Name, and no durations.
+// attribute is the source of an attribute's counts. Its points have no durations. See attributeRow for their labels.
 type attribute struct {
 	counts         func(_ context.Context, _ query.Filter, operation, key string) (*query.ValueCounts, error)
 	operation, key string
@@ -116,11 +120,11 @@ func (a *attribute) points(ctx context.Context, q query.SumsQuery) (all []point,
 			if !m.Exact {
 				a.inexact.Store(true)
 			}
-			count := func(value string, n query.ValueCount) {
+			count := func(name string, n query.ValueCount) {
 				if n.Opaque { // a value that other models keep may be among these
 					a.inexact.Store(true)
 				}
-				c := cellOf{Labels: query.Labels{Region: m.Region, Name: value}}
+				c := cellOf{Labels: query.Labels{Region: m.Region, Name: name}}
 				if q.Step > 0 {
 					c.start = m.Start
 				}
@@ -131,10 +135,10 @@ func (a *attribute) points(ctx context.Context, q query.SumsQuery) (all []point,
 				all[index[c]].add(&tally{Value: weighted, received: n.Spans, failed: n.Errors})
 			}
 			for value, n := range m.Values {
-				count(value, n)
+				count(hasValue+value, n)
 			}
 			if m.Absent.Spans > 0 {
-				count("", m.Absent) // as for a dimension
+				count("", m.Absent)
 			}
 		}
 	}
@@ -144,4 +148,18 @@ func (a *attribute) points(ctx context.Context, q query.SumsQuery) (all []point,
 type cellOf struct {
 	query.Labels
 	start time.Time
+}
+
+// hasValue comes before the value in the Name of an attribute's point. So an empty value differs from none.
+const hasValue = "="
+
+// emptyValue is the role of spans whose value is the empty string.
+const emptyValue = "empty"
+
+// attributeRow returns the row of an attribute's point. That of the spans without the key has no name, as for a dimension.
+func attributeRow(l query.Labels) rowKey {
+	if l.Name == hasValue {
+		return rowKey{Role: emptyValue}
+	}
+	return rowKey{Name: strings.TrimPrefix(l.Name, hasValue)}
 }

@@ -2,27 +2,30 @@ package webui
 
 import (
 	"cmp"
-	"context"
-	"fmt"
+	"math"
 	"slices"
 	"time"
 
-	"tracefold/internal/center/query"
-	"tracefold/internal/model/values"
+	"tracefold/internal/span"
 )
 
 // A canary or a tenant that fails a third of its few requests hardly moves its service, but its own series
-// leaves no doubt of whether and when. Reading every service by every value would take far too long,
-// so a slight rise in a service's errors says where to look.
+// leaves no doubt of whether and when. This file judges such a series. suspects.go chooses the values, and reads them.
 
 const (
-	// clearT is from where a rise needs no closer look.
-	clearT = 3 * leastT
-	// valueT is how far a value's own rise must stand out. It is the likeliest of hundreds.
+	// valueT is by how many standard errors a value's errors must rise. It is the likeliest of hundreds.
 	valueT = 7
-	// lookWindows is how many windows of a rise are compared to find a suspect, and how many before it are read.
-	lookWindows = 8
+	// tentativeT is enough for a rise to be judged again, from the windows around its start. See settle.
+	tentativeT = 3
+	// steadyT is how far it must stand out from the noise of its own run.
+	steadyT = 3.5
+	// clearT is from where a rise stands even if those windows do not bear it out, as a long and slight one may not.
+	clearT = 2 * valueT
 )
+
+// checkpoints are the lengths, in windows, at which a value's run is judged. A run that has once passed goes on
+// passing, so a value whose evidence stays near valueT is not listed and dropped by turns.
+var checkpoints = [...]int{3, 4, 6, 8, 12, 16, 24, 32, 48}
 
 // cause is a value of an attribute or a dimension.
 type cause struct {
@@ -30,225 +33,256 @@ type cause struct {
 	Value string `json:"value"`
 }
 
-// mere reports whether a finding is a hint that no value has borne out.
-func (f finding) mere() bool { return f.measure.hint && f.cause == cause{} }
-
-// blameValues drops a subject's hints but for those that one value explains, and lets that value date its slight rises in errors.
-func (s *server) blameValues(ctx context.Context, q query.SumsQuery, who subject, tracks []*track) error {
-	f, whole := q.Filter, who.operation == "" && q.MatchName == nil && q.MatchSpan == nil // values are compared for whole services
-	if f.Service = who.service; who.served {
-		f.Kind = cmp.Or(f.Kind, query.Served)
-	}
-	for _, slight := range errorRises(tracks) {
-		// A value may have explained it meanwhile.
-		settled := func(t *track) bool {
-			return cmp.Or(slight.region, t.region) == t.region && slices.ContainsFunc(t.found, func(o finding) bool {
-				return o.Measure == errorShare && o.overlaps(slight) && (o.dated || o.t >= clearT && !o.measure.hint)
-			})
-		}
-		if whole && !slices.ContainsFunc(tracks, settled) {
-			if err := s.lookCloser(ctx, f, slight, tracks); err != nil {
-				return err
-			}
-		}
-	}
-	for _, t := range tracks {
-		if slices.ContainsFunc(t.found, finding.mere) {
-			t.found = slices.DeleteFunc(slices.Clone(t.found), finding.mere)
-		}
-		if whole {
-			t.blameVersions()
-		}
-	}
-	return nil
+// valueTrack is the error share of the spans that have a value, beside the track of all the subject's spans.
+type valueTrack struct {
+	*track
+	own  samples // the windows in which it has spans
+	from int     // the first window that was read for it
 }
 
-// errorRises returns the findings about errors in each region, and then the hints of all together.
-func errorRises(tracks []*track) (found []finding) {
-	for _, t := range tracks {
-		found = append(found, t.found...)
+// blame returns the finding of a value that has begun to fail in some of a subject's regions, if it has.
+func blame(c cause, regions []valueTrack) (best finding, found bool) {
+	pools := [][]valueTrack{regions}
+	if len(regions) > 1 { // healthy regions can hide the one that is not
+		pools = slices.AppendSeq(pools, slices.Chunk(regions, 1))
 	}
-	if len(tracks) > 1 {
-		found = append(found, together(tracks).findingsOf(measures[len(measures)-1:])...)
+	for _, some := range pools {
+		if f, ok := pool(some).judge(); ok && f.t > best.t {
+			best, found = f, true
+		}
 	}
-	return slices.DeleteFunc(found, func(f finding) bool { return f.Measure != errorShare })
+	if !found {
+		return best, false
+	}
+	failing := slices.DeleteFunc(slices.Clone(regions), func(v valueTrack) bool { return !v.shares(best) })
+	if len(failing) == 0 {
+		return best, false
+	}
+	// All of those date it better than the one that showed it best.
+	if f, ok := pool(failing).judge(); ok {
+		f.t, f.clear = max(f.t, best.t), f.clear || best.clear
+		best = f
+	}
+	best.cause = c
+	for _, v := range failing {
+		best.regions = append(best.regions, v.region)
+	}
+	return best, true
 }
 
-// lookCloser follows the likeliest cause of a finding. That of one region must bear out there, before the others are read.
-func (s *server) lookCloser(ctx context.Context, f query.Filter, slight finding, tracks []*track) error {
-	var guesses []finding
-	for _, t := range tracks {
-		guess := finding{track: t, measure: slight.measure, first: t.index(slight.start()), last: t.index(slight.end()) - 1}
-		if guess.over = guess.last + 1; slight.over == 0 || guess.over == len(t.starts) {
-			guess.last, guess.over = len(t.starts)-1, 0
+// pool adds up some regions' windows.
+func pool(regions []valueTrack) valueTrack {
+	if len(regions) == 1 {
+		return regions[0]
+	}
+	sum := valueTrack{track: &track{window: regions[0].window}}
+	for _, v := range regions {
+		sum.starts = append(sum.starts, v.starts[v.from:]...)
+	}
+	slices.SortFunc(sum.starts, time.Time.Compare)
+	sum.starts = slices.CompactFunc(sum.starts, time.Time.Equal)
+	sum.readings = make([]reading, len(sum.starts))
+	own := make(samples, len(sum.starts))
+	for _, v := range regions {
+		for i := v.from; i < len(v.starts); i++ {
+			sum.readings[sum.index(v.starts[i])].add(&v.readings[i])
 		}
-		if cmp.Or(slight.region, t.region) == t.region {
-			guess.rise = slight.rise
-		}
-		switch {
-		case guess.first < leastBefore || guess.first > guess.last:
-		case t.region == slight.region:
-			guesses = slices.Insert(guesses, 0, guess)
-		default:
-			guesses = append(guesses, guess)
+		for _, s := range v.own {
+			i := sum.index(v.starts[s.window])
+			mean, weight := samples{own[i], s}.mean()
+			own[i] = sample{window: i, value: mean, weight: weight}
 		}
 	}
-	if len(guesses) == 0 {
+	sum.own = slices.DeleteFunc(own, func(s sample) bool { return s.weight == 0 })
+	return sum
+}
+
+// between returns the samples of the windows [from, to).
+func (all samples) between(from, to int) samples { return all[all.from(from):all.from(max(from, to))] }
+
+// series returns the value's samples. A value that is new has no usual time, so the subject's samples stand before its first.
+func (v valueTrack) series(all samples) samples {
+	if len(all) == 0 {
 		return nil
 	}
-	suspect, err := s.suspect(ctx, f, guesses[0])
-	for i := 0; i < len(guesses) && err == nil && suspect != (cause{}); i++ {
-		var own samples
-		guess := guesses[i]
-		if own, err = s.reachBack(ctx, f, suspect, &guess); err == nil && guess.blame(suspect, own) {
-			guess.adopt(guess)
-		} else if guess.region == slight.region {
-			break
+	own := v.own[v.own.from(all[0].window):]
+	if len(own) == 0 {
+		return nil
+	}
+	before := all.between(v.from, own[0].window)
+	_, weight := own.mean()
+	// A rare value may be absent from a few windows by chance.
+	if perWindow := weight / float64(own[len(own)-1].window+1-own[0].window); perWindow*float64(len(before)) < leastEvidence {
+		return own
+	}
+	return slices.Concat(before, own)
+}
+
+// judge finds the stretch in which the value failed more. Its t is under valueT if that is only tentative.
+func (v valueTrack) judge() (f finding, ok bool) {
+	all := errorMeasure.samples(v.track)
+	series := v.series(all)
+	if len(series) < leastBefore+checkpoints[0] {
+		return f, false
+	}
+	_, to := highest(series)
+	from := onset(series[:to])
+	if from == 0 || !v.ended(series[from:to], series[to:]) {
+		from, to = onset(series), len(series)
+	}
+	usual, run := series[:from], series[from:to]
+	if len(usual) < leastBefore || len(run) < checkpoints[0] || run[0].window < v.own[0].window {
+		return f, false
+	}
+	f = finding{track: v.track, measure: errorMeasure, born: all[0].window, before: run[0].window - 1, first: run[0].window, last: len(v.starts) - 1}
+	for _, n := range checkpoints {
+		if n <= len(run) {
+			f.t = max(f.t, v.evidence(all, usual, run[:n]))
 		}
 	}
-	return err
-}
-
-// reachBack returns a value's samples from a little before a guess. If it already fails there, the subject's own
-// noise has dated the rise late, and the guess moves to where the value's failures begin.
-func (s *server) reachBack(ctx context.Context, f query.Filter, c cause, guess *finding) (samples, error) {
-	own, err := s.samplesOf(ctx, f, c, guess.track, max(guess.first-lookWindows, 0))
-	at := own.from(guess.first)
-	if err != nil || at == 0 || at == len(own) {
-		return own, err
+	overall := v.evidence(all, usual, run)
+	if f.clear = overall >= clearT; f.clear {
+		f.t = max(f.t, valueT)
+	} else if errorMeasure.t(usual.variance(), usual, run) >= tentativeT {
+		f.t = max(f.t, tentativeT)
 	}
-	before, _ := own[:at].mean()
-	during, _ := own[at:].mean()
-	if before < during/2 {
-		return own, nil
-	}
-	if own, err = s.samplesOf(ctx, f, c, guess.track, 0); err != nil {
-		return nil, err
-	}
-	if from, to := above(own, during/2); from < to && own[from].window < guess.first {
-		guess.first = own[from].window
-	}
-	return own[own.from(guess.first-lookWindows):], nil
-}
-
-// index returns that of the first window from a time on.
-func (t *track) index(from time.Time) int {
-	i, _ := slices.BinarySearchFunc(t.starts, from, time.Time.Compare)
-	return i
-}
-
-// within narrows a filter to some of a track's windows, and returns a key for what is read with it.
-func (t *track) within(f query.Filter, first, last int) (query.Filter, string) {
-	f.Regions, f.From, f.To = []string{t.region}, t.starts[first], t.starts[last].Add(t.window)
-	return f, fmt.Sprintf("%q %v %q %q %q %d %d", t.region, t.epoch, f.Service, f.Kind, f.Dimensions, f.From.UnixNano(), f.To.UnixNano())
-}
-
-// suspect returns the value that newly goes with failures at the start of a finding, if there is one.
-func (s *server) suspect(ctx context.Context, f query.Filter, slight finding) (cause, error) {
-	usual := max(slight.first-lookWindows, leastBefore-1) // it may have begun before it showed
-	base, _ := slight.within(f, usual-leastBefore+1, usual)
-	f, key := slight.within(f, slight.first, min(slight.first+lookWindows-1, slight.last))
-	return s.suspects.get(ctx, key, func() (cause, error) {
-		c, err := s.engine.Causes(ctx, query.CauseQuery{Filter: f, Baseline: &base, Models: lookWindows})
-		if err != nil {
-			return cause{}, err
-		}
-		if i := slices.IndexFunc(c.Failing, func(v values.Finding) bool { return !v.Symptom && v.Share < 0.5 }); i >= 0 {
-			return cause{c.Failing[i].Key, c.Failing[i].Value}, nil
-		}
-		return cause{}, nil
-	})
-}
-
-// samplesOf returns the error share of a value's spans in a track's windows, from one on.
-func (s *server) samplesOf(ctx context.Context, f query.Filter, c cause, t *track, from int) (all samples, _ error) {
-	for i := from; i < len(t.starts); i++ {
-		f, key := t.within(f, i, i)
-		one, err := s.valueSamples.get(ctx, fmt.Sprintf("%s %q", key, c), func() (one sample, _ error) {
-			counts, err := s.engine.ValueCounts(ctx, f, "", c.Key)
-			if err != nil {
-				return one, err
-			}
-			var spans, errors float64
-			for _, m := range counts.Models {
-				n := m.Values[c.Value]
-				spans, errors, one.weight = spans+n.Weighted, errors+n.WeightedErrors, one.weight+float64(n.Spans)
-			}
-			one.value = errors / max(spans, 1)
-			return one, nil
-		})
-		if err != nil {
-			return nil, err
-		}
-		if one.window = i; one.weight > 0 {
-			all = append(all, one)
-		}
-	}
-	return all, nil
-}
-
-// blame makes a finding that of a value, and dates it by the value's samples. That takes a rise which is beyond doubt, is
-// steady, and is most of the subject's on less than half of its requests. A value with no usual time is compared with the subject's.
-func (f *finding) blame(c cause, own samples) bool {
-	all := f.measure.samples(f.track)
-	between := func(all samples, first, last int) samples { return all[all.from(first):all.from(last+1)] }
-	allUsual, seen := between(all, 0, f.first-1), between(own, f.first, f.last)
-	if len(allUsual) < leastBefore || len(seen) == 0 {
-		return false
-	}
-	low, _ := allUsual.mean()
-	high, _ := seen.mean()
-	from, to := above(own, (low+high)/2)
-	if from >= leastBefore && f.measure.t(own[:from-1].variance(), own[:from-1], own[from-1:from]) >= edgeT {
-		from--
-	}
-	usual, run := own[:from], own[from:to]
-	if len(usual) < leastBefore {
-		usual = allUsual
-	}
-	if len(run) < leastBefore || run[0].window < max(f.first-lookWindows, 0)+leastBefore || run[0].window > f.last {
-		return false
+	if v.ended(run, series[to:]) {
+		f.last, f.over = run[len(run)-1].window, run[len(run)-1].window+1
 	}
 	before, _ := usual.mean()
 	after, weight := run.mean()
-	_, whole := between(all, run[0].window, run[len(run)-1].window).mean()
-	rise := (after - before) * weight / whole
+	_, whole := all.between(f.first, run[len(run)-1].window+1).mean()
+	f.shift, f.rise = shift{errorShare, before, after}, (after-before)*weight/whole
+	f.harm = f.rise
+	return f, f.t >= tentativeT
+}
+
+// onset returns from which sample on a series most likely fails more, or 0. One failure by chance just before
+// the trouble would draw the start back to it, so of the starts that are nearly as likely it takes the latest.
+func onset(series samples) (from int) {
+	const nearly = 1 // in nats
+	likelihood := func(failed, all float64) float64 {
+		if failed < 1e-9 || all-failed < 1e-9 {
+			return 0
+		}
+		return failed*math.Log(failed/all) + (all-failed)*math.Log(1-failed/all)
+	}
+	mean, all := series.mean()
+	best, failed, spans := math.Inf(-1), 0.0, 0.0
+	for i := 1; i < len(series); i++ {
+		failed, spans = failed+series[i-1].value*series[i-1].weight, spans+series[i-1].weight
+		if l := likelihood(failed, spans) + likelihood(mean*all-failed, all-spans); failed/spans < mean && l > best-nearly {
+			from, best = i, max(best, l)
+		}
+	}
+	// Trouble begins within a window, which then has only some of it.
+	if from > leastBefore && errorMeasure.t(series[:from-1].variance(), series[:from-1], series[from-1:from]) >= edgeT {
+		from--
+	}
+	return from
+}
+
+// ended reports whether the windows after a run clearly have fewer of the value's failures, as when it was mended or removed.
+func (v valueTrack) ended(run, later samples) bool {
+	first, last := run[0].window, run[len(run)-1].window
+	windows := len(v.starts) - 1 - last
+	share, weight := run.mean()
+	spans := weight / float64(last+1-first) * float64(windows)
+	if len(later) == 0 {
+		return windows >= leastAfter && spans >= 2*leastEvidence
+	}
+	expected, failed := share*spans, 0.0
+	for _, s := range later {
+		failed += s.value * s.weight
+	}
+	bursts := max(run.jitter()/max(errorMeasure.noise(share), 0.01), 1)
+	return windows >= leastAfter && failed < expected/2 && expected-failed >= edgeT*math.Sqrt(expected*bursts)
+}
+
+// evidence is by how many standard errors a run's rise exceeds that of the subject's other spans.
+// It is 0 unless the rise matters, is steady, and is on less than half of the spans.
+func (v valueTrack) evidence(all, usual, run samples) float64 {
+	others := func(from, to int) (share, weight float64) {
+		share, weight = all.between(from, to).mean()
+		if own := v.own.between(from, to); len(own) > 0 {
+			ownShare, ownWeight := own.mean()
+			return (share*weight - ownShare*ownWeight) / max(weight-ownWeight, 1), weight - ownWeight
+		}
+		return share, weight
+	}
+	before, _ := usual.mean()
+	after, weight := run.mean()
+	othersBefore, _ := others(usual[0].window, run[0].window)
+	othersAfter, othersWeight := others(run[0].window, run[len(run)-1].window+1)
+	beyond := after - before - max(othersAfter-othersBefore, 0)
 	// One request can fail many spans at once, and they all have its values.
-	steady := run.median(func(s sample) float64 { return s.value }) >= (before+after)/2 && f.measure.t(run.jitter(), usual, run) >= edgeT
-	if !moreErrors.passed(before, after) || rise < f.rise/2 || weight >= whole/2 || !steady || f.measure.t(usual.variance(), usual, run) < valueT {
+	var failing int
+	for _, s := range run {
+		if s.value >= (before+after)/2 {
+			failing++
+		}
+	}
+	steady := failing >= max(checkpoints[0], len(run)/3) && errorMeasure.t(run.jitter(), usual, run) >= steadyT
+	if !moreErrors.passed(before, after) || beyond < (after-before)/2 || beyond*weight < leastEvidence || weight >= othersWeight || !steady {
+		return 0
+	}
+	return errorMeasure.t(usual.variance(), usual, run) * beyond / (after - before)
+}
+
+// shares reports whether the value has a good part of a finding's rise in this region.
+func (v valueTrack) shares(f finding) bool {
+	from := v.index(f.start())
+	usual, run := v.own.between(0, from), v.own.between(from, v.index(f.end()))
+	if len(run) == 0 {
 		return false
 	}
-	f.cause, f.shift, f.dated, f.rise, f.harm = c, shift{errorShare, before, after}, true, rise, rise
-	f.before, f.first = run[0].window-1, run[0].window
-	// It lasts while the value fails. The subject's own noise can hide so small a rise.
-	if last := run[len(run)-1].window; last > f.last {
-		f.lastsThrough(last)
+	before := f.Before
+	if len(usual) >= leastBefore { // it may always have failed here
+		own, _ := usual.mean()
+		before = max(before, own)
 	}
-	return true
+	after, _ := run.mean()
+	return after-before >= (f.After-f.Before)/3
 }
 
-// lastsThrough ends a finding after a window, unless too few follow it to say so.
-func (f *finding) lastsThrough(window int) {
-	if f.last, f.over = window, window+1; len(f.starts)-f.over < leastAfter {
-		f.last, f.over = len(f.starts)-1, 0
+// withValues puts the findings of values among those of a subject as a whole. A value's finding
+// takes the place of a rise in errors that it explains, since it tells the time and the regions far better.
+func withValues(found, ofValues []finding) []finding {
+	// A canary's pod marks the same spans as its version, which is the more useful to name.
+	merit := func(f finding) float32 {
+		if f.cause.Key == span.DimVersion {
+			return float32(1.5 * f.t)
+		}
+		return float32(f.t)
 	}
+	slices.SortStableFunc(ofValues, func(a, b finding) int { return cmp.Compare(merit(b), merit(a)) })
+	for _, v := range ofValues {
+		same := func(f finding) bool {
+			return f.Measure == errorShare && f.overlaps(v) && (f.region == "" || slices.Contains(v.regions, f.region))
+		}
+		explained := func(f finding) bool {
+			during := f.between(v.start(), v.end())
+			return same(f) && f.cause == cause{} && !v.tentative() && v.rise >= f.rise/3 &&
+				2*during > f.last-f.first && f.last < f.index(v.end())+leastAfter
+		}
+		rest := slices.DeleteFunc(slices.Clone(found), explained)
+		// It may be a part of a wider change, or mark the same spans as a likelier value. But a version and
+		// a tenant may well fail together, each by itself. A value that adds more errors than a version is no part of it.
+		covers := func(f finding) bool {
+			ofVersion, besideVersion := v.cause.Key == span.DimVersion, f.cause.Key == span.DimVersion
+			apart := f.cause != cause{} && ofVersion != besideVersion && (ofVersion || v.rise > 1.5*f.rise)
+			return same(f) && (v.tentative() || !apart && v.start().Sub(f.start()) <= valueBaseline*v.window)
+		}
+		if !slices.ContainsFunc(rest, covers) {
+			found = slices.Concat(rest, []finding{v})
+		}
+	}
+	return found
 }
 
-// adopt adds a finding that a value has dated. If the subject as a whole shows the rise, that finding only takes its times.
-func (t *track) adopt(dated finding) {
-	t.found = slices.Clone(t.found) // other requests share it
-	shown := false
-	for i := range t.found {
-		// Chance can split one rise in two. A second that the value does not explain is another change.
-		f := &t.found[i]
-		if f.Measure != errorShare || f.mere() || !f.overlaps(dated) || shown && dated.rise < f.rise/2 {
-			continue
-		}
-		if shown, f.dated, f.before, f.first = true, true, dated.before, dated.first; dated.last > f.last {
-			f.last, f.over = dated.last, dated.over
-		}
-	}
-	if !shown {
-		t.found = append(t.found, dated)
-	}
+// between returns how many of a finding's windows lie in a range.
+func (f finding) between(from, to time.Time) int {
+	return min(f.index(to), f.last+1) - max(f.index(from), f.first)
 }
+
+func (f finding) tentative() bool { return f.cause != cause{} && f.t < valueT }

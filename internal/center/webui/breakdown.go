@@ -37,7 +37,7 @@ func (s *server) parseSplit(r *http.Request, f query.Filter) (split, error) {
 	return split{}, cmp.Or(err, fmt.Errorf("%w: by must be operation, region, caller or callee", query.ErrInvalid))
 }
 
-var peerNames = map[span.Kind]string{sums.ToHost: "host", sums.ToDatabase: "database", sums.ToTopic: "topic", sums.FromTopic: "topic"}
+var peerNames = map[span.Kind]string{sums.ToHost: "host", sums.ToDatabase: "database", sums.ToTopic: "topic", sums.FromTopic: "topic", sums.FromUnseen: "unseen"}
 
 // splitCalls splits by the other end. Of the filter's dimensions, it keeps those that calls have.
 func (s *server) splitCalls(f query.Filter, table sums.Table) split {
@@ -98,10 +98,10 @@ func (s *server) breakdown(r *http.Request, f query.Filter) (any, error) {
 
 // table is the rows of a split.
 type table struct {
-	Rows     []row    `json:"rows"`
-	Total    stats    `json:"total"`
-	Without  []string `json:"without"` // the regions that it leaves out, or has no rate of
-	Compared bool     `json:"compared"`
+	Rows  []row `json:"rows"`
+	Total stats `json:"total"`
+	lacks
+	Compared bool `json:"compared"`
 }
 
 func (s *server) table(ctx context.Context, by split, f query.Filter, base *query.Filter) (_ table, err error) {
@@ -119,7 +119,7 @@ func (s *server) table(ctx context.Context, by split, f query.Filter, base *quer
 	if err != nil {
 		return table{}, err
 	}
-	keys, total := map[rowKey]bool{}, &tally{}
+	keys, total, lacking := map[rowKey]bool{}, &tally{}, lacks{p.without, []string{}}
 	for _, region := range slices.Concat(now, before) {
 		for key := range region.rows {
 			keys[key] = true
@@ -129,11 +129,8 @@ func (s *server) table(ctx context.Context, by split, f query.Filter, base *quer
 		for _, t := range region.rows {
 			total.add(t)
 		}
-		if lacks := unrated([]delivery{region.delivery}, rangeOf(p.now)); len(lacks) > 0 {
-			p.without = append(p.without, lacks...)
-			if byRegion {
-				keys[rowKey{Name: region.Name}] = true
-			}
+		if lacking.add(region.delivery, rangeOf(p.now), len(region.rows) > 0) && byRegion {
+			keys[rowKey{Name: region.Name}] = true
 		}
 	}
 	lagging, err := s.lagging(ctx, p)
@@ -145,7 +142,7 @@ func (s *server) table(ctx context.Context, by split, f query.Filter, base *quer
 		}
 		rows = append(rows, r)
 	}
-	return table{rows, total.stats(), p.without, p.base != nil}, err
+	return table{rows, total.stats(), lacking, p.base != nil}, err
 }
 
 func compareKeys(a, b rowKey) int {

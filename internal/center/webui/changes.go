@@ -3,9 +3,10 @@ package webui
 import (
 	"cmp"
 	"context"
-	"net/http"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tracefold/internal/base/background"
 	"tracefold/internal/base/clock"
@@ -20,7 +21,7 @@ type change struct {
 	Operation string    `json:"operation,omitempty"` // if it shows only there
 	Served    bool      `json:"served"`              // it is about requests served, as there are some
 	Start     time.Time `json:"start"`
-	Cause     cause     `json:"cause,omitzero"` // the value that Shifts is about, if it shows only there
+	Cause     cause     `json:"cause,omitzero"` // the value that the shift in errors is about, if one explains it
 	// Roughly means that windows before Start were not read, or not delivered. It began after Base.
 	Roughly bool      `json:"roughly,omitempty"`
 	End     time.Time `json:"end,omitzero"` // if it is over
@@ -29,11 +30,24 @@ type change struct {
 	Regions []string `json:"regions"` // in which it shows; none if it takes all together
 	// Unknown is the regions that may have it now, or had it, for all that they delivered.
 	Unknown []string `json:"unknown"`
-	Region  string   `json:"region,omitempty"` // that Shifts is about; else it is all together
+	Region  string   `json:"region,omitempty"` // in which it is worst; else it takes several together
 	Shifts  []shift  `json:"shifts"`
+	// Regional is the measures of Shifts whose figures are of Region alone. The others are those of the page's tables.
+	Regional []string `json:"regional"`
+	// Follows is the service whose change probably caused this one. Only the overview says.
+	Follows string `json:"follows,omitempty"`
 
-	harm float64
-	seen time.Time // the end of its last window
+	harm      float64 // about the share of requests that it hurts
+	rate      float64 // of those requests, a second
+	window    time.Duration
+	seen      time.Time // the end of its last window
+	open      bool      // it lasted until its region fell silent, if it did, so it may last still
+	roughEnd  bool      // windows just before End were not read
+	tentative bool      // see tentativeT
+	clear     bool      // it is about no one value, or see clearT
+	present   []string  // the regions that have its subject
+	focus     interval  // see comparison
+	narrowed  []string
 }
 
 // compareChanges puts those that last first, and then the worst.
@@ -44,53 +58,99 @@ func compareChanges(a, b *change) int {
 	return cmp.Or(cmp.Compare(b.harm, a.harm), cmp.Compare(a.Service, b.Service), cmp.Compare(a.Operation, b.Operation), a.Start.Compare(b.Start))
 }
 
-// changes lists a service's changes that touch the range, or with no service, each service's foremost.
-// The overview and a service's pages judge the same windows alike, so they agree.
-func (s *server) changes(r *http.Request, f query.Filter) (any, error) {
-	ctx := r.Context()
-	regions, err := s.regions(ctx, f)
+// verdict is a service's changes that touch a range or, for the overview, each service's foremost.
+type verdict struct {
+	Changes []*change `json:"changes"`
+	Judged  bool      `json:"judged"`  // there were windows enough to find any
+	Unknown []string  `json:"unknown"` // the regions that delivered too little of the range
+}
+
+// verdict judges the overview and a service's pages alike, so they agree.
+func (s *server) verdict(ctx context.Context, q selection) (*verdict, error) {
+	all, err := s.reached(ctx, q.Filter)
 	if err != nil {
 		return nil, err
 	}
-	all, err := s.deliveries(ctx, reach(f, regions))
-	if err != nil {
-		return nil, err
-	}
-	q := query.SumsQuery{Filter: f}
-	if f.Service != "" {
-		if q, err = serviceQuery(r, f); err != nil {
-			return nil, err
-		}
-	}
-	q.By = query.ByService
 	found, err := s.judge(ctx, all, q)
-	if err == nil && f.Service != "" && r.Form.Get("operation") == "" && (len(found) == 0 || !found[0].End.IsZero()) {
+	if err == nil {
+		found, err = s.finish(ctx, all, q, found)
+	}
+	if err == nil && q.Service != "" && q.operation == "" && (len(found) == 0 || !found[0].End.IsZero()) {
 		var within []*change
-		within, err = s.judgeOperations(ctx, all, q)
+		if within, err = s.judgeOperations(ctx, all, q); err == nil {
+			within, err = s.finish(ctx, all, q, within)
+		}
 		found = append(found, slices.DeleteFunc(within, func(c *change) bool { return len(found) > 0 && !c.End.IsZero() })...)
 		slices.SortFunc(found, compareChanges)
 	}
-	if listed := map[string]bool{}; f.Service == "" {
-		found = slices.DeleteFunc(found, func(c *change) (again bool) {
-			again, listed[c.Service] = listed[c.Service], true
-			return again
-		})
+	if err == nil && q.Service == "" {
+		err = s.rankCulpritsFirst(ctx, found)
+		found = distinct(found, func(a, b *change) bool { return a.Service == b.Service })
 	}
 	// The history before a range says nothing of a region that delivered none of the range itself.
-	asked, unknown, judged := rangeOf(f), []string{}, false
-	late, absent := behind(all, f.To), unrated(all, asked)
+	v, asked := &verdict{Changes: first(found, maxChanges), Unknown: []string{}}, rangeOf(q.Filter)
+	late, absent := behind(all, q.To), unrated(all, asked)
 	for _, d := range all {
 		if slices.Contains(late, d.Name) || slices.Contains(absent, d.Name) {
-			unknown = append(unknown, d.Name)
+			v.Unknown = append(v.Unknown, d.Name)
 		}
-		judged = judged || !slices.Contains(absent, d.Name) && len(d.sampled(asked)) > leastBefore
+		v.Judged = v.Judged || !slices.Contains(absent, d.Name) && len(d.sampled(asked)) > leastBefore
 	}
-	return map[string]any{"changes": first(found, maxChanges), "judged": judged, "unknown": unknown}, err
+	return v, err
+}
+
+// finish keeps the changes that touch q's range, and gives each its start, the ranges to compare, and their figures.
+func (s *server) finish(ctx context.Context, all []delivery, q selection, found []*change) ([]*change, error) {
+	const atOnce = 4
+	found = slices.DeleteFunc(found, func(c *change) bool { return !c.seen.After(q.From) && !c.open })
+	for _, c := range found {
+		if !c.End.Before(q.To) { // as far as this range goes, it lasts
+			c.End = time.Time{}
+		}
+	}
+	slices.SortFunc(found, compareChanges)
+	if q.Service == "" { // only one of a service's is listed: its foremost, unless that is due to another service
+		found = distinct(found, func(a, b *change) bool {
+			return a.Service == b.Service && a.clear && a.Start.Before(q.To) && (b.Cause == cause{} || !b.End.IsZero())
+		})
+	}
+	found = first(found, maxChanges)
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(atOnce)
+	for i := range found {
+		g.Go(func() error {
+			c, err := s.settle(ctx, q, found[i])
+			if found[i] = nil; err != nil || c == nil || !c.Start.Before(q.To) || !c.seen.After(q.From) && !c.open {
+				return err
+			}
+			found[i], c.Unknown = c, c.unknown(all, q.To)
+			if err := s.frame(ctx, q, all, c); err != nil {
+				return err
+			}
+			return s.restate(ctx, q, c)
+		})
+	}
+	err := g.Wait()
+	// Chance can split one change in two, which the windows around their starts then join.
+	return distinct(slices.DeleteFunc(found, func(c *change) bool { return c == nil }), func(a, b *change) bool {
+		return a.Service == b.Service && a.Operation == b.Operation && a.Start.Equal(b.Start) && a.Cause == b.Cause && a.mayBe(b)
+	}), err
+}
+
+// distinct drops each change that repeats an earlier one. It stops at twice as many as can be listed.
+func distinct(all []*change, repeats func(earlier, later *change) bool) (kept []*change) {
+	for _, c := range all {
+		if len(kept) < 2*maxChanges && !slices.ContainsFunc(kept, func(earlier *change) bool { return repeats(earlier, c) }) {
+			kept = append(kept, c)
+		}
+	}
+	return kept
 }
 
 // judgeOperations looks at each operation that has a part in the service's requests. The others can hide its trouble.
-func (s *server) judgeOperations(ctx context.Context, all []delivery, q query.SumsQuery) ([]*change, error) {
+func (s *server) judgeOperations(ctx context.Context, all []delivery, page selection) ([]*change, error) {
 	const leastPart = 0.01
+	q := page.sums()
 	q.By, q.CountsOnly = query.ByName|query.ByServed, true
 	answer, err := s.engine.Sums(ctx, q)
 	if err != nil {
@@ -110,9 +170,8 @@ func (s *server) judgeOperations(ctx context.Context, all []delivery, q query.Su
 	if len(operations) < 2 || len(parts) == 0 {
 		return nil, nil
 	}
-	q.By, q.CountsOnly, q.MatchKey = query.ByService|query.ByName, false, ""
-	q.MatchName = func(name string) bool { return parts[name] > 0 }
-	found, err := s.judge(ctx, all, q)
+	page.among = func(name string) bool { return parts[name] > 0 }
+	found, err := s.judge(ctx, all, page)
 	// Requests that move from one name to another are no trouble.
 	found = slices.DeleteFunc(found, func(c *change) bool {
 		c.harm *= parts[c.Operation]
@@ -122,16 +181,17 @@ func (s *server) judgeOperations(ctx context.Context, all []delivery, q query.Su
 	return found, err
 }
 
-// judge returns the changes of q's subjects that touch its range, the foremost first.
-func (s *server) judge(ctx context.Context, all []delivery, q query.SumsQuery) (found []*change, _ error) {
+// judge returns the changes in the history of q's range, the foremost first.
+func (s *server) judge(ctx context.Context, all []delivery, q selection) (found []*change, _ error) {
 	histories, err := inEach(ctx, all, func(ctx context.Context, d delivery) (*history, error) { return s.history(ctx, d, q) })
 	if err != nil {
 		return nil, err
 	}
-	subjects, err := s.requests(ctx, histories, q)
-	reckon(q, func() {
+	subjects := s.requests(histories, q.Filter)
+	ofValues, err := s.blameValues(ctx, q, subjects)
+	reckon(q.Filter, func() {
 		for who, tracks := range subjects {
-			found = append(found, changesOf(who, tracks, all, rangeOf(q.Filter))...)
+			found = append(found, changesOf(who, tracks, ofValues[who])...)
 		}
 	})
 	slices.SortFunc(found, compareChanges)
@@ -139,7 +199,7 @@ func (s *server) judge(ctx context.Context, all []delivery, q query.SumsQuery) (
 }
 
 // reckon does work that reads nothing. That on all services gives way to other queries.
-func reckon(q query.SumsQuery, work func()) {
+func reckon(q query.Filter, work func()) {
 	if q.Service == "" {
 		background.Do(work)
 	} else {
@@ -148,7 +208,7 @@ func reckon(q query.SumsQuery, work func()) {
 }
 
 // requests returns each subject's tracks, with their findings.
-func (s *server) requests(ctx context.Context, histories []*history, q query.SumsQuery) (map[subject][]*track, error) {
+func (s *server) requests(histories []*history, q query.Filter) map[subject][]*track {
 	serves := map[string]bool{}
 	reckon(q, func() {
 		for _, h := range histories {
@@ -182,17 +242,12 @@ func (s *server) requests(ctx context.Context, histories []*history, q query.Sum
 			s.findings.Add(h.version, found)
 		}
 	}
-	for who, tracks := range all {
-		if err := s.blameValues(ctx, q, who, tracks); err != nil {
-			return nil, err
-		}
-	}
-	return all, nil
+	return all
 }
 
 // changesOf judges each region by itself, since eleven healthy ones can hide the twelfth,
 // and all together, since each alone may have too few spans.
-func changesOf(who subject, tracks []*track, all []delivery, asked interval) (changes []*change) {
+func changesOf(who subject, tracks []*track, ofValues []finding) (changes []*change) {
 	var found, sums []finding
 	for _, t := range tracks {
 		found = append(found, t.found...)
@@ -200,31 +255,29 @@ func changesOf(who subject, tracks []*track, all []delivery, asked interval) (ch
 	if len(tracks) > 1 {
 		sums = together(tracks).findings()
 		found = append(found, slices.DeleteFunc(slices.Clone(sums), func(sum finding) bool {
-			return sum.mere() || slices.ContainsFunc(found, func(f finding) bool {
-				return (f.measure == sum.measure || f.dated && sum.Measure == errorShare) && f.overlaps(sum)
-			})
+			return slices.ContainsFunc(found, func(f finding) bool { return f.measure == sum.measure && f.overlaps(sum) })
 		})...)
 	}
-	if !who.served {
+	if found = withValues(found, ofValues); !who.served {
 		found = withoutNewInstrumentation(found)
 	}
 	slices.SortStableFunc(found, func(a, b finding) int { return cmp.Compare(b.harm, a.harm) })
 	for rest := found; len(rest) > 0; {
 		lead := rest[0]
-		c := &change{Service: who.service, Operation: who.operation, Cause: lead.cause, Served: who.served, Region: lead.region, harm: lead.harm}
+		c := &change{Service: who.service, Operation: who.operation, Served: who.served, harm: lead.harm}
+		c.window, c.tentative, c.open = lead.window, lead.tentative(), lead.over == 0 && lead.last == len(lead.starts)-1
+		c.clear = lead.clear || lead.cause == cause{}
 		var group []finding
 		rest = slices.DeleteFunc(slices.Clone(rest), func(f finding) bool {
-			if f.accompanies(lead) {
-				group = append(group, f)
+			// A change has one cause, and nothing tentative is a part of another finding's.
+			if !f.accompanies(lead) || f.cause != (cause{}) && c.Cause != (cause{}) || len(group) > 0 && (f.tentative() || lead.tentative()) {
+				return false
 			}
-			return f.accompanies(lead)
+			group, c.Cause = append(group, f), cmp.Or(c.Cause, f.cause)
+			return true
 		})
 		c.describe(group, found, sums, tracks)
-		// One that lasted until its region fell silent may last still.
-		if c.seen.After(asked.From) || lead.over == 0 && lead.last == len(lead.starts)-1 {
-			c.Unknown = c.unknown(all, tracks, asked.To)
-			changes = append(changes, c)
-		}
+		changes = append(changes, c)
 	}
 	return changes
 }
@@ -260,26 +313,21 @@ func (f finding) start() time.Time { return f.starts[f.first] }
 // roughly reports whether windows just before the finding were not read.
 func (f finding) roughly() bool { return f.start().Sub(f.starts[f.before]) > f.window }
 
-// earliest returns the finding that dates a change: the first that a value has dated, or else its worst, unless another shows it sooner.
+// earliest returns the finding that dates a change: its worst, unless another shows it sooner. None dates it better than a value's own.
 func earliest(group, sums []finding) finding {
 	lead, first := group[0], group[0]
-	for _, f := range group {
-		if f.dated && (!first.dated || f.start().Before(first.start())) {
-			first = f
-		}
-	}
-	if first.dated || lead.roughly() {
-		return first
+	if lead.cause != (cause{}) || lead.roughly() {
+		return lead
 	}
 	for _, f := range group {
-		if f.region == lead.region && f.first == lead.before { // a high percentile shows it a window before the median
+		if f.track == lead.track && f.cause == (cause{}) && f.first == lead.before { // a high percentile shows it a window before the median
 			first = f
 		}
 	}
 	// The worst region may be so because chance hid its first windows. The sum of all may show those.
 	for _, sum := range sums {
 		near := lead.start().Sub(sum.start()) <= leastBefore*lead.window
-		if near && sum.start().Before(first.start()) && sum.overlaps(lead) && !sum.mere() {
+		if near && sum.start().Before(first.start()) && sum.overlaps(lead) {
 			first = sum
 		}
 	}
@@ -289,30 +337,40 @@ func earliest(group, sums []finding) finding {
 // describe fills in a change from a group of the subject's findings, of which the first is the worst. sums are those of all regions together.
 func (c *change) describe(group, found, sums []finding, tracks []*track) {
 	lead, first := group[0], earliest(group, sums)
+	whole := group[max(slices.IndexFunc(group, func(f finding) bool { return f.cause == cause{} }), 0)]
+	c.Region = whole.region
 	c.Start, c.Roughly, c.Base = first.start(), first.roughly(), usualBefore(append(slices.Clip(group), first), found)
 	for _, f := range group {
 		if c.seen = clock.Later(c.seen, f.end()); f.over > 0 {
-			c.End = clock.Later(c.End, f.starts[f.over])
+			c.End, c.roughEnd = clock.Later(c.End, f.starts[f.over]), c.roughEnd || f.starts[f.over].After(f.end())
 		}
-		if f.region == lead.region && f.cause == lead.cause && (!f.isLatency() || !slices.ContainsFunc(c.Shifts, shift.isLatency)) {
+		// Errors are those of the cause, if there is one. The other figures are of one region: the worst that has any.
+		shown := f.region == whole.region && f.cause == cause{}
+		if f.Measure == errorShare && c.Cause != (cause{}) {
+			shown = f.cause == c.Cause
+		}
+		if shown && !slices.ContainsFunc(c.Shifts, f.isLike) {
 			c.Shifts = append(c.Shifts, f.shift)
 		}
 	}
 	c.Regions = []string{}
 	for _, t := range tracks {
-		if slices.ContainsFunc(group, func(f finding) bool { return f.region == t.region }) || c.Region != "" && t.shows(lead, t.index(c.Start), t.index(c.seen)) {
+		c.present = append(c.present, t.region)
+		found := slices.ContainsFunc(group, func(f finding) bool { return f.region == t.region || slices.Contains(f.regions, t.region) })
+		if found || lead.region != "" && lead.cause == (cause{}) && t.shows(lead, t.index(c.Start), t.index(c.seen)) {
 			c.Regions = append(c.Regions, t.region)
 		}
 	}
 }
 
-// usualBefore returns the latest few windows before a change that no other change touches.
+// usualBefore returns the latest few windows before a change that no other change touches. They lie within the subject's life.
 func usualBefore(group, all []finding) interval {
 	window, end := group[0].window, group[0].starts[group[0].before]
 	for _, f := range group {
 		end = clock.Earlier(end, f.starts[f.before])
 	}
-	plain := interval{clock.Later(end.Add(-leastDense*window), group[0].starts[0]), end}
+	born := group[0].starts[group[0].born]
+	plain := interval{clock.Later(end.Add(-leastDense*window), born), clock.Later(end, born.Add(window))}
 	usual := intervals{plain}
 	for _, f := range all {
 		if f.over > 0 { // one that lasts is in both ranges alike
@@ -328,18 +386,12 @@ func usualBefore(group, all []finding) interval {
 }
 
 // unknown returns the service's regions that have not delivered enough to say.
-func (c *change) unknown(all []delivery, tracks []*track, to time.Time) []string {
+func (c *change) unknown(all []delivery, to time.Time) []string {
 	if !c.End.IsZero() {
-		to = clock.Earlier(to, c.End.Add(tracks[0].window))
+		to = clock.Earlier(to, c.End.Add(c.window))
 	}
 	names := slices.Concat(behind(all, to), unrated(all, interval{c.Start, to}))
-	var unknown []string
-	for _, t := range tracks {
-		if slices.Contains(names, t.region) {
-			unknown = append(unknown, t.region)
-		}
-	}
-	return list(unknown)
+	return list(slices.DeleteFunc(slices.Clone(c.present), func(region string) bool { return !slices.Contains(names, region) }))
 }
 
 // behind names the regions that have none of the last two windows whole, of those before a time that any region has.

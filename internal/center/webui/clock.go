@@ -25,9 +25,13 @@ func (s *server) regions(ctx context.Context, f query.Filter) ([]query.Region, e
 // allRegions puts r2 before r10.
 func (s *server) allRegions(ctx context.Context) ([]query.Region, error) {
 	all, err := s.engine.Regions(ctx)
-	stem := func(r query.Region) string { return strings.TrimRight(r.Name, "0123456789") }
-	slices.SortStableFunc(all, func(a, b query.Region) int { return cmp.Or(cmp.Compare(stem(a), stem(b)), len(a.Name)-len(b.Name)) })
+	slices.SortStableFunc(all, func(a, b query.Region) int { return compareRegions(a.Name, b.Name) })
 	return all, err
+}
+
+func compareRegions(a, b string) int {
+	const digits = "0123456789"
+	return cmp.Or(cmp.Compare(strings.TrimRight(a, digits), strings.TrimRight(b, digits)), len(a)-len(b), cmp.Compare(a, b))
 }
 
 // stepFor returns a step that holds whole windows of every region. Long ones

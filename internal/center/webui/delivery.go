@@ -166,7 +166,7 @@ func (d delivery) only(f query.Filter) query.Filter {
 // begun is false for a range that ends before the region's first window: nothing of it is missing there.
 func (d delivery) begun(i interval) bool { return d.Epoch > 0 && i.To.After(d.First) }
 
-// unrated names the regions that have no whole window in a range, so that a total's rate lacks them.
+// unrated names the regions that have no whole window in a range, so that nothing can be said of their traffic.
 func unrated(all []delivery, i interval) []string {
 	names := []string{}
 	for _, d := range all {
@@ -178,7 +178,7 @@ func unrated(all []delivery, i interval) []string {
 }
 
 // tallies answers q, which has no Step, for one region. Counts and durations are of all that
-// was delivered, as in the API. Rates are of the whole windows.
+// was delivered, as in the API. Rates are of the whole windows, or of the incomplete ones if there are only those.
 func (d delivery) tallies(ctx context.Context, read source, q query.SumsQuery) (map[query.Labels]*tally, error) {
 	q.Filter = d.only(q.Filter)
 	points, err := read(ctx, q)
@@ -194,12 +194,31 @@ func (d delivery) tallies(ctx context.Context, read source, q query.SumsQuery) (
 			rated[p.Labels] -= min(rated[p.Labels], p.Count)
 		}
 	}
-	if seconds := d.whole.seconds(); seconds > 0 {
-		for labels, t := range all {
+	for labels, t := range all {
+		if seconds := d.whole.seconds(); seconds > 0 {
 			t.rate, t.seconds = float64(rated[labels])/seconds, seconds
+		} else if seconds = d.short.seconds(); seconds > 0 {
+			t.shortRate = float64(t.Count) / seconds
 		}
 	}
 	return all, err
+}
+
+// lacks says which regions a table's figures do not have in full.
+type lacks struct {
+	Without []string `json:"without"` // no figure has anything of these
+	Short   []string `json:"short"`   // every figure has what these delivered, but all their windows are incomplete
+}
+
+// add notes a region if it has no whole window in a range. counted is whether the table has spans of it.
+func (l *lacks) add(d delivery, i interval, counted bool) (lacking bool) {
+	names := unrated([]delivery{d}, i)
+	if counted {
+		l.Short = append(l.Short, names...)
+	} else {
+		l.Without = append(l.Without, names...)
+	}
+	return len(names) > 0
 }
 
 // pairing is a range and its baseline, narrowed to what can be compared.

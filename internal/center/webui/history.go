@@ -3,6 +3,7 @@ package webui
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"math/bits"
 	"slices"
@@ -12,48 +13,61 @@ import (
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/query"
+	"tracefold/internal/center/sums"
 	"tracefold/internal/model/hist"
+	"tracefold/internal/span"
 )
 
-// A change is looked for in a region's history, which ends where the range does but may begin
-// long before it. So trouble that is older than the range still has a usual time to differ from.
+// A change is looked for in a region's history, which reaches beyond the range on both sides. So trouble that
+// is older than the range still has a usual time to differ from, and trouble that begins at its end has enough evidence.
 const (
-	// The newest windows are all read: those of the range, within these limits.
-	leastDense, mostDense = 60, 120
+	// The range's newest windows are all read, within these limits, and so are ahead windows after it.
+	leastDense, mostDense, ahead = 60, 120, 60
 	// Older ones are a sample, of about so many each time their age doubles.
 	perDoubling = 5
-	// firstWindows of a region are read too, as trouble may be nearly as old as the region.
+	// firstWindows of a region or a subject are read too, as trouble may be nearly as old as that.
 	firstWindows = 12
-	leastReach   = 24 * time.Hour
-	mostReach    = 20_000 // windows
+	// maxBirthWindows is how many windows one history reads for its subjects' first ones.
+	maxBirthWindows = 48
+	leastReach      = 24 * time.Hour
+	mostReach       = 20_000 // windows
 )
 
-// reach widens a range to the history behind it.
-func reach(f query.Filter, regions []query.Region) query.Filter {
+// reached returns what the regions delivered of a range and the history around it.
+func (s *server) reached(ctx context.Context, f query.Filter) ([]delivery, error) {
+	regions, err := s.regions(ctx, f)
+	if err != nil {
+		return nil, err
+	}
 	end, window := f.From, time.Minute
 	for _, r := range regions {
 		end, window = clock.Later(end, clock.Earlier(r.Next, f.To)), min(window, r.Window)
 	}
 	f.From = clock.Later(clock.Earlier(f.From, end.Add(-leastReach)), end.Add(-mostReach*window))
-	return f
+	f.To = clock.Later(f.To, end.Add(ahead*longestWindow(regions)))
+	return s.deliveries(ctx, f)
+}
+
+// wholeStarts returns the starts of the whole windows in a range.
+func (d delivery) wholeStarts(i interval) (starts []time.Time) {
+	for _, run := range d.whole.within(i) {
+		for t := run.From; t.Before(run.To); t = t.Add(d.Window) {
+			starts = append(starts, t)
+		}
+	}
+	return starts
 }
 
 // sampled returns the starts of the whole windows to read for a range, in order.
 // They are counted from the Unix epoch, so few change from one delivery to the next.
-func (d delivery) sampled(i interval) (starts []time.Time) {
+func (d delivery) sampled(i interval) []time.Time {
 	end := clock.Earlier(ledger.Ceil(i.To, d.Window), d.Next)
 	dense := min(max(int64(end.Sub(i.From)/d.Window), leastDense), mostDense)
-	for _, run := range d.whole {
-		for t := run.From; t.Before(run.To); t = t.Add(d.Window) {
-			age, number := int64(end.Sub(t)/d.Window), int64(t.Sub(d.First)/d.Window)
-			stride := int64(1) << bits.Len64(uint64(age/perDoubling/2))
-			// A region's first window seldom has traffic from its start.
-			if number > 0 && (age <= dense || number <= firstWindows || t.UnixNano()/int64(d.Window)%stride == 0) {
-				starts = append(starts, t)
-			}
-		}
-	}
-	return starts
+	// A region's first window seldom has traffic from its start.
+	return slices.DeleteFunc(d.wholeStarts(interval{d.First.Add(d.Window), end.Add(ahead * d.Window)}), func(t time.Time) bool {
+		age, number := int64(end.Sub(t)/d.Window), int64(t.Sub(d.First)/d.Window)
+		return age > dense && number > firstWindows && t.UnixNano()/int64(d.Window)%(1<<bits.Len64(uint64(age/perDoubling/2))) != 0
+	})
 }
 
 // reading is some spans in one window, in few bytes: the overview keeps one for each service, region and window.
@@ -64,6 +78,11 @@ type reading struct {
 		bucket       uint16
 		below, above uint8
 	}
+}
+
+// add adds another's counts. Percentiles do not add up.
+func (r *reading) add(o *reading) {
+	r.count, r.errors, r.refused, r.received = r.count+o.count, r.errors+o.errors, r.refused+o.refused, r.received+o.received
 }
 
 func readingOf(v *tally, refused uint64) reading {
@@ -86,7 +105,7 @@ type subject struct {
 type entry struct {
 	subject unique.Handle[subject]
 	reading
-	versions []versionReading // if it has several
+	values []valueReading // its versions, if it has several, and its suspects
 }
 
 // history is one region's sampled windows. A subject that is absent from one had no spans in it.
@@ -98,65 +117,133 @@ type history struct {
 	version string                   // of the fleet's: it is equal only for equal histories
 }
 
-// history reads q, which is by service or by operation.
-func (s *server) history(ctx context.Context, d delivery, q query.SumsQuery) (*history, error) {
-	h := &history{delivery: d, starts: d.sampled(rangeOf(q.Filter))}
-	if len(h.starts) == 0 {
+// history reads the windows around q's range.
+func (s *server) history(ctx context.Context, d delivery, page selection) (*history, error) {
+	h, starts, q := &history{delivery: d}, d.sampled(rangeOf(page.Filter)), page.sums()
+	if len(starts) == 0 {
 		return h, nil
 	}
-	q.Filter, q.Step, q.By = d.only(q.Filter), query.PerWindow, q.By|query.ByServed|query.ByRefused|query.ByVersion
-	if q.Service == "" {
-		return h, s.readFleet(ctx, h, q)
+	q.Filter, q.Step, q.By = d.only(q.Filter), query.PerWindow, query.ByService|query.ByServed|query.ByRefused|query.ByVersion
+	q.From, q.To = starts[0], clock.Later(q.To, starts[len(starts)-1].Add(d.Window))
+	if page.among != nil {
+		q.By |= query.ByName
 	}
-	for rest := h.starts; len(rest) > 0; rest = h.starts[len(h.windows):] {
+	var err error
+	read := func(starts []time.Time) ([][]entry, error) { return s.readService(ctx, q, starts, d.Window) }
+	if q.Service == "" {
+		read, err = s.fleetReader(ctx, h, q)
+	}
+	lives := lives{}
+	for spare := maxBirthWindows; len(starts) > 0 && err == nil; spare -= len(starts) {
+		var windows [][]entry
+		windows, err = read(starts)
+		for i, entries := range windows {
+			at, _ := slices.BinarySearchFunc(h.starts, starts[i], time.Time.Compare)
+			h.starts, h.windows = slices.Insert(h.starts, at, starts[i]), slices.Insert(h.windows, at, entries)
+			lives.add(starts[i], entries)
+		}
+		starts = first(h.nearBirth(lives), spare)
+	}
+	return h, err
+}
+
+// life is the first of a history's windows that has a subject, and how many have it.
+type life struct {
+	first   time.Time
+	windows int
+}
+
+type lives map[unique.Handle[subject]]*life
+
+func (all lives) add(start time.Time, entries []entry) {
+	for _, e := range entries {
+		if l := all[e.subject]; l != nil {
+			l.first, l.windows = clock.Earlier(l.first, start), l.windows+1
+		} else {
+			all[e.subject] = &life{start, 1}
+		}
+	}
+}
+
+// nearBirth returns what to read next for a subject that began within the history, the youngest first. Its
+// few usual windows could all fall between those that are sampled. Its first is found by halving the gap before it.
+func (h *history) nearBirth(all lives) []time.Time {
+	var born []int
+	for _, l := range all {
+		// One that comes and goes has no first window to find.
+		if i, _ := slices.BinarySearchFunc(h.starts, l.first, time.Time.Compare); i > 0 && 4*l.windows >= 3*(len(h.starts)-i) {
+			born = append(born, i)
+		}
+	}
+	slices.Sort(born)
+	for _, i := range slices.Backward(slices.Compact(born)) {
+		if gap := h.wholeStarts(interval{h.starts[i-1].Add(h.Window), h.starts[i]}); len(gap) > 0 {
+			return gap[len(gap)/2:][:1]
+		}
+		next := h.wholeStarts(interval{h.starts[i], clock.Earlier(h.starts[i].Add((firstWindows+1)*h.Window), h.starts[len(h.starts)-1])})
+		if next = slices.DeleteFunc(next, func(t time.Time) bool { return slices.ContainsFunc(h.starts[i:], t.Equal) }); len(next) > 0 {
+			return next
+		}
+	}
+	return nil
+}
+
+// readService reads some windows of one service, those in a row together.
+func (s *server) readService(ctx context.Context, q query.SumsQuery, starts []time.Time, length time.Duration) (all [][]entry, _ error) {
+	for rest := starts; len(rest) > 0; rest = starts[len(all):] {
 		n := 1
-		for n < len(rest) && rest[n].Sub(rest[n-1]) == d.Window {
+		for n < len(rest) && rest[n].Sub(rest[n-1]) == length {
 			n++
 		}
-		windows, err := s.readWindows(ctx, q, rest[0], d.Window, n)
+		windows, err := s.readWindows(ctx, q, rest[0], length, n)
 		if err != nil {
 			return nil, err
 		}
-		h.windows = append(h.windows, windows...)
+		all = append(all, windows...)
 	}
-	return h, nil
+	return all, nil
 }
 
-// readFleet reads every service, a window at a time. Each is kept until late spans add to it.
-func (s *server) readFleet(ctx context.Context, h *history, q query.SumsQuery) error {
-	states, err := s.engine.States(ctx, interval{h.starts[0], h.starts[len(h.starts)-1].Add(h.Window)}.in(q.Filter))
+// fleetReader returns a function that reads every service, a window at a time. Each is kept until late spans add to it.
+func (s *server) fleetReader(ctx context.Context, h *history, q query.SumsQuery) (func([]time.Time) ([][]entry, error), error) {
+	states, err := s.engine.States(ctx, q.Filter)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if h.late, err = s.lateness(ctx, h.Region, q.Filter); err != nil {
-		return err
-	}
+	h.late, err = s.lateness(ctx, h.Region, q.Filter)
 	q.Unshared, h.version = true, fmt.Sprintln(h.Next, h.late)
-	for _, start := range h.starts {
-		i, _ := slices.BinarySearchFunc(states, start, func(w query.Window, t time.Time) int { return w.Start.Compare(t) })
-		key := fmt.Sprintln(h.Name, h.Epoch, start.UnixNano(), states[min(i, len(states)-1)].Spans, q.Kind, q.Dimensions)
-		h.version += key
-		windows, err := s.readings.get(ctx, key, func() ([][]entry, error) { return s.readWindows(ctx, q, start, h.Window, 1) })
-		if err != nil {
-			return err
+	return func(starts []time.Time) (all [][]entry, _ error) {
+		for _, start := range starts {
+			i, _ := slices.BinarySearchFunc(states, start, func(w query.Window, t time.Time) int { return w.Start.Compare(t) })
+			key := fmt.Sprintln(h.Name, h.Epoch, start.UnixNano(), states[min(i, len(states)-1)].Spans, q.Kind, q.Dimensions)
+			h.version += key
+			windows, err := s.readings.get(ctx, key, func() ([][]entry, error) { return s.readWindows(ctx, q, start, h.Window, 1) })
+			if err != nil {
+				return nil, err
+			}
+			all = append(all, windows...)
 		}
-		h.windows = append(h.windows, windows...)
-	}
-	return nil
+		return all, nil
+	}, err
 }
 
 // readWindows reads n windows in a row.
 func (s *server) readWindows(ctx context.Context, q query.SumsQuery, from time.Time, length time.Duration, n int) ([][]entry, error) {
 	q.From, q.To = from, from.Add(time.Duration(n)*length)
 	points, err := s.points(ctx, q)
+	var suspects []point
+	if err == nil && q.By&query.ByName == 0 && q.MatchSpan == nil {
+		suspects, err = s.suspectPoints(ctx, q)
+	}
 	type cell struct {
 		subject
 		window int
 	}
-	tallies, refused, versions := map[cell]*tally{}, map[cell]uint64{}, map[cell][]versionReading{}
+	windowOf := func(p *point) int { return min(max(int(p.start.Sub(from)/length), 0), n-1) }
+	tallies, refused, values := map[cell]*tally{}, map[cell]uint64{}, map[cell][]valueReading{}
 	for i, p := range points {
-		c := cell{subject{p.Service, p.Name, p.Kind.Serves()}, min(max(int(p.start.Sub(from)/length), 0), n-1)}
-		if versions[c] = versionsOf(versions[c], &p); p.Refused {
+		c := cell{subject{p.Service, p.Name, p.Kind.Serves()}, windowOf(&p)}
+		if values[c] = addValue(values[c], cause{span.DimVersion, p.Dimensions.Value(span.DimVersion)}, &p); p.Refused {
 			refused[c] += p.Count
 		}
 		if tallies[c] == nil {
@@ -165,12 +252,16 @@ func (s *server) readWindows(ctx context.Context, q query.SumsQuery, from time.T
 			tallies[c].add(&p.tally)
 		}
 	}
+	maps.DeleteFunc(values, func(_ cell, versions []valueReading) bool { return len(versions) < 2 })
+	for _, p := range suspects {
+		key, value := sums.SuspectOf(p.Name)
+		c := cell{subject{service: p.Service, served: true}, windowOf(&p)}
+		c.served = tallies[c] != nil
+		values[c] = addValue(values[c], cause{key, value}, &p)
+	}
 	windows := make([][]entry, n)
 	for c, t := range tallies {
-		if len(versions[c]) < 2 {
-			delete(versions, c)
-		}
-		windows[c.window] = append(windows[c.window], entry{unique.Make(c.subject), readingOf(t, refused[c]), versions[c]})
+		windows[c.window] = append(windows[c.window], entry{unique.Make(c.subject), readingOf(t, refused[c]), values[c]})
 	}
 	return windows, err
 }
@@ -182,8 +273,14 @@ type track struct {
 	window   time.Duration
 	starts   []time.Time
 	readings []reading
-	versions map[string]samples // each one's share of errors, in the windows that have several
+	values   map[cause]samples // each one's share of errors, in the windows whose entries have it
 	found    []finding
+}
+
+// index returns that of the first window from a time on.
+func (t *track) index(from time.Time) int {
+	i, _ := slices.BinarySearchFunc(t.starts, from, time.Time.Compare)
+	return i
 }
 
 // tracks returns those of the requests that each service serves, or if it is not among those that serve any, of its other spans.
@@ -203,7 +300,7 @@ func (h *history) tracks(serves map[string]bool) map[subject]*track {
 			}
 			if i < len(t.readings) {
 				t.readings[i] = e.reading
-				t.addVersions(i, e.versions)
+				t.addValues(i, e.values)
 			}
 		}
 	}
@@ -220,8 +317,7 @@ func together(tracks []*track) *track {
 				next[i]++
 			}
 			if everywhere = everywhere && next[i] < len(t.starts) && t.starts[next[i]].Equal(start) && t.window == sum.window; everywhere {
-				o := &t.readings[next[i]]
-				r.count, r.errors, r.refused, r.received = r.count+o.count, r.errors+o.errors, r.refused+o.refused, r.received+o.received
+				r.add(&t.readings[next[i]])
 			}
 		}
 		if everywhere {

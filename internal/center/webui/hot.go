@@ -75,11 +75,14 @@ func (s *server) cores(ctx context.Context, d delivery, q query.ProfileQuery) (f
 	return cores, nil
 }
 
+// costlierFunction is by how much a function's time for each request must rise: by a ratio, and by a share of what the whole service took.
+var costlierFunction = threshold{1.25, 0.05}
+
 // hottest returns the function whose share of the time, with what it calls, grew most. It is nil unless there are
 // samples enough to be sure, and it costs each request more. If a function of its size has gone, it may be
 // that one by another name, so then the whole service must cost more too.
 func hottest(all []*function, root *frame, before, now *usage) *function {
-	const leastGrowth, nearly = 0.05, 0.9
+	const nearly = 0.9
 	if before.samples == 0 || now.samples == 0 {
 		return nil
 	}
@@ -102,7 +105,9 @@ func hottest(all []*function, root *frame, before, now *usage) *function {
 		_, most := sigmas(3).shareBounds(was, float64(before.samples))
 		least, _ := sigmas(3).shareBounds(f.Total, float64(now.samples))
 		renamed := gone >= (f.Total-was)/2 && costlier-1 < (costlier*f.Total-was)/2
-		if least-most < leastGrowth/2 || !(threshold{1.5, leastGrowth}).passed(was, min(costlier, 1)*f.Total) || renamed {
+		// A share near the whole has little room to grow. It is then enough that the rest's share falls by a third.
+		leastGrowth := min(costlierFunction.difference, (1-was)/3)
+		if f.Total-was < leastGrowth || least-most <= leastGrowth/2 || !costlierFunction.passed(was, costlier*f.Total) || renamed {
 			return 0
 		}
 		return f.Total - was

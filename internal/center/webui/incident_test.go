@@ -86,7 +86,7 @@ func criticalShares(s *site, service string, dealt int) (map[[2]string]float64, 
 		s.t.Fatal(err)
 	}
 	shares := map[[2]string]float64{}
-	for _, spot := range spots(answer, &query.Shapes{Paths: &query.Path{}}) {
+	for _, spot := range spots(sides{&side{Shapes: answer}, &side{Shapes: &query.Shapes{Paths: &query.Path{}}}}) {
 		if spot.Operation != "" {
 			shares[[2]string{spot.Service, spot.Operation}] = spot.Now / censusOf(answer).Mean
 		}
@@ -131,7 +131,7 @@ func TestCallTreesOfKnownTraffic(t *testing.T) {
 	if len(got.Paths) != 4 || len(got.Shapes) != 3 {
 		t.Fatalf("%d paths and %d shapes", len(got.Paths), len(got.Shapes))
 	}
-	for i, want := range []shape{{Share: 0.59, ShareBefore: 1}, {Share: 0.4, New: true}, {Share: 0.01}} {
+	for i, want := range []shape{{Share: 0.59, ShareBefore: 1}, {Share: 0.4, novelty: novelty{New: true}}, {Share: 0.01}} {
 		one := got.Shapes[i]
 		if one.Share != want.Share || one.ShareBefore != want.ShareBefore || one.New != want.New ||
 			!near(float64(one.Paths[0].Now.P50), 20*time.Millisecond) || !near(one.Paths[1].Now.Own, 10*time.Millisecond) {

@@ -114,7 +114,7 @@ func BenchmarkCriticalPaths(b *testing.B) {
 // BenchmarkJudging is the overview's work after one of 12 regions delivers, but for reading that window.
 func BenchmarkJudging(b *testing.B) {
 	center, random := newSite(b), rand.New(rand.NewPCG(1, 1))
-	s := &server{engine: center.Engine, suspects: newMemo[cause](4096, 4)}
+	s := &server{engine: center.Engine}
 	s.findings, _ = lru.New[string, map[subject][]finding](64)
 	var histories []*history
 	for region := range 12 {
@@ -134,19 +134,11 @@ func BenchmarkJudging(b *testing.B) {
 		}
 		histories = append(histories, h)
 	}
-	requests := func() map[subject][]*track {
-		all, err := s.requests(b.Context(), histories, query.SumsQuery{})
-		if err != nil {
-			b.Fatal(err)
-		}
-		return all
-	}
-	requests()
-	b.Log(s.suspects.entries.Len(), "services get a closer look, which finds no models here")
+	s.requests(histories, query.Filter{})
 	for b.Loop() {
 		histories[0].version += "+"
-		for who, tracks := range requests() {
-			changesOf(who, tracks, nil, interval{at(35), at(95)})
+		for who, tracks := range s.requests(histories, query.Filter{}) {
+			changesOf(who, tracks, nil)
 		}
 	}
 }

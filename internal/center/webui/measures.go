@@ -14,8 +14,6 @@ type measure struct {
 	noise func(value float64) float64
 	// harm is about the share of requests that a run hurts, or 0 if it does not matter.
 	harm func(usual, run samples, window float64) (shift, float64)
-	// hint means that it takes little evidence, and that its findings only say where to look. See blameValues.
-	hint bool
 	// early means that one usual window will do, as in a service that has just started. Few ask for much more evidence.
 	early bool
 	// mayReturn means that to come back to the level at which the track began is no change.
@@ -30,23 +28,23 @@ func (m *measure) leastUsual() int {
 	return leastBefore
 }
 
-// measures are all that are judged. The last is the one hint.
+// measures are all that are judged.
 var measures = func() []measure {
 	all := []measure{
-		shareMeasure(errorShare, moreErrors, leastEvidence, 1, func(r *reading) float32 { return r.errors }),
-		shareMeasure(refusedShare, moreRefused, leastEvidence, 0.5, func(r *reading) float32 { return r.refused }),
+		shareMeasure(errorShare, moreErrors, 1, func(r *reading) float32 { return r.errors }),
+		shareMeasure(refusedShare, moreRefused, 0.5, func(r *reading) float32 { return r.refused }),
 		trafficMeasure(-1), trafficMeasure(1),
 	}
 	all[0].early = true
 	for i := range percentiles {
 		all = append(all, latencyMeasure(i))
 	}
-	hint := shareMeasure(errorShare, threshold{1.1, 0}, hintEvidence, 1, func(r *reading) float32 { return r.errors })
-	hint.hint = true
-	return append(all, hint)
+	return all
 }()
 
-func shareMeasure(name string, least threshold, evidence, gravity float64, of func(*reading) float32) measure {
+var errorMeasure = &measures[0]
+
+func shareMeasure(name string, least threshold, gravity float64, of func(*reading) float32) measure {
 	return measure{
 		sample: func(r *reading) sample {
 			return sample{value: float64(of(r)) / float64(max(r.count, 1)), weight: float64(r.received)}
@@ -55,7 +53,7 @@ func shareMeasure(name string, least threshold, evidence, gravity float64, of fu
 		harm: func(usual, run samples, _ float64) (shift, float64) {
 			before, _ := usual.mean()
 			after, _ := run.mean()
-			if !least.passed(before, after) || support(usual, run, after-before) < evidence {
+			if !least.passed(before, after) || support(usual, run, after-before) < leastEvidence {
 				return shift{}, 0
 			}
 			return shift{name, before, after}, gravity * (after - before)

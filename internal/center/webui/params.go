@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"time"
 
 	"tracefold/internal/center/query"
 )
@@ -43,4 +44,58 @@ func otherRange(r *http.Request, f query.Filter, name string) (*query.Filter, er
 	f.From, errs[0] = query.ParseTime(r.Form.Get(name + "_from"))
 	f.To, errs[1] = query.ParseTime(r.Form.Get(name + "_to"))
 	return &f, cmp.Or(errs[0], errs[1], bounded(f))
+}
+
+// parseSelection reads which of a service's spans a page is about.
+func parseSelection(r *http.Request, f query.Filter) (selection, error) {
+	q := selection{Filter: f, operation: r.Form.Get("operation"), role: cmp.Or(r.Form.Get("role"), allSpans)}
+	switch {
+	case f.Service == "":
+		return q, fmt.Errorf("%w: name a service", query.ErrInvalid)
+	case q.role != servedSpans && q.role != madeSpans && q.role != allSpans:
+		return q, fmt.Errorf("%w: role must be served, made or all", query.ErrInvalid)
+	}
+	return q, nil
+}
+
+// serviceQuery is the query for those spans.
+func serviceQuery(r *http.Request, f query.Filter) (query.SumsQuery, error) {
+	q, err := parseSelection(r, f)
+	return q.sums(), err
+}
+
+// parseWish reads what to compare: a baseline, the moment since or around, or with compare=none, nothing.
+func parseWish(r *http.Request, f query.Filter) (w wish, _ error) {
+	base, err := baseline(r, f)
+	if w.nothing = r.Form.Get("compare") == "none"; base != nil && !w.nothing {
+		w.base = new(rangeOf(*base))
+	}
+	for name, t := range map[string]*time.Time{"since": &w.since, "around": &w.around} {
+		if err == nil && r.Form.Has(name) {
+			*t, err = query.ParseTime(r.Form.Get(name))
+		}
+	}
+	return w, err
+}
+
+// changes answers with a verdict and, for one service, with what its pages compare.
+func (s *server) changes(r *http.Request, f query.Filter) (any, error) {
+	q, w := selection{Filter: f, role: allSpans}, wish{}
+	if f.Service != "" {
+		var errs [2]error
+		q, errs[0] = parseSelection(r, f)
+		if w, errs[1] = parseWish(r, f); cmp.Or(errs[:]...) != nil {
+			return nil, cmp.Or(errs[:]...)
+		}
+	}
+	shared, err := s.shared(func(r *http.Request, _ query.Filter) (any, error) { return s.verdict(r.Context(), q) })(r, f)
+	if err != nil || f.Service == "" {
+		return shared, err
+	}
+	answer := struct {
+		*verdict
+		Comparison comparison `json:"comparison"`
+	}{verdict: shared.(*verdict)}
+	answer.Comparison, err = s.compare(r.Context(), f, answer.Changes, w)
+	return answer, err
 }

@@ -17,6 +17,7 @@ type path struct {
 	Before    *timing `json:"before,omitempty"`
 	Shifts    []shift `json:"shifts,omitempty"`  // its rate is Calls
 	Omitted   int     `json:"omitted,omitempty"` // children too small to list
+	novelty
 }
 
 // timing is one path in one range. Times on the critical path are per tree.
@@ -33,17 +34,22 @@ type timing struct {
 
 // outliner lists the paths that matter most.
 type outliner struct {
+	both     *sides // if two ranges are compared
 	critical map[*query.Path]float64
 	weights  []float64
 	least    float64
 	trees    [2]uint64
+	limit    int
 	lines    []path
 }
 
-// outline lists about so many of now's paths, each beside the same one of before, which may be nil.
-func outline(now, before *query.Path, trees, treesBefore uint64, most int) []path {
-	o := &outliner{critical: map[*query.Path]float64{}, trees: [2]uint64{trees, treesBefore}}
-	if before != nil {
+// outline lists about so many of now's paths. If both is set, each is beside the same one of the baseline, and those that are gone follow.
+func outline(now *query.Path, trees uint64, most int, both *sides) []path {
+	o := &outliner{both: both, critical: map[*query.Path]float64{}, trees: [2]uint64{trees}, limit: 2 * most}
+	var before *query.Path
+	if both != nil && both.before.Trees > 0 {
+		before = both.before.Paths
+		o.trees[1] = before.Trees()
 		o.sum(before)
 	}
 	o.weights = nil
@@ -53,7 +59,7 @@ func outline(now, before *query.Path, trees, treesBefore uint64, most int) []pat
 		o.least = o.weights[len(o.weights)-most]
 	}
 	tops := slices.SortedStableFunc(slices.Values(now.Children), func(a, b *query.Path) int { return cmp.Compare(o.critical[b], o.critical[a]) })
-	o.list(tops, now, before, 0, 2*most)
+	o.list(tops, now, before, 0, novelty{})
 	return list(o.lines)
 }
 
@@ -68,20 +74,38 @@ func (o *outliner) sum(p *query.Path) float64 {
 }
 
 // list adds some siblings and what is below them. It returns how many it left out.
-func (o *outliner) list(siblings []*query.Path, parent, parentBefore *query.Path, depth, limit int) (omitted int) {
+// Below a call that the baseline lacks, parentBefore is nil, and all has that call's novelty.
+func (o *outliner) list(siblings []*query.Path, parent, parentBefore *query.Path, depth int, inherited novelty) (omitted int) {
 	for _, p := range siblings {
-		if o.critical[p] < o.least || len(o.lines) == limit {
+		if o.critical[p] < o.least || len(o.lines) >= o.limit {
 			omitted++
 			continue
 		}
 		at, before := len(o.lines), parentBefore.Child(p.Op)
-		o.lines = append(o.lines, path{Depth: depth, Service: p.Op.Service, Operation: p.Op.Name, Now: o.timing(p, parent, o.trees[0])})
+		line := path{Depth: depth, Service: p.Op.Service, Operation: p.Op.Name, Now: o.timing(p, parent, o.trees[0]), novelty: inherited}
 		if before != nil {
-			o.lines[at].Before = new(o.timing(before, parentBefore, o.trees[1]))
-			o.lines[at].Shifts = tableSigmas.shifts(pathTally(before, cmp.Or(parentBefore.Count, o.trees[1])), pathTally(p, cmp.Or(parent.Count, o.trees[0])))
+			line.Before = new(o.timing(before, parentBefore, o.trees[1]))
+			line.Shifts = tableSigmas.shifts(pathTally(before, cmp.Or(parentBefore.Count, o.trees[1])), pathTally(p, cmp.Or(parent.Count, o.trees[0])))
+		} else if parentBefore != nil {
+			line.novelty = noveltyOf(o.both.before.ofCall(parent, p, o.both.now))
 		}
-		below := o.list(p.Children, p, before, depth+1, limit)
+		o.lines = append(o.lines, line)
+		below := o.list(p.Children, p, before, depth+1, line.novelty)
 		o.lines[at].Omitted = below
+	}
+	if parentBefore == nil {
+		return omitted
+	}
+	for _, p := range parentBefore.Children {
+		if parent.Child(p.Op) != nil || o.both.now.ofCall(parentBefore, p, o.both.before) != absent {
+			continue
+		}
+		if len(o.lines) >= o.limit {
+			omitted++
+			continue
+		}
+		was := o.timing(p, parentBefore, o.trees[1])
+		o.lines = append(o.lines, path{Depth: depth, Service: p.Op.Service, Operation: p.Op.Name, Before: &was, Shifts: []shift{{traffic, was.Calls, 0}}, novelty: novelty{Gone: true}})
 	}
 	return omitted
 }

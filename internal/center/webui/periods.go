@@ -59,7 +59,7 @@ func (s *server) fleet(ctx context.Context, d delivery, q query.SumsQuery) (map[
 }
 
 // inEach calls fn for all regions at once.
-func inEach[T any](ctx context.Context, all []delivery, fn func(context.Context, delivery) (T, error)) ([]T, error) {
+func inEach[R, T any](ctx context.Context, all []R, fn func(context.Context, R) (T, error)) ([]T, error) {
 	results := make([]T, len(all))
 	g, ctx := errgroup.WithContext(ctx)
 	for i, d := range all {

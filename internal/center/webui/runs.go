@@ -15,12 +15,10 @@ const (
 	leastT = 5.25
 	// knownT is enough when the time is given: for another region of a change.
 	knownT = 2.5
-	// hintT is enough for a closer look.
-	hintT = 3.5
 	// edgeT is for the window next to a change, and for its end.
 	edgeT = 4
 	// leastEvidence is how many bursts of requests must bear a change out, or would have in the usual time.
-	leastEvidence, hintEvidence = 10, 2
+	leastEvidence = 10
 	// mostRuns is how many changes one measure may have. A series with more is noisy.
 	mostRuns = 3
 )
@@ -137,9 +135,6 @@ func (m *measure) runs(all samples, window float64, most int) (runs []samples, u
 	runs, usual = m.runs(rest, window, most-1)
 	// Few windows tell little of the noise. Where there are very few, the run's own jitter tells as much as some.
 	least := max(leastT, 4+15/float64(max(len(usual), min(len(run)-2, leastBefore))))
-	if m.hint {
-		least = hintT
-	}
 	if len(run) == 1 { // one burst is seldom news
 		least *= 2
 	}
@@ -201,21 +196,21 @@ type finding struct {
 	*track
 	measure *measure
 	shift
-	harm  float64
-	rise  float64 // of its samples
-	t     float64 // by how many standard errors they rose
-	cause cause   // if the shift is about one value alone
-	dated bool    // a value's own samples gave its times
-	// These are windows of the track. before is the last usual one, and over the first usual one again, or 0.
-	before, first, last, over int
+	harm float64
+	rise float64 // of its samples
+	t    float64 // by how many standard errors they rose
+	// If the shift is about one value alone, these are the value, and the regions in which it fails.
+	cause   cause
+	regions []string
+	clear   bool // see clearT
+	// These are windows of the track. born is the subject's first whole one, before the last usual one, and over the first usual one again, or 0.
+	born, before, first, last, over int
 }
 
 // findings returns a track's changes.
-func (t *track) findings() []finding { return t.findingsOf(measures) }
-
-func (t *track) findingsOf(some []measure) (found []finding) {
-	for i := range some {
-		m := &some[i]
+func (t *track) findings() (found []finding) {
+	for i := range measures {
+		m := &measures[i]
 		all := m.samples(t)
 		runs, usual := m.runs(all, t.window.Seconds(), mostRuns)
 		for _, run := range runs {
@@ -226,7 +221,7 @@ func (t *track) findingsOf(some []measure) (found []finding) {
 			if _, harm := m.harm(slices.Concat(all[:all.from(usual[0].window)], usual), run, t.window.Seconds()); m.mayReturn && harm == 0 {
 				continue
 			}
-			f := finding{track: t, measure: m, before: all[from-1].window, first: run[0].window, last: all[len(all)-1].window}
+			f := finding{track: t, measure: m, born: all[0].window, before: all[from-1].window, first: run[0].window, last: all[len(all)-1].window}
 			f.rise, f.t = rise(usual, run), m.t(usual.variance(), usual, run)
 			f.shift, f.harm = m.harm(usual, run, t.window.Seconds())
 			// It is over if several usual windows follow, or fewer that differ from it by clearly more than either varies.

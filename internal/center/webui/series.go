@@ -3,7 +3,6 @@ package webui
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -35,24 +34,6 @@ func roleOf(l query.Labels) string {
 	return innerSpans
 }
 
-// serviceQuery reads which of a service's spans a page is about.
-func serviceQuery(r *http.Request, f query.Filter) (query.SumsQuery, error) {
-	q, role := query.SumsQuery{Filter: f}, cmp.Or(r.Form.Get("role"), allSpans)
-	q.Named(r.Form.Get("operation"))
-	q.MatchKey = fmt.Sprintf("ui %t %q", role == madeSpans, r.Form.Get("operation"))
-	switch {
-	case f.Service == "":
-		return q, fmt.Errorf("%w: name a service", query.ErrInvalid)
-	case role == servedSpans:
-		q.Kind = query.Served
-	case role == madeSpans:
-		q.MatchSpan = func(k span.Kind, _ span.Status) bool { return roleOf(query.Labels{Kind: k}) == role }
-	case role != allSpans:
-		return q, fmt.Errorf("%w: role must be served, made or all", query.ErrInvalid)
-	}
-	return q, nil
-}
-
 // line is a region's steps, or with no name, the total's.
 type line struct {
 	name  string
@@ -81,12 +62,15 @@ func (s *server) grid(ctx context.Context, f query.Filter) (g grid, _ error) {
 	if err != nil {
 		return g, err
 	}
-	g.length = stepFor(f, regions)
-	g.start = ledger.Floor(f.From, g.length)
-	whole := interval{g.start, ledger.Ceil(f.To, g.length)}
-	g.From, g.Step, g.Steps = g.start.Unix(), g.length.Seconds(), int(whole.To.Sub(g.start)/g.length)
-	g.all, err = s.deliveries(ctx, whole.in(f))
+	g = newGrid(rangeOf(f), stepFor(f, regions))
+	g.all, err = s.deliveries(ctx, interval{g.start, g.at(g.Steps).From}.in(f))
 	return g, err
+}
+
+// newGrid returns the steps that cover a range, without its deliveries.
+func newGrid(i interval, step time.Duration) grid {
+	start := ledger.Floor(i.From, step)
+	return grid{From: start.Unix(), Step: step.Seconds(), Steps: int(ledger.Ceil(i.To, step).Sub(start) / step), start: start, length: step}
 }
 
 func (g grid) at(i int) interval {
@@ -134,7 +118,8 @@ func (g grid) line(d delivery, points []point) line {
 
 // curve is a line for a chart. A gap is null, and so is a percentile of no spans.
 type curve struct {
-	Name    string     `json:"name"` // of a region or a value
+	Name    string     `json:"name"`           // of a region or a value
+	Role    string     `json:"role,omitempty"` // as in a value's row
 	Rate    []*float32 `json:"rate"`
 	Errors  []*float32 `json:"errors"` // as a share
 	P50     []*float32 `json:"p50"`
@@ -203,7 +188,8 @@ type charts struct {
 	Regions []curve `json:"regions"`
 	Heat    heat    `json:"heat"`
 	// Estimated means that sampled spans count as all those that they stand for.
-	Estimated bool `json:"estimated"`
+	Estimated bool      `json:"estimated"`
+	Timeline  *timeline `json:"timeline,omitempty"`
 }
 
 // series is about the requests served, if there are any and no role is asked for.
@@ -212,10 +198,11 @@ func (s *server) series(r *http.Request, f query.Filter) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	q, err := serviceQuery(r, f)
+	page, err := parseSelection(r, f)
 	if err != nil {
 		return nil, err
 	}
+	q := page.sums()
 	q.By, q.Step = query.ByRegion|byRole, g.length
 	points, err := s.points(r.Context(), q)
 	if err != nil {
@@ -231,5 +218,8 @@ func (s *server) series(r *http.Request, f query.Filter) (any, error) {
 	for _, l := range lines {
 		c.Regions = append(c.Regions, l.curve())
 	}
-	return c, nil
+	if page.role = c.Role; hasTimeline(page, g) {
+		c.Timeline, err = s.timeline(r.Context(), page, g, lines)
+	}
+	return c, err
 }

@@ -38,8 +38,9 @@ func (s *server) services(r *http.Request, f query.Filter) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	parts := map[string][]*packed{}
-	for _, p := range periods {
+	parts, lacking := map[string][]*packed{}, lacks{[]string{}, []string{}}
+	for region, p := range periods {
+		lacking.add(all[region], rangeOf(f), len(p) > 0)
 		for i := range p {
 			parts[p[i].service] = append(parts[p[i].service], &p[i])
 		}
@@ -59,5 +60,5 @@ func (s *server) services(r *http.Request, f query.Filter) (any, error) {
 		sum.Durations = scratch.Take(nil)
 		rows = append(rows, row{rowKey: key, stats: sum.stats()})
 	}
-	return map[string]any{"rows": rows, "without": unrated(all, rangeOf(f))}, nil
+	return map[string]any{"rows": rows, "without": lacking.Without, "short": lacking.Short}, nil
 }

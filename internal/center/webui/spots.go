@@ -29,28 +29,30 @@ type place struct {
 
 // spots returns the operations with the most critical time. Each service's
 // totals come first, as spots without an operation.
-func spots(now, before *query.Shapes) []*spot {
+func spots(both sides) []*spot {
+	now, before := both.now, both.before
 	all, trees, treesBefore := map[place]*spot{}, now.Paths.Trees(), before.Paths.Trees()
-	var walk func(p, was *query.Path, add func(*spot, *query.Path, bool))
-	walk = func(parent, parentBefore *query.Path, add func(*spot, *query.Path, bool)) {
+	// Below a new call, all is new.
+	var walk func(p, was *query.Path, isNew bool, add func(*spot, *query.Path, bool))
+	walk = func(parent, parentBefore *query.Path, isNew bool, add func(*spot, *query.Path, bool)) {
 		for _, p := range parent.Children {
-			was := parentBefore.Child(p.Op)
+			was, rose := parentBefore.Child(p.Op), isNew
+			if parentBefore != nil {
+				rose = grew(pathTally(cmp.Or(was, &query.Path{}), cmp.Or(parentBefore.Count, treesBefore)), pathTally(p, cmp.Or(parent.Count, trees))) &&
+					(was != nil || before.ofCall(parent, p, now) != unsampled)
+			}
 			waiting := roleOf(query.Labels{Kind: p.Op.Kind}) == madeSpans
-			rose := parentBefore != nil && grew(pathTally(cmp.Or(was, &query.Path{}), cmp.Or(parentBefore.Count, treesBefore)), pathTally(p, cmp.Or(parent.Count, trees)))
 			for _, key := range []place{{p.Op.Service, "", waiting}, {p.Op.Service, p.Op.Name, waiting}} {
 				all[key] = cmp.Or(all[key], &spot{place: key})
 				add(all[key], p, rose)
 			}
-			if was == nil && rose { // all that is below a new call is new
-				was = &query.Path{Count: p.Count, Received: p.Received}
-			}
-			walk(p, was, add)
+			walk(p, was, rose && was == nil, add)
 		}
 	}
-	walk(now.Paths, before.Paths, func(s *spot, p *query.Path, rose bool) {
+	walk(now.Paths, before.Paths, false, func(s *spot, p *query.Path, rose bool) {
 		s.Now, s.Grew = s.Now+p.Critical/float64(trees), s.Grew || rose
 	})
-	walk(before.Paths, nil, func(s *spot, p *query.Path, _ bool) { s.Before += p.Critical / float64(treesBefore) })
+	walk(before.Paths, nil, false, func(s *spot, p *query.Path, _ bool) { s.Before += p.Critical / float64(treesBefore) })
 	sorted := slices.SortedFunc(maps.Values(all), func(a, b *spot) int {
 		return cmp.Or(cmp.Compare(max(b.Now, b.Before), max(a.Now, a.Before)), cmp.Compare(a.Service, b.Service), cmp.Compare(a.Operation, b.Operation))
 	})

@@ -16,6 +16,8 @@ type tally struct {
 	received, failed uint64  // the spans that were really sent, on which certainty rests
 	rate             float64 // per second
 	seconds          float64 // the longest that a region's rate was measured over; 0 if there is no rate
+	// shortRate is the rate of regions that have only incomplete windows. They may have had more, so nothing is compared with it.
+	shortRate float64
 }
 
 // exactly returns the tally of spans that each stand for themselves.
@@ -24,7 +26,7 @@ func exactly(v sums.Value) tally { return tally{Value: v, received: v.Count, fai
 func (t *tally) add(o *tally) {
 	t.Add(&o.Value)
 	t.received, t.failed = t.received+o.received, t.failed+o.failed
-	t.rate, t.seconds = t.rate+o.rate, max(t.seconds, o.seconds)
+	t.rate, t.shortRate, t.seconds = t.rate+o.rate, t.shortRate+o.shortRate, max(t.seconds, o.seconds)
 }
 
 func (t *tally) errorShare() float64 { return share(t.Errors, t.Count) }
@@ -37,7 +39,8 @@ func share(part, whole uint64) float64 { return float64(part) / float64(max(whol
 // stats sums up a tally. Its counts are exact, and the rest are estimates if it says so.
 type stats struct {
 	api.Spans
-	Rate       *float64 `json:"rate"` // null if no window is whole
+	Rate       *float64 `json:"rate"`            // null if no window is whole, and the others have no spans
+	Short      bool     `json:"short,omitempty"` // some of its counts and rate are of a region with no whole window
 	ErrorShare float64  `json:"error_share"`
 	Estimated  bool     `json:"estimated,omitempty"`
 }
@@ -45,8 +48,8 @@ type stats struct {
 func (t *tally) stats() stats {
 	s := stats{Spans: api.SpansOf(&t.Value), ErrorShare: t.errorShare(), Estimated: t.Sampled}
 	s.Count, s.Errors = t.received, t.failed
-	if t.seconds > 0 {
-		s.Rate = new(t.rate)
+	if s.Short = t.shortRate > 0; t.seconds > 0 || s.Short {
+		s.Rate = new(t.rate + t.shortRate)
 	}
 	return s
 }

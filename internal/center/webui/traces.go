@@ -14,9 +14,12 @@ import (
 
 	"tracefold/internal/center/archive"
 	"tracefold/internal/center/query"
+	"tracefold/internal/center/sums"
 	"tracefold/internal/model/regen"
+	"tracefold/internal/model/values"
 	"tracefold/internal/span"
 	"tracefold/internal/span/exact"
+	"tracefold/internal/span/pspan"
 )
 
 const maxFound = 200
@@ -30,13 +33,21 @@ func traceQuery(r *http.Request, f query.Filter) (archive.Query, error) {
 		r.Form.Set(name, strings.NewReplacer(" ", "", "min", "m").Replace(r.Form.Get(name)))
 	}
 	q, err := archive.ParseQuery(r, f)
-	if r.Form.Get("key") == "" && r.Form.Get("value") != "" {
+	if r.Form.Get("key") == "" && soughtValue(r) != "" {
 		err = fmt.Errorf("%w: name the attribute that is to have this value", query.ErrInvalid)
 	}
 	if q.Limit < 0 || q.Limit > maxFound {
 		err = fmt.Errorf("%w: the limit must be from 1 to %d", query.ErrInvalid, maxFound)
 	}
 	return q, cmp.Or(err, bounded(f))
+}
+
+// soughtValue returns the Value of the values.Tag that a search asks for.
+func soughtValue(r *http.Request) string {
+	if r.Form.Get("empty") != "" {
+		return values.EmptyText
+	}
+	return r.Form.Get("value")
 }
 
 // traces searches the models.
@@ -50,7 +61,7 @@ func (s *server) traces(r *http.Request, f query.Filter) (any, error) {
 		Bare: true, // the list shows no attributes
 	}
 	if key := r.Form.Get("key"); key != "" {
-		search.Tags = map[string]string{key: r.Form.Get("value")}
+		search.Tags = map[string]string{key: soughtValue(r)}
 	}
 	if shape, err := strconv.ParseUint(r.Form.Get("shape"), 16, 64); err == nil {
 		search.Match = func(t *regen.Trace) bool { return query.HasShape(t, shape) }
@@ -67,7 +78,7 @@ func (s *server) traces(r *http.Request, f query.Filter) (any, error) {
 	return map[string]any{"traces": found, "notes": list(answer.Unknown)}, nil
 }
 
-// realTraces searches the real traces that the center holds, with the same filters.
+// realTraces searches the real traces that the center holds, with the same filters. With refused, the span must be a request that was turned away.
 func (s *server) realTraces(r *http.Request, f query.Filter) (any, error) {
 	q, err := traceQuery(r, f)
 	if err != nil {
@@ -75,7 +86,7 @@ func (s *server) realTraces(r *http.Request, f query.Filter) (any, error) {
 	}
 	key, summaries := r.Form.Get("key"), map[span.TraceID]summary{}
 	q.Bare, q.Match = true, func(t *archive.Trace) bool {
-		if key != "" && !hasTag(&q, t, key, r.Form.Get("value")) {
+		if key != "" && !hasTag(&q, t, key, soughtValue(r)) || r.Form.Get("refused") != "" && !hasSpan(&q, t, turnedAway) {
 			return false
 		}
 		summaries[t.TraceID] = recorded(t).summary
@@ -92,7 +103,7 @@ func (s *server) realTraces(r *http.Request, f query.Filter) (any, error) {
 	return map[string]any{"traces": found, "notes": list(answer.Notes)}, nil
 }
 
-// hasTag reports whether a span that passes q has an attribute, or with an empty value, its key.
+// hasTag reports whether a span that passes q has an attribute. The value is as in a values.Tag.
 func hasTag(q *archive.Query, t *archive.Trace, key, value string) bool {
 	var is func(v pcommon.Value) bool
 	is = func(v pcommon.Value) bool {
@@ -103,14 +114,26 @@ func hasTag(q *archive.Query, t *archive.Trace, key, value string) bool {
 				}
 			}
 		}
-		return value == "" || v.AsString() == value
+		return value == "" || v.AsString() == strings.TrimPrefix(value, values.EmptyText)
 	}
+	return hasSpan(q, t, func(resource pcommon.Resource, scope pcommon.InstrumentationScope, s ptrace.Span) bool {
+		return slices.ContainsFunc(valuesOf(resource, scope, s, key), is)
+	})
+}
+
+func turnedAway(resource pcommon.Resource, _ pcommon.InstrumentationScope, s ptrace.Span) bool {
+	row, _ := pspan.Row(span.NewOp("", "", span.Kind(s.Kind())), resource, s, nil)
+	return sums.IsRefused(row)
+}
+
+// hasSpan reports whether a span of a trace passes both q and another test.
+func hasSpan(q *archive.Query, t *archive.Trace, also func(pcommon.Resource, pcommon.InstrumentationScope, ptrace.Span) bool) bool {
 	passes := q.SpanFilter(t.Parts)
 	for _, p := range t.Parts {
 		for _, rs := range p.Traces.ResourceSpans().All() {
 			for _, scope := range rs.ScopeSpans().All() {
 				for _, s := range scope.Spans().All() {
-					if passes(p.Region, rs.Resource(), s) && slices.ContainsFunc(valuesOf(rs.Resource(), scope.Scope(), s, key), is) {
+					if passes(p.Region, rs.Resource(), s) && also(rs.Resource(), scope.Scope(), s) {
 						return true
 					}
 				}
@@ -174,7 +197,13 @@ func (s *server) waterfall(ctx context.Context, text string) (*waterfall, error)
 	if _, ok := regen.Locate(id); ok { // so are one in 65,536 real ids
 		t, err := s.engine.Lookup(ctx, id)
 		if err == nil {
-			return regenerated(t).capped(), nil
+			w := regenerated(t).capped()
+			for _, run := range s.engine.Misplaced(t) {
+				if !slices.Contains(w.Notes, run.Reason) {
+					w.Notes = append(w.Notes, run.Reason)
+				}
+			}
+			return w, nil
 		}
 		notRegenerated = err
 	}

@@ -3,6 +3,7 @@ package webui
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	maxShapes     = 20  // of each kind: frequent, new, and changed in share
+	maxShapes     = 20  // of each kind: frequent, new, gone, and changed in share
 	maxPaths      = 400 // of all shapes together
 	maxShapePaths = 100
 )
@@ -27,7 +28,9 @@ type trees struct {
 	Paths  []path  `json:"paths"`
 	Spots  []*spot `json:"spots"`
 	Shapes []shape `json:"shapes"`
-	New    int     `json:"new"` // how many shapes are, of which Shapes may have only the most frequent
+	// New and Gone are how many shapes are so. Shapes may have only the most frequent of them.
+	New  int `json:"new"`
+	Gone int `json:"gone"`
 	// Only is the regions that were read, if there are too many to read all. Without is as in pairing.
 	Only    []string `json:"only,omitempty"`
 	Without []string `json:"without"`
@@ -64,11 +67,23 @@ func censusOf(s *query.Shapes) census {
 type shape struct {
 	ID          string  `json:"id"`
 	Spans       uint64  `json:"spans"`
-	Trees       uint64  `json:"trees"`
+	Trees       uint64  `json:"trees"` // of the baseline, if it is gone
 	Share       float64 `json:"share"`
 	ShareBefore float64 `json:"share_before"`
-	New         bool    `json:"new"`
-	Paths       []path  `json:"paths"`
+	novelty
+	Paths []path `json:"paths"`
+}
+
+// novelty says that a shape or a call is in only one of the two ranges.
+type novelty struct {
+	New  bool `json:"new,omitempty"`
+	Gone bool `json:"gone,omitempty"`
+	// Unsampled means that the baseline's sample lacks it, but not all of the baseline was read.
+	Unsampled bool `json:"unsampled,omitempty"`
+}
+
+func noveltyOf(inBaseline absence) novelty {
+	return novelty{New: inBaseline == absent, Unsampled: inBaseline == unsampled}
 }
 
 func (s *server) trees(r *http.Request, f query.Filter) (any, error) {
@@ -101,50 +116,92 @@ func (s *server) trees(r *http.Request, f query.Filter) (any, error) {
 	})
 }
 
+// widening is how many times its sample a range may be, for all of it to be read when the sample shows a difference.
+const widening = 10
+
 func (s *server) compareTrees(ctx context.Context, t *trees, q query.ShapeQuery, base *query.Filter) error {
-	before, was := &query.Shapes{Paths: &query.Path{}}, q
-	c := comparison{shares: map[uint64]float64{}}
-	var baseline errgroup.Group // beside the range itself
+	var was *query.ShapeQuery
 	if base != nil {
-		was.Filter, was.Timed = rangeOf(*base).in(q.Filter), func(*query.Shapes) []int { return nil }
-		baseline.Go(func() (err error) {
-			if before, err = s.shapes(ctx, was); err != nil {
+		was = new(q)
+		was.Filter = rangeOf(*base).in(q.Filter)
+	}
+	both, err := s.readSides(ctx, q, was)
+	if err != nil {
+		return err
+	}
+	widen := func(q *query.ShapeQuery, sample *side) bool {
+		affordable := !sample.whole() && sample.Models <= widening*sample.Read
+		if affordable {
+			q.Models, q.Bytes = math.MaxInt, 0
+		}
+		return affordable
+	}
+	if both.mixDiffers() {
+		if now, before := widen(&q, both.now), widen(was, both.before); now || before {
+			if wide, err := s.readSides(ctx, q, was); err == nil {
+				both = wide
+			} else if !errors.Is(err, query.ErrLimit) { // the samples are still an answer
 				return err
 			}
-			t.Before, c.trees = new(censusOf(before)), before.Trees
-			for _, one := range before.Shapes {
-				c.shares[one.ID] = one.Share
+		}
+	}
+	if t.Now = censusOf(both.now.Shapes); base != nil {
+		t.Before = new(censusOf(both.before.Shapes))
+	}
+	t.Spots, t.Paths = spots(both), outline(both.now.Paths, both.now.Paths.Trees(), maxPaths, &both)
+	t.listShapes(both)
+	return cmp.Or(both.now.err, both.before.err)
+}
+
+// readSides reads a range, and beside it the baseline if there is one.
+func (s *server) readSides(ctx context.Context, q query.ShapeQuery, was *query.ShapeQuery) (both sides, _ error) {
+	both.before = &side{Shapes: &query.Shapes{Paths: &query.Path{}}}
+	var baseline errgroup.Group
+	if was != nil {
+		was.Timed = func(*query.Shapes) []int { return nil }
+		baseline.Go(func() error {
+			sample, err := s.shapes(ctx, *was)
+			if err == nil {
+				both.before = s.sideOf(ctx, was.Filter, sample)
 			}
-			return nil
+			return err
 		})
 	}
 	q.Timed = func(all *query.Shapes) []int {
 		_ = baseline.Wait() // it is checked below
-		return c.notable(all)
+		return notable(&side{Shapes: all}, both.before)
 	}
-	now, err := s.shapes(ctx, q)
-	if err = cmp.Or(err, baseline.Wait()); err != nil {
-		return err
+	sample, err := s.shapes(ctx, q)
+	if err = cmp.Or(err, baseline.Wait()); err == nil {
+		both.now = s.sideOf(ctx, q.Filter, sample)
 	}
-	t.Now, t.Spots, t.Shapes = censusOf(now), spots(now, before), []shape{}
-	t.Paths = outline(now.Paths, before.Paths, now.Paths.Trees(), before.Paths.Trees(), maxPaths)
-	for _, one := range now.Shapes {
-		if c.isNew(one, now) {
+	return both, err
+}
+
+// listShapes lists the range's notable shapes, and then the baseline's that are gone.
+func (t *trees) listShapes(both sides) {
+	t.Shapes = []shape{}
+	add := func(one query.Counted, now, before float64, n novelty) {
+		t.Shapes = append(t.Shapes, shape{fmt.Sprintf("%016x", one.ID), one.Spans, one.Trees, now, before, n, outline(one.Paths, one.Trees, maxShapePaths, nil)})
+	}
+	for _, one := range both.now.Shapes.Shapes {
+		n := noveltyOf(both.before.ofShape(one, both.now))
+		if n.New {
 			t.New++
 		}
 		if one.Paths != nil {
-			t.Shapes = append(t.Shapes, shape{
-				ID:          fmt.Sprintf("%016x", one.ID),
-				Spans:       one.Spans,
-				Trees:       one.Trees,
-				Share:       one.Share,
-				ShareBefore: c.shares[one.ID],
-				New:         c.isNew(one, now),
-				Paths:       outline(one.Paths, nil, one.Trees, 0, maxShapePaths),
-			})
+			add(one, one.Share, both.before.shares[one.ID], n)
 		}
 	}
-	return nil
+	for _, one := range both.before.Shapes.Shapes {
+		if both.now.ofShape(one, both.before) != absent {
+			continue
+		}
+		if t.Gone++; t.Gone <= maxShapes {
+			one.Paths = one.Untimed()
+			add(one, 0, one.Share, novelty{Gone: true})
+		}
+	}
 }
 
 // ration sets how many models q reads: fewer if they are large, as the time for one grows roughly with the square root
@@ -223,32 +280,19 @@ func (s *server) busiest(ctx context.Context, q query.ShapeQuery) (f query.Filte
 	return f, most > 0, nil
 }
 
-// comparison is the baseline's trees, by shape and in all.
-type comparison struct {
-	shares map[uint64]float64
-	trees  uint64
-}
-
-// isNew is false for a shape so rare that the baseline could well lack it by chance.
-func (c comparison) isNew(s query.Counted, all *query.Shapes) bool {
-	const odds = 1e-4
-	return c.shares[s.ID] == 0 && math.Pow(share(all.Trees, all.Trees+c.trees), float64(s.Trees)) < odds
-}
-
-// notable picks the shapes to show.
-func (c comparison) notable(all *query.Shapes) []int {
-	order := make([]int, len(all.Shapes))
+// notable picks the shapes to show: the most frequent, those that the baseline's sample lacks, and those whose share moved most.
+func notable(now, before *side) []int {
+	all := now.Shapes.Shapes
+	order := make([]int, len(all))
 	for i := range order {
 		order[i] = i
 	}
 	chosen := slices.Clone(first(order, maxShapes))
-	if c.trees == 0 {
+	if before.Trees == 0 {
 		return chosen
 	}
-	fresh := slices.DeleteFunc(slices.Clone(order), func(i int) bool { return !c.isNew(all.Shapes[i], all) })
-	moved := func(i int) float64 {
-		return math.Abs(all.Shapes[i].Share - c.shares[all.Shapes[i].ID])
-	}
+	fresh := slices.DeleteFunc(slices.Clone(order), func(i int) bool { return before.shares[all[i].ID] > 0 || !before.expected(all[i].Trees, now) })
+	moved := func(i int) float64 { return math.Abs(all[i].Share - before.shares[all[i].ID]) }
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(moved(b), moved(a)) })
 	chosen = slices.Concat(chosen, first(fresh, maxShapes), first(order, maxShapes))
 	slices.Sort(chosen)

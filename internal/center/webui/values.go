@@ -128,7 +128,7 @@ func (s *server) values(r *http.Request, f query.Filter) (any, error) {
 		return nil, err
 	}
 	other := &attribute{counts: s.engine.ValueCounts, operation: r.Form.Get("operation"), key: key}
-	v, by := byValue{Curves: []curve{}}, split{q, other.points, func(l query.Labels) rowKey { return rowKey{Name: l.Name} }}
+	v, by := byValue{Curves: []curve{}}, split{q, other.points, attributeRow}
 	if key = query.DimensionKey(key, dimensions); slices.Contains(dimensions, key) {
 		q.ByDimensions = []string{key}
 		inner, err := s.innerDimensions(ctx, q)
@@ -173,8 +173,9 @@ func (s *server) values(r *http.Request, f query.Filter) (any, error) {
 	for _, r := range shown {
 		if r.Role != notKnown {
 			total, _ := v.lines(slices.DeleteFunc(slices.Clone(points), func(p point) bool { return by.key(p.Labels) != r.rowKey }))
-			total.name = r.Name
-			v.Curves = append(v.Curves, total.curve())
+			c := total.curve()
+			c.Name, c.Role = r.Name, r.Role
+			v.Curves = append(v.Curves, c)
 		}
 	}
 	return v, err

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"tracefold/internal/testenv"
 )
 
 // The canary's failures are lost in the noise of its service's, so only its own series shows them.
@@ -40,7 +38,6 @@ func TestACanaryIsListedThoughItsServiceHardlyMoves(t *testing.T) {
 }
 
 func TestACanaryThatHasNoVersionOfItsOwnIsListed(t *testing.T) {
-	testenv.KnownBug(t, "I17")
 	s := newSite(t)
 	s.play("r1", 20, func(m float64) []flow {
 		canary := tenant("acme", 0.25, when(m, 8, never, 0.4, 0.05))

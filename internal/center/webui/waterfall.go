@@ -40,7 +40,9 @@ type waterfall struct {
 	summary
 	Spans     []bar      `json:"spans"`
 	Resources [][]detail `json:"resources"`
-	Notes     []string   `json:"notes,omitempty"` // on what a real trace may lack
+	Notes     []string   `json:"notes,omitempty"` // on what it may lack, or have in the wrong place
+	// CompleteThrough is, for a real trace, up to when it has every span that was acknowledged. It is zero if that can be said of no time.
+	CompleteThrough time.Time `json:"complete_through,omitzero"`
 }
 
 type bar struct {
@@ -97,6 +99,7 @@ func regenerated(t *regen.Trace) *waterfall {
 func recorded(t *archive.Trace) *waterfall {
 	w := newWaterfall(t.TraceID, t.Parts...)
 	w.Real, w.Kept, w.Notes, w.Partial = true, t.Kinds.Names(), t.Notes, w.Partial || t.Partial
+	w.CompleteThrough = t.CompleteThrough
 	return w
 }
 

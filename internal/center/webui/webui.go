@@ -41,7 +41,6 @@ type server struct {
 	periods      *memo[period]                             // with 2,100 services, each is about 2 MB
 	readings     *memo[[][]entry]                          // and each of these 170 kB
 	findings     *lru.Cache[string, map[subject][]finding] // by the version of a history
-	suspects     *memo[cause]
 	valueSamples *memo[sample]
 	overviews    *memo[any]
 	summaries    *memo[any]
@@ -62,12 +61,12 @@ func Mount(mux *http.ServeMux, e *query.Engine, a *archive.Archive) {
 	}
 	findings, _ := lru.New[string, map[subject][]finding](64) // the size is positive
 	s := &server{
-		findings: findings, suspects: newMemo[cause](4096, 4), valueSamples: newMemo[sample](1<<16, 4),
-		engine: e, archive: a, periods: newMemo[period](32, 4), readings: newMemo[[][]entry](2048, 4),
+		findings: findings, valueSamples: newMemo[sample](1<<17, 8),
+		engine: e, archive: a, periods: newMemo[period](32, 4), readings: newMemo[[][]entry](2560, 4),
 		overviews: newMemo[any](16, 4), summaries: newMemo[any](256, 16), callTrees: newMemo[*trees](32, callTreesAtOnce),
 	}
 	for name, route := range map[string]handler{
-		"status": s.status, "windows": s.windows, "services": s.shared(s.services), "changes": s.shared(s.changes),
+		"status": s.status, "windows": s.windows, "services": s.shared(s.services), "changes": s.changes,
 		"series": s.series, "breakdown": s.breakdown, "trees": s.trees, "attributes": s.attributes, "profile": s.profile,
 		"keys": s.keys, "values": s.values, "traces": s.traces, "real": s.realTraces, "trace": s.trace,
 	} {

@@ -1,6 +1,7 @@
 package webui
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -91,12 +92,23 @@ func (s *server) windows(r *http.Request, f query.Filter) (any, error) {
 		if i == 0 || w.Region != windows[i-1].Region {
 			strips = append(strips, &strip{Region: w.Region, Notes: []note{}, last: map[[2]string]int{}})
 		}
+		if f.Service != "" { // a model's spans with bad times may be in any of its windows
+			w.BadClocks = nil
+			for _, run := range coverage.BadClocks {
+				if run.Region == w.Region && run.Start.Before(w.End) && run.End.After(w.Start) {
+					w.BadClocks = []string{cmp.Or(run.Service, "More services than a window can name")}
+				}
+			}
+		}
 		if f.Service != "" && !c.steps[w.Region][ledger.Floor(w.Start, step).UnixNano()] {
 			w.Coarsened = false // only for other services
 		}
-		strips[len(strips)-1].add(w, step, f.Service, c.reasons[w.Region])
+		strips[len(strips)-1].add(w, step, c.reasons[w.Region])
 	}
-	return map[string]any{"strips": list(strips), "calls": list(calls)}, nil
+	// A page judges these windows by how fresh the regions were with them, however long it then stays open.
+	return map[string]any{
+		"strips": list(strips), "calls": list(calls), "bad_clocks": list(coverage.BadClocks), "now": s.engine.Now(), "regions": list(regions),
+	}, nil
 }
 
 // lackingCalls returns the runs in which a service's calls may lack some, beyond what its own spans lack.
@@ -122,7 +134,7 @@ func (s *server) lackingCalls(ctx context.Context, f query.Filter, own query.Cov
 	return runs, nil
 }
 
-func (s *strip) add(w query.Window, step time.Duration, service, gaveUp string) {
+func (s *strip) add(w query.Window, step time.Duration, gaveUp string) {
 	if n := len(s.Cells); n == 0 || s.Cells[n-1].Start.Before(ledger.Floor(w.Start, step)) {
 		s.Cells = append(s.Cells, cell{Start: w.Start, Marks: map[mark]int{}})
 	}
@@ -150,10 +162,8 @@ func (s *strip) add(w query.Window, step time.Duration, service, gaveUp string) 
 	if w.SumsOnly {
 		flag(sumsOnly, "")
 	}
-	if service == "" && len(w.BadClocks) > 0 {
-		flag(badClock, some(w.BadClocks))
-	} else if slices.Contains(w.BadClocks, service) {
-		flag(badClock, service)
+	if len(w.BadClocks) > 0 {
+		flag(badClock, some(w.BadClocks)+" sent data with impossible times. It counts at its arrival, though it may be much older.")
 	}
 }
 

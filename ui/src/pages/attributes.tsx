@@ -1,14 +1,14 @@
-import type { Answers, Finding, Shift } from "../answers";
+import type { Answers, Change, Finding } from "../answers";
 import { useApi } from "../api";
-import { duration, percent, whole } from "../format";
+import { duration, percent, valueText, whole } from "../format";
 import { Await, Badge, Empty, Meter, Name, Panel } from "../parts/panel";
 import { aboutEstimates, isLatency } from "../parts/stats";
 import { caption, compared, Subject, tracesOf, type Comparison } from "../parts/subject";
 import { Table, type Column } from "../parts/table";
-import { param, type Params } from "../url";
+import { valueFilter, type Params } from "../url";
 
 /** Selects the spans that a finding is about. */
-export const findingFilter = (f: Finding): Params => ({ key: f.key, value: f.value, errors: f.slowdown ? "" : 1 });
+export const findingFilter = (f: Finding): Params => ({ ...valueFilter(f.key, f.value), errors: f.slowdown ? "" : 1 });
 
 /** Shows one of a finding's shares, marked if it is an estimate. */
 export const weighted = (f: Finding, share: number) => (f.estimated ? "≈ " : "") + percent(share);
@@ -16,13 +16,16 @@ export const weighted = (f: Finding, share: number) => (f.estimated ? "≈ " : "
 /** Thousands of values are tried, and the spans of a burst share many, so chance reaches this far. */
 const weak = (f: Finding) => f.evidence < 25;
 
-/** The likeliest new cause of failures and of slowness. Given a change's shifts, it is only of those that it has. */
-export function leading({ failing, slow }: Answers["attributes"], shifts?: Shift[]): Finding[] {
-  const lists = shifts?.flatMap((s) => (s.measure === "errors" ? [failing] : isLatency(s) ? [slow] : []));
+/** Whether a change is about this value. */
+export const isCause = (f: Finding, change?: Change) => f.key === change?.cause?.key && f.value === change.cause.value;
+
+/** The likeliest new cause of failures and of slowness. Given a change, it is only of those that it has. */
+export function leading({ failing, slow }: Answers["attributes"], change?: Change): Finding[] {
+  const lists = change?.shifts.flatMap((s) => (s.measure === "errors" ? [failing] : isLatency(s) ? [slow] : []));
   const found = (lists ?? [failing, slow]).flatMap(
-    (list) => list.find((f) => !f.symptom && !weak(f) && !f.standing) ?? [],
+    (list) => list.find((f) => isCause(f, change)) ?? list.find((f) => !f.symptom && !weak(f) && !f.standing) ?? [],
   );
-  return shifts ? found : found.sort((a, b) => b.evidence - a.evidence);
+  return change ? found : found.sort((a, b) => b.evidence - a.evidence);
 }
 
 export const AttributesPage = () => <Subject>{(c) => <Findings c={c} />}</Subject>;
@@ -72,11 +75,7 @@ function Findings({ c }: { c: Comparison }) {
       <Panel
         id="slow"
         title="What is different about the slow spans"
-        note={
-          note +
-          (param("operation") ? " · all operations" : " · all spans") +
-          (sampled ? " · times are of the spans received, not weighted" : "")
-        }
+        note={note + (sampled ? " · times are of the spans received, not weighted" : "")}
       >
         <Await answer={answer}>
           {({ slow }) => (
@@ -131,7 +130,7 @@ function Ranking({
           cell: (f) => (
             <span class="line">
               <a href={tracesOf(c, findingFilter(f))}>
-                <Name service={f.key} name={`= ${f.value}`} />
+                <Name service={f.key} name={`= ${valueText(f.value)}`} />
               </a>
               {f.symptom && <Badge kind="symptom" title="It restates the outcome, so it ranks last" />}
               {f.all_spans && (

@@ -1,7 +1,7 @@
 import type { Region } from "../answers";
 import { useApi } from "../api";
 import { age, bits, bytes, clock, few, period, plural } from "../format";
-import { Coverage, Legend, useWindows, WindowStrip } from "../parts/coverage";
+import { BadClock, Coverage, Legend, useWindows, WindowStrip } from "../parts/coverage";
 import { Await, Badge, Empty, Meter, Panel } from "../parts/panel";
 import { Filter, matcher } from "../parts/search";
 import { Flags, lacking, statsColumns, What, When, Where } from "../parts/stats";
@@ -125,13 +125,15 @@ function Health({ region }: { region: Region }) {
 }
 
 function Changes() {
-  const answer = useApi("changes", scope(useView()));
+  const view = useView();
+  const answer = useApi("changes", scope(view));
+  const windows = useWindows(view).data;
   const unknown = answer.data?.unknown ?? [];
   return (
     <Panel
       id="changes"
       title="Not as usual"
-      note="By the requests that each service serves. What lasts comes first."
+      note="By the requests that each service serves. What lasts comes first, and a service before those that it affects."
       tools={unknown.length > 0 && <Badge kind="incomplete">unknown in {few(unknown)}</Badge>}
     >
       <Await answer={answer}>
@@ -156,9 +158,30 @@ function Changes() {
                     </a>
                   ),
                 },
-                { title: "Since", kind: "text", cell: (c) => <When change={c} /> },
+                {
+                  title: "Since",
+                  kind: "text",
+                  cell: (c) => (
+                    <>
+                      <When change={c} /> <BadClock service={c.service} windows={windows} />
+                    </>
+                  ),
+                },
                 { title: "Where", kind: "text", cell: (c) => <Where change={c} /> },
-                { title: "Change", kind: "name", cell: (c) => <What change={c} /> },
+                {
+                  title: "Change",
+                  kind: "name",
+                  cell: (c) => (
+                    <>
+                      <What change={c} />
+                      {c.follows && (
+                        <span class="muted" title="Calls connect the two, and it changed alike at the same time">
+                          · probably due to {c.follows}
+                        </span>
+                      )}
+                    </>
+                  ),
+                },
               ]}
             />
           )
@@ -171,6 +194,7 @@ function Changes() {
 function Services() {
   const view = useView();
   const answer = useApi("services", scope(view));
+  const windows = useWindows(view).data;
   const filter = param("find");
   const matches = matcher(filter);
   return (
@@ -210,7 +234,7 @@ function Services() {
                           all spans
                         </Badge>
                       )}{" "}
-                      <Flags row={r} />
+                      <Flags row={r} /> <BadClock service={r.name} windows={windows} />
                     </>
                   ),
                 },

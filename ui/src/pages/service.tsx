@@ -1,13 +1,13 @@
 import { useState } from "preact/hooks";
 import type { Curve, Row, Series } from "../answers";
 import { useApi } from "../api";
-import { duration, percent, period, plural, rate } from "../format";
+import { age, duration, percent, period, plural, rate } from "../format";
 import { HeatMap, linesOf, palette, Plot, useTimeline, type Column, type Line } from "../parts/chart";
 import { Diagnosis } from "../parts/diagnosis";
 import { Await, Badge, Choice, Empty, Name, Panel } from "../parts/panel";
 import { Filter, matcher } from "../parts/search";
 import { aboutEstimates, byHarm, Flags, lacking, statsColumns } from "../parts/stats";
-import { caption, compared, linkTo, Roles, Subject, type Comparison } from "../parts/subject";
+import { caption, compared, linkTo, Roles, sameMoment, Subject, type Comparison } from "../parts/subject";
 import { Table } from "../parts/table";
 import { between, go, here, link, param, params, spansServices } from "../url";
 import { chosenRegions, subject, useView } from "../view";
@@ -18,8 +18,8 @@ export const ServicePage = () => (
 
 function Summary({ c, series }: { c: Comparison; series: Series }) {
   if (!series.total.rate.some(Boolean)) return null; // Subject says so
-  const { since } = c;
-  const operation = (r: Row) => here({ operation: r.name, role: r.role === "inner" ? "all" : r.role, since });
+  const operation = (r: Row) =>
+    here({ operation: r.name, role: r.role === "inner" ? "all" : r.role, ...sameMoment(c) });
   const served = (r: Row) => r.role === "served";
   return (
     <>
@@ -39,7 +39,7 @@ function Summary({ c, series }: { c: Comparison; series: Series }) {
         id="regions"
         by="region"
         title="Regions"
-        href={(r) => here({ since, region: r.name })}
+        href={(r) => here({ ...sameMoment(c), region: r.name })}
       />
       <div class="beside">
         <Breakdown
@@ -76,21 +76,27 @@ function Charts({ series, c: { since, region } }: { series: Series; c: Compariso
   const view = useView();
   const timeline = useTimeline(series, since);
   const split = param("split") || (region ? "region" : "total");
-  const lines = (column: Column, label: string, colour: string): Line[] =>
-    split === "region"
-      ? regionStyles(series.regions, region ? region.split(",") : []).flatMap(({ curve, ...style }) =>
-          linesOf(curve, column, { ...style, label: curve.name }, timeline),
-        )
-      : linesOf(series.total, column, { label, colour }, timeline);
-  const plot = (id: Column, title: string, show: (n: number) => string, colour: string) => (
-    <Plot
-      id={id}
-      title={series.estimated ? `${title}, estimated` : title}
-      timeline={timeline}
-      show={show}
-      lines={lines(id, "total", colour)}
-    />
-  );
+  const fine = useTimeline(series.timeline ?? series, since);
+  const plot = (id: Column, title: string, show: (n: number) => string, colour: string) => {
+    const detail = (id === "rate" || id === "errors") && series.timeline;
+    const [curves, steps] = detail ? [detail, fine] : [series, timeline];
+    const lines: Line[] =
+      split === "region"
+        ? regionStyles(curves.regions, region ? region.split(",") : []).flatMap(({ curve, ...style }) =>
+            linesOf(curve, id, { ...style, label: curve.name }, steps),
+          )
+        : linesOf(curves.total, id, { label: "total", colour }, steps);
+    return (
+      <Plot
+        id={id}
+        title={series.estimated ? `${title}, estimated` : title}
+        hint={`Every ${age(curves.step)}${detail && detail.flat ? ", but by window before the upgrade" : ""}`}
+        timeline={steps}
+        show={show}
+        lines={lines}
+      />
+    );
+  };
   const totals = useApi("breakdown", { ...subject(view), role: series.role, by: "region" });
   const total = totals.data?.total;
   return (
@@ -100,7 +106,8 @@ function Charts({ series, c: { since, region } }: { series: Series; c: Compariso
           {total && (
             <>
               <b>{plural(total.count, "span")}</b> and <b>{plural(total.errors, "error")}</b> in {period(view)}
-              {total.count > 0 && `, p50 ${duration(total.p50_ns)}, p99 ${duration(total.p99_ns)}`}.{" "}
+              {total.count > 0 && `, p50 ${duration(total.p50_ns)}, p99 ${duration(total.p99_ns)}`}
+              {lacking(totals.data) && `, ${lacking(totals.data)}`}.{" "}
             </>
           )}
           <span class="muted">Drag on a chart to zoom. Click to compare from that moment.</span>
@@ -134,6 +141,8 @@ function Charts({ series, c: { since, region } }: { series: Series; c: Compariso
     </>
   );
 }
+
+const aboutUnseen = "The span that made these requests has not been seen. They move to their caller if it comes.";
 
 interface BreakdownProps {
   c: Comparison;
@@ -173,7 +182,7 @@ function Breakdown({ c, id, by, title, href, keep }: BreakdownProps) {
           {r.from} → {r.to}
         </span>
       )}
-      {r.role && r.role !== "served" && <Badge kind={r.role} />}
+      {r.role && r.role !== "served" && <Badge kind={r.role} title={r.role === "unseen" ? aboutUnseen : undefined} />}
       <Flags row={r} />
     </span>
   );

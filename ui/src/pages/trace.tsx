@@ -2,7 +2,7 @@ import type { ComponentChildren } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import type { Detail, Span, Trace } from "../answers";
 import { useApi } from "../api";
-import { dateTime, duration, hue, nanoseconds, percent, plural, seconds, whole } from "../format";
+import { clock, dateTime, duration, hue, nanoseconds, percent, plural, seconds, valueText, whole } from "../format";
 import { Fold, toggled, unfolded } from "../parts/fold";
 import { Await, Badge, Name, Notice, Panel } from "../parts/panel";
 import { Filter, matcher } from "../parts/search";
@@ -34,7 +34,7 @@ function sought(trace: Trace): (s: Span) => boolean {
     (!operation || s.operation === operation) &&
     (!errors || !!s.failed) &&
     !(s.duration_ns < nanoseconds(least) || s.duration_ns > nanoseconds(most)) &&
-    (!key || detailsOf(s, trace).some(([k, v]) => k === key && (!value || v === value)));
+    (!key || detailsOf(s, trace).some(([k, v]) => k === key && ((!value && !param("empty")) || v === value)));
 }
 
 function Waterfall({ trace }: { trace: Trace }) {
@@ -66,6 +66,8 @@ function Waterfall({ trace }: { trace: Trace }) {
       </div>
       <div id="origin" class={`notice ${trace.real ? "real" : "regenerated"}`}>
         <b>{trace.real ? "A real trace." : "A regenerated trace."}</b> {trace.real ? aboutReal : aboutRegenerated}
+        {trace.complete_through &&
+          ` It is complete through ${clock(seconds(trace.complete_through))}. Later work is not included.`}
         {trace.kept && ` Kept as: ${trace.kept.join(", ")}.`}
       </div>
       {trace.fragments > 0 && (
@@ -198,7 +200,7 @@ function Details({ title, details }: { title?: string; details: Detail[] }) {
         {details.map((d) => (
           <div class={style(d)}>
             <dt>{d[0]}</dt>
-            <dd>{d[1]}</dd>
+            <dd>{valueText(d[1])}</dd>
           </div>
         ))}
       </dl>

@@ -9,7 +9,9 @@ import { subject, useView } from "../view";
 
 /** The URL's filters on a span, besides its service and operation. */
 const spanFilter = (): Params =>
-  Object.fromEntries(["min_duration", "max_duration", "errors", "key", "value"].map((name) => [name, param(name)]));
+  Object.fromEntries(
+    ["min_duration", "max_duration", "errors", "key", "value", "empty"].map((name) => [name, param(name)]),
+  );
 
 export function Traces() {
   const view = useView();
@@ -106,9 +108,16 @@ function Filters() {
   const submit = (e: Event) => {
     e.preventDefault();
     const typed = Object.fromEntries(new FormData(e.currentTarget as HTMLFormElement)) as Record<string, string>;
-    // Spaces around a typed value are a slip, but those of one that a link gave are part of it.
-    go(here({ errors: "", ...typed, value: typed.value === param("value") ? typed.value : typed.value?.trim() }));
+    // Spaces around what is typed are a slip, but those that a link gave are part of it.
+    const meant = Object.entries(typed).map(([name, text]) => [name, text === param(name) ? text : text.trim()]);
+    const filters = Object.fromEntries(meant) as Params;
+    go(here({ errors: "", empty: "", ...filters, ...(filters.value && { empty: "" }) }));
   };
+  const check = (name: string, label: string) => (
+    <label class="check">
+      <input type="checkbox" name={name} value="1" defaultChecked={param(name) !== ""} /> {label}
+    </label>
+  );
   const field = (name: string, label: string, size: number, placeholder = "") => (
     <label>
       {label}
@@ -120,13 +129,12 @@ function Filters() {
       {field("service", "Service", 20, "any")}
       {field("operation", "Operation", 28, "any")}
       {field("key", "Attribute", 18, "key")}
-      {field("value", "equals", 14, "any value")}
+      {field("value", "equals", 14, param("empty") ? "(empty)" : "any value")}
+      {check("empty", "Empty")}
       {field("min_duration", "At least", 6, "100ms")}
       {field("max_duration", "At most", 6, "2s")}
       {field("limit", "Limit", 3, "20")}
-      <label class="check">
-        <input type="checkbox" name="errors" value="1" defaultChecked={param("errors") !== ""} /> Failed
-      </label>
+      {check("errors", "Failed")}
       <button class="primary">Search</button>
     </form>
   );

@@ -1,5 +1,5 @@
 import { useState } from "preact/hooks";
-import type { CallTrees, Census, Path, Shape, Spot } from "../answers";
+import type { CallTrees, Census, Novelty, Path, Shape, Spot } from "../answers";
 import { useApi } from "../api";
 import { amount, duration, errorRate, few, percent, plural, signed, whole } from "../format";
 import { Fold, toggled, unfolded } from "../parts/fold";
@@ -91,6 +91,22 @@ function Trees({ c }: { c: Comparison }) {
   );
 }
 
+const Novel = (n: Novelty) => (
+  <>
+    {n.new && <Badge kind="new" title="No model of the baseline has it" />}
+    {n.gone && (
+      <Badge kind="pending" title="Only the baseline has it">
+        gone
+      </Badge>
+    )}
+    {n.unsampled && (
+      <Badge kind="weak" title="The baseline's models that were read lack it. The others may have it">
+        not in the sample
+      </Badge>
+    )}
+  </>
+);
+
 /** It has a colour only if it is sure and not small. */
 function Difference({ ns, of, sure }: { ns: number; of: number; sure?: boolean }) {
   return (
@@ -170,7 +186,7 @@ function PathTable({ paths, compare = false, c }: { paths: Path[]; compare?: boo
               <a href={linkTo(c, p.service, p.operation)}>
                 <Name service={p.service} name={p.operation} />
               </a>
-              {compare && !p.before && p.now.count >= 20 && <Badge kind="new" />}
+              <Novel {...p} />
               {p.omitted && (
                 <span class="muted" title="Calls that take too little time to list">
                   +{p.omitted} small
@@ -186,7 +202,7 @@ function PathTable({ paths, compare = false, c }: { paths: Path[]; compare?: boo
         },
         {
           title: "Errors",
-          cell: (p) => <Figure now={errorRate(p.now)} of="errors" shifts={p.shifts} show={percent} />,
+          cell: (p) => (p.gone ? "–" : <Figure now={errorRate(p.now)} of="errors" shifts={p.shifts} show={percent} />),
         },
         { title: "p50", cell: (p) => time(p, "p50") },
         { title: "p99", cell: (p) => time(p, "p99") },
@@ -206,11 +222,7 @@ function PathTable({ paths, compare = false, c }: { paths: Path[]; compare?: boo
           title: "Change",
           hint: "Of the critical path, with everything below it",
           cell: (p) => (
-            <Difference
-              ns={p.now.critical_ns - (p.before?.critical_ns ?? 0)}
-              of={total}
-              sure={!p.before || !!p.shifts}
-            />
+            <Difference ns={p.now.critical_ns - (p.before?.critical_ns ?? 0)} of={total} sure={!!(p.new ?? p.shifts)} />
           ),
         },
       ]}
@@ -240,22 +252,26 @@ function marks(shape: Shape, all: Shape[]): string {
 }
 
 function Shapes({ trees, compare, c }: { trees: CallTrees; compare: boolean; c: Comparison }) {
-  const onlyNew = compare && param("shapes") === "new";
-  const shapes = trees.shapes.filter((s) => s.new || !onlyNew);
+  const only = compare ? (["new", "gone"] as const).find((kind) => kind === param("shapes")) : undefined;
+  const shapes = trees.shapes.filter((s) => !only || s[only]);
   const chosen = shapes.find((s) => s.id === param("shape")) ?? shapes[0];
+  const shown = (chosen?.gone && c.base) || c.focus;
   const top = (s: Shape) => s.paths[0]!;
   const time = (s: Shape, q: "p50_ns" | "p99_ns") => (top(s).now.timed ? duration(top(s).now[q]) : "–");
-  const listed = trees.shapes.filter((s) => s.new).length;
-  const cut = listed < trees.new ? ` · ${listed} of the ${whole(trees.new)} new ones are listed` : "";
+  const cut = (["new", "gone"] as const).map((kind) => {
+    const listed = trees.shapes.filter((s) => s[kind]).length;
+    return listed < trees[kind] ? ` · ${listed} of the ${whole(trees[kind])} ${kind} ones are listed` : "";
+  });
+  const choices = { "": "All", new: `New (${whole(trees.new)})`, gone: `Gone (${whole(trees.gone)})` };
   return (
     <Panel
       id="shapes"
       title="Shapes"
-      note={`The most frequent${compare ? ", new and changed" : ""} of ${whole(trees.now.distinct)}${cut}`}
-      tools={compare && <Choice name="shapes" options={{ "": "All", new: `New (${whole(trees.new)})` }} />}
+      note={`The most frequent${compare ? ", new, gone and changed" : ""} of ${whole(trees.now.distinct)}${cut.join("")}`}
+      tools={compare && <Choice name="shapes" options={choices} />}
     >
       {!chosen ? (
-        <Empty>No shape is new, beyond rare ones that the baseline may lack by chance.</Empty>
+        <Empty>No shape is surely {only}. Rare ones may be missing from either range by chance.</Empty>
       ) : (
         <>
           <Table
@@ -272,7 +288,7 @@ function Shapes({ trees, compare, c }: { trees: CallTrees; compare: boolean; c: 
                     <a href={here({ shape: s.id })}>
                       <Name name={top(s).operation} />
                     </a>
-                    {s.new && <Badge kind="new" />}
+                    <Novel {...s} />
                     {s.paths.some((p) => p.now.errors) && <Badge kind="error" />}
                   </span>
                 ),
@@ -292,7 +308,7 @@ function Shapes({ trees, compare, c }: { trees: CallTrees; compare: boolean; c: 
               compare && {
                 title: "Change",
                 by: (s) => s.share - s.share_before,
-                cell: (s) => signed(s.share - s.share_before, percent),
+                cell: (s) => (s.unsampled ? "–" : signed(s.share - s.share_before, percent)),
               },
               { title: "p50", by: (s) => top(s).now.p50_ns, cell: (s) => time(s, "p50_ns") },
               { title: "p99", by: (s) => top(s).now.p99_ns, cell: (s) => time(s, "p99_ns") },
@@ -300,10 +316,11 @@ function Shapes({ trees, compare, c }: { trees: CallTrees; compare: boolean; c: 
           />
           <h3>
             The chosen shape: {plural(chosen.trees, "request")}
+            {chosen.gone && " of the baseline"}
             {!top(chosen).now.timed && <span class="muted">. None was regenerated, so it has no times.</span>}{" "}
             <a
               href={tracesOf(c, {
-                ...between(c.focus.from, c.focus.to),
+                ...between(shown.from, shown.to),
                 operation: top(chosen).operation,
                 shape: chosen.id,
               })}

@@ -1,14 +1,14 @@
 // A service over time, by the values of one dimension or attribute.
 import type { Answers, Row } from "../answers";
 import { useApi } from "../api";
-import { duration, percent, rate } from "../format";
+import { duration, percent, rate, valueText } from "../format";
 import { linesOf, palette, Plot, useTimeline, type Column } from "../parts/chart";
 import { Await, Empty, Name, Notice, Panel } from "../parts/panel";
 import { Flags, lacking, statsColumns } from "../parts/stats";
-import { caption, compared, Roles, Subject, tracesOf, type Comparison } from "../parts/subject";
+import { caption, compared, Roles, sameMoment, Subject, tracesOf, type Comparison } from "../parts/subject";
 import { Table } from "../parts/table";
 import { withValue } from "../parts/where";
-import { here, param } from "../url";
+import { here, param, valueFilter } from "../url";
 import { useView } from "../view";
 
 export const ValuesPage = () => <Subject>{(c) => <Values c={c} />}</Subject>;
@@ -55,11 +55,13 @@ function Values({ c }: { c: Comparison }) {
   );
 }
 
-const label = (value: string) => value || "(none)";
+/** A row with no name is of the spans without the key, unless its role says that their value is empty. */
+const label = ({ name, role }: { name: string; role?: string }) =>
+  role === "unknown" ? "(not known)" : name || role ? valueText(name) : "(none)";
 
 function ByValue({ c, name, v }: { c: Comparison; name: string; v: Answers["values"] }) {
   const timeline = useTimeline(v, c.since);
-  if (!v.inexact && v.rows.every((r) => !v.dimension && !r.name))
+  if (!v.inexact && v.rows.every((r) => !v.dimension && !r.name && !r.role))
     return (
       <Empty>
         No such spans have {name} in {caption(c)}.
@@ -72,24 +74,24 @@ function ByValue({ c, name, v }: { c: Comparison; name: string; v: Answers["valu
       timeline={timeline}
       show={show}
       lines={v.curves.flatMap((curve, i) =>
-        linesOf(curve, column, { label: label(curve.name), colour: palette[i]! }, timeline),
+        linesOf(curve, column, { label: label(curve), colour: palette[i]! }, timeline),
       )}
     />
   );
   const cell = (r: Row) => (
     <span class="line">
-      {r.role || (!v.dimension && !r.name) ? (
-        <span class="muted">{r.role ? "(not known)" : label("")}</span>
+      {r.role === "unknown" || (!v.dimension && !r.name && !r.role) ? (
+        <span class="muted">{label(r)}</span>
       ) : (
         <a
           href={
             v.dimension
-              ? here({ ...withValue(name, r.name), since: c.since })
-              : tracesOf(c, { key: name, value: r.name })
+              ? here({ ...withValue(name, r.name), ...sameMoment(c) })
+              : tracesOf(c, valueFilter(name, r.name))
           }
           title={v.dimension ? "Keep only these spans" : "Show traces"}
         >
-          <Name name={label(r.name)} />
+          <Name name={label(r)} />
         </a>
       )}
       <Flags row={r} />

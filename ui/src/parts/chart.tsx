@@ -50,14 +50,12 @@ const shades: Partial<Record<Mark, string>> = { lost: "#e5484d", incomplete: "#e
 
 /** Shades the windows that the line under the tabs warns of. */
 export function useTimeline(grid: Grid, since?: number): Timeline {
-  const view = useView();
-  const shaded = warnings(useWindows(view).data?.strips ?? [], view).filter(
-    (n) => !["bad-clock", "sums-only"].includes(n.mark),
-  );
+  const { data } = useWindows(useView());
+  const shaded = (data ? warnings(data) : []).filter((n) => !["bad-clock", "sums-only"].includes(n.mark));
   return { grid, since, bands: shaded.map((n) => ({ ...rangeOf(n), mark: n.mark, region: n.region })) };
 }
 
-export type Column = Exclude<keyof Curve, "name" | "partial">;
+export type Column = Exclude<keyof Curve, "name" | "role" | "partial">;
 
 /** A curve's line, and a dashed one where there may have been more spans. That is never drawn at zero. */
 export function linesOf(curve: Curve, column: Column, line: Omit<Line, "values">, { grid, bands }: Timeline): Line[] {
@@ -211,7 +209,7 @@ export function Plot(newest: PlotProps) {
       const { idx, top = 0 } = u.cursor;
       if (idx == null) return;
       if (click) click(idx, u.posToVal(top, "y"));
-      else go(here({ since: from + idx * step, vs: "" }));
+      else go(here({ since: from + idx * step, around: "", vs: "" }));
     });
     return () => u.destroy();
   }, [box, width, from, step, grid, drawn]);

@@ -1,9 +1,9 @@
 // Which windows of a range have data, and how good it is.
-import type { Answers, Cell, Mark, Note, Strip } from "../answers";
+import type { Answers, Cell, Mark, Note, Region, Strip } from "../answers";
 import { useApi } from "../api";
 import { bytes, clock, few, period, plural, seconds, whole } from "../format";
 import { between, here, param } from "../url";
-import { chosenRegions, freshness, overdue, scope, useView, type Range, type View } from "../view";
+import { chosenRegions, freshness, overdue, patience, scope, useView, type Range } from "../view";
 import { Badge, Notice } from "./panel";
 
 /** What each mark means, the worst first. */
@@ -24,6 +24,12 @@ export const rangeOf = (x: { start: string; end: string }): Range => ({ from: se
 
 /** The range's windows. On a service's page, the flags are that service's. */
 export const useWindows = (range: Range) => useApi("windows", { ...scope(range), service: param("service") });
+
+/** Marks a service whose figures may count data of quite another time. */
+export function BadClock({ service, windows }: { service: string; windows?: Answers["windows"] }) {
+  const bad = windows?.bad_clocks.some((b) => b.service === service);
+  return bad ? <Badge kind="bad-clock" title={marks["bad-clock"]} /> : null;
+}
 
 function describe(cell: Cell, notes: Note[]): string {
   const { from, to } = rangeOf(cell);
@@ -65,9 +71,14 @@ export function Legend() {
   );
 }
 
-/** The notes that need an operator's eye. The newest windows are always pending, so those count only when late. */
-export function warnings(strips: Strip[], view: View) {
-  const late = new Set(view.regions.filter((r) => freshness(r, view.now).late).map((r) => r.name));
+/**
+ * The notes that need an operator's eye. The newest windows are always pending, so those count only when late.
+ * It goes by the regions as they were with the answer. A page that stays open still lacks what it lacked then.
+ */
+export function warnings({ strips, regions, now }: Answers["windows"]) {
+  const newest = Math.max(...regions.map((r) => (r.next ? seconds(r.next) : 0)));
+  const behind = (r: Region) => !!r.next && newest - seconds(r.next) > r.window_ns / 1e9 + patience;
+  const late = new Set(regions.filter((r) => freshness(r, seconds(now)).late || behind(r)).map((r) => r.name));
   return strips
     .flatMap((s) => s.notes.map((n) => ({ ...n, region: s.region })))
     .filter((n) => n.mark !== "pending" || late.has(n.region))
@@ -98,9 +109,9 @@ function Windows({ range, label = "This range", quiet }: Parameters<typeof Cover
         Checking the windows…
       </div>
     );
-  const found = warnings(data.strips, view);
+  const found = warnings(data);
   // The newest calls always wait for their other ends, so those count only when late.
-  const calls = data.calls.filter((run) => overdue(seconds(run.start) + view.window, view));
+  const calls = data.calls.filter((run) => overdue(seconds(run.start) + view.window, seconds(data.now), view.window));
   if (found.length === 0 && calls.length === 0)
     return quiet ? null : <div class="coverage muted">{complete(data.strips, range, label, view.regions.length)}</div>;
   return (
@@ -148,6 +159,7 @@ function Warnings({ found, label }: { found: ReturnType<typeof warnings>; label:
           .map((m) => (
             <span class="spaced">
               <Badge kind={m} title={marks[m]} /> in {few(regionsWith(m))} <span class="muted">({when(m)})</span>
+              {m === "bad-clock" && ": some spans count at their arrival, and may be much older"}
             </span>
           ))}
       </summary>

@@ -1,41 +1,60 @@
 // The first answer of each of a service's pages, in one place. A card about a change shows only what the center could vouch for.
 import type { ComponentChildren } from "preact";
 import { useRef } from "preact/hooks";
-import type { CallTrees, Finding, Row, Spot } from "../answers";
+import type { CallTrees, Change, Finding, Row, Shift, Spot } from "../answers";
 import { useApi, type Answer } from "../api";
-import { clock, duration, few, percent, plural, seconds, signed } from "../format";
-import { findingFilter, leading, weighted } from "../pages/attributes";
-import { here, link, param, params } from "../url";
+import { clock, duration, few, percent, plural, seconds, signed, valueText } from "../format";
+import { findingFilter, isCause, leading, weighted } from "../pages/attributes";
+import { encode, here, link, param, params, type Params } from "../url";
 import { useView } from "../view";
 import { Name } from "./panel";
 import { byHarm, isLatency, Shifts, What, When, Where } from "./stats";
-import { caption, compared, tracesOf, within, type Comparison } from "./subject";
+import { caption, compared, sameMoment, tracesOf, within, type Comparison } from "./subject";
 import { Origin } from "./tracelist";
 
 /** These answers read whole models, so they do not follow each new window. */
 function useSteady(c: Comparison): Comparison {
   const view = useView();
-  const question = [location.search, c.since, c.change?.end, c.region, view.refreshes, view.backlog].join();
+  const question = [
+    location.search,
+    c.since,
+    c.base?.from,
+    c.change?.end,
+    c.region,
+    view.refreshes,
+    view.backlog,
+  ].join();
   const kept = useRef({ question, c });
   const outgrown = c.focus.to - kept.current.c.focus.to > Math.min(300, (c.focus.to - c.focus.from) / 4);
   if (!c.loading && (question !== kept.current.question || outgrown)) kept.current = { question, c };
   return kept.current.c;
 }
 
+/** The operation that the cards are about: the page's, or the one in which the change shows. */
+const operationOf = (c: Comparison) => c.change?.operation ?? param("operation");
+
 export function Diagnosis({ comparison }: { comparison: Comparison }) {
   const c = useSteady(comparison);
-  const attributes = useApi("attributes", compared(c), true);
-  const findings = attributes.data && leading(attributes.data, c.change?.shifts);
+  const operation = operationOf(c);
+  const attributes = useApi("attributes", { ...compared(c), operation }, true);
+  const findings = attributes.data && leading(attributes.data, c.change);
   return (
     <section id="diagnosis" class="diagnosis" title={caption(c)}>
       <Began c={comparison} />
-      {c.base && <Operation c={c} />}
-      <Card id="value" title="Attribute value" href={link("attributes")} answer={{ ...attributes, data: findings }}>
-        {([f, other]) => (f ? <Value f={f} other={other} /> : <Nothing c={c}>No value stands out.</Nothing>)}
+      {comparison.base && <Operation c={comparison} />}
+      <Card
+        id="value"
+        title="Attribute value"
+        href={link("attributes", { operation })}
+        answer={{ ...attributes, data: findings }}
+      >
+        {([f, other]) =>
+          f ? <Value f={f} other={other} change={comparison.change} /> : <Nothing c={c}>No value stands out.</Nothing>
+        }
       </Card>
       {c.base && (!c.change || c.change.shifts.some(isLatency)) && <Time c={c} />}
       {c.base && <Stacks c={c} />}
-      <RealTrace c={c} finding={findings?.[0]} ready={!attributes.loading} />
+      <Example c={c} finding={findings?.[0]} ready={!attributes.loading} />
     </section>
   );
 }
@@ -114,7 +133,7 @@ function Began({ c: { change: chosen, changes, since } }: { c: Comparison }) {
         </>
       )}
       {others.map((other) => (
-        <a class="cut" href={here({ since: seconds(other.start), vs: "" })}>
+        <a class="cut" href={here({ since: seconds(other.start), around: "", vs: "" })}>
           Also <When change={other} /> in <Where change={other} />: <What change={other} />
         </a>
       ))}
@@ -122,17 +141,24 @@ function Began({ c: { change: chosen, changes, since } }: { c: Comparison }) {
   );
 }
 
-/** The operation whose change hurt most requests, if any changed. */
-function useHardestHit(c: Comparison): Answer<Row[]> {
-  const answer = useApi("breakdown", { ...compared(c), by: "operation" }, true);
+/** The operations that changed, that whose change hurt most requests first. */
+function useHardestHit(c: Comparison, once: boolean): Answer<Row[]> {
+  const answer = useApi("breakdown", c.base && { ...compared(c), by: "operation" }, once);
   return { ...answer, data: answer.data && byHarm(answer.data.rows).filter((r) => r.harmed) };
 }
 
+/** A row's figures that got worse. Of the percentiles it has one: the change's, or else the lowest. */
+function worsened(row?: Row, change?: Change): Shift[] {
+  const all = row?.shifts?.filter((s) => s.measure !== "rate" && s.after > s.before) ?? [];
+  const percentile = all.find((s) => s.measure === change?.shifts.find(isLatency)?.measure) ?? all.find(isLatency);
+  return all.filter((s) => !isLatency(s) || s === percentile);
+}
+
+/** It follows each window, as the card beside it and the tables do, so that all give one figure. */
 function Operation({ c }: { c: Comparison }) {
-  const answer = useHardestHit(c);
+  const answer = useHardestHit(c, false);
   const top = answer.data?.[0];
-  const worse = top?.shifts?.filter((s) => s.measure !== "rate" && s.after > s.before) ?? [];
-  const href = here({ operation: top?.name ?? param("operation"), since: c.since });
+  const href = here({ operation: top?.name ?? param("operation"), ...sameMoment(c) });
   return (
     <Card id="operation" title="Operation hit hardest" href={href} answer={answer}>
       {() =>
@@ -140,7 +166,7 @@ function Operation({ c }: { c: Comparison }) {
           <>
             <Long name={top.name} />
             <span>
-              <Shifts shifts={worse.filter((s) => !isLatency(s) || s === worse.find(isLatency))} />
+              <Shifts shifts={worsened(top, c.change)} />
             </span>
           </>
         ) : (
@@ -154,11 +180,15 @@ function Operation({ c }: { c: Comparison }) {
 /** Under this, a value stands out by its slowest spans alone. */
 const clearlySlower = 1.25;
 
-function Value({ f, other }: { f: Finding; other?: Finding }) {
+const pair = (f: Finding) => `${f.key} = ${valueText(f.value)}`;
+
+function Value({ f, other, change }: { f: Finding; other?: Finding; change?: Change }) {
+  // The change's own figure follows each window, and the finding's does not.
+  const latest = isCause(f, change) && !f.all_spans && change?.shifts.find((s) => s.measure === "errors");
   return (
     <>
-      <b class="cut" title={`${f.key} = ${f.value}`}>
-        {f.key} = {f.value}
+      <b class="cut" title={pair(f)}>
+        {pair(f)}
       </b>
       <span>
         {f.slowdown && f.slowdown < clearlySlower ? (
@@ -169,15 +199,16 @@ function Value({ f, other }: { f: Finding; other?: Finding }) {
           </span>
         ) : (
           <span>
-            <b class="up">{weighted(f, f.error_rate)}</b> {f.all_spans && "of all its spans "}fail, against{" "}
-            {weighted(f, f.usual_error_rate)}
+            <b class="up">{weighted(f, latest ? latest.after : f.error_rate)}</b> {f.all_spans && "of all its spans "}
+            fail, against {weighted(f, f.usual_error_rate)}
           </span>
         )}
+        {!!f.slowdown && f.all_spans && ", in all its spans"}
         <span class="muted"> · {weighted(f, f.share)} of spans</span>
       </span>
       {other && (other.key !== f.key || other.value !== f.value) && (
-        <span class="muted cut" title={`${other.key} = ${other.value}`}>
-          Also {other.slowdown ? "slow" : "failing"}: {other.key} = {other.value}
+        <span class="muted cut" title={pair(other)}>
+          Also {other.slowdown ? "slow" : "failing"}: {pair(other)}
         </span>
       )}
     </>
@@ -197,7 +228,7 @@ function culprit({ spots }: CallTrees) {
 }
 
 function Time({ c }: { c: Comparison }) {
-  const operation = c.change?.operation ?? param("operation");
+  const operation = operationOf(c);
   const answer = useApi("trees", { ...compared(c), operation }, true);
   return (
     <Card id="time" title="Where the time went" href={link("trees", { operation })} answer={answer}>
@@ -247,16 +278,41 @@ function Stacks({ c }: { c: Comparison }) {
   );
 }
 
-function RealTrace({ c, finding, ready }: { c: Comparison; finding?: Finding; ready: boolean }) {
-  const filter = finding ? findingFilter(finding) : {};
-  const answer = useApi("real", ready ? { ...within(c, c.focus), ...filter, limit: 5 } : undefined, true);
+/** Selects the spans that show a shift. */
+function showing(shift?: Shift): Params {
+  if (shift && isLatency(shift)) return { min_duration: duration(shift.after) };
+  return { errors: shift?.measure === "errors" ? 1 : "", refused: shift?.measure === "refused" ? 1 : "" };
+}
+
+const alike = (a: Shift, b: Shift) => a.measure === b.measure || (isLatency(a) && isLatency(b));
+
+/** A real trace that shows the change: one that failed, or was as slow, in the operation that was hit hardest. */
+function Example({ c, finding, ready }: { c: Comparison; finding?: Finding; ready: boolean }) {
+  const operations = useHardestHit(c, true);
+  const harm = c.change?.shifts.find((s) => s.measure !== "rate") ?? worsened(operations.data?.[0])[0];
+  const own = (r?: Row) => worsened(r, c.change).find((s) => harm && alike(s, harm));
+  const hit = operations.data?.find(own);
+  const inAll = { operation: operationOf(c), ...showing(harm) };
+  const inHit = hit ? { operation: hit.name, ...showing(own(hit)) } : inAll;
+  const withValue = finding ? [inHit, inAll].map((f) => ({ ...f, ...findingFilter(finding), ...(harm && f) })) : [];
+  const filters = [...new Map([...withValue, inHit].map((f) => [encode(f), f])).values()];
+  const served = c.series.data?.role === "served" && !finding?.all_spans;
+  return <RealTrace c={c} filters={filters} kind={served ? "served" : ""} ready={ready && !operations.loading} />;
+}
+
+/** Shows a trace that passes the first of some filters which any passes. */
+function RealTrace(props: { c: Comparison; filters: Params[]; kind: string; ready: boolean }) {
+  const { c, filters, kind, ready } = props;
+  const [filter = {}, ...wider] = filters;
+  const answer = useApi("real", ready ? { ...within(c, c.focus), ...filter, kind, limit: 5 } : undefined, true);
   const trace = answer.data?.traces.toSorted((a, b) => b.duration_ns - a.duration_ns)[0];
-  const href = trace ? link("trace", { ...filter, id: trace.id }) : tracesOf(c, filter);
+  if (answer.data && !answer.loading && !trace && wider.length > 0) return <RealTrace {...props} filters={wider} />;
+  const linked = { ...filter, refused: "" };
   return (
     <Card
       id="trace"
-      title={finding ? "A real trace with that value" : "A real trace"}
-      href={href}
+      title={filter.key ? "A real trace with that value" : "A real trace"}
+      href={trace ? link("trace", { ...linked, id: trace.id }) : tracesOf(c, linked)}
       answer={{ ...answer, loading: answer.loading || !ready }}
     >
       {() =>
@@ -269,7 +325,7 @@ function RealTrace({ c, finding, ready }: { c: Comparison; finding?: Finding; re
             </span>
           </>
         ) : (
-          <span class="muted">The center holds none. Click for regenerated ones.</span>
+          <span class="muted">The center holds none that shows it. Click for regenerated ones.</span>
         )
       }
     </Card>

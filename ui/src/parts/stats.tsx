@@ -1,6 +1,6 @@
 // Table columns for rate, errors and percentiles. The center decides what has changed, and these only show it.
-import type { Change, Measure, Row, Shift, Stats } from "../answers";
-import { clock, duration, few, percent, rate, seconds, whole } from "../format";
+import type { Change, Lacks, Measure, Row, Shift, Stats } from "../answers";
+import { clock, duration, few, percent, rate, seconds, valueText, whole } from "../format";
 import { Badge } from "./panel";
 import type { Column } from "./table";
 
@@ -21,7 +21,8 @@ export const isLatency = (s: Shift) => s.measure.startsWith("p");
 
 const shares: Partial<Record<Measure, string>> = { errors: "error rate", refused: "turned away" };
 
-export function Shifts({ shifts }: { shifts: Shift[] }) {
+/** after gives the words that follow a measure's figures. */
+export function Shifts({ shifts, after: words }: { shifts: Shift[]; after?: (measure: Measure) => string }) {
   return (
     <>
       {shifts.map(({ measure, before, after }) => {
@@ -30,6 +31,7 @@ export function Shifts({ shifts }: { shifts: Shift[] }) {
           <span class="spaced">
             {measure === "rate" ? "traffic" : (shares[measure] ?? measure)} {show(before)} →{" "}
             <b class={measure === "rate" ? "" : "up"}>{show(after)}</b>{" "}
+            {words?.(measure) && <span class="muted">{words(measure)} </span>}
           </span>
         );
       })}
@@ -38,14 +40,14 @@ export function Shifts({ shifts }: { shifts: Shift[] }) {
 }
 
 export function What({ change: c }: { change: Change }) {
+  const scope = (measure: Measure) => {
+    if (measure === "errors" && c.cause) return `where ${c.cause.key} = ${valueText(c.cause.value)}`;
+    return c.regional.includes(measure) && c.regions.length > 1 ? `in ${c.region}` : "";
+  };
   return (
     <>
-      <Shifts shifts={c.shifts} />
-      <span class="muted">
-        {c.region && c.regions.length > 1 && `in ${c.region} `}
-        {c.cause && `where ${c.cause.key} = ${c.cause.value} `}
-        {c.operation ? `of ${c.operation}` : !c.served && "of all its spans"}
-      </span>
+      <Shifts shifts={c.shifts} after={scope} />
+      <span class="muted">{c.operation ? `of ${c.operation}` : !c.served && "of all its spans"}</span>
     </>
   );
 }
@@ -76,6 +78,8 @@ export function When({ change: c }: { change: Change }) {
 export const aboutEstimates =
   "Some spans were sampled before they were sent. Rates and percentiles count each as all that it stands for.";
 
+const aboutShort = "Some of it is of a region whose windows are all incomplete, so there may have been more.";
+
 export function statsColumns<T extends Row>(counts = true): (Column<T> | false)[] {
   const column = (title: string, of: Measure, value: (r: T) => number | null, show: (n: number) => string) => ({
     title,
@@ -85,6 +89,7 @@ export function statsColumns<T extends Row>(counts = true): (Column<T> | false)[
       if (now === null || (r.count === 0 && of !== "rate")) return "–";
       return (
         <>
+          {r.short && of === "rate" && <span title={aboutShort}>≥ </span>}
           {r.estimated && <span title={aboutEstimates}>≈ </span>}
           <Figure now={now} of={of} shifts={r.shifts} show={show} />
         </>
@@ -93,7 +98,11 @@ export function statsColumns<T extends Row>(counts = true): (Column<T> | false)[
   });
   const count = (r: T, n: number) => (r.rate === null && r.count === 0 ? "–" : whole(n));
   return [
-    counts && { title: "Spans", by: (r) => r.count, cell: (r) => (r.may_be_low ? "≥ " : "") + count(r, r.count) },
+    counts && {
+      title: "Spans",
+      by: (r) => r.count,
+      cell: (r) => (r.may_be_low || r.short ? "≥ " : "") + count(r, r.count),
+    },
     { ...column("Rate", "rate", (r) => r.rate, rate), hint: "Spans a second, in the windows that are complete" },
     counts && { title: "Errors", by: (r) => r.errors, cell: (r) => count(r, r.errors) },
     column("Error rate", "errors", (r) => r.error_share, percent),
@@ -127,6 +136,11 @@ function Coarsened({ stats }: { stats: Stats }) {
 /** Puts first the rows whose change hurt most spans, and then the busiest. */
 export const byHarm = (rows: Row[]) => rows.toSorted((a, b) => (b.harmed ?? 0) - (a.harmed ?? 0) || b.count - a.count);
 
-/** Says which regions an answer leaves out. */
-export const lacking = (answer?: { without: string[] }) =>
-  answer?.without.length ? `without ${few(answer.without)}, which delivered too little` : "";
+/** Says which regions an answer leaves out, and of which it may have only a part. */
+export const lacking = (answer?: Lacks) =>
+  [
+    answer?.without.length && `without ${few(answer.without)}, which delivered too little`,
+    answer?.short?.length && `with only incomplete windows of ${few(answer.short)}`,
+  ]
+    .filter(Boolean)
+    .join(" · ");

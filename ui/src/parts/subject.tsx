@@ -1,6 +1,6 @@
 // What a service's pages share: the title, the tabs, and which two ranges are compared.
 import type { ComponentChildren } from "preact";
-import type { Answers, Change, Series } from "../answers";
+import type { Answers, Change, Series, Time } from "../answers";
 import { useApi, type Answer } from "../api";
 import { clock, few, period, seconds } from "../format";
 import { about, go, here, link, page, param, type Page, type Params } from "../url";
@@ -39,44 +39,32 @@ export const compared = (c: Comparison): Params => ({
   base_to: c.base?.to,
 });
 
-function compare(view: View, series: Answer<Series>, changes: Comparison["changes"]): Comparison {
-  const whole = {
-    series,
-    changes,
-    loading: series.loading || changes.loading,
-    focus: { from: view.from, to: view.to },
-  };
+/** What the URL asks to compare, as the parameters of the route that decides it. */
+function wish(view: View): Params {
   const vs = param("vs");
   const back = vs === "previous" ? view.to - view.from : length(vs);
-  if (back) return { ...whole, base: { from: Math.max(view.from - back, 0), to: view.to - back } };
+  if (back) return view.to > back ? { base_from: Math.max(view.from - back, 0), base_to: view.to - back } : {};
   const [from = NaN, to = NaN] = vs.split("-").map(time);
-  if (from < to) return { ...whole, base: { from, to } };
-  if (vs === "none") return whole;
-  const chosen = Math.floor(time(param("since")) / view.window) * view.window;
-  const inside = view.from < chosen && chosen < view.to;
-  const found = changes.data?.changes ?? [];
-  const change = found.find((c) => seconds(c.start) === chosen) ?? (inside ? undefined : found[0]);
-  if (change) {
-    const since = seconds(change.start);
-    const focus = {
-      from: Math.max(since, view.from),
-      to: Math.min(change.end ? seconds(change.end) : Infinity, view.to),
-    };
-    // Healthy regions would only dilute the answers.
-    const region = change.regions.length <= (series.data?.regions.length ?? 0) / 2 ? change.regions.join() : "";
-    return {
-      ...whole,
-      change,
-      since,
-      region,
-      focus,
-      base: { from: seconds(change.base.from), to: seconds(change.base.to) },
-    };
-  }
-  if (!inside) return whole;
-  // Trouble seldom begins on the dot, and a little of it in the baseline would make it look usual.
-  const base = { from: view.from, to: Math.max(chosen - view.window, view.from + view.window) };
-  return { ...whole, since: chosen, focus: { from: chosen, to: view.to }, base };
+  if (from < to) return { base_from: from, base_to: to };
+  if (vs === "none") return { compare: "none" };
+  return { since: time(param("since")) || "", around: time(param("around")) || "" };
+}
+
+const rangeOf = ({ from, to }: { from: Time; to: Time }): Range => ({ from: seconds(from), to: seconds(to) });
+
+/** The center decides the ranges and the regions, so that every part of a page takes the same. */
+function compare(view: View, series: Answer<Series>, changes: Comparison["changes"], unsplit = false): Comparison {
+  const answers = { series, changes, loading: series.loading || changes.loading };
+  const chosen = changes.data?.comparison;
+  if (!chosen || (unsplit && chosen.since)) return { ...answers, focus: { from: view.from, to: view.to } };
+  return {
+    ...answers,
+    change: changes.data?.changes[chosen.change ?? -1],
+    focus: rangeOf(chosen.focus),
+    base: chosen.base ? rangeOf(chosen.base) : undefined,
+    since: chosen.since ? seconds(chosen.since) : undefined,
+    region: chosen.regions.join(),
+  };
 }
 
 const tabs: [Page, string][] = [
@@ -99,13 +87,9 @@ export function Subject({ unsplit, children }: SubjectProps) {
   const [service, operation] = [param("service"), param("operation")];
   const asked = service ? { ...subject(view), role: param("role") } : undefined;
   const series = useApi("series", asked);
-  const changes = useApi("changes", asked);
+  const changes = useApi("changes", asked && { ...asked, ...wish(view) });
   if (!service) return <Empty>Choose a service in the search box, or on the overview.</Empty>;
-  const split = compare(view, series, changes);
-  const c =
-    unsplit && split.since
-      ? { series, changes, loading: split.loading, focus: { from: view.from, to: view.to } }
-      : split;
+  const c = compare(view, series, changes, unsplit);
   const absent = series.data?.total.rate.every((rate) => !rate);
   return (
     <>
@@ -155,7 +139,7 @@ function EmptyBaseline({ c, base }: { c: Comparison; base: Range }) {
 
 function Baseline({ focus, base, since, change, changes, region }: Comparison) {
   const onset = changes.data?.changes[0];
-  const option = (vs: string, label: string) => <a href={here({ vs, since: "" })}>{label}</a>;
+  const option = (vs: string, label: string) => <a href={here({ vs, since: "", around: "" })}>{label}</a>;
   const custom = base ?? { from: 2 * focus.from - focus.to, to: focus.from };
   const shown = since === focus.from && !change?.end ? `Since ${clock(since)}` : period(focus);
   return (
@@ -171,7 +155,7 @@ function Baseline({ focus, base, since, change, changes, region }: Comparison) {
       {option("1d", "A day earlier")}
       {option("7d", "A week earlier")}
       {option("none", "Nothing")}
-      <RangeForm {...custom} apply={(from, to) => go(here({ vs: `${from}-${to}`, since: "" }))} />
+      <RangeForm {...custom} apply={(from, to) => go(here({ vs: `${from}-${to}`, since: "", around: "" }))} />
     </Menu>
   );
 }
@@ -183,9 +167,16 @@ export const caption = (c: Comparison) => period(c.focus) + (c.region ? ` in ${f
 export const tracesOf = ({ region }: Comparison, filter: Params) =>
   link("traces", { ...filter, ...(region && { region }) });
 
-/** A link to another service or operation, split at the same moment. */
+/**
+ * Keeps the moment of a comparison for other spans. A change may have begun earlier or later in those, so
+ * they take their own if they have one. A moment that the operator chose stays as it is within the service.
+ */
+export const sameMoment = ({ change, since }: Comparison, service = param("service")): Params =>
+  !change && param("since") && service === param("service") ? { since, around: "" } : { since: "", around: since };
+
+/** A link to another service or operation, about the same incident. */
 export const linkTo = (c: Comparison, service: string, operation = "", more: Params = {}) =>
-  link("service", { ...about(service, operation), since: c.since, ...more });
+  link("service", { ...about(service, operation), ...sameMoment(c, service), ...more });
 
 export const Roles = ({ chosen }: { chosen: string }) => (
   <Choice name="role" chosen={chosen} options={{ served: "Requests served", made: "Calls made", all: "All spans" }} />
