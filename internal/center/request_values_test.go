@@ -41,6 +41,15 @@ func TestValuesCountEachRequestOnceOrSayThatTheyCannot(t *testing.T) {
 			s.send(20, outer+" failed", inner+" key=k0")
 			s.send(20, "shop health server 1ms")
 		}, "about 20 20 20"},
+		"late and timely, with the key on the outer span": {func(s *site) {
+			s.sendAt(-time.Minute, 30, outer+" key=k0", inner)
+			s.send(10, outer+" key=k0", inner)
+			s.send(7, outer, inner)
+		}, "40 7 0"},
+		"the outer span in the next window": {func(s *site) {
+			s.sendAt(time.Minute-time.Second-5*time.Millisecond, 40, outer, inner+" key=k0")
+			s.send(40, outer)
+		}, "about 40 40 0"},
 		"the outer span in the next model": {func(s *site) { s.send(40, outer+" @late", inner+" key=k0") }, "about 40 40 0"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -164,7 +173,7 @@ func TestAFewCutRequestsMakeValuesInexact(t *testing.T) {
 }
 
 // A model holds a few spans of the windows before and after its own.
-func TestValuesOfARangeAreExactOrSayThatTheyAreNot(t *testing.T) {
+func TestValuesCountInTheirSpansOwnWindows(t *testing.T) {
 	withSite(t, func(s *site) {
 		began := s.window
 		s.send(1000, "shop GET server 2ms key=k0")
@@ -186,10 +195,12 @@ func TestValuesOfARangeAreExactOrSayThatTheyAreNot(t *testing.T) {
 				for _, m := range counts.Models {
 					exact = exact && m.Exact
 					for value, count := range m.Values {
-						n[value] += count.Spans
+						if n[value] += count.Spans; value != fmt.Sprint("k", int(m.Start.Sub(began).Minutes())) {
+							t.Errorf("%s counts at %v", value, m.Start)
+						}
 					}
 				}
-				if got := fmt.Sprint(n["k0"], n["k1"], n["k2"]); exact != (got == want) {
+				if got := fmt.Sprint(n["k0"], n["k1"], n["k2"]); !exact || got != want {
 					t.Errorf("minutes %d have %s, and want %s; exact is %t", minutes, got, want, exact)
 				}
 			}

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"time"
 
 	"tracefold/internal/model"
 	"tracefold/internal/span"
@@ -11,6 +12,7 @@ import (
 // A filter chooses a request by its outer span, so it need not take the nested one.
 type innerValues struct {
 	*keyReader
+	has      func(window time.Time) bool // the windows that the keyReader counts
 	takes    func(*span.Row) bool
 	counted  map[opKey]bool // the operations whose taken spans already stand for their requests; see addRequests
 	requests ValueCount     // all that are taken, if their values come from nested spans
@@ -112,13 +114,13 @@ func (v *innerValues) read(ctx context.Context, m Model, name string) (all inner
 		if err != nil {
 			return innerSpans{}, err
 		}
-		rows := make([]int, len(g.Paths))
+		rows, windows := make([]int, len(g.Paths)), g.Windows(nil)
 		for path, p := range g.Paths {
 			if rows[path] = -1; service.FirstRow <= p.Row && p.Row < service.EndRow {
 				rows[path] = int(p.Row - service.FirstRow)
 			}
 		}
-		return v.inGroup(g, rows), nil
+		return v.inGroup(g, rows, windows, func(path int32) bool { return v.has(m.Model.Start(windows[path])) }), nil
 	}, func(more innerSpans) error {
 		for row, n := range more.seen {
 			all.seen[row] += n
@@ -148,14 +150,13 @@ func (v *innerValues) outerOf(g *model.Group, rows []int, path int32) int32 {
 	}
 }
 
-// inGroup reads one group. rows has the service's own by path, and otherwise -1.
-func (v *innerValues) inGroup(g *model.Group, rows []int) innerSpans {
+// inGroup reads one group. rows has the service's own by path, and otherwise -1. It counts only the paths that are wanted.
+func (v *innerValues) inGroup(g *model.Group, rows []int, windows []int64, wanted func(path int32) bool) innerSpans {
 	found, uses := innerSpans{seen: map[int]uint64{}, under: map[valueClass]uint64{}}, g.Uses()
-	windows := g.Windows(nil)
 	inner := make([][2]uint64, len(g.Shapes)) // the spans at or under a shape that stand for a request above it, by whether they failed
 	for i, s := range g.Shapes {
 		number, path := rows[s.Path], g.Paths[s.Path]
-		if number < 0 {
+		if number < 0 || !wanted(s.Path) {
 			continue
 		}
 		for _, run := range s.Children {

@@ -12,7 +12,6 @@ import (
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
-	"tracefold/internal/center/sums"
 	"tracefold/internal/model"
 	"tracefold/internal/node/store"
 )
@@ -37,22 +36,6 @@ func (m Model) Keep(window time.Time) bool {
 
 // Take counts memory that the answer keeps, and fails past the query's limit.
 func (m Model) Take(bytes int64) error { return m.usage.take(bytes) }
-
-// share returns how many of a service's spans in a model belong in the answer, and how many do not.
-// A model's values are not kept by window, so it counts whole if the first are no fewer.
-func (e *Engine) share(ctx context.Context, m Model, service string) (in, out uint64, err error) {
-	s := &scanner{Engine: e, region: m.Region, table: sums.Brief, service: service}
-	err = s.scan(ctx, &ledger.Piece{Sums: m.sums}, func(string) func(*sums.Row) {
-		return func(r *sums.Row) {
-			if m.Keep(r.Window) {
-				in += r.Value(false).Count
-			} else {
-				out += r.Value(false).Count
-			}
-		}
-	})
-	return in, out, err
-}
 
 // Models calls add with each model that has data for the filter's windows, by
 // region and in order, whatever the filter's Service. The answer may start

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"math"
+	"time"
 
 	"tracefold/internal/center/ledger"
 	"tracefold/internal/center/sums"
@@ -20,9 +21,9 @@ type opKey struct {
 // nestedShare is an operation's spans in a model, and those of them that are nested. Each is by whether they failed.
 type nestedShare struct{ all, nested [2]uint64 }
 
-// nesting returns the shares of the operations' spans in a model that f takes. Whatever f takes, it also returns
-// the operations with nested spans, and how many of those its service has in the answer's windows.
-func (e *Engine) nesting(ctx context.Context, m Model, f Filter) (shares map[opKey]nestedShare, ops map[opKey]bool, inRange uint64, err error) {
+// nesting returns the shares of the operations' spans that f takes, in some windows of a model. Whatever f takes, it also returns
+// the model's operations with nested spans, and how many of those its service has in such windows of the answer.
+func (e *Engine) nesting(ctx context.Context, m Model, f Filter, has func(window time.Time) bool) (shares map[opKey]nestedShare, ops map[opKey]bool, inRange uint64, err error) {
 	shares, ops = map[opKey]nestedShare{}, map[opKey]bool{}
 	s := &scanner{Engine: e, region: m.Region, table: sums.Operations, service: f.Service}
 	if len(f.Dimensions) > 0 {
@@ -32,7 +33,10 @@ func (e *Engine) nesting(ctx context.Context, m Model, f Filter) (shares map[opK
 		return func(r *sums.Row) {
 			op, n := opKey{string(r.Name), r.Kind}, r.Value(false).Count
 			nested := r.Marks&sums.Nested != 0
-			if ops[op] = ops[op] || nested; nested && m.Keep(r.Window) {
+			if ops[op] = ops[op] || nested; !has(r.Window) {
+				return
+			}
+			if nested && m.Keep(r.Window) {
 				inRange += n
 			}
 			for key, want := range f.Dimensions {

@@ -15,14 +15,14 @@ import (
 // ValueCounts is a service's spans by their values of one attribute.
 type ValueCounts struct {
 	Keys   []string      // all that the service has, in order
-	Models []ModelValues // by region, and in order
+	Models []ModelValues // by region, model and window
 	Coverage
 }
 
-// ModelValues is the counts of one model. They are not kept by window, so they include its late and early spans.
+// ModelValues is the counts that one model has for one window. Those of a model from before version 5 include its late and early spans.
 type ModelValues struct {
 	Region string
-	Start  time.Time // of the window that it was sealed for
+	Start  time.Time // of the window
 	// Values is by text. Values that were not kept are under their placeholder.
 	Values map[string]ValueCount
 	Absent ValueCount // the spans without the key
@@ -38,7 +38,7 @@ type ValueCount struct {
 }
 
 // ValueCounts counts the spans of f's service, and of an operation unless that is empty, by their
-// values of a key. A model counts if most of the service's spans in it are in the range, and is exact only if all are.
+// values of a key.
 func (e *Engine) ValueCounts(ctx context.Context, f Filter, operation, key string) (*ValueCounts, error) {
 	return e.valueCounts(ctx, f, operation, key, false)
 }
@@ -52,75 +52,117 @@ func (e *Engine) valueCounts(ctx context.Context, f Filter, operation, key strin
 	if f.Service == "" {
 		return nil, fmt.Errorf("%w: name a service", ErrInvalid)
 	}
-	var keys map[string]bool
-	var known map[string]uint64 // by region: the nested spans that the models know of
-	served := f.Kind == Served && key != ""
-	begin := func() *ValueCounts { keys, known = map[string]bool{}, map[string]uint64{}; return &ValueCounts{} }
-	all, coverage, err := Models(ctx, e, f, begin, func(all *ValueCounts, m Model) error {
-		in, out, err := e.share(ctx, m, f.Service)
-		if err != nil || in < out {
-			if in > 0 {
-				all.Models = append(all.Models, ModelValues{Region: m.Region, Start: m.Start})
-			}
-			return err
-		}
-		r, rows, err := m.Values(f.Service)
-		if err != nil {
-			return err
-		}
-		found := ModelValues{m.Region, m.Start, map[string]ValueCount{}, ValueCount{}, out == 0}
-		reader, byOperation := newKeyReader(r, rows, key, dimension), map[opKey]*ModelValues{}
-		for i, row := range rows {
-			takes, judged := f.takesRow(row)
-			if cmp.Or(operation, row.Op.Name) != row.Op.Name || !takes && judged {
-				continue
-			}
-			counts, exact := reader.ofRow(i)
-			found.Exact = found.Exact && exact && judged
-			if !judged {
-				continue
-			}
-			to := &found
-			if op := (opKey{row.Op.Name, row.Op.Kind}); served {
-				if to = byOperation[op]; to == nil {
-					to = &ModelValues{Values: map[string]ValueCount{}}
-					byOperation[op] = to
-				}
-			}
-			to.add(counts, reader.totals[i], row.Weight())
-		}
-		if served {
-			shares, nested, inRange, err := e.nesting(ctx, m, f)
-			if err != nil {
-				return err
-			}
-			known[m.Region] += inRange
-			inner := innerValues{keyReader: reader, takes: func(row *span.Row) bool {
-				takes, _ := f.takesRow(row)
-				return takes && cmp.Or(operation, row.Op.Name) == row.Op.Name
-			}}
-			inner.counted, inner.requests = found.addRequests(byOperation, shares)
-			if err := inner.add(ctx, m, f.Service, &found, nested); err != nil {
-				return err
-			}
-		}
-		if r != nil {
-			for _, k := range r.Keys() {
-				keys[k] = true
-			}
-		}
-		all.Models = append(all.Models, found)
-		const valueBytes = 100
-		return m.Take(int64(len(found.Values)) * valueBytes)
-	})
+	begin := func() *valueCounter {
+		return &valueCounter{Engine: e, Filter: f, operation: operation, key: key, dimension: dimension, keys: map[string]bool{}, nested: map[string]uint64{}}
+	}
+	c, coverage, err := Models(ctx, e, f, begin, func(c *valueCounter, m Model) error { return c.addModel(ctx, m) })
+	if err == nil && f.Kind == Served && key != "" {
+		err = e.doubtCutRequests(ctx, f, c.nested, c.found)
+	}
 	if err != nil {
 		return nil, err
 	}
-	all.Keys, all.Coverage = slices.Sorted(maps.Keys(keys)), coverage
-	if served {
-		err = e.doubtCutRequests(ctx, f, known, all.Models)
+	return &ValueCounts{slices.Sorted(maps.Keys(c.keys)), c.found, coverage}, nil
+}
+
+// valueCounter is ValueCounts in the making.
+type valueCounter struct {
+	*Engine
+	Filter
+	operation, key string
+	dimension      bool
+
+	keys   map[string]bool
+	found  []ModelValues
+	nested map[string]uint64 // by region: the nested spans that the models know of
+}
+
+func (c *valueCounter) addModel(ctx context.Context, m Model) error {
+	v, err := c.valuesOf(ctx, m, c.Service)
+	if err != nil || len(v.parts) == 0 {
+		return err
 	}
-	return all, err
+	if v.Reader != nil {
+		for _, k := range v.Keys() {
+			c.keys[k] = true
+		}
+	}
+	for i := 0; i < len(v.parts) && c.key != ""; i++ {
+		found := ModelValues{Region: m.Region, Start: v.parts[i].start, Values: map[string]ValueCount{}}
+		if v.parts[i].Reader != nil {
+			err = c.count(ctx, m, &v, &v.parts[i], &found)
+		}
+		const valueBytes = 100
+		if err = cmp.Or(err, m.Take(int64(len(found.Values)+1)*valueBytes)); err != nil {
+			return err
+		}
+		c.found = append(c.found, found)
+	}
+	return nil
+}
+
+// takes applies the filters, as Filter.takesRow does.
+func (c *valueCounter) takes(row *span.Row) (takes, judged bool) {
+	if cmp.Or(c.operation, row.Op.Name) != row.Op.Name {
+		return false, true
+	}
+	return c.takesRow(row)
+}
+
+// count fills in the counts of one part of a model.
+func (c *valueCounter) count(ctx context.Context, m Model, v *modelValues, part *valuePart, found *ModelValues) error {
+	reader, byOperation := newKeyReader(part.Reader, v.rows, c.key, c.dimension), map[opKey]*ModelValues{}
+	var tallied uint64
+	for _, n := range reader.totals {
+		tallied += n[0] + n[1]
+	}
+	found.Exact = part.exact
+	for i, row := range v.rows {
+		takes, judged := c.takes(row)
+		if elsewhere := reader.totals[i] == [2]uint64{} && tallied == part.spans; elsewhere || !takes && judged {
+			continue
+		}
+		counts, exact := reader.ofRow(i)
+		if found.Exact = found.Exact && exact && judged; !judged {
+			continue
+		}
+		to := found
+		if op := (opKey{row.Op.Name, row.Op.Kind}); c.Kind == Served {
+			if to = byOperation[op]; to == nil {
+				to = &ModelValues{Values: map[string]ValueCount{}}
+				byOperation[op] = to
+			}
+		}
+		to.add(counts, reader.totals[i], row.Weight())
+	}
+	if c.Kind != Served {
+		return nil
+	}
+	shares, nested, inRange, err := c.nesting(ctx, m, c.Filter, part.has)
+	if err != nil {
+		return err
+	}
+	c.nested[m.Region] += inRange
+	inner := innerValues{keyReader: reader, has: part.has, takes: func(row *span.Row) bool { takes, _ := c.takes(row); return takes }}
+	inner.counted, inner.requests = found.addRequests(byOperation, shares)
+	// A request that takes its value from a nested span may have ended in another window than that did.
+	if v.divided && inner.requests.Spans > 0 && c.anyHasKey(v, nested) {
+		found.Exact = false
+	}
+	return inner.add(ctx, m, c.Service, found, nested)
+}
+
+// anyHasKey reports whether any span of some operations has the key, in any window of a model.
+func (c *valueCounter) anyHasKey(v *modelValues, operations map[opKey]bool) bool {
+	for i, row := range v.rows {
+		if !operations[opKey{row.Op.Name, row.Op.Kind}] {
+			continue
+		}
+		if counts, _ := v.Counts(i, c.key); len(counts) > 0 || c.dimension && row.Value(c.key) != "" {
+			return true
+		}
+	}
+	return false
 }
 
 func failed(status span.Status) int {

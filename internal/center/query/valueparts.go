@@ -1,0 +1,86 @@
+package query
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/sums"
+	"tracefold/internal/model/values"
+	"tracefold/internal/span"
+)
+
+// valuePart is some of a service's spans in a model, with their values. It is those of one window, unless the model
+// is from before version 5. Such a model does not keep values by window, so it is one part.
+type valuePart struct {
+	values.Reader // nil if the part is left out
+	start         time.Time
+	has           func(window time.Time) bool
+	spans         uint64
+	// exact is false for an old model that has spans outside the answer's windows, or in several of them.
+	exact bool
+}
+
+// modelValues is a service's values in a model.
+type modelValues struct {
+	values.Reader // of all its windows; nil if it has no spans in the answer
+	rows          []*span.Row
+	parts         []valuePart // those in the answer, in order
+	divided       bool        // it has spans outside any one part
+}
+
+// spansOf returns a service's spans in a model by the answer's windows, how many those are, and how many lie in other windows.
+func (e *Engine) spansOf(ctx context.Context, m Model, service string) (spans map[time.Time]uint64, in, out uint64, err error) {
+	spans = map[time.Time]uint64{}
+	s := &scanner{Engine: e, region: m.Region, table: sums.Brief, service: service}
+	err = s.scan(ctx, &ledger.Piece{Sums: m.sums}, func(string) func(*sums.Row) {
+		return func(r *sums.Row) {
+			if n := r.Value(false).Count; m.Keep(r.Window) {
+				spans[r.Window], in = spans[r.Window]+n, in+n
+			} else {
+				out += n
+			}
+		}
+	})
+	return spans, in, out, err
+}
+
+// share is spansOf without the windows.
+func (e *Engine) share(ctx context.Context, m Model, service string) (in, out uint64, err error) {
+	_, in, out, err = e.spansOf(ctx, m, service)
+	return in, out, err
+}
+
+// valuesOf returns a service's values in a model.
+func (e *Engine) valuesOf(ctx context.Context, m Model, service string) (v modelValues, _ error) {
+	spans, in, out, err := e.spansOf(ctx, m, service)
+	if err != nil || in == 0 {
+		return v, err
+	}
+	if v.Reader, v.rows, err = m.Values(service); err != nil {
+		return v, err
+	}
+	windows := slices.SortedFunc(maps.Keys(spans), time.Time.Compare)
+	table, ok := v.Reader.(*values.Table)
+	if !ok || !table.ByWindow() {
+		whole := valuePart{start: windows[0], has: func(time.Time) bool { return true }, spans: in + out, exact: out == 0 && len(windows) == 1}
+		for _, w := range windows {
+			if spans[w] > spans[whole.start] {
+				whole.start = w
+			}
+		}
+		if in >= out { // it counts whole, or not at all
+			whole.Reader = v.Reader
+		}
+		v.parts = []valuePart{whole}
+		return v, nil
+	}
+	for _, w := range windows {
+		own := table.Within(func(window int64) bool { return m.Model.Start(window).Equal(w) })
+		v.parts = append(v.parts, valuePart{own, w, w.Equal, spans[w], true})
+	}
+	v.divided = out > 0 || len(windows) > 1
+	return v, nil
+}
