@@ -63,6 +63,9 @@ func New(env node.Env) *Edge {
 		started: time.Now(), encoder: record.NewEncoder(), view: cut.NewView(), witness: leader.NewWitness(env.Now),
 		resends: newResends(env.Store), digests: newDigests(env.Store), paths: leader.NewPaths(env.Cluster, env.Peer),
 	}
+	if env.Asleep != nil {
+		e.view.Asleep = env.Asleep
+	}
 	e.pauses.view, e.encoder.Window = e.view, cfg.Window
 	// Copies from other writers go on a little past the point at which this node pushes back.
 	e.segments = segment.New(env.FS, env.Cluster, env.Peer, segment.Options{

@@ -1,22 +1,23 @@
 # D18: a clock step harms a region for four times its length
 
-**Status:** fixed, wherever a step can be told from a sleep.
+**Status:** fixed.
 
 **Found by** a model's reading of this journal ([marks-on-evidence](../marks-on-evidence.md)).
 
 **How it showed.** The clocks were an hour ahead for 30 s. Four minutes later a span's window was still marked as down.
+After the first fix it still showed whenever the link was cut or the center was down, and the step lasted over 90 s.
 
-**Cause.** The step was believed after 10 s, and the region's time never goes back: it runs at three quarters speed until the clocks catch up.
+**Cause.** The step was believed, and the region's time never goes back: it runs at three quarters speed until the clocks catch up.
 
-**Fix.** The center tells its clock in each answer to a heartbeat. If most voters' clocks jump ahead and the center's shows that no time was skipped, the region does not follow them.
-Each cut records by how much they are ahead, so that outlasts the leader, the link and a power loss. Without the center's word, the leader doubts a jump for a fortieth of its length, from 10 s to 90 s.
+**The first fix** had the center tell its clock in each answer to a heartbeat. A jump that the center denied was not followed, and any other was doubted for a fortieth of its length, from 10 s to 90 s.
+We took it that nothing more could be done, since without the center a jump reads just like a sleep. That overlooked the boot clock, and that a region can keep its time and mark its doubt.
+Eight more fixes followed, each for a case in which the denial was missing or wrong.
 
-**Cost.** About 40 bytes a heartbeat. Nodes take data for 15 s without a cut, so after a real jump or a sleep of over 10 minutes the region refuses for a while, 75 s after one of an hour or more.
-If a region and the center were both behind, and only the region's clocks are put right, it stays with the center until that is too.
+**Fix.** No jump is followed, ahead or back, unless the center's clock has made it too. A sleep that the boot clock shows is no jump. [The design](../region-time.md) has the rule, the other options and what is left.
 
-**What cannot be mended.** If the center's clock jumps too, or it does not answer, every reading is the same as after a sleep of that length. After a sleep the region must follow within
-three minutes, so it follows then too. The windows that it skips and seals early are marked, and their counts stay exact. That is so as well for voters that start with wrong clocks, which saw no jump.
+**Cost.** While the center cannot be asked, windows are marked as down for as long as the jump is large, though they have their spans.
+A sleep that the boot clock does not count is followed only once the link is back. Nothing is added to the path of a span.
 
-**Tests.** In `test/sim`: `TestARegionRecoversFromALongClockStepWithinThreeMinutes`, which failed before, and `TestAClockStepThatTheCenterDeniesIsNotFollowed`.
-The four tests of a jump that must be doubted or followed each run with a center that denies it, that steps too, that is cut off and that is down.
-Where it denies the jump, two of them expect the opposite of what they did: the region keeps its time, and spans with the wrong clocks count on arrival.
+**Tests.** In `test/sim`, `TestWithTheLinkCutNoJumpIsFollowedAndNothingIsRefused` and `TestARegionRecoversFromALongClockStepWithinThreeMinutes` failed before.
+`TestASleepThatOnlyTheCenterCanConfirmIsMarkedAndThenFollowed` covers the doubt. The simulations of the eight later fixes are unchanged.
+Two tests expected a jump to be followed with no center, and now expect the opposite. The tests of a sleep now advance the boot clock where the center cannot confirm it.

@@ -84,7 +84,9 @@ func sleepAndWake(t *testing.T, center witness) {
 		w.oracle.finish()
 		center.during(w, w.edges, func(machines []*machine) {
 			for _, m := range machines {
-				m.skew.Store(int64(slept))
+				if m.skew.Store(int64(slept)); center == cutOff || center == down { // only the boot clock tells this from a jump
+					m.slept.Store(int64(slept))
+				}
 			}
 			for n := range 15 {
 				if center == denies { // nobody slept, so these clocks are bad, and their spans count on arrival

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tracefold/internal/edge/leader"
 	"tracefold/internal/testenv"
 )
 
@@ -116,6 +117,60 @@ func TestARegionFollowsItsVotersOnceTheCenterHasComeNearThem(t *testing.T) {
 		setClocks(5*time.Minute-20*time.Second, time.Minute, w.center)
 		if s := w.edges[0].edge.Load().Status(); time.Until(s.Time) < 4*time.Minute {
 			w.t.Fatalf("at %v, the region has %+v", time.Now(), s.Progress)
+		}
+	})
+}
+
+func TestWithTheLinkCutNoJumpIsFollowedAndNothingIsRefused(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	for _, jump := range []time.Duration{20 * time.Second, time.Hour, 30 * 24 * time.Hour, -time.Hour} {
+		t.Run(jump.String(), func(t *testing.T) {
+			simulate(t, 69, 3, nil, func(w *world) {
+				time.Sleep(40 * time.Second)
+				w.cutLink()
+				setClocks(0, 30*time.Second, w.edges...)
+				setClocks(jump, 3*time.Minute, w.edges...)
+				w.requireRegionOnTime()
+				w.oracle.mu.Lock()
+				for _, a := range w.oracle.attempts {
+					if !a.acked && time.Since(a.end) < 3*time.Minute {
+						w.t.Errorf("%s refused at %s", a.to.cfg.Name, a.end.UTC())
+					}
+				}
+				w.oracle.mu.Unlock()
+				w.holder(leader.Role).crash()
+				time.Sleep(time.Minute)
+				for _, m := range w.edges {
+					m.start()
+				}
+				time.Sleep(20 * time.Second)
+				w.requireRegionOnTime()
+				w.center.heal()
+				time.Sleep(time.Minute)
+				w.requireRegionOnTime()
+				w.settle()
+			})
+		})
+	}
+}
+
+// A hypervisor can stop machines so that only their wall clocks show it. Here all clocks leap, as the test's own cannot.
+func TestASleepThatOnlyTheCenterCanConfirmIsMarkedAndThenFollowed(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	quietly(t, 69, func(w *world) {
+		const slept = 5 * time.Minute
+		w.cutLink()
+		time.Sleep(30 * time.Second)
+		off := time.Now()
+		setClocks(slept, 2*time.Minute, append(w.edges[:3:3], w.center)...)
+		w.requireRegionOnTime()
+		w.center.heal()
+		time.Sleep(slept + 2*time.Minute) // the oracle asks only for the windows before its own time
+		w.requireMarkedDown(off, off.Add(slept))
+		if s := w.edges[0].edge.Load().Status(); (time.Until(s.Time) - slept).Abs() > 4*time.Second {
+			w.t.Errorf("at %v, the region has %+v", time.Now(), s.Progress)
 		}
 	})
 }

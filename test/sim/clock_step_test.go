@@ -8,7 +8,7 @@ import (
 	"tracefold/internal/testenv"
 )
 
-// witness is what the center can tell of a step of the edges' clocks. Only one that denies it tells it from a sleep.
+// witness is what the center can tell of a step of the edges' clocks.
 type witness string
 
 const (
@@ -66,7 +66,12 @@ func TestARegionRecoversFromAClockStepWithinThreeMinutes(t *testing.T) {
 
 func TestARegionRecoversFromALongClockStepWithinThreeMinutes(t *testing.T) {
 	t.Parallel()
-	recoversFromClockStep(t, time.Hour, 2*time.Minute, denies)
+	for _, center := range []witness{denies, cutOff, down} {
+		t.Run(string(center), func(t *testing.T) {
+			t.Parallel()
+			recoversFromClockStep(t, time.Hour, 2*time.Minute, center)
+		})
+	}
 }
 
 // Once the center has spoken, the region needs it no more, even across a power loss.
@@ -158,13 +163,13 @@ func TestARegionKeepsItsTimeWhileJumpedClocksAreSlewedBack(t *testing.T) {
 	})
 }
 
-func TestClocksThatStayAheadAreFollowedWithinThreeMinutesUnlessDenied(t *testing.T) {
+func TestClocksThatStayAheadAreFollowedWithinThreeMinutesOnlyIfTheCentersAre(t *testing.T) {
 	withEachWitness(t, func(t *testing.T, center witness) {
 		t.Parallel()
 		quietly(t, 64, func(w *world) {
 			const step = 5 * time.Hour
 			want := step
-			if center == denies {
+			if center != stepsToo {
 				want = 0
 			}
 			center.during(w, w.edges, func(machines []*machine) {
@@ -180,7 +185,6 @@ func TestClocksThatStayAheadAreFollowedWithinThreeMinutesUnlessDenied(t *testing
 	})
 }
 
-// The step back is followed, and the region's time falls behind by little. To undo it is no jump ahead of that.
 func TestUndoingAStepBackRefusesNothing(t *testing.T) {
 	simulate(t, 66, 3, minuteWindows, func(w *world) {
 		time.Sleep(2 * time.Minute)

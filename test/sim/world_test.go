@@ -71,6 +71,7 @@ type machine struct {
 	disk  *vfs.Mem
 	disks int // how many it has had
 	skew  atomic.Int64
+	slept atomic.Int64 // the part of that which its boot clock has counted
 
 	edge   atomic.Pointer[edge.Edge]
 	member atomic.Pointer[coord.Cluster] // nil until it has joined
@@ -169,7 +170,8 @@ func (m *machine) start() {
 	m.exited = make(chan struct{})
 	env := node.Env{
 		Config: m.cfg, FS: m.disk, Network: m.w.network.Host(m.cfg.Name), Memory: memory.NewBudget(int64(m.cfg.MemoryBytes)),
-		Now: func() time.Time { return time.Now().Add(time.Duration(m.skew.Load())) },
+		Now:    func() time.Time { return time.Now().Add(time.Duration(m.skew.Load())) },
+		Asleep: func() time.Duration { return time.Duration(m.slept.Load()) },
 	}
 	// Each start has a new certificate, as a machine that was off for years needs one.
 	creds, err := m.w.ca.Credentials(pki.Identity{Role: m.cfg.Role, Region: m.cfg.Region, Name: m.cfg.Name})

@@ -36,13 +36,10 @@ type Cut struct {
 	Proven int64    `json:"proven"`
 	// Ahead is how far Time is past the voters' clocks, which have gone back.
 	Ahead time.Duration `json:"ahead,omitempty"`
-	// Skew is how far the voters' clocks have jumped ahead, against the word of the center's. They are read less that.
+	// Skew is how far the voters' clocks have jumped ahead, or back, without the region's time.
 	Skew time.Duration `json:"skew,omitempty"`
-	// MaybeDown is the time until which the region may have been down, if the clocks were put right meanwhile
-	// and Skew is too large. Up has nothing before it. The center's clock ends that doubt.
-	MaybeDown int64 `json:"maybe_down,omitempty"`
-	// Center is how the center's clock stands to the region's time, while there is a Skew.
-	Center CenterClock `json:"center,omitzero"`
+	// Vouched is when the center's clock last bore out the region's time against a Skew. It is 0 if the region has since been down, or the clocks have jumped again.
+	Vouched int64 `json:"vouched,omitempty"`
 
 	Ranges []Range      `json:"ranges,omitempty"` // each writer's in the order written
 	Gone   []segment.ID `json:"gone,omitempty"`   // deleted since the cut before
@@ -60,13 +57,6 @@ type Cut struct {
 	Pace    Pace             `json:"pace,omitzero"`
 	// Crowded is how many bytes of old fingerprints should go, to leave room on the disks.
 	Crowded int64 `json:"crowded,omitempty"`
-}
-
-// CenterClock tells a step of the center's clock from a slew of the voters'.
-type CenterClock struct {
-	Stepped time.Duration `json:"stepped,omitempty"` // ahead
-	Level   int64         `json:"level,omitempty"`   // when, less that, it was last not ahead of the region's time; 0 while MaybeDown is in doubt
-	Agrees  int64         `json:"agrees,omitempty"`  // since when it has said the same as the voters' clocks
 }
 
 // Pace holds a region to the spans and profiles whose fingerprints its disks can keep for the duplicate horizon.

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/edge/segment"
 	"tracefold/internal/node/coord"
 )
@@ -26,7 +27,8 @@ type Snapshot struct {
 	// was already there when the node began to follow.
 	Heard time.Time
 
-	then     int64 // the region's time at Heard
+	then     int64         // the region's time at Heard
+	asleep   time.Duration // View.Asleep at Heard
 	loaded   bool
 	outdated chan struct{}
 }
@@ -117,18 +119,29 @@ func (s *Snapshot) Awaited() []segment.ID {
 
 // View follows the region's records.
 type View struct {
+	// Asleep returns how long the machine has slept in all. NewView makes it clock.Asleep.
+	Asleep func() time.Duration
+
 	current atomic.Pointer[Snapshot]
 }
 
 // NewView returns a view that is empty until Follow runs.
 func NewView() *View {
-	v := new(View)
+	v := &View{Asleep: clock.Asleep}
 	v.current.Store(&Snapshot{outdated: make(chan struct{})})
 	return v
 }
 
 // Current returns the latest snapshot.
 func (v *View) Current() *Snapshot { return v.current.Load() }
+
+// Slept returns how long the machine has slept since it heard the last cut of s. Snapshot.Now leaves that out.
+func (v *View) Slept(s *Snapshot) time.Duration {
+	if s.Heard.IsZero() {
+		return 0
+	}
+	return v.Asleep() - s.asleep
+}
 
 // Await returns the first loaded snapshot that satisfies ok.
 func (v *View) Await(ctx context.Context, ok func(*Snapshot) bool) (*Snapshot, error) {
@@ -152,7 +165,7 @@ func (v *View) Follow(ctx context.Context, kv coord.KV) error {
 	var failure error
 	kv.Watch(ctx, prefix, func(all bool, changed []coord.Entry) {
 		old := v.Current()
-		next := &Snapshot{Heard: old.Heard, then: old.then, loaded: true, outdated: make(chan struct{})}
+		next := &Snapshot{Heard: old.Heard, then: old.then, asleep: old.asleep, loaded: true, outdated: make(chan struct{})}
 		if !all {
 			next.State, next.StateRev = old.State, old.StateRev
 			next.Cuts, next.Fingerprints = slices.Clone(old.Cuts), slices.Clone(old.Fingerprints)
@@ -163,6 +176,7 @@ func (v *View) Follow(ctx context.Context, kv coord.KV) error {
 			return
 		}
 		if last := next.Last(); old.loaded && last != nil && (old.Last() == nil || old.Last().Seq != last.Seq) {
+			next.then, next.asleep = next.then+int64(v.Slept(old)), v.Asleep()
 			next.hear(last)
 		}
 		v.current.Store(next)

@@ -126,6 +126,9 @@ func (l *leader) makeCuts(ctx context.Context) {
 		if next.phase != s.phase && next.phase != cutting && !errors.Is(act.why, errOutdated) && ctx.Err() == nil {
 			slog.Info("The leader is "+string(next.phase), "error", act.why)
 		}
+		if act.cut != nil && act.cut.Skew != 0 && obs.snap.Last().Skew == 0 {
+			slog.Error("The clocks of most voters have jumped. The region keeps its time until they come back, or the center's clock agrees with them", "by", act.cut.Skew)
+		}
 		s, wait = next, act.next-time.Since(obs.at)
 	}
 }
@@ -144,7 +147,7 @@ func (l *leader) observe(ctx context.Context) observation {
 	obs.at = time.Now()
 	obs.leading = obs.at.Sub(l.began)
 	if obs.sinceCut = obs.leading; !obs.snap.Heard.IsZero() {
-		obs.sinceCut = obs.at.Sub(obs.snap.Heard)
+		obs.sinceCut, obs.ownTime, obs.slept = obs.at.Sub(obs.snap.Heard), obs.snap.Now(), l.View.Slept(obs.snap)
 	}
 	if st := obs.snap.State; st != nil {
 		l.keeper.SetHorizon(st.Forgotten)

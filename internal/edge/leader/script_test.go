@@ -27,7 +27,8 @@ type script struct {
 	noQuorum bool
 	noCommit bool
 	lag      time.Duration
-	result   shard.Result // of the next commit
+	slept    time.Duration // by the leader's boot clock, since the last cut
+	result   shard.Result  // of the next commit
 	unproven []coord.Stretch
 
 	state  state
@@ -88,7 +89,7 @@ func (s *script) pass(seconds int) {
 			s.snap.State = act.owners
 		}
 		if act.cut != nil {
-			s.snap.Cuts, s.snap.Heard = append(s.snap.Cuts, act.cut), time.Now()
+			s.snap.Cuts, s.snap.Heard, s.slept = append(s.snap.Cuts, act.cut), time.Now(), 0
 		}
 		for _, id := range act.drop {
 			delete(s.segments, id)
@@ -102,7 +103,7 @@ func (s *script) pass(seconds int) {
 }
 
 func (s *script) observe() observation {
-	obs := observation{at: time.Now(), schedule: schedule, snap: s.snap, leading: time.Hour, sinceCut: time.Since(s.snap.Heard), size: 3, voters: 3}
+	obs := observation{at: time.Now(), schedule: schedule, snap: s.snap, leading: time.Hour, sinceCut: time.Since(s.snap.Heard), slept: s.slept, size: 3, voters: 3}
 	obs.lag, obs.usable, obs.workers = s.lag, []string{"n"}, []worker{{session: "n", lanes: 1}}
 	for _, n := range s.nodes {
 		if !n.away && !n.failing {

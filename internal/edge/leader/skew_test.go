@@ -13,7 +13,7 @@ func TestASecondOutageIsMarkedWhileTheFirstIsInDoubt(t *testing.T) {
 		s.pass(5)
 		time.Sleep(first)
 		last := s.snap.Last()
-		last.Skew, last.MaybeDown, s.snap.Heard = first, time.Now().UnixNano(), s.snap.Heard.Add(first)
+		last.Skew, s.snap.Heard = first, s.snap.Heard.Add(first)
 		s.pass(45)
 
 		second := cut.Period{From: time.Now().UnixNano()}

@@ -43,6 +43,7 @@ const (
 type state struct {
 	phase   phase
 	since   time.Time // in that phase
+	agreed  time.Time // since when the center's clock has made the voters' jump, if it has
 	refused int64     // how many of the observed refusals are in cuts
 	taken   int64     // and of the spans and profiles
 }
@@ -56,6 +57,8 @@ type observation struct {
 	snap     *cut.Snapshot
 	leading  time.Duration // for how long
 	sinceCut time.Duration // since the last cut was heard of, or else leading
+	ownTime  int64         // the region's, as this node has carried it on; news of a cut can come late
+	slept    time.Duration // since then, which neither of those counts
 
 	size, voters, live int // how many nodes
 	allLive            bool
@@ -87,22 +90,26 @@ func step(s state, obs observation) (state, action) {
 		return s
 	}
 	act := action{next: cut.Every / 4}
-	now, steady, err := obs.clocks()
-	skew := obs.skew(now, steady)
-	now -= int64(skew)
-	switch {
-	case err != nil:
+	voters, steady, err := obs.clocks()
+	if err != nil {
 		act.why = err
 		if s.phase == failing && obs.at.Sub(s.since) > resignAfter {
 			return enter(resigned), act
 		}
 		return enter(failing), act
-	case steady == 0, steady < doubtFor(obs, now):
+	}
+	s.agreed = cmp.Or(s.agreed, obs.at)
+	reading := obs.readTime(voters, steady, obs.at.Sub(s.agreed))
+	if !reading.agrees {
+		s.agreed = time.Time{}
+	}
+	now := reading.now
+	if steady == 0 || steady < doubtFor(obs, now) {
 		return enter(doubting), act
 	}
 
 	c := nextCut(obs, now, steady, obs.refused-s.refused)
-	recordSkew(obs, c, skew)
+	reading.record(c)
 	c.Pace = nextPace(obs, cmp.Or(obs.snap.Last(), new(cut.Cut)), c, obs.taken-s.taken)
 	if act.why = cutOff(obs, c); act.why != nil {
 		return enter(resigned), act
@@ -142,7 +149,7 @@ func doubtFor(obs observation, now int64) time.Duration {
 	if last == nil {
 		return 0
 	}
-	return doubtOf(time.Duration(now-last.Time) - obs.sinceCut)
+	return doubtOf(time.Duration(now-last.Time) - obs.sinceCut - obs.slept)
 }
 
 func doubtOf(jump time.Duration) time.Duration { return min(jump/doubtShare, mostDoubt) }

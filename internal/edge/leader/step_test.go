@@ -158,9 +158,19 @@ func TestClocks(t *testing.T) {
 		s.expect(". .")
 		s.expectPhases(cutting, doubting)
 	})
-	play(t, "a lasting jump is an outage, as the machines may have slept", func(s *script) {
+	play(t, "a lasting jump is not followed, but is marked, as the machines may have slept", func(s *script) {
 		s.pass(11)
 		skewMost(s, 20*time.Second)
+		s.pass(45)
+		s.expect(". d d d .")
+		if last := s.snap.Last(); time.Since(time.Unix(0, last.Time)).Abs() > 2*time.Second {
+			s.Errorf("%+v", last)
+		}
+	})
+	play(t, "a sleep is an outage", func(s *script) {
+		s.pass(11)
+		skewMost(s, 20*time.Second)
+		s.slept = 20 * time.Second
 		s.pass(25)
 		s.expect(". d d d .")
 	})
