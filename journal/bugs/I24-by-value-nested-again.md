@@ -16,6 +16,9 @@ Marking every model that the range divides was tried first. That is nearly every
 Since version 5 a model keeps values by window, and each window is now counted by itself (`query/valueparts.go`). Two cases still get the notice:
 a model of an earlier release that has the service's spans for several windows, and requests that take their value from a nested span in such a model of any release, since that span may have ended in another window.
 
+The comparison of failing values counted whole models in the same way, so it blamed a late burst's tenant in the wrong minute. It now reads the same windows (`TestAFailingValueIsBlamedInTheWindowOfItsSpans`).
+Slow values are still those that a model found in all its windows.
+
 **Cost.** One more small read for each model.
 
 **Tests.** `TestValuesCountEachRequestOnceOrSayThatTheyCannot` and `TestValuesCountInTheirSpansOwnWindows` in `internal/center`, which failed before.

@@ -37,9 +37,8 @@ type Causes struct {
 	Coverage
 }
 
-// Causes compares attribute values. A model does not keep attributes by window,
-// so each counts whole if most of the service's spans in it are in the range. What was just as
-// odd in the baseline ranks lower.
+// Causes compares the attribute values of the spans in the range. A model finds slow values in all its windows together, so those
+// count if most of the service's spans in it are in the range. What was just as odd in the baseline ranks lower.
 func (e *Engine) Causes(ctx context.Context, q CauseQuery) (*Causes, error) {
 	if q.Service == "" {
 		return nil, fmt.Errorf("%w: name a service", ErrInvalid)
@@ -93,10 +92,8 @@ func (e *Engine) compare(ctx context.Context, f Filter, operation string, most i
 		}
 		read := func(i int) (a attributes, err error) {
 			err = e.each(ctx, s, chosen[i:i+1], func(m Model) error {
-				in, out, err := e.share(ctx, m, f.Service)
-				if err == nil && in >= out {
-					a.table, a.rows, err = m.Values(f.Service)
-				}
+				v, err := e.valuesOf(ctx, m, f.Service)
+				a.table, a.rows = v.together, v.rows
 				if err == nil && a.table != nil && len(a.table.Causes()) > 0 && slices.ContainsFunc(a.rows, func(row *span.Row) bool { return !wanted(row) }) {
 					a.durations, err = e.rowDurations(ctx, m, f.Service, operation)
 				}

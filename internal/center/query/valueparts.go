@@ -27,13 +27,20 @@ type valuePart struct {
 type modelValues struct {
 	values.Reader // of all its windows; nil if it has no spans in the answer
 	rows          []*span.Row
-	parts         []valuePart // those in the answer, in order
-	divided       bool        // it has spans outside any one part
+	parts         []valuePart   // those in the answer, in order
+	together      values.Reader // those parts as one, or nil if they are left out
+	divided       bool          // it has spans outside any one part
 }
 
-// spansOf returns a service's spans in a model by the answer's windows, how many those are, and how many lie in other windows.
-func (e *Engine) spansOf(ctx context.Context, m Model, service string) (spans map[time.Time]uint64, in, out uint64, err error) {
-	spans = map[time.Time]uint64{}
+// withoutCauses hides the slow values that a model found. It looked for them in all its windows together.
+type withoutCauses struct{ values.Reader }
+
+func (withoutCauses) Causes() []values.Cause { return nil }
+
+// valuesOf returns a service's values in a model.
+func (e *Engine) valuesOf(ctx context.Context, m Model, service string) (v modelValues, err error) {
+	var in, out uint64 // its spans in the answer's windows, and in others
+	spans := map[time.Time]uint64{}
 	s := &scanner{Engine: e, region: m.Region, table: sums.Brief, service: service}
 	err = s.scan(ctx, &ledger.Piece{Sums: m.sums}, func(string) func(*sums.Row) {
 		return func(r *sums.Row) {
@@ -44,18 +51,6 @@ func (e *Engine) spansOf(ctx context.Context, m Model, service string) (spans ma
 			}
 		}
 	})
-	return spans, in, out, err
-}
-
-// share is spansOf without the windows.
-func (e *Engine) share(ctx context.Context, m Model, service string) (in, out uint64, err error) {
-	_, in, out, err = e.spansOf(ctx, m, service)
-	return in, out, err
-}
-
-// valuesOf returns a service's values in a model.
-func (e *Engine) valuesOf(ctx context.Context, m Model, service string) (v modelValues, _ error) {
-	spans, in, out, err := e.spansOf(ctx, m, service)
 	if err != nil || in == 0 {
 		return v, err
 	}
@@ -72,7 +67,7 @@ func (e *Engine) valuesOf(ctx context.Context, m Model, service string) (v model
 			}
 		}
 		if in >= out { // it counts whole, or not at all
-			whole.Reader = v.Reader
+			whole.Reader, v.together = v.Reader, v.Reader
 		}
 		v.parts = []valuePart{whole}
 		return v, nil
@@ -80,6 +75,9 @@ func (e *Engine) valuesOf(ctx context.Context, m Model, service string) (v model
 	for _, w := range windows {
 		own := table.Within(func(window int64) bool { return m.Model.Start(window).Equal(w) })
 		v.parts = append(v.parts, valuePart{own, w, w.Equal, spans[w], true})
+	}
+	if v.together = table.Within(func(window int64) bool { return m.Keep(m.Model.Start(window)) }); in < out {
+		v.together = withoutCauses{v.together}
 	}
 	v.divided = out > 0 || len(windows) > 1
 	return v, nil
