@@ -13,7 +13,6 @@ And a name that had two files, and also came with none, showed as three function
 
 **Cost.** Names without a package carry their paths, and builds in different directories no longer share nodes in a model. Those bytes were not measured.
 
-**What cannot be known.** Two paths that no profile had together may be two builds or two folders. The names of their folders decide, so `/blue/app.py` and `/green/app.py` show apart, each under its path,
-and `v1/views.py` and `v2/views.py` as one.
+**What was left.** The names of their folders decided whether two paths were two builds or two functions. That guess was [N5](N5-functions-merge-by-digits.md).
 
-**Tests.** `TestNamesakesInTwoFoldersStayApart`, `TestAFunctionHasOneTitleWithAndWithoutItsFile` and `TestFoldersAreToldFromBuilds` in `internal/model/stacks` failed before.
+**Tests.** `TestNamesakesInTwoFoldersStayApart`, `TestAFunctionHasOneTitleWithAndWithoutItsFile` and `TestWithinAVersionAnotherPathIsAnotherFunction` in `internal/model/stacks` failed before.

@@ -46,26 +46,43 @@ func TestAFunctionHasOneTitleWithAndWithoutItsFile(t *testing.T) {
 	}
 }
 
-func TestFoldersAreToldFromBuilds(t *testing.T) {
+func TestWithinAVersionAnotherPathIsAnotherFunction(t *testing.T) {
+	type profile struct {
+		service, version string
+		files            []string // of f
+	}
+	of := func(service, version string, files ...string) profile { return profile{service, version, files} }
 	for name, c := range map[string]struct {
-		profiles [][]string // the files of f
+		profiles []profile
 		want     map[string]uint64
 	}{
-		"a profile each":     {[][]string{{"/app/orders/v.py"}, {"/app/users/v.py"}}, map[string]uint64{"f orders/v.py": 1, "f users/v.py": 1}},
-		"together only once": {[][]string{{"/a/v1/x/v.py"}, {"/a/v1/x/v.py", "/a/v2/x/v.py"}, {"/a/v2/x/v.py"}}, map[string]uint64{"f v1/x/v.py": 2, "f v2/x/v.py": 2}},
-		"in two builds":      {[][]string{{"/r/1/x/v.py", "/r/1/y/v.py"}, {`C:\r2\x\v.py`, `C:\r2\y\v.py`}}, map[string]uint64{"f x/v.py": 2, "f y/v.py": 2}},
-		"blue and green":     {[][]string{{"/blue/x/v.py"}, {"/green/x/v.py"}}, map[string]uint64{"f": 2}},
-		"one ends the other": {[][]string{{"x/v.py", "y/x/v.py", "w.py"}}, map[string]uint64{"f x/v.py": 1, "f y/x/v.py": 1, "f w.py": 1}},
-		"one lacks its file": {[][]string{{"a.c", "b.c", ""}}, map[string]uint64{"f a.c": 1, "f b.c": 1, "f": 1}},
+		"a profile each":      {[]profile{of("s", "", "/app/orders/v.py"), of("s", "", "/app/users/v.py")}, map[string]uint64{"f orders/v.py": 1, "f users/v.py": 1}},
+		"folders with digits": {[]profile{of("s", "1", "/app/v1/v.py"), of("s", "1", "/app/v2/v.py")}, map[string]uint64{"f v1/v.py": 1, "f v2/v.py": 1}},
+		"further up":          {[]profile{of("s", "1", "/a/old/x/v.py"), of("s", "1", "/a/new/x/v.py")}, map[string]uint64{"f old/x/v.py": 1, "f new/x/v.py": 1}},
+		"together only once": {[]profile{of("s", "", "/a/v1/x/v.py"), of("s", "", "/a/v1/x/v.py", "/a/v2/x/v.py"), of("s", "", "/a/v2/x/v.py")},
+			map[string]uint64{"f v1/x/v.py": 2, "f v2/x/v.py": 2}},
+		"two versions":   {[]profile{of("s", "1", "/1/a.c"), of("s", "2", `C:\2\a.c`)}, map[string]uint64{"f": 2}},
+		"blue and green": {[]profile{of("s", "1", "/blue/x/v.py"), of("s", "2", "/green/x/v.py")}, map[string]uint64{"f": 2}},
+		"namesakes in two versions": {[]profile{of("s", "1", "/r/1/x/v.py", "/r/1/y/v.py"), of("s", "2", `C:\r2\x\v.py`, `C:\r2\y\v.py`)},
+			map[string]uint64{"f x/v.py": 2, "f y/v.py": 2}},
+		"namesakes in one version of two": {[]profile{of("s", "1", "/41/v1/v.py"), of("s", "2", "/42/v1/v.py"), of("s", "2", "/42/v2/v.py")},
+			map[string]uint64{"f v1/v.py": 2, "f v2/v.py": 1}},
+		"two services":         {[]profile{of("a", "1", "/app/v1/v.py"), of("b", "2", "/app/v2/v.py")}, map[string]uint64{"f v1/v.py": 1, "f v2/v.py": 1}},
+		"two services' shared": {[]profile{of("a", "1", "/lib/v.py"), of("b", "2", "/lib/v.py")}, map[string]uint64{"f": 2}},
+		"one ends the other":   {[]profile{of("s", "", "x/v.py", "y/x/v.py", "w.py")}, map[string]uint64{"f x/v.py": 1, "f y/x/v.py": 1, "f w.py": 1}},
+		"one lacks its file":   {[]profile{of("s", "", "a.c", "b.c", "")}, map[string]uint64{"f a.c": 1, "f b.c": 1, "f": 1}},
 	} {
-		var profiles [][]byte
-		for _, files := range c.profiles {
-			for i := range files {
-				files[i] = "f\x00" + files[i]
+		m, got := NewMerger(), map[string]uint64{}
+		for _, p := range c.profiles {
+			for i := range p.files {
+				p.files[i] = "f\x00" + p.files[i]
 			}
-			profiles = append(profiles, oneLeafEach(files...))
+			series := summed(t, oneLeafEach(p.files...))[0]
+			series.Version = p.version
+			m.Add(p.service, series)
 		}
-		if got := stacksOf(summed(t, profiles...)...); !maps.Equal(got, c.want) {
+		m.Stacks(func(s Stack) { got[s.Frames[0]] += s.Samples })
+		if !maps.Equal(got, c.want) {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)
 		}
 	}

@@ -1,7 +1,6 @@
 package stacks
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 )
@@ -111,74 +110,4 @@ func (t *tree) namesakes(of []times) (byName map[string]uint64) {
 		byName[name] = Plus(byName[name], of[fn].total)
 	}
 	return byName
-}
-
-// ShareTitles makes mergers that are compared show each function alike.
-func ShareTitles(all ...*Merger) {
-	for _, m := range all {
-		m.titledWith = all
-	}
-}
-
-// functions says which of an answer's symbols are one function. Those with one name and one base name are, unless
-// a profile has had two of them, or they are in folders whose names differ and have no digits, as those of builds have.
-type functions struct {
-	depths   map[source]int  // by name and base name
-	folders  onlyOne[source] // likewise
-	fileless map[string]bool // names that came in profiles without files, where they stand for all their namesakes
-	files    onlyOne[string] // by name
-}
-
-func (m *Merger) functions() *functions {
-	all, symbols := m.titledWith, map[string]source{}
-	if all == nil {
-		all = []*Merger{m}
-	}
-	for _, m := range all {
-		m.each(func(_ group, s *Series) {
-			for _, symbol := range s.names {
-				if strings.Contains(symbol, fileMark) || (source{name: symbol}).needsFile() {
-					symbols[symbol] = sourceOf(symbol)
-				}
-			}
-		})
-	}
-	f := &functions{map[source]int{}, onlyOne[source]{}, map[string]bool{}, onlyOne[string]{}}
-	for symbol, s := range symbols {
-		if symbol == s.name {
-			f.fileless[s.name] = true
-		}
-		base := s.within(1)
-		f.depths[base] = max(f.depths[base], s.depth)
-		if folder := strings.TrimSuffix(tail(s.file, 2), base.file); folder != "" && !strings.ContainsAny(folder, "0123456789") {
-			f.folders.add(base, folder)
-		}
-	}
-	for _, s := range symbols {
-		if s.file != "" {
-			f.files.add(s.name, f.of(s).file)
-		}
-	}
-	return f
-}
-
-// of returns a function with as much of its path as tells it from others.
-func (f *functions) of(s source) source {
-	base := s.within(1)
-	depth := cmp.Or(f.depths[base], 1)
-	if f.folders[base] == several {
-		depth = max(depth, 2)
-	}
-	return s.within(depth)
-}
-
-func (f *functions) symbol(symbol string) string { return f.of(sourceOf(symbol)).symbol() }
-
-// title returns a function's name, followed by its file if another function has that name too.
-func (f *functions) title(symbol string) string {
-	s := sourceOf(symbol)
-	if s.file != "" && f.files[s.name] == several && !f.fileless[s.name] {
-		return s.name + " " + f.of(s).file
-	}
-	return s.name
 }
