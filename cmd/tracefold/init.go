@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/alecthomas/kong"
+
 	"tracefold/internal/node/config"
 	"tracefold/internal/node/pki"
 	"tracefold/internal/tools/cluster"
@@ -31,20 +33,31 @@ type initCmd struct {
 	Settings settingsFlags `embed:""`
 }
 
-func (c *initCmd) Run() error {
+func (c *initCmd) Run(command *kong.Context) error {
 	for _, arg := range c.Shared {
 		if region, name, _ := strings.Cut(arg, "="); region == "" || name == "" {
 			return fmt.Errorf("--shared-name %s: write it as REGION=NAME, or center=NAME", arg)
 		}
 	}
-	work := c.write
+	var given []string // as opposed to those that have their defaults
+	for _, step := range command.Path {
+		if step.Flag != nil {
+			given = append(given, step.Flag.Name)
+		}
+	}
+	work, only := func() error { return c.write(given) }, ""
 	switch {
 	case c.Renew:
-		work = c.renew
+		work, only = c.renew, "renew"
 	case len(c.Withdraw) > 0:
-		work = c.withdraw
+		work, only = c.withdraw, "withdraw"
 	case len(c.Shared) > 0 && len(c.Center)+len(c.Region) == 0:
-		return c.share()
+		work, only = func() error { return nil }, "shared-name"
+	}
+	for _, flag := range given {
+		if only != "" && flag != only && flag != "dir" && flag != "shared-name" {
+			return fmt.Errorf("--%s does nothing beside --%s: give it in a run of its own, with --center and --region", flag, only)
+		}
 	}
 	if err := work(); err != nil {
 		return err
@@ -87,39 +100,32 @@ func (c *initCmd) share() error {
 	return nil
 }
 
-func (c *initCmd) write() error {
+func (c *initCmd) write(given []string) error {
 	layout, err := c.layout()
 	if err != nil {
 		return err
 	}
-	rekeyed, err := layout.AddKeys(c.Dir) // first, as new nodes take their group's
+	u, err := layout.Update(c.Dir, given)
 	if err != nil {
 		return err
 	}
-	if len(rekeyed) > 0 {
-		fmt.Printf("The %s of these nodes now has the keys; copy it again, and restart them one at a time: %s\n", cluster.ConfigFile, strings.Join(rekeyed, ", "))
-	}
-	nodes, err := cluster.Missing(c.Dir, layout.Nodes())
-	if err != nil {
-		return err
-	}
-	if err := cluster.Write(c.Dir, nodes); err != nil {
-		return err
-	}
-	for _, n := range nodes {
+	for _, n := range u.Added {
 		host, _, _ := net.SplitHostPort(n.Peer)
 		fmt.Printf("%s: copy %s there, and run `tracefold %s --config %s`\n",
 			host, filepath.Join(c.Dir, n.Name), n.Role, filepath.Join(n.Name, cluster.ConfigFile))
 	}
-	changed, err := cluster.Introduce(c.Dir, nodes)
-	if err != nil {
-		return err
+	if len(u.OnlyAdded) > 0 {
+		fmt.Printf("Only the new nodes have taken %s. The older ones keep their values.\n", strings.Join(u.OnlyAdded, ", "))
 	}
-	if len(changed) > 0 {
-		fmt.Printf("The %s of these nodes changed; once the new nodes run, copy it again, and restart them one at a time: %s\n", cluster.ConfigFile, strings.Join(changed, ", "))
+	if len(u.Changed) > 0 {
+		fmt.Printf("Changed %s in the %s of these nodes; copy it again, and restart them one at a time: %s\n",
+			strings.Join(u.Keys, ", "), cluster.ConfigFile, strings.Join(u.Changed, ", "))
+	}
+	if len(u.Introduced) > 0 {
+		fmt.Printf("The %s of these nodes changed; once the new nodes run, copy it again, and restart them one at a time: %s\n", cluster.ConfigFile, strings.Join(u.Introduced, ", "))
 	}
 	fmt.Printf("Wrote %d new nodes. Tokens and client certificates are in %s. Keep %s secret.\n",
-		len(nodes), filepath.Join(c.Dir, "clients"), filepath.Join(c.Dir, "authority"))
+		len(u.Added), filepath.Join(c.Dir, "clients"), filepath.Join(c.Dir, "authority"))
 	return nil
 }
 

@@ -204,7 +204,7 @@ func TokenLines(path string) (lines []string, _ error) {
 // TrimToken removes the white space and byte order mark around a token.
 func TrimToken(text string) string { return strings.Trim(text, "\ufeff \t\r\n") }
 
-// Set gives a top-level key of a configuration file a value. Comments and the other keys stay.
+// Set gives a key of a configuration file, such as grace or tls.serve, a value. Comments and the other keys stay.
 func Set(path, key string, value any) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
@@ -214,17 +214,25 @@ func Set(path, key string, value any) error {
 	if err := errors.Join(yaml.Unmarshal(text, &file), encoded.Encode(value)); err != nil {
 		return err
 	}
-	if len(file.Content) == 0 || file.Content[0].Kind != yaml.MappingNode {
+	if len(file.Content) == 0 {
 		return fmt.Errorf("%s is no configuration", path)
 	}
-	top, at := file.Content[0], 0 // keys and values alternate
-	for at < len(top.Content) && top.Content[at].Value != key {
-		at += 2
+	node := file.Content[0]
+	for name := range strings.SplitSeq(key, ".") {
+		if node.Kind != yaml.MappingNode {
+			return fmt.Errorf("%s has no place for the key %s", path, key)
+		}
+		at := 0 // keys and values alternate
+		for at < len(node.Content) && node.Content[at].Value != name {
+			at += 2
+		}
+		if at == len(node.Content) {
+			node.Content = append(node.Content, &yaml.Node{Kind: yaml.ScalarNode, Value: name}, &yaml.Node{Kind: yaml.MappingNode})
+		}
+		node = node.Content[at+1]
 	}
-	if at == len(top.Content) {
-		top.Content = append(top.Content, &yaml.Node{Kind: yaml.ScalarNode, Value: key}, nil)
-	}
-	top.Content[at+1] = &encoded
+	encoded.LineComment = node.LineComment
+	*node = encoded
 	return save(path, &file)
 }
 

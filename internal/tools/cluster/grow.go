@@ -58,6 +58,12 @@ func Missing(dir string, nodes []config.Node) (missing []config.Node, err error)
 			return nil, fmt.Errorf("%s is at %s, not %s: keep the order of the hosts, dead ones too, and add new ones at the end", n.Name, have[i].Peer, n.Peer)
 		}
 	}
+	for _, old := range have {
+		given := slices.ContainsFunc(nodes, func(n config.Node) bool { return n.Region == old.Region })
+		if given && !slices.ContainsFunc(nodes, func(n config.Node) bool { return n.Name == filepath.Base(old.home) }) {
+			return nil, fmt.Errorf("%s, at %s, is missing from its group's hosts: keep dead ones in the list too; `tracefold drain` and `tracefold forget` remove a node", old.Name, old.Peer)
+		}
+	}
 	added := slices.Clone(missing)
 	for i, n := range added {
 		// The center is the group without a region.
@@ -101,13 +107,11 @@ func joining(n config.Node, like written) config.Node {
 	old.HTTP = n.HTTP
 	old.OTLPGRPC = n.OTLPGRPC
 	old.Link = n.Link
-	if !net.ParseIP(old.Listen).IsUnspecified() || n.Listen != "" { // any other address belongs to one host
-		old.Listen = n.Listen
+	if !net.ParseIP(old.Listen).IsUnspecified() { // any other address belongs to one host
+		old.Listen = ""
 	}
 	n.TLS.Serve = old.TLS.Serve
-	if inHome, err := filepath.Rel(like.home, old.DataDir); n.DataDir != DefaultDataDir {
-		old.DataDir = n.DataDir
-	} else if err == nil && filepath.IsLocal(inHome) {
+	if inHome, err := filepath.Rel(like.home, old.DataDir); err == nil && filepath.IsLocal(inHome) {
 		old.DataDir = inHome // as it was written
 	}
 	old.TLS = n.TLS

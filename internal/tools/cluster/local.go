@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"tracefold/internal/node/config"
@@ -113,4 +114,16 @@ func (l Local) choosePorts(claims *Claims) (p ports, err error) {
 		p.Regions, p.Controls = append(p.Regions, r), append(p.Controls, free())
 	}
 	return p, err
+}
+
+// keepKeys gives edges the dropped keys and dimensions of their files under dir, which are about to be written anew.
+func keepKeys(dir string, nodes []config.Node) error {
+	all, err := existing(dir)
+	for _, old := range all {
+		if i := slices.IndexFunc(nodes, func(n config.Node) bool { return n.Name == old.Name }); i >= 0 {
+			n := &nodes[i]
+			n.DropKeys, n.Dimensions = union(n.DropKeys, old.DropKeys), union(n.Dimensions, old.Dimensions)
+		}
+	}
+	return err
 }
