@@ -6,8 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"tracefold/internal/testenv"
 	"tracefold/internal/tools/cluster"
+	"tracefold/test/audit"
 )
 
 // Nothing restarts the node here: it must come back by itself, in the same process.
@@ -35,4 +38,44 @@ func TestARunningVoterOutlivesDamageToThePagesOfItsKeys(t *testing.T) {
 		return bytes.Contains(log, []byte("must start again"))
 	})
 	s.must(s.AwaitReady(t.Context(), n))
+}
+
+// etcd also reads its root page in a goroutine whose panics nothing can catch, so this damage can end the process.
+// The test is its supervisor. The audit asks every center all along, and fails on any wrong answer.
+func TestAVoterWithADamagedRootPageRejoinsAndAnswersRight(t *testing.T) {
+	testenv.Long(t)
+	s := up(t, cluster.Local{Regions: 1, Edges: 3, Centers: 3})
+	s.audited(audit.Config{}, func(*audit.Audit) {
+		time.Sleep(grace + 2*window)
+		for _, group := range [][]cluster.Process{s.edges(), s.centers()} {
+			n := group[0]
+			s.damageEveryPage(n)
+			eventually(t, n.Name+" has joined again", func() bool {
+				log, _ := os.ReadFile(n.Log)
+				if s.Signal(n, 0) != nil {
+					t.Log(n.Name, "crashed")
+					_, err := s.Start(n)
+					s.must(err)
+				}
+				return bytes.Count(log, []byte("Joined the group")) > 1
+			})
+			s.must(s.AwaitReady(t.Context(), n))
+			s.kill(group[1]) // so that the group needs the damaged one's vote
+			time.Sleep(2 * window)
+			s.restart(group[1])
+		}
+	})
+}
+
+// damageEveryPage changes the number with which each page of a running voter's database begins, but for the two that point to the root.
+func (s *system) damageEveryPage(n cluster.Process) {
+	db, err := os.OpenFile(filepath.Join(n.DataDir, "coord/etcd/member/snap/db"), os.O_RDWR, 0)
+	s.must(err)
+	defer db.Close()
+	info, err := db.Stat()
+	s.must(err)
+	for size, at := int64(os.Getpagesize()), 2*int64(os.Getpagesize()); at < info.Size(); at += size {
+		_, err := db.WriteAt([]byte{1}, at+7)
+		s.must(err)
+	}
 }

@@ -18,3 +18,5 @@ It also took the region for restored, and marked all its windows. With the link 
 **Considered.** Leaving out every other authority's files, as [B19](B19-foreign-segments-counted.md) does for segments. Sums live for weeks, so a change of authority would leave the ledger without its way back.
 
 **Tests.** `TestOneDisksFilesOfAnotherInstallationAreNoOrphans` in `internal/node/store`, which failed before.
+
+**Since replaced.** Each folder now [names its installation](B19-foreign-segments-counted.md), which closes what was left. This check and its test are deleted.

@@ -26,17 +26,8 @@ const (
 // have been deleted, or never given, or lost with etcd's data. Only the file's owner can
 // tell which, so the store keeps it until it is named again or abandoned.
 type Orphan struct {
-	Ref       // with the name that it was staged for
-	Label     []byte
-	Authority string `json:",omitempty"` // of the node that staged it; earlier releases named none
-}
-
-// authority names this installation in labels.
-func (s *Store) authority() string {
-	if credentials := s.node.Credentials(); credentials != nil {
-		return credentials.Issuer()
-	}
-	return ""
+	Ref   // with the name that it was staged for
+	Label []byte
 }
 
 // findOrphans reads the labels of the copies that had no name at the start. A copy that
@@ -72,9 +63,6 @@ func (s *Store) readLabel(id uint64) (o Orphan, err error) {
 	}
 	r := codec.NewReader(b)
 	o.Name, o.Label = r.Text(), []byte(r.Text())
-	if r.Len() > 0 {
-		o.Authority = r.Text()
-	}
 	return o, r.Err()
 }
 
@@ -106,36 +94,18 @@ func (s *Store) Abandon(o Orphan) {
 	s.deleted = append(s.deleted, o.ID)
 }
 
-// Orphans is OwnOrphans for the whole group, without another installation's. Just after a start it waits for the other nodes.
+// Orphans is OwnOrphans for the whole group. Just after a start it waits for the other nodes.
 func (s *Store) Orphans(ctx context.Context, prefixes ...string) ([]Orphan, error) {
 	for {
 		list, answered := s.gather(ctx, prefixes)
 		up := time.Since(s.started)
 		if ctx.Err() == nil && (up > awaitFor || answered >= s.cluster.Size() && (len(list) == 0 || up > gatherFor)) {
-			return s.withoutForeign(list), nil
+			return list, nil
 		}
 		if !clock.Sleep(ctx, time.Second) {
 			return nil, ctx.Err()
 		}
 	}
-}
-
-// withoutForeign leaves out the orphans of another authority if only one node of several has any: its disk has another
-// installation's files. Those of an authority that this group once had were stored on two nodes at least.
-func (s *Store) withoutForeign(list []Orphan) []Orphan {
-	holders := map[string]map[string]bool{}
-	for _, o := range list {
-		if holders[o.Authority] == nil {
-			holders[o.Authority] = map[string]bool{}
-		}
-		for _, id := range o.Holders {
-			holders[o.Authority][id] = true
-		}
-	}
-	own, need := s.authority(), min(syncedCopies, s.cluster.Size())
-	return slices.DeleteFunc(list, func(o Orphan) bool {
-		return o.Authority != "" && o.Authority != own && len(holders[o.Authority]) < need
-	})
 }
 
 func (s *Store) gather(ctx context.Context, prefixes []string) (list []Orphan, answered int) {

@@ -6,16 +6,29 @@ import (
 	"testing"
 	"time"
 
-	"tracefold/internal/node/pki"
+	"tracefold/internal/base/vfs"
+	"tracefold/internal/node/coord"
 )
+
+// refound starts the group again with no etcd data. The first nodes keep their disks.
+func (g *sim) refound(keep int) {
+	for i := range g.nodes {
+		if g.crash(i, 0); i >= keep {
+			g.nodes[i].disk = vfs.NewMem()
+		}
+	}
+	g.etcd = coord.NewMem(len(g.nodes))
+	for i := range g.nodes {
+		g.start(i)
+	}
+}
 
 func TestAnOrphanWhoseHolderIsAwayIsNotLost(t *testing.T) {
 	simulate(t, "abc", func(g *sim) {
-		ctx, ca := g.t.Context(), must(pki.NewAuthority())
-		g.refound(ca, 0)
+		ctx := g.t.Context()
 		must(g.nodes[0].StageLabelled(ctx, "model", content(100), []byte("label")))
 		time.Sleep(time.Second)
-		g.refound(ca, 1) // only node 0 keeps its disk
+		g.refound(1) // only node 0 keeps its disk
 		time.Sleep(time.Minute)
 		orphan := must(g.nodes[1].Orphans(ctx, "model"))[0]
 		g.crash(0, 0)

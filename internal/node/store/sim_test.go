@@ -14,7 +14,6 @@ import (
 	"tracefold/internal/base/vfs"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
-	"tracefold/internal/node/pki"
 )
 
 // sim is a simulated group of nodes, named n0, n1 and so on.
@@ -24,7 +23,6 @@ type sim struct {
 	network *peer.Mem
 	nodes   []*testNode
 	files   map[string][]byte // what was committed
-	ca      *pki.Authority    // of the nodes that start from now on, or nil for plain text
 }
 
 type testNode struct {
@@ -58,11 +56,7 @@ func simulate(t *testing.T, zones string, test func(g *sim)) {
 func (g *sim) start(i int) {
 	n := g.nodes[i]
 	ctx, cancel := context.WithCancel(g.t.Context())
-	var credentials *pki.Credentials
-	if g.ca != nil {
-		credentials = must(g.ca.Credentials(pki.Identity{Role: pki.Center, Name: n.member.Name}))
-	}
-	node := peer.New(g.network.Host(n.member.Name), credentials)
+	node := peer.New(g.network.Host(n.member.Name), nil)
 	s := New(n.disk, g.etcd.Join(ctx, n.member), node)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { _ = node.Serve(ctx, n.member.Addr) })

@@ -42,7 +42,7 @@ func (s *Store) StageLabelled(ctx context.Context, name string, data, label []by
 // StageContent is StageLabelled for data that need not be in memory. The label may be nil.
 func (s *Store) StageContent(ctx context.Context, name string, data scratch.Content, label []byte) (Ref, error) {
 	if label != nil {
-		label = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(nil, name), label), s.authority())
+		label = codec.AppendBytes(codec.AppendBytes(nil, name), label)
 	}
 	if data = append(slices.Clip(data), scratch.Of(label)); data.Len() > MaxSize {
 		return Ref{}, fmt.Errorf("storing %s: %d bytes is over the limit of %d", name, data.Len(), MaxSize)
