@@ -34,7 +34,8 @@ A node that an operator removed is not taken again. No other change is automatic
 
 **Addresses** still come from the files where those list a voter, since a group that is restored to other hosts has no quorum with which to change them.
 
-**Without a quorum,** `stop-waiting` can still remove a lost majority. It does so only if its file no longer lists them, as before, because the same command on the small side of a partition would split the group.
+**Without a quorum,** `stop-waiting` can still remove a lost majority. It does so only if `--remove` names them, because the same command on the small side of a partition would split the group.
+At first it was enough that its file did not list them, as in 732badbd. But files no longer follow changes, so an old file would have given that consent by accident. That form is kept only for a group whose voters never changed.
 Those voters know nothing of it. If they return while the survivors are down, they see a power cut and serve. Nothing can prevent that ([B16](bugs/B16-former-voters-start-first.md)), and etcd's `--force-new-cluster` has the same hazard.
 One exact rule replaces the ranking of rivals: each list names the opening in which it was committed, so a node that is in a later opening and lacks the list is in a second history. It keeps its files, marks the time, and joins as an ordinary node. Its segments are then read. Before, it stayed out.
 

@@ -49,11 +49,13 @@ func TestAVoterWithADamagedRootPageRejoinsAndAnswersRight(t *testing.T) {
 		time.Sleep(grace + 2*window)
 		for _, group := range [][]cluster.Process{s.edges(), s.centers()} {
 			n := group[0]
-			s.damageEveryPage(n)
+			if s.damageEveryPage(n); n.Region == "" {
+				s.killIfRunning(n) // under load a write mostly comes first, and the node restarts in place
+			}
 			eventually(t, n.Name+" has joined again", func() bool {
 				log, _ := os.ReadFile(n.Log)
 				if s.Signal(n, 0) != nil {
-					t.Log(n.Name, "crashed")
+					t.Log(n.Name, "has ended")
 					_, err := s.Start(n)
 					s.must(err)
 				}

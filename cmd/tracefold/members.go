@@ -81,11 +81,12 @@ func (c *forgetCmd) Run(ctx context.Context) error {
 
 type stopWaitingCmd struct {
 	Remote remoteFlags `embed:""`
+	Remove []string    `placeholder:"NAME,..." help:"Voters that are gone for good. It is needed only if they are a majority."`
 }
 
 func (c *stopWaitingCmd) Run(ctx context.Context) error {
 	return c.Remote.with(ctx, "", func(ctx context.Context, r node.Remote) error {
-		given, err := r.StopWaiting(ctx)
+		given, err := r.StopWaiting(ctx, c.Remove)
 		if err == nil {
 			fmt.Printf("The voters start without %v. Whatever only those have is lost, and its windows are marked as incomplete.\n", given.Voters)
 		}

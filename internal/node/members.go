@@ -99,9 +99,9 @@ func (r Remote) Readmit(ctx context.Context, name string) error {
 	return err
 }
 
-// StopWaiting lets the voters start without the absent ones.
-func (r Remote) StopWaiting(ctx context.Context) (coord.GivenUp, error) {
-	return coord.StopWaiting(ctx, r.Peer, r.addr, r.voters)
+// StopWaiting lets the voters start without the absent ones. If those are a majority, remove must name them.
+func (r Remote) StopWaiting(ctx context.Context, remove []string) (coord.GivenUp, error) {
+	return coord.StopWaiting(ctx, r.Peer, r.addr, r.voters, remove...)
 }
 
 // Holder returns the peer address of the node that has a role.

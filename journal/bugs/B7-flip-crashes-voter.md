@@ -19,5 +19,5 @@ By reading etcd 3.7.4: that goroutine logs nothing before it reads, so no hook r
 **What went wrong.** Checking bounds first and then calling bbolt's check is not enough: by reading, its goroutine goes on with a closed transaction after a key that is out of order.
 
 **Tests.** `TestNoFlipInAPageGoesUnnoticed` in `internal/node/coord`, and `TestARunningVoterOutlivesDamageToThePagesOfItsKeys` in `test`, which failed 1 run of 4 before.
-`TestAVoterWithADamagedRootPageRejoinsAndAnswersRight` in `test` damages every page of an edge's and a center's database under load, restarts them if they end, and audits every answer.
+`TestAVoterWithADamagedRootPageRejoinsAndAnswersRight` in `test` damages every page of an edge's and a center's database under load, restarts them if they end, and audits every answer. Under load the node mostly restarts in place, so the center is also killed, as the crash would.
 It replaces a test that was expected to fail, and failed for another reason: its harness gave the node no way to restart, so it died in the goroutine that applies the log, where a real node recovers.

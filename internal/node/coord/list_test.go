@@ -24,17 +24,21 @@ func (g *group) leaveBehind() {
 func TestTheOperatorCanGiveUpAMajority(t *testing.T) {
 	testenv.Long(t)
 	g := three(t)
+	g.change("a", "+d", "-d")
 	g.stop("b", "c") // a runs on, and has no leader
+	g.configure("a") // as in a file from before the group grew
 	operator := peer.New(g.network.Host("operator"), g.credentials(pki.Identity{Role: pki.Edge, Region: "r1", Name: "a"}))
-	eventually(t, "it is refused while the file lists them", func() bool {
+	eventually(t, "it is refused without their names", func() bool {
 		_, err := StopWaiting(t.Context(), operator, "a:1", g.voters)
 		if err == nil {
 			t.Fatal("one voter of three went on alone")
 		}
-		return strings.Contains(err.Error(), "take them out of `voters`")
+		return strings.Contains(err.Error(), "--remove b,c")
 	})
-	g.configure("a")
-	g.stopWaiting("b", "c")
+	eventually(t, "it is taken with them", func() bool {
+		given, _ := StopWaiting(t.Context(), operator, "a:1", g.voters, "b", "c")
+		return given.Removed
+	})
 	g.expect("d", "k", "first")
 	g.expectVoters("d", "a")
 	g.expectUnproven("a", 2, 1)

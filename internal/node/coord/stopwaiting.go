@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tracefold/internal/node/peer"
@@ -23,10 +24,21 @@ type GivenUp struct {
 	Removed bool     // they were a majority, so they are voters no more
 }
 
+// stopRequest is the operator's consent to go on without a majority, if it comes to that.
+type stopRequest struct {
+	Remove     []string // the voters that are gone for good
+	Configured []Voter  // in the file that the command was given
+}
+
+// givesUp reports whether the operator has said that a voter of l is gone. Taking it out of the file says so only
+// while the group has its first voters, as until then every file listed them all.
+func (r stopRequest) givesUp(l voterList, name string) bool {
+	return slices.Contains(r.Remove, name) || l.Version == 0 && !voterList{Voters: r.Configured}.has(name)
+}
+
 // StopWaiting lets the voters that answer start the group from the best of their logs, although the absent
-// ones may have more. They must be a majority of the group's voters that configured lists. So to go on
-// without a majority, the operator has to take the lost ones out of it. addr is any node of the group.
-func StopWaiting(ctx context.Context, from *peer.Node, addr string, configured []Voter) (GivenUp, error) {
+// ones may have more. They must be a majority of the voters that the operator has not given up. addr is any node of the group.
+func StopWaiting(ctx context.Context, from *peer.Node, addr string, configured []Voter, remove ...string) (GivenUp, error) {
 	call, cancel := context.WithTimeout(ctx, callTimeout)
 	known, _ := peer.CallJSON[struct{}, []Voter](call, from, addr, listPath, struct{}{}) // the configured ones may do
 	cancel()
@@ -38,7 +50,7 @@ func StopWaiting(ctx context.Context, from *peer.Node, addr string, configured [
 		}
 		asked = append(asked, v)
 		call, cancel := context.WithTimeout(ctx, callTimeout)
-		given, err := peer.CallJSON[[]Voter, GivenUp](call, from, v.Addr, stopWaitingPath, configured)
+		given, err := peer.CallJSON[stopRequest, GivenUp](call, from, v.Addr, stopWaitingPath, stopRequest{remove, configured})
 		if cancel(); err == nil {
 			return given, nil
 		}
@@ -49,12 +61,12 @@ func StopWaiting(ctx context.Context, from *peer.Node, addr string, configured [
 
 func (n *node) serveList(context.Context, struct{}) ([]Voter, error) { return n.list().Voters, nil }
 
-func (n *node) serveStopWaiting(ctx context.Context, configured []Voter) (GivenUp, error) {
+func (n *node) serveStopWaiting(ctx context.Context, req stopRequest) (GivenUp, error) {
 	l := n.list()
 	s, v := n.survey(ctx).where(func(r report) bool { return !r.Stuck || r.Unread }), voter{name: n.Name, group: l.names()}
 	given := GivenUp{Voters: v.unheard(s), Removed: len(s) < l.majority()}
 	kept := voterList{Voters: slices.DeleteFunc(slices.Clone(l.Voters), func(v Voter) bool {
-		return slices.Contains(given.Voters, v.Name) && !voterList{Voters: configured}.has(v.Name)
+		return slices.Contains(given.Voters, v.Name) && req.givesUp(l, v.Name)
 	})}
 	switch {
 	case !l.has(n.Name):
@@ -62,7 +74,9 @@ func (n *node) serveStopWaiting(ctx context.Context, configured []Voter) (GivenU
 	case s.any(func(r report) bool { return r.Leading || r.Led && given.Removed }) || n.report().Phase != held && !given.Removed:
 		return given, errors.New("it is not waiting for other voters")
 	case len(s) < kept.majority():
-		return given, fmt.Errorf("%s. To go on without those for good, take them out of `voters` in the file that this command is given", v.objection(s, position{}))
+		return given, fmt.Errorf("%s. To go on without those for good, give --remove %s", v.objection(s, position{}), strings.Join(given.Voters, ","))
+	case len(req.Remove) > 0 && !given.Removed:
+		return given, errors.New("most voters answer, so leave out --remove, and use `tracefold voters remove` once they run")
 	case given.Removed:
 		if err := n.removeWithoutQuorum(l, given.Voters, s); err != nil {
 			return given, err
