@@ -46,11 +46,20 @@ We weighed dropping the version from the second, in place of the guess that a ne
 
 With a node for calls that name nobody, every span that leads a call shows. So a span that names nothing is now part of any call above it, and a request directly under a call to a database or topic is its transport.
 Before, a call to DynamoDB counted for the database and again for its host. A client with a method can therefore be part of a call above its fragment, which adds ends to the lists of cut calls.
-See also [P6](bugs/P6-batch-counts-twice.md) and [P7](bugs/P7-databases-of-one-name.md).
+See also [P5](bugs/P5-two-layers-of-server-spans.md), [P6](bugs/P6-batch-counts-twice.md) and [P7](bugs/P7-databases-of-one-name.md).
 
 ## Cost
 
-See the bugs above.
+One region's minute of the reference workload at 30,000 spans/s, with 12 regions (`go test ./internal/center/sums -run '^$' -bench Minute -rate 30000`). Three alternating runs of each build, on 8 cores of a busy machine:
+
+| | Before | After |
+|---|---|---|
+| The sums file | 30.49 MB | 30.59 MB |
+| Its lists of cut calls | 19.57 MB | 19.69 MB |
+| CPU to make it | 10.9 to 11.8 s | 10.2 to 12.0 s |
+| CPU for the whole graph | 87 to 137 ms | 79 to 143 ms |
+
+These rules run at the center. What P5 and P7 cost an edge is in their files.
 
 ## How it is tested
 

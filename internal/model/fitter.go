@@ -188,6 +188,7 @@ func (f *Fitter) AddTrace(id span.TraceID, spans []span.Span) (notable Notable) 
 // corrected. More spans of a trace may come in a later call. onNotable, if set, must not keep the spans.
 func (f *Fitter) Add(b *span.Batch, onNotable func(span.TraceID, []span.Skeleton, Notable)) {
 	f.batch = b
+	f.markLayers()
 	f.number()
 	f.noteEnds()
 	f.values.Begin(b, f.all)
