@@ -71,7 +71,7 @@ func TestEveryQuantileIsWithinItsBoundOrWarns(t *testing.T) {
 	})
 }
 
-func TestASearchOfPartOfAWindowSaysSo(t *testing.T) {
+func TestASearchOfPartOfAWindowKeepsToIt(t *testing.T) {
 	withSite(t, func(s *site) {
 		var traces []querytest.Trace
 		for i := range 600 { // all calls of the first 20 s fail, and no others
@@ -87,8 +87,12 @@ func TestASearchOfPartOfAWindowSaysSo(t *testing.T) {
 		if err != nil {
 			s.t.Fatal(err)
 		}
-		if len(found.Traces) > 0 && len(found.Unknown) == 0 {
-			t.Errorf("no call failed in the last 30 s, and a search of them finds %d, with no warning", len(found.Traces))
+		if len(found.Traces) > 0 {
+			t.Errorf("no call failed in the last 30 s, and a search of them finds %d", len(found.Traces))
+		}
+		f.From, f.To = s.window, s.window.Add(30*time.Second)
+		if found := s.search(query.TraceQuery{Filter: f, Errors: true, Limit: 300}); len(found.Traces) != 200 {
+			t.Errorf("200 calls failed in the first 30 s, and a search of them finds %d", len(found.Traces))
 		}
 	})
 }

@@ -29,7 +29,8 @@ func TestARangeIsDoubtedOnlyIfItCutsAmongAWindowsSpans(t *testing.T) {
 			if err := s.Export(s.t.Context(), q, func(c query.Coverage) { marked = len(c.Incomplete) > 0 }, func(*regen.Trace) error { return nil }); err != nil {
 				s.t.Fatal(err)
 			}
-			if doubted := slices.Contains(found.Unknown, query.PartOfWindow); doubted != want || marked != want {
+			// An export has whole windows. A search leaves out what is over 5 s from its range, which in the last case is everything.
+			if doubted := slices.Contains(found.Unknown, query.PartOfWindow); doubted != (want && seconds[0] < 45) || marked != want {
 				t.Errorf("seconds %d: a search warns: %v, and an export: %v", seconds, doubted, marked)
 			}
 		}

@@ -52,8 +52,8 @@ func (g graph) noteFlat(cells *flat.Table) (l noteLog) {
 	for i := range cells.Cells {
 		c := &cells.Cells[i]
 		n, all := c.Durations.Count(), slices.Clone(c.Durations)
-		add(note{own: c.Key, count: nested[i], inSum: true, nested: true, guessed: unsure[i]}, c, all)
-		add(note{own: c.Key, count: n - nested[i], inSum: true, guessed: unsure[i]}, c, all)
+		add(note{own: c.Key, count: nested[i], inSum: true, nested: true, root: c.Roots == n, guessed: unsure[i]}, c, all)
+		add(note{own: c.Key, count: n - nested[i], inSum: true, root: c.Roots == n, guessed: unsure[i]}, c, all)
 		if kind, open := g.facts[c.Row].Kind, n-min(n, settled[i]+nested[i]); kind.Calls() {
 			add(note{own: noRow, caller: c.Key, count: open, inEdge: true}, c, nil)
 		} else if kind.Serves() {

@@ -12,7 +12,7 @@ import (
 // stretch is the first and the last end of a window's spans, in nanoseconds from its start.
 type stretch struct{ first, last uint64 }
 
-// stretches has one for each window with spans. That is all that a model knows of times within a window.
+// stretches has one for each window with spans.
 type stretches map[int64]stretch
 
 func (all stretches) add(window int64, s stretch) {

@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/model"
 	"tracefold/internal/model/regen"
 )
 
 // PartOfWindow is why regenerated traces may not be of the range that was asked for.
-const PartOfWindow = "the range cuts a window, and times within one are drawn, so its traces may be of any part of it"
+const PartOfWindow = "the range cuts a window, in which regenerated times are not exact, so some traces may be from outside the range"
 
 // cutWindows returns the selection's windows that may have spans outside the range that was asked for.
 func (s *selection) cutWindows(ctx context.Context) (cut []ledger.Range, _ error) {
@@ -38,7 +39,16 @@ func (s *selection) cutWindows(ctx context.Context) (cut []ledger.Range, _ error
 	return cut, nil
 }
 
-// doubtTimes says so if some trace of an answer lies only in such windows.
+// within reports whether a span ends in the range that was asked for, once that is widened by a margin at both ends.
+func (s *selection) within(sp *regen.Span, margin time.Duration) bool {
+	end := time.Unix(0, sp.End)
+	return (s.From.IsZero() || !end.Before(s.From.Add(-margin))) && (s.To.IsZero() || end.Before(s.To.Add(margin)))
+}
+
+// mayBeWithin reports whether the real span that a regenerated one stands for may have ended in the range.
+func (s *selection) mayBeWithin(sp regen.Span) bool { return !sp.OnTime || s.within(&sp, model.Tick) }
+
+// doubtTimes says so if some trace of an answer lies only in such windows, and is not well within the range.
 func (s *selection) doubtTimes(ctx context.Context, answer *Traces) error {
 	if len(answer.Traces) == 0 {
 		return nil
@@ -46,7 +56,8 @@ func (s *selection) doubtTimes(ctx context.Context, answer *Traces) error {
 	cut, err := s.cutWindows(ctx)
 	sure := func(sp regen.Span) bool {
 		end := time.Unix(0, sp.End)
-		return s.shows(&sp) && !slices.ContainsFunc(cut, func(r ledger.Range) bool { return r.Region == sp.Region && !end.Before(r.Start) && end.Before(r.End) })
+		inCut := slices.ContainsFunc(cut, func(r ledger.Range) bool { return r.Region == sp.Region && !end.Before(r.Start) && end.Before(r.End) })
+		return s.shows(&sp) && (!inCut || sp.OnTime && s.within(&sp, -model.Tick))
 	}
 	if len(cut) > 0 && slices.ContainsFunc(answer.Traces, func(t *regen.Trace) bool { return !slices.ContainsFunc(t.Spans, sure) }) {
 		answer.Unknown = append(answer.Unknown, PartOfWindow)

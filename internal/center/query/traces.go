@@ -71,10 +71,12 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 			f.unknown = []string{FoldedAway}
 		}
 		if q.Match != nil {
+			f.narrow = true
 			err := s.compute(ctx, func() error { return f.run(ctx) })
 			answer := &Traces{f.found, f.unknown, s.treeCoverage()}
 			return answer, cmp.Or(err, s.doubtTimes(ctx, answer))
 		}
+		doubts := slices.Clone(f.unknown)
 		// Operators who ask the same of the same models share one search.
 		question := fmt.Sprintf("search %q %q %d %d %t %d %t %q %q %q %v", q.Service, q.Operation, q.MinDuration, q.MaxDuration, q.Errors, q.Limit, q.Bare,
 			q.Tags, q.Dimensions, q.Kind, q.NotStatus)
@@ -83,6 +85,11 @@ func (e *Engine) Search(ctx context.Context, q TraceQuery) (*Traces, error) {
 			f.asked.add(sc.from, sc.to)
 		}
 		shared, err := f.shared(ctx, question)
+		// That was a search of whole windows, which many ranges share. It seldom reaches a part of one that the range leaves out.
+		if err == nil && slices.ContainsFunc(shared.Traces, func(t *regen.Trace) bool { return !slices.ContainsFunc(t.Spans, s.mayBeWithin) }) {
+			f = &search{Engine: e, selection: s, q: q, seen: map[span.TraceID]bool{}, unknown: slices.Clone(doubts), asked: f.asked, narrow: true}
+			shared, err = f.shared(ctx, fmt.Sprint(question, " within ", s.From.UnixNano(), s.To.UnixNano()))
+		}
 		found := make([]*regen.Trace, len(shared.Traces))
 		for i, t := range shared.Traces {
 			found[i] = t.Clone()
@@ -212,6 +219,7 @@ type search struct {
 	seen    map[span.TraceID]bool
 	found   []*regen.Trace
 	unknown []string
+	narrow  bool   // it leaves out the traces that are surely outside the range, though in its windows
 	waiting bool   // a trace was left out as Unfinished
 	asked   extent // see withSources
 	shown   int64  // the shownBytes of found
@@ -270,7 +278,7 @@ func (f *search) wanted(w *held, t *regen.Trace) bool {
 		waits = waits || min(sp.End, w.to.UnixNano()) >= f.view.Region(sp.Region).Next.UnixNano()
 		shown = shown || f.shows(sp) && (f.q.Service == "" || sp.Op.Service == f.q.Service)
 	}
-	if !shown || f.seen[t.ID] {
+	if !shown || f.seen[t.ID] || f.narrow && !slices.ContainsFunc(t.Spans, f.mayBeWithin) {
 		return false
 	}
 	switch bytes := f.shownBytes(t); {

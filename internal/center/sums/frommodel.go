@@ -138,7 +138,7 @@ func newServiceAdder(tally *model.Tally, base time.Time) *serviceAdder {
 // add sets a service's blocks of the spanTables, and returns its calls.
 func (a *serviceAdder) add(s *model.Service, blocks *[tables][]byte) []callRow {
 	a.next()
-	a.adder.Add(s, func(s model.Sum) { a.addSpans(&s); a.addSum(&s) }, a.addEdge)
+	a.adder.Add(s, func(s model.Sum) { a.adder.SplitRoots(&s, a.addSpans); a.addSum(&s) }, a.addEdge)
 	a.flush()
 	for _, t := range spanTables {
 		blocks[t], a.rows[t] = blockOf(t, a.rows[t]), a.rows[t][:0]
@@ -148,7 +148,7 @@ func (a *serviceAdder) add(s *model.Service, blocks *[tables][]byte) []callRow {
 	return a.calls.rows(&a.scratch)
 }
 
-func (a *serviceAdder) addSpans(s *model.Sum) {
+func (a *serviceAdder) addSpans(s *model.Sum, roots bool) {
 	if !s.Window.Equal(a.window) {
 		a.flush()
 		a.window = s.Window
@@ -163,6 +163,9 @@ func (a *serviceAdder) addSpans(s *model.Sum) {
 		}
 	}
 	keys := spanKeys(rowKey(s.Row, s.Status), sampling, s.Nested)
+	if roots {
+		keys[0].Marks, keys[1].Marks = keys[0].Marks|Root, keys[1].Marks|Root
+	}
 	a.rows[Rows] = appendRow(a.rows[Rows], a.window.Sub(a.base), keys[0], &v)
 	a.groups[Operations].add(keys[1], &v)
 	v.MayBeLow = false // folding keeps a service's totals exact

@@ -61,6 +61,7 @@ const (
 	Withdrawn                      // spans or calls to subtract, since a join found that they count otherwise
 	Open                           // calls to a service that are counted from the caller's span
 	CallerFailed                   // calls that failed, though the callee's span did not
+	Root                           // in Operations and Rows: see model.Adder.SplitRoots. In Calls and Callers this bit is OfTopic
 )
 
 // Served reports whether a row's spans are requests that their service served, each counted once.

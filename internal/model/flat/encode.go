@@ -25,7 +25,7 @@ var (
 func (t *Table) Encode(w *entropy.Writer, scale func(row uint32) int) {
 	order := slices.SortedFunc(maps.Values(t.index), func(i, j uint32) int {
 		a, b := t.Cells[i], t.Cells[j]
-		return cmp.Or(cmp.Compare(a.Window, b.Window), cmp.Compare(a.Row, b.Row), cmp.Compare(a.Status, b.Status))
+		return cmp.Or(cmp.Compare(a.Window, b.Window), cmp.Compare(a.Row, b.Row), cmp.Compare(a.Status, b.Status), cmp.Compare(a.Roots, b.Roots))
 	})
 	place, callers := make([]int64, len(order)), make([][]uint32, len(order))
 	for at, cell := range order {

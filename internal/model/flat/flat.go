@@ -11,14 +11,14 @@ import (
 	"tracefold/internal/span"
 )
 
-// Key names a cell.
+// Key is the window, row and status of a cell.
 type Key struct {
 	Window int64 // as a number of windows since 1970
 	Row    uint32
 	Status span.Status
 }
 
-// Cell is the spans of one key.
+// Cell is the spans of one key. Since version 5 of the model, those that are roots have a cell of their own.
 type Cell struct {
 	Key
 	Durations        hist.Histogram // with the buckets of Grid
@@ -30,11 +30,16 @@ type Cell struct {
 // Call is the spans of one cell whose parents are in another.
 type Call struct{ Parent, Child uint32 }
 
+type cellName struct {
+	Key
+	roots bool
+}
+
 // Table is cells and the calls between them. The zero value is empty.
 type Table struct {
 	Cells []Cell
 	Calls map[Call]uint64
-	index map[Key]uint32
+	index map[cellName]uint32
 	room  int // the buckets that Add has allocated
 
 	families reuse.Numbers // of the piece at hand: each span's number with the cells of its children
@@ -46,15 +51,15 @@ func (t *Table) Bytes() int64 {
 	return int64(len(t.Cells)*perCell + len(t.Calls)*perCall + t.room*perBucket)
 }
 
-// Cell returns the number of a key's cell, which it adds if need be.
-func (t *Table) Cell(key Key) uint32 {
-	n, ok := t.index[key]
+// cell returns the number of the cell of a key's roots, or of its other spans. It adds that if need be.
+func (t *Table) cell(key Key, roots bool) uint32 {
+	n, ok := t.index[cellName{key, roots}]
 	if !ok {
 		if t.index == nil {
-			t.index, t.Calls = map[Key]uint32{}, map[Call]uint64{}
+			t.index, t.Calls = map[cellName]uint32{}, map[Call]uint64{}
 		}
 		n = uint32(len(t.Cells))
-		t.index[key], t.Cells = n, append(t.Cells, Cell{Key: key, Grid: hist.Round(hist.FineScale)})
+		t.index[cellName{key, roots}], t.Cells = n, append(t.Cells, Cell{Key: key, Grid: hist.Round(hist.FineScale)})
 	}
 	return n
 }
@@ -97,7 +102,7 @@ func (t *Table) Irregular() []bool {
 
 // Add counts a span with a fine bucket, under its parent's cell or Top. It returns the span's cell.
 func (t *Table) Add(key Key, bucket uint16, parent int32) int32 {
-	n := t.Cell(key)
+	n := t.cell(key, parent == root)
 	cell := &t.Cells[n]
 	before := cap(cell.Durations)
 	cell.Durations = cell.Durations.Add(bucket, 1)
@@ -174,7 +179,7 @@ func (t *Table) Renamed(rename func(row uint32) uint32) *Table {
 }
 
 func (t *Table) add(more Cell) uint32 {
-	n := t.Cell(more.Key)
+	n := t.cell(more.Key, more.Roots > 0)
 	c := &t.Cells[n]
 	c.Durations, c.Roots, c.Fragments, c.Repeats = c.Durations.Merge(more.Durations), c.Roots+more.Roots, c.Fragments+more.Fragments, c.Repeats || more.Repeats
 	return n

@@ -59,6 +59,7 @@ func (e *engine) assemble(top piece) *Trace {
 	e.trace.ID = traceID(top, top.source.Model.Start(e.facts[0].from/top.source.length))
 	e.attachAll()
 	e.retimeFragments(top)
+	e.noteOnTime(top)
 	e.findTwins()
 	e.placeInWindows(e.target(top))
 	for _, j := range e.joints {

@@ -63,6 +63,7 @@ type Span struct {
 	Region    string
 	Coarsened bool // the model gave up something of its row, of its service's traces, or of its own tree
 	Fragment  bool // no source holds its parent
+	OnTime    bool // it ends within a model.Tick of the real span that it stands for. Any other is only sure to be in its window
 }
 
 // Trace is a regenerated tree, and any fragments that lost their way to it. A parent comes before its children.

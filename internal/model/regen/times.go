@@ -76,6 +76,24 @@ func (e *engine) retimeFragments(top piece) {
 	}
 }
 
+// noteOnTime sets Span.OnTime. A span is on time if its parent is, unless its distance from that is a guess.
+func (e *engine) noteOnTime(top piece) {
+	spans := e.trace.Spans
+	if _, known := e.ended(top); !known {
+		return
+	}
+	for i := range spans {
+		spans[i].OnTime = true
+	}
+	for _, a := range e.attached {
+		spans[a.top].OnTime = !a.mistimed
+	}
+	for i := int32(1); int(i) < len(spans); i++ {
+		s, parent := &spans[i], &spans[e.facts[i].parent]
+		s.OnTime = s.OnTime && parent.OnTime && (!adrift(s, parent) || e.keptStart(i))
+	}
+}
+
 func (p period) middle() int64 { return p.from + (p.to-p.from)/2 }
 
 // step returns the bounds of a step, given the start of its window.

@@ -247,7 +247,7 @@ func (l *Log) Add(b *span.Batch, id uint64, spans []span.Skeleton, nodes []Node)
 		n, sp := &nodes[i], &spans[i]
 		f := &l.forms[n.Status][sp.Form]
 		if f.window != uint32(n.Window) && f.spans > 0 {
-			l.changeWindow(f, parkedForm{uint32(sp.Form), uint32(n.Window), n.Status})
+			l.changeWindow(f, parkedForm{sp.Form, uint32(n.Window), n.Status})
 		}
 		if f.spans > 0 && l.takes(&l.services[f.service]) || f.spans == 0 && l.open(b, f, sp, n) {
 			l.add(b, f, b.Variables[sp.First:][:1+f.variables], n)
