@@ -24,3 +24,20 @@ A model replays data if it shares a writer with one that its region has forgotte
 - **Early spans.** The last model before a break has a few spans of the window after it. They show until a replaying model adds to that window, and then give way, since that model has most of the window. A roll-up that has them is made again.
 - **An attempt at a commit that failed** can leave a second model that the same run sealed. A region counts as remembering only the models of earlier windows, so that one is not counted.
 - **Unknown writers.** Earlier releases name none, nor do records that were set aside, and the list holds 256. Such models are compared by time instead: data that arrived after the center applied a model cannot be in it.
+
+## Finding the fingerprints again
+
+After a loss of etcd's data the fingerprint files are still on the disks. With them the region replays nothing, and the center need hide nothing.
+
+| Option | Result |
+|---|---|
+| Label each fingerprint file with its record, as proposed | Not built. A shard stores its file before the model exists. If the commit never came, the file would make the replay drop spans that are in no model |
+| List the files in the model's label | Not built. The model is deleted once the center confirms it, and its fingerprints are needed for 15 minutes more |
+| Store a receipt after the model, and before the commit | Chosen. If there is a receipt, the model is at the center or on the disks |
+
+The takeover runs before any commit whose cuts have a recovered segment, and not only at a new chain's start. So a node that returns late, or former voters that join, need no code of their own.
+The records are filed under new times, since both histories may have one for the same window. The region claims to remember the old models only if the fingerprints reach back to its oldest recovered segment.
+
+Two things went wrong on the way. The first receipt listed all young receipts, so their bytes grew with the square of the windows in a horizon, and the disk's budget did not count them.
+`TestOldFingerprintsGiveWayToNewData`, with disks of 1 MiB, then refused data after 700 s. As a linked list of 1,543 bytes each it refused after 890 s, and compressed to 532 it passes.
+And a model of up to 512 bytes used to live only in etcd, so a receipt could have vouched for a model that was gone. Only empty models do that now.

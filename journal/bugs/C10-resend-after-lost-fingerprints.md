@@ -17,7 +17,7 @@ Now every copy of the fingerprints is lost, and A arrives. All that survives is 
 | Refuse it for good | It loses every late span of that time, and those that were acknowledged before the loss was known remain |
 | Keep fingerprints at the center too | They take 35 Mbit/s for each region, and the link has 20 |
 
-So they count, and their windows say so. After a restore or a rebuild the center hides them instead ([A10](A10-late-spans-after-restore.md)), and only a resend with a bad clock counts twice.
+So they count, and their windows say so. After a restore or a rebuild the same holds ([A10](A10-late-spans-after-restore.md)).
 
 Since [requests' digests](../request-digests.md) are files of their own, the same request still counts once if it comes after eight minutes and their file is left.
 A resend with a bad clock used to be unmarked after such a loss. Its window is now marked too.

@@ -12,7 +12,7 @@ go away between the listing of the files and the read. The store said "every cop
 
 **Fix.** `ReadOrphan` asks in full, as `ReadAt` does: every holder, live or not, and then the other live nodes. The quick read can no longer return `ErrLost`, so no later caller can make this mistake.
 
-**The other callers.** All 27 places that read from the store were checked. Those that give data up (the ledger's repair, the shipper, reserves, fingerprints and records that were set aside)
+**The other callers.** Every place that reads from the store was checked, by reading. Those that give data up (the ledger's repair, the shipper, reserves, fingerprints and records that were set aside)
 do so only on `ErrLost`, `ErrNotFound` or a bad checksum, and get those only from the full read. The rest fail or try again.
 One more mistake of this kind was in the listing, and not in the read: a recovery waits 30 s for nodes that are away, and then records what it has not found as lost.
 It cannot wait for ever, so such files are now used when they turn up ([A7](A7-intact-segments-unread.md)).

@@ -36,7 +36,7 @@ type Region struct {
 	// Windows before SumsFrom are expired, and those before ModelsFrom have sums only.
 	SumsFrom   time.Time `json:"sums_from,omitzero"`
 	ModelsFrom time.Time `json:"models_from,omitzero"`
-	// Conflicts is the windows for which a second model is kept but not applied.
+	// Conflicts is the windows that got a second model, whether or not it counts.
 	Conflicts []time.Time   `json:"conflicts,omitempty"`
 	Heartbeat *ledger.Pulse `json:"heartbeat"` // nil if there never was one
 	// Lengths is ledger.Region.Lengths. Window is only the newest.
