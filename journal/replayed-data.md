@@ -41,3 +41,8 @@ The records are filed under new times, since both histories may have one for the
 Two things went wrong on the way. The first receipt listed all young receipts, so their bytes grew with the square of the windows in a horizon, and the disk's budget did not count them.
 `TestOldFingerprintsGiveWayToNewData`, with disks of 1 MiB, then refused data after 700 s. As a linked list of 1,543 bytes each it refused after 890 s, and compressed to 532 it passes.
 And a model of up to 512 bytes used to live only in etcd, so a receipt could have vouched for a model that was gone. Only empty models do that now.
+
+## Cost
+
+An entry grows by about 120 bytes with three writers, and the center stores it in two labels. At first every entry also said when its sealer had started, and that was enough to make a simulated center of 1 MiB expire windows.
+Each commit with data stores one more file, of 532 bytes with three shards, after the model and so not side by side with it.

@@ -20,7 +20,7 @@ The other is the region itself, when it reads old segments again. That is common
 That alone left one case. A region that loses only its etcd data replays segments that hold late spans, counted and uncounted ones alike. Its fingerprint files were still on the disks, but had no label.
 They have one now, and the leader takes them over before it counts a recovered segment. That loss is then exact, for resends too.
 
-**Cost.** About 110 bytes in each spool entry with three writers, and one more stored file of about 530 bytes for each commit. [Replayed data](../replayed-data.md#cost) has the figures.
+**Cost.** About 120 bytes in each spool entry with three writers, and one more stored file of about 530 bytes for each commit. [Replayed data](../replayed-data.md#cost) has the figures.
 
 **What remains, as a limit.** A model that has both replayed and new data is kept apart whole, from the windows before the break that had data. Those windows are marked.
 Stored history keeps its answers, since its models name no writers.
