@@ -42,6 +42,9 @@ Without the second, either every empty poll is a message, or a service that has 
 
 We weighed dropping the version from the second, in place of the guess that a new version is like the others. An upgrade from consumer spans to `receive` spans would then lose the edge for a day. Counting a new version's polls until its first message is the smaller harm.
 
+The two rules overlap where both spans exist and nothing ties them, as behind a proxy that makes a span id and sends no span. The call is then open at one end and has no caller at the other.
+If the client names the service, its total has that call twice, though the calls that arrived still add up. To net the two would be a new guess, and would hide calls that never arrived behind a browser's requests.
+
 ## One call, several spans
 
 With a node for calls that name nobody, every span that leads a call shows. So a span that names nothing is now part of any call above it, and a request directly under a call to a database or topic is its transport.
@@ -63,5 +66,5 @@ These rules run at the center. What P5 and P7 cost an edge is in their files.
 
 ## How it is tested
 
-`TestCallsAddUpToRequests` draws chains of requests and messages whose spans come late, in another region or never. After each delivery it compares every service's requests with its calls, in four forms of `edges`, in two PromQL metrics and in Jaeger's dependencies.
+`TestCallsAddUpToRequests` draws chains of requests and messages whose spans come late, in another region or never. After each delivery it compares every service's requests with its calls, in four forms of `edges`, in two PromQL metrics, in the UI and in Jaeger's dependencies.
 With only the first rule built, Jaeger and PromQL still had up to half as many calls again as there were requests. That was the guess, giving the services the calls whose spans they had not yet delivered.

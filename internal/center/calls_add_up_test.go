@@ -15,6 +15,7 @@ import (
 	"tracefold/internal/center/api"
 	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/center/sums"
+	"tracefold/internal/center/webui"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
 )
@@ -97,6 +98,16 @@ func (s *site) requireCallsAddUp(window time.Time, when string) (unseen uint64) 
 		same("edges"+params, got, requests)
 	}
 
+	inUI := tally{}
+	for service := range requests {
+		var callers struct{ Rows []api.Spans }
+		s.get("/ui/api/breakdown?by=caller&service="+service+"&"+span, http.StatusOK, &callers)
+		for _, row := range callers.Rows {
+			inUI.add(service, row.Count, 0)
+		}
+	}
+	same("the UI", inUI, counts)
+
 	var links struct {
 		Data []struct {
 			Child     string
@@ -136,6 +147,7 @@ func TestCallsAddUpToRequests(t *testing.T) {
 	for seed := range *addUpSeeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			withSite(t, func(s *site) {
+				webui.Mount(s.mux, s.Engine, nil)
 				r, window := rand.New(rand.NewPCG(seed, 0)), s.window
 				for range 150 {
 					s.send(1, drawChain(r)...)
@@ -159,6 +171,16 @@ func TestCallsAddUpToRequests(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A proxy that sends no spans lies between the two. Nothing ties the client to the server, so the call counts at each end.
+func TestACallWhoseMiddleIsMissingIsOpenAndHasNoCaller(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.send(10, "shop GET client 40ms peer.service=bank", "proxy GET server 35ms @nowhere", "bank GET server 30ms")
+		s.deliver("r1")
+		s.promQL(allCalls, "(caller not seen) bank 10", "shop bank 10")
+		s.promQL(`sum(increase(traces_service_graph_request_server_seconds_count{server="bank"}[1m]))`, "10")
+	})
 }
 
 func sealModel(t *testing.T, cfg model.Config, f *model.Fitter, traces []querytest.Trace) (file []byte, next *model.Fitter) {
