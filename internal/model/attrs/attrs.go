@@ -4,7 +4,7 @@
 // Each service's values were counted by class: an operation and whether the span failed. In its
 // Table each key has piles of values: one for a class that differs from the rest, and one that
 // the others share. So a shared pile's counts are exact for the service, and not for an operation.
-// A Dealer uses the piles up, like cards.
+// A Dealer uses the piles up, like cards, and gives a placeholder where the operation may not have had the value.
 //
 // Dependencies only choose which span gets which card, so none of them can
 // change a count. There are three: a cause is a value whose spans are slow or

@@ -1,8 +1,7 @@
 package attrs_test
 
 import (
-	"crypto/sha256"
-	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"testing"
@@ -37,19 +36,52 @@ func each(t *testing.T, sources []regen.Source, q regen.Query, fn func(*regen.Tr
 	}
 }
 
-// The digests are those that the release which wrote the model gives.
-func TestAnOldModelDealsTheValuesThatItDid(t *testing.T) {
-	for limit, want := range map[int]string{0: "bb638812b56c383e", 20: "ba7536aae97b9f98"} {
-		digest := sha256.New()
-		each(t, frozen(t), regen.Query{Limit: limit}, func(trace *regen.Trace, s *regen.Span) {
-			fmt.Fprintln(digest, trace.ID, s.ID, s.Resource.Hash)
-			for _, a := range s.Attrs {
-				fmt.Fprintln(digest, a.Hash)
+// A value that the model has for an operation alone is shown as often as it was counted. One from a shared pile
+// is shown only if the operation must have had it, which takes a value that fills much of that pile.
+func TestAnOldModelShowsTheValuesThatItVouchesFor(t *testing.T) {
+	type of struct {
+		operation uint64
+		key       string
+	}
+	sources, shown, services := frozen(t), map[of]map[uint64]uint64{}, map[string]bool{}
+	each(t, sources, regen.Query{}, func(_ *regen.Trace, s *regen.Span) {
+		services[s.Op.Service] = true
+		for _, a := range s.Attrs {
+			at := of{s.Op.Hash, a.Key}
+			if shown[at] == nil {
+				shown[at] = map[uint64]uint64{}
 			}
-		})
-		if got := fmt.Sprintf("%.8x", digest.Sum(nil)); got != want {
-			t.Errorf("with a limit of %d the digest is %s, want %s", limit, got, want)
+			shown[at][a.Hash]++
 		}
+	})
+	var whole, withheld int
+	for service := range services {
+		r, rows, err := sources[0].Model.Values(service)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i, row := range rows {
+			for _, key := range r.Keys() {
+				got := shown[of{row.Op.Hash, key}]
+				counts, exact := r.Counts(i, key)
+				want := map[uint64]uint64{}
+				for _, c := range counts {
+					want[c.Hash] += c.Spans
+				}
+				switch {
+				case got == nil: // a key of the resource
+				case exact:
+					if whole++; !maps.Equal(got, want) {
+						t.Errorf("%s of %s: shown %v, and counted %v", key, row.Op.Name, got, want)
+					}
+				case got[span.NewOpaquePair(key, span.TypeString).Hash] > 0:
+					withheld++
+				}
+			}
+		}
+	}
+	if t.Logf("%d keys of operations are whole, and %d have placeholders", whole, withheld); whole == 0 || withheld == 0 {
+		t.Error("want some of each")
 	}
 }
 
@@ -66,14 +98,14 @@ func TestAnOldModelSaysThatItsCountsArePooled(t *testing.T) {
 			pooled = row.Op.Name
 		}
 	}
-	for operation, some := range map[string]bool{"": true, pooled: false} {
+	for _, operation := range []string{"", pooled} {
 		var unknown string
 		found := false
 		q := regen.Query{Service: service, Operation: operation, Tags: []values.Tag{web}, Limit: 5, Unknown: func(reason string) { unknown = reason }}
 		each(t, sources, q, func(_ *regen.Trace, s *regen.Span) {
 			found = found || slices.ContainsFunc(s.Attrs, func(a span.Attr) bool { return web.Matches(a.Pair) })
 		})
-		if pooled == "" || found != some || unknown != regen.UnknownOld {
+		if pooled == "" || found || unknown != regen.UnknownOld {
 			t.Errorf("operation %q: found is %v, and it does not know %q", operation, found, unknown)
 		}
 	}

@@ -36,7 +36,6 @@ type Dealer struct {
 func NewDealer(exact bool) *Dealer { return &Dealer{exact: exact, tables: map[*Table]*tableState{}} }
 
 type dealtSpan struct {
-	table *tableState
 	plan  *plan
 	slots int32 // the slot of its first step
 	cell  uint16
@@ -66,7 +65,7 @@ func (d *Dealer) Deal(trace []Target, seed uint64) {
 			table = d.state(t.Table)
 		}
 		cell := cellOf(t.Span)
-		s := dealtSpan{table, table.plan(classID{t.Op, int32(cell & failedBit)}), int32(len(d.slots)), cell}
+		s := dealtSpan{table.plan(classID{t.Op, int32(cell & failedBit)}), int32(len(d.slots)), cell}
 		d.spans, d.slots = append(d.spans, s), slices.Grow(d.slots, len(s.plan.steps))
 		for j := range s.plan.steps {
 			d.addSlot(trace, i, &s.plan.steps[j])
@@ -81,11 +80,12 @@ func (d *Dealer) Deal(trace []Target, seed uint64) {
 		}
 		trace[i].Span.Resource = noResource
 		for j := range s.plan.steps {
+			st := &s.plan.steps[j]
 			switch value := d.fill(s.slots+int32(j), s.slots); {
 			case j == resourceKey:
-				trace[i].Span.Resource = s.table.resources[value]
+				trace[i].Span.Resource = st.shown.resource(value)
 			case value != absent:
-				attrs = append(attrs, span.Attr{Pair: s.plan.steps[j].faces[value].pair})
+				attrs = append(attrs, span.Attr{Pair: st.shown.pair(value, st.faces[value].pair)})
 			}
 		}
 		trace[i].Span.Attrs = attrs[first:len(attrs):len(attrs)]

@@ -9,9 +9,8 @@ import (
 // tableState is what is left of a table.
 type tableState struct {
 	*Table
-	keys      []*keyState
-	plans     []*plan // by operation, from -1, and status
-	resources []*span.Resource
+	keys  []*keyState
+	plans []*plan // by operation, from -1, and status
 }
 
 // plan is how to deal to a class.
@@ -33,6 +32,7 @@ func (p *plan) step(key uint64) int {
 // step is how to deal one key to a class. It repeats what is needed of the key, to save cache misses.
 type step struct {
 	*hand
+	shown *shown
 	faces []face
 	hash  uint64 // of the key's name
 	// The plan of the last ancestor that was asked, and its step for the key.
@@ -50,13 +50,12 @@ func newTableState(t *Table) *tableState {
 	if len(t.classes) > 0 {
 		ops = int(t.classes[len(t.classes)-1].op) + 2
 	}
-	s := &tableState{Table: t, plans: make([]*plan, 2*ops), resources: make([]*span.Resource, len(t.resources))}
+	s := &tableState{Table: t, plans: make([]*plan, 2*ops)}
 	for number := range t.keys {
 		k := &keyState{key: &t.keys[number], faces: make([]face, t.keys[number].size)}
 		for v := range k.faces {
 			if number == resourceKey {
-				s.resources[v] = t.resource(v)
-				k.faces[v].hash = s.resources[v].Hash
+				k.faces[v].hash = t.resource(v).Hash
 			} else if v != absent {
 				k.hash, k.faces[v] = k.pairs[v].KeyHash, face{k.pairs[v].Hash, k.pairs[v]}
 			}
@@ -98,7 +97,7 @@ func (s *tableState) newPlan(id classID) *plan {
 	if !found {
 		if len(s.keys) > 0 && len(s.classes) > 0 {
 			k := s.keys[resourceKey]
-			p.steps = []step{{hand: k.newHand(s.pile(k.key, 0)), faces: k.faces}}
+			p.steps = []step{{hand: k.newHand(s.pile(k.key, 0)), shown: s.shown(k.key, 0), faces: k.faces}}
 		}
 		return p
 	}
@@ -114,7 +113,7 @@ func (s *tableState) newPlan(id classID) *plan {
 		case number != resourceKey && len(pile) == 1 && !k.follows():
 			fixedPairs = append(fixedPairs, k.pairs[pile[0].value])
 		default:
-			st := step{hand: k.hand(c, id.status), hash: k.hash, given: -1, follow: k.follow, faces: k.faces, ruled: k.rules != nil}
+			st := step{hand: k.hand(c, id.status), shown: s.shown(k.key, c), hash: k.hash, given: -1, follow: k.follow, faces: k.faces, ruled: k.rules != nil}
 			for i := range k.causes {
 				st.tilts[i] = fromSteps(tiltSteps * int(k.causes[i].tilts[c]))
 			}

@@ -7,7 +7,6 @@ import (
 
 	"tracefold/internal/model"
 	"tracefold/internal/model/regen"
-	"tracefold/internal/testenv"
 )
 
 // 2a0b32d fitted the model from 200 spans each of "pay" and "list". Both had seven users, and 20 spans of "pay" had users that start with "only".
@@ -20,15 +19,14 @@ func TestAnOldModelGivesAnOperationOnlyItsOwnValues(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	testenv.KnownBug(t, "H8")
 	invented := 0
 	err = regen.Traces(t.Context(), []regen.Source{{Model: m}}, regen.Query{Operation: "list"}, func(tr *regen.Trace) error {
-		if s := tr.Spans[0]; strings.HasPrefix(s.Attrs[0].Value, "only") && !s.Coarsened {
+		if s := tr.Spans[0]; strings.HasPrefix(s.Attrs[0].Value, "only") {
 			invented++
 		}
 		return nil
 	})
 	if err != nil || invented > 0 {
-		t.Errorf("%d spans of list have a user that only pay had, with no flag; error: %v", invented, err)
+		t.Errorf("%d spans of list have a user that only pay had; error: %v", invented, err)
 	}
 }
