@@ -49,4 +49,5 @@ One exact rule replaces the ranking of rivals: each list names the opening in wh
 ## Cost
 
 Voters can no longer be changed by editing files. A group that has one voter and three nodes gets three voters, also if it was configured so by hand.
-The package did not shrink: the 396 lines of the three files went, and the list, the change and `stop-waiting` are longer than they were. What they buy is a change with no outage, and rules that a model checks.
+A review had estimated a saving of 600 lines, but the package grew from 5,398 to 5,779. The 396 lines of the three files went, and the list, the change and `stop-waiting` take 785.
+What they buy is a change with no outage, and rules that a model checks. In one run on a lightly loaded region, with its data in memory, adding a voter took 0.8 s and removing one 0.4 s.

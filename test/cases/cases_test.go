@@ -24,6 +24,7 @@ var asked = flag.Bool("cases", false, "run the scripts")
 
 // When a bug is fixed and has an ordinary test, delete its rows and their scripts. A row without bugs must pass.
 var cases = []struct{ bugs, script string }{
+	{script: "voters/given_up_start_first.py"},
 	{script: "voters/shrink_to_one.py"},
 }
 
