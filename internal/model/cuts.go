@@ -159,7 +159,8 @@ func (f *Fitter) fosters(trace uint64, spans []span.Skeleton, claims map[uint64]
 }
 
 func (f *Fitter) head(trace uint64, s *span.Skeleton, i int32, claims map[uint64]*recalled) tree.Head {
-	h := tree.Head{Window: f.windows[i], Step: group.StepOf(s.End-f.windows[i]*int64(f.cfg.Window), f.cfg.Window), Fragment: s.Parent != 0}
+	h := tree.Head{Window: f.windows[i], Fragment: s.Parent != 0}
+	h.Step, h.Fraction = group.StepOf(s.End-h.Window*int64(f.cfg.Window), f.cfg.Window)
 	if !h.Fragment {
 		return h
 	}

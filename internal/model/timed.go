@@ -63,7 +63,8 @@ func newTimer(cfg Config) timer {
 // only their own starts then say when they were. So it ranks by an eighth of the time that all its spans cover, if that is more.
 func (f *Fitter) exactTimes(head *tree.Head, piece []int32, room bool) {
 	t, spans := &f.timer, f.skeletons
-	if len(piece) == 1 || len(piece) > group.MaxTimed || t.spans <= 0 {
+	// A root without children has no start to keep. A fragment of one span is timed so that its duration is rounded as its siblings' are.
+	if len(piece) == 1 && !head.Fragment || len(piece) > group.MaxTimed || t.spans <= 0 {
 		return
 	}
 	first, last := spans[piece[0]].End, spans[piece[0]].End

@@ -42,6 +42,12 @@ func (b *Builder) makeBlocks(g *Group, o Options) {
 		if rest[0].timed {
 			b.roundTimes(g, &block, rest[:n])
 		}
+		if block.Ends != nil && g.hasFractions(&block) {
+			block.Fractions = take(&b.fractions, n)
+			for i := range block.Fractions {
+				block.Fractions[i] = rest[i].Fraction
+			}
+		}
 		g.Blocks = append(g.Blocks, block)
 		rest = rest[n:]
 	}

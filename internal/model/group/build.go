@@ -35,6 +35,7 @@ type Builder struct {
 	octaves   []Octave
 	runs      []Run
 	ends      []uint32
+	fractions []uint16
 	shapeList []Shape
 
 	set                set // empty between uses, like buckets
@@ -117,7 +118,7 @@ func (b *Builder) Build(forest *tree.Forest, pieces []*tree.Piece, o Options) *G
 	b.bins = b.bins[:0]
 	b.octaves = b.octaves[:0]
 	b.runs = b.runs[:0]
-	b.ends, b.rounder.times = b.ends[:0], b.rounder.times[:0]
+	b.ends, b.fractions, b.rounder.times = b.ends[:0], b.fractions[:0], b.rounder.times[:0]
 	b.anchors = b.anchors[:0]
 	g.Shapes = b.shapeList[:0]
 	defer func() {

@@ -54,6 +54,7 @@ type decoded struct {
 	junctions reuse.Slab[Junction]
 	octaves   reuse.Slab[Octave]
 	ends      reuse.Slab[uint32]
+	fractions reuse.Slab[uint16]
 }
 
 // precedent is what an operation's last path in the chunk was like.
@@ -111,6 +112,7 @@ func (c *Coder) Decode(o *Outline) (*Group, error) {
 	c.read.junctions.Reset()
 	c.read.octaves.Reset()
 	c.read.ends.Reset()
+	c.read.fractions.Reset()
 	c.times.times.Reset()
 	c.free = c.free[:0]
 	c.group(g)

@@ -16,11 +16,14 @@ const longestStep = 2500 * time.Millisecond
 // Steps returns how many steps a window has.
 func Steps(window time.Duration) uint32 { return uint32(min((window-1)/longestStep, 1<<30-1)) + 1 }
 
-// StepOf returns the step of a time, given in nanoseconds from the start of its window.
-func StepOf(offset int64, window time.Duration) uint32 {
-	hi, lo := bits.Mul64(uint64(offset), uint64(Steps(window)))
-	step, _ := bits.Div64(hi, lo, uint64(window))
-	return uint32(step)
+// FractionBits is the size of a time's place within its step, which is then known to 76 µs. See Block.Fractions.
+const FractionBits = 15
+
+// StepOf returns the step of a time and its fraction of that, given the nanoseconds from the start of its window.
+func StepOf(offset int64, window time.Duration) (step uint32, fraction uint16) {
+	hi, lo := bits.Mul64(uint64(offset), uint64(Steps(window))<<FractionBits)
+	both, _ := bits.Div64(hi, lo, uint64(window))
+	return uint32(both >> FractionBits), uint16(both % (1 << FractionBits))
 }
 
 // StepStart returns the first nanosecond of a step, from the start of its window. The step after the last starts at the window's end.
@@ -34,9 +37,13 @@ func StepStart(step uint32, window time.Duration) int64 {
 const endContexts = 6
 
 var (
-	colHasEnds = entropy.NewColumn("timing/ends", 1)
-	colEnd     = entropy.NewColumn("timing/ends", endContexts)
+	colHasEnds  = entropy.NewColumn("timing/ends", 1)
+	colFraction = entropy.NewColumn("timing/ends", 1)
+	colEnd      = entropy.NewColumn("timing/ends", endContexts)
 )
+
+// hasFractions reports whether a block that has Ends has Fractions too.
+func (g *Group) hasFractions(b *Block) bool { return g.Fragment || b.Times != nil }
 
 // ends codes Block.Ends, each as the steps forward from the one before, going round at the window's end.
 // Trees of one shape and duration are in order of time, so where there are many of them most of these are 0.
@@ -55,6 +62,12 @@ func (c *Coder) ends(g *Group) {
 			distance := uint32(c.below(colEnd.In(context), int((b.Ends[j]+c.steps-c.lastEnd)%c.steps), int(c.steps)))
 			c.lastEnd, usual = (c.lastEnd+distance)%c.steps, usual+min(distance, 1<<16)-(usual+7)/8
 			b.Ends[j] = c.lastEnd
+		}
+		if c.reading() && g.hasFractions(b) {
+			b.Fractions = c.read.fractions.Take(int(b.Pieces))
+		}
+		for j, fraction := range b.Fractions {
+			b.Fractions[j] = uint16(c.bits(colFraction, uint64(fraction), FractionBits))
 		}
 	}
 }

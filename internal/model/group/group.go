@@ -175,14 +175,17 @@ func (c *Cell) beyond() (n uint32) {
 
 // Block is trees that are dealt together. They are numbered run by run, and by duration within a run.
 type Block struct {
-	Roots  []Run
-	Cells  []Cell   // by path
-	Ends   []uint32 // by piece: the step of the window in which its top span ended. It is nil in a group that has not kept them
-	Times  []Time   // by Site, or nil. A block with them is timed, and its cells have only their bins
-	Grades []uint16 // by Site, or nil; see gradeScale
-	Stands []Stand  // likewise, with the grades
-	Pieces uint32
-	Spans  uint32
+	Roots []Run
+	Cells []Cell   // by path
+	Ends  []uint32 // by piece: the step of the window in which its top span ended. It is nil in a group that has not kept them
+	// Fractions says where in its step each top span ended, so that the pieces of a cut tree can be fitted together.
+	// Only timed blocks and those of fragments have it.
+	Fractions []uint16
+	Times     []Time   // by Site, or nil. A block with them is timed, and its cells have only their bins
+	Grades    []uint16 // by Site, or nil; see gradeScale
+	Stands    []Stand  // likewise, with the grades
+	Pieces    uint32
+	Spans     uint32
 }
 
 // MaxSpans bounds one block, and so one piece.

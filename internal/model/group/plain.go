@@ -37,6 +37,9 @@ func (p *plain) times(g *Group) {
 		for j := range list(p, &b.Ends, nil) {
 			number(p, &b.Ends[j])
 		}
+		for j := range list(p, &b.Fractions, nil) {
+			number(p, &b.Fractions[j])
+		}
 		for j := range list(p, &b.Times, nil) {
 			p.time(&b.Times[j])
 		}

@@ -114,15 +114,13 @@ func (l *Layout) place(at *cursor, child int32, t *Time) {
 }
 
 // size gives a span whose children are placed the shortest duration of its bucket that holds them. Rounding may have left
-// an Early child inside it. That one gets a longer duration of its own bucket, and is moved if that is not enough.
+// an Early child inside it, which is then moved out.
 func (l *Layout) size(g *Group, times []Time, i int32, extent int64) {
 	lo, hi := g.Grid(l.Sites[i].Path).Bounds(times[i].Bucket)
 	l.Durations[i] = min(max(lo, extent), hi)
 	for c := i + 1; c < i+l.Sizes[i]; c += l.Sizes[c] {
-		if start := l.Durations[i] + 1; times[c].Early && l.Ends[c]+l.Durations[c] < start {
-			_, longest := g.Grid(l.Sites[c].Path).Bounds(times[c].Bucket)
-			l.Durations[c] = max(min(start-l.Ends[c], longest), l.Durations[c])
-			l.Ends[c] = start - l.Durations[c]
+		if times[c].Early {
+			l.Ends[c] = max(l.Ends[c], l.Durations[i]+1-l.Durations[c])
 		}
 	}
 }

@@ -29,10 +29,11 @@ type fact struct {
 	parent   int32
 	size     int32 // of its subtree within its piece
 	// Its block, or its flat cell and input, and its place among the spans of that.
-	dealt *dealt
-	flat  *flatCell
-	input uint32
-	place uint64
+	dealt    *dealt
+	flat     *flatCell
+	input    uint32
+	place    uint64
+	measured bool // it is the top of a fragment, and the two pieces' own ends have put it under its parent
 }
 
 // assemble makes the trace under a top piece, without attributes. It is valid until the next call.
@@ -82,8 +83,12 @@ func (e *engine) addPiece(j joint, parent int32) bool {
 	g, spans := d.group, d.spans[top:top+d.spans[top].size]
 	base, seed := int32(len(e.facts)), p.seed()
 	if parent >= 0 {
-		ended, _ := e.ended(p)
-		e.attached = append(e.attached, attachment{top: base, parent: parent, group: g, above: j.group, lag: j.lag, ended: ended, mistimed: j.mistimed})
+		a := attachment{top: base, parent: parent, base: j.base, group: g, above: j.group, lag: j.lag, mistimed: j.mistimed}
+		a.ended, _ = e.ended(p)
+		if j.key != 0 && !j.fostered { // a claim may get another piece than the real one
+			a.afterTop, a.measured = e.between(j.parent, p)
+		}
+		e.attached = append(e.attached, a)
 	}
 	for i := range spans {
 		s := &spans[i]

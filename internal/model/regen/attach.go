@@ -15,10 +15,13 @@ import (
 // attachment is a fragment in the trace at hand.
 type attachment struct {
 	top, parent  int32
+	base         int32      // the top of its parent's piece
 	group, above *groupView // its own, and its parent's
 	lag          stitch.Lag
 	ended        period // when it did, if that is known
 	mistimed     bool   // see joint
+	afterTop     int64  // by how much it ended after the span at base, if that was measured
+	measured     bool
 }
 
 // attachAll gives each fragment an offset under its parent, which the models know only to a stitch.Tick.
@@ -34,6 +37,7 @@ func (e *engine) attachAll() {
 		e.insert(rest[:n])
 		for _, a := range rest[:n] {
 			e.displace(a)
+			e.placeByEnds(a)
 		}
 		rest = rest[n:]
 	}
@@ -182,11 +186,13 @@ func (e *engine) cancelSkews() {
 	for i := int32(1); int(i) < len(spans); i++ {
 		s, p := &spans[i], e.facts[i].parent
 		drift := e.drifts[p]
-		if adrift(s, &spans[p]) && remote(s, &spans[p]) {
+		if f := &e.facts[i]; f.measured && f.dealt.group.Blocks[f.dealt.block].Times != nil {
+			drift = 0 // it is where it was, and so is all of its piece
+		} else if adrift(s, &spans[p]) && remote(s, &spans[p]) {
 			own := s.Start - (spans[p].Duration()-s.Duration())/2
 			// A span that has kept its start only takes up the error of the stamps above it.
 			free := !e.keptStart(i) || max(own+drift, -own-drift) < 3*stitch.Tick
-			if i >= e.facts[0].size && free && drift != 0 && own < 0 != (drift < 0) && max(own, -own, drift, -drift) > stitch.Tick {
+			if i >= e.facts[0].size && free && !f.measured && drift != 0 && own < 0 != (drift < 0) && max(own, -own, drift, -drift) > stitch.Tick {
 				e.moveTo(i, s.Start-own-drift)
 				own = -drift
 			}

@@ -48,6 +48,48 @@ func (e *engine) ended(p piece) (_ period, known bool) {
 	return period{}, false
 }
 
+// exactEnd returns when a piece's top span ended, to a small fraction of a step, if the piece has kept that.
+func (e *engine) exactEnd(p piece) (at int64, known bool) {
+	g := e.groupOf(p)
+	b := g.blockOf(p)
+	step, _ := e.ended(p)
+	if fractions := g.Blocks[b].Fractions; fractions != nil {
+		return step.from + (step.to-step.from)>>group.FractionBits*int64(fractions[p.number-g.first[b]]), true
+	}
+	return 0, false
+}
+
+// between returns the time from the end of one piece's top span to that of another's, if both have kept theirs.
+func (e *engine) between(first, second piece) (ns int64, known bool) {
+	from, one := e.exactEnd(first)
+	to, other := e.exactEnd(second)
+	return to - from, one && other
+}
+
+// placeByEnds moves a fragment to where it really ended against the top of its parent's piece. The parent's own place there is not
+// exact, and less so the further it is from that top's end. So the fragment stays as near to where it was guessed as that doubt allows.
+func (e *engine) placeByEnds(a attachment) {
+	const deepest, leastDoubt = 256, int64(100 * time.Microsecond)
+	spans := e.trace.Spans
+	s, parent := &spans[a.top], &spans[a.parent]
+	if !a.measured || a.lag.Exact && s.Op.Kind == span.KindConsumer { // which keeps its wait instead
+		return
+	}
+	var early int64 // by how much the parent ends before the top
+	for i, depth := a.parent, 0; i != a.base; i, depth = e.facts[i].parent, depth+1 {
+		if early += spans[e.facts[i].parent].Duration() - spans[i].End; depth == deepest {
+			return
+		}
+	}
+	doubt := max(early, -early)
+	if a.parent == a.base || e.keptStart(a.parent) {
+		doubt /= 8
+	}
+	offset, doubt := parent.Duration()+early+a.afterTop-s.Duration(), max(doubt, leastDoubt)
+	e.moveTo(a.top, min(max(s.Start, offset-doubt), offset+doubt))
+	e.facts[a.top].measured = true
+}
+
 // retimeFragments moves each fragment whose place under its parent was guessed so wrongly that its own step rules it out.
 // That happens under a very long parent, and to the late spans of a host whose clock is off.
 func (e *engine) retimeFragments(top piece) {

@@ -19,7 +19,7 @@ type Piece struct {
 	cuts, changes, exact                    []byte // as in the log
 	traits                                  *trait.Dictionary
 	Step                                    uint32 // see Head
-	Rank                                    uint16 // likewise
+	Fraction, Rank                          uint16 // likewise
 	Fragment, Keep, claimed, twinned, local bool
 }
 
@@ -139,7 +139,8 @@ func (f *Forest) Read(r *codec.Reader, rows []uint32, traits *trait.Dictionary) 
 	for window := int64(0); sound && pieces > 0 && len(free) > 0; pieces-- {
 		flags := r.Byte()
 		window += r.Varint()
-		p := Piece{Window: window, Step: uint32(r.Uvarint()), traits: traits, Fragment: flags&headFragment != 0, Keep: flags&headKeep != 0, claimed: flags&headClaimed != 0, twinned: flags&headTwinned != 0, local: flags&headLocal != 0}
+		end := r.Uvarint()
+		p := Piece{Window: window, Step: uint32(end >> 16), Fraction: uint16(end), traits: traits, Fragment: flags&headFragment != 0, Keep: flags&headKeep != 0, claimed: flags&headClaimed != 0, twinned: flags&headTwinned != 0, local: flags&headLocal != 0}
 		if flags&headCuts != 0 {
 			p.cuts = r.Bytes()
 		}

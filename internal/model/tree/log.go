@@ -14,6 +14,7 @@ import (
 type Head struct {
 	Window   int64  // of the top span, as a number of windows since 1970
 	Step     uint32 // the part of that window in which the top span ends; see group.StepOf
+	Fraction uint16 // likewise
 	Fragment bool   // the top span lacks its parent
 	Keep     bool   // its shape is new, so it is among the last to be coarsened
 	Cuts
@@ -145,7 +146,7 @@ func (l *Log) addHead(h *Head) {
 	cut := h.Fragment || len(h.Anchors) > 0
 	flags := bit(h.Fragment, headFragment) | bit(h.Claimed, headClaimed) | bit(h.Keep, headKeep) | bit(cut, headCuts) | bit(h.Twinned, headTwinned) |
 		bit(len(h.Changes) > 0, headChanges) | bit(h.Local, headLocal) | bit(h.Exact != nil, headExact)
-	b := binary.AppendUvarint(binary.AppendVarint(append(l.rest, flags), h.Window-l.window), uint64(h.Step))
+	b := binary.AppendUvarint(binary.AppendVarint(append(l.rest, flags), h.Window-l.window), uint64(h.Step)<<16|uint64(h.Fraction))
 	if cut {
 		b = codec.BeginSized(b)
 		start := len(b)
