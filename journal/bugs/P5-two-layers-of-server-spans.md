@@ -22,7 +22,7 @@ A retry or a mirrored request has the same name, runs in another process or come
 
 The same kind of bug was on the client's side: a call to a database or a topic counted again for the HTTP request that carried it. [Three rules for the service graph](../service-graph.md) has that.
 
-**Cost.** A server span with such a link takes 9 more bytes in the log. None of the four public captures has a span that this marks.
+**Cost.** In one CPU profile of a shard's window of the reference workload, on a busy machine, the search took 0.02 of 13 s, or about 2 ns a span. A server span with such a link takes 9 more bytes in the log. None of the four public captures has a span that this marks.
 
 The two server spans must reach one shard together, as the spans of one process nearly always do. Without a link, their clients must be there too, so such a request from another region still counts twice.
 So do two layers that give their spans one name, since a hedged request looks the same. A search of real traces with `kind=served` does not know second layers.

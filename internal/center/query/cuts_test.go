@@ -139,7 +139,9 @@ func toldOrMarked(t *testing.T, c *querytest.Center) (got tallies, marked map[st
 		}
 		for _, s := range answer.Series {
 			p := s.Points[0]
-			dealt := strings.HasSuffix(s.Name, ".internal") // with shared ids, two services can seem to answer there and share its durations
+			// Open calls share their durations with the calls of their row that were joined. That is flagged where those went
+			// to several services: for calls that name nobody, and at an address where shared ids show a second service.
+			dealt := s.Name == sums.CalleeNotSeen || strings.HasSuffix(s.Name, ".internal")
 			if fn(s.Region[1:], s, int(p.Count), int(p.Errors)); p.Coarsened && !dealt || q.Table != sums.Calls && p.Durations.Count() != p.Count {
 				t.Errorf("%+v: %d durations of %d spans, coarsened: %v", s.Labels, p.Durations.Count(), p.Count, p.Coarsened)
 			}
