@@ -51,6 +51,14 @@ func (f *Fitter) SealEach(order []int, fn func(slot int, part []byte)) {
 	}
 }
 
+// CheckChunk returns an error unless a chunk is whole and of the version that a Merger reads. One that was stored may be of an earlier release.
+func CheckChunk(chunk []byte) (err error) {
+	if len(chunk) > 0 {
+		_, err = partFormat.Unwrap(chunk)
+	}
+	return err
+}
+
 // Drain hands over a chunk for each slot that has logged at least so many bytes since its last.
 // That much is then not left for the seal.
 func (f *Fitter) Drain(least int, fn func(slot int, part []byte)) {

@@ -122,8 +122,9 @@ func (e *Ends) add(rows graph, g *unpacked, v Verdicts) {
 				}
 				f.addFragment(c, run.Shape)
 			}
-			for i, c := range own.Claims {
-				f.addFragment(Cut{Claim: &own.Claims[i].Claim, Facts: Facts{Role: Top}, Group: uint64(c.Piece) << 32, Bucket: f.topBucket(c.Piece)}, run.Shape)
+			for _, c := range own.Claims {
+				c.Step = 0 // only regeneration needs it, so the sums do not store it
+				f.addFragment(Cut{Claim: &c.Claim, Facts: Facts{Role: Top}, Group: uint64(c.Piece) << 32, Bucket: f.topBucket(c.Piece)}, run.Shape)
 			}
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"tracefold/internal/base/clock"
 	"tracefold/internal/base/codec"
 	"tracefold/internal/edge/cut"
+	"tracefold/internal/model"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/peer"
 	"tracefold/internal/node/store"
@@ -137,11 +138,19 @@ func ShareOf(c *cut.Checkpoint) Share {
 	return share
 }
 
-// StoredChunk returns a chunk from its tenure's checkpoint.
+// StoredChunk returns a chunk from its tenure's checkpoint. If an earlier release stored that, the merge
+// must not get it: it would blame the window's data, and keep only its counts.
 func (n *Node) StoredChunk(ctx context.Context, id ChunkID) ([]byte, error) {
-	return n.readCheckpoint(ctx, id.Tenure, id.Window, func(c *cut.Checkpoint) (offset, size int64) {
+	chunk, err := n.readCheckpoint(ctx, id.Tenure, id.Window, func(c *cut.Checkpoint) (offset, size int64) {
 		return sum(c.Chunks[:id.Slot]...) + sum(c.Chunks[id.Slot][:id.Seq]), c.Chunks[id.Slot][id.Seq]
 	})
+	if err != nil {
+		return nil, err
+	}
+	if err := model.CheckChunk(chunk); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCheckpoint, err)
+	}
+	return chunk, nil
 }
 
 func (n *Node) storedOutcome(ctx context.Context, ref Ref) (o outcome, _ error) {
