@@ -53,3 +53,16 @@ And I had let a value's finding replace its service's, which hid the errors of a
 Ranking by the number of requests hurt, and not their share, would put most culprits first. But it would bury a small service's own outage under a large caller's slight trouble.
 So the order stays, and a change moves down if every one of its shifts has a like shift in a service that it calls, within four hops. That one must hurt at least a quarter as many requests, and a failing value must be the same in both.
 The calls are those of the baseline's last minute. A service that has trouble of its own besides stays where it was.
+
+## What else went wrong
+
+- With a failing tenant as a change's cause, the card for *slow* values named that tenant too, and not the slow zone. No test saw it; a screenshot of the demo did (`TestTheCardOfASlowServiceNamesItsSlowestValue`).
+- A canary's pod was named in place of its version for a few windows, as it marks the same spans in one region. Versions are now taken first.
+- Dating every listed change took 7 CPU-s after each delivery, with 100 services failing in 12 regions on a busy machine (`-bench InAnOutage`).
+  The overview now dates its worst 24, and keeps each judgement until its windows change. That took 1.3 CPU-s, and 0.5 with three services failing. Both figures include some of the center's background work.
+
+## Results
+
+Of 2,100 services with no incident, none was listed, as before (seed 8). With the incident, the canary is listed at rank 4, beside the zone, the tenant and three others.
+In 128 draws of the small system, the tenant and the canary were dated to the window every time. The earlier design found the canary in 477 of 512.
+The running demo showed the same seven services, with the same starts, regions and order, at four times from 7 to 17 minutes after it began.

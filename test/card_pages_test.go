@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
+
 	"tracefold/internal/base/clock"
 	"tracefold/internal/link"
+	"tracefold/internal/span"
 )
 
 func TestAnEmptyValueLeadsToItsOwnTraces(t *testing.T) {
@@ -88,4 +91,67 @@ func TestAPageKeepsItsGapsUntilItIsReadAgain(t *testing.T) {
 	s.sees(".coverage", "pending in r2")
 	s.click("#refresh", "")
 	s.awaits(".coverage", "complete in 2 regions")
+}
+
+// The tenant is a little slow too, but the zone is why the service is.
+func TestTheCardOfASlowServiceNamesItsSlowestValue(t *testing.T) {
+	s := newStage(t)
+	s.Play("r1", s.start, 0, played, func(m float64) []flow {
+		request := func(zone, tenant string, rate float64, takes time.Duration, failing float64) flow {
+			return flow{Service: "shop", Operation: "GET /", PerSecond: rate, Takes: after(m, 10, takes, 5*ms), Failing: after(m, 10, failing, 0), Attrs: map[string]string{"zone": zone, "tenant": tenant}}
+		}
+		return []flow{request("a", "acme", 3, 60*ms, 0), request("a", "birch", 3, 60*ms, 0), request("b", "acme", 4, 5*ms, 0), request("b", "birch", 4, 5*ms, 0), request("c", "cobalt", 1, 40*ms, 0.4)}
+	})
+	s.visit("service?service=shop")
+	s.sees("#card-when", "where ")
+	s.sees("#card-value b", "zone = a")
+}
+
+func TestTheFailingSpanOfALongTraceCanBeReached(t *testing.T) {
+	s := newStage(t)
+	s.Play("r1", s.start, played-1, played, func(m float64) []flow {
+		job := flow{Service: "batch", Operation: "run", PerSecond: after(m, played-0.99, 0, 1.0), Takes: ms}
+		for range 1500 {
+			job.Calls = append(job.Calls, flow{Service: "batch", Operation: "step", Kind: span.KindInternal, Takes: ms})
+		}
+		job.Calls[1450].Operation, job.Calls[1450].Failing = "save", 1
+		return []flow{job}
+	})
+	s.resize(1024, 800)
+	s.visit("traces?service=batch")
+	s.click("#regenerated tbody a", "")
+	s.click("#next-error", "")
+	s.awaits("#span h2", "save")
+	s.until(`[".span-row.selected", "#span h2"].every((selector) => {
+		const part = document.querySelector(selector), { x, y } = part.getBoundingClientRect();
+		return part.contains(document.elementFromPoint(x + 30, y + 8)) }) && "both in view"`)
+	s.picture("long-trace")
+}
+
+func TestBackShowsTheListOfTracesThatWasLeft(t *testing.T) {
+	s := newStage(t)
+	s.Play("r1", s.start, 0, played-4, shop(played))
+	s.open(s.url + "/traces?service=checkout")
+	list := s.text("#regenerated tbody")
+	s.click("#regenerated tbody a", "")
+	s.sees("#freshness", "min old")
+	s.Play("r1", s.start, played-4, played, shop(played))
+	s.until(`/: \d+ s old/.test(document.querySelector("#freshness").textContent) && "heard"`)
+	act(s.browser, "back", chromedp.Evaluate[bool](`(history.back(), true)`))
+	if got := s.text("#regenerated tbody"); got != list {
+		t.Errorf("the list was %q, and is %q", list, got)
+	}
+}
+
+func TestAChartDrawsAnOutageOf20SecondsAs20Seconds(t *testing.T) {
+	s := newStage(t)
+	s.Play("r1", s.start, 0, played, func(m float64) []flow {
+		failing := after(60*m, 12*60+19.9, after(60*m, 12*60+39.9, 0, 1.0), 0)
+		return []flow{{Service: "shop", Operation: "GET /", PerSecond: 5, Takes: ms, Failing: failing}}
+	})
+	s.visit("service?service=shop")
+	s.sees("#errors figcaption", "Every 5 s")
+	s.picture("short-outage")
+	s.mouse("mousemove", "#errors", 12) // the middle of that minute
+	s.awaits("#errors .legend", "100%")
 }

@@ -247,6 +247,7 @@ func TestPagesThatSearch(t *testing.T) {
 		"GET /x?h=" + url.QueryEscape("traceparent: 00-"+id+"-b7ad6b7169203331-01"): id,
 		"X-Amzn-Trace-Id: Root=1-feed0af7-651916cd43dd8448eb211c80;Sampled=1":       "1-feed0af7-651916cd43dd8448eb211c80",
 		`{"span_id":"00f067aa0ba902b7","traceId":"feed6b7169203331"}`:               "feed6b7169203331",
+		`{"req":"` + other + `","trace":{"id":"` + id + `"}}`:                       id,
 		"failed, trace feed0af7-6519-16cd-43dd-8448eb211c80.":                       "feed0af7-6519-16cd-43dd-8448eb211c80",
 	} {
 		s.search(line, "Trace")

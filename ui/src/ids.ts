@@ -9,7 +9,9 @@ const anyID = new RegExp(`(?<!${hex})(?:(${forms.join("|")})|${unpadded})(?!${he
 /** Returns those that the text calls a trace's, or else all, the longer first. A short id must stand alone. */
 export function traceIDs(pasted: string): string[] {
   const text = pasted.replace(/%([0-9a-f]{2})/gi, (_, code: string) => String.fromCharCode(parseInt(code, 16)));
-  const named = (at: number) => /(?:trace[^=:\s]*|root)["'\\\s]*[=:/][\\"'\s]*(?:00-)?$/i.test(text.slice(0, at));
+  // A JSON log may nest it, as in "trace":{"id":…}.
+  const label = /(?:trace[^=:\s]*|trace["'\\\s]*:\s*\{[\\"'\s]*id|root)["'\\\s]*[=:/][\\"'\s]*(?:00-)?$/i;
+  const named = (at: number) => label.test(text.slice(0, at));
   const all = [...text.matchAll(anyID)];
   const called = all.filter((m) => named(m.index));
   const long = (m: RegExpExecArray) => Number(m[0].length > 16);

@@ -13,7 +13,7 @@ import { TreesPage } from "./pages/trees";
 import { ValuesPage } from "./pages/values";
 import { Header } from "./parts/header";
 import { Notice } from "./parts/panel";
-import { page, param, useNavigation, visit, type Page } from "./url";
+import { cameBack, page, param, useNavigation, visit, type Page } from "./url";
 import { deliveries, progress, rangeProblem, ViewContext, viewOf } from "./view";
 import "uplot/dist/uPlot.min.css";
 import "./style.css";
@@ -63,6 +63,9 @@ function useStatus() {
   return state;
 }
 
+/** The status as of which each step in the history was shown. Its answers are kept under that. */
+const anchors = new Map<number, { status: Status; place: string }>();
+
 function Shell({ status, error, silence }: Heard & { status: Status }) {
   const { title, Body, live = false } = pages[page()] ?? pages[""];
   const [refreshes, setRefreshes] = useState(0);
@@ -73,9 +76,14 @@ function Shell({ status, error, silence }: Heard & { status: Status }) {
   const delivered = deliveries(status) !== deliveries(anchor.current.status);
   const filled = !last && delivered && progress(status, to) !== progress(anchor.current.status, to);
   const due = filled || (live && waited >= (delivered ? window / 4 : window));
-  if (place !== anchor.current.place || (due && !isBusy())) {
+  if (place !== anchor.current.place) {
+    // Back shows a page as it was left. With a new end to its range, a list of traces would have others.
+    const left = anchors.get(visit());
+    anchor.current = !live && cameBack() && left?.place === place ? left : { status, place };
+  } else if (due && !isBusy()) {
     anchor.current = { status, place };
   }
+  anchors.set(visit(), anchor.current);
   const view = { ...viewOf(status, anchor.current.status, refreshes), silence };
   const problem = rangeProblem(view);
   document.title = [param("service"), title, "tracefold"].filter(Boolean).join(" · ");

@@ -49,6 +49,11 @@ export const between = (from: number, to: number): Params => ({ last: "", from: 
 /** Changes with each step in the history, even to the same URL. */
 export const visit = () => Number(history.state);
 
+let returned = false;
+
+/** Whether the browser's Back or Forward led to this page. */
+export const cameBack = () => returned;
+
 export function go(href: string, replace = false) {
   const left = page() + param("service") + param("id");
   if (replace) history.replaceState(visit(), "", href);
@@ -69,7 +74,10 @@ function follow(e: MouseEvent) {
 export function useNavigation() {
   const [, setHref] = useState("");
   useEffect(() => {
-    const changed = () => setHref(`${location.href} ${visit()}`);
+    const changed = (e: Event) => {
+      returned = e.isTrusted;
+      setHref(`${location.href} ${visit()}`);
+    };
     addEventListener("popstate", changed);
     addEventListener("click", follow);
     return () => {

@@ -12,7 +12,8 @@ import (
 func (w *writer) addSuspects(services []*model.Service) error {
 	w.packed[Suspects] = true
 	return background.Each(len(services), func(_, i int) error {
-		suspects, err := services[i].Suspects()
+		// Suspects are only hints, so values that cannot be read must not keep a model's counts from showing.
+		suspects, _ := services[i].Suspects()
 		var rows []byte
 		for _, s := range suspects {
 			if s.Key != span.DimVersion {
@@ -20,7 +21,7 @@ func (w *writer) addSuspects(services []*model.Service) error {
 			}
 		}
 		w.services[services[i].Name][Suspects] = blockOf(Suspects, rows)
-		return err
+		return nil
 	})
 }
 

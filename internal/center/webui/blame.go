@@ -249,13 +249,13 @@ func (v valueTrack) shares(f finding) bool {
 // takes the place of a rise in errors that it explains, since it tells the time and the regions far better.
 func withValues(found, ofValues []finding) []finding {
 	// A canary's pod marks the same spans as its version, which is the more useful to name.
-	merit := func(f finding) float32 {
-		if f.cause.Key == span.DimVersion {
-			return float32(1.5 * f.t)
+	others := func(f finding) int {
+		if f.cause.Key == span.DimVersion && !f.tentative() {
+			return 0
 		}
-		return float32(f.t)
+		return 1
 	}
-	slices.SortStableFunc(ofValues, func(a, b finding) int { return cmp.Compare(merit(b), merit(a)) })
+	slices.SortStableFunc(ofValues, func(a, b finding) int { return cmp.Or(others(a)-others(b), cmp.Compare(float32(b.t), float32(a.t))) })
 	for _, v := range ofValues {
 		same := func(f finding) bool {
 			return f.Measure == errorShare && f.overlaps(v) && (f.region == "" || slices.Contains(v.regions, f.region))
@@ -267,10 +267,9 @@ func withValues(found, ofValues []finding) []finding {
 		}
 		rest := slices.DeleteFunc(slices.Clone(found), explained)
 		// It may be a part of a wider change, or mark the same spans as a likelier value. But a version and
-		// a tenant may well fail together, each by itself. A value that adds more errors than a version is no part of it.
+		// a tenant may well fail together, each by itself. A value that adds far more errors than a version is no part of it.
 		covers := func(f finding) bool {
-			ofVersion, besideVersion := v.cause.Key == span.DimVersion, f.cause.Key == span.DimVersion
-			apart := f.cause != cause{} && ofVersion != besideVersion && (ofVersion || v.rise > 1.5*f.rise)
+			apart := others(f) < others(v) && v.rise > 2*f.rise
 			return same(f) && (v.tentative() || !apart && v.start().Sub(f.start()) <= valueBaseline*v.window)
 		}
 		if !slices.ContainsFunc(rest, covers) {

@@ -13,7 +13,8 @@ import (
 	"tracefold/internal/center/query"
 )
 
-const maxChanges = 100
+// maxChanges is how many are listed. The overview works out only the first maxSettled as a service's own page does, as each takes reads of its own.
+const maxChanges, maxSettled = 100, 24
 
 // change is a time in which a service, or one of its operations, was not as usual.
 type change struct {
@@ -38,7 +39,7 @@ type change struct {
 	Follows string `json:"follows,omitempty"`
 
 	harm      float64 // about the share of requests that it hurts
-	rate      float64 // of those requests, a second
+	rate      float64 // the requests a second that harm is a share of
 	window    time.Duration
 	seen      time.Time // the end of its last window
 	open      bool      // it lasted until its region fell silent, if it did, so it may last still
@@ -117,7 +118,13 @@ func (s *server) finish(ctx context.Context, all []delivery, q selection, found 
 	found = first(found, maxChanges)
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(atOnce)
-	for i := range found {
+	for i, c := range found {
+		if i >= maxSettled && q.Service == "" {
+			if c.Unknown = c.unknown(all, q.To); !c.clear || !c.Start.Before(q.To) {
+				found[i] = nil
+			}
+			continue
+		}
 		g.Go(func() error {
 			c, err := s.settle(ctx, q, found[i])
 			if found[i] = nil; err != nil || c == nil || !c.Start.Before(q.To) || !c.seen.After(q.From) && !c.open {
@@ -338,7 +345,7 @@ func earliest(group, sums []finding) finding {
 func (c *change) describe(group, found, sums []finding, tracks []*track) {
 	lead, first := group[0], earliest(group, sums)
 	whole := group[max(slices.IndexFunc(group, func(f finding) bool { return f.cause == cause{} }), 0)]
-	c.Region = whole.region
+	c.Region, c.Regional = whole.region, []string{}
 	c.Start, c.Roughly, c.Base = first.start(), first.roughly(), usualBefore(append(slices.Clip(group), first), found)
 	for _, f := range group {
 		if c.seen = clock.Later(c.seen, f.end()); f.over > 0 {
@@ -350,7 +357,9 @@ func (c *change) describe(group, found, sums []finding, tracks []*track) {
 			shown = f.cause == c.Cause
 		}
 		if shown && !slices.ContainsFunc(c.Shifts, f.isLike) {
-			c.Shifts = append(c.Shifts, f.shift)
+			if c.Shifts = append(c.Shifts, f.shift); f.region != "" && f.cause == (cause{}) {
+				c.Regional = append(c.Regional, f.Measure)
+			}
 		}
 	}
 	c.Regions = []string{}
@@ -359,6 +368,9 @@ func (c *change) describe(group, found, sums []finding, tracks []*track) {
 		found := slices.ContainsFunc(group, func(f finding) bool { return f.region == t.region || slices.Contains(f.regions, t.region) })
 		if found || lead.region != "" && lead.cause == (cause{}) && t.shows(lead, t.index(c.Start), t.index(c.seen)) {
 			c.Regions = append(c.Regions, t.region)
+		}
+		if found || len(lead.regions) == 0 && lead.region == "" {
+			c.rate += t.busiest(c.Start.Add(-leastBefore*c.window), c.seen)
 		}
 	}
 }

@@ -283,6 +283,14 @@ func (t *track) index(from time.Time) int {
 	return i
 }
 
+// busiest returns the most requests a second of any window in a range.
+func (t *track) busiest(from, to time.Time) (rate float64) {
+	for i := t.index(from); i < t.index(to); i++ {
+		rate = max(rate, float64(t.readings[i].count)/t.window.Seconds())
+	}
+	return rate
+}
+
 // tracks returns those of the requests that each service serves, or if it is not among those that serve any, of its other spans.
 func (h *history) tracks(serves map[string]bool) map[subject]*track {
 	all := map[subject]*track{}

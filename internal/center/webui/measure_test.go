@@ -142,3 +142,33 @@ func BenchmarkJudging(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkOverviewInAnOutage is the overview's answer after each delivery, while so many services fail in 12 regions.
+func BenchmarkOverviewInAnOutage(b *testing.B) {
+	for _, failing := range []int{3, 100} {
+		b.Run(fmt.Sprint(failing), func(b *testing.B) {
+			s, minute := newSite(b), 0
+			script := querytest.Script(func(m float64) (flows []flow) {
+				for i := range 120 {
+					flows = append(flows, flow{Service: fmt.Sprint("s", i), Operation: "GET /", PerSecond: 1, Takes: ms, Failing: when(m, 70, never, when(float64(i), 0, float64(failing), 0.3, 0.01), 0.01)})
+				}
+				return flows
+			})
+			answer := func(windows int) time.Duration {
+				for ; windows > 0; windows, minute = windows-1, minute+1 {
+					w := script.Minute(b, "", at(0), minute)
+					for region := range 12 {
+						s.Deliver(fmt.Sprint("r", region), w)
+					}
+				}
+				before := testenv.CPUTime()
+				if found := s.changes(minute-60, minute); len(found) < failing {
+					b.Errorf("%d services are listed", len(found))
+				}
+				return testenv.CPUTime() - before
+			}
+			b.ReportMetric(float64(answer(90).Milliseconds()), "cpu-ms-cold")
+			b.ReportMetric(float64(answer(1).Milliseconds()), "cpu-ms-next")
+		})
+	}
+}

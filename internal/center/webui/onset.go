@@ -2,10 +2,13 @@ package webui
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
+	"tracefold/internal/base/clock"
 	"tracefold/internal/center/ledger"
+	"tracefold/internal/center/query"
 )
 
 // Which windows a history has depends on its range, and on how long ago the trouble began. Dated from
@@ -39,12 +42,13 @@ func (s *server) settle(ctx context.Context, page selection, c *change) (*change
 		}
 		dated = same
 	}
-	if !c.clear && (dated == c || dated.tentative) {
+	// A few samples of a time that is past can stand out by chance, where all its windows show nothing.
+	if !c.clear && (dated == c || dated.tentative) || dated == c && c.Roughly && c.roughEnd {
 		return nil, nil
 	}
 	settled := *c
 	if c.Cause == (cause{}) && dated.Cause != (cause{}) || c.tentative {
-		settled.Cause, settled.Region, settled.Shifts = dated.Cause, dated.Region, dated.Shifts
+		settled.Cause, settled.Region, settled.Shifts, settled.Regional = dated.Cause, dated.Region, dated.Shifts, dated.Regional
 	}
 	settled.Start, settled.Roughly, settled.Base = dated.Start, dated.Roughly, dated.Base
 	if len(dated.Regions) > 0 { // it may have spread since
@@ -71,14 +75,25 @@ func (s *server) settleEnd(ctx context.Context, q selection, c *change) error {
 	return nil
 }
 
-// judgeAround returns the changes that show in the windows on either side of a time.
+// judgeAround returns the changes that show in the windows on either side of a time. They are shared, so do not change them.
 func (s *server) judgeAround(ctx context.Context, q selection, at time.Time, window time.Duration) ([]*change, error) {
 	q.Filter = interval{at.Add(-leastDense * window), at}.in(q.Filter)
-	all, err := s.reached(ctx, q.Filter)
+	regions, err := s.regions(ctx, q.Filter)
 	if err != nil {
 		return nil, err
 	}
-	return s.judge(ctx, all, q)
+	// Deliveries well after those windows change nothing of them.
+	key := fmt.Sprintf("%q %q %q %q %q %d", q.Service, q.operation, q.role, q.Kind, q.Dimensions, at.UnixNano())
+	for _, r := range regions {
+		key += fmt.Sprintln(r.Name, r.Epoch, clock.Earlier(r.Next, at.Add(ahead*window+query.LateReach)).UnixNano())
+	}
+	return s.onsets.get(ctx, key, func() ([]*change, error) {
+		all, err := s.reached(ctx, q.Filter)
+		if err != nil {
+			return nil, err
+		}
+		return s.judge(ctx, all, q)
+	})
 }
 
 // among returns this change as other windows gave it, or nil. One of another cause is another change.

@@ -50,12 +50,10 @@ func (s *server) restate(ctx context.Context, page selection, c *change) error {
 			is, err = s.totalsOf(ctx, q, p.now, c.Cause)
 		}
 	}
-	c.Shifts, c.Regional, c.rate = slices.Clone(c.Shifts), []string{}, max(was.rate, is.rate)
+	c.Shifts, c.Regional = slices.Clone(c.Shifts), slices.Clone(c.Regional)
 	for i, old := range c.Shifts {
 		if s, ok := restated(old, &was, &is); ok {
-			c.Shifts[i] = s
-		} else if c.Region != "" && (old.Measure != errorShare || c.Cause == cause{}) {
-			c.Regional = append(c.Regional, old.Measure)
+			c.Shifts[i], c.Regional = s, slices.DeleteFunc(c.Regional, func(measure string) bool { return measure == s.Measure })
 		}
 	}
 	return err

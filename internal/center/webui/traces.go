@@ -36,6 +36,9 @@ func traceQuery(r *http.Request, f query.Filter) (archive.Query, error) {
 	if r.Form.Get("key") == "" && soughtValue(r) != "" {
 		err = fmt.Errorf("%w: name the attribute that is to have this value", query.ErrInvalid)
 	}
+	if q.MaxDuration > 0 && q.MinDuration > q.MaxDuration {
+		err = fmt.Errorf("%w: no span takes at least %s and at most %s", query.ErrInvalid, q.MinDuration, q.MaxDuration)
+	}
 	if q.Limit < 0 || q.Limit > maxFound {
 		err = fmt.Errorf("%w: the limit must be from 1 to %d", query.ErrInvalid, maxFound)
 	}

@@ -100,7 +100,7 @@ type byValue struct {
 	grid
 	table
 	Curves []curve `json:"curves"` // of the first rows
-	// Dimension means that the key is one, and not only of nested spans. Only then are there durations, and counts by the spans' own windows.
+	// Dimension means that the key is one, and not only of nested spans. Only then are there durations.
 	Dimension bool `json:"dimension"`
 	Inexact   bool `json:"inexact"` // the models lack some of an attribute's counts
 }

@@ -207,23 +207,29 @@ func (w *waterfall) sumUp() {
 // maxBars keeps a giant trace from stopping the browser.
 const maxBars = 20_000
 
-// capped keeps the spans nearest the top. SpanCount still counts all.
+// capped keeps the failed spans with their ancestors, and then the spans nearest the top. SpanCount still counts all.
 func (w *waterfall) capped() *waterfall {
 	if len(w.Spans) <= maxBars {
 		return w
 	}
-	depths := make([]int, len(w.Spans))
-	for i, b := range w.Spans {
-		depths[i] = b.Depth
+	// A span's rank is its depth, or 0 on the way to a failure. Those that stay always include their parents.
+	ranks, failureBelow := make([]int, len(w.Spans)), 0
+	for i, b := range slices.Backward(w.Spans) {
+		if ranks[i] = 1 + b.Depth; b.Failed || b.Depth < failureBelow {
+			ranks[i], failureBelow = 0, b.Depth
+		}
 	}
-	slices.Sort(depths)
-	deepest := depths[maxBars]
-	room := maxBars - slices.Index(depths, deepest)
-	w.Spans = slices.DeleteFunc(w.Spans, func(b bar) bool {
-		if b.Depth == deepest {
+	sorted := slices.Sorted(slices.Values(ranks))
+	last := sorted[maxBars]
+	room, kept := maxBars-slices.Index(sorted, last), w.Spans[:0]
+	for i, b := range w.Spans {
+		if ranks[i] == last {
 			room--
 		}
-		return b.Depth > deepest || b.Depth == deepest && room < 0
-	})
+		if ranks[i] < last || ranks[i] == last && room >= 0 {
+			kept = append(kept, b)
+		}
+	}
+	w.Spans = kept
 	return w
 }

@@ -83,3 +83,15 @@ func TestARealSpanWithNoStartHasNoDuration(t *testing.T) {
 		t.Errorf("it starts at %d and takes %d ns", b.Start, b.Duration)
 	}
 }
+
+func TestAGiantTraceKeepsItsFailures(t *testing.T) {
+	w := &waterfall{Spans: []bar{{}}}
+	for range 25_000 {
+		w.Spans = append(w.Spans, bar{Depth: 1})
+	}
+	w.Spans = append(w.Spans, bar{Depth: 2, ID: "beside"}, bar{Depth: 2, ID: "parent"}, bar{Depth: 3, Failed: true}, bar{Depth: 4}, bar{Depth: 1})
+	got := w.capped().Spans
+	if last := got[len(got)-3:]; len(got) != maxBars || last[0].Depth != 1 || last[1].ID != "parent" || !last[2].Failed {
+		t.Errorf("%d spans are kept, which end with %+v", len(got), last)
+	}
+}

@@ -42,6 +42,7 @@ type server struct {
 	readings     *memo[[][]entry]                          // and each of these 170 kB
 	findings     *lru.Cache[string, map[subject][]finding] // by the version of a history
 	valueSamples *memo[sample]
+	onsets       *memo[[]*change]
 	overviews    *memo[any]
 	summaries    *memo[any]
 	callTrees    *memo[*trees]
@@ -61,7 +62,7 @@ func Mount(mux *http.ServeMux, e *query.Engine, a *archive.Archive) {
 	}
 	findings, _ := lru.New[string, map[subject][]finding](64) // the size is positive
 	s := &server{
-		findings: findings, valueSamples: newMemo[sample](1<<17, 8),
+		findings: findings, onsets: newMemo[[]*change](1024, 8), valueSamples: newMemo[sample](1<<17, 8),
 		engine: e, archive: a, periods: newMemo[period](32, 4), readings: newMemo[[][]entry](2560, 4),
 		overviews: newMemo[any](16, 4), summaries: newMemo[any](256, 16), callTrees: newMemo[*trees](32, callTreesAtOnce),
 	}

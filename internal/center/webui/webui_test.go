@@ -68,11 +68,12 @@ func TestBadParametersAreNamed(t *testing.T) {
 		"/ui/api/services":      "give a range",
 		route("changes", 5, 5):  "give a range",
 		"/ui/api/trace?id=nope": "trace id",
-		route("breakdown", 0, 1, "service", "a", "by", "colour"):   "by must be",
-		route("series", 0, 1, "service", "a", "role", "odd"):       "role must be",
-		route("trees", 0, 1, "service", "a", "base_from", "never"): "not a time",
-		route("traces", 0, 1, "min_duration", "fast"):              "min_duration",
-		route("traces", 0, 1, "limit", 5000):                       "limit",
+		route("breakdown", 0, 1, "service", "a", "by", "colour"):          "by must be",
+		route("series", 0, 1, "service", "a", "role", "odd"):              "role must be",
+		route("trees", 0, 1, "service", "a", "base_from", "never"):        "not a time",
+		route("traces", 0, 1, "min_duration", "fast"):                     "min_duration",
+		route("traces", 0, 1, "min_duration", "2s", "max_duration", "1s"): "at most 1s",
+		route("traces", 0, 1, "limit", 5000):                              "limit",
 	}
 	for _, name := range serviceRoutes {
 		cases[route(name, 0, 1, "by", "region")] = "name a service"

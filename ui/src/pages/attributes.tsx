@@ -23,7 +23,10 @@ export const isCause = (f: Finding, change?: Change) => f.key === change?.cause?
 export function leading({ failing, slow }: Answers["attributes"], change?: Change): Finding[] {
   const lists = change?.shifts.flatMap((s) => (s.measure === "errors" ? [failing] : isLatency(s) ? [slow] : []));
   const found = (lists ?? [failing, slow]).flatMap(
-    (list) => list.find((f) => isCause(f, change)) ?? list.find((f) => !f.symptom && !weak(f) && !f.standing) ?? [],
+    (list) =>
+      list.find((f) => list === failing && isCause(f, change)) ??
+      list.find((f) => !f.symptom && !weak(f) && !f.standing) ??
+      [],
   );
   return change ? found : found.sort((a, b) => b.evidence - a.evidence);
 }

@@ -41,8 +41,7 @@ function Waterfall({ trace }: { trace: Trace }) {
   const { spans } = trace;
   const [folded, setFolded] = useState(new Set<number>());
   const [search, setSearch] = useState("");
-  const [shown, setShown] = useState(1000);
-  useEffect(() => document.querySelector(".span-row.selected")?.scrollIntoView({ block: "nearest" }), []);
+  const [least, setShown] = useState(1000);
   const isSought = sought(trace);
   // Zipkin gives a client's span and its server's one id.
   const withID = (id: string) => spans.filter((s) => s.id === id);
@@ -55,6 +54,15 @@ function Waterfall({ trace }: { trace: Trace }) {
         matches([spans[i]!.service, spans[i]!.operation, detailsOf(spans[i]!, trace)].join()),
       )
     : unfolded(spans, folded);
+  const at = spans.indexOf(open);
+  const shown = Math.max(least, rows.indexOf(at) + 100);
+  useEffect(() => document.querySelector(".span-row.selected")?.scrollIntoView({ block: "nearest" }), [at]);
+  const nextFailure = spans.find((s, i) => s.failed && i > at) ?? spans.find((s) => s.failed);
+  const reveal = (s: Span) => {
+    setFolded(new Set());
+    setSearch("");
+    choose(s);
+  };
   return (
     <>
       <div class="title">
@@ -77,7 +85,9 @@ function Waterfall({ trace }: { trace: Trace }) {
         <Notice level="warn">{note}</Notice>
       ))}
       {spans.length < trace.span_count && (
-        <Notice level="warn">Only the {whole(spans.length)} spans nearest the top are shown.</Notice>
+        <Notice level="warn">
+          Only {whole(spans.length)} spans are shown: those that failed, and those nearest the top.
+        </Notice>
       )}
       {trace.coarsened && <Notice level="warn">Some of its spans come from a coarsened model.</Notice>}
       <div class="beside wide-first">
@@ -85,7 +95,16 @@ function Waterfall({ trace }: { trace: Trace }) {
           id="waterfall"
           title={duration(trace.duration_ns)}
           note={`${dateTime(seconds(trace.start))} · ${plural(trace.span_count, "span")} · ${plural(trace.errors, "error")} · ${trace.regions.join(", ")}`}
-          tools={<Filter what="spans" text={search} set={setSearch} />}
+          tools={
+            <>
+              {nextFailure && (
+                <button id="next-error" onClick={() => reveal(nextFailure)}>
+                  Next error
+                </button>
+              )}
+              <Filter what="spans" text={search} set={setSearch} />
+            </>
+          }
         >
           <div class={`waterfall ${trace.real ? "" : "dealt"}`}>
             <div class="span-row head">

@@ -184,7 +184,8 @@ const pair = (f: Finding) => `${f.key} = ${valueText(f.value)}`;
 
 function Value({ f, other, change }: { f: Finding; other?: Finding; change?: Change }) {
   // The change's own figure follows each window, and the finding's does not.
-  const latest = isCause(f, change) && !f.all_spans && change?.shifts.find((s) => s.measure === "errors");
+  const latest =
+    isCause(f, change) && !f.slowdown && !f.all_spans && change?.shifts.find((s) => s.measure === "errors");
   return (
     <>
       <b class="cut" title={pair(f)}>

@@ -56,7 +56,7 @@ function Freshness({ regions }: { regions: Region[] }) {
     <a
       id="freshness"
       class={`badge ${late.length || !known || silence > 1 ? "late" : "fresh"}`}
-      href={link("", about(""))}
+      href={link("", { ...about(""), ...(late.length > 0 && { region: "", from: "", to: "" }) })}
       title="Time since the end of the last delivered window, in the region that is furthest behind"
     >
       {regions.some((r) => r.next) ? text : "no data yet"}

@@ -60,7 +60,7 @@ export function Await<T>({ answer, children }: { answer: Answer<T>; children: (d
 /** A name that loses its middle when it does not fit, since operations often differ only at the end. */
 export function Name({ service, name }: { service?: string; name: string }) {
   const letters = [...name];
-  const cut = Math.max(letters.length - 22, 0);
+  const cut = letters.length < 28 ? 0 : letters.length - 22;
   return (
     <span class="two-ends" title={service ? `${service} ${name}` : name}>
       <span>

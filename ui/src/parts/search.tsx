@@ -1,5 +1,6 @@
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { useApi } from "../api";
+import { whole } from "../format";
 import { traceIDs } from "../ids";
 import { about, go, link } from "../url";
 import { useView } from "../view";
@@ -10,12 +11,20 @@ export function matcher(search: string): (name: string) => boolean {
   return (name) => words.every((word) => name.toLowerCase().includes(word));
 }
 
+const maxChoices = 12;
+
 function choices(text: string, names: string[]) {
   const rank = (name: string) => (name === text ? 0 : name.startsWith(text) ? 1 : 2);
   const services = names.filter(matcher(text)).sort((a, b) => rank(a) - rank(b));
   const [id, ...or] = traceIDs(text);
   const service = (name: string) => ({ label: name, href: link("service", about(name)) });
-  const found = services.slice(0, 12).map(service);
+  const found = services.slice(0, maxChoices).map(service);
+  if (services.length > maxChoices) {
+    found.push({
+      label: `All ${whole(services.length)} that match…`,
+      href: link("", { ...about(""), region: "", find: text }),
+    });
+  }
   if (id) found.push({ label: `Trace ${[id, ...or].join(" or ")}`, href: link("trace", { ...about(""), id, or }) });
   return found.length || !text ? found : [{ ...service(text), label: `Open the service “${text}”` }];
 }
@@ -75,7 +84,7 @@ export function Search() {
       {open && found.length > 0 && (
         <div class="popup" onMouseDown={(e) => e.preventDefault()} onClick={() => setTimeout(close)}>
           {found.map((choice, i) => (
-            <a href={choice.href} class={i === at ? "selected" : undefined} tabIndex={-1}>
+            <a href={choice.href} title={choice.label} class={i === at ? "selected" : undefined} tabIndex={-1}>
               {choice.label}
             </a>
           ))}
