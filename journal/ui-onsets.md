@@ -30,6 +30,9 @@ Once a change is 60 windows old, those windows never change, so neither does its
 | List the causes that the edge found | They are chosen for durations as much as for failures, and the counts need the table decoded anyway. Not built |
 | **List each service's likeliest failing values when a model is applied** | Built: at most 6 a service, with 2 failures and 3 nats each. The list only says which values to read. The verdict rests on their exact counts |
 
+The list costs a second decoding of each service's values. For a minute at 100,000 spans a second, making the sums took 21.2, 24.2 and 25.1 CPU-s without it, and 24.9, 25.0 and 31.8 with it
+(`go test ./internal/center/sums -bench Minute/write`, on a shared machine). It adds about 10 kB to 77 MB. The matching of traits decodes the same tables, and the two could share that if traits stay.
+
 One window's list is mostly chance. A value is read when some windows in a row add up to 15 nats, of which no one window gives more than 6.
 
 ## Steadiness
@@ -47,12 +50,14 @@ I had first read a suspect from 24 windows before it began to be listed. A faint
 And I had let a value's finding replace its service's, which hid the errors of a service that was slow too. A change now has the value's errors beside the service's latency.
 
 **What still flickers.** A service's own latency and errors are judged on their whole run. With other seeds of the workload, a slow zone has callers whose percentiles sit right at 1.5 times, and those come and go at the end of the list.
+In three more draws of the demo, a faint caller was missing for one to 30 windows, once or twice in 20 minutes, and a noisy innocent service came and went as "over". The three culprits kept their places in all.
 
 ## Culprits
 
 Ranking by the number of requests hurt, and not their share, would put most culprits first. But it would bury a small service's own outage under a large caller's slight trouble.
 So the order stays, and a change moves down if every one of its shifts has a like shift in a service that it calls, within four hops. That one must hurt at least a quarter as many requests, and a failing value must be the same in both.
 The calls are those of the baseline's last minute. A service that has trouble of its own besides stays where it was.
+In one draw of six, a caller's few failures dated it a window before the incident. The overview now says that it began "by" its culprit's start.
 
 ## What else went wrong
 

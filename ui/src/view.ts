@@ -86,9 +86,18 @@ export function rangeProblem(view: View): string {
 /** Changes whenever a region delivers. */
 export const deliveries = (status: Status) => status.regions.map((r) => r.next).join();
 
-/** How far each region has come that is late, and has not delivered up to a time. */
-const backlog = ({ regions, now }: Status, to: number) =>
-  regions.map((r) => (r.next && seconds(r.next) < to && freshness(r, seconds(now)).late ? r.next : "")).join();
+/** The names of the regions that are late, or well behind the newest, as one is just after its link has healed. */
+export function lagging({ regions, now }: Status): Set<string> {
+  const newest = Math.max(...regions.map((r) => (r.next ? seconds(r.next) : 0)));
+  const behind = (r: Region) => !!r.next && newest - seconds(r.next) > r.window_ns / 1e9 + patience;
+  return new Set(regions.filter((r) => freshness(r, seconds(now)).late || behind(r)).map((r) => r.name));
+}
+
+/** How far each region has come that lags, and has not delivered up to a time. */
+function backlog(status: Status, to: number): string {
+  const late = lagging(status);
+  return status.regions.map((r) => (r.next && seconds(r.next) < to && late.has(r.name) ? r.next : "")).join();
+}
 
 /** The same for a fixed range, and whether all of it has come. */
 export const progress = (status: Status, to: number) =>
@@ -111,7 +120,7 @@ export const subject = (range: Range) => ({
 /** Seconds that a window may take to arrive after the next one has ended: the grace, the seal and the link. */
 const delivery = 50;
 /** Seconds without a heartbeat after which a link counts as silent. */
-export const patience = 20;
+const patience = 20;
 
 /** Whether the window that starts at a time should have been delivered by another. */
 export const overdue = (start: number, now: number, window: number) => now - start > window + delivery;

@@ -160,6 +160,18 @@ func TestTheOverviewListsACulpritBeforeItsCallers(t *testing.T) {
 	}
 }
 
+func TestTheOverviewDatesNoVictimBeforeItsCulprit(t *testing.T) {
+	s := newSite(t)
+	s.play("r1", 16, func(m float64) []flow {
+		front := calling(4, flow{Service: "back", Operation: "read", Takes: ms, Failing: when(m, 8, never, 0.3, 0)})
+		front.Failing = when(m, 7, never, 0.2, 0) // a minute early, as chance can have it
+		return []flow{front}
+	})
+	if got := s.page(0, 16).Changes; len(got) != 2 || got[1].Follows != "back" || !got[1].Start.Equal(at(8)) || !got[1].Roughly || got[0].Roughly {
+		t.Errorf("the overview has %+v", got)
+	}
+}
+
 // The tenant's failures hardly show in its service's own errors, whose evidence comes and goes.
 func TestASlightChangeStaysListedAsItWas(t *testing.T) {
 	testenv.Long(t)

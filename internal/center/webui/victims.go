@@ -107,6 +107,12 @@ func (s *server) rankCulpritsFirst(ctx context.Context, changes []*change) error
 		o := all[max(slices.IndexFunc(all, func(o *change) bool { return len(sources(o, c.Shifts[0])) == 0 }), 0)]
 		c.Follows, rank[c] = o.Service, 1+slices.Index(changes, o)
 	}
+	// A victim's few failures date it less well than its culprit's, and it cannot have begun first. By then it had.
+	for c, culprit := range rank {
+		if start := changes[culprit-1].Start; c.Start.Before(start) && rank[changes[culprit-1]] == 0 {
+			c.Start, c.Roughly = start, true
+		}
+	}
 	slices.SortStableFunc(changes, func(a, b *change) int {
 		if a.End.IsZero() != b.End.IsZero() || rank[a] == 0 && rank[b] == 0 {
 			return compareChanges(a, b)

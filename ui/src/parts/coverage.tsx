@@ -1,9 +1,9 @@
 // Which windows of a range have data, and how good it is.
-import type { Answers, Cell, Mark, Note, Region, Strip } from "../answers";
+import type { Answers, Cell, Mark, Note, Strip } from "../answers";
 import { useApi } from "../api";
 import { bytes, clock, few, period, plural, seconds, whole } from "../format";
 import { between, here, param } from "../url";
-import { chosenRegions, freshness, overdue, patience, scope, useView, type Range } from "../view";
+import { chosenRegions, lagging, overdue, scope, useView, type Range } from "../view";
 import { Badge, Notice } from "./panel";
 
 /** What each mark means, the worst first. */
@@ -75,11 +75,9 @@ export function Legend() {
  * The notes that need an operator's eye. The newest windows are always pending, so those count only when late.
  * It goes by the regions as they were with the answer. A page that stays open still lacks what it lacked then.
  */
-export function warnings({ strips, regions, now }: Answers["windows"]) {
-  const newest = Math.max(...regions.map((r) => (r.next ? seconds(r.next) : 0)));
-  const behind = (r: Region) => !!r.next && newest - seconds(r.next) > r.window_ns / 1e9 + patience;
-  const late = new Set(regions.filter((r) => freshness(r, seconds(now)).late || behind(r)).map((r) => r.name));
-  return strips
+export function warnings(answer: Answers["windows"]) {
+  const late = lagging(answer);
+  return answer.strips
     .flatMap((s) => s.notes.map((n) => ({ ...n, region: s.region })))
     .filter((n) => n.mark !== "pending" || late.has(n.region))
     .sort((a, b) => worstFirst.indexOf(a.mark) - worstFirst.indexOf(b.mark) || b.start.localeCompare(a.start));
