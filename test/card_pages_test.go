@@ -8,7 +8,9 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/center/query/querytest"
 	"tracefold/internal/link"
+	"tracefold/internal/link/spool"
 	"tracefold/internal/span"
 )
 
@@ -154,4 +156,20 @@ func TestAChartDrawsAnOutageOf20SecondsAs20Seconds(t *testing.T) {
 	s.picture("short-outage")
 	s.mouse("mousemove", "#errors", 12) // the middle of that minute
 	s.awaits("#errors .legend", "100%")
+}
+
+func TestACallerThatWasNotSeenIsNoService(t *testing.T) {
+	s := newStage(t)
+	trace := querytest.Call(1, "pay", s.start.Add(time.Second), ms, span.StatusError)
+	trace.Spans = trace.Spans[1:]
+	trace.Spans[0].Flags |= span.BadClock
+	s.Deliver("r1", spool.Window{Start: s.start, Model: querytest.Fit(t, time.Minute, trace)})
+	s.visit("service?service=back")
+	s.sees("#callers tbody", "(caller not seen)")
+	if s.count("#callers a") > 0 {
+		t.Error("it has a link")
+	}
+	s.sees(".coverage summary", "bad-clock", "count at their arrival")
+	s.visit("?")
+	s.sees("#services tbody", "bad-clock")
 }

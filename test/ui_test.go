@@ -177,7 +177,7 @@ func TestPagesWithNoDataOddNamesAndAGap(t *testing.T) {
 	b.open(s.center)
 	b.search(strings.ToUpper(strings.TrimLeft(id.String(), "0")), "Trace")
 	b.sees("#trace-id", id.String())
-	b.sees("#origin", "A real trace")
+	b.sees("#origin", "A real trace", "complete through")
 	b.sees("#span", name+name)
 	if b.count("#markup") > 0 {
 		t.Error("a span's text became markup")
