@@ -68,8 +68,20 @@ func newCenter(env node.Env) *center {
 		c.link.Now = env.Now
 	}
 	c.link.HandleAsks(c.ledger)
-	c.archive = archive.New(archive.Config{Limits: c.archiveLimits, Regions: c.regionNames}, env.Cluster, env.Store, env.Peer, c.link)
+	c.archive = archive.New(archive.Config{Limits: c.archiveLimits, Regions: c.regionNames, DropKeys: c.dropKeys}, env.Cluster, env.Store, env.Peer, c.link)
 	return c
+}
+
+func (c *center) dropKeys(ctx context.Context) (map[string][]string, error) {
+	v, err := c.ledger.View(ctx)
+	if err != nil {
+		return nil, err
+	}
+	keys := map[string][]string{}
+	for _, r := range v.Regions {
+		keys[r.Name] = r.Dropped().Keys()
+	}
+	return keys, nil
 }
 
 func (c *center) regionNames() (names []string) {

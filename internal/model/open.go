@@ -27,6 +27,7 @@ type Model struct {
 	stretches stretches
 	flags     map[string][]string // what each flagged service gave up
 	held      atomic.Int64
+	hidden    hidden
 	usage     entropy.Usage // nil unless Usage made this Model
 
 	outlineBlob, linkBlob, flatBlob blob

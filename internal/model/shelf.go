@@ -141,6 +141,9 @@ func (s *Service) Rows() ([]*span.Row, error) {
 	return s.rows.get(func() (rows []*span.Row, err error) {
 		rows, s.losses, err = s.stored.Decode(s.Name, s.model.usage)
 		s.model.held.Add(128*int64(s.stored.Ops) + 96*int64(len(rows)))
+		if err == nil {
+			err = s.hideRows(rows)
+		}
 		return rows, err
 	})
 }

@@ -91,7 +91,7 @@ func (s *Service) words() (*values.Words, error) {
 		}
 		list, err := text.Decode(b)
 		m.held.Add(valuesExpansion * int64(len(b)))
-		return values.NewWords(list), err
+		return m.hideWords(values.NewWords(list)), err
 	})
 }
 
@@ -108,7 +108,11 @@ func (s *Service) decodeValues() (values.Reader, error) {
 	if m.old {
 		return attrs.Decode(b, words, m.usage)
 	}
-	return values.Decode(slices.Concat(s.layout, b), m.HasTimelines(), words, m.usage)
+	table, err := values.Decode(slices.Concat(s.layout, b), m.HasTimelines(), words, m.usage)
+	if err != nil {
+		return nil, err
+	}
+	return m.hideValues(table, words)
 }
 
 // Values returns a service's attributes and its rows. Both are nil if the model has nothing of the service.

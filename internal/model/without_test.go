@@ -23,9 +23,15 @@ import (
 // census counts a model's regenerated spans by operation, duration and each value, and its profiles' samples by version.
 func census(t *testing.T, file []byte) map[[2]string]uint64 {
 	t.Helper()
+	return censusHiding(t, file, nil)
+}
+
+func censusHiding(t *testing.T, file []byte, dropped span.Dropped) map[[2]string]uint64 {
+	t.Helper()
 	counts := map[[2]string]uint64{}
-	m, err := model.Open(file)
+	m, err := model.OpenAt(int64(len(file)), func(offset, n int64) ([]byte, error) { return file[offset:][:n:n], nil })
 	if err == nil {
+		m.Hide(dropped, time.Time{})
 		err = regen.Traces(t.Context(), []regen.Source{{Model: m}}, regen.Query{}, func(tr *regen.Trace) error {
 			for _, s := range tr.Spans {
 				counts[[2]string{"spans", fmt.Sprint(s.Op.Hash, s.Status, s.Parent == 0)}]++

@@ -106,23 +106,28 @@ func AsDimension(key, value string) (dimension, itsValue string) {
 // IsOwnValue reports whether a row that has this dimension had it from the attribute of the same key, if its span had that.
 func IsOwnValue(key string) bool { return key != DimTopic && key != DimPeer }
 
-// Feeds returns the default dimension that an attribute may give its value to, or else its key.
-func Feeds(key string) string {
+// fed has, for each source, the default dimension of which it is a name or a stand-in, if there is one.
+var fed = func() (of [64]string) {
 	for dimension, r := range map[string]reading{
 		DimEnvironment: environment, DimMethod: method, DimHTTPStatus: httpStatus, DimRPCStatus: rpcStatus, DimError: errorType,
 		DimPeer: peer, DimDatabase: database, DimDBSystem: dbSystem, DimTopic: topic, DimMessaging: messaging,
 	} {
-		if slices.Contains(r, sources[key]) {
-			return dimension
+		for _, s := range r {
+			of[s] = dimension
 		}
 	}
-	return key
-}
+	return of
+}()
+
+// Feeds returns the default dimension that an attribute may give its value to, or else its key.
+func Feeds(key string) string { return cmp.Or(fed[sources[key]], key) }
+
+// alsoFedBy has the sources from which a dimension may take a part of its value, or take it as a last resort.
+var alsoFedBy = map[string]reading{DimRoute: slices.Concat(path, url), DimPeer: slices.Concat(port, url), DimDatabase: dbSystem, DimTopic: broker}
 
 // MayFeed reports whether any part of an attribute's value may be in a dimension. It knows more ways than Feeds does.
 func MayFeed(key, dimension string) bool {
-	also := map[string]reading{DimRoute: slices.Concat(path, url), DimPeer: slices.Concat(port, url), DimDatabase: dbSystem, DimTopic: broker}
-	return key == dimension || Feeds(key) == dimension || slices.Contains(also[dimension], sources[key])
+	return key == dimension || Feeds(key) == dimension || slices.Contains(alsoFedBy[dimension], sources[key])
 }
 
 // HasOneSource reports whether only the attribute of its own name, sent or made by intake, gives a dimension a value.

@@ -45,6 +45,8 @@ type Config struct {
 	// before which traces are too old. Nothing expires while it fails.
 	Limits  func(context.Context) (bytes int64, oldest time.Time, err error)
 	Regions func() []string // all that the center knows of
+	// DropKeys, if set, returns the keys that each region drops now. Its stored traces are shown without them.
+	DropKeys func(context.Context) (map[string][]string, error)
 }
 
 // Lanes is a link.Server.

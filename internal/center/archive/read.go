@@ -85,16 +85,21 @@ func (a *Archive) readAhead(ctx context.Context) {
 // reading is one query's look at the stored traces.
 type reading struct {
 	*Archive
-	view   *view
-	unread int // directories
+	view     *view
+	unread   int // directories
+	dropKeys map[string][]string
 }
 
 func (a *Archive) begin(ctx context.Context) (*reading, error) {
 	v, err := a.current(ctx)
+	var dropKeys map[string][]string
+	if err == nil && a.cfg.DropKeys != nil {
+		dropKeys, err = a.cfg.DropKeys(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return &reading{a, v, a.readDirectories(ctx, v)}, nil
+	return &reading{a, v, a.readDirectories(ctx, v), dropKeys}, nil
 }
 
 // source is a row, and its entry.
@@ -105,6 +110,7 @@ type source struct {
 
 // gather adds all that is stored of a trace to b. It also returns how many files it could not read.
 func (r *reading) gather(ctx context.Context, b *builder) (sources []source, unread int) {
+	b.dropKeys = r.dropKeys
 	for _, e := range r.view.entries {
 		if d := e.dir.Load(); d == nil || !d.mayHave(b.id) {
 			continue

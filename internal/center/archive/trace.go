@@ -78,6 +78,8 @@ type builder struct {
 	bytes int
 	// held counts what a look-up holds. Once that fails, nothing more is added. A search has none, as it takes a turn.
 	held *query.Held
+	// dropKeys is by region. A region takes them out of what it sends now, so they matter only for stored pieces.
+	dropKeys map[string][]string
 }
 
 // decodedBytes is what a byte of OTLP counts for while it is decoded. Short attributes take about that.
@@ -89,6 +91,7 @@ func newBuilder(id span.TraceID, held *query.Held) *builder {
 
 // add takes the spans of the trace that are new. Pieces that do not say when they arrived did so in came.
 func (b *builder) add(region string, pieces []exact.Piece, came interval) {
+	parser := record.NewParser(b.dropKeys[region])
 	for _, p := range pieces {
 		if p.Trace != b.id || b.id == (span.TraceID{}) { // spans without a trace id make no trace
 			continue
@@ -97,7 +100,7 @@ func (b *builder) add(region string, pieces []exact.Piece, came interval) {
 		if b.held.Add(guess) != nil {
 			return
 		}
-		td, whole := decode(p)
+		td, whole := decode(p.Cleaned(parser))
 		b.kinds |= p.Kinds
 		b.bytes += len(p.OTLP)
 		if !whole {

@@ -122,12 +122,16 @@ func behind(err error) error {
 func (l *Ledger) Now() time.Time { return l.cfg.now() }
 
 // Cached returns the last state that this node saw, which may be stale. It is
-// for the node's own metrics, never for answers.
+// for the node's own metrics, and for what an answer needs that is newer than its View.
 func (l *Ledger) Cached() *View { return l.view.Load() }
 
 // Heard records a heartbeat, and returns the hash of the region's last entry.
 func (l *Ledger) Heard(ctx context.Context, region string, status link.Status) (string, error) {
-	pulse := Pulse{At: l.Now(), Center: l.cluster.Self().Name, Status: status}
+	dropped, err := l.nowDropped(ctx, region, status.DropKeys)
+	if err != nil {
+		return "", err
+	}
+	pulse := Pulse{At: l.Now(), Center: l.cluster.Self().Name, Status: status, Dropped: dropped}
 	if _, err := l.cluster.Txn(ctx, nil, coord.Put(key(region, kindPulse, ""), format.WrapJSON(pulse))); err != nil {
 		return "", behind(err)
 	}

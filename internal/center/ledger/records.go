@@ -16,6 +16,7 @@ import (
 	"tracefold/internal/link"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/model"
+	"tracefold/internal/span"
 )
 
 var format = codec.Format{Name: "ledger record", Magic: "TFLG", Version: 4, Oldest: 1}
@@ -87,6 +88,8 @@ type Pulse struct {
 	At     time.Time   `json:"at"`
 	Center string      `json:"center"`
 	Status link.Status `json:"status"`
+	// Dropped is nil if a release wrote this whose regions did not name the keys that they drop.
+	Dropped span.Dropped `json:"dropped,omitzero"`
 }
 
 // File is a file in the store. The zero File is none.

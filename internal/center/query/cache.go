@@ -14,6 +14,8 @@ import (
 // cache keeps what is made from immutable files, up to a number of bytes.
 type cache struct {
 	largest int64 // one entry must not push out all the others
+	// version, if set, names whatever else the entries depend on. Those of another version are not found.
+	version func() string
 
 	mu      sync.Mutex
 	entries *lru.Cache[part, any]
@@ -49,6 +51,9 @@ func newCache(bytes int64) *cache {
 // cached returns the value of p. If another query is loading it, it waits for
 // that, and loads it too only if that left nothing in the cache.
 func cached[T any](ctx context.Context, c *cache, p part, load func() (value T, bytes int64, err error)) (T, error) {
+	if c.version != nil {
+		p.file += c.version()
+	}
 	c.mu.Lock()
 	e, ok := c.entries.Get(p)
 	if done := c.loading[p]; !ok && done != nil {

@@ -60,12 +60,14 @@ func New(l *ledger.Ledger, files *store.Store, limits Limits) *Engine {
 	limits.MemoryBytes = cmp.Or(limits.MemoryBytes, 512<<20)
 	limits.CacheBytes = cmp.Or(limits.CacheBytes, 768<<20)
 	small, cores := limits.CacheBytes/4, max(background.Cores(), 4)
-	return &Engine{
+	e := &Engine{
 		ledger: l, files: files, limits: limits,
 		sums: newCache(small), models: newCache(limits.CacheBytes - 2*small), answers: newCache(small),
 		wide: make(chan struct{}, cores), narrow: make(chan struct{}, 4*cores), exports: make(chan struct{}, maxExports),
 		wideProfile: make(chan struct{}, 1), heavy: background.NewQueue(background.Cores()),
 	}
+	e.answers.version = e.droppedVersion
+	return e
 }
 
 // ShortFiles returns how many of the center's stored files lack a copy.

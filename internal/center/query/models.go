@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -67,7 +68,7 @@ func (e *Engine) ModelsVersion(ctx context.Context, f Filter) (string, error) {
 		for _, sc := range s.scopes {
 			pieces = append(pieces, sc.modelPieces()...)
 		}
-		return answerKey(f.Service, pieces).file, nil
+		return answerKey(f.Service+e.droppedVersion(), pieces).file, nil
 	})
 }
 
@@ -172,15 +173,20 @@ func (e *Engine) open(ctx context.Context, region string, rec *ledger.Record) (m
 	if err := ctx.Err(); err != nil {
 		return nil, nil, err
 	}
-	file := rec.Model
-	m, err = cached(ctx, e.models, part{file: file.Name}, func() (*model.Model, int64, error) {
+	file, dropped := rec.Model, e.dropped(region)
+	key := part{file: file.Name}
+	if len(dropped) > 0 {
+		key.file += fmt.Sprint(dropped)
+	}
+	m, err = cached(ctx, e.models, key, func() (*model.Model, int64, error) {
 		m, err := model.OpenAt(file.Bytes, e.reader(region, file))
 		if err != nil {
 			return nil, 0, err
 		}
+		m.Hide(dropped, rec.Start)
 		return m, m.Bytes(), nil
 	})
-	return m, func() { e.models.put(part{file: file.Name}, m, m.Bytes()) }, err
+	return m, func() { e.models.put(key, m, m.Bytes()) }, err
 }
 
 // reader reads a file for something that is cached.

@@ -134,7 +134,9 @@ func (e *Engine) regionProfiles(ctx context.Context, s *selection, region string
 	defer func() { _ = s.take(-held) }() // the caller counts the result
 	for _, p := range pieces {
 		if p.Record == nil {
-			err = rollups.blocks(ctx, &p, func(_ *sums.Index, service string, rows []byte) error { return sum.AddRows(service, rows) })
+			err = rollups.blocks(ctx, &p, func(_ *sums.Index, service string, rows []byte) error {
+				return sum.AddRows(service, rows, e.dropped(region))
+			})
 		} else {
 			err = e.each(ctx, s, []heldBy{{region, &p}}, func(m Model) error { return sum.AddModel(m.Model, s.Service, m.Keep) })
 		}

@@ -41,8 +41,8 @@ func (s *scanner) blocks(ctx context.Context, p *ledger.Piece, fn func(x *sums.I
 	if err != nil {
 		return err
 	}
-	chosen := s.choose(x)
-	rowsOf := s.oneByOne
+	chosen, dropped := s.choose(x), s.dropped(s.region)
+	mayShowDropped, rowsOf := x.MayShow(s.table, dropped), s.oneByOne
 	if len(chosen) > fewServices {
 		if rowsOf, err = s.together(ctx, p.Sums, x); err != nil {
 			return err
@@ -50,10 +50,15 @@ func (s *scanner) blocks(ctx context.Context, p *ledger.Piece, fn func(x *sums.I
 	}
 	for _, i := range chosen {
 		rows, err := rowsOf(ctx, p.Sums, x.Offset(s.table, i), x.Offset(s.table, i+1))
-		if err != nil {
-			return err
+		shown := []sums.Block{{Service: x.Service(i), Rows: rows}}
+		if err == nil && mayShowDropped {
+			shown, err = x.Without(s.table, shown[0], dropped)
+			shown = slices.DeleteFunc(shown, func(b sums.Block) bool { return !s.takes(b.Service) })
 		}
-		if err := fn(x, x.Service(i), rows); err != nil {
+		for j := 0; j < len(shown) && err == nil; j++ {
+			err = fn(x, shown[j].Service, shown[j].Rows)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -85,11 +90,15 @@ func (s *scanner) choose(x *sums.Index) (chosen []int) {
 		lo, hi = i, i+1
 	}
 	for i := lo; i < hi; i++ {
-		if x.Offset(s.table, i) < x.Offset(s.table, i+1) && (s.match == nil || s.match(x.Service(i))) {
+		if x.Offset(s.table, i) < x.Offset(s.table, i+1) && s.takes(x.Service(i)) {
 			chosen = append(chosen, i)
 		}
 	}
 	return chosen
+}
+
+func (s *scanner) takes(service string) bool {
+	return (s.service == "" || s.service == service) && (s.match == nil || s.match(service))
 }
 
 // rowsFunc returns the rows of the block at [from, to) of a file.

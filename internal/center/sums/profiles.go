@@ -7,6 +7,7 @@ import (
 	"tracefold/internal/base/codec"
 	"tracefold/internal/model"
 	"tracefold/internal/model/stacks"
+	"tracefold/internal/span"
 )
 
 // Profile is the sum of some of a service's profiles of one type and version.
@@ -48,11 +49,12 @@ func (sum ProfileSum) AddModel(m *model.Model, service string, keep func(window 
 	})
 }
 
-// AddRows adds what Unpack made of a service's block in the table Profiles.
-func (sum ProfileSum) AddRows(service string, rows []byte) error {
+// AddRows adds what Unpack made of a service's block in the table Profiles, without the versions that have been dropped.
+func (sum ProfileSum) AddRows(service string, rows []byte, dropped span.Dropped) error {
 	in := codec.NewReader(rows)
 	for in.Len() > 0 {
 		if p := (Profile{service, time.UnixMilli(in.Varint()), time.UnixMilli(in.Varint()), stacks.ReadSeries(in)}); p.Series != nil {
+			p.Series = model.SeriesWithout(dropped, p.From, p.Series)
 			sum.Add(p)
 		}
 	}
@@ -116,7 +118,7 @@ func (s Source) profiles(found func(service string, add func(ProfileSum) error))
 	for i := 0; err == nil && i < x.Len(); i++ {
 		var rows []byte
 		rows, err = Unpack(s.Data[x.Offset(Profiles, i):x.Offset(Profiles, i+1)])
-		found(x.Service(i), func(sum ProfileSum) error { return sum.AddRows(x.Service(i), rows) })
+		found(x.Service(i), func(sum ProfileSum) error { return sum.AddRows(x.Service(i), rows, nil) })
 	}
 	return err
 }

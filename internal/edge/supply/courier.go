@@ -213,15 +213,7 @@ func (c *courier) withoutDropped(pieces []exact.Piece) []exact.Piece {
 	parser := record.NewParser(c.cfg.Ring.DropKeys)
 	pieces = slices.Clone(pieces)
 	for i := range pieces {
-		p := &pieces[i]
-		p.OTLP = slices.Clone(p.OTLP) // this node's own pool may still have the bytes
-		if b, err := parser.Traces(p.OTLP); err == nil {
-			b.Scrub()
-			p.OTLP, _ = b.Request()
-			b.Release()
-		} else {
-			p.OTLP, p.Marks = nil, p.Marks|exact.Cut
-		}
+		pieces[i] = pieces[i].Cleaned(parser)
 	}
 	return pieces
 }

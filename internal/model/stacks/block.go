@@ -95,13 +95,16 @@ func appendTotals(dst []byte, s *Series, unit uint64) []byte {
 	return dst
 }
 
+// DroppedVersion stands for a version whose label has been dropped.
+const DroppedVersion = "[tracefold: dropped]"
+
 // WithoutVersions returns a Block's Data with a placeholder for each version, or nil if it has none.
 func WithoutVersions(data []byte) ([]byte, error) {
 	all, units, trees, err := readTotals(data)
 	data, found := binary.AppendUvarint(nil, uint64(len(all))), false
 	for i, s := range all {
 		if s.Version != "" && s.Version != OtherVersions {
-			s.Version, found = "[tracefold: dropped]", true
+			s.Version, found = DroppedVersion, true
 		}
 		data = appendTotals(data, s, units[i])
 	}
