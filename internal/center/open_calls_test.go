@@ -101,6 +101,8 @@ func TestADatabaseIsItsNameAndItsServer(t *testing.T) {
 		{redis + "server.address=sessions", redis + "server.address=prices", "0@prices 0@sessions"},
 		{redis + "server.address=cache-1", redis + "server.address=cache-2", "0@cache-1 0@cache-2"},
 		{redis + "server.address=cache server.port=6379", redis + "server.address=cache server.port=6380", "0@cache:6379 0@cache:6380"},
+		{redis + "server.address=cache:6379", redis + "server.address=cache:6380", "0@cache:6379 0@cache:6380"},
+		{redis + "server.address=cache:6379", redis + "server.address=cache server.port=6379", "0@cache:6379"},
 		{redis + "server.address=10.0.0.1:6379", redis + "server.address=2001:db8::1 server.port=6379", "0@10.0.0.1:6379 0@[2001:db8::1]:6379"},
 		{redis + "server.address=cache peer.service=carts", redis + "server.address=cache", "0@cache 0@carts"},
 		{"db.system=redis db.redis.database_index=0 net.peer.name=cache", redis + "server.address=cache", "0@cache"},

@@ -336,6 +336,9 @@ func (f *facts) databaseServer() string {
 			host = pool + "*" + host[len(first):]
 		}
 	}
+	if _, port, err := net.SplitHostPort(f.get(peerHost)); err == nil && port != "" && strings.Trim(port, "0123456789") == "" {
+		return net.JoinHostPort(host, port)
+	}
 	return f.withPort(host)
 }
 
