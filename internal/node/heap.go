@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"tracefold/internal/base/clock"
 	"tracefold/internal/base/memory"
 )
@@ -36,12 +38,15 @@ func tuneHeap(ctx context.Context, bytes int64) {
 func restrainCollector(ctx context.Context, limit int64) {
 	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	warn := rate.Sometimes{Interval: 10 * time.Minute}
 	for set := limit; clock.Sleep(ctx, time.Second); {
 		metrics.Read(sample)
 		value := func(i int) int64 { return int64(sample[i].Value.Uint64()) }
 		want := limitFor(limit, value(0)+value(1)-value(2)-value(3)-value(4))
-		if want > limit && set == limit {
-			slog.Warn("Nearly all of this node's memory is in use, so it may pass memory_bytes until some is freed", "live_bytes", value(0))
+		if want > limit {
+			warn.Do(func() {
+				slog.Warn("Nearly all of this node's memory is in use, so it may pass memory_bytes until some is freed", "live_bytes", value(0))
+			})
 		}
 		if want != set {
 			set = want

@@ -20,7 +20,7 @@ import (
 
 const (
 	dir = "scratch"
-	// distrustFor is how long nothing more is written to a disk that has lost some, so that the work succeeds when it is done again.
+	// distrustFor is how long nothing more is written to a disk that has failed, so that the work succeeds when it is done again.
 	distrustFor = 10 * time.Minute
 )
 
@@ -31,7 +31,7 @@ type Space struct {
 	room   func() int64
 
 	inMemory, onDisk atomic.Int64
-	failed           atomic.Pointer[time.Time] // when data last could not be read back
+	failed           atomic.Pointer[time.Time] // when data last could not be written or read back
 }
 
 // New returns a Space that keeps so many bytes in memory. It writes to the disk only while room says that there is some to spare.
@@ -159,6 +159,7 @@ func (f *File) writeQueue() {
 		for _, e := range queue {
 			if err := f.write(e); err != nil {
 				slog.Warn("Data that waits for a commit stays in memory", "error", err)
+				f.space.failed.Store(new(time.Now()))
 				break
 			}
 		}
