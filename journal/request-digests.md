@@ -45,3 +45,4 @@ For the same reason, times that have lost their resource count against good cloc
 ## Cost
 
 `BenchmarkDigest` in `internal/span/record` took 9 to 14 ns a span for a request of 512, on a shared AMD EPYC VM that was busy. Hashing each span straight after writing its 49 bytes took 19 ns, on a request of 6.
+In the profiles of three running edges, over a minute of 7.5 million spans, digests took 0.12 of 58 CPU-seconds. That is 16 ns a span, or 0.2%.

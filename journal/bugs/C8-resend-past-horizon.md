@@ -14,7 +14,7 @@ Once they had gone, the resend counted twice again. With a bad clock, no window 
 For other resends, each shard is given all forgotten times, good and bad, and marks the window in which data with such a time counts. A full list now forgets whose a time was, and never the time.
 [The design](../request-digests.md) has the options and the wrong guesses.
 
-**Cost.** About 10 ns a span at intake, 25 bytes in each frame, and about 9 bytes of disk for each request and copy.
+**Cost.** About 16 ns a span at intake, 25 bytes in each frame, and about 9 bytes of disk for each request and copy.
 A sender whose clock stands still, or is behind by a time in which the region was running, now marks its windows once fingerprints of those times have gone. Its spans cannot be told from resends.
 
 **What is left.** A resend in another batch after its fingerprints have gone counts twice, and so does any resend after two days. A disk too small for two days of digests keeps fewer. All these are marked.

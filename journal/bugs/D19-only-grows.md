@@ -13,7 +13,7 @@ further ones of that kind fail at once (`vfs.Guard`), until the disk answers.
 
 **Cost.** A lock and a reading of the clock for each call to the disk; not measured.
 
-**What is left.** The dictionaries, the writer's memory of values and the shipper's caches have fixed bounds, which do not shrink with `memory_bytes` ([memory-budget](../memory-budget.md)).
+**What is left.** The dictionaries and the writer's memory of values have fixed bounds, which do not shrink with `memory_bytes` ([memory-budget](../memory-budget.md)).
 An edge of 256 MiB that took 96 MB of long values held 309 MiB once all was counted.
 
 **Tried, and undone.** Two thirds of that is the values, once in the writer's dictionary and once in the shard's. We gave values' codes 3/64 of `memory_bytes`, which is the present 96 MiB at 2 GiB, and wrote the rest inline.
