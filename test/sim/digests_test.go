@@ -1,12 +1,19 @@
 package sim
 
 import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/google/pprof/profile"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
+	"tracefold/internal/edge/intake"
 	"tracefold/internal/link/spool"
 	"tracefold/internal/span"
 	"tracefold/internal/testenv"
@@ -109,4 +116,61 @@ func TestAResendInAnotherBatchIsMarkedWhateverItsClock(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheSameProfileCountsOnceAfterItsFingerprintHadToGo(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	quietly(t, 80, func(w *world) {
+		end := time.Now()
+		send := func(m *machine, stacks string) {
+			answer, url := httptest.NewRecorder(), fmt.Sprintf("/ingest?name=shop&format=folded&until=%d", end.UnixNano())
+			intake.New(intake.Config{}, m.edge.Load()).Handler().ServeHTTP(answer, httptest.NewRequestWithContext(w.t.Context(), http.MethodPost, url, strings.NewReader(stacks)))
+			if answer.Code != http.StatusOK {
+				w.t.Fatal(answer.Body)
+			}
+		}
+		const first = "main;work 7\nmain;rest;wait 2\nother 1\n"
+		send(w.edges[0], first)
+		w.forgetFingerprints()
+		send(w.edges[1], first)
+		send(w.edges[1], "main;work 100\n")
+		time.Sleep(3 * time.Minute)
+		body, err := w.oracle.fetch("profile?" + w.oracle.rangeOf(w.windowAt(end)))
+		w.must(err)
+		merged, err := profile.ParseData(body)
+		w.must(err)
+		column, samples := slices.IndexFunc(merged.SampleType, func(t *profile.ValueType) bool { return t.Unit == "count" }), int64(0)
+		for _, s := range merged.Sample {
+			samples += s.Value[column]
+		}
+		if samples != 110 {
+			w.t.Errorf("110 samples count as %d", samples)
+		}
+	})
+}
+
+func TestAnOldRequestWaitsWhileOnlyAbsentNodesKnowIt(t *testing.T) {
+	testenv.Long(t)
+	simulate(t, 81, 6, minuteWindows, func(w *world) {
+		stay, gone := w.edges[:3], w.edges[3:]
+		w.oracle.finish()
+		refuseWrites("store/", stay...)
+		time.Sleep(2 * time.Minute)
+		request := w.oracle.newSpans(5)
+		w.oracle.resend(request)
+		w.forgetFingerprints()
+		crashAll(gone...)
+		mendDisks(stay...)
+		time.Sleep(time.Minute)
+		if w.oracle.offer(w.t.Context(), stay[0], request) {
+			w.t.Error("the resend was taken unchecked")
+		}
+		w.oracle.resend(w.oracle.newSpans(1))
+		for _, m := range gone {
+			m.start()
+		}
+		w.oracle.resend(request)
+		w.settle()
+	})
 }
