@@ -21,13 +21,13 @@ stage() {
   [ "$cores" -ge 8 ] || wait
 }
 
-# computing COMMAND... runs a stage that would take every core, beside tests that wait on the real clock. It gets a low
+# computing COMMAND... runs a stage that would take every core, beside tests that wait on the real clock. It gets the lowest
 # priority. That is not enough, since nodes do their own heavy work at a low priority too, and a starved thread can hold
 # up every sync of its file system. So on a large Linux machine it also keeps off three cores in eight.
 computing() {
   local self allowed
   self=$(exec sh -c 'echo $PPID')
-  renice 10 -p "$self" >/dev/null 2>&1 || true # fails if the caller's priority is lower still
+  renice 19 -p "$self" >/dev/null 2>&1 || true
   if [ "$cores" -ge 16 ] && allowed=$(taskset -cp "$self" 2>/dev/null); then
     allowed=$(tr , '\n' <<<"${allowed##* }" | while IFS=- read -r low high; do seq "$low" "${high:-$low}"; done)
     taskset -cp "$(tail -n $((cores * 5 / 8)) <<<"$allowed" | paste -sd,)" "$self" >/dev/null

@@ -58,7 +58,7 @@ func serve(t *testing.T) served {
 		DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) { return host.Dial(ctx, addr) },
 	}}}}
 	env := node.Env{
-		Config: config.Node{Role: pki.Center, HTTP: "center:80", Link: "center:link", Token: s.Token, Regions: []string{"r2"}},
+		Config: config.Node{Role: pki.Center, HTTP: "center:80", Link: "center:link", Token: s.Token, MonitorToken: "monitor", Regions: []string{"r2"}},
 		FS:     vfs.NewMem(), Network: host, Cluster: s.coord.Join(ctx, coord.Member{Name: "center"}),
 		Peer: peer.New(host, w.Credentials(pki.Identity{Role: pki.Center, Name: "center"})),
 	}
@@ -162,7 +162,10 @@ func TestRoutes(t *testing.T) {
 	}
 	s.get("/tracefold/v1/operations?from=soon", http.StatusBadRequest)
 	s.get("/tracefold/v1/export?min_duration=5", http.StatusBadRequest)
-	if !bytes.Contains(s.get("/metrics", http.StatusOK), []byte(`tracefold_center_deliveries_total{outcome="applied",region="r1"}`)) {
+	s.get("/metrics", http.StatusUnauthorized) // the token for queries does not open them
+	monitor := s
+	monitor.Token = "monitor"
+	if !bytes.Contains(monitor.get("/metrics", http.StatusOK), []byte(`tracefold_center_deliveries_total{outcome="applied",region="r1"}`)) {
 		t.Error("no metrics")
 	}
 
