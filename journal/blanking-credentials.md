@@ -28,7 +28,7 @@ There is no switch, because a harmless value can be renamed, and a leaked one ca
 
 ## Cost
 
-These are the parser's CPU time for a span, on one core of a shared and busy machine. Each range is of two runs.
+These are the parser's CPU time for a span, on one core of a shared and busy machine. Each range is of two runs, or three for the first version.
 
 | Workload | Before | First version | Now |
 |---|---|---|---|
@@ -38,6 +38,9 @@ These are the parser's CPU time for a span, on one core of a shared and busy mac
 | Fat, with 3 KB of new JSON in each span | 565 to 574 ns | 10,500 to 14,100 ns | 2,750 to 3,450 ns |
 
 So ordinary traffic pays 100 to 150 ns of the 7,400 that a span costs an edge.
+
+A request that has a credential is copied and parsed twice. In three runs of `BenchmarkCredentials` on a busier machine, a reference span took 345 to 429 ns with no credential,
+694 to 835 ns with one in each request, and 929 to 1,121 ns with one in each span. The recall ring then gets the request uncompressed, which was not timed.
 
 **A wrong guess.** The first version read the name before every colon, and searched for words that start with a common letter. That was harmless on short values, and cost 12 µs on a payload with 200 colons.
 A table of the last three letters of each name now turns nearly all of those down, and each search starts from a rare byte. Payloads still pay about 0.8 ns a byte. A vector search for those three letters is the next step.

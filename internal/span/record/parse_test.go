@@ -273,6 +273,7 @@ func FuzzTraces(f *testing.F) {
 		f.Add(request)
 	}
 	f.Add(spanRequest(field(9, textField(1, "private"), field(2, textField(1, "v"))), field(15, textField(2, "m"))))
+	f.Add(spanRequest(textField(5, "a://b:c@d"), field(9, textField(1, "jwt"), field(2, field(5, field(1, textField(1, "v")))))))
 	f.Fuzz(func(t *testing.T, request []byte) {
 		req := ptraceotlp.NewExportRequest()
 		pdataErr := req.UnmarshalProto(request)
@@ -292,6 +293,11 @@ func FuzzTraces(f *testing.F) {
 		case err != nil:
 			return
 		}
+		if clean, rewritten := plain.Request(); rewritten { // the oracle knows nothing of credentials
+			if req = ptraceotlp.NewExportRequest(); req.UnmarshalProto(clean) != nil {
+				t.Fatal("blanking credentials broke the request")
+			}
+		}
 		x := NewExpander(nil)
 		for range 4 { // inline, and then with more and more codes
 			if got := expand(t, x, request); !strings.Contains(fmt.Sprint(got), "…") {
@@ -299,6 +305,7 @@ func FuzzTraces(f *testing.F) {
 			}
 		}
 		b.Scrub()
+		scrubbed, _ = b.Request()
 		if after := ptraceotlp.NewExportRequest(); after.UnmarshalProto(scrubbed) != nil || after.Traces().SpanCount() != b.Spans() {
 			t.Fatal("scrubbing broke the request")
 		}
