@@ -153,17 +153,23 @@ func (q *search) attributes(derived bool) (found map[string]string, whole bool) 
 		switch {
 		case key == keyError && value == "", slices.Contains([]string{keyStatus, keyKind, keyTraceState, regen.KeyCoarsened, regen.KeyFragment}, key):
 			whole = false
-		case key == "event":
-			found[values.KeyEvent] = value
 		case derived && ofResource:
 			found[own], whole = value, false
 		case derived && otherKeys[key] != "":
 			found[otherKeys[key]], whole = value, false
 		default:
-			found[key] = value
+			found[modelKey(key)] = value
 		}
 	}
 	return found, whole
+}
+
+// modelKey returns the key of a values.Tag for what Jaeger shows under a key.
+func modelKey(key string) string {
+	if key == "event" {
+		return values.KeyEvent
+	}
+	return key
 }
 
 // matches reports whether a span of a trace passes the filters, and has every tag.
@@ -203,7 +209,10 @@ func (at located) hasAll(wanted map[string]string) bool {
 	}
 	for key, value := range wanted {
 		among := func(tags []tag, key string) bool {
-			return slices.ContainsFunc(tags, func(t tag) bool { return t.Key == key && (value == "" || slices.Contains(t.texts, value)) })
+			hidden := values.Tag{Key: modelKey(key), Value: value}.HiddenIn
+			return slices.ContainsFunc(tags, func(t tag) bool {
+				return t.Key == key && (value == "" || slices.Contains(t.texts, value) || slices.ContainsFunc(t.texts, hidden))
+			})
 		}
 		own, ofResource := strings.CutPrefix(key, resourcePrefix)
 		dimension, want := span.AsDimension(key, value)

@@ -50,9 +50,10 @@ func (s *segment) constant(cell uint32) uint32 {
 
 // digested is a cell for which a shard logged a digest.
 type digested struct {
-	cell   *uint32
-	digest uint64
-	opaque uint32 // what it has unless that is known
+	cell    *uint32
+	digest  uint64
+	opaque  uint32 // what it has unless that is known
+	sampled bool   // see withUnsampledDigest
 }
 
 // shardReader reads one shard's chunks of a slot.
@@ -307,11 +308,11 @@ func (r *shardReader) readSpan(in []byte) []byte {
 		in = in[n:]
 		for long := uint(highBits(bytes)) & (1<<n - 1); long != 0; long &= long - 1 {
 			i := bits.TrailingZeros(long)
-			switch word := binary.LittleEndian.Uint64(in); byte(bytes >> (8 * i & 63)) {
+			switch word, how := binary.LittleEndian.Uint64(in), byte(bytes>>(8*i&63)); how {
 			case span.BySize:
 				cells[i], in = r.size(r.keys[variables[i].key], uint16(word), f.service), in[2:]
-			case withDigest:
-				f.service.digests = append(reuse.Reserve(f.service.digests, 1), digested{&cells[i], word, variables[i].opaque})
+			case withDigest, withUnsampledDigest:
+				f.service.digests = append(reuse.Reserve(f.service.digests, 1), digested{&cells[i], word, variables[i].opaque, how == withDigest})
 				r.spans.take(&f.service.spans, int64(unsafe.Sizeof(digested{})))
 				in = in[digestBytes:]
 			case span.ByNumber:
@@ -334,7 +335,7 @@ func skipVariables(in []byte, variables int) []byte {
 	for ; variables > 0 && len(in) >= padding; variables -= 8 {
 		size := min(variables, 8)
 		for _, how := range in[:size] {
-			size += 2*bit(how == span.BySize) + 3*bit(how == span.ByNumber) + digestBytes*bit(how == withDigest)
+			size += 2*bit(how == span.BySize) + 3*bit(how == span.ByNumber) + digestBytes*bit(how == withDigest || how == withUnsampledDigest)
 		}
 		in = in[min(size, len(in)):]
 	}

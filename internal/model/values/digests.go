@@ -22,22 +22,39 @@ func (s *keySet) has(key uint32) bool { return s[key%keySetBits/64]>>(key%64)&1 
 
 func (s *keySet) add(key uint32) { s[key%keySetBits/64] |= 1 << (key % 64) }
 
-// opaqueKey is a key of which intake left out some values. A digest is logged only if the
-// owner can use it: to count a value with its named uses, or as one of a sample.
-type opaqueKey struct {
-	traces   uint32
-	key      uint32
-	wasNamed bool
-	sampled  *[16]uint64 // a bit for each of those traces, by its id. One that comes in many pieces must not make its values seem to recur
+// sketch counts different hashes. It may count too few, but never too many.
+type sketch struct {
+	count int
+	bits  [16]uint64
 }
 
-// watch looks at a span's variable whose key may not be named yet, or whose digest may be wanted. It reports whether that is.
-func (l *Log) watch(f *formState, variable int, v span.Variable) bool {
+// add adds a hash, and reports whether it seems to be new.
+func (s *sketch) add(hash uint64) bool {
+	word, mask := &s.bits[hash>>60], uint64(1)<<(hash%64)
+	if *word&mask != 0 {
+		return false
+	}
+	*word, s.count = *word|mask, s.count+1
+	return true
+}
+
+// opaqueKey is a key of which intake left out some values. A digest is logged only if the owner can use it: to count
+// a value with its named uses, to count each value of a key that has few, or as one of a sample of traces.
+type opaqueKey struct {
+	key      uint32
+	wasNamed bool
+	// A trace is sampled once. One that comes in many pieces must not make its values seem to recur.
+	traces, values *sketch
+}
+
+// watch looks at a span's variable whose key may not be named yet, or whose digest may be wanted.
+// It returns the byte that goes before the digest, or 0 if that is not wanted.
+func (l *Log) watch(b *span.Batch, f *formState, variable int, v span.Variable) byte {
 	s := &l.services[f.service]
 	if v.Opaque() {
-		wanted, ever := l.wantsDigest(s, l.keys[int(f.keys)+variable])
+		how, ever := l.wantsDigest(s, l.keys[int(f.keys)+variable], b.Digest(v))
 		f.quiet |= uint32(bit(!ever)) << variable
-		return wanted
+		return how
 	}
 	if k := &l.known[v.Value().Number()]; s.named.has(k.key) {
 		f.named |= 1 << variable
@@ -46,7 +63,7 @@ func (l *Log) watch(f *formState, variable int, v span.Variable) bool {
 	} else {
 		s.name(k.key)
 	}
-	return false
+	return 0
 }
 
 // name notes that a key has a recurring value.
@@ -57,33 +74,31 @@ func (s *logService) name(key uint32) {
 	}
 }
 
-// sample adds a trace to the sample, unless it seems to be there.
-func (o *opaqueKey) sample(id uint64) bool {
-	word, mask := &o.sampled[id>>60], uint64(1)<<(id%64)
-	if *word&mask != 0 {
-		return false
-	}
-	*word, o.traces = *word|mask, o.traces+1
-	return true
-}
-
-// wantsDigest says whether this use of an opaque value needs its digest, and whether any may before its key is named.
-func (l *Log) wantsDigest(s *logService, key uint32) (wanted, ever bool) {
+// wantsDigest returns what watch does for one use of an opaque value, and whether any may need its digest before its key is named.
+func (l *Log) wantsDigest(s *logService, key uint32, digest uint64) (how byte, ever bool) {
 	if s.named.has(key) {
-		return true, true
+		return withDigest, true
 	}
-	for i := range s.opaque {
-		if o := &s.opaque[i]; o.key == key {
-			if o.wasNamed || o.traces == sampledTraces {
-				return o.wasNamed, o.wasNamed
-			}
-			return o.sample(l.id), true
+	at := slices.IndexFunc(s.opaque, func(o opaqueKey) bool { return o.key == key })
+	if at < 0 {
+		const mostKeys = 32 // the others always have their digests
+		if at = len(s.opaque); at == mostKeys {
+			return withDigest, true
 		}
+		was := l.wasNamed[s.hash]
+		s.opaque = append(s.opaque, opaqueKey{key, was != nil && was.has(key), new(sketch), new(sketch)})
 	}
-	const mostKeys = 32 // the others always have their digests
-	if was := l.wasNamed[s.hash]; len(s.opaque) < mostKeys {
-		s.opaque = append(s.opaque, opaqueKey{0, key, was != nil && was.has(key), new([16]uint64)})
-		s.opaque[len(s.opaque)-1].sample(l.id)
+	o := &s.opaque[at]
+	few := o.values.count <= gatedValues
+	if few {
+		o.values.add(digest)
 	}
-	return true, true
+	switch sampling := o.traces.count < sampledTraces; {
+	case o.wasNamed, sampling && o.traces.add(l.id):
+		return withDigest, true
+	case few:
+		return withUnsampledDigest, true
+	default:
+		return 0, sampling
+	}
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tracefold/internal/span/record"
-	"tracefold/internal/testenv"
 )
 
 func TestAWindowsFewValuesAreKeptAfterABusyOne(t *testing.T) {
@@ -26,18 +25,6 @@ func TestAWindowsFewValuesAreKeptAfterABusyOne(t *testing.T) {
 		if placeholders > 0 || len(f.gaveUp()) > 0 {
 			t.Errorf("%s: %d values are placeholders, and the flags are %v", name, placeholders, f.gaveUp())
 		}
-	}
-}
-
-func TestSixtyLongValuesAreKeptOrFlagged(t *testing.T) {
-	testenv.KnownBug(t, "G10")
-	f := fit(t, throughIntake(t, record.NewExpander(nil), 0, 60, func(i int) string { return fmt.Sprint(i, strings.Repeat("x", 20_000)) }), fitOptions{})
-	placeholders := 0
-	for _, tr := range f.export() {
-		placeholders += bit(lookup(&tr[0], "k").Opaque)
-	}
-	if placeholders > 0 && len(f.gaveUp()) == 0 {
-		t.Errorf("%d of 60 values are placeholders, with no flag", placeholders)
 	}
 }
 

@@ -27,19 +27,19 @@ var policies = [Rungs - 1]policy{
 }
 
 // distinct is the number of a key's values, but counts few of those that intake made opaque.
-func (k *key) distinct() int { return len(k.values) + len(k.rare) - bit(k.opaque > 0) + len(k.digests) }
+func (k *key) distinct() int { return len(k.values) + len(k.rare) - k.opaqueValues + len(k.digests) }
 
 // gated reports whether a key surely has no more than gatedValues values.
-func (k *key) gated() bool { return k.distinct() <= gatedValues && (k.opaque == 0 || k.digested > 0) }
+func (k *key) gated() bool { return k.distinct() <= gatedValues && (k.opaque == 0 || k.sampled > 0) }
 
 // recurs reports whether a key's values come in several traces each, as those of an id do not.
 func (b *builder) recurs(k *key) bool {
-	return b.often(k.uses-k.opaque+k.digested, k.distinct())
+	return b.often(k.uses-k.opaque+k.sampled, k.distinct())
 }
 
 // opaqueRecur is recurs for the values that intake left out. An id may be on every span of its trace, so uses are scaled to traces.
 func (b *builder) opaqueRecur(k *key) bool {
-	return b.often(min(k.digested, k.opaque*b.traces/k.uses), len(k.digests))
+	return b.often(min(k.sampled, k.opaque*b.traces/k.uses), len(k.digests))
 }
 
 // often reports whether so many values with so many uses recur.
@@ -117,7 +117,7 @@ func (b *builder) number(c *Counted) {
 		first, others := uint32(len(t.pairs)), [span.TypeOther + 1]uint32{}
 		for _, id := range k.kept {
 			v := &b.used[id]
-			if v.number = uint32(len(t.pairs)) + 1; v.opaque {
+			if v.number = uint32(len(t.pairs)) + 1; v.remainder {
 				others[v.typ] = v.number
 			}
 			t.pairs, c.words = append(t.pairs, nil), append(c.words, v.word) // a writer needs only their number
@@ -127,7 +127,7 @@ func (b *builder) number(c *Counted) {
 				v.number = others[v.typ]
 			}
 		}
-		key := tableKey{first, uint32(len(t.pairs)), k.column, !k.resource && k.digested < k.opaque}
+		key := tableKey{first, uint32(len(t.pairs)), k.column, !k.resource && k.lumped < k.remaining}
 		if k.column == bundles {
 			k.column = t.addColumn(&key)
 			t.columns[k.column].specific = k.specific()
@@ -168,7 +168,7 @@ func (b *builder) trim(k *key, c *Counted) (kept []uint32) {
 	var named []uint32
 	var others [span.TypeOther + 1]bool
 	for _, id := range k.values {
-		if v := &b.used[id]; v.opaque {
+		if v := &b.used[id]; v.remainder {
 			others[v.typ] = true
 		} else {
 			named = append(named, id)
@@ -178,16 +178,16 @@ func (b *builder) trim(k *key, c *Counted) (kept []uint32) {
 		others[bits.TrailingZeros8(k.types)] = true
 	}
 	b.rank(k, named)
-	n, lost := b.keeps(k, named, b.policy), k.rareUses
+	n, lost, lostText := b.keeps(k, named, b.policy), k.rareUses, k.rareUses+k.opaque
 	for i, id := range named {
 		if v := &b.used[id]; i < n || v.chosen {
 			kept = append(kept, id)
 		} else {
-			others[v.typ], lost = true, lost+v.uses
+			others[v.typ], lost, lostText = true, lost+v.uses, lostText+v.uses*uint64(bit(!v.opaque))
 		}
 	}
 	b.price(k, named)
-	c.Trimmed += lost + k.opaque
+	c.Trimmed += lostText
 	b.lostValues = b.lostValues || k.gated() && (100*lost > k.uses || 100*k.opaque > k.uses && b.opaqueRecur(k))
 	for typ, has := range others {
 		if has {

@@ -39,10 +39,11 @@ const (
 	newResource
 )
 
-// A variable's byte may also be one of these. The first has its digest.
+// A variable's byte may also be one of these.
 const (
-	withDigest = span.BySize + 1 + iota
-	asBefore   // the last that its form had by number, among those that are equal modulo remembered
+	withDigest          = span.BySize + 1 + iota // its digest follows
+	asBefore                                     // the last that its form had by number, among those that are equal modulo remembered
+	withUnsampledDigest                          // as withDigest, but this use is no evidence that the key's values recur
 )
 
 const remembered, digestBytes = 4, 8
@@ -298,10 +299,14 @@ func (l *Log) add(b *span.Batch, f *formState, variables []span.Variable, n *Nod
 		watched := ^(blank | opaque&uint8(f.quiet>>from) | ^opaque&uint8(f.named>>from))
 		for todo := uint(watched|long) & (1<<len(some) - 1); todo != 0; todo &= todo - 1 {
 			i := bits.TrailingZeros(todo)
-			switch v, last := some[i], &f.numbered[i%remembered]; {
-			case watched>>i&1 == 1 && l.watch(f, from+i, v):
+			v, last, how := some[i], &f.numbered[i%remembered], byte(0)
+			if watched>>i&1 == 1 {
+				how = l.watch(b, f, from+i, v)
+			}
+			switch {
+			case how != 0:
 				binary.LittleEndian.PutUint64(rec[at:], b.Digest(v))
-				bytes[i], at = withDigest, at+digestBytes
+				bytes[i], at = how, at+digestBytes
 			case byte(v) == span.BySize:
 				binary.LittleEndian.PutUint16(rec[at:], v.Size())
 				at += 2

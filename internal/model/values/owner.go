@@ -77,14 +77,15 @@ type logged struct {
 
 // value is a pair or a whole resource.
 type value struct {
-	hash          uint64
-	word          string
-	key           *key     // nil for a resource
-	members       []uint32 // of a resource
-	used          uint32   // its place among those of the service at hand
-	typ           span.Type
-	keyNumber     uint8 // of an opaque one, on the shard that was added last
-	opaque, short bool  // the latter of a resource
+	hash              uint64
+	word              string
+	key               *key     // nil for a resource
+	members           []uint32 // of a resource
+	used              uint32   // its place among those of the service at hand
+	typ               span.Type
+	keyNumber         uint8 // of an opaque one, on the shard that was added last
+	opaque, remainder bool  // see isRemainder
+	short             bool  // of a resource
 }
 
 func (o *Owner) service(record []byte) *logged {
@@ -149,7 +150,7 @@ func (o *Owner) intern(word []byte, resource bool) uint32 {
 	// That of a span's named value is its pair's.
 	id, fresh := o.place(span.PairHash(k.hash+uint64(bit(opaque)<<8|bit(resource)<<9), typ, text), k, word)
 	if v := &o.values[id]; fresh {
-		v.typ, v.opaque = typ, opaque
+		v.typ, v.opaque, v.remainder = typ, opaque, opaque && len(text) == 0
 		k.inSlot++
 	}
 	return id
@@ -223,10 +224,11 @@ func (o *Owner) Count(service uint64, rung int, folded Services, place func(row 
 		o.index()
 	}
 	b := &builder{Owner: o, scratch: scratches.Get(), policy: policies[min(rung, len(policies)-1)], t: &Table{Layout: Layout{byWindow: true}}, folded: folded}
+	b.resolve(s)
 	b.begin()
 	b.t.partial = s.stopped
 	b.arrange(s.segments, place)
-	b.survey(s.digests)
+	b.survey()
 	c := &Counted{}
 	for _, k := range b.usedKeys {
 		c.Values += k.uses

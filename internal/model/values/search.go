@@ -46,7 +46,7 @@ func (t Tag) Matches(p *span.Pair) bool {
 	if want == EmptyText {
 		want = ""
 	}
-	return t.names(p.Key) && (t.Value == "" || !p.Opaque &&
+	return t.names(p.Key) && (t.Value == "" || p.Opaque && standsFor(p, want) || !p.Opaque &&
 		(p.Text() == want || p.Type != span.TypeString && Text(p) == want || slices.ContainsFunc(p.Elements(), t.Matches)))
 }
 
@@ -98,7 +98,7 @@ func (s *Search) pairs(tag Tag) []presence {
 		for i, p := range pairs {
 			if tag.Matches(p) {
 				found[int(k.first)+i] = has
-			} else if p.Opaque && (!kept || k.short || p.Type == span.TypeOther) {
+			} else if isRemainder(p) && (!kept || k.short || p.Type == span.TypeOther) {
 				found[int(k.first)+i] = mayHave
 			}
 		}

@@ -116,9 +116,12 @@ type keyStats struct {
 	rareUses     uint64
 	types        uint8 // a bit for each that its values may have
 	uses, opaque uint64
-	// Of its opaque uses, how many came with a digest, and the first few distinct digests.
-	digested uint64
-	digests  []uint64
+	// Of its opaque uses: how many came with a digest as a sample, and the first few distinct digests.
+	sampled uint64
+	digests []uint64
+	// How many uses its remainders have, and how many of those came with a digest.
+	remaining, lumped uint64
+	opaqueValues      int // in values
 	// Of the rows of several traces that have it: how many, and in how many it is constant. A large row counts as several.
 	rows, constant  int
 	inRow, rowValue uint32 // the spans of the row at hand that have it, and the value of them all or 0
@@ -126,24 +129,21 @@ type keyStats struct {
 	kept            []uint32
 }
 
-func (k *key) note(digest uint64) {
-	if k.digested++; len(k.digests) <= gatedValues && !slices.Contains(k.digests, digest) {
-		k.digests = append(k.digests, digest)
+// note takes a use whose digest names no value.
+func (k *key) note(d *digested) {
+	k.lumped, k.sampled = k.lumped+1, k.sampled+uint64(bit(d.sampled))
+	if k.hasFewDigests() && !slices.Contains(k.digests, d.digest) {
+		k.digests = append(k.digests, d.digest)
 	}
 }
+
+func (k *key) hasFewDigests() bool { return len(k.digests) <= gatedValues }
 
 // specific reports whether the key's values go with the row, as a route's or a statement's do.
 func (k *key) specific() bool { return k.rows > 0 && 5*k.constant >= 4*k.rows }
 
 // survey reads the service once, for its values' uses and scores.
-func (b *builder) survey(digests []digested) {
-	for _, d := range digests {
-		if k, named := b.values[d.opaque].key, b.named(d.digest); named != 0 && b.values[named].key == k {
-			*d.cell = named
-		} else {
-			b.list(k).note(d.digest)
-		}
-	}
+func (b *builder) survey() {
 	b.findRare()
 	// Spans are compared with others of their operation and status, so that a dimension can be a cause.
 	for rest := b.rows; len(rest) > 0; {
@@ -361,6 +361,7 @@ func (b *builder) closeGroup(all *sum, failed bool) {
 		}
 		v.key.uses += uint64(t.spans())
 		v.key.opaque += uint64(t.spans()) * uint64(bit(v.opaque))
+		v.key.remaining += uint64(t.spans()) * uint64(bit(v.remainder))
 		if v.groups++; v.suspect == nil {
 			if len(v.key.values) > alwaysSuspect && (v.uses < leastSuspect || 400*v.uses < v.key.uses) {
 				continue
@@ -387,7 +388,7 @@ func (b *builder) use(id uint32) uint32 {
 		b.resources, b.lostValues = append(b.resources, v.used), b.lostValues || v.short
 	} else {
 		b.list(k)
-		k.values, k.types = append(k.values, v.used), k.types|1<<v.typ
+		k.values, k.types, k.opaqueValues = append(k.values, v.used), k.types|1<<v.typ, k.opaqueValues+bit(v.opaque)
 	}
 	return v.used
 }

@@ -329,7 +329,7 @@ func (t *Table) counts(classes []Class, key string) (counts []Count, exact bool)
 						places[[2]uint32{p, uint32(c.status)}] = at
 					}
 					counts[at].Spans += uint64(spans)
-					exact = exact && (!k.short || !t.pairs[p].Opaque)
+					exact = exact && (!k.short || !isRemainder(t.pairs[p]))
 				}
 			})
 		}

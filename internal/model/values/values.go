@@ -13,8 +13,8 @@
 //
 //	log, digests        a shard appends each span to the chunks of its slot
 //	chunks, owner       the slot's owner sorts them by form
-//	survey, causes,     it learns which values are causes, and which to keep,
-//	keep
+//	unnamed, survey,    it learns which values are causes, and which to keep,
+//	causes, keep
 //	build, join,        and counts a Table
 //	counter, bands
 //	coder, split, words a Table as bytes

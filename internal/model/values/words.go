@@ -10,9 +10,9 @@ import (
 )
 
 // A word is a key, a type and a value in one string. Words of one key sort
-// together, numbers in order, and the remainder last.
+// together, numbers in order, and placeholders last.
 
-// otherBit marks the type of a remainder's word.
+// otherBit marks the type of a placeholder's word.
 const otherBit = 0x80
 
 func appendWord(dst []byte, p *span.Pair) []byte {
@@ -66,10 +66,12 @@ func parseWord(word []byte) *span.Pair {
 	switch {
 	case !ok:
 		return nil
-	case opaque:
+	case opaque && len(value) == 0:
 		return span.NewOpaquePair(string(key), typ)
 	}
-	return span.NewPair(string(key), typ, string(value))
+	p := span.NewPair(string(key), typ, string(value))
+	p.Opaque = opaque
+	return p
 }
 
 // splitWord returns a word's parts, and whether it is sound. A number's value is put in room.
@@ -81,7 +83,7 @@ func splitWord(word []byte, room *[8]byte) (key []byte, typ span.Type, opaque bo
 	key, word = word[n:n+int(size)], word[n+int(size):]
 	typ, opaque, value = span.Type(word[0]&^otherBit), word[0]&otherBit != 0, word[1:]
 	if opaque {
-		return key, typ, true, nil, typ <= span.TypeOther
+		return key, typ, true, value, typ == span.TypeString || typ <= span.TypeOther && len(value) == 0
 	}
 	if len(value) == len(room) {
 		value = append(room[:0], value...)
