@@ -59,4 +59,4 @@ Side by side in `BenchmarkMinute` at 100,000 spans/s, a model and its guide went
 
 The table is from before stands, which add 1% on most workloads and 5% on messy. After a cut, the link gains 103 MB a minute on its backlog where it gained 124, so a cut of an hour drains in 27 minutes and not 13. The same spool holds two thirds as many minutes.
 
-Traits take only the room that the plan leaves under the cap of 75 MB, and neither threshold moved. So nothing is trimmed or flagged for their sake. Their loss is not flagged, since a region on a slow link would then gain a flag on every service.
+Traits take only the room that the plan leaves under the cap of 75 MB, and neither threshold moved. At first their loss was not flagged, since a region on a slow link would then gain a flag on most services. [H2](bugs/H2-traces-mix-tenants.md) has why it now is, and when an offender gives way to them.

@@ -33,7 +33,9 @@ func (s *site) deliverFlat(how, flat string) {
 			budget = flattenings[how].Budget
 		}
 		if part == flat && cfg.MemoryBytes > 0 {
-			s.send(120, slices.Repeat([]string{"filler tick producer 1ms @filler"}, 100)...)
+			for service := range 10 { // a single one would be an offender, and only its own trees would go flat
+				s.send(12, slices.Repeat([]string{fmt.Sprint("filler", service, " tick producer 1ms @filler")}, 100)...)
+			}
 		}
 		for _, trace := range slices.Concat(s.pending["filler"], s.pending[part]) {
 			f.AddTrace(trace.ID, trace.Spans)

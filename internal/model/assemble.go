@@ -302,7 +302,7 @@ func (s *account) flag(refused bool) *flag {
 	for what, lost := range map[string]bool{GaveUpPrecision: f.scale < hist.FineScale, GaveUpServices: refused,
 		GaveUpLargeTraces: s.marks&markCut != 0, GaveUpShapes: s.marks&markFlat != 0,
 		GaveUpCallerKeys: s.marks&markCallerKeys != 0, GaveUpCalleeKeys: s.marks&markCalleeKeys != 0,
-		GaveUpCallers: s.marks&markCallers != 0, GaveUpJoins: unjoined(s.marks)} {
+		GaveUpCallers: s.marks&markCallers != 0, GaveUpTraits: s.marks&markTraits != 0, GaveUpJoins: unjoined(s.marks)} {
 		if lost {
 			f.gaveUp = append(f.gaveUp, what)
 		}

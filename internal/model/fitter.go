@@ -24,7 +24,7 @@ import (
 const (
 	markBadClock   = 1 << iota
 	markCut        // it has the most spans in a piece of a trace that passed the byte cap
-	markFlat       // a trace that it starts came when memory was full
+	markFlat       // a tree was counted flat because memory was full; see Fitter.admits
 	markCallerKeys // a span of it that was counted flat had an anchor
 	markUnjoined   // a fragment's parent may have been fitted by a shard that is gone, or that has forgotten it
 	markOrphan     // the same of a server or consumer, which is joined anyway if its caller had an anchor
@@ -32,6 +32,7 @@ const (
 	markPlain      // see plain.go
 	markCalleeKeys // one of those anchors mayNest
 	markCallers    // a fragment of it was counted flat, and another service may have called that
+	markTraits     // as markFlat, but the tree only lost its traits
 )
 
 // slowQuantile is where the slow pieces begin, which are kept in finer bands.
@@ -55,7 +56,6 @@ type Fitter struct {
 	logs      []tree.Log             // by slot
 	fresh     [][]uint32             // by slot: the rows that its log names, and that no chunk has given yet
 	named     []uint64               // for each row, a bit for each slot whose log names it
-	logged    int64                  // bytes
 	spans     uint64
 	tops      hist.Histogram // the durations of pieces
 	flat      flat.Table     // what came after the logs were full
@@ -70,9 +70,10 @@ type Fitter struct {
 	timelines *timelines
 	timer     timer
 
-	traitBytes int64 // in the logs, besides logged, with those of exact times
-	cramped    bool  // the node is short of memory, so pieces get no traits or exact times
-	slotLimit  int64 // the bytes of trees past which a slot's pieces go to another
+	treeRoom  room  // in the logs
+	traitRoom room  // there too, for traits and exact times
+	cramped   bool  // the node is short of memory, so pieces get no traits or exact times
+	slotLimit int64 // the bytes of trees past which a slot's pieces go to another
 
 	prepared int // how many services PrepareProfiles has passed
 
@@ -125,7 +126,8 @@ func NewFitter(cfg Config) *Fitter {
 
 func newFitter(cfg Config, table *names.Table, memory *stitch.Memory, log *values.Log, traits *trait.Finder) *Fitter {
 	log.LimitSlots(cfg.SlotBytes / 4 * 5)
-	return &Fitter{cfg: cfg, serial: 1, slotLimit: cfg.SlotBytes / 8, names: table, memory: memory, entries: map[uint64]*entryState{}, logs: make([]tree.Log, Ranges), fresh: make([][]uint32, Ranges),
+	return &Fitter{cfg: cfg, serial: 1, slotLimit: cfg.SlotBytes / 8, treeRoom: room{limit: cfg.MemoryBytes * 3 / 8}, traitRoom: room{limit: cfg.MemoryBytes / 4},
+		names: table, memory: memory, entries: map[uint64]*entryState{}, logs: make([]tree.Log, Ranges), fresh: make([][]uint32, Ranges),
 		sharers: sharers{}, values: log, traits: traits, stretches: stretches{}, timelines: newTimelines(), timer: newTimer(cfg), stacks: stacks.NewTable(cfg.MemoryBytes / 4)}
 }
 
@@ -312,12 +314,13 @@ func (f *Fitter) add(id span.TraceID, spans []span.Skeleton) (notable Notable) {
 		reasons := f.judge(entry, piece)
 		head.Keep = reasons&NotableShape != 0
 		notable |= reasons
-		if f.logged < f.cfg.MemoryBytes*3/8 {
+		if fits, blame := f.admits(&f.treeRoom, piece); fits {
 			f.log(f.route(entry, &f.records[top]), &head, piece)
 		} else {
 			f.flat.Begin()
 			f.flatten(&head, piece)
-			f.mark(top, markFlat|markCallers*uint16(bit(head.Fragment && head.MayBeCalled())))
+			f.mark(blame, markFlat)
+			f.mark(top, markCallers*uint16(bit(head.Fragment && head.MayBeCalled())))
 			for _, a := range head.Anchors {
 				if i := piece[a.Node]; mayNest(a, spans[i].Kind) {
 					f.mark(i, markCalleeKeys)
@@ -392,12 +395,16 @@ func (f *Fitter) hide(spans []span.Skeleton) {
 }
 
 func (f *Fitter) log(to int, head *tree.Head, piece []int32) {
-	room := !f.cramped && f.traitBytes < f.cfg.MemoryBytes/4
-	if f.exactTimes(head, piece, room); room {
-		head.Changes = f.traits.Find(f.batch, f.skeletons, piece, func(i int32) uint32 { return f.records[i].Size })
+	fits, blame := f.admits(&f.traitRoom, piece)
+	fits = fits && !f.cramped
+	f.exactTimes(head, piece, fits)
+	if traits := f.traits.Find(f.batch, f.skeletons, piece, func(i int32) uint32 { return f.records[i].Size }); fits {
+		head.Changes = traits
+	} else if len(traits) > 0 && (len(piece) > 1 || head.Fragment || len(head.Anchors) > 0) { // a lone span has none to agree with
+		f.mark(blame, markTraits)
 	}
 	tree, changes := f.logs[to].Add(head, piece, f.records, f.timings)
-	f.logged, f.traitBytes = f.logged+int64(tree), f.traitBytes+int64(changes)
+	f.treeRoom.used, f.traitRoom.used = f.treeRoom.used+int64(tree), f.traitRoom.used+int64(changes)
 	for _, i := range piece { // apart, so that its cache misses overlap
 		f.name(f.records[i].Row, to)
 	}
@@ -453,13 +460,13 @@ func (f *Fitter) flatten(head *tree.Head, piece []int32) {
 
 // Bytes is about what the window holds, with the chunks that it has handed over.
 func (f *Fitter) Bytes() int64 {
-	return f.logged + f.traitBytes + f.values.Bytes() + f.names.Bytes() + f.stacks.Bytes() + f.flat.Bytes() + f.timelines.bytes()
+	return f.treeRoom.used + f.traitRoom.used + f.values.Bytes() + f.names.Bytes() + f.stacks.Bytes() + f.flat.Bytes() + f.timelines.bytes()
 }
 
 // Allow lets the log of values grow by about so many more bytes, within the Config's bounds. Only that
 // gives way, and traits before it: trees take less in their logs than they would if they were counted flat.
 func (f *Fitter) Allow(more int64) {
-	f.cramped = more < 2*f.traitBytes
+	f.cramped = more < 2*f.traitRoom.used
 	f.values.SetLimit(min(f.values.Bytes()+more, f.cfg.MemoryBytes))
 }
 

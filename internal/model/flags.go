@@ -9,6 +9,7 @@ import (
 // What a service may give up, as Coarsened.GaveUp says it. Its attributes add their own.
 const (
 	GaveUpStacks      = "stacks"
+	GaveUpTraits      = "values shared within a trace"
 	GaveUpBands       = "duration bands"
 	GaveUpPrecision   = "duration precision"
 	GaveUpShapes      = "rare shapes"

@@ -3,11 +3,12 @@ package model_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"tracefold/internal/model"
+	"tracefold/internal/model/regen"
 	"tracefold/internal/span"
-	"tracefold/internal/testenv"
 )
 
 // wildUnderManyEntries fits calls from 20 entries of "front" to "steady", and to "wild", whose every tree is another shape.
@@ -41,10 +42,52 @@ func TestAnOffenderUnderManyEntriesDoesNotCoarsenItsCaller(t *testing.T) {
 }
 
 func TestAnOffenderThatFillsAShardDoesNotCoarsenOthers(t *testing.T) {
-	testenv.KnownBug(t, "G10")
 	cfg := model.Config{MemoryBytes: 1 << 19}
 	m, _ := finish(t, cfg, model.Budget{}, wildUnderManyEntries(cfg))
 	if flags := flagged(m); len(flags) != 1 || flags["wild"] == nil {
 		t.Errorf("flagged %v", flags)
 	}
+	whole := 0
+	for _, tr := range regenerated(t, m) {
+		if len(tr.Spans) == 2 && tr.Spans[1].Op.Service == "steady" && !isMarked(tr) {
+			whole++
+		}
+	}
+	if whole != 2000 {
+		t.Errorf("%d of the 2000 trees without the offender are whole", whole)
+	}
+}
+
+// The room that is kept for others has its bound too.
+func TestOthersGoFlatOnceTheyFillTheirOwnRoom(t *testing.T) {
+	cfg := model.Config{MemoryBytes: 1 << 19}
+	f, sent := model.NewFitter(cfg), truth{}
+	for i := range 30_000 {
+		spans := call("flood", "op")[1:]
+		if spans[0].Parent = 0; i >= 25_000 {
+			spans = call("steady", "op")
+		}
+		f.AddTrace(traceID(i), spans)
+		sent.add(spans)
+	}
+	m, _ := finish(t, cfg, model.Budget{}, f.Seal())
+	checkFlags(t, m, sent)
+	if flags := flagged(m); len(flags) != 2 || flags["flood"] == nil || flags["front"] == nil {
+		t.Errorf("flagged %v", flags)
+	}
+}
+
+func regenerated(t *testing.T, m *model.Model) (all []*regen.Trace) {
+	t.Helper()
+	if err := regen.Traces(t.Context(), []regen.Source{{Model: m}}, regen.Query{}, func(tr *regen.Trace) error {
+		all = append(all, tr.Clone())
+		return nil
+	}); err != nil {
+		t.Fatal(err)
+	}
+	return all
+}
+
+func isMarked(tr *regen.Trace) bool {
+	return slices.ContainsFunc(tr.Spans, func(s regen.Span) bool { return s.Coarsened })
 }

@@ -12,7 +12,9 @@ import (
 
 	"tracefold/internal/model"
 	"tracefold/internal/model/names"
+	"tracefold/internal/model/stitch"
 	"tracefold/internal/span"
+	"tracefold/internal/testenv"
 	"tracefold/internal/tools/workload"
 )
 
@@ -212,7 +214,20 @@ func TestCountsOutliveAnyBudget(t *testing.T) {
 	checkFlags(t, m, sent)
 }
 
+// countShapes adds a tree to counts, by a hash of its operations, statuses and edges, unless it has a span of some service.
+func countShapes(counts map[uint64]int, spans []span.Span, without string) {
+	below := map[uint64]uint64{}
+	for _, s := range slices.Backward(spans) {
+		if s.Op.Service == without {
+			return
+		}
+		below[s.Parent] += stitch.Mix(s.Op.Hash + uint64(s.Status) + below[s.ID])
+	}
+	counts[below[spans[0].Parent]]++
+}
+
 func TestOnlyTheOffenderIsCoarsened(t *testing.T) {
+	testenv.Long(t)
 	w := small(workload.Shapes)
 	parts, sent := fitShards(model.Config{}, w, 2)
 	offender := workload.New(w).Offenders()[0]
@@ -225,13 +240,40 @@ func TestOnlyTheOffenderIsCoarsened(t *testing.T) {
 		}
 	}
 	parts = append(parts, f.Seal())
+	others := map[uint64]int{}
+	for tr := range workload.New(w).Traces(0, trafficFrom, trafficTo) {
+		countShapes(others, tr.Spans, offender)
+	}
 	untimed := model.Config{TimedSpans: -1} // or the budget would have to leave out the starts of the slowest trees too
 	whole, full := finish(t, untimed, model.Budget{}, parts...)
-	m, _ := finish(t, untimed, model.Budget{Hard: (int64(len(full)) - traitBytes(t, whole)) * 80 / 100}, parts...)
+	bare := int64(len(full)) - traitBytes(t, whole)
+
+	// While the budget has room for all else, the offender gives way, and the others do not even lose their traits.
+	m, _ := finish(t, untimed, model.Budget{Hard: int64(len(full)) * 85 / 100}, parts...)
 	checkFlags(t, m, sent)
-	// A service that it calls has spans in the trees that it gave up.
-	if flags := flagged(m); len(flags) != 2 || flags[offender] == nil || !slices.Equal(flags["document-scorer"], []string{model.GaveUpShapes}) {
+	if flags := flagged(m); len(flags) != 1 || flags[offender] == nil {
+		t.Errorf("with room for the others, flagged %v", flags)
+	}
+
+	// This budget is too small for the others' traits even without the offender. They lose nothing else.
+	m, _ = finish(t, untimed, model.Budget{Hard: bare * 80 / 100}, parts...)
+	checkFlags(t, m, sent)
+	flags := flagged(m)
+	maps.DeleteFunc(flags, func(_ string, gaveUp []string) bool { return model.Coarsened{GaveUp: gaveUp}.OnlyTraits() })
+	// A service that the offender calls has spans in the trees that it gave up, and those differ in their children.
+	if len(flags) != 2 || flags[offender] == nil || !slices.Equal(flags["document-scorer"], []string{model.GaveUpShapes}) {
 		t.Errorf("flagged %v", flags)
+	}
+	shown := map[uint64]int{}
+	for _, tr := range regenerated(t, m) {
+		var spans []span.Span
+		for _, s := range tr.Spans {
+			spans = append(spans, s.Span)
+		}
+		countShapes(shown, spans, offender)
+	}
+	if !maps.Equal(shown, others) {
+		t.Errorf("the trees without the offender had %d shapes, and regenerate with %d, or in other numbers", len(others), len(shown))
 	}
 }
 

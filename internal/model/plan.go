@@ -155,6 +155,7 @@ func Plan(offers [][]byte, budget Budget) ([]byte, error) {
 	if budget.NoTraits {
 		hard = size{}
 	}
+	bids.makeRoomForTraits(hard)
 	bids.fitTraits(hard)
 	for _, b := range bids {
 		if d := (decision{b.step, b.least, b.noTraits, b.folds[ladder[b.step].fold]}); d.step > 0 || d.least > 0 || d.noTraits || !d.fold.Empty() {
@@ -212,33 +213,47 @@ func newBid(service uint64, o *offer, least treeRung, weight stacks.Weight, cach
 	return b
 }
 
+func (b *bid) cost(step int) float64 { return b.own[step] + b.whole[step] }
+
+// descend puts a service at the first step, from first to last, at which it costs at most level.
+func (b *bid) descend(first, last int, level float64) {
+	for b.step = first; b.step < last && b.cost(b.step) > level; {
+		b.step++
+	}
+}
+
+// highest looks for the highest level that fits, and reports whether any does. Its last call of fits is with that level, or else with -1.
+func highest(fits func(level int) bool) bool {
+	const most = 1 << 40
+	return fits(most) || fits(sort.Search(most, func(level int) bool { return !fits(level) })-1)
+}
+
 type bids []*bid
+
+func (bs bids) steps() []int {
+	steps := make([]int, len(bs))
+	for i, b := range bs {
+		steps[i] = b.step
+	}
+	return steps
+}
 
 // share puts each service at a step from first to last, and reports whether they then fit the budget.
 func (bs bids) share(first, last int, budget size) bool {
 	fits := func(level int) bool {
 		for _, b := range bs {
-			for b.step = first; b.step < last && b.own[b.step]+b.whole[b.step] > float64(level); {
-				b.step++
-			}
+			b.descend(first, last, float64(level))
 		}
 		return bs.total().within(budget)
-	}
-	const most = 1 << 40
-	highest := func(fits func(int) bool) bool {
-		return fits(most) || fits(sort.Search(most, func(level int) bool { return !fits(level) })-1)
 	}
 	if !highest(fits) {
 		return false
 	}
 	// The step that made it fit may have freed more than was needed. That spares the smallest of those that gave way.
-	steps := make([]int, len(bs))
-	for i, b := range bs {
-		steps[i] = b.step
-	}
+	steps := bs.steps()
 	return highest(func(spared int) bool {
 		for i, b := range bs {
-			if b.step = steps[i]; b.own[first]+b.whole[first] < float64(spared) {
+			if b.step = steps[i]; b.cost(first) < float64(spared) {
 				b.step = first
 			}
 		}
@@ -246,7 +261,29 @@ func (bs bids) share(first, last int, budget size) bool {
 	})
 }
 
-// fitTraits gives the room that is left to traits, the smallest first. So nothing else gives way to them.
+// makeRoomForTraits keeps an offender from costing the other services their traits. One that takes over a quarter
+// of the budget goes further down the ladder, at most until it is within that, if all of theirs then fit.
+func (bs bids) makeRoomForTraits(budget size) {
+	steps, quarter, traits := bs.steps(), min(budget.link, budget.file)/4, 0.0
+	for _, b := range bs {
+		if b.cost(b.step)+float64(b.traits) <= quarter && max(ladder[b.step].trees, b.least) == treesBanded {
+			traits += float64(b.traits)
+		}
+	}
+	fits := func(level int) bool {
+		for i, b := range bs {
+			b.descend(steps[i], lastNamed, max(float64(level), quarter))
+		}
+		return bs.total().within(size{budget.link - traits, budget.file - traits})
+	}
+	if traits > 0 && !highest(fits) {
+		for i, b := range bs {
+			b.step = steps[i]
+		}
+	}
+}
+
+// fitTraits gives the room that is left to traits, the smallest first.
 func (bs bids) fitTraits(budget size) {
 	total := bs.total()
 	room := min(budget.link-total.link, budget.file-total.file)

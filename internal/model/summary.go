@@ -3,6 +3,7 @@ package model
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"tracefold/internal/model/entropy"
@@ -33,6 +34,9 @@ type Coarsened struct {
 	GaveUp  []string `json:"gave_up"`
 	Error   float64  `json:"error"` // the bound on its percentiles
 }
+
+// OnlyTraits reports whether the service gave up nothing but traits. All of its counts, percentiles and shapes are then as exact as any.
+func (c Coarsened) OnlyTraits() bool { return slices.Equal(c.GaveUp, []string{GaveUpTraits}) }
 
 // digest is a summary as the file holds it.
 type digest struct {
@@ -80,7 +84,7 @@ func (d *digest) write(w *entropy.Writer) {
 }
 
 // shortLosses stand for treeLosses in a file. The smallest models must fit a full spool, with their flags.
-var shortLosses = [len(treeLosses)]string{"0", "1", "2", "3", "4", "5"}
+var shortLosses = [len(treeLosses)]string{"0", "1", "2", "3", "4", "5", "6"}
 
 // replaced returns texts, with each that is among some in the place of its like among others.
 func replaced(texts, some, others []string) []string {
@@ -130,31 +134,59 @@ func readTexts(r *entropy.Reader) (texts []string) {
 	return texts
 }
 
-// readSummary reads what digest.write wrote.
-func (m *Model) readSummary(r *entropy.Reader) {
-	s, windows := &m.summary, readWindows(r, 0)
+// readDigest reads what digest.write wrote.
+func readDigest(r *entropy.Reader) *digest {
+	d, windows := &digest{spans: map[int64]uint64{}}, readWindows(r, 0)
 	for _, window := range windows {
-		s.Windows = append(s.Windows, WindowSummary{Start: m.Start(window), Spans: r.Uint(colSummary.In(2))})
+		d.spans[window] = r.Uint(colSummary.In(2))
 	}
-	var n [4]float64
-	for i := range n {
-		n[i] = float64(r.Uint(colSummary.In(3)))
+	for _, n := range []*uint64{&d.totals[0], &d.totals[1], &d.trimmed[0], &d.trimmed[1]} {
+		*n = r.Uint(colSummary.In(3))
 	}
-	s.TrimmedAttributes, s.TrimmedStacks, s.BadClocks = n[2]/max(n[0], 1), n[3]/max(n[1], 1), readTexts(r)
+	d.badClocks = readTexts(r)
 	losses := replaced(readTexts(r), shortLosses[:], treeLosses[:])
 	for n := r.Count(colSummary.In(6)); n > 0 && r.Err() == nil; n-- {
-		c := Coarsened{Service: r.Text(colSummary.In(5)), Error: errorAt(r.Below(colSummary.In(7), hist.FineScale+1))}
+		f := &flag{service: r.Text(colSummary.In(5)), scale: r.Below(colSummary.In(7), hist.FineScale+1), windows: map[int64]bool{}}
 		for _, what := range losses {
 			if r.Bool(colSummary.In(8)) {
-				c.GaveUp = append(c.GaveUp, what)
+				f.gaveUp = append(f.gaveUp, what)
 			}
 		}
 		for _, window := range readWindows(r, first(windows)) {
+			f.windows[window] = true
+		}
+		d.flags = append(d.flags, f)
+	}
+	return d
+}
+
+// lose flags a service in a window.
+func (d *digest) lose(service, what string, window int64) {
+	at, found := slices.BinarySearchFunc(d.flags, service, func(f *flag, service string) int { return strings.Compare(f.service, service) })
+	if !found {
+		d.flags = slices.Insert(d.flags, at, &flag{service: service, scale: hist.FineScale, windows: map[int64]bool{}})
+	}
+	f := d.flags[at]
+	if f.windows[window] = true; !slices.Contains(f.gaveUp, what) {
+		f.gaveUp = append(f.gaveUp, what)
+	}
+}
+
+func (m *Model) readSummary(r *entropy.Reader) {
+	d, s := readDigest(r), &m.summary
+	windows := slices.Sorted(maps.Keys(d.spans))
+	for _, window := range windows {
+		s.Windows = append(s.Windows, WindowSummary{Start: m.Start(window), Spans: d.spans[window]})
+	}
+	share := func(i int) float64 { return float64(d.trimmed[i]) / max(float64(d.totals[i]), 1) }
+	s.TrimmedAttributes, s.TrimmedStacks, s.BadClocks = share(ofAttrs), share(ofStacks), d.badClocks
+	for _, f := range d.flags {
+		for window := range f.windows {
 			if i, ok := slices.BinarySearch(windows, window); ok {
-				s.Windows[i].Coarsened = append(s.Windows[i].Coarsened, c)
+				s.Windows[i].Coarsened = append(s.Windows[i].Coarsened, Coarsened{f.service, f.gaveUp, errorAt(f.scale)})
 			}
 		}
-		m.flags[c.Service] = c.GaveUp
+		m.flags[f.service] = f.gaveUp
 	}
 }
 

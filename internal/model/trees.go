@@ -32,7 +32,7 @@ type treeCost struct {
 	gaveUp uint8 // a bit for each of treeLosses
 }
 
-var treeLosses = [...]string{GaveUpBands, GaveUpShapes, GaveUpJoins, GaveUpCallerKeys, GaveUpCalleeKeys, GaveUpCallers}
+var treeLosses = [...]string{GaveUpBands, GaveUpShapes, GaveUpJoins, GaveUpCallerKeys, GaveUpCalleeKeys, GaveUpCallers, GaveUpTraits}
 
 const (
 	lostBands = 1 << iota
@@ -41,6 +41,7 @@ const (
 	lostCallerKeys
 	lostCalleeKeys
 	lostCallers
+	lostTraits
 )
 
 // treeMemory is what one range's counter hands to the next.
@@ -114,22 +115,22 @@ func (m *Merger) countTrees(p *plan, extra map[uint64]treeRung, offers map[uint6
 	for _, pieces := range entries {
 		ref := c.ref(&pieces[0].Nodes[0])
 		service := ref.Service
-		c.withTraits, c.traitBytes = !p.of(service).noTraits, 0
-		if payer, ok := m.payers[ref.Template]; ok && offers == nil && rung(payer) != rung(service) {
+		if payer, ok := m.payers[ref.Template]; ok && offers == nil && (rung(payer) != rung(service) || p.of(payer).noTraits != p.of(service).noTraits) {
 			var calling []*tree.Piece
 			calling, pieces = c.split(pieces, payer)
+			c.withTraits = !p.of(payer).noTraits
 			c.count(calling, rung(payer), t.costOf(payer))
 		}
-		c.flattened = 0
+		c.flattened, c.withTraits, c.traitBytes = 0, !p.of(service).noTraits, 0
 		g, size := c.count(pieces, rung(service), t.costOf(service))
 		for r := treesBanded; offers != nil && c.flattened > 0 && r < treeRungs; r++ {
 			offerOf(offers, service).flattened[r] += c.flattened
 		}
 		if offers != nil && g != nil {
-			offerOf(offers, service).traits += c.traitBytes
 			if payer, ok := c.payer(g); ok {
 				m.payers[ref.Template], service = payer, payer
 			}
+			offerOf(offers, service).traits += c.traitBytes
 			estimate(offerOf(offers, service), g, size-c.chargeOffenders(g, size, offers))
 		}
 	}
@@ -282,6 +283,9 @@ func (c *counter) count(pieces []*tree.Piece, rung treeRung, cost *treeCost) (*g
 	if !o.Bands && len(pieces) > 1 {
 		cost.gaveUp |= lostBands
 	}
+	if !o.Traits && slices.ContainsFunc(pieces, needsTraits) {
+		cost.gaveUp |= lostTraits
+	}
 	// Times take the place of cells, which would have taken about two fifths of their bytes. The rest counts with the traits.
 	timed := c.coder.Encode(g) * 3 / 5
 	// An outline is encoded by Assemble, which takes about this much.
@@ -296,6 +300,9 @@ func (c *counter) count(pieces []*tree.Piece, rung treeRung, cost *treeCost) (*g
 	}
 	return g, size
 }
+
+// needsTraits reports whether a piece has traits, and spans that could disagree without them.
+func needsTraits(p *tree.Piece) bool { return p.HasChanges() && (len(p.Nodes) > 1 || p.IsCut()) }
 
 func (c *counter) countSpans(g *group.Group) {
 	c.windows = g.Windows(c.windows)

@@ -17,7 +17,7 @@ import (
 )
 
 // Without returns a file with placeholders for the values of some keys, wherever it has them: as attributes, in rows, and as
-// profiles' versions. It loses its traits too, which are hashes of values. Rows, pieces and all counts stay as they are.
+// profiles' versions. It loses its traits too, which are hashes of values, and is flagged for that. Rows, pieces and all counts stay as they are.
 // The result is nil if the file has no such value.
 func Without(file []byte, keys []string) ([]byte, error) {
 	m, err := Open(file)
@@ -105,7 +105,7 @@ func (s *scrubber) file() ([]byte, error) {
 	index, _, _, err := s.index(fileFormat, 0)
 	l, in := layout{format: fileFormat}, codec.NewReader(index)
 	l.format.Version = s.version
-	l.head = codec.AppendBytes(binary.AppendUvarint(nil, in.Uvarint()), in.Bytes())
+	window, summary := in.Uvarint(), readDigest(entropy.NewReader(in.Bytes()))
 	for i, at := range [...]blob{s.outlineBlob, s.linkBlob, s.flatBlob} {
 		if err == nil {
 			l.blobs[i], err = s.load(at)
@@ -116,11 +116,12 @@ func (s *scrubber) file() ([]byte, error) {
 		l.shelfRows[r] = s.shelves[r].rows
 		l.shelves[r], err = s.scrubShelf(r, &sizes)
 	}
+	if err == nil {
+		l.chunks, err = s.chunksWithoutTraits(summary)
+	}
+	l.head = codec.AppendBytes(binary.AppendUvarint(nil, window), entropy.Block(summary.write))
 	if l.head = binary.AppendUvarint(binary.AppendUvarint(l.head, uint64(sizes[ofAttrs])), uint64(sizes[ofStacks])); s.traited {
 		l.head = s.stretches.append(l.head)
-	}
-	if err == nil {
-		l.chunks, err = s.chunksWithoutTraits()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("drop keys from a model: %w", err)
@@ -175,7 +176,13 @@ func (s *scrubber) scrubValues(services []*Service) (attrs values.Encoded, _ err
 	return values.Encode(counted), nil
 }
 
-func (s *scrubber) chunksWithoutTraits() (all []chunkBody, _ error) {
+// chunksWithoutTraits also flags the services that start the trees which had any.
+func (s *scrubber) chunksWithoutTraits(summary *digest) (all []chunkBody, _ error) {
+	type entry struct {
+		row    uint32
+		window int64
+	}
+	var entries []entry
 	u, err := s.newUnpacker()
 	w := entropy.NewWriter()
 	coder := s.withWindow(group.NewEncoder(w))
@@ -184,6 +191,9 @@ func (s *scrubber) chunksWithoutTraits() (all []chunkBody, _ error) {
 		if body.block, err = s.load(s.chunks[i].blob); s.traited && err == nil {
 			coder.Reset()
 			err = u.decode(s.chunks[i], body.block, func(g *unpacked) {
+				if g.Changes != nil && (len(g.Paths) > 1 || g.Fragment || len(g.Links.Anchors) > 0) {
+					entries = append(entries, entry{g.Paths[0].Row, g.Window})
+				}
 				g.Changes = nil
 				coder.Encode(g.Group.Group)
 				_ = coder.Traits() // only reading fails
@@ -191,6 +201,12 @@ func (s *scrubber) chunksWithoutTraits() (all []chunkBody, _ error) {
 			body.block = w.Finish(nil)
 		}
 		all = append(all, body)
+	}
+	for i := 0; i < len(entries) && err == nil; i++ {
+		var service *Service
+		if _, service, err = s.Row(entries[i].row); err == nil {
+			summary.lose(service.Name, GaveUpTraits, entries[i].window)
+		}
 	}
 	return all, err
 }

@@ -164,6 +164,17 @@ func (t *Table) Service(entry uint32) *Owner { return t.owners[t.Entries[entry].
 // Count counts a span under an entry.
 func (t *Table) Count(entry uint32) { t.counts[entry]++ }
 
+// SpansByService returns how many spans each service has had in the window.
+func (t *Table) SpansByService() map[*Owner]uint64 {
+	spans := make(map[*Owner]uint64, len(t.Services))
+	for entry, n := range t.counts {
+		if n > 0 {
+			spans[t.Service(uint32(entry))] += t.spans(uint32(entry))
+		}
+	}
+	return spans
+}
+
 // Owner returns the service that op's service is counted under.
 func (t *Table) Owner(op *span.Op) *Owner {
 	if at := t.services.Find(op.ServiceHash); at > 0 && t.owners[at-1] != nil {

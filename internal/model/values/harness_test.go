@@ -91,7 +91,7 @@ func fit(tb testing.TB, traces []trace, o fitOptions) fitted {
 		}
 		parts = append(parts, f.Seal())
 	}
-	o.budget.NoTraits = noTraits
+	o.budget.NoTraits = o.budget.NoTraits || noTraits
 	file, err := model.Finish(cfg, o.budget, parts...)
 	if err != nil {
 		tb.Fatal(err)
@@ -133,12 +133,14 @@ func (f fitted) export() []trace {
 	return found
 }
 
-// gaveUp returns what each flagged service gave up.
+// gaveUp returns what each flagged service gave up, apart from traits that the test itself has left out.
 func (f fitted) gaveUp() map[string][]string {
 	all := map[string][]string{}
 	for _, w := range f.Summary().Windows {
 		for _, c := range w.Coarsened {
-			all[c.Service] = c.GaveUp
+			if !noTraits || !c.OnlyTraits() {
+				all[c.Service] = c.GaveUp
+			}
 		}
 	}
 	return all

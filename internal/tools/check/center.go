@@ -28,8 +28,9 @@ type (
 		AppliedAt  time.Time `json:"applied_at"`
 	}
 	flagged struct {
-		Service string  `json:"service"`
-		Error   float64 `json:"error"`
+		Service string   `json:"service"`
+		Error   float64  `json:"error"`
+		GaveUp  []string `json:"gave_up"`
 	}
 	operation struct {
 		Region     string            `json:"region"`

@@ -111,7 +111,7 @@ func (s *scene) fold(flag bool) {
 	}
 	for i := range s.windows {
 		if flag {
-			s.windows[i].Coarsened, s.windows[i].Flagged = true, []flagged{{"service1", 0.011}}
+			s.windows[i].Coarsened, s.windows[i].Flagged = true, []flagged{{Service: "service1", Error: 0.011}}
 		}
 	}
 }
@@ -197,6 +197,12 @@ func TestVerdicts(t *testing.T) {
 		{"a bad clock counted in two windows", func(s *scene) { s.sendBadClock(); s.spans = append(s.spans, odd(59), odd(60)) }, []string{Counts}, "bad clock"},
 
 		{"names folded and flagged", func(s *scene) { s.fold(true) }, nil, "coarsened"},
+		{"names folded, and flagged only for traits", func(s *scene) {
+			s.fold(true)
+			for _, w := range s.windows {
+				w.Flagged[0].GaveUp = []string{lostTraits}
+			}
+		}, counts, "(other)"},
 		{"names folded without a flag", func(s *scene) { s.fold(false) }, counts, "(other)"},
 		{"a folded service short of a span", func(s *scene) { s.fold(true); s.spans = slices.Delete(s.spans, 2*perTurn, 2*perTurn+1) }, counts, "(all operations)"},
 		{"a flag where none is allowed", func(s *scene) { s.fold(true); s.cfg.DenyCoarsened = true }, []string{Percentiles}, "coarsened"},

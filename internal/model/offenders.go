@@ -1,0 +1,52 @@
+package model
+
+import (
+	"slices"
+
+	"tracefold/internal/model/names"
+)
+
+// A shard has bounded room for trees, and for their traits. If a few services have filled it, the others must not pay for that.
+// What is logged cannot be taken back, so the trees that have no span of those offenders get a third as much room again.
+
+// room is one of those bounds.
+type room struct {
+	used, limit int64
+	judged      bool // offenders is set
+	offenders   []*names.Owner
+}
+
+// admits reports whether a room takes a piece of the trace at hand. If not, blame is the span whose service is
+// to be flagged for that: an offender's, or else the top one.
+func (f *Fitter) admits(r *room, piece []int32) (ok bool, blame int32) {
+	if r.used < r.limit {
+		return true, piece[0]
+	}
+	if !r.judged {
+		r.judged, r.offenders = true, findOffenders(f.names.SpansByService())
+	}
+	if len(r.offenders) == 0 {
+		return false, piece[0]
+	}
+	for _, i := range piece {
+		if slices.Contains(r.offenders, f.names.Service(f.records[i].Row)) {
+			return false, i
+		}
+	}
+	return r.used < r.limit/3*4, piece[0]
+}
+
+// findOffenders returns the services that have over an eighth of all spans, and over half as many as the largest.
+// The second rule spares the caller of an offender whose trees have several spans.
+func findOffenders(spans map[*names.Owner]uint64) (offenders []*names.Owner) {
+	var all, most uint64
+	for _, n := range spans {
+		all, most = all+n, max(most, n)
+	}
+	for service, n := range spans {
+		if 8*n > all && 2*n > most {
+			offenders = append(offenders, service)
+		}
+	}
+	return offenders
+}
