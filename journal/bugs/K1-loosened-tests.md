@@ -43,4 +43,5 @@ Three more were tightened. `TestLossPastTheCopiesIsNeverShownAsComplete` lets ma
 The tests of `internal/span/record` no longer pass over the hidden dimension that lists the added keys.
 The audit wants a mark where an edge refused because the keys filled their room, as it does for a full spool.
 
-**Tests.** `TestAWorkloadMeetsTheGateOnPairsOfValues` in `internal/tools/fidelity/trial` shows T1, and is expected to fail: 36% of its spans have such a pair, and 0.5% may.
+**Tests.** None is expected to fail. T1 is a limit in `docs/promises.md`: 36% of a workload's regenerated spans have a pair of values that never came together, where the gate allows 0.5%.
+`TestNoSearchVouchesForValuesThatNeverCameTogether` in `internal/model/values` checks that no search returns a span for such a pair.
