@@ -128,8 +128,9 @@ func (s *realSpan) allowedEnds(room, duration int64, sent, laid *cursor, next in
 		nearest = min(nearest, abs(s.End-sent.frontier), abs(s.End-sent.end), abs(s.start()-sent.start))
 	}
 	v.narrow(s.End-s.margin/3, s.End+s.margin/3) // what ended after the top still does, and nothing else
-	// It is moved by half of its distance from its neighbours, or by what cannot be seen beside its duration.
-	slack := min(max(nearest/2, s.Duration/64), mostError)
+	// It is moved by half of its distance from its neighbours. Among siblings it may also be moved by what cannot be seen beside
+	// its duration. The time after a span's last child is kept however short it is, as that is often a network's delay.
+	slack := min(max(nearest/2, s.Duration/64*int64(min(sent.children, 1))), mostError)
 	if s.start() > 0 && s.End < room {
 		slack = min(slack, room/16)
 	}
