@@ -79,13 +79,9 @@ func TestWorkloadsMeetTheirTimingGates(t *testing.T) {
 			t.Errorf("%s", out)
 		}
 	}
-	t.Run("messy", func(t *testing.T) {
-		testenv.KnownBugWithin(t, time.Hour, "H6")
-		run(t, "messy --seed 91104 --rate 30000 --services 400")
-	})
+	t.Run("messy", func(t *testing.T) { run(t, "messy --seed 91104 --rate 30000 --services 400") })
 	t.Run("fleet", func(t *testing.T) { run(t, "fleet --seed 91102 --rate 30000 --services 400") })
 	t.Run("small", func(t *testing.T) {
-		testenv.KnownBugWithin(t, time.Hour, "H6")
 		run(t, "messy --seed 91114 --rate 10000 --services 24 --regions 2 --window 20s --windows 2 --shards 2")
 	})
 }
