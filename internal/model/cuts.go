@@ -114,27 +114,29 @@ func unjoined(marks uint16) bool {
 	return marks&markUnjoined != 0 || marks&markOrphan != 0 && marks&markKeyless != 0
 }
 
-// recalled is a claim on a span, and its stitch.ServiceBits.
+// recalled is a claim on a span, its stitch.ServiceBits, and the end of its piece's top span.
 type recalled struct {
 	stitch.Claim
 	service uint64
+	end     int64
 }
 
 // recall returns the claims of the trace's fragments on earlier pieces, by the parent's stitch.Word.
+// A parent that needs no claim is there too, under the Word that says so.
 func (f *Fitter) recall(trace uint64, spans []span.Skeleton) map[uint64]*recalled {
 	if !slices.ContainsFunc(f.linker.Children(-1), func(top int32) bool { return spans[top].Parent != 0 }) {
 		return nil
 	}
 	var claims map[uint64]*recalled
-	f.memory.Recall(trace, func(word uint64, claim stitch.Claim) {
+	f.memory.Recall(trace, func(word uint64, claim stitch.Claim, end int64) {
 		if claims == nil {
 			claims = map[uint64]*recalled{}
 			for _, top := range f.linker.Children(-1) {
-				claims[stitch.Word(spans[top].Parent, false)] = nil
+				claims[stitch.Word(spans[top].Parent, false)], claims[stitch.Word(spans[top].Parent, true)] = nil, nil
 			}
 		}
 		if found, wanted := claims[word&^stitch.ServiceBits]; wanted && found == nil {
-			claims[word&^stitch.ServiceBits] = &recalled{claim, word & stitch.ServiceBits}
+			claims[word&^stitch.ServiceBits] = &recalled{claim, word & stitch.ServiceBits, end}
 		}
 	})
 	return claims
@@ -168,6 +170,9 @@ func (f *Fitter) head(trace uint64, s *span.Skeleton, i int32, claims map[uint64
 	if h.Twinned = f.cfg.CrossRegion && s.Kind == span.KindServer && s.ID != 0; h.Twinned {
 		h.Twin, h.TwinCheck = stitch.KeyOf(trace, s.ID), f.trace.Check(s.ID)
 	}
+	if parent := cmp.Or(claims[stitch.Word(s.Parent, false)], claims[stitch.Word(s.Parent, true)]); parent != nil && s.End > parent.end {
+		h.Fraction |= group.AfterTop
+	}
 	if claim := claims[stitch.Word(s.Parent, false)]; claim != nil {
 		h.Claimed, h.Claim = true, claim.Claim
 		if h.Claim.Foreign = claim.service != s.Service&stitch.ServiceBits; called(s) {
@@ -199,7 +204,7 @@ func (f *Fitter) remember(trace uint64, spans []span.Skeleton, head *tree.Head, 
 	}
 	f.memory.Remember(trace, stitch.Claim{Window: f.windows[top], Entry: f.entry(top).claimed,
 		Shape: uint32(f.hashes[top].exact), Sketch: uint32(f.hashes[top].sketch % (1 << stitch.SketchBits)),
-		Bucket: f.records[top].Bucket, Step: stitch.ClaimedStep(head.Step), Name: stitch.OfFragment * uint32(bit(head.Fragment)), Linked: head.Fragment || len(head.Anchors) > 0}, f.words)
+		Bucket: f.records[top].Bucket, Step: stitch.ClaimedStep(head.Step), Name: stitch.OfFragment * uint32(bit(head.Fragment)), Linked: head.Fragment || len(head.Anchors) > 0}, spans[top].End, f.words)
 }
 
 // place gives siblings their places from next on, in the order of stitch.Claim.Node. It may reorder them.

@@ -19,6 +19,10 @@ func Steps(window time.Duration) uint32 { return uint32(min((window-1)/longestSt
 // FractionBits is the size of a time's place within its step, which is then known to 76 µs. See Block.Fractions.
 const FractionBits = 15
 
+// AfterTop is added to the fraction of a fragment if its shard saw that it ended after the top span of its parent's piece.
+// That piece may have no fraction of its own.
+const AfterTop = 1 << FractionBits
+
 // StepOf returns the step of a time and its fraction of that, given the nanoseconds from the start of its window.
 func StepOf(offset int64, window time.Duration) (step uint32, fraction uint16) {
 	hi, lo := bits.Mul64(uint64(offset), uint64(Steps(window))<<FractionBits)
@@ -68,6 +72,9 @@ func (c *Coder) ends(g *Group) {
 		}
 		for j, fraction := range b.Fractions {
 			b.Fractions[j] = uint16(c.bits(colFraction, uint64(fraction), FractionBits))
+			if g.Fragment && c.bool(colFraction, fraction >= AfterTop) {
+				b.Fractions[j] += AfterTop
+			}
 		}
 	}
 }

@@ -85,6 +85,7 @@ func (e *engine) addPiece(j joint, parent int32) bool {
 	if parent >= 0 {
 		a := attachment{top: base, parent: parent, base: j.base, group: g, above: j.group, lag: j.lag, mistimed: j.mistimed}
 		a.ended, _ = e.ended(p)
+		a.late = !j.fostered && e.endedAfterTop(p)
 		if j.key != 0 && !j.fostered { // a claim may get another piece than the real one
 			a.afterTop, a.measured = e.between(j.parent, p)
 		}

@@ -21,6 +21,7 @@ type attachment struct {
 	ended        period // when it did, if that is known
 	mistimed     bool   // see joint
 	afterTop     int64  // by how much it ended after the span at base, if that was measured
+	late         bool   // it is known to have ended after that span
 	measured     bool
 }
 

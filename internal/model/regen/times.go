@@ -54,9 +54,17 @@ func (e *engine) exactEnd(p piece) (at int64, known bool) {
 	b := g.blockOf(p)
 	step, _ := e.ended(p)
 	if fractions := g.Blocks[b].Fractions; fractions != nil {
-		return step.from + (step.to-step.from)>>group.FractionBits*int64(fractions[p.number-g.first[b]]), true
+		return step.from + (step.to-step.from)>>group.FractionBits*int64(fractions[p.number-g.first[b]]%group.AfterTop), true
 	}
 	return 0, false
+}
+
+// endedAfterTop reports whether a fragment is known to have ended after the top span of its parent's piece.
+func (e *engine) endedAfterTop(p piece) bool {
+	g := e.groupOf(p)
+	b := g.blockOf(p)
+	fractions := g.Blocks[b].Fractions
+	return fractions != nil && fractions[p.number-g.first[b]] >= group.AfterTop
 }
 
 // between returns the time from the end of one piece's top span to that of another's, if both have kept theirs.
@@ -72,7 +80,7 @@ func (e *engine) placeByEnds(a attachment) {
 	const deepest, leastDoubt = 256, int64(100 * time.Microsecond)
 	spans := e.trace.Spans
 	s, parent := &spans[a.top], &spans[a.parent]
-	if !a.measured || a.lag.Exact && s.Op.Kind == span.KindConsumer { // which keeps its wait instead
+	if !a.measured && !a.late || a.lag.Exact && s.Op.Kind == span.KindConsumer { // which keeps its wait instead
 		return
 	}
 	var early int64 // by how much the parent ends before the top
@@ -80,6 +88,10 @@ func (e *engine) placeByEnds(a attachment) {
 		if early += spans[e.facts[i].parent].Duration() - spans[i].End; depth == deepest {
 			return
 		}
+	}
+	if !a.measured { // all that is known is that it ended after that top
+		e.moveTo(a.top, max(s.Start, parent.Duration()+early+leastDoubt-s.Duration()))
+		return
 	}
 	doubt := max(early, -early)
 	if a.parent == a.base || e.keptStart(a.parent) {

@@ -130,9 +130,6 @@ func TestOnlyTheSlowestTreesKeepWhichCallEndedLast(t *testing.T) {
 
 // A server's clock is 3 ms ahead, so it seems to end after the root. It comes late, and its stamp is only good to 134 ms.
 func TestALateSpanOfASlightlySkewedHostStillEndsAfterItsRoot(t *testing.T) {
-	if timedSpans < 0 {
-		t.Skip("only a timed tree keeps its exact end")
-	}
 	f := model.NewFitter(model.Config{CrossRegion: true})
 	for i := range int64(100) {
 		f.AddTrace(span.TraceID{byte(i)}, []span.Span{sp("root", span.KindServer, 1, 0, 370*i, 370*i+10), sp("client", span.KindClient, 2, 1, 370*i+5, 370*i+9)})

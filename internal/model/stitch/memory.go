@@ -30,6 +30,7 @@ const (
 	wordBackSpans = iota // the distance to the piece before it under the same head, or 0
 	wordTrace
 	wordWindow
+	wordEnd
 	wordEntryShape
 	wordSketchBucket
 	headerWords
@@ -64,8 +65,8 @@ func Word(id uint64, noClaim bool) uint64 { return Mix(id)&^(ServiceBits|1) | ui
 // ServiceBits is where a remembered Word may have some of its service's hash.
 const ServiceBits = 0xffff << 1
 
-// Remember keeps a piece: what a claim on it would say, and each span's Word, in the order of Claim.Node.
-func (m *Memory) Remember(trace uint64, piece Claim, words []uint64) {
+// Remember keeps a piece: what a claim on it would say, when its top span ended, and each span's Word, in the order of Claim.Node.
+func (m *Memory) Remember(trace uint64, piece Claim, end int64, words []uint64) {
 	if uint64(len(words)) > m.size/4 {
 		return
 	}
@@ -74,7 +75,7 @@ func (m *Memory) Remember(trace uint64, piece Claim, words []uint64) {
 		back = m.end - (*head - 1)
 	}
 	*head, m.credit = m.end+1, min(m.credit+creditRate*uint64(len(words)), m.size)
-	m.write([]uint64{pair(uint32(back), uint32(len(words))), trace, uint64(piece.Window),
+	m.write([]uint64{pair(uint32(back), uint32(len(words))), trace, uint64(piece.Window), uint64(end),
 		pair(piece.Entry, piece.Shape), pair(piece.Sketch, uint32(piece.Bucket)|bit(piece.Linked)<<16|piece.Name&OfFragment<<17|uint32(piece.Step)<<18)})
 	m.write(words)
 }
@@ -101,8 +102,8 @@ const (
 	creditRate = 8    // more, for each span that is remembered
 )
 
-// Recall calls fn for the remembered spans of a trace that have no anchor, in the newest pieces first.
-func (m *Memory) Recall(trace uint64, fn func(word uint64, claim Claim)) {
+// Recall calls fn for the remembered spans of a trace, in the newest pieces first. end is that of the piece's top span.
+func (m *Memory) Recall(trace uint64, fn func(word uint64, claim Claim, end int64)) {
 	next, left := *m.head(trace), freeWords+m.credit
 	defer func() { m.credit = min(m.credit, left) }()
 	at := func(i uint32) uint64 { word := next - 1 + uint64(i); return m.page(word).words[word%pageWords] }
@@ -114,9 +115,7 @@ func (m *Memory) Recall(trace uint64, fn func(word uint64, claim Claim)) {
 			c := Claim{Window: int64(at(wordWindow)), Entry: uint32(shape >> 32), Shape: uint32(shape), Sketch: uint32(sketch >> 32),
 				Bucket: uint16(sketch), Step: uint16(uint32(sketch) >> 18), Linked: sketch>>16&1 == 1, Tag: tagOf(trace), Name: nameOf(trace, at(headerWords)) | uint32(sketch>>17)&OfFragment}
 			for left -= n; uint64(c.Node) < n; c.Node++ {
-				if word := at(headerWords + c.Node); word&1 == 0 {
-					fn(word, c)
-				}
+				fn(at(headerWords+c.Node), c, int64(at(wordEnd)))
 			}
 		}
 		if back == 0 {

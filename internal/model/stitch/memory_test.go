@@ -6,7 +6,11 @@ import (
 )
 
 func recalled(m *Memory, trace uint64) (claims []Claim) {
-	m.Recall(trace, func(_ uint64, c Claim) { claims = append(claims, c) })
+	m.Recall(trace, func(word uint64, c Claim, _ int64) {
+		if word&1 == 0 {
+			claims = append(claims, c)
+		}
+	})
 	return claims
 }
 
@@ -14,7 +18,7 @@ func TestMemoryKeepsTheNewestPiecesInItsBytes(t *testing.T) {
 	m := NewMemory(64 << 10)
 	const traces = 10_000
 	for n := range uint64(traces) {
-		m.Remember(Mix(n), Claim{Window: -int64(n), Shape: uint32(n), Linked: true}, []uint64{Word(1, true), Word(2, false)})
+		m.Remember(Mix(n), Claim{Window: -int64(n), Shape: uint32(n), Linked: true}, 0, []uint64{Word(1, true), Word(2, false)})
 		m.Want(Mix(n), KeyOf(Mix(n), 7))
 	}
 	for n := uint64(traces - 100); n < traces; n++ {
@@ -32,8 +36,8 @@ func TestAReusedTraceIDCostsLittle(t *testing.T) {
 	m, read := NewMemory(16<<20), 0
 	const pieces = 50_000
 	for n := range uint64(pieces) {
-		m.Recall(1, func(uint64, Claim) { read++ })
-		m.Remember(1, Claim{}, []uint64{Word(n, false)})
+		m.Recall(1, func(uint64, Claim, int64) { read++ })
+		m.Remember(1, Claim{}, 0, []uint64{Word(n, false)})
 	}
 	if read < pieces || read > pieces*freeWords/headerWords {
 		t.Errorf("read %d spans for %d pieces", read, pieces)
