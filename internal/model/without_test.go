@@ -104,8 +104,14 @@ func TestAModelThatGaveUpItsAttributesLosesWhatAKeyMayHaveFed(t *testing.T) {
 	}
 }
 
-func TestAModelOfTheLastReleaseLosesAKeyToo(t *testing.T) {
-	file, err := os.ReadFile("../../test/testdata/frozen-2416ff7/file.model")
+func TestModelsOfVersions3And4LoseAKeyToo(t *testing.T) {
+	for _, release := range []string{"2416ff7", "732badbd"} {
+		t.Run(release, func(t *testing.T) { dropTenant(t, "../../test/testdata/frozen-"+release+"/file.model") })
+	}
+}
+
+func dropTenant(t *testing.T, path string) {
+	file, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
