@@ -68,7 +68,7 @@ func TestEveryScriptHasItsRow(t *testing.T) {
 	}
 }
 
-// Each run takes up to two minutes of CPU.
+// Each run takes up to two minutes of CPU, and the large one about five.
 func TestWorkloadsMeetTheirTimingGates(t *testing.T) {
 	if !*asked {
 		t.Skip("it runs only with -cases")
@@ -83,5 +83,9 @@ func TestWorkloadsMeetTheirTimingGates(t *testing.T) {
 	t.Run("fleet", func(t *testing.T) { run(t, "fleet --seed 91102 --rate 30000 --services 400") })
 	t.Run("small", func(t *testing.T) {
 		run(t, "messy --seed 91114 --rate 10000 --services 24 --regions 2 --window 20s --windows 2 --shards 2")
+	})
+	t.Run("large", func(t *testing.T) { // most of its trees are not timed
+		testenv.KnownBugWithin(t, time.Hour, "H6")
+		run(t, "messy --seed 77001 --rate 150000 --services 800 --no-profiles")
 	})
 }
