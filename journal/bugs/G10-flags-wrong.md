@@ -46,7 +46,9 @@ The text is still not in the model, so the flag for lost values that recur stays
 | Reference, 500,000 spans/s on 6 shards | 7.63 MB of 46.1 | 7.68 MB | none |
 | Fleet, likewise | 12.55 MB of 56.0 | 12.60 MB | none |
 | Fat, 10,000 spans/s | 2.2 MB of 5.4 | 3.4 MB | none |
+| Hot, 100,000 spans/s | 2.2 MB of 16 | 3.4 MB | as before |
 
+Hot has many quiet services, and the trial's stand-in for intake leaves out their request ids, which now get digests. A real edge keeps those ids by name, and did before.
 These are from `tracefold fidelity --workload NAME --size-only --no-profiles`. Keeping fat's values themselves took a model of 20 s from 2.9 or 4.8 MB to 16 (see below).
 Each run of reference and fleet took under 0.5% more CPU time than the old build beside it: 198.8 s against 198.3, and 268.3 against 267.1. That is one run each, and includes making the spans.
 
