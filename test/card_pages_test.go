@@ -173,3 +173,12 @@ func TestACallerThatWasNotSeenIsNoService(t *testing.T) {
 	s.visit("?")
 	s.sees("#services tbody", "bad-clock")
 }
+
+func TestPagesSayWhenTheyAreNotOfTheChosenRole(t *testing.T) {
+	s := newStage(t)
+	s.Play("r1", s.start, played-2, played, shop(played))
+	for _, page := range []string{"trees", "traces"} {
+		s.visit(page + "?service=checkout&role=made")
+		s.sees("main", "of the service's spans", "not only")
+	}
+}

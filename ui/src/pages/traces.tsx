@@ -39,6 +39,12 @@ function Results() {
   return (
     <>
       <Filters key={[...Object.values(filter), ...["operation", "limit"].map(param)].join("\n")} />
+      {["served", "made"].includes(param("role")) && (
+        <Notice level="info">
+          Any of the service's spans may match, not only its{" "}
+          {param("role") === "made" ? "calls made" : "requests served"}.
+        </Notice>
+      )}
       <div class="beside">
         <Panel id="real" title="Real traces" note="Only some are kept" tools={<Choice name="kept" options={kinds} />}>
           <Await answer={real}>

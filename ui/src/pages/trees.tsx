@@ -34,6 +34,11 @@ function Trees({ c }: { c: Comparison }) {
             {t.before && !before && (
               <Notice level="warn">The baseline has no call trees, so nothing is compared.</Notice>
             )}
+            {param("role") === "made" && (
+              <Notice level="info">
+                These trees begin at any of the service's spans, not only at the calls that it makes.
+              </Notice>
+            )}
             <div id="basis">
               A request takes <b>{duration(t.now.mean_ns)}</b> on average
               {before && (
