@@ -151,7 +151,8 @@ func TestNoRouteIgnoresAParameterThatWouldChangeItsAnswer(t *testing.T) {
 			"/api/v3/traces?query.filter=x", "/api/v3/trace-summaries?query.pagination.pageToken=x", "/api/v3/traces?query.attributes.error=true",
 			"/api/v3/traces?query.serviceName=shop&query.service_name=cart",
 			"/api/v1/query?extra_label=region=r2&" + up, "/api/v1/query?region=r2&" + up, "/api/v1/query?match[]=x&" + up, "/api/v1/query?query=1&" + up,
-			"/api/v1/labels?extra_filters[]=x",
+			"/api/v1/labels?extra_filters[]=x", "/api/v1/query?lookback_delta=10m&" + up, "/api/v1/query?max_lookback=10m&" + up,
+			"/api/v1/query_range?start=60&end=120&step=60&lookback_delta=1&" + up,
 			"/tracefold/v1/operations?service=shop&service=cart", "/tracefold/v1/regions?service=shop", "/tracefold/v1/export?errors=false&errors=true",
 		} {
 			s.get(path, http.StatusBadRequest, new(any))
@@ -159,7 +160,7 @@ func TestNoRouteIgnoresAParameterThatWouldChangeItsAnswer(t *testing.T) {
 		for _, path := range []string{ // as clients send them
 			"/api/traces?service=shop&refId=A&queryType=search&lookback=custom&start=1&operation=&minDuration=&offset=0&prettyPrint=true",
 			"/api/metrics/calls?service=shop&service=cart&quantile=0.95&spanKind=server&spanKind=consumer",
-			"/api/v1/query?step=60s&nocache=1&dedup=true&stats=all&" + up, "/tracefold/v1/operations?region=r1&region=r2&service=shop&service=shop",
+			"/api/v1/query?step=60s&nocache=1&lookback_delta=&dedup=true&stats=all&" + up, "/tracefold/v1/operations?region=r1&region=r2&service=shop&service=shop",
 		} {
 			s.get(path, http.StatusOK, new(any))
 		}

@@ -13,12 +13,15 @@
 | `region` on `regions` | Obeyed |
 | A parameter of another of Jaeger's routes, such as `service` in a v3 search; any unknown `query.*`; `offset`; a negative duration; a misspelled kind | Refused |
 | `extra_label` and `extra_filters`, which vmalert can send; `match[]` beside a query; `region` in PromQL | Refused |
+| `lookback_delta`, and VictoriaMetrics's `max_lookback` | Refused |
 | A second value, as in `service=a&service=b`; any filter on one real trace | Refused |
 
 **Options.** Refusing every unknown parameter is simplest, and the center's own API does so. Jaeger and Prometheus ignore unknown ones, and their clients rely on that, as with Grafana's `refId` and vmalert's `step`.
 One that we had not foreseen would break a whole data source. So those two APIs refuse by name: whatever narrows an answer on another route, or in a compatible server.
 
-**What stays.** `lookback_delta` has no effect. Every time has a sample of its own or lies in a gap, and a gap ends a series as a stale marker does in Prometheus, whatever the lookback.
-A look-up by id takes `start` and `end` as hints that it does not need.
+We first let `lookback_delta` through, reasoning that a gap ends a series as a stale marker does in Prometheus, whatever the lookback. But someone who sets it wants values carried over a gap, and got none, with status 200.
+Obeying it would show an old value as the present one, against the promise that a gap shows as a gap. So it is refused.
+
+**What stays.** A look-up by id takes `start` and `end` as hints that it does not need.
 
 **Tests.** `TestMonitorObeysItsFilters` and `TestNoRouteIgnoresAParameterThatWouldChangeItsAnswer` in `internal/center`, which failed before.

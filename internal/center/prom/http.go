@@ -102,6 +102,11 @@ func checkParams(r *http.Request) error {
 			return fmt.Errorf("%w: this route cannot obey the parameter %s; filter by label matchers, and give times as Prometheus takes them", query.ErrInvalid, name)
 		}
 	}
+	for _, name := range []string{"lookback_delta", "max_lookback"} { // the second is VictoriaMetrics's name
+		if r.Form.Get(name) != "" {
+			return fmt.Errorf("%w: remove the parameter %s, as this server carries no value into a gap", query.ErrInvalid, name)
+		}
+	}
 	for _, name := range []string{"query", "time", "start", "end", "step", "limit", "metric"} {
 		if _, err := query.OneValue(r.Form, name); err != nil {
 			return err
