@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tracefold/internal/base/reuse"
+	"tracefold/internal/model/tree"
 	"tracefold/internal/span"
 )
 
@@ -23,9 +24,29 @@ func (f *Fitter) markLayers() {
 			_, t.HasParents = f.linker.FindParents(spans, parents)
 		}
 		if t.HasParents && f.mayHaveLayers(spans, parents) {
-			layers{b, spans, parents}.mark()
+			process := func(i int32) uint64 { return uint64(b.Variables[spans[i].First].Value()) }
+			for _, inner := range (layers{spans, parents, process}).inner() {
+				spans[inner].Flags |= span.SecondLayer
+				b.AddDimension(&spans[inner], span.NestedPair)
+			}
 		}
 	}
+}
+
+// SecondLayers returns the ids of the spans that a shard marks when it gets these spans of one trace together.
+// processes has a number for each span, which is equal for those of one resource.
+func SecondLayers(spans []span.Skeleton, processes []uint64) (ids []uint64) {
+	if len(spans) > maxTrace {
+		return nil
+	}
+	parents := make([]int32, len(spans))
+	if _, distinct := new(tree.Linker).FindParents(spans, parents); !distinct {
+		return nil
+	}
+	for _, inner := range (layers{spans, parents, func(i int32) uint64 { return processes[i] }}).inner() {
+		ids = append(ids, spans[inner].ID)
+	}
+	return ids
 }
 
 // mayHaveLayers is a quick test: a span links into its trace, or a client has several children.
@@ -44,15 +65,16 @@ func (f *Fitter) mayHaveLayers(spans []span.Skeleton, parents []int32) bool {
 
 // layers is one trace's spans, and the place of each one's parent or -1.
 type layers struct {
-	*span.Batch
 	spans   []span.Skeleton
 	parents []int32
+	process func(place int32) uint64
 }
 
 // layerReach is how many spans are tried as the outer one, and how many lie between two clients of one call at most.
 const layerReach = 8
 
-func (l layers) mark() {
+// inner returns the places of the second layers.
+func (l layers) inner() (places []int32) {
 	var servers []int32
 	for i := range l.spans {
 		if l.spans[i].Kind == span.KindServer {
@@ -61,18 +83,18 @@ func (l layers) mark() {
 	}
 	slices.SortFunc(servers, func(i, j int32) int {
 		a, b := &l.spans[i], &l.spans[j]
-		return cmp.Or(l.compareProcesses(a, b), cmp.Compare(a.Start, b.Start), cmp.Compare(b.End, a.End), cmp.Compare(a.ID, b.ID))
+		return cmp.Or(l.compareProcesses(i, j), cmp.Compare(a.Start, b.Start), cmp.Compare(b.End, a.End), cmp.Compare(a.ID, b.ID))
 	})
 	for n, inner := range servers {
 		if slices.ContainsFunc(servers[max(n-layerReach, 0):n], func(outer int32) bool { return l.repeats(inner, outer) }) {
-			l.spans[inner].Flags |= span.SecondLayer
-			l.AddDimension(&l.spans[inner], span.NestedPair)
+			places = append(places, inner)
 		}
 	}
+	return places
 }
 
-func (l layers) compareProcesses(a, b *span.Skeleton) int {
-	return cmp.Or(cmp.Compare(a.Service, b.Service), cmp.Compare(l.Variables[a.First].Value(), l.Variables[b.First].Value()))
+func (l layers) compareProcesses(i, j int32) int {
+	return cmp.Or(cmp.Compare(l.spans[i].Service, l.spans[j].Service), cmp.Compare(l.process(i), l.process(j)))
 }
 
 // repeats reports whether a server span is a second one for the request of another, which began no later.
@@ -80,7 +102,7 @@ func (l layers) compareProcesses(a, b *span.Skeleton) int {
 func (l layers) repeats(inner, outer int32) bool {
 	in, out, caller, outerCaller := &l.spans[inner], &l.spans[outer], l.parents[inner], l.parents[outer]
 	switch {
-	case l.compareProcesses(in, out) != 0 || in.Op == out.Op || in.Start > out.End || in.Parent == 0:
+	case l.compareProcesses(inner, outer) != 0 || in.Op == out.Op || in.Start > out.End || in.Parent == 0:
 		return false
 	case caller >= 0 && l.spans[caller].Service == in.Service: // the center judges that
 		return false

@@ -20,11 +20,15 @@ A retry or a mirrored request has the same name, runs in another process or come
 | Any server span with a link into its own trace | It needs no second span. But AWS Lambda's instrumentation can link so, and all its requests would vanish |
 | Any server span with `mcp.method.name` | Over standard input there is no other server span |
 
+Real traces are stored as they were sent, so they lack that dimension, and a search with `kind=served` at first still found the inner span. The search now runs the shard's own code on each region's part of a trace, and only under that filter.
+It sees the whole part, so it also knows two layers that reached the shard apart and were counted twice.
+
 The same kind of bug was on the client's side: a call to a database or a topic counted again for the HTTP request that carried it. [Three rules for the service graph](../service-graph.md) has that.
 
 **Cost.** In one CPU profile of a shard's window of the reference workload, on a busy machine, the search took 0.02 of 13 s, or about 2 ns a span. A server span with such a link takes 9 more bytes in the log. None of the four public captures has a span that this marks.
 
 The two server spans must reach one shard together, as the spans of one process nearly always do. Without a link, their clients must be there too, so such a request from another region still counts twice.
-So do two layers that give their spans one name, since a hedged request looks the same. A search of real traces with `kind=served` does not know second layers.
+So do two layers that give their spans one name, since a hedged request looks the same.
 
-**Tests.** `TestTwoLayersOfServerSpansAreOneRequest`, `TestRetriesAndMirroredRequestsAreNoLayers` and `TestASecondLayerKeepsItsPlaceAndValues` in `internal/center`; `TestAServerSpanSaysThatItLinksIntoItsTrace` in `internal/span/record`.
+**Tests.** `TestTwoLayersOfServerSpansAreOneRequest`, `TestRetriesAndMirroredRequestsAreNoLayers` and `TestASecondLayerKeepsItsPlaceAndValues` in `internal/center`; `TestAServerSpanSaysThatItLinksIntoItsTrace` in `internal/span/record`;
+`TestASecondLayerIsNoRequestServed` in `internal/center/archive`.

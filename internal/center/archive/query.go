@@ -43,17 +43,18 @@ func (q *Query) SpanFilter(trace []Part) func(region string, _ pcommon.Resource,
 		service string
 		id      pcommon.SpanID
 	}
-	var byName map[name]ptrace.Span // made when it is first needed
+	var byName map[name]ptrace.Span // these two are made when they are first needed
+	var inner map[pcommon.SpanID]bool
 	nested := func(service string, s ptrace.Span) bool {
 		if byName == nil {
-			byName = map[name]ptrace.Span{}
+			byName, inner = map[name]ptrace.Span{}, secondLayers(trace)
 			for _, p := range trace {
 				for service, s := range spansOf(p.Traces) {
 					byName[name{service, s.SpanID()}] = s
 				}
 			}
 		}
-		return span.Kind(s.Kind()).Nested(func(yield func(span.Kind) bool) {
+		return inner[s.SpanID()] && s.Kind() == ptrace.SpanKindServer || span.Kind(s.Kind()).Nested(func(yield func(span.Kind) bool) {
 			for range len(byName) - 1 { // parents may form a cycle
 				var ok bool
 				if s, ok = byName[name{service, s.ParentSpanID()}]; !ok || !yield(span.Kind(s.Kind())) {

@@ -35,3 +35,55 @@ func TestASpanPassesOnlyInARegionThatIsAskedFor(t *testing.T) {
 		}
 	}
 }
+
+// The spans are those of an MCP call over HTTP: two clients, and a server span under each.
+func TestASecondLayerIsNoRequestServed(t *testing.T) {
+	type spans = [4]ptrace.Span
+	link := func(s spans) {
+		l := s[3].Links().AppendEmpty()
+		l.SetTraceID(s[2].TraceID())
+		l.SetSpanID(s[2].SpanID())
+	}
+	for name, c := range map[string]struct {
+		change  func(spans)
+		pod     string // of the last span, if it is another
+		callers int    // the part that has the clients
+		served  bool
+	}{
+		"without a link":                 {},
+		"with one client":                {change: func(s spans) { s[3].SetParentSpanID(s[1].SpanID()) }},
+		"with a link, and it runs on":    {change: func(s spans) { link(s); s[3].SetEndTimestamp(500) }},
+		"with a link, in another region": {change: link, callers: 1},
+		"a retry":                        {change: func(s spans) { s[3].SetName("POST") }, served: true},
+		"only overlapping":               {change: func(s spans) { s[3].SetEndTimestamp(500) }, served: true},
+		"one after another":              {change: func(s spans) { link(s); s[3].SetStartTimestamp(400); s[3].SetEndTimestamp(500) }, served: true},
+		"another process":                {change: link, pod: "canary", served: true},
+	} {
+		parts := []Part{{Region: "r1", Traces: ptrace.NewTraces()}, {Region: "r2", Traces: ptrace.NewTraces()}}
+		var all spans
+		var resources [4]pcommon.Resource
+		for i, operation := range []string{"call", "POST", "POST", "forecast"} {
+			rs := parts[[]int{c.callers, 0}[i/2]].Traces.ResourceSpans().AppendEmpty()
+			rs.Resource().Attributes().PutStr("service.name", []string{"agent", "tools"}[i/2])
+			s := rs.ScopeSpans().AppendEmpty().Spans().AppendEmpty()
+			s.SetName(operation)
+			s.SetKind([]ptrace.SpanKind{ptrace.SpanKindClient, ptrace.SpanKindServer}[i/2])
+			s.SetTraceID(pcommon.TraceID{1})
+			s.SetSpanID(pcommon.SpanID{byte(i + 1)})
+			s.SetParentSpanID(pcommon.SpanID{[]byte{0, 1, 2, 1}[i]})
+			s.SetStartTimestamp(pcommon.Timestamp(100 + i))
+			s.SetEndTimestamp(pcommon.Timestamp(200 - i))
+			all[i], resources[i] = s, rs.Resource()
+		}
+		if c.change != nil {
+			c.change(all)
+		}
+		if c.pod != "" {
+			resources[3].Attributes().PutStr("k8s.pod.name", c.pod)
+		}
+		passes := (&Query{Filter: query.Filter{Kind: query.Served}}).SpanFilter(parts)
+		if outer, last := passes("r1", resources[2], all[2]), passes("r1", resources[3], all[3]); !outer || last != c.served {
+			t.Errorf("%s: the first server span is served: %t; the second: %t", name, outer, last)
+		}
+	}
+}
