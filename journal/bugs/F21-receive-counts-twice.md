@@ -1,6 +1,6 @@
 # F21: a service's first messages count twice across a seal
 
-**Status:** fixed. It was a regression since 2416ff7.
+**Status:** partly fixed. The regression since 2416ff7 is gone. A first message whose consumer span is not under its `receive` span, and comes in a later model, still counts twice, with no mark.
 
 **Found by** an independent test of the fixes to calls, run by a model.
 
@@ -10,8 +10,19 @@
 
 **Fix.** Such a span is an open call, which a consumer span under it answers, in its piece or at a join.
 
-**Cost.** None. A first message whose consumer is not under its `receive` span, and comes in a later model, still counts twice, as in 2416ff7: nothing ties the two.
+**Cost.** None.
 
-**Tests.** `TestAServicesFirstMessagesCountOnce` in `internal/center`.
+**What is left.** A `receive` span counts as a message unless its version of the service has had a consumer span for the topic within a day; see [three rules for the service graph](../service-graph.md).
+The center decides that when it applies the model. If the first consumer span comes in a later one, in a trace of its own or under its producer, it counts too, and nothing ties it to the `receive` span. Ten such messages show as 20, as in 2416ff7.
+From that model on, each message counts once. Empty polls before it count as messages for the same reason.
 
-**Since then.** The center no longer remembers whose `receive` spans have counted. The cost above stays, and the docs state the rule that it follows from. See [three rules for the service graph](../service-graph.md).
+No plain rule mends it:
+
+| Option | Why not |
+|---|---|
+| Never count a `receive` span | A service that has no other spans would lose its edge from the topic |
+| Count only `receive` spans, once a service has them | One poll can bring many messages or none, so every window would be wrong, not only the first |
+| Leave out as many consumer spans as `receive` spans have counted | It guesses which belong together, and empty polls would hide real messages |
+| Withdraw the `receive` spans of earlier windows when the first consumer span comes | This would be right. But a join corrects only the calls that a key leads it to, so it needs a new kind of correction, for whole rows of windows that may be rolled up already |
+
+**Tests.** `TestAServicesFirstMessagesCountOnce` in `internal/center` has the fix, and `TestFirstMessagesCountOnceThoughTheirConsumersAreElsewhereAndLater` shows what is left.

@@ -130,3 +130,27 @@ func TestOldFingerprintsDoNotStopAModelFromBeingHeld(t *testing.T) {
 		}
 	})
 }
+
+// The digests of 8,000 requests take more than the twentieth of these disks that is theirs.
+func TestAResendCountsOnceOnDisksTooSmallForItsDigest(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	testenv.KnownBug(t, "C8")
+	simulateNow(t, 76, 3, func(c *config.Node) { minuteWindows(c); c.DiskBytes, c.RecallBytes = 1<<20, 1 }, func(w *world) {
+		w.oracle.lossy = true
+		w.oracle.finish()
+		time.Sleep(3 * time.Minute)
+		s := spanAt(1, time.Now())
+		w.oracle.add(s)
+		time.Sleep(2 * time.Minute)
+		for range 8000 {
+			time.Sleep(100 * time.Millisecond)
+			w.oracle.resend(w.oracle.newSpans(1))
+		}
+		time.Sleep(spool.Horizon + 3*time.Minute)
+		w.crowdDisks(3 * time.Minute)
+		w.oracle.resend([]*sentSpan{s})
+		time.Sleep(3 * time.Minute)
+		w.requireOnce(s)
+	})
+}
