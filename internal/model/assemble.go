@@ -75,7 +75,8 @@ func AssemblePieces(cfg Config, bodies []scratch.Piece) (file []byte, _ ReserveF
 }
 
 func (a *assembler) encode() []byte {
-	for i, irregular := range a.flat.Irregular() { // whoever started their trees
+	a.flat = *a.flat.WithRootsMixed(func(row uint32) bool { return a.owners[row].scale < hist.FineScale }) // the smallest model must fit a full spool
+	for i, irregular := range a.flat.Irregular() {                                                         // whoever started their trees
 		c := &a.flat.Cells[i]
 		a.spans[c.Window] += c.Durations.Count()
 		if irregular {

@@ -53,7 +53,12 @@ func (g graph) noteFlat(cells *flat.Table) (l noteLog) {
 		c := &cells.Cells[i]
 		n, all := c.Durations.Count(), slices.Clone(c.Durations)
 		add(note{own: c.Key, count: nested[i], inSum: true, nested: true, root: c.Roots == n, guessed: unsure[i]}, c, all)
-		add(note{own: c.Key, count: n - nested[i], inSum: true, root: c.Roots == n, guessed: unsure[i]}, c, all)
+		var roots uint64 // in a mixed cell they are dealt their durations, which only a service that is flagged for those may do
+		if c.Roots == n || c.Grid.Scale < hist.FineScale {
+			roots = min(c.Roots, n-nested[i])
+		}
+		add(note{own: c.Key, count: roots, inSum: true, root: true, guessed: unsure[i]}, c, all)
+		add(note{own: c.Key, count: n - nested[i] - roots, inSum: true, guessed: unsure[i]}, c, all)
 		if kind, open := g.facts[c.Row].Kind, n-min(n, settled[i]+nested[i]); kind.Calls() {
 			add(note{own: noRow, caller: c.Key, count: open, inEdge: true}, c, nil)
 		} else if kind.Serves() {

@@ -6,7 +6,8 @@ import "slices"
 // Their durations are valid until the next Add.
 //
 // A root has no parent id. The top span of a fragment has one, so it is no root even if its parent never comes.
-// A model before version 5 counts flat roots among the others, if their row and status has other flat spans too.
+// If a row and status has flat roots and other flat spans too, a service that gave up precision shares out their durations.
+// Any other service of a model before version 5 then counts those roots among the others.
 func (a *Adder) SplitRoots(s *Sum, fn func(part *Sum, roots bool)) {
 	slices.SortStableFunc(s.notes, func(x, y found) int { return int(bit(y.root)) - int(bit(x.root)) })
 	others := slices.IndexFunc(s.notes, func(n found) bool { return !n.root })

@@ -186,6 +186,9 @@ func decodeTimeline(block []byte, window time.Duration, usage entropy.Usage) (t 
 type timelines struct {
 	places reuse.Numbers // in counts, plus one
 	counts []serviceCount
+	// The key of the last span and its place, which the next span mostly shares.
+	lastKey uint64
+	last    uint32
 }
 
 type serviceCount struct {
@@ -202,11 +205,12 @@ func newTimelines() *timelines {
 // add counts a span of a service, given its window and its end.
 func (t *timelines) add(service uint64, window, end int64, failed, request bool) {
 	at := moment{window, windowOf(end, Tick)}
-	place := int(t.places.Add(service+uint64(at.number())*0xd1342543de82ef95, uint32(len(t.counts))+1))
-	if place > len(t.counts) {
-		t.counts = append(t.counts, serviceCount{service, momentCount{moment: at}})
+	if key := service + uint64(at.number())*0xd1342543de82ef95; key != t.lastKey || t.last == 0 {
+		if t.lastKey, t.last = key, t.places.Add(key, uint32(len(t.counts))+1); int(t.last) > len(t.counts) {
+			t.counts = append(t.counts, serviceCount{service, momentCount{moment: at}})
+		}
 	}
-	c := &t.counts[place-1]
+	c := &t.counts[t.last-1]
 	c.Spans++
 	c.Errors += uint64(bit(failed))
 	c.Requests += uint64(bit(request))

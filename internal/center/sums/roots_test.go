@@ -16,7 +16,7 @@ func TestRootsHaveRowsOfTheirOwn(t *testing.T) {
 		return span.Span{ID: id, Parent: parent, Start: start.UnixNano(), End: start.UnixNano() + ms*1e6,
 			Op: span.NewOp(service, "GET", span.KindServer), Resource: span.NewResource(nil)}
 	}
-	for name, budget := range map[string]model.Budget{"trees": {}, "flat": {Paths: 1}} {
+	for name, budget := range map[string]model.Budget{"trees": {}, "flat": {Paths: 1}, "coarsest": {Room: 1}} {
 		f := model.NewFitter(model.Config{})
 		for i := range byte(10) {
 			f.AddTrace(span.TraceID{1, i}, []span.Span{call("shop", 2, 0, 10)})
@@ -28,7 +28,7 @@ func TestRootsHaveRowsOfTheirOwn(t *testing.T) {
 			t.Fatal(err)
 		}
 		m, err := model.Open(fitted)
-		if err != nil || m.Summary().Bytes["flat"] > 0 != (name == "flat") {
+		if err != nil || m.Summary().Bytes["flat"] > 0 != (name != "trees") {
 			t.Fatalf("%s: %v in a model of %v", name, err, m.Summary().Bytes)
 		}
 		file, _, err := FromModel(m, start)
@@ -45,7 +45,11 @@ func TestRootsHaveRowsOfTheirOwn(t *testing.T) {
 				ms := func(q float64) int64 { return (v.Durations.Quantile(q) + 5e6) / 1e7 * 10 }
 				got = append(got, fmt.Sprint(r.Marks&Root != 0, ": ", v.Count, " from ", ms(0.01), " ms"))
 			})
-			if slices.Sort(got); err != nil || !slices.Equal(got, []string{"false: 20 from 100 ms", "true: 10 from 10 ms"}) {
+			want := []string{"false: 20 from 100 ms", "true: 10 from 10 ms"}
+			if name == "coarsest" { // the counts are exact, and the durations are shared out
+				want[0] = "false: 20 from 10 ms"
+			}
+			if slices.Sort(got); err != nil || !slices.Equal(got, want) {
 				t.Errorf("%s, table %d: %q, %v", name, table, got, err)
 			}
 		}

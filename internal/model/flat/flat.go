@@ -18,7 +18,7 @@ type Key struct {
 	Status span.Status
 }
 
-// Cell is the spans of one key. Since version 5 of the model, those that are roots have a cell of their own.
+// Cell is the spans of one key. Since version 5 of the model, those that are roots have a cell of their own, unless their service has given up precision.
 type Cell struct {
 	Key
 	Durations        hist.Histogram // with the buckets of Grid
@@ -144,7 +144,7 @@ func (t *Table) Merge(r *codec.Reader, rows []uint32) {
 			r.Fail("a bad cell")
 			return
 		}
-		cells[i] = t.add(Cell{Key: Key{window, rows[label>>2] - 1, span.Status(label & 3)}, Durations: h, Roots: roots, Fragments: fragments, Repeats: repeats})
+		cells[i] = t.add(Cell{Key: Key{window, rows[label>>2] - 1, span.Status(label & 3)}, Durations: h, Roots: roots, Fragments: fragments, Repeats: repeats}, roots > 0)
 		unplaced[i] = h.Count() - roots - fragments
 	}
 	for range r.Count() {
@@ -165,10 +165,23 @@ func (t *Table) Merge(r *codec.Reader, rows []uint32) {
 
 // Renamed returns a copy of the table with each row replaced.
 func (t *Table) Renamed(rename func(row uint32) uint32) *Table {
+	return t.regrouped(func(c *Cell) bool {
+		c.Row = rename(c.Row)
+		return c.Roots > 0
+	})
+}
+
+// WithRootsMixed returns a copy of the table in which some rows have their roots in one cell with their other spans, which takes fewer bytes.
+func (t *Table) WithRootsMixed(mixes func(row uint32) bool) *Table {
+	return t.regrouped(func(c *Cell) bool { return c.Roots > 0 && !mixes(c.Row) })
+}
+
+// regrouped returns a copy of the table. change may alter each cell's key, and says whether the cell goes with the roots of that key.
+func (t *Table) regrouped(change func(*Cell) (roots bool)) *Table {
 	out, cells := &Table{}, make([]uint32, len(t.Cells))
 	for i, cell := range t.Cells {
-		cell.Row = rename(cell.Row)
-		cells[i] = out.add(cell)
+		roots := change(&cell)
+		cells[i] = out.add(cell, roots)
 	}
 	for call, n := range t.Calls {
 		call = Call{cells[call.Parent], cells[call.Child]}
@@ -178,8 +191,8 @@ func (t *Table) Renamed(rename func(row uint32) uint32) *Table {
 	return out
 }
 
-func (t *Table) add(more Cell) uint32 {
-	n := t.cell(more.Key, more.Roots > 0)
+func (t *Table) add(more Cell, roots bool) uint32 {
+	n := t.cell(more.Key, roots)
 	c := &t.Cells[n]
 	c.Durations, c.Roots, c.Fragments, c.Repeats = c.Durations.Merge(more.Durations), c.Roots+more.Roots, c.Fragments+more.Fragments, c.Repeats || more.Repeats
 	return n
