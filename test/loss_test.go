@@ -177,6 +177,11 @@ func TestRegionThatLosesAllItsEtcdDataCountsItsSegments(t *testing.T) {
 	if !slices.ContainsFunc(finalWindows(record), func(w audit.Window) bool { return w.Epoch == 2 && w.Start.Before(killed) }) {
 		t.Errorf("the second epoch has no window from before the loss: %+v", finalWindows(record))
 	}
+	for _, w := range finalWindows(record) {
+		if w.State == "lost" {
+			t.Errorf("%+v", w)
+		}
+	}
 	record.MayLose = false
 	for _, v := range audit.Judge(record) {
 		if v.Rule == audit.NothingLost || v.Rule == audit.NeverMore {

@@ -291,6 +291,23 @@ func TestFieldCase29FailuresThatOnlyTheCallerSees(t *testing.T) {
 	}
 }
 
+// Where the client does not name the service, the calls that never arrived are on an edge of their own.
+func TestFieldCase29WhenTheCallerNamesNoService(t *testing.T) {
+	for peer, callee := range map[string]string{"": "(callee not seen)", "server.address=lb.internal": "lb.internal"} {
+		withSite(t, func(s *site) {
+			s.send(20, "shop pay client 30ms "+peer, "bank charge server 20ms")
+			s.send(20, "shop pay client 200ms failed "+peer, "bank charge server 300ms")
+			s.send(10, "shop pay client 200ms failed "+peer)
+			s.send(10, "shop pay client 200ms failed "+peer, "shop tcp.connect internal 200ms failed")
+			s.deliver("r1")
+			s.promQL(fmt.Sprintf(`sum(increase(traces_service_graph_request_failed_total{server=%q}[1m]))`, callee), "20")
+			s.promQL(`sum(increase(traces_service_graph_request_failed_total{server="bank"}[1m]))`, "20")
+			s.promQL(`sum(increase(traces_service_graph_request_failed_total[1m])) / sum(increase(traces_service_graph_request_total[1m]))`, "0.667")
+			s.promQL(`sum(increase(traces_service_graph_request_server_seconds_count{server="bank"}[1m]))`, "40")
+		})
+	}
+}
+
 func TestFieldCase31ProductionCanBeReadAlone(t *testing.T) {
 	withSite(t, func(s *site) {
 		const production, staging = " deployment.environment.name=production", " deployment.environment=staging"

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -82,6 +83,9 @@ func (j *judge) checkAnswer(p Poll, a Answer) {
 	if len(a.Invented) > 0 {
 		j.fail(NothingInvented, "%s: %v: %d times, as in: %s", p.Center, a, len(a.Invented), a.Invented[0])
 	}
+	if a.View == edgesView {
+		j.checkUnseen(p, a, may)
+	}
 	for operation := range may {
 		got, low, high := a.row(operation), measure(operation, must[operation]), measure(operation, may[operation])
 		text := fmt.Sprintf("%s: %v: %s has %d with %d errors; %d to %d were due, with %d to %d errors; marks %v",
@@ -107,6 +111,18 @@ func (j *judge) checkAnswer(p Poll, a Answer) {
 		case got.Count == low.Count:
 			j.checkPercentiles(p, a, got, low)
 		}
+	}
+}
+
+// checkUnseen wants no call counted both from its caller and from a caller that was not seen.
+func (j *judge) checkUnseen(p Poll, a Answer, may map[string][]*Item) {
+	got, high := a.Unseen, measure("", slices.Concat(slices.Collect(maps.Values(may))...))
+	for _, row := range a.Rows {
+		got.Count, got.Errors = got.Count+row.Count, got.Errors+row.Errors
+	}
+	if a.Unseen.Count > 0 && exceeds(got, high) && (!j.MayLose || !warnsOfRepeats(a)) {
+		j.fail(NeverMore, "%s: %v has %d calls with %d errors, %d of them from a caller that was not seen; at most %d with %d were sent",
+			p.Center, a, got.Count, got.Errors, a.Unseen.Count, high.Count, high.Errors)
 	}
 }
 

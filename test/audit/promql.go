@@ -132,13 +132,12 @@ func (j *judge) checkGraphs() {
 		if at := g.cell(g.From); g.To.After(g.Asked) {
 			ends[at] = append(ends[at], said[Graph]{g.Center, g.Asked, g.Answered, g})
 		}
-		due := g.End.Add(longestHold)
-		if due.Before(g.To) && slices.ContainsFunc(j.Polls, func(p Poll) bool {
+		if g.Asked.Sub(g.End) > longestHold && slices.ContainsFunc(j.Polls, func(p Poll) bool {
 			return p.Answered.Before(g.Asked) && !j.restored(p.Asked, g.Answered) && slices.ContainsFunc(p.Windows, func(w Window) bool {
-				return w.Region == g.Region && w.State == "applied" && !w.Start.Before(due) && w.Start.Before(g.To)
+				return w.Region == g.Region && w.State == "applied" && !w.Start.Before(g.End) && w.Start.Before(g.To)
 			})
 		}) {
-			j.fail(NeverLess, "%s: %v, over %v before the last applied window", g.Center, g, longestHold)
+			j.fail(NeverLess, "%s: %v, over %v ago, though a later window is applied", g.Center, g, longestHold)
 		}
 	}
 	compare(j, ends, func(old, next Graph) bool { return next.End.Before(old.End) })

@@ -137,6 +137,7 @@ type Answer struct {
 	Incomplete      []Run    `json:"incomplete"`
 	Invented        []string `json:",omitempty"` // regenerated values and calls that no span of their row had
 	Withheld        int      `json:",omitempty"` // regenerated spans that lack a value, and say that they are coarsened
+	Unseen          Row      `json:",omitzero"`  // calls whose caller was not seen
 }
 
 // Graph is how far a PromQL graph of several windows went.

@@ -100,7 +100,11 @@ func (a *Answer) readTable(body []byte) error {
 	}{Answer: a}
 	err := json.Unmarshal(body, &table)
 	for _, e := range table.Edges {
-		if e.Callee == a.Service && e.CallerType == "" { // a call whose caller was not seen is missing from its true row, and is judged there
+		switch {
+		case e.Callee != a.Service:
+		case e.CallerType != "":
+			a.Unseen.Count, a.Unseen.Errors = a.Unseen.Count+e.Count, a.Unseen.Errors+e.Errors
+		default:
 			a.Rows = append(a.Rows, Row{Operation: e.Caller, Count: e.Count, Errors: e.Errors})
 		}
 	}

@@ -288,11 +288,17 @@ func TestAResendToARebuiltOrRestoredRegionCountsOnce(t *testing.T) {
 }
 
 func TestARestoredOrRebuiltCenterShowsWhatItMissed(t *testing.T) {
-	for want, had := range map[string]int{"1? l 1?": 0, "2? l 1?": 1} {
+	for want, given := range map[string]struct {
+		had   int   // how many models the center still has
+		spans []int // the windows of the last model's spans
+	}{
+		"1? l 1?": {0, []int{0, 2}}, "2? l 1?": {1, []int{0, 2}},
+		"1? 1? 1?": {0, []int{0, 1, 2}}, "2? 1? 1?": {1, []int{0, 1, 2}},
+	} {
 		t.Run(want, func(t *testing.T) {
 			run(t, ledger.Config{}, func(_ *testing.T, c center) {
-				parcels := c.chain(0, "a", c.window(0, 0), c.window(1, 1), c.window(2, 0, 2))
-				c.send(parcels[:had]...)
+				parcels := c.chain(0, "a", c.window(0, 0), c.window(1, 1), c.window(2, given.spans...))
+				c.send(parcels[:given.had]...)
 				c.send(parcels[2])
 				c.expect(want)
 			})

@@ -58,7 +58,6 @@ func TestSumsThatOutlivedTheirModelsAreRecovered(t *testing.T) {
 		time.Sleep(time.Hour)
 		c = c.withoutEtcd(cfg)
 		c.send(parcels[4])
-		time.Sleep(time.Minute) // a model that was held for joins is recovered too, and expires again
 		c.expect("2 1 1 1 1")
 		if w := c.windows(0, 1)[0]; !w.SumsOnly {
 			t.Errorf("%+v", w)

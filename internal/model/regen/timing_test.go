@@ -224,7 +224,9 @@ func TestTimingGatesHoldInHardCases(t *testing.T) {
 			for seed := range seeds {
 				row := fitted.judge(t, regen.Query{Seed: seed})[c.measure]
 				t.Logf("%s is %.4f: %s", row.Name, *row.Value, row.Worst)
-				mean += *row.Value / float64(seeds)
+				if mean += *row.Value / float64(seeds); seed == 0 && *row.Value > c.gate {
+					t.Errorf("the default seed misses the gate of %g", c.gate)
+				}
 			}
 			if mean > c.gate {
 				t.Errorf("the gate is %g", c.gate)

@@ -58,6 +58,33 @@ func TestVotersThatWereGivenUpReturnAsMembers(t *testing.T) {
 	g.expectUnproven("a", 0, 1)
 }
 
+// The two are a majority of the list that they know, so they must ask a before they open.
+func TestVotersThatWereGivenUpAndReturnTogetherOpenNothing(t *testing.T) {
+	testenv.Long(t)
+	g := three(t)
+	g.leaveBehind()
+	g.start("b", "c")
+	g.expect("b", "k", "second")
+	g.expect("c", "k", "second")
+	g.expectUnproven("a", 0, 1) // a second history would be one more
+}
+
+func TestALoneVoterThatRestartsWithALongerListLosesNothing(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	g := newGroup(t, "a")
+	g.start("a")
+	g.put("a", "k", "first")
+	g.stop("a")
+	g.configure("a", "b", "c")
+	g.start("a", "c")
+	g.expect("c", "k", "first")
+	g.expectUnproven("c", 0, 0)
+	g.start("b")
+	g.expect("b", "k", "first")
+	g.expectUnproven("b", 0, 0)
+}
+
 // To b and c this is a power cut that a did not survive, so nothing can keep them from serving.
 func TestVotersThatWereGivenUpAndOpenedUnseenGiveWay(t *testing.T) {
 	testenv.Long(t)
