@@ -97,11 +97,17 @@ func (r *Record) index() map[cell][]*Item {
 	return cells
 }
 
+// lostTraits is the one loss that touches no count, percentile or call, and so excuses nothing.
+const lostTraits = "values shared within a trace"
+
 func (r *Record) declaredErrors() map[cell]float64 {
 	declared := map[cell]float64{}
 	for _, p := range r.Polls {
 		for _, w := range p.Windows {
 			for _, c := range w.Coarsened {
+				if slices.Equal(c.GaveUp, []string{lostTraits}) {
+					continue
+				}
 				at := cell{region: w.Region, service: c.Service, start: w.Start.UnixNano()}
 				declared[at] = max(declared[at], c.Error)
 			}

@@ -171,11 +171,15 @@ func TestDoctoredViews(t *testing.T) {
 		"unjoined calls in a flagged window": {"", func(r *Record) { joined(178)(r); r.Polls[final].Windows[0].Coarsened = []Coarsening{{Service: "shop"}} }},
 		"a row twice":                        {NeverMore, func(r *Record) { r.answer(1, 0, operationsView).Rows = slices.Repeat(honestRows(operationsView), 2) }},
 		"p50 off beside an absent span":      {BoundedError, func(r *Record) { addSpan(r, time.Time{}); r.row(0, exportView).P50 /= 2 }},
+		"unjoined calls in a window that lost only traits": {NothingLost, func(r *Record) {
+			joined(178)(r)
+			r.Polls[final].Windows[0].Coarsened = []Coarsening{{Service: "shop", GaveUp: []string{lostTraits}}}
+		}},
 		"an error that a window declares": {"", func(r *Record) {
-			r.Polls[final].Windows[0].Coarsened, r.row(0, exportView).P50 = []Coarsening{{"shop", 0.1}}, 28*time.Millisecond
+			r.Polls[final].Windows[0].Coarsened, r.row(0, exportView).P50 = []Coarsening{{Service: "shop", Error: 0.1}}, 28*time.Millisecond
 		}},
 		"an error declared for another": {BoundedError, func(r *Record) {
-			r.Polls[final].Windows[0].Coarsened, r.row(0, exportView).P50 = []Coarsening{{"web", 0.1}}, 28*time.Millisecond
+			r.Polls[final].Windows[0].Coarsened, r.row(0, exportView).P50 = []Coarsening{{Service: "web", Error: 0.1}}, 28*time.Millisecond
 		}},
 		"a bad clock that is not listed": {CarriesOn, func(r *Record) { addSpan(r, second(5)); r.Items[len(r.Items)-1].Service = skewed }},
 	})

@@ -105,8 +105,9 @@ type Window struct {
 
 // Coarsening is the error of percentiles that a window declares for a service.
 type Coarsening struct {
-	Service string  `json:"service"`
-	Error   float64 `json:"error"`
+	Service string   `json:"service"`
+	Error   float64  `json:"error"`
+	GaveUp  []string `json:"gave_up,omitempty"`
 }
 
 // The views that are asked.

@@ -22,6 +22,7 @@ import (
 
 	"tracefold/internal/base/clock"
 	"tracefold/internal/edge/intake"
+	"tracefold/internal/model"
 	"tracefold/internal/span/record"
 )
 
@@ -195,6 +196,13 @@ type window struct {
 	Coarsened  bool      `json:"coarsened"`
 	Spans      int       `json:"spans"`
 	AppliedAt  time.Time `json:"applied_at"`
+
+	Services []model.Coarsened `json:"coarsened_services"`
+}
+
+// lostOnlyTraits reports whether all that the window gave up, if anything, has no bearing on its percentiles.
+func (w window) lostOnlyTraits() bool {
+	return !slices.ContainsFunc(w.Services, func(c model.Coarsened) bool { return !c.OnlyTraits() })
 }
 
 func (w window) marked(reason string) bool {
@@ -364,7 +372,7 @@ func (o *oracle) checkFinal(w window) int {
 		if _, sent := most[op.Operation]; !sent {
 			t.Errorf("%+v: %s was never sent", w, op.Operation)
 		}
-		if !admits && !w.Coarsened && !o.mayCountTwice(w) {
+		if !admits && w.lostOnlyTraits() && !o.mayCountTwice(w) {
 			o.checkPercentiles(w, op.Operation, op.Count, map[float64]float64{0.5: op.P50, 0.99: op.P99})
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"tracefold/internal/base/clock"
+	"tracefold/internal/model"
 )
 
 // asking is one question to one interface: what it answered, what it said of that, and the truth.
@@ -163,7 +164,7 @@ func (a *asking) windows() {
 			Region, State string
 			Start         time.Time
 			Spans         float64
-			Coarsened     bool
+			Services      []model.Coarsened `json:"coarsened_services"`
 			Incomplete    []string
 		}
 	}
@@ -172,7 +173,8 @@ func (a *asking) windows() {
 		a.want.add(1, regionName(s.region), at(s.window()))
 	}
 	for _, w := range answer.Windows {
-		if a.got.add(w.Spans, w.Region, w.Start); w.State != "applied" || w.Coarsened || len(w.Incomplete) > 0 {
+		coarsened := slices.ContainsFunc(w.Services, func(c model.Coarsened) bool { return !c.OnlyTraits() })
+		if a.got.add(w.Spans, w.Region, w.Start); w.State != "applied" || coarsened || len(w.Incomplete) > 0 {
 			a.flagged.add(1, w.Region, w.Start)
 		}
 	}
