@@ -51,6 +51,7 @@ The text is still not in the model, so the flag for lost values that recur stays
 Hot has many quiet services, and the trial's stand-in for intake leaves out their request ids, which now get digests. A real edge keeps those ids by name, and did before.
 These are from `tracefold fidelity --workload NAME --size-only --no-profiles`. Keeping fat's values themselves took a model of 20 s from 2.9 or 4.8 MB to 16 (see below).
 Each run of reference and fleet took under 0.5% more CPU time than the old build beside it: 198.8 s against 198.3, and 268.3 against 267.1. That is one run each, and includes making the spans.
+`BenchmarkModel`, in three alternate runs on a busy machine, took 2,449, 2,273 and 2,047 ns a span to fit before, and 2,683, 2,211 and 1,973 after. Its merge took 457 to 491 ns before, and 435 to 466 after. The noise is larger than any change.
 
 `TestLongValuesOfAKeyWithFewKeepTheirCountsAndAreFound` in `internal/model/values` took the place of the marked test, which would have passed on a flag alone.
 `TestASearchFindsALongValueThatIntakeLeftOut` in `internal/center` asks both of Jaeger's APIs.
