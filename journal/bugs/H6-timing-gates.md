@@ -1,6 +1,6 @@
 # H6: regenerated timing misses its gates
 
-**Status:** open for the messy workload, small causes and the false wait. The fleet meets its gates.
+**Status:** open for windows of over two million spans, small causes and the false wait. Smaller windows meet their gates.
 
 **Found by** a model's reading of this journal ([after-the-root](../after-the-root.md), [attributes](../attributes.md)).
 
@@ -43,6 +43,19 @@ Two causes were found by listing each operation's time on the critical path, rea
 The first two runs guided the changes. Never sliding those servers gave 14.6 points on the first, and 7.8 with the new move. Sliding them for every slow tier left the slowest 1% at 0.058.
 Messy's 91104 had 4.5 points before the first change, which may be chance. Children outside their parent are up to 0.13 points further off.
 
-**What is left.** The pieces of a cut tree do not know each other's ends. The miss of messy's 91114 is all in one operation, and we did not find its cause. Small causes and the false wait under a bad clock were not tried. A model without traits is as it was.
+## Real starts
 
-**Tests.** `TestWorkloadsKeepWhatMustBeExact` in `internal/tools/fidelity/trial` now holds the fleet to all gates. `TestWorkloadsMeetTheirTimingGates` in `test/cases` has the long runs, of which those of messy are expected to fail. No test shows small causes and the false wait.
+The slowest trees now keep each span's start, and so do all trees of a window of up to two million spans. [Real starts](../real-starts.md) has the design, the costs and what failed.
+
+| After the root, in points; the critical path; its slowest 1% | 732badbd | Now |
+|---|---|---|
+| Messy, 91114, small | 3.2; **0.041**; **0.229** | 2.5; 0.008; 0.005 |
+| Messy, 91104 | 3.4 to **6.7** by the draw; 0.014; 0.024 | 1.7; 0.013; 0.018 |
+| Four seeds of messy that no change had seen, at the worst | not run | 2.6; 0.011; 0.014 |
+| Messy, 77001, 150,000 spans/s | **5.2**; 0.010; 0.016 | **7.3**; 0.009; 0.013 |
+| Messy, 77004, 150,000 spans/s | not run | 4.1; 0.014; 0.009 |
+
+**What is left.** In a larger window the quicker trees are dealt as before, and the gate on spans after the root is the worst of hundreds of operations. Fleet's 77002 at 150,000 spans/s also misses the gate on waits, at 13.2%,
+but only once the trees of a flagged service are left out. 732badbd passes that run, and we did not find out whether the difference is chance. Small causes and the false wait under a bad clock were not tried.
+
+**Tests.** `TestWorkloadsKeepWhatMustBeExact` in `internal/tools/fidelity/trial` now holds the fleet to all gates. `TestWorkloadsMeetTheirTimingGates` in `test/cases` has the long runs, of which only the large one of messy is expected to fail. `TestATimedTreeKeepsHowItsSpansLie` in `internal/model/regen` checks random trees, and every test there runs with timed trees and with dealt ones. No test shows small causes and the false wait.
