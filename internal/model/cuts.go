@@ -30,6 +30,7 @@ func doubted(trace uint64) stitch.Key { return stitch.Key(^trace) }
 // anchor finds the spans of a piece whose children may be in another: those that a fragment
 // waits for, and those that keyed finds. A reserve takes the rest too, as any span may pass on its
 // context and send none for the call. wanted is whether any waited for the trace.
+// A span without an id gets no anchor, as nothing can name it.
 func (f *Fitter) anchor(trace uint64, wanted bool, spans []span.Skeleton, piece []int32) {
 	f.anchors = f.anchors[:0]
 	all := wanted && f.memory.Wanted(uint64(doubted(trace)))
@@ -41,7 +42,7 @@ func (f *Fitter) anchor(trace uint64, wanted bool, spans []span.Skeleton, piece 
 		exposed := f.cfg.CrossRegion && f.lineages[i] != shielded
 		f.keys[i] = exposed || f.keyed(spans, i)
 		spare, seeks := f.cfg.Withhold && !s.Database, at == 0 && f.seeksTwin(spans, i)
-		if (f.keys[i] || wanted || perhaps || spare || seeks) && (!f.linker.Shadowed[i] || f.keys[i] && f.hasTwin(spans, i)) {
+		if s.ID != 0 && (f.keys[i] || wanted || perhaps || spare || seeks) && (!f.linker.Shadowed[i] || f.keys[i] && f.hasTwin(spans, i)) {
 			key := stitch.KeyOf(trace, s.ID)
 			waited := wanted && (all || f.memory.Wanted(uint64(key)))
 			kept := f.keys[i] || waited || seeks || perhaps && (perhapsAll || f.memory.MayBeWanted(uint64(key)))
