@@ -138,10 +138,11 @@ func (w *walk) screenList(isMap bool, pos, end int, secret bool, depth int) {
 }
 
 func (w *walk) screenString(from, to int, secret bool) {
-	sent, text := w.string(from, to), redact.Blank
-	if !secret || sent == "" {
-		text = redact.Text(sent)
+	sent, blank := w.string(from, to), redact.Text
+	if secret {
+		blank = redact.Secret
 	}
+	text := blank(sent)
 	if text == sent {
 		return
 	}

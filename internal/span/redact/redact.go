@@ -7,32 +7,49 @@
 // Both are pure functions, so every node treats a span and its resend alike.
 package redact
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // Blank is what stands in a credential's place. The semantic conventions use the same word in URLs.
 const Blank = "REDACTED"
 
 // Value returns an attribute's or a label's text without credentials.
 func Value(key, text string) string {
-	if text != "" && Key(key) {
-		return Blank
+	if Key(key) {
+		return Secret(text)
 	}
 	return Text(text)
+}
+
+// Secret returns what is kept of the text under a credential's key. Some senders turn booleans into text, and those stay.
+func Secret(text string) string {
+	if text == "" || strings.EqualFold(text, "true") || strings.EqualFold(text, "false") {
+		return text
+	}
+	return Blank
 }
 
 // The endings are compared in lower case, and without dots, dashes and underscores. So apikey stands for X-Api-Key too.
 var (
 	secretEndings = newEndings("authorization", "cookie", "cookies", "password", "passwd", "passphrase", "secret", "token", "jwt",
-		"credential", "credentials", "apikey", "privatekey", "secretkey", "secretaccesskey", "accountkey", "sharedaccesskey", "subscriptionkey")
+		"credential", "credentials", "apikey", "privatekey", "secretkey", "accesskey", "accountkey", "subscriptionkey", "authkey", "dbpass", "dbpwd", "mysqlpwd")
 	// These tokens mark a place in a list or a stream, and open nothing.
-	harmlessEndings = newEndings("pagetoken", "nexttoken", "paginationtoken", "continuationtoken", "resumetoken", "cancellationtoken")
+	harmlessEndings = newEndings("pagetoken", "nexttoken", "paginationtoken", "continuationtoken", "resumetoken", "cancellationtoken", "firsttoken")
 	// These are credentials as parameters of URLs and connection strings, but have other meanings as attributes.
 	parameterEndings = newEndings("signature", "awsaccesskeyid", "jsessionid", "phpsessid")
 	parameterNames   = []string{"sig", "pwd", "pass", "auth"}
 )
 
+// oneCookie starts the keys of senders that make an attribute of each cookie.
+const oneCookie = "http.request.header.cookie."
+
 // Key reports whether all the text under an attribute's key, or under a header's name, is a credential.
-func Key(key string) bool { return secretEndings.match(key) && !harmlessEndings.match(key) }
+func Key(key string) bool {
+	key = strings.TrimSuffix(strings.TrimSuffix(key, "]"), "-bin") // a form's user[password], and gRPC's binary headers
+	return secretEndings.match(key) && !harmlessEndings.match(key) || strings.HasPrefix(key, oneCookie)
+}
 
 // endings has some words by a hash of their last three letters, as nearly all names can be turned down by that alone.
 type endings struct {

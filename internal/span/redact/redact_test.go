@@ -14,10 +14,13 @@ func TestKeysOfCredentials(t *testing.T) {
 			"http.response.header.set-cookie", "http.request.header.x-api-key", "http.request.header.x_amz_security_token",
 			"rpc.grpc.request.metadata.authorization", "rpc.request.header.x-auth-token", "db.password", "dbPassword", "client_secret",
 			"process.environment_variable.AWS_SECRET_ACCESS_KEY", "access_token", "api.key", "tls.private_key", "token",
+			"http.request.header.x-access-key", "http.request.header.x-auth-key", "rpc.grpc.request.metadata.token-bin", "db.pwd", "DB_PASS", "user[password]",
+			"http.request.header.cookie.sid",
 		},
 		false: {
 			"", "_", "key", "gen_ai.usage.input_tokens", "gen_ai.token.type", "next_page_token", "authorization.result", "cookie.consent",
 			"messaging.kafka.message.key", "aws.s3.key", "session.id", "aws.secretsmanager.secret.arn", "code.signature", "PWD", "db.user", "clé",
+			"llm.time_to_first_token", "render.pass", "-bin",
 		},
 	} {
 		for _, key := range keys {
@@ -51,13 +54,22 @@ var texts = []string{
 	"map[Authorization:[«Bearer x»] Accept:[a]]",
 	"rejected Bearer «abc.123-x==» today", "Bearer «SECRET-A».",
 	"bad «eyJhbGciOiJub25lIn0.eyJhIjoxfQ.c2ln» given",
-	"app --password «p» --token=«t» --api-key '«a b»' --port 1",
+	"app --password «p» --token=«t» --api-key '«a b»' --port 1", "--password «p»",
+	"{authorization=«Basic x», a=b}", "{Authorization=[«Token x»], Accept=[a]}", "{cookie=«a=b; sid=c»}", "Authorization: «token abc»", "Authorization: «9944b09199c6»",
+	`[('Authorization', 'Basic «dXNlcjpwYXNz»')]`, `{"name":"Authorization","value":"Basic «dXNlcjpwdw==»"}`, `{"cookie":["«a=b»", "«sid=c»"],"n":["1"]}`,
+	"/login?user[password]=«p»&user%5Bpassword%5D=«p»&a=b", "/r?next=%2F%3Ftoken%3D«t»%26a%3Db&c=d", "/maps?key=«AIzaSyA-made-up»&q=a", "/?access_key=«k»",
+	`{"password"=>"«p»", :token => "«t»"}`, `{"pwd":"«p»"}`, "user: a\npassword: «hunter22»\n", "{User:bob Password:«hunter22»}", "<a><wsse:Password Type=\"t\">«p»</wsse:Password><b>c</b></a>",
+	"Password=«a,b c»;Server=db", "app:«p»@/db", "redis://«p»@cache:6379", "nats://«t»@mq:4222", "DB_PASS=«p» MYSQL_PWD=«q» run",
+	"CREATE USER a IDENTIFIED BY '«p»'", "ALTER USER a WITH PASSWORD '«p»'", "-----BEGIN RSA PRIVATE KEY-----«\nMIIE\nAB==\n»-----END RSA PRIVATE KEY-----\n",
 
 	"", "GET /orders/{id}", "https://pay.test:443/a@b?mail=a@b.test&key=7&page_token=9", "ssh://git@git.test/r", "http://[::1]:80/@a",
 	"abfss://box@account.test/x", "http://{host}:{port}/@me", "/cb?token={token}&password=&sig=***",
 	"SELECT * FROM s WHERE token = ? AND password=$1 AND secret=:s OR api_key=%s OR token=@p1 OR token=%(t)s", "a.token = b.token",
 	"invalid token: expired", "authorization: denied for bob", "Bearer token missing", `Bearer realm="x"`, "torchbearer ABC-123", "eyJhIjoxfQ",
 	"app --no-password db --password-file /p --password --verbose", `{"token": null, "tokens": "7"}`, "at a.B.c(B.java:12)",
+	"auth-token:8080", "http://auth-token:8080/x", "reg.test/api-token:v1.2.3-rc1", "/v1/api-key:rotate", "arn:aws:secretsmanager:eu-1:1:secret:prod-db1",
+	"POST /reset-password: 500", `Post "https://a.test/access-token": dial tcp`, "refresh-token: expired", "get token: oauth2client: status=401", "token: status=401",
+	"/?withCredentials=true", "UPDATE t SET token=NULL", `{"token":"?"}`, "if token==nil", "Basic information", "Basic auth failed", "<token><id>7</id></token>",
 }
 
 func TestCredentialsWithinTexts(t *testing.T) {
@@ -77,6 +89,14 @@ func TestCredentialsWithinTexts(t *testing.T) {
 		}
 		if again := Text(want.String()); again != want.String() {
 			t.Errorf("%q changed again, to %q", want.String(), again)
+		}
+	}
+}
+
+func TestABooleanAsTextIsNoCredential(t *testing.T) {
+	for text, want := range map[string]string{"true": "true", "False": "False", "": "", "1234": Blank} {
+		if got := Value("http.response.header.access-control-allow-credentials", text); got != want {
+			t.Errorf("%q became %q", text, got)
 		}
 	}
 }
@@ -114,7 +134,8 @@ func BenchmarkPayload(b *testing.B) {
 
 // BenchmarkRepeats has a megabyte of each mark that starts a search. None may cost much more than the others.
 func BenchmarkRepeats(b *testing.B) {
-	for _, mark := range []string{"=", ":", "a://", "a://b:c", "token=", "token=$", "token:", "token: ", "cookie:a", ";pwd={", "@tcp(", "jdbc:oracle:", "Bearer ", "eyJ", " --", " --token", `token="`} {
+	for _, mark := range []string{"=", ":", "a://", "a://b:c", "token=", "token=$", "token:", "token: ", "cookie:a", ";pwd={", "@tcp(", "jdbc:oracle:", "Bearer ", "eyJ", " --", " --token", `token="`,
+		"token%3D", "</token>", "Basic ", "PRIVATE KEY-----", "PASSWORD ", "@/", "cookie=", `token:["",`, "token=a "} {
 		text := strings.Repeat(mark, 1<<20/len(mark))
 		b.Run(mark, func(b *testing.B) {
 			b.SetBytes(int64(len(text)))

@@ -1,11 +1,15 @@
 package redact
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/base64"
 	"iter"
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
 // Text returns s with Blank in place of each credential that it holds. If it has none, that is s itself,
@@ -18,6 +22,7 @@ func Text(s string) string {
 	f := finder{s: s}
 	if has&hasEquals != 0 {
 		f.parameters()
+		f.escapedParameters()
 	}
 	if has&hasColon != 0 {
 		f.afterColons()
@@ -27,23 +32,30 @@ func Text(s string) string {
 	}
 	if has&hasSpace != 0 {
 		f.bearerTokens()
+		f.basicLogins()
 		f.flags()
+		f.sqlPasswords()
+		f.privateKeys()
 	}
 	if has&hasJ != 0 {
 		f.webTokens()
+	}
+	if has&hasLess != 0 {
+		f.elements()
 	}
 	return f.result()
 }
 
 // Each kind of credential comes with one of these marks.
 const (
-	marks = "=:@ J"
+	marks = "=:@ J<"
 
 	hasEquals = 1 << (iota - 1)
 	hasColon
 	hasAt
 	hasSpace
 	hasJ
+	hasLess
 )
 
 var markBits = func() (bits [256]uint8) {
@@ -114,6 +126,7 @@ func (f *finder) result() string {
 
 const (
 	spaces = " \t\r\n"
+	digits = "0123456789"
 	quotes = "\"'`"
 )
 
@@ -136,7 +149,7 @@ func (f *finder) past(from int, skipped string) int {
 // nameBefore returns the name that precedes a separator, perhaps in quotes or with a space, and where it starts.
 func (f *finder) nameBefore(separator int) (name string, from int) {
 	const longest = 64
-	to := f.nameEnd(separator)
+	to := len(strings.TrimSuffix(strings.TrimSuffix(f.s[:f.nameEnd(separator)], "]"), "%5D")) // as in user[password]
 	for from = to; from > 0 && to-from < longest && isWordByte(f.s[from-1]); {
 		from--
 	}
@@ -167,38 +180,77 @@ func (f *finder) addQuoted(at int) bool {
 				to++
 			}
 		}
-		f.add(at+len(quote), at+min(to, len(rest)))
+		if to = min(to, len(rest)); rest[len(quote):to] != "?" { // a database's driver has blanked that already
+			f.add(at+len(quote), at+to)
+		}
+		f.next = min(at+to+len(quote), len(f.s))
 		return true
 	}
 	return false
 }
 
+// addQuotedList is addQuoted for a text or a list of texts, perhaps after spaces.
+func (f *finder) addQuotedList(at int) bool {
+	from := f.past(at, " [")
+	if !f.addQuoted(from) {
+		return false
+	}
+	for isList := strings.Contains(f.s[at:from], "["); isList; {
+		isList = f.addQuoted(f.past(f.next, spaces+","))
+	}
+	return true
+}
+
 // placeholder matches what stands for a value in a route or in SQL.
-var placeholder = regexp.MustCompile(`^(\?|\$\d+|[:@]\w+|%s|%\(\w+|[$#]?\{\w*\}|\*+)$`)
+var placeholder = regexp.MustCompile(`^(\?|\$\d+|[:@]\w+|%s|%\(\w+|[$#]?\{\w*\}|\*+|(?i:true|false|null))$`)
 
 // parameters finds name=value, as in a query, a form, a connection string, SQL or a command line.
 func (f *finder) parameters() {
 	for at := range f.each("=") {
 		name, start := f.nameBefore(at)
-		if !Key(name) && !parameterEndings.match(name) &&
-			!slices.ContainsFunc(parameterNames, func(n string) bool { return strings.EqualFold(n, name) }) {
+		if !isSecretParameter(name) && (name != "key" || !strings.HasPrefix(f.s[at:], "=AIza")) { // Google's API keys start so
 			continue
 		}
 		lead := strings.TrimSuffix(f.s[:start], " ")
+		inQuery := strings.HasSuffix(lead, "?") || strings.HasSuffix(lead, "&")
 		switch from := at + 1; {
-		case f.addQuoted(f.past(from, " ")):
+		case strings.HasPrefix(f.s[from:], Blank+"}"), strings.HasPrefix(f.s[from:], "["+Blank+"]"): // blanked before, within a map
+		case strings.HasPrefix(f.s[from:], "=") && !inQuery && !strings.HasSuffix(lead, ";"): // a comparison
+		case f.addQuotedList(f.past(from, ">")): // Ruby and PHP write =>
+		case !inQuery && f.addHeaderWords(name, from, "\r\n,]}"): // as Java prints a map
 		case strings.HasSuffix(lead, ";") && strings.HasPrefix(f.s[from:], "{"): // as ODBC quotes
 			f.add(from+1, f.until(from, "}"))
-		case strings.HasSuffix(lead, ";"): // a connection string's value may hold nearly anything
+		case strings.HasSuffix(lead, ";"), !inQuery && nextProperty.MatchString(f.s[from:]): // a connection string's value may hold nearly anything
 			f.add(from, f.until(from, ";\r\n"))
 		default:
 			stops := spaces + quotes + "&;,)"
-			if strings.HasSuffix(lead, "?") || strings.HasSuffix(lead, "&") {
+			if inQuery {
 				stops = spaces + quotes + "&#"
 			}
 			if to := f.until(from, stops); !placeholder.MatchString(f.s[from:to]) {
 				f.add(from, to)
 			}
+		}
+	}
+}
+
+// nextProperty matches a value that is followed by another part of a connection string.
+var nextProperty = regexp.MustCompile(`^[^;=\r\n]{1,64};\w[\w ]{0,32}=`)
+
+func isSecretParameter(name string) bool {
+	return Key(name) || parameterEndings.match(name) || slices.ContainsFunc(parameterNames, func(n string) bool { return strings.EqualFold(n, name) })
+}
+
+// escapedParameters finds name=value in a URL that is itself the value of a parameter.
+func (f *finder) escapedParameters() {
+	for at := range f.each("%3D") {
+		if name, _ := f.nameBefore(at); isSecretParameter(name) {
+			from := at + len("%3D")
+			to := from
+			for to < len(f.s) && !strings.ContainsRune(spaces+quotes+"&#", rune(f.s[to])) && !strings.HasPrefix(f.s[to:], "%26") {
+				to++
+			}
+			f.add(from, to)
 		}
 	}
 }
@@ -216,25 +268,48 @@ func (f *finder) afterColons() {
 
 // header finds the value after a colon that follows a credential's name.
 func (f *finder) header(at int) {
-	name, _ := f.nameBefore(at)
-	if !Key(name) {
+	name, start := f.nameBefore(at)
+	if !Key(name) && !strings.EqualFold(name, "pwd") || f.addQuotedList(at+1) || f.addHeaderWords(name, at+1, "\r\n]") {
 		return
 	}
-	// Without quotes it must look like a header, since "invalid token: expired" is a message.
+	if start > 0 && (f.s[start-1] == '/' || f.s[start-1] == ':') { // a host, a path or an ARN
+		return
+	}
+	// Without quotes the name must look like a header's or the value like a key, since "invalid token: expired" is a message.
 	from := f.past(at+1, " [")
-	word := f.s[from:f.until(from, spaces+quotes+",]:")]
-	switch {
-	case f.addQuoted(from):
-	case strings.Contains(word, "=") && endsWith(name, "cookie"),
-		endsWith(name, "authorization") && slices.ContainsFunc(schemes, func(s string) bool { return strings.EqualFold(s, word) }):
-		f.add(from, f.until(from, "\r\n]"))
-	case strings.Contains(name, "-"):
-		f.add(from, f.until(from, spaces+quotes+",]"))
+	isHeader := strings.Contains(name, "-") && (name[0] < 'a' || strings.HasPrefix(name, "x-"))
+	if word := f.until(from, spaces+quotes+",]}:"); isHeader || looksLikeKey(f.s[from:word]) && !strings.HasPrefix(f.s[word:], ":") {
+		f.add(from, f.until(from, spaces+quotes+",]}"))
 	}
 }
 
+// looksLikeKey tells a key or a password from most words, numbers and pairs such as status=401.
+func looksLikeKey(word string) bool {
+	if strings.Contains(strings.TrimRight(word, "="), "=") {
+		return false
+	}
+	return len(word) >= 20 || len(word) >= 7 && strings.ContainsAny(word, digits) && strings.ContainsFunc(word, unicode.IsLetter)
+}
+
+// addHeaderWords adds the value of a Cookie or an Authorization header, which has several words, and reports whether one starts at a place.
+func (f *finder) addHeaderWords(name string, at int, stops string) bool {
+	isCookie := endsWith(name, "cookie")
+	if !isCookie && !endsWith(name, "authorization") {
+		return false
+	}
+	from := f.past(at, " [")
+	end := f.until(from, spaces+quotes+",]:=")
+	word := f.s[from:end]
+	if isCookie && !strings.HasPrefix(f.s[end:], "=") ||
+		!isCookie && !slices.ContainsFunc(schemes, func(s string) bool { return strings.EqualFold(s, word) }) {
+		return false
+	}
+	f.add(from, f.until(from, stops))
+	return true
+}
+
 // schemes are the usual first words of an Authorization header.
-var schemes = []string{"Basic", "Bearer", "Digest", "Negotiate", "NTLM", "OAuth", "ApiKey", "AWS4-HMAC-SHA256"}
+var schemes = []string{"Basic", "Bearer", "Digest", "Negotiate", "NTLM", "OAuth", "ApiKey", "Token", "SharedKey", "AWS4-HMAC-SHA256"}
 
 // hostAndProperties matches the start of SQL Server's host:port;user=name@domain, which is no login.
 var hostAndProperties = regexp.MustCompile(`^[^:;]*(:\d+)?;\w+=`)
@@ -244,7 +319,7 @@ func (f *finder) login(at int) {
 	from := at + len("://")
 	authority := f.s[from:f.until(from, spaces+`/?#"<>`)]
 	end := strings.LastIndexByte(authority, '@')
-	if _, port, ok := strings.Cut(authority, ":"); end < 0 && ok && !strings.ContainsAny(authority, "[{,;=") && strings.Trim(port, "0123456789") != "" {
+	if _, port, ok := strings.Cut(authority, ":"); end < 0 && ok && !strings.ContainsAny(authority, "[{,;=") && strings.Trim(port, digits) != "" {
 		// That is no port, so it may be a password with a character that should have been escaped.
 		const longest = 256
 		rest := f.s[from:min(from+longest, len(f.s))]
@@ -258,17 +333,20 @@ func (f *finder) login(at int) {
 	if colon := strings.IndexByte(f.s[from:from+end], ':'); colon >= 0 {
 		f.add(from, from+colon)
 		f.add(from+colon+1, from+end)
-	} else if scheme := f.s[:at]; endsWith(scheme, "http") || endsWith(scheme, "https") { // there a lone name is mostly a token
+	} else if slices.ContainsFunc(tokenSchemes, func(s string) bool { return endsWith(f.s[:at], s) }) {
 		f.add(from, from+end)
 	}
 }
+
+// In URLs of these schemes, a login of one word is mostly a token or a password.
+var tokenSchemes = []string{"http", "https", "redis", "rediss", "nats"}
 
 // databaseLogins finds the passwords in user:password@tcp(host), for MySQL in Go, and in Oracle's jdbc:oracle:thin:user/password@host.
 func (f *finder) databaseLogins() {
 	if !strings.Contains(f.s, "@") {
 		return
 	}
-	for _, mark := range [...]string{"@tcp(", "@unix("} {
+	for _, mark := range [...]string{"@tcp(", "@unix(", "@/"} {
 		last := 0 // no login starts before this
 		for at := range f.each(mark) {
 			from := last + strings.LastIndexAny(f.s[last:at], spaces+quotes) + 1
@@ -326,7 +404,7 @@ func (f *finder) webTokens() {
 // flags finds the value in a command line's --password value.
 func (f *finder) flags() {
 	for at := range f.each("--") {
-		if at == 0 || f.s[at-1] != ' ' {
+		if at > 0 && f.s[at-1] != ' ' {
 			continue
 		}
 		end := f.until(at, spaces)
@@ -339,4 +417,45 @@ func (f *finder) flags() {
 // Flag reports whether a command's argument is a flag whose value, in the next argument, is a credential.
 func Flag(argument string) bool {
 	return strings.HasPrefix(argument, "-") && Key(argument) && !strings.Contains(argument, "=") && !strings.HasPrefix(argument, "--no-")
+}
+
+// basicLogins finds what follows "Basic", if that is a user and a password in base64. So it needs no header's name beside it.
+func (f *finder) basicLogins() {
+	for at := range f.each("Basic ") {
+		from := at + len("Basic ")
+		to := f.past(from, base64URL+"+/")
+		if login, err := base64.RawStdEncoding.DecodeString(f.s[from:to]); err == nil && utf8.Valid(login) && bytes.ContainsRune(login, ':') {
+			f.add(from, f.past(to, "="))
+		}
+	}
+}
+
+// sqlPasswords finds the password in a statement that makes or changes a database's user.
+func (f *finder) sqlPasswords() {
+	for _, mark := range [...]string{"IDENTIFIED BY ", "PASSWORD "} {
+		for at := range f.each(mark) {
+			f.addQuoted(at + len(mark))
+		}
+	}
+}
+
+// privateKeys finds the body of a private key in PEM.
+func (f *finder) privateKeys() {
+	const mark = "PRIVATE KEY-----"
+	for at := range f.each(mark) {
+		from := at + len(mark)
+		body, rest, _ := strings.Cut(f.s[from:], "-----END")
+		f.add(from, from+len(body))
+		_, rest, _ = strings.Cut(rest, mark)
+		f.next = len(f.s) - len(rest)
+	}
+}
+
+// elements finds the text of an element in XML that has a credential's name.
+func (f *finder) elements() {
+	for at := range f.each("</") {
+		if Key(f.s[at+len("</") : f.until(at+1, "<>")]) {
+			f.add(strings.LastIndexAny(f.s[:at], "<>")+1, at)
+		}
+	}
 }
