@@ -77,7 +77,7 @@ func TestEmptyPollsAreNoMessagesForAVersionThatHasConsumerSpans(t *testing.T) {
 
 func TestABatchOfMessagesCountsByItsSends(t *testing.T) {
 	const topic = " messaging.destination.name=orders"
-	for _, key := range []string{" messaging.operation.type=", " messaging.operation="} {
+	for _, key := range []string{" messaging.operation.type=", " messaging.operation=", " messaging.operation.name="} {
 		for _, send := range []string{"client 40ms" + key + "send", "producer 40ms" + key + "publish", "producer 40ms"} {
 			withSite(t, func(s *site) {
 				create, send := "shop create producer 1ms"+topic+key+"create", "shop send "+send+topic
@@ -105,6 +105,9 @@ func TestADatabaseIsItsNameAndItsServer(t *testing.T) {
 		{redis + "server.address=cache:6379", redis + "server.address=cache server.port=6379", "0@cache:6379"},
 		{redis + "server.address=10.0.0.1:6379", redis + "server.address=2001:db8::1 server.port=6379", "0@10.0.0.1:6379 0@[2001:db8::1]:6379"},
 		{redis + "server.address=cache peer.service=carts", redis + "server.address=cache", "0@cache 0@carts"},
+		{redis + "network.peer.address=10.0.0.1 network.peer.port=6379", redis + "network.peer.address=10.0.0.1 network.peer.port=6380", "0@10.0.0.1:6379 0@10.0.0.1:6380"},
+		{redis + "net.sock.peer.addr=10.0.0.1 net.sock.peer.port=6379", redis + "net.peer.ip=10.0.0.2 net.peer.port=6379", "0@10.0.0.1:6379 0@10.0.0.2:6379"},
+		{redis + "server.address=cache network.peer.address=10.0.0.1", redis + "server.address=cache network.peer.address=10.0.0.2", "0@cache"},
 		{"db.system=redis db.redis.database_index=0 net.peer.name=cache", redis + "server.address=cache", "0@cache"},
 		{postgres + "db.namespace=app server.address=users", postgres + "db.name=app server.address=orders", "app@orders app@users"},
 		{postgres + "db.namespace=users server.address=pg", postgres + "db.namespace=orders", "orders users@pg"},

@@ -24,9 +24,11 @@ type Use uint8
 const (
 	UseRoute Use = 1 << iota
 	UsePeer
-	UsePath
-	UseURL
+	UsePath    // by a server without a route
+	UseAddress // by a call without a peer
 	UseAlways
+
+	UseURL = UsePath | UseAddress
 )
 
 // reading says which attributes hold one fact. The first that a span has counts.
@@ -64,16 +66,34 @@ var (
 	peerHost    = slices.Concat(read(nil, "server.address", "net.peer.name"), read(peerName, "http.host"), read(nil, "tls.client.server_name"))
 	peer        = slices.Concat(peerService, peerHost)
 	port        = read(nil, "server.port", "net.peer.port")
+	socket      = read(nil, socketAddresses...)
+	socketPort  = read(nil, "network.peer.port", "net.sock.peer.port")
 	database    = slices.Concat(read(nil, DimDatabase, "db.name"), read(nil, namespacesOfOneSystem...))
 	dbSystem    = read(nil, DimDBSystem, "db.system")
 	broker      = read(nil, "messaging.system.name", "messaging.system")
 	topic       = slices.Concat(read(nil, "messaging.destination.template"), read(foldTopic, DimTopic, "messaging.source.name", "messaging.destination"))
-	messaging   = read(nil, DimMessaging, "messaging.operation")
+	messaging   = slices.Concat(read(nil, DimMessaging, "messaging.operation"), read(handlingOnly, keyMessagingName))
 	sampling    = read(nil, DimSampling)
 )
 
 // namespacesOfOneSystem were replaced by db.namespace, but each was only for one kind of database.
 var namespacesOfOneSystem = []string{"db.redis.database_index", "db.elasticsearch.cluster.name", "db.cassandra.keyspace", "db.hbase.namespace"}
+
+// socketAddresses are all that some drivers say of their database's server.
+var socketAddresses = []string{"network.peer.address", "net.sock.peer.addr", "net.peer.ip"}
+
+const keyMessagingName = "messaging.operation.name"
+
+// handlingOnly takes the type of a messaging operation from its name, if that is one which moves no message. Each broker has its own names for the rest.
+func handlingOnly(name string) string {
+	switch name {
+	case "create":
+		return name
+	case "settle", "ack", "nack":
+		return "settle"
+	}
+	return ""
+}
 
 // AllSources yields each attribute key that the default dimensions read.
 func AllSources() iter.Seq2[string, Source] { return maps.All(sources) }
@@ -85,7 +105,7 @@ func IsSource(key string) bool { return sources[key] != 0 }
 func UseOf(key string) Use { return sources[key].Use() }
 
 // standIns are attributes of another meaning, which a dimension reads only in some spans or when it lacks its own.
-var standIns = append([]string{KeyExceptionType, "server.address", "net.peer.name", "http.host", "tls.client.server_name"}, namespacesOfOneSystem...)
+var standIns = append([]string{KeyExceptionType, "server.address", "net.peer.name", "http.host", "tls.client.server_name", keyMessagingName}, namespacesOfOneSystem...)
 
 // DimensionOf returns the default dimension of which key is another name. It returns any other key as it is.
 func DimensionOf(key string) string {
@@ -123,7 +143,7 @@ var fed = func() (of [64]string) {
 func Feeds(key string) string { return cmp.Or(fed[sources[key]], key) }
 
 // alsoFedBy has the sources from which a dimension may take a part of its value, or take it as a last resort.
-var alsoFedBy = map[string]reading{DimRoute: slices.Concat(path, url), DimPeer: slices.Concat(port, url), DimDatabase: dbSystem, DimTopic: broker}
+var alsoFedBy = map[string]reading{DimRoute: slices.Concat(path, url), DimPeer: slices.Concat(port, url, socket, socketPort), DimDatabase: dbSystem, DimTopic: broker}
 
 // MayFeed reports whether any part of an attribute's value may be in a dimension. It knows more ways than Feeds does.
 func MayFeed(key, dimension string) bool {
@@ -139,7 +159,7 @@ var uses = func() (of [64]Use) {
 	for s := 1; s < len(of); s++ {
 		of[s] = UseAlways
 	}
-	for use, r := range map[Use]reading{UseRoute: route, UsePeer: slices.Concat(peer, port), UsePath: path, UseURL: url} {
+	for use, r := range map[Use]reading{UseRoute: route, UsePeer: slices.Concat(peer, port), UsePath: path, UseAddress: slices.Concat(socket, socketPort), UseURL: url} {
 		for _, s := range r {
 			of[s] = use
 		}
@@ -156,9 +176,9 @@ func (have Use) Needed(kind Kind) Use {
 	set := UseAlways | UseRoute
 	switch {
 	case kind == KindServer && have&UseRoute == 0:
-		set |= UsePath | UseURL
+		set |= UsePath
 	case kind.Calls() && have&UsePeer == 0:
-		set |= UsePeer | UseURL
+		set |= UsePeer | UseAddress
 	case kind.Calls():
 		set |= UsePeer
 	}
@@ -303,7 +323,7 @@ func (f *facts) defaults(kind Kind, set func(key, value string)) {
 	case calls:
 		name := f.peer()
 		if isAddress(name) {
-			name = f.withPort(name)
+			name = withPort(name, f.get(port))
 		}
 		set(DimPeer, name)
 	}
@@ -317,17 +337,20 @@ func (f *facts) peer() string {
 	})
 }
 
-func (f *facts) withPort(host string) string {
-	if _, err := strconv.ParseUint(f.get(port), 10, 16); err != nil {
+func withPort(host, port string) string {
+	if _, err := strconv.ParseUint(port, 10, 16); err != nil {
 		return host
 	}
-	return net.JoinHostPort(host, f.get(port))
+	return net.JoinHostPort(host, port)
 }
 
 // databaseServer returns the server of a span's database, whose name alone, such as "0" or "app", does not identify it.
 // A span that names no database stands for its server's pool, so numbered servers count as one: "pg-7.eu" is "pg-*.eu".
 func (f *facts) databaseServer() string {
 	host := f.peer()
+	if address := f.get(socket); host == "" && address != "" {
+		return withPort(address, f.get(socketPort, port))
+	}
 	if host == "" || f.get(peerService) != "" || !isAddress(host) && strings.Contains(host, ":") { // the last has its port
 		return host
 	}
@@ -339,7 +362,7 @@ func (f *facts) databaseServer() string {
 	if _, port, err := net.SplitHostPort(f.get(peerHost)); err == nil && port != "" && strings.Trim(port, "0123456789") == "" {
 		return net.JoinHostPort(host, port)
 	}
-	return f.withPort(host)
+	return withPort(host, f.get(port))
 }
 
 // tellsFailure reads the tags of proxies and of OpenTracing, which set no status: error=true, or a 5xx code as

@@ -17,4 +17,6 @@
 
 **Cost.** None was seen in the reference workload, whose producers do not have the attribute. Message spans that do not say `create` look like sends, and still count.
 
+**Found later.** A span that says `create` only in `messaging.operation.name` still counted as a send. That attribute now gives the type, for creating and settling alone.
+
 **Tests.** `TestABatchOfMessagesCountsByItsSends` in `internal/center`.

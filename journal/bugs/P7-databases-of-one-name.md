@@ -21,4 +21,7 @@ The same went for two servers with a database `app`, and for all spans that name
 **Cost.** Queries that name a database's node must change, as the changelog says. A named database on many servers has a row for each, within the usual caps.
 Two unrelated servers that differ only by a number merge if their spans name no database. Spans of one database that give its server in different ways make several nodes.
 
+**Found later.** Some drivers give only the socket's address, as `network.peer.address` or an older name, and two such servers were still one node. That address is now the last resort.
+Only calls that name no peer read it, so a server's clients and the pods behind a name make no new rows.
+
 **Tests.** `TestADatabaseIsItsNameAndItsServer` in `internal/center`.
