@@ -5,7 +5,7 @@
 - The fault runs at full load do not fail when data is over three minutes old (T4).
 - Intake may stay limited for 21 s after a load has fallen, where it was 10 s (T16).
 - While a node is damaged, nothing checks how long an export takes (T18).
-- The race detector skips two long simulations of the center, and gives many packages one processor (T35).
+- Under the race detector, tests in virtual time get one processor, since the detector itself can crash on several (T35).
 - A center must fit ten windows into 44,000 bytes, where it was 40,000 (T40).
 - Some durations in the service graph may be flagged as coarsened, where none could be (T41).
 
@@ -66,7 +66,7 @@ A review of that release found these.
 | T32 | `test/drills/soak.py` | The file is again as it was before it was shortened. It was not run for this review, and no pass is on record |
 | T33 | `fillDisks` in `test/sim`: 45 s of refusals, not 3 minutes | As strict. It is a set-up, and the test then asserts that the disks are full. With 3 minutes it had not ended after 100 s, since intake is now paced and keeps taking a little |
 | T34 | `TestFingerprintsAndSegmentsAreDeleted`, which crowds the disks | It follows the longer life of fingerprints, and now allows exactly one file of digests for each window. Their going after two days is tested in `internal/edge/leader`, though not on a disk |
-| T35 | The race detector | **Looser**, to save time. Two simulations of the center still run only without it, and packages in virtual time get one processor ([K6](K6-race-detector-crashes.md)). The detector goes by the order of events, so one processor hides few races |
+| T35 | The race detector | Two simulations of the center are back under it, and took 35 s each. **Looser** in that packages in virtual time get one processor ([K6](K6-race-detector-crashes.md)). The detector goes by the order of events, so one processor hides few races |
 | T36 | The long mix in `docs/faults.md`: 70 minutes, not 40 | As strict. That is the time limit of `go test`, and no bound on the system |
 | T37 | The oracle of `internal/edge/segment`: a lost segment may shrink | As strict. A loss still fails every run that may not lose, and frames may not vanish without one |
 | T38 | `TestOnlyTheOffenderIsCoarsened` | Back to one flagged service while the budget has room for the others. A smaller budget may flag its callee, and every tree without the offender must keep its shape. It runs only without timed trees |

@@ -10,6 +10,6 @@
 
 **Fix.** `scripts/test` finds the packages that import `testing/synctest`. Each gets one processor under the detector, and runs again on all without it. No test is left out.
 
-**Left.** `center/query` and `node/coord` keep all processors. On one, the first had run 8 of its 54 tests after six minutes, and the second runs real etcd. No such crash is on record for either.
+**Left.** `node/coord` keeps all processors, as it runs real etcd. No such crash is on record for it. So did `center/query`, which on one had run 8 of its 54 tests after six minutes, until `scripts/races` divided its tests among processes.
 
 **Tests.** None: the fault is in Go's runtime.
