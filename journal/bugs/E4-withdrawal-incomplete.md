@@ -18,5 +18,11 @@ They also refuse to send a token to another machine without TLS, which a forgott
 
 **What failed.** etcd's `CutPeer` and `MendPeer` cannot be called twice: the voter then never stopped. Restarting every voter at a withdrawal would make an outage of each sender's certificate.
 
+**A leak that the raft port brought.** In two of three runs of the package's tests under the race detector, and in neither of two without it, something went on reading a stopped node's certificate every 5 s.
+A dump of the goroutines at the end showed a connection's watcher, and etcd's handler of `/version` waiting for a lock. The port outlives etcd's database for a moment. A request in that moment panics with the lock held,
+`net/http` recovers, and the next request waits for good. It kept the stopped etcd in memory, and its watcher alive, since a connection is reported as closed only when its handler returns.
+The port now answers 503 once etcd is stopping, and its watchers end when it closes. Three more such runs left no goroutine. Closing the port first would not cover an etcd that stops by itself, as a removed member does.
+`TestARaftPortAsksNothingOfAStoppedEtcd` and `TestAClosedRaftPortWatchesNoCertificate` failed before.
+
 **Tests.** `TestAWithdrawalAtOneNodeClosesEveryRaftPort`, `TestAWithdrawalHoldsAfterAStartWithoutTheList` and `TestAVoterWhoseCertificateIsWithdrawnLeavesEtcd` in `internal/node/coord`. `TestAWithdrawalOutlivesItsFile` and `TestOnlyTheAuthoritysListIsLearnt` in `internal/node/pki`.
 `TestCommandsRefuseANodeWhoseCertificateWasWithdrawn` and `TestCommandsSendNoTokenToAnotherMachineWithoutTLS` in `cmd/tracefold`.

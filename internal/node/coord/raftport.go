@@ -39,8 +39,10 @@ func (n *node) listenRaft() (net.Listener, error) {
 // serveRaft serves the other voters' etcd until the returned server is closed.
 func (n *node) serveRaft(s *server, l net.Listener) *http.Server {
 	creds, routes := n.Peer.Credentials(), etcdhttp.NewPeerHandler(s.etcd.GetLogger(), s.etcd.Server)
+	// A connection is reported as closed only once its handler returns, and etcd's may outlast the port.
+	serving, closed := context.WithCancel(context.Background())
 	var watches sync.Map // by connection: how to stop watching it
-	port := &http.Server{Handler: routes, ReadHeaderTimeout: rafthttp.ConnReadTimeout, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+	port := &http.Server{Handler: s.whileRunning(routes), ReadHeaderTimeout: rafthttp.ConnReadTimeout, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			secure, _ := conn.(*tls.Conn)
 			if stop, watched := watches.Load(conn); watched && state == http.StateClosed {
@@ -48,11 +50,29 @@ func (n *node) serveRaft(s *server, l net.Listener) *http.Server {
 				stop.(func())()
 			} else if !watched && state == http.StateActive {
 				shown := new(secure.ConnectionState())
-				watches.Store(conn, creds.CloseIfWithdrawn(context.Background(), shown, notifyingConn{secure.NetConn(), func() { go n.recheck(shown) }}))
+				watches.Store(conn, creds.CloseIfWithdrawn(serving, shown, notifyingConn{secure.NetConn(), func() { go n.recheck(shown) }}))
 			}
 		}}
-	go func() { _ = port.Serve(tls.NewListener(l, creds.ServerTLS(creds.Identity().SameGroup))) }() // ends with stopServer
+	go func() {
+		// After any other error, the connections that it has accepted are still open.
+		if err := port.Serve(tls.NewListener(l, creds.ServerTLS(creds.Identity().SameGroup))); errors.Is(err, http.ErrServerClosed) {
+			closed()
+		}
+	}()
 	return port
+}
+
+// whileRunning keeps requests from an etcd that is stopping. Once its database is closed, a request that
+// reads it panics with a lock held, and the next one then waits for good.
+func (s *server) whileRunning(h http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case <-s.etcd.Server.StoppingNotify():
+			http.Error(w, "etcd is stopping", http.StatusServiceUnavailable)
+		default:
+			h.ServeHTTP(w, r)
+		}
+	})
 }
 
 // recheck expels the voter whose certificate has been withdrawn, unless it shows another.

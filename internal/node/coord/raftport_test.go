@@ -2,17 +2,24 @@ package coord
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime/pprof"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+
 	"tracefold/internal/node/pki"
+	"tracefold/internal/testenv"
 )
 
 // withdraw puts a list with the certificate of creds beside one node's authority, and beside no other's.
@@ -125,6 +132,56 @@ func TestListsOfOneLengthAreBothPassedOnAndKept(t *testing.T) {
 	for voter := range g.voters {
 		for _, o := range old {
 			eventually(t, "every voter refuses both", func() bool { return !g.raftConn(voter, o)() })
+		}
+	}
+}
+
+// etcd's handlers do not end with their connections, and net/http reports a connection as closed only once its handler has.
+func TestAClosedRaftPortWatchesNoCertificate(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	g := newGroup(t, "a")
+	g.start("a")
+	a, s, l := g.node("a").node, g.server("a"), must(net.Listen("tcp", "127.0.0.1:0"))
+	var port *http.Server
+	pprof.Do(t.Context(), pprof.Labels("test", t.Name()), func(context.Context) { port = a.serveRaft(s, l) })
+	defer port.Close()
+	runs := func(function string) bool { // in a goroutine of this port
+		var all strings.Builder
+		check(t, pprof.Lookup("goroutine").WriteTo(&all, 1))
+		return slices.ContainsFunc(strings.Split(all.String(), "\n\n"), func(stack string) bool {
+			return strings.Contains(stack, `"test":"`+t.Name()) && strings.Contains(stack, function)
+		})
+	}
+	creds := a.Peer.Credentials()
+	conn := must(tls.Dial("tcp", l.Addr().String(), creds.ClientTLS(creds.Identity())))
+	defer conn.Close()
+
+	members := s.etcd.Server.Cluster().(*membership.RaftCluster)
+	members.Lock() // so that the handler waits
+	defer members.Unlock()
+	must(io.WriteString(conn, "GET /members HTTP/1.1\r\nHost: raft\r\n\r\n"))
+	eventually(t, "the request is watched, and waits", func() bool { return runs("CloseIfWithdrawn") && runs("peerMembersHandler") })
+	check(t, port.Close())
+	eventually(t, "the watch ends", func() bool { return !runs("CloseIfWithdrawn") })
+}
+
+func TestARaftPortAsksNothingOfAStoppedEtcd(t *testing.T) {
+	testenv.Long(t)
+	t.Parallel()
+	g := newGroup(t, "a")
+	g.start("a")
+	a, l := g.node("a").node, must(net.Listen("tcp", "127.0.0.1:0"))
+	defer a.serveRaft(g.server("a"), l).Close()
+	creds := a.Peer.Credentials()
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: creds.ClientTLS(creds.Identity()), DisableKeepAlives: true}}
+	for _, want := range []int{http.StatusOK, http.StatusServiceUnavailable, http.StatusServiceUnavailable} {
+		answer, err := client.Do(must(http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+l.Addr().String()+"/version", nil)))
+		check(t, err)
+		if answer.Body.Close(); answer.StatusCode != want {
+			t.Fatalf("the status is %d, not %d", answer.StatusCode, want)
+		} else if want == http.StatusOK {
+			g.stop("a")
 		}
 	}
 }
