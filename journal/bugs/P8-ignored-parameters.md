@@ -23,5 +23,6 @@ We first let `lookback_delta` through, reasoning that a gap ends a series as a s
 Obeying it would show an old value as the present one, against the promise that a gap shows as a gap. So it is refused.
 
 **What stays.** A look-up by id takes `start` and `end` as hints that it does not need.
+The routes under `/ui/api/`, which only the pages read, still ignore a parameter that they do not take, a second value and a malformed `shape`. Where a page cannot apply one of its filters to a table, it says so.
 
 **Tests.** `TestMonitorObeysItsFilters` and `TestNoRouteIgnoresAParameterThatWouldChangeItsAnswer` in `internal/center`, which failed before.
