@@ -2,6 +2,23 @@
 
 `go run ./bench --rate 500000 --windows 1 --seed 4171`, on an otherwise idle 32-vCPU AMD EPYC VM, alternately, three times each. Every run carried the rate and passed `check`. Cells give the runs in order.
 
+## From 732badbd to d89d49a0
+
+These had seed 60817. d89d49a0 has version 5 of the model, the blanking of credentials, the digests of requests and the end of the leader's stall. The fixes of H2, G10, N8 and N9 came after it.
+
+| | 732badbd | d89d49a0 |
+|---|---|---|
+| Edge CPU, ns a span | 8,846; 8,345; 7,581 | 8,771; 7,678; 7,413 |
+| Of that, the walk | 1,245; 1,218; 1,130 | 1,619; 1,369; 1,320 |
+| Model, MB a window | 56.2; 56.4; 56.5 | 58.7; 58.3; 59.3 |
+| Worst data age, s | 124; 115; 114 | 116; 114; 114 |
+| Acknowledgement p99, ms | 58; 35; 33 | 49; 32; 30 |
+| Peak memory of an edge, MiB | 5,681; 5,485; 5,439 | 5,140; 4,990; 4,932 |
+| Waiting for the host, s | 108; 13; 3 | 151; 2; 2 |
+
+The new median lies inside the old range, and each round was quieter than the last, so these runs show no change in CPU. The walk is dearer in every pair, by 150 to 370 ns, which fits the search for credentials.
+Models grew by 4%, and peak memory fell by 9%.
+
 ## At c462a616
 
 The VM's host was busy in some runs. The last row is how long the VM's CPUs, added up, waited for the host's during the whole run of 260 to 360 s.

@@ -27,7 +27,7 @@ At first it showed old models only before a break and new ones only after it ([A
 
 We first compared the copies by what each claims to hold. Until a copy is verified, that includes its file's padding, so the short copy hid the long one. It is the synced length now.
 
-Two things still stay uncounted, both marked. A copy that is older than the fingerprints reach goes to `segments.kept/`, since nothing can tell which of its spans were counted. And a segment that an operator gave up with `declare-lost` is not read if its node returns.
+Two things still stay uncounted, both marked. A copy that is older than the fingerprints reach goes to `segments.kept/`, since nothing can tell which of its spans were counted. And a segment that an operator gave up with `declare-lost` is not read if its node returns, which is [A25](A25-node-returns-after-declare-lost.md).
 
 **Considered, or wrong at first.** To register the segments was not enough: the windows between the two chains were lost, and a lost window shows nothing.
 A mark in etcd of each writer's last dropped segment would spare the second reading, but needs a key for each run of each node.

@@ -1,0 +1,17 @@
+# P12: other calls that count twice, and other peers that merge
+
+**Status:** open.
+
+**Found by** a model's independent test of the fixes to P5, P6 and P7, on real processes.
+
+| Input | Got | Right |
+|---|---|---|
+| An ORM's client span, an internal span under it, and the driver's client span under that | Two calls to the database | One |
+| Two sibling server spans of one name, under one client | Two requests | One |
+| Spans for each message of a batch that name no operation, as Azure's SDKs make | Each is a call, beside the send | Only the send |
+| Two databases that differ only in a connection string, or in their system | One node | Two |
+| Topics of one name on two brokers | One node | Two |
+
+Counts of spans are right in each. The [graph's rules](../service-graph.md) were just made fewer, so these should be weighed together, and not each get a rule.
+
+**Tests.** None.
