@@ -57,9 +57,9 @@ func (w *walk) screenNew(t *text) {
 	var a attr
 	x, before := t.extent(), len(w.edits)
 	if !usualAttribute(&a, w.buf[:x.to], int(x.from)) {
-		w.screenKeyValue(int(x.from), int(x.to), false, 0)
+		w.screenKeyValue(int(x.from), int(x.to), redact.Ordinary, 0)
 	} else if a.typ == span.TypeString {
-		w.screenString(int(a.value.from), int(a.value.to), redact.Key(w.string(int(a.key), int(a.key)+int(a.keyLen))))
+		w.screenString(int(a.value.from), int(a.value.to), redact.KindOf(w.string(int(a.key), int(a.key)+int(a.keyLen))))
 	}
 	if len(w.edits) == before && w.err == nil {
 		*w.clean.slot(t.ident) = t.check
@@ -69,7 +69,7 @@ func (w *walk) screenNew(t *text) {
 // screenAttribute is screenAttributes for a KeyValue that the batch does not keep as one of a span's own.
 func (w *walk) screenAttribute(from, to int) {
 	if w.clean != nil && to-from > maxTextBytes {
-		w.screenKeyValue(from, to, false, 0)
+		w.screenKeyValue(from, to, redact.Ordinary, 0)
 	} else if w.clean != nil {
 		w.screenAttributes([]text{w.text(between(from, to), plain)})
 	}
@@ -81,7 +81,7 @@ func (w *walk) screenText(x extent, id ident) {
 		return
 	}
 	before := len(w.edits)
-	if w.screenString(int(x.from), int(x.to), false); len(w.edits) == before {
+	if w.screenString(int(x.from), int(x.to), redact.Ordinary); len(w.edits) == before {
 		*w.clean.slot(id) = ^id.check
 	}
 }
@@ -92,57 +92,56 @@ func (w *walk) screenMessage(x extent) {
 	}
 }
 
-// screenKeyValue reads a KeyValue of any form. secret says that it lies within the value of a credential's key.
-func (w *walk) screenKeyValue(start, end int, secret bool, depth int) {
+// screenKeyValue reads a KeyValue of any form. kind comes from the keys within whose values it lies.
+func (w *walk) screenKeyValue(start, end int, kind redact.Kind, depth int) {
 	for pos := start; pos < end && w.err == nil; { // the key may come last
 		var num, from int
 		if num, from, pos = w.next(msgKeyValue, pos, end); num == 1 {
-			secret = secret || redact.Key(w.string(from, pos))
+			kind = max(kind, redact.KindOf(w.string(from, pos)))
 		}
 	}
 	for pos := start; pos < end && w.err == nil; {
 		var num, from int
 		if num, from, pos = w.next(msgKeyValue, pos, end); num == 2 {
-			w.screenValue(from, pos, secret, depth)
+			w.screenValue(from, pos, kind, depth)
 		}
 	}
 }
 
 // screenValue reads an AnyValue, and returns it if it is a string. Numbers and booleans are never credentials.
-func (w *walk) screenValue(pos, end int, secret bool, depth int) (text string) {
+func (w *walk) screenValue(pos, end int, kind redact.Kind, depth int) (text string) {
 	for pos < end && w.err == nil {
 		var num, from int
 		switch num, from, pos = w.next(msgAnyValue, pos, end); {
 		case num == 1:
 			text = w.string(from, pos)
-			w.screenString(from, pos, secret)
-		case num == 7 && secret:
-			w.screenString(from, pos, true)
+			w.screenString(from, pos, kind)
+		case num == 7 && kind == redact.Credential:
+			w.screenString(from, pos, kind)
 		case (num == 5 || num == 6) && depth < MaxNesting: // Scrub empties a deeper one
-			w.screenList(num == 6, from, pos, secret, depth+1)
+			w.screenList(num == 6, from, pos, kind, depth+1)
 		}
 	}
 	return text
 }
 
-func (w *walk) screenList(isMap bool, pos, end int, secret bool, depth int) {
+func (w *walk) screenList(isMap bool, pos, end int, kind redact.Kind, depth int) {
 	var previous string
 	for pos < end && w.err == nil {
 		var num, from int
 		if num, from, pos = w.next(msgList, pos, end); num == 1 && isMap {
-			w.screenKeyValue(from, pos, secret, depth)
+			w.screenKeyValue(from, pos, kind, depth)
+		} else if num == 1 && redact.Flag(previous) { // as in process.command_args
+			previous = w.screenValue(from, pos, redact.Credential, depth)
 		} else if num == 1 {
-			previous = w.screenValue(from, pos, secret || redact.Flag(previous), depth) // as in process.command_args
+			previous = w.screenValue(from, pos, kind, depth)
 		}
 	}
 }
 
-func (w *walk) screenString(from, to int, secret bool) {
-	sent, blank := w.string(from, to), redact.Text
-	if secret {
-		blank = redact.Secret
-	}
-	text := blank(sent)
+func (w *walk) screenString(from, to int, kind redact.Kind) {
+	sent := w.string(from, to)
+	text := kind.Redact(sent)
 	if text == sent {
 		return
 	}

@@ -45,6 +45,7 @@ func plants() map[string]plant {
 		for form, put := range map[string]func(pcommon.Map, string){
 			"header":    func(m pcommon.Map, c string) { m.PutStr("http.request.header.authorization", c) },
 			"short key": func(m pcommon.Map, c string) { m.PutStr("jwt", c) },
+			"Redis":     func(m pcommon.Map, c string) { m.PutStr("db.statement", "AUTH "+c) },
 			"array":     func(m pcommon.Map, c string) { must(0, m.PutEmptySlice("cookie").FromRaw([]any{c, 7, "", c})) },
 			"bytes":     func(m pcommon.Map, c string) { m.PutEmptyBytes("private_key").FromRaw([]byte(c)) },
 			"URL":       func(m pcommon.Map, c string) { m.PutStr("url.full", "https://"+c+":"+c+"@h/") },

@@ -16,9 +16,36 @@ import (
 const Blank = "REDACTED"
 
 // Value returns an attribute's or a label's text without credentials.
-func Value(key, text string) string {
-	if Key(key) {
+func Value(key, text string) string { return KindOf(key).Redact(text) }
+
+// Kind is what a key says about the text under it. A greater one blanks all that a lesser one does.
+type Kind uint8
+
+// The kinds of text.
+const (
+	Ordinary   Kind = iota
+	Statement       // a database's, which may be a Redis command
+	Credential      // all of it
+)
+
+// KindOf returns the kind of the text under a key.
+func KindOf(key string) Kind {
+	switch {
+	case Key(key):
+		return Credential
+	case key == "db.statement" || key == "db.query.text":
+		return Statement
+	}
+	return Ordinary
+}
+
+// Redact returns a text of this kind without credentials.
+func (k Kind) Redact(text string) string {
+	if k == Credential {
 		return Secret(text)
+	}
+	if k == Statement {
+		text = redisLogins(text)
 	}
 	return Text(text)
 }

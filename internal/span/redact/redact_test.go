@@ -1,6 +1,7 @@
 package redact
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -143,5 +144,29 @@ func BenchmarkRepeats(b *testing.B) {
 				Text(text)
 			}
 		})
+	}
+}
+
+func TestAPasswordInARedisCommand(t *testing.T) {
+	for sent, want := range map[string]string{
+		"AUTH s3":                          "AUTH REDACTED",
+		"auth bob two words":               "auth REDACTED",
+		` AUTH "s3"`:                       " AUTH REDACTED",
+		"HELLO 3 AUTH bob s3":              "HELLO 3 AUTH REDACTED",
+		"hello 3 setname a auth bob s3":    "hello 3 setname a auth REDACTED",
+		"SELECT 1\r\nAUTH s3\r\nGET a":     "SELECT 1\r\nAUTH REDACTED\r\nGET a",
+		"auth s3\nset a https://b/?sig=s4": "auth REDACTED\nset a https://b/?sig=REDACTED",
+
+		"": "", "AUTH": "", "AUTH ?": "", "AUTH ? ?": "", "AUTH [1 other arguments]": "", "AUTH REDACTED": "", "HELLO 3": "",
+		"GET auth": "", "SET auth on": "", "AUTHOR a": "", "SELECT auth FROM a": "", "SELECT 1 FROM\nauth a": "", "SELECT a,\nauth b\nFROM c": "",
+	} {
+		for _, key := range []string{"db.statement", "db.query.text"} {
+			if got := Value(key, sent); got != cmp.Or(want, sent) {
+				t.Errorf("%s: %q became %q", key, sent, got)
+			}
+		}
+	}
+	if got := Value("exception.message", "AUTH failed"); got != "AUTH failed" {
+		t.Errorf("a message became %q", got)
 	}
 }
