@@ -14,7 +14,9 @@ A config that could not be read, or was over 4 KiB, used to say nothing, which g
 
 **An option that lost.** Renaming `ticks` straight to `cpu` would have added a CPU series to a profile that has `ticks` beside a column of wall time.
 
-**Not changed.** The query's `units` is still ignored for a pprof, as Pyroscope's reference says. For the same reason a `sampleRate` that is no rate no longer costs a pprof its upload.
+**The query.** We first ignored its `units` for a pprof, as Pyroscope's reference says, and a later test showed plain counts sent with `units=objects` as CPU time.
+Such a pprof is now passed over, unless it states time in its samples or its period, or its config says that they are samples (`TestTheQuerysUnitsSayWhatAPprofCounts`).
+A `sampleRate` that is no rate no longer costs a pprof its upload, since Pyroscope ignores that too.
 
 **Cost.** A few map look-ups for each profile.
 

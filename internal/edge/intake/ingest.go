@@ -73,7 +73,7 @@ var (
 	}
 )
 
-// parseIngestQuery leaves it to a pprof to say that it is not of time.
+// parseIngestQuery leaves it to a pprof's reader to say that it is not of time.
 func parseIngestQuery(query url.Values, isPprof bool) (u upload, err error) {
 	name, labels, err := parseName(query.Get("name"))
 	if err != nil {
@@ -85,7 +85,9 @@ func parseIngestQuery(query url.Values, isPprof bool) (u upload, err error) {
 			app, u.meta.Type = app[:dot], suffix
 		}
 	}
-	if units := query.Get("units"); !isPprof && units != "" && units != "samples" {
+	if units := query.Get("units"); isPprof {
+		u.meta.Units = units
+	} else if units != "" && units != "samples" {
 		u.meta.Type = units
 	}
 	name, app = redact.Text(name), redact.Text(app)

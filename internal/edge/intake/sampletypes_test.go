@@ -44,3 +44,30 @@ func TestTheSampleTypeConfigSaysWhatAProfileCounts(t *testing.T) {
 		t.Errorf("a config that is not JSON was answered with %+v", r)
 	}
 }
+
+func TestTheQuerysUnitsSayWhatAPprofCounts(t *testing.T) {
+	sink := newMemorySink()
+	e := start(t, Config{}, sink)
+	const second = "app@ 1800000010 1s"
+	for _, c := range []struct {
+		sampleType, unit    string
+		value               int64
+		units, config, want string
+	}{
+		{"samples", "count", 100, "objects", "", ""},
+		{"samples", "count", 100, "Bytes", "", ""},
+		{"samples", "count", 100, "lock_nanoseconds", "", ""},
+		{"cpu_migrations", "count", 100, "objects", "", ""},
+		{"samples", "count", 100, "Samples", "", second},
+		{"samples", "count", 100, "nanoseconds", "", second},
+		{"samples", "count", 100, "objects", `{"samples": {"units": "samples"}}`, second},
+		{"cpu", "nanoseconds", 1e9, "objects", "", second},
+		{"samples", "milliseconds", 1000, "bytes", "", second},
+	} {
+		contentType, body := form("sample_type_config", c.config, "profile", string(pprofOf(c.sampleType, c.unit, c.value)))
+		r := e.post("/ingest?name=app&units="+c.units, contentType, body)
+		if _, profiles := sink.drain(); r.code != http.StatusOK || describe(profiles) != c.want {
+			t.Errorf("%+v: answered %+v and stored %q", c, r, describe(profiles))
+		}
+	}
+}

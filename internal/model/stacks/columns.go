@@ -47,6 +47,8 @@ func (p *parser) columns(meta Meta) columns {
 		periodName = cmp.Or(meta.Type, meta.SampleTypes.timeType(), CPU)
 	}
 	countType := timeType(periodName)
+	// What the pprof and its config say comes before the units that the sender gives for all of it.
+	mayBeTime := !isOtherUnit(strings.ToLower(meta.Units)) || !unstated && countType >= 0 && nanosPer[periodUnit] > 0
 	preferred := strings.ToLower(p.shortText(p.numbers[fieldDefaultType]))
 	var names []string
 	shared := -1 // the column of counts that names no type
@@ -54,6 +56,7 @@ func (p *parser) columns(meta Meta) columns {
 		sent, unit := p.valueType(message)
 		name := meta.SampleTypes.standardName(sent)
 		t := timeType(name)
+		mayBeTime = mayBeTime || meta.SampleTypes[sent].Units != "" && name != "other"
 		switch {
 		case name == "time" && unstated: // as fgprof writes wall time
 			t = typeIndex(Wall)
@@ -77,6 +80,9 @@ func (p *parser) columns(meta Meta) columns {
 		if len(names) < 8 {
 			names = append(names, clean(sent, 32))
 		}
+	}
+	if c.scale == [2]uint64{} && !mayBeTime {
+		p.fail(fmt.Errorf("%w: its units are %.32q", ErrNotCPU, meta.Units))
 	}
 	for t, count := range c.count {
 		if c.scale[t] == 0 && count >= 0 {

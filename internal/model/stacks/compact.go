@@ -47,6 +47,9 @@ type Meta struct {
 	// Type is the sender's word for what such counts measure, such as "wall" or
 	// "memory", if the profile does not say. The default is CPU.
 	Type string
+	// Units is the sender's word for what a pprof counts, such as "samples" or "objects". It matters
+	// only if the pprof has no unit of time, and SampleTypes gives no units for its counts.
+	Units string
 	// SampleTypes is what the sender says that a pprof's sample types count. It may be nil.
 	SampleTypes SampleTypes
 	// Spent is shared by the profiles of one request. It is nil for a profile on its own.

@@ -25,15 +25,16 @@ func (types *SampleTypes) UnmarshalJSON(text []byte) error {
 // other than time gets a name that means nothing, and one of the sender's own that counts samples is "samples".
 func (types SampleTypes) standardName(name string) string {
 	switch units := types[name].Units; {
-	case units == "" || nanosPer[units] > 0:
-		return name
-	case units != "samples":
+	case isOtherUnit(units):
 		return "other"
-	case timeType(name) >= 0 || name == "time" || slices.Contains(OtherTypes, name):
+	case units != "samples" || timeType(name) >= 0 || name == "time" || slices.Contains(OtherTypes, name):
 		return name
 	}
 	return "samples"
 }
+
+// isOtherUnit reports whether a sender's units are of something other than time.
+func isOtherUnit(units string) bool { return units != "" && units != "samples" && nanosPer[units] == 0 }
 
 // timeType returns Wall if the sender shows its plain counts of samples as wall time, and otherwise "".
 func (types SampleTypes) timeType() string {
