@@ -117,12 +117,16 @@ func (c *initCmd) write(given []string) error {
 	if len(u.OnlyAdded) > 0 {
 		fmt.Printf("Only the new nodes have taken %s. The older ones keep their values.\n", strings.Join(u.OnlyAdded, ", "))
 	}
+	restart := "restart them one at a time"
+	if u.Together {
+		restart = "restart each region's edges together, and the center's nodes one at a time"
+	}
 	if len(u.Changed) > 0 {
-		fmt.Printf("Changed %s in the %s of these nodes; copy it again, and restart them one at a time: %s\n",
-			strings.Join(u.Keys, ", "), cluster.ConfigFile, strings.Join(u.Changed, ", "))
+		fmt.Printf("Changed %s in the %s of these nodes; copy it again, and %s: %s\n",
+			strings.Join(u.Keys, ", "), cluster.ConfigFile, restart, strings.Join(u.Changed, ", "))
 	}
 	if len(u.Introduced) > 0 {
-		fmt.Printf("The %s of these nodes changed; once the new nodes run, copy it again, and restart them one at a time: %s\n", cluster.ConfigFile, strings.Join(u.Introduced, ", "))
+		fmt.Printf("The %s of these nodes changed; once the new nodes run, copy it again, and %s: %s\n", cluster.ConfigFile, restart, strings.Join(u.Introduced, ", "))
 	}
 	fmt.Printf("Wrote %d new nodes. Tokens and client certificates are in %s. Keep %s secret.\n",
 		len(u.Added), filepath.Join(c.Dir, "clients"), filepath.Join(c.Dir, "authority"))

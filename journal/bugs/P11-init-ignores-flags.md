@@ -20,6 +20,9 @@ any flag beside `--renew` or `--withdraw`, and a list of hosts that left one out
 
 `--window` and `--data-dir` are refused for nodes that exist, since those would lose their data or not start.
 
+After `--grace`, `init` first said to restart the nodes one at a time, but an edge whose `grace` differs from most voters' stays out. It now says to restart each region's edges together.
+Edges compare only `grace` and `window`, and the window cannot change (`TestInitSaysWhenEdgesMustRestartTogether`).
+
 **Cost.** A script that passes its first flags at every run now undoes later edits of those keys. `init` lists the keys and the nodes that it changed.
 
 **Tests.** `TestInitAgainObeysOrRefusesEveryFlag` in `cmd/tracefold`, which also fails for a new flag that has no case, and `TestFlagsAboutMachinesAreForTheAddedNodes`.

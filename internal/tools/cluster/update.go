@@ -27,6 +27,7 @@ type setting struct {
 	scope     scope
 	field     func(*config.Node) any // a pointer
 	fixed     string                 // why a node that exists cannot take another value
+	together  bool                   // an edge whose value differs from most voters' stays out of its region
 }
 
 var settings = []setting{
@@ -34,7 +35,7 @@ var settings = []setting{
 		fixed: "a region's window cannot change once it has data. If no node has run yet, use an empty --dir"},
 	{flag: "data-dir", key: "data_dir", scope: givenMachines, field: func(n *config.Node) any { return &n.DataDir },
 		fixed: "it would start without its data. Stop the node, move its data, and edit data_dir in its file"},
-	{flag: "grace", key: "grace", scope: everyNode, field: func(n *config.Node) any { return &n.Grace }},
+	{flag: "grace", key: "grace", scope: everyNode, field: func(n *config.Node) any { return &n.Grace }, together: true},
 	{flag: "serve-tls", key: "tls.serve", scope: givenGroups, field: func(n *config.Node) any { return &n.TLS.Serve }},
 	{flag: "link", key: "link_rate", scope: givenEdges, field: func(n *config.Node) any { return &n.LinkRate }},
 	{flag: "spool-bytes", key: "spool_bytes", scope: givenEdges, field: func(n *config.Node) any { return &n.SpoolBytes }},
@@ -61,6 +62,7 @@ type Update struct {
 	Added      []config.Node
 	Keys       []string // that its flags changed
 	Changed    []string // the older nodes in whose files they did
+	Together   bool     // one of Keys needs a region's edges to restart together
 	OnlyAdded  []string // the flags that the added nodes took, and older ones with other values did not
 	Introduced []string // the older nodes whose files now name added ones
 }
@@ -103,6 +105,7 @@ func (l Layout) Update(dir string, flags []string) (u Update, err error) {
 				}
 				have[i], edits[n.Name][s.key] = n, s.field(&n.Node)
 				u.Keys = union(u.Keys, []string{s.key})
+				u.Together = u.Together || s.together && n.Role == pki.Edge
 			}
 		}
 	}
