@@ -49,7 +49,7 @@ func RunNode(stopping context.Context, cfg config.Node) error {
 		}
 	}
 	defer context.AfterFunc(stopping, stopIfClosed)()
-	return node.Run(ctx, cfg, func(ctx context.Context, env node.Env) error {
+	return node.Run(ctx, cfg, intake.Unavailable, func(ctx context.Context, env node.Env) error {
 		e := New(env)
 		g, ctx := errgroup.WithContext(ctx)
 		g.Go(func() error { return e.Run(ctx) })

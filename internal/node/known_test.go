@@ -13,9 +13,10 @@ import (
 	"tracefold/internal/node/pki"
 )
 
-func TestANodeThatWaitsToJoinSaysWhenToRetry(t *testing.T) {
+// postWhileWaiting returns the headers and the status with which a waiting node answers spans.
+func postWhileWaiting(t *testing.T, refuse Refuser) (http.Header, string) {
 	network := peer.NewMem()
-	room := waitingRoom{env: Env{Config: config.Node{Role: pki.Edge, HTTP: "edge:1"}, Network: network.Host("edge")}}
+	room := waitingRoom{env: Env{Config: config.Node{Role: pki.Edge, HTTP: "edge:1"}, Network: network.Host("edge"), refuse: refuse}}
 	room.wait(errors.New("no quorum"))
 	defer room.close()
 	client := http.Client{Transport: &http.Transport{
@@ -29,7 +30,18 @@ func TestANodeThatWaitsToJoinSaysWhenToRetry(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer answer.Body.Close()
-	if answer.Header.Get("Retry-After") == "" {
-		t.Errorf("%s has no Retry-After", answer.Status)
+	return answer.Header, answer.Status
+}
+
+func TestANodeThatWaitsToJoinSaysWhenToRetry(t *testing.T) {
+	if header, status := postWhileWaiting(t, nil); header.Get("Retry-After") == "" {
+		t.Errorf("%s has no Retry-After", status)
+	}
+}
+
+func TestANodeThatWaitsToJoinLetsItsRoleAnswerSenders(t *testing.T) {
+	header, _ := postWhileWaiting(t, func(w http.ResponseWriter, _ *http.Request, reason error) { w.Header().Set("Reason", reason.Error()) })
+	if !strings.HasSuffix(header.Get("Reason"), "no quorum") {
+		t.Errorf("the answer has %v", header)
 	}
 }

@@ -45,13 +45,14 @@ type Env struct {
 	Asleep func() time.Duration
 
 	public *connections // nil for no limit
+	refuse Refuser      // nil for plain text
 	// What the token files hold now. They outlive a rejoin, and are nil if no file is followed.
 	tokens, monitorTokens func() []string
 }
 
 // Run joins the group of cfg and runs serve until ctx ends or serve fails. If
-// the node has to join again, serve is stopped and run anew.
-func Run(ctx context.Context, cfg config.Node, serve func(context.Context, Env) error) error {
+// the node has to join again, serve is stopped and run anew. refuse may be nil.
+func Run(ctx context.Context, cfg config.Node, refuse Refuser, serve func(context.Context, Env) error) error {
 	net.DefaultResolver = peer.NewResolver() // which etcd uses too
 	creds, err := credentials(cfg)
 	if err != nil {
@@ -63,7 +64,7 @@ func Run(ctx context.Context, cfg config.Node, serve func(context.Context, Env) 
 		func() float64 { return float64(creds.Expiry().Unix()) })
 	prometheus.MustRegister(expiry)
 	defer prometheus.Unregister(expiry)
-	env := Env{Config: cfg, FS: vfs.Guard(vfs.OS(cfg.DataDir)), Network: peer.TCPOn(cfg.Listen), Now: time.Now}
+	env := Env{Config: cfg, FS: vfs.Guard(vfs.OS(cfg.DataDir)), Network: peer.TCPOn(cfg.Listen), Now: time.Now, refuse: refuse}
 	env.tokens, env.monitorTokens = followTokens(ctx, cfg.TokenFile, cfg.Token), followTokens(ctx, cfg.MonitorTokenFile, cfg.MonitorToken)
 	if err := env.size(); err != nil {
 		return err

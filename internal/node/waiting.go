@@ -14,6 +14,9 @@ import (
 var waitingGauge = promauto.NewGauge(prometheus.GaugeOpts{
 	Name: "tracefold_waiting_to_join", Help: "1 while this node has long waited to join its group. /readyz says why."})
 
+// Refuser answers a POST to a node that is waiting to join, in a form that its sender can read.
+type Refuser func(w http.ResponseWriter, r *http.Request, reason error)
+
 // waitingRoom serves the HTTP port of a node that cannot join its group, to say why.
 type waitingRoom struct {
 	env     Env
@@ -33,7 +36,11 @@ func (w *waitingRoom) wait(reason error) {
 		return // the node says so when it needs the port
 	}
 	mux := w.env.Routes(func(context.Context) error { return *w.reason.Load() })
-	mux.HandleFunc("/", func(answer http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc("/", func(answer http.ResponseWriter, r *http.Request) {
+		if w.env.refuse != nil && r.Method == http.MethodPost {
+			w.env.refuse(answer, r, *w.reason.Load())
+			return
+		}
 		answer.Header().Set("Retry-After", "2")
 		http.Error(answer, (*w.reason.Load()).Error(), http.StatusServiceUnavailable)
 	})

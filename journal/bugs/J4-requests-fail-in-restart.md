@@ -14,6 +14,9 @@ A node that waited to join gave no retry hint.
 | At the limit, the connection that was silent for longest made way. A flood of new ones made that a sender's, between two requests | Those that have carried no request go first |
 | `node/waiting.go` set no `Retry-After` | It does |
 
+A waiting edge also answered OTLP in plain text, which senders cannot decode. Intake now writes that answer, so it is a `Status` in the request's encoding, or Connect's error for a push
+(`TestAnEdgeThatIsNotServingRefusesInEachProtocol` and `TestANodeThatWaitsToJoinLetsItsRoleAnswerSenders`).
+
 **Cost.** A stop takes 0.1 s to 1 s longer, and up to 2 s more if an HTTP client has connected and sends nothing.
 
 **Wrong at first.** We went by whether a connection had sent a byte, so a flood of handshakes still crowded out a sender. The listener cannot tell a handshake from a request, so each server now tells it.

@@ -118,6 +118,31 @@ func refuseHTTP(w http.ResponseWriter, r *http.Request, err error, contentType s
 	_, _ = w.Write(format(ref))
 }
 
+func refusePlain(w http.ResponseWriter, r *http.Request, err error) {
+	refuseHTTP(w, r, err, "text/plain; charset=utf-8", func(ref *refusal) []byte { return []byte(ref.message + "\n") })
+}
+
+func refuseConnect(w http.ResponseWriter, r *http.Request, err error) {
+	refuseHTTP(w, r, err, typeJSON, func(ref *refusal) []byte {
+		body, _ := json.Marshal(map[string]string{"code": ref.connect, "message": ref.message})
+		return body
+	})
+}
+
+// Unavailable tells a sender to try again, in the form of its protocol, for an edge that has no Server yet.
+func Unavailable(w http.ResponseWriter, r *http.Request, reason error) {
+	r = r.Clone(r.Context())
+	r.Body = http.NoBody // reading it would let a slow sender hold up the edge's start
+	switch err := unavailable.errorf("%v", reason); r.URL.Path {
+	case pushMethod:
+		refuseConnect(w, r, err)
+	case "/ingest":
+		refusePlain(w, r, err)
+	default:
+		answerOTLP(w, r, err)
+	}
+}
+
 func (s *Server) serveTraces(w http.ResponseWriter, r *http.Request) {
 	_, err := s.takeHTTP(w, r, func(r *http.Request) (decoder, error) {
 		switch t := mediaType(r); {
@@ -152,7 +177,7 @@ func answerOTLP(w http.ResponseWriter, r *http.Request, err error) {
 func (s *Server) serveIngest(w http.ResponseWriter, r *http.Request) {
 	ignored, err := s.takeHTTP(w, r, ingestDecoder)
 	if err != nil {
-		refuseHTTP(w, r, err, "text/plain; charset=utf-8", func(ref *refusal) []byte { return []byte(ref.message + "\n") })
+		refusePlain(w, r, err)
 	} else if ignored > 0 {
 		fmt.Fprintln(w, "not stored: tracefold keeps profiles of CPU and wall time only")
 	}
@@ -171,10 +196,7 @@ func (s *Server) servePush(w http.ResponseWriter, r *http.Request) {
 		}
 	})
 	if err != nil {
-		refuseHTTP(w, r, err, typeJSON, func(ref *refusal) []byte {
-			body, _ := json.Marshal(map[string]string{"code": ref.connect, "message": ref.message})
-			return body
-		})
+		refuseConnect(w, r, err)
 		return
 	}
 	if mediaType(r) == typeJSON {
