@@ -199,8 +199,8 @@ func exercise(t *testing.T, s *Series) {
 	m.Functions()
 	var nanos uint64
 	m.Stacks(func(s Stack) { nanos += s.Nanos })
-	if nanos != 2*s.Nanos {
-		t.Errorf("stacks add up to %d of %d", nanos, 2*s.Nanos)
+	if nanos != 2*s.Time() {
+		t.Errorf("stacks add up to %d of %d", nanos, 2*s.Time())
 	}
 }
 
