@@ -4,7 +4,7 @@
 
 ## The quick run
 
-We timed every test on a busy machine, and marked those of over 5 s (14 s in the simulation) with `testenv.Long`: 72 tests. With eight simulated seeds and no cached results, the rest took 195 s on 8 vCPUs, whose neighbours were busy. It now has four seeds.
+We timed every test on a busy machine, and marked those of over 5 s (14 s in the simulation) with `testenv.Long`: 72 tests. With eight simulated seeds and no cached results, the rest took 195 s on 8 vCPUs, whose neighbours were busy. With four seeds, on a quieter machine, it takes 118 s.
 
 To see what it catches, we shuffled the 66 commits between 2416ff7 and 732badbd that name a bug, and undid their source in turn, without their tests. 30 no longer applied or built, which favours small and late fixes. **Of the first 20 that did, it caught 18.**
 
@@ -21,7 +21,7 @@ To save time, the packages that a fix had touched ran first, and the whole quick
 |---|---|
 | All stages at once, with those that compute at nice 10 and 19, beside other work | The load average reached 670, and real voters failed to join. 400 threads waited for the disk, which was 11% busy. We take it that starved threads held up the file system's journal; we did not trace it |
 | The computing stages also kept off three cores in eight, beside other work | Real processes took 11 minutes. One fault test refused data, as its edges' merges, which run at nice 10, took up to 14 s. Three tests of real voters timed out |
-| Computing at nice 19; real voters after the first minutes; packages with real sockets and timeouts out of the computing stages | Kept. [docs/testing.md](../docs/testing.md) has the time |
+| Computing at nice 19; real voters after the first minutes; packages with real sockets and timeouts out of the computing stages | Kept. With the machine nearly to itself it passed in 798 s, of which the simulation's 256 seeds took all; real processes took 358 s |
 
 Under the race detector each package's tests are divided among processes of about ten tests.
 
@@ -29,3 +29,8 @@ Under the race detector each package's tests are divided among processes of abou
 It showed only because a test that failed without the detector had passed with it. Compare the lists of packages after any change to that script.
 
 **Still true.** Tests on real processes can fail on a machine that other work has filled, because they hold the system to its promises of time.
+
+## Fresh seeds
+
+The first run of `scripts/test fresh 10` took six minutes, and found two things. One was a wrong answer that 732badbd has too, [G45](bugs/G45-search-leaves-out-unfinished-traces.md).
+The other was in `FuzzDecode` of `model/stacks`, whose oracle expected time from a series that by design has only samples. Its input is kept.

@@ -35,6 +35,7 @@ func TestUnknownIsNeverZeroNoneOrComplete(t *testing.T) {
 		run(103, 4)
 		run(110, 1)
 		run(124, 4)
+		run(265386302, 4)
 		run(42022, 1)
 	}
 	for seed := *first; seed < *first+*seeds; seed++ {

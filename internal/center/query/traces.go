@@ -26,7 +26,7 @@ const (
 // heldSpanBytes is what a span takes while it is held. Its texts are its model's.
 const heldSpanBytes = 500
 
-// Unfinished is why a search may find nothing in the newest window.
+// Unfinished is why a search may lack traces of the newest window.
 const Unfinished = "some traces run on into a window that is not delivered yet, and were left out"
 
 // TraceQuery selects the traces that have a span which passes every filter.
@@ -233,7 +233,7 @@ func (f *search) run(ctx context.Context) error {
 		}
 		err = f.window(ctx, w)
 	}
-	if f.waiting && len(f.found) == 0 {
+	if f.waiting && len(f.found) < f.q.Limit { // with fewer than were asked for, the answer would pass for all that there are
 		f.doubt(Unfinished)
 	}
 	return err
