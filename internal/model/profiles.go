@@ -23,6 +23,18 @@ func (m *Model) ProfileTotals(service string, fn func(service string, window tim
 	}, fn)
 }
 
+// ProfiledServices returns the names of the services that have profiles. It reads none of those.
+func (m *Model) ProfiledServices() (names []string, _ error) {
+	for s, err := range m.services("") {
+		if err != nil {
+			return nil, err
+		} else if s.stackBlob.size > 0 {
+			names = append(names, s.Name)
+		}
+	}
+	return names, nil
+}
+
 func (m *Model) eachSeries(service string, read func(*Service) ([]*stacks.Series, error), fn func(string, time.Time, *stacks.Series)) error {
 	for s, err := range m.services(service) {
 		var series []*stacks.Series
@@ -39,7 +51,7 @@ func (m *Model) eachSeries(service string, read func(*Service) ([]*stacks.Series
 	return nil
 }
 
-// largeProfile is the size of a service's coded stacks from which the guide has
+// largeProfile is the size of a service's coded stacks from which the query index has
 // them too. Busy services, whose stacks are whole, are above it.
 const largeProfile = 4 << 10
 
@@ -48,7 +60,7 @@ func (s *Service) profiles() ([]*stacks.Series, error) {
 	if s.stackBlob.size < largeProfile || m.bare == m.size || m.usage != nil {
 		return s.decodeProfiles()
 	}
-	x, err := m.openGuide()
+	x, err := m.openQueryIndex()
 	if err != nil {
 		return nil, err
 	}
@@ -68,7 +80,7 @@ func (s *Service) profiles() ([]*stacks.Series, error) {
 	return all, in.Err()
 }
 
-// quickProfiles is a service's series as the guide holds them.
+// quickProfiles is a service's series as the query index holds them.
 type quickProfiles struct {
 	service string
 	series  []byte

@@ -1,6 +1,10 @@
 package ledger
 
-import "time"
+import (
+	"time"
+
+	"tracefold/internal/center/mark"
+)
 
 // Outages returns the runs of windows in an aligned range that have no spans at all, from an incomplete one on.
 // They say no more of the region's traffic than a gap does: its senders may still be waiting to try again.
@@ -15,5 +19,5 @@ func (r *Region) Outages(from, to time.Time) (runs []Range) {
 			runs = append(runs, Range{Region: r.Name, Start: w.Start, End: w.End, State: Applied})
 		}
 	}
-	return joinRuns(runs)
+	return mark.Join(runs)
 }

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"slices"
 
-	"tracefold/internal/base/clock"
 	"tracefold/internal/node/coord"
 	"tracefold/internal/node/store"
 )
@@ -14,7 +13,7 @@ import (
 const lostCalls = "the center lost some calls between regions or windows"
 
 // Repair deals with a region's file of which the store has no copy left. A
-// roll-up is dropped, and sums are made again from their model. Without the
+// block is dropped (see loseBlock), and sums are made again from their model. Without the
 // model a window has sums only, and without either it is lost.
 func (l *Ledger) Repair(ctx context.Context, region, file string) error {
 	for {
@@ -37,26 +36,26 @@ func (l *Ledger) Repair(ctx context.Context, region, file string) error {
 
 // findLosses repairs the files that the store knows to be lost, so that their
 // windows show it before any query needs them.
-func (l *Ledger) findLosses(ctx context.Context, _ coord.Cond) (more bool, err error) {
-	if l.files.Stats().Lost == 0 {
+func (l *Ledger) findLosses(ctx context.Context, region string, _ coord.Cond) (more bool, err error) {
+	r := l.Cached().Region(region)
+	if r == nil || l.files.Stats().Lost == 0 {
 		return false, nil
 	}
-	for _, r := range l.Cached().Regions {
-		var files []File
-		for _, rec := range slices.Concat(r.Records, r.Conflicts) {
-			files = append(files, rec.files()...)
+	var files []File
+	for _, rec := range slices.Concat(r.Records, r.Conflicts) {
+		files = append(files, rec.files()...)
+	}
+	for b := range r.blocks.all {
+		files = append(files, b.File)
+	}
+	for _, f := range files {
+		isLost := func(part string) bool {
+			_, err := l.files.ReadAt(ctx, part, 0, 1)
+			return errors.Is(err, store.ErrLost)
 		}
-		for _, u := range r.rollups {
-			files = append(files, u.Sums)
-		}
-		for _, f := range files {
-			if f.Name == "" {
-				continue
-			}
-			if _, readErr := l.files.ReadAt(ctx, f.Name, 0, 1); errors.Is(readErr, store.ErrLost) {
-				if repairErr := l.Repair(ctx, r.Name, f.Name); repairErr != nil {
-					err = repairErr
-				}
+		if slices.ContainsFunc(f.parts(), isLost) {
+			if repairErr := l.Repair(ctx, r.Name, f.Name); repairErr != nil {
+				err = repairErr
 			}
 		}
 	}
@@ -65,9 +64,9 @@ func (l *Ledger) findLosses(ctx context.Context, _ coord.Cond) (more bool, err e
 
 func (l *Ledger) mend(ctx context.Context, r *Region, file string) (*change, error) {
 	c := &change{region: r.Name}
-	for _, u := range r.rollups {
-		if u.Sums.Name == file {
-			c.deleteRollup(u)
+	for b := range r.blocks.all {
+		if b.File.Name == file {
+			r.loseBlock(c, b)
 		}
 	}
 	for _, conflict := range r.Conflicts {
@@ -81,15 +80,22 @@ func (l *Ledger) mend(ctx context.Context, r *Region, file string) (*change, err
 		case rec.Model.Name:
 			rec.Model, rec.ModelLost = File{}, true
 			rec.letGo()
-			r.dropRollups(c, old, func(u *Rollup) bool { return u.Profiles })
-		case rec.Held.Name:
+			r.dropBlocks(c, old, true)
+		case rec.Retained.Name:
 			rec.letGo()
-		case rec.Reserve.Name:
-			rec.Reserve = File{}
+		case rec.SpanIndex.Name:
+			rec.SpanIndex = File{}
 		case rec.Parents.Name:
 			rec.Parents = File{}
+		case rec.Ends.Name:
+			if err := l.remake(ctx, r, c, &rec, true); errors.Is(err, store.ErrLost) {
+				c.put(kindNotes, "answers-"+rec.Hash, notes{{Reason: lostCalls, From: rec.Start, To: rec.End}})
+				rec.Ends = rec.Ends.gone()
+			} else if err != nil {
+				return nil, err
+			}
 		case rec.Sums.Name:
-			if err := l.remakeSums(ctx, r, c, &rec); errors.Is(err, store.ErrLost) {
+			if err := l.remake(ctx, r, c, &rec, false); errors.Is(err, store.ErrLost) {
 				rec = r.lose(c, old)
 			} else if err != nil {
 				return nil, err
@@ -100,9 +106,9 @@ func (l *Ledger) mend(ctx context.Context, r *Region, file string) (*change, err
 		case rec.Ahead.joinsFile().Name:
 			c.put(kindNotes, "ahead-"+rec.Hash, lostJoins(rec.Ahead))
 			rec.Ahead = nil
-		case rec.Anchors.Name, rec.Answers.Name: // no more answers are taken, since it is not known which are new
+		case rec.Anchors.Name, rec.Answers.Name, rec.Later.Anchors.Name, rec.Later.Answers.Name: // no more answers are taken, since it is not known which are new
 			c.put(kindNotes, "answers-"+rec.Hash, notes{{Reason: lostCalls, From: rec.Start, To: rec.End}})
-			rec.Withheld, rec.Anchors, rec.Answers = false, File{}, File{}
+			rec.Withheld, rec.Answered, rec.Later = false, Answered{}, Answered{}
 		default:
 			continue
 		}
@@ -115,11 +121,12 @@ func (l *Ledger) mend(ctx context.Context, r *Region, file string) (*change, err
 	return c, nil
 }
 
-func (l *Ledger) remakeSums(ctx context.Context, r *Region, c *change, rec *Record) error {
+// remake makes a record's ends again from its model, or else its sums.
+func (l *Ledger) remake(ctx context.Context, r *Region, c *change, rec *Record, onlyEnds bool) error {
 	if rec.joinModel().Name == "" {
 		return store.ErrLost
 	}
-	data, err := l.bareModel(ctx, rec.joinModel().Name)
+	data, err := l.bareModel(ctx, rec.joinModel())
 	if err != nil {
 		return err
 	}
@@ -131,6 +138,13 @@ func (l *Ledger) remakeSums(ctx context.Context, r *Region, c *change, rec *Reco
 	if err != nil {
 		return err
 	}
+	if file, ends := splitEnds(d.sums, rec.Withheld); onlyEnds {
+		stored, ref, err := l.stageLabelled(ctx, endsKind, besideLabel(r.Name, rec), ends)
+		rec.Ends, c.ops = stored, append(c.ops, ref.Op())
+		return err
+	} else if rec.Sums.Pools+rec.Sums.Callees+rec.Sums.Callers == 0 {
+		d.sums = file
+	}
 	rec.ProfilesTo = d.profilesTo
 	var op coord.Op
 	rec.Sums, op, err = l.stageFile(ctx, "sums", c.region, rec.Start, d.sums)
@@ -140,21 +154,13 @@ func (l *Ledger) remakeSums(ctx context.Context, r *Region, c *change, rec *Reco
 
 // lose returns rec as a lost window, and removes its data from every view.
 func (r *Region) lose(c *change, rec *Record) Record {
-	r.dropRollups(c, rec, func(*Rollup) bool { return true })
+	r.dropBlocks(c, rec, false)
+	r.dropBlocks(c, rec, true)
 	c.put(kindNotes, "lost-"+rec.Hash, notes{reachNote(lostModel, rec, rec.Oldest, rec.Newest)})
 	return Record{
 		name: rec.name, Start: rec.Start, End: rec.End, Length: rec.Length, Epoch: rec.Epoch, Hash: rec.Hash, AppliedAt: rec.AppliedAt,
 		Fresh: rec.Fresh, Resumed: rec.Resumed, Joins: rec.Joins, Ahead: rec.Ahead, Orphans: rec.Orphans,
 		Lost: "the center lost every copy of its model and of its sums",
-	}
-}
-
-// dropRollups deletes the roll-ups that may hold rec's data, of those that match.
-func (r *Region) dropRollups(c *change, rec *Record, match func(*Rollup) bool) {
-	for _, u := range r.rollups {
-		if match(u) && u.Start.Before(rec.lastUse()) && u.end().After(clock.Earlier(rec.Start, rec.Oldest)) {
-			c.deleteRollup(u)
-		}
 	}
 }
 

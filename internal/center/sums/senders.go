@@ -9,48 +9,55 @@ import (
 	"tracefold/internal/span"
 )
 
-// count adds the callers' spans, once all sums and edges are in. It adds to open a deck for each sender with open calls.
-func (g *graph) count(a *model.Adder, open decks) {
+// count adds the callers' spans, once all sums and edges are in. It adds to open a pool for each sender with open calls.
+func (g *graph) count(a *model.Adder, open pools) {
 	for i := range g.senders {
 		if d := g.countSender(a, &g.senders[i]); d != nil {
-			open[deckOf(endOf(&g.senders[i].Sum))] = d
+			open[poolOf(endOf(&g.senders[i].Sum))] = d
 		}
 	}
+	g.addBalances()
 }
 
 // countSender adds a row's calls as it saw them.
-func (g *graph) countSender(a *model.Adder, s *sender) (open *deck) {
+func (g *graph) countSender(a *model.Adder, s *sender) (open *pool) {
 	own := g.node(s.Row)
 	c := edge{window: s.Window.UnixMilli(), from: own.node, more: own.sampling}
-	value := func(durations hist.Histogram, dealt bool) *Value {
+	value := func(durations hist.Histogram, assigned bool) *Value {
 		v := valueOf(own.sampling, durations.Count(), s.Status == span.StatusError)
-		v.Durations, v.Error, v.Coarsened = durations, s.Error, dealt
+		v.Durations, v.Error, v.Coarsened = durations, s.Error, assigned
 		return g.flag(&v, s.Row)
 	}
 	c.to = g.target(s.Row, c.from)
 	switch does := call.Of(s.Row).Target; {
-	case does == call.Handles, does == call.Receives && g.hasConsumers(s.Row):
+	case does == call.Handles, does == call.Receives && !g.judgePolls(s.Row, &c):
 		return nil
 	case does == call.Receives:
-		c.to, s.callees = node{name: g.topic(s.Row), kind: FromTopic}, slices.DeleteFunc(s.callees, func(to callee) bool { return to.name != "" })
+		c.from.where, c.to = dimensionsOf(s.Row, deployment...), storeOf(g.topic(s.Row), FromTopic, s.Row.Value(span.DimPeer))
+		s.callees = slices.DeleteFunc(s.callees, func(to callee) bool { return to.name != "" })
 	case c.to.kind != ToDatabase && c.to.kind != ToTopic:
 	case g.oldPeers != nil: // its rows did not show which calls are part of others
 		g.calls.add(c, value(s.Durations, false))
 		return nil
 	default: // other services' spans under these are calls of their own
+		if s.Row.Has(span.UnsureQueryPair) {
+			g.calls.add(edge{c.window, c.from, c.to, c.more, Uncounted}, &Value{Count: s.Durations.Count()})
+		}
 		database := s.Row.Value(span.DimDatabase)
 		s.callees = slices.DeleteFunc(s.callees, func(to callee) bool { return to.name != "" && to.name != database })
 	}
 	for _, to := range s.share(a, c.to) {
-		v := value(to.durations, to.dealt)
+		v := value(to.durations, to.assigned)
 		switch {
 		case v.Count == 0:
 		case to.name != "":
 			g.calls.add(edge{c.window, c.from, *to.node, c.more, CallerSide}, v)
 		default:
-			open = &deck{target: c.to, durations: slices.Clone(to.durations), mixed: to.dealt}
+			if c.marks == 0 { // a consumer span that answers one receive span voids them all, so no join must
+				open = &pool{target: c.to, durations: slices.Clone(to.durations), mixed: to.assigned}
+			}
 			if c.to.name != "" {
-				g.calls.addOpen(c, *value(to.durations, false), true, to.dealt)
+				g.calls.addOpen(c, *value(to.durations, false), true, to.assigned)
 			}
 		}
 	}
@@ -83,12 +90,12 @@ func (s *sender) share(a *model.Adder, target node) []callee {
 			callees[i].durations, callees[i].count = p.Durations, callees[i].count-min(callees[i].count, p.Durations.Count())
 		}
 	}
-	deal(callees, rest, target)
+	assign(callees, rest, target)
 	return callees
 }
 
-// deal shares the durations that the model does not tie to a callee, in proportion to the calls that still lack theirs.
-func deal(callees []callee, rest hist.Histogram, target node) {
+// assign shares the durations that the model does not tie to a callee, in proportion to the calls that still lack theirs.
+func assign(callees []callee, rest hist.Histogram, target node) {
 	var open, answers uint64 // the latter is more than the spans if one has several children
 	var one *node
 	left, alike := rest.Count(), true
@@ -103,7 +110,7 @@ func deal(callees []callee, rest hist.Histogram, target node) {
 			alike, one = alike && (one == nil || one.name == to.name), to.node
 		}
 	}
-	dealt, answered := len(rest) > 1 && !alike, left-open
+	assigned, answered := len(rest) > 1 && !alike, left-open
 	for i := range callees {
 		to := &callees[i]
 		n := min(to.count, left)
@@ -112,7 +119,7 @@ func deal(callees []callee, rest hist.Histogram, target node) {
 		}
 		if n > 0 {
 			share := evenShare(rest, n, left)
-			rest, left, to.dealt = without(rest, share), left-n, dealt
+			rest, left, to.assigned = without(rest, share), left-n, assigned
 			to.durations = share.Merge(to.durations)
 		}
 	}

@@ -119,7 +119,10 @@ func (c *Cluster) register(first bool) (*session, error) {
 		return nil, err
 	}
 	s := &session{presence: presence{self.Name, newID(self.Name), lease}}
-	self.Session, self.Draining = "", record.Draining
+	if record.Leaving && self.Session == "" { // it has been started again, so it is wanted
+		record.Draining, record.Leaving = false, false
+	}
+	self.Session, self.Draining, self.Leaving = "", record.Draining, record.Leaving
 	rev, err := c.backend.txn(ctx, []Cond{Unchanged(known.Key, known.Rev), Unchanged(live.Key, 0)},
 		[]Op{Put(known.Key, encode(self)), s.put(live.Key)})
 	if rev == 0 {

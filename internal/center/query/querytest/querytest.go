@@ -4,6 +4,7 @@ package querytest
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -98,12 +99,12 @@ func (c *Center) deliver(region string, w spool.Window, lost bool) {
 		c.t.Fatal(err)
 	}
 	length := m.Summary().Window
-	if err := c.Ledger.Deliver(context.Background(), region, c.parcels(region, w, length, lost)); err != nil {
+	if err := c.Ledger.Deliver(context.Background(), region, c.sentWindows(region, w, length, lost)); err != nil {
 		c.t.Fatal(err)
 	}
 }
 
-func (c *Center) parcels(region string, w spool.Window, length time.Duration, lost bool) (parcels []link.Parcel) {
+func (c *Center) sentWindows(region string, w spool.Window, length time.Duration, lost bool) (sentWindows []link.SentWindow) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	add := func(w spool.Window) {
@@ -116,7 +117,7 @@ func (c *Center) parcels(region string, w spool.Window, length time.Duration, lo
 			c.t.Fatal(err)
 		}
 		c.last[region] = e
-		parcels = append(parcels, link.Parcel{Entry: e, Model: w.Model, LinkBytes: e.ModelBytes})
+		sentWindows = append(sentWindows, link.SentWindow{Entry: e, Model: w.Model, LinkBytes: e.ModelBytes})
 	}
 	if last, ok := c.last[region]; ok {
 		empty := Fit(c.t, length)
@@ -126,9 +127,9 @@ func (c *Center) parcels(region string, w spool.Window, length time.Duration, lo
 	}
 	add(w)
 	if lost {
-		parcels[len(parcels)-1].Model = nil
+		sentWindows[len(sentWindows)-1].Model = nil
 	}
-	return parcels
+	return sentWindows
 }
 
 // Trace is a trace for Fit.
@@ -137,10 +138,19 @@ type Trace struct {
 	Spans []span.Span
 }
 
-// Fit returns the model of some traces.
+// looksCut reports whether a trace has a caller's span, or one whose parent it lacks.
+func (t Trace) looksCut() bool {
+	ids := map[uint64]bool{0: true}
+	for _, s := range t.Spans {
+		ids[s.ID] = true
+	}
+	return slices.ContainsFunc(t.Spans, func(s span.Span) bool { return s.Op.Kind.Calls() || !ids[s.Parent] })
+}
+
+// Fit returns the model of some traces. It has no span index, so it holds all their keys itself, if any of them looks cut.
 func Fit(t testing.TB, window time.Duration, traces ...Trace) []byte {
 	t.Helper()
-	cfg := model.Config{Window: window, CrossRegion: true}
+	cfg := model.Config{Window: window, CrossRegion: slices.ContainsFunc(traces, Trace.looksCut)}
 	f := model.NewFitter(cfg)
 	for _, trace := range traces {
 		f.AddTrace(trace.ID, trace.Spans)

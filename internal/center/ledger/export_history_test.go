@@ -1,0 +1,19 @@
+package ledger
+
+import (
+	"context"
+
+	"tracefold/internal/node/coord"
+)
+
+// Every test's blocks are in small parts, so that all of them read across parts.
+func init() { partBytes = 4 << 10 }
+
+// Load reads a whole ledger, as a node does when it starts.
+func Load(ctx context.Context, cluster *coord.Cluster) (*View, error) {
+	entries, err := cluster.List(ctx, prefix)
+	return emptyView(Config{}).with(entries, Config{}), err
+}
+
+// StoredFiles returns how many files of the store the ledger names.
+func (v *View) StoredFiles() int { return len(v.storedFiles()) }

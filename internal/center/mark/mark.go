@@ -1,0 +1,135 @@
+// Package mark is the one kind of record by which an answer says that it may not be the whole truth.
+//
+// Code decides by a mark's Code, and never by its sentence. Sentences are in text.go, and are made only to be sent to a client.
+// Codes are stored and are part of the API, so they never change. docs/reference/marks.md lists them.
+package mark
+
+import (
+	"cmp"
+	"time"
+
+	"tracefold/internal/base/clock"
+)
+
+// State is what became of a window.
+type State string
+
+// The states. Only an applied window shows any data.
+const (
+	Applied State = "applied"
+	Pending State = "pending"
+	Lost    State = "lost"
+	Expired State = "expired"
+)
+
+// Mark says something about a run of one region's windows.
+type Mark struct {
+	Region     string
+	Start, End time.Time
+	State      State
+	Reason     Reason // zero if the state says it all
+}
+
+// Reason is why some windows are marked. Reasons can be compared with ==.
+type Reason struct {
+	Code Code
+	// Other is the region whose trouble this is, for a code about calls.
+	Other string
+	// Detail is text that is only shown, such as what an edge has noted.
+	Detail string
+}
+
+// Code is a kind of reason.
+type Code string
+
+// Reason returns the reason that has no more than this code.
+func (c Code) Reason() Reason { return Reason{Code: c} }
+
+// In returns the reason with this code that lies in a region.
+func (c Code) In(region string) Reason { return Reason{Code: c, Other: region} }
+
+// With returns the reason with this code and a detail.
+func (c Code) With(detail string) Reason { return Reason{Code: c, Detail: detail} }
+
+// The reasons for windows that are not applied, or have no model.
+const (
+	NeverDelivered Code = "never-delivered"
+	UnknownRegion  Code = "unknown-region"
+	WindowLost     Code = "window-lost"
+	ModelLost      Code = "model-lost"
+	EarlyModelGone Code = "early-model-expired"
+)
+
+// The reasons for which any answer may lack data, or have some twice.
+const (
+	Noted         Code = "noted" // by the region as it sealed the window, or by the center as it applied it
+	Unread        Code = "unread"
+	Unchecked     Code = "unchecked"
+	WithoutModel  Code = "without-model"
+	MaybeRestored Code = "maybe-restored"
+)
+
+// The reasons for which calls may be missing or misplaced.
+const (
+	NotJoinedYet    Code = "not-joined-yet"
+	OtherLost       Code = "other-end-lost"
+	OtherIncomplete Code = "other-end-incomplete"
+	OtherExpired    Code = "other-end-expired"
+	CalleesTooLate  Code = "callees-too-late"
+	CallersTooLate  Code = "callers-too-late"
+	CallersDoubted  Code = "callers-not-looked-up"
+	CallsMisplaced  Code = "calls-misplaced"
+	KeysGivenUp     Code = "keys-given-up"
+	KeysGone        Code = "keys-gone"
+	OldKeysGone     Code = "old-keys-gone"
+	WindowsGone     Code = "callers-expired"
+	ModelGone       Code = "callers-model-gone"
+	AnswersGone     Code = "keys-lost"
+	CallsNotJoined  Code = "calls-not-joined" // one of the last five, as the callers' region has it; see Reason.AtCaller
+)
+
+// The reasons that touch only some kinds of answer.
+const (
+	SpansMisplaced Code = "spans-misplaced"
+	NestingHidden  Code = "nesting-hidden"
+	NestingUnknown Code = "nesting-unknown"
+	NestedLater    Code = "nested-later"
+	FoldedAway     Code = "folded"
+	Unjudged       Code = "filter-unknown"
+	Filling        Code = "filling"
+	PartOfWindow   Code = "part-of-window"
+	DetailsGone    Code = "details-expired"
+	CoarseStacks   Code = "stacks-coarsened"
+)
+
+// The reasons that only explain an answer, which lacks no data for them.
+const (
+	Widened        Code = "widened" // its Detail is the stored step
+	Polls          Code = "polls"
+	PollsUncounted Code = "polls-uncounted"
+	QueriesMerged  Code = "queries-merged"
+)
+
+// Explains reports whether c is one of those.
+func (c Code) Explains() bool {
+	return c == Widened || c == Polls || c == PollsUncounted || c == QueriesMerged
+}
+
+// Compare orders marks by their start.
+func Compare(a, b Mark) int {
+	return cmp.Or(a.Start.Compare(b.Start), cmp.Compare(a.Reason.Code, b.Reason.Code), cmp.Compare(a.Reason.Other, b.Reason.Other), cmp.Compare(a.Reason.Detail, b.Reason.Detail))
+}
+
+// Join makes one of a region's sorted marks that overlap or adjoin, and have the same reason.
+// Views show only the first few, so repeats of one reason would hide the others.
+func Join(marks []Mark) (joined []Mark) {
+	last := map[Reason]int{}
+	for _, m := range marks {
+		if i, ok := last[m.Reason]; ok && !m.Start.After(joined[i].End) {
+			joined[i].End = clock.Later(joined[i].End, m.End)
+			continue
+		}
+		last[m.Reason], joined = len(joined), append(joined, m)
+	}
+	return joined
+}

@@ -1,0 +1,35 @@
+package http1
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// Go's client dials for a request, sends it on a connection that is free sooner, and keeps the new one for 90 s.
+func TestAConnectionThatWasNotUsedAtOnceStillTakesARequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ln := &slowListener{waiting: make(chan net.Conn, 1), closed: make(chan struct{})}
+		near, far := net.Pipe()
+		ln.waiting <- far
+		ctx, stop := context.WithCancel(t.Context())
+		go func() {
+			defer stop()
+			defer near.Close()
+			time.Sleep(90 * time.Second)
+			_, _ = io.WriteString(near, get) // then there is no answer
+			answer, err := http.ReadResponse(bufio.NewReader(near), nil)
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			answer.Body.Close()
+		}()
+		must(0, (&Server{StopWithin: 2 * time.Second, Handler: echo}).Serve(ctx, ln))
+	})
+}

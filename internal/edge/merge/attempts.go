@@ -1,0 +1,49 @@
+package merge
+
+import (
+	"errors"
+	"time"
+
+	"tracefold/internal/node/peer"
+)
+
+// The model's code keeps a merge within memory by its own estimates, which could be wrong. So if a slot's merge workers
+// keep dying or timing out, each new attempt gets less memory, and the last keeps only counts.
+
+// errNoChunks means that a merge worker is well, but cannot get a slot's chunks.
+var errNoChunks = peer.Sentinel("merge/no-chunks", "a shard's chunks cannot be fetched")
+
+const (
+	// If a call fails sooner than shortestAttempt, its worker was gone already, and the slot is not to blame.
+	shortestAttempt = time.Second
+	// After countsOnlyAt steps of coarsening, a slot keeps only counts. That does not apply to one with at most smallSlot
+	// bytes of chunks, which cannot be what crashes a node.
+	countsOnlyAt, smallSlot = 4, 1 << 20
+)
+
+// isFailedAttempt reports whether a slot may be what made a call fail after so long.
+func isFailedAttempt(err error, took time.Duration) bool {
+	return took >= shortestAttempt && !errors.Is(err, errNoChunks) && !errors.Is(err, errNotStored)
+}
+
+// coarser returns the model.Config.Coarser for so many failed attempts. One is an ordinary failure of a node.
+func coarser(failedAttempts int) int { return min(max(failedAttempts-1, 0), countsOnlyAt) }
+
+// Inherit says how many earlier leaders ended while they made a window's model. Each is a failed attempt against all its slots.
+func (m *Merges) Inherit(window int64, leaders int) {
+	m.turnTo(window)
+	m.inherited = leaders
+}
+
+// turnTo forgets the failures of any other window.
+func (m *Merges) turnTo(window int64) {
+	if window != m.window || m.patience == 0 {
+		m.window, m.patience, m.failedAttempts, m.inherited = window, firstPatience, map[int]int{}, 0
+	}
+}
+
+func (m *Merges) coarser(slot int) int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return coarser(m.inherited + m.failedAttempts[slot])
+}

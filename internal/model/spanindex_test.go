@@ -1,0 +1,175 @@
+package model
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tracefold/internal/base/codec"
+	"tracefold/internal/model/stitch"
+	"tracefold/internal/span"
+)
+
+// indexed is a span of a span index, and the end by which a child of it would ask.
+type indexed struct{ anchor, child stitch.End }
+
+// randomSpanIndex returns the file of so many pieces, as two slots would make it, and every nth of their spans.
+func randomSpanIndex(seed uint64, pieces, nth int) (file []byte, spans []indexed) {
+	random := rand.New(rand.NewPCG(seed, 2))
+	var head spanIndexWriter
+	var bodies []Body
+	var keys stitch.Keys
+	var piece uint32
+	for slot, n := range []int{pieces * 2 / 3, pieces / 3} {
+		w, first := new(slotKeys), piece
+		for range n {
+			var id span.TraceID
+			binary.LittleEndian.PutUint64(id[:], random.Uint64())
+			trace, end := stitch.TraceOf(id), random.Int64N(1<<60)
+			keys.Reset(trace, 1+random.IntN(39), end)
+			keys.Flat, keys.Service = random.IntN(50) == 0, 77
+			for place := range keys.Spans {
+				if keys.Spans[place] = (stitch.SpanKey{}); random.IntN(100) == 0 {
+					continue
+				}
+				id, before := random.Uint64(), random.Int64N(1<<(20+random.IntN(12)+8*int(bit(random.IntN(30) == 0))))-1<<19
+				a := stitch.End{Key: stitch.KeyOf(trace.Hash, id), Check: trace.Check(id), Piece: piece, Node: uint32(place), Unshared: piece%3 > 0, Top: max(stitch.TopEnd(end>>17), 1), Stamp: stitch.AnchorStamp(span.Kind(random.IntN(6)), end-before)}
+				if keys.Spans[place] = trace.SpanKey(id, a.Stamp, place%2 == 0); keys.Flat {
+					a.Piece, a.Node = stitch.Flat, 77
+				}
+				keys.Spans[place].MayShare = !a.Unshared
+				if random.IntN(nth) == 0 {
+					spans = append(spans, indexed{a, stitch.End{Key: a.Key, Check: trace.AskingCheck(id)}})
+				}
+			}
+			w.add(piece-first, keys.AppendWhole(nil))
+			piece += 1 + uint32(bit(random.IntN(9) == 0)) // a piece may have no keys
+		}
+		var b Body
+		head.add(codec.NewReader(w.finish(nil, &b)), slot, first)
+		bodies = append(bodies, b)
+	}
+	return head.head().join(bodies), spans
+}
+
+// askFor returns an ask for every nth of some spans, and their anchors in order of key.
+func askFor(spans []indexed, nth int, byTrace bool) (_ stitch.Ask, wanted []stitch.End) {
+	var children []stitch.End
+	for i := 0; i < len(spans); i += nth {
+		wanted, children = append(wanted, spans[i].anchor), append(children, spans[i].child)
+	}
+	stitch.SortByKey(wanted)
+	return stitch.AskFor(children, byTrace), wanted
+}
+
+func TestAReserveAnswersWhatIsAsked(t *testing.T) {
+	file, all := randomSpanIndex(1, 2000, 1)
+	_, others := randomSpanIndex(2, 100, 1)
+	for _, byTrace := range []bool{true, false} {
+		strangers, _ := askFor(others, 1, !byTrace)
+		for _, nth := range []int{1, 2, 33, 5000} {
+			ask, wanted := askFor(all, nth, byTrace)
+			if ask.ByTrace != byTrace {
+				t.Fatal("the ask is by trace:", ask.ByTrace)
+			}
+			if byTrace { // it also gets the spans of those traces whose keys begin alike
+				like := func(a stitch.End) [3]uint64 {
+					return [...]uint64{uint64(a.Key.Tag()), uint64(uint8(a.Check)), stitch.TracePrefix(0).Asked(a.Key)}
+				}
+				asked := map[[3]uint64]bool{}
+				for _, a := range wanted {
+					asked[like(a)] = true
+				}
+				_, wanted = askFor(slices.DeleteFunc(slices.Clone(all), func(s indexed) bool { return !asked[like(s.anchor)] }), 1, true)
+			}
+			answered, _, err := Exchange(file, ask, strangers, ask)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if got, err := answered.All(); err != nil || !slices.Equal(got, wanted) {
+				t.Errorf("asked for %d anchors, got %d: %v", len(wanted), len(got), err)
+			}
+			got, err := answered.OfPieces(100, 1500)
+			stitch.SortByKey(got)
+			if wanted = slices.DeleteFunc(wanted, func(a stitch.End) bool { return a.Piece < 100 || a.Piece > 1500 }); err != nil || !slices.Equal(got, wanted) {
+				t.Errorf("some pieces have %d anchors, not %d: %v", len(got), len(wanted), err)
+			}
+		}
+		ask, _ := askFor(all, 1, byTrace)
+		for at := 0; at < len(file); at += len(file) / 20 {
+			damaged := slices.Clone(file)
+			damaged[at] ^= 1
+			if _, _, err := Exchange(damaged, ask); err == nil {
+				t.Errorf("a change to byte %d went unnoticed", at)
+			}
+		}
+	}
+}
+
+func TestASearchThatFindsLittleReadsLittle(t *testing.T) {
+	file, all := randomSpanIndex(1, 30_000, 1)
+	_, others := randomSpanIndex(2, 3000, 1)
+	few, wanted := askFor(all, len(all)/2, true)
+	strangers, _ := askFor(others, 1, true)
+	var read int64
+	r, err := OpenSpanIndex(int64(len(file)), func(offset, n int64) ([]byte, error) { read += n; return inMemory(file).read(offset, n) })
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, err := r.Answer(strangers, few); err != nil || !slices.Equal(got, wanted) || read > int64(len(file)/20) {
+		t.Errorf("found %d of %d anchors, and read %d of %d bytes: %v", len(got), len(wanted), read, len(file), err)
+	}
+}
+
+func TestCallsThatNeverCrossTakeNoKeysInAModel(t *testing.T) {
+	cfg := Config{CrossRegion: true, Withhold: true}
+	server, client := span.NewOp("front", "GET /", span.KindServer), span.NewOp("front", "GET", span.KindClient)
+	var links []int
+	for _, traces := range []int{10, 5000} {
+		f := NewFitter(cfg)
+		for i := range traces {
+			spans := []span.Span{{ID: 1, Op: server, Start: 1, End: int64(time.Second)}, {ID: 2, Parent: 1, Op: client, Start: 2, End: 1e6}}
+			spans[0].Derive()
+			spans[1].Derive()
+			f.AddTrace(span.TraceID{1, byte(i), byte(i >> 8)}, spans)
+		}
+		file, spanIndex, err := new(Link).Finish(cfg, Budget{}, f.Seal())
+		if err != nil || len(spanIndex) < 8*traces {
+			t.Fatalf("a span index of %d bytes for %d calls: %v", len(spanIndex), traces, err)
+		}
+		m, err := Open(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		links = append(links, m.Summary().Bytes["links"])
+	}
+	if links[0] != links[1] {
+		t.Errorf("links grow from %d to %d bytes", links[0], links[1])
+	}
+}
+
+// BenchmarkReserve searches the keys of a full-rate minute for the fragments of one such model, or of twelve.
+func BenchmarkReserve(b *testing.B) {
+	file, some := randomSpanIndex(1, 1_500_000, 160)
+	_, others := randomSpanIndex(2, 190_000, 20)
+	hits, _ := askFor(some, 1, true)
+	byKey, _ := askFor(some, 1, false)
+	strangers, _ := askFor(others, 1, true)
+	for name, asks := range map[string][]stitch.Ask{"hits": {hits}, "hits-by-key": {byKey}, "misses": {strangers}, "misses-of-12": slices.Repeat([]stitch.Ask{strangers}, 12)} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				r, err := OpenSpanIndex(int64(len(file)), inMemory(file).read)
+				if err == nil {
+					_, err = r.Answer(asks...)
+				}
+				if err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(len(file))/1e6, "MB")
+			b.ReportMetric(float64(len(asks[0].Steps))/1e6, "MB-of-ask")
+		})
+	}
+}

@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"tracefold/internal/edge/leader"
+	"tracefold/internal/testenv"
+)
+
+// Five of eight edges go, so some segments have no holder left. They return after the operator has given them up.
+func TestSegmentsThatWereDeclaredLostCountWhenTheirNodesReturn(t *testing.T) {
+	testenv.Long(t)
+	for _, seed := range []uint64{90, 91} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			simulate(t, seed, 8, nil, func(w *world) {
+				w.oracle.lossy = true
+				time.Sleep(time.Minute)
+				gone := w.edges[3:]
+				crashAll(gone...)
+				time.Sleep(90 * time.Second)
+				lost, err := leader.DeclareLost(w.t.Context(), w.edges[0].peer, w.holder(leader.Role).cfg.Peer)
+				w.must(err)
+				if time.Sleep(3 * time.Minute); len(lost.Segments) == 0 || marked(w.windowsNow(), "lost") == 0 {
+					w.t.Fatal("nothing was lost")
+				}
+				former := w.holder(leader.Role) // its successor knows only what etcd says
+				former.crash()
+				former.start()
+				for _, m := range gone {
+					m.start()
+					time.Sleep(40 * time.Second)
+				}
+				time.Sleep(2 * time.Minute)
+				for _, win := range w.settle() {
+					_, acked := w.oracle.tally(win.Start, func(s *sentSpan) bool { return !s.acked.IsZero() })
+					_, sent := w.oracle.tally(win.Start, anySpan)
+					if win.marked("twice") { // a few requests are resends, and their fingerprints went with the nodes
+						sent += sent / 20
+					}
+					if win.Spans < acked || win.Spans > sent {
+						w.t.Errorf("%d spans were acknowledged for %+v", acked, win)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestSpansThatCameInTheGraceCountOnceThoughTheirFingerprintsAreLost(t *testing.T) {
+	testenv.Long(t)
+	for _, late := range []time.Duration{-3 * time.Second, 0, 25 * time.Second} {
+		t.Run(fmt.Sprint(late), func(t *testing.T) {
+			t.Parallel()
+			returnWithoutFingerprints(t, late, 1)
+		})
+	}
+}
+
+// A trace goes into a window by its first span, which is here on another edge than the rest, and up to 13 s earlier.
+func TestTracesThatCameInTheGraceCountOnceThoughTheirFingerprintsAreLost(t *testing.T) {
+	testenv.Long(t)
+	for _, late := range []time.Duration{0, 25 * time.Second} {
+		t.Run(fmt.Sprint(late), func(t *testing.T) {
+			t.Parallel()
+			returnWithoutFingerprints(t, late, 14)
+		})
+	}
+}
+
+// returnWithoutFingerprints has five edges go when the first part of their open segments is committed, and return after they were given up.
+// Nothing is sent twice, so every window must be exact. A trace gets a span each second, and has up to longest.
+func returnWithoutFingerprints(t *testing.T, late time.Duration, longest int) {
+	simulateNow(t, 94, 8, minuteWindows, func(w *world) {
+		w.oracle.lossy = true
+		w.oracle.finish()
+		stay, gone := w.edges[:3], w.edges[3:]
+		refuseWrites("store/", stay...) // so that every fingerprint goes with the others
+		time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(160 * time.Second)))
+		for second := range 43 { // until 3 s after the seal
+			for i, m := range w.edges {
+				s := spanAt(second*len(w.edges)+i, time.Now().Add(-late))
+				if lane := (i + second) % len(w.edges); longest > 1 {
+					length := longest - lane
+					s.trace, s.id, s.parent = 1<<40+uint64(second/length*len(w.edges)+lane), uint64(second%length+1), uint64(second%length)
+				}
+				w.oracle.mu.Lock()
+				w.oracle.spans = append(w.oracle.spans, s)
+				w.oracle.mu.Unlock()
+				if !w.oracle.offer(w.t.Context(), m, []*sentSpan{s}) {
+					w.t.Fatal("a span was refused")
+				}
+			}
+			time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
+		}
+		crashAll(gone...)
+		w.deleteStoredFiles(gone...)
+		mendDisks(stay...)
+		time.Sleep(90 * time.Second)
+		lost, err := leader.DeclareLost(w.t.Context(), w.edges[0].peer, w.holder(leader.Role).cfg.Peer)
+		if w.must(err); len(lost.Segments) == 0 {
+			w.t.Fatal("nothing was lost")
+		}
+		time.Sleep(3 * time.Minute)
+		for _, m := range gone {
+			m.start()
+		}
+		time.Sleep(time.Minute)
+		w.requireAllCounted()
+	})
+}
+
+// With its stored files the region loses its fingerprints, as it does if etcd is lost just after an upgrade from a release that kept no receipts.
+func TestLateSpansCountBesideSegmentsThatAreReplayedUnchecked(t *testing.T) {
+	testenv.Long(t)
+	for _, second := range []time.Duration{5, 30, 55} {
+		t.Run(fmt.Sprint(second*time.Second), func(t *testing.T) {
+			t.Parallel()
+			quietly(t, 92, func(w *world) {
+				first := spanAt(1, time.Now())
+				w.oracle.add(first)
+				time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(time.Minute)))
+				w.everyFewSeconds(3*time.Minute + second*time.Second)
+				crashAll(w.edges...)
+				w.deleteStoredFiles(w.edges...)
+				w.loseEtcd()
+				const late = 30
+				for n := range late {
+					w.oracle.add(spanAt(2+n, first.end))
+					time.Sleep(3 * time.Second)
+				}
+				if time.Sleep(3 * time.Minute); w.windowAt(first.end).Spans != 1+late {
+					w.t.Errorf("%d spans came for %+v", 1+late, w.windowAt(first.end))
+				}
+				w.requireAllCounted()
+			})
+		})
+	}
+}
+
+func (w *world) deleteStoredFiles(machines ...*machine) {
+	for _, m := range machines {
+		for _, name := range m.disk.Files() {
+			if strings.HasPrefix(name, "store/") {
+				w.must(m.disk.Remove(name))
+			}
+		}
+		w.must(m.disk.SyncDir("store"))
+	}
+}
